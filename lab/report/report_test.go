@@ -40,6 +40,7 @@ func TestScore(t *testing.T) {
 			continue
 		case r.At >= 12*time.Second && r.At < 22*time.Second:
 			r.Outcome, r.Code, r.Message = load.Refused, "ServiceUnavailable", "partition 7: "+index.ErrNoQuorum.Error()
+			r.Done = r.At + 70*time.Millisecond
 			refused++
 		case r.At < time.Second:
 			r.Done += 200 * time.Millisecond
@@ -56,6 +57,9 @@ func TestScore(t *testing.T) {
 	}
 	if r.Misses["no_index_quorum"] != int(refused) || r.Misses[Late] != int(late) || len(r.Misses) != 2 || len(r.Messages) != 1 {
 		t.Errorf("misses %v, messages %v", r.Misses, r.Messages)
+	}
+	if r.Late.Count != int(late) || r.Late.P50 != 5100 || r.Refused.Count != int(refused) || r.Refused.P99 != 70 {
+		t.Errorf("late %+v, refused %+v", r.Late, r.Refused)
 	}
 	if r.Worst.From != 12 || r.Worst.OnTime != 0 || r.P50 != 4900 || r.P99 != 5100 {
 		t.Errorf("worst %+v, quantiles %+v", r.Worst, r.Quantiles)

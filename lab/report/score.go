@@ -28,6 +28,14 @@ type Score struct {
 	Misses      map[string]int `json:"misses"`
 	Quantiles                  // of correct answers, late or not, from the scheduled start to the last byte
 	FirstByte   Quantiles      `json:"first_byte"`
+	Late        Missed         `json:"late"`    // correct answers that missed their deadline
+	Refused     Missed         `json:"refused"` // S3 errors
+}
+
+// Missed describes the misses of one kind, timed from the scheduled start to the last byte.
+type Missed struct {
+	Count int `json:"count"`
+	Quantiles
 }
 
 // Stream is one stream's score.
@@ -124,7 +132,7 @@ func quantiles(all []time.Duration) Quantiles {
 func sum(requests []request) Score {
 	s := Score{Requests: len(requests), Misses: map[string]int{}}
 	var onTime, onTimeBytes float64
-	var took, firstByte []time.Duration
+	var took, firstByte, late, refused []time.Duration
 	for _, q := range requests {
 		s.Bytes += q.Bytes
 		if q.miss == "" {
@@ -139,7 +147,13 @@ func sum(requests []request) Score {
 		if q.correct() {
 			took, firstByte = append(took, q.Done-q.At), append(firstByte, q.FirstByte-q.At)
 		}
+		if q.miss != "" && q.correct() {
+			late = append(late, q.Done-q.At)
+		} else if q.Outcome == load.Refused {
+			refused = append(refused, q.Done-q.At)
+		}
 	}
+	s.Late, s.Refused = Missed{len(late), quantiles(late)}, Missed{len(refused), quantiles(refused)}
 	s.OnTime, s.OnTimeBytes = ratio(onTime, float64(s.Requests)), ratio(onTimeBytes, float64(s.Bytes))
 	if s.Bytes == 0 {
 		s.OnTimeBytes = s.OnTime

@@ -28,6 +28,13 @@ func counted(counts map[string]int) string {
 	return ranked(counts, func(n int) string { return fmt.Sprint(n) })
 }
 
+func (m Missed) describe() string {
+	if m.Count == 0 {
+		return "none"
+	}
+	return fmt.Sprintf("%d, after %.0f ms at p50 and %.0f ms at p99", m.Count, m.P50, m.P99)
+}
+
 func (r *Report) title() string {
 	return fmt.Sprintf("%s on %s: scale %g, seed %d, %d laptops in %d homes, %d gateways, %.4g requests/s for %g s",
 		r.Workload, r.System, r.Scale, r.Seed, r.Laptops, r.Homes, r.Gateways, r.OfferedRPS, r.Duration)
@@ -45,6 +52,8 @@ func (r *Report) facts() (lines [][2]string) {
 		add("settings", "%s", strings.Join(r.Settings, " "))
 	}
 	add("misses", "%s", counted(r.Misses))
+	add("late", "%s", r.Late.describe())
+	add("refused", "%s", r.Refused.describe())
 	add("uplink", "%.1f MB, %.2f per object byte; by class: %s", float64(r.Uplink.Bytes)/1e6, r.Uplink.PerObjectByte,
 		ranked(r.Uplink.ByClass, func(bytes float64) string { return fmt.Sprintf("%.1f", bytes/1e6) }))
 	if len(r.Calls) > 0 {
