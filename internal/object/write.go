@@ -47,30 +47,14 @@ func (b *bucket) write(ctx context.Context, w write) (content, error) {
 	if s.Size > 0 {
 		upload = b.g.Blocks.NewUpload(ctx, b.id.Partition(), s.Upload, cmp.Or(w.affinity, s.Upload), s.Size)
 	}
-	began := time.Now()
-	var (
-		target *found
-		err    error
-		lookup errgroup.Group
-	)
-	lookup.Go(func() (err error) {
-		if target, err = b.target(ctx, w); err != nil {
-			cancel()
-		}
-		return err
-	})
-	// One block may leave before the version is known. More would be too much to waste on a refusal.
-	generation, known := b.recentGeneration()
-	if !known || s.Size > plainBlock {
-		if err := lookup.Wait(); err != nil {
-			return content{}, err
-		}
-		generation = target.lookup.Generation
+	early := b.lookUpEarly(ctx, w, cancel)
+	generation, err := early.generation(s.Size)
+	if err != nil {
+		return content{}, err
 	}
-
 	sum := md5.New()
 	s.Volumes, err = b.g.storeBlocks(ctx, upload, s, generation, io.TeeReader(w.body.Reader, sum))
-	if err = cmp.Or(lookup.Wait(), err); err != nil {
+	if err = cmp.Or(early.wait(), err); err != nil { // a refusal is why the blocks were cancelled
 		return content{}, err
 	}
 	c := content{summary: summary{Size: s.Size, MD5: [16]byte(sum.Sum(nil))}, detail: detail{Segments: []segment{s}}}
@@ -81,14 +65,54 @@ func (b *bucket) write(ctx context.Context, w write) (content, error) {
 		}
 	}
 	c.detail.Attributes = merged(w.attributes, more)
-
-	if time.Since(began) > freshVersion {
-		if target, err = b.target(ctx, w); err != nil {
-			return content{}, err
-		}
+	target, err := early.fresh(ctx)
+	if err != nil {
+		return content{}, err
 	}
 	c.summary, err = target.commit(ctx, c, generation)
 	return c, err
+}
+
+// earlyLookup reads the version that a write replaces, while the write's bytes flow.
+type earlyLookup struct {
+	bucket *bucket
+	write  write
+	began  time.Time
+	wait   func() error
+	target *found // set once wait has returned nil
+}
+
+// lookUpEarly starts the lookup. It calls abandon if the write cannot succeed.
+func (b *bucket) lookUpEarly(ctx context.Context, w write, abandon func()) *earlyLookup {
+	var running errgroup.Group
+	l := &earlyLookup{bucket: b, write: w, began: time.Now(), wait: running.Wait}
+	running.Go(func() (err error) {
+		if l.target, err = b.target(ctx, w); err != nil {
+			abandon()
+		}
+		return err
+	})
+	return l
+}
+
+// generation is what the blocks of a body of this size are stored under. One block may leave before
+// the version is known. More would be too much to waste on a refusal, so they wait for the lookup.
+func (l *earlyLookup) generation(size int64) (uint64, error) {
+	if generation, known := l.bucket.recentGeneration(); known && size <= plainBlock {
+		return generation, nil
+	}
+	if err := l.wait(); err != nil {
+		return 0, err
+	}
+	return l.target.lookup.Generation, nil
+}
+
+// fresh is the version to commit over: the early one, unless the upload has outlasted freshVersion.
+func (l *earlyLookup) fresh(ctx context.Context) (*found, error) {
+	if err := l.wait(); err != nil || time.Since(l.began) <= freshVersion {
+		return l.target, err
+	}
+	return l.bucket.target(ctx, l.write)
 }
 
 // target reads the version that a write replaces, and refuses early what the commit would refuse.
