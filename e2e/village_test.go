@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,7 @@ import (
 // village is a cooperative made with nothing but the commands that people type.
 type village struct {
 	t               *testing.T
+	release         string     // the program that new machines get, if not this checkout's
 	people, laptops []*machine // the founders'
 	running         []*machine
 }
@@ -41,13 +43,15 @@ type village struct {
 type machine struct {
 	*village
 	name, dir, phrase string
+	program           string // its keyroute, if not this checkout's
 	namespace         string // the path of its network namespace, if it has its own
 	node              *exec.Cmd
 }
 
 // found has three people found and start a cooperative. Nobody gave an address, so they swap tickets.
-func found(t *testing.T) *village {
-	v := charter(t)
+func found(t *testing.T) *village { return charter(t).meet() }
+
+func (v *village) meet() *village {
 	for _, m := range slices.Concat(v.laptops, v.people) {
 		m.start()
 	}
@@ -61,7 +65,11 @@ func found(t *testing.T) *village {
 // charter has three people agree on a charter, and starts no node.
 func charter(t *testing.T) *village {
 	t.Parallel()
-	v, pledges := &village{t: t}, ""
+	return (&village{t: t}).agree()
+}
+
+func (v *village) agree() *village {
+	t, pledges := v.t, ""
 	for _, name := range []string{"Ann", "Bob", "Cat"} {
 		own, laptop := v.machine(strings.ToLower(name)), v.machine(strings.ToLower(name)+"-laptop")
 		printed := own.setUp("found", "start", name, "--s3", "127.0.0.1:0")
@@ -69,7 +77,7 @@ func charter(t *testing.T) *village {
 		pledges += laptop.setUp("donate", "--disk", "2GB", lastCode(printed))
 		v.people, v.laptops = append(v.people, own), append(v.laptops, laptop)
 	}
-	code := coop.Run(t, exec.Command(coop.Program(t), "found", "finish", mailed(pledges)))
+	code := coop.Run(t, exec.Command(cmp.Or(v.release, coop.Program(t)), "found", "finish", mailed(pledges)))
 	for _, m := range slices.Concat(v.laptops, v.people) {
 		m.run("join", mailed(code))
 	}
@@ -77,7 +85,7 @@ func charter(t *testing.T) *village {
 }
 
 func (v *village) machine(name string) *machine {
-	return &machine{village: v, name: name, dir: filepath.Join(v.t.TempDir(), name)}
+	return &machine{village: v, name: name, program: v.release, dir: filepath.Join(v.t.TempDir(), name)}
 }
 
 // mailed is text as it looks in a reply to an email.
@@ -95,7 +103,7 @@ func lastCode(printed string) string {
 }
 
 func (m *machine) command(args ...string) *exec.Cmd {
-	argv := slices.Concat([]string{coop.Program(m.t)}, args, []string{"--dir", m.dir})
+	argv := slices.Concat([]string{cmp.Or(m.program, coop.Program(m.t))}, args, []string{"--dir", m.dir})
 	if m.namespace != "" {
 		argv = slices.Insert(argv, 0, "nsenter", "--net="+m.namespace)
 	}

@@ -1,0 +1,195 @@
+//go:build unix
+
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+
+	"keyroute.example/keyroute/e2e/coop"
+)
+
+// releases are the commits whose data every later version must open. CHANGELOG.md has the same list.
+var releases = map[string]string{"0.1": "8073cfd"}
+
+// eachRelease runs a test on a village that a released program has founded.
+func eachRelease(t *testing.T, test func(v *village)) {
+	coop.Program(t)
+	coop.Need(t, "git", "tar")
+	t.Parallel()
+	for name, commit := range releases {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := t.TempDir()
+			archive := filepath.Join(source, "source.tar")
+			if out, err := exec.Command("git", "-C", "..", "archive", "-o", archive, commit).CombinedOutput(); err != nil {
+				t.Skipf("needs a git checkout with its history: %s", out)
+			}
+			coop.Run(t, exec.Command("tar", "-C", source, "-xf", archive))
+			coop.Run(t, exec.Command("go", "-C", source, "build", "-trimpath", "-o", "keyroute", "./cmd/keyroute"))
+			test((&village{t: t, release: filepath.Join(source, "keyroute")}).agree().meet())
+		})
+	}
+}
+
+// upgrade kills a node and starts this checkout's program on its directory.
+func (m *machine) upgrade() {
+	m.kill()
+	m.program = ""
+	m.start()
+}
+
+// holdsExactly waits for the bucket to answer, and compares its listing and every object with want.
+func (m *machine) holdsExactly(bucket string, want map[string][]byte) {
+	m.t.Helper()
+	var listed *s3.ListObjectsV2Output
+	coop.Eventually(m.t, time.Minute, func() (err error) {
+		listed, err = m.s3().ListObjectsV2(m.t.Context(), &s3.ListObjectsV2Input{Bucket: &bucket})
+		return err
+	})
+	var keys []string
+	for _, o := range listed.Contents {
+		keys = append(keys, *o.Key)
+	}
+	if wantKeys := slices.Sorted(maps.Keys(want)); !slices.Equal(keys, wantKeys) {
+		m.t.Fatalf("%s lists %q in %s, want %q", m.name, keys, bucket, wantKeys)
+	}
+	for key, content := range want {
+		m.holds(bucket, key, content)
+	}
+}
+
+// beginUpload stores the parts of a multipart upload, and returns the request that completes it.
+func (m *machine) beginUpload(bucket, key string, parts ...[]byte) *s3.CompleteMultipartUploadInput {
+	m.t.Helper()
+	upload, err := m.s3().CreateMultipartUpload(m.t.Context(), &s3.CreateMultipartUploadInput{Bucket: &bucket, Key: &key})
+	coop.Must(m.t, err)
+	stored := &types.CompletedMultipartUpload{}
+	for i, content := range parts {
+		number := aws.Int32(int32(i + 1))
+		part, err := m.s3().UploadPart(m.t.Context(), &s3.UploadPartInput{
+			Bucket: &bucket, Key: &key, UploadId: upload.UploadId, PartNumber: number, Body: bytes.NewReader(content),
+		})
+		coop.Must(m.t, err)
+		stored.Parts = append(stored.Parts, types.CompletedPart{PartNumber: number, ETag: part.ETag})
+	}
+	return &s3.CompleteMultipartUploadInput{Bucket: &bucket, Key: &key, UploadId: upload.UploadId, MultipartUpload: stored}
+}
+
+// A release stores one of everything. Then the nodes upgrade one by one, as a cooperative's do, and work together meanwhile.
+func TestUpgradeOneNodeAtATime(t *testing.T) {
+	eachRelease(t, func(v *village) {
+		t, ctx := v.t, v.t.Context()
+		ann, bob, cat := v.people[0], v.people[1], v.people[2]
+		album, film := aws.String("album"), coop.Random("film", 6<<20)
+		want := map[string][]byte{"empty": nil, "note": []byte("second"), "photo": coop.Random("photo", 1_500_000)}
+		ann.store(*album, "note", []byte("first"))
+		for key, content := range want {
+			coop.Must(t, ann.put(*album, key, content))
+		}
+		coop.Must(t, ann.put(*album, "source", film[:300_000]))
+		_, err := ann.s3().CopyObject(ctx, &s3.CopyObjectInput{
+			Bucket: album, Key: aws.String("copy"), CopySource: aws.String("album/source"),
+			MetadataDirective: types.MetadataDirectiveReplace, Metadata: map[string]string{"place": "beach"},
+		})
+		coop.Must(t, err)
+		_, err = ann.s3().DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: album, Key: aws.String("source")})
+		coop.Must(t, err)
+		_, err = ann.s3().CompleteMultipartUpload(ctx, ann.beginUpload(*album, "film", film[:5<<20], film[5<<20:]))
+		coop.Must(t, err)
+		unfinished := ann.beginUpload(*album, "unfinished", film[:200_000])
+		want["copy"], want["film"] = film[:300_000], film
+
+		share := func(m *machine) string {
+			words := strings.Fields(m.run("bucket", "accept", ann.run("bucket", "share", *album, m.name, "--write")))
+			return words[len(words)-1]
+		}
+		bobs, cats := share(bob), share(cat)
+		want["from cat"] = []byte("under the first key")
+		coop.Must(t, cat.put(cats, "from cat", want["from cat"]))
+		ann.run("bucket", "unshare", *album, "cat")
+		ann.run("key", "add", "editor", "--bucket", *album)
+		dan := v.machine("dan")
+		v.vote(v.people, "vouch", lastCode(dan.setUp("join", "--name", "Dan", "--s3", "127.0.0.1:0", ann.run("invite"))))
+
+		// Bob is on the old program while two hosts and the owner are on the new, and Ann on the new while one host is old.
+		for _, next := range []*machine{v.laptops[0], ann, v.laptops[1], cat, v.laptops[2], bob} {
+			next.upgrade()
+			for _, laptop := range v.laptops { // its port is new
+				if laptop != next {
+					next.swapTickets(laptop)
+				}
+			}
+			for writer, bucket := range map[*machine]string{ann: *album, bob: bobs} {
+				key := fmt.Sprintf("by %s after %s", writer.name, next.name)
+				want[key] = coop.Random(key, 100_000)
+				coop.Eventually(t, time.Minute, func() error { return writer.put(bucket, key, want[key]) })
+			}
+			ann.holdsExactly(*album, want)
+			bob.holdsExactly(bobs, want)
+			if cat.put(cats, "revoked", nil) == nil {
+				t.Fatalf("Cat writes again after %s's upgrade", next.name)
+			}
+		}
+
+		_, err = ann.s3().CompleteMultipartUpload(ctx, unfinished)
+		coop.Must(t, err)
+		want["unfinished"] = film[:200_000]
+		head, err := ann.s3().HeadObject(ctx, &s3.HeadObjectInput{Bucket: album, Key: aws.String("copy")})
+		if err != nil || head.Metadata["place"] != "beach" {
+			t.Errorf("the copy's metadata: %v, %v", head, err)
+		}
+		ann.prints("editor", "key", "list")
+		bob.prints("Dan", "members")
+
+		v.release = ""
+		again := v.machine("ann-again")
+		again.setUp("recover", "--phrase-file", ann.phrase, "--s3", "127.0.0.1:0", v.laptops[1].run("ticket"))
+		again.start()
+		again.holdsExactly(*album, want)
+	})
+}
+
+// Here no old node is left running, so everything comes from the old disks, whose partitions were rescued.
+func TestUpgradeAllAtOnceAfterARescue(t *testing.T) {
+	eachRelease(t, func(v *village) {
+		t, ann := v.t, v.people[0]
+		want := map[string][]byte{"before": coop.Random("before", 300_000), "after": coop.Random("after", 300_000)}
+		ann.store("photos", "before", want["before"])
+		ann.sees("1 confirmed in three homes", "status")
+		v.laptops[2].kill()
+		restartAll := func(restart func(*machine)) {
+			for _, m := range slices.Clone(v.running) {
+				m.kill()
+			}
+			for i, m := range slices.Concat(v.laptops[:2], v.people) {
+				if restart(m); i > 0 {
+					m.swapTickets(v.laptops[0])
+				}
+			}
+		}
+		restartAll((*machine).start)
+		ann.sees("cat-laptop", "rescue")
+		plan := filepath.Join(t.TempDir(), "plan")
+		coop.Must(t, os.WriteFile(plan, []byte(ann.run("rescue", "--sign")), 0o600))
+		coop.Must(t, os.WriteFile(plan, []byte(v.people[1].run("rescue", "--sign", plan)), 0o600))
+		v.people[2].prints("are restarting", "rescue", "--sign", plan)
+		coop.Eventually(t, time.Minute, func() error { return ann.put("photos", "after", want["after"]) })
+
+		restartAll((*machine).upgrade)
+		ann.holdsExactly("photos", want)
+		coop.Must(t, ann.put("photos", "upgraded", nil))
+	})
+}
