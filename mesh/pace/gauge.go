@@ -2,8 +2,12 @@ package pace
 
 import "time"
 
-// forgetBase is how long the least round trip to a peer is believed. Routes change.
-const forgetBase = 10 * time.Minute
+const (
+	// forgetBase is how long the least round trip to a peer is believed. Routes change.
+	forgetBase = 10 * time.Minute
+	// forgetInherited is how long a queue that the uplink no longer shows is believed to be in a peer's base.
+	forgetInherited = 500 * time.Millisecond
+)
 
 // gauge measures the queue on the way to one peer, whose clock is not ours.
 //
@@ -37,6 +41,11 @@ func (g *gauge) measure(sent time.Time, arrival uint32, rtt, known time.Duration
 		queue = rtt - g.least // the clocks have had time to drift
 	}
 	g.inherited = max(0, g.inherited+min(0, queue))
+	// A real queue leaves the base as it drains. One that was never there would stay for good, and look
+	// like a queue further on that no cut in the window shortens.
+	if g.inherited > known && elapsed > 0 {
+		g.inherited = time.Duration(blend(float64(g.inherited), float64(known), min(1, elapsed.Seconds()/forgetInherited.Seconds())))
+	}
 	g.at, g.arrival, g.queue = sent, arrival, max(0, min(queue, rtt-g.least))
 	return g.queue + g.inherited
 }
