@@ -51,6 +51,7 @@ type Datagram struct {
 	Payload []byte // valid until the handler returns
 	Early   bool   // it came inside a first handshake message, so it may be a replay
 	Via     PathKind
+	Arrived time.Time // when it reached the device, which is earlier than now if the process is short of CPU
 }
 
 // SendOptions describes a batch of datagrams.

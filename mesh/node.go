@@ -179,8 +179,11 @@ func (n *Node) do(call func(now time.Duration)) bool {
 
 func (n *Node) tick() { n.do(n.router.Tick) }
 
-func (n *Node) receive(from netip.AddrPort, packet []byte) {
-	n.do(func(now time.Duration) { n.router.Receive(now, from, packet) })
+func (n *Node) receive(from netip.AddrPort, packet []byte, arrived time.Time) {
+	n.do(func(now time.Duration) {
+		n.router.Receive(now, from, packet)
+		n.out.datagram.Arrived = arrived
+	})
 }
 
 // Self is this node's key.

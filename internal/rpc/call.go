@@ -190,7 +190,7 @@ func (n *Node) onServerPacket(now time.Time, d mesh.Datagram, p *packet) {
 	sending := c.out != nil
 	switch p.kind {
 	case kindReply:
-		n.onReply(now, c, d.Via, p)
+		n.onReply(now, c, d, p)
 	case kindRequestAck:
 		n.onRequestAck(now, c, p)
 	default:
@@ -201,7 +201,8 @@ func (n *Node) onServerPacket(now time.Time, d mesh.Datagram, p *packet) {
 	}
 }
 
-func (n *Node) onReply(now time.Time, c *call, via mesh.PathKind, p *packet) {
+func (n *Node) onReply(now time.Time, c *call, d mesh.Datagram, p *packet) {
+	via := d.Via
 	if p.whole() && p.flags&flagAck == 0 {
 		c.hear(now)
 		if i := int(p.train) - 1; i >= 0 && i < len(c.copies) && c.class <= pace.Index && c.Method.ReadOnly {
@@ -224,9 +225,9 @@ func (n *Node) onReply(now time.Time, c *call, via mesh.PathKind, p *packet) {
 		return // another run of the handler may have given other bytes
 	}
 	c.hear(now)
-	n.take(now, &c.exchange, p)
+	n.take(d.Arrived, &c.exchange, p)
 	if p.flags&flagAck != 0 || c.in.complete() {
-		n.acknowledge(now, &c.exchange, kindReplyAck, c.in.have)
+		n.acknowledge(&c.exchange, kindReplyAck, c.in.have)
 	} else if !first {
 		return
 	}

@@ -29,17 +29,19 @@ type inbound struct {
 	have    spans
 	train   uint16
 	arrived time.Time // the first packet of that train
+	latest  time.Time // its latest
 }
 
 // take stores a data packet. It ignores one that belongs to a message of another size.
-func (n *Node) take(now time.Time, x *exchange, p *packet) {
+func (n *Node) take(arrived time.Time, x *exchange, p *packet) {
 	in := x.in
 	if last := len(in.have) - 1; last >= 0 && p.offset > in.have[last].end {
 		n.downlink.miss(x.peer, p.offset-in.have[last].end)
 	}
 	if in.arrived.IsZero() || p.train != in.train {
-		in.train, in.arrived = p.train, now
+		in.train, in.arrived = p.train, arrived
 	}
+	in.latest = arrived
 	if p.total == len(in.body) && in.have.add(span{p.offset, p.offset + len(p.data)}, maxSpans) {
 		copy(in.body[p.offset:], p.data)
 	}
@@ -47,11 +49,12 @@ func (n *Node) take(now time.Time, x *exchange, p *packet) {
 
 func (in *inbound) complete() bool { return in.have.covers(len(in.body)) }
 
-// acknowledge answers the train that is arriving.
-func (n *Node) acknowledge(now time.Time, x *exchange, k kind, have spans) {
+// acknowledge answers the train that is arriving. Its times are those of the device, not of this process:
+// a wait for the processor is no queue on the line, and sending less would not shorten it.
+func (n *Node) acknowledge(x *exchange, k kind, have spans) {
 	n.send(x.peer.key, urgent, &packet{
 		kind: k, flags: flagTimed, id: x.id, run: x.run, credit: n.downlink.credit(x.peer), spans: have, train: x.in.train,
-		arrival: n.clock(x.in.arrived), held: n.clock(now) - n.clock(x.in.arrived),
+		arrival: n.clock(x.in.arrived), held: uint32(max(0, x.in.latest.Sub(x.in.arrived).Microseconds())), //nolint:gosec // a short time
 	})
 }
 

@@ -242,7 +242,7 @@ func (n *Node) receive(d mesh.Datagram) {
 	case kindNotify:
 		n.onNotify(now, d, p)
 	case kindPing:
-		n.onPing(now, d, p)
+		n.onPing(d, p)
 	case kindSending:
 		n.onSending(now, d, p)
 	case kindPong:

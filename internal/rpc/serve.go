@@ -73,9 +73,9 @@ func (n *Node) onRequest(now time.Time, d mesh.Datagram, p *packet) {
 			n.runHandler(j, bytes.Clone(p.data))
 		}
 	default:
-		n.take(now, &j.exchange, p)
+		n.take(d.Arrived, &j.exchange, p)
 		if p.flags&flagAck != 0 || j.in.complete() {
-			n.acknowledge(now, &j.exchange, kindRequestAck, j.in.have)
+			n.acknowledge(&j.exchange, kindRequestAck, j.in.have)
 		}
 		if j.in.complete() {
 			n.runHandler(j, j.in.body)

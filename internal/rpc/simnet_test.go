@@ -180,6 +180,7 @@ type simnode struct {
 	uplink   *pace.Pacer
 	handler  func(mesh.Datagram)
 	deaf     bool
+	waitsTo  time.Time // until when datagrams wait in its socket
 	packets  int
 	sends    int
 	bytes    int
@@ -305,8 +306,13 @@ func (p simport) Send(to identity.Key, opts mesh.SendOptions, payloads ...[]byte
 
 func (d *simnode) deliver(datagram mesh.Datagram) {
 	var handler func(mesh.Datagram)
+	if datagram.Arrived.IsZero() {
+		datagram.Arrived = time.Now()
+	}
 	d.net.locked(func() {
-		if !d.deaf {
+		if time.Now().Before(d.waitsTo) {
+			d.net.at(d.waitsTo, func() { d.deliver(datagram) })
+		} else if !d.deaf {
 			handler = d.handler
 		}
 	})

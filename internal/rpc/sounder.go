@@ -118,9 +118,9 @@ func (n *Node) ping(now time.Time, r *reference) {
 	}
 }
 
-func (n *Node) onPing(now time.Time, d mesh.Datagram, p *packet) {
+func (n *Node) onPing(d mesh.Datagram, p *packet) {
 	if !n.stranger(d.From) {
-		n.send(d.From, urgent, &packet{kind: kindPong, id: p.id, arrival: n.clock(now)})
+		n.send(d.From, urgent, &packet{kind: kindPong, id: p.id, arrival: n.clock(d.Arrived)})
 	}
 }
 

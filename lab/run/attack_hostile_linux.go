@@ -170,7 +170,7 @@ func (h Host) drive(ctx context.Context, cfg hostile.Config) (*hostile.Attacker,
 	var mu sync.Mutex
 	a, read := hostile.New(now(), cfg), make(chan error)
 	go func() {
-		read <- conn.Read(func(from netip.AddrPort, packet []byte) {
+		read <- conn.Read(func(from netip.AddrPort, packet []byte, _ time.Time) {
 			mu.Lock()
 			defer mu.Unlock()
 			a.Receive(now(), from, packet)

@@ -34,7 +34,7 @@ const (
 type Receipt struct {
 	Sent      time.Time
 	Arrival   uint32        // of the train's first packet, in microseconds of the receiver's clock
-	Held      time.Duration // from then until the answer left
+	Held      time.Duration // from then until its last
 	Spread    int           // bytes of the train that arrived during Held; zero if it lost any
 	Delivered int           // bytes of this and earlier trains, counted once
 	Lost      int

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"time"
 )
 
 // socketBuffer holds a few tens of milliseconds of a gigabit LAN, so that a garbage collection or a
@@ -37,9 +38,13 @@ func Listen(addr string) (*Conn, error) {
 	return c, nil
 }
 
-// Read calls handle for each packet until Close, and then returns nil. The handler may change the
-// packet, which is valid until it returns. IPv4 addresses are never in their IPv6-mapped form.
-func (c *Conn) Read(handle func(from netip.AddrPort, packet []byte)) error {
+// Handler takes one packet, which it may change and which is valid until it returns. IPv4 addresses
+// are never in their IPv6-mapped form. On Linux, arrived is when the kernel got the packet, however
+// long it then waited for this process. Elsewhere it is when the packet was read.
+type Handler func(from netip.AddrPort, packet []byte, arrived time.Time)
+
+// Read calls handle for each packet until Close, and then returns nil.
+func (c *Conn) Read(handle Handler) error {
 	err := c.read(handle)
 	if errors.Is(err, net.ErrClosed) {
 		return nil

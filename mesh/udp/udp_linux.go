@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -15,6 +16,12 @@ import (
 const (
 	maxSegments = 64
 	maxTrain    = 65000
+)
+
+const (
+	sizeofTimeval = int(unsafe.Sizeof(unix.Timeval{}))
+	// The kernel stamps packets by the wall clock. A wait beyond longestWait is taken for a step of that.
+	longestWait = 2 * time.Second
 )
 
 type batching struct {
@@ -39,29 +46,45 @@ func (c *Conn) enableBatching() {
 	}
 	_ = raw.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_UDP, unix.UDP_GRO, 1)
+		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1)
 		_, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_UDP, unix.UDP_SEGMENT)
 		c.segment.Store(err == nil)
 	})
 }
 
-func (c *Conn) read(handle func(netip.AddrPort, []byte)) error {
-	buf, control := make([]byte, 1<<16), make([]byte, unix.CmsgSpace(4))
+func (c *Conn) read(handle Handler) error {
+	buf, control := make([]byte, 1<<16), make([]byte, unix.CmsgSpace(4)+unix.CmsgSpace(sizeofTimeval))
 	for {
 		n, controlLen, _, from, err := c.conn.ReadMsgUDPAddrPort(buf, control)
 		if err != nil {
 			return err
 		}
-		// UDP_GRO is the only control message that the socket asks for.
-		size := n
-		if controlLen >= unix.CmsgLen(4) {
-			size = max(1, int(binary.NativeEndian.Uint32(control[unix.CmsgLen(0):])))
-		}
+		size, arrived := parseControl(control[:controlLen], n)
 		for rest := buf[:n]; len(rest) > 0; {
 			end := min(size, len(rest))
-			handle(unmap(from), rest[:end:end])
+			handle(unmap(from), rest[:end:end], arrived)
 			rest = rest[end:]
 		}
 	}
+}
+
+// parseControl returns the size of each packet in a read of n bytes, and when they arrived.
+func parseControl(control []byte, n int) (size int, arrived time.Time) {
+	size, arrived = n, time.Now()
+	for len(control) >= unix.CmsgLen(0) {
+		header, data, rest, err := unix.ParseOneSocketControlMessage(control)
+		switch control = rest; {
+		case err != nil:
+		case header.Level == unix.IPPROTO_UDP && header.Type == unix.UDP_GRO && len(data) >= 4:
+			size = max(1, int(binary.NativeEndian.Uint32(data)))
+		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMP && len(data) >= sizeofTimeval:
+			stamp := (*unix.Timeval)(unsafe.Pointer(&data[0])) //nolint:gosec // the kernel's layout
+			if waited := time.Duration(arrived.UnixNano() - stamp.Nano()); waited > 0 && waited < longestWait {
+				arrived = arrived.Add(-waited)
+			}
+		}
+	}
+	return size, arrived
 }
 
 func (c *Conn) write(to netip.AddrPort, packets [][]byte) error {

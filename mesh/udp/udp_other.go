@@ -2,20 +2,23 @@
 
 package udp
 
-import "net/netip"
+import (
+	"net/netip"
+	"time"
+)
 
 type batching struct{}
 
 func (c *Conn) enableBatching() {}
 
-func (c *Conn) read(handle func(netip.AddrPort, []byte)) error {
+func (c *Conn) read(handle Handler) error {
 	buf := make([]byte, 1<<16) // Windows reports a datagram larger than the buffer as an error
 	for {
 		n, from, err := c.conn.ReadFromUDPAddrPort(buf)
 		if err != nil {
 			return err
 		}
-		handle(unmap(from), buf[:n])
+		handle(unmap(from), buf[:n], time.Now())
 	}
 }
 

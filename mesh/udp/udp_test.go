@@ -29,7 +29,7 @@ func TestBatchesKeepTheirBoundaries(t *testing.T) {
 		}
 		got, done := make(chan []byte, len(packets)), make(chan error)
 		go func() {
-			done <- b.Read(func(from netip.AddrPort, p []byte) {
+			done <- b.Read(func(from netip.AddrPort, p []byte, _ time.Time) {
 				if from != netip.AddrPortFrom(loopback, a.LocalAddr().Port()) {
 					t.Errorf("packet from %v", from)
 				}

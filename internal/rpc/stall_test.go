@@ -1,0 +1,63 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+// starve has each device's process wait for the processor, again and again, for up to longest.
+func (s *simnet) starve(longest time.Duration, devices ...*simnode) (stop func()) {
+	return background(len(devices), func(ctx context.Context, i int) {
+		for random := rand.New(rand.NewPCG(5, uint64(i))); ctx.Err() == nil; {
+			wait := time.Duration(random.Int64N(int64(longest)))
+			s.locked(func() { devices[i].waitsTo = time.Now().Add(wait) })
+			time.Sleep(wait + 3*ms)
+		}
+	})
+}
+
+func TestWaitingForTheProcessorIsNoQueue(t *testing.T) {
+	for _, mbit := range []float64{20, 100} {
+		scenario(t, fmt.Sprint(mbit), func(s *simnet) {
+			h := s.home(func(h *home) { h.up.mbit = mbit })
+			a, b := s.laptops(h, 1)[0], s.node(s.home(func(h *home) { h.down.mbit = 400 }), nil)
+			defer s.starve(80*ms, append([]*simnode{a, b}, s.neighbours...)...)()
+			defer a.upload(pace.Live, always(b))()
+			time.Sleep(4 * time.Second)
+			u := s.watch(&h.up, 6*time.Second)
+			s.expect(u.fill > 0.85 && u.p95 < 50*ms, "%v", u)
+		})
+	}
+}
+
+// A transfer that starts while the uplink seems to have a queue takes that queue for part of its peer's delay.
+func TestAFalseQueueAtTheStartIsForgotten(t *testing.T) {
+	scenario(t, "late neighbours", func(s *simnet) {
+		h := s.home(func(h *home) { h.up.mbit = 100 })
+		a := s.laptops(h, 1)[0]
+		b := s.node(s.home(func(h *home) { h.down.mbit, h.down.delay = 400, 40*ms }), nil)
+		delay := func(by time.Duration) {
+			s.locked(func() {
+				for _, d := range s.neighbours {
+					d.home.down.delay += by
+				}
+			})
+		}
+		stop := a.upload(pace.Live, always(s.fresh()))
+		time.Sleep(time.Second)
+		delay(45 * ms)
+		time.Sleep(200 * ms)
+		defer a.upload(pace.Live, always(b))()
+		stop()
+		time.Sleep(300 * ms)
+		delay(-45 * ms)
+		time.Sleep(5 * time.Second)
+		u := s.watch(&h.up, 5*time.Second)
+		s.expect(u.fill > 0.9, "%v", u)
+	})
+}
