@@ -17,9 +17,11 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/provision"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -269,4 +271,41 @@ print(u.urlopen(boto3.client("s3").generate_presigned_url("get_object", {"Bucket
 	denied("aws s3 ls s3://diary", "AccessDenied")
 	ann.run("key", "remove", "Ann's editor")
 	denied("aws s3 ls s3://notes", "InvalidAccessKeyId")
+}
+
+func TestTwoDevicesChangeGrantsAtOnce(t *testing.T) {
+	v := found(t)
+	ann, bob, other := v.people[0], v.people[1], v.machine("ann-other")
+	other.setUp("recover", "--phrase-file", ann.phrase, "--s3", "127.0.0.1:0", v.laptops[1].run("ticket"))
+	other.start()
+	ann.store("album", "first", nil)
+	other.sees("shared with nobody", "bucket", "access", "album")
+	var bobs string
+	for round := range 25 {
+		ann.run("bucket", "share", "album", "cat")
+		// The commands differ in length, so the node's own calls are made, which start together.
+		var both errgroup.Group
+		for m, path := range map[*machine]string{ann: "/v1/bucket/unshare", other: "/v1/bucket/share"} {
+			whom := map[*machine]*machine{ann: v.people[2], other: bob}[m]
+			member, err := config.MemberSecret(whom.dir)
+			coop.Must(t, err)
+			node, err := control.Dial(m.dir)
+			coop.Must(t, err)
+			both.Go(func() error {
+				return node.Post(t.Context(), path, control.Share{Bucket: "album", Member: member.Key(), Write: round%2 == 0}, nil)
+			})
+		}
+		coop.Must(t, both.Wait())
+		if out := other.run("bucket", "access", "album"); strings.Contains(out, "Cat") || strings.Contains(out, "write") != (round%2 == 0) {
+			t.Fatalf("round %d: %s", round, out)
+		}
+		if round == 0 {
+			words := strings.Fields(bob.run("bucket", "accept", ann.run("bucket", "share", "album", "bob", "--write")))
+			bobs = words[len(words)-1]
+		}
+		coop.Must(t, ann.put("album", fmt.Sprint(round), []byte{byte(round)}))
+	}
+	for round := range 25 {
+		bob.holds(bobs, fmt.Sprint(round), []byte{byte(round)})
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/seal"
 )
 
 // catalogName is the bucket that lists a member's buckets. S3 cannot name it.
@@ -32,7 +33,7 @@ func (g *Gateway) CreateBucket(ctx context.Context, name string) error {
 		return err
 	}
 	created := false
-	err = b.changePolicy(ctx, func(p *policy) (bool, error) {
+	_, err = b.changePolicy(ctx, func(p *policy) (bool, error) {
 		if p.exists {
 			return false, nil
 		}
@@ -101,13 +102,17 @@ func (b *bucket) destroy(ctx context.Context) error {
 	if err := b.expireUploads(ctx, func(summary) bool { return true }); err != nil {
 		return err
 	}
-	var grants []index.Grant
-	err := b.changePolicy(ctx, func(p *policy) (bool, error) {
-		if !p.exists {
+	var (
+		grants []index.Grant
+		newest seal.KeyID
+	)
+	_, err := b.changePolicy(ctx, func(p *policy) (bool, error) {
+		if grants = p.grants; !p.exists {
 			return false, nil
 		}
-		if grants = p.grants; len(grants) > 0 {
+		if len(grants) > 0 {
 			p.rotate()
+			newest = *p.due
 		}
 		p.exists, p.grants = false, nil
 		return true, nil
@@ -118,11 +123,16 @@ func (b *bucket) destroy(ctx context.Context) error {
 	if _, err := b.follow(ctx); err != nil || !b.listing.any(kindObject) {
 		return err
 	}
-	return errors.Join(ErrNotEmpty, b.changePolicy(ctx, func(p *policy) (bool, error) {
-		changed := !p.exists
-		p.exists, p.grants = true, grants
-		return changed, nil
-	}))
+	_, err = b.changePolicy(ctx, func(p *policy) (bool, error) {
+		if p.exists {
+			return false, nil
+		}
+		if p.exists = true; p.due == nil && p.keyID() == newest { // no revocation has come since
+			p.grants = grants
+		}
+		return true, nil
+	})
+	return errors.Join(ErrNotEmpty, err)
 }
 
 func (g *Gateway) addToCatalog(ctx context.Context, name string, shared *index.Bucket) error {

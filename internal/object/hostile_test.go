@@ -182,8 +182,17 @@ func TestAnOverwriteThatMeetsADeletedBucketKeepsTheKey(t *testing.T) {
 		want(v.t, owner.Delete(ctx, bucket, "a"), nil)
 		deleter, d := v.gateway("owner")
 		marked, overwritten := make(chan struct{}), make(chan error, 1)
-		d.Index = afterPut{d.Index, sync.OnceFunc(func() { close(marked); time.Sleep(time.Second) })}
-		d.onPut = func(*index.Record) {
+		mark := sync.OnceFunc(func() { close(marked); time.Sleep(time.Second) })
+		d.Index = hooked{d.Index, func(r *index.Record, done bool) error {
+			if done && r.Entry.Name == index.PolicyName {
+				mark()
+			}
+			return nil
+		}}
+		d.onPut = func(r *index.Record) {
+			if r.Entry.Name != index.PolicyName {
+				return
+			}
 			d.onPut = nil
 			v.put(owner, bucket, "b")
 			m.onPut = func(*index.Record) { <-marked }
@@ -194,15 +203,4 @@ func TestAnOverwriteThatMeetsADeletedBucketKeepsTheKey(t *testing.T) {
 		<-overwritten
 		v.lists(owner, bucket, "b")
 	})
-}
-
-// afterPut calls a function after each write.
-type afterPut struct {
-	index.Index
-	do func()
-}
-
-func (a afterPut) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Version, error) {
-	defer a.do()
-	return a.Index.Put(ctx, b, r, generation)
 }

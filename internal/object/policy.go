@@ -19,7 +19,9 @@ type policy struct {
 	version index.Version
 	exists  bool
 	grants  []index.Grant
-	keyIDs  []seal.KeyID // rotations, oldest first
+	keyIDs  []seal.KeyID // every key that a record may be sealed under; the last seals new ones
+	due     *seal.KeyID  // one of keyIDs that is to seal new records, once this policy is final
+	edits   []uint64     // the latest that made it
 	keys    *seal.Bucket // nil if this member may not read the bucket
 }
 
@@ -28,6 +30,8 @@ type policyDetail struct {
 	Format  int                     `cbor:"1,keyasint"`
 	KeyIDs  []seal.KeyID            `cbor:"2,keyasint,omitempty"`
 	Wrapped map[identity.Key][]byte `cbor:"3,keyasint,omitempty"`
+	Due     *seal.KeyID             `cbor:"4,keyasint,omitempty"`
+	Edits   []uint64                `cbor:"5,keyasint,omitempty"`
 }
 
 func (p *policy) keyID() seal.KeyID {
@@ -37,8 +41,19 @@ func (p *policy) keyID() seal.KeyID {
 	return p.keyIDs[len(p.keyIDs)-1]
 }
 
-// rotate makes new records unreadable with the keys shared so far.
-func (p *policy) rotate() { p.keyIDs = append(slices.Clone(p.keyIDs), seal.NewKeyID()) }
+// rotate draws a key that no former grantee has. It seals nothing yet: another device's policy may still
+// replace this one, and grantees could then never open what the key had sealed.
+func (p *policy) rotate() {
+	id := seal.NewKeyID()
+	p.keyIDs, p.due = slices.Concat(p.keyIDs[:max(0, len(p.keyIDs)-1)], []seal.KeyID{id, p.keyID()}), &id
+}
+
+// promote has the key that is due seal new records.
+func (p *policy) promote() {
+	due := *p.due
+	others := slices.DeleteFunc(slices.Clone(p.keyIDs), func(id seal.KeyID) bool { return id == due || id == seal.KeyID{} })
+	p.keyIDs, p.due = append(others, due), nil
+}
 
 // keys returns keys that open every record written under policies up to version.
 func (b *bucket) keys(ctx context.Context, version index.Version) (*seal.Bucket, error) {
@@ -112,7 +127,7 @@ func (b *bucket) decodePolicy(record index.Record) (*policy, error) {
 	if d.Format != policyFormat {
 		return nil, fmt.Errorf("the bucket's policy has format %d, which needs a newer keyroute", d.Format)
 	}
-	p.exists, p.keyIDs = !record.Entry.Deleted, d.KeyIDs
+	p.exists, p.keyIDs, p.due, p.edits = !record.Entry.Deleted, d.KeyIDs, d.Due, d.Edits
 	var err error
 	if wrapped, ok := d.Wrapped[b.g.member.Key()]; ok && p.keys == nil {
 		p.keys, err = b.g.member.Unwrap(b.id.ID(), wrapped)
@@ -120,34 +135,8 @@ func (b *bucket) decodePolicy(record index.Record) (*policy, error) {
 	return p, err
 }
 
-// changePolicy lets the owner edit the policy. edit reports whether it changed anything; it is run
-// again on the result, and again after that if another device's edit won, until it has nothing to do.
-func (b *bucket) changePolicy(ctx context.Context, edit func(*policy) (changed bool, err error)) error {
-	if b.ownKeys == nil {
-		return fmt.Errorf("%w: only the bucket's owner can do this", ErrDenied)
-	}
-	for {
-		current, lookup, err := b.fetchPolicy(ctx)
-		if err != nil {
-			return err
-		}
-		next := *current
-		next.grants = slices.Clone(next.grants)
-		if changed, err := edit(&next); err != nil || !changed {
-			return err
-		}
-		record, err := b.encodePolicy(&next, lookup.Next())
-		if err != nil {
-			return err
-		}
-		if _, err := b.g.Index.Put(ctx, b.id, record, lookup.Generation); err != nil {
-			return explain(err)
-		}
-	}
-}
-
-func (b *bucket) encodePolicy(p *policy, version index.Version) (index.Record, error) {
-	d := policyDetail{Format: policyFormat, KeyIDs: p.keyIDs, Wrapped: map[identity.Key][]byte{}}
+func (b *bucket) encodePolicy(p *policy) (index.Record, error) {
+	d := policyDetail{Format: policyFormat, KeyIDs: p.keyIDs, Due: p.due, Edits: p.edits, Wrapped: map[identity.Key][]byte{}}
 	for _, grant := range p.grants {
 		wrapped, err := b.ownKeys.Wrap(grant.Member, b.id.ID(), append([]seal.KeyID{{}}, p.keyIDs...))
 		if err != nil {
@@ -155,7 +144,7 @@ func (b *bucket) encodePolicy(p *policy, version index.Version) (index.Record, e
 		}
 		d.Wrapped[grant.Member] = wrapped
 	}
-	entry := index.Entry{Name: index.PolicyName, Version: version, Deleted: !p.exists}
+	entry := index.Entry{Name: index.PolicyName, Version: p.version, Deleted: !p.exists}
 	return index.Record{Entry: entry, Detail: codec.Marshal(d), Grants: p.grants}, nil
 }
 

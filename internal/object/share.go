@@ -36,7 +36,10 @@ func (g *Gateway) Share(ctx context.Context, name string, with identity.Key, wri
 		return Offer{}, err
 	}
 	grant := index.Grant{Member: with, Write: write}
-	return Offer{Bucket: b.id, Name: name}, b.changePolicy(ctx, func(p *policy) (bool, error) {
+	_, err = b.changePolicy(ctx, func(p *policy) (bool, error) {
+		if !p.exists {
+			return false, ErrNoBucket
+		}
 		if slices.Contains(p.grants, grant) {
 			return false, nil
 		}
@@ -45,6 +48,7 @@ func (g *Gateway) Share(ctx context.Context, name string, with identity.Key, wri
 		}
 		return true, nil
 	})
+	return Offer{Bucket: b.id, Name: name}, err
 }
 
 // Unshare ends a member's access, and seals later records under a key that the member never had.
@@ -53,17 +57,27 @@ func (g *Gateway) Unshare(ctx context.Context, name string, with identity.Key) e
 	if err != nil {
 		return err
 	}
-	return b.changePolicy(ctx, func(p *policy) (bool, error) {
+	_, err = b.changePolicy(ctx, func(p *policy) (bool, error) {
+		if !p.exists { // the deletion may yet be taken back, and the grant with it
+			return false, ErrNoBucket
+		}
 		before := len(p.grants)
-		p.grants = without(p.grants, with)
+		if p.grants = without(p.grants, with); len(p.grants) == before {
+			return false, nil
+		}
 		p.rotate()
-		return len(p.grants) < before, nil
+		return true, nil
 	})
+	return err
 }
 
-// Grants lists who else may use a bucket.
+// Grants lists who else may use a bucket. For its owner, it first finishes any change that was cut off, so
+// that a member who is not listed has been revoked in full.
 func (g *Gateway) Grants(ctx context.Context, name string) ([]index.Grant, error) {
-	_, p, err := g.openExisting(ctx, name)
+	b, p, err := g.openExisting(ctx, name)
+	if err == nil && b.ownKeys != nil {
+		p, err = b.changePolicy(ctx, func(*policy) (bool, error) { return false, nil })
+	}
 	if err != nil {
 		return nil, err
 	}
