@@ -54,6 +54,7 @@ the plan from which the work began, which is not in the repository. Start with [
 ## Objects and S3
 
 - [A read costs one index call, even on a cold gateway](object-one-call-per-read.md)
+- [Changing grants from two devices](object-policy-ballots.md)
 - [What the first use of the whole system found](s3-first-use.md)
 - [The S3 front end: what is written by hand, and what is refused](s3-own-handler.md)
 
