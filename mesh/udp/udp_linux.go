@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/netip"
+	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -24,27 +26,30 @@ const (
 	longestWait = 2 * time.Second
 )
 
+// yieldEvery is how many trains are read before other goroutines get a turn. The runtime's monitor, which
+// would preempt a reader whose socket never empties, may be asleep.
+const yieldEvery = 64
+
 type batching struct {
+	raw     syscall.RawConn
 	segment atomic.Bool // the kernel and the interface can split a train (UDP_SEGMENT)
 }
 
-// train is the scratch space of one segmented send.
+// train is the scratch space of one send.
 type train struct {
-	control struct {
-		unix.Cmsghdr
-		size uint16
-	}
-	data [maxTrain]byte
+	message
+	packets []byte
 }
 
-var trains = sync.Pool{New: func() any { return new(train) }}
+var trains = sync.Pool{New: func() any {
+	t := new(train)
+	t.init(unix.SYS_SENDMSG)
+	return t
+}}
 
 func (c *Conn) enableBatching() {
-	raw, err := c.conn.SyscallConn()
-	if err != nil {
-		return
-	}
-	_ = raw.Control(func(fd uintptr) {
+	c.raw, _ = c.conn.SyscallConn() // it fails only for a nil socket
+	_ = c.raw.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_UDP, unix.UDP_GRO, 1)
 		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1)
 		_, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_UDP, unix.UDP_SEGMENT)
@@ -53,17 +58,21 @@ func (c *Conn) enableBatching() {
 }
 
 func (c *Conn) read(handle Handler) error {
-	buf, control := make([]byte, 1<<16), make([]byte, unix.CmsgSpace(4)+unix.CmsgSpace(sizeofTimeval))
-	for {
-		n, controlLen, _, from, err := c.conn.ReadMsgUDPAddrPort(buf, control)
+	buf, m := make([]byte, 1<<16), new(message)
+	m.init(unix.SYS_RECVMSG)
+	for n := 1; ; n++ {
+		from, rest, control, err := m.receive(c.raw, buf)
 		if err != nil {
 			return err
 		}
-		size, arrived := parseControl(control[:controlLen], n)
-		for rest := buf[:n]; len(rest) > 0; {
+		size, arrived := parseControl(control, len(rest))
+		for len(rest) > 0 {
 			end := min(size, len(rest))
-			handle(unmap(from), rest[:end:end], arrived)
+			handle(from, rest[:end:end], arrived)
 			rest = rest[end:]
+		}
+		if n%yieldEvery == 0 {
+			runtime.Gosched()
 		}
 	}
 }
@@ -88,11 +97,18 @@ func parseControl(control []byte, n int) (size int, arrived time.Time) {
 }
 
 func (c *Conn) write(to netip.AddrPort, packets [][]byte) error {
+	if !to.IsValid() || to.Addr().Zone() != "" {
+		return c.writeEach(to, packets)
+	}
+	t := trains.Get().(*train)
+	defer trains.Put(t)
 	for len(packets) > 0 {
 		n := trainLength(packets)
-		if n == 1 || !c.segment.Load() || c.writeTrain(to, packets[:n]) != nil {
-			if err := c.writeEach(to, packets[:n]); err != nil {
-				return err
+		if n == 1 || !c.segment.Load() || c.writeTrain(t, to, packets[:n]) != nil {
+			for _, p := range packets[:n] {
+				if err := t.send(c.raw, to, p, len(p)); err != nil {
+					return err
+				}
 			}
 		}
 		packets = packets[n:]
@@ -113,18 +129,12 @@ func trainLength(packets [][]byte) int {
 
 // writeTrain fails on a path whose MTU is below the packets' size, where single packets are fragmented
 // instead, and for good on an interface without checksum offload.
-func (c *Conn) writeTrain(to netip.AddrPort, packets [][]byte) error {
-	t := trains.Get().(*train)
-	defer trains.Put(t)
-	data := t.data[:0]
+func (c *Conn) writeTrain(t *train, to netip.AddrPort, packets [][]byte) error {
+	t.packets = t.packets[:0]
 	for _, p := range packets {
-		data = append(data, p...)
+		t.packets = append(t.packets, p...)
 	}
-	t.control.Level, t.control.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
-	t.control.SetLen(unix.CmsgLen(2))
-	t.control.size = uint16(len(packets[0]))                                               //nolint:gosec // at most maxTrain
-	control := unsafe.Slice((*byte)(unsafe.Pointer(&t.control)), unsafe.Sizeof(t.control)) //nolint:gosec // the kernel's layout
-	_, _, err := c.conn.WriteMsgUDPAddrPort(data, control, to)
+	err := t.send(c.raw, to, t.packets, len(packets[0]))
 	if errors.Is(err, unix.EIO) {
 		c.segment.Store(false)
 	}
