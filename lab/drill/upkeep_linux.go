@@ -3,9 +3,6 @@ package drill
 import (
 	"bytes"
 	"context"
-	"crypto/md5"
-	"fmt"
-	"io"
 	"maps"
 	"net"
 	"net/http"
@@ -20,19 +17,22 @@ import (
 
 	"keyroute.example/keyroute/internal/repair"
 	"keyroute.example/keyroute/lab/run"
+	"keyroute.example/keyroute/lab/workload"
 )
 
-// eachObject visits the objects of the first bucket through its creator.
-func (d *drill) eachObject(visit func(client *s3.Client, bucket *string, o types.Object) error) {
-	bucket := d.Plan.Buckets[0]
-	gateway := d.Nodes[slices.IndexFunc(d.Nodes, func(n *run.Node) bool { return n.Index == bucket.Creator })]
-	client := s3.New(s3.Options{
+func (d *drill) client(gateway *run.Node) *s3.Client {
+	return s3.New(s3.Options{
 		BaseEndpoint: new("http://localhost"), Region: "us-east-1", UsePathStyle: true, RetryMaxAttempts: 1, DisableLogOutputChecksumValidationSkipped: true,
 		Credentials: credentials.NewStaticCredentialsProvider(d.AccessKey, d.SecretKey, ""),
 		HTTPClient: &http.Client{Transport: &http.Transport{
-			DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return gateway.DialS3(ctx) },
+			DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return gateway.DialS3(ctx) }, DisableKeepAlives: true,
 		}},
 	})
+}
+
+// eachObject visits the objects of a bucket through its creator.
+func (d *drill) eachObject(bucket workload.Bucket, visit func(client *s3.Client, bucket *string, o types.Object) error) {
+	client := d.client(d.Nodes[slices.IndexFunc(d.Nodes, func(n *run.Node) bool { return n.Index == bucket.Creator })])
 	for pages := s3.NewListObjectsV2Paginator(client, &s3.ListObjectsV2Input{Bucket: &bucket.Name}); pages.HasMorePages(); {
 		page, err := pages.NextPage(d.ctx)
 		if !d.check(err) {
@@ -71,14 +71,9 @@ func (d *drill) scrub() {
 		}
 	}
 	start, damaged, read, wrong := time.Now(), len(originals), 0, 0
-	d.eachObject(func(client *s3.Client, bucket *string, o types.Object) error {
-		reply, err := client.GetObject(d.ctx, &s3.GetObjectInput{Bucket: bucket, Key: o.Key})
-		if err != nil {
-			return err
-		}
-		defer reply.Body.Close()
-		sum := md5.New()
-		if _, err = io.Copy(sum, reply.Body); fmt.Sprintf(`"%x"`, sum.Sum(nil)) != *o.ETag {
+	d.eachObject(d.Plan.Buckets[0], func(client *s3.Client, bucket *string, o types.Object) error {
+		whole, err := fetch(d.ctx, client, bucket, o)
+		if !whole {
 			wrong++
 		}
 		read++
@@ -147,7 +142,7 @@ func (d *drill) grow() {
 func (d *drill) collect() {
 	var deleted float64
 	before, sent, start := d.before.bytes(d.laptops), d.sent(), time.Now()
-	d.eachObject(func(client *s3.Client, bucket *string, o types.Object) error {
+	d.eachObject(d.Plan.Buckets[0], func(client *s3.Client, bucket *string, o types.Object) error {
 		deleted += float64(*o.Size)
 		_, err := client.DeleteObject(d.ctx, &s3.DeleteObjectInput{Bucket: bucket, Key: o.Key})
 		return err
