@@ -27,3 +27,22 @@ func TestAPacketThatWaitedKnowsWhenItArrived(t *testing.T) {
 	}
 	t.Fatal("packets seem to arrive when they are read")
 }
+
+func TestEveryFamilyKeepsItsAddress(t *testing.T) {
+	for _, c := range []struct{ listen, to string }{{"127.0.0.1:0", "127.0.0.1"}, {":0", "127.0.0.1"}, {":0", "::ffff:127.0.0.1"}, {":0", "::1"}} {
+		to := netip.MustParseAddr(c.to)
+		if probe, err := Listen(netip.AddrPortFrom(to, 0).String()); err != nil {
+			t.Skipf("this machine has no %v: %v", to, err)
+		} else {
+			probe.Close()
+		}
+		a, b, got := listen(t, c.listen), listen(t, c.listen), make(chan netip.AddrPort, 1)
+		go b.Read(func(from netip.AddrPort, _ []byte, _ time.Time) { got <- from })
+		if err := a.Write(netip.AddrPortFrom(to, b.LocalAddr().Port()), []byte{1}); err != nil {
+			t.Fatal(c, err)
+		}
+		if from := <-got; from != netip.AddrPortFrom(to.Unmap(), a.LocalAddr().Port()) {
+			t.Errorf("%v: packet from %v", c, from)
+		}
+	}
+}
