@@ -61,6 +61,7 @@ type Client struct {
 	placements *lru.Cache[UploadID, *placement]
 	tickets    atomic.Uint64 // orders reads
 	fills      chan struct{}
+	demandSeen atomic.Pointer[time.Time] // when a host last had no uplink to spare
 	events     *prometheus.CounterVec
 
 	mu     sync.Mutex

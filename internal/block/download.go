@@ -15,6 +15,8 @@ const (
 	// narrowWindow is how many blocks of an upload a gateway seeks at once until it knows that there is
 	// no crowd. Fewer than a small cache holds, so that a follower finds what its leader has just read.
 	narrowWindow = 2
+	// nearBlocks is more than one request reads at once.
+	nearBlocks = 16
 	// A gateway follows the last maxLeaders gateways that served it part of an upload.
 	maxLeaders = 3
 	// crowdMemory is how long an upload counts as hot after the last sign of it.
@@ -35,6 +37,9 @@ type download struct {
 	heard   bool          // a source has answered
 	hotAt   time.Time
 	leaders []identity.Key
+
+	volume   Volume // that last served a piece
+	servedAt time.Time
 }
 
 func downloadOf(known *lru.Cache[UploadID, *download], id UploadID) *download {
@@ -47,7 +52,7 @@ func (d *download) enter(ctx context.Context, seq uint32) error {
 	at, _ := slices.BinarySearch(d.reading, seq)
 	d.reading = slices.Insert(d.reading, at, seq)
 	for {
-		changed, open := d.changed, slices.Index(d.reading, seq) < narrowWindow || d.heard && !d.isHot()
+		changed, open := d.changed, d.rank(seq) < narrowWindow || d.heard && !d.isHot()
 		d.mu.Unlock()
 		if open {
 			return nil
@@ -59,6 +64,13 @@ func (d *download) enter(ctx context.Context, seq uint32) error {
 		}
 		d.mu.Lock()
 	}
+}
+
+// rank is how many reads come before a block's. Those far before it are another request's, which must
+// not hold this one up for as long as it lasts.
+func (d *download) rank(seq uint32) int {
+	from, _ := slices.BinarySearch(d.reading, seq-min(seq, nearBlocks))
+	return slices.Index(d.reading[from:], seq)
 }
 
 func (d *download) leave(seq uint32) {
@@ -87,6 +99,22 @@ func (d *download) answered(hot bool) {
 		d.heard = true
 		d.signal()
 	}
+}
+
+func (d *download) served(v Volume) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.volume, d.servedAt = v, time.Now()
+}
+
+// lastServed is when a piece last came, if it came from this volume.
+func (d *download) lastServed(v Volume) time.Time {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if v != d.volume {
+		return time.Time{}
+	}
+	return d.servedAt
 }
 
 func (d *download) follow(leader identity.Key) {

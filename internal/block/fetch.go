@@ -180,6 +180,9 @@ func (f *fetch) plan(now time.Time) error {
 			}
 			continue
 		}
+		if best.contact.stalled() {
+			f.askOthers(now)
+		}
 		if len(p.pulls) == 0 && now.Sub(f.firstOffer) < min(excess, choosePatience) && f.awaiting(now) {
 			return nil
 		}
@@ -189,7 +192,7 @@ func (f *fetch) plan(now time.Time) error {
 		if len(p.pulls) > 0 && !f.race(p, best, excess, now) {
 			continue
 		}
-		if f.striped() && !f.client.lanes.acquire(best.key, p.length, &f.waiter) {
+		if f.striped() && !f.client.lanes.acquire(best.key, p.length, f.unordered(), &f.waiter) {
 			queuedAt = best.key
 			return nil
 		}
@@ -205,6 +208,16 @@ func (f *fetch) plan(now time.Time) error {
 		f.pull(p, best, patience)
 	}
 	return nil
+}
+
+// unordered is how many of the read's bytes nobody is sending yet.
+func (f *fetch) unordered() (bytes int) {
+	for _, p := range f.pieces {
+		if !p.done && len(p.pulls) == 0 {
+			bytes += p.length
+		}
+	}
+	return bytes
 }
 
 // patience is the longest queue that this read should join.
@@ -265,12 +278,12 @@ func (f *fetch) best(p *piece, now time.Time) (best *candidate, excess time.Dura
 			continue
 		}
 		ahead, own := f.client.lanes.load(c.key, p.length)
-		cost := c.queueAt(now) + own - time.Duration(p.length)*usualByteTime + ahead
+		cost := c.queueAt(now) + own - time.Duration(p.length)*usualByteTime + ahead + f.client.lanes.line(c.key, &f.waiter)
 		if f.client.cfg.Endpoint.Path(c.key).Kind != mesh.LAN {
 			if !f.client.contacts.direct(c.key) {
 				cost += f.client.relays.cost()
 			}
-			if c.role.isHost() && f.cached() {
+			if c.role.isHost() && f.cached() && !c.spare {
 				cost += min(hostCost, 2*time.Duration(p.length)*usualByteTime)
 			}
 		}
@@ -290,7 +303,9 @@ func (f *fetch) mayQueue(c *candidate, now time.Time) bool {
 	if c.serving.Load() {
 		return true
 	}
-	if f.expectsHelp(now) || f.awaiting(now) || !c.role.isHost() {
+	// A cache stands in for holders that sleep. Nobody is referred from it, so no help will come.
+	standsIn := c.role == cacher && !f.hostHasIt()
+	if f.awaiting(now) || !standsIn && (f.expectsHelp(now) || !c.role.isHost()) {
 		return false
 	}
 	return !c.overloaded || f.read.Patient || f.missing < len(f.pieces)
@@ -353,7 +368,7 @@ func (f *fetch) pull(p *piece, from *candidate, patience time.Duration) {
 			case err == nil && o.Status == statusOK:
 				f.corrupt(from)
 			default:
-				if o.Status == statusBusy && patience == idleQueue {
+				if o.Status == statusBusy && patience <= idleQueue {
 					o.Status = statusOK // it is only not idle
 				}
 				f.offered(from, o, err)
@@ -398,6 +413,7 @@ func (f *fetch) received(p *piece, from *candidate, data []byte) {
 		f.result = data
 		return
 	}
+	f.download.served(f.ref.Volume)
 	if f.result == nil {
 		f.result = make([]byte, f.read.Length)
 	}

@@ -34,6 +34,7 @@ type lane struct {
 // waiter is a read's place in line.
 type waiter struct {
 	ticket uint64
+	bytes  int // that it has yet to order
 	wake   chan struct{}
 	queued []identity.Key
 }
@@ -48,6 +49,21 @@ func (l *lanes) load(key identity.Key, size int) (ahead, own time.Duration) {
 	return 0, time.Duration(size) * l.untriedByteTime()
 }
 
+// line is how long the older reads that wait for a source will keep it busy. Counting them sends the
+// later blocks of a long download to sources that are not worth a lone read, such as relayed ones.
+func (l *lanes) line(key identity.Key, w *waiter) (wait time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if open := l.open[key]; open != nil {
+		for _, other := range open.waiting {
+			if other.ticket < w.ticket {
+				wait += time.Duration(other.bytes) * open.byteTime
+			}
+		}
+	}
+	return wait
+}
+
 // untriedByteTime is hopeful, or on fast lines the first source to be measured would get all the work.
 func (l *lanes) untriedByteTime() time.Duration {
 	fastest := usualByteTime
@@ -57,8 +73,8 @@ func (l *lanes) untriedByteTime() time.Duration {
 	return fastest
 }
 
-// acquire takes a place in a lane, or else queues w to be woken when it might get one.
-func (l *lanes) acquire(key identity.Key, size int, w *waiter) bool {
+// acquire takes a place in a lane, or else queues w, which has so many bytes to order, to be woken when it might get one.
+func (l *lanes) acquire(key identity.Key, size, unordered int, w *waiter) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	open := l.open[key]
@@ -68,7 +84,7 @@ func (l *lanes) acquire(key identity.Key, size int, w *waiter) bool {
 	}
 	at, queued := slices.BinarySearchFunc(open.waiting, w.ticket, func(o *waiter, t uint64) int { return cmp.Compare(o.ticket, t) })
 	if at > 0 || open.pulls >= laneDepth {
-		if !queued {
+		if w.bytes = unordered; !queued {
 			open.waiting, w.queued = slices.Insert(open.waiting, at, w), append(w.queued, key)
 		}
 		return false

@@ -24,11 +24,16 @@ const (
 	askAgainAfter = 500 * time.Millisecond
 	// A read gives up after giveUpAfter without a source if presence agrees that the holders sleep, and
 	// after swampedGiveUpAfter if not: they may be swamped with first contacts. Once its answer has begun
-	// it waits patientGiveUpAfter, long enough for a changed address or a restart.
-	giveUpAfter, swampedGiveUpAfter, patientGiveUpAfter = 2500 * time.Millisecond, 12 * time.Second, 20 * time.Second
+	// it waits patientGiveUpAfter, long enough for a changed address or a restart, and ridingGiveUpAfter,
+	// most of clients' own limit, while presence calls a holder awake.
+	giveUpAfter, swampedGiveUpAfter       = 2500 * time.Millisecond, 12 * time.Second
+	patientGiveUpAfter, ridingGiveUpAfter = 20 * time.Second, 45 * time.Second
 	// helpPatience is how long a large read of a hot block waits for other gateways to get it. Their
 	// number doubles about every second.
 	helpPatience = 45 * time.Second
+	// firstHelpPatience is how long it waits while no gateway at all is known to share the object. Readers
+	// of parts of blocks never do.
+	firstHelpPatience = 10 * time.Second
 	// tinyRead is a read that costs a host too little to spend a round trip on sparing it.
 	tinyRead = 3 * ChunkSize
 	// A search asks firstWave hosts at once, then twice as many, up to maxWave.
@@ -76,15 +81,23 @@ type candidate struct {
 	state      candidateState
 	at         time.Time     // of the last change of state
 	ahead      bool          // it served an earlier block of this upload, so it will probably get this one
+	known      bool          // it has offered this block, or served another of its volume
 	again      bool          // it has been asked again, and state is from before that
 	queue      time.Duration // beyond the usual time for a piece and this gateway's other orders, as of at
 	roundTrip  time.Duration
 	overloaded bool
+	spare      bool        // a host that need not be spared
 	pulls      int         // in progress
 	serving    atomic.Bool // it has sent this read bytes
 }
 
 func (c *candidate) answered() bool { return c.state >= offering }
+
+// has reports whether the source could serve the block, now or after its queue.
+func (c *candidate) has() bool { return c.state == busy || c.state == offering && !c.contact.stalled() }
+
+// expected reports whether the source is a host that should have the block, and so is worth asking until it answers.
+func (c *candidate) expected() bool { return c.role == holder || c.role == searched && c.known }
 
 func (c *candidate) queueAt(now time.Time) time.Duration { return max(0, c.queue-now.Sub(c.at)) }
 
@@ -113,7 +126,7 @@ func (f *fetch) begin() {
 	if key, ok := cacheOf(f.view, f.read); ok && key == client.cfg.Endpoint.Self() {
 		f.ownCache = true
 		client.cache.demand.asked(f.ref.ID, key)
-	} else if ok && !client.contacts.asleep(key) && !f.inCrowd() {
+	} else if ok && !client.contacts.asleep(key) && (!f.inCrowd() || client.sleepers(f.ref.Volume) >= layout.Copies-1) {
 		f.candidate(key, cacher)
 	}
 	holders := layout.Of(f.view).Volume(uint16(f.ref.Volume), layout.Copies)
@@ -121,26 +134,28 @@ func (f *fetch) begin() {
 		f.candidate(holders[i].Key, holder)
 	}
 	if key, ok := client.strays.Get(f.ref.Volume); ok {
-		f.candidate(key, searched)
+		if c := f.candidate(key, searched); c != nil {
+			c.known = true
+		}
 	}
 	if f.askLeaders() {
 		return // seek turns to the holders if the leaders fail
 	}
 	// A source that is connected already is asked for the bytes themselves, which saves a round trip.
-	// A host's uplink is not spent that way on what a cache may have.
+	// A host's uplink is not spent that way on what a cache may have, unless it has some to spare.
 	eager := !f.striped()
 	for _, c := range f.candidates {
-		near := mesh.Direct
-		if c.role.isHost() && f.cached() && f.read.Length > tinyRead {
-			near = mesh.LAN
+		kind, patience := client.cfg.Endpoint.Path(c.key).Kind, idleQueue
+		if c.role.isHost() && f.cached() && f.read.Length > tinyRead && kind != mesh.LAN {
+			patience = onlyIfSpare
 		}
 		switch {
 		case c.role.isHost() && client.contacts.asleep(c.key):
 		case c.role == cacher && f.read.Length <= tinyRead:
 			f.ask(c, true)
-		case eager && client.cfg.Endpoint.Path(c.key).Kind >= near:
+		case eager && kind >= mesh.Direct && (patience != onlyIfSpare || !client.hostsInDemand()):
 			c.state, c.at, eager = asking, f.start, false
-			f.pull(f.pieces[0], c, idleQueue)
+			f.pull(f.pieces[0], c, patience)
 		default:
 			f.ask(c, true)
 		}
@@ -217,6 +232,9 @@ func (f *fetch) offered(c *candidate, o offer, err error) {
 		if c.state = offering; f.firstOffer.IsZero() {
 			f.firstOffer = c.at
 		}
+		if c.spare = c.role.isHost() && o.Wanted; c.role.isHost() && !c.spare {
+			f.client.demandSeen.Store(new(c.at))
+		}
 		f.note("offer", c)
 	case o.Status == statusBusy:
 		c.state, c.overloaded = busy, o.Overloaded
@@ -227,7 +245,7 @@ func (f *fetch) offered(c *candidate, o offer, err error) {
 		}
 		f.note("absent", c)
 	}
-	f.hot = f.hot || o.Hot
+	f.hot, c.known = f.hot || o.Hot, c.known || c.has()
 	if f.striped() && c.role != cacher && (c.state == offering || c.state == busy) {
 		f.download.answered(o.Hot)
 	}
@@ -257,24 +275,50 @@ func (f *fetch) awaiting(now time.Time) bool {
 
 // expectsHelp reports whether the block is hot, so that other gateways will soon be able to serve it.
 func (f *fetch) expectsHelp(now time.Time) bool {
-	return f.hot && (f.striped() || f.read.Patient) && now.Sub(f.start) < helpPatience
+	if waited := now.Sub(f.start); !f.hot || !f.striped() && !f.read.Patient || waited >= helpPatience {
+		return false
+	} else if waited < firstHelpPatience {
+		return true
+	}
+	return slices.ContainsFunc(f.candidates, func(c *candidate) bool { return c.role == sharer })
+}
+
+// hostHasIt reports whether a host has said that it has the block, and is still heard from.
+func (f *fetch) hostHasIt() bool {
+	return slices.ContainsFunc(f.candidates, func(c *candidate) bool { return c.role.isHost() && c.has() })
+}
+
+// askOthers asks the sources that were passed over, and again those whose answer may have changed.
+func (f *fetch) askOthers(now time.Time) {
+	helped := f.expectsHelp(now)
+	widen := now.Sub(f.start) > widenAfter || !f.awaiting(now) || len(f.pieces[0].pulls) > 0
+	for _, c := range f.candidates {
+		retry := c.state == unreachable && c.expected() || helped && c.role == sharer && (c.state == busy || c.state == absent && c.ahead)
+		if c.state == unasked && widen || retry && !c.again && now.Sub(c.at) > askAgainAfter {
+			f.ask(c, true)
+		}
+	}
+}
+
+// starved is how long the read has had no source. Time in which its volume served other blocks does not count.
+func (f *fetch) starved(now time.Time) time.Duration {
+	if f.striped() {
+		return now.Sub(latest(f.search.starvedAt, f.download.lastServed(f.ref.Volume)))
+	}
+	return now.Sub(f.search.starvedAt)
 }
 
 // seek looks further afield, when a piece has no source. It returns an error once the read should end.
 func (f *fetch) seek(now time.Time) error {
 	var anyBusy, holderLacks, holderSilent, holderSwamped, anyHas bool
 	hints, helped := f.client.cfg.Presence, f.expectsHelp(now)
-	widen := now.Sub(f.start) > widenAfter || !f.awaiting(now) || len(f.pieces[0].pulls) > 0
+	f.askOthers(now)
 	for _, c := range f.candidates {
-		retry := c.state == unreachable && c.role == holder || helped && c.role == sharer && (c.state == busy || c.state == absent && c.ahead)
-		if c.state == unasked && widen || retry && !c.again && now.Sub(c.at) > askAgainAfter {
-			f.ask(c, true)
-		}
-		holderSwamped = holderSwamped || c.role == holder && !c.answered() && hints != nil && !hints.Asleep(c.key)
+		holderSwamped = holderSwamped || c.expected() && !c.answered() && hints != nil && !hints.Asleep(c.key)
 		anyBusy = anyBusy || c.state == busy
-		anyHas = anyHas || c.state == busy || c.state == offering && !c.contact.stalled()
+		anyHas = anyHas || c.has()
 		holderLacks = holderLacks || c.role == holder && c.state >= absent
-		holderSilent = holderSilent || c.role == holder && !c.answered()
+		holderSilent = holderSilent || c.expected() && !c.answered()
 	}
 	if helped {
 		f.pollHolders(now)
@@ -288,14 +332,17 @@ func (f *fetch) seek(now time.Time) error {
 	}
 	searching := !anyHas && !helped && (f.awaiting(now) || f.nextWave(holderLacks))
 	limit := giveUpAfter
-	if helped {
+	switch {
+	case helped && (anyBusy || holderSwamped):
 		limit = helpPatience
-	} else if f.read.Patient {
+	case f.read.Patient && holderSwamped:
+		limit = ridingGiveUpAfter
+	case f.read.Patient:
 		limit = patientGiveUpAfter
-	} else if holderSwamped {
+	case holderSwamped:
 		limit = swampedGiveUpAfter
 	}
-	switch starved := now.Sub(f.search.starvedAt); {
+	switch starved := f.starved(now); {
 	case anyBusy && (f.expectsHelp(now) || f.awaiting(now)), searching && !anyBusy:
 		return nil
 	case anyBusy && (!f.read.Patient || starved > limit):

@@ -40,6 +40,7 @@ type source struct {
 	endpoint rpc.Endpoint
 	demand   *demand
 	wants    func(Ref, int) bool // nil unless the shelf is a cache
+	interest interestInHost
 
 	mu           sync.Mutex
 	refusals     *rate.Limiter
@@ -90,6 +91,13 @@ func (s *source) answer(from identity.Key, body []byte, pull bool) ([]byte, erro
 		o.Status = statusBusy
 		o.Overloaded = q.Patience.duration() >= shedQueue && s.refuse(from)
 	}
+	if s.wants == nil {
+		if o.Wanted = s.interest.spare(length) && !popular && queue < idleQueue; q.Patience == onlyIfSpare && o.Wanted {
+			o.Status = statusOK
+		} else if q.Patience == onlyIfSpare {
+			o.Status = statusBusy
+		}
+	}
 	if o.Hot {
 		o.Peers = s.demand.sharers(q.Ref.ID, from)
 	}
@@ -100,7 +108,7 @@ func (s *source) answer(from identity.Key, body []byte, pull bool) ([]byte, erro
 	head := len(reply)
 	reply = slices.Grow(reply, length)[:head+length]
 	if s.shelf.ReadAt(q.Ref, reply[head:], offset) != nil {
-		return codec.Marshal(offer{Status: statusAbsent}), nil //nolint:nilerr // the reader goes disk
+		return codec.Marshal(offer{Status: statusAbsent}), nil //nolint:nilerr // the reader goes elsewhere
 	}
 	return reply, nil
 }

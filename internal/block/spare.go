@@ -1,0 +1,39 @@
+package block
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	// A host has uplink to spare while it has been asked for less than spareBytes in about the last
+	// spareMemory: a twenty-fifth of a usual line, if it had served every one of those reads itself.
+	spareBytes  = 1 << 20
+	spareMemory = 10 * time.Second
+	// onlyIfSpare is the patience of a pull that a host should refuse unless it has uplink to spare.
+	onlyIfSpare = 0
+)
+
+// interestInHost is how many bytes readers have lately asked a host about. Caches save hosts' uplinks
+// at the price of waiting for the cache's answer, which is worth paying only when hosts are in demand.
+type interestInHost struct {
+	mu    sync.Mutex
+	bytes float64
+	at    time.Time
+}
+
+// spare counts a read, and reports whether the host has uplink to spare for it.
+func (i *interestInHost) spare(length int) bool {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	i.bytes = i.bytes*math.Exp(-float64(time.Since(i.at))/float64(spareMemory)) + float64(length)
+	i.at = time.Now()
+	return i.bytes < spareBytes
+}
+
+// hostsInDemand reports whether a host has lately had no uplink to spare.
+func (c *Client) hostsInDemand() bool {
+	at := c.demandSeen.Load()
+	return at != nil && time.Since(*at) < spareMemory
+}
