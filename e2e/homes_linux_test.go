@@ -43,28 +43,33 @@ ip route add 2001:db8:%[3]d::/64 via 2001:db8::%[3]d
 nsenter --net=%[1]s sh -ec 'ip addr add 2001:db8:%[2]d::10/64 dev eth0 nodad; ip route add default via 2001:db8:%[2]d::1'`
 )
 
-// twoHomes joins two routers by a cable that leads nowhere else, and returns the namespace behind each.
-func twoHomes(t *testing.T, addresses string) (homes [2]string) {
+func needNamespaces(t *testing.T, programs ...string) {
 	if os.Geteuid() != 0 {
 		t.Skip("a network namespace needs root")
 	}
-	for _, program := range []string{"nft", "ip", "nsenter"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skip(err)
-		}
-	}
-	namespace := func() string {
-		ns, err := netem.NewNamespace()
-		coop.Must(t, err)
-		t.Cleanup(ns.Close)
-		return ns.Path()
-	}
-	shell := func(ns, script string) { coop.Run(t, exec.Command("nsenter", "--net="+ns, "sh", "-ec", script)) }
-	routers := [2]string{namespace(), namespace()}
-	shell(routers[0], "ip link add wan type veth peer name wan netns "+routers[1])
+	coop.Need(t, append(programs, "nft", "ip", "nsenter")...)
+}
+
+func namespace(t *testing.T) *netem.Namespace {
+	ns, err := netem.NewNamespace()
+	coop.Must(t, err)
+	t.Cleanup(ns.Close)
+	return ns
+}
+
+func shellIn(t *testing.T, namespace, script string) string {
+	t.Helper()
+	return coop.Run(t, exec.Command("nsenter", "--net="+namespace, "sh", "-ec", script))
+}
+
+// twoHomes joins two routers by a cable that leads nowhere else, and returns the namespace behind each.
+func twoHomes(t *testing.T, addresses string) (homes [2]string) {
+	needNamespaces(t)
+	routers := [2]string{namespace(t).Path(), namespace(t).Path()}
+	shellIn(t, routers[0], "ip link add wan type veth peer name wan netns "+routers[1])
 	for i, router := range routers {
-		homes[i] = namespace()
-		shell(router, fmt.Sprintf(homeRouter+addresses, homes[i], i+1, 2-i))
+		homes[i] = namespace(t).Path()
+		shellIn(t, router, fmt.Sprintf(homeRouter+addresses, homes[i], i+1, 2-i))
 	}
 	return homes
 }
@@ -103,10 +108,13 @@ func TestSwappingTicketsWithNoOpenPort(t *testing.T) {
 }
 
 // moveTo has a machine that is not running use a network namespace, on the default port.
-func (m *machine) moveTo(namespace string) {
+func (m *machine) moveTo(namespace string, changes ...func(*config.Config)) {
 	m.namespace = namespace
 	c, err := config.Load(m.dir)
 	coop.Must(m.t, err)
 	c.Listen = config.Default().Listen
+	for _, change := range changes {
+		change(&c)
+	}
 	coop.Must(m.t, config.Save(m.dir, c))
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/portmap"
 )
 
 // Config describes a node. Only Secret is required.
@@ -33,6 +34,7 @@ type Stats struct {
 	NAT               string            `json:"nat"`             // unknown, open, address-restricted, port-restricted or symmetric
 	Public            netip.AddrPort    `json:"public_endpoint"` // as peers see it
 	Local             netip.AddrPort    `json:"local_endpoint"`
+	Mapping           *portmap.Mapping  `json:"port_mapping,omitempty"` // nil if the router has not been asked; zero if it opens no port
 	Links             int               `json:"links"`
 	Sessions          int               `json:"sessions"`
 	Trees             []TreeStats       `json:"trees"`

@@ -28,6 +28,7 @@ type peerCache struct {
 	Format    int              `json:"format"`
 	Endpoints []netip.AddrPort `json:"endpoints"`
 	NAT       nat.Verdict      `json:"nat"`
+	Mapped    uint16           `json:"mapped_port,omitempty"` // that the home's router forwarded
 }
 
 // Ticket says how to reach this node and its mesh.
@@ -36,7 +37,11 @@ func (n *Node) Ticket() Ticket {
 	defer n.mu.Unlock()
 	l := n.router.Status().Locator
 	t := Ticket{Key: n.key}
-	for _, e := range slices.Concat([]netip.AddrPort{l.Public}, l.Local, []netip.AddrPort{n.conn.LocalAddr()}) {
+	public := []netip.AddrPort{l.Public}
+	if n.mapping != nil { // no neighbour may have confirmed it yet
+		public = append(public, n.mapping.Outside)
+	}
+	for _, e := range slices.Concat(public, l.Local, []netip.AddrPort{n.conn.LocalAddr()}) {
 		if nat.Dialable(e) && !slices.Contains(t.Endpoints, e) {
 			t.Endpoints = append(t.Endpoints, e)
 		}
@@ -65,7 +70,7 @@ func (n *Node) keepInTouch(ctx context.Context) {
 		if !pause(ctx, touchInterval) {
 			return
 		}
-		if cache := n.cache(); cache.NAT != saved.NAT || !slices.Equal(cache.Endpoints, saved.Endpoints) {
+		if cache := n.cache(); cache.NAT != saved.NAT || cache.Mapped != saved.Mapped || !slices.Equal(cache.Endpoints, saved.Endpoints) {
 			saved = cache
 			if err := n.saveCache(cache); err != nil {
 				n.cfg.Log.Warn("cannot save the peer cache", "error", err)
@@ -113,6 +118,9 @@ func (n *Node) cache() peerCache {
 	open, others := n.router.Contacts()
 	l := n.router.Status().Locator
 	cache := peerCache{Format: cacheFormat, Endpoints: slices.Concat(open, others), NAT: nat.Verdict{Public: l.Public, Kind: l.NAT}}
+	if n.mapping != nil {
+		cache.Mapped = n.mapping.Outside.Port()
+	}
 	slices.SortFunc(cache.Endpoints, netip.AddrPort.Compare)
 	return cache
 }

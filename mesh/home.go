@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	// remapInterval renews a port well inside its lease, and finds a new router soon enough.
-	remapInterval = portmap.Lease / 4
+	purposeMapping = "keyroute port mapping v1"
 	// beaconInterval is also how long the group's socket is kept, so that it follows the interfaces.
 	beaconInterval = 30 * time.Second
 	// maxBeacons heard in one interval are followed up.
@@ -33,13 +32,19 @@ func pause(ctx context.Context, d time.Duration) bool {
 }
 
 // mapPort keeps a port open on the home's router, where it allows that.
-func (n *Node) mapPort(ctx context.Context) {
-	for more := true; more; more = pause(ctx, remapInterval) {
-		outside, err := portmap.Open(ctx, n.conn.LocalAddr().Port())
+func (n *Node) mapPort(ctx context.Context, earlier uint16) {
+	nonce := n.cfg.Secret.Sign(purposeMapping, nil) // the same in every run, and no other device can make it
+	err := portmap.Keep(ctx, portmap.Config{Port: n.conn.LocalAddr().Port(), Outside: earlier, Nonce: [12]byte(nonce[:]), Report: func(m portmap.Mapping, err error) {
 		if err != nil {
 			n.cfg.Log.Debug("the router opens no port", "error", err)
 		}
-		n.do(func(time.Duration) { n.router.SetMapped(outside) })
+		n.do(func(time.Duration) {
+			n.mapping = &m
+			n.router.SetMapped(m.Outside)
+		})
+	}})
+	if err != nil {
+		n.cfg.Log.Info("the router's port stays open until its lease ends", "error", err)
 	}
 }
 

@@ -21,11 +21,11 @@ const (
 // Stats reports what the node is doing.
 func (n *Node) Stats() Stats {
 	n.mu.Lock()
-	s, links := n.router.Status(), len(n.router.Neighbours())
+	s, links, mapping := n.router.Status(), len(n.router.Neighbours()), n.mapping
 	n.mu.Unlock()
 	stats := Stats{
 		Key: n.key, Address: n.key.Address(), Routed: s.Routed, NAT: s.Locator.NAT.String(),
-		Public: s.Locator.Public, Local: n.conn.LocalAddr(), Links: links, Sessions: s.Sessions,
+		Public: s.Locator.Public, Local: n.conn.LocalAddr(), Mapping: mapping, Links: links, Sessions: s.Sessions,
 		CoordinateChanges: s.CoordinateChanges, Forwarded: s.Forwarded, Expelled: s.Expelled, RelayedBytes: s.RelayedBytes,
 		StrangerBytes: s.StrangerBytes, Dropped: map[string]uint64{},
 	}

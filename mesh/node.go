@@ -15,6 +15,7 @@ import (
 
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
+	"keyroute.example/keyroute/mesh/portmap"
 	"keyroute.example/keyroute/mesh/router"
 	"keyroute.example/keyroute/mesh/udp"
 )
@@ -42,6 +43,7 @@ type Node struct {
 	timer    *time.Timer
 	armed    time.Duration // when the timer fires
 	closed   bool
+	mapping  *portmap.Mapping // nil until the home's router has been asked
 	linkLost []func(identity.Key)
 	watchers map[*watcher]struct{}
 }
@@ -86,7 +88,7 @@ func Listen(cfg Config) (*Node, error) {
 	})
 	n.running.Go(func() { n.keepInTouch(ctx) })
 	if cfg.PortMapping {
-		n.running.Go(func() { n.mapPort(ctx) })
+		n.running.Go(func() { n.mapPort(ctx, cache.Mapped) })
 	}
 	if cfg.LANDiscovery {
 		n.running.Go(func() { n.discover(ctx) })

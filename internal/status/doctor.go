@@ -27,6 +27,7 @@ func Diagnose(dir string, r Report) []Finding {
 		{"Admission", admission(r.Self)},
 		{"Reachability", reachability(r)},
 		{"NAT", nat(r.Self)},
+		{"Port mapping", mapping(r.Self)},
 		DiagnoseDisk(dir, r.Self.Disk),
 		{"Clock", clock(r)},
 	}
@@ -65,9 +66,32 @@ func nat(self Self) Answer {
 			"Forwarding UDP port %d to this device would open the rest.", self.Mesh.NAT, seen, port)}
 	case "symmetric":
 		return Answer{Notice, fmt.Sprintf("The router picks a new port for each peer, so most transfers go through a relay, which is slower. "+
-			"Turn on UPnP or NAT-PMP in the router, or forward UDP port %d to this device.", port)}
+			"Turn on UPnP, NAT-PMP or PCP in the router, or forward UDP port %d to this device.", port)}
 	}
 	return Answer{Notice, "Not known yet: it takes answers from peers in two other homes."}
+}
+
+func mapping(self Self) Answer {
+	m, seen := self.Mesh.Mapping, self.Mesh.Public
+	switch {
+	case m == nil:
+		return Answer{Good, "The router has not been asked to open a port: `port_mapping` is off, or the node has only just started."}
+	case !m.Outside.IsValid() && self.Mesh.NAT == "open":
+		return Answer{Good, "The router opens no port on request, and none is needed."}
+	case !m.Outside.IsValid():
+		return Answer{Notice, "The router opens no port on request. Turning on UPnP, NAT-PMP or PCP in it would let anyone reach this device."}
+	}
+	forwards := fmt.Sprintf("The router forwards %s to this device, by %s", m.Outside, m.Protocol)
+	switch {
+	case !seen.IsValid() || seen == m.Outside && self.Mesh.NAT == "open":
+		return Answer{Good, forwards + "."}
+	case seen.Addr().Is6():
+		return Answer{Good, forwards + ". No neighbour uses IPv4 yet."}
+	case seen.Addr() != m.Outside.Addr():
+		return Answer{Notice, fmt.Sprintf("%s, but peers see %s, so a second NAT is in the way. If that is another router of yours, "+
+			"put one of the two in bridge mode. If it is your provider's, ask for a public address.", forwards, seen.Addr())}
+	}
+	return Answer{Notice, forwards + ", but peers do not get in by it. Check that no firewall blocks that port."}
 }
 
 // DiagnoseDisk checks the disk under a node's directory. offer is nil unless the node is a running host.

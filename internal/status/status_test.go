@@ -13,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/portmap"
 )
 
 func says(t *testing.T, got Answer, level Level, text string) {
@@ -87,6 +88,15 @@ func TestDoctor(t *testing.T) {
 	self := Self{Mesh: mesh.Stats{NAT: "symmetric", Local: netip.MustParseAddrPort("0.0.0.0:7475")}}
 	says(t, nat(self), Notice, "forward UDP port 7475")
 	says(t, reachability(Report{Self: self}), Trouble, "No other node answers")
+	says(t, mapping(self), Good, "has not been asked")
+	self.Mesh.Mapping, self.Mesh.Public = &portmap.Mapping{}, netip.MustParseAddrPort("192.0.2.7:50000")
+	says(t, mapping(self), Notice, "Turning on UPnP")
+	self.Mesh.Mapping = &portmap.Mapping{Protocol: "PCP", Outside: netip.MustParseAddrPort("100.64.0.9:7475")}
+	says(t, mapping(self), Notice, "a second NAT")
+	self.Mesh.Mapping.Outside = netip.MustParseAddrPort("192.0.2.7:7475")
+	says(t, mapping(self), Notice, "peers do not get in")
+	self.Mesh.NAT, self.Mesh.Public = "open", self.Mesh.Mapping.Outside
+	says(t, mapping(self), Good, "forwards 192.0.2.7:7475 to this device, by PCP")
 }
 
 func TestFind(t *testing.T) {

@@ -1,80 +1,101 @@
-// Package portmap asks a home's router to forward a UDP port, by NAT-PMP or else by UPnP.
+// Package portmap has a home's router forward a UDP port, by PCP, NAT-PMP or UPnP.
 package portmap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/netip"
 	"time"
-
-	"github.com/huin/goupnp/dcps/internetgateway2"
-	"github.com/jackpal/gateway"
-	natpmp "github.com/jackpal/go-nat-pmp"
 )
 
 const (
-	// Lease is how long a mapping is asked for. One that is not renewed lapses by itself.
-	Lease = 20 * time.Minute
-
-	pmpTimeout  = time.Second
-	upnpTimeout = 8 * time.Second
-	// upnpPorts are tried in turn, since a sibling laptop may hold the first.
-	upnpPorts = 16
+	// lease is how long a mapping is asked for, and so how long one outlives a crash or a closed lid.
+	lease = 20 * time.Minute
+	// renewInterval is far below the lease, because it also bounds how long the port stays shut after the
+	// router has restarted or the laptop has woken.
+	renewInterval = 30 * time.Second
+	// A router that opens nothing is asked again after firstRetry, since at boot the network may not be up
+	// yet, and then ever more seldom.
+	firstRetry = 2 * time.Second
+	maxRetry   = 5 * time.Minute
+	// A mapping is believed until the retries are this far apart, so a few lost packets do not withdraw it.
+	doubtRetry = 8 * time.Second
+	// answerWait is ample for a router on the same network. It also bounds the delay of an exit.
+	answerWait = time.Second
 )
 
-// Open asks for a port to be forwarded, or renews it, and returns the endpoint outside.
-func Open(ctx context.Context, port uint16) (netip.AddrPort, error) {
-	outside, pmpErr := byPMP(port)
-	if pmpErr == nil {
-		return outside, nil
-	}
-	outside, upnpErr := byUPnP(ctx, port)
-	if upnpErr != nil {
-		return outside, fmt.Errorf("NAT-PMP: %w; UPnP: %w", pmpErr, upnpErr)
-	}
-	return outside, nil
+// Mapping is a forwarded port. The zero value is none.
+type Mapping struct {
+	Protocol string         `json:"protocol"` // PCP, NAT-PMP or UPnP
+	Outside  netip.AddrPort `json:"outside"`  // by the router's word
 }
 
-func byPMP(port uint16) (outside netip.AddrPort, err error) {
-	router, err := gateway.DiscoverGateway()
-	if err != nil {
-		return outside, err
-	}
-	client := natpmp.NewClientWithTimeout(router, pmpTimeout)
-	address, err := client.GetExternalAddress()
-	if err != nil {
-		return outside, err
-	}
-	mapping, err := client.AddPortMappingWithDuration("udp", int(port), int(port), Lease)
-	if err != nil {
-		return outside, err
-	}
-	return netip.AddrPortFrom(netip.AddrFrom4(address.ExternalIPAddress), mapping.MappedExternalPort), nil
+// Config describes the port to forward.
+type Config struct {
+	Port uint16
+	// Outside is the port to ask for, if not Port. An earlier run's keeps the address that peers remember.
+	Outside uint16
+	// Nonce proves to a PCP router who owns the mapping. A node that comes back from a crash with another
+	// cannot renew or remove it.
+	Nonce [12]byte
+	// Report is told the outcome of each attempt, and the mapping to believe after it.
+	Report func(Mapping, error)
 }
 
-func byUPnP(ctx context.Context, port uint16) (outside netip.AddrPort, err error) {
-	ctx, cancel := context.WithTimeout(ctx, upnpTimeout)
-	defer cancel()
-	// Routers of version 2 answer a search for version 1.
-	routers, _, err := internetgateway2.NewWANIPConnection1ClientsCtx(ctx)
-	if err != nil || len(routers) == 0 {
-		return outside, errors.Join(errors.New("no router answers"), err)
-	}
-	router := routers[0]
-	text, err := router.GetExternalIPAddressCtx(ctx)
-	if err != nil {
-		return outside, err
-	}
-	address, err := netip.ParseAddr(text)
-	if err != nil {
-		return outside, err
-	}
-	for i := range uint16(upnpPorts) {
-		err = router.AddPortMappingCtx(ctx, "", port+i, "UDP", port, router.LocalAddr().String(), true, "Keyroute", uint32(Lease.Seconds()))
+type protocol interface {
+	fmt.Stringer
+	// open makes or renews the mapping, at the wanted outside port if it can, and says how long it lasts.
+	open(ctx context.Context, want uint16) (netip.AddrPort, time.Duration, error)
+	// remove undoes the last open.
+	remove(ctx context.Context) error
+}
+
+// Keep holds the port open until ctx ends, and then removes the mapping.
+func Keep(ctx context.Context, cfg Config) error {
+	return keep(ctx, cfg, &pcp{port: cfg.Port, nonce: cfg.Nonce}, pmp{port: cfg.Port}, &upnp{port: cfg.Port})
+}
+
+func keep(ctx context.Context, cfg Config, protocols ...protocol) error {
+	var mapping Mapping
+	for want, retry := cmp.Or(cfg.Outside, cfg.Port), firstRetry; ctx.Err() == nil; {
+		wait := retry
+		outside, life, err := openAny(ctx, protocols, want)
 		if err == nil {
-			return netip.AddrPortFrom(address, port+i), nil
+			mapping, want = Mapping{protocols[0].String(), outside}, outside.Port()
+			wait, retry = min(max(life/2, firstRetry), renewInterval), firstRetry
+		} else if retry = min(2*retry, maxRetry); wait >= doubtRetry {
+			mapping = Mapping{}
+		}
+		cfg.Report(mapping, err)
+		select {
+		case <-ctx.Done():
+		case <-time.After(wait):
 		}
 	}
-	return outside, err
+	if mapping == (Mapping{}) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), answerWait)
+	defer cancel()
+	return protocols[0].remove(ctx)
+}
+
+// openAny tries the protocols in turn, and moves the one that works to the front.
+func openAny(ctx context.Context, protocols []protocol, want uint16) (_ netip.AddrPort, _ time.Duration, failures error) {
+	for i, p := range protocols {
+		outside, life, err := p.open(ctx, want)
+		if err == nil && (!outside.Addr().IsGlobalUnicast() || outside.Port() == 0) {
+			err = fmt.Errorf("the router names %s, so its line may be down", outside)
+		}
+		if err == nil {
+			protocols[0], protocols[i] = p, protocols[0]
+			return outside, life, nil
+		}
+		if failures = errors.Join(failures, fmt.Errorf("%s: %w", p, err)); ctx.Err() != nil {
+			break
+		}
+	}
+	return netip.AddrPort{}, 0, failures
 }

@@ -1,0 +1,115 @@
+package portmap
+
+import (
+	"context"
+	"errors"
+	"net/netip"
+	"time"
+
+	"github.com/huin/goupnp"
+	igd "github.com/huin/goupnp/dcps/internetgateway2"
+	"github.com/huin/goupnp/soap"
+)
+
+const (
+	// upnpWait covers a search, which takes 2 s, and a slow router's answers.
+	upnpWait = 8 * time.Second
+	// upnpPorts are tried in turn, since a sibling laptop may hold the first.
+	upnpPorts = 16
+	// Routers of version 2 answer a search for version 1.
+	upnpRouter = "urn:schemas-upnp-org:device:InternetGatewayDevice:1"
+	// upnpOnlyPermanent is the fault of a router that has no leases.
+	upnpOnlyPermanent = 725
+)
+
+// connection is a router's line. Three services have these same actions.
+type connection interface {
+	GetExternalIPAddressCtx(context.Context) (string, error)
+	AddPortMappingCtx(_ context.Context, from string, outside uint16, proto string, inside uint16, to string, on bool, name string, lease uint32) error
+	DeletePortMappingCtx(_ context.Context, from string, outside uint16, proto string) error
+}
+
+// upnp speaks to a UPnP internet gateway device.
+type upnp struct {
+	port    uint16
+	line    connection // of the last mapping
+	local   string     // this machine's address towards it
+	outside uint16
+}
+
+func (*upnp) String() string { return "UPnP" }
+
+func (u *upnp) open(ctx context.Context, want uint16) (netip.AddrPort, time.Duration, error) {
+	if u.line != nil {
+		if outside, err := u.add(ctx, u.line, u.local, want); err == nil {
+			return outside, lease, nil
+		}
+	}
+	// A router that has restarted may listen on another port, so it is searched for afresh.
+	search, cancel := context.WithTimeout(ctx, upnpWait)
+	defer cancel()
+	devices, err := goupnp.DiscoverDevicesCtx(search, upnpRouter)
+	if err == nil {
+		err = errors.New("no router answers")
+	}
+	for _, device := range devices {
+		for _, line := range connections(device) {
+			var outside netip.AddrPort
+			if outside, err = u.add(search, line, device.LocalAddr.String(), want); err == nil {
+				return outside, lease, nil
+			}
+		}
+	}
+	return netip.AddrPort{}, 0, err
+}
+
+// connections lists a router's lines. It has few of the services, so the lack of one is no error.
+func connections(device goupnp.MaybeRootDevice) (lines []connection) {
+	if device.Err != nil {
+		return nil
+	}
+	ip2, _ := igd.NewWANIPConnection2ClientsFromRootDevice(device.Root, device.Location)
+	ip1, _ := igd.NewWANIPConnection1ClientsFromRootDevice(device.Root, device.Location)
+	ppp, _ := igd.NewWANPPPConnection1ClientsFromRootDevice(device.Root, device.Location)
+	return appendLines(appendLines(appendLines(lines, ip2), ip1), ppp)
+}
+
+func appendLines[C connection](lines []connection, more []C) []connection {
+	for _, line := range more {
+		lines = append(lines, line)
+	}
+	return lines
+}
+
+func (u *upnp) add(ctx context.Context, line connection, local string, want uint16) (outside netip.AddrPort, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, upnpWait)
+	defer cancel()
+	text, err := line.GetExternalIPAddressCtx(ctx)
+	if err != nil {
+		return outside, err
+	}
+	address, err := netip.ParseAddr(text)
+	if err != nil || address.IsUnspecified() {
+		return outside, errors.New("the router's line is down")
+	}
+	seconds := uint32(lease.Seconds())
+	for range upnpPorts {
+		err = line.AddPortMappingCtx(ctx, "", want, "UDP", u.port, local, true, "Keyroute", seconds)
+		switch fault, refused := errors.AsType[*soap.SOAPFaultError](err); {
+		case err == nil:
+			u.line, u.local, u.outside = line, local, want
+			return netip.AddrPortFrom(address, want), nil
+		case !refused:
+			return outside, err
+		case fault.Detail.UPnPError.Errorcode == upnpOnlyPermanent:
+			seconds = 0
+		default:
+			want = max(want+1, 1024)
+		}
+	}
+	return outside, err
+}
+
+func (u *upnp) remove(ctx context.Context) error {
+	return u.line.DeletePortMappingCtx(ctx, "", u.outside, "UDP")
+}
