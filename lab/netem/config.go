@@ -6,7 +6,7 @@
 // routers deliver only to other devices. The namespaces are kept alive by file
 // descriptors and vanish with the process.
 //
-// The routers carry IPv4 UDP and TCP. Their logic takes the time as an
+// The routers carry UDP and TCP. Their logic takes the time as an
 // argument and does no I/O; network_linux.go connects it to the kernel.
 package netem
 
@@ -45,6 +45,11 @@ type Home struct {
 	Loss       float64       // share of packets lost, in each direction
 	Buffer     time.Duration // depth of each direction's queue
 	MTU        int           // the largest packet that the line carries
+	// IPv6 gives each device a public IPv6 address too, behind a stateful firewall that forgets a flow
+	// after NATTimeout.
+	IPv6 bool
+	// PortMapping has the router open ports on request, by NAT-PMP.
+	PortMapping bool
 	// Ports has one entry per device: the port that a Forwarded home opens to
 	// it, the same inside and outside.
 	Ports []uint16
@@ -85,6 +90,7 @@ const (
 	// Every home uses the same private range, as real ones do: a private
 	// address learnt from another home leads to the wrong laptop.
 	lanBase      = 192<<24 | 168<<16 | 1<<8
+	lanRouter    = lanBase + 1
 	lanFirst     = lanBase + 10
 	lanBroadcast = lanBase + 255
 )
@@ -99,6 +105,22 @@ func (c *Config) homeOf(ip uint32) int {
 		return int(home)
 	}
 	return -1
+}
+
+// destination returns the home that a packet is addressed to, or -1.
+func (c *Config) destination(p packet) int {
+	if p.is6() {
+		return c.device6(p.dst().ip).Home
+	}
+	return c.homeOf(p.dst().ip)
+}
+
+// ownIP is a device's address in the family of a packet.
+func (c *Config) ownIP(id ID, p packet) uint32 {
+	if p.is6() {
+		return aliasOf(id)
+	}
+	return c.localIP(id)
 }
 
 func (c *Config) localIP(id ID) uint32 {
@@ -146,6 +168,9 @@ func (h Home) validate() error {
 	switch h.NAT {
 	case None:
 		most = MaxPublic
+		if h.IPv6 || h.PortMapping {
+			return errors.New("IPv6 and port mapping need a home with a router")
+		}
 	case Forwarded, AddressRestricted, PortRestricted, Symmetric:
 		if h.NATTimeout <= 0 {
 			return errors.New("a NAT needs a timeout")
@@ -158,6 +183,9 @@ func (h Home) validate() error {
 	}
 	if h.MTU < 576 || h.MTU > maxPacket {
 		return fmt.Errorf("MTU %d is not between 576 and %d", h.MTU, maxPacket)
+	}
+	if h.IPv6 && h.MTU < minMTU6 {
+		return fmt.Errorf("MTU %d is below the %d that IPv6 needs", h.MTU, minMTU6)
 	}
 	if h.UpMbit <= 0 || h.DownMbit <= 0 {
 		return errors.New("line rates must be positive")

@@ -93,8 +93,15 @@ const (
 	tunQueue = 2048
 )
 
+// settings are what a device learns from its router.
+type settings struct {
+	addr          netip.Prefix
+	addr6, router netip.Addr // both optional
+	mtu           int
+}
+
 // addTUN gives the namespace its only route, and returns the other end.
-func (ns *Namespace) addTUN(addr netip.Prefix, mtu int) (fd int, err error) {
+func (ns *Namespace) addTUN(s settings) (fd int, err error) {
 	fd = -1
 	err = ns.Do(func() error {
 		if fd, err = unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_CLOEXEC|unix.O_NONBLOCK, 0); err != nil {
@@ -112,7 +119,7 @@ func (ns *Namespace) addTUN(addr netip.Prefix, mtu int) (fd int, err error) {
 		if err := unix.IoctlSetInt(fd, unix.TUNSETOFFLOAD, offloads); err != nil {
 			return fmt.Errorf("UDP segmentation offload, which needs Linux 6.2: %w", err)
 		}
-		return configureTUN(addr, mtu)
+		return configureTUN(s)
 	})
 	if err != nil {
 		_ = unix.Close(fd)
@@ -121,8 +128,12 @@ func (ns *Namespace) addTUN(addr netip.Prefix, mtu int) (fd int, err error) {
 	return fd, nil
 }
 
-func configureTUN(addr netip.Prefix, mtu int) error {
-	if err := os.WriteFile("/proc/sys/net/ipv6/conf/"+tunName+"/disable_ipv6", []byte("1"), 0); err != nil && !os.IsNotExist(err) {
+func configureTUN(s settings) error {
+	quiet := "disable_ipv6"
+	if s.addr6.IsValid() {
+		quiet = "addr_gen_mode" // no link-local address, and so no search for routers
+	}
+	if err := os.WriteFile("/proc/sys/net/ipv6/conf/"+tunName+"/"+quiet, []byte("1"), 0); err != nil && !os.IsNotExist(err) {
 		return err
 	}
 	// The connections of a killed process would otherwise hold their buffers, and the namespace, for minutes.
@@ -134,22 +145,30 @@ func configureTUN(addr netip.Prefix, mtu int) error {
 		return err
 	}
 	index := link.Attrs().Index
-	local := &net.IPNet{IP: addr.Addr().AsSlice(), Mask: net.CIDRMask(addr.Bits(), 32)}
-	anywhere := &net.IPNet{IP: net.IPv4zero, Mask: net.CIDRMask(0, 32)}
+	local := &net.IPNet{IP: s.addr.Addr().AsSlice(), Mask: net.CIDRMask(s.addr.Bits(), 32)}
+	anywhere := &netlink.Route{LinkIndex: index, Dst: &net.IPNet{IP: net.IPv4zero, Mask: net.CIDRMask(0, 32)}, Scope: netlink.SCOPE_LINK}
+	if s.router.IsValid() {
+		anywhere.Gw, anywhere.Scope = s.router.AsSlice(), netlink.SCOPE_UNIVERSE
+	}
 	noQueue := &netlink.GenericQdisc{QdiscType: "noqueue", QdiscAttrs: netlink.QdiscAttrs{LinkIndex: index, Parent: netlink.HANDLE_ROOT}}
 	for _, step := range []func() error{
-		func() error { return netlink.LinkSetMTU(link, mtu) },
+		func() error { return netlink.LinkSetMTU(link, s.mtu) },
 		func() error { return netlink.LinkSetTxQLen(link, tunQueue) },
 		func() error { return netlink.QdiscReplace(noQueue) },
 		func() error { return netlink.AddrAdd(link, &netlink.Addr{IPNet: local}) },
 		func() error { return netlink.LinkSetUp(link) },
-		func() error {
-			return netlink.RouteAdd(&netlink.Route{LinkIndex: index, Dst: anywhere, Scope: netlink.SCOPE_LINK})
-		},
+		func() error { return netlink.RouteAdd(anywhere) },
 	} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
-	return nil
+	if !s.addr6.IsValid() {
+		return nil
+	}
+	local6 := &net.IPNet{IP: s.addr6.AsSlice(), Mask: net.CIDRMask(64, 128)}
+	if err := netlink.AddrAdd(link, &netlink.Addr{IPNet: local6, Flags: unix.IFA_F_NODAD}); err != nil {
+		return err
+	}
+	return netlink.RouteAdd(&netlink.Route{LinkIndex: index, Dst: &net.IPNet{IP: net.IPv6zero, Mask: net.CIDRMask(0, 128)}})
 }

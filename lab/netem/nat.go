@@ -16,6 +16,7 @@ type nat struct {
 	timeout  time.Duration
 	rng      *rand.Rand
 	forwards map[uint16]endpoint
+	leases   map[uint16]lease
 	inside   map[mappingKey]*mapping
 	outside  map[portKey]*mapping
 }
@@ -41,6 +42,7 @@ func newNAT(h Home, rng *rand.Rand) *nat {
 	n := &nat{
 		kind: h.NAT, timeout: h.NATTimeout, rng: rng,
 		forwards: map[uint16]endpoint{},
+		leases:   map[uint16]lease{},
 		inside:   map[mappingKey]*mapping{},
 		outside:  map[portKey]*mapping{},
 	}
@@ -62,7 +64,7 @@ func (n *nat) flow(remote endpoint) endpoint {
 // outbound returns the public port of a packet from local to remote. It
 // fails when the table is full.
 func (n *nat) outbound(now time.Duration, proto byte, local, remote endpoint) (uint16, bool) {
-	if n.forwards[local.port] == local {
+	if to, open := n.opened(now, local.port); open && to == local {
 		return local.port, true
 	}
 	key := mappingKey{proto: proto, local: local}
@@ -75,7 +77,7 @@ func (n *nat) outbound(now time.Duration, proto byte, local, remote endpoint) (u
 		m = nil
 	}
 	if m == nil {
-		if m = n.add(key); m == nil {
+		if m = n.add(now, key); m == nil {
 			return 0, false
 		}
 	}
@@ -86,7 +88,7 @@ func (n *nat) outbound(now time.Duration, proto byte, local, remote endpoint) (u
 
 // inbound returns the socket that a packet from remote to a public port may reach.
 func (n *nat) inbound(now time.Duration, proto byte, remote endpoint, port uint16) (endpoint, bool) {
-	if local, ok := n.forwards[port]; ok {
+	if local, ok := n.opened(now, port); ok {
 		return local, true
 	}
 	m := n.outside[portKey{proto, port}]
@@ -101,11 +103,11 @@ func (n *nat) inbound(now time.Duration, proto byte, remote endpoint, port uint1
 	return m.key.local, true
 }
 
-func (n *nat) add(key mappingKey) *mapping {
+func (n *nat) add(now time.Duration, key mappingKey) *mapping {
 	const tries = 64 // enough until the table is nine tenths full
 	for range tries {
 		port := portKey{key.proto, uint16(firstMappedPort + n.rng.IntN(1<<16-firstMappedPort))}
-		if _, open := n.forwards[port.port]; open || n.outside[port] != nil {
+		if _, open := n.opened(now, port.port); open || n.outside[port] != nil {
 			continue
 		}
 		m := &mapping{key: key, port: port.port, flows: map[endpoint]time.Duration{}}
@@ -131,6 +133,7 @@ func (n *nat) sweep(now time.Duration) {
 }
 
 func (n *nat) reset() {
+	clear(n.leases)
 	clear(n.inside)
 	clear(n.outside)
 }

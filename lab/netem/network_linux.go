@@ -91,11 +91,18 @@ func (n *Network) plug(id ID) error {
 	if err != nil {
 		return err
 	}
-	bits := 24
-	if n.cfg.Homes[id.Home].NAT == None {
-		bits = 27
+	home := n.cfg.Homes[id.Home]
+	dhcp := settings{addr: netip.PrefixFrom(n.cfg.LocalAddr(id), 24), mtu: home.MTU}
+	if home.NAT == None {
+		dhcp.addr = netip.PrefixFrom(dhcp.addr.Addr(), 27)
 	}
-	tun, err := ns.addTUN(netip.PrefixFrom(n.cfg.LocalAddr(id), bits), n.cfg.Homes[id.Home].MTU)
+	if home.IPv6 {
+		dhcp.addr6 = Addr6(id)
+	}
+	if home.PortMapping {
+		dhcp.router = toAddr(lanRouter)
+	}
+	tun, err := ns.addTUN(dhcp)
 	n.ports[id.Home][id.Device] = port{ns, tun}
 	if err != nil {
 		return err
@@ -169,7 +176,7 @@ func (n *Network) SetLid(id ID, closed bool) {
 	n.withHome(id.Home, func(h *home) { h.devices[id.Device].closed = closed })
 }
 
-// ResetNAT drops a home's mappings and gives it a new public address.
+// ResetNAT drops a home's mappings, leases and flows, and gives it a new public IPv4 address.
 func (n *Network) ResetNAT(index int) { n.withHome(index, (*home).resetNAT) }
 
 // SetCrossTraffic sends other traffic through a home's uplink; zero ends it.
@@ -222,7 +229,7 @@ func (n *Network) Import(frames []byte, shift time.Duration) error {
 			return errors.New("malformed frame")
 		}
 		t.due += shift
-		if t.home = n.cfg.homeOf(t.dst().ip); t.home < 0 || n.owner[t.home] == nil {
+		if t.home = n.cfg.destination(t.packet); t.home < 0 || n.owner[t.home] == nil {
 			return errors.New("frame for a home that is not on this machine")
 		}
 		n.owner[t.home].post(t)

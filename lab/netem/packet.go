@@ -11,6 +11,7 @@ const (
 	protoTCP  = 6
 	protoUDP  = 17
 	ipLen     = 20
+	ip6Len    = 40
 	udpLen    = 8
 	tcpLen    = 20
 
@@ -27,13 +28,13 @@ const (
 
 var be = binary.BigEndian
 
-// endpoint is an IPv4 address and a port.
+// endpoint is an IPv4 address, or the alias of an IPv6 one, and a port.
 type endpoint struct {
 	ip   uint32
 	port uint16
 }
 
-// packet is a checked view of an IPv4 UDP or TCP packet. With segmentation
+// packet is a checked view of a UDP or TCP packet. With segmentation
 // offload it stands for several wire packets that share its headers.
 type packet struct {
 	ip      []byte
@@ -41,18 +42,18 @@ type packet struct {
 	segment int // payload of each wire packet but the last
 }
 
-// parse accepts unfragmented UDP and TCP without IP options. A segment size
-// of zero means one wire packet.
+// parse accepts unfragmented UDP and TCP without IP options or extension
+// headers. A segment size of zero means one wire packet.
 func parse(ip []byte, segment int) (packet, bool) {
-	if len(ip) < ipLen+udpLen || len(ip) > maxPacket || ip[0] != 0x45 || be.Uint16(ip[6:])&0x3fff != 0 {
+	p := packet{ip: ip, segment: segment}
+	if len(ip) < ipLen+udpLen || len(ip) > maxPacket || !p.is6() && (ip[0] != 0x45 || be.Uint16(ip[6:])&0x3fff != 0) {
 		return packet{}, false
 	}
-	p := packet{ip: ip, segment: segment}
-	switch {
-	case ip[9] == protoUDP:
-		p.headers = ipLen + udpLen
-	case ip[9] == protoTCP && len(ip) >= ipLen+tcpLen && ip[ipLen+12]>>4 >= tcpLen/4:
-		p.headers = ipLen + int(ip[ipLen+12]>>4)*4
+	switch at := p.transport(); {
+	case p.proto() == protoUDP:
+		p.headers = at + udpLen
+	case p.proto() == protoTCP && len(ip) >= at+tcpLen && ip[at+12]>>4 >= tcpLen/4:
+		p.headers = at + int(ip[at+12]>>4)*4
 	default:
 		return packet{}, false
 	}
@@ -65,10 +66,38 @@ func parse(ip []byte, segment int) (packet, bool) {
 	return p, true
 }
 
-func (p packet) proto() byte   { return p.ip[9] }
-func (p packet) src() endpoint { return endpoint{be.Uint32(p.ip[12:]), be.Uint16(p.ip[ipLen:])} }
-func (p packet) dst() endpoint { return endpoint{be.Uint32(p.ip[16:]), be.Uint16(p.ip[ipLen+2:])} }
+func (p packet) is6() bool { return p.ip[0]>>4 == 6 }
 
+// transport is where the UDP or TCP header starts.
+func (p packet) transport() int {
+	if p.is6() {
+		return ip6Len
+	}
+	return ipLen
+}
+
+func (p packet) proto() byte {
+	if p.is6() {
+		return p.ip[6]
+	}
+	return p.ip[9]
+}
+
+func (p packet) src() endpoint {
+	if p.is6() {
+		return endpoint{alias(p.ip[8:]), be.Uint16(p.ip[ip6Len:])}
+	}
+	return endpoint{be.Uint32(p.ip[12:]), be.Uint16(p.ip[ipLen:])}
+}
+
+func (p packet) dst() endpoint {
+	if p.is6() {
+		return endpoint{alias(p.ip[24:]), be.Uint16(p.ip[ip6Len+2:])}
+	}
+	return endpoint{be.Uint32(p.ip[16:]), be.Uint16(p.ip[ipLen+2:])}
+}
+
+// setSrc and setDst are for IPv4, as nothing translates IPv6.
 func (p packet) setSrc(e endpoint) {
 	be.PutUint32(p.ip[12:], e.ip)
 	be.PutUint16(p.ip[ipLen:], e.port)
@@ -128,7 +157,7 @@ func (p packet) cut(from, to int) *train {
 	copy(t.ip, p.ip[:p.headers])
 	copy(t.ip[p.headers:], payload)
 	if p.proto() == protoTCP {
-		tcp := t.ip[ipLen:]
+		tcp := t.ip[p.transport():]
 		be.PutUint32(tcp[4:], be.Uint32(tcp[4:])+uint32(from*p.segment))
 		if from > 0 {
 			tcp[13] &^= tcpCWR
@@ -144,27 +173,31 @@ func (p packet) cut(from, to int) *train {
 // transport checksum is declared offloaded, which the kernel accepts for
 // local delivery, so no router ever reads a payload.
 func (t *train) frame() []byte {
-	ip := t.ip
-	be.PutUint16(ip[2:], uint16(len(ip)))
-	be.PutUint16(ip[10:], 0)
-	var sum uint32
-	for i := 0; i < ipLen; i += 2 {
-		sum += uint32(be.Uint16(ip[i:]))
+	ip, at := t.ip, t.transport()
+	if t.is6() {
+		be.PutUint16(ip[4:], uint16(len(ip)-at))
+	} else {
+		be.PutUint16(ip[2:], uint16(len(ip)))
+		be.PutUint16(ip[10:], 0)
+		var sum uint32
+		for i := 0; i < ipLen; i += 2 {
+			sum += uint32(be.Uint16(ip[i:]))
+		}
+		sum = sum>>16 + sum&0xffff
+		be.PutUint16(ip[10:], ^uint16(sum+sum>>16))
 	}
-	sum = sum>>16 + sum&0xffff
-	be.PutUint16(ip[10:], ^uint16(sum+sum>>16))
 
-	gso, checksumAt := byte(vnetGSOTCP), 16
+	gso, checksumAt := byte(vnetGSOTCP), 16 // devices batch TCP over IPv4 only
 	if t.proto() == protoUDP {
 		gso, checksumAt = vnetGSOUDP, 6
-		be.PutUint16(ip[ipLen+4:], uint16(len(ip)-ipLen))
+		be.PutUint16(ip[at+4:], uint16(len(ip)-at))
 	}
 	segment := t.segment
 	if t.count() == 1 {
 		gso, segment = 0, 0
 	}
 	t.buf[0], t.buf[1] = vnetNeedsCsum, gso
-	for i, v := range [...]int{t.headers, segment, ipLen, checksumAt} {
+	for i, v := range [...]int{t.headers, segment, at, checksumAt} {
 		binary.NativeEndian.PutUint16(t.buf[2+2*i:], uint16(v))
 	}
 	return t.buf[:vnetLen+len(ip)]

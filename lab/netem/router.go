@@ -26,6 +26,7 @@ type home struct {
 	index    int
 	devices  []device
 	nat      *nat // nil without NAT
+	firewall firewall
 	resets   int
 	up, down line
 	lastOut  time.Duration // when the latest train left, jitter included
@@ -66,7 +67,7 @@ func (r *router) adopt(index int) {
 		rng: rand.New(rand.NewPCG(r.cfg.Seed, uint64(index))),
 	}
 	if spec.NAT != None {
-		h.nat = newNAT(spec, h.rng)
+		h.nat, h.firewall = newNAT(spec, h.rng), firewall{}
 	}
 	r.homes[index] = h
 }
@@ -81,20 +82,24 @@ func (r *router) send(now time.Duration, from ID, frame []byte) {
 		return
 	}
 	h, dst := r.homes[from.Home], p.dst()
-	to := r.cfg.homeOf(dst.ip)
+	to := r.cfg.destination(p)
 	switch {
 	case h.devices[from.Device].closed:
 		r.drop(dropLid, p)
 	case p.size(0) > h.MTU || to >= 0 && p.size(0) > r.cfg.Homes[to].MTU:
 		r.drop(dropMTU, p)
-	case p.src().ip != r.cfg.localIP(from):
+	case p.src().ip != r.cfg.ownIP(from, p) || p.is6() && !h.IPv6:
 		r.drop(dropSource, p)
-	case to < 0 || to == h.index && h.nat == nil:
+	case h.PortMapping && dst == mapperAddr && p.proto() == protoUDP:
+		r.serveMapping(now, h, from, p)
+	case to < 0 || to == h.index && (h.nat == nil || p.is6()):
 		r.switchLAN(h, from.Device, p)
 	case to == h.index:
 		r.drop(dropHairpin, p)
 	default:
-		if h.nat != nil {
+		if p.is6() {
+			h.firewall.outbound(now, p)
+		} else if h.nat != nil {
 			port, ok := h.nat.outbound(now, p.proto(), p.src(), dst)
 			if !ok {
 				r.drop(dropNAT, p)
@@ -113,7 +118,7 @@ func (r *router) switchLAN(h *home, from int, p packet) {
 	routed := everyone
 	for i := range h.devices {
 		id := ID{h.index, i}
-		if i == from || !everyone && dst != r.cfg.localIP(id) {
+		if i == from || !everyone && dst != r.cfg.ownIP(id, p) {
 			continue
 		}
 		routed = true
@@ -203,6 +208,7 @@ func (h *home) setCrossTraffic(now time.Duration, mbit float64) {
 func (h *home) resetNAT() {
 	if h.nat != nil {
 		h.nat.reset()
+		clear(h.firewall)
 		h.resets++
 	}
 }
@@ -214,6 +220,7 @@ func (r *router) advance(now time.Duration) {
 		r.sweepAt = (r.sweepAt + 1) % len(r.homes)
 		if h := r.homes[r.sweepAt]; h != nil && h.nat != nil {
 			h.nat.sweep(now)
+			h.firewall.sweep(now, h.NATTimeout)
 		}
 	}
 	r.wheel.advance(now, func(t *train) {
@@ -266,6 +273,12 @@ func (r *router) arrive(t *train) {
 // admit translates an incoming packet and returns its device, or -1.
 func (h *home) admit(now time.Duration, p packet) int {
 	dst := p.dst()
+	if p.is6() {
+		if !h.firewall.inbound(now, h.NATTimeout, p) {
+			return -1
+		}
+		return int(byte(dst.ip))
+	}
 	if h.nat == nil {
 		if i := dst.ip - publicIP(h.index, 0); i < uint32(len(h.devices)) {
 			return int(i)

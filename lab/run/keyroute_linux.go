@@ -91,7 +91,7 @@ func (k keyroute) settings(device int) (object, error) {
 	}
 	s := object{
 		"listen": fmt.Sprintf(":%d", k.PublicAddr(device).Port()), "peers": peers, "control": controlAddr,
-		"port_mapping": false, // which ports are open is the workload's to say
+		"port_mapping": k.Plan.Homes[d.Home].PortMapping, // no other home has a router to ask
 		"cache_mb":     int(w.Limits.CacheMB), "clock_offset": config.Duration(d.Skew),
 		"timers": compressed(config.Default().Timers, w.Time.Compression),
 	}

@@ -136,10 +136,10 @@ func (l *Lab) planTopology() error {
 	for i, h := range p.Homes {
 		home := netem.Home{
 			NAT: netem.NAT(h.NAT), NATTimeout: h.NATTimeout, UpMbit: h.UpMbit, DownMbit: h.DownMbit,
-			AccessRTT: h.AccessRTT, Jitter: h.Jitter, Loss: h.Loss, Buffer: h.Buffer, MTU: h.MTU,
+			AccessRTT: h.AccessRTT, Jitter: h.Jitter, Loss: h.Loss, Buffer: h.Buffer, MTU: h.MTU, IPv6: h.IPv6, PortMapping: h.PortMapping,
 		}
 		if l.opts.Garage != "" {
-			home.NAT = netem.None
+			home.NAT, home.IPv6, home.PortMapping = netem.None, false, false
 		}
 		for place, d := range h.Devices {
 			l.ids[d] = netem.ID{Home: i, Device: place}

@@ -40,6 +40,8 @@ type Home struct {
 	Loss             float64 // 0 to 1, each way
 	Buffer           time.Duration
 	MTU              int
+	IPv6             bool // behind a stateful firewall
+	PortMapping      bool // its router opens ports on request
 	Devices          []int
 
 	knownPeers int
@@ -165,6 +167,12 @@ func (p *Plan) dealNATs(homes []Home, hosts bool) {
 	}
 	for i, kind := range shuffled(p.Rand("nat", hosts), deck) {
 		homes[i].NAT = kind
+	}
+	for _, i := range p.Rand("ipv6", hosts).Perm(len(homes))[:round(p.Workload.Network.IPv6*float64(len(homes)))] {
+		homes[i].IPv6 = true
+	}
+	for _, i := range p.Rand("port mapping", hosts).Perm(len(homes))[:round(p.Workload.Network.PortMapping*float64(len(homes)))] {
+		homes[i].PortMapping = true
 	}
 }
 

@@ -103,6 +103,9 @@ type Network struct {
 	MTU        Span            `json:"mtu"`
 	KnownPeers Span            `json:"known_peers"`
 	ClockSkew  Span            `json:"clock_skew_s"`
+	// Shares of homes, drawn apart from each other and from the kinds of NAT.
+	IPv6        float64 `json:"ipv6,omitempty"`
+	PortMapping float64 `json:"port_mapping,omitempty"`
 }
 
 // Dataset is a family of objects.

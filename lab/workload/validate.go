@@ -124,6 +124,9 @@ func (w *Workload) checkNetwork(p *problems) {
 	span := func(name string, s Span, low, high float64) {
 		p.need(low <= s.Min && s.Min <= s.Max && s.Max <= high, "network."+name, "must be from %.12g to %.12g, the lower value first", low, high)
 	}
+	p.between("network.ipv6", n.IPv6, 0, 1)
+	p.between("network.port_mapping", n.PortMapping, 0, 1)
+	p.need(n.IPv6 == 0 || n.MTU.Min >= 1280, "network.mtu", "must be at least 1280 for IPv6")
 	span("nat_timeout_s", n.NATTimeout, 0.1, maxSeconds)
 	span("up_mbit", n.UpMbit, 0.01, 1e5)
 	span("down_mbit", n.DownMbit, 0.01, 1e5)
