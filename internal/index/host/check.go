@@ -106,7 +106,18 @@ func (s *Server) keepChecking(ctx context.Context) {
 	}
 }
 
+// restsEmpty spares most partitions of a small cooperative the cost of assess.
+func (s *Server) restsEmpty(p uint16) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	d := s.duty(p)
+	return !d.announce && s.store.Status(p).Sum.Count == 0 && min(time.Since(d.checked), time.Since(d.began)) < checkEvery*emptySlowdown
+}
+
 func (s *Server) checkNotDue(p uint16) bool {
+	if !s.leaving() && s.restsEmpty(p) {
+		return true
+	}
 	o := s.assess(p)
 	s.mu.Lock()
 	defer s.mu.Unlock()

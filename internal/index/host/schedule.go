@@ -101,7 +101,7 @@ type outlook struct {
 
 // assess sends nothing.
 func (s *Server) assess(p uint16) outlook {
-	o := outlook{Status: s.store.Status(p), present: seat.Reports{}}
+	o := outlook{Status: s.store.Status(p)}
 	s.mu.Lock()
 	o.awake = time.Since(s.duty(p).began)
 	s.mu.Unlock()
@@ -115,6 +115,7 @@ func (s *Server) assess(p uint16) outlook {
 			hosts = append(hosts, host)
 		}
 	}
+	o.candidates, o.present = make([]seat.Candidate, 0, len(hosts)), make(seat.Reports, len(hosts))
 	for i, host := range hosts {
 		b := s.beliefOf(host.Key)
 		settled := i < ideal && !b.steady.IsZero() && time.Since(b.steady) >= s.Generation/settleShare
@@ -208,15 +209,15 @@ func (s *Server) await(p uint16) {
 func (s *Server) keepSeats(ctx context.Context) {
 	var running [urgencies]atomic.Int32
 	var swept time.Time
-	for {
+	for sweeps := uint16(0); ; {
 		now := time.Now()
-		all := s.lookAtAll.Swap(false) || now.Sub(swept) >= checkEvery
-		if all {
-			swept = now
+		all, sweep := s.lookAtAll.Swap(false), now.Sub(swept) >= checkEvery
+		if sweep {
+			swept, sweeps = now, sweeps+1
 		}
 		next := swept.Add(checkEvery)
 		for _, p := range s.held() {
-			u, look := s.due(p, now, all)
+			u, look := s.due(p, now, all || sweep && (sweeps%emptySlowdown == 0 || s.store.Status(p).Sum.Count > 0))
 			if !look.IsZero() && !look.After(now) {
 				if int(running[u].Load()) >= pacing[u].atOnce {
 					continue // the end of one of those wakes this loop

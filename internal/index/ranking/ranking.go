@@ -2,7 +2,6 @@
 package ranking
 
 import (
-	"slices"
 	"sync/atomic"
 
 	"keyroute.example/keyroute/internal/index/seat"
@@ -13,6 +12,9 @@ import (
 // depth is how many homes may hold a partition's seats. With 30% of laptops asleep, fewer than five
 // of them are awake once in 1,500 times, even if each home has one laptop.
 const depth = 15
+
+// usualHomeSize sizes a list of candidates. Large homes rank high more often than small ones.
+const usualHomeSize = 4
 
 // Ranking is safe for concurrent use.
 type Ranking struct {
@@ -51,8 +53,8 @@ func (r *Ranking) Trust(partition uint16) seat.Trust {
 func (r *Ranking) Hosts(partition uint16) (hosts []roster.Device, ideal int) {
 	view := r.roster.Current()
 	ranked := layout.Of(view).Partition(partition, depth)
-	hosts = slices.Clone(ranked)
 	all := view.Hosts()
+	hosts = append(make([]roster.Device, 0, min(len(all), usualHomeSize*len(ranked))), ranked...)
 	for _, first := range ranked {
 		for i := range all {
 			if host := &all[i]; host.Home == first.Home && host.Key != first.Key && !host.Retiring {
