@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh"
@@ -19,6 +21,9 @@ const (
 	confirmWait = 500 * time.Millisecond
 	// batchWait gathers the notices of lids that close together into one packet.
 	batchWait = 25 * time.Millisecond
+	// A partition is news of hundreds of hosts. Past batchBurst batches, one goes every batchGap, and is fuller.
+	batchGap   = 400 * time.Millisecond
+	batchBurst = 4
 	// fanout reaches over 99% of hosts; comparing tables finds the rest.
 	fanout = 5
 	// compareEvery is the mean time between comparisons with a neighbour.
@@ -58,18 +63,22 @@ type Service struct {
 	mu       sync.RWMutex
 	turns    table
 	hosts    map[tag]identity.Key
-	unsent   []notice
+	unsent   table
+	batches  *rate.Limiter
 	leaving  bool
 	watchers []func(identity.Key, bool)
 }
 
 // New registers the service's handlers.
 func New(cfg Config) *Service {
-	s := &Service{Config: cfg, self: tagOf(cfg.Endpoint.Self()), lost: make(chan identity.Key, 64), turns: table{}}
+	s := &Service{
+		Config: cfg, self: tagOf(cfg.Endpoint.Self()), lost: make(chan identity.Key, 64),
+		turns: table{}, unsent: table{}, batches: rate.NewLimiter(rate.Every(batchGap), batchBurst),
+	}
 	cfg.Roster.Watch(s.setHosts)
 	s.setHosts(cfg.Roster.Current())
 	spread.Handle(cfg.Endpoint, func(_ context.Context, _ identity.Key, notices []notice) (struct{}, error) {
-		s.learn(notices, true)
+		s.learn(notices)
 		return struct{}{}, nil
 	})
 	compare.Handle(cfg.Endpoint, func(_ context.Context, _ identity.Key, digest uint64) ([]notice, error) {
@@ -138,7 +147,7 @@ func (s *Service) Leave() {
 	s.leaving = true
 	turn := s.turns[s.self] | 1
 	s.mu.Unlock()
-	s.learn([]notice{{Host: s.self, Turn: turn}}, true)
+	s.learn([]notice{{Host: s.self, Turn: turn}})
 }
 
 // Return undoes Leave.
@@ -147,7 +156,7 @@ func (s *Service) Return() {
 	s.leaving = false
 	turn := s.turns[s.self]
 	s.mu.Unlock()
-	s.learn([]notice{{Host: s.self, Turn: turn}}, true)
+	s.learn([]notice{{Host: s.self, Turn: turn}})
 }
 
 // confirm announces a lost neighbour's sleep if it stays silent while another neighbour answers, so that
@@ -172,7 +181,7 @@ func (s *Service) confirm(ctx context.Context, key identity.Key) bool {
 	if answers(key) || !<-connected {
 		return false
 	}
-	s.learn([]notice{{Host: tagOf(key), Turn: turn + 1}}, true)
+	s.learn([]notice{{Host: tagOf(key), Turn: turn + 1}})
 	return true
 }
 
@@ -186,11 +195,12 @@ func (s *Service) compareOnce(ctx context.Context) bool {
 	digest := s.turns.digest()
 	s.mu.RUnlock()
 	notices, err := compare.Call(ctx, s.Endpoint, rpc.Call{To: hosts[0], Class: pace.Control}, digest)
-	return err == nil && !s.learn(notices, false)
+	return err == nil && !s.learn(notices)
 }
 
-// learn merges notices, passes on the news if asked, and reports whether there was any.
-func (s *Service) learn(notices []notice, passOn bool) bool {
+// learn merges notices, passes on the news, and reports whether there was any. What a comparison brought
+// goes on too: after a partition, that is how each side's hosts soon hear that the other gave them up.
+func (s *Service) learn(notices []notice) bool {
 	type change struct {
 		host   identity.Key
 		asleep bool
@@ -207,10 +217,11 @@ func (s *Service) learn(notices []notice, passOn bool) bool {
 			continue
 		}
 		changes = append(changes, change{host, n.asleep()})
-		if (passOn || refuted) && s.isHost(s.Endpoint.Self()) {
-			if s.unsent = append(s.unsent, n); len(s.unsent) == 1 {
-				time.AfterFunc(batchWait, s.flush)
+		if s.isHost(s.Endpoint.Self()) {
+			if len(s.unsent) == 0 {
+				time.AfterFunc(max(batchWait, s.batches.Reserve().Delay()), s.flush)
 			}
+			s.unsent.merge(n)
 		}
 	}
 	watchers := s.watchers
@@ -225,8 +236,8 @@ func (s *Service) learn(notices []notice, passOn bool) bool {
 
 func (s *Service) flush() {
 	s.mu.Lock()
-	notices := s.unsent
-	s.unsent = nil
+	notices := s.unsent.notices()
+	s.unsent = table{}
 	s.mu.Unlock()
 	hosts, gateways := s.neighbours()
 	for _, to := range append(gateways, hosts[:min(len(hosts), fanout)]...) {
