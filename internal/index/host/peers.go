@@ -45,6 +45,7 @@ func (b belief) absent() bool { return b.silent || b.hinted }
 
 type peer struct {
 	belief
+	key           identity.Key
 	heard, pinged time.Time
 	short, long   time.Duration // what the ping may take, with and without a hint
 	pinging       bool
@@ -57,17 +58,18 @@ type peers struct {
 	presence presence.View
 	tasks    *tasks
 	ping     func(context.Context, identity.Key)
-	changed  func()
+	seated   func(identity.Key) bool // beside this host, in some partition
+	changed  func(identity.Key)
 
 	mu    sync.Mutex
 	table map[identity.Key]*peer
 	lag   atomic.Int64 // the smoothed time that answered pings and checks take
 }
 
-func newPeers(hints presence.View, t *tasks, ping func(context.Context, identity.Key), changed func()) *peers {
-	ps := &peers{presence: hints, tasks: t, ping: ping, changed: changed, table: map[identity.Key]*peer{}}
-	if hints != nil {
-		hints.Watch(ps.hint)
+func newPeers(s *Server) *peers {
+	ps := &peers{presence: s.Presence, tasks: s.tasks, ping: s.ping, seated: s.concerns.seated, changed: s.pokeAbout, table: map[identity.Key]*peer{}}
+	if s.Presence != nil {
+		s.Presence.Watch(ps.hint)
 	}
 	return ps
 }
@@ -78,7 +80,7 @@ func (ps *peers) lock(key identity.Key) *peer {
 	ps.mu.Lock()
 	p := ps.table[key]
 	if p == nil {
-		p = &peer{belief: belief{hinted: asleep}}
+		p = &peer{key: key, belief: belief{hinted: asleep}}
 		p.calls, p.abandon = context.WithCancel(context.Background())
 		ps.table[key] = p
 	}
@@ -117,9 +119,25 @@ func (ps *peers) hint(key identity.Key, asleep bool) {
 	p.hinted, p.steady = asleep, time.Time{}
 	ps.judge(p, false)
 	ps.mu.Unlock()
-	ps.changed()
-	if !asleep {
+	switch {
+	case asleep:
+	case ps.seated(key):
 		ps.doubt(key) // it may have restarted, too
+	default:
+		// Half of all hosts are candidates for some seat here, so the hint has to do for them. A ping
+		// from each to each would take a session for every pair.
+		ps.mu.Lock()
+		p.revive()
+		ps.mu.Unlock()
+	}
+	ps.changed(key)
+}
+
+// revive lets calls go to a peer again. It needs peers.mu.
+func (p *peer) revive() {
+	if p.silent {
+		p.silent = false
+		p.calls, p.abandon = context.WithCancel(context.Background())
 	}
 }
 
@@ -129,17 +147,15 @@ func (ps *peers) heard(key identity.Key, boot seat.Boot, leaving bool) {
 	defer ps.mu.Unlock()
 	was := p.belief
 	p.heard = time.Now()
+	p.revive()
 	p.belief = belief{boot: boot, leaving: leaving, steady: was.steady}
 	if leaving {
 		p.steady = time.Time{}
 	} else if p.steady.IsZero() {
 		p.steady = p.heard
 	}
-	if was.silent {
-		p.calls, p.abandon = context.WithCancel(context.Background())
-	}
 	if p.belief != was {
-		ps.changed()
+		ps.changed(key)
 	}
 }
 
@@ -181,7 +197,7 @@ func (ps *peers) judge(p *peer, ended bool) {
 	if p.pinging && overdue && !p.silent && p.heard.Before(p.pinged) {
 		p.silent, p.steady = true, time.Time{}
 		p.abandon()
-		ps.changed()
+		ps.changed(p.key)
 	}
 }
 

@@ -175,7 +175,14 @@ func (s *Server) beliefOf(key identity.Key) belief {
 	return s.peers.belief(key)
 }
 
-// poke has the scheduler look at every partition, as something has changed about a host.
+// pokeAbout has the scheduler look at the partitions that a change in a host may matter to.
+func (s *Server) pokeAbout(key identity.Key) {
+	if s.concerns.touch(key) {
+		wake.Signal(s.wake)
+	}
+}
+
+// poke has it look at every partition.
 func (s *Server) poke() {
 	s.lookAtAll.Store(true)
 	wake.Signal(s.wake)
@@ -216,8 +223,10 @@ func (s *Server) keepSeats(ctx context.Context) {
 			swept, sweeps = now, sweeps+1
 		}
 		next := swept.Add(checkEvery)
-		for _, p := range s.held() {
-			u, look := s.due(p, now, all || sweep && (sweeps%emptySlowdown == 0 || s.store.Status(p).Sum.Count > 0))
+		held := s.held()
+		touched := s.concerns.take(held)
+		for _, p := range held {
+			u, look := s.due(p, now, all || touched[p] || sweep && (sweeps%emptySlowdown == 0 || s.store.Status(p).Sum.Count > 0))
 			if !look.IsZero() && !look.After(now) {
 				if int(running[u].Load()) >= pacing[u].atOnce {
 					continue // the end of one of those wakes this loop
@@ -259,7 +268,9 @@ func (s *Server) schedule(p uint16, u urgency) (look time.Time, start bool) {
 	s.mu.Lock()
 	s.duty(p).look = time.Time{}
 	s.mu.Unlock()
+	s.concerns.open(p)
 	o := s.assess(p)
+	s.concerns.settle(p, o)
 	for _, key := range o.Config.Keys() {
 		// Seats that come back announce themselves, unless it was the network that failed.
 		if b := s.beliefOf(key); b.absent() && !o.possible || b.hinted && !b.silent && o.turn == 0 && u != empty {

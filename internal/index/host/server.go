@@ -75,6 +75,8 @@ type Server struct {
 	peers   *peers
 	tasks   *tasks
 
+	concerns concerns
+
 	leaveUntil atomic.Pointer[time.Time]
 	lookAtAll  atomic.Bool
 	wake       chan struct{} // something may call for a change
@@ -118,7 +120,7 @@ func New(config Config) (*Server, error) {
 	if err := s.found(); err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	s.peers = newPeers(config.Presence, s.tasks, s.ping, s.poke)
+	s.peers = newPeers(s)
 	config.Roster.Watch(func(roster.View) { s.poke() })
 	s.handleGateways()
 	s.handleSteps()

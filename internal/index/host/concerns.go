@@ -1,0 +1,89 @@
+package host
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// concerns knows which hosts each held partition's plan depends on, so that news of one host costs a
+// look at few partitions, and mostly at none. A network partition brings news of hundreds. The zero
+// value is ready.
+type concerns struct {
+	mu sync.Mutex
+	of map[uint16]*concern
+}
+
+type concern struct {
+	seats   []identity.Key
+	others  []identity.Key
+	anyone  bool // the plan is being made, or lacks seats
+	touched bool
+}
+
+// open precedes an assessment, so that news which comes during it is not lost.
+func (cs *concerns) open(p uint16) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.of == nil {
+		cs.of = map[uint16]*concern{}
+	}
+	if cs.of[p] == nil {
+		cs.of[p] = &concern{}
+	}
+	cs.of[p].anyone = true
+}
+
+// settle follows it. While a plan keeps all of a full set of seats, only they matter, and those that the
+// ranking would rather see there.
+func (cs *concerns) settle(p uint16, o outlook) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	c := cs.of[p]
+	c.seats, c.others, c.anyone = o.Config.Keys(), seat.Config{Seats: o.planned}.Keys(), len(o.planned) < seat.Target
+	for _, candidate := range o.candidates[:min(len(o.candidates), seat.Target)] {
+		c.others = append(c.others, candidate.Key)
+	}
+}
+
+// touch notes news of a host, and reports whether any partition needs a look that did not before.
+func (cs *concerns) touch(key identity.Key) (look bool) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	for _, c := range cs.of {
+		if !c.touched && (c.anyone || slices.Contains(c.seats, key) || slices.Contains(c.others, key)) {
+			c.touched, look = true, true
+		}
+	}
+	return look
+}
+
+// take returns the partitions that have been touched, and forgets those no longer held.
+func (cs *concerns) take(held []uint16) map[uint16]bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	touched := map[uint16]bool{}
+	maps.DeleteFunc(cs.of, func(p uint16, c *concern) bool {
+		if c.touched {
+			touched[p], c.touched = true, false
+		}
+		_, holds := slices.BinarySearch(held, p)
+		return !holds
+	})
+	return touched
+}
+
+// seated reports whether the host has a seat in a partition held here.
+func (cs *concerns) seated(key identity.Key) bool {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	for _, c := range cs.of {
+		if slices.Contains(c.seats, key) {
+			return true
+		}
+	}
+	return false
+}
