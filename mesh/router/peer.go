@@ -12,8 +12,10 @@ import (
 )
 
 const (
-	// An idle session costs 3 KB and no traffic, while a new one costs a handshake.
+	// An idle session costs 2 KB and no traffic, while a new one costs a handshake.
 	idleLife = 30 * time.Minute
+	// restAfter is when an idle session gives up its expanded keys, which take a microsecond to make again.
+	restAfter = 15 * time.Second
 	// sessionLife is how long one pair of keys is used before the next send replaces it.
 	sessionLife = 2 * time.Hour
 	maxGuests   = 512
@@ -131,6 +133,9 @@ func (r *Router) sweep() {
 		if p.previous != nil && r.now-p.keyed > offerLife && p.heard-p.previousUsed > offerLife {
 			r.retire(p, p.previous)
 			p.previous = nil
+		}
+		if p.current != nil && r.now-p.used > restAfter {
+			p.current.Rest()
 		}
 		life := idleLife
 		if p.current == nil || len(r.peers) > maxPeers*3/4 {

@@ -30,24 +30,34 @@ const (
 type Session struct {
 	Local, Remote uint32 // the index on packets to this end, and to the other
 
-	send, receive cipher.AEAD
-	sent          uint32
-	newest        uint32
-	seen          [windowWords]uint64
-	nonce         [12]byte
+	sendKey, receiveKey [32]byte
+	send, receive       cipher.AEAD // nil at rest
+	sent                uint32
+	newest              uint32
+	seen                [windowWords]uint64
+	nonce               [12]byte
 }
 
-func newSession(local, remote uint32, send, receive *noise.CipherState) (s *Session, err error) {
-	s = &Session{Local: local, Remote: remote}
-	if s.send, err = aead(send); err == nil {
-		s.receive, err = aead(receive)
+func newSession(local, remote uint32, send, receive *noise.CipherState) (*Session, error) {
+	s := &Session{Local: local, Remote: remote, sendKey: send.UnsafeKey(), receiveKey: receive.UnsafeKey()}
+	return s, s.expand()
+}
+
+// Rest frees the expanded keys, which are most of a session's memory, until the next packet.
+func (s *Session) Rest() { s.send, s.receive = nil, nil }
+
+func (s *Session) expand() (err error) {
+	if s.receive != nil {
+		return nil
 	}
-	return s, err
+	if s.send, err = aead(s.sendKey); err == nil {
+		s.receive, err = aead(s.receiveKey)
+	}
+	return err
 }
 
 // aead is Noise's own transport cipher, with explicit counters because datagrams get lost.
-func aead(state *noise.CipherState) (cipher.AEAD, error) {
-	key := state.UnsafeKey()
+func aead(key [32]byte) (cipher.AEAD, error) {
 	block, err := aes.NewCipher(key[:])
 	if err != nil {
 		return nil, err
@@ -60,7 +70,7 @@ func Begin(buf []byte) []byte { return buf[:HeaderSize] }
 
 // Seal encrypts a begun packet in place. It returns nil once the counter is used up.
 func (s *Session) Seal(packet []byte) []byte {
-	if s.sent == math.MaxUint32 {
+	if s.sent == math.MaxUint32 || s.expand() != nil {
 		return nil
 	}
 	s.sent++
@@ -84,6 +94,9 @@ func (s *Session) Open(packet []byte) ([]byte, error) {
 	word, bit := &s.seen[n/64%windowWords], uint64(1)<<(n%64)
 	if n <= s.newest && (s.newest-n >= window || *word&bit != 0) {
 		return nil, ErrReplay
+	}
+	if err := s.expand(); err != nil {
+		return nil, err
 	}
 	binary.BigEndian.PutUint32(s.nonce[8:], n)
 	frames, err := s.receive.Open(packet[HeaderSize:HeaderSize], s.nonce[:], packet[HeaderSize:], nil)

@@ -127,3 +127,17 @@ func TestAResponseWithALowOrderKeyDoesNotSpoilTheAttempt(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestARestForgetsNoKeyAndNoPacket(t *testing.T) {
+	a, b := pair(t)
+	first := seal(a, "one")
+	b.Open(bytes.Clone(first))
+	a.Rest()
+	b.Rest()
+	if _, err := b.Open(first); !errors.Is(err, ErrReplay) {
+		t.Error("a replay after a rest:", err)
+	}
+	if frames, err := b.Open(seal(a, "two")); string(frames) != "two" {
+		t.Error(err)
+	}
+}
