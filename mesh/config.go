@@ -39,11 +39,13 @@ type Stats struct {
 	Sessions          int               `json:"sessions"`
 	Trees             []TreeStats       `json:"trees"`
 	CoordinateChanges uint64            `json:"coordinate_changes"`
-	Forwarded         uint64            `json:"forwarded"`      // packets routed for others
-	Expelled          uint64            `json:"expelled"`       // neighbours unlinked because routes through them lost packets
-	RelayedBytes      uint64            `json:"relayed_bytes"`  // bytes relayed for others
-	StrangerBytes     uint64            `json:"stranger_bytes"` // bytes sent to or for unadmitted nodes
-	Dropped           map[string]uint64 `json:"dropped"`        // by reason; "forged_source" counts forged sources
+	Forwarded         uint64            `json:"forwarded"`       // packets routed for others
+	Expelled          uint64            `json:"expelled"`        // neighbours unlinked because routes through them lost packets
+	RelayedBytes      uint64            `json:"relayed_bytes"`   // bytes relayed for others
+	SprayedHoles      uint64            `json:"sprayed_holes"`   // made through this node's symmetric NAT
+	SprayedPackets    uint64            `json:"sprayed_packets"` // sent for holes, at either end
+	StrangerBytes     uint64            `json:"stranger_bytes"`  // bytes sent to or for unadmitted nodes
+	Dropped           map[string]uint64 `json:"dropped"`         // by reason; "forged_source" counts forged sources
 }
 
 // TreeStats is a node's place in one tree.

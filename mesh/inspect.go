@@ -27,7 +27,7 @@ func (n *Node) Stats() Stats {
 		Key: n.key, Address: n.key.Address(), Routed: s.Routed, NAT: s.Locator.NAT.String(),
 		Public: s.Locator.Public, Local: n.conn.LocalAddr(), Mapping: mapping, Links: links, Sessions: s.Sessions,
 		CoordinateChanges: s.CoordinateChanges, Forwarded: s.Forwarded, Expelled: s.Expelled, RelayedBytes: s.RelayedBytes,
-		StrangerBytes: s.StrangerBytes, Dropped: map[string]uint64{},
+		SprayedHoles: s.Holes, SprayedPackets: s.Openers, StrangerBytes: s.StrangerBytes, Dropped: map[string]uint64{},
 	}
 	for _, place := range s.Trees {
 		stats.Trees = append(stats.Trees, TreeStats(place))

@@ -35,10 +35,13 @@ type Node struct {
 	handler atomic.Pointer[func(Datagram)]
 	stop    context.CancelFunc
 	running sync.WaitGroup
+	// receiving lets one socket at a time deliver, so that the handler is never run twice at once.
+	receiving sync.Mutex
 
 	mu       sync.Mutex
 	router   *router.Router
 	out      outbox
+	sockets  sockets
 	clock    clock
 	timer    *time.Timer
 	armed    time.Duration // when the timer fires
@@ -66,9 +69,11 @@ func Listen(cfg Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{cfg: cfg, key: cfg.Secret.Key(), conn: conn, pacer: pace.New(cfg.UplinkLimit), clock: newClock(), watchers: map[*watcher]struct{}{}}
-	n.out = outbox{conn: conn, pacer: n.pacer}
+	n.out = outbox{conn: conn, holes: map[netip.AddrPort]*udp.Conn{}, pacer: n.pacer}
+	n.sockets = sockets{node: n, waiting: map[netip.AddrPort][]*udp.Conn{}}
 	cache := n.loadCache()
 	settings := router.Config{NAT: cache.NAT, Secret: cfg.Secret, Trust: cfg.Trust, Degree: cfg.Degree, Punch: cfg.Punch, Sequence: uint64(max(cfg.Now().UnixMilli(), 0))}
+	settings.Sockets = &n.sockets
 	rand.Read(settings.Seed[:])
 	if n.router, err = router.New(n.now(), settings, &n.out); err != nil {
 		return nil, errors.Join(err, conn.Close())
@@ -109,6 +114,7 @@ func (n *Node) Close() error {
 	was := n.closed
 	n.closed = true
 	n.timer.Stop()
+	n.sockets.close()
 	n.mu.Unlock()
 	if was {
 		return nil
@@ -182,6 +188,8 @@ func (n *Node) do(call func(now time.Duration)) bool {
 func (n *Node) tick() { n.do(n.router.Tick) }
 
 func (n *Node) receive(from netip.AddrPort, packet []byte, arrived time.Time) {
+	n.receiving.Lock()
+	defer n.receiving.Unlock()
 	n.do(func(now time.Duration) {
 		n.router.Receive(now, from, packet)
 		n.out.datagram.Arrived = arrived

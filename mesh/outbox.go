@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -16,6 +17,7 @@ const maxTrain = 60000
 // outbox is the router's environment. It gathers the packets for one endpoint into one write.
 type outbox struct {
 	conn  *udp.Conn
+	holes map[netip.AddrPort]*udp.Conn // endpoints that only another socket reaches
 	pacer *pace.Pacer
 	now   time.Time
 
@@ -44,14 +46,18 @@ func (o *outbox) flush() {
 		return
 	}
 	// A write fails when there is no route, which to a datagram is the same as being lost.
-	if o.conn.Write(o.to, o.packets...) == nil && !nat.Private(o.to) {
-		headers := 20 + 8
-		if o.to.Addr().Is6() {
-			headers = 40 + 8
-		}
-		o.pacer.Charge(o.now, o.class, len(o.buffer)+headers*len(o.packets))
+	if cmp.Or(o.holes[o.to], o.conn).Write(o.to, o.packets...) == nil && !nat.Private(o.to) {
+		o.pacer.Charge(o.now, o.class, len(o.buffer)+headerSize(o.to)*len(o.packets))
 	}
 	o.buffer, o.packets = o.buffer[:0], o.packets[:0]
+}
+
+// headerSize is the IP and UDP headers of a packet.
+func headerSize(to netip.AddrPort) int {
+	if to.Addr().Is6() {
+		return 40 + 8
+	}
+	return 20 + 8
 }
 
 func (o *outbox) Deliver(d router.Datagram) {

@@ -39,5 +39,7 @@ func (n *Node) collectMesh(out chan<- prometheus.Metric) {
 	emit(counter, "mesh_forwarded_total", "Packets routed for others.", stats.Forwarded, nil)
 	emit(counter, "mesh_expelled_total", "Neighbours unlinked because routes through them lost packets.", stats.Expelled, nil)
 	emit(counter, "mesh_relayed_bytes_total", "Bytes relayed for others.", stats.RelayedBytes, nil)
+	emit(counter, "mesh_sprayed_holes_total", "Holes made through this node's symmetric NAT.", stats.SprayedHoles, nil)
+	emit(counter, "mesh_sprayed_packets_total", "Packets sprayed to make holes.", stats.SprayedPackets, nil)
 	emit(counter, "mesh_stranger_bytes_total", "Bytes sent to or for unadmitted nodes.", stats.StrangerBytes, nil)
 }

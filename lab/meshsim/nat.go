@@ -17,12 +17,12 @@ type natTable struct {
 }
 
 type mappingKey struct {
-	device *Device
+	socket socket
 	remote netip.AddrPort // only in a symmetric NAT
 }
 
 type mapping struct {
-	device *Device
+	socket socket
 	port   uint16
 	used   time.Duration
 	flows  map[netip.AddrPort]time.Duration
@@ -37,17 +37,17 @@ func (h *Home) flow(remote netip.AddrPort) netip.AddrPort {
 	return remote
 }
 
-func (h *Home) outbound(n *Network, d *Device, to netip.AddrPort) netip.AddrPort {
+func (h *Home) outbound(n *Network, s socket, to netip.AddrPort) netip.AddrPort {
 	if h.NAT == nat.Open {
-		return d.Public()
+		return s.device.Public()
 	}
-	key := mappingKey{device: d}
+	key := mappingKey{socket: s}
 	if h.NAT == nat.Symmetric {
 		key.remote = to
 	}
 	m := h.inside[key]
 	if m == nil || n.now-m.used > h.Timeout {
-		m = &mapping{device: d, flows: map[netip.AddrPort]time.Duration{}}
+		m = &mapping{socket: s, flows: map[netip.AddrPort]time.Duration{}}
 		for m.port == 0 || h.outside[m.port] != nil && n.now-h.outside[m.port].used <= h.Timeout {
 			m.port = uint16(firstMappedPort + n.Random.IntN(1<<16-firstMappedPort))
 		}
@@ -57,15 +57,15 @@ func (h *Home) outbound(n *Network, d *Device, to netip.AddrPort) netip.AddrPort
 	return netip.AddrPortFrom(h.address, m.port)
 }
 
-func (h *Home) inbound(now time.Duration, from, to netip.AddrPort) *Device {
+func (h *Home) inbound(now time.Duration, from, to netip.AddrPort) socket {
 	if nat.Private(to) || h.NAT == nat.Open {
 		if i := int(to.Port()) - port; i >= 0 && i < len(h.Devices) && (to == h.Devices[i].Local || to.Addr() == h.address) {
-			return h.Devices[i]
+			return socket{device: h.Devices[i]}
 		}
-		return nil
+		return socket{}
 	}
 	if m := h.outside[to.Port()]; m != nil && now-m.flows[h.flow(from)] <= h.Timeout {
-		return m.device
+		return m.socket
 	}
-	return nil
+	return socket{}
 }

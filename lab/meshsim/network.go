@@ -75,6 +75,7 @@ type Device struct {
 	network *Network
 	frozen  bool
 	armed   time.Duration
+	sprays  map[netip.AddrPort]*spray
 }
 
 // NewNetwork makes an empty network.
@@ -111,7 +112,7 @@ func (n *Network) Renumber(h *Home) {
 func (n *Network) AddDevice(h *Home) *Device {
 	i := len(h.Devices)
 	local := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 168, byte(1 + i>>8), byte(i)}), uint16(port+i))
-	d := &Device{Home: h, Local: local, network: n}
+	d := &Device{Home: h, Local: local, network: n, sprays: map[netip.AddrPort]*spray{}}
 	h.Devices = append(h.Devices, d)
 	return d
 }
@@ -147,6 +148,10 @@ func (d *Device) Rearm() {
 
 // Transmit sends a packet from the device.
 func (d *Device) Transmit(to netip.AddrPort, class pace.Class, packet []byte) {
+	d.transmitFrom(d.socketFor(to), to, class, packet)
+}
+
+func (d *Device) transmitFrom(s socket, to netip.AddrPort, class pace.Class, packet []byte) {
 	n := d.network
 	d.Packets[class]++
 	if n.Tap != nil {
@@ -155,7 +160,7 @@ func (d *Device) Transmit(to netip.AddrPort, class pace.Class, packet []byte) {
 	e := event{at: n.now + lanDelay, sender: d, from: d.Local, to: to, home: d.Home}
 	if !nat.Private(to) {
 		d.Home.Sent[class] += len(packet) + ipOverhead
-		e.from, e.home = d.Home.outbound(n, d, to), n.byAddress[to.Addr()]
+		e.from, e.home = d.Home.outbound(n, s, to), n.byAddress[to.Addr()]
 		if e.home == nil || e.home == d.Home || len(packet)+ipOverhead > min(cmp.Or(d.Home.MTU, 1500), cmp.Or(e.home.MTU, 1500)) || n.Loss > 0 && n.Random.Float64() < n.Loss {
 			return
 		}
@@ -189,8 +194,9 @@ func (n *Network) Run(d time.Duration) {
 }
 
 func (n *Network) arrive(e *event) {
-	d := e.home.inbound(n.now, e.from, e.to)
-	if d == nil || d.frozen || d.Program == nil || n.Blocked != nil && n.Blocked(e.sender, d) {
+	s := e.home.inbound(n.now, e.from, e.to)
+	d := s.device
+	if d == nil || d.frozen || d.Program == nil || n.Blocked != nil && n.Blocked(e.sender, d) || !s.hears(e.from) {
 		return
 	}
 	d.Program.Receive(n.now, e.from, e.packet)

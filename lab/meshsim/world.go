@@ -27,6 +27,7 @@ type Options struct {
 	Degree   int    `json:"degree"`   // zero means the default
 	Trees    int    `json:"trees"`    // zero means the default
 	NAT      bool   `json:"nat"`      // put 85% of homes behind NAT; otherwise all forward ports
+	Hard     bool   `json:"hard"`     // with NAT, put 55% behind symmetric ones and leave 7% open
 	Punch    bool   `json:"punch"`
 	// Quiet sends a hundredth of the probes, to show control traffic without their acknowledgements.
 	Quiet bool `json:"quiet"`
@@ -58,6 +59,8 @@ type Node struct {
 	OnEvent    func(router.Event)
 	// Trust is what the node is started with.
 	Trust trust.Source
+	// Load is the share of its uplink that it finds in use.
+	Load float64
 
 	world    *World
 	contacts []netip.AddrPort
@@ -115,8 +118,12 @@ func NewWorld(o Options) *World {
 	return w
 }
 
-// dealNAT deals kinds in the shares 15, 10, 55 and 20%, evenly enough for a small world.
+// dealNAT deals kinds in the shares 15, 10, 55 and 20%, or those of hard-nats, evenly enough for a small world.
 func (w *World) dealNAT(i uint64) nat.Kind {
+	if w.Options.NAT && w.Options.Hard {
+		kind, _ := slices.BinarySearch([]uint64{7, 10, 45}, 1+(i*41+59)%100)
+		return nat.Open + nat.Kind(kind)
+	}
 	switch slot := (i*7 + 13) % 20; {
 	case !w.Options.NAT || slot < 3:
 		return nat.Open
@@ -202,6 +209,8 @@ func (n *Node) StartWith(cfg router.Config, peers ...netip.AddrPort) {
 		l := n.Router.Status().Locator
 		cfg.NAT = nat.Verdict{Public: l.Public, Kind: l.NAT}
 	}
+	cfg.Sockets = n.Device
+	clear(n.sprays)
 	r, err := router.New(n.world.Now(), cfg, n)
 	if err != nil {
 		panic(err) // the simulation made the key itself
@@ -238,7 +247,7 @@ func (n *Node) Notify(e router.Event) {
 }
 
 // Uplink implements router.Environment.
-func (n *Node) Uplink() (rate, load float64) { return Uplink, 0 }
+func (n *Node) Uplink() (rate, load float64) { return Uplink, n.Load }
 
 // Roots lists the hosts that are the root of some tree in their own eyes.
 func (w *World) Roots() (roots []*Node) {

@@ -59,6 +59,7 @@ type path struct {
 	doorAfter   time.Duration // as a door, it is not tried again before this
 
 	punch punching
+	sprayed
 
 	routedAt time.Duration
 	bypass
@@ -135,6 +136,9 @@ func (r *Router) heardFrom(p *peer, a *arrival) {
 		}
 		p.addr, p.heardDirect, p.holeUntil, p.presumedAt = a.addr, r.now, r.now+p.holeLife(), 0
 		p.punch.until, p.punch.failedUntil = 0, 0
+		if p.spray != nil {
+			r.holeMade(p, a.addr)
+		}
 		if r.now < p.shunUntil {
 			r.probe(p, p.addr)
 		}
@@ -431,6 +435,7 @@ func (r *Router) tendPath(p *peer) {
 		p.owedAt = 0
 	}
 	r.retryPunch(p)
+	r.tendSpray(p)
 }
 
 // Ping asks a node for a Ponged event. Without a session it only starts one, so call it again.

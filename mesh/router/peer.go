@@ -93,6 +93,12 @@ func (r *Router) forget(p *peer) {
 	if p.link != nil {
 		r.dropLink(p)
 	}
+	if p.spray != nil {
+		r.endSpray(p)
+	}
+	if p.hole.IsValid() {
+		r.closeHole(p)
+	}
 	r.endOpening(p)
 	r.expireOffers(p, 0)
 	r.expireLapsed(p, 0)

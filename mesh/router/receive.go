@@ -59,6 +59,7 @@ func (r *Router) onPacket(a *arrival, packet []byte) {
 	case t == wire.PacketSealed:
 		r.onSealed(a, packet)
 	case t == wire.PacketOpener:
+		r.onOpener(a.addr)
 	case t == wire.PacketInit:
 		r.onInit(a, packet)
 	case t == wire.PacketResponse:
@@ -201,6 +202,14 @@ func (r *Router) onPeerFrame(p *peer, a *arrival, t wire.FrameType, body []byte)
 		if m, ok := parse[wire.Punch](r, body); ok && a.kind < link.Direct {
 			r.onPunch(p, m)
 		}
+	case wire.FrameSpray:
+		if m, ok := parse[wire.Spray](r, body); ok && a.kind == link.Relayed {
+			r.onSpray(p, a, m)
+		}
+	case wire.FrameHatches:
+		if m, ok := parse[wire.Hatches](r, body); ok && p.standing.Admitted {
+			p.hatches = *m
+		}
 	default:
 		return false
 	}
@@ -217,6 +226,10 @@ func (r *Router) onNeighbourFrame(p *peer, a *arrival, t wire.FrameType, body []
 	case wire.FrameKeepalive:
 		if m, ok := parse[wire.Keepalive](r, body); ok {
 			r.onKeepalive(p, a, m)
+		}
+	case wire.FrameChallenge:
+		if m, ok := parse[wire.Challenge](r, body); ok {
+			r.onChallenge(p, m)
 		}
 	case wire.FrameFound:
 		if m, ok := parse[wire.Locator](r, body); ok {

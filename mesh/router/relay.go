@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/mesh/link"
+	"keyroute.example/keyroute/mesh/nat"
 	"keyroute.example/keyroute/mesh/pace"
 	"keyroute.example/keyroute/mesh/session"
 	"keyroute.example/keyroute/mesh/wire"
@@ -15,6 +16,8 @@ const (
 	loadMemory  = 2 * time.Second
 	usualLoad   = 0.35
 	loadRefresh = 10 * time.Millisecond
+	// hatchLoad stands in for usualLoad at a hatch: there are many, and each serves a few nodes.
+	hatchLoad = 0.1
 	// A pair changes relay for one that is emptier by switchGain, and only between transfers, since to
 	// a transfer a change looks like loss.
 	switchGain = 0.15
@@ -23,8 +26,8 @@ const (
 	doorRetry = 5 * time.Second
 )
 
-// relayFor picks the relay to p: the one in use, or else the emptiest of its doors. Relays keep no
-// state, as the packets of both ends keep their own mappings open. cold is a door worth opening.
+// relayFor picks the relay to p: the one in use, or else the emptiest of its doors and hatches.
+// Relays keep no state, as the packets of both ends keep their own mappings open. cold is a door worth opening.
 func (r *Router) relayFor(p *peer) (relay *peer, cold *wire.Door) {
 	if !r.cfg.Punch {
 		return nil, nil
@@ -53,10 +56,14 @@ func (r *Router) relayFor(p *peer) (relay *peer, cold *wire.Door) {
 }
 
 func (r *Router) loadOf(relay *peer) float64 {
+	usual := usualLoad
+	if relay.locator != nil && relay.locator.NAT == nat.PortRestricted {
+		usual = hatchLoad
+	}
 	stale := min(float64(r.now-relay.loadAt)/float64(loadMemory), 1)
-	load := float64(relay.load)/wire.FullLoad*(1-stale) + usualLoad*stale
+	load := float64(relay.load)/wire.FullLoad*(1-stale) + usual*stale
 	if relay.standing.Host {
-		load += usualLoad
+		load += usual
 	}
 	return load
 }
@@ -114,7 +121,7 @@ func (r *Router) onRelay(from *peer, t wire.FrameType, body []byte) {
 	case t == wire.FrameRelayed:
 		from.load, from.loadAt = m.Load, r.now
 		if p := r.byID[m.Peer]; p != nil && len(m.Packet) > MaxPayload {
-			p.bulkAt = r.now
+			r.carried(p, len(m.Packet))
 		}
 		r.onPacket(&arrival{kind: link.Relayed, via: from, src: m.Peer, hops: 2}, m.Packet)
 	default:

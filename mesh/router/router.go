@@ -40,6 +40,8 @@ type Config struct {
 	Degree int  // zero means DefaultDegree
 	Trees  int  // zero means wire.MaxTrees; every node of a mesh must agree
 	Punch  bool // open direct and relayed paths
+	// Sockets, if not nil, lets a node behind a symmetric NAT spray holes.
+	Sockets Sockets
 	// LowestKey gives the root to the lowest key. It is there for comparison only.
 	LowestKey bool
 	Seed      [32]byte      // secret, and never used twice: session keys come from it
@@ -125,6 +127,7 @@ type Router struct {
 	contacts contacts
 	limits   limits
 	line     line
+	holes    holes
 	knock    uint64 // nonce of the NAT test
 	counters Counters
 
@@ -188,6 +191,7 @@ func (r *Router) Tick(now time.Duration) {
 		r.tendLinks()
 		r.tendTrees()
 		r.tendNAT()
+		r.tendHoles()
 		r.tendLine()
 		r.tendShedding()
 		r.tendContacts()

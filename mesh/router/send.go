@@ -51,7 +51,7 @@ func (r *Router) Send(now time.Duration, to identity.Key, opts SendOptions, payl
 		return ErrNoRoom
 	}
 	defer r.flush()
-	p.used = r.now
+	p.used, p.sentAt = r.now, r.now
 	opts.Class = min(opts.Class, pace.Classes-1)
 	if opts.Punch && (p.locator == nil || r.punchable(p)) {
 		r.wantBulk(p)
@@ -159,7 +159,8 @@ func (r *Router) emit(p *peer, w way, class pace.Class, packet []byte) {
 		r.transmitTo(p, w.addr, class, packet)
 	case w.kind == link.Relayed:
 		if len(packet) > MaxPayload {
-			p.relay, p.bulkAt = w.relay, r.now
+			p.relay = w.relay
+			r.carried(p, len(packet))
 		}
 		r.sendRelay(w.relay, wire.FrameRelay, wire.Relay{Class: class, Peer: p.id, Packet: packet})
 	case p.lookups >= silentLookups && r.now-p.routedAt < sleeperGap:

@@ -49,6 +49,8 @@ type Counters struct {
 	Expelled          uint64 // neighbours unlinked because routes through them lost packets
 	RelayedBytes      uint64
 	StrangerBytes     uint64
+	Holes             uint64 // made by spraying
+	Openers           uint64 // packets sprayed
 }
 
 // Status is a snapshot of a router.

@@ -1,4 +1,4 @@
-// Package udp is the mesh's one socket. On Linux it moves trains of packets in one system call.
+// Package udp is the mesh's socket. On Linux it moves trains of packets in one system call.
 package udp
 
 import (
@@ -12,6 +12,9 @@ import (
 // socketBuffer holds a few tens of milliseconds of a gigabit LAN, so that a garbage collection or a
 // late wake-up drops nothing. The kernel uses it only while packets wait, and may grant less.
 const socketBuffer = 4 << 20
+
+// awaited is the room that Await has for a packet.
+const awaited = 64
 
 // Conn is a UDP socket. Write may be called from any goroutine, Read from one.
 type Conn struct {
@@ -36,6 +39,22 @@ func Listen(addr string) (*Conn, error) {
 	c := &Conn{conn: conn}
 	c.enableBatching()
 	return c, nil
+}
+
+// Another opens a socket on the same address and any port.
+func (c *Conn) Another() (*Conn, error) {
+	return Listen(netip.AddrPortFrom(c.LocalAddr().Addr(), 0).String())
+}
+
+// Await returns the start of the first packet from one endpoint. Unlike Read it needs no large buffer, so
+// hundreds of sockets can wait at once.
+func (c *Conn) Await(peer netip.AddrPort) ([]byte, error) {
+	buf := make([]byte, awaited)
+	for {
+		if n, from, err := c.conn.ReadFromUDPAddrPort(buf); err != nil || unmap(from) == peer {
+			return buf[:max(n, 0)], err
+		}
+	}
 }
 
 // Handler takes one packet, which it may change and which is valid until it returns. IPv4 addresses

@@ -39,6 +39,10 @@ const (
 	FrameKnock                                   // Knock
 	FrameSize                                    // Size: of this packet, which is a probe
 	FrameSized                                   // Size: of a probe that has arrived
+	FrameSpray                                   // Spray
+	FrameChallenge                               // Challenge
+	FrameHatches                                 // Hatches
+	FrameMoved                                   // Moved
 
 	firstSized = 8
 )
@@ -203,6 +207,11 @@ func (m *Ping) fields(c *coder) {
 	number(c, &m.Mode, 1)
 	number(c, &m.Hops, 1)
 }
+
+// Moved tells a peer that its packets have begun to come from another address.
+type Moved struct{ Seen netip.AddrPort }
+
+func (m *Moved) fields(c *coder) { c.endpoint(&m.Seen) }
 
 // PunchFlags qualify a Punch.
 type PunchFlags uint8

@@ -1,0 +1,22 @@
+package router
+
+import (
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/link"
+	"keyroute.example/keyroute/mesh/wire"
+)
+
+// SendVia sends any frame to a peer through a relay, as a hostile node might. It returns the nonce of
+// the last challenge from that peer, if one has come since the call before.
+func (r *Router) SendVia(to, relay identity.Key, t wire.FrameType, m wire.Message) (challenge uint64) {
+	p := r.peers[to]
+	if p.spray != nil {
+		challenge = p.spray.echo
+	}
+	p.spray = &spraying{hard: true, opened: true, target: p.locator.Public}
+	r.sendFrames(p, way{kind: link.Relayed, relay: r.peers[relay]}, wire.AppendFrame(nil, t, m))
+	return challenge
+}
+
+// The limits on spraying.
+const OpenerRate, OpenerBurst = openerRate, openerBurst

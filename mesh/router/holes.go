@@ -1,0 +1,125 @@
+package router
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/mesh/nat"
+	"keyroute.example/keyroute/mesh/wire"
+)
+
+// A sprayed hole is dear, so it is made only for a pair that relays bulk data, and is then kept open.
+// Its far end is a hatch: a relay to this node for whoever reaches that end directly.
+const (
+	// A pair earns a hole by relaying holeWorth bytes, with no pause above holeIdle. That is four times
+	// what the spraying sends.
+	holeWorth = 64 << 10
+	maxHoles  = wire.MaxHatches
+	// A node that has all its holes gives up the one longest unused for a pair that relays holeOusts.
+	holeOusts = 4 << 20
+	holeIdle  = 10 * time.Minute
+	// A quiet hole is probed from holeQuiet on, and given up when the briefest NATs would have.
+	holeQuiet = 9 * time.Second
+	holeDead  = 15 * time.Second
+	// maxSpraying bounds the attempts that an easy end serves at once.
+	maxSpraying = 2
+	// hatchesGap spaces the news of changed hatches to one peer.
+	hatchesGap = 2 * time.Second
+)
+
+// holes is the sprayed holes of a node.
+type holes struct {
+	kept     []*peer // at the hard end
+	version  uint32  // of kept
+	leading  *peer   // of the last attempt that this node led
+	spraying int
+	spent    float64 // openers, as of spentAt
+	spentAt  time.Duration
+}
+
+// sprayed is what is known of holes to one peer, and of its holes to others.
+type sprayed struct {
+	spray         *spraying
+	sprayAfter    time.Duration
+	sprayFailures int
+	relayed       int            // bytes of bulk data, towards holeWorth
+	hole          netip.AddrPort // that this node keeps a socket for
+	sentAt        time.Duration  // on behalf of the layer above
+
+	hatches     wire.Hatches
+	toldHatches uint32
+	hatchesAt   time.Duration // when it was told
+}
+
+// carried notes bulk data to or from p through a relay.
+func (r *Router) carried(p *peer, size int) {
+	if r.now-p.bulkAt > holeIdle {
+		p.relayed = 0
+	}
+	p.bulkAt, p.relayed = r.now, min(p.relayed+size, holeOusts)
+	h := &r.holes
+	if p.relayed < holeWorth || h.spraying > 0 || r.now < p.sprayAfter || p.hole.IsValid() ||
+		len(h.kept) >= maxHoles && p.relayed < holeOusts || !r.sprayable(p) || r.openers() < spraySockets {
+		return
+	}
+	p.relayed, p.sprayAfter = 0, r.now+sprayRetry<<p.sprayFailures
+	p.sprayFailures = min(p.sprayFailures+1, maxSprayBackoff)
+	r.beginSpray(p, true)
+	h.leading, p.spray.next = p, r.now
+	r.wake(p, r.now) // the caller is using the buffers
+}
+
+// holeMade ends an attempt, now that the peer has been heard directly.
+func (r *Router) holeMade(p *peer, at netip.AddrPort) {
+	s, h := p.spray, &r.holes
+	switch {
+	case s.opened && at == s.target:
+		if len(h.kept) >= maxHoles {
+			r.closeHole(slices.MinFunc(h.kept, func(a, b *peer) int { return cmp.Compare(a.sentAt, b.sentAt) }))
+		}
+		p.hole, p.sentAt, p.sprayFailures, p.sprayAfter = at, r.now, 0, 0
+		h.kept, h.version = append(h.kept, p), h.version+1
+		r.counters.Holes++
+	case s.rounds == 0:
+		return
+	}
+	p.trustDirect()
+	r.endSpray(p)
+}
+
+func (r *Router) closeHole(p *peer) {
+	h := &r.holes
+	r.cfg.Sockets.Release(p.hole)
+	if p.addr == p.hole {
+		p.holeUntil = 0
+	}
+	p.hole = netip.AddrPort{}
+	h.kept, h.version = slices.DeleteFunc(h.kept, func(q *peer) bool { return q == p }), h.version+1
+}
+
+func (r *Router) tendHoles() {
+	for _, p := range slices.Backward(r.holes.kept) {
+		switch quiet := r.now - p.heardDirect; {
+		case quiet > holeDead || r.now-p.sentAt > holeIdle || p.addr != p.hole || r.nat.Kind() != nat.Symmetric || !p.standing.Admitted ||
+			p.locator.Public.Addr() != p.hole.Addr():
+			r.closeHole(p)
+		case quiet > holeQuiet && r.now-p.probedAt > doubtTime:
+			r.probe(p, p.hole)
+		}
+	}
+}
+
+// appendHatches tells a peer that is not reached directly which relays it might use.
+func (r *Router) appendHatches(b []byte, p *peer) []byte {
+	if p.toldHatches == r.holes.version || r.now-p.hatchesAt < hatchesGap || !p.standing.Admitted {
+		return b
+	}
+	p.toldHatches, p.hatchesAt = r.holes.version, r.now
+	hatches := make(wire.Hatches, 0, len(r.holes.kept))
+	for _, q := range r.holes.kept {
+		hatches = append(hatches, q.id)
+	}
+	return wire.AppendFrame(b, wire.FrameHatches, &hatches)
+}

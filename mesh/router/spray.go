@@ -1,0 +1,209 @@
+package router
+
+import (
+	"net/netip"
+	"time"
+
+	"keyroute.example/keyroute/mesh/link"
+	"keyroute.example/keyroute/mesh/nat"
+	"keyroute.example/keyroute/mesh/pace"
+	"keyroute.example/keyroute/mesh/wire"
+)
+
+// A symmetric NAT gives each destination a port that nobody can foresee, and a port-restricted one lets
+// in only ports that it has sent to. So the hard end opens many mappings, and the easy end tries random
+// ports until it hits one of them.
+//
+// Neither end can be turned on a third party. It sprays only for an admitted peer that asks, round by
+// round, and only at an address where the peer has received a nonce from one of the sprayer's own doors.
+const (
+	// One port in 252 is a hit, so four rounds are usual and sprayRounds fail once in sixty.
+	spraySockets = 256
+	roundPorts   = 64
+	sprayRounds  = 16
+	firstPort    = 1024
+	// sprayGap spaces the steps. It is above most round trips, so that few rounds follow the hit.
+	sprayGap = 150 * time.Millisecond
+	// sprayTime allows for the proofs, with a cold door, and all the rounds.
+	sprayTime = 4 * time.Second
+	// A pair tries again after sprayRetry, and after twice as long for each failure in a row.
+	sprayRetry      = 20 * time.Second
+	maxSprayBackoff = 8
+)
+
+// Each opener holds an entry in the home's router until that times out. A home's hosts share this
+// many a second, and this many at once.
+const openerRate, openerBurst = 48, 1536
+
+// Sockets lets a router behind a symmetric NAT open mappings from further sockets. Its methods must not
+// call the router.
+type Sockets interface {
+	// Spray sends a packet to an endpoint from each of n new sockets. The first of them to hear from
+	// there is kept: what it receives goes to the router, and it carries all packets to that endpoint.
+	Spray(to netip.AddrPort, n int, packet []byte)
+	// Release closes the sockets for an endpoint.
+	Release(to netip.AddrPort)
+}
+
+// spraying is one end of an attempt at a hole.
+type spraying struct {
+	hard        bool // this is the symmetric end, which leads
+	until, next time.Duration
+	target      netip.AddrPort // as the peer claims
+	nonce       uint64
+	proved      bool   // the nonce has come back, so the peer does receive at target
+	echo        uint64 // the peer's nonce
+	opened      bool
+	rounds      int
+	turn        int // of the peer's doors
+}
+
+// sprayable reports whether this node can lead an attempt with a peer.
+func (r *Router) sprayable(p *peer) bool {
+	l := p.locator
+	return r.cfg.Sockets != nil && r.nat.Kind() == nat.Symmetric && l != nil && l.NAT == nat.PortRestricted && r.maySpray(p, l.Public)
+}
+
+func (r *Router) maySpray(p *peer, at netip.AddrPort) bool {
+	return r.cfg.Punch && r.standing.Admitted && p.standing.Admitted && !r.view.Flat() && p.ready() && !r.starved() && !r.away &&
+		r.dialable(at) && !nat.Private(at) && at.Addr() != r.nat.Public().Addr()
+}
+
+// openers is how many may be sent now. It is below zero after a long attempt.
+func (r *Router) openers() float64 {
+	h := &r.holes
+	share := 1 / float64(1+len(r.self.siblings))
+	burst := max(openerBurst*share, spraySockets)
+	h.spent = max(h.spent-openerRate*share*(r.now-h.spentAt).Seconds(), 0)
+	h.spentAt = r.now
+	return burst - h.spent
+}
+
+func (r *Router) beginSpray(p *peer, hard bool) {
+	p.spray = &spraying{hard: hard, until: r.now + sprayTime, nonce: r.random.Uint64() | 1, turn: r.random.IntN(wire.MaxDoors)}
+	r.holes.spraying++
+	r.wake(p, p.spray.until)
+}
+
+func (r *Router) endSpray(p *peer) {
+	if s := p.spray; s.opened && p.hole != s.target {
+		r.cfg.Sockets.Release(s.target)
+	}
+	p.spray = nil
+	r.holes.spraying--
+}
+
+func (r *Router) tendSpray(p *peer) {
+	switch s := p.spray; {
+	case s == nil:
+	case r.due(p, s.until):
+		r.endSpray(p)
+	case s.hard && r.due(p, s.next):
+		r.sendSpray(p)
+	}
+}
+
+// sendSpray tells the peer how far this end has come, through a door that can then carry its challenge.
+func (r *Router) sendSpray(p *peer) {
+	s := p.spray
+	m := wire.Spray{From: r.nat.Public(), Echo: s.echo}
+	if s.opened {
+		m.Flags = wire.SprayOpened
+	}
+	if s.hard {
+		s.next = r.now + sprayGap
+		r.wake(p, s.next)
+	}
+	if p.locator == nil {
+		return
+	}
+	s.turn++
+	for i := range p.locator.Doors {
+		door := &p.locator.Doors[(s.turn+i)%len(p.locator.Doors)]
+		if d := r.peers[door.Key]; r.reachable(d) {
+			r.sendFrames(p, way{kind: link.Relayed, relay: d}, wire.AppendFrame(nil, wire.FrameSpray, &m))
+			return
+		} else if door.Key != r.key && (d == nil || r.now >= d.doorAfter) {
+			r.openDoor(door)
+		}
+	}
+}
+
+func (r *Router) onSpray(p *peer, a *arrival, m *wire.Spray) {
+	if p.spray == nil && m.Flags == 0 && m.Echo == 0 && r.nat.Kind() == nat.PortRestricted {
+		if !r.maySpray(p, m.From) || r.holes.spraying >= maxSpraying || r.openers() < spraySockets {
+			r.sendFrames(p, r.wayBack(p, a), wire.AppendFrame(nil, wire.FrameSpray, &wire.Spray{Flags: wire.SprayRefused}))
+			return
+		}
+		r.beginSpray(p, false)
+	}
+	s := p.spray
+	if s == nil {
+		return
+	}
+	if !s.target.IsValid() {
+		s.target = m.From
+	}
+	if m.Flags&wire.SprayRefused != 0 || m.From != s.target || !r.maySpray(p, s.target) {
+		p.sprayAfter, p.sprayFailures = r.now+sprayRetry, max(p.sprayFailures-1, 0)
+		r.endSpray(p)
+		return
+	}
+	if s.proved = s.proved || m.Echo == s.nonce; !s.proved && r.isDoor(a.via) {
+		r.queue(a.via, wire.FrameChallenge, &wire.Challenge{Peer: p.id, Nonce: s.nonce, At: s.target})
+	}
+	switch {
+	case s.hard && s.proved && !s.opened && s.echo != 0:
+		s.opened = true
+		r.spendOpeners(spraySockets)
+		r.cfg.Sockets.Spray(s.target, spraySockets, []byte{byte(wire.PacketOpener)})
+		r.sendSpray(p)
+	case s.hard:
+	case s.proved && m.Flags&wire.SprayOpened != 0:
+		r.sprayRound(s)
+	default:
+		r.sendSpray(p)
+	}
+}
+
+func (r *Router) sprayRound(s *spraying) {
+	if s.rounds >= sprayRounds || r.now < s.next {
+		return
+	}
+	s.rounds, s.next = s.rounds+1, r.now+sprayGap/2
+	r.spendOpeners(roundPorts)
+	for range roundPorts {
+		port := uint16(firstPort + r.random.IntN(1<<16-firstPort))
+		r.transmit(netip.AddrPortFrom(s.target.Addr(), port), pace.Control, []byte{byte(wire.PacketOpener)})
+	}
+}
+
+func (r *Router) spendOpeners(n int) {
+	r.holes.spent += float64(n)
+	r.counters.Openers += uint64(n)
+}
+
+// onChallenge passes a nonce on as a door, or takes one.
+func (r *Router) onChallenge(from *peer, m *wire.Challenge) {
+	p := r.byID[m.Peer]
+	switch {
+	case p == nil || !from.standing.Admitted:
+	case m.At.IsValid():
+		if addr, sure := r.directEndpoint(p); sure && from.link != nil && addr.Addr() == m.At.Addr() {
+			challenge := wire.Challenge{Peer: from.id, Nonce: m.Nonce}
+			r.sendFrames(p, way{kind: link.Direct, addr: addr}, wire.AppendFrame(nil, wire.FrameChallenge, &challenge))
+		}
+	case p.spray != nil && p.spray.echo != m.Nonce:
+		if p.spray.echo = m.Nonce; !p.spray.hard {
+			r.sendSpray(p)
+		}
+	}
+}
+
+// onOpener answers a hit. Only a socket of Spray can have heard it.
+func (r *Router) onOpener(from netip.AddrPort) {
+	if p := r.holes.leading; p != nil && p.spray != nil && p.spray.opened && p.spray.target == from {
+		p.probedAt, p.spray.next = 0, r.now+2*sprayGap
+		r.probe(p, from)
+	}
+}

@@ -1,0 +1,122 @@
+package router_test
+
+import (
+	"cmp"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/lab/meshsim"
+	"keyroute.example/keyroute/mesh/link"
+	"keyroute.example/keyroute/mesh/nat"
+	"keyroute.example/keyroute/mesh/pace"
+	"keyroute.example/keyroute/mesh/router"
+	"keyroute.example/keyroute/mesh/wire"
+)
+
+// homes is a simulated cooperative whose NATs all forget in 15 s.
+type homes struct{ *meshsim.World }
+
+func newHomes(t *testing.T, seed uint64) homes {
+	t.Parallel()
+	w := meshsim.NewWorld(meshsim.Options{Seed: seed, Nodes: 30, Gateways: 40, NAT: true, Punch: true})
+	for _, n := range w.Nodes() {
+		n.Home.Timeout = 15 * time.Second
+	}
+	w.Run(20 * time.Second)
+	return homes{w}
+}
+
+func (w homes) behind(kind nat.Kind) []*meshsim.Node {
+	return slices.DeleteFunc(slices.Clone(w.Gateways), func(n *meshsim.Node) bool { return n.Home.NAT != kind })
+}
+
+// transfer sends so many full packets, lets things settle, and says how a last one arrives.
+func (w homes) transfer(from, to *meshsim.Node, packets int) (via link.Kind) {
+	from.Router.Connect(w.Now(), to.Key)
+	from.Rearm()
+	w.Run(time.Second)
+	for range packets {
+		from.Send(to, router.SendOptions{Class: pace.Live}, make([]byte, router.MaxBulkPayload))
+	}
+	w.Run(4 * time.Second)
+	to.OnDatagram = func(d router.Datagram) { via = d.Via }
+	from.Send(to, router.SendOptions{Class: pace.Live}, []byte("last"))
+	w.Run(200 * time.Millisecond)
+	return via
+}
+
+func openers(n *meshsim.Node) uint64 { return n.Router.Status().Openers }
+
+func TestOnlyBulkDataEarnsASprayedHole(t *testing.T) {
+	w := newHomes(t, 1)
+	hard, easy := w.behind(nat.Symmetric), w.behind(nat.PortRestricted)
+	if via := w.transfer(hard[0], easy[0], 5); via != link.Relayed || openers(hard[0])+openers(easy[0]) > 0 {
+		t.Errorf("after a few packets: %s, with %d and %d openers", via, openers(hard[0]), openers(easy[0]))
+	}
+	if via := w.transfer(hard[0], easy[0], 100); via != link.Direct {
+		t.Errorf("after an upload: %s", via)
+	}
+	if via := w.transfer(easy[1], hard[1], 100); via != link.Direct {
+		t.Errorf("after a download: %s", via)
+	}
+	if w.transfer(hard[2], hard[3], 100); openers(hard[2])+openers(hard[3]) > 0 {
+		t.Error("two symmetric NATs were sprayed at each other")
+	}
+}
+
+func TestSprayedHoleIsKeptUntilIdle(t *testing.T) {
+	w := newHomes(t, 2)
+	hard, easy := w.behind(nat.Symmetric)[0], w.behind(nat.PortRestricted)[0]
+	w.transfer(hard, easy, 100)
+	w.Run(2 * time.Minute)
+	if via, s := w.transfer(easy, hard, 0), hard.Router.Status(); via != link.Direct || s.Holes != 1 {
+		t.Errorf("after two quiet minutes: %s, with %d holes made", via, s.Holes)
+	}
+	w.Run(11 * time.Minute)
+	if via := w.transfer(easy, hard, 0); via != link.Relayed {
+		t.Errorf("after eleven more: %s", via)
+	}
+}
+
+func TestSprayedHoleIsMadeAgainAfterEitherEndMoves(t *testing.T) {
+	w := newHomes(t, 3)
+	hard, easy := w.behind(nat.Symmetric)[0], w.behind(nat.PortRestricted)[0]
+	w.transfer(hard, easy, 100)
+	for _, moved := range []*meshsim.Node{hard, easy} {
+		w.Renumber(moved.Home)
+		w.Run(6 * time.Second)
+		if via := w.transfer(easy, hard, 100); via != link.Direct {
+			t.Errorf("after the %s end has moved: %s", moved.Home.NAT, via)
+		}
+	}
+}
+
+// A hostile member asks for sprays without pause, in every way that it can, and answers every challenge.
+func TestSprayingIsBoundedAndReachesNoThirdParty(t *testing.T) {
+	w := newHomes(t, 5)
+	liar, easy, bystander := w.behind(nat.Symmetric)[0], w.behind(nat.PortRestricted)[0], w.AddDevice(w.AddHome(nat.Open))
+	w.transfer(liar, easy, 0)
+	door := easy.Router.Status().Locator.Doors[0].Key
+	sent := map[netip.Addr]int{}
+	w.Tap = func(_ *meshsim.Device, to netip.AddrPort, _ pace.Class, _ []byte) { sent[to.Addr()]++ }
+	pester := func(from netip.AddrPort, d time.Duration) {
+		var echo uint64
+		for end := w.Now() + d; w.Now() < end; w.Run(20 * time.Millisecond) {
+			liar.Router.Connect(w.Now(), door)
+			for _, m := range []wire.Spray{{From: from}, {From: from, Echo: echo, Flags: wire.SprayOpened}} {
+				echo = cmp.Or(liar.Router.SendVia(easy.Key, door, wire.FrameSpray, &m), echo)
+				w.Run(50 * time.Millisecond)
+			}
+		}
+	}
+	if pester(bystander.Public(), 20*time.Second); sent[bystander.Public().Addr()] > 0 || openers(easy) > 0 {
+		t.Fatalf("%d packets went to the bystander, of %d sprayed", sent[bystander.Public().Addr()], openers(easy))
+	}
+	const minutes = 3
+	pester(liar.Public(), minutes*time.Minute)
+	if n := openers(easy); n < 1000 || n > router.OpenerBurst+minutes*60*router.OpenerRate+1024 {
+		t.Errorf("%d openers in %d minutes", n, minutes)
+	}
+}
