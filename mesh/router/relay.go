@@ -52,6 +52,14 @@ func (r *Router) relayFor(p *peer) (relay *peer, cold *wire.Door) {
 			cold = door
 		}
 	}
+	for i := range p.hatches {
+		h := r.byID[p.hatches[(i+int((r.id^p.id)%wire.MaxHatches))%len(p.hatches)]]
+		if r.reachable(h) && h.standing.Admitted && (h != p.failedRelay || r.now >= p.failedUntil) {
+			if load := r.loadOf(h); relay == nil || load < least {
+				relay, least = h, load
+			}
+		}
+	}
 	return relay, cold
 }
 

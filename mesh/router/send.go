@@ -137,7 +137,7 @@ func (r *Router) appendRiders(b []byte, p *peer, w way) []byte {
 		b = wire.AppendFrame(b, wire.FramePong, &p.owed)
 	}
 	if w.kind < link.Direct {
-		b = r.appendPunch(b, p)
+		b = r.appendHatches(r.appendPunch(b, p), p)
 	}
 	return b
 }

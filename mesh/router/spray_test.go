@@ -93,6 +93,28 @@ func TestSprayedHoleIsMadeAgainAfterEitherEndMoves(t *testing.T) {
 	}
 }
 
+func TestHatchRelaysBetweenSymmetricNATs(t *testing.T) {
+	w := newHomes(t, 4)
+	hard, hatch := w.behind(nat.Symmetric), w.behind(nat.PortRestricted)[0]
+	for _, door := range slices.Concat(w.behind(nat.Open), w.behind(nat.AddressRestricted)) {
+		door.Load = 0.8
+	}
+	w.transfer(hard[0], hatch, 100)
+	w.transfer(hard[1], hatch, 100)
+	w.transfer(hard[1], hard[0], 0)
+	if w.transfer(hard[0], hard[1], 100); hatch.Router.Status().RelayedBytes < 100*router.MaxBulkPayload {
+		t.Errorf("it relayed %d bytes", hatch.Router.Status().RelayedBytes)
+	}
+	hatch.Freeze()
+	for range 3 {
+		hard[0].Router.Suspect(w.Now(), hard[1].Key)
+		w.Run(400 * time.Millisecond)
+	}
+	if via := w.transfer(hard[0], hard[1], 0); via != link.Relayed {
+		t.Errorf("after it has gone to sleep: %s", via)
+	}
+}
+
 // A hostile member asks for sprays without pause, in every way that it can, and answers every challenge.
 func TestSprayingIsBoundedAndReachesNoThirdParty(t *testing.T) {
 	w := newHomes(t, 5)
