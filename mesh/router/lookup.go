@@ -108,6 +108,7 @@ func (r *Router) onLookup(from *peer, m *wire.Lookup) {
 
 // onSelf takes a locator from its owner, whose session vouches for it.
 func (r *Router) onSelf(p *peer, l *wire.Locator) {
+	r.peerMoved(p, l)
 	p.locator = l
 	r.self.dirty = r.self.dirty || p.link != nil
 }

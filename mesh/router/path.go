@@ -134,6 +134,9 @@ func (r *Router) heardFrom(p *peer, a *arrival) {
 		if a.kind == link.Direct && nat.Private(p.addr) && r.now-p.heardDirect < nat.HoleLife && r.now >= p.shunUntil {
 			return // the LAN works, and is better than a router's hairpin
 		}
+		if elsewhere(p.addr, a.addr) && p.standing.Admitted {
+			r.queue(p, wire.FrameMoved, &wire.Moved{Seen: a.addr})
+		}
 		p.addr, p.heardDirect, p.holeUntil, p.presumedAt = a.addr, r.now, r.now+p.holeLife(), 0
 		p.punch.until, p.punch.failedUntil = 0, 0
 		if p.spray != nil {

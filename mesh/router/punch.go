@@ -174,7 +174,10 @@ func (r *Router) tendNAT() {
 				sightings = append(sightings, nat.Sighting{By: p.addr, Seen: l.observed})
 			}
 		}
-		r.nat.Observe(r.now, sightings)
+		was := r.nat.Public()
+		if r.nat.Observe(r.now, r.noticed(sightings)); elsewhere(was, r.nat.Public()) {
+			r.selfMoved()
+		}
 	}
 	if r.nat.Kind() == nat.Symmetric || r.nat.Public().Addr().IsLoopback() {
 		return

@@ -227,6 +227,10 @@ func (r *Router) onNeighbourFrame(p *peer, a *arrival, t wire.FrameType, body []
 		if m, ok := parse[wire.Keepalive](r, body); ok {
 			r.onKeepalive(p, a, m)
 		}
+	case wire.FrameMoved:
+		if m, ok := parse[wire.Moved](r, body); ok {
+			r.onMoved(p, a, m.Seen)
+		}
 	case wire.FrameChallenge:
 		if m, ok := parse[wire.Challenge](r, body); ok {
 			r.onChallenge(p, m)

@@ -128,6 +128,7 @@ type Router struct {
 	limits   limits
 	line     line
 	holes    holes
+	moving   moving
 	knock    uint64 // nonce of the NAT test
 	counters Counters
 
@@ -188,6 +189,7 @@ func (r *Router) Tick(now time.Duration) {
 			r.applyRoster()
 		}
 		r.earnRetries(retryTrickle)
+		r.endRollCall()
 		r.tendLinks()
 		r.tendTrees()
 		r.tendNAT()
@@ -197,6 +199,7 @@ func (r *Router) Tick(now time.Duration) {
 		r.tendContacts()
 		r.seekLinks()
 		r.tendSelf()
+		r.tellMoved()
 		r.warm()
 	}
 	if now >= r.nextSweep {
