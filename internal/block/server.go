@@ -134,7 +134,7 @@ func (s *Server) accepts(view roster.View, member identity.Key, size int, starti
 	if free < footprint(size) {
 		return ErrFull
 	}
-	quota, part := float64(view.Quota()), quotaPart(view, self)
+	quota, part := float64(view.Quota()), quotaPart(view, view.Quota(), self.Weight)
 	overdraft := min(quota-part, float64(self.Capacity/overdraftShare))
 	if starting && float64(taken) >= part || float64(taken+int64(size)) > part+overdraft {
 		return ErrQuota
@@ -189,13 +189,13 @@ func storeHandler(handle func(context.Context, identity.Key, storeRequest, Block
 	}
 }
 
-// copy stores a block that another host passes on. It is held only to a wide multiple of the quota: the
+// copy stores a block that another host passes on. It is held only to a multiple of the quota: the
 // first holder checked that, and a refusal now leaves the block short of copies.
 func (s *Server) copy(_ context.Context, from identity.Key, request storeRequest, b Block) (storeReply, error) {
 	view := s.cfg.Roster.Current()
 	member, ok := view.Owner(b.Writer)
-	if !ok {
-		return storeReply{}, errors.New("the block's writer was never admitted")
+	if writer, _ := view.Device(b.Writer); !ok || writer.IsHost() {
+		return storeReply{}, errors.New("the block's writer was never a member's own device")
 	}
 	self, ok := view.Device(s.cfg.Secret.Key())
 	if !ok || self.Weight == 0 {
@@ -230,8 +230,8 @@ func (s *Server) others(view roster.View, hosts []identity.Key) (kept []identity
 func (s *Server) put(ctx context.Context, from identity.Key, request storeRequest, b Block) (storeReply, error) {
 	view := s.cfg.Roster.Current()
 	member, ok := view.Owner(from)
-	if !ok || from != b.Writer {
-		return storeReply{}, errors.New("only a block's writer may put it")
+	if writer, _ := view.Device(from); !ok || from != b.Writer || writer.IsHost() {
+		return storeReply{}, errors.New("only a block's writer, a member's own device, may put it")
 	}
 	if err := s.accepts(view, member, b.Size, false); err != nil && !s.cfg.Store.has(b.Ref, b.Size) {
 		return storeReply{}, err

@@ -2,15 +2,17 @@ package block
 
 import (
 	"fmt"
+	"time"
 
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// copyMultiple is how many times what a member may upload to a host it may have there through copies. Honest
-// copies come to three times, and more as repair gathers the blocks of lost hosts.
-const copyMultiple = 8
+// What a member may have on a host through copies, in multiples of what it may upload there. An upload starts
+// only if two of its three holders have some of the member's part left, and goes on while one has some overdraft
+// left. So on the average host, honest copies come to at most 1.5 parts and 3 overdrafts.
+const copyParts, copyOverdrafts = 2, 4
 
 // limit is the bytes that blocks may take now. It needs s.mu.
 func (s *Store) limit() int64 {
@@ -20,21 +22,28 @@ func (s *Store) limit() int64 {
 	return max(s.capacity-s.beside(), 0)
 }
 
-// quotaPart is the part of each member's quota that falls to a host.
-func quotaPart(view roster.View, host roster.Device) float64 {
-	return float64(view.Quota()) * min(1, layout.Copies*float64(host.Weight)/float64(layout.Of(view).Weight()))
+// Failing reports whether the disk has just failed a write, as when it is fuller than the space that it offers.
+func (s *Store) Failing() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.failedAt) <= failedWriteMemory
 }
 
-// acceptsCopy keeps the second half of this host's space from a member who is far past the quota.
+// quotaPart is the part of a quota that falls to a host of some weight.
+func quotaPart(view roster.View, quota, weight int64) float64 {
+	return float64(quota) * min(1, layout.Copies*float64(weight)/float64(layout.Of(view).Weight()))
+}
+
+// acceptsCopy refuses more of a member than honest uploads could have brought to the average host.
 //
-// The first half is open to any copy, because quotas shrink as members join, and blocks that were stored
-// within a larger one must still be repaired. The refusal is ErrFull, on which senders turn to the next host.
+// It goes by the member's largest quota, because quotas shrink as others join, and older blocks must still
+// be repaired. The refusal is ErrFull, on which senders turn to the next host.
 func (s *Server) acceptsCopy(view roster.View, self roster.Device, member identity.Key, b Block) error {
-	// The overdraft that counts is that of the holder which took the upload, and it may be larger than this one.
+	// A small host may hold a copy of whatever a larger one took.
 	average := layout.Of(view).Weight() / int64(len(view.Hosts()))
-	allowed := copyMultiple * (quotaPart(view, self) + float64(max(self.Capacity, average)/overdraftShare))
-	free, taken := s.cfg.Store.room(member)
-	if float64(taken) < allowed || free > self.Capacity/2 || s.cfg.Store.has(b.Ref, 0) {
+	_, taken := s.cfg.Store.room(member)
+	over := float64(taken - copyOverdrafts*(max(self.Capacity, average)/overdraftShare))
+	if over < 0 || over < copyParts*quotaPart(view, view.PeakQuota(member), max(self.Weight, average)) || s.cfg.Store.has(b.Ref, 0) {
 		return nil
 	}
 	return fmt.Errorf("%w: the block's writer is far past its quota", ErrFull)

@@ -184,7 +184,10 @@ func (c *Client) permit(ctx context.Context, bucket Bucket, name Name) (*record.
 // holds can still become the current version. A rescued partition has no garbage: it may have lost records
 // that can yet be found, or have been seized, and its blocks must outlast either.
 func (c *Client) Garbage(ctx context.Context, partition uint16, uploads []Upload) ([][16]byte, error) {
-	var garbage [][16]byte
+	var (
+		garbage [][16]byte
+		future  []Upload
+	)
 	for batch := range slices.Chunk(uploads, wire.MaxUploads) {
 		result, err := quorum.Round[[]Upload, [][16]byte]{
 			Method: wire.Unused, Partition: partition, Body: batch, Everyone: true, Unanimous: true,
@@ -206,8 +209,15 @@ func (c *Client) Garbage(ctx context.Context, partition uint16, uploads []Upload
 		for _, upload := range batch {
 			if agree[upload.ID] == len(result.Answers) {
 				garbage = append(garbage, upload.ID)
+			} else if upload.Generation > result.Config.Generation+1 {
+				future = append(future, Upload{ID: upload.ID})
 			}
 		}
 	}
-	return garbage, nil
+	if len(future) == 0 {
+		return garbage, nil
+	}
+	// No honest writer has read such a generation, and it would never expire. It counts as the oldest.
+	unnamed, err := c.Garbage(ctx, partition, future)
+	return append(garbage, unnamed...), err
 }

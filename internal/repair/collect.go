@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"math"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -119,7 +120,13 @@ func (c *collector) visitGroup(ctx context.Context) {
 
 // discard deletes garbage, unless its writer has meanwhile stored it again with a later generation.
 func (c *collector) discard(info block.Info, generation uint64) {
-	if err := c.cfg.Store.DeleteBelow(info.Ref, generation+1); err != nil {
+	var err error
+	if generation == math.MaxUint64 {
+		err = c.cfg.Store.Delete(info.Ref)
+	} else {
+		err = c.cfg.Store.DeleteBelow(info.Ref, generation+1)
+	}
+	if err != nil {
 		c.cfg.Log.Warn("cannot delete garbage", "block", info.Ref, "err", err)
 		return
 	}
@@ -130,12 +137,12 @@ func (c *collector) discard(info block.Info, generation uint64) {
 // garbageIn asks a partition about the uploads of blocks, each at the latest generation among them, and
 // returns those that are garbage with that generation.
 func (s *Service) garbageIn(ctx context.Context, partition uint16, blocks []block.Info) (map[block.UploadID]uint64, error) {
-	if partition >= index.Partitions {
-		return nil, fmt.Errorf("there is no partition %d", partition)
-	}
 	latest := map[block.UploadID]uint64{}
 	for _, info := range blocks {
 		latest[info.ID.Upload] = max(latest[info.ID.Upload], info.Generation)
+	}
+	if partition >= index.Partitions {
+		return latest, nil // no record can name them
 	}
 	uploads := make([]index.Upload, 0, len(latest))
 	for id, generation := range latest {

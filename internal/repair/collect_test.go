@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -102,6 +103,22 @@ func (c indexed) want(homes int, what string, blocks ...block.Block) {
 	if c.Helper(); !c.allIn(homes, blocks) {
 		c.Errorf("%s: in %d homes, want %d", what, c.homes(blocks[0]), homes)
 	}
+}
+
+func TestBlocksThatNoRecordCouldNameAreCollected(t *testing.T) {
+	withIndex(t, func(c indexed) {
+		nowhere := c.newBlock(0)
+		nowhere.ID.Partition = index.Partitions
+		nowhere = c.rewrite(nowhere, c.lookup(1))
+		future, last := c.upload(index.Lookup{Generation: 1000}), c.upload(index.Lookup{Generation: math.MaxUint64})
+		named := c.upload(index.Lookup{Generation: 1000})
+		c.must(c.commit(1, c.lookup(1), named))
+		time.Sleep(collectTime)
+		c.want(0, "a block of no partition", nowhere)
+		c.want(0, "a block of a future generation", future)
+		c.want(0, "a block of the last generation", last)
+		c.want(3, "one that a record names", named)
+	})
 }
 
 func TestSpaceComesBackAndStaysBack(t *testing.T) {

@@ -139,14 +139,14 @@ func (s *Service) serveCompare(ctx context.Context, from identity.Key, request c
 		}
 	}
 	s.court.Sync(ctx, from, request.Verdicts)
-	reply := compareReply{Verdicts: s.court.Digest(), Full: s.stock.full()}
+	reply, full := compareReply{Verdicts: s.court.Digest(), Full: s.stock.refuses(volumes...)}, s.stock.full()
 	if request.Placement != s.cfg.Roster.Current().Placement() {
 		return reply, nil
 	}
 	have := s.stock.summarise(volumes)
 	for _, d := range request.Digests {
 		sum := have[d.Volume].sum
-		if reply.Sums = append(reply.Sums, sum); d.Sum != sum && d.Sum != 0 && !reply.Full {
+		if reply.Sums = append(reply.Sums, sum); d.Sum != sum && d.Sum != 0 && !full {
 			s.fetcher.add(d.Volume, from, request.Liars, false)
 		}
 	}
@@ -165,7 +165,7 @@ func (s *Service) serveList(_ context.Context, _ identity.Key, request listReque
 	if err != nil {
 		return listReply{}, err
 	}
-	reply := listReply{Full: s.stock.full()}
+	reply := listReply{Full: s.stock.refuses(request.Volume)}
 	for i, sum := range rangeSums(held) {
 		if sum != request.Sums[i] {
 			reply.Differ |= 1 << i

@@ -36,7 +36,7 @@ type job struct {
 	plan     *plan   // nil until planned
 
 	pause   time.Duration
-	garbage garbageSet
+	garbage garbageSet // not to be fetched, for that or for its writer's quota
 }
 
 // fetcher brings this host the blocks that it should have. The receiver chooses who sends each block,

@@ -40,6 +40,7 @@ type move struct {
 	placed  []*order
 	local   map[identity.Key]bool // for every source, whether it is in this home and so costs no uplink
 	arrived int
+	skipped int // for their writer's quota
 }
 
 // order is some blocks, all with the same number of copies, that one source is to send.
@@ -78,7 +79,7 @@ func (f *fetcher) carryOut(ctx context.Context, j *job) outcome {
 			}
 		}
 	})
-	if m.arrived == 0 && wanted > 0 && m.current() {
+	if m.arrived+m.skipped == 0 && wanted > 0 && m.current() {
 		return stuck
 	}
 	j.pause = 0
@@ -162,9 +163,7 @@ func (m *move) place(ctx context.Context, o *order) (busy bool) {
 			missing = append(missing, w)
 		}
 	}
-	if reply.Refused && !m.stock.full() { // the disk is fuller than the space that it offers
-		m.stock.noteRefusal()
-	}
+	excess := reply.Refused && m.stock.noteRefusal(m.job.volume)
 
 	m.lock.Lock()
 	defer m.lock.Unlock()
@@ -175,11 +174,15 @@ func (m *move) place(ctx context.Context, o *order) (busy bool) {
 	if err == nil && reply.Busy && time.Since(m.began) < planLife {
 		return true
 	}
-	if err != nil || reply.Refused || reply.Busy {
+	if err != nil || reply.Refused && !excess || reply.Busy {
 		missing = m.wants
 	}
 	for _, w := range missing {
 		w.sources = slices.DeleteFunc(w.sources, func(host identity.Key) bool { return host == o.source })
+		if excess && len(w.sources) == 0 { // left to the next host, or it would head every later plan too
+			m.job.garbage[upload{w.ID.Partition, w.ID.Upload}] = w.Generation
+			m.skipped++
+		}
 	}
 	return false
 }

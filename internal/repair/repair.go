@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"keyroute.example/keyroute/internal/block"
@@ -52,6 +53,7 @@ type Service struct {
 	schedule *schedule
 	fetcher  *fetcher
 	gate     gate
+	refused  *lru.Cache[refusal, time.Time]
 	shedding *shedQueue
 	liars    liars
 	doubts   chan block.Ref
@@ -72,6 +74,7 @@ func Open(cfg Config) *Service {
 		cfg: cfg, self: cfg.Secret.Key(), stock: newStock(cfg.Store, cfg.Log), schedule: newSchedule(),
 		shedding: newShedQueue(), doubts: make(chan block.Ref, maxDoubts),
 	}
+	s.refused, _ = lru.New[refusal, time.Time](refusals) // fails only for a size below one
 	s.fetcher = newFetcher(s)
 	s.meters = newMeters(s)
 	s.court = verdict.Open(verdict.Config{

@@ -22,7 +22,12 @@ const (
 	gatePatience = time.Second
 	// pushes is how many of an order's blocks are on their way at once.
 	pushes = 8
+	// refusalPause is how long a host that refused a block is sent no more of that writer's, which would
+	// cross the line only to be refused too. refusals is how many are remembered.
+	refusalPause, refusals = time.Minute, 256
 )
+
+type refusal struct{ host, writer identity.Key }
 
 // gate lets orders out a few at a time, and none while another's blocks have fewer copies. The pacer
 // sets their speed.
@@ -98,11 +103,16 @@ func (s *Service) serveSend(ctx context.Context, from identity.Key, request send
 		if err != nil {
 			return
 		}
+		if at, _ := s.refused.Get(refusal{from, b.Writer}); time.Since(at) < refusalPause {
+			refused.Store(true)
+			return
+		}
 		switch _, err := s.cfg.Blocks.Push(ctx, from, b, pace.Repair); {
 		case err == nil:
 			sent.Or(1 << slices.Index(request.IDs, id))
 			s.meters.sent.add(int64(b.Size))
 		case errors.Is(err, block.ErrFull):
+			s.refused.Add(refusal{from, b.Writer}, time.Now())
 			refused.Store(true)
 		case errors.Is(err, rpc.ErrUnreachable):
 			cancel()

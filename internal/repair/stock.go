@@ -35,6 +35,7 @@ type stock struct {
 	deleted   map[block.Volume]int // on purpose, since the last census
 	held      []block.Volume       // at the last census, in order
 	refusedAt time.Time
+	excess    map[block.Volume]time.Time // when a block was last refused for its writer's quota
 }
 
 // summary is what a host has of a volume.
@@ -45,7 +46,7 @@ type summary struct {
 }
 
 func newStock(store *block.Store, log *slog.Logger) *stock {
-	return &stock{store: store, log: log, damaged: map[block.Ref]bool{}, deleted: map[block.Volume]int{}}
+	return &stock{store: store, log: log, damaged: map[block.Ref]bool{}, deleted: map[block.Volume]int{}, excess: map[block.Volume]time.Time{}}
 }
 
 func (m summary) with(info block.Info) summary {
@@ -152,10 +153,30 @@ func (k *stock) damage() []block.Ref {
 	return slices.Collect(maps.Keys(k.damaged))
 }
 
-func (k *stock) noteRefusal() {
+// noteRefusal explains a refused block by this host's own state, since the sender may lie. It reports
+// whether other blocks may yet fit.
+func (k *stock) noteRefusal(v block.Volume) (room bool) {
+	if k.full() {
+		return false
+	}
+	failing := k.store.Failing()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.refusedAt = time.Now()
+	if failing {
+		k.refusedAt = time.Now()
+	} else {
+		k.excess[v] = time.Now()
+	}
+	return !failing
+}
+
+// refuses reports whether other hosts should take the blocks that this one lacks of any of the volumes. One
+// member's excess must not make it full: it goes on fetching everybody else's.
+func (k *stock) refuses(volumes ...block.Volume) bool {
+	k.mu.Lock()
+	excess := slices.ContainsFunc(volumes, func(v block.Volume) bool { return time.Since(k.excess[v]) < refusalMemory })
+	k.mu.Unlock()
+	return excess || k.full()
 }
 
 func (k *stock) full() bool {

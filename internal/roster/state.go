@@ -16,9 +16,6 @@ const (
 	// homeWeightCap is the most that a home weighs, in median homes. Disk is only declared, so
 	// without it one home could draw a copy of everything.
 	homeWeightCap = 5
-	// fairShares is how many equal shares of the space one member may fill; most use far less than one.
-	fairShares = 10
-	copies     = 3
 )
 
 // Enrolled is a device that is or was a member's.
@@ -43,6 +40,7 @@ type State struct {
 	gateways        func() []Device // computed on first use, which on a host never comes
 	placement       Hash
 	quota           int64
+	peaks           func() []int64 // see peakQuotas
 }
 
 // fold computes the state. With no charter, nobody is admitted.
@@ -66,7 +64,8 @@ func fold(cooperative Hash, charter *Charter, entries []entry, anchor Hash) *Sta
 	}
 	s.placement = Hash(digest.Sum(nil))
 	members := int64(count(slices.Collect(maps.Keys(s.now.members)), s.now.isMember))
-	s.quota = cmp.Or(charter.Quota, space/max(2, members/fairShares))
+	s.quota = cmp.Or(charter.Quota, fairQuota(space, members))
+	s.peaks = sync.OnceValue(s.peakQuotas)
 	return s
 }
 

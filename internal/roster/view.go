@@ -48,6 +48,8 @@ type View interface {
 	FoundingHosts() []Device
 	// Quota is the most object bytes that one member may store, counting one copy.
 	Quota() int64
+	// PeakQuota is about the largest that Quota has been since a member joined, and never less than it is now.
+	PeakQuota(member identity.Key) int64
 }
 
 // Source gives the newest state of the roster.

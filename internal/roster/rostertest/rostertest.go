@@ -41,8 +41,10 @@ func Home(n int) roster.HomeID {
 // Set replaces the devices. The founding hosts stay, and so do the owners of devices that leave.
 func (s *Source) Set(devices ...roster.Device) { s.update(func(v *view) { v.setDevices(devices) }) }
 
-// SetQuota changes the quota.
-func (s *Source) SetQuota(bytes int64) { s.update(func(v *view) { v.quota = bytes }) }
+// SetQuota changes the quota. Every member's peak is the largest that has been set.
+func (s *Source) SetQuota(bytes int64) {
+	s.update(func(v *view) { v.quota, v.peak = bytes, max(v.peak, bytes) })
+}
 
 // SetThreshold changes the threshold.
 func (s *Source) SetThreshold(t int) { s.update(func(v *view) { v.threshold = t }) }
@@ -70,7 +72,7 @@ func (s *Source) update(change func(*view)) {
 
 type view struct {
 	threshold       int
-	quota           int64
+	quota, peak     int64
 	placement       roster.Hash
 	members         map[identity.Key]bool
 	devices         map[identity.Key]roster.Device
@@ -107,6 +109,8 @@ func (v *view) Hosts() []roster.Device            { return v.hosts }
 func (v *view) Gateways() []roster.Device         { return v.gateways }
 func (v *view) FoundingHosts() []roster.Device    { return v.founding }
 func (v *view) Quota() int64                      { return v.quota }
+
+func (v *view) PeakQuota(identity.Key) int64 { return max(v.quota, v.peak) }
 
 func (v *view) Device(key identity.Key) (roster.Device, bool) {
 	d, ok := v.devices[key]

@@ -1,0 +1,28 @@
+package roster
+
+import (
+	"fmt"
+	"testing"
+)
+
+func TestPeakQuotaCoversEveryQuotaSinceAMemberJoined(t *testing.T) {
+	w, seen := newWorld(t, 5, 3), map[string]int64{"m0": 0}
+	for n := range 200 {
+		name := fmt.Sprint("new", n)
+		w.admit(name, trio)
+		if seen[name] = 0; n%10 == 9 {
+			w.settleAll(trio, nil, nil)
+		}
+		if n == 100 {
+			w.add(w.revoke("m2", "m2-host"))
+		}
+		for name := range seen {
+			if seen[name] = max(seen[name], w.Quota()); w.PeakQuota(key(name)) < seen[name] {
+				t.Fatalf("%s had a quota of %d, above its peak of %d", name, seen[name], w.PeakQuota(key(name)))
+			}
+		}
+	}
+	if late, early := w.PeakQuota(key("new199")), w.PeakQuota(key("m0")); late > 2*w.Quota() || early != seen["m0"] {
+		t.Errorf("the quota is %d; the last member's peak is %d and a founder's %d", w.Quota(), late, early)
+	}
+}
