@@ -40,18 +40,24 @@ type Host struct {
 	Blocks *block.Server
 	Index  *index.Server
 	Repair *repair.Service
+
+	crowded func() bool
 }
 
 // Open opens the stores and starts answering calls. Run closes them again.
 func Open(cfg Config) (*Host, error) {
 	self, _ := cfg.Roster.Current().Device(cfg.Secret.Key())
+	beside := indexSize(filepath.Join(cfg.Dir, "index"))
 	store, err := block.OpenStore(block.StoreConfig{
-		Dir: filepath.Join(cfg.Dir, "blocks"), Capacity: usable(self), Beside: indexSize(filepath.Join(cfg.Dir, "index")), Log: cfg.Log,
+		Dir: filepath.Join(cfg.Dir, "blocks"), Capacity: usable(self), Beside: beside, Log: cfg.Log,
 	})
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Store: store}
+	h := &Host{Store: store, crowded: func() bool {
+		self, admitted := cfg.Roster.Current().Device(cfg.Secret.Key())
+		return admitted && store.Usage().Bytes+beside() > (usable(self)+self.Capacity)/2
+	}}
 	h.Index, err = index.NewServer(index.Config{
 		Dir: filepath.Join(cfg.Dir, "index"), Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret,
 		Generation: time.Duration(cfg.Settings.Timers.Generation), Log: cfg.Log, Metrics: cfg.Metrics,
@@ -78,6 +84,7 @@ func (h *Host) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var repairing sync.WaitGroup
 	repairing.Go(func() { h.Repair.Run(ctx) })
+	repairing.Go(func() { h.watchSpace(ctx) })
 	err := h.Index.Run(ctx)
 	cancel()
 	repairing.Wait()

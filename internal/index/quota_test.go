@@ -8,6 +8,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // putLarge writes a record of a little over 1 MiB.
@@ -36,6 +37,15 @@ func (s scene) fillQuota(prefix string, deleted bool, n int) {
 	})
 }
 
+// bucketOf finds a member's bucket in a partition.
+func bucketOf(owner identity.Key, partition uint16) index.Bucket {
+	bucket := index.Bucket{Owner: owner}
+	for n := 0; bucket.Partition() != partition; n++ {
+		copy(bucket.Salt[:], fmt.Sprint(n))
+	}
+	return bucket
+}
+
 func TestRecordQuotaStopsOneOwnerAndNotAnother(t *testing.T) {
 	play(t, indextest.Options{Homes: 5}, func(s scene) {
 		s.Roster.SetQuota(1) // leaves the least, 16 MiB
@@ -44,10 +54,7 @@ func TestRecordQuotaStopsOneOwnerAndNotAnother(t *testing.T) {
 		if err := s.putLarge(s.gw, s.Bucket, "a0", false); err != nil {
 			s.t.Fatalf("an overwrite: %v", err)
 		}
-		other := index.Bucket{Owner: s.Member("other").Key()}
-		for n := 0; other.Partition() != s.Bucket.Partition(); n++ {
-			copy(other.Salt[:], fmt.Sprint(n))
-		}
+		other := bucketOf(s.Member("other").Key(), s.Bucket.Partition())
 		if err := s.putLarge(s.Gateway("other"), other, "a", false); err != nil {
 			s.t.Fatalf("another owner: %v", err)
 		}

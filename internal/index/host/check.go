@@ -232,7 +232,7 @@ func (s *Server) check(ctx context.Context, to identity.Key, partitions []uint16
 
 // catchUp merges a seat's records into this host's, in the background.
 func (s *Server) catchUp(from identity.Key, st store.Status) {
-	if !st.Config.Has(from) {
+	if !st.Config.Has(from) || s.quotas.crowded.Load() && !st.Config.Has(s.self.Key) {
 		return
 	}
 	p := st.Config.Partition

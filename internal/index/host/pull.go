@@ -212,6 +212,9 @@ func (pl *puller) apply(ctx context.Context, items []record.Item, bulk bool) err
 			}
 		}
 	}
+	if err := pl.limit(ctx, items); err != nil {
+		return err
+	}
 	return pl.store.Update(pl.source.Partition, func(tx *store.Tx) error {
 		if tx.State().Config.Epoch != pl.source.Epoch {
 			return errSuperseded

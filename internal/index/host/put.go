@@ -24,8 +24,10 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (none struct{}, er
 	}
 	entry := claimed.Record.Entry
 	item := record.Item{Key: record.Key{Bucket: q.Bucket.ID(), Name: entry.Name}, Version: entry.Version, Body: q.Body}
-	stored := false
-	err = r.read(ctx, q.Bucket, func(tx *store.Tx, _ record.BucketID) { stored = tx.Get(item.Key).Version == item.Version })
+	stored, usage := false, int64(0)
+	err = r.read(ctx, q.Bucket, func(tx *store.Tx, _ record.BucketID) {
+		stored, usage = tx.Get(item.Key).Version == item.Version, tx.Usage(q.Bucket.Owner)
+	})
 	if err != nil || stored && !item.Version.IsZero() {
 		return none, err
 	}
@@ -40,6 +42,7 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (none struct{}, er
 			return none, err
 		}
 	}
+	elsewhere := r.usageElsewhere(ctx, q.Bucket.Owner, usage)
 	vouched := uint64(0) // the epoch in which a seat is known to hold the item
 	write := func(tx *store.Tx) error {
 		if err := r.enter(tx, tx.State().Writable(r.self)); err != nil {
@@ -57,7 +60,7 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (none struct{}, er
 			return refusal(wire.Expired)
 		case signed.Generation > config.Generation || item.Version.Counter > have.Counter+record.MaxJump:
 			return refusal(wire.Rejected)
-		case !r.fits(tx, item, signed):
+		case !r.fits(tx, item, signed, elsewhere):
 			return refusal(wire.OverQuota)
 		}
 		tx.Merge(item)
@@ -67,12 +70,18 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (none struct{}, er
 	err = r.update(write)
 	var refused refusal
 	if q.Holder != nil && errors.As(err, &refused) && wire.Status(refused) >= wire.Denied {
-		if held, fetchErr := r.fetchOne(ctx, *q.Holder, item.Key); fetchErr == nil && bytes.Equal(held.Body, item.Body) {
+		if held, fetchErr := r.fetchOne(ctx, *q.Holder, item.Key); fetchErr == nil && bytes.Equal(held.Body, item.Body) &&
+			r.pullerFrom(*q.Holder).limit(ctx, []record.Item{item}) == nil {
 			vouched = r.head.Epoch
 			err = r.update(write)
 		}
 	}
 	return none, err
+}
+
+// pullerFrom copies from a seat of the epoch in which the request was last tried.
+func (r *request) pullerFrom(from identity.Key) *puller {
+	return &puller{Server: r.Server, how: rpc.Call{To: from, Class: pace.Index}, source: wire.Source{Partition: r.partition, Epoch: r.head.Epoch}}
 }
 
 // update hides a refusal that was decided in a commit that then failed.
@@ -124,18 +133,22 @@ func (r *request) refreshPolicy(ctx context.Context, id record.BucketID) error {
 	defer cancel()
 	s, config := r.Server, r.store.Status(r.partition).Config
 	key := record.Key{Bucket: id, Name: record.PolicyName}
-	results := make(chan *record.Item, len(config.Seats))
+	type held struct {
+		record.Item
+		by identity.Key
+	}
+	results := make(chan *held, len(config.Seats))
 	for _, other := range config.Seats {
 		go func() {
 			source := wire.Source{Partition: config.Partition, Epoch: config.Epoch, Boot: other.Boot}
 			if item, err := s.fetchOne(ctx, other.Key, source, key); err == nil {
-				results <- &item
+				results <- &held{item, other.Key}
 			} else {
 				results <- nil
 			}
 		}()
 	}
-	var newest record.Item
+	var newest held
 	answers := 0
 	for range config.Seats {
 		item := <-results
@@ -155,6 +168,7 @@ func (r *request) refreshPolicy(ctx context.Context, id record.BucketID) error {
 	if newest.Version.Compare(r.head.Policy) <= 0 {
 		return nil
 	}
-	pl := &puller{Server: s, source: wire.Source{Partition: r.partition, Epoch: config.Epoch}}
-	return pl.apply(ctx, []record.Item{newest}, false)
+	pl := r.pullerFrom(newest.by)
+	pl.source.Epoch = config.Epoch
+	return pl.apply(ctx, []record.Item{newest.Item}, false)
 }

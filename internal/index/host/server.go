@@ -83,10 +83,10 @@ type Server struct {
 	recheck    chan struct{} // the other seats should hear from this host soon
 	bulk       chan struct{} // a slot for each background copy
 	refusals   *rate.Limiter
+	quotas     *quotas
 
 	mu     sync.Mutex
 	duties map[uint16]*duty
-	naming map[identity.Key]*rate.Limiter // by owner; see mayName
 
 	moves, copied prometheus.Counter
 	epochs        *prometheus.CounterVec
@@ -107,7 +107,7 @@ func New(config Config) (*Server, error) {
 	s := &Server{
 		Config: config, self: self, started: time.Now(), store: db, ranking: ranking.New(config.Roster), tasks: newTasks(),
 		wake: make(chan struct{}, 1), recheck: make(chan struct{}, 1), bulk: make(chan struct{}, maxBulkCopies),
-		refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond), duties: map[uint16]*duty{}, naming: map[identity.Key]*rate.Limiter{},
+		refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond), duties: map[uint16]*duty{}, quotas: newQuotas(),
 		moves: counter("seat_moves_total", "Seats that this host has moved from one host to another."),
 		epochs: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "keyroute_index_epochs_total", Help: "Epochs that this host has begun.",
@@ -126,6 +126,7 @@ func New(config Config) (*Server, error) {
 	s.handleSteps()
 	s.handleCopies()
 	s.handleChecks()
+	s.handleUsage()
 	return s, nil
 }
 
@@ -195,7 +196,7 @@ func (s *Server) held() []uint16 {
 
 func (s *Server) leaving() bool {
 	until := s.leaveUntil.Load()
-	return until != nil && time.Now().Before(*until) || s.store.Failure() != nil
+	return until != nil && time.Now().Before(*until) || s.store.Failure() != nil || s.quotas.crowded.Load()
 }
 
 // learn stores the chain's head, if it is news and the chain proves it.

@@ -32,6 +32,8 @@ var (
 	Survey = rpc.Typed[SurveyRequest, SurveyReply]{Method: rpc.Method{ID: 54, Name: "index.survey", ReadOnly: true}}
 	// Fetch returns the items under as many of the keys, from the first, as fit in a reply.
 	Fetch = rpc.Typed[FetchRequest, []record.Item]{Method: rpc.Method{ID: 55, Name: "index.fetch", ReadOnly: true}}
+	// Usage returns the bytes that an owner's records take on a host.
+	Usage = rpc.Typed[identity.Key, int64]{Method: rpc.Method{ID: 63, Name: "index.usage", ReadOnly: true}}
 )
 
 // Order is the request of a step.

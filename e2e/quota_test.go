@@ -1,0 +1,76 @@
+//go:build unix
+
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/e2e/coop"
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/provision"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+func TestAMembersLaptopCannotFillAnotherWithCopies(t *testing.T) {
+	t.Parallel()
+	const capacity = 100e6
+	v, out, plan := &village{t: t}, t.TempDir(), provision.Plan{QuotaGB: 0.001}
+	loopback := json.RawMessage(`{"listen": "127.0.0.1:0"}`)
+	for i := range 3 {
+		name := fmt.Sprint("m", i)
+		plan.Members, plan.Homes = append(plan.Members, provision.Member{Name: name}), append(plan.Homes, name)
+		plan.Nodes = append(plan.Nodes, provision.Node{Name: name, Member: name, Config: loopback},
+			provision.Node{Name: name + "-laptop", Member: name, Home: name, CapacityGB: capacity / 1e9, Config: loopback})
+		v.people = append(v.people, &machine{village: v, name: name, dir: filepath.Join(out, name)})
+		v.laptops = append(v.laptops, &machine{village: v, name: name + "-laptop", dir: filepath.Join(out, name+"-laptop")})
+	}
+	coop.Must(t, provision.Write(plan, out))
+	v.laptops[0].start()
+
+	// The test is the second member's laptop, and has the key of that member's own device.
+	writer, laptop := v.people[1].secret(), v.laptops[1].secret()
+	members, err := roster.Open(v.laptops[1].dir)
+	coop.Must(t, err)
+	store, err := block.OpenStore(block.StoreConfig{Dir: t.TempDir()})
+	coop.Must(t, err)
+	defer store.Close()
+	server := block.NewServer(block.ServerConfig{Store: store, Endpoint: v.probe(laptop), Roster: members, Secret: laptop})
+	defer server.Close()
+	data, stored := coop.Random("copy", 500_000), 0
+	for ; err == nil; stored += len(data) {
+		id := block.ID{Upload: block.UploadID{}.For(writer.Key()), Seq: uint32(stored)}
+		_, err = server.Push(t.Context(), v.laptops[0].secret().Key(), block.Sign(writer, block.Ref{ID: id}, 1, data), pace.Live)
+	}
+	if !errors.Is(err, block.ErrFull) || stored > capacity/10 {
+		t.Fatalf("refused after %d bytes: %v", stored, err)
+	}
+}
+
+func TestALaptopPastItsOfferGivesUpItsSeats(t *testing.T) {
+	c := coop.Start(t, "--homes", "4")
+	b := c.Gateway(0).CreateBucket("kept")
+	objects := fill(t, b, "before", 12)
+	holdsRecords := func(n *coop.Node) bool {
+		var seats []index.SeatStatus
+		coop.Must(t, n.Control().Get(t.Context(), "/v1/seats", &seats))
+		return slices.ContainsFunc(seats, func(s index.SeatStatus) bool { return s.Records > 0 })
+	}
+	full := c.Hosts()[slices.IndexFunc(c.Hosts(), holdsRecords)]
+	full.Keyroute("host", "--disk", "1MB") // less than its index alone
+	coop.Eventually(t, 40*time.Second, func() error {
+		if holdsRecords(full) {
+			return errors.New("it still has a seat")
+		}
+		return nil
+	})
+	holdsAll(t, b, objects)
+	holdsAll(t, b, fill(t, b, "after", 6))
+}

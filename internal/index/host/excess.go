@@ -1,0 +1,85 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+var errExcess = errors.New("the records are past their owner's quota, and no second seat has them")
+
+// limit fails if verified items rest on the word of a source that could have made them up, and take more
+// room than a gateway would be given. It never leaves an item out: a copy that succeeds is whole.
+//
+// A host can sign only as its own member or as nobody's, so any other record is taken, and honest seats
+// always take from each other what one of them was passed. So is any record that a second seat has, which
+// covers all but the latest writes. For those, whose other seats may just have gone, each keeper has a credit.
+func (pl *puller) limit(ctx context.Context, items []record.Item) error {
+	config := pl.store.Status(pl.source.Partition).Config
+	if len(config.Seats) < seat.Floor || config.Seats[0].Boot == 0 {
+		return nil // one survivor may be all there is
+	}
+	view := pl.Roster.Current()
+	keeper, _ := view.Owner(pl.how.To)
+	var doubtful []int
+	owners := map[int]identity.Key{}
+	for i, item := range items {
+		if item.Key.Bucket == record.Releases && item.Version.Counter > config.Generation {
+			doubtful = append(doubtful, i) // a note that would not expire
+		} else if len(item.Body) > 0 {
+			if signed, _ := record.Decode(item.Body); signed.Writer == keeper || signed.Owner() == keeper || !view.WasMember(signed.Owner()) {
+				doubtful, owners[i] = append(doubtful, i), signed.Owner()
+			}
+		}
+	}
+	if len(doubtful) == 0 {
+		return nil
+	}
+	quota, growth := recordQuota(view), make([]int64, len(items))
+	err := pl.store.View(pl.source.Partition, func(tx *store.Tx) error {
+		added := map[identity.Key]int64{}
+		doubtful = slices.DeleteFunc(doubtful, func(i int) bool {
+			old := tx.Get(items[i].Key)
+			owner, signed := owners[i]
+			if held := items[i].Version.Compare(old.Version) <= 0; held || !signed {
+				growth[i] = record.MaxSummary // for a note, far more than it takes: no honest seat makes such
+				return held
+			}
+			growth[i] = max(0, store.Cost(items[i])-store.Cost(old))
+			added[owner] += growth[i]
+			return growth[i] == 0 || view.WasMember(owner) && tx.Usage(owner)+added[owner] <= 2*quota
+		})
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	owed := int64(0)
+	for _, i := range pl.unconfirmed(ctx, config, items, doubtful) {
+		owed += growth[i]
+	}
+	if owed > 0 && !pl.quotas.spend(pl.quotas.credits, keeper, owed, max(quota/quotaSteps, minRecordQuota), quotaSteps*pl.Generation) {
+		return errExcess
+	}
+	return nil
+}
+
+// unconfirmed returns those of the numbered items that no seat but the source is found to have.
+func (pl *puller) unconfirmed(ctx context.Context, config seat.Config, items []record.Item, which []int) []int {
+	seen := make([]record.Item, len(items))
+	for _, i := range which {
+		seen[i].Key = items[i].Key
+	}
+	for _, key := range config.Keys() {
+		if len(which) > 0 && key != pl.how.To && key != pl.self.Key && !pl.beliefOf(key).hinted {
+			_ = pl.raise(ctx, key, seen, which) // the next seat may answer
+			which = slices.DeleteFunc(which, func(i int) bool { return seen[i].Version.Compare(items[i].Version) >= 0 })
+		}
+	}
+	return which
+}
