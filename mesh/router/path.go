@@ -60,6 +60,7 @@ type path struct {
 
 	punch punching
 	sprayed
+	carrying
 
 	routedAt time.Duration
 	bypass
@@ -148,7 +149,7 @@ func (r *Router) heardFrom(p *peer, a *arrival) {
 		return
 	}
 	if a.kind == link.Relayed {
-		p.relay, p.relayUntil = a.via, r.now+p.holeLife()
+		r.followRelay(p, a.via)
 	}
 	// The peer is not using the direct path, so it may know better.
 	if p.presumedAt != 0 && r.now-p.presumedAt > minWait {

@@ -128,6 +128,9 @@ func (r *Router) onSealed(a *arrival, packet []byte) {
 	}
 	r.heardFrom(p, a)
 	r.onFrames(p, a, frames)
+	if len(packet) > MaxPayload {
+		r.bulkFrom(p, a)
+	}
 	if offered >= 0 {
 		r.established(p)
 	}
