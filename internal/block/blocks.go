@@ -68,6 +68,8 @@ type Blocks interface {
 	NewUpload(ctx context.Context, partition uint16, id, affinity UploadID, size int64) Upload
 	// Read fetches part of a block from any copy or cache. The caller does not change the result.
 	Read(ctx context.Context, read Read) ([]byte, error)
+	// Prefetch starts fetching a whole block that will probably be read soon. It is only a hint.
+	Prefetch(read Read)
 	// DropCache forgets all cached blocks.
 	DropCache()
 }

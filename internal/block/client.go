@@ -60,6 +60,7 @@ type Client struct {
 	strays     *lru.Cache[Volume, identity.Key]
 	placements *lru.Cache[UploadID, *placement]
 	tickets    atomic.Uint64 // orders reads
+	ahead      ahead
 	fills      chan struct{}
 	demandSeen atomic.Pointer[time.Time] // when a host last had no uplink to spare
 	events     *prometheus.CounterVec
@@ -116,23 +117,46 @@ func (c *Client) sleepers(v Volume) (n int) {
 func (c *Client) count(event string) { c.events.WithLabelValues(event).Inc() }
 
 // DropCache implements Blocks.
-func (c *Client) DropCache() { c.cache.drop() }
+func (c *Client) DropCache() {
+	c.cache.drop()
+	c.ahead.drop()
+}
+
+func (r Read) check() error {
+	end := r.Offset + r.Length
+	if r.BlockSize > MaxSize || r.Offset < 0 || r.Length < 0 || r.Length > r.BlockSize-r.Offset ||
+		r.Offset%ChunkSize != 0 || end%ChunkSize != 0 && end != r.BlockSize || r.Volume >= layout.Volumes {
+		return errors.New("a read must be of whole chunks inside a block")
+	}
+	return nil
+}
+
+// from cuts the read out of a whole block. It returns nil unless those bytes are good.
+func (r Read) from(block []byte) []byte {
+	if end := r.Offset + r.Length; len(block) == r.BlockSize && r.Verify(r.Offset, block[r.Offset:end]) == nil {
+		return block[r.Offset:end:end]
+	}
+	return nil
+}
 
 // Read implements Blocks.
 func (c *Client) Read(ctx context.Context, read Read) ([]byte, error) {
-	end := read.Offset + read.Length
-	if read.BlockSize > MaxSize || read.Offset < 0 || read.Length < 0 || read.Length > read.BlockSize-read.Offset ||
-		read.Offset%ChunkSize != 0 || end%ChunkSize != 0 && end != read.BlockSize || read.Volume >= layout.Volumes {
-		return nil, errors.New("a read must be of whole chunks inside a block")
+	if err := read.check(); err != nil || read.Length == 0 {
+		return nil, err
 	}
-	if read.Length == 0 {
-		return nil, nil
+	if data := read.from(c.ahead.await(ctx, read.Block)); data != nil {
+		c.count("from_prefetch")
+		return data, nil
 	}
-	if data := c.cache.get(read.Block); data != nil {
+	return c.read(ctx, read)
+}
+
+func (c *Client) read(ctx context.Context, read Read) ([]byte, error) {
+	if block := c.cache.get(read.Block); block != nil {
 		c.cache.demand.asked(read.Block, c.cfg.Endpoint.Self())
-		if len(data) == read.BlockSize && read.Verify(read.Offset, data[read.Offset:end]) == nil {
+		if data := read.from(block); data != nil {
 			c.count("from_memory")
-			return data[read.Offset:end:end], nil
+			return data, nil
 		}
 		c.cache.remove(read.Block)
 	}

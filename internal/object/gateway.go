@@ -45,6 +45,7 @@ type Gateway struct {
 	catalog *bucket
 	buckets *lru.Cache[string, *bucket]
 	spare   *semaphore.Weighted
+	players *players
 }
 
 var _ Store = (*Gateway)(nil)
@@ -57,7 +58,7 @@ func New(cfg Config) *Gateway {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	g := &Gateway{Config: cfg, member: seal.NewMember(cfg.Member), spare: semaphore.NewWeighted(spareBlocks)}
+	g := &Gateway{Config: cfg, member: seal.NewMember(cfg.Member), spare: semaphore.NewWeighted(spareBlocks), players: newPlayers()}
 	g.buckets, _ = lru.New[string, *bucket](openBuckets) // fails only for a size below one
 	g.catalog = g.ownBucket(catalogName)
 	return g

@@ -73,7 +73,7 @@ func (p piece) fetch(ctx context.Context, blocks block.Blocks) ([]byte, error) {
 
 // writeRange reads blocks that this version names and no others, so it cannot mix versions.
 func (f *found) writeRange(ctx context.Context, w io.Writer, offset, length int64) error {
-	g, left := f.bucket.g, length
+	g, left, sent := f.bucket.g, length, f.follow(max(offset, 0), length)
 	ahead := newWindow(ctx, g.spare, readAhead, 1, func(plain []byte) error {
 		left -= int64(len(plain))
 		_, err := w.Write(plain)
@@ -88,8 +88,12 @@ func (f *found) writeRange(ctx context.Context, w io.Writer, offset, length int6
 		p.read.Patient, begun = begun, true
 		ahead.start(func(ctx context.Context) ([]byte, error) { return p.fetch(ctx, g.Blocks) })
 	}
-	if err := ahead.finish(); err != nil || left == 0 {
+	if err := ahead.finish(); err != nil {
 		return err
 	}
-	return fmt.Errorf("the object ends %d bytes before the range does", left)
+	if left != 0 {
+		return fmt.Errorf("the object ends %d bytes before the range does", left)
+	}
+	sent()
+	return nil
 }

@@ -20,6 +20,8 @@ type Hosts struct {
 	blocks   map[block.ID][]byte
 	indexErr error
 	blockErr error
+
+	prefetched []uint32
 }
 
 // New makes a gateway of a new member, on hosts of its own.
@@ -137,6 +139,19 @@ func (h holders) Read(_ context.Context, read block.Read) ([]byte, error) {
 		return nil, block.ErrMissing
 	}
 	return data, nil
+}
+
+func (h holders) Prefetch(read block.Read) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.prefetched = append(h.prefetched, read.Block.Seq)
+}
+
+// Prefetched lists, in order, the numbers of the blocks that gateways have asked to have fetched ahead.
+func (h *Hosts) Prefetched() []uint32 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Compact(slices.Sorted(slices.Values(h.prefetched)))
 }
 
 func (holders) DropCache() {}
