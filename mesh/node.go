@@ -191,6 +191,7 @@ func (n *Node) receive(from netip.AddrPort, packet []byte, arrived time.Time) {
 	n.receiving.Lock()
 	defer n.receiving.Unlock()
 	n.do(func(now time.Duration) {
+		n.router.Waited(n.out.now.Sub(arrived))
 		n.router.Receive(now, from, packet)
 		n.out.datagram.Arrived = arrived
 	})

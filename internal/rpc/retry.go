@@ -20,6 +20,11 @@ const (
 	retryPerAnswer = 0.1
 	retryPerSecond = 2
 	retryReserve   = 16
+	// Those repeats have a budget too, where the question is small and its peer silent. In a partition most
+	// questions are like that, and repeating each three times would swamp the relays that the others need.
+	latePerAnswer = 0.2
+	latePerSecond = 4
+	lateReserve   = 64
 )
 
 // firstTimeout is the wait for an answer on a kind of path that this node has never measured.
@@ -49,19 +54,29 @@ func (r *roundTrip) timeout() time.Duration { return r.mean + max(4*r.spread, r.
 
 // retries is what a node knows of how answers come in general.
 type retries struct {
-	usual    [mesh.LAN + 1]roundTrip // of small calls to anyone, by the path that they started on
-	spent    float64                 // tokens, of retryReserve
+	usual       [mesh.LAN + 1]roundTrip // of small calls to anyone, by the path that they started on
+	early, late tokens
+}
+
+func (r *retries) earn() {
+	r.early.earn(retryPerAnswer)
+	r.late.earn(latePerAnswer)
+}
+
+// tokens is a bucket that starts full.
+type tokens struct {
+	spent    float64
 	refilled time.Time
 }
 
-func (r *retries) earn() { r.spent = max(0, r.spent-retryPerAnswer) }
+func (t *tokens) earn(n float64) { t.spent = max(0, t.spent-n) }
 
-func (r *retries) take(now time.Time) bool {
-	r.spent, r.refilled = max(0, r.spent-now.Sub(r.refilled).Seconds()*retryPerSecond), now
-	if r.spent+1 > retryReserve {
+func (t *tokens) take(now time.Time, perSecond, reserve float64) bool {
+	t.earn(now.Sub(t.refilled).Seconds() * perSecond)
+	if t.refilled = now; t.spent+1 > reserve {
 		return false
 	}
-	r.spent++
+	t.spent++
 	return true
 }
 
@@ -93,8 +108,15 @@ func (n *Node) retry(now time.Time, x *exchange) bool {
 		return false
 	}
 	probe := x.out != nil && len(x.out.flights) > 0 && x.tries == 0 // one packet that may finish a whole message
-	if waited := now.Sub(x.asked); !probe && waited < pollEvery && !n.retries.take(now) {
-		x.arm(now, pollEvery-waited)
+	switch waited := now.Sub(x.asked); {
+	case probe:
+	case waited < pollEvery:
+		if !n.retries.early.take(now, retryPerSecond, retryReserve) {
+			x.arm(now, pollEvery-waited)
+			return false
+		}
+	case x.out == nil && x.in == nil && !p.heard.After(x.asked) && !n.retries.late.take(now, latePerSecond, lateReserve):
+		x.arm(now, pollEvery)
 		return false
 	}
 	doubtful := p.path.Kind <= mesh.Routed || x.tries > 0 && x.unanswered >= suspectBulkPath

@@ -89,6 +89,9 @@ func (r *Router) retryOpening(p *peer) {
 		}
 		r.counters.Dropped[DropUnreachable] += uint64(len(p.held))
 		p.held = nil
+	case o.attempt != nil && !r.mayDoubt():
+		o.postpone(r.now)
+		r.wake(p, o.retry)
 	default:
 		if o.attempt != nil {
 			r.lookup(p)
@@ -99,6 +102,12 @@ func (r *Router) retryOpening(p *peer) {
 		}
 		r.sendInit(p)
 	}
+}
+
+// postpone counts a try, and sets the time of the next.
+func (o *opening) postpone(now time.Duration) {
+	o.retry = now + openRetry<<max(o.tries-1, 0)
+	o.tries++
 }
 
 func (r *Router) endOpening(p *peer) {
@@ -118,8 +127,7 @@ func (r *Router) expireLapsed(p *peer, life time.Duration) {
 // sendInit sends the Init by the most promising way the first time, and by every way after that.
 func (r *Router) sendInit(p *peer) {
 	o := p.opening
-	o.retry = r.now + openRetry<<max(o.tries-1, 0)
-	o.tries++
+	o.postpone(r.now)
 	r.wake(p, o.retry)
 
 	direct, sure := r.directEndpoint(p)

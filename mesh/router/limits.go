@@ -46,7 +46,7 @@ type limits struct {
 	strangers, anonymous           *budget.Fair // bytes
 	handshakes, guests, signatures *budget.Fair // operations
 	announce                       float64      // bytes
-	retries                        float64
+	retries, seeks, doubts         float64
 	nextExpulsion                  time.Duration
 	cookieKey                      []byte
 }
@@ -55,6 +55,8 @@ func (r *Router) initLimits() {
 	salt := r.random.Uint64()
 	r.limits = limits{
 		retries:    retryBurst,
+		seeks:      seekBurst,
+		doubts:     doubtBurst,
 		handshakes: budget.New(handshakeRate, handshakeRate, salt),
 		guests:     budget.New(guestRate, 4*guestRate, salt),
 		signatures: budget.New(signatureRate, 2*signatureRate, salt),

@@ -51,12 +51,20 @@ func (r *Router) lookup(p *peer) {
 		return
 	}
 	p.lookupAfter = r.now + lookupGap<<min(p.lookups/2, maxBackoff-1)
+	if p.locator != nil && !r.maySeek(p) {
+		p.lookups = max(p.lookups, 1)
+		return
+	}
 	p.lookups++
 	var after uint64
 	if p.locator != nil {
 		after = p.locator.Seq
 	}
-	r.ask(p.id, after)
+	if r.limits.seeks < seekReserve && p.locator != nil {
+		r.askTrees(p.id, after, 1)
+	} else {
+		r.ask(p.id, after)
+	}
 }
 
 func (r *Router) ask(id wire.ID, after uint64) { r.askTrees(id, after, lookupTrees) }
@@ -161,6 +169,9 @@ func (r *Router) store(from *peer, l *wire.Locator) bool {
 func (r *Router) relocate(p *peer, l *wire.Locator) {
 	if p.locator != nil && p.locator.Public != l.Public && p.link == nil && p.addr != l.Public {
 		p.holeUntil, p.shunUntil, p.punch.failedUntil = 0, 0, 0
+	}
+	if p.locator == nil {
+		p.lookups = 0 // it has not been tried yet
 	}
 	r.onSelf(p, l)
 	p.routedAt = 0

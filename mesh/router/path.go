@@ -124,7 +124,8 @@ func (r *Router) heardFrom(p *peer, a *arrival) {
 		r.life.Arrived(r.now, r.now-p.heard, a.kind >= link.Direct)
 	}
 	p.unanswered = 0
-	p.heard, p.used, p.suspicions, p.lookups, r.heardAt = r.now, r.now, 0, 0, r.now
+	p.heard, p.used, p.suspicions, r.heardAt = r.now, r.now, 0, r.now
+	r.found(p)
 	if a.kind >= link.Direct {
 		if p.link != nil {
 			p.link.Traffic(r.now)
@@ -338,7 +339,7 @@ func (r *Router) suspect(p *peer) {
 	if _, sure := r.directEndpoint(p); sure {
 		r.doubt(p)
 	} else if relay, _ := r.relayFor(p); relay != nil {
-		if r.now-relay.heardDirect > suspectGap {
+		if quiet := r.now - relay.heardDirect; quiet > suspectGap && quiet >= min(r.now-p.heard, silence) {
 			r.doubt(relay)
 		}
 		p.punch.waryUntil = r.now + shunTime
@@ -352,7 +353,7 @@ func (r *Router) suspect(p *peer) {
 	if r.now-p.heard > silence {
 		p.told = 0
 		r.lookup(p)
-		if p.suspicions%4 == 0 {
+		if p.suspicions%4 == 0 && p.opening == nil && r.maySeek(p) {
 			r.open(p, netip.AddrPort{}) // it may have restarted, with no way to say so
 		}
 	}
@@ -360,7 +361,7 @@ func (r *Router) suspect(p *peer) {
 
 // doubt probes a direct path, which is shunned unless an answer comes in time.
 func (r *Router) doubt(p *peer) {
-	if p.doubtUntil == 0 {
+	if p.doubtUntil == 0 && r.mayDoubt() {
 		p.doubtedAt = r.now
 		r.probeDoubted(p)
 	}

@@ -48,6 +48,7 @@ type peer struct {
 
 	lookupAfter   time.Duration
 	lookups       int           // since it was last heard
+	sought        int           // tries that the budget for seeking has paid for since then
 	linkAfter     time.Duration // no link before this, since one was refused or failed
 	expelledUntil time.Duration // nor one that it asks for
 	wakeAt        time.Duration // its earliest timer; zero if none

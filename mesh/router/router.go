@@ -133,7 +133,7 @@ type Router struct {
 	counters Counters
 
 	nextTick, nextSweep time.Duration
-	lag                 time.Duration // how late ticks have lately been
+	lag                 time.Duration // how late ticks and packets have lately been
 	wokeAt, heardAt     time.Duration
 
 	// A packet is sealed in inner, and sealed again in outer if it goes by way of another node.
@@ -190,6 +190,7 @@ func (r *Router) Tick(now time.Duration) {
 		}
 		r.earnRetries(retryTrickle)
 		r.endRollCall()
+		r.refillSeeking()
 		r.tendLinks()
 		r.tendTrees()
 		r.tendNAT()
@@ -223,6 +224,10 @@ func (r *Router) begin(now time.Duration) {
 		p.link.Stall()
 	}
 }
+
+// Waited reports how long a packet lay in the socket. A node whose timers are punctual can still be
+// seconds behind with its packets.
+func (r *Router) Waited(d time.Duration) { r.lag = max(r.lag, d) }
 
 func (r *Router) starved() bool { return r.lag > starvedLag }
 

@@ -163,7 +163,7 @@ func (r *Router) emit(p *peer, w way, class pace.Class, packet []byte) {
 			r.carried(p, len(packet))
 		}
 		r.sendRelay(w.relay, wire.FrameRelay, wire.Relay{Class: class, Peer: p.id, Packet: packet})
-	case p.lookups >= silentLookups && r.now-p.routedAt < sleeperGap:
+	case !r.mayRoute(p):
 		r.drop(DropUnreachable)
 	default:
 		p.routedAt = r.now

@@ -60,8 +60,8 @@ func (r *Router) tendShedding() {
 	case s.offered < gaugeAfter:
 		*s = shedding{pressure: s.pressure / 2}
 		return
-	case s.samples < 2:
-	case s.queue > standingQueue:
+	case s.samples < 2 && !r.starved():
+	case s.queue > standingQueue || r.starved():
 		s.pressure, s.samples = min(s.pressure+shedStep, shedGrace+maxShed), 0
 	default:
 		s.pressure, s.samples = max(s.pressure-shedStep, 0), 0
