@@ -22,14 +22,19 @@ const (
 )
 
 // fakeLogind hands out locks as logind does: one end of a pipe, whose closing it sees at the other.
+// Like logind, it refuses an ordinary user one lock on both sleep and shutdown.
 type fakeLogind chan [2]*os.File
 
 func (locks fakeLogind) Inhibit(what, _, _, mode string) (dbus.UnixFD, *dbus.Error) {
 	r, w, err := os.Pipe()
-	if err != nil || mode != "delay" || !strings.Contains(what, "sleep") {
+	if err != nil || mode != "delay" || what != "sleep" && what != "shutdown" {
 		return 0, &dbus.ErrMsgInvalidArg
 	}
-	locks <- [2]*os.File{r, w}
+	if what == "sleep" {
+		locks <- [2]*os.File{r, w}
+	} else {
+		time.AfterFunc(time.Minute, func() { r.Close(); w.Close() })
+	}
 	return dbus.UnixFD(w.Fd()), nil
 }
 

@@ -45,14 +45,17 @@ func Watch(ctx context.Context, hooks Hooks) error {
 	return err
 }
 
-// delayOnce holds a delay lock, which is an open file, until closing has run.
+// delayOnce holds delay locks, which are open files, until closing has run.
 func delayOnce(ctx context.Context, bus *dbus.Conn, signals <-chan *dbus.Signal, closing func(context.Context)) error {
-	var fd dbus.UnixFD
-	if err := bus.Object(logind, managerPath).CallWithContext(ctx, manager+".Inhibit", 0,
-		"sleep:shutdown", "Keyroute", "Handing this laptop's duties to others", "delay").Store(&fd); err != nil {
-		return fmt.Errorf("asking logind for notice of sleep: %w", err)
+	// Anyone may delay either, but logind refuses one lock on both to a service that is not root's.
+	for _, what := range []string{"sleep", "shutdown"} {
+		var fd dbus.UnixFD
+		if err := bus.Object(logind, managerPath).CallWithContext(ctx, manager+".Inhibit", 0,
+			what, "Keyroute", "Handing this laptop's duties to others", "delay").Store(&fd); err != nil {
+			return fmt.Errorf("asking logind for notice of %s: %w", what, err)
+		}
+		defer os.NewFile(uintptr(fd), "inhibitor").Close()
 	}
-	defer os.NewFile(uintptr(fd), "inhibitor").Close()
 	if err := await(signals, true); err != nil {
 		return err
 	}

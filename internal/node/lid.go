@@ -2,19 +2,35 @@ package node
 
 import (
 	"context"
+	"errors"
+	"log/slog"
+	"time"
 
 	"keyroute.example/keyroute/internal/lid"
+	"keyroute.example/keyroute/internal/wake"
 )
+
+// lidRetry spaces the requests to a logind that has refused, as it does while a sleep is already under way.
+const lidRetry = time.Minute
 
 // WatchLid is a service that hands the node's duties over before each sleep. The node runs without it too.
 func WatchLid(ctx context.Context, n *Node) error {
 	closing := func(ctx context.Context) {
+		began := time.Now()
 		if err := n.Handover(ctx); err != nil {
 			n.Log.Warn("the lid closed before everything was handed over", "error", err)
+		} else {
+			n.Log.Info("handed over before sleep or shutdown", "ms", time.Since(began).Milliseconds())
 		}
 	}
-	if err := lid.Watch(ctx, lid.Hooks{Closing: closing, Opened: n.Resume}); err != nil {
-		n.Log.Debug("no notice of sleep", "error", err)
+	for level := slog.LevelInfo; ; level = slog.LevelDebug {
+		err := lid.Watch(ctx, lid.Hooks{Closing: closing, Opened: n.Resume})
+		if err == nil || errors.Is(err, errors.ErrUnsupported) {
+			return nil
+		}
+		n.Log.Log(ctx, level, "no notice of sleep, so nothing is handed over first", "error", err)
+		if !wake.After(ctx, lidRetry) {
+			return nil
+		}
 	}
-	return nil
 }
