@@ -97,7 +97,8 @@ func (n *Node) resolvePeers(ctx context.Context) (endpoints []netip.AddrPort) {
 	return endpoints
 }
 
-// localEndpoints lists where a socket can be reached on this machine's interfaces, IPv4 first.
+// localEndpoints lists where a socket can be reached on this machine's interfaces. A locator holds only the
+// first few, so those are an IPv4 address and the IPv6 address in use.
 func localEndpoints(bound netip.AddrPort) (endpoints []netip.AddrPort) {
 	if !bound.Addr().IsUnspecified() {
 		return []netip.AddrPort{bound}
@@ -109,7 +110,24 @@ func localEndpoints(bound netip.AddrPort) (endpoints []netip.AddrPort) {
 		}
 	}
 	slices.SortStableFunc(endpoints, func(a, b netip.AddrPort) int { return a.Addr().BitLen() - b.Addr().BitLen() })
+	if slices.ContainsFunc(endpoints, func(e netip.AddrPort) bool { return e.Addr().Is6() && !nat.Private(e) }) {
+		if i := slices.Index(endpoints, netip.AddrPortFrom(source6(), bound.Port())); i >= 0 {
+			source, place := endpoints[i], min(i, slices.IndexFunc(endpoints, func(e netip.AddrPort) bool { return e.Addr().Is6() }), 1)
+			endpoints = slices.Insert(slices.Delete(endpoints, i, i+1), place, source)
+		}
+	}
 	return endpoints
+}
+
+// source6 is the IPv6 address that packets leave from. Laptops have several, and the home's firewall lets answers
+// in only to this one. Connecting a UDP socket sends nothing.
+func source6() netip.Addr {
+	conn, err := net.Dial("udp6", "[2001:db8:ffff::]:9")
+	if err != nil {
+		return netip.Addr{}
+	}
+	defer conn.Close()
+	return conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr()
 }
 
 func (n *Node) cache() peerCache {

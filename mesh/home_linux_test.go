@@ -66,3 +66,25 @@ func TestNodesFindEachOtherOnTheLAN(t *testing.T) {
 		t.Fatalf("%+v, %v", pong, err)
 	}
 }
+
+// Privacy extensions leave a laptop with old addresses beside the one that it sends from.
+func TestTicketNamesTheIPv6AddressInUse(t *testing.T) {
+	if !atHome(t) {
+		return
+	}
+	lan, err := netlink.LinkByName("lan")
+	must(t, err)
+	const current = "2001:db8::3/64"
+	for _, text := range []string{"172.17.0.1/16", "172.18.0.1/16", "2001:db8::1/64", "2001:db8::2/64", current, "2001:db8::4/64", "2001:db8::5/64"} {
+		addr, _ := netlink.ParseAddr(text)
+		if addr.ValidLft, addr.Flags = 1000, syscall.IFA_F_NODAD; text == current {
+			addr.PreferedLft = 1000
+		}
+		must(t, netlink.AddrAdd(lan, addr))
+	}
+	must(t, netlink.RouteAdd(&netlink.Route{LinkIndex: lan.Attrs().Index, Gw: net.ParseIP("2001:db8::ff")}))
+	endpoints := listen(t, mesh.Config{Secret: identity.Generate(), Listen: ":0"}).Ticket().Endpoints
+	if len(endpoints) < 2 || !endpoints[0].Addr().Is4() || endpoints[1].Addr().String()+"/64" != current {
+		t.Error(endpoints)
+	}
+}

@@ -2,7 +2,9 @@ package run
 
 import (
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -75,6 +77,27 @@ func TestEveryPairOfNATKindsStoresAndFetches(t *testing.T) {
 		t.Run(string(hosts), func(t *testing.T) {
 			l, door := planBehind(t, hosts)
 			storeAndFetch(t, l, door)
+		})
+	}
+}
+
+// Every NAT but one is symmetric. Less than one object's bytes may be relayed.
+func TestIPv6AndMappedPortsNeedNoRelay(t *testing.T) {
+	t.Parallel()
+	for _, field := range []string{"ipv6", "port_mapping"} {
+		t.Run(field, func(t *testing.T) {
+			plain, err := os.ReadFile(small)
+			if err != nil {
+				t.Fatal(err)
+			}
+			path, network := filepath.Join(t.TempDir(), "w.json"), fmt.Sprintf(`"nat": {"forwarded": 0.001, "symmetric": 0.999}, %q: 1,`, field)
+			if err := os.WriteFile(path, regexp.MustCompile(`"nat": .*`).ReplaceAll(plain, []byte(network)), 0o600); err != nil {
+				t.Fatal(err)
+			}
+			r := play(t, nil, path)
+			if relayed := r.Counters["keyroute_mesh_relayed_bytes_total"]; r.OnTime < 1 || relayed > 300_000 || r.Calls["direct"] < 10*r.Calls["relayed"] {
+				t.Errorf("%.1f%% on time, with %.0f bytes relayed, and calls by path %v", 100*r.OnTime, relayed, r.Calls)
+			}
 		})
 	}
 }

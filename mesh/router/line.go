@@ -1,6 +1,7 @@
 package router
 
 import (
+	"math"
 	"net/netip"
 	"time"
 
@@ -23,14 +24,17 @@ type line struct {
 
 // transmitTo sends a packet straight to a peer, in parts if its line or this node's is too narrow.
 func (r *Router) transmitTo(p *peer, to netip.AddrPort, class pace.Class, packet []byte) {
-	limit := len(packet)
+	limit := math.MaxInt
 	if mine := r.line.prober.Limit(); mine != 0 {
 		limit = min(limit, int(mine))
 	}
 	if p.locator != nil && p.locator.MTU != 0 {
 		limit = min(limit, max(int(p.locator.MTU), mtu.Least))
 	}
-	if limit == len(packet) {
+	if to.Addr().Is6() {
+		limit -= 20 // its header is that much longer than the one which the probes may have had
+	}
+	if limit >= len(packet) {
 		r.transmit(to, class, packet)
 		return
 	}
