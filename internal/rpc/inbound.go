@@ -17,8 +17,10 @@ const (
 	budgetTime = 150 * time.Millisecond
 	// tightSenders must lose packets together. What one or two lose is more likely lost in their own homes.
 	tightSenders = 3
-	// tightTime is how long the budget stays cut after losses at a rate that may have filled the downlink.
-	tightTime = 10 * time.Second
+	// The budget is cut for firstTight after losses at a rate that may have filled the downlink. Senders that
+	// start together can all overflow their own lines, once. Only losses that come back within
+	// longTight earn a cut of that length.
+	firstTight, longTight = time.Second, 10 * time.Second
 	// leastCredit keeps each of very many senders moving.
 	leastCredit = 12 << 10
 )
@@ -86,12 +88,21 @@ func (d *downlink) received(now time.Time, bytes int) {
 	if now.Sub(d.start) > budgetTime {
 		d.budget -= d.budget / 16
 		if len(d.losers) == tightSenders && d.bytes > leastBudget/2 && d.missed > d.bytes/50 {
-			d.tight = now.Add(tightTime)
+			d.tighten(now)
 		}
 		d.start, d.bytes, d.missed, d.losers = now, 0, 0, nil
 	}
 	d.bytes += bytes
 	d.budget = max(d.budget, d.bytes)
+}
+
+func (d *downlink) tighten(now time.Time) {
+	switch since := now.Sub(d.tight); {
+	case since > longTight:
+		d.tight = now.Add(firstTight)
+	case since > 0 || -since > firstTight:
+		d.tight = now.Add(longTight)
+	}
 }
 
 func (d *downlink) miss(from *peer, bytes int) {

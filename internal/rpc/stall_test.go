@@ -61,3 +61,23 @@ func TestAFalseQueueAtTheStartIsForgotten(t *testing.T) {
 		s.expect(u.fill > 0.9, "%v", u)
 	})
 }
+
+func TestLossesInTheSendersHomesCostADownloadLittle(t *testing.T) {
+	scenario(t, "three at once", func(s *simnet) {
+		h := s.home(func(h *home) { h.up.delay, h.down.delay = 25*ms, 25*ms })
+		a, senders := s.node(h, nil), []*simnode{s.node(s.home(), nil), s.node(s.home(), nil), s.node(s.home(), nil)}
+		defer background(3*len(senders), func(ctx context.Context, i int) {
+			_, _ = a.Call(ctx, getCall(senders[i%len(senders)], pace.Live, 256<<10))
+		})()
+		for _, loss := range []float64{0, 0.05, 0} {
+			s.locked(func() {
+				for _, d := range senders {
+					d.home.up.loss = loss
+				}
+			})
+			time.Sleep(500 * ms)
+		}
+		u := s.watch(&h.down, 8*time.Second)
+		s.expect(u.fill > 0.54, "%v", u) // three uplinks are 0.6
+	})
+}
