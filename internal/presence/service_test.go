@@ -2,6 +2,7 @@ package presence_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/rpc/rpctest"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
@@ -19,6 +21,18 @@ type node struct {
 	key   identity.Key
 	links []mesh.Link
 	lost  func(identity.Key)
+
+	notified atomic.Int32
+}
+
+type counting struct {
+	rpc.Endpoint
+	notified *atomic.Int32
+}
+
+func (c counting) Notify(to identity.Key, m rpc.Method, body []byte) {
+	c.notified.Add(1)
+	c.Endpoint.Notify(to, m, body)
 }
 
 func (n *node) Links() []mesh.Link                 { return n.links }
@@ -42,7 +56,8 @@ func ring(t *testing.T, test func(*rpctest.Network, []*node)) {
 			for _, step := range []int{1, 2, len(nodes) - 1, len(nodes) - 2} {
 				n.links = append(n.links, mesh.Link{Key: nodes[(i+step)%len(nodes)].key})
 			}
-			n.Service = presence.New(presence.Config{Endpoint: network.Add(n.key, roster.Gate(source)), Neighbours: n, Roster: source})
+			endpoint := network.Add(n.key, roster.Gate(source))
+			n.Service = presence.New(presence.Config{Endpoint: counting{endpoint, &n.notified}, Neighbours: n, Roster: source})
 			go func() { _ = n.Run(ctx) }()
 		}
 		test(network, nodes)
@@ -90,5 +105,24 @@ func TestAHostAnnouncesItsOwnSleep(t *testing.T) {
 		nodes[0].Return()
 		time.Sleep(time.Second)
 		expect(t, nodes, nodes[0], false)
+	})
+}
+
+func TestAFloodOfNewsGoesInFewPackets(t *testing.T) {
+	ring(t, func(_ *rpctest.Network, nodes []*node) {
+		const turns = 200
+		for i := range turns {
+			n := nodes[i%len(nodes)]
+			n.Leave()
+			time.Sleep(25 * time.Millisecond)
+			n.Return()
+		}
+		time.Sleep(5 * time.Second)
+		for i, n := range nodes {
+			expect(t, nodes, n, false)
+			if sent := n.notified.Load(); sent > turns*3/4 {
+				t.Errorf("node %d sent %d packets for %d notices", i, sent, 2*turns)
+			}
+		}
 	})
 }
