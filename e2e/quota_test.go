@@ -74,3 +74,14 @@ func TestALaptopPastItsOfferGivesUpItsSeats(t *testing.T) {
 	holdsAll(t, b, objects)
 	holdsAll(t, b, fill(t, b, "after", 6))
 }
+
+func TestALaptopChangesItsOfferOnlySoOften(t *testing.T) {
+	laptop := charter(t).laptops[0]
+	for n := range roster.MaxTerms {
+		laptop.run("host", "--disk", fmt.Sprint(3+n, "GB"))
+	}
+	laptop.refuses("run `keyroute retire`", "host", "--disk", "2GB")
+	laptop.prints("gives 66 GB", "host")
+	laptop.prints("It is retiring", "host", "--retire")
+	laptop.refuses("64 times", "host", "--no-retire")
+}

@@ -166,6 +166,10 @@ func (d *Desk) Host(ctx context.Context, change Change) error {
 		host.Retiring = *change.Retiring
 	}
 	if host != devices[i] {
+		if host.Sequence >= roster.MaxTerms && (!host.Retiring || devices[i].Retiring) {
+			return fmt.Errorf("a laptop can change what it gives %d times, as each change moves blocks, and this one has: "+
+				"run `keyroute retire`, then `keyroute donate` with a new --dir", roster.MaxTerms)
+		}
 		if err := d.publish(ctx, roster.NewTerms(d.state.Cooperative(), d.self, host.Sequence+1, host.Capacity, host.Retiring)); err != nil {
 			return err
 		}

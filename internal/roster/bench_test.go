@@ -64,7 +64,7 @@ func BenchmarkRoster(b *testing.B) {
 		b.Run(fmt.Sprintf("change/founders=%d", founders), func(b *testing.B) {
 			for b.Loop() {
 				sequence++
-				if err := store.Add(NewTerms(w.cooperative, secret("m0-host"), sequence, gb, false)); err != nil {
+				if err := store.Add(NewTerms(w.cooperative, secret(fmt.Sprintf("m%d-host", sequence%220)), 1+sequence/220, gb, false)); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -38,8 +39,9 @@ const (
 
 	buckets   = 256
 	pageBytes = 256 << 10
-	// maxPull is the largest roster that can be fetched: several times that of 4,000 members.
-	maxPull = 32 << 20
+	// maxPull is the most that one pull brings of motions and votes, and again of devices: several times
+	// the roster of 4,000 members. maxPages ends a pull from a peer that never does.
+	maxPull, maxPages = 32 << 20, 4096
 )
 
 // summary says what a node holds. A stranger adds the claim that would admit it.
@@ -53,6 +55,8 @@ type summary struct {
 type pullRequest struct {
 	Buckets []byte `cbor:"1,keyasint"` // eight bytes of each bucket's digest; empty for the charter too
 	From    int    `cbor:"2,keyasint"`
+	// After, if set, lets a page end within a bucket, and starts this one after an ID.
+	After *Hash `cbor:"3,keyasint,omitempty"`
 }
 
 type pullReply struct {
@@ -60,6 +64,7 @@ type pullReply struct {
 	Anchor     Hash        `cbor:"2,keyasint"`
 	Statements []Statement `cbor:"3,keyasint"`
 	Next       int         `cbor:"4,keyasint"`
+	Last       Hash        `cbor:"5,keyasint,omitzero"` // if the page ends within bucket Next
 }
 
 var (
@@ -265,17 +270,13 @@ func (g *Gossip) catchUp(ctx context.Context, heard news) time.Duration {
 // pull fetches every bucket that differs and adds them in one step, since a statement may count
 // only through one in another bucket.
 func (g *Gossip) pull(ctx context.Context, peer identity.Key, s *State) error {
-	var (
-		request pullRequest
-		all     pullReply
-		size    int
-	)
+	request, first, h := pullRequest{After: &Hash{}}, pullReply{}, newHaul(s, maxPull)
 	if s.Known() {
 		for b := range buckets {
 			request.Buckets = append(request.Buckets, bucketDigest(s.bucket(b))...)
 		}
 	}
-	for request.From < buckets {
+	for pages := 0; request.From < buckets; pages++ {
 		callCtx, cancel := context.WithTimeout(ctx, callTimeout)
 		body, err := g.Endpoint.Call(callCtx, rpc.Call{To: peer, Method: pullMethod.Method, Class: pace.Index, Body: codec.Marshal(request)})
 		cancel()
@@ -283,25 +284,29 @@ func (g *Gossip) pull(ctx context.Context, peer identity.Key, s *State) error {
 			return err
 		}
 		var page pullReply
-		if size += len(body); size > maxPull || codec.Unmarshal(body, &page) != nil || page.Next <= request.From {
-			return errors.New("malformed or oversized roster")
+		if pages == maxPages || codec.Unmarshal(body, &page) != nil ||
+			page.Next < request.From || page.Next == request.From && page.Last.Compare(*request.After) <= 0 {
+			return errors.New("malformed roster")
 		}
-		if request.From == 0 {
-			all.Charter, all.Anchor = page.Charter, page.Anchor
+		if pages == 0 {
+			first.Charter, first.Anchor = page.Charter, page.Anchor
 		}
-		all.Statements, request.From = append(all.Statements, page.Statements...), page.Next
+		if err := h.add(page.Statements); err != nil {
+			return err
+		}
+		request.From, *request.After = page.Next, page.Last
 	}
-	if !s.Known() && all.Charter == nil {
+	if !s.Known() && first.Charter == nil {
 		return errors.New("the peer sent no charter")
 	}
-	return g.Store.merge(all.Charter, all.Anchor, all.Statements)
+	return g.Store.merge(first.Charter, first.Anchor, h.statements())
 }
 
 func (g *Gossip) onPull(_ context.Context, _ identity.Key, request pullRequest) (pullReply, error) {
 	s := g.Store.State()
-	fresh := len(request.Buckets) != 8*buckets
+	fresh, after := len(request.Buckets) != 8*buckets, *cmp.Or(request.After, &Hash{})
 	reply := pullReply{Next: max(request.From, 0)}
-	if fresh && request.From == 0 {
+	if fresh && request.From == 0 && after == (Hash{}) {
 		reply.Charter, reply.Anchor = s.charter, s.settled.before
 	}
 	for size := 0; reply.Next < buckets && size < pageBytes; reply.Next++ {
@@ -310,8 +315,14 @@ func (g *Gossip) onPull(_ context.Context, _ identity.Key, request pullRequest) 
 			continue
 		}
 		for _, e := range bucket {
+			if e.ID.Compare(after) <= 0 {
+				continue
+			}
 			reply.Statements = append(reply.Statements, e.Statement)
-			size += len(codec.Marshal(e.Statement))
+			if size += len(codec.Marshal(e.Statement)); size >= pageBytes && request.After != nil {
+				reply.Last = e.ID
+				return reply, nil
+			}
 		}
 	}
 	return reply, nil

@@ -36,11 +36,16 @@ type village struct {
 	endpoints []*rpctest.Endpoint
 }
 
-func newVillage(t *testing.T) *village {
-	const size = 30
-	v := &village{world: newWorld(t, size, 9), t: t, net: rpctest.New()}
+func emptyVillage(t *testing.T, members int) *village {
+	v := &village{world: newWorld(t, members, 9), t: t, net: rpctest.New()}
 	t.Cleanup(v.net.Close)
 	v.net.SetDelay(20 * time.Millisecond)
+	return v
+}
+
+func newVillage(t *testing.T) *village {
+	const size = 30
+	v := emptyVillage(t, size)
 	pc := func(i int) string { return fmt.Sprintf("m%d-pc", i%size) }
 	for i := range size {
 		store, endpoint := v.start(pc(i), v.charter, pc(i+1), pc(i+size-1), pc(i+5), pc(i+size-5))
@@ -119,7 +124,7 @@ func TestARestlessHostNeitherFloodsNorHidesARevocation(t *testing.T) {
 		var folds atomic.Int64
 		v.stores[17].Watch(func(View) { folds.Add(1) })
 		for i := range uint64(400) {
-			v.tell(v.stores[0], NewTerms(v.cooperative, secret("m0-host"), i+1, gb, false))
+			v.tell(v.stores[0], NewTerms(v.cooperative, secret(fmt.Sprintf("m%d-host", i%9)), i/9+1, gb, false))
 			if time.Sleep(100 * time.Millisecond); i == 300 {
 				v.tell(v.stores[3], v.revoke("m3", "m3-host"))
 			}

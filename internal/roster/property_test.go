@@ -49,7 +49,7 @@ func anything(t *rapid.T, w *world, signers []string) []Statement {
 	case 6:
 		return []Statement{w.revoke(signer, device)}
 	default:
-		return []Statement{NewTerms(w.cooperative, secret(device), rapid.Uint64Range(0, 2).Draw(t, "sequence"), gb, rapid.Bool().Draw(t, "retiring"))}
+		return []Statement{NewTerms(w.cooperative, secret(device), rapid.SampledFrom([]uint64{0, 1, 2, 65, 99}).Draw(t, "sequence"), gb, rapid.Bool().Draw(t, "retiring"))}
 	}
 }
 

@@ -10,8 +10,14 @@ const (
 	// maxIdleVotes bounds a member's votes for each class of motion that have decided nothing. It is
 	// above every allowance, so the proof that one was overdrawn is never dropped.
 	maxIdleVotes = 24
-	// maxIdleListed bounds the hashes listed by those motions.
+	// maxIdleListed bounds the hashes that the settlements among those list, for the keeper of a home. Any
+	// other member, whose vote a settlement seldom needs, gets one full list.
 	maxIdleListed = 8 * maxListed
+	// shortList is more than the allowances add up to, and so what an expulsion spares of a member who kept to
+	// them. Of longer idle ones a member keeps only as many as prove an overdraft.
+	shortList = 32
+	// spareVotes is how many votes beyond the threshold stay with a motion that can never be open again.
+	spareVotes = 8
 )
 
 // retained is the statements worth keeping and passing on. A statement that arrives ahead of the
@@ -41,16 +47,17 @@ func (s *State) retained() []entry {
 		}
 	}
 	var kept []entry
-	hasTerms := map[identity.Key]bool{}
+	terms := map[identity.Key]int{}
 	for i, e := range s.entries {
 		if r := e.Revoke; r != nil {
 			owner, _ := s.Owner(r.Device)
 			keep[i] = speaks(r.Member, r.Recovery) && (owner == r.Member || owns[[2]identity.Key{r.Member, r.Device}])
 		}
-		if t := e.Terms; t != nil && !hasTerms[t.Device] {
-			d := s.devices[t.Device]
-			keep[i] = d != nil && d.Sequence == t.Sequence && t.Sequence > 0
-			hasTerms[t.Device] = keep[i]
+		if t := e.Terms; t != nil && terms[t.Device] < 2 { // a second with the same number makes all others moot
+			if d := s.devices[t.Device]; d != nil && t.Sequence > 0 && termsNumber(d.Sequence) == termsNumber(t.Sequence) {
+				keep[i] = true
+				terms[t.Device]++
+			}
 		}
 		if keep[i] {
 			kept = append(kept, e)
@@ -64,31 +71,49 @@ func (s *State) everMember(key identity.Key) bool {
 	return ok
 }
 
-// retainVotes marks the votes to keep, and returns their motions.
+// retainVotes marks the votes to keep, and returns their motions. Dropping the rest changes no decision.
 func (s *State) retainVotes(keep []bool) map[Hash]bool {
-	wanted, idle, listed := map[Hash]bool{}, map[spender]int{}, map[identity.Key]int{}
+	wanted, idle, listed, late := map[Hash]bool{}, map[spender]int{}, map[identity.Key]int{}, map[Hash]int{}
+	latest := map[Hash]bool{} // these are open again if another settlement replaces the last
+	if last := s.motions[s.settled.head]; last != nil {
+		for _, id := range last.Keep {
+			latest[id] = true
+		}
+	}
 	for i, e := range s.entries {
 		v := e.Vote
-		if v == nil || s.motions[v.Motion] == nil || !s.everMember(v.Member) {
+		if v == nil || s.motions[v.Motion] == nil || !s.settled.members[v.Member].Established {
 			continue
 		}
 		m := s.motions[v.Motion]
-		_, closed := s.settled.closed[v.Motion]
+		final, closed := s.settled.closed[v.Motion]
 		switch who := (spender{v.Member, s.classOf(m)}); {
+		case final && !latest[v.Motion]:
+			late[v.Motion]++
+			keep[i] = late[v.Motion] <= s.threshold+spareVotes
 		case s.onChain[v.Motion] || s.carried[v.Motion]:
 			keep[i] = true
 		case closed:
 			// Dropped by a settlement.
 		case m.Kind == Settle && m.Parent != s.settled.head && m.Parent != s.settled.before:
 			// Too late to matter.
-		default:
+		case m.Kind == Settle:
 			idle[who]++
-			if m.Kind == Settle {
-				listed[v.Member] += len(m.Keep) + len(m.Drop)
-			}
-			keep[i] = idle[who] <= maxIdleVotes && (m.Kind != Settle || listed[v.Member] <= maxIdleListed)
+			listed[v.Member] += len(m.Keep) + len(m.Drop)
+			keep[i] = idle[who] <= maxIdleVotes && listed[v.Member] <= s.mayList(v.Member)
+		// An expulsion that has its votes can void others' even while it is not carried.
+		case len(m.Keep) <= shortList || idle[who] <= allowance[who.class] || s.passes(v.Motion, nil):
+			idle[who]++
+			keep[i] = idle[who] <= maxIdleVotes
 		}
 		wanted[v.Motion] = wanted[v.Motion] || keep[i]
 	}
 	return wanted
+}
+
+func (s *State) mayList(member identity.Key) int {
+	if s.settled.keeps[member] > 0 {
+		return maxIdleListed
+	}
+	return maxListed
 }

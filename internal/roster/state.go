@@ -99,6 +99,7 @@ func (s *State) foldDevices(c *Charter) {
 		}
 	}
 	s.foldClaims()
+	terms := map[*Enrolled][]*Terms{} // those with the highest number
 	for _, e := range s.entries {
 		switch {
 		case e.Revoke != nil:
@@ -107,9 +108,19 @@ func (s *State) foldDevices(c *Charter) {
 				d.Revoked = true
 			}
 		case e.Terms != nil:
-			if d := s.devices[e.Terms.Device]; d != nil && d.IsHost() && e.Terms.Sequence > d.Sequence {
-				d.Sequence, d.Capacity, d.Retiring = e.Terms.Sequence, e.Terms.Capacity, e.Terms.Retiring
+			d, number := s.devices[e.Terms.Device], termsNumber(e.Terms.Sequence)
+			switch {
+			case d == nil || !d.IsHost() || number == 0:
+			case number > termsNumber(d.Sequence):
+				d.Sequence, terms[d] = e.Terms.Sequence, []*Terms{e.Terms}
+			case number == termsNumber(d.Sequence):
+				terms[d] = append(terms[d], e.Terms)
 			}
+		}
+	}
+	for d, latest := range terms {
+		if d.Retiring = true; len(latest) == 1 {
+			d.Capacity, d.Retiring = latest[0].Capacity, latest[0].Retiring
 		}
 	}
 	for _, d := range s.devices {

@@ -106,7 +106,14 @@ type Revoke struct {
 	Sig      identity.Signature
 }
 
-// Terms is what a host gives now, signed by the host. The highest Sequence counts.
+// MaxTerms is how often a host may change its terms, each of which moves blocks, before it can only retire.
+const MaxTerms = 64
+
+// termsNumber orders terms. All that come after MaxTerms share a number.
+func termsNumber(sequence uint64) uint64 { return min(sequence, MaxTerms+1) }
+
+// Terms is what a host gives now, signed by the host. The highest number counts. Two with that number retire
+// the host: any rule for choosing between them would let it sign a long run, each of which beats the last.
 type Terms struct {
 	_        struct{} `cbor:",toarray"`
 	Device   identity.Key

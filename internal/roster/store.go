@@ -148,11 +148,16 @@ func (s *Store) merge(charter *Charter, anchor Hash, statements []Statement) err
 	return nil
 }
 
+func (s *State) has(id Hash) bool {
+	_, found := slices.BinarySearchFunc(s.entries, id, func(e entry, id Hash) int { return e.ID.Compare(id) })
+	return found
+}
+
 // unseen checks the statements that s lacks.
 func (s *State) unseen(statements []Statement) (fresh []entry, err error) {
 	for _, statement := range statements {
 		id := statement.id()
-		if _, seen := slices.BinarySearchFunc(s.entries, id, func(e entry, id Hash) int { return e.ID.Compare(id) }); seen {
+		if s.has(id) {
 			continue
 		}
 		if id == (Hash{}) || !statement.valid(s.cooperative) {
