@@ -19,3 +19,34 @@ That leaves half of each disk open to a hostile host, and a smaller risk to such
 
 Not built: a check of the receiver's rank, because a writer picks its volume and so passes it; and a check of the generation,
 which needs the partition's seats to be reachable for each copy.
+
+## Second round: the holes that the first left
+
+Each had a test that failed first. Sizes are those of the tests.
+
+| Hole | Before | After |
+|---|---|---|
+| Copies of one member on a 100 MB host, quota 1 MB (real processes) | 49 MB | under 10 MB; the bound is 6 |
+| An honest member's copies after the quota shrank | refused at half full | taken to 90%, where the test ends |
+| Blocks of a future generation, of the last one (the collector's `+1` overflowed), or of no partition | kept for ever | collected |
+| 60 MiB from a lying seat, bound 16 MiB, by catch-up, write-back or a policy refresh | all taken | at most 48 |
+| The same under invented owners, which nobody had listed | all taken | at most 16 |
+| 15 MiB sent to a partition's one empty seat | all taken | 1 |
+| A laptop whose offer is cut below its index (real processes) | still seated after 40 s | gives its seats up |
+
+**Copies.** The half that was open to all stood for a number that nobody knew: the quota under which a block was stored.
+A host could remember the largest that it has seen, but a new host has seen none. The roster has rounds, which are enough for an estimate that
+errs upwards. Trusting a copy by its sender fails: a member can upload to any honest host, which hands the block on and has room again.
+
+The tighter bound made an old shortcut dangerous. Any refusal had made a host count as full for ten minutes, on the sender's word, so
+one member's excess could have stopped all repair. A refusal now marks one volume, and the host carries on with other members' blocks.
+
+**Catch-up.** An acknowledged record may be left on one live seat, so it cannot be told from a liar's by who holds it. The first design asked for a second
+seat for every record past the bound. A liar could then fill four honest seats with different records, which they would refuse from each other
+for good. So only a source that could have signed the record is doubted. The price is that two members together are not bounded. A refused
+batch fails the copy, because leaving records out would let a seat change drop an acknowledged one.
+
+**The emptiest seat.** Going by the fullest fellow would let one liar refuse an honest owner, so it is the second fullest. One host can still be
+the odd seat of several partitions. A bound for each partition would end that, but at 15 partitions a host it would cut the largest bucket fifteenfold.
+
+Left: one object far larger than today's quota, stored under an old one, lives on one volume, and its repair can spread over only 24 hosts.

@@ -32,8 +32,9 @@ func TestIdleMotionsTakeLittleRoom(t *testing.T) {
 	for member, limit := range map[string]int{"invented": 0, "m8": 500_000, "m1": 1_000_000} {
 		before := w.size()
 		w.add(w.padding(member)...)
-		if grown := w.size() - before; grown > limit {
-			t.Errorf("%s added %d bytes, want at most %d", member, grown, limit)
+		grown := w.size() - before
+		if t.Logf("%s added %d bytes", member, grown); grown > limit {
+			t.Errorf("want at most %d", limit)
 		}
 	}
 }
