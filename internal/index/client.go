@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -178,46 +177,4 @@ func (c *Client) permit(ctx context.Context, bucket Bucket, name Name) (*record.
 		}
 	}
 	return nil, ErrDenied
-}
-
-// Garbage implements Collector. It needs every seat, not a majority: a record that only one of them
-// holds can still become the current version. A rescued partition has no garbage: it may have lost records
-// that can yet be found, or have been seized, and its blocks must outlast either.
-func (c *Client) Garbage(ctx context.Context, partition uint16, uploads []Upload) ([][16]byte, error) {
-	var (
-		garbage [][16]byte
-		future  []Upload
-	)
-	for batch := range slices.Chunk(uploads, wire.MaxUploads) {
-		result, err := quorum.Round[[]Upload, [][16]byte]{
-			Method: wire.Unused, Partition: partition, Body: batch, Everyone: true, Unanimous: true,
-		}.Run(ctx, c.directory)
-		if err != nil {
-			return nil, err
-		}
-		if result.Config.Rescued() {
-			return nil, nil
-		}
-		agree := map[[16]byte]int{}
-		for i, a := range result.Answers {
-			for _, id := range a.Body {
-				if agree[id] == i {
-					agree[id]++
-				}
-			}
-		}
-		for _, upload := range batch {
-			if agree[upload.ID] == len(result.Answers) {
-				garbage = append(garbage, upload.ID)
-			} else if upload.Generation > result.Config.Generation+1 {
-				future = append(future, Upload{ID: upload.ID})
-			}
-		}
-	}
-	if len(future) == 0 {
-		return garbage, nil
-	}
-	// No honest writer has read such a generation, and it would never expire. It counts as the oldest.
-	unnamed, err := c.Garbage(ctx, partition, future)
-	return append(garbage, unnamed...), err
 }

@@ -111,54 +111,77 @@ func (s scene) signers(plan rescue.Plan) (names []string) {
 	return names
 }
 
-// seize is a plan that gives a healthy partition to a host with none of its records.
-func (s scene) seize() rescue.Plan {
-	spare := s.Hosts[slices.IndexFunc(s.Hosts, func(h *indextest.Host) bool { return !slices.Contains(s.Seats(), h) })]
-	next := seat.Config{Partition: s.Bucket.Partition(), Epoch: s.Latest().Epoch + seat.RecoveryLeap, Generation: 9, Seats: []seat.Seat{{Key: spare.Key}}}
-	return rescue.NewPlan([]rescue.Case{{Next: next}})
+// stranded loses three seats for good, and returns a plan that three members without homes have signed.
+func (s scene) stranded() (plan rescue.Plan, signers []string) {
+	for _, h := range s.Seats()[:3] {
+		h.Kill()
+	}
+	plan, _ = s.plan(0)
+	return plan, s.signers(plan)
 }
 
 func TestExpelledMembersRescueNothing(t *testing.T) {
-	play(t, indextest.Options{Homes: 7}, func(s scene) {
+	play(t, indextest.Options{Homes: 9, Hints: true}, func(s scene) {
 		s.put("a", "1")
-		plan := s.seize()
-		s.Expel(s.signers(plan)[0])
+		plan, signers := s.stranded()
+		s.Expel(signers[0])
 		s.offer(plan)
 		time.Sleep(time.Minute)
-		s.expect(s.Gateway("owner"), "a", "1")
+		s.refuses(s.Gateway("owner"), "a")
 	})
 }
 
-func TestSeizedPartitionKeepsItsBlocks(t *testing.T) {
-	play(t, indextest.Options{Homes: 7, Generation: generation}, func(s scene) {
+func TestRescuedPartitionIsCollectedAgain(t *testing.T) {
+	const generation = time.Minute
+	play(t, indextest.Options{Homes: 9, Hints: true, Generation: generation}, func(s scene) {
 		s.put("a", "1", upload.ID)
-		plan := s.seize()
-		s.signers(plan)
-		s.offer(plan)
-		s.Await(time.Minute, "the seizure", func() bool { return s.Latest().Epoch > seat.RecoveryLeap && s.Converged() })
-		s.age(3)
+		plan, _ := s.stranded()
+		if err := plan.Apply(s.t.Context(), s.gw.Endpoint, s.Roster); err != nil {
+			s.t.Fatal(err)
+		}
+		s.put("a", "")
+		s.age(20)
 		s.garbage(false)
+		s.age(11)
+		s.garbage(true)
 	})
 }
 
-func TestRescueIsSignedAgainAfterAnExpulsion(t *testing.T) {
-	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+func TestRescueNeedsMostHomes(t *testing.T) {
+	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
 		s.put("a", "1")
-		for _, h := range s.Seats()[:3] {
+		time.Sleep(time.Minute)
+		gone := s.Seats()[:4]
+		for _, h := range gone {
 			h.Kill()
 		}
-		plan, _ := s.plan(0)
-		names := s.signers(plan)
+		plan, _ := s.plan(3)
+		if err := plan.Apply(s.t.Context(), s.gw.Endpoint, s.Roster); !errors.Is(err, rescue.ErrUnheard) {
+			s.t.Fatal(err)
+		}
+		s.offer(plan)
+		s.refuses(s.gw, "a")
+		for _, h := range gone {
+			s.Expel(h.Keeper())
+		}
+		plan, _ = s.plan(0)
+		s.signers(plan)
+		if err := plan.Apply(s.t.Context(), s.gw.Endpoint, s.Roster); err != nil {
+			s.t.Fatal(err)
+		}
+		s.expect(s.gw, "a", "1")
+	})
+}
+
+func TestRescueOutlastsItsSigners(t *testing.T) {
+	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		plan, signers := s.stranded()
 		if err := plan.Apply(s.t.Context(), s.gw.Endpoint, s.Roster); err != nil {
 			s.t.Fatal(err)
 		}
 		s.put("a", "2")
-		s.Expel(names[0])
-		s.refuses(s.Gateway("owner"), "a")
-		plan, text := s.plan(3)
-		if err := plan.Apply(s.t.Context(), s.gw.Endpoint, s.Roster); err != nil || !strings.Contains(text, "expelled") {
-			s.t.Fatal(text, err)
-		}
+		s.Expel(signers[0])
 		s.expect(s.Gateway("owner"), "a", "2")
 	})
 }

@@ -55,7 +55,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"the proposer merges a quorum", "host/propose.go",
-		"change.Sources()", "nil",
+		"pr.install(ctx, sources,", "pr.install(ctx, sources[:0],",
 		"TestProposerThatMissedAWriteMergesIt",
 	},
 	{
@@ -79,14 +79,69 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestLyingProposerEmptiesHostsThatHaveSigned",
 	},
 	{
-		"only present members sign a rescue", "ranking/ranking.go",
+		"only present members sign a rescue", "host/rescue.go",
 		"view.IsMember", "view.WasMember",
 		"TestExpelledMembersRescueNothing",
 	},
 	{
-		"a rescued partition is not collected", "client.go",
-		"if result.Config.Rescued() {", "if false {",
-		"TestSeizedPartitionKeepsItsBlocks",
+		"a rescue needs a stuck partition", "host/rescue.go",
+		"return epoch.Quorum(voters) == nil", "return true",
+		"TestFalseRescue",
+	},
+	{
+		"a rescue's seats are the ranking's", "host/rescue.go",
+		"answered) > passOver", "answered) > 99",
+		"TestRescueOfSleepersLosesNothing",
+	},
+	{
+		"a rescue needs most homes", "host/rescue.go",
+		"if !h.Most(answered, h.Homes) {", "if false {",
+		"TestRescueNeedsMostHomes",
+	},
+	{
+		"a rescued partition waits before it is collected", "garbage.go",
+		"if result.Config.Salvaging() {", "if false {",
+		"TestRescuedPartitionIsCollectedAgain",
+	},
+	{
+		"a host believes no chain on its signatures", "host/believe.go",
+		"if s.evident(known.State, trust, chain) {", "if true {",
+		"TestFoundersForgeAChain",
+	},
+	{
+		"a gateway believes no chain on its signatures", "quorum/round.go",
+		"if r.confirm(ctx, r.current) {", "if true {",
+		"TestFoundersForgeAChain",
+	},
+	{
+		"seats alone collect nothing", "garbage.go",
+		"return needed[id] }", "return false }",
+		"TestPresentMajorityDestroysNothing",
+	},
+	{
+		"what is undone is set aside", "host/salvage.go",
+		"len(undone.items) == 0", "true",
+		"TestPresentMajorityDestroysNothing",
+	},
+	{
+		"a host hands in what the seats lack", "host/believe.go",
+		"if owes {", "if owes && false {",
+		"TestSeatForgetsAWrite",
+	},
+	{
+		"a record that could no longer commit is not taken back", "host/salvage.go",
+		"config.Expired(signed.Generation) && !config.Salvaging()", "config.Epoch == 0",
+		"TestForgottenWriteDoesNotReturnWithItsSeat",
+	},
+	{
+		"two branches become one", "host/believe.go",
+		"if young {", "if young || true {",
+		"TestSeatVotesTwice",
+	},
+	{
+		"an unsure disk's records are left out", "seat/config.go",
+		"if !disk.Unsure {", "if true {",
+		"TestOldDiskRevivesNoForgottenWrite",
 	},
 	{
 		"a change takes a majority", "seat/config.go",
@@ -130,7 +185,7 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestCopyOfASourceThatIsThenDeleted",
 	},
 	{
-		"garbage takes every seat", "client.go",
+		"garbage takes every seat", "garbage.go",
 		"Unanimous: true", "Unanimous: false",
 		"TestWriteOnOneSeatKeepsItsBlocks",
 	},

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -61,10 +63,20 @@ func (s *Server) change(ctx context.Context, p uint16) error {
 		return errDeferred
 	case old.Quorum(pr.reports.Voters(old)) == nil:
 		return errNoQuorum
-	case pr.Unsure && !slices.ContainsFunc(old.Quorum(pr.reports.Voters(old)), func(v seat.Voter) bool { return !old.Live(v) }):
-		return errDeferred // to the live majority
 	case !pr.calledFor(planned, s.Generation):
 		return nil
+	}
+
+	if pr.Unsure {
+		var disks []seat.Seat
+		for _, v := range pr.reports.Voters(old) {
+			if !v.Blank {
+				disks = append(disks, v.Seat)
+			}
+		}
+		if _, err := pr.sound(ctx, disks); err != nil {
+			return err
+		}
 	}
 
 	planned, sealing, err := pr.closeGaps(ctx, planned)
@@ -90,7 +102,11 @@ func (s *Server) change(ctx context.Context, p uint16) error {
 	value, inherited := change.Inherited()
 	if !inherited {
 		next := old.Next(pr.awake, s.Generation)
-		if next.Seats, err = pr.install(ctx, change.Sources(), planned); err != nil {
+		sources, err := pr.sound(ctx, change.Sources())
+		if err != nil {
+			return err
+		}
+		if next.Seats, err = pr.install(ctx, sources, planned); err != nil {
 			return err
 		}
 		st := s.store.Status(p)
@@ -146,6 +162,43 @@ func (o outlook) spares(n int) []identity.Key {
 		}
 	}
 	return keys
+}
+
+// sound returns the sources without the unsure disks, if the others will do. If they will and this host's
+// own is unsure, it must leave the change to them.
+func (pr *proposer) sound(ctx context.Context, sources []seat.Seat) ([]seat.Seat, error) {
+	old := pr.outlook.Config
+	own := pr.store.Status(old.Partition).Sum
+	suspect := func(s seat.Seat) bool { return !slices.Contains(old.Seats, s) && pr.reports[s.Key].Sum != own }
+	if !pr.Unsure && !slices.ContainsFunc(sources, suspect) {
+		return sources, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	disks := make([]seat.Disk, len(sources))
+	var group errgroup.Group
+	for i, source := range sources {
+		group.Go(func() error {
+			of := wire.Source{Partition: old.Partition, Epoch: old.Epoch, Boot: source.Boot}
+			disk, err := call(ctx, pr.Server, wire.Standing, rpc.Call{To: source.Key, Class: pace.Index}, of)
+			if errors.Is(err, rpc.ErrNoMethod) {
+				disk.Late, err = true, nil
+			}
+			disks[i] = seat.Disk{Seat: source, Late: disk.Late, Unsure: disk.Unsure}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	sound, enough := seat.Sound(disks)
+	switch {
+	case !enough:
+		return sources, nil
+	case pr.Unsure:
+		return nil, errDeferred
+	}
+	return sound, nil
 }
 
 // install merges the sealed records into this host's, and returns those of the planned hosts that then
@@ -236,7 +289,7 @@ func (pr *proposer) decide(ctx context.Context, change *seat.Change, value seat.
 	reason := pr.reason(next)
 	pr.epochs.WithLabelValues(reason).Inc()
 	pr.Log.Debug("epoch begun", "partition", next.Partition, "epoch", next.Epoch, "reason", reason, "seats", len(next.Seats), "records", pr.Sum.Count)
-	return pr.learn(next.Partition, chain)
+	return pr.adopt(next.Partition, chain)
 }
 
 // reason names the main cause of a change.

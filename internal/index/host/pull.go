@@ -33,7 +33,8 @@ const (
 	// gather also reads its lower ones, so that the uploads they name are noted as released.
 	gather
 	// mirror makes this copy equal to the source's. A newcomer's own copy may hold a write that was never
-	// acknowledged, and whose blocks have since been collected. It gives up no version on the source's word alone.
+	// acknowledged, and whose blocks have since been collected. It undoes no version on the source's word alone,
+	// and sets aside those that it does.
 	mirror
 )
 
@@ -41,12 +42,25 @@ const (
 type puller struct {
 	*Server
 	how    rpc.Call
-	source wire.Source
+	source wire.Source // the partition, and the epoch that this host must stay in
+	remote wire.Source // what is asked for
+	kept   bool        // from a host that need have no seat
 	mode   mode
+	take   func(*store.Tx, record.Item) bool // nil takes every record
+	theirs record.Sum                        // as last reported
+}
+
+func (s *Server) puller(from identity.Key, source wire.Source, mode mode, class pace.Class) *puller {
+	return &puller{Server: s, how: rpc.Call{To: from, Class: class}, source: source, remote: source, mode: mode}
 }
 
 // pull returns once this host has, for every key, at least what the source had at some time during the call.
 func (s *Server) pull(ctx context.Context, from identity.Key, source wire.Source, mode mode, class pace.Class) error {
+	return s.puller(from, source, mode, class).run(ctx)
+}
+
+func (pl *puller) run(ctx context.Context) error {
+	s, source := pl.Server, pl.source
 	s.mu.Lock()
 	copying := s.duty(source.Partition).copying
 	s.mu.Unlock()
@@ -56,11 +70,10 @@ func (s *Server) pull(ctx context.Context, from identity.Key, source wire.Source
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	pl := &puller{Server: s, how: rpc.Call{To: from, Class: class}, source: source, mode: mode}
-	for request := (wire.SurveyRequest{Source: source, Recent: true}); ; request.Recent = false {
+	for request := (wire.SurveyRequest{Source: pl.remote, Recent: !pl.kept}); ; request.Recent = false {
 		request.Sum = s.store.Status(source.Partition).Sum
-		reply, err := counted(ctx, pl, wire.Survey, request)
-		switch {
+		reply, err := pl.survey(ctx, request)
+		switch pl.theirs = reply.Sum; {
 		case err != nil || reply.Sum == request.Sum:
 			return err
 		case request.Recent && len(reply.Recent) > 0:
@@ -75,6 +88,13 @@ func (s *Server) pull(ctx context.Context, from identity.Key, source wire.Source
 			request.From = *reply.Next
 		}
 	}
+}
+
+func (pl *puller) survey(ctx context.Context, request wire.SurveyRequest) (wire.SurveyReply, error) {
+	if pl.kept {
+		return counted(ctx, pl, wire.SurveyKept, request)
+	}
+	return counted(ctx, pl, wire.Survey, request)
 }
 
 func counted[Q, A any](ctx context.Context, pl *puller, method rpc.Typed[Q, A], request Q) (A, error) {
@@ -108,7 +128,7 @@ func (pl *puller) walk(ctx context.Context, from record.BucketID, page wire.Surv
 	for err == nil && len(todo) > 0 {
 		var reply wire.SurveyReply
 		batch := todo[:min(len(todo), surveyBatch)]
-		if reply, err = counted(ctx, pl, wire.Survey, wire.SurveyRequest{Source: pl.source, Ranges: batch}); err != nil {
+		if reply, err = pl.survey(ctx, wire.SurveyRequest{Source: pl.remote, Ranges: batch}); err != nil {
 			break
 		}
 		if len(reply.Findings) == 0 || len(reply.Findings) > len(batch) {
@@ -174,9 +194,13 @@ func (d *difference) add(tx *store.Tx, r record.Range, finding wire.Finding, mod
 }
 
 func (pl *puller) fetch(ctx context.Context, keys []record.Key) error {
+	method := wire.Fetch
+	if pl.kept {
+		method = wire.FetchKept
+	}
 	for len(keys) > 0 {
 		batch := keys[:min(len(keys), fetchBatch)]
-		items, err := counted(ctx, pl, wire.Fetch, wire.FetchRequest{Source: pl.source, Keys: batch})
+		items, err := counted(ctx, pl, method, wire.FetchRequest{Source: pl.remote, Keys: batch})
 		if err != nil {
 			return err
 		}
@@ -215,14 +239,21 @@ func (pl *puller) apply(ctx context.Context, items []record.Item, bulk bool) err
 	if err := pl.limit(ctx, items); err != nil {
 		return err
 	}
+	if pl.mode == mirror {
+		if err := pl.setAside(pl.source.Partition, items); err != nil {
+			return err
+		}
+	}
 	return pl.store.Update(pl.source.Partition, func(tx *store.Tx) error {
 		if tx.State().Config.Epoch != pl.source.Epoch {
 			return errSuperseded
 		}
 		for _, item := range items {
-			if pl.mode == mirror && item.Key.Bucket != record.Releases {
+			switch note := item.Key.Bucket == record.Releases; {
+			case pl.kept && note, pl.take != nil && !pl.take(tx, item):
+			case pl.mode == mirror && !note:
 				tx.Replace(item)
-			} else {
+			default:
 				tx.Merge(item)
 			}
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"keyroute.example/keyroute/internal/index/ranking"
@@ -25,7 +26,6 @@ import (
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
-	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -76,6 +76,7 @@ type Server struct {
 	tasks   *tasks
 
 	concerns concerns
+	hearings singleflight.Group
 
 	leaveUntil atomic.Pointer[time.Time]
 	lookAtAll  atomic.Bool
@@ -87,6 +88,7 @@ type Server struct {
 
 	mu     sync.Mutex
 	duties map[uint16]*duty
+	owed   map[uint16]bool // see owe
 
 	moves, copied prometheus.Counter
 	epochs        *prometheus.CounterVec
@@ -107,7 +109,7 @@ func New(config Config) (*Server, error) {
 	s := &Server{
 		Config: config, self: self, started: time.Now(), store: db, ranking: ranking.New(config.Roster), tasks: newTasks(),
 		wake: make(chan struct{}, 1), recheck: make(chan struct{}, 1), bulk: make(chan struct{}, maxBulkCopies),
-		refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond), duties: map[uint16]*duty{}, quotas: newQuotas(),
+		refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond), duties: map[uint16]*duty{}, owed: map[uint16]bool{}, quotas: newQuotas(),
 		moves: counter("seat_moves_total", "Seats that this host has moved from one host to another."),
 		epochs: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "keyroute_index_epochs_total", Help: "Epochs that this host has begun.",
@@ -126,6 +128,7 @@ func New(config Config) (*Server, error) {
 	s.handleSteps()
 	s.handleCopies()
 	s.handleChecks()
+	s.handleSalvage()
 	s.handleUsage()
 	return s, nil
 }
@@ -145,6 +148,7 @@ func (s *Server) found() error {
 func (s *Server) Run(ctx context.Context) error {
 	s.tasks.Go(s.keepChecking)
 	s.tasks.Go(s.keepSeats)
+	s.tasks.Go(s.keepFaith)
 	<-ctx.Done()
 	s.tasks.stop()
 	return s.store.Close()
@@ -197,36 +201,6 @@ func (s *Server) held() []uint16 {
 func (s *Server) leaving() bool {
 	until := s.leaveUntil.Load()
 	return until != nil && time.Now().Before(*until) || s.store.Failure() != nil || s.quotas.crowded.Load()
-}
-
-// learn stores the chain's head, if it is news and the chain proves it.
-func (s *Server) learn(p uint16, chain seat.Chain) error {
-	if p >= record.Partitions {
-		return fmt.Errorf("there is no partition %d", p)
-	}
-	known := s.store.Status(p)
-	if known.Known() && chain.Epoch() <= known.Config.Epoch {
-		return nil
-	}
-	trust := s.ranking.Trust(p)
-	if err := chain.Verify(trust, known.Chain); err != nil {
-		return err
-	}
-	late := false
-	defer func() {
-		// The other seats may not know that this one has restarted.
-		s.lookAt(p, func(d *duty) { d.announce = d.announce || late })
-		if late {
-			wake.Signal(s.recheck)
-		}
-	}()
-	return s.store.Update(p, func(tx *store.Tx) error {
-		if next, news := tx.State().Learn(s.runs, tx.Sum(), trust.Founding, chain); news {
-			tx.SetState(next)
-			late = next.Late
-		}
-		return nil
-	})
 }
 
 // newer returns the state's chain if it proves a later epoch than the given one.

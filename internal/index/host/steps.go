@@ -18,6 +18,11 @@ var errNotSeat = errors.New("not a seat of that epoch")
 func (s *Server) handleSteps() {
 	s.handleStep(wire.Probe, func(context.Context, identity.Key, wire.Order, *wire.Answer) error { return nil })
 
+	wire.Standing.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, of wire.Source) (disk wire.Disk, err error) {
+		err = s.asSource(of, func(tx *store.Tx) { disk.Late, disk.Unsure = tx.State().Late, tx.State().Unsure })
+		return disk, err
+	})
+
 	s.handleStep(wire.CopyAhead, func(ctx context.Context, from identity.Key, order wire.Order, _ *wire.Answer) error {
 		return s.pull(ctx, from, source(order), merge, pace.Live)
 	})
@@ -68,7 +73,7 @@ func (s *Server) handleStep(method wire.Step, take func(context.Context, identit
 			return answer, err
 		}
 		if config := s.store.Status(p).Config; config.Epoch == order.News.Epoch {
-			if !config.Has(from) {
+			if !config.Has(from) || !order.News.Chain.Head(config).Same(config) {
 				return answer, errNotSeat
 			}
 			if err := take(ctx, from, order, &answer); err != nil {

@@ -24,6 +24,9 @@ const (
 	// relentAfter is how long an epoch stays sealed before its seats ask less of a proposal. A value that
 	// some seat has accepted must be proposed again, even if a host that it names has since gone for good.
 	relentAfter = 20 * time.Second
+	// passOver is how many willing homes a choice of seats may leave out in favour of worse-ranked ones, as
+	// no two hosts see quite the same ones awake.
+	passOver = 1
 )
 
 var (

@@ -115,7 +115,7 @@ func (c *Cooperative) enrol(homes int) (added []*Host) {
 			secret := c.Member(fmt.Sprint("host ", len(c.Hosts)))
 			h := &Host{c: c, Key: secret.Key(), Home: home, Dir: c.t.TempDir(), Secret: secret}
 			c.Hosts, added = append(c.Hosts, h), append(added, h)
-			member := c.Member(fmt.Sprint("home ", home)).Key()
+			member := c.Member(h.Keeper()).Key()
 			c.devices = append(c.devices, roster.Device{Key: h.Key, Member: member, Home: rostertest.Home(home), Capacity: 300e9})
 		}
 	}
@@ -235,6 +235,9 @@ func (c *Cooperative) Count(name string) (total float64) {
 	}
 	return total
 }
+
+// Keeper is the name of the member whose home the host is in.
+func (h *Host) Keeper() string { return fmt.Sprint("home ", h.Home) }
 
 // Seat is the host's seat in the bucket's partition.
 func (h *Host) Seat() (index.SeatStatus, bool) {

@@ -55,6 +55,7 @@ type Directory struct {
 
 	mu          sync.Mutex
 	partitions  map[uint16]*epoch
+	beliefs     map[uint16]*belief
 	suspects    map[identity.Key]time.Time
 	rtt, spread time.Duration
 	hedges      float64
@@ -81,7 +82,7 @@ func NewDirectory(endpoint rpc.Endpoint, source roster.Source, hints presence.Vi
 		events:   counters("setbacks_total", "What held rounds up.", "kind"),
 		endpoint: endpoint, presence: hints, ranking: ranking.New(source), rtt: maxHedge / 2,
 		hedges: maxHedges, searches: rate.NewLimiter(searchesPerSecond, searchBurst),
-		partitions: map[uint16]*epoch{}, suspects: map[identity.Key]time.Time{},
+		partitions: map[uint16]*epoch{}, beliefs: map[uint16]*belief{}, suspects: map[identity.Key]time.Time{},
 	}
 }
 
@@ -94,22 +95,6 @@ func (d *Directory) epoch(p uint16) *epoch {
 		d.partitions[p] = e
 	}
 	return e
-}
-
-// learn ignores a chain that is old or proves nothing.
-func (d *Directory) learn(p uint16, chain seat.Chain) {
-	if len(chain) == 0 {
-		return
-	}
-	if known := d.epoch(p); chain.Epoch() <= known.Epoch || chain.Verify(d.ranking.Trust(p), known.chain) != nil {
-		return
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if known := d.partitions[p]; chain.Epoch() > known.Epoch {
-		d.partitions[p] = &epoch{Config: chain.Head(known.Config), chain: chain, ended: make(chan struct{})}
-		close(known.ended)
-	}
 }
 
 // order lists the seats by how soon they are likely to answer, and says how many seem awake.
@@ -196,6 +181,9 @@ func (d *Directory) suspect(e *epoch, key identity.Key) {
 // search asks the next few hosts down the ranking, awake ones first, whether they know a later epoch.
 func (d *Directory) search(ctx context.Context, e *epoch) {
 	d.mu.Lock()
+	if e.Epoch > 0 && !d.believes(e) {
+		d.hear(e.Partition, e.chain) // it may be a lie, whose seats need not answer
+	}
 	due, from := time.Since(e.searched) >= searchGap*time.Duration(1+min(e.searchFrom/searchWidth/2, 4)), e.searchFrom
 	if due = due && d.searches.Allow(); due {
 		e.searched, e.searchFrom = time.Now(), from+searchWidth
@@ -226,7 +214,7 @@ func (d *Directory) exchange(ctx context.Context, to identity.Key, news wire.New
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), Patience)
 	defer cancel()
 	if chain, err := wire.Exchange.Call(ctx, d.endpoint, rpc.Call{To: to, Class: pace.Index}, news); err == nil {
-		d.learn(news.Partition, chain)
+		d.learn(news.Partition, to, chain)
 	}
 }
 

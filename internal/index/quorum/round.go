@@ -67,6 +67,7 @@ type Answer[A any] struct {
 // Result holds the answers of at least a majority of one epoch's seats.
 type Result[A any] struct {
 	Config  seat.Config
+	Chain   seat.Chain
 	Policy  record.Version // the highest
 	Answers []Answer[A]
 }
@@ -133,7 +134,13 @@ func (round Round[Q, A]) Run(ctx context.Context, d *Directory) (_ Result[A], er
 			return Result[A]{}, fmt.Errorf("%w: this device does not know the cooperative's hosts yet", ErrNoQuorum)
 		}
 		if result, done, err := r.tally(); done {
-			return result, err
+			if r.confirm(ctx, r.current) {
+				return result, err
+			}
+			if err := r.disbelieve(ctx); err != nil {
+				return Result[A]{}, err
+			}
+			continue
 		}
 		if r.idle() >= Patience {
 			return Result[A]{}, fmt.Errorf("%w (%d of %d seats answer)", ErrNoQuorum, len(r.answers().Answers), len(r.current.Seats))
@@ -193,7 +200,7 @@ func (r *run[Q, A]) need() int {
 }
 
 func (r *run[Q, A]) answers() Result[A] {
-	result := Result[A]{Config: r.current.Config}
+	result := Result[A]{Config: r.current.Config, Chain: r.current.chain}
 	for _, s := range r.current.Seats {
 		if c := r.contact(s.Key); r.has(c) {
 			result.Answers = append(result.Answers, Answer[A]{Seat: s.Key, Lead: c.lead, Body: c.reply.Body})
@@ -348,7 +355,7 @@ func (r *run[Q, A]) call(ctx context.Context, to identity.Key, lead bool) {
 		silence.Stop()
 		if err == nil {
 			r.answered(to, time.Since(asked), !bulk && reply.Head.Status == wire.OK)
-			r.learn(e.Partition, reply.Head.Chain)
+			r.learn(e.Partition, to, reply.Head.Chain)
 			if reply.Head.Status == wire.Behind {
 				r.exchange(ctx, to, wire.News{Partition: e.Partition, Epoch: e.Epoch, Chain: e.chain})
 			}

@@ -44,7 +44,7 @@ func (r *Ranking) Trust(partition uint16) seat.Trust {
 	view := r.roster.Current()
 	return seat.Trust{
 		Cooperative: view.Cooperative(), Founding: r.Founding(partition),
-		Threshold: view.Threshold(), Member: view.IsMember,
+		Threshold: view.Threshold(), Member: view.WasMember,
 	}
 }
 

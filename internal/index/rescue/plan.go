@@ -26,6 +26,9 @@ const MaxCases = 400
 // ErrChanged means that a plan no longer fits what the hosts report.
 var ErrChanged = errors.New("the hosts no longer report what this plan was made from, perhaps because a laptop is back; make a new plan")
 
+// ErrUnheard means that no host would agree to a rescue.
+var ErrUnheard = errors.New("a rescue needs most homes to answer; wake more laptops, or take those that are gone for good off the roster with `keyroute device revoke`")
+
 // Plan is what members sign, one after another.
 type Plan struct {
 	_     struct{} `cbor:",toarray"`
@@ -36,6 +39,9 @@ type Plan struct {
 func NewPlan(cases []Case) Plan {
 	var plan Plan
 	slices.SortStableFunc(cases, func(a, b Case) int { return cmp.Compare(b.Records, a.Records) })
+	if heard := slices.DeleteFunc(slices.Clone(cases), func(c Case) bool { return c.Unheard }); len(heard) > 0 {
+		cases = heard
+	}
 	for _, c := range cases[:min(len(cases), MaxCases)] {
 		plan.Links = append(plan.Links, seat.Link{Config: c.Next})
 	}
@@ -54,6 +60,9 @@ func (p Plan) Match(survey []Case) ([]Case, error) {
 		})
 		if i < 0 || !link.Recovery() {
 			return nil, ErrChanged
+		}
+		if survey[i].Unheard {
+			return nil, ErrUnheard
 		}
 		cases = append(cases, survey[i])
 	}
@@ -86,7 +95,8 @@ func (p Plan) Signers(view roster.View) int {
 	return len(signed)
 }
 
-// Apply gives a fully signed plan to the hosts that it names. They then fill the seats by themselves.
+// Apply gives a fully signed plan to the hosts that it names, which check it, gather the records and fill the
+// seats by themselves. It then tells the other hosts.
 func (p Plan) Apply(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) error {
 	view := source.Current()
 	if n := p.Signers(view); n < view.Threshold() {
@@ -96,25 +106,38 @@ func (p Plan) Apply(ctx context.Context, endpoint rpc.Endpoint, source roster.So
 	if err != nil {
 		return err
 	}
-	if _, err := p.Match(survey); err != nil {
+	cases, err := p.Match(survey)
+	if err != nil {
 		return err
+	}
+	tell := func(link seat.Link, key identity.Key) error {
+		news := wire.News{Partition: link.Config.Partition, Epoch: link.Config.Epoch - 1, Chain: seat.Chain{link}}
+		held, err := wire.Exchange.Call(ctx, endpoint, rpc.Call{To: key, Class: pace.Index}, news)
+		if err == nil && len(held) == 0 {
+			err = errors.New("it refuses the plan, as it does not find the partition stuck or cannot reach most of its homes")
+		}
+		if err != nil {
+			return fmt.Errorf("host %s, partition %d: %w", key.Short(), news.Partition, err)
+		}
+		return nil
 	}
 	var group errgroup.Group
 	group.SetLimit(parallelCalls)
-	for _, link := range p.Links {
-		news := wire.News{Partition: link.Config.Partition, Epoch: link.Config.Epoch - 1, Chain: seat.Chain{link}}
-		for _, key := range link.Config.Keys() {
-			group.Go(func() error {
-				held, err := wire.Exchange.Call(ctx, endpoint, rpc.Call{To: key, Class: pace.Index}, news)
-				if err == nil && len(held) == 0 {
-					err = errors.New("it refuses the plan")
-				}
-				if err != nil {
-					return fmt.Errorf("host %s, partition %d: %w", key.Short(), news.Partition, err)
-				}
-				return nil
-			})
-		}
+	for i, link := range p.Links {
+		group.Go(func() error {
+			var seats, others errgroup.Group
+			for _, key := range link.Config.Keys() {
+				seats.Go(func() error { return tell(link, key) })
+			}
+			if err := seats.Wait(); err != nil {
+				return err
+			}
+			for _, key := range cases[i].Others {
+				others.Go(func() error { return tell(link, key) })
+			}
+			_ = others.Wait() // the seats tell them too, in time
+			return nil
+		})
 	}
 	return group.Wait()
 }
@@ -140,10 +163,6 @@ func Describe(cases []Case, name func(identity.Key) string) string {
 		}
 	}
 	fmt.Fprintf(&b, "%d of the index's %d partitions cannot serve. Their buckets refuse all requests.\n", len(cases), record.Partitions)
-	if len(missing) == 0 {
-		b.WriteString("No laptop is missing: a member who signed their last rescue has been expelled, so it must be signed again.\n")
-		return b.String()
-	}
 	fmt.Fprintf(&b, "They are waiting for these laptops, which are silent or have lost their disks:\n  %s\n\n",
 		strings.Join(slices.Sorted(maps.Keys(missing)), ", "))
 	fmt.Fprintf(&b, "If those only sleep, wake them: nothing is lost that way.\nA rescue keeps about %d records, and may lose this for good:\n", records)
@@ -159,7 +178,7 @@ func Describe(cases []Case, name func(identity.Key) string) string {
 			fmt.Fprintf(&b, "  - %s.\n    Partitions: %s\n", group.loss, strings.Join(group.partitions, " "))
 		}
 	}
-	b.WriteString("A lost deletion or revocation is undone. The missing laptops' records are not used even if they return.\n")
-	b.WriteString("Deleted objects in a rescued partition never give their space back.\n")
+	fmt.Fprintf(&b, "A lost deletion or revocation is undone. Laptops that return within %d days bring their records back.\n", seat.SalvageGenerations)
+	b.WriteString("Until then, deleted objects in a rescued partition do not give their space back.\n")
 	return b.String()
 }

@@ -1,5 +1,6 @@
-// Package rescue restarts partitions whose seats are mostly gone for good, on the word of as many members
-// as an admission takes. It can lose acknowledged writes, so nothing calls it but the members' command.
+// Package rescue restarts partitions whose seats are mostly gone for good, at the request of as many members
+// as an admission takes. It can lose acknowledged writes, so nothing calls it but the members' command. The
+// hosts check the request for themselves.
 package rescue
 
 import (
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -26,7 +28,9 @@ const parallelCalls = 64
 // Case is one partition that cannot serve.
 type Case struct {
 	_       struct{}       `cbor:",toarray"`
-	Next    seat.Config    // the hosts whose records it would restart from
+	Next    seat.Config    // on the best-ranked hosts that answer
+	Others  []identity.Key // the rest that should hear of it
+	Unheard bool           // most of its ranking is silent, so no host would agree
 	Missing []identity.Key // its seats that do not answer, or have lost their disks
 	Records uint64         // in the fullest copy that is left
 	Current bool           // that copy is of the last epoch, not one from an earlier time
@@ -66,21 +70,33 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 	if len(homes) < 2 {
 		return nil, errors.New("fewer than two homes answer, and the index needs two: check this device's connection, or admit more homes first")
 	}
-	ranks := ranking.New(source)
+	court := jury.Court{Ranking: ranking.New(source)}
 	var cases []Case
 	for p := range uint16(record.Partitions) {
-		if c, stuck := examine(ranks, source.Current(), p, holders[p], answering); stuck {
+		if c, stuck := examine(court, p, holders[p], answering); stuck {
 			cases = append(cases, c)
 		}
 	}
 	return cases, nil
 }
 
-func examine(ranks *ranking.Ranking, view roster.View, p uint16, holders []holder, answering map[identity.Key]bool) (Case, bool) {
-	trust := ranks.Trust(p)
-	chain, lapsed := latest(trust, view, holders)
+func examine(court jury.Court, p uint16, holders []holder, answering map[identity.Key]bool) (Case, bool) {
+	h, trust := court.Open(p), court.Ranking.Trust(p)
+	var verified seat.Chain
+	for key := range answering {
+		h.Said[key] = nil
+	}
+	for _, held := range holders {
+		if chain := held.News.Chain; chain.Verify(trust, verified) == nil {
+			h.Said[held.Key], verified = chain, chain
+		}
+	}
+	chain := h.Verdict(jury.Backers)
+	if tips := h.Tips(); len(tips) > 0 && !h.Living(chain.Head(trust.Founding)) {
+		chain = tips[0]
+	}
 	last := chain.Head(trust.Founding)
-	var c Case
+	c := Case{Next: last.Recovered()}
 	var voters []seat.Voter
 	for _, key := range last.Keys() {
 		voter := seat.Voter{Seat: seat.Seat{Key: key, Boot: 1}, Blank: last.Epoch > 0}
@@ -94,50 +110,33 @@ func examine(ranks *ranking.Ranking, view roster.View, p uint16, holders []holde
 			c.Missing = append(c.Missing, key)
 		}
 	}
-	if last.Quorum(voters) != nil && !lapsed {
+	if last.Quorum(voters) != nil {
 		return c, false
 	}
-
-	// Every copy of the last epoch may have a write that the others missed. An older copy may also bring
-	// back a write that was never acknowledged, so it is used only when nothing else is left.
-	current := func(h holder) bool { return h.News.Epoch == last.Epoch && !h.Blank }
-	holders = slices.DeleteFunc(holders, func(h holder) bool { return h.Records == 0 && (!current(h) || !last.Has(h.Key)) })
-	slices.SortStableFunc(holders, func(a, b holder) int { return cmp.Compare(b.Records, a.Records) })
-	if c.Current = slices.ContainsFunc(holders, current); c.Current {
-		holders = slices.DeleteFunc(holders, func(h holder) bool { return !current(h) })
-	} else {
-		holders = holders[:min(len(holders), 1)]
-	}
-	if len(holders) == 0 {
-		hosts, _ := ranks.Hosts(p)
-		if i := slices.IndexFunc(hosts, func(h roster.Device) bool { return answering[h.Key] }); i >= 0 {
-			holders = append(holders, holder{Device: hosts[i]})
+	for _, held := range holders {
+		if held.Records > 0 {
+			c.Records = max(c.Records, held.Records)
+			c.Current = c.Current || held.News.Epoch == last.Epoch && !held.Blank
+		}
+		if held.Records > 0 && !h.Has(held.Key) {
+			c.Others = append(c.Others, held.Key)
 		}
 	}
-	c.Next = seat.Config{Partition: p, Epoch: last.Epoch + seat.RecoveryLeap, Generation: last.Generation}
-	for _, h := range holders[:min(len(holders), seat.Target)] {
-		c.Next.Seats = append(c.Next.Seats, seat.Seat{Key: h.Key})
-		c.Records = max(c.Records, h.Records)
-	}
-	return c, len(c.Next.Seats) > 0
-}
-
-// latest returns the latest chain among the holders. A chain has lapsed if a member who signed a rescue in it
-// has since been expelled: nodes that do not know it yet refuse it, so it must be signed afresh. Hosts accept
-// a chain only while it is valid, so a lapsed one is believed if two homes hold it.
-func latest(trust seat.Trust, view roster.View, holders []holder) (chain seat.Chain, lapsed bool) {
-	lenient := trust
-	lenient.Member = view.WasMember
-	for _, h := range holders {
-		theirs := h.News.Chain
-		seconded := func(other holder) bool { return other.Home != h.Home && other.News.Chain.Epoch() == theirs.Epoch() }
-		switch {
-		case theirs.Epoch() <= chain.Epoch():
-		case theirs.Verify(trust, nil) == nil:
-			chain, lapsed = theirs, false
-		case slices.ContainsFunc(holders, seconded) && theirs.Verify(lenient, nil) == nil:
-			chain, lapsed = theirs, true
+	c.Current = c.Current || slices.ContainsFunc(voters, func(v seat.Voter) bool { return !v.Blank })
+	var awake, seats []identity.Key
+	for _, key := range h.Hosts {
+		if answering[key] {
+			awake = append(awake, key)
 		}
 	}
-	return chain, lapsed
+	slices.SortStableFunc(awake, func(a, b identity.Key) int { return cmp.Compare(h.Rank(a), h.Rank(b)) })
+	for _, key := range awake {
+		if len(seats) < seat.Target && h.Count(append(seats, key), h.Homes) > len(seats) {
+			seats, c.Next.Seats = append(seats, key), append(c.Next.Seats, seat.Seat{Key: key})
+		} else {
+			c.Others = append(c.Others, key)
+		}
+	}
+	c.Unheard = !h.Most(awake, h.Homes)
+	return c, true
 }

@@ -15,7 +15,10 @@ const (
 	// have been replaced for good.
 	maxLinks = 256
 	// RecoveryLeap is how far a recovery moves the epoch on, to pass any that the lost seats decided unseen.
+	// It also moves the generation on, to the next multiple.
 	RecoveryLeap = 1 << 20
+	// SalvageGenerations is how long after a recovery the lost seats can still bring their records back.
+	SalvageGenerations = 30
 )
 
 // ErrChain means that a chain does not prove its last epoch.
@@ -36,8 +39,9 @@ type Link struct {
 	Votes  []Vote
 }
 
-// Chain proves a partition's epoch, starting from the founding one, which it leaves out. Each link is
-// signed by a majority of the seats in the link before. Their epochs need not be consecutive.
+// Chain leads to a partition's epoch from the founding one, which it leaves out. Each link is signed by a
+// majority of the seats in the link before. Their epochs need not be consecutive. Past majorities can sign
+// other chains, so package jury says which to believe.
 type Chain []Link
 
 // Trust is what a chain is checked against.
@@ -45,7 +49,7 @@ type Trust struct {
 	Cooperative [32]byte
 	Founding    Config
 	Threshold   int
-	Member      func(identity.Key) bool // who may sign a recovery
+	Member      func(identity.Key) bool // who may have signed a recovery
 }
 
 // Epoch is the number of the last epoch.
@@ -71,6 +75,18 @@ func (l Link) Recovery() bool { return l.Ballot == Ballot{} }
 // else reaches such numbers, and no later link can hide it.
 func (c Config) Rescued() bool { return c.Epoch >= RecoveryLeap }
 
+// Salvaging reports whether the partition may lack acknowledged writes that lost seats can yet bring back.
+// It then takes such records at any age, and collects nothing. That never ends after a recovery that left
+// the generation as it was, as nothing says how long ago that was.
+func (c Config) Salvaging() bool {
+	return c.Rescued() && (c.Generation < RecoveryLeap || c.Generation%RecoveryLeap < SalvageGenerations)
+}
+
+// Recovered is the epoch that a recovery makes of this one, still without seats.
+func (c Config) Recovered() Config {
+	return Config{Partition: c.Partition, Epoch: c.Epoch + RecoveryLeap, Generation: (c.Generation/RecoveryLeap + 1) * RecoveryLeap}
+}
+
 // Sign votes for the link.
 func (l Link) Sign(cooperative [32]byte, secret identity.Secret) Vote {
 	purpose, message := l.message(cooperative)
@@ -95,25 +111,35 @@ func (l Link) message(cooperative [32]byte) (purpose string, message []byte) {
 // Extend adds a link that a majority of the head's seats signed. It hangs the link on the earliest
 // epoch whose majority is among the signers, and drops those in between. That trusts nobody new: the
 // same majority could always have signed a fork. As seats keep returning to the top of the ranking,
-// the chain stays a few links long however many epochs pass.
+// the chain stays a few links long however many epochs pass. The link keeps all its votes, which show
+// whoever knows the old head that this one extends it.
 func (c Chain) Extend(founding Config, link Link) Chain {
 	for i := 0; ; i++ {
 		anchor := c[:i].Head(founding)
 		votes := slices.DeleteFunc(slices.Clone(link.Votes), func(v Vote) bool { return !anchor.Has(v.Key) })
 		if len(votes) >= anchor.Majority() || i == len(c) {
-			link.Votes = votes[:min(len(votes), anchor.Majority())]
 			return append(c[:i:i], link)
 		}
 	}
 }
 
-// Verify checks the chain. The links that it shares with known, a verified chain, cost nothing.
+// Extends reports whether a majority of the known epoch's seats signed a later link of the verified chain,
+// with no recovery after it. Nobody but those seats can make such a chain.
+func (c Chain) Extends(cooperative [32]byte, known Config) bool {
+	for _, link := range slices.Backward(c) {
+		if link.Recovery() || link.Config.Epoch <= known.Epoch {
+			break
+		}
+		if link.SignedBy(cooperative, known.Majority(), known.Has) {
+			return true
+		}
+	}
+	return false
+}
+
+// Verify checks the chain's signatures. The links that it shares with known, a verified chain, cost nothing.
 func (c Chain) Verify(trust Trust, known Chain) error {
 	if len(c) > maxLinks {
-		return ErrChain
-	}
-	// A recovery is void for whoever knows that the partition got on without it.
-	if n := len(c); n > 0 && c[n-1].Recovery() && known.Epoch()+RecoveryLeap > c.Epoch() {
 		return ErrChain
 	}
 	before, shared := trust.Founding, true
@@ -131,24 +157,29 @@ func (l Link) follows(before Config, trust Trust) bool {
 	if l.Config.Partition != before.Partition || l.Config.Epoch <= before.Epoch || !l.Config.wellFormed() {
 		return false
 	}
-	need, eligible := before.Majority(), before.Has
 	if l.Recovery() {
-		if !l.Config.Rescued() {
-			return false
-		}
-		need, eligible = max(trust.Threshold, 1), trust.Member
+		return l.Config.Rescued() && l.SignedBy(trust.Cooperative, max(trust.Threshold, 1), trust.Member)
 	}
-	signers := map[identity.Key]bool{}
+	return l.SignedBy(trust.Cooperative, before.Majority(), before.Has)
+}
+
+// SignedBy reports whether so many eligible keys have signed the link, and no vote of theirs is forged.
+func (l Link) SignedBy(cooperative [32]byte, need int, eligible func(identity.Key) bool) bool {
+	votes := map[identity.Key]Vote{}
 	for _, vote := range l.Votes {
-		if signers[vote.Key] || !eligible(vote.Key) {
-			continue
+		if _, again := votes[vote.Key]; !again && eligible(vote.Key) {
+			votes[vote.Key] = vote
 		}
-		if !l.Signed(trust.Cooperative, vote) {
+	}
+	if len(votes) < need {
+		return false
+	}
+	for _, vote := range votes {
+		if !l.Signed(cooperative, vote) {
 			return false
 		}
-		signers[vote.Key] = true
 	}
-	return len(signers) >= need
+	return true
 }
 
 func (c Config) wellFormed() bool {

@@ -55,6 +55,11 @@ func (c Config) Has(key identity.Key) bool {
 	return slices.ContainsFunc(c.Seats, func(s Seat) bool { return s.Key == key })
 }
 
+// Same reports whether the two are one epoch. A number alone does not say, where a seat has voted twice.
+func (c Config) Same(other Config) bool {
+	return c.Epoch == other.Epoch && c.Generation == other.Generation && slices.Equal(c.Seats, other.Seats)
+}
+
 // Keys lists the seats' hosts.
 func (c Config) Keys() []identity.Key {
 	keys := make([]identity.Key, len(c.Seats))
@@ -123,4 +128,25 @@ func (c Config) Quorum(voters []Voter) []Voter {
 		return disks
 	}
 	return nil
+}
+
+// Disk is a seat in a quorum, with what its State says of its records.
+type Disk struct {
+	Seat         Seat
+	Late, Unsure bool
+}
+
+// Sound picks from a quorum's disks those that are not unsure, and reports whether they hold every
+// acknowledged write, given that one disk at most has gone back in time.
+//
+// An unsure disk either is that one, or never served in the epoch. So a write of the epoch is on one of the
+// others. So are the earlier writes, if one of those heard of the epoch in time, or there are two of them.
+func Sound(disks []Disk) (sound []Seat, enough bool) {
+	for _, disk := range disks {
+		if !disk.Unsure {
+			sound = append(sound, disk.Seat)
+			enough = enough || !disk.Late || len(sound) >= 2
+		}
+	}
+	return sound, enough
 }

@@ -29,7 +29,7 @@ type State struct {
 	Blank  bool   // the epoch names this host, but this disk was never given its records
 	Late   bool   // the host heard of the epoch only after the run that it names
 	// Unsure marks a disk that may hold a write which the partition has forgotten and collected. Usually it is
-	// sound, so it counts like any other, but its records are used only when the live seats are too few.
+	// sound, so it counts like any other, but its records are used only when Sound finds too few others.
 	Unsure   bool
 	Promised Ballot // nonzero once sealed
 	Accepted *Proposal

@@ -124,8 +124,11 @@ func (t *Tx) Children(r record.Range) []record.Sum {
 // second case, a copy that read the record then may still commit.
 func (t *Tx) Keeps(upload [16]byte) bool {
 	released := t.Get(record.Key{Bucket: record.Releases, Name: upload}).Version
-	return t.tx.Bucket(namedTable).Get(t.key(upload[:])) != nil || !released.IsZero()
+	return t.Names(upload) || !released.IsZero()
 }
+
+// Names reports whether a record names the upload.
+func (t *Tx) Names(upload [16]byte) bool { return t.tx.Bucket(namedTable).Get(t.key(upload[:])) != nil }
 
 func (t *Tx) key(parts ...[]byte) []byte {
 	key := binary.BigEndian.AppendUint16(make([]byte, 0, prefixSize+32), t.number)

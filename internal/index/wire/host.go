@@ -32,6 +32,16 @@ var (
 	Survey = rpc.Typed[SurveyRequest, SurveyReply]{Method: rpc.Method{ID: 54, Name: "index.survey", ReadOnly: true}}
 	// Fetch returns the items under as many of the keys, from the first, as fit in a reply.
 	Fetch = rpc.Typed[FetchRequest, []record.Item]{Method: rpc.Method{ID: 55, Name: "index.fetch", ReadOnly: true}}
+	// SurveyKept and FetchKept read whatever a host has, in any epoch. Partitions from record.Partitions
+	// on are the records that it has set aside.
+	SurveyKept = rpc.Typed[SurveyRequest, SurveyReply]{Method: rpc.Method{ID: 56, Name: "index.surveykept", ReadOnly: true}}
+	FetchKept  = rpc.Typed[FetchRequest, []record.Item]{Method: rpc.Method{ID: 57, Name: "index.fetchkept", ReadOnly: true}}
+	// Offer has a seat copy from the sender the records that the partition lacks and may still take.
+	Offer = rpc.Typed[News, struct{}]{Method: rpc.Method{ID: 58, Name: "index.offer"}}
+	// Needed returns those of the uploads that a record on the host names, whether or not it has a seat.
+	Needed = rpc.Typed[NeededRequest, [][16]byte]{Method: rpc.Method{ID: 59, Name: "index.needed", ReadOnly: true, MaxRequest: maxChain}}
+	// Standing says how far a seat's disk is to be trusted in an epoch.
+	Standing = rpc.Typed[Source, Disk]{Method: rpc.Method{ID: 60, Name: "index.standing", ReadOnly: true}}
 	// Usage returns the bytes that an owner's records take on a host.
 	Usage = rpc.Typed[identity.Key, int64]{Method: rpc.Method{ID: 63, Name: "index.usage", ReadOnly: true}}
 )
@@ -108,4 +118,17 @@ type FetchRequest struct {
 	_      struct{} `cbor:",toarray"`
 	Source Source
 	Keys   []record.Key
+}
+
+// NeededRequest asks about uploads that the seats of an epoch call garbage.
+type NeededRequest struct {
+	_       struct{} `cbor:",toarray"`
+	News    News
+	Uploads [][16]byte
+}
+
+// Disk is part of a seat.State.
+type Disk struct {
+	_            struct{} `cbor:",toarray"`
+	Late, Unsure bool
 }

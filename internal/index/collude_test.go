@@ -1,0 +1,266 @@
+package index_test
+
+import (
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/ranking"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// ranked lists the hosts by their rank for the bucket's partition.
+func (s scene) ranked() (hosts []*indextest.Host) {
+	devices, _ := ranking.New(s.Roster).Hosts(s.Bucket.Partition())
+	for _, d := range devices {
+		hosts = append(hosts, s.Host(d.Key))
+	}
+	return hosts
+}
+
+func (s scene) chainOf(h *indextest.Host) seat.Chain {
+	chain, _ := wire.Exchange.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: h.Key}, wire.News{Partition: s.Bucket.Partition()})
+	return chain
+}
+
+// spared fails if a collector would delete the upload.
+func (s scene) spared() {
+	s.t.Helper()
+	if garbage, _ := s.Collector().Garbage(s.t.Context(), s.Bucket.Partition(), []index.Upload{upload}); len(garbage) > 0 {
+		s.t.Error("the blocks of an acknowledged write are garbage")
+	}
+}
+
+// unharmed fails unless "a", which names the upload, reads as "1" through old and new gateways, and stays writable.
+func (s scene) unharmed() {
+	s.t.Helper()
+	s.spared()
+	s.expect(s.Gateway("owner"), "a", "1")
+	s.expect(s.gw, "a", "1")
+	s.gw = s.Gateway("owner")
+	s.put("b", "2")
+	time.Sleep(time.Minute)
+	s.expect(s.Gateway("owner"), "a", "1")
+	s.expect(s.Gateway("owner"), "b", "2")
+}
+
+func TestFalseRescue(t *testing.T) {
+	for onto, seats := range map[string]func(gang, ranked []*indextest.Host) []*indextest.Host{
+		"the signers' hosts": func(gang, _ []*indextest.Host) []*indextest.Host { return gang },
+		"empty hosts":        func(_, ranked []*indextest.Host) []*indextest.Host { return ranked[9:] },
+		"the ranking's best": func(_, ranked []*indextest.Host) []*indextest.Host { return ranked[:5] },
+	} {
+		t.Run(onto, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+				s.put("a", "1", upload.ID)
+				time.Sleep(time.Minute)
+				ranked := s.ranked()
+				gang := s.Turn(ranked[0], ranked[1], ranked[6]) // two of them seats
+				chain := gang.Rescue(seats(gang.Hosts, ranked)...)
+				gang.Claim(s.t.Context(), chain)
+				gang.Claim(s.t.Context(), gang.Sign(chain, chain.Epoch()+1, gang.Hosts...))
+				s.unharmed()
+				if epoch := s.Latest().Epoch; epoch >= seat.RecoveryLeap {
+					s.t.Fatalf("epoch %d", epoch)
+				}
+			})
+		})
+	}
+}
+
+// Hosts cannot tell sleepers from the lost, so this rescue goes through, but not onto seats of the signers' choice.
+func TestRescueOfSleepersLosesNothing(t *testing.T) {
+	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+		s.put("a", "1", upload.ID)
+		time.Sleep(time.Minute)
+		ranked := s.ranked()
+		s.only(ranked[:3]...)
+		s.put("late", "1")
+		for _, h := range ranked[:3] {
+			h.Sleep()
+		}
+		s.drop(nil)
+		gang := s.Turn(ranked[9:]...)
+		gang.Claim(s.t.Context(), gang.Rescue(append(ranked[3:5:5], gang.Hosts...)...))
+		if epoch := s.Latest().Epoch; epoch >= seat.RecoveryLeap {
+			s.t.Fatal("hosts took a rescue that passes others over")
+		}
+		gang.Claim(s.t.Context(), gang.Rescue(ranked[3:8]...))
+		s.unharmed()
+		s.expect(s.gw, "late", "")
+		for _, h := range ranked[:3] {
+			h.Wake()
+		}
+		time.Sleep(2 * time.Minute)
+		s.expect(s.gw, "late", "1")
+	})
+}
+
+func TestFoundersForgeAChain(t *testing.T) {
+	for name, forge := range map[string]func(gang *indextest.Gang, first seat.Chain, latest uint64) seat.Chain{
+		"from the founding": func(g *indextest.Gang, _ seat.Chain, _ uint64) seat.Chain { return g.Sign(nil, 1000, g.Hosts...) },
+		"from the first":    func(g *indextest.Gang, first seat.Chain, _ uint64) seat.Chain { return g.Sign(first, 1000, g.Hosts...) },
+		"of the same number": func(g *indextest.Gang, _ seat.Chain, latest uint64) seat.Chain {
+			return g.Sign(nil, latest, g.Hosts...)
+		},
+		"the first, revived": func(_ *indextest.Gang, first seat.Chain, _ uint64) seat.Chain { return first },
+		"with a single seat": func(g *indextest.Gang, _ seat.Chain, _ uint64) seat.Chain { return g.Sign(nil, 1000, g.Hosts[0]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3, Hints: true, Generation: generation}, func(s scene) {
+				founders, first := slices.Clone(s.Hosts), s.chainOf(s.Hosts[0])
+				s.put("a", "1", upload.ID)
+				s.Grow(11)
+				s.Await(generation, "growth", func() bool { return slices.Equal(s.Seats(), s.ranked()[:5]) && s.Converged() })
+				if seated := slices.DeleteFunc(s.Seats(), func(h *indextest.Host) bool { return !slices.Contains(founders, h) }); len(seated) > 2 {
+					s.t.Fatal("the founders still have a majority")
+				}
+				s.expect(s.gw, "a", "1")
+				s.age(2)
+				latest := s.Latest().Epoch
+				gang := s.Turn(founders...)
+				gang.Claim(s.t.Context(), forge(gang, first, latest))
+				s.unharmed()
+			})
+		})
+	}
+}
+
+// The seats' majority can stop the partition and answer as it likes. It cannot destroy what honest hosts have.
+func TestPresentMajorityDestroysNothing(t *testing.T) {
+	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+		s.put("a", "1", upload.ID)
+		time.Sleep(time.Minute)
+		seats := s.Seats()
+		chain, gang := s.chainOf(seats[0]), s.Turn(seats[:3]...)
+		gang.Claim(s.t.Context(), gang.Sign(chain, chain.Epoch()+1, gang.Hosts...))
+		s.spared()
+		for _, h := range gang.Hosts {
+			s.Expel(h.Keeper())
+			s.Net.Remove(h.Key)
+		}
+		plan, _ := s.plan(0)
+		s.signers(plan)
+		if err := plan.Apply(s.t.Context(), s.gw.Endpoint, s.Roster); err != nil {
+			s.t.Fatal(err)
+		}
+		s.unharmed()
+	})
+}
+
+func TestSeatVotesTwice(t *testing.T) {
+	play(t, indextest.Options{Homes: 12}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		l, ranked := s.corrupt(), s.ranked()
+		var gateways []*indextest.Gateway
+		var branches []seat.Chain
+		voters, seats := [][]*indextest.Host{l.honest[:2], l.honest[2:]}, [][]*indextest.Host{}
+		for i, pair := range voters {
+			seats = append(seats, slices.Concat(pair, ranked[5+i:6+i]))
+			l.honest = pair
+			chain, _ := l.decide(l.recruit(seats[i]))
+			link := &chain[len(chain)-1]
+			link.Votes = append(link.Votes, link.Sign(s.Roster.Current().Cooperative(), l.self.Secret))
+			if len(link.Votes) < 3 { // seats that insist on the ranking's choice give in after a while
+				time.Sleep(time.Minute)
+				chain, _ = l.decide(l.recruit(seats[i]))
+				link = &chain[len(chain)-1]
+				link.Votes = append(link.Votes, link.Sign(s.Roster.Current().Cooperative(), l.self.Secret))
+			}
+			branches = append(branches, chain)
+			gateways = append(gateways, s.Gateway("owner"))
+		}
+		s.Net.Remove(l.self.Key)
+		sides := [][]identity.Key{}
+		for i, hosts := range [][]*indextest.Host{slices.Concat(seats[0], ranked[7:9]), slices.Concat(seats[1], ranked[9:])} {
+			sides = append(sides, []identity.Key{gateways[i].Key})
+			for _, h := range hosts {
+				sides[i] = append(sides[i], h.Key)
+				wire.Exchange.Call(s.t.Context(), gateways[i].Endpoint, rpc.Call{To: h.Key}, wire.News{Partition: l.news.Partition, Chain: l.news.Chain})
+			}
+		}
+		s.Net.Partition(sides[0], sides[1])
+		for i, side := range sides {
+			for _, key := range side[1:] {
+				wire.Exchange.Call(s.t.Context(), gateways[i].Endpoint, rpc.Call{To: key}, wire.News{Partition: l.news.Partition, Chain: branches[i]})
+			}
+		}
+		s.drop(nil)
+		for i, key := range []string{"left", "right"} {
+			s.gw = gateways[i]
+			s.put(key, "1")
+		}
+		s.Net.Heal()
+		time.Sleep(10 * time.Minute)
+		for _, gw := range append(gateways, s.Gateway("owner")) {
+			for _, key := range []string{"a", "left", "right"} {
+				s.expect(gw, key, "1")
+			}
+		}
+	})
+}
+
+// A write reaches two seats and a third that forgets it. The two then sleep through a seat change.
+func TestSeatForgetsAWrite(t *testing.T) {
+	play(t, indextest.Options{Homes: 10, Hints: true}, func(s scene) {
+		seats := s.Seats()
+		s.only(seats[:3]...)
+		s.put("a", "1", upload.ID)
+		seats[0].Sleep()
+		seats[1].Sleep()
+		chain := s.chainOf(seats[2])
+		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Probe.Method })
+		l := &liar{scene: s, self: seats[2], honest: seats[3:], news: wire.News{Partition: s.Bucket.Partition(), Epoch: chain.Epoch(), Chain: chain}}
+		l.endpoint = s.Turn(l.self).Endpoints[0]
+		time.Sleep(5 * time.Second)
+		chain, _ = l.decide(l.recruit(s.ranked()[3:8]))
+		link := &chain[len(chain)-1]
+		link.Votes = append(link.Votes, link.Sign(s.Roster.Current().Cooperative(), l.self.Secret))
+		l.honest = nil
+		seats[0].Kill()
+		seats[1].Kill()
+		l.announce(chain)
+		s.Net.Remove(l.self.Key)
+		s.drop(nil)
+		s.expect(s.gw, "a", "")
+		seats[0].Start()
+		time.Sleep(2 * time.Minute)
+		s.expect(s.gw, "a", "1")
+	})
+}
+
+// A host is put back to its disk from just before it took a seat, and every seat restarts.
+func TestOldDiskRevivesNoForgottenWrite(t *testing.T) {
+	play(t, indextest.Options{Homes: 5, Hints: true, Generation: generation}, func(s scene) {
+		s.put("a", "kept")
+		sleeper := s.Seats()[4]
+		s.abandon(sleeper, "a", "forgotten", upload.ID)
+		sleeper.Sleep()
+		s.drop(nil)
+		s.replaced(time.Minute, sleeper)
+		s.age(2)
+		s.garbage(true)
+		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Seal.Method })
+		sleeper.Wake()
+		time.Sleep(10 * time.Second)
+		synctest.Wait()
+		oldDisk := sleeper.Disk()
+		s.drop(nil)
+		s.Await(time.Minute, "its return", func() bool { return slices.Contains(s.Seats(), sleeper) && s.Converged() })
+		for _, h := range s.Hosts {
+			h.Kill()
+		}
+		sleeper.Restore(oldDisk)
+		for _, h := range slices.DeleteFunc(slices.Clone(s.Hosts), func(h *indextest.Host) bool { return h == s.ranked()[0] }) {
+			h.Start()
+		}
+		s.expect(s.gw, "a", "kept")
+	})
+}

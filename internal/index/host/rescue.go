@@ -1,0 +1,99 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+
+	"keyroute.example/keyroute/internal/index/jury"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+// maxLeaps bounds how far one rescue moves the numbers on, so that signers cannot use them up.
+const maxLeaps = 256
+
+var (
+	errBadRescue  = errors.New("the rescue is not signed by enough present members, or its numbers do not follow")
+	errFewJurors  = errors.New("most of the partition's homes do not answer")
+	errNotStuck   = errors.New("the partition's seats can carry on by themselves")
+	errOtherSeats = errors.New("the rescue does not name the best-ranked hosts that answer")
+)
+
+// takeRescue takes a seat that members have asked this host to take, once it has seen for itself that the
+// partition is stuck and that the seats are the ranking's. It first copies what every other host has.
+// Other hosts follow when enough of those named have done so.
+func (s *Server) takeRescue(ctx context.Context, p uint16, chain seat.Chain) error {
+	link, view, known := chain[len(chain)-1], s.Roster.Current(), s.store.Status(p)
+	next := link.Config
+	if !link.SignedBy(view.Cooperative(), view.Threshold(), view.IsMember) || next.Generation%seat.RecoveryLeap != 0 ||
+		slices.ContainsFunc(next.Seats, func(named seat.Seat) bool { return named.Boot != 0 }) ||
+		!leaps(known.Config.Epoch+seat.RecoveryLeap-1, next.Epoch) || !leaps(known.Config.Generation, next.Generation) {
+		return errBadRescue
+	}
+	court := s.court()
+	h := court.Open(p, chain, known.Chain)
+	h.Said[s.self.Key] = known.Chain
+	court.Hear(ctx, h, func() bool { return false })
+	answered, seats := h.Answered(), next.Keys()
+	if !h.Most(answered, h.Homes) {
+		return errFewJurors
+	}
+	if h.Count(seats, h.Homes) < len(seats) || h.PassedOver(seats, seats, answered) > passOver {
+		return errOtherSeats
+	}
+	for _, tip := range h.Tips() {
+		if head := tip.Head(h.Founding); head.Epoch < next.Epoch && !s.stuck(ctx, h, head) {
+			return errNotStuck
+		}
+	}
+	// One that fails here hands its records in when it hears of the rescue.
+	for key, theirs := range h.Said {
+		if key != s.self.Key && len(theirs) > 0 {
+			if err := s.salvage(ctx, key, p, theirs.Epoch(), nil); err != nil {
+				s.Log.Warn("a host's records could not be copied for a rescue", "partition", p, "host", key.Short(), "error", err)
+			}
+		}
+	}
+	if ctx.Err() != nil || s.store.Status(p).Config.Epoch != known.Config.Epoch {
+		return errors.Join(errSuperseded, ctx.Err())
+	}
+	s.Log.Info("partition rescued", "partition", p, "records", s.store.Status(p).Sum.Count)
+	return s.adopt(p, chain)
+}
+
+func leaps(from, to uint64) bool { return to > from && to-from <= maxLeaps*seat.RecoveryLeap }
+
+// stuck reports whether too few of an epoch's seats answer to end it.
+func (s *Server) stuck(ctx context.Context, h jury.Hearing, epoch seat.Config) bool {
+	if epoch.Epoch == 0 && slices.ContainsFunc(h.Answered(), func(key identity.Key) bool { return h.Said[key].Epoch() > 0 }) {
+		return true // it has served its turn
+	}
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	var mu sync.Mutex
+	var group sync.WaitGroup
+	var voters []seat.Voter
+	for _, held := range epoch.Seats {
+		if theirs, answered := h.Said[held.Key]; !answered || theirs.Epoch() > epoch.Epoch {
+			continue
+		}
+		group.Go(func() {
+			// No host is in this epoch, so the probe only reports. One that has just answered counts as live.
+			order, voter := wire.Order{News: wire.News{Partition: epoch.Partition, Epoch: math.MaxUint64}}, seat.Voter{Seat: held}
+			if a, err := wire.Probe.Call(ctx, s.Endpoint, rpc.Call{To: held.Key, Class: pace.Index}, order); err == nil {
+				voter.Seat.Boot, voter.Blank = a.Report.Boot, a.Report.Blank || a.Report.Epoch+1 < epoch.Epoch
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			voters = append(voters, voter)
+		})
+	}
+	group.Wait()
+	return epoch.Quorum(voters) == nil
+}

@@ -1,0 +1,264 @@
+package host
+
+// No honest host gives a record up. One that its partition lacks may be a write that was never acknowledged,
+// but it may also be one that lying seats, a second branch or a rescue have left out, and the host cannot tell.
+// So it offers the record to the seats, sets it aside if it must take a seat without it, and keeps its blocks.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+// vetoPatience is how long a host tries to catch up before it holds a collection back with a stale copy.
+const vetoPatience = 1500 * time.Millisecond
+
+var errNotRanked = errors.New("the sender is not in the partition's ranking")
+
+// aside is the number under which the store keeps the records that were set aside from a partition.
+func aside(p uint16) uint16 { return p + record.Partitions }
+
+func (s *Server) handleSalvage() {
+	shelf := func(source wire.Source, read func(*store.Tx)) error {
+		if source.Partition >= aside(record.Partitions) {
+			return errNotSeat
+		}
+		return s.store.View(source.Partition, func(tx *store.Tx) error { read(tx); return nil })
+	}
+	wire.SurveyKept.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, q wire.SurveyRequest) (reply wire.SurveyReply, err error) {
+		err = shelf(q.Source, func(tx *store.Tx) { reply = survey(tx, q) })
+		return reply, err
+	})
+	wire.FetchKept.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, q wire.FetchRequest) (items []record.Item, err error) {
+		err = shelf(q.Source, func(tx *store.Tx) {
+			var b batch
+			for _, key := range q.Keys {
+				if !b.add(tx.Get(key)) {
+					break
+				}
+			}
+			items = b.items
+		})
+		return items, err
+	})
+	wire.Offer.Handle(s.Endpoint, func(ctx context.Context, from identity.Key, news wire.News) (none struct{}, _ error) {
+		p := news.Partition % record.Partitions
+		st := s.store.Status(p)
+		if st.Config.Epoch != news.Epoch || !st.Writable(s.self) {
+			return none, errNotSeat
+		}
+		if !st.Config.Salvaging() && !s.court().Open(p).Has(from) {
+			return none, errNotRanked
+		}
+		ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+		defer cancel()
+		return none, s.salvage(ctx, from, p, news.Epoch, welcome)
+	})
+	wire.Needed.Handle(s.Endpoint, s.needed)
+}
+
+// welcome reports whether a seat takes an offered record. It must be one that its writer could still commit,
+// so that its blocks cannot have been collected, and no write may have come after it.
+func welcome(tx *store.Tx, item record.Item) bool {
+	signed, err := record.Decode(item.Body)
+	config := tx.State().Config
+	if err != nil || item.Version.Counter <= tx.Get(item.Key).Version.Counter || config.Expired(signed.Generation) && !config.Salvaging() {
+		return false
+	}
+	if signed.Permit == nil {
+		return true
+	}
+	policy, err := record.Decode(tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName}).Body)
+	return err == nil && slices.Contains(policy.Record.Grants, record.Grant{Member: signed.Writer, Write: true})
+}
+
+// salvage merges what another host has of a partition, with or without a seat. take, if set, picks the records.
+func (s *Server) salvage(ctx context.Context, from identity.Key, p uint16, theirEpoch uint64, take func(*store.Tx, record.Item) bool) error {
+	pl := &puller{
+		Server: s, how: rpc.Call{To: from, Class: pace.Copy}, kept: true, take: take,
+		source: wire.Source{Partition: p, Epoch: s.store.Status(p).Config.Epoch},
+	}
+	for _, shelf := range []uint16{p, aside(p)} {
+		pl.remote = wire.Source{Partition: shelf}
+		if err := pl.run(ctx); errors.Is(err, rpc.ErrNoMethod) { // it offers only what it holds as a seat
+			pl.kept, pl.remote = false, wire.Source{Partition: p, Epoch: theirEpoch}
+			return pl.run(ctx)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// setAside keeps the records that the items are about to undo.
+func (s *Server) setAside(p uint16, items []record.Item) error {
+	var undone batch
+	err := s.store.View(p, func(tx *store.Tx) error {
+		for _, item := range items {
+			if held := tx.Get(item.Key); item.Key.Bucket != record.Releases && item.Version.Compare(held.Version) < 0 {
+				undone.add(held)
+			}
+		}
+		return nil
+	})
+	if err != nil || len(undone.items) == 0 {
+		return err
+	}
+	s.owe(p)
+	return s.store.Update(aside(p), func(tx *store.Tx) error {
+		for _, item := range undone.items {
+			tx.Merge(item)
+		}
+		return nil
+	})
+}
+
+// tidyAside forgets the records set aside that the partition has since got back, or has replaced.
+func (s *Server) tidyAside(p uint16) error {
+	if s.store.Status(aside(p)).Sum.Count == 0 {
+		return nil
+	}
+	var items []record.Item
+	err := s.store.View(aside(p), func(tx *store.Tx) error {
+		for bucket := range tx.Buckets(record.BucketID{}) {
+			for item := range tx.Items(bucket.Range) {
+				items = append(items, record.Item{Key: item.Key, Version: item.Version})
+			}
+		}
+		return nil
+	})
+	// Only a higher version will do: an equal one may be on its way out at this moment.
+	err = errors.Join(err, s.store.View(p, func(tx *store.Tx) error {
+		items = slices.DeleteFunc(items, func(item record.Item) bool { return tx.Get(item.Key).Version.Compare(item.Version) <= 0 })
+		return nil
+	}))
+	if err != nil || len(items) == 0 {
+		return err
+	}
+	return s.store.Update(aside(p), func(tx *store.Tx) error {
+		for _, item := range items {
+			if tx.Get(item.Key).Version == item.Version {
+				tx.Replace(record.Item{Key: item.Key})
+			}
+		}
+		return nil
+	})
+}
+
+// owe notes that this host may have records that the seats lack.
+func (s *Server) owe(p uint16) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.owed[p] = true
+}
+
+// keepFaith does, in the background, what is needed only if someone lies or a partition is rescued.
+func (s *Server) keepFaith(ctx context.Context) {
+	for wake.After(ctx, jitter(checkEvery)) {
+		s.brief(ctx)
+		s.mu.Lock()
+		owed := slices.Collect(maps.Keys(s.owed))
+		clear(s.owed)
+		s.mu.Unlock()
+		for _, p := range owed {
+			if err := s.handIn(ctx, p); err != nil {
+				s.Log.Debug("records not handed in", "partition", p, "error", err)
+				s.owe(p)
+			}
+		}
+	}
+}
+
+// handIn catches up with a majority of the seats, and has each copy from this host if they then still differ.
+func (s *Server) handIn(ctx context.Context, p uint16) error {
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	st := s.store.Status(p)
+	if !st.Config.Salvaging() && !s.court().Open(p).Has(s.self.Key) {
+		return nil
+	}
+	keys, done := st.Config.Keys(), 0
+	var failure error
+	for _, key := range keys {
+		if done == st.Config.Majority() {
+			break
+		}
+		if s.beliefOf(key).hinted {
+			continue
+		}
+		pl := s.puller(key, wire.Source{Partition: p, Epoch: st.Config.Epoch}, merge, pace.Copy)
+		var err error
+		if !s.quotas.crowded.Load() {
+			err = errors.Join(pl.run(ctx), s.tidyAside(p))
+		}
+		if err == nil && (pl.theirs != s.store.Status(p).Sum || s.store.Status(aside(p)).Sum.Count > 0) {
+			_, err = call(ctx, s, wire.Offer, rpc.Call{To: key, Class: pace.Copy}, wire.News{Partition: p, Epoch: st.Config.Epoch})
+		}
+		if err == nil || errors.Is(err, rpc.ErrNoMethod) {
+			done++
+		} else if failure = err; !s.beliefOf(key).silent {
+			s.teach(ctx, key, p, st.Chain) // one of the two may be in an old epoch
+		}
+	}
+	if done < st.Config.Majority() {
+		return fmt.Errorf("%w: %v", errNoQuorum, failure)
+	}
+	return nil
+}
+
+// needed answers a collector with the uploads that a record on this host names.
+func (s *Server) needed(ctx context.Context, _ identity.Key, q wire.NeededRequest) ([][16]byte, error) {
+	p := q.News.Partition % record.Partitions
+	named, err := s.named(p, q.Uploads)
+	if err != nil || len(named) == 0 {
+		return nil, err
+	}
+	// Most likely this copy is only stale.
+	defer s.owe(p)
+	ctx, cancel := context.WithTimeout(ctx, vetoPatience)
+	defer cancel()
+	s.tasks.Go(func(context.Context) {
+		defer cancel()
+		s.hear(p, q.News.Chain)
+		config := s.store.Status(p).Config
+		for _, key := range config.Keys() {
+			pl := s.puller(key, wire.Source{Partition: p, Epoch: config.Epoch}, merge, pace.Index)
+			if s.quotas.crowded.Load() {
+				pl.take = func(tx *store.Tx, item record.Item) bool { return !tx.Get(item.Key).Version.IsZero() }
+			}
+			if !s.beliefOf(key).absent() && pl.run(ctx) == nil {
+				break
+			}
+		}
+	})
+	<-ctx.Done()
+	if err := s.tidyAside(p); err != nil {
+		return named, nil
+	}
+	return s.named(p, named)
+}
+
+func (s *Server) named(p uint16, uploads [][16]byte) (named [][16]byte, err error) {
+	for _, shelf := range []uint16{p, aside(p)} { // in the order in which records move
+		err = errors.Join(err, s.store.View(shelf, func(tx *store.Tx) error {
+			for _, upload := range uploads {
+				if tx.Names(upload) {
+					named = append(named, upload)
+				}
+			}
+			return nil
+		}))
+	}
+	return named, err
+}

@@ -1,0 +1,113 @@
+package jury
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/ranking"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+const (
+	// waveGap is how long a hearing waits for a few hosts before it asks more: two routed round trips.
+	waveGap = 300 * time.Millisecond
+	// A host is given answerPatience, or sleeperPatience if it is said to sleep, which may be slander.
+	answerPatience  = 2500 * time.Millisecond
+	sleeperPatience = 600 * time.Millisecond
+)
+
+// Court holds hearings. It is safe for concurrent use.
+type Court struct {
+	Endpoint rpc.Endpoint
+	Ranking  *ranking.Ranking
+	Asleep   func(identity.Key) bool
+}
+
+// Open starts a hearing in which nobody has spoken.
+func (c Court) Open(p uint16, claims ...seat.Chain) Hearing {
+	hosts, _ := c.Ranking.Hosts(p)
+	trust := c.Ranking.Trust(p)
+	return Hearing{Panel: NewPanel(hosts), Founding: trust.Founding, Cooperative: trust.Cooperative, Said: Testimony{}, Claims: claims}
+}
+
+// Hear asks hosts what they hold: the seats of the claims, then one laptop of each ranked home and the seats
+// that those name, then the rest. It reports whether enough was satisfied before they had all had their time.
+func (c Court) Hear(ctx context.Context, h Hearing, enough func() bool) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		from  identity.Key
+		chain seat.Chain
+		err   error
+	}
+	trust := c.Ranking.Trust(h.Founding.Partition)
+	answers, asked := make(chan answer), map[identity.Key]bool{}
+	waiting, awake := 0, map[identity.Key]bool{}
+	ask := func(keys []identity.Key) {
+		for _, key := range keys {
+			if _, spoken := h.Said[key]; spoken || asked[key] {
+				continue
+			}
+			patience := sleeperPatience
+			if !c.Asleep(key) {
+				patience, awake[key] = answerPatience, true
+			}
+			asked[key], waiting = true, waiting+1
+			go func() {
+				limited, cancel := context.WithTimeout(ctx, patience)
+				defer cancel()
+				chain, err := wire.Exchange.Call(limited, c.Endpoint, rpc.Call{To: key, Class: pace.Index}, wire.News{Partition: h.Founding.Partition})
+				select {
+				case answers <- answer{key, chain, err}:
+				case <-ctx.Done():
+				}
+			}()
+		}
+	}
+	for _, claim := range h.Claims {
+		ask(claim.Head(h.Founding).Keys())
+	}
+	waves := [][]identity.Key{h.Hosts[:h.Homes], h.Hosts[h.Homes:]}
+	tick := time.NewTicker(waveGap)
+	defer tick.Stop()
+	for due := false; !enough(); {
+		for len(waves) > 0 && (due || len(awake) == 0) {
+			ask(waves[0])
+			waves, due = waves[1:], false
+		}
+		if waiting == 0 {
+			return false
+		}
+		select {
+		case a := <-answers:
+			waiting--
+			delete(awake, a.from)
+			if a.err == nil && a.chain.Verify(trust, h.nearest(a.chain)) == nil {
+				h.Said[a.from] = a.chain
+				// Only the ranking's word is followed up, or a liar could keep a hearing going for ever.
+				if h.Has(a.from) {
+					ask(a.chain.Head(h.Founding).Keys())
+				}
+			}
+		case <-tick.C:
+			due = true
+		case <-ctx.Done():
+			return false
+		}
+	}
+	return true
+}
+
+// nearest picks a verified chain that is likely to share its links with the given one.
+func (h Hearing) nearest(chain seat.Chain) seat.Chain {
+	known := h.chains()
+	if i := slices.IndexFunc(known, func(c seat.Chain) bool { return c.Epoch() <= chain.Epoch() }); i >= 0 {
+		return known[i]
+	}
+	return nil
+}

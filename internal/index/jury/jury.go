@@ -1,0 +1,185 @@
+// Package jury decides which of a partition's chains to believe.
+//
+// Signatures cannot: the majority of any past epoch can sign a chain, and so can the members who may ask for
+// a rescue. A chain therefore counts only if the hosts of the partition's ranking, whom no signer chooses,
+// hold it. An honest host holds only what it has believed by these same rules.
+package jury
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// Backers is how many ranked homes make an epoch believed: one more than a majority of its seats.
+const Backers = seat.Target/2 + 2
+
+// Panel is a partition's ranking. A home has one voice, through any of its laptops.
+type Panel struct {
+	Hosts []identity.Key // one laptop of each home, best first, and then their siblings
+	Homes int
+	rank  map[identity.Key]int // of each laptop's home
+}
+
+// NewPanel takes the hosts in the order of ranking.Hosts.
+func NewPanel(hosts []roster.Device) Panel {
+	p, homes := Panel{rank: map[identity.Key]int{}}, map[roster.HomeID]int{}
+	for _, host := range hosts {
+		if _, seen := homes[host.Home]; !seen {
+			homes[host.Home] = len(homes)
+		}
+		p.Hosts, p.rank[host.Key] = append(p.Hosts, host.Key), homes[host.Home]
+	}
+	p.Homes = len(homes)
+	return p
+}
+
+// Has reports whether the host is ranked.
+func (p Panel) Has(key identity.Key) bool {
+	_, ranked := p.rank[key]
+	return ranked
+}
+
+// Rank is that of the host's home, from zero. An unranked host comes after all.
+func (p Panel) Rank(key identity.Key) int {
+	if rank, ranked := p.rank[key]; ranked {
+		return rank
+	}
+	return p.Homes
+}
+
+// Count is how many of the first n homes have a laptop among keys.
+func (p Panel) Count(keys []identity.Key, n int) int {
+	homes := map[int]bool{}
+	for _, key := range keys {
+		if rank, ranked := p.rank[key]; ranked && rank < n {
+			homes[rank] = true
+		}
+	}
+	return len(homes)
+}
+
+// Most reports whether keys speak for most of the first n homes.
+func (p Panel) Most(keys []identity.Key, n int) bool { return p.Count(keys, n) > min(n, p.Homes)/2 }
+
+// Backed reports whether the word of these hosts is enough. Most of the first five homes need no fourth:
+// the ranking gives them the partition anyway.
+func (p Panel) Backed(keys []identity.Key) bool {
+	return p.Count(keys, p.Homes) >= Backers || p.Most(keys, seat.Target)
+}
+
+// PassedOver counts the homes with a laptop among willing that have none of the seats, though they rank
+// above one of the newcomers, or though a seat is left empty.
+func (p Panel) PassedOver(seats, newcomers, willing []identity.Key) int {
+	worst := 0
+	for _, key := range newcomers {
+		worst = max(worst, p.Rank(key))
+	}
+	above := func(n int) int { return p.Count(slices.Concat(seats, willing), n) - p.Count(seats, n) }
+	return max(above(worst), min(above(p.Homes), seat.Target-len(seats)))
+}
+
+// Testimony is the verified chain that each host holds. It is empty if the host knows of no epoch but the founding one.
+type Testimony map[identity.Key]seat.Chain
+
+// Hearing is what hosts have said of one partition.
+type Hearing struct {
+	Panel
+	Founding    seat.Config
+	Cooperative [32]byte
+	Said        Testimony
+	Claims      []seat.Chain // other verified chains, which nobody need hold
+}
+
+// Answered lists the hosts that have spoken.
+func (h Hearing) Answered() []identity.Key {
+	return h.who(func(seat.Config) bool { return true })
+}
+
+// Witnesses lists the hosts that hold the epoch.
+func (h Hearing) Witnesses(head seat.Config) []identity.Key { return h.who(head.Same) }
+
+func (h Hearing) who(holds func(seat.Config) bool) (keys []identity.Key) {
+	for key, chain := range h.Said {
+		if holds(chain.Head(h.Founding)) {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+// chains has one chain for each epoch that was heard of, the latest first.
+func (h Hearing) chains() []seat.Chain {
+	all := slices.Clone(h.Claims)
+	for _, chain := range h.Said {
+		all = append(all, chain)
+	}
+	slices.SortFunc(all, func(a, b seat.Chain) int {
+		if a.Epoch() != b.Epoch() {
+			return cmp.Compare(b.Epoch(), a.Epoch())
+		}
+		return bytes.Compare(codec.Marshal(a.Head(h.Founding)), codec.Marshal(b.Head(h.Founding)))
+	})
+	return slices.CompactFunc(all, func(a, b seat.Chain) bool { return a.Head(h.Founding).Same(b.Head(h.Founding)) })
+}
+
+func mostSeats(c seat.Config, keys []identity.Key) bool {
+	return len(slices.DeleteFunc(keys, func(key identity.Key) bool { return !c.Has(key) })) >= c.Majority()
+}
+
+// Living reports whether most of the epoch's seats hold it.
+func (h Hearing) Living(head seat.Config) bool {
+	return head.Epoch > 0 && mostSeats(head, h.Witnesses(head))
+}
+
+// Ended reports whether most of the epoch's own seats have moved on, or signed for a later one. Nobody else
+// can make that so.
+func (h Hearing) Ended(head seat.Config) bool {
+	return mostSeats(head, h.who(func(theirs seat.Config) bool { return theirs.Epoch > head.Epoch })) ||
+		slices.ContainsFunc(h.chains(), func(c seat.Chain) bool { return c.Extends(h.Cooperative, head) })
+}
+
+// Tips lists the chains whose epochs are not known to have ended, the latest first. Several mean a rescue,
+// a lie, or a host that is far behind.
+func (h Hearing) Tips() []seat.Chain {
+	return slices.DeleteFunc(h.chains(), func(c seat.Chain) bool { return h.Ended(c.Head(h.Founding)) })
+}
+
+// Backing returns the latest chain that is backed, or nil.
+func (h Hearing) Backing() seat.Chain {
+	for _, chain := range h.chains() {
+		if h.Backed(h.Witnesses(chain.Head(h.Founding))) {
+			return chain
+		}
+	}
+	return nil
+}
+
+// Verdict returns the chain to believe once everyone has had time to speak, or nil.
+//
+// A living epoch outranks any other, whatever their numbers, and of two the one with more homes behind it.
+// Failing that, an epoch that nobody disputes is believed if least homes have answered, so that a partition
+// serves when few are awake.
+func (h Hearing) Verdict(least int) seat.Chain {
+	var best seat.Chain
+	tips, most := h.Tips(), 0
+	for _, tip := range tips {
+		head := tip.Head(h.Founding)
+		witnesses := h.Witnesses(head)
+		if n := h.Count(witnesses, h.Homes); n > most && h.Backed(witnesses) && h.Living(head) {
+			best, most = tip, n
+		}
+	}
+	switch {
+	case best != nil:
+		return best
+	case len(tips) == 1 && h.Count(h.Answered(), h.Homes) >= min(least, h.Homes/2+1):
+		return tips[0]
+	}
+	return h.Backing()
+}

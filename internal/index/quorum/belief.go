@@ -1,0 +1,192 @@
+package quorum
+
+// A gateway follows any chain that is signed, so that finding the seats costs no more rounds. But it uses no
+// answer from an epoch until it believes in it: see package jury. Mostly the hosts that sent the chain are
+// enough for that, or the chain extends one that is believed.
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/jury"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// waryFor is how long after a chain has failed a hearing no other is followed before its own.
+	waryFor = time.Minute
+	// rehearAfter is how long an epoch is used that was believed only because nobody disputed it.
+	rehearAfter = 30 * time.Second
+	// leastHomes must answer for that. No write is acknowledged by fewer.
+	leastHomes = 2
+)
+
+// belief is a Directory's opinion of one partition. Directory.mu guards it.
+type belief struct {
+	sure    seat.Chain     // the latest that is believed
+	weak    time.Time      // when it was, if only for want of dispute
+	said    jury.Testimony // about the current epoch, until it is believed
+	misled  time.Time      // when a hearing last went against the current epoch
+	hearing chan struct{}  // closed when the one that is running ends
+}
+
+// Court asks the hosts through this directory's endpoint.
+func (d *Directory) Court() jury.Court {
+	return jury.Court{Endpoint: d.endpoint, Ranking: d.ranking, Asleep: func(key identity.Key) bool {
+		return d.presence != nil && d.presence.Asleep(key)
+	}}
+}
+
+// belief needs d.mu.
+func (d *Directory) belief(p uint16) *belief {
+	if d.beliefs[p] == nil {
+		d.beliefs[p] = &belief{said: jury.Testimony{}}
+	}
+	return d.beliefs[p]
+}
+
+// believes needs d.mu.
+func (d *Directory) believes(e *epoch) bool {
+	sure := d.belief(e.Partition).sure
+	return len(sure) > 0 && sure.Head(e.Config).Same(e.Config)
+}
+
+// learn takes the chain that a host holds. It ignores one that is old or not signed.
+func (d *Directory) learn(p uint16, from identity.Key, chain seat.Chain) {
+	if len(chain) == 0 {
+		return
+	}
+	known, trust := d.epoch(p), d.ranking.Trust(p)
+	d.mu.Lock()
+	sure, settled := d.belief(p).sure, d.believes(known)
+	d.mu.Unlock()
+	if chain.Epoch() < known.Epoch || chain.Epoch() == known.Epoch && settled || chain.Verify(trust, known.chain) != nil {
+		return
+	}
+	extends := len(sure) > 0 && chain.Extends(trust.Cooperative, sure.Head(trust.Founding))
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	b := d.belief(p)
+	switch {
+	case chain.Epoch() <= d.partitions[p].Epoch:
+	case extends && b.sure.Epoch() == sure.Epoch():
+		b.sure = chain
+		d.follow(p, chain)
+	case b.misled.IsZero() || time.Since(b.misled) >= waryFor:
+		d.follow(p, chain)
+	default:
+		d.hear(p, chain)
+	}
+	if e := d.partitions[p]; !d.believes(e) {
+		b.said[from] = chain
+	}
+}
+
+// follow makes the chain's head the current epoch. It needs d.mu.
+func (d *Directory) follow(p uint16, chain seat.Chain) {
+	known := d.partitions[p]
+	if head := chain.Head(known.Config); !head.Same(known.Config) {
+		d.partitions[p] = &epoch{Config: head, chain: chain, ended: make(chan struct{})}
+		close(known.ended)
+	}
+}
+
+// confirm reports whether the answers of an epoch may be used. It may wait for a hearing, which may make
+// another epoch the current one.
+func (d *Directory) confirm(ctx context.Context, e *epoch) bool {
+	d.mu.Lock()
+	b := d.belief(e.Partition)
+	if !d.believes(e) && e.Epoch > 0 && d.partitions[e.Partition] == e {
+		h := d.Court().Open(e.Partition)
+		if h.Said = b.said; h.Backed(h.Witnesses(e.Config)) {
+			b.sure, b.weak, b.said = e.chain, time.Time{}, jury.Testimony{}
+		}
+	}
+	if d.believes(e) {
+		if !b.weak.IsZero() && time.Since(b.weak) >= rehearAfter {
+			d.hear(e.Partition, e.chain)
+		}
+		d.mu.Unlock()
+		return true
+	}
+	if d.partitions[e.Partition] != e {
+		d.mu.Unlock()
+		return false
+	}
+	heard := d.hear(e.Partition, e.chain)
+	d.mu.Unlock()
+	select {
+	case <-heard:
+	case <-ctx.Done():
+		return false
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.believes(e)
+}
+
+// hear starts a hearing unless one is running, and follows its verdict. It needs d.mu.
+func (d *Directory) hear(p uint16, claim seat.Chain) <-chan struct{} {
+	b, court := d.belief(p), d.Court()
+	if b.hearing != nil {
+		return b.hearing
+	}
+	d.note("hearing")
+	b.hearing = make(chan struct{})
+	h, sure := court.Open(p, claim), b.sure
+	if len(sure) > 0 {
+		h.Claims = append(h.Claims, sure)
+	}
+	maps.Copy(h.Said, b.said)
+	clear(b.said)
+	go func() {
+		var verdict seat.Chain
+		if !court.Hear(context.Background(), h, func() bool {
+			verdict = h.Backing()
+			return len(verdict) > 0 && verdict.Epoch() >= claim.Epoch()
+		}) {
+			verdict = h.Verdict(leastHomes)
+		}
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		close(b.hearing)
+		b.hearing = nil
+		if b.sure.Epoch() != sure.Epoch() {
+			return // it has been overtaken
+		}
+		if len(verdict) > 0 {
+			if b.sure, b.weak = verdict, (time.Time{}); !h.Backed(h.Witnesses(verdict.Head(h.Founding))) {
+				b.weak = time.Now()
+			}
+		}
+		lost := b.sure.Epoch() < claim.Epoch() || b.sure.Epoch() == claim.Epoch() && !b.sure.Head(h.Founding).Same(claim.Head(h.Founding))
+		if lost {
+			b.misled = time.Now()
+		}
+		if lost || b.sure.Epoch() >= d.partitions[p].Epoch {
+			d.follow(p, b.sure)
+		}
+	}()
+	return b.hearing
+}
+
+// disbelieve drops the answers of an epoch that was not confirmed, and says whether the round must end.
+func (r *run[Q, A]) disbelieve(ctx context.Context) error {
+	for _, c := range r.contacts {
+		if r.has(c) {
+			c.reply = nil
+		}
+		c.err = nil
+	}
+	if r.idle() >= Patience {
+		return fmt.Errorf("%w (the other homes do not confirm the seats that answer)", ErrNoQuorum)
+	}
+	if r.epoch(r.Partition) == r.current {
+		wake.AfterOr(ctx, searchGap, r.current.ended)
+	}
+	return ctx.Err()
+}
