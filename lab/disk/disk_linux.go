@@ -32,10 +32,12 @@ const (
 type Disk struct {
 	dir     string
 	device  *os.File // a loop device, which goes away with its last user
+	root    *os.File // likewise, the mount
 	platter *platter
 }
 
-// Mount hides dir under a new, empty file system, which is fast until Cool. Its image is a nameless file beside dir.
+// Mount replaces the empty directory dir by a link to a new, empty file system, which is fast until Cool.
+// Its image is a nameless file beside dir.
 func Mount(ctx context.Context, dir string) (_ *Disk, err error) {
 	image, err := os.CreateTemp(filepath.Dir(dir), "")
 	if err != nil {
@@ -88,17 +90,38 @@ func command(ctx context.Context, name string, args ...string) (string, error) {
 	return strings.TrimSpace(string(out)), nil
 }
 
-func (d *Disk) mount() error { return unix.Mount(d.device.Name(), d.dir, "ext4", 0, "") }
+// mount links dir to a mount that is in no namespace. Any other could be copied into a new namespace by
+// some other program on this machine, which would keep its cache warm.
+func (d *Disk) mount() error {
+	config, err := unix.Fsopen("ext4", unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return err
+	}
+	defer unix.Close(config)
+	if err := cmp.Or(unix.FsconfigSetString(config, "source", d.device.Name()), unix.FsconfigCreate(config)); err != nil {
+		return err
+	}
+	root, err := unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, 0)
+	if err != nil {
+		return err
+	}
+	d.root = os.NewFile(uintptr(root), d.dir)
+	return cmp.Or(os.Remove(d.dir), os.Symlink(fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), root), d.dir))
+}
 
 // Cool empties the page cache of this disk alone, as switching the laptop off does, and makes the disk
 // slow. No file on it may be open.
 func (d *Disk) Cool() error {
 	d.platter.setSlow(false)
 	defer d.platter.setSlow(true)
-	if err := unix.Unmount(d.dir, 0); err != nil {
-		return fmt.Errorf("unmount %s: %w", d.dir, err)
+	if err := d.root.Close(); err != nil {
+		return err
 	}
-	return cmp.Or(unix.IoctlSetInt(int(d.device.Fd()), unix.BLKFLSBUF, 0), d.mount())
+	unused, err := os.OpenFile(d.device.Name(), unix.O_EXCL, 0)
+	if err != nil {
+		return fmt.Errorf("%s is still in use: %w", d.dir, err)
+	}
+	return cmp.Or(unix.IoctlSetInt(int(unused.Fd()), unix.BLKFLSBUF, 0), unused.Close(), d.mount())
 }
 
 // Busy is how long the disk has worked while slow.
@@ -111,7 +134,7 @@ func (d *Disk) Busy() time.Duration {
 // Close discards the disk. No file on it may be open.
 func (d *Disk) Close() error {
 	d.platter.setSlow(false)
-	return errors.Join(unix.Unmount(d.dir, 0), d.device.Close(), d.platter.image.Close())
+	return errors.Join(d.root.Close(), d.device.Close(), d.platter.image.Close())
 }
 
 type platter struct {

@@ -62,12 +62,10 @@ func (d *drill) full() {
 		n.Kill()
 		d.check(cmp.Or(os.RemoveAll(filepath.Join(n.Dir, "index")), f.disks[n].Cool()))
 		d.start([]*run.Node{n})
-		whole := float64(len(f.stocked) * partitionRecords * 400) // a record's size, at least
-		for _, share := range []float64{1 / float64(len(f.stocked)), 1} {
-			d.say("  it has copied %.0f MB after a further %v", share*whole/1e6, d.await("the index is copied", func() bool {
-				copied, _ := d.metric("keyroute_index_catchup_bytes_total")
-				return copied[n.Home] >= share*whole
-			}))
+		for minute := 1; minute <= 3; minute++ {
+			d.sleep(time.Minute)
+			copied, _ := d.metric("keyroute_index_catchup_bytes_total")
+			d.say("  it has copied %.0f MB after %d min; a partition is 22 MB", copied[n.Home]/1e6, minute)
 		}
 	})
 }

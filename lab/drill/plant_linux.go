@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -31,7 +32,7 @@ const (
 	volumeBlocks     = 400_000 / fullVolumes // 300 GB at 750 KB each
 
 	// plantRounds is in how many commits a partition grows. Each moves most pages, so they end up scattered as if by years of use.
-	plantRounds = 12
+	plantRounds = 26
 	// stockedAbove tells the workload's buckets from a member's list of buckets.
 	stockedAbove = 100
 )
@@ -61,15 +62,16 @@ func plantRecords(dir string, owner identity.Secret) (partitions []uint16, err e
 	}
 	for round := 0; round < plantRounds && err == nil; round++ {
 		var group errgroup.Group
+		var alone sync.Mutex // a commit of all the batches would leave half the file free
 		for _, bucket := range buckets {
-			group.Go(func() error { return plantBatch(db, owner, bucket) })
+			group.Go(func() error { return plantBatch(db, &alone, owner, bucket) })
 		}
 		err = group.Wait()
 	}
 	return slices.Compact(partitions), err
 }
 
-func plantBatch(db *store.Store, owner identity.Secret, bucket record.Bucket) (err error) {
+func plantBatch(db *store.Store, alone *sync.Mutex, owner identity.Secret, bucket record.Bucket) (err error) {
 	items := make([]record.Item, partitionRecords/plantRounds)
 	for i := range items {
 		r := record.Record{Entry: record.Entry{Version: record.Version{Counter: 1}, Summary: make([]byte, 110)}, Detail: make([]byte, 120), Uploads: make([][16]byte, 1)}
@@ -79,6 +81,8 @@ func plantBatch(db *store.Store, owner identity.Secret, bucket record.Bucket) (e
 			return err
 		}
 	}
+	alone.Lock()
+	defer alone.Unlock()
 	return db.Update(bucket.Partition(), func(tx *store.Tx) error {
 		for _, item := range items {
 			tx.Merge(item)
