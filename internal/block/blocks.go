@@ -91,4 +91,6 @@ type Read struct {
 	// Verify authenticates a run of whole chunks that starts at offset in the block. Bytes that fail are
 	// fetched elsewhere. It is called on every byte of the result, possibly from several goroutines.
 	Verify func(offset int, ciphertext []byte) error
+
+	retried bool // it was refused a moment ago, and has waited its turn
 }

@@ -56,6 +56,8 @@ type Client struct {
 	lanes      lanes
 	downloads  *lru.Cache[UploadID, *download]
 	relays     relays
+	detours    detours
+	refused    refusals
 	cache      *cache
 	strays     *lru.Cache[Volume, identity.Key]
 	placements *lru.Cache[UploadID, *placement]
@@ -78,6 +80,7 @@ func NewClient(cfg ClientConfig) *Client {
 		cfg: cfg, contacts: newContacts(cfg.Endpoint, cfg.Presence, cfg.Log),
 		lanes: lanes{open: map[identity.Key]*lane{}}, fills: make(chan struct{}, maxFills),
 	}
+	c.refused = newRefusals()
 	c.cache = newCache(cfg.CacheBytes, c.sleepers)
 	c.strays, _ = lru.New[Volume, identity.Key](strayMemory) // these fail only for a size below one
 	c.downloads, _ = lru.New[UploadID, *download](downloadMemory)
@@ -148,7 +151,7 @@ func (c *Client) Read(ctx context.Context, read Read) ([]byte, error) {
 		c.count("from_prefetch")
 		return data, nil
 	}
-	return c.read(ctx, read)
+	return c.refused.admit(ctx, read, c.read)
 }
 
 func (c *Client) read(ctx context.Context, read Read) ([]byte, error) {

@@ -204,6 +204,8 @@ func (f *fetch) plan(now time.Time) error {
 		patience := f.patience()
 		if best.state == busy || best.serving.Load() || f.missing < len(f.pieces) && !f.crowded() {
 			patience = math.MaxInt64
+		} else if f.pulling == 0 && f.sheddable(now) {
+			patience = min(patience, f.longestWait())
 		}
 		f.pull(p, best, patience)
 	}
@@ -273,7 +275,7 @@ func (f *fetch) race(p *piece, rival *candidate, excess time.Duration, now time.
 func (f *fetch) best(p *piece, now time.Time) (best *candidate, excess time.Duration) {
 	const lastResort = time.Hour
 	for _, c := range f.candidates {
-		if c.state != offering && (c.state != busy || !f.mayQueue(c, now)) ||
+		if c.state != offering && (c.state != busy || !f.mayQueue(c, now)) || f.turnsAway(c, now) ||
 			slices.ContainsFunc(p.pulls, func(u *pull) bool { return u.from == c }) {
 			continue
 		}
@@ -308,7 +310,7 @@ func (f *fetch) mayQueue(c *candidate, now time.Time) bool {
 	if f.awaiting(now) || !standsIn && (f.expectsHelp(now) || !c.role.isHost()) {
 		return false
 	}
-	return !c.overloaded || f.read.Patient || f.missing < len(f.pieces)
+	return !c.overloaded || !f.read.refusable() || f.missing < len(f.pieces)
 }
 
 func (f *fetch) query(offset, length int, patience time.Duration) []byte {
@@ -330,6 +332,7 @@ func (f *fetch) pull(p *piece, from *candidate, patience time.Duration) {
 	if f.firstPull.IsZero() {
 		f.firstPull = now
 	}
+	done := f.watch(from, p.length)
 	call := rpc.Call{
 		To: from.key, Method: from.role.methods().pull, Class: pace.Live, Punch: true, Body: f.query(p.offset, p.length, patience),
 		Progress: func(_, received int) {
@@ -346,6 +349,7 @@ func (f *fetch) pull(p *piece, from *candidate, patience time.Duration) {
 		defer cancel()
 		o, data, err := f.call(ctx, from, call)
 		good := err == nil && o.Status == statusOK && len(data) == p.length && f.read.Verify(p.offset, data) == nil
+		done(good)
 		if f.striped() {
 			client.lanes.release(from.key, p.length, good)
 		}

@@ -221,6 +221,9 @@ func (f *fetch) offered(c *candidate, o offer, err error) {
 	c.at = time.Now()
 	ahead, _ := f.client.lanes.load(c.key, 0)
 	c.queue = max(0, o.Wait.duration()-ahead-time.Duration(f.pieces[0].length)*usualByteTime)
+	if c.overloaded = o.Overloaded; o.Overloaded {
+		f.client.detours.crowded()
+	}
 	switch {
 	case errors.Is(err, rpc.ErrBusy):
 		c.state, c.queue, c.overloaded = busy, f.patience(), true
@@ -237,7 +240,7 @@ func (f *fetch) offered(c *candidate, o offer, err error) {
 		}
 		f.note("offer", c)
 	case o.Status == statusBusy:
-		c.state, c.overloaded = busy, o.Overloaded
+		c.state = busy
 		f.note("busy", c)
 	default:
 		if c.state = absent; o.Wanted && c.role == cacher {
@@ -315,7 +318,7 @@ func (f *fetch) seek(now time.Time) error {
 	f.askOthers(now)
 	for _, c := range f.candidates {
 		holderSwamped = holderSwamped || c.expected() && !c.answered() && hints != nil && !hints.Asleep(c.key)
-		anyBusy = anyBusy || c.state == busy
+		anyBusy = anyBusy || c.state == busy || c.has() && f.turnsAway(c, now)
 		anyHas = anyHas || c.has()
 		holderLacks = holderLacks || c.role == holder && c.state >= absent
 		holderSilent = holderSilent || c.expected() && !c.answered()
@@ -345,7 +348,7 @@ func (f *fetch) seek(now time.Time) error {
 	switch starved := f.starved(now); {
 	case anyBusy && (f.expectsHelp(now) || f.awaiting(now)), searching && !anyBusy:
 		return nil
-	case anyBusy && (!f.read.Patient || starved > limit):
+	case anyBusy && (f.read.refusable() || starved > limit):
 		f.client.count("busy")
 		return ErrBusy
 	case starved < limit && (anyBusy || holderSilent || f.unanswered()):
