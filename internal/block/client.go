@@ -57,7 +57,7 @@ type Client struct {
 	downloads  *lru.Cache[UploadID, *download]
 	relays     relays
 	detours    detours
-	refused    refusals
+	refusals   *refusals
 	cache      *cache
 	strays     *lru.Cache[Volume, identity.Key]
 	placements *lru.Cache[UploadID, *placement]
@@ -78,9 +78,8 @@ func NewClient(cfg ClientConfig) *Client {
 	cfg.Log = orDiscard(cfg.Log)
 	c := &Client{
 		cfg: cfg, contacts: newContacts(cfg.Endpoint, cfg.Presence, cfg.Log),
-		lanes: lanes{open: map[identity.Key]*lane{}}, fills: make(chan struct{}, maxFills),
+		lanes: lanes{open: map[identity.Key]*lane{}}, fills: make(chan struct{}, maxFills), refusals: newRefusals(),
 	}
-	c.refused = newRefusals()
 	c.cache = newCache(cfg.CacheBytes, c.sleepers)
 	c.strays, _ = lru.New[Volume, identity.Key](strayMemory) // these fail only for a size below one
 	c.downloads, _ = lru.New[UploadID, *download](downloadMemory)
@@ -151,7 +150,7 @@ func (c *Client) Read(ctx context.Context, read Read) ([]byte, error) {
 		c.count("from_prefetch")
 		return data, nil
 	}
-	return c.refused.admit(ctx, read, c.read)
+	return c.refusals.admit(ctx, read, c.read)
 }
 
 func (c *Client) read(ctx context.Context, read Read) ([]byte, error) {

@@ -34,8 +34,7 @@ const (
 	choosePatience = 150 * time.Millisecond
 	// hostCost steers reads from hosts to caches, whose uplinks are otherwise idle.
 	hostCost = 100 * time.Millisecond
-	// shedQueue is the queue at which a new small read is refused. It would be late anyway, and serving
-	// it would make later reads late too.
+	// shedQueue is the queue at which a source tells a new small read to look elsewhere first.
 	shedQueue = 600 * time.Millisecond
 	// crowdQueue is the queue at which a source takes on no more of a crowd. It serves those that it has
 	// to the end of their block, since only a whole block can be passed on.
@@ -332,7 +331,7 @@ func (f *fetch) pull(p *piece, from *candidate, patience time.Duration) {
 	if f.firstPull.IsZero() {
 		f.firstPull = now
 	}
-	done := f.watch(from, p.length)
+	timed := client.detours.begin(client.cfg.Endpoint.Path(from.key), u.firstBy.Add(time.Duration(p.length)*usualByteTime))
 	call := rpc.Call{
 		To: from.key, Method: from.role.methods().pull, Class: pace.Live, Punch: true, Body: f.query(p.offset, p.length, patience),
 		Progress: func(_, received int) {
@@ -349,7 +348,7 @@ func (f *fetch) pull(p *piece, from *candidate, patience time.Duration) {
 		defer cancel()
 		o, data, err := f.call(ctx, from, call)
 		good := err == nil && o.Status == statusOK && len(data) == p.length && f.read.Verify(p.offset, data) == nil
-		done(good)
+		client.detours.end(timed, p.length*boolInt(good))
 		if f.striped() {
 			client.lanes.release(from.key, p.length, good)
 		}

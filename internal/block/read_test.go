@@ -202,36 +202,6 @@ func TestCopiesAreFoundBelowManyDeadHosts(t *testing.T) {
 	}
 }
 
-func TestOverloadShedsOnlyNewAnswers(t *testing.T) {
-	withCooperative(t, 3, func(c *cooperative) {
-		b := c.put(c.gateway(0), 100_000)
-		for _, h := range c.hosts {
-			h.endpoint.SetBacklog(3 * time.Second)
-		}
-		for _, g := range []*gateway{c.cold(), c.gateway(0)} {
-			c.get(g, b) // a long queue alone is no reason to refuse
-			var wg sync.WaitGroup
-			for range 2 * refusalBurst {
-				wg.Go(func() { c.get(g, b) }) // nor is one gateway's own eagerness
-			}
-			wg.Wait()
-			for range 2 * refusalBurst {
-				other := c.cold()
-				wg.Go(func() { _, _ = other.Read(c.Context(), b.whole()) })
-			}
-			wg.Wait()
-			read, start, before := b.whole(), time.Now(), c.hostBytes()
-			if _, err := g.Read(c.Context(), read); !errors.Is(err, ErrBusy) || time.Since(start) > 5*oneWay || c.hostBytes()-before > 1000 {
-				c.Fatalf("after %v: %v", time.Since(start), err)
-			}
-			read.Patient = true
-			_, err := g.Read(c.Context(), read)
-			must(c, err)
-			time.Sleep(10 * time.Second)
-		}
-	})
-}
-
 func TestCacheServesASharedBlockWhileItsHoldersSleep(t *testing.T) {
 	withCooperative(t, 5, func(c *cooperative) {
 		const limit = 250_000

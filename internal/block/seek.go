@@ -222,7 +222,7 @@ func (f *fetch) offered(c *candidate, o offer, err error) {
 	ahead, _ := f.client.lanes.load(c.key, 0)
 	c.queue = max(0, o.Wait.duration()-ahead-time.Duration(f.pieces[0].length)*usualByteTime)
 	if c.overloaded = o.Overloaded; o.Overloaded {
-		f.client.detours.crowded()
+		f.client.detours.heardOverload(c.at)
 	}
 	switch {
 	case errors.Is(err, rpc.ErrBusy):

@@ -32,10 +32,11 @@ type source struct {
 	demand   *demand
 	wants    func(Ref, int) bool // nil unless the shelf is a cache
 	interest interestInHost
-	overload overload
+	overload *overload
 }
 
 func (s *source) handle(methods sourceMethods) {
+	s.overload = newOverload()
 	s.endpoint.Handle(methods.ask, func(_ context.Context, from identity.Key, body []byte) ([]byte, error) {
 		return s.answer(from, body, false)
 	})

@@ -99,7 +99,7 @@ type offer struct {
 	_          struct{} `cbor:",toarray"`
 	Status     status
 	Wait       millis         // until the last of the bytes would have left
-	Overloaded bool           // the source has been turning many away, so a reader that can give up should
+	Overloaded bool           // many readers have found a long queue here, so one that can give up should rather than join one
 	Hot        bool           // the source is pressed and many want this block: keep it and share it
 	Wanted     bool           // this cache lacks the block and would keep it; this host has uplink to spare
 	Peers      []identity.Key // gateways that lately offered to share it
