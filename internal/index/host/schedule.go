@@ -21,12 +21,14 @@ const (
 	// lookGap makes one look at the partitions serve a burst of events.
 	lookGap = 20 * time.Millisecond
 	// startGrace is how long after its own start a host lets an empty partition wait for a silent seat,
-	// which may be starting too.
+	// which may be starting too. After a restart they all wait, so that those with records go first.
 	startGrace = 20 * time.Second
 	// stuckGap is how often a partition without a quorum asks after its silent seats.
 	stuckGap = 5 * time.Second
 	// urgentFor is how long a partition stays urgent after a request found it unready.
 	urgentFor = 3 * time.Second
+	// awaitGap spaces the looks that waiting requests cause. Hundreds may wait for one partition.
+	awaitGap = 500 * time.Millisecond
 	// overdueGenerations is how long a new generation is put off if it would cost a sleeper one of three seats.
 	overdueGenerations = 3
 	// settleShare is the part of a generation, 15 minutes of a day, for which a host must stay awake
@@ -201,6 +203,12 @@ func (s *Server) lookAt(p uint16, update func(*duty)) {
 
 // await makes a partition urgent.
 func (s *Server) await(p uint16) {
+	s.mu.Lock()
+	told := time.Since(s.duty(p).awaited) < awaitGap
+	s.mu.Unlock()
+	if told {
+		return
+	}
 	s.lookAt(p, func(d *duty) {
 		if time.Since(d.awaited) >= urgentFor {
 			d.wanted = time.Time{}
@@ -286,6 +294,8 @@ func (s *Server) schedule(p uint16, u urgency) (look time.Time, start bool) {
 		d.wanted, d.retry, d.backoff = time.Time{}, time.Time{}, 0
 		if !o.possible && u != empty {
 			look = now.Add(jitter(stuckGap))
+		} else if !o.possible {
+			look = now.Add(jitter(startGrace))
 		} else if left := o.Config.Left(o.awake, s.Generation); left > 0 {
 			look = now.Add(left)
 		}
@@ -294,7 +304,8 @@ func (s *Server) schedule(p uint16, u urgency) (look time.Time, start bool) {
 			d.wanted = now
 		}
 		wait := time.Duration(o.turn) * pacing[u].stagger
-		if u == empty && slices.ContainsFunc(o.Config.Keys(), func(k identity.Key) bool { return s.beliefOf(k).absent() }) {
+		restarted := o.Config.Epoch > 0 && !slices.Contains(o.Config.Seats, s.self) && !s.leaving()
+		if u == empty && (restarted || slices.ContainsFunc(o.Config.Keys(), func(k identity.Key) bool { return s.beliefOf(k).absent() })) {
 			wait = max(wait, s.started.Add(startGrace).Sub(d.wanted))
 		}
 		look = slices.MaxFunc([]time.Time{d.wanted.Add(wait), d.retry}, time.Time.Compare)

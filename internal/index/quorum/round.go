@@ -79,6 +79,7 @@ type contact[A any] struct {
 	covered bool // it is late, and no longer counted on
 	reply   *wire.Reply[A]
 	lead    bool // the reply is a lead's
+	unready bool // it has said that it does not serve the current epoch
 	err     error
 	retry   time.Time
 	backoff time.Duration
@@ -127,7 +128,7 @@ func (round Round[Q, A]) Run(ctx context.Context, d *Directory) (_ Result[A], er
 		if e := d.epoch(r.Partition); e != r.current {
 			r.current, r.heard = e, false
 			for _, c := range r.contacts {
-				c.err, c.retry, c.backoff = nil, time.Time{}, 0
+				c.err, c.unready, c.retry, c.backoff = nil, false, time.Time{}, 0
 			}
 		}
 		if len(r.current.Seats) == 0 {
@@ -241,7 +242,7 @@ func (r *run[Q, A]) ask(ctx context.Context) time.Duration {
 	}
 	var idle []identity.Key
 	for _, key := range order {
-		if c := r.contact(key); c.calls == 0 && !r.has(c) && !now.Before(c.retry) {
+		if c := r.contact(key); r.free(c, now) && !r.has(c) {
 			idle = append(idle, key)
 		}
 	}
@@ -272,12 +273,28 @@ func (r *run[Q, A]) ask(ctx context.Context) time.Duration {
 		}
 	}
 	for _, key := range idle {
-		if wanted > 0 && r.contact(key).calls == 0 {
+		if wanted > 0 && r.free(r.contact(key), now) {
 			r.call(ctx, key, r.Everyone || hedging && r.Bulk == 0)
 			wanted--
 		}
 	}
 	return r.nextLook(now)
+}
+
+// free reports whether a seat may be asked now. Those that are unready are asked one at a time, each in
+// its turn: any of them can tell of the next epoch, and after a power cut they are busy making it.
+func (r *run[Q, A]) free(c *contact[A], now time.Time) bool {
+	if c.calls > 0 || now.Before(c.retry) {
+		return false
+	}
+	for _, s := range r.current.Seats {
+		other := r.contact(s.Key)
+		if c.unready && other.unready && !r.has(other) && (other.calls > 0 && now.Sub(other.asked) < lastRetry+r.silent ||
+			other.calls == 0 && !now.Before(other.retry) && other.asked.Before(c.asked)) {
+			return false
+		}
+	}
+	return true
 }
 
 // nextLook is how soon a seat becomes late, or a tick if the round is already held up.
@@ -316,7 +333,7 @@ func (r *run[Q, A]) pickLeader(order []identity.Key, awake int) (identity.Key, b
 		}
 		c := r.contact(order[i])
 		switch {
-		case c.calls > 0 || time.Now().Before(c.retry):
+		case !r.free(c, time.Now()):
 		case !r.has(c):
 			fallback = append(fallback, order[i])
 		case r.Bulk > 0:
@@ -372,6 +389,9 @@ func (r *run[Q, A]) take(o outcome[A]) {
 	c.calls--
 	r.heard = r.heard || o.err == nil && r.current.Has(o.from)
 	latest := r.epoch(r.Partition).Epoch
+	if o.err == nil {
+		c.unready = o.reply.Head.Status == wire.Unready && o.reply.Head.Epoch == latest
+	}
 	if o.err == nil && o.reply.Head.Status == wire.OK && o.reply.Head.Epoch == latest {
 		if o.lead || !r.has(c) || c.reply.Head.Epoch != latest {
 			c.reply, c.lead = &o.reply, o.lead
