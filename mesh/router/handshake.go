@@ -90,8 +90,7 @@ func (r *Router) retryOpening(p *peer) {
 		r.counters.Dropped[DropUnreachable] += uint64(len(p.held))
 		p.held = nil
 	case o.attempt != nil && !r.mayDoubt():
-		o.postpone(r.now)
-		r.wake(p, o.retry)
+		r.postpone(p)
 	default:
 		if o.attempt != nil {
 			r.lookup(p)
@@ -105,9 +104,11 @@ func (r *Router) retryOpening(p *peer) {
 }
 
 // postpone counts a try, and sets the time of the next.
-func (o *opening) postpone(now time.Duration) {
-	o.retry = now + openRetry<<max(o.tries-1, 0)
+func (r *Router) postpone(p *peer) {
+	o := p.opening
+	o.retry = r.now + max(openRetry<<max(o.tries-1, 0), r.stretch(openRetry))
 	o.tries++
+	r.wake(p, o.retry)
 }
 
 func (r *Router) endOpening(p *peer) {
@@ -127,8 +128,7 @@ func (r *Router) expireLapsed(p *peer, life time.Duration) {
 // sendInit sends the Init by the most promising way the first time, and by every way after that.
 func (r *Router) sendInit(p *peer) {
 	o := p.opening
-	o.postpone(r.now)
-	r.wake(p, o.retry)
+	r.postpone(p)
 
 	direct, sure := r.directEndpoint(p)
 	if o.hint.IsValid() {

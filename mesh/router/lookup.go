@@ -50,7 +50,7 @@ func (r *Router) lookup(p *peer) {
 	if r.now < p.lookupAfter {
 		return
 	}
-	p.lookupAfter = r.now + lookupGap<<min(p.lookups/2, maxBackoff-1)
+	p.lookupAfter = r.now + max(lookupGap<<min(p.lookups/2, maxBackoff-1), r.stretch(lookupGap))
 	if p.locator != nil && !r.maySeek(p) {
 		p.lookups = max(p.lookups, 1)
 		return
@@ -285,7 +285,7 @@ func (w *warming) restart(now time.Duration) {
 
 func (r *Router) warm() {
 	w, hosts := &r.warming, r.view.Hosts()
-	if !r.cfg.Punch || !r.standing.Admitted || r.starved() || r.now < w.resume || r.treesJoined() == 0 {
+	if !r.cfg.Punch || !r.standing.Admitted || r.starved() || r.limits.doubts < doubtBurst/2 || r.now < w.resume || r.treesJoined() == 0 {
 		return
 	}
 	for asked := 0; asked < warmBatch && w.next < len(hosts); w.next++ {

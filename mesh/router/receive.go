@@ -158,7 +158,11 @@ func (r *Router) sendReset(a *arrival, index uint32) {
 		r.answer(a.addr, packet)
 		return
 	}
-	if !r.limits.anonymous.Allow(r.now, uint64(a.via.id), lookupCost) {
+	cost := lookupCost
+	if a.kind == link.Relayed { // after a restart, hundreds of peers need one soon
+		cost = len(packet) + session.Overhead + wire.RelayOverhead + ipOverhead
+	}
+	if !r.limits.anonymous.Allow(r.now, uint64(a.via.id), cost) {
 		return
 	}
 	if a.kind == link.Relayed {

@@ -1,5 +1,11 @@
 package router
 
+import (
+	"time"
+
+	"keyroute.example/keyroute/mesh/nat"
+)
+
 // Seeking a peer that has stopped answering is work for others: a lookup climbs two trees, and a packet
 // routed to nobody wanders until its detours run out. Either costs a dozen packets. For one closed lid
 // that is cheap. In a partition every node seeks hundreds of peers at once, and the work would make
@@ -22,6 +28,24 @@ const (
 	doubtTrickle = 1.0 // each tick
 	doubtBurst   = 32
 )
+
+// The waits for an answer suit neighbours that answer within brisk. Where they take longer, so will
+// everyone, and the waits grow in step, up to maxStretch times.
+const (
+	brisk      = 150 * time.Millisecond
+	maxStretch = 6
+)
+
+// stretch fits a wait to how fast the neighbours answer.
+func (r *Router) stretch(wait time.Duration) time.Duration {
+	var sum, n time.Duration
+	for _, p := range r.links {
+		if p.link.Usable() && !nat.Private(p.addr) {
+			sum, n = sum+p.link.RTT(), n+1
+		}
+	}
+	return time.Duration(float64(wait) * min(max(float64(sum/max(n, 1))/float64(brisk), 1), maxStretch))
+}
 
 func (r *Router) refillSeeking() {
 	r.earnSeeks(seekTrickle)
