@@ -140,10 +140,18 @@ func guard(do func() error) (err error) {
 
 func openFile(config Config, path string) (*Store, error) {
 	var db *bolt.DB
+	var file *os.File
+	open := func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
+		file, err = os.OpenFile(name, flag, mode)
+		return file, err
+	}
 	err := guard(func() (err error) {
-		db, err = bolt.Open(path, 0o600, &bolt.Options{Timeout: lockWait, FreelistType: bolt.FreelistMapType})
+		db, err = bolt.Open(path, 0o600, &bolt.Options{Timeout: lockWait, FreelistType: bolt.FreelistMapType, OpenFile: open})
 		return err
 	})
+	if errors.Is(err, errDamaged) {
+		_ = file.Close() // a panic leaves it open, and Windows renames no open file
+	}
 	// A file that was torn as it was made. bbolt has no value for this error.
 	if err != nil && strings.HasPrefix(err.Error(), "file size too small") {
 		err = fmt.Errorf("%w: %w", errDamaged, err)
