@@ -49,8 +49,8 @@ func (c *serviceInstallCmd) Run(ctx context.Context) error {
 
 type serviceUninstallCmd struct{ serviceFlags }
 
-func (c *serviceUninstallCmd) Run() error {
-	err := c.service().Uninstall()
+func (c *serviceUninstallCmd) Run(ctx context.Context) error {
+	err := c.service().Uninstall(ctx)
 	if err == nil {
 		fmt.Println("The node has stopped, and will not start by itself. Its data is still in", c.Dir)
 	}

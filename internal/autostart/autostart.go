@@ -2,6 +2,7 @@
 package autostart
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -87,6 +88,9 @@ func (s Service) Install(ctx context.Context) (note string, _ error) {
 	if err != nil {
 		return "", err
 	}
+	if err := reachManager(ctx); err != nil {
+		return "", err
+	}
 	if err := system.Install(); err != nil {
 		advice := "if it is installed already, run `keyroute service uninstall` first"
 		if runtime.GOOS == "windows" {
@@ -107,10 +111,25 @@ func (s Service) Install(ctx context.Context) (note string, _ error) {
 	return note, nil
 }
 
+// reachManager fails where the library would write a unit that it could then neither enable nor remove.
+func reachManager(ctx context.Context) error {
+	if !unprivileged || service.Platform() != "linux-systemd" {
+		return nil
+	}
+	if out, err := exec.CommandContext(ctx, "systemctl", "--user", "show", "--property=Version").CombinedOutput(); err != nil {
+		return fmt.Errorf("this user's systemd does not answer, as happens under su or sudo: log in as this user, and run the command there (%w: %s)",
+			err, bytes.TrimSpace(out))
+	}
+	return nil
+}
+
 // Uninstall stops the node and removes its service. Its directory stays.
-func (s Service) Uninstall() error {
+func (s Service) Uninstall(ctx context.Context) error {
 	system, err := s.open(nil)
 	if err != nil {
+		return err
+	}
+	if err := reachManager(ctx); err != nil {
 		return err
 	}
 	_ = system.Stop() // it may not be running

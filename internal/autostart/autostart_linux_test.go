@@ -57,7 +57,7 @@ func TestUserServiceUnderSystemd(t *testing.T) {
 	if _, err := s.Install(t.Context()); err == nil || !strings.Contains(err.Error(), "uninstall") {
 		t.Errorf("a second Install: %v", err)
 	}
-	must(t, s.Uninstall())
+	must(t, s.Uninstall(t.Context()))
 	if _, err := os.Stat(path); err == nil {
 		t.Error("the unit is still there")
 	}
@@ -67,6 +67,12 @@ func TestUserServiceUnderSystemd(t *testing.T) {
 		if !strings.Contains(string(calls), want) {
 			t.Errorf("%q is not in:\n%s", want, calls)
 		}
+	}
+	must(t, os.WriteFile(filepath.Join(home, "systemctl"), []byte("#!/bin/sh\necho Failed to connect to bus; exit 1"), 0o700))
+	if _, err := s.Install(t.Context()); err == nil || !strings.Contains(err.Error(), "log in as this user") {
+		t.Errorf("Install with no session: %v", err)
+	} else if _, err := os.Stat(path); err == nil {
+		t.Error("an Install that failed left its unit behind")
 	}
 	if _, err := (Service{Name: "../other"}).Install(t.Context()); err == nil {
 		t.Error("a name with a path in it was taken")

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/lid"
 	"keyroute.example/keyroute/internal/wake"
 )
@@ -18,7 +20,9 @@ func WatchLid(ctx context.Context, n *Node) error {
 	closing := func(ctx context.Context) {
 		began := time.Now()
 		if err := n.Handover(ctx); err != nil {
-			n.Log.Warn("the lid closed before everything was handed over", "error", err)
+			// Empty seats go last, and a small cooperative's laptop has hundreds.
+			stocked := slices.DeleteFunc(n.Host().Index.Seats(), func(s index.SeatStatus) bool { return s.Records == 0 })
+			n.Log.Warn("the lid closed before everything was handed over", "seats_with_records", len(stocked), "error", err)
 		} else {
 			n.Log.Info("handed over before sleep or shutdown", "ms", time.Since(began).Milliseconds())
 		}
