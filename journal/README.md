@@ -64,6 +64,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Rules that hold with no clock and no order](roster-fold.md)
 - [What members can make the roster carry](roster-bounds.md)
 - [Gossip by digests](roster-gossip.md)
+- [A stolen device keeps the member's key](member-key-theft.md)
 - [Why adding a device takes the phrase](roster-phrase.md)
 - [Status: ask the holders, and only when someone looks](status-ask-on-demand.md)
 

@@ -104,6 +104,10 @@ func (d *Desk) Revoke(ctx context.Context, which string, ask AskPhrase) error {
 		return err
 	}
 	say(d.out, "Revoked %s (%s).", device.Name, device.Key.Short())
+	if !device.IsHost() {
+		say(d.out, "It still holds the key to your buckets. If it was stolen, whoever has it could read them, later writes too, with the help of "+
+			"a donated laptop. To end that, join as a new member and copy your data across.")
+	}
 	return nil
 }
 
