@@ -89,7 +89,7 @@ func (r *Router) retryOpening(p *peer) {
 		}
 		r.counters.Dropped[DropUnreachable] += uint64(len(p.held))
 		p.held = nil
-	case o.attempt != nil && !r.mayDoubt():
+	case o.attempt != nil && !r.mayDoubt(p):
 		r.postpone(p)
 	default:
 		if o.attempt != nil {

@@ -361,7 +361,7 @@ func (r *Router) suspect(p *peer) {
 
 // doubt probes a direct path, which is shunned unless an answer comes in time.
 func (r *Router) doubt(p *peer) {
-	if p.doubtUntil == 0 && r.mayDoubt() {
+	if p.doubtUntil == 0 && r.mayDoubt(p) {
 		p.doubtedAt = r.now
 		r.probeDoubted(p)
 	}

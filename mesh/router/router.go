@@ -225,10 +225,6 @@ func (r *Router) begin(now time.Duration) {
 	}
 }
 
-// Waited reports how long a packet lay in the socket. A node whose timers are punctual can still be
-// seconds behind with its packets.
-func (r *Router) Waited(d time.Duration) { r.lag = max(r.lag, d) }
-
 func (r *Router) starved() bool { return r.lag > starvedLag }
 
 func (r *Router) applyRoster() {

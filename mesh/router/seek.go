@@ -14,7 +14,7 @@ const (
 	seekTrickle = 1.0 // each tick
 	seekBurst   = 48
 	// Each try at a peer raises by seekStep what must be left in the budget for the next, up to seekReserve.
-	// Those that are gone thus cannot use up the first tries at one that has only moved.
+	// Those that are gone thus cannot use up the first tries at one that has only moved, nor can strangers.
 	seekStep    = 3
 	seekReserve = seekBurst / 2
 	// seekRefund tries are given back when the peer answers, so the search speeds up as it succeeds.
@@ -52,8 +52,9 @@ func (r *Router) refillSeeking() {
 	r.limits.doubts = min(r.limits.doubts+doubtTrickle, doubtBurst)
 }
 
-func (r *Router) mayDoubt() bool {
-	if r.limits.doubts < 1 {
+// mayDoubt draws on that budget. Strangers' keys are free, so they leave half of it to members.
+func (r *Router) mayDoubt(p *peer) bool {
+	if r.limits.doubts < 1 || !p.standing.Admitted && r.limits.doubts < doubtBurst/2+1 {
 		return false
 	}
 	r.limits.doubts--
@@ -64,7 +65,11 @@ func (r *Router) earnSeeks(n float64) { r.limits.seeks = min(r.limits.seeks+n, s
 
 // maySeek draws on the budget for one try at a silent peer.
 func (r *Router) maySeek(p *peer) bool {
-	if r.limits.seeks < float64(1+min(p.sought*seekStep, seekReserve)) {
+	reserve := seekReserve
+	if p.standing.Admitted {
+		reserve = min(p.sought*seekStep, seekReserve)
+	}
+	if r.limits.seeks < float64(1+reserve) {
 		return false
 	}
 	r.limits.seeks--

@@ -28,12 +28,21 @@ type shedding struct {
 	offered  int
 	samples  int
 	queue    time.Duration // the least of the samples: what they have in common is this node's line
+
+	late, prompt bool // some packet of this tick was read so
 }
 
 func (s *shedding) sample(excess time.Duration) {
 	if s.samples++; s.samples == 1 || excess < s.queue {
 		s.queue = excess
 	}
+}
+
+// Waited reports how long a packet lay in the socket. A node whose timers are punctual can still be
+// seconds behind with its packets, and a queue that stands there counts like one on the line.
+func (r *Router) Waited(d time.Duration) {
+	s := &r.line.shedding
+	r.lag, s.late, s.prompt = max(r.lag, d), s.late || d > starvedLag, s.prompt || d <= starvedLag
 }
 
 // sheds decides whether to drop a packet that this node would pass on. Copies go before live data.
@@ -56,12 +65,14 @@ func (r *Router) sheds(class pace.Class, size int) bool {
 
 func (r *Router) tendShedding() {
 	s := &r.line.shedding
+	behind := s.late && !s.prompt
+	s.late, s.prompt = false, false
 	switch {
 	case s.offered < gaugeAfter:
 		*s = shedding{pressure: s.pressure / 2}
 		return
-	case s.samples < 2 && !r.starved():
-	case s.queue > standingQueue || r.starved():
+	case s.samples < 2 && !behind:
+	case s.queue > standingQueue || behind:
 		s.pressure, s.samples = min(s.pressure+shedStep, shedGrace+maxShed), 0
 	default:
 		s.pressure, s.samples = max(s.pressure-shedStep, 0), 0

@@ -42,3 +42,38 @@ func TestSheddingNeedsAStandingQueueAndSparesSmallCalls(t *testing.T) {
 		t.Errorf("%d packets shed after the queue has gone", bulk)
 	}
 }
+
+func TestABacklogInTheSocketIsShedAndOnePauseIsNot(t *testing.T) {
+	_, _, n, _ := newBench(t, true)
+	ticks := func(count int, waits ...time.Duration) (shed int) {
+		for range count {
+			for i := range 400 {
+				if n.Waited(waits[i%len(waits)]); n.sheds(pace.Live, MaxBulkPayload) {
+					shed++
+				}
+			}
+			n.tendShedding()
+		}
+		return shed
+	}
+	if shed := ticks(1, time.Second) + ticks(20, 0, 200*time.Millisecond); shed > 0 {
+		t.Errorf("%d packets shed after pauses", shed)
+	}
+	if shed := ticks(20, 300*time.Millisecond); shed < 20*400/4 {
+		t.Errorf("%d packets shed under a standing backlog", shed)
+	}
+}
+
+func TestStrangersLeaveMembersTheirShareOfSeeking(t *testing.T) {
+	_, _, n, _ := newBench(t, true)
+	for range 1000 {
+		n.maySeek(&peer{})
+		n.mayDoubt(&peer{})
+	}
+	for range doubtBurst / 2 {
+		member := &peer{}
+		if member.standing.Admitted = true; !n.maySeek(member) || !n.mayDoubt(member) {
+			t.Fatal("a member cannot be sought")
+		}
+	}
+}
