@@ -23,6 +23,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [A host that acknowledges packets and drops them](mesh-hostile-member.md)
 - [Coordinates that name nodes, and how many trees](mesh-labels.md)
 - [Telling what a NAT does, with no server](mesh-nat-kinds.md)
+- [Port mapping against a real router, and IPv6 in the lab](mesh-port-mapping.md)
 
 ## Transport
 
@@ -63,6 +64,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [What a first founding tripped on](commands-first-founding.md)
 - [Rules that hold with no clock and no order](roster-fold.md)
 - [What members can make the roster carry](roster-bounds.md)
+- [What real systemd, Wine and Arm found](hosting-real-systems.md)
 - [Gossip by digests](roster-gossip.md)
 - [A stolen device keeps the member's key](member-key-theft.md)
 - [Why adding a device takes the phrase](roster-phrase.md)

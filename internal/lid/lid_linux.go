@@ -47,7 +47,7 @@ func Watch(ctx context.Context, hooks Hooks) error {
 
 // delayOnce holds delay locks, which are open files, until closing has run.
 func delayOnce(ctx context.Context, bus *dbus.Conn, signals <-chan *dbus.Signal, closing func(context.Context)) error {
-	// Anyone may delay either, but logind refuses one lock on both to a service that is not root's.
+	// Anyone may delay either, but logind refuses one lock on both to a user who is not at the screen.
 	for _, what := range []string{"sleep", "shutdown"} {
 		var fd dbus.UnixFD
 		if err := bus.Object(logind, managerPath).CallWithContext(ctx, manager+".Inhibit", 0,
