@@ -22,6 +22,7 @@ import (
 
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -36,12 +37,23 @@ const (
 	pageSize        = 4096
 )
 
+// A directory that is not in the page cache costs a seek for every 50 names, which for a full, slow disk
+// is minutes. So a listing that has had to wait slowNames for a batch rests for restShare times as long.
+const (
+	nameBatch = 100
+	slowNames = 5 * time.Millisecond
+	restShare = 3
+	// cachedFor is how long a directory that has been read is taken to be in the page cache.
+	cachedFor = time.Minute
+)
+
 type shard struct {
 	sync.RWMutex             // shared to change a block, exclusive to compare files and catalogue
 	appending    sync.Mutex  // orders records
 	exists       atomic.Bool // it has a directory
 	durable      atomic.Bool // which has been synced since the store was opened
 	stale        atomic.Bool // the catalogue counts blocks that have been deleted or replaced
+	warmed       time.Time   // guarded by Store.warming
 }
 
 // account is enough of a member's key to tell members apart.
@@ -75,7 +87,7 @@ func (s *Store) cataloguePath(n int) string { return filepath.Join(s.shardDir(n)
 // the volume's whole shard, so use All to visit every volume.
 func (s *Store) List(v Volume) ([]Info, error) {
 	<-s.loaded
-	held, err := s.survey(shardOf(v))
+	held, err := s.list(shardOf(v))
 	return slices.DeleteFunc(held, func(i Info) bool { return i.Volume != v }), err
 }
 
@@ -85,8 +97,8 @@ func (s *Store) All() iter.Seq2[Info, error] {
 	return func(yield func(Info, error) bool) {
 		<-s.loaded
 		for n := range shardCount {
-			held, err := s.survey(n)
-			if err != nil && !yield(Info{}, err) {
+			held, err := s.list(n)
+			if err != nil && (!yield(Info{}, err) || errors.Is(err, fs.ErrClosed)) {
 				return
 			}
 			for _, info := range held {
@@ -114,8 +126,8 @@ func (s *Store) load(entries []fs.DirEntry) {
 		s.count(1, records...)
 	}
 	close(s.loaded)
-	for n := 0; n < shardCount && !s.closing.Load(); n++ {
-		if _, err := s.survey(n); err != nil {
+	for n := range shardCount {
+		if _, err := s.list(n); err != nil && !errors.Is(err, fs.ErrClosed) {
 			s.log.Warn("cannot list blocks", "err", err)
 		}
 	}
@@ -163,6 +175,39 @@ func (s *Store) catalogue(n int, info Info) error {
 		s.count(1, info)
 	}
 	return err
+}
+
+// list is survey for work that can wait. It leaves most of a slow disk's time to readers and writers.
+func (s *Store) list(n int) ([]Info, error) {
+	if s.warm(n); s.running.Err() != nil {
+		return nil, fs.ErrClosed
+	}
+	return s.survey(n)
+}
+
+// warm brings a shard's directory into the page cache, without its lock. One shard is read at a time.
+func (s *Store) warm(n int) {
+	shard := &s.shards[n]
+	if !shard.exists.Load() {
+		return
+	}
+	s.warming <- struct{}{}
+	defer func() { <-s.warming }()
+	if time.Since(shard.warmed) < cachedFor {
+		return
+	}
+	dir, err := os.Open(s.shardDir(n))
+	if err != nil {
+		return // survey reports it
+	}
+	defer dir.Close()
+	for err == nil && s.running.Err() == nil {
+		start := time.Now()
+		if _, err = dir.Readdirnames(nameBatch); time.Since(start) > slowNames {
+			wake.After(s.running, restShare*time.Since(start))
+		}
+	}
+	shard.warmed = time.Now()
 }
 
 // survey lists a shard, and makes its catalogue and the store's usage agree with its files.

@@ -2,6 +2,7 @@ package block
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -53,8 +54,10 @@ type Store struct {
 	shards [shardCount]shard
 	names  [64]sync.Mutex // by a hash of the Ref: one change to a block at a time
 
-	loaded  chan struct{} // closed once usage is known
-	closing atomic.Bool
+	loaded  chan struct{}   // closed once usage is known
+	running context.Context // ends at Close
+	stop    context.CancelFunc
+	warming chan struct{} // held to read a directory into the page cache
 	swept   chan struct{}
 	reads   atomic.Int64 // in progress
 	readLag atomic.Int64 // recent mean duration of one
@@ -77,7 +80,7 @@ type Usage struct {
 func OpenStore(cfg StoreConfig) (*Store, error) {
 	s := &Store{
 		dir: cfg.Dir, log: orDiscard(cfg.Log), capacity: cfg.Capacity, beside: cfg.Beside, members: map[account]int64{},
-		loaded: make(chan struct{}), swept: make(chan struct{}),
+		loaded: make(chan struct{}), swept: make(chan struct{}), warming: make(chan struct{}, 1),
 	}
 	if err := os.RemoveAll(s.scratch()); err != nil {
 		return nil, fmt.Errorf("clear unfinished blocks: %w", err)
@@ -89,13 +92,14 @@ func OpenStore(cfg StoreConfig) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open block store: %w", err)
 	}
+	s.running, s.stop = context.WithCancel(context.Background())
 	go s.load(entries)
 	return s, nil
 }
 
-// Close stops the store's background work. Everything stored is already durable.
+// Close stops the store's background work, and makes listings fail with fs.ErrClosed. Everything stored is already durable.
 func (s *Store) Close() error {
-	s.closing.Store(true)
+	s.stop()
 	<-s.swept
 	return nil
 }

@@ -216,3 +216,18 @@ func FuzzDecoders(f *testing.F) {
 		}
 	})
 }
+
+func TestAListingEndsWithOneErrorAtClose(t *testing.T) {
+	s := openStore(t, t.TempDir(), 1<<30)
+	for n := range 3 { // in shards 0 and 1
+		must(t, s.Put(testBlock(n, 10), alice.Key()))
+	}
+	var errs []error
+	for _, err := range s.All() {
+		must(t, s.Close())
+		errs = append(errs, err)
+	}
+	if len(errs) != 3 || errs[1] != nil || !errors.Is(errs[2], os.ErrClosed) {
+		t.Fatal(errs)
+	}
+}

@@ -87,6 +87,7 @@ func (h *Host) Run(ctx context.Context) error {
 	repairing.Go(func() { h.watchSpace(ctx) })
 	err := h.Index.Run(ctx)
 	cancel()
+	err = errors.Join(err, h.Store.Close()) // first, as repair may be minutes from the end of a listing
 	repairing.Wait()
-	return errors.Join(err, h.Blocks.Close(), h.Store.Close())
+	return errors.Join(err, h.Blocks.Close())
 }

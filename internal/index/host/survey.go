@@ -3,6 +3,7 @@ package host
 import (
 	"bytes"
 	"context"
+	"time"
 
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
@@ -13,10 +14,12 @@ import (
 const (
 	// replyBudget is the size at which a reply stops growing: a quarter of a second of a home's uplink.
 	replyBudget = 512 << 10
-	leafSize    = 24  // names in a range that is listed, not split: they fit one packet
-	pageSize    = 512 // records in a range that is sent whole to a host that has none of it; also buckets in a list
-	fewWrites   = 500 // how far behind a host may be for the latest writes to be worth trying
-	stampSize   = 36  // roughly, encoded
+	// replyTime is when it stops anyway. From a cold, slow disk a full one would outlast stallTimeout.
+	replyTime = time.Second
+	leafSize  = 24  // names in a range that is listed, not split: they fit one packet
+	pageSize  = 512 // records in a range that is sent whole to a host that has none of it; also buckets in a list
+	fewWrites = 500 // how far behind a host may be for the latest writes to be worth trying
+	stampSize = 36  // roughly, encoded
 )
 
 // handleCopies answers another host's pull.
@@ -30,9 +33,9 @@ func (s *Server) handleCopies() {
 	})
 	wire.Fetch.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, q wire.FetchRequest) (items []record.Item, err error) {
 		err = s.asSource(q.Source, func(tx *store.Tx) {
-			var b batch
+			b, start := batch{}, time.Now()
 			for _, key := range q.Keys {
-				if !b.add(tx.Get(key)) {
+				if !b.add(tx.Get(key)) || time.Since(start) > replyTime {
 					break
 				}
 			}
@@ -77,9 +80,9 @@ func survey(tx *store.Tx, q wire.SurveyRequest) wire.SurveyReply {
 			}
 		}
 	}
-	size := 0
+	size, start := 0, time.Now()
 	for _, theirs := range q.Ranges {
-		if size >= replyBudget {
+		if size >= replyBudget || size > 0 && time.Since(start) > replyTime {
 			break
 		}
 		var finding wire.Finding

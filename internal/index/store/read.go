@@ -14,11 +14,12 @@ import (
 
 // Tx is access to one partition. The bodies of the items it returns are valid until it ends.
 type Tx struct {
-	tx     *bolt.Tx
-	number uint16
-	state  seat.State
-	sum    record.Sum
-	recent []record.Key
+	tx      *bolt.Tx
+	number  uint16
+	state   seat.State
+	sum     record.Sum
+	recent  []record.Key
+	mapping *mapping
 
 	written      []record.Key
 	dirty        bool
@@ -41,7 +42,7 @@ func (t *Tx) Sum() record.Sum { return t.sum }
 
 // Get returns the item under key. Its version is zero if there is none.
 func (t *Tx) Get(key record.Key) record.Item {
-	return decodeItem(key, t.tx.Bucket(recordsTable).Get(t.key(key.Bucket[:], key.Name[:])))
+	return decodeItem(key, t.get(recordsTable, t.key(key.Bucket[:], key.Name[:])))
 }
 
 // Items walks a range in order.
@@ -128,7 +129,7 @@ func (t *Tx) Keeps(upload [16]byte) bool {
 }
 
 // Names reports whether a record names the upload.
-func (t *Tx) Names(upload [16]byte) bool { return t.tx.Bucket(namedTable).Get(t.key(upload[:])) != nil }
+func (t *Tx) Names(upload [16]byte) bool { return t.get(namedTable, t.key(upload[:])) != nil }
 
 func (t *Tx) key(parts ...[]byte) []byte {
 	key := binary.BigEndian.AppendUint16(make([]byte, 0, prefixSize+32), t.number)
@@ -141,8 +142,9 @@ func (t *Tx) key(parts ...[]byte) []byte {
 // scan walks the keys that have the prefix, starting at prefix+from, and yields them without it.
 func (t *Tx) scan(table, prefix, from []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(rest, value []byte) bool) {
+		t.touch(stepsPerLookup)
 		c := t.tx.Bucket(table).Cursor()
-		for k, v := c.Seek(slices.Concat(prefix, from)); bytes.HasPrefix(k, prefix); k, v = c.Next() {
+		for k, v := c.Seek(slices.Concat(prefix, from)); bytes.HasPrefix(k, prefix); k, v = t.next(c) {
 			if !yield(k[len(prefix):], v) {
 				return
 			}

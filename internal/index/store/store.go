@@ -39,6 +39,12 @@ const (
 	// maxRecent is how many of a partition's latest changes are remembered. Someone further behind
 	// compares digests instead, which takes more rounds.
 	maxRecent = 512
+	// After a commit that took over slowCommit, updates to empty partitions wait restShare times as long,
+	// up to longestRest, unless another update takes them along. In a small cooperative each lid changes
+	// hundreds of those, which would leave a slow disk no time for anything else.
+	slowCommit  = 40 * time.Millisecond
+	restShare   = 3
+	longestRest = time.Second
 )
 
 // The tables. Every key starts with the partition. The names carry the format's version.
@@ -91,9 +97,11 @@ type Store struct {
 	db      *bolt.DB
 	boots   []seat.Boot
 	damage  atomic.Pointer[error]
+	mapping mapping
 	updates chan update
 	closing chan struct{}
 	closed  chan struct{}
+	rested  time.Time // belongs to the writer
 
 	mu         sync.Mutex
 	committed  sync.Cond
@@ -195,9 +203,10 @@ func (s *Store) load(tx *bolt.Tx) error {
 	if err := tx.Bucket(bootsTable).Put(bootsTable, codec.Marshal(s.boots)); err != nil {
 		return err
 	}
+	t := &Tx{tx: tx, mapping: &s.mapping}
 	return tx.Bucket(statesTable).ForEach(func(key, value []byte) error {
 		p := s.partition(binary.BigEndian.Uint16(key))
-		p.sum = decodeSum(tx.Bucket(totalsTable).Get(key))
+		p.sum = decodeSum(t.get(totalsTable, key))
 		return codec.Unmarshal(value, &p.state)
 	})
 }
@@ -287,7 +296,7 @@ func (s *Store) View(number uint16, read func(*Tx) error) error {
 // begin needs s.mu.
 func (s *Store) begin(tx *bolt.Tx, number uint16) *Tx {
 	p := s.partition(number)
-	return &Tx{tx: tx, number: number, state: p.state, sum: p.sum, recent: p.recent}
+	return &Tx{tx: tx, number: number, state: p.state, sum: p.sum, recent: p.recent, mapping: &s.mapping}
 }
 
 // Update runs apply once, after all earlier updates, and returns when its changes are fsynced. An error
@@ -308,7 +317,7 @@ func (s *Store) write() {
 		var group []update
 		select {
 		case u := <-s.updates:
-			group = append(group, u)
+			group = s.rest(u)
 		case <-s.closing:
 			return
 		}
@@ -326,6 +335,19 @@ func (s *Store) write() {
 			u.done <- errors.Join(results[i], err)
 		}
 	}
+}
+
+// rest gathers updates for as long as all are to empty partitions, and the disk is owed a rest.
+func (s *Store) rest(u update) []update {
+	group := []update{u}
+	for time.Now().Before(s.rested) && len(group) < maxGroup && s.Status(u.partition).Sum.Count == 0 {
+		select {
+		case u = <-s.updates:
+			group = append(group, u)
+		case <-time.After(time.Until(s.rested)):
+		}
+	}
+	return group
 }
 
 func (s *Store) commit(group []update, results []error) error {
@@ -360,7 +382,10 @@ func (s *Store) commit(group []update, results []error) error {
 		s.mu.Lock()
 		s.committing = true
 		s.mu.Unlock()
-		err = guard(tx.Commit)
+		start := time.Now()
+		if err = guard(tx.Commit); time.Since(start) > slowCommit {
+			s.rested = time.Now().Add(min(restShare*time.Since(start), longestRest))
+		}
 	}
 
 	s.mu.Lock()

@@ -162,3 +162,25 @@ func TestDamagedFileIsSetAside(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyEmptyPartitionsWaitForASlowDiskToRest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, Config{Dir: t.TempDir()})
+		defer s.Close()
+		merge(s, item(1, record.Name{1}, 1))
+		tire := func() { s.Update(1, func(*Tx) error { s.rested = time.Now().Add(longestRest); return nil }) }
+		change := func() time.Duration {
+			start := time.Now()
+			s.Update(2, func(tx *Tx) error { tx.SetState(generation(1)); return nil })
+			return time.Since(start)
+		}
+		if tire(); change() != longestRest {
+			t.Error("an empty partition did not wait")
+		}
+		tire()
+		time.AfterFunc(longestRest/4, func() { merge(s, item(1, record.Name{1}, 2)) })
+		if waited := change(); waited != longestRest/4 {
+			t.Errorf("a record's commit took an empty partition along after %v", waited)
+		}
+	})
+}

@@ -99,7 +99,7 @@ func decodeBody(item record.Item) record.Signed {
 func (t *Tx) count(uploads [][16]byte, by int64) {
 	for _, upload := range uploads {
 		key := t.key(upload[:])
-		n, _ := binary.Varint(t.tx.Bucket(namedTable).Get(key))
+		n, _ := binary.Varint(t.get(namedTable, key))
 		var value []byte
 		if n+by > 0 {
 			value = binary.AppendVarint(nil, n+by)
