@@ -8,6 +8,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -16,17 +17,22 @@ const (
 	replyBudget = 512 << 10
 	// replyTime is when it stops anyway. From a cold, slow disk a full one would outlast stallTimeout.
 	replyTime = time.Second
-	leafSize  = 24  // names in a range that is listed, not split: they fit one packet
-	pageSize  = 512 // records in a range that is sent whole to a host that has none of it; also buckets in a list
-	fewWrites = 500 // how far behind a host may be for the latest writes to be worth trying
-	stampSize = 36  // roughly, encoded
+	// warmPatience is how long a whole copy waits for the store to warm before each reply, also within stallTimeout.
+	warmPatience = 4 * time.Second
+	leafSize     = 24  // names in a range that is listed, not split: they fit one packet
+	pageSize     = 512 // records in a range that is sent whole to a host that has none of it; also buckets in a list
+	fewWrites    = 500 // how far behind a host may be for the latest writes to be worth trying
+	stampSize    = 36  // roughly, encoded
 )
 
 // handleCopies answers another host's pull.
 func (s *Server) handleCopies() {
-	wire.Survey.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, q wire.SurveyRequest) (reply wire.SurveyReply, err error) {
+	wire.Survey.Handle(s.Endpoint, func(ctx context.Context, _ identity.Key, q wire.SurveyRequest) (reply wire.SurveyReply, err error) {
 		if q.Source.Boot == 0 && s.store.Status(q.Source.Partition%record.Partitions).Unsure {
 			return reply, errNotSeat // nobody catches up from this disk
+		}
+		if warm := s.store.Warming(); warm != nil && len(q.Ranges) > 1 && q.Ranges[0].Sum.Count == 0 {
+			wake.AfterOr(ctx, warmPatience, warm)
 		}
 		err = s.asSource(q.Source, func(tx *store.Tx) { reply = survey(tx, q) })
 		return reply, err

@@ -54,15 +54,3 @@ func TestPagesThatWereReadDoNotStayMapped(t *testing.T) {
 		return nil
 	})
 }
-
-func TestOnlyTheFileIsFetchedAhead(t *testing.T) {
-	file := make([]byte, 2*stretch+10)
-	for at, want := range map[int][]byte{0: file[:stretch], stretch + 5: file[stretch : 2*stretch], 2*stretch + 9: file[2*stretch:]} {
-		if got := around(file, file[at:]); len(got) != len(want) || &got[0] != &want[0] {
-			t.Errorf("around byte %d: a wrong stretch of %d bytes", at, len(got))
-		}
-	}
-	if around(file, nil) != nil || around(file, make([]byte, 1)) != nil || around(file[stretch:], file) != nil {
-		t.Error("a stretch around something outside the file")
-	}
-}

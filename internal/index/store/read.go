@@ -14,12 +14,12 @@ import (
 
 // Tx is access to one partition. The bodies of the items it returns are valid until it ends.
 type Tx struct {
-	tx      *bolt.Tx
-	number  uint16
-	state   seat.State
-	sum     record.Sum
-	recent  []record.Key
-	mapping *mapping
+	tx     *bolt.Tx
+	number uint16
+	state  seat.State
+	sum    record.Sum
+	recent []record.Key
+	store  *Store
 
 	written      []record.Key
 	dirty        bool

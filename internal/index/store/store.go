@@ -97,7 +97,8 @@ type Store struct {
 	db      *bolt.DB
 	boots   []seat.Boot
 	damage  atomic.Pointer[error]
-	mapping mapping
+	steps   atomic.Uint32 // taken in the file since its pages were given up
+	warmer  warmer
 	updates chan update
 	closing chan struct{}
 	closed  chan struct{}
@@ -203,7 +204,7 @@ func (s *Store) load(tx *bolt.Tx) error {
 	if err := tx.Bucket(bootsTable).Put(bootsTable, codec.Marshal(s.boots)); err != nil {
 		return err
 	}
-	t := &Tx{tx: tx, mapping: &s.mapping}
+	t := &Tx{tx: tx, store: s}
 	return tx.Bucket(statesTable).ForEach(func(key, value []byte) error {
 		p := s.partition(binary.BigEndian.Uint16(key))
 		p.sum = decodeSum(t.get(totalsTable, key))
@@ -215,6 +216,7 @@ func (s *Store) load(tx *bolt.Tx) error {
 func (s *Store) Close() error {
 	close(s.closing)
 	<-s.closed
+	defer s.warmer.running.Wait()
 	return s.db.Close()
 }
 
@@ -296,7 +298,7 @@ func (s *Store) View(number uint16, read func(*Tx) error) error {
 // begin needs s.mu.
 func (s *Store) begin(tx *bolt.Tx, number uint16) *Tx {
 	p := s.partition(number)
-	return &Tx{tx: tx, number: number, state: p.state, sum: p.sum, recent: p.recent, mapping: &s.mapping}
+	return &Tx{tx: tx, number: number, state: p.state, sum: p.sum, recent: p.recent, store: s}
 }
 
 // Update runs apply once, after all earlier updates, and returns when its changes are fsynced. An error

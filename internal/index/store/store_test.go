@@ -184,3 +184,25 @@ func TestOnlyEmptyPartitionsWaitForASlowDiskToRest(t *testing.T) {
 		}
 	})
 }
+
+func TestManySeeksInARowWarmTheFileOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, Config{Dir: t.TempDir()})
+		defer s.Close()
+		warms := func(gap time.Duration) bool {
+			before := s.warmer.began
+			for range manySeeks + 1 {
+				time.Sleep(gap)
+				s.sought()
+			}
+			synctest.Wait()
+			return s.warmer.began != before && s.Warming() == nil
+		}
+		if warms(2*walkPause) || !warms(seekTime) || warms(seekTime) {
+			t.Error("wanted no warming for scattered seeks, one for a run, and none for the next")
+		}
+		if time.Sleep(warmGap); !warms(seekTime) {
+			t.Error("no warming after the gap")
+		}
+	})
+}

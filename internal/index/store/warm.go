@@ -1,0 +1,92 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+)
+
+// A partition's pages lie all over the file, so a walk over a cold one costs a seek for every seven records,
+// and each stalls one of the process's few threads. A spinning disk reads the whole file in order sooner.
+const (
+	// A step that takes seekTime has waited for a slow disk.
+	seekTime = 2 * time.Millisecond
+	// After manySeeks with no pause of walkPause, the file is read into the page cache.
+	manySeeks = 128
+	walkPause = 3 * time.Second
+	// That goes by stretches that take as long as a few seeks, each followed by a rest half as long.
+	stretch = 2 << 20
+	// warmGap is the least time before it is done again, in case the file does not fit the cache.
+	warmGap = 10 * time.Minute
+)
+
+type warmer struct {
+	running sync.WaitGroup
+
+	mu       sync.Mutex
+	seeks    int
+	lastSeek time.Time
+	began    time.Time
+	done     chan struct{} // nil unless the file is being read
+}
+
+// Warming returns a channel that is closed when the file has been read into the page cache, or nil if
+// that is not under way. A long walk does well to wait for it.
+func (s *Store) Warming() <-chan struct{} {
+	s.warmer.mu.Lock()
+	defer s.warmer.mu.Unlock()
+	return s.warmer.done
+}
+
+// next is a step of a walk.
+func (t *Tx) next(c *bolt.Cursor) (key, value []byte) {
+	t.touch(1)
+	start := time.Now()
+	if key, value = c.Next(); time.Since(start) >= seekTime {
+		t.store.sought()
+	}
+	return key, value
+}
+
+func (s *Store) sought() {
+	w := &s.warmer
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if time.Since(w.lastSeek) > walkPause {
+		w.seeks = 0
+	}
+	w.seeks, w.lastSeek = w.seeks+1, time.Now()
+	if w.seeks <= manySeeks || w.done != nil || time.Since(w.began) < warmGap {
+		return
+	}
+	w.began, w.done = time.Now(), make(chan struct{})
+	w.running.Go(func() {
+		s.warm()
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		close(w.done)
+		w.done = nil
+	})
+}
+
+// warm gives up at any error, which the walk will meet for itself.
+func (s *Store) warm() {
+	file, err := os.Open(filepath.Join(s.config.Dir, FileName))
+	if err != nil {
+		return
+	}
+	defer file.Close()
+	readExactly(file)
+	for buffer := make([]byte, stretch); err == nil; {
+		start := time.Now()
+		_, err = file.Read(buffer)
+		select {
+		case <-time.After(time.Since(start) / 2):
+		case <-s.closing:
+			return
+		}
+	}
+}
