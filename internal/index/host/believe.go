@@ -29,7 +29,7 @@ const (
 var errUnbacked = errors.New("the partition's hosts do not hold that epoch")
 
 func (s *Server) court() jury.Court {
-	return jury.Court{Endpoint: s.Endpoint, Ranking: s.ranking, Asleep: func(key identity.Key) bool {
+	return jury.Court{Endpoint: s.Endpoint, Ranking: s.ranking, Slots: s.slots, Asleep: func(key identity.Key) bool {
 		return s.Presence != nil && s.Presence.Asleep(key)
 	}}
 }

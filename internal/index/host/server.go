@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
+	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -76,6 +77,7 @@ type Server struct {
 	tasks   *tasks
 
 	concerns concerns
+	slots    jury.Slots
 	hearings singleflight.Group
 
 	leaveUntil atomic.Pointer[time.Time]
@@ -107,7 +109,7 @@ func New(config Config) (*Server, error) {
 		return promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{Name: "keyroute_index_" + name, Help: help})
 	}
 	s := &Server{
-		Config: config, self: self, started: time.Now(), store: db, ranking: ranking.New(config.Roster), tasks: newTasks(),
+		Config: config, self: self, started: time.Now(), store: db, ranking: ranking.New(config.Roster), tasks: newTasks(), slots: jury.NewSlots(),
 		wake: make(chan struct{}, 1), recheck: make(chan struct{}, 1), bulk: make(chan struct{}, maxBulkCopies),
 		refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond), duties: map[uint16]*duty{}, owed: map[uint16]bool{}, quotas: newQuotas(),
 		moves: counter("seat_moves_total", "Seats that this host has moved from one host to another."),

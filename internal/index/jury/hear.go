@@ -19,6 +19,8 @@ const (
 	// A host is given answerPatience, or sleeperPatience if it is said to sleep, which may be slander.
 	answerPatience  = 2500 * time.Millisecond
 	sleeperPatience = 600 * time.Millisecond
+	// callsAtOnce gets through a whole ranking in a second or two if its hosts answer.
+	callsAtOnce = 4
 )
 
 // Court holds hearings. It is safe for concurrent use.
@@ -26,7 +28,16 @@ type Court struct {
 	Endpoint rpc.Endpoint
 	Ranking  *ranking.Ranking
 	Asleep   func(identity.Key) bool
+	Slots    Slots // nil asks each wave all at once
 }
+
+// Slots bound the calls that all of a node's hearings have out to hosts that no claim names. Each is likely
+// a new session. Where answers are slow, waves would otherwise go to the whole ranking of every partition,
+// and make them slower.
+type Slots chan struct{}
+
+// NewSlots makes those of one node.
+func NewSlots() Slots { return make(Slots, callsAtOnce) }
 
 // Open starts a hearing in which nobody has spoken.
 func (c Court) Open(p uint16, claims ...seat.Chain) Hearing {
@@ -48,42 +59,61 @@ func (c Court) Hear(ctx context.Context, h Hearing, enough func() bool) bool {
 	trust := c.Ranking.Trust(h.Founding.Partition)
 	answers, asked := make(chan answer), map[identity.Key]bool{}
 	waiting, awake := 0, map[identity.Key]bool{}
+	needless := func(key identity.Key) bool {
+		_, spoken := h.Said[key]
+		return spoken || asked[key]
+	}
+	call := func(key identity.Key, done func()) {
+		patience := sleeperPatience
+		if !c.Asleep(key) {
+			patience, awake[key] = answerPatience, true
+		}
+		asked[key], waiting = true, waiting+1
+		go func() {
+			limited, cancel := context.WithTimeout(ctx, patience)
+			defer cancel()
+			chain, err := wire.Exchange.Call(limited, c.Endpoint, rpc.Call{To: key, Class: pace.Index}, wire.News{Partition: h.Founding.Partition})
+			done()
+			select {
+			case answers <- answer{key, chain, err}:
+			case <-ctx.Done():
+			}
+		}()
+	}
 	ask := func(keys []identity.Key) {
 		for _, key := range keys {
-			if _, spoken := h.Said[key]; spoken || asked[key] {
-				continue
+			if !needless(key) {
+				call(key, func() {})
 			}
-			patience := sleeperPatience
-			if !c.Asleep(key) {
-				patience, awake[key] = answerPatience, true
-			}
-			asked[key], waiting = true, waiting+1
-			go func() {
-				limited, cancel := context.WithTimeout(ctx, patience)
-				defer cancel()
-				chain, err := wire.Exchange.Call(limited, c.Endpoint, rpc.Call{To: key, Class: pace.Index}, wire.News{Partition: h.Founding.Partition})
-				select {
-				case answers <- answer{key, chain, err}:
-				case <-ctx.Done():
-				}
-			}()
 		}
 	}
 	for _, claim := range h.Claims {
 		ask(claim.Head(h.Founding).Keys())
 	}
+	slots := c.Slots
+	if slots == nil {
+		slots = make(Slots, len(h.Hosts))
+	}
+	var queue []identity.Key // waiting for a slot, one at a time, so that hearings take turns
 	waves := [][]identity.Key{h.Hosts[:h.Homes], h.Hosts[h.Homes:]}
 	tick := time.NewTicker(waveGap)
 	defer tick.Stop()
 	for due := false; !enough(); {
-		for len(waves) > 0 && (due || len(awake) == 0) {
-			ask(waves[0])
+		queue = slices.DeleteFunc(queue, needless)
+		for len(waves) > 0 && (due || len(awake)+len(queue) == 0) {
+			queue = append(queue, slices.DeleteFunc(slices.Clone(waves[0]), needless)...)
 			waves, due = waves[1:], false
 		}
-		if waiting == 0 {
+		if waiting+len(queue) == 0 {
 			return false
 		}
+		var free Slots
+		if len(queue) > 0 {
+			free = slots
+		}
 		select {
+		case free <- struct{}{}:
+			call(queue[max(slices.IndexFunc(queue, func(key identity.Key) bool { return !c.Asleep(key) }), 0)], func() { <-slots })
 		case a := <-answers:
 			waiting--
 			delete(awake, a.from)

@@ -36,7 +36,7 @@ type belief struct {
 
 // Court asks the hosts through this directory's endpoint.
 func (d *Directory) Court() jury.Court {
-	return jury.Court{Endpoint: d.endpoint, Ranking: d.ranking, Asleep: func(key identity.Key) bool {
+	return jury.Court{Endpoint: d.endpoint, Ranking: d.ranking, Slots: d.slots, Asleep: func(key identity.Key) bool {
 		return d.presence != nil && d.presence.Asleep(key)
 	}}
 }

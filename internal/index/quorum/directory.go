@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -51,6 +52,7 @@ type Directory struct {
 	endpoint       rpc.Endpoint
 	presence       presence.View
 	ranking        *ranking.Ranking
+	slots          jury.Slots
 	rounds, events *prometheus.CounterVec
 
 	mu          sync.Mutex
@@ -80,7 +82,7 @@ func NewDirectory(endpoint rpc.Endpoint, source roster.Source, hints presence.Vi
 	return &Directory{
 		rounds:   counters("rounds_total", "Quorum rounds, by how long they took.", "method", "took"),
 		events:   counters("setbacks_total", "What held rounds up.", "kind"),
-		endpoint: endpoint, presence: hints, ranking: ranking.New(source), rtt: maxHedge / 2,
+		endpoint: endpoint, presence: hints, ranking: ranking.New(source), slots: jury.NewSlots(), rtt: maxHedge / 2,
 		hedges: maxHedges, searches: rate.NewLimiter(searchesPerSecond, searchBurst),
 		partitions: map[uint16]*epoch{}, beliefs: map[uint16]*belief{}, suspects: map[identity.Key]time.Time{},
 	}
@@ -181,12 +183,12 @@ func (d *Directory) suspect(e *epoch, key identity.Key) {
 // search asks the next few hosts down the ranking, awake ones first, whether they know a later epoch.
 func (d *Directory) search(ctx context.Context, e *epoch) {
 	d.mu.Lock()
-	if e.Epoch > 0 && !d.believes(e) {
-		d.hear(e.Partition, e.chain) // it may be a lie, whose seats need not answer
-	}
 	due, from := time.Since(e.searched) >= searchGap*time.Duration(1+min(e.searchFrom/searchWidth/2, 4)), e.searchFrom
 	if due = due && d.searches.Allow(); due {
 		e.searched, e.searchFrom = time.Now(), from+searchWidth
+		if e.Epoch > 0 && !d.believes(e) {
+			d.hear(e.Partition, e.chain) // it may be a lie, whose seats need not answer
+		}
 	}
 	d.mu.Unlock()
 	if !due {
