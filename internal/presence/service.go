@@ -174,7 +174,7 @@ func (s *Service) confirm(ctx context.Context, key identity.Key) bool {
 		_, err := probe.Call(ctx, s.Endpoint, rpc.Call{To: key, Class: pace.Control}, struct{}{})
 		return err == nil
 	}
-	hosts, _ := s.neighbours()
+	hosts, _, _ := s.neighbours()
 	hosts = slices.DeleteFunc(hosts, func(h identity.Key) bool { return h == key })
 	connected := make(chan bool, 1)
 	go func() { connected <- len(hosts) > 0 && answers(hosts[0]) }()
@@ -187,7 +187,10 @@ func (s *Service) confirm(ctx context.Context, key identity.Key) bool {
 
 // compareOnce pulls a neighbour's table if it differs, and reports whether this node was up to date.
 func (s *Service) compareOnce(ctx context.Context) bool {
-	hosts, _ := s.neighbours()
+	hosts, sleepers, _ := s.neighbours()
+	if len(sleepers) > 0 && rand.N(2) == 0 {
+		hosts = sleepers // a link to a sleeper may be the first across a partition that has healed
+	}
 	if len(hosts) == 0 {
 		return false
 	}
@@ -236,10 +239,16 @@ func (s *Service) learn(notices []notice) bool {
 
 func (s *Service) flush() {
 	s.mu.Lock()
-	notices := s.unsent.notices()
+	news := s.unsent
 	s.unsent = table{}
 	s.mu.Unlock()
-	hosts, gateways := s.neighbours()
+	hosts, sleepers, gateways := s.neighbours()
+	for _, to := range sleepers { // if it is not asleep, only it can say so
+		if turn, ok := news[tagOf(to)]; ok {
+			spread.Notify(s.Endpoint, to, []notice{{Host: tagOf(to), Turn: turn}})
+		}
+	}
+	notices := news.notices()
 	for _, to := range append(gateways, hosts[:min(len(hosts), fanout)]...) {
 		for batch := range slices.Chunk(notices, noticesPerPacket) {
 			spread.Notify(s.Endpoint, to, batch)
@@ -247,10 +256,9 @@ func (s *Service) flush() {
 	}
 }
 
-// neighbours lists the admitted neighbours: awake hosts in random order, and gateways.
-func (s *Service) neighbours() (hosts, gateways []identity.Key) {
+// neighbours lists the admitted neighbours: hosts that seem awake and asleep, in random order, and gateways.
+func (s *Service) neighbours() (hosts, sleepers, gateways []identity.Key) {
 	view := s.Roster.Current()
-	var sleepers []identity.Key
 	for _, link := range s.Neighbours.Links() {
 		switch device, admitted := view.Device(link.Key); {
 		case !admitted:
@@ -263,10 +271,12 @@ func (s *Service) neighbours() (hosts, gateways []identity.Key) {
 		}
 	}
 	if len(hosts) == 0 { // the hints themselves must be stale
-		hosts = sleepers
+		hosts, sleepers = sleepers, nil
 	}
-	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
-	return hosts, gateways
+	for _, keys := range [][]identity.Key{hosts, sleepers} {
+		rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+	}
+	return hosts, sleepers, gateways
 }
 
 func (s *Service) isHost(key identity.Key) bool { return s.hosts[tagOf(key)] == key }

@@ -126,3 +126,17 @@ func TestAFloodOfNewsGoesInFewPackets(t *testing.T) {
 		}
 	})
 }
+
+func TestAHostThatWasGivenUpIsToldAndAnswers(t *testing.T) {
+	ring(t, func(network *rpctest.Network, nodes []*node) {
+		time.Sleep(2 * time.Second)
+		for i := 0; i < len(nodes); i += 5 {
+			network.Partition([]identity.Key{nodes[i].key}, []identity.Key{nodes[i+1].key})
+			nodes[i+1].lost(nodes[i].key)
+		}
+		time.Sleep(2 * time.Second)
+		for _, n := range nodes {
+			expect(t, nodes, n, false)
+		}
+	})
+}
