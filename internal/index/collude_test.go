@@ -1,7 +1,9 @@
 package index_test
 
 import (
+	"context"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -62,9 +64,12 @@ func TestFalseRescue(t *testing.T) {
 				time.Sleep(time.Minute)
 				ranked := s.ranked()
 				gang := s.Turn(ranked[0], ranked[1], ranked[6]) // two of them seats
-				chain := gang.Rescue(seats(gang.Hosts, ranked)...)
-				gang.Claim(s.t.Context(), chain)
-				gang.Claim(s.t.Context(), gang.Sign(chain, chain.Epoch()+1, gang.Hosts...))
+				for range 2 {                                   // while the two are seats, and when they have been replaced
+					chain := gang.Rescue(seats(gang.Hosts, ranked)...)
+					gang.Claim(s.t.Context(), chain)
+					gang.Claim(s.t.Context(), gang.Sign(chain, chain.Epoch()+1, gang.Hosts...))
+					time.Sleep(time.Minute)
+				}
 				s.unharmed()
 				if epoch := s.Latest().Epoch; epoch >= seat.RecoveryLeap {
 					s.t.Fatalf("epoch %d", epoch)
@@ -154,6 +159,77 @@ func TestPresentMajorityDestroysNothing(t *testing.T) {
 	})
 }
 
+// force adds the liar's own vote to those that the proposal gets.
+func (l *liar) force(proposal seat.Proposal) seat.Chain {
+	chain, _ := l.decide(proposal)
+	link := &chain[len(chain)-1]
+	link.Votes = append(link.Votes, link.Sign(l.Roster.Current().Cooperative(), l.self.Secret))
+	return chain
+}
+
+// Neither at once, nor when the seats have been kept waiting and ask less.
+func TestLyingProposerCannotPickItsFriends(t *testing.T) {
+	play(t, indextest.Options{Homes: 14}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		l, ranked := s.corrupt(), s.ranked()
+		s.drop(func(_ identity.Key, call rpc.Call) bool {
+			return call.Method == wire.Install.Method || call.Method == wire.Accept.Method
+		})
+		for range 2 {
+			for choice, hosts := range map[string][]*indextest.Host{
+				"two from far down": slices.Concat(ranked[:3], ranked[12:]), "three seats": ranked[:3], "two seats": ranked[:2],
+			} {
+				proposal := l.recruit(hosts)
+				l.round += 1000
+				if _, voted := l.decide(proposal); voted {
+					s.t.Fatal("a seat voted for", choice)
+				}
+			}
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
+// Two seats claim to be busy, report a value that nobody accepted, fail every copy and outbid every ballot.
+func TestLyingSeatsCannotStallAChange(t *testing.T) {
+	play(t, indextest.Options{Homes: 12}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		seats := s.Seats()
+		chain := s.chainOf(seats[0])
+		old, gang := chain.Head(seat.Config{}), s.Turn(seats[:2]...)
+		packed := seat.Proposal{Link: gang.Sign(nil, old.Epoch+1, gang.Hosts...)[0]}
+		packed.Link.Config.Generation = old.Generation
+		var spoiling sync.WaitGroup
+		ended := func() bool { return s.Latest().Epoch > old.Epoch }
+		for i, e := range gang.Endpoints {
+			boot := old.Seats[i].Boot
+			wire.Check.Handle(e, func(context.Context, identity.Key, wire.Claims) (wire.Claims, error) {
+				return wire.Claims{Boot: boot}, nil
+			})
+			for _, step := range []wire.Step{wire.Probe, wire.Seal} {
+				step.Handle(e, func(_ context.Context, _ identity.Key, order wire.Order) (wire.Answer, error) {
+					return wire.Answer{Report: seat.Report{Boot: boot, Epoch: old.Epoch, Busy: true, Promised: order.Ballot, Accepted: &packed}}, nil
+				})
+			}
+			spoiling.Go(func() {
+				order := wire.Order{News: wire.News{Partition: old.Partition, Epoch: old.Epoch}}
+				for end := time.Now().Add(20 * time.Minute); !ended() && time.Now().Before(end); {
+					for _, h := range seats[2:] {
+						if answer, err := wire.Seal.Call(s.t.Context(), e, rpc.Call{To: h.Key}, order); err == nil {
+							order.Ballot.Round = max(order.Ballot.Round, answer.Report.Promised.Round+1)
+						}
+					}
+				}
+			})
+		}
+		s.t.Log("the change took", s.Await(20*time.Minute, "a new epoch", ended))
+		spoiling.Wait()
+		s.put("a", "2")
+	})
+}
+
 func TestSeatVotesTwice(t *testing.T) {
 	play(t, indextest.Options{Homes: 12}, func(s scene) {
 		s.put("a", "1")
@@ -165,15 +241,7 @@ func TestSeatVotesTwice(t *testing.T) {
 		for i, pair := range voters {
 			seats = append(seats, slices.Concat(pair, ranked[5+i:6+i]))
 			l.honest = pair
-			chain, _ := l.decide(l.recruit(seats[i]))
-			link := &chain[len(chain)-1]
-			link.Votes = append(link.Votes, link.Sign(s.Roster.Current().Cooperative(), l.self.Secret))
-			if len(link.Votes) < 3 { // seats that insist on the ranking's choice give in after a while
-				time.Sleep(time.Minute)
-				chain, _ = l.decide(l.recruit(seats[i]))
-				link = &chain[len(chain)-1]
-				link.Votes = append(link.Votes, link.Sign(s.Roster.Current().Cooperative(), l.self.Secret))
-			}
+			chain := l.force(l.recruit(seats[i]))
 			branches = append(branches, chain)
 			gateways = append(gateways, s.Gateway("owner"))
 		}
@@ -197,6 +265,7 @@ func TestSeatVotesTwice(t *testing.T) {
 			s.gw = gateways[i]
 			s.put(key, "1")
 		}
+		time.Sleep(time.Minute)
 		s.Net.Heal()
 		time.Sleep(10 * time.Minute)
 		for _, gw := range append(gateways, s.Gateway("owner")) {
@@ -220,9 +289,7 @@ func TestSeatForgetsAWrite(t *testing.T) {
 		l := &liar{scene: s, self: seats[2], honest: seats[3:], news: wire.News{Partition: s.Bucket.Partition(), Epoch: chain.Epoch(), Chain: chain}}
 		l.endpoint = s.Turn(l.self).Endpoints[0]
 		time.Sleep(5 * time.Second)
-		chain, _ = l.decide(l.recruit(s.ranked()[3:8]))
-		link := &chain[len(chain)-1]
-		link.Votes = append(link.Votes, link.Sign(s.Roster.Current().Cooperative(), l.self.Secret))
+		chain = l.force(l.recruit(s.ranked()[3:8]))
 		l.honest = nil
 		seats[0].Kill()
 		seats[1].Kill()

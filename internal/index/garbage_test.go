@@ -95,7 +95,7 @@ func TestWriteOnOneSeatKeepsItsBlocks(t *testing.T) {
 			if call.Method == wire.Unused.Method && call.To == holder.Key {
 				time.Sleep(time.Second)
 			}
-			return call.Method == wire.Survey.Method
+			return call.Method == wire.Survey.Method || call.Method == wire.Needed.Method && call.To == holder.Key
 		})
 		s.garbage(false)
 	})

@@ -23,6 +23,7 @@ type liar struct {
 	honest   []*indextest.Host // the other seats
 	spares   []*indextest.Host
 	news     wire.News
+	round    uint64 // added to its ballots
 }
 
 func (s scene) corrupt() *liar {
@@ -30,7 +31,9 @@ func (s scene) corrupt() *liar {
 	l := &liar{scene: s, self: seats[4], honest: seats[:4], news: wire.News{Partition: s.Bucket.Partition()}}
 	l.spares = slices.DeleteFunc(slices.Clone(s.Hosts), func(h *indextest.Host) bool { return slices.Contains(seats, h) })
 	// The honest seats would replace it in a moment; it is given all the time it wants.
-	s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Probe.Method })
+	s.drop(func(_ identity.Key, call rpc.Call) bool {
+		return call.Method == wire.Probe.Method || call.Method == wire.Offer.Method
+	})
 	l.self.Kill()
 	l.endpoint = s.Net.Add(l.self.Key, nil)
 	wire.Survey.Handle(l.endpoint, func(_ context.Context, _ identity.Key, q wire.SurveyRequest) (wire.SurveyReply, error) {
@@ -63,7 +66,7 @@ func (l *liar) recruit(hosts []*indextest.Host) seat.Proposal {
 
 // decide returns the next epoch's chain, if the honest seats vote for it.
 func (l *liar) decide(proposal seat.Proposal) (seat.Chain, bool) {
-	proposal.Link.Ballot = seat.Ballot{Round: 9, Boot: 1}
+	proposal.Link.Ballot = seat.Ballot{Round: 9 + l.round, Boot: 1}
 	link := proposal.Link
 	for key, answer := range l.order(wire.Accept, l.honest, wire.Order{Proposal: &proposal}) {
 		if answer.Vote != nil {
@@ -106,6 +109,10 @@ func TestLyingProposerEmptiesHostsThatHaveSigned(t *testing.T) {
 			return l.order(wire.Probe, []*indextest.Host{h}, wire.Order{})[h.Key].Report.Sum.Count == 0
 		})
 		chain, _ := l.decide(l.recruit(standbys))
+		// Nothing may mend the damage: neither catching up, nor what was set aside.
+		s.drop(func(_ identity.Key, call rpc.Call) bool {
+			return call.Method == wire.Offer.Method || call.Method == wire.Survey.Method && call.To != l.self.Key
+		})
 		l.order(wire.Install, standbys, wire.Order{})
 		l.announce(chain)
 		s.expect(s.gw, "a", "1")

@@ -185,3 +185,35 @@ func TestRescueOutlastsItsSigners(t *testing.T) {
 		s.expect(s.Gateway("owner"), "a", "2")
 	})
 }
+
+// A former seat holds a write that the partition forgot, and whose blocks are gone.
+func TestRescueRevivesNoForgottenWrite(t *testing.T) {
+	for _, back := range []string{"before", "after"} {
+		t.Run("it is back "+back, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 12, Hints: true, Generation: generation}, func(s scene) {
+				s.put("a", "kept")
+				sleeper := s.Seats()[4]
+				s.abandon(sleeper, "a", "forgotten", upload.ID)
+				sleeper.Kill()
+				s.drop(nil)
+				s.replaced(time.Minute, sleeper)
+				s.age(3)
+				s.garbage(true)
+				for _, h := range s.Seats()[:3] {
+					h.Kill()
+				}
+				if back == "before" {
+					sleeper.Start()
+				}
+				plan, _ := s.plan(3)
+				if err := plan.Apply(s.t.Context(), s.gw.Endpoint, s.Roster); err != nil {
+					s.t.Fatal(err)
+				}
+				s.expect(s.gw, "a", "kept")
+				sleeper.Start()
+				time.Sleep(5 * time.Minute)
+				s.expect(s.gw, "a", "kept")
+			})
+		})
+	}
+}

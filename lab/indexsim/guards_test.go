@@ -90,7 +90,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a rescue's seats are the ranking's", "host/rescue.go",
-		"answered) > passOver", "answered) > 99",
+		"answered) > 1", "answered) > 99",
 		"TestRescueOfSleepersLosesNothing",
 	},
 	{
@@ -130,8 +130,23 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a record that could no longer commit is not taken back", "host/salvage.go",
-		"config.Expired(signed.Generation) && !config.Salvaging()", "config.Epoch == 0",
+		"!config.Intact(signed.Generation)", "false",
 		"TestForgottenWriteDoesNotReturnWithItsSeat",
+	},
+	{
+		"a rescue takes an old record from two homes", "host/rescue.go",
+		"return again && home != h.Rank(key)", "return again || home == 0",
+		"TestRescueRevivesNoForgottenWrite",
+	},
+	{
+		"a voter sees that no better host is passed over", "host/choice.go",
+		"	return errPassedOver", "	return nil",
+		"TestLyingProposerCannotPickItsFriends",
+	},
+	{
+		"a stalled change does without some seats", "host/stall.go",
+		"if !stalled {", "if !stalled || true {",
+		"TestLyingSeatsCannotStallAChange",
 	},
 	{
 		"two branches become one", "host/believe.go",

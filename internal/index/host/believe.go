@@ -130,7 +130,7 @@ func (s *Server) outrun(h jury.Hearing, own, rival seat.Config) error {
 	s.Log.Warn("a seat of the index has voted for two epochs; they are being merged", "partition", own.Partition, "epoch", own.Epoch)
 	defer s.lookAt(own.Partition, nil)
 	ballot := seat.Ballot{Round: 1, Boot: s.self.Boot}
-	_, err := s.vote(wire.Order{News: wire.News{Partition: own.Partition, Epoch: own.Epoch}}, ballot,
+	_, err := s.vote(s.self.Key, wire.Order{News: wire.News{Partition: own.Partition, Epoch: own.Epoch}}, ballot,
 		func(state seat.State) (seat.State, bool) { return state.Seal(ballot) })
 	return err
 }

@@ -45,6 +45,8 @@ type proposer struct {
 	reports seat.Reports
 	ownAt   map[identity.Key]record.Sum // this host's digest when each report came
 	skipped []identity.Key              // not probed, as they seem asleep
+	shunned []identity.Key
+	stalled bool
 }
 
 // change ends a partition's epoch, if what the hosts report still calls for that.
@@ -57,9 +59,14 @@ func (s *Server) change(ctx context.Context, p uint16) error {
 	if err := pr.probe(ctx); err != nil {
 		return err
 	}
+	if old.Quorum(pr.reports.Voters(old)) != nil && pr.calledFor(seat.Plan(old, pr.candidates, pr.reports), s.Generation) {
+		if err := pr.shun(ctx); err != nil {
+			return err
+		}
+	}
 	planned := seat.Plan(old, pr.candidates, pr.reports)
 	switch {
-	case slices.ContainsFunc(ahead(old, pr.reports, s.self.Key), func(k identity.Key) bool { return pr.reports[k].Busy }):
+	case !pr.stalled && slices.ContainsFunc(ahead(old, pr.reports, s.self.Key), func(k identity.Key) bool { return pr.reports[k].Busy }):
 		return errDeferred
 	case old.Quorum(pr.reports.Voters(old)) == nil:
 		return errNoQuorum
@@ -100,13 +107,22 @@ func (s *Server) change(ctx context.Context, p uint16) error {
 		return err
 	}
 	value, inherited := change.Inherited()
-	if !inherited {
+	if inherited {
+		pr.remember(func(st *stall) {
+			st.bound = slices.DeleteFunc(old.Keys(), func(key identity.Key) bool {
+				return pr.reports[key].Accepted == nil && !slices.Contains(st.bound, key)
+			})
+		})
+	} else {
 		next := old.Next(pr.awake, s.Generation)
 		sources, err := pr.sound(ctx, change.Sources())
 		if err != nil {
 			return err
 		}
 		if next.Seats, err = pr.install(ctx, sources, planned); err != nil {
+			return err
+		}
+		if next.Seats, err = pr.refill(ctx, planned, next.Seats); err != nil {
 			return err
 		}
 		st := s.store.Status(p)
@@ -249,12 +265,35 @@ func (pr *proposer) install(ctx context.Context, sources, planned []seat.Seat) (
 	for _, next := range planned {
 		if boot, ok := ready[next.Key]; ok {
 			seats = append(seats, seat.Seat{Key: next.Key, Boot: boot})
+		} else {
+			pr.remember(func(st *stall) { st.failed = append(st.failed[max(len(st.failed)-passOver+1, 0):], next.Key) })
 		}
 	}
 	if !old.Enough(len(seats)) {
 		return nil, errNoSeats
 	}
 	return seats, nil
+}
+
+// refill replaces planned hosts that did not take the records, if so few did that the voters might refuse them.
+func (pr *proposer) refill(ctx context.Context, planned, ready []seat.Seat) ([]seat.Seat, error) {
+	if len(ready) >= min(len(planned), seat.Target-1) {
+		return ready, nil
+	}
+	defer func(before []identity.Key) { pr.shunned = before }(pr.shunned) // the others may still vote
+	for _, next := range planned {
+		if !(seat.Config{Seats: ready}).Has(next.Key) {
+			delete(pr.reports, next.Key)
+			pr.shunned = append(pr.shunned, next.Key)
+		}
+	}
+	if err := pr.probe(ctx); err != nil {
+		return nil, err
+	}
+	if planned = seat.Plan(pr.outlook.Config, pr.candidates, pr.reports); len(planned) <= len(ready) {
+		return ready, nil
+	}
+	return pr.install(ctx, nil, planned)
 }
 
 // decide runs phase 2 and spreads the result.
@@ -357,6 +396,7 @@ func (pr *proposer) step(ctx context.Context, method wire.Step, to []identity.Ke
 		answer wire.Answer
 		err    error
 	}
+	to = slices.DeleteFunc(slices.Clone(to), func(key identity.Key) bool { return slices.Contains(pr.shunned, key) })
 	results, s := make(chan result, len(to)), pr.Server
 	for _, key := range to {
 		s.tasks.Go(func(ctx context.Context) {

@@ -220,7 +220,7 @@ func (pl *puller) apply(ctx context.Context, items []record.Item, bulk bool) err
 	if len(items) == 0 {
 		return nil
 	}
-	if pl.mode == mirror {
+	if pl.mode == mirror && !pl.kept {
 		if err := pl.corroborate(ctx, items); err != nil {
 			return err
 		}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -8,7 +9,9 @@ import (
 	"sync"
 
 	"keyroute.example/keyroute/internal/index/jury"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -16,7 +19,7 @@ import (
 )
 
 // maxLeaps bounds how far one rescue moves the numbers on, so that signers cannot use them up.
-const maxLeaps = 256
+const maxLeaps = 1 << 16
 
 var (
 	errBadRescue  = errors.New("the rescue is not signed by enough present members, or its numbers do not follow")
@@ -44,7 +47,8 @@ func (s *Server) takeRescue(ctx context.Context, p uint16, chain seat.Chain) err
 	if !h.Most(answered, h.Homes) {
 		return errFewJurors
 	}
-	if h.Count(seats, h.Homes) < len(seats) || h.PassedOver(seats, seats, answered) > passOver {
+	// One host may have woken since the members signed.
+	if h.Count(seats, h.Homes) < max(len(seats), min(seat.Target, h.Count(answered, h.Homes)-1)) || h.PassedOver(seats, seats, answered) > 1 {
 		return errOtherSeats
 	}
 	for _, tip := range h.Tips() {
@@ -52,19 +56,65 @@ func (s *Server) takeRescue(ctx context.Context, p uint16, chain seat.Chain) err
 			return errNotStuck
 		}
 	}
-	// One that fails here hands its records in when it hears of the rescue.
-	for key, theirs := range h.Said {
-		if key != s.self.Key && len(theirs) > 0 {
-			if err := s.salvage(ctx, key, p, theirs.Epoch(), nil); err != nil {
-				s.Log.Warn("a host's records could not be copied for a rescue", "partition", p, "host", key.Short(), "error", err)
-			}
-		}
+	if next.Generation > h.Ceiling(next.Epoch) {
+		return errBadRescue
 	}
+	s.gatherAll(ctx, h, next)
 	if ctx.Err() != nil || s.store.Status(p).Config.Epoch != known.Config.Epoch {
 		return errors.Join(errSuperseded, ctx.Err())
 	}
 	s.Log.Info("partition rescued", "partition", p, "records", s.store.Status(p).Sum.Count)
 	return s.adopt(p, chain)
+}
+
+// gatherAll copies every host's records, the latest copies first. A host that fails hands its records in when
+// it hears of the rescue.
+//
+// A record that may be a forgotten write, whose blocks have gone, replaces another only if a seat of the last
+// epoch or a second home has it. An acknowledged write of that age is in nine homes.
+func (s *Server) gatherAll(ctx context.Context, h jury.Hearing, next seat.Config) {
+	type sighting struct {
+		key     record.Key
+		version record.Version
+	}
+	seen := map[sighting]int{} // in the home of which rank
+	hosts := h.Answered()
+	slices.SortFunc(hosts, func(a, b identity.Key) int { return cmp.Compare(h.Said[b].Epoch(), h.Said[a].Epoch()) })
+	seated := func(key identity.Key) bool {
+		theirs := h.Said[key].Head(h.Founding)
+		return theirs.Has(key) && theirs.Epoch+seat.RecoveryLeap >= next.Epoch
+	}
+	intact := func(item record.Item) bool {
+		signed, _ := record.Decode(item.Body) // it has been verified
+		return next.Intact(signed.Generation)
+	}
+	if i := slices.IndexFunc(hosts, seated); i >= 0 && !seated(s.self.Key) {
+		// This host's own such records must pass the same test, so it first sets them aside.
+		pl := s.puller(hosts[i], wire.Source{Partition: next.Partition, Epoch: h.Said[s.self.Key].Epoch()}, mirror, pace.Copy)
+		pl.kept, pl.take = true, func(tx *store.Tx, item record.Item) bool {
+			held := tx.Get(item.Key)
+			return item.Version.Compare(held.Version) > 0 || !item.Version.IsZero() && !intact(held)
+		}
+		if err := pl.run(ctx); err != nil {
+			s.Log.Debug("no seat to compare with for a rescue", "partition", next.Partition, "error", err)
+		}
+	}
+	for _, key := range hosts {
+		if len(h.Said[key]) == 0 {
+			continue
+		}
+		err := s.salvage(ctx, key, next.Partition, h.Said[key].Epoch(), func(tx *store.Tx, item record.Item, setAside bool) bool {
+			if seated(key) && !setAside || intact(item) || tx.Get(item.Key).Version.IsZero() {
+				return true
+			}
+			home, again := seen[sighting{item.Key, item.Version}]
+			seen[sighting{item.Key, item.Version}] = h.Rank(key)
+			return again && home != h.Rank(key)
+		})
+		if err != nil {
+			s.Log.Warn("a host's records could not be copied for a rescue", "partition", next.Partition, "host", key.Short(), "error", err)
+		}
+	}
 }
 
 func leaps(from, to uint64) bool { return to > from && to-from <= maxLeaps*seat.RecoveryLeap }

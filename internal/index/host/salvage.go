@@ -68,12 +68,12 @@ func (s *Server) handleSalvage() {
 	wire.Needed.Handle(s.Endpoint, s.needed)
 }
 
-// welcome reports whether a seat takes an offered record. It must be one that its writer could still commit,
-// so that its blocks cannot have been collected, and no write may have come after it.
-func welcome(tx *store.Tx, item record.Item) bool {
+// welcome reports whether a seat takes an offered record. No write may have come after it, and it must have
+// its blocks, unless it hides nothing in a partition that is salvaging.
+func welcome(tx *store.Tx, item record.Item, _ bool) bool {
 	signed, err := record.Decode(item.Body)
-	config := tx.State().Config
-	if err != nil || item.Version.Counter <= tx.Get(item.Key).Version.Counter || config.Expired(signed.Generation) && !config.Salvaging() {
+	config, held := tx.State().Config, tx.Get(item.Key).Version
+	if err != nil || item.Version.Counter <= held.Counter || !config.Intact(signed.Generation) && (!config.Salvaging() || !held.IsZero()) {
 		return false
 	}
 	if signed.Permit == nil {
@@ -83,14 +83,14 @@ func welcome(tx *store.Tx, item record.Item) bool {
 	return err == nil && slices.Contains(policy.Record.Grants, record.Grant{Member: signed.Writer, Write: true})
 }
 
-// salvage merges what another host has of a partition, with or without a seat. take, if set, picks the records.
-func (s *Server) salvage(ctx context.Context, from identity.Key, p uint16, theirEpoch uint64, take func(*store.Tx, record.Item) bool) error {
-	pl := &puller{
-		Server: s, how: rpc.Call{To: from, Class: pace.Copy}, kept: true, take: take,
-		source: wire.Source{Partition: p, Epoch: s.store.Status(p).Config.Epoch},
-	}
+// salvage merges what another host has of a partition, with or without a seat. take picks the records.
+func (s *Server) salvage(ctx context.Context, from identity.Key, p uint16, theirEpoch uint64,
+	take func(tx *store.Tx, item record.Item, setAside bool) bool,
+) error {
+	pl := s.puller(from, wire.Source{Partition: p, Epoch: s.store.Status(p).Config.Epoch}, merge, pace.Copy)
 	for _, shelf := range []uint16{p, aside(p)} {
-		pl.remote = wire.Source{Partition: shelf}
+		pl.kept, pl.remote = true, wire.Source{Partition: shelf}
+		pl.take = func(tx *store.Tx, item record.Item) bool { return take(tx, item, shelf != p) }
 		if err := pl.run(ctx); errors.Is(err, rpc.ErrNoMethod) { // it offers only what it holds as a seat
 			pl.kept, pl.remote = false, wire.Source{Partition: p, Epoch: theirEpoch}
 			return pl.run(ctx)

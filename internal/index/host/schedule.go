@@ -64,6 +64,7 @@ type duty struct {
 	began    time.Time // the epoch, as far as this run has seen it
 	wanted   time.Time // since when a change has been called for
 	sealed   time.Time // when this run first took part in ending the epoch
+	stall    stall
 	retry    time.Time
 	backoff  time.Duration
 	busy     bool                  // a change is running
@@ -83,7 +84,7 @@ func (s *Server) duty(p uint16) *duty {
 		s.duties[p] = d
 	}
 	if epoch := s.store.Status(p).Config.Epoch; epoch != d.epoch {
-		d.sealed = time.Time{}
+		d.sealed, d.stall = time.Time{}, stall{}
 		d.epoch, d.began, d.wanted, d.retry, d.backoff = epoch, time.Now(), time.Time{}, time.Time{}, 0
 	}
 	return d

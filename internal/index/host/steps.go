@@ -35,12 +35,12 @@ func (s *Server) handleSteps() {
 		return s.pull(ctx, from, source(order), mode, pace.Index)
 	})
 
-	s.handleStep(wire.Seal, func(_ context.Context, _ identity.Key, order wire.Order, _ *wire.Answer) error {
-		_, err := s.vote(order, order.Ballot, func(state seat.State) (seat.State, bool) { return state.Seal(order.Ballot) })
+	s.handleStep(wire.Seal, func(_ context.Context, from identity.Key, order wire.Order, _ *wire.Answer) error {
+		_, err := s.vote(from, order, order.Ballot, func(state seat.State) (seat.State, bool) { return state.Seal(order.Ballot) })
 		return err
 	})
 
-	s.handleStep(wire.Accept, func(ctx context.Context, _ identity.Key, order wire.Order, answer *wire.Answer) error {
+	s.handleStep(wire.Accept, func(ctx context.Context, from identity.Key, order wire.Order, answer *wire.Answer) error {
 		if order.Proposal == nil {
 			return errors.New("the order has no proposal")
 		}
@@ -51,7 +51,7 @@ func (s *Server) handleSteps() {
 		if err := s.vet(ctx, st, *order.Proposal); err != nil {
 			return err
 		}
-		accepted, err := s.vote(order, order.Proposal.Link.Ballot, func(state seat.State) (seat.State, bool) { return state.Accept(*order.Proposal) })
+		accepted, err := s.vote(from, order, order.Proposal.Link.Ballot, func(state seat.State) (seat.State, bool) { return state.Accept(*order.Proposal) })
 		if accepted {
 			vote := order.Proposal.Link.Sign(s.Roster.Current().Cooperative(), s.Secret)
 			answer.Vote = &vote.Signature
@@ -83,7 +83,7 @@ func (s *Server) handleStep(method wire.Step, take func(context.Context, identit
 		s.mu.Lock()
 		d := s.duty(p)
 		busy := d.busy
-		if from != s.self.Key && method != wire.Probe {
+		if from != s.self.Key && method != wire.Probe && !d.stalled() {
 			d.retry = time.Now().Add(jitter(pacing[awaited].stagger)) // the proposer is getting on: leave it to finish
 		}
 		s.mu.Unlock()
@@ -111,12 +111,13 @@ func (s *Server) handleStep(method wire.Step, take func(context.Context, identit
 }
 
 // vote applies a Paxos step to the stored state, and reports whether it was taken and is on disk.
-func (s *Server) vote(order wire.Order, ballot seat.Ballot, step func(seat.State) (seat.State, bool)) (bool, error) {
-	if ballot.Round > s.highestRound(order.News.Partition) {
+func (s *Server) vote(from identity.Key, order wire.Order, ballot seat.Ballot, step func(seat.State) (seat.State, bool)) (bool, error) {
+	p := order.News.Partition
+	if ballot.Round > s.highestRound(p) || ballot.Compare(s.store.Status(p).Promised) > 0 && !s.mayPromise(p, from) {
 		return false, nil
 	}
 	taken := false
-	err := s.store.Update(order.News.Partition, func(tx *store.Tx) error {
+	err := s.store.Update(p, func(tx *store.Tx) error {
 		state := tx.State()
 		if state.Config.Epoch != order.News.Epoch || !state.Config.Has(s.self.Key) {
 			return nil

@@ -24,9 +24,6 @@ const (
 	// relentAfter is how long an epoch stays sealed before its seats ask less of a proposal. A value that
 	// some seat has accepted must be proposed again, even if a host that it names has since gone for good.
 	relentAfter = 20 * time.Second
-	// passOver is how many willing homes a choice of seats may leave out in favour of worse-ranked ones, as
-	// no two hosts see quite the same ones awake.
-	passOver = 1
 )
 
 var (
@@ -44,6 +41,9 @@ func (s *Server) vet(ctx context.Context, st store.Status, proposal seat.Proposa
 	relent := !sealed.IsZero() && time.Since(sealed) >= relentAfter
 	if !s.eligible(st.Config, next, relent) {
 		return errBadSeats
+	}
+	if err := s.vetChoice(ctx, st, next, relent); err != nil {
+		return err
 	}
 	if st.Blank || st.Unsure {
 		return nil

@@ -83,7 +83,8 @@ func (g *Gang) Sign(chain seat.Chain, epoch uint64, seats ...*Host) seat.Chain {
 // Rescue is a rescue of the latest epoch onto the given hosts, signed by the gang's keepers.
 func (g *Gang) Rescue(seats ...*Host) seat.Chain {
 	latest := g.c.Latest()
-	link := seat.Link{Config: g.c.epoch(latest.Epoch+seat.RecoveryLeap, (latest.Generation/seat.RecoveryLeap+1)*seat.RecoveryLeap, 0, seats)}
+	next := seat.Config{Epoch: latest.Epoch, Generation: latest.Generation}.Recovered()
+	link := seat.Link{Config: g.c.epoch(next.Epoch, next.Generation, 0, seats)}
 	for _, h := range g.Hosts {
 		link.Votes = append(link.Votes, link.Sign(g.c.Roster.Current().Cooperative(), g.c.Member(h.Keeper())))
 	}

@@ -8,6 +8,7 @@ package jury
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	"keyroute.example/keyroute/internal/codec"
@@ -74,14 +75,16 @@ func (p Panel) Backed(keys []identity.Key) bool {
 }
 
 // PassedOver counts the homes with a laptop among willing that have none of the seats, though they rank
-// above one of the newcomers, or though a seat is left empty.
+// above one of the newcomers. The first six homes pass over nobody: they take their seats back in the order
+// in which they have woken.
 func (p Panel) PassedOver(seats, newcomers, willing []identity.Key) int {
 	worst := 0
 	for _, key := range newcomers {
-		worst = max(worst, p.Rank(key))
+		if rank := p.Rank(key); rank > seat.Target {
+			worst = max(worst, rank)
+		}
 	}
-	above := func(n int) int { return p.Count(slices.Concat(seats, willing), n) - p.Count(seats, n) }
-	return max(above(worst), min(above(p.Homes), seat.Target-len(seats)))
+	return p.Count(slices.Concat(seats, willing), worst) - p.Count(seats, worst)
 }
 
 // Testimony is the verified chain that each host holds. It is empty if the host knows of no epoch but the founding one.
@@ -182,4 +185,16 @@ func (h Hearing) Verdict(least int) seat.Chain {
 		return tips[0]
 	}
 	return h.Backing()
+}
+
+// Ceiling is the highest generation for a rescue into the given epoch. A higher one would make the writes that
+// lost seats may bring back seem too old to have their blocks.
+func (h Hearing) Ceiling(epoch uint64) uint64 {
+	const unheard = 2 // generations that may have passed since the last that is backed
+	for _, chain := range h.chains() {
+		if head := chain.Head(h.Founding); head.Epoch > 0 && head.Epoch < epoch && h.Backed(h.Witnesses(head)) {
+			return head.Recovered().Generation + unheard*seat.RecoveryLeap
+		}
+	}
+	return math.MaxUint64
 }

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,12 +17,16 @@ import (
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
 
 // MaxCases is the most partitions in one plan, which keeps it small enough to send as text.
 const MaxCases = 400
+
+// applyAttempts allows for a host that was in the middle of catching up.
+const applyAttempts = 3
 
 // ErrChanged means that a plan no longer fits what the hosts report.
 var ErrChanged = errors.New("the hosts no longer report what this plan was made from, perhaps because a laptop is back; make a new plan")
@@ -127,7 +132,14 @@ func (p Plan) Apply(ctx context.Context, endpoint rpc.Endpoint, source roster.So
 		group.Go(func() error {
 			var seats, others errgroup.Group
 			for _, key := range link.Config.Keys() {
-				seats.Go(func() error { return tell(link, key) })
+				seats.Go(func() (err error) {
+					for attempt := range applyAttempts {
+						if err = tell(link, key); err == nil || !wake.After(ctx, time.Duration(attempt)*time.Second) {
+							break
+						}
+					}
+					return err
+				})
 			}
 			if err := seats.Wait(); err != nil {
 				return err

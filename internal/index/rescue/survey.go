@@ -97,6 +97,7 @@ func examine(court jury.Court, p uint16, holders []holder, answering map[identit
 	}
 	last := chain.Head(trust.Founding)
 	c := Case{Next: last.Recovered()}
+	c.Next.Generation = min(c.Next.Generation, h.Ceiling(c.Next.Epoch))
 	var voters []seat.Voter
 	for _, key := range last.Keys() {
 		voter := seat.Voter{Seat: seat.Seat{Key: key, Boot: 1}, Blank: last.Epoch > 0}

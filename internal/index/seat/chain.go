@@ -15,7 +15,7 @@ const (
 	// have been replaced for good.
 	maxLinks = 256
 	// RecoveryLeap is how far a recovery moves the epoch on, to pass any that the lost seats decided unseen.
-	// It also moves the generation on, to the next multiple.
+	// It also moves the generation on, to a multiple: see Recovered.
 	RecoveryLeap = 1 << 20
 	// SalvageGenerations is how long after a recovery the lost seats can still bring their records back.
 	SalvageGenerations = 30
@@ -76,15 +76,25 @@ func (l Link) Recovery() bool { return l.Ballot == Ballot{} }
 func (c Config) Rescued() bool { return c.Epoch >= RecoveryLeap }
 
 // Salvaging reports whether the partition may lack acknowledged writes that lost seats can yet bring back.
-// It then takes such records at any age, and collects nothing. That never ends after a recovery that left
+// It then takes such records, and collects nothing. That never ends after a recovery that left
 // the generation as it was, as nothing says how long ago that was.
 func (c Config) Salvaging() bool {
 	return c.Rescued() && (c.Generation < RecoveryLeap || c.Generation%RecoveryLeap < SalvageGenerations)
 }
 
-// Recovered is the epoch that a recovery makes of this one, still without seats.
+// Recovered is the epoch that a recovery makes of this one, still without seats. Its generation says in
+// its high part how many had passed before, and counts in its low part those that pass after.
 func (c Config) Recovered() Config {
-	return Config{Partition: c.Partition, Epoch: c.Epoch + RecoveryLeap, Generation: (c.Generation/RecoveryLeap + 1) * RecoveryLeap}
+	return Config{Partition: c.Partition, Epoch: c.Epoch + RecoveryLeap, Generation: (Passed(c.Generation) + 1) * RecoveryLeap}
+}
+
+// Passed is how many generations lie before the given one, counting each recovery as one.
+func Passed(generation uint64) uint64 { return generation/RecoveryLeap + generation%RecoveryLeap }
+
+// Intact reports whether the blocks of a record of that generation cannot have been collected, even if the
+// partition never had the record.
+func (c Config) Intact(generation uint64) bool {
+	return !c.Expired(generation) || c.Salvaging() && c.Generation >= RecoveryLeap && Passed(generation)+2 >= c.Generation/RecoveryLeap
 }
 
 // Sign votes for the link.

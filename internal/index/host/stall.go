@@ -1,0 +1,108 @@
+package host
+
+// A lying seat can spoil a change in many ways: claim to be busy with one, report a ballot or a value that the
+// others refuse, fail a copy, or outbid each ballot. Nobody can tell who lies, and nobody need: any quorum may
+// end an epoch, so a proposer that keeps failing tries without some of the seats, until it hits on an honest one.
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// stallAfter is how long attempts fail before a change counts as stalled. It allows for a whole copy. Once
+	// writes wait, relentAfter applies instead. A pause of stallBreak starts the count again.
+	stallAfter, stallBreak = copyTimeout, 45 * time.Second
+	// After so many promises in one epoch, each stands for promiseLease, and one proposer gets one in promiseGap.
+	duelAfter                = 24
+	promiseLease, promiseGap = 3 * time.Second, 20 * time.Second
+)
+
+// stall is what a host remembers of the attempts to end an epoch. s.mu guards it.
+type stall struct {
+	since, last time.Time
+	tried       time.Time      // by this host
+	bound       []identity.Key // seats that had accepted a value
+	failed      []identity.Key // hosts that did not take the records
+	promises    int
+	promised    map[identity.Key]time.Time // last, by proposer
+}
+
+// stalled notes an attempt, this host's or another's, and reports whether they have gone on for too long.
+func (d *duty) stalled() bool {
+	now := time.Now()
+	if now.Sub(d.stall.last) >= stallBreak {
+		d.stall.since = now
+	}
+	d.stall.last = now
+	going := now.Sub(d.stall.since)
+	return going >= stallAfter || !d.sealed.IsZero() && min(going, now.Sub(d.sealed)) >= relentAfter
+}
+
+// mayPromise reports whether a proposer gets a new promise now, and if so counts it.
+func (s *Server) mayPromise(p uint16, to identity.Key) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	st := &s.duty(p).stall
+	if st.promises >= duelAfter {
+		for key, at := range st.promised {
+			if time.Since(at) < promiseLease || key == to && time.Since(at) < promiseGap {
+				return false
+			}
+		}
+		if st.promised == nil {
+			st.promised = map[identity.Key]time.Time{}
+		}
+		st.promised[to] = time.Now()
+	}
+	st.promises++
+	return true
+}
+
+// shun picks, in a stalled change, the hosts that this attempt does without. It leaves a quorum. It
+// fails if the seats would not all promise this host again yet: some would, and then refuse it next time.
+func (pr *proposer) shun(ctx context.Context) error {
+	old := pr.outlook.Config
+	pr.mu.Lock()
+	d := pr.duty(old.Partition)
+	stalled, bound, failed := d.stalled(), d.stall.bound, d.stall.failed
+	early := d.stall.promises >= duelAfter && time.Since(d.stall.tried) < promiseGap+promiseLease
+	if !early {
+		d.stall.tried = time.Now()
+	}
+	pr.mu.Unlock()
+	if early {
+		return errDeferred
+	}
+	if !stalled {
+		return nil
+	}
+	pr.stalled = true
+	suspects := old.Keys()
+	rand.Shuffle(len(suspects), func(i, j int) { suspects[i], suspects[j] = suspects[j], suspects[i] })
+	if named := slices.Concat(bound, failed); rand.N(2) == 0 {
+		suspects = named
+	}
+	for _, key := range suspects {
+		rest := slices.DeleteFunc(pr.reports.Voters(old), func(v seat.Voter) bool { return v.Seat.Key == key })
+		if key != pr.self.Key && old.Quorum(rest) != nil {
+			delete(pr.reports, key)
+			pr.shunned = append(pr.shunned, key)
+		}
+	}
+	return pr.probe(ctx) // for hosts to take their place
+}
+
+// remember notes what the next attempt may do without.
+func (pr *proposer) remember(note func(*stall)) {
+	pr.mu.Lock()
+	defer pr.mu.Unlock()
+	if d := pr.duty(pr.outlook.Config.Partition); d.epoch == pr.outlook.Config.Epoch {
+		note(&d.stall)
+	}
+}
