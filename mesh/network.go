@@ -79,6 +79,7 @@ type Path struct {
 	Best PathKind      // what Connect is expected to reach, given both NATs; NoPath if unknown
 	RTT  time.Duration // zero if unknown
 	Way  uint64        // changes when the path does but its kind does not, as with another relay
+	Load float64       // of a relayed path: the share of the relay's uplink in use, as far as is known
 }
 
 // Link is a standing neighbour.

@@ -222,7 +222,7 @@ func (n *Node) Connect(to identity.Key) {
 func (n *Node) Path(to identity.Key) (p Path) {
 	n.do(func(now time.Duration) {
 		p.Kind, p.Best, p.RTT = n.router.Path(now, to)
-		p.Way = n.router.Way(to, p.Kind)
+		p.Way, p.Load = n.router.Way(to, p.Kind)
 	})
 	return p
 }

@@ -282,7 +282,7 @@ func (f *fetch) best(p *piece, now time.Time) (best *candidate, excess time.Dura
 		cost := c.queueAt(now) + own - time.Duration(p.length)*usualByteTime + ahead + f.client.lanes.line(c.key, &f.waiter)
 		if f.client.cfg.Endpoint.Path(c.key).Kind != mesh.LAN {
 			if !f.client.contacts.direct(c.key) {
-				cost += f.client.relays.cost()
+				cost += f.client.relays.costOf(f.client.cfg.Endpoint.Path(c.key), p.length)
 			}
 			if c.role.isHost() && f.cached() && !c.spare {
 				cost += min(hostCost, 2*time.Duration(p.length)*usualByteTime)

@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"keyroute.example/keyroute/mesh"
 )
 
 const (
@@ -31,6 +33,17 @@ func (r *relays) cost() time.Duration {
 	defer r.mu.Unlock()
 	return leastRelayCost + r.current()
 }
+
+var xExtra = knob("EXTRA", 1)
+var xLoad, xLeast = knob("LOADCOST", 0), knob("LEAST", 150)
+
+// costOf adds the time that bytes lose by sharing the path's relay with its present load.
+func (r *relays) costOf(path mesh.Path, size int) time.Duration {
+	load := min(path.Load, fullestRelay) * xLoad
+	return time.Duration(xExtra*float64(r.cost()-leastRelayCost)) + time.Duration(xLeast*1e6) + time.Duration(float64(size)*float64(usualByteTime)*load/(1-load))
+}
+
+const fullestRelay = 0.85
 
 // observe takes in how much later than offered a relayed pull ended.
 func (r *relays) observe(late time.Duration) {

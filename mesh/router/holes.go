@@ -49,6 +49,7 @@ type sprayed struct {
 	sentAt        time.Duration  // on behalf of the layer above
 
 	hatches     wire.Hatches
+	warmAfter   time.Duration
 	toldHatches uint32
 	hatchesAt   time.Duration // when it was told
 }
@@ -60,11 +61,45 @@ func (r *Router) carried(p *peer, size int) {
 	}
 	p.bulkAt, p.relayed = r.now, min(p.relayed+size, holeOusts)
 	h := &r.holes
-	if p.relayed < holeWorth || h.spraying > 0 || r.now < p.sprayAfter || p.hole.IsValid() ||
-		len(h.kept) >= maxHoles && p.relayed < holeOusts || !r.sprayable(p) || r.openers() < spraySockets {
+	if p.relayed < holeWorth || h.spraying > 0 || len(h.kept) >= maxHoles && p.relayed < holeOusts ||
+		r.nat.Kind() != nat.Symmetric || r.openers() < spraySockets {
 		return
 	}
-	p.relayed, p.sprayAfter = 0, r.now+sprayRetry<<p.sprayFailures
+	if xGate > 0 && p.relayed < 1<<20 && (p.relay == nil || r.statedLoad(p.relay) < xGate) {
+		return
+	}
+	if r.wantsHole(p) {
+		p.relayed = 0
+		r.lead(p)
+	} else if hatch := r.hatchToShare(p); hatch != nil {
+		p.relayed = 0
+		r.lead(hatch)
+	}
+}
+
+var xTarget, xGate = knob("TARGET", 0), knob("GATE", 0)
+
+func (r *Router) wantsHole(p *peer) bool {
+	return r.now >= p.sprayAfter && !p.hole.IsValid() && r.sprayable(p)
+}
+
+// hatchToShare picks one of a peer's hatches to make a hole to, unless there is a hole to one already.
+func (r *Router) hatchToShare(p *peer) (hatch *peer) {
+	for _, id := range p.hatches {
+		switch h := r.byID[id]; {
+		case h == nil || xTarget == 0:
+		case h.hole.IsValid():
+			return nil
+		case hatch == nil && r.wantsHole(h):
+			hatch = h
+		}
+	}
+	return hatch
+}
+
+func (r *Router) lead(p *peer) {
+	h := &r.holes
+	p.sprayAfter = r.now + sprayRetry<<p.sprayFailures
 	p.sprayFailures = min(p.sprayFailures+1, maxSprayBackoff)
 	r.beginSpray(p, true)
 	h.leading, p.spray.next = p, r.now
@@ -108,6 +143,19 @@ func (r *Router) tendHoles() {
 		case quiet > holeQuiet && r.now-p.probedAt > doubtTime:
 			r.probe(p, p.hole)
 		}
+	}
+}
+
+// warmHatch punches to one of a peer's hatches, if none can be used yet.
+func (r *Router) warmHatch(p *peer) {
+	if r.now < p.warmAfter || len(p.hatches) == 0 || xCold == 0 {
+		return
+	}
+	p.warmAfter = r.now + hatchesGap
+	if h := r.byID[p.hatches[r.random.IntN(len(p.hatches))]]; h != nil && h.standing.Admitted && r.punchable(h) {
+		h.used = r.now
+		r.wantBulk(h)
+		r.connect(h)
 	}
 }
 

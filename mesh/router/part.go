@@ -65,22 +65,11 @@ func (r *Router) bulkFrom(p *peer, a *arrival) {
 	}
 }
 
-// unusedRelay is the emptiest of p's doors that carries nothing for this node. It opens those that are cold.
-func (r *Router) unusedRelay(p *peer) (relay *peer) {
-	if p.locator == nil {
-		return nil
-	}
-	for i := range p.locator.Doors {
-		door := &p.locator.Doors[i]
-		switch d := r.peers[door.Key]; {
-		case door.Key == r.key || d != nil && (r.now-d.carriedAt < bulkPause || d == p.failedRelay && r.now < p.failedUntil):
-		case r.reachable(d):
-			if relay == nil || r.loadOf(d) < r.loadOf(relay) {
-				relay = d
-			}
-		case d == nil || r.now >= d.doorAfter:
-			r.openDoor(door)
-		}
+// unusedRelay is the emptiest relay to p that carries nothing for this node. It opens a door that is cold.
+func (r *Router) unusedRelay(p *peer) *peer {
+	relay, cold := r.emptiestRelay(p, func(d *peer) bool { return r.now-d.carriedAt >= bulkPause })
+	if cold != nil {
+		r.openDoor(cold)
 	}
 	return relay
 }

@@ -227,6 +227,9 @@ func (r *Router) indirect(p *peer) way {
 		r.openDoor(cold)
 	}
 	if relay != nil {
+		if relay.usualLoad() != hatchLoad && r.statedLoad(relay) > 0.4 {
+			r.warmHatch(p)
+		}
 		return way{kind: link.Relayed, relay: relay}
 	}
 	return r.routed(p)
@@ -293,16 +296,16 @@ func (r *Router) Path(now time.Duration, to identity.Key) (kind, best link.Kind,
 	return kind, max(kind, best), rtt
 }
 
-// Way tells apart the paths of one kind to a peer.
-func (r *Router) Way(to identity.Key, kind link.Kind) uint64 {
+// Way tells apart the paths of one kind to a peer, and gives the share of the relay's uplink that is in use.
+func (r *Router) Way(to identity.Key, kind link.Kind) (way uint64, load float64) {
 	if kind != link.Routed && kind != link.Relayed {
-		return 0
+		return 0, 0
 	}
 	p := r.peers[to]
 	if relay, _ := r.relayFor(p); relay != nil {
-		return uint64(relay.id)
+		return uint64(relay.id), r.statedLoad(relay)
 	}
-	return p.variant
+	return p.variant, 0
 }
 
 func (r *Router) bestFor(l *wire.Locator) link.Kind {

@@ -14,9 +14,8 @@ import (
 const (
 	// A relay stamps its load on what it passes. The figure fades to a middling one over loadMemory.
 	loadMemory  = 2 * time.Second
-	usualLoad   = 0.35
 	loadRefresh = 10 * time.Millisecond
-	// hatchLoad stands in for usualLoad at a hatch: there are many, and each serves a few nodes.
+	// The middling load is less at a hatch: there are many, and each serves a few nodes.
 	hatchLoad = 0.1
 	// A pair changes relay for one that is emptier by switchGain, and only between transfers, since to
 	// a transfer a change looks like loss.
@@ -32,48 +31,72 @@ func (r *Router) relayFor(p *peer) (relay *peer, cold *wire.Door) {
 	if !r.cfg.Punch {
 		return nil, nil
 	}
-	var least float64
 	if r.now < p.relayUntil && r.reachable(p.relay) {
-		relay, least = p.relay, r.loadOf(p.relay)-switchGain
+		relay = p.relay
 	}
-	if p.locator == nil || relay != nil && r.now-p.bulkAt < bulkPause {
+	if relay != nil && r.now-p.bulkAt < bulkPause {
 		return relay, nil
 	}
-	doors := p.locator.Doors
+	other, cold := r.emptiestRelay(p, func(*peer) bool { return true })
+	if relay == nil || other != nil && r.loadOf(other) < r.loadOf(relay)-switchGain {
+		relay = other
+	}
+	return relay, cold
+}
+
+// emptiestRelay picks among those of p's doors and hatches that suit. Each pair starts at another place
+// in the lists, so that ties do not all go to one.
+func (r *Router) emptiestRelay(p *peer, suits func(*peer) bool) (relay *peer, cold *wire.Door) {
+	if p.locator == nil {
+		return nil, nil
+	}
+	var least float64
+	weigh := func(d *peer) {
+		if load := r.loadOf(d); relay == nil || load < least {
+			relay, least = d, load
+		}
+	}
+	unfit := func(d *peer) bool { return d == p.failedRelay && r.now < p.failedUntil || !suits(d) }
+	doors, first := p.locator.Doors, int((r.id^p.id)%wire.MaxHatches)
 	for i := range doors {
-		door := &doors[(i+int((r.id^p.id)%wire.MaxDoors))%len(doors)]
+		door := &doors[(first+i)%len(doors)]
 		switch d := r.peers[door.Key]; {
-		case door.Key == r.key || d != nil && d == p.failedRelay && r.now < p.failedUntil:
+		case door.Key == r.key || d != nil && unfit(d):
 		case r.reachable(d):
-			if load := r.loadOf(d); relay == nil || load < least {
-				relay, least = d, load
-			}
+			weigh(d)
 		case cold == nil && (d == nil || r.now >= d.doorAfter):
 			cold = door
 		}
 	}
 	for i := range p.hatches {
-		h := r.byID[p.hatches[(i+int((r.id^p.id)%wire.MaxHatches))%len(p.hatches)]]
-		if r.reachable(h) && h.standing.Admitted && (h != p.failedRelay || r.now >= p.failedUntil) {
-			if load := r.loadOf(h); relay == nil || load < least {
-				relay, least = h, load
-			}
+		if h := r.byID[p.hatches[(first+i)%len(p.hatches)]]; r.reachable(h) && (xFresh == 0 || r.now-h.heardDirect < nat.BriefLife) && h.standing.Admitted && !unfit(h) {
+			weigh(h)
 		}
 	}
 	return relay, cold
 }
 
+// loadOf ranks relays. A host comes after another device, since its uplink serves data.
 func (r *Router) loadOf(relay *peer) float64 {
-	usual := usualLoad
-	if relay.locator != nil && relay.locator.NAT == nat.PortRestricted {
-		usual = hatchLoad
-	}
-	stale := min(float64(r.now-relay.loadAt)/float64(loadMemory), 1)
-	load := float64(relay.load)/wire.FullLoad*(1-stale) + usual*stale
 	if relay.standing.Host {
-		load += usual
+		return r.statedLoad(relay) + relay.usualLoad()
 	}
-	return load
+	if relay.usualLoad() != hatchLoad {
+		return r.statedLoad(relay) + xBias
+	}
+	return r.statedLoad(relay)
+}
+
+func (r *Router) statedLoad(relay *peer) float64 {
+	stale := min(float64(r.now-relay.loadAt)/float64(loadMemory), 1)
+	return float64(relay.load)/wire.FullLoad*(1-stale) + relay.usualLoad()*stale
+}
+
+func (p *peer) usualLoad() float64 {
+	if p.locator != nil && p.locator.NAT == nat.PortRestricted {
+		return hatchLoad
+	}
+	return doorLoad
 }
 
 func (r *Router) reachable(p *peer) bool {
@@ -176,3 +199,6 @@ func (r *Router) ownLoad() uint8 {
 	}
 	return r.line.load
 }
+
+var xFresh, xBias = knob("FRESH", 0), knob("BIAS", 0)
+var doorLoad = knob("DOOR", 0.35)

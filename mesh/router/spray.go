@@ -35,6 +35,8 @@ const (
 // many a second, and this many at once.
 const openerRate, openerBurst = 48, 1536
 
+var xEasy, xCold = knob("EASY", 1), knob("COLD", 0)
+
 // Sockets lets a router behind a symmetric NAT open mappings from further sockets. Its methods must not
 // call the router.
 type Sockets interface {
@@ -73,6 +75,9 @@ func (r *Router) maySpray(p *peer, at netip.AddrPort) bool {
 func (r *Router) openers() float64 {
 	h := &r.holes
 	share := 1 / float64(1+len(r.self.siblings))
+	if r.nat.Kind() != nat.Symmetric {
+		share *= xEasy
+	}
 	burst := max(openerBurst*share, spraySockets)
 	h.spent = max(h.spent-openerRate*share*(r.now-h.spentAt).Seconds(), 0)
 	h.spentAt = r.now
