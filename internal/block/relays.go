@@ -9,7 +9,11 @@ import (
 )
 
 const (
-	// leastRelayCost steers reads from even an idle relay, since it spends a second uplink.
+	// idleRelayCost steers reads from even an idle relay, since it spends a second uplink.
+	idleRelayCost = 80 * time.Millisecond
+	// fullestRelay keeps the cost of a full one finite.
+	fullestRelay = 0.85
+	// leastRelayCost is how late a relayed pull may be without telling against relays.
 	leastRelayCost = 150 * time.Millisecond
 	// mostRelayCost keeps one bad transfer from ruling relays out.
 	mostRelayCost = 1500 * time.Millisecond
@@ -34,16 +38,12 @@ func (r *relays) cost() time.Duration {
 	return leastRelayCost + r.current()
 }
 
-var xExtra = knob("EXTRA", 1)
-var xLoad, xLeast = knob("LOADCOST", 0), knob("LEAST", 150)
-
-// costOf adds the time that bytes lose by sharing the path's relay with its present load.
+// costOf is what a relay adds to a pull of so many bytes: what relays have lately cost beyond the least,
+// and the time lost to the load that this one states.
 func (r *relays) costOf(path mesh.Path, size int) time.Duration {
-	load := min(path.Load, fullestRelay) * xLoad
-	return time.Duration(xExtra*float64(r.cost()-leastRelayCost)) + time.Duration(xLeast*1e6) + time.Duration(float64(size)*float64(usualByteTime)*load/(1-load))
+	load := min(path.Load, fullestRelay)
+	return idleRelayCost + r.cost() - leastRelayCost + time.Duration(float64(size)*float64(usualByteTime)*load/(1-load))
 }
-
-const fullestRelay = 0.85
 
 // observe takes in how much later than offered a relayed pull ended.
 func (r *relays) observe(late time.Duration) {

@@ -1,6 +1,8 @@
 package router
 
 import (
+	"time"
+
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/link"
 	"keyroute.example/keyroute/mesh/wire"
@@ -18,5 +20,13 @@ func (r *Router) SendVia(to, relay identity.Key, t wire.FrameType, m wire.Messag
 	return challenge
 }
 
-// The limits on spraying.
-const OpenerRate, OpenerBurst = openerRate, openerBurst
+// SendDirect sends any frame to a peer that is reached directly.
+func (r *Router) SendDirect(to identity.Key, t wire.FrameType, m wire.Message) {
+	r.queue(r.peers[to], t, m)
+	r.flush()
+}
+
+// Waste is the most openers that may make no hole in a time.
+func Waste(d time.Duration) uint64 {
+	return wasteBurst + maxSpraying*sprayRounds*roundPorts + uint64(wasteRate*d.Seconds())
+}

@@ -25,8 +25,11 @@ const (
 	holeDead  = 15 * time.Second
 	// maxSpraying bounds the attempts that an easy end serves at once.
 	maxSpraying = 2
-	// hatchesGap spaces the news of changed hatches to one peer.
-	hatchesGap = 2 * time.Second
+	// hatchesGap spaces the news of changed hatches to one peer, and the punches to one peer's hatches. The
+	// news is repeated after hatchesRepeat, as it may have been lost.
+	hatchesGap    = 2 * time.Second
+	hatchesRepeat = time.Minute
+	busyDoor      = 0.4
 )
 
 // holes is the sprayed holes of a node.
@@ -36,6 +39,7 @@ type holes struct {
 	leading  *peer   // of the last attempt that this node led
 	spraying int
 	spent    float64 // openers, as of spentAt
+	wasted   float64 // those of attempts that failed
 	spentAt  time.Duration
 }
 
@@ -44,40 +48,36 @@ type sprayed struct {
 	spray         *spraying
 	sprayAfter    time.Duration
 	sprayFailures int
-	relayed       int            // bytes of bulk data, towards holeWorth
+	relayed       int64          // bytes of bulk data, towards holeWorth
 	hole          netip.AddrPort // that this node keeps a socket for
-	sentAt        time.Duration  // on behalf of the layer above
+	sentAt        time.Duration  // for the layer above, or as a relay
 
 	hatches     wire.Hatches
-	warmAfter   time.Duration
+	warmAfter   time.Duration // none of them is punched to before this
 	toldHatches uint32
 	hatchesAt   time.Duration // when it was told
 }
 
-// carried notes bulk data to or from p through a relay.
+// carried notes bulk data to or from p through a relay, and looks for a better way at each holeWorth of it.
 func (r *Router) carried(p *peer, size int) {
 	if r.now-p.bulkAt > holeIdle {
 		p.relayed = 0
 	}
-	p.bulkAt, p.relayed = r.now, min(p.relayed+size, holeOusts)
-	h := &r.holes
-	if p.relayed < holeWorth || h.spraying > 0 || len(h.kept) >= maxHoles && p.relayed < holeOusts ||
-		r.nat.Kind() != nat.Symmetric || r.openers() < spraySockets {
+	before, h := p.relayed, &r.holes
+	p.bulkAt, p.relayed = r.now, p.relayed+int64(size)
+	if before/holeWorth == p.relayed/holeWorth || h.spraying > 0 || len(h.kept) >= maxHoles && p.relayed < holeOusts ||
+		r.nat.Kind() != nat.Symmetric || !r.mayOpen() {
 		return
 	}
-	if xGate > 0 && p.relayed < 1<<20 && (p.relay == nil || r.statedLoad(p.relay) < xGate) {
-		return
+	target := p
+	if !r.wantsHole(p) {
+		target = r.hatchToShare(p)
 	}
-	if r.wantsHole(p) {
+	if target != nil {
 		p.relayed = 0
-		r.lead(p)
-	} else if hatch := r.hatchToShare(p); hatch != nil {
-		p.relayed = 0
-		r.lead(hatch)
+		r.lead(target)
 	}
 }
-
-var xTarget, xGate = knob("TARGET", 0), knob("GATE", 0)
 
 func (r *Router) wantsHole(p *peer) bool {
 	return r.now >= p.sprayAfter && !p.hole.IsValid() && r.sprayable(p)
@@ -87,7 +87,7 @@ func (r *Router) wantsHole(p *peer) bool {
 func (r *Router) hatchToShare(p *peer) (hatch *peer) {
 	for _, id := range p.hatches {
 		switch h := r.byID[id]; {
-		case h == nil || xTarget == 0:
+		case h == nil:
 		case h.hole.IsValid():
 			return nil
 		case hatch == nil && r.wantsHole(h):
@@ -99,8 +99,6 @@ func (r *Router) hatchToShare(p *peer) (hatch *peer) {
 
 func (r *Router) lead(p *peer) {
 	h := &r.holes
-	p.sprayAfter = r.now + sprayRetry<<p.sprayFailures
-	p.sprayFailures = min(p.sprayFailures+1, maxSprayBackoff)
 	r.beginSpray(p, true)
 	h.leading, p.spray.next = p, r.now
 	r.wake(p, r.now) // the caller is using the buffers
@@ -114,12 +112,13 @@ func (r *Router) holeMade(p *peer, at netip.AddrPort) {
 		if len(h.kept) >= maxHoles {
 			r.closeHole(slices.MinFunc(h.kept, func(a, b *peer) int { return cmp.Compare(a.sentAt, b.sentAt) }))
 		}
-		p.hole, p.sentAt, p.sprayFailures, p.sprayAfter = at, r.now, 0, 0
+		p.hole, p.sentAt = at, r.now
 		h.kept, h.version = append(h.kept, p), h.version+1
 		r.counters.Holes++
-	case s.rounds == 0:
+	case s.hard || s.sent == 0 || at.Addr() != s.target.Addr():
 		return
 	}
+	s.sent, p.sprayFailures = 0, 0
 	p.trustDirect()
 	r.endSpray(p)
 }
@@ -146,9 +145,9 @@ func (r *Router) tendHoles() {
 	}
 }
 
-// warmHatch punches to one of a peer's hatches, if none can be used yet.
-func (r *Router) warmHatch(p *peer) {
-	if r.now < p.warmAfter || len(p.hatches) == 0 || xCold == 0 {
+// warmHatch punches to one of a peer's hatches, if the best relay so far is a busy door.
+func (r *Router) warmHatch(p, relay *peer) {
+	if len(p.hatches) == 0 || r.now < p.warmAfter || relay.likeHatch() || r.statedLoad(relay) < busyDoor {
 		return
 	}
 	p.warmAfter = r.now + hatchesGap
@@ -161,7 +160,9 @@ func (r *Router) warmHatch(p *peer) {
 
 // appendHatches tells a peer that is not reached directly which relays it might use.
 func (r *Router) appendHatches(b []byte, p *peer) []byte {
-	if p.toldHatches == r.holes.version || r.now-p.hatchesAt < hatchesGap || !p.standing.Admitted {
+	since := r.now - p.hatchesAt
+	known := p.toldHatches == r.holes.version && (since < hatchesRepeat || len(r.holes.kept) == 0)
+	if known || since < hatchesGap || !p.standing.Admitted {
 		return b
 	}
 	p.toldHatches, p.hatchesAt = r.holes.version, r.now

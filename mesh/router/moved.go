@@ -15,9 +15,9 @@ import (
 // The node then tests its links, so that those which still vouch for the old address drop out of the
 // vote, and tells its recent peers through their doors. Nobody has to find out by a timeout.
 const (
-	// rollCallTime is how long links have to answer. rollCallGap bounds what a liar can set off.
-	rollCallTime = 200 * time.Millisecond
-	rollCallGap  = 5 * time.Second
+	// Links have twice the slowest one's round trip to answer, within these bounds. rollCallGap bounds what a liar can set off.
+	leastRollCall, mostRollCall = 200 * time.Millisecond, time.Second
+	rollCallGap                 = 5 * time.Second
 	// A peer that is no neighbour has a vote for noticeLife, and at most maxNotices of them do.
 	noticeLife = 10 * time.Second
 	maxNotices = 4
@@ -28,7 +28,7 @@ const (
 // moving is what a node knows of a change of its own address.
 type moving struct {
 	calledAt time.Duration // the last roll call
-	counting bool
+	closesAt time.Duration // zero once it has
 	notices  []notice
 	untold   []*peer
 }
@@ -59,19 +59,25 @@ func (r *Router) onMoved(p *peer, a *arrival, seen netip.AddrPort) {
 	if r.now-m.calledAt < rollCallGap {
 		return
 	}
-	m.calledAt, m.counting = r.now, true
-	r.nextTick = min(r.nextTick, r.now+rollCallTime)
+	wait := leastRollCall
 	for _, q := range r.links {
 		if q.link.Up() && !nat.Private(q.addr) {
 			r.keepalive(q, wire.LinkProbe)
+			wait = max(wait, min(2*q.link.RTT(), mostRollCall))
 		}
 	}
+	m.calledAt, m.closesAt = r.now, r.now+wait
+	r.nextTick = min(r.nextTick, m.closesAt)
 }
 
-// noticed adds the votes of peers that are not neighbours.
+// noticed adds the votes of peers that are not neighbours, unless a neighbour still sees the old address.
+// Any member can send a notice, so they must never outvote those that this node chose.
 func (r *Router) noticed(sightings []nat.Sighting) []nat.Sighting {
 	m := &r.moving
 	m.notices = slices.DeleteFunc(m.notices, func(n notice) bool { return r.now-n.at > noticeLife })
+	if slices.ContainsFunc(sightings, func(s nat.Sighting) bool { return s.Seen.Addr() == r.nat.Public().Addr() }) {
+		return sightings
+	}
 	for _, n := range m.notices {
 		sightings = append(sightings, n.Sighting)
 	}
@@ -81,13 +87,14 @@ func (r *Router) noticed(sightings []nat.Sighting) []nat.Sighting {
 // endRollCall takes the links that have not answered out of use, until they do.
 func (r *Router) endRollCall() {
 	m := &r.moving
-	if !m.counting || r.now-m.calledAt < rollCallTime {
-		if m.counting {
-			r.nextTick = min(r.nextTick, m.calledAt+rollCallTime)
-		}
+	if m.closesAt == 0 {
 		return
 	}
-	m.counting, r.self.sighted = false, true
+	if r.now < m.closesAt {
+		r.nextTick = min(r.nextTick, m.closesAt)
+		return
+	}
+	m.closesAt, r.self.sighted = 0, true
 	for _, p := range r.links {
 		if p.link.Up() && !nat.Private(p.addr) && p.heardDirect < m.calledAt {
 			p.link.Stall()

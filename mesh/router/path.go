@@ -227,9 +227,7 @@ func (r *Router) indirect(p *peer) way {
 		r.openDoor(cold)
 	}
 	if relay != nil {
-		if relay.usualLoad() != hatchLoad && r.statedLoad(relay) > 0.4 {
-			r.warmHatch(p)
-		}
+		r.warmHatch(p, relay)
 		return way{kind: link.Relayed, relay: relay}
 	}
 	return r.routed(p)

@@ -16,7 +16,8 @@ const (
 	loadMemory  = 2 * time.Second
 	loadRefresh = 10 * time.Millisecond
 	// The middling load is less at a hatch: there are many, and each serves a few nodes.
-	hatchLoad = 0.1
+	doorLoad, hatchLoad = 0.6, 0.1
+	doorHandicap        = 0.25
 	// A pair changes relay for one that is emptier by switchGain, and only between transfers, since to
 	// a transfer a change looks like loss.
 	switchGain = 0.15
@@ -69,35 +70,39 @@ func (r *Router) emptiestRelay(p *peer, suits func(*peer) bool) (relay *peer, co
 		}
 	}
 	for i := range p.hatches {
-		if h := r.byID[p.hatches[(first+i)%len(p.hatches)]]; r.reachable(h) && (xFresh == 0 || r.now-h.heardDirect < nat.BriefLife) && h.standing.Admitted && !unfit(h) {
+		if h := r.byID[p.hatches[(first+i)%len(p.hatches)]]; r.reachable(h) && h.standing.Admitted && !unfit(h) {
 			weigh(h)
 		}
 	}
 	return relay, cold
 }
 
-// loadOf ranks relays. A host comes after another device, since its uplink serves data.
+// loadOf ranks relays. Doors come after hatches, since first contacts have no other way, and a host comes
+// after another device, since its uplink serves data.
 func (r *Router) loadOf(relay *peer) float64 {
-	if relay.standing.Host {
-		return r.statedLoad(relay) + relay.usualLoad()
+	load := r.statedLoad(relay)
+	switch hatch := relay.likeHatch(); {
+	case relay.standing.Host && hatch:
+		return load + hatchLoad
+	case relay.standing.Host:
+		return load + doorLoad
+	case hatch:
+		return load
 	}
-	if relay.usualLoad() != hatchLoad {
-		return r.statedLoad(relay) + xBias
-	}
-	return r.statedLoad(relay)
+	return load + doorHandicap
 }
 
 func (r *Router) statedLoad(relay *peer) float64 {
+	usual := doorLoad
+	if relay.likeHatch() {
+		usual = hatchLoad
+	}
 	stale := min(float64(r.now-relay.loadAt)/float64(loadMemory), 1)
-	return float64(relay.load)/wire.FullLoad*(1-stale) + relay.usualLoad()*stale
+	return float64(relay.load)/wire.FullLoad*(1-stale) + usual*stale
 }
 
-func (p *peer) usualLoad() float64 {
-	if p.locator != nil && p.locator.NAT == nat.PortRestricted {
-		return hatchLoad
-	}
-	return doorLoad
-}
+// likeHatch reports a node that can only relay as a hatch, and never as a door.
+func (p *peer) likeHatch() bool { return p.locator != nil && p.locator.NAT == nat.PortRestricted }
 
 func (r *Router) reachable(p *peer) bool {
 	if p == nil || !p.ready() {
@@ -136,6 +141,7 @@ func (r *Router) sendRelay(to *peer, t wire.FrameType, m wire.Relay) bool {
 	if !sure || to.current == nil || len(m.Packet) > maxRelayedPacket {
 		return false
 	}
+	to.sentAt = r.now
 	r.emit(to, way{kind: link.Direct, addr: addr}, m.Class, to.current.Seal(m.AppendFrame(session.Begin(r.outer[:]), t)))
 	return true
 }
@@ -199,6 +205,3 @@ func (r *Router) ownLoad() uint8 {
 	}
 	return r.line.load
 }
-
-var xFresh, xBias = knob("FRESH", 0), knob("BIAS", 0)
-var doorLoad = knob("DOOR", 0.35)

@@ -32,10 +32,12 @@ const (
 )
 
 // Each opener holds an entry in the home's router until that times out. A home's hosts share this
-// many a second, and this many at once.
-const openerRate, openerBurst = 48, 1536
+// many a second, and this many at once. At the easy end an entry takes no public port, so it may have more.
+const openerRate, openerBurst, easyShare = 48, 1536, 2
 
-var xEasy, xCold = knob("EASY", 1), knob("COLD", 0)
+// Openers that make no hole have a far smaller budget. It stops a node whose router defeats them, and bounds
+// what a door that vouches falsely can have sent.
+const wasteRate, wasteBurst = 8, 2048
 
 // Sockets lets a router behind a symmetric NAT open mappings from further sockets. Its methods must not
 // call the router.
@@ -56,7 +58,7 @@ type spraying struct {
 	proved      bool   // the nonce has come back, so the peer does receive at target
 	echo        uint64 // the peer's nonce
 	opened      bool
-	rounds      int
+	sent        int // openers, until they have made a hole
 	turn        int // of the peer's doors
 }
 
@@ -71,17 +73,17 @@ func (r *Router) maySpray(p *peer, at netip.AddrPort) bool {
 		r.dialable(at) && !nat.Private(at) && at.Addr() != r.nat.Public().Addr()
 }
 
-// openers is how many may be sent now. It is below zero after a long attempt.
-func (r *Router) openers() float64 {
+// mayOpen reports whether the budgets allow for another attempt. One that has begun is finished.
+func (r *Router) mayOpen() bool {
 	h := &r.holes
 	share := 1 / float64(1+len(r.self.siblings))
+	passed := share * (r.now - h.spentAt).Seconds()
+	h.spentAt, h.wasted = r.now, max(h.wasted-wasteRate*passed, 0)
 	if r.nat.Kind() != nat.Symmetric {
-		share *= xEasy
+		share, passed = easyShare*share, easyShare*passed
 	}
-	burst := max(openerBurst*share, spraySockets)
-	h.spent = max(h.spent-openerRate*share*(r.now-h.spentAt).Seconds(), 0)
-	h.spentAt = r.now
-	return burst - h.spent
+	h.spent = max(h.spent-openerRate*passed, 0)
+	return h.spent <= max(openerBurst*share-spraySockets, 0) && h.wasted <= wasteBurst
 }
 
 func (r *Router) beginSpray(p *peer, hard bool) {
@@ -91,8 +93,13 @@ func (r *Router) beginSpray(p *peer, hard bool) {
 }
 
 func (r *Router) endSpray(p *peer) {
-	if s := p.spray; s.opened && p.hole != s.target {
+	s := p.spray
+	if s.opened && p.hole != s.target {
 		r.cfg.Sockets.Release(s.target)
+	}
+	r.holes.wasted += float64(s.sent)
+	if s.sent > 0 || s.hard && !p.hole.IsValid() {
+		p.sprayAfter = r.now + sprayRetry<<p.sprayFailures
 	}
 	p.spray = nil
 	r.holes.spraying--
@@ -103,6 +110,9 @@ func (r *Router) tendSpray(p *peer) {
 	case s == nil:
 	case r.due(p, s.until):
 		r.endSpray(p)
+		if s.hard || s.sent > 0 {
+			p.sprayFailures = min(p.sprayFailures+1, maxSprayBackoff)
+		}
 	case s.hard && r.due(p, s.next):
 		r.sendSpray(p)
 	}
@@ -136,7 +146,7 @@ func (r *Router) sendSpray(p *peer) {
 
 func (r *Router) onSpray(p *peer, a *arrival, m *wire.Spray) {
 	if p.spray == nil && m.Flags == 0 && m.Echo == 0 && r.nat.Kind() == nat.PortRestricted {
-		if !r.maySpray(p, m.From) || r.holes.spraying >= maxSpraying || r.openers() < spraySockets {
+		if !r.maySpray(p, m.From) || r.now < p.sprayAfter || r.holes.spraying >= maxSpraying || !r.mayOpen() {
 			r.sendFrames(p, r.wayBack(p, a), wire.AppendFrame(nil, wire.FrameSpray, &wire.Spray{Flags: wire.SprayRefused}))
 			return
 		}
@@ -150,7 +160,6 @@ func (r *Router) onSpray(p *peer, a *arrival, m *wire.Spray) {
 		s.target = m.From
 	}
 	if m.Flags&wire.SprayRefused != 0 || m.From != s.target || !r.maySpray(p, s.target) {
-		p.sprayAfter, p.sprayFailures = r.now+sprayRetry, max(p.sprayFailures-1, 0)
 		r.endSpray(p)
 		return
 	}
@@ -160,7 +169,7 @@ func (r *Router) onSpray(p *peer, a *arrival, m *wire.Spray) {
 	switch {
 	case s.hard && s.proved && !s.opened && s.echo != 0:
 		s.opened = true
-		r.spendOpeners(spraySockets)
+		r.spendOpeners(s, spraySockets)
 		r.cfg.Sockets.Spray(s.target, spraySockets, []byte{byte(wire.PacketOpener)})
 		r.sendSpray(p)
 	case s.hard:
@@ -172,18 +181,19 @@ func (r *Router) onSpray(p *peer, a *arrival, m *wire.Spray) {
 }
 
 func (r *Router) sprayRound(s *spraying) {
-	if s.rounds >= sprayRounds || r.now < s.next {
+	if s.sent >= sprayRounds*roundPorts || r.now < s.next {
 		return
 	}
-	s.rounds, s.next = s.rounds+1, r.now+sprayGap/2
-	r.spendOpeners(roundPorts)
+	s.next = r.now + sprayGap/2
+	r.spendOpeners(s, roundPorts)
 	for range roundPorts {
 		port := uint16(firstPort + r.random.IntN(1<<16-firstPort))
 		r.transmit(netip.AddrPortFrom(s.target.Addr(), port), pace.Control, []byte{byte(wire.PacketOpener)})
 	}
 }
 
-func (r *Router) spendOpeners(n int) {
+func (r *Router) spendOpeners(s *spraying, n int) {
+	s.sent += n
 	r.holes.spent += float64(n)
 	r.counters.Openers += uint64(n)
 }

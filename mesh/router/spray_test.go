@@ -47,6 +47,14 @@ func (w homes) transfer(from, to *meshsim.Node, packets int) (via link.Kind) {
 	return via
 }
 
+// makeHole allows for the one attempt in sixty that misses.
+func (w homes) makeHole(hard, easy *meshsim.Node) {
+	if w.transfer(hard, easy, 100) != link.Direct {
+		w.Run(20 * time.Second)
+		w.transfer(hard, easy, 100)
+	}
+}
+
 func openers(n *meshsim.Node) uint64 { return n.Router.Status().Openers }
 
 func TestOnlyBulkDataEarnsASprayedHole(t *testing.T) {
@@ -66,10 +74,28 @@ func TestOnlyBulkDataEarnsASprayedHole(t *testing.T) {
 	}
 }
 
+func TestMostAttemptsHitAndCostLittle(t *testing.T) {
+	w := newHomes(t, 6)
+	var attempts, holes, sprayed uint64
+	for _, easy := range w.behind(nat.PortRestricted)[:8] {
+		for _, hard := range w.behind(nat.Symmetric) {
+			w.transfer(hard, easy, 100)
+			attempts++
+		}
+		sprayed += openers(easy)
+	}
+	for _, hard := range w.behind(nat.Symmetric) {
+		holes += hard.Router.Status().Holes
+	}
+	if t.Logf("%d holes in %d attempts, for %d ports tried", holes, attempts, sprayed); 10*holes < 9*attempts || sprayed > 400*attempts {
+		t.Fail()
+	}
+}
+
 func TestSprayedHoleIsKeptUntilIdle(t *testing.T) {
 	w := newHomes(t, 2)
 	hard, easy := w.behind(nat.Symmetric)[0], w.behind(nat.PortRestricted)[0]
-	w.transfer(hard, easy, 100)
+	w.makeHole(hard, easy)
 	w.Run(2 * time.Minute)
 	if via, s := w.transfer(easy, hard, 0), hard.Router.Status(); via != link.Direct || s.Holes != 1 {
 		t.Errorf("after two quiet minutes: %s, with %d holes made", via, s.Holes)
@@ -83,7 +109,7 @@ func TestSprayedHoleIsKeptUntilIdle(t *testing.T) {
 func TestSprayedHoleIsMadeAgainAfterEitherEndMoves(t *testing.T) {
 	w := newHomes(t, 3)
 	hard, easy := w.behind(nat.Symmetric)[0], w.behind(nat.PortRestricted)[0]
-	w.transfer(hard, easy, 100)
+	w.makeHole(hard, easy)
 	for _, moved := range []*meshsim.Node{hard, easy} {
 		w.Renumber(moved.Home)
 		w.Run(6 * time.Second)
@@ -99,9 +125,11 @@ func TestHatchRelaysBetweenSymmetricNATs(t *testing.T) {
 	for _, door := range slices.Concat(w.behind(nat.Open), w.behind(nat.AddressRestricted)) {
 		door.Load = 0.8
 	}
-	w.transfer(hard[0], hatch, 100)
-	w.transfer(hard[1], hatch, 100)
+	w.makeHole(hard[1], hatch)
 	w.transfer(hard[1], hard[0], 0)
+	w.transfer(hard[0], hatch, 0)
+	// The two have no hatch in common, so their own transfer must find them one.
+	w.transfer(hard[0], hard[1], 100)
 	if w.transfer(hard[0], hard[1], 100); hatch.Router.Status().RelayedBytes < 100*router.MaxBulkPayload {
 		t.Errorf("it relayed %d bytes", hatch.Router.Status().RelayedBytes)
 	}
@@ -138,7 +166,26 @@ func TestSprayingIsBoundedAndReachesNoThirdParty(t *testing.T) {
 	}
 	const minutes = 3
 	pester(liar.Public(), minutes*time.Minute)
-	if n := openers(easy); n < 1000 || n > router.OpenerBurst+minutes*60*router.OpenerRate+1024 {
+	if n := openers(easy); n < 1000 || n > router.Waste(minutes*time.Minute) {
 		t.Errorf("%d openers in %d minutes", n, minutes)
+	}
+}
+
+func TestLiarsCannotMoveANodesAddress(t *testing.T) {
+	w := newHomes(t, 7)
+	easy := w.behind(nat.PortRestricted)
+	victim, liars, elsewhere := easy[0], easy[1:9], w.AddDevice(w.AddHome(nat.Open)).Public()
+	for _, liar := range liars {
+		liar.Router.Connect(w.Now(), victim.Key)
+	}
+	w.Run(time.Second)
+	before := victim.Router.Status().Locator.Public
+	for range 150 {
+		for _, liar := range liars {
+			liar.Router.SendDirect(victim.Key, wire.FrameMoved, &wire.Moved{Seen: elsewhere})
+		}
+		if w.Run(100 * time.Millisecond); victim.Router.Status().Locator.Public != before {
+			t.Fatalf("it has moved to %v", victim.Router.Status().Locator.Public)
+		}
 	}
 }
