@@ -45,6 +45,7 @@ type puller struct {
 	source wire.Source // the partition, and the epoch that this host must stay in
 	remote wire.Source // what is asked for
 	kept   bool        // from a host that need have no seat
+	asked  bool        // for by the source, so it must neither hold up a seat change nor add to sealed records
 	mode   mode
 	take   func(*store.Tx, record.Item) bool // nil takes every record
 	theirs record.Sum                        // as last reported
@@ -63,6 +64,9 @@ func (pl *puller) run(ctx context.Context) error {
 	s, source := pl.Server, pl.source
 	s.mu.Lock()
 	copying := s.duty(source.Partition).copying
+	if pl.asked {
+		copying = s.duty(source.Partition).offers
+	}
 	s.mu.Unlock()
 	select {
 	case copying <- struct{}{}:
@@ -217,6 +221,9 @@ func (pl *puller) fetch(ctx context.Context, keys []record.Key) error {
 
 // apply checks items and stores them, unless the source's epoch has ended meanwhile.
 func (pl *puller) apply(ctx context.Context, items []record.Item, bulk bool) error {
+	if pl.kept { // another copy's notes count its own generations
+		items = slices.DeleteFunc(items, func(item record.Item) bool { return item.Key.Bucket == record.Releases })
+	}
 	if len(items) == 0 {
 		return nil
 	}
@@ -245,13 +252,13 @@ func (pl *puller) apply(ctx context.Context, items []record.Item, bulk bool) err
 		}
 	}
 	return pl.store.Update(pl.source.Partition, func(tx *store.Tx) error {
-		if tx.State().Config.Epoch != pl.source.Epoch {
+		if tx.State().Config.Epoch != pl.source.Epoch || pl.asked && tx.State().Sealed() {
 			return errSuperseded
 		}
 		for _, item := range items {
-			switch note := item.Key.Bucket == record.Releases; {
-			case pl.kept && note, pl.take != nil && !pl.take(tx, item):
-			case pl.mode == mirror && !note:
+			switch {
+			case pl.take != nil && !pl.take(tx, item):
+			case pl.mode == mirror && item.Key.Bucket != record.Releases:
 				tx.Replace(item)
 			default:
 				tx.Merge(item)

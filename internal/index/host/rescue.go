@@ -103,7 +103,7 @@ func (s *Server) gatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 		if len(h.Said[key]) == 0 {
 			continue
 		}
-		err := s.salvage(ctx, key, next.Partition, h.Said[key].Epoch(), func(tx *store.Tx, item record.Item, setAside bool) bool {
+		err := s.salvager(key, next.Partition).salvage(ctx, h.Said[key].Epoch(), func(tx *store.Tx, item record.Item, setAside bool) bool {
 			if seated(key) && !setAside || intact(item) || tx.Get(item.Key).Version.IsZero() {
 				return true
 			}

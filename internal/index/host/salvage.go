@@ -63,7 +63,9 @@ func (s *Server) handleSalvage() {
 		}
 		ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 		defer cancel()
-		return none, s.salvage(ctx, from, p, news.Epoch, welcome)
+		pl := s.salvager(from, p)
+		pl.asked = true
+		return none, pl.salvage(ctx, news.Epoch, welcome)
 	})
 	wire.Needed.Handle(s.Endpoint, s.needed)
 }
@@ -72,8 +74,13 @@ func (s *Server) handleSalvage() {
 // its blocks, unless it hides nothing in a partition that is salvaging.
 func welcome(tx *store.Tx, item record.Item, _ bool) bool {
 	signed, err := record.Decode(item.Body)
-	config, held := tx.State().Config, tx.Get(item.Key).Version
-	if err != nil || item.Version.Counter <= held.Counter || !config.Intact(signed.Generation) && (!config.Salvaging() || !held.IsZero()) {
+	config, held := tx.State().Config, tx.Get(item.Key)
+	if err != nil || item.Version.Counter <= held.Version.Counter || item.Version.Counter > held.Version.Counter+record.MaxJump ||
+		!config.Intact(signed.Generation) && (!config.Salvaging() || !held.Version.IsZero()) {
+		return false
+	}
+	// A write after a rescue counts on from the survivors' version, so only its generation shows that it is later.
+	if later, err := record.Decode(held.Body); err == nil && later.Generation > signed.Generation+1 {
 		return false
 	}
 	if signed.Permit == nil {
@@ -83,11 +90,13 @@ func welcome(tx *store.Tx, item record.Item, _ bool) bool {
 	return err == nil && slices.Contains(policy.Record.Grants, record.Grant{Member: signed.Writer, Write: true})
 }
 
+func (s *Server) salvager(from identity.Key, p uint16) *puller {
+	return s.puller(from, wire.Source{Partition: p, Epoch: s.store.Status(p).Config.Epoch}, merge, pace.Copy)
+}
+
 // salvage merges what another host has of a partition, with or without a seat. take picks the records.
-func (s *Server) salvage(ctx context.Context, from identity.Key, p uint16, theirEpoch uint64,
-	take func(tx *store.Tx, item record.Item, setAside bool) bool,
-) error {
-	pl := s.puller(from, wire.Source{Partition: p, Epoch: s.store.Status(p).Config.Epoch}, merge, pace.Copy)
+func (pl *puller) salvage(ctx context.Context, theirEpoch uint64, take func(tx *store.Tx, item record.Item, setAside bool) bool) error {
+	p := pl.source.Partition
 	for _, shelf := range []uint16{p, aside(p)} {
 		pl.kept, pl.remote = true, wire.Source{Partition: shelf}
 		pl.take = func(tx *store.Tx, item record.Item) bool { return take(tx, item, shelf != p) }

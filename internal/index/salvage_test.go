@@ -1,0 +1,138 @@
+package index_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+func (s scene) rescue() {
+	s.t.Helper()
+	plan, _ := s.plan(0)
+	s.signers(plan)
+	if err := plan.Apply(s.t.Context(), s.gw.Endpoint, s.Roster); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// offerFrom has a host offer the seats these items, page after page if it is endless.
+func (s scene) offerFrom(h *indextest.Host, endless bool, items ...record.Item) {
+	seats, news := s.Seats(), wire.News{Partition: s.Bucket.Partition(), Epoch: s.Latest().Epoch}
+	h.Kill()
+	endpoint := s.Net.Add(h.Key, nil)
+	wire.Check.Handle(endpoint, func(context.Context, identity.Key, wire.Claims) (wire.Claims, error) { return wire.Claims{}, nil })
+	wire.SurveyKept.Handle(endpoint, func(_ context.Context, _ identity.Key, q wire.SurveyRequest) (wire.SurveyReply, error) {
+		page := wire.SurveyReply{Sum: record.Sum{Count: 1}, Buckets: []record.RangeSum{{Range: record.Range{Bucket: s.Bucket.ID()}, Sum: record.Sum{Count: 1}}}}
+		if len(q.Ranges) > 0 {
+			page.Findings = []wire.Finding{{Items: items}}
+		} else if endless {
+			page.Next = &q.From
+		}
+		return page, nil
+	})
+	for _, to := range seats {
+		go wire.Offer.Call(s.t.Context(), endpoint, rpc.Call{To: to.Key}, news)
+	}
+	time.Sleep(5 * time.Second)
+}
+
+func TestReturningSeatsUndoNoLaterWrite(t *testing.T) {
+	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		gone := s.Seats()[:3]
+		s.only(gone...)
+		s.put("a", "2")
+		s.put("a", "3")
+		s.put("b", "1")
+		for _, h := range gone {
+			h.Sleep()
+		}
+		s.drop(nil)
+		s.rescue()
+		s.gw = s.Gateway("owner")
+		s.put("a", "after the rescue")
+		for _, h := range gone {
+			h.Wake()
+		}
+		for range 2 { // as standbys, and back in their seats
+			time.Sleep(10 * time.Minute)
+			s.expect(s.Gateway("owner"), "b", "1")
+			s.expect(s.Gateway("owner"), "a", "after the rescue")
+		}
+		if !slices.Contains(s.Seats(), gone[0]) {
+			s.t.Fatal("the sleeper has not got its seat back")
+		}
+	})
+}
+
+func TestAnOfferCannotUseUpANamesCounters(t *testing.T) {
+	play(t, indextest.Options{Homes: 8}, func(s scene) {
+		s.put("a", "1")
+		r := index.Record{Entry: index.Entry{Name: name("a"), Version: index.Version{Counter: 1 << 62}, Summary: []byte("for good")}}
+		item, _ := record.Sign(s.gw.Member, s.Bucket, r, 1, nil)
+		s.offerFrom(s.ranked()[6], false, item)
+		s.put("a", "2")
+		s.expect(s.gw, "a", "2")
+	})
+}
+
+func TestASlowOfferHoldsUpNoSeatChange(t *testing.T) {
+	play(t, indextest.Options{Homes: 8, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		seats := s.Seats()
+		s.offerFrom(s.ranked()[6], true)
+		s.only(seats[2:]...)
+		s.put("a", "2")
+		s.drop(nil)
+		seats[4].Sleep()
+		s.replaced(10*time.Second, seats[4])
+		s.put("a", "3")
+	})
+}
+
+// A host that takes a rescue may be generations behind the survivor that it copies from.
+func TestNotesOfALaterGenerationSpoilNoSalvage(t *testing.T) {
+	play(t, indextest.Options{Homes: 8}, func(s scene) {
+		s.Roster.SetQuota(1)
+		r, _ := s.next(s.gw, "a", "offered")
+		item, _ := record.Sign(s.gw.Member, s.Bucket, r, 1, nil)
+		items := []record.Item{item}
+		for i := range 3000 {
+			items = append(items, record.Item{Key: record.Key{Name: index.Name{byte(i), byte(i >> 8)}}, Version: index.Version{Counter: 3}})
+		}
+		s.offerFrom(s.ranked()[6], false, items...)
+		s.expect(s.gw, "a", "offered")
+	})
+}
+
+func TestSeatsStillChangeWhenNoHostHasRoom(t *testing.T) {
+	play(t, indextest.Options{Homes: 6, Generation: generation}, func(s scene) {
+		s.put("a", "1", upload.ID)
+		s.put("b", "1")
+		for _, h := range s.Hosts {
+			h.Server.SetCrowded(true)
+		}
+		time.Sleep(time.Minute)
+		s.put("a", "")
+		s.age(3)
+		s.garbage(true)
+		for _, h := range s.Hosts {
+			h.Kill()
+		}
+		for _, h := range s.Hosts {
+			h.Start()
+			h.Server.SetCrowded(true)
+		}
+		s.expect(s.gw, "b", "1")
+	})
+}
