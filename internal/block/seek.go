@@ -34,6 +34,8 @@ const (
 	// firstHelpPatience is how long it waits while no gateway at all is known to share the object. Readers
 	// of parts of blocks never do.
 	firstHelpPatience = 10 * time.Second
+	// smallHelpPatience is how long a small read of a hot block waits for them, if it would otherwise be shed.
+	smallHelpPatience = 3 * time.Second
 	// tinyRead is a read that costs a host too little to spend a round trip on sparing it.
 	tinyRead = 3 * ChunkSize
 	// A search asks firstWave hosts at once, then twice as many, up to maxWave.
@@ -278,9 +280,12 @@ func (f *fetch) awaiting(now time.Time) bool {
 
 // expectsHelp reports whether the block is hot, so that other gateways will soon be able to serve it.
 func (f *fetch) expectsHelp(now time.Time) bool {
-	if waited := now.Sub(f.start); !f.hot || !f.striped() && !f.read.Patient || waited >= helpPatience {
+	switch waited := now.Sub(f.start); {
+	case !f.hot || waited >= helpPatience:
 		return false
-	} else if waited < firstHelpPatience {
+	case !f.striped() && !f.read.Patient:
+		return waited < smallHelpPatience && f.sheddable(now) && f.longestWait() <= hotSpotQueue
+	case waited < firstHelpPatience:
 		return true
 	}
 	return slices.ContainsFunc(f.candidates, func(c *candidate) bool { return c.role == sharer })

@@ -96,7 +96,7 @@ func (f *fetch) turnsAway(c *candidate, now time.Time) bool {
 		return false
 	}
 	wait, _ := client.lanes.load(c.key, 0)
-	wait += c.queue
+	wait += c.queueAt(now)
 	if isDetour(path) && f.read.Length > tinyRead {
 		if client.detours.full(now) {
 			return true

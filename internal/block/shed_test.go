@@ -40,7 +40,7 @@ func (c *cooperative) wantRefusal(g *gateway, b stored) {
 
 func TestOverloadShedsOnlyNewAnswers(t *testing.T) {
 	withCooperative(t, 3, func(c *cooperative) {
-		b := c.put(c.gateway(0), 100_000)
+		pressed, b := c.put(c.gateway(0), 100_000), c.put(c.gateway(0), 100_000)
 		c.setQueues(3 * time.Second)
 		for _, g := range []*gateway{c.cold(), c.gateway(0)} {
 			c.get(g, b) // a long queue alone is no reason to refuse
@@ -49,7 +49,7 @@ func TestOverloadShedsOnlyNewAnswers(t *testing.T) {
 				wg.Go(func() { c.get(g, b) }) // nor is one gateway's own eagerness
 			}
 			wg.Wait()
-			c.swamp(b, 3*time.Second)
+			c.swamp(pressed, 3*time.Second)
 			c.wantRefusal(g, b)
 			read := b.whole()
 			read.Patient = true
@@ -73,6 +73,25 @@ func TestOverloadKeepsQueuesShortAndEnds(t *testing.T) {
 		c.setQueues(shortQueue * 3 / 2)
 		c.get(c.cold(), small)
 		c.get(c.cold(), large)
+	})
+}
+
+func TestASmallReadInACrowdWaitsForHelp(t *testing.T) {
+	withCooperative(t, 3, func(c *cooperative) {
+		b := c.put(c.gateway(0), 100_000)
+		c.setQueues(3 * time.Second)
+		var crowd []*gateway
+		for range allowanceBurst {
+			crowd = append(crowd, c.gateway(1e6))
+		}
+		before := c.hostBytes()
+		var wg sync.WaitGroup
+		for _, g := range crowd {
+			wg.Go(func() { c.get(g, b) })
+		}
+		if wg.Wait(); c.hostBytes()-before > len(crowd)*len(b.data)/2 {
+			c.Fatalf("hosts sent %d bytes", c.hostBytes()-before)
+		}
 	})
 }
 
