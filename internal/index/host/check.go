@@ -249,11 +249,13 @@ func (s *Server) catchUp(from identity.Key, st store.Status) {
 			defer s.mu.Unlock()
 			delete(d.sources, from)
 		}()
-		select {
-		case s.bulk <- struct{}{}:
-			defer func() { <-s.bulk }()
-		case <-ctx.Done():
-			return
+		for _, slot := range []chan struct{}{d.catching, s.bulk} {
+			select {
+			case slot <- struct{}{}:
+				defer func() { <-slot }()
+			case <-ctx.Done():
+				return
+			}
 		}
 		ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 		defer cancel()

@@ -72,6 +72,7 @@ type duty struct {
 	awaited  time.Time             // when a request last found it unready
 	checked  time.Time             // when another seat last compared notes
 	announce bool                  // the next check is due whoever leads
+	catching chan struct{}         // held by the one catch-up that may take a bulk slot
 	copying  chan struct{}         // held by the one pull that may run
 	offers   chan struct{}         // the same for offers, which any ranked host can make last
 	sources  map[identity.Key]bool // of the catch-ups that are running or waiting
@@ -81,7 +82,7 @@ type duty struct {
 func (s *Server) duty(p uint16) *duty {
 	d := s.duties[p]
 	if d == nil {
-		d = &duty{began: time.Now(), copying: make(chan struct{}, 1), offers: make(chan struct{}, 1), sources: map[identity.Key]bool{}}
+		d = &duty{began: time.Now(), catching: make(chan struct{}, 1), copying: make(chan struct{}, 1), offers: make(chan struct{}, 1), sources: map[identity.Key]bool{}}
 		s.duties[p] = d
 	}
 	if epoch := s.store.Status(p).Config.Epoch; epoch != d.epoch {
