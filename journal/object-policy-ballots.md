@@ -25,8 +25,13 @@ three. Reads and writes of objects are untouched.
   retry. Policies now name their latest edits.
 - **A bucket's deletion, when taken back, restored the grants that it had seen.** A revocation in between found nothing to do and succeeded.
 
-## Left
+## A policy that could not be changed
 
-Every key is wrapped to every grantee, at 40 bytes a pair, so a bucket with 1,000 grants can no longer be changed after about 50
-revocations (from the format; not run). The command fails and says that the record is too large. A hash chain of keys would end that,
-and needs a new policy format.
+Every key was wrapped to every grantee, at 40 bytes a pair, so a bucket with 1,000 grants could no longer be changed after about 50
+revocations (a test showed it at 60). Revoking was then impossible. Such a policy now holds the keys once, sealed under a fresh key
+that is wrapped to each grantee, and grants stop at 30,000 keys so that each can still be revoked.
+
+- A hash chain of keys would leave out the keys that exist, which are not chained.
+- Sealing the old keys under the current one would show a revoked member a key that a rival policy may yet promote.
+- Giving old programs only the newest keys would make other guests' older objects look deleted to them. They are denied instead.
+- A new policy format would lock the owner's old devices out.

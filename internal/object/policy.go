@@ -11,7 +11,11 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-const policyFormat = 1
+const (
+	policyFormat = 1
+	// Besides the wrapped keys, a policy's record takes at most grantSize for each grant and policySize in all.
+	grantSize, policySize = 170, 1 << 10
+)
 
 // policy says whether a bucket exists, who else may use it and which key seals new records. Every
 // index reply names the newest policy, so a gateway never acts on an outdated one.
@@ -32,6 +36,7 @@ type policyDetail struct {
 	Wrapped map[identity.Key][]byte `cbor:"3,keyasint,omitempty"`
 	Due     *seal.KeyID             `cbor:"4,keyasint,omitempty"`
 	Edits   []uint64                `cbor:"5,keyasint,omitempty"`
+	Ring    *seal.Ring              `cbor:"6,keyasint,omitempty"` // in place of Wrapped, where that would not fit
 }
 
 func (p *policy) keyID() seal.KeyID {
@@ -131,21 +136,37 @@ func (b *bucket) decodePolicy(record index.Record) (*policy, error) {
 	var err error
 	if wrapped, ok := d.Wrapped[b.g.member.Key()]; ok && p.keys == nil {
 		p.keys, err = b.g.member.Unwrap(b.id.ID(), wrapped)
+	} else if d.Ring != nil && p.keys == nil {
+		p.keys, err = b.g.member.OpenRing(b.id.ID(), d.Ring)
 	}
 	return p, err
 }
 
 func (b *bucket) encodePolicy(p *policy) (index.Record, error) {
 	d := policyDetail{Format: policyFormat, KeyIDs: p.keyIDs, Due: p.due, Edits: p.edits, Wrapped: map[identity.Key][]byte{}}
-	for _, grant := range p.grants {
-		wrapped, err := b.ownKeys.Wrap(grant.Member, b.id.ID(), append([]seal.KeyID{{}}, p.keyIDs...))
-		if err != nil {
-			return index.Record{}, err
-		}
-		d.Wrapped[grant.Member] = wrapped
+	if err := b.shareKeys(&d, p.grants); err != nil {
+		return index.Record{}, err
 	}
 	entry := index.Entry{Name: index.PolicyName, Version: p.version, Deleted: !p.exists}
 	return index.Record{Entry: entry, Detail: codec.Marshal(d), Grants: p.grants}, nil
+}
+
+// shareKeys gives the grantees every key. It makes a ring only if it must, as the first release reads none.
+func (b *bucket) shareKeys(d *policyDetail, grants []index.Grant) (err error) {
+	ids, members := append([]seal.KeyID{{}}, d.KeyIDs...), make([]identity.Key, len(grants))
+	for i, grant := range grants {
+		members[i] = grant.Member
+	}
+	if len(members)*(len(ids)*seal.WrappedKeySize+grantSize)+len(codec.Marshal(ids))+policySize > index.MaxRecord {
+		d.Ring, err = b.ownKeys.NewRing(members, b.id.ID(), ids)
+		return err
+	}
+	for _, member := range members {
+		if d.Wrapped[member], err = b.ownKeys.Wrap(member, b.id.ID(), ids); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // mayWrite spares a member who may only read the upload that the seats would then refuse.

@@ -14,6 +14,8 @@ const (
 	maxBucketName = 63
 	// MaxGrants keeps a policy, which holds wrapped keys for each grant, within one record.
 	MaxGrants = 1000
+	// maxKeys bounds a policy's keys and grants together, so that it has room for the key that each revocation draws.
+	maxKeys = 30_000
 )
 
 // sharedName matches the names of other members' buckets. Such a name ends in part of the bucket's id
@@ -45,6 +47,9 @@ func (g *Gateway) Share(ctx context.Context, name string, with identity.Key, wri
 		}
 		if p.grants = append(without(p.grants, with), grant); len(p.grants) > MaxGrants {
 			return false, fmt.Errorf("a bucket can be shared with at most %d members", MaxGrants)
+		}
+		if len(p.grants)+len(p.keyIDs) > maxKeys {
+			return false, fmt.Errorf("a bucket can be shared %d times in all: copy its objects to a bucket with a new name", maxKeys)
 		}
 		return true, nil
 	})

@@ -1,0 +1,97 @@
+package object_test
+
+import (
+	"fmt"
+	"testing"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/object/objecttest"
+	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+type storedPolicy struct {
+	Format  int                     `cbor:"1,keyasint"`
+	KeyIDs  []seal.KeyID            `cbor:"2,keyasint,omitempty"`
+	Wrapped map[identity.Key][]byte `cbor:"3,keyasint,omitempty"`
+}
+
+// addHistory gives a policy further grants and keys, without the time that making them would take.
+func addHistory(t *testing.T, hosts *objecttest.Hosts, id index.Bucket, grants, keys int) {
+	hosts.Tamper(func(records map[index.Bucket]map[index.Name]index.Record, _ map[block.ID][]byte) {
+		r, d := records[id][index.PolicyName], storedPolicy{}
+		want(t, codec.Unmarshal(r.Detail, &d), nil)
+		for range grants {
+			r.Grants = append(r.Grants, index.Grant{Member: identity.Generate().Key()})
+		}
+		for range keys {
+			d.KeyIDs = append(d.KeyIDs, seal.NewKeyID())
+		}
+		r.Detail = codec.Marshal(d)
+		records[id][index.PolicyName] = r
+	})
+}
+
+func TestARevocationIsPossibleAfterAnyHistory(t *testing.T) {
+	for _, c := range []struct {
+		grants, keys int
+		asReleased   bool // each grantee is still given each key, which is all that the first release reads
+		mayShare     bool
+	}{{997, 45, true, true}, {997, 46, false, true}, {997, 60, false, true}, {0, 29_000, false, true}, {997, 31_000, false, false}} {
+		t.Run(fmt.Sprint(c.grants, " grants, ", c.keys, " keys"), func(t *testing.T) {
+			t.Parallel()
+			hosts, member, stays, goes := objecttest.NewHosts(), identity.Generate(), identity.Generate(), identity.Generate()
+			owner, ctx := hosts.Gateway(member), t.Context()
+			want(t, owner.CreateBucket(ctx, bucket), nil)
+			offer, err := owner.Share(ctx, bucket, stays.Key(), true)
+			want(t, err, nil)
+			want(t, put(t, owner, bucket, "first", nil), nil)
+			for range 2 {
+				_, err = owner.Share(ctx, bucket, goes.Key(), true)
+				want(t, err, nil)
+				want(t, owner.Unshare(ctx, bucket, goes.Key()), nil)
+			}
+			want(t, put(t, owner, bucket, "early", nil), nil)
+			_, err = owner.Share(ctx, bucket, goes.Key(), true)
+			want(t, err, nil)
+			addHistory(t, hosts, offer.Bucket, c.grants, c.keys)
+
+			var last storedPolicy
+			owner = hosts.Gateway(member)
+			owner.Index = hooked{owner.Index, func(r *index.Record, _ bool) error {
+				if r == nil || r.Entry.Name != index.PolicyName {
+					return nil
+				}
+				last = storedPolicy{}
+				_, err := record.Sign(member, offer.Bucket, *r, 1, nil)
+				want(t, codec.Unmarshal(r.Detail, &last), nil)
+				return err
+			}}
+			want(t, owner.Unshare(ctx, bucket, goes.Key()), nil)
+			want(t, put(t, owner, bucket, "late", nil), nil)
+
+			guest := hosts.Gateway(stays)
+			name, err := guest.Accept(ctx, offer)
+			want(t, err, nil)
+			want(t, put(t, guest, name, "the guest's", nil), nil)
+			for _, key := range []string{"first", "early", "late", "the guest's"} {
+				if _, err := get(t, guest, name, key); err != nil {
+					t.Errorf("%s: %v", key, err)
+				}
+			}
+			keys, err := seal.NewMember(stays).Unwrap(offer.Bucket.ID(), last.Wrapped[stays.Key()])
+			if err == nil {
+				_, err = keys.Seal(last.KeyIDs[0], nil, nil)
+			}
+			if c.asReleased && err != nil {
+				t.Error("a grantee that has not upgraded is locked out:", err)
+			}
+			if _, err := owner.Share(ctx, bucket, goes.Key(), false); (err == nil) != c.mayShare {
+				t.Errorf("a further grant: %v", err)
+			}
+		})
+	}
+}
