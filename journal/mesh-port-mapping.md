@@ -60,4 +60,4 @@ Other work on relays has since raised the first row to 69%. Two faults were foun
 - A laptop with privacy addresses has several, and named whichever came first. A firewall lets answers in only to the one that a packet left from.
   That one is now second in the locator, which holds three.
 - The line's limit is measured mostly over IPv4, and IPv6's header is 20 bytes longer. Packets to IPv6 addresses are now split that much sooner.
-  This does nothing where the probe finds no limit, as on a line of 1,480 bytes.
+  This does nothing where the probe finds no limit, as on a line of 1,480 bytes. A run on such lines lost no packet to its size all the same.
