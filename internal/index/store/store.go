@@ -181,6 +181,12 @@ func openFile(config Config, path string) (*Store, error) {
 
 func (s *Store) load(tx *bolt.Tx) error {
 	s.durable = tx.ID()
+	// bbolt maps only what is there, so touch would give up memory that is not the file's.
+	if info, err := os.Stat(s.db.Path()); err != nil {
+		return err
+	} else if info.Size() < tx.Size() {
+		return fmt.Errorf("%w: it has %d of its %d bytes", errDamaged, info.Size(), tx.Size())
+	}
 	err := tx.ForEach(func(name []byte, _ *bolt.Bucket) error {
 		if !slices.ContainsFunc(tables, func(t []byte) bool { return string(t) == string(name) }) {
 			return fmt.Errorf("table %q was written by a newer version of keyroute", name)

@@ -25,3 +25,35 @@ func TestATornNewFileIsSetAside(t *testing.T) {
 		}
 	}
 }
+
+// Such a file may open, if its tables' first pages are left. Its size as stored then reaches past its mapping.
+func TestAFileThatLostItsEndIsSetAside(t *testing.T) {
+	config := Config{Dir: t.TempDir()}
+	s := open(t, config)
+	for n := range byte(40) {
+		s.Update(1, func(tx *Tx) error {
+			tx.SetState(generation(1))
+			return tx.tx.Bucket(recordsTable).Put([]byte{n}, make([]byte, 256<<10))
+		})
+	}
+	s.Update(1, func(tx *Tx) error {
+		tx.SetState(generation(1))
+		for n := range byte(30) {
+			tx.tx.Bucket(recordsTable).Delete([]byte{n})
+		}
+		return nil
+	})
+	for range 3 {
+		s.Update(1, func(tx *Tx) error { tx.SetState(generation(1)); return nil })
+	}
+	s.Close()
+	path := filepath.Join(config.Dir, FileName)
+	if err := os.Truncate(path, 8<<20); err != nil {
+		t.Fatal(err)
+	}
+	s = open(t, config)
+	defer s.Close()
+	if _, err := os.Stat(path + damagedSuffix); err != nil || s.Status(1).Known() {
+		t.Fatal(err)
+	}
+}
