@@ -14,8 +14,8 @@ const (
 	aheadLife = 30 * time.Second
 )
 
-// ahead holds blocks that are being fetched, or have been, before anyone asked. They are apart from the
-// cache, which keeps what many want.
+// ahead holds blocks that are being fetched, or have been, before anyone asked. They borrow their room from the
+// cache, until they have been read to the end.
 type ahead struct {
 	mu     sync.Mutex
 	blocks []*expected // oldest first
@@ -23,7 +23,7 @@ type ahead struct {
 
 type expected struct {
 	id     ID
-	cancel context.CancelFunc
+	cancel func() // ends the fetch and gives the room back
 	done   chan struct{}
 	data   []byte // set before done closes; nil if the fetch failed
 }
@@ -40,15 +40,15 @@ func (c *Client) Prefetch(read Read) {
 		a.blocks[0].cancel()
 		a.blocks = slices.Delete(a.blocks, 0, 1)
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), aheadLife)
+	if !c.cache.lend(read.BlockSize) {
+		return
+	}
+	ctx, stop := context.WithTimeout(context.Background(), aheadLife)
+	cancel := sync.OnceFunc(func() { stop(); c.cache.giveBack(read.BlockSize) })
 	e := &expected{id: read.Block, cancel: cancel, done: make(chan struct{})}
 	a.blocks = append(a.blocks, e)
 	c.count("prefetch")
-	context.AfterFunc(ctx, func() {
-		a.mu.Lock()
-		defer a.mu.Unlock()
-		a.blocks = slices.DeleteFunc(a.blocks, func(other *expected) bool { return other == e })
-	})
+	context.AfterFunc(ctx, func() { a.forget(e) })
 	go func() {
 		defer close(e.done)
 		if e.data, _ = c.read(ctx, read); e.data == nil { // a request for it will try again, and report why
@@ -57,10 +57,17 @@ func (c *Client) Prefetch(read Read) {
 	}()
 }
 
-// await returns a whole block that was fetched ahead, once it has come, or else nil.
-func (a *ahead) await(ctx context.Context, id ID) []byte {
+func (a *ahead) forget(e *expected) {
 	a.mu.Lock()
-	i := slices.IndexFunc(a.blocks, func(e *expected) bool { return e.id == id })
+	defer a.mu.Unlock()
+	e.cancel()
+	a.blocks = slices.DeleteFunc(a.blocks, func(other *expected) bool { return other == e })
+}
+
+// await returns a whole block that was fetched ahead, once it has come, or else nil.
+func (a *ahead) await(ctx context.Context, read Read) []byte {
+	a.mu.Lock()
+	i := slices.IndexFunc(a.blocks, func(e *expected) bool { return e.id == read.Block })
 	if i < 0 {
 		a.mu.Unlock()
 		return nil
@@ -69,6 +76,9 @@ func (a *ahead) await(ctx context.Context, id ID) []byte {
 	a.mu.Unlock()
 	select {
 	case <-e.done:
+		if read.Offset+read.Length == read.BlockSize {
+			a.forget(e)
+		}
 		return e.data
 	case <-ctx.Done():
 		return nil

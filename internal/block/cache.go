@@ -36,6 +36,7 @@ type cache struct {
 
 	mu      sync.Mutex
 	bytes   int64
+	lent    int64 // the part of bytes that blocks fetched ahead take
 	entries map[ID]*list.Element
 	order   list.List // of *entry, least recently used first
 }
@@ -102,11 +103,11 @@ func (c *cache) victims(size int) (victims []*list.Element, highest float64) {
 // wants reports whether a block is worth an upload, and more than any that it would push out.
 func (c *cache) wants(ref Ref, size int) bool {
 	value := c.value(ref)
-	if value < minValue || cacheCost(size) > c.limit {
-		return false
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if value < minValue || c.lent+cacheCost(size) > c.limit {
+		return false
+	}
 	_, highest := c.victims(size)
 	return value > highest
 }
@@ -114,21 +115,45 @@ func (c *cache) wants(ref Ref, size int) bool {
 // add keeps data, for at least keepFor unless newer blocks have the same claim. It reports whether
 // data fits.
 func (c *cache) add(ref Ref, data []byte, keepFor time.Duration) bool {
-	if cacheCost(len(data)) > c.limit {
-		return false
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.unlink(c.entries[ref.ID])
-	for c.bytes+cacheCost(len(data)) > c.limit {
-		victims, _ := c.victims(len(data))
+	if c.unlink(c.entries[ref.ID]); !c.take(len(data)) {
+		return false
+	}
+	c.entries[ref.ID] = c.order.PushBack(&entry{ref: ref, data: data, keepUntil: time.Now().Add(keepFor)})
+	return true
+}
+
+// take makes room for a block and counts it, unless it cannot fit. It needs c.mu.
+func (c *cache) take(size int) bool {
+	if c.lent+cacheCost(size) > c.limit {
+		return false
+	}
+	for c.bytes+cacheCost(size) > c.limit {
+		victims, _ := c.victims(size)
 		for _, victim := range victims {
 			c.unlink(victim)
 		}
 	}
-	c.entries[ref.ID] = c.order.PushBack(&entry{ref: ref, data: data, keepUntil: time.Now().Add(keepFor)})
-	c.bytes += cacheCost(len(data))
+	c.bytes += cacheCost(size)
 	return true
+}
+
+// lend sets room aside for a block that is held elsewhere, until giveBack. It reports whether there was any.
+func (c *cache) lend(size int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	fits := c.take(size)
+	if fits {
+		c.lent += cacheCost(size)
+	}
+	return fits
+}
+
+func (c *cache) giveBack(size int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.bytes, c.lent = c.bytes-cacheCost(size), c.lent-cacheCost(size)
 }
 
 func (c *cache) unlink(element *list.Element) {

@@ -146,7 +146,7 @@ func (c *Client) Read(ctx context.Context, read Read) ([]byte, error) {
 	if err := read.check(); err != nil || read.Length == 0 {
 		return nil, err
 	}
-	if data := read.from(c.ahead.await(ctx, read.Block)); data != nil {
+	if data := read.from(c.ahead.await(ctx, read)); data != nil {
 		c.count("from_prefetch")
 		return data, nil
 	}
