@@ -44,10 +44,14 @@ func (s *Stats) Add(o Stats) {
 	}
 }
 
-// Run simulates one seed. Call it inside a synctest bubble. log may be nil.
-func Run(t *testing.T, seed uint64, log *slog.Logger) Stats {
+// Run simulates one seed. Call it inside a synctest bubble. log may be nil. With liars, three founders
+// forge chains and rescues all through the faults.
+func Run(t *testing.T, seed uint64, liars bool, log *slog.Logger) Stats {
 	random := rand.New(rand.NewPCG(seed, 0))
 	shape := pick(random, [][2]int{{3, 1}, {3, 2}, {4, 1}, {5, 1}, {6, 1}, {7, 1}, {9, 1}})
+	if liars {
+		shape = [2]int{3, 1}
+	}
 	network := newNetwork(seed)
 	c := indextest.New(t, indextest.Options{
 		Seed: seed, Homes: shape[0], Laptops: shape[1], Hints: random.IntN(4) > 0, Log: log, Wrap: network.wrap,
@@ -56,15 +60,24 @@ func Run(t *testing.T, seed uint64, log *slog.Logger) Stats {
 	})
 	c.Net.SetDelayFunc(network.delay)
 	load := newLoad(t, c)
+	var plot *plot
+	if liars {
+		plot = hatch(t, load.client(random))
+	}
 	var clients []*client
 	for i := range gateways {
 		clients = append(clients, load.client(rand.New(rand.NewPCG(seed, uint64(i)+1))))
 	}
-	weather := &weather{Cooperative: c, random: random, network: network, log: log, counts: map[string]int{}}
+	weather := &weather{Cooperative: c, random: random, network: network, plot: plot, log: log, counts: map[string]int{}}
 	var stats Stats
 	for range storms {
 		weather.gateways = nil
 		var running sync.WaitGroup
+		for _, cl := range clients {
+			if liars { // a gateway that has heard nothing yet, and can reach only the liars, may believe them
+				_, _ = cl.get(t.Context(), 0)
+			}
+		}
 		end := time.Now().Add(stormLength)
 		for _, cl := range clients {
 			weather.gateways = append(weather.gateways, cl.gateway.Key)

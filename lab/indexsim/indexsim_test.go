@@ -16,7 +16,11 @@ var (
 	trace = flag.Bool("trace", false, "log every fault and seat change, even of a seed that passes")
 )
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, false) }
+
+func TestLiars(t *testing.T) { runSeeds(t, true) }
+
+func runSeeds(t *testing.T, liars bool) {
 	var mu sync.Mutex
 	var total Stats
 	t.Cleanup(func() {
@@ -36,7 +40,7 @@ func TestSeeds(t *testing.T) {
 				}
 			}()
 			synctest.Test(t, func(t *testing.T) {
-				stats := Run(t, seed, log)
+				stats := Run(t, seed, liars, log)
 				mu.Lock()
 				defer mu.Unlock()
 				total.Add(stats)

@@ -17,6 +17,7 @@ type weather struct {
 	*indextest.Cooperative
 	random   *rand.Rand
 	network  *network
+	plot     *plot // nil if nobody lies
 	log      *slog.Logger
 	gateways []identity.Key
 	counts   map[string]int
@@ -51,6 +52,9 @@ func (w *weather) storm(end time.Time) {
 		if time.Now().After(next) {
 			w.strike(w.host())
 			next = time.Now().Add(upTo(w.random, gap))
+		}
+		if w.plot != nil && w.random.IntN(20) == 0 {
+			w.plot.lie(w)
 		}
 		if w.random.IntN(30) == 0 {
 			synctest.Wait()

@@ -51,11 +51,13 @@ func (s *Server) learn(p uint16, chain seat.Chain) error {
 		if s.evident(known.State, trust, chain) {
 			return s.adopt(p, chain)
 		}
-		rescuing := chain[len(chain)-1].Recovery() && chain.Head(trust.Founding).Has(s.self.Key)
+		rescuing := chain[len(chain)-1].Recovery()
 		own := false
 		_, err, _ := s.hearings.Do(fmt.Sprint(p, rescuing), func() (any, error) {
 			if own = true; rescuing {
-				return nil, s.takeRescue(s.tasks.ctx, p, chain)
+				if err := s.takeRescue(s.tasks.ctx, p, chain); err == nil || chain.Head(trust.Founding).Has(s.self.Key) {
+					return nil, err
+				}
 			}
 			return nil, s.inquire(s.tasks.ctx, p, chain)
 		})
@@ -93,21 +95,24 @@ func (s *Server) evident(known seat.State, trust seat.Trust, chain seat.Chain) b
 func (s *Server) inquire(ctx context.Context, p uint16, claim seat.Chain) error {
 	known, court := s.store.Status(p), s.court()
 	h := court.Open(p, claim)
-	if h.Said[s.self.Key] = known.Chain; known.Config.Has(s.self.Key) {
+	if len(known.Chain) > 0 {
+		h.Said[s.self.Key] = known.Chain
+	}
+	if known.Config.Has(s.self.Key) {
 		h.Claims = append(h.Claims, known.Chain)
 	}
-	var verdict seat.Chain
-	if !court.Hear(ctx, h, func() bool {
-		// A seat does not leave an epoch that may be living until everyone has spoken.
-		verdict = h.Backing()
-		return verdict.Epoch() >= claim.Epoch() && (!known.Config.Has(s.self.Key) || h.Ended(known.Config))
-	}) {
-		verdict = h.Verdict(jury.Backers)
+	court.Hear(ctx, h, func() bool { return h.Plain() != nil })
+	if len(known.Chain) == 0 {
+		delete(h.Said, s.self.Key) // its own ignorance is no evidence
 	}
+	verdict := h.Verdict(h.Homes/2 + 1)
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case verdict.Epoch() > known.Config.Epoch:
+		head := verdict.Head(h.Founding)
+		s.Log.Debug("epoch believed after a hearing", "partition", p, "epoch", head.Epoch, "from", known.Config.Epoch,
+			"witnesses", len(h.Witnesses(head)), "answers", len(h.Said), "homes", h.Homes)
 		return s.adopt(p, verdict)
 	case len(verdict) > 0 && verdict.Head(h.Founding).Same(known.Config):
 		return s.outrun(h, known.Config, claim.Head(h.Founding))

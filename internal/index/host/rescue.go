@@ -28,9 +28,8 @@ var (
 	errOtherSeats = errors.New("the rescue does not name the best-ranked hosts that answer")
 )
 
-// takeRescue takes a seat that members have asked this host to take, once it has seen for itself that the
-// partition is stuck and that the seats are the ranking's. It first copies what every other host has.
-// Other hosts follow when enough of those named have done so.
+// takeRescue follows a rescue that members have asked for, once this host has seen for itself that the partition
+// is stuck and that the seats are the ranking's. A host that is named first copies what every other has.
 func (s *Server) takeRescue(ctx context.Context, p uint16, chain seat.Chain) error {
 	link, view, known := chain[len(chain)-1], s.Roster.Current(), s.store.Status(p)
 	next := link.Config
@@ -59,11 +58,13 @@ func (s *Server) takeRescue(ctx context.Context, p uint16, chain seat.Chain) err
 	if next.Generation > h.Ceiling(next.Epoch) {
 		return errBadRescue
 	}
-	s.gatherAll(ctx, h, next)
+	if next.Has(s.self.Key) {
+		s.gatherAll(ctx, h, next)
+	}
 	if ctx.Err() != nil || s.store.Status(p).Config.Epoch != known.Config.Epoch {
 		return errors.Join(errSuperseded, ctx.Err())
 	}
-	s.Log.Info("partition rescued", "partition", p, "records", s.store.Status(p).Sum.Count)
+	s.Log.Debug("partition rescued", "partition", p, "records", s.store.Status(p).Sum.Count)
 	return s.adopt(p, chain)
 }
 

@@ -153,38 +153,62 @@ func (h Hearing) Tips() []seat.Chain {
 	return slices.DeleteFunc(h.chains(), func(c seat.Chain) bool { return h.Ended(c.Head(h.Founding)) })
 }
 
-// Backing returns the latest chain that is backed, or nil.
-func (h Hearing) Backing() seat.Chain {
-	for _, chain := range h.chains() {
-		if h.Backed(h.Witnesses(chain.Head(h.Founding))) {
-			return chain
-		}
+// Plain returns the one chain that is not known to have ended, if it is backed. Nobody more need then be asked.
+func (h Hearing) Plain() seat.Chain {
+	if tips := h.Tips(); len(tips) == 1 && h.Backed(h.Witnesses(tips[0].Head(h.Founding))) {
+		return tips[0]
 	}
 	return nil
 }
 
-// Verdict returns the chain to believe once everyone has had time to speak, or nil.
+// Verdict returns the chain to believe once everyone has had time to speak, or nil. least homes must have.
 //
-// A living epoch outranks any other, whatever their numbers, and of two the one with more homes behind it.
-// Failing that, an epoch that nobody disputes is believed if least homes have answered, so that a partition
-// serves when few are awake.
+// A chain that nobody disputes is believed, so that a partition serves when few are awake. Otherwise numbers
+// count for nothing, and the backed chain with the most homes on its side wins. One host that is fooled thus
+// fools no other. But many hosts may hold an epoch that is over, so one that lives in five homes comes first.
 func (h Hearing) Verdict(least int) seat.Chain {
+	if plain := h.Plain(); plain != nil {
+		return plain
+	}
+	// A sibling is seldom told anything, so its ignorance says nothing.
+	heard := slices.DeleteFunc(h.Answered(), func(key identity.Key) bool {
+		return len(h.Said[key]) == 0 && !slices.Contains(h.Hosts[:h.Homes], key)
+	})
+	tips := h.Tips()
+	if h.Count(heard, h.Homes) < least || len(tips) == 0 {
+		return nil
+	}
+	if len(tips) == 1 {
+		return tips[0]
+	}
 	var best seat.Chain
-	tips, most := h.Tips(), 0
-	for _, tip := range tips {
-		head := tip.Head(h.Founding)
-		witnesses := h.Witnesses(head)
-		if n := h.Count(witnesses, h.Homes); n > most && h.Backed(witnesses) && h.Living(head) {
+	most := 0
+	for i, tip := range tips {
+		head, side := tip.Head(h.Founding), h.side(tip, slices.Delete(slices.Clone(tips), i, i+1))
+		n, witnesses := h.Count(side, h.Homes), h.Witnesses(head)
+		if !h.Backed(side) {
+			continue
+		}
+		if h.Living(head) && (h.Count(witnesses, h.Homes) >= seat.Target || h.Most(witnesses, h.Homes)) {
+			n += h.Homes
+		}
+		if n >= most { // a tie goes to the earlier, as a liar can pick any number
 			best, most = tip, n
 		}
 	}
-	switch {
-	case best != nil:
-		return best
-	case len(tips) == 1 && h.Count(h.Answered(), h.Homes) >= min(least, h.Homes/2+1):
-		return tips[0]
+	return best
+}
+
+// side lists the hosts that hold the tip, or an epoch that it extends and none of its rivals do.
+func (h Hearing) side(tip seat.Chain, rivals []seat.Chain) (keys []identity.Key) {
+	for _, chain := range h.chains() {
+		head := chain.Head(h.Founding)
+		extends := func(c seat.Chain) bool { return c.Extends(h.Cooperative, head) }
+		if head.Epoch > 0 && (head.Same(tip.Head(h.Founding)) || extends(tip) && !slices.ContainsFunc(rivals, extends)) {
+			keys = append(keys, h.Witnesses(head)...)
+		}
 	}
-	return h.Backing()
+	return keys
 }
 
 // Ceiling is the highest generation for a rescue into the given epoch. A higher one would make the writes that

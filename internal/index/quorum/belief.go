@@ -19,16 +19,16 @@ import (
 const (
 	// waryFor is how long after a chain has failed a hearing no other is followed before its own.
 	waryFor = time.Minute
-	// rehearAfter is how long an epoch is used that was believed only because nobody disputed it.
+	// rehearAfter is how long an epoch is used that was believed with little backing, or in spite of a rival.
 	rehearAfter = 30 * time.Second
-	// leastHomes must answer for that. No write is acknowledged by fewer.
+	// leastHomes, and over a quarter of the ranking, must answer for that. No write is acknowledged by fewer.
 	leastHomes = 2
 )
 
 // belief is a Directory's opinion of one partition. Directory.mu guards it.
 type belief struct {
 	sure    seat.Chain     // the latest that is believed
-	weak    time.Time      // when it was, if only for want of dispute
+	weak    time.Time      // when it was, if that was not plain
 	said    jury.Testimony // about the current epoch, until it is believed
 	misled  time.Time      // when a hearing last went against the current epoch
 	hearing chan struct{}  // closed when the one that is running ends
@@ -101,8 +101,8 @@ func (d *Directory) confirm(ctx context.Context, e *epoch) bool {
 	d.mu.Lock()
 	b := d.belief(e.Partition)
 	if !d.believes(e) && e.Epoch > 0 && d.partitions[e.Partition] == e {
-		h := d.Court().Open(e.Partition)
-		if h.Said = b.said; h.Backed(h.Witnesses(e.Config)) {
+		h := d.Court().Open(e.Partition, b.sure, e.chain)
+		if h.Said = b.said; h.Plain() != nil && h.Plain().Head(h.Founding).Same(e.Config) {
 			b.sure, b.weak, b.said = e.chain, time.Time{}, jury.Testimony{}
 		}
 	}
@@ -144,13 +144,8 @@ func (d *Directory) hear(p uint16, claim seat.Chain) <-chan struct{} {
 	maps.Copy(h.Said, b.said)
 	clear(b.said)
 	go func() {
-		var verdict seat.Chain
-		if !court.Hear(context.Background(), h, func() bool {
-			verdict = h.Backing()
-			return len(verdict) > 0 && verdict.Epoch() >= claim.Epoch()
-		}) {
-			verdict = h.Verdict(leastHomes)
-		}
+		court.Hear(context.Background(), h, func() bool { return h.Plain() != nil })
+		verdict := h.Verdict(min(max(leastHomes, h.Homes/4+1), h.Homes))
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		close(b.hearing)
@@ -159,7 +154,7 @@ func (d *Directory) hear(p uint16, claim seat.Chain) <-chan struct{} {
 			return // it has been overtaken
 		}
 		if len(verdict) > 0 {
-			if b.sure, b.weak = verdict, (time.Time{}); !h.Backed(h.Witnesses(verdict.Head(h.Founding))) {
+			if b.sure, b.weak = verdict, (time.Time{}); h.Plain() == nil {
 				b.weak = time.Now()
 			}
 		}

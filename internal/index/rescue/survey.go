@@ -91,7 +91,7 @@ func examine(court jury.Court, p uint16, holders []holder, answering map[identit
 			h.Said[held.Key], verified = chain, chain
 		}
 	}
-	chain := h.Verdict(jury.Backers)
+	chain := h.Verdict(0)
 	if tips := h.Tips(); len(tips) > 0 && !h.Living(chain.Head(trust.Founding)) {
 		chain = tips[0]
 	}
