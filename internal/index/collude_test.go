@@ -191,6 +191,25 @@ func TestLyingProposerCannotPickItsFriends(t *testing.T) {
 	})
 }
 
+func TestLyingProposerCannotHurryGenerations(t *testing.T) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		r, started := s.next(s.gw, "a", "1", upload.ID)
+		l := s.corrupt()
+		for i := range uint64(2) {
+			proposal := l.recruit(l.honest)
+			proposal.Link.Config.Generation = started + i + 1
+			proposal.Link.Config.Seats = append(proposal.Link.Config.Seats, seat.Seat{Key: l.self.Key, Boot: 1})
+			if chain, voted := l.decide(proposal); voted {
+				l.news.Chain, l.news.Epoch = chain, chain.Epoch()
+				l.order(wire.Probe, l.honest, wire.Order{})
+			}
+		}
+		if _, err := s.gw.Put(s.t.Context(), s.Bucket, r, started); err != nil || s.Latest().Generation != started+1 {
+			s.t.Fatal(s.Latest().Generation, err)
+		}
+	})
+}
+
 // Two seats claim to be busy, report a value that nobody accepted, fail every copy and outbid every ballot.
 func TestLyingSeatsCannotStallAChange(t *testing.T) {
 	play(t, indextest.Options{Homes: 12}, func(s scene) {

@@ -149,6 +149,11 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestLyingSeatsCannotStallAChange",
 	},
 	{
+		"a generation is not hurried", "host/vet.go",
+		"if s.hurried(st.Config, next) {", "if false {",
+		"TestLyingProposerCannotHurryGenerations",
+	},
+	{
 		"two branches become one", "host/believe.go",
 		"if young {", "if young || true {",
 		"TestSeatVotesTwice",

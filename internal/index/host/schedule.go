@@ -65,6 +65,7 @@ type duty struct {
 	wanted   time.Time // since when a change has been called for
 	sealed   time.Time // when this run first took part in ending the epoch
 	stall    stall
+	opened   opening
 	retry    time.Time
 	backoff  time.Duration
 	busy     bool                  // a change is running

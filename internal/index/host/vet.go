@@ -28,6 +28,7 @@ const (
 
 var (
 	errBadSeats = errors.New("the proposed seats are not candidates in distinct homes")
+	errHurried  = errors.New("the generation has only just begun")
 	errUnproven = errors.New("the proposed seats do not hold this seat's records")
 )
 
@@ -41,6 +42,9 @@ func (s *Server) vet(ctx context.Context, st store.Status, proposal seat.Proposa
 	relent := !sealed.IsZero() && time.Since(sealed) >= relentAfter
 	if !s.eligible(st.Config, next, relent) {
 		return errBadSeats
+	}
+	if s.hurried(st.Config, next) {
+		return errHurried
 	}
 	if err := s.vetChoice(ctx, st, next, relent); err != nil {
 		return err
@@ -82,6 +86,28 @@ func (s *Server) vet(ctx context.Context, st store.Status, proposal seat.Proposa
 		}
 	}
 	return fmt.Errorf("%w: %v", errUnproven, failure)
+}
+
+// hurried reports whether the proposal ends a generation that this seat voted in moments ago, which would
+// expire the uploads in progress. It asks for no more, as its clock stops while it sleeps.
+func (s *Server) hurried(old, next seat.Config) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last := &s.duty(old.Partition).opened
+	if next.Generation == old.Generation {
+		return false
+	}
+	if last.generation == old.Generation && time.Since(last.at) < s.Generation/settleShare {
+		return true
+	}
+	last.generation, last.at = next.Generation, time.Now()
+	return false
+}
+
+// opening is when a seat was last asked to begin a generation.
+type opening struct {
+	generation uint64
+	at         time.Time
 }
 
 // eligible reports whether each next seat is an admitted host in a home of its own, and either has a seat or
