@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -188,6 +189,30 @@ func TestLyingProposerCannotPickItsFriends(t *testing.T) {
 			}
 			time.Sleep(time.Minute)
 		}
+	})
+}
+
+// The proposer cannot reach the best candidates at first, so it accepts a choice that every other seat refuses.
+func TestRefusedChoiceBindsNobody(t *testing.T) {
+	play(t, indextest.Options{Homes: 14, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		ranked := s.ranked()
+		for _, h := range ranked[5:11] {
+			s.Net.Partition([]identity.Key{ranked[0].Key}, []identity.Key{h.Key})
+		}
+		var refused atomic.Bool
+		s.drop(func(from identity.Key, call rpc.Call) bool {
+			if call.Method == wire.Accept.Method {
+				refused.Store(true)
+			}
+			return call.Method == wire.Seal.Method && from != ranked[0].Key
+		})
+		ranked[4].Sleep()
+		s.Await(2*time.Minute, "a proposal", refused.Load)
+		time.Sleep(2 * time.Second)
+		s.Net.Heal()
+		s.replaced(15*time.Second, ranked[4])
 	})
 }
 

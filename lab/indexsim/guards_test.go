@@ -154,6 +154,11 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestLyingProposerCannotHurryGenerations",
 	},
 	{
+		"a refused choice is not proposed again", "host/stall.go",
+		"{ bound = st.bound }", "{}",
+		"TestRefusedChoiceBindsNobody",
+	},
+	{
 		"two branches become one", "host/believe.go",
 		"if young {", "if young || true {",
 		"TestSeatVotesTwice",

@@ -99,21 +99,21 @@ func (s *Server) change(ctx context.Context, p uint16) error {
 	}
 
 	change := seat.NewChange(old, s.self, pr.reports)
+	bound := pr.avoidable(sealing)
 	err = pr.step(ctx, wire.Seal, sealing, &wire.Order{Ballot: change.Ballot()}, func(from identity.Key, a wire.Answer) bool {
-		change.Promise(from, a.Report)
+		if a.Report.Accepted == nil || !slices.Contains(bound, from) {
+			change.Promise(from, a.Report)
+		}
 		return change.Sealed()
 	})
 	if err != nil {
+		if len(bound) > 0 {
+			pr.remember(func(st *stall) { st.bound = nil })
+		}
 		return err
 	}
 	value, inherited := change.Inherited()
-	if inherited {
-		pr.remember(func(st *stall) {
-			st.bound = slices.DeleteFunc(old.Keys(), func(key identity.Key) bool {
-				return pr.reports[key].Accepted == nil && !slices.Contains(st.bound, key)
-			})
-		})
-	} else {
+	if !inherited {
 		next := old.Next(pr.awake, s.Generation)
 		sources, err := pr.sound(ctx, change.Sources())
 		if err != nil {
@@ -310,6 +310,11 @@ func (pr *proposer) decide(ctx context.Context, change *seat.Change, value seat.
 		return decided
 	})
 	if err != nil {
+		pr.remember(func(st *stall) {
+			st.bound = slices.DeleteFunc(old.Keys(), func(key identity.Key) bool {
+				return !change.Bound(key) && !slices.Contains(st.bound, key)
+			})
+		})
 		return err
 	}
 	decided, _ := change.Decided()

@@ -98,6 +98,20 @@ func (pr *proposer) shun(ctx context.Context) error {
 	return pr.probe(ctx) // for hosts to take their place
 }
 
+// avoidable lists the seats that accepted a value which then failed, this one included, if the others to be
+// sealed are a quorum. Their promises leave the proposer free to choose again.
+func (pr *proposer) avoidable(sealing []identity.Key) (bound []identity.Key) {
+	pr.remember(func(st *stall) { bound = st.bound })
+	old := pr.outlook.Config
+	rest := slices.DeleteFunc(pr.reports.Voters(old), func(v seat.Voter) bool {
+		return slices.Contains(bound, v.Seat.Key) || !slices.Contains(sealing, v.Seat.Key)
+	})
+	if old.Quorum(rest) == nil {
+		return nil
+	}
+	return bound
+}
+
 // remember notes what the next attempt may do without.
 func (pr *proposer) remember(note func(*stall)) {
 	pr.mu.Lock()

@@ -104,6 +104,12 @@ func (c *Change) Vote(vote Vote, report Report) {
 	}
 }
 
+// Bound reports whether the seat is known to have accepted a value, in this ballot or an earlier one.
+func (c *Change) Bound(key identity.Key) bool {
+	_, voted := c.accepts[key]
+	return voted || c.promises[key].Accepted != nil
+}
+
 // Decided returns the next epoch once it is certain.
 func (c *Change) Decided() (Link, bool) {
 	return c.link, c.old.Quorum(c.accepts.Voters(c.old)) != nil
