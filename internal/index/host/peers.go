@@ -126,11 +126,15 @@ func (ps *peers) hint(key identity.Key, asleep bool) {
 	default:
 		// Half of all hosts are candidates for some seat here, so the hint has to do for them. A ping
 		// from each to each would take a session for every pair.
-		ps.mu.Lock()
-		p.revive()
-		ps.mu.Unlock()
+		ps.pardon(key)
 	}
 	ps.changed(key)
+}
+
+// pardon forgets that a host has missed a ping.
+func (ps *peers) pardon(key identity.Key) {
+	ps.lock(key).revive()
+	ps.mu.Unlock()
 }
 
 // revive lets calls go to a peer again. It needs peers.mu.

@@ -72,6 +72,8 @@ func (s *Server) change(ctx context.Context, p uint16) error {
 		return errNoQuorum
 	case !pr.calledFor(planned, s.Generation):
 		return nil
+	case pr.pardon(planned):
+		return errPassedOver
 	}
 
 	if pr.Unsure {

@@ -66,6 +66,7 @@ type duty struct {
 	sealed   time.Time // when this run first took part in ending the epoch
 	stall    stall
 	opened   opening
+	pardoned time.Time // since when plans have waited for silent candidates
 	retry    time.Time
 	backoff  time.Duration
 	busy     bool                  // a change is running

@@ -1,0 +1,49 @@
+package host
+
+// A proposer that was starting, cut off or overloaded has given up many hosts that are there. The other seats
+// would refuse a plan without them, and once one seat has accepted it, it must be proposed again and again.
+
+import (
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// pardonFor is how long a proposer goes on asking such hosts before it does without them. It starts
+	// again if it comes back to the partition after pardonAgain.
+	pardonFor   = 12 * time.Second
+	pardonAgain = time.Minute
+)
+
+// pardon reports whether the plan should wait, as it passes over many hosts that presence calls awake. They
+// are then asked again in the next attempt.
+func (pr *proposer) pardon(planned []seat.Seat) bool {
+	old, next, court := pr.outlook.Config, seat.Config{Seats: planned}, pr.court()
+	if pr.Presence == nil {
+		return false
+	}
+	panel := court.Open(old.Partition).Panel
+	awake := slices.DeleteFunc(slices.Clone(panel.Hosts[:panel.Homes]), func(key identity.Key) bool {
+		return court.Asleep(key) || pr.beliefOf(key).leaving
+	})
+	if panel.PassedOver(next.Keys(), slices.DeleteFunc(next.Keys(), old.Has), awake) <= passOver {
+		return false
+	}
+	pr.mu.Lock()
+	d := pr.duty(old.Partition)
+	if time.Since(d.pardoned) >= pardonAgain {
+		d.pardoned = time.Now()
+	}
+	waits := time.Since(d.pardoned) < pardonFor
+	pr.mu.Unlock()
+	if !waits {
+		return false
+	}
+	for _, key := range awake {
+		pr.peers.pardon(key)
+	}
+	return true
+}
