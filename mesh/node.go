@@ -105,6 +105,25 @@ func Listen(cfg Config) (*Node, error) {
 // still send and be reached. Return undoes it.
 func (n *Node) Leave() { n.do(func(now time.Duration) { n.router.SetAway(now, true) }) }
 
+// AwaitSuccessor waits, after Leave, until another node is the root of this one's tree. It returns at once
+// if this one was no root, or nobody else may be.
+func (n *Node) AwaitSuccessor(ctx context.Context) error {
+	const poll = 50 * time.Millisecond
+	for {
+		n.mu.Lock()
+		waiting := n.router.AwaitsSuccessor()
+		n.mu.Unlock()
+		if !waiting {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("no other node has taken over this one's tree: %w", ctx.Err())
+		case <-time.After(poll):
+		}
+	}
+}
+
 // Return offers transit again.
 func (n *Node) Return() { n.do(func(now time.Duration) { n.router.SetAway(now, false) }) }
 

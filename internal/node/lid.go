@@ -12,8 +12,12 @@ import (
 	"keyroute.example/keyroute/internal/wake"
 )
 
-// lidRetry spaces the requests to a logind that has refused, as it does while a sleep is already under way.
-const lidRetry = time.Minute
+const (
+	// lidRetry spaces the requests to a logind that has refused, as it does while a sleep is already under way.
+	lidRetry = time.Minute
+	// successorWait lets the first 31 candidates for a root have their turn. They may all be asleep.
+	successorWait = 5 * time.Second
+)
 
 // WatchLid is a service that hands the node's duties over before each sleep. The node runs without it too.
 func WatchLid(ctx context.Context, n *Node) error {

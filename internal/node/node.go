@@ -79,7 +79,9 @@ func (n *Node) Handover(ctx context.Context) error {
 	}
 	n.Presence.Leave()
 	n.Mesh.Leave()
-	return n.Host().Index.Handover(ctx)
+	roots, cancel := context.WithTimeout(ctx, successorWait)
+	defer cancel()
+	return errors.Join(n.Host().Index.Handover(ctx), n.Mesh.AwaitSuccessor(roots))
 }
 
 // Resume tells the others that this host is awake again.

@@ -97,6 +97,36 @@ func TestLostRootStartsNoChase(t *testing.T) {
 	wantDelivered(t, "under the new root", probe(w, 100, rest, rest, 5*time.Second), 1)
 }
 
+func TestLeavingRootIsReplacedBeforeItSleeps(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		w := NewWorld(Options{Seed: seed, Nodes: 80, Degree: 8})
+		w.Run(time.Minute)
+		old := w.Roots()[0]
+		followed := func() bool {
+			return slices.ContainsFunc(w.Hosts, func(n *Node) bool {
+				return slices.ContainsFunc(n.Router.Status().Trees, func(p router.Place) bool { return p.Root == old.Key })
+			})
+		}
+		trees, rest, start := len(w.Roots()), without(w.Hosts, old), w.Now()
+		probes := w.NewProbes()
+		probes.AddPairs(100, rest, rest)
+		old.Router.SetAway(w.Now(), true)
+		for w.Now()-start < 20*time.Second && (old.Router.AwaitsSuccessor() || followed()) {
+			w.Run(50 * time.Millisecond)
+		}
+		took := w.Now() - start
+		t.Logf("replaced everywhere after %v", took)
+		if took > 4500*time.Millisecond || len(w.Roots()) != trees {
+			t.Errorf("after %v there are %d roots of %d", took, len(w.Roots()), trees)
+		}
+		old.Freeze()
+		w.Run(5 * time.Second)
+		probes.Stop()
+		wantDelivered(t, "meanwhile", probes.Score(start, w.Now(), nil), 0.999)
+	}
+}
+
 func TestWakingRootDoesNotTakeItsTreeBack(t *testing.T) {
 	w := settled(t, Options{Seed: 4, Nodes: 80, Degree: 8})
 	old := w.Roots()[0]

@@ -160,6 +160,8 @@ func (r *Router) keepalive(p *peer, flags wire.LinkFlags) {
 	k := wire.Keepalive{Flags: flags, Clients: r.clients(), Observed: p.addr}
 	if r.announces(p) {
 		k.Beats = r.forest.Beats()
+	} else if r.away {
+		k.Beats = r.forest.Farewells()
 	}
 	l.Stamp(r.now, &k)
 	r.queue(p, wire.FrameKeepalive, &k)

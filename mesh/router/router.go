@@ -305,7 +305,9 @@ func (r *Router) carries() bool { return r.standing.Host && !r.away }
 // SetAway stops or resumes offering transit and standing as a root.
 func (r *Router) SetAway(now time.Duration, away bool) {
 	r.begin(now)
-	r.away = away
+	if r.away = away; away {
+		r.forest.Resign()
+	}
 	for _, p := range r.links {
 		if p.link.Up() {
 			r.keepalive(p, 0)
@@ -313,6 +315,9 @@ func (r *Router) SetAway(now time.Duration, away bool) {
 	}
 	r.flush()
 }
+
+// AwaitsSuccessor reports whether a root that SetAway gave up has yet to be taken over.
+func (r *Router) AwaitsSuccessor() bool { return r.forest.AwaitsSuccessor() }
 
 // announce sends a neighbour this node's paths in some trees, and returns their size.
 func (r *Router) announce(p *peer, trees wire.Trees) (size int) {

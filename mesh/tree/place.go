@@ -40,6 +40,8 @@ type place struct {
 	vacant time.Duration // since when it has had neighbours but no root
 	chain  Chain         // while this node is the root
 	roots  []*root
+
+	farewell *wire.Beat // see Farewells
 }
 
 func (p *place) remember(r *root) {
@@ -55,7 +57,7 @@ func (p *place) follow() {
 	if p.parent == nil {
 		return
 	}
-	if o := &p.parent.offers[p.beat.Tree]; o.root == p.root && o.beat.Count > p.beat.Count {
+	if o := &p.parent.offers[p.beat.Tree]; o.root == p.root && o.beat.Count > p.beat.Count && o.beat.Count != lastBeat {
 		p.beat.Count, p.beat.Value = o.beat.Count, o.beat.Value
 	}
 }
@@ -71,10 +73,11 @@ func (f *Forest) Tick(now time.Duration, host bool) wire.Trees {
 			f.leave(t)
 		}
 		p.follow()
+		f.spreadResignation(t)
 		if n := f.choose(now, t); n != nil {
 			f.adopt(now, t, n)
 		}
-		if p.root != nil || len(f.neighbours) == 0 {
+		if p.root != nil && !p.root.resigned() || len(f.neighbours) == 0 {
 			p.vacant = now
 		}
 		if host && f.shouldClaim(now, t) {
@@ -99,7 +102,7 @@ func (f *Forest) Woke(now time.Duration) {
 func (f *Forest) pulse(now time.Duration, t int) {
 	p := &f.trees[t]
 	count := int((now - p.joined) / BeatInterval)
-	if count >= ChainLength {
+	if count >= lastBeat {
 		f.claim(now, t)
 		return
 	}
@@ -110,7 +113,7 @@ func (f *Forest) pulse(now time.Duration, t int) {
 // choose finds the neighbour to be under, or nil to stay as things are.
 func (f *Forest) choose(now time.Duration, t int) *Neighbour {
 	p := &f.trees[t]
-	tenured := f.cfg.View.Flat() && t%2 == 1 && p.root != nil && now-p.joined > tenure
+	tenured := f.cfg.View.Flat() && t%2 == 1 && p.root != nil && !p.root.resigned() && now-p.joined > tenure
 	var best *Neighbour
 	for _, n := range f.neighbours {
 		o := &n.offers[t]
@@ -120,7 +123,7 @@ func (f *Forest) choose(now time.Duration, t int) *Neighbour {
 		if o.root == p.root {
 			// A path no shorter than ours, with no newer beat, may be a remnant of the one we lost.
 			// Taking it would start a chase through ever longer paths to a dead root.
-			if n != p.parent && len(o.hops) >= len(p.hops) && o.beat.Count <= p.beat.Count {
+			if p.root.resigned() || n != p.parent && len(o.hops) >= len(p.hops) && o.beat.Count <= p.beat.Count {
 				continue
 			}
 		} else if p.root != nil && (tenured || f.compare(o.root, p.root) >= 0) {
@@ -179,7 +182,7 @@ func (f *Forest) adopt(now time.Duration, t int, n *Neighbour) {
 	if p.root != o.root {
 		p.joined = now
 	}
-	p.root, p.hubs, p.chain = o.root, o.hubs, nil
+	p.root, p.hubs, p.chain, p.farewell = o.root, o.hubs, nil, nil
 	p.hops = append(slices.Clip(o.hops), wire.Hop{Key: f.self, Grant: o.grant})
 	p.beat.Count, p.beat.Value = o.beat.Count, o.beat.Value
 	f.moved(t)
@@ -187,7 +190,7 @@ func (f *Forest) adopt(now time.Duration, t int, n *Neighbour) {
 
 func (f *Forest) leave(t int) {
 	p := &f.trees[t]
-	p.root, p.parent, p.hops, p.hubs, p.chain = nil, nil, nil, nil, nil
+	p.root, p.parent, p.hops, p.hubs, p.chain, p.farewell = nil, nil, nil, nil, nil, nil
 	f.moved(t)
 }
 
@@ -201,11 +204,14 @@ func (f *Forest) shouldClaim(now time.Duration, t int) bool {
 	if f.cfg.LowestKey {
 		return p.root == nil || f.self.Compare(p.root.claim.Root) < 0
 	}
-	if p.root != nil {
+	wait := claimWait
+	if p.root.resigned() {
+		wait = 0
+	} else if p.root != nil {
 		return false
 	}
 	bid, ok := f.cfg.View.Bid(f.self)
-	return ok && int(bid.Tree) == t && now-p.vacant >= claimWait+claimStep*time.Duration(bits.Len16(bid.Place))
+	return ok && int(bid.Tree) == t && now-p.vacant >= wait+claimStep*time.Duration(bits.Len16(bid.Place))
 }
 
 func (f *Forest) claim(now time.Duration, t int) {
