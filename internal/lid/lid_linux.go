@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// grace is under the 5 s that logind allows by default, after which the laptop sleeps regardless.
-	grace = 4 * time.Second
+	// A hook gets the delay that logind allows, 5 s unless the system has set another, less margin to end in.
+	// It never gets more than longestGrace, since someone may be waiting to put the laptop in a bag.
+	margin       = 250 * time.Millisecond
+	longestGrace = 15 * time.Second
 
 	logind      = "org.freedesktop.login1"
 	managerPath = "/org/freedesktop/login1"
@@ -56,6 +58,11 @@ func delayOnce(ctx context.Context, bus *dbus.Conn, signals <-chan *dbus.Signal,
 		}
 		defer os.NewFile(uintptr(fd), "inhibitor").Close()
 	}
+	var allowed uint64
+	if err := bus.Object(logind, managerPath).StoreProperty(manager+".InhibitDelayMaxUSec", &allowed); err != nil {
+		return fmt.Errorf("asking logind how long it waits: %w", err)
+	}
+	grace := time.Duration(min(allowed, uint64(longestGrace.Microseconds())))*time.Microsecond - margin
 	if err := await(signals, true); err != nil {
 		return err
 	}

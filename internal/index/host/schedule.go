@@ -31,6 +31,9 @@ const (
 	awaitGap = 500 * time.Millisecond
 	// overdueGenerations is how long a new generation is put off if it would cost a sleeper one of three seats.
 	overdueGenerations = 3
+	// handoverAtOnce is how many empty partitions one host changes at once for a seat that is leaving, when it
+	// has no others to change. The laptop has seconds, and changes that run together share their commits.
+	handoverAtOnce = 32
 	// settleShare is the part of a generation, 15 minutes of a day, for which a host must stay awake
 	// before it takes back the seat that the ranking gives it.
 	settleShare = 96
@@ -241,7 +244,9 @@ func (s *Server) keepSeats(ctx context.Context) {
 		for _, p := range held {
 			u, look := s.due(p, now, all || touched[p] || sweep && (sweeps%emptySlowdown == 0 || s.store.Status(p).Sum.Count > 0))
 			if !look.IsZero() && !look.After(now) {
-				if int(running[u].Load()) >= pacing[u].atOnce {
+				n := int(running[u].Load())
+				spare := u == empty && n < handoverAtOnce && running[awaited].Load()+running[stocked].Load() == 0
+				if n >= pacing[u].atOnce && (!spare || !s.losingSeat(p)) {
 					continue // the end of one of those wakes this loop
 				}
 				var start bool
@@ -258,6 +263,19 @@ func (s *Server) keepSeats(ctx context.Context) {
 			return
 		}
 	}
+}
+
+func (s *Server) mayBeStarting(key identity.Key) bool {
+	b := s.beliefOf(key)
+	return b.absent() && !b.leaving
+}
+
+// losingSeat reports whether one of the partition's seats is leaving, and has not yet gone.
+func (s *Server) losingSeat(p uint16) bool {
+	return slices.ContainsFunc(s.store.Status(p).Config.Seats, func(held seat.Seat) bool {
+		b := s.beliefOf(held.Key)
+		return b.leaving && !b.silent
+	})
 }
 
 func (s *Server) due(p uint16, now time.Time, all bool) (urgency, time.Time) {
@@ -310,7 +328,7 @@ func (s *Server) schedule(p uint16, u urgency) (look time.Time, start bool) {
 		}
 		wait := time.Duration(o.turn) * pacing[u].stagger
 		restarted := o.Config.Epoch > 0 && !slices.Contains(o.Config.Seats, s.self) && !s.leaving()
-		if u == empty && (restarted || slices.ContainsFunc(o.Config.Keys(), func(k identity.Key) bool { return s.beliefOf(k).absent() })) {
+		if u == empty && (restarted || slices.ContainsFunc(o.Config.Keys(), s.mayBeStarting)) {
 			wait = max(wait, s.started.Add(startGrace).Sub(d.wanted))
 		}
 		look = slices.MaxFunc([]time.Time{d.wanted.Add(wait), d.retry}, time.Time.Compare)
