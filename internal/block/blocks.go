@@ -76,6 +76,9 @@ type Blocks interface {
 
 // Upload writes the blocks of one upload.
 type Upload interface {
+	// Admit returns ErrBusy if the holders are overloaded and the upload had better not begin, but never
+	// for a prompt retry under the same name. Put works whether or not it was called.
+	Admit(ctx context.Context, name string) error
 	// Put returns once the block is fsynced in two homes. It changes volume if it must. Several calls may
 	// run at once. It does not use data after returning successfully.
 	Put(ctx context.Context, seq uint32, generation uint64, data []byte) (Volume, error)

@@ -179,19 +179,20 @@ func (s *chooser) anyDirect(hosts []roster.Device) bool {
 // settle returns the best volume once enough of its holders have agreed.
 func (s *chooser) settle(volume Volume, holders []roster.Device, now time.Time) *choice {
 	ch := &choice{volume: volume, placement: s.view.Placement(), holders: holders, made: now, full: true}
-	var agreed int
+	var agreed []statedQueue
 	var lastAnswer time.Time
 	for i, host := range holders {
 		if p := s.probes[host.Key]; p.ok() {
-			agreed, lastAnswer, ch.sent[i] = agreed+1, latest(lastAnswer, p.answered), p.wait
+			agreed, lastAnswer, ch.sent[i] = append(agreed, statedQueue{host.Key, p.wait}), latest(lastAnswer, p.answered), p.wait
 		} else {
 			ch.sent[i] = time.Hour // unproven, so never the first to be sent a block
 			ch.full = ch.full && s.worth(host.Key, now) == worthGood
 		}
 	}
-	if agreed < quorum {
+	if len(agreed) < quorum {
 		return nil
 	}
+	ch.limit = limiting(agreed)
 	for _, host := range holders {
 		p := s.probes[host.Key]
 		unasked := p == nil && s.worth(host.Key, now) == worthGood && now.Sub(s.start) < thoroughTime

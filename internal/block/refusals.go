@@ -22,7 +22,7 @@ const (
 // refusals makes sure that shedding costs a client one retry and never its transfer. The aws cli tries
 // only three times, so with half of all reads refused it would lose one file in eight.
 type refusals struct {
-	at           *lru.Cache[readStart, time.Time]
+	at           *lru.Cache[any, time.Time] // by readStart, or by the name of a write
 	taken, turns *semaphore.Weighted
 }
 
@@ -32,14 +32,21 @@ type readStart struct {
 }
 
 func newRefusals() *refusals {
-	at, _ := lru.New[readStart, time.Time](refusalsKept) // fails only for a size below one
+	at, _ := lru.New[any, time.Time](refusalsKept) // fails only for a size below one
 	return &refusals{at: at, taken: semaphore.NewWeighted(maxRetries), turns: semaphore.NewWeighted(retryTurns)}
+}
+
+func (r *refusals) add(request any) { r.at.Add(request, time.Now()) }
+
+func (r *refusals) lately(request any) bool {
+	at, ok := r.at.Peek(request)
+	return ok && time.Since(at) < retryWithin
 }
 
 // admit runs a read. One that was refused a moment ago waits its turn, and is not shed again.
 func (r *refusals) admit(ctx context.Context, read Read, run func(context.Context, Read) ([]byte, error)) ([]byte, error) {
 	start := readStart{read.Block, read.Offset}
-	if at, ok := r.at.Peek(start); ok && time.Since(at) < retryWithin && !read.Patient && r.taken.TryAcquire(1) {
+	if !read.Patient && r.lately(start) && r.taken.TryAcquire(1) {
 		defer r.taken.Release(1)
 		waiting, cancel := context.WithTimeout(ctx, turnPatience)
 		defer cancel()
@@ -50,7 +57,7 @@ func (r *refusals) admit(ctx context.Context, read Read, run func(context.Contex
 	}
 	data, err := run(ctx, read)
 	if errors.Is(err, ErrBusy) {
-		r.at.Add(start, time.Now())
+		r.add(start)
 	}
 	return data, err
 }

@@ -50,6 +50,7 @@ type Server struct {
 	cfg      ServerConfig
 	contacts *contacts
 	demand   *demand
+	source   *source
 	debts    *debts
 	onDoubt  atomic.Pointer[func(Ref)]
 }
@@ -64,7 +65,9 @@ func NewServer(cfg ServerConfig) *Server {
 	}, func() float64 { return float64(s.Owed()) })
 
 	e := cfg.Endpoint
-	(&source{shelf: cfg.Store, endpoint: e, demand: s.demand}).handle(hostSource)
+	s.source = &source{shelf: cfg.Store, endpoint: e, demand: s.demand}
+	s.source.handle(hostSource)
+	loadMethod.Handle(e, s.load)
 	e.Handle(putMethod, storeHandler(s.put))
 	e.Handle(copyMethod, storeHandler(s.copy))
 	e.Handle(pingMethod, func(context.Context, identity.Key, []byte) ([]byte, error) { return nil, nil })
@@ -146,7 +149,8 @@ func (s *Server) admit(_ context.Context, from identity.Key, request admitReques
 	view, size := s.cfg.Roster.Current(), int(min(request.Size, MaxSize))
 	member, _ := view.Owner(from)
 	status, err := statusOf(s.accepts(view, member, size, true))
-	return admitReply{Status: status, Wait: toMillis(s.cfg.Endpoint.Backlog(pace.Live, 0))}, err
+	queue, _ := s.writeQueue(from)
+	return admitReply{Status: status, Wait: toMillis(queue)}, err
 }
 
 func (s *Server) confirm(_ context.Context, _ identity.Key, request storeRequest) (storeReply, error) {
@@ -238,6 +242,7 @@ func (s *Server) put(ctx context.Context, from identity.Key, request storeReques
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	s.writeQueue(from)
 	holders := s.others(view, request.Pass)
 	passed := make(chan storeReply, 1)
 	go func() { passed <- s.pass(ctx, holders, request.Nonce, b) }()

@@ -189,3 +189,34 @@ func TestDetoursAreLimitedBeforeAnyEnds(t *testing.T) {
 		}
 	})
 }
+
+func TestOverloadShedsANewWriteOnce(t *testing.T) {
+	withCooperative(t, 3, func(c *cooperative) {
+		pressed := c.put(c.gateway(0), 100_000)
+		admit := func(g *gateway, name string, size int64) error {
+			id := NewUploadID(g.key)
+			return g.NewUpload(c.Context(), 0, id, id, size).Admit(c.Context(), name)
+		}
+		alone := c.gateway(0)
+		must(c, admit(alone, "idle", 4*MaxSize))
+		if calls(loadMethod.Method, alone) != 0 {
+			c.Fatal("a write to idle holders paid a round trip")
+		}
+		c.setQueues(3 * time.Second)
+		for range 2 * allowanceBurst {
+			must(c, admit(alone, "alone", 1000))
+		}
+		for _, test := range []struct {
+			queue time.Duration
+			size  int64
+			want  error
+		}{{3 * time.Second, 1000, ErrBusy}, {2 * shortQueue, 1000, nil}, {2 * shortQueue, 4 * MaxSize, ErrBusy}, {0, 4 * MaxSize, nil}} {
+			c.swamp(pressed, test.queue)
+			g := c.gateway(0)
+			if err := admit(g, "new", test.size); !errors.Is(err, test.want) {
+				c.Fatalf("%+v: %v", test, err)
+			}
+			must(c, admit(g, "new", test.size))
+		}
+	})
+}

@@ -39,7 +39,8 @@ type choice struct {
 	placement roster.Hash
 	holders   []roster.Device
 	made      time.Time
-	full      bool // every holder was usable then
+	full      bool        // every holder was usable then
+	limit     statedQueue // that its blocks would have met then
 	broken    atomic.Bool
 	claimed   atomic.Int64 // bytes of small uploads that share it
 

@@ -31,6 +31,7 @@ var (
 	putMethod     = rpc.Method{ID: 88, Name: "block.put", Access: rpc.Members, MaxRequest: smallRequest + MaxSize}
 	copyMethod    = rpc.Method{ID: 89, Name: "block.copy", Access: rpc.Hosts, MaxRequest: smallRequest + MaxSize}
 	confirmMethod = rpc.Typed[storeRequest, storeReply]{Method: rpc.Method{ID: 90, Name: "block.confirm", Access: rpc.Hosts, MaxRequest: smallRequest}}
+	loadMethod    = rpc.Typed[admitRequest, loadReply]{Method: rpc.Method{ID: 96, Name: "block.load", Access: rpc.Members, ReadOnly: true, MaxRequest: smallRequest}}
 	pingMethod    = rpc.Method{ID: 91, Name: "block.ping", Access: rpc.Members, ReadOnly: true, MaxRequest: smallRequest}
 )
 
@@ -114,6 +115,12 @@ type admitReply struct {
 	_      struct{} `cbor:",toarray"`
 	Status status
 	Wait   millis // the queue on its uplink
+}
+
+type loadReply struct {
+	_          struct{} `cbor:",toarray"`
+	Wait       millis   // until a block of that size would have been passed on
+	Overloaded bool
 }
 
 // storeRequest is followed by the block's data, except in a confirm.

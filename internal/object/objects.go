@@ -35,7 +35,7 @@ func (g *Gateway) Put(ctx context.Context, bucket, key string, attributes Attrib
 	if err != nil {
 		return Summary{}, err
 	}
-	c, err := b.write(ctx, write{name: kindObject + key, attributes: attributes, body: body})
+	c, err := b.write(ctx, write{name: kindObject + key, shedAs: bucket + "/" + key, attributes: attributes, body: body})
 	return c.summary.public(key), err
 }
 
@@ -50,7 +50,9 @@ func (g *Gateway) Copy(ctx context.Context, source Object, bucket, key string, a
 	if from.bucket.id != b.id {
 		body, stop := source.body(ctx, 0, source.Size)
 		defer stop()
-		return g.Put(ctx, bucket, key, attributes, body)
+		// Its read may be shed. If its write could be too, it might use up a client's attempts.
+		c, err := b.write(ctx, write{name: kindObject + key, attributes: attributes, body: body})
+		return c.summary.public(key), err
 	}
 	target, err := b.prepare(ctx, kindObject+key)
 	if err != nil {

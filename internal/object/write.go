@@ -33,6 +33,7 @@ const (
 type write struct {
 	name       string
 	upload     string // the record of the multipart upload that must be live, if any
+	shedAs     string // what its retry is known by; empty if overload must not refuse it
 	affinity   block.UploadID
 	attributes Attributes
 	body       Body
@@ -51,6 +52,11 @@ func (b *bucket) write(ctx context.Context, w write) (content, error) {
 	generation, err := early.generation(s.Size)
 	if err != nil {
 		return content{}, err
+	}
+	if upload != nil && w.shedAs != "" {
+		if err := upload.Admit(ctx, w.shedAs); err != nil {
+			return content{}, cmp.Or(early.wait(), explain(err))
+		}
 	}
 	sum := md5.New()
 	s.Volumes, err = b.g.storeBlocks(ctx, upload, s, generation, io.TeeReader(w.body.Reader, sum))

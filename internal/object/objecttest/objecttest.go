@@ -113,6 +113,8 @@ func (h holders) NewUpload(_ context.Context, partition uint16, id, _ block.Uplo
 	return upload{h.Hosts, block.ID{Partition: partition, Upload: id}}
 }
 
+func (upload) Admit(context.Context, string) error { return nil }
+
 // Put changes volume every third block, as a real upload does when holders sleep.
 func (u upload) Put(_ context.Context, seq uint32, _ uint64, data []byte) (block.Volume, error) {
 	u.mu.Lock()
