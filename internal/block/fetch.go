@@ -179,7 +179,7 @@ func (f *fetch) plan(now time.Time) error {
 			}
 			continue
 		}
-		if best.contact.stalled() {
+		if best.contact.stalled() && !f.hot {
 			f.askOthers(now)
 		}
 		if len(p.pulls) == 0 && now.Sub(f.firstOffer) < min(excess, choosePatience) && f.awaiting(now) {
@@ -279,7 +279,10 @@ func (f *fetch) best(p *piece, now time.Time) (best *candidate, excess time.Dura
 			continue
 		}
 		ahead, own := f.client.lanes.load(c.key, p.length)
-		cost := c.queueAt(now) + own - time.Duration(p.length)*usualByteTime + ahead + f.client.lanes.line(c.key, &f.waiter)
+		cost := c.queueAt(now) + own - time.Duration(p.length)*usualByteTime + ahead
+		if !f.hot { // a crowd seeks too few blocks at once for that to matter, and must not spill onto the holders
+			cost += f.client.lanes.line(c.key, &f.waiter)
+		}
 		if f.client.cfg.Endpoint.Path(c.key).Kind != mesh.LAN {
 			if !f.client.contacts.direct(c.key) {
 				cost += f.client.relays.costOf(f.client.cfg.Endpoint.Path(c.key), p.length)

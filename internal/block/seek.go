@@ -31,8 +31,8 @@ const (
 	// helpPatience is how long a large read of a hot block waits for other gateways to get it. Their
 	// number doubles about every second.
 	helpPatience = 45 * time.Second
-	// firstHelpPatience is how long it waits while no gateway at all is known to share the object. Readers
-	// of parts of blocks never do.
+	// firstHelpPatience is how long a read of part of a block waits while no gateway is known to share it.
+	// The others may all be reading parts too, and only a whole block is passed on.
 	firstHelpPatience = 10 * time.Second
 	// smallHelpPatience is how long a small read of a hot block waits for them, if it would otherwise be shed.
 	smallHelpPatience = 3 * time.Second
@@ -285,7 +285,7 @@ func (f *fetch) expectsHelp(now time.Time) bool {
 		return false
 	case !f.striped() && !f.read.Patient:
 		return waited < smallHelpPatience && f.sheddable(now) && f.longestWait() <= hotSpotQueue
-	case waited < firstHelpPatience:
+	case waited < firstHelpPatience || f.read.Length == f.read.BlockSize:
 		return true
 	}
 	return slices.ContainsFunc(f.candidates, func(c *candidate) bool { return c.role == sharer })

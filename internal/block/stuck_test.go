@@ -160,15 +160,17 @@ func TestABusyCacheServesAHotBlockWhoseHoldersSleep(t *testing.T) {
 	})
 }
 
-func TestAHotReadDoesNotWaitForHelpThatNobodyOffers(t *testing.T) {
+func TestAHotRangeDoesNotWaitForHelpThatNobodyOffers(t *testing.T) {
 	withCooperative(t, 3, func(c *cooperative) {
 		b := c.put(c.gateway(0), MaxSize)
 		for _, h := range c.hosts {
 			h.endpoint.SetBacklog(2 * time.Second)
 			crowd(h.demand, b)
 		}
-		if took := c.get(c.gateway(0), b); took > 12*time.Second {
-			c.Fatalf("took %v", took)
+		part, start := b.whole(), time.Now()
+		part.Length -= ChunkSize
+		if _, err := c.gateway(0).Read(c.Context(), part); err != nil || time.Since(start) > 12*time.Second {
+			c.Fatalf("after %v: %v", time.Since(start), err)
 		}
 	})
 }
