@@ -30,6 +30,9 @@ const (
 // lidDelay is what the stand-in allows. It is Ubuntu's setting, and long enough for a busy test machine.
 const lidDelay = 30 * time.Second
 
+// stockedDelay is by when the seats that have records must be gone. It is under logind's default.
+const stockedDelay = 4 * time.Second
+
 // fakeLogind hands out locks as logind does: one end of a pipe, whose closing it sees at the other.
 // Like logind, it refuses an ordinary user one lock on both sleep and shutdown. Each node has a lid of its own.
 type fakeLogind struct {
@@ -83,6 +86,11 @@ func (l *fakeLogind) closeLid(t *testing.T, n *coop.Node) (open func()) {
 	began := time.Now()
 	announce(true)
 	lock.w.Close()
+	coop.Must(t, lock.r.SetReadDeadline(began.Add(stockedDelay)))
+	_, _ = io.ReadAll(lock.r) // until the deadline, or the lock's release
+	if held := usedSeats(t, n); held > 0 {
+		t.Errorf("%s still has %d seats with records after %v", n.Name, held, time.Since(began))
+	}
 	coop.Must(t, lock.r.SetReadDeadline(began.Add(lidDelay)))
 	_, err := io.ReadAll(lock.r)
 	coop.Must(t, err)
