@@ -118,3 +118,22 @@ func TestOverwritesCannotFillASeatWithNotes(t *testing.T) {
 		}
 	})
 }
+
+// A revocation adds a key for every other grantee, and the first one a ballot.
+func TestAGuestCannotUseUpTheRoomForItsRevocation(t *testing.T) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		s.Roster.SetQuota(1)
+		s.grant(s.friend(true))
+		friend := s.Gateway("friend")
+		for n, size := 0, 1<<20; size > 0; n++ {
+			entry := index.Entry{Name: name(fmt.Sprint(n)), Version: index.Version{Counter: 1}, Deleted: true}
+			if _, err := friend.Put(s.t.Context(), s.Bucket, index.Record{Entry: entry, Detail: make([]byte, size)}, 1); err != nil {
+				size /= 2
+			}
+		}
+		policy := index.Record{Entry: index.Entry{Version: index.Version{Counter: 2}}, Detail: make([]byte, 1<<20)}
+		if _, err := s.gw.Put(s.t.Context(), s.Bucket, policy, 1); err != nil {
+			s.t.Fatal(err)
+		}
+	})
+}

@@ -137,7 +137,7 @@ func recordQuota(view roster.View) int64 {
 //
 // A write that adds nothing always fits. A deletion, or a change of policy such as a revocation, can be a
 // little larger than what it replaces, so those get twice the quota. They cannot be free, as seats cannot
-// tell a true one from padding.
+// tell a true one from padding. A guest's get less, or it could use up the room for its own revocation.
 func (r *request) fits(tx *store.Tx, item record.Item, signed record.Signed, elsewhere int64) bool {
 	if !r.mayName(signed.Owner(), len(signed.Record.Uploads)) {
 		return false
@@ -148,9 +148,12 @@ func (r *request) fits(tx *store.Tx, item record.Item, signed record.Signed, els
 		return true
 	}
 	quota := recordQuota(r.Roster.Current())
-	if signed.Record.Entry.Deleted || item.Key.Name == record.PolicyName && !old.Version.IsZero() {
+	switch deleted := signed.Record.Entry.Deleted; {
+	case deleted && signed.Permit != nil:
+		quota += quota / 2
+	case deleted || item.Key.Name == record.PolicyName && !old.Version.IsZero():
 		quota *= 2
-	} else if r.quotas.crowded.Load() {
+	case r.quotas.crowded.Load():
 		return false
 	}
 	return max(tx.Usage(signed.Owner()), elsewhere)+growth <= quota
