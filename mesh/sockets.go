@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"keyroute.example/keyroute/mesh/pace"
@@ -45,35 +46,32 @@ func (s *sockets) serve(conn *udp.Conn, peer netip.AddrPort) {
 }
 
 // keep makes conn the socket for a peer, unless another was first.
-func (s *sockets) keep(conn *udp.Conn, peer netip.AddrPort) (kept bool) {
+func (s *sockets) keep(conn *udp.Conn, peer netip.AddrPort) bool {
 	s.node.mu.Lock()
 	defer s.node.mu.Unlock()
-	for _, other := range s.waiting[peer] {
-		kept = kept || other == conn
-	}
-	if !kept {
+	i := slices.Index(s.waiting[peer], conn)
+	if i < 0 {
 		return false
 	}
-	for _, other := range s.waiting[peer] {
-		if other != conn {
-			_ = other.Close()
-		}
-	}
-	delete(s.waiting, peer)
+	s.waiting[peer] = slices.Delete(s.waiting[peer], i, i+1)
+	s.Release(peer)
 	s.node.out.holes[peer] = conn
 	return true
 }
 
-// Release implements router.Sockets.
+// Release implements router.Sockets. Closing waits for each socket's reader, so it is not done under the lock.
 func (s *sockets) Release(to netip.AddrPort) {
-	for _, conn := range s.waiting[to] {
-		_ = conn.Close()
+	conns := s.waiting[to]
+	if kept := s.node.out.holes[to]; kept != nil {
+		conns = append(conns, kept)
 	}
 	delete(s.waiting, to)
-	if conn := s.node.out.holes[to]; conn != nil {
-		_ = conn.Close()
-		delete(s.node.out.holes, to)
-	}
+	delete(s.node.out.holes, to)
+	s.node.running.Go(func() {
+		for _, conn := range conns {
+			_ = conn.Close()
+		}
+	})
 }
 
 func (s *sockets) close() {

@@ -62,3 +62,20 @@ func TestTheSocketThatIsHitCarriesItsPeerUntilReleased(t *testing.T) {
 		t.Errorf("after its release, a packet came from %v", from)
 	}
 }
+
+func BenchmarkSpray(b *testing.B) {
+	n, err := Listen(Config{Secret: identity.Generate(), Listen: "127.0.0.1:0"})
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer n.Close()
+	peer, err := udp.Listen("127.0.0.1:0")
+	if err != nil {
+		b.Fatal(err)
+	}
+	defer peer.Close()
+	for b.Loop() {
+		n.do(func(time.Duration) { n.sockets.Spray(peer.LocalAddr(), 256, []byte{0}) })
+		n.do(func(time.Duration) { n.sockets.Release(peer.LocalAddr()) })
+	}
+}
