@@ -16,7 +16,9 @@ const (
 	// A pair earns a hole by relaying holeWorth bytes, with no pause above holeIdle. That is four times
 	// what the spraying sends.
 	holeWorth = 64 << 10
-	maxHoles  = wire.MaxHatches
+	// While its relay has room to spare, it must relay holeWorthAlways.
+	holeWorthAlways = 1 << 20
+	maxHoles        = wire.MaxHatches
 	// A node that has all its holes gives up the one longest unused for a pair that relays holeOusts.
 	holeOusts = 4 << 20
 	holeIdle  = 10 * time.Minute
@@ -59,7 +61,7 @@ type sprayed struct {
 }
 
 // carried notes bulk data to or from p through a relay, and looks for a better way at each holeWorth of it.
-func (r *Router) carried(p *peer, size int) {
+func (r *Router) carried(p, via *peer, size int) {
 	if r.now-p.bulkAt > holeIdle {
 		p.relayed = 0
 	}
@@ -67,6 +69,9 @@ func (r *Router) carried(p *peer, size int) {
 	p.bulkAt, p.relayed = r.now, p.relayed+int64(size)
 	if before/holeWorth == p.relayed/holeWorth || h.spraying > 0 || len(h.kept) >= maxHoles && p.relayed < holeOusts ||
 		r.nat.Kind() != nat.Symmetric || !r.mayOpen() {
+		return
+	}
+	if p.relayed < holeWorthAlways && r.statedLoad(via) < 0.3 {
 		return
 	}
 	target := p

@@ -158,7 +158,7 @@ func (r *Router) onRelay(from *peer, t wire.FrameType, body []byte) {
 	case t == wire.FrameRelayed:
 		from.load, from.loadAt = m.Load, r.now
 		if p := r.byID[m.Peer]; p != nil && len(m.Packet) > MaxPayload {
-			r.carried(p, len(m.Packet))
+			r.carried(p, from, len(m.Packet))
 		}
 		r.onPacket(&arrival{kind: link.Relayed, via: from, src: m.Peer, hops: 2}, m.Packet)
 	default:
