@@ -16,8 +16,9 @@ const (
 	// A pair earns a hole by relaying holeWorth bytes, with no pause above holeIdle. That is four times
 	// what the spraying sends.
 	holeWorth = 64 << 10
-	// While its relay has room to spare, it must relay holeWorthAlways.
+	// While the doors in use have a mean load below quietDoors, it must relay holeWorthAlways.
 	holeWorthAlways = 1 << 20
+	quietDoors      = 0.15
 	maxHoles        = wire.MaxHatches
 	// A node that has all its holes gives up the one longest unused for a pair that relays holeOusts.
 	holeOusts = 4 << 20
@@ -36,13 +37,15 @@ const (
 
 // holes is the sprayed holes of a node.
 type holes struct {
-	kept     []*peer // at the hard end
-	version  uint32  // of kept
-	leading  *peer   // of the last attempt that this node led
-	spraying int
-	spent    float64 // openers, as of spentAt
-	wasted   float64 // those of attempts that failed
-	spentAt  time.Duration
+	kept       []*peer // at the hard end
+	version    uint32  // of kept
+	leading    *peer   // of the last attempt that this node led
+	spraying   int
+	doorLoad   float64 // the mean over a few seconds, as of doorLoadAt
+	doorLoadAt time.Duration
+	spent      float64 // openers, as of spentAt
+	wasted     float64 // those of attempts that failed
+	spentAt    time.Duration
 }
 
 // sprayed is what is known of holes to one peer, and of its holes to others.
@@ -60,8 +63,17 @@ type sprayed struct {
 	hatchesAt   time.Duration // when it was told
 }
 
+// weighDoor takes in the load that a relay has just stated. Samples are spaced, or transfers would outvote calls.
+func (r *Router) weighDoor(relay *peer) {
+	const memory = 16 // samples
+	if h := &r.holes; !relay.likeHatch() && r.now-h.doorLoadAt >= tickInterval {
+		h.doorLoad += (r.statedLoad(relay) - h.doorLoad) / memory
+		h.doorLoadAt = r.now
+	}
+}
+
 // carried notes bulk data to or from p through a relay, and looks for a better way at each holeWorth of it.
-func (r *Router) carried(p, via *peer, size int) {
+func (r *Router) carried(p *peer, size int) {
 	if r.now-p.bulkAt > holeIdle {
 		p.relayed = 0
 	}
@@ -71,7 +83,7 @@ func (r *Router) carried(p, via *peer, size int) {
 		r.nat.Kind() != nat.Symmetric || !r.mayOpen() {
 		return
 	}
-	if p.relayed < holeWorthAlways && r.statedLoad(via) < 0.3 {
+	if p.relayed < holeWorthAlways && h.doorLoad < quietDoors {
 		return
 	}
 	target := p

@@ -157,8 +157,9 @@ func (r *Router) onRelay(from *peer, t wire.FrameType, body []byte) {
 		r.drop(DropForgedSource) // nobody chooses a stranger as a relay
 	case t == wire.FrameRelayed:
 		from.load, from.loadAt = m.Load, r.now
+		r.weighDoor(from)
 		if p := r.byID[m.Peer]; p != nil && len(m.Packet) > MaxPayload {
-			r.carried(p, from, len(m.Packet))
+			r.carried(p, len(m.Packet))
 		}
 		r.onPacket(&arrival{kind: link.Relayed, via: from, src: m.Peer, hops: 2}, m.Packet)
 	default:

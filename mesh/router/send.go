@@ -160,7 +160,7 @@ func (r *Router) emit(p *peer, w way, class pace.Class, packet []byte) {
 	case w.kind == link.Relayed:
 		if len(packet) > MaxPayload {
 			p.relay = w.relay
-			r.carried(p, w.relay, len(packet))
+			r.carried(p, len(packet))
 		}
 		r.sendRelay(w.relay, wire.FrameRelay, wire.Relay{Class: class, Peer: p.id, Packet: packet})
 	case !r.mayRoute(p):

@@ -15,7 +15,7 @@ import (
 	"keyroute.example/keyroute/mesh/wire"
 )
 
-// homes is a simulated cooperative whose NATs all forget in 15 s.
+// homes is a simulated cooperative whose NATs all forget in 15 s, and whose doors are busy.
 type homes struct{ *meshsim.World }
 
 func newHomes(t *testing.T, seed uint64) homes {
@@ -23,9 +23,25 @@ func newHomes(t *testing.T, seed uint64) homes {
 	w := meshsim.NewWorld(meshsim.Options{Seed: seed, Nodes: 30, Gateways: 40, NAT: true, Punch: true})
 	for _, n := range w.Nodes() {
 		n.Home.Timeout = 15 * time.Second
+		if n.Home.NAT <= nat.AddressRestricted {
+			n.Load = 0.8
+		}
 	}
 	w.Run(20 * time.Second)
-	return homes{w}
+	h := homes{w}
+	h.chat(4 * time.Second)
+	return h
+}
+
+// chat has the gateways behind symmetric NATs ping each other, from which they learn the doors' load.
+func (w homes) chat(d time.Duration) {
+	hard := w.behind(nat.Symmetric)
+	for end := w.Now() + d; w.Now() < end; w.Run(300 * time.Millisecond) {
+		for i, n := range hard {
+			n.Router.Ping(w.Now(), hard[(i+2)%len(hard)].Key, 0)
+			n.Rearm()
+		}
+	}
 }
 
 func (w homes) behind(kind nat.Kind) []*meshsim.Node {
@@ -71,6 +87,21 @@ func TestOnlyBulkDataEarnsASprayedHole(t *testing.T) {
 	}
 	if w.transfer(hard[2], hard[3], 100); openers(hard[2])+openers(hard[3]) > 0 {
 		t.Error("two symmetric NATs were sprayed at each other")
+	}
+}
+
+func TestIdleDoorsAreLeftToCarrySmallTransfers(t *testing.T) {
+	w := newHomes(t, 8)
+	for _, n := range w.Nodes() {
+		n.Load = 0
+	}
+	w.chat(10 * time.Second)
+	hard, easy := w.behind(nat.Symmetric)[0], w.behind(nat.PortRestricted)[0]
+	if via := w.transfer(hard, easy, 100); via != link.Relayed || openers(hard) > 0 {
+		t.Errorf("after 140 KB: %s, with %d openers", via, openers(hard))
+	}
+	if w.transfer(hard, easy, 1000); openers(hard) == 0 {
+		t.Error("1.5 MB earned no hole")
 	}
 }
 
@@ -122,9 +153,6 @@ func TestSprayedHoleIsMadeAgainAfterEitherEndMoves(t *testing.T) {
 func TestHatchRelaysBetweenSymmetricNATs(t *testing.T) {
 	w := newHomes(t, 4)
 	hard, hatch := w.behind(nat.Symmetric), w.behind(nat.PortRestricted)[0]
-	for _, door := range slices.Concat(w.behind(nat.Open), w.behind(nat.AddressRestricted)) {
-		door.Load = 0.8
-	}
 	w.makeHole(hard[1], hatch)
 	w.transfer(hard[1], hard[0], 0)
 	w.transfer(hard[0], hatch, 0)
