@@ -17,6 +17,7 @@ type Config struct {
 	Trust        Trust    // nil makes everyone equal
 	Degree       int      // standing links that a host aims for; zero means the default
 	Punch        bool     // open direct and relayed paths; without it, data follows the trees
+	NoSpray      bool     // open none by trying many ports, which a firewall may take for a scan
 	PortMapping  bool     // ask the home's router for an open port
 	LANDiscovery bool     // look for peers by multicast on the local network
 	UplinkLimit  int64    // bits a second; zero follows the line

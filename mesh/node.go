@@ -73,7 +73,9 @@ func Listen(cfg Config) (*Node, error) {
 	n.sockets = sockets{node: n, waiting: map[netip.AddrPort][]*udp.Conn{}}
 	cache := n.loadCache()
 	settings := router.Config{NAT: cache.NAT, Secret: cfg.Secret, Trust: cfg.Trust, Degree: cfg.Degree, Punch: cfg.Punch, Sequence: uint64(max(cfg.Now().UnixMilli(), 0))}
-	settings.Sockets = &n.sockets
+	if !cfg.NoSpray {
+		settings.Sockets = &n.sockets
+	}
 	rand.Read(settings.Seed[:])
 	if n.router, err = router.New(n.now(), settings, &n.out); err != nil {
 		return nil, errors.Join(err, conn.Close())

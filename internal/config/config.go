@@ -10,13 +10,14 @@ import (
 type Config struct {
 	Format       int      `json:"format"`
 	Name         string   `json:"name"`
-	Listen       string   `json:"listen"`        // the mesh's UDP address
-	Peers        []string `json:"peers"`         // "host:port" of peers to try besides the cached ones
-	Degree       int      `json:"degree"`        // standing links to keep; zero means the default
-	Punch        bool     `json:"punch"`         // open direct paths
-	PortMapping  bool     `json:"port_mapping"`  // ask the router for an open port
-	LANDiscovery bool     `json:"lan_discovery"` // look for peers on the local network
-	UplinkMbit   float64  `json:"uplink_mbit"`   // most of the uplink to use; zero follows the line
+	Listen       string   `json:"listen"`             // the mesh's UDP address
+	Peers        []string `json:"peers"`              // "host:port" of peers to try besides the cached ones
+	Degree       int      `json:"degree"`             // standing links to keep; zero means the default
+	Punch        bool     `json:"punch"`              // open direct paths
+	NoSpray      bool     `json:"no_spray,omitempty"` // but none by trying many ports
+	PortMapping  bool     `json:"port_mapping"`       // ask the router for an open port
+	LANDiscovery bool     `json:"lan_discovery"`      // look for peers on the local network
+	UplinkMbit   float64  `json:"uplink_mbit"`        // most of the uplink to use; zero follows the line
 	CacheMB      int      `json:"cache_mb"`
 	ClockOffset  Duration `json:"clock_offset"` // added to a wall clock that is known to be wrong
 	Control      string   `json:"control"`      // loopback address of the status page and control API

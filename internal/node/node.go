@@ -153,6 +153,7 @@ func (n *Node) connect() (err error) {
 		Trust:        roster.Trust(n.Roster),
 		Degree:       n.Config.Degree,
 		Punch:        n.Config.Punch,
+		NoSpray:      n.Config.NoSpray,
 		PortMapping:  n.Config.PortMapping,
 		LANDiscovery: n.Config.LANDiscovery,
 		UplinkLimit:  int64(n.Config.UplinkMbit * 1e6),

@@ -65,7 +65,7 @@ func nat(self Self) Answer {
 		return Answer{Good, fmt.Sprintf("The router is %s, and peers see %s. Direct paths open by themselves to most homes. "+
 			"Forwarding UDP port %d to this device would open the rest.", self.Mesh.NAT, seen, port)}
 	case "symmetric":
-		return Answer{Notice, fmt.Sprintf("The router picks a new port for each peer, so most transfers go through a relay, which is slower. "+
+		return Answer{Notice, fmt.Sprintf("The router picks a new port for each peer, so many transfers go through a relay, which is slower. "+
 			"Turn on UPnP, NAT-PMP or PCP in the router, or forward UDP port %d to this device.", port)}
 	}
 	return Answer{Notice, "Not known yet: it takes answers from peers in two other homes."}

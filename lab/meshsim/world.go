@@ -61,6 +61,8 @@ type Node struct {
 	Trust trust.Source
 	// Load is the share of its uplink that it finds in use.
 	Load float64
+	// NoSpray starts it without further sockets.
+	NoSpray bool
 
 	world    *World
 	contacts []netip.AddrPort
@@ -209,7 +211,9 @@ func (n *Node) StartWith(cfg router.Config, peers ...netip.AddrPort) {
 		l := n.Router.Status().Locator
 		cfg.NAT = nat.Verdict{Public: l.Public, Kind: l.NAT}
 	}
-	cfg.Sockets = n.Device
+	if !n.NoSpray {
+		cfg.Sockets = n.Device
+	}
 	clear(n.sprays)
 	r, err := router.New(n.world.Now(), cfg, n)
 	if err != nil {

@@ -40,7 +40,7 @@ type Config struct {
 	Degree int  // zero means DefaultDegree
 	Trees  int  // zero means wire.MaxTrees; every node of a mesh must agree
 	Punch  bool // open direct and relayed paths
-	// Sockets, if not nil, lets a node behind a symmetric NAT spray holes.
+	// Sockets, if not nil, lets the node spray holes, at either end.
 	Sockets Sockets
 	// LowestKey gives the root to the lowest key. It is there for comparison only.
 	LowestKey bool

@@ -65,11 +65,11 @@ type spraying struct {
 // sprayable reports whether this node can lead an attempt with a peer.
 func (r *Router) sprayable(p *peer) bool {
 	l := p.locator
-	return r.cfg.Sockets != nil && r.nat.Kind() == nat.Symmetric && l != nil && l.NAT == nat.PortRestricted && r.maySpray(p, l.Public)
+	return r.nat.Kind() == nat.Symmetric && l != nil && l.NAT == nat.PortRestricted && r.maySpray(p, l.Public)
 }
 
 func (r *Router) maySpray(p *peer, at netip.AddrPort) bool {
-	return r.cfg.Punch && r.standing.Admitted && p.standing.Admitted && !r.view.Flat() && p.ready() && !r.starved() && !r.away &&
+	return r.cfg.Punch && r.cfg.Sockets != nil && r.standing.Admitted && p.standing.Admitted && !r.view.Flat() && p.ready() && !r.starved() && !r.away &&
 		r.dialable(at) && !nat.Private(at) && at.Addr() != r.nat.Public().Addr()
 }
 

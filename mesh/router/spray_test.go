@@ -105,6 +105,17 @@ func TestIdleDoorsAreLeftToCarrySmallTransfers(t *testing.T) {
 	}
 }
 
+func TestANodeThatWillNotSprayStaysRelayed(t *testing.T) {
+	w := newHomes(t, 9)
+	hard, easy := w.behind(nat.Symmetric)[0], w.behind(nat.PortRestricted)[0]
+	easy.NoSpray = true
+	easy.Start()
+	w.Run(5 * time.Second)
+	if via := w.transfer(hard, easy, 1000); via != link.Relayed || openers(hard)+openers(easy) > 0 {
+		t.Errorf("%s, with %d and %d openers", via, openers(hard), openers(easy))
+	}
+}
+
 func TestMostAttemptsHitAndCostLittle(t *testing.T) {
 	w := newHomes(t, 6)
 	var attempts, holes, sprayed uint64
