@@ -286,3 +286,36 @@ func TestScaleHost(t *testing.T) {
 	}
 	t.Logf("a lone write takes %s and %d pages: %s", time.Since(start)/writes, (written()-before)/writes, memory())
 }
+
+// Lids close one by one. What does a seat change take, and a new gateway's first read after it?
+func TestScaleFirstRead(t *testing.T) {
+	if !*scale {
+		t.Skip("needs -scale")
+	}
+	var moves, reads []time.Duration
+	for seed := range uint64(20) {
+		synctest.Test(t, func(t *testing.T) {
+			c := indextest.New(t, indextest.Options{Seed: seed, Homes: 20, Hints: true, Delay: 75 * time.Millisecond, Commit: 5 * time.Millisecond})
+			random := rand.New(rand.NewPCG(seed, 0))
+			newLoad(t, c).client(random).put(t.Context(), 0, nil)
+			time.Sleep(time.Minute)
+			for _, i := range random.Perm(len(c.Hosts))[:6] {
+				h := c.Hosts[i]
+				seated := func() bool { return slices.Contains(c.Seats(), h) }
+				if h.Sleep(); seated() {
+					moves = append(moves, c.Await(10*time.Second, "a move", func() bool { return !seated() && c.Converged() }))
+				}
+				time.Sleep(10 * time.Second)
+				gateway, start := c.Gateway("owner"), time.Now()
+				if _, err := gateway.Get(t.Context(), c.Bucket, name(0)); err != nil {
+					t.Fatal(err)
+				}
+				reads = append(reads, time.Since(start))
+			}
+		})
+	}
+	for what, took := range map[string][]time.Duration{"moves": moves, "first reads": reads} {
+		slices.Sort(took)
+		t.Logf("%d %s: median %s, p90 %s, worst %s", len(took), what, took[len(took)/2], took[len(took)*9/10], took[len(took)-1])
+	}
+}

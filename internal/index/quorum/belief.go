@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// waryFor is how long after a chain has failed a hearing no other is followed before its own.
-	waryFor = time.Minute
+	// waryFor is how long after a chain has failed a hearing no other is followed before its own. Requests
+	// wait for that hearing, so this is how often a lying seat can hold them up.
+	waryFor = time.Hour
 	// rehearAfter is how long an epoch is used that was believed with little backing, or in spite of a rival.
 	rehearAfter = 30 * time.Second
 	// leastHomes, and over a quarter of the ranking, must answer for that. No write is acknowledged by fewer.
