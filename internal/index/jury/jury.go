@@ -161,11 +161,12 @@ func (h Hearing) Plain() seat.Chain {
 	return nil
 }
 
-// Verdict returns the chain to believe once everyone has had time to speak, or nil. least homes must have.
+// Verdict returns the chain to believe once everyone has had time to speak, or nil.
 //
-// A chain that nobody disputes is believed, so that a partition serves when few are awake. Otherwise numbers
-// count for nothing, and the backed chain with the most homes on its side wins. One host that is fooled thus
-// fools no other. But many hosts may hold an epoch that is over, so one that lives in five homes comes first.
+// Numbers count for nothing. An epoch that lives and is backed comes first, as many hosts may hold one that is
+// over; then the backed chain with the most homes on its side, or the one that nobody disputes. Those two are
+// believed only if least homes have answered, or liars could fool a host that is cut off with them, and it
+// would be their fourth witness.
 func (h Hearing) Verdict(least int) seat.Chain {
 	if plain := h.Plain(); plain != nil {
 		return plain
@@ -174,23 +175,19 @@ func (h Hearing) Verdict(least int) seat.Chain {
 	heard := slices.DeleteFunc(h.Answered(), func(key identity.Key) bool {
 		return len(h.Said[key]) == 0 && !slices.Contains(h.Hosts[:h.Homes], key)
 	})
-	tips := h.Tips()
-	if h.Count(heard, h.Homes) < least || len(tips) == 0 {
-		return nil
-	}
-	if len(tips) == 1 {
+	quorate, tips := h.Count(heard, h.Homes) >= least, h.Tips()
+	if quorate && len(tips) == 1 {
 		return tips[0]
 	}
 	var best seat.Chain
 	most := 0
 	for i, tip := range tips {
 		head, side := tip.Head(h.Founding), h.side(tip, slices.Delete(slices.Clone(tips), i, i+1))
-		n, witnesses := h.Count(side, h.Homes), h.Witnesses(head)
-		if !h.Backed(side) {
-			continue
-		}
-		if h.Living(head) && (h.Count(witnesses, h.Homes) >= seat.Target || h.Most(witnesses, h.Homes)) {
+		n := h.Count(side, h.Homes)
+		if h.Living(head) && h.Backed(h.Witnesses(head)) {
 			n += h.Homes
+		} else if !quorate || !h.Backed(side) {
+			continue
 		}
 		if n >= most { // a tie goes to the earlier, as a liar can pick any number
 			best, most = tip, n

@@ -22,7 +22,7 @@ const (
 	waryFor = time.Hour
 	// rehearAfter is how long an epoch is used that was believed with little backing, or in spite of a rival.
 	rehearAfter = 30 * time.Second
-	// leastHomes, and over a quarter of the ranking, must answer for that. No write is acknowledged by fewer.
+	// leastHomes, and a fifth of the ranking, must answer for that. No write is acknowledged by fewer.
 	leastHomes = 2
 )
 
@@ -146,7 +146,7 @@ func (d *Directory) hear(p uint16, claim seat.Chain) <-chan struct{} {
 	clear(b.said)
 	go func() {
 		court.Hear(context.Background(), h, func() bool { return h.Plain() != nil })
-		verdict := h.Verdict(min(max(leastHomes, h.Homes/4+1), h.Homes))
+		verdict := h.Verdict(min(max(leastHomes, h.Homes/5), h.Homes))
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		close(b.hearing)
