@@ -81,7 +81,9 @@ func (b *bucket) fetch(ctx context.Context, name index.Name) (*found, error) {
 	if err != nil {
 		return nil, explain(err)
 	}
-	b.seen.Store(&sighting{generation: lookup.Generation, at: time.Now()})
+	if b.always || !lookup.Policy.IsZero() { // a write to an absent bucket is refused before its body is asked for
+		b.seen.Store(&sighting{generation: lookup.Generation, at: time.Now()})
+	}
 	f := &found{bucket: b, lookup: lookup}
 	if lookup.Record.Entry.Version.IsZero() {
 		return f, nil

@@ -16,6 +16,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/s3test"
 )
 
 func record(handler http.Handler, r *http.Request) *httptest.ResponseRecorder {
@@ -27,20 +28,20 @@ func record(handler http.Handler, r *http.Request) *httptest.ResponseRecorder {
 func TestUnavailableHostsAreNamedAndNeverA404(t *testing.T) {
 	f := setup(t)
 	const target = "/box/private-name"
-	f.do("PUT", target, "content").is(200)
+	f.Do("PUT", target, "content").Is(200)
 
 	f.hosts.Fail(nil, fmt.Errorf("%w: only 1 home is awake for private-name", block.ErrNoVolume))
-	for _, a := range []answer{f.do("GET", target, ""), f.do("PUT", target, "new")} {
-		equal(t, "cause is named", strings.Contains(a.is(503, "ServiceUnavailable").field("Message"), "only 1 home is awake"), true)
+	for _, a := range []s3test.Answer{f.Do("GET", target, ""), f.Do("PUT", target, "new")} {
+		equal(t, "cause is named", strings.Contains(a.Is(503, "ServiceUnavailable").Field("Message"), "only 1 home is awake"), true)
 	}
 	f.hosts.Fail(index.ErrNoQuorum, nil)
 	for _, method := range []string{"GET", "HEAD", "DELETE"} {
-		f.do(method, target, "").is(503)
+		f.Do(method, target, "").Is(503)
 	}
-	f.do("GET", "/box", "").is(503)
-	f.do("POST", "/box?delete", "<Delete><Object><Key>a</Key></Object></Delete>").is(503)
+	f.Do("GET", "/box", "").Is(503)
+	f.Do("POST", "/box?delete", "<Delete><Object><Key>a</Key></Object></Delete>").Is(503)
 	f.hosts.Fail(nil, nil)
-	f.holds(target, "content")
+	f.Holds(target, "content")
 
 	families, err := f.metrics.Gather()
 	must(t, err)
@@ -53,8 +54,8 @@ func TestUnavailableHostsAreNamedAndNeverA404(t *testing.T) {
 
 func TestReadThatFailsMidwayBreaksTheConnection(t *testing.T) {
 	f := setup(t)
-	f.do("PUT", "/box/a", random(40<<20)).is(200)
-	response, err := f.http.Do(f.request("GET", "/box/a", ""))
+	f.Do("PUT", "/box/a", random(40<<20)).Is(200)
+	response, err := f.HTTP.Do(f.Request("GET", "/box/a", ""))
 	must(t, err)
 	f.hosts.Fail(nil, block.ErrNoVolume)
 	if _, err := io.Copy(io.Discard, response.Body); !errors.Is(err, io.ErrUnexpectedEOF) {

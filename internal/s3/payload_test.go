@@ -1,97 +1,12 @@
 package s3
 
 import (
-	"bufio"
-	"bytes"
-	"crypto/sha256"
-	"encoding/base64"
-	"encoding/hex"
 	"fmt"
 	"io"
-	"net"
-	"net/http"
-	"strconv"
 	"strings"
 	"testing"
 	"testing/iotest"
-	"time"
 )
-
-func checksumOf(name, content string) string {
-	h := algorithmNamed(name).new()
-	io.WriteString(h, content)
-	return base64.StdEncoding.EncodeToString(h.Sum(nil))
-}
-
-func hexSHA256(content string) string {
-	sum := sha256.Sum256([]byte(content))
-	return hex.EncodeToString(sum[:])
-}
-
-func TestDamagedBodyKeepsTheOldObject(t *testing.T) {
-	f := setup(t)
-	f.do("PUT", "/box/a", "old").is(200)
-	for _, content := range []string{"", "new", random(3 << 20)} {
-		f.do("PUT", "/box/a", content, "X-Amz-Content-Sha256", hexSHA256("other")).is(400, "XAmzContentSHA256Mismatch")
-		f.do("PUT", "/box/a", content, "Content-MD5", checksumOf("MD5", "other")).is(400, "BadDigest")
-		f.do("PUT", "/box/a", content, "Content-MD5", "").is(400, "InvalidDigest")
-		for _, a := range algorithms {
-			f.do("PUT", "/box/a", content, a.header, checksumOf(a.name, "other")).is(400, "BadDigest")
-		}
-	}
-	f.holds("/box/a", "old")
-	f.do("PUT", "/box/a", "new", "X-Amz-Content-Sha256", hexSHA256("new"), "Content-MD5", checksumOf("MD5", "new")).is(200)
-	f.holds("/box/a", "new")
-}
-
-// exchange sends bytes, ends its half of the connection if told to, and reads one answer.
-func (f *fixture) exchange(wire []byte, hangUp bool) *http.Response {
-	conn, err := net.Dial("tcp", strings.TrimPrefix(f.url, "http://"))
-	must(f, err)
-	f.Cleanup(func() { conn.Close() })
-	_, err = conn.Write(wire)
-	must(f, err)
-	if hangUp {
-		must(f, conn.(*net.TCPConn).CloseWrite())
-	}
-	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-	must(f, err)
-	return response
-}
-
-func onTheWire(t *testing.T, r *http.Request) []byte {
-	var wire bytes.Buffer
-	must(t, r.Write(&wire))
-	return wire.Bytes()
-}
-
-func TestCutUploadKeepsTheOldObject(t *testing.T) {
-	f := setup(t)
-	f.do("PUT", "/box/a", "old").is(200)
-	wire := onTheWire(t, f.request("PUT", "/box/a", random(2<<20)))
-	for _, missing := range []int{1, 1 << 20, 2 << 20} {
-		equal(t, "status", f.exchange(wire[:len(wire)-missing], true).StatusCode, 400)
-	}
-	f.holds("/box/a", "old")
-}
-
-func TestExpectContinue(t *testing.T) {
-	f := setup(t)
-	for _, c := range []struct {
-		target, body string
-		first        int
-	}{{"/box/a", "content", 100}, {"/box/empty", "", 100}, {"/absent/a", "content", 404}} {
-		wire := onTheWire(t, f.request("PUT", c.target, c.body, "Expect", "100-continue"))
-		equal(t, c.target, f.exchange(wire[:len(wire)-len(c.body)], false).StatusCode, c.first)
-	}
-}
-
-func TestRefusalReachesAClientThatSendsFirst(t *testing.T) {
-	f := setup(t)
-	for _, headers := range [][]string{nil, {"Expect", "100-continue"}} {
-		equal(t, "status", f.exchange(onTheWire(t, f.request("PUT", "/absent/a", random(16<<20), headers...)), false).StatusCode, 404)
-	}
-}
 
 // The two worked examples of chunked uploads in S3's API reference: 66,560 times "a", in chunks of 64 KiB.
 var chunkExamples = []struct {
@@ -142,36 +57,6 @@ func TestSignedChunks(t *testing.T) {
 			}
 		}
 	}
-}
-
-func TestUnsignedTrailer(t *testing.T) {
-	f := setup(t)
-	f.do("PUT", "/box/a", "old").is(200)
-	put := func(length int, body string) answer {
-		return f.do("PUT", "/box/a", body, "X-Amz-Content-Sha256", unsignedChunksTrailer, "Content-Encoding", "gzip, aws-chunked",
-			"X-Amz-Trailer", "x-amz-checksum-crc32", "X-Amz-Decoded-Content-Length", strconv.Itoa(length))
-	}
-	chunks, trailer := "2\r\nne\r\n1\r\nw\r\n0\r\n", "x-amz-checksum-crc32:"+checksumOf("CRC32", "new")+"\r\n\r\n"
-	put(3, chunks+"\r\n").is(400, "BadDigest")
-	put(3, chunks+"x-amz-checksum-crc32:AAAAAA==\r\n\r\n").is(400, "BadDigest")
-	put(3, chunks+"x-amz-checksum-sha1:"+checksumOf("SHA1", "new")+"\r\n\r\n").is(400, "InvalidRequest")
-	put(2, chunks+trailer).is(400, "IncompleteBody")
-	put(4, chunks+trailer).is(400, "IncompleteBody")
-	put(3, "2\r\nne\r\n1\r\nw\r\n").is(400, "IncompleteBody")
-	put(3, "ffffffffffffffff\r\n").is(400, "IncompleteBody")
-	f.do("PUT", "/box/a", "", "X-Amz-Content-Sha256", unsignedChunksTrailer, "X-Amz-Decoded-Content-Length", "6000000000").is(400, "EntityTooLarge")
-	f.holds("/box/a", "old")
-	put(3, chunks+trailer).is(200)
-	f.holds("/box/a", "new")
-	equal(t, "encoding", f.do("HEAD", "/box/a", "").header.Get("Content-Encoding"), "gzip")
-}
-
-func TestBodyOfUnknownLength(t *testing.T) {
-	f := setup(t)
-	r, err := http.NewRequest("PUT", f.url+"/box/a", iotest.OneByteReader(strings.NewReader("content")))
-	must(t, err)
-	sign(t, r, fullKey, time.Now())
-	f.send(r).is(411, "MissingContentLength")
 }
 
 func FuzzChunkReader(f *testing.F) {
