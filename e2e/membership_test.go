@@ -163,7 +163,8 @@ func TestRecoveryWithEveryOldDeviceGone(t *testing.T) {
 	again.holds("letters", "kept", contents["letters"])
 }
 
-func TestMostHomesUndoACoup(t *testing.T) {
+// nineHomes has nine founders, m0 to m8, with a laptop each. It starts no node, and none knows where another is.
+func nineHomes(t *testing.T) *village {
 	t.Parallel()
 	v, out, plan := &village{t: t}, t.TempDir(), provision.Plan{}
 	loopback := json.RawMessage(`{"listen": "127.0.0.1:0"}`)
@@ -173,9 +174,15 @@ func TestMostHomesUndoACoup(t *testing.T) {
 		plan.Nodes = append(plan.Nodes, provision.Node{Name: name, Member: name, Config: loopback},
 			provision.Node{Name: name + "-laptop", Member: name, Home: name, CapacityGB: 1, Config: loopback})
 		v.people = append(v.people, &machine{village: v, name: name, dir: filepath.Join(out, name)})
+		v.laptops = append(v.laptops, &machine{village: v, name: name + "-laptop", dir: filepath.Join(out, name+"-laptop")})
 	}
 	coop.Must(t, provision.Write(plan, out))
-	laptop := &machine{village: v, name: "laptop", dir: filepath.Join(out, "m3-laptop")}
+	return v
+}
+
+func TestMostHomesUndoACoup(t *testing.T) {
+	v := nineHomes(t)
+	laptop := v.laptops[3]
 	laptop.start()
 	for _, m := range v.people[:8] {
 		m.start()
