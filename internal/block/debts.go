@@ -58,6 +58,7 @@ type debts struct {
 	queues map[identity.Key][]debt // an entry has a goroutine working on it
 	queued int
 	later  int
+	known  int // those queued that are movable
 }
 
 func newDebts(s *Server) *debts {
@@ -72,10 +73,11 @@ func (d *debts) close() {
 	d.wg.Wait()
 }
 
-func (d *debts) size() int {
+// missing leaves out the first holder's checks, as a stand-in has often taken those copies.
+func (d *debts) missing() int {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.queued
+	return d.known
 }
 
 func (d *debts) add(owed debt) {
@@ -87,7 +89,7 @@ func (d *debts) add(owed debt) {
 	owed.since = time.Now()
 	queue, working := d.queues[owed.to]
 	d.queues[owed.to] = append(queue, owed)
-	d.queued++
+	d.queued, d.known = d.queued+1, d.known+boolInt(owed.movable)
 	if !working {
 		d.wg.Go(func() { d.work(owed.to) })
 	}
@@ -119,10 +121,10 @@ func (d *debts) take(to identity.Key, unpaid []debt) ([]debt, bool) {
 	return queue, len(queue) > 0
 }
 
-func (d *debts) settled() {
+func (d *debts) settled(owed debt) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.queued--
+	d.queued, d.known = d.queued-1, d.known-boolInt(owed.movable)
 }
 
 func (d *debts) work(to identity.Key) {
@@ -152,7 +154,7 @@ func (d *debts) payAll(queue []debt) (unpaid []debt, failure error) {
 		group.Go(func() error {
 			err := d.pay(queue[i])
 			if paid[i] = err == nil; paid[i] {
-				d.settled()
+				d.settled(queue[i])
 			}
 			return err
 		})
@@ -162,7 +164,7 @@ func (d *debts) payAll(queue []debt) (unpaid []debt, failure error) {
 		switch {
 		case paid[i]:
 		case d.abandon(owed, failure):
-			d.settled()
+			d.settled(owed)
 		default:
 			unpaid = append(unpaid, owed)
 		}

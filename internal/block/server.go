@@ -92,8 +92,8 @@ func (s *Server) Close() error {
 	return nil
 }
 
-// Owed is how many third copies this host has yet to deliver.
-func (s *Server) Owed() int { return s.debts.size() }
+// Owed is how many third copies this host knows to be missing, and has yet to deliver.
+func (s *Server) Owed() int { return s.debts.missing() }
 
 // OnDoubt sets a function to call, without blocking, when a reader says that this host's copy of a
 // block is bad. Any member can say so of any block, so check before acting.

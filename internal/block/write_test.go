@@ -115,6 +115,13 @@ func TestUploadCarriesOnWhenAHolderSleeps(t *testing.T) {
 						c.Errorf("%d homes: %d copies while a holder sleeps", homes, n)
 					}
 				}
+				owed := 0
+				for _, h := range c.hosts {
+					owed += h.Owed()
+				}
+				if short := len(refs) * (3 - min(3, homes-1)); owed != short {
+					c.Errorf("%d homes: %d copies are said to be owed, and %d are missing", homes, owed, short)
+				}
 				c.net.Resume(c.holders(v)[victim].key)
 				time.Sleep(2 * lastRetry)
 				for _, ref := range refs {

@@ -13,8 +13,12 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// rateMemory is the time over which a rate is averaged.
-const rateMemory = 30 * time.Second
+const (
+	// rateMemory is the time over which a rate is averaged. After a longer pause the average starts afresh.
+	rateMemory = 30 * time.Second
+	// firstBlockTime is how long the first bytes after a pause are taken to have been under way.
+	firstBlockTime = 2 * time.Second
+)
 
 // Progress is what repair has left to do on one host.
 type Progress struct {
@@ -97,19 +101,25 @@ type flow struct {
 	mu     sync.Mutex
 	recent float64
 	at     time.Time
+	began  time.Time
 }
 
 func (f *flow) add(bytes int64) {
 	f.total.Add(float64(bytes))
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if time.Since(f.at) > rateMemory {
+		f.recent, f.began = 0, time.Now().Add(-firstBlockTime)
+	}
 	f.recent, f.at = f.decayed()+float64(bytes), time.Now()
 }
 
 func (f *flow) rate() float64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return math.Floor(f.decayed() / rateMemory.Seconds())
+	// The idle time before the flow began is no part of the average.
+	span := -rateMemory.Seconds() * math.Expm1(-time.Since(f.began).Seconds()/rateMemory.Seconds())
+	return math.Floor(f.decayed() / span)
 }
 
 func (f *flow) decayed() float64 {

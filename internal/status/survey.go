@@ -197,7 +197,7 @@ func sumRepair(heard map[identity.Key]reply) (r Repair) {
 			r.Text += fmt.Sprintf(" That leaves out %s with no progress lately.", plural(stalled, "laptop"))
 		}
 	case r.ThirdCopies > 0:
-		r.Answer = Answer{Good, fmt.Sprintf("Nothing to repair. Third copies of %s are on their way.", plural(r.ThirdCopies, "new block"))}
+		r.Answer = Answer{Good, fmt.Sprintf("Nothing to repair. Awaiting a third copy: %s.", plural(r.ThirdCopies, "new block"))}
 	default:
 		r.Answer = Answer{Good, "Nothing to repair. A laptop that is only asleep needs none."}
 	}
