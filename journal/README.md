@@ -34,6 +34,7 @@ the plan from which the work began, which is not in the repository. Start with [
 ## Index
 
 - [Garbage is what every seat has no use for](index-collection.md)
+- [The ranking judges a chain, and no host gives a record up](index-collusion.md)
 - [Five moving seats, against three and against a fixed two of three](index-how-many-seats.md)
 - [Listings compare digests, and follow no log](index-listing-by-digest.md)
 - [Records reach the next seats before those seats are proposed](index-seat-change.md)
