@@ -106,7 +106,7 @@ func (r *Router) retryOpening(p *peer) {
 // postpone counts a try, and sets the time of the next.
 func (r *Router) postpone(p *peer) {
 	o := p.opening
-	o.retry = r.now + max(openRetry<<max(o.tries-1, 0), r.stretch(openRetry))
+	o.retry = r.now + max(openRetry<<max(o.tries-1, 0), openRetry+r.limits.leeway)
 	o.tries++
 	r.wake(p, o.retry)
 }

@@ -47,6 +47,7 @@ type limits struct {
 	handshakes, guests, signatures *budget.Fair // operations
 	announce                       float64      // bytes
 	retries, seeks, doubts         float64
+	leeway                         time.Duration
 	nextExpulsion                  time.Duration
 	cookieKey                      []byte
 }
@@ -181,10 +182,11 @@ func (r *Router) earnRetries(n float64) { r.limits.retries = min(r.limits.retrie
 
 // mayRetry draws on the budget for second copies.
 func (r *Router) mayRetry() bool {
-	if r.limits.retries < 1 {
+	cost := 1 + float64(r.limits.leeway)/float64(leewayPerRetry)
+	if r.limits.retries < cost {
 		return false
 	}
-	r.limits.retries--
+	r.limits.retries -= cost
 	r.counters.Retried++
 	return true
 }

@@ -50,7 +50,7 @@ func (r *Router) lookup(p *peer) {
 	if r.now < p.lookupAfter {
 		return
 	}
-	p.lookupAfter = r.now + max(lookupGap<<min(p.lookups/2, maxBackoff-1), r.stretch(lookupGap))
+	p.lookupAfter = r.now + max(lookupGap<<min(p.lookups/2, maxBackoff-1), lookupGap+r.limits.leeway)
 	if p.locator != nil && !r.maySeek(p) {
 		p.lookups = max(p.lookups, 1)
 		return

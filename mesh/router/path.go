@@ -323,7 +323,8 @@ func (r *Router) bestFor(l *wire.Locator) link.Kind {
 // Suspect reports that a peer's answers have stopped.
 func (r *Router) Suspect(now time.Duration, to identity.Key) {
 	r.begin(now)
-	if p := r.peers[to]; p != nil && p.ready() && r.now-p.suspectedAt >= suspectGap<<min(max(p.suspicions-2, 0), maxBackoff) {
+	if p := r.peers[to]; p != nil && p.ready() && r.now-p.unanswered >= r.limits.leeway &&
+		r.now-p.suspectedAt >= suspectGap<<min(max(p.suspicions-2, 0), maxBackoff) {
 		r.suspect(p)
 		r.flush()
 	}
@@ -369,7 +370,7 @@ func (r *Router) doubt(p *peer) {
 }
 
 func (r *Router) probeDoubted(p *peer) {
-	if waited := r.now - p.doubtedAt - 4*r.lag; waited >= slowDoubtTime || waited >= doubtTime && p.heardDirect <= p.doubtedAt {
+	if waited := r.now - p.doubtedAt - max(4*r.lag, r.limits.leeway); waited >= slowDoubtTime || waited >= doubtTime && p.heardDirect <= p.doubtedAt {
 		p.doubtUntil, p.shunUntil = 0, r.now+shunTime
 		if p.link != nil && p.link.Up() {
 			p.link.Stall()
@@ -378,7 +379,7 @@ func (r *Router) probeDoubted(p *peer) {
 	}
 	addr, _ := r.directEndpoint(p)
 	r.probe(p, addr)
-	p.doubtUntil = r.now + probeGap
+	p.doubtUntil = r.now + probeGap + r.limits.leeway/2
 	r.wake(p, p.doubtUntil)
 }
 
@@ -398,11 +399,11 @@ func (r *Router) appendCheck(b []byte, p *peer, w way) []byte {
 		p.unanswered = r.now
 	}
 	next := cmp.Or(w.relay, p)
-	proved := w.kind != link.Routed && r.now-p.unanswered < checkGap/2 && r.now-next.heardDirect < staleAfter
+	proved := w.kind != link.Routed && r.now-p.unanswered < checkGap/2+r.limits.leeway && r.now-next.heardDirect < staleAfter
 	if proved || p.check.deadline != 0 || r.now-p.check.sent < checkGap {
 		return b
 	}
-	wait := lazyDelay + p.patience()<<min(p.check.misses/2, maxBackoff/2)
+	wait := lazyDelay + r.limits.leeway + p.patience()<<min(p.check.misses/2, maxBackoff/2)
 	p.check = check{nonce: r.random.Uint32(), sent: r.now, deadline: r.now + wait, misses: p.check.misses, bypassing: len(p.avoid) > 0}
 	p.firstHop = nil
 	r.wake(p, p.check.deadline)

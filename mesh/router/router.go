@@ -190,7 +190,7 @@ func (r *Router) Tick(now time.Duration) {
 		}
 		r.earnRetries(retryTrickle)
 		r.endRollCall()
-		r.refillSeeking()
+		r.tendSeeking()
 		r.tendLinks()
 		r.tendTrees()
 		r.tendNAT()

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"time"
 
 	"keyroute.example/keyroute/mesh/nat"
@@ -29,25 +30,31 @@ const (
 	doubtBurst   = 32
 )
 
-// The waits for an answer suit neighbours that answer within brisk. Where they take longer, so will
-// everyone, and the waits grow in step, up to maxStretch times.
+// When most neighbours answer late, so will everyone, and silence says little. Every wait for an answer is
+// then longer by a leeway: the lateness beyond usualLateness, for each of a routed call's eight hops. A
+// second copy would mostly arrive behind the first, so each leewayPerRetry of it makes one cost a token more.
 const (
-	brisk      = 150 * time.Millisecond
-	maxStretch = 6
+	usualLateness  = 30 * time.Millisecond
+	leewayFactor   = 8
+	maxLeeway      = 2 * time.Second
+	leewayPerRetry = 200 * time.Millisecond
 )
 
-// stretch fits a wait to how fast the neighbours answer.
-func (r *Router) stretch(wait time.Duration) time.Duration {
-	var sum, n time.Duration
+func (r *Router) fitLeeway() {
+	late := make([]time.Duration, 0, 2*DefaultDegree)
 	for _, p := range r.links {
-		if p.link.Usable() && !nat.Private(p.addr) {
-			sum, n = sum+p.link.RTT(), n+1
+		if p.link.Usable() && p.standing.Admitted && !nat.Private(p.addr) {
+			late = append(late, p.link.Excess())
 		}
 	}
-	return time.Duration(float64(wait) * min(max(float64(sum/max(n, 1))/float64(brisk), 1), maxStretch))
+	slices.Sort(late)
+	if r.limits.leeway = 0; len(late) > 0 {
+		r.limits.leeway = min(leewayFactor*max(late[(len(late)-1)/2]-usualLateness, 0), maxLeeway)
+	}
 }
 
-func (r *Router) refillSeeking() {
+func (r *Router) tendSeeking() {
+	r.fitLeeway()
 	r.earnSeeks(seekTrickle)
 	r.limits.doubts = min(r.limits.doubts+doubtTrickle, doubtBurst)
 }
