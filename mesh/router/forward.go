@@ -88,7 +88,7 @@ func (r *Router) pass(to *peer, m, before wire.Routed, from *tree.Neighbour) {
 // lossy, and sending again would make that worse, so it gets longer.
 func (r *Router) retryHops(p *peer) {
 	for l := p.link; l != nil && len(l.unacked) > 0; l.unacked = slices.Delete(l.unacked, 0, 1) {
-		oldest, wait := l.unacked[0], l.Timeout()
+		oldest, wait := l.unacked[0], l.Timeout()+r.limits.leeway/4
 		silent := p.heardDirect <= oldest.sent
 		if !silent {
 			wait *= 3

@@ -44,6 +44,15 @@ const (
 	searchGap         = 500 * time.Millisecond
 	searchesPerSecond = 0.5
 	searchBurst       = 8
+	// A seat that has failed a round is asked again from a budget for all rounds. When most are held up, as
+	// after a power cut, repeats would be three calls in four, and keep the hosts from mending anything.
+	// Each answer earns a part of one, so a busy gateway has more.
+	repeatGap    = 250 * time.Millisecond
+	repeatRefund = repeatGap / 4
+	repeatBurst  = 64
+	// Reports of silent seats have one too. Many at once tell the hosts nothing that presence does not.
+	reportsPerSecond = 0.5
+	reportBurst      = 8
 )
 
 // Directory remembers each partition's latest known epoch, and which seats answer. It is safe for
@@ -55,13 +64,14 @@ type Directory struct {
 	slots          jury.Slots
 	rounds, events *prometheus.CounterVec
 
-	mu          sync.Mutex
-	partitions  map[uint16]*epoch
-	beliefs     map[uint16]*belief
-	suspects    map[identity.Key]time.Time
-	rtt, spread time.Duration
-	hedges      float64
-	searches    *rate.Limiter
+	mu                sync.Mutex
+	partitions        map[uint16]*epoch
+	beliefs           map[uint16]*belief
+	suspects          map[identity.Key]time.Time
+	rtt, spread       time.Duration
+	hedges            float64
+	searches, reports *rate.Limiter
+	repeatsFull       time.Time // when their budget will be whole again
 }
 
 // epoch is immutable but for the fields that Directory.mu guards.
@@ -84,6 +94,7 @@ func NewDirectory(endpoint rpc.Endpoint, source roster.Source, hints presence.Vi
 		events:   counters("setbacks_total", "What held rounds up.", "kind"),
 		endpoint: endpoint, presence: hints, ranking: ranking.New(source), slots: jury.NewSlots(), rtt: maxHedge / 2,
 		hedges: maxHedges, searches: rate.NewLimiter(searchesPerSecond, searchBurst),
+		reports:    rate.NewLimiter(reportsPerSecond, reportBurst),
 		partitions: map[uint16]*epoch{}, beliefs: map[uint16]*belief{}, suspects: map[identity.Key]time.Time{},
 	}
 }
@@ -138,6 +149,7 @@ func (d *Directory) answered(key identity.Key, took time.Duration, typical bool)
 	defer d.mu.Unlock()
 	delete(d.suspects, key)
 	if typical {
+		d.repeatsFull = d.repeatsFull.Add(-repeatRefund)
 		off := min(took, 3*d.rtt+minHedge) - d.rtt
 		d.rtt += off / 8
 		d.spread += (off.Abs() - d.spread) / 8
@@ -162,12 +174,24 @@ func (d *Directory) mayHedge() bool {
 	return true
 }
 
+func (d *Directory) mayRepeat(now time.Time) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.repeatsFull.Sub(now) < repeatBurst*repeatGap
+}
+
+func (d *Directory) spendRepeat() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.repeatsFull = time.Now().Add(max(time.Until(d.repeatsFull), 0) + repeatGap)
+}
+
 // suspect notes that a seat is silent, and tells the two that are most likely to replace it.
 func (d *Directory) suspect(e *epoch, key identity.Key) {
 	d.note("suspect")
 	d.mu.Lock()
 	d.suspects[key] = time.Now()
-	report := time.Since(e.reported) >= reportGap
+	report := time.Since(e.reported) >= reportGap && d.reports.Allow()
 	if report {
 		e.reported = time.Now()
 	}

@@ -284,7 +284,7 @@ func (r *run[Q, A]) ask(ctx context.Context) time.Duration {
 // free reports whether a seat may be asked now. Those that are unready are asked one at a time, each in
 // its turn: any of them can tell of the next epoch, and after a power cut they are busy making it.
 func (r *run[Q, A]) free(c *contact[A], now time.Time) bool {
-	if c.calls > 0 || now.Before(c.retry) {
+	if c.calls > 0 || now.Before(c.retry) || c.backoff >= firstRetry && !r.mayRepeat(now) {
 		return false
 	}
 	for _, s := range r.current.Seats {
@@ -349,6 +349,9 @@ func (r *run[Q, A]) pickLeader(order []identity.Key, awake int) (identity.Key, b
 func (r *run[Q, A]) call(ctx context.Context, to identity.Key, lead bool) {
 	c := r.contact(to)
 	c.calls, c.asked, c.covered = c.calls+1, time.Now(), false
+	if c.backoff >= firstRetry {
+		r.spendRepeat()
+	}
 	e, bulk := r.current, lead && r.Bulk > 0
 	if !bulk {
 		ctx = r.lingering
@@ -359,6 +362,8 @@ func (r *run[Q, A]) call(ctx context.Context, to identity.Key, lead bool) {
 		how := rpc.Call{To: to, Class: pace.Index, Progress: func(sent, received int) {
 			if max(sent, received) > mesh.MaxPayload {
 				silence.Stop()
+			} else if silence.Stop() { // it has the request, and may be holding it for the next epoch
+				silence.Reset(lastRetry + r.silent + r.Bulk)
 			}
 			if max(sent, received) > mesh.MaxPayload && (bulk || max(sent, received) > largeMessage) {
 				r.moved.Store(int64(time.Since(r.began)))
