@@ -15,7 +15,7 @@ const (
 )
 
 // ahead holds blocks that are being fetched, or have been, before anyone asked. They borrow their room from the
-// cache, until they have been read to the end.
+// cache. One that its reader has reached or skipped stays, for a step back, only until another needs that room.
 type ahead struct {
 	mu     sync.Mutex
 	blocks []*expected // oldest first
@@ -25,6 +25,7 @@ type expected struct {
 	id     ID
 	cancel func() // ends the fetch and gives the room back
 	done   chan struct{}
+	passed bool   // it, or a later block of its upload, has been asked for
 	data   []byte // set before done closes; nil if the fetch failed
 }
 
@@ -33,15 +34,21 @@ func (c *Client) Prefetch(read Read) {
 	a := &c.ahead
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if read.check() != nil || read.Length != read.BlockSize || slices.ContainsFunc(a.blocks, func(e *expected) bool { return e.id == read.Block }) {
+	if read.check() != nil || read.Length != read.BlockSize {
 		return
 	}
-	if len(a.blocks) == maxAhead {
-		a.blocks[0].cancel()
-		a.blocks = slices.Delete(a.blocks, 0, 1)
-	}
-	if !c.cache.lend(read.BlockSize) {
+	if i := a.index(read.Block); i >= 0 {
+		a.blocks[i].passed = false
 		return
+	}
+	for len(a.blocks) == maxAhead || !c.cache.lend(read.BlockSize) {
+		i := slices.IndexFunc(a.blocks, func(e *expected) bool { return e.passed })
+		if i < 0 && len(a.blocks) < maxAhead {
+			return
+		}
+		i = max(i, 0)
+		a.blocks[i].cancel()
+		a.blocks = slices.Delete(a.blocks, i, i+1)
 	}
 	ctx, stop := context.WithTimeout(context.Background(), aheadLife)
 	cancel := sync.OnceFunc(func() { stop(); c.cache.giveBack(read.BlockSize) })
@@ -57,6 +64,10 @@ func (c *Client) Prefetch(read Read) {
 	}()
 }
 
+func (a *ahead) index(id ID) int {
+	return slices.IndexFunc(a.blocks, func(e *expected) bool { return e.id == id })
+}
+
 func (a *ahead) forget(e *expected) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -67,7 +78,10 @@ func (a *ahead) forget(e *expected) {
 // await returns a whole block that was fetched ahead, once it has come, or else nil.
 func (a *ahead) await(ctx context.Context, read Read) []byte {
 	a.mu.Lock()
-	i := slices.IndexFunc(a.blocks, func(e *expected) bool { return e.id == read.Block })
+	for _, e := range a.blocks {
+		e.passed = e.passed || e.id.Upload == read.Block.Upload && e.id.Seq <= read.Block.Seq
+	}
+	i := a.index(read.Block)
 	if i < 0 {
 		a.mu.Unlock()
 		return nil
@@ -76,9 +90,6 @@ func (a *ahead) await(ctx context.Context, read Read) []byte {
 	a.mu.Unlock()
 	select {
 	case <-e.done:
-		if read.Offset+read.Length == read.BlockSize {
-			a.forget(e)
-		}
 		return e.data
 	case <-ctx.Done():
 		return nil

@@ -67,3 +67,19 @@ func TestPrefetchedBlocksCountAgainstTheCache(t *testing.T) {
 		}
 	})
 }
+
+func TestAPlayerThatSkipsAndRepeatsIsStillFetchedAheadOf(t *testing.T) {
+	withCooperative(t, 3, func(c *cooperative) {
+		object, g := c.putLarge(12), c.gateway(4e6)
+		for i, seq := range []int{0, 2, 2, 4, 6, 7, 7, 9} {
+			if took := c.get(g, object[seq]); i > 0 && took > 0 {
+				c.Fatalf("block %d took %v", seq, took)
+			}
+			g.Prefetch(object[seq+1].whole())
+			g.Prefetch(object[seq+2].whole())
+			if time.Sleep(time.Second); g.cache.size() > 4e6 {
+				c.Fatalf("the cache counts %d bytes", g.cache.size())
+			}
+		}
+	})
+}
