@@ -65,7 +65,7 @@ func Mount(ctx context.Context, dir string) (_ *Disk, err error) {
 func (d *Disk) attach(ctx context.Context) error {
 	root := &fs.Inode{}
 	_, err := fs.Mount(d.dir, root, &fs.Options{
-		MountOptions: fuse.MountOptions{DirectMountStrict: true, MaxWrite: 1 << 20},
+		MountOptions: fuse.MountOptions{DirectMountStrict: true, MaxWrite: 1 << 20, DisableSplice: true},
 		OnAdd: func(ctx context.Context) {
 			root.AddChild("image", root.NewPersistentInode(ctx, d.platter, fs.StableAttr{}), false)
 		},

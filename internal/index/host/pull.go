@@ -19,6 +19,7 @@ const (
 	maxBulkCopies = 4    // background copies at once, which bounds their memory
 	surveyBatch   = 256  // ranges in one call
 	fetchBatch    = 1024 // keys in one call
+	largeBatch    = 256  // items from which a batch gets a commit of its own, as its dirty pages take megabytes
 	punchAbove    = 64   // missing records that make a direct path worth opening
 )
 
@@ -250,6 +251,10 @@ func (pl *puller) apply(ctx context.Context, items []record.Item, bulk bool) err
 		if err := pl.setAside(pl.source.Partition, items); err != nil {
 			return err
 		}
+	}
+	if len(items) > largeBatch {
+		pl.storing <- struct{}{}
+		defer func() { <-pl.storing }()
 	}
 	return pl.store.Update(pl.source.Partition, func(tx *store.Tx) error {
 		if tx.State().Config.Epoch != pl.source.Epoch || pl.asked && tx.State().Sealed() {

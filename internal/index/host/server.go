@@ -85,6 +85,7 @@ type Server struct {
 	wake       chan struct{} // something may call for a change
 	recheck    chan struct{} // the other seats should hear from this host soon
 	bulk       chan struct{} // a slot for each background copy
+	storing    chan struct{} // held to commit a large batch
 	refusals   *rate.Limiter
 	quotas     *quotas
 
@@ -110,7 +111,7 @@ func New(config Config) (*Server, error) {
 	}
 	s := &Server{
 		Config: config, self: self, started: time.Now(), store: db, ranking: ranking.New(config.Roster), tasks: newTasks(), slots: jury.NewSlots(),
-		wake: make(chan struct{}, 1), recheck: make(chan struct{}, 1), bulk: make(chan struct{}, maxBulkCopies),
+		wake: make(chan struct{}, 1), recheck: make(chan struct{}, 1), storing: make(chan struct{}, 1), bulk: make(chan struct{}, maxBulkCopies),
 		refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond), duties: map[uint16]*duty{}, owed: map[uint16]bool{}, quotas: newQuotas(),
 		moves: counter("seat_moves_total", "Seats that this host has moved from one host to another."),
 		epochs: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
