@@ -100,7 +100,6 @@ func (s *Server) change(ctx context.Context, p uint16) error {
 		}
 	}
 
-	pr.excuse(planned)
 	change := seat.NewChange(old, s.self, pr.reports)
 	bound := pr.avoidable(sealing)
 	err = pr.step(ctx, wire.Seal, sealing, &wire.Order{Ballot: change.Ballot()}, func(from identity.Key, a wire.Answer) bool {
@@ -170,24 +169,6 @@ func (pr *proposer) probe(ctx context.Context) error {
 		pr.planned = seat.Plan(old, pr.candidates, pr.present)
 	}
 	return nil
-}
-
-// excuse leaves a departing seat of an empty partition out of the voting, at the first attempt, if all the
-// other seats have answered and are a quorum. It has hundreds of those and seconds to go, and need only hear the result.
-func (pr *proposer) excuse(planned []seat.Seat) {
-	old := pr.outlook.Config
-	staying := slices.DeleteFunc(pr.reports.Voters(old), func(v seat.Voter) bool { return !slices.Contains(planned, v.Seat) || !old.Live(v) })
-	pr.mu.Lock()
-	retrying := pr.duty(old.Partition).backoff > 0
-	pr.mu.Unlock()
-	if retrying || pr.Sealed() || pr.Sum.Count > 0 || len(staying) != len(old.Seats)-1 || old.Quorum(staying) == nil {
-		return
-	}
-	for _, key := range old.Keys() {
-		if report := pr.reports[key]; report.Leaving && report.Sum.Count == 0 && key != pr.self.Key && !(seat.Config{Seats: planned}).Has(key) {
-			pr.shunned = append(pr.shunned, key)
-		}
-	}
 }
 
 // spares lists the best n candidates that have no seat and seem awake.
