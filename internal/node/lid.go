@@ -22,13 +22,16 @@ const (
 // WatchLid is a service that hands the node's duties over before each sleep. The node runs without it too.
 func WatchLid(ctx context.Context, n *Node) error {
 	closing := func(ctx context.Context) {
-		began := time.Now()
+		if n.Host() == nil {
+			return
+		}
+		began, seats := time.Now(), len(n.Host().Index.Seats())
 		if err := n.Handover(ctx); err != nil {
 			// Empty seats go last, and a small cooperative's laptop has hundreds.
 			stocked := slices.DeleteFunc(n.Host().Index.Seats(), func(s index.SeatStatus) bool { return s.Records == 0 })
-			n.Log.Warn("the lid closed before everything was handed over", "seats_with_records", len(stocked), "error", err)
+			n.Log.Warn("the lid closed before everything was handed over", "seats", seats, "seats_with_records", len(stocked), "error", err)
 		} else {
-			n.Log.Info("handed over before sleep or shutdown", "ms", time.Since(began).Milliseconds())
+			n.Log.Info("handed over before sleep or shutdown", "seats", seats, "ms", time.Since(began).Milliseconds())
 		}
 	}
 	for level := slog.LevelInfo; ; level = slog.LevelDebug {
