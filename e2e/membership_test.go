@@ -161,6 +161,20 @@ func TestRecoveryWithEveryOldDeviceGone(t *testing.T) {
 	again.run("device", "revoke", "ann", "--phrase-file", ann.phrase)
 	v.refusedEverywhere(thief, refusalLimit)
 	again.holds("letters", "kept", contents["letters"])
+
+	third := v.machine("ann-third")
+	third.setUp("recover", "--phrase-file", ann.phrase, "--s3", "127.0.0.1:0", v.laptops[1].run("ticket"))
+	third.start()
+	third.sees("3 of 3 laptops", "status")
+	again.sees("ann-third", "device", "list")
+	again.run("device", "revoke", "ann-third", "--phrase-file", ann.phrase)
+	coop.Eventually(t, refusalLimit, func() error {
+		out, _ := third.command("status").CombinedOutput()
+		if !regexp.MustCompile(`Who is awake.*(refused this device|is not admitted)`).Match(out) {
+			return fmt.Errorf("a revoked device is told: %s", out)
+		}
+		return nil
+	})
 }
 
 // nineHomes has nine founders, m0 to m8, with a laptop each. It starts no node, and none knows where another is.

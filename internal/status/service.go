@@ -143,9 +143,9 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	}
 	state := s.cfg.Roster()
 	r := Report{Format: reportFormat, Time: s.cfg.Now(), Self: s.Self()}
-	heard := s.survey(ctx, state)
+	heard, refused := s.survey(ctx, state)
 	r.Homes = listHomes(state, heard, r.Self.Mesh.Trees)
-	r.Awake, r.Repair = countAwake(r.Self, r.Homes), sumRepair(heard)
+	r.Awake, r.Repair = countAwake(r.Self, r.Homes, refused), sumRepair(heard)
 	r.Repair.note(r.Homes)
 	if s.cfg.Objects != nil && depth != NoData {
 		r.Data = s.checkData(ctx, state, r.Homes, depth)

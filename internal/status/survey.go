@@ -3,6 +3,7 @@ package status
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -37,32 +38,35 @@ type reply struct {
 	ahead time.Duration
 }
 
-func (s *Service) survey(ctx context.Context, state *roster.State) map[identity.Key]reply {
+// survey returns the replies, and how many hosts refused to answer this device.
+func (s *Service) survey(ctx context.Context, state *roster.State) (heard map[identity.Key]reply, refused int) {
 	var (
-		mu    sync.Mutex
-		heard = map[identity.Key]reply{}
-		asks  errgroup.Group
+		mu   sync.Mutex
+		asks errgroup.Group
 	)
+	heard = map[identity.Key]reply{}
 	asks.SetLimit(surveyWidth)
 	for _, host := range state.Hosts() {
 		asks.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, vitalsWait)
 			defer cancel()
 			v, err := vitalsMethod.Call(ctx, s.cfg.Endpoint, rpc.Call{To: host.Key, Class: pace.Index}, struct{}{})
-			if err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			if errors.Is(err, rpc.ErrDenied) {
+				refused++
+			} else if err == nil {
 				w := &v.Work
 				for _, n := range []*int64{&w.Used, &w.ThirdCopies, &w.RepairBlocks, &w.RepairBytes, &w.RepairRate, &w.MovingBytes, &w.Damaged} {
 					*n = min(max(*n, 0), maxClaim)
 				}
-				mu.Lock()
-				defer mu.Unlock()
 				heard[host.Key] = reply{v, time.UnixMilli(v.Clock).Sub(s.cfg.Now())}
 			}
 			return nil
 		})
 	}
 	_ = asks.Wait() // silence is an answer
-	return heard
+	return heard, refused
 }
 
 func listHomes(state *roster.State, heard map[identity.Key]reply, trees []mesh.TreeStats) []Home {
@@ -149,7 +153,7 @@ func (h Home) awake() (n int) {
 	return n
 }
 
-func countAwake(self Self, homes []Home) Awake {
+func countAwake(self Self, homes []Home, refused int) Awake {
 	a := Awake{Homes: len(homes)}
 	for _, home := range homes {
 		a.Laptops += len(home.Laptops)
@@ -162,6 +166,9 @@ func countAwake(self Self, homes []Home) Awake {
 		a.Answer = Answer{Trouble, "Unknown: this device cannot reach the cooperative. `keyroute doctor` says why."}
 	case !self.Admitted:
 		a.Answer = Answer{Trouble, "Unknown: this device is not admitted, so hosts do not answer it."}
+	case refused > a.LaptopsAwake:
+		a.Answer = Answer{Trouble, fmt.Sprintf("Unknown: %s refused this device. It may have been revoked, or its member expelled: ask a member to run `keyroute members`.",
+			plural(refused, "laptop"))}
 	case a.HomesAwake < layout.Copies-1:
 		a.Answer = Answer{Trouble, count + " Nothing can be stored until two homes are awake."}
 	case 2*a.LaptopsAwake <= a.Laptops:
