@@ -14,6 +14,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [The index under evening-peak](peak-index.md)
 - [Bottlenecks in the mesh](peak-mesh.md)
 - [Bottlenecks in the transport at evening peak](peak-rpc.md)
+- [Shedding: holders say that they are overloaded, gateways refuse, and a retry is served](s3-shedding.md)
 - [Security review](security-review.md)
 - [The witness: an independent check of the promises](witness.md)
 
