@@ -29,6 +29,7 @@ the plan from which the work began, which is not in the repository. Start with [
 ## Transport
 
 - [Where the pacer gets its delay from](transport-pacer.md)
+- [Large transfers that crawled, stuck or used one uplink, and cold reads that waited](transport-large-transfers.md)
 - [QUIC, or trains on the mesh's own sessions](transport-quic.md)
 - [Throttling repair: a fixed rate, or following delay](transport-repair-throttle.md)
 
