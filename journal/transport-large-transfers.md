@@ -20,7 +20,7 @@ settles where rate = 24 KB ÷ (that queue − 15 ms): 1 MB/s at 39 ms. No cut sh
 The tests of a slow peer and a slow relay gave the same figures as before. The original eight-minute run left no trace, so that it had
 this cause is an inference from the rate and the persistence.
 
-**Wrong guesses.** The pacer's estimate of the line, and a relayed forward hop. Neither was low in the slow senders.
+**Wrong guesses.** The pacer's estimate of the line, and a relayed forward hop. The slow senders had high estimates and direct paths.
 
 **Not done.** A route that really lengthens still looks like a queue for up to 20 minutes. Taking a new base when a cut does not help
 would also fire at a shared relay, whose queue is other people's, and ratchet it up. That was reasoned, not built.
@@ -37,7 +37,7 @@ Arrivals were timed when the process got to them. They are now timed by the kern
 | Every core taken 57% of the time, in spells of up to 80 ms: 64 MB GETs | 34, 59, 30 s | 15, 16, 16 s |
 | The same, PUTs | 72 s (the load ended before the other two) | 47, 49, 39 s |
 
-Ordinary load did not reproduce the symptom: beside 16 busy loops on four cores, the PUTs took 28 to 29 s before the change. What is left in
+The lab called the later of those two runs invalid. Ordinary load did not reproduce the symptom: beside 16 busy loops on four cores, the PUTs took 28 to 29 s before the change. What is left in
 the last rows is that a stopped sender sends nothing. Bridging that would take a standing queue as long as the stall, in the household's line.
 
 ## 3. Reads that failed or stood still while a copy was awake (e7ffe90)
@@ -108,7 +108,7 @@ repeats, which now cost no uplink. Viewers who really want more than three uplin
 
 ## What it cost
 
-| | Without | With |
+| | Without | With, at f894594 |
 |---|---|---|
 | `evening-peak --scale 0.1 --rate 2 --no-faults`, five seeds | 100, 99.99, 99.95, 99.99, 99.97% | 99.98, 99.96, 99.88, 100, 99.98% |
 | Its GETs and PUTs alone at `--rate 2.5`, two valid pairs | 99.75, 99.80% | 99.87, 99.75% |
@@ -120,6 +120,6 @@ repeats, which now cost no uplink. Viewers who really want more than three uplin
 The differences at peak are within the spread between runs. One thing is unexplained: beside the six viewers, clips' ranges were later
 with fetching ahead in five pairs of six (91 to 99% on time, against 96 to 99.7%), though the whole score was higher in all six.
 
-**A crowd did pay, at first.** `flash-crowd` took 70, 68, 55 and 43 s, against 52 and 42 s without; three of those six runs were short of CPU.
+**A crowd did pay, at first.** `flash-crowd` took 70, 68, 55 and 43 s, against 52 and 42 s without; the lab called four of those six runs invalid, on overloaded machines.
 I had let any hot read join a holder's queue after 10 s with no sharer. With that confined to parts of blocks it took 47 and 45 s, and
 with step 4's first change and the early asking also kept out of crowds (0fe201c), 43 and 41 s. Turning off the parting of relays as well gave 51 and 46 s, so it stays.
