@@ -52,7 +52,8 @@ had a median and a p90 of 150 ms in both; the worst of 120 went from 300 to 450 
 ## Stalls
 
 The check on the choice of seats gave way after 20 s, and a liar could always buy 20 s. It now gives way only if every quorum is bound. Two seats that claim to be busy, report a false value
-and outbid every ballot then held a change up for over 20 minutes, in 20 runs of 20. Trying random quorums and pacing promises brought that to between 23 s and 4.3 minutes in ten runs. They can do it again at the next change.
+and outbid every ballot held a change up for over 20 minutes, in 20 runs of 20, against my first two cures: a proposer that left them out had asked nobody to take their places. Trying random quorums, with
+fresh candidates and paced promises, brought that to between 23 s and 4.3 minutes in ten runs. They can do it again at the next change.
 
 ## The old disk
 
