@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -192,27 +191,21 @@ func TestLyingProposerCannotPickItsFriends(t *testing.T) {
 	})
 }
 
-// The proposer cannot reach the best candidates at first, so it accepts a choice that every other seat refuses.
+// The first seat could not reach the best candidates, so it has accepted a choice that every other refuses.
 func TestRefusedChoiceBindsNobody(t *testing.T) {
-	play(t, indextest.Options{Homes: 14, Hints: true}, func(s scene) {
+	play(t, indextest.Options{Homes: 14}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
-		ranked := s.ranked()
-		for _, h := range ranked[5:11] {
-			s.Net.Partition([]identity.Key{ranked[0].Key}, []identity.Key{h.Key})
+		l, ranked := s.corrupt(), s.ranked()
+		l.honest = l.honest[:1]
+		if _, voted := l.decide(l.recruit(slices.Concat(ranked[:3], ranked[12:]))); !voted {
+			s.t.Fatal("the first seat should accept")
 		}
-		var refused atomic.Bool
+		s.Net.Remove(l.self.Key)
 		s.drop(func(from identity.Key, call rpc.Call) bool {
-			if call.Method == wire.Accept.Method {
-				refused.Store(true)
-			}
 			return call.Method == wire.Seal.Method && from != ranked[0].Key
 		})
-		ranked[4].Sleep()
-		s.Await(2*time.Minute, "a proposal", refused.Load)
-		time.Sleep(2 * time.Second)
-		s.Net.Heal()
-		s.replaced(15*time.Second, ranked[4])
+		s.replaced(15*time.Second, l.self)
 	})
 }
 

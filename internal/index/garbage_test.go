@@ -114,6 +114,7 @@ func TestForgottenWriteDoesNotReturnWithItsSeat(t *testing.T) {
 		s.garbage(true)
 		sleeper.Wake()
 		s.Await(time.Minute, "its return", func() bool { return slices.Contains(s.Seats(), sleeper) && s.Converged() })
+		time.Sleep(time.Minute) // it offers what it has set aside
 		s.expect(s.gw, "a", "kept")
 		s.expect(s.gw, "b", "")
 	})
