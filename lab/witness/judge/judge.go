@@ -21,14 +21,15 @@ type Violation struct {
 
 // The kinds of violation that a record can show.
 const (
-	WrongBytes   = "wrong_bytes"    // content, size, metadata or an ETag that nobody had sent to that key
-	WrongListing = "wrong_listing"  // out of order, outside its prefix, or too long
-	Stale        = "stale_read"     // no single order of a key's writes explains the replies
-	Lost         = "lost_write"     // a key was absent that no deletion explains
-	WrongError   = "wrong_error"    // a failure that the manual does not allow
-	Hung         = "hung"           // a gateway neither answered nor refused
-	NotRefused   = "not_refused"    // a request that had to get a prompt 503 did not
-	NotServed    = "failed_request" // a request that had to succeed did not
+	WrongBytes   = "wrong_bytes"     // content, size, metadata or an ETag that nobody had sent to that key
+	WrongListing = "wrong_listing"   // out of order, outside its prefix, or too long
+	Stale        = "stale_read"      // no single order of a key's writes explains the replies
+	Lost         = "lost_write"      // a key was absent that no deletion explains
+	WrongError   = "wrong_error"     // a failure that the manual does not allow
+	Hung         = "hung"            // a gateway neither answered nor refused
+	NotRefused   = "not_refused"     // a request that had to get a prompt 503 did not
+	NotServed    = "failed_request"  // a request that had to succeed did not
+	NotShed      = "shed_write_seen" // a PUT that got SlowDown took effect
 )
 
 const (
@@ -154,6 +155,8 @@ func (c *court) see(key string, op *record.Op, got *record.Object) {
 		c.find(WrongBytes, fmt.Sprintf("%s was %+v, but was sent as %+v", key, *got, v.Object), op, v.write)
 	case op.End < v.write.Start:
 		c.find(WrongBytes, key+" was seen before it was written", op, v.write)
+	case v.write.Kind == record.Put && v.write.Code == "SlowDown":
+		c.find(NotShed, key+" has a version that was refused with SlowDown", op, v.write)
 	default:
 		v.seenBy(op, op.End)
 	}

@@ -51,6 +51,8 @@ func failed(o record.Op) record.Op {
 	return with(o, func(o *record.Op) { o.Status, o.Got = 503, record.Object{} })
 }
 
+func shed(o record.Op) record.Op { return with(failed(o), func(o *record.Op) { o.Code = "SlowDown" }) }
+
 func ofCopy(o record.Op) record.Op { return with(o, func(o *record.Op) { o.Key = "b/c" }) }
 
 func TestPlantedViolations(t *testing.T) {
@@ -65,6 +67,7 @@ func TestPlantedViolations(t *testing.T) {
 	}{
 		{"overlapping writes in either order", "", ops{put(1, 0, 5), put(2, 1, 4), get(1, 6, 7)}},
 		{"a failed write takes effect late", "", ops{failed(put(1, 0, 1)), put(2, 2, 3), get(2, 4, 5), get(1, 6, 7)}},
+		{"a shed write has no effect", "", ops{put(1, 0, 1), shed(put(2, 2, 3)), get(1, 4, 5)}},
 		{"a failed deletion takes effect late", "", ops{failed(del(0, 1)), put(1, 2, 3), get(0, 4, 5), get(0, 6, 7)}},
 		{"a failed copy takes effect", "", ops{put(1, 0, 1), failed(copied(1, 2, 3)), ofCopy(get(1, 4, 5))}},
 		{"a copy of an upload has its MD5", "", ops{with(put(1, 0, 1), func(o *record.Op) { o.MD5 = "e8" }), copied(8, 2, 3)}},
@@ -98,6 +101,7 @@ func TestPlantedViolations(t *testing.T) {
 		{"no answer", Hung, ops{with(op(record.Get, 0, 90, 503), func(o *record.Op) { o.Silence = o.End })}},
 		{"an unsafe write is accepted", NotRefused, ops{expect(put(1, 0, 1), record.Refused)}},
 		{"a slow refusal", NotRefused, ops{expect(failed(get(1, 0, 20)), record.Refused)}},
+		{"a shed write takes effect", NotShed, ops{shed(put(1, 0, 1)), get(1, 2, 3)}},
 		{"a needless refusal", NotServed, ops{expect(failed(get(1, 0, 1)), record.Served)}},
 	} {
 		violations, _ := Check(record.Record{Ops: c.ops})
