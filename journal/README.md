@@ -21,6 +21,7 @@ the plan from which the work began, which is not in the repository. Start with [
 ## Mesh
 
 - [Small calls go through holes and doors, not over the trees](mesh-doors.md)
+- [Hard NATs: sprayed holes, hatches, and news of a new address](mesh-hard-nats.md)
 - [A host that acknowledges packets and drops them](mesh-hostile-member.md)
 - [Coordinates that name nodes, and how many trees](mesh-labels.md)
 - [Telling what a NAT does, with no server](mesh-nat-kinds.md)
