@@ -27,4 +27,4 @@ What the runs of 1,000 processes showed, in order. The `peak-*` entries have eac
 - 4,000 gateways on 11 machines of 8 cores (`0b71e96`) ran out of CPU in the warm-up and never recovered. On 27 they scored 99.89%.
 - Filling one bucket with a million objects (`a3eecfe`) stalled all its writes for 45 s at 839,000, during a seat change. With large gaps
   copied before the seal (`41f5ecb`), no ten seconds passed without progress.
-- Refusals that outlast a partition, when the machines are short of CPU, are not cured. See [the index's attempt](peak-index.md).
+- Refusals outlasted a partition when the machines were short of CPU. [The first attempt](peak-index.md) failed, and [the second](peak-recovery.md) found the cause.

@@ -28,7 +28,7 @@ In the full-size baseline no request missed for want of an index quorum. Of 522,
 At 1,300 writes a second into one bucket of 839,000 records, all writes stopped for about 45 s. Only newcomers copied ahead; a seat that had fallen far behind
 copied under the seal. Now everyone closes large gaps first, or is left out (bb32969). `TestWritesDoNotWaitForALaggingSeatDuringAMove` fails without that.
 
-## A collapse that outlives a partition: not solved
+## A collapse that outlives a partition: a failed attempt
 
 **Symptom.** At full size, with the lab's processors saturated, an 11 s partition left only 10% of HEADs answered until the load stopped.
 
@@ -44,4 +44,4 @@ Then one round for each stuck partition went on asking while new ones waited for
 | the same, with the scout | 53.3% | 35 s |
 
 That is no clear gain, so the scout is out. A gateway sends few requests to any one partition, so there is little to share. I did not find what sustains the collapse.
-The next suspects are the seat moves and pings that a partition sets off, each of which opens new sessions. Laptops with processors of their own may not show it at all.
+[The cause](peak-recovery.md) was found later, mostly in the mesh.

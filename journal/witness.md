@@ -23,7 +23,7 @@ homes and processes, and neither the product, its tests, `lab/load`, `lab/histor
 | e4b31bd | After a LIST had failed part-way, or while one was stuck, later LISTs on that gateway left out acknowledged objects or showed old versions, for good. | 1, 10-15, 18-20, 22, 23: 12 of 16 runs | 5817600 |
 | e4b31bd | A host that restarted on a full disk exited, as it could not write `control.json`. | 1, 12, 17, 21 | 8d2f1ee |
 | dbc97fd | Five blocks that were in two homes stayed in one for 146 s after the other was wiped, with `reconcile` at 30 s. | 33, with `--hot 150` and short timers | 408fadc |
-| 8cec956 | At full size, refusals outlast a short partition for as long as the load does. The machines were out of CPU, so the cause is not known. | `evening-peak`, 2300 | open |
+| 8cec956 | At full size, refusals outlast a short partition for as long as the load does. The machines were out of CPU, and [the cause](peak-recovery.md) was found later. | `evening-peak`, 2300 | b1b888e |
 
 With their listings taken out, the 14 records that were judged again had no violation, nor had the full-size one.
 Seeds 1 and 10-23 were repeated unchanged after the first two fixes, and passed. After the last fix, every run was repeated once
