@@ -16,6 +16,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Bottlenecks in the transport at evening peak](peak-rpc.md)
 - [Shedding: holders say that they are overloaded, gateways refuse, and a retry is served](s3-shedding.md)
 - [Refusals that outlasted a fault](peak-recovery.md)
+- [What a host costs its donor](host-footprint.md)
 - [Security review](security-review.md)
 - [The witness: an independent check of the promises](witness.md)
 
