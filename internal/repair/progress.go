@@ -18,6 +18,8 @@ const (
 	rateMemory = 30 * time.Second
 	// firstBlockTime is how long the first bytes after a pause are taken to have been under way.
 	firstBlockTime = 2 * time.Second
+	// rateWarmUp is how long a flow has no rate. At first it depends on which host got its orders in first.
+	rateWarmUp = 10 * time.Second
 )
 
 // Progress is what repair has left to do on one host.
@@ -117,6 +119,9 @@ func (f *flow) add(bytes int64) {
 func (f *flow) rate() float64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if time.Since(f.began) < rateWarmUp {
+		return 0
+	}
 	// The idle time before the flow began is no part of the average.
 	span := -rateMemory.Seconds() * math.Expm1(-time.Since(f.began).Seconds()/rateMemory.Seconds())
 	return math.Floor(f.decayed() / span)

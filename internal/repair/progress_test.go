@@ -18,7 +18,7 @@ func TestRateIsRightFromTheStart(t *testing.T) {
 			for second := 1; second <= 100; second++ {
 				time.Sleep(time.Second)
 				f.add(int64(perSecond))
-				if rate := f.rate(); second >= 4 && (rate < 0.8*perSecond || rate > 1.1*perSecond) {
+				if rate := f.rate(); (rate != 0 || second >= 10) && (rate < 0.8*perSecond || rate > 1.1*perSecond) {
 					t.Fatalf("after %d s the rate is %v, not %v", second, rate, perSecond)
 				}
 			}

@@ -197,11 +197,11 @@ func sumRepair(heard map[identity.Key]reply) (r Repair) {
 	case len(heard) == 0:
 		r.Answer = Answer{Notice, "Unknown: no laptop answered."}
 	case r.Blocks > 0 && r.Seconds == 0:
-		r.Answer = Answer{Notice, left + ". None has moved lately, so there is no estimate yet."}
+		r.Answer = Answer{Notice, left + ". Too little has moved lately for an estimate."}
 	case r.Blocks > 0:
 		r.Answer = Answer{Notice, fmt.Sprintf("%s at %s/s: about %s left.", left, size(r.Rate), roughly(r.Seconds))}
 		if stalled > 0 {
-			r.Text += fmt.Sprintf(" That leaves out %s with no progress lately.", plural(stalled, "laptop"))
+			r.Text += fmt.Sprintf(" That leaves out %s with too little progress lately.", plural(stalled, "laptop"))
 		}
 	case r.ThirdCopies > 0:
 		r.Answer = Answer{Good, fmt.Sprintf("Nothing to repair. Awaiting a third copy: %s.", plural(r.ThirdCopies, "new block"))}
