@@ -71,6 +71,8 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Rules that hold with no clock and no order](roster-fold.md)
 - [What members can make the roster carry](roster-bounds.md)
 - [What real systemd, Wine and Arm found](hosting-real-systems.md)
+- [Handing everything over before a lid closes](hosting-hand-over.md)
+- [What real processes showed of S3, the roster and status](hosting-on-real-processes.md)
 - [Gossip by digests](roster-gossip.md)
 - [A stolen device keeps the member's key](member-key-theft.md)
 - [Why adding a device takes the phrase](roster-phrase.md)

@@ -27,6 +27,8 @@ the 1,024 partitions, and empty ones move three at a time on purpose, behind tho
 and **the trial was loosened** to demand what the end-to-end test does: that no seat with records is left. None of the four hand-overs since has left one. One was
 complete in 3.1 s, and the others left 67, 101 and 382 empty seats. A first write to an empty partition moves its seats at once.
 
+Loosening it was wrong, and [the strict check is back](hosting-hand-over.md).
+
 A laptop that joins late holds no seats at all, since nobody gives one back. The trial pauses two others before each sleep, so that there is something to hand over.
 
 ## Windows, under Wine
@@ -43,7 +45,7 @@ The demo then worked unchanged. The package tests found more, since Wine enforce
 |---|---|---|
 | `index/store` | A damaged file could not be renamed aside, so the host could never start. bbolt leaves the file open when it panics. | Fixed. Its memory map still leaks, so that file cannot be deleted until the node stops, and two tests fail in their clean-up. |
 | `block` | A test links to `/dev/full`, and the write through that link succeeds. | Left. |
-| `s3` | `TestExpectContinue` once got 100 in place of 404. | Cause not found. A later commit passed 30 runs under Wine and 1,500 on Linux. |
+| `s3` | `TestExpectContinue` once got 100 in place of 404. | A later commit passed 30 runs under Wine and 1,500 on Linux. [A likely cause](hosting-on-real-processes.md) was found later. |
 
 ## Arm and 32-bit x86
 
