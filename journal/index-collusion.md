@@ -36,6 +36,8 @@ Its generation leaps, and says in its high part how many came before. That dates
 `TestScaleFirstRead`, 20 homes on a virtual clock with a round trip of 150 ms, 8073cfd against the new code: 29 seat moves took 1.91 s each in both. A new gateway's first read
 had a median and a p90 of 150 ms in both; the worst of 120 went from 300 to 450 ms. A rescue of 400 partitions in nine homes takes 79 s on that clock.
 
+In 3,000 seeds of the simulator's honest faults the seats agreed again within 48 s at worst, where 10,002 seeds of 8073cfd had needed 31 s. I did not trace that seed.
+
 ## My wrong guesses
 
 - **That four witnesses are enough, as one is then honest.** Honest is not the same as right. With founders lying through the simulator's storms, four of the first 40 seeds lost the whole partition and
