@@ -29,6 +29,20 @@ the collector lets double. Two changes:
 
 With 150 laptops and 2,500 gateways on 32 cores, the largest host went from 80 and 73 MB to 53, 52 and 52. The median hardly moved, from 40 to 38.
 
+Those runs had more late first bytes than released (72 to 108, against 26 and 33), with many other changes between the two. So I ran `714b4f0` with and
+without the raw calls and the limit, on 60 laptops and 906 gateways, in this order:
+
+| Seed | Build | Machine busy | On time | Late first bytes | Mean host's CPU | Largest host |
+|---|---|---|---|---|---|---|
+| 1 | with | 64 to 80% | 99.50% | 25 | 2.4% | 54 MB |
+| 1 | without | not read | 99.38% | 17 | 2.9% | 58 MB |
+| 2 | with | **100%: invalid** | 29.65% | 960 | 2.1% | 55 MB |
+| 2 | without | 72 to 82% | 98.43% | 135 | 3.0% | 74 MB |
+| 2 | with, again | 41 to 67% | 99.43% | 18 | 2.8% | 54 MB |
+
+That shows no cost from these two, and does not find the cause. The invalid run answered almost nothing from the moment that the machine saturated, and did not
+recover. Released did the same once with 2,500 gateways. That is not mended.
+
 Left alone: unmapping the program's own pages after the start, which would lower the figure and free nothing; and the roster, whose 10 MB at
 4,000 members the lab does not show, as all its gateways are one member's.
 
