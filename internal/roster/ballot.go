@@ -69,7 +69,8 @@ func (s *State) Propose(m Motion) *Motion {
 }
 
 // Settlement makes final what is carried now, and also, except drop, which it makes void. It
-// prefers a proposal that others have signed, if that does nothing else.
+// prefers a proposal that others have signed, if that does nothing else, but not one that a vote may
+// have left behind: nobody chose that, and it would keep the other decisions from being settled.
 func (s *State) Settlement(also, drop []Hash) (*Motion, error) {
 	m := &Motion{Kind: Settle, Parent: s.settled.head, Keep: slices.Clone(also), Drop: slices.Clone(drop)}
 	open := s.Open()
@@ -86,6 +87,9 @@ func (s *State) Settlement(also, drop []Hash) (*Motion, error) {
 	}
 	for _, o := range open {
 		p := o.Motion
+		if s.votesSettle() && len(p.Keep) == 1 && len(p.Drop) == 0 {
+			continue
+		}
 		if p.Kind == Settle && len(p.Keep)+len(p.Drop) > 0 && slices.Equal(p.Drop, m.Drop) && subset(also, p.Keep) && subset(p.Keep, m.Keep) {
 			return p, nil
 		}
@@ -111,11 +115,16 @@ func (s *State) Cast(member identity.Secret, m *Motion) ([]Statement, error) {
 			"`keyroute settle`, with --drop for motions that will not pass", allowance[who.class])
 	}
 	statements := []Statement{{Motion: m}, NewVote(s.cooperative, member, id)}
-	// While the cooperative is so small that t voters may be most of its homes, each vote also
-	// settles its motion, so that founders hand on their say without being asked to.
-	if _, need := s.settled.majority(nil); m.Kind != Settle && need <= s.threshold {
+	if m.Kind != Settle && s.votesSettle() {
 		settle := &Motion{Kind: Settle, Parent: s.settled.head, Keep: []Hash{id}}
 		statements = append(statements, Statement{Motion: settle}, NewVote(s.cooperative, member, settle.ID()))
 	}
 	return statements, nil
+}
+
+// votesSettle reports whether the cooperative is so small that t voters may be most of its homes. Each
+// vote then also settles its motion, so that founders hand on their say without being asked to.
+func (s *State) votesSettle() bool {
+	_, need := s.settled.majority(nil)
+	return need <= s.threshold
 }

@@ -139,6 +139,38 @@ func TestAHomeSettledBeforeItsKeeperIsNotLost(t *testing.T) {
 	w.want("ann-host")
 }
 
+// Two decisions pass at once, so a vote for the second has also signed a settlement of it alone, which nobody else will.
+func TestSettlingIsNotCapturedByALateVote(t *testing.T) {
+	w := newWorld(t, 5, 5)
+	cast := func(m *Motion, voter string) {
+		statements, err := w.Cast(secret(voter), m)
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.add(statements...)
+	}
+	ann, bob := w.admission("ann"), w.admission("bob")
+	for _, voter := range []string{"m0", "m1"} {
+		cast(ann, voter)
+		cast(bob, voter)
+	}
+	cast(ann, "m2")
+	cast(bob, "m2")
+	w.admitHome("bob", trio)
+	for _, keeper := range []string{"m0", "m1", "m2"} {
+		m, err := w.Settlement(nil, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		cast(m, keeper)
+	}
+	for _, open := range w.Open() {
+		if open.Carried {
+			t.Errorf("most homes have settled, and a motion of kind %v is still provisional", open.Motion.Kind)
+		}
+	}
+}
+
 func TestFoundersAreNoStandingAuthority(t *testing.T) {
 	w := newWorld(t, 3, 3)
 	cast := func(m Motion, voters ...string) {
