@@ -4,6 +4,7 @@ import (
 	"errors"
 	"math"
 	"net/netip"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,11 @@ import (
 )
 
 // routersFor gives 13 threads to 1,000 devices and 2 to 25. Few devices need more each, as their bursts average out less.
-func routersFor(devices int) int { return max(1, int(math.Ceil(math.Sqrt(float64(devices))/2.5))) }
+// One core is left without a router. In the Go runtime a router may spin until a thread of lower priority has run,
+// and if routers do so on every core, it never does.
+func routersFor(devices int) int {
+	return max(1, min(runtime.NumCPU()-1, int(math.Ceil(math.Sqrt(float64(devices))/2.5))))
+}
 
 // Network is a running neighbourhood. It starts unshaped. Methods that name a
 // home on another machine do nothing, so every machine can apply every fault.
