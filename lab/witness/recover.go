@@ -55,7 +55,9 @@ func (r *run) recover(ctx context.Context) {
 	}()
 	r.until(draining, healed+seatsWithin*3/4)
 	r.awaitSeats(ctx, healed+seatsWithin)
-	done.Seats = since()
+	if done.Seats = since(); done.Seats > seatsWithin.Seconds() && r.machine() == 0 { // a late look shows nothing about the deadline
+		r.find(seatsDisagree, fmt.Sprintf("the seats were not seen to agree in time: the last look ended after %.1f s", done.Seats))
+	}
 	<-draining.Done()
 	r.awaitService(ctx, healed+serviceWithin)
 	done.Service = since()
