@@ -84,4 +84,5 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Shortening histories before porcupine sees them](lab-history-reduction.md)
 - [A load generator that checks every byte on half a core](lab-load-generator.md)
 - [Scaling the film and the big home](lab-scaling.md)
+- [Proving that a release's data still opens](upgrade-test.md)
 - [A second look at the changes after 0.1](second-look.md)
