@@ -27,7 +27,7 @@ homes and processes, and neither the product, its tests, `lab/load`, `lab/histor
 
 With their listings taken out, the 14 records that were judged again had no violation, nor had the full-size one.
 Seeds 1 and 10-23 were repeated unchanged after the first two fixes, and passed. After the last fix, every run was repeated once
-on 8fa847f with the same seeds, scenes and limits, and [passed](../docs/figures/witness.md). Seed 33 had failed on a machine
+on 8fa847f with the same seeds, scenes and limits, and passed: 812,514 requests at full size, where `storm` answered 42% and service took up to 88 s to return. Seed 33 had failed on a machine
 at load 60, and passed on a quieter one; a seed does not fix the timing, so that one pass is weak evidence for the fix.
 
 ## Changes to the check after it first ran
@@ -76,3 +76,63 @@ the partitions of `storm` had ended, 10% of HEADs were answered. Service returne
 | `empty-disk` | 61% | `one-home` | 59% |
 | `old-disk`, with all hosts restarting | 21% | `copies-asleep` | 99.7% |
 | `full-disk` | 99.8% | `dark-home` | 99.6% |
+
+## The check after version 0.1
+
+Nobody had changed `lab/witness` since 0.1. What it borrows had gained IPv6 and port mapping, which its workloads leave off.
+The manual's new promises went into docs/promises.md. The witness covers few of them: it has one member, no grants, no rescue and no host that lies about records.
+
+### Growth stopped at seven homes (fixed by 5a025d9)
+
+On c243379, four of five keepers ran `keyroute settle`, and a newcomer was still refused a vote for the two minutes that the script waits.
+With five homes or fewer, each vote also signs a settlement of its own motion. When two admissions pass at once, a late vote signs one that nobody else will.
+`settle` prefers any proposal that is part of its own, so the keepers completed that one and left the other decisions open. That code is unchanged since 0.1, whose runs had not met it.
+
+The failed run's rosters were gone, so the cause comes from short growth runs with `settle`'s output kept, which showed the capture, and from a
+simulation of five keepers who gossip at random. With a mean of 1, 3 and 8 pulls between commands, 30, 50 and 91 of 400 seeds left a decision unsettled; with the fix, none.
+My other guess, that honest votes had split the chain of settlements for good, happened in none of them. `TestSettlingIsNotCapturedByALateVote` fails without the fix.
+
+The fix passes over one-motion proposals only while votes settle themselves. Dropping the preference altogether was not built: in a large
+cooperative, keepers sign over days while new motions pass, and their votes would split.
+
+### Seats agreed after 65.6 s (open)
+
+Seed 71, with short timers and two thirds of the nodes starting on 0.1, shared three cores with another run on a machine at load 74. After `empty-disk`
+the seats were first seen to agree at 65.6 s. The witness passed it, as its last look, though late, found agreement. That is now a failure, and this run counts as one.
+
+| Seed 71, short timers | Seats agreed after `empty-disk` |
+|---|---|
+| On an 8-core VM: mixed, new, 0.1 | 18.8, 0.8, 3.3 s |
+| Alone on the three cores, of which it used up to two: mixed | 11.5 s |
+| Two runs on them: mixed | 32.2 s |
+| Two runs and six busy loops: mixed; new | 16.6 s; 51.2, 29.5, 55.8 s |
+
+So it needs no old nodes, and grows as CPU shrinks. In two debug logs hundreds of seat changes failed, most often on meeting another seat's attempt, and
+epochs went on beginning. I found no one partition that was stuck, but did not follow each. Nothing was changed, and the later passes do not cancel the miss.
+
+### Changes to the check
+
+Both only add failures, and a model that did not write them read them. Every run on 5a025d9 but the last eight small ones had the old look at the seats; the times reported for them are under 60 s.
+
+6. **A PUT that got `SlowDown` must never be read (49e52cd),** as the manual now says. `TestPlantedViolations` has a case on each side.
+7. **A look at the seats that ends after 60 s fails (85087cd).** It has no test of its own.
+
+The lab itself hung once (472338e). Three routers at real-time priority spun in the Go runtime on three cores, waiting for a thread of
+lower priority, and starved a second run too. Both went on when that priority was lowered. The default now leaves a core without a router. Two labs on the same few cores could still do it.
+
+### Every run before the present figures
+
+| Run | Commit | Requests | Outcome |
+|---|---|---|---|
+| `small.json`, seeds 40-47, ten scenes; odd seeds with short timers | 4785e18 | 312,614 | No violation. |
+| Seed 50, and 51 with short timers, upgrading from 0.1, on shared cores | 4785e18, df401a3 | 76,117 | No violation. Seats agreed within 50 s. |
+| Seed 60 with `--hot 150`, three scenes; 61 with `--hot 600`, two | 206bb5c | 80,449 | No violation. Seed 61 got 10,674 `SlowDown`. |
+| Seeds 10-23 | c243379 | 285,181 | No violation. |
+| `watch`, 8 power losses | c243379 | 131,517 | No violation; 73 writes were refused. |
+| `growth --seed 10` | c243379 | | **Failed** at seven homes. |
+| `evening-peak.json --seed 2300 --hot 150` | c243379 | 822,185 | No violation. Service was back within 37 s. |
+| Seed 70, upgrading from 0.1 | c243379 | 38,157 | No violation. |
+| Seed 71, upgrading from 0.1, short timers | c243379 | 38,032 | No wrong answer. **Seats were not seen to agree within 60 s.** |
+| Growth to 7 homes with 1 s to spread, up to 18 times, to read `settle`'s output | c243379 | | No check of promises: 1 s is too short, and those that I read failed for want of spread. |
+| Seeds 71 and 72 on shared cores | 5a025d9 | | **No verdict:** the lab hung, after nine scenes and five. |
+| Seed 71, three scenes, six times for the table above | 5a025d9; one 0.1 | 73,685 | No violation. |
