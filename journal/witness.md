@@ -112,7 +112,7 @@ epochs went on beginning. I found no one partition that was stuck, but did not f
 
 ### Changes to the check
 
-Both only add failures, and a model that did not write them read them. Every run on 5a025d9 but the last eight small ones had the old look at the seats; the times reported for them are under 60 s.
+Both only add failures, and a model that did not write them read them. The full-size runs, seeds 10-23, seed 70, `growth` and `watch` came before the second; the times that they report are under 60 s.
 
 6. **A PUT that got `SlowDown` must never be read (49e52cd),** as the manual now says. `TestPlantedViolations` has a case on each side.
 7. **A look at the seats that ends after 60 s fails (85087cd).** It has no test of its own.
