@@ -11,7 +11,7 @@ What the runs of 1,000 processes showed, in order. The `peak-*` entries have eac
 | `31d791f` | 1,500/s, lids | 99.92% | 326 of 424 misses have every copy asleep. | Left: only more copies or more cache would help. |
 | `8fa847f` | 3,000/s | 99.77% | The film is the weakest stream, at 55%. | Left: spreading it over volumes makes large objects unreadable more often at night. |
 | `206bb5c` | 3,000/s, three seeds | 99.69–99.91% | The film is at 93% or more. What is left is first bytes that are late, and reads that were shed. | Gateways [fetch ahead of a player](transport-large-transfers.md), so the film did not have to be spread. |
-| `206bb5c` | 1,500/s, lids, three seeds | 99.81–99.91% | 63 to 93% of the misses have every copy asleep. Late first bytes are 31 to 110 of 540,000. | Left. The score is now set by which lids close, and no longer by the lines. |
+| `206bb5c` | 1,500/s, lids, three seeds | 99.81–99.91% | 62 to 93% of the misses have every copy asleep. Late first bytes are 31 to 110 of 540,000. | Left. The score is now set by which lids close, and no longer by the lines. |
 
 ## Wrong guesses
 
@@ -24,7 +24,7 @@ What the runs of 1,000 processes showed, in order. The `peak-*` entries have eac
   assumed that a failed round of changes could be repeated from the same cursor, and the index had moved that cursor in place.
   The contract did not say which, and the in-memory index of the object layer's tests happened to agree with the wrong one.
 - That 1,069 refusals for want of a quorum, in a first short run of `206bb5c`, came from the [new checks on seat changes](index-collusion.md).
-  At scale 0.3 with one seed, that commit had 190 such refusals and 0.1 had 195, and 18 of their 20 stuck partitions were the same. A run
+  At scale 0.3 with one seed, that commit had 190 such refusals and 0.1 had 195, and 18 of the 20 partitions in which a change failed were the same. A run
   shortened with `--duration` closes lids three or four times as fast, and three seats then go before one has moved.
 
 ## What failed
