@@ -96,3 +96,9 @@ process's account to the page cache's, and frees none. It costs faults: a read t
 - Planting all partitions in each commit left a file of 814 MB for 577, with a free list that every later commit rewrote.
 - One run started in 1 s and not 9: its cache had survived the remount, most likely in another program's new mount namespace. The mount is now in none,
   and the drill fails if the device is still in use.
+
+## A cost that showed later
+
+Filling a bucket with a million empty objects took 26 minutes against `baseline`'s 19, on different machines. With 40,000 objects side by side, 0.1 took 37–44 s
+and `206bb5c` 47–55 s. `c5f7ba1`, which unmaps the index and bounds the heap, took 50 and 53 s, and its parent 46 s twice. So that commit is part of the cost, and the
+rest came before it and was not traced. It stays, as the same fill's largest host fell from 833 MB to 55.
