@@ -118,10 +118,8 @@ func (n *Node) AwaitSuccessor(ctx context.Context) error {
 		if !waiting {
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !pause(ctx, poll) {
 			return fmt.Errorf("no other node has taken over this one's tree: %w", ctx.Err())
-		case <-time.After(poll):
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
@@ -135,12 +136,10 @@ func (d *debts) work(to identity.Key) {
 			retry = firstRetry
 			continue
 		}
-		select {
-		case <-d.ctx.Done():
+		if !wake.After(d.ctx, retry) {
 			return
-		case <-time.After(retry):
-			retry = min(2*retry, lastRetry)
 		}
+		retry = min(2*retry, lastRetry)
 	}
 }
 

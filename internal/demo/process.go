@@ -21,6 +21,7 @@ import (
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 const (
@@ -165,10 +166,8 @@ func (p *processes) await(ctx context.Context, c *child) error {
 			c.S3Endpoint = client.S3Endpoint
 			return nil
 		}
-		select {
-		case <-ctx.Done():
+		if !wake.After(ctx, readyPoll) {
 			return c.failure(fmt.Sprintf("was not ready in %v (%v)", readyWait, err))
-		case <-time.After(readyPoll):
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/control"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 const (
@@ -36,10 +37,7 @@ func (d *Desk) Retire(ctx context.Context) error {
 	var reported time.Time
 	for wasSafe := false; !wasSafe || !r.Safe; {
 		wasSafe, r = r.Safe, control.Retirement{}
-		select {
-		case <-ctx.Done():
-		case <-time.After(retirePoll):
-		}
+		wake.After(ctx, retirePoll)
 		switch err := node.Get(ctx, "/v1/retirement", &r); {
 		case ctx.Err() != nil:
 			return errors.New("not safe to unplug yet. The node carries on: run `keyroute retire` again to follow it")

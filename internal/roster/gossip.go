@@ -15,6 +15,7 @@ import (
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -155,10 +156,7 @@ func (g *Gossip) Run(ctx context.Context) error {
 			busy[heard.peer] = true
 			workers.Go(func() {
 				if rest := g.catchUp(ctx, heard); rest > 0 {
-					select {
-					case <-ctx.Done():
-					case <-time.After(rest):
-					}
+					wake.After(ctx, rest)
 				}
 				done <- heard.peer
 			})

@@ -27,6 +27,7 @@ import (
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -188,10 +189,8 @@ func (s *Server) Handover(ctx context.Context) error {
 		if !slices.ContainsFunc(held, func(p uint16) bool { return s.assess(p).wanted }) {
 			return fmt.Errorf("no other home is awake and ready to take %d of this laptop's index seats", len(held))
 		}
-		select {
-		case <-ctx.Done():
+		if !wake.After(ctx, handoverPoll) {
 			return fmt.Errorf("%d index seats are still here: %w", len(held), ctx.Err())
-		case <-time.After(handoverPoll):
 		}
 	}
 }

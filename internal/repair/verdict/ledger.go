@@ -109,10 +109,8 @@ func (c *Court) keepSpreading(ctx context.Context) {
 			return
 		case <-c.hasNews:
 		}
-		select {
-		case <-ctx.Done():
+		if !wake.After(ctx, gatherWait) {
 			return
-		case <-time.After(gatherWait):
 		}
 		c.mu.Lock()
 		news := c.news
