@@ -1,10 +1,10 @@
 # The baseline
 
-The tag `first-working` is commit `77011eb`, the first at which `go test ./...` was seen to pass whole on a fresh clone, with
+`first-working` is commit `77011eb`, the first at which `go test ./...` was seen to pass whole on a fresh clone, with
 restic, rclone and the aws cli on real processes. Those clients had worked since `d725d50`, but flaky tests of the
-transport and the mesh kept the suite red while the lab was being built, so this tag comes after `baseline`.
+transport and the mesh kept the suite red while the lab was being built, so it comes after `baseline`.
 
-The tag `baseline` is commit `c04e5f1`, the first with which `evening-peak` ran to the end with a valid report both at
+`baseline` is commit `c04e5f1`, the first with which `evening-peak` ran to the end with a valid report both at
 full size and at `--scale 0.25` on one machine. Each row is one whole run with the file's seed:
 `keyroute-lab run workloads/evening-peak.json --scale F`. None had a violation, and all were valid.
 
