@@ -28,12 +28,6 @@ const (
 
 var errUnbacked = errors.New("the partition's hosts do not hold that epoch")
 
-func (s *Server) court() jury.Court {
-	return jury.Court{Endpoint: s.Endpoint, Ranking: s.ranking, Slots: s.slots, Asleep: func(key identity.Key) bool {
-		return s.Presence != nil && s.Presence.Asleep(key)
-	}}
-}
-
 // learn stores the chain's head, if it is news and to be believed. That may take a hearing of some seconds.
 func (s *Server) learn(p uint16, chain seat.Chain) error {
 	if p >= record.Partitions {
@@ -86,14 +80,14 @@ func (s *Server) evident(known seat.State, trust seat.Trust, chain seat.Chain) b
 		signers := slices.DeleteFunc(trust.Founding.Keys(), func(founder identity.Key) bool {
 			return !slices.ContainsFunc(chain[0].Votes, func(v seat.Vote) bool { return v.Key == founder })
 		})
-		return s.court().Open(head.Partition).Most(signers, seat.Target)
+		return s.court.Open(head.Partition).Most(signers, seat.Target)
 	}
 	return false
 }
 
 // inquire holds a hearing about a chain that does not extend this host's, and follows the verdict.
 func (s *Server) inquire(ctx context.Context, p uint16, claim seat.Chain) error {
-	known, court := s.store.Status(p), s.court()
+	known, court := s.store.Status(p), s.court
 	h := court.Open(p, claim)
 	if len(known.Chain) > 0 {
 		h.Said[s.self.Key] = known.Chain
@@ -171,7 +165,7 @@ func (s *Server) brief(ctx context.Context) {
 	if len(stocked) == 0 {
 		return
 	}
-	p, court := stocked[rand.N(len(stocked))], s.court()
+	p, court := stocked[rand.N(len(stocked))], s.court
 	st, panel := s.store.Status(p), court.Open(p).Panel
 	awake := slices.DeleteFunc(panel.Hosts[:panel.Homes], func(key identity.Key) bool { return key == s.self.Key || court.Asleep(key) })
 	if len(awake) == 0 || st.Config.Epoch == 0 {

@@ -30,7 +30,7 @@ var errPassedOver = errors.New("the proposed seats pass over better-ranked hosts
 // An earlier ballot may have left a choice that was good then and must be proposed again. So a seat that
 // relents gives in, unless it finds a quorum that is bound to no such choice.
 func (s *Server) vetChoice(ctx context.Context, st store.Status, next seat.Config, relent bool) error {
-	old, panel := st.Config, s.court().Open(next.Partition).Panel
+	old, panel := st.Config, s.court.Open(next.Partition).Panel
 	willing := slices.DeleteFunc(slices.Clone(panel.Hosts[:panel.Homes]), func(key identity.Key) bool {
 		b := s.beliefOf(key)
 		return b.absent() || b.leaving

@@ -21,7 +21,7 @@ const (
 // pardon reports whether the plan should wait, as it passes over many hosts that presence calls awake. They
 // are then asked again in the next attempt.
 func (pr *proposer) pardon(planned []seat.Seat) bool {
-	old, next, court := pr.outlook.Config, seat.Config{Seats: planned}, pr.court()
+	old, next, court := pr.outlook.Config, seat.Config{Seats: planned}, pr.court
 	if pr.Presence == nil {
 		return false
 	}

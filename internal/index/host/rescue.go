@@ -38,7 +38,7 @@ func (s *Server) takeRescue(ctx context.Context, p uint16, chain seat.Chain) err
 		!leaps(known.Config.Epoch+seat.RecoveryLeap-1, next.Epoch) || !leaps(known.Config.Generation, next.Generation) {
 		return errBadRescue
 	}
-	court := s.court()
+	court := s.court
 	h := court.Open(p, chain, known.Chain)
 	h.Said[s.self.Key] = known.Chain
 	court.Hear(ctx, h, func() bool { return false })

@@ -58,7 +58,7 @@ func (s *Server) handleSalvage() {
 		if st.Config.Epoch != news.Epoch || !st.Writable(s.self) {
 			return none, errNotSeat
 		}
-		if !st.Config.Salvaging() && !s.court().Open(p).Has(from) {
+		if !st.Config.Salvaging() && !s.court.Open(p).Has(from) {
 			return none, errNotRanked
 		}
 		ctx, cancel := context.WithTimeout(ctx, copyTimeout)
@@ -194,7 +194,7 @@ func (s *Server) handIn(ctx context.Context, p uint16) error {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
 	st := s.store.Status(p)
-	if !st.Config.Salvaging() && !s.court().Open(p).Has(s.self.Key) {
+	if !st.Config.Salvaging() && !s.court.Open(p).Has(s.self.Key) {
 		return nil
 	}
 	keys, done := st.Config.Keys(), 0

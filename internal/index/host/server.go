@@ -78,7 +78,7 @@ type Server struct {
 	tasks   *tasks
 
 	concerns concerns
-	slots    jury.Slots
+	court    jury.Court
 	hearings singleflight.Group
 
 	leaveUntil atomic.Pointer[time.Time]
@@ -111,7 +111,7 @@ func New(config Config) (*Server, error) {
 		return promauto.With(config.Metrics).NewCounter(prometheus.CounterOpts{Name: "keyroute_index_" + name, Help: help})
 	}
 	s := &Server{
-		Config: config, self: self, started: time.Now(), store: db, ranking: ranking.New(config.Roster), tasks: newTasks(), slots: jury.NewSlots(),
+		Config: config, self: self, started: time.Now(), store: db, ranking: ranking.New(config.Roster), tasks: newTasks(),
 		wake: make(chan struct{}, 1), recheck: make(chan struct{}, 1), storing: make(chan struct{}, 1), bulk: make(chan struct{}, maxBulkCopies),
 		refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond), duties: map[uint16]*duty{}, owed: map[uint16]bool{}, quotas: newQuotas(),
 		moves: counter("seat_moves_total", "Seats that this host has moved from one host to another."),
@@ -120,6 +120,7 @@ func New(config Config) (*Server, error) {
 		}, []string{"reason"}),
 		copied: counter("catchup_bytes_total", "Bytes that this host has read from other seats."),
 	}
+	s.court = jury.NewCourt(config.Endpoint, s.ranking, config.Presence)
 	for _, boot := range db.Boots() {
 		s.runs = append(s.runs, seat.Seat{Key: self.Key, Boot: boot})
 	}

@@ -8,6 +8,7 @@ import (
 	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -23,21 +24,23 @@ const (
 	callsAtOnce = 4
 )
 
-// Court holds hearings. It is safe for concurrent use.
+// Court holds one node's hearings. It is safe for concurrent use.
 type Court struct {
 	Endpoint rpc.Endpoint
 	Ranking  *ranking.Ranking
-	Asleep   func(identity.Key) bool
-	Slots    Slots // nil asks each wave all at once
+	hints    presence.View
+	// slots bound the calls that all hearings have out to hosts that no claim names. Each is likely a new session.
+	// Where answers are slow, waves would otherwise go to the whole ranking of every partition, and make them slower.
+	slots chan struct{}
 }
 
-// Slots bound the calls that all of a node's hearings have out to hosts that no claim names. Each is likely
-// a new session. Where answers are slow, waves would otherwise go to the whole ranking of every partition,
-// and make them slower.
-type Slots chan struct{}
+// NewCourt makes a node's Court. hints may be nil.
+func NewCourt(endpoint rpc.Endpoint, ranks *ranking.Ranking, hints presence.View) Court {
+	return Court{Endpoint: endpoint, Ranking: ranks, hints: hints, slots: make(chan struct{}, callsAtOnce)}
+}
 
-// NewSlots makes those of one node.
-func NewSlots() Slots { return make(Slots, callsAtOnce) }
+// Asleep reports whether presence says so of the host.
+func (c Court) Asleep(key identity.Key) bool { return c.hints != nil && c.hints.Asleep(key) }
 
 // Open starts a hearing in which nobody has spoken.
 func (c Court) Open(p uint16, claims ...seat.Chain) Hearing {
@@ -90,10 +93,6 @@ func (c Court) Hear(ctx context.Context, h Hearing, enough func() bool) bool {
 	for _, claim := range h.Claims {
 		ask(claim.Head(h.Founding).Keys())
 	}
-	slots := c.Slots
-	if slots == nil {
-		slots = make(Slots, len(h.Hosts))
-	}
 	var queue []identity.Key // waiting for a slot, one at a time, so that hearings take turns
 	waves := [][]identity.Key{h.Hosts[:h.Homes], h.Hosts[h.Homes:]}
 	tick := time.NewTicker(waveGap)
@@ -107,13 +106,13 @@ func (c Court) Hear(ctx context.Context, h Hearing, enough func() bool) bool {
 		if waiting+len(queue) == 0 {
 			return false
 		}
-		var free Slots
+		var free chan struct{}
 		if len(queue) > 0 {
-			free = slots
+			free = c.slots
 		}
 		select {
 		case free <- struct{}{}:
-			call(queue[max(slices.IndexFunc(queue, func(key identity.Key) bool { return !c.Asleep(key) }), 0)], func() { <-slots })
+			call(queue[max(slices.IndexFunc(queue, func(key identity.Key) bool { return !c.Asleep(key) }), 0)], func() { <-c.slots })
 		case a := <-answers:
 			waiting--
 			delete(awake, a.from)

@@ -36,11 +36,7 @@ type belief struct {
 }
 
 // Court asks the hosts through this directory's endpoint.
-func (d *Directory) Court() jury.Court {
-	return jury.Court{Endpoint: d.endpoint, Ranking: d.ranking, Slots: d.slots, Asleep: func(key identity.Key) bool {
-		return d.presence != nil && d.presence.Asleep(key)
-	}}
-}
+func (d *Directory) Court() jury.Court { return d.court }
 
 // belief needs d.mu.
 func (d *Directory) belief(p uint16) *belief {
@@ -102,7 +98,7 @@ func (d *Directory) confirm(ctx context.Context, e *epoch) bool {
 	d.mu.Lock()
 	b := d.belief(e.Partition)
 	if !d.believes(e) && e.Epoch > 0 && d.partitions[e.Partition] == e {
-		h := d.Court().Open(e.Partition, b.sure, e.chain)
+		h := d.court.Open(e.Partition, b.sure, e.chain)
 		if h.Said = b.said; h.Plain() != nil && h.Plain().Head(h.Founding).Same(e.Config) {
 			b.sure, b.weak, b.said = e.chain, time.Time{}, jury.Testimony{}
 		}
@@ -132,7 +128,7 @@ func (d *Directory) confirm(ctx context.Context, e *epoch) bool {
 
 // hear starts a hearing unless one is running, and follows its verdict. It needs d.mu.
 func (d *Directory) hear(p uint16, claim seat.Chain) <-chan struct{} {
-	b, court := d.belief(p), d.Court()
+	b, court := d.belief(p), d.court
 	if b.hearing != nil {
 		return b.hearing
 	}

@@ -59,9 +59,8 @@ const (
 // concurrent use.
 type Directory struct {
 	endpoint       rpc.Endpoint
-	presence       presence.View
 	ranking        *ranking.Ranking
-	slots          jury.Slots
+	court          jury.Court
 	rounds, events *prometheus.CounterVec
 
 	mu                sync.Mutex
@@ -89,10 +88,11 @@ func NewDirectory(endpoint rpc.Endpoint, source roster.Source, hints presence.Vi
 	counters := func(name, help string, labels ...string) *prometheus.CounterVec {
 		return promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{Name: "keyroute_index_" + name, Help: help}, labels)
 	}
+	ranks := ranking.New(source)
 	return &Directory{
 		rounds:   counters("rounds_total", "Quorum rounds, by how long they took.", "method", "took"),
 		events:   counters("setbacks_total", "What held rounds up.", "kind"),
-		endpoint: endpoint, presence: hints, ranking: ranking.New(source), slots: jury.NewSlots(), rtt: maxHedge / 2,
+		endpoint: endpoint, ranking: ranks, court: jury.NewCourt(endpoint, ranks, hints), rtt: maxHedge / 2,
 		hedges: maxHedges, searches: rate.NewLimiter(searchesPerSecond, searchBurst),
 		reports:    rate.NewLimiter(reportsPerSecond, reportBurst),
 		partitions: map[uint16]*epoch{}, beliefs: map[uint16]*belief{}, suspects: map[identity.Key]time.Time{},
@@ -134,7 +134,7 @@ func (d *Directory) order(e *epoch) (keys []identity.Key, awake int) {
 }
 
 func (d *Directory) doubted(key identity.Key) bool {
-	if d.presence != nil && d.presence.Asleep(key) {
+	if d.court.Asleep(key) {
 		return true
 	}
 	d.mu.Lock()

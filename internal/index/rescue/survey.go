@@ -70,7 +70,7 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 	if len(homes) < 2 {
 		return nil, errors.New("fewer than two homes answer, and the index needs two: check this device's connection, or admit more homes first")
 	}
-	court := jury.Court{Ranking: ranking.New(source)}
+	court := jury.NewCourt(endpoint, ranking.New(source), nil)
 	var cases []Case
 	for p := range uint16(record.Partitions) {
 		if c, stuck := examine(court, p, holders[p], answering); stuck {
