@@ -77,11 +77,21 @@ from 98.70% to 99.45-99.52%.
 ## Not aiming at strangers
 
 A symmetric node cannot show its address to the sprayer, as no packet passes between them yet. Its own word, or its own
-door's, would let any member aim a thousand packets anywhere. So the sprayer's door hands the peer a nonce at that address.
+door's, would let any member aim a thousand packets anywhere. At first the sprayer's door handed the peer a nonce at that address.
+But doors are chosen by the load that they claim, so a hostile member could become one, keep the nonce, and have 4,096 packets and then 8 a second
+sent to anyone. A budget for packets that make no hole only bounded that, and spraying is on by default.
 
-But doors are chosen by the load that they claim, so a hostile member can become one. Asking two doors would only cost it a
-second address. Instead, packets that make no hole have a budget of their own, a twelfth of the other, which the one attempt in
-sixty that fails honestly seldom reaches. In the simulator 63 of 64 attempts made a hole, for 283 ports tried on average.
+| Option | Why, or why not |
+|---|---|
+| Turn spraying off by default | `hard-nats` would fall back to about 75%. |
+| Ask two doors | A member's devices are free, so it could be both. |
+| The peer shows signatures of its address from hosts in two homes (kept) | A home takes *t* members to admit, and nobody keeps two. |
+
+A voucher names the sprayer's nonce, so one from an address that the member once had is no use. It is sent only to the address that it names, so a forged
+source gains nothing. The test gives the liar the keys of a home's laptops and of the sprayer's door, and tries eight kinds of false proof: no packet reaches the bystander.
+The price is about four signatures and four checks at each end, and that each end needs links to upgraded hosts in two other homes.
+
+The budget for waste stays, a twelfth of the other, which the one attempt in sixty that fails honestly seldom reaches.
 
 ## Wrong guesses
 

@@ -1,23 +1,29 @@
 package router
 
 import (
+	"math"
+	"net/netip"
 	"time"
 
 	"keyroute.example/keyroute/mesh/identity"
-	"keyroute.example/keyroute/mesh/link"
 	"keyroute.example/keyroute/mesh/wire"
 )
 
-// SendVia sends any frame to a peer through a relay, as a hostile node might. It returns the nonce of
-// the last challenge from that peer, if one has come since the call before.
-func (r *Router) SendVia(to, relay identity.Key, t wire.FrameType, m wire.Message) (challenge uint64) {
+// SendSpray sends any Spray to a peer, as a hostile node might. It returns the nonce that the peer has
+// named since the call before, if any.
+func (r *Router) SendSpray(to identity.Key, m *wire.Spray) (nonce uint64) {
 	p := r.peers[to]
 	if p.spray != nil {
-		challenge = p.spray.echo
+		nonce = p.spray.echo
 	}
-	p.spray = &spraying{hard: true, opened: true, target: p.locator.Public}
-	r.sendFrames(p, way{kind: link.Relayed, relay: r.peers[relay]}, wire.AppendFrame(nil, t, m))
-	return challenge
+	p.spray = &spraying{hard: true, opened: true, target: p.locator.Public, askAfter: math.MaxInt64}
+	r.sendFrames(p, r.indirect(p), wire.AppendFrame(nil, wire.FrameSpray, m))
+	return nonce
+}
+
+// Voucher is this node's word, true or not, that another receives at an address.
+func (r *Router) Voucher(subject identity.Key, at netip.Addr, nonce uint64) wire.Voucher {
+	return wire.Voucher{By: r.key, Sig: r.voucher(subject, at, nonce)}
 }
 
 // SendDirect sends any frame to a peer that is reached directly.

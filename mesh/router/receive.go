@@ -210,7 +210,7 @@ func (r *Router) onPeerFrame(p *peer, a *arrival, t wire.FrameType, body []byte)
 			r.onPunch(p, m)
 		}
 	case wire.FrameSpray:
-		if m, ok := parse[wire.Spray](r, body); ok && a.kind == link.Relayed {
+		if m, ok := parse[wire.Spray](r, body); ok && a.kind < link.Direct {
 			r.onSpray(p, a, m)
 		}
 	case wire.FrameHatches:
@@ -238,9 +238,9 @@ func (r *Router) onNeighbourFrame(p *peer, a *arrival, t wire.FrameType, body []
 		if m, ok := parse[wire.Moved](r, body); ok {
 			r.onMoved(p, a, m.Seen)
 		}
-	case wire.FrameChallenge:
-		if m, ok := parse[wire.Challenge](r, body); ok {
-			r.onChallenge(p, m)
+	case wire.FrameVouch:
+		if m, ok := parse[wire.Vouch](r, body); ok {
+			r.onVouch(p, a, m)
 		}
 	case wire.FrameFound:
 		if m, ok := parse[wire.Locator](r, body); ok {
@@ -289,6 +289,10 @@ func (r *Router) onLinkFrame(p *peer, t wire.FrameType, body []byte) {
 	case wire.FrameSample:
 		if m, ok := parse[wire.Sample](r, body); ok {
 			r.sendSample(p, *m)
+		}
+	case wire.FrameVouched:
+		if m, ok := parse[wire.Vouch](r, body); ok {
+			r.onVouched(p, m)
 		}
 	case wire.FrameKnock:
 		if m, ok := parse[wire.Knock](r, body); ok {

@@ -4,7 +4,6 @@ import (
 	"net/netip"
 	"time"
 
-	"keyroute.example/keyroute/mesh/link"
 	"keyroute.example/keyroute/mesh/nat"
 	"keyroute.example/keyroute/mesh/pace"
 	"keyroute.example/keyroute/mesh/wire"
@@ -15,7 +14,7 @@ import (
 // ports until it hits one of them.
 //
 // Neither end can be turned on a third party. It sprays only for an admitted peer that asks, round by
-// round, and only at an address where the peer has received a nonce from one of the sprayer's own doors.
+// round, and only at an address where hosts in two homes vouch that the peer receives.
 const (
 	// One port in 252 is a hit, so four rounds are usual and sprayRounds fail once in sixty.
 	spraySockets = 256
@@ -36,7 +35,7 @@ const (
 const openerRate, openerBurst, easyShare = 48, 1536, 2
 
 // Openers that make no hole have a far smaller budget. It stops a node whose router defeats them, and bounds
-// what a door that vouches falsely can have sent.
+// what two homes that vouch falsely can have sent.
 const wasteRate, wasteBurst = 8, 2048
 
 // Sockets lets a router behind a symmetric NAT open mappings from further sockets. Its methods must not
@@ -55,12 +54,15 @@ type spraying struct {
 	until, next time.Duration
 	target      netip.AddrPort // as the peer claims
 	nonce       uint64
-	proved      bool   // the nonce has come back, so the peer does receive at target
-	echo        uint64 // the peer's nonce
+	proved      bool           // the peer does receive at target
+	echo        uint64         // the peer's nonce
+	proof       []wire.Voucher // of this node's address, for echo
+	askAfter    time.Duration  // for more of those
 	opened      bool
 	sent        int // openers, until they have made a hole
-	turn        int // of the peer's doors
 }
+
+func (s *spraying) vouched() bool { return len(s.proof) == wire.ProofHomes }
 
 // sprayable reports whether this node can lead an attempt with a peer.
 func (r *Router) sprayable(p *peer) bool {
@@ -87,7 +89,7 @@ func (r *Router) mayOpen() bool {
 }
 
 func (r *Router) beginSpray(p *peer, hard bool) {
-	p.spray = &spraying{hard: hard, until: r.now + sprayTime, nonce: r.random.Uint64() | 1, turn: r.random.IntN(wire.MaxDoors)}
+	p.spray = &spraying{hard: hard, until: r.now + sprayTime, nonce: r.random.Uint64() | 1}
 	r.holes.spraying++
 	r.wake(p, p.spray.until)
 }
@@ -114,14 +116,18 @@ func (r *Router) tendSpray(p *peer) {
 			p.sprayFailures = min(p.sprayFailures+1, maxSprayBackoff)
 		}
 	case s.hard && r.due(p, s.next):
+		r.askVouchers(p)
 		r.sendSpray(p)
 	}
 }
 
-// sendSpray tells the peer how far this end has come, through a door that can then carry its challenge.
+// sendSpray tells the peer how far this end has come.
 func (r *Router) sendSpray(p *peer) {
 	s := p.spray
-	m := wire.Spray{From: r.nat.Public(), Echo: s.echo}
+	m := wire.Spray{From: r.nat.Public(), Nonce: s.nonce, Echo: s.echo}
+	if s.vouched() {
+		m.Proof = s.proof
+	}
 	if s.opened {
 		m.Flags = wire.SprayOpened
 	}
@@ -129,19 +135,7 @@ func (r *Router) sendSpray(p *peer) {
 		s.next = r.now + sprayGap
 		r.wake(p, s.next)
 	}
-	if p.locator == nil {
-		return
-	}
-	s.turn++
-	for i := range p.locator.Doors {
-		door := &p.locator.Doors[(s.turn+i)%len(p.locator.Doors)]
-		if d := r.peers[door.Key]; r.reachable(d) {
-			r.sendFrames(p, way{kind: link.Relayed, relay: d}, wire.AppendFrame(nil, wire.FrameSpray, &m))
-			return
-		} else if door.Key != r.key && (d == nil || r.now >= d.doorAfter) {
-			r.openDoor(door)
-		}
-	}
+	r.sendFrames(p, r.indirect(p), wire.AppendFrame(nil, wire.FrameSpray, &m))
 }
 
 func (r *Router) onSpray(p *peer, a *arrival, m *wire.Spray) {
@@ -163,21 +157,38 @@ func (r *Router) onSpray(p *peer, a *arrival, m *wire.Spray) {
 		r.endSpray(p)
 		return
 	}
-	if s.proved = s.proved || m.Echo == s.nonce; !s.proved && r.isDoor(a.via) {
-		r.queue(a.via, wire.FrameChallenge, &wire.Challenge{Peer: p.id, Nonce: s.nonce, At: s.target})
+	if !s.proved && m.Echo == s.nonce && len(m.Proof) > 0 {
+		if s.proved = r.proves(m.Proof, wire.Whereabouts{Key: p.key, At: s.target.Addr(), Nonce: s.nonce}); !s.proved {
+			r.endSpray(p)
+			p.sprayAfter = max(p.sprayAfter, r.now+sprayRetry)
+			return
+		}
 	}
+	if s.echo != m.Nonce {
+		s.echo, s.proof = m.Nonce, nil
+	}
+	r.askVouchers(p)
 	switch {
-	case s.hard && s.proved && !s.opened && s.echo != 0:
-		s.opened = true
-		r.spendOpeners(s, spraySockets)
-		r.cfg.Sockets.Spray(s.target, spraySockets, []byte{byte(wire.PacketOpener)})
-		r.sendSpray(p)
 	case s.hard:
+		if r.openSockets(s) {
+			r.sendSpray(p)
+		}
 	case s.proved && m.Flags&wire.SprayOpened != 0:
 		r.sprayRound(s)
 	default:
 		r.sendSpray(p)
 	}
+}
+
+// openSockets opens the hard end's mappings, if both ends now have their proofs.
+func (r *Router) openSockets(s *spraying) bool {
+	if !s.hard || s.opened || !s.proved || !s.vouched() {
+		return false
+	}
+	s.opened = true
+	r.spendOpeners(s, spraySockets)
+	r.cfg.Sockets.Spray(s.target, spraySockets, []byte{byte(wire.PacketOpener)})
+	return true
 }
 
 func (r *Router) sprayRound(s *spraying) {
@@ -196,23 +207,6 @@ func (r *Router) spendOpeners(s *spraying, n int) {
 	s.sent += n
 	r.holes.spent += float64(n)
 	r.counters.Openers += uint64(n)
-}
-
-// onChallenge passes a nonce on as a door, or takes one.
-func (r *Router) onChallenge(from *peer, m *wire.Challenge) {
-	p := r.byID[m.Peer]
-	switch {
-	case p == nil || !from.standing.Admitted:
-	case m.At.IsValid():
-		if addr, sure := r.directEndpoint(p); sure && from.link != nil && addr.Addr() == m.At.Addr() {
-			challenge := wire.Challenge{Peer: from.id, Nonce: m.Nonce}
-			r.sendFrames(p, way{kind: link.Direct, addr: addr}, wire.AppendFrame(nil, wire.FrameChallenge, &challenge))
-		}
-	case p.spray != nil && p.spray.echo != m.Nonce:
-		if p.spray.echo = m.Nonce; !p.spray.hard {
-			r.sendSpray(p)
-		}
-	}
 }
 
 // onOpener answers a hit. Only a socket of Spray can have heard it.

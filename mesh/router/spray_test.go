@@ -182,29 +182,68 @@ func TestHatchRelaysBetweenSymmetricNATs(t *testing.T) {
 	}
 }
 
-// A hostile member asks for sprays without pause, in every way that it can, and answers every challenge.
-func TestSprayingIsBoundedAndReachesNoThirdParty(t *testing.T) {
-	w := newHomes(t, 5)
-	liar, easy, bystander := w.behind(nat.Symmetric)[0], w.behind(nat.PortRestricted)[0], w.AddDevice(w.AddHome(nat.Open))
-	w.transfer(liar, easy, 0)
-	door := easy.Router.Status().Locator.Doors[0].Key
-	sent := map[netip.Addr]int{}
-	w.Tap = func(_ *meshsim.Device, to netip.AddrPort, _ pace.Class, _ []byte) { sent[to.Addr()]++ }
-	pester := func(from netip.AddrPort, d time.Duration) {
-		var echo uint64
-		for end := w.Now() + d; w.Now() < end; w.Run(20 * time.Millisecond) {
-			liar.Router.Connect(w.Now(), door)
-			for _, m := range []wire.Spray{{From: from}, {From: from, Echo: echo, Flags: wire.SprayOpened}} {
-				echo = cmp.Or(liar.Router.SendVia(easy.Key, door, wire.FrameSpray, &m), echo)
-				w.Run(50 * time.Millisecond)
-			}
+// beg has a hostile member ask for sprays at an endpoint without pause, with whatever proof it can get.
+func (w homes) beg(liar, easy *meshsim.Node, at netip.AddrPort, d time.Duration, prove func(nonce uint64) []wire.Voucher) {
+	var echo uint64
+	for end := w.Now() + d; w.Now() < end; w.Run(20 * time.Millisecond) {
+		for _, m := range []wire.Spray{{From: at, Nonce: 1}, {From: at, Nonce: 1, Echo: echo, Flags: wire.SprayOpened, Proof: prove(echo)}} {
+			echo = cmp.Or(liar.Router.SendSpray(easy.Key, &m), echo)
+			w.Run(50 * time.Millisecond)
 		}
 	}
-	if pester(bystander.Public(), 20*time.Second); sent[bystander.Public().Addr()] > 0 || openers(easy) > 0 {
-		t.Fatalf("%d packets went to the bystander, of %d sprayed", sent[bystander.Public().Addr()], openers(easy))
+}
+
+// The liar has the keys of a home's laptops and of the sprayer's doors that are not hosts, and true vouchers from anyone.
+func TestSprayingIsBoundedAndReachesNoThirdParty(t *testing.T) {
+	w := newHomes(t, 5)
+	liar, easy, bystander := w.behind(nat.Symmetric)[0], w.behind(nat.PortRestricted)[0], w.AddDevice(w.AddHome(nat.Open)).Public()
+	w.transfer(liar, easy, 0)
+	i := 0
+	for w.Hosts[i].Home != w.Hosts[i+1].Home {
+		i++
+	}
+	own, sibling, honest := w.Hosts[i], w.Hosts[i+1], w.Hosts[len(w.Hosts)-1]
+	door := w.Gateways[slices.IndexFunc(w.Gateways, func(n *meshsim.Node) bool {
+		return slices.ContainsFunc(easy.Router.Status().Locator.Doors, func(d wire.Door) bool { return d.Key == n.Key })
+	})]
+	sent := 0
+	w.Tap = func(_ *meshsim.Device, to netip.AddrPort, _ pace.Class, _ []byte) {
+		if to.Addr() == bystander.Addr() {
+			sent++
+		}
+	}
+	there := func(by *meshsim.Node, nonce uint64) wire.Voucher {
+		return by.Router.Voucher(liar.Key, bystander.Addr(), nonce)
+	}
+	here := func(by *meshsim.Node, nonce uint64) wire.Voucher {
+		return by.Router.Voucher(liar.Key, liar.Public().Addr(), nonce)
+	}
+	for _, lie := range []struct {
+		name   string
+		second func(nonce uint64) []wire.Voucher
+	}{
+		{"one host", func(uint64) []wire.Voucher { return nil }},
+		{"one host twice", func(n uint64) []wire.Voucher { return []wire.Voucher{there(own, n)} }},
+		{"two hosts of a home", func(n uint64) []wire.Voucher { return []wire.Voucher{there(sibling, n)} }},
+		{"the sprayer's door", func(n uint64) []wire.Voucher { return []wire.Voucher{there(door, n)} }},
+		{"its own word", func(n uint64) []wire.Voucher { return []wire.Voucher{there(liar, n)} }},
+		{"a voucher for its true address", func(n uint64) []wire.Voucher { return []wire.Voucher{here(honest, n)} }},
+		{"one from when it had that address", func(n uint64) []wire.Voucher { return []wire.Voucher{there(honest, n+2)} }},
+		{"another member's", func(n uint64) []wire.Voucher {
+			return []wire.Voucher{honest.Router.Voucher(door.Key, bystander.Addr(), n)}
+		}},
+	} {
+		tried := false
+		w.beg(liar, easy, bystander, 25*time.Second, func(n uint64) []wire.Voucher {
+			tried = tried || n != 0
+			return append(lie.second(n), there(own, n))
+		})
+		if sent > 0 || openers(easy) > 0 || !tried {
+			t.Fatalf("%s: %d packets went to the bystander, of %d sprayed; got a nonce: %t", lie.name, sent, openers(easy), tried)
+		}
 	}
 	const minutes = 3
-	pester(liar.Public(), minutes*time.Minute)
+	w.beg(liar, easy, liar.Public(), minutes*time.Minute, func(n uint64) []wire.Voucher { return []wire.Voucher{here(own, n), here(honest, n)} })
 	if n := openers(easy); n < 1000 || n > router.Waste(minutes*time.Minute) {
 		t.Errorf("%d openers in %d minutes", n, minutes)
 	}

@@ -40,9 +40,10 @@ const (
 	FrameSize                                    // Size: of this packet, which is a probe
 	FrameSized                                   // Size: of a probe that has arrived
 	FrameSpray                                   // Spray
-	FrameChallenge                               // Challenge
+	FrameVouch                                   // Vouch: sign where I am
 	FrameHatches                                 // Hatches
 	FrameMoved                                   // Moved
+	FrameVouched                                 // Vouch: signed
 
 	firstSized = 8
 )

@@ -1,6 +1,11 @@
 package wire
 
-import "net/netip"
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"keyroute.example/keyroute/mesh/identity"
+)
 
 // SprayFlags qualify a Spray.
 type SprayFlags uint8
@@ -11,32 +16,59 @@ const (
 	SprayRefused                        // not now
 )
 
-// Spray asks for a hole between a symmetric NAT and a port-restricted one, or answers that. It travels
-// through one of the receiver's doors.
+// ProofHomes is how many homes must vouch for an address before it is sprayed.
+const ProofHomes = 2
+
+// Spray asks for a hole between a symmetric NAT and a port-restricted one, or answers that.
 type Spray struct {
 	Flags SprayFlags
 	From  netip.AddrPort // the sender's public endpoint
-	Echo  uint64         // the receiver's Challenge, once that has arrived
+	Nonce uint64         // for the receiver's proof
+	Echo  uint64         // the receiver's Nonce, once that has arrived
+	Proof []Voucher      // of From's address and Echo; empty until it is whole
 }
 
 func (m *Spray) fields(c *coder) {
 	number(c, &m.Flags, 1)
 	c.endpoint(&m.From)
-	number(c, &m.Echo, 8)
-}
-
-// Challenge tests whether a node receives at the address that it claims. With At set, it asks a door
-// to hand the nonce to Peer at that address and no other. Without, it is the nonce, from Peer.
-type Challenge struct {
-	Peer  ID
-	Nonce uint64
-	At    netip.AddrPort
-}
-
-func (m *Challenge) fields(c *coder) {
-	number(c, &m.Peer, 8)
 	number(c, &m.Nonce, 8)
-	c.endpoint(&m.At)
+	number(c, &m.Echo, 8)
+	list(c, &m.Proof, ProofHomes, func(v *Voucher) {
+		c.bytes(v.By[:])
+		c.bytes(v.Sig[:])
+	})
+}
+
+// Voucher is a host's signature of a node's Whereabouts.
+type Voucher struct {
+	By  identity.Key
+	Sig identity.Signature
+}
+
+// Whereabouts says that a node received at an address after a nonce was drawn.
+type Whereabouts struct {
+	Key   identity.Key
+	At    netip.Addr
+	Nonce uint64
+}
+
+// Signed is what a Voucher's signature covers.
+func (m Whereabouts) Signed() []byte {
+	at := m.At.As16()
+	return binary.BigEndian.AppendUint64(append(m.Key[:], at[:]...), m.Nonce)
+}
+
+// Vouch asks a host to sign the sender's Whereabouts, or answers that. The question is as long as the answer.
+type Vouch struct {
+	For   ID // the node whose nonce it is
+	Nonce uint64
+	Sig   identity.Signature
+}
+
+func (m *Vouch) fields(c *coder) {
+	number(c, &m.For, 8)
+	number(c, &m.Nonce, 8)
+	c.bytes(m.Sig[:])
 }
 
 // MaxHatches bounds a Hatches.

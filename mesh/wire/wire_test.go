@@ -19,7 +19,7 @@ func largest() []Message {
 		&Hello{Nonce: 1}, &Cookie{1, 2}, &Reset{3}, &Knock{4, v6}, &HopAck{5}, &Ping{6, PingLazy, 7},
 		&Punch{From: v6, Aimed: netip.MustParseAddrPort("198.18.0.1:1")}, new(Trees(9)), new(Size(1232)), new(SampleDoors),
 		&Keepalive{Stamp: 1, Observed: v6, Beats: make([]Beat, MaxTrees)}, &Announce{Hops: make([]Hop, MaxDepth)},
-		&Spray{SprayOpened, v6, 8}, &Challenge{9, 10, v6}, new(make(Hatches, MaxHatches)), &Moved{v6},
+		&Spray{SprayOpened, v6, 7, 8, make([]Voucher, ProofHomes)}, &Vouch{For: 9, Nonce: 10}, new(make(Hatches, MaxHatches)), &Moved{v6},
 		&locator, &Publish{Locator: locator}, &Lookup{Target: 1, Tree: 7},
 		&Trace{Return: label, Steps: make([]TraceStep, MaxTraceSteps)},
 	}
