@@ -79,17 +79,8 @@ func (f *fullHosts) fill() error {
 	}
 	dirs := map[identity.Key]string{}
 	for _, n := range f.laptops {
-		n.Kill()
 		dirs[identity.FromSeed(f.DeviceSeed(n.Index)).Key()] = n.Dir
-		if err := errors.Join(os.Rename(n.Dir, n.Dir+".old"), os.Mkdir(n.Dir, 0o700)); err != nil {
-			return err
-		}
-		slow, err := disk.Mount(f.ctx, n.Dir)
-		if err != nil {
-			return err
-		}
-		f.disks[n] = slow
-		if err := os.CopyFS(n.Dir, os.DirFS(n.Dir+".old")); err != nil {
+		if err := f.move(n); err != nil {
 			return err
 		}
 	}
@@ -120,6 +111,20 @@ func (f *fullHosts) fill() error {
 	f.say("Each laptop has %d partitions of %d records, and up to %d blocks more than before; planted in %v",
 		len(f.stocked), partitionRecords, fullVolumes*volumeBlocks, time.Since(start).Round(time.Second))
 	return group.Wait()
+}
+
+// move stops a laptop, and puts its files on an emulated disk.
+func (f *fullHosts) move(n *run.Node) error {
+	n.Kill()
+	if err := errors.Join(os.Rename(n.Dir, n.Dir+".old"), os.Mkdir(n.Dir, 0o700)); err != nil {
+		return err
+	}
+	slow, err := disk.Mount(f.ctx, n.Dir)
+	if err != nil {
+		return err
+	}
+	f.disks[n] = slow
+	return os.CopyFS(n.Dir, os.DirFS(n.Dir+".old"))
 }
 
 func (f *fullHosts) close() {

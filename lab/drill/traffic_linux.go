@@ -70,19 +70,22 @@ func (t *traffic) begin() (stop func()) {
 			} else if i%20 == 1 {
 				name, do = "PUT", t.putNew
 			}
-			requests.Go(func() {
-				start := time.Now()
-				err := do(ctx, client, o)
-				t.mu.Lock()
-				defer t.mu.Unlock()
-				if t.took[name] = append(t.took[name], time.Since(start)); err != nil {
-					t.failed[name]++
-				}
-			})
+			requests.Go(func() { t.time(name, func() error { return do(ctx, client, o) }) })
 			<-ticks
 		}
 	})
 	return func() { cancel(); requests.Wait() }
+}
+
+// time makes one request, for the next report.
+func (t *traffic) time(name string, request func() error) {
+	start := time.Now()
+	err := request()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.took[name] = append(t.took[name], time.Since(start)); err != nil {
+		t.failed[name]++
+	}
 }
 
 func (t *traffic) getStored(ctx context.Context, client *s3.Client, o stored) error {

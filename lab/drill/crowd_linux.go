@@ -1,0 +1,38 @@
+package drill
+
+import (
+	"sync"
+	"time"
+
+	"keyroute.example/keyroute/lab/disk"
+	"keyroute.example/keyroute/lab/run"
+)
+
+// crowdWriters is how many PUTs are in flight, as in a preload.
+const crowdWriters = 128
+
+// crowd moves the laptops to slow, cold disks, and has every gateway write new objects to one bucket at once.
+func (d *drill) crowd() {
+	f := &fullHosts{drill: d, disks: map[*run.Node]*disk.Disk{}, traffic: d.newTraffic()}
+	defer f.close()
+	for _, n := range d.laptops {
+		if !d.check(f.move(n)) || !d.check(f.disks[n].Cool()) {
+			return
+		}
+	}
+	t, like := f.traffic, f.traffic.objects[0]
+	d.start(d.laptops)
+	for _, name := range []string{"The first half minute", "The second"} {
+		f.phase(name, func() {
+			var writers sync.WaitGroup
+			for i, start := 0, time.Now(); i < crowdWriters; i++ {
+				writers.Go(func() {
+					for client := t.client(t.gateways[i%len(t.gateways)]); time.Since(start) < time.Minute/2 && d.ctx.Err() == nil; {
+						t.time("PUT", func() error { return t.putNew(d.ctx, client, like) })
+					}
+				})
+			}
+			writers.Wait()
+		})
+	}
+}
