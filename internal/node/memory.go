@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// memoryBudget is what the Go runtime may hold on a donated laptop. With the program's own 17 MB and the
-	// mapped pages of the index, that makes 60 MB.
-	memoryBudget = 36 << 20
+	// memoryBudget is what the Go runtime may hold on a donated laptop. With the program's own 20 MB and the
+	// 8 MiB that the index may map, that makes 60 MB.
+	memoryBudget = 30 << 20
 	// Past the budget, the heap may still hold one byte of garbage for every garbageShare that are in use.
 	// A fixed limit would have the collector run without pause just when the host is busiest.
 	garbageShare = 4

@@ -1,17 +1,35 @@
 package store
 
-import "unsafe"
+import (
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	bolt "go.etcd.io/bbolt"
+)
 
 // bbolt maps its file, so every page that was ever read would stay in the process's resident memory.
 const (
-	// unmapEvery is after how many lookups the pages are given up. They stay in the page cache while the
-	// system has room. Linux maps 64 KiB or more at a fault, so these lookups have mapped 2 to 7 MiB.
-	unmapEvery = 16
+	// maxMapped is how much may be mapped before the pages are given up. They stay in the page cache while
+	// the system has room.
+	maxMapped = 4 << 20
+	// maxCommitMapped is the same for a commit, which cannot be interrupted to give any up.
+	maxCommitMapped = 8 << 20
+	// faultSize is what Linux maps when one page is read.
+	faultSize = 64 << 10
+	// measureEvery is after how many lookups the mapping is measured. They have added about 1 MiB at most.
+	measureEvery = 4
 	// stepsPerLookup is how many steps of a walk enter about as many pages as a lookup does.
 	stepsPerLookup = 12
-	// smallFile is not worth the faults that follow.
-	smallFile = 4 << 20
 )
+
+// mapping watches how much of the file is resident.
+type mapping struct {
+	steps atomic.Uint32 // since it was measured
+
+	mu    sync.Mutex
+	floor int64 // the process's mapped bytes without the file's
+}
 
 // get is a lookup in one of the large tables.
 func (t *Tx) get(table, key []byte) []byte {
@@ -19,13 +37,37 @@ func (t *Tx) get(table, key []byte) []byte {
 	return t.tx.Bucket(table).Get(key)
 }
 
-// touch counts steps in the file. The mapping cannot move while a transaction is open.
+// touch counts steps in the file.
 func (t *Tx) touch(steps uint32) {
-	if t.store.steps.Add(steps) < unmapEvery*stepsPerLookup {
+	if m := &t.store.mapping; m.steps.Add(steps) >= measureEvery*stepsPerLookup {
+		m.steps.Store(0)
+		m.limit(t.tx, maxMapped)
+	}
+}
+
+// full reports whether a commit should take no more updates.
+func full(tx *bolt.Tx) bool { return commitMaps(tx) >= maxCommitMapped }
+
+// commitMaps is the most that a commit will map, as it reads each changed page once more to copy it.
+func commitMaps(tx *bolt.Tx) int64 {
+	stats := tx.Stats()
+	return stats.GetNodeCount() * faultSize
+}
+
+// makeRoom comes before a commit.
+func (m *mapping) makeRoom(tx *bolt.Tx) { m.limit(tx, maxCommitMapped-commitMaps(tx)) }
+
+// limit gives the pages up if too many are mapped. The mapping cannot move while a transaction is open.
+func (m *mapping) limit(tx *bolt.Tx, most int64) {
+	if tx.Size() <= maxMapped {
 		return
 	}
-	if t.store.steps.Store(0); t.tx.Size() > smallFile {
-		address := t.tx.DB().Info().Data
-		unmap(unsafe.Slice(*(**byte)(unsafe.Pointer(&address)), t.tx.Size()))
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now, known := mappedBytes()
+	if m.floor = min(m.floor, now); !known || now-m.floor > most {
+		address := tx.DB().Info().Data
+		unmap(unsafe.Slice(*(**byte)(unsafe.Pointer(&address)), tx.Size()))
+		m.floor, _ = mappedBytes()
 	}
 }

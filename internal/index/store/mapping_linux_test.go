@@ -6,7 +6,10 @@ import (
 	"path/filepath"
 	"regexp"
 	"strconv"
+	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"keyroute.example/keyroute/internal/index/record"
 )
@@ -21,16 +24,15 @@ func residentKB(t *testing.T, path string) int {
 	return kb
 }
 
-func TestPagesThatWereReadDoNotStayMapped(t *testing.T) {
-	const records, size = 40_000, 1000
-	dir := t.TempDir()
-	s := open(t, Config{Dir: dir})
-	defer s.Close()
-	nth := func(i int) record.Item {
-		it := item(1, record.Name{byte(i >> 8), byte(i)}, 1)
-		it.Body = bytes.Repeat([]byte{0xff, byte(i)}, size/2)
-		return it
-	}
+const records, size = 40_000, 1000
+
+func nth(i int) record.Item {
+	it := item(1, record.Name{byte(i >> 8), byte(i)}, 1)
+	it.Body = bytes.Repeat([]byte{0xff, byte(i)}, size/2)
+	return it
+}
+
+func stock(s *Store) {
 	s.Update(1, func(tx *Tx) error {
 		for i := range records {
 			tx.Merge(nth(i))
@@ -38,6 +40,39 @@ func TestPagesThatWereReadDoNotStayMapped(t *testing.T) {
 		tx.Bulk()
 		return nil
 	})
+}
+
+func TestScatteredWritesDoNotMapTheFileInOneCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir, most := t.TempDir(), 0
+		s := open(t, Config{Dir: dir, BeforeCommit: func() error { time.Sleep(time.Second); return nil }})
+		defer s.Close()
+		stock(s)
+		var group sync.WaitGroup
+		for i := range 2 * maxGroup {
+			group.Go(func() {
+				it := nth(i * (records / 2 / maxGroup))
+				it.Key.Name[2] = 1
+				s.Update(1, func(tx *Tx) error {
+					if i%16 == 0 {
+						tx.tx.OnCommit(func() { most = max(most, residentKB(t, filepath.Join(dir, FileName))) })
+					}
+					tx.Merge(it)
+					return nil
+				})
+			})
+		}
+		if group.Wait(); s.Status(1).Sum.Count != records+2*maxGroup || most<<10 > maxCommitMapped+maxMapped/2 {
+			t.Errorf("%d records, and %d kB mapped", s.Status(1).Sum.Count, most)
+		}
+	})
+}
+
+func TestPagesThatWereReadDoNotStayMapped(t *testing.T) {
+	dir := t.TempDir()
+	s := open(t, Config{Dir: dir})
+	defer s.Close()
+	stock(s)
 	s.View(1, func(tx *Tx) error {
 		var walked []record.Item
 		for it := range tx.Items(record.Range{Bucket: record.BucketID{1}}) {

@@ -39,6 +39,9 @@ const (
 	// maxRecent is how many of a partition's latest changes are remembered. Someone further behind
 	// compares digests instead, which takes more rounds.
 	maxRecent = 512
+	// After a commit that several updates shared, the next waits gatherFor for more. A fast disk would
+	// otherwise commit them in ones and twos, and a commit costs the processor as much as five writes.
+	gatherFor = 4 * time.Millisecond
 	// After a commit that took over slowCommit, updates to empty partitions wait restShare times as long,
 	// up to longestRest, unless another update takes them along. In a small cooperative each lid changes
 	// hundreds of those, which would leave a slow disk no time for anything else.
@@ -97,7 +100,7 @@ type Store struct {
 	db      *bolt.DB
 	boots   []seat.Boot
 	damage  atomic.Pointer[error]
-	steps   atomic.Uint32 // taken in the file since its pages were given up
+	mapping mapping
 	warmer  warmer
 	updates chan update
 	closing chan struct{}
@@ -321,13 +324,14 @@ func (s *Store) Update(number uint16, apply func(*Tx) error) error {
 
 func (s *Store) write() {
 	defer close(s.closed)
-	for {
-		var group []update
-		select {
-		case u := <-s.updates:
-			group = s.rest(u)
-		case <-s.closing:
-			return
+	for group := []update(nil); ; {
+		if len(group) == 0 {
+			select {
+			case u := <-s.updates:
+				group = s.rest(u)
+			case <-s.closing:
+				return
+			}
 		}
 		for more := true; more && len(group) < maxGroup; {
 			select {
@@ -337,10 +341,12 @@ func (s *Store) write() {
 				more = false
 			}
 		}
-		results := make([]error, len(group))
-		err := s.commit(group, results)
-		for i, u := range group {
-			u.done <- errors.Join(results[i], err)
+		results, err := s.commit(group)
+		for i, result := range results {
+			group[i].done <- errors.Join(result, err)
+		}
+		if group = slices.Delete(group, 0, len(results)); len(results) > 1 && len(group) == 0 {
+			time.Sleep(gatherFor)
 		}
 	}
 }
@@ -358,10 +364,12 @@ func (s *Store) rest(u update) []update {
 	return group
 }
 
-func (s *Store) commit(group []update, results []error) error {
+// commit takes as many of the updates as fit, and at least one. It returns a result for each of those.
+func (s *Store) commit(group []update) ([]error, error) {
+	results := make([]error, len(group))
 	tx, err := s.db.Begin(true)
 	if err != nil {
-		return err
+		return results, err
 	}
 	defer tx.Rollback() //nolint:errcheck // fails only after a commit
 	open, dirty := map[uint16]*Tx{}, false
@@ -378,9 +386,13 @@ func (s *Store) commit(group []update, results []error) error {
 			s.damage.Store(&results[i])
 		}
 		dirty, err = dirty || t.dirty, errors.Join(err, t.err)
+		if full(tx) {
+			results = results[:i+1]
+			break
+		}
 	}
 	if !dirty && err == nil {
-		return nil
+		return results, nil
 	}
 	if err == nil && s.config.BeforeCommit != nil {
 		err = s.config.BeforeCommit()
@@ -390,6 +402,7 @@ func (s *Store) commit(group []update, results []error) error {
 		s.mu.Lock()
 		s.committing = true
 		s.mu.Unlock()
+		s.mapping.makeRoom(tx)
 		start := time.Now()
 		if err = guard(tx.Commit); time.Since(start) > slowCommit {
 			s.rested = time.Now().Add(min(restShare*time.Since(start), longestRest))
@@ -401,13 +414,13 @@ func (s *Store) commit(group []update, results []error) error {
 	defer s.committed.Broadcast()
 	s.committing, s.failure = false, err
 	if err != nil {
-		return err
+		return results, err
 	}
 	s.durable = id
 	for number, t := range open {
 		s.partition(number).publish(t)
 	}
-	return nil
+	return results, nil
 }
 
 func (p *partition) publish(t *Tx) {
