@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
@@ -32,6 +34,9 @@ const (
 	// standbys is how many candidates are kept up to date, so that a seat moves without a long copy. They
 	// are chosen by rank, awake or not: replacing each one that sleeps would copy a partition at every lid.
 	standbys = 4
+	// epochsAtOnce is how many epochs are learnt from, or taught to, one host at once. In a small cooperative
+	// a host with a new disk hears of 850 from each of the others, and each waits for a commit on a stack of its own.
+	epochsAtOnce = 48
 )
 
 func (s *Server) handleChecks() {
@@ -51,7 +56,7 @@ func (s *Server) handleChecks() {
 				if st.Sum == claim.Sum {
 					continue
 				}
-				s.catchUp(from, st)
+				s.catchUp(from, st, claim.Sum)
 			}
 			news := wire.News{Partition: p, Epoch: st.Config.Epoch, Chain: newer(st.State, claim.News.Epoch)}
 			ours.Claims = append(ours.Claims, wire.Claim{News: news, Sum: st.Sum})
@@ -214,24 +219,51 @@ func (s *Server) check(ctx context.Context, to identity.Key, partitions []uint16
 	}
 	s.peers.timed(time.Since(asked))
 	s.peers.heard(to, theirs.Boot, theirs.Leaving)
+	var disputed []wire.Claim
 	for _, claim := range theirs.Claims {
 		p := claim.News.Partition
 		if _, asked := slices.BinarySearch(partitions, p); !asked {
 			continue
 		}
 		switch st := s.store.Status(p); {
-		case claim.News.Epoch > st.Config.Epoch:
-			s.tasks.Go(func(context.Context) { s.hear(p, claim.News.Chain) })
-		case claim.News.Epoch < st.Config.Epoch:
-			s.tasks.Go(func(ctx context.Context) { s.teach(ctx, to, p, st.Chain) })
+		case claim.News.Epoch != st.Config.Epoch:
+			disputed = append(disputed, claim)
 		case claim.Sum != st.Sum:
-			s.catchUp(to, st)
+			s.catchUp(to, st, claim.Sum)
 		}
+	}
+	if len(disputed) > 0 {
+		s.tasks.Go(func(ctx context.Context) { s.agreeOnEpochs(ctx, to, disputed) })
 	}
 }
 
+// agreeOnEpochs learns the later epochs that a host claims, and teaches it the rest. Partitions with records go
+// first. The others are shuffled, so that several hosts' news of them is not stored all in step.
+func (s *Server) agreeOnEpochs(ctx context.Context, with identity.Key, claims []wire.Claim) {
+	rand.Shuffle(len(claims), func(i, j int) { claims[i], claims[j] = claims[j], claims[i] })
+	var group errgroup.Group
+	group.SetLimit(epochsAtOnce)
+	for _, stocked := range []bool{true, false} {
+		for _, claim := range claims {
+			p := claim.News.Partition
+			if stocked != (claim.Sum.Count > 0 || s.store.Status(p).Sum.Count > 0) || ctx.Err() != nil {
+				continue
+			}
+			group.Go(func() error {
+				if st := s.store.Status(p); claim.News.Epoch > st.Config.Epoch {
+					s.hear(p, claim.News.Chain)
+				} else if claim.News.Epoch < st.Config.Epoch {
+					s.teach(ctx, with, p, st.Chain)
+				}
+				return nil
+			})
+		}
+	}
+	_ = group.Wait() // none fails
+}
+
 // catchUp merges a seat's records into this host's, in the background.
-func (s *Server) catchUp(from identity.Key, st store.Status) {
+func (s *Server) catchUp(from identity.Key, st store.Status, theirs record.Sum) {
 	if !st.Config.Has(from) || s.quotas.crowded.Load() && !st.Config.Has(s.self.Key) {
 		return
 	}
@@ -239,7 +271,7 @@ func (s *Server) catchUp(from identity.Key, st store.Status) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	d := s.duty(p)
-	if d.sources[from] {
+	if d.sources[from] || d.flow.explains(theirs.Ahead(st.Sum)) {
 		return
 	}
 	d.sources[from] = true

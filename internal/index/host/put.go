@@ -67,6 +67,7 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (none struct{}, er
 		r.head.Policy = tx.Get(record.Key{Bucket: item.Key.Bucket}).Version
 		return nil
 	}
+	defer r.writing(r.partition)()
 	err = r.update(write)
 	var refused refusal
 	if q.Holder != nil && errors.As(err, &refused) && wire.Status(refused) >= wire.Denied {

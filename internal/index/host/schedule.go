@@ -72,10 +72,11 @@ type duty struct {
 	pardoned time.Time // since when plans have waited for silent candidates
 	retry    time.Time
 	backoff  time.Duration
-	busy     bool                  // a change is running
-	look     time.Time             // when the scheduler next needs to; zero for never
-	awaited  time.Time             // when a request last found it unready
-	checked  time.Time             // when another seat last compared notes
+	busy     bool      // a change is running
+	look     time.Time // when the scheduler next needs to; zero for never
+	awaited  time.Time // when a request last found it unready
+	checked  time.Time // when another seat last compared notes
+	flow     flow
 	announce bool                  // the next check is due whoever leads
 	catching chan struct{}         // held by the one catch-up that may take a bulk slot
 	copying  chan struct{}         // held by the one pull that may run
