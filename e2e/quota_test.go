@@ -21,8 +21,14 @@ import (
 
 func TestAMembersLaptopCannotFillAnotherWithCopies(t *testing.T) {
 	t.Parallel()
+	t.Run("the charter's quota", func(t *testing.T) { fillWithCopies(t, provision.Plan{QuotaGB: 0.001}, 0.01, 0.1) })
+	t.Run("the default, half of the space", func(t *testing.T) { fillWithCopies(t, provision.Plan{}, 0.5, 0.62) })
+}
+
+// fillWithCopies checks what share of a laptop one of three members can take.
+func fillWithCopies(t *testing.T, plan provision.Plan, least, most float64) {
 	const capacity = 100e6
-	v, out, plan := &village{t: t}, t.TempDir(), provision.Plan{QuotaGB: 0.001}
+	v, out := &village{t: t}, t.TempDir()
 	loopback := json.RawMessage(`{"listen": "127.0.0.1:0"}`)
 	for i := range 3 {
 		name := fmt.Sprint("m", i)
@@ -49,7 +55,7 @@ func TestAMembersLaptopCannotFillAnotherWithCopies(t *testing.T) {
 		id := block.ID{Upload: block.UploadID{}.For(writer.Key()), Seq: uint32(stored)}
 		_, err = server.Push(t.Context(), v.laptops[0].secret().Key(), block.Sign(writer, block.Ref{ID: id}, 1, data), pace.Live)
 	}
-	if !errors.Is(err, block.ErrFull) || stored > capacity/10 {
+	if share := float64(stored) / capacity; !errors.Is(err, block.ErrFull) || share < least || share > most {
 		t.Fatalf("refused after %d bytes: %v", stored, err)
 	}
 }

@@ -50,3 +50,29 @@ batch fails the copy, because leaving records out would let a seat change drop a
 the odd seat of several partitions. A bound for each partition would end that, but at 15 partitions a host it would cut the largest bucket fifteenfold.
 
 Left: one object far larger than today's quota, stored under an old one, lives on one volume, and its repair can spread over only 24 hosts.
+
+## Third round: a cooperative of under 30 members
+
+There the default quota is half of the space, so twice a part was the whole disk. On real processes with three members, one member's laptop
+filled 98 of another's 100 MB. It is now refused at 60.
+
+The factor of two had covered three things without naming them: uneven placement, lost homes, and homes too heavy to take their share. Each is now
+computed. A test on 200 random cooperatives, of 3 to 10 homes with disks up to 16 times apart, uploads all that hosts allow, loses homes until three are
+left, and wants three copies of everything.
+
+| Option | Result |
+|---|---|
+| 1.5 parts in place of 2 | Not built. It leaves the member 79%, and refuses repair once two homes of five are lost (83% is due). |
+| A smaller default quota | Not built. Data stored under release 0.1's quota would still need the old bound. |
+| Shares in proportion to weight, with the excess of heavy homes spread over the rest | 45 of the 200 had a copy refused by a host with room. Rankings give light homes more than their proportion, and a block that is in both of the heaviest homes already cannot use their room. |
+| **Shares as the rankings give them, averaged over all but the two heaviest homes** | None of the 200. |
+
+The same test showed that the default quota itself was open. A home that offered five times the others' disks, among three, made it larger than either of
+their disks. The third option had tried to discount that in the bound, and underestimated honest uploads by up to a quarter. The space now leaves out what
+the other homes could not copy. The same cut for the two heaviest was not made: one home of three could then shrink everybody's quota to nothing.
+
+One test had asked for 90% of a disk to be taken under an old quota whose part there was 75%. It now asks for that part. An old quota counts for
+at most 70% before the margin, because a member can inflate it by offering disks and withdrawing them.
+
+Left: hosts do not know which others are full, so a member near their quota can be refused by the only host with room. Two homes that both offer
+huge disks still inflate the quota.

@@ -29,9 +29,6 @@ const (
 	// slowPass is how long a second copy may take, beyond twice its time on an idle line, before the third
 	// holder is sent the block as well.
 	slowPass = 700 * time.Millisecond
-	// overdraftShare limits, as a share of a host's disk, how far a member may exceed its part of the
-	// quota there. One object lives on one volume, so a large one must be able to overdraw.
-	overdraftShare = 100
 )
 
 // ServerConfig configures a Server.
@@ -53,6 +50,7 @@ type Server struct {
 	source   *source
 	debts    *debts
 	onDoubt  atomic.Pointer[func(Ref)]
+	gone     atomic.Pointer[func() map[identity.Key]bool]
 }
 
 // NewServer starts serving on the endpoint.
@@ -126,25 +124,6 @@ func newNonce() (n Nonce) {
 	return n
 }
 
-// accepts says why this host takes no block of a size from a member, if so. The member's part of the
-// quota here is in proportion to this host's weight. An upload may start while any of that is left.
-func (s *Server) accepts(view roster.View, member identity.Key, size int, starting bool) error {
-	self, ok := view.Device(s.cfg.Secret.Key())
-	if !ok || self.Weight == 0 {
-		return errRetiring
-	}
-	free, taken := s.cfg.Store.room(member)
-	if free < footprint(size) {
-		return ErrFull
-	}
-	quota, part := float64(view.Quota()), quotaPart(view, view.Quota(), self.Weight)
-	overdraft := min(quota-part, float64(self.Capacity/overdraftShare))
-	if starting && float64(taken) >= part || float64(taken+int64(size)) > part+overdraft {
-		return ErrQuota
-	}
-	return nil
-}
-
 func (s *Server) admit(_ context.Context, from identity.Key, request admitRequest) (admitReply, error) {
 	view, size := s.cfg.Roster.Current(), int(min(request.Size, MaxSize))
 	member, _ := view.Owner(from)
@@ -193,7 +172,7 @@ func storeHandler(handle func(context.Context, identity.Key, storeRequest, Block
 	}
 }
 
-// copy stores a block that another host passes on. It is held only to a multiple of the quota: the
+// copy stores a block that another host passes on. It is held only loosely to the quota: the
 // first holder checked that, and a refusal now leaves the block short of copies.
 func (s *Server) copy(_ context.Context, from identity.Key, request storeRequest, b Block) (storeReply, error) {
 	view := s.cfg.Roster.Current()

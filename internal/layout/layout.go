@@ -38,11 +38,13 @@ type Layout struct {
 	hosts  []roster.Device
 	active func() *table // hosts with a weight
 	all    func() *table // every host, a retiring one at the weight of its capacity
+
+	density func() float64 // of active
 }
 
 // New makes the layout of hosts, in any order. It keeps the slice, and does no work until asked.
 func New(hosts []roster.Device) *Layout {
-	return &Layout{
+	l := &Layout{
 		hosts: hosts,
 		active: sync.OnceValue(func() *table {
 			return newTable(hosts, func(d roster.Device) int64 { return d.Weight })
@@ -56,6 +58,8 @@ func New(hosts []roster.Device) *Layout {
 			})
 		}),
 	}
+	l.density = sync.OnceValue(func() float64 { return l.active().density() })
+	return l
 }
 
 // recent holds a few layouts, as a node works with two rosters while one replaces the other.

@@ -96,6 +96,7 @@ func Open(cfg Config) *Service {
 			s.schedule.awake(host)
 		}
 	})
+	cfg.Blocks.SetGone(s.court.Gone)
 	cfg.Blocks.OnDoubt(func(ref block.Ref) {
 		select {
 		case s.doubts <- ref:

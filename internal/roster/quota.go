@@ -13,6 +13,22 @@ const (
 	copies     = 3
 )
 
+// Space is the object bytes that hosts have room for. A home holds one copy at most, so however much one
+// offers, the others must hold two.
+func Space(hosts []Device) (space int64) {
+	homes := map[HomeID]int64{}
+	for _, d := range hosts {
+		if d.Weight > 0 {
+			space, homes[d.Home] = space+d.Weight/copies, homes[d.Home]+d.Weight/copies
+		}
+	}
+	if len(homes) < copies {
+		return space
+	}
+	others := space - slices.Max(slices.Collect(maps.Values(homes)))
+	return min(space, others+others/(copies-1))
+}
+
 func fairQuota(space, members int64) int64 { return space / max(2, members/fairShares) }
 
 // PeakQuota implements View.

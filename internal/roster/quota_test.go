@@ -26,3 +26,18 @@ func TestPeakQuotaCoversEveryQuotaSinceAMemberJoined(t *testing.T) {
 		t.Errorf("the quota is %d; the last member's peak is %d and a founder's %d", w.Quota(), late, early)
 	}
 }
+
+func TestOneHomesOfferAddsNoSpaceThatOthersCannotCopy(t *testing.T) {
+	for _, test := range []struct {
+		weights []int64
+		space   int64
+	}{{[]int64{60, 60, 60}, 60}, {[]int64{300, 60, 60}, 60}, {[]int64{300, 60, 60, 60}, 90}, {[]int64{60, 60, 0}, 40}} {
+		var hosts []Device
+		for i, weight := range test.weights {
+			hosts = append(hosts, Device{Home: HomeID{1, byte(i)}, Weight: weight})
+		}
+		if got := Space(hosts); got != test.space {
+			t.Errorf("%v: %d, want %d", test.weights, got, test.space)
+		}
+	}
+}

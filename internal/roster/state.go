@@ -55,16 +55,15 @@ func fold(cooperative Hash, charter *Charter, entries []entry, anchor Hash) *Sta
 	s.gateways = sync.OnceValue(s.listGateways)
 	Weigh(s.hosts)
 	Weigh(s.founding)
-	digest, space := sha256.New(), int64(0)
+	digest := sha256.New()
 	for _, d := range s.hosts {
 		s.devices[d.Key].Weight = d.Weight
-		space += d.Weight / copies
 		sum := hashOf("host", []any{d.Key, d.Member, d.Home, d.Capacity, d.Weight, d.Retiring})
 		digest.Write(sum[:])
 	}
 	s.placement = Hash(digest.Sum(nil))
 	members := int64(count(slices.Collect(maps.Keys(s.now.members)), s.now.isMember))
-	s.quota = cmp.Or(charter.Quota, fairQuota(space, members))
+	s.quota = cmp.Or(charter.Quota, fairQuota(Space(s.hosts), members))
 	s.peaks = sync.OnceValue(s.peakQuotas)
 	return s
 }

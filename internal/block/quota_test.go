@@ -1,0 +1,168 @@
+package block
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+func blockBy(writer identity.Secret, n, size int) Block {
+	id := UploadID(randomBytes(n, len(UploadID{}))).For(writer.Key())
+	return Sign(writer, Ref{ID: ID{Upload: id}}, 1, randomBytes(n, size))
+}
+
+// copying is a cooperative of small hosts, in which one sends copies of members' blocks to another.
+type copying struct {
+	*cooperative
+	to *host
+}
+
+const smallHost, copySize = 16 << 20, 100_000
+
+func withCopying(t *testing.T, test func(copying)) {
+	withCooperative(t, 0, func(c *cooperative) {
+		c.addHomes(4, smallHost)
+		for _, name := range []string{"greedy", "modest"} {
+			c.devices = append(c.devices, roster.Device{Key: secretOf(name).Key(), Member: secretOf(name).Key()})
+		}
+		c.roster.Set(c.devices...)
+		test(copying{c, c.hosts[secretOf("host", 2).Key()]})
+	})
+}
+
+func (c copying) push(writer identity.Secret, n int) error {
+	_, err := c.hosts[secretOf("host", 0).Key()].Push(c.Context(), c.to.key, blockBy(writer, n, copySize), pace.Repair)
+	return err
+}
+
+func TestCopiesPastAQuotaLeaveAHostToOthers(t *testing.T) {
+	withCopying(t, func(c copying) {
+		c.roster.SetQuota(copySize)
+		var err error
+		for n := 0; err == nil; n++ {
+			err = c.push(secretOf("greedy"), n)
+		}
+		if used := c.to.store.Usage().Bytes; !errors.Is(err, ErrFull) || used > smallHost*6/100 {
+			c.Fatalf("refused at %d of %d bytes: %v", used, smallHost, err)
+		}
+		if err := c.push(secretOf("greedy"), 0); err != nil {
+			c.Errorf("a block that is held already: %v", err)
+		}
+		for n := range 5 {
+			if err := c.push(secretOf("modest"), n); err != nil {
+				c.Errorf("another member, at %d times its quota: %v", n+1, err)
+			}
+		}
+	})
+}
+
+func TestBlocksStoredUnderALargerQuotaAreStillCopied(t *testing.T) {
+	withCopying(t, func(c copying) {
+		c.roster.SetQuota(smallHost)
+		c.roster.SetQuota(copySize)
+		for n := range smallHost * 3 / 4 / copySize { // this host's part of it
+			if err := c.push(secretOf("modest"), n); err != nil {
+				c.Fatalf("block %d: %v", n, err)
+			}
+		}
+	})
+}
+
+// Otherwise the thief of a donated laptop could use up its keeper's room for copies.
+func TestAHostIsNoWriter(t *testing.T) {
+	withCopying(t, func(c copying) {
+		if err := c.push(secretOf("host", 0), 0); err == nil || c.to.store.Usage().Blocks > 0 {
+			c.Fatalf("the block was stored: %v", err)
+		}
+	})
+}
+
+// smallCooperative has one laptop of so many GB in each home, and the default quota of a few members: half of the space.
+func smallCooperative(source *rostertest.Source, gigabytes ...int64) roster.View {
+	var hosts []roster.Device
+	for i, size := range gigabytes {
+		hosts = append(hosts, roster.Device{Key: secretOf("host", i).Key(), Home: rostertest.Home(i), Capacity: size * 1e9})
+	}
+	roster.Weigh(hosts)
+	source.Set(hosts...)
+	source.SetQuota(roster.Space(hosts) / 2)
+	return source.Current()
+}
+
+func TestOneMemberLeavesRoomInASmallCooperative(t *testing.T) {
+	for name, test := range map[string]struct {
+		before, now []int64 // the first laptop is the greedy member's
+		gone        bool
+		most        float64
+	}{
+		"three homes":                 {now: []int64{100, 100, 100}, most: 0.61},
+		"nine homes":                  {now: slices.Repeat([]int64{100}, 9), most: 0.61},
+		"a false offer to two":        {now: []int64{5000, 100, 100}, most: 0.66},
+		"a false offer to three":      {now: []int64{5000, 100, 100, 100}, most: 0.65},
+		"a false offer, withdrawn":    {before: []int64{5000, 100, 100, 100}, now: []int64{1, 100, 100, 100}, most: 0.78},
+		"a false offer, switched off": {now: []int64{5000, 100, 100, 100}, gone: true, most: 0.87},
+	} {
+		source := rostertest.New()
+		if test.before != nil {
+			smallCooperative(source, test.before...)
+		}
+		view := smallCooperative(source, test.now...)
+		victim, _ := view.Device(secretOf("host", 1).Key())
+		gone := map[identity.Key]bool{secretOf("host", 0).Key(): test.gone}
+		if share := copyLimit(view, victim, identity.Key{}, gone) / float64(victim.Capacity); share > test.most {
+			t.Errorf("%s: one member can take %.3f of a disk", name, share)
+		}
+	}
+}
+
+// A member uploads all that hosts let it, up to its quota, and then homes are lost one by one.
+func TestDataWithinQuotaIsAlwaysRepaired(t *testing.T) {
+	const objects = 1000
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		sizes := make([]int64, 3+random.IntN(8))
+		for i := range sizes {
+			sizes[i] = 100 << random.IntN(5)
+		}
+		view := smallCooperative(rostertest.New(), sizes...)
+		size, taken, gone := float64(view.Quota())/objects, map[identity.Key]float64{}, map[identity.Key]bool{}
+		copies := map[uint16][]identity.Key{} // each object has a volume to itself
+		repair := func(v uint16) {
+			copies[v] = slices.DeleteFunc(copies[v], func(host identity.Key) bool { return gone[host] })
+			for _, host := range layout.Of(view).Volume(v, Reach) {
+				if len(copies[v]) < layout.Copies && !gone[host.Key] && !slices.Contains(copies[v], host.Key) &&
+					taken[host.Key] < copyLimit(view, host, identity.Key{}, gone) {
+					copies[v], taken[host.Key] = append(copies[v], host.Key), taken[host.Key]+size
+				}
+			}
+			if len(copies[v]) < layout.Copies {
+				t.Fatalf("seed %d, disks %v, %d lost: a third copy was refused, of %d objects", seed, sizes, len(gone), len(copies))
+			}
+		}
+		for _, willing := range []int{layout.Copies, quorum} { // writers prefer three
+			for v := uint16(0); v < layout.Volumes && len(copies) < objects; v++ {
+				holders := slices.DeleteFunc(layout.Of(view).Volume(v, layout.Copies), func(host roster.Device) bool {
+					return taken[host.Key] >= quotaPart(view, host)
+				})
+				if len(holders) >= willing && copies[v] == nil {
+					repair(v)
+				}
+			}
+		}
+		for _, lost := range random.Perm(len(sizes))[layout.Copies:] {
+			gone[secretOf("host", lost).Key()] = true
+			for v := range uint16(layout.Volumes) {
+				if copies[v] != nil {
+					repair(v)
+				}
+			}
+		}
+	}
+}
