@@ -1,7 +1,6 @@
 package block
 
 import (
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"keyroute.example/keyroute/internal/fade"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -34,10 +34,10 @@ type demand struct {
 
 // interest counts readers, with weights that decay exponentially.
 type interest struct {
-	at, requestedAt time.Time
-	burst, worth    float64
-	last            identity.Key // one reader's many calls count once
-	sharers         []share
+	requestedAt  time.Time
+	burst, worth fade.Sum
+	last         identity.Key // one reader's many calls count once
+	sharers      []share
 }
 
 type share struct {
@@ -50,28 +50,21 @@ func newDemand(memory int) *demand {
 	return &demand{blocks: blocks}
 }
 
-func (i *interest) decay() {
-	now := time.Now()
-	elapsed := float64(now.Sub(i.at))
-	i.at = now
-	i.burst *= math.Exp(-elapsed / float64(burstSpan))
-	i.worth *= math.Exp(-elapsed / float64(worthSpan))
-}
-
 // asked records a reader, and reports whether the block is popular.
 func (d *demand) asked(id ID, reader identity.Key) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	i, ok := d.blocks.Get(id)
 	if !ok {
-		i = &interest{at: time.Now()}
+		i = &interest{}
 		d.blocks.Add(id, i)
 	}
-	i.decay()
 	if i.last != reader {
-		i.burst, i.worth, i.last = i.burst+1, i.worth+1, reader
+		i.last = reader
+		i.burst.Add(1, burstSpan)
+		i.worth.Add(1, worthSpan)
 	}
-	return i.burst >= popularReaders
+	return i.burst.Value(burstSpan) >= popularReaders
 }
 
 // worth is about how many readers a block has had lately.
@@ -82,8 +75,7 @@ func (d *demand) worth(id ID) float64 {
 	if !ok {
 		return 0
 	}
-	i.decay()
-	return i.worth
+	return i.worth.Value(worthSpan)
 }
 
 // request reports whether to ask a reader for a block that has just been asked for.

@@ -1,10 +1,10 @@
 package block
 
 import (
-	"math"
 	"sync"
 	"time"
 
+	"keyroute.example/keyroute/internal/fade"
 	"keyroute.example/keyroute/mesh"
 )
 
@@ -24,13 +24,10 @@ const (
 // relays learns what a relay adds to a pull. A source's offer cannot say: the queue is in a third home.
 type relays struct {
 	mu    sync.Mutex
-	extra time.Duration // beyond leastRelayCost, as of at
-	at    time.Time
+	extra fade.Sum // nanoseconds beyond leastRelayCost
 }
 
-func (r *relays) current() time.Duration {
-	return time.Duration(float64(r.extra) * math.Exp(-float64(time.Since(r.at))/float64(relayMemory)))
-}
+func (r *relays) current() time.Duration { return time.Duration(r.extra.Value(relayMemory)) }
 
 func (r *relays) cost() time.Duration {
 	r.mu.Lock()
@@ -50,5 +47,5 @@ func (r *relays) observe(late time.Duration) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	extra := r.current()
-	r.extra, r.at = max(0, extra+(min(late, mostRelayCost)-leastRelayCost-extra)/4), time.Now()
+	r.extra.Add(float64(max(-extra, (min(late, mostRelayCost)-leastRelayCost-extra)/4)), relayMemory)
 }

@@ -1,9 +1,10 @@
 package block
 
 import (
-	"math"
 	"sync"
 	"time"
+
+	"keyroute.example/keyroute/internal/fade"
 )
 
 const (
@@ -19,17 +20,14 @@ const (
 // at the price of waiting for the cache's answer, which is worth paying only when hosts are in demand.
 type interestInHost struct {
 	mu    sync.Mutex
-	bytes float64
-	at    time.Time
+	bytes fade.Sum
 }
 
 // spare counts a read, and reports whether the host has uplink to spare for it.
 func (i *interestInHost) spare(length int) bool {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	i.bytes = i.bytes*math.Exp(-float64(time.Since(i.at))/float64(spareMemory)) + float64(length)
-	i.at = time.Now()
-	return i.bytes < spareBytes
+	return i.bytes.Add(float64(length), spareMemory) < spareBytes
 }
 
 // hostsInDemand reports whether a host has lately had no uplink to spare.

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"keyroute.example/keyroute/internal/fade"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -101,8 +102,7 @@ type flow struct {
 	total prometheus.Counter
 
 	mu     sync.Mutex
-	recent float64
-	at     time.Time
+	recent fade.Sum
 	began  time.Time
 }
 
@@ -110,10 +110,10 @@ func (f *flow) add(bytes int64) {
 	f.total.Add(float64(bytes))
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if time.Since(f.at) > rateMemory {
-		f.recent, f.began = 0, time.Now().Add(-firstBlockTime)
+	if f.recent.Idle() > rateMemory {
+		f.recent, f.began = fade.Sum{}, time.Now().Add(-firstBlockTime)
 	}
-	f.recent, f.at = f.decayed()+float64(bytes), time.Now()
+	f.recent.Add(float64(bytes), rateMemory)
 }
 
 func (f *flow) rate() float64 {
@@ -124,9 +124,5 @@ func (f *flow) rate() float64 {
 	}
 	// The idle time before the flow began is no part of the average.
 	span := -rateMemory.Seconds() * math.Expm1(-time.Since(f.began).Seconds()/rateMemory.Seconds())
-	return math.Floor(f.decayed() / span)
-}
-
-func (f *flow) decayed() float64 {
-	return f.recent * math.Exp(-time.Since(f.at).Seconds()/rateMemory.Seconds())
+	return math.Floor(f.recent.Value(rateMemory) / span)
 }
