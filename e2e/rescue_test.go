@@ -3,6 +3,8 @@
 package e2e
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,10 +18,24 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
 )
+
+func (m *machine) ask(route string, reply any) {
+	node, err := control.Dial(m.dir)
+	coop.Must(m.t, err)
+	coop.Must(m.t, node.Get(m.t.Context(), route, reply))
+}
+
+// stocked lists a laptop's seats that have records.
+func (m *machine) stocked() (seats []index.SeatStatus) {
+	m.ask("/v1/seats", &seats)
+	return slices.DeleteFunc(seats, func(s index.SeatStatus) bool { return s.Records == 0 })
+}
 
 // Of three homes, one is gone for good and the others restart. Neither can show that its disk is current.
 func TestRescueAfterAHomeIsLostInAPowerCut(t *testing.T) {
@@ -55,21 +71,12 @@ func TestFalseRescueIsRefused(t *testing.T) {
 	v := found(t)
 	ann, cat := v.people[0], v.people[2]
 	ann.store("photos", "a", []byte("kept"))
-	ask := func(m *machine, route string, reply any) {
-		node, err := control.Dial(m.dir)
-		coop.Must(t, err)
-		coop.Must(t, node.Get(t.Context(), route, reply))
-	}
-	stocked := func(m *machine) (seats []index.SeatStatus) {
-		ask(m, "/v1/seats", &seats)
-		return slices.DeleteFunc(seats, func(s index.SeatStatus) bool { return s.Records == 0 })
-	}
 	var reach control.Reach
-	ask(ann, "/v1/reach", &reach)
+	ann.ask("/v1/reach", &reach)
 	cat.kill()
 	device := v.probe(cat.secret())
 
-	before := stocked(v.laptops[0])
+	before := v.laptops[0].stocked()
 	for _, held := range before {
 		for n := 1; n <= len(v.laptops); n++ {
 			link := seat.Link{Config: seat.Config{Partition: held.Partition, Epoch: held.Epoch, Generation: held.Generation}.Recovered()}
@@ -95,4 +102,67 @@ func TestFalseRescueIsRefused(t *testing.T) {
 	}
 	ann.holds("photos", "a", []byte("kept"))
 	coop.Must(t, ann.put("photos", "b", nil))
+}
+
+// The thief of Ann's revoked device signs deletions, and Bob's second laptop, which has no seat, offers them.
+func TestOfferOfARevokedDeviceIsRefused(t *testing.T) {
+	v := found(t)
+	ann, bob := v.people[0], v.people[1]
+	ann.store("photos", "a", []byte("kept"))
+	stolen, err := config.MemberSecret(ann.dir)
+	coop.Must(t, err)
+	ann.kill()
+	again := v.machine("ann-again")
+	again.setUp("recover", "--phrase-file", ann.phrase, "--s3", "127.0.0.1:0", v.laptops[1].run("ticket"))
+	again.start()
+	again.sees("admitted (this one)", "device", "list")
+	again.run("device", "revoke", "ann", "--phrase-file", ann.phrase)
+	v.refusedEverywhere(v.probe(ann.secret()), refusalLimit)
+
+	spare := v.machine("bob-spare")
+	bob.run("device", "add", lastCode(spare.setUp("donate", "--disk", "2GB", bob.run("invite"))), "--phrase-file", bob.phrase)
+	accomplice := v.probe(spare.secret())
+	wire.Check.Handle(accomplice, func(context.Context, identity.Key, wire.Claims) (wire.Claims, error) {
+		return wire.Claims{Boot: 1, Leaving: true}, nil
+	})
+	v.admittedEverywhere(accomplice)
+
+	forged := 0
+	for _, held := range v.laptops[0].stocked() {
+		source, to := wire.Source{Partition: held.Partition}, rpc.Call{To: v.laptops[0].secret().Key()}
+		page, err := wire.SurveyKept.Call(t.Context(), accomplice, to, wire.SurveyRequest{Source: source})
+		coop.Must(t, err)
+		var deletions wire.Finding
+		for _, bucket := range page.Buckets {
+			whole, err := wire.SurveyKept.Call(t.Context(), accomplice, to, wire.SurveyRequest{Source: source, Ranges: []record.RangeSum{{Range: bucket.Range}}})
+			coop.Must(t, err)
+			for _, item := range whole.Findings[0].Items {
+				if signed, err := record.Decode(item.Body); err == nil && signed.Writer == stolen.Key() {
+					entry := record.Entry{Name: item.Key.Name, Version: record.Version{Counter: item.Version.Counter + 1}, Deleted: true}
+					item, err = record.Sign(stolen, record.Bucket{Owner: signed.Writer, Salt: signed.Salt}, record.Record{Entry: entry}, held.Generation, nil)
+					coop.Must(t, err)
+					deletions.Items = append(deletions.Items, item)
+				}
+			}
+		}
+		forged += len(deletions.Items)
+		wire.SurveyKept.Handle(accomplice, func(context.Context, identity.Key, wire.SurveyRequest) (wire.SurveyReply, error) {
+			return wire.SurveyReply{Sum: record.Sum{Count: 1}, Buckets: []record.RangeSum{{Sum: record.Sum{Count: 1}}}, Findings: []wire.Finding{deletions}}, nil
+		})
+		for _, laptop := range v.laptops {
+			coop.Eventually(t, 30*time.Second, func() error {
+				for _, now := range laptop.stocked() {
+					if now.Partition == held.Partition {
+						_, err := wire.Offer.Call(t.Context(), accomplice, rpc.Call{To: laptop.secret().Key()}, wire.News{Partition: now.Partition, Epoch: now.Epoch})
+						return err
+					}
+				}
+				return fmt.Errorf("%s has no records of partition %d", laptop.name, held.Partition)
+			})
+		}
+	}
+	if forged == 0 {
+		t.Fatal("no record was forged")
+	}
+	again.holds("photos", "a", []byte("kept"))
 }

@@ -247,7 +247,7 @@ func (v *village) probe(secret identity.Secret) rpc.Endpoint {
 	coop.Must(v.t, client.Get(v.t.Context(), "/v1/reach", &reach))
 	node, err := mesh.Listen(mesh.Config{Secret: secret, Listen: "127.0.0.1:0", Peers: []string{reach.Ticket.Endpoints[0].String()}})
 	coop.Must(v.t, err)
-	endpoint := rpc.New(rpc.Config{Network: node, Gate: func(identity.Key) rpc.Access { return rpc.Anyone }})
+	endpoint := rpc.New(rpc.Config{Network: node, Gate: func(identity.Key) rpc.Access { return rpc.Hosts }})
 	v.t.Cleanup(func() {
 		endpoint.Close()
 		node.Close()

@@ -9,6 +9,7 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -26,8 +27,9 @@ func (s scene) rescue() {
 // offerFrom has a host offer the seats these items, page after page if it is endless.
 func (s scene) offerFrom(h *indextest.Host, endless bool, items ...record.Item) {
 	seats, news := s.Seats(), wire.News{Partition: s.Bucket.Partition(), Epoch: s.Latest().Epoch}
-	h.Kill()
-	endpoint := s.Net.Add(h.Key, nil)
+	chain, gang := s.chainOf(seats[0]), s.Turn(h)
+	endpoint := gang.Endpoints[0]
+	wire.Exchange.Handle(endpoint, func(context.Context, identity.Key, wire.News) (seat.Chain, error) { return chain, nil })
 	wire.Check.Handle(endpoint, func(context.Context, identity.Key, wire.Claims) (wire.Claims, error) { return wire.Claims{}, nil })
 	wire.SurveyKept.Handle(endpoint, func(_ context.Context, _ identity.Key, q wire.SurveyRequest) (wire.SurveyReply, error) {
 		page := wire.SurveyReply{Sum: record.Sum{Count: 1}, Buckets: []record.RangeSum{{Range: record.Range{Bucket: s.Bucket.ID()}, Sum: record.Sum{Count: 1}}}}

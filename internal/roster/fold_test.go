@@ -235,6 +235,17 @@ func TestAStolenDeviceCannotComeBack(t *testing.T) {
 	w.want("!phone !m0-pc !thief m0-host")
 }
 
+func TestAMemberIsExposedByAnyDeviceThatIsShutOut(t *testing.T) {
+	w := newWorld(t, 4, 3)
+	w.add(w.claim("m0", "phone", ""), w.revoke("m0", "phone"), w.revoke("m0", "m3-pc"))
+	w.add(w.claim("m1", "tablet", ""), w.claim("m2", "tablet", ""))
+	for member, want := range map[string]bool{"m0": true, "m1": true, "m2": true, "m3": false, "stranger": true} {
+		if w.Exposed(key(member)) != want {
+			t.Errorf("%s: want %v", member, want)
+		}
+	}
+}
+
 func TestForgeriesAreRefused(t *testing.T) {
 	w, other := newWorld(t, 4, 3), newWorld(t, 5, 3)
 	unwilling := NewOffer(w.cooperative, secret("laptop"), key("m1"), "laptop", 0)

@@ -36,6 +36,7 @@ type State struct {
 	*tally
 
 	devices         map[identity.Key]*Enrolled
+	exposed         map[identity.Key]bool // members with a revoked device
 	hosts, founding []Device
 	gateways        func() []Device // computed on first use, which on a host never comes
 	placement       Hash
@@ -89,7 +90,7 @@ func (s *State) speaksFor(member, recovery identity.Key) bool {
 }
 
 func (s *State) foldDevices(c *Charter) {
-	s.devices = make(map[identity.Key]*Enrolled, len(c.Devices))
+	s.devices, s.exposed = make(map[identity.Key]*Enrolled, len(c.Devices)), map[identity.Key]bool{}
 	for _, f := range c.Devices {
 		d := Device{Key: f.Key, Member: f.Member, Home: f.Home, Capacity: f.Capacity}
 		s.devices[f.Key] = &Enrolled{Device: d, Name: f.Name}
@@ -104,7 +105,7 @@ func (s *State) foldDevices(c *Charter) {
 		case e.Revoke != nil:
 			r := e.Revoke
 			if d := s.devices[r.Device]; d != nil && d.Member == r.Member && s.speaksFor(r.Member, r.Recovery) {
-				d.Revoked = true
+				d.Revoked, s.exposed[d.Member] = true, true
 			}
 		case e.Terms != nil:
 			d, number := s.devices[e.Terms.Device], termsNumber(e.Terms.Sequence)
@@ -164,6 +165,7 @@ func (s *State) foldClaims() {
 			s.devices[o.Device], claimed[o.Device] = next, true
 		case claimed[o.Device] && first.Member != o.Member:
 			first.Revoked, next.Revoked = true, true
+			s.exposed[first.Member], s.exposed[next.Member] = true, true
 			if s.now.members[o.Member].Round < s.now.members[first.Member].Round {
 				s.devices[o.Device] = next
 			}
@@ -246,6 +248,9 @@ func (s *State) Owner(device identity.Key) (identity.Key, bool) {
 	}
 	return identity.Key{}, false
 }
+
+// Exposed implements View.
+func (s *State) Exposed(member identity.Key) bool { return s.exposed[member] || !s.IsMember(member) }
 
 // Known reports whether the charter has arrived. Until then the state admits nobody.
 func (s *State) Known() bool { return s.charter != nil }

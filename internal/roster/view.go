@@ -40,6 +40,8 @@ type View interface {
 	Device(key identity.Key) (Device, bool)
 	// Owner finds the member of a device that is or ever was admitted, to check old signatures.
 	Owner(device identity.Key) (member identity.Key, ok bool)
+	// Exposed reports whether a device that is not admitted may hold the member's key.
+	Exposed(member identity.Key) bool
 	// Hosts lists the admitted hosts in key order.
 	Hosts() []Device
 	// Gateways lists the admitted devices that are not hosts, in key order.

@@ -129,14 +129,34 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestSeatForgetsAWrite",
 	},
 	{
-		"a record that could no longer commit is not taken back", "host/salvage.go",
+		"a record that could no longer commit is not taken back", "host/offer.go",
 		"!config.Intact(signed.Generation)", "false",
 		"TestForgottenWriteDoesNotReturnWithItsSeat",
 	},
 	{
 		"a rescue takes an old record from two homes", "host/rescue.go",
-		"return again && home != h.Rank(key)", "return again || home == 0",
+		"return !forgotten && !planted", "return (forgotten || true) && !planted",
 		"TestRescueRevivesNoForgottenWrite",
+	},
+	{
+		"a rescue takes an exposed member's record from two homes", "host/rescue.go",
+		"return !forgotten && !planted", "return !forgotten && (planted || true)",
+		"TestARescueTakesNoRecordOfARevokedDeviceFromOneHome",
+	},
+	{
+		"a rescue takes the last copy as it is", "host/rescue.go",
+		"&& survives &&", "&& (survives || true) &&",
+		"TestARescueKeepsTheLastCopyOfARevokedDevicesRecords",
+	},
+	{
+		"an exposed member's record is offered by two homes", "host/offer.go",
+		"!view.Exposed(signed.Writer)", "true",
+		"TestOneHomeOffersNoRecordOfARevokedDevice",
+	},
+	{
+		"two laptops of a home are one", "host/offer.go",
+		"again && first != host.Home", "again && (first != host.Home || true)",
+		"TestOneHomeOffersNoRecordOfARevokedDevice",
 	},
 	{
 		"a voter sees that no better host is passed over", "host/choice.go",

@@ -71,14 +71,11 @@ func (s *Server) takeRescue(ctx context.Context, p uint16, chain seat.Chain) err
 // gatherAll copies every host's records, the latest copies first. A host that fails hands its records in when
 // it hears of the rescue.
 //
-// A record that may be a forgotten write, whose blocks have gone, replaces another only if a seat of the last
-// epoch or a second home has it. An acknowledged write of that age is in nine homes.
+// Two kinds of record need a seat of the last epoch, or a second home. One may be a forgotten write, whose blocks
+// have gone, and would replace another; an acknowledged write of that age is in nine homes. The other may be by a
+// thief or a former guest, and is taken from one home only if that gets a seat, or no seat's copy is left.
 func (s *Server) gatherAll(ctx context.Context, h jury.Hearing, next seat.Config) {
-	type sighting struct {
-		key     record.Key
-		version record.Version
-	}
-	seen := map[sighting]int{} // in the home of which rank
+	seen, view := sightings{}, s.Roster.Current()
 	hosts := h.Answered()
 	slices.SortFunc(hosts, func(a, b identity.Key) int { return cmp.Compare(h.Said[b].Epoch(), h.Said[a].Epoch()) })
 	seated := func(key identity.Key) bool {
@@ -100,17 +97,22 @@ func (s *Server) gatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 			s.Log.Debug("no seat to compare with for a rescue", "partition", next.Partition, "error", err)
 		}
 	}
+	survives := slices.ContainsFunc(hosts, func(key identity.Key) bool {
+		if !seated(key) {
+			return false
+		}
+		report, err := s.report(ctx, key, next.Partition)
+		return err == nil && !report.Blank && report.Sum.Count > 0
+	})
 	for _, key := range hosts {
 		if len(h.Said[key]) == 0 {
 			continue
 		}
 		err := s.salvager(key, next.Partition).salvage(ctx, h.Said[key].Epoch(), func(tx *store.Tx, item record.Item, setAside bool) bool {
-			if seated(key) && !setAside || intact(item) || tx.Get(item.Key).Version.IsZero() {
-				return true
-			}
-			home, again := seen[sighting{item.Key, item.Version}]
-			seen[sighting{item.Key, item.Version}] = h.Rank(key)
-			return again && home != h.Rank(key)
+			signed, _ := record.Decode(item.Body) // it has been verified
+			forgotten := (!seated(key) || setAside) && !intact(item) && !tx.Get(item.Key).Version.IsZero()
+			planted := (view.Exposed(signed.Writer) || signed.Permit != nil) && survives && !seated(key) && !next.Has(key)
+			return !forgotten && !planted || seen.second(view, key, item)
 		})
 		if err != nil {
 			s.Log.Warn("a host's records could not be copied for a rescue", "partition", next.Partition, "host", key.Short(), "error", err)
@@ -125,8 +127,6 @@ func (s *Server) stuck(ctx context.Context, h jury.Hearing, epoch seat.Config) b
 	if epoch.Epoch == 0 && slices.ContainsFunc(h.Answered(), func(key identity.Key) bool { return h.Said[key].Epoch() > 0 }) {
 		return true // it has served its turn
 	}
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
 	var mu sync.Mutex
 	var group sync.WaitGroup
 	var voters []seat.Voter
@@ -135,10 +135,9 @@ func (s *Server) stuck(ctx context.Context, h jury.Hearing, epoch seat.Config) b
 			continue
 		}
 		group.Go(func() {
-			// No host is in this epoch, so the probe only reports. One that has just answered counts as live.
-			order, voter := wire.Order{News: wire.News{Partition: epoch.Partition, Epoch: math.MaxUint64}}, seat.Voter{Seat: held}
-			if a, err := wire.Probe.Call(ctx, s.Endpoint, rpc.Call{To: held.Key, Class: pace.Index}, order); err == nil {
-				voter.Seat.Boot, voter.Blank = a.Report.Boot, a.Report.Blank || a.Report.Epoch+1 < epoch.Epoch
+			voter := seat.Voter{Seat: held} // one that has just answered counts as live
+			if report, err := s.report(ctx, held.Key, epoch.Partition); err == nil {
+				voter.Seat.Boot, voter.Blank = report.Boot, report.Blank || report.Epoch+1 < epoch.Epoch
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -147,4 +146,13 @@ func (s *Server) stuck(ctx context.Context, h jury.Hearing, epoch seat.Config) b
 	}
 	group.Wait()
 	return epoch.Quorum(voters) == nil
+}
+
+// report asks a host how it stands in a partition. No host is in the epoch that the probe names, so it changes nothing.
+func (s *Server) report(ctx context.Context, of identity.Key, p uint16) (seat.Report, error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	order := wire.Order{News: wire.News{Partition: p, Epoch: math.MaxUint64}}
+	answer, err := wire.Probe.Call(ctx, s.Endpoint, rpc.Call{To: of, Class: pace.Index}, order)
+	return answer.Report, err
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
@@ -21,10 +22,12 @@ import (
 	"keyroute.example/keyroute/mesh/pace"
 )
 
-// vetoPatience is how long a host tries to catch up before it holds a collection back with a stale copy.
-const vetoPatience = 1500 * time.Millisecond
-
-var errNotRanked = errors.New("the sender is not in the partition's ranking")
+const (
+	// vetoPatience is how long a host tries to catch up before it holds a collection back with a stale copy.
+	vetoPatience = 1500 * time.Millisecond
+	// offerAgain is how soon an offer is repeated that waits for a second home, which may be asleep.
+	offerAgain = 5 * time.Minute
+)
 
 // aside is the number under which the store keeps the records that were set aside from a partition.
 func aside(p uint16) uint16 { return p + record.Partitions }
@@ -52,42 +55,8 @@ func (s *Server) handleSalvage() {
 		})
 		return items, err
 	})
-	wire.Offer.Handle(s.Endpoint, func(ctx context.Context, from identity.Key, news wire.News) (none struct{}, _ error) {
-		p := news.Partition % record.Partitions
-		st := s.store.Status(p)
-		if st.Config.Epoch != news.Epoch || !st.Writable(s.self) {
-			return none, errNotSeat
-		}
-		if !st.Config.Salvaging() && !s.court.Open(p).Has(from) {
-			return none, errNotRanked
-		}
-		ctx, cancel := context.WithTimeout(ctx, copyTimeout)
-		defer cancel()
-		pl := s.salvager(from, p)
-		pl.asked = true
-		return none, pl.salvage(ctx, news.Epoch, welcome)
-	})
+	wire.Offer.Handle(s.Endpoint, s.takeOffer)
 	wire.Needed.Handle(s.Endpoint, s.needed)
-}
-
-// welcome reports whether a seat takes an offered record. No write may have come after it, and it must have
-// its blocks, unless it hides nothing in a partition that is salvaging.
-func welcome(tx *store.Tx, item record.Item, _ bool) bool {
-	signed, err := record.Decode(item.Body)
-	config, held := tx.State().Config, tx.Get(item.Key)
-	if err != nil || item.Version.Counter <= held.Version.Counter || item.Version.Counter > held.Version.Counter+record.MaxJump ||
-		!config.Intact(signed.Generation) && (!config.Salvaging() || !held.Version.IsZero()) {
-		return false
-	}
-	// A write after a rescue counts on from the survivors' version, so only its generation shows that it is later.
-	if later, err := record.Decode(held.Body); err == nil && later.Generation > signed.Generation+1 {
-		return false
-	}
-	if signed.Permit == nil {
-		return true
-	}
-	policy, err := record.Decode(tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName}).Body)
-	return err == nil && slices.Contains(policy.Record.Grants, record.Grant{Member: signed.Writer, Write: true})
 }
 
 func (s *Server) salvager(from identity.Key, p uint16) *puller {
@@ -174,28 +143,43 @@ func (s *Server) owe(p uint16) {
 
 // keepFaith does, in the background, what is needed only if someone lies or a partition is rescued.
 func (s *Server) keepFaith(ctx context.Context) {
+	for _, p := range s.store.Partitions((*seat.State).Known) { // what the last run may have owed
+		if st := s.store.Status(p); st.Config.Salvaging() && st.Sum.Count > 0 || s.store.Status(aside(p)).Sum.Count > 0 {
+			s.owe(p)
+		}
+	}
+	waiting := map[uint16]time.Time{}
 	for wake.After(ctx, jitter(checkEvery)) {
 		s.brief(ctx)
+		for p, since := range waiting {
+			if time.Since(since) >= offerAgain {
+				delete(waiting, p)
+				s.owe(p)
+			}
+		}
 		s.mu.Lock()
 		owed := slices.Collect(maps.Keys(s.owed))
 		clear(s.owed)
 		s.mu.Unlock()
 		for _, p := range owed {
-			if err := s.handIn(ctx, p); err != nil {
+			if waits, err := s.handIn(ctx, p); err != nil {
 				s.Log.Debug("records not handed in", "partition", p, "error", err)
 				s.owe(p)
+			} else if waits {
+				waiting[p] = time.Now()
 			}
 		}
 	}
 }
 
 // handIn catches up with a majority of the seats, and has each copy from this host if they then still differ.
-func (s *Server) handIn(ctx context.Context, p uint16) error {
+// It reports whether some records wait for a second home.
+func (s *Server) handIn(ctx context.Context, p uint16) (waiting bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
 	st := s.store.Status(p)
 	if !st.Config.Salvaging() && !s.court.Open(p).Has(s.self.Key) {
-		return nil
+		return false, nil
 	}
 	keys, done := st.Config.Keys(), 0
 	var failure error
@@ -212,7 +196,9 @@ func (s *Server) handIn(ctx context.Context, p uint16) error {
 			err = errors.Join(pl.run(ctx), s.tidyAside(p))
 		}
 		if err == nil && (pl.theirs != s.store.Status(p).Sum || s.store.Status(aside(p)).Sum.Count > 0) {
-			_, err = call(ctx, s, wire.Offer, rpc.Call{To: key, Class: pace.Copy}, wire.News{Partition: p, Epoch: st.Config.Epoch})
+			var waits bool
+			waits, err = call(ctx, s, wire.Offer, rpc.Call{To: key, Class: pace.Copy}, wire.News{Partition: p, Epoch: st.Config.Epoch})
+			waiting = waiting || waits
 		}
 		if err == nil || errors.Is(err, rpc.ErrNoMethod) {
 			done++
@@ -221,9 +207,9 @@ func (s *Server) handIn(ctx context.Context, p uint16) error {
 		}
 	}
 	if done < st.Config.Majority() {
-		return fmt.Errorf("%w: %v", errNoQuorum, failure)
+		return waiting, fmt.Errorf("%w: %v", errNoQuorum, failure)
 	}
-	return nil
+	return waiting, nil
 }
 
 // needed answers a collector with the uploads that a record on this host names.

@@ -125,3 +125,12 @@ func (v *view) Owner(device identity.Key) (identity.Key, bool) {
 	member, ok := v.owners[device]
 	return member, ok
 }
+
+func (v *view) Exposed(member identity.Key) bool {
+	for device, owner := range v.owners {
+		if _, admitted := v.devices[device]; owner == member && !admitted {
+			return true
+		}
+	}
+	return !v.members[member]
+}

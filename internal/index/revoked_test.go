@@ -1,0 +1,152 @@
+package index_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/record"
+)
+
+// steal revokes the scene's gateway, and returns what its thief signs with the member's key: a new version of "a",
+// and a first one of "planted".
+func (s *scene) steal() (forged []record.Item) {
+	for _, key := range []string{"a", "planted"} {
+		r, generation := s.next(s.gw, key, "the thief's")
+		item, _ := record.Sign(s.gw.Member, s.Bucket, r, generation, nil)
+		forged = append(forged, item)
+	}
+	s.replaceGateway()
+	return forged
+}
+
+func (s *scene) replaceGateway() {
+	s.Revoke(s.gw.Key)
+	s.gw = s.Gateway("owner")
+}
+
+func (s scene) unrobbed() {
+	s.t.Helper()
+	time.Sleep(time.Minute)
+	s.expect(s.Gateway("owner"), "a", "1")
+	s.expect(s.Gateway("owner"), "planted", "")
+}
+
+func TestOneHomeOffersNoRecordOfARevokedDevice(t *testing.T) {
+	play(t, indextest.Options{Homes: 8, Laptops: 2, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		forged, ranked := s.steal(), s.ranked()
+		for _, h := range ranked {
+			if h.Home == ranked[6].Home {
+				s.offerFrom(h, false, forged...)
+			}
+		}
+		s.unrobbed()
+	})
+}
+
+func TestAnExpelledOwnerWritesNothingThroughAnOffer(t *testing.T) {
+	play(t, indextest.Options{Homes: 8}, func(s scene) {
+		s.put("a", "1")
+		r, generation := s.next(s.gw, "b", "1")
+		item, _ := record.Sign(s.gw.Member, s.Bucket, r, generation, nil)
+		s.Expel("owner")
+		s.offerFrom(s.ranked()[6], false, item)
+		time.Sleep(time.Minute)
+		if n := s.Latest().Records; n != 1 {
+			s.t.Fatal(n, "records")
+		}
+	})
+}
+
+func TestARescueTakesNoRecordOfARevokedDeviceFromOneHome(t *testing.T) {
+	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		forged, accomplice := s.steal(), s.ranked()[11]
+		s.offerFrom(accomplice, false, forged...)
+		for _, h := range s.Seats()[:3] {
+			h.Kill()
+		}
+		s.rescue()
+		s.unrobbed()
+		s.offerFrom(accomplice, false, forged...)
+		s.unrobbed()
+	})
+}
+
+// Only three seats have the write when they are lost. Its device is then revoked, and the partition rescued.
+func TestAWriteFromBeforeARevocationReturnsWithTheSleepers(t *testing.T) {
+	for name, back := range map[string]func(s scene, gone []*indextest.Host){
+		"two at once": func(_ scene, gone []*indextest.Host) {
+			gone[0].Wake()
+			gone[1].Wake()
+			time.Sleep(2 * time.Minute)
+		},
+		"two that miss each other at first": func(s scene, gone []*indextest.Host) {
+			gone[0].Wake()
+			time.Sleep(2 * time.Minute)
+			gone[0].Sleep()
+			gone[1].Wake()
+			time.Sleep(2 * time.Minute)
+			s.expect(s.gw, "late", "")
+			gone[0].Wake()
+			time.Sleep(7 * time.Minute)
+		},
+		"two that restart in between": func(_ scene, gone []*indextest.Host) {
+			for _, h := range gone[:2] {
+				h.Start()
+				h.Wake()
+				time.Sleep(2 * time.Minute)
+				h.Kill()
+			}
+			gone[0].Start()
+			gone[1].Start()
+			time.Sleep(2 * time.Minute)
+		},
+		"one, which gets its seat back": func(_ scene, gone []*indextest.Host) {
+			gone[0].Wake()
+			time.Sleep(25 * time.Minute)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				time.Sleep(time.Minute)
+				gone := s.Seats()[:3]
+				s.only(gone...)
+				s.put("late", "1")
+				for _, h := range gone {
+					h.Sleep()
+				}
+				s.drop(nil)
+				s.replaceGateway()
+				s.rescue()
+				s.expect(s.gw, "late", "")
+				back(s, gone)
+				s.expect(s.gw, "late", "1")
+			})
+		})
+	}
+}
+
+// Every disk is lost but a standby's, which the rescue does not name. Two seats answer, with nothing.
+func TestARescueKeepsTheLastCopyOfARevokedDevicesRecords(t *testing.T) {
+	play(t, indextest.Options{Homes: 15, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		s.replaceGateway()
+		ranked := s.ranked()
+		for _, h := range slices.Concat(ranked[:8], ranked[9:]) {
+			h.Restore(nil)
+		}
+		for _, h := range ranked[3:] {
+			if h.Server == nil {
+				h.Start()
+			}
+		}
+		s.rescue()
+		s.expect(s.gw, "a", "1")
+	})
+}
