@@ -21,6 +21,7 @@ func init() {
 type witnessCmd struct {
 	Faults witnessFaultsCmd `cmd:"" default:"withargs" help:"Play scenes of seeded faults in emulated homes."`
 	Growth witnessGrowthCmd `cmd:"" help:"Grow a cooperative from three homes under load. No request may fail."`
+	Access witnessAccessCmd `cmd:"" help:"Share, revoke, expel and recover under load, while hosts fail."`
 	Watch  witnessWatchCmd  `cmd:"" help:"Offer load through running gateways while you bring about faults, then read everything back."`
 	Judge  witnessJudgeCmd  `cmd:"" help:"Judge a saved record again."`
 }
@@ -74,6 +75,23 @@ func (c *witnessGrowthCmd) Run(ctx context.Context) error {
 	}
 	cfg := witness.Config{Seed: c.Seed, Length: c.Length, Rate: c.Rate, HotRate: c.Witness.Hot, Progress: os.Stderr}
 	return c.Witness.conclude(growth.Run(ctx, c.Keyroute, logs, c.Homes, cfg))
+}
+
+type witnessAccessCmd struct {
+	Witness witnessFlags `embed:""`
+
+	Keyroute string        `required:"" type:"existingfile" placeholder:"BINARY" help:"The binary under test."`
+	Length   time.Duration `default:"20s" help:"How long the load goes on before and after each step."`
+	Seed     uint64        `default:"1" help:"Draws the keys, the requests, the grants, the faults and the order of the steps."`
+}
+
+func (c *witnessAccessCmd) Run(ctx context.Context) error {
+	logs := filepath.Join(c.Witness.Out, "logs")
+	if err := os.MkdirAll(logs, 0o750); err != nil {
+		return err
+	}
+	cfg := witness.Config{Seed: c.Seed, Length: c.Length, HotRate: c.Witness.Hot, Progress: os.Stderr}
+	return c.Witness.conclude(witness.Access(ctx, c.Keyroute, logs, cfg))
 }
 
 type witnessWatchCmd struct {

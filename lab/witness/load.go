@@ -214,7 +214,7 @@ func (l *load) offer(ctx context.Context, from time.Duration, more func(at time.
 		}
 		g, checker, check := pick(rng, l.gateways), pick(rng, l.local), pick(rng, []record.Kind{record.Get, record.Head, record.List})
 		ops := weighted(rng, streams, func(s stream) float64 { return s.weight }).draw(rng, g)
-		if l.clients[g] == nil {
+		if l.client(g) == nil {
 			continue
 		}
 		l.pending.Go(func() {

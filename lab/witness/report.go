@@ -29,16 +29,17 @@ type Tally struct {
 
 // Report is the outcome of a run.
 type Report struct {
-	Seed       uint64                `json:"seed"`
-	Counts     map[string]int        `json:"violation_counts"`
-	Violations []judge.Violation     `json:"violations"`
-	Scenes     map[string]Tally      `json:"scenes"`
-	Kinds      map[record.Kind]Tally `json:"kinds"`
-	Faults     map[string]int        `json:"faults"` // by kind, the devices struck, or else the times
-	Errors     map[string]int        `json:"errors"`
-	Recoveries []Recovery            `json:"recoveries"`
-	Sightings  int                   `json:"sightings"`
-	Searched   int64                 `json:"bytes_searched_for_plaintext"`
+	Seed       uint64                  `json:"seed"`
+	Counts     map[string]int          `json:"violation_counts"`
+	Violations []judge.Violation       `json:"violations"`
+	Scenes     map[string]Tally        `json:"scenes"`
+	Kinds      map[record.Kind]Tally   `json:"kinds"`
+	Access     map[judge.Verdict]Tally `json:"access,omitempty"`
+	Faults     map[string]int          `json:"faults"` // by kind, the devices struck, or else the times
+	Errors     map[string]int          `json:"errors"`
+	Recoveries []Recovery              `json:"recoveries"`
+	Sightings  int                     `json:"sightings"`
+	Searched   int64                   `json:"bytes_searched_for_plaintext"`
 
 	Record record.Record `json:"-"`
 }
@@ -56,14 +57,7 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 	}
 	r.scene = "end"
 	r.readBack(ctx, true)
-	var searched atomic.Int64
-	each(r.hosts, 4, func(_, d int) {
-		found, n := r.Devices[d].plaintext()
-		searched.Add(n)
-		for _, path := range found {
-			r.find(plaintext, path)
-		}
-	})
+	searched := r.search()
 	if r.Faults != nil {
 		for _, crash := range r.Faults.Crashes() {
 			r.find(crashed, crash)
@@ -78,7 +72,7 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 		Searched   int64
 	}
 	var all part
-	for _, p := range gather(ctx, r, part{r.record, r.violations, searched.Load()}) {
+	for _, p := range gather(ctx, r, part{r.record, r.violations, searched}) {
 		all.Record.Ops, all.Record.Faults = append(all.Record.Ops, p.Record.Ops...), append(all.Record.Faults, p.Record.Faults...)
 		all.Violations, all.Searched = append(all.Violations, p.Violations...), all.Searched+p.Searched
 	}
@@ -91,6 +85,19 @@ func (r *run) finish(ctx context.Context) (*Report, error) {
 	return report, nil
 }
 
+// search looks for plaintext on the hosts, and returns how many bytes it has read.
+func (r *run) search() int64 {
+	var searched atomic.Int64
+	each(r.hosts, 4, func(_, d int) {
+		found, n := r.Devices[d].plaintext()
+		searched.Add(n)
+		for _, path := range found {
+			r.find(plaintext, path)
+		}
+	})
+	return searched.Load()
+}
+
 var numbers = regexp.MustCompile(`\b[0-9a-f]*[0-9][0-9a-f]*\b`)
 
 // Judge weighs a record, and adds what was found in other ways.
@@ -100,14 +107,19 @@ func Judge(rec record.Record, found ...judge.Violation) *Report {
 	violations, sightings := judge.Check(rec)
 	r := &Report{
 		Record: rec, Sightings: sightings, Counts: map[string]int{}, Scenes: map[string]Tally{},
-		Kinds: map[record.Kind]Tally{}, Faults: map[string]int{}, Errors: map[string]int{},
+		Kinds: map[record.Kind]Tally{}, Faults: map[string]int{}, Errors: map[string]int{}, Access: map[judge.Verdict]Tally{},
 	}
 	for _, v := range append(violations, found...) {
 		if r.Counts[v.Kind]++; r.Counts[v.Kind] <= shown {
 			r.Violations = append(r.Violations, v)
 		}
 	}
+	rights := judge.NewRights(rec.Changes)
 	for _, op := range rec.Ops {
+		if len(op.By) > 0 {
+			verdict := rights.Weigh(&op)
+			r.Access[verdict] = r.Access[verdict].add(op)
+		}
 		r.Scenes[op.Scene], r.Kinds[op.Kind] = r.Scenes[op.Scene].add(op), r.Kinds[op.Kind].add(op)
 		if !op.Answered() {
 			r.Errors[fmt.Sprintf("%d %s %.120s", op.Status, op.Code, numbers.ReplaceAllString(op.Error, "N"))]++
@@ -144,7 +156,11 @@ func (r *Report) Print(w io.Writer) error {
 	printf := func(format string, args ...any) { _, _ = fmt.Fprintf(w, format, args...) }
 	printf("%d requests, %d sightings of a key, %d MB of hosts' disks searched\n", len(r.Record.Ops), r.Sightings, r.Searched/1e6)
 	printf("{sent answered}: %v\nfaults: %v\n", r.Kinds, r.Faults)
-	printf("%-15s %7s %8s %7s %7s %7s  %s\n", "scene", "sent", "answered", "seats", "service", "copies", "blocks in 0, 1, 2, 3 homes")
+	if len(r.Access) > 0 {
+		printf("%d changes of rights; {sent answered}: %v\n", len(r.Record.Changes), r.Access)
+	} else {
+		printf("%-15s %7s %8s %7s %7s %7s  %s\n", "scene", "sent", "answered", "seats", "service", "copies", "blocks in 0, 1, 2, 3 homes")
+	}
 	for _, s := range r.Recoveries {
 		t := r.Scenes[s.Scene]
 		printf("%-15s %7d %8d %6.1fs %6.1fs %6.1fs  %v\n", s.Scene, t.Sent, t.Answered, s.Seats, s.Service, s.Copies, s.Homes)

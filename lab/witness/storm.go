@@ -22,8 +22,10 @@ type storm struct {
 }
 
 // between draws a time in seconds.
-func (s *storm) between(least, most float64) time.Duration {
-	return time.Duration((least + s.rng.Float64()*(most-least)) * float64(time.Second))
+func (s *storm) between(least, most float64) time.Duration { return seconds(s.rng, least, most) }
+
+func seconds(rng *rand.Rand, least, most float64) time.Duration {
+	return time.Duration((least + rng.Float64()*(most-least)) * float64(time.Second))
 }
 
 // part is a time that far through the scene.

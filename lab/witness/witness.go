@@ -155,10 +155,17 @@ func (r *run) random(purpose string) *rand.Rand {
 	return rand.New(rand.NewPCG(r.Seed, h.Sum64()))
 }
 
+// client returns nil for a gateway of another machine.
+func (r *run) client(gateway int) *client.Client {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.clients[gateway]
+}
+
 // send makes one request through one of this machine's gateways, and records it.
 func (r *run) send(ctx context.Context, gateway int, op record.Op) record.Op {
 	op.Scene = r.scene
-	op = r.clients[gateway].Do(ctx, op)
+	op = r.client(gateway).Do(ctx, op)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.record.Ops = append(r.record.Ops, op); op.Kind.Writes() {

@@ -36,6 +36,9 @@ type Config struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// Epoch is the zero of the record's times.
 	Epoch time.Time
+	// By is what the record calls the caller. Aliases has the names under which it knows other members' buckets.
+	By      []string
+	Aliases map[string]string
 }
 
 // Client speaks to one gateway.
@@ -55,7 +58,7 @@ func New(cfg Config) *Client {
 func (c *Client) Do(ctx context.Context, op record.Op) record.Op {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	op.Gateway, op.Start = c.Name, time.Since(c.Epoch)
+	op.Gateway, op.By, op.Start = c.Name, c.By, time.Since(c.Epoch)
 	switch op.Kind {
 	case record.Put:
 		c.put(ctx, &op)
@@ -67,6 +70,8 @@ func (c *Client) Do(ctx context.Context, op record.Op) record.Op {
 		c.call(ctx, &op, http.MethodDelete, op.Key, nil, nil, nil)
 	case record.List:
 		c.list(ctx, &op)
+	case record.Buckets:
+		c.buckets(ctx, &op)
 	default:
 		c.read(ctx, &op)
 	}
@@ -85,6 +90,12 @@ func (c *Client) CreateBucket(ctx context.Context, name string) error {
 	return nil
 }
 
+// Local returns a path that starts with a bucket, with the caller's name for that bucket.
+func (c *Client) Local(path string) string {
+	end := strings.IndexAny(path+"/", "/?")
+	return cmp.Or(c.Aliases[path[:end]], path[:end]) + path[end:]
+}
+
 // failure is the document of an S3 error.
 type failure struct {
 	XMLName       xml.Name `xml:"Error"`
@@ -94,7 +105,7 @@ type failure struct {
 // send returns a successful reply, whose body the caller closes. Otherwise it notes the failure and returns nil.
 func (c *Client) send(ctx context.Context, op *record.Op, method, path string, header http.Header, body []byte) *http.Response {
 	op.Status = 0
-	req, err := http.NewRequestWithContext(ctx, method, c.Endpoint+"/"+path, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, method, c.Endpoint+"/"+c.Local(path), bytes.NewReader(body))
 	if err != nil {
 		op.Error = err.Error()
 		return nil
@@ -152,6 +163,6 @@ func (c *Client) call(ctx context.Context, op *record.Op, method, path string, h
 	return nil
 }
 
-var lateStatus = map[string]int{"ServiceUnavailable": 503, "SlowDown": 503, "InsufficientStorage": 507, "NoSuchKey": 404}
+var lateStatus = map[string]int{"ServiceUnavailable": 503, "SlowDown": 503, "InsufficientStorage": 507, "NoSuchKey": 404, "AccessDenied": 403}
 
 func unquote(etag string) string { return strings.Trim(etag, `"`) }

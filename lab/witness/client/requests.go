@@ -59,7 +59,7 @@ func (c *Client) multipart(ctx context.Context, op *record.Op) {
 
 func (c *Client) copy(ctx context.Context, op *record.Op) {
 	var result struct{ ETag string }
-	c.call(ctx, op, http.MethodPut, op.Key, http.Header{"X-Amz-Copy-Source": {"/" + op.Source}}, nil, &result)
+	c.call(ctx, op, http.MethodPut, op.Key, http.Header{"X-Amz-Copy-Source": {"/" + c.Local(op.Source)}}, nil, &result)
 	op.Got.ETag = unquote(result.ETag)
 }
 
@@ -96,6 +96,21 @@ func (c *Client) read(ctx context.Context, op *record.Op) {
 		if op.Wrong, cut = compare(resp.Body, op.Got.Content, op.Offset, length); cut != nil {
 			op.Error = cut.Error()
 		}
+	}
+}
+
+func (c *Client) buckets(ctx context.Context, op *record.Op) {
+	var all struct {
+		Names []string `xml:"Buckets>Bucket>Name"`
+	}
+	c.call(ctx, op, http.MethodGet, "", nil, nil, &all)
+	for _, name := range all.Names {
+		for owners, alias := range c.Aliases {
+			if name == alias {
+				name = owners
+			}
+		}
+		op.Entries = append(op.Entries, record.Entry{Key: name})
 	}
 }
 

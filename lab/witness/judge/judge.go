@@ -43,6 +43,8 @@ const (
 
 type court struct {
 	faults     []record.Fault
+	rights     Rights
+	void       map[*record.Op]bool // writes that may have no effect
 	registers  map[string]*register
 	uploads    map[string]string // by the MD5 of a multipart upload's content, its ETag
 	violations []Violation
@@ -68,12 +70,16 @@ func (c *court) register(key string) *register {
 // Check returns every violation in a record, and the number of sightings of a key that it weighed.
 // It requires that no two writes give one key the same bytes, and that a copy's source is not itself written by a later copy.
 func Check(r record.Record) (violations []Violation, sightings int) {
-	c := &court{faults: r.Faults, registers: map[string]*register{}, uploads: map[string]string{}}
+	c := &court{faults: r.Faults, registers: map[string]*register{}, uploads: map[string]string{}, void: map[*record.Op]bool{}}
+	c.rights = NewRights(r.Changes)
+	c.checkChanges(r.Changes)
 	var copies []*record.Op
 	for i := range r.Ops {
 		op := &r.Ops[i]
 		c.checkReply(op)
+		c.checkAccess(op)
 		switch {
+		case op.Kind == record.Delete && c.void[op]:
 		case op.Kind == record.Delete:
 			c.register(op.Key).deletions = append(c.register(op.Key).deletions, op)
 		case op.Kind == record.Copy:
@@ -99,7 +105,7 @@ func Check(r record.Record) (violations []Violation, sightings int) {
 			if c.version(op.Key, op.Got.ETag) == nil {
 				c.find(WrongBytes, "a copy returned an ETag that its source never had", op)
 			}
-		case op.Kind.Writes():
+		case op.Kind.Writes(), op.Kind == record.Buckets:
 		case op.Absent():
 			c.see(op.Key, op, nil)
 		case op.Accepted():
@@ -155,6 +161,8 @@ func (c *court) see(key string, op *record.Op, got *record.Object) {
 		c.find(WrongBytes, fmt.Sprintf("%s was %+v, but was sent as %+v", key, *got, v.Object), op, v.write)
 	case op.End < v.write.Start:
 		c.find(WrongBytes, key+" was seen before it was written", op, v.write)
+	case c.void[v.write]:
+		c.find(RefusedSeen, key+" has a version whose writer was denied, or had no right", op, v.write)
 	case v.write.Kind == record.Put && v.write.Code == "SlowDown":
 		c.find(NotShed, key+" has a version that was refused with SlowDown", op, v.write)
 	default:
@@ -204,6 +212,7 @@ func (c *court) checkReply(op *record.Op) {
 	case op.Silence > longestSilence && op.Sent.Size <= smallBody && op.Kind != record.Copy && !disturbed():
 		c.find(Hung, said, op)
 	case op.Accepted(), op.Status == 503, op.Absent() && (op.Kind == record.Copy || !op.Kind.Writes() && op.Kind != record.List):
+	case op.Denied() && len(op.By) > 0: // checkAccess weighs it
 	case op.Status == 507 && c.during(op, func(f record.Fault) bool { return f.Do == record.FullDisk }):
 	// A server that refuses a long body may close the connection before the client has read why.
 	case op.Status == 0 && (op.Sent.Size > 0 || disturbed()):

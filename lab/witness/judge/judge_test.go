@@ -55,6 +55,13 @@ func shed(o record.Op) record.Op { return with(failed(o), func(o *record.Op) { o
 
 func ofCopy(o record.Op) record.Op { return with(o, func(o *record.Op) { o.Key = "b/c" }) }
 
+func kinds(violations []Violation) (all string) {
+	for _, v := range violations {
+		all += v.Kind
+	}
+	return all
+}
+
 func TestPlantedViolations(t *testing.T) {
 	type ops = []record.Op
 	entry := func(key string, n uint64) record.Entry { return record.Entry{Key: key, Object: object(n)} }
@@ -105,11 +112,7 @@ func TestPlantedViolations(t *testing.T) {
 		{"a needless refusal", NotServed, ops{expect(failed(get(1, 0, 1)), record.Served)}},
 	} {
 		violations, _ := Check(record.Record{Ops: c.ops})
-		got := ""
-		for _, v := range violations {
-			got += v.Kind
-		}
-		if got != c.want {
+		if got := kinds(violations); got != c.want {
 			t.Errorf("%s: found %q, want %q", c.name, got, c.want)
 		}
 	}

@@ -23,6 +23,7 @@ const (
 	Range     Kind = "range"
 	Head      Kind = "head"
 	List      Kind = "list"
+	Buckets   Kind = "buckets" // lists the caller's buckets
 )
 
 // Writes reports whether a request of this kind changes its key.
@@ -55,6 +56,7 @@ type Op struct {
 	Kind    Kind          `json:"kind"`
 	Scene   string        `json:"scene,omitempty"`
 	Gateway string        `json:"gateway"`
+	By      []string      `json:"by,omitempty"`     // all whose rights it needs, the grantee first: see Change
 	Key     string        `json:"key"`              // of a listing, the prefix
 	Source  string        `json:"source,omitempty"` // of a copy
 	Sent    Object        `json:"sent,omitzero"`
@@ -88,6 +90,9 @@ func (o *Op) Absent() bool {
 	return o.Status == 404 && (o.Code == "NoSuchKey" || o.Kind == Head && o.Code == "")
 }
 
+// Denied reports whether the reply said that the caller has no right to the request.
+func (o *Op) Denied() bool { return o.Status == 403 }
+
 // Answered reports whether the request was carried out in full.
 func (o *Op) Answered() bool { return o.Accepted() && o.Error == "" || o.Absent() }
 
@@ -102,10 +107,37 @@ type Fault struct {
 // FullDisk is the one fault during which 507 is a right answer.
 const FullDisk = "full-disk"
 
+// Right is what may be done in a bucket. Each includes the ones before.
+type Right int
+
+// The rights.
+const (
+	Nothing Right = iota
+	Reading
+	Writing
+)
+
+// Change is a command that sets the right of a grantee, a member, a device or an S3 key. Each starts with none.
+// The changes of one right follow one another.
+type Change struct {
+	Who    string   `json:"who"`
+	Bucket string   `json:"bucket,omitempty"` // empty for all
+	Right  Right    `json:"right"`
+	By     []string `json:"by,omitempty"` // all who must have the right to write for the command to count
+
+	Start time.Duration `json:"start"`
+	End   time.Duration `json:"end"`
+	// Within is how long after its end it may take to spread.
+	Within time.Duration `json:"within,omitempty"`
+	// Error is how it failed. It may then take effect at any time until a later change succeeds.
+	Error string `json:"error,omitempty"`
+}
+
 // Record is a whole run.
 type Record struct {
-	Faults []Fault
-	Ops    []Op
+	Changes []Change
+	Faults  []Fault
+	Ops     []Op
 }
 
 // Widen allows for a clock that may be off by so much.
@@ -117,7 +149,8 @@ func (r *Record) Widen(by time.Duration) {
 }
 
 type line struct {
-	Fault *Fault `json:"fault,omitempty"`
+	Fault  *Fault  `json:"fault,omitempty"`
+	Change *Change `json:"change,omitempty"`
 	*Op
 }
 
@@ -128,6 +161,9 @@ func (r *Record) Write(w io.Writer) error {
 	encoder := json.NewEncoder(buffered)
 	for i := range r.Faults {
 		_ = encoder.Encode(line{Fault: &r.Faults[i]}) // Flush reports the error
+	}
+	for i := range r.Changes {
+		_ = encoder.Encode(line{Change: &r.Changes[i]})
 	}
 	for i := range r.Ops {
 		_ = encoder.Encode(line{Op: &r.Ops[i]})
@@ -150,6 +186,8 @@ func Read(from io.Reader) (r Record, err error) {
 			return r, err
 		case l.Fault != nil:
 			r.Faults = append(r.Faults, *l.Fault)
+		case l.Change != nil:
+			r.Changes = append(r.Changes, *l.Change)
 		case l.Op != nil:
 			r.Ops = append(r.Ops, *l.Op)
 		}
