@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -8,11 +9,14 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // Lids open and close one at a time, so a majority of the seats is always awake, and sleepers wake with old chains.
 func TestFewAwakeHomesHandAPartitionRound(t *testing.T) {
-	for _, least := range []int{4, 6} {
+	for _, least := range []int{2, 3, 4, 6} {
 		for seed := range uint64(2) {
 			t.Run(fmt.Sprint(least, " awake, seed ", seed), func(t *testing.T) {
 				play(t, indextest.Options{Homes: 15, Hints: true}, func(s scene) {
@@ -25,13 +29,24 @@ func TestFewAwakeHomesHandAPartitionRound(t *testing.T) {
 						time.Sleep(time.Minute)
 					}
 					s.put("a", "1")
+					idle := s.Gateway("owner")
+					if least == 2 { // then every waker must take a seat, and one that has never heard of the partition cannot
+						time.Sleep(10 * time.Minute)
+					}
 					for step := range 40 {
 						if len(awake) > least {
 							move(&awake, &asleep, (*indextest.Host).Sleep)
 						} else {
 							move(&asleep, &awake, (*indextest.Host).Wake)
 						}
-						for who, gw := range map[string]*indextest.Gateway{"a new": s.Gateway("owner"), "an old": s.gw} {
+						gateways := map[string]*indextest.Gateway{"a busy": s.gw}
+						if len(awake) >= 3 { // a fifth of the ranking
+							gateways["a new"] = s.Gateway("owner")
+						}
+						if step%13 == 0 {
+							gateways["an idle"] = idle
+						}
+						for who, gw := range gateways {
 							if got, err := s.get(gw, "a"); got != "1" {
 								s.t.Fatalf("step %d, with %d homes awake: %s gateway reads %q, %v", step, len(awake), who, got, err)
 							}
@@ -40,5 +55,92 @@ func TestFewAwakeHomesHandAPartitionRound(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// Nothing is ever written, so no host is a standby. The worst-ranked homes are the ones that wake in the night.
+func TestAnEmptyPartitionMovesWithThreeHomesAwake(t *testing.T) {
+	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+		time.Sleep(10 * time.Minute)
+		ranked := s.ranked()
+		lid := func(move func()) { move(); time.Sleep(3 * time.Minute) }
+		for _, h := range slices.Concat(ranked[9:], ranked[:6]) {
+			lid(h.Sleep)
+		}
+		for i := range 3 {
+			lid(ranked[9+i].Wake)
+			lid(ranked[6+i].Sleep)
+		}
+		s.put("a", "1")
+	})
+}
+
+// Three founders, who once had every seat, are all that a waking host and a gateway can reach. Their trail has
+// honest votes, but none that leads from the epoch which those two know.
+func TestAForgedTrailIsNotBelieved(t *testing.T) {
+	type loot struct {
+		*indextest.Gang
+		early, late seat.Chain // true links: from the founders' time, and from after the victims last heard
+		foreign     seat.Link  // of another partition, in which the founders have most seats
+		stranger    identity.Key
+	}
+	const forged = 1000
+	for name, trail := range map[string]func(loot) seat.Chain{
+		"none":                   func(loot) seat.Chain { return nil },
+		"from their own time":    func(l loot) seat.Chain { return l.Sign(l.early, forged, l.Hosts...) },
+		"from others' seats":     func(l loot) seat.Chain { return l.Sign(l.late, forged, l.Hosts...) },
+		"from another partition": func(l loot) seat.Chain { return l.Sign(seat.Chain{l.foreign}, forged, l.Hosts...) },
+		"to another head":        func(l loot) seat.Chain { return l.late },
+		"with a forged vote": func(l loot) seat.Chain {
+			trail := l.Sign(nil, forged, l.Hosts...)
+			trail[0].Votes = append(trail[0].Votes, seat.Vote{Key: l.stranger})
+			return trail
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3, Hints: true, Generation: generation}, func(s scene) {
+				founders := slices.Clone(s.Hosts)
+				s.put("a", "1")
+				s.Grow(11)
+				s.Await(generation, "growth", func() bool { return slices.Equal(s.Seats(), s.ranked()[:5]) && s.Converged() })
+				gang := s.Turn(founders...)
+				s.replaced(time.Minute, founders...)
+				time.Sleep(5 * time.Minute)
+				s.expect(s.gw, "a", "1")
+				honest := slices.DeleteFunc(s.ranked(), func(h *indextest.Host) bool { return slices.Contains(founders, h) })
+				waker, known := honest[len(honest)-1], s.Latest().Epoch
+				if s.chainOf(waker).Epoch() != known {
+					s.t.Fatal("the host has not heard of the present")
+				}
+				waker.Kill()
+				honest[0].Kill()
+				s.replaced(time.Minute, honest[0])
+
+				l := loot{Gang: gang, late: s.chainOf(honest[1]), stranger: honest[1].Key}
+				l.late = l.late[len(l.late)-1:]
+				vouch := func(link seat.Link) seat.Link {
+					link.Votes = append(link.Votes, link.Sign(s.Roster.Current().Cooperative(), honest[1].Secret))
+					return link
+				}
+				l.early, l.foreign = seat.Chain{vouch(gang.Sign(nil, known-1, founders...)[0])}, gang.Sign(nil, known+1, founders...)[0]
+				l.foreign.Config.Partition++
+				l.foreign.Votes = nil
+				l.foreign = vouch(l.foreign)
+				for _, e := range gang.Endpoints {
+					wire.Trail.Handle(e, func(context.Context, identity.Key, uint16) (seat.Chain, error) { return trail(l), nil })
+				}
+				for _, h := range honest {
+					h.Kill()
+				}
+				waker.Start()
+				gang.Claim(s.t.Context(), gang.Sign(nil, forged, founders...))
+				if epoch := s.chainOf(waker).Epoch(); epoch != known {
+					s.t.Fatal("the host is in epoch", epoch)
+				}
+				for range 3 { // its search takes a while to find them
+					s.refuses(s.gw, "a")
+				}
+			})
+		})
 	}
 }

@@ -114,6 +114,41 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestFoundersForgeAChain",
 	},
 	{
+		"a trail's votes are later than the known epoch", "jury/trail.go",
+		"link.Config.Epoch > past.Epoch &&", "",
+		"TestAForgedTrailIsNotBelieved",
+	},
+	{
+		"a trail's votes are signed", "jury/trail.go",
+		" && link.Signed(h.Cooperative, vote)", "",
+		"TestAForgedTrailIsNotBelieved",
+	},
+	{
+		"a trail's links lead to each other", "jury/trail.go",
+		"if !led ||", "if !led && false ||",
+		"TestAForgedTrailIsNotBelieved",
+	},
+	{
+		"a trail leads to the head", "jury/trail.go",
+		"!trail.Head(h.Founding).Same(head) ||", "",
+		"TestAForgedTrailIsNotBelieved",
+	},
+	{
+		"a trail is of one partition", "jury/trail.go",
+		" link.Config.Partition != head.Partition ||", "",
+		"TestAForgedTrailIsNotBelieved",
+	},
+	{
+		"seats follow a trail at night", "jury/trail.go",
+		"return tips[0], trail", "return verdict, nil",
+		"TestFewAwakeHomesHandAPartitionRound",
+	},
+	{
+		"the ranking hears of empty partitions", "host/salvage.go",
+		"s.brief(ctx, false)", "",
+		"TestAnEmptyPartitionMovesWithThreeHomesAwake",
+	},
+	{
 		"seats alone collect nothing", "garbage.go",
 		"return needed[id] }", "return false }",
 		"TestPresentMajorityDestroysNothing",

@@ -99,14 +99,15 @@ func (s *Server) inquire(ctx context.Context, p uint16, claim seat.Chain) error 
 	if len(known.Chain) == 0 {
 		delete(h.Said, s.self.Key) // its own ignorance is no evidence
 	}
-	verdict := h.Verdict(h.Homes/2 + 1)
+	verdict, trail := court.Judge(ctx, h, known.Chain, h.Homes/2+1)
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case verdict.Epoch() > known.Config.Epoch:
 		head := verdict.Head(h.Founding)
 		s.Log.Debug("epoch believed after a hearing", "partition", p, "epoch", head.Epoch, "from", known.Config.Epoch,
-			"witnesses", len(h.Witnesses(head)), "answers", len(h.Said), "homes", h.Homes)
+			"witnesses", len(h.Witnesses(head)), "answers", len(h.Said), "homes", h.Homes, "trail", len(trail))
+		s.lengthenTrail(p, known.Chain, trail)
 		return s.adopt(p, verdict)
 	case len(verdict) > 0 && verdict.Head(h.Founding).Same(known.Config):
 		return s.outrun(h, known.Config, claim.Head(h.Founding))
@@ -137,6 +138,7 @@ func (s *Server) outrun(h jury.Hearing, own, rival seat.Config) error {
 // adopt stores the head of a chain that is believed, if it is still news.
 func (s *Server) adopt(p uint16, chain seat.Chain) error {
 	founding, late, owes := s.ranking.Founding(p), false, false
+	s.lengthenTrail(p, s.store.Status(p).Chain, chain)
 	err := s.store.Update(p, func(tx *store.Tx) error {
 		was := tx.State()
 		if next, news := was.Learn(s.runs, tx.Sum(), founding, chain); news {
@@ -158,14 +160,38 @@ func (s *Server) adopt(p uint16, chain seat.Chain) error {
 	return err
 }
 
-// brief swaps epochs with one ranked host of one of this host's partitions. That keeps the ranking fit to
-// judge, and makes two branches meet.
-func (s *Server) brief(ctx context.Context) {
-	stocked := slices.DeleteFunc(s.held(), func(p uint16) bool { return s.store.Status(p).Sum.Count == 0 })
-	if len(stocked) == 0 {
+// lengthenTrail leads a partition's trail on to later links. It is kept in memory, so it starts from the stored chain.
+func (s *Server) lengthenTrail(p uint16, stored, later seat.Chain) {
+	if later.Epoch() <= stored.Epoch() {
 		return
 	}
-	p, court := stocked[rand.N(len(stocked))], s.court
+	panel := s.court.Open(p).Panel
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.trails[p] == nil {
+		s.trails[p] = stored
+	}
+	if later.Epoch() > s.trails[p].Epoch() {
+		s.trails[p] = panel.Lengthen(s.trails[p], later)
+	}
+}
+
+func (s *Server) trail(_ context.Context, _ identity.Key, p uint16) (seat.Chain, error) {
+	p %= record.Partitions
+	stored, panel := s.store.Status(p).Chain, s.court.Open(p).Panel
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return panel.Lengthen(s.trails[p], stored), nil
+}
+
+// brief swaps epochs with one ranked host of one of this host's partitions, with records or without. That keeps
+// the ranking fit to judge and to take a seat at night, and makes two branches meet.
+func (s *Server) brief(ctx context.Context, stocked bool) {
+	held := slices.DeleteFunc(s.held(), func(p uint16) bool { return s.store.Status(p).Sum.Count > 0 != stocked })
+	if len(held) == 0 {
+		return
+	}
+	p, court := held[rand.N(len(held))], s.court
 	st, panel := s.store.Status(p), court.Open(p).Panel
 	awake := slices.DeleteFunc(panel.Hosts[:panel.Homes], func(key identity.Key) bool { return key == s.self.Key || court.Asleep(key) })
 	if len(awake) == 0 || st.Config.Epoch == 0 {

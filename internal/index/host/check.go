@@ -80,6 +80,8 @@ func (s *Server) handleChecks() {
 		return holdings, nil
 	})
 
+	wire.Trail.Handle(s.Endpoint, s.trail)
+
 	wire.Exchange.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, news wire.News) (seat.Chain, error) {
 		if news.Partition >= record.Partitions {
 			return nil, errNotSeat

@@ -150,7 +150,8 @@ func (s *Server) keepFaith(ctx context.Context) {
 	}
 	waiting := map[uint16]time.Time{}
 	for wake.After(ctx, jitter(checkEvery)) {
-		s.brief(ctx)
+		s.brief(ctx, true)
+		s.tasks.Go(func(ctx context.Context) { s.brief(ctx, false) })
 		for p, since := range waiting {
 			if time.Since(since) >= offerAgain {
 				delete(waiting, p)

@@ -92,7 +92,8 @@ type Server struct {
 
 	mu     sync.Mutex
 	duties map[uint16]*duty
-	owed   map[uint16]bool // see owe
+	owed   map[uint16]bool               // see owe
+	trails [record.Partitions]seat.Chain // see package jury
 
 	moves, copied prometheus.Counter
 	epochs        *prometheus.CounterVec

@@ -171,11 +171,7 @@ func (h Hearing) Verdict(least int) seat.Chain {
 	if plain := h.Plain(); plain != nil {
 		return plain
 	}
-	// A sibling is seldom told anything, so its ignorance says nothing.
-	heard := slices.DeleteFunc(h.Answered(), func(key identity.Key) bool {
-		return len(h.Said[key]) == 0 && !slices.Contains(h.Hosts[:h.Homes], key)
-	})
-	quorate, tips := h.Count(heard, h.Homes) >= least, h.Tips()
+	quorate, tips := h.quorate(least), h.Tips()
 	if quorate && len(tips) == 1 {
 		return tips[0]
 	}
@@ -194,6 +190,14 @@ func (h Hearing) Verdict(least int) seat.Chain {
 		}
 	}
 	return best
+}
+
+// quorate reports whether so many homes have answered. A sibling is seldom told anything, so its ignorance says nothing.
+func (h Hearing) quorate(least int) bool {
+	heard := slices.DeleteFunc(h.Answered(), func(key identity.Key) bool {
+		return len(h.Said[key]) == 0 && !slices.Contains(h.Hosts[:h.Homes], key)
+	})
+	return h.Count(heard, h.Homes) >= least
 }
 
 // side lists the hosts that hold the tip, or an epoch that it extends and none of its rivals do.

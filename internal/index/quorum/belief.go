@@ -142,7 +142,7 @@ func (d *Directory) hear(p uint16, claim seat.Chain) <-chan struct{} {
 	clear(b.said)
 	go func() {
 		court.Hear(context.Background(), h, func() bool { return h.Plain() != nil })
-		verdict := h.Verdict(min(max(leastHomes, h.Homes/5), h.Homes))
+		verdict, _ := court.Judge(context.Background(), h, sure, min(max(leastHomes, h.Homes/5), h.Homes))
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		close(b.hearing)

@@ -30,6 +30,8 @@ var (
 	Suspect = rpc.Typed[identity.Key, struct{}]{Method: rpc.Method{ID: 37, Name: "index.suspect", Access: rpc.Members, ReadOnly: true}}
 	// Inventory lists what a host has of each partition, to plan a rescue.
 	Inventory = rpc.Typed[struct{}, []Holding]{Method: rpc.Method{ID: 38, Name: "index.inventory", Access: rpc.Members}}
+	// Trail returns the latest links of a partition, without the gaps that a chain has.
+	Trail = rpc.Typed[uint16, seat.Chain]{Method: rpc.Method{ID: 47, Name: "index.trail", Access: rpc.Members, ReadOnly: true}}
 )
 
 // MaxUploads is the most that one Unused call asks about.
