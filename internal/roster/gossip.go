@@ -89,11 +89,13 @@ type GossipConfig struct {
 type Gossip struct {
 	GossipConfig
 	changed chan struct{}
+	unsaved chan struct{}
 	differs chan news
 	pulling chan struct{} // a semaphore
 	changes *rate.Limiter // each costs a fold and a write, and one restless member could cause any number
-	warn    rate.Sometimes
 	knocks  *rate.Limiter // each costs two signature checks
+
+	warn, warnDisk rate.Sometimes
 }
 
 // news is a peer's digest.
@@ -108,10 +110,15 @@ func NewGossip(c GossipConfig) *Gossip {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
 	g := &Gossip{
-		GossipConfig: c, changed: make(chan struct{}, 1), differs: make(chan news, maxWaiting), pulling: make(chan struct{}, pulls),
-		changes: rate.NewLimiter(1, 20), knocks: rate.NewLimiter(20, 20), warn: rate.Sometimes{Interval: time.Hour},
+		GossipConfig: c, changed: make(chan struct{}, 1), unsaved: make(chan struct{}, 1),
+		differs: make(chan news, maxWaiting), pulling: make(chan struct{}, pulls),
+		changes: rate.NewLimiter(1, 20), knocks: rate.NewLimiter(20, 20),
+		warn: rate.Sometimes{Interval: time.Hour}, warnDisk: rate.Sometimes{Interval: time.Hour},
 	}
-	c.Store.Watch(func(View) { offer(g.changed, struct{}{}) })
+	c.Store.Watch(func(View) {
+		offer(g.changed, struct{}{})
+		offer(g.unsaved, struct{}{})
+	})
 	compareMethod.Handle(c.Endpoint, g.onCompare)
 	pullMethod.Handle(c.Endpoint, g.onPull)
 	return g
@@ -134,8 +141,10 @@ func (g *Gossip) Run(ctx context.Context) error {
 		tell    = repeats // statements may have been added while the node was stopped
 		timer   = time.NewTimer(eagerInterval / 4)
 	)
+	defer g.save()
 	defer workers.Wait()
 	defer timer.Stop()
+	workers.Go(func() { g.keepSaved(ctx) })
 	for {
 		differs := g.differs
 		if len(busy) == maxWaiting {
@@ -181,6 +190,29 @@ func (g *Gossip) Run(ctx context.Context) error {
 			}
 		}
 	}
+}
+
+// keepSaved writes each change to disk, and tries again while it cannot.
+func (g *Gossip) keepSaved(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-g.unsaved:
+			if !g.save() {
+				wake.After(ctx, restInterval)
+				offer(g.unsaved, struct{}{})
+			}
+		}
+	}
+}
+
+func (g *Gossip) save() (ok bool) {
+	err := g.Store.save()
+	if err != nil {
+		g.warnDisk.Do(func() { g.Log.Warn("could not save the roster; its changes hold until this node stops", "error", err) })
+	}
+	return err == nil
 }
 
 // anyPeer picks a neighbour, admitted or not: this node's roster may be too old to know. In place of a
@@ -232,7 +264,7 @@ func (g *Gossip) onCompare(_ context.Context, from identity.Key, theirs summary)
 	if _, known := s.Owner(from); !known && theirs.Claim != nil {
 		c := theirs.Claim
 		if c.Offer.Device == from && c.Home == (HomeID{}) && s.IsMember(c.Offer.Member) && s.speaksFor(c.Offer.Member, c.Recovery) && g.knocks.Allow() {
-			if err := g.Store.Add(Statement{Claim: c}); err != nil {
+			if err := g.Store.merge(Statement{Claim: c}); err != nil {
 				return summary{}, err
 			}
 			s = g.Store.State()
@@ -294,10 +326,13 @@ func (g *Gossip) pull(ctx context.Context, peer identity.Key, s *State) error {
 		}
 		request.From, *request.After = page.Next, page.Last
 	}
-	if !s.Known() && first.Charter == nil {
+	if s.Known() {
+		return g.Store.merge(h.statements()...)
+	}
+	if first.Charter == nil {
 		return errors.New("the peer sent no charter")
 	}
-	return g.Store.merge(first.Charter, first.Anchor, h.statements())
+	return g.Store.add(first.Charter, first.Anchor, h.statements())
 }
 
 func (g *Gossip) onPull(_ context.Context, _ identity.Key, request pullRequest) (pullReply, error) {

@@ -106,6 +106,30 @@ func TestRevocationCrossesLossAndReachesASleeper(t *testing.T) {
 	})
 }
 
+func TestRevocationNeedsNoWorkingDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := newVillage(t)
+		for _, store := range v.stores[1:] {
+			if err := os.RemoveAll(filepath.Dir(store.path)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		v.tell(v.stores[0], v.revoke("m0", "m0-host"))
+		v.wantEverywhere(5*time.Second, "!m0-host", v.stores...)
+
+		dir := filepath.Dir(v.stores[17].path)
+		if err := os.Mkdir(dir, 0o700); err != nil {
+			t.Fatal(err)
+		}
+		time.Sleep(restInterval + time.Second)
+		restarted, err := Open(dir)
+		if err != nil {
+			t.Fatal(err)
+		}
+		v.wantEverywhere(0, "!m0-host", restarted)
+	})
+}
+
 func TestGossipIsQuietAtRest(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := newVillage(t).endpoints[0]

@@ -44,6 +44,9 @@ type Store struct {
 
 	mu       sync.Mutex
 	watchers []func(View)
+
+	saving sync.Mutex // taken before mu
+	saved  *State
 }
 
 // Founding is the contents of FileName for a cooperative that has just been founded.
@@ -56,7 +59,7 @@ func Create(dir string, cooperative Hash, charter *Charter) (*Store, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		s = &Store{path: filepath.Join(dir, FileName)}
 		s.current.Store(fold(cooperative, nil, nil, Hash{}))
-		err = safefile.Write(s.path, file{Cooperative: cooperative}.encode(), 0o600)
+		err = s.save()
 	}
 	if err != nil {
 		return nil, err
@@ -64,7 +67,7 @@ func Create(dir string, cooperative Hash, charter *Charter) (*Store, error) {
 	if have := s.State().cooperative; have != cooperative {
 		return nil, fmt.Errorf("%s belongs to another cooperative (%s): choose another directory with --dir", dir, have.Short())
 	}
-	return s, s.merge(charter, Hash{}, nil)
+	return s, s.add(charter, Hash{}, nil)
 }
 
 // Open reads the roster in dir. The error wraps fs.ErrNotExist if there is none.
@@ -85,7 +88,8 @@ func Open(dir string) (*Store, error) {
 	if err := codec.Unmarshal(body, &f); err != nil || f.Format != format {
 		return nil, fmt.Errorf("%s was written by another version of Keyroute: install the newest", s.path)
 	}
-	s.current.Store(fold(f.Cooperative, f.Charter, f.Entries, f.Anchor))
+	s.saved = fold(f.Cooperative, f.Charter, f.Entries, f.Anchor)
+	s.current.Store(s.saved)
 	return s, nil
 }
 
@@ -106,39 +110,47 @@ func (s *Store) Watch(f func(View)) {
 var ErrForged = errors.New("a statement is malformed or was not signed for this cooperative")
 
 // Add checks statements, and stores durably those that matter. It adds none if one is forged.
-func (s *Store) Add(statements ...Statement) error { return s.merge(nil, Hash{}, statements) }
+func (s *Store) Add(statements ...Statement) error { return s.add(nil, Hash{}, statements) }
 
-// merge is Add for what a peer sent. The charter and the anchor count only on first contact.
-func (s *Store) merge(charter *Charter, anchor Hash, statements []Statement) error {
-	old := s.State()
-	fresh, err := old.unseen(statements)
+// add saves before it publishes, so that a node never forgets what it has signed and others have seen.
+func (s *Store) add(charter *Charter, anchor Hash, statements []Statement) error {
+	fresh, err := s.State().unseen(statements)
 	if err != nil {
 		return err
 	}
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	old := s.State()
+	next, err := old.extended(charter, anchor, fresh)
+	if err != nil {
+		return err
+	}
+	if err := s.write(next); err != nil {
+		return err
+	}
+	return s.publish(func(now *State) (*State, error) {
+		if now == old {
+			return next, nil
+		}
+		return now.extended(charter, anchor, fresh)
+	})
+}
+
+// merge takes in what a peer sent, and leaves the disk to save: a full or stalled one must not keep a
+// revoked device in.
+func (s *Store) merge(statements ...Statement) error {
+	fresh, err := s.State().unseen(statements)
+	if err != nil {
+		return err
+	}
+	return s.publish(func(now *State) (*State, error) { return now.extended(nil, Hash{}, fresh) })
+}
+
+func (s *Store) publish(change func(*State) (*State, error)) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	old = s.State()
-	switch {
-	case old.charter != nil || charter == nil:
-		if len(fresh) == 0 {
-			return nil
-		}
-		charter, anchor = old.charter, old.settled.before
-	case charter.Hash() != old.cooperative:
-		return errors.New("the charter is not this cooperative's")
-	default:
-		if err := charter.check(); err != nil {
-			return err
-		}
-	}
-	next := old.with(charter, anchor, fresh)
-	if next.charter != nil && next.digest == old.digest {
-		return nil
-	}
-	// The anchor trails the head by one settlement, since two can be made at once. Older ones are
-	// never replaced, whoever signs: so those who once were the majority keep no power from it.
-	f := file{Cooperative: next.cooperative, Charter: charter, Anchor: next.settled.before, Entries: next.entries}
-	if err := safefile.Write(s.path, f.encode(), 0o600); err != nil {
+	next, err := change(s.State())
+	if err != nil || next == s.State() {
 		return err
 	}
 	s.current.Store(next)
@@ -146,6 +158,48 @@ func (s *Store) merge(charter *Charter, anchor Hash, statements []Statement) err
 		watch(next)
 	}
 	return nil
+}
+
+// save writes what merge has taken in.
+func (s *Store) save() error {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	return s.write(s.State())
+}
+
+func (s *Store) write(next *State) error {
+	if next == s.saved {
+		return nil
+	}
+	// The anchor trails the head by one settlement, since two can be made at once. Older ones are
+	// never replaced, whoever signs: so those who once were the majority keep no power from it.
+	f := file{Cooperative: next.cooperative, Charter: next.charter, Anchor: next.settled.before, Entries: next.entries}
+	if err := safefile.Write(s.path, f.encode(), 0o600); err != nil {
+		return err
+	}
+	s.saved = next
+	return nil
+}
+
+// extended is s itself if nothing new matters. The charter and the anchor count only on first contact.
+func (s *State) extended(charter *Charter, anchor Hash, fresh []entry) (*State, error) {
+	switch {
+	case s.charter != nil || charter == nil:
+		if len(fresh) == 0 {
+			return s, nil
+		}
+		charter, anchor = s.charter, s.settled.before
+	case charter.Hash() != s.cooperative:
+		return nil, errors.New("the charter is not this cooperative's")
+	default:
+		if err := charter.check(); err != nil {
+			return nil, err
+		}
+	}
+	if next := s.with(charter, anchor, fresh); next.charter == nil || next.digest != s.digest {
+		return next, nil
+	}
+	return s, nil
 }
 
 func (s *State) has(id Hash) bool {
