@@ -133,7 +133,7 @@ func (b *bucket) prepare(ctx context.Context, names ...string) ([]*found, error)
 // c's segments were written or seen in another record.
 func (f *found) commit(ctx context.Context, c content, generation uint64) (summary, error) {
 	b := f.bucket
-	p, err := b.existing(ctx, f.lookup.Policy)
+	p, err := b.writable(ctx, f.lookup.Policy)
 	if err != nil {
 		return summary{}, err
 	}
@@ -144,7 +144,9 @@ func (f *found) commit(ctx context.Context, c content, generation uint64) (summa
 		return summary{}, explain(err)
 	}
 	policyNow, err := b.g.Index.Put(ctx, b.id, record, generation)
-	if err != nil {
+	if errors.Is(err, index.ErrDenied) { // access ended just now, and a seat that had not yet heard may have the record
+		return summary{}, unsettled(err)
+	} else if err != nil {
 		return summary{}, explain(err)
 	}
 	if _, err := b.existing(ctx, policyNow); errors.Is(err, ErrNoBucket) && !c.deleted && !f.live {

@@ -115,3 +115,8 @@ func explain(err error) error {
 	}
 	return fmt.Errorf("%w: %w", ErrUnavailable, err)
 }
+
+// unsettled keeps the failure of a write that may have taken effect from reading as a refusal.
+func unsettled(err error) error {
+	return fmt.Errorf("%w: the write may have taken effect: %s", ErrUnavailable, err.Error())
+}

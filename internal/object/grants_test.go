@@ -2,6 +2,7 @@ package object_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -230,4 +231,40 @@ func changeGrantsAtOnce(t *testing.T, seed uint64) {
 			t.Fatalf("seed %d: the grantee who stayed cannot read object %s: %v", seed, key, err)
 		}
 	}
+}
+
+func TestAWriteThatMayHaveTakenEffectIsNotCalledDenied(t *testing.T) {
+	hosts, owner, _ := pair(t)
+	ctx, guestKey := t.Context(), identity.Generate()
+	offer, err := owner.Share(ctx, bucket, guestKey.Key(), true)
+	want(t, err, nil)
+	guest := hosts.Gateway(guestKey)
+	name, err := guest.Accept(ctx, offer)
+	want(t, err, nil)
+	id, err := guest.CreateUpload(ctx, name, "joined", nil)
+	want(t, err, nil)
+	part, err := guest.PutPart(ctx, name, "joined", id, 1, body([]byte("1")))
+	want(t, err, nil)
+
+	unsettled := func(err error) {
+		t.Helper()
+		if !errors.Is(err, object.ErrUnavailable) || errors.Is(err, object.ErrDenied) {
+			t.Fatalf("got error %v", err)
+		}
+	}
+	seats, afterWrite := guest.Index, func() error { return index.ErrDenied } // one seat stored it, and most refused
+	guest.Index = hooked{seats, func(_ *index.Record, done bool) error {
+		if done {
+			return afterWrite()
+		}
+		return nil
+	}}
+	unsettled(put(t, guest, name, "raced", []byte("2")))
+	holds(t, owner, bucket, "raced", []byte("2"))
+
+	afterWrite = func() error { return owner.Unshare(ctx, bucket, guestKey.Key()) }
+	_, err = guest.CompleteUpload(ctx, name, "joined", id, []object.Part{part}, nil)
+	unsettled(err)
+	holds(t, owner, bucket, "joined", []byte("1"))
+	want(t, put(t, guest, name, "late", nil), object.ErrDenied)
 }

@@ -191,10 +191,11 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucket, key, id string, pa
 		return Summary{}, err
 	}
 	_, err = upload.commit(ctx, content{deleted: true, detail: detail{Completed: &done}}, upload.lookup.Generation)
-	if err == nil {
-		go b.dropParts(context.WithoutCancel(ctx), id)
+	if err != nil {
+		return Summary{}, unsettled(err)
 	}
-	return done.Result.public(key), err
+	go b.dropParts(context.WithoutCancel(ctx), id)
+	return done.Result.public(key), nil
 }
 
 // join checks the stored parts against the request, and makes one object of them. It also returns the

@@ -69,7 +69,11 @@ func (g *Gateway) Delete(ctx context.Context, bucket, key string) error {
 	if err != nil {
 		return err
 	}
-	return b.removeAll(ctx, kindObject+key)
+	target, err := b.target(ctx, write{name: kindObject + key})
+	if err != nil {
+		return err
+	}
+	return target.remove(ctx)
 }
 
 // body streams a range of the object as the content of a write.

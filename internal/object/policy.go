@@ -169,11 +169,11 @@ func (b *bucket) shareKeys(d *policyDetail, grants []index.Grant) (err error) {
 	return nil
 }
 
-// mayWrite spares a member who may only read the upload that the seats would then refuse.
-func (b *bucket) mayWrite(ctx context.Context, version index.Version) error {
+// writable is existing for a bucket that this member must be allowed to write.
+func (b *bucket) writable(ctx context.Context, version index.Version) (*policy, error) {
 	p, err := b.existing(ctx, version)
 	if err == nil && b.ownKeys == nil && !slices.Contains(p.grants, index.Grant{Member: b.g.member.Key(), Write: true}) {
-		return explain(index.ErrDenied)
+		return nil, explain(index.ErrDenied)
 	}
-	return err
+	return p, err
 }

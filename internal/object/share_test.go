@@ -23,6 +23,7 @@ func TestShareToReadThenWriteThenRevoke(t *testing.T) {
 	holds(t, hosts.Gateway(friendKey), name, "old", []byte("1"))
 	want(t, put(t, friend, name, "mine", []byte("2")), object.ErrDenied)
 	want(t, friend.Delete(ctx, name, "old"), object.ErrDenied)
+	want(t, friend.Delete(ctx, name, "absent"), object.ErrDenied)
 
 	for _, key := range []identity.Secret{friendKey, stayerKey} {
 		_, err = owner.Share(ctx, bucket, key.Key(), true)

@@ -134,7 +134,8 @@ func (b *bucket) target(ctx context.Context, w write) (*found, error) {
 	if w.upload != "" && !results[1].live {
 		return nil, ErrNoUpload
 	}
-	return results[0], b.mayWrite(ctx, results[0].lookup.Policy)
+	_, err = b.writable(ctx, results[0].lookup.Policy)
+	return results[0], err
 }
 
 // storeBlocks reads the body only as fast as its blocks are acknowledged.
