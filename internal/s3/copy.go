@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"io"
 	"maps"
 	"net/http"
 	"net/url"
@@ -33,7 +34,22 @@ func (r *request) copySource(ctx context.Context) (source object.Object, sameNam
 	if evaluate(r.Header, "X-Amz-Copy-Source-", source.Summary) != http.StatusOK {
 		return source, false, errPrecondition
 	}
+	writeRange := source.WriteRange
+	source.WriteRange = func(ctx context.Context, w io.Writer, offset, length int64) error {
+		return writeRange(ctx, progressWriter{w, r}, offset, length)
+	}
 	return source, bucket == r.bucket && key == r.key, nil
+}
+
+// progressWriter keeps a request from becoming overdue while its bytes move.
+type progressWriter struct {
+	to io.Writer
+	r  *request
+}
+
+func (w progressWriter) Write(p []byte) (int, error) {
+	defer w.r.overdue.Reset(answerWithin)
+	return w.to.Write(p)
 }
 
 func (r *request) copyObject(ctx context.Context) error {

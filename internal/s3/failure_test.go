@@ -79,12 +79,21 @@ func (s slowStore) wait(ctx context.Context) error {
 	}
 }
 
+// Stat finds an object that waits before each of its 20 bytes.
 func (s slowStore) Stat(context.Context, string, string) (object.Object, error) {
-	return object.Object{}, nil
+	return object.Object{WriteRange: func(ctx context.Context, w io.Writer, _, _ int64) error {
+		for range 20 {
+			if err := (slowStore{takes: s.takes}).wait(ctx); err != nil {
+				return err
+			}
+			w.Write([]byte{0})
+		}
+		return s.err
+	}}, nil
 }
 
-func (s slowStore) Copy(ctx context.Context, _ object.Object, _, _ string, _ object.Attributes) (object.Summary, error) {
-	return object.Summary{ETag: "copied"}, s.wait(ctx)
+func (s slowStore) Copy(ctx context.Context, source object.Object, _, _ string, _ object.Attributes) (object.Summary, error) {
+	return object.Summary{ETag: "copied"}, source.WriteRange(ctx, io.Discard, 0, 20)
 }
 
 // Put waits after every byte.
@@ -122,10 +131,19 @@ func TestAnswerComesWithinAMinuteOfTheLastByte(t *testing.T) {
 func TestLongCopyKeepsItsClientWaiting(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for want, err := range map[string]error{"<CopyObjectResult": nil, "<Error><Code>SlowDown": object.ErrOverloaded} {
-			w := record(New(Config{Store: slowStore{takes: 10 * time.Minute, err: err}, Keys: testKeys}), signedPut(t, "", "X-Amz-Copy-Source", "other/a"))
+			w := record(New(Config{Store: slowStore{takes: 30 * time.Second, err: err}, Keys: testKeys}), signedPut(t, "", "X-Amz-Copy-Source", "other/a"))
 			equal(t, "status", w.Code, 200)
 			equal(t, w.Body.String(), w.Flushed && strings.Contains(w.Body.String(), "     "+want), true)
 		}
+	})
+}
+
+func TestStuckCopyFailsWithinAMinute(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		w := record(New(Config{Store: slowStore{takes: time.Hour}, Keys: testKeys}), signedPut(t, "", "X-Amz-Copy-Source", "other/a"))
+		equal(t, w.Body.String(), strings.Contains(w.Body.String(), "<Error><Code>"+errOverdue.code), true)
+		equal(t, "within a minute", time.Since(start) < time.Minute, true)
 	})
 }
 

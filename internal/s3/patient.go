@@ -14,7 +14,6 @@ const keepAliveGap = 20 * time.Second
 // answerPatiently runs work that may take minutes, such as copying gigabytes over a home's line or joining
 // 10,000 parts. As on S3, a slow one is answered with 200 and spaces, and then its result or an Error element.
 func (r *request) answerPatiently(ctx context.Context, work func() (*document, error)) error {
-	r.overdue.Stop()
 	var d *document
 	done := make(chan error, 1)
 	go func() {
