@@ -29,8 +29,8 @@ const (
 	giveUpAfter, swampedGiveUpAfter       = 2500 * time.Millisecond, 12 * time.Second
 	patientGiveUpAfter, ridingGiveUpAfter = 20 * time.Second, 45 * time.Second
 	// helpPatience is how long a large read of a hot block waits for other gateways to get it. Their
-	// number doubles about every second.
-	helpPatience = 45 * time.Second
+	// number doubles about every second. It leaves a holder time to answer before the S3 request is overdue.
+	helpPatience = 35 * time.Second
 	// firstHelpPatience is how long a read of part of a block waits while no gateway is known to share it.
 	// The others may all be reading parts too, and only a whole block is passed on.
 	firstHelpPatience = 10 * time.Second

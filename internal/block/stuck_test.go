@@ -1,6 +1,7 @@
 package block
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -160,7 +161,7 @@ func TestABusyCacheServesAHotBlockWhoseHoldersSleep(t *testing.T) {
 	})
 }
 
-func TestAHotRangeDoesNotWaitForHelpThatNobodyOffers(t *testing.T) {
+func TestAHotReadGivesUpOnHelpThatNobodyOffers(t *testing.T) {
 	withCooperative(t, 3, func(c *cooperative) {
 		b := c.put(c.gateway(0), MaxSize)
 		for _, h := range c.hosts {
@@ -169,8 +170,12 @@ func TestAHotRangeDoesNotWaitForHelpThatNobodyOffers(t *testing.T) {
 		}
 		part, start := b.whole(), time.Now()
 		part.Length -= ChunkSize
-		if _, err := c.gateway(0).Read(c.Context(), part); err != nil || time.Since(start) > 12*time.Second {
-			c.Fatalf("after %v: %v", time.Since(start), err)
+		got, err := c.gateway(0).Read(c.Context(), part)
+		if err != nil || !bytes.Equal(got, b.data[:part.Length]) || time.Since(start) > 12*time.Second {
+			c.Fatalf("%d bytes after %v: %v", len(got), time.Since(start), err)
+		}
+		if took := c.get(c.gateway(0), b); took > 37*time.Second { // an S3 request is overdue at 45 s
+			c.Fatalf("the whole block took %v", took)
 		}
 	})
 }
