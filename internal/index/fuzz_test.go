@@ -27,6 +27,7 @@ func FuzzHandlers(f *testing.F) {
 	f.Add(codec.Marshal(wire.Request[wire.PutRequest]{Partition: p, Body: wire.PutRequest{Bucket: bucket, Body: codec.Marshal(record.Signed{})}}))
 	f.Add(codec.Marshal(wire.Claims{Claims: []wire.Claim{{News: news}, {News: wire.News{Partition: 65535}}}}))
 	f.Add(codec.Marshal(wire.Order{News: wire.News{Partition: 65535, Chain: seat.Chain{{}}}}))
+	f.Add(codec.Marshal([]wire.News{news, {Partition: 65535, Chain: seat.Chain{{}}}, {Partition: p, Chain: seat.Chain{{}}}}))
 	next := seat.Config{Partition: p, Epoch: 2, Generation: 1, Seats: []seat.Seat{{Boot: 1}, {Key: bucket.Owner}}}
 	f.Add(codec.Marshal(wire.Order{News: news, Proposal: &seat.Proposal{Link: seat.Link{Config: next, Ballot: seat.Ballot{Round: 1}}}}))
 	f.Fuzz(func(t *testing.T, body []byte) {
@@ -40,6 +41,7 @@ func FuzzHandlers(f *testing.F) {
 					cancel()
 				}
 			}
+			_, _ = seats[1].Endpoint.Call(s.t.Context(), rpc.Call{To: seats[0].Key, Method: wire.Tell.Method, Body: body})
 			time.Sleep(time.Minute)
 			s.Await(time.Minute, "three seats", func() bool { return s.Converged() && len(s.Seats()) == 3 })
 			s.expect(s.gw, "a", "1")

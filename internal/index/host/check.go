@@ -217,6 +217,7 @@ func (s *Server) check(ctx context.Context, to identity.Key, partitions []uint16
 	asked := time.Now()
 	theirs, err := wire.Check.Call(ctx, s.Endpoint, rpc.Call{To: to, Class: pace.Index}, s.claims(partitions))
 	if err != nil {
+		s.followUp(to, partitions...)
 		return
 	}
 	s.peers.timed(time.Since(asked))
@@ -227,6 +228,7 @@ func (s *Server) check(ctx context.Context, to identity.Key, partitions []uint16
 		if _, asked := slices.BinarySearch(partitions, p); !asked {
 			continue
 		}
+		s.followUp(to, p)
 		switch st := s.store.Status(p); {
 		case claim.News.Epoch != st.Config.Epoch:
 			disputed = append(disputed, claim)
@@ -277,13 +279,17 @@ func (s *Server) catchUp(from identity.Key, st store.Status, theirs record.Sum) 
 		return
 	}
 	d.sources[from] = true
+	class, slots := pace.Copy, s.bulk
+	if st.Holds(s.self) && theirs.Ahead(st.Sum) <= fewWrites { // a seat's few missed writes wait for no copy
+		class, slots = pace.Live, s.mending
+	}
 	s.tasks.Go(func(ctx context.Context) {
 		defer func() {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			delete(d.sources, from)
 		}()
-		for _, slot := range []chan struct{}{d.catching, s.bulk} {
+		for _, slot := range []chan struct{}{d.catching, slots} {
 			select {
 			case slot <- struct{}{}:
 				defer func() { <-slot }()
@@ -294,7 +300,7 @@ func (s *Server) catchUp(from identity.Key, st store.Status, theirs record.Sum) 
 		ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 		defer cancel()
 		before := s.store.Status(p).Sum
-		if err := s.pull(ctx, from, wire.Source{Partition: p, Epoch: st.Config.Epoch}, merge, pace.Copy); err != nil {
+		if err := s.pull(ctx, from, wire.Source{Partition: p, Epoch: st.Config.Epoch}, merge, class); err != nil {
 			s.Log.Debug("catch-up failed", "partition", p, "error", err)
 		}
 		if s.store.Status(p).Sum != before && st.Holds(s.self) && s.assess(p).turn == 0 {

@@ -1,7 +1,6 @@
 package host
 
 import (
-	"maps"
 	"slices"
 	"sync"
 
@@ -13,8 +12,9 @@ import (
 // look at few partitions, and mostly at none. A network partition brings news of hundreds. The zero
 // value is ready.
 type concerns struct {
-	mu sync.Mutex
-	of map[uint16]*concern
+	mu      sync.Mutex
+	of      map[uint16]*concern
+	touched []uint16
 }
 
 type concern struct {
@@ -53,27 +53,32 @@ func (cs *concerns) settle(p uint16, o outlook) {
 func (cs *concerns) touch(key identity.Key) (look bool) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	for _, c := range cs.of {
+	for p, c := range cs.of {
 		if !c.touched && (c.anyone || slices.Contains(c.seats, key) || slices.Contains(c.others, key)) {
-			c.touched, look = true, true
+			c.touched, look, cs.touched = true, true, append(cs.touched, p)
 		}
 	}
 	return look
 }
 
-// take returns the partitions that have been touched, and forgets those no longer held.
-func (cs *concerns) take(held []uint16) map[uint16]bool {
+// take returns the partitions that have been touched.
+func (cs *concerns) take() (touched []uint16) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	touched := map[uint16]bool{}
-	maps.DeleteFunc(cs.of, func(p uint16, c *concern) bool {
-		if c.touched {
-			touched[p], c.touched = true, false
+	touched, cs.touched = cs.touched, nil
+	for _, p := range touched {
+		if c := cs.of[p]; c != nil {
+			c.touched = false
 		}
-		_, holds := slices.BinarySearch(held, p)
-		return !holds
-	})
+	}
 	return touched
+}
+
+// forget drops a partition that is no longer held.
+func (cs *concerns) forget(p uint16) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	delete(cs.of, p)
 }
 
 // seated reports whether the host has a seat in a partition held here.

@@ -26,6 +26,8 @@ const (
 	lagFactor = 3
 	// stallTimeout ends a read whose reply has stopped coming, though its host still answers pings.
 	stallTimeout = 8 * time.Second
+	// leaverPatience is how long a host that said it was leaving may still be waiting to hear that it can.
+	leaverPatience = 5 * time.Second
 	// pingGap is the least time between pings of one host, however many hints arrive.
 	pingGap = 2 * time.Second
 )
@@ -51,6 +53,7 @@ type peer struct {
 	pinging       bool
 	calls         context.Context // ends when the peer falls silent
 	abandon       context.CancelFunc
+	telling       chan struct{} // a slot for each of its batches of news
 }
 
 // peers tracks the hosts that share a partition with this one. It sends nothing unless given a reason.
@@ -80,7 +83,7 @@ func (ps *peers) lock(key identity.Key) *peer {
 	ps.mu.Lock()
 	p := ps.table[key]
 	if p == nil {
-		p = &peer{key: key, belief: belief{hinted: asleep}}
+		p = &peer{key: key, belief: belief{hinted: asleep}, telling: make(chan struct{}, tellsAtOnce)}
 		p.calls, p.abandon = context.WithCancel(context.Background())
 		ps.table[key] = p
 	}
@@ -107,6 +110,18 @@ func (ps *peers) belief(key identity.Key) belief {
 	p := ps.lock(key)
 	defer ps.mu.Unlock()
 	return p.belief
+}
+
+// leavers lists the hosts that have lately said that they are leaving. One may be too busy with that to answer pings.
+func (ps *peers) leavers() (keys []identity.Key) {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for key, p := range ps.table {
+		if p.leaving && time.Since(p.heard) < leaverPatience {
+			keys = append(keys, key)
+		}
+	}
+	return keys
 }
 
 func (ps *peers) hint(key identity.Key, asleep bool) {

@@ -46,6 +46,7 @@ type proposer struct {
 	ownAt   map[identity.Key]record.Sum // this host's digest when each report came
 	skipped []identity.Key              // not probed, as they seem asleep
 	shunned []identity.Key
+	excused []identity.Key // not asked, but told the result
 	stalled bool
 }
 
@@ -56,6 +57,7 @@ func (s *Server) change(ctx context.Context, p uint16) error {
 		return nil
 	}
 	old := pr.outlook.Config
+	pr.excuse()
 	if err := pr.probe(ctx); err != nil {
 		return err
 	}
@@ -138,6 +140,9 @@ func (s *Server) change(ctx context.Context, p uint16) error {
 func (pr *proposer) probe(ctx context.Context) error {
 	old := pr.outlook.Config
 	asked := map[identity.Key]bool{}
+	for _, key := range pr.excused {
+		asked[key] = true
+	}
 	for range probeRounds {
 		keys := slices.Concat(old.Keys(), seat.Config{Seats: pr.planned}.Keys())
 		if old.Epoch == 0 {
@@ -322,7 +327,7 @@ func (pr *proposer) decide(ctx context.Context, change *seat.Change, value seat.
 	decided, _ := change.Decided()
 	chain := pr.Chain.Extend(trust.Founding, decided)
 	told := maps.Clone(pr.reports)
-	for _, key := range next.Keys() {
+	for _, key := range slices.Concat(next.Keys(), pr.excused) {
 		told[key] = seat.Report{}
 		if !old.Has(key) {
 			pr.moves.Inc()
@@ -330,12 +335,16 @@ func (pr *proposer) decide(ctx context.Context, change *seat.Change, value seat.
 	}
 	delete(told, pr.self.Key)
 	for key := range told {
-		pr.tasks.Go(func(ctx context.Context) { pr.teach(ctx, key, next.Partition, chain) })
+		pr.tell(key, next.Partition, chain)
 	}
 	reason := pr.reason(next)
 	pr.epochs.WithLabelValues(reason).Inc()
 	pr.Log.Debug("epoch begun", "partition", next.Partition, "epoch", next.Epoch, "reason", reason, "seats", len(next.Seats), "records", pr.Sum.Count)
-	return pr.adopt(next.Partition, chain)
+	err = pr.adopt(next.Partition, chain)
+	for _, key := range next.Keys() {
+		pr.followUp(key, next.Partition) // one that hears late misses the first writes
+	}
+	return err
 }
 
 // reason names the main cause of a change.
@@ -361,24 +370,6 @@ func (pr *proposer) reason(next seat.Config) string {
 		return "generation"
 	}
 	return "ranking"
-}
-
-// teach tells a host of an epoch. If that fails, the next check or gateway will.
-func (s *Server) teach(ctx context.Context, to identity.Key, p uint16, chain seat.Chain) {
-	news := wire.News{Partition: p, Epoch: chain.Epoch(), Chain: chain}
-	if later, err := call(ctx, s, wire.Exchange, rpc.Call{To: to, Class: pace.Index}, news); err == nil {
-		s.hear(p, later)
-	}
-}
-
-// hear learns from a chain that came unasked.
-func (s *Server) hear(p uint16, chain seat.Chain) {
-	if len(chain) == 0 {
-		return
-	}
-	if err := s.learn(p, chain); err != nil {
-		s.Log.Debug("epoch not learnt", "partition", p, "error", err)
-	}
 }
 
 // step sends an order to each host at once. It returns when enough says so, or fails if it never does.

@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -31,8 +32,8 @@ const (
 	awaitGap = 500 * time.Millisecond
 	// overdueGenerations is how long a new generation is put off if it would cost a sleeper one of three seats.
 	overdueGenerations = 3
-	// handoverAtOnce is how many empty partitions one host changes at once for a seat that is leaving, when it
-	// has no others to change. The laptop has seconds, and changes that run together share their commits.
+	// handoverAtOnce is how many empty partitions one host changes at once for a seat that is leaving.
+	// The laptop has seconds, and changes that run together share their commits.
 	handoverAtOnce = 32
 	// settleShare is the part of a generation, 15 minutes of a day, for which a host must stay awake
 	// before it takes back the seat that the ranking gives it.
@@ -73,7 +74,6 @@ type duty struct {
 	retry    time.Time
 	backoff  time.Duration
 	busy     bool      // a change is running
-	look     time.Time // when the scheduler next needs to; zero for never
 	awaited  time.Time // when a request last found it unready
 	checked  time.Time // when another seat last compared notes
 	flow     flow
@@ -203,9 +203,8 @@ func (s *Server) poke() {
 func (s *Server) lookAt(p uint16, update func(*duty)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	d := s.duty(p)
-	if d.look = time.Now(); update != nil {
-		update(d)
+	if s.looks[p] = time.Now(); update != nil {
+		update(s.duty(p))
 	}
 	wake.Signal(s.wake)
 }
@@ -229,35 +228,43 @@ func (s *Server) await(p uint16) {
 	})
 }
 
-// keepSeats starts each change that is called for, when this host's turn comes.
+// keepSeats starts each change that is called for, when this host's turn comes. It runs after every step
+// of every change, so a pass touches only the partitions that are due.
 func (s *Server) keepSeats(ctx context.Context) {
 	var running [urgencies]atomic.Int32
 	var swept time.Time
 	for sweeps := uint16(0); ; {
-		now := time.Now()
+		now, touched := time.Now(), s.concerns.take()
 		all, sweep := s.lookAtAll.Swap(false), now.Sub(swept) >= checkEvery
 		if sweep {
 			swept, sweeps = now, sweeps+1
 		}
-		next := swept.Add(checkEvery)
-		held := s.held()
-		touched := s.concerns.take(held)
-		for _, p := range held {
-			u, look := s.due(p, now, all || touched[p] || sweep && (sweeps%emptySlowdown == 0 || s.store.Status(p).Sum.Count > 0))
-			if !look.IsZero() && !look.After(now) {
-				n := int(running[u].Load())
-				spare := u == empty && n < handoverAtOnce && running[awaited].Load()+running[stocked].Load() == 0
-				if n >= pacing[u].atOnce && (!spare || !s.losingSeat(p)) {
-					continue // the end of one of those wakes this loop
+		if all || sweep {
+			touched = append(touched, slices.DeleteFunc(s.held(), func(p uint16) bool {
+				return !all && sweeps%emptySlowdown != 0 && s.store.Status(p).Sum.Count == 0
+			})...)
+		}
+		due, next := s.due(now, touched, swept.Add(checkEvery))
+		for u, partitions := range due {
+			var leavers []identity.Key
+			if urgency(u) == empty && len(partitions) > 0 {
+				leavers = s.leavers()
+			}
+			for _, p := range partitions {
+				// The end of a running change wakes this loop.
+				if n := int(running[u].Load()); n >= pacing[u].atOnce {
+					if len(leavers) == 0 || n >= handoverAtOnce {
+						break
+					} else if !slices.ContainsFunc(leavers, s.store.Status(p).Config.Has) {
+						continue
+					}
 				}
-				var start bool
-				if look, start = s.schedule(p, u); start {
+				if look, start := s.schedule(p, urgency(u)); start {
 					running[u].Add(1)
 					s.tasks.Go(func(ctx context.Context) { s.tend(ctx, p, &running[u]) })
+				} else if !look.IsZero() && look.Before(next) {
+					next = look
 				}
-			}
-			if !look.IsZero() && look.Before(next) {
-				next = look
 			}
 		}
 		if !wake.After(ctx, lookGap) || !wake.AfterOr(ctx, time.Until(next), s.wake) {
@@ -271,34 +278,56 @@ func (s *Server) mayBeStarting(key identity.Key) bool {
 	return b.absent() && !b.leaving
 }
 
-// losingSeat reports whether one of the partition's seats is leaving, and has not yet gone.
-func (s *Server) losingSeat(p uint16) bool {
-	return slices.ContainsFunc(s.store.Status(p).Config.Seats, func(held seat.Seat) bool {
-		b := s.beliefOf(held.Key)
-		return b.leaving && !b.silent
-	})
+// leavers lists the hosts that are handing their seats over.
+func (s *Server) leavers() []identity.Key {
+	keys := s.peers.leavers()
+	if s.leaving() {
+		keys = append(keys, s.self.Key)
+	}
+	return keys
 }
 
-func (s *Server) due(p uint16, now time.Time, all bool) (urgency, time.Time) {
+// due lists the held partitions that need a look now, which the touched ones do. It also returns when the
+// next one will, if that is before limit.
+func (s *Server) due(now time.Time, touched []uint16, limit time.Time) (due [urgencies][]uint16, next time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	d := s.duty(p)
-	if all {
-		d.look = now
+	for _, p := range touched {
+		s.looks[p] = now
 	}
-	switch {
-	case now.Sub(d.awaited) < urgentFor:
-		return awaited, d.look
+	for p, look := range s.looks {
+		if look.After(now) {
+			if look.Before(limit) {
+				limit = look
+			}
+			continue
+		}
+		if s.store.Status(p).Config.Has(s.self.Key) {
+			u := s.urgency(p, now)
+			due[u] = append(due[u], p)
+		} else {
+			delete(s.looks, p)
+			s.concerns.forget(p)
+		}
+	}
+	return due, limit
+}
+
+// urgency needs s.mu.
+func (s *Server) urgency(p uint16, now time.Time) urgency {
+	switch d := s.duties[p]; {
+	case d != nil && now.Sub(d.awaited) < urgentFor:
+		return awaited
 	case s.store.Status(p).Sum.Count > 0:
-		return stocked, d.look
+		return stocked
 	}
-	return empty, d.look
+	return empty
 }
 
 // schedule says whether to start a change now, and when to look again, if at all.
 func (s *Server) schedule(p uint16, u urgency) (look time.Time, start bool) {
 	s.mu.Lock()
-	s.duty(p).look = time.Time{}
+	delete(s.looks, p)
 	s.mu.Unlock()
 	s.concerns.open(p)
 	o := s.assess(p)
@@ -337,21 +366,22 @@ func (s *Server) schedule(p uint16, u urgency) (look time.Time, start bool) {
 			d.busy, look = true, time.Time{}
 		}
 	}
-	if d.look.IsZero() {
-		d.look = look
+	if _, asked := s.looks[p]; !asked && !look.IsZero() {
+		s.looks[p] = look
 	}
-	return d.look, start
+	return look, start
 }
 
 func (s *Server) tend(ctx context.Context, p uint16, running *atomic.Int32) {
 	epoch := s.store.Status(p).Config.Epoch
-	if err := s.change(ctx, p); err != nil && ctx.Err() == nil {
+	err := s.change(ctx, p)
+	if err != nil && ctx.Err() == nil {
 		s.Log.Debug("seat change failed", "partition", p, "epoch", epoch, "error", err)
 	}
 	running.Add(-1)
 	s.lookAt(p, func(d *duty) {
 		d.busy = false
-		if d.epoch == epoch {
+		if d.epoch == epoch && !errors.Is(err, errAwake) { // that was news, and no setback
 			d.backoff = min(max(2*d.backoff, firstRetry), lastRetry)
 			d.retry = time.Now().Add(jitter(d.backoff))
 		}

@@ -5,14 +5,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
@@ -24,18 +23,17 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
-	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
 	defaultGeneration = 24 * time.Hour
-	// stayAway is how long a host declines seats after a handover: long enough for its lid to close.
-	stayAway     = time.Minute
-	handoverPoll = 50 * time.Millisecond
+	// keptReceipts covers the changes that a host takes part in at once.
+	keptReceipts = 256
 )
 
 // Config configures the index on a node.
@@ -86,14 +84,19 @@ type Server struct {
 	wake       chan struct{} // something may call for a change
 	recheck    chan struct{} // the other seats should hear from this host soon
 	bulk       chan struct{} // a slot for each background copy
+	mending    chan struct{} // and for each seat that fetches a few writes
 	storing    chan struct{} // held to commit a large batch
 	refusals   *rate.Limiter
 	quotas     *quotas
+	receipts   *lru.Cache[seat.Holding, identity.Signature]
 
-	mu     sync.Mutex
-	duties map[uint16]*duty
-	owed   map[uint16]bool               // see owe
-	trails [record.Partitions]seat.Chain // see package jury
+	mu        sync.Mutex
+	duties    map[uint16]*duty
+	looks     map[uint16]time.Time             // when the scheduler next needs to look at a partition
+	untold    map[identity.Key][]wire.News     // see tell
+	unsettled map[identity.Key]map[uint16]bool // see followUp
+	owed      map[uint16]bool                  // see owe
+	trails    [record.Partitions]seat.Chain    // see package jury
 
 	moves, copied prometheus.Counter
 	epochs        *prometheus.CounterVec
@@ -114,7 +117,11 @@ func New(config Config) (*Server, error) {
 	s := &Server{
 		Config: config, self: self, started: time.Now(), store: db, ranking: ranking.New(config.Roster), tasks: newTasks(),
 		wake: make(chan struct{}, 1), recheck: make(chan struct{}, 1), storing: make(chan struct{}, 1), bulk: make(chan struct{}, maxBulkCopies),
-		refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond), duties: map[uint16]*duty{}, owed: map[uint16]bool{}, quotas: newQuotas(),
+		mending:  make(chan struct{}, maxBulkCopies),
+		refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond), duties: map[uint16]*duty{}, looks: map[uint16]time.Time{},
+		untold: map[identity.Key][]wire.News{}, unsettled: map[identity.Key]map[uint16]bool{},
+
+		owed: map[uint16]bool{}, quotas: newQuotas(),
 		moves: counter("seat_moves_total", "Seats that this host has moved from one host to another."),
 		epochs: promauto.With(config.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "keyroute_index_epochs_total", Help: "Epochs that this host has begun.",
@@ -122,6 +129,7 @@ func New(config Config) (*Server, error) {
 		copied: counter("catchup_bytes_total", "Bytes that this host has read from other seats."),
 	}
 	s.court = jury.NewCourt(config.Endpoint, s.ranking, config.Presence)
+	s.receipts, _ = lru.New[seat.Holding, identity.Signature](keptReceipts) // only a size of zero fails
 	for _, boot := range db.Boots() {
 		s.runs = append(s.runs, seat.Seat{Key: self.Key, Boot: boot})
 	}
@@ -132,6 +140,7 @@ func New(config Config) (*Server, error) {
 	config.Roster.Watch(func(roster.View) { s.poke() })
 	s.handleGateways()
 	s.handleSteps()
+	s.handleNews()
 	s.handleCopies()
 	s.handleChecks()
 	s.handleSalvage()
@@ -172,29 +181,6 @@ func (s *Server) Seats() []SeatStatus {
 		}
 	}
 	return seats
-}
-
-// Handover gives this host's seats to others, before its lid closes or it retires. It fails if some have
-// nowhere to go.
-func (s *Server) Handover(ctx context.Context) error {
-	for first := true; ; first = false {
-		until := time.Now().Add(stayAway)
-		s.leaveUntil.Store(&until)
-		if first {
-			s.tasks.Go(func(ctx context.Context) { s.checkPartitions(ctx, s.held()) })
-			s.poke()
-		}
-		held := s.held()
-		if len(held) == 0 {
-			return nil
-		}
-		if !slices.ContainsFunc(held, func(p uint16) bool { return s.assess(p).wanted }) {
-			return fmt.Errorf("no other home is awake and ready to take %d of this laptop's index seats", len(held))
-		}
-		if !wake.After(ctx, handoverPoll) {
-			return fmt.Errorf("%d index seats are still here: %w", len(held), ctx.Err())
-		}
-	}
 }
 
 // held lists the partitions whose epoch names this host.

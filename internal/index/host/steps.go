@@ -142,9 +142,16 @@ func (s *Server) highestRound(p uint16) uint64 {
 	return first
 }
 
+// receipt signs only if the records have changed since the last step.
 func (s *Server) receipt(st store.Status) identity.Signature {
-	return seat.Holding{
+	holding := seat.Holding{
 		Cooperative: s.Roster.Current().Cooperative(), Partition: st.Config.Partition, Epoch: st.Config.Epoch,
 		Boot: s.self.Boot, Sum: st.Sum,
-	}.Sign(s.Secret)
+	}
+	last, ok := s.receipts.Get(holding)
+	if !ok {
+		last = holding.Sign(s.Secret)
+		s.receipts.Add(holding, last)
+	}
+	return last
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -53,7 +54,11 @@ func (s *Server) vet(ctx context.Context, st store.Status, proposal seat.Proposa
 		return nil
 	}
 	slack := next.Slack()
-	unproven := proposal.Unproven(s.Roster.Current().Cooperative(), s.self.Key, st.Sum)
+	unproven := proposal.Unproven(s.Roster.Current().Cooperative(), st.Sum, func(next seat.Seat) bool {
+		// With no records to hold, a receipt would only show that the host is there.
+		b := s.beliefOf(next.Key)
+		return next.Key == s.self.Key || st.Sum == record.Sum{} && b.boot == next.Boot && b.boot != 0 && !b.absent()
+	})
 	if len(unproven) <= slack {
 		return nil
 	}

@@ -100,13 +100,14 @@ func (c Config) Intact(generation uint64) bool {
 // Sign votes for the link.
 func (l Link) Sign(cooperative [32]byte, secret identity.Secret) Vote {
 	purpose, message := l.message(cooperative)
-	return Vote{Key: secret.Key(), Signature: secret.Sign(purpose, message)}
+	vote := Vote{Key: secret.Key(), Signature: secret.Sign(purpose, message)}
+	verified.Add(vote.fingerprint(purpose, message), struct{}{})
+	return vote
 }
 
 // Signed reports whether the vote is for the link.
 func (l Link) Signed(cooperative [32]byte, vote Vote) bool {
-	purpose, message := l.message(cooperative)
-	return vote.Key.Verify(purpose, message, vote.Signature)
+	return vote.verify(l.message(cooperative))
 }
 
 func (l Link) message(cooperative [32]byte) (purpose string, message []byte) {
@@ -184,8 +185,9 @@ func (l Link) SignedBy(cooperative [32]byte, need int, eligible func(identity.Ke
 	if len(votes) < need {
 		return false
 	}
+	purpose, message := l.message(cooperative)
 	for _, vote := range votes {
-		if !l.Signed(cooperative, vote) {
+		if !vote.verify(purpose, message) {
 			return false
 		}
 	}

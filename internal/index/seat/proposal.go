@@ -44,13 +44,14 @@ func NewProposal(next Config, sum record.Sum, reports Reports) Proposal {
 	return p
 }
 
-// Unproven lists the proposed hosts, other than self, that have not signed for exactly self's records.
-func (p Proposal) Unproven(cooperative [32]byte, self identity.Key, own record.Sum) []identity.Key {
+// Unproven lists the proposed hosts that have not signed for exactly a voter's own records, but for those
+// that it knows to hold them.
+func (p Proposal) Unproven(cooperative [32]byte, own record.Sum, known func(Seat) bool) []identity.Key {
 	var keys []identity.Key
 	next := p.Link.Config
 	for i, s := range next.Seats {
 		held := Holding{Cooperative: cooperative, Partition: next.Partition, Epoch: next.Epoch - 1, Boot: s.Boot, Sum: own}
-		if s.Key != self && (p.Sum != own || i >= len(p.Receipts) || !s.Key.Verify(receiptPurpose, codec.Marshal(held), p.Receipts[i])) {
+		if !known(s) && (p.Sum != own || i >= len(p.Receipts) || !s.Key.Verify(receiptPurpose, codec.Marshal(held), p.Receipts[i])) {
 			keys = append(keys, s.Key)
 		}
 	}

@@ -215,3 +215,21 @@ func TestSoundDisksHoldEveryWrite(t *testing.T) {
 		t.Fatal("no case was tried")
 	}
 }
+
+func TestAVoteThatWasGoodCountsForNothingElse(t *testing.T) {
+	link := signed(config(1, 5, 6, 7), 0, 1)
+	vote := link.Votes[0]
+	if !link.Signed(trust.Cooperative, vote) {
+		t.Fatal("the vote is refused")
+	}
+	other, stolen, forged := link, vote, vote
+	other.Config.Generation++
+	stolen.Key = link.Votes[1].Key
+	forged.Signature[0]++
+	for range 2 { // a refusal must not be remembered as a pass
+		if other.Signed(trust.Cooperative, vote) || link.Signed([32]byte{1}, vote) ||
+			link.Signed(trust.Cooperative, stolen) || link.Signed(trust.Cooperative, forged) {
+			t.Fatal("a changed vote passes")
+		}
+	}
+}

@@ -102,6 +102,7 @@ type Store struct {
 	damage  atomic.Pointer[error]
 	mapping mapping
 	warmer  warmer
+	hurry   atomic.Int32
 	updates chan update
 	closing chan struct{}
 	closed  chan struct{}
@@ -351,10 +352,16 @@ func (s *Store) write() {
 	}
 }
 
+// Hurry lets the disk have no rest, until done is called.
+func (s *Store) Hurry() (done func()) {
+	s.hurry.Add(1)
+	return func() { s.hurry.Add(-1) }
+}
+
 // rest gathers updates for as long as all are to empty partitions, and the disk is owed a rest.
 func (s *Store) rest(u update) []update {
 	group := []update{u}
-	for time.Now().Before(s.rested) && len(group) < maxGroup && s.Status(u.partition).Sum.Count == 0 {
+	for time.Now().Before(s.rested) && s.hurry.Load() == 0 && len(group) < maxGroup && s.Status(u.partition).Sum.Count == 0 {
 		select {
 		case u = <-s.updates:
 			group = append(group, u)

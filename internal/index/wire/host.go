@@ -43,9 +43,14 @@ var (
 	Needed = rpc.Typed[NeededRequest, [][16]byte]{Method: rpc.Method{ID: 59, Name: "index.needed", ReadOnly: true, MaxRequest: maxChain}}
 	// Standing says how far a seat's disk is to be trusted in an epoch.
 	Standing = rpc.Typed[Source, Disk]{Method: rpc.Method{ID: 60, Name: "index.standing", ReadOnly: true}}
+	// Tell brings up to MaxTold new epochs.
+	Tell = rpc.Typed[[]News, struct{}]{Method: rpc.Method{ID: 70, Name: "index.tell", ReadOnly: true, MaxRequest: 128 << 10}}
 	// Usage returns the bytes that an owner's records take on a host.
 	Usage = rpc.Typed[identity.Key, int64]{Method: rpc.Method{ID: 63, Name: "index.usage", ReadOnly: true}}
 )
+
+// MaxTold is the most epochs in one Tell.
+const MaxTold = 64
 
 // Order is the request of a step.
 type Order struct {

@@ -1,0 +1,106 @@
+package index_test
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// crowd waits until each host serves in all its partitions, and returns a host with many of them.
+func (s scene) crowd() *indextest.Host {
+	s.Await(3*time.Minute, "all partitions", func() bool {
+		return !slices.ContainsFunc(s.Hosts, func(h *indextest.Host) bool {
+			return slices.ContainsFunc(h.Server.Seats(), func(st index.SeatStatus) bool { return !st.Serving })
+		})
+	})
+	return s.Seats()[0]
+}
+
+func (s scene) handOver(h *indextest.Host, limit time.Duration) {
+	s.t.Helper()
+	ctx, cancel := context.WithTimeout(s.t.Context(), limit)
+	defer cancel()
+	if err := h.Server.Handover(ctx); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func TestALeaverOnlyHearsOfItsEmptyPartitions(t *testing.T) {
+	play(t, indextest.Options{Homes: 7, AllPartitions: true, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		leaver := s.crowd()
+		seats := len(leaver.Server.Seats())
+		var calls atomic.Int32
+		s.drop(func(_ identity.Key, call rpc.Call) bool {
+			if call.To == leaver.Key {
+				calls.Add(1)
+			}
+			return false
+		})
+		s.handOver(leaver, 10*time.Second)
+		if n := int(calls.Load()); n > seats/2 {
+			t.Errorf("%d calls for %d seats", n, seats)
+		}
+		s.expect(s.gw, "a", "1")
+	})
+}
+
+func TestALeaverThatIsToldNothingAsks(t *testing.T) {
+	play(t, indextest.Options{Homes: 7}, func(s scene) {
+		leaver := s.Seats()[0]
+		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.To == leaver.Key })
+		s.handOver(leaver, 4*time.Second)
+	})
+}
+
+func TestALeaverVotesIfTheOthersTurnOutTooFew(t *testing.T) {
+	play(t, indextest.Options{Homes: 8}, func(s scene) {
+		seats := s.Seats()
+		seats[3].Sleep()
+		seats[4].Sleep()
+		s.handOver(seats[2], 10*time.Second)
+	})
+}
+
+func TestAVoterWithoutRecordsRefusesSleepers(t *testing.T) {
+	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+		l := s.corrupt()
+		proposal := l.recruit(l.honest[:3])
+		// The voters have heard from these very runs, but not since they fell asleep.
+		proposal.Receipts = nil
+		l.honest[0].Sleep()
+		l.honest = l.honest[1:]
+		time.Sleep(2 * indextest.HintDelay)
+		proposal.Link.Ballot.Round = 9
+		for _, answer := range l.order(wire.Accept, l.honest, wire.Order{Proposal: &proposal}) {
+			if answer.Vote != nil {
+				t.Error("a seat voted for a sleeper, which has signed nothing")
+			}
+		}
+	})
+}
+
+// unbatched is the endpoint of a host of version 0.1.
+type unbatched struct{ rpc.Endpoint }
+
+func (e unbatched) Handle(method rpc.Method, handler rpc.Handler) {
+	if method != wire.Tell.Method {
+		e.Endpoint.Handle(method, handler)
+	}
+}
+
+func TestAHostThatTakesNoBatchesIsToldOfEachEpoch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := indextest.New(t, indextest.Options{Homes: 5, Delay: delay, Wrap: func(e rpc.Endpoint) rpc.Endpoint { return unbatched{e} }})
+		c.Await(2*time.Second, "founding, with no request to hurry it", c.Converged)
+	})
+}
