@@ -21,8 +21,6 @@ const (
 	lastRetry  = 8 * time.Second
 	// lookGap makes one look at the partitions serve a burst of events.
 	lookGap = 20 * time.Millisecond
-	// yieldFor is how long empty partitions wait after one that is awaited or has records has needed a look.
-	yieldFor = 3 * time.Second
 	// startGrace is how long after its own start a host lets an empty partition wait for a silent seat,
 	// which may be starting too. After a restart they all wait, so that those with records go first.
 	startGrace = 20 * time.Second
@@ -234,7 +232,7 @@ func (s *Server) await(p uint16) {
 // of every change, so a pass touches only the partitions that are due.
 func (s *Server) keepSeats(ctx context.Context) {
 	var running [urgencies]atomic.Int32
-	var swept, pressed time.Time
+	var swept time.Time
 	for sweeps := uint16(0); ; {
 		now, touched := time.Now(), s.concerns.take()
 		all, sweep := s.lookAtAll.Swap(false), now.Sub(swept) >= checkEvery
@@ -247,24 +245,14 @@ func (s *Server) keepSeats(ctx context.Context) {
 			})...)
 		}
 		due, next := s.due(now, touched, swept.Add(checkEvery))
-		if len(due[awaited])+len(due[stocked]) > 0 && now.After(pressed.Add(10*lookGap)) {
-			pressed = now.Add(yieldFor)
-		}
 		for u, partitions := range due {
 			var leavers []identity.Key
-			atOnce := pacing[u].atOnce
 			if urgency(u) == empty && len(partitions) > 0 {
 				leavers = s.leavers()
-				if now.Before(pressed) {
-					atOnce = 0
-					if pressed.Before(next) {
-						next = pressed
-					}
-				}
 			}
 			for _, p := range partitions {
 				// The end of a running change wakes this loop.
-				if n := int(running[u].Load()); n >= atOnce {
+				if n := int(running[u].Load()); n >= pacing[u].atOnce {
 					if len(leavers) == 0 || n >= handoverAtOnce {
 						break
 					} else if !slices.ContainsFunc(leavers, s.store.Status(p).Config.Has) {
