@@ -21,10 +21,6 @@ const (
 	lastRetry  = 8 * time.Second
 	// lookGap makes one look at the partitions serve a burst of events.
 	lookGap = 20 * time.Millisecond
-	// A host that is woken over lookGap late is short of CPU. It starts no change of an empty partition for
-	// yieldShare times as long as it was late, up to longestYield.
-	yieldShare   = 30
-	longestYield = 3 * time.Second
 	// startGrace is how long after its own start a host lets an empty partition wait for a silent seat,
 	// which may be starting too. After a restart they all wait, so that those with records go first.
 	startGrace = 20 * time.Second
@@ -236,7 +232,7 @@ func (s *Server) await(p uint16) {
 // of every change, so a pass touches only the partitions that are due.
 func (s *Server) keepSeats(ctx context.Context) {
 	var running [urgencies]atomic.Int32
-	var swept, pressed time.Time
+	var swept time.Time
 	for sweeps := uint16(0); ; {
 		now, touched := time.Now(), s.concerns.take()
 		all, sweep := s.lookAtAll.Swap(false), now.Sub(swept) >= checkEvery
@@ -251,19 +247,12 @@ func (s *Server) keepSeats(ctx context.Context) {
 		due, next := s.due(now, touched, swept.Add(checkEvery))
 		for u, partitions := range due {
 			var leavers []identity.Key
-			atOnce := pacing[u].atOnce
 			if urgency(u) == empty && len(partitions) > 0 {
 				leavers = s.leavers()
-				if now.Before(pressed) {
-					atOnce = 0
-					if pressed.Before(next) {
-						next = pressed
-					}
-				}
 			}
 			for _, p := range partitions {
 				// The end of a running change wakes this loop.
-				if n := int(running[u].Load()); n >= atOnce {
+				if n := int(running[u].Load()); n >= pacing[u].atOnce {
 					if len(leavers) == 0 || n >= handoverAtOnce {
 						break
 					} else if !slices.ContainsFunc(leavers, s.store.Status(p).Config.Has) {
@@ -278,12 +267,7 @@ func (s *Server) keepSeats(ctx context.Context) {
 				}
 			}
 		}
-		paused := time.Now()
-		wake.After(ctx, lookGap)
-		if late := time.Since(paused) - lookGap; late > lookGap && paused.After(pressed) {
-			pressed = time.Now().Add(min(yieldShare*late, longestYield))
-		}
-		if !wake.AfterOr(ctx, time.Until(next), s.wake) {
+		if !wake.After(ctx, lookGap) || !wake.AfterOr(ctx, time.Until(next), s.wake) {
 			return
 		}
 	}
