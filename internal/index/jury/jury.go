@@ -8,6 +8,7 @@ package jury
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 
@@ -118,9 +119,11 @@ func (h Hearing) who(holds func(seat.Config) bool) (keys []identity.Key) {
 
 // chains has one chain for each epoch that was heard of, the latest first.
 func (h Hearing) chains() []seat.Chain {
-	all := slices.Clone(h.Claims)
-	for _, chain := range h.Said {
-		all = append(all, chain)
+	var all []seat.Chain
+	for _, chain := range slices.AppendSeq(slices.Clone(h.Claims), maps.Values(h.Said)) {
+		if !slices.ContainsFunc(all, func(c seat.Chain) bool { return c.Head(h.Founding).Same(chain.Head(h.Founding)) }) {
+			all = append(all, chain)
+		}
 	}
 	slices.SortFunc(all, func(a, b seat.Chain) int {
 		if a.Epoch() != b.Epoch() {
@@ -128,7 +131,7 @@ func (h Hearing) chains() []seat.Chain {
 		}
 		return bytes.Compare(codec.Marshal(a.Head(h.Founding)), codec.Marshal(b.Head(h.Founding)))
 	})
-	return slices.CompactFunc(all, func(a, b seat.Chain) bool { return a.Head(h.Founding).Same(b.Head(h.Founding)) })
+	return all
 }
 
 func mostSeats(c seat.Config, keys []identity.Key) bool {
@@ -159,6 +162,24 @@ func (h Hearing) Plain() seat.Chain {
 		return tips[0]
 	}
 	return nil
+}
+
+// Unrivalled reports whether an epoch lives and is held in more homes than may collude, while the seats of every other
+// that is not known to have ended have mostly spoken against it or sleep. Their silence would not change the verdict.
+func (h Hearing) Unrivalled(asleep func(identity.Key) bool) bool {
+	viable := slices.DeleteFunc(h.Tips(), func(tip seat.Chain) bool {
+		head := tip.Head(h.Founding)
+		undecided := slices.DeleteFunc(head.Keys(), func(key identity.Key) bool {
+			_, spoken := h.Said[key]
+			return spoken || asleep(key)
+		})
+		return !mostSeats(head, append(undecided, h.Witnesses(head)...))
+	})
+	if len(viable) != 1 {
+		return false
+	}
+	head := viable[0].Head(h.Founding)
+	return h.Living(head) && h.Count(h.Witnesses(head), h.Homes) >= Backers
 }
 
 // Verdict returns the chain to believe once everyone has had time to speak, or nil.

@@ -138,10 +138,13 @@ func (d *Directory) hear(p uint16, claim seat.Chain) <-chan struct{} {
 	if len(sure) > 0 {
 		h.Claims = append(h.Claims, sure)
 	}
+	// A seat that named an earlier epoch may have moved on since, so it is asked again.
+	head := claim.Head(h.Founding)
+	maps.DeleteFunc(b.said, func(key identity.Key, chain seat.Chain) bool { return head.Has(key) && chain.Epoch() < head.Epoch })
 	maps.Copy(h.Said, b.said)
 	clear(b.said)
 	go func() {
-		court.Hear(context.Background(), h, func() bool { return h.Plain() != nil })
+		court.Hear(context.Background(), h, func() bool { return h.Plain() != nil || h.Unrivalled(court.Asleep) })
 		verdict, _ := court.Judge(context.Background(), h, sure, min(max(leastHomes, h.Homes/5), h.Homes))
 		d.mu.Lock()
 		defer d.mu.Unlock()
