@@ -80,7 +80,7 @@ type Upload interface {
 	// for a prompt retry under the same name. Put works whether or not it was called.
 	Admit(ctx context.Context, name string) error
 	// Put returns once the block is fsynced in two homes. It changes volume if it must. Several calls may
-	// run at once. It does not use data after returning successfully.
+	// run at once. data must never change afterwards, as an attempt that lost may still be sending it.
 	Put(ctx context.Context, seq uint32, generation uint64, data []byte) (Volume, error)
 }
 

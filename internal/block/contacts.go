@@ -187,10 +187,10 @@ type delivery struct {
 // caller starts another beside it, and whichever finishes first counts.
 func (c *contacts) deliver(ctx context.Context, call rpc.Call, request storeRequest, data []byte, news func(delivery)) {
 	known, started := c.of(call.To), time.Now()
-	call.Body, call.Punch = withData(request, data), true
+	call.Body, call.Tail, call.Punch = codec.Marshal(request), data, true
 	var sending time.Duration
 	call.Progress = func(sent, _ int) {
-		if known.heard(); sent >= len(call.Body) && sending == 0 {
+		if known.heard(); sent >= call.Size() && sending == 0 {
 			sending = time.Since(started)
 		}
 	}

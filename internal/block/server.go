@@ -111,7 +111,7 @@ func (s *Server) Confirm(ctx context.Context, to identity.Key, h Header) (Receip
 
 func (s *Server) receipt(ctx context.Context, call rpc.Call, h Header, data []byte) (Receipt, error) {
 	request := storeRequest{Header: h, Nonce: newNonce()}
-	call.Body = withData(request, data)
+	call.Body, call.Tail = codec.Marshal(request), data
 	d := s.contacts.store(ctx, call, request)
 	if d.err != nil {
 		return Receipt{}, d.err

@@ -41,7 +41,7 @@ type call struct {
 // Call implements Endpoint. Progress runs on the calling goroutine.
 func (n *Node) Call(ctx context.Context, request Call) ([]byte, error) {
 	switch {
-	case len(request.Body) > request.Method.RequestLimit():
+	case request.Size() > request.Method.RequestLimit():
 		return nil, ErrTooLarge
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
@@ -94,18 +94,18 @@ func (n *Node) startCall(c *call) bool {
 func (n *Node) sendRequest(now time.Time, c *call) {
 	p := packet{kind: kindRequest, flags: uint8(c.class), id: c.id, method: c.Method.ID}
 	cold := c.peer.path.Kind == mesh.NoPath
-	if len(c.Body) > onePacket {
+	if c.Size() > onePacket {
 		if c.Punch {
 			n.network.Connect(c.To)
 		}
 		c.arm(now, n.timeout(&c.exchange))
-		if cold && len(c.Body) > heldByMesh {
+		if cold && c.Size() > heldByMesh {
 			n.poll(now, c) // opens the session
 		}
-		n.enqueue(now, &c.exchange, p, c.Body)
+		n.enqueue(now, &c.exchange, p, message{c.Body, c.Tail})
 		return
 	}
-	p.total, p.data, p.credit = len(c.Body), c.Body, n.downlink.credit(c.peer)
+	p.total, p.data, p.credit = c.Size(), message{c.Body, c.Tail}.cut(0, c.Size()), n.downlink.credit(c.peer)
 	if c.copies = append(c.copies, now); len(c.copies) == 1 {
 		c.via = min(c.peer.path.Kind, mesh.LAN)
 	}
@@ -160,7 +160,7 @@ func (n *Node) finishCall(c *call, via mesh.PathKind, reply []byte, err error) {
 	n.end(&c.exchange)
 	delete(n.calls, c.id)
 	n.callsByPath[min(via, mesh.LAN)].Inc()
-	c.reply, c.err, c.sent, c.received = reply, err, len(c.Body), len(reply)
+	c.reply, c.err, c.sent, c.received = reply, err, c.Size(), len(reply)
 	c.signal()
 }
 
@@ -237,7 +237,7 @@ func (n *Node) onReply(now time.Time, c *call, d mesh.Datagram, p *packet) {
 	}
 	c.answered()
 	c.arm(now, pollEvery/2)
-	c.progress(len(c.Body), c.in.have.size())
+	c.progress(c.Size(), c.in.have.size())
 }
 
 func (n *Node) deliver(c *call, via mesh.PathKind, code status, body []byte) {
@@ -263,7 +263,7 @@ func (n *Node) onRequestAck(now time.Time, c *call, p *packet) {
 	}
 	n.dequeue(&c.exchange)
 	c.delivered = true
-	c.progress(len(c.Body), 0)
+	c.progress(c.Size(), 0)
 	c.answered()
 	if p.flags&flagProve != 0 {
 		n.poll(now, c)

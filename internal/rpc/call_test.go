@@ -89,8 +89,9 @@ func TestCallsOnAWildNetwork(t *testing.T) {
 			)
 			for i := range runs {
 				body := append([]byte{byte(i)}, content[i:i+random.IntN(1<<random.IntN(19))]...)
+				seam := len(body) * (i % 7) / 6
 				wg.Go(func() {
-					reply, err := a.Call(s.t.Context(), Call{To: b.key, Method: countedMethod, Class: pace.Class(i % pace.Classes), Body: body})
+					reply, err := a.Call(s.t.Context(), Call{To: b.key, Method: countedMethod, Class: pace.Class(i % pace.Classes), Body: body[:seam], Tail: body[seam:]})
 					if err == nil && bytes.Equal(reply, body[:1+len(body)*(i%2)/2]) {
 						answered.Add(1)
 					} else if !errors.Is(err, ErrUnreachable) {

@@ -65,11 +65,15 @@ type Call struct {
 	Method Method
 	Class  pace.Class // of the request and of its reply
 	Body   []byte     // not copied: leave it alone until the call returns
+	Tail   []byte     // follows Body in the request, so that bulk bytes need no copy to get a head
 	Punch  bool       // bulk data is likely to follow, so open a direct path meanwhile
 	// Progress, if set, is called without blocking whenever more of the call is known to have arrived:
 	// sent bytes of the request, received bytes of the reply. Callers use it to hedge.
 	Progress func(sent, received int)
 }
+
+// Size is the length of the request.
+func (c Call) Size() int { return len(c.Body) + len(c.Tail) }
 
 // Handler answers a request on a goroutine of its own. It owns body, and leaves the reply alone after
 // returning it. ctx ends if the caller gives up.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -176,7 +177,7 @@ func (n *Node) Notify(to identity.Key, m Method, body []byte) {
 
 func (n *Node) callSelf(ctx context.Context, c Call) ([]byte, error) {
 	n.mu.Lock()
-	reg, refusal := n.lookUp(n.self, c.Method.ID, len(c.Body))
+	reg, refusal := n.lookUp(n.self, c.Method.ID, c.Size())
 	n.mu.Unlock()
 	if refusal != statusOK {
 		return nil, refusal.err(nil)
@@ -188,7 +189,7 @@ func (n *Node) callSelf(ctx context.Context, c Call) ([]byte, error) {
 		code  status
 		reply []byte
 	)
-	body, done := bytes.Clone(c.Body), make(chan struct{})
+	body, done := slices.Concat(c.Body, c.Tail), make(chan struct{})
 	go func() {
 		defer close(done)
 		code, reply = outcome(reg.handle(ctx, n.self, body))

@@ -12,11 +12,28 @@ import (
 // overtaking is how much later a train may leave on a new path and still arrive before one on the old.
 const overtaking = 150 * time.Millisecond
 
+// message is bytes to send, in two parts.
+type message struct{ head, tail []byte }
+
+func (m message) size() int { return len(m.head) + len(m.tail) }
+
+// cut returns a range of the bytes, which is a copy only if it lies in both parts.
+func (m message) cut(start, end int) []byte {
+	switch seam := len(m.head); {
+	case end <= seam:
+		return m.head[start:end]
+	case start >= seam:
+		return m.tail[start-seam : end-seam]
+	default:
+		return slices.Concat(m.head[start:], m.tail[:end-seam])
+	}
+}
+
 // outbound is a message of several packets that is leaving. It goes in trains: runs of packets sent
 // in one batch, the last of which asks for an acknowledgement.
 type outbound struct {
 	header   packet
-	body     []byte
+	body     message
 	queued   time.Time
 	unsent   spans // never sent, or lost
 	left     int   // the size of unsent
@@ -49,10 +66,10 @@ func (n *Node) sendTrain(now time.Time, x *exchange, s span) {
 	f.flow.Sent(now, s.size())
 
 	h := o.header
-	h.train, h.total, h.credit = o.train, len(o.body), n.downlink.credit(p)
+	h.train, h.total, h.credit = o.train, o.body.size(), n.downlink.credit(p)
 	buf, batch := n.scratch[:0], n.batch[:0]
 	for segment := p.segment(); s.start < s.end; s.start += segment {
-		h.offset, h.data = s.start, o.body[s.start:min(s.start+segment, s.end)]
+		h.offset, h.data = s.start, o.body.cut(s.start, min(s.start+segment, s.end))
 		if s.size() <= segment {
 			h.flags |= flagAck
 		}
@@ -78,7 +95,7 @@ func (n *Node) sendNext(now time.Time, x *exchange, size int) {
 		o.unsent = slices.Delete(o.unsent, 0, 1)
 	}
 	o.left -= s.size()
-	o.allSent = o.allSent || s.end == len(o.body)
+	o.allSent = o.allSent || s.end == o.body.size()
 	n.sendTrain(now, x, s)
 }
 
@@ -99,10 +116,10 @@ func (n *Node) probe(now time.Time, x *exchange) {
 func (n *Node) acknowledged(now time.Time, x *exchange, ack *packet) bool {
 	o, p := x.out, x.peer
 	p.credit = max(ack.credit, leastCredit)
-	o.received = max(o.received, min(ack.spans.size(), len(o.body)))
+	o.received = max(o.received, min(ack.spans.size(), o.body.size()))
 	last := slices.IndexFunc(o.flights, func(f flight) bool { return f.train == ack.train })
 	if ack.flags&flagTimed == 0 || last < 0 {
-		return ack.spans.covers(len(o.body))
+		return ack.spans.covers(o.body.size())
 	}
 	answered := o.flights[last]
 	receipt := pace.Receipt{Sent: answered.sent, Arrival: ack.arrival, Held: time.Duration(ack.held) * time.Microsecond}
@@ -136,5 +153,5 @@ func (n *Node) acknowledged(now time.Time, x *exchange, ack *packet) bool {
 	} else {
 		x.arm(now, pollEvery)
 	}
-	return ack.spans.covers(len(o.body))
+	return ack.spans.covers(o.body.size())
 }

@@ -33,11 +33,11 @@ const (
 )
 
 // enqueue starts sending a message of several packets.
-func (n *Node) enqueue(now time.Time, x *exchange, header packet, body []byte) {
+func (n *Node) enqueue(now time.Time, x *exchange, header packet, body message) {
 	n.dequeue(x)
-	x.out = &outbound{header: header, body: body, queued: now, unsent: spans{{0, len(body)}}, left: len(body)}
+	x.out = &outbound{header: header, body: body, queued: now, unsent: spans{{0, body.size()}}, left: body.size()}
 	n.queue = append(n.queue, x)
-	if p := x.peer; len(body) > smallMessage && !x.stranger && (x.class >= pace.Live || len(body) > largeMessage) {
+	if p := x.peer; body.size() > smallMessage && !x.stranger && (x.class >= pace.Live || body.size() > largeMessage) {
 		n.locate(p)
 		if p.path.Kind > mesh.Routed {
 			p.connected = time.Time{}
@@ -61,7 +61,7 @@ func (n *Node) dequeue(x *exchange) {
 }
 
 func (n *Node) atOnce(now time.Time, x *exchange) bool {
-	return x.class <= pace.Index && len(x.out.body) <= smallMessage && n.pacer.Behind(now) < unpacedLimit
+	return x.class <= pace.Index && x.out.body.size() <= smallMessage && n.pacer.Behind(now) < unpacedLimit
 }
 
 func (x *exchange) rank() time.Time { return x.out.queued.Add(time.Duration(x.out.left) * patience) }
@@ -75,7 +75,7 @@ func (x *exchange) before(y *exchange) bool {
 
 // room is how many more bytes x may put in flight, or else how soon that may change by itself.
 func (n *Node) room(now time.Time, x *exchange) (bytes int, wait time.Duration) {
-	p, size := x.peer, len(x.out.body)
+	p, size := x.peer, x.out.body.size()
 	if p.path.Kind <= mesh.Routed {
 		n.locate(p)
 	}

@@ -155,7 +155,7 @@ func (n *Node) sendReply(now time.Time, j *job) {
 	case j.earned > 0 && (dataHeader+len(j.reply) > j.earned || len(j.reply) > onePacket):
 		n.report(j)
 	case len(j.reply) > onePacket:
-		n.enqueue(now, &j.exchange, packet{kind: kindReply, flags: uint8(j.status), id: j.id, run: j.run}, j.reply)
+		n.enqueue(now, &j.exchange, packet{kind: kindReply, flags: uint8(j.status), id: j.id, run: j.run}, message{head: j.reply})
 	default:
 		n.sendWhole(j.key(), j.class, j.copy, j.status, j.reply)
 		n.remember(now, j, j.status, j.reply)

@@ -18,7 +18,7 @@ type siblings struct {
 // announce renews the announcement, if it is about to run out, ahead of a train.
 func (n *Node) announce(now time.Time, x *exchange, train int) {
 	s := &n.siblings
-	if x.class >= pace.Repair || len(x.out.body) <= smallMessage {
+	if x.class >= pace.Repair || x.out.body.size() <= smallMessage {
 		return
 	}
 	if now.Sub(s.listed) > searchEvery {

@@ -3,6 +3,7 @@ package rpctest
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -52,12 +53,12 @@ func (e *Endpoint) Handle(m rpc.Method, h rpc.Handler) {
 
 // Call implements rpc.Endpoint. A request that has left still runs if the caller gives up.
 func (e *Endpoint) Call(parent context.Context, call rpc.Call) ([]byte, error) {
-	if len(call.Body) > call.Method.RequestLimit() {
+	if call.Size() > call.Method.RequestLimit() {
 		return nil, rpc.ErrTooLarge
 	}
 	ctx, cancel := context.WithCancel(parent)
 	defer cancel()
-	e.count(call.Class, len(call.Body), &e.calls[call.Method.ID])
+	e.count(call.Class, call.Size(), &e.calls[call.Method.ID])
 	var (
 		server  *Endpoint
 		reply   *result
@@ -68,13 +69,13 @@ func (e *Endpoint) Call(parent context.Context, call rpc.Call) ([]byte, error) {
 		out, back := e.net.link(e.key, call.To), e.net.link(call.To, e.key)
 		if server == nil && out.peer != nil {
 			server = out.peer
-			body := bytes.Clone(call.Body)
+			body := slices.Concat(call.Body, call.Tail)
 			go func() { replies <- server.exchange(ctx, e.key, call, body) }()
 		}
 		alive := server != nil && server.ctx.Err() == nil && back.peer == e
 		if reply != nil && alive {
 			if call.Progress != nil && reply.err == nil {
-				call.Progress(len(call.Body), len(reply.body))
+				call.Progress(call.Size(), len(reply.body))
 			}
 			return reply.body, reply.err
 		}
