@@ -346,7 +346,7 @@ func (r *Router) onResponse(a *arrival, packet []byte) {
 		return
 	}
 	p.opening, p.lapsed, p.told = nil, nil, o.told
-	p.sampleRTT(r.now - o.sent)
+	p.sampleRTT(r.now, r.now-o.sent)
 	r.install(p, s)
 	if a.kind >= link.Direct {
 		p.trustDirect()

@@ -36,6 +36,9 @@ const (
 	lazyDelay  = 100 * time.Millisecond
 	staleAfter = 2 * time.Minute
 	minWait    = 400 * time.Millisecond
+	// A path that works is seldom measured, so one slow moment would make everyone wait longer for good.
+	// After rttLife, a round trip counts as usualRTT at most.
+	rttLife, usualRTT = 10 * time.Second, 200 * time.Millisecond
 )
 
 // path is the state of the ways to a peer.
@@ -73,7 +76,7 @@ type path struct {
 	suspectedAt time.Duration
 	suspicions  int
 	spreadUntil time.Duration // the next small packet before then also goes a second way
-	rtt         time.Duration
+	rtt, rttAt  time.Duration
 }
 
 // check is an end-to-end acknowledgement that is awaited.
@@ -93,11 +96,16 @@ func (c *check) keep(now time.Duration, class pace.Class, packet []byte) {
 	}
 }
 
-func (p *path) sampleRTT(sample time.Duration) {
-	if p.rtt == 0 {
-		p.rtt = sample
+func (p *path) sampleRTT(now, sample time.Duration) {
+	was := cmp.Or(p.roundTrip(now), sample)
+	p.rtt, p.rttAt = was+(sample-was)/4, now
+}
+
+func (p *path) roundTrip(now time.Duration) time.Duration {
+	if now-p.rttAt > rttLife {
+		return min(p.rtt, usualRTT)
 	}
-	p.rtt += (sample - p.rtt) / 4
+	return p.rtt
 }
 
 func (p *path) patience() time.Duration { return min(max(minWait, 3*p.rtt), 2*time.Second) }
@@ -274,7 +282,7 @@ func (r *Router) Path(now time.Duration, to identity.Key) (kind, best link.Kind,
 		l, _ := r.directory.Get(wire.IDOf(to))
 		return link.None, r.bestFor(l), 0
 	}
-	best, rtt = r.bestFor(p.locator), p.rtt
+	best, rtt = r.bestFor(p.locator), p.roundTrip(r.now)
 	if p.link != nil && p.link.Up() {
 		rtt = p.link.RTT()
 	}
@@ -488,11 +496,11 @@ func (r *Router) onPong(p *peer, a *arrival, pong *wire.Ping) {
 	case pong.Mode == wire.PingDirect && a.kind >= link.Direct:
 		p.trustDirect()
 		if took := time.Duration(uint32(r.now.Microseconds())-pong.Nonce) * time.Microsecond; took < shunTime {
-			p.sampleRTT(took)
+			p.sampleRTT(r.now, took)
 		}
 	case pong.Mode >= wire.PingLazy && pong.Nonce == p.check.nonce:
 		r.checked(p, pong.Mode == wire.PingAgain)
-		p.sampleRTT(max(r.now-p.check.sent-lazyDelay/2, time.Millisecond))
+		p.sampleRTT(r.now, max(r.now-p.check.sent-lazyDelay/2, time.Millisecond))
 		p.check = check{sent: p.check.sent}
 	}
 }
