@@ -76,8 +76,8 @@ type Blocks interface {
 
 // Upload writes the blocks of one upload.
 type Upload interface {
-	// Admit returns ErrBusy if the holders are overloaded and the upload had better not begin, but never
-	// for a prompt retry under the same name. Put works whether or not it was called.
+	// Admit returns ErrBusy if the holders are overloaded and the upload had better not begin. A prompt
+	// retry under the same name waits instead, unless new requests keep coming. Put works whether or not it was called.
 	Admit(ctx context.Context, name string) error
 	// Put returns once the block is fsynced in two homes. It changes volume if it must. Several calls may
 	// run at once. data must never change afterwards, as an attempt that lost may still be sending it.
@@ -94,6 +94,8 @@ type Read struct {
 	// Verify authenticates a run of whole chunks that starts at offset in the block. Bytes that fail are
 	// fetched elsewhere. It is called on every byte of the result, possibly from several goroutines.
 	Verify func(offset int, ciphertext []byte) error
+	// Started, if set, is called when the read is no longer held back as a retry. One that fails may not call it.
+	Started func()
 
 	retried bool // it was refused a moment ago, and has waited its turn
 }

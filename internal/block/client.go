@@ -142,15 +142,27 @@ func (r Read) from(block []byte) []byte {
 }
 
 // Read implements Blocks.
-func (c *Client) Read(ctx context.Context, read Read) ([]byte, error) {
+func (c *Client) Read(ctx context.Context, read Read) (data []byte, err error) {
 	if err := read.check(); err != nil || read.Length == 0 {
 		return nil, err
 	}
-	if data := read.from(c.ahead.await(ctx, read)); data != nil {
-		c.count("from_prefetch")
-		return data, nil
+	run := func(retried bool) error {
+		if read.retried = retried; read.Started != nil {
+			read.Started()
+		}
+		if data = read.from(c.ahead.await(ctx, read)); data != nil {
+			c.count("from_prefetch")
+			return nil
+		}
+		data, err = c.read(ctx, read)
+		return err
 	}
-	return c.refusals.admit(ctx, read, c.read)
+	if read.Patient {
+		err = run(false)
+	} else {
+		err = c.refusals.admit(ctx, readStart{read.Block, read.Offset}, run)
+	}
+	return data, err
 }
 
 func (c *Client) read(ctx context.Context, read Read) ([]byte, error) {

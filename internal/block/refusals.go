@@ -3,10 +3,14 @@ package block
 import (
 	"context"
 	"errors"
+	"sync"
+	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
+
+	"keyroute.example/keyroute/internal/wake"
 )
 
 const (
@@ -14,16 +18,39 @@ const (
 	retryWithin = 5 * time.Second
 	// refusalsKept is that long of a gateway's refusals at its busiest.
 	refusalsKept = 2048
-	// A gateway takes on maxRetries retries at once, more than even a tuned client runs. All but retryTurns
-	// of them wait in the gateway, where they delay nobody else, for at most turnPatience.
-	maxRetries, retryTurns, turnPatience = 128, 4, 20 * time.Second
+	// After mostAttempts refusals a name starts afresh, or new requests for it would pass for retries for ever.
+	mostAttempts = 3
+	// A spell of refusals ends with a lull as long as itself, within these limits.
+	shortestLull, longestLull = time.Second, 5 * time.Second
+	// A gateway takes on maxRetries retries at once, more than even a tuned client runs. They wait in the
+	// gateway, where they delay nobody else, for at most retryPatience. Only retryTurns of them read at a time.
+	maxRetries, retryPatience, retryTurns = 128, 30 * time.Second, 4
+	// A retry that sees no lull is still served if few are waiting: fewRetries, and one more for every
+	// servedPerRetry new requests that were served meanwhile.
+	fewRetries, servedPerRetry = 32, 8
 )
 
-// refusals makes sure that shedding costs a client one retry and never its transfer. The aws cli tries
-// only three times, so with half of all reads refused it would lose one file in eight.
+// refusals makes shedding cost a client that slows down one retry, and never its transfer. The aws cli
+// tries only three times, so with half of all reads refused it would lose one file in eight.
+//
+// A retry is held until the gateway has stopped refusing new requests, and is then not shed. A backup client
+// runs a fixed number of requests, so holding them soon brings that lull about. A program that keeps adding
+// requests never does, and serving its retries would make every answer late.
 type refusals struct {
-	at           *lru.Cache[any, time.Time] // by readStart, or by the name of a write
-	taken, turns *semaphore.Weighted
+	turns  *semaphore.Weighted
+	served atomic.Int64 // new requests
+
+	mu          sync.Mutex
+	recent      *simplelru.LRU[any, awaited] // by readStart, or by the name of a write
+	began, last time.Time                    // of the latest spell
+	spells      int
+	retries     int // in progress
+}
+
+// awaited is the requests of one name whose retries are still to come.
+type awaited struct {
+	at                 time.Time
+	requests, attempts int
 }
 
 type readStart struct {
@@ -32,32 +59,103 @@ type readStart struct {
 }
 
 func newRefusals() *refusals {
-	at, _ := lru.New[any, time.Time](refusalsKept) // fails only for a size below one
-	return &refusals{at: at, taken: semaphore.NewWeighted(maxRetries), turns: semaphore.NewWeighted(retryTurns)}
+	recent, _ := simplelru.NewLRU[any, awaited](refusalsKept, nil) // fails only for a size below one
+	return &refusals{recent: recent, turns: semaphore.NewWeighted(retryTurns)}
 }
 
-func (r *refusals) add(request any) { r.at.Add(request, time.Now()) }
-
-func (r *refusals) lately(request any) bool {
-	at, ok := r.at.Peek(request)
-	return ok && time.Since(at) < retryWithin
-}
-
-// admit runs a read. One that was refused a moment ago waits its turn, and is not shed again.
-func (r *refusals) admit(ctx context.Context, read Read, run func(context.Context, Read) ([]byte, error)) ([]byte, error) {
-	start := readStart{read.Block, read.Offset}
-	if !read.Patient && r.lately(start) && r.taken.TryAcquire(1) {
-		defer r.taken.Release(1)
-		waiting, cancel := context.WithTimeout(ctx, turnPatience)
-		defer cancel()
-		if r.turns.Acquire(waiting, 1) == nil {
-			defer r.turns.Release(1)
-		}
-		read.retried = true
+// admit runs a request, and tells it whether it is a retry that must not be shed.
+func (r *refusals) admit(ctx context.Context, name any, run func(retried bool) error) (err error) {
+	attempts := r.claim(name)
+	if attempts == 0 {
+		err = run(false)
+	} else {
+		err = r.retry(ctx, run)
 	}
-	data, err := run(ctx, read)
 	if errors.Is(err, ErrBusy) {
-		r.add(start)
+		r.add(name, attempts+1)
+	} else if attempts == 0 {
+		r.served.Add(1)
 	}
-	return data, err
+	return err
+}
+
+// pending needs r.mu.
+func (r *refusals) pending(name any) awaited {
+	if e, _ := r.recent.Peek(name); e.requests > 0 && time.Since(e.at) < retryWithin {
+		return e
+	}
+	return awaited{}
+}
+
+// claim returns how often a request has been refused before.
+func (r *refusals) claim(name any) (attempts int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	e := r.pending(name)
+	if e.requests > 0 {
+		e.requests--
+		r.recent.Add(name, e)
+	}
+	return e.attempts
+}
+
+func (r *refusals) add(name any, attempts int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	now := time.Now()
+	if attempts < mostAttempts {
+		r.recent.Add(name, awaited{at: now, requests: r.pending(name).requests + 1, attempts: attempts})
+	}
+	if attempts == 1 {
+		if r.untilLull() <= 0 {
+			r.began, r.spells = now, r.spells+1
+		}
+		r.last = now
+	}
+}
+
+// untilLull needs r.mu.
+func (r *refusals) untilLull() time.Duration {
+	return min(max(r.last.Sub(r.began), shortestLull), longestLull) - time.Since(r.last)
+}
+
+func (r *refusals) retry(ctx context.Context, run func(retried bool) error) error {
+	defer r.count(-1)
+	if r.count(1) > maxRetries {
+		return ErrBusy
+	}
+	waiting, cancel := context.WithTimeout(ctx, retryPatience)
+	defer cancel()
+	before := r.served.Load()
+	if !r.awaitLull(waiting) && r.count(0) > fewRetries+int(r.served.Load()-before)/servedPerRetry {
+		return ErrBusy
+	}
+	if r.turns.Acquire(waiting, 1) == nil {
+		defer r.turns.Release(1)
+	}
+	return run(true)
+}
+
+// count changes the number of retries in progress, and returns it.
+func (r *refusals) count(change int) int {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.retries += change
+	return r.retries
+}
+
+// awaitLull reports whether the present spell ended before ctx did.
+func (r *refusals) awaitLull(ctx context.Context) bool {
+	latest := func() (int, time.Duration) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		return r.spells, r.untilLull()
+	}
+	present, wait := latest()
+	for spell := present; spell == present && wait > 0; spell, wait = latest() {
+		if !wake.After(ctx, wait) {
+			return false
+		}
+	}
+	return true
 }

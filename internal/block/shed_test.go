@@ -3,7 +3,6 @@ package block
 import (
 	"errors"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -101,25 +100,7 @@ func TestARetryIsNotShedAgain(t *testing.T) {
 		pressed, b := c.put(g, 100_000), c.put(g, 100_000)
 		c.swamp(pressed, 3*time.Second)
 		c.wantRefusal(g, b)
-		var refused atomic.Int32
-		var wg sync.WaitGroup
-		for range maxRetries + 5 {
-			wg.Go(func() {
-				if _, err := g.Read(c.Context(), b.whole()); errors.Is(err, ErrBusy) {
-					refused.Add(1)
-				} else if err != nil {
-					c.Error(err)
-				}
-			})
-		}
-		before := calls(hostSource.ask, g)
-		time.Sleep(oneWay)
-		if asked := calls(hostSource.ask, g) - before; asked > 3*(retryTurns+5) {
-			c.Errorf("%d asks: retries did not wait their turn", asked)
-		}
-		if wg.Wait(); refused.Load() != 5 {
-			c.Fatalf("%d refused, want only those beyond the limit", refused.Load())
-		}
+		c.get(g, b)
 		time.Sleep(retryWithin)
 		c.swamp(pressed, 3*time.Second)
 		c.wantRefusal(g, b)

@@ -42,12 +42,19 @@ func (s *Server) load(_ context.Context, from identity.Key, request admitRequest
 	return loadReply{Wait: toMillis(s.cfg.Endpoint.Backlog(pace.Live, int(min(request.Size, MaxSize)))), Overloaded: overloaded}, nil
 }
 
-// Admit implements Upload. It costs a call only when the best volume that could be found has a queue.
+// Admit implements Upload.
 func (u *upload) Admit(ctx context.Context, name string) error {
+	return u.client.refusals.admit(ctx, name, func(retried bool) error {
+		if retried {
+			return nil
+		}
+		return u.checkLoad(ctx)
+	})
+}
+
+// checkLoad costs a call only when the best volume that could be found has a queue.
+func (u *upload) checkLoad(ctx context.Context) error {
 	c := u.client
-	if c.refusals.lately(name) {
-		return nil
-	}
 	ch, err := u.volume(ctx)
 	if err != nil || ch.limit.wait <= idleQueue || u.small() && ch.limit.wait <= shortQueue {
 		return err
@@ -58,7 +65,6 @@ func (u *upload) Admit(ctx context.Context, name string) error {
 	reply, err := loadMethod.Call(ctx, c.cfg.Endpoint, rpc.Call{To: ch.limit.host, Class: pace.Index}, request)
 	if err == nil && reply.Overloaded && (!u.small() || reply.Wait.duration() > smallWriteQueue) {
 		c.count("write_busy")
-		c.refusals.add(name)
 		return ErrBusy
 	}
 	return nil

@@ -81,12 +81,21 @@ func (f *found) writeRange(ctx context.Context, w io.Writer, offset, length int6
 	})
 	defer ahead.close()
 	begun := false // once a response has begun, waiting is better than cutting it off
+	// Later blocks are never shed, so they must not go ahead of a first one that is held back.
+	first, started := context.WithCancel(ctx)
+	defer started()
 	for p := range f.pieces(max(offset, 0), length) {
 		if err := ahead.reserve(); err != nil {
 			return err
 		}
-		p.read.Patient, begun = begun, true
-		ahead.start(func(ctx context.Context) ([]byte, error) { return p.fetch(ctx, g.Blocks) })
+		if begun {
+			<-first.Done()
+		}
+		p.read.Patient, p.read.Started, begun = begun, started, true
+		ahead.start(func(ctx context.Context) ([]byte, error) {
+			defer started()
+			return p.fetch(ctx, g.Blocks)
+		})
 	}
 	if err := ahead.finish(); err != nil {
 		return err
