@@ -21,13 +21,13 @@ const (
 	// After mostAttempts refusals a name starts afresh, or new requests for it would pass for retries for ever.
 	mostAttempts = 3
 	// A spell of refusals ends with a lull as long as itself, within these limits.
-	shortestLull, longestLull = time.Second, 10 * time.Second
+	shortestLull, longestLull = time.Second, 5 * time.Second
 	// A gateway takes on maxRetries retries at once, more than even a tuned client runs. They wait in the
 	// gateway, where they delay nobody else, for at most retryPatience. Only retryTurns of them read at a time.
 	maxRetries, retryPatience, retryTurns = 128, 30 * time.Second, 4
 	// A retry that sees no lull is still served if few are waiting: fewRetries, and one more for every
 	// servedPerRetry new requests that were served meanwhile.
-	fewRetries, servedPerRetry = 12, 8
+	fewRetries, servedPerRetry = 32, 8
 )
 
 // refusals makes shedding cost a client that slows down one retry, and never its transfer. The aws cli
@@ -43,7 +43,6 @@ type refusals struct {
 	mu          sync.Mutex
 	recent      *simplelru.LRU[any, awaited] // by readStart, or by the name of a write
 	began, last time.Time                    // of the latest spell
-	gap         time.Duration
 	spells      int
 	retries     int // in progress
 }
@@ -109,9 +108,7 @@ func (r *refusals) add(name any, attempts int) {
 	}
 	if attempts == 1 {
 		if r.untilLull() <= 0 {
-			r.spells++
-		} else {
-			r.gap += (now.Sub(r.last) - r.gap) / 16
+			r.began, r.spells = now, r.spells+1
 		}
 		r.last = now
 	}
@@ -119,7 +116,7 @@ func (r *refusals) add(name any, attempts int) {
 
 // untilLull needs r.mu.
 func (r *refusals) untilLull() time.Duration {
-	return min(max(8*r.gap, shortestLull), longestLull) - time.Since(r.last)
+	return min(max(r.last.Sub(r.began), shortestLull), longestLull) - time.Since(r.last)
 }
 
 func (r *refusals) retry(ctx context.Context, run func(retried bool) error) error {

@@ -28,7 +28,7 @@ func (g *swampedGateway) fetch(name int) {
 		if time.Sleep(100 * time.Millisecond); !retried && random.Float64() < g.shed {
 			return ErrBusy
 		}
-		time.Sleep(svc)
+		time.Sleep(400 * time.Millisecond)
 		g.retried.Add(int32(boolInt(retried)))
 		g.fresh.Add(int32(boolInt(!retried)))
 		return nil
