@@ -9,16 +9,19 @@ import (
 	"time"
 )
 
-// swampedGateway sheds a share of new requests, and takes half a second over the rest.
+// swampedGateway sheds a share of new requests, and takes a while over the rest.
 type swampedGateway struct {
 	*testing.T
 	*refusals
+	takes                         time.Duration
 	shed                          float64
 	fresh, retried, lost, running atomic.Int32
 }
 
 func withSwampedGateway(t *testing.T, shed float64, test func(*swampedGateway)) {
-	synctest.Test(t, func(t *testing.T) { test(&swampedGateway{T: t, refusals: newRefusals(), shed: shed}) })
+	synctest.Test(t, func(t *testing.T) {
+		test(&swampedGateway{T: t, refusals: newRefusals(), shed: shed, takes: 400 * time.Millisecond})
+	})
 }
 
 // fetch tries three times, as the aws cli does.
@@ -28,7 +31,7 @@ func (g *swampedGateway) fetch(name int) {
 		if time.Sleep(100 * time.Millisecond); !retried && random.Float64() < g.shed {
 			return ErrBusy
 		}
-		time.Sleep(400 * time.Millisecond)
+		time.Sleep(g.takes)
 		g.retried.Add(int32(boolInt(retried)))
 		g.fresh.Add(int32(boolInt(!retried)))
 		return nil
@@ -44,11 +47,15 @@ func (g *swampedGateway) fetch(name int) {
 
 func TestAClientThatSlowsDownLosesNothing(t *testing.T) {
 	for _, shed := range []float64{0.005, 0.02, 0.05, 0.1, 0.15, 0.25, 0.5, 1} {
-		for _, atOnce := range []int{1, 10, fewRetries, maxRetries} {
+		for _, client := range []struct {
+			atOnce int
+			takes  time.Duration
+		}{{1, time.Second}, {10, time.Second}, {fewRetries, 3 * time.Second}, {fewRetries, 20 * time.Second}, {maxRetries, 400 * time.Millisecond}} {
 			withSwampedGateway(t, shed, func(g *swampedGateway) {
 				const files = 200
+				g.takes = client.takes
 				var wg sync.WaitGroup
-				for worker := range atOnce {
+				for worker := range client.atOnce {
 					wg.Go(func() {
 						for file := range files {
 							g.fetch(worker*files + file)
@@ -56,7 +63,7 @@ func TestAClientThatSlowsDownLosesNothing(t *testing.T) {
 					})
 				}
 				if wg.Wait(); g.lost.Load() > 0 {
-					g.Errorf("%d at once, %v shed: %d files were lost", atOnce, shed, g.lost.Load())
+					g.Errorf("%+v, %v shed: %d files were lost", client, shed, g.lost.Load())
 				}
 			})
 		}
