@@ -39,6 +39,7 @@ const (
 type refusals struct {
 	turns  *semaphore.Weighted
 	served atomic.Int64 // new requests
+	prompt budget
 
 	mu          sync.Mutex
 	recent      *simplelru.LRU[any, awaited] // by readStart, or by the name of a write
@@ -75,6 +76,7 @@ func (r *refusals) admit(ctx context.Context, name any, run func(retried bool) e
 		r.add(name, attempts+1)
 	} else if attempts == 0 {
 		r.served.Add(1)
+		r.prompt.earn()
 	}
 	return err
 }
@@ -126,14 +128,23 @@ func (r *refusals) retry(ctx context.Context, run func(retried bool) error) erro
 	}
 	waiting, cancel := context.WithTimeout(ctx, retryPatience)
 	defer cancel()
-	before := r.served.Load()
-	if !r.awaitLull(waiting) && r.count(0) > fewRetries+int(r.served.Load()-before)/servedPerRetry {
+	if !r.awaitLeave(waiting) {
 		return ErrBusy
 	}
 	if r.turns.Acquire(waiting, 1) == nil {
 		defer r.turns.Release(1)
 	}
 	return run(true)
+}
+
+// awaitLeave holds a retry, and reports whether it is to be served.
+func (r *refusals) awaitLeave(ctx context.Context) bool {
+	// A few go at once, as they may only be new requests for something popular.
+	if r.count(0) <= fewRetries && r.prompt.spend() {
+		return true
+	}
+	before := r.served.Load()
+	return r.awaitLull(ctx) || r.count(0) <= fewRetries+int(r.served.Load()-before)/servedPerRetry
 }
 
 // count changes the number of retries in progress, and returns it.

@@ -112,3 +112,18 @@ func TestRetriesAreBoundedAndTakeTurns(t *testing.T) {
 		}
 	})
 }
+
+func TestAFewRepeatsAreNotHeld(t *testing.T) {
+	withSwampedGateway(t, 0, func(g *swampedGateway) {
+		for name := range 1000 {
+			g.add(-name-1, 1) // so that there is never a lull
+			if name%20 == 0 {
+				g.add(name, 1)
+			}
+			start := time.Now()
+			if g.fetch(name); time.Since(start) > time.Second {
+				g.Fatalf("request %d took %v", name, time.Since(start))
+			}
+		}
+	})
+}
