@@ -72,7 +72,7 @@ func (r *refusals) admit(ctx context.Context, name any, run func(retried bool) e
 	} else {
 		err = r.retry(ctx, run)
 	}
-	if errors.Is(err, ErrBusy) {
+	if errors.Is(err, ErrBusy) || attempts > 0 && err != nil { // a retry that ran out of time keeps its standing
 		r.add(name, attempts+1)
 	} else if attempts == 0 {
 		r.served.Add(1)

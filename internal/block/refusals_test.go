@@ -1,6 +1,7 @@
 package block
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -125,5 +126,18 @@ func TestAFewRepeatsAreNotHeld(t *testing.T) {
 				g.Fatalf("request %d took %v", name, time.Since(start))
 			}
 		}
+	})
+}
+
+func TestARetryThatRanOutOfTimeIsStillARetry(t *testing.T) {
+	withSwampedGateway(t, 1, func(g *swampedGateway) {
+		g.add(0, 1)
+		_ = g.admit(g.Context(), 0, func(bool) error { return context.Canceled })
+		_ = g.admit(g.Context(), 0, func(retried bool) error {
+			if !retried {
+				g.Error("the client's last attempt could be shed")
+			}
+			return nil
+		})
 	})
 }
