@@ -44,7 +44,7 @@ In 3,000 seeds of the simulator's honest faults the seats agreed again within 48
   one gave a stale listing. A host whose disk had been emptied, cut off with the three, believed them for want of dispute. It was then their fourth witness, and every other host
   followed within seconds. Now that first step needs most of the ranking, and rivals are weighed. My scenario tests had all passed.
 - **That most of the ranking can always be asked.** That cure stopped seats moving at night: with 15 homes and lids closing one at a time, a review found that 6 of 12 runs failed with four homes awake.
-  A living epoch that four homes hold now needs no more. With four, five or six awake 36 of 36 runs pass. With three, 12 of 12 still fail, where 8073cfd passed, and I left that: three homes look exactly like three liars.
+  A living epoch that four homes hold now needs no more. With four, five or six awake 36 of 36 runs pass. With three, 12 of 12 still failed, where 8073cfd passed, until [trails](#three-homes-at-night).
 - **That hearings are rare.** In a full-size network partition, every slow answer widened them to the whole ranking: 9,400 calls a second, and recovery took 30 s, not 10. A node now has four such calls out at once.
 - **That voters may refuse a choice which passes over two homes.** Growth broke it in 14 of 30 runs, as hosts take their seats back in the order in which they settle. So did two hosts that look
   ready to the voters and fail the proposer. The first six homes now pass over nobody, and three may be passed over.
@@ -61,3 +61,46 @@ fresh candidates and paced promises, brought that to between 23 s and 4.3 minute
 
 Counting an unsure disk as empty had been tried, and stuck partitions. It need only be left out of the merge: either it is the one old disk, or it never served in the epoch. The spin model has no collection, and
 its rules did not change, so `TestSoundDisksHoldEveryWrite` tries every quorum, old disk and write instead.
+
+## The thief's offer
+
+Offers let hosts without a seat hand records in, and a record's signature is the member's, which a revoked device keeps. So a thief and any ranked host could write, where 0.1 needed a seat.
+Tests showed it by an offer, by a rescue's gathering, and for an expelled owner. On real processes a spare laptop replaced every record of a member, and her object answered 503.
+
+| Option | Verdict |
+|---|---|
+| Devices sign records too | Not built. About 130 bytes and a signature for every write, and no help with 0.1's records or with a replaced laptop's honest ones, which still need the rule below. |
+| Date records against the revocation | Not built. The thief chooses the generation that a record claims. |
+| The offerer proves that it had a seat | Not built. It overwrites that chain on waking, and most ranked hosts have had a seat on some night. |
+| Refuse such members' offers | Not built. Whoever had once replaced a laptop would lose what a rescue promises. |
+| A second home, or a seat, shows the same bytes | Chosen (5a60fc0). No stored format changes, and members with no revoked device pay nothing. |
+
+The rescue already counted sightings for old records, by version; both now share one count, by the hash of the bytes. Applied without exception, the rule would drop all of a member's records when
+one standby is the last copy, so a rescue waives it if no seat's copy is left.
+
+A seat's word is enough, as catch-up takes it anyway, and that brings back a write that only one returning laptop has. The price is that a laptop which wakes with an old roster and an old seat can be
+given a record by the thief, and will later offer it in good faith; 0.1 dropped it. Nothing on that laptop tells it from a write made just before the revocation. Asking for two homes there too would only make the
+thief wait for two lids, and would lose the honest write.
+
+## Three homes at night
+
+With three homes awake, a waker's hearing sees the same as that of a host cut off with three liars. No count of those present can tell them apart, so I looked for evidence from the past.
+
+| Option | Verdict |
+|---|---|
+| Believe three homes that nobody disputes | This was the first design, which lost four of 40 seeds. |
+| Take the seat provisionally, and be no witness | Not built. A host would have to go back in number, and by morning nobody would be sure. |
+| Believe them if they hold the waker's records | Not built. Liars can copy records. |
+| Keep more links in the chain | Not built. The fourth signer's link is from before the evening, so every cold reply would grow all day. |
+| A trail in memory, fetched only when a hearing fails | Chosen (6c82404). It need reach back only to a fourth signer, not to the waker's epoch. |
+
+| | 8073cfd | Before trails | With trails |
+|---|---|---|---|
+| `TestThreeHomesCarryTheNight`, pairs served of 112 | 112, 112, 112 | 105, 97, 95 | 112, 112, 112 |
+| `TestFewAwakeHomesHandAPartitionRound` with three of 15 awake, seeds failed of 60 | not run | 51 | 0 |
+
+The three programs ran side by side on four cores, each with its own keys and order of lids; tests and simulations ran beside them at a lower priority.
+
+I had thought that every ranked host knows some epoch. With two homes awake and lids closing from the cooperative's first minute, 14 of 60 seeds failed, each on a host that had never heard of the partition.
+That case of the test now waits ten minutes first. Nobody was ever told of an empty partition, so those are briefed too, at one more call every 15 s. I did not let a host that knows nothing follow a
+trail: any three who once had a majority, as founders did everywhere, could then make it their fourth witness.
