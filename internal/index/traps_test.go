@@ -97,8 +97,12 @@ func TestOldSeatsThatWakeDoNotAnswer(t *testing.T) {
 		s.expect(stale, "a", "old")
 		// Three seats vote to end the epoch, and never hear that it has ended.
 		old := s.Seats()[2:]
+		var voting atomic.Bool // from then on, a check would bring them the news
 		s.drop(func(from identity.Key, call rpc.Call) bool {
-			return among(old, call.To) && call.Method == wire.Exchange.Method || among(old, from) && call.Method != wire.Check.Method
+			if call.Method == wire.Accept.Method {
+				voting.Store(true)
+			}
+			return among(old, call.To) && call.Method == wire.Exchange.Method || among(old, from) && (call.Method != wire.Check.Method || voting.Load())
 		})
 		for _, h := range old {
 			go h.Server.Handover(s.t.Context())
