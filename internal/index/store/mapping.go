@@ -3,6 +3,7 @@ package store
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	bolt "go.etcd.io/bbolt"
@@ -34,6 +35,9 @@ type mapping struct {
 // get is a lookup in one of the large tables.
 func (t *Tx) get(table, key []byte) []byte {
 	t.touch(stepsPerLookup)
+	if t.store.warmer.crowded.Load() {
+		defer t.store.waited(time.Now())
+	}
 	return t.tx.Bucket(table).Get(key)
 }
 

@@ -414,6 +414,11 @@ func (s *Store) commit(group []update) ([]error, error) {
 		if err = guard(tx.Commit); time.Since(start) > slowCommit {
 			s.rested = time.Now().Add(min(restShare*time.Since(start), longestRest))
 		}
+		written := 0
+		for _, t := range open {
+			written += len(t.written)
+		}
+		s.warmer.crowded.Store(written >= crowdSize && time.Since(start) > slowCommit)
 	}
 
 	s.mu.Lock()

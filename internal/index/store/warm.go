@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -17,7 +18,10 @@ const (
 	// After manySeeks with no pause of walkPause, the file is read into the page cache.
 	manySeeks = 128
 	walkPause = 3 * time.Second
-	// That goes by stretches that take as long as a few seeks, each followed by a rest half as long.
+	// Lookups count as well after a slow commit of crowdSize records. Their seeks would take a
+	// third of a disk that is the writers' limit. At other times they are too few to be worth the whole file.
+	crowdSize = 16
+	// The reading goes by stretches that take as long as a few seeks, each followed by a rest half as long.
 	stretch = 2 << 20
 	// warmGap is the least time before it is done again, in case the file does not fit the cache.
 	warmGap = 10 * time.Minute
@@ -25,6 +29,7 @@ const (
 
 type warmer struct {
 	running sync.WaitGroup
+	crowded atomic.Bool // the last commit was a crowd's
 
 	mu       sync.Mutex
 	seeks    int
@@ -44,11 +49,15 @@ func (s *Store) Warming() <-chan struct{} {
 // next is a step of a walk.
 func (t *Tx) next(c *bolt.Cursor) (key, value []byte) {
 	t.touch(1)
-	start := time.Now()
-	if key, value = c.Next(); time.Since(start) >= seekTime {
-		t.store.sought()
+	defer t.store.waited(time.Now())
+	return c.Next()
+}
+
+// waited notes a step that began at start.
+func (s *Store) waited(start time.Time) {
+	if time.Since(start) >= seekTime {
+		s.sought()
 	}
-	return key, value
 }
 
 func (s *Store) sought() {
