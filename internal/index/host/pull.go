@@ -39,6 +39,15 @@ const (
 	mirror
 )
 
+// spread is how the items of a batch lie among the records that are already here.
+type spread int
+
+const (
+	latest    spread = iota // in the order of writing
+	scattered               // in the order of names
+	adjacent                // in whole ranges, so that they share pages
+)
+
 // puller copies one partition from one seat. It reads only the ranges whose digests differ.
 type puller struct {
 	*Server
@@ -82,7 +91,7 @@ func (pl *puller) run(ctx context.Context) error {
 		case err != nil || reply.Sum == request.Sum:
 			return err
 		case request.Recent && len(reply.Recent) > 0:
-			if err := pl.apply(ctx, reply.Recent, false); err != nil || s.store.Status(source.Partition).Sum == reply.Sum {
+			if err := pl.apply(ctx, reply.Recent, latest); err != nil || s.store.Status(source.Partition).Sum == reply.Sum {
 				return err
 			}
 		default:
@@ -150,8 +159,12 @@ func (pl *puller) walk(ctx context.Context, from record.BucketID, page wire.Surv
 		})
 		// Going deep first keeps the list short and the writes in order.
 		todo = append(diff.ranges, todo[len(reply.Findings):]...)
+		lie := scattered
+		if len(diff.items) > leafSize*diff.sent {
+			lie = adjacent
+		}
 		if err == nil {
-			err = errors.Join(pl.apply(ctx, diff.items, true), pl.fetch(ctx, diff.keys))
+			err = errors.Join(pl.apply(ctx, diff.items, lie), pl.fetch(ctx, diff.keys))
 		}
 	}
 	return err
@@ -162,10 +175,12 @@ type difference struct {
 	ranges []record.RangeSum // to look into
 	keys   []record.Key      // to fetch
 	items  []record.Item     // to apply
+	sent   int               // ranges that came whole
 }
 
 func (d *difference) add(tx *store.Tx, r record.Range, finding wire.Finding, mode mode) error {
 	d.items = append(d.items, finding.Items...)
+	d.sent += min(len(finding.Items), 1)
 	if theirs := finding.Outline.Children; len(theirs) > 0 {
 		if len(theirs) != record.Fanout || !r.Splits() {
 			return errBadReply
@@ -212,7 +227,11 @@ func (pl *puller) fetch(ctx context.Context, keys []record.Key) error {
 		if len(items) == 0 || len(items) > len(batch) {
 			return errBadReply
 		}
-		if err := pl.apply(ctx, items, len(keys) > 1); err != nil {
+		lie := latest
+		if len(keys) > 1 {
+			lie = scattered
+		}
+		if err := pl.apply(ctx, items, lie); err != nil {
 			return err
 		}
 		keys = keys[len(items):]
@@ -221,7 +240,7 @@ func (pl *puller) fetch(ctx context.Context, keys []record.Key) error {
 }
 
 // apply checks items and stores them, unless the source's epoch has ended meanwhile.
-func (pl *puller) apply(ctx context.Context, items []record.Item, bulk bool) error {
+func (pl *puller) apply(ctx context.Context, items []record.Item, lie spread) error {
 	if pl.kept { // another copy's notes count its own generations
 		items = slices.DeleteFunc(items, func(item record.Item) bool { return item.Key.Bucket == record.Releases })
 	}
@@ -256,24 +275,40 @@ func (pl *puller) apply(ctx context.Context, items []record.Item, bulk bool) err
 		pl.storing <- struct{}{}
 		defer func() { <-pl.storing }()
 	}
-	return pl.store.Update(pl.source.Partition, func(tx *store.Tx) error {
-		if tx.State().Config.Epoch != pl.source.Epoch || pl.asked && tx.State().Sealed() {
-			return errSuperseded
+	for len(items) > 0 {
+		err := pl.store.Update(pl.source.Partition, func(tx *store.Tx) (err error) {
+			items, err = pl.write(tx, items, lie)
+			return err
+		})
+		if err != nil {
+			return err
 		}
-		for _, item := range items {
-			switch {
-			case pl.take != nil && !pl.take(tx, item):
-			case pl.mode == mirror && item.Key.Bucket != record.Releases:
-				tx.Replace(item)
-			default:
-				tx.Merge(item)
-			}
+	}
+	return nil
+}
+
+// write returns the items that are left for the next commit. Adjacent ones are kept together, since each
+// commit of a whole copy rewrites much of the table of uploads.
+func (pl *puller) write(tx *store.Tx, items []record.Item, lie spread) ([]record.Item, error) {
+	if tx.State().Config.Epoch != pl.source.Epoch || pl.asked && tx.State().Sealed() {
+		return nil, errSuperseded
+	}
+	if lie != latest {
+		defer tx.Bulk()
+	}
+	for i, item := range items {
+		switch {
+		case pl.take != nil && !pl.take(tx, item):
+		case pl.mode == mirror && item.Key.Bucket != record.Releases:
+			tx.Replace(item)
+		default:
+			tx.Merge(item)
 		}
-		if bulk {
-			tx.Bulk()
+		if lie != adjacent && tx.Full() {
+			return items[i+1:], nil
 		}
-		return nil
-	})
+	}
+	return nil, nil
 }
 
 // borrow gets from another seat a record that has rotted on the source's disk, so that one bad sector does

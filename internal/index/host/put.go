@@ -171,5 +171,5 @@ func (r *request) refreshPolicy(ctx context.Context, id record.BucketID) error {
 	}
 	pl := r.pullerFrom(newest.by)
 	pl.source.Epoch = config.Epoch
-	return pl.apply(ctx, []record.Item{newest.Item}, false)
+	return pl.apply(ctx, []record.Item{newest.Item}, latest)
 }

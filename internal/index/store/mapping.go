@@ -35,9 +35,7 @@ type mapping struct {
 // get is a lookup in one of the large tables.
 func (t *Tx) get(table, key []byte) []byte {
 	t.touch(stepsPerLookup)
-	if t.store.warmer.crowded.Load() {
-		defer t.store.waited(time.Now())
-	}
+	defer t.store.waited(time.Now(), &t.store.warmer.lookups)
 	return t.tx.Bucket(table).Get(key)
 }
 
@@ -49,8 +47,8 @@ func (t *Tx) touch(steps uint32) {
 	}
 }
 
-// full reports whether a commit should take no more updates.
-func full(tx *bolt.Tx) bool { return commitMaps(tx) >= maxCommitMapped }
+// Full reports whether the commit should take no more writes.
+func (t *Tx) Full() bool { return commitMaps(t.tx) >= maxCommitMapped }
 
 // commitMaps is the most that a commit will map, as it reads each changed page once more to copy it.
 func commitMaps(tx *bolt.Tx) int64 {

@@ -174,6 +174,7 @@ func openFile(config Config, path string) (*Store, error) {
 	}
 	s := &Store{
 		config: config, db: db, partitions: map[uint16]*partition{},
+		warmer:  warmer{walks: streak{many: manySeeks, pause: walkPause}, lookups: streak{many: manyLookups, pause: lookupPause}},
 		updates: make(chan update), closing: make(chan struct{}), closed: make(chan struct{}),
 	}
 	s.committed.L = &s.mu
@@ -393,7 +394,7 @@ func (s *Store) commit(group []update) ([]error, error) {
 			s.damage.Store(&results[i])
 		}
 		dirty, err = dirty || t.dirty, errors.Join(err, t.err)
-		if full(tx) {
+		if t.Full() {
 			results = results[:i+1]
 			break
 		}
@@ -414,11 +415,6 @@ func (s *Store) commit(group []update) ([]error, error) {
 		if err = guard(tx.Commit); time.Since(start) > slowCommit {
 			s.rested = time.Now().Add(min(restShare*time.Since(start), longestRest))
 		}
-		written := 0
-		for _, t := range open {
-			written += len(t.written)
-		}
-		s.warmer.crowded.Store(written >= crowdSize && time.Since(start) > slowCommit)
 	}
 
 	s.mu.Lock()

@@ -189,20 +189,24 @@ func TestManySeeksInARowWarmTheFileOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := open(t, Config{Dir: t.TempDir()})
 		defer s.Close()
-		warms := func(gap time.Duration) bool {
+		walks, lookups := &s.warmer.walks, &s.warmer.lookups
+		warms := func(k *streak, gap time.Duration) bool {
 			before := s.warmer.began
-			for range manySeeks + 1 {
-				time.Sleep(gap)
-				s.sought()
+			for range k.many + 1 {
+				time.Sleep(gap + seekTime)
+				s.waited(time.Now().Add(-seekTime), k)
 			}
 			synctest.Wait()
 			return s.warmer.began != before && s.Warming() == nil
 		}
-		if warms(2*walkPause) || !warms(seekTime) || warms(seekTime) {
+		if warms(walks, 2*walkPause) || !warms(walks, 0) || warms(walks, 0) {
 			t.Error("wanted no warming for scattered seeks, one for a run, and none for the next")
 		}
-		if time.Sleep(warmGap); !warms(seekTime) {
+		if time.Sleep(warmGap); !warms(walks, 0) {
 			t.Error("no warming after the gap")
+		}
+		if time.Sleep(warmGap); warms(lookups, time.Second/4) || !warms(lookups, 0) {
+			t.Error("wanted warming only for lookups that leave the disk no rest")
 		}
 	})
 }

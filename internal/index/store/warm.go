@@ -4,7 +4,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	bolt "go.etcd.io/bbolt"
@@ -18,24 +17,30 @@ const (
 	// After manySeeks with no pause of walkPause, the file is read into the page cache.
 	manySeeks = 128
 	walkPause = 3 * time.Second
-	// Lookups count as well after a slow commit of crowdSize records. Their seeks would take a
-	// third of a disk that is the writers' limit. At other times they are too few to be worth the whole file.
-	crowdSize = 16
+	// So it is when lookups leave the disk no rest, as a crowd's do. This must be soon: the reading has to
+	// skip each page that is cached by then.
+	manyLookups = 32
+	lookupPause = 20 * time.Millisecond
 	// The reading goes by stretches that take as long as a few seeks, each followed by a rest half as long.
 	stretch = 2 << 20
 	// warmGap is the least time before it is done again, in case the file does not fit the cache.
 	warmGap = 10 * time.Minute
 )
 
+// streak counts seeks that follow each other within a pause.
+type streak struct {
+	many, seeks int
+	pause       time.Duration
+	last        time.Time
+}
+
 type warmer struct {
 	running sync.WaitGroup
-	crowded atomic.Bool // the last commit was a crowd's
 
-	mu       sync.Mutex
-	seeks    int
-	lastSeek time.Time
-	began    time.Time
-	done     chan struct{} // nil unless the file is being read
+	mu             sync.Mutex
+	walks, lookups streak
+	began          time.Time
+	done           chan struct{} // nil unless the file is being read
 }
 
 // Warming returns a channel that is closed when the file has been read into the page cache, or nil if
@@ -49,26 +54,23 @@ func (s *Store) Warming() <-chan struct{} {
 // next is a step of a walk.
 func (t *Tx) next(c *bolt.Cursor) (key, value []byte) {
 	t.touch(1)
-	defer t.store.waited(time.Now())
+	defer t.store.waited(time.Now(), &t.store.warmer.walks)
 	return c.Next()
 }
 
 // waited notes a step that began at start.
-func (s *Store) waited(start time.Time) {
-	if time.Since(start) >= seekTime {
-		s.sought()
+func (s *Store) waited(start time.Time, k *streak) {
+	if time.Since(start) < seekTime {
+		return
 	}
-}
-
-func (s *Store) sought() {
 	w := &s.warmer
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if time.Since(w.lastSeek) > walkPause {
-		w.seeks = 0
+	if start.Sub(k.last) > k.pause {
+		k.seeks = 0
 	}
-	w.seeks, w.lastSeek = w.seeks+1, time.Now()
-	if w.seeks <= manySeeks || w.done != nil || time.Since(w.began) < warmGap {
+	k.seeks, k.last = k.seeks+1, time.Now()
+	if k.seeks <= k.many || w.done != nil || time.Since(w.began) < warmGap {
 		return
 	}
 	w.began, w.done = time.Now(), make(chan struct{})
