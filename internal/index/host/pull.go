@@ -20,6 +20,7 @@ const (
 	surveyBatch   = 256  // ranges in one call
 	fetchBatch    = 1024 // keys in one call
 	largeBatch    = 256  // items from which a batch gets a commit of its own, as its dirty pages take megabytes
+	copyPages     = 288  // that one commit of a whole copy may change
 	punchAbove    = 64   // missing records that make a direct path worth opening
 )
 
@@ -287,8 +288,8 @@ func (pl *puller) apply(ctx context.Context, items []record.Item, lie spread) er
 	return nil
 }
 
-// write returns the items that are left for the next commit. Adjacent ones are kept together, since each
-// commit of a whole copy rewrites much of the table of uploads.
+// write returns the items that are left for the next commit. Adjacent ones get larger commits: they map little,
+// and each commit of a whole copy rewrites much of the table of uploads.
 func (pl *puller) write(tx *store.Tx, items []record.Item, lie spread) ([]record.Item, error) {
 	if tx.State().Config.Epoch != pl.source.Epoch || pl.asked && tx.State().Sealed() {
 		return nil, errSuperseded
@@ -304,7 +305,7 @@ func (pl *puller) write(tx *store.Tx, items []record.Item, lie spread) ([]record
 		default:
 			tx.Merge(item)
 		}
-		if lie != adjacent && tx.Full() {
+		if tx.Full() && (lie != adjacent || tx.Pages() >= copyPages) {
 			return items[i+1:], nil
 		}
 	}

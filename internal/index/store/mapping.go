@@ -50,6 +50,9 @@ func (t *Tx) touch(steps uint32) {
 // Full reports whether the commit should take no more writes.
 func (t *Tx) Full() bool { return commitMaps(t.tx) >= maxCommitMapped }
 
+// Pages is how many of the file's pages the commit has changed so far. Each takes about 16 KiB of heap.
+func (t *Tx) Pages() int64 { return commitMaps(t.tx) / faultSize }
+
 // commitMaps is the most that a commit will map, as it reads each changed page once more to copy it.
 func commitMaps(tx *bolt.Tx) int64 {
 	stats := tx.Stats()
