@@ -42,8 +42,8 @@ func (t *Tx) get(table, key []byte) []byte {
 // touch counts steps in the file.
 func (t *Tx) touch(steps uint32) {
 	if m := &t.store.mapping; m.steps.Add(steps) >= measureEvery*stepsPerLookup {
-		m.steps.Store(0)
 		m.limit(t.tx, maxMapped)
+		m.steps.Store(0) // only now, so that other readers wait too
 	}
 }
 
@@ -73,6 +73,10 @@ func (m *mapping) limit(tx *bolt.Tx, most int64) {
 	if m.floor = min(m.floor, now); !known || now-m.floor > most {
 		address := tx.DB().Info().Data
 		unmap(unsafe.Slice(*(**byte)(unsafe.Pointer(&address)), tx.Size()))
-		m.floor, _ = mappedBytes()
+		// A commit may have mapped some again already. The program's own share grows only slowly.
+		if now, _ = mappedBytes(); m.floor > 0 {
+			now = min(now, m.floor+faultSize)
+		}
+		m.floor = now
 	}
 }
