@@ -40,7 +40,7 @@ without the raw calls and the limit, on 60 laptops and 906 gateways, in this ord
 | 2 | without | 72 to 82% | 98.43% | 135 | 3.0% | 74 MB |
 | 2 | with, again | 41 to 67% | 99.43% | 18 | 2.8% | 54 MB |
 
-That shows no cost from these two, and does not find the cause. The invalid run answered almost nothing from the moment that the machine saturated, and did not
+That shows no cost from these two, and does not find the cause, which [turned up later](mesh-many-gateways.md). The invalid run answered almost nothing from the moment that the machine saturated, and did not
 recover. Released did the same once with 2,500 gateways. That is not mended.
 
 Left alone: unmapping the program's own pages after the start, which would lower the figure and free nothing; and the roster, whose 10 MB at
