@@ -97,3 +97,9 @@ at the 99th percentile, against a target of 60 s. In three more runs with debug 
 attempt, and no host reported that it had found none. When the holder wakes it gets its copy and repair drops
 the stand-in's. The audit looks only at the end, so it sees the later time. That probably explains the figure,
 but the audit was not changed to prove it.
+
+## 12. A slow backup that did not come back
+
+One `own-backup` run with seed 2 took 78 s in place of 52, with 75 MB relayed. The seed does not fix the volume, and a later run of it took 52 s.
+Of 33 uploads of 24 MB from six gateways, one of them behind a symmetric NAT, none had a slow block on a relayed path. The two late ones shared their line with other uploads.
+Nothing was changed. A writer looks for a holder that it can reach directly only in its first 450 ms, and never asks whether the holders can reach each other; either could be the cause.

@@ -1,4 +1,4 @@
-# Shedding: holders say that they are overloaded, gateways refuse, and a retry is served
+# Shedding: holders say that they are overloaded, gateways refuse, and a retry waits for a lull
 
 Runs are of 30 or 40 s on a virtual machine of 8 cores, one each, often two at a time. The same run moved by about two points
 with the machine's other load. "Peak" is `evening-peak --scale 0.05 --no-faults --rate R`, whose capacity was between 3 and 4.
@@ -57,7 +57,39 @@ each gateway's 2,200 reads were late. Retries now wait in the gateway, four runn
 
 **It has a price.** When programs retry and also keep adding requests at twice the capacity (`crowded-clients --attempts 3`), retries take all the lines:
 3 answers a second were on time and 36 late, against 19 and 22 before. The aws cli beside them lost no file, against 11. Backup clients run a fixed number of
-requests and want every one, so they came first. [The figures](../docs/figures/overload.md) have the final runs.
+requests and want every one, so they came first. The next section removes most of that price.
+
+## A retry waits for a lull
+
+At twice the capacity half of all requests must fail in the end, and they must not be a backup's. No header says whose they are. What differs is that a backup
+client stops asking when its requests are held. So the gateway holds retries, and serves them once it has stopped refusing new requests.
+
+Answers on time a second in `crowded-clients --attempts 3`, one run each unless there are more figures. Without retries it is 36.6.
+
+| Variant | On time | What was wrong with it |
+|---|---|---|
+| `8073cfd` | 18.9 | The aws cli missed 15 files. |
+| Every retry is served (`2ce99cc`) | 2.8 | When the others wrote, the aws cli's upload failed too, and rclone's had not ended after 10 minutes. |
+| Hold for a lull; after 30 s, serve only if at most 32 wait | 35.1 | In simulation, a client of 128 requests with one in 200 shed lost 21 files. Refusals that rare take minutes to stop it. |
+| The same, and one of the rest for every ten new requests, saving up six | 33.9 | It lost 6 with one in 20 shed. |
+| Count the new requests served during the wait (`a3c3c1d`) | not run | `evening-peak` at × 8 has no retries, but repeats of popular objects passed for them. Late answers' p99 rose from 3.5–4.6 s to 30.6 s. |
+| **And let a few go at once** (`10af981`) | 35.2, 35.8, 35.5 | That p99 is 3.3–6.1 s. |
+
+Not built: serving retries behind new reads at the holder, or from a tenth of its line. Among many gateways either would starve a backup like everybody else.
+
+**How long a lull.** `c74dd71` waits up to 10 s, and serves only 12 without one. Its `TestRetrySweep` simulates one gateway that sheds half of the new requests:
+
+| | Up to 5 s, and 32 (`a3c3c1d`) | Up to 10 s, and 12 |
+|---|---|---|
+| Retries served for 100 new requests, at 0.4, 1, 2 and 3 requests a second | 104, 104, 60, 15 | 101, 22, 10, 16 |
+| Smallest backup client that lost files, at any share shed | 64 requests of 20 s each | 32 requests of 3 s |
+
+Files came first. The price is that a crowd of gateways with under about three requests a second each, which is the usual evening's shape, still has its retries served.
+With 60 of them at twice the capacity, 24 answers a second were on time, and 31 late. A slow backup and such a gateway send the same requests at the same times.
+
+**A cost that was not explained.** In `evening-peak` at × 8, in turn, on time fell from 94.1, 92.4 and 92.7% to 92.9, 91.6 and 92.0%. By bytes it was 70.3, 65.6 and 71.1%, and then 71.1, 66.2
+and 67.7%. The guess was that only one repeat now counts as the retry of each refusal. Counting all of them gave 92.7 and 91.9%, and brought back waits of 30 s.
+At the workload's own rate, with lids closing, nothing is shed: 99.78% at `--scale 0.05 --duration 120s`, with no `SlowDown`.
 
 ## Writes
 
