@@ -25,9 +25,8 @@ const (
 	// A gateway takes on maxRetries retries at once, more than even a tuned client runs. They wait in the
 	// gateway, where they delay nobody else, for at most retryPatience. Only retryTurns of them read at a time.
 	maxRetries, retryPatience, retryTurns = 128, 30 * time.Second, 4
-	// A retry that sees no lull is still served if few are waiting: fewRetries, and one more for every
-	// servedPerRetry new requests that were served meanwhile.
-	fewRetries, servedPerRetry = 32, 8
+	// fewRetries is how many may be in progress for a first retry to be served without a lull.
+	fewRetries = 32
 )
 
 // refusals makes shedding cost a client that slows down one retry, and never its transfer. The aws cli
@@ -37,9 +36,9 @@ const (
 // runs a fixed number of requests, so holding them soon brings that lull about. A program that keeps adding
 // requests never does, and serving its retries would make every answer late.
 type refusals struct {
-	turns  *semaphore.Weighted
-	served atomic.Int64 // new requests
-	prompt budget
+	turns     *semaphore.Weighted
+	overflows atomic.Int64 // retries beyond maxRetries
+	prompt    budget
 
 	mu          sync.Mutex
 	recent      *simplelru.LRU[any, awaited] // by readStart, or by the name of a write
@@ -70,12 +69,11 @@ func (r *refusals) admit(ctx context.Context, name any, run func(retried bool) e
 	if attempts == 0 {
 		err = run(false)
 	} else {
-		err = r.retry(ctx, run)
+		err = r.retry(ctx, attempts, run)
 	}
 	if errors.Is(err, ErrBusy) || attempts > 0 && err != nil { // a retry that ran out of time keeps its standing
 		r.add(name, attempts+1)
 	} else if attempts == 0 {
-		r.served.Add(1)
 		r.prompt.earn()
 	}
 	return err
@@ -121,14 +119,15 @@ func (r *refusals) untilLull() time.Duration {
 	return min(max(r.last.Sub(r.began), shortestLull), longestLull) - time.Since(r.last)
 }
 
-func (r *refusals) retry(ctx context.Context, run func(retried bool) error) error {
+func (r *refusals) retry(ctx context.Context, attempts int, run func(retried bool) error) error {
 	defer r.count(-1)
 	if r.count(1) > maxRetries {
+		r.overflows.Add(1)
 		return ErrBusy
 	}
 	waiting, cancel := context.WithTimeout(ctx, retryPatience)
 	defer cancel()
-	if !r.awaitLeave(waiting) {
+	if !r.awaitLeave(waiting, attempts) {
 		return ErrBusy
 	}
 	if r.turns.Acquire(waiting, 1) == nil {
@@ -138,13 +137,17 @@ func (r *refusals) retry(ctx context.Context, run func(retried bool) error) erro
 }
 
 // awaitLeave holds a retry, and reports whether it is to be served.
-func (r *refusals) awaitLeave(ctx context.Context) bool {
+func (r *refusals) awaitLeave(ctx context.Context, attempts int) bool {
 	// A few go at once, as they may only be new requests for something popular.
 	if r.count(0) <= fewRetries && r.prompt.spend() {
 		return true
 	}
-	before := r.served.Load()
-	return r.awaitLull(ctx) || r.count(0) <= fewRetries+int(r.served.Load()-before)/servedPerRetry
+	before := r.overflows.Load()
+	if r.awaitLull(ctx) || r.count(0) <= fewRetries {
+		return true
+	}
+	// Only an overflow proves that the client is adding requests, so nothing less costs it its last attempt.
+	return attempts == mostAttempts-1 && r.overflows.Load() == before
 }
 
 // count changes the number of retries in progress, and returns it.

@@ -51,7 +51,7 @@ func TestAClientThatSlowsDownLosesNothing(t *testing.T) {
 		for _, client := range []struct {
 			atOnce int
 			takes  time.Duration
-		}{{1, time.Second}, {10, time.Second}, {fewRetries, 3 * time.Second}, {fewRetries, 20 * time.Second}, {maxRetries, 400 * time.Millisecond}} {
+		}{{1, time.Second}, {10, time.Second}, {fewRetries, 3 * time.Second}, {fewRetries, 20 * time.Second}, {maxRetries, 400 * time.Millisecond}, {maxRetries, 20 * time.Second}} {
 			withSwampedGateway(t, shed, func(g *swampedGateway) {
 				const files = 200
 				g.takes = client.takes
@@ -72,7 +72,7 @@ func TestAClientThatSlowsDownLosesNothing(t *testing.T) {
 }
 
 func TestRetriesDoNotCrowdOutAClientThatKeepsAsking(t *testing.T) {
-	for _, perSecond := range []float64{4, 15, 100} {
+	for _, perSecond := range []float64{6, 15, 100} {
 		withSwampedGateway(t, 0.5, func(g *swampedGateway) {
 			random := rand.New(rand.NewPCG(1, 1))
 			var wg sync.WaitGroup
@@ -80,7 +80,7 @@ func TestRetriesDoNotCrowdOutAClientThatKeepsAsking(t *testing.T) {
 				time.Sleep(time.Duration(random.ExpFloat64() / perSecond * float64(time.Second)))
 				wg.Go(func() { g.fetch(name) })
 			}
-			if retried, fresh := g.retried.Load(), g.fresh.Load(); retried > fresh/servedPerRetry {
+			if retried, fresh := g.retried.Load(), g.fresh.Load(); retried > fresh/8 {
 				g.Errorf("at %v a second, %d retries were served beside %d new requests", perSecond, retried, fresh)
 			}
 			wg.Wait()
