@@ -169,4 +169,4 @@ As a control, seeds 1 and 2 ran on version 0.1, where changes of grants at one m
 | A hot read that nobody helps (0fe201c) | From a whole block to a range, with no comparison of bytes. | **Too loose, and it hid a miss.** The whole block took 45.08 s, which is past an S3 request's own limit. Since 022382f the wait is 35 s, and the test holds both reads to a time and compares their bytes. That is strict. The first test's 12 s for a whole block is no longer promised. |
 | `TestRateIsRightFromTheStart` (f6339eb) | No rate need be given until 10 s, where it was 4 s. | Strict enough. Any rate that is given must be right, now from the first second, and the manual promises no time. |
 | `TestClosingLidHandsOverFirst` | The other nodes have a minute to follow the new root, where a draft demanded it at once. | Strict enough, with `TestLeavingRootIsReplacedBeforeItSleeps`, which allows all nodes 4.5 s. With the resignation taken out, both fail. |
-| Sprayed holes (0f3a80c, 64b39cf) | Three tests may try twice for a hole, and the bound became `router.Waste`. | The second try is fair, as `TestMostAttemptsHitAndCostLittle` demands nine hits in ten. Where packets go is held strictly: none, for eight kinds of lie. **How many is not:** the bound comes from the product's own constants, and with the four budgets multiplied by 100 the package's tests still pass. It should have the manual's numbers. |
+| Sprayed holes (0f3a80c, 64b39cf) | Three tests may try twice for a hole, and the bound became `router.Waste`. | The second try is fair, as `TestMostAttemptsHitAndCostLittle` demands nine hits in ten. Where packets go is held strictly: none, for eight kinds of lie. **How many is not:** the bound comes from the product's own constants, and with the four budgets multiplied by 100 the package's tests still pass. It now has the manual's numbers, and `TestSprayingKeepsToItsRate` holds the other budget. |

@@ -3,7 +3,6 @@ package router
 import (
 	"math"
 	"net/netip"
-	"time"
 
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/wire"
@@ -30,9 +29,4 @@ func (r *Router) Voucher(subject identity.Key, at netip.Addr, nonce uint64) wire
 func (r *Router) SendDirect(to identity.Key, t wire.FrameType, m wire.Message) {
 	r.queue(r.peers[to], t, m)
 	r.flush()
-}
-
-// Waste is the most openers that may make no hole in a time.
-func Waste(d time.Duration) uint64 {
-	return wasteBurst + maxSpraying*sprayRounds*roundPorts + uint64(wasteRate*d.Seconds())
 }

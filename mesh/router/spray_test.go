@@ -134,6 +134,26 @@ func TestMostAttemptsHitAndCostLittle(t *testing.T) {
 	}
 }
 
+func TestSprayingKeepsToItsRate(t *testing.T) {
+	w := newHomes(t, 6)
+	hard, began := w.behind(nat.Symmetric)[0], w.Now()
+	for range 3 {
+		for _, easy := range w.behind(nat.PortRestricted) {
+			hard.Router.Connect(w.Now(), easy.Key)
+			for range 50 {
+				hard.Send(easy, router.SendOptions{Class: pace.Live}, make([]byte, router.MaxBulkPayload))
+			}
+			w.Run(400 * time.Millisecond)
+			if n, passed := openers(hard), w.Now()-began; float64(n) > 1536+48*passed.Seconds() { // as docs/mesh.md has it
+				t.Fatalf("%d openers in %v", n, passed)
+			}
+		}
+	}
+	if n := openers(hard); n <= 1536 {
+		t.Errorf("only %d openers", n)
+	}
+}
+
 func TestSprayedHoleIsKeptUntilIdle(t *testing.T) {
 	w := newHomes(t, 2)
 	hard, easy := w.behind(nat.Symmetric)[0], w.behind(nat.PortRestricted)[0]
@@ -242,10 +262,14 @@ func TestSprayingIsBoundedAndReachesNoThirdParty(t *testing.T) {
 			t.Fatalf("%s: %d packets went to the bystander, of %d sprayed; got a nonce: %t", lie.name, sent, openers(easy), tried)
 		}
 	}
-	const minutes = 3
-	w.beg(liar, easy, liar.Public(), minutes*time.Minute, func(n uint64) []wire.Voucher { return []wire.Voucher{here(own, n), here(honest, n)} })
-	if n := openers(easy); n < 1000 || n > router.Waste(minutes*time.Minute) {
-		t.Errorf("%d openers in %d minutes", n, minutes)
+	// One pair backs off by itself, so it takes many to reach the budget.
+	began := w.Now()
+	for _, liar = range w.behind(nat.Symmetric) {
+		w.transfer(liar, easy, 0)
+		w.beg(liar, easy, liar.Public(), 30*time.Second, func(n uint64) []wire.Voucher { return []wire.Voucher{here(own, n), here(honest, n)} })
+	}
+	if n, passed := openers(easy), w.Now()-began; n < 3000 || float64(n) > 4096+8*passed.Seconds() { // as docs/mesh.md has it
+		t.Errorf("%d openers in %v", n, passed)
 	}
 }
 
