@@ -73,7 +73,8 @@ Answers on time a second in `crowded-clients --attempts 3`, one run each unless 
 | Hold for a lull; after 30 s, serve only if at most 32 wait | 35.1 | In simulation, a client of 128 requests with one in 200 shed lost 21 files. Refusals that rare take minutes to stop it. |
 | The same, and one of the rest for every ten new requests, saving up six | 33.9 | It lost 6 with one in 20 shed. |
 | Count the new requests served during the wait (`a3c3c1d`) | not run | `evening-peak` at × 8 has no retries, but repeats of popular objects passed for them. Late answers' p99 rose from 3.5–4.6 s to 30.6 s. |
-| **And let a few go at once** (`10af981`) | 35.2, 35.8, 35.5 | That p99 is 3.3–6.1 s. |
+| And let a few go at once (`10af981`) | 35.2, 35.8, 35.5 | That p99 is 3.3–6.1 s. But a simulated client of 128 requests still lost a file in one run of ten, and thousands if its requests were slow. |
+| **In place of that count, serve a third attempt unless more than 128 have been waiting** (`f460eb4`) | 36.0, 35.9, 35.0 | No client of up to 128 requests can lose a file. With 30 gateways at 3 a second, 29.8 are on time against 35.6; with writes, 24.6–27.7 against 27.8. |
 
 Not built: serving retries behind new reads at the holder, or from a tenth of its line. Among many gateways either would starve a backup like everybody else.
 
@@ -84,10 +85,10 @@ Not built: serving retries behind new reads at the holder, or from a tenth of it
 | Retries served for 100 new requests, at 0.4, 1, 2 and 3 requests a second | 104, 104, 60, 15 | 101, 22, 10, 16 |
 | Smallest backup client that lost files, at any share shed | 64 requests of 20 s each | 32 requests of 3 s |
 
-Files came first. The price is that a crowd of gateways with under about three requests a second each, which is the usual evening's shape, still has its retries served.
+Files came first. The price is that a crowd of gateways with under about five requests a second each, which is the usual evening's shape, still has its retries served.
 With 60 of them at twice the capacity, 24 answers a second were on time, and 31 late. A slow backup and such a gateway send the same requests at the same times.
 
-**A cost that was not explained.** In `evening-peak` at × 8, in turn, on time fell from 94.1, 92.4 and 92.7% to 92.9, 91.6 and 92.0%. By bytes it was 70.3, 65.6 and 71.1%, and then 71.1, 66.2
+**A cost that was not explained.** With `10af981`, in `evening-peak` at × 8, in turn, on time fell from 94.1, 92.4 and 92.7% to 92.9, 91.6 and 92.0%. By bytes it was 70.3, 65.6 and 71.1%, and then 71.1, 66.2
 and 67.7%. The guess was that only one repeat now counts as the retry of each refusal. Counting all of them gave 92.7 and 91.9%, and brought back waits of 30 s.
 At the workload's own rate, with lids closing, nothing is shed: 99.78% at `--scale 0.05 --duration 120s`, with no `SlowDown`.
 
