@@ -78,3 +78,37 @@ A member can choose such names too, so the voter now allows 45 s. The same 10,00
 Signatures first counted if their keys had ever been members', so that a later expulsion would not void a chain. That let expelled members seize any
 partition and have it collected. They now count only for present members, and a lapsed rescue is signed again. I meant collection to resume once a majority of an
 earlier epoch had signed, but a seized partition refills its seats with those very hosts. It now never resumes.
+
+## Hosts that are short of CPU
+
+The witness once saw [the seats agree after 65.6 s](witness.md). I suspected duelling proposers, as "another seat is changing the epoch" is common in the logs.
+That line is a proposer giving way, and lost ballots were few. Profiles, and a copy of the witness that printed each look, showed other causes:
+
+- **A missed write had one try in 15 s.** In one run the storm's changes were over after 13 s, yet the seats were seen to agree only after 32. Where looks were printed, nearly all
+  that failed found different digests in one epoch. Each failed check or copy cost another 15 s. A difference, a failed check and each new epoch are now followed up after 2, 4, 7 and 11 s,
+  and a seat's few missed writes no longer queue behind background copies.
+- **The scheduler took 25 to 30% of a host's CPU.** It went through every partition after each step of each change. It now keeps those that are due.
+- **Signatures took 13%.** [The hand-over's savings](hosting-hand-over.md#the-leaver-only-listens) apply here too.
+
+Checking after every write was not built: at the peak it would about triple the calls that checks take.
+
+[The figures](../docs/figures/recovery.md#hosts-that-are-short-of-cpu) have the command. `fa5b955` and the code before it ran side by side, swapping cores in the second round.
+
+| Round | Before: `bedtime`, `storm`, `empty-disk` | Answered | After | Answered |
+|---|---|---|---|---|
+| 1 | 46.9, 33.9, 50.3 s | 56% | 20.2, 21.1, 20.0 s | 68% |
+| 2 | 38.4, 41.4, **73.0 s** | 56% | 37.0, 25.2, 33.3 s | 59% |
+| 3 | 23.6, 27.4, 59.9 s | 57% | 21.9, 24.7, 46.4 s | 59% |
+
+That is less margin than I wanted. In the run of 46.4 s, calls between hosts still ended in "peer does not answer" 20 s after the faults, and requests ran for 31 s.
+Nearly all changes are of empty partitions, which the short timers end every 30 s, so I built two ways to hold those back. Each ran once, on two cores with three loops:
+
+| Empty partitions | `storm`, `empty-disk` |
+|---|---|
+| Go on as before (kept) | 19.0, 26.8 s |
+| Wait 3 s behind those with records (`7d2752a`) | 16.4, 25.3 s |
+| Wait whenever the scheduler's timer is late (`9a363cf`) | 13.9, 22.7 s |
+
+Runs of one program differ by more than that, and both leave empty partitions longer with sleeping seats. They were taken out, though more runs might show a gain.
+
+Two labs that overlapped on two cores, beside busy loops, spun at real-time priority for ten minutes, and the whole machine's disk stalled meanwhile. These runs deny the lab that priority.
