@@ -24,6 +24,7 @@ the plan from which the work began, which is not in the repository. Start with [
 
 - [Small calls go through holes and doors, not over the trees](mesh-doors.md)
 - [Hard NATs: sprayed holes, hatches, and news of a new address](mesh-hard-nats.md)
+- [Many idle gateways: late first bytes, and a host's peak memory](mesh-many-gateways.md)
 - [A host that acknowledges packets and drops them](mesh-hostile-member.md)
 - [Coordinates that name nodes, and how many trees](mesh-labels.md)
 - [Telling what a NAT does, with no server](mesh-nat-kinds.md)
@@ -62,6 +63,7 @@ the plan from which the work began, which is not in the repository. Start with [
 
 - [A read costs one index call, even on a cold gateway](object-one-call-per-read.md)
 - [Changing grants from two devices](object-policy-ballots.md)
+- [When a refusal is certain, and a revocation that needs no disk](access-refusals.md)
 - [What the first use of the whole system found](s3-first-use.md)
 - [The S3 front end: what is written by hand, and what is refused](s3-own-handler.md)
 
