@@ -23,7 +23,7 @@ soon. The price of the first is that a goroutine which computes without a system
 A host of 60 with 906 gateways had about 6 MB of live heap, besides the profiler's, and 41 MB resident. 17 MB of that is the program. Peaks are transfers, which
 the collector lets double. Two changes:
 
-- **A memory limit that follows the live heap.** It is 36 MiB, or a quarter above what the last collection left. A fixed limit would have the
+- **A memory limit that follows the live heap.** It was 36 MiB (now 30), or a quarter above what the last collection left. A fixed limit would have the
   collector run without pause once the live heap passed it, which the 32 MiB of requests that a host admits can bring about.
 - **Idle sessions drop their expanded AES keys**, the largest item that grew with peers: 10.5 MB in 13 hosts' profiles, of about 27 that did.
 
@@ -81,14 +81,14 @@ The fastest was the worst. I take it that several walkers each held the one thre
 its first minute, as a reply took longer than the 8 s after which the caller gives up; replies now stop growing after a second.
 
 So a copy's first three minutes are no faster than they were (47 MB for released on 32 cores): the gain is for the requests beside it. 64 MB still
-misses the 60. In the shorter trials, the laptop with no index reached 57 to 60 MB in its first 20 s, before it had copied much. I did not trace that.
+misses the 60. In the shorter trials, the laptop with no index reached 57 to 60 MB in its first 20 s, before it had copied much. [The cause](#the-64-mb) was found later.
 
 The receiver is the next limit: 23 to 28 s of disk for a partition, since the table of uploads is written in random order. bbolt's array free list
 was no better than its map (24 to 28 s; a lone write 133 ms against 141).
 
 ### Mapped pages
 
-After reads all over a 492 MB file, 452 MB of it was resident. The store now unmaps the file every 16 lookups, and under 1 MB is. This moves the pages from the
+After reads all over a 492 MB file, 452 MB of it was resident. Unmapping the file every 16 lookups left under 1 MB. This moves the pages from the
 process's account to the page cache's, and frees none. It costs faults: a read took 5 µs, and takes 38 on busy cores.
 
 ## The drill's own mistakes
@@ -102,3 +102,21 @@ process's account to the page cache's, and frees none. It costs faults: a read t
 Filling a bucket with a million empty objects took 26 minutes against `baseline`'s 19, on different machines. With 40,000 objects side by side, 0.1 took 37–44 s
 and `206bb5c` 47–55 s. `c5f7ba1`, which unmaps the index and bounds the heap, took 50 and 53 s, and its parent 46 s twice. So that commit is part of the cost, and the
 rest came before it and was not traced. It stays, as the same fill's largest host fell from 833 MB to 55.
+[index-store.md](index-store.md#filling-one-bucket) has what became of it.
+
+## The 64 MB
+
+I expected the copy's large commits. Sampling each host every 50 ms showed the laptop with no index passing 60 MB within two seconds of its start, nearly all of it
+heap and stacks. It had 2,500 goroutines: one for each partition and each fellow that told it of a later epoch, all waiting for the slow disk. Also, the heap's
+budget had assumed a program of 17 MB, which had grown to 20.
+
+| `drill full`, one run each | Highest memory | Copied in 3 min |
+|---|---|---|
+| Before, with profiles being taken, which add a few MB | 68 MB | 59 MB |
+| 48 epochs at once from each fellow, and a budget of 30 MiB (`192f086`) | 57 MB | 82 MB |
+| Scattered batches split (`871230d`) | 59 MB | 68 MB |
+| A whole copy's commits end at 288 pages (`6092744`) | 54 MB | 36 MB |
+| `5e91c87` | 56 MB | 37 MB |
+
+The large commits were the second peak, and 59 MB left no margin. Bounding them costs about half of the receiver's speed on such a disk, since each commit rewrites
+much of the table of uploads. The last two runs may also be lower because they got less far. The drill ends with a ninth of the index copied.
