@@ -95,7 +95,7 @@ My other guess, that honest votes had split the chain of settlements for good, h
 The fix passes over one-motion proposals only while votes settle themselves. Dropping the preference altogether was not built: in a large
 cooperative, keepers sign over days while new motions pass, and their votes would split.
 
-### Seats agreed after 65.6 s (open)
+### Seats agreed after 65.6 s (improved by fa5b955)
 
 Seed 71, with short timers and two thirds of the nodes starting on 0.1, shared three cores with another run on a machine at load 74. After `empty-disk`
 the seats were first seen to agree at 65.6 s. The witness passed it, as its last look, though late, found agreement. That is now a failure, and this run counts as one.
@@ -108,7 +108,8 @@ the seats were first seen to agree at 65.6 s. The witness passed it, as its last
 | Two runs and six busy loops: mixed; new | 16.6 s; 51.2, 29.5, 55.8 s |
 
 So it needs no old nodes, and grows as CPU shrinks. In two debug logs hundreds of seat changes failed, most often on meeting another seat's attempt, and
-epochs went on beginning. I found no one partition that was stuck, but did not follow each. Nothing was changed, and the later passes do not cancel the miss.
+epochs went on beginning. I found no one partition that was stuck, but did not follow each. Nothing was changed then, and the later passes do not cancel the miss.
+[The causes](index-seat-change.md#hosts-that-are-short-of-cpu) were found later. With fa5b955, four starved runs took at most 46.4 s.
 
 ### Changes to the check
 
@@ -136,6 +137,10 @@ lower priority, and starved a second run too. Both went on when that priority wa
 | Growth to 7 homes with 1 s to spread, up to 18 times, to read `settle`'s output | c243379 | | No check of promises: 1 s is too short, and those that I read failed for want of spread. |
 | Seeds 71 and 72 on shared cores | 5a025d9 | | **No verdict:** the lab hung, after nine scenes and five. |
 | Seed 71, three scenes, six times for the table above | 5a025d9; one 0.1 | 73,685 | No violation. |
+| `evening-peak.json --seed 2300 --hot 150` | 5a025d9 | 822,741 | No violation. Seats agreed within 39 s; `power-cut` answered 81.4%, and `old-disk` 89.0%. |
+| Seeds 10-23; 1 and 71-73; 33; and 70, 71 and 74 upgrading from 0.1 | 5a025d9 | 599,790 | No violation. Seats agreed within 37 s. |
+| `growth --seed 10`; `watch`, 8 power losses | 5a025d9 | 154,992 | No violation; `watch` had 66 writes refused. |
+| `access`, seeds 1-5; 6-9; 1, 4, 10 and 11 | e477152; 816e551; 6092744 | 409,871 | No violation. None of 188,196 forbidden requests was served. |
 
 ## Grants, revocations and recovery
 
@@ -158,7 +163,7 @@ There an expelled member still read its data 30 s after the last vote, and a cop
 **No run of the witness stalls a disk on purpose,** so Go tests alone guard those two.
 
 Two things changed after that first run. Later runs keep the nodes on tmpfs, which spares them the stall. And a deletion that was served without
-the right no longer explains an absence, which only adds failures. Nobody else has reviewed either. Seeds 1-5 were repeated unchanged after the fixes, and passed.
+the right no longer explains an absence, which only adds failures. Both were [reviewed later](#changed-tests-read-by-a-model-that-wrote-none-of-them). Seeds 1-5 were repeated unchanged after the fixes, and passed.
 
 As a control, seeds 1 and 2 ran on version 0.1, where changes of grants at one moment could undo each other. Seed 1 had 15 requests wrongly denied, which no later build has shown; seed 2 had none.
 
@@ -170,3 +175,33 @@ As a control, seeds 1 and 2 ran on version 0.1, where changes of grants at one m
 | `TestRateIsRightFromTheStart` (f6339eb) | No rate need be given until 10 s, where it was 4 s. | Strict enough. Any rate that is given must be right, now from the first second, and the manual promises no time. |
 | `TestClosingLidHandsOverFirst` | The other nodes have a minute to follow the new root, where a draft demanded it at once. | Strict enough, with `TestLeavingRootIsReplacedBeforeItSleeps`, which allows all nodes 4.5 s. With the resignation taken out, both fail. |
 | Sprayed holes (0f3a80c, 64b39cf) | Three tests may try twice for a hole, and the bound became `router.Waste`. | The second try is fair, as `TestMostAttemptsHitAndCostLittle` demands nine hits in ten. Where packets go is held strictly: none, for eight kinds of lie. **How many is not:** the bound comes from the product's own constants, and with the four budgets multiplied by 100 the package's tests still pass. It now has the manual's numbers, and `TestSprayingKeepsToItsRate` holds the other budget. |
+
+## The check on f460eb4
+
+A model that wrote neither the product nor the witness repeated [every run](../docs/figures/witness.md) once, with the same seeds, scenes and limits. None failed.
+It differs from the check before in three ways:
+
+- The small runs, `growth` and `access` kept their nodes on tmpfs, as other work had just been stalling the machine's disk. So their times flatter the product
+  beside the earlier ones, and only the full-size run and `watch` met a disk.
+- `watch` ran for six minutes, and its layout and the times of its power losses were made anew, as the earlier ones were not written down. The counts of refused writes cannot be compared.
+- `access` had one new seed, 12.
+
+At full size the seats were seen to agree 44.5 s after `storm`, where it had been 23.9 s; after `empty-disk` it went from 38.3 s to 10.7 s. The witness waits up to 45 s for
+running requests before it looks, so this may be one slow request and not the seats. The record was not searched for it.
+
+### Changed tests, read by a model that wrote none of them
+
+Where a verdict names a broken product, that was tried in a scratch copy.
+
+| Test | Verdict |
+|---|---|
+| `TestBlocksStoredUnderALargerQuotaAreStillCopied` (b376770), from 90% of a disk to 75% | **Looser, because the product promises less.** The old test fails at block 128 of 150. 75% is the host's part in that test, and with the old quota ignored it still fails, at block 9. But an old quota now covers at most 78% of a disk. By arithmetic, if two of five equal homes are removed from the roster, a member who had filled the default quota is due 83%, and the rest is refused. `TestDataWithinQuotaIsAlwaysRepaired` never shrinks the quota. The manual gives the bound. |
+| `TestRetriesDoNotCrowdOutAClientThatKeepsAsking` (f460eb4), from 4 requests a second to 6 | **Looser: its workload was changed to fit the product.** At 4 a second it fails, with 514 retries served beside 1,190 new requests, where 148 are allowed. It passes at 5, the manual's figure, which it does not try. The commit, the manual and the figures state the trade, and `TestAClientThatSlowsDownLosesNothing` became stricter with it. At 6 it still fails if every held retry is served. |
+| The limits of `TestARetryIsNotShedAgain`, moved to `TestRetriesAreBoundedAndTakeTurns` (a3c3c1d) | As strict. One more turn fails it, and so does one more retry in progress. It counts exactly, though on the queue alone, where the old test counted a real gateway's calls. Both take the limits from the product's constants: with 40 turns in place of the manual's four, the tests of retries and overload pass. |
+| `TestOldSeatsThatWakeDoNotAnswer` (ea10848) | As strict, with the same assertions. It passed 20 of 20 runs, and without the rule that it guards it failed 20 of 20. |
+| `TestLongCopyKeepsItsClientWaiting` (3f40f9b) | As strict for a copy that moves: it still takes ten minutes, and fails if progress does not put off the deadline. A silent copy must now fail, which `TestStuckCopyFailsWithinAMinute` holds. No test in `internal/s3` notices if a long CompleteMultipartUpload loses its exemption from that deadline. |
+| Spraying (073bcb4) | Stricter. Doubling any of the four budgets fails a test. The other end's "twice that" is not held: with `easyShare` at 200, the tests of spraying pass. |
+| In `access`, a forbidden DELETE explains no absence | Stricter. With fewer deletions to choose from, the judge can only accuse more. `TestPlantedViolationsOfAccess` fails without the rule. |
+| `access` on tmpfs | **The same judge, but an easier run.** It takes away the stalled disk that had found two faults by chance. Both were fixed and have Go tests. The 39 keys that were unreadable in that run remain unexplained. No code changed: `TMPDIR` chooses the disk. |
+| `lab/drill` since 918a438 (ceb00a6) | As strict. Two functions were factored out, and no limit changed. The new `crowd` drill is a measurement, with no limit on speed. |
+| `growth`, moved onto `lab/witness/street` (48dfbcb) | As strict, with the same patience, generation and checks. |
