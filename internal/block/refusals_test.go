@@ -98,7 +98,7 @@ func TestRetriesAreBoundedAndTakeTurns(t *testing.T) {
 		for range maxRetries + beyond {
 			wg.Go(func() {
 				err := g.admit(g.Context(), "one name", func(retried bool) error {
-					if running := g.running.Add(1); running > retryTurns || !retried {
+					if running := g.running.Add(1); running > 4 || !retried {
 						g.Errorf("%d are running, and this one is a retry: %v", running, retried)
 					}
 					time.Sleep(100 * time.Millisecond)

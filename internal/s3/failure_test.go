@@ -96,6 +96,12 @@ func (s slowStore) Copy(ctx context.Context, source object.Object, _, _ string, 
 	return object.Summary{ETag: "copied"}, source.WriteRange(ctx, io.Discard, 0, 20)
 }
 
+func (s slowStore) CompleteUpload(ctx context.Context, _, _, _ string, _ []object.Part,
+	_ func(object.Upload, []object.Part) (object.Attributes, error),
+) (object.Summary, error) {
+	return object.Summary{ETag: "joined"}, s.wait(ctx)
+}
+
 // Put waits after every byte.
 func (s slowStore) Put(ctx context.Context, _, _ string, _ object.Attributes, body object.Body) (object.Summary, error) {
 	for range body.Size {
@@ -135,6 +141,16 @@ func TestLongCopyKeepsItsClientWaiting(t *testing.T) {
 			equal(t, "status", w.Code, 200)
 			equal(t, w.Body.String(), w.Flushed && strings.Contains(w.Body.String(), "     "+want), true)
 		}
+	})
+}
+
+func TestLongCompleteKeepsItsClientWaiting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const parts = "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>a</ETag></Part></CompleteMultipartUpload>"
+		r := httptest.NewRequest("POST", "http://localhost/box/a?uploadId=1", strings.NewReader(parts))
+		sign(t, r, fullKey, time.Now())
+		w := record(New(Config{Store: slowStore{takes: 10 * time.Minute}, Keys: testKeys}), r)
+		equal(t, w.Body.String(), strings.Contains(w.Body.String(), "     <CompleteMultipartUploadResult"), true)
 	})
 }
 
