@@ -71,8 +71,10 @@ The same test showed that the default quota itself was open. A home that offered
 their disks. The third option had tried to discount that in the bound, and underestimated honest uploads by up to a quarter. The space now leaves out what
 the other homes could not copy. The same cut for the two heaviest was not made: one home of three could then shrink everybody's quota to nothing.
 
-One test had asked for 90% of a disk to be taken under an old quota whose part there was 75%. It now asks for that part. An old quota counts for
-at most 70% before the margin, because a member can inflate it by offering disks and withdrawing them.
+One test had asked for 90% of a disk to be taken under an old quota whose part there was 75%. It was cut to that part, and an old quota was to count for
+at most 70% before the margin, because a member can inflate it by offering disks and withdrawing them. A second reader saw that this refused the very case
+for which the first option had been dropped: 83% is due when two homes of five leave the roster. The cap had bought little, since one member can inflate their part only to 75%.
+At 90% that member takes 82% of a disk in place of 78%, still less than by the other trick (86%), and the test asks for 90% again, under a quota whose part is that.
 
 Left: hosts do not know which others are full, so a member near their quota can be refused by the only host with room. Two homes that both offer
 huge disks still inflate the quota.

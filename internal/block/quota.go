@@ -19,8 +19,8 @@ const (
 	// marginShare of the disk that this leaves to other members.
 	marginShare = 8
 	// oldQuotaShare is the most of a disk that is due to a member for a quota that no longer holds. A member can
-	// make that one larger by offering disks and withdrawing them.
-	oldQuotaShare = 0.7
+	// make that one larger by offering disks and withdrawing them. It covers five homes that have become three.
+	oldQuotaShare = 0.9
 )
 
 // quotaPart is the part of its quota that a member may upload to a host.

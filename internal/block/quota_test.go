@@ -65,9 +65,9 @@ func TestCopiesPastAQuotaLeaveAHostToOthers(t *testing.T) {
 
 func TestBlocksStoredUnderALargerQuotaAreStillCopied(t *testing.T) {
 	withCopying(t, func(c copying) {
-		c.roster.SetQuota(smallHost)
+		c.roster.SetQuota(smallHost * 6 / 5)
 		c.roster.SetQuota(copySize)
-		for n := range smallHost * 3 / 4 / copySize { // this host's part of it
+		for n := range smallHost * 9 / 10 / copySize { // this host's part of it
 			if err := c.push(secretOf("modest"), n); err != nil {
 				c.Fatalf("block %d: %v", n, err)
 			}
@@ -106,7 +106,7 @@ func TestOneMemberLeavesRoomInASmallCooperative(t *testing.T) {
 		"nine homes":                  {now: slices.Repeat([]int64{100}, 9), most: 0.61},
 		"a false offer to two":        {now: []int64{5000, 100, 100}, most: 0.66},
 		"a false offer to three":      {now: []int64{5000, 100, 100, 100}, most: 0.65},
-		"a false offer, withdrawn":    {before: []int64{5000, 100, 100, 100}, now: []int64{1, 100, 100, 100}, most: 0.78},
+		"a false offer, withdrawn":    {before: []int64{5000, 100, 100, 100}, now: []int64{1, 100, 100, 100}, most: 0.83},
 		"a false offer, switched off": {now: []int64{5000, 100, 100, 100}, gone: true, most: 0.87},
 	} {
 		source := rostertest.New()
@@ -119,6 +119,15 @@ func TestOneMemberLeavesRoomInASmallCooperative(t *testing.T) {
 		if share := copyLimit(view, victim, identity.Key{}, gone) / float64(victim.Capacity); share > test.most {
 			t.Errorf("%s: one member can take %.3f of a disk", name, share)
 		}
+	}
+}
+
+func TestAFullQuotaIsRepairedWhenFiveHomesBecomeThree(t *testing.T) {
+	source := rostertest.New()
+	stored := smallCooperative(source, 100, 100, 100, 100, 100).Quota()
+	view := smallCooperative(source, 100, 100, 100)
+	if limit := copyLimit(view, view.Hosts()[0], identity.Key{}, nil); limit < float64(stored) {
+		t.Errorf("a host takes %.0f of the %d bytes that it must hold", limit, stored)
 	}
 }
 
