@@ -78,3 +78,7 @@ At 90% that member takes 82% of a disk in place of 78%, still less than by the o
 
 Left: hosts do not know which others are full, so a member near their quota can be refused by the only host with room. Two homes that both offer
 huge disks still inflate the quota.
+
+`TestBlocksPastOneQuotaHoldUpNoOtherRepair` failed in about one run of ten on a busy machine, with over 1,074 blocks sent in an hour. The test was right: each time
+that a sender's pause ended, all eight of its pushes left together, to be refused together. It now sends one block a minute until one is taken. In 30 runs each,
+919 to 1,326 blocks became 225 to 250.

@@ -17,6 +17,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/config"
@@ -53,7 +54,7 @@ type Service struct {
 	schedule *schedule
 	fetcher  *fetcher
 	gate     gate
-	refused  *lru.Cache[refusal, time.Time]
+	refused  *lru.Cache[refusal, *rate.Limiter]
 	shedding *shedQueue
 	liars    liars
 	doubts   chan block.Ref
@@ -74,7 +75,7 @@ func Open(cfg Config) *Service {
 		cfg: cfg, self: cfg.Secret.Key(), stock: newStock(cfg.Store, cfg.Log), schedule: newSchedule(),
 		shedding: newShedQueue(), doubts: make(chan block.Ref, maxDoubts),
 	}
-	s.refused, _ = lru.New[refusal, time.Time](refusals) // fails only for a size below one
+	s.refused, _ = lru.New[refusal, *rate.Limiter](refusals) // fails only for a size below one
 	s.fetcher = newFetcher(s)
 	s.meters = newMeters(s)
 	s.court = verdict.Open(verdict.Config{

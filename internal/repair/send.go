@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/rpc"
@@ -22,7 +24,7 @@ const (
 	gatePatience = time.Second
 	// pushes is how many of an order's blocks are on their way at once.
 	pushes = 8
-	// refusalPause is how long a host that refused a block is sent no more of that writer's, which would
+	// A host that refused a block is sent one of that writer's each refusalPause, until it takes one. More would
 	// cross the line only to be refused too. refusals is how many are remembered.
 	refusalPause, refusals = time.Minute, 256
 )
@@ -103,16 +105,20 @@ func (s *Service) serveSend(ctx context.Context, from identity.Key, request send
 		if err != nil {
 			return
 		}
-		if at, _ := s.refused.Get(refusal{from, b.Writer}); time.Since(at) < refusalPause {
+		which := refusal{from, b.Writer}
+		if trials, ok := s.refused.Get(which); ok && !trials.Allow() {
 			refused.Store(true)
 			return
 		}
 		switch _, err := s.cfg.Blocks.Push(ctx, from, b, pace.Repair); {
 		case err == nil:
+			s.refused.Remove(which)
 			sent.Or(1 << slices.Index(request.IDs, id))
 			s.meters.sent.add(int64(b.Size))
 		case errors.Is(err, block.ErrFull):
-			s.refused.Add(refusal{from, b.Writer}, time.Now())
+			trials := rate.NewLimiter(rate.Every(refusalPause), 1)
+			trials.Allow() // this was one
+			s.refused.Add(which, trials)
 			refused.Store(true)
 		case errors.Is(err, rpc.ErrUnreachable):
 			cancel()
