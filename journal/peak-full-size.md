@@ -12,6 +12,9 @@ What the runs of 1,000 processes showed, in order. The `peak-*` entries have eac
 | `8fa847f` | 3,000/s | 99.77% | The film is the weakest stream, at 55%. | Left: spreading it over volumes makes large objects unreadable more often at night. |
 | `206bb5c` | 3,000/s, three seeds | 99.69–99.91% | The film is at 93% or more. What is left is first bytes that are late, and reads that were shed. | Gateways [fetch ahead of a player](transport-large-transfers.md), so the film did not have to be spread. |
 | `206bb5c` | 1,500/s, lids, three seeds | 99.81–99.91% | 62 to 93% of the misses have every copy asleep. Late first bytes are 31 to 110 of 540,000. | Left. The score is now set by which lids close, and no longer by the lines. |
+| `206bb5c` | 4,000 gateways, invalid | 99.85% | Hosts reached 70 MB, and 63 MB in one ordinary run. | Blocks were [held twice](mesh-many-gateways.md) while passed on, and idle gateways waited for whole hearings. |
+| `f460eb4` | 1,500/s, lids, three seeds | 99.84–99.91% | 65 to 90% of the misses have every copy asleep. No host passed 50 MB. Seed 12 has 200 or more refusals for want of a quorum on every build, the baseline included. | Left. |
+| `f460eb4` | 4,000 gateways | 99.87% | No refusal for want of a quorum, so the 876 of a shortened run at 2,500 did not return. The busiest host used 8.4% of a core, and the largest 61 MB. | Left: there is still no profile of that host. |
 
 ## Wrong guesses
 
