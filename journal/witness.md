@@ -178,7 +178,7 @@ As a control, seeds 1 and 2 ran on version 0.1, where changes of grants at one m
 
 ## The check on f460eb4
 
-A model that wrote neither the product nor the witness repeated [every run](../docs/figures/witness.md) once, with the same seeds, scenes and limits. None failed.
+A model that wrote neither the product nor the witness repeated every run once, with the same seeds, scenes and limits. None failed.
 It differs from the check before in three ways:
 
 - The small runs, `growth` and `access` kept their nodes on tmpfs, as other work had just been stalling the machine's disk. So their times flatter the product
@@ -189,19 +189,56 @@ It differs from the check before in three ways:
 At full size the seats were seen to agree 44.5 s after `storm`, where it had been 23.9 s; after `empty-disk` it went from 38.3 s to 10.7 s. The witness waits up to 45 s for
 running requests before it looks, so this may be one slow request and not the seats. The record was not searched for it.
 
+| Run | Requests | Outcome |
+|---|---|---|
+| `evening-peak.json --seed 2300 --hot 150` | 823,150 | Service was back within 46 s. `power-cut` answered 86.8%, and `old-disk` 93.8%. |
+| Seeds 10-23; 1 and 71-73; 33; and 70, 71 and 74 upgrading from 0.1 | 600,976 | Seats agreed and service was back within 20 s. |
+| Seed 71, short of CPU | 11,480 | Seats agreed after 27.3, 32.1 and 42.4 s. |
+| `growth --seed 10`; `access`, seeds 1, 2 and 12 | 118,715 | None of 43,767 forbidden requests was served. |
+| `watch`, 8 power losses | 195,745 | 428 writes were refused. |
+
 ### Changed tests, read by a model that wrote none of them
 
 Where a verdict names a broken product, that was tried in a scratch copy.
 
 | Test | Verdict |
 |---|---|
-| `TestBlocksStoredUnderALargerQuotaAreStillCopied` (b376770), from 90% of a disk to 75% | **Looser, because the product promises less.** The old test fails at block 128 of 150. 75% is the host's part in that test, and with the old quota ignored it still fails, at block 9. But an old quota now covers at most 78% of a disk. By arithmetic, if two of five equal homes are removed from the roster, a member who had filled the default quota is due 83%, and the rest is refused. `TestDataWithinQuotaIsAlwaysRepaired` never shrinks the quota. The manual gives the bound. |
+| `TestBlocksStoredUnderALargerQuotaAreStillCopied` (b376770), from 90% of a disk to 75% | **Looser, because the product promises less.** The old test fails at block 128 of 150. 75% is the host's part in that test, and with the old quota ignored it still fails, at block 9. But an old quota now covers at most 78% of a disk. By arithmetic, if two of five equal homes are removed from the roster, a member who had filled the default quota is due 83%, and the rest is refused. `TestDataWithinQuotaIsAlwaysRepaired` never shrinks the quota. The manual gave the bound. [Since fixed](#the-check-on-e88b1ad), by e92f88c. |
 | `TestRetriesDoNotCrowdOutAClientThatKeepsAsking` (f460eb4), from 4 requests a second to 6 | **Looser: its workload was changed to fit the product.** At 4 a second it fails, with 514 retries served beside 1,190 new requests, where 148 are allowed. It passes at 5, the manual's figure, which it does not try. The commit, the manual and the figures state the trade, and `TestAClientThatSlowsDownLosesNothing` became stricter with it. At 6 it still fails if every held retry is served. |
-| The limits of `TestARetryIsNotShedAgain`, moved to `TestRetriesAreBoundedAndTakeTurns` (a3c3c1d) | As strict. One more turn fails it, and so does one more retry in progress. It counts exactly, though on the queue alone, where the old test counted a real gateway's calls. Both take the limits from the product's constants: with 40 turns in place of the manual's four, the tests of retries and overload pass. |
+| The limits of `TestARetryIsNotShedAgain`, moved to `TestRetriesAreBoundedAndTakeTurns` (a3c3c1d) | As strict. One more turn fails it, and so does one more retry in progress. It counts exactly, though on the queue alone, where the old test counted a real gateway's calls. Both take the limits from the product's constants: with 40 turns in place of the manual's four, the tests of retries and overload passed, until 95eb6ff. |
 | `TestOldSeatsThatWakeDoNotAnswer` (ea10848) | As strict, with the same assertions. It passed 20 of 20 runs, and without the rule that it guards it failed 20 of 20. |
-| `TestLongCopyKeepsItsClientWaiting` (3f40f9b) | As strict for a copy that moves: it still takes ten minutes, and fails if progress does not put off the deadline. A silent copy must now fail, which `TestStuckCopyFailsWithinAMinute` holds. No test in `internal/s3` notices if a long CompleteMultipartUpload loses its exemption from that deadline. |
+| `TestLongCopyKeepsItsClientWaiting` (3f40f9b) | As strict for a copy that moves: it still takes ten minutes, and fails if progress does not put off the deadline. A silent copy must now fail, which `TestStuckCopyFailsWithinAMinute` holds. Until 95eb6ff, no test in `internal/s3` noticed if a long CompleteMultipartUpload lost its exemption from that deadline. |
 | Spraying (073bcb4) | Stricter. Doubling any of the four budgets fails a test. The other end's "twice that" is not held: with `easyShare` at 200, the tests of spraying pass. |
 | In `access`, a forbidden DELETE explains no absence | Stricter. With fewer deletions to choose from, the judge can only accuse more. `TestPlantedViolationsOfAccess` fails without the rule. |
 | `access` on tmpfs | **The same judge, but an easier run.** It takes away the stalled disk that had found two faults by chance. Both were fixed and have Go tests. The 39 keys that were unreadable in that run remain unexplained. No code changed: `TMPDIR` chooses the disk. |
 | `lab/drill` since 918a438 (ceb00a6) | As strict. Two functions were factored out, and no limit changed. The new `crowd` drill is a measurement, with no limit on speed. |
 | `growth`, moved onto `lab/witness/street` (48dfbcb) | As strict, with the same patience, generation and checks. |
+
+## The check on e88b1ad
+
+Two fixes followed that check: e92f88c to the quota on copies, and e88b1ad to repair's pushes. A model that wrote neither the product nor the witness repeated
+[every run](../docs/figures/witness.md) once, with the same seeds, scenes and limits. It added the drills `loss` and `second`, as the last fix is in repair. None failed.
+No run aims at a quota, so they show that the fixes broke nothing else, and Go tests hold the fixes themselves.
+
+At full size `power-cut` answered 84.9% where it had 86.8%, and `old-disk` 92.2% where it had 93.8%. One run of each cannot tell that from chance.
+After `storm` the seats agreed in 28.3 s, though the slowest requests had ended after 13 s. So a slow request does not explain that wait.
+
+`watch` had the same layout, and the same gaps between its power losses. Whether each host had a home of its own was not written down before; now it has.
+With the hosts on machines A, B and C, these lost power:
+
+| Seconds into the load | 37 | 82 | 122 | 162 | 212 | 290 |
+|---|---|---|---|---|---|---|
+| Machine | A | A | B | A | A, B and C | A |
+| Seconds until its hosts were started | 4 | 4 | 4 | 4 | 12 | 4 |
+
+### Tests changed by 95eb6ff and e92f88c
+
+The same model read them, and broke the product in a scratch copy. e88b1ad changed no test.
+
+| Test | Verdict |
+|---|---|
+| `TestRetriesAreBoundedAndTakeTurns`, with the manual's four turns | Stricter. It fails with five. |
+| `TestLongCompleteKeepsItsClientWaiting`, new | Strict. It fails if a Complete loses its exemption from the deadline. |
+| `TestBlocksStoredUnderALargerQuotaAreStillCopied`, from 75% of a disk to 90% | Stricter than on f460eb4. It fails with `oldQuotaShare` at 0.7 or 0.85, and with the old quota ignored. It is not the test from before b376770, as its old quota is a fifth larger. With the smaller one, the host's part is 75%, and it refuses block 135 of 150. |
+| `TestAFullQuotaIsRepairedWhenFiveHomesBecomeThree`, new | Strict about the limit: at 0.7 a host takes 78% where 83% is due. It computes the limit, and moves no block. |
+| `TestOneMemberLeavesRoomInASmallCooperative`, one bound from 0.78 to 0.83 | **Looser, by a stated trade.** The product gives 0.821, and the manual says 82%. The worst case, 86%, is unchanged. But that case no longer reaches the cap: **with `oldQuotaShare` at 100, the tests of quotas in `internal/block` pass.** |
