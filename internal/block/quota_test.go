@@ -131,6 +131,16 @@ func TestAFullQuotaIsRepairedWhenFiveHomesBecomeThree(t *testing.T) {
 	}
 }
 
+func TestNoOldQuotaTakesAWholeDisk(t *testing.T) {
+	source := rostertest.New()
+	source.SetQuota(1e15)
+	view := smallCooperative(source, 100, 100, 100)
+	host := view.Hosts()[0]
+	if share := copyLimit(view, host, identity.Key{}, nil) / float64(host.Capacity); share > 0.955 {
+		t.Errorf("one member can take %.3f of a disk", share)
+	}
+}
+
 // A member uploads all that hosts let it, up to its quota, and then homes are lost one by one.
 func TestDataWithinQuotaIsAlwaysRepaired(t *testing.T) {
 	const objects = 1000
