@@ -54,4 +54,9 @@ The copy is gone (`add253f`). A host may still admit 32 MiB of requests, which w
 ## Not solved: the busiest host's CPU
 
 Among 2,500 gateways it is 11% of a core, against 12 to 14% for 0.1 and a target of 5%. The small runs do not reproduce that. Their busiest hosts move blocks, and the host that checked
-most locators spent 0.2% of a core on them. Roots check every node's, so they are the first suspects, but no profile at that size says so.
+most locators spent 0.2% of a core on them. Roots check every node's, so they were the first suspects.
+
+Two runs of `e88b1ad` with 2,500 gateways and seed 1, on 32 otherwise idle cores, put it down to the lids. With `--no-faults` the busiest host used 4.1%, and control traffic was 535 MB.
+With them it used 7.8%, and control traffic was 1,423 MB. It is no single hot spot: twenty hosts were over 5%, against a median of 3.1%. In profiles of three of the six
+busiest, 60% was the mesh. System calls took 21%, checking and storing locators 16%, and handshakes 7%. A closing lid makes the gateways near it find new neighbours
+and publish new locators. Even free signatures would leave about 6.5%, so the cure is to publish less often, which was not tried.
