@@ -73,8 +73,12 @@ the other homes could not copy. The same cut for the two heaviest was not made: 
 
 One test had asked for 90% of a disk to be taken under an old quota whose part there was 75%. It was cut to that part, and an old quota was to count for
 at most 70% before the margin, because a member can inflate it by offering disks and withdrawing them. A second reader saw that this refused the very case
-for which the first option had been dropped: 83% is due when two homes of five leave the roster. The cap had bought little, since one member can inflate their part only to 75%.
-At 90% that member takes 82% of a disk in place of 78%, still less than by the other trick (86%), and the test asks for 90% again, under a quota whose part is that.
+for which the first option had been dropped: 83% is due when two homes of five leave the roster. The cap is now 90%, and the test asks for 90% again, under a quota whose part is that.
+
+**I raised it on a wrong belief:** that one member can inflate their part only to 75%, and so take 82% of a disk. That is true of the tests' stand-in for the roster, whose largest
+quota is the largest of `roster.Space`. The real `peakQuotas` still counts a third of all offers. With one offer of 50 disks it gives 1.17 disks among three homes and 1.33 among
+four, before and after that laptop is revoked. So one member reaches the cap, and can take 95% of a disk where the lower cap allowed 78 to 86%. `TestOneMemberLeavesRoomInASmallCooperative` misses it
+for the same reason. The cure is to cut the heaviest home in `peakQuotas` as `Space` does, and to run that test on a real roster. It is not made: it must still cover what 0.1's larger quota let members store.
 
 Left: hosts do not know which others are full, so a member near their quota can be refused by the only host with room. Two homes that both offer
 huge disks still inflate the quota.

@@ -241,4 +241,4 @@ The same model read them, and broke the product in a scratch copy. e88b1ad chang
 | `TestLongCompleteKeepsItsClientWaiting`, new | Strict. It fails if a Complete loses its exemption from the deadline. |
 | `TestBlocksStoredUnderALargerQuotaAreStillCopied`, from 75% of a disk to 90% | Stricter than on f460eb4. It fails with `oldQuotaShare` at 0.7 or 0.85, and with the old quota ignored. It is not the test from before b376770, as its old quota is a fifth larger. With the smaller one, the host's part is 75%, and it refuses block 135 of 150. |
 | `TestAFullQuotaIsRepairedWhenFiveHomesBecomeThree`, new | Strict about the limit: at 0.7 a host takes 78% where 83% is due. It computes the limit, and moves no block. |
-| `TestOneMemberLeavesRoomInASmallCooperative`, one bound from 0.78 to 0.83 | **Looser, by a stated trade.** The product gives 0.821, and the manual says 82%. The worst case, 86%, is unchanged. But that case no longer reaches the cap: **with `oldQuotaShare` at 100, the tests of quotas in `internal/block` pass.** `TestNoOldQuotaTakesAWholeDisk` was added for that, and fails at 100. |
+| `TestOneMemberLeavesRoomInASmallCooperative`, one bound from 0.78 to 0.83 | **Looser, by a stated trade.** The test gives 0.821, but on a stand-in for the roster: [the real one allows 95%](quota-records-and-copies.md#third-round-a-cooperative-of-under-30-members). But that case no longer reaches the cap: **with `oldQuotaShare` at 100, the tests of quotas in `internal/block` pass.** `TestNoOldQuotaTakesAWholeDisk` was added for that, and fails at 100. |
