@@ -31,6 +31,12 @@ type witnessFlags struct {
 	Hot float64 `default:"60" help:"Requests a second on contended keys, on top of the peak-like load."`
 }
 
+// logs makes the directory for the nodes' logs.
+func (f witnessFlags) logs() (string, error) {
+	dir := filepath.Join(f.Out, "logs")
+	return dir, os.MkdirAll(dir, 0o750)
+}
+
 // conclude saves and prints a report, if this machine has one.
 func (f witnessFlags) conclude(r *witness.Report, err error) error {
 	if r == nil {
@@ -69,8 +75,8 @@ type witnessGrowthCmd struct {
 }
 
 func (c *witnessGrowthCmd) Run(ctx context.Context) error {
-	logs := filepath.Join(c.Witness.Out, "logs")
-	if err := os.MkdirAll(logs, 0o750); err != nil {
+	logs, err := c.Witness.logs()
+	if err != nil {
 		return err
 	}
 	cfg := witness.Config{Seed: c.Seed, Length: c.Length, Rate: c.Rate, HotRate: c.Witness.Hot, Progress: os.Stderr}
@@ -86,8 +92,8 @@ type witnessAccessCmd struct {
 }
 
 func (c *witnessAccessCmd) Run(ctx context.Context) error {
-	logs := filepath.Join(c.Witness.Out, "logs")
-	if err := os.MkdirAll(logs, 0o750); err != nil {
+	logs, err := c.Witness.logs()
+	if err != nil {
 		return err
 	}
 	cfg := witness.Config{Seed: c.Seed, Length: c.Length, HotRate: c.Witness.Hot, Progress: os.Stderr}

@@ -37,6 +37,7 @@ const (
 // requests never does, and serving its retries would make every answer late.
 type refusals struct {
 	turns     *semaphore.Weighted
+	retries   atomic.Int32 // in progress
 	overflows atomic.Int64 // retries beyond maxRetries
 	prompt    budget
 
@@ -44,7 +45,6 @@ type refusals struct {
 	recent      *simplelru.LRU[any, awaited] // by readStart, or by the name of a write
 	began, last time.Time                    // of the latest spell
 	spells      int
-	retries     int // in progress
 }
 
 // awaited is the requests of one name whose retries are still to come.
@@ -120,8 +120,8 @@ func (r *refusals) untilLull() time.Duration {
 }
 
 func (r *refusals) retry(ctx context.Context, attempts int, run func(retried bool) error) error {
-	defer r.count(-1)
-	if r.count(1) > maxRetries {
+	defer r.retries.Add(-1)
+	if r.retries.Add(1) > maxRetries {
 		r.overflows.Add(1)
 		return ErrBusy
 	}
@@ -139,23 +139,15 @@ func (r *refusals) retry(ctx context.Context, attempts int, run func(retried boo
 // awaitLeave holds a retry, and reports whether it is to be served.
 func (r *refusals) awaitLeave(ctx context.Context, attempts int) bool {
 	// A few go at once, as they may only be new requests for something popular.
-	if r.count(0) <= fewRetries && r.prompt.spend() {
+	if r.retries.Load() <= fewRetries && r.prompt.spend() {
 		return true
 	}
 	before := r.overflows.Load()
-	if r.awaitLull(ctx) || r.count(0) <= fewRetries {
+	if r.awaitLull(ctx) || r.retries.Load() <= fewRetries {
 		return true
 	}
 	// Only an overflow proves that the client is adding requests, so nothing less costs it its last attempt.
 	return attempts == mostAttempts-1 && r.overflows.Load() == before
-}
-
-// count changes the number of retries in progress, and returns it.
-func (r *refusals) count(change int) int {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.retries += change
-	return r.retries
 }
 
 // awaitLull reports whether the present spell ended before ctx did.

@@ -116,8 +116,8 @@ func NewGossip(c GossipConfig) *Gossip {
 		warn: rate.Sometimes{Interval: time.Hour}, warnDisk: rate.Sometimes{Interval: time.Hour},
 	}
 	c.Store.Watch(func(View) {
-		offer(g.changed, struct{}{})
-		offer(g.unsaved, struct{}{})
+		wake.Signal(g.changed)
+		wake.Signal(g.unsaved)
 	})
 	compareMethod.Handle(c.Endpoint, g.onCompare)
 	pullMethod.Handle(c.Endpoint, g.onPull)
@@ -201,7 +201,7 @@ func (g *Gossip) keepSaved(ctx context.Context) {
 		case <-g.unsaved:
 			if !g.save() {
 				wake.After(ctx, restInterval)
-				offer(g.unsaved, struct{}{})
+				wake.Signal(g.unsaved)
 			}
 		}
 	}
