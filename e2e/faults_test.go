@@ -25,7 +25,7 @@ import (
 
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/index"
+	indexhost "keyroute.example/keyroute/internal/index/host"
 )
 
 var (
@@ -279,7 +279,7 @@ func newFaults(t *testing.T, c *coop.Coop, random *rand.Rand) []func() {
 
 // usedSeats counts the seats that a host serves in partitions that hold records.
 func usedSeats(t *testing.T, n *coop.Node) int {
-	var seats []index.SeatStatus
+	var seats []indexhost.SeatStatus
 	coop.Must(t, n.Control().Get(t.Context(), "/v1/seats", &seats))
-	return len(slices.DeleteFunc(seats, func(s index.SeatStatus) bool { return !s.Serving || s.Records == 0 }))
+	return len(slices.DeleteFunc(seats, func(s indexhost.SeatStatus) bool { return !s.Serving || s.Records == 0 }))
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/godbus/dbus/v5/prop"
 
 	"keyroute.example/keyroute/e2e/coop"
-	"keyroute.example/keyroute/internal/index"
+	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/status"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -124,7 +124,7 @@ func startLogind(t *testing.T) *fakeLogind {
 	return logind
 }
 
-func seatsOf(t *testing.T, n *coop.Node) (seats []index.SeatStatus) {
+func seatsOf(t *testing.T, n *coop.Node) (seats []indexhost.SeatStatus) {
 	coop.Must(t, n.Control().Get(t.Context(), "/v1/seats", &seats))
 	return seats
 }

@@ -13,7 +13,7 @@ import (
 
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/index"
+	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/provision"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/pace"
@@ -65,9 +65,9 @@ func TestALaptopPastItsOfferGivesUpItsSeats(t *testing.T) {
 	b := c.Gateway(0).CreateBucket("kept")
 	objects := fill(t, b, "before", 12)
 	holdsRecords := func(n *coop.Node) bool {
-		var seats []index.SeatStatus
+		var seats []indexhost.SeatStatus
 		coop.Must(t, n.Control().Get(t.Context(), "/v1/seats", &seats))
-		return slices.ContainsFunc(seats, func(s index.SeatStatus) bool { return s.Records > 0 })
+		return slices.ContainsFunc(seats, func(s indexhost.SeatStatus) bool { return s.Records > 0 })
 	}
 	full := c.Hosts()[slices.IndexFunc(c.Hosts(), holdsRecords)]
 	full.Keyroute("host", "--disk", "1MB") // less than its index alone

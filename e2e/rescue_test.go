@@ -17,7 +17,7 @@ import (
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
-	"keyroute.example/keyroute/internal/index"
+	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -32,9 +32,9 @@ func (m *machine) ask(route string, reply any) {
 }
 
 // stocked lists a laptop's seats that have records.
-func (m *machine) stocked() (seats []index.SeatStatus) {
+func (m *machine) stocked() (seats []indexhost.SeatStatus) {
 	m.ask("/v1/seats", &seats)
-	return slices.DeleteFunc(seats, func(s index.SeatStatus) bool { return s.Records == 0 })
+	return slices.DeleteFunc(seats, func(s indexhost.SeatStatus) bool { return s.Records == 0 })
 }
 
 // Of three homes, one is gone for good and the others restart. Neither can show that its disk is current.

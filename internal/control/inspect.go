@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/index"
+	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/object"
 )
@@ -44,7 +44,7 @@ func init() {
 	})
 	handleJSON("GET /v1/locate", locate)
 	handle("GET /v1/blocks", blocks)
-	handleJSON("GET /v1/seats", func(n *node.Node, _ *http.Request) ([]index.SeatStatus, error) {
+	handleJSON("GET /v1/seats", func(n *node.Node, _ *http.Request) ([]indexhost.SeatStatus, error) {
 		if n.Host() == nil {
 			return nil, errNoHost
 		}

@@ -14,6 +14,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/index"
+	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/repair"
 	"keyroute.example/keyroute/internal/roster"
@@ -38,7 +39,7 @@ type Config struct {
 type Host struct {
 	Store  *block.Store
 	Blocks *block.Server
-	Index  *index.Server
+	Index  *indexhost.Server
 	Repair *repair.Service
 
 	crowded func() bool
@@ -58,7 +59,7 @@ func Open(cfg Config) (*Host, error) {
 		self, admitted := cfg.Roster.Current().Device(cfg.Secret.Key())
 		return admitted && store.Usage().Bytes+beside() > (usable(self)+self.Capacity)/2
 	}}
-	h.Index, err = index.NewServer(index.Config{
+	h.Index, err = indexhost.New(indexhost.Config{
 		Dir: filepath.Join(cfg.Dir, "index"), Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret,
 		Generation: time.Duration(cfg.Settings.Timers.Generation), Log: cfg.Log, Metrics: cfg.Metrics,
 	})

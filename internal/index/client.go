@@ -4,13 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
 
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -18,15 +22,23 @@ const (
 	// The cache saves the bytes and the signature check of a record that has not changed. It never
 	// saves the quorum.
 	cachedRecords = 2048
-	maxCachedSize = 2 << 10
 	cachedPermits = 256
 	// readAttempts bounds the rounds of one Get.
 	readAttempts = 4
 )
 
+// Config is what a Client is built from.
+type Config struct {
+	Endpoint rpc.Endpoint
+	Roster   roster.Source
+	Presence presence.View    // nil means no hints
+	Member   *identity.Secret // signs the writes; nil on a donated laptop
+	Metrics  prometheus.Registerer
+}
+
 // Client is an Index and a Collector. It is safe for concurrent use and needs no closing.
 type Client struct {
-	secret    identity.Secret
+	device    identity.Key
 	member    *identity.Secret
 	roster    roster.Source
 	directory *quorum.Directory
@@ -41,7 +53,7 @@ var (
 
 // NewClient makes a client.
 func NewClient(config Config) *Client {
-	c := &Client{secret: config.Secret, member: config.Member, roster: config.Roster, directory: quorum.NewDirectory(config.Endpoint, config.Roster, config.Presence, config.Metrics)}
+	c := &Client{device: config.Endpoint.Self(), member: config.Member, roster: config.Roster, directory: quorum.NewDirectory(config.Endpoint, config.Roster, config.Presence, config.Metrics)}
 	c.records, _ = lru.New[record.Key, record.Item](cachedRecords) // fails only for a size below one
 	c.permits, _ = lru.New[BucketID, record.Permit](cachedPermits)
 	return c
@@ -49,42 +61,48 @@ func NewClient(config Config) *Client {
 
 // Get implements Index.
 func (c *Client) Get(ctx context.Context, bucket Bucket, name Name) (Lookup, error) {
-	lookup, _, err := c.get(ctx, bucket, name)
+	return c.GetHinted(ctx, bucket, name, nil)
+}
+
+// GetHinted implements Index.
+func (c *Client) GetHinted(ctx context.Context, bucket Bucket, name Name, hint func(Record)) (Lookup, error) {
+	lookup, _, err := c.get(ctx, bucket, name, hint)
 	return lookup, err
 }
 
-func (c *Client) get(ctx context.Context, bucket Bucket, name Name) (Lookup, record.Signed, error) {
-	key := record.Key{Bucket: bucket.ID(), Name: name}
+func (c *Client) get(ctx context.Context, bucket Bucket, name Name, hint func(Record)) (Lookup, record.Signed, error) {
+	r := &reading{key: record.Key{Bucket: bucket.ID(), Name: name}, hint: hint}
+	cached, _ := c.records.Get(r.key)
+	if signed, err := record.Decode(cached.Body); err == nil {
+		r.add(cached, signed)
+	}
 	var failure error
 	for attempt := range readAttempts {
-		cached, _ := c.records.Get(key)
 		result, err := quorum.Round[wire.GetRequest, wire.GetReply]{
-			Method: wire.Get, Partition: key.Bucket.Partition(), Everyone: attempt > 0,
+			Method: wire.Get, Partition: r.key.Bucket.Partition(), Everyone: attempt > 0, Early: r.take, Enough: r.enough,
 			Body: wire.GetRequest{Bucket: bucket, Name: name, Have: cached.Version},
 		}.Run(ctx, c.directory)
 		if err != nil {
 			return Lookup{}, record.Signed{}, err
 		}
-		item, holders := newest(key, result.Answers)
+		version, holders := newest(result.Answers)
 		lookup := Lookup{Policy: result.Policy, Generation: result.Config.Generation}
-		if item.Version.IsZero() {
+		if version.IsZero() {
 			return lookup, record.Signed{}, nil
 		}
-		var signed record.Signed
-		if item.Version == cached.Version {
-			item = cached
-			signed, failure = record.Decode(item.Body)
-		} else {
-			signed, failure = c.verify(&item, result.Answers)
-		}
-		// What one reader has seen, every later one must: so it goes to a majority before anyone sees it.
-		if failure == nil && len(holders) < result.Config.Majority() {
-			_, failure = c.store(ctx, bucket, item, &holders[0])
+		found, sent := r.find(version)
+		switch failure = nil; {
+		case !sent:
+			failure = errNotSent
+		case len(holders) < result.Config.Majority():
+			// What one reader has seen, every later one must: so it goes to a majority before anyone sees it.
+			_, failure = c.store(ctx, bucket, found.Item, &holders[0])
 		}
 		switch {
 		case failure == nil:
-			lookup.Record, lookup.Guest = signed.Record, signed.Permit != nil
-			return lookup, signed, nil
+			c.remember(found.Item)
+			lookup.Record, lookup.Guest = found.signed.Record, found.signed.Permit != nil
+			return lookup, found.signed, nil
 		case errors.Is(failure, ErrNoQuorum) || ctx.Err() != nil:
 			return Lookup{}, record.Signed{}, failure
 		}
@@ -92,36 +110,69 @@ func (c *Client) get(ctx context.Context, bucket Bucket, name Name) (Lookup, rec
 	return Lookup{}, record.Signed{}, fmt.Errorf("%w: the newest version cannot be confirmed: %s", ErrNoQuorum, failure.Error())
 }
 
+var errNotSent = errors.New("no seat sent it with a good signature")
+
+// reading holds the signed records that one Get has met.
+type reading struct {
+	key    record.Key
+	hint   func(Record)
+	hinted Version
+	met    []verified
+}
+
+type verified struct {
+	record.Item
+	signed record.Signed
+}
+
+func (r *reading) add(item record.Item, signed record.Signed) {
+	r.met = append(r.met, verified{item, signed})
+	if r.hint != nil && item.Version.Compare(r.hinted) > 0 {
+		r.hinted = item.Version
+		r.hint(signed.Record)
+	}
+}
+
+func (r *reading) find(version Version) (verified, bool) {
+	if i := slices.IndexFunc(r.met, func(v verified) bool { return v.Version == version }); i >= 0 {
+		return r.met[i], true
+	}
+	return verified{}, false
+}
+
+// take checks the signature of each version once, however many seats send it.
+func (r *reading) take(reply wire.GetReply) {
+	if _, known := r.find(reply.Version); known || len(reply.Body) == 0 {
+		return
+	}
+	item := record.Item{Key: r.key, Version: reply.Version, Body: reply.Body}
+	if signed, err := record.Verify(item); err == nil {
+		r.add(item, signed)
+	}
+}
+
+// enough holds out for the lead if the newest record is too large for the others to send.
+func (r *reading) enough(answers []quorum.Answer[wire.GetReply]) bool {
+	version, _ := newest(answers)
+	_, sent := r.find(version)
+	return sent || version.IsZero() || slices.ContainsFunc(answers, func(a quorum.Answer[wire.GetReply]) bool { return a.Lead })
+}
+
 // newest returns the highest version among the answers, and who holds it.
-func newest(key record.Key, answers []quorum.Answer[wire.GetReply]) (item record.Item, holders []identity.Key) {
+func newest(answers []quorum.Answer[wire.GetReply]) (version Version, holders []identity.Key) {
 	for _, a := range answers {
-		if a.Body.Version.Compare(item.Version) > 0 {
-			item, holders = record.Item{Key: key, Version: a.Body.Version}, nil
+		if a.Body.Version.Compare(version) > 0 {
+			version, holders = a.Body.Version, nil
 		}
-		if a.Body.Version == item.Version {
+		if a.Body.Version == version {
 			holders = append(holders, a.Seat)
 		}
 	}
-	return item, holders
-}
-
-// verify gives the item the first good body among the answers.
-func (c *Client) verify(item *record.Item, answers []quorum.Answer[wire.GetReply]) (signed record.Signed, err error) {
-	err = errors.New("no seat sent it")
-	for _, a := range answers {
-		if a.Body.Version == item.Version && len(a.Body.Body) > 0 {
-			item.Body = a.Body.Body
-			if signed, err = record.Verify(*item); err == nil {
-				c.remember(*item)
-				break
-			}
-		}
-	}
-	return signed, err
+	return version, holders
 }
 
 func (c *Client) remember(item record.Item) {
-	if len(item.Body) <= maxCachedSize {
+	if len(item.Body) <= wire.SmallRecord {
 		c.records.Add(item.Key, item)
 	}
 }
@@ -156,7 +207,7 @@ func (c *Client) store(ctx context.Context, bucket Bucket, item record.Item, hol
 
 // permit returns what this device must attach to a record, which is nothing in its own member's buckets.
 func (c *Client) permit(ctx context.Context, bucket Bucket, name Name) (*record.Permit, error) {
-	device, admitted := c.roster.Current().Device(c.secret.Key())
+	device, admitted := c.roster.Current().Device(c.device)
 	if admitted && device.Member == bucket.Owner {
 		return nil, nil
 	}
@@ -166,7 +217,7 @@ func (c *Client) permit(ctx context.Context, bucket Bucket, name Name) (*record.
 	if permit, ok := c.permits.Get(bucket.ID()); ok {
 		return &permit, nil
 	}
-	_, policy, err := c.get(ctx, bucket, PolicyName)
+	_, policy, err := c.get(ctx, bucket, PolicyName, nil)
 	if err != nil {
 		return nil, err
 	}

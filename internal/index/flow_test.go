@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"keyroute.example/keyroute/internal/index"
+	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
@@ -59,7 +59,7 @@ func TestEmptyDiskLearnsItsEpochsAFewAtATime(t *testing.T) {
 		c := indextest.New(t, indextest.Options{Homes: 3, Delay: delay, Commit: 100 * time.Millisecond, AllPartitions: true})
 		h := c.Hosts[0]
 		learnt := func() bool {
-			return !slices.ContainsFunc(h.Server.Seats(), func(s index.SeatStatus) bool { return s.Epoch == 0 })
+			return !slices.ContainsFunc(h.Server.Seats(), func(s indexhost.SeatStatus) bool { return s.Epoch == 0 })
 		}
 		c.Await(time.Hour, "founding", learnt)
 		h.Restore(nil)

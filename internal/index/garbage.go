@@ -2,7 +2,6 @@ package index
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -92,7 +91,7 @@ func (c *Client) unneeded(ctx context.Context, epoch seat.Config, chain seat.Cha
 			named, err := wire.Needed.Call(ctx, court.Endpoint, rpc.Call{To: key, Class: pace.Index}, request)
 			mu.Lock()
 			defer mu.Unlock()
-			if err == nil || errors.Is(err, rpc.ErrNoMethod) {
+			if err == nil {
 				answered = append(answered, key)
 			}
 			for _, id := range named {

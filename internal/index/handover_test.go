@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"keyroute.example/keyroute/internal/index"
+	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
@@ -19,7 +19,7 @@ import (
 func (s scene) crowd() *indextest.Host {
 	s.Await(3*time.Minute, "all partitions", func() bool {
 		return !slices.ContainsFunc(s.Hosts, func(h *indextest.Host) bool {
-			return slices.ContainsFunc(h.Server.Seats(), func(st index.SeatStatus) bool { return !st.Serving })
+			return slices.ContainsFunc(h.Server.Seats(), func(st indexhost.SeatStatus) bool { return !st.Serving })
 		})
 	})
 	return s.Seats()[0]

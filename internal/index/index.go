@@ -6,7 +6,6 @@ import (
 	"context"
 	"math/rand/v2"
 
-	"keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -41,18 +40,6 @@ type (
 // its Grants.
 var PolicyName = record.PolicyName
 
-// Config configures a Server or a Client.
-type Config = host.Config
-
-// Server is a host's part of the index.
-type Server = host.Server
-
-// SeatStatus describes one seat that a host holds.
-type SeatStatus = host.SeatStatus
-
-// NewServer opens the store in config.Dir and registers the handlers.
-func NewServer(config Config) (*Server, error) { return host.New(config) }
-
 // Lookup is the result of a quorum read.
 type Lookup struct {
 	Record     Record  // its Version is zero if the name was never written
@@ -75,6 +62,10 @@ type Cursor struct{ seen *mirror }
 type Index interface {
 	// Get is a linearizable read. The writer's signature has been checked.
 	Get(ctx context.Context, bucket Bucket, name Name) (Lookup, error)
+	// GetHinted is Get for a caller that can start work on a guess. Before it returns, it passes hint each
+	// signed record that is newer than the last: first one that it remembers, then those that seats send. A
+	// hint may be outdated, or of a write that never takes effect. hint must not block.
+	GetHinted(ctx context.Context, bucket Bucket, name Name, hint func(Record)) (Lookup, error)
 	// Put signs the record and stores it on a majority. generation is that of the Lookup made before its
 	// uploads were written, or of the oldest one in which they were seen named by another record.
 	Put(ctx context.Context, bucket Bucket, record Record, generation uint64) (policy Version, err error)

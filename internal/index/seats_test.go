@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
+	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/layout"
@@ -20,14 +21,14 @@ import (
 	"keyroute.example/keyroute/mesh/pace"
 )
 
-func TestReadIsOneRoundOfThreeCalls(t *testing.T) {
+func TestReadIsOneCallToEachSeat(t *testing.T) {
 	play(t, indextest.Options{Homes: 7}, func(s scene) {
 		s.put("a", "1")
 		fresh := s.Gateway("owner")
 		s.within(roundTrip, "a first read", func() { s.expect(fresh, "a", "1") })
 		s.within(roundTrip, "a miss", func() { s.expect(fresh, "b", "") })
 		s.within(2*roundTrip, "a write", func() { s.put("a", "2") })
-		if calls := fresh.Endpoint.Calls(wire.Get.Method); calls != 6 {
+		if calls := fresh.Endpoint.Calls(wire.Get.Method); calls != 10 {
 			s.t.Fatalf("two reads made %d calls", calls)
 		}
 	})
@@ -98,7 +99,7 @@ func TestAllPartitionsStartAndRestart(t *testing.T) {
 		serving := func() bool {
 			return !slices.ContainsFunc(s.Hosts, func(h *indextest.Host) bool {
 				seats := h.Server.Seats()
-				return len(seats) != index.Partitions || slices.ContainsFunc(seats, func(st index.SeatStatus) bool { return !st.Serving })
+				return len(seats) != index.Partitions || slices.ContainsFunc(seats, func(st indexhost.SeatStatus) bool { return !st.Serving })
 			})
 		}
 		s.put("a", "1")

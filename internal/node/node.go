@@ -170,9 +170,7 @@ func (n *Node) connect() (err error) {
 	n.closers = append(n.closers, n.Mesh.Close, n.RPC.Close)
 	n.gossip = roster.NewGossip(roster.GossipConfig{Store: n.Roster, Endpoint: n.RPC, Network: n.Mesh, Log: n.Log})
 	n.Presence = presence.New(presence.Config{Endpoint: n.RPC, Neighbours: n.Mesh, Roster: n.Roster})
-	n.Index = index.NewClient(index.Config{
-		Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence, Secret: n.Secret, Member: n.member, Log: n.Log, Metrics: n.Metrics,
-	})
+	n.Index = index.NewClient(index.Config{Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence, Member: n.member, Metrics: n.Metrics})
 	return nil
 }
 

@@ -46,7 +46,7 @@ func withIndex(t *testing.T, test func(indexed)) {
 			device, _ := ix.Roster.Current().Device(seat.Key)
 			h := &host{c: c.cooperative, Device: device, secret: ix.Member(fmt.Sprint("host ", i)), dir: t.TempDir(), roster: c.roster}
 			c.hosts = append(c.hosts, h)
-			h.startOn(seat.Endpoint, index.NewClient(index.Config{Endpoint: seat.Endpoint, Roster: c.roster, Secret: h.secret}))
+			h.startOn(seat.Endpoint, index.NewClient(index.Config{Endpoint: seat.Endpoint, Roster: c.roster}))
 		}
 		time.Sleep(time.Minute)
 		test(c)

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/index"
+	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/lab/disk"
 	"keyroute.example/keyroute/lab/run"
@@ -139,7 +139,7 @@ func (f *fullHosts) awaitSeats(what string, want int) time.Duration {
 	return f.await(what, func() bool {
 		serving, ready := map[[2]uint64]int{}, map[uint16]bool{}
 		f.get("/v1/seats", func(_ *run.Node, body io.Reader) error {
-			var seats []index.SeatStatus
+			var seats []indexhost.SeatStatus
 			err := json.NewDecoder(body).Decode(&seats)
 			for _, s := range seats {
 				if epoch := [2]uint64{uint64(s.Partition), s.Epoch}; s.Serving {

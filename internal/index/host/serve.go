@@ -138,7 +138,7 @@ func (r *request) get(ctx context.Context, q wire.GetRequest) (reply wire.GetRep
 	err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) {
 		item := tx.Get(record.Key{Bucket: id, Name: q.Name})
 		reply.Version = item.Version
-		if r.lead && item.Version != q.Have {
+		if item.Version != q.Have && (r.lead || len(item.Body) <= wire.SmallRecord) {
 			reply.Body = bytes.Clone(item.Body)
 		}
 	})

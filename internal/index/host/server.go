@@ -43,8 +43,7 @@ type Config struct {
 	Roster     roster.Source
 	Presence   presence.View // nil means no hints
 	Secret     identity.Secret
-	Member     *identity.Secret // signs a Client's writes; nil on a donated laptop
-	Generation time.Duration    // awake time between generations; zero means a day
+	Generation time.Duration // awake time between generations; zero means a day
 	Log        *slog.Logger
 	Metrics    prometheus.Registerer
 

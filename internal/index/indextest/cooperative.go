@@ -19,6 +19,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"keyroute.example/keyroute/internal/index"
+	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/rostertest"
@@ -64,7 +65,7 @@ type Host struct {
 	Secret   identity.Secret
 	Home     int
 	Dir      string
-	Server   *index.Server // nil while stopped
+	Server   *indexhost.Server // nil while stopped
 	Endpoint *rpctest.Endpoint
 
 	c       *Cooperative
@@ -156,16 +157,15 @@ func (c *Cooperative) client(member string, home roster.HomeID) *Gateway {
 	c.devices = append(c.devices, roster.Device{Key: secret.Key(), Member: c.Member(member).Key(), Home: home, Retiring: true})
 	c.Roster.Set(c.devices...)
 	g := &Gateway{Key: secret.Key(), Secret: secret, Member: c.Member(member)}
-	var config index.Config
+	var config indexhost.Config
 	g.Endpoint, config = c.config(secret)
-	config.Member = &g.Member
-	g.Client = index.NewClient(config)
+	g.Client = index.NewClient(index.Config{Endpoint: config.Endpoint, Roster: config.Roster, Presence: config.Presence, Member: &g.Member})
 	return g
 }
 
-func (c *Cooperative) config(secret identity.Secret) (*rpctest.Endpoint, index.Config) {
+func (c *Cooperative) config(secret identity.Secret) (*rpctest.Endpoint, indexhost.Config) {
 	endpoint := c.Net.Add(secret.Key(), roster.Gate(c.Roster))
-	config := index.Config{Endpoint: endpoint, Roster: c.Roster, Secret: secret, Generation: c.Generation}
+	config := indexhost.Config{Endpoint: endpoint, Roster: c.Roster, Secret: secret, Generation: c.Generation}
 	if c.Wrap != nil {
 		config.Endpoint = c.Wrap(endpoint)
 	}
@@ -184,7 +184,7 @@ func (c *Cooperative) Host(key identity.Key) *Host {
 }
 
 // Latest is the latest epoch of the bucket's partition that a running host holds a seat in.
-func (c *Cooperative) Latest() (latest index.SeatStatus) {
+func (c *Cooperative) Latest() (latest indexhost.SeatStatus) {
 	for _, h := range c.Hosts {
 		if st, ok := h.Seat(); ok && st.Epoch >= latest.Epoch {
 			latest = st
@@ -240,7 +240,7 @@ func (c *Cooperative) Count(name string) (total float64) {
 func (h *Host) Keeper() string { return fmt.Sprint("home ", h.Home) }
 
 // Seat is the host's seat in the bucket's partition.
-func (h *Host) Seat() (index.SeatStatus, bool) {
+func (h *Host) Seat() (indexhost.SeatStatus, bool) {
 	if h.Server != nil {
 		for _, st := range h.Server.Seats() {
 			if st.Partition == h.c.Bucket.Partition() {
@@ -248,13 +248,13 @@ func (h *Host) Seat() (index.SeatStatus, bool) {
 			}
 		}
 	}
-	return index.SeatStatus{}, false
+	return indexhost.SeatStatus{}, false
 }
 
 // Start runs the host on whatever its directory holds, killing it first if it is running.
 func (h *Host) Start() {
 	h.Kill()
-	var config index.Config
+	var config indexhost.Config
 	h.Endpoint, config = h.c.config(h.Secret)
 	h.metrics = prometheus.NewRegistry()
 	config.Dir, config.Metrics = h.Dir, h.metrics
@@ -271,7 +271,7 @@ func (h *Host) Start() {
 		}
 		return nil
 	}
-	server, err := index.NewServer(config)
+	server, err := indexhost.New(config)
 	if err != nil {
 		h.c.t.Fatal(err)
 	}

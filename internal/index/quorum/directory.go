@@ -24,14 +24,8 @@ import (
 )
 
 const (
-	// A late seat is covered by another after twice the usual round trip, or more if that varies, within these bounds. The upper one
-	// is what a sleeping seat can add. It gives way when round trips themselves come near it.
-	minHedge = 30 * time.Millisecond
-	maxHedge = 250 * time.Millisecond
-	// Each round earns a part of a hedge, so that hedges cannot multiply the load that makes seats late.
-	// Past that budget a seat is covered only once it is a suspect.
-	hedgeShare = 0.25
-	maxHedges  = 12
+	// firstRTT stands for the usual round trip until one has been measured.
+	firstRTT = 125 * time.Millisecond
 	// minSuspicion is the least time for which a seat is silent before it is asked last and reported.
 	minSuspicion = 700 * time.Millisecond
 	suspectFor   = 30 * time.Second
@@ -67,8 +61,7 @@ type Directory struct {
 	partitions        map[uint16]*epoch
 	beliefs           map[uint16]*belief
 	suspects          map[identity.Key]time.Time
-	rtt, spread       time.Duration
-	hedges            float64
+	rtt               time.Duration
 	searches, reports *rate.Limiter
 	repeatsFull       time.Time // when their budget will be whole again
 }
@@ -92,8 +85,8 @@ func NewDirectory(endpoint rpc.Endpoint, source roster.Source, hints presence.Vi
 	return &Directory{
 		rounds:   counters("rounds_total", "Quorum rounds, by how long they took.", "method", "took"),
 		events:   counters("setbacks_total", "What held rounds up.", "kind"),
-		endpoint: endpoint, ranking: ranks, court: jury.NewCourt(endpoint, ranks, hints), rtt: maxHedge / 2,
-		hedges: maxHedges, searches: rate.NewLimiter(searchesPerSecond, searchBurst),
+		endpoint: endpoint, ranking: ranks, court: jury.NewCourt(endpoint, ranks, hints), rtt: firstRTT,
+		searches:   rate.NewLimiter(searchesPerSecond, searchBurst),
 		reports:    rate.NewLimiter(reportsPerSecond, reportBurst),
 		partitions: map[uint16]*epoch{}, beliefs: map[uint16]*belief{}, suspects: map[identity.Key]time.Time{},
 	}
@@ -150,28 +143,15 @@ func (d *Directory) answered(key identity.Key, took time.Duration, typical bool)
 	delete(d.suspects, key)
 	if typical {
 		d.repeatsFull = d.repeatsFull.Add(-repeatRefund)
-		off := min(took, 3*d.rtt+minHedge) - d.rtt
-		d.rtt += off / 8
-		d.spread += (off.Abs() - d.spread) / 8
+		d.rtt += (min(took, 3*d.rtt+firstRetry) - d.rtt) / 8
 	}
 }
 
-// begin earns a round's share of a hedge, and returns how long a seat takes to be late and to be suspect.
-func (d *Directory) begin() (late, suspect time.Duration) {
+// roundTrip is how long a seat usually takes to answer.
+func (d *Directory) roundTrip() time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.hedges = min(d.hedges+hedgeShare, maxHedges)
-	return max(min(max(2*d.rtt, d.rtt+4*d.spread), maxHedge), minHedge, d.rtt*3/2), max(minSuspicion, 4*d.rtt)
-}
-
-func (d *Directory) mayHedge() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if d.hedges < 1 {
-		return false
-	}
-	d.hedges--
-	return true
+	return d.rtt
 }
 
 func (d *Directory) mayRepeat(now time.Time) bool {

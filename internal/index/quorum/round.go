@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -41,20 +42,23 @@ var (
 	ErrRejected = errors.New("the index rejected the request as invalid")
 )
 
-// Round is one request to a partition.
+// Round is one request to a partition. It goes to every seat at once, and the first majority settles it.
+// A seat that is asked as the lead may send large contents; the others keep their replies small.
 type Round[Q, A any] struct {
 	Method    rpc.Typed[wire.Request[Q], wire.Reply[A]]
 	Partition uint16
 	Body      Q
-	Everyone  bool // ask every seat at once, each as a lead
-	Unanimous bool // and need them all
-	// Bulk marks a round whose lead may send much. It has one lead at a time, chosen by Spread, and replaces
-	// it after this long without a byte. In other rounds, every seat asked late is a lead.
+	Everyone  bool // every seat is a lead, and the slower ones get the request even after the round
+	Unanimous bool // every seat must answer
+	// Bulk marks a round whose lead is expected to send much. Spread chooses that lead, and it is replaced
+	// after this long without a byte. In other rounds the nearest seat leads.
 	Bulk   time.Duration
 	Spread int
 	Punch  bool
 	// Enough, if set, may hold out for a lead's answer.
 	Enough func([]Answer[A]) bool
+	// Early, if set, sees each answer as it arrives, before any quorum has confirmed it.
+	Early func(A)
 }
 
 // Answer is one seat's.
@@ -76,7 +80,6 @@ type Result[A any] struct {
 type contact[A any] struct {
 	calls   int // in flight
 	asked   time.Time
-	covered bool // it is late, and no longer counted on
 	reply   *wire.Reply[A]
 	lead    bool // the reply is a lead's
 	unready bool // it has said that it does not serve the current epoch
@@ -100,7 +103,7 @@ type run[Q, A any] struct {
 	outcomes     chan outcome[A]
 	finished     chan struct{}
 	began        time.Time
-	late, silent time.Duration   // after which a seat is covered, and suspected
+	late, silent time.Duration   // after which a lead is replaced, and a seat suspected
 	heard        bool            // from any seat
 	lingering    context.Context // of the calls that may outlast the round
 	moved        atomic.Int64    // when bytes last did, since began
@@ -108,7 +111,7 @@ type run[Q, A any] struct {
 	led          time.Time // when leader was asked
 }
 
-// Run asks a majority, and one more seat for each of those that is late or cannot answer.
+// Run asks until a majority has answered or refused, following the seats if they have moved.
 func (round Round[Q, A]) Run(ctx context.Context, d *Directory) (_ Result[A], err error) {
 	r := &run[Q, A]{
 		Round: round, Directory: d, contacts: map[identity.Key]*contact[A]{},
@@ -118,7 +121,8 @@ func (round Round[Q, A]) Run(ctx context.Context, d *Directory) (_ Result[A], er
 	defer func() { d.count(r.Method.Name, time.Since(r.began), err) }()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r.late, r.silent = d.begin()
+	rtt := d.roundTrip()
+	r.late, r.silent = max(2*rtt, tick), max(minSuspicion, 4*rtt)
 	var abandon context.CancelFunc
 	r.lingering, abandon = context.WithCancel(context.WithoutCancel(ctx))
 	defer r.linger(abandon)
@@ -146,7 +150,8 @@ func (round Round[Q, A]) Run(ctx context.Context, d *Directory) (_ Result[A], er
 		if r.idle() >= Patience {
 			return Result[A]{}, fmt.Errorf("%w (%d of %d seats answer)", ErrNoQuorum, len(r.answers().Answers), len(r.current.Seats))
 		}
-		ticker.Reset(r.ask(ctx))
+		r.ask(ctx)
+		ticker.Reset(tick)
 		select {
 		case o := <-r.outcomes:
 			r.take(o)
@@ -227,8 +232,8 @@ func (r *run[Q, A]) tally() (result Result[A], done bool, err error) {
 	return result, refusals >= r.current.Majority(), err
 }
 
-// ask makes the calls that are due, and returns how soon more may be.
-func (r *run[Q, A]) ask(ctx context.Context) time.Duration {
+// ask makes the calls that are due.
+func (r *run[Q, A]) ask(ctx context.Context) {
 	now := time.Now()
 	order, awake := r.order(r.current)
 	if waited := now.Sub(r.began); awake == 0 || !r.heard && waited >= r.silent || waited >= max(searchAfter, 2*r.silent) {
@@ -236,35 +241,8 @@ func (r *run[Q, A]) ask(ctx context.Context) time.Duration {
 			r.search(ctx, r.current)
 		}
 	}
-	wanted, hedging := r.need(), false
-	if r.Everyone || awake < wanted {
-		wanted = len(order)
-	}
-	var idle []identity.Key
-	for _, key := range order {
-		if c := r.contact(key); r.free(c, now) && !r.has(c) {
-			idle = append(idle, key)
-		}
-	}
-	spare := len(idle)
-	for _, key := range order {
-		c := r.contact(key)
-		if c.calls > 0 && !r.has(c) && !c.covered {
-			if waited := now.Sub(c.asked); waited >= r.silent || waited >= r.late && spare > 0 && (r.doubted(key) || r.mayHedge()) {
-				c.covered, spare = true, spare-1
-				r.note("late")
-			}
-		}
-		if r.has(c) || c.calls > 0 && !c.covered {
-			wanted--
-		}
-		hedging = hedging || c.covered
-	}
 	if r.needsLeader() {
 		if key, ok := r.pickLeader(order, awake); ok {
-			if c := r.contact(key); c.calls == 0 && !r.has(c) {
-				wanted--
-			}
 			if !r.led.IsZero() {
 				r.note("new lead")
 			}
@@ -272,13 +250,11 @@ func (r *run[Q, A]) ask(ctx context.Context) time.Duration {
 			r.call(ctx, key, true)
 		}
 	}
-	for _, key := range idle {
-		if wanted > 0 && r.free(r.contact(key), now) {
-			r.call(ctx, key, r.Everyone || hedging && r.Bulk == 0)
-			wanted--
+	for _, key := range order {
+		if c := r.contact(key); !r.has(c) && r.free(c, now) {
+			r.call(ctx, key, r.Everyone)
 		}
 	}
-	return r.nextLook(now)
 }
 
 // free reports whether a seat may be asked now. Those that are unready are asked one at a time, each in
@@ -297,32 +273,22 @@ func (r *run[Q, A]) free(c *contact[A], now time.Time) bool {
 	return true
 }
 
-// nextLook is how soon a seat becomes late, or a tick if the round is already held up.
-func (r *run[Q, A]) nextLook(now time.Time) time.Duration {
-	next := r.late
-	for _, c := range r.contacts {
-		if left := r.late - now.Sub(c.asked); c.calls > 0 && left > 0 {
-			next = min(next, left)
-		} else if c.calls > 0 || !c.asked.IsZero() && !r.has(c) {
-			next = min(next, tick)
-		}
-	}
-	return next
-}
-
 func (r *run[Q, A]) needsLeader() bool {
 	if r.Everyone {
 		return false
 	}
-	for _, a := range r.answers().Answers {
-		if a.Lead {
-			return false
-		}
-	}
-	if !r.current.Has(r.leader) || r.contact(r.leader).calls == 0 {
+	answers := r.answers().Answers
+	switch {
+	case slices.ContainsFunc(answers, func(a Answer[A]) bool { return a.Lead }):
+		return false
+	case r.led.IsZero():
+		return true
+	case r.Bulk == 0 && len(answers) < r.need():
+		return false // the small replies may yet be enough
+	case !r.current.Has(r.leader) || r.contact(r.leader).calls == 0:
 		return true
 	}
-	return r.Bulk > 0 && min(time.Since(r.led), r.idle()) >= max(r.Bulk, 2*r.late)
+	return min(time.Since(r.led), r.idle()) >= max(r.Bulk, r.late)
 }
 
 func (r *run[Q, A]) pickLeader(order []identity.Key, awake int) (identity.Key, bool) {
@@ -336,7 +302,7 @@ func (r *run[Q, A]) pickLeader(order []identity.Key, awake int) (identity.Key, b
 		case !r.free(c, time.Now()):
 		case !r.has(c):
 			fallback = append(fallback, order[i])
-		case r.Bulk > 0:
+		default:
 			return order[i], true // it has just shown that it is awake
 		}
 	}
@@ -348,7 +314,7 @@ func (r *run[Q, A]) pickLeader(order []identity.Key, awake int) (identity.Key, b
 
 func (r *run[Q, A]) call(ctx context.Context, to identity.Key, lead bool) {
 	c := r.contact(to)
-	c.calls, c.asked, c.covered = c.calls+1, time.Now(), false
+	c.calls, c.asked = c.calls+1, time.Now()
 	if c.backoff >= firstRetry {
 		r.spendRepeat()
 	}
@@ -400,6 +366,9 @@ func (r *run[Q, A]) take(o outcome[A]) {
 	if o.err == nil && o.reply.Head.Status == wire.OK && o.reply.Head.Epoch == latest {
 		if o.lead || !r.has(c) || c.reply.Head.Epoch != latest {
 			c.reply, c.lead = &o.reply, o.lead
+		}
+		if r.Early != nil {
+			r.Early(o.reply.Body)
 		}
 		return
 	}

@@ -1,4 +1,4 @@
-// Package wire defines the index's calls. A method's ID is its format's version: a new format takes a new ID.
+// Package wire defines the index's calls. Their fields are keyed, so a field can be added without breaking a peer.
 package wire
 
 import (
@@ -34,6 +34,9 @@ var (
 	Trail = rpc.Typed[uint16, seat.Chain]{Method: rpc.Method{ID: 47, Name: "index.trail", Access: rpc.Members, ReadOnly: true}}
 )
 
+// SmallRecord is the size up to which every seat sends a record that a reader lacks.
+const SmallRecord = 2 << 10
+
 // MaxUploads is the most that one Unused call asks about.
 const MaxUploads = 2000
 
@@ -60,98 +63,86 @@ const (
 
 // Request names the latest epoch that its sender knows. A seat answers in that one or a later one.
 type Request[T any] struct {
-	_         struct{} `cbor:",toarray"`
-	Partition uint16
-	Epoch     uint64
-	Lead      bool // send contents too, not only versions or digests
-	Body      T
+	Partition uint16 `cbor:"1,keyasint,omitzero"`
+	Epoch     uint64 `cbor:"2,keyasint,omitzero"`
+	Lead      bool   `cbor:"3,keyasint,omitzero"` // send contents too, not only versions or digests
+	Body      T      `cbor:"4,keyasint,omitzero"`
 }
 
 // Head is the part that all replies share.
 type Head struct {
-	_      struct{} `cbor:",toarray"`
-	Status Status
-	Epoch  uint64
-	Chain  seat.Chain     // if Epoch is later than the request's
-	Policy record.Version // of the bucket
+	Status Status         `cbor:"1,keyasint,omitzero"`
+	Epoch  uint64         `cbor:"2,keyasint,omitzero"`
+	Chain  seat.Chain     `cbor:"3,keyasint,omitzero"` // if Epoch is later than the request's
+	Policy record.Version `cbor:"4,keyasint,omitzero"` // of the bucket
 }
 
 // Reply has a body if its status is OK.
 type Reply[T any] struct {
-	_    struct{} `cbor:",toarray"`
-	Head Head
-	Body T
+	Head Head `cbor:"1,keyasint,omitzero"`
+	Body T    `cbor:"2,keyasint,omitzero"`
 }
 
 // GetRequest asks for one name.
 type GetRequest struct {
-	_      struct{} `cbor:",toarray"`
-	Bucket record.Bucket
-	Name   record.Name
-	Have   record.Version // whose body need not be sent
+	Bucket record.Bucket  `cbor:"1,keyasint,omitzero"`
+	Name   record.Name    `cbor:"2,keyasint,omitzero"`
+	Have   record.Version `cbor:"3,keyasint,omitzero"` // whose body need not be sent
 }
 
 // GetReply is a seat's version of a name.
 type GetReply struct {
-	_       struct{} `cbor:",toarray"`
-	Version record.Version
-	Body    []byte
+	Version record.Version `cbor:"1,keyasint,omitzero"`
+	Body    []byte         `cbor:"2,keyasint,omitzero"`
 }
 
 // PutRequest stores a signed record.
 type PutRequest struct {
-	_      struct{} `cbor:",toarray"`
-	Bucket record.Bucket
-	Body   []byte
+	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
+	Body   []byte        `cbor:"2,keyasint,omitzero"`
 	// Holder, in a reader's write-back, is a seat that has the record. If the writer could no longer
 	// store it, the receiver takes it from there instead.
-	Holder *identity.Key
+	Holder *identity.Key `cbor:"3,keyasint,omitzero"`
 }
 
 // CompareRequest asks how a seat's range differs from a follower's.
 type CompareRequest struct {
-	_      struct{} `cbor:",toarray"`
-	Bucket record.Bucket
-	First  record.Name
-	Depth  uint8
-	Sum    record.Sum
+	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
+	First  record.Name   `cbor:"2,keyasint,omitzero"`
+	Depth  uint8         `cbor:"3,keyasint,omitzero"`
+	Sum    record.Sum    `cbor:"4,keyasint,omitzero"`
 }
 
 // Outline describes a range that differs: by its children if it is large, else by its versions.
 type Outline struct {
-	_        struct{} `cbor:",toarray"`
-	Children []record.Sum
-	Stamps   []record.Stamp
+	Children []record.Sum   `cbor:"1,keyasint,omitzero"`
+	Stamps   []record.Stamp `cbor:"2,keyasint,omitzero"`
 }
 
 // CompareReply has only a Sum if that is the follower's.
 type CompareReply struct {
-	_       struct{} `cbor:",toarray"`
-	Sum     record.Sum
-	Outline Outline
-	Entries []record.Entry // the lead's guess at what the follower lacks
+	Sum     record.Sum     `cbor:"1,keyasint,omitzero"`
+	Outline Outline        `cbor:"2,keyasint,omitzero"`
+	Entries []record.Entry `cbor:"3,keyasint,omitzero"` // the lead's guess at what the follower lacks
 }
 
 // Upload is a group of blocks that a holder asks about.
 type Upload struct {
-	_          struct{} `cbor:",toarray"`
-	ID         [16]byte
-	Generation uint64
+	ID         [16]byte `cbor:"1,keyasint,omitzero"`
+	Generation uint64   `cbor:"2,keyasint,omitzero"`
 }
 
 // News is an epoch, with its proof if the receiver is thought to lack it.
 type News struct {
-	_         struct{} `cbor:",toarray"`
-	Partition uint16
-	Epoch     uint64
-	Chain     seat.Chain
+	Partition uint16     `cbor:"1,keyasint,omitzero"`
+	Epoch     uint64     `cbor:"2,keyasint,omitzero"`
+	Chain     seat.Chain `cbor:"3,keyasint,omitzero"`
 }
 
 // Holding is what one host has of one partition.
 type Holding struct {
-	_       struct{} `cbor:",toarray"`
-	News    News
-	Boot    seat.Boot
-	Blank   bool
-	Records uint64
+	News    News      `cbor:"1,keyasint,omitzero"`
+	Boot    seat.Boot `cbor:"2,keyasint,omitzero"`
+	Blank   bool      `cbor:"3,keyasint,omitzero"`
+	Records uint64    `cbor:"4,keyasint,omitzero"`
 }

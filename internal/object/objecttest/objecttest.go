@@ -75,6 +75,14 @@ func (s seats) Get(_ context.Context, bucket index.Bucket, name index.Name) (ind
 	return index.Lookup{Record: s.records[bucket][name], Policy: policy}, err
 }
 
+func (s seats) GetHinted(ctx context.Context, bucket index.Bucket, name index.Name, hint func(index.Record)) (index.Lookup, error) {
+	lookup, err := s.Get(ctx, bucket, name)
+	if err == nil && hint != nil && !lookup.Record.Entry.Version.IsZero() {
+		hint(lookup.Record)
+	}
+	return lookup, err
+}
+
 func (s seats) Put(_ context.Context, bucket index.Bucket, record index.Record, _ uint64) (index.Version, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -1,0 +1,43 @@
+package index_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/wire"
+)
+
+func TestAReadIsOneRoundWhicheverTwoSeatsAreSilent(t *testing.T) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		s.put("small", "1")
+		large := strings.Repeat("x", 2*wire.SmallRecord)
+		s.put("large", large)
+		seats := s.Seats()
+		for i := range seats {
+			gw := s.Gateway("owner")
+			s.expect(gw, "other", "")
+			s.confine(gw, seats[i], seats[(i+1)%5], seats[(i+2)%5])
+			s.within(roundTrip, "a small record", func() { s.expect(gw, "small", "1") })
+			s.within(4*roundTrip, "a large record", func() { s.expect(gw, "large", large) })
+		}
+	})
+}
+
+func TestAHintComesBeforeTheQuorum(t *testing.T) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		reader := s.Gateway("owner")
+		s.put("k", "old")
+		s.expect(reader, "k", "old")
+		s.put("k", "new")
+		time.Sleep(time.Second)
+		s.confine(reader, s.Seats()[0])
+		var hints []string
+		_, err := reader.GetHinted(s.t.Context(), s.Bucket, name("k"), func(r index.Record) { hints = append(hints, string(r.Entry.Summary)) })
+		if err == nil || strings.Join(hints, " ") != "old new" {
+			s.t.Fatalf("one seat gave the hints %q and the error %v", hints, err)
+		}
+	})
+}
