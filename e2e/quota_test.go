@@ -13,6 +13,8 @@ import (
 
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/holder"
+	"keyroute.example/keyroute/internal/block/store"
 	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/provision"
 	"keyroute.example/keyroute/internal/roster"
@@ -45,10 +47,10 @@ func fillWithCopies(t *testing.T, plan provision.Plan, least, most float64) {
 	writer, laptop := v.people[1].secret(), v.laptops[1].secret()
 	members, err := roster.Open(v.laptops[1].dir)
 	coop.Must(t, err)
-	store, err := block.OpenStore(block.StoreConfig{Dir: t.TempDir()})
+	store, err := store.Open(store.Config{Dir: t.TempDir()})
 	coop.Must(t, err)
 	defer store.Close()
-	server := block.NewServer(block.ServerConfig{Store: store, Endpoint: v.probe(laptop), Roster: members, Secret: laptop})
+	server := holder.New(holder.Config{Store: store, Endpoint: v.probe(laptop), Roster: members, Secret: laptop})
 	defer server.Close()
 	data, stored := coop.Random("copy", 500_000), 0
 	for ; err == nil; stored += len(data) {

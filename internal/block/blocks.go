@@ -1,4 +1,4 @@
-// Package block stores immutable ciphertext in three homes and fetches it from any of them.
+// Package block defines blocks of ciphertext, their headers and receipts, and the calls that store them.
 package block
 
 import (
@@ -7,7 +7,9 @@ import (
 	"crypto/sha256"
 	"errors"
 	"slices"
+	"time"
 
+	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -97,5 +99,56 @@ type Read struct {
 	// Started, if set, is called when the read is no longer held back as a retry. One that fails may not call it.
 	Started func()
 
-	retried bool // it was refused a moment ago, and has waited its turn
+	Retried bool // it was refused a moment ago, and has waited its turn
+}
+
+func (r Read) Check() error {
+	end := r.Offset + r.Length
+	if r.BlockSize > MaxSize || r.Offset < 0 || r.Length < 0 || r.Length > r.BlockSize-r.Offset ||
+		r.Offset%ChunkSize != 0 || end%ChunkSize != 0 && end != r.BlockSize || r.Volume >= layout.Volumes {
+		return errors.New("a read must be of whole chunks inside a block")
+	}
+	return nil
+}
+
+// From cuts the read out of a whole block. It returns nil unless those bytes are good.
+func (r Read) From(block []byte) []byte {
+	if end := r.Offset + r.Length; len(block) == r.BlockSize && r.Verify(r.Offset, block[r.Offset:end]) == nil {
+		return block[r.Offset:end:end]
+	}
+	return nil
+}
+
+// Refusable reports whether a read may end with ErrBusy rather than wait.
+func (r Read) Refusable() bool { return !r.Patient && !r.Retried }
+
+// Errors of a host's store, besides ErrDamaged and ErrFull.
+var (
+	ErrNotHeld  = errors.New("block is not held here")
+	ErrConflict = errors.New("another block has this name")
+)
+
+const (
+	// Quorum is how many homes must have a block before it counts as stored.
+	Quorum = 2
+	// UsualByteTime is what a byte is expected to take until it has been measured: 20 Mbit/s, less headers.
+	UsualByteTime = 440 * time.Nanosecond
+	// SlowTransfer is the time, beyond twice the usual for its bytes, from which a transfer is described in the debug log.
+	SlowTransfer = 600 * time.Millisecond
+	// PassPatience is how long a host waits for a second copy once every other holder has stalled,
+	// before it lets the writer try them itself.
+	PassPatience = time.Second
+	// StandIns is how far down the ranking such a copy goes, and how many awake hosts below the holders a
+	// reader asks.
+	StandIns = 3
+)
+
+// Events counts what happens to a gateway's reads and writes. The nil value counts nothing.
+type Events func(event string)
+
+// Count records an event.
+func (e Events) Count(event string) {
+	if e != nil {
+		e(event)
+	}
 }

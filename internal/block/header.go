@@ -1,6 +1,7 @@
 package block
 
 import (
+	"crypto/rand"
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
@@ -15,9 +16,9 @@ import (
 
 const (
 	headerVersion = 1
-	refSize       = 2 + 16 + 4 + 2
-	signedSize    = 1 + refSize + 8 + 4 + 32 + 32
-	headerSize    = signedSize + 64
+	RefSize       = 2 + 16 + 4 + 2
+	signedSize    = 1 + RefSize + 8 + 4 + 32 + 32
+	HeaderSize    = signedSize + 64
 
 	headerPurpose  = "keyroute block v1"
 	receiptPurpose = "keyroute block receipt v1"
@@ -34,19 +35,19 @@ type Ref struct {
 }
 
 func (r Ref) String() string {
-	digits := hex.EncodeToString(r.append(make([]byte, 0, refSize)))
+	digits := hex.EncodeToString(r.Append(make([]byte, 0, RefSize)))
 	return digits[:4] + "-" + digits[4:8] + "-" + digits[8:40] + "-" + digits[40:]
 }
 
-// append writes the reference so that byte order is the order of volume, partition, upload and sequence.
-func (r Ref) append(out []byte) []byte {
+// Append writes the reference so that byte order is the order of volume, partition, upload and sequence.
+func (r Ref) Append(out []byte) []byte {
 	out = binary.BigEndian.AppendUint16(out, uint16(r.Volume))
 	out = binary.BigEndian.AppendUint16(out, r.ID.Partition)
 	out = append(out, r.ID.Upload[:]...)
 	return binary.BigEndian.AppendUint32(out, r.ID.Seq)
 }
 
-func decodeRef(in [refSize]byte) Ref {
+func DecodeRef(in [RefSize]byte) Ref {
 	return Ref{
 		Volume: Volume(binary.BigEndian.Uint16(in[0:])),
 		ID: ID{
@@ -77,33 +78,33 @@ type Block struct {
 // Sign makes a block of data, which it keeps.
 func Sign(writer identity.Secret, ref Ref, generation uint64, data []byte) Block {
 	h := Header{Ref: ref, Generation: generation, Size: len(data), Hash: blake3.Sum256(data), Writer: writer.Key()}
-	h.Signature = writer.Sign(headerPurpose, h.append(nil)[:signedSize])
+	h.Signature = writer.Sign(headerPurpose, h.Append(nil)[:signedSize])
 	return Block{Header: h, Data: data}
 }
 
 // Verify checks the data and the signature. Whether the writer is admitted is the caller's concern.
 func (b Block) Verify() error {
-	if len(b.Data) != b.Size || b.Size > MaxSize || b.Volume >= layout.Volumes || blake3.Sum256(b.Data) != b.Hash || !b.signed() {
+	if len(b.Data) != b.Size || b.Size > MaxSize || b.Volume >= layout.Volumes || blake3.Sum256(b.Data) != b.Hash || !b.Signed() {
 		return fmt.Errorf("%w: %s", ErrDamaged, b.Ref)
 	}
 	return nil
 }
 
-func (h Header) signed() bool {
-	return h.Writer.Verify(headerPurpose, h.append(nil)[:signedSize], h.Signature)
+func (h Header) Signed() bool {
+	return h.Writer.Verify(headerPurpose, h.Append(nil)[:signedSize], h.Signature)
 }
 
-// covers reports whether holding h is as good as holding other: the same bytes, kept at least as long.
-func (h Header) covers(other Header) bool {
-	return h.sameBytes(other) && h.Generation >= other.Generation
+// Covers reports whether holding h is as good as holding other: the same bytes, kept at least as long.
+func (h Header) Covers(other Header) bool {
+	return h.SameBytes(other) && h.Generation >= other.Generation
 }
 
-func (h Header) sameBytes(other Header) bool {
+func (h Header) SameBytes(other Header) bool {
 	return h.Ref == other.Ref && h.Writer == other.Writer && h.Hash == other.Hash
 }
 
-func (h Header) append(out []byte) []byte {
-	out = h.Ref.append(append(out, headerVersion))
+func (h Header) Append(out []byte) []byte {
+	out = h.Ref.Append(append(out, headerVersion))
 	out = binary.BigEndian.AppendUint64(out, h.Generation)
 	out = binary.BigEndian.AppendUint32(out, uint32(h.Size))
 	out = append(out, h.Hash[:]...)
@@ -112,14 +113,14 @@ func (h Header) append(out []byte) []byte {
 }
 
 // MarshalBinary writes the header as it is stored and sent.
-func (h Header) MarshalBinary() ([]byte, error) { return h.append(nil), nil }
+func (h Header) MarshalBinary() ([]byte, error) { return h.Append(nil), nil }
 
 // UnmarshalBinary reads a header without checking its signature.
 func (h *Header) UnmarshalBinary(in []byte) error {
-	if len(in) != headerSize || in[0] != headerVersion {
+	if len(in) != HeaderSize || in[0] != headerVersion {
 		return fmt.Errorf("%w: not a version %d header", ErrDamaged, headerVersion)
 	}
-	ref, in := decodeRef([refSize]byte(in[1:])), in[1+refSize:]
+	ref, in := DecodeRef([RefSize]byte(in[1:])), in[1+RefSize:]
 	size := binary.BigEndian.Uint32(in[8:])
 	if size > MaxSize || ref.Volume >= layout.Volumes {
 		return fmt.Errorf("%w: size or volume out of range", ErrDamaged)
@@ -134,6 +135,12 @@ func (h *Header) UnmarshalBinary(in []byte) error {
 // Nonce is chosen by whoever asks for a receipt, and so proves the receipt fresh.
 type Nonce [16]byte
 
+// NewNonce draws a nonce.
+func NewNonce() (n Nonce) {
+	rand.Read(n[:])
+	return n
+}
+
 // Receipt is a host's signed word that it has a good copy of a block, fsynced.
 type Receipt struct {
 	_         struct{} `cbor:",toarray"`
@@ -142,7 +149,7 @@ type Receipt struct {
 	Signature identity.Signature
 }
 
-func signReceipt(holder identity.Secret, placement roster.Hash, h Header, nonce Nonce) Receipt {
+func SignReceipt(holder identity.Secret, placement roster.Hash, h Header, nonce Nonce) Receipt {
 	r := Receipt{Holder: holder.Key(), Placement: placement}
 	r.Signature = holder.Sign(receiptPurpose, r.statement(h, nonce))
 	return r
@@ -154,5 +161,5 @@ func (r Receipt) Verify(h Header, nonce Nonce) bool {
 }
 
 func (r Receipt) statement(h Header, nonce Nonce) []byte {
-	return append(append(h.append(nil), r.Placement[:]...), nonce[:]...)
+	return append(append(h.Append(nil), r.Placement[:]...), nonce[:]...)
 }

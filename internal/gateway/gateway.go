@@ -42,7 +42,7 @@ type Config struct {
 type Gateway struct {
 	URL     string
 	Objects *object.Gateway
-	Blocks  *block.Client
+	Blocks  block.Blocks
 
 	serve func(context.Context) error
 }
@@ -63,10 +63,7 @@ func Open(cfg Config) (*Gateway, error) {
 		return nil, fmt.Errorf("%w; choose another \"s3\" address in config.json", err)
 	}
 	g.URL += listener.Addr().String()
-	g.Blocks = block.NewClient(block.ClientConfig{
-		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret,
-		CacheBytes: int64(cfg.Settings.CacheMB) * 1e6, Log: cfg.Log, Metrics: cfg.Metrics,
-	})
+	g.Blocks = newBlocks(cfg)
 	g.Objects = object.New(object.Config{
 		Member: cfg.Member, Device: cfg.Secret.Key(), Index: cfg.Index, Blocks: g.Blocks,
 		UploadExpiry: time.Duration(cfg.Settings.Timers.UploadExpiry), Now: cfg.Now, Log: cfg.Log,

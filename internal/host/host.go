@@ -11,7 +11,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/holder"
+	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/index"
 	indexhost "keyroute.example/keyroute/internal/index/host"
@@ -37,8 +38,8 @@ type Config struct {
 
 // Host holds blocks and seats.
 type Host struct {
-	Store  *block.Store
-	Blocks *block.Server
+	Store  *store.Store
+	Blocks *holder.Server
 	Index  *indexhost.Server
 	Repair *repair.Service
 
@@ -49,33 +50,33 @@ type Host struct {
 func Open(cfg Config) (*Host, error) {
 	self, _ := cfg.Roster.Current().Device(cfg.Secret.Key())
 	beside := indexSize(filepath.Join(cfg.Dir, "index"))
-	store, err := block.OpenStore(block.StoreConfig{
+	held, err := store.Open(store.Config{
 		Dir: filepath.Join(cfg.Dir, "blocks"), Capacity: usable(self), Beside: beside, Log: cfg.Log,
 	})
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Store: store, crowded: func() bool {
+	h := &Host{Store: held, crowded: func() bool {
 		self, admitted := cfg.Roster.Current().Device(cfg.Secret.Key())
-		return admitted && store.Usage().Bytes+beside() > (usable(self)+self.Capacity)/2
+		return admitted && held.Usage().Bytes+beside() > (usable(self)+self.Capacity)/2
 	}}
 	h.Index, err = indexhost.New(indexhost.Config{
 		Dir: filepath.Join(cfg.Dir, "index"), Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret,
 		Generation: time.Duration(cfg.Settings.Timers.Generation), Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	if err != nil {
-		return nil, errors.Join(err, store.Close())
+		return nil, errors.Join(err, held.Close())
 	}
-	h.Blocks = block.NewServer(block.ServerConfig{
-		Store: store, Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log, Metrics: cfg.Metrics,
+	h.Blocks = holder.New(holder.Config{
+		Store: held, Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	h.Repair = repair.Open(repair.Config{
-		Dir: filepath.Join(cfg.Dir, "repair"), Timers: cfg.Settings.Timers, Store: store, Blocks: h.Blocks, Collector: cfg.Collector,
+		Dir: filepath.Join(cfg.Dir, "repair"), Timers: cfg.Settings.Timers, Store: held, Blocks: h.Blocks, Collector: cfg.Collector,
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	cfg.Roster.Watch(func(view roster.View) {
 		self, _ := view.Device(cfg.Secret.Key())
-		store.SetCapacity(usable(self))
+		held.SetCapacity(usable(self))
 	})
 	return h, nil
 }

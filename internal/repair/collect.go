@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/wake"
 )
@@ -82,14 +83,14 @@ func (c *collector) visitGroup(ctx context.Context) {
 	for _, upload := range last.Uploads {
 		ripe[upload] = last.Visit+groups <= c.visit
 	}
-	held := map[uint16][]block.Info{}
+	held := map[uint16][]store.Info{}
 	for info, err := range c.cfg.Store.All() {
 		if err == nil && uint64(info.ID.Partition)%groups == group {
 			held[info.ID.Partition] = append(held[info.ID.Partition], info)
 		}
 	}
-	maps.DeleteFunc(held, func(_ uint16, blocks []block.Info) bool {
-		return !slices.ContainsFunc(blocks, func(info block.Info) bool { return c.ageOf(info) == old })
+	maps.DeleteFunc(held, func(_ uint16, blocks []store.Info) bool {
+		return !slices.ContainsFunc(blocks, func(info store.Info) bool { return c.ageOf(info) == old })
 	})
 	next := groupFile{Visit: c.visit}
 	for partition, blocks := range held {
@@ -119,7 +120,7 @@ func (c *collector) visitGroup(ctx context.Context) {
 }
 
 // discard deletes garbage, unless its writer has meanwhile stored it again with a later generation.
-func (c *collector) discard(info block.Info, generation uint64) {
+func (c *collector) discard(info store.Info, generation uint64) {
 	var err error
 	if generation == math.MaxUint64 {
 		err = c.cfg.Store.Delete(info.Ref)
@@ -136,7 +137,7 @@ func (c *collector) discard(info block.Info, generation uint64) {
 
 // garbageIn asks a partition about the uploads of blocks, each at the latest generation among them, and
 // returns those that are garbage with that generation.
-func (s *Service) garbageIn(ctx context.Context, partition uint16, blocks []block.Info) (map[block.UploadID]uint64, error) {
+func (s *Service) garbageIn(ctx context.Context, partition uint16, blocks []store.Info) (map[block.UploadID]uint64, error) {
 	latest := map[block.UploadID]uint64{}
 	for _, info := range blocks {
 		latest[info.ID.Upload] = max(latest[info.ID.Upload], info.Generation)
@@ -176,8 +177,8 @@ func (g garbageSet) has(id block.ID, generation uint64) bool {
 }
 
 // garbageAmong is garbageIn for blocks of any partitions, leaving out those that are slow to answer.
-func (s *Service) garbageAmong(ctx context.Context, blocks []block.Info) garbageSet {
-	byPartition := map[uint16][]block.Info{}
+func (s *Service) garbageAmong(ctx context.Context, blocks []store.Info) garbageSet {
+	byPartition := map[uint16][]store.Info{}
 	for _, info := range blocks {
 		byPartition[info.ID.Partition] = append(byPartition[info.ID.Partition], info)
 	}

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -171,7 +172,7 @@ func (s *Service) serveList(_ context.Context, _ identity.Key, request listReque
 			reply.Differ |= 1 << i
 		}
 	}
-	slices.SortStableFunc(held, func(a, b block.Info) int { return rangeOf(a.ID) - rangeOf(b.ID) })
+	slices.SortStableFunc(held, func(a, b store.Info) int { return rangeOf(a.ID) - rangeOf(b.ID) })
 	for _, info := range held {
 		if reply.Differ>>rangeOf(info.ID)&1 == 1 && len(reply.Entries) < maxEntries {
 			reply.Entries = append(reply.Entries, entry{ID: info.ID, Generation: info.Generation, Size: uint32(info.Size), Age: s.ageOf(info)})
@@ -188,13 +189,13 @@ type listing struct {
 }
 
 // has reports whether the host has a block that is on the list.
-func (l listing) has(info block.Info) bool {
+func (l listing) has(info store.Info) bool {
 	e, listed := l.entries[info.ID]
 	return l.differ>>rangeOf(info.ID)&1 == 0 || listed && e.Generation >= info.Generation
 }
 
 // askLists returns the listings of the hosts that answer.
-func (s *Service) askLists(ctx context.Context, hosts []identity.Key, v block.Volume, held []block.Info, punch bool) map[identity.Key]listing {
+func (s *Service) askLists(ctx context.Context, hosts []identity.Key, v block.Volume, held []store.Info, punch bool) map[identity.Key]listing {
 	var mu sync.Mutex
 	all, request := map[identity.Key]listing{}, listRequest{Volume: v, Sums: rangeSums(held)}
 	each(hosts, len(hosts), func(host identity.Key) {

@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/holder"
+	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/layout"
@@ -74,7 +76,7 @@ type host struct {
 	secret   identity.Secret
 	dir      string
 	roster   roster.Source
-	store    *block.Store
+	store    *store.Store
 	endpoint *rpctest.Endpoint
 	stop     func()
 	calls    atomic.Int64
@@ -208,12 +210,12 @@ func (h *host) start() {
 
 func (h *host) startOn(endpoint rpc.Endpoint, collector index.Collector) {
 	c := h.c
-	store, err := block.OpenStore(block.StoreConfig{Dir: filepath.Join(h.dir, "blocks"), Capacity: h.Capacity})
+	store, err := store.Open(store.Config{Dir: filepath.Join(h.dir, "blocks"), Capacity: h.Capacity})
 	if err != nil {
 		c.Fatal(err)
 	}
 	e := line{Endpoint: endpoint, host: h, busy: make(chan struct{}, 1)}
-	blocks := block.NewServer(block.ServerConfig{Store: store, Endpoint: e, Roster: h.roster, Presence: c, Secret: h.secret})
+	blocks := holder.New(holder.Config{Store: store, Endpoint: e, Roster: h.roster, Presence: c, Secret: h.secret})
 	service := Open(Config{
 		Dir: filepath.Join(h.dir, "repair"), Timers: c.timers, Store: store, Blocks: blocks, Collector: collector,
 		Endpoint: e, Roster: h.roster, Presence: c, Secret: h.secret,

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh"
@@ -100,10 +101,10 @@ func (m *move) current() bool { return m.changes == m.Service.changes.Load() }
 // collect at different times would hand a block back and forth for ever. If the index does not answer,
 // the block is copied.
 func (f *fetcher) withoutGarbage(ctx context.Context, j *job, wants []*want) []*want {
-	var suspects []block.Info
+	var suspects []store.Info
 	for _, w := range wants {
 		if w.Age == old {
-			suspects = append(suspects, block.Info{Ref: block.Ref{ID: w.ID}, Generation: w.Generation})
+			suspects = append(suspects, store.Info{Ref: block.Ref{ID: w.ID}, Generation: w.Generation})
 		}
 	}
 	maps.Copy(j.garbage, f.garbageAmong(ctx, suspects))

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/wake"
@@ -114,7 +115,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 }
 
 // lacking is every block that a list has and held lacks, or has only with an earlier generation.
-func lacking(held []block.Info, lists map[identity.Key]listing) []*want {
+func lacking(held []store.Info, lists map[identity.Key]listing) []*want {
 	have := make(map[block.ID]uint64, len(held))
 	for _, info := range held {
 		have[info.ID] = info.Generation

@@ -20,6 +20,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/holder"
+	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/presence"
@@ -34,8 +36,8 @@ import (
 type Config struct {
 	Dir       string // belongs to the service alone
 	Timers    config.Timers
-	Store     *block.Store
-	Blocks    *block.Server
+	Store     *store.Store
+	Blocks    *holder.Server
 	Collector index.Collector
 	Endpoint  rpc.Endpoint
 	Roster    roster.Source

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
@@ -75,7 +76,7 @@ func (q *shedQueue) set(v block.Volume, held summary, surplus bool) {
 	}
 }
 
-func (q *shedQueue) dropped(info block.Info) {
+func (q *shedQueue) dropped(info store.Info) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if held, ok := q.surplus[info.Volume]; ok && held.blocks > 0 {
@@ -111,9 +112,9 @@ func (s *Service) shedVolume(ctx context.Context, v block.Volume, above []identi
 	var (
 		failures atomic.Int64
 		mu       sync.Mutex
-		unplaced []block.Info
+		unplaced []store.Info
 	)
-	each(held, drops, func(info block.Info) {
+	each(held, drops, func(info store.Info) {
 		holders := slices.DeleteFunc(slices.Clone(above), func(host identity.Key) bool {
 			l, answered := lists[host]
 			return !answered || !l.has(info)
@@ -134,7 +135,7 @@ func (s *Service) shedVolume(ctx context.Context, v block.Volume, above []identi
 	})
 	// Nobody takes garbage, and its grace period should not hold up a retirement.
 	if s.retiring() {
-		unplaced = slices.DeleteFunc(unplaced, func(info block.Info) bool { return s.ageOf(info) != old })
+		unplaced = slices.DeleteFunc(unplaced, func(info store.Info) bool { return s.ageOf(info) != old })
 		if len(unplaced) <= planBlocks || len(unplaced) == len(held) {
 			garbage := s.garbageAmong(ctx, unplaced)
 			s.shedding.mu.Lock()

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/blake3"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/store"
 )
 
 const (
@@ -27,7 +28,7 @@ const (
 // stock is the store as repair sees it: without the blocks that are known to be damaged. Their files
 // stay until a good copy replaces them, as they may be the last copy of their good chunks.
 type stock struct {
-	store *block.Store
+	store *store.Store
 	log   *slog.Logger
 
 	mu        sync.Mutex
@@ -45,15 +46,15 @@ type summary struct {
 	bytes  int64
 }
 
-func newStock(store *block.Store, log *slog.Logger) *stock {
+func newStock(store *store.Store, log *slog.Logger) *stock {
 	return &stock{store: store, log: log, damaged: map[block.Ref]bool{}, deleted: map[block.Volume]int{}, excess: map[block.Volume]time.Time{}}
 }
 
-func (m summary) with(info block.Info) summary {
+func (m summary) with(info store.Info) summary {
 	return summary{sum: m.sum + hashOf(info), blocks: m.blocks + 1, bytes: m.bytes + int64(info.Size)}
 }
 
-func hashOf(info block.Info) uint64 {
+func hashOf(info store.Info) uint64 {
 	var buffer [2 + 16 + 4 + 8]byte
 	b := binary.BigEndian.AppendUint16(buffer[:0], info.ID.Partition)
 	b = binary.BigEndian.AppendUint32(append(b, info.ID.Upload[:]...), info.ID.Seq)
@@ -63,7 +64,7 @@ func hashOf(info block.Info) uint64 {
 
 func rangeOf(id block.ID) int { return int((uint32(id.Upload[0]) + id.Seq) % ranges) }
 
-func rangeSums(held []block.Info) (sums [ranges]uint64) {
+func rangeSums(held []store.Info) (sums [ranges]uint64) {
 	for _, info := range held {
 		sums[rangeOf(info.ID)] += hashOf(info)
 	}
@@ -71,9 +72,9 @@ func rangeSums(held []block.Info) (sums [ranges]uint64) {
 }
 
 // list is the good blocks of a volume.
-func (k *stock) list(v block.Volume) ([]block.Info, error) {
+func (k *stock) list(v block.Volume) ([]store.Info, error) {
 	held, err := k.store.List(v)
-	return slices.DeleteFunc(held, func(info block.Info) bool { return k.isDamaged(info.Ref) }), err
+	return slices.DeleteFunc(held, func(info store.Info) bool { return k.isDamaged(info.Ref) }), err
 }
 
 // summarise describes volumes. Any that it leaves out is empty, or cannot be listed.
@@ -187,7 +188,7 @@ func (k *stock) full() bool {
 }
 
 // ageOf goes by the wall clock, so a block from the future counts as old.
-func (s *Service) ageOf(info block.Info) age {
+func (s *Service) ageOf(info store.Info) age {
 	switch d := time.Since(info.Stored); {
 	case d >= 0 && d < settleTime:
 		return fresh

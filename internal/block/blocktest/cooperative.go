@@ -1,0 +1,181 @@
+// Package blocktest runs hosts and writers on an in-memory network, for tests.
+package blocktest
+
+import (
+	"bytes"
+	"errors"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/fixture"
+	"keyroute.example/keyroute/internal/block/holder"
+	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/block/write"
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/internal/rpc/rpctest"
+	"keyroute.example/keyroute/mesh"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+const (
+	OneWay       = 20 * time.Millisecond
+	TestCapacity = 1 << 30
+)
+
+// Cooperative is hosts and gateways on an in-memory network, under a virtual clock.
+type Cooperative struct {
+	*testing.T
+	Net       *rpctest.Network
+	Roster    *rostertest.Source
+	Devices   []roster.Device
+	Hosts     map[identity.Key]*Host
+	Uploads   int
+	endpoints []*rpctest.Endpoint
+
+	mu     sync.Mutex
+	asleep map[identity.Key]bool
+}
+
+type Host struct {
+	*holder.Server
+	Key      identity.Key
+	Secret   identity.Secret
+	Store    *store.Store
+	Endpoint *rpctest.Endpoint
+}
+
+type Gateway struct {
+	*write.Writer
+	Key      identity.Key
+	Endpoint *rpctest.Endpoint
+}
+
+// Stored is a block that a test has written.
+type Stored struct {
+	block.Ref
+	Data []byte
+}
+
+func WithCooperative(t *testing.T, homes int, test func(*Cooperative)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &Cooperative{T: t, Net: rpctest.New(), Roster: rostertest.New(), Hosts: map[identity.Key]*Host{}, asleep: map[identity.Key]bool{}}
+		c.Net.SetDelay(OneWay)
+		defer c.Net.Close()
+		c.AddHomes(homes, TestCapacity)
+		test(c)
+	})
+}
+
+func (c *Cooperative) Asleep(key identity.Key) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.asleep[key]
+}
+
+func (c *Cooperative) Watch(func(identity.Key, bool)) {}
+
+// Sleep closes a lid, and with hinted lets presence know.
+func (c *Cooperative) Sleep(h *Host, hinted bool) {
+	c.Net.Pause(h.Key)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.asleep[h.Key] = hinted
+}
+
+func (c *Cooperative) admit(d roster.Device) *rpctest.Endpoint {
+	c.Devices = append(c.Devices, d)
+	c.Roster.Set(c.Devices...)
+	e := c.Net.Add(d.Key, roster.Gate(c.Roster))
+	path := mesh.Path{Kind: mesh.Direct, Best: mesh.Direct, RTT: 2 * OneWay}
+	for _, other := range c.endpoints {
+		other.SetPath(d.Key, path)
+		e.SetPath(other.Self(), path)
+	}
+	c.endpoints = append(c.endpoints, e)
+	return e
+}
+
+func (c *Cooperative) AddHomes(n int, capacity int64) {
+	for range n {
+		secret := fixture.SecretOf("host", len(c.Hosts))
+		held, err := store.Open(store.Config{Dir: c.TempDir(), Capacity: capacity})
+		fixture.Must(c, err)
+		c.Cleanup(func() { _ = held.Close() })
+		h := &Host{Key: secret.Key(), Secret: secret, Store: held}
+		h.Endpoint = c.admit(roster.Device{Key: h.Key, Member: h.Key, Home: rostertest.Home(len(c.Hosts)), Capacity: capacity, Weight: capacity})
+		h.Server = holder.New(holder.Config{Store: h.Store, Endpoint: h.Endpoint, Roster: c.Roster, Presence: c, Secret: secret})
+		c.Cleanup(func() { _ = h.Close() })
+		c.Hosts[h.Key] = h
+	}
+}
+
+func (c *Cooperative) Gateway() *Gateway {
+	secret := fixture.SecretOf("gateway", len(c.Devices))
+	g := &Gateway{Key: secret.Key()}
+	g.Endpoint = c.admit(roster.Device{Key: g.Key, Member: fixture.SecretOf("member", len(c.Devices)).Key()})
+	g.Writer = write.New(write.Config{Endpoint: g.Endpoint, Roster: c.Roster, Presence: c, Secret: secret})
+	return g
+}
+
+func (c *Cooperative) Ranking(v block.Volume, n int) (hosts []*Host) {
+	for _, d := range layout.Of(c.Roster.Current()).Volume(uint16(v), n) {
+		hosts = append(hosts, c.Hosts[d.Key])
+	}
+	return hosts
+}
+
+func (c *Cooperative) Holders(v block.Volume) []*Host { return c.Ranking(v, layout.Copies) }
+
+func (c *Cooperative) NewID() block.UploadID {
+	c.Uploads++
+	return block.UploadID(fixture.RandomBytes(-c.Uploads, len(block.UploadID{})))
+}
+
+// TryPut writes an object of one block.
+func (c *Cooperative) TryPut(g *Gateway, size int) (Stored, error) {
+	id, data := c.NewID().For(g.Key), fixture.RandomBytes(c.Uploads, size)
+	v, err := g.NewUpload(c.Context(), 7, id, id, int64(size)).Put(c.Context(), 0, 1, data)
+	return Stored{block.Ref{ID: block.ID{Partition: 7, Upload: id}, Volume: v}, data}, err
+}
+
+// Put is tryPut, and waits for the third copy.
+func (c *Cooperative) Put(g *Gateway, size int) Stored {
+	c.Helper()
+	b, err := c.TryPut(g, size)
+	if err != nil {
+		c.Fatal(err)
+	}
+	time.Sleep(time.Second)
+	return b
+}
+
+func (b Stored) Whole() block.Read {
+	return block.Read{Block: b.ID, Volume: b.Volume, BlockSize: len(b.Data), Length: len(b.Data), Verify: func(offset int, got []byte) error {
+		if offset%block.ChunkSize != 0 || !bytes.Equal(got, b.Data[offset:offset+len(got)]) {
+			return errors.New("wrong bytes")
+		}
+		return nil
+	}}
+}
+
+func (c *Cooperative) Copies(ref block.Ref) (n int) {
+	for _, h := range c.Hosts {
+		_, err := h.Store.Get(ref)
+		n += boolInt(err == nil)
+	}
+	return n
+}
+
+// HostBytes is the live bytes that all hosts have sent.
+func (c *Cooperative) HostBytes() (n int) {
+	for _, h := range c.Hosts {
+		n += h.Endpoint.Sent(pace.Live)
+	}
+	return n
+}

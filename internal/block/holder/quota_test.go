@@ -1,0 +1,116 @@
+package holder
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/fixture"
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// smallCooperative has one laptop of so many GB in each home, and the default quota of a few members: half of the space.
+func smallCooperative(source *rostertest.Source, gigabytes ...int64) roster.View {
+	var hosts []roster.Device
+	for i, size := range gigabytes {
+		hosts = append(hosts, roster.Device{Key: fixture.SecretOf("host", i).Key(), Home: rostertest.Home(i), Capacity: size * 1e9})
+	}
+	roster.Weigh(hosts)
+	source.Set(hosts...)
+	source.SetQuota(roster.Space(hosts) / 2)
+	return source.Current()
+}
+
+func TestOneMemberLeavesRoomInASmallCooperative(t *testing.T) {
+	for name, test := range map[string]struct {
+		before, now []int64 // the first laptop is the greedy member's
+		gone        bool
+		most        float64
+	}{
+		"three homes":                 {now: []int64{100, 100, 100}, most: 0.61},
+		"nine homes":                  {now: slices.Repeat([]int64{100}, 9), most: 0.61},
+		"a false offer to two":        {now: []int64{5000, 100, 100}, most: 0.66},
+		"a false offer to three":      {now: []int64{5000, 100, 100, 100}, most: 0.65},
+		"a false offer, withdrawn":    {before: []int64{5000, 100, 100, 100}, now: []int64{1, 100, 100, 100}, most: 0.83},
+		"a false offer, switched off": {now: []int64{5000, 100, 100, 100}, gone: true, most: 0.87},
+	} {
+		source := rostertest.New()
+		if test.before != nil {
+			smallCooperative(source, test.before...)
+		}
+		view := smallCooperative(source, test.now...)
+		victim, _ := view.Device(fixture.SecretOf("host", 1).Key())
+		gone := map[identity.Key]bool{fixture.SecretOf("host", 0).Key(): test.gone}
+		if share := copyLimit(view, victim, identity.Key{}, gone) / float64(victim.Capacity); share > test.most {
+			t.Errorf("%s: one member can take %.3f of a disk", name, share)
+		}
+	}
+}
+
+func TestAFullQuotaIsRepairedWhenFiveHomesBecomeThree(t *testing.T) {
+	source := rostertest.New()
+	stored := smallCooperative(source, 100, 100, 100, 100, 100).Quota()
+	view := smallCooperative(source, 100, 100, 100)
+	if limit := copyLimit(view, view.Hosts()[0], identity.Key{}, nil); limit < float64(stored) {
+		t.Errorf("a host takes %.0f of the %d bytes that it must hold", limit, stored)
+	}
+}
+
+func TestNoOldQuotaTakesAWholeDisk(t *testing.T) {
+	source := rostertest.New()
+	source.SetQuota(1e15)
+	view := smallCooperative(source, 100, 100, 100)
+	host := view.Hosts()[0]
+	if share := copyLimit(view, host, identity.Key{}, nil) / float64(host.Capacity); share > 0.955 {
+		t.Errorf("one member can take %.3f of a disk", share)
+	}
+}
+
+// A member uploads all that hosts let it, up to its quota, and then homes are lost one by one.
+func TestDataWithinQuotaIsAlwaysRepaired(t *testing.T) {
+	const objects = 1000
+	for seed := range uint64(200) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		sizes := make([]int64, 3+random.IntN(8))
+		for i := range sizes {
+			sizes[i] = 100 << random.IntN(5)
+		}
+		view := smallCooperative(rostertest.New(), sizes...)
+		size, taken, gone := float64(view.Quota())/objects, map[identity.Key]float64{}, map[identity.Key]bool{}
+		copies := map[uint16][]identity.Key{} // each object has a volume to itself
+		repair := func(v uint16) {
+			copies[v] = slices.DeleteFunc(copies[v], func(host identity.Key) bool { return gone[host] })
+			for _, host := range layout.Of(view).Volume(v, block.Reach) {
+				if len(copies[v]) < layout.Copies && !gone[host.Key] && !slices.Contains(copies[v], host.Key) &&
+					taken[host.Key] < copyLimit(view, host, identity.Key{}, gone) {
+					copies[v], taken[host.Key] = append(copies[v], host.Key), taken[host.Key]+size
+				}
+			}
+			if len(copies[v]) < layout.Copies {
+				t.Fatalf("seed %d, disks %v, %d lost: a third copy was refused, of %d objects", seed, sizes, len(gone), len(copies))
+			}
+		}
+		for _, willing := range []int{layout.Copies, block.Quorum} { // writers prefer three
+			for v := uint16(0); v < layout.Volumes && len(copies) < objects; v++ {
+				holders := slices.DeleteFunc(layout.Of(view).Volume(v, layout.Copies), func(host roster.Device) bool {
+					return taken[host.Key] >= quotaPart(view, host)
+				})
+				if len(holders) >= willing && copies[v] == nil {
+					repair(v)
+				}
+			}
+		}
+		for _, lost := range random.Perm(len(sizes))[layout.Copies:] {
+			gone[fixture.SecretOf("host", lost).Key()] = true
+			for v := range uint16(layout.Volumes) {
+				if copies[v] != nil {
+					repair(v)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package holder
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/serve"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+// reads is what a host keeps to answer readers.
+type reads struct {
+	Demand  *serve.Demand
+	source  *serve.Source
+	onDoubt atomic.Pointer[func(block.Ref)]
+}
+
+// serveReads starts answering readers.
+func (s *Server) serveReads() {
+	e := s.cfg.Endpoint
+	s.Demand = serve.NewDemand(serve.HostDemandMemory)
+	s.source = &serve.Source{Shelf: s.cfg.Store, Endpoint: e, Demand: s.Demand}
+	s.source.Handle(serve.HostSource)
+	serve.ShareMethod.Handle(e, func(_ context.Context, from identity.Key, ref block.Ref) (struct{}, error) {
+		s.Demand.Shared(ref.ID, from)
+		return struct{}{}, nil
+	})
+	serve.DoubtMethod.Handle(e, func(_ context.Context, _ identity.Key, ref block.Ref) (struct{}, error) {
+		if f := s.onDoubt.Load(); f != nil {
+			(*f)(ref)
+		}
+		return struct{}{}, nil
+	})
+}
+
+// OnDoubt sets a function to call, without blocking, when a reader says that this host's copy of a
+// block is bad. Any member can say so of any block, so check before acting.
+func (s *Server) OnDoubt(f func(block.Ref)) { s.onDoubt.Store(&f) }
+
+// writeQueue is the uplink's queue. It counts towards overload, as a reader's does.
+func (s *Server) writeQueue(writer identity.Key) (queue time.Duration, overloaded bool) {
+	queue = s.cfg.Endpoint.Backlog(pace.Live, 0)
+	return queue, s.source.Overload.Observe(writer, queue, serve.ShedQueue)
+}

@@ -1,0 +1,349 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"iter"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// Blocks are spread over shards by volume. A shard is a directory of blocks and a catalogue of them:
+// a log of fixed-size records, which spares start-up and listings a seek for each block. The files
+// are the truth. The catalogue is never synced, and is mended from them whenever the two differ.
+const (
+	volumesPerShard = 64
+	shardCount      = layout.Volumes / volumesPerShard
+	catalogueName   = "catalogue.v1"
+	recordSize      = block.RefSize + 8 + 4 + 8 + len(account{}) + 4
+	pageSize        = 4096
+)
+
+// A directory that is not in the page cache costs a seek for every 50 names, which for a full, slow disk
+// is minutes. So a listing that has had to wait slowNames for a batch rests for restShare times as long.
+const (
+	nameBatch = 100
+	slowNames = 5 * time.Millisecond
+	restShare = 3
+	// cachedFor is how long a directory that has been read is taken to be in the page cache.
+	cachedFor = time.Minute
+)
+
+type shard struct {
+	sync.RWMutex             // shared to change a block, exclusive to compare files and catalogue
+	appending    sync.Mutex  // orders records
+	exists       atomic.Bool // it has a directory
+	durable      atomic.Bool // which has been synced since the store was opened
+	stale        atomic.Bool // the catalogue counts blocks that have been deleted or replaced
+	warmed       time.Time   // guarded by Store.warming
+}
+
+// account is enough of a member's key to tell members apart.
+type account [16]byte
+
+func accountOf(member identity.Key) account { return account(member[:]) }
+
+// Info describes a held block.
+type Info struct {
+	block.Ref
+	Generation uint64
+	Size       int
+	Stored     time.Time // by this host's wall clock, for people and measurements only
+	account    account
+}
+
+// Footprint is the disk space that a block of this size takes, with its record and its name.
+func Footprint(size int) int64 {
+	return int64((prefixSize+size+pageSize-1)/pageSize*pageSize + 2*recordSize)
+}
+
+func shardOf(v block.Volume) int { return int(v) / volumesPerShard % shardCount }
+
+func (s *Store) shardDir(n int) string {
+	return filepath.Join(s.dir, hex.EncodeToString([]byte{byte(n)}))
+}
+
+func (s *Store) cataloguePath(n int) string { return filepath.Join(s.shardDir(n), catalogueName) }
+
+// List describes the blocks of one volume, in the order of their IDs. It costs as much as listing
+// the volume's whole shard, so use All to visit every volume.
+func (s *Store) List(v block.Volume) ([]Info, error) {
+	<-s.loaded
+	held, err := s.list(shardOf(v))
+	return slices.DeleteFunc(held, func(i Info) bool { return i.Volume != v }), err
+}
+
+// All describes every block, in the order of volume and ID. It holds one shard in memory at a time,
+// and no lock while the caller runs. After an error it goes on with the next shard.
+func (s *Store) All() iter.Seq2[Info, error] {
+	return func(yield func(Info, error) bool) {
+		<-s.loaded
+		for n := range shardCount {
+			held, err := s.list(n)
+			if err != nil && (!yield(Info{}, err) || errors.Is(err, fs.ErrClosed)) {
+				return
+			}
+			for _, info := range held {
+				if !yield(info, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// load adds up the catalogues, and then looks for what they missed.
+func (s *Store) load(entries []fs.DirEntry) {
+	defer close(s.swept)
+	for _, entry := range entries {
+		n, err := strconv.ParseUint(entry.Name(), 16, 8)
+		if err != nil || filepath.Base(s.shardDir(int(n))) != entry.Name() {
+			continue
+		}
+		s.shards[n].exists.Store(true)
+		records, _, err := s.readCatalogue(int(n))
+		if err != nil {
+			s.log.Warn("cannot read a block catalogue", "err", err)
+		}
+		s.count(1, records...)
+	}
+	close(s.loaded)
+	for n := range shardCount {
+		if _, err := s.list(n); err != nil && !errors.Is(err, fs.ErrClosed) {
+			s.log.Warn("cannot list blocks", "err", err)
+		}
+	}
+}
+
+// settle brings usage up to date with deletions. Leaving that until someone needs the figure lets a
+// run of deletions share one rewrite of the catalogue.
+func (s *Store) settle() {
+	<-s.loaded
+	for n := range s.shards {
+		if s.shards[n].stale.Load() {
+			if _, err := s.survey(n); err != nil {
+				s.log.Warn("cannot list blocks", "err", err)
+			}
+		}
+	}
+}
+
+// count adds blocks to usage, or with a sign of -1 takes them off.
+func (s *Store) count(sign int64, blocks ...Info) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, b := range blocks {
+		s.blocks += sign
+		s.used += sign * Footprint(b.Size)
+		if s.members[b.account] += sign * Footprint(b.Size); s.members[b.account] == 0 {
+			delete(s.members, b.account)
+		}
+	}
+}
+
+// catalogue records a block that is durable.
+func (s *Store) catalogue(n int, info Info) error {
+	s.shards[n].appending.Lock()
+	defer s.shards[n].appending.Unlock()
+	f, err := os.OpenFile(s.cataloguePath(n), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	end, err := f.Seek(0, io.SeekEnd)
+	if err == nil {
+		_, err = f.WriteAt(info.appendRecord(nil), end-end%int64(recordSize)) // over any torn record
+	}
+	if err = cmp.Or(err, f.Close()); err == nil {
+		s.count(1, info)
+	}
+	return err
+}
+
+// list is survey for work that can wait. It leaves most of a slow disk's time to readers and writers.
+func (s *Store) list(n int) ([]Info, error) {
+	if s.warm(n); s.running.Err() != nil {
+		return nil, fs.ErrClosed
+	}
+	return s.survey(n)
+}
+
+// warm brings a shard's directory into the page cache, without its lock. One shard is read at a time.
+func (s *Store) warm(n int) {
+	shard := &s.shards[n]
+	if !shard.exists.Load() {
+		return
+	}
+	s.warming <- struct{}{}
+	defer func() { <-s.warming }()
+	if time.Since(shard.warmed) < cachedFor {
+		return
+	}
+	dir, err := os.Open(s.shardDir(n))
+	if err != nil {
+		return // survey reports it
+	}
+	defer dir.Close()
+	for err == nil && s.running.Err() == nil {
+		start := time.Now()
+		if _, err = dir.Readdirnames(nameBatch); time.Since(start) > slowNames {
+			wake.After(s.running, restShare*time.Since(start))
+		}
+	}
+	shard.warmed = time.Now()
+}
+
+// survey lists a shard, and makes its catalogue and the store's usage agree with its files.
+func (s *Store) survey(n int) ([]Info, error) {
+	shard := &s.shards[n]
+	if !shard.exists.Load() {
+		return nil, nil
+	}
+	shard.Lock()
+	defer shard.Unlock()
+	shard.stale.Store(false)
+	records, clean, err := s.readCatalogue(n)
+	if err != nil {
+		return nil, err
+	}
+	files, err := s.files(n)
+	if err != nil {
+		return nil, err
+	}
+	held := make([]Info, 0, len(files))
+	for _, record := range slices.Backward(records) { // the latest record of a block counts
+		if files[record.Ref] {
+			delete(files, record.Ref)
+			held = append(held, record)
+		}
+	}
+	clean = clean && len(held) == len(records)
+	for ref := range files {
+		if info, ok := s.adopt(ref); ok {
+			held, clean = append(held, info), false
+		}
+	}
+	slices.SortFunc(held, func(a, b Info) int {
+		return cmp.Or(cmp.Compare(a.Volume, b.Volume), cmp.Compare(a.ID.Partition, b.ID.Partition),
+			bytes.Compare(a.ID.Upload[:], b.ID.Upload[:]), cmp.Compare(a.ID.Seq, b.ID.Seq))
+	})
+	if clean {
+		return held, nil
+	}
+	fresh := make([]byte, 0, len(held)*recordSize)
+	for _, info := range held {
+		fresh = info.appendRecord(fresh)
+	}
+	if err := safefile.Write(s.cataloguePath(n), fresh, 0o600); err != nil {
+		// The listing is still right, and a full disk needs it to collect garbage.
+		s.log.Warn("cannot rewrite a block catalogue", "err", err)
+		return held, nil
+	}
+	s.count(1, held...)
+	s.count(-1, records...)
+	return held, nil
+}
+
+// adopt checks a file that has no record. One that is too short was torn by a power cut before anyone
+// had a receipt for it, and is removed. One that is damaged in another way may be the last copy of its
+// good chunks, so it stays, unlisted, until a good copy replaces it.
+func (s *Store) adopt(ref block.Ref) (Info, bool) {
+	b, member, err := s.get(ref)
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+		err = errors.Join(err, os.Remove(s.Path(ref)))
+	}
+	stat, statErr := os.Stat(s.Path(ref))
+	if err = cmp.Or(err, statErr); err == nil {
+		err = s.flush(ref)
+	}
+	if err != nil {
+		s.log.Warn("ignoring an uncatalogued block", "err", err)
+		return Info{}, false
+	}
+	return Info{Ref: ref, Generation: b.Generation, Size: b.Size, Stored: stat.ModTime(), account: accountOf(member)}, true
+}
+
+// files is the set of blocks that have a file in a shard. It ignores any other name.
+func (s *Store) files(n int) (map[block.Ref]bool, error) {
+	dir, err := os.Open(s.shardDir(n))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer dir.Close()
+	names, err := dir.Readdirnames(0)
+	files := make(map[block.Ref]bool, len(names))
+	for _, name := range names {
+		if ref, ok := parseRef(name); ok && shardOf(ref.Volume) == n {
+			files[ref] = true
+		}
+	}
+	return files, err
+}
+
+// parseRef reads the form that Ref.String writes.
+func parseRef(name string) (block.Ref, bool) {
+	raw, err := hex.DecodeString(strings.ReplaceAll(name, "-", ""))
+	if err != nil || len(raw) != block.RefSize {
+		return block.Ref{}, false
+	}
+	ref := block.DecodeRef([block.RefSize]byte(raw))
+	return ref, ref.Volume < layout.Volumes && ref.String() == name
+}
+
+// readCatalogue returns a shard's good records, and whether there was nothing else.
+func (s *Store) readCatalogue(n int) (records []Info, clean bool, err error) {
+	raw, err := os.ReadFile(s.cataloguePath(n))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, false, fmt.Errorf("read catalogue: %w", err)
+	}
+	records = make([]Info, 0, len(raw)/recordSize)
+	for record := range slices.Chunk(raw, recordSize) {
+		if info, ok := decodeRecord(record); ok {
+			records = append(records, info)
+		}
+	}
+	return records, len(records)*recordSize == len(raw), nil
+}
+
+func (i Info) appendRecord(out []byte) []byte {
+	start := len(out)
+	out = i.Append(out)
+	out = binary.BigEndian.AppendUint64(out, i.Generation)
+	out = binary.BigEndian.AppendUint32(out, uint32(i.Size))
+	out = binary.BigEndian.AppendUint64(out, uint64(i.Stored.UnixNano()))
+	out = append(out, i.account[:]...)
+	return binary.BigEndian.AppendUint32(out, crc32.ChecksumIEEE(out[start:]))
+}
+
+func decodeRecord(in []byte) (Info, bool) {
+	const body = recordSize - 4
+	if len(in) != recordSize || crc32.ChecksumIEEE(in[:body]) != binary.BigEndian.Uint32(in[body:]) {
+		return Info{}, false
+	}
+	ref, in := block.DecodeRef([block.RefSize]byte(in)), in[block.RefSize:]
+	size := binary.BigEndian.Uint32(in[8:])
+	return Info{
+		Ref: ref, Generation: binary.BigEndian.Uint64(in), Size: int(size),
+		Stored: time.Unix(0, int64(binary.BigEndian.Uint64(in[12:]))), account: account(in[20:]),
+	}, size <= block.MaxSize
+}

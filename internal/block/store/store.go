@@ -1,0 +1,394 @@
+// Package store keeps a host's blocks on its disk.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// A block's file is fileMagic, the key of the member that it is charged to, its header and its data.
+const (
+	fileMagic  = "KRB1"
+	prefixSize = len(fileMagic) + len(identity.Key{}) + block.HeaderSize
+)
+
+// failedWriteMemory is how long a disk that failed a write is reported as full. It steers writers
+// away without hiding for long that the owner has freed some space.
+const failedWriteMemory = 10 * time.Second
+
+// Config configures a Store.
+type Config struct {
+	Dir      string // belongs to the store alone
+	Capacity int64  // bytes that blocks may take on disk
+	// Beside, if set, is how much of Capacity other files take now. It must be quick.
+	Beside func() int64
+	Log    *slog.Logger
+}
+
+// Store keeps a host's blocks, one file each, named by its Ref. It holds nothing per block in memory.
+// It is safe for concurrent use.
+type Store struct {
+	dir    string
+	log    *slog.Logger
+	beside func() int64
+	shards [shardCount]shard
+	names  [64]sync.Mutex // by a hash of the Ref: one change to a block at a time
+
+	loaded  chan struct{}   // closed once usage is known
+	running context.Context // ends at Close
+	stop    context.CancelFunc
+	warming chan struct{} // held to read a directory into the page cache
+	swept   chan struct{}
+	reads   atomic.Int64 // in progress
+	readLag atomic.Int64 // recent mean duration of one
+
+	mu       sync.Mutex
+	capacity int64
+	used     int64 // by catalogued blocks
+	reserved int64 // by blocks being written
+	blocks   int64
+	members  map[account]int64
+	failedAt time.Time
+}
+
+// Usage is how full a store is.
+type Usage struct {
+	Blocks, Bytes, Capacity int64
+}
+
+// Open opens or creates a store. It serves reads at once, while it adds up what it holds.
+func Open(cfg Config) (*Store, error) {
+	s := &Store{
+		dir: cfg.Dir, log: orDiscard(cfg.Log), capacity: cfg.Capacity, beside: cfg.Beside, members: map[account]int64{},
+		loaded: make(chan struct{}), swept: make(chan struct{}), warming: make(chan struct{}, 1),
+	}
+	if err := os.RemoveAll(s.scratch()); err != nil {
+		return nil, fmt.Errorf("clear unfinished blocks: %w", err)
+	}
+	if err := os.MkdirAll(s.scratch(), 0o700); err != nil {
+		return nil, fmt.Errorf("create block store: %w", err)
+	}
+	entries, err := os.ReadDir(s.dir)
+	if err != nil {
+		return nil, fmt.Errorf("open block store: %w", err)
+	}
+	s.running, s.stop = context.WithCancel(context.Background())
+	go s.load(entries)
+	return s, nil
+}
+
+// Close stops the store's background work, and makes listings fail with fs.ErrClosed. Everything stored is already durable.
+func (s *Store) Close() error {
+	s.stop()
+	<-s.swept
+	return nil
+}
+
+// SetCapacity changes the space offered. Lowering it deletes nothing.
+func (s *Store) SetCapacity(bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.capacity = bytes
+}
+
+// Usage reports what the store holds, counting each file in whole disk pages.
+func (s *Store) Usage() Usage {
+	s.settle()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return Usage{Blocks: s.blocks, Bytes: s.used, Capacity: s.limit()}
+}
+
+// Room is the space left, and the space that a member takes.
+func (s *Store) Room(member identity.Key) (free, taken int64) {
+	s.settle()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.failedAt) > failedWriteMemory {
+		free = s.limit() - s.used - s.reserved
+	}
+	return free, s.members[accountOf(member)]
+}
+
+// Path is the file that holds a block, or would.
+func (s *Store) Path(ref block.Ref) string {
+	return filepath.Join(s.shardDir(shardOf(ref.Volume)), ref.String())
+}
+
+func (s *Store) scratch() string { return filepath.Join(s.dir, "incoming") }
+
+// lock excludes other changes to a block, and any comparison of its shard with the catalogue.
+func (s *Store) lock(ref block.Ref) (unlock func()) {
+	shard, name := &s.shards[shardOf(ref.Volume)], &s.names[(uint32(ref.ID.Upload[0])+ref.ID.Seq)%uint32(len(s.names))]
+	shard.RLock()
+	name.Lock()
+	return func() { name.Unlock(); shard.RUnlock() }
+}
+
+// Put verifies a block and returns once it is durable, charged to member. It replaces a damaged copy,
+// or the same bytes of an earlier generation, and nothing else.
+func (s *Store) Put(b block.Block, member identity.Key) error {
+	if err := b.Verify(); err != nil {
+		return err
+	}
+	return s.PutVerified(b, member)
+}
+
+func (s *Store) PutVerified(b block.Block, member identity.Key) error {
+	s.settle()
+	defer s.lock(b.Ref)()
+	old, _, err := s.get(b.Ref)
+	switch {
+	case old.Header != (block.Header{}) && !old.SameBytes(b.Header) && old.Signed():
+		return fmt.Errorf("%w: %s", block.ErrConflict, b.Ref)
+	case err == nil && old.Covers(b.Header):
+		return s.flush(b.Ref)
+	}
+	replacing := !errors.Is(err, block.ErrNotHeld)
+	need := Footprint(b.Size)
+	if replacing {
+		need = 0 // a full store must still be able to mend itself
+	}
+	s.mu.Lock()
+	if need > 0 && s.used+s.reserved+need > s.limit() {
+		s.mu.Unlock()
+		return block.ErrFull
+	}
+	s.reserved += need
+	s.mu.Unlock()
+
+	err = s.write(b, member, replacing)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reserved -= need
+	if err != nil {
+		s.failedAt = time.Now()
+		if diskFull(err) {
+			err = fmt.Errorf("%w: %w", block.ErrFull, err)
+		}
+	}
+	return err
+}
+
+// write puts a block in place and catalogues it.
+//
+// A new file is renamed before it is synced, so that one commit of the file system's journal covers
+// data and name. A power cut between the two can leave a torn file, but not one that anybody counts:
+// the receipt and the catalogue record both come after the sync, and a file without a record is
+// verified before it is listed. A file that replaces another is synced first.
+func (s *Store) write(b block.Block, member identity.Key, replacing bool) error {
+	n := shardOf(b.Volume)
+	if err := s.prepare(n); err != nil {
+		return err
+	}
+	f, err := os.CreateTemp(s.scratch(), "")
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(b.Append(append([]byte(fileMagic), member[:]...)))
+	if err == nil {
+		_, err = f.Write(b.Data)
+	}
+	if err == nil && replacing {
+		err = f.Sync()
+	}
+	if err = cmp.Or(err, f.Close()); err == nil {
+		err = os.Rename(f.Name(), s.Path(b.Ref))
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(f.Name()))
+	}
+	if err = s.flush(b.Ref); err == nil {
+		err = s.catalogue(n, Info{Ref: b.Ref, Generation: b.Generation, Size: b.Size, Stored: time.Now(), account: accountOf(member)})
+	}
+	if replacing {
+		s.shards[n].stale.Store(true)
+	} else if err != nil {
+		return errors.Join(err, os.Remove(s.Path(b.Ref)))
+	}
+	return err
+}
+
+// prepare makes sure that the directories above a shard's blocks are durable.
+func (s *Store) prepare(n int) error {
+	shard := &s.shards[n]
+	if _, err := os.Stat(s.shardDir(n)); err == nil && shard.durable.Load() {
+		return nil
+	}
+	err := cmp.Or(
+		os.MkdirAll(s.scratch(), 0o700), os.MkdirAll(s.shardDir(n), 0o700),
+		safefile.SyncDir(s.dir), safefile.SyncDir(filepath.Dir(s.dir)),
+	)
+	shard.exists.Store(true)
+	shard.durable.Store(err == nil)
+	return err
+}
+
+// flush makes a block's data and name durable.
+func (s *Store) flush(ref block.Ref) error {
+	f, err := os.OpenFile(s.Path(ref), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(f.Sync(), f.Close(), safefile.SyncDir(filepath.Dir(f.Name())))
+}
+
+func diskFull(err error) bool {
+	const windowsDiskFull = syscall.Errno(112)
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) ||
+		runtime.GOOS == "windows" && errors.Is(err, windowsDiskFull)
+}
+
+// Get reads a whole block and verifies it. It fails with ErrNotHeld or ErrDamaged.
+func (s *Store) Get(ref block.Ref) (block.Block, error) {
+	b, _, err := s.get(ref)
+	if err != nil {
+		return block.Block{}, err
+	}
+	return b, nil
+}
+
+// get returns what it could read of the block even when that is damaged.
+func (s *Store) get(ref block.Ref) (b block.Block, member identity.Key, err error) {
+	f, err := s.open(ref)
+	if err != nil {
+		return b, member, err
+	}
+	defer f.Close()
+	if b.Header, member, err = readPrefix(f, ref); err != nil {
+		return b, member, err
+	}
+	b.Data = make([]byte, b.Size)
+	if _, err := io.ReadFull(f, b.Data); err != nil {
+		return b, member, fmt.Errorf("%w: %s: %w", block.ErrDamaged, ref, err)
+	}
+	return b, member, b.Verify()
+}
+
+// Header reads a block's header and checks its signature, but not the data.
+func (s *Store) Header(ref block.Ref) (block.Header, error) {
+	f, err := s.open(ref)
+	if err != nil {
+		return block.Header{}, err
+	}
+	defer f.Close()
+	h, _, err := readPrefix(f, ref)
+	if err == nil && !h.Signed() {
+		err = fmt.Errorf("%w: %s", block.ErrDamaged, ref)
+	}
+	return h, err
+}
+
+func readPrefix(f io.Reader, ref block.Ref) (h block.Header, member identity.Key, err error) {
+	var prefix [prefixSize]byte
+	if _, err := io.ReadFull(f, prefix[:]); err != nil {
+		return h, member, fmt.Errorf("%w: %s: %w", block.ErrDamaged, ref, err)
+	}
+	if string(prefix[:len(fileMagic)]) != fileMagic || h.UnmarshalBinary(prefix[prefixSize-block.HeaderSize:]) != nil || h.Ref != ref {
+		return block.Header{}, member, fmt.Errorf("%w: %s has a bad header", block.ErrDamaged, ref)
+	}
+	return h, identity.Key(prefix[len(fileMagic):]), nil
+}
+
+func (s *Store) open(ref block.Ref) (*os.File, error) {
+	f, err := os.Open(s.Path(ref))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, block.ErrNotHeld
+	}
+	return f, err
+}
+
+// Confirm returns nil if the store has a good, durable copy of the block that h describes.
+func (s *Store) Confirm(h block.Header) error {
+	defer s.lock(h.Ref)()
+	b, err := s.Get(h.Ref)
+	switch {
+	case err != nil:
+		return err
+	case !b.Covers(h):
+		return block.ErrNotHeld
+	}
+	return s.flush(h.Ref) // the process that wrote it may have been killed before its sync
+}
+
+// ReadAt fills p with a block's data from offset on, unverified.
+func (s *Store) ReadAt(ref block.Ref, p []byte, offset int) error {
+	start := time.Now()
+	others := s.reads.Add(1)
+	defer func() {
+		s.reads.Add(-1)
+		s.readLag.Add((int64(time.Since(start))/others - s.readLag.Load()) / 8)
+	}()
+	f, err := s.open(ref)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if _, err := f.ReadAt(p, int64(prefixSize+offset)); err != nil {
+		return fmt.Errorf("%w: %s: %w", block.ErrDamaged, ref, err)
+	}
+	return nil
+}
+
+// Has reports whether the block's file is there and reaches end.
+func (s *Store) Has(ref block.Ref, end int) bool {
+	info, err := os.Stat(s.Path(ref))
+	return err == nil && info.Size() >= int64(prefixSize+end)
+}
+
+// Delay estimates how long a read would take if it started now.
+func (s *Store) Delay() time.Duration {
+	return time.Duration((s.reads.Load() + 1) * s.readLag.Load())
+}
+
+// Delete removes a block if it is held. After a power cut the block may be back.
+func (s *Store) Delete(ref block.Ref) error {
+	defer s.lock(ref)()
+	return s.remove(ref)
+}
+
+// DeleteBelow is Delete for garbage: it spares a block that has been stored again, with a generation
+// of at least floor, since the caller listed it.
+func (s *Store) DeleteBelow(ref block.Ref, floor uint64) error {
+	defer s.lock(ref)()
+	if h, err := s.Header(ref); err == nil && h.Generation >= floor {
+		return nil
+	}
+	return s.remove(ref)
+}
+
+// DeleteIf deletes a block if ok, which is called while nothing can change the block or confirm it.
+func (s *Store) DeleteIf(ref block.Ref, ok func(block.Header) bool) (deleted bool, err error) {
+	defer s.lock(ref)()
+	h, err := s.Header(ref)
+	if err != nil || !ok(h) {
+		return false, err
+	}
+	err = s.remove(ref)
+	return err == nil, err
+}
+
+func (s *Store) remove(ref block.Ref) error {
+	s.shards[shardOf(ref.Volume)].stale.Store(true)
+	if err := os.Remove(s.Path(ref)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}

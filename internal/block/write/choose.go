@@ -1,0 +1,233 @@
+package write
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+const (
+	// chooseTimeout is how long a writer looks for two homes before it refuses.
+	chooseTimeout = 6 * time.Second
+	// thirdPatience is how long a volume whose second holder has answered waits for its last.
+	thirdPatience = 150 * time.Millisecond
+	// For the first choosyTime, a writer passes over hosts with a queue above busyQueue or out of direct
+	// reach. For the first thoroughTime, it holds out for three holders.
+	choosyTime, busyQueue = 450 * time.Millisecond, 400 * time.Millisecond
+	thoroughTime          = 1500 * time.Millisecond
+	// choiceReview is how often a search that has no news looks again. A probe stops being waited for
+	// after probeOverdue, and one that failed is repeated after probeAgain.
+	choiceReview, probeOverdue, probeAgain = 40 * time.Millisecond, 700 * time.Millisecond, 500 * time.Millisecond
+	// usualScan is how many volumes are considered, unless none of them has two holders worth asking.
+	usualScan = 256
+)
+
+// What a host is worth as a holder. Two good hosts outweigh one with any two others.
+const (
+	worthRefusing = 0
+	worthSilent   = 1
+	worthDoubtful = 2 // hinted asleep, but not asked
+	worthBusy     = 9
+	worthGood     = 10 // or not known to be otherwise
+)
+
+// probe is a writer's question to a host.
+type probe struct {
+	asked, answered time.Time
+	err             error
+	wait            time.Duration
+}
+
+func (p *probe) ok() bool { return p != nil && !p.answered.IsZero() && p.err == nil }
+
+// chooser looks for one volume. It always works on the volume that looks best given the answers so
+// far, and asks only that volume's holders, so that it usually asks three hosts in all.
+type chooser struct {
+	writer   *Writer
+	view     roster.View
+	first    uint16
+	stride   uint16
+	previous *choice
+	start    time.Time
+	probes   map[identity.Key]*probe
+}
+
+// choose finds a volume whose holders take a block of the given size. It considers previous first,
+// and then volumes in an order that depends only on affinity.
+func (c *Writer) choose(ctx context.Context, affinity block.UploadID, previous *choice, size int) (*choice, error) {
+	over := make(chan struct{})
+	defer close(over)
+	s := &chooser{
+		writer: c, previous: previous, start: time.Now(), probes: map[identity.Key]*probe{},
+		first: binary.BigEndian.Uint16(affinity[:]), stride: binary.BigEndian.Uint16(affinity[2:]) | 1,
+	}
+	// A probe outlives the search, to tell later blocks about a third holder that never answered.
+	news := make(chan func())
+	report := func(apply func()) {
+		select {
+		case news <- apply:
+		case <-over:
+		}
+	}
+	for {
+		now := time.Now()
+		s.view = c.cfg.Roster.Current()
+		volume, holders := s.best(now)
+		if ch := s.settle(volume, holders, now); ch != nil {
+			return ch, nil
+		}
+		if err := s.refusal(holders, now); err != nil {
+			return nil, err
+		}
+		for _, host := range holders {
+			if p := s.probes[host.Key]; p == nil || s.worth(host.Key, now) == worthSilent && p.err != nil && now.Sub(p.answered) > probeAgain {
+				s.probe(ctx, host.Key, size, report)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case apply := <-news:
+			apply()
+		case <-time.After(choiceReview + now.Sub(s.start)/16):
+		}
+	}
+}
+
+func (s *chooser) probe(ctx context.Context, host identity.Key, size int, report func(func())) {
+	p := &probe{asked: time.Now()}
+	if old := s.probes[host]; old != nil {
+		p.asked = old.asked
+	}
+	s.probes[host] = p
+	go func() {
+		known := s.writer.contacts.Of(host)
+		reply, err := block.AdmitMethod.Call(ctx, s.writer.cfg.Endpoint, rpc.Call{To: host, Class: pace.Index, Punch: true}, block.AdmitRequest{Size: uint32(size)})
+		if err == nil {
+			err = reply.Status.Err()
+			known.Heard()
+			known.Refuse(err)
+		} else if ctx.Err() == nil {
+			known.Silent()
+		}
+		report(func() { p.answered, p.err, p.wait = time.Now(), err, reply.Wait.Duration() })
+	}()
+}
+
+func refused(err error) bool {
+	return errors.Is(err, block.ErrFull) || errors.Is(err, block.ErrQuota) || errors.Is(err, block.ErrRetiring)
+}
+
+func (s *chooser) worth(host identity.Key, now time.Time) int {
+	switch p := s.probes[host]; {
+	case p == nil && s.writer.doubtful(host):
+		return worthDoubtful
+	case p == nil:
+		return worthGood
+	case refused(p.err):
+		return worthRefusing
+	case p.err != nil, p.answered.IsZero() && (now.Sub(p.asked) > probeOverdue || s.writer.contacts.Asleep(host)):
+		return worthSilent
+	case p.wait > busyQueue && now.Sub(s.start) < choosyTime:
+		return worthBusy
+	}
+	return worthGood
+}
+
+// best is the first of the volumes whose holders are worth most.
+func (s *chooser) best(now time.Time) (volume block.Volume, holders []roster.Device) {
+	ranks, top := layout.Of(s.view), -1
+	perfect := worthGood * min(layout.Copies, ranks.Homes())
+	for i := -1; i < layout.Volumes && top < perfect; i++ {
+		if i == usualScan && (top >= block.Quorum*worthBusy || len(s.view.Hosts())*4 < usualScan) {
+			break
+		}
+		v := block.Volume((s.first + uint16(i)*s.stride) % layout.Volumes)
+		if i < 0 {
+			if s.previous == nil {
+				continue
+			}
+			v = s.previous.volume
+		}
+		candidates, sum := ranks.Volume(uint16(v), layout.Copies), 0
+		for _, host := range candidates {
+			sum += s.worth(host.Key, now)
+		}
+		if now.Sub(s.start) < choosyTime && !s.anyDirect(candidates) {
+			sum--
+		}
+		if sum > top {
+			volume, holders, top = v, candidates, sum
+		}
+	}
+	return volume, holders
+}
+
+func (s *chooser) anyDirect(hosts []roster.Device) bool {
+	for _, host := range hosts {
+		if s.writer.contacts.Direct(host.Key) {
+			return true
+		}
+	}
+	return false
+}
+
+// settle returns the best volume once enough of its holders have agreed.
+func (s *chooser) settle(volume block.Volume, holders []roster.Device, now time.Time) *choice {
+	ch := &choice{volume: volume, placement: s.view.Placement(), holders: holders, made: now, full: true}
+	var agreed []statedQueue
+	var lastAnswer time.Time
+	for i, host := range holders {
+		if p := s.probes[host.Key]; p.ok() {
+			agreed, lastAnswer, ch.sent[i] = append(agreed, statedQueue{host.Key, p.wait}), latest(lastAnswer, p.answered), p.wait
+		} else {
+			ch.sent[i] = time.Hour // unproven, so never the first to be sent a block
+			ch.full = ch.full && s.worth(host.Key, now) == worthGood
+		}
+	}
+	if len(agreed) < block.Quorum {
+		return nil
+	}
+	ch.limit = limiting(agreed)
+	for _, host := range holders {
+		p := s.probes[host.Key]
+		unasked := p == nil && s.worth(host.Key, now) == worthGood && now.Sub(s.start) < thoroughTime
+		expected := p != nil && p.answered.IsZero() && s.worth(host.Key, now) == worthGood && now.Sub(latest(lastAnswer, p.asked)) < thirdPatience
+		if unasked || expected {
+			return nil
+		}
+	}
+	return ch
+}
+
+// refusal says why no volume can be had, once that is certain or time is up.
+func (s *chooser) refusal(best []roster.Device, now time.Time) error {
+	possible := 0
+	for _, host := range best {
+		possible += boolInt(s.worth(host.Key, now) != worthRefusing)
+	}
+	if possible >= block.Quorum && now.Sub(s.start) < chooseTimeout {
+		return nil
+	}
+	var full, quota, silent int
+	for _, p := range s.probes {
+		full, quota = full+boolInt(errors.Is(p.err, block.ErrFull)), quota+boolInt(errors.Is(p.err, block.ErrQuota))
+		silent += boolInt(!p.ok() && !refused(p.err))
+	}
+	switch {
+	case quota > 0 && quota >= max(full, silent):
+		return block.ErrQuota
+	case full > 0 && full >= silent:
+		return block.ErrFull
+	}
+	s.writer.count("no_volume")
+	return block.ErrNoVolume
+}

@@ -1,0 +1,289 @@
+package write
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/contact"
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+const (
+	// maxVolumeTries is how many volumes may fail one block.
+	maxVolumeTries = 8
+	// maxUpgrades is how often an object leaves a volume that still has two holders for one that has
+	// three. Each volume more is another chance of a missing piece at night.
+	maxUpgrades = 3
+	// slownessWeight counts a holder's delay for more than its work, as later blocks wait behind it.
+	slownessWeight = 2
+	// A burst of small objects shares a volume, for as long and as much as this. That saves each the
+	// wait for new contacts, and still spreads a backup widely enough to restore from many uplinks.
+	burstTime, burstBytes = 3 * time.Second, 4 << 20
+)
+
+// choice is a volume that is being written to.
+type choice struct {
+	volume    block.Volume
+	placement roster.Hash
+	holders   []roster.Device
+	made      time.Time
+	full      bool        // every holder was usable then
+	limit     statedQueue // that its blocks would have met then
+	broken    atomic.Bool
+	claimed   atomic.Int64 // bytes of small uploads that share it
+
+	mu   sync.Mutex
+	sent [layout.Copies]time.Duration // each holder's stated queue, and the work sent to it since
+}
+
+// placement is the volume of one object, shared by its parts.
+type placement struct {
+	affinity block.UploadID
+
+	mu       sync.Mutex
+	current  *choice
+	choosing *choosing
+	upgrades int
+}
+
+// choosing is a search for a volume that several blocks may wait for.
+type choosing struct {
+	done   chan struct{}
+	choice *choice
+	err    error
+}
+
+type upload struct {
+	writer    *Writer
+	ctx       context.Context
+	partition uint16
+	id        block.UploadID
+	size      int64
+	placement *placement
+}
+
+// NewUpload implements Blocks.
+func (c *Writer) NewUpload(ctx context.Context, partition uint16, id, affinity block.UploadID, size int64) block.Upload {
+	p := &placement{affinity: affinity}
+	if id != affinity {
+		p = getOrAdd(c.placements, affinity, func() *placement { return p })
+	}
+	u := &upload{writer: c, ctx: ctx, partition: partition, id: id, size: size, placement: p}
+	if u.small() {
+		c.mu.Lock()
+		if r := c.recent; r != nil && time.Since(r.made) < burstTime && r.claimed.Add(size) < burstBytes && c.usable(r) == len(r.holders) {
+			p.current = r
+		}
+		c.mu.Unlock()
+	}
+	u.prepare()
+	return u
+}
+
+// small reports whether the upload is a whole object of one block.
+func (u *upload) small() bool {
+	return u.id == u.placement.affinity && u.size >= 0 && u.size <= block.MaxSize
+}
+
+// usable counts the holders of a choice that are thought to take blocks.
+func (c *Writer) usable(ch *choice) (n int) {
+	if ch.broken.Load() {
+		return 0
+	}
+	for _, host := range ch.holders {
+		n += boolInt(!c.doubtful(host.Key))
+	}
+	return n
+}
+
+func (c *Writer) doubtful(host identity.Key) bool {
+	return c.contacts.Asleep(host) || c.contacts.Refusal(host) != nil
+}
+
+// prepare returns the volume to use now, or else the search for one.
+func (u *upload) prepare() (*choice, *choosing) {
+	c, p := u.writer, u.placement
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	current := p.current
+	if current != nil && (current.broken.Load() || current.placement != c.cfg.Roster.Current().Placement()) {
+		current = nil
+	}
+	// Blocks go on flowing to a volume that has lost a holder while a better one is sought.
+	upgrade := current != nil && current.full && p.upgrades < maxUpgrades && c.usable(current) < len(current.holders)
+	if p.choosing == nil && (current == nil || upgrade) {
+		p.upgrades += boolInt(upgrade)
+		p.choosing = &choosing{done: make(chan struct{})}
+		go u.choose(p.choosing, p.current)
+	}
+	return current, p.choosing
+}
+
+func (u *upload) choose(search *choosing, previous *choice) {
+	c, p := u.writer, u.placement
+	size := block.MaxSize
+	if u.size >= 0 {
+		size = int(min(u.size, block.MaxSize))
+	}
+	search.choice, search.err = c.choose(u.ctx, p.affinity, previous, size)
+	if search.err == nil && u.small() {
+		c.mu.Lock()
+		c.recent = search.choice
+		c.mu.Unlock()
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.choosing = nil; search.err == nil {
+		p.current = search.choice
+	}
+	close(search.done)
+}
+
+// Put implements Upload.
+func (u *upload) Put(ctx context.Context, seq uint32, generation uint64, data []byte) (block.Volume, error) {
+	if len(data) > block.MaxSize {
+		return 0, fmt.Errorf("a block holds at most %d bytes", block.MaxSize)
+	}
+	id := block.ID{Partition: u.partition, Upload: u.id, Seq: seq}
+	var failure error
+	for range maxVolumeTries {
+		ch, err := u.volume(ctx)
+		if err != nil {
+			return 0, err
+		}
+		b := block.Sign(u.writer.cfg.Secret, block.Ref{ID: id, Volume: ch.volume}, generation, data)
+		if failure = u.writer.store(ctx, ch, b); failure == nil || ctx.Err() != nil {
+			return ch.volume, failure
+		}
+		u.writer.count("volume_failed")
+		u.writer.cfg.Log.Debug("a volume failed a block", "block", b.Ref, "err", failure)
+		ch.broken.Store(true)
+	}
+	if errors.Is(failure, block.ErrFull) || errors.Is(failure, block.ErrQuota) {
+		return 0, failure
+	}
+	return 0, fmt.Errorf("%w: %v", block.ErrNoVolume, failure) // callers act on the outcome, not on one host's error
+}
+
+// volume waits for a volume to write to.
+func (u *upload) volume(ctx context.Context) (*choice, error) {
+	for {
+		current, search := u.prepare()
+		if current != nil {
+			return current, nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-search.done:
+		}
+		// A search that another part started ends with that part.
+		if abandoned := errors.Is(search.err, context.Canceled) || errors.Is(search.err, context.DeadlineExceeded); !abandoned || u.ctx.Err() != nil {
+			return search.choice, search.err
+		}
+	}
+}
+
+// order sorts a volume's holders by how fit each is to take a block from the writer and pass it on, and
+// charges the first for that work, so that the holders take turns.
+func (c *Writer) order(ch *choice, size int) []identity.Key {
+	const relayed, doubtful = 24 * time.Hour, 48 * time.Hour // each outweighs any amount of work
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	costs, order := map[identity.Key]time.Duration{}, make([]identity.Key, len(ch.holders))
+	for i, host := range ch.holders {
+		order[i], costs[host.Key] = host.Key, ch.sent[i]
+		switch {
+		case c.doubtful(host.Key):
+			costs[host.Key] += doubtful
+		case c.cfg.Endpoint.Path(host.Key).Kind == mesh.LAN:
+			costs[host.Key] = -1 // the block then crosses this home's line only once
+		case !c.contacts.Direct(host.Key):
+			costs[host.Key] += relayed
+		}
+	}
+	slices.SortStableFunc(order, func(a, b identity.Key) int { return cmp.Compare(costs[a], costs[b]) })
+	*ch.work(order[0]) += time.Duration(size) * block.UsualByteTime
+	return order
+}
+
+func (ch *choice) work(host identity.Key) *time.Duration {
+	return &ch.sent[slices.IndexFunc(ch.holders, func(d roster.Device) bool { return d.Key == host })]
+}
+
+// passed charges a holder for being slow to pass a block on, so that it gets fewer turns.
+func (ch *choice) passed(host identity.Key, size int, took time.Duration) {
+	ch.mu.Lock()
+	defer ch.mu.Unlock()
+	*ch.work(host) += slownessWeight * max(0, took-time.Duration(size)*block.UsualByteTime-contact.ColdRoundTrip)
+}
+
+// store gets a block into two homes of one volume. It sends the block to one holder, and to another
+// only if that one stalls, refuses or cannot pass it on.
+func (c *Writer) store(ctx context.Context, ch *choice, b block.Block) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	holders, nonce, news := c.order(ch, b.Size), block.NewNonce(), make(chan contact.Delivery)
+	untried, stored := slices.Clone(holders), map[identity.Key]bool{}
+	var hope identity.Key // the holder of the one attempt that has not stalled
+	var giveUp <-chan time.Time
+	failure := rpc.ErrUnreachable
+	for running := 0; ; {
+		untried = slices.DeleteFunc(untried, func(k identity.Key) bool { return stored[k] })
+		switch {
+		case !hope.IsZero():
+		case len(untried) > 0 && len(stored)+len(untried)+running >= block.Quorum:
+			if len(untried) < len(holders) {
+				c.count("resend")
+			}
+			hope, untried, running = untried[0], untried[1:], running+1
+			pass := slices.DeleteFunc(slices.Clone(holders), func(k identity.Key) bool { return k == hope || stored[k] })
+			slices.SortStableFunc(pass, func(x, y identity.Key) int { return boolInt(c.doubtful(x)) - boolInt(c.doubtful(y)) })
+			c.contacts.Deliver(ctx, rpc.Call{To: hope, Method: block.PutMethod, Class: pace.Live},
+				block.StoreRequest{Header: b.Header, Nonce: nonce, Pass: pass}, b.Data, post(ctx, news))
+		case running == 0:
+			return failure
+		case giveUp == nil:
+			giveUp = time.After(block.PassPatience)
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-giveUp:
+			return failure
+		case d := <-news:
+			if running -= boolInt(!d.Stalled); d.To == hope {
+				hope = identity.Key{}
+			}
+			failure = cmp.Or(d.Err, failure)
+			for _, key := range d.Failed {
+				if slices.Contains(holders, key) {
+					c.contacts.Of(key).Silent()
+				}
+			}
+			// Only this volume's holders count, and the layout puts each in a home of its own.
+			for _, r := range d.Receipts {
+				if slices.Contains(holders, r.Holder) {
+					stored[r.Holder] = true
+					c.contacts.Of(r.Holder).Heard()
+				}
+			}
+			if len(stored) >= block.Quorum {
+				ch.passed(d.To, b.Size, d.Passing)
+				return nil
+			}
+		}
+	}
+}

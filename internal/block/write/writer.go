@@ -1,0 +1,53 @@
+// Package write gets a gateway's blocks into two homes.
+package write
+
+import (
+	"log/slog"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/contact"
+	"keyroute.example/keyroute/internal/block/refusal"
+	"keyroute.example/keyroute/internal/presence"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// placementMemory is how many objects' volumes are remembered for their later parts.
+	placementMemory = 256
+)
+
+// Config configures a Writer.
+type Config struct {
+	Endpoint rpc.Endpoint
+	Roster   roster.Source
+	Presence presence.View // may be nil
+	Secret   identity.Secret
+	Log      *slog.Logger
+	Events   block.Events
+}
+
+// Writer stores a gateway's blocks.
+type Writer struct {
+	cfg        Config
+	contacts   *contact.Book
+	refusals   *refusal.Refusals
+	placements *lru.Cache[block.UploadID, *placement]
+
+	mu     sync.Mutex
+	recent *choice // the last volume chosen for a small upload
+}
+
+// New makes a writer.
+func New(cfg Config) *Writer {
+	cfg.Log = orDiscard(cfg.Log)
+	c := &Writer{cfg: cfg, contacts: contact.New(cfg.Endpoint, cfg.Presence, cfg.Log), refusals: refusal.New()}
+	c.placements, _ = lru.New[block.UploadID, *placement](placementMemory) // fails only for a size below one
+	return c
+}
+
+func (c *Writer) count(event string) { c.cfg.Events.Count(event) }
