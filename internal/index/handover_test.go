@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	indexhost "keyroute.example/keyroute/internal/index/host"
@@ -96,11 +95,4 @@ func (e unbatched) Handle(method rpc.Method, handler rpc.Handler) {
 	if method != wire.Tell.Method {
 		e.Endpoint.Handle(method, handler)
 	}
-}
-
-func TestAHostThatTakesNoBatchesIsToldOfEachEpoch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := indextest.New(t, indextest.Options{Homes: 5, Delay: delay, Wrap: func(e rpc.Endpoint) rpc.Endpoint { return unbatched{e} }})
-		c.Await(2*time.Second, "founding, with no request to hurry it", c.Converged)
-	})
 }

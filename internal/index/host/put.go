@@ -9,9 +9,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
-	"keyroute.example/keyroute/mesh/pace"
 )
 
 // refusalsPerSecond bounds the policy reads that callers without a grant can cause.
@@ -45,7 +43,7 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (none struct{}, er
 	elsewhere := r.usageElsewhere(ctx, q.Bucket.Owner, usage)
 	vouched := uint64(0) // the epoch in which a seat is known to hold the item
 	write := func(tx *store.Tx) error {
-		if err := r.enter(tx, tx.State().Writable(r.self)); err != nil {
+		if err := r.enter(tx, tx.State().Writable(r.Self)); err != nil {
 			return err
 		}
 		config, have := tx.State().Config, tx.Get(item.Key).Version
@@ -67,12 +65,12 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (none struct{}, er
 		r.head.Policy = tx.Get(record.Key{Bucket: item.Key.Bucket}).Version
 		return nil
 	}
-	defer r.writing(r.partition)()
+	defer r.copier.Writing(r.partition)()
 	err = r.update(write)
 	var refused refusal
 	if q.Holder != nil && errors.As(err, &refused) && wire.Status(refused) >= wire.Denied {
 		if held, fetchErr := r.fetchOne(ctx, *q.Holder, item.Key); fetchErr == nil && bytes.Equal(held.Body, item.Body) &&
-			r.pullerFrom(*q.Holder).limit(ctx, []record.Item{item}) == nil {
+			r.copier.Limit(ctx, *q.Holder, wire.Source{Partition: r.partition, Epoch: r.head.Epoch}, item) == nil {
 			vouched = r.head.Epoch
 			err = r.update(write)
 		}
@@ -80,15 +78,10 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (none struct{}, er
 	return none, err
 }
 
-// pullerFrom copies from a seat of the epoch in which the request was last tried.
-func (r *request) pullerFrom(from identity.Key) *puller {
-	return &puller{Server: r.Server, how: rpc.Call{To: from, Class: pace.Index}, source: wire.Source{Partition: r.partition, Epoch: r.head.Epoch}}
-}
-
 // update hides a refusal that was decided in a commit that then failed.
 func (r *request) update(write func(*store.Tx) error) error {
 	var refused error
-	if err := r.store.Update(r.partition, func(tx *store.Tx) error { refused = write(tx); return nil }); err != nil {
+	if err := r.Store.Update(r.partition, func(tx *store.Tx) error { refused = write(tx); return nil }); err != nil {
 		return err
 	}
 	return refused
@@ -110,21 +103,7 @@ func (r *request) allows(tx *store.Tx, bucket record.Bucket, id record.BucketID,
 
 // fetchOne reads an item from another seat of the epoch in which the request was last tried.
 func (r *request) fetchOne(ctx context.Context, from identity.Key, key record.Key) (record.Item, error) {
-	return r.Server.fetchOne(ctx, from, wire.Source{Partition: r.partition, Epoch: r.head.Epoch}, key)
-}
-
-func (s *Server) fetchOne(ctx context.Context, from identity.Key, source wire.Source, key record.Key) (record.Item, error) {
-	if !s.store.Status(source.Partition).Config.Has(from) {
-		return record.Item{}, errNotSeat
-	}
-	items, err := call(ctx, s, wire.Fetch, rpc.Call{To: from, Class: pace.Index}, wire.FetchRequest{Source: source, Keys: []record.Key{key}})
-	if err != nil {
-		return record.Item{}, err
-	}
-	if len(items) != 1 || items[0].Key != key {
-		return record.Item{}, errBadReply
-	}
-	return items[0], nil
+	return r.copier.FetchOne(ctx, from, wire.Source{Partition: r.partition, Epoch: r.head.Epoch}, key)
 }
 
 // refreshPolicy makes this seat's copy of a policy at least as new as any that has been acknowledged in
@@ -132,7 +111,7 @@ func (s *Server) fetchOne(ctx context.Context, from identity.Key, source wire.So
 func (r *request) refreshPolicy(ctx context.Context, id record.BucketID) error {
 	ctx, cancel := context.WithTimeout(ctx, holdForChange)
 	defer cancel()
-	s, config := r.Server, r.store.Status(r.partition).Config
+	s, config := r.Server, r.Store.Status(r.partition).Config
 	key := record.Key{Bucket: id, Name: record.PolicyName}
 	type held struct {
 		record.Item
@@ -142,7 +121,7 @@ func (r *request) refreshPolicy(ctx context.Context, id record.BucketID) error {
 	for _, other := range config.Seats {
 		go func() {
 			source := wire.Source{Partition: config.Partition, Epoch: config.Epoch, Boot: other.Boot}
-			if item, err := s.fetchOne(ctx, other.Key, source, key); err == nil {
+			if item, err := s.copier.FetchOne(ctx, other.Key, source, key); err == nil {
 				results <- &held{item, other.Key}
 			} else {
 				results <- nil
@@ -169,7 +148,5 @@ func (r *request) refreshPolicy(ctx context.Context, id record.BucketID) error {
 	if newest.Version.Compare(r.head.Policy) <= 0 {
 		return nil
 	}
-	pl := r.pullerFrom(newest.by)
-	pl.source.Epoch = config.Epoch
-	return pl.apply(ctx, []record.Item{newest.Item}, latest)
+	return s.copier.Take(ctx, newest.by, wire.Source{Partition: r.partition, Epoch: config.Epoch}, newest.Item)
 }

@@ -2,36 +2,25 @@ package host
 
 import (
 	"context"
-	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/time/rate"
 
+	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/quota"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/layout"
-	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
-	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
 
 const (
-	// recordShare is the part of an average host that one owner's records may take: over 9 GB of 300.
-	recordShare = 32
-	// minRecordQuota keeps a tiny quota from leaving no room for the largest records.
-	minRecordQuota = 8 * record.MaxSize
 	// noteCost is about the bytes of one release note.
 	noteCost = 64
-	// quotaSteps: a seat asks its fellows about an owner each time that the owner's records have grown by one
-	// such part of the quota, 290 MB of 9 GB. Most owners never come to the first.
-	quotaSteps = 32
 	// A write waits usagePatience for their answers. Those that refuse it are asked for again after usageLife.
 	usagePatience, usageLife = time.Second, 5 * time.Second
 	// watchedOwners bounds the answers that are remembered.
@@ -40,12 +29,8 @@ const (
 
 // quotas is what a host remembers, for one run, to keep owners within their quotas.
 type quotas struct {
-	crowded atomic.Bool
+	naming  quota.Allowances // by owner; see mayName
 	fellows *lru.Cache[ownerIn, fellowUsage]
-
-	mu      sync.Mutex
-	naming  map[identity.Key]*rate.Limiter // by owner; see mayName
-	credits map[identity.Key]*rate.Limiter // by a source's keeper; see limit
 }
 
 type ownerIn struct {
@@ -60,38 +45,14 @@ type fellowUsage struct {
 }
 
 func newQuotas() *quotas {
-	q := &quotas{naming: map[identity.Key]*rate.Limiter{}, credits: map[identity.Key]*rate.Limiter{}}
+	q := &quotas{}
 	q.fellows, _ = lru.New[ownerIn, fellowUsage](watchedOwners) // fails only for a size below one
 	return q
 }
 
-// spend takes n from a member's allowance, which holds size and refills in the given time.
-func (q *quotas) spend(allowances map[identity.Key]*rate.Limiter, member identity.Key, n, size int64, refill time.Duration) bool {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	burst := int(min(size, math.MaxInt32))
-	limit, allowance := rate.Limit(float64(burst)/refill.Seconds()), allowances[member]
-	if allowance == nil {
-		allowance = rate.NewLimiter(limit, burst)
-		allowances[member] = allowance
-	}
-	allowance.SetLimit(limit)
-	allowance.SetBurst(burst)
-	return n <= int64(burst) && allowance.AllowN(time.Now(), int(n))
-}
-
-// SetCrowded says whether the host has all but used up the space that it offers. It then gives up its seats
-// where others can take them, stops being a standby, and takes from gateways no record that needs more room.
-func (s *Server) SetCrowded(crowded bool) {
-	if s.quotas.crowded.Swap(crowded) != crowded {
-		wake.Signal(s.recheck)
-		s.poke()
-	}
-}
-
 func (s *Server) handleUsage() {
 	wire.Usage.Handle(s.Endpoint, func(_ context.Context, _, owner identity.Key) (usage int64, err error) {
-		err = s.store.View(0, func(tx *store.Tx) error { usage = tx.Usage(owner); return nil })
+		err = s.Store.View(0, func(tx *store.Tx) error { usage = tx.Usage(owner); return nil })
 		return usage, err
 	})
 }
@@ -101,36 +62,32 @@ func (s *Server) handleUsage() {
 // Catch-up hands the others whatever one seat takes, so the emptiest must not decide alone. Nor may the
 // fullest, which could be lying.
 func (r *request) usageElsewhere(ctx context.Context, owner identity.Key, here int64) int64 {
-	if here < minRecordQuota/quotaSteps {
+	if here < quota.Least/quota.Steps {
 		return 0
 	}
-	quota, key := recordQuota(r.Roster.Current()), ownerIn{owner, r.partition}
+	bound, key := quota.Records(r.Roster.Current()), ownerIn{owner, r.partition}
 	last, _ := r.quotas.fellows.Get(key)
 	estimate := last.elsewhere + here - last.here
-	if max(here-last.here, last.here-here) < quota/quotaSteps && (estimate+record.MaxSize < quota || time.Since(last.at) < usageLife) {
+	if max(here-last.here, last.here-here) < bound/quota.Steps && (estimate+record.MaxSize < bound || time.Since(last.at) < usageLife) {
 		return estimate
 	}
 	ctx, cancel := context.WithTimeout(ctx, usagePatience)
 	defer cancel()
-	seats := r.store.Status(r.partition).Config.Keys()
+	seats := r.Store.Status(r.partition).Config.Keys()
 	usages := make([]int64, max(len(seats), 2))
 	var asking sync.WaitGroup
 	for i, seat := range seats {
-		if seat != r.self.Key {
-			asking.Go(func() { usages[i], _ = call(ctx, r.Server, wire.Usage, rpc.Call{To: seat, Class: pace.Index}, owner) })
+		if seat != r.Self.Key {
+			asking.Go(func() {
+				usages[i], _ = local.Call(ctx, r.Host, wire.Usage, rpc.Call{To: seat, Class: pace.Index}, owner)
+			})
 		}
 	}
 	asking.Wait()
 	slices.Sort(usages)
-	last = fellowUsage{here: here, elsewhere: min(usages[len(usages)-2], 2*quota), at: time.Now()}
+	last = fellowUsage{here: here, elsewhere: min(usages[len(usages)-2], 2*bound), at: time.Now()}
 	r.quotas.fellows.Add(key, last)
 	return last.elsewhere
-}
-
-// recordQuota is the same on every host, so that the seats of a partition tend to agree.
-func recordQuota(view roster.View) int64 {
-	average := layout.Of(view).Weight() / int64(max(len(view.Hosts()), 1))
-	return max(min(view.Quota(), average/recordShare), minRecordQuota)
 }
 
 // fits reports whether the bucket's owner has room, here and elsewhere, for a gateway's new record.
@@ -147,20 +104,20 @@ func (r *request) fits(tx *store.Tx, item record.Item, signed record.Signed, els
 	if growth <= 0 || old.Version.Compare(item.Version) >= 0 {
 		return true
 	}
-	quota := recordQuota(r.Roster.Current())
+	bound := quota.Records(r.Roster.Current())
 	switch deleted := signed.Record.Entry.Deleted; {
 	case deleted && signed.Permit != nil:
-		quota += quota / 2
+		bound += bound / 2
 	case deleted || item.Key.Name == record.PolicyName && !old.Version.IsZero():
-		quota *= 2
-	case r.quotas.crowded.Load():
+		bound *= 2
+	case r.Crowded.Load():
 		return false
 	}
-	return max(tx.Usage(signed.Owner()), elsewhere)+growth <= quota
+	return max(tx.Usage(signed.Owner()), elsewhere)+growth <= bound
 }
 
 // mayName spends part of an owner's allowance of uploads. Each may become a release note, which has no owner
 // and lasts two generations. The allowance is a quota's worth of notes, and refills in that time.
 func (s *Server) mayName(owner identity.Key, uploads int) bool {
-	return uploads == 0 || s.quotas.spend(s.quotas.naming, owner, int64(uploads), recordQuota(s.Roster.Current())/noteCost, 2*s.Generation)
+	return uploads == 0 || s.quotas.naming.Spend(owner, int64(uploads), quota.Records(s.Roster.Current())/noteCost, 2*s.Generation)
 }

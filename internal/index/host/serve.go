@@ -6,6 +6,8 @@ import (
 	"errors"
 	"time"
 
+	"keyroute.example/keyroute/internal/index/copies"
+	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
@@ -56,9 +58,12 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 		if q.Partition >= record.Partitions {
 			return wire.Reply[A]{Head: wire.Head{Status: wire.Rejected}}, nil
 		}
+		if s.Sick.Load() {
+			return wire.Reply[A]{Head: wire.Head{Status: wire.Unready}}, nil
+		}
 		r := &request{Server: s, from: from, partition: q.Partition, epoch: q.Epoch, lead: q.Lead}
 		for arrived := time.Now(); ; {
-			st := s.store.Status(q.Partition)
+			st := s.Store.Status(q.Partition)
 			r.describe(st.State)
 			body, err := answer(r, ctx, q.Body)
 			if err == nil {
@@ -67,19 +72,19 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 			}
 			var refused refusal
 			if !errors.As(err, &refused) {
-				s.lookAt(q.Partition, nil) // a failing disk gives up its seats
+				s.mover.LookAt(q.Partition) // a failing disk gives up its seats
 				return wire.Reply[A]{}, err
 			}
 			r.head.Status = wire.Status(refused)
 			var hold time.Duration
 			switch {
-			case r.head.Status == wire.Unready && r.head.Epoch > q.Epoch && st.Config.Has(s.self.Key):
-				s.await(q.Partition)
+			case r.head.Status == wire.Unready && r.head.Epoch > q.Epoch && st.Config.Has(s.Self.Key):
+				s.mover.Await(q.Partition)
 			case r.head.Status == wire.Behind:
 				hold = holdForNews
-			case r.head.Status == wire.Unready && r.head.Epoch == q.Epoch && st.Config.Has(s.self.Key):
+			case r.head.Status == wire.Unready && r.head.Epoch == q.Epoch && st.Config.Has(s.Self.Key):
 				hold = holdForChange
-				s.await(q.Partition)
+				s.mover.Await(q.Partition)
 			}
 			if hold -= time.Since(arrived); hold <= 0 || !wake.AfterOr(ctx, hold, st.Changed) {
 				return wire.Reply[A]{Head: r.head}, nil
@@ -89,7 +94,7 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 }
 
 func (r *request) describe(state seat.State) {
-	r.head.Epoch, r.head.Chain = state.Config.Epoch, newer(state, r.epoch)
+	r.head.Epoch, r.head.Chain = state.Config.Epoch, local.Newer(state, r.epoch)
 }
 
 // enter starts a transaction's work as a seat.
@@ -111,7 +116,7 @@ func (r *request) read(ctx context.Context, bucket record.Bucket, do func(*store
 		return refusal(wire.Rejected)
 	}
 	attempt := func(tx *store.Tx) error {
-		if err := r.enter(tx, tx.State().Readable(r.self)); err != nil {
+		if err := r.enter(tx, tx.State().Readable(r.Self)); err != nil {
 			return err
 		}
 		if !r.allows(tx, bucket, id, r.from, false) {
@@ -120,7 +125,7 @@ func (r *request) read(ctx context.Context, bucket record.Bucket, do func(*store
 		do(tx, id)
 		return nil
 	}
-	err := r.store.View(r.partition, attempt)
+	err := r.Store.View(r.partition, attempt)
 	if !errors.Is(err, refusal(wire.Denied)) {
 		return err
 	}
@@ -131,7 +136,7 @@ func (r *request) read(ctx context.Context, bucket record.Bucket, do func(*store
 	if err := r.refreshPolicy(ctx, id); err != nil {
 		return err
 	}
-	return r.store.View(r.partition, attempt)
+	return r.Store.View(r.partition, attempt)
 }
 
 func (r *request) get(ctx context.Context, q wire.GetRequest) (reply wire.GetReply, err error) {
@@ -151,7 +156,7 @@ func (r *request) compare(ctx context.Context, q wire.CompareRequest) (reply wir
 		if reply.Sum = tx.RangeSum(span); reply.Sum == q.Sum {
 			return
 		}
-		reply.Outline = outline(tx, span, reply.Sum)
+		reply.Outline = copies.Outline(tx, span, reply.Sum)
 		if r.lead {
 			reply.Entries = guessMissing(tx, span, reply.Sum, q.Sum)
 		}
@@ -166,9 +171,9 @@ func guessMissing(tx *store.Tx, span record.Range, ours, theirs record.Sum) []re
 	size := 0
 	add := func(item record.Item) bool {
 		if signed, err := record.Decode(item.Body); err == nil {
-			entries, size = append(entries, signed.Record.Entry), size+len(signed.Record.Entry.Summary)+stampSize
+			entries, size = append(entries, signed.Record.Entry), size+len(signed.Record.Entry.Summary)+copies.StampSize
 		}
-		return size < 4*replyBudget
+		return size < 4*copies.ReplyBudget
 	}
 	behind := max(ours.Ahead(theirs), 1)
 	if theirs.Count > 0 && behind <= maxPage {
@@ -198,8 +203,8 @@ func guessMissing(tx *store.Tx, span record.Range, ours, theirs record.Sum) []re
 }
 
 func (r *request) unused(_ context.Context, uploads []wire.Upload) (unused [][16]byte, err error) {
-	err = r.store.View(r.partition, func(tx *store.Tx) error {
-		if err := r.enter(tx, tx.State().Readable(r.self)); err != nil {
+	err = r.Store.View(r.partition, func(tx *store.Tx) error {
+		if err := r.enter(tx, tx.State().Readable(r.Self)); err != nil {
 			return err
 		}
 		for _, upload := range uploads {

@@ -9,16 +9,15 @@ import (
 
 // Report is a host's answer to any step of a change.
 type Report struct {
-	_        struct{} `cbor:",toarray"`
-	Boot     Boot
-	Epoch    uint64
-	Blank    bool
-	Leaving  bool // it would rather hold no seat
-	Busy     bool // it is changing the epoch itself
-	Promised Ballot
-	Accepted *Proposal
-	Sum      record.Sum
-	Receipt  identity.Signature // of Sum
+	Boot     Boot               `cbor:"1,keyasint,omitempty"`
+	Epoch    uint64             `cbor:"2,keyasint,omitempty"`
+	Blank    bool               `cbor:"3,keyasint,omitempty"`
+	Leaving  bool               `cbor:"4,keyasint,omitempty"` // it would rather hold no seat
+	Busy     bool               `cbor:"5,keyasint,omitempty"` // it is changing the epoch itself
+	Promised Ballot             `cbor:"6,keyasint,omitempty"`
+	Accepted *Proposal          `cbor:"7,keyasint,omitempty"`
+	Sum      record.Sum         `cbor:"8,keyasint,omitempty"`
+	Receipt  identity.Signature `cbor:"9,keyasint,omitempty"` // of Sum
 }
 
 // Reports holds the latest report of each host, all of one epoch.

@@ -54,87 +54,77 @@ const MaxTold = 64
 
 // Order is the request of a step.
 type Order struct {
-	_        struct{} `cbor:",toarray"`
-	News     News
-	Boot     seat.Boot
-	Ballot   seat.Ballot    // to Seal
-	Proposal *seat.Proposal // to Accept
+	News     News           `cbor:"1,keyasint,omitempty"`
+	Boot     seat.Boot      `cbor:"2,keyasint,omitempty"`
+	Ballot   seat.Ballot    `cbor:"3,keyasint,omitempty"` // to Seal
+	Proposal *seat.Proposal `cbor:"4,keyasint,omitempty"` // to Accept
 }
 
 // Answer is the reply to a step.
 type Answer struct {
-	_      struct{} `cbor:",toarray"`
-	Report seat.Report
-	Chain  seat.Chain // if the epoch has ended, in which case the step was not taken
-	Vote   *identity.Signature
+	Report seat.Report         `cbor:"1,keyasint,omitempty"`
+	Chain  seat.Chain          `cbor:"2,keyasint,omitempty"` // if the epoch has ended, in which case the step was not taken
+	Vote   *identity.Signature `cbor:"3,keyasint,omitempty"`
 }
 
 // Claim is a host's state of one partition.
 type Claim struct {
-	_    struct{} `cbor:",toarray"`
-	News News
-	Sum  record.Sum
+	News News       `cbor:"1,keyasint,omitempty"`
+	Sum  record.Sum `cbor:"2,keyasint,omitempty"`
 }
 
 // Claims describes a host. A reply has only the partitions in which the two differ.
 type Claims struct {
-	_       struct{} `cbor:",toarray"`
-	Boot    seat.Boot
-	Leaving bool
-	Claims  []Claim
+	Boot    seat.Boot `cbor:"1,keyasint,omitempty"`
+	Leaving bool      `cbor:"2,keyasint,omitempty"`
+	Claims  []Claim   `cbor:"3,keyasint,omitempty"`
 }
 
 // Source is the copy that a host wants to read. The call fails unless the receiver holds a seat in the epoch.
 type Source struct {
-	_         struct{} `cbor:",toarray"`
-	Partition uint16
-	Epoch     uint64
-	Boot      seat.Boot // zero for any run
+	Partition uint16    `cbor:"1,keyasint,omitempty"`
+	Epoch     uint64    `cbor:"2,keyasint,omitempty"`
+	Boot      seat.Boot `cbor:"3,keyasint,omitempty"` // zero for any run
 }
 
 // SurveyRequest asks about ranges or, if there are none, about the whole partition.
 type SurveyRequest struct {
-	_      struct{} `cbor:",toarray"`
-	Source Source
-	Sum    record.Sum      // the sender's, of the partition
-	Recent bool            // the latest writes will do, if the sender seems to lack only those
-	From   record.BucketID // where the list of buckets starts
-	Ranges []record.RangeSum
+	Source Source            `cbor:"1,keyasint,omitempty"`
+	Sum    record.Sum        `cbor:"2,keyasint,omitempty"` // the sender's, of the partition
+	Recent bool              `cbor:"3,keyasint,omitempty"` // the latest writes will do, if the sender seems to lack only those
+	From   record.BucketID   `cbor:"4,keyasint,omitempty"` // where the list of buckets starts
+	Ranges []record.RangeSum `cbor:"5,keyasint,omitempty"`
 }
 
 // SurveyReply has only a Sum if that is the sender's.
 type SurveyReply struct {
-	_        struct{} `cbor:",toarray"`
-	Sum      record.Sum
-	Recent   []record.Item
-	Buckets  []record.RangeSum
-	Next     *record.BucketID // where that list goes on
-	Findings []Finding        // for as many of the ranges, from the first, as fit
+	Sum      record.Sum        `cbor:"1,keyasint,omitempty"`
+	Recent   []record.Item     `cbor:"2,keyasint,omitempty"`
+	Buckets  []record.RangeSum `cbor:"3,keyasint,omitempty"`
+	Next     *record.BucketID  `cbor:"4,keyasint,omitempty"` // where that list goes on
+	Findings []Finding         `cbor:"5,keyasint,omitempty"` // for as many of the ranges, from the first, as fit
 }
 
 // Finding describes one range. If the sender had nothing there, it may get the items at once.
 type Finding struct {
-	_       struct{} `cbor:",toarray"`
-	Outline Outline
-	Items   []record.Item
+	Outline Outline       `cbor:"1,keyasint,omitempty"`
+	Items   []record.Item `cbor:"2,keyasint,omitempty"`
 }
 
 // FetchRequest asks for items.
 type FetchRequest struct {
-	_      struct{} `cbor:",toarray"`
-	Source Source
-	Keys   []record.Key
+	Source Source       `cbor:"1,keyasint,omitempty"`
+	Keys   []record.Key `cbor:"2,keyasint,omitempty"`
 }
 
 // NeededRequest asks about uploads that the seats of an epoch call garbage.
 type NeededRequest struct {
-	_       struct{} `cbor:",toarray"`
-	News    News
-	Uploads [][16]byte
+	News    News       `cbor:"1,keyasint,omitempty"`
+	Uploads [][16]byte `cbor:"2,keyasint,omitempty"`
 }
 
 // Disk is part of a seat.State.
 type Disk struct {
-	_            struct{} `cbor:",toarray"`
-	Late, Unsure bool
+	Late   bool `cbor:"1,keyasint,omitempty"`
+	Unsure bool `cbor:"2,keyasint,omitempty"`
 }

@@ -1,4 +1,4 @@
-package host
+package moves
 
 // A lost message or a failed copy would otherwise wait for the next check, and so would each further one. On
 // a host that is short of CPU, a few in a row kept the seats apart for a minute.
@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -19,24 +20,24 @@ var followUps = []time.Duration{2 * time.Second, 2 * time.Second, 3 * time.Secon
 
 // followUp has this host soon compare notes with another again, about those of the partitions that have
 // records and give that host a seat.
-func (s *Server) followUp(to identity.Key, partitions ...uint16) {
+func (s *Mover) followUp(to identity.Key, partitions ...uint16) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, p := range partitions {
-		if st := s.store.Status(p); to == s.self.Key || st.Sum.Count == 0 || !st.Config.Has(to) {
+		if st := s.Store.Status(p); to == s.Self.Key || st.Sum.Count == 0 || !st.Config.Has(to) {
 			continue
 		}
 		if s.unsettled[to] == nil {
 			s.unsettled[to] = map[uint16]bool{}
-			s.tasks.Go(func(ctx context.Context) { s.settle(ctx, to) })
+			s.Tasks.Go(func(ctx context.Context) { s.settle(ctx, to) })
 		}
 		s.unsettled[to][p] = true
 	}
 }
 
-func (s *Server) settle(ctx context.Context, to identity.Key) {
+func (s *Mover) settle(ctx context.Context, to identity.Key) {
 	for _, wait := range followUps {
-		wake.After(ctx, jitter(wait))
+		wake.After(ctx, local.Jitter(wait))
 		s.mu.Lock()
 		partitions := slices.Sorted(maps.Keys(s.unsettled[to]))
 		if len(partitions) == 0 {
@@ -46,7 +47,7 @@ func (s *Server) settle(ctx context.Context, to identity.Key) {
 		}
 		clear(s.unsettled[to])
 		s.mu.Unlock()
-		if s.beliefOf(to).absent() {
+		if s.BeliefOf(to).Absent() {
 			s.followUp(to, partitions...) // until it is back or replaced
 		} else {
 			s.check(ctx, to, partitions) // which follows up what still differs

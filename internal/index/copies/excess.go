@@ -1,10 +1,11 @@
-package host
+package copies
 
 import (
 	"context"
 	"errors"
 	"slices"
 
+	"keyroute.example/keyroute/internal/index/quota"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
@@ -20,7 +21,7 @@ var errExcess = errors.New("the records are past their owner's quota, and no sec
 // always take from each other what one of them was passed. So is any record that a second seat has, which
 // covers all but the latest writes. For those, whose other seats may just have gone, each keeper has a credit.
 func (pl *puller) limit(ctx context.Context, items []record.Item) error {
-	config := pl.store.Status(pl.source.Partition).Config
+	config := pl.Store.Status(pl.source.Partition).Config
 	if len(config.Seats) < seat.Floor || config.Seats[0].Boot == 0 {
 		return nil // one survivor may be all there is
 	}
@@ -40,8 +41,8 @@ func (pl *puller) limit(ctx context.Context, items []record.Item) error {
 	if len(doubtful) == 0 {
 		return nil
 	}
-	quota, growth := recordQuota(view), make([]int64, len(items))
-	err := pl.store.View(pl.source.Partition, func(tx *store.Tx) error {
+	bound, growth := quota.Records(view), make([]int64, len(items))
+	err := pl.Store.View(pl.source.Partition, func(tx *store.Tx) error {
 		added := map[identity.Key]int64{}
 		doubtful = slices.DeleteFunc(doubtful, func(i int) bool {
 			old := tx.Get(items[i].Key)
@@ -52,7 +53,7 @@ func (pl *puller) limit(ctx context.Context, items []record.Item) error {
 			}
 			growth[i] = max(0, store.Cost(items[i])-store.Cost(old))
 			added[owner] += growth[i]
-			return growth[i] == 0 || view.WasMember(owner) && tx.Usage(owner)+added[owner] <= 2*quota
+			return growth[i] == 0 || view.WasMember(owner) && tx.Usage(owner)+added[owner] <= 2*bound
 		})
 		return nil
 	})
@@ -63,7 +64,7 @@ func (pl *puller) limit(ctx context.Context, items []record.Item) error {
 	for _, i := range pl.unconfirmed(ctx, config, items, doubtful) {
 		owed += growth[i]
 	}
-	if owed > 0 && !pl.quotas.spend(pl.quotas.credits, keeper, owed, max(quota/quotaSteps, minRecordQuota), quotaSteps*pl.Generation) {
+	if owed > 0 && !pl.credits.Spend(keeper, owed, max(bound/quota.Steps, quota.Least), quota.Steps*pl.Generation) {
 		return errExcess
 	}
 	return nil
@@ -76,7 +77,7 @@ func (pl *puller) unconfirmed(ctx context.Context, config seat.Config, items []r
 		seen[i].Key = items[i].Key
 	}
 	for _, key := range config.Keys() {
-		if len(which) > 0 && key != pl.how.To && key != pl.self.Key && !pl.beliefOf(key).hinted {
+		if len(which) > 0 && key != pl.how.To && key != pl.Self.Key && !pl.BeliefOf(key).Hinted {
 			_ = pl.raise(ctx, key, seen, which) // the next seat may answer
 			which = slices.DeleteFunc(which, func(i int) bool { return seen[i].Version.Compare(items[i].Version) >= 0 })
 		}

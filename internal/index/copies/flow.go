@@ -1,11 +1,15 @@
-package host
+package copies
 
-import "time"
+import (
+	"time"
+
+	"keyroute.example/keyroute/internal/index/local"
+)
 
 const (
 	// flowGap is the longest pause within a stream of writes.
 	flowGap = 250 * time.Millisecond
-	// Such a stream puts catching up off for flowPatience at most. Catch-ups may then start for checkOverdue,
+	// Such a stream puts catching up off for flowPatience at most. Catch-ups may then start for local.CheckOverdue,
 	// in which every seat is heard from.
 	flowPatience = 5 * time.Minute
 )
@@ -17,12 +21,12 @@ type flow struct {
 	began, last time.Time
 }
 
-// writing notes a gateway's write.
-func (s *Server) writing(p uint16) (done func()) {
+// Writing notes a gateway's write.
+func (s *Copier) Writing(p uint16) (done func()) {
 	note := func(writes int) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		s.duty(p).flow.add(writes)
+		s.lane(p).flow.add(writes)
 	}
 	note(1)
 	return func() { note(-1) }
@@ -39,6 +43,6 @@ func (f *flow) lasts() bool { return f.writes > 0 || time.Since(f.last) <= flowG
 
 // explains reports whether a seat that is so many writes behind another should leave it at that for now.
 func (f *flow) explains(behind uint64) bool {
-	return behind <= fewWrites && f.lasts() && f.last.Sub(f.began) > flowGap &&
-		time.Since(f.began)%(flowPatience+checkOverdue) < flowPatience
+	return behind <= FewWrites && f.lasts() && f.last.Sub(f.began) > flowGap &&
+		time.Since(f.began)%(flowPatience+local.CheckOverdue) < flowPatience
 }

@@ -1,4 +1,4 @@
-package host
+package moves
 
 import (
 	"cmp"
@@ -11,6 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keyroute.example/keyroute/internal/index/copies"
+	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -25,22 +27,17 @@ const (
 	// witnesses is how many more candidates are asked before a partition is founded, in case it has been
 	// already and its founders have lost their disks.
 	witnesses = 4
-	// stepTimeout ends a step at a host that answers pings but is stuck. Copies resume where they stopped.
-	stepTimeout = 5 * time.Second
-	copyTimeout = 2 * time.Minute
 )
 
 var (
-	errNoQuorum   = errors.New("too few seats took the step")
-	errSuperseded = errors.New("the epoch has ended")
-	errDeferred   = errors.New("another seat is changing the epoch")
-	errAwake      = errors.New("the seat that was said to be asleep answers")
-	errNoSeats    = errors.New("too few hosts hold the records")
+	errDeferred = errors.New("another seat is changing the epoch")
+	errAwake    = errors.New("the seat that was said to be asleep answers")
+	errNoSeats  = errors.New("too few hosts hold the records")
 )
 
 // proposer drives one seat.Change over the network.
 type proposer struct {
-	*Server
+	*Mover
 	outlook
 	reports seat.Reports
 	ownAt   map[identity.Key]record.Sum // this host's digest when each report came
@@ -51,9 +48,9 @@ type proposer struct {
 }
 
 // change ends a partition's epoch, if what the hosts report still calls for that.
-func (s *Server) change(ctx context.Context, p uint16) error {
-	pr := &proposer{Server: s, outlook: s.assess(p), reports: seat.Reports{}, ownAt: map[identity.Key]record.Sum{}}
-	if !pr.Holds(s.self) || !pr.wanted {
+func (s *Mover) change(ctx context.Context, p uint16) error {
+	pr := &proposer{Mover: s, outlook: s.assess(p), reports: seat.Reports{}, ownAt: map[identity.Key]record.Sum{}}
+	if !pr.Holds(s.Self) || !pr.wanted {
 		return nil
 	}
 	old := pr.outlook.Config
@@ -68,10 +65,10 @@ func (s *Server) change(ctx context.Context, p uint16) error {
 	}
 	planned := seat.Plan(old, pr.candidates, pr.reports)
 	switch {
-	case !pr.stalled && slices.ContainsFunc(ahead(old, pr.reports, s.self.Key), func(k identity.Key) bool { return pr.reports[k].Busy }):
+	case !pr.stalled && slices.ContainsFunc(ahead(old, pr.reports, s.Self.Key), func(k identity.Key) bool { return pr.reports[k].Busy }):
 		return errDeferred
 	case old.Quorum(pr.reports.Voters(old)) == nil:
-		return errNoQuorum
+		return local.ErrNoQuorum
 	case !pr.calledFor(planned, s.Generation):
 		return nil
 	case pr.pardon(planned):
@@ -97,12 +94,12 @@ func (s *Server) change(ctx context.Context, p uint16) error {
 
 	// All that was done on a hint alone. Taking a seat away needs a missed ping.
 	for _, key := range pr.skipped {
-		if old.Has(key) && !s.peers.confirm(ctx, key) {
+		if old.Has(key) && !s.Peers.Confirm(ctx, key) {
 			return errAwake
 		}
 	}
 
-	change := seat.NewChange(old, s.self, pr.reports)
+	change := seat.NewChange(old, s.Self, pr.reports)
 	bound := pr.avoidable(sealing)
 	err = pr.step(ctx, wire.Seal, sealing, &wire.Order{Ballot: change.Ballot()}, func(from identity.Key, a wire.Answer) bool {
 		if a.Report.Accepted == nil || !slices.Contains(bound, from) {
@@ -129,8 +126,8 @@ func (s *Server) change(ctx context.Context, p uint16) error {
 		if next.Seats, err = pr.refill(ctx, planned, next.Seats); err != nil {
 			return err
 		}
-		st := s.store.Status(p)
-		pr.reports[s.self.Key] = seat.Report{Boot: s.self.Boot, Sum: st.Sum, Receipt: s.receipt(st)}
+		st := s.Store.Status(p)
+		pr.reports[s.Self.Key] = seat.Report{Boot: s.Self.Boot, Sum: st.Sum, Receipt: s.receipt(st)}
 		value = seat.NewProposal(next, st.Sum, pr.reports)
 	}
 	return pr.decide(ctx, change, change.Propose(value))
@@ -151,7 +148,7 @@ func (pr *proposer) probe(ctx context.Context) error {
 		keys = slices.DeleteFunc(keys, func(key identity.Key) bool {
 			again := asked[key]
 			asked[key] = true
-			if !again && pr.beliefOf(key).absent() {
+			if !again && pr.BeliefOf(key).Absent() {
 				pr.skipped = append(pr.skipped, key)
 				return true
 			}
@@ -164,7 +161,7 @@ func (pr *proposer) probe(ctx context.Context) error {
 			return err
 		}
 		if pr.outlook = pr.assess(old.Partition); pr.outlook.Config.Epoch != old.Epoch {
-			return errSuperseded
+			return local.ErrSuperseded
 		}
 		for key := range asked {
 			if _, ok := pr.reports[key]; !ok {
@@ -191,22 +188,19 @@ func (o outlook) spares(n int) []identity.Key {
 // own is unsure, it must leave the change to them.
 func (pr *proposer) sound(ctx context.Context, sources []seat.Seat) ([]seat.Seat, error) {
 	old := pr.outlook.Config
-	own := pr.store.Status(old.Partition).Sum
+	own := pr.Store.Status(old.Partition).Sum
 	suspect := func(s seat.Seat) bool { return !slices.Contains(old.Seats, s) && pr.reports[s.Key].Sum != own }
 	if !pr.Unsure && !slices.ContainsFunc(sources, suspect) {
 		return sources, nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	ctx, cancel := context.WithTimeout(ctx, local.StepTimeout)
 	defer cancel()
 	disks := make([]seat.Disk, len(sources))
 	var group errgroup.Group
 	for i, source := range sources {
 		group.Go(func() error {
 			of := wire.Source{Partition: old.Partition, Epoch: old.Epoch, Boot: source.Boot}
-			disk, err := call(ctx, pr.Server, wire.Standing, rpc.Call{To: source.Key, Class: pace.Index}, of)
-			if errors.Is(err, rpc.ErrNoMethod) {
-				disk.Late, err = true, nil
-			}
+			disk, err := local.Call(ctx, pr.Host, wire.Standing, rpc.Call{To: source.Key, Class: pace.Index}, of)
 			disks[i] = seat.Disk{Seat: source, Late: disk.Late, Unsure: disk.Unsure}
 			return err
 		})
@@ -228,24 +222,24 @@ func (pr *proposer) sound(ctx context.Context, sources []seat.Seat) ([]seat.Seat
 // hold the result.
 func (pr *proposer) install(ctx context.Context, sources, planned []seat.Seat) ([]seat.Seat, error) {
 	old := pr.outlook.Config
-	sum := func() record.Sum { return pr.store.Status(old.Partition).Sum }
+	sum := func() record.Sum { return pr.Store.Status(old.Partition).Sum }
 	for _, source := range sources {
-		if source.Key == pr.self.Key || pr.reports[source.Key].Sum == sum() {
+		if source.Key == pr.Self.Key || pr.reports[source.Key].Sum == sum() {
 			continue
 		}
 		from := wire.Source{Partition: old.Partition, Epoch: old.Epoch, Boot: source.Boot}
-		if err := pr.pull(ctx, source.Key, from, gather, pace.Index); err != nil {
+		if err := pr.copier.Pull(ctx, source.Key, from, copies.Gather, pace.Index); err != nil {
 			return nil, err
 		}
 	}
-	merged := pr.store.Status(old.Partition)
+	merged := pr.Store.Status(old.Partition)
 	if merged.Config.Epoch != old.Epoch {
-		return nil, errSuperseded
+		return nil, local.ErrSuperseded
 	}
 	// A host whose digest is the merged one needs nothing more, which saves a round while writes wait.
 	ready, lacking := map[identity.Key]seat.Boot{}, []identity.Key{}
 	for _, next := range planned {
-		if report := pr.reports[next.Key]; next.Key == pr.self.Key || report.Sum == merged.Sum {
+		if report := pr.reports[next.Key]; next.Key == pr.Self.Key || report.Sum == merged.Sum {
 			ready[next.Key] = report.Boot
 		} else {
 			lacking = append(lacking, next.Key)
@@ -265,7 +259,7 @@ func (pr *proposer) install(ctx context.Context, sources, planned []seat.Seat) (
 		enough()
 		return false
 	})
-	if errors.Is(err, errSuperseded) || ctx.Err() != nil {
+	if errors.Is(err, local.ErrSuperseded) || ctx.Err() != nil {
 		return nil, err
 	}
 	var seats []seat.Seat
@@ -306,7 +300,7 @@ func (pr *proposer) refill(ctx context.Context, planned, ready []seat.Seat) ([]s
 // decide runs phase 2 and spreads the result.
 func (pr *proposer) decide(ctx context.Context, change *seat.Change, value seat.Proposal) error {
 	link, next := value.Link, value.Link.Config
-	old, trust := pr.outlook.Config, pr.ranking.Trust(pr.outlook.Config.Partition)
+	old, trust := pr.outlook.Config, pr.Ranking.Trust(pr.outlook.Config.Partition)
 	err := pr.step(ctx, wire.Accept, old.Keys(), &wire.Order{Proposal: &value}, func(from identity.Key, a wire.Answer) bool {
 		if a.Vote != nil {
 			if vote := (seat.Vote{Key: from, Signature: *a.Vote}); link.Signed(trust.Cooperative, vote) {
@@ -330,17 +324,17 @@ func (pr *proposer) decide(ctx context.Context, change *seat.Change, value seat.
 	for _, key := range slices.Concat(next.Keys(), pr.excused) {
 		told[key] = seat.Report{}
 		if !old.Has(key) {
-			pr.moves.Inc()
+			pr.moved.Inc()
 		}
 	}
-	delete(told, pr.self.Key)
+	delete(told, pr.Self.Key)
 	for key := range told {
 		pr.tell(key, next.Partition, chain)
 	}
 	reason := pr.reason(next)
 	pr.epochs.WithLabelValues(reason).Inc()
 	pr.Log.Debug("epoch begun", "partition", next.Partition, "epoch", next.Epoch, "reason", reason, "seats", len(next.Seats), "records", pr.Sum.Count)
-	err = pr.adopt(next.Partition, chain)
+	err = pr.verifier.Adopt(next.Partition, chain)
 	for _, key := range next.Keys() {
 		pr.followUp(key, next.Partition) // one that hears late misses the first writes
 	}
@@ -354,15 +348,15 @@ func (pr *proposer) reason(next seat.Config) string {
 		return "founding"
 	}
 	for _, was := range old.Seats {
-		switch b := pr.beliefOf(was.Key); {
+		switch b := pr.BeliefOf(was.Key); {
 		case slices.Contains(next.Seats, was):
-		case b.hinted:
+		case b.Hinted:
 			return "asleep"
-		case b.silent:
+		case b.Silent:
 			return "silent"
-		case b.leaving:
+		case b.Leaving:
 			return "leaving"
-		case b.boot != was.Boot:
+		case b.Boot != was.Boot:
 			return "restarted"
 		}
 	}
@@ -379,15 +373,15 @@ func (pr *proposer) step(ctx context.Context, method wire.Step, to []identity.Ke
 ) error {
 	old := pr.outlook.Config
 	order := *cmp.Or(terms, &wire.Order{})
-	order.News, order.Boot = wire.News{Partition: old.Partition, Epoch: old.Epoch}, pr.self.Boot
-	timeout := stepTimeout
+	order.News, order.Boot = wire.News{Partition: old.Partition, Epoch: old.Epoch}, pr.Self.Boot
+	timeout := local.StepTimeout
 	switch method {
 	case wire.Probe:
 		order.News.Chain = pr.Chain
 	case wire.Accept:
 		timeout += vetTimeout
 	case wire.CopyAhead, wire.Install:
-		timeout = copyTimeout
+		timeout = local.CopyTimeout
 	}
 	type result struct {
 		from   identity.Key
@@ -395,14 +389,14 @@ func (pr *proposer) step(ctx context.Context, method wire.Step, to []identity.Ke
 		err    error
 	}
 	to = slices.DeleteFunc(slices.Clone(to), func(key identity.Key) bool { return slices.Contains(pr.shunned, key) })
-	results, s := make(chan result, len(to)), pr.Server
+	results, s := make(chan result, len(to)), pr.Mover
 	for _, key := range to {
-		s.tasks.Go(func(ctx context.Context) {
+		s.Tasks.Go(func(ctx context.Context) {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			answer, err := call(ctx, s, method, rpc.Call{To: key, Class: pace.Index}, order)
-			if err == nil && key != s.self.Key {
-				s.peers.heard(key, answer.Report.Boot, answer.Report.Leaving)
+			answer, err := local.Call(ctx, s.Host, method, rpc.Call{To: key, Class: pace.Index}, order)
+			if err == nil && key != s.Self.Key {
+				s.Peers.Heard(key, answer.Report.Boot, answer.Report.Leaving)
 			}
 			results <- result{key, answer, err}
 		})
@@ -419,20 +413,20 @@ func (pr *proposer) step(ctx context.Context, method wire.Step, to []identity.Ke
 			failures = append(failures, fmt.Sprint(r.from.Short(), ": ", r.err))
 			continue
 		}
-		s.hear(old.Partition, r.answer.Chain)
-		if s.store.Status(old.Partition).Config.Epoch != old.Epoch {
-			return errSuperseded
+		s.verifier.Hear(old.Partition, r.answer.Chain)
+		if s.Store.Status(old.Partition).Config.Epoch != old.Epoch {
+			return local.ErrSuperseded
 		}
 		if r.answer.Report.Epoch != old.Epoch {
 			continue
 		}
-		pr.reports[r.from], pr.ownAt[r.from] = r.answer.Report, s.store.Status(old.Partition).Sum
+		pr.reports[r.from], pr.ownAt[r.from] = r.answer.Report, s.Store.Status(old.Partition).Sum
 		if enough != nil && enough(r.from, r.answer) {
 			return nil
 		}
 	}
 	if enough != nil {
-		return fmt.Errorf("%s: %w %q", method.Name, errNoQuorum, failures)
+		return fmt.Errorf("%s: %w %q", method.Name, local.ErrNoQuorum, failures)
 	}
 	return nil
 }

@@ -1,4 +1,4 @@
-package host
+package moves
 
 // A proposer that was starting, cut off or overloaded has given up many hosts that are there. The other seats
 // would refuse a plan without them, and once one seat has accepted it, it must be proposed again and again.
@@ -21,13 +21,13 @@ const (
 // pardon reports whether the plan should wait, as it passes over many hosts that presence calls awake. They
 // are then asked again in the next attempt.
 func (pr *proposer) pardon(planned []seat.Seat) bool {
-	old, next, court := pr.outlook.Config, seat.Config{Seats: planned}, pr.court
+	old, next, court := pr.outlook.Config, seat.Config{Seats: planned}, pr.Court
 	if pr.Presence == nil {
 		return false
 	}
 	panel := court.Open(old.Partition).Panel
 	awake := slices.DeleteFunc(slices.Clone(panel.Hosts[:panel.Homes]), func(key identity.Key) bool {
-		return court.Asleep(key) || pr.beliefOf(key).leaving
+		return court.Asleep(key) || pr.BeliefOf(key).Leaving
 	})
 	if panel.PassedOver(next.Keys(), slices.DeleteFunc(next.Keys(), old.Has), awake) <= passOver {
 		return false
@@ -43,7 +43,7 @@ func (pr *proposer) pardon(planned []seat.Seat) bool {
 		return false
 	}
 	for _, key := range awake {
-		pr.peers.pardon(key)
+		pr.Peers.Pardon(key)
 	}
 	return true
 }

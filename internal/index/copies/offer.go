@@ -1,4 +1,4 @@
-package host
+package copies
 
 // A record is signed with its writer's member key, which the thief of a revoked device keeps, and nothing in it
 // says when or on which device. But a write that was acknowledged reached two homes at least. So from hosts without
@@ -11,6 +11,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -40,24 +41,24 @@ func (seen sightings) second(view roster.View, key identity.Key, item record.Ite
 
 // takeOffer copies from a host the records that this seat may still take, and reports whether some wait for
 // a second home. A seat needs none, as catch-up takes its word anyway.
-func (s *Server) takeOffer(ctx context.Context, from identity.Key, news wire.News) (waiting bool, err error) {
+func (s *Copier) takeOffer(ctx context.Context, from identity.Key, news wire.News) (waiting bool, err error) {
 	p := news.Partition % record.Partitions
-	st, panel := s.store.Status(p), s.court.Open(p).Panel
-	if st.Config.Epoch != news.Epoch || !st.Writable(s.self) {
-		return false, errNotSeat
+	st, panel := s.Store.Status(p), s.Court.Open(p).Panel
+	if st.Config.Epoch != news.Epoch || !st.Writable(s.Self) {
+		return false, local.ErrNotSeat
 	}
 	if !st.Config.Salvaging() && !panel.Has(from) {
 		return false, errNotRanked
 	}
-	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, local.CopyTimeout)
 	defer cancel()
 	seen := sightings{}
 	copyFrom := func(key identity.Key) error {
-		ctx, cancel := context.WithTimeout(ctx, copyTimeout/3) // so that a long offer leaves time for its second home
+		ctx, cancel := context.WithTimeout(ctx, local.CopyTimeout/3) // so that a long offer leaves time for its second home
 		defer cancel()
 		pl := s.salvager(key, p)
 		pl.asked = true
-		return pl.salvage(ctx, news.Epoch, func(tx *store.Tx, item record.Item, _ bool) bool {
+		return pl.salvage(ctx, func(tx *store.Tx, item record.Item, _ bool) bool {
 			signed, err := record.Decode(item.Body)
 			view := s.Roster.Current()
 			return err == nil && welcome(tx, item, signed) &&
@@ -66,7 +67,7 @@ func (s *Server) takeOffer(ctx context.Context, from identity.Key, news wire.New
 	}
 	err = copyFrom(from)
 	for _, i := range rand.Perm(len(panel.Hosts)) {
-		if key := panel.Hosts[i]; len(seen) > 0 && key != from && !s.beliefOf(key).hinted {
+		if key := panel.Hosts[i]; len(seen) > 0 && key != from && !s.BeliefOf(key).Hinted {
 			_ = copyFrom(key) // another may have them
 		}
 	}

@@ -1,4 +1,4 @@
-package host
+package moves
 
 // A proposer does not get to choose the next seats. Otherwise one lying seat could add two friends, or drop two
 // honest seats, and have a majority.
@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -29,11 +30,11 @@ var errPassedOver = errors.New("the proposed seats pass over better-ranked hosts
 //
 // An earlier ballot may have left a choice that was good then and must be proposed again. So a seat that
 // relents gives in, unless it finds a quorum that is bound to no such choice.
-func (s *Server) vetChoice(ctx context.Context, st store.Status, next seat.Config, relent bool) error {
-	old, panel := st.Config, s.court.Open(next.Partition).Panel
+func (s *Mover) vetChoice(ctx context.Context, st store.Status, next seat.Config, relent bool) error {
+	old, panel := st.Config, s.Court.Open(next.Partition).Panel
 	willing := slices.DeleteFunc(slices.Clone(panel.Hosts[:panel.Homes]), func(key identity.Key) bool {
-		b := s.beliefOf(key)
-		return b.absent() || b.leaving
+		b := s.BeliefOf(key)
+		return b.Absent() || b.Leaving
 	})
 	ready := willing
 	fair := func(c seat.Config) bool {
@@ -68,8 +69,8 @@ func (s *Server) vetChoice(ctx context.Context, st store.Status, next seat.Confi
 }
 
 // canvass returns the reports of those hosts that answer promptly.
-func (s *Server) canvass(ctx context.Context, step wire.Step, hosts []identity.Key, st store.Status) seat.Reports {
-	ctx, cancel := context.WithTimeout(ctx, 2*s.peers.patience(true))
+func (s *Mover) canvass(ctx context.Context, step wire.Step, hosts []identity.Key, st store.Status) seat.Reports {
+	ctx, cancel := context.WithTimeout(ctx, 2*s.Peers.Patience(true))
 	defer cancel()
 	order := wire.Order{News: wire.News{Partition: st.Config.Partition, Epoch: st.Config.Epoch}}
 	var mu sync.Mutex
@@ -77,7 +78,7 @@ func (s *Server) canvass(ctx context.Context, step wire.Step, hosts []identity.K
 	reports := seat.Reports{}
 	for _, key := range hosts {
 		group.Go(func() {
-			if answer, err := call(ctx, s, step, rpc.Call{To: key, Class: pace.Index}, order); err == nil {
+			if answer, err := local.Call(ctx, s.Host, step, rpc.Call{To: key, Class: pace.Index}, order); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				reports[key] = answer.Report

@@ -1,4 +1,4 @@
-package host
+package moves
 
 import (
 	"context"
@@ -21,13 +21,12 @@ const (
 
 // Handover gives this host's seats to others, before its lid closes or it retires. It fails if some have
 // nowhere to go.
-func (s *Server) Handover(ctx context.Context) error {
-	defer s.store.Hurry()()
+func (s *Mover) Handover(ctx context.Context) error {
+	defer s.Store.Hurry()()
 	var moved time.Time
 	for before := 0; ; {
-		until := time.Now().Add(stayAway)
-		s.leaveUntil.Store(&until)
-		held := s.held()
+		s.LeaveFor(stayAway)
+		held := s.Held()
 		switch {
 		case len(held) == 0:
 			return nil
@@ -52,16 +51,16 @@ func (s *Server) Handover(ctx context.Context) error {
 
 // takeLeave compares notes with the partitions' other seats. They hear that this host is leaving, and it
 // hears of the seats that have gone.
-func (s *Server) takeLeave(partitions []uint16) {
+func (s *Mover) takeLeave(partitions []uint16) {
 	shared := map[identity.Key][]uint16{}
 	for _, p := range partitions {
-		for _, held := range s.store.Status(p).Config.Seats {
+		for _, held := range s.Store.Status(p).Config.Seats {
 			shared[held.Key] = append(shared[held.Key], p)
 		}
 	}
-	delete(shared, s.self.Key)
+	delete(shared, s.Self.Key)
 	for key, partitions := range shared {
-		s.tasks.Go(func(ctx context.Context) { s.check(ctx, key, partitions) })
+		s.Tasks.Go(func(ctx context.Context) { s.check(ctx, key, partitions) })
 	}
 }
 
@@ -77,7 +76,7 @@ func (pr *proposer) excuse() {
 	}
 	staying := slices.DeleteFunc(pr.present.Voters(old), func(v seat.Voter) bool { return !slices.Contains(pr.planned, v.Seat) })
 	if len(staying) >= seat.Floor && old.Quorum(staying) != nil {
-		pr.excused = slices.DeleteFunc(pr.peers.leavers(), func(key identity.Key) bool {
+		pr.excused = slices.DeleteFunc(pr.Peers.Leavers(), func(key identity.Key) bool {
 			return !old.Has(key) || seat.Config{Seats: pr.planned}.Has(key)
 		})
 		pr.shunned = slices.Clone(pr.excused)

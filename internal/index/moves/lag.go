@@ -1,4 +1,4 @@
-package host
+package moves
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/internal/index/copies"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -15,7 +16,7 @@ import (
 
 const (
 	// maxLag is how many writes a host may lack when the epoch is sealed. Writes wait while it copies them.
-	maxLag = fewWrites
+	maxLag = copies.FewWrites
 	// lagRounds is how often a host may copy what arrived during its last copy, before it is left out.
 	lagRounds = 5
 	// installPatience is how long writes wait for a host that the next epoch can do without.
@@ -29,23 +30,23 @@ var errLagging = errors.New("the copies do not keep up with the writes")
 func (pr *proposer) closeGaps(ctx context.Context, planned []seat.Seat) ([]seat.Seat, []identity.Key, error) {
 	old := pr.outlook.Config
 	for round := range lagRounds {
-		if fullest, _ := pr.fullest(); pr.lags(pr.self.Key) {
+		if fullest, _ := pr.fullest(); pr.lags(pr.Self.Key) {
 			source := wire.Source{Partition: old.Partition, Epoch: old.Epoch, Boot: pr.reports[fullest].Boot}
-			if err := pr.pull(ctx, fullest, source, merge, pace.Live); err != nil {
+			if err := pr.copier.Pull(ctx, fullest, source, copies.Merge, pace.Live); err != nil {
 				return nil, nil, err
 			}
 		}
 		var behind []identity.Key
 		for _, next := range planned {
-			differs := round == 0 && !slices.Contains(old.Seats, next) && pr.reports[next.Key].Sum != pr.reports[pr.self.Key].Sum
-			if next.Key != pr.self.Key && (differs || pr.lags(next.Key)) {
+			differs := round == 0 && !slices.Contains(old.Seats, next) && pr.reports[next.Key].Sum != pr.reports[pr.Self.Key].Sum
+			if next.Key != pr.Self.Key && (differs || pr.lags(next.Key)) {
 				behind = append(behind, next.Key)
 			}
 		}
 		if err := pr.step(ctx, wire.CopyAhead, behind, nil, nil); err != nil {
 			return nil, nil, err
 		}
-		if !pr.lags(pr.self.Key) && !slices.ContainsFunc(behind, pr.lags) {
+		if !pr.lags(pr.Self.Key) && !slices.ContainsFunc(behind, pr.lags) {
 			break
 		}
 	}
@@ -62,7 +63,7 @@ func (pr *proposer) closeGaps(ctx context.Context, planned []seat.Seat) ([]seat.
 	if rest := slices.DeleteFunc(slices.Clone(planned), func(s seat.Seat) bool { return pr.lags(s.Key) }); len(rest) >= seat.Floor {
 		planned = rest
 	}
-	lagging := func(key identity.Key) bool { return key != pr.self.Key && pr.lags(key) }
+	lagging := func(key identity.Key) bool { return key != pr.Self.Key && pr.lags(key) }
 	if old.Quorum(slices.DeleteFunc(pr.reports.Voters(old), func(v seat.Voter) bool { return lagging(v.Seat.Key) })) == nil {
 		return planned, old.Keys(), nil
 	}
@@ -71,7 +72,7 @@ func (pr *proposer) closeGaps(ctx context.Context, planned []seat.Seat) ([]seat.
 
 // fullest finds the seat that is furthest ahead.
 func (pr *proposer) fullest() (identity.Key, record.Sum) {
-	best, sum := pr.self.Key, pr.store.Status(pr.outlook.Config.Partition).Sum
+	best, sum := pr.Self.Key, pr.Store.Status(pr.outlook.Config.Partition).Sum
 	for _, key := range pr.outlook.Config.Keys() {
 		if report := pr.reports[key]; !report.Blank && report.Sum.Ahead(sum) > 0 {
 			best, sum = key, report.Sum
@@ -83,8 +84,8 @@ func (pr *proposer) fullest() (identity.Key, record.Sum) {
 // lags reports whether a host is far behind. A live seat gets new writes by itself, so its report is set
 // against the proposer's of the same time. Any other falls further behind with every write.
 func (pr *proposer) lags(key identity.Key) bool {
-	own := pr.store.Status(pr.outlook.Config.Partition).Sum
-	if key == pr.self.Key {
+	own := pr.Store.Status(pr.outlook.Config.Partition).Sum
+	if key == pr.Self.Key {
 		_, fullest := pr.fullest()
 		return fullest.Ahead(own) > maxLag
 	}

@@ -1,13 +1,13 @@
-package host
+package moves
 
 import (
 	"context"
 	"errors"
-	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/roster"
@@ -76,22 +76,17 @@ type duty struct {
 	busy     bool      // a change is running
 	awaited  time.Time // when a request last found it unready
 	checked  time.Time // when another seat last compared notes
-	flow     flow
-	announce bool                  // the next check is due whoever leads
-	catching chan struct{}         // held by the one catch-up that may take a bulk slot
-	copying  chan struct{}         // held by the one pull that may run
-	offers   chan struct{}         // the same for offers, which any ranked host can make last
-	sources  map[identity.Key]bool // of the catch-ups that are running or waiting
+	announce bool      // the next check is due whoever leads
 }
 
 // duty needs s.mu.
-func (s *Server) duty(p uint16) *duty {
+func (s *Mover) duty(p uint16) *duty {
 	d := s.duties[p]
 	if d == nil {
-		d = &duty{began: time.Now(), catching: make(chan struct{}, 1), copying: make(chan struct{}, 1), offers: make(chan struct{}, 1), sources: map[identity.Key]bool{}}
+		d = &duty{began: time.Now()}
 		s.duties[p] = d
 	}
-	if epoch := s.store.Status(p).Config.Epoch; epoch != d.epoch {
+	if epoch := s.Store.Status(p).Config.Epoch; epoch != d.epoch {
 		d.sealed, d.stall = time.Time{}, stall{}
 		d.epoch, d.began, d.wanted, d.retry, d.backoff = epoch, time.Now(), time.Time{}, time.Time{}, 0
 	}
@@ -111,14 +106,14 @@ type outlook struct {
 }
 
 // assess sends nothing.
-func (s *Server) assess(p uint16) outlook {
-	o := outlook{Status: s.store.Status(p)}
+func (s *Mover) assess(p uint16) outlook {
+	o := outlook{Status: s.Store.Status(p)}
 	s.mu.Lock()
 	o.awake = time.Since(s.duty(p).began)
 	s.mu.Unlock()
 	config := o.Config
 
-	hosts, ideal := s.ranking.Hosts(p)
+	hosts, ideal := s.Ranking.Hosts(p)
 	ranked := len(hosts)
 	for _, key := range config.Keys() {
 		host, ok := s.Roster.Current().Device(key)
@@ -128,11 +123,11 @@ func (s *Server) assess(p uint16) outlook {
 	}
 	o.candidates, o.present = make([]seat.Candidate, 0, len(hosts)), make(seat.Reports, len(hosts))
 	for i, host := range hosts {
-		b := s.beliefOf(host.Key)
-		settled := i < ideal && !b.steady.IsZero() && time.Since(b.steady) >= s.Generation/settleShare
+		b := s.BeliefOf(host.Key)
+		settled := i < ideal && !b.Steady.IsZero() && time.Since(b.Steady) >= s.Generation/settleShare
 		o.candidates = append(o.candidates, seat.Candidate{Key: host.Key, Home: host.Home, Leaving: host.Retiring, Settled: settled})
-		if !b.absent() {
-			o.present[host.Key] = seat.Report{Boot: b.boot, Leaving: b.leaving}
+		if !b.Absent() {
+			o.present[host.Key] = seat.Report{Boot: b.Boot, Leaving: b.Leaving}
 		}
 	}
 	for _, held := range config.Seats {
@@ -144,7 +139,7 @@ func (s *Server) assess(p uint16) outlook {
 	o.planned = seat.Plan(config, o.candidates, o.present)
 	o.wanted = o.calledFor(o.planned, s.Generation)
 	o.possible = config.Quorum(o.present.Voters(config)) != nil
-	o.turn = len(ahead(config, o.present, s.self.Key))
+	o.turn = len(ahead(config, o.present, s.Self.Key))
 	return o
 }
 
@@ -179,28 +174,21 @@ func ahead(config seat.Config, reports seat.Reports, self identity.Key) []identi
 	return keys
 }
 
-func (s *Server) beliefOf(key identity.Key) belief {
-	if key == s.self.Key {
-		return belief{boot: s.self.Boot, leaving: s.leaving()}
-	}
-	return s.peers.belief(key)
-}
-
 // pokeAbout has the scheduler look at the partitions that a change in a host may matter to.
-func (s *Server) pokeAbout(key identity.Key) {
+func (s *Mover) pokeAbout(key identity.Key) {
 	if s.concerns.touch(key) {
 		wake.Signal(s.wake)
 	}
 }
 
 // poke has it look at every partition.
-func (s *Server) poke() {
+func (s *Mover) poke() {
 	s.lookAtAll.Store(true)
 	wake.Signal(s.wake)
 }
 
 // lookAt has it look at one, after an update of its duty, which may be nil.
-func (s *Server) lookAt(p uint16, update func(*duty)) {
+func (s *Mover) lookAt(p uint16, update func(*duty)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.looks[p] = time.Now(); update != nil {
@@ -209,8 +197,8 @@ func (s *Server) lookAt(p uint16, update func(*duty)) {
 	wake.Signal(s.wake)
 }
 
-// await makes a partition urgent.
-func (s *Server) await(p uint16) {
+// Await makes a partition urgent.
+func (s *Mover) Await(p uint16) {
 	s.mu.Lock()
 	told := time.Since(s.duty(p).awaited) < awaitGap
 	s.mu.Unlock()
@@ -230,21 +218,21 @@ func (s *Server) await(p uint16) {
 
 // keepSeats starts each change that is called for, when this host's turn comes. It runs after every step
 // of every change, so a pass touches only the partitions that are due.
-func (s *Server) keepSeats(ctx context.Context) {
+func (s *Mover) keepSeats(ctx context.Context) {
 	var running [urgencies]atomic.Int32
 	var swept time.Time
 	for sweeps := uint16(0); ; {
 		now, touched := time.Now(), s.concerns.take()
-		all, sweep := s.lookAtAll.Swap(false), now.Sub(swept) >= checkEvery
+		all, sweep := s.lookAtAll.Swap(false), now.Sub(swept) >= local.CheckEvery
 		if sweep {
 			swept, sweeps = now, sweeps+1
 		}
 		if all || sweep {
-			touched = append(touched, slices.DeleteFunc(s.held(), func(p uint16) bool {
-				return !all && sweeps%emptySlowdown != 0 && s.store.Status(p).Sum.Count == 0
+			touched = append(touched, slices.DeleteFunc(s.Held(), func(p uint16) bool {
+				return !all && sweeps%emptySlowdown != 0 && s.Store.Status(p).Sum.Count == 0
 			})...)
 		}
-		due, next := s.due(now, touched, swept.Add(checkEvery))
+		due, next := s.due(now, touched, swept.Add(local.CheckEvery))
 		for u, partitions := range due {
 			var leavers []identity.Key
 			if urgency(u) == empty && len(partitions) > 0 {
@@ -255,13 +243,13 @@ func (s *Server) keepSeats(ctx context.Context) {
 				if n := int(running[u].Load()); n >= pacing[u].atOnce {
 					if len(leavers) == 0 || n >= handoverAtOnce {
 						break
-					} else if !slices.ContainsFunc(leavers, s.store.Status(p).Config.Has) {
+					} else if !slices.ContainsFunc(leavers, s.Store.Status(p).Config.Has) {
 						continue
 					}
 				}
 				if look, start := s.schedule(p, urgency(u)); start {
 					running[u].Add(1)
-					s.tasks.Go(func(ctx context.Context) { s.tend(ctx, p, &running[u]) })
+					s.Tasks.Go(func(ctx context.Context) { s.tend(ctx, p, &running[u]) })
 				} else if !look.IsZero() && look.Before(next) {
 					next = look
 				}
@@ -273,23 +261,23 @@ func (s *Server) keepSeats(ctx context.Context) {
 	}
 }
 
-func (s *Server) mayBeStarting(key identity.Key) bool {
-	b := s.beliefOf(key)
-	return b.absent() && !b.leaving
+func (s *Mover) mayBeStarting(key identity.Key) bool {
+	b := s.BeliefOf(key)
+	return b.Absent() && !b.Leaving
 }
 
 // leavers lists the hosts that are handing their seats over.
-func (s *Server) leavers() []identity.Key {
-	keys := s.peers.leavers()
-	if s.leaving() {
-		keys = append(keys, s.self.Key)
+func (s *Mover) leavers() []identity.Key {
+	keys := s.Peers.Leavers()
+	if s.Leaving() {
+		keys = append(keys, s.Self.Key)
 	}
 	return keys
 }
 
 // due lists the held partitions that need a look now, which the touched ones do. It also returns when the
 // next one will, if that is before limit.
-func (s *Server) due(now time.Time, touched []uint16, limit time.Time) (due [urgencies][]uint16, next time.Time) {
+func (s *Mover) due(now time.Time, touched []uint16, limit time.Time) (due [urgencies][]uint16, next time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, p := range touched {
@@ -302,7 +290,7 @@ func (s *Server) due(now time.Time, touched []uint16, limit time.Time) (due [urg
 			}
 			continue
 		}
-		if s.store.Status(p).Config.Has(s.self.Key) {
+		if s.Store.Status(p).Config.Has(s.Self.Key) {
 			u := s.urgency(p, now)
 			due[u] = append(due[u], p)
 		} else {
@@ -314,18 +302,18 @@ func (s *Server) due(now time.Time, touched []uint16, limit time.Time) (due [urg
 }
 
 // urgency needs s.mu.
-func (s *Server) urgency(p uint16, now time.Time) urgency {
+func (s *Mover) urgency(p uint16, now time.Time) urgency {
 	switch d := s.duties[p]; {
 	case d != nil && now.Sub(d.awaited) < urgentFor:
 		return awaited
-	case s.store.Status(p).Sum.Count > 0:
+	case s.Store.Status(p).Sum.Count > 0:
 		return stocked
 	}
 	return empty
 }
 
 // schedule says whether to start a change now, and when to look again, if at all.
-func (s *Server) schedule(p uint16, u urgency) (look time.Time, start bool) {
+func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 	s.mu.Lock()
 	delete(s.looks, p)
 	s.mu.Unlock()
@@ -334,8 +322,8 @@ func (s *Server) schedule(p uint16, u urgency) (look time.Time, start bool) {
 	s.concerns.settle(p, o)
 	for _, key := range o.Config.Keys() {
 		// Seats that come back announce themselves, unless it was the network that failed.
-		if b := s.beliefOf(key); b.absent() && !o.possible || b.hinted && !b.silent && o.turn == 0 && u != empty {
-			s.peers.doubt(key)
+		if b := s.BeliefOf(key); b.Absent() && !o.possible || b.Hinted && !b.Silent && o.turn == 0 && u != empty {
+			s.Peers.Doubt(key)
 		}
 	}
 	s.mu.Lock()
@@ -343,12 +331,12 @@ func (s *Server) schedule(p uint16, u urgency) (look time.Time, start bool) {
 	d, now := s.duty(p), time.Now()
 	switch {
 	case d.busy:
-	case !o.Holds(s.self) || !o.wanted || !o.possible:
+	case !o.Holds(s.Self) || !o.wanted || !o.possible:
 		d.wanted, d.retry, d.backoff = time.Time{}, time.Time{}, 0
 		if !o.possible && u != empty {
-			look = now.Add(jitter(stuckGap))
+			look = now.Add(local.Jitter(stuckGap))
 		} else if !o.possible {
-			look = now.Add(jitter(startGrace))
+			look = now.Add(local.Jitter(startGrace))
 		} else if left := o.Config.Left(o.awake, s.Generation); left > 0 {
 			look = now.Add(left)
 		}
@@ -357,9 +345,9 @@ func (s *Server) schedule(p uint16, u urgency) (look time.Time, start bool) {
 			d.wanted = now
 		}
 		wait := time.Duration(o.turn) * pacing[u].stagger
-		restarted := o.Config.Epoch > 0 && !slices.Contains(o.Config.Seats, s.self) && !s.leaving()
+		restarted := o.Config.Epoch > 0 && !slices.Contains(o.Config.Seats, s.Self) && !s.Leaving()
 		if u == empty && (restarted || slices.ContainsFunc(o.Config.Keys(), s.mayBeStarting)) {
-			wait = max(wait, s.started.Add(startGrace).Sub(d.wanted))
+			wait = max(wait, s.Started.Add(startGrace).Sub(d.wanted))
 		}
 		look = slices.MaxFunc([]time.Time{d.wanted.Add(wait), d.retry}, time.Time.Compare)
 		if start = !look.After(now); start {
@@ -372,8 +360,8 @@ func (s *Server) schedule(p uint16, u urgency) (look time.Time, start bool) {
 	return look, start
 }
 
-func (s *Server) tend(ctx context.Context, p uint16, running *atomic.Int32) {
-	epoch := s.store.Status(p).Config.Epoch
+func (s *Mover) tend(ctx context.Context, p uint16, running *atomic.Int32) {
+	epoch := s.Store.Status(p).Config.Epoch
 	err := s.change(ctx, p)
 	if err != nil && ctx.Err() == nil {
 		s.Log.Debug("seat change failed", "partition", p, "epoch", epoch, "error", err)
@@ -383,10 +371,7 @@ func (s *Server) tend(ctx context.Context, p uint16, running *atomic.Int32) {
 		d.busy = false
 		if d.epoch == epoch && !errors.Is(err, errAwake) { // that was news, and no setback
 			d.backoff = min(max(2*d.backoff, firstRetry), lastRetry)
-			d.retry = time.Now().Add(jitter(d.backoff))
+			d.retry = time.Now().Add(local.Jitter(d.backoff))
 		}
 	})
 }
-
-// jitter is d, give or take a quarter.
-func jitter(d time.Duration) time.Duration { return d*3/4 + rand.N(d/2) }

@@ -1,10 +1,12 @@
-package host
+package moves
 
 import (
 	"context"
 	"errors"
 	"time"
 
+	"keyroute.example/keyroute/internal/index/copies"
+	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -12,27 +14,20 @@ import (
 	"keyroute.example/keyroute/mesh/pace"
 )
 
-var errNotSeat = errors.New("not a seat of that epoch")
-
 // handleSteps answers a proposer.
-func (s *Server) handleSteps() {
+func (s *Mover) handleSteps() {
 	s.handleStep(wire.Probe, func(context.Context, identity.Key, wire.Order, *wire.Answer) error { return nil })
 
-	wire.Standing.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, of wire.Source) (disk wire.Disk, err error) {
-		err = s.asSource(of, func(tx *store.Tx) { disk.Late, disk.Unsure = tx.State().Late, tx.State().Unsure })
-		return disk, err
-	})
-
 	s.handleStep(wire.CopyAhead, func(ctx context.Context, from identity.Key, order wire.Order, _ *wire.Answer) error {
-		return s.pull(ctx, from, source(order), merge, pace.Live)
+		return s.copier.Pull(ctx, from, source(order), copies.Merge, pace.Live)
 	})
 
 	s.handleStep(wire.Install, func(ctx context.Context, from identity.Key, order wire.Order, _ *wire.Answer) error {
-		mode := mirror
-		if st := s.store.Status(order.News.Partition); st.Holds(s.self) && !st.Unsure {
-			mode = merge
+		mode := copies.Mirror
+		if st := s.Store.Status(order.News.Partition); st.Holds(s.Self) && !st.Unsure {
+			mode = copies.Merge
 		}
-		return s.pull(ctx, from, source(order), mode, pace.Index)
+		return s.copier.Pull(ctx, from, source(order), mode, pace.Index)
 	})
 
 	s.handleStep(wire.Seal, func(_ context.Context, from identity.Key, order wire.Order, _ *wire.Answer) error {
@@ -44,7 +39,7 @@ func (s *Server) handleSteps() {
 		if order.Proposal == nil {
 			return errors.New("the order has no proposal")
 		}
-		st := s.store.Status(order.News.Partition)
+		st := s.Store.Status(order.News.Partition)
 		if _, fits := st.Accept(*order.Proposal); !fits {
 			return nil
 		}
@@ -65,16 +60,16 @@ func source(order wire.Order) wire.Source {
 }
 
 // handleStep takes the step if the order comes from a seat of the latest epoch known here, and reports.
-func (s *Server) handleStep(method wire.Step, take func(context.Context, identity.Key, wire.Order, *wire.Answer) error) {
+func (s *Mover) handleStep(method wire.Step, take func(context.Context, identity.Key, wire.Order, *wire.Answer) error) {
 	method.Handle(s.Endpoint, func(ctx context.Context, from identity.Key, order wire.Order) (wire.Answer, error) {
 		var answer wire.Answer
 		p := order.News.Partition
-		if err := s.learn(p, order.News.Chain); err != nil {
+		if err := s.verifier.Learn(p, order.News.Chain); err != nil {
 			return answer, err
 		}
-		if config := s.store.Status(p).Config; config.Epoch == order.News.Epoch {
+		if config := s.Store.Status(p).Config; config.Epoch == order.News.Epoch {
 			if !config.Has(from) || !order.News.Chain.Head(config).Same(config) {
-				return answer, errNotSeat
+				return answer, local.ErrNotSeat
 			}
 			if err := take(ctx, from, order, &answer); err != nil {
 				return answer, err
@@ -83,8 +78,8 @@ func (s *Server) handleStep(method wire.Step, take func(context.Context, identit
 		s.mu.Lock()
 		d := s.duty(p)
 		busy := d.busy
-		if from != s.self.Key && method != wire.Probe && !d.stalled() {
-			d.retry = time.Now().Add(jitter(pacing[awaited].stagger)) // the proposer is getting on: leave it to finish
+		if from != s.Self.Key && method != wire.Probe && !d.stalled() {
+			d.retry = time.Now().Add(local.Jitter(pacing[awaited].stagger)) // the proposer is getting on: leave it to finish
 		}
 		s.mu.Unlock()
 		if method == wire.Seal || method == wire.Accept {
@@ -94,10 +89,10 @@ func (s *Server) handleStep(method wire.Step, take func(context.Context, identit
 				}
 			})
 		}
-		st := s.store.Status(p)
-		answer.Chain = newer(st.State, order.News.Epoch)
+		st := s.Store.Status(p)
+		answer.Chain = local.Newer(st.State, order.News.Epoch)
 		answer.Report = seat.Report{
-			Boot: s.self.Boot, Epoch: st.Config.Epoch, Blank: st.Blank, Leaving: s.leaving(), Busy: busy,
+			Boot: s.Self.Boot, Epoch: st.Config.Epoch, Blank: st.Blank, Leaving: s.Leaving(), Busy: busy,
 			Promised: st.Promised, Sum: st.Sum,
 		}
 		if method == wire.Seal {
@@ -111,15 +106,15 @@ func (s *Server) handleStep(method wire.Step, take func(context.Context, identit
 }
 
 // vote applies a Paxos step to the stored state, and reports whether it was taken and is on disk.
-func (s *Server) vote(from identity.Key, order wire.Order, ballot seat.Ballot, step func(seat.State) (seat.State, bool)) (bool, error) {
+func (s *Mover) vote(from identity.Key, order wire.Order, ballot seat.Ballot, step func(seat.State) (seat.State, bool)) (bool, error) {
 	p := order.News.Partition
-	if ballot.Round > s.highestRound(p) || ballot.Compare(s.store.Status(p).Promised) > 0 && !s.mayPromise(p, from) {
+	if ballot.Round > s.highestRound(p) || ballot.Compare(s.Store.Status(p).Promised) > 0 && !s.mayPromise(p, from) {
 		return false, nil
 	}
 	taken := false
-	err := s.store.Update(p, func(tx *store.Tx) error {
+	err := s.Store.Update(p, func(tx *store.Tx) error {
 		state := tx.State()
-		if state.Config.Epoch != order.News.Epoch || !state.Config.Has(s.self.Key) {
+		if state.Config.Epoch != order.News.Epoch || !state.Config.Has(s.Self.Key) {
 			return nil
 		}
 		if state, taken = step(state); taken {
@@ -132,7 +127,7 @@ func (s *Server) vote(from identity.Key, order wire.Order, ballot seat.Ballot, s
 
 // highestRound keeps a liar from drawing a promise that no ballot can exceed. It starts beyond what honest
 // proposers reach, and rises by one a millisecond while the epoch is sealed, so any promise is soon passed.
-func (s *Server) highestRound(p uint16) uint64 {
+func (s *Mover) highestRound(p uint16) uint64 {
 	const first = 1 << 20
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -143,10 +138,10 @@ func (s *Server) highestRound(p uint16) uint64 {
 }
 
 // receipt signs only if the records have changed since the last step.
-func (s *Server) receipt(st store.Status) identity.Signature {
+func (s *Mover) receipt(st store.Status) identity.Signature {
 	holding := seat.Holding{
 		Cooperative: s.Roster.Current().Cooperative(), Partition: st.Config.Partition, Epoch: st.Config.Epoch,
-		Boot: s.self.Boot, Sum: st.Sum,
+		Boot: s.Self.Boot, Sum: st.Sum,
 	}
 	last, ok := s.receipts.Get(holding)
 	if !ok {

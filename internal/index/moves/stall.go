@@ -1,4 +1,4 @@
-package host
+package moves
 
 // A lying seat can spoil a change in many ways: claim to be busy with one, report a ballot or a value that the
 // others refuse, fail a copy, or outbid each ballot. Nobody can tell who lies, and nobody need: any quorum may
@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -17,7 +18,7 @@ import (
 const (
 	// stallAfter is how long attempts fail before a change counts as stalled. It allows for a whole copy. Once
 	// writes wait, relentAfter applies instead. A pause of stallBreak starts the count again.
-	stallAfter, stallBreak = copyTimeout, 45 * time.Second
+	stallAfter, stallBreak = local.CopyTimeout, 45 * time.Second
 	// After so many promises in one epoch, each stands for promiseLease, and one proposer gets one in promiseGap.
 	duelAfter                = 24
 	promiseLease, promiseGap = 3 * time.Second, 20 * time.Second
@@ -45,7 +46,7 @@ func (d *duty) stalled() bool {
 }
 
 // mayPromise reports whether a proposer gets a new promise now, and if so counts it.
-func (s *Server) mayPromise(p uint16, to identity.Key) bool {
+func (s *Mover) mayPromise(p uint16, to identity.Key) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	st := &s.duty(p).stall
@@ -90,7 +91,7 @@ func (pr *proposer) shun(ctx context.Context) error {
 	}
 	for _, key := range suspects {
 		rest := slices.DeleteFunc(pr.reports.Voters(old), func(v seat.Voter) bool { return v.Seat.Key == key })
-		if key != pr.self.Key && old.Quorum(rest) != nil {
+		if key != pr.Self.Key && old.Quorum(rest) != nil {
 			delete(pr.reports, key)
 			pr.shunned = append(pr.shunned, key)
 		}

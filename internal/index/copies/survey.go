@@ -1,10 +1,11 @@
-package host
+package copies
 
 import (
 	"bytes"
 	"context"
 	"time"
 
+	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -13,30 +14,35 @@ import (
 )
 
 const (
-	// replyBudget is the size at which a reply stops growing: a quarter of a second of a home's uplink.
-	replyBudget = 512 << 10
+	// ReplyBudget is the size at which a reply stops growing: a quarter of a second of a home's uplink.
+	ReplyBudget = 512 << 10
 	// replyTime is when it stops anyway. From a cold, slow disk a full one would outlast stallTimeout.
 	replyTime = time.Second
 	// warmPatience is how long a whole copy waits for the store to warm before each reply, also within stallTimeout.
 	warmPatience = 4 * time.Second
 	leafSize     = 24  // names in a range that is listed, not split: they fit one packet
 	pageSize     = 512 // records in a range that is sent whole to a host that has none of it; also buckets in a list
-	fewWrites    = 500 // how far behind a host may be for the latest writes to be worth trying
-	stampSize    = 36  // roughly, encoded
+	FewWrites    = 500 // how far behind a host may be for the latest writes to be worth trying
+	StampSize    = 36  // roughly, encoded
 )
 
 // handleCopies answers another host's pull.
-func (s *Server) handleCopies() {
+func (s *Copier) handleCopies() {
 	wire.Survey.Handle(s.Endpoint, func(ctx context.Context, _ identity.Key, q wire.SurveyRequest) (reply wire.SurveyReply, err error) {
-		if q.Source.Boot == 0 && s.store.Status(q.Source.Partition%record.Partitions).Unsure {
-			return reply, errNotSeat // nobody catches up from this disk
+		if q.Source.Boot == 0 && s.Store.Status(q.Source.Partition%record.Partitions).Unsure {
+			return reply, local.ErrNotSeat // nobody catches up from this disk
 		}
-		if warm := s.store.Warming(); warm != nil && len(q.Ranges) > 1 && q.Ranges[0].Sum.Count == 0 {
+		if warm := s.Store.Warming(); warm != nil && len(q.Ranges) > 1 && q.Ranges[0].Sum.Count == 0 {
 			wake.AfterOr(ctx, warmPatience, warm)
 		}
 		err = s.asSource(q.Source, func(tx *store.Tx) { reply = survey(tx, q) })
 		return reply, err
 	})
+	wire.Standing.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, of wire.Source) (disk wire.Disk, err error) {
+		err = s.asSource(of, func(tx *store.Tx) { disk.Late, disk.Unsure = tx.State().Late, tx.State().Unsure })
+		return disk, err
+	})
+
 	wire.Fetch.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, q wire.FetchRequest) (items []record.Item, err error) {
 		err = s.asSource(q.Source, func(tx *store.Tx) {
 			b, start := batch{}, time.Now()
@@ -51,13 +57,13 @@ func (s *Server) handleCopies() {
 	})
 }
 
-func (s *Server) asSource(source wire.Source, read func(*store.Tx)) error {
-	if source.Partition >= record.Partitions || source.Boot != 0 && source.Boot != s.self.Boot {
-		return errNotSeat
+func (s *Copier) asSource(source wire.Source, read func(*store.Tx)) error {
+	if source.Partition >= record.Partitions || source.Boot != 0 && source.Boot != s.Self.Boot {
+		return local.ErrNotSeat
 	}
-	return s.store.View(source.Partition, func(tx *store.Tx) error {
-		if tx.State().Config.Epoch != source.Epoch || !tx.State().Holds(s.self) {
-			return errNotSeat
+	return s.Store.View(source.Partition, func(tx *store.Tx) error {
+		if tx.State().Config.Epoch != source.Epoch || !tx.State().Holds(s.Self) {
+			return local.ErrNotSeat
 		}
 		read(tx)
 		return nil
@@ -67,7 +73,7 @@ func (s *Server) asSource(source wire.Source, read func(*store.Tx)) error {
 func survey(tx *store.Tx, q wire.SurveyRequest) wire.SurveyReply {
 	reply := wire.SurveyReply{Sum: tx.Sum()}
 	if len(q.Ranges) == 0 && reply.Sum != q.Sum {
-		if behind := reply.Sum.Ahead(q.Sum); q.Recent && behind > 0 && behind <= fewWrites {
+		if behind := reply.Sum.Ahead(q.Sum); q.Recent && behind > 0 && behind <= FewWrites {
 			var b batch
 			for key := range tx.Recent() {
 				if !b.add(tx.Get(key)) || uint64(len(b.items)) > behind {
@@ -88,7 +94,7 @@ func survey(tx *store.Tx, q wire.SurveyRequest) wire.SurveyReply {
 	}
 	size, start := 0, time.Now()
 	for _, theirs := range q.Ranges {
-		if size >= replyBudget || size > 0 && time.Since(start) > replyTime {
+		if size >= ReplyBudget || size > 0 && time.Since(start) > replyTime {
 			break
 		}
 		var finding wire.Finding
@@ -105,15 +111,16 @@ func survey(tx *store.Tx, q wire.SurveyRequest) wire.SurveyReply {
 			}
 		}
 		if finding.Items == nil {
-			finding.Outline = outline(tx, theirs.Range, ours)
-			size += leafSize * stampSize
+			finding.Outline = Outline(tx, theirs.Range, ours)
+			size += leafSize * StampSize
 		}
 		reply.Findings = append(reply.Findings, finding)
 	}
 	return reply
 }
 
-func outline(tx *store.Tx, r record.Range, sum record.Sum) wire.Outline {
+// Outline describes a range to one whose digest of it differs.
+func Outline(tx *store.Tx, r record.Range, sum record.Sum) wire.Outline {
 	if sum.Count <= leafSize {
 		return wire.Outline{Stamps: tx.Stamps(r)}
 	}
@@ -129,6 +136,6 @@ type batch struct {
 // add reports whether there is room for more.
 func (b *batch) add(item record.Item) bool {
 	item.Body = bytes.Clone(item.Body)
-	b.items, b.size = append(b.items, item), b.size+len(item.Body)+stampSize
-	return b.size < replyBudget
+	b.items, b.size = append(b.items, item), b.size+len(item.Body)+StampSize
+	return b.size < ReplyBudget
 }

@@ -1,4 +1,4 @@
-package host
+package copies
 
 import (
 	"cmp"
@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -26,18 +27,18 @@ const (
 
 var errBadReply = errors.New("the reply does not fit the request")
 
-// mode is what a pull does where the two copies differ.
-type mode int
+// Mode is what a pull does where the two copies differ.
+type Mode int
 
 const (
-	// merge takes the source's higher versions.
-	merge mode = iota
-	// gather also reads its lower ones, so that the uploads they name are noted as released.
-	gather
-	// mirror makes this copy equal to the source's. A newcomer's own copy may hold a write that was never
+	// Merge takes the source's higher versions.
+	Merge Mode = iota
+	// Gather also reads its lower ones, so that the uploads they name are noted as released.
+	Gather
+	// Mirror makes this copy equal to the source's. A newcomer's own copy may hold a write that was never
 	// acknowledged, and whose blocks have since been collected. It undoes no version on the source's word alone,
 	// and sets aside those that it does.
-	mirror
+	Mirror
 )
 
 // spread is how the items of a batch lie among the records that are already here.
@@ -51,32 +52,32 @@ const (
 
 // puller copies one partition from one seat. It reads only the ranges whose digests differ.
 type puller struct {
-	*Server
+	*Copier
 	how    rpc.Call
 	source wire.Source // the partition, and the epoch that this host must stay in
 	remote wire.Source // what is asked for
 	kept   bool        // from a host that need have no seat
 	asked  bool        // for by the source, so it must neither hold up a seat change nor add to sealed records
-	mode   mode
+	mode   Mode
 	take   func(*store.Tx, record.Item) bool // nil takes every record
 	theirs record.Sum                        // as last reported
 }
 
-func (s *Server) puller(from identity.Key, source wire.Source, mode mode, class pace.Class) *puller {
-	return &puller{Server: s, how: rpc.Call{To: from, Class: class}, source: source, remote: source, mode: mode}
+func (s *Copier) puller(from identity.Key, source wire.Source, mode Mode, class pace.Class) *puller {
+	return &puller{Copier: s, how: rpc.Call{To: from, Class: class}, source: source, remote: source, mode: mode}
 }
 
-// pull returns once this host has, for every key, at least what the source had at some time during the call.
-func (s *Server) pull(ctx context.Context, from identity.Key, source wire.Source, mode mode, class pace.Class) error {
+// Pull returns once this host has, for every key, at least what the source had at some time during the call.
+func (s *Copier) Pull(ctx context.Context, from identity.Key, source wire.Source, mode Mode, class pace.Class) error {
 	return s.puller(from, source, mode, class).run(ctx)
 }
 
 func (pl *puller) run(ctx context.Context) error {
-	s, source := pl.Server, pl.source
+	s, source := pl.Copier, pl.source
 	s.mu.Lock()
-	copying := s.duty(source.Partition).copying
+	copying := s.lane(source.Partition).copying
 	if pl.asked {
-		copying = s.duty(source.Partition).offers
+		copying = s.lane(source.Partition).offers
 	}
 	s.mu.Unlock()
 	select {
@@ -86,13 +87,13 @@ func (pl *puller) run(ctx context.Context) error {
 		return ctx.Err()
 	}
 	for request := (wire.SurveyRequest{Source: pl.remote, Recent: !pl.kept}); ; request.Recent = false {
-		request.Sum = s.store.Status(source.Partition).Sum
+		request.Sum = s.Store.Status(source.Partition).Sum
 		reply, err := pl.survey(ctx, request)
 		switch pl.theirs = reply.Sum; {
 		case err != nil || reply.Sum == request.Sum:
 			return err
 		case request.Recent && len(reply.Recent) > 0:
-			if err := pl.apply(ctx, reply.Recent, latest); err != nil || s.store.Status(source.Partition).Sum == reply.Sum {
+			if err := pl.apply(ctx, reply.Recent, latest); err != nil || s.Store.Status(source.Partition).Sum == reply.Sum {
 				return err
 			}
 		default:
@@ -113,7 +114,7 @@ func (pl *puller) survey(ctx context.Context, request wire.SurveyRequest) (wire.
 }
 
 func counted[Q, A any](ctx context.Context, pl *puller, method rpc.Typed[Q, A], request Q) (A, error) {
-	reply, err := call(ctx, pl.Server, method, pl.how, request)
+	reply, err := local.Call(ctx, pl.Host, method, pl.how, request)
 	pl.copied.Add(float64(len(codec.Marshal(request)) + len(codec.Marshal(reply))))
 	return reply, err
 }
@@ -121,7 +122,7 @@ func counted[Q, A any](ctx context.Context, pl *puller, method rpc.Typed[Q, A], 
 // walk copies the buckets that one page of the source's list covers.
 func (pl *puller) walk(ctx context.Context, from record.BucketID, page wire.SurveyReply) error {
 	var todo []record.RangeSum // with this host's sums
-	err := pl.store.View(pl.source.Partition, func(tx *store.Tx) error {
+	err := pl.Store.View(pl.source.Partition, func(tx *store.Tx) error {
 		listed := map[record.Range]bool{}
 		for _, theirs := range page.Buckets {
 			whole := record.Range{Bucket: theirs.Range.Bucket}
@@ -131,7 +132,7 @@ func (pl *puller) walk(ctx context.Context, from record.BucketID, page wire.Surv
 			}
 		}
 		for ours := range tx.Buckets(from) {
-			if pl.mode != mirror || page.Next != nil && slices.Compare(ours.Range.Bucket[:], page.Next[:]) >= 0 {
+			if pl.mode != Mirror || page.Next != nil && slices.Compare(ours.Range.Bucket[:], page.Next[:]) >= 0 {
 				break
 			}
 			if !listed[ours.Range] {
@@ -150,7 +151,7 @@ func (pl *puller) walk(ctx context.Context, from record.BucketID, page wire.Surv
 			return errBadReply
 		}
 		var diff difference
-		err = pl.store.View(pl.source.Partition, func(tx *store.Tx) error {
+		err = pl.Store.View(pl.source.Partition, func(tx *store.Tx) error {
 			for i, finding := range reply.Findings {
 				if err := diff.add(tx, batch[i].Range, finding, pl.mode); err != nil {
 					return err
@@ -179,7 +180,7 @@ type difference struct {
 	sent   int               // ranges that came whole
 }
 
-func (d *difference) add(tx *store.Tx, r record.Range, finding wire.Finding, mode mode) error {
+func (d *difference) add(tx *store.Tx, r record.Range, finding wire.Finding, mode Mode) error {
 	d.items = append(d.items, finding.Items...)
 	d.sent += min(len(finding.Items), 1)
 	if theirs := finding.Outline.Children; len(theirs) > 0 {
@@ -187,7 +188,7 @@ func (d *difference) add(tx *store.Tx, r record.Range, finding wire.Finding, mod
 			return errBadReply
 		}
 		for i, ours := range tx.Children(r) {
-			if ours != theirs[i] && (theirs[i].Count > 0 || mode == mirror) {
+			if ours != theirs[i] && (theirs[i].Count > 0 || mode == Mirror) {
 				d.ranges = append(d.ranges, record.RangeSum{Range: r.Child(i), Sum: ours})
 			}
 		}
@@ -200,11 +201,11 @@ func (d *difference) add(tx *store.Tx, r record.Range, finding wire.Finding, mod
 	for _, theirs := range finding.Outline.Stamps {
 		listed[theirs.Name] = true
 		key := record.Key{Bucket: r.Bucket, Name: theirs.Name}
-		if order := theirs.Version.Compare(tx.Get(key).Version); order > 0 || order < 0 && mode != merge {
+		if order := theirs.Version.Compare(tx.Get(key).Version); order > 0 || order < 0 && mode != Merge {
 			d.keys = append(d.keys, key)
 		}
 	}
-	if mode == mirror {
+	if mode == Mirror {
 		for item := range tx.Items(r) {
 			if !listed[item.Key.Name] {
 				d.items = append(d.items, record.Item{Key: item.Key})
@@ -248,7 +249,7 @@ func (pl *puller) apply(ctx context.Context, items []record.Item, lie spread) er
 	if len(items) == 0 {
 		return nil
 	}
-	if pl.mode == mirror && !pl.kept {
+	if pl.mode == Mirror && !pl.kept {
 		if err := pl.corroborate(ctx, items); err != nil {
 			return err
 		}
@@ -267,7 +268,7 @@ func (pl *puller) apply(ctx context.Context, items []record.Item, lie spread) er
 	if err := pl.limit(ctx, items); err != nil {
 		return err
 	}
-	if pl.mode == mirror {
+	if pl.mode == Mirror {
 		if err := pl.setAside(pl.source.Partition, items); err != nil {
 			return err
 		}
@@ -277,7 +278,7 @@ func (pl *puller) apply(ctx context.Context, items []record.Item, lie spread) er
 		defer func() { <-pl.storing }()
 	}
 	for len(items) > 0 {
-		err := pl.store.Update(pl.source.Partition, func(tx *store.Tx) (err error) {
+		err := pl.Store.Update(pl.source.Partition, func(tx *store.Tx) (err error) {
 			items, err = pl.write(tx, items, lie)
 			return err
 		})
@@ -292,7 +293,7 @@ func (pl *puller) apply(ctx context.Context, items []record.Item, lie spread) er
 // and each commit of a whole copy rewrites much of the table of uploads.
 func (pl *puller) write(tx *store.Tx, items []record.Item, lie spread) ([]record.Item, error) {
 	if tx.State().Config.Epoch != pl.source.Epoch || pl.asked && tx.State().Sealed() {
-		return nil, errSuperseded
+		return nil, local.ErrSuperseded
 	}
 	if lie != latest {
 		defer tx.Bulk()
@@ -300,7 +301,7 @@ func (pl *puller) write(tx *store.Tx, items []record.Item, lie spread) ([]record
 	for i, item := range items {
 		switch {
 		case pl.take != nil && !pl.take(tx, item):
-		case pl.mode == mirror && item.Key.Bucket != record.Releases:
+		case pl.mode == Mirror && item.Key.Bucket != record.Releases:
 			tx.Replace(item)
 		default:
 			tx.Merge(item)
@@ -316,8 +317,8 @@ func (pl *puller) write(tx *store.Tx, items []record.Item, lie spread) ([]record
 // not stop every copy of the partition.
 func (pl *puller) borrow(ctx context.Context, bad record.Item, cause error) (record.Item, error) {
 	source := wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch}
-	for _, key := range pl.store.Status(source.Partition).Config.Keys() {
-		item, err := pl.fetchOne(ctx, key, source, bad.Key)
+	for _, key := range pl.Store.Status(source.Partition).Config.Keys() {
+		item, err := pl.FetchOne(ctx, key, source, bad.Key)
 		if err != nil || item.Version.Compare(bad.Version) < 0 {
 			continue
 		}
@@ -332,7 +333,7 @@ func (pl *puller) borrow(ctx context.Context, bad record.Item, cause error) (rec
 // holds. Otherwise a lying proposer could empty a host that has already signed for its records.
 func (pl *puller) corroborate(ctx context.Context, items []record.Item) error {
 	var undoing []int
-	err := pl.store.View(pl.source.Partition, func(tx *store.Tx) error {
+	err := pl.Store.View(pl.source.Partition, func(tx *store.Tx) error {
 		for i, item := range items {
 			if item.Key.Bucket != record.Releases && item.Version.Compare(tx.Get(item.Key).Version) < 0 {
 				undoing = append(undoing, i)
@@ -343,15 +344,15 @@ func (pl *puller) corroborate(ctx context.Context, items []record.Item) error {
 	if err != nil || len(undoing) == 0 {
 		return err
 	}
-	config := pl.store.Status(pl.source.Partition).Config
+	config := pl.Store.Status(pl.source.Partition).Config
 	wanted := min(config.Majority(), len(config.Seats)-1) - 1 // the source is one, and one may be blank
 	for _, key := range config.Keys() {
-		if wanted > 0 && key != pl.how.To && key != pl.self.Key && !pl.beliefOf(key).hinted && pl.raise(ctx, key, items, undoing) == nil {
+		if wanted > 0 && key != pl.how.To && key != pl.Self.Key && !pl.BeliefOf(key).Hinted && pl.raise(ctx, key, items, undoing) == nil {
 			wanted--
 		}
 	}
 	if wanted > 0 {
-		return errNoQuorum
+		return local.ErrNoQuorum
 	}
 	return nil
 }
@@ -364,7 +365,7 @@ func (pl *puller) raise(ctx context.Context, from identity.Key, items []record.I
 		for _, i := range which[:min(len(which), fetchBatch)] {
 			request.Keys = append(request.Keys, items[i].Key)
 		}
-		theirs, err := call(ctx, pl.Server, wire.Fetch, rpc.Call{To: from, Class: pl.how.Class}, request)
+		theirs, err := local.Call(ctx, pl.Host, wire.Fetch, rpc.Call{To: from, Class: pl.how.Class}, request)
 		if err != nil || len(theirs) == 0 || len(theirs) > len(request.Keys) {
 			return cmp.Or(err, errBadReply)
 		}

@@ -1,4 +1,4 @@
-package host
+package copies
 
 // No honest host gives a record up. One that its partition lacks may be a write that was never acknowledged,
 // but it may also be one that lying seats, a second branch or a rescue have left out, and the host cannot tell.
@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
@@ -32,12 +33,12 @@ const (
 // aside is the number under which the store keeps the records that were set aside from a partition.
 func aside(p uint16) uint16 { return p + record.Partitions }
 
-func (s *Server) handleSalvage() {
+func (s *Copier) handleSalvage() {
 	shelf := func(source wire.Source, read func(*store.Tx)) error {
 		if source.Partition >= aside(record.Partitions) {
-			return errNotSeat
+			return local.ErrNotSeat
 		}
-		return s.store.View(source.Partition, func(tx *store.Tx) error { read(tx); return nil })
+		return s.Store.View(source.Partition, func(tx *store.Tx) error { read(tx); return nil })
 	}
 	wire.SurveyKept.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, q wire.SurveyRequest) (reply wire.SurveyReply, err error) {
 		err = shelf(q.Source, func(tx *store.Tx) { reply = survey(tx, q) })
@@ -59,20 +60,17 @@ func (s *Server) handleSalvage() {
 	wire.Needed.Handle(s.Endpoint, s.needed)
 }
 
-func (s *Server) salvager(from identity.Key, p uint16) *puller {
-	return s.puller(from, wire.Source{Partition: p, Epoch: s.store.Status(p).Config.Epoch}, merge, pace.Copy)
+func (s *Copier) salvager(from identity.Key, p uint16) *puller {
+	return s.puller(from, wire.Source{Partition: p, Epoch: s.Store.Status(p).Config.Epoch}, Merge, pace.Copy)
 }
 
 // salvage merges what another host has of a partition, with or without a seat. take picks the records.
-func (pl *puller) salvage(ctx context.Context, theirEpoch uint64, take func(tx *store.Tx, item record.Item, setAside bool) bool) error {
+func (pl *puller) salvage(ctx context.Context, take func(tx *store.Tx, item record.Item, setAside bool) bool) error {
 	p := pl.source.Partition
 	for _, shelf := range []uint16{p, aside(p)} {
 		pl.kept, pl.remote = true, wire.Source{Partition: shelf}
 		pl.take = func(tx *store.Tx, item record.Item) bool { return take(tx, item, shelf != p) }
-		if err := pl.run(ctx); errors.Is(err, rpc.ErrNoMethod) { // it offers only what it holds as a seat
-			pl.kept, pl.remote = false, wire.Source{Partition: p, Epoch: theirEpoch}
-			return pl.run(ctx)
-		} else if err != nil {
+		if err := pl.run(ctx); err != nil {
 			return err
 		}
 	}
@@ -80,9 +78,9 @@ func (pl *puller) salvage(ctx context.Context, theirEpoch uint64, take func(tx *
 }
 
 // setAside keeps the records that the items are about to undo.
-func (s *Server) setAside(p uint16, items []record.Item) error {
+func (s *Copier) setAside(p uint16, items []record.Item) error {
 	var undone batch
-	err := s.store.View(p, func(tx *store.Tx) error {
+	err := s.Store.View(p, func(tx *store.Tx) error {
 		for _, item := range items {
 			if held := tx.Get(item.Key); item.Key.Bucket != record.Releases && item.Version.Compare(held.Version) < 0 {
 				undone.add(held)
@@ -93,8 +91,8 @@ func (s *Server) setAside(p uint16, items []record.Item) error {
 	if err != nil || len(undone.items) == 0 {
 		return err
 	}
-	s.owe(p)
-	return s.store.Update(aside(p), func(tx *store.Tx) error {
+	s.Owe(p)
+	return s.Store.Update(aside(p), func(tx *store.Tx) error {
 		for _, item := range undone.items {
 			tx.Merge(item)
 		}
@@ -103,12 +101,12 @@ func (s *Server) setAside(p uint16, items []record.Item) error {
 }
 
 // tidyAside forgets the records set aside that the partition has since got back, or has replaced.
-func (s *Server) tidyAside(p uint16) error {
-	if s.store.Status(aside(p)).Sum.Count == 0 {
+func (s *Copier) tidyAside(p uint16) error {
+	if s.Store.Status(aside(p)).Sum.Count == 0 {
 		return nil
 	}
 	var items []record.Item
-	err := s.store.View(aside(p), func(tx *store.Tx) error {
+	err := s.Store.View(aside(p), func(tx *store.Tx) error {
 		for bucket := range tx.Buckets(record.BucketID{}) {
 			for item := range tx.Items(bucket.Range) {
 				items = append(items, record.Item{Key: item.Key, Version: item.Version})
@@ -117,14 +115,14 @@ func (s *Server) tidyAside(p uint16) error {
 		return nil
 	})
 	// Only a higher version will do: an equal one may be on its way out at this moment.
-	err = errors.Join(err, s.store.View(p, func(tx *store.Tx) error {
+	err = errors.Join(err, s.Store.View(p, func(tx *store.Tx) error {
 		items = slices.DeleteFunc(items, func(item record.Item) bool { return tx.Get(item.Key).Version.Compare(item.Version) <= 0 })
 		return nil
 	}))
 	if err != nil || len(items) == 0 {
 		return err
 	}
-	return s.store.Update(aside(p), func(tx *store.Tx) error {
+	return s.Store.Update(aside(p), func(tx *store.Tx) error {
 		for _, item := range items {
 			if tx.Get(item.Key).Version == item.Version {
 				tx.Replace(record.Item{Key: item.Key})
@@ -134,28 +132,26 @@ func (s *Server) tidyAside(p uint16) error {
 	})
 }
 
-// owe notes that this host may have records that the seats lack.
-func (s *Server) owe(p uint16) {
+// Owe notes that this host may have records that the seats lack.
+func (s *Copier) Owe(p uint16) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.owed[p] = true
 }
 
-// keepFaith does, in the background, what is needed only if someone lies or a partition is rescued.
-func (s *Server) keepFaith(ctx context.Context) {
-	for _, p := range s.store.Partitions((*seat.State).Known) { // what the last run may have owed
-		if st := s.store.Status(p); st.Config.Salvaging() && st.Sum.Count > 0 || s.store.Status(aside(p)).Sum.Count > 0 {
-			s.owe(p)
+// Run offers the seats the records that they may lack, until ctx ends.
+func (s *Copier) Run(ctx context.Context) {
+	for _, p := range s.Store.Partitions((*seat.State).Known) { // what the last run may have owed
+		if st := s.Store.Status(p); st.Config.Salvaging() && st.Sum.Count > 0 || s.Store.Status(aside(p)).Sum.Count > 0 {
+			s.Owe(p)
 		}
 	}
 	waiting := map[uint16]time.Time{}
-	for wake.After(ctx, jitter(checkEvery)) {
-		s.brief(ctx, true)
-		s.tasks.Go(func(ctx context.Context) { s.brief(ctx, false) })
+	for wake.After(ctx, local.Jitter(local.CheckEvery)) {
 		for p, since := range waiting {
 			if time.Since(since) >= offerAgain {
 				delete(waiting, p)
-				s.owe(p)
+				s.Owe(p)
 			}
 		}
 		s.mu.Lock()
@@ -165,7 +161,7 @@ func (s *Server) keepFaith(ctx context.Context) {
 		for _, p := range owed {
 			if waits, err := s.handIn(ctx, p); err != nil {
 				s.Log.Debug("records not handed in", "partition", p, "error", err)
-				s.owe(p)
+				s.Owe(p)
 			} else if waits {
 				waiting[p] = time.Now()
 			}
@@ -175,11 +171,11 @@ func (s *Server) keepFaith(ctx context.Context) {
 
 // handIn catches up with a majority of the seats, and has each copy from this host if they then still differ.
 // It reports whether some records wait for a second home.
-func (s *Server) handIn(ctx context.Context, p uint16) (waiting bool, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+func (s *Copier) handIn(ctx context.Context, p uint16) (waiting bool, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, local.CopyTimeout)
 	defer cancel()
-	st := s.store.Status(p)
-	if !st.Config.Salvaging() && !s.court.Open(p).Has(s.self.Key) {
+	st := s.Store.Status(p)
+	if !st.Config.Salvaging() && !s.Court.Open(p).Has(s.Self.Key) {
 		return false, nil
 	}
 	keys, done := st.Config.Keys(), 0
@@ -188,52 +184,52 @@ func (s *Server) handIn(ctx context.Context, p uint16) (waiting bool, _ error) {
 		if done == st.Config.Majority() {
 			break
 		}
-		if s.beliefOf(key).hinted {
+		if s.BeliefOf(key).Hinted {
 			continue
 		}
-		pl := s.puller(key, wire.Source{Partition: p, Epoch: st.Config.Epoch}, merge, pace.Copy)
+		pl := s.puller(key, wire.Source{Partition: p, Epoch: st.Config.Epoch}, Merge, pace.Copy)
 		var err error
-		if !s.quotas.crowded.Load() {
+		if !s.Crowded.Load() {
 			err = errors.Join(pl.run(ctx), s.tidyAside(p))
 		}
-		if err == nil && (pl.theirs != s.store.Status(p).Sum || s.store.Status(aside(p)).Sum.Count > 0) {
+		if err == nil && (pl.theirs != s.Store.Status(p).Sum || s.Store.Status(aside(p)).Sum.Count > 0) {
 			var waits bool
-			waits, err = call(ctx, s, wire.Offer, rpc.Call{To: key, Class: pace.Copy}, wire.News{Partition: p, Epoch: st.Config.Epoch})
+			waits, err = local.Call(ctx, s.Host, wire.Offer, rpc.Call{To: key, Class: pace.Copy}, wire.News{Partition: p, Epoch: st.Config.Epoch})
 			waiting = waiting || waits
 		}
-		if err == nil || errors.Is(err, rpc.ErrNoMethod) {
+		if err == nil {
 			done++
-		} else if failure = err; !s.beliefOf(key).silent {
-			s.teach(ctx, key, p, st.Chain) // one of the two may be in an old epoch
+		} else if failure = err; !s.BeliefOf(key).Silent {
+			s.epochs.Teach(ctx, key, p, st.Chain) // one of the two may be in an old epoch
 		}
 	}
 	if done < st.Config.Majority() {
-		return waiting, fmt.Errorf("%w: %v", errNoQuorum, failure)
+		return waiting, fmt.Errorf("%w: %v", local.ErrNoQuorum, failure)
 	}
 	return waiting, nil
 }
 
 // needed answers a collector with the uploads that a record on this host names.
-func (s *Server) needed(ctx context.Context, _ identity.Key, q wire.NeededRequest) ([][16]byte, error) {
+func (s *Copier) needed(ctx context.Context, _ identity.Key, q wire.NeededRequest) ([][16]byte, error) {
 	p := q.News.Partition % record.Partitions
 	named, err := s.named(p, q.Uploads)
 	if err != nil || len(named) == 0 {
 		return nil, err
 	}
 	// Most likely this copy is only stale.
-	defer s.owe(p)
+	defer s.Owe(p)
 	ctx, cancel := context.WithTimeout(ctx, vetoPatience)
 	defer cancel()
-	s.tasks.Go(func(context.Context) {
+	s.Tasks.Go(func(context.Context) {
 		defer cancel()
-		s.hear(p, q.News.Chain)
-		config := s.store.Status(p).Config
+		s.epochs.Hear(p, q.News.Chain)
+		config := s.Store.Status(p).Config
 		for _, key := range config.Keys() {
-			pl := s.puller(key, wire.Source{Partition: p, Epoch: config.Epoch}, merge, pace.Index)
-			if s.quotas.crowded.Load() {
+			pl := s.puller(key, wire.Source{Partition: p, Epoch: config.Epoch}, Merge, pace.Index)
+			if s.Crowded.Load() {
 				pl.take = func(tx *store.Tx, item record.Item) bool { return !tx.Get(item.Key).Version.IsZero() }
 			}
-			if !s.beliefOf(key).absent() && pl.run(ctx) == nil {
+			if !s.BeliefOf(key).Absent() && pl.run(ctx) == nil {
 				break
 			}
 		}
@@ -245,9 +241,9 @@ func (s *Server) needed(ctx context.Context, _ identity.Key, q wire.NeededReques
 	return s.named(p, named)
 }
 
-func (s *Server) named(p uint16, uploads [][16]byte) (named [][16]byte, err error) {
+func (s *Copier) named(p uint16, uploads [][16]byte) (named [][16]byte, err error) {
 	for _, shelf := range []uint16{p, aside(p)} { // in the order in which records move
-		err = errors.Join(err, s.store.View(shelf, func(tx *store.Tx) error {
+		err = errors.Join(err, s.Store.View(shelf, func(tx *store.Tx) error {
 			for _, upload := range uploads {
 				if tx.Names(upload) {
 					named = append(named, upload)

@@ -1,4 +1,4 @@
-package host
+package moves
 
 import (
 	"cmp"
@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
@@ -35,7 +36,7 @@ var (
 
 // vet decides whether this seat may vote for a proposal. Paxos would be safe without it. It is there so that
 // one lying proposer can neither hand the partition to keys of its own nor to hosts that lack the records.
-func (s *Server) vet(ctx context.Context, st store.Status, proposal seat.Proposal) error {
+func (s *Mover) vet(ctx context.Context, st store.Status, proposal seat.Proposal) error {
 	next := proposal.Link.Config
 	s.mu.Lock()
 	sealed := s.duty(next.Partition).sealed
@@ -56,8 +57,8 @@ func (s *Server) vet(ctx context.Context, st store.Status, proposal seat.Proposa
 	slack := next.Slack()
 	unproven := proposal.Unproven(s.Roster.Current().Cooperative(), st.Sum, func(next seat.Seat) bool {
 		// With no records to hold, a receipt would only show that the host is there.
-		b := s.beliefOf(next.Key)
-		return next.Key == s.self.Key || st.Sum == record.Sum{} && b.boot == next.Boot && b.boot != 0 && !b.absent()
+		b := s.BeliefOf(next.Key)
+		return next.Key == s.Self.Key || st.Sum == record.Sum{} && b.Boot == next.Boot && b.Boot != 0 && !b.Absent()
 	})
 	if len(unproven) <= slack {
 		return nil
@@ -65,7 +66,7 @@ func (s *Server) vet(ctx context.Context, st store.Status, proposal seat.Proposa
 
 	ctx, cancel := context.WithTimeout(ctx, vetTimeout)
 	defer cancel()
-	order := wire.Order{News: wire.News{Partition: next.Partition, Epoch: st.Config.Epoch, Chain: st.Chain}, Boot: s.self.Boot}
+	order := wire.Order{News: wire.News{Partition: next.Partition, Epoch: st.Config.Epoch, Chain: st.Chain}, Boot: s.Self.Boot}
 	type result struct {
 		copied, silent bool
 		err            error
@@ -73,8 +74,8 @@ func (s *Server) vet(ctx context.Context, st store.Status, proposal seat.Proposa
 	results := make(chan result, len(unproven))
 	for _, key := range unproven {
 		go func() {
-			answer, err := call(ctx, s, wire.CopyAhead, rpc.Call{To: key, Class: pace.Index}, order)
-			results <- result{copied: err == nil && answer.Report.Epoch == st.Config.Epoch, silent: s.peers.belief(key).silent, err: err}
+			answer, err := local.Call(ctx, s.Host, wire.CopyAhead, rpc.Call{To: key, Class: pace.Index}, order)
+			results <- result{copied: err == nil && answer.Report.Epoch == st.Config.Epoch, silent: s.Peers.Belief(key).Silent, err: err}
 		}()
 	}
 	lacking, silent := len(unproven), 0
@@ -95,7 +96,7 @@ func (s *Server) vet(ctx context.Context, st store.Status, proposal seat.Proposa
 
 // hurried reports whether the proposal ends a generation that this seat voted in moments ago, which would
 // expire the uploads in progress. It asks for no more, as its clock stops while it sleeps.
-func (s *Server) hurried(old, next seat.Config) bool {
+func (s *Mover) hurried(old, next seat.Config) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last := &s.duty(old.Partition).opened
@@ -117,9 +118,9 @@ type opening struct {
 
 // eligible reports whether each next seat is an admitted host in a home of its own, and either has a seat or
 // is a candidate. A seat that relents allows for a roster that has changed since the value was first proposed.
-func (s *Server) eligible(old, next seat.Config, relent bool) bool {
+func (s *Mover) eligible(old, next seat.Config, relent bool) bool {
 	view := s.Roster.Current()
-	candidates, _ := s.ranking.Hosts(next.Partition)
+	candidates, _ := s.Ranking.Hosts(next.Partition)
 	homes, departed := map[roster.HomeID]bool{}, 0
 	return !slices.ContainsFunc(next.Keys(), func(key identity.Key) bool {
 		host, _ := view.Device(key)

@@ -1,0 +1,91 @@
+package chains
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+
+	"keyroute.example/keyroute/internal/index/jury"
+	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// maxLeaps bounds how far one rescue moves the numbers on, so that signers cannot use them up.
+const maxLeaps = 1 << 16
+
+var (
+	errBadRescue  = errors.New("the rescue is not signed by enough present members, or its numbers do not follow")
+	errFewJurors  = errors.New("most of the partition's homes do not answer")
+	errNotStuck   = errors.New("the partition's seats can carry on by themselves")
+	errOtherSeats = errors.New("the rescue does not name the best-ranked hosts that answer")
+)
+
+// takeRescue follows a rescue that members have asked for, once this host has seen for itself that the partition
+// is stuck and that the seats are the ranking's. A host that is named first copies what every other has.
+func (s *Verifier) takeRescue(ctx context.Context, p uint16, chain seat.Chain) error {
+	link, view, known := chain[len(chain)-1], s.Roster.Current(), s.Store.Status(p)
+	next := link.Config
+	if !link.SignedBy(view.Cooperative(), view.Threshold(), view.IsMember) || next.Generation%seat.RecoveryLeap != 0 ||
+		slices.ContainsFunc(next.Seats, func(named seat.Seat) bool { return named.Boot != 0 }) ||
+		!leaps(known.Config.Epoch+seat.RecoveryLeap-1, next.Epoch) || !leaps(known.Config.Generation, next.Generation) {
+		return errBadRescue
+	}
+	court := s.Court
+	h := court.Open(p, chain, known.Chain)
+	h.Said[s.Self.Key] = known.Chain
+	court.Hear(ctx, h, func() bool { return false })
+	answered, seats := h.Answered(), next.Keys()
+	if !h.Most(answered, h.Homes) {
+		return errFewJurors
+	}
+	// One host may have woken since the members signed.
+	if h.Count(seats, h.Homes) < max(len(seats), min(seat.Target, h.Count(answered, h.Homes)-1)) || h.PassedOver(seats, seats, answered) > 1 {
+		return errOtherSeats
+	}
+	for _, tip := range h.Tips() {
+		if head := tip.Head(h.Founding); head.Epoch < next.Epoch && !s.stuck(ctx, h, head) {
+			return errNotStuck
+		}
+	}
+	if next.Generation > h.Ceiling(next.Epoch) {
+		return errBadRescue
+	}
+	if next.Has(s.Self.Key) {
+		s.copier.GatherAll(ctx, h, next)
+	}
+	if ctx.Err() != nil || s.Store.Status(p).Config.Epoch != known.Config.Epoch {
+		return errors.Join(local.ErrSuperseded, ctx.Err())
+	}
+	s.Log.Debug("partition rescued", "partition", p, "records", s.Store.Status(p).Sum.Count)
+	return s.Adopt(p, chain)
+}
+
+func leaps(from, to uint64) bool { return to > from && to-from <= maxLeaps*seat.RecoveryLeap }
+
+// stuck reports whether too few of an epoch's seats answer to end it.
+func (s *Verifier) stuck(ctx context.Context, h jury.Hearing, epoch seat.Config) bool {
+	if epoch.Epoch == 0 && slices.ContainsFunc(h.Answered(), func(key identity.Key) bool { return h.Said[key].Epoch() > 0 }) {
+		return true // it has served its turn
+	}
+	var mu sync.Mutex
+	var group sync.WaitGroup
+	var voters []seat.Voter
+	for _, held := range epoch.Seats {
+		if theirs, answered := h.Said[held.Key]; !answered || theirs.Epoch() > epoch.Epoch {
+			continue
+		}
+		group.Go(func() {
+			voter := seat.Voter{Seat: held} // one that has just answered counts as live
+			if report, err := s.ReportOf(ctx, held.Key, epoch.Partition); err == nil {
+				voter.Seat.Boot, voter.Blank = report.Boot, report.Blank || report.Epoch+1 < epoch.Epoch
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			voters = append(voters, voter)
+		})
+	}
+	group.Wait()
+	return epoch.Quorum(voters) == nil
+}

@@ -1,0 +1,136 @@
+// Package chains decides which epochs a host believes, and keeps the ranked hosts informed of them.
+package chains
+
+import (
+	"context"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"keyroute.example/keyroute/internal/index/copies"
+	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+// tellsAtOnce is how many of one host's batches are heard at once, as each epoch in them takes a goroutine.
+const tellsAtOnce = 2
+
+// Seats is what a Verifier needs of the code that changes seats.
+type Seats interface {
+	// Adopted says that the host has stored an epoch. If late, it names an earlier run of the host.
+	Adopted(p uint16, late bool)
+	// Outrun starts to end an epoch, because a rival branch has as high a number.
+	Outrun(own seat.Config) error
+}
+
+// Verifier is safe for concurrent use.
+type Verifier struct {
+	*local.Host
+	copier   *copies.Copier
+	seats    Seats
+	hearings singleflight.Group
+
+	mu      sync.Mutex
+	trails  [record.Partitions]seat.Chain  // see package jury
+	telling map[identity.Key]chan struct{} // a slot for each of a host's batches of news
+}
+
+// New makes a Verifier, which does nothing before Found.
+func New(h *local.Host, copier *copies.Copier) *Verifier {
+	return &Verifier{Host: h, copier: copier, telling: map[identity.Key]chan struct{}{}}
+}
+
+// Found notes the partitions whose epoch 0 names this host, unless it knows a later one.
+func (s *Verifier) Found(seats Seats) error {
+	s.seats = seats
+	var group errgroup.Group
+	for p := range uint16(record.Partitions) {
+		if (s.Founds == nil || s.Founds(p)) && !s.Store.Status(p).Known() && s.Ranking.Founding(p).Has(s.Self.Key) {
+			group.Go(func() error { return s.Learn(p, nil) })
+		}
+	}
+	return group.Wait()
+}
+
+// Serve registers the handlers.
+func (s *Verifier) Serve() {
+	wire.Inventory.Handle(s.Endpoint, func(context.Context, identity.Key, struct{}) (holdings []wire.Holding, _ error) {
+		for _, p := range s.Store.Partitions((*seat.State).Known) {
+			st := s.Store.Status(p)
+			news := wire.News{Partition: p, Epoch: st.Config.Epoch, Chain: st.Chain}
+			holdings = append(holdings, wire.Holding{News: news, Boot: s.Self.Boot, Blank: st.Blank, Records: st.Sum.Count})
+		}
+		return holdings, nil
+	})
+
+	wire.Trail.Handle(s.Endpoint, s.trail)
+
+	wire.Exchange.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, news wire.News) (seat.Chain, error) {
+		if news.Partition >= record.Partitions {
+			return nil, local.ErrNotSeat
+		}
+		s.Hear(news.Partition, news.Chain)
+		return local.Newer(s.Store.Status(news.Partition).State, news.Epoch), nil
+	})
+
+	s.handleNews()
+}
+
+// Run keeps the ranked hosts informed until ctx ends.
+func (s *Verifier) Run(ctx context.Context) {
+	for wake.After(ctx, local.Jitter(local.CheckEvery)) {
+		s.brief(ctx, true)
+		s.Tasks.Go(func(ctx context.Context) { s.brief(ctx, false) })
+	}
+}
+
+func (s *Verifier) handleNews() {
+	wire.Tell.Handle(s.Endpoint, func(ctx context.Context, from identity.Key, batch []wire.News) (none struct{}, _ error) {
+		if len(batch) > wire.MaxTold {
+			return none, rpc.ErrTooLarge
+		}
+		s.mu.Lock()
+		if s.telling[from] == nil {
+			s.telling[from] = make(chan struct{}, tellsAtOnce)
+		}
+		telling := s.telling[from]
+		s.mu.Unlock()
+		select {
+		case telling <- struct{}{}:
+			defer func() { <-telling }()
+		case <-ctx.Done():
+			return none, ctx.Err()
+		}
+		var group sync.WaitGroup
+		for _, news := range batch {
+			group.Go(func() { s.Hear(news.Partition, news.Chain) })
+		}
+		group.Wait()
+		return none, nil
+	})
+}
+
+// Teach tells a host of an epoch. If that fails, the next check or gateway will.
+func (s *Verifier) Teach(ctx context.Context, to identity.Key, p uint16, chain seat.Chain) {
+	news := wire.News{Partition: p, Epoch: chain.Epoch(), Chain: chain}
+	if later, err := local.Call(ctx, s.Host, wire.Exchange, rpc.Call{To: to, Class: pace.Index}, news); err == nil {
+		s.Hear(p, later)
+	}
+}
+
+// Hear learns from a chain that came unasked.
+func (s *Verifier) Hear(p uint16, chain seat.Chain) {
+	if len(chain) == 0 {
+		return
+	}
+	if err := s.Learn(p, chain); err != nil {
+		s.Log.Debug("epoch not learnt", "partition", p, "error", err)
+	}
+}

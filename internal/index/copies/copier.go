@@ -1,0 +1,116 @@
+// Package copies moves records between hosts: to seats and standbys that lack them, and back from hosts that
+// have what the seats lack.
+package copies
+
+import (
+	"context"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/quota"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+// Epochs is how a Copier passes on the chains that it meets.
+type Epochs interface {
+	Hear(p uint16, chain seat.Chain)
+	Teach(ctx context.Context, to identity.Key, p uint16, chain seat.Chain)
+}
+
+// Copier is safe for concurrent use.
+type Copier struct {
+	*local.Host
+	epochs  Epochs
+	bulk    chan struct{}    // a slot for each background copy
+	mending chan struct{}    // and for each seat that fetches a few writes
+	storing chan struct{}    // held to commit a large batch
+	credits quota.Allowances // by a source's keeper; see limit
+	copied  prometheus.Counter
+
+	mu    sync.Mutex
+	lanes map[uint16]*lane
+	owed  map[uint16]bool // see Owe
+}
+
+// lane orders the copies of one partition. Copier.mu guards it.
+type lane struct {
+	flow     flow
+	catching chan struct{}         // held by the one catch-up that may take a bulk slot
+	copying  chan struct{}         // held by the one pull that may run
+	offers   chan struct{}         // the same for offers, which any ranked host can make last
+	sources  map[identity.Key]bool // of the catch-ups that are running or waiting
+}
+
+// New makes a Copier, which does nothing before Serve.
+func New(h *local.Host) *Copier {
+	return &Copier{
+		Host: h, bulk: make(chan struct{}, maxBulkCopies), mending: make(chan struct{}, maxBulkCopies), storing: make(chan struct{}, 1),
+		lanes: map[uint16]*lane{}, owed: map[uint16]bool{},
+		copied: h.Counter("catchup_bytes_total", "Bytes that this host has read from other seats."),
+	}
+}
+
+// Serve registers the handlers.
+func (s *Copier) Serve(epochs Epochs) {
+	s.epochs = epochs
+	s.handleCopies()
+	s.handleSalvage()
+}
+
+// lane needs s.mu.
+func (s *Copier) lane(p uint16) *lane {
+	if s.lanes[p] == nil {
+		s.lanes[p] = &lane{catching: make(chan struct{}, 1), copying: make(chan struct{}, 1), offers: make(chan struct{}, 1), sources: map[identity.Key]bool{}}
+	}
+	return s.lanes[p]
+}
+
+// CatchUp merges a seat's records into this host's, in the background. It calls gained if that brought any.
+func (s *Copier) CatchUp(from identity.Key, st store.Status, theirs record.Sum, gained func()) {
+	if !st.Config.Has(from) || s.Crowded.Load() && !st.Config.Has(s.Self.Key) {
+		return
+	}
+	p := st.Config.Partition
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l := s.lane(p)
+	if l.sources[from] || l.flow.explains(theirs.Ahead(st.Sum)) {
+		return
+	}
+	l.sources[from] = true
+	class, slots := pace.Copy, s.bulk
+	if st.Holds(s.Self) && theirs.Ahead(st.Sum) <= FewWrites { // a seat's few missed writes wait for no copy
+		class, slots = pace.Live, s.mending
+	}
+	s.Tasks.Go(func(ctx context.Context) {
+		defer func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			delete(l.sources, from)
+		}()
+		for _, slot := range []chan struct{}{l.catching, slots} {
+			select {
+			case slot <- struct{}{}:
+				defer func() { <-slot }()
+			case <-ctx.Done():
+				return
+			}
+		}
+		ctx, cancel := context.WithTimeout(ctx, local.CopyTimeout)
+		defer cancel()
+		before := s.Store.Status(p).Sum
+		if err := s.Pull(ctx, from, wire.Source{Partition: p, Epoch: st.Config.Epoch}, Merge, class); err != nil {
+			s.Log.Debug("catch-up failed", "partition", p, "error", err)
+		}
+		if s.Store.Status(p).Sum != before {
+			gained()
+		}
+	})
+}

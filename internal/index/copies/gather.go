@@ -1,0 +1,67 @@
+package copies
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"keyroute.example/keyroute/internal/index/jury"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+// GatherAll copies every host's records, the latest copies first. A host that fails hands its records in when
+// it hears of the rescue.
+//
+// Two kinds of record need a seat of the last epoch, or a second home. One may be a forgotten write, whose blocks
+// have gone, and would replace another; an acknowledged write of that age is in nine homes. The other may be by a
+// thief or a former guest, and is taken from one home only if that gets a seat, or no seat's copy is left.
+func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config) {
+	seen, view := sightings{}, s.Roster.Current()
+	hosts := h.Answered()
+	slices.SortFunc(hosts, func(a, b identity.Key) int { return cmp.Compare(h.Said[b].Epoch(), h.Said[a].Epoch()) })
+	seated := func(key identity.Key) bool {
+		theirs := h.Said[key].Head(h.Founding)
+		return theirs.Has(key) && theirs.Epoch+seat.RecoveryLeap >= next.Epoch
+	}
+	intact := func(item record.Item) bool {
+		signed, _ := record.Decode(item.Body) // it has been verified
+		return next.Intact(signed.Generation)
+	}
+	if i := slices.IndexFunc(hosts, seated); i >= 0 && !seated(s.Self.Key) {
+		// This host's own such records must pass the same test, so it first sets them aside.
+		pl := s.puller(hosts[i], wire.Source{Partition: next.Partition, Epoch: h.Said[s.Self.Key].Epoch()}, Mirror, pace.Copy)
+		pl.kept, pl.take = true, func(tx *store.Tx, item record.Item) bool {
+			held := tx.Get(item.Key)
+			return item.Version.Compare(held.Version) > 0 || !item.Version.IsZero() && !intact(held)
+		}
+		if err := pl.run(ctx); err != nil {
+			s.Log.Debug("no seat to compare with for a rescue", "partition", next.Partition, "error", err)
+		}
+	}
+	survives := slices.ContainsFunc(hosts, func(key identity.Key) bool {
+		if !seated(key) {
+			return false
+		}
+		report, err := s.ReportOf(ctx, key, next.Partition)
+		return err == nil && !report.Blank && report.Sum.Count > 0
+	})
+	for _, key := range hosts {
+		if len(h.Said[key]) == 0 {
+			continue
+		}
+		err := s.salvager(key, next.Partition).salvage(ctx, func(tx *store.Tx, item record.Item, setAside bool) bool {
+			signed, _ := record.Decode(item.Body) // it has been verified
+			forgotten := (!seated(key) || setAside) && !intact(item) && !tx.Get(item.Key).Version.IsZero()
+			planted := (view.Exposed(signed.Writer) || signed.Permit != nil) && survives && !seated(key) && !next.Has(key)
+			return !forgotten && !planted || seen.second(view, key, item)
+		})
+		if err != nil {
+			s.Log.Warn("a host's records could not be copied for a rescue", "partition", next.Partition, "host", key.Short(), "error", err)
+		}
+	}
+}

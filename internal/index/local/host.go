@@ -1,0 +1,126 @@
+// Package local holds what the jobs of one index host share: its store, its view of other hosts, and whether it
+// is willing to hold seats.
+package local
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"keyroute.example/keyroute/internal/index/jury"
+	"keyroute.example/keyroute/internal/index/ranking"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/presence"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	defaultGeneration = 24 * time.Hour
+	// CheckEvery is how often a partition's first seat compares notes with the others. It finds the
+	// silent seats and missed writes that nothing else has. Each pair of hosts takes one call.
+	CheckEvery = 15 * time.Second
+	// CheckOverdue is when the other seats stop waiting for that, and check for themselves.
+	CheckOverdue = CheckEvery * 3 / 2
+)
+
+// Config configures the index on a node.
+type Config struct {
+	Dir        string // a Server's own directory
+	Endpoint   rpc.Endpoint
+	Roster     roster.Source
+	Presence   presence.View // nil means no hints
+	Secret     identity.Secret
+	Generation time.Duration // awake time between generations; zero means a day
+	Log        *slog.Logger
+	Metrics    prometheus.Registerer
+
+	// For simulations.
+	Founds       func(partition uint16) bool // nil founds them all
+	BeforeCommit func() error                // see store.Config
+}
+
+// Host is one run of one laptop. It is safe for concurrent use.
+type Host struct {
+	Config
+	Self    seat.Seat
+	Started time.Time
+	Runs    []seat.Seat // that the disk remembers, this one last
+	Store   *store.Store
+	Ranking *ranking.Ranking
+	Court   jury.Court
+	Peers   *Peers
+	Tasks   *Tasks
+	// Crowded is set while the host has all but used up the space that it offers.
+	Crowded atomic.Bool
+	// Sick is set while the laptop finds that its disk does not work.
+	Sick atomic.Bool
+
+	leaveUntil atomic.Pointer[time.Time]
+}
+
+// Open opens the store.
+func Open(config Config) (*Host, error) {
+	config.Generation = cmp.Or(config.Generation, defaultGeneration)
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	self := seat.Seat{Key: config.Secret.Key(), Boot: seat.Boot(rand.Uint64() | 1)}
+	db, err := store.Open(store.Config{Dir: config.Dir, Boot: self.Boot, Log: config.Log, BeforeCommit: config.BeforeCommit})
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{Config: config, Self: self, Started: time.Now(), Store: db, Ranking: ranking.New(config.Roster), Tasks: newTasks()}
+	h.Court = jury.NewCourt(config.Endpoint, h.Ranking, config.Presence)
+	h.Peers = &Peers{presence: config.Presence, tasks: h.Tasks, table: map[identity.Key]*peer{}}
+	for _, boot := range db.Boots() {
+		h.Runs = append(h.Runs, seat.Seat{Key: self.Key, Boot: boot})
+	}
+	return h, nil
+}
+
+// Counter registers a metric.
+func (h *Host) Counter(name, help string) prometheus.Counter {
+	return promauto.With(h.Metrics).NewCounter(prometheus.CounterOpts{Name: "keyroute_index_" + name, Help: help})
+}
+
+// Held lists the partitions whose epoch names this host.
+func (h *Host) Held() []uint16 {
+	return h.Store.Partitions(func(state *seat.State) bool { return state.Config.Has(h.Self.Key) })
+}
+
+// LeaveFor has the host decline seats for a while.
+func (h *Host) LeaveFor(d time.Duration) {
+	until := time.Now().Add(d)
+	h.leaveUntil.Store(&until)
+}
+
+// Leaving reports whether the host would rather hold no seat.
+func (h *Host) Leaving() bool {
+	until := h.leaveUntil.Load()
+	return until != nil && time.Now().Before(*until) || h.Store.Failure() != nil || h.Crowded.Load() || h.Sick.Load()
+}
+
+// BeliefOf is what this host believes of a host, which may be itself.
+func (h *Host) BeliefOf(key identity.Key) Belief {
+	if key == h.Self.Key {
+		return Belief{Boot: h.Self.Boot, Leaving: h.Leaving()}
+	}
+	return h.Peers.Belief(key)
+}
+
+// Newer returns the state's chain if it proves a later epoch than the given one.
+func Newer(state seat.State, epoch uint64) seat.Chain {
+	if state.Config.Epoch > epoch {
+		return state.Chain
+	}
+	return nil
+}
+
+// Jitter is d, give or take a quarter.
+func Jitter(d time.Duration) time.Duration { return d*3/4 + rand.N(d/2) }

@@ -1,0 +1,55 @@
+// Package quota says how much of a host's index one owner may take.
+package quota
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// share is the part of an average host that one owner's records may take: over 9 GB of 300.
+	share = 32
+	// Least keeps a tiny quota from leaving no room for the largest records.
+	Least = 8 * record.MaxSize
+	// Steps: a seat asks its fellows about an owner each time that the owner's records have grown by one
+	// such part of the quota, 290 MB of 9 GB. Most owners never come to the first.
+	Steps = 32
+)
+
+// Records is the same on every host, so that the seats of a partition tend to agree.
+func Records(view roster.View) int64 {
+	average := layout.Of(view).Weight() / int64(max(len(view.Hosts()), 1))
+	return max(min(view.Quota(), average/share), Least)
+}
+
+// Allowances holds one allowance for each member. The zero value is ready.
+type Allowances struct {
+	mu sync.Mutex
+	of map[identity.Key]*rate.Limiter
+}
+
+// Spend takes n from a member's allowance, which holds size and refills in the given time.
+func (a *Allowances) Spend(member identity.Key, n, size int64, refill time.Duration) bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.of == nil {
+		a.of = map[identity.Key]*rate.Limiter{}
+	}
+	burst := int(min(size, math.MaxInt32))
+	limit, allowance := rate.Limit(float64(burst)/refill.Seconds()), a.of[member]
+	if allowance == nil {
+		allowance = rate.NewLimiter(limit, burst)
+		a.of[member] = allowance
+	}
+	allowance.SetLimit(limit)
+	allowance.SetBurst(burst)
+	return n <= int64(burst) && allowance.AllowN(time.Now(), int(n))
+}
