@@ -36,6 +36,7 @@ linters:
             - "**/internal/roster/**"
             - "**/internal/presence/**"
             - "**/internal/layout/**"
+            - "**/internal/placement/**"
             - "**/internal/index/**"
             - "**/internal/block/**"
             - "**/internal/repair/**"
