@@ -4,8 +4,10 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,12 +19,13 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"keyroute.example/keyroute/e2e/coop"
 )
 
 // releases are the commits whose data every later version must open. CHANGELOG.md has the same list.
-var releases = map[string]string{"0.1": "8073cfd"}
+var releases = map[string]string{"0.1": "8073cfd", "0.2": "a12b2de"}
 
 // eachRelease runs a test on a village that a released program has founded.
 func eachRelease(t *testing.T, test func(v *village)) {
@@ -49,6 +52,29 @@ func (m *machine) upgrade() {
 	m.kill()
 	m.program = ""
 	m.start()
+}
+
+// withMostLaptops reports whether most laptops run the same program as this machine.
+func (m *machine) withMostLaptops() bool {
+	same := 0
+	for _, laptop := range m.laptops {
+		if laptop.program == m.program {
+			same++
+		}
+	}
+	return 2*same > len(m.laptops)
+}
+
+// isRefused checks that a machine that is cut off from most laptops neither stores nor answers, not even "no such key".
+func (m *machine) isRefused(bucket, key string, content []byte) {
+	m.t.Helper()
+	if m.put(bucket, key, content) == nil {
+		m.t.Fatalf("%s stored %q without most laptops", m.name, key)
+	}
+	_, err := m.s3().HeadObject(m.t.Context(), &s3.HeadObjectInput{Bucket: &bucket, Key: aws.String("note")})
+	if answer, ok := errors.AsType[*smithyhttp.ResponseError](err); !ok || answer.HTTPStatusCode() != http.StatusServiceUnavailable {
+		m.t.Fatalf("%s answered a HEAD without most laptops: %v", m.name, err)
+	}
 }
 
 // holdsExactly waits for the bucket to answer, and compares its listing and every object with want.
@@ -88,7 +114,8 @@ func (m *machine) beginUpload(bucket, key string, parts ...[]byte) *s3.CompleteM
 	return &s3.CompleteMultipartUploadInput{Bucket: &bucket, Key: &key, UploadId: upload.UploadId, MultipartUpload: stored}
 }
 
-// A release stores one of everything. Then the nodes upgrade one by one, as a cooperative's do, and work together meanwhile.
+// A release stores one of everything. Then the nodes upgrade one by one, as a cooperative's do. Meanwhile those of
+// each protocol take the others for silent: the side with most laptops works, and the other refuses.
 func TestUpgradeOneNodeAtATime(t *testing.T) {
 	eachRelease(t, func(v *village) {
 		t, ctx := v.t, v.t.Context()
@@ -124,7 +151,8 @@ func TestUpgradeOneNodeAtATime(t *testing.T) {
 		dan := v.machine("dan")
 		v.vote(v.people, "vouch", lastCode(dan.setUp("join", "--name", "Dan", "--s3", "127.0.0.1:0", ann.run("invite"))))
 
-		// Bob is on the old program while two hosts and the owner are on the new, and Ann on the new while one host is old.
+		// Ann is ahead of most laptops for a while, and Bob is behind them.
+		buckets := map[*machine]string{ann: *album, bob: bobs}
 		for _, next := range []*machine{v.laptops[0], ann, v.laptops[1], cat, v.laptops[2], bob} {
 			next.upgrade()
 			for _, laptop := range v.laptops { // its port is new
@@ -132,16 +160,29 @@ func TestUpgradeOneNodeAtATime(t *testing.T) {
 					next.swapTickets(laptop)
 				}
 			}
-			for writer, bucket := range map[*machine]string{ann: *album, bob: bobs} {
+			for writer, bucket := range buckets {
 				key := fmt.Sprintf("by %s after %s", writer.name, next.name)
-				want[key] = coop.Random(key, 100_000)
-				coop.Eventually(t, time.Minute, func() error { return writer.put(bucket, key, want[key]) })
+				content := coop.Random(key, 100_000)
+				if !writer.withMostLaptops() {
+					writer.isRefused(bucket, key, content)
+					continue
+				}
+				want[key] = content
+				coop.Eventually(t, time.Minute, func() error { return writer.put(bucket, key, content) })
+				writer.holdsExactly(bucket, want)
 			}
-			ann.holdsExactly(*album, want)
-			bob.holdsExactly(bobs, want)
+			if next == ann {
+				for _, command := range []string{"status", "doctor"} {
+					ann.sees("older Keyroute, and exchange no data with this device: bob-laptop, cat-laptop. Upgrade them.", command)
+				}
+				ann.refuses("Upgrade instead of rescuing", "rescue")
+			}
 			if cat.put(cats, "revoked", nil) == nil {
 				t.Fatalf("Cat writes again after %s's upgrade", next.name)
 			}
+		}
+		for writer, bucket := range buckets {
+			writer.holdsExactly(bucket, want)
 		}
 
 		_, err = ann.s3().CompleteMultipartUpload(ctx, unfinished)

@@ -245,7 +245,7 @@ func (v *village) probe(secret identity.Secret) rpc.Endpoint {
 	client, err := control.Dial(v.laptops[0].dir)
 	coop.Must(v.t, err)
 	coop.Must(v.t, client.Get(v.t.Context(), "/v1/reach", &reach))
-	node, err := mesh.Listen(mesh.Config{Secret: secret, Listen: "127.0.0.1:0", Peers: []string{reach.Ticket.Endpoints[0].String()}})
+	node, err := mesh.Listen(mesh.Config{Secret: secret, Protocol: rpc.Protocol, Listen: "127.0.0.1:0", Peers: []string{reach.Ticket.Endpoints[0].String()}})
 	coop.Must(v.t, err)
 	endpoint := rpc.New(rpc.Config{Network: node, Gate: func(identity.Key) rpc.Access { return rpc.Hosts }})
 	v.t.Cleanup(func() {

@@ -22,6 +22,9 @@ type Config struct {
 	LANDiscovery bool     // look for peers by multicast on the local network
 	UplinkLimit  int64    // bits a second; zero follows the line
 	StateDir     string   // where the peer cache is kept; empty keeps none
+	// Protocol numbers the format of this node's datagrams. The mesh only tells it to peers, whose Path shows it.
+	// Zero means 1.
+	Protocol uint8
 	// Now is the wall clock, which only orders this node's own statements across restarts. Nil means time.Now.
 	Now func() time.Time
 	Log *slog.Logger

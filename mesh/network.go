@@ -80,6 +80,8 @@ type Path struct {
 	RTT  time.Duration // zero if unknown
 	Way  uint64        // changes when the path does but its kind does not, as with another relay
 	Load float64       // of a relayed path: the share of the relay's uplink in use, as far as is known
+	// Protocol is the peer's Config.Protocol, or zero if there is no session yet.
+	Protocol uint8
 }
 
 // Link is a standing neighbour.
@@ -88,6 +90,7 @@ type Link struct {
 	Endpoint netip.AddrPort
 	Kind     PathKind
 	RTT      time.Duration
+	Protocol uint8 // see Config.Protocol
 }
 
 // Trust tells the mesh who is admitted. A nil Trust, or one without hosts, makes everyone equal.

@@ -18,6 +18,7 @@ import (
 	"keyroute.example/keyroute/mesh/portmap"
 	"keyroute.example/keyroute/mesh/router"
 	"keyroute.example/keyroute/mesh/udp"
+	"keyroute.example/keyroute/mesh/wire"
 )
 
 // Errors of Send.
@@ -72,7 +73,7 @@ func Listen(cfg Config) (*Node, error) {
 	n.out = outbox{conn: conn, holes: map[netip.AddrPort]*udp.Conn{}, pacer: n.pacer}
 	n.sockets = sockets{node: n, waiting: map[netip.AddrPort][]*udp.Conn{}}
 	cache := n.loadCache()
-	settings := router.Config{NAT: cache.NAT, Secret: cfg.Secret, Trust: cfg.Trust, Degree: cfg.Degree, Punch: cfg.Punch, Sequence: uint64(max(cfg.Now().UnixMilli(), 0))}
+	settings := router.Config{NAT: cache.NAT, Secret: cfg.Secret, Trust: cfg.Trust, Degree: cfg.Degree, Punch: cfg.Punch, Protocol: wire.Protocol(cfg.Protocol), Sequence: uint64(max(cfg.Now().UnixMilli(), 0))}
 	if !cfg.NoSpray {
 		settings.Sockets = &n.sockets
 	}
@@ -242,6 +243,7 @@ func (n *Node) Path(to identity.Key) (p Path) {
 	n.do(func(now time.Duration) {
 		p.Kind, p.Best, p.RTT = n.router.Path(now, to)
 		p.Way, p.Load = n.router.Way(to, p.Kind)
+		p.Protocol = uint8(n.router.Protocol(to))
 	})
 	return p
 }

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
 	"keyroute.example/keyroute/internal/codec"
@@ -11,13 +12,30 @@ import (
 
 func init() {
 	handleJSON("GET /v1/rescue", func(n *node.Node, r *http.Request) ([]rescue.Case, error) {
-		return rescue.Survey(r.Context(), n.RPC, n.Roster)
+		return surveyForRescue(r.Context(), n)
 	})
 	handlePost("/v1/rescue", func(ctx context.Context, n *node.Node, code []byte) (bool, error) {
 		var plan rescue.Plan
 		if err := codec.Unmarshal(code, &plan); err != nil {
 			return false, err
 		}
+		if _, err := surveyForRescue(ctx, n); err != nil {
+			return false, err
+		}
 		return true, plan.Apply(ctx, n.RPC, n.Roster)
 	})
+}
+
+// surveyForRescue refuses while a stuck partition waits for a laptop that only speaks another protocol. That
+// laptop may hold the newest records, and may be serving them.
+func surveyForRescue(ctx context.Context, n *node.Node) ([]rescue.Case, error) {
+	cases, err := rescue.Survey(ctx, n.RPC, n.Roster)
+	for _, c := range cases {
+		for _, key := range c.Missing {
+			if n.RPC.Health().Of(key).Protocol != 0 {
+				return nil, fmt.Errorf("laptop %s is not gone: it runs another version of Keyroute. Upgrade instead of rescuing; `keyroute status` names the laptops", key.Short())
+			}
+		}
+	}
+	return cases, err
 }

@@ -157,6 +157,7 @@ func (n *Node) connect() (err error) {
 		PortMapping:  n.Config.PortMapping,
 		LANDiscovery: n.Config.LANDiscovery,
 		UplinkLimit:  int64(n.Config.UplinkMbit * 1e6),
+		Protocol:     rpc.Protocol,
 		StateDir:     n.Dir,
 		Now:          n.Now,
 		Log:          n.Log,
@@ -170,6 +171,7 @@ func (n *Node) connect() (err error) {
 	n.closers = append(n.closers, n.Mesh.Close, n.RPC.Close)
 	n.gossip = roster.NewGossip(roster.GossipConfig{Store: n.Roster, Endpoint: n.RPC, Network: n.Mesh, Log: n.Log})
 	n.Presence = presence.New(presence.Config{Endpoint: n.RPC, Neighbours: n.Mesh, Roster: n.Roster})
+	n.Presence.Watch(n.RPC.Health().Hint)
 	n.Index = index.NewClient(index.Config{Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence, Member: n.member, Metrics: n.Metrics})
 	return nil
 }

@@ -16,7 +16,7 @@ func loopback(tb testing.TB) (*Node, identity.Key) {
 		peers []string
 	)
 	for i := range nodes {
-		network, err := mesh.Listen(mesh.Config{Secret: identity.Generate(), Listen: "127.0.0.1:0", Peers: peers, Punch: true})
+		network, err := mesh.Listen(mesh.Config{Secret: identity.Generate(), Listen: "127.0.0.1:0", Peers: peers, Punch: true, Protocol: Protocol})
 		if err != nil {
 			tb.Fatal(err)
 		}

@@ -128,11 +128,15 @@ func (n *Node) poll(now time.Time, c *call) {
 }
 
 func (n *Node) callTimeout(now time.Time, c *call) {
-	if !n.expired(now, &c.exchange) {
-		return
-	}
-	switch {
+	act := n.expired(now, &c.exchange)
+	switch theirs := c.peer.path.Protocol; {
+	case !c.ended && foreign(theirs):
+		// The request has been sent all the same. If the peer has upgraded since, that renews the session.
+		n.health.Speaks(c.To, theirs)
+		n.cancelCall(c, &ProtocolError{theirs})
+	case !act:
 	case c.silence >= silenceLimit:
+		n.health.Missed(c.To)
 		n.cancelCall(c, ErrUnreachable)
 	case !c.Method.ReadOnly && now.Sub(c.deadline) > finishedMemory/2:
 		// This process was stopped for so long that the server may have forgotten running the call.
@@ -204,7 +208,7 @@ func (n *Node) onServerPacket(now time.Time, d mesh.Datagram, p *packet) {
 func (n *Node) onReply(now time.Time, c *call, d mesh.Datagram, p *packet) {
 	via := d.Via
 	if p.whole() && p.flags&flagAck == 0 {
-		c.hear(now)
+		n.hear(now, &c.exchange)
 		if i := int(p.train) - 1; i >= 0 && i < len(c.copies) && c.class <= pace.Index && c.Method.ReadOnly {
 			rtt := now.Sub(c.copies[i]) // other handlers wait for disks
 			n.retries.usual[c.via].measure(rtt)
@@ -224,7 +228,7 @@ func (n *Node) onReply(now time.Time, c *call, d mesh.Datagram, p *packet) {
 	} else if p.run != c.run {
 		return // another run of the handler may have given other bytes
 	}
-	c.hear(now)
+	n.hear(now, &c.exchange)
 	n.take(d.Arrived, &c.exchange, p)
 	if p.flags&flagAck != 0 || c.in.complete() {
 		n.acknowledge(&c.exchange, kindReplyAck, c.in.have)
@@ -254,7 +258,7 @@ func (n *Node) onRequestAck(now time.Time, c *call, p *packet) {
 		n.restart(now, c)
 		return
 	}
-	c.hear(now)
+	n.hear(now, &c.exchange)
 	c.run, c.noticed = p.run, true
 	if c.out != nil && !n.acknowledged(now, &c.exchange, p) {
 		c.progress(c.out.received, 0)
@@ -286,7 +290,7 @@ func (n *Node) onUnknown(now time.Time, c *call, p *packet) {
 	if p.flags&flagKnown != 0 {
 		n.restart(now, c)
 	} else if c.out != nil { // a poll that went ahead of the request
-		c.hear(now)
+		n.hear(now, &c.exchange)
 		c.idle(now)
 	}
 }
@@ -304,7 +308,7 @@ func (n *Node) restart(now time.Time, c *call) {
 	n.nextID++
 	c.id, c.in, c.noticed, c.delivered = n.nextID, nil, false, false
 	n.calls[c.id] = c
-	c.hear(now)
+	n.hear(now, &c.exchange)
 	c.answered()
 	n.sendRequest(now, c)
 }

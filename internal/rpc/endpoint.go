@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"keyroute.example/keyroute/internal/health"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -91,6 +92,8 @@ type Endpoint interface {
 	Notify(to identity.Key, method Method, body []byte)
 	// Path says how the peer is reached.
 	Path(to identity.Key) mesh.Path
+	// Health says which peers answer. Every call feeds it.
+	Health() *health.Table
 	// Backlog estimates how long size bytes of a class would take to leave this home if queued now,
 	// counting the device's own queue and what siblings and the household take of the line. Small messages
 	// overtake large ones, but a size of zero asks for the time to clear the class's whole queue.

@@ -51,11 +51,6 @@ func (n *Node) ask(now time.Time, x *exchange) {
 	x.arm(now, n.timeout(x))
 }
 
-func (x *exchange) hear(now time.Time) {
-	x.peer.heard = now
-	x.silence = 0
-}
-
 func (x *exchange) answered() { x.asked, x.unanswered, x.tries, x.held = time.Time{}, 0, 0, false }
 
 // expired accounts for a timer that fired, and reports whether it is time to act.
@@ -69,6 +64,7 @@ func (n *Node) expired(now time.Time, x *exchange) bool {
 		return true
 	}
 	x.unanswered += x.wait
+	n.missed(now, x)
 	return n.retry(now, x)
 }
 

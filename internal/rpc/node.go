@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"keyroute.example/keyroute/internal/health"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -32,6 +33,7 @@ type Node struct {
 	pacer   *pace.Pacer
 	gate    Gate
 	log     *slog.Logger
+	health  health.Table
 	started time.Time
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
@@ -53,7 +55,7 @@ type Node struct {
 	downlink  downlink
 	sounder   sounder
 	siblings  siblings
-	retries   retries
+	retries   *retries
 	queue     []*exchange // those with a message leaving
 	turns     int
 	pumpTimer *time.Timer
@@ -81,8 +83,8 @@ func New(c Config) *Node {
 	n := &Node{
 		network: c.Network, self: c.Network.Self(), pacer: c.Network.Pacer(), gate: c.Gate, log: c.Log, started: time.Now(),
 		peers: map[identity.Key]*peer{}, calls: map[uint64]*call{}, jobs: map[jobKey]*job{},
-		admission: newAdmission(),
-		nextID:    rand.Uint64(), //nolint:gosec // it only has to differ from the last life's
+		admission: newAdmission(), retries: newRetries(),
+		nextID: rand.Uint64(), //nolint:gosec // it only has to differ from the last life's
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.pumpTimer = n.newTimer(n.pump)

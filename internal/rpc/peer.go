@@ -26,6 +26,7 @@ type peer struct {
 	exchanges int
 	used      time.Time
 	heard     time.Time
+	reported  time.Time // to the health table, as heard
 	suspected time.Time
 	connected time.Time // when a bulk path was last asked for and waited on
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/mesh"
+	"keyroute.example/keyroute/mesh/budget"
 )
 
 const (
@@ -55,29 +56,19 @@ func (r *roundTrip) timeout() time.Duration { return r.mean + max(4*r.spread, r.
 // retries is what a node knows of how answers come in general.
 type retries struct {
 	usual       [mesh.LAN + 1]roundTrip // of small calls to anyone, by the path that they started on
-	early, late tokens
+	early, late budget.Retry
+}
+
+func newRetries() *retries {
+	return &retries{
+		early: budget.Retry{Share: retryPerAnswer, PerSecond: retryPerSecond, Burst: retryReserve},
+		late:  budget.Retry{Share: latePerAnswer, PerSecond: latePerSecond, Burst: lateReserve},
+	}
 }
 
 func (r *retries) earn() {
-	r.early.earn(retryPerAnswer)
-	r.late.earn(latePerAnswer)
-}
-
-// tokens is a bucket that starts full.
-type tokens struct {
-	spent    float64
-	refilled time.Time
-}
-
-func (t *tokens) earn(n float64) { t.spent = max(0, t.spent-n) }
-
-func (t *tokens) take(now time.Time, perSecond, reserve float64) bool {
-	t.earn(now.Sub(t.refilled).Seconds() * perSecond)
-	if t.refilled = now; t.spent+1 > reserve {
-		return false
-	}
-	t.spent++
-	return true
+	r.early.Earn()
+	r.late.Earn()
 }
 
 // timeout is how long x waits for an answer. The queues of other homes come and go faster than one peer
@@ -111,11 +102,11 @@ func (n *Node) retry(now time.Time, x *exchange) bool {
 	switch waited := now.Sub(x.asked); {
 	case probe:
 	case waited < pollEvery:
-		if !n.retries.early.take(now, retryPerSecond, retryReserve) {
+		if !n.retries.early.Spend(now) {
 			x.arm(now, pollEvery-waited)
 			return false
 		}
-	case x.out == nil && x.in == nil && !p.heard.After(x.asked) && !n.retries.late.take(now, latePerSecond, lateReserve):
+	case x.out == nil && x.in == nil && !p.heard.After(x.asked) && !n.retries.late.Spend(now):
 		x.arm(now, pollEvery)
 		return false
 	}

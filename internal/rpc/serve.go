@@ -59,7 +59,7 @@ func (n *Node) onRequest(now time.Time, d mesh.Datagram, p *packet) {
 		}
 	}
 	if !d.Early {
-		j.hear(now)
+		n.hear(now, &j.exchange)
 		n.prove(now, j)
 	}
 	switch {
@@ -204,7 +204,7 @@ func (n *Node) onCallerPacket(now time.Time, d mesh.Datagram, p *packet) {
 		}
 		return
 	}
-	j.hear(now)
+	n.hear(now, &j.exchange)
 	switch {
 	case p.kind == kindPoll:
 		if !n.prove(now, j) {

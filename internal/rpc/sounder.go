@@ -92,7 +92,7 @@ func (n *Node) findReferences(now time.Time) {
 	for i := range links {
 		link := links[(i+int(n.self[0])+s.searches*references)%len(links)] // not the same ones for everyone, or every time
 		known := slices.ContainsFunc(s.references, func(r *reference) bool { return r.key == link.Key })
-		if len(s.references) < references && !known && link.Kind == mesh.Direct && !n.stranger(link.Key) {
+		if len(s.references) < references && !known && link.Kind == mesh.Direct && !foreign(link.Protocol) && !n.stranger(link.Key) {
 			n.addReference(now, link.Key)
 		}
 	}

@@ -7,7 +7,6 @@ import (
 )
 
 // The wire format is described in docs/transport.md.
-const wireVersion = 1
 
 type kind uint8
 
@@ -84,7 +83,7 @@ func (p *packet) status() status    { return status(p.flags & codeMask) }
 func (p *packet) whole() bool { return len(p.data) == p.total }
 
 func (p *packet) append(b []byte) []byte {
-	b = append(b, wireVersion<<4|byte(p.kind), p.flags)
+	b = append(b, Protocol<<4|byte(p.kind), p.flags)
 	b = binary.BigEndian.AppendUint64(b, p.id)
 	credit := uint16(min(p.credit/creditUnit, 1<<16-1)) //nolint:gosec // clamped
 	switch p.kind {
@@ -116,7 +115,7 @@ func (p *packet) append(b []byte) []byte {
 // parse reads a datagram, and reports whether it is well formed. It reuses the memory of p.spans,
 // and p.data points into b.
 func (p *packet) parse(b []byte) bool {
-	if len(b) < commonHeader || b[0]>>4 != wireVersion || kind(b[0]&0xf) >= kinds {
+	if len(b) < commonHeader || b[0]>>4 != Protocol || kind(b[0]&0xf) >= kinds {
 		return false
 	}
 	*p = packet{kind: kind(b[0] & 0xf), flags: b[1], id: binary.BigEndian.Uint64(b[2:]), spans: p.spans[:0]}

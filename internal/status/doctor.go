@@ -26,6 +26,7 @@ func Diagnose(dir string, r Report) []Finding {
 	return []Finding{
 		{"Admission", admission(r.Self)},
 		{"Reachability", reachability(r)},
+		{"Versions", r.Versions()},
 		{"NAT", nat(r.Self)},
 		{"Port mapping", mapping(r.Self)},
 		DiagnoseDisk(dir, r.Self.Disk),

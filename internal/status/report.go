@@ -66,6 +66,7 @@ type Peer struct {
 	Endpoint string        `json:"endpoint"`
 	Path     string        `json:"path"`
 	RTT      time.Duration `json:"rtt_ns"`
+	Protocol uint8         `json:"protocol"`
 }
 
 // Data says how safe a member's own buckets are.
@@ -123,6 +124,8 @@ type Laptop struct {
 	Doubted bool         `json:"doubted"` // laptops in two homes say that it claims blocks it lacks
 	Root    bool         `json:"root"`    // of one of this device's trees
 	Disk
+	// Protocol is not zero if it speaks another protocol than this device, and so cannot answer.
+	Protocol uint8 `json:"other_protocol,omitempty"`
 	// Links are its neighbours, as positions in the list of all homes' laptops.
 	Links []int `json:"links,omitempty"`
 	// Clock is how far its wall clock is ahead of this device's.

@@ -145,6 +145,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	r := Report{Format: reportFormat, Time: s.cfg.Now(), Self: s.Self()}
 	heard, refused := s.survey(ctx, state)
 	r.Homes = listHomes(state, heard, r.Self.Mesh.Trees)
+	s.noteProtocols(r.Homes)
 	r.Awake, r.Repair = countAwake(r.Self, r.Homes, refused), sumRepair(heard)
 	r.Repair.note(r.Homes)
 	if s.cfg.Objects != nil && depth != NoData {
@@ -163,7 +164,7 @@ func (s *Service) Self() Self {
 	}
 	names := Names(state)
 	for _, link := range s.cfg.Mesh.Links() {
-		self.Peers = append(self.Peers, Peer{link.Key, names[link.Key], link.Endpoint.String(), link.Kind.String(), link.RTT})
+		self.Peers = append(self.Peers, Peer{link.Key, names[link.Key], link.Endpoint.String(), link.Kind.String(), link.RTT, link.Protocol})
 	}
 	return self
 }

@@ -56,8 +56,11 @@ func (r Report) Rows() [][]string {
 		}
 	}
 	rows = append(rows, []string{"Who is awake?", r.Awake.Text})
-	if asleep := names(r.Homes, func(l Laptop) bool { return !l.Awake && !l.Gone }); asleep != "" && r.Awake.LaptopsAwake > 0 {
+	if asleep := names(r.Homes, func(l Laptop) bool { return !l.Awake && !l.Gone && l.Protocol == 0 }); asleep != "" && r.Awake.LaptopsAwake > 0 {
 		rows = append(rows, []string{"", "Asleep or unreachable: " + asleep + "."})
+	}
+	if versions := r.Versions(); versions.Level != Good {
+		rows = append(rows, []string{"Versions", versions.Text})
 	}
 	return append(rows, []string{"Repair", r.Repair.Text})
 }

@@ -70,7 +70,7 @@ func work() error {
 	if err := orders.Decode(&s); err != nil {
 		return err
 	}
-	network, err := mesh.Listen(mesh.Config{Secret: secret(s.Number), Listen: fmt.Sprint(":", port), Peers: s.Peers, Punch: s.Punch, Degree: 4})
+	network, err := mesh.Listen(mesh.Config{Secret: secret(s.Number), Listen: fmt.Sprint(":", port), Peers: s.Peers, Punch: s.Punch, Degree: 4, Protocol: rpc.Protocol})
 	if err != nil {
 		return err
 	}

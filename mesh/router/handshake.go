@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/link"
 	"keyroute.example/keyroute/mesh/pace"
 	"keyroute.example/keyroute/mesh/session"
@@ -59,6 +60,7 @@ type offer struct {
 	session  *session.Session
 	id       session.InitID
 	response []byte
+	protocol wire.Protocol
 	back     way
 	credit   int
 	at       time.Duration
@@ -160,9 +162,35 @@ func (r *Router) sendInit(p *peer) {
 	}
 }
 
+// introduce adds what each end says of itself in a handshake.
+func (r *Router) introduce(frames []byte) []byte {
+	return wire.AppendFrame(wire.AppendFrame(frames, wire.FrameSelf, r.self.locator), wire.FrameProtocol, &r.cfg.Protocol)
+}
+
+func statedProtocol(frames []byte) wire.Protocol {
+	for {
+		t, body, rest, err := wire.NextFrame(frames)
+		if err != nil {
+			return wire.FirstProtocol
+		}
+		if stated := new(wire.Protocol); t == wire.FrameProtocol && wire.Parse(body, stated) == nil {
+			return *stated
+		}
+		frames = rest
+	}
+}
+
+// Protocol is the number that a peer has stated, or zero if there is no session with it.
+func (r *Router) Protocol(of identity.Key) wire.Protocol {
+	if p := r.peers[of]; p != nil && p.ready() {
+		return p.protocol
+	}
+	return 0
+}
+
 func (r *Router) buildInit(p *peer, indirect bool) bool {
 	o := p.opening
-	frames := wire.AppendFrame(make([]byte, 0, wire.MaxPacket), wire.FrameSelf, r.self.locator)
+	frames := r.introduce(make([]byte, 0, wire.MaxPacket))
 	o.told = r.self.locator.Seq
 	if indirect {
 		frames = r.appendPunch(frames, p)
@@ -261,7 +289,8 @@ func (r *Router) accept(p *peer, a *arrival, read *session.Offer, o *offer) {
 		}
 	}
 	o.back = r.wayBack(p, a)
-	frames := wire.AppendFrame(nil, wire.FrameSelf, r.self.locator)
+	o.protocol = statedProtocol(read.Frames)
+	frames := r.introduce(nil)
 	if punch != nil && a.kind < link.Direct && r.mayPunch(p) {
 		if r.presumable(punch) {
 			o.back = way{kind: link.Direct, addr: punch.From}
@@ -347,7 +376,7 @@ func (r *Router) onResponse(a *arrival, packet []byte) {
 	}
 	p.opening, p.lapsed, p.told = nil, nil, o.told
 	p.sampleRTT(r.now, r.now-o.sent)
-	r.install(p, s)
+	r.install(p, s, statedProtocol(frames))
 	if a.kind >= link.Direct {
 		p.trustDirect()
 	}
@@ -359,8 +388,9 @@ func (r *Router) onResponse(a *arrival, packet []byte) {
 }
 
 // install makes s the session to send in. The one before still receives for a while.
-func (r *Router) install(p *peer, s *session.Session) {
+func (r *Router) install(p *peer, s *session.Session, protocol wire.Protocol) {
 	r.retire(p, p.previous)
+	p.protocol = protocol
 	p.previous, p.current, p.keyed, p.previousUsed = p.current, s, r.now, r.now
 	r.byRemote[s.Remote] = p
 	if p.opening != nil {

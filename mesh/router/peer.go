@@ -33,6 +33,7 @@ type peer struct {
 	heard    time.Duration
 
 	current, previous *session.Session
+	protocol          wire.Protocol  // as stated in the handshake of current
 	keyed             time.Duration  // when current was made
 	previousUsed      time.Duration  // after handshakes that crossed, the peer may go on sending in previous
 	opening           *opening       // a handshake that this node has begun

@@ -120,8 +120,8 @@ func (r *Router) onSealed(a *arrival, packet []byte) {
 	if offered >= 0 {
 		delete(r.byInit, p.confirmed)
 		p.confirmed = p.offers[offered].id
+		r.install(p, s, p.offers[offered].protocol)
 		p.offers = slices.Delete(p.offers, offered, offered+1)
-		r.install(p, s)
 		if a.kind >= link.Direct {
 			p.trustDirect()
 		}

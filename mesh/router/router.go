@@ -40,6 +40,8 @@ type Config struct {
 	Degree int  // zero means DefaultDegree
 	Trees  int  // zero means wire.MaxTrees; every node of a mesh must agree
 	Punch  bool // open direct and relayed paths
+	// Protocol numbers the format of the datagrams, and is stated to every peer. Zero means wire.FirstProtocol.
+	Protocol wire.Protocol
 	// Sockets, if not nil, lets the node spray holes, at either end.
 	Sockets Sockets
 	// LowestKey gives the root to the lowest key. It is there for comparison only.
@@ -144,6 +146,7 @@ type Router struct {
 func New(now time.Duration, cfg Config, env Environment) (*Router, error) {
 	cfg.Degree = cmp.Or(max(cfg.Degree, 0), DefaultDegree)
 	cfg.Trees = min(cmp.Or(max(cfg.Trees, 0), wire.MaxTrees), wire.MaxTrees)
+	cfg.Protocol = cmp.Or(cfg.Protocol, wire.FirstProtocol)
 	if cfg.Verify == nil {
 		cfg.Verify = identity.Key.Verify
 	}

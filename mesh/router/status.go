@@ -76,6 +76,7 @@ type Neighbour struct {
 	Endpoint netip.AddrPort
 	Kind     link.Kind
 	RTT      time.Duration
+	Protocol uint8
 }
 
 // Status reports on the router.
@@ -94,7 +95,7 @@ func (r *Router) Neighbours() []Neighbour {
 	list := make([]Neighbour, 0, len(r.links))
 	for _, p := range r.links {
 		if p.link.Up() {
-			list = append(list, Neighbour{p.key, p.addr, directKind(p.addr), p.link.RTT()})
+			list = append(list, Neighbour{p.key, p.addr, directKind(p.addr), p.link.RTT(), uint8(p.protocol)})
 		}
 	}
 	return list

@@ -44,6 +44,7 @@ const (
 	FrameHatches                                 // Hatches
 	FrameMoved                                   // Moved
 	FrameVouched                                 // Vouch: signed
+	FrameProtocol                                // Protocol: in a handshake
 
 	firstSized = 8
 )
@@ -238,4 +239,15 @@ func (m *Punch) fields(c *coder) {
 	number(c, &m.NAT, 1)
 	c.endpoint(&m.From)
 	c.endpoint(&m.Aimed)
+}
+
+// Protocol numbers the format of the sender's datagrams. A handshake that states none means FirstProtocol.
+type Protocol uint8
+
+// FirstProtocol is the number of a node that states none.
+const FirstProtocol Protocol = 1
+
+func (m *Protocol) fields(c *coder) {
+	number(c, m, 1)
+	c.require(*m != 0)
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"keyroute.example/keyroute/internal/health"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
@@ -20,6 +21,7 @@ type Endpoint struct {
 	gate   rpc.Gate
 	ctx    context.Context // ends when the node dies
 	cancel context.CancelFunc
+	health health.Table
 
 	mu       sync.Mutex
 	handlers map[uint8]registration
@@ -43,6 +45,9 @@ type result struct {
 
 // Self implements rpc.Endpoint.
 func (e *Endpoint) Self() identity.Key { return e.key }
+
+// Health implements rpc.Endpoint.
+func (e *Endpoint) Health() *health.Table { return &e.health }
 
 // Handle implements rpc.Endpoint.
 func (e *Endpoint) Handle(m rpc.Method, h rpc.Handler) {
@@ -74,6 +79,7 @@ func (e *Endpoint) Call(parent context.Context, call rpc.Call) ([]byte, error) {
 		}
 		alive := server != nil && server.ctx.Err() == nil && back.peer == e
 		if reply != nil && alive {
+			e.health.Heard(call.To)
 			if call.Progress != nil && reply.err == nil {
 				call.Progress(call.Size(), len(reply.body))
 			}
@@ -88,6 +94,7 @@ func (e *Endpoint) Call(parent context.Context, call rpc.Call) ([]byte, error) {
 		case r := <-replies:
 			reply = &r
 		case <-silence:
+			e.health.Missed(call.To)
 			return nil, rpc.ErrUnreachable
 		case <-out.changed:
 		case <-ctx.Done():

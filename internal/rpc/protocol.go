@@ -1,0 +1,59 @@
+package rpc
+
+import (
+	"fmt"
+	"time"
+
+	"keyroute.example/keyroute/internal/health"
+)
+
+// Protocol numbers the calls of this program: their packets, their methods and what their bodies mean. A node
+// states it in every handshake and every packet, and nodes of different numbers exchange no calls. Raise it for
+// any change that a node of the present number would misread. A new method or a new keyed field needs none.
+//
+// To a node of another number this one is silent, like a sleeping laptop, which every part already treats safely.
+// It must not answer with an error instead: nodes of protocol 1 take some errors for consent to delete.
+//
+//	1: positional CBOR. These nodes state no number.
+//	2: keyed CBOR, and signatures over the stored bytes.
+const Protocol = 2
+
+// ProtocolError ends a call to a node that speaks another protocol. It is an ErrUnreachable.
+type ProtocolError struct{ Theirs uint8 }
+
+func (e *ProtocolError) Error() string {
+	return fmt.Sprintf("peer speaks protocol %d and this node %d: upgrade the lower one", e.Theirs, Protocol)
+}
+
+func (e *ProtocolError) Unwrap() error { return ErrUnreachable }
+
+// foreign reports a stated protocol that is not this node's. Zero is a peer that has not been met.
+func foreign(protocol uint8) bool { return protocol != 0 && protocol != Protocol }
+
+const (
+	// leastMiss is the least silence for which a peer is doubted. Less may be one lost packet or a full buffer.
+	leastMiss = 700 * time.Millisecond
+	// heardGap spaces the news of one peer's packets, so that a train costs the table one update.
+	heardGap = 10 * time.Millisecond
+)
+
+// Health implements Endpoint.
+func (n *Node) Health() *health.Table { return &n.health }
+
+// hear notes a packet of an exchange.
+func (n *Node) hear(now time.Time, x *exchange) {
+	p := x.peer
+	if now.Sub(p.reported) >= heardGap {
+		p.reported = now
+		n.health.Heard(p.key)
+	}
+	p.heard, x.silence = now, 0
+}
+
+// missed doubts a peer that has said nothing at all while a question of this node's has long been open.
+func (n *Node) missed(now time.Time, x *exchange) {
+	patience := max(leastMiss, 4*n.retries.usual[x.peer.path.Kind].mean)
+	if x.unanswered >= patience && now.Sub(x.peer.heard) >= patience {
+		n.health.Missed(x.peer.key)
+	}
+}
