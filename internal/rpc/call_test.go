@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/rpc/simnet"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -18,10 +19,10 @@ import (
 
 var countedMethod = Method{ID: 9, Name: "counted", Access: Members, MaxRequest: MaxMessage}
 
-func (s *simnet) pair() (a, b *simnode) { return s.node(s.home(), nil), s.node(s.home(), nil) }
+func (s *sim) pair() (a, b *simnode) { return s.node(s.home(), nil), s.node(s.home(), nil) }
 
 // quiet checks that the nodes hold nothing once their calls have ended.
-func (s *simnet) quiet(nodes ...*simnode) {
+func (s *sim) quiet(nodes ...*simnode) {
 	s.t.Helper()
 	time.Sleep(2 * abandonAfter)
 	for _, n := range nodes {
@@ -40,8 +41,8 @@ func (s *simnet) quiet(nodes ...*simnode) {
 
 func TestEverySizeOnEveryPath(t *testing.T) {
 	for kind := mesh.Routed; kind <= mesh.LAN; kind++ {
-		simulate(t, func(s *simnet) {
-			lossy := func(h *home) { h.up.loss = 0.02 }
+		simulate(t, func(s *sim) {
+			lossy := func(h *simnet.Home) { h.Up.Loss = 0.02 }
 			a, b := s.node(s.home(lossy), nil), s.node(s.home(lossy), nil)
 			s.route(a, b, kind)
 			for _, size := range []int{0, 1, onePacket, onePacket + 1, 1379, 1380, smallMessage, smallMessage + 1, 140_000, 2 << 20} {
@@ -57,12 +58,12 @@ func TestEverySizeOnEveryPath(t *testing.T) {
 }
 
 func TestASmallCallIsOnePacketEachWay(t *testing.T) {
-	simulate(t, func(s *simnet) {
+	simulate(t, func(s *sim) {
 		a, b := s.pair()
 		a.get(b, pace.Index, onePacket)
 		a.put(b, pace.Index, onePacket)
 		s.quiet(a, b)
-		s.expect(a.packets == 2 && b.packets == 2, "%d and %d packets", a.packets, b.packets)
+		s.expect(a.Packets == 2 && b.Packets == 2, "%d and %d packets", a.Packets, b.Packets)
 	})
 }
 
@@ -70,12 +71,12 @@ func TestASmallCallIsOnePacketEachWay(t *testing.T) {
 // or ErrUnreachable, and a handler that is not read-only runs at most once.
 func TestCallsOnAWildNetwork(t *testing.T) {
 	for seed := range uint64(24) {
-		simulate(t, func(s *simnet) {
+		simulate(t, func(s *sim) {
 			a, b := s.pair()
 			random := rand.New(rand.NewPCG(seed, 0))
-			s.tamper = func(_, _ *simnode, _ []byte) []time.Duration {
-				late := time.Duration(s.random.IntN(2000)) * ms
-				return [][]time.Duration{nil, nil, {0, 0}, {0, late}, {late / 20}, {0}}[min(5, s.random.IntN(12+4*int(seed)))]
+			s.Tamper = func(_, _ *simnet.Device, _ []byte) []time.Duration {
+				late := time.Duration(s.Random.IntN(2000)) * ms
+				return [][]time.Duration{nil, nil, {0, 0}, {0, late}, {late / 20}, {0}}[min(5, s.Random.IntN(12+4*int(seed)))]
 			}
 			var runs [40]atomic.Int32
 			b.Handle(countedMethod, func(_ context.Context, _ identity.Key, body []byte) ([]byte, error) {
@@ -91,7 +92,7 @@ func TestCallsOnAWildNetwork(t *testing.T) {
 				body := append([]byte{byte(i)}, content[i:i+random.IntN(1<<random.IntN(19))]...)
 				seam := len(body) * (i % 7) / 6
 				wg.Go(func() {
-					reply, err := a.Call(s.t.Context(), Call{To: b.key, Method: countedMethod, Class: pace.Class(i % pace.Classes), Body: body[:seam], Tail: body[seam:]})
+					reply, err := a.Call(s.t.Context(), Call{To: b.Key, Method: countedMethod, Class: pace.Class(i % pace.Classes), Body: body[:seam], Tail: body[seam:]})
 					if err == nil && bytes.Equal(reply, body[:1+len(body)*(i%2)/2]) {
 						answered.Add(1)
 					} else if !errors.Is(err, ErrUnreachable) {
@@ -118,10 +119,10 @@ func TestCallsOnAWildNetwork(t *testing.T) {
 func TestAnyOneLostPacketCostsLittle(t *testing.T) {
 	for _, size := range []int{100, 60_000} {
 		for victim := range 3 + size/1100 {
-			simulate(t, func(s *simnet) {
+			simulate(t, func(s *sim) {
 				a, b := s.pair()
 				count := 0
-				s.tamper = func(_, _ *simnode, _ []byte) []time.Duration {
+				s.Tamper = func(_, _ *simnet.Device, _ []byte) []time.Duration {
 					if count++; count == victim+1 {
 						return nil
 					}
@@ -138,14 +139,14 @@ func TestAnyOneLostPacketCostsLittle(t *testing.T) {
 
 func TestSilence(t *testing.T) {
 	for _, size := range []int{10, 4 << 20} {
-		simulate(t, func(s *simnet) {
+		simulate(t, func(s *sim) {
 			a, b := s.pair()
-			time.AfterFunc(time.Duration(size)*100, func() { s.locked(func() { b.deaf = true }) })
+			time.AfterFunc(time.Duration(size)*100, func() { s.Locked(func() { b.Deaf = true }) })
 			start := time.Now()
-			_, err := a.Call(s.t.Context(), Call{To: b.key, Method: putMethod, Class: pace.Live, Body: content[:size]})
+			_, err := a.Call(s.t.Context(), Call{To: b.Key, Method: putMethod, Class: pace.Live, Body: content[:size]})
 			took := time.Since(start)
 			var suspects, sent int
-			s.locked(func() { suspects, sent = a.suspects, a.bytes })
+			s.Locked(func() { suspects, sent = a.Suspects, a.Bytes })
 			s.expect(errors.Is(err, ErrUnreachable) && took > silenceLimit && took < silenceLimit+2*pollEvery && suspects > 1 && sent < 2<<20,
 				"%v after %v, %d suspicions, %d bytes", err, took, suspects, sent)
 			s.quiet(a, b)
@@ -154,10 +155,10 @@ func TestSilence(t *testing.T) {
 }
 
 func TestASlowNeighbourhoodIsNotFloodedWithRetries(t *testing.T) {
-	simulate(t, func(s *simnet) {
+	simulate(t, func(s *sim) {
 		a := s.fresh()
-		s.tamper = func(_, _ *simnode, _ []byte) []time.Duration {
-			return []time.Duration{time.Duration(200+s.random.IntN(250)) * ms}
+		s.Tamper = func(_, _ *simnet.Device, _ []byte) []time.Duration {
+			return []time.Duration{time.Duration(200+s.Random.IntN(250)) * ms}
 		}
 		const calls = 500
 		var wg sync.WaitGroup
@@ -168,27 +169,27 @@ func TestASlowNeighbourhoodIsNotFloodedWithRetries(t *testing.T) {
 			time.Sleep(20 * ms)
 		}
 		wg.Wait()
-		s.expect(a.packets < calls*12/10 && a.suspects < calls/5, "%d packets and %d suspicions", a.packets, a.suspects)
+		s.expect(a.Packets < calls*12/10 && a.Suspects < calls/5, "%d packets and %d suspicions", a.Packets, a.Suspects)
 	})
 }
 
 func TestASlowHandlerIsNotSilence(t *testing.T) {
-	simulate(t, func(s *simnet) {
+	simulate(t, func(s *sim) {
 		a, b := s.pair()
 		b.Handle(countedMethod, func(ctx context.Context, _ identity.Key, _ []byte) ([]byte, error) {
 			time.Sleep(time.Minute)
 			return nil, ctx.Err()
 		})
-		_, err := a.Call(s.t.Context(), Call{To: b.key, Method: countedMethod})
-		s.expect(err == nil && a.suspects == 0 && a.packets < 80, "%v, %d suspicions, %d packets", err, a.suspects, a.packets)
+		_, err := a.Call(s.t.Context(), Call{To: b.Key, Method: countedMethod})
+		s.expect(err == nil && a.Suspects == 0 && a.Packets < 80, "%v, %d suspicions, %d packets", err, a.Suspects, a.Packets)
 	})
 }
 
 // After SIGSTOP, timers fire late and the clock shows it.
 func TestAStoppedProcessDoesNotBlameItsPeer(t *testing.T) {
-	simulate(t, func(s *simnet) {
+	simulate(t, func(s *sim) {
 		a, b := s.pair()
-		s.locked(func() { b.deaf = true })
+		s.Locked(func() { b.Deaf = true })
 		done := make(chan time.Duration)
 		go func() { done <- a.get(b, pace.Live, 140_000) }()
 		time.Sleep(ms)
@@ -197,14 +198,14 @@ func TestAStoppedProcessDoesNotBlameItsPeer(t *testing.T) {
 			c.timer.Reset(time.Hour) // it fires an hour late
 		}
 		a.mu.Unlock()
-		s.locked(func() { b.deaf = false })
+		s.Locked(func() { b.Deaf = false })
 		took := <-done
 		s.expect(took < time.Hour+time.Second, "answered %v after waking", took-time.Hour)
 	})
 }
 
 func TestCancelStopsTheSender(t *testing.T) {
-	simulate(t, func(s *simnet) {
+	simulate(t, func(s *sim) {
 		a, b := s.pair()
 		ctx, cancel := context.WithCancel(s.t.Context())
 		call := getCall(b, pace.Live, MaxMessage)
@@ -215,7 +216,7 @@ func TestCancelStopsTheSender(t *testing.T) {
 		}
 		_, err := a.Call(ctx, call)
 		s.quiet(a, b)
-		s.expect(errors.Is(err, context.Canceled) && b.bytes < 1400<<10, "%v with %d bytes sent", err, b.bytes)
+		s.expect(errors.Is(err, context.Canceled) && b.Bytes < 1400<<10, "%v with %d bytes sent", err, b.Bytes)
 
 		stopped := make(chan time.Time, 1)
 		b.Handle(countedMethod, func(ctx context.Context, _ identity.Key, _ []byte) ([]byte, error) {
@@ -225,7 +226,7 @@ func TestCancelStopsTheSender(t *testing.T) {
 		})
 		ctx, cancel = context.WithTimeout(s.t.Context(), time.Second)
 		defer cancel()
-		_, _ = a.Call(ctx, Call{To: b.key, Method: countedMethod})
+		_, _ = a.Call(ctx, Call{To: b.Key, Method: countedMethod})
 		gaveUp := time.Now()
 		lag := (<-stopped).Sub(gaveUp)
 		s.expect(lag < 30*ms, "the handler stopped after %v", lag)
@@ -233,7 +234,7 @@ func TestCancelStopsTheSender(t *testing.T) {
 }
 
 func TestARestartedServer(t *testing.T) {
-	simulate(t, func(s *simnet) {
+	simulate(t, func(s *sim) {
 		a, b := s.pair()
 		for _, transfer := range []func(*simnode, pace.Class, int) time.Duration{a.get, a.put} {
 			done := make(chan time.Duration)
@@ -249,34 +250,34 @@ func TestARestartedServer(t *testing.T) {
 
 // The poll that opens a session is answered with "unknown", by a path that may be slower than the data's.
 func TestALateAnswerToTheFirstPollIsHarmless(t *testing.T) {
-	simulate(t, func(s *simnet) {
+	simulate(t, func(s *sim) {
 		a, b := s.pair()
 		s.route(a, b, mesh.NoPath)
 		time.AfterFunc(30*ms, func() { s.route(a, b, mesh.Direct) })
-		s.tamper = func(_, _ *simnode, payload []byte) []time.Duration {
+		s.Tamper = func(_, _ *simnet.Device, payload []byte) []time.Duration {
 			if kind(payload[0]&0xf) == kindUnknown {
 				return []time.Duration{60 * ms}
 			}
 			return []time.Duration{0}
 		}
 		a.put(b, pace.Live, 140_000)
-		s.expect(a.bytes < 160_000, "%d bytes", a.bytes)
+		s.expect(a.Bytes < 160_000, "%d bytes", a.Bytes)
 	})
 }
 
 func TestEarlyDatagrams(t *testing.T) {
-	simulate(t, func(s *simnet) {
+	simulate(t, func(s *sim) {
 		a, b := s.pair()
 		s.route(a, b, mesh.NoPath)
 		took := a.get(b, pace.Index, onePacket)
-		s.expect(took < 55*ms && a.packets == 1, "a first call took %v", took)
+		s.expect(took < 55*ms && a.Packets == 1, "a first call took %v", took)
 		time.AfterFunc(20*ms, func() { s.route(a, b, mesh.Direct) })
 		took = a.get(b, pace.Live, 100_000)
 		s.expect(took < 150*ms, "a first large reply took %v", took)
 
 		// A replay comes from someone who cannot answer.
 		s.quiet(a, b)
-		s.locked(func() { a.deaf = true })
+		s.Locked(func() { a.Deaf = true })
 		b.Handle(countedMethod, func(context.Context, identity.Key, []byte) ([]byte, error) {
 			t.Error("a replay ran a method that is not read-only")
 			return nil, nil
@@ -289,17 +290,17 @@ func TestEarlyDatagrams(t *testing.T) {
 			{kind: kindPoll},
 		} {
 			p.id = uint64(id)
-			payload, before := p.append(nil), b.bytes-overhead*b.packets
-			b.deliver(mesh.Datagram{From: a.key, Payload: payload, Early: true})
+			payload, before := p.append(nil), b.Bytes-simnet.Overhead*b.Packets
+			b.Deliver(mesh.Datagram{From: a.Key, Payload: payload, Early: true})
 			s.quiet(b)
-			earned := b.bytes - overhead*b.packets - before
+			earned := b.Bytes - simnet.Overhead*b.Packets - before
 			s.expect(earned <= earlyFactor*len(payload), "%d bytes earned %d", len(payload), earned)
 		}
 	})
 }
 
 func TestRefusals(t *testing.T) {
-	simulate(t, func(s *simnet) {
+	simulate(t, func(s *sim) {
 		var access atomic.Uint32
 		a, b := s.node(s.home(), nil), s.node(s.home(), func(identity.Key) Access { return Access(access.Load()) })
 		small := Method{ID: 20, Access: Members, MaxRequest: 5000}
@@ -327,7 +328,7 @@ func TestRefusals(t *testing.T) {
 		} {
 			access.Store(uint32(tc.access))
 			start := time.Now()
-			_, err := a.Call(s.t.Context(), Call{To: b.key, Method: tc.method, Class: pace.Live, Body: content[:tc.size]})
+			_, err := a.Call(s.t.Context(), Call{To: b.Key, Method: tc.method, Class: pace.Live, Body: content[:tc.size]})
 			if took := time.Since(start); fmt.Sprint(err) != tc.want || err != nil && took > 100*ms {
 				t.Errorf("%+v: %v after %v", tc, err, took)
 			}
@@ -337,7 +338,7 @@ func TestRefusals(t *testing.T) {
 }
 
 func TestOverloadIsRefusedQuicklyAndSparesTheIndex(t *testing.T) {
-	simulate(t, func(s *simnet) {
+	simulate(t, func(s *sim) {
 		a, b := s.pair()
 		var (
 			wg   sync.WaitGroup
@@ -361,7 +362,7 @@ func TestOverloadIsRefusedQuicklyAndSparesTheIndex(t *testing.T) {
 }
 
 func TestOrder(t *testing.T) {
-	scenario(t, "and backlog", func(s *simnet) {
+	scenario(t, "and backlog", func(s *sim) {
 		a, b := s.pair()
 		var (
 			wg    sync.WaitGroup
@@ -377,7 +378,7 @@ func TestOrder(t *testing.T) {
 		} {
 			wg.Go(func() {
 				a.put(b, m.class, m.size)
-				s.locked(func() { order = append(order, m.name) })
+				s.Locked(func() { order = append(order, m.name) })
 			})
 			time.Sleep(ms)
 		}
@@ -387,14 +388,14 @@ func TestOrder(t *testing.T) {
 		s.expect(fmt.Sprint(order) == "[index small first second copy repair]" && (took-promised).Abs() < took/8,
 			"%v; a backlog of %v took %v", order, promised, took)
 	})
-	scenario(t, "without starving", func(s *simnet) {
+	scenario(t, "without starving", func(s *sim) {
 		a, b := s.pair()
 		defer background(4, func(context.Context, int) { a.put(b, pace.Live, 140_000) })()
 		large, third := a.put(b, pace.Live, 1<<20), a.put(b, pace.Copy, 1<<20)
 		s.expect(large < 5*time.Second && third < 7*time.Second, "a large message took %v, a third copy %v", large, third)
 	})
-	scenario(t, "a small read behind the member's own backup", func(s *simnet) {
-		a, b := s.node(s.home(func(h *home) { h.up.buffer = time.Second }), nil), s.fresh()
+	scenario(t, "a small read behind the member's own backup", func(s *sim) {
+		a, b := s.node(s.home(func(h *simnet.Home) { h.Up.Buffer = time.Second }), nil), s.fresh()
 		idle := a.get(b, pace.Live, 100_000)
 		defer a.upload(pace.Live, s.fresh)()
 		var worst time.Duration

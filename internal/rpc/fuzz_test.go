@@ -49,12 +49,12 @@ func FuzzPeer(f *testing.F) {
 	}
 	f.Add(all)
 	f.Fuzz(func(t *testing.T, script []byte) {
-		simulate(t, func(s *simnet) {
+		simulate(t, func(s *sim) {
 			a, b := s.pair()
-			s.locked(func() { b.deaf = true })
+			s.Locked(func() { b.Deaf = true })
 			a.nextID = 0
 			ctx, cancel := context.WithCancel(s.t.Context())
-			for _, call := range []Call{getCall(b, pace.Live, 9), {To: b.key, Method: putMethod, Class: pace.Live, Body: content[:50_000]}} {
+			for _, call := range []Call{getCall(b, pace.Live, 9), {To: b.Key, Method: putMethod, Class: pace.Live, Body: content[:50_000]}} {
 				go func() { _, _ = a.Call(ctx, call) }()
 				time.Sleep(ms)
 			}
@@ -64,7 +64,7 @@ func FuzzPeer(f *testing.F) {
 				if size >= commonHeader {
 					binary.BigEndian.PutUint64(payload[2:], uint64(payload[9]%4))
 				}
-				a.deliver(mesh.Datagram{From: b.key, Payload: payload, Early: script[0] > 0x7f})
+				a.Deliver(mesh.Datagram{From: b.Key, Payload: payload, Early: script[0] > 0x7f})
 				script = script[1+size:]
 				time.Sleep(20 * ms)
 			}

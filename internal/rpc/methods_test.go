@@ -40,7 +40,7 @@ func serveTestMethods(e Endpoint) {
 }
 
 func getCall(from *simnode, class pace.Class, size int) Call {
-	return Call{To: from.key, Method: getMethod, Class: class, Body: binary.BigEndian.AppendUint32(nil, uint32(size))}
+	return Call{To: from.Key, Method: getMethod, Class: class, Body: binary.BigEndian.AppendUint32(nil, uint32(size))}
 }
 
 // get fetches and checks size bytes, and returns how long that took.
@@ -55,7 +55,7 @@ func (d *simnode) get(from *simnode, class pace.Class, size int) time.Duration {
 
 func (d *simnode) put(to *simnode, class pace.Class, size int) time.Duration {
 	start := time.Now()
-	if _, err := d.Call(context.Background(), Call{To: to.key, Method: putMethod, Class: class, Body: content[:size]}); err != nil {
+	if _, err := d.Call(context.Background(), Call{To: to.Key, Method: putMethod, Class: class, Body: content[:size]}); err != nil {
 		d.net.t.Errorf("put of %d bytes: %v", size, err)
 	}
 	return time.Since(start)

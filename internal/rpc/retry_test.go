@@ -10,38 +10,38 @@ import (
 )
 
 func TestQuestionsToManySilentPeersAreSeldomRepeated(t *testing.T) {
-	simulate(t, func(s *simnet) {
+	simulate(t, func(s *sim) {
 		const peers = 300
 		a := s.fresh()
 		var silent []*simnode
 		for range peers {
 			b := s.fresh()
-			s.locked(func() { b.deaf = true })
+			s.Locked(func() { b.Deaf = true })
 			silent = append(silent, b)
 		}
 		var calls sync.WaitGroup
 		for _, b := range silent {
 			calls.Go(func() {
-				if _, err := a.Call(s.t.Context(), Call{To: b.key, Method: putMethod, Class: pace.Index}); !errors.Is(err, ErrUnreachable) {
+				if _, err := a.Call(s.t.Context(), Call{To: b.Key, Method: putMethod, Class: pace.Index}); !errors.Is(err, ErrUnreachable) {
 					t.Error(err)
 				}
 			})
 		}
 		calls.Wait()
-		s.locked(func() { s.expect(a.packets < peers*3/2, "%d packets for %d calls", a.packets, peers) })
+		s.Locked(func() { s.expect(a.Packets < peers*3/2, "%d packets for %d calls", a.Packets, peers) })
 	})
 }
 
 // One question that is repeated and answered shows that the peer is back, and frees the rest.
 func TestABurstOfCallsOutlastsAnOutage(t *testing.T) {
-	simulate(t, func(s *simnet) {
+	simulate(t, func(s *sim) {
 		a, b := s.pair()
-		s.locked(func() { b.deaf = true })
-		time.AfterFunc(1500*ms, func() { s.locked(func() { b.deaf = false }) })
+		s.Locked(func() { b.Deaf = true })
+		time.AfterFunc(1500*ms, func() { s.Locked(func() { b.Deaf = false }) })
 		var calls sync.WaitGroup
 		for range 300 {
 			calls.Go(func() {
-				if _, err := a.Call(s.t.Context(), Call{To: b.key, Method: putMethod, Class: pace.Index}); err != nil {
+				if _, err := a.Call(s.t.Context(), Call{To: b.Key, Method: putMethod, Class: pace.Index}); err != nil {
 					t.Error(err)
 				}
 			})

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"keyroute.example/keyroute/internal/rpc/simnet"
 	"keyroute.example/keyroute/mesh/pace"
 )
 
@@ -30,7 +31,7 @@ func background(loops int, work func(ctx context.Context, loop int)) (stop func(
 // upload keeps a device's uplink busy with blocks of a megabyte, each to the peer that next returns.
 func (d *simnode) upload(class pace.Class, next func() *simnode) (stop func()) {
 	return background(3, func(ctx context.Context, _ int) {
-		_, err := d.Call(ctx, Call{To: next().key, Method: putMethod, Class: class, Body: content[:1<<20]})
+		_, err := d.Call(ctx, Call{To: next().Key, Method: putMethod, Class: class, Body: content[:1<<20]})
 		if err != nil && ctx.Err() == nil {
 			d.net.t.Errorf("upload: %v", err)
 		}
@@ -40,15 +41,15 @@ func (d *simnode) upload(class pace.Class, next func() *simnode) (stop func()) {
 func always(d *simnode) func() *simnode { return func() *simnode { return d } }
 
 // fresh makes a peer that was never met, in a home of its own.
-func (s *simnet) fresh() *simnode {
-	return s.node(s.home(func(h *home) {
-		s.locked(func() { h.up.delay = 5*ms + time.Duration(s.random.Int64N(int64(12*ms))) })
-		h.down.delay = h.up.delay
+func (s *sim) fresh() *simnode {
+	return s.node(s.home(func(h *simnet.Home) {
+		s.Locked(func() { h.Up.Delay = 5*ms + time.Duration(s.Random.Int64N(int64(12*ms))) })
+		h.Down.Delay = h.Up.Delay
 	}), nil)
 }
 
 // laptops puts devices in a home, and lets them idle for a while.
-func (s *simnet) laptops(h *home, count int) (devices []*simnode) {
+func (s *sim) laptops(h *simnet.Home, count int) (devices []*simnode) {
 	for range count {
 		devices = append(devices, s.node(h, nil))
 	}
@@ -66,25 +67,25 @@ func (u usage) String() string {
 	return fmt.Sprintf("fill %.3f, dropped %.3f, queue p50 %v p95 %v", u.fill, u.dropped, u.p50, u.p95)
 }
 
-func (s *simnet) watch(l *line, span time.Duration) (u usage) {
-	s.locked(func() { l.bytes, l.dropped, l.waits = 0, 0, nil })
+func (s *sim) watch(l *simnet.Line, span time.Duration) (u usage) {
+	s.Locked(func() { l.Bytes, l.Dropped, l.Waits = 0, 0, nil })
 	time.Sleep(span)
-	s.locked(func() {
+	s.Locked(func() {
 		u = usage{
-			fill: float64(l.bytes) * 8 / 1e6 / span.Seconds() / l.mbit, dropped: float64(l.dropped) / float64(len(l.waits)+1),
-			p50: quantile(l.waits, 0.5), p95: quantile(l.waits, 0.95),
+			fill: float64(l.Bytes) * 8 / 1e6 / span.Seconds() / l.Mbit, dropped: float64(l.Dropped) / float64(len(l.Waits)+1),
+			p50: quantile(l.Waits, 0.5), p95: quantile(l.Waits, 0.95),
 		}
 	})
 	return u
 }
 
 // mbit returns a function that gives the rate at which the counter has grown since.
-func (s *simnet) mbit(counter *int) func() float64 {
+func (s *sim) mbit(counter *int) func() float64 {
 	var before int
-	s.locked(func() { before = *counter })
+	s.Locked(func() { before = *counter })
 	start := time.Now()
 	return func() (rate float64) {
-		s.locked(func() { rate = float64(*counter-before) * 8 / 1e6 / time.Since(start).Seconds() })
+		s.Locked(func() { rate = float64(*counter-before) * 8 / 1e6 / time.Since(start).Seconds() })
 		return rate
 	}
 }
@@ -97,17 +98,17 @@ func quantile(times []time.Duration, q float64) time.Duration {
 }
 
 // steady sends other traffic through a line at a fixed rate.
-func (s *simnet) steady(l *line, mbit float64) (stop func()) {
+func (s *sim) steady(l *simnet.Line, mbit float64) (stop func()) {
 	return background(1, func(context.Context, int) {
-		s.locked(func() { s.cross(1500, []*line{l}, func() {}) })
+		s.Locked(func() { s.Cross(1500, []*simnet.Line{l}, func() {}) })
 		time.Sleep(time.Duration(1500 * 8e3 / mbit))
 	})
 }
 
 // household is an upload that slows only for loss, as TCP Reno does.
 type household struct {
-	net                       *simnet
-	line                      *line
+	net                       *sim
+	line                      *simnet.Line
 	window                    float64
 	loss                      float64 // evenly spaced, so that its rate varies only with the round trip
 	started                   bool    // slow start is over
@@ -115,9 +116,9 @@ type household struct {
 	bytes                     int
 }
 
-func (s *simnet) household(l *line, loss float64) *household {
+func (s *sim) household(l *simnet.Line, loss float64) *household {
 	h := &household{net: s, line: l, window: 10, loss: loss}
-	s.locked(h.fill)
+	s.Locked(h.fill)
 	return h
 }
 
@@ -128,9 +129,9 @@ func (h *household) fill() {
 		if h.loss > 0 && number%int(1/h.loss) == 0 {
 			continue
 		}
-		h.net.cross(1500, []*line{h.line}, func() {
-			h.net.locked(func() {
-				h.net.at(time.Now().Add(33*ms), func() { h.net.locked(func() { h.acknowledge(number) }) })
+		h.net.Cross(1500, []*simnet.Line{h.line}, func() {
+			h.net.Locked(func() {
+				h.net.At(time.Now().Add(33*ms), func() { h.net.Locked(func() { h.acknowledge(number) }) })
 			})
 		})
 	}
