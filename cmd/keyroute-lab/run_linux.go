@@ -72,16 +72,17 @@ func findBinary(name string) (string, error) {
 type runCmd struct {
 	Cooperative cooperativeFlags `embed:""`
 
-	Report   string        `placeholder:"R.json" type:"path" help:"Write the report here, and its plots beside it as HTML."`
-	Duration time.Duration `help:"Measure for this long, with the faults moved in proportion."`
-	Rate     float64       `default:"1" help:"Multiply the rates of the read streams."`
-	NoFaults bool          `help:"Leave the faults out."`
-	NoAudit  bool          `help:"Skip the read-back and the audit of hosts. Replies are still checked."`
-	Profile  string        `placeholder:"DIR" type:"path" help:"Write pprof profiles of some nodes of each role here."`
-	History  string        `placeholder:"FILE" type:"path" help:"Write every request and reply here, as JSON lines."`
-	Shards   []string      `placeholder:"HOST:PORT" help:"Every machine of the run, in the same order on each."`
-	Shard    int           `help:"This machine's place in --shards, from 0. Shard 0 writes the report."`
-	Start    time.Time     `placeholder:"TIME" help:"Wait until this time, such as 2030-01-02T23:00:00Z, before starting."`
+	Report    string        `placeholder:"R.json" type:"path" help:"Write the report here, and its plots beside it as HTML."`
+	Duration  time.Duration `help:"Measure for this long, with the faults moved in proportion."`
+	Rate      float64       `default:"1" help:"Multiply the rates of the read streams."`
+	NoFaults  bool          `help:"Leave the faults out."`
+	NoAudit   bool          `help:"Skip the read-back and the audit of hosts. Replies are still checked."`
+	OneMember bool          `help:"Let one member own every gateway, in place of a member for each."`
+	Profile   string        `placeholder:"DIR" type:"path" help:"Write pprof profiles of some nodes of each role here."`
+	History   string        `placeholder:"FILE" type:"path" help:"Write every request and reply here, as JSON lines."`
+	Shards    []string      `placeholder:"HOST:PORT" help:"Every machine of the run, in the same order on each."`
+	Shard     int           `help:"This machine's place in --shards, from 0. Shard 0 writes the report."`
+	Start     time.Time     `placeholder:"TIME" help:"Wait until this time, such as 2030-01-02T23:00:00Z, before starting."`
 }
 
 func (c *runCmd) Run(ctx context.Context) error {
@@ -91,6 +92,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 	}
 	opts.Adjust.Duration, opts.Adjust.ReadRate, opts.Adjust.NoFaults = c.Duration, c.Rate, c.NoFaults
 	opts.NoAudit, opts.Profile, opts.History = c.NoAudit, c.Profile, c.History
+	opts.Members = !c.OneMember
 	opts.Shards, opts.Shard, opts.Start = c.Shards, c.Shard, c.Start
 	// A mistyped path should not cost a whole run.
 	for _, path := range []string{c.Report, c.History} {

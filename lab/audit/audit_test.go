@@ -79,6 +79,13 @@ func (w *world) store(key int, at workload.Seconds, devices ...int) {
 	}
 }
 
+func (w *world) spare(key int, at workload.Seconds, devices ...int) {
+	w.store(key, at, devices...)
+	for _, d := range devices {
+		w.copies[d][len(w.copies[d])-1].Spare = true
+	}
+}
+
 func (w *world) collect(phase load.Phase, among func(device int) bool) Evidence {
 	nodes := map[int]Node{}
 	for d := range w.plan.Devices {
@@ -148,6 +155,9 @@ func TestJudge(t *testing.T) {
 		"file named after a key": {Plaintext, false, func(w *world) { proper(w); w.write(5, workload.KeyName(1), nil) }},
 		"cache too large":        {CacheLimit, false, func(w *world) { proper(w); w.in.PeakCache = map[int]int64{15: 4e6 + 1} }},
 		"copy for a sleeper":     {NeedlessRepair, false, func(w *world) { proper(w); w.store(0, 9, 5) }},
+		"a spare is no replica":  {SingleHome, false, func(w *world) { w.store(1, 1.5, 2); w.spare(1, 1.5, 3) }},
+		"a spare made late":      {"", false, func(w *world) { proper(w); w.spare(0, 9, 5) }},
+		"too many spares":        {SpareLimit, false, func(w *world) { proper(w); w.spare(1, 9, 0, 1) }},
 		"seats differ": {Disagreement, false, func(w *world) {
 			proper(w)
 			w.seats = map[int][]Seat{0: {{1, 4, true, "a"}}, 1: {{1, 4, true, "b"}}}
@@ -192,5 +202,20 @@ func TestJudge(t *testing.T) {
 func TestMissingEvidenceIsAGap(t *testing.T) {
 	if got := Judge(newWorld(t, false).in); len(got.Gaps) != 2 {
 		t.Errorf("with no objects located and no hosts asked, the gaps are %v", got.Gaps)
+	}
+}
+
+func TestNightsFollowTheCopies(t *testing.T) {
+	w := newWorld(t, false)
+	halfAsleep := func() Night {
+		return UnreadableShares(w.plan, w.collect(load.Preloaded, func(int) bool { return true }))[2]
+	}
+	// With 8 of 15 asleep, three given laptops all sleep 12.3% of the time, and five 1.9%.
+	if n := halfAsleep(); n.Objects < 0.08 || n.Objects > 0.17 || n.Bytes != n.Objects || n.WholeBuckets+n.Objects < 0.999 {
+		t.Errorf("three copies: %+v", n)
+	}
+	w.spare(0, -30, 2, 3)
+	if n := halfAsleep(); n.Objects == 0 || n.Objects > 0.04 {
+		t.Errorf("with two spares: %+v", n)
 	}
 }

@@ -63,6 +63,7 @@ type Host struct {
 type Copy struct {
 	ID     string    `json:"id"`
 	Size   int64     `json:"size"`
+	Spare  bool      `json:"spare,omitempty"` // it counts towards no promise
 	Stored time.Time `json:"stored,omitzero"` // by the machine's clock, without the device's skew
 	Path   string    `json:"path,omitempty"`  // dropped after collection
 	Sum    uint32    `json:"sum,omitempty"`   // of the bytes on disk; zero if they were not read
@@ -108,7 +109,7 @@ func Collect(ctx context.Context, p *workload.Plan, nodes map[int]Node, records 
 		}
 		locates.Go(func() error {
 			var object Object
-			query := url.Values{"bucket": {p.Buckets[r.Bucket].Name}, "key": {workload.KeyName(r.Key)}}
+			query := url.Values{"bucket": {p.Buckets[r.Bucket].NameAt(r.Gateway)}, "key": {workload.KeyName(r.Key)}}
 			if err := get(ctx, node, "/v1/locate?"+query.Encode(), func(d *json.Decoder) error { return d.Decode(&object) }); err != nil {
 				object = Object{Error: err.Error()}
 			}

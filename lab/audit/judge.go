@@ -19,6 +19,7 @@ const (
 	Disagreement   = "replicas_disagree"
 	Plaintext      = "plaintext"
 	CacheLimit     = "cache_limit"
+	SpareLimit     = "spare_limit"
 	RepairLate     = "repair_late"
 	NeedlessRepair = "needless_repair"
 )
@@ -40,6 +41,7 @@ type Input struct {
 	Records     []load.Record // of all phases
 	Before      Evidence      // after the preload had three copies
 	Dark        Evidence      // of each dark home, just before it went
+	During      Evidence      // copies that were made under load, some of which have since been handed on
 	After       Evidence      // after the read-back
 	PeakCache   map[int]int64 // by device, in bytes
 	Uncertainty time.Duration // between shards' clocks
@@ -61,11 +63,15 @@ type Result struct {
 	RepairedAt    float64     `json:"last_repair_at_s"`
 	Partitions    int         `json:"partitions_compared"`
 	PeakCacheMB   float64     `json:"peak_cache_mb"`
+	Spare         float64     `json:"spare"`       // bytes beyond three copies for each live byte
+	LateSpares    int         `json:"late_spares"` // made of preloaded blocks during the run
+	Nights        Nights      `json:"nights"`      // of the preloaded data
 }
 
 func (r *Result) String() string {
 	text := fmt.Sprintf("%d keys read back; blocks by homes %s; third copy p99 %.2f s after the acknowledgement (%d of %d writes have none); %d partitions compared; peak cache %.1f MB",
 		r.ReadBack, fmt.Sprint(r.BlocksByHomes)[len("map"):], r.ThirdCopyP99, r.NoThirdCopy, r.WritesTimed, r.Partitions, r.PeakCacheMB)
+	text += fmt.Sprintf("; %.2f spare bytes for each live one; unreadable with 10/30/50%% asleep: %v", r.Spare, r.Nights)
 	if r.DarkBlocks > 0 {
 		text += fmt.Sprintf("; %d blocks were in a dark home, the last repaired at %.0f s", r.DarkBlocks, r.RepairedAt)
 	}
@@ -79,9 +85,9 @@ func (r *Result) violate(kind, format string, args ...any) {
 type judge struct {
 	Input
 	*Result
-	before, dark, after placement
-	darkAt              map[int]time.Time // by home
-	thirdCopy           []float64
+	before, dark, during, after placement
+	darkAt                      map[int]time.Time // by home
+	thirdCopy                   []float64
 }
 
 // Judge decides which promises the evidence shows broken.
@@ -89,7 +95,7 @@ func Judge(in Input) Result {
 	p := in.Plan
 	j := judge{
 		Input: in, Result: &Result{BlocksByHomes: map[int]int{}},
-		before: place(p, in.Before), dark: place(p, in.Dark), after: place(p, in.After), darkAt: map[int]time.Time{},
+		before: place(p, in.Before), dark: place(p, in.Dark), during: place(p, in.During), after: place(p, in.After), darkAt: map[int]time.Time{},
 	}
 	for _, e := range p.Events {
 		if e.Fault.Do == workload.HomeDark {
@@ -99,6 +105,7 @@ func Judge(in Input) Result {
 	j.checkObjects()
 	j.checkPreloaded()
 	j.checkHosts()
+	j.checkSpares()
 	j.compareSeats(p, in.After)
 	if n := len(j.thirdCopy); n > 0 {
 		slices.Sort(j.thirdCopy)
@@ -213,6 +220,7 @@ func (j *judge) checkAcknowledgement(object Object, write *load.Record, doubtful
 				b.ID, homes[needed-1].Sub(acknowledged).Seconds(), write.Done.Seconds())
 		}
 		if complete = complete && len(homes) >= wantedHomes; complete {
+			homes = arrivals(slices.Concat(j.after[b.ID], j.dark[b.ID], j.during[b.ID]))
 			third = max(third, homes[wantedHomes-1].Sub(acknowledged).Seconds())
 		}
 	}
@@ -257,11 +265,12 @@ func (j *judge) checkPreloaded() {
 			if len(arrivals(slices.DeleteFunc(slices.Clone(had), lost))) < wantedHomes {
 				continue
 			}
-			added := slices.IndexFunc(j.after[b.ID], func(c placed) bool {
-				return !slices.ContainsFunc(had, func(old placed) bool { return old.device == c.device })
-			})
-			if added >= 0 {
-				c := j.after[b.ID][added]
+			added, dropped := without(j.after[b.ID], had), without(had, j.after[b.ID])
+			// A block may gain spares as the store grows. One that loses a spare and gains another has moved it.
+			moved := slices.ContainsFunc(dropped, func(c placed) bool { return c.Spare && !lost(c) })
+			j.LateSpares += len(added)
+			if i := slices.IndexFunc(added, func(c placed) bool { return !c.Spare || moved }); i >= 0 {
+				c := added[i]
 				j.violate(NeedlessRepair, "%s: %s took a new copy of block %s at %.1f s, though no holder was lost",
 					j.Plan.Path(key), j.name(c.device), b.ID, c.Stored.Sub(j.Start).Seconds())
 				break

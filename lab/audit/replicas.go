@@ -27,9 +27,10 @@ func place(p *workload.Plan, e Evidence) placement {
 	return all
 }
 
-// arrivals returns when each distinct home first had one of the copies, earliest first.
+// arrivals returns when each distinct home first had one of the copies, earliest first. Spares do not count.
 func arrivals(copies []placed) []time.Time {
 	copies = slices.SortedFunc(slices.Values(copies), func(a, b placed) int { return a.Stored.Compare(b.Stored) })
+	copies = slices.DeleteFunc(copies, func(c placed) bool { return c.Spare })
 	var times []time.Time
 	for i, c := range copies {
 		if !slices.ContainsFunc(copies[:i], func(earlier placed) bool { return earlier.home == c.home }) {
@@ -37,6 +38,13 @@ func arrivals(copies []placed) []time.Time {
 		}
 	}
 	return times
+}
+
+// without returns the copies that are on none of the others' devices.
+func without(copies, others []placed) []placed {
+	return slices.DeleteFunc(slices.Clone(copies), func(c placed) bool {
+		return slices.ContainsFunc(others, func(o placed) bool { return o.device == c.device })
+	})
 }
 
 // Short counts the blocks of e's objects that are in fewer than three homes, and the objects that could

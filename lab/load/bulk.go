@@ -105,7 +105,7 @@ func (g *Generator) ReadBack(ctx context.Context, start time.Time, records []Rec
 	var reads []Record
 	seen := map[int]bool{}
 	for _, r := range records {
-		if r.Op.Writes() && !seen[r.Key] {
+		if r.Op.Writes() && r.Outcome != Skipped && !seen[r.Key] {
 			seen[r.Key] = true
 			if g.local(r.Gateway) {
 				reads = append(reads, Record{
@@ -123,6 +123,9 @@ func (g *Generator) ReadBack(ctx context.Context, start time.Time, records []Rec
 		persist(ctx, r.Bytes, func(ctx context.Context, attempt int) bool {
 			*r = blank
 			r.Gateway, r.At = g.gateways[(writer+1+attempt)%len(g.gateways)], time.Since(start)
+			if owner := g.plan.Buckets[r.Bucket].Owner; g.config.Members && owner != workload.None {
+				r.Gateway = owner
+			}
 			g.send(ctx, r, workload.Stream{}, start)
 			return r.Outcome == Answered || r.Outcome == Wrong
 		})

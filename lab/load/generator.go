@@ -24,6 +24,8 @@ type Config struct {
 	Gateways             map[int]Dial // by device: this shard's gateways, the only ones it sends from
 	AccessKey, SecretKey string
 	Region               string // default us-east-1
+	// Members says that each gateway is a different member, so that only its owner can read a private bucket back.
+	Members bool
 	// Publish, if set, is told of each acknowledged write to a shared bucket, for the other shards' Learn.
 	// It must not block.
 	Publish func(Ack)
@@ -133,6 +135,10 @@ func (g *Generator) Run(ctx context.Context, start time.Time) []Record {
 			bucket = records[n-1].Bucket
 		}
 		*r = g.bind(i, bucket)
+		if p.Napping(r.Gateway, q.At, q.At) {
+			r.Outcome, r.Sent = Skipped, q.At
+			continue
+		}
 		g.sent.Add(1)
 		flying.Go(func() {
 			g.send(ctx, r, p.Workload.Streams[q.Stream], start)

@@ -80,7 +80,7 @@ func (c call) run(ctx context.Context) {
 	case workload.Multipart:
 		err = c.multipart(ctx)
 	case workload.Delete:
-		err = c.do(ctx, request{method: http.MethodDelete, target: c.plan.Path(c.Key)}, func(reply *http.Response) error { return readXML(reply, nil) })
+		err = c.do(ctx, request{method: http.MethodDelete, target: c.path()}, func(reply *http.Response) error { return readXML(reply, nil) })
 	case workload.List:
 		err = c.list(ctx)
 	default:
@@ -105,6 +105,10 @@ func (c call) run(ctx context.Context) {
 	}
 }
 
+func (c call) path() string {
+	return c.plan.Buckets[c.Bucket].NameAt(c.Gateway) + "/" + workload.KeyName(c.Key)
+}
+
 // do makes the exchange whose reply the record describes.
 func (c call) do(ctx context.Context, q request, handle func(*http.Response) error) error {
 	return c.client.do(ctx, q, func(reply *http.Response) error {
@@ -119,7 +123,7 @@ func (c call) labelled(q request) request {
 }
 
 func (c call) put(ctx context.Context) error {
-	q := request{method: http.MethodPut, target: c.plan.Path(c.Key), body: c.content.Reader(c.Version, 0, c.Size), size: c.Size}
+	q := request{method: http.MethodPut, target: c.path(), body: c.content.Reader(c.Version, 0, c.Size), size: c.Size}
 	return c.do(ctx, c.labelled(q), func(reply *http.Response) error {
 		err := readXML(reply, nil)
 		if err == nil {
@@ -130,7 +134,7 @@ func (c call) put(ctx context.Context) error {
 }
 
 func (c call) multipart(ctx context.Context) error {
-	path, partBytes := c.plan.Path(c.Key), c.stream.PartBytes
+	path, partBytes := c.path(), c.stream.PartBytes
 	var created struct {
 		ID string `xml:"UploadId"`
 	}
@@ -179,7 +183,7 @@ func (c call) multipart(ctx context.Context) error {
 }
 
 func (c call) read(ctx context.Context) error {
-	q := request{method: http.MethodGet, target: c.plan.Path(c.Key)}
+	q := request{method: http.MethodGet, target: c.path()}
 	switch c.Op { //nolint:exhaustive // a get needs nothing more
 	case workload.Head:
 		q.method = http.MethodHead
@@ -244,7 +248,7 @@ func (c call) list(ctx context.Context) error {
 		}
 	}
 	limit := c.stream.MaxKeys
-	q := request{method: http.MethodGet, target: fmt.Sprintf("%s?list-type=2&max-keys=%d", c.plan.Buckets[c.Bucket].Name, limit)}
+	q := request{method: http.MethodGet, target: fmt.Sprintf("%s?list-type=2&max-keys=%d", c.plan.Buckets[c.Bucket].NameAt(c.Gateway), limit)}
 	if err := c.do(ctx, q, func(reply *http.Response) error { return readXML(reply, &page) }); err != nil {
 		return err
 	}

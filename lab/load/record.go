@@ -31,10 +31,11 @@ const (
 	Refused                   // with an S3 error
 	Broken                    // the connection failed, or the reply stopped short
 	Wrong                     // the reply contradicts everything that was ever written
+	Skipped                   // never sent, as its gateway's lid was shut
 )
 
 func (o Outcome) String() string {
-	return [...]string{"unfinished", "answered", "refused", "broken", "wrong"}[o]
+	return [...]string{"unfinished", "answered", "refused", "broken", "wrong", "skipped"}[o]
 }
 
 // Record is a request and its reply. Times count from the start of measurement on the shard's clock.

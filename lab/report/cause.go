@@ -44,7 +44,7 @@ func failure(r *load.Record) string {
 		return ""
 	case load.Wrong:
 		return Wrong
-	case load.Unfinished:
+	case load.Unfinished, load.Skipped:
 		return Unfinished
 	case load.Broken:
 		if r.Seen {

@@ -26,6 +26,7 @@ type Input struct {
 	Plan       *workload.Plan
 	Options    workload.Options
 	System     string
+	Members    int
 	Records    []load.Record
 	History    history.Result
 	Audit      *audit.Result       // nil if the system was not audited
@@ -66,11 +67,14 @@ type Report struct {
 	Homes    int  `json:"host_homes"`
 	Laptops  int  `json:"laptops"`
 	Gateways int  `json:"gateways"`
+	Members  int  `json:"members"` // who own the gateways
 
 	Score
-	OfferedRPS float64 `json:"offered_rps"`
-	OnTimeRPS  float64 `json:"on_time_rps"`
-	Worst      Window  `json:"worst_10s"`
+	OfferedRPS   float64 `json:"offered_rps"`
+	OnTimeRPS    float64 `json:"on_time_rps"`
+	Worst        Window  `json:"worst_10s"`
+	WorstHome    Place   `json:"worst_home"`
+	WorstGateway Place   `json:"worst_gateway"`
 
 	Valid           bool                `json:"valid"`
 	Invalid         []string            `json:"invalid"`
@@ -101,7 +105,7 @@ func Build(in Input) *Report {
 	r := &Report{
 		Schema: 1, Workload: w.Name, System: in.System, Seed: w.Seed, Scale: orOne(in.Options.Scale), ReadRate: orOne(in.Options.ReadRate),
 		Retimed: in.Options.Duration != 0, Faults: len(w.Faults), Duration: float64(w.Time.Duration), Laptops: len(p.Laptops), Gateways: len(p.Gateways),
-		Invalid: append([]string{}, in.Invalid...), Violations: []history.Violation{}, ViolationCounts: map[string]int{},
+		Members: in.Members, Invalid: append([]string{}, in.Invalid...), Violations: []history.Violation{}, ViolationCounts: map[string]int{},
 		Lab: in.Lab, Counters: in.Counters, Settings: in.Settings, Observations: in.History.Observations, Audit: in.Audit,
 	}
 	for _, g := range w.Homes {

@@ -77,7 +77,8 @@ type request struct {
 
 func (q request) correct() bool { return q.miss == "" || q.miss == Late || q.miss == LateHeader }
 
-// judge returns every request in the plan, warm-up included, by time.
+// judge returns every request in the plan, warm-up included, by time. It leaves out those that met
+// their own gateway's closed lid.
 func judge(in Input) []request {
 	p := in.Plan
 	requests := make([]request, len(p.Requests))
@@ -106,7 +107,9 @@ func judge(in Input) []request {
 			q.miss = Late
 		}
 	}
-	return requests
+	return slices.DeleteFunc(requests, func(q request) bool {
+		return q.miss != Wrong && q.miss != NotSent && p.Napping(q.Gateway, q.At, q.At+q.limit)
+	})
 }
 
 // from returns the requests that were due at t or later.
@@ -168,6 +171,8 @@ func (r *Report) score(p *workload.Plan, all []request) {
 	r.OfferedRPS = float64(r.Requests) / r.Duration
 	r.OnTimeRPS = r.OfferedRPS * r.OnTime
 	r.Worst = worst(measured, duration)
+	r.WorstHome = worstPlace(p, measured, func(d workload.Device) string { return p.Homes[d.Home].Name })
+	r.WorstGateway = worstPlace(p, measured, func(d workload.Device) string { return d.Name })
 	byStream := make([][]request, len(p.Streams))
 	var lateness []time.Duration
 	for _, q := range measured {

@@ -36,8 +36,8 @@ func (m Missed) describe() string {
 }
 
 func (r *Report) title() string {
-	return fmt.Sprintf("%s on %s: scale %g, seed %d, %d laptops in %d homes, %d gateways, %.4g requests/s for %g s",
-		r.Workload, r.System, r.Scale, r.Seed, r.Laptops, r.Homes, r.Gateways, r.OfferedRPS, r.Duration)
+	return fmt.Sprintf("%s on %s: scale %g, seed %d, %d laptops in %d homes, %d gateways of %d members, %.4g requests/s for %g s",
+		r.Workload, r.System, r.Scale, r.Seed, r.Laptops, r.Homes, r.Gateways, r.Members, r.OfferedRPS, r.Duration)
 }
 
 // facts are the labelled lines that the text and the page share.
@@ -52,6 +52,7 @@ func (r *Report) facts() (lines [][2]string) {
 		add("settings", "%s", strings.Join(r.Settings, " "))
 	}
 	add("misses", "%s", counted(r.Misses))
+	add("worst placed", "home %v; gateway %v", r.WorstHome, r.WorstGateway)
 	add("late", "%s", r.Late.describe())
 	add("refused", "%s", r.Refused.describe())
 	add("uplink", "%.1f MB, %.2f per object byte; by class: %s", float64(r.Uplink.Bytes)/1e6, r.Uplink.PerObjectByte,

@@ -132,7 +132,8 @@ func (s Stage) attack(ctx context.Context, configs ...hostile.Config) (Outcome, 
 	figures := hostile.Figures(attackers...)
 	s.Lab.logf("%s is over: %v", s.Event.Fault.Do, figures)
 	if figures["keys_linked"] == 0 {
-		return Outcome{}, fmt.Errorf("faults[%d]: %s never linked to a node, so the run shows nothing about it", s.Event.Index, s.Event.Fault.Do)
+		s.Lab.logf("faults[%d]: %s was kept out, so the score shows nothing about it", s.Event.Index, s.Event.Fault.Do)
+		figures["kept_out"] = 1
 	}
 	return s.outcome(figures), nil
 }

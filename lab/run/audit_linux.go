@@ -5,11 +5,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/lab/audit"
 	"keyroute.example/keyroute/lab/load"
 	"keyroute.example/keyroute/lab/shard"
+	"keyroute.example/keyroute/lab/workload"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	settleTimeout = time.Minute
 	// preloadTimeout is longer, as the largest object's third copy may have fallen gigabytes behind.
 	preloadTimeout = 5 * time.Minute
+	sparesTimeout  = 3 * time.Minute
+	sparesQuiet    = 4
 	// unauditedSettling is given to a system that cannot say when it has three copies.
 	unauditedSettling = 5 * time.Second
 )
@@ -84,6 +88,42 @@ func (l *Lab) awaitThreeCopies(ctx context.Context, preloaded []load.Record) (au
 		l.logf("%s", l.gaps[len(l.gaps)-1])
 	}
 	return own, nil
+}
+
+// awaitSpares returns what the hosts hold once none has had a spare copy to make for sparesQuiet seconds.
+func (l *Lab) awaitSpares(ctx context.Context, held audit.Evidence) (audit.Evidence, error) {
+	type poll struct {
+		Pending int64
+		GiveUp  bool
+	}
+	until := time.Now().Add(cmp.Or(l.opts.Settle, sparesTimeout))
+	for quiet := 0; quiet < sparesQuiet; {
+		var pending atomic.Int64
+		_ = each(l.Nodes, 16, func(n *Node) error {
+			if n.Role == workload.Laptop {
+				m, _ := n.scrape(ctx) // a host that is down fails the collection below
+				pending.Add(int64(m["keyroute_spare_pending"]))
+			}
+			return nil
+		})
+		polls, err := shard.Gather(ctx, l.group, poll{pending.Load(), time.Now().After(until)})
+		if err = cmp.Or(err, sleep(ctx, time.Second)); err != nil {
+			return held, err
+		}
+		if quiet++; slices.ContainsFunc(polls, func(p poll) bool { return p.Pending > 0 }) {
+			quiet = 0
+		}
+		if slices.ContainsFunc(polls, func(p poll) bool { return p.GiveUp }) {
+			l.logf("spare copies are still being made")
+			break
+		}
+	}
+	hosts, err := l.collect(ctx, l.inState(Awake), nil, audit.Options{})
+	held = audit.Merge(held, hosts)
+	if err == nil && l.group.Size() == 1 {
+		l.logf("%.2f spare bytes for each live one; unreadable with 10/30/50%% asleep: %v", audit.SpareShare(l.Plan, held), audit.UnreadableShares(l.Plan, held))
+	}
+	return held, err
 }
 
 // audit reads everything back, and then inspects the hosts.

@@ -75,14 +75,8 @@ func (f *faults) apply(ctx context.Context, e workload.Event) error {
 		}
 	}
 	switch e.Fault.Do {
-	case workload.LidsClose:
-		for _, n := range nodes {
-			n.Sleep()
-		}
-	case workload.LidsOpen:
-		for _, n := range nodes {
-			n.Wake()
-		}
+	case workload.LidsClose, workload.LidsOpen, workload.Days, workload.GatewayLids:
+		return each(nodes, 1, func(n *Node) error { return f.moveLid(n, e) })
 	case workload.HomeDark:
 		return f.darken(ctx, nodes)
 	case workload.NATReset:
@@ -97,6 +91,20 @@ func (f *faults) apply(ctx context.Context, e workload.Event) error {
 		} else {
 			f.heal[e.Index] = f.Net.Partition(cutOf(e.Homes, false))
 		}
+	}
+	return nil
+}
+
+func (f *faults) moveLid(n *Node, e workload.Event) error {
+	switch {
+	case !e.End:
+		n.Sleep()
+	case !e.Restart:
+		n.Wake()
+	default:
+		n.Kill()
+		f.watch.restarted(n)
+		return n.Start()
 	}
 	return nil
 }

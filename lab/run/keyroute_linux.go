@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"net/netip"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -50,7 +51,7 @@ func (k keyroute) provision(ctx context.Context) error {
 }
 
 // founding is the plan for `keyroute provision`. Each host home has a member of
-// its own, and one further member, whose keys no host holds, owns all the gateways.
+// its own. The gateways belong to further members, whose keys no host holds: one each, or one for all.
 func (k keyroute) founding() (object, error) {
 	const user = "user"
 	p := k.Plan
@@ -64,7 +65,9 @@ func (k keyroute) founding() (object, error) {
 			members, homes = append(members, member("m-"+h.Name)), append(homes, h.Name)
 		}
 	}
-	members = append(members, member(user))
+	if !k.opts.Members {
+		members = append(members, member(user))
+	}
 	for i, d := range p.Devices {
 		settings, err := k.settings(i)
 		if err != nil {
@@ -76,6 +79,9 @@ func (k keyroute) founding() (object, error) {
 			node["member"], node["home"], node["capacity_gb"] = "m-"+home, home, d.DiskGB
 		} else {
 			node["member"], node["s3_keys"] = user, []object{{"id": k.AccessKey, "secret": k.SecretKey}}
+			if k.opts.Members {
+				members, node["member"] = append(members, member("m-"+d.Name)), "m-"+d.Name
+			}
 		}
 		nodes = append(nodes, node)
 	}
@@ -87,7 +93,11 @@ func (k keyroute) settings(device int) (object, error) {
 	w, d := k.Plan.Workload, k.Plan.Devices[device]
 	peers := []string{}
 	for _, peer := range d.Peers {
-		peers = append(peers, k.PublicAddr(peer).String())
+		addr := k.PublicAddr(peer)
+		if k.Plan.Devices[peer].Home == d.Home { // no router hairpins
+			addr = netip.AddrPortFrom(k.topology.LocalAddr(k.ids[peer]), addr.Port())
+		}
+		peers = append(peers, addr.String())
 	}
 	s := object{
 		"listen": fmt.Sprintf(":%d", k.PublicAddr(device).Port()), "peers": peers, "control": controlAddr,
@@ -97,6 +107,8 @@ func (k keyroute) settings(device int) (object, error) {
 	}
 	if d.Role == workload.Gateway {
 		s["s3"] = s3Addr
+	} else if w.Limits.Spare != nil { // the defaults are the same
+		s["spare"] = *w.Limits.Spare
 	}
 	return s, override(s, k.opts.Set)
 }

@@ -77,6 +77,7 @@ type Lab struct {
 // Open starts the workload's cooperative, empty and unshaped, and returns once every node serves.
 // The context that it returns also ends if another machine of the run fails.
 func Open(ctx context.Context, w *workload.Workload, opts Options) (*Lab, context.Context, error) {
+	opts.Members = separateMembers(ctx, opts)
 	l, err := newLab(w, opts)
 	if err != nil {
 		return nil, nil, err
@@ -113,7 +114,7 @@ func (l *Lab) open(ctx context.Context) (context.Context, error) {
 		return nil, err
 	}
 	l.began = time.Now()
-	described, _ := json.Marshal([]any{l.Plan.Workload, l.system.name(), o.Set, o.Env, o.NoAudit, len(o.Shards)})
+	described, _ := json.Marshal([]any{l.Plan.Workload, l.system.name(), o.Set, o.Env, o.NoAudit, o.Members, len(o.Shards)})
 	if l.group, ctx, err = shard.Join(ctx, shard.Config{Index: o.Shard, Addrs: o.Shards, Fingerprint: sha256.Sum256(described)}); err != nil {
 		return nil, err
 	}
@@ -182,7 +183,7 @@ func (l *Lab) start(ctx context.Context) (err error) {
 		}
 	}
 	l.load = load.New(load.Config{
-		Plan: l.Plan, Shard: l.opts.Shard, Gateways: gateways,
+		Plan: l.Plan, Shard: l.opts.Shard, Gateways: gateways, Members: l.opts.Members,
 		AccessKey: l.AccessKey, SecretKey: l.SecretKey, Region: region, Publish: l.publish,
 	})
 	l.group.Start(l.Net.Epoch(), shard.Handlers{Packets: l.Net.Import, Notice: l.learn})

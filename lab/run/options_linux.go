@@ -18,6 +18,8 @@ type Options struct {
 	Set []string
 	// Env is added to every node's environment, each as "NAME=value".
 	Env []string
+	// Members makes each gateway a different member, where the program can share a bucket with them all.
+	Members bool
 	// Attacks carry out the attack faults, by the fault's "do".
 	Attacks map[string]Attack
 

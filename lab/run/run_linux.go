@@ -25,10 +25,10 @@ const lead = 500 * time.Millisecond
 
 // part is all that one machine contributes to the report.
 type part struct {
-	Records             []load.Record
-	Before, Dark, After audit.Evidence
-	Measured            measured
-	Gaps                []string
+	Records                     []load.Record
+	Before, Dark, During, After audit.Evidence
+	Measured                    measured
+	Gaps                        []string
 }
 
 // Run plays a workload from start to finish. With several machines, only the first gets a report.
@@ -106,12 +106,12 @@ func (l *Lab) play(ctx context.Context) (played, error) {
 		}
 	}
 	own.Gaps = l.gaps
-	own.Dark, own.Measured = audit.Merge(faults.dark...), watch.measured()
+	own.Dark, own.During, own.Measured = audit.Merge(faults.dark...), watch.newCopies, watch.measured()
 	own.Measured.Uncertainty, own.Measured.Overflows = l.group.Uncertainty(), overflows-overflowsBefore
 	l.mu.Lock()
 	own.Measured.Crashes = l.crashes
 	l.mu.Unlock()
-	if err := l.alignStamps(ctx, start, own.Before, own.Dark, own.After); err != nil {
+	if err := l.alignStamps(ctx, start, own.Before, own.Dark, own.During, own.After); err != nil {
 		return played{}, err
 	}
 	parts, err := shard.Gather(ctx, l.group, own)
@@ -141,13 +141,18 @@ func (l *Lab) offer(ctx context.Context, start time.Time, watch *watch, faults *
 	return records, err
 }
 
-// Preload stores the data sets, waits for three copies and empties the caches.
+// Preload stores the data sets, waits for three copies and the spares, and empties the caches.
 func (l *Lab) Preload(ctx context.Context) (records []load.Record, held audit.Evidence, err error) {
 	if err := l.load.CreateBuckets(ctx); err != nil {
 		return nil, held, err
 	}
 	if err := l.group.Barrier(ctx); err != nil {
 		return nil, held, err
+	}
+	if l.opts.Members {
+		if err := l.shareBuckets(ctx); err != nil {
+			return nil, held, err
+		}
 	}
 	l.showing("preload", func() { records, err = l.load.Preload(ctx) })
 	if err != nil {
@@ -160,6 +165,9 @@ func (l *Lab) Preload(ctx context.Context) (records []load.Record, held audit.Ev
 		return records, held, sleep(ctx, unauditedSettling)
 	}
 	if held, err = l.awaitThreeCopies(ctx, records); err != nil {
+		return nil, held, err
+	}
+	if held, err = l.awaitSpares(ctx, held); err != nil {
 		return nil, held, err
 	}
 	return records, held, each(l.Nodes, 16, func(n *Node) error {
@@ -187,14 +195,17 @@ func (l *Lab) showing(step string, f func()) {
 }
 
 func (l *Lab) judge(run played) (*report.Report, error) {
-	in := report.Input{Plan: l.Plan, Options: l.opts.Adjust, System: l.system.name()}
+	in := report.Input{Plan: l.Plan, Options: l.opts.Adjust, System: l.system.name(), Members: 1}
+	if l.opts.Members {
+		in.Members = len(l.Plan.Gateways)
+	}
 	evidence := audit.Input{Plan: l.Plan, Start: run.start.Round(0), PeakCache: map[int]int64{}}
 	var machines []measured
 	for _, p := range run.parts {
 		in.Records, in.Invalid = append(in.Records, p.Records...), append(in.Invalid, p.Gaps...)
 		machines = append(machines, p.Measured)
 		evidence.Before, evidence.Dark = audit.Merge(evidence.Before, p.Before), audit.Merge(evidence.Dark, p.Dark)
-		evidence.After = audit.Merge(evidence.After, p.After)
+		evidence.During, evidence.After = audit.Merge(evidence.During, p.During), audit.Merge(evidence.After, p.After)
 		maps.Copy(evidence.PeakCache, p.Measured.PeakCache)
 	}
 	slices.Sort(in.Invalid)
@@ -205,9 +216,10 @@ func (l *Lab) judge(run played) (*report.Report, error) {
 		in.Violations = append(in.Violations, o.Violations...)
 		add(in.Lab, o.Figures)
 	}
-	in.History = history.Check(l.Plan, in.Records, history.Options{Uncertainty: uncertainty(machines)})
+	sent := slices.DeleteFunc(slices.Clone(in.Records), func(r load.Record) bool { return r.Outcome == load.Skipped })
+	in.History = history.Check(l.Plan, sent, history.Options{Uncertainty: uncertainty(machines)})
 	if l.audited() && !l.opts.NoAudit {
-		evidence.Records, evidence.Uncertainty = in.Records, uncertainty(machines)
+		evidence.Records, evidence.Uncertainty = sent, uncertainty(machines)
 		verdict := audit.Judge(evidence)
 		in.Audit = &verdict
 	}

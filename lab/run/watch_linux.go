@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"keyroute.example/keyroute/lab/audit"
 	"keyroute.example/keyroute/lab/netem"
 	"keyroute.example/keyroute/lab/workload"
 )
@@ -40,6 +41,7 @@ type sample struct {
 // account is what is known of one node.
 type account struct {
 	cpu, cpuAtStart, cpuAtEnd float64
+	cpuOfPastRuns             float64
 	peakRSS, peakCache        int64
 	latest, atStart, atEnd    metrics
 }
@@ -53,10 +55,13 @@ type watch struct {
 	samples  []sample
 	accounts map[int]*account
 	disk     atomic.Int64
+	// newCopies has every copy that a host was seen to take under load. A stand-in hands its copy on and
+	// drops it, so the audit at the end would miss when a block first had three.
+	newCopies audit.Evidence
 }
 
 func (l *Lab) newWatch(start time.Time) *watch {
-	w := &watch{Lab: l, start: start, accounts: map[int]*account{}}
+	w := &watch{Lab: l, start: start, accounts: map[int]*account{}, newCopies: audit.Merge()}
 	for _, n := range l.Nodes {
 		w.accounts[n.Index] = &account{}
 	}
@@ -121,6 +126,11 @@ func (w *watch) account(n *Node, f func(*account)) {
 	f(w.accounts[n.Index])
 }
 
+// restarted keeps a node's CPU time across processes. Its counters begin again.
+func (w *watch) restarted(n *Node) {
+	w.account(n, func(a *account) { a.cpuOfPastRuns, a.atStart = a.cpu, nil })
+}
+
 func (w *watch) sampleProcess(n *Node) {
 	process, err := procfs.NewProc(n.PID())
 	if err != nil {
@@ -128,7 +138,7 @@ func (w *watch) sampleProcess(n *Node) {
 	}
 	if stat, err := process.Stat(); err == nil {
 		w.account(n, func(a *account) {
-			a.cpu, a.peakRSS = stat.CPUTime(), max(a.peakRSS, int64(stat.ResidentMemory()))
+			a.cpu, a.peakRSS = a.cpuOfPastRuns+stat.CPUTime(), max(a.peakRSS, int64(stat.ResidentMemory()))
 		})
 	}
 }
@@ -184,8 +194,29 @@ func (w *watch) scrapeAll(ctx context.Context) {
 
 func (w *watch) scrapeInTurn(ctx context.Context) {
 	for i := 0; len(w.Nodes) > 0 && sleep(ctx, scrapeRound/time.Duration(len(w.Nodes))) == nil; i++ {
-		w.scrapeOne(ctx, w.Nodes[i%len(w.Nodes)])
+		n := w.Nodes[i%len(w.Nodes)]
+		if w.scrapeOne(ctx, n); w.audited() && !w.opts.NoAudit && n.Role == workload.Laptop && n.State() == Awake {
+			w.noteCopies(ctx, n)
+		}
 	}
+}
+
+func (w *watch) noteCopies(ctx context.Context, n *Node) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second) // its lid may close meanwhile
+	defer cancel()
+	found, _ := w.collect(ctx, []*Node{n}, nil, audit.Options{})
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	host, known := w.newCopies.Hosts[n.Index], map[string]bool{}
+	for _, c := range host.Copies {
+		known[c.ID] = true
+	}
+	for _, c := range found.Hosts[n.Index].Copies {
+		if !known[c.ID] && c.Stored.After(w.start.Add(-w.Plan.Workload.Time.Warmup.Duration())) {
+			host.Copies = append(host.Copies, c)
+		}
+	}
+	w.newCopies.Hosts[n.Index] = host
 }
 
 // recentlySent returns what each device has sent in about the last busiestOver.

@@ -212,5 +212,8 @@ func (w *Workload) stretch(duration Seconds) {
 	for i := range w.Faults {
 		a := &w.Faults[i]
 		a.At, a.Until, a.Over = instant(a.At), instant(a.Until), a.Over*f
+		if a.Do == Days {
+			a.Period *= f
+		}
 	}
 }

@@ -15,6 +15,16 @@ type Bucket struct {
 	Owner   int // the only gateway that uses it, or None
 	Creator int // the gateway that creates it
 	Absent  int // a key in it that is never written
+	// GuestName is what other members than the creator call it. It is set once they have accepted the bucket.
+	GuestName string
+}
+
+// NameAt is the bucket's name at a gateway.
+func (b Bucket) NameAt(gateway int) string {
+	if b.GuestName == "" || gateway == b.Creator {
+		return b.Name
+	}
+	return b.GuestName
 }
 
 // Key is one S3 key. KeyName gives its name.
@@ -76,7 +86,7 @@ func (p *Plan) FindKey(name string) (int, bool) {
 	return int(key), true
 }
 
-// Path is bucket/key, for messages and URLs.
+// Path is bucket/key, for messages.
 func (p *Plan) Path(key int) string { return p.Buckets[p.Keys[key].Bucket].Name + "/" + KeyName(key) }
 
 func (p *Plan) addKey(bucket int) int {

@@ -9,17 +9,20 @@ import (
 // Event is one step of a fault.
 //
 //   - lids_close and lids_open have a step for each laptop. Lids.Apply says which one it is.
+//   - days and gateway_lids have a step for each lid that closes, and one with End set for each that opens.
 //   - nat_reset has a step for each home.
 //   - home_dark has one step.
 //   - The others have a step at at_s and one with End set at until_s. Homes are those that send cross
 //     traffic, are cut off or are surrounded. A key flood spreads its own keys over Over.
 type Event struct {
-	At    time.Duration
-	Fault Fault
-	Index int // of Fault in the workload
-	End   bool
-	Homes []int
+	At      time.Duration
+	Fault   Fault
+	Index   int // of Fault in the workload
+	End     bool
+	Homes   []int
+	Restart bool // the lids that it opens had been shut down
 
+	device      int // whose lid moves, where the plan alone decides that
 	step, steps int // step counts from 1
 }
 
@@ -41,6 +44,10 @@ func (p *Plan) planEvents() {
 			p.spread(e, lids(f))
 		case LidsOpen:
 			p.spread(e, scaled(lids(w.Faults[w.closing(f.Of)]), f.Share))
+		case Days:
+			p.planDays(e)
+		case GatewayLids:
+			p.planNaps(e)
 		case NATReset:
 			p.spread(e, len(e.Homes))
 		case HomeDark:
@@ -59,11 +66,55 @@ func (p *Plan) spread(whole Event, steps int) {
 		e := whole
 		e.At += (e.Fault.Over * Seconds(i) / Seconds(steps)).Duration()
 		e.step, e.steps = i+1, steps
+		e.End, e.Restart = e.Fault.Do == LidsOpen, p.Rand("restart", e.Index, i).Float64() < e.Fault.Restart
 		if e.Homes != nil {
 			e.Homes = e.Homes[i : i+1]
 		}
 		p.Events = append(p.Events, e)
 	}
+}
+
+// eveningHour is the time of day at which a days fault begins.
+const eveningHour = 21
+
+func (p *Plan) planDays(e Event) {
+	f := e.Fault
+	homes := make([]int, len(p.Laptops))
+	for i, d := range p.Laptops {
+		homes[i] = p.Devices[d].Home
+	}
+	habits := Habits{Tireless: f.Share, Restart: f.Restart, Unsteady: f.Unsteady}
+	for _, c := range habits.Draw(p.Rand("days", e.Index), homes, int((f.Until-f.At)/f.Period)+2) {
+		at := f.At + Seconds(max(c.Hour-eveningHour, 0)/24)*f.Period
+		if at < f.Until {
+			e.At, e.device, e.End, e.Restart = at.Duration(), p.Laptops[c.Laptop], c.Open, c.Restart
+			p.Events = append(p.Events, e)
+		}
+	}
+}
+
+// nap is a time during which a gateway's lid is shut.
+type nap struct{ from, to time.Duration }
+
+func (p *Plan) planNaps(e Event) {
+	f := e.Fault
+	if p.naps == nil {
+		p.naps = map[int][]nap{}
+	}
+	sleepers := shuffled(p.Rand("fault", e.Index), p.Gateways)[:scaled(len(p.Gateways), f.Share)]
+	for i, gateway := range sleepers {
+		n := nap{min(f.At+f.Over*Seconds(i)/Seconds(len(sleepers)), f.Until).Duration(), f.Until.Duration()}
+		p.naps[gateway] = append(p.naps[gateway], n)
+		closes, opens := e, e
+		closes.At, closes.device = n.from, gateway
+		opens.At, opens.device, opens.End = n.to, gateway, true
+		p.Events = append(p.Events, closes, opens)
+	}
+}
+
+// Napping reports whether a gateway's lid is shut at some time in a span. Its member then waits for nothing.
+func (p *Plan) Napping(gateway int, from, to time.Duration) bool {
+	return slices.ContainsFunc(p.naps[gateway], func(n nap) bool { return n.from <= to && from <= n.to })
 }
 
 // Observed is what the picks busiest and root need to know of the running cooperative. Other picks
@@ -88,8 +139,8 @@ func (p *Plan) NewLids() *Lids {
 	return &Lids{plan: p, out: map[int]bool{}, dark: map[int]bool{}, closed: map[int][]int{}, next: map[int]int{}, woken: map[int]int{}}
 }
 
-// Apply takes the plan's events in order and returns the devices that e freezes (lids_close), wakes
-// (lids_open) or destroys (home_dark). For other events it returns nothing.
+// Apply takes the plan's events in order and returns the devices that e freezes, wakes
+// (if End is set) or destroys (home_dark). For other events it returns nothing.
 func (l *Lids) Apply(e Event, seen Observed) (devices []int) {
 	switch e.Fault.Do {
 	case LidsClose:
@@ -108,6 +159,10 @@ func (l *Lids) Apply(e Event, seen Observed) (devices []int) {
 				l.woken[e.Index]++
 			}
 		}
+	case Days, GatewayLids:
+		if !l.dark[e.device] {
+			devices = []int{e.device}
+		}
 	case HomeDark:
 		devices = l.plan.Homes[e.Homes[0]].Devices
 		for _, d := range devices {
@@ -115,7 +170,7 @@ func (l *Lids) Apply(e Event, seen Observed) (devices []int) {
 		}
 	}
 	for _, d := range devices {
-		l.out[d] = e.Fault.Do != LidsOpen
+		l.out[d] = !e.End
 	}
 	return devices
 }

@@ -26,6 +26,8 @@ type Plan struct {
 	Streams  []Source  // beside Workload.Streams
 	Requests []Request // by time
 	Events   []Event   // by time
+
+	naps map[int][]nap // by gateway
 }
 
 // Home is one line and one NAT.

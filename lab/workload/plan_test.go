@@ -152,3 +152,46 @@ func TestLids(t *testing.T) {
 	}
 	near(t, "laptops closed by home", float64(byHome), 0.25*float64(len(p.Laptops)), 0.12)
 }
+
+func TestDaysFollowHabits(t *testing.T) {
+	p := workloadtest.Plan(t, "whole-days", Options{ReadRate: 0.01}, nil)
+	day := p.Workload.Faults[0].Period.Duration()
+	asleep, slept, restarts := map[int]bool{}, map[int]bool{}, 0
+	lids, events := p.NewLids(), p.Events
+	asleepAt := func(hour time.Duration) float64 { // from nine on the first evening
+		for ; len(events) > 0 && events[0].At < day*hour/24; events = events[1:] {
+			e := events[0]
+			d := lids.Apply(e, Observed{})[0]
+			if p.Devices[d].Role != Laptop {
+				continue
+			}
+			if asleep[d] != e.End {
+				t.Fatalf("the lid of %d moves the same way twice", d)
+			}
+			if asleep[d], slept[d] = true, true; e.End {
+				delete(asleep, d)
+			}
+			if e.Restart {
+				restarts++
+			}
+		}
+		return float64(len(asleep)) / float64(len(p.Laptops))
+	}
+	near(t, "asleep at four", asleepAt(7), 0.95, 0.01)
+	if share := asleepAt(15); share > 0.05 {
+		t.Errorf("%.2f are asleep at noon", share)
+	}
+	near(t, "restarts", float64(restarts), 0.25*float64(len(slept)), 0.25)
+}
+
+func TestGatewaysNap(t *testing.T) {
+	p := workloadtest.Plan(t, "ci", Options{}, func(w *Workload) { w.Faults = []Fault{{Do: GatewayLids, At: 5, Until: 10, Share: 0.5}} })
+	lids := p.NewLids()
+	for _, e := range p.Events {
+		g := lids.Apply(e, Observed{})[0]
+		if p.Devices[g].Role != Gateway || !p.Napping(g, 4*time.Second, 6*time.Second) || p.Napping(g, 11*time.Second, time.Minute) {
+			t.Errorf("%+v moved device %d", e, g)
+		}
+	}
+	near(t, "events", float64(len(p.Events)), float64(len(p.Gateways)), 0)
+}

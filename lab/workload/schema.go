@@ -182,6 +182,8 @@ type Play struct {
 const (
 	LidsClose     = "lids_close"
 	LidsOpen      = "lids_open"
+	Days          = "days"
+	GatewayLids   = "gateway_lids"
 	HomeDark      = "home_dark"
 	NATReset      = "nat_reset"
 	CrossTraffic  = "cross_traffic"
@@ -210,6 +212,8 @@ type Fault struct {
 	Of          string  `json:"of,omitempty"`
 	Pick        string  `json:"pick,omitempty"`
 	Share       float64 `json:"share,omitempty"`
+	Restart     float64 `json:"restart,omitempty"`
+	Unsteady    bool    `json:"unsteady,omitempty"`
 	Group       string  `json:"group,omitempty"`
 	UpMbit      float64 `json:"up_mbit,omitempty"`
 	Keys        int     `json:"keys,omitempty"`
@@ -223,6 +227,18 @@ type Fault struct {
 
 // Limits are bounds that a run fails by breaking.
 type Limits struct {
-	CacheMB  float64 `json:"cache_mb"`
-	RepairBy Seconds `json:"repair_by_s,omitempty"`
+	CacheMB  float64  `json:"cache_mb"`
+	RepairBy Seconds  `json:"repair_by_s,omitempty"`
+	Spare    *float64 `json:"spare,omitempty"`
+}
+
+// defaultSpare is the real store's margin: 180 TB of disk for three copies of 45 TB, less what stays free.
+const defaultSpare = 0.75
+
+// SpareShare is the most that hosts may hold beyond three copies, for each byte of live data.
+func (l Limits) SpareShare() float64 {
+	if l.Spare == nil {
+		return defaultSpare
+	}
+	return *l.Spare
 }

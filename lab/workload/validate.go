@@ -19,6 +19,7 @@ const (
 	maxObjects  = 20_000_000
 	maxRequests = 20_000_000
 	maxSeconds  = 7 * 24 * 3600
+	maxDays     = 1000
 	maxSize     = 1 << 40
 	maxPut      = 5 << 30 // S3's limits follow
 	minPart     = 5 << 20
@@ -64,6 +65,7 @@ func (w *Workload) Validate() error {
 	p.between("deadline.write.mbit", w.Deadline.Write.Mbit, 0.001, 1e6)
 	p.between("limits.cache_mb", w.Limits.CacheMB, 0, 1e6)
 	p.between("limits.repair_by_s", float64(w.Limits.RepairBy), 0, maxSeconds)
+	p.between("limits.spare", w.Limits.SpareShare(), 0, 100)
 	homes, gateways := w.checkDevices(&p)
 	w.checkNetwork(&p)
 	datasets := w.checkDatasets(&p)
@@ -207,7 +209,9 @@ func (w *Workload) checkStream(p *problems, at string, s Stream) {
 // faultFields lists each fault's fields beside do and at_s. Those marked ? may be zero or absent.
 var faultFields = map[string][]string{
 	LidsClose:     {"id?", "over_s?", "pick", "share?"},
-	LidsOpen:      {"of", "over_s?", "share"},
+	LidsOpen:      {"of", "over_s?", "share", "restart?"},
+	Days:          {"until_s", "period_s", "share?", "restart?", "unsteady?"},
+	GatewayLids:   {"until_s", "over_s?", "share"},
 	HomeDark:      {"group"},
 	NATReset:      {"over_s?", "share"},
 	CrossTraffic:  {"until_s", "share", "up_mbit"},
@@ -239,6 +243,7 @@ func (w *Workload) checkFaults(p *problems, homes []string) {
 		p.between(at+"over_s", float64(f.Over), 0, maxSeconds)
 		p.between(at+"period_s", float64(f.Period), 0, maxSeconds)
 		p.between(at+"share", f.Share, 0, 1)
+		p.between(at+"restart", f.Restart, 0, 1)
 		p.between(at+"up_mbit", f.UpMbit, 0, 1e5)
 		p.between(at+"keys", float64(f.Keys), 0, 1e7)
 		p.between(at+"attackers", float64(f.Attackers), 0, 1000)
@@ -258,6 +263,8 @@ func (w *Workload) checkFaults(p *problems, homes []string) {
 		case LidsOpen:
 			closed := w.closing(f.Of)
 			p.need(closed >= 0 && w.Faults[closed].At <= f.At, at+"of", "%q is not the id of an earlier lids_close", f.Of)
+		case Days:
+			p.need(f.Until-f.At <= maxDays*f.Period, at+"period_s", "gives more than %d days", maxDays)
 		case HomeDark:
 			p.oneOf(at+"group", f.Group, homes...)
 			g := slices.Index(homes, f.Group)

@@ -1,0 +1,125 @@
+package audit
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"keyroute.example/keyroute/lab/workload"
+)
+
+// nightDraws is how many sets of sleepers each figure is the mean of. A run has only one, which decides by
+// luck whether a large object is readable.
+const nightDraws = 400
+
+var sleepingShares = []float64{0.1, 0.3, 0.5}
+
+// Night says how much of a data set could not be read with a share of the laptops asleep at random.
+type Night struct {
+	Dataset      string  `json:"dataset"`
+	Asleep       float64 `json:"asleep"`
+	Objects      float64 `json:"objects_unreadable"`
+	Bytes        float64 `json:"bytes_unreadable"`
+	WholeBuckets float64 `json:"buckets_whole"`
+}
+
+// Nights is a row for each data set and share asleep.
+type Nights []Night
+
+func (nights Nights) String() string {
+	var text []string
+	for rows := range slices.Chunk(nights, len(sleepingShares)) {
+		var shares []string
+		for _, n := range rows {
+			shares = append(shares, fmt.Sprintf("%.3g", 100*n.Objects))
+		}
+		text = append(text, rows[0].Dataset+" "+strings.Join(shares, "/")+"%")
+	}
+	return strings.Join(text, ", ")
+}
+
+// storedObject is the laptops that hold each block of an object.
+type storedObject struct {
+	bucket int
+	blocks [][]placed
+}
+
+// UnreadableShares works the nights out from where the evidence found the blocks, spare copies included.
+func UnreadableShares(p *workload.Plan, e Evidence) (nights Nights) {
+	copies := place(p, e)
+	datasets := make([][]storedObject, len(p.Workload.Datasets))
+	for key, object := range e.Objects {
+		o := storedObject{bucket: p.Keys[key].Bucket}
+		for _, b := range object.Blocks {
+			if len(copies[b.ID]) > 0 { // a block with none is a violation, not a matter of sleep
+				o.blocks = append(o.blocks, copies[b.ID])
+			}
+		}
+		if dataset := p.Buckets[o.bucket].Dataset; len(o.blocks) > 0 {
+			datasets[dataset] = append(datasets[dataset], o)
+		}
+	}
+	for i, objects := range datasets {
+		for _, share := range sleepingShares {
+			if len(objects) > 0 {
+				night := drawNights(p, objects, share)
+				night.Dataset = p.Workload.Datasets[i].Name
+				nights = append(nights, night)
+			}
+		}
+	}
+	return nights
+}
+
+func drawNights(p *workload.Plan, objects []storedObject, share float64) Night {
+	r := p.Rand("nights", share)
+	var lostObjects, lostBytes, allBytes, wholeBuckets, allBuckets int64
+	for range nightDraws {
+		awake := make([]bool, len(p.Devices))
+		for _, i := range r.Perm(len(p.Laptops))[int(share*float64(len(p.Laptops))+0.5):] {
+			awake[p.Laptops[i]] = true
+		}
+		broken := map[int]bool{}
+		for _, o := range objects {
+			lost := false
+			for _, copies := range o.blocks {
+				if allBytes += copies[0].Size; !slices.ContainsFunc(copies, func(c placed) bool { return awake[c.device] }) {
+					lost, lostBytes = true, lostBytes+copies[0].Size
+				}
+			}
+			if broken[o.bucket] = broken[o.bucket] || lost; lost {
+				lostObjects++
+			}
+		}
+		for _, lost := range broken {
+			if allBuckets++; !lost {
+				wholeBuckets++
+			}
+		}
+	}
+	return Night{
+		Asleep: share, Objects: float64(lostObjects) / float64(nightDraws*len(objects)),
+		Bytes: float64(lostBytes) / float64(allBytes), WholeBuckets: float64(wholeBuckets) / float64(allBuckets),
+	}
+}
+
+// SpareShare is the bytes that hosts hold of e's objects beyond three copies, for each byte of those objects.
+func SpareShare(p *workload.Plan, e Evidence) float64 {
+	copies := place(p, e)
+	var extra, live int64
+	for _, object := range e.Objects {
+		for _, b := range object.Blocks {
+			live += b.Size
+			extra += b.Size * int64(max(len(copies[b.ID])-wantedHomes, 0))
+		}
+	}
+	return float64(extra) / float64(max(live, 1))
+}
+
+func (j *judge) checkSpares() {
+	j.Spare = max(SpareShare(j.Plan, j.Before), SpareShare(j.Plan, j.After))
+	if limit := j.Plan.Workload.Limits.SpareShare(); j.Spare > limit {
+		j.violate(SpareLimit, "hosts held %.3f bytes beyond three copies for each live byte; the limit is %g", j.Spare, limit)
+	}
+	j.Nights = UnreadableShares(j.Plan, j.Before)
+}
