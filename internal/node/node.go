@@ -189,7 +189,7 @@ func (n *Node) openGateway() (err error) {
 
 // openHost opens the host's stores if the roster says that this device is one.
 func (n *Node) openHost() error {
-	if self, _ := n.Roster.Current().Device(n.Secret.Key()); !self.IsHost() {
+	if _, laptop := roster.Laptop(n.Roster.Current(), n.Secret.Key()); !laptop {
 		return nil
 	}
 	h, err := host.Open(host.Config{

@@ -72,7 +72,7 @@ var (
 	compareMethod = rpc.Typed[summary, summary]{Method: rpc.Method{
 		ID: 1, Name: "roster.compare", Access: rpc.Anyone, MaxRequest: 1 << 10}}
 	pullMethod = rpc.Typed[pullRequest, pullReply]{Method: rpc.Method{
-		ID: 2, Name: "roster.pull", Access: rpc.Members, MaxRequest: 4 << 10}}
+		ID: 2, Name: "roster.pull", Access: rpc.Anyone, MaxRequest: 4 << 10}}
 )
 
 // GossipConfig is what a Gossip needs.
@@ -271,6 +271,9 @@ func (g *Gossip) onCompare(_ context.Context, from identity.Key, theirs summary)
 		}
 	}
 	if _, admitted := s.Device(from); !admitted {
+		if _, removed := Laptop(s, from); removed {
+			return summary{Digest: s.digest, ShutOut: true}, nil
+		}
 		_, known := s.Owner(from)
 		return summary{ShutOut: known}, nil
 	}
@@ -335,8 +338,12 @@ func (g *Gossip) pull(ctx context.Context, peer identity.Key, s *State) error {
 	return g.Store.add(first.Charter, first.Anchor, h.statements())
 }
 
-func (g *Gossip) onPull(_ context.Context, _ identity.Key, request pullRequest) (pullReply, error) {
+func (g *Gossip) onPull(_ context.Context, from identity.Key, request pullRequest) (pullReply, error) {
 	s := g.Store.State()
+	_, admitted := s.Device(from)
+	if _, laptop := Laptop(s, from); !admitted && !laptop {
+		return pullReply{}, rpc.ErrDenied
+	}
 	fresh, after := len(request.Buckets) != 8*buckets, *cmp.Or(request.After, &Hash{})
 	reply := pullReply{Next: max(request.From, 0)}
 	if fresh && request.From == 0 && after == (Hash{}) {

@@ -38,6 +38,7 @@ type State struct {
 	devices         map[identity.Key]*Enrolled
 	exposed         map[identity.Key]bool // members with a revoked device
 	hosts, founding []Device
+	removed         []Device
 	gateways        func() []Device // computed on first use, which on a host never comes
 	placement       Hash
 	quota           int64
@@ -129,8 +130,13 @@ func (s *State) foldDevices(c *Charter) {
 		if d.Admitted && d.IsHost() {
 			d.Seniority = home.Round
 			s.hosts = append(s.hosts, d.Device)
+		} else if d.IsHost() {
+			removed := d.Device
+			removed.Retiring = true
+			s.removed = append(s.removed, removed)
 		}
 	}
+	slices.SortFunc(s.removed, byKey)
 	slices.SortFunc(s.hosts, byKey)
 	slices.SortFunc(s.founding, byKey)
 }
@@ -223,6 +229,12 @@ func (s *State) WasMember(member identity.Key) bool {
 
 // Hosts implements View.
 func (s *State) Hosts() []Device { return s.hosts }
+
+// Removed implements View.
+func (s *State) Removed() []Device { return s.removed }
+
+// Forfeited implements View.
+func (s *State) Forfeited(identity.Key) bool { return false }
 
 // Gateways implements View.
 func (s *State) Gateways() []Device { return s.gateways() }

@@ -46,8 +46,13 @@ type rootOrder struct {
 func (t *trust) Revision() uint64 { return t.revision.Load() }
 
 func (t *trust) Standing(key identity.Key) mesh.Standing {
-	d, ok := t.src.Current().Device(key)
-	return mesh.Standing{Admitted: ok, Host: d.IsHost(), Home: d.Home}
+	view := t.src.Current()
+	if d, admitted := view.Device(key); admitted {
+		return mesh.Standing{Admitted: true, Host: d.IsHost(), Home: d.Home}
+	}
+	// Others copy from a removed laptop, so it keeps a leaf's place in the mesh. Gate refuses its calls.
+	_, removed := Laptop(view, key)
+	return mesh.Standing{Admitted: removed}
 }
 
 func (t *trust) Hosts() []identity.Key {

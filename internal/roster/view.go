@@ -1,7 +1,11 @@
 // Package roster folds a charter and a set of signed statements into the list of who is admitted.
 package roster
 
-import "keyroute.example/keyroute/mesh/identity"
+import (
+	"slices"
+
+	"keyroute.example/keyroute/mesh/identity"
+)
 
 // Hash names a charter or a state of the roster.
 type Hash [32]byte
@@ -44,6 +48,12 @@ type View interface {
 	Exposed(member identity.Key) bool
 	// Hosts lists the admitted hosts in key order.
 	Hosts() []Device
+	// Removed lists, in key order, the laptops that were revoked, expelled or abandoned and may still hold
+	// copies and seats. They have no weight, no rank and no right to ask for anything, but they stay
+	// reachable and answer calls, so others copy from them and take their seats over. Most never answer again.
+	Removed() []Device
+	// Forfeited reports whether a member has been gone for so long that their records may be deleted.
+	Forfeited(member identity.Key) bool
 	// Gateways lists the admitted devices that are not hosts, in key order.
 	Gateways() []Device
 	// FoundingHosts lists the hosts in the charter, in key order. They fix epoch 0 of the index.
@@ -52,6 +62,18 @@ type View interface {
 	Quota() int64
 	// PeakQuota is about the largest that Quota has been since a member joined, and never less than it is now.
 	PeakQuota(member identity.Key) int64
+}
+
+// Laptop finds a host, whether it is admitted or among the removed.
+func Laptop(view View, key identity.Key) (Device, bool) {
+	if d, admitted := view.Device(key); admitted {
+		return d, d.IsHost()
+	}
+	removed := view.Removed()
+	if i, found := slices.BinarySearchFunc(removed, key, func(d Device, key identity.Key) int { return d.Key.Compare(key) }); found {
+		return removed[i], true
+	}
+	return Device{}, false
 }
 
 // Source gives the newest state of the roster.

@@ -41,6 +41,30 @@ func Home(n int) roster.HomeID {
 // Set replaces the devices. The founding hosts stay, and so do the owners of devices that leave.
 func (s *Source) Set(devices ...roster.Device) { s.update(func(v *view) { v.setDevices(devices) }) }
 
+// Remove takes hosts' rights away and lists them as removed, as a revocation does. After Set, by contrast,
+// a host that was left out is not listed at all.
+func (s *Source) Remove(keys ...identity.Key) {
+	s.update(func(v *view) {
+		var stay []roster.Device
+		v.removed = slices.Clone(v.removed)
+		for _, d := range v.devices {
+			if !slices.Contains(keys, d.Key) {
+				stay = append(stay, d)
+			} else if d.IsHost() {
+				d.Weight, d.Retiring = 0, true
+				v.removed = append(v.removed, d)
+			}
+		}
+		slices.SortFunc(v.removed, func(a, b roster.Device) int { return a.Key.Compare(b.Key) })
+		v.setDevices(stay)
+	})
+}
+
+// Forfeit says that a member's records may be deleted.
+func (s *Source) Forfeit(member identity.Key) {
+	s.update(func(v *view) { v.forfeited = append(slices.Clip(v.forfeited), member) })
+}
+
 // SetQuota changes the quota. Every member's peak is the largest that has been set.
 func (s *Source) SetQuota(bytes int64) {
 	s.update(func(v *view) { v.quota, v.peak = bytes, max(v.peak, bytes) })
@@ -79,6 +103,8 @@ type view struct {
 	owners          map[identity.Key]identity.Key
 	gateways        []roster.Device
 	hosts, founding []roster.Device
+	removed         []roster.Device
+	forfeited       []identity.Key
 }
 
 func (v *view) setDevices(devices []roster.Device) {
@@ -109,6 +135,10 @@ func (v *view) Hosts() []roster.Device            { return v.hosts }
 func (v *view) Gateways() []roster.Device         { return v.gateways }
 func (v *view) FoundingHosts() []roster.Device    { return v.founding }
 func (v *view) Quota() int64                      { return v.quota }
+
+func (v *view) Removed() []roster.Device { return v.removed }
+
+func (v *view) Forfeited(member identity.Key) bool { return slices.Contains(v.forfeited, member) }
 
 func (v *view) PeakQuota(identity.Key) int64 { return max(v.quota, v.peak) }
 
