@@ -51,16 +51,23 @@ type found struct {
 	// void marks a guest's record that does not open. It counts as a deletion, which the guest could have
 	// made anyway; as an error it would stop every listing, and nobody could overwrite it.
 	void bool
+	// early is the first block, if Open has begun to fetch it.
+	early *earlyFetch
 }
 
 // read is a linearizable read of one name. It fails with ErrNoBucket rather than report an absent
 // name in an absent bucket.
 func (b *bucket) read(ctx context.Context, name string) (*found, error) {
+	return b.readHinted(ctx, name, nil)
+}
+
+// readHinted is read, with the hints of index.Index.GetHinted.
+func (b *bucket) readHinted(ctx context.Context, name string, hint func(index.Record)) (*found, error) {
 	keys, err := b.keys(ctx, index.Version{})
 	if err != nil {
 		return nil, err
 	}
-	f, err := b.fetch(ctx, keys.Name(name))
+	f, err := b.fetch(ctx, keys.Name(name), hint)
 	if err != nil {
 		return nil, err
 	}
@@ -76,8 +83,8 @@ func (b *bucket) read(ctx context.Context, name string) (*found, error) {
 }
 
 // fetch reads and opens the record with a hashed name.
-func (b *bucket) fetch(ctx context.Context, name index.Name) (*found, error) {
-	lookup, err := b.g.Index.Get(ctx, b.id, name)
+func (b *bucket) fetch(ctx context.Context, name index.Name, hint func(index.Record)) (*found, error) {
+	lookup, err := b.g.Index.GetHinted(ctx, b.id, name, hint)
 	if err != nil {
 		return nil, explain(err)
 	}

@@ -119,7 +119,7 @@ func (b *bucket) reread(ctx context.Context, n *news) error {
 	group.SetLimit(parallelCalls)
 	for i, entry := range n.unopened {
 		group.Go(func() (err error) {
-			results[i], err = b.fetch(ctx, entry.Name)
+			results[i], err = b.fetch(ctx, entry.Name, nil)
 			return err
 		})
 	}

@@ -13,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/mesh/budget"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -46,6 +47,7 @@ type Gateway struct {
 	buckets *lru.Cache[string, *bucket]
 	spare   *semaphore.Weighted
 	players *players
+	guesses *budget.Retry
 }
 
 var _ Store = (*Gateway)(nil)
@@ -58,7 +60,7 @@ func New(cfg Config) *Gateway {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	g := &Gateway{Config: cfg, member: seal.NewMember(cfg.Member), spare: semaphore.NewWeighted(spareBlocks), players: newPlayers()}
+	g := &Gateway{Config: cfg, member: seal.NewMember(cfg.Member), spare: semaphore.NewWeighted(spareBlocks), players: newPlayers(), guesses: newGuesses()}
 	g.buckets, _ = lru.New[string, *bucket](openBuckets) // fails only for a size below one
 	g.catalog = g.ownBucket(catalogName)
 	return g

@@ -20,13 +20,17 @@ func (g *Gateway) Stat(ctx context.Context, bucket, key string) (Object, error) 
 	if !f.live {
 		return Object{}, ErrNoKey
 	}
+	return f.object(key), nil
+}
+
+func (f *found) object(key string) Object {
 	o := Object{Summary: f.summary.public(key), Attributes: f.detail.Attributes, WriteRange: f.writeRange, stored: f}
 	if f.summary.Parts > 0 {
 		for _, s := range f.detail.Segments {
 			o.PartSizes = append(o.PartSizes, s.Size)
 		}
 	}
-	return o, nil
+	return o
 }
 
 // Put stores an object.

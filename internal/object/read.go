@@ -94,7 +94,7 @@ func (f *found) writeRange(ctx context.Context, w io.Writer, offset, length int6
 		p.read.Patient, p.read.Started, begun = begun, started, true
 		ahead.start(func(ctx context.Context) ([]byte, error) {
 			defer started()
-			return p.fetch(ctx, g.Blocks)
+			return f.early.fetch(ctx, p, g.Blocks)
 		})
 	}
 	if err := ahead.finish(); err != nil {

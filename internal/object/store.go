@@ -113,6 +113,9 @@ type Store interface {
 
 	// Stat finds the current version.
 	Stat(ctx context.Context, bucket, key string) (Object, error)
+	// Open is Stat for a caller that will go on to WriteRange. wanted says which range it would ask of a version,
+	// or a length of zero. It is called with versions that may not be current, whose bytes are fetched meanwhile.
+	Open(ctx context.Context, bucket, key string, wanted func(Object) (offset, length int64)) (Object, error)
 	Put(ctx context.Context, bucket, key string, attributes Attributes, body Body) (Summary, error)
 	// Copy stores a version that Stat returned under another name, or the same one.
 	Copy(ctx context.Context, source Object, bucket, key string, attributes Attributes) (Summary, error)

@@ -20,7 +20,7 @@ type span struct {
 }
 
 func (r *request) getObject(ctx context.Context) error {
-	o, err := r.store.Stat(ctx, r.bucket, r.key)
+	o, err := r.store.Open(ctx, r.bucket, r.key, r.wanted)
 	if err != nil {
 		return err
 	}
@@ -49,6 +49,15 @@ func (r *request) getObject(ctx context.Context) error {
 		return fmt.Errorf("the store gave %d of %d bytes", out.written, s.length)
 	}
 	return nil
+}
+
+// wanted is the range that the request would be sent, if this version were the current one.
+func (r *request) wanted(o object.Object) (offset, length int64) {
+	s, err := r.chooseSpan(o)
+	if err != nil || r.Method == http.MethodHead || evaluate(r.Header, "", o.Summary) != http.StatusOK {
+		return 0, 0
+	}
+	return s.offset, s.length
 }
 
 // objectWriter holds back the status line until the first byte is in hand, so that an object which cannot

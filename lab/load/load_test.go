@@ -83,7 +83,7 @@ type faulty struct {
 
 func (f *faulty) has(fault string) bool { return f.fault == fault && f.active.Load() }
 
-func (f *faulty) Stat(ctx context.Context, bucket, key string) (object.Object, error) {
+func (f *faulty) Open(ctx context.Context, bucket, key string, _ func(object.Object) (int64, int64)) (object.Object, error) {
 	o, err := f.Store.Stat(ctx, bucket, key)
 	switch whole := o.WriteRange; {
 	case err != nil:
