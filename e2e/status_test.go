@@ -162,9 +162,7 @@ func TestBrowser(t *testing.T) {
 	address := gateway.Control().Address
 	eval := func(script string) string {
 		t.Helper()
-		result, err := chromedp.Run(tab, chromedp.Evaluate[string]("(async () => String(await ("+script+")))()", chromedp.EvalAwaitPromise))
-		coop.Must(t, err)
-		return result
+		return evaluate(tab, t, script)
 	}
 
 	coop.Must(t, chromedp.Do(tab, chromedp.Navigate(address.URL), chromedp.WaitVisible(chromedp.CSS("#problem"))))

@@ -110,6 +110,10 @@ type Store interface {
 	CreateBucket(ctx context.Context, name string) error
 	StatBucket(ctx context.Context, name string) error
 	DeleteBucket(ctx context.Context, name string) error
+	// Setting returns one of a bucket's settings, which is empty until it is set.
+	Setting(ctx context.Context, bucket, name string) (string, error)
+	// Configure sets it. It ends with the bucket, and does not count as an object in it.
+	Configure(ctx context.Context, bucket, name, value string) error
 
 	// Stat finds the current version.
 	Stat(ctx context.Context, bucket, key string) (Object, error)

@@ -81,14 +81,19 @@ func (r *request) writeAttributes(attributes object.Attributes) {
 var (
 	defaultContentType = []string{"binary/octet-stream"}
 	sandbox            = []string{"sandbox; default-src 'none'; style-src 'unsafe-inline'; img-src data:; media-src 'self'"}
+	mediaSandbox       = []string{"sandbox allow-same-origin; default-src 'none'; style-src 'unsafe-inline'; img-src data:; media-src 'self'"}
 	noSniff            = []string{"nosniff"}
 	noReferrer         = []string{"no-referrer"}
 )
 
 // confine makes an answer inert in a browser. A stored page, opened by a presigned URL, runs no script, has
-// no origin to share with the gateway or the status page, and tells no other site its URL.
+// no origin to share with the gateway or the status page, and tells no other site its URL. The player that a
+// browser builds around a sound or a film fetches the link again, so it keeps its origin. It runs no script either.
 func confine(header http.Header) {
 	header["Content-Security-Policy"] = sandbox
+	if kind := strings.ToLower(header.Get("Content-Type")); strings.HasPrefix(kind, "video/") || strings.HasPrefix(kind, "audio/") || kind == "application/ogg" {
+		header["Content-Security-Policy"] = mediaSandbox
+	}
 	header["X-Content-Type-Options"] = noSniff
 	header["Referrer-Policy"] = noReferrer
 }

@@ -83,6 +83,9 @@ func (a *authenticator) signingKey(credential, secret, scope string) []byte {
 
 // verify checks a request's signature, which covers all but its body.
 func (a *authenticator) verify(r *request) (signer, error) {
+	if _, v2 := r.query["AWSAccessKeyId"]; v2 && r.Header.Get("Authorization") == "" {
+		return a.verifyV2Link(r)
+	}
 	c, err := readClaim(r)
 	if err != nil {
 		return signer{}, err
@@ -118,7 +121,7 @@ func (a *authenticator) verify(r *request) (signer, error) {
 	case age < -maxSkew, c.lifetime == 0 && age > maxSkew:
 		return signer{}, errSkewed
 	case c.lifetime != 0 && age > c.lifetime:
-		return signer{}, errAccessDenied.because("Request has expired")
+		return signer{}, errExpired
 	}
 	liftParameters(r)
 	return s, nil
@@ -127,14 +130,13 @@ func (a *authenticator) verify(r *request) (signer, error) {
 func readClaim(r *request) (claim, error) {
 	authorization := r.Header.Get("Authorization")
 	_, presigned := r.query["X-Amz-Algorithm"]
-	_, presignedV2 := r.query["AWSAccessKeyId"]
 	fields, isV4 := strings.CutPrefix(authorization, sigV4+" ")
 	switch {
 	case presigned && authorization != "":
 		return claim{}, errInvalidArgument.because("a request is signed in its URL or in a header, not both")
 	case presigned:
 		return readPresignedClaim(r)
-	case authorization == "" && !presignedV2:
+	case authorization == "":
 		return claim{}, errAccessDenied.because("the request is not signed")
 	case !isV4:
 		return claim{}, errInvalidRequest.because("The authorization mechanism you have provided is not supported. Please use AWS4-HMAC-SHA256.")
@@ -195,23 +197,6 @@ func checkCovered(header http.Header, signed []string) error {
 		}
 	}
 	return nil
-}
-
-// liftParameters removes the signature from the parameters, and turns the x-amz- ones that remain back
-// into the headers that presigning made them from.
-func liftParameters(r *request) {
-	for name, value := range r.query {
-		header := http.CanonicalHeaderKey(name)
-		if !strings.HasPrefix(header, "X-Amz-") {
-			continue
-		}
-		delete(r.query, name)
-		switch header {
-		case "X-Amz-Algorithm", "X-Amz-Credential", "X-Amz-Expires", "X-Amz-Signedheaders", "X-Amz-Signature":
-		default:
-			r.Header[header] = []string{value}
-		}
-	}
 }
 
 // canonicalHash is the SHA-256, in hex, of SigV4's canonical request.

@@ -15,7 +15,11 @@ import (
 // defaultRegion is the region that S3 spells as an empty location.
 const defaultRegion = "us-east-1"
 
-var bucketName = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
+var (
+	bucketName = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
+	// SDKs take these names for something other than a bucket, or cannot put them in a host name.
+	reservedName = regexp.MustCompile(`\.[.-]|-\.|^(xn--|sthree-|amzn-s3-demo-)|(-s3alias|--ol-s3|\.mrap|--x-s3|--table-s3)$`)
+)
 
 func (r *request) listBuckets(ctx context.Context) error {
 	limit, err := r.count("max-buckets", math.MaxInt32)
@@ -48,7 +52,7 @@ func (r *request) listBuckets(ctx context.Context) error {
 }
 
 func (r *request) createBucket(ctx context.Context) error {
-	if _, err := netip.ParseAddr(r.bucket); err == nil || !bucketName.MatchString(r.bucket) || strings.Contains(r.bucket, "..") {
+	if _, err := netip.ParseAddr(r.bucket); err == nil || !bucketName.MatchString(r.bucket) || reservedName.MatchString(r.bucket) {
 		return errBucketName
 	}
 	if _, err := r.readDocument(true); err != nil { // it names a region, and any will do
@@ -71,42 +75,4 @@ func (r *request) headBucket(ctx context.Context) error {
 
 func (r *request) deleteBucket(ctx context.Context) error {
 	return r.noContent(r.store.DeleteBucket(ctx, r.bucket))
-}
-
-// getLocation says that the bucket is wherever the client thinks it is.
-func (r *request) getLocation(ctx context.Context) error {
-	var region []byte
-	if r.signer.region != defaultRegion {
-		region = appendEscaped(nil, r.signer.region, false)
-	}
-	return r.fixedSetting(ctx, "LocationConstraint", string(region))
-}
-
-func (r *request) getVersioning(ctx context.Context) error {
-	return r.fixedSetting(ctx, "VersioningConfiguration", "")
-}
-
-func (r *request) getTagging(ctx context.Context) error {
-	return r.fixedSetting(ctx, "Tagging", "<TagSet></TagSet>")
-}
-
-func (r *request) getACL(ctx context.Context) error {
-	return r.fixedSetting(ctx, "AccessControlPolicy", "<Owner>"+ownerFields+"</Owner><AccessControlList><Grant>"+
-		`<Grantee xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:type="CanonicalUser">`+ownerFields+
-		"</Grantee><Permission>FULL_CONTROL</Permission></Grant></AccessControlList>")
-}
-
-// fixedSetting answers with a setting that every bucket or object has, if this one exists.
-func (r *request) fixedSetting(ctx context.Context, root, markup string) (err error) {
-	if r.key == "" {
-		err = r.store.StatBucket(ctx, r.bucket)
-	} else {
-		_, err = r.store.Stat(ctx, r.bucket, r.key)
-	}
-	if err != nil {
-		return err
-	}
-	d := newDocument(root)
-	d.raw(markup)
-	return r.ok(d)
 }

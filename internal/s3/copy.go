@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"encoding/base64"
 	"io"
 	"maps"
 	"net/http"
@@ -17,7 +18,7 @@ func (r *request) copySource(ctx context.Context) (source object.Object, sameNam
 	if err := checkVersion(version); err != nil {
 		return source, false, err
 	}
-	path, err := url.PathUnescape(escaped)
+	path, err := url.QueryUnescape(escaped) // as on S3, a plus is a space
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || bucket == "" || key == "" || len(key) > object.MaxKey {
 		return source, false, errInvalidArgument.because("x-amz-copy-source must be BUCKET/KEY, percent-encoded")
@@ -65,6 +66,9 @@ func (r *request) copyObject(ctx context.Context) error {
 		return err
 	}
 	return r.answerPatiently(ctx, func() (*document, error) {
+		if err := resum(ctx, source, attributes, algorithmNamed(r.Header.Get(algorithmAttribute))); err != nil {
+			return nil, err
+		}
 		stored, err := r.store.Copy(ctx, source, r.bucket, r.key, attributes)
 		if err != nil {
 			return nil, err
@@ -77,17 +81,34 @@ func (r *request) copyObject(ctx context.Context) error {
 	})
 }
 
+// resum gives a copy the checksum that was asked for in place of its source's, which takes a read of the source.
+func resum(ctx context.Context, source object.Object, attributes object.Attributes, wanted *algorithm) error {
+	kept, _ := storedChecksum(attributes)
+	if wanted == nil || wanted == kept {
+		return nil
+	}
+	if kept != nil {
+		delete(attributes, kept.header)
+	}
+	sum := wanted.new()
+	err := source.WriteRange(ctx, sum, 0, source.Size)
+	attributes[wanted.header] = base64.StdEncoding.EncodeToString(sum.Sum(nil))
+	return err
+}
+
 func (r *request) copyAttributes(source object.Object, sameName bool) (object.Attributes, error) {
 	kept, checksum := storedChecksum(source.Attributes)
-	if name := r.Header.Get("X-Amz-Checksum-Algorithm"); name != "" && (kept == nil || algorithmNamed(name) != kept) {
-		return nil, errNotImplemented.because("a copy keeps its source's checksum, and cannot be given another")
+	if name := r.Header.Get(algorithmAttribute); name != "" && algorithmNamed(name) == nil {
+		return nil, errNotImplemented.because("Keyroute does not support the checksum %s", name)
 	}
 	switch r.Header.Get("X-Amz-Metadata-Directive") {
 	case "", "COPY":
 		if sameName && r.Header.Get("X-Amz-Storage-Class") == "" {
 			return nil, errInvalidRequest.because("a copy of an object onto itself must replace its metadata")
 		}
-		return maps.Clone(source.Attributes), nil
+		attributes := object.Attributes{}
+		maps.Copy(attributes, source.Attributes)
+		return attributes, nil
 	case "REPLACE":
 		attributes, err := readAttributes(r.Header)
 		if err == nil && kept != nil {

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"keyroute.example/keyroute/internal/object"
 )
@@ -30,6 +33,8 @@ func (e reportedError) Unwrap() error { return e.error }
 
 var (
 	errAccessDenied    = &apiError{403, "AccessDenied", ""}
+	errExpired         = &apiError{403, "AccessDenied", "Request has expired"}
+	errMethod          = &apiError{405, "MethodNotAllowed", "S3 has no such method"}
 	errUnknownKey      = &apiError{403, "InvalidAccessKeyId", "this gateway has no such access key"}
 	errSignature       = &apiError{403, "SignatureDoesNotMatch", "the signature does not match: check the secret key"}
 	errSkewed          = &apiError{403, "RequestTimeTooSkewed", "the client's clock and the gateway's are more than 15 minutes apart"}
@@ -38,7 +43,7 @@ var (
 	errInvalidRequest  = &apiError{400, "InvalidRequest", ""}
 	errInvalidArgument = &apiError{400, "InvalidArgument", ""}
 	errInvalidURI      = &apiError{400, "InvalidURI", "the URL cannot be parsed"}
-	errBucketName      = &apiError{400, "InvalidBucketName", "a bucket's name is 3 to 63 lower-case letters, digits, dots and hyphens, and starts and ends with a letter or digit"}
+	errBucketName      = &apiError{400, "InvalidBucketName", "a bucket's name is 3 to 63 lower-case letters, digits, dots and hyphens, and starts and ends with a letter or digit, as does each part between dots; S3 also reserves a few prefixes and suffixes"}
 	errKeyTooLong      = &apiError{400, "KeyTooLongError", "a key is at most 1024 bytes"}
 	errMetadataSize    = &apiError{400, "MetadataTooLarge", "user metadata is at most 2 KiB, and all stored headers at most 8 KiB"}
 	errMalformedXML    = &apiError{400, "MalformedXML", ""}
@@ -98,10 +103,18 @@ func classify(ctx context.Context, err error) *apiError {
 	return &apiError{http.StatusInternalServerError, "InternalError", err.Error()}
 }
 
-func (e *apiError) document() *document {
+func (r *request) errorDocument(e *apiError) *document {
 	d := newBareDocument("Error")
 	d.text("Code", e.code)
 	d.text("Message", e.message)
+	// A name with control characters would make the XML, and so the code, unreadable.
+	for _, subject := range [][2]string{{"BucketName", r.bucket}, {"Key", r.key}} {
+		if name := subject[1]; name != "" && utf8.ValidString(name) && !strings.ContainsFunc(name, unicode.IsControl) {
+			d.text(subject[0], name)
+		}
+	}
+	d.text("Resource", r.URL.EscapedPath())
+	d.text("RequestId", r.w.Header().Get(requestID))
 	return d
 }
 
@@ -110,5 +123,5 @@ func (r *request) refuse(e *apiError) {
 		r.w.Header().Set("X-Amz-Error-Code", e.code)
 		r.w.Header().Set("X-Amz-Error-Message", e.message)
 	}
-	r.send(e.status, e.document())
+	r.send(e.status, r.errorDocument(e))
 }

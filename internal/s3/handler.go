@@ -10,6 +10,7 @@ import (
 	"errors"
 	"io"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"strings"
@@ -25,6 +26,7 @@ import (
 const (
 	// maxRequests bounds the requests in progress. The busiest clients keep a few dozen open.
 	maxRequests = 256
+	maxUnsigned = 8
 	// queueWait is how long one more request waits for a place before it is told to slow down.
 	queueWait = 5 * time.Second
 	// answerWithin runs from a request's last byte to its answer's first. The aws cli gives up after 60 s,
@@ -37,6 +39,8 @@ const (
 	drainWait = 3 * time.Second
 )
 
+const requestID = "X-Amz-Request-Id"
+
 // Config configures a handler.
 type Config struct {
 	Store   object.Store
@@ -47,12 +51,13 @@ type Config struct {
 }
 
 type handler struct {
-	store    object.Store
-	auth     *authenticator
-	log      *slog.Logger
-	places   chan struct{}
-	requests *prometheus.CounterVec
-	seconds  *prometheus.HistogramVec
+	store     object.Store
+	auth      *authenticator
+	log       *slog.Logger
+	places    chan struct{}
+	strangers chan struct{}
+	requests  *prometheus.CounterVec
+	seconds   *prometheus.HistogramVec
 }
 
 // New returns the S3 handler. Mount it directly: http.ServeMux cleans paths, and keys are opaque.
@@ -65,10 +70,11 @@ func New(c Config) http.Handler {
 	}
 	metrics := promauto.With(c.Metrics)
 	return &handler{
-		store:  c.Store,
-		auth:   &authenticator{keys: c.Keys, now: c.Now},
-		log:    c.Log,
-		places: make(chan struct{}, maxRequests),
+		store:     c.Store,
+		auth:      &authenticator{keys: c.Keys, now: c.Now},
+		log:       c.Log,
+		places:    make(chan struct{}, maxRequests),
+		strangers: make(chan struct{}, maxUnsigned),
 		requests: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "keyroute_s3_requests_total", Help: "S3 requests, by operation and result.",
 		}, []string{"op", "code"}),
@@ -104,6 +110,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 	ctx, cancel := context.WithCancelCause(hr.Context())
 	defer cancel(nil)
 	r := &request{Request: hr, w: w, conn: http.NewResponseController(w), store: h.store, op: "Unknown"}
+	w.Header().Set(requestID, strconv.FormatUint(rand.Uint64(), 16))
 	r.overdue = time.AfterFunc(answerWithin, func() { cancel(errOverdue) })
 	defer r.overdue.Stop()
 
@@ -129,6 +136,13 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 	if err = r.parseTarget(); err != nil {
 		return err
 	}
+	if r.Method == http.MethodOptions {
+		r.op = "Preflight"
+		return h.unsigned(ctx, r.preflight)
+	}
+	if r.Header.Get("Origin") != "" { // before the signature, so that a page can read why its link was refused
+		_ = h.unsigned(ctx, func(ctx context.Context) error { return r.allowOrigin(ctx, r.Method, nil) }) // the browser enforces a refusal
+	}
 	if r.signer, err = h.auth.verify(r); err != nil {
 		return err
 	}
@@ -149,6 +163,18 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 		r.w.WriteHeader(http.StatusContinue)
 	}
 	return op.run(r, ctx)
+}
+
+// unsigned does work that any page in the member's browser can ask for. It has a few places of its own,
+// so that such a page cannot crowd out the member's programs.
+func (h *handler) unsigned(ctx context.Context, work func(context.Context) error) error {
+	select {
+	case h.strangers <- struct{}{}:
+		defer func() { <-h.strangers }()
+		return work(ctx)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 func (h *handler) enter(ctx context.Context) error {

@@ -39,7 +39,7 @@ type listing struct {
 	encoded bool
 }
 
-func (r *request) list(ctx context.Context, after string) (l listing, err error) {
+func (r *request) list(ctx context.Context, root, after string) (l listing, err error) {
 	query := object.Query{Prefix: r.query["prefix"], Delimiter: r.query["delimiter"], After: after}
 	if query.Max, err = r.count("max-keys", maxPage); err != nil {
 		return l, err
@@ -55,7 +55,7 @@ func (r *request) list(ctx context.Context, after string) (l listing, err error)
 	if err != nil {
 		return l, err
 	}
-	l.document = newDocument("ListBucketResult")
+	l.document = newDocument(root)
 	l.text("Name", r.bucket)
 	l.scope(query.Prefix, query.Delimiter, l.encoded)
 	l.number("MaxKeys", int64(query.Max))
@@ -81,24 +81,24 @@ func (d *document) commonPrefixes(prefixes []string, encoded bool) {
 	}
 }
 
-func (l listing) entries(withOwner bool) *document {
+// entries writes each object as an element of a name, with the markup that all share.
+func (l listing) entries(element, markup string) *document {
 	for _, o := range l.Objects {
-		l.open("Contents")
+		l.open(element)
 		l.key("Key", o.Key, l.encoded)
 		l.time("LastModified", o.Modified)
 		l.etag(o.ETag)
 		l.number("Size", o.Size)
-		if withOwner {
-			l.owner("Owner")
-		}
-		l.raw("<StorageClass>STANDARD</StorageClass></Contents>")
+		l.raw(markup)
+		l.raw("<StorageClass>STANDARD</StorageClass>")
+		l.close(element)
 	}
 	l.commonPrefixes(l.Prefixes, l.encoded)
 	return l.document
 }
 
 func (r *request) listObjects(ctx context.Context) error {
-	l, err := r.list(ctx, r.query["marker"])
+	l, err := r.list(ctx, "ListBucketResult", r.query["marker"])
 	if err != nil {
 		return err
 	}
@@ -106,7 +106,25 @@ func (r *request) listObjects(ctx context.Context) error {
 	if l.Truncated {
 		l.key("NextMarker", l.Next, l.encoded)
 	}
-	return r.ok(l.entries(true))
+	return r.ok(l.entries("Contents", ownerElement))
+}
+
+// listVersions answers as a bucket that never had versioning does: each object has one version, named null.
+func (r *request) listVersions(ctx context.Context) error {
+	if err := checkVersion(r.query["version-id-marker"]); err != nil {
+		return err
+	}
+	l, err := r.list(ctx, "ListVersionsResult", r.query["key-marker"])
+	if err != nil {
+		return err
+	}
+	l.key("KeyMarker", r.query["key-marker"], l.encoded)
+	l.text("VersionIdMarker", r.query["version-id-marker"])
+	if l.Truncated {
+		l.key("NextKeyMarker", l.Next, l.encoded)
+		l.text("NextVersionIdMarker", "null")
+	}
+	return r.ok(l.entries("Version", "<VersionId>null</VersionId><IsLatest>true</IsLatest>"+ownerElement))
 }
 
 func (r *request) listObjectsV2(ctx context.Context) error {
@@ -122,7 +140,7 @@ func (r *request) listObjectsV2(ctx context.Context) error {
 		}
 		after = string(last)
 	}
-	l, err := r.list(ctx, after)
+	l, err := r.list(ctx, "ListBucketResult", after)
 	if err != nil {
 		return err
 	}
@@ -136,5 +154,9 @@ func (r *request) listObjectsV2(ctx context.Context) error {
 	if l.Truncated {
 		l.text("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(l.Next)))
 	}
-	return r.ok(l.entries(strings.EqualFold(r.query["fetch-owner"], "true")))
+	owner := ""
+	if strings.EqualFold(r.query["fetch-owner"], "true") {
+		owner = ownerElement
+	}
+	return r.ok(l.entries("Contents", owner))
 }

@@ -134,8 +134,10 @@ func (r *request) completeUpload(ctx context.Context) error {
 
 func (r *request) joinParts(ctx context.Context, listed []object.Part) (*document, error) {
 	var checksum object.Attributes
+	repeated := true
 	stored, err := r.store.CompleteUpload(ctx, r.bucket, r.key, r.query["uploadId"], listed,
 		func(upload object.Upload, held []object.Part) (object.Attributes, error) {
+			repeated = false
 			parts, err := r.matchParts(listed, held)
 			if err == nil {
 				checksum, err = r.objectChecksum(upload, parts)
@@ -144,6 +146,11 @@ func (r *request) joinParts(ctx context.Context, listed []object.Part) (*documen
 		})
 	if err != nil {
 		return nil, err
+	}
+	if repeated { // the checksum is with the object, unless that has been replaced since
+		if o, err := r.store.Stat(ctx, r.bucket, r.key); err == nil && o.ETag == stored.ETag {
+			checksum = o.Attributes
+		}
 	}
 	d := r.aboutObject("CompleteMultipartUploadResult", false)
 	scheme := "http://"

@@ -49,7 +49,7 @@ func (r *request) keepAlive() {
 
 func (r *request) endPatientAnswer(ctx context.Context, d *document, failure error) error {
 	if failure != nil {
-		d = classify(ctx, failure).document()
+		d = r.errorDocument(classify(ctx, failure))
 	}
 	d.close(d.root)
 	if _, err := r.w.Write(d.buf[len(xml.Header):]); err != nil {

@@ -29,6 +29,7 @@ func (r *request) getObject(ctx context.Context) error {
 		return errPrecondition
 	case http.StatusNotModified:
 		r.writeValidators(o)
+		r.writeAttributes(o.Attributes) // a cache renews its copy's Cache-Control and Expires from these
 		r.w.WriteHeader(http.StatusNotModified)
 		return nil
 	}

@@ -41,10 +41,12 @@ var (
 		"partNumber", "versionId", "response-cache-control", "response-content-disposition",
 		"response-content-encoding", "response-content-language", "response-content-type", "response-expires",
 	}
-	listParams    = []string{"prefix", "delimiter", "max-keys", "encoding-type", "marker"}
-	listV2Params  = []string{"prefix", "delimiter", "max-keys", "encoding-type", "start-after", "continuation-token", "fetch-owner"}
-	uploadsParams = []string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}
-	bucketsParams = []string{"prefix", "max-buckets", "continuation-token"}
+	listParams     = []string{"prefix", "delimiter", "max-keys", "encoding-type", "marker"}
+	listV2Params   = []string{"prefix", "delimiter", "max-keys", "encoding-type", "start-after", "continuation-token", "fetch-owner"}
+	uploadsParams  = []string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}
+	partsParams    = []string{"max-parts", "part-number-marker", "encoding-type"}
+	versionsParams = []string{"prefix", "delimiter", "max-keys", "encoding-type", "key-marker", "version-id-marker"}
+	bucketsParams  = []string{"prefix", "max-buckets", "continuation-token"}
 )
 
 var operations = []operation{
@@ -56,26 +58,37 @@ var operations = []operation{
 	{"DeleteObjects", "POST", onBucket, "delete", nil, false, (*request).deleteObjects},
 	{"ListObjectsV2", "GET", onBucket, "list-type", listV2Params, false, (*request).listObjectsV2},
 	{"ListObjects", "GET", onBucket, "", listParams, false, (*request).listObjects},
+	{"ListObjectVersions", "GET", onBucket, "versions", versionsParams, false, (*request).listVersions},
+	{"GetObjectAttributes", "GET", onObject, "attributes", versionParams, false, (*request).getObjectAttributes},
 
 	{"CreateMultipartUpload", "POST", onObject, "uploads", nil, false, (*request).createUpload},
 	{"UploadPart", "PUT", onObject, "uploadId", []string{"partNumber"}, false, (*request).uploadPart},
 	{"UploadPartCopy", "PUT", onObject, "uploadId", []string{"partNumber"}, true, (*request).copyPart},
 	{"CompleteMultipartUpload", "POST", onObject, "uploadId", nil, false, (*request).completeUpload},
 	{"AbortMultipartUpload", "DELETE", onObject, "uploadId", nil, false, (*request).abortUpload},
-	{"ListParts", "GET", onObject, "uploadId", []string{"max-parts", "part-number-marker", "encoding-type"}, false, (*request).listParts},
+	{"ListParts", "GET", onObject, "uploadId", partsParams, false, (*request).listParts},
 	{"ListMultipartUploads", "GET", onBucket, "uploads", uploadsParams, false, (*request).listUploads},
 
 	{"ListBuckets", "GET", onService, "", bucketsParams, false, (*request).listBuckets},
 	{"CreateBucket", "PUT", onBucket, "", nil, false, (*request).createBucket},
 	{"HeadBucket", "HEAD", onBucket, "", nil, false, (*request).headBucket},
 	{"DeleteBucket", "DELETE", onBucket, "", nil, false, (*request).deleteBucket},
+	{"GetBucketCors", "GET", onBucket, "cors", nil, false, (*request).getCORS},
+	{"PutBucketCors", "PUT", onBucket, "cors", nil, false, (*request).putCORS},
+	{"DeleteBucketCors", "DELETE", onBucket, "cors", nil, false, (*request).deleteCORS},
 
 	// Settings that cannot be changed here, which clients read in passing.
 	{"GetBucketLocation", "GET", onBucket, "location", nil, false, (*request).getLocation},
-	{"GetBucketVersioning", "GET", onBucket, "versioning", nil, false, (*request).getVersioning},
-	{"GetBucketAcl", "GET", onBucket, "acl", nil, false, (*request).getACL},
-	{"GetObjectAcl", "GET", onObject, "acl", versionParams, false, (*request).getACL},
-	{"GetObjectTagging", "GET", onObject, "tagging", versionParams, false, (*request).getTagging},
+	{"GetBucketVersioning", "GET", onBucket, "versioning", nil, false, fixed("VersioningConfiguration", "")},
+	{"GetBucketAcl", "GET", onBucket, "acl", nil, false, fixed("AccessControlPolicy", privateACL)},
+	{"GetObjectAcl", "GET", onObject, "acl", versionParams, false, fixed("AccessControlPolicy", privateACL)},
+	{"GetObjectTagging", "GET", onObject, "tagging", versionParams, false, fixed("Tagging", "<TagSet></TagSet>")},
+	{"PutBucketAcl", "PUT", onBucket, "acl", nil, false, (*request).putACL},
+	{"PutObjectAcl", "PUT", onObject, "acl", versionParams, false, (*request).putACL},
+	{"GetBucketPolicy", "GET", onBucket, "policy", nil, false, unset("NoSuchBucketPolicy")},
+	{"GetBucketTagging", "GET", onBucket, "tagging", nil, false, unset("NoSuchTagSet")},
+	{"GetBucketLifecycleConfiguration", "GET", onBucket, "lifecycle", nil, false, unset("NoSuchLifecycleConfiguration")},
+	{"GetObjectLockConfiguration", "GET", onBucket, "object-lock", nil, false, unset("ObjectLockConfigurationNotFoundError")},
 }
 
 func (op *operation) matches(r *request, at level, copies bool) bool {
@@ -110,6 +123,9 @@ func route(r *request) (*operation, error) {
 			return op, checkHeaders(r.Header, op)
 		}
 	}
+	if !slices.ContainsFunc(operations, func(op operation) bool { return op.method == r.Method }) {
+		return nil, errMethod
+	}
 	return nil, errNotImplemented.because("Keyroute does not support this operation or one of its parameters")
 }
 
@@ -133,6 +149,7 @@ var amzHeaders = map[string][]string{
 	"X-Amz-Checksum-Type":          {fullObject, composite},
 	"X-Amz-Mp-Object-Size":         nil,
 	"X-Amz-Metadata-Directive":     nil,
+	"X-Amz-Object-Attributes":      nil,
 
 	"X-Amz-Copy-Source":                     nil,
 	"X-Amz-Copy-Source-Range":               nil,
@@ -151,6 +168,8 @@ var amzHeaders = map[string][]string{
 	// These change nothing about the result.
 	"X-Amz-User-Agent":                 nil,
 	"X-Amz-Api-Version":                nil,
+	"X-Amz-Max-Parts":                  nil,
+	"X-Amz-Part-Number-Marker":         nil,
 	"X-Amz-Te":                         nil,
 	"X-Amz-Request-Payer":              nil,
 	"X-Amz-Security-Token":             nil,
@@ -180,14 +199,19 @@ func checkHeaders(header http.Header, op *operation) error {
 	return nil
 }
 
+// virtualHost returns the bucket that the Host header names, if it names one.
+func (r *request) virtualHost() (string, bool) {
+	host, _, _ := strings.Cut(r.Host, ":")
+	return strings.CutSuffix(host, ".localhost")
+}
+
 // parseTarget finds the bucket, key and parameters. The key is the path's bytes, uncleaned.
 func (r *request) parseTarget() error {
 	path, rooted := strings.CutPrefix(r.URL.Path, "/")
 	if !rooted {
 		return errInvalidURI
 	}
-	host, _, _ := strings.Cut(r.Host, ":")
-	if bucket, virtual := strings.CutSuffix(host, ".localhost"); virtual {
+	if bucket, virtual := r.virtualHost(); virtual {
 		r.bucket, r.key = bucket, path
 	} else {
 		r.bucket, r.key, _ = strings.Cut(path, "/")

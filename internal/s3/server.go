@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -38,6 +39,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tls
 		MaxHeaderBytes:    maxHead,
 		ReadHeaderTimeout: headWait,
 		IdleTimeout:       keepIdle,
+		ConnState:         (&connections{place: map[net.Conn]*list.Element{}}).track,
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
 	listener = netutil.LimitListener(smallBuffers{listener}, maxConnections)

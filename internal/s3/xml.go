@@ -97,7 +97,11 @@ func (d *document) owner(name string) {
 	d.close(name)
 }
 
-const ownerFields = "<ID>keyroute</ID><DisplayName>keyroute</DisplayName>"
+const (
+	ownerID      = "keyroute"
+	ownerFields  = "<ID>" + ownerID + "</ID><DisplayName>" + ownerID + "</DisplayName>"
+	ownerElement = "<Owner>" + ownerFields + "</Owner>"
+)
 
 // send answers with a document, which must not be used again.
 func (r *request) send(status int, d *document) {

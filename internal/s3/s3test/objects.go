@@ -191,10 +191,10 @@ func batchDelete(t *testing.T, f *Client) {
 func unsupportedRequestsChangeNothing(t *testing.T, f *Client) {
 	etag := f.Do("PUT", "/box/a", "old").Header.Get("ETag")
 	for _, call := range []string{
-		"PUT /box/a?acl", "PUT /box/a?tagging", "PUT /box/a?retention", "PUT /box/a?renameObject", "PUT /box/a?partNumber=1",
+		"PUT /box/a?tagging", "PUT /box/a?retention", "PUT /box/a?renameObject", "PUT /box/a?partNumber=1",
 		"PUT /box/a?versionId=null", "PUT /box/a?future=1", "DELETE /box/a?tagging", "DELETE /box/a?versionId=1",
-		"GET /box/a?versionId=1", "GET /box?versions", "POST /box/a?restore", "POST /box", "PATCH /box/a", "OPTIONS /box/a",
-		"PUT /box?versioning", "PUT /new?policy", "DELETE /box?cors",
+		"GET /box/a?versionId=1", "POST /box/a?restore", "POST /box",
+		"PUT /box?versioning", "PUT /new?policy", "DELETE /box?lifecycle",
 	} {
 		method, target, _ := strings.Cut(call, " ")
 		f.Do(method, target, "new").Is(501, "NotImplemented")

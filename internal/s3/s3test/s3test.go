@@ -32,6 +32,11 @@ func Run(t *testing.T, open func(*testing.T) *Client) {
 		"MultipartChecksums":                  multipartChecksums,
 		"ListingAndAbortingUploads":           listingAndAbortingUploads,
 		"SignatureCoversTheRequest":           signatureCoversTheRequest,
+		"PlusInACopySourceIsASpace":           plusInACopySourceIsASpace,
+		"CrossOriginRules":                    crossOriginRules,
+		"UploadLinks":                         uploadLinks,
+		"AnUnversionedPrivateBucket":          anUnversionedPrivateBucket,
+		"DetailsOfTheReference":               detailsOfTheReference,
 		"PresignedURLs":                       presignedURLs,
 	} {
 		t.Run(name, func(t *testing.T) { run(t, open(t)) })
