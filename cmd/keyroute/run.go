@@ -18,7 +18,9 @@ type runCmd struct {
 func init() { register("run", "Run this device's node until interrupted.", &runCmd{}) }
 
 func (c *runCmd) Run(ctx context.Context) error {
-	log := slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: c.LogLevel}))
+	lines := node.NewLogQueue(os.Stderr)
+	defer lines.Flush()
+	log := slog.New(slog.NewJSONHandler(lines, &slog.HandlerOptions{Level: c.LogLevel}))
 	n, err := node.Open(c.Dir, log)
 	if err != nil {
 		return err

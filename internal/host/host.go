@@ -87,6 +87,7 @@ func (h *Host) Run(ctx context.Context) error {
 	var repairing sync.WaitGroup
 	repairing.Go(func() { h.Repair.Run(ctx) })
 	repairing.Go(func() { h.watchSpace(ctx) })
+	repairing.Go(func() { h.watchDisk(ctx) })
 	err := h.Index.Run(ctx)
 	cancel()
 	err = errors.Join(err, h.Store.Close()) // first, as repair may be minutes from the end of a listing

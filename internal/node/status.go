@@ -31,10 +31,14 @@ func (h hostStatus) Work() status.Work {
 		Used: h.Store.Usage().Bytes, ThirdCopies: int64(h.Blocks.Owed()),
 		RepairBlocks: p.FetchBlocks, RepairBytes: p.FetchBytes, RepairRate: int64(p.ReceiveRate),
 		MovingBytes: p.ShedBytes, Damaged: int64(p.Damaged), Gone: status.Tags(p.Gone), Liars: status.Tags(p.Liars),
+		DiskFault: status.FaultText(h.DiskFault()),
 	}
 }
 
 func (h hostStatus) Holds(ref block.Ref) bool {
+	if h.Store.Health().Fault() != nil {
+		return false
+	}
 	_, err := h.Store.Header(ref)
 	return err == nil
 }

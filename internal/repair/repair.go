@@ -60,6 +60,7 @@ type Service struct {
 	shedding *shedQueue
 	liars    liars
 	doubts   chan block.Ref
+	rot      rot
 	meters   *meters
 	rosters  atomic.Uint64 // counts changes of the roster
 	changes  atomic.Uint64 // and those together with changes of verdict
@@ -83,7 +84,9 @@ func Open(cfg Config) *Service {
 	s.court = verdict.Open(verdict.Config{
 		Path: filepath.Join(cfg.Dir, "verdicts.v1"), Wait: time.Duration(cfg.Timers.RepairWait),
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log, Changed: s.changed,
+		Sick: func() bool { return cfg.Store.Health().Fault() != nil },
 	})
+	cfg.Store.Health().Watch(func(error) { s.woke() })
 	var placement atomic.Value
 	placement.Store(cfg.Roster.Current().Placement())
 	cfg.Roster.Watch(func(view roster.View) {
@@ -100,12 +103,8 @@ func Open(cfg Config) *Service {
 		}
 	})
 	cfg.Blocks.SetGone(s.court.Gone)
-	cfg.Blocks.OnDoubt(func(ref block.Ref) {
-		select {
-		case s.doubts <- ref:
-		default: // the scrub gets to it
-		}
-	})
+	cfg.Blocks.OnDoubt(s.doubt)
+	cfg.Store.OnBadRead(s.doubt)
 	compareMethod.Handle(cfg.Endpoint, s.serveCompare)
 	listMethod.Handle(cfg.Endpoint, s.serveList)
 	sendMethod.Handle(cfg.Endpoint, s.serveSend)

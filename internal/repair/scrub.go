@@ -7,9 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/internal/wake"
@@ -25,6 +27,58 @@ const (
 	maxDoubts, doubtGap = 64, 100 * time.Millisecond
 )
 
+// Damage seldom comes alone. So each find makes the scrub read the whole disk rotHaste times as fast, which is
+// 7 MB a second for 300 GB, and a disk that has spoilt maxRelapses mended blocks again is given up.
+const (
+	rotHaste    = 64
+	maxRelapses = 8
+	// mendedMemory bounds the mended blocks that are remembered.
+	mendedMemory = 4096
+)
+
+var errRotting = errors.New("the disk keeps damaging blocks that have been mended")
+
+// rot is what the damage found so far says of the disk.
+type rot struct {
+	mu       sync.Mutex
+	found    map[block.Ref]bool
+	relapses int
+	unread   float64 // the part of the disk that the scrub has yet to read in haste
+}
+
+// note takes a block that was good and is now damaged, and reports whether to give the disk up.
+func (r *rot) note(ref block.Ref) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.found == nil || len(r.found) == mendedMemory {
+		r.found = map[block.Ref]bool{}
+	}
+	if r.found[ref] {
+		r.relapses++
+	}
+	r.found[ref], r.unread = true, 1
+	return r.relapses >= maxRelapses
+}
+
+// pace is the part of the disk to read in a step that usually covers the given part.
+func (r *rot) pace(usual float64) float64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.unread > 0 {
+		usual *= rotHaste
+		r.unread -= usual
+	}
+	return min(1, usual)
+}
+
+// doubt has a block read soon. It does not block.
+func (s *Service) doubt(ref block.Ref) {
+	select {
+	case s.doubts <- ref:
+	default: // the scrub gets to it
+	}
+}
+
 // scrubCursor is the next block to read, by its place in its volume. If earlier ones are deleted
 // meanwhile, a few wait for the next pass.
 type scrubCursor struct {
@@ -36,12 +90,18 @@ type scrubCursor struct {
 // read returns a verified block. Whatever reads one in this package also finds it damaged, or mended.
 func (s *Service) read(ref block.Ref) (block.Block, error) {
 	b, err := s.cfg.Store.Get(ref)
+	if errors.Is(err, store.ErrSick) {
+		return b, err // which says nothing of the block
+	}
 	damaged := err != nil && !errors.Is(err, block.ErrNotHeld)
 	switch {
 	case !s.stock.setDamaged(ref, damaged):
 	case damaged:
 		s.cfg.Log.Warn("found a damaged block", "err", err)
 		s.meters.damaged.Inc()
+		if s.rot.note(ref) {
+			s.cfg.Store.Health().Condemn(errRotting)
+		}
 		s.schedule.soon(ref.Volume)
 		s.fetcher.add(ref.Volume, s.self, nil, false)
 	case err == nil:
@@ -73,7 +133,7 @@ func (s *Service) scrub(ctx context.Context) {
 			_, _ = s.read(ref)
 			wake.After(ctx, doubtGap)
 		case <-timer.C:
-			credit = s.scrubSome(ctx, &cursor, credit+float64(s.cfg.Store.Usage().Bytes)*min(1, float64(step)/float64(period)))
+			credit = s.scrubSome(ctx, &cursor, credit+float64(s.cfg.Store.Usage().Bytes)*s.rot.pace(float64(step)/float64(period)))
 			timer.Reset(step)
 		}
 		if cursor != saved && (ctx.Err() != nil || time.Since(savedAt) > saveScrubEvery) {

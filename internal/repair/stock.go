@@ -184,7 +184,7 @@ func (k *stock) full() bool {
 	usage := k.store.Usage()
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return usage.Capacity-usage.Bytes < fullBelow || time.Since(k.refusedAt) < refusalMemory
+	return k.store.Health().Fault() != nil || usage.Capacity-usage.Bytes < fullBelow || time.Since(k.refusedAt) < refusalMemory
 }
 
 // ageOf goes by the wall clock, so a block from the future counts as old.

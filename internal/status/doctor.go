@@ -97,6 +97,9 @@ func mapping(self Self) Answer {
 
 // DiagnoseDisk checks the disk under a node's directory. offer is nil unless the node is a running host.
 func DiagnoseDisk(dir string, offer *Disk) Finding {
+	if offer != nil && offer.Fault != "" {
+		return Finding{"Disk", offer.sickness()}
+	}
 	free, err := freeSpace(dir)
 	if err != nil {
 		return Finding{"Disk", Answer{Trouble, fmt.Sprintf("Cannot read the disk under %s: %v.", dir, err)}}

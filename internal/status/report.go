@@ -55,8 +55,9 @@ type Self struct {
 
 // Disk is a host's use of the space that it offers.
 type Disk struct {
-	Used    int64 `json:"used_bytes"`
-	Offered int64 `json:"offered_bytes"`
+	Used    int64  `json:"used_bytes"`
+	Offered int64  `json:"offered_bytes"`
+	Fault   string `json:"disk_fault,omitempty"` // why its disk does not work
 }
 
 // Peer is a standing neighbour.

@@ -47,6 +47,7 @@ type Work struct {
 	Damaged      int64    `cbor:"7,keyasint,omitempty"` // blocks
 	Gone         []uint32 `cbor:"8,keyasint,omitempty"` // tags of the hosts that it judges lost
 	Liars        []uint32 `cbor:"9,keyasint,omitempty"` // and of those that failed its challenges
+	DiskFault    string   `cbor:"20,keyasint,omitempty"`
 }
 
 // tag shortens a key. A collision draws a wrong line.
@@ -147,6 +148,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	r.Homes = listHomes(state, heard, r.Self.Mesh.Trees)
 	s.noteProtocols(r.Homes)
 	r.Awake, r.Repair = countAwake(r.Self, r.Homes, refused), sumRepair(heard)
+	r.Repair.noteSick(r.Homes)
 	r.Repair.note(r.Homes)
 	if s.cfg.Objects != nil && depth != NoData {
 		r.Data = s.checkData(ctx, state, r.Homes, depth)
@@ -160,7 +162,8 @@ func (s *Service) Self() Self {
 	device, admitted := state.Device(s.cfg.Endpoint.Self())
 	self := Self{Name: s.cfg.Name, Admitted: admitted, Retiring: device.Retiring, S3Endpoint: s.cfg.S3Endpoint, Mesh: s.cfg.Mesh.Stats(), Peers: []Peer{}}
 	if host := s.cfg.Host(); host != nil {
-		self.Disk = &Disk{Used: host.Work().Used, Offered: device.Capacity}
+		work := host.Work()
+		self.Disk = &Disk{Used: work.Used, Offered: device.Capacity, Fault: work.DiskFault}
 	}
 	names := Names(state)
 	for _, link := range s.cfg.Mesh.Links() {

@@ -45,6 +45,9 @@ func (r Report) Rows() [][]string {
 	}
 	if d := r.Self.Disk; d != nil {
 		rows = append(rows, []string{"", fmt.Sprintf("It holds %s of the %s that it offers.", size(d.Used), size(d.Offered))})
+		if d.Fault != "" {
+			rows = append(rows, []string{"", d.sickness().Text})
+		}
 	}
 	if r.Self.Retiring {
 		rows = append(rows, []string{"", "It is retiring. `keyroute retire` says when it is safe to unplug."})

@@ -87,19 +87,17 @@ func (s *Store) cataloguePath(n int) string { return filepath.Join(s.shardDir(n)
 // List describes the blocks of one volume, in the order of their IDs. It costs as much as listing
 // the volume's whole shard, so use All to visit every volume.
 func (s *Store) List(v block.Volume) ([]Info, error) {
-	<-s.loaded
-	held, err := s.list(shardOf(v))
+	held, err := s.listing(shardOf(v))
 	return slices.DeleteFunc(held, func(i Info) bool { return i.Volume != v }), err
 }
 
 // All describes every block, in the order of volume and ID. It holds one shard in memory at a time,
-// and no lock while the caller runs. After an error it goes on with the next shard.
+// and no lock while the caller runs. After an error it goes on with the next shard, unless the store is closed or sick.
 func (s *Store) All() iter.Seq2[Info, error] {
 	return func(yield func(Info, error) bool) {
-		<-s.loaded
 		for n := range shardCount {
-			held, err := s.list(n)
-			if err != nil && (!yield(Info{}, err) || errors.Is(err, fs.ErrClosed)) {
+			held, err := s.listing(n)
+			if err != nil && (!yield(Info{}, err) || errors.Is(err, fs.ErrClosed) || errors.Is(err, ErrSick)) {
 				return
 			}
 			for _, info := range held {
@@ -109,6 +107,13 @@ func (s *Store) All() iter.Seq2[Info, error] {
 			}
 		}
 	}
+}
+
+func (s *Store) listing(n int) ([]Info, error) {
+	return attempt(s.health, listing, func() ([]Info, error) {
+		<-s.loaded
+		return s.list(n)
+	})
 }
 
 // load adds up the catalogues, and then looks for what they missed.
@@ -134,17 +139,43 @@ func (s *Store) load(entries []fs.DirEntry) {
 	}
 }
 
-// settle brings usage up to date with deletions. Leaving that until someone needs the figure lets a
-// run of deletions share one rewrite of the catalogue.
-func (s *Store) settle() {
-	<-s.loaded
+// settle brings usage up to date with deletions, and waits for that until giveUp, or until the disk is sick.
+// Leaving it until someone needs the figure lets a run of deletions share one rewrite of the catalogue.
+func (s *Store) settle(giveUp <-chan time.Time) {
+	if s.settled() || s.health.Fault() != nil {
+		return
+	}
+	done := s.settling.DoChan("", func() (any, error) {
+		return nil, s.health.do(listing, func() error {
+			<-s.loaded
+			for n := range s.shards {
+				if s.shards[n].stale.Load() {
+					if _, err := s.survey(n); err != nil {
+						s.log.Warn("cannot list blocks", "err", err)
+					}
+				}
+			}
+			return nil
+		})
+	})
+	select {
+	case <-done:
+	case <-giveUp:
+	}
+}
+
+func (s *Store) settled() bool {
+	select {
+	case <-s.loaded:
+	default:
+		return false
+	}
 	for n := range s.shards {
 		if s.shards[n].stale.Load() {
-			if _, err := s.survey(n); err != nil {
-				s.log.Warn("cannot list blocks", "err", err)
-			}
+			return false
 		}
 	}
+	return true
 }
 
 // count adds blocks to usage, or with a sign of -1 takes them off.
@@ -219,7 +250,7 @@ func (s *Store) survey(n int) ([]Info, error) {
 	}
 	shard.Lock()
 	defer shard.Unlock()
-	shard.stale.Store(false)
+	defer shard.stale.Store(false) // last, so that nobody reads usage before it is right
 	records, clean, err := s.readCatalogue(n)
 	if err != nil {
 		return nil, err

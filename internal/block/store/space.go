@@ -10,8 +10,11 @@ func (s *Store) limit() int64 {
 	return max(s.capacity-s.beside(), 0)
 }
 
-// Failing reports whether the disk has just failed a write, as when it is fuller than the space that it offers.
+// Failing reports whether the disk is sick or has just failed a write, as when it is fuller than the space that it offers.
 func (s *Store) Failing() bool {
+	if s.health.Fault() != nil {
+		return true
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return time.Since(s.failedAt) <= failedWriteMemory

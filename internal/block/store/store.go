@@ -17,6 +17,8 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/singleflight"
+
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/mesh/identity"
@@ -31,6 +33,9 @@ const (
 // failedWriteMemory is how long a disk that failed a write is reported as full. It steers writers
 // away without hiding for long that the owner has freed some space.
 const failedWriteMemory = 10 * time.Second
+
+// roomPatience keeps a stalled disk from delaying the answer to a writer.
+const roomPatience = 100 * time.Millisecond
 
 // Config configures a Store.
 type Config struct {
@@ -47,16 +52,20 @@ type Store struct {
 	dir    string
 	log    *slog.Logger
 	beside func() int64
+	health *Health
+	unread error // why the directory could not be listed at the start
+	onBad  atomic.Pointer[func(block.Ref)]
 	shards [shardCount]shard
 	names  [64]sync.Mutex // by a hash of the Ref: one change to a block at a time
 
-	loaded  chan struct{}   // closed once usage is known
-	running context.Context // ends at Close
-	stop    context.CancelFunc
-	warming chan struct{} // held to read a directory into the page cache
-	swept   chan struct{}
-	reads   atomic.Int64 // in progress
-	readLag atomic.Int64 // recent mean duration of one
+	loaded   chan struct{}   // closed once usage is known
+	running  context.Context // ends at Close
+	stop     context.CancelFunc
+	warming  chan struct{} // held to read a directory into the page cache
+	swept    chan struct{}
+	settling singleflight.Group
+	reads    atomic.Int64 // in progress
+	readLag  atomic.Int64 // recent mean duration of one
 
 	mu       sync.Mutex
 	capacity int64
@@ -78,15 +87,15 @@ func Open(cfg Config) (*Store, error) {
 		dir: cfg.Dir, log: orDiscard(cfg.Log), capacity: cfg.Capacity, beside: cfg.Beside, members: map[account]int64{},
 		loaded: make(chan struct{}), swept: make(chan struct{}), warming: make(chan struct{}, 1),
 	}
-	if err := os.RemoveAll(s.scratch()); err != nil {
-		return nil, fmt.Errorf("clear unfinished blocks: %w", err)
-	}
-	if err := os.MkdirAll(s.scratch(), 0o700); err != nil {
-		return nil, fmt.Errorf("create block store: %w", err)
+	s.health = newHealth(s.log)
+	// A disk that takes no writes still has blocks to serve, and the proofs will report it.
+	if err := cmp.Or(os.RemoveAll(s.scratch()), os.MkdirAll(s.scratch(), 0o700)); err != nil {
+		s.log.Warn("cannot prepare the block store for writing", "err", err)
 	}
 	entries, err := os.ReadDir(s.dir)
 	if err != nil {
-		return nil, fmt.Errorf("open block store: %w", err)
+		s.unread = fmt.Errorf("%w; restart the node once that is put right", err)
+		s.health.Condemn(s.unread)
 	}
 	s.running, s.stop = context.WithCancel(context.Background())
 	go s.load(entries)
@@ -96,7 +105,7 @@ func Open(cfg Config) (*Store, error) {
 // Close stops the store's background work, and makes listings fail with fs.ErrClosed. Everything stored is already durable.
 func (s *Store) Close() error {
 	s.stop()
-	<-s.swept
+	_ = s.health.do(listing, func() error { <-s.swept; return nil }) // a stalled disk is left behind
 	return nil
 }
 
@@ -109,15 +118,16 @@ func (s *Store) SetCapacity(bytes int64) {
 
 // Usage reports what the store holds, counting each file in whole disk pages.
 func (s *Store) Usage() Usage {
-	s.settle()
+	s.settle(nil)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return Usage{Blocks: s.blocks, Bytes: s.used, Capacity: s.limit()}
 }
 
-// Room is the space left, and the space that a member takes.
+// Room is the space left, and the space that a member takes. It does not wait long for the disk, so the
+// latest deletions may be missing.
 func (s *Store) Room(member identity.Key) (free, taken int64) {
-	s.settle()
+	s.settle(time.After(roomPatience))
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if time.Since(s.failedAt) > failedWriteMemory {
@@ -150,8 +160,18 @@ func (s *Store) Put(b block.Block, member identity.Key) error {
 	return s.PutVerified(b, member)
 }
 
+// PutVerified is Put for a block that the caller has verified.
 func (s *Store) PutVerified(b block.Block, member identity.Key) error {
-	s.settle()
+	err := s.health.do(writing, func() error { return s.put(b, member) })
+	if errors.Is(err, block.ErrFull) && !s.Failing() { // deletions may have made room
+		s.settle(nil)
+		err = s.health.do(writing, func() error { return s.put(b, member) })
+	}
+	return err
+}
+
+func (s *Store) put(b block.Block, member identity.Key) error {
+	<-s.loaded
 	defer s.lock(b.Ref)()
 	old, _, err := s.get(b.Ref)
 	switch {
@@ -232,8 +252,11 @@ func (s *Store) prepare(n int) error {
 	if _, err := os.Stat(s.shardDir(n)); err == nil && shard.durable.Load() {
 		return nil
 	}
+	if _, err := os.Stat(s.scratch()); err != nil {
+		return err // the disk is gone, and blocks must not go to whichever one holds its mount point
+	}
 	err := cmp.Or(
-		os.MkdirAll(s.scratch(), 0o700), os.MkdirAll(s.shardDir(n), 0o700),
+		os.MkdirAll(s.shardDir(n), 0o700),
 		safefile.SyncDir(s.dir), safefile.SyncDir(filepath.Dir(s.dir)),
 	)
 	shard.exists.Store(true)
@@ -258,11 +281,13 @@ func diskFull(err error) bool {
 
 // Get reads a whole block and verifies it. It fails with ErrNotHeld or ErrDamaged.
 func (s *Store) Get(ref block.Ref) (block.Block, error) {
-	b, _, err := s.get(ref)
-	if err != nil {
-		return block.Block{}, err
-	}
-	return b, nil
+	return attempt(s.health, reading, func() (block.Block, error) {
+		b, _, err := s.get(ref)
+		if err != nil {
+			return block.Block{}, err
+		}
+		return b, nil
+	})
 }
 
 // get returns what it could read of the block even when that is damaged.
@@ -284,6 +309,10 @@ func (s *Store) get(ref block.Ref) (b block.Block, member identity.Key, err erro
 
 // Header reads a block's header and checks its signature, but not the data.
 func (s *Store) Header(ref block.Ref) (block.Header, error) {
+	return attempt(s.health, reading, func() (block.Header, error) { return s.header(ref) })
+}
+
+func (s *Store) header(ref block.Ref) (block.Header, error) {
 	f, err := s.open(ref)
 	if err != nil {
 		return block.Header{}, err
@@ -317,8 +346,12 @@ func (s *Store) open(ref block.Ref) (*os.File, error) {
 
 // Confirm returns nil if the store has a good, durable copy of the block that h describes.
 func (s *Store) Confirm(h block.Header) error {
+	return s.health.do(writing, func() error { return s.confirm(h) })
+}
+
+func (s *Store) confirm(h block.Header) error {
 	defer s.lock(h.Ref)()
-	b, err := s.Get(h.Ref)
+	b, _, err := s.get(h.Ref)
 	switch {
 	case err != nil:
 		return err
@@ -328,8 +361,19 @@ func (s *Store) Confirm(h block.Header) error {
 	return s.flush(h.Ref) // the process that wrote it may have been killed before its sync
 }
 
-// ReadAt fills p with a block's data from offset on, unverified.
+// ReadAt fills p with a block's data from offset on, unverified. After ErrSick, p may still be written to.
 func (s *Store) ReadAt(ref block.Ref, p []byte, offset int) error {
+	err := s.health.do(reading, func() error { return s.readAt(ref, p, offset) })
+	if f := s.onBad.Load(); f != nil && err != nil && !errors.Is(err, block.ErrNotHeld) && !errors.Is(err, ErrSick) {
+		(*f)(ref)
+	}
+	return err
+}
+
+// OnBadRead sets a function to call, without blocking, when ReadAt cannot read a block that is held.
+func (s *Store) OnBadRead(f func(block.Ref)) { s.onBad.Store(&f) }
+
+func (s *Store) readAt(ref block.Ref, p []byte, offset int) error {
 	start := time.Now()
 	others := s.reads.Add(1)
 	defer func() {
@@ -349,46 +393,53 @@ func (s *Store) ReadAt(ref block.Ref, p []byte, offset int) error {
 
 // Has reports whether the block's file is there and reaches end.
 func (s *Store) Has(ref block.Ref, end int) bool {
-	info, err := os.Stat(s.Path(ref))
+	info, err := attempt(s.health, reading, func() (fs.FileInfo, error) { return os.Stat(s.Path(ref)) })
 	return err == nil && info.Size() >= int64(prefixSize+end)
 }
 
 // Delay estimates how long a read would take if it started now.
 func (s *Store) Delay() time.Duration {
-	return time.Duration((s.reads.Load() + 1) * s.readLag.Load())
+	return max(time.Duration((s.reads.Load()+1)*s.readLag.Load()), s.health.waiting(reading))
 }
+
+// WriteDelay is how long the oldest write in progress has waited for the disk.
+func (s *Store) WriteDelay() time.Duration { return s.health.waiting(writing) }
 
 // Delete removes a block if it is held. After a power cut the block may be back.
 func (s *Store) Delete(ref block.Ref) error {
-	defer s.lock(ref)()
-	return s.remove(ref)
+	return s.health.do(writing, func() error {
+		defer s.lock(ref)()
+		return s.remove(ref)
+	})
 }
 
 // DeleteBelow is Delete for garbage: it spares a block that has been stored again, with a generation
 // of at least floor, since the caller listed it.
 func (s *Store) DeleteBelow(ref block.Ref, floor uint64) error {
-	defer s.lock(ref)()
-	if h, err := s.Header(ref); err == nil && h.Generation >= floor {
-		return nil
-	}
-	return s.remove(ref)
+	return s.health.do(writing, func() error {
+		defer s.lock(ref)()
+		if h, err := s.header(ref); err == nil && h.Generation >= floor {
+			return nil
+		}
+		return s.remove(ref)
+	})
 }
 
 // DeleteIf deletes a block if ok, which is called while nothing can change the block or confirm it.
 func (s *Store) DeleteIf(ref block.Ref, ok func(block.Header) bool) (deleted bool, err error) {
-	defer s.lock(ref)()
-	h, err := s.Header(ref)
-	if err != nil || !ok(h) {
-		return false, err
-	}
-	err = s.remove(ref)
-	return err == nil, err
+	return attempt(s.health, writing, func() (bool, error) {
+		defer s.lock(ref)()
+		h, err := s.header(ref)
+		if err != nil || !ok(h) {
+			return false, err
+		}
+		err = s.remove(ref)
+		return err == nil, err
+	})
 }
 
 func (s *Store) remove(ref block.Ref) error {
-	s.shards[shardOf(ref.Volume)].stale.Store(true)
-	if err := os.Remove(s.Path(ref)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	shard := &s.shards[shardOf(ref.Volume)]
+	shard.stale.Store(shard.exists.Load())
+	return os.RemoveAll(s.Path(ref))
 }

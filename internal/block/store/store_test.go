@@ -23,7 +23,7 @@ func openStore(t testing.TB, dir string, capacity int64) *Store {
 	return s
 }
 
-func listing(t testing.TB, s *Store) (refs []block.Ref) {
+func refsOf(t testing.TB, s *Store) (refs []block.Ref) {
 	t.Helper()
 	for info, err := range s.All() {
 		fixture.Must(t, err)
@@ -69,7 +69,8 @@ func TestStoreAgreesWithAModel(t *testing.T) {
 					model[b.Ref] = b
 				}
 			}
-			if _, taken := s.Room(fixture.Alice.Key()); s.Usage().Bytes != used() || taken != used() || len(listing(t, s)) != len(model) {
+			usage := s.Usage()
+			if _, taken := s.Room(fixture.Alice.Key()); usage.Bytes != used() || taken != used() || len(refsOf(t, s)) != len(model) {
 				r.Fatalf("usage %+v, model %d bytes in %d blocks", s.Usage(), used(), len(model))
 			}
 		}
@@ -88,7 +89,7 @@ func TestConcurrentPutsStayWithinCapacity(t *testing.T) {
 		wg.Go(func() { _ = s.Put(fixture.TestBlock(n, 5000), fixture.Alice.Key()) })
 	}
 	wg.Wait()
-	if refs := listing(t, s); len(refs) != 10 || !slices.IsSortedFunc(refs, func(a, b block.Ref) int { return bytes.Compare(a.Append(nil), b.Append(nil)) }) {
+	if refs := refsOf(t, s); len(refs) != 10 || !slices.IsSortedFunc(refs, func(a, b block.Ref) int { return bytes.Compare(a.Append(nil), b.Append(nil)) }) {
 		t.Fatalf("want 10 blocks in order, have %v", refs)
 	}
 }
@@ -157,7 +158,7 @@ func TestPowerCutLeftoversAreNeverListed(t *testing.T) {
 	fixture.FlipLastByte(t, s.Path(zeroed.Ref))
 	fixture.Must(t, os.WriteFile(filepath.Join(s.shardDir(0), ".DS_Store"), nil, 0o600))
 	s = openStore(t, dir, 1<<30)
-	if refs := listing(t, s); !slices.Equal(refs, []block.Ref{good.Ref}) || s.Usage().Blocks != 1 {
+	if refs := refsOf(t, s); !slices.Equal(refs, []block.Ref{good.Ref}) || s.Usage().Blocks != 1 {
 		t.Fatalf("lists %v", refs)
 	}
 	fixture.Must(t, s.Put(zeroed, fixture.Alice.Key()))

@@ -3,7 +3,8 @@
 // Each host sends numbered beats to a few witnesses in other homes. A witness counts the time since
 // the last beat, but only while it is awake and can reach most homes. Once three have counted the
 // whole wait since the same beat, their signatures are a verdict, which every host can check and
-// passes on. Any later beat overturns it.
+// passes on. Any later beat overturns it. A host whose disk does not work stops beating, and signs the
+// verdict on itself.
 //
 // A wrong verdict costs a needless copy and nothing else: no deletion relies on one.
 package verdict
@@ -54,7 +55,8 @@ type Config struct {
 	Presence presence.View
 	Secret   identity.Secret
 	Log      *slog.Logger
-	Changed  func() // called, and must not block, when a host is judged gone or returns
+	Sick     func() bool // whether this host's disk does not work; may be nil
+	Changed  func()      // called, and must not block, when a host is judged gone or returns
 }
 
 // Court is one host's part in all verdicts. It is safe for concurrent use.
@@ -64,6 +66,7 @@ type Court struct {
 	woke, hasNews  chan struct{}
 	savedAt        time.Time // these two belong to the counting goroutine
 	knownPlacement roster.Hash
+	vigil          *vigil
 
 	mu      sync.Mutex
 	own     beat
@@ -95,6 +98,7 @@ func Open(cfg Config) *Court {
 		cfg: cfg, self: cfg.Secret.Key(), woke: make(chan struct{}, 1), hasNews: make(chan struct{}, 1), savedAt: time.Now(),
 		watches: map[identity.Key]*watch{}, ledger: map[identity.Key]record{},
 	}
+	c.vigil = newVigil(min(longestStir, stirTicks*c.tick()))
 	var state saved
 	raw, err := os.ReadFile(cfg.Path)
 	if err == nil {
@@ -138,7 +142,7 @@ func (c *Court) Missed(host identity.Key) {
 	}
 }
 
-// Woke says that this host may have been asleep, so that it beats at once.
+// Woke says that this host may have been asleep, or that its disk has fallen sick or recovered.
 func (c *Court) Woke() { wake.Signal(c.woke) }
 
 // Run beats, counts and passes verdicts on until ctx ends.
@@ -146,6 +150,7 @@ func (c *Court) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	work.Go(func() { c.keepBeating(ctx) })
 	work.Go(func() { c.keepSpreading(ctx) })
+	work.Go(func() { c.vigil.keep(ctx) })
 	// A ticker drops the ticks that a sleeper misses, so a sleep of any length counts as one at most.
 	ticks := time.NewTicker(c.tick())
 	defer ticks.Stop()

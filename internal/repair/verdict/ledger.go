@@ -75,10 +75,13 @@ func (c *Court) learn(records []record, passOn bool) {
 		if !r.valid(view) {
 			return
 		}
-		refuted := host == c.self && r.gone()
+		refuted := host == c.self && r.gone() && c.fit()
 		if refuted {
 			c.own = newBeat(c.cfg.Secret, view.Cooperative(), max(c.own.Number, r.Beat.Number)+1)
 			r = record{Beat: c.own}
+		}
+		if host == c.self && r.gone() {
+			c.Woke() // its next beat overturns this
 		}
 		c.ledger[host], c.dirty = r, true
 		c.hear(r.Beat)

@@ -72,7 +72,15 @@ func (r record) replaces(old record) bool {
 	return r.Beat.Number > old.Beat.Number || r.Beat.Number == old.Beat.Number && r.gone() && !old.gone()
 }
 
+// resigned reports whether the only testimony is the host's own.
+func (r record) resigned() bool {
+	return len(r.Testimonies) == 1 && r.Testimonies[0].Witness == r.Beat.Host
+}
+
 func (r record) valid(view roster.View) bool {
+	if r.resigned() {
+		return r.Beat.valid(view) && r.Testimonies[0].valid(view, r.Beat)
+	}
 	if len(r.Testimonies) > agreement || r.gone() && len(r.Testimonies) < needed(view) || !r.Beat.valid(view) {
 		return false
 	}

@@ -33,6 +33,7 @@ var (
 	rollMethod    = rpc.Typed[struct{}, struct{}]{Method: rpc.Method{ID: 114, Name: "repair.roll", ReadOnly: true, MaxRequest: 256}}
 
 	errBadBeat = errors.New("that is no host's beat")
+	errUnfit   = errors.New("this host has only just woken, or its disk does not work")
 )
 
 type beatReply struct {
@@ -72,6 +73,9 @@ func (c *Court) testify(b beat) (record, error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if b.Host == c.self {
+		if !c.fit() {
+			return record{}, errUnfit
+		}
 		c.own = newBeat(c.cfg.Secret, view.Cooperative(), max(c.own.Number, b.Number)+1)
 		return record{Beat: c.own}, nil
 	}
@@ -91,6 +95,7 @@ func (c *Court) keepBeating(ctx context.Context) {
 	period := beatTicks * c.tick()
 	due := time.NewTimer(rand.N(min(period, firstBeatWithin)))
 	defer due.Stop()
+	var sickSince time.Time
 	for {
 		select {
 		case <-ctx.Done():
@@ -98,7 +103,11 @@ func (c *Court) keepBeating(ctx context.Context) {
 		case <-due.C:
 		case <-c.woke:
 		}
-		if due.Reset(period); !c.beat(ctx) {
+		if wait := c.vigil.left(); c.sick() {
+			due.Reset(c.mindSickness(&sickSince))
+		} else if sickSince = (time.Time{}); wait > 0 {
+			due.Reset(wait)
+		} else if due.Reset(period); !c.beat(ctx) {
 			due.Reset(min(period, beatRetry))
 		}
 	}
@@ -109,9 +118,13 @@ func (c *Court) beat(ctx context.Context) (heard bool) {
 	view := c.cfg.Roster.Current()
 	self, _ := view.Device(c.self)
 	c.mu.Lock()
-	c.own = newBeat(c.cfg.Secret, view.Cooperative(), c.own.Number+1)
+	judged := c.ledger[c.self]
+	c.own = newBeat(c.cfg.Secret, view.Cooperative(), max(c.own.Number, judged.Beat.Number)+1)
 	own := c.own
 	c.mu.Unlock()
+	if judged.gone() {
+		c.learn([]record{{Beat: own}}, true)
+	}
 	witnesses := witnessesOf(view, self, Witnesses)
 	if awake := slices.DeleteFunc(slices.Clone(witnesses), c.cfg.Presence.Asleep); len(awake) > 0 {
 		witnesses = awake

@@ -1,0 +1,30 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"keyroute.example/keyroute/internal/wake"
+)
+
+// indexCheckGap is how often the index is asked whether its file has failed it.
+const indexCheckGap = 2 * time.Second
+
+// DiskFault says why this host's disk, or its index's file, does not work. It is nil while both do.
+func (h *Host) DiskFault() error { return cmp.Or(h.Store.Health().Fault(), h.Index.Store.Failure()) }
+
+// watchDisk has the disk prove itself, and the host give up its seats while it cannot. A failure of the index's
+// file alone only asks for a proof, because the index mends that itself.
+func (h *Host) watchDisk(ctx context.Context) {
+	health := h.Store.Health()
+	go h.Store.WatchDisk(ctx)
+	changed := make(chan struct{}, 1)
+	health.Watch(func(error) { wake.Signal(changed) })
+	for wake.AfterOr(ctx, indexCheckGap, changed) {
+		h.Index.SetSick(health.Fault() != nil)
+		if h.Index.Store.Failure() != nil {
+			health.Doubt()
+		}
+	}
+}

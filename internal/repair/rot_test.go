@@ -1,0 +1,29 @@
+package repair
+
+import (
+	"testing"
+
+	"keyroute.example/keyroute/internal/block"
+)
+
+func TestDamageHastensOnePassAndRelapsesGiveTheDiskUp(t *testing.T) {
+	const usual = 1.0 / 43200
+	var r rot
+	for seq := range uint32(100) {
+		if r.note(block.Ref{ID: block.ID{Seq: seq}}) {
+			t.Fatal("a disk was given up before it had been mended")
+		}
+	}
+	read := 0.0
+	for part := r.pace(usual); part > usual; part = r.pace(usual) {
+		read += part
+	}
+	if read < 1 || read > 1.01 {
+		t.Fatalf("%.3f of the disk was read in haste", read)
+	}
+	for seq := range uint32(maxRelapses) {
+		if r.note(block.Ref{ID: block.ID{Seq: seq}}) != (seq == maxRelapses-1) {
+			t.Fatalf("wrong judgement at relapse %d", seq+1)
+		}
+	}
+}

@@ -1,0 +1,34 @@
+package status
+
+import "fmt"
+
+// maxFault bounds what is shown of a host's own account of its disk.
+const maxFault = 200
+
+// FaultText is how a disk's failure appears in a report. It is empty for nil.
+func FaultText(err error) string {
+	if err == nil {
+		return ""
+	}
+	return shortFault(err.Error())
+}
+
+func shortFault(text string) string { return Printable(text[:min(len(text), maxFault)]) }
+
+// sickness explains to a laptop's keeper that its disk does not work.
+func (d *Disk) sickness() Answer {
+	return Answer{Trouble, fmt.Sprintf("This laptop's disk does not work (%s). Other laptops take over its work until it does. "+
+		"Check the disk and its cable, or replace it and restart the node.", d.Fault)}
+}
+
+// noteSick names the laptops whose disks do not work.
+func (r *Repair) noteSick(homes []Home) {
+	sick := names(homes, func(l Laptop) bool { return l.Fault != "" })
+	if sick == "" {
+		return
+	}
+	if r.Level == Good {
+		r.Level, r.Text = Notice, "No copying is under way."
+	}
+	r.Text += " With a disk that does not work, so that their copies do not count: " + sick + "."
+}
