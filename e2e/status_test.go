@@ -96,7 +96,15 @@ func TestStatusFollowsTheCopies(t *testing.T) {
 		return r.Data.Level == status.Notice && r.Data.Resting == 1 && r.Data.FewestHomes == 2 && r.Awake.LaptopsAwake == 13
 	})
 	contains(t, gateway.Keyroute("status"), "Asleep or unreachable: "+sleeper.Name)
-	sleeper.Resume()
+	for holder := range copies {
+		holder.Pause()
+	}
+	expect("the object to wait, for laptops that were seen", func(r status.Report) bool {
+		return len(r.Data.Waiting) == 1 && r.Data.Waiting[0].Object == "mine/photo" && strings.Count(fmt.Sprint(r.Data.Waiting[0].Laptops), "last seen") == 3
+	})
+	for holder := range copies {
+		holder.Resume()
+	}
 
 	for _, files := range copies {
 		coop.Must(t, os.Remove(files[0]))
@@ -127,7 +135,15 @@ func TestDiagnosis(t *testing.T) {
 	refused(t, "not a device's name", "ping", "nobody", "--dir", gateway.Dir)
 	refused(t, "holds no Keyroute node", "status", "--dir", t.TempDir())
 
-	contains(t, gateway.Keyroute("doctor"), "Reachability", "NAT", "Disk", "agrees with the other laptops")
+	contains(t, gateway.Keyroute("doctor"), "It lists your 0 buckets", "Reachability", "NAT", "Disk", "agrees with the other laptops")
+	for _, file := range []string{"device.key", "member.key", "s3-keys.json", "roster.cbor"} {
+		path := filepath.Join(gateway.Dir, file)
+		whole, err := os.ReadFile(path)
+		coop.Must(t, err)
+		coop.Must(t, os.WriteFile(path, whole[:len(whole)/2], 0o600))
+		refused(t, file, "doctor", "--dir", gateway.Dir)
+		coop.Must(t, os.WriteFile(path, whole, 0o600))
+	}
 	reconfigure(t, gateway, func(settings *config.Config) { settings.ClockOffset = config.Duration(3 * time.Hour) })
 	refused(t, "3 hours ahead of", "doctor", "--dir", gateway.Dir)
 	gateway.Kill()
@@ -168,18 +184,22 @@ func TestBrowser(t *testing.T) {
 	coop.Must(t, chromedp.Do(tab, chromedp.Navigate(address.URL), chromedp.WaitVisible(chromedp.CSS("#problem"))))
 	contains(t, eval("document.body.innerText"), "whole link")
 
-	coop.Must(t, chromedp.Do(tab, chromedp.Navigate("about:blank"), chromedp.Navigate(address.PageURL()), chromedp.WaitVisible(chromedp.CSS("#mesh"))))
+	coop.Must(t, chromedp.Do(tab, chromedp.Navigate("about:blank"), chromedp.Navigate(address.PageURL()), chromedp.WaitVisible(chromedp.CSS("#town"))))
 	screenshot, err := chromedp.Run(tab, chromedp.FullScreenshot(100))
 	coop.Must(t, err)
 	coop.Must(t, os.WriteFile(filepath.Join(t.ArtifactDir(), "status.png"), screenshot, 0o600))
-	contains(t, eval("document.body.innerText"), awkward, "12 objects", "of 14 laptops", "What is repair doing?")
+	contains(t, eval("document.body.innerText"), awkward, "12 objects", "of 14 laptops", "of your quota", "Last seen")
 	// A sleeper may leave a third copy to make, so either answer is right.
 	if got := eval(`document.querySelector("#repair p").innerText`); !strings.Contains(got, "Nothing to repair") && !strings.Contains(got, ") to copy") {
 		t.Errorf("the page says of repair: %q", got)
 	}
-	got := eval(`(all => [all("circle"), all("circle.asleep") > 0, all("path.link") >= 13, all("img"), location.hash])(s => document.querySelectorAll(s).length)`)
-	if got != "15,true,true,0," {
-		t.Errorf("nodes, sleepers, links, injected images and the URL's token: %s", got)
+	got := eval(`(all => [all("#town i"), all("#town i.asleep") > 0, all("#town span"), all("img"), location.hash])(s => document.querySelectorAll(s).length)`)
+	if got != "14,true,7,0," {
+		t.Errorf("laptops, sleepers, homes, injected images and the URL's token: %s", got)
+	}
+	coop.Must(t, chromedp.Do(tab, chromedp.SendKeys(chromedp.CSS("#search"), strings.ToUpper(c.Hosts()[5].Name))))
+	if got := eval(`[...document.querySelectorAll("#laptops tr")].map(row => row.cells[1].innerText + " " + row.cells[2].innerText)`); got != c.Hosts()[5].Name+" asleep" {
+		t.Errorf("a search for the sleeper found %q", got)
 	}
 	if got := eval(`fetch("/v1/stop", {method: "POST", headers: {Authorization: "Bearer " + sessionStorage.token}}).then(r => r.status)`); got != "401" {
 		t.Errorf("the page's token got %s from a route that acts", got)

@@ -18,7 +18,7 @@ import (
 
 func init() {
 	register("status", "Say whether your data is safe, who is awake and what repair is doing.", &statusCmd{})
-	register("doctor", "Explain this device's reachability, NAT, disk and clock.", &doctorCmd{})
+	register("doctor", "Check this device's files, S3, reachability, NAT, disk and clock.", &doctorCmd{})
 	register("peers", "List this device's neighbours in the mesh.", &peersCmd{})
 	register("ping", "Ask another node to answer.", &pingCmd{})
 	register("trace", "Show the route to another node.", &traceCmd{})
@@ -87,7 +87,7 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 	if err != nil {
 		findings = []status.Finding{{Check: "Node", Answer: status.Answer{Level: status.Trouble, Text: err.Error()}}}
 		if errors.Is(err, control.ErrNotRunning) {
-			findings = append(findings, status.DiagnoseDisk(c.Dir, nil))
+			findings = append(findings, status.DiagnoseFiles(c.Dir), status.DiagnoseDisk(c.Dir, nil))
 		}
 	}
 	var rows [][]string

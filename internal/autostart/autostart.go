@@ -73,6 +73,7 @@ func (s Service) open(p service.Interface) (service.Service, error) {
 	}
 	switch {
 	case runtime.GOOS == "windows":
+		config.Executable, config.UserName = s.installedProgram(), s.account()
 		config.Arguments = []string{"service", "run", "--name", s.Name, "--dir", s.Dir}
 	case service.Platform() == "linux-systemd":
 		// A field that the template copies verbatim.
@@ -97,6 +98,13 @@ func (s Service) Install(ctx context.Context) (note string, _ error) {
 			advice = "this needs a terminal run as administrator"
 		}
 		return "", fmt.Errorf("installing the service with %s: %w; %s", service.Platform(), err, advice)
+	}
+	if runtime.GOOS == "windows" {
+		if err := s.prepareWindows(ctx); err != nil {
+			s.clearWindows(ctx)
+			return "", errors.Join(err, system.Uninstall())
+		}
+		note = "It runs a copy of this program, so upgrade by uninstalling the service and installing it again."
 	}
 	if err := system.Start(); err != nil {
 		return "", fmt.Errorf("the service is installed, but did not start: %w", err)
@@ -133,6 +141,9 @@ func (s Service) Uninstall(ctx context.Context) error {
 		return err
 	}
 	_ = system.Stop() // it may not be running
+	if runtime.GOOS == "windows" {
+		s.clearWindows(ctx)
+	}
 	if err := system.Uninstall(); err != nil {
 		return fmt.Errorf("removing the service %s, which may not be installed: %w", s.Name, err)
 	}

@@ -20,6 +20,7 @@ func (n *Node) openStatus() error {
 		cfg.Objects, cfg.S3Endpoint = n.Gateway.Objects, n.Gateway.URL
 	}
 	n.Status = status.New(cfg)
+	n.Presence.Watch(n.Status.NoteSleep)
 	return nil
 }
 

@@ -166,14 +166,15 @@ var amzHeaders = map[string][]string{
 	"X-Amz-Object-Ownership":           {"BucketOwnerEnforced"},
 
 	// These change nothing about the result.
-	"X-Amz-User-Agent":                 nil,
-	"X-Amz-Api-Version":                nil,
-	"X-Amz-Max-Parts":                  nil,
-	"X-Amz-Part-Number-Marker":         nil,
-	"X-Amz-Te":                         nil,
-	"X-Amz-Request-Payer":              nil,
-	"X-Amz-Security-Token":             nil,
-	"X-Amz-Optional-Object-Attributes": nil,
+	"X-Amz-User-Agent":                  nil,
+	"X-Amz-Api-Version":                 nil,
+	"X-Amz-Bypass-Governance-Retention": nil,
+	"X-Amz-Max-Parts":                   nil,
+	"X-Amz-Part-Number-Marker":          nil,
+	"X-Amz-Te":                          nil,
+	"X-Amz-Request-Payer":               nil,
+	"X-Amz-Security-Token":              nil,
+	"X-Amz-Optional-Object-Attributes":  nil,
 }
 
 func checkHeaders(header http.Header, op *operation) error {

@@ -36,7 +36,13 @@ func TLSConfig(dir string) (*tls.Config, error) {
 			return nil, fmt.Errorf("making the S3 endpoint's certificate: %w", err)
 		}
 	}
-	pair, err := tls.LoadX509KeyPair(certPath, keyPath)
+	return LoadCertificate(dir)
+}
+
+// LoadCertificate is TLSConfig for a certificate that must be there already.
+func LoadCertificate(dir string) (*tls.Config, error) {
+	certPath := filepath.Join(dir, CertificateFile)
+	pair, err := tls.LoadX509KeyPair(certPath, filepath.Join(dir, keyFile))
 	if err != nil {
 		return nil, fmt.Errorf("loading %s (delete it to have a new one made): %w", certPath, err)
 	}

@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+
+	"github.com/rogpeppe/go-internal/robustio"
 )
 
 // Write replaces the file at path. Once it returns nil, the new contents survive a power cut.
@@ -19,13 +21,26 @@ func Write(path string, data []byte, perm fs.FileMode) error {
 	}
 	_, err = f.Write(data)
 	if err = errors.Join(err, f.Chmod(perm), f.Sync(), f.Close()); err == nil {
-		err = os.Rename(f.Name(), path)
+		err = Rename(f.Name(), path)
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(f.Name()))
 	}
+	if runtime.GOOS == "windows" { // which flushes a rename only with the file
+		if f, err = os.OpenFile(path, os.O_WRONLY, 0); err != nil {
+			return err
+		}
+		return errors.Join(f.Sync(), f.Close())
+	}
 	return SyncDir(dir)
 }
+
+// Rename is os.Rename. On Windows it tries again for up to two seconds while another program, such as a
+// virus scanner, holds one of the files open.
+func Rename(from, to string) error { return robustio.Rename(from, to) }
+
+// Remove deletes a file if it exists, and tries again as Rename does.
+func Remove(path string) error { return robustio.RemoveAll(path) }
 
 // SyncDir makes the names in a directory durable.
 func SyncDir(dir string) error {

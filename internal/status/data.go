@@ -32,6 +32,8 @@ const (
 	searchDepth = 24
 	// holdsWait allows a spinning disk to seek maxRefs times.
 	holdsWait = 10 * time.Second
+	// maxWaiting objects are named. The rest are only counted.
+	maxWaiting = 20
 	// checkWidth calls run at once, which leaves the line to the member's own requests.
 	checkWidth = 32
 )
@@ -151,8 +153,11 @@ func (c *census) check(ctx context.Context, names []objectName) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	for _, blocks := range objects {
-		c.tally(ranks, blocks)
+	for i, blocks := range objects {
+		before := c.Asleep
+		if c.tally(ranks, blocks); c.Asleep > before && len(c.Waiting) < maxWaiting {
+			c.Waiting = append(c.Waiting, Waiting{names[i].bucket + "/" + names[i].key, c.awaited(ranks, blocks)})
+		}
 	}
 	return nil
 }
@@ -218,6 +223,17 @@ func (c *census) holds(ctx context.Context, host identity.Key, blocks []*copies)
 		err = errors.New("the answer does not fit the question")
 	}
 	return held, err
+}
+
+// awaited names the holders of an object's first block that no host has shown.
+func (c *census) awaited(ranks *layout.Layout, blocks []*copies) (laptops []string) {
+	b := blocks[slices.IndexFunc(blocks, func(b *copies) bool { return len(b.homes) == 0 })]
+	for _, holder := range ranks.Volume(uint16(b.ref.Volume), layout.Copies) {
+		if laptop := c.laptops[holder.Key]; !laptop.Gone && !slices.Contains(b.answered, holder.Key) {
+			laptops = append(laptops, laptop.seen(c.cfg.Now()))
+		}
+	}
+	return laptops
 }
 
 // tally counts an object by its worst block.

@@ -23,7 +23,8 @@ type Finding struct {
 
 // Diagnose explains a running node's report.
 func Diagnose(dir string, r Report) []Finding {
-	return []Finding{
+	findings := []Finding{
+		DiagnoseFiles(dir),
 		{"Admission", admission(r.Self)},
 		{"Reachability", reachability(r)},
 		{"Versions", r.Versions()},
@@ -32,6 +33,10 @@ func Diagnose(dir string, r Report) []Finding {
 		DiagnoseDisk(dir, r.Self.Disk),
 		{"Clock", clock(r)},
 	}
+	if r.S3 != nil {
+		findings = append(findings, Finding{"S3", *r.S3})
+	}
+	return findings
 }
 
 func admission(self Self) Answer {

@@ -37,9 +37,19 @@ type Report struct {
 	Time   time.Time `json:"time"`
 	Self   Self      `json:"self"`
 	Data   *Data     `json:"data,omitempty"` // nil on a device without the member's keys
+	S3     *Answer   `json:"s3,omitempty"`   // whether the member's buckets can be listed; only with NoData
 	Awake  Awake     `json:"awake"`
 	Repair Repair    `json:"repair"`
 	Homes  []Home    `json:"homes"`
+	// Answers are the findings other than Data, in the order in which to show them.
+	Answers []Topic `json:"answers"`
+}
+
+// Topic is a question with its answer.
+type Topic struct {
+	ID       string `json:"id"`
+	Question string `json:"question"`
+	Answer
 }
 
 // Self describes the device that made a report.
@@ -87,6 +97,14 @@ type Data struct {
 	Missing int `json:"missing"` // every holder has answered or is gone, and none has it
 	// FewestHomes is the least number of homes that confirmed a checked block.
 	FewestHomes int `json:"fewest_homes"`
+	// Waiting names the first few of the objects counted in Asleep.
+	Waiting []Waiting `json:"waiting,omitempty"`
+}
+
+// Waiting is an object that cannot be read until one of some laptops wakes.
+type Waiting struct {
+	Object  string   `json:"object"`  // bucket/key
+	Laptops []string `json:"laptops"` // each with when it was last seen
 }
 
 // Awake counts the hosts that answered.
@@ -127,6 +145,8 @@ type Laptop struct {
 	Disk
 	// Protocol is not zero if it speaks another protocol than this device, and so cannot answer.
 	Protocol uint8 `json:"other_protocol,omitempty"`
+	// LastSeen is about when it fell silent. It is zero if it is awake, or nobody knows.
+	LastSeen time.Time `json:"last_seen,omitzero"`
 	// Links are its neighbours, as positions in the list of all homes' laptops.
 	Links []int `json:"links,omitempty"`
 	// Clock is how far its wall clock is ahead of this device's.

@@ -87,8 +87,9 @@ type Config struct {
 
 // Service answers other devices' questions about this one, and makes this one's reports.
 type Service struct {
-	cfg  Config
-	turn chan struct{} // held while a report is made
+	cfg      Config
+	turn     chan struct{} // held while a report is made
+	sleepers sleepers
 }
 
 // New registers the service's handlers.
@@ -121,7 +122,9 @@ func New(cfg Config) *Service {
 		}
 		return held, ctx.Err()
 	})
-	return &Service{cfg: cfg, turn: make(chan struct{}, 1)}
+	s := &Service{cfg: cfg, turn: make(chan struct{}, 1), sleepers: sleepers{since: map[uint32]time.Time{}}}
+	seenMethod.Handle(cfg.Endpoint, s.silences)
+	return s
 }
 
 // Depth is how hard a report looks at the member's data.
@@ -147,13 +150,28 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	heard, refused := s.survey(ctx, state)
 	r.Homes = listHomes(state, heard, r.Self.Mesh.Trees)
 	s.noteProtocols(r.Homes)
+	s.noteLastSeen(ctx, r.Homes, heard)
 	r.Awake, r.Repair = countAwake(r.Self, r.Homes, refused), sumRepair(heard)
 	r.Repair.noteSick(r.Homes)
+	r.Repair.qualify(r.Awake)
 	r.Repair.note(r.Homes)
 	if s.cfg.Objects != nil && depth != NoData {
 		r.Data = s.checkData(ctx, state, r.Homes, depth)
+	} else if s.cfg.Objects != nil {
+		r.S3 = s.tryS3(ctx)
 	}
+	r.Answers = r.topics()
 	return r, ctx.Err()
+}
+
+func (s *Service) tryS3(ctx context.Context) *Answer {
+	ctx, cancel := context.WithTimeout(ctx, sampleWait)
+	defer cancel()
+	buckets, err := s.cfg.Objects.Buckets(ctx)
+	if err != nil {
+		return &Answer{Trouble, "Your buckets cannot be listed: " + err.Error() + "."}
+	}
+	return &Answer{Good, "It lists your " + plural(len(buckets), "bucket") + " at " + s.cfg.S3Endpoint + "."}
 }
 
 // Self describes this device, without asking any other.

@@ -142,3 +142,22 @@ func TestOneHostsWordCondemnsNobody(t *testing.T) {
 		}
 	}
 }
+
+func TestRepairIsNotGreenAboutLaptopsThatDidNotAnswer(t *testing.T) {
+	homes := make([]Home, 600)
+	heard := map[identity.Key]reply{}
+	for i := range homes {
+		if homes[i].Laptops = []Laptop{{Awake: i < 4}}; i < 4 {
+			heard[identity.Key{byte(i)}] = reply{}
+		}
+	}
+	repair := sumRepair(heard)
+	repair.qualify(countAwake(Self{Admitted: true, Mesh: mesh.Stats{Routed: true}}, homes, 0))
+	says(t, repair.Answer, Notice, "Unknown: only 4 of 600")
+}
+
+func TestOneHostCannotDateASleeper(t *testing.T) {
+	if got, _ := middle([]map[uint32]int64{{7: 1 << 62}, nil, {7: 600}, {7: -5}}, 7); got != 10*time.Minute {
+		t.Errorf("got %v", got)
+	}
+}

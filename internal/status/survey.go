@@ -130,11 +130,15 @@ func judge(laptops []*Laptop, view roster.View, heard map[identity.Key]reply) {
 
 // names lists the first few laptops of a kind.
 func names(homes []Home, of func(Laptop) bool) string {
+	return nameEach(homes, of, func(l Laptop) string { return l.Name })
+}
+
+func nameEach(homes []Home, of func(Laptop) bool, name func(Laptop) string) string {
 	var list []string
 	for _, home := range homes {
 		for _, laptop := range home.Laptops {
 			if of(laptop) {
-				list = append(list, laptop.Name)
+				list = append(list, name(laptop))
 			}
 		}
 	}
@@ -209,6 +213,13 @@ func sumRepair(heard map[identity.Key]reply) (r Repair) {
 		r.Answer = Answer{Good, "Nothing to repair. A laptop that is only asleep needs none."}
 	}
 	return r
+}
+
+// qualify keeps the answer from speaking for laptops that did not answer. Each knows only its own work.
+func (r *Repair) qualify(a Awake) {
+	if a.LaptopsAwake > 0 && a.Level != Good && r.Level == Good {
+		r.Answer = Answer{Notice, fmt.Sprintf("Unknown: only %d of %d laptops answered. Those have nothing to repair.", a.LaptopsAwake, a.Laptops)}
+	}
 }
 
 // note adds what else repair has found.

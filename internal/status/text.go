@@ -57,15 +57,30 @@ func (r Report) Rows() [][]string {
 		for sentence := range strings.SplitAfterSeq(r.Data.Text, ". ") {
 			rows, question = append(rows, []string{question, strings.TrimSpace(sentence)}), ""
 		}
+		for _, w := range r.Data.Waiting {
+			rows = append(rows, []string{"", w.Object + " waits for " + strings.Join(w.Laptops, ", ") + "."})
+		}
 	}
-	rows = append(rows, []string{"Who is awake?", r.Awake.Text})
-	if asleep := names(r.Homes, func(l Laptop) bool { return !l.Awake && !l.Gone && l.Protocol == 0 }); asleep != "" && r.Awake.LaptopsAwake > 0 {
-		rows = append(rows, []string{"", "Asleep or unreachable: " + asleep + "."})
+	for _, topic := range r.Answers {
+		rows = append(rows, []string{topic.Question, topic.Text})
+		if asleep := r.sleepers(); topic.ID == "awake" && asleep != "" && r.Awake.LaptopsAwake > 0 {
+			rows = append(rows, []string{"", "Asleep or unreachable: " + asleep + "."})
+		}
 	}
+	return rows
+}
+
+func (r Report) sleepers() string {
+	return nameEach(r.Homes, func(l Laptop) bool { return !l.Awake && !l.Gone && l.Protocol == 0 }, func(l Laptop) string { return l.seen(r.Time) })
+}
+
+// topics are what both the terminal and the page show after the member's data.
+func (r Report) topics() []Topic {
+	topics := []Topic{{"awake", "Who is awake?", r.Awake.Answer}, {"repair", "Repair", r.Repair.Answer}}
 	if versions := r.Versions(); versions.Level != Good {
-		rows = append(rows, []string{"Versions", versions.Text})
+		topics = append(topics, Topic{"versions", "Versions", versions})
 	}
-	return append(rows, []string{"Repair", r.Repair.Text})
+	return topics
 }
 
 // PeerRows is the device's neighbours as a table.

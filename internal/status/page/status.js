@@ -4,14 +4,12 @@
 const leastGap = 10_000;
 const gapPerLaptop = 500;
 
-const ringRadius = 290;
-const mostLabels = 40;
-
 const byId = (id) => document.getElementById(id);
 let timer;
+let latest;
 
 function add(parent, name, attributes = {}, text = "") {
-  const element = document.createElementNS(parent.namespaceURI, name);
+  const element = document.createElement(name);
   for (const [key, value] of Object.entries(attributes)) element.setAttribute(key, value);
   element.textContent = text;
   return parent.appendChild(element);
@@ -22,63 +20,64 @@ function size(bytes) {
   return `${Number((bytes / 1000 ** power).toPrecision(3))} ${["B", "kB", "MB", "GB", "TB", "PB"][power]}`;
 }
 
-function showAnswer(id, answer) {
-  byId(id).hidden = !answer;
-  byId(id).className = `answer ${answer?.level}`;
-  byId(id).querySelector("p").textContent = answer?.text;
+function ago(time, now) {
+  const seconds = (new Date(now) - new Date(time)) / 1000;
+  const [unit, length] = [["day", 86400], ["hour", 3600], ["minute", 60]].find(([, length]) => seconds >= 2 * length) ?? ["second", 1];
+  return new Intl.RelativeTimeFormat("en").format(-Math.round(seconds / length), unit);
 }
 
-function showLaptops(homes) {
-  const table = byId("laptops");
-  table.replaceChildren();
-  for (const home of homes) {
-    home.laptops.forEach((laptop, i) => {
-      const state = laptop.awake ? "awake" : "asleep";
-      const row = add(table, "tr", { class: i === 0 ? `${state} first` : state });
-      for (const text of [i === 0 ? home.name : "", laptop.name, laptop.gone ? "lost" : laptop.doubted ? "doubted" : state]) add(row, "td", {}, text);
+function showData(data) {
+  byId("data").hidden = !data;
+  if (!data) return;
+  const [verdict] = data.text.match(/^[^.:]*/);
+  byId("data").className = `answer ${data.level}`;
+  byId("verdict").textContent = verdict;
+  byId("data").querySelector(".text").textContent = data.text.slice(verdict.length + 2).replace(/^./, (first) => first.toUpperCase());
+  byId("waiting").replaceChildren();
+  for (const waiting of data.waiting ?? []) add(byId("waiting"), "li", {}, `${waiting.object} waits for ${waiting.laptops.join(", ")}`);
+  const used = data.used_bytes ?? data.bytes;
+  byId("quota").querySelector("meter").value = used / data.quota_bytes || 0;
+  byId("quota").querySelector("span").textContent = `${size(used)} of your quota of ${size(data.quota_bytes)}`;
+}
+
+function showAnswers(answers) {
+  byId("answers").replaceChildren();
+  for (const { id, question, level, text } of answers) {
+    const card = add(byId("answers"), "section", { id, class: `answer ${level}` });
+    add(card, "h2", {}, question);
+    add(card, "p", {}, text);
+  }
+}
+
+function stateOf(laptop) {
+  if (laptop.gone) return ["lost", "lost"];
+  if (laptop.doubted) return ["lost", "doubted"];
+  if (laptop.disk_fault) return ["lost", "sick disk"];
+  if (laptop.other_protocol) return ["asleep", "other version"];
+  return laptop.awake ? ["awake", "awake"] : ["asleep", "asleep"];
+}
+
+// A home counts for one copy however many laptops it has, so the picture is of homes. The worst come first.
+function showHomes({ homes, time }) {
+  const words = byId("search").value.toLowerCase().split(/\s+/);
+  const share = (home, kind) => home.laptops.filter((laptop) => stateOf(laptop)[0] === kind).length / home.laptops.length;
+  byId("town").replaceChildren();
+  byId("laptops").replaceChildren();
+  for (const home of homes.toSorted((a, b) => share(b, "lost") - share(a, "lost") || share(a, "awake") - share(b, "awake"))) {
+    const box = add(byId("town"), "span", { title: home.name });
+    let first = true;
+    for (const laptop of home.laptops) {
+      const [kind, state] = stateOf(laptop);
+      const found = words.every((word) => `${home.name} ${laptop.name} ${state}`.toLowerCase().includes(word));
+      add(box, "i", { class: found ? kind : `${kind} other`, title: `${home.name}: ${laptop.name}, ${state}` });
+      if (!found) continue;
+      const row = add(byId("laptops"), "tr", { class: first ? `${kind} first` : kind });
+      const seen = laptop.awake ? "now" : laptop.last_seen ? ago(laptop.last_seen, time) : "unknown";
+      for (const text of [first ? home.name : "", laptop.name, state, seen]) add(row, "td", {}, text);
       add(row, "td", { class: "number" }, laptop.awake ? size(laptop.used_bytes) : "?");
       add(row, "td", { class: "number" }, size(laptop.offered_bytes));
-    });
-  }
-}
-
-// Laptops sit on a ring, with a gap between homes. A device that is no host sits in the middle.
-function drawMesh({ homes, self }) {
-  const svg = byId("mesh");
-  svg.replaceChildren();
-  const slots = homes.reduce((sum, home) => sum + home.laptops.length + 1, 0);
-  const at = (slot, radius) => ({
-    x: radius * Math.sin((2 * Math.PI * slot) / slots),
-    y: -radius * Math.cos((2 * Math.PI * slot) / slots),
-  });
-  const laptops = [];
-  let slot = 0;
-  for (const home of homes) {
-    if (homes.length <= mostLabels) {
-      const { x, y } = at(slot + (home.laptops.length - 1) / 2, ringRadius + 26);
-      const anchor = Math.abs(x) < 60 ? "middle" : x > 0 ? "start" : "end";
-      add(svg, "text", { x, y, "text-anchor": anchor }, home.name.length > 9 ? `${home.name.slice(0, 8)}…` : home.name);
+      first = false;
     }
-    for (const laptop of home.laptops) laptops.push({ ...laptop, ...at(slot++, ringRadius) });
-    slot++;
-  }
-
-  const curve = (a, b) => `M${a.x} ${a.y}Q${(a.x + b.x) / 4} ${(a.y + b.y) / 4} ${b.x} ${b.y}`;
-  const links = laptops.flatMap((a, i) =>
-    (a.links ?? []).filter((j) => j > i || !laptops[j].links?.includes(i)).map((j) => curve(a, laptops[j])));
-  const opacity = Math.min(0.6, 3 / Math.sqrt(links.length));
-  for (const d of links) add(svg, "path", { class: "link", d, "stroke-opacity": opacity });
-
-  const host = laptops.find((laptop) => laptop.key === self.mesh.key);
-  const me = host ?? { name: self.name, awake: true, x: 0, y: 0 };
-  for (const laptop of laptops) {
-    if (self.peers.some((peer) => peer.key === laptop.key)) add(svg, "path", { class: "link own", d: curve(me, laptop) });
-  }
-  const radius = Math.max(2.5, Math.min(12, (2.5 * ringRadius) / slots));
-  for (const node of host ? laptops : [...laptops, me]) {
-    const kinds = [node.awake ? "awake" : "asleep", node.root ? "root" : "", node === me ? "self" : ""];
-    const r = node === me || node.root ? Math.max(radius, 7) : radius;
-    add(add(svg, "circle", { class: kinds.join(" "), cx: node.x, cy: node.y, r }), "title", {}, node.name);
   }
 }
 
@@ -87,9 +86,9 @@ function show(report) {
   const facts = [name, mesh.address, s3 && `S3 at ${s3}`, disk && `holds ${size(disk.used_bytes)} of ${size(disk.offered_bytes)}`, retiring && "retiring"];
   byId("device").textContent = facts.filter(Boolean).join(" · ");
   byId("time").textContent = `Checked at ${new Date(report.time).toLocaleTimeString()}`;
-  for (const id of ["data", "awake", "repair"]) showAnswer(id, report[id]);
-  showLaptops(report.homes);
-  drawMesh(report);
+  showData(report.data);
+  showAnswers(report.answers);
+  showHomes((latest = report));
   document.querySelector("main").hidden = false;
 }
 
@@ -129,5 +128,6 @@ async function refresh() {
 }
 
 byId("again").addEventListener("click", refresh);
+byId("search").addEventListener("input", () => showHomes(latest));
 addEventListener("hashchange", refresh);
 refresh();

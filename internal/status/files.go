@@ -1,0 +1,53 @@
+package status
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/s3"
+)
+
+// DiagnoseFiles reads every file that the node needs to start and to serve S3. A running node has some of
+// them in memory, so their loss would otherwise show only at its next start.
+func DiagnoseFiles(dir string) Finding {
+	if err := checkFiles(dir); err != nil {
+		return Finding{"Files", Answer{Trouble, err.Error()}}
+	}
+	return Finding{"Files", Answer{Good, "The settings, keys and roster can be read, and the directory can be written."}}
+}
+
+func checkFiles(dir string) error {
+	settings, err := config.Load(dir)
+	if err != nil {
+		return err
+	}
+	if _, err := config.DeviceSecret(dir); err != nil {
+		return err
+	}
+	if _, err := roster.Open(dir); err != nil {
+		return err
+	}
+	probe, err := os.CreateTemp(dir, ".doctor.*")
+	if err != nil {
+		return fmt.Errorf("the node cannot save its state: %w", err)
+	}
+	if err := errors.Join(probe.Close(), os.Remove(probe.Name())); err != nil || settings.S3 == "" {
+		return err
+	}
+	if _, err := config.MemberSecret(dir); err != nil {
+		return err
+	}
+	keys, err := config.S3Keys(dir)
+	if err != nil {
+		return fmt.Errorf("S3 refuses every client: %w", err)
+	} else if len(keys) == 0 {
+		return errors.New("S3 refuses every client, as this device has no S3 key: make one with `keyroute key add NAME`")
+	}
+	if settings.S3TLS {
+		_, err = s3.LoadCertificate(dir)
+	}
+	return err
+}
