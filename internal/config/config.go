@@ -19,6 +19,7 @@ type Config struct {
 	LANDiscovery bool     `json:"lan_discovery"`      // look for peers on the local network
 	UplinkMbit   float64  `json:"uplink_mbit"`        // most of the uplink to use; zero follows the line
 	CacheMB      int      `json:"cache_mb"`
+	Spare        float64  `json:"spare"`        // bytes of spare copies for each byte of data; zero for none
 	ClockOffset  Duration `json:"clock_offset"` // added to a wall clock that is known to be wrong
 	Control      string   `json:"control"`      // loopback address of the status page and control API
 	S3           string   `json:"s3"`           // loopback address of the S3 endpoint; empty for none

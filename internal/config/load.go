@@ -28,6 +28,7 @@ func Default() Config {
 		PortMapping:  true,
 		LANDiscovery: true,
 		CacheMB:      32,
+		Spare:        0.75,
 		Control:      "127.0.0.1:0",
 		Timers: Timers{
 			RepairWait:   Duration(48 * time.Hour), // longer than a night and a day asleep
@@ -96,6 +97,7 @@ func (c Config) Validate() error {
 		`on this device alone, such as "127.0.0.1:7476", unless "s3_tls" is true, since plain S3 is not encrypted`)
 	check(c.Degree >= 0, "degree", c.Degree, "zero or more")
 	check(c.UplinkMbit >= 0, "uplink_mbit", c.UplinkMbit, "zero or more")
+	check(c.Spare >= 0, "spare", c.Spare, "zero or more")
 	check(c.CacheMB >= 0, "cache_mb", c.CacheMB, "zero or more")
 	for _, timer := range []struct {
 		name  string

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/store"
 	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/object"
@@ -21,11 +22,13 @@ var (
 
 // Block describes a block, in the replies to GET /v1/locate and, one to a line, GET /v1/blocks.
 type Block struct {
-	ID     string    `json:"id"`
-	Volume uint16    `json:"volume"`
-	Size   int       `json:"size"`
-	Stored time.Time `json:"stored,omitzero"` // when this host wrote its copy
-	Path   string    `json:"path,omitempty"`  // the file that holds this host's copy
+	ID      string    `json:"id"`
+	Volume  uint16    `json:"volume"`
+	Size    int       `json:"size"`
+	Stored  time.Time `json:"stored,omitzero"`    // when this host wrote its copy
+	Path    string    `json:"path,omitempty"`     // the file that holds this host's copy
+	Spare   bool      `json:"spare,omitempty"`    // it counts towards no promise
+	StandIn bool      `json:"stand_in,omitempty"` // it is held for a required host, and goes there when it can
 }
 
 // Location is the reply to GET /v1/locate?bucket=&key=.
@@ -105,13 +108,18 @@ func blocks(n *node.Node, w http.ResponseWriter, _ *http.Request) {
 		return
 	}
 	out := json.NewEncoder(w)
-	store := n.Host().Store
-	for info, err := range store.All() {
-		if err == nil {
-			err = out.Encode(Block{ID: blockName(info.ID, info.Volume), Volume: uint16(info.Volume), Size: info.Size, Stored: info.Stored, Path: store.Path(info.Ref)})
-		}
-		if err != nil {
-			panic(http.ErrAbortHandler) // a cut list must not look complete
+	for _, held := range []*store.Store{n.Host().Store, n.Host().Spares} {
+		spare := held == n.Host().Spares
+		for info, err := range held.All() {
+			if err == nil {
+				err = out.Encode(Block{
+					ID: blockName(info.ID, info.Volume), Volume: uint16(info.Volume), Size: info.Size, Stored: info.Stored, Path: held.Path(info.Ref),
+					Spare: spare, StandIn: !spare && !n.Host().Repair.Requires(info.Volume),
+				})
+			}
+			if err != nil {
+				panic(http.ErrAbortHandler) // a cut list must not look complete
+			}
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"path/filepath"
 	"sync"
 	"time"
@@ -18,6 +19,7 @@ import (
 	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/repair"
+	"keyroute.example/keyroute/internal/repair/spare"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -39,6 +41,7 @@ type Config struct {
 // Host holds blocks and seats.
 type Host struct {
 	Store  *store.Store
+	Spares *store.Store
 	Blocks *holder.Server
 	Index  *indexhost.Server
 	Repair *repair.Service
@@ -56,7 +59,12 @@ func Open(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{Store: held, crowded: func() bool {
+	spares, err := store.Open(store.Config{Dir: filepath.Join(cfg.Dir, "spares"), Capacity: math.MaxInt64, Log: cfg.Log}) // repair bounds it
+	if err != nil {
+		return nil, errors.Join(err, held.Close())
+	}
+	shelf := &spare.Shelf{Required: held, Spares: spares, Dir: cfg.Dir}
+	h := &Host{Store: held, Spares: spares, crowded: func() bool {
 		self, admitted := cfg.Roster.Current().Device(cfg.Secret.Key())
 		return admitted && held.Usage().Bytes+beside() > (usable(self)+self.Capacity)/2
 	}}
@@ -65,13 +73,13 @@ func Open(cfg Config) (*Host, error) {
 		Generation: time.Duration(cfg.Settings.Timers.Generation), Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	if err != nil {
-		return nil, errors.Join(err, held.Close())
+		return nil, errors.Join(err, held.Close(), spares.Close())
 	}
 	h.Blocks = holder.New(holder.Config{
-		Store: held, Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log, Metrics: cfg.Metrics,
+		Store: held, Shelf: shelf, Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	h.Repair = repair.Open(repair.Config{
-		Dir: filepath.Join(cfg.Dir, "repair"), Timers: cfg.Settings.Timers, Store: held, Blocks: h.Blocks, Collector: cfg.Collector,
+		Dir: filepath.Join(cfg.Dir, "repair"), Timers: cfg.Settings.Timers, Store: held, Shelf: shelf, Spare: cfg.Settings.Spare, Blocks: h.Blocks, Collector: cfg.Collector,
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	cfg.Roster.Watch(func(view roster.View) {
@@ -90,7 +98,7 @@ func (h *Host) Run(ctx context.Context) error {
 	repairing.Go(func() { h.watchDisk(ctx) })
 	err := h.Index.Run(ctx)
 	cancel()
-	err = errors.Join(err, h.Store.Close()) // first, as repair may be minutes from the end of a listing
+	err = errors.Join(err, h.Store.Close(), h.Spares.Close()) // first, as repair may be minutes from the end of a listing
 	repairing.Wait()
 	return errors.Join(err, h.Blocks.Close())
 }

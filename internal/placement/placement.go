@@ -82,10 +82,13 @@ func Holders(view roster.View, volume uint16, gone Gone) []roster.Device {
 	return Ranking(view, volume, gone, Copies)
 }
 
-// Search lists every laptop that may have blocks of a volume, the likeliest first. It is for a reader
-// whom the plan has failed, as happens while blocks follow a change of the roster.
+// Search lists every laptop that may have blocks of a volume, the likeliest first, removed ones included. It is
+// for a reader whom the plan has failed, as happens while blocks follow a change of the roster.
 func Search(view roster.View, volume uint16) []roster.Device {
-	return layout.Of(view).Search(volume)
+	if len(view.Removed()) == 0 {
+		return layout.Of(view).Search(volume)
+	}
+	return layout.New(slices.Concat(view.Hosts(), view.Removed())).Search(volume)
 }
 
 // LikelySpares is how many spare hosts a reader may expect to have a block of an object of this size,

@@ -10,6 +10,8 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -42,13 +44,13 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 	o, have := s.outlook(), s.stock.summarise(volumes)
 	walks := make(map[block.Volume]*walk, len(volumes))
 	for _, v := range volumes {
-		walks[v] = &walk{summary: have[v], ranking: o.ranking(v, depth)}
+		walks[v] = &walk{summary: have[v], ranking: o.ranking(v, placement.Reach)}
 	}
 	var mu sync.Mutex
 	for ctx.Err() == nil {
 		asks := map[identity.Key][]digest{}
 		for v, w := range walks {
-			for ; w.counted < layout.Copies && w.next < len(w.ranking); w.next, w.counted = w.next+1, w.counted+1 {
+			for ; w.counted < placement.Copies && w.next < len(w.ranking); w.next, w.counted = w.next+1, w.counted+1 {
 				if host := w.ranking[w.next]; host != s.self {
 					asks[host] = append(asks[host], digest{Volume: v, Sum: w.sum})
 				}
@@ -79,7 +81,7 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 			above = slices.DeleteFunc(above, func(host identity.Key) bool { return slices.Index(w.ranking, host) > place })
 		}
 		surplus := place < 0 && w.blocks > 0
-		if s.shedding.set(v, w.summary, surplus); w.blocks > 0 && (len(above) >= layout.Copies || surplus && s.retiring()) {
+		if s.shedding.set(v, w.summary, surplus); w.blocks > 0 && (len(above) >= placement.Copies || surplus && s.retiring()) {
 			s.shedding.add(v, above)
 		}
 		if w.unfinished || surplus {
@@ -167,14 +169,11 @@ func (s *Service) serveList(_ context.Context, _ identity.Key, request listReque
 		return listReply{}, err
 	}
 	reply := listReply{Full: s.stock.refuses(request.Volume)}
-	for i, sum := range rangeSums(held) {
-		if sum != request.Sums[i] {
-			reply.Differ |= 1 << i
-		}
-	}
-	slices.SortStableFunc(held, func(a, b store.Info) int { return rangeOf(a.ID) - rangeOf(b.ID) })
+	sums := transfer.SumsOf(held)
+	reply.Differ = sums.Differ(&request.Sums)
+	slices.SortStableFunc(held, func(a, b store.Info) int { return transfer.RangeOf(a.ID) - transfer.RangeOf(b.ID) })
 	for _, info := range held {
-		if reply.Differ>>rangeOf(info.ID)&1 == 1 && len(reply.Entries) < maxEntries {
+		if reply.Differ.Has(info.ID) && len(reply.Entries) < maxEntries {
 			reply.Entries = append(reply.Entries, entry{ID: info.ID, Generation: info.Generation, Size: uint32(info.Size), Age: s.ageOf(info)})
 		}
 	}
@@ -184,20 +183,20 @@ func (s *Service) serveList(_ context.Context, _ identity.Key, request listReque
 // listing is how another host's blocks of a volume differ from a list of this host's.
 type listing struct {
 	full    bool
-	differ  uint64
+	differ  transfer.RangeSet
 	entries map[block.ID]entry
 }
 
 // has reports whether the host has a block that is on the list.
 func (l listing) has(info store.Info) bool {
 	e, listed := l.entries[info.ID]
-	return l.differ>>rangeOf(info.ID)&1 == 0 || listed && e.Generation >= info.Generation
+	return !l.differ.Has(info.ID) || listed && e.Generation >= info.Generation
 }
 
 // askLists returns the listings of the hosts that answer.
 func (s *Service) askLists(ctx context.Context, hosts []identity.Key, v block.Volume, held []store.Info, punch bool) map[identity.Key]listing {
 	var mu sync.Mutex
-	all, request := map[identity.Key]listing{}, listRequest{Volume: v, Sums: rangeSums(held)}
+	all, request := map[identity.Key]listing{}, listRequest{Volume: v, Sums: transfer.SumsOf(held)}
 	each(hosts, len(hosts), func(host identity.Key) {
 		reply, err := listMethod.Call(ctx, s.cfg.Endpoint, rpc.Call{To: host, Class: pace.Copy, Punch: punch}, request)
 		if err != nil {

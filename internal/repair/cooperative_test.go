@@ -20,6 +20,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/repair/spare"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/internal/rpc"
@@ -56,6 +57,7 @@ type cooperative struct {
 	hosts     []*host
 	writer    identity.Secret
 	random    *rand.Rand
+	spare     float64
 	pushTime  time.Duration // that each repaired block takes of its sender's uplink
 
 	mu       sync.Mutex
@@ -77,6 +79,7 @@ type host struct {
 	dir      string
 	roster   roster.Source
 	store    *store.Store
+	shelf    *spare.Shelf
 	endpoint *rpctest.Endpoint
 	stop     func()
 	calls    atomic.Int64
@@ -184,7 +187,7 @@ func (l line) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
 	if before := l.host.before.Load(); before != nil {
 		(*before)(call)
 	}
-	if call.Class == pace.Repair {
+	if call.Class == pace.Repair && call.Method == block.CopyMethod {
 		var h block.Header
 		if err := h.UnmarshalBinary(call.Body[3 : 3+call.Body[2]]); err != nil { // a byte string opens the request's array
 			c.Error(err)
@@ -210,14 +213,19 @@ func (h *host) start() {
 
 func (h *host) startOn(endpoint rpc.Endpoint, collector index.Collector) {
 	c := h.c
+	spares, err := store.Open(store.Config{Dir: filepath.Join(h.dir, "spares"), Capacity: h.Capacity})
+	if err != nil {
+		c.Fatal(err)
+	}
 	store, err := store.Open(store.Config{Dir: filepath.Join(h.dir, "blocks"), Capacity: h.Capacity})
 	if err != nil {
 		c.Fatal(err)
 	}
+	h.shelf = &spare.Shelf{Required: store, Spares: spares, Dir: h.dir}
 	e := line{Endpoint: endpoint, host: h, busy: make(chan struct{}, 1)}
 	blocks := holder.New(holder.Config{Store: store, Endpoint: e, Roster: h.roster, Presence: c, Secret: h.secret})
 	service := Open(Config{
-		Dir: filepath.Join(h.dir, "repair"), Timers: c.timers, Store: store, Blocks: blocks, Collector: collector,
+		Dir: filepath.Join(h.dir, "repair"), Timers: c.timers, Store: store, Shelf: h.shelf, Spare: c.spare, Blocks: blocks, Collector: collector,
 		Endpoint: e, Roster: h.roster, Presence: c, Secret: h.secret,
 	})
 	ctx, cancel := context.WithCancel(context.Background())
@@ -227,6 +235,7 @@ func (h *host) startOn(endpoint rpc.Endpoint, collector index.Collector) {
 		cancel()
 		running.Wait()
 		blocks.Close()
+		spares.Close()
 		store.Close()
 	}
 	c.hint(h.Key, false)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
@@ -44,6 +45,7 @@ type job struct {
 type fetcher struct {
 	*Service
 	plannable, movable chan struct{}
+	moving             atomic.Int32 // plans being carried out
 
 	mu   sync.Mutex
 	jobs map[block.Volume]*job
@@ -137,7 +139,7 @@ func (f *fetcher) release(j *job, result outcome) {
 	wake.Signal(f.plannable) // there may be room for more plans
 	switch {
 	case result == stuck:
-		j.pause = backOff(j.pause)
+		j.pause = retry.Next(j.pause)
 		j.retryAt = time.Now().Add(j.pause)
 		time.AfterFunc(j.pause, func() { wake.Signal(f.plannable) })
 	case result == finished && !j.again:
@@ -145,6 +147,14 @@ func (f *fetcher) release(j *job, result outcome) {
 	case j.plan != nil:
 		wake.Signal(f.movable)
 	}
+}
+
+// forgetRemoved keeps a removed laptop that lists blocks and sends none from holding a job open.
+func (f *fetcher) forgetRemoved(j *job) {
+	o := f.outlook()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	j.offerers = slices.DeleteFunc(slices.Clone(j.offerers), o.removed)
 }
 
 // left is what the plans have yet to bring.

@@ -72,6 +72,8 @@ func (f *fetcher) carryOut(ctx context.Context, j *job) outcome {
 			}
 		}
 	}
+	f.moving.Add(1)
+	defer f.moving.Add(-1)
 	lines := slices.Repeat(slices.Collect(maps.Keys(m.local)), orders)
 	each(lines, len(lines), func(source identity.Key) {
 		for o := m.next(ctx, source); o != nil; o = m.next(ctx, source) {
@@ -81,6 +83,7 @@ func (f *fetcher) carryOut(ctx context.Context, j *job) outcome {
 		}
 	})
 	if m.arrived+m.skipped == 0 && wanted > 0 && m.current() {
+		f.forgetRemoved(j)
 		return stuck
 	}
 	j.pause = 0
@@ -157,7 +160,7 @@ func (m *move) place(ctx context.Context, o *order) (busy bool) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, orderPatience)
 	defer cancel()
-	reply, err := sendMethod.Call(ctx, m.cfg.Endpoint, rpc.Call{To: o.source, Class: pace.Copy, Punch: true}, request)
+	reply, err := m.order(ctx, o.source, request)
 	var missing []*want
 	for i, w := range o.wants {
 		if reply.Sent>>i&1 == 0 || !m.received(w) {
@@ -186,6 +189,14 @@ func (m *move) place(ctx context.Context, o *order) (busy bool) {
 		}
 	}
 	return false
+}
+
+// order has a source send blocks. A removed laptop may not, so its blocks are pulled.
+func (s *Service) order(ctx context.Context, source identity.Key, request sendRequest) (sendReply, error) {
+	if s.outlook().removed(source) {
+		return s.pull(ctx, source, request)
+	}
+	return sendMethod.Call(ctx, s.cfg.Endpoint, rpc.Call{To: source, Class: pace.Copy, Punch: true}, request)
 }
 
 // received checks a source's word that a block has arrived.

@@ -4,13 +4,10 @@ import (
 	"slices"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
-
-// depth is how far down a volume's ranking a copy goes, past hosts that are gone or full.
-const depth = block.Reach
 
 // outlook is the roster and the verdicts at one moment.
 type outlook struct {
@@ -28,25 +25,29 @@ func (s *Service) outlook() outlook {
 
 // ranking is up to n of a volume's hosts that are not gone, best first, in distinct homes.
 func (o outlook) ranking(v block.Volume, n int) (hosts []identity.Key) {
-	for _, d := range layout.Of(o.view).Volume(uint16(v), min(n+len(o.gone), depth)) {
-		if !o.gone[d.Key] && len(hosts) < n {
-			hosts = append(hosts, d.Key)
-		}
+	for _, d := range placement.Ranking(o.view, uint16(v), o.gone, n) {
+		hosts = append(hosts, d.Key)
 	}
 	return hosts
 }
 
 // holders is where a volume belongs, unless one of them is full.
-func (o outlook) holders(v block.Volume) (hosts [layout.Copies]identity.Key) {
-	copy(hosts[:], o.ranking(v, layout.Copies))
+func (o outlook) holders(v block.Volume) (hosts [placement.Copies]identity.Key) {
+	copy(hosts[:], o.ranking(v, placement.Copies))
 	return hosts
 }
 
 func (o outlook) holds(v block.Volume, host identity.Key) bool {
-	return slices.Contains(o.ranking(v, layout.Copies), host)
+	return slices.Contains(o.ranking(v, placement.Copies), host)
 }
 
 // bereaved reports whether one of the hosts that writers use for a volume is gone.
 func (o outlook) bereaved(v block.Volume) bool {
-	return len(o.gone) > 0 && slices.ContainsFunc(layout.Of(o.view).Volume(uint16(v), layout.Copies), func(d roster.Device) bool { return o.gone[d.Key] })
+	return len(o.gone) > 0 && slices.ContainsFunc(placement.Holders(o.view, uint16(v), nil), func(d roster.Device) bool { return o.gone[d.Key] })
+}
+
+// removed reports whether a laptop is no longer admitted. It may still answer, but can make no calls.
+func (o outlook) removed(laptop identity.Key) bool {
+	_, admitted := o.view.Device(laptop)
+	return !admitted
 }

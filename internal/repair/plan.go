@@ -9,7 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
-	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
@@ -46,16 +46,19 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 	f.mu.Unlock()
 
 	o := f.outlook()
-	ranking := o.ranking(j.volume, depth)
+	ranking := o.ranking(j.volume, placement.Reach)
 	place := slices.Index(ranking, f.self)
 	if place < 0 {
 		return finished
+	}
+	if place < placement.Copies {
+		f.spares.Promote(ctx, j.volume)
 	}
 	held, err := f.stock.list(j.volume)
 	if err != nil {
 		return stuck
 	}
-	hosts := slices.Concat(ranking[:min(len(ranking), max(place, layout.Copies))], offerers)
+	hosts := slices.Concat(ranking[:min(len(ranking), max(place, placement.Copies))], offerers)
 	slices.SortFunc(hosts, identity.Key.Compare)
 	hosts = slices.DeleteFunc(slices.Compact(hosts), func(host identity.Key) bool {
 		return host == f.self || slices.Contains(liars, host) || f.cfg.Presence.Asleep(host) && !slices.Contains(offerers, host)
@@ -73,7 +76,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 			}
 		}
 		w.mending = f.stock.isDamaged(block.Ref{ID: w.ID, Volume: j.volume})
-		if !w.mending && (above >= layout.Copies || full) || j.garbage.has(w.ID, w.Generation) {
+		if !w.mending && (above >= placement.Copies || full) || j.garbage.has(w.ID, w.Generation) {
 			return true
 		}
 		left.blocks, left.bytes = left.blocks+1, left.bytes+int64(w.Size)
@@ -82,6 +85,10 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 		return young
 	})
 	for _, w := range wants {
+		// A removed laptop may have been removed for misbehaving, so it is the last resort.
+		if admitted := slices.DeleteFunc(slices.Clone(w.sources), o.removed); len(admitted) > 0 {
+			w.sources = admitted
+		}
 		w.copies = homesOf(o.view, w.sources)
 	}
 	slices.SortFunc(wants, func(a, b *want) int { return cmp.Or(a.copies-b.copies, int(a.ID.Partition)-int(b.ID.Partition)) })
@@ -108,7 +115,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 	case len(wants) > 0:
 		j.plan = &plan{wants: wants, changes: o.changes, made: time.Now()}
 		return advanced
-	case waiting || len(lists) == 0 && j.pause < lastRetry:
+	case waiting || len(lists) == 0 && j.pause < retry.Max:
 		return stuck
 	}
 	return finished

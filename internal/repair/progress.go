@@ -91,7 +91,7 @@ func newMeters(s *Service) *meters {
 	return &meters{
 		sent:      flow{total: counter("bytes", "Bytes of blocks sent to repair, mend or rebalance.")},
 		received:  flow{total: counter("received_bytes", "Bytes of blocks received to repair, mend or rebalance.")},
-		dropped:   counter("dropped_bytes", "Bytes of spare copies deleted."),
+		dropped:   counter("dropped_bytes", "Bytes of copies deleted because three better-ranked hosts have them."),
 		collected: counter("collected_bytes", "Bytes of garbage deleted."),
 		damaged:   counter("damaged_blocks", "Blocks found damaged on this disk."),
 	}

@@ -8,6 +8,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -46,7 +47,7 @@ type reconciler struct {
 
 type censusEntry struct {
 	summary
-	holders [layout.Copies]identity.Key
+	holders [placement.Copies]identity.Key
 }
 
 func (s *Service) reconcile(ctx context.Context) {
@@ -74,7 +75,7 @@ func (s *Service) reconcile(ctx context.Context) {
 		if s.schedule.woke.Swap(false) {
 			r.checkOwn(samples)
 		}
-		if s.schedule.sweep.Swap(false) && time.Since(r.sweptAt) > max(period/censusShare, lastRetry) {
+		if s.schedule.sweep.Swap(false) && time.Since(r.sweptAt) > max(period/censusShare, retry.Max) {
 			r.sweptAt = time.Now()
 			r.checkOwn(layout.Volumes)
 		}
@@ -135,7 +136,7 @@ func (r *reconciler) checkOwn(n int) {
 		return
 	}
 	// With no more homes than copies there are no stand-ins to bring a sleeper what it missed.
-	if layout.Of(o.view).Homes() <= layout.Copies {
+	if layout.Of(o.view).Homes() <= placement.Copies {
 		n = layout.Volumes
 	}
 	for i := 0; i < layout.Volumes && n > 0; i++ {

@@ -25,6 +25,8 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/presence"
+	"keyroute.example/keyroute/internal/repair/spare"
+	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/repair/verdict"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
@@ -38,6 +40,8 @@ type Config struct {
 	Timers    config.Timers
 	Store     *store.Store
 	Blocks    *holder.Server
+	Shelf     *spare.Shelf // Store, and the store of spare copies
+	Spare     float64      // bytes of spare copies for each byte of data
 	Collector index.Collector
 	Endpoint  rpc.Endpoint
 	Roster    roster.Source
@@ -49,21 +53,25 @@ type Config struct {
 
 // Service is one host's part in repair. It is safe for concurrent use.
 type Service struct {
-	cfg      Config
-	self     identity.Key
-	court    *verdict.Court
-	stock    *stock
-	schedule *schedule
-	fetcher  *fetcher
-	gate     gate
-	refused  *lru.Cache[refusal, *rate.Limiter]
-	shedding *shedQueue
-	liars    liars
-	doubts   chan block.Ref
-	rot      rot
-	meters   *meters
-	rosters  atomic.Uint64 // counts changes of the roster
-	changes  atomic.Uint64 // and those together with changes of verdict
+	cfg          Config
+	self         identity.Key
+	court        *verdict.Court
+	stock        *stock
+	schedule     *schedule
+	fetcher      *fetcher
+	spares       *spare.Service
+	removals     chan struct{} // the roster has changed
+	replans      chan struct{} // it or a verdict has
+	lastHoldings lastHoldings
+	gate         gate
+	refused      *lru.Cache[refusal, *rate.Limiter]
+	shedding     *shedQueue
+	liars        liars
+	doubts       chan block.Ref
+	rot          rot
+	meters       *meters
+	rosters      atomic.Uint64 // counts changes of the roster
+	changes      atomic.Uint64 // and those together with changes of verdict
 }
 
 // Open starts answering other hosts. Run does everything else.
@@ -76,7 +84,7 @@ func Open(cfg Config) *Service {
 	}
 	s := &Service{
 		cfg: cfg, self: cfg.Secret.Key(), stock: newStock(cfg.Store, cfg.Log), schedule: newSchedule(),
-		shedding: newShedQueue(), doubts: make(chan block.Ref, maxDoubts),
+		shedding: newShedQueue(), removals: make(chan struct{}, 1), replans: make(chan struct{}, 1), doubts: make(chan block.Ref, maxDoubts),
 	}
 	s.refused, _ = lru.New[refusal, *rate.Limiter](refusals) // fails only for a size below one
 	s.fetcher = newFetcher(s)
@@ -87,9 +95,11 @@ func Open(cfg Config) *Service {
 		Sick: func() bool { return cfg.Store.Health().Fault() != nil },
 	})
 	cfg.Store.Health().Watch(func(error) { s.woke() })
+	s.openSpares()
 	var placement atomic.Value
 	placement.Store(cfg.Roster.Current().Placement())
 	cfg.Roster.Watch(func(view roster.View) {
+		wake.Signal(s.removals)
 		if placement.Swap(view.Placement()) != view.Placement() {
 			s.rosters.Add(1)
 			s.changed()
@@ -103,19 +113,24 @@ func Open(cfg Config) *Service {
 		}
 	})
 	cfg.Blocks.SetGone(s.court.Gone)
-	cfg.Blocks.OnDoubt(s.doubt)
+	cfg.Blocks.OnDoubt(func(ref block.Ref) {
+		s.doubt(ref)
+		s.spares.Doubt(ref)
+	})
 	cfg.Store.OnBadRead(s.doubt)
 	compareMethod.Handle(cfg.Endpoint, s.serveCompare)
 	listMethod.Handle(cfg.Endpoint, s.serveList)
 	sendMethod.Handle(cfg.Endpoint, s.serveSend)
 	proveMethod.Handle(cfg.Endpoint, s.serveProve)
+	holdingsMethod.Handle(cfg.Endpoint, s.serveHoldings)
+	transfer.Serve(cfg.Endpoint, s.tooBusyToPull, s.read)
 	return s
 }
 
 // Run works until ctx ends. Failures are logged and tried again, as nobody is there to be told.
 func (s *Service) Run(ctx context.Context) {
 	var work sync.WaitGroup
-	for _, part := range []func(context.Context){s.court.Run, s.reconcile, s.fetcher.run, s.shed, s.scrub, s.collect} {
+	for _, part := range []func(context.Context){s.court.Run, s.reconcile, s.fetcher.run, s.shed, s.scrub, s.collect, s.salvage, s.spares.Run} {
 		work.Go(func() { part(ctx) })
 	}
 	work.Wait()
@@ -123,6 +138,7 @@ func (s *Service) Run(ctx context.Context) {
 
 func (s *Service) changed() {
 	s.changes.Add(1)
+	wake.Signal(s.replans)
 	wake.Signal(s.schedule.wake)
 }
 

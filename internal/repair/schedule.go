@@ -7,13 +7,12 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/budget"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// Work that could not be finished is tried again after a pause that doubles between these.
-const firstRetry, lastRetry = 5 * time.Second, 10 * time.Minute
-
-func backOff(last time.Duration) time.Duration { return min(max(2*last, firstRetry), lastRetry) }
+// retry spaces the attempts at work that could not be finished.
+var retry = budget.Backoff{First: 5 * time.Second, Max: 10 * time.Minute}
 
 // schedule says which volumes to compare out of turn, and when.
 type schedule struct {
@@ -48,7 +47,7 @@ func (c *schedule) retry(v block.Volume) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if _, due := c.due[v]; !due {
-		c.pause[v] = backOff(c.pause[v])
+		c.pause[v] = retry.Next(c.pause[v])
 		c.due[v] = time.Now().Add(c.pause[v])
 		wake.Signal(c.wake)
 	}
@@ -94,4 +93,14 @@ func (c *schedule) take(limit time.Time) (volumes []block.Volume, next time.Time
 		}
 	}
 	return volumes, limit
+}
+
+// later makes a volume due after a wait, unless it is due already.
+func (c *schedule) later(v block.Volume, wait time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if _, due := c.due[v]; !due {
+		c.due[v] = time.Now().Add(wait)
+		wake.Signal(c.wake)
+	}
 }

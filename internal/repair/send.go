@@ -60,6 +60,12 @@ func (g *gate) enter(ctx context.Context, copies uint8) (admitted bool, leave fu
 	}
 }
 
+func (g *gate) idle() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return len(g.orders) == 0
+}
+
 func (g *gate) change(f func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -10,7 +10,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
-	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -22,7 +22,7 @@ const (
 	shedders, drops = 4, 2
 )
 
-// shedQueue is the volumes of which this host may have copies to spare.
+// shedQueue is the volumes of which this host may have copies to hand on.
 type shedQueue struct {
 	wake chan struct{}
 
@@ -120,12 +120,12 @@ func (s *Service) shedVolume(ctx context.Context, v block.Volume, above []identi
 			return !answered || !l.has(info)
 		})
 		switch {
-		case len(holders) < layout.Copies:
+		case len(holders) < placement.Copies:
 			mu.Lock()
 			defer mu.Unlock()
 			unplaced = append(unplaced, info)
 		case failures.Load() >= drops: // one of them has gone to sleep, most likely
-		case s.drop(ctx, info.Ref, holders[:layout.Copies]):
+		case s.drop(ctx, info.Ref, holders[:placement.Copies]):
 			failures.Store(0)
 			s.shedding.dropped(info)
 			s.meters.dropped.Add(float64(info.Size))
@@ -156,7 +156,7 @@ func (s *Service) shedVolume(ctx context.Context, v block.Volume, above []identi
 func (s *Service) drop(ctx context.Context, ref block.Ref, holders []identity.Key) bool {
 	o, asked := s.outlook(), time.Now()
 	var above []identity.Key // a ranking has one host from each home
-	for _, host := range layout.Of(o.view).Volume(uint16(ref.Volume), depth) {
+	for _, host := range placement.Ranking(o.view, uint16(ref.Volume), nil, placement.Reach) {
 		if host.Key == s.self {
 			break
 		}
@@ -165,7 +165,7 @@ func (s *Service) drop(ctx context.Context, ref block.Ref, holders []identity.Ke
 		}
 	}
 	b, err := s.read(ref)
-	if err != nil || len(above) < layout.Copies {
+	if err != nil || len(above) < placement.Copies {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, receiptLife)
@@ -177,7 +177,7 @@ func (s *Service) drop(ctx context.Context, ref block.Ref, holders []identity.Ke
 			good.Add(1)
 		}
 	})
-	if good.Load() < layout.Copies {
+	if good.Load() < placement.Copies {
 		return false
 	}
 	deleted, err := s.cfg.Store.DeleteIf(ref, func(h block.Header) bool {
@@ -186,7 +186,7 @@ func (s *Service) drop(ctx context.Context, ref block.Ref, holders []identity.Ke
 		return recent && h == b.Header && s.rosters.Load() == o.rosters && s.cfg.Roster.Current().Placement() == o.view.Placement()
 	})
 	if err != nil {
-		s.cfg.Log.Warn("cannot delete a spare copy", "block", ref, "err", err)
+		s.cfg.Log.Warn("cannot delete a surplus copy", "block", ref, "err", err)
 	}
 	if deleted {
 		s.stock.noteDeleted(ref)

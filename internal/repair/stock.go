@@ -1,22 +1,18 @@
 package repair
 
 import (
-	"encoding/binary"
 	"log/slog"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/zeebo/blake3"
-
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/repair/transfer"
 )
 
 const (
-	// ranges cuts a volume's list, so that one differing block of 5,000 costs 80 entries.
-	ranges = 64
 	// fullBelow is the free space under which a host says that it is full: room for a block, and one in flight.
 	fullBelow = 2*block.MaxSize + 16<<10
 	// refusalMemory is how long a disk that refused blocks although it should have room counts as full.
@@ -51,24 +47,7 @@ func newStock(store *store.Store, log *slog.Logger) *stock {
 }
 
 func (m summary) with(info store.Info) summary {
-	return summary{sum: m.sum + hashOf(info), blocks: m.blocks + 1, bytes: m.bytes + int64(info.Size)}
-}
-
-func hashOf(info store.Info) uint64 {
-	var buffer [2 + 16 + 4 + 8]byte
-	b := binary.BigEndian.AppendUint16(buffer[:0], info.ID.Partition)
-	b = binary.BigEndian.AppendUint32(append(b, info.ID.Upload[:]...), info.ID.Seq)
-	hash := blake3.Sum256(binary.BigEndian.AppendUint64(b, info.Generation))
-	return binary.BigEndian.Uint64(hash[:])
-}
-
-func rangeOf(id block.ID) int { return int((uint32(id.Upload[0]) + id.Seq) % ranges) }
-
-func rangeSums(held []store.Info) (sums [ranges]uint64) {
-	for _, info := range held {
-		sums[rangeOf(info.ID)] += hashOf(info)
-	}
-	return sums
+	return summary{sum: m.sum + transfer.Hash(info), blocks: m.blocks + 1, bytes: m.bytes + int64(info.Size)}
 }
 
 // list is the good blocks of a volume.

@@ -2,17 +2,19 @@ package repair
 
 import (
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// The calls, for hosts only. A method's ID fixes its format. Package verdict has 112 to 119.
+// The calls, for hosts only. Package verdict has 112 to 119, transfer 124, and spare 128 to 131.
 var (
-	compareMethod = rpc.Typed[compareRequest, compareReply]{Method: rpc.Method{ID: 120, Name: "repair.compare", MaxRequest: 512 << 10}}
-	listMethod    = rpc.Typed[listRequest, listReply]{Method: rpc.Method{ID: 121, Name: "repair.list", MaxRequest: 4 << 10}}
-	sendMethod    = rpc.Typed[sendRequest, sendReply]{Method: rpc.Method{ID: 122, Name: "repair.send", MaxRequest: 4 << 10}}
-	proveMethod   = rpc.Typed[proveRequest, proof]{Method: rpc.Method{ID: 123, Name: "repair.prove", MaxRequest: 256}}
+	compareMethod  = rpc.Typed[compareRequest, compareReply]{Method: rpc.Method{ID: 120, Name: "repair.compare", MaxRequest: 512 << 10}}
+	listMethod     = rpc.Typed[listRequest, listReply]{Method: rpc.Method{ID: 121, Name: "repair.list", MaxRequest: 4 << 10}}
+	sendMethod     = rpc.Typed[sendRequest, sendReply]{Method: rpc.Method{ID: 122, Name: "repair.send", MaxRequest: 4 << 10}}
+	proveMethod    = rpc.Typed[proveRequest, proof]{Method: rpc.Method{ID: 123, Name: "repair.prove", MaxRequest: 256}}
+	holdingsMethod = rpc.Typed[struct{}, holdings]{Method: rpc.Method{ID: 125, Name: "repair.holdings", MaxRequest: 64}}
 )
 
 // digest stands for what a host has of a volume. Its Sum is zero if that is nothing.
@@ -22,43 +24,43 @@ type digest struct {
 	Sum    uint64
 }
 
+// holdings is every volume that a laptop has blocks of.
+type holdings struct {
+	Digests []digest `cbor:"1,keyasint,omitempty"`
+}
+
 // compareRequest tells a host what the caller has of volumes that it should hold too.
 type compareRequest struct {
-	_         struct{} `cbor:",toarray"`
-	Placement roster.Hash
-	Verdicts  uint64
-	Liars     []identity.Key // hosts that failed the caller's challenges
-	Digests   []digest
+	Placement roster.Hash    `cbor:"1,keyasint,omitempty"`
+	Verdicts  uint64         `cbor:"2,keyasint,omitempty"`
+	Liars     []identity.Key `cbor:"3,keyasint,omitempty"` // hosts that failed the caller's challenges
+	Digests   []digest       `cbor:"4,keyasint,omitempty"`
 }
 
 type compareReply struct {
-	_        struct{} `cbor:",toarray"`
-	Verdicts uint64
-	Full     bool
-	Sums     []uint64 // one for each digest, or none if the rosters differ
+	Verdicts uint64   `cbor:"1,keyasint,omitempty"`
+	Full     bool     `cbor:"2,keyasint,omitempty"`
+	Sums     []uint64 `cbor:"3,keyasint,omitempty"` // one for each digest, or none if the rosters differ
 }
 
 // listRequest asks for a volume's blocks in the ranges whose sums differ from the caller's.
 type listRequest struct {
-	_      struct{} `cbor:",toarray"`
-	Volume block.Volume
-	Sums   [ranges]uint64
+	Volume block.Volume  `cbor:"1,keyasint,omitempty"`
+	Sums   transfer.Sums `cbor:"2,keyasint,omitempty"`
 }
 
 type listReply struct {
-	_       struct{} `cbor:",toarray"`
-	Full    bool
-	Differ  uint64 // a bit for each range; all of such a range is in Entries
-	Entries []entry
+	Full    bool              `cbor:"1,keyasint,omitempty"`
+	Differ  transfer.RangeSet `cbor:"2,keyasint,omitempty"` // all of such a range is in Entries
+	Entries []entry           `cbor:"3,keyasint,omitempty"`
 }
 
 // entry describes a held block.
 type entry struct {
-	_          struct{} `cbor:",toarray"`
-	ID         block.ID
-	Generation uint64
-	Size       uint32
-	Age        age
+	ID         block.ID `cbor:"1,keyasint,omitempty"`
+	Generation uint64   `cbor:"2,keyasint,omitempty"`
+	Size       uint32   `cbor:"3,keyasint,omitempty"`
+	Age        age      `cbor:"4,keyasint,omitempty"`
 }
 
 // age is how long a host has had a block. It only ever puts work off or saves a call.
@@ -72,23 +74,20 @@ const (
 
 // sendRequest asks a host to send blocks to the caller.
 type sendRequest struct {
-	_      struct{} `cbor:",toarray"`
-	Volume block.Volume
-	Copies uint8 // homes that have them: the fewer, the sooner
-	IDs    []block.ID
+	Volume block.Volume `cbor:"1,keyasint,omitempty"`
+	Copies uint8        `cbor:"2,keyasint,omitempty"` // homes that have them: the fewer, the sooner
+	IDs    []block.ID   `cbor:"3,keyasint,omitempty"`
 }
 
 type sendReply struct {
-	_       struct{} `cbor:",toarray"`
-	Busy    bool     // nothing was sent: ask again
-	Refused bool     // the caller had no room
-	Sent    uint64   // a bit for each block that the caller has stored
+	Busy    bool   `cbor:"1,keyasint,omitempty"` // nothing was sent: ask again
+	Refused bool   `cbor:"2,keyasint,omitempty"` // the caller had no room
+	Sent    uint64 `cbor:"3,keyasint,omitempty"` // a bit for each block that the caller has stored
 }
 
 type proveRequest struct {
-	_     struct{} `cbor:",toarray"`
-	Ref   block.Ref
-	Nonce [32]byte
+	Ref   block.Ref `cbor:"1,keyasint,omitempty"`
+	Nonce [32]byte  `cbor:"2,keyasint,omitempty"`
 }
 
 // proof is the hash of a block's data keyed with the nonce, or zero if the host has no good copy.

@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"keyroute.example/keyroute/internal/safefile"
 	"slices"
 	"time"
 )
@@ -105,7 +106,7 @@ func DiagnoseDisk(dir string, offer *Disk) Finding {
 	if offer != nil && offer.Fault != "" {
 		return Finding{"Disk", offer.sickness()}
 	}
-	free, err := freeSpace(dir)
+	free, err := safefile.FreeSpace(dir)
 	if err != nil {
 		return Finding{"Disk", Answer{Trouble, fmt.Sprintf("Cannot read the disk under %s: %v.", dir, err)}}
 	}

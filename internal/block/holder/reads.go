@@ -1,6 +1,7 @@
 package holder
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -22,7 +23,7 @@ type reads struct {
 func (s *Server) serveReads() {
 	e := s.cfg.Endpoint
 	s.Demand = serve.NewDemand(serve.HostDemandMemory)
-	s.source = &serve.Source{Shelf: s.cfg.Store, Endpoint: e, Demand: s.Demand}
+	s.source = &serve.Source{Shelf: cmp.Or[serve.Shelf](s.cfg.Shelf, s.cfg.Store), Endpoint: e, Demand: s.Demand}
 	s.source.Handle(serve.HostSource)
 	serve.ShareMethod.Handle(e, func(_ context.Context, from identity.Key, ref block.Ref) (struct{}, error) {
 		s.Demand.Shared(ref.ID, from)

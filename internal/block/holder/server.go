@@ -15,6 +15,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/contact"
+	"keyroute.example/keyroute/internal/block/serve"
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/layout"
@@ -34,6 +35,7 @@ const (
 // Config configures a Server.
 type Config struct {
 	Store    *store.Store
+	Shelf    serve.Shelf // what readers are served from; nil for Store alone
 	Endpoint rpc.Endpoint
 	Roster   roster.Source
 	Presence presence.View // may be nil

@@ -21,7 +21,7 @@ const (
 )
 
 // Shelf is where a source keeps blocks: a host's store or a gateway's cache.
-type shelf interface {
+type Shelf interface {
 	Has(ref block.Ref, end int) bool
 	ReadAt(ref block.Ref, p []byte, offset int) error
 	Delay() time.Duration
@@ -29,7 +29,7 @@ type shelf interface {
 
 // Source answers readers' asks and pulls.
 type Source struct {
-	Shelf    shelf
+	Shelf    Shelf
 	Endpoint rpc.Endpoint
 	Demand   *Demand
 	Wants    func(block.Ref, int) bool // nil unless the shelf is a cache

@@ -205,6 +205,7 @@ func (s *Store) catalogue(n int, info Info) error {
 	}
 	if err = cmp.Or(err, f.Close()); err == nil {
 		s.count(1, info)
+		s.changed(info.Volume)
 	}
 	return err
 }

@@ -63,6 +63,7 @@ type Store struct {
 	stop     context.CancelFunc
 	warming  chan struct{} // held to read a directory into the page cache
 	swept    chan struct{}
+	onChange atomic.Pointer[func(block.Volume)]
 	settling singleflight.Group
 	reads    atomic.Int64 // in progress
 	readLag  atomic.Int64 // recent mean duration of one
@@ -439,6 +440,7 @@ func (s *Store) DeleteIf(ref block.Ref, ok func(block.Header) bool) (deleted boo
 }
 
 func (s *Store) remove(ref block.Ref) error {
+	defer s.changed(ref.Volume)
 	shard := &s.shards[shardOf(ref.Volume)]
 	shard.stale.Store(shard.exists.Load())
 	return os.RemoveAll(s.Path(ref))

@@ -1,8 +1,9 @@
-package status
+package safefile
 
 import "golang.org/x/sys/windows"
 
-func freeSpace(dir string) (int64, error) {
+// FreeSpace is how many bytes may still be written to the file system that holds dir.
+func FreeSpace(dir string) (int64, error) {
 	path, err := windows.UTF16PtrFromString(dir)
 	if err != nil {
 		return 0, err

@@ -1,0 +1,158 @@
+package placement
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+)
+
+// Spare disk is rationed by kind of upload, because hosts see no names: only sizes, and how often each is read.
+const (
+	// Uploads fall in sizeKinds by size, each twice the last, from under smallest bytes upwards. Those that are
+	// read far more than the rest have kinds of their own.
+	sizeKinds, smallest = 16, 32 << 10
+	// Kinds is the number of kinds.
+	Kinds = 2 * sizeKinds
+	// Lots cuts each kind into equal parts at random, so that a part of a kind can have one copy more.
+	Lots = 64
+	// run is how many consecutive blocks share a lot. A photo is of use only whole, but a film must be divisible.
+	run = 8
+
+	// Each further copy saves about a third as many reads as the one before, if a third of the laptops sleep.
+	// So it is worth as much as a copy of something copyCost doublings larger.
+	copyCost = 1.6
+	// lotSpread, in doublings, lets kinds of equal worth grow together.
+	lotSpread = 0.25
+	// Reads are counted roughly, so a kind must be read noise doublings more or less than its size suggests
+	// before that counts. Fewer than evidence reads say little.
+	noise, evidence = 2, 16
+	// A new ration spends up to aim of the budget, which leaves room for copies that are on their way out. It stands
+	// while it spends no more than ceiling, and no less than slack below what a new one would.
+	aim, ceiling, slack = 0.96, 0.985, 0.02
+)
+
+// Kind is a class of uploads that get the same number of spare copies, give or take one.
+type Kind uint8
+
+// KindOf is the kind of an upload of this size.
+func KindOf(bytes int64) Kind {
+	return Kind(min(bits.Len64(uint64(max(bytes, 0)/smallest)), sizeKinds-1))
+}
+
+// Popular is the kind of the uploads of the same size that are read far more than the rest.
+func (k Kind) Popular() Kind { return k%sizeKinds + sizeKinds }
+
+// Cost ranks spare copies by size alone: the higher, the fewer reads each byte saves. The first has level zero.
+func (k Kind) Cost(level int) float64 { return float64(k%sizeKinds) + copyCost*float64(level) }
+
+// Cell is one lot of one kind. It is below Kinds × Lots.
+type Cell uint16
+
+// CellOf is where a block falls, given its upload's kind and its place in it. Upload IDs are random.
+func CellOf(kind Kind, upload [16]byte, seq uint32) Cell {
+	const stride = 27 // odd, so that a long upload visits every lot in turn
+	return Cell(kind)*Lots + Cell((binary.BigEndian.Uint32(upload[4:])+seq/run*stride)%Lots)
+}
+
+// Stock is what some volumes hold, counting one copy, and how it is read.
+type Stock struct {
+	Bytes  map[Cell]int64 `cbor:"1,keyasint,omitempty"`
+	Reads  map[Kind]int64 `cbor:"2,keyasint,omitempty"`
+	Budget int64          `cbor:"3,keyasint,omitempty"` // bytes of spare copies that this data pays for
+}
+
+// Add adds another stock to s, or with a sign of -1 takes it off.
+func (s *Stock) Add(other Stock, sign int64) {
+	if s.Bytes == nil {
+		s.Bytes, s.Reads = map[Cell]int64{}, map[Kind]int64{}
+	}
+	for cell, bytes := range other.Bytes {
+		s.Bytes[cell] += sign * bytes
+	}
+	for kind, reads := range other.Reads {
+		s.Reads[kind] += sign * reads
+	}
+	s.Budget += sign * other.Budget
+}
+
+// Ration says how many spare copies each cell has. The zero value gives none.
+type Ration struct {
+	Steps [Kinds]uint16 `cbor:"1,keyasint"` // one for each lot and copy, in the order of the copies
+	Boost [Kinds]int8   `cbor:"2,keyasint"` // doublings by which reads have changed each kind's worth
+}
+
+// Spares is how many spare copies a cell's blocks have, on that many of a plan's first spare hosts.
+func (r Ration) Spares(c Cell) int {
+	return min((int(r.Steps[c/Lots])+Lots-1-int(c%Lots))/Lots, Spares)
+}
+
+// Spend is the bytes of spare copies that a stock has under the ration.
+func (r Ration) Spend(s Stock) (bytes int64) {
+	for cell, held := range s.Bytes {
+		bytes += held * int64(r.Spares(cell))
+	}
+	return bytes
+}
+
+// Next is the ration to follow r, for a stock whose volumes have so many spare hosts. It never spends more than
+// the budget. Every change moves data, so it is r itself while that is nearly as good.
+func (r Ration) Next(s Stock, spareHosts int) Ration {
+	next := Ration{Boost: r.boost(s)}
+	type step struct {
+		cell Cell
+		cost float64
+	}
+	steps := make([]step, 0, Kinds*Lots*spareHosts)
+	for cell := range Cell(Kinds * Lots) { // empty ones too, so that new uploads need no new ration
+		kind := Kind(cell / Lots)
+		for level := range spareHosts {
+			steps = append(steps, step{cell, kind.Cost(level) - float64(next.Boost[kind]) + lotSpread*float64(cell%Lots)/Lots})
+		}
+	}
+	slices.SortFunc(steps, func(a, b step) int { return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(a.cell, b.cell)) })
+	left := int64(aim * float64(s.Budget))
+	for _, step := range steps {
+		if left -= s.Bytes[step.cell]; left < 0 {
+			break
+		}
+		next.Steps[step.cell/Lots] = uint16(next.Spares(step.cell)*Lots + int(step.cell%Lots) + 1)
+	}
+	spent, budget := float64(r.Spend(s)), float64(s.Budget)
+	if next.Boost == r.Boost && spent <= ceiling*budget && spent >= float64(next.Spend(s))-slack*budget && spent > 0 &&
+		int(slices.Max(r.Steps[:])) <= spareHosts*Lots {
+		return r
+	}
+	return next
+}
+
+// boost compares each kind's reads with its share, were every upload read as often as any other.
+func (r Ration) boost(s Stock) [Kinds]int8 {
+	var uploads [Kinds]float64
+	var allUploads, allReads float64
+	for cell, bytes := range s.Bytes {
+		n := float64(bytes) / float64(int64(smallest*3/4)<<(cell/Lots%sizeKinds))
+		uploads[cell/Lots] += n
+		allUploads += n
+	}
+	for _, reads := range s.Reads {
+		allReads += float64(reads)
+	}
+	boost := r.Boost
+	for kind, n := range uploads {
+		if n <= 0 {
+			continue
+		}
+		expected, read := allReads*n/allUploads, float64(s.Reads[Kind(kind)])
+		doublings := math.Log2((read + evidence) / (expected + evidence))
+		if read >= evidence {
+			doublings = math.Log2(read / expected)
+		}
+		doublings = math.Copysign(min(max(math.Abs(doublings)-noise, 0), math.MaxInt8), doublings)
+		if math.Abs(doublings-float64(boost[kind])) >= 1 {
+			boost[kind] = int8(math.Round(doublings))
+		}
+	}
+	return boost
+}

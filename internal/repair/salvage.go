@@ -1,0 +1,155 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/repair/transfer"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/budget"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+const (
+	// A removed laptop that has missed giveUpCalls in a row, which takes a month, is not called again.
+	giveUpCalls = 720
+	// salvageCalls is how many removed laptops are called at once.
+	salvageCalls = 4
+	// salvagePatience takes an order away from a removed laptop that stalls.
+	salvagePatience = time.Minute
+	// holdingsLife lets one pass over a removed laptop's store answer every host.
+	holdingsLife = time.Minute
+)
+
+// salvageRetry spaces the calls to a removed laptop. Presence says nothing of it, so only a call finds it awake.
+var salvageRetry = budget.Backoff{First: 5 * time.Second, Max: time.Hour}
+
+// salvageFile counts the calls in a row that each removed laptop has missed.
+type salvageFile struct {
+	Missed map[identity.Key]int `cbor:"1,keyasint,omitempty"`
+}
+
+type lastHoldings struct {
+	sync.Mutex
+	holdings
+	at time.Time
+}
+
+// salvage re-makes copies from removed laptops that still run. They cannot call to offer their blocks, and if
+// a volume's holders were all removed together, nobody else knows that it has any. So every host asks them.
+func (s *Service) salvage(ctx context.Context) {
+	path, file := filepath.Join(s.cfg.Dir, "removed.v1"), salvageFile{}
+	if load(path, &file); file.Missed == nil {
+		file.Missed = map[identity.Key]int{}
+	}
+	type turn struct {
+		at    time.Time
+		pause time.Duration
+	}
+	turns, rosters := map[identity.Key]turn{}, s.rosters.Load()
+	for wake.After(ctx, changeWait) {
+		o, next := s.outlook(), time.Now().Add(salvageRetry.Max)
+		var due []identity.Key
+		for _, laptop := range o.view.Removed() {
+			missed := file.Missed[laptop.Key]
+			if o.rosters != rosters && missed == 0 { // other volumes may belong here now
+				delete(turns, laptop.Key)
+			}
+			if missed < giveUpCalls && !o.removed(s.self) && !turns[laptop.Key].at.After(time.Now()) {
+				due = append(due, laptop.Key)
+			}
+		}
+		rosters = o.rosters
+		var mu sync.Mutex
+		each(due, salvageCalls, func(laptop identity.Key) {
+			answered := s.salvageFrom(ctx, o, laptop)
+			mu.Lock()
+			defer mu.Unlock()
+			if file.Missed[laptop]++; answered {
+				delete(file.Missed, laptop)
+			}
+			pause := salvageRetry.After(file.Missed[laptop])
+			if answered {
+				pause = min(max(4*turns[laptop].pause, time.Minute), time.Duration(s.cfg.Timers.Reconcile))
+			}
+			turns[laptop] = turn{time.Now().Add(pause), pause}
+		})
+		if len(due) > 0 {
+			s.save(path, file)
+		}
+		for _, t := range turns {
+			if t.at.After(time.Now()) && t.at.Before(next) {
+				next = t.at
+			}
+		}
+		wake.AfterOr(ctx, time.Until(next), s.removals)
+	}
+}
+
+// salvageFrom makes jobs of the volumes in which a removed laptop may have something for this host.
+func (s *Service) salvageFrom(ctx context.Context, o outlook, laptop identity.Key) (answered bool) {
+	theirs, err := holdingsMethod.Call(ctx, s.cfg.Endpoint, rpc.Call{To: laptop, Class: pace.Copy}, struct{}{})
+	if err != nil || len(theirs.Digests) > layout.Volumes {
+		return false
+	}
+	// The next two hosts look as well, in case a required one is full.
+	digests := slices.DeleteFunc(theirs.Digests, func(d digest) bool {
+		return d.Volume >= layout.Volumes || !slices.Contains(o.ranking(d.Volume, placement.Copies+2), s.self)
+	})
+	volumes := make([]block.Volume, len(digests))
+	for i, d := range digests {
+		volumes[i] = d.Volume
+	}
+	mine := s.stock.summarise(volumes)
+	for _, d := range digests {
+		if d.Sum != mine[d.Volume].sum {
+			s.fetcher.add(d.Volume, laptop, nil, false)
+		}
+	}
+	return true
+}
+
+func (s *Service) serveHoldings(context.Context, identity.Key, struct{}) (holdings, error) {
+	if !s.outlook().removed(s.self) { // an admitted host offers its blocks itself, and this costs a pass over the store
+		return holdings{}, errors.New("this laptop is still admitted")
+	}
+	h := &s.lastHoldings
+	h.Lock()
+	defer h.Unlock()
+	if time.Since(h.at) > holdingsLife {
+		h.at, h.holdings = time.Now(), holdings{}
+		for v, held := range s.stock.scan() {
+			h.Digests = append(h.Digests, digest{Volume: v, Sum: held.sum})
+		}
+	}
+	return h.holdings, nil
+}
+
+// pull carries out an order from the receiving end.
+func (s *Service) pull(ctx context.Context, source identity.Key, request sendRequest) (reply sendReply, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, salvagePatience)
+	defer cancel()
+	blocks, err := transfer.Pull(ctx, s.cfg.Endpoint, source, transfer.Request{Volume: request.Volume, IDs: request.IDs})
+	if errors.Is(err, rpc.ErrBusy) {
+		return sendReply{Busy: true}, nil
+	}
+	for _, b := range blocks {
+		switch err := s.adopt(ctx, b); {
+		case err == nil:
+			reply.Sent |= 1 << slices.Index(request.IDs, b.ID)
+			s.schedule.later(b.Volume, retry.First) // the other holders may have missed this laptop
+		case errors.Is(err, block.ErrFull):
+			reply.Refused = true
+		}
+	}
+	return reply, err
+}

@@ -1,0 +1,83 @@
+package spare
+
+import (
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/fade"
+	"keyroute.example/keyroute/internal/placement"
+)
+
+const (
+	// Copying a kind of upload takes days, so its reads are remembered for a week. One upload is copied in minutes.
+	kindMemory, uploadMemory = 7 * 24 * time.Hour, 24 * time.Hour
+	// An upload becomes popular once its sponsor has served popularReads blocks of it, and ends being so at a quarter of that.
+	popularReads = 64
+	// maxWatched bounds the uploads whose reads are counted.
+	maxWatched = 4096
+	// A read of a large upload counts as the share of a block that it is, but at least as leastRead.
+	leastRead = 0.25
+)
+
+// demand is how a sponsor's volumes are read. The sponsor's lock guards it.
+type demand struct {
+	kinds   [placement.Kinds]fade.Sum
+	uploads map[block.UploadID]*interest
+	last    time.Time
+	// unreported reads have come since the last report, which counted reported.
+	unreported, reported float64
+}
+
+type interest struct {
+	reads   fade.Sum
+	popular bool
+}
+
+// note counts a read, and reports whether that made its upload popular.
+func (d *demand) note(in *survey, upload block.UploadID, offset, length int) (promoted bool) {
+	weight := 1.0
+	if _, large := in.large[upload]; large {
+		weight = max(float64(length)/block.MaxSize, leastRead)
+		if d.uploads[upload] == nil && len(d.uploads) < maxWatched {
+			d.uploads[upload] = &interest{}
+		}
+		if i := d.uploads[upload]; i != nil && i.reads.Add(weight, uploadMemory) >= popularReads && !i.popular {
+			i.popular, promoted = true, true
+			d.kinds[in.large[upload]].Add(-popularReads, kindMemory) // its reads say nothing of the rest of its kind
+			d.kinds[in.large[upload].Popular()].Add(popularReads, kindMemory)
+		}
+	}
+	kind := in.kindOf(upload, offset+length)
+	if d.popular(upload) {
+		kind = kind.Popular()
+	}
+	d.kinds[kind].Add(weight, kindMemory)
+	d.last, d.unreported = time.Now(), d.unreported+weight
+	return promoted
+}
+
+// news reports whether enough has been read since the last report to be worth another.
+func (d *demand) news() bool { return d.unreported > 2+d.reported/4 }
+
+// report returns the reads of each kind, and forgets the uploads that nobody reads any more.
+func (d *demand) report() map[placement.Kind]int64 {
+	reads := map[placement.Kind]int64{}
+	d.unreported, d.reported = 0, 0
+	for kind := range d.kinds {
+		if n := d.kinds[kind].Value(kindMemory); n >= 0.5 {
+			reads[placement.Kind(kind)], d.reported = int64(n+0.5), d.reported+n
+		}
+	}
+	for upload, i := range d.uploads {
+		n := i.reads.Value(uploadMemory)
+		if i.popular = i.popular && n >= popularReads/4; n < leastRead/2 {
+			delete(d.uploads, upload)
+		}
+	}
+	return reads
+}
+
+func (d *demand) popular(upload block.UploadID) bool {
+	i := d.uploads[upload]
+	return i != nil && i.popular
+}

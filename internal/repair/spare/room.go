@@ -1,0 +1,151 @@
+package spare
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/safefile"
+)
+
+const (
+	// Spare copies leave one headroomShare of the offered space free, and up to diskHeadroom of the file system.
+	headroomShare, diskHeadroom = 20, 1 << 30
+	// Eviction frees a further bandShare of the space, so that it runs seldom.
+	bandShare = 100
+	// lookEvery is how often the room is measured. No home line fills the headroom so soon.
+	lookEvery = 5 * time.Second
+	// doubtGap bounds the reading that readers' doubts cause.
+	doubtGap = 100 * time.Millisecond
+)
+
+// room keeps spare copies out of the way. The required store takes no notice of them, so they never cause a refusal.
+type room struct {
+	Config
+	wake    chan struct{}
+	doubts  chan block.Ref
+	refetch func(block.Volume)
+	evicted prometheus.Counter
+
+	mu    sync.Mutex
+	worst float64 // the cost at which the last eviction stopped
+}
+
+func newRoom(cfg Config, refetch func(block.Volume)) *room {
+	return &room{
+		Config: cfg, wake: make(chan struct{}, 1), doubts: make(chan block.Ref, 16), refetch: refetch, worst: math.Inf(1),
+		evicted: promauto.With(cfg.Metrics).NewCounter(prometheus.CounterOpts{
+			Name: "keyroute_spare_evicted_bytes_total", Help: "Bytes of spare copies deleted to make room.",
+		}),
+	}
+}
+
+// left is how much more spare copies may take, which is negative if they must give way.
+func (r *room) left() (left, band int64) {
+	required := r.Shelf.Required.Usage()
+	headroom := required.Capacity / headroomShare
+	left, band = required.Capacity-headroom-required.Bytes-r.Shelf.Spares.Usage().Bytes, required.Capacity/bandShare
+	free, err := safefile.FreeSpace(r.Shelf.Dir)
+	if onDisk := free - min(headroom, diskHeadroom); err == nil && onDisk < left {
+		return onDisk, min(band, diskHeadroom)
+	}
+	return left, band
+}
+
+// admits reports whether to fetch a copy of this cost. Near the limit it must be better than one that it will push out.
+func (r *room) admits(cost float64) bool {
+	if r.Shelf.Required.Health().Fault() != nil {
+		return false
+	}
+	left, band := r.left()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return left > band || left >= 0 && cost < r.worst
+}
+
+func (r *room) run(ctx context.Context) {
+	timer := time.NewTimer(lookEvery)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case ref := <-r.doubts:
+			if _, err := r.Shelf.Spares.Get(ref); errors.Is(err, block.ErrDamaged) && r.Shelf.Spares.Delete(ref) == nil {
+				r.refetch(ref.Volume)
+			}
+			time.Sleep(doubtGap)
+		case <-r.wake:
+		case <-timer.C:
+		}
+		if r.Shelf.Spares.Usage().Blocks == 0 {
+			continue // the first copy wakes it
+		}
+		if left, band := r.left(); left < 0 {
+			r.evict(band - left)
+		}
+		timer.Reset(lookEvery)
+	}
+}
+
+// evict frees so many bytes, from the copies that save the fewest reads.
+func (r *room) evict(bytes int64) {
+	held := map[float64]int64{}
+	r.each(func(info store.Info, cost float64) { held[cost] += store.Footprint(info.Size) })
+	worst := math.Inf(-1)
+	for _, cost := range slices.Backward(slices.Sorted(maps.Keys(held))) {
+		if worst = cost; held[cost] >= bytes {
+			break
+		}
+		bytes -= held[cost]
+	}
+	r.mu.Lock()
+	r.worst = worst
+	r.mu.Unlock()
+	r.each(func(info store.Info, cost float64) {
+		if cost < worst || cost == worst && bytes <= 0 {
+			return
+		}
+		if cost == worst {
+			bytes -= store.Footprint(info.Size)
+		}
+		if r.Shelf.Spares.Delete(info.Ref) == nil {
+			r.evicted.Add(float64(info.Size))
+		}
+	})
+}
+
+// each visits every spare copy with its cost.
+func (r *room) each(visit func(store.Info, float64)) {
+	var held []store.Info // of one volume
+	flush := func() {
+		if len(held) == 0 {
+			return
+		}
+		in, level := newSurvey(held, func(block.UploadID) bool { return false }), r.place(held[0].Volume)-placement.Copies
+		for _, info := range held {
+			visit(info, in.kindOf(info.ID.Upload, info.Size).Cost(level))
+		}
+		held = held[:0]
+	}
+	for info, err := range r.Shelf.Spares.All() {
+		if err != nil {
+			continue
+		}
+		if len(held) > 0 && held[0].Volume != info.Volume {
+			flush()
+		}
+		held = append(held, info)
+	}
+	flush()
+}

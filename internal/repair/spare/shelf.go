@@ -1,0 +1,38 @@
+package spare
+
+import (
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/store"
+)
+
+// Shelf is a host's two stores as readers see them. It also notes what they read.
+type Shelf struct {
+	Required, Spares *store.Store
+	Dir              string // on the stores' file system, which the owner's own files share
+
+	sponsor atomic.Pointer[sponsor]
+}
+
+// Has reports whether either store has the block up to end.
+func (s *Shelf) Has(ref block.Ref, end int) bool {
+	return s.Required.Has(ref, end) || s.Spares.Has(ref, end)
+}
+
+// ReadAt fills p with a block's data from offset on, unverified.
+func (s *Shelf) ReadAt(ref block.Ref, p []byte, offset int) error {
+	err := s.Required.ReadAt(ref, p, offset)
+	if errors.Is(err, block.ErrNotHeld) {
+		return s.Spares.ReadAt(ref, p, offset)
+	}
+	if sponsor := s.sponsor.Load(); sponsor != nil && err == nil {
+		sponsor.read(ref, offset, len(p))
+	}
+	return err
+}
+
+// Delay estimates how long a read would take. The stores share a disk.
+func (s *Shelf) Delay() time.Duration { return max(s.Required.Delay(), s.Spares.Delay()) }

@@ -1,0 +1,310 @@
+package spare
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/repair/transfer"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+const (
+	// While readers are about, a sponsor leaves busyGap between rounds, and surveyTime more for each of its blocks.
+	busyGap, surveyTime = 15 * time.Second, 4 * time.Millisecond
+	// maxEntries keeps a list inside one message. The rest follows when the caller asks again.
+	maxEntries = 100_000
+)
+
+// sponsor looks after the spare copies of the volumes whose first holder this host is.
+type sponsor struct {
+	Config
+	wake chan struct{}
+	told map[slot]uint64 // the sum that each spare host was last told of; only run uses it
+
+	mu       sync.Mutex
+	surveys  map[block.Volume]*survey // as the tally has counted them; nil until it has
+	ration   placement.Ration
+	stale    map[block.Volume]bool // changed since their survey
+	staleAll bool
+	nudged   bool // the ration has changed
+	working  bool
+	sleepers []identity.Key // spare hosts to tell when they wake
+	demand   demand
+}
+
+type slot struct {
+	volume block.Volume
+	host   identity.Key
+}
+
+func newSponsor(cfg Config) *sponsor {
+	s := &sponsor{
+		Config: cfg, wake: make(chan struct{}, 1), told: map[slot]uint64{}, stale: map[block.Volume]bool{}, staleAll: true,
+		demand: demand{uploads: map[block.UploadID]*interest{}},
+	}
+	listMethod.Handle(cfg.Endpoint, s.serveList)
+	nudgeMethod.Handle(cfg.Endpoint, func(_ context.Context, from identity.Key, _ struct{}) (struct{}, error) {
+		if from == s.tallier(cfg.Endpoint.Self()) {
+			s.update(func() { s.nudged = true })
+		}
+		return struct{}{}, nil
+	})
+	return s
+}
+
+func (s *sponsor) update(change func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change()
+	wake.Signal(s.wake)
+}
+
+func (s *sponsor) changed(v block.Volume) {
+	if s.place(v) == 0 {
+		s.update(func() { s.stale[v] = true })
+	}
+}
+
+func (s *sponsor) replan() { s.update(func() { s.staleAll = true }) }
+
+func (s *sponsor) read(ref block.Ref, offset, length int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if in := s.surveys[ref.Volume]; in != nil {
+		if s.demand.note(in, ref.ID.Upload, offset, length) {
+			s.stale[ref.Volume] = true
+		}
+		if s.due() {
+			wake.Signal(s.wake)
+		}
+	}
+}
+
+// due reports whether the tally should hear from this host. It needs s.mu.
+func (s *sponsor) due() bool { return s.staleAll || len(s.stale) > 0 || s.nudged || s.demand.news() }
+
+func (s *sponsor) pending() int {
+	asleep := s.Presence.Asleep(s.tallier(s.Endpoint.Self()))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.working || s.due() && !asleep || slices.ContainsFunc(s.sleepers, func(host identity.Key) bool { return !s.Presence.Asleep(host) }) {
+		return 1 + len(s.stale)
+	}
+	return 0
+}
+
+func (s *sponsor) run(ctx context.Context) {
+	routineAt, pause := time.Now().Add(s.Routine), time.Duration(0)
+	for wake.After(ctx, s.gap()) {
+		if !time.Now().Before(routineAt) { // a spare host may have lost its disk, or found room
+			routineAt = time.Now().Add(s.Routine)
+			maps.DeleteFunc(s.told, func(_ slot, sum uint64) bool { return sum != 0 })
+			s.replan()
+		}
+		s.mu.Lock()
+		due := s.due()
+		s.working = s.working || due
+		s.mu.Unlock()
+		reported := !due || s.report(ctx)
+		done := s.offer(ctx) && reported
+		s.mu.Lock()
+		s.working = !done
+		s.mu.Unlock()
+		wait := time.Until(routineAt)
+		if pause = retry.Next(pause); done {
+			pause = 0
+		} else {
+			wait = min(wait, pause)
+		}
+		wake.AfterOr(ctx, wait, s.wake)
+	}
+}
+
+// gap is how long to let changes collect. Spare copies can wait, so it is longer while readers are about.
+func (s *sponsor) gap() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.nudged || time.Since(s.demand.last) > busyGap {
+		return gather
+	}
+	gap := busyGap
+	for _, in := range s.surveys {
+		gap += time.Duration(in.blocks) * surveyTime
+	}
+	return gap
+}
+
+// report surveys the volumes that have changed, and has the tally count them. It returns false if that is
+// worth trying again before anything else happens.
+func (s *sponsor) report(ctx context.Context) bool {
+	tallier := s.tallier(s.Endpoint.Self())
+	if s.Presence.Asleep(tallier) {
+		return true
+	}
+	s.mu.Lock()
+	stale, all, surveys := s.stale, s.staleAll, map[block.Volume]*survey{}
+	maps.Copy(surveys, s.surveys)
+	s.stale, s.staleAll, s.nudged = map[block.Volume]bool{}, false, false
+	stock := placement.Stock{Bytes: map[placement.Cell]int64{}, Reads: s.demand.report()}
+	s.mu.Unlock()
+
+	later := s.resurvey(surveys, stale, all)
+	var bytes int64
+	for _, in := range surveys {
+		for cell, total := range in.cells {
+			stock.Bytes[cell], bytes = stock.Bytes[cell]+total.bytes, bytes+total.bytes
+		}
+	}
+	stock.Budget = int64(min(s.Share, maxShare) * float64(bytes))
+	ration, err := reportMethod.Call(ctx, s.Endpoint, rpc.Call{To: tallier, Class: pace.Copy}, stock)
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err != nil {
+		maps.Copy(s.stale, stale)
+		s.staleAll, s.nudged = s.staleAll || all, true
+		return false
+	}
+	for _, v := range later {
+		s.stale[v] = true
+	}
+	s.surveys, s.ration = surveys, ration
+	return len(later) == 0
+}
+
+// resurvey brings surveys up to date. It returns the volumes that must wait: while this host is short of
+// blocks, its list would make spare hosts drop just the copies that are most needed.
+func (s *sponsor) resurvey(surveys map[block.Volume]*survey, stale map[block.Volume]bool, all bool) (later []block.Volume) {
+	if all {
+		for v := range surveys {
+			stale[v] = true
+		}
+		for info, err := range s.Shelf.Required.All() {
+			if err == nil {
+				stale[info.Volume] = true
+			}
+		}
+	}
+	for v := range stale {
+		if s.Share == 0 || s.place(v) != 0 {
+			delete(surveys, v)
+			continue
+		}
+		switch held, err := s.Shelf.Required.List(v); {
+		case err != nil || s.Repair.Lacks(v):
+			later = append(later, v)
+		case len(held) == 0:
+			delete(surveys, v)
+		default:
+			s.mu.Lock()
+			surveys[v] = newSurvey(held, s.demand.popular)
+			s.mu.Unlock()
+		}
+	}
+	return later
+}
+
+// offer calls the spare hosts that should have other blocks than they were last told. One that sleeps is told
+// when it wakes, and nobody takes its place. It reports whether all the others have been told.
+func (s *sponsor) offer(ctx context.Context) (done bool) {
+	s.mu.Lock()
+	surveys, ration := s.surveys, s.ration
+	s.mu.Unlock()
+	sums := map[slot]uint64{}
+	for at := range s.told {
+		sums[at] = 0
+	}
+	for v, in := range surveys {
+		hosts, levels := s.hosts(v), in.sums(ration)
+		for level, host := range hosts[min(len(hosts), placement.Copies):] {
+			sums[slot{v, host}] = levels[level]
+		}
+	}
+	var sleepers []identity.Key
+	offers := map[identity.Key][]block.Volume{}
+	for at, sum := range sums {
+		if sum == s.told[at] {
+			continue
+		}
+		if s.Presence.Asleep(at.host) {
+			sleepers = append(sleepers, at.host)
+			continue
+		}
+		if hosts := s.hosts(at.volume); slices.Index(hosts, s.Endpoint.Self()) == 0 && slices.Index(hosts, at.host) >= placement.Copies {
+			offers[at.host] = append(offers[at.host], at.volume)
+		} else {
+			delete(s.told, at)
+		}
+	}
+	var (
+		group errgroup.Group
+		mu    sync.Mutex
+	)
+	group.SetLimit(calls)
+	for host, volumes := range offers {
+		group.Go(func() error {
+			if _, err := offerMethod.Call(ctx, s.Endpoint, rpc.Call{To: host, Class: pace.Copy, Punch: true}, offer{volumes}); err != nil {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for _, v := range volumes {
+				if at := (slot{v, host}); sums[at] == 0 {
+					delete(s.told, at)
+				} else {
+					s.told[at] = sums[at]
+				}
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.sleepers = sleepers
+	return err == nil
+}
+
+func (s *sponsor) serveList(_ context.Context, from identity.Key, request listRequest) (reply listReply, _ error) {
+	v := request.Volume
+	if v >= layout.Volumes {
+		return reply, errNotNow
+	}
+	hosts := s.hosts(v)
+	level := slices.Index(hosts, from) - placement.Copies
+	s.mu.Lock()
+	in, ration, unknown := s.surveys[v], s.ration, s.surveys == nil || s.staleAll || s.stale[v] || s.working
+	s.mu.Unlock()
+	if level < 0 || hosts[0] != s.Endpoint.Self() || in == nil && (unknown || s.Repair.Lacks(v)) {
+		return reply, errNotNow
+	}
+	held, err := s.Shelf.Required.List(v)
+	if err != nil {
+		return reply, err
+	}
+	held = slices.DeleteFunc(held, func(info store.Info) bool { return in == nil || !in.grants(ration, level, info) })
+	sums := transfer.SumsOf(held)
+	reply.Differ = sums.Differ(&request.Sums)
+	for _, info := range held {
+		if reply.Differ.Has(info.ID) {
+			reply.Entries = append(reply.Entries, entry{info.ID, info.Generation, uint32(info.Size), in.kindOf(info.ID.Upload, info.Size)})
+		}
+	}
+	for r := transfer.Ranges - 1; len(reply.Entries) > maxEntries; r-- { // whole ranges, or the caller would drop the rest
+		reply.Differ &^= 1 << r
+		reply.Entries = slices.DeleteFunc(reply.Entries, func(e entry) bool { return !reply.Differ.Has(e.ID) })
+	}
+	return reply, nil
+}

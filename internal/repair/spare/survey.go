@@ -1,0 +1,70 @@
+package spare
+
+import (
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/repair/transfer"
+)
+
+// survey is what a volume held at one moment. It never changes.
+type survey struct {
+	cells  map[placement.Cell]cellTotal
+	large  map[block.UploadID]placement.Kind // the uploads of several blocks
+	newest int64                             // when its last block was stored, in Unix nanoseconds
+	blocks int
+}
+
+type cellTotal struct {
+	bytes int64
+	sum   uint64
+}
+
+// newSurvey sums up a volume's blocks. popular says which uploads are read far more than the rest.
+func newSurvey(held []store.Info, popular func(block.UploadID) bool) *survey {
+	s := &survey{cells: map[placement.Cell]cellTotal{}, large: map[block.UploadID]placement.Kind{}, blocks: len(held)}
+	for _, info := range held {
+		if info.ID.Seq > 0 {
+			kind := placement.KindOf(int64(info.ID.Seq)*block.MaxSize + int64(info.Size))
+			if popular(info.ID.Upload) {
+				kind = kind.Popular()
+			}
+			s.large[info.ID.Upload] = max(s.large[info.ID.Upload], kind)
+		}
+	}
+	for _, info := range held {
+		cell := s.cellOf(info)
+		total := s.cells[cell]
+		s.cells[cell] = cellTotal{bytes: total.bytes + int64(info.Size), sum: total.sum + transfer.Hash(info)}
+		s.newest = max(s.newest, info.Stored.UnixNano())
+	}
+	return s
+}
+
+// kindOf is the kind of an upload, given the size of one of its blocks.
+func (s *survey) kindOf(upload block.UploadID, size int) placement.Kind {
+	if kind, ok := s.large[upload]; ok {
+		return kind
+	}
+	return placement.KindOf(int64(size))
+}
+
+func (s *survey) cellOf(info store.Info) placement.Cell {
+	return placement.CellOf(s.kindOf(info.ID.Upload, info.Size), info.ID.Upload, info.ID.Seq)
+}
+
+// grants reports whether the spare host at a level should have a block. One that came after the survey has not
+// been counted against the budget, so it waits for the next.
+func (s *survey) grants(ration placement.Ration, level int, info store.Info) bool {
+	return info.Stored.UnixNano() <= s.newest && ration.Spares(s.cellOf(info)) > level
+}
+
+// sums stands for what the spare host at each level should have.
+func (s *survey) sums(ration placement.Ration) (sums [placement.Spares]uint64) {
+	for cell, total := range s.cells {
+		for level := range ration.Spares(cell) {
+			sums[level] += total.sum
+		}
+	}
+	return sums
+}

@@ -1,0 +1,243 @@
+package spare
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// poolSize bounds the hosts that share a budget, and so one tally's work and the harm of a false one.
+	poolSize = 320
+	// A new tally waits to hear from every host of its pool that is awake, but no longer than quorumPatience.
+	quorumPatience = time.Minute
+	// saveEvery bounds what a crash makes a tally forget.
+	saveEvery = 10 * time.Minute
+	// No one host's report counts for more reads than maxReads, or more budget than maxShare times its bytes.
+	maxReads, maxShare = 1 << 32, placement.Spares
+)
+
+var errBadReport = errors.New("the report is not of a disk that size")
+
+// poolOf is the pool that a host is in.
+func poolOf(view roster.View, host identity.Key) uint16 {
+	return binary.BigEndian.Uint16(host[len(host)-4:]) % uint16(1+len(view.Hosts())/poolSize)
+}
+
+// tallier is the host that keeps the tally of another's pool. While it sleeps, the pool's spare copies stay as they are.
+func (c Config) tallier(of identity.Key) identity.Key {
+	view, gone := c.Roster.Current(), c.Repair.Gone()
+	hosts := slices.DeleteFunc(slices.Clone(view.Hosts()), func(host roster.Device) bool { return gone[host.Key] || host.Retiring })
+	if len(hosts) == 0 {
+		return of
+	}
+	return layout.Closest(binary.BigEndian.AppendUint16([]byte("spare tally"), poolOf(view, of)), hosts).Key
+}
+
+// tally adds up its pool's reports, and keeps a ration that they can afford together. A budget for each host
+// alone would be wasted on those that happen to hold large objects, and fall short on the rest.
+type tally struct {
+	Config
+	wake chan struct{}
+
+	mu sync.Mutex
+	tallyFile
+	total   placement.Stock
+	changed bool      // total has, since the ration was worked out
+	began   time.Time // of the wait for a first round of reports
+	saved   time.Time
+	unsaved bool
+}
+
+// tallyFile is kept on disk, as a sleeper's stock could not be asked for again.
+type tallyFile struct {
+	Ration   placement.Ration          `cbor:"1,keyasint"`
+	Accounts map[identity.Key]*account `cbor:"2,keyasint,omitempty"`
+	Complete bool                      `cbor:"3,keyasint,omitempty"` // the first round of reports is in
+}
+
+type account struct {
+	Stock placement.Stock  `cbor:"1,keyasint"`
+	Told  placement.Ration `cbor:"2,keyasint"`
+	owed  bool             // Told gives its stock other copies than the ration does
+}
+
+func newTally(cfg Config) *tally {
+	t := &tally{Config: cfg, wake: make(chan struct{}, 1), saved: time.Now()}
+	var file tallyFile
+	if raw, err := os.ReadFile(t.path()); err == nil && codec.Unmarshal(raw, &file) == nil {
+		t.Ration, t.Complete = file.Ration, file.Complete
+	}
+	t.Accounts = map[identity.Key]*account{}
+	for host, a := range file.Accounts {
+		if a != nil && t.plausible(host, a.Stock) {
+			t.Accounts[host] = a
+			t.total.Add(a.Stock, 1)
+		}
+	}
+	reportMethod.Handle(cfg.Endpoint, t.serveReport)
+	return t
+}
+
+func (t *tally) path() string { return filepath.Join(t.Dir, "tally.v1") }
+
+func (t *tally) plausible(host identity.Key, stock placement.Stock) bool {
+	device, _ := t.Roster.Current().Device(host)
+	var total int64
+	for cell, bytes := range stock.Bytes {
+		if cell >= placement.Kinds*placement.Lots || bytes < 0 || bytes > 2*device.Capacity-total {
+			return false
+		}
+		total += bytes
+	}
+	for kind, reads := range stock.Reads {
+		if kind >= placement.Kinds || reads < 0 || reads > maxReads {
+			return false
+		}
+	}
+	return stock.Budget >= 0 && stock.Budget/maxShare <= total
+}
+
+func (t *tally) serveReport(_ context.Context, from identity.Key, stock placement.Stock) (placement.Ration, error) {
+	if t.tallier(from) != t.Endpoint.Self() {
+		return placement.Ration{}, errNotNow
+	}
+	if !t.plausible(from, stock) {
+		return placement.Ration{}, errBadReport
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	defer wake.Signal(t.wake)
+	if len(t.Accounts) == 0 {
+		t.began = time.Now()
+	}
+	if old := t.Accounts[from]; old != nil {
+		t.total.Add(old.Stock, -1)
+	}
+	a := &account{Stock: stock}
+	t.Accounts[from], t.changed, t.unsaved = a, true, true
+	t.total.Add(stock, 1)
+	if !t.Complete && len(stock.Bytes) > 0 {
+		a.owed = true
+		return placement.Ration{}, errNotNow
+	}
+	if t.Ration.Spend(t.total) > t.total.Budget {
+		t.reckon()
+	}
+	a.Told = t.Ration
+	return t.Ration, nil
+}
+
+// reckon brings the ration up to date. It needs t.mu.
+func (t *tally) reckon() {
+	t.changed = false
+	t.Ration = t.Ration.Next(t.total, min(max(layout.Of(t.Roster.Current()).Homes()-placement.Copies, 0), placement.Spares))
+	for _, a := range t.Accounts {
+		a.owed = false
+		if a.Told.Steps != t.Ration.Steps {
+			for cell := range a.Stock.Bytes {
+				a.owed = a.owed || a.Told.Spares(cell) != t.Ration.Spares(cell)
+			}
+		}
+	}
+}
+
+func (t *tally) run(ctx context.Context) {
+	defer t.save()
+	for pause := time.Duration(0); wake.After(ctx, gather); {
+		wait := t.Routine
+		if pause = retry.Next(pause); t.round() {
+			pause = 0
+		} else {
+			wait = pause
+		}
+		if time.Since(t.saved) > saveEvery {
+			t.save()
+		}
+		wake.AfterOr(ctx, wait, t.wake)
+	}
+}
+
+// round closes the accounts that belong elsewhere, and asks the hosts whose ration is out of date to
+// report. It reports whether there were none.
+func (t *tally) round() (done bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.Accounts) == 0 {
+		t.Complete = false
+		return true
+	}
+	view, gone, pools := t.Roster.Current(), t.Repair.Gone(), map[uint16]bool{}
+	members, missing := map[identity.Key]bool{}, false
+	for _, host := range view.Hosts() {
+		pool := poolOf(view, host.Key)
+		if _, known := pools[pool]; !known {
+			pools[pool] = t.tallier(host.Key) == t.Endpoint.Self()
+		}
+		if members[host.Key] = pools[pool] && !gone[host.Key]; members[host.Key] && t.Accounts[host.Key] == nil && !t.Presence.Asleep(host.Key) {
+			missing = true
+			if !t.Complete {
+				nudgeMethod.Notify(t.Endpoint, host.Key, struct{}{})
+			}
+		}
+	}
+	for host, a := range t.Accounts {
+		if !members[host] {
+			t.total.Add(a.Stock, -1)
+			delete(t.Accounts, host)
+			t.unsaved = true
+		}
+	}
+	if t.Complete = t.Complete || !missing || time.Since(t.began) > quorumPatience; !t.Complete {
+		return false
+	}
+	t.reckon()
+	done = true
+	for host, a := range t.Accounts {
+		if a.owed && !t.Presence.Asleep(host) {
+			nudgeMethod.Notify(t.Endpoint, host, struct{}{})
+			done = false
+		}
+	}
+	return done
+}
+
+func (t *tally) pending() (n int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for host, a := range t.Accounts {
+		if t.changed || a.owed && !t.Presence.Asleep(host) {
+			n++
+		}
+	}
+	return n
+}
+
+func (t *tally) save() {
+	t.mu.Lock()
+	var raw []byte
+	if t.unsaved {
+		raw = codec.Marshal(t.tallyFile)
+	}
+	t.saved, t.unsaved = time.Now(), false
+	t.mu.Unlock()
+	if raw == nil {
+		return
+	}
+	if err := safefile.Write(t.path(), raw, 0o600); err != nil {
+		t.Log.Warn("cannot save the tally of spare copies", "err", err)
+	}
+}

@@ -1,0 +1,44 @@
+package spare
+
+import (
+	"errors"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/repair/transfer"
+	"keyroute.example/keyroute/internal/rpc"
+)
+
+// The calls, for hosts only. Blocks travel by transfer.Pull.
+var (
+	reportMethod = rpc.Typed[placement.Stock, placement.Ration]{Method: rpc.Method{ID: 128, Name: "spare.report"}}
+	nudgeMethod  = rpc.Typed[struct{}, struct{}]{Method: rpc.Method{ID: 129, Name: "spare.nudge", MaxRequest: 64}}
+	offerMethod  = rpc.Typed[offer, struct{}]{Method: rpc.Method{ID: 130, Name: "spare.offer", MaxRequest: 128 << 10}}
+	listMethod   = rpc.Typed[listRequest, listReply]{Method: rpc.Method{ID: 131, Name: "spare.list", ReadOnly: true, MaxRequest: 4 << 10}}
+)
+
+// errNotNow answers a caller whose roster or verdicts differ, or who is early. It asks again later.
+var errNotNow = errors.New("not this host's job just now")
+
+// offer tells a spare host the volumes of which it should now have other blocks than before.
+type offer struct {
+	Volumes []block.Volume `cbor:"1,keyasint,omitempty"`
+}
+
+// listRequest asks a sponsor what the caller should have, in the ranges where that differs from what it has.
+type listRequest struct {
+	Volume block.Volume  `cbor:"1,keyasint,omitempty"`
+	Sums   transfer.Sums `cbor:"2,keyasint"`
+}
+
+type listReply struct {
+	Differ  transfer.RangeSet `cbor:"1,keyasint,omitempty"`
+	Entries []entry           `cbor:"2,keyasint,omitempty"`
+}
+
+type entry struct {
+	ID         block.ID       `cbor:"1,keyasint"`
+	Generation uint64         `cbor:"2,keyasint,omitempty"`
+	Size       uint32         `cbor:"3,keyasint,omitempty"`
+	Kind       placement.Kind `cbor:"4,keyasint,omitempty"`
+}

@@ -1,0 +1,54 @@
+package repair
+
+import (
+	"context"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/repair/spare"
+	"keyroute.example/keyroute/internal/repair/transfer"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+// pullQueue is the longest queue on the uplink that a pull may join.
+const pullQueue = time.Second
+
+func (s *Service) openSpares() {
+	s.spares = spare.Open(spare.Config{
+		Dir: s.cfg.Dir, Share: s.cfg.Spare, Routine: max(time.Duration(s.cfg.Timers.Reconcile), retry.Max), Shelf: s.cfg.Shelf, Repair: forSpares{s}, Replans: s.replans,
+		Endpoint: s.cfg.Endpoint, Roster: s.cfg.Roster, Presence: s.cfg.Presence, Log: s.cfg.Log, Metrics: s.cfg.Metrics,
+	})
+}
+
+// Requires reports whether this host is one of a volume's required hosts.
+func (s *Service) Requires(v block.Volume) bool { return s.outlook().holds(v, s.self) }
+
+// tooBusyToPull keeps the queue of pulls short, and spare copies behind every order for a required one.
+func (s *Service) tooBusyToPull(request transfer.Request) bool {
+	return request.Spare && !s.gate.idle() || s.cfg.Endpoint.Backlog(pace.Repair, 0) > pullQueue
+}
+
+// adopt stores a block with all the checks that a copy from another host gets.
+func (s *Service) adopt(ctx context.Context, b block.Block) error {
+	_, err := s.cfg.Blocks.Push(ctx, s.self, b, pace.Copy)
+	return err
+}
+
+// forSpares is the service as package spare sees it.
+type forSpares struct{ *Service }
+
+func (s forSpares) Gone() placement.Gone { return s.court.Gone() }
+
+func (s forSpares) Moving() bool { return s.fetcher.moving.Load() > 0 }
+
+func (s forSpares) Lacks(v block.Volume) bool {
+	s.fetcher.mu.Lock()
+	defer s.fetcher.mu.Unlock()
+	return s.fetcher.jobs[v] != nil
+}
+
+func (s forSpares) Adopt(ctx context.Context, b block.Block) error {
+	defer s.schedule.later(b.Volume, changeWait) // the other holders may lack it
+	return s.adopt(ctx, b)
+}
