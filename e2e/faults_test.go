@@ -3,29 +3,29 @@
 package e2e
 
 import (
-	"bytes"
 	"context"
-	"crypto/md5"
 	"errors"
 	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
-	"github.com/anishathalye/porcupine"
-	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/config"
 	indexhost "keyroute.example/keyroute/internal/index/host"
+	"keyroute.example/keyroute/lab/history"
+	"keyroute.example/keyroute/lab/load"
+	"keyroute.example/keyroute/lab/workload"
 )
 
 var (
@@ -33,182 +33,73 @@ var (
 	faultSeed   = flag.Uint64("fault-seed", 1, "the seed of its requests and victims")
 )
 
-const contendedKeys = 4
-
-// access is a read or a write of one key. A version is known by its ETag, and absence by "".
-type access struct {
-	key, etag string
-	write     bool
-}
-
-// history is what the clients were told.
-type history struct {
-	t     *testing.T
-	began time.Time
-
-	mu       sync.Mutex
-	ops      []porcupine.Operation
-	etags    map[[md5.Size]byte]string // by content
-	answered map[string]int
-	refused  int
-}
-
-func (h *history) note(kind string, call time.Time, err error, accesses ...access) {
-	end := int64(time.Since(h.began))
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if err == nil {
-		h.answered[kind]++
-	} else {
-		h.refused, end = h.refused+1, math.MaxInt64 // a write that failed may take effect at any later time
-	}
-	for _, a := range accesses {
-		if err == nil || a.write {
-			h.ops = append(h.ops, porcupine.Operation{Input: a, Call: int64(call.Sub(h.began)), Return: end})
+// generator plays a workload's requests against the demo's gateways.
+func generator(t *testing.T, c *coop.Coop, w *workload.Workload) (*load.Generator, *workload.Plan) {
+	plan, err := workload.NewPlan(w)
+	coop.Must(t, err)
+	gateways := map[int]load.Dial{}
+	for i, device := range plan.Gateways {
+		gateways[device] = func(ctx context.Context) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "tcp", strings.TrimPrefix(c.Gateway(i).S3Endpoint, "http://"))
 		}
 	}
-}
-
-// request makes one request of a kind, and reports whether it was answered.
-func (h *history) request(b *coop.Bucket, kind, key string, random *rand.Rand) error {
-	content := coop.Random(fmt.Sprint(random.Uint64()), 100+random.IntN(100_000))
-	sum, call := md5.Sum(content), time.Now()
-	a := access{key: key, write: true}
-	wrote := func(etag string) {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		a.etag, h.etags[sum] = etag, etag
-	}
-	ctx, cancel := context.WithTimeout(h.t.Context(), 20*time.Second)
-	defer cancel()
-	var err error
-	switch kind {
-	case "put":
-		wrote(etag(content))
-		err = b.Put(key, content)
-	case "multipart":
-		wrote(fmt.Sprintf(`"%x-1"`, md5.Sum(sum[:])))
-		err = putInOnePart(ctx, b, key, content)
-	case "delete":
-		err = b.Delete(key)
-	case "get":
-		a.write = false
-		if content, err = b.Get(key); err == nil {
-			h.mu.Lock()
-			if a.etag = h.etags[md5.Sum(content)]; a.etag == "" {
-				h.t.Errorf("%s holds %d bytes that nobody wrote", key, len(content))
-			}
-			h.mu.Unlock()
-		}
-	case "head":
-		a.write = false
-		var head *s3.HeadObjectOutput
-		if head, err = b.Client.HeadObject(ctx, &s3.HeadObjectInput{Bucket: &b.Name, Key: &key}); err == nil {
-			a.etag = *head.ETag
-		}
-	case "list":
-		listed, err := b.List()
-		var reads []access
-		for i := range contendedKeys {
-			reads = append(reads, access{key: fmt.Sprint(i), etag: listed[fmt.Sprint(i)]})
-		}
-		h.note(kind, call, err, reads...)
-		return err
-	}
-	if errors.As(err, new(*types.NoSuchKey)) || errors.As(err, new(*types.NotFound)) {
-		err = nil
-	}
-	h.note(kind, call, err, a)
-	return err
-}
-
-func putInOnePart(ctx context.Context, b *coop.Bucket, key string, content []byte) error {
-	upload, err := b.Client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &b.Name, Key: &key})
-	if err != nil {
-		return err
-	}
-	part, err := b.Client.UploadPart(ctx, &s3.UploadPartInput{
-		Bucket: &b.Name, Key: &key, UploadId: upload.UploadId, PartNumber: aws.Int32(1), Body: bytes.NewReader(content),
-	})
-	if err != nil {
-		return err
-	}
-	_, err = b.Client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
-		Bucket: &b.Name, Key: &key, UploadId: upload.UploadId,
-		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{ETag: part.ETag, PartNumber: aws.Int32(1)}}},
-	})
-	return err
-}
-
-func (h *history) check() {
-	model := porcupine.Model{
-		Init: func() any { return "" },
-		Step: func(state, input, _ any) (bool, any) {
-			a := input.(access)
-			return a.write || a.etag == state, a.etag
-		},
-	}
-	read := map[string]bool{}
-	for _, op := range h.ops {
-		a := op.Input.(access)
-		read[a.etag] = read[a.etag] || !a.write
-	}
-	for i := range contendedKeys {
-		// A failed write that nobody saw can always be placed last.
-		ops := slices.DeleteFunc(slices.Clone(h.ops), func(op porcupine.Operation) bool {
-			a := op.Input.(access)
-			return a.key != fmt.Sprint(i) || op.Return == math.MaxInt64 && !read[a.etag]
-		})
-		if verdict := porcupine.CheckOperationsTimeout(model, ops, time.Minute); verdict != porcupine.Ok {
-			h.t.Errorf("key %d, %d operations: %s", i, len(ops), verdict)
-		}
-	}
-	h.t.Logf("answered %v; refused %d", h.answered, h.refused)
+	g := load.New(load.Config{Plan: plan, Gateways: gateways, AccessKey: c.Env["AWS_ACCESS_KEY_ID"], SecretKey: c.Env["AWS_SECRET_ACCESS_KEY"]})
+	t.Cleanup(g.Close)
+	return g, plan
 }
 
 // Gateways fight over a few keys while their nodes are killed, frozen and given old or empty disks.
 func TestFaultsUnderLoad(t *testing.T) {
 	const gateways = 3
 	c := coop.Start(t, "--laptops-per-home", "1", "--gateways", fmt.Sprint(gateways))
-	views := []*coop.Bucket{c.Gateway(0).CreateBucket("contended"), c.Gateway(1).Bucket("contended"), c.Gateway(2).Bucket("contended")}
-	h := &history{t: t, began: time.Now(), etags: map[[md5.Size]byte]string{}, answered: map[string]int{}}
-	kinds := []string{"put", "put", "put", "multipart", "delete", "get", "get", "get", "head", "head", "list", "list"}
+	w, err := workload.Load("testdata/contended.json")
+	coop.Must(t, err)
+	w.Seed, w.Time.Duration = int64(*faultSeed), w.Time.Duration*workload.Seconds(*faultRounds)
+	requests, plan := generator(t, c, w)
+	coop.Must(t, requests.CreateBuckets(t.Context()))
+	records, err := requests.Preload(t.Context())
+	coop.Must(t, err)
+	start := time.Now()
 	running, stop := context.WithCancel(t.Context())
 	var clients sync.WaitGroup
 	defer clients.Wait()
 	defer stop()
-	for i := range 2 * gateways {
-		clients.Go(func() {
-			for random := rand.New(rand.NewPCG(*faultSeed, uint64(i))); running.Err() == nil; time.Sleep(30 * time.Millisecond) {
-				if h.request(views[i%gateways], kinds[random.IntN(len(kinds))], fmt.Sprint(random.IntN(contendedKeys)), random) != nil {
-					time.Sleep(time.Second)
-				}
-			}
-		})
-	}
+	clients.Go(func() { records = append(records, requests.Run(running, start)...) })
 
-	random := rand.New(rand.NewPCG(*faultSeed, math.MaxUint64))
-	recovered := func() {
-		for key := range contendedKeys {
-			coop.Eventually(t, time.Minute, func() error { return h.request(views[key%gateways], "get", fmt.Sprint(key), random) })
-		}
-	}
-	faults := newFaults(t, c, random)
+	faults := newFaults(t, c, rand.New(rand.NewPCG(*faultSeed, math.MaxUint64)))
 	for range *faultRounds {
 		for _, fault := range faults {
 			time.Sleep(time.Second)
 			fault()
-			recovered()
+			for key := range plan.Objects {
+				coop.Eventually(t, time.Minute, func() error {
+					_, err := c.Gateway(key % gateways).Bucket(plan.Buckets[0].Name).Get(workload.KeyName(key))
+					if errors.As(err, new(*types.NoSuchKey)) {
+						return nil
+					}
+					return err
+				})
+			}
 		}
 	}
 	stop()
 	clients.Wait()
-	recovered()
-	h.check()
-	for _, kind := range kinds {
-		if h.answered[kind] == 0 {
-			t.Errorf("no %s was answered", kind)
+	records = append(records, requests.ReadBack(t.Context(), start, records)...)
+
+	verdict := history.Check(plan, records, history.Options{Timeout: time.Minute})
+	if len(verdict.Violations) > 0 || len(verdict.Undecided) > 0 {
+		t.Errorf("violations %v; undecided %v", verdict.Violations, verdict.Undecided)
+	}
+	answered := map[workload.Op]int{}
+	for _, r := range records {
+		if r.Outcome == load.Answered && r.Phase == load.Offered {
+			answered[r.Op]++
+		} else if r.Outcome != load.Answered && r.Phase == load.ReadBack {
+			t.Errorf("%s cannot be read afterwards: %s", plan.Path(r.Key), r.Failure())
 		}
+	}
+	if t.Logf("of %d requests, answered %v", len(records), answered); len(answered) < len(w.Streams) {
+		t.Error("a kind of request was never answered")
 	}
 }
 

@@ -130,8 +130,9 @@ func (h *mappingHome) try(t *testing.T) {
 	h.laptop.kill() // even a mapping from before a crash is the node's to remove
 	h.laptop.start()
 	h.laptop.sees("by "+h.protocol, "doctor")
-	coop.Must(t, h.laptop.node.Process.Signal(syscall.SIGTERM))
-	coop.Must(t, h.laptop.node.Wait())
+	if state := h.laptop.node.End(syscall.SIGTERM); !state.Success() {
+		t.Fatal(state)
+	}
 	if rules := shellIn(t, h.router.Path(), "nft list ruleset"); strings.Contains(rules, "192.168.1.10") || h.lease() != "" {
 		t.Errorf("the port is still open: %s\n%s", h.lease(), rules)
 	}

@@ -15,6 +15,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -26,8 +27,8 @@ import (
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
-	"keyroute.example/keyroute/internal/demo"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/lab/process"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -45,7 +46,7 @@ type machine struct {
 	name, dir, phrase string
 	program           string // its keyroute, if not this checkout's
 	namespace         string // the path of its network namespace, if it has its own
-	node              *exec.Cmd
+	node              *process.Process
 }
 
 // found has three people found and start a cooperative. Nobody gave an address, so they swap tickets.
@@ -168,22 +169,21 @@ func (m *machine) savePhrase(printed string) {
 
 func (m *machine) start() {
 	m.t.Helper()
-	var log bytes.Buffer
-	m.node = m.command("run")
-	m.node.Stderr, m.node.SysProcAttr = &log, demo.ChildAttributes()
-	coop.Must(m.t, m.node.Start())
+	log := filepath.Join(m.t.TempDir(), "log")
+	var err error
+	m.node, err = process.Start(m.command("run"), log, (*exec.Cmd).Start)
+	coop.Must(m.t, err)
 	m.running = append(m.running, m)
 	m.t.Cleanup(func() {
 		if m.kill(); m.t.Failed() {
-			m.t.Logf("%s ends:\n%s", m.name, log.Bytes()[max(0, log.Len()-2000):])
+			m.t.Logf("%s ends:\n%s", m.name, process.Tail(log))
 		}
 	})
 	m.sees("keyroute-invitation", "ticket")
 }
 
 func (m *machine) kill() {
-	m.node.Process.Kill()
-	m.node.Wait()
+	m.node.End(syscall.SIGKILL)
 	m.running = slices.DeleteFunc(m.running, func(other *machine) bool { return other == m })
 }
 

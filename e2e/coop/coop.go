@@ -6,7 +6,6 @@
 package coop
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -21,14 +20,13 @@ import (
 
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/demo"
+	"keyroute.example/keyroute/lab/process"
 )
 
 const (
 	// startWait outlasts the demo's own limit, so that its message is the one reported.
 	startWait = 150 * time.Second
 	poll      = 50 * time.Millisecond
-	// logTail is how many lines of each node's log a failed test shows.
-	logTail = 15
 )
 
 var buildDir string
@@ -91,10 +89,9 @@ type Coop struct {
 	Nodes []*Node
 	Env   map[string]string // what the demo's env file exports
 
-	t      testing.TB
-	argv   []string
-	demo   *exec.Cmd
-	exited chan struct{}
+	t    testing.TB
+	argv []string
+	demo *process.Process
 }
 
 // Node is one of a demo's nodes.
@@ -145,13 +142,11 @@ func (c *Coop) Reopen() {
 	c.t.Helper()
 	envFile := filepath.Join(c.Dir, demo.EnvFile)
 	Must(c.t, os.RemoveAll(envFile))
-	c.demo, c.exited = c.spawn("demo.log", c.argv)
+	c.demo = c.spawn("demo.log", c.argv)
 	var env []byte
 	Eventually(c.t, startWait, func() (err error) {
-		select {
-		case <-c.exited:
-			c.t.Fatalf("the demo ended while starting: %v", c.demo.ProcessState)
-		default:
+		if crash := c.demo.Crash(); crash != "" {
+			c.t.Fatal("the demo " + crash)
 		}
 		env, err = os.ReadFile(envFile)
 		return err
@@ -170,21 +165,12 @@ func (c *Coop) Reopen() {
 	}
 }
 
-func (c *Coop) spawn(logName string, argv []string) (*exec.Cmd, chan struct{}) {
+func (c *Coop) spawn(logName string, argv []string) *process.Process {
 	c.t.Helper()
 	Must(c.t, os.MkdirAll(filepath.Join(c.Dir, "logs"), 0o700))
-	log, err := os.OpenFile(filepath.Join(c.Dir, "logs", logName), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	p, err := process.Start(exec.Command(argv[0], argv[1:]...), filepath.Join(c.Dir, "logs", logName), (*exec.Cmd).Start)
 	Must(c.t, err)
-	defer log.Close()
-	command := exec.Command(argv[0], argv[1:]...)
-	command.Stdout, command.Stderr, command.SysProcAttr = log, log, demo.ChildAttributes()
-	Must(c.t, command.Start())
-	exited := make(chan struct{})
-	go func() {
-		_ = command.Wait() // ProcessState has the result
-		close(exited)
-	}()
-	return command, exited
+	return p
 }
 
 // Stop signals the demo and waits for it to end.
@@ -192,17 +178,13 @@ func (c *Coop) Stop(signal syscall.Signal) *os.ProcessState {
 	if c.demo == nil {
 		return nil
 	}
-	_ = c.demo.Process.Signal(signal) // it may have ended already
-	<-c.exited
-	return c.demo.ProcessState
+	return c.demo.End(signal)
 }
 
 func (c *Coop) showLogs() {
 	paths, _ := filepath.Glob(filepath.Join(c.Dir, "logs", "*.log"))
 	for _, path := range paths {
-		log, _ := os.ReadFile(path)
-		lines := slices.Collect(bytes.Lines(log))
-		c.t.Logf("%s ends:\n%s", filepath.Base(path), bytes.Join(lines[max(0, len(lines)-logTail):], nil))
+		c.t.Logf("%s ends:\n%s", filepath.Base(path), process.Tail(path))
 	}
 }
 
@@ -264,12 +246,9 @@ func (n *Node) Resume() { Must(n.coop.t, syscall.Kill(n.PID, syscall.SIGCONT)) }
 func (n *Node) Restart() {
 	t := n.coop.t
 	t.Helper()
-	command, exited := n.coop.spawn(n.Name+".log", n.Argv)
-	t.Cleanup(func() {
-		_ = command.Process.Kill() // it may have ended already
-		<-exited
-	})
-	n.PID = command.Process.Pid
+	p := n.coop.spawn(n.Name+".log", n.Argv)
+	t.Cleanup(func() { p.End(syscall.SIGKILL) })
+	n.PID = p.PID
 	Eventually(t, startWait, func() error {
 		client, err := control.Dial(n.Dir)
 		if err != nil {

@@ -33,9 +33,7 @@ func (r *request) getObjectAttributes(ctx context.Context) error {
 			d.text("ChecksumType", checksumType(checksum))
 			d.close(name)
 		case name == "ObjectParts" && o.PartSizes != nil:
-			d.open(name) // the parts' own checksums are not kept, and S3 lists no parts without them
-			d.number("PartsCount", int64(len(o.PartSizes)))
-			d.close(name)
+			d.partSizes(o.PartSizes, r.Header)
 		case name == "StorageClass":
 			d.text(name, "STANDARD")
 		case name == "ObjectSize":
@@ -43,4 +41,29 @@ func (r *request) getObjectAttributes(ctx context.Context) error {
 		}
 	}
 	return r.ok(d)
+}
+
+// partSizes writes the page of an object's parts that the request's headers ask for.
+func (d *document) partSizes(sizes []int64, header http.Header) {
+	marker, _ := parseOffset(header.Get("X-Amz-Part-Number-Marker"))
+	limit, limited := parseOffset(header.Get("X-Amz-Max-Parts"))
+	if !limited || limit > maxPage {
+		limit = maxPage
+	}
+	count := int64(len(sizes))
+	first := min(marker, count)
+	end := min(first+limit, count)
+	d.open("ObjectParts")
+	d.number("PartsCount", count)
+	d.number("PartNumberMarker", marker)
+	d.number("NextPartNumberMarker", end)
+	d.number("MaxParts", limit)
+	d.flag("IsTruncated", limit > 0 && end < count)
+	for i := first; i < end; i++ {
+		d.open("Part")
+		d.number("PartNumber", i+1)
+		d.number("Size", sizes[i])
+		d.close("Part")
+	}
+	d.close("ObjectParts")
 }

@@ -16,11 +16,9 @@ import (
 	"strings"
 	"sync"
 	"syscall"
-	"time"
-
-	"golang.org/x/sys/unix"
 
 	"keyroute.example/keyroute/lab/netem"
+	"keyroute.example/keyroute/lab/process"
 	"keyroute.example/keyroute/lab/workload"
 )
 
@@ -49,8 +47,7 @@ type Node struct {
 
 	mu      sync.Mutex
 	state   State
-	process *os.Process
-	exited  chan struct{}
+	process *process.Process
 }
 
 func (l *Lab) newNode(device int, ns *netem.Namespace, logs string) *Node {
@@ -81,7 +78,7 @@ func (n *Node) PID() int {
 	if !n.alive() {
 		return 0
 	}
-	return n.process.Pid
+	return n.process.PID
 }
 
 func (n *Node) alive() bool { return n.state == Awake || n.state == Asleep }
@@ -93,58 +90,36 @@ func (n *Node) Start() error {
 	if n.alive() {
 		return nil
 	}
-	mode := os.O_WRONLY | os.O_CREATE | os.O_APPEND
 	if n.process == nil {
-		mode |= os.O_TRUNC // the log of an earlier run
+		_ = os.Remove(n.Log) // of an earlier run
 	}
-	log, err := os.OpenFile(n.Log, mode, 0o600)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = log.Close() }()
 	cmd := exec.Command(n.Argv[0], n.Argv[1:]...) //nolint:noctx,gosec // the binary under test, ended by Kill
 	cmd.Env = slices.Concat([]string{"HOME=" + n.Dir}, n.Env, n.lab.opts.Env)
-	cmd.Stdout, cmd.Stderr = log, log
-	if err := n.lab.spawner.start(cmd, n.Namespace); err != nil {
+	p, err := process.Start(cmd, n.Log, func(cmd *exec.Cmd) error { return n.lab.spawner.start(cmd, n.Namespace) })
+	if err != nil {
 		return fmt.Errorf("starting %s: %w", n.Name, err)
 	}
 	n.lab.Net.SetLid(n.lab.ids[n.Index], false)
-	n.state, n.process, n.exited = Awake, cmd.Process, make(chan struct{})
-	go n.watch(cmd, n.exited)
+	n.state, n.process = Awake, p
+	go n.watch(p)
 	return nil
 }
 
-func (n *Node) watch(cmd *exec.Cmd, exited chan struct{}) {
-	defer close(exited)
-	awaitExit(cmd.Process.Pid)
-	_ = cmd.Wait()
+func (n *Node) watch(p *process.Process) {
+	<-p.Exited()
+	crash := p.Crash()
+	if crash == "" {
+		return
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.process != cmd.Process || !n.alive() {
-		return
+	if n.process == p {
+		n.state = Crashed
 	}
-	n.state = Crashed
-	crash := fmt.Sprintf("%s ended by itself (%v); its log ends:\n%s", n.Name, cmd.ProcessState, n.logTail())
 	n.lab.mu.Lock()
 	defer n.lab.mu.Unlock()
-	if n.lab.crashes = append(n.lab.crashes, crash); len(n.lab.crashes) == 1 {
-		n.lab.logf("%s", crash)
-	}
-}
-
-// awaitExit waits in the poller. Wait alone would hold a thread for each of a thousand processes.
-func awaitExit(pid int) {
-	fd, err := unix.PidfdOpen(pid, unix.PIDFD_NONBLOCK)
-	if err != nil {
-		return
-	}
-	file := os.NewFile(uintptr(fd), "process")
-	defer func() { _ = file.Close() }()
-	if raw, err := file.SyscallConn(); err == nil {
-		_ = raw.Read(func(fd uintptr) bool {
-			ready, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN}}, 0)
-			return ready > 0
-		})
+	if n.lab.crashes = append(n.lab.crashes, n.Name+" "+crash); len(n.lab.crashes) == 1 {
+		n.lab.logf("%s", n.lab.crashes[0])
 	}
 }
 
@@ -160,7 +135,7 @@ func (n *Node) setLid(from, to State, signal syscall.Signal) {
 	if n.state == from {
 		n.state = to
 		n.lab.Net.SetLid(n.lab.ids[n.Index], to == Asleep)
-		_ = n.process.Signal(signal)
+		n.process.Signal(signal)
 	}
 }
 
@@ -171,7 +146,7 @@ func (n *Node) thaw() {
 	if n.alive() {
 		n.state = Awake
 		n.lab.Net.SetLid(n.lab.ids[n.Index], true)
-		_ = n.process.Signal(syscall.SIGCONT)
+		n.process.Signal(syscall.SIGCONT)
 	}
 }
 
@@ -189,13 +164,11 @@ func (n *Node) Stop() {
 
 func (n *Node) end(signal syscall.Signal) {
 	n.mu.Lock()
-	process, exited := n.process, n.exited
+	p := n.process
 	n.state = Down
 	n.mu.Unlock()
-	if process != nil {
-		_ = process.Signal(signal)
-		defer time.AfterFunc(10*time.Second, func() { _ = process.Kill() }).Stop()
-		<-exited
+	if p != nil {
+		p.End(signal)
 	}
 }
 
@@ -229,18 +202,7 @@ func copyDir(to, from string) error {
 	})
 }
 
-// logTail returns the start of a panic if the log has one, and otherwise its end.
-func (n *Node) logTail() string {
-	const most = 2000
-	data, _ := os.ReadFile(n.Log)
-	from := max(0, len(data)-most)
-	for _, mark := range []string{"panic: ", "fatal error: "} {
-		if at := bytes.Index(data, []byte(mark)); at >= 0 {
-			from = at
-		}
-	}
-	return string(data[from:min(len(data), from+most)])
-}
+func (n *Node) logTail() string { return process.Tail(n.Log) }
 
 // controlPort is a node's control or administration API.
 type controlPort struct {

@@ -169,7 +169,7 @@ func (n *Node) Freeze() {
 	defer n.mu.Unlock()
 	if n.state == Awake {
 		n.state = Asleep
-		_ = n.process.Signal(syscall.SIGSTOP)
+		n.process.Signal(syscall.SIGSTOP)
 	}
 }
 

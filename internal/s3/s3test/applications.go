@@ -136,6 +136,8 @@ func detailsOfTheReference(t *testing.T, f *Client) {
 	for range 2 {
 		Equal(t, "a Complete's checksum", f.Do("POST", upload, completing(1, "part")).Is(200).Field("ChecksumCRC64NVME"), ChecksumOf("CRC64NVME", "part"))
 	}
+	parts := f.Do("GET", "/box/c?attributes", "", "X-Amz-Object-Attributes", "ObjectParts").Is(200)
+	Equal(t, "its parts", fmt.Sprint(parts.Fields("PartsCount"), parts.Fields("Size"), parts.Fields("IsTruncated")), "[1] [4] [false]")
 }
 
 func crossOriginRules(t *testing.T, f *Client) {

@@ -21,7 +21,7 @@ function size(bytes) {
 }
 
 function ago(time, now) {
-  const seconds = (new Date(now) - new Date(time)) / 1000;
+  const seconds = Math.max(1, (new Date(now) - new Date(time)) / 1000);
   const [unit, length] = [["day", 86400], ["hour", 3600], ["minute", 60]].find(([, length]) => seconds >= 2 * length) ?? ["second", 1];
   return new Intl.RelativeTimeFormat("en").format(-Math.round(seconds / length), unit);
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/lab/netem"
+	"keyroute.example/keyroute/lab/process"
 )
 
 // patience is how long a command may go on failing while the roster spreads.
@@ -39,21 +40,20 @@ type Street struct {
 	keyroute, logs string
 	life           context.Context // of the nodes
 	end            context.CancelFunc
-	nodes          sync.WaitGroup
 
 	mu      sync.Mutex
-	running map[string]*process
-	crashes []string
+	running map[string]*process.Process
+	started []started
 }
 
-type process struct {
-	*os.Process
-	ended chan struct{}
+type started struct {
+	node string
+	*process.Process
 }
 
 // New returns an empty street, whose nodes end with ctx.
 func New(ctx context.Context, keyroute, logs string) (s *Street, err error) {
-	s = &Street{keyroute: keyroute, logs: logs, running: map[string]*process{}}
+	s = &Street{keyroute: keyroute, logs: logs, running: map[string]*process.Process{}}
 	if s.Namespace, err = netem.NewNamespace(); err != nil {
 		return nil, err
 	}
@@ -68,7 +68,9 @@ func New(ctx context.Context, keyroute, logs string) (s *Street, err error) {
 // Close kills the nodes and deletes their directories.
 func (s *Street) Close() {
 	s.end()
-	s.nodes.Wait()
+	for _, p := range s.started {
+		<-p.Exited()
+	}
 	s.Namespace.Close()
 	_ = os.RemoveAll(s.Dir)
 }
@@ -141,29 +143,15 @@ func (s *Street) Start(node string) error {
 	if err := os.WriteFile(path, discovery.ReplaceAll(settings, []byte(`"$1": false`)), 0o600); err != nil {
 		return err
 	}
-	log, err := os.OpenFile(s.Log(node), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	cmd := s.prepare(s.life, node, "run")
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	p, err := process.Start(cmd, s.Log(node), func(cmd *exec.Cmd) error { return s.Do(cmd.Start) })
 	if err != nil {
 		return err
 	}
-	defer log.Close()
-	cmd := s.prepare(s.life, node, "run")
-	cmd.Stderr, cmd.SysProcAttr = log, &syscall.SysProcAttr{Setpgid: true}
-	if err := s.Do(cmd.Start); err != nil {
-		return err
-	}
-	p := &process{cmd.Process, make(chan struct{})}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.running[node] = p
-	s.nodes.Go(func() {
-		defer close(p.ended)
-		err := cmd.Wait()
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.running[node] == p {
-			s.crashes = append(s.crashes, fmt.Sprintf("%s ended by itself: %v", node, err))
-		}
-	})
+	s.running[node], s.started = p, append(s.started, started{node, p})
 	return nil
 }
 
@@ -171,18 +159,24 @@ func (s *Street) Start(node string) error {
 func (s *Street) Signal(node string, signal syscall.Signal) {
 	s.mu.Lock()
 	p := s.running[node]
-	if signal == syscall.SIGKILL {
-		delete(s.running, node)
-	}
 	s.mu.Unlock()
-	if p != nil && p.Signal(signal) == nil && signal == syscall.SIGKILL {
-		<-p.ended
+	switch {
+	case p == nil:
+	case signal == syscall.SIGKILL:
+		p.End(signal)
+	default:
+		p.Signal(signal)
 	}
 }
 
 // Crashes describes the nodes that have ended without being killed.
-func (s *Street) Crashes() []string {
+func (s *Street) Crashes() (crashes []string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.crashes
+	for _, p := range s.started {
+		if crash := p.Crash(); crash != "" {
+			crashes = append(crashes, p.node+" "+crash)
+		}
+	}
+	return crashes
 }
