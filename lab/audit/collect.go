@@ -61,12 +61,13 @@ type Host struct {
 
 // Copy is a host's copy of a block.
 type Copy struct {
-	ID     string    `json:"id"`
-	Size   int64     `json:"size"`
-	Spare  bool      `json:"spare,omitempty"` // it counts towards no promise
-	Stored time.Time `json:"stored,omitzero"` // by the machine's clock, without the device's skew
-	Path   string    `json:"path,omitempty"`  // dropped after collection
-	Sum    uint32    `json:"sum,omitempty"`   // of the bytes on disk; zero if they were not read
+	ID      string    `json:"id"`
+	Size    int64     `json:"size"`
+	Spare   bool      `json:"spare,omitempty"`    // it counts towards no promise
+	StandIn bool      `json:"stand_in,omitempty"` // it will be handed on to the host that should have it
+	Stored  time.Time `json:"stored,omitzero"`    // by the machine's clock, without the device's skew
+	Path    string    `json:"path,omitempty"`     // dropped after collection
+	Sum     uint32    `json:"sum,omitempty"`      // of the bytes on disk; zero if they were not read
 }
 
 // Seat is a host's state of one index partition.

@@ -64,6 +64,18 @@ func Short(p *workload.Plan, e Evidence) (short int) {
 	return short
 }
 
+// StandIns counts the copies that their hosts mean to hand on.
+func StandIns(e Evidence) (count int) {
+	for _, host := range e.Hosts {
+		for _, c := range host.Copies {
+			if c.StandIn {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // Settled reports whether nothing is left for the hosts to catch up on: copies or index records.
 func Settled(p *workload.Plan, e Evidence) bool {
 	var r Result

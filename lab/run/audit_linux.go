@@ -76,7 +76,7 @@ func (l *Lab) awaitThreeCopies(ctx context.Context, preloaded []load.Record) (au
 			l.logf("%d blocks lack three copies", short)
 			nextNote = time.Now().Add(10 * time.Second)
 		}
-		return short == 0
+		return short == 0 && audit.StandIns(all) == 0 // one handed on later would look like needless repair
 	})
 	switch {
 	case err != nil:
