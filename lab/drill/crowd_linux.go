@@ -1,11 +1,16 @@
 package drill
 
 import (
+	"bytes"
+	"crypto/rand"
 	"sync"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
 	"keyroute.example/keyroute/lab/disk"
 	"keyroute.example/keyroute/lab/run"
+	"keyroute.example/keyroute/lab/workload"
 )
 
 // crowdWriters is how many PUTs are in flight, as in a preload.
@@ -20,7 +25,7 @@ func (d *drill) crowd() {
 			return
 		}
 	}
-	t, like := f.traffic, f.traffic.objects[0]
+	t, bucket, content := f.traffic, d.Plan.Buckets[0].Name, make([]byte, d.Plan.Objects[0].Size)
 	d.start(d.laptops)
 	for _, name := range []string{"The first half minute", "The second"} {
 		f.phase(name, func() {
@@ -28,7 +33,9 @@ func (d *drill) crowd() {
 			for i, start := 0, time.Now(); i < crowdWriters; i++ {
 				writers.Go(func() {
 					for client := t.client(t.gateways[i%len(t.gateways)]); time.Since(start) < time.Minute/2 && d.ctx.Err() == nil; {
-						t.time("PUT", func() error { return t.putNew(d.ctx, client, like) })
+						sent := time.Now()
+						_, err := client.PutObject(d.ctx, &s3.PutObjectInput{Bucket: &bucket, Key: new(rand.Text()), Body: bytes.NewReader(content)})
+						t.note(workload.Put, time.Since(sent), err == nil)
 					}
 				})
 			}

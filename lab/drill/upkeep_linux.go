@@ -3,6 +3,9 @@ package drill
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
+	"fmt"
+	"io"
 	"maps"
 	"net"
 	"net/http"
@@ -42,6 +45,18 @@ func (d *drill) eachObject(bucket workload.Bucket, visit func(client *s3.Client,
 			d.check(visit(client, &bucket.Name, o))
 		}
 	}
+}
+
+// fetch reads an object, and reports whether it matches its ETag.
+func fetch(ctx context.Context, client *s3.Client, bucket *string, o types.Object) (bool, error) {
+	reply, err := client.GetObject(ctx, &s3.GetObjectInput{Bucket: bucket, Key: o.Key})
+	if err != nil {
+		return false, err
+	}
+	defer reply.Body.Close()
+	sum := md5.New()
+	_, err = io.Copy(sum, reply.Body)
+	return fmt.Sprintf(`"%x"`, sum.Sum(nil)) == *o.ETag, err
 }
 
 // scrub damages one copy of every fifth block: a flipped bit, a cut or a removal. It reads one bucket

@@ -111,6 +111,11 @@ func (g *Generator) send(ctx context.Context, r *Record, stream workload.Stream,
 // start is the start of measurement, so the warm-up comes before it. Run returns when every request has
 // ended or the drain is over. If ctx ends first, it leaves out the requests that were not yet due.
 func (g *Generator) Run(ctx context.Context, start time.Time) []Record {
+	return g.Watch(ctx, start, func(*Record) {})
+}
+
+// Watch is Run, and also shows each request to ended as it ends, from many goroutines.
+func (g *Generator) Watch(ctx context.Context, start time.Time, ended func(*Record)) []Record {
 	p := g.plan
 	start = monotonic(start)
 	ctx, cancel := context.WithDeadline(ctx, start.Add((p.Workload.Time.Duration + p.Workload.Time.Drain).Duration()))
@@ -143,6 +148,7 @@ func (g *Generator) Run(ctx context.Context, start time.Time) []Record {
 		flying.Go(func() {
 			g.send(ctx, r, p.Workload.Streams[q.Stream], start)
 			g.count(r)
+			ended(r)
 			if r.Outcome == Answered && r.Op.Writes() {
 				g.announce(r)
 			}

@@ -141,6 +141,11 @@ func (l *Lab) offer(ctx context.Context, start time.Time, watch *watch, faults *
 	return records, err
 }
 
+// Offer plays the workload's requests from now, without its faults, until they or ctx end.
+func (l *Lab) Offer(ctx context.Context, ended func(*load.Record)) {
+	l.load.Watch(ctx, time.Now().Add(l.Plan.Workload.Time.Warmup.Duration()), ended)
+}
+
 // Preload stores the data sets, waits for three copies and the spares, and empties the caches.
 func (l *Lab) Preload(ctx context.Context) (records []load.Record, held audit.Evidence, err error) {
 	if err := l.load.CreateBuckets(ctx); err != nil {
