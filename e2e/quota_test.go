@@ -51,7 +51,6 @@ func fillWithCopies(t *testing.T, plan provision.Plan, least, most float64) {
 	coop.Must(t, err)
 	defer store.Close()
 	server := holder.New(holder.Config{Store: store, Endpoint: v.probe(laptop), Roster: members, Secret: laptop})
-	defer server.Close()
 	data, stored := coop.Random("copy", 500_000), 0
 	for ; err == nil; stored += len(data) {
 		id := block.ID{Upload: block.UploadID{}.For(writer.Key()), Seq: uint32(stored)}

@@ -100,5 +100,6 @@ func (h *Host) Run(ctx context.Context) error {
 	cancel()
 	err = errors.Join(err, h.Store.Close(), h.Spares.Close()) // first, as repair may be minutes from the end of a listing
 	repairing.Wait()
-	return errors.Join(err, h.Blocks.Close())
+	h.Repair.Close()
+	return err
 }

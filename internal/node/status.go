@@ -29,7 +29,7 @@ type hostStatus struct{ *host.Host }
 func (h hostStatus) Work() status.Work {
 	p := h.Repair.Progress()
 	return status.Work{
-		Used: h.Store.Usage().Bytes, ThirdCopies: int64(h.Blocks.Owed()),
+		Used: h.Store.Usage().Bytes, ThirdCopies: int64(h.Repair.Owed()),
 		RepairBlocks: p.FetchBlocks, RepairBytes: p.FetchBytes, RepairRate: int64(p.ReceiveRate),
 		MovingBytes: p.ShedBytes, Damaged: int64(p.Damaged), Gone: status.Tags(p.Gone), Liars: status.Tags(p.Liars),
 		DiskFault: status.FaultText(h.DiskFault()),

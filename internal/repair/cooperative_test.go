@@ -234,7 +234,7 @@ func (h *host) startOn(endpoint rpc.Endpoint, collector index.Collector) {
 	h.Service, h.store, h.stop = service, store, func() {
 		cancel()
 		running.Wait()
-		blocks.Close()
+		service.Close()
 		spares.Close()
 		store.Close()
 	}

@@ -26,6 +26,9 @@ const (
 	busyPause = 200 * time.Millisecond
 	// orderPatience takes an order away from a source that has all but stopped: a block at 30 kbit/s.
 	orderPatience = 5 * time.Minute
+	// A new block's first holder has sent it once already, so the second gets headStart on the third copy. It
+	// loses the order if its queue is longer than that, or if it has not finished in urgentPatience.
+	headStart, urgentPatience = time.Second, 15 * time.Second
 )
 
 // move is one plan being carried out.
@@ -34,6 +37,7 @@ type move struct {
 	job     *job
 	changes uint64
 	began   time.Time
+	urgedBy identity.Key // the holder that asked for these third copies; zero for any other move
 
 	lock    sync.Mutex
 	settled sync.Cond // an order has ended
@@ -41,13 +45,15 @@ type move struct {
 	placed  []*order
 	local   map[identity.Key]bool // for every source, whether it is in this home and so costs no uplink
 	arrived int
-	skipped int // for their writer's quota
+	skipped int  // for their writer's quota
+	refused bool // this host would not store one
 }
 
 // order is some blocks, all with the same number of copies, that one source is to send.
 type order struct {
-	source identity.Key
-	wants  []*want
+	source   identity.Key
+	wants    []*want
+	rivalled bool // another source could send them
 }
 
 // carryOut fetches a plan's blocks, each from whichever of its sources is free first.
@@ -62,26 +68,11 @@ func (f *fetcher) carryOut(ctx context.Context, j *job) outcome {
 		}
 		p = f.takePlan(j)
 	}
-	m := &move{fetcher: f, job: j, changes: p.changes, began: time.Now(), wants: f.withoutGarbage(ctx, j, p.wants), local: map[identity.Key]bool{}}
-	m.settled.L = &m.lock
+	m := f.newMove(j, p.changes, f.withoutGarbage(ctx, j, p.wants))
 	wanted := len(m.wants)
-	for _, w := range m.wants {
-		for _, source := range w.sources {
-			if _, known := m.local[source]; !known {
-				m.local[source] = f.cfg.Endpoint.Path(source).Kind == mesh.LAN
-			}
-		}
-	}
 	f.moving.Add(1)
 	defer f.moving.Add(-1)
-	lines := slices.Repeat(slices.Collect(maps.Keys(m.local)), orders)
-	each(lines, len(lines), func(source identity.Key) {
-		for o := m.next(ctx, source); o != nil; o = m.next(ctx, source) {
-			if busy := m.place(ctx, o); busy {
-				wake.After(ctx, busyPause)
-			}
-		}
-	})
+	m.run(ctx)
 	if m.arrived+m.skipped == 0 && wanted > 0 && m.current() {
 		f.forgetRemoved(j)
 		return stuck
@@ -89,6 +80,39 @@ func (f *fetcher) carryOut(ctx context.Context, j *job) outcome {
 	j.pause = 0
 	return advanced
 }
+
+func (f *fetcher) newMove(j *job, changes uint64, wants []*want) *move {
+	m := &move{fetcher: f, job: j, changes: changes, began: time.Now(), wants: slices.Clone(wants), local: map[identity.Key]bool{}}
+	m.settled.L = &m.lock
+	for _, w := range wants {
+		for _, source := range w.sources {
+			if _, known := m.local[source]; !known {
+				m.local[source] = f.cfg.Endpoint.Path(source).Kind == mesh.LAN
+			}
+		}
+	}
+	return m
+}
+
+// run keeps every source at work until none has anything more to send.
+func (m *move) run(ctx context.Context) {
+	lines := slices.Repeat(slices.Collect(maps.Keys(m.local)), orders)
+	waiting, over := context.WithCancel(ctx)
+	defer over()
+	each(lines, len(lines), func(source identity.Key) {
+		defer over()
+		if m.urgent() && source != m.urgedBy {
+			wake.After(waiting, headStart)
+		}
+		for o := m.next(ctx, source); o != nil; o = m.next(ctx, source) {
+			if busy := m.place(ctx, o); busy {
+				wake.After(ctx, busyPause)
+			}
+		}
+	})
+}
+
+func (m *move) urgent() bool { return !m.urgedBy.IsZero() }
 
 func (f *fetcher) takePlan(j *job) (p *plan) {
 	f.mu.Lock()
@@ -147,6 +171,7 @@ func (m *move) claim(source identity.Key) *order {
 			return false
 		}
 		o.wants, size, copies = append(o.wants, w), size+int(w.Size), w.copies
+		o.rivalled = len(w.sources) > 1
 		return true
 	})
 	return o
@@ -158,7 +183,14 @@ func (m *move) place(ctx context.Context, o *order) (busy bool) {
 	for _, w := range o.wants {
 		request.IDs = append(request.IDs, w.ID)
 	}
-	ctx, cancel := context.WithTimeout(ctx, orderPatience)
+	patience := orderPatience
+	if m.urgent() {
+		request.Urgent = block.ToMillis(headStart + time.Since(m.began))
+		if o.rivalled {
+			patience = urgentPatience
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	reply, err := m.order(ctx, o.source, request)
 	var missing []*want
@@ -173,6 +205,7 @@ func (m *move) place(ctx context.Context, o *order) (busy bool) {
 	defer m.lock.Unlock()
 	defer m.settled.Broadcast()
 	m.placed = slices.DeleteFunc(m.placed, func(other *order) bool { return other == o })
+	m.refused = m.refused || reply.Refused
 	m.arrived += len(o.wants) - len(missing)
 	m.wants = slices.Concat(missing, m.wants)
 	if err == nil && reply.Busy && time.Since(m.began) < planLife {
@@ -209,6 +242,9 @@ func (m *move) received(w *want) bool {
 		if _, err := m.read(ref); err != nil {
 			return false
 		}
+	}
+	if m.urgent() {
+		return true
 	}
 	m.meters.received.add(int64(w.Size))
 	m.mu.Lock()

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// settleTime leaves a new block to its first holders, who check on its third copy after 30 s.
-	settleTime = 35 * time.Second
+	// settleTime leaves a new block to its first holders, who see to its third copy.
+	settleTime = checkAfter + 5*time.Second
 	// A plan covers at most this much of a volume, so that a more urgent one soon gets a turn.
 	planBlocks, planBytes = 2048, 256 << 20
 )

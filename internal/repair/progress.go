@@ -88,6 +88,8 @@ func newMeters(s *Service) *meters {
 	}
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "keyroute_repair_hosts_gone", Help: "Hosts that are judged gone."},
 		func() float64 { return float64(len(s.court.Gone())) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "keyroute_block_copies_owed", Help: "Third copies that this host knows to be missing."},
+		func() float64 { return float64(s.Owed()) })
 	return &meters{
 		sent:      flow{total: counter("bytes", "Bytes of blocks sent to repair, mend or rebalance.")},
 		received:  flow{total: counter("received_bytes", "Bytes of blocks received to repair, mend or rebalance.")},

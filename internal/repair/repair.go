@@ -2,7 +2,8 @@
 // copies, moves blocks as the roster changes, and frees the space of those that nothing names.
 //
 // A holder compares digests with the hosts that should share a volume (reconcile.go). One that lacks
-// blocks orders each from one of those that have it (fetch.go, send.go). Only two places delete:
+// blocks orders each from one of those that have it (fetch.go, send.go). A new block's third copy is
+// ordered in the same way, at once (third.go), and removed laptops are asked too (salvage.go). Only two places delete:
 // shed.go, on receipts, and collect.go, on the index's word.
 package repair
 
@@ -64,6 +65,8 @@ type Service struct {
 	replans      chan struct{} // it or a verdict has
 	lastHoldings lastHoldings
 	gate         gate
+	urgentGate   gate
+	thirds       *thirds
 	refused      *lru.Cache[refusal, *rate.Limiter]
 	shedding     *shedQueue
 	liars        liars
@@ -74,7 +77,7 @@ type Service struct {
 	changes      atomic.Uint64 // and those together with changes of verdict
 }
 
-// Open starts answering other hosts. Run does everything else.
+// Open starts answering other hosts and seeing to third copies, until Close. Run does everything else.
 func Open(cfg Config) *Service {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
@@ -87,7 +90,8 @@ func Open(cfg Config) *Service {
 		shedding: newShedQueue(), removals: make(chan struct{}, 1), replans: make(chan struct{}, 1), doubts: make(chan block.Ref, maxDoubts),
 	}
 	s.refused, _ = lru.New[refusal, *rate.Limiter](refusals) // fails only for a size below one
-	s.fetcher = newFetcher(s)
+	s.fetcher, s.thirds = newFetcher(s), newThirds(s)
+	s.gate.width, s.urgentGate.width = gateWidth, urgentWidth
 	s.meters = newMeters(s)
 	s.court = verdict.Open(verdict.Config{
 		Path: filepath.Join(cfg.Dir, "verdicts.v1"), Wait: time.Duration(cfg.Timers.RepairWait),
@@ -112,6 +116,12 @@ func Open(cfg Config) *Service {
 			s.schedule.awake(host)
 		}
 	})
+	cfg.Blocks.OnFresh(s.thirds.add)
+	cfg.Store.OnChange(func(v block.Volume) {
+		if s.spares.Changed(v); !s.Requires(v) { // it stands in for another host
+			s.schedule.later(v, settleTime)
+		}
+	})
 	cfg.Blocks.SetGone(s.court.Gone)
 	cfg.Blocks.OnDoubt(func(ref block.Ref) {
 		s.doubt(ref)
@@ -122,6 +132,7 @@ func Open(cfg Config) *Service {
 	listMethod.Handle(cfg.Endpoint, s.serveList)
 	sendMethod.Handle(cfg.Endpoint, s.serveSend)
 	proveMethod.Handle(cfg.Endpoint, s.serveProve)
+	urgeMethod.Handle(cfg.Endpoint, s.serveUrge)
 	holdingsMethod.Handle(cfg.Endpoint, s.serveHoldings)
 	transfer.Serve(cfg.Endpoint, s.tooBusyToPull, s.read)
 	return s

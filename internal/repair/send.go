@@ -19,7 +19,8 @@ import (
 
 const (
 	// gateWidth is how many orders a host sends at once: one fills the line while another is synced.
-	gateWidth = 3
+	// Third copies are mostly small and for different hosts, so more of them go at once.
+	gateWidth, urgentWidth = 3, 6
 	// gatePatience is how long an order waits for its turn before its blocks are free for another source.
 	gatePatience = time.Second
 	// pushes is how many of an order's blocks are on their way at once.
@@ -34,6 +35,8 @@ type refusal struct{ host, writer identity.Key }
 // gate lets orders out a few at a time, and none while another's blocks have fewer copies. The pacer
 // sets their speed.
 type gate struct {
+	width int
+
 	mu     sync.Mutex
 	orders []*gatePass // by copies, then by arrival
 }
@@ -71,7 +74,7 @@ func (g *gate) change(f func()) {
 	defer g.mu.Unlock()
 	f()
 	slices.SortStableFunc(g.orders, func(a, b *gatePass) int { return int(a.copies) - int(b.copies) })
-	free := gateWidth
+	free := g.width
 	for _, p := range g.orders {
 		if p.admitted {
 			free--
@@ -85,6 +88,19 @@ func (g *gate) change(f func()) {
 	}
 }
 
+// admit waits for an order's turn, and says how to send it. Third copies go ahead of all repair.
+func (s *Service) admit(ctx context.Context, request sendRequest) (class pace.Class, admitted bool, leave func()) {
+	if request.Urgent == 0 {
+		admitted, leave = s.gate.enter(ctx, request.Copies)
+		return pace.Repair, admitted, leave
+	}
+	if s.cfg.Endpoint.Backlog(pace.Copy, 0) > request.Urgent.Duration() {
+		return pace.Copy, false, func() {}
+	}
+	admitted, leave = s.urgentGate.enter(ctx, request.Copies)
+	return pace.Copy, admitted, leave
+}
+
 func (s *Service) serveSend(ctx context.Context, from identity.Key, request sendRequest) (sendReply, error) {
 	switch {
 	case request.Volume >= layout.Volumes:
@@ -92,7 +108,7 @@ func (s *Service) serveSend(ctx context.Context, from identity.Key, request send
 	case len(request.IDs) > orderBlocks:
 		return sendReply{}, rpc.ErrTooLarge
 	}
-	admitted, leave := s.gate.enter(ctx, request.Copies)
+	class, admitted, leave := s.admit(ctx, request)
 	defer leave()
 	if !admitted {
 		return sendReply{Busy: true}, nil
@@ -116,15 +132,19 @@ func (s *Service) serveSend(ctx context.Context, from identity.Key, request send
 			refused.Store(true)
 			return
 		}
-		switch _, err := s.cfg.Blocks.Push(ctx, from, b, pace.Repair); {
+		switch _, err := s.cfg.Blocks.Push(ctx, from, b, class); {
 		case err == nil:
 			s.refused.Remove(which)
 			sent.Or(1 << slices.Index(request.IDs, id))
-			s.meters.sent.add(int64(b.Size))
+			if class == pace.Repair {
+				s.meters.sent.add(int64(b.Size))
+			}
 		case errors.Is(err, block.ErrFull):
 			trials := rate.NewLimiter(rate.Every(refusalPause), 1)
 			trials.Allow() // this was one
 			s.refused.Add(which, trials)
+			refused.Store(true)
+		case errors.Is(err, block.ErrRetiring):
 			refused.Store(true)
 		case errors.Is(err, rpc.ErrUnreachable):
 			cancel()

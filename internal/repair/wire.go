@@ -14,6 +14,7 @@ var (
 	listMethod     = rpc.Typed[listRequest, listReply]{Method: rpc.Method{ID: 121, Name: "repair.list", MaxRequest: 4 << 10}}
 	sendMethod     = rpc.Typed[sendRequest, sendReply]{Method: rpc.Method{ID: 122, Name: "repair.send", MaxRequest: 4 << 10}}
 	proveMethod    = rpc.Typed[proveRequest, proof]{Method: rpc.Method{ID: 123, Name: "repair.prove", MaxRequest: 256}}
+	urgeMethod     = rpc.Typed[urgeRequest, urgeReply]{Method: rpc.Method{ID: 126, Name: "repair.urge", MaxRequest: 4 << 10}}
 	holdingsMethod = rpc.Typed[struct{}, holdings]{Method: rpc.Method{ID: 125, Name: "repair.holdings", MaxRequest: 64}}
 )
 
@@ -77,12 +78,26 @@ type sendRequest struct {
 	Volume block.Volume `cbor:"1,keyasint,omitempty"`
 	Copies uint8        `cbor:"2,keyasint,omitempty"` // homes that have them: the fewer, the sooner
 	IDs    []block.ID   `cbor:"3,keyasint,omitempty"`
+	// Urgent, unless it is zero, makes them third copies, and is the longest queue that they may join.
+	Urgent block.Millis `cbor:"4,keyasint,omitempty"`
 }
 
 type sendReply struct {
 	Busy    bool   `cbor:"1,keyasint,omitempty"` // nothing was sent: ask again
 	Refused bool   `cbor:"2,keyasint,omitempty"` // the caller had no room
 	Sent    uint64 `cbor:"3,keyasint,omitempty"` // a bit for each block that the caller has stored
+}
+
+// urgeRequest has a host fetch new blocks now. The reply comes when it has.
+type urgeRequest struct {
+	Volume  block.Volume `cbor:"1,keyasint,omitempty"`
+	Entries []entry      `cbor:"2,keyasint,omitempty"`
+	Other   identity.Key `cbor:"3,keyasint"` // a host that has them besides the caller, or zero
+}
+
+type urgeReply struct {
+	Done    bool `cbor:"1,keyasint,omitempty"`
+	Refused bool `cbor:"2,keyasint,omitempty"` // it has no room, or takes nothing new
 }
 
 type proveRequest struct {

@@ -14,7 +14,10 @@ import (
 	"keyroute.example/keyroute/internal/block/holder"
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/block/write"
+	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/repair"
+	"keyroute.example/keyroute/internal/repair/spare"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/internal/rpc/rpctest"
@@ -44,6 +47,7 @@ type Cooperative struct {
 
 type Host struct {
 	*holder.Server
+	Repair   *repair.Service // it makes third copies, but is not run
 	Key      identity.Key
 	Secret   identity.Secret
 	Store    *store.Store
@@ -110,7 +114,14 @@ func (c *Cooperative) AddHomes(n int, capacity int64) {
 		h := &Host{Key: secret.Key(), Secret: secret, Store: held}
 		h.Endpoint = c.admit(roster.Device{Key: h.Key, Member: h.Key, Home: rostertest.Home(len(c.Hosts)), Capacity: capacity, Weight: capacity})
 		h.Server = holder.New(holder.Config{Store: h.Store, Endpoint: h.Endpoint, Roster: c.Roster, Presence: c, Secret: secret})
-		c.Cleanup(func() { _ = h.Close() })
+		spares, err := store.Open(store.Config{Dir: c.TempDir()})
+		fixture.Must(c, err)
+		c.Cleanup(func() { _ = spares.Close() })
+		h.Repair = repair.Open(repair.Config{
+			Dir: c.TempDir(), Timers: config.Default().Timers, Store: held, Shelf: &spare.Shelf{Required: held, Spares: spares}, Blocks: h.Server,
+			Endpoint: h.Endpoint, Roster: c.Roster, Presence: c, Secret: secret,
+		})
+		c.Cleanup(h.Repair.Close)
 		c.Hosts[h.Key] = h
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/contact"
@@ -49,19 +48,14 @@ type Server struct {
 	cfg      Config
 	contacts *contact.Book
 	reads
-	debts *debts
-	gone  atomic.Pointer[func() map[identity.Key]bool]
+	onFresh atomic.Pointer[func(Fresh)]
+	gone    atomic.Pointer[func() map[identity.Key]bool]
 }
 
 // New starts serving on the endpoint.
 func New(cfg Config) *Server {
 	cfg.Log = orDiscard(cfg.Log)
 	s := &Server{cfg: cfg, contacts: contact.New(cfg.Endpoint, cfg.Presence, cfg.Log)}
-	s.debts = newDebts(s)
-	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "keyroute_block_copies_owed", Help: "Third copies that this host has yet to deliver.",
-	}, func() float64 { return float64(s.Owed()) })
-
 	e := cfg.Endpoint
 	s.serveReads()
 	block.LoadMethod.Handle(e, s.load)
@@ -72,15 +66,6 @@ func New(cfg Config) *Server {
 	block.ConfirmMethod.Handle(e, s.confirm)
 	return s
 }
-
-// Close stops delivering third copies. Reconciling completes those that were still owed.
-func (s *Server) Close() error {
-	s.debts.close()
-	return nil
-}
-
-// Owed is how many third copies this host knows to be missing, and has yet to deliver.
-func (s *Server) Owed() int { return s.debts.missing() }
 
 // Push sends a block to another host and returns its fresh, verified receipt. A refusal is ErrFull or
 // ErrConflict, among others.
@@ -171,7 +156,7 @@ func (s *Server) copy(_ context.Context, from identity.Key, request block.StoreR
 		return block.StoreReply{}, err
 	}
 	for _, to := range s.others(view, request.Pass) {
-		s.debts.add(debt{ref: b.Ref, to: to, tried: []identity.Key{from, to}, movable: true})
+		s.fresh(Fresh{Header: b.Header, Third: to, First: from})
 	}
 	return block.StoreReply{Receipts: []block.Receipt{s.sign(request)}}, nil
 }
@@ -212,7 +197,7 @@ func (s *Server) put(ctx context.Context, from identity.Key, request block.Store
 	reply := <-passed
 	for _, to := range holders {
 		if len(reply.Receipts) == 0 || reply.Receipts[0].Holder != to {
-			s.debts.addLater(debt{ref: b.Ref, to: to})
+			s.fresh(Fresh{Header: b.Header, Third: to})
 		}
 	}
 	reply.Receipts = append([]block.Receipt{s.sign(request)}, reply.Receipts...)

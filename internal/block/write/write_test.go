@@ -47,8 +47,8 @@ func TestWriterUploadsOnceAndHoldersShareTheRest(t *testing.T) {
 			}
 		}
 		for _, h := range c.Holders(refs[0].Volume) {
-			if sent := h.Endpoint.Sent(pace.Live) + h.Endpoint.Sent(pace.Copy); sent > blocks*size*85/100 || h.Owed() != 0 {
-				c.Errorf("a holder sent %d of %d bytes, and owes %d", sent, 2*blocks*size, h.Owed())
+			if sent := h.Endpoint.Sent(pace.Live) + h.Endpoint.Sent(pace.Copy); sent > blocks*size*85/100 || h.Repair.Owed() != 0 {
+				c.Errorf("a holder sent %d of %d bytes, and owes %d", sent, 2*blocks*size, h.Repair.Owed())
 			}
 		}
 	})
@@ -124,7 +124,7 @@ func TestUploadCarriesOnWhenAHolderSleeps(t *testing.T) {
 				}
 				owed := 0
 				for _, h := range c.Hosts {
-					owed += h.Owed()
+					owed += h.Repair.Owed()
 				}
 				if short := len(refs) * (3 - min(3, homes-1)); owed != short {
 					c.Errorf("%d homes: %d copies are said to be owed, and %d are missing", homes, owed, short)
@@ -145,8 +145,8 @@ func TestFirstHolderMakesTheThirdCopyIfTheSecondSleeps(t *testing.T) {
 	blocktest.WithCooperative(t, 3, func(c *blocktest.Cooperative) {
 		time.AfterFunc(9*blocktest.OneWay/2, func() { // just after the second holder has stored the block
 			for _, h := range c.Hosts {
-				if h.Owed() > 0 {
-					_ = h.Close()
+				if h.Repair.Owed() > 0 {
+					h.Repair.Close()
 				}
 			}
 		})

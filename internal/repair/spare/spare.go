@@ -76,7 +76,6 @@ type Service struct {
 func Open(cfg Config) *Service {
 	s := &Service{sponsor: newSponsor(cfg), tally: newTally(cfg), fetcher: newFetcher(cfg)}
 	cfg.Shelf.sponsor.Store(s.sponsor)
-	cfg.Shelf.Required.OnChange(s.sponsor.changed)
 	cfg.Presence.Watch(func(_ identity.Key, asleep bool) {
 		if !asleep {
 			wake.Signal(s.sponsor.wake)
@@ -114,6 +113,9 @@ func (s *Service) Run(ctx context.Context) {
 
 // Pending is how much this host still means to do. It is zero on every host once spare copies have settled.
 func (s *Service) Pending() int { return s.sponsor.pending() + s.tally.pending() + s.fetcher.pending() }
+
+// Changed says that this host's required copies of a volume have changed.
+func (s *Service) Changed(v block.Volume) { s.sponsor.changed(v) }
 
 // Promote turns this host's spare copies of a volume into required ones, so that repair need not send them.
 func (s *Service) Promote(ctx context.Context, v block.Volume) { s.fetcher.promote(ctx, v) }

@@ -1,0 +1,214 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/holder"
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/budget"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+const (
+	// maxOwed bounds memory. A comparison finds whatever is left out.
+	maxOwed = 1 << 14
+	// checkAfter is when the first holder checks on a third copy, which the second should have seen to.
+	checkAfter = 30 * time.Second
+	// standInAfter is how long the third holder may be silent before the next host in the plan takes the copy.
+	// Otherwise the block would spend the night in two homes.
+	standInAfter = 15 * time.Second
+	// owedLife is how long a third copy is urgent. After that it is left to comparisons.
+	owedLife = 10 * time.Minute
+)
+
+var (
+	urgeRetry  = budget.Backoff{First: time.Second, Max: 15 * time.Second}
+	errRefused = errors.New("the host takes no blocks")
+)
+
+// thirds has other hosts fetch the third copies of new blocks at once. They order them as in any repair,
+// from whichever of the first two holders is free, so a holder whose line is full delays nothing.
+type thirds struct {
+	*Service
+	ctx  context.Context
+	stop context.CancelFunc
+	work sync.WaitGroup
+
+	mu      sync.Mutex
+	queues  map[errand][]owed // each has a goroutine
+	all     int
+	missing int // those of all that are more than a check
+}
+
+// errand is what some third copies have in common.
+type errand struct {
+	volume       block.Volume
+	third, first identity.Key // as in holder.Fresh
+}
+
+func (e errand) isCheck() bool { return e.first.IsZero() }
+
+type owed struct {
+	entry
+	due time.Time
+}
+
+func newThirds(s *Service) *thirds {
+	ctx, stop := context.WithCancel(context.Background())
+	return &thirds{Service: s, ctx: ctx, stop: stop, queues: map[errand][]owed{}}
+}
+
+// Owed is how many third copies this host knows to be missing.
+func (s *Service) Owed() int {
+	s.thirds.mu.Lock()
+	defer s.thirds.mu.Unlock()
+	return s.thirds.missing
+}
+
+// Close stops seeing to third copies. The comparisons at the next start complete them.
+func (s *Service) Close() {
+	s.thirds.mu.Lock()
+	s.thirds.stop()
+	s.thirds.mu.Unlock()
+	s.thirds.work.Wait()
+}
+
+func (t *thirds) add(b holder.Fresh) {
+	e, o := errand{b.Volume, b.Third, b.First}, owed{entry{ID: b.ID, Generation: b.Generation, Size: uint32(b.Size)}, time.Now()}
+	if e.isCheck() {
+		o.due = o.due.Add(checkAfter)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.all >= maxOwed || t.ctx.Err() != nil {
+		t.schedule.later(b.Volume, settleTime)
+		return
+	}
+	queue, running := t.queues[e]
+	t.queues[e] = append(queue, o)
+	if t.count(e, 1); !running {
+		t.work.Go(func() { t.run(e) })
+	}
+}
+
+// count needs t.mu.
+func (t *thirds) count(e errand, n int) {
+	if t.all += n; !e.isCheck() {
+		t.missing += n
+	}
+}
+
+// next forgets the first done of an errand's blocks, and returns the next few.
+func (t *thirds) next(e errand, done int) []owed {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.count(e, -done)
+	queue := t.queues[e][done:]
+	if t.queues[e] = queue; len(queue) == 0 {
+		delete(t.queues, e)
+	}
+	n := min(len(queue), 1)
+	for n < min(len(queue), orderBlocks) && !queue[n].due.After(time.Now()) {
+		n++
+	}
+	return queue[:n:n]
+}
+
+func (t *thirds) run(e errand) {
+	to := []identity.Key{e.third} // and then those that stand in for it
+	for batch := t.next(e, 0); len(batch) > 0 && wake.After(t.ctx, time.Until(batch[0].due)); batch = t.next(e, len(batch)) {
+		for pause := time.Duration(0); ; {
+			err := t.urge(e, to[len(to)-1], batch)
+			if err == nil {
+				break
+			}
+			waited := time.Since(batch[0].due)
+			if e.isCheck() || waited > owedLife {
+				t.schedule.later(e.volume, retry.First)
+				break
+			}
+			if standIn, ok := t.standIn(e, to); ok && (errors.Is(err, errRefused) || waited >= standInAfter) {
+				to, pause = append(to, standIn), 0
+			} else if pause = urgeRetry.Next(pause); !wake.After(t.ctx, pause) {
+				return
+			} else if !ok {
+				to = to[:1] // any of them may be back
+			}
+		}
+	}
+}
+
+// standIn is the best host that is awake, in a home that neither has the blocks nor has been tried.
+func (t *thirds) standIn(e errand, tried []identity.Key) (identity.Key, bool) {
+	o := t.outlook()
+	var homes []roster.HomeID
+	for _, key := range append([]identity.Key{t.self, e.first}, tried...) {
+		host, _ := o.view.Device(key)
+		homes = append(homes, host.Home)
+	}
+	for _, slot := range placement.Plan(o.view, uint16(e.volume), o.gone) {
+		if !slices.Contains(homes, slot.Host.Home) && !t.cfg.Presence.Asleep(slot.Host.Key) {
+			return slot.Host.Key, true
+		}
+	}
+	return identity.Key{}, false
+}
+
+// urge returns nil once a host has all of the blocks that this one still has.
+func (t *thirds) urge(e errand, to identity.Key, batch []owed) error {
+	request := urgeRequest{Volume: e.volume, Other: e.first}
+	for _, o := range batch {
+		if t.cfg.Store.Has(block.Ref{ID: o.ID, Volume: e.volume}, 0) {
+			request.Entries = append(request.Entries, o.entry)
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, orderPatience)
+	defer cancel()
+	reply, err := urgeMethod.Call(ctx, t.cfg.Endpoint, rpc.Call{To: to, Class: pace.Index, Punch: !e.isCheck()}, request)
+	switch {
+	case err != nil || reply.Done:
+		return err
+	case reply.Refused:
+		return errRefused
+	}
+	return block.ErrNotHeld
+}
+
+func (s *Service) serveUrge(ctx context.Context, from identity.Key, request urgeRequest) (urgeReply, error) {
+	switch {
+	case request.Volume >= layout.Volumes:
+		return urgeReply{}, errNoVolume
+	case len(request.Entries) > orderBlocks:
+		return urgeReply{}, rpc.ErrTooLarge
+	}
+	o, sources := s.outlook(), []identity.Key{from}
+	if other, _ := o.view.Device(request.Other); other.IsHost() && other.Key != from && other.Key != s.self {
+		sources = append(sources, other.Key)
+	}
+	var wants []*want
+	for _, e := range request.Entries {
+		if h, err := s.cfg.Store.Header(block.Ref{ID: e.ID, Volume: request.Volume}); err != nil || h.Generation < e.Generation {
+			wants = append(wants, &want{entry: e, copies: 2, sources: slices.Clone(sources)})
+		}
+	}
+	if len(wants) == 0 {
+		return urgeReply{Done: true}, nil
+	}
+	if !slices.Contains(o.ranking(request.Volume, placement.Reach), s.self) || s.stock.full() {
+		return urgeReply{Refused: true}, nil
+	}
+	m := s.fetcher.newMove(&job{volume: request.Volume, garbage: garbageSet{}}, o.changes, wants)
+	m.urgedBy = from
+	m.run(ctx)
+	return urgeReply{Done: m.arrived == len(wants), Refused: m.refused}, nil
+}
