@@ -115,7 +115,7 @@ func (m *machine) beginUpload(bucket, key string, parts ...[]byte) *s3.CompleteM
 }
 
 // A release stores one of everything. Then the nodes upgrade one by one, as a cooperative's do. Meanwhile those of
-// each protocol take the others for silent: the side with most laptops works, and the other refuses.
+// each protocol take the others for silent: the old side works while it has most laptops, and a side with few refuses.
 func TestUpgradeOneNodeAtATime(t *testing.T) {
 	eachRelease(t, func(v *village) {
 		t, ctx := v.t, v.t.Context()
@@ -153,6 +153,7 @@ func TestUpgradeOneNodeAtATime(t *testing.T) {
 
 		// Ann is ahead of most laptops for a while, and Bob is behind them.
 		buckets := map[*machine]string{ann: *album, bob: bobs}
+		var unsure []string // keys whose writes failed, and so may or may not be there
 		for _, next := range []*machine{v.laptops[0], ann, v.laptops[1], cat, v.laptops[2], bob} {
 			next.upgrade()
 			for _, laptop := range v.laptops { // its port is new
@@ -167,8 +168,19 @@ func TestUpgradeOneNodeAtATime(t *testing.T) {
 					writer.isRefused(bucket, key, content)
 					continue
 				}
+				if writer.program == "" && v.laptops[2].program != "" {
+					// The upgraded laptops have restarted, so they may wait for the last one before they trust their disks.
+					if writer.put(bucket, key, content) != nil {
+						unsure = append(unsure, key)
+						continue
+					}
+				}
 				want[key] = content
 				coop.Eventually(t, time.Minute, func() error { return writer.put(bucket, key, content) })
+				for _, key := range unsure {
+					_, err = writer.s3().DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &bucket, Key: &key})
+					coop.Must(t, err)
+				}
 				writer.holdsExactly(bucket, want)
 			}
 			if next == ann {

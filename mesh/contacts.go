@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/mesh/nat"
+	"keyroute.example/keyroute/mesh/wire"
 )
 
 const (
@@ -135,7 +136,7 @@ func (n *Node) cache() peerCache {
 	defer n.mu.Unlock()
 	open, others := n.router.Contacts()
 	l := n.router.Status().Locator
-	cache := peerCache{Format: cacheFormat, Endpoints: slices.Concat(open, others), NAT: nat.Verdict{Public: l.Public, Kind: l.NAT}}
+	cache := peerCache{Format: cacheFormat, Endpoints: slices.Concat(open, others), NAT: nat.Verdict{Public: l.Public, Kind: l.NAT, Remaps: l.Traits&wire.TraitRemaps != 0}}
 	if n.mapping != nil {
 		cache.Mapped = n.mapping.Outside.Port()
 	}

@@ -50,6 +50,7 @@ type Datagram struct {
 	From    identity.Key
 	Payload []byte // valid until the handler returns
 	Early   bool   // it came inside a first handshake message, so it may be a replay
+	Opened  bool   // of an Early one: an answer of any size may follow. Otherwise one of three times its size may.
 	Via     PathKind
 	Arrived time.Time // when it reached the device, which is earlier than now if the process is short of CPU
 }
@@ -78,8 +79,11 @@ type Path struct {
 	Kind PathKind
 	Best PathKind      // what Connect is expected to reach, given both NATs; NoPath if unknown
 	RTT  time.Duration // zero if unknown
-	Way  uint64        // changes when the path does but its kind does not, as with another relay
-	Load float64       // of a relayed path: the share of the relay's uplink in use, as far as is known
+	// Delay is how long a large answer to a datagram sent now should take to begin arriving. It allows for a first
+	// contact, a punch and a relay's queue, but not for the peer's own queue. It is never zero.
+	Delay time.Duration
+	Way   uint64  // changes when the path does but its kind does not, as with another relay
+	Load  float64 // of a relayed path: the share of the relay's uplink in use, as far as is known
 	// Protocol is the peer's Config.Protocol, or zero if there is no session yet.
 	Protocol uint8
 }

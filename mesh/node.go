@@ -243,7 +243,7 @@ func (n *Node) Path(to identity.Key) (p Path) {
 	n.do(func(now time.Duration) {
 		p.Kind, p.Best, p.RTT = n.router.Path(now, to)
 		p.Way, p.Load = n.router.Way(to, p.Kind)
-		p.Protocol = uint8(n.router.Protocol(to))
+		p.Protocol, p.Delay = uint8(n.router.Protocol(to)), n.router.Delay(to)
 	})
 	return p
 }

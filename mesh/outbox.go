@@ -61,7 +61,7 @@ func headerSize(to netip.AddrPort) int {
 }
 
 func (o *outbox) Deliver(d router.Datagram) {
-	o.datagram, o.delivered = Datagram{From: d.From, Payload: d.Payload, Early: d.Early, Via: d.Via}, true
+	o.datagram, o.delivered = Datagram{From: d.From, Payload: d.Payload, Early: d.Early, Opened: d.Opened, Via: d.Via}, true
 }
 
 func (o *outbox) Notify(e router.Event) {

@@ -26,15 +26,16 @@ func init() {
 	})
 }
 
-// surveyForRescue refuses while a stuck partition waits for a laptop that only speaks another protocol. That
-// laptop may hold the newest records, and may be serving them.
+// surveyForRescue refuses while a laptop only seems to be gone, because it speaks another protocol. It may hold
+// the newest records, and may be serving them.
 func surveyForRescue(ctx context.Context, n *node.Node) ([]rescue.Case, error) {
 	cases, err := rescue.Survey(ctx, n.RPC, n.Roster)
-	for _, c := range cases {
-		for _, key := range c.Missing {
-			if n.RPC.Health().Of(key).Protocol != 0 {
-				return nil, fmt.Errorf("laptop %s is not gone: it runs another version of Keyroute. Upgrade instead of rescuing; `keyroute status` names the laptops", key.Short())
-			}
+	if err == nil && len(cases) == 0 {
+		return nil, nil
+	}
+	for _, host := range n.Roster.Current().Hosts() {
+		if n.RPC.Health().Of(host.Key).Protocol != 0 {
+			return nil, fmt.Errorf("laptop %s runs another version of Keyroute. Upgrade instead of rescuing: `keyroute status` names the laptops", host.Key.Short())
 		}
 	}
 	return cases, err

@@ -149,7 +149,7 @@ func (n *Node) Self() identity.Key { return n.self }
 // Path implements Endpoint.
 func (n *Node) Path(to identity.Key) mesh.Path {
 	if to == n.self {
-		return mesh.Path{Kind: mesh.LAN, Best: mesh.LAN}
+		return mesh.Path{Kind: mesh.LAN, Best: mesh.LAN, Delay: time.Microsecond}
 	}
 	return n.network.Path(to)
 }

@@ -110,7 +110,7 @@ func (n *Node) accept(now time.Time, d mesh.Datagram, p *packet) *job {
 	}
 	j.id, j.run = p.id, rand.Uint32()&runMask //nolint:gosec // it only has to differ from another run's
 	j.copy = p.train
-	if d.Early {
+	if d.Early && !d.Opened {
 		j.earned = earlyFactor * len(d.Payload)
 	}
 	j.peer.credit = max(p.credit, leastCredit)
@@ -156,6 +156,9 @@ func (n *Node) sendReply(now time.Time, j *job) {
 		n.report(j)
 	case len(j.reply) > onePacket:
 		n.enqueue(now, &j.exchange, packet{kind: kindReply, flags: uint8(j.status), id: j.id, run: j.run}, message{head: j.reply})
+		if len(j.out.flights) == 0 {
+			n.report(j) // the reply waits its turn, and the caller would take that for a loss
+		}
 	default:
 		n.sendWhole(j.key(), j.class, j.copy, j.status, j.reply)
 		n.remember(now, j, j.status, j.reply)

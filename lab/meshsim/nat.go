@@ -14,6 +14,15 @@ const firstMappedPort = 16384
 type natTable struct {
 	inside  map[mappingKey]*mapping
 	outside map[uint16]*mapping
+	unasked map[unasked]time.Duration // when each last came, if the NAT remaps
+}
+
+// unaskedLife is how long Linux remembers a packet that nothing has answered.
+const unaskedLife = 30 * time.Second
+
+type unasked struct {
+	from netip.AddrPort
+	port uint16
 }
 
 type mappingKey struct {
@@ -28,7 +37,9 @@ type mapping struct {
 	flows  map[netip.AddrPort]time.Duration
 }
 
-func newNATTable() natTable { return natTable{map[mappingKey]*mapping{}, map[uint16]*mapping{}} }
+func newNATTable() natTable {
+	return natTable{map[mappingKey]*mapping{}, map[uint16]*mapping{}, map[unasked]time.Duration{}}
+}
 
 func (h *Home) flow(remote netip.AddrPort) netip.AddrPort {
 	if h.NAT == nat.AddressRestricted {
@@ -44,6 +55,12 @@ func (h *Home) outbound(n *Network, s socket, to netip.AddrPort) netip.AddrPort 
 	key := mappingKey{socket: s}
 	if h.NAT == nat.Symmetric {
 		key.remote = to
+	}
+	if usual := h.inside[key]; h.Remaps && usual != nil {
+		other := h.inside[mappingKey{s, to}]
+		if other != nil && n.now-other.used <= unaskedLife || n.now-h.unasked[unasked{to, usual.port}] <= unaskedLife {
+			key.remote = to
+		}
 	}
 	m := h.inside[key]
 	if m == nil || n.now-m.used > h.Timeout {
@@ -66,6 +83,9 @@ func (h *Home) inbound(now time.Duration, from, to netip.AddrPort) socket {
 	}
 	if m := h.outside[to.Port()]; m != nil && now-m.flows[h.flow(from)] <= h.Timeout {
 		return m.socket
+	}
+	if h.Remaps {
+		h.unasked[unasked{from, to.Port()}] = now
 	}
 	return socket{}
 }

@@ -54,6 +54,7 @@ type Network struct {
 // Home is a line, its NAT and the devices behind it.
 type Home struct {
 	NAT     nat.Kind
+	Remaps  bool          // a packet that comes unasked makes the NAT use another port towards its sender
 	Delay   time.Duration // one way, to the middle of the network
 	Timeout time.Duration // of an idle mapping
 	MTU     int           // zero means 1,500

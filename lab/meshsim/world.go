@@ -28,6 +28,7 @@ type Options struct {
 	Trees    int    `json:"trees"`    // zero means the default
 	NAT      bool   `json:"nat"`      // put 85% of homes behind NAT; otherwise all forward ports
 	Hard     bool   `json:"hard"`     // with NAT, put 55% behind symmetric ones and leave 7% open
+	Remap    bool   `json:"remap"`    // with NAT, make the port-restricted routers remap
 	Punch    bool   `json:"punch"`
 	// Quiet sends a hundredth of the probes, to show control traffic without their acknowledgements.
 	Quiet bool `json:"quiet"`
@@ -111,6 +112,7 @@ func NewWorld(o Options) *World {
 		w.Gateways = append(w.Gateways, n)
 	}
 	for _, n := range w.Nodes() {
+		n.Home.Remaps = o.Remap && n.Home.NAT == nat.PortRestricted
 		peers := w.KnownPeers()
 		for peers[0].Addr() == n.Public().Addr() && w.openHomes() > 1 { // no NAT hairpins, so that one would be useless
 			peers = w.KnownPeers()

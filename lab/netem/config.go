@@ -30,6 +30,9 @@ const (
 	AddressRestricted NAT = "address_restricted"
 	// PortRestricted keeps one mapping per socket and admits the address and port it has sent to.
 	PortRestricted NAT = "port_restricted"
+	// Remapping is PortRestricted as a Linux router that does not filter its own input is. It remembers a packet that
+	// came unasked, and meanwhile a new flow to that sender gets a port of its own.
+	Remapping NAT = "remapping"
 	// Symmetric draws a mapping per destination and admits only that destination.
 	Symmetric NAT = "symmetric"
 )
@@ -171,7 +174,7 @@ func (h Home) validate() error {
 		if h.IPv6 || h.PortMapping {
 			return errors.New("IPv6 and port mapping need a home with a router")
 		}
-	case Forwarded, AddressRestricted, PortRestricted, Symmetric:
+	case Forwarded, AddressRestricted, PortRestricted, Remapping, Symmetric:
 		if h.NATTimeout <= 0 {
 			return errors.New("a NAT needs a timeout")
 		}

@@ -19,11 +19,20 @@ type nat struct {
 	leases   map[uint16]lease
 	inside   map[mappingKey]*mapping
 	outside  map[portKey]*mapping
+	unasked  map[unasked]time.Duration // when each last came, in a remapping NAT
+}
+
+// unaskedLife is how long Linux tracks a flow that has had no answer: nf_conntrack_udp_timeout.
+const unaskedLife = 30 * time.Second
+
+type unasked struct {
+	to   portKey
+	from endpoint
 }
 
 type mappingKey struct {
 	proto         byte
-	local, remote endpoint // remote is set only in a symmetric NAT
+	local, remote endpoint // remote is set only in a symmetric NAT, or for a remapped flow
 }
 
 type portKey struct {
@@ -45,6 +54,7 @@ func newNAT(h Home, rng *rand.Rand) *nat {
 		leases:   map[uint16]lease{},
 		inside:   map[mappingKey]*mapping{},
 		outside:  map[portKey]*mapping{},
+		unasked:  map[unasked]time.Duration{},
 	}
 	if h.NAT == Forwarded {
 		for i, port := range h.Ports {
@@ -68,7 +78,7 @@ func (n *nat) outbound(now time.Duration, proto byte, local, remote endpoint) (u
 		return local.port, true
 	}
 	key := mappingKey{proto: proto, local: local}
-	if n.kind == Symmetric {
+	if n.kind == Symmetric || n.kind == Remapping && n.remaps(now, key, remote) {
 		key.remote = remote
 	}
 	m := n.inside[key]
@@ -86,6 +96,19 @@ func (n *nat) outbound(now time.Duration, proto byte, local, remote endpoint) (u
 	return m.port, true
 }
 
+// remaps reports whether a flow has a port of its own, or needs one because its usual port is taken by an unasked flow.
+func (n *nat) remaps(now time.Duration, key mappingKey, remote endpoint) bool {
+	usual := n.inside[key]
+	if key.remote = remote; n.inside[key] != nil && now-n.inside[key].used <= unaskedLife {
+		return true
+	}
+	if usual == nil {
+		return false
+	}
+	came, ok := n.unasked[unasked{portKey{key.proto, usual.port}, remote}]
+	return ok && now-came <= unaskedLife
+}
+
 // inbound returns the socket that a packet from remote to a public port may reach.
 func (n *nat) inbound(now time.Duration, proto byte, remote endpoint, port uint16) (endpoint, bool) {
 	if local, ok := n.opened(now, port); ok {
@@ -97,6 +120,9 @@ func (n *nat) inbound(now time.Duration, proto byte, remote endpoint, port uint1
 	}
 	flow := n.flow(remote)
 	if used, ok := m.flows[flow]; !ok || now-used > n.timeout {
+		if n.kind == Remapping {
+			n.unasked[unasked{portKey{proto, port}, remote}] = now
+		}
 		return endpoint{}, false
 	}
 	m.used, m.flows[flow] = now, now
@@ -124,6 +150,7 @@ func (n *nat) remove(m *mapping) {
 
 // sweep frees what has expired. Lookups do not depend on it.
 func (n *nat) sweep(now time.Duration) {
+	maps.DeleteFunc(n.unasked, func(_ unasked, came time.Duration) bool { return now-came > unaskedLife })
 	for _, m := range n.inside {
 		maps.DeleteFunc(m.flows, func(_ endpoint, used time.Duration) bool { return now-used > n.timeout })
 		if len(m.flows) == 0 {
@@ -134,6 +161,7 @@ func (n *nat) sweep(now time.Duration) {
 
 func (n *nat) reset() {
 	clear(n.leases)
+	clear(n.unasked)
 	clear(n.inside)
 	clear(n.outside)
 }

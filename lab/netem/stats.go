@@ -51,6 +51,8 @@ type Stats struct {
 	Late Histogram
 	// Queued is how long each wire packet waited in its uplink's queue.
 	Queued Histogram
+	// MostPorts is the most public ports that one home has held at once.
+	MostPorts int
 	// Reads and Writes count the system calls that moved packets.
 	Reads, Writes int64
 	// CPU is the time that the router threads have used.

@@ -86,9 +86,10 @@ const (
 	AddressRestricted NAT = "address_restricted"
 	PortRestricted    NAT = "port_restricted"
 	Symmetric         NAT = "symmetric"
+	Remapping         NAT = "remapping"
 )
 
-var natKinds = []NAT{Forwarded, AddressRestricted, PortRestricted, Symmetric}
+var natKinds = []NAT{Forwarded, AddressRestricted, PortRestricted, Symmetric, Remapping}
 
 // Network describes the homes' lines.
 type Network struct {

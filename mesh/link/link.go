@@ -85,6 +85,9 @@ func (s *State) Sample(rtt time.Duration) {
 	s.rtt += (rtt - s.rtt) / 8
 }
 
+// Least is the round trip without queues.
+func (s *State) Least() time.Duration { return s.least }
+
 // Excess is how much of the last round trip was spent in queues.
 func (s *State) Excess() time.Duration { return s.last - s.least }
 

@@ -17,6 +17,10 @@ const (
 	silentRounds = 4
 	// A verdict of open falls when its credit, which is at most maxCredit, has sunk as far below zero.
 	maxCredit = 8
+	// So many neighbours that see one port rule out a symmetric NAT, whatever the others see.
+	agreeing = 3
+	// remapTests allows for two that come to nothing.
+	remapTests = 4
 )
 
 // Detector classifies a node's NAT from what its neighbours see and from knocks that get through.
@@ -33,7 +37,11 @@ type Detector struct {
 	mapped    netip.AddrPort
 	earlier   Verdict
 	deafUntil time.Duration
-	credit    int // for being open: first contacts that got in, less those that did not
+	remaps    bool
+	tests     int // of whether it does
+	testedAt  time.Duration
+	otherPort netip.Addr // a peer that has seen another port than the public one
+	credit    int        // for being open: first contacts that got in, less those that did not
 }
 
 // Sighting is a node's own endpoint as a neighbour outside its home sees it.
@@ -43,6 +51,7 @@ type Sighting struct{ By, Seen netip.AddrPort }
 type Verdict struct {
 	Public netip.AddrPort `json:"public"`
 	Kind   Kind           `json:"kind"`
+	Remaps bool           `json:"remaps,omitempty"`
 }
 
 // Recall gives the verdict of the run before. If the public endpoint turns out to be the same, that
@@ -98,23 +107,53 @@ func (d *Detector) Observe(now time.Duration, sightings []Sighting) {
 	})
 	moved := addr != d.public.Addr()
 	if moved {
-		d.rounds, d.next, d.deafUntil = 0, 0, 0
+		d.rounds, d.next, d.deafUntil, d.tests = 0, 0, 0, 0
 		if d.filter == AddressRestricted {
 			d.filter = PortRestricted // it may be another router, and this is the safe guess
 		}
 		if d.earlier.Public == best && d.earlier.Kind > Unknown && d.earlier.Kind < Symmetric {
 			d.filter, d.deafUntil = d.earlier.Kind, now+Memory
 		}
+		d.remaps = d.earlier.Remaps && d.earlier.Public.Addr() == addr
 		d.earlier = Verdict{}
 	}
 	if total >= 2 {
-		d.varies = 2*votes <= total
+		d.varies = 2*votes <= total && votes < agreeing
 		d.agreed = !d.varies
 	}
-	if moved || !d.varies {
-		d.public = best
+	if (moved || !d.varies) && d.public != best {
+		d.public, d.otherPort = best, netip.Addr{}
+	}
+	for _, s := range sightings {
+		d.Sighted(s)
 	}
 }
+
+// Sighted takes one peer's view of this node. Two that see other ports, while most agree, show a NAT that remaps.
+func (d *Detector) Sighted(s Sighting) {
+	if !d.agreed || s.Seen.Addr() != d.public.Addr() || s.Seen == d.public {
+		return
+	}
+	d.remaps = d.remaps || d.otherPort.IsValid() && d.otherPort != s.By.Addr()
+	d.otherPort = s.By.Addr()
+}
+
+// Untested reports that the NAT may remap, and that a further test of that is due.
+func (d *Detector) Untested() bool {
+	return d.Kind() == PortRestricted && !d.remaps && d.tests < remapTests && d.rounds < quickRounds
+}
+
+// Tested counts such a test. Its result comes to Sighted.
+func (d *Detector) Tested(now time.Duration) { d.tests, d.testedAt = d.tests+1, now }
+
+// Testing reports that it is too early to say that the NAT does not remap.
+func (d *Detector) Testing(now time.Duration) bool {
+	return d.Untested() || !d.remaps && now-d.testedAt < 2*knockWait
+}
+
+// Remaps reports a NAT that keeps one port for all destinations, except for one whose packet came unasked. Linux
+// routers do that unless they filter their own input.
+func (d *Detector) Remaps() bool { return d.remaps && d.Kind() == PortRestricted }
 
 // commonest finds the value with most votes. The incumbent wins a tie, and IPv4, the family that has
 // NATs, beats IPv6.
@@ -148,7 +187,7 @@ func (d *Detector) Round(now time.Duration) bool {
 	}
 	d.silent++
 	d.next = now + knockWait*time.Duration(1+d.rounds/4)
-	if d.rounds > quickRounds && (d.filter != Open || d.silent == 1) {
+	if d.Remaps() || d.rounds > quickRounds && (d.filter != Open || d.silent == 1) {
 		d.next = now + slowRound
 	}
 	return true

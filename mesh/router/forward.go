@@ -156,7 +156,7 @@ func (r *Router) onRouted(from *peer, body []byte) {
 	case r.sheds(m.Class, len(m.Packet)):
 	case r.standing.Host:
 		r.counters.Forwarded++
-		r.earnRetries(retryShare)
+		r.limits.retries.Earn()
 		r.forward(m, &from.link.neighbour)
 	default:
 		r.drop(DropNoRoute)

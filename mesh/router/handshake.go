@@ -52,12 +52,14 @@ type opening struct {
 	told     uint64
 	replaces bool // the peer has said that it lost the present session
 	cookied  bool
+	bait     bool        // the first try asks for an answer that this node's NAT will not let in
+	rider    *wire.Relay // a packet that the Init asks the peer to pass on
 }
 
 // offer is a session that a peer has asked for. The request may be a replay, so until a packet
 // arrives in it, it replaces no session, moves no endpoint and gets only a few bytes.
 type offer struct {
-	session  *session.Session
+	session  *session.Session // nil if it was put to use at once
 	id       session.InitID
 	response []byte
 	protocol wire.Protocol
@@ -82,8 +84,11 @@ func (r *Router) open(p *peer, hint netip.AddrPort) {
 
 func (r *Router) retryOpening(p *peer) {
 	o := p.opening
+	if o == nil || !r.due(p, o.retry) {
+		return
+	}
+	r.endRide(o)
 	switch {
-	case o == nil || !r.due(p, o.retry):
 	case o.tries >= openTries:
 		if p.opening = nil; o.attempt != nil {
 			r.expireLapsed(p, 0)
@@ -143,8 +148,13 @@ func (r *Router) sendInit(p *peer) {
 		r.lookup(p)
 		return
 	}
-	again := o.attempt != nil
-	if !again && !r.buildInit(p, !sure) {
+	again, w := o.attempt != nil, way{kind: link.Direct}
+	if o.bait && !again {
+		direct, w = netip.AddrPort{}, r.routed(p)
+	} else if !sure || again && r.mayRetry() {
+		w = r.indirect(p)
+	}
+	if !again && !r.buildInit(p, w) {
 		return
 	}
 	o.sent = r.now
@@ -152,10 +162,9 @@ func (r *Router) sendInit(p *peer) {
 	if direct.IsValid() {
 		r.emit(p, way{kind: link.Direct, addr: direct}, pace.Control, packet)
 	}
-	if sure && (!again || !r.mayRetry()) {
+	if w.kind == link.Direct {
 		return
 	}
-	w := r.indirect(p)
 	r.emit(p, w, pace.Control, packet)
 	if again && w.kind == link.Relayed && r.mayRetry() {
 		r.emit(p, r.routed(p), pace.Control, packet)
@@ -188,15 +197,19 @@ func (r *Router) Protocol(of identity.Key) wire.Protocol {
 	return 0
 }
 
-func (r *Router) buildInit(p *peer, indirect bool) bool {
+func (r *Router) buildInit(p *peer, w way) bool {
 	o := p.opening
 	frames := r.introduce(make([]byte, 0, wire.MaxPacket))
 	o.told = r.self.locator.Seq
-	if indirect {
-		frames = r.appendPunch(frames, p)
+	if o.bait {
+		frames = wire.AppendFrame(frames, wire.FramePunch, r.opened(p, p.locator.Public, 0))
+	} else if w.kind < link.Direct {
+		frames = r.appendPunch(frames, p, w)
 	}
 	// The first payload rides along if it may, and if the Init then still fits beside any label.
-	if len(p.held) > 0 && p.held[0].opts.Early && len(frames)+1+len(p.held[0].payload) <= maxRoutedPacket-session.InitOverhead {
+	if o.rider != nil {
+		frames = o.rider.AppendFrame(frames, wire.FrameRelay)
+	} else if len(p.held) > 0 && p.held[0].opts.Early && len(frames)+1+len(p.held[0].payload) <= maxRoutedPacket-session.InitOverhead {
 		frames = append(append(frames, byte(wire.FrameData)), p.held[0].payload...)
 		p.held = p.held[1:]
 	}
@@ -260,7 +273,9 @@ func (r *Router) onInitAgain(p *peer, a *arrival, id session.InitID, size int) {
 	o := p.offers[i]
 	o.credit += amplification * size
 	if a.kind > link.Routed || o.back.kind > link.Routed && r.now-o.at > openRetry/2 {
-		o.back = r.wayBack(p, a)
+		if o.back = r.wayBack(p, a); o.session == nil && a.kind < link.Direct && p.presumedAt == o.at {
+			r.disappoint(p)
+		}
 	}
 	if a.bypassed && r.now-p.avoidedAt > openRetry {
 		r.steer(p)
@@ -270,7 +285,8 @@ func (r *Router) onInitAgain(p *peer, a *arrival, id session.InitID, size int) {
 
 func (r *Router) accept(p *peer, a *arrival, read *session.Offer, o *offer) {
 	var punch *wire.Punch
-	var early []byte
+	var stated *wire.Locator
+	var early, ridden []byte
 	for rest := read.Frames; len(rest) > 0; {
 		t, body, next, err := wire.NextFrame(rest)
 		if err != nil {
@@ -279,13 +295,21 @@ func (r *Router) accept(p *peer, a *arrival, read *session.Offer, o *offer) {
 		}
 		switch rest = next; t {
 		case wire.FrameSelf:
-			if l, ok := parse[wire.Locator](r, body); ok && l.Key == p.key && (p.current == nil || p.locator == nil || l.Seq > p.locator.Seq) {
-				p.locator = l
+			if l, ok := parse[wire.Locator](r, body); ok && l.Key == p.key {
+				stated = l
 			}
+		case wire.FrameRelay:
+			ridden = body
 		case wire.FramePunch:
 			punch, _ = parse[wire.Punch](r, body)
 		case wire.FrameData:
 			early = body
+		}
+	}
+	atOnce := (early != nil || ridden != nil) && r.opensAtOnce(p, a, stated)
+	if stated != nil {
+		if p.introduced = max(p.introduced, stated.Seq); p.current == nil || p.locator == nil || stated.Seq > p.locator.Seq {
+			p.locator = stated
 		}
 	}
 	o.back = r.wayBack(p, a)
@@ -311,8 +335,20 @@ func (r *Router) accept(p *peer, a *arrival, read *session.Offer, o *offer) {
 	r.byInit[o.id] = p
 	p.offers, p.used, p.told = append(p.offers, o), r.now, r.self.locator.Seq
 	r.emitOffered(p, o, pace.Control, o.response)
+	if atOnce {
+		r.install(p, o.session, o.protocol)
+		o.session, p.holeUntil, p.presumedAt = nil, 0, 0
+		p.trustDirect()
+		r.heardFrom(p, a)
+		if a.kind < link.Direct && o.back.kind == link.Direct {
+			r.presume(p, o.back.addr)
+		}
+	}
+	if ridden != nil && a.kind >= link.Direct && p.standing.Admitted {
+		r.onRelay(p, wire.FrameRelay, ridden) // a replay is passed on too, and its receiver drops it
+	}
 	if early != nil {
-		r.env.Deliver(Datagram{From: p.key, Payload: early, Early: true, Via: a.kind, Hops: a.hops})
+		r.env.Deliver(Datagram{From: p.key, Payload: early, Early: true, Opened: atOnce, Via: a.kind, Hops: a.hops})
 	}
 }
 
@@ -336,7 +372,7 @@ func (r *Router) sendOffered(p *peer, class pace.Class, payload []byte) bool {
 }
 
 func (r *Router) freshOffer(p *peer) *offer {
-	if n := len(p.offers); n > 0 && r.now-p.offers[n-1].at < offerFresh {
+	if n := len(p.offers); n > 0 && p.offers[n-1].session != nil && r.now-p.offers[n-1].at < offerFresh {
 		return p.offers[n-1]
 	}
 	return nil

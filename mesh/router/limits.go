@@ -36,7 +36,7 @@ const (
 	// that covers a dead neighbour. Under overload, every timer fires; without this, each multiplies
 	// the traffic that set it off.
 	retryShare   = 0.1
-	retryTrickle = 1.0 // each tick
+	retryTrickle = 4 // a second
 	retryBurst   = 48
 
 	cookieLife = 2 * time.Minute
@@ -46,7 +46,8 @@ type limits struct {
 	strangers, anonymous           *budget.Fair // bytes
 	handshakes, guests, signatures *budget.Fair // operations
 	announce                       float64      // bytes
-	retries, seeks, doubts         float64
+	retries, seeks, doubts, keeps  *budget.Retry
+	usualTrip                      time.Duration
 	leeway                         time.Duration
 	nextExpulsion                  time.Duration
 	cookieKey                      []byte
@@ -55,9 +56,11 @@ type limits struct {
 func (r *Router) initLimits() {
 	salt := r.random.Uint64()
 	r.limits = limits{
-		retries:    retryBurst,
-		seeks:      seekBurst,
-		doubts:     doubtBurst,
+		retries:    &budget.Retry{Share: retryShare, PerSecond: retryTrickle, Burst: retryBurst},
+		seeks:      &budget.Retry{PerSecond: seekTrickle, Burst: seekBurst},
+		doubts:     &budget.Retry{PerSecond: doubtTrickle, Burst: doubtBurst},
+		keeps:      &budget.Retry{Share: keepShare, Burst: keepBurst},
+		usualTrip:  usualRTT / 4,
 		handshakes: budget.New(handshakeRate, handshakeRate, salt),
 		guests:     budget.New(guestRate, 4*guestRate, salt),
 		signatures: budget.New(signatureRate, 2*signatureRate, salt),
@@ -178,15 +181,12 @@ func (r *Router) admitGuest(a *arrival) bool {
 
 func (r *Router) penalise(a *arrival) { r.limits.handshakes.Charge(r.now, r.sourceAt(a), penalty) }
 
-func (r *Router) earnRetries(n float64) { r.limits.retries = min(r.limits.retries+n, retryBurst) }
-
 // mayRetry draws on the budget for second copies.
 func (r *Router) mayRetry() bool {
 	cost := 1 + float64(r.limits.leeway)/float64(leewayPerRetry)
-	if r.limits.retries < cost {
+	if !r.limits.retries.Take(r.clock(), cost, 0) {
 		return false
 	}
-	r.limits.retries -= cost
 	r.counters.Retried++
 	return true
 }

@@ -60,7 +60,7 @@ func (r *Router) lookup(p *peer) {
 	if p.locator != nil {
 		after = p.locator.Seq
 	}
-	if r.limits.seeks < seekReserve && p.locator != nil {
+	if r.limits.seeks.Left(r.clock()) < seekReserve && p.locator != nil {
 		r.askTrees(p.id, after, 1)
 	} else {
 		r.ask(p.id, after)
@@ -285,7 +285,7 @@ func (w *warming) restart(now time.Duration) {
 
 func (r *Router) warm() {
 	w, hosts := &r.warming, r.view.Hosts()
-	if !r.cfg.Punch || !r.standing.Admitted || r.starved() || r.limits.doubts < doubtBurst/2 || r.now < w.resume || r.treesJoined() == 0 {
+	if !r.cfg.Punch || !r.standing.Admitted || r.starved() || r.limits.doubts.Left(r.clock()) < doubtBurst/2 || r.now < w.resume || r.treesJoined() == 0 {
 		return
 	}
 	for asked := 0; asked < warmBatch && w.next < len(hosts); w.next++ {
@@ -293,7 +293,7 @@ func (r *Router) warm() {
 		if l := r.locatorOf(id); l == nil {
 			r.askTrees(id, 0, 1)
 			asked++
-		} else if id != r.id && l.NAT != nat.Open && (l.NAT == nat.Unknown || len(l.Doors) == 0) {
+		} else if id != r.id && l.NAT != nat.Open && (l.NAT == nat.Unknown || len(l.Doors) == 0 || l.Traits&wire.TraitTesting != 0) {
 			r.askTrees(id, l.Seq, 1)
 			asked++
 		}

@@ -46,7 +46,11 @@ func elsewhere(a, b netip.AddrPort) bool {
 // onMoved takes a peer's word that this node's packets come from a new address.
 func (r *Router) onMoved(p *peer, a *arrival, seen netip.AddrPort) {
 	m := &r.moving
-	if !p.standing.Admitted || a.kind != link.Direct || !nat.Dialable(seen) || !elsewhere(seen, r.nat.Public()) {
+	if !p.standing.Admitted || a.kind != link.Direct || !nat.Dialable(seen) {
+		return
+	}
+	if !elsewhere(seen, r.nat.Public()) {
+		r.nat.Sighted(nat.Sighting{By: a.addr, Seen: seen})
 		return
 	}
 	r.self.sighted = true

@@ -77,6 +77,7 @@ type path struct {
 	suspicions  int
 	spreadUntil time.Duration // the next small packet before then also goes a second way
 	rtt, rttAt  time.Duration
+	least       time.Duration // round trip, by any way
 }
 
 // check is an end-to-end acknowledgement that is awaited.
@@ -99,6 +100,7 @@ func (c *check) keep(now time.Duration, class pace.Class, packet []byte) {
 func (p *path) sampleRTT(now, sample time.Duration) {
 	was := cmp.Or(p.roundTrip(now), sample)
 	p.rtt, p.rttAt = was+(sample-was)/4, now
+	p.least = min(cmp.Or(p.least+p.least/16, sample), sample) // it creeps up, in case the route has changed
 }
 
 func (p *path) roundTrip(now time.Duration) time.Duration {
@@ -111,7 +113,7 @@ func (p *path) roundTrip(now time.Duration) time.Duration {
 func (p *path) patience() time.Duration { return min(max(minWait, 3*p.rtt), 2*time.Second) }
 
 func (p *peer) holeLife() time.Duration {
-	if p.locator != nil && p.locator.Brief != 0 {
+	if p.locator != nil && p.locator.Traits&wire.TraitBrief != 0 {
 		return nat.BriefLife
 	}
 	return nat.HoleLife
@@ -144,11 +146,11 @@ func (r *Router) heardFrom(p *peer, a *arrival) {
 		if a.kind == link.Direct && nat.Private(p.addr) && r.now-p.heardDirect < nat.HoleLife && r.now >= p.shunUntil {
 			return // the LAN works, and is better than a router's hairpin
 		}
-		if elsewhere(p.addr, a.addr) && p.standing.Admitted {
+		if p.standing.Admitted && (elsewhere(p.addr, a.addr) || p.remapped(a.addr)) {
 			r.queue(p, wire.FrameMoved, &wire.Moved{Seen: a.addr})
 		}
 		p.addr, p.heardDirect, p.holeUntil, p.presumedAt = a.addr, r.now, r.now+p.holeLife(), 0
-		p.punch.until, p.punch.failedUntil = 0, 0
+		p.punch.until, p.punch.failedUntil, p.punch.openerAt = 0, 0, 0
 		if p.spray != nil {
 			r.holeMade(p, a.addr)
 		}
@@ -162,7 +164,7 @@ func (r *Router) heardFrom(p *peer, a *arrival) {
 	}
 	// The peer is not using the direct path, so it may know better.
 	if p.presumedAt != 0 && r.now-p.presumedAt > minWait {
-		p.holeUntil, p.presumedAt = 0, 0
+		r.disappoint(p)
 	} else if _, sure := r.directEndpoint(p); sure && p.presumedAt == 0 && r.now-p.heardDirect > time.Second {
 		r.doubt(p)
 	}
@@ -231,6 +233,11 @@ func (r *Router) choose(p *peer) way {
 
 func (r *Router) indirect(p *peer) way {
 	relay, cold := r.relayFor(p)
+	if cold != nil && relay == nil {
+		if w, ok := r.rideTo(p, cold); ok {
+			return w
+		}
+	}
 	if cold != nil {
 		r.openDoor(cold)
 	}
@@ -450,6 +457,7 @@ func (r *Router) tendPath(p *peer) {
 		p.owedAt = 0
 	}
 	r.retryPunch(p)
+	r.keepHole(p)
 	r.tendSpray(p)
 }
 

@@ -42,6 +42,7 @@ type peer struct {
 	confirmed         session.InitID // the last of those that it did confirm
 	held              []held         // payloads that wait for a session
 	frames            []byte         // control frames that wait for the end of this call
+	introduced        uint64         // the newest of its locators that it has put in an Init
 	told              uint64         // the newest of this node's locators that it has been sent
 
 	path

@@ -25,6 +25,8 @@ const (
 // punching is an attempt at a direct path.
 type punching struct {
 	openedAt    time.Duration
+	openerAt    time.Duration // when to send an opener that has been held back; zero if there is none
+	guesses     int           // packets still to be sent straight as well
 	since       time.Duration
 	until       time.Duration // bulk data is waiting until then
 	failedUntil time.Duration
@@ -70,6 +72,10 @@ func (r *Router) connect(p *peer) {
 }
 
 func (r *Router) retryPunch(p *peer) {
+	if r.due(p, p.punch.openerAt) {
+		p.punch.openerAt = 0
+		r.sendOpener(p, p.locator.Public)
+	}
 	switch {
 	case p.punch.until == 0:
 	case r.now < p.punch.until:
@@ -94,7 +100,7 @@ func (r *Router) punchable(p *peer) bool {
 
 // appendPunch opens this node's NAT towards a peer and says so, in a packet that goes the long way.
 // The answer can then come straight back, so a hole costs no round trip of its own.
-func (r *Router) appendPunch(b []byte, p *peer) []byte {
+func (r *Router) appendPunch(b []byte, p *peer, w way) []byte {
 	if !r.punchable(p) || r.now-p.punch.openedAt < openerGap {
 		return b
 	}
@@ -102,12 +108,34 @@ func (r *Router) appendPunch(b []byte, p *peer) []byte {
 	if p.locator.NAT == nat.Open {
 		flags = wire.PunchMissed
 	}
-	return wire.AppendFrame(b, wire.FramePunch, r.openTowards(p, p.locator.Public, flags))
+	switch {
+	case r.mayGuess(p):
+		p.punch.guesses = guessCopies
+	case !r.touchy(p):
+		r.sendOpener(p, p.locator.Public)
+	case w.kind != link.Relayed:
+		return b // the opener cannot be timed
+	case p.punch.openedAt > p.heardDirect && r.now-p.punch.openedAt < failedMemory:
+		// The last try may have spoiled the hole, and another would keep it spoiled.
+		if p.heard > p.punch.openedAt {
+			p.punch.failedUntil = p.punch.openedAt + failedMemory
+		}
+		return b
+	default:
+		p.punch.openerAt = r.now + r.openerDelay(w.relay)
+		r.wake(p, p.punch.openerAt)
+	}
+	return wire.AppendFrame(b, wire.FramePunch, r.opened(p, p.locator.Public, flags))
 }
 
-func (r *Router) openTowards(p *peer, to netip.AddrPort, flags wire.PunchFlags) *wire.Punch {
-	p.punch.openedAt = r.now
+func (r *Router) sendOpener(p *peer, to netip.AddrPort) {
+	p.punch.guesses = 0
 	r.emit(p, way{kind: link.Direct, addr: to}, pace.Control, []byte{byte(wire.PacketOpener)})
+}
+
+// opened makes the frame that says that this node's NAT is open towards an endpoint.
+func (r *Router) opened(p *peer, to netip.AddrPort, flags wire.PunchFlags) *wire.Punch {
+	p.punch.openedAt = r.now
 	if r.now >= p.punch.waryUntil && r.now >= p.shunUntil {
 		flags |= wire.PunchPresume
 	}
@@ -127,7 +155,21 @@ func (r *Router) answerPunch(p *peer, m *wire.Punch) *wire.Punch {
 	if m.Flags&wire.PunchReply != 0 || !r.dialable(m.From) || nat.Private(m.From) {
 		return nil
 	}
-	return r.openTowards(p, m.From, wire.PunchReply|m.Flags&wire.PunchUrgent)
+	r.sendOpener(p, m.From)
+	return r.opened(p, m.From, wire.PunchReply|m.Flags&wire.PunchUrgent)
+}
+
+// presume takes a hole to be open on the peer's word.
+func (r *Router) presume(p *peer, at netip.AddrPort) {
+	if p.addr != at || r.now >= p.holeUntil {
+		p.addr, p.presumedAt = at, r.now
+	}
+	p.holeUntil = max(p.holeUntil, r.now+presumeLife)
+}
+
+// disappoint gives up a hole that the peer's word did not make good. Bulk data is relayed until the peer is heard directly.
+func (r *Router) disappoint(p *peer) {
+	p.holeUntil, p.presumedAt, p.punch.failedUntil = 0, 0, r.now+shunTime
 }
 
 func (r *Router) onPunch(p *peer, m *wire.Punch) {
@@ -139,12 +181,8 @@ func (r *Router) onPunch(p *peer, m *wire.Punch) {
 		r.nat.Missed()
 	}
 	urgent := m.Flags&wire.PunchUrgent != 0
-	if r.presumable(m) && r.now >= p.shunUntil {
-		if p.addr != m.From || r.now >= p.holeUntil {
-			p.addr, p.presumedAt = m.From, r.now
-		}
-		p.holeUntil = max(p.holeUntil, r.now+presumeLife)
-		if urgent {
+	if r.presumable(m) && r.now >= p.shunUntil && r.mayPunch(p) {
+		if r.presume(p, m.From); urgent || r.nat.Remaps() { // the peer's opener is on its way, and must come second
 			r.probe(p, m.From)
 		}
 		return
@@ -182,6 +220,7 @@ func (r *Router) tendNAT() {
 	if r.nat.Kind() == nat.Symmetric || r.nat.Public().Addr().IsLoopback() {
 		return
 	}
+	r.testRemapping()
 	if helper := r.randomLink(r.remoteHost); helper != nil && r.nat.Round(r.now) {
 		r.queue(helper, wire.FrameKnock, &wire.Knock{Nonce: r.knock})
 	}

@@ -144,7 +144,7 @@ func (p *peer) sessionAt(index uint32) (*session.Session, int) {
 		}
 	}
 	for i, o := range p.offers {
-		if o.session.Local == index {
+		if o.session != nil && o.session.Local == index {
 			return o.session, i
 		}
 	}

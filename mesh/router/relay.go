@@ -141,7 +141,7 @@ func (r *Router) sendRelay(to *peer, t wire.FrameType, m wire.Relay) bool {
 	if !sure || to.current == nil || len(m.Packet) > maxRelayedPacket {
 		return false
 	}
-	to.sentAt = r.now
+	r.noteCall(to)
 	r.emit(to, way{kind: link.Direct, addr: addr}, m.Class, to.current.Seal(m.AppendFrame(session.Begin(r.outer[:]), t)))
 	return true
 }

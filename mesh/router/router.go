@@ -40,6 +40,8 @@ type Config struct {
 	Degree int  // zero means DefaultDegree
 	Trees  int  // zero means wire.MaxTrees; every node of a mesh must agree
 	Punch  bool // open direct and relayed paths
+	// Metered spares the line: the node relays nothing, and keeps no hole open.
+	Metered bool
 	// Protocol numbers the format of the datagrams, and is stated to every peer. Zero means wire.FirstProtocol.
 	Protocol wire.Protocol
 	// Sockets, if not nil, lets the node spray holes, at either end.
@@ -69,6 +71,7 @@ type Datagram struct {
 	From    identity.Key
 	Payload []byte
 	Early   bool // it came inside an Init, so it may be a replay
+	Opened  bool // of an Early one: the session is in use all the same, so an answer of any size may follow
 	Via     link.Kind
 	Hops    int
 }
@@ -191,9 +194,9 @@ func (r *Router) Tick(now time.Duration) {
 		if r.view.Stale() {
 			r.applyRoster()
 		}
-		r.earnRetries(retryTrickle)
 		r.endRollCall()
-		r.tendSeeking()
+		r.fitLeeway()
+		r.fitUsualTrip()
 		r.tendLinks()
 		r.tendTrees()
 		r.tendNAT()
@@ -227,6 +230,9 @@ func (r *Router) begin(now time.Duration) {
 		p.link.Stall()
 	}
 }
+
+// clock is the present, for the budgets.
+func (r *Router) clock() time.Time { return time.Time{}.Add(r.now) }
 
 func (r *Router) starved() bool { return r.lag > starvedLag }
 

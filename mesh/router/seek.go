@@ -12,7 +12,7 @@ import (
 // that is cheap. In a partition every node seeks hundreds of peers at once, and the work would make
 // those that are still there look silent too. So all of a node's seeking draws on one budget.
 const (
-	seekTrickle = 1.0 // each tick
+	seekTrickle = 4 // a second
 	seekBurst   = 48
 	// Each try at a peer raises by seekStep what must be left in the budget for the next, up to seekReserve.
 	// Those that are gone thus cannot use up the first tries at one that has only moved, nor can strangers.
@@ -26,7 +26,7 @@ const (
 // where many peers are silent at once, their paths are not at fault: giving those up would only send more
 // through the doors. So probes of doubted paths and repeats of Inits have a budget too.
 const (
-	doubtTrickle = 1.0 // each tick
+	doubtTrickle = 4 // a second
 	doubtBurst   = 32
 )
 
@@ -53,22 +53,14 @@ func (r *Router) fitLeeway() {
 	}
 }
 
-func (r *Router) tendSeeking() {
-	r.fitLeeway()
-	r.earnSeeks(seekTrickle)
-	r.limits.doubts = min(r.limits.doubts+doubtTrickle, doubtBurst)
-}
-
 // mayDoubt draws on that budget. Strangers' keys are free, so they leave half of it to members.
 func (r *Router) mayDoubt(p *peer) bool {
-	if r.limits.doubts < 1 || !p.standing.Admitted && r.limits.doubts < doubtBurst/2+1 {
-		return false
+	reserve := 0.0
+	if !p.standing.Admitted {
+		reserve = doubtBurst / 2
 	}
-	r.limits.doubts--
-	return true
+	return r.limits.doubts.Take(r.clock(), 1, reserve)
 }
-
-func (r *Router) earnSeeks(n float64) { r.limits.seeks = min(r.limits.seeks+n, seekBurst) }
 
 // maySeek draws on the budget for one try at a silent peer.
 func (r *Router) maySeek(p *peer) bool {
@@ -76,17 +68,18 @@ func (r *Router) maySeek(p *peer) bool {
 	if p.standing.Admitted {
 		reserve = min(p.sought*seekStep, seekReserve)
 	}
-	if r.limits.seeks < float64(1+reserve) {
+	if !r.limits.seeks.Take(r.clock(), 1, float64(reserve)) {
 		return false
 	}
-	r.limits.seeks--
 	p.sought++
 	return true
 }
 
 // found ends the search for a peer that has been heard.
 func (r *Router) found(p *peer) {
-	r.earnSeeks(float64(min(p.sought, seekRefund)))
+	if p.sought > 0 {
+		r.limits.seeks.Refund(float64(min(p.sought, seekRefund)))
+	}
 	p.lookups, p.sought = 0, 0
 }
 

@@ -27,12 +27,13 @@ const (
 
 // selfLocator is this node's own locator and what it is made from.
 type selfLocator struct {
-	locator      *wire.Locator
-	floor        uint64 // the least sequence number that the next may have
-	endpointsSeq uint64 // of the last locator that changed more than coordinates
-	local        []netip.AddrPort
-	doors        []*peer
-	siblings     []identity.Key
+	locator       *wire.Locator
+	floor         uint64 // the least sequence number that the next may have
+	endpointsSeq  uint64 // of the last locator that changed more than coordinates
+	local         []netip.AddrPort
+	doors         []*peer
+	siblings      []identity.Key // the hosts on this node's line
+	hostLineUntil time.Duration  // one of them has lately been heard on the LAN
 
 	dirty     bool       // links have changed
 	sighted   bool       // a neighbour's view of this node may have
@@ -60,9 +61,7 @@ func (r *Router) refreshSelf() {
 	s := &r.self
 	r.chooseDoors()
 	l := &wire.Locator{Key: r.key, NAT: r.nat.Kind(), MTU: r.line.prober.Limit(), Public: r.nat.Public(), Local: s.local, Label: r.forest.Label()}
-	if r.life.Brief(r.now) {
-		l.Brief = 1
-	}
+	l.Traits = r.traits()
 	for _, d := range s.doors {
 		door := wire.Door{Key: d.key}
 		if d.locator.NAT == nat.Open {
@@ -85,8 +84,26 @@ func (r *Router) refreshSelf() {
 	}
 }
 
+func (r *Router) traits() (traits wire.Traits) {
+	if r.life.Brief(r.now) {
+		traits |= wire.TraitBrief
+	}
+	if r.nat.Remaps() {
+		traits |= wire.TraitRemaps
+	} else if r.standing.Host && r.nat.Testing(r.now) {
+		traits |= wire.TraitTesting
+	}
+	if !r.standing.Host && r.now < r.self.hostLineUntil {
+		traits |= wire.TraitHostLine
+	}
+	if r.cfg.Metered {
+		traits |= wire.TraitMetered
+	}
+	return traits
+}
+
 func sameEndpoints(a, b *wire.Locator) bool {
-	return a.NAT == b.NAT && a.MTU == b.MTU && a.Brief == b.Brief && a.Public == b.Public && slices.Equal(a.Local, b.Local) && slices.Equal(a.Doors, b.Doors)
+	return a.NAT == b.NAT && a.MTU == b.MTU && a.Traits == b.Traits && a.Public == b.Public && slices.Equal(a.Local, b.Local) && slices.Equal(a.Doors, b.Doors)
 }
 
 func (r *Router) tendSelf() {
@@ -95,7 +112,7 @@ func (r *Router) tendSelf() {
 		(s.routed || r.now-r.forest.Rerooted() > settleTime)
 	l := s.locator
 	if s.dirty || s.moved != 0 || l.NAT != r.nat.Kind() || l.Public != r.nat.Public() ||
-		l.MTU != r.line.prober.Limit() || (l.Brief != 0) != r.life.Brief(r.now) {
+		l.MTU != r.line.prober.Limit() || l.Traits != r.traits() {
 		s.dirty = false
 		r.refreshSelf()
 	}

@@ -38,7 +38,7 @@ type SendOptions struct {
 // way is one way to send to a peer.
 type way struct {
 	kind  link.Kind
-	addr  netip.AddrPort // Direct and LAN
+	addr  netip.AddrPort // Direct and LAN; if Relayed, of a door that has no session yet
 	relay *peer          // Relayed
 	label wire.Label     // Routed
 }
@@ -51,12 +51,12 @@ func (r *Router) Send(now time.Duration, to identity.Key, opts SendOptions, payl
 		return ErrNoRoom
 	}
 	defer r.flush()
-	p.used, p.sentAt = r.now, r.now
+	r.noteCall(p)
 	opts.Class = min(opts.Class, pace.Classes-1)
 	if opts.Punch && (p.locator == nil || r.punchable(p)) {
 		r.wantBulk(p)
 	}
-	if p.ready() && p.opening == nil && (r.now-p.heard > idleLife/2 || r.now-p.keyed > sessionLife && r.now-p.heard > wakeQuiet) {
+	if p.ready() && p.opening == nil && (r.now-p.heard > forgotten || r.now-p.keyed > sessionLife && r.now-p.heard > wakeQuiet) {
 		// The peer may have forgotten the session, and a new one costs no more time than finding out.
 		r.expireLapsed(p, 0)
 		p.opening = &opening{begun: r.now, replaces: true}
@@ -104,7 +104,7 @@ func (r *Router) sendPayloads(p *peer, opts SendOptions, payloads ...[]byte) err
 			r.sentRouted(p, opts.Class, packet)
 		}
 		if opts.Class < pace.Live {
-			r.earnRetries(retryShare)
+			r.limits.retries.Earn()
 			r.spread(p, w, opts.Class, packet)
 		}
 		p.check.keep(r.now, opts.Class, packet)
@@ -119,7 +119,7 @@ func (r *Router) rekey(p *peer) {
 }
 
 func (w way) room() int {
-	if w.kind > link.Routed {
+	if w.kind >= link.Direct || w.kind == link.Relayed && !w.addr.IsValid() {
 		return maxRelayedPacket
 	}
 	return maxRoutedPacket
@@ -137,7 +137,7 @@ func (r *Router) appendRiders(b []byte, p *peer, w way) []byte {
 		b = wire.AppendFrame(b, wire.FramePong, &p.owed)
 	}
 	if w.kind < link.Direct {
-		b = r.appendHatches(r.appendPunch(b, p), p)
+		b = r.appendHatches(r.appendPunch(b, p, w), p)
 	}
 	return b
 }
@@ -152,11 +152,19 @@ func (r *Router) sendFrames(p *peer, w way, frames []byte) {
 
 // emit sends a finished packet for p by one way.
 func (r *Router) emit(p *peer, w way, class pace.Class, packet []byte) {
-	switch {
-	case packet == nil:
-	case !p.standing.Admitted && !r.spend(r.sourceOf(p), len(packet)):
-	case w.kind >= link.Direct:
+	if packet == nil || !p.standing.Admitted && !r.spend(r.sourceOf(p), len(packet)) {
+		return
+	}
+	if w.kind >= link.Direct {
 		r.transmitTo(p, w.addr, class, packet)
+		return
+	}
+	r.guess(p, class, packet)
+	switch {
+	case w.kind == link.Relayed && w.addr.IsValid():
+		if !r.ride(p, w.relay, w.addr, class, packet) {
+			r.emit(p, r.routed(p), class, packet)
+		}
 	case w.kind == link.Relayed:
 		if len(packet) > MaxPayload {
 			p.relay = w.relay

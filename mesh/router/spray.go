@@ -67,7 +67,7 @@ func (s *spraying) vouched() bool { return len(s.proof) == wire.ProofHomes }
 // sprayable reports whether this node can lead an attempt with a peer.
 func (r *Router) sprayable(p *peer) bool {
 	l := p.locator
-	return r.nat.Kind() == nat.Symmetric && l != nil && l.NAT == nat.PortRestricted && r.maySpray(p, l.Public)
+	return r.nat.Kind() == nat.Symmetric && l != nil && l.NAT == nat.PortRestricted && l.Traits&wire.TraitRemaps == 0 && r.maySpray(p, l.Public)
 }
 
 func (r *Router) maySpray(p *peer, at netip.AddrPort) bool {

@@ -18,7 +18,7 @@ type Locator struct {
 	Key    identity.Key
 	Seq    uint64 // higher is newer
 	NAT    nat.Kind
-	Brief  uint8            // not zero if its NAT forgets holes early
+	Traits Traits
 	MTU    uint16           // the largest UDP payload that its line carries; zero if it carries all
 	Public netip.AddrPort   // as peers outside its home see it
 	Local  []netip.AddrPort // on its own interfaces
@@ -26,6 +26,18 @@ type Locator struct {
 	Label  Label
 	Sig    identity.Signature
 }
+
+// Traits say how a node should be treated. Nodes of protocol 1 take any of them for TraitBrief.
+type Traits uint8
+
+// The traits.
+const (
+	TraitBrief    Traits = 1 << iota // its NAT forgets holes early
+	TraitRemaps                      // a packet that reaches its NAT unasked spoils the hole for that sender
+	TraitHostLine                    // it is no host, but shares the uplink of one
+	TraitMetered                     // it passes nothing on for others
+	TraitTesting                     // it will soon know whether it has TraitRemaps, so this locator is not one to keep
+)
 
 // Door is a neighbour with an open port, through which anyone can reach the node in two hops.
 type Door struct {
@@ -41,7 +53,7 @@ func (m *Locator) fields(c *coder) {
 	number(c, &m.Seq, 8)
 	number(c, &m.NAT, 1)
 	c.require(m.NAT <= nat.Symmetric)
-	number(c, &m.Brief, 1)
+	number(c, &m.Traits, 1)
 	number(c, &m.MTU, 2)
 	c.endpoint(&m.Public)
 	list(c, &m.Local, MaxLocal, c.endpoint)
