@@ -135,9 +135,6 @@ const (
 	UsualByteTime = 440 * time.Nanosecond
 	// SlowTransfer is the time, beyond twice the usual for its bytes, from which a transfer is described in the debug log.
 	SlowTransfer = 600 * time.Millisecond
-	// PassPatience is how long a host waits for a second copy once every other holder has stalled,
-	// before it lets the writer try them itself.
-	PassPatience = time.Second
 	// StandIns is how far down the ranking such a copy goes, and how many awake hosts below the holders a
 	// reader asks.
 	StandIns = 3

@@ -143,12 +143,12 @@ func NewNonce() (n Nonce) {
 
 // Receipt is a host's signed word that it has a good copy of a block, fsynced.
 type Receipt struct {
-	_         struct{} `cbor:",toarray"`
-	Holder    identity.Key
-	Placement roster.Hash // of the roster that the holder had
-	Signature identity.Signature
+	Holder    identity.Key       `cbor:"1,keyasint"`
+	Placement roster.Hash        `cbor:"2,keyasint"` // of the roster that the holder had
+	Signature identity.Signature `cbor:"3,keyasint"`
 }
 
+// SignReceipt makes a receipt.
 func SignReceipt(holder identity.Secret, placement roster.Hash, h Header, nonce Nonce) Receipt {
 	r := Receipt{Holder: holder.Key(), Placement: placement}
 	r.Signature = holder.Sign(receiptPurpose, r.statement(h, nonce))

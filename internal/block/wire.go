@@ -13,19 +13,19 @@ import (
 // SmallRequest bounds every request that carries no block data.
 const SmallRequest = 512
 
-// The calls. A method's ID fixes its format: a new format takes a new ID.
+// The calls that store blocks. Their fields are keyed, so a field can be added without breaking a peer.
 var (
 	AdmitMethod   = rpc.Typed[AdmitRequest, AdmitReply]{Method: rpc.Method{ID: 87, Name: "block.admit", Access: rpc.Members, ReadOnly: true, MaxRequest: SmallRequest}}
 	PutMethod     = rpc.Method{ID: 88, Name: "block.put", Access: rpc.Members, MaxRequest: SmallRequest + MaxSize}
 	CopyMethod    = rpc.Method{ID: 89, Name: "block.copy", Access: rpc.Hosts, MaxRequest: SmallRequest + MaxSize}
 	ConfirmMethod = rpc.Typed[StoreRequest, StoreReply]{Method: rpc.Method{ID: 90, Name: "block.confirm", Access: rpc.Hosts, MaxRequest: SmallRequest}}
-	LoadMethod    = rpc.Typed[AdmitRequest, LoadReply]{Method: rpc.Method{ID: 96, Name: "block.load", Access: rpc.Members, ReadOnly: true, MaxRequest: SmallRequest}}
 	PingMethod    = rpc.Method{ID: 91, Name: "block.ping", Access: rpc.Members, ReadOnly: true, MaxRequest: SmallRequest}
 )
 
 // Status is the outcome of a call.
 type Status uint8
 
+// The statuses. Those that are not exported are known by their errors.
 const (
 	StatusOK Status = iota + 1
 	StatusAbsent
@@ -36,7 +36,7 @@ const (
 	statusConflict
 )
 
-// ErrRetiring is a host's refusal of new blocks when it is leaving.
+// ErrRetiring is a host's refusal of new blocks when it is leaving, or its disk does not work.
 var ErrRetiring = errors.New("host takes no new blocks")
 
 var statusErrors = map[Status]error{
@@ -44,6 +44,7 @@ var statusErrors = map[Status]error{
 	statusRetiring: ErrRetiring, statusConflict: ErrConflict,
 }
 
+// Err is the error that a status stands for.
 func (s Status) Err() error {
 	if err, ok := statusErrors[s]; ok || s == StatusOK {
 		return err
@@ -67,40 +68,50 @@ func StatusOf(err error) (Status, error) {
 // Millis is a short duration on the wire.
 type Millis uint16
 
+// ToMillis rounds a duration down, to at most a minute.
 func ToMillis(d time.Duration) Millis { return Millis(min(max(d.Milliseconds(), 0), 1<<16-1)) }
 
+// Duration converts back.
 func (m Millis) Duration() time.Duration { return time.Duration(m) * time.Millisecond }
 
+// AdmitRequest asks whether a host would take an upload.
 type AdmitRequest struct {
-	_    struct{} `cbor:",toarray"`
-	Size uint32   // of the first block
+	Total int64 `cbor:"1,keyasint,omitempty"` // bytes of the upload
 }
 
+// AdmitReply is a host's answer.
 type AdmitReply struct {
-	_      struct{} `cbor:",toarray"`
-	Status Status
-	Wait   Millis // the queue on its uplink
+	Status     Status `cbor:"1,keyasint,omitempty"`
+	Queue      Millis `cbor:"2,keyasint,omitempty"` // on its uplink and its disk
+	Wait       Millis `cbor:"3,keyasint,omitempty"` // until the first block would have been passed on; a small one overtakes
+	Overloaded bool   `cbor:"4,keyasint,omitempty"`
 }
 
-type LoadReply struct {
-	_          struct{} `cbor:",toarray"`
-	Wait       Millis   // until a block of that size would have been passed on
-	Overloaded bool
-}
+// Duty is what a host must do about a block's other copies, besides storing its own.
+type Duty uint8
+
+// The duties. Each concerns the hosts in the request's Pass.
+const (
+	MakeThird  Duty = iota // after answering, send a copy to the first. The rest have one, or will.
+	CheckThird             // later, make sure that all have a copy
+	MakeSecond             // before answering, get receipts from two homes, trying them in turn
+)
 
 // StoreRequest is followed by the block's data, except in a confirm.
 type StoreRequest struct {
-	_      struct{} `cbor:",toarray"`
-	Header Header
-	Nonce  Nonce
-	Pass   []identity.Key // holders that should get a copy from the receiver, best first
+	Header Header         `cbor:"1,keyasint"`
+	Nonce  Nonce          `cbor:"2,keyasint"`
+	Pass   []identity.Key `cbor:"3,keyasint,omitempty"` // other holders
+	Duty   Duty           `cbor:"4,keyasint,omitempty"`
+	// Total is the bytes of the upload, while its writer waits for this copy. It is zero in third copies and repair.
+	Total int64 `cbor:"5,keyasint,omitempty"`
 }
 
+// StoreReply has the answering host's receipt, or for MakeSecond those that it could get.
 type StoreReply struct {
-	_        struct{} `cbor:",toarray"`
-	Status   Status
-	Receipts []Receipt
-	Failed   []identity.Key // holders in Pass that did not answer or refused
+	Status   Status         `cbor:"1,keyasint,omitempty"`
+	Receipts []Receipt      `cbor:"2,keyasint,omitempty"`
+	Failed   []identity.Key `cbor:"3,keyasint,omitempty"` // holders that did not answer in time, or refused
 }
 
 // WithData puts a structure in front of bulk bytes.

@@ -34,6 +34,7 @@ type Config struct {
 	Roster    roster.Source
 	Presence  presence.View
 	Collector index.Collector
+	Namer     holder.Namer
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
 }
@@ -76,7 +77,8 @@ func Open(cfg Config) (*Host, error) {
 		return nil, errors.Join(err, held.Close(), spares.Close())
 	}
 	h.Blocks = holder.New(holder.Config{
-		Store: held, Shelf: shelf, Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log, Metrics: cfg.Metrics,
+		Store: held, Shelf: shelf, Index: cfg.Namer,
+		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	h.Repair = repair.Open(repair.Config{
 		Dir: filepath.Join(cfg.Dir, "repair"), Timers: cfg.Settings.Timers, Store: held, Shelf: shelf, Spare: cfg.Settings.Spare, Blocks: h.Blocks, Collector: cfg.Collector,

@@ -17,6 +17,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/holder"
 	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/layout"
@@ -188,8 +189,8 @@ func (l line) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
 		(*before)(call)
 	}
 	if call.Class == pace.Repair && call.Method == block.CopyMethod {
-		var h block.Header
-		if err := h.UnmarshalBinary(call.Body[3 : 3+call.Body[2]]); err != nil { // a byte string opens the request's array
+		var request block.StoreRequest
+		if _, err := codec.UnmarshalFirst(call.Body, &request); err != nil {
 			c.Error(err)
 		}
 		l.busy <- struct{}{}
@@ -199,7 +200,7 @@ func (l line) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
 			return nil, ctx.Err()
 		}
 		c.mu.Lock()
-		c.pushes = append(c.pushes, push{from: l.Self(), to: call.To, ref: h.Ref})
+		c.pushes = append(c.pushes, push{from: l.Self(), to: call.To, ref: request.Header.Ref})
 		c.mu.Unlock()
 	}
 	return l.Endpoint.Call(ctx, call)

@@ -197,7 +197,9 @@ func (s *Service) serveUrge(ctx context.Context, from identity.Key, request urge
 	}
 	var wants []*want
 	for _, e := range request.Entries {
-		if h, err := s.cfg.Store.Header(block.Ref{ID: e.ID, Volume: request.Volume}); err != nil || h.Generation < e.Generation {
+		// A file may be there although its write has stalled or failed, so it counts only once it is confirmed.
+		h, err := s.cfg.Store.Header(block.Ref{ID: e.ID, Volume: request.Volume})
+		if err != nil || h.Generation < e.Generation || s.cfg.Store.Confirm(h) != nil {
 			wants = append(wants, &want{entry: e, copies: 2, sources: slices.Clone(sources)})
 		}
 	}

@@ -291,11 +291,11 @@ func TestHostsSetTheirOwnTermsWithinTheCap(t *testing.T) {
 }
 
 func TestDefaultQuota(t *testing.T) {
-	if got := newWorld(t, 6, 6).Quota(); got != 300*gb {
-		t.Errorf("one of 6 may store %d, not half of 600 GB", got)
+	if got := newWorld(t, 6, 6).Quota(); got != 250*gb {
+		t.Errorf("one of 6 may store %d, not half of the 500 GB that five homes hold", got)
 	}
-	if got := newWorld(t, 200, 60).Quota(); got != 300*gb {
-		t.Errorf("one of 200 may store %d, not ten shares of 6 TB", got)
+	if got := newWorld(t, 200, 60).Quota(); got != 295*gb {
+		t.Errorf("one of 200 may store %d, not ten shares of the 5.9 TB that 59 homes hold", got)
 	}
 }
 

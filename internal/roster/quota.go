@@ -11,22 +11,46 @@ const (
 	// fairShares is how many equal shares of the space one member may fill; most use far less than one.
 	fairShares = 10
 	copies     = 3
+	// negligibleShare is the part of the median home below which a home adds no space and takes none away.
+	negligibleShare = 10
 )
 
-// Space is the object bytes that hosts have room for. A home holds one copy at most, so however much one
-// offers, the others must hold two.
-func Space(hosts []Device) (space int64) {
-	homes := map[HomeID]int64{}
+// HomeWeights lists the homes' weights, lightest first. It leaves out homes that offer next to nothing, or one
+// member could stop a small cooperative's writes with such an offer.
+func HomeWeights(hosts []Device) []int64 {
+	weights := map[HomeID]int64{}
 	for _, d := range hosts {
 		if d.Weight > 0 {
-			space, homes[d.Home] = space+d.Weight/copies, homes[d.Home]+d.Weight/copies
+			weights[d.Home] += d.Weight
 		}
 	}
-	if len(homes) < copies {
-		return space
+	homes := slices.Sorted(maps.Values(weights))
+	if len(homes) == 0 {
+		return nil
 	}
-	others := space - slices.Max(slices.Collect(maps.Values(homes)))
-	return min(space, others+others/(copies-1))
+	median := homes[(len(homes)-1)/2]
+	return slices.DeleteFunc(homes, func(weight int64) bool { return weight < median/negligibleShare })
+}
+
+// Space is the object bytes that hosts have room for, with room left to repair the largest home. No offer by
+// one home adds more than an equal home would. Three homes or fewer have nowhere to repair to, so they hold what
+// the smallest does.
+func Space(hosts []Device) int64 {
+	homes := HomeWeights(hosts)
+	if len(homes) == 0 {
+		return 0
+	}
+	if len(homes) <= copies {
+		return homes[0]
+	}
+	homes = homes[:len(homes)-1]
+	var total int64
+	for _, weight := range homes {
+		total += weight
+	}
+	// A home holds one copy at most, so the others must hold two, and all but the two largest must hold one.
+	first, second := homes[len(homes)-1], homes[len(homes)-2]
+	return min(total/copies, (total-first)/2, total-first-second)
 }
 
 func fairQuota(space, members int64) int64 { return space / max(2, members/fairShares) }
@@ -42,7 +66,7 @@ func (s *State) PeakQuota(member identity.Key) int64 {
 
 // peakQuotas is, for each round, the largest quota from then on. The roster keeps no dates, so this errs
 // upwards: it counts only the members who were there for the whole of a round and still are, and every
-// laptop that a home has ever had.
+// laptop that a home has ever had. The largest home counts as the second does, so that a false offer gains little.
 func (s *State) peakQuotas() []int64 {
 	rounds := s.settled.round + 2 // the founding, each settlement, and what is open
 	joined, added, peaks := make([]int64, rounds), make([]int64, rounds), make([]int64, rounds+1)
@@ -58,7 +82,8 @@ func (s *State) peakQuotas() []int64 {
 		}
 	}
 	if len(offered) > 0 {
-		limit := homeWeightCap * slices.Sorted(maps.Values(offered))[(len(offered)-1)/2]
+		sizes := slices.Sorted(maps.Values(offered))
+		limit := min(homeWeightCap*sizes[(len(sizes)-1)/2], sizes[max(len(sizes)-2, 0)])
 		for home, capacity := range offered {
 			added[s.now.homes[home].Round] += min(capacity, limit) / copies
 		}

@@ -4,7 +4,9 @@ package blocktest
 import (
 	"bytes"
 	"errors"
+	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,6 +41,8 @@ type Cooperative struct {
 	Devices   []roster.Device
 	Hosts     map[identity.Key]*Host
 	Uploads   int
+	Lines     time.Duration // the queue on each new gateway's line. Small blocks go to two holders only while it is short.
+	Index     holder.Namer
 	endpoints []*rpctest.Endpoint
 
 	mu     sync.Mutex
@@ -51,6 +55,8 @@ type Host struct {
 	Key      identity.Key
 	Secret   identity.Secret
 	Store    *store.Store
+	Dir      string
+	Stalled  atomic.Bool // its disk finishes no write from now on
 	Endpoint *rpctest.Endpoint
 }
 
@@ -108,17 +114,24 @@ func (c *Cooperative) admit(d roster.Device) *rpctest.Endpoint {
 func (c *Cooperative) AddHomes(n int, capacity int64) {
 	for range n {
 		secret := fixture.SecretOf("host", len(c.Hosts))
-		held, err := store.Open(store.Config{Dir: c.TempDir(), Capacity: capacity})
+		h := &Host{Key: secret.Key(), Secret: secret, Dir: c.TempDir()}
+		flush := func(*os.File) error {
+			if h.Stalled.Load() {
+				<-c.Context().Done()
+			}
+			return nil
+		}
+		var err error
+		h.Store, err = store.Open(store.Config{Dir: h.Dir, Capacity: capacity, Sync: flush})
 		fixture.Must(c, err)
-		c.Cleanup(func() { _ = held.Close() })
-		h := &Host{Key: secret.Key(), Secret: secret, Store: held}
+		c.Cleanup(func() { _ = h.Store.Close() })
 		h.Endpoint = c.admit(roster.Device{Key: h.Key, Member: h.Key, Home: rostertest.Home(len(c.Hosts)), Capacity: capacity, Weight: capacity})
-		h.Server = holder.New(holder.Config{Store: h.Store, Endpoint: h.Endpoint, Roster: c.Roster, Presence: c, Secret: secret})
+		h.Server = holder.New(holder.Config{Store: h.Store, Index: c.Index, Endpoint: h.Endpoint, Roster: c.Roster, Presence: c, Secret: secret})
 		spares, err := store.Open(store.Config{Dir: c.TempDir()})
 		fixture.Must(c, err)
 		c.Cleanup(func() { _ = spares.Close() })
 		h.Repair = repair.Open(repair.Config{
-			Dir: c.TempDir(), Timers: config.Default().Timers, Store: held, Shelf: &spare.Shelf{Required: held, Spares: spares}, Blocks: h.Server,
+			Dir: c.TempDir(), Timers: config.Default().Timers, Store: h.Store, Shelf: &spare.Shelf{Required: h.Store, Spares: spares}, Blocks: h.Server,
 			Endpoint: h.Endpoint, Roster: c.Roster, Presence: c, Secret: secret,
 		})
 		c.Cleanup(h.Repair.Close)
@@ -130,6 +143,7 @@ func (c *Cooperative) Gateway() *Gateway {
 	secret := fixture.SecretOf("gateway", len(c.Devices))
 	g := &Gateway{Key: secret.Key()}
 	g.Endpoint = c.admit(roster.Device{Key: g.Key, Member: fixture.SecretOf("member", len(c.Devices)).Key()})
+	g.Endpoint.SetBacklog(c.Lines)
 	g.Writer = write.New(write.Config{Endpoint: g.Endpoint, Roster: c.Roster, Presence: c, Secret: secret})
 	return g
 }
@@ -178,7 +192,7 @@ func (b Stored) Whole() block.Read {
 func (c *Cooperative) Copies(ref block.Ref) (n int) {
 	for _, h := range c.Hosts {
 		_, err := h.Store.Get(ref)
-		n += boolInt(err == nil)
+		n += boolInt(err == nil && !h.Stalled.Load())
 	}
 	return n
 }

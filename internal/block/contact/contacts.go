@@ -3,7 +3,6 @@ package contact
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"sync"
 	"time"
@@ -11,7 +10,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh"
@@ -161,96 +159,4 @@ func (c *Book) unresponsive(ctx context.Context, key identity.Key, known *Contac
 		}
 	}()
 	return false
-}
-
-// Delivery is the news of one attempt to store a block on a host. An attempt ends with exactly one
-// Delivery that is not stalled, and may report a stall before that.
-type Delivery struct {
-	To       identity.Key
-	Stalled  bool
-	Err      error
-	Receipts []block.Receipt // verified, but not against the roster
-	Failed   []identity.Key
-	Passing  time.Duration // from when the host had the block until it answered
-}
-
-// Deliver sends a block and reports on news until ctx ends. A stall does not end the attempt: the
-// caller starts another beside it, and whichever finishes first counts.
-func (c *Book) Deliver(ctx context.Context, call rpc.Call, request block.StoreRequest, data []byte, news func(Delivery)) {
-	known, started := c.Of(call.To), time.Now()
-	call.Body, call.Tail, call.Punch = codec.Marshal(request), data, true
-	var sending time.Duration
-	call.Progress = func(sent, _ int) {
-		if known.Heard(); sent >= call.Size() && sending == 0 {
-			sending = time.Since(started)
-		}
-	}
-	c.Retries.Earn()
-	done := make(chan Delivery, 1)
-	go func() {
-		d := c.Store(ctx, call, request)
-		took := time.Since(started)
-		if d.Passing = took - sending; took > block.SlowTransfer+2*time.Duration(len(data))*block.UsualByteTime {
-			c.log.Debug("slow write", "block", request.Header.Ref, "bytes", len(data), "took", took, "err", d.Err, "steps",
-				fmt.Sprintf("%d %s sent to %s %s", sending.Milliseconds(), call.Method.Name, call.To.Short(), c.endpoint.Path(call.To).Kind))
-		}
-		if ctx.Err() == nil {
-			done <- d
-		}
-	}()
-	go func() {
-		check := time.NewTicker(quietBeforePing / 2)
-		defer check.Stop()
-		for {
-			select {
-			case <-ctx.Done():
-				return
-			case d := <-done:
-				news(d)
-				return
-			case <-check.C:
-				if c.unresponsive(ctx, call.To, known, started) {
-					check.Stop()
-					known.Silent()
-					news(Delivery{To: call.To, Stalled: true})
-				}
-			}
-		}
-	}()
-}
-
-// Store makes one call that is answered with a storeReply.
-func (c *Book) Store(ctx context.Context, call rpc.Call, request block.StoreRequest) Delivery {
-	d, known := Delivery{To: call.To}, c.Of(call.To)
-	body, err := c.endpoint.Call(ctx, call)
-	var reply block.StoreReply
-	if err == nil {
-		err = codec.Unmarshal(body, &reply)
-	}
-	if d.Err = err; err != nil {
-		if ctx.Err() == nil {
-			known.Silent()
-		}
-		return d
-	}
-	known.Heard()
-	if d.Err = reply.Status.Err(); d.Err != nil {
-		if reply.Status != block.StatusAbsent {
-			known.Refuse(d.Err)
-		}
-		return d
-	}
-	for i, r := range reply.Receipts {
-		if i > len(request.Pass) || !r.Verify(request.Header, request.Nonce) {
-			reply.Receipts = nil
-			break
-		}
-	}
-	if len(reply.Receipts) == 0 || reply.Receipts[0].Holder != call.To {
-		d.Err = fmt.Errorf("host %s sent a bad receipt", call.To.Short())
-		known.Refuse(d.Err)
-		return d
-	}
-	d.Receipts, d.Failed = reply.Receipts, reply.Failed
-	return d
 }

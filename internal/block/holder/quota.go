@@ -1,12 +1,11 @@
 package holder
 
 import (
+	"context"
 	"fmt"
-	"slices"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
-	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -20,66 +19,79 @@ const (
 	// Placement is uneven, so copies get a margin beyond what is due: as much again, but no more than one
 	// marginShare of the disk that this leaves to other members.
 	marginShare = 8
-	// oldQuotaShare is the most of a disk that is due to a member for a quota that no longer holds. A member can
-	// make that one larger by offering disks and withdrawing them. It covers five homes that have become three.
+	// oldQuotaShare is the most of a disk that is due to a member for a quota that no longer holds. It covers
+	// five homes that have become three.
 	oldQuotaShare = 0.9
 )
 
-// quotaPart is the part of its quota that a member may upload to a host.
-func quotaPart(view roster.View, host roster.Device) float64 {
-	return float64(view.Quota()) * layout.Of(view).Share(host.Weight)
+// part is how much of its quota a member may upload to this host.
+func (l limits) part(view roster.View) float64 { return l.share * float64(view.Quota()) }
+
+func (l limits) overdraft(view roster.View) float64 {
+	return min(float64(view.Quota())-l.part(view), float64(l.self.Capacity/overdraftShare))
 }
 
-// accepts says why this host takes no block of a size from a member, if so. The member's part of the
-// quota here is in proportion to this host's weight. An upload may start while any of that is left.
-func (s *Server) accepts(view roster.View, member identity.Key, size int, starting bool) error {
-	self, ok := view.Device(s.cfg.Secret.Key())
-	if !ok || self.Weight == 0 {
-		return block.ErrRetiring
-	}
-	free, taken := s.cfg.Store.Room(member)
-	if free < store.Footprint(size) {
-		return block.ErrFull
-	}
-	quota, part := float64(view.Quota()), quotaPart(view, self)
-	overdraft := min(quota-part, float64(self.Capacity/overdraftShare))
-	if starting && float64(taken) >= part || float64(taken+int64(size)) > part+overdraft {
-		return block.ErrQuota
-	}
-	return nil
+// copies is how much of a member this host takes through copies. It allows for the member's largest quota,
+// because quotas shrink as others join, and older blocks must still be repaired.
+func (l limits) copies(view roster.View, member identity.Key) float64 {
+	capacity := float64(l.self.Capacity)
+	due := max(l.part(view), min(l.share*float64(view.PeakQuota(member)), oldQuotaShare*capacity))
+	// A small host may hold a copy of a large object that a larger one took.
+	overdraft := max(l.self.Capacity, l.average) / overdraftShare
+	return due + min(due, max(0, capacity-due)/marginShare) + float64(copyOverdrafts*overdraft)
 }
 
-// SetGone sets how to learn which hosts are gone for good, so that their copies fall to the others.
-func (s *Server) SetGone(f func() map[identity.Key]bool) { s.gone.Store(&f) }
+// room says why this host takes no block of a size, whoever wrote it. Otherwise it returns what the member takes.
+func (s *Server) room(l limits, member identity.Key, size int, fresh bool) (taken float64, err error) {
+	if l.self.Weight == 0 {
+		return 0, block.ErrRetiring
+	} else if s.cfg.Store.Health().Fault() != nil {
+		return 0, store.ErrSick
+	}
+	space := s.cfg.Store.Room(member)
+	if need := store.Footprint(size); fresh && (space.Free < need || float64(space.Used+need) > l.writes) {
+		return 0, block.ErrFull
+	}
+	return float64(space.Taken), nil
+}
 
-// acceptsCopy refuses more of a member than honest uploads and their repair could have brought to this host.
-// The refusal is ErrFull, on which senders turn to the next host.
-func (s *Server) acceptsCopy(view roster.View, self roster.Device, member identity.Key, b block.Block) error {
-	_, taken := s.cfg.Store.Room(member)
-	if float64(taken) < quotaPart(view, self) || s.cfg.Store.Has(b.Ref, 0) {
+// accepts says why this host takes no block from a member, if so. The block has size bytes and belongs to an
+// upload of total. A size of zero only asks whether the upload may start.
+//
+// An upload may start while any of the member's part is left, and may then overdraw.
+func (s *Server) accepts(ctx context.Context, view roster.View, member identity.Key, total int64, size int) error {
+	l := s.limits(view)
+	taken, err := s.room(l, member, int(min(max(total, 0), block.MaxSize)), true)
+	if err != nil {
+		return err
+	}
+	part := l.part(view)
+	limit := part + l.overdraft(view) - float64(size)
+	if size == 0 || total <= block.MaxSize {
+		limit = min(limit, part)
+	}
+	if taken < limit {
 		return nil
 	}
-	var gone map[identity.Key]bool
-	if f := s.gone.Load(); f != nil {
-		gone = (*f)()
+	// Forgiving without bound would let a member who writes and deletes fill the disks with garbage.
+	live := taken - min(s.released.of(ctx, member, taken-limit), max(part, float64(l.self.Capacity/garbageShare)))
+	if live < limit || s.grace.allows(member, total, size, part, live-l.overdraft(view)) {
+		return nil
 	}
-	if float64(taken) < copyLimit(view, self, member, gone) {
+	return block.ErrQuota
+}
+
+// acceptsCopy refuses more of a member than honest uploads and their repair could have brought to this host.
+// The refusal is ErrFull, on which senders turn to the next host. A fresh copy is one that its writer waits for.
+func (s *Server) acceptsCopy(ctx context.Context, view roster.View, member identity.Key, size int, fresh bool) error {
+	l := s.limits(view)
+	taken, err := s.room(l, member, size, fresh)
+	if err != nil || taken < l.part(view) {
+		return err
+	}
+	limit := l.copies(view, member)
+	if taken < limit || taken < l.writes && taken-s.released.of(ctx, member, taken-limit) < limit {
 		return nil
 	}
 	return fmt.Errorf("%w: the block's writer is past its quota", block.ErrFull)
-}
-
-// copyLimit is how much of a member a host takes through copies. It allows for the member's largest quota,
-// because quotas shrink as others join, and older blocks must still be repaired.
-func copyLimit(view roster.View, self roster.Device, member identity.Key, gone map[identity.Key]bool) float64 {
-	all := layout.Of(view)
-	share, capacity := all.Share(self.Weight), float64(self.Capacity)
-	if len(gone) > 0 {
-		living := slices.DeleteFunc(slices.Clone(view.Hosts()), func(host roster.Device) bool { return gone[host.Key] })
-		share = max(share, layout.New(living).Share(self.Weight))
-	}
-	due := max(share*float64(view.Quota()), min(share*float64(view.PeakQuota(member)), oldQuotaShare*capacity))
-	// A small host may hold a copy of a large object that a larger one took.
-	overdraft := max(self.Capacity, all.Weight()/int64(len(view.Hosts()))) / overdraftShare
-	return due + min(due, max(0, capacity-due)/marginShare) + float64(copyOverdrafts*overdraft)
 }

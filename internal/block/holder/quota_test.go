@@ -29,14 +29,13 @@ func TestOneMemberLeavesRoomInASmallCooperative(t *testing.T) {
 	for name, test := range map[string]struct {
 		before, now []int64 // the first laptop is the greedy member's
 		gone        bool
-		most        float64
 	}{
-		"three homes":                 {now: []int64{100, 100, 100}, most: 0.61},
-		"nine homes":                  {now: slices.Repeat([]int64{100}, 9), most: 0.61},
-		"a false offer to two":        {now: []int64{5000, 100, 100}, most: 0.66},
-		"a false offer to three":      {now: []int64{5000, 100, 100, 100}, most: 0.65},
-		"a false offer, withdrawn":    {before: []int64{5000, 100, 100, 100}, now: []int64{1, 100, 100, 100}, most: 0.83},
-		"a false offer, switched off": {now: []int64{5000, 100, 100, 100}, gone: true, most: 0.87},
+		"three homes":                 {now: []int64{100, 100, 100}},
+		"nine homes":                  {now: slices.Repeat([]int64{100}, 9)},
+		"a false offer to two":        {now: []int64{5000, 100, 100}},
+		"a false offer to three":      {now: []int64{5000, 100, 100, 100}},
+		"a false offer, withdrawn":    {before: []int64{5000, 100, 100, 100}, now: []int64{1, 100, 100, 100}},
+		"a false offer, switched off": {now: []int64{5000, 100, 100, 100}, gone: true},
 	} {
 		source := rostertest.New()
 		if test.before != nil {
@@ -45,8 +44,8 @@ func TestOneMemberLeavesRoomInASmallCooperative(t *testing.T) {
 		view := smallCooperative(source, test.now...)
 		victim, _ := view.Device(fixture.SecretOf("host", 1).Key())
 		gone := map[identity.Key]bool{fixture.SecretOf("host", 0).Key(): test.gone}
-		if share := copyLimit(view, victim, identity.Key{}, gone) / float64(victim.Capacity); share > test.most {
-			t.Errorf("%s: one member can take %.3f of a disk", name, share)
+		if l := limitsOf(view, victim, gone); l.copies(view, identity.Key{}) > min(l.writes, 0.66*float64(victim.Capacity)) {
+			t.Errorf("%s: one member can take %.0f bytes, and the room for repair starts at %.0f", name, l.copies(view, identity.Key{}), l.writes)
 		}
 	}
 }
@@ -55,7 +54,7 @@ func TestAFullQuotaIsRepairedWhenFiveHomesBecomeThree(t *testing.T) {
 	source := rostertest.New()
 	stored := smallCooperative(source, 100, 100, 100, 100, 100).Quota()
 	view := smallCooperative(source, 100, 100, 100)
-	if limit := copyLimit(view, view.Hosts()[0], identity.Key{}, nil); limit < float64(stored) {
+	if limit := limitsOf(view, view.Hosts()[0], nil).copies(view, identity.Key{}); limit < float64(stored) {
 		t.Errorf("a host takes %.0f of the %d bytes that it must hold", limit, stored)
 	}
 }
@@ -65,7 +64,7 @@ func TestNoOldQuotaTakesAWholeDisk(t *testing.T) {
 	source.SetQuota(1e15)
 	view := smallCooperative(source, 100, 100, 100)
 	host := view.Hosts()[0]
-	if share := copyLimit(view, host, identity.Key{}, nil) / float64(host.Capacity); share > 0.955 {
+	if share := limitsOf(view, host, nil).copies(view, identity.Key{}) / float64(host.Capacity); share > 0.955 {
 		t.Errorf("one member can take %.3f of a disk", share)
 	}
 }
@@ -82,11 +81,21 @@ func TestDataWithinQuotaIsAlwaysRepaired(t *testing.T) {
 		view := smallCooperative(rostertest.New(), sizes...)
 		size, taken, gone := float64(view.Quota())/objects, map[identity.Key]float64{}, map[identity.Key]bool{}
 		copies := map[uint16][]identity.Key{} // each object has a volume to itself
+		most, part := map[identity.Key]float64{}, map[identity.Key]float64{}
+		reckon := func() {
+			for _, host := range view.Hosts() {
+				most[host.Key] = limitsOf(view, host, gone).copies(view, identity.Key{})
+			}
+		}
+		reckon()
+		for _, host := range view.Hosts() {
+			part[host.Key] = limitsOf(view, host, nil).part(view)
+		}
 		repair := func(v uint16) {
 			copies[v] = slices.DeleteFunc(copies[v], func(host identity.Key) bool { return gone[host] })
 			for _, host := range layout.Of(view).Volume(v, block.Reach) {
 				if len(copies[v]) < layout.Copies && !gone[host.Key] && !slices.Contains(copies[v], host.Key) &&
-					taken[host.Key] < copyLimit(view, host, identity.Key{}, gone) {
+					taken[host.Key] < most[host.Key] {
 					copies[v], taken[host.Key] = append(copies[v], host.Key), taken[host.Key]+size
 				}
 			}
@@ -97,7 +106,7 @@ func TestDataWithinQuotaIsAlwaysRepaired(t *testing.T) {
 		for _, willing := range []int{layout.Copies, block.Quorum} { // writers prefer three
 			for v := uint16(0); v < layout.Volumes && len(copies) < objects; v++ {
 				holders := slices.DeleteFunc(layout.Of(view).Volume(v, layout.Copies), func(host roster.Device) bool {
-					return taken[host.Key] >= quotaPart(view, host)
+					return taken[host.Key] >= part[host.Key]
 				})
 				if len(holders) >= willing && copies[v] == nil {
 					repair(v)
@@ -106,10 +115,56 @@ func TestDataWithinQuotaIsAlwaysRepaired(t *testing.T) {
 		}
 		for _, lost := range random.Perm(len(sizes))[layout.Copies:] {
 			gone[fixture.SecretOf("host", lost).Key()] = true
+			reckon()
 			for v := range uint16(layout.Volumes) {
 				if copies[v] != nil {
 					repair(v)
 				}
+			}
+		}
+	}
+}
+
+// Members write until no volume has two willing holders. Then the largest home is lost.
+func TestAFullCooperativeCanRepairItsLargestHome(t *testing.T) {
+	for seed := range uint64(40) {
+		random := rand.New(rand.NewPCG(seed, 1))
+		sizes := make([]int64, 4+random.IntN(12))
+		for i := range sizes {
+			sizes[i] = 100 << random.IntN(1+int(seed%4))
+		}
+		view := smallCooperative(rostertest.New(), sizes...)
+		size, used, limit := float64(roster.Space(view.Hosts()))/2000, map[identity.Key]float64{}, map[identity.Key]float64{}
+		for _, host := range view.Hosts() {
+			limit[host.Key] = limitsOf(view, host, nil).writes
+		}
+		lost, copies := identity.Key{}, map[uint16][]identity.Key{}
+		fill := func(v uint16) {
+			copies[v] = slices.DeleteFunc(copies[v], func(host identity.Key) bool { return host == lost })
+			for _, host := range layout.Of(view).Volume(v, len(sizes)) {
+				if len(copies[v]) < layout.Copies && host.Key != lost && !slices.Contains(copies[v], host.Key) && used[host.Key]+size < 0.99*float64(host.Capacity) {
+					copies[v], used[host.Key] = append(copies[v], host.Key), used[host.Key]+size
+				}
+			}
+			if len(copies[v]) < layout.Copies {
+				t.Fatalf("seed %d, disks %v: no room for a third copy, with %d of 2000 objects stored", seed, sizes, len(copies))
+			}
+		}
+		for _, willing := range []int{layout.Copies, block.Quorum} { // writers prefer three
+			for v := range uint16(layout.Volumes / 4) {
+				holders := slices.DeleteFunc(layout.Of(view).Volume(v, layout.Copies), func(host roster.Device) bool { return used[host.Key] >= limit[host.Key] })
+				if len(holders) >= willing && copies[v] == nil {
+					fill(v)
+				}
+			}
+		}
+		if len(copies) < 1100 {
+			t.Errorf("seed %d, disks %v: writes stopped at %d of 2000 objects", seed, sizes, len(copies))
+		}
+		lost = fixture.SecretOf("host", slices.Index(sizes, slices.Max(sizes))).Key()
+		for v := range uint16(layout.Volumes) {
+			if copies[v] != nil {
+				fill(v)
 			}
 		}
 	}

@@ -183,9 +183,10 @@ func TestOverloadShedsANewWriteOnce(t *testing.T) {
 			id := block.NewUploadID(g.Key)
 			return g.NewUpload(c.Context(), 0, id, id, size).Admit(c.Context(), name)
 		}
+		c.Lines = 100 * time.Millisecond // an idle line sends both copies itself, and is not shed
 		alone := c.reader(0)
 		fixture.Must(c, admit(alone, "idle", 4*block.MaxSize))
-		if calls(block.LoadMethod.Method, alone) != 0 {
+		if calls(block.AdmitMethod.Method, alone) != 3 {
 			c.Fatal("a write to idle holders paid a round trip")
 		}
 		c.setQueues(3 * time.Second)

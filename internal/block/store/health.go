@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -292,11 +293,11 @@ func (s *Store) prove() error {
 	}
 	want := []byte(rand.Text())
 	_, err = f.Write(want)
-	if err = cmp.Or(err, f.Sync(), f.Close()); err == nil {
+	if err = cmp.Or(err, s.sync(f), f.Close()); err == nil {
 		var got []byte
 		if got, err = os.ReadFile(f.Name()); err == nil && !bytes.Equal(got, want) {
 			err = errors.New("the disk gave back other bytes than it was given")
 		}
 	}
-	return cmp.Or(err, os.RemoveAll(f.Name()))
+	return cmp.Or(err, safefile.Remove(f.Name()))
 }

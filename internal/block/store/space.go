@@ -1,6 +1,11 @@
 package store
 
-import "time"
+import (
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/mesh/identity"
+)
 
 // limit is the bytes that blocks may take now. It needs s.mu.
 func (s *Store) limit() int64 {
@@ -18,4 +23,59 @@ func (s *Store) Failing() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return time.Since(s.failedAt) <= failedWriteMemory
+}
+
+// Room is how a store's space is used.
+type Room struct {
+	Free  int64 // zero just after a failed write
+	Used  int64 // by blocks, those being written included, and by the files beside them
+	Taken int64 // by one member's blocks
+}
+
+// Room does not wait long for the disk, so the latest deletions may be missing.
+func (s *Store) Room(member identity.Key) Room {
+	s.settle(time.After(roomPatience))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	free := s.limit() - s.used - s.reserved
+	room := Room{Used: s.capacity - free, Taken: s.members[accountOf(member)]}
+	if time.Since(s.failedAt) > failedWriteMemory {
+		room.Free = free
+	}
+	return room
+}
+
+// Upload is what a store holds of one upload.
+type Upload struct {
+	Bytes  int64     // on the disk
+	Stored time.Time // the latest block
+}
+
+// Uploads lists a member's uploads by partition. It reads only the catalogues, and leaves out any that fails.
+func (s *Store) Uploads(member identity.Key) map[uint16]map[block.UploadID]Upload {
+	all, _ := attempt(s.health, listing, func() (map[uint16]map[block.UploadID]Upload, error) {
+		all := map[uint16]map[block.UploadID]Upload{}
+		for n := range s.shards {
+			if !s.shards[n].exists.Load() {
+				continue
+			}
+			records, _, _ := s.readCatalogue(n)
+			for _, r := range records {
+				if r.account != accountOf(member) {
+					continue
+				}
+				if all[r.ID.Partition] == nil {
+					all[r.ID.Partition] = map[block.UploadID]Upload{}
+				}
+				uploads := all[r.ID.Partition]
+				u := uploads[r.ID.Upload]
+				if u.Bytes += Footprint(r.Size); r.Stored.After(u.Stored) {
+					u.Stored = r.Stored
+				}
+				uploads[r.ID.Upload] = u
+			}
+		}
+		return all, nil
+	})
+	return all
 }

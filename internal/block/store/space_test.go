@@ -17,7 +17,7 @@ func TestOtherFilesCountAgainstCapacity(t *testing.T) {
 	}
 	defer s.Close()
 	b := fixture.TestBlock(1, 5000)
-	if free, _ := s.Room(b.Writer); free != 1000 || !errors.Is(s.Put(b, b.Writer), block.ErrFull) {
+	if free := s.Room(b.Writer).Free; free != 1000 || !errors.Is(s.Put(b, b.Writer), block.ErrFull) {
 		t.Fatalf("%d bytes are free, or the block was stored", free)
 	}
 	beside = capacity / 2

@@ -43,7 +43,9 @@ type Config struct {
 	Capacity int64  // bytes that blocks may take on disk
 	// Beside, if set, is how much of Capacity other files take now. It must be quick.
 	Beside func() int64
-	Log    *slog.Logger
+	// Sync, if set, takes the place of (*os.File).Sync, so that a test can have a disk stall or fail.
+	Sync func(*os.File) error
+	Log  *slog.Logger
 }
 
 // Store keeps a host's blocks, one file each, named by its Ref. It holds nothing per block in memory.
@@ -52,11 +54,12 @@ type Store struct {
 	dir    string
 	log    *slog.Logger
 	beside func() int64
+	sync   func(*os.File) error
 	health *Health
 	unread error // why the directory could not be listed at the start
 	onBad  atomic.Pointer[func(block.Ref)]
 	shards [shardCount]shard
-	names  [64]sync.Mutex // by a hash of the Ref: one change to a block at a time
+	names  [64]chan struct{} // by a hash of the Ref: one change to a block at a time
 
 	loaded   chan struct{}   // closed once usage is known
 	running  context.Context // ends at Close
@@ -88,7 +91,13 @@ func Open(cfg Config) (*Store, error) {
 		dir: cfg.Dir, log: orDiscard(cfg.Log), capacity: cfg.Capacity, beside: cfg.Beside, members: map[account]int64{},
 		loaded: make(chan struct{}), swept: make(chan struct{}), warming: make(chan struct{}, 1),
 	}
-	s.health = newHealth(s.log)
+	for i := range s.names {
+		s.names[i] = make(chan struct{}, 1)
+	}
+	s.health, s.sync = newHealth(s.log), cfg.Sync
+	if s.sync == nil {
+		s.sync = (*os.File).Sync
+	}
 	// A disk that takes no writes still has blocks to serve, and the proofs will report it.
 	if err := cmp.Or(os.RemoveAll(s.scratch()), os.MkdirAll(s.scratch(), 0o700)); err != nil {
 		s.log.Warn("cannot prepare the block store for writing", "err", err)
@@ -125,18 +134,6 @@ func (s *Store) Usage() Usage {
 	return Usage{Blocks: s.blocks, Bytes: s.used, Capacity: s.limit()}
 }
 
-// Room is the space left, and the space that a member takes. It does not wait long for the disk, so the
-// latest deletions may be missing.
-func (s *Store) Room(member identity.Key) (free, taken int64) {
-	s.settle(time.After(roomPatience))
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if time.Since(s.failedAt) > failedWriteMemory {
-		free = s.limit() - s.used - s.reserved
-	}
-	return free, s.members[accountOf(member)]
-}
-
 // Path is the file that holds a block, or would.
 func (s *Store) Path(ref block.Ref) string {
 	return filepath.Join(s.shardDir(shardOf(ref.Volume)), ref.String())
@@ -146,10 +143,10 @@ func (s *Store) scratch() string { return filepath.Join(s.dir, "incoming") }
 
 // lock excludes other changes to a block, and any comparison of its shard with the catalogue.
 func (s *Store) lock(ref block.Ref) (unlock func()) {
-	shard, name := &s.shards[shardOf(ref.Volume)], &s.names[(uint32(ref.ID.Upload[0])+ref.ID.Seq)%uint32(len(s.names))]
+	shard, name := &s.shards[shardOf(ref.Volume)], s.names[(uint32(ref.ID.Upload[0])+ref.ID.Seq)%uint32(len(s.names))]
 	shard.RLock()
-	name.Lock()
-	return func() { name.Unlock(); shard.RUnlock() }
+	name <- struct{}{}
+	return func() { <-name; shard.RUnlock() }
 }
 
 // Put verifies a block and returns once it is durable, charged to member. It replaces a damaged copy,
@@ -228,10 +225,10 @@ func (s *Store) write(b block.Block, member identity.Key, replacing bool) error 
 		_, err = f.Write(b.Data)
 	}
 	if err == nil && replacing {
-		err = f.Sync()
+		err = s.sync(f)
 	}
 	if err = cmp.Or(err, f.Close()); err == nil {
-		err = os.Rename(f.Name(), s.Path(b.Ref))
+		err = safefile.Rename(f.Name(), s.Path(b.Ref))
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(f.Name()))
@@ -271,7 +268,7 @@ func (s *Store) flush(ref block.Ref) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(f.Sync(), f.Close(), safefile.SyncDir(filepath.Dir(f.Name())))
+	return cmp.Or(s.sync(f), f.Close(), safefile.SyncDir(filepath.Dir(f.Name())))
 }
 
 func diskFull(err error) bool {
@@ -443,5 +440,8 @@ func (s *Store) remove(ref block.Ref) error {
 	defer s.changed(ref.Volume)
 	shard := &s.shards[shardOf(ref.Volume)]
 	shard.stale.Store(shard.exists.Load())
-	return os.RemoveAll(s.Path(ref))
+	if err := safefile.Remove(s.Path(ref)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
 }

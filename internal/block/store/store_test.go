@@ -70,7 +70,7 @@ func TestStoreAgreesWithAModel(t *testing.T) {
 				}
 			}
 			usage := s.Usage()
-			if _, taken := s.Room(fixture.Alice.Key()); usage.Bytes != used() || taken != used() || len(refsOf(t, s)) != len(model) {
+			if taken := s.Room(fixture.Alice.Key()).Taken; usage.Bytes != used() || taken != used() || len(refsOf(t, s)) != len(model) {
 				r.Fatalf("usage %+v, model %d bytes in %d blocks", s.Usage(), used(), len(model))
 			}
 		}
@@ -179,7 +179,7 @@ func TestFailedWriteLeavesNothingAndStopsOffers(t *testing.T) {
 	if err := s.Put(b, fixture.Alice.Key()); !errors.Is(err, block.ErrFull) {
 		t.Fatalf("put on a full disk: %v", err)
 	}
-	if free, _ := s.Room(fixture.Alice.Key()); free != 0 || s.Has(b.Ref, 0) {
+	if free := s.Room(fixture.Alice.Key()).Free; free != 0 || s.Has(b.Ref, 0) {
 		t.Fatalf("offers %d bytes after a failed write", free)
 	}
 }

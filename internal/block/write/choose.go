@@ -9,9 +9,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/roster"
-	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
-	"keyroute.example/keyroute/mesh/pace"
 )
 
 const (
@@ -56,17 +54,18 @@ type chooser struct {
 	first    uint16
 	stride   uint16
 	previous *choice
+	hasty    bool // settle for the first two holders that agree
 	start    time.Time
 	probes   map[identity.Key]*probe
 }
 
-// choose finds a volume whose holders take a block of the given size. It considers previous first,
+// choose finds a volume whose holders take an upload of the given size. It considers previous first,
 // and then volumes in an order that depends only on affinity.
-func (c *Writer) choose(ctx context.Context, affinity block.UploadID, previous *choice, size int) (*choice, error) {
+func (c *Writer) choose(ctx context.Context, affinity block.UploadID, previous *choice, size int64, hasty bool) (*choice, error) {
 	over := make(chan struct{})
 	defer close(over)
 	s := &chooser{
-		writer: c, previous: previous, start: time.Now(), probes: map[identity.Key]*probe{},
+		writer: c, previous: previous, hasty: hasty, start: time.Now(), probes: map[identity.Key]*probe{},
 		first: binary.BigEndian.Uint16(affinity[:]), stride: binary.BigEndian.Uint16(affinity[2:]) | 1,
 	}
 	// A probe outlives the search, to tell later blocks about a third holder that never answered.
@@ -102,23 +101,15 @@ func (c *Writer) choose(ctx context.Context, affinity block.UploadID, previous *
 	}
 }
 
-func (s *chooser) probe(ctx context.Context, host identity.Key, size int, report func(func())) {
+func (s *chooser) probe(ctx context.Context, host identity.Key, size int64, report func(func())) {
 	p := &probe{asked: time.Now()}
 	if old := s.probes[host]; old != nil {
 		p.asked = old.asked
 	}
 	s.probes[host] = p
 	go func() {
-		known := s.writer.contacts.Of(host)
-		reply, err := block.AdmitMethod.Call(ctx, s.writer.cfg.Endpoint, rpc.Call{To: host, Class: pace.Index, Punch: true}, block.AdmitRequest{Size: uint32(size)})
-		if err == nil {
-			err = reply.Status.Err()
-			known.Heard()
-			known.Refuse(err)
-		} else if ctx.Err() == nil {
-			known.Silent()
-		}
-		report(func() { p.answered, p.err, p.wait = time.Now(), err, reply.Wait.Duration() })
+		wait, err := s.writer.ask(ctx, host, size, s.hasty)
+		report(func() { p.answered, p.err, p.wait = time.Now(), err, wait })
 	}()
 }
 
@@ -201,7 +192,7 @@ func (s *chooser) settle(volume block.Volume, holders []roster.Device, now time.
 		p := s.probes[host.Key]
 		unasked := p == nil && s.worth(host.Key, now) == worthGood && now.Sub(s.start) < thoroughTime
 		expected := p != nil && p.answered.IsZero() && s.worth(host.Key, now) == worthGood && now.Sub(latest(lastAnswer, p.asked)) < thirdPatience
-		if unasked || expected {
+		if unasked || expected && !s.hasty {
 			return nil
 		}
 	}

@@ -53,8 +53,7 @@ func (u *upload) checkLoad(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, loadPatience)
 	defer cancel()
-	request := block.AdmitRequest{Size: uint32(min(u.size, block.MaxSize))}
-	reply, err := block.LoadMethod.Call(ctx, c.cfg.Endpoint, rpc.Call{To: ch.limit.host, Class: pace.Index}, request)
+	reply, err := block.AdmitMethod.Call(ctx, c.cfg.Endpoint, rpc.Call{To: ch.limit.host, Class: pace.Index}, block.AdmitRequest{Total: u.size})
 	if err == nil && reply.Overloaded && (!u.small() || reply.Wait.Duration() > smallWriteQueue) {
 		c.count("write_busy")
 		return block.ErrBusy

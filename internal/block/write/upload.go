@@ -1,23 +1,17 @@
 package write
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/block/contact"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/roster"
-	"keyroute.example/keyroute/internal/rpc"
-	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
-	"keyroute.example/keyroute/mesh/pace"
 )
 
 const (
@@ -26,8 +20,6 @@ const (
 	// maxUpgrades is how often an object leaves a volume that still has two holders for one that has
 	// three. Each volume more is another chance of a missing piece at night.
 	maxUpgrades = 3
-	// slownessWeight counts a holder's delay for more than its work, as later blocks wait behind it.
-	slownessWeight = 2
 	// A burst of small objects shares a volume, for as long and as much as this. That saves each the
 	// wait for new contacts, and still spreads a backup widely enough to restore from many uplinks.
 	burstTime, burstBytes = 3 * time.Second, 4 << 20
@@ -133,11 +125,7 @@ func (u *upload) prepare() (*choice, *choosing) {
 
 func (u *upload) choose(search *choosing, previous *choice) {
 	c, p := u.writer, u.placement
-	size := block.MaxSize
-	if u.size >= 0 {
-		size = int(min(u.size, block.MaxSize))
-	}
-	search.choice, search.err = c.choose(u.ctx, p.affinity, previous, size)
+	search.choice, search.err = c.choose(u.ctx, p.affinity, previous, u.size, previous == nil && u.hasty())
 	if search.err == nil && u.small() {
 		c.mu.Lock()
 		c.recent = search.choice
@@ -164,7 +152,7 @@ func (u *upload) Put(ctx context.Context, seq uint32, generation uint64, data []
 			return 0, err
 		}
 		b := block.Sign(u.writer.cfg.Secret, block.Ref{ID: id, Volume: ch.volume}, generation, data)
-		if failure = u.writer.store(ctx, ch, b); failure == nil || ctx.Err() != nil {
+		if failure = u.store(ctx, ch, b); failure == nil || ctx.Err() != nil {
 			return ch.volume, failure
 		}
 		u.writer.count("volume_failed")
@@ -192,98 +180,6 @@ func (u *upload) volume(ctx context.Context) (*choice, error) {
 		// A search that another part started ends with that part.
 		if abandoned := errors.Is(search.err, context.Canceled) || errors.Is(search.err, context.DeadlineExceeded); !abandoned || u.ctx.Err() != nil {
 			return search.choice, search.err
-		}
-	}
-}
-
-// order sorts a volume's holders by how fit each is to take a block from the writer and pass it on, and
-// charges the first for that work, so that the holders take turns.
-func (c *Writer) order(ch *choice, size int) []identity.Key {
-	const relayed, doubtful = 24 * time.Hour, 48 * time.Hour // each outweighs any amount of work
-	ch.mu.Lock()
-	defer ch.mu.Unlock()
-	costs, order := map[identity.Key]time.Duration{}, make([]identity.Key, len(ch.holders))
-	for i, host := range ch.holders {
-		order[i], costs[host.Key] = host.Key, ch.sent[i]
-		switch {
-		case c.doubtful(host.Key):
-			costs[host.Key] += doubtful
-		case c.cfg.Endpoint.Path(host.Key).Kind == mesh.LAN:
-			costs[host.Key] = -1 // the block then crosses this home's line only once
-		case !c.contacts.Direct(host.Key):
-			costs[host.Key] += relayed
-		}
-	}
-	slices.SortStableFunc(order, func(a, b identity.Key) int { return cmp.Compare(costs[a], costs[b]) })
-	*ch.work(order[0]) += time.Duration(size) * block.UsualByteTime
-	return order
-}
-
-func (ch *choice) work(host identity.Key) *time.Duration {
-	return &ch.sent[slices.IndexFunc(ch.holders, func(d roster.Device) bool { return d.Key == host })]
-}
-
-// passed charges a holder for being slow to pass a block on, so that it gets fewer turns.
-func (ch *choice) passed(host identity.Key, size int, took time.Duration) {
-	ch.mu.Lock()
-	defer ch.mu.Unlock()
-	*ch.work(host) += slownessWeight * max(0, took-time.Duration(size)*block.UsualByteTime-contact.ColdRoundTrip)
-}
-
-// store gets a block into two homes of one volume. It sends the block to one holder, and to another
-// only if that one stalls, refuses or cannot pass it on.
-func (c *Writer) store(ctx context.Context, ch *choice, b block.Block) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	holders, nonce, news := c.order(ch, b.Size), block.NewNonce(), make(chan contact.Delivery)
-	untried, stored := slices.Clone(holders), map[identity.Key]bool{}
-	var hope identity.Key // the holder of the one attempt that has not stalled
-	var giveUp <-chan time.Time
-	failure := rpc.ErrUnreachable
-	for running := 0; ; {
-		untried = slices.DeleteFunc(untried, func(k identity.Key) bool { return stored[k] })
-		switch {
-		case !hope.IsZero():
-		case len(untried) > 0 && len(stored)+len(untried)+running >= block.Quorum:
-			if len(untried) < len(holders) {
-				c.count("resend")
-			}
-			hope, untried, running = untried[0], untried[1:], running+1
-			pass := slices.DeleteFunc(slices.Clone(holders), func(k identity.Key) bool { return k == hope || stored[k] })
-			slices.SortStableFunc(pass, func(x, y identity.Key) int { return boolInt(c.doubtful(x)) - boolInt(c.doubtful(y)) })
-			c.contacts.Deliver(ctx, rpc.Call{To: hope, Method: block.PutMethod, Class: pace.Live},
-				block.StoreRequest{Header: b.Header, Nonce: nonce, Pass: pass}, b.Data, post(ctx, news))
-		case running == 0:
-			return failure
-		case giveUp == nil:
-			giveUp = time.After(block.PassPatience)
-		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-giveUp:
-			return failure
-		case d := <-news:
-			if running -= boolInt(!d.Stalled); d.To == hope {
-				hope = identity.Key{}
-			}
-			failure = cmp.Or(d.Err, failure)
-			for _, key := range d.Failed {
-				if slices.Contains(holders, key) {
-					c.contacts.Of(key).Silent()
-				}
-			}
-			// Only this volume's holders count, and the layout puts each in a home of its own.
-			for _, r := range d.Receipts {
-				if slices.Contains(holders, r.Holder) {
-					stored[r.Holder] = true
-					c.contacts.Of(r.Holder).Heard()
-				}
-			}
-			if len(stored) >= block.Quorum {
-				ch.passed(d.To, b.Size, d.Passing)
-				return nil
-			}
 		}
 	}
 }

@@ -21,8 +21,22 @@ import (
 // The times that holders and writers keep to.
 const holderCheck, holderRetry, slowCopy, burstOver = 30 * time.Second, 15 * time.Second, 700 * time.Millisecond, 3 * time.Second
 
+// withBusyLines runs a test in which every block is sent once, and passed on.
+func withBusyLines(t *testing.T, homes int, test func(*blocktest.Cooperative)) {
+	blocktest.WithCooperative(t, homes, func(c *blocktest.Cooperative) {
+		c.Lines = 100 * time.Millisecond
+		test(c)
+	})
+}
+
+// bothWays runs it also on idle lines, from which small blocks are sent twice.
+func bothWays(t *testing.T, homes int, test func(*blocktest.Cooperative)) {
+	withBusyLines(t, homes, test)
+	blocktest.WithCooperative(t, homes, test)
+}
+
 func TestWriterUploadsOnceAndHoldersShareTheRest(t *testing.T) {
-	blocktest.WithCooperative(t, 9, func(c *blocktest.Cooperative) {
+	bothWays(t, 9, func(c *blocktest.Cooperative) {
 		const blocks, size = 12, 100_000
 		g := c.Gateway()
 		id := c.NewID().For(g.Key)
@@ -55,7 +69,7 @@ func TestWriterUploadsOnceAndHoldersShareTheRest(t *testing.T) {
 }
 
 func TestPartsShareAVolume(t *testing.T) {
-	blocktest.WithCooperative(t, 20, func(c *blocktest.Cooperative) {
+	bothWays(t, 20, func(c *blocktest.Cooperative) {
 		affinity, volumes := c.NewID(), map[block.Volume]bool{}
 		for range 3 { // as if the gateway had restarted
 			g := c.Gateway()
@@ -72,7 +86,7 @@ func TestPartsShareAVolume(t *testing.T) {
 }
 
 func TestWriterAvoidsSleepingBusyAndFullHosts(t *testing.T) {
-	blocktest.WithCooperative(t, 8, func(c *blocktest.Cooperative) {
+	withBusyLines(t, 8, func(c *blocktest.Cooperative) {
 		all := c.Ranking(0, 8)
 		c.Sleep(all[0], true)
 		c.Sleep(all[1], true)
@@ -98,7 +112,7 @@ func TestWriterAvoidsSleepingBusyAndFullHosts(t *testing.T) {
 func TestUploadCarriesOnWhenAHolderSleeps(t *testing.T) {
 	for _, homes := range []int{3, 10} {
 		for victim := range 3 {
-			blocktest.WithCooperative(t, homes, func(c *blocktest.Cooperative) {
+			bothWays(t, homes, func(c *blocktest.Cooperative) {
 				g := c.Gateway()
 				id := c.NewID().For(g.Key)
 				upload := g.NewUpload(c.Context(), 1, id, id, 10*block.MaxSize)
@@ -142,7 +156,7 @@ func TestUploadCarriesOnWhenAHolderSleeps(t *testing.T) {
 }
 
 func TestFirstHolderMakesTheThirdCopyIfTheSecondSleeps(t *testing.T) {
-	blocktest.WithCooperative(t, 3, func(c *blocktest.Cooperative) {
+	withBusyLines(t, 3, func(c *blocktest.Cooperative) {
 		time.AfterFunc(9*blocktest.OneWay/2, func() { // just after the second holder has stored the block
 			for _, h := range c.Hosts {
 				if h.Repair.Owed() > 0 {
@@ -162,7 +176,7 @@ func TestFirstHolderMakesTheThirdCopyIfTheSecondSleeps(t *testing.T) {
 }
 
 func TestWriterCopiesItselfWhenHoldersCannotReachEachOther(t *testing.T) {
-	blocktest.WithCooperative(t, 3, func(c *blocktest.Cooperative) {
+	bothWays(t, 3, func(c *blocktest.Cooperative) {
 		for a := range c.Hosts {
 			for b := range c.Hosts {
 				c.Net.Cut(a, b)
@@ -175,7 +189,7 @@ func TestWriterCopiesItselfWhenHoldersCannotReachEachOther(t *testing.T) {
 }
 
 func TestSlowSecondHolderIsRaced(t *testing.T) {
-	blocktest.WithCooperative(t, 3, func(c *blocktest.Cooperative) {
+	withBusyLines(t, 3, func(c *blocktest.Cooperative) {
 		slow := c.Holders(0)[0]
 		slow.Endpoint.SetBacklog(300 * time.Millisecond) // so that it is never the first
 		slow.Endpoint.Handle(block.CopyMethod, func(ctx context.Context, _ identity.Key, _ []byte) ([]byte, error) {
@@ -192,7 +206,7 @@ func TestSlowSecondHolderIsRaced(t *testing.T) {
 }
 
 func TestWriterSendsToAHolderThatNeedsNoRelay(t *testing.T) {
-	blocktest.WithCooperative(t, 3, func(c *blocktest.Cooperative) {
+	bothWays(t, 3, func(c *blocktest.Cooperative) {
 		g, hosts := c.Gateway(), c.Holders(0)
 		for _, h := range hosts[1:] {
 			g.Endpoint.SetPath(h.Key, mesh.Path{Kind: mesh.Routed, Best: mesh.Relayed})
@@ -208,7 +222,7 @@ func TestWriterSendsToAHolderThatNeedsNoRelay(t *testing.T) {
 
 func TestOneHomeIsNotEnough(t *testing.T) {
 	for _, warm := range []bool{false, true} {
-		blocktest.WithCooperative(t, 7, func(c *blocktest.Cooperative) {
+		bothWays(t, 7, func(c *blocktest.Cooperative) {
 			g := c.Gateway()
 			v := block.Volume(0)
 			if warm {
@@ -226,7 +240,7 @@ func TestOneHomeIsNotEnough(t *testing.T) {
 }
 
 func TestAnyTwoHomesAreEnoughWhateverTheHints(t *testing.T) {
-	blocktest.WithCooperative(t, 7, func(c *blocktest.Cooperative) {
+	bothWays(t, 7, func(c *blocktest.Cooperative) {
 		for i, h := range c.Ranking(0, 7) {
 			if c.Sleep(h, i < 2); i < 2 {
 				c.Net.Resume(h.Key)
@@ -237,7 +251,7 @@ func TestAnyTwoHomesAreEnoughWhateverTheHints(t *testing.T) {
 }
 
 func TestLyingHostCannotAcknowledgeAlone(t *testing.T) {
-	blocktest.WithCooperative(t, 3, func(c *blocktest.Cooperative) {
+	bothWays(t, 3, func(c *blocktest.Cooperative) {
 		hosts := c.Holders(0)
 		for i, h := range hosts {
 			h.Endpoint.Handle(block.PutMethod, func(_ context.Context, _ identity.Key, body []byte) ([]byte, error) {
@@ -260,8 +274,8 @@ func TestLyingHostCannotAcknowledgeAlone(t *testing.T) {
 }
 
 func TestFullCooperativeSaysSo(t *testing.T) {
-	blocktest.WithCooperative(t, 0, func(c *blocktest.Cooperative) {
-		c.AddHomes(5, 6*store.Footprint(10_000))
+	bothWays(t, 0, func(c *blocktest.Cooperative) {
+		c.AddHomes(5, 10*store.Footprint(10_000))
 		g, n := c.Gateway(), 0
 		var err error
 		for ; err == nil; n++ {
@@ -275,7 +289,7 @@ func TestFullCooperativeSaysSo(t *testing.T) {
 }
 
 func TestQuotaStopsOneMemberAndNotAnother(t *testing.T) {
-	blocktest.WithCooperative(t, 6, func(c *blocktest.Cooperative) {
+	bothWays(t, 6, func(c *blocktest.Cooperative) {
 		const quota, size = 2_000_000, 100_000
 		c.Roster.SetQuota(quota)
 		g, total := c.Gateway(), 0
@@ -295,7 +309,7 @@ func TestQuotaStopsOneMemberAndNotAnother(t *testing.T) {
 }
 
 func TestOnlyTheWriterMayPutAndOnlyHostsMayCopy(t *testing.T) {
-	blocktest.WithCooperative(t, 3, func(c *blocktest.Cooperative) {
+	bothWays(t, 3, func(c *blocktest.Cooperative) {
 		g, h, b := c.Gateway(), c.Holders(0)[0], fixture.TestBlock(1, 10)
 		for _, m := range []rpc.Method{block.PutMethod, block.CopyMethod} {
 			if _, err := g.Endpoint.Call(c.Context(), rpc.Call{To: h.Key, Method: m, Body: block.WithData(block.StoreRequest{Header: b.Header}, b.Data)}); err == nil {
@@ -309,7 +323,7 @@ func TestOnlyTheWriterMayPutAndOnlyHostsMayCopy(t *testing.T) {
 }
 
 func TestConcurrentUploadsWhileLidsClose(t *testing.T) {
-	blocktest.WithCooperative(t, 12, func(c *blocktest.Cooperative) {
+	bothWays(t, 12, func(c *blocktest.Cooperative) {
 		var wg sync.WaitGroup
 		for range 4 {
 			g := c.Gateway()
@@ -337,7 +351,7 @@ func TestConcurrentUploadsWhileLidsClose(t *testing.T) {
 // Holders and caches learn a block's name. One that took it first on the other hosts would leave no room
 // for a true copy, and look like one in every list.
 func TestOnlyItsWriterCanUseABlocksName(t *testing.T) {
-	blocktest.WithCooperative(t, 6, func(c *blocktest.Cooperative) {
+	bothWays(t, 6, func(c *blocktest.Cooperative) {
 		b := c.Put(c.Gateway(), 10)
 		ranking := c.Ranking(b.Volume, 4)
 		liar, spare := ranking[0], ranking[3]

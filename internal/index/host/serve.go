@@ -50,6 +50,7 @@ func (s *Server) handleGateways() {
 	serve(s, wire.Put, (*request).put)
 	serve(s, wire.Compare, (*request).compare)
 	serve(s, wire.Unused, (*request).unused)
+	serve(s, wire.Named, (*request).named)
 }
 
 // serve runs answer again each time the partition's state changes, while it is unready and the hold lasts.

@@ -68,6 +68,7 @@ func (e *Endpoint) Call(parent context.Context, call rpc.Call) ([]byte, error) {
 		server  *Endpoint
 		reply   *result
 		replies = make(chan result, 1)
+		arrived = make(chan struct{}, 1)
 		silence <-chan time.Time
 	)
 	for ctx.Err() == nil && e.ctx.Err() == nil {
@@ -75,7 +76,7 @@ func (e *Endpoint) Call(parent context.Context, call rpc.Call) ([]byte, error) {
 		if server == nil && out.peer != nil {
 			server = out.peer
 			body := slices.Concat(call.Body, call.Tail)
-			go func() { replies <- server.exchange(ctx, e.key, call, body) }()
+			go func() { replies <- server.exchange(ctx, e.key, call, body, arrived) }()
 		}
 		alive := server != nil && server.ctx.Err() == nil && back.peer == e
 		if reply != nil && alive {
@@ -93,6 +94,11 @@ func (e *Endpoint) Call(parent context.Context, call rpc.Call) ([]byte, error) {
 		select {
 		case r := <-replies:
 			reply = &r
+		case <-arrived:
+			// A request of several packets is acknowledged before it is answered.
+			if alive && call.Progress != nil && call.Size() > mesh.MaxPayload {
+				call.Progress(call.Size(), 0)
+			}
 		case <-silence:
 			e.health.Missed(call.To)
 			return nil, rpc.ErrUnreachable
@@ -108,11 +114,12 @@ func (e *Endpoint) Call(parent context.Context, call rpc.Call) ([]byte, error) {
 }
 
 // exchange carries a request to e, serves it and waits out the reply's way back.
-func (e *Endpoint) exchange(ctx context.Context, from identity.Key, call rpc.Call, body []byte) result {
+func (e *Endpoint) exchange(ctx context.Context, from identity.Key, call rpc.Call, body []byte, arrived chan<- struct{}) result {
 	delay, _ := e.net.draw(from, e.key)
 	if !sleep(e.ctx, delay) {
 		return result{}
 	}
+	arrived <- struct{}{}
 	r := e.serve(ctx, from, call.Method.ID, body)
 	e.count(call.Class, len(r.body), new(int))
 	delay, _ = e.net.draw(e.key, from)

@@ -1,0 +1,107 @@
+package holder
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// writableShare is the part of the cooperative's space that writes may fill. The rest covers uneven placement,
+	// and the third copies of blocks whose other two holders still had room.
+	writableShare = 0.85
+	// limitsLife is how long a host's limits are used before they follow the verdicts again.
+	limitsLife = time.Second
+)
+
+// limits is what a host's disk may be used for, under one roster and one set of verdicts.
+type limits struct {
+	self    roster.Device
+	share   float64 // of a member's blocks, that this host must be ready to take
+	writes  float64 // bytes on the disk at which new blocks are refused, so that the rest is left for repair
+	average int64   // of the hosts' weights
+}
+
+func limitsOf(view roster.View, self roster.Device, gone map[identity.Key]bool) limits {
+	hosts, all := view.Hosts(), layout.Of(view)
+	l := limits{self: self, share: all.Share(self.Weight), average: all.Weight() / int64(max(len(hosts), 1))}
+	if len(gone) > 0 {
+		hosts = slices.DeleteFunc(slices.Clone(hosts), func(host roster.Device) bool { return gone[host.Key] && host.Key != self.Key })
+		l.share = max(l.share, layout.New(hosts).Share(self.Weight))
+	}
+	homes, space, home := roster.HomeWeights(hosts), float64(roster.Space(hosts)), int64(0)
+	if len(homes) > layout.Copies {
+		// Rankings give a light home more than its weight's share, so it is the first to fill up in a repair.
+		space = min(space, float64(homes[0])/expectedShare(homes[:len(homes)-1], homes[0]))
+	}
+	if self.Weight > 0 {
+		for _, host := range hosts {
+			if host.Home == self.Home {
+				home += host.Weight
+			}
+		}
+		l.writes = writableShare * min(space*expectedShare(homes, home)*float64(self.Weight)/float64(home), float64(self.Capacity))
+	}
+	return l
+}
+
+// expectedShare is the part of all blocks that rankings give to a home of some weight. layout.Share errs upwards
+// for heavy homes. Here that would let the two heaviest go on taking writes after the others had stopped.
+func expectedShare(homes []int64, weight int64) float64 {
+	if len(homes) <= layout.Copies {
+		return 1
+	}
+	// A ranking is a race. A home holds about the volumes in which it has finished by the time that three usually have.
+	finished := func(by float64, weights ...int64) (sum float64) {
+		for _, w := range weights {
+			sum -= math.Expm1(-float64(w) * by)
+		}
+		return sum
+	}
+	var total float64
+	for _, w := range homes {
+		total += float64(w)
+	}
+	by := layout.Copies / total
+	for finished(by, homes...) < layout.Copies {
+		by *= 1.01
+	}
+	return finished(by, weight)
+}
+
+// limitsCache saves a pass over the roster for each block.
+type limitsCache struct {
+	mu        sync.Mutex
+	gone      func() map[identity.Key]bool
+	placement roster.Hash
+	at        time.Time
+	limits    limits
+}
+
+// SetGone sets how to learn which hosts are gone for good, so that their copies fall to the others.
+func (s *Server) SetGone(f func() map[identity.Key]bool) {
+	s.cached.mu.Lock()
+	defer s.cached.mu.Unlock()
+	s.cached.gone = f
+}
+
+// limits has a zero weight if this host takes no new blocks.
+func (s *Server) limits(view roster.View) limits {
+	c := &s.cached
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.placement != view.Placement() || time.Since(c.at) > limitsLife {
+		var gone map[identity.Key]bool
+		if c.gone != nil {
+			gone = c.gone()
+		}
+		self, _ := view.Device(s.cfg.Secret.Key())
+		c.limits, c.placement, c.at = limitsOf(view, self, gone), view.Placement(), time.Now()
+	}
+	return c.limits
+}

@@ -1,0 +1,119 @@
+package write_test
+
+import (
+	"context"
+	"errors"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/blocktest"
+	"keyroute.example/keyroute/internal/block/fixture"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+func TestASmallBlockTakesOneRoundTripFromAnIdleLineAndLeavesABusyOneOnce(t *testing.T) {
+	const size = 100_000
+	bothWays(t, 9, func(c *blocktest.Cooperative) {
+		g, start := c.Gateway(), time.Now()
+		b, err := c.TryPut(g, size)
+		fixture.Must(c, err)
+		trips, copies := int(time.Since(start)/(2*blocktest.OneWay)), g.Endpoint.Sent(pace.Live)/size
+		if c.Lines == 0 && (trips != 1 || copies != 2) || c.Lines > 0 && (trips != 3 || copies != 1) {
+			c.Errorf("with a queue of %v: %d round trips, %d copies sent", c.Lines, trips, copies)
+		}
+		if time.Sleep(2 * holderCheck); c.Copies(b.Ref) != 3 {
+			c.Errorf("%d copies", c.Copies(b.Ref))
+		}
+	})
+}
+
+func TestADeadDiskCostsNoWriteASecondAndNoBlockItsThirdCopy(t *testing.T) {
+	for victim := range 5 {
+		bothWays(t, 5, func(c *blocktest.Cooperative) {
+			dead := c.Ranking(0, 5)[victim]
+			go dead.Store.WatchDisk(c.Context())
+			time.Sleep(time.Second)
+			fixture.Must(c, os.RemoveAll(dead.Dir))
+			putAll(c)
+		})
+	}
+}
+
+func TestAStalledDiskCostsNoWriteASecondAndNoBlockItsThirdCopy(t *testing.T) {
+	for victim := range 5 {
+		bothWays(t, 5, func(c *blocktest.Cooperative) {
+			stalled := c.Ranking(0, 5)[victim]
+			stalled.Stalled.Store(true)
+			go stalled.Store.WatchDisk(c.Context())
+			putAll(c)
+		})
+	}
+}
+
+func putAll(c *blocktest.Cooperative) {
+	var refs []block.Ref
+	for range 12 {
+		start := time.Now()
+		b, err := c.TryPut(c.Gateway(), 10_000)
+		if err != nil || time.Since(start) > time.Second {
+			c.Fatalf("after %v: %v", time.Since(start), err)
+		}
+		refs = append(refs, b.Ref)
+	}
+	time.Sleep(2 * holderCheck)
+	for _, ref := range refs {
+		if n := c.Copies(ref); n < 3 {
+			c.Errorf("%d copies", n)
+		}
+	}
+}
+
+// index names every upload but the deleted ones.
+type index struct{ deleted sync.Map }
+
+func (x *index) Named(_ context.Context, _ uint16, uploads [][16]byte) (map[[16]byte]bool, error) {
+	named := map[[16]byte]bool{}
+	for _, id := range uploads {
+		_, deleted := x.deleted.Load(block.UploadID(id))
+		named[id] = !deleted
+	}
+	return named, nil
+}
+
+func TestAFullQuotaHasAWayOut(t *testing.T) {
+	const quota, size = 3_000_000, 200_000
+	bothWays(t, 0, func(c *blocktest.Cooperative) {
+		x := &index{}
+		c.Index = x
+		c.AddHomes(4, blocktest.TestCapacity)
+		c.Roster.SetQuota(quota)
+		g := c.Gateway()
+		for round := range 3 {
+			var stored []blocktest.Stored
+			for {
+				b, err := c.TryPut(g, size)
+				if errors.Is(err, block.ErrQuota) {
+					break
+				} else if stored = append(stored, b); err != nil {
+					c.Fatal(err)
+				}
+				time.Sleep(burstOver)
+			}
+			if total := len(stored) * size; total < quota*7/10 || total > quota*13/10 {
+				c.Fatalf("round %d: refused after %d bytes", round, total)
+			}
+			for range 20 { // a lock, renewed again and again
+				c.Put(g, 200)
+				time.Sleep(time.Minute)
+			}
+			c.Put(g, 30_000) // an index
+			for _, b := range stored {
+				x.deleted.Store(b.ID.Upload, true)
+			}
+			time.Sleep(time.Minute)
+		}
+	})
+}
