@@ -124,7 +124,7 @@ func (c *Cooperative) AddHomes(n int, capacity int64) {
 		var err error
 		h.Store, err = store.Open(store.Config{Dir: h.Dir, Capacity: capacity, Sync: flush})
 		fixture.Must(c, err)
-		c.Cleanup(func() { _ = h.Store.Close() })
+		c.Cleanup(func() { _ = h.Store.Close(); synctest.Wait() }) // stalled writes end now, before the directory goes
 		h.Endpoint = c.admit(roster.Device{Key: h.Key, Member: h.Key, Home: rostertest.Home(len(c.Hosts)), Capacity: capacity, Weight: capacity})
 		h.Server = holder.New(holder.Config{Store: h.Store, Index: c.Index, Endpoint: h.Endpoint, Roster: c.Roster, Presence: c, Secret: secret})
 		spares, err := store.Open(store.Config{Dir: c.TempDir()})
