@@ -18,6 +18,7 @@ func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 	buckets := make([]Bucket, len(entries))
 	for i, entry := range entries {
 		buckets[i] = Bucket{Name: entry.Name[len(kindBucket):], Created: entry.time()}
+		buckets[i].Shared = isSharedName(buckets[i].Name)
 	}
 	return buckets, err
 }

@@ -36,6 +36,7 @@ var (
 type Bucket struct {
 	Name    string
 	Created time.Time
+	Shared  bool // by another member, who owns it
 }
 
 // Summary is what a listing says of an object.

@@ -86,7 +86,7 @@ func (s *Service) checkData(ctx context.Context, view roster.View, homes []Home,
 		}
 	}
 	err := c.walk(ctx, take)
-	if err == nil {
+	if c.counted = err == nil; c.counted {
 		err = c.check(ctx, batch)
 	}
 	c.Answer = c.verdict(err)
@@ -110,6 +110,9 @@ func (c *census) walk(ctx context.Context, visit func(objectName) error) error {
 				c.Objects, c.Bytes = c.Objects+1, c.Bytes+o.Size
 				if o.Size == 0 {
 					continue
+				}
+				if !b.Shared {
+					c.Used += charge(o.Size)
 				}
 				if err := visit(objectName{b.Name, o.Key}); err != nil {
 					return err

@@ -86,6 +86,7 @@ type Data struct {
 	Buckets int   `json:"buckets"`
 	Objects int64 `json:"objects"`
 	Bytes   int64 `json:"bytes"`
+	Used    int64 `json:"used_bytes"` // of the quota, by the objects in the member's own buckets
 	Quota   int64 `json:"quota_bytes"`
 	// Checked objects had their copies looked for. Each is counted in one of the five fields that follow,
 	// by its worst block.
@@ -96,7 +97,8 @@ type Data struct {
 	Asleep  int `json:"all_holders_asleep"`
 	Missing int `json:"missing"` // every holder has answered or is gone, and none has it
 	// FewestHomes is the least number of homes that confirmed a checked block.
-	FewestHomes int `json:"fewest_homes"`
+	FewestHomes int  `json:"fewest_homes"`
+	counted     bool // every bucket could be listed
 	// Waiting names the first few of the objects counted in Asleep.
 	Waiting []Waiting `json:"waiting,omitempty"`
 }

@@ -77,6 +77,9 @@ func (r Report) sleepers() string {
 // topics are what both the terminal and the page show after the member's data.
 func (r Report) topics() []Topic {
 	topics := []Topic{{"awake", "Who is awake?", r.Awake.Answer}, {"repair", "Repair", r.Repair.Answer}}
+	if r.Data != nil && r.Data.counted {
+		topics = append(topics, Topic{"room", "Quota", r.Data.room()})
+	}
 	if versions := r.Versions(); versions.Level != Good {
 		topics = append(topics, Topic{"versions", "Versions", versions})
 	}

@@ -1,0 +1,26 @@
+package status
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestQuotaWarnsFromFourFifths(t *testing.T) {
+	for used, want := range map[int64]Level{0: Good, 799: Good, 800: Notice, 999: Notice, 1000: Trouble, 1300: Trouble} {
+		if got := (&Data{Used: used, Quota: 1000}).room(); got.Level != want {
+			t.Errorf("%d of 1000: %+v", used, got)
+		}
+	}
+}
+
+func TestASickDiskIsTroubleAtHomeAndNamedElsewhere(t *testing.T) {
+	disk := Disk{Fault: "input/output error"}
+	if f := DiagnoseDisk(t.TempDir(), &disk); f.Level != Trouble || !strings.Contains(f.Text, disk.Fault) {
+		t.Errorf("the doctor says %+v", f)
+	}
+	r := Repair{Answer: Answer{Good, "Nothing to repair."}}
+	if r.noteSick([]Home{{Laptops: []Laptop{{Name: "attic", Disk: disk}, {Name: "cellar"}}}}); r.Level == Good ||
+		!strings.HasSuffix(r.Text, ": attic.") || strings.Contains(r.Text, "Nothing") {
+		t.Errorf("status says %+v", r.Answer)
+	}
+}
