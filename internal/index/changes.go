@@ -178,6 +178,11 @@ func (f *follower) settleNames(ctx context.Context, span record.Range, result qu
 		}
 	}
 	settled := map[Name]bool{}
+	for _, stamp := range f.seen.within(span) {
+		if highest[stamp.Name].IsZero() { // it has expired
+			offered[stamp.Name], settled[stamp.Name] = Entry{Name: stamp.Name, Deleted: true}, true
+		}
+	}
 	for name, version := range highest {
 		switch {
 		case version.Compare(f.seen.version(name)) <= 0:

@@ -41,6 +41,7 @@ type Client struct {
 	device    identity.Key
 	member    *identity.Secret
 	roster    roster.Source
+	endpoint  rpc.Endpoint
 	directory *quorum.Directory
 	records   *lru.Cache[record.Key, record.Item] // verified
 	permits   *lru.Cache[BucketID, record.Permit]
@@ -53,7 +54,7 @@ var (
 
 // NewClient makes a client.
 func NewClient(config Config) *Client {
-	c := &Client{device: config.Endpoint.Self(), member: config.Member, roster: config.Roster, directory: quorum.NewDirectory(config.Endpoint, config.Roster, config.Presence, config.Metrics)}
+	c := &Client{endpoint: config.Endpoint, device: config.Endpoint.Self(), member: config.Member, roster: config.Roster, directory: quorum.NewDirectory(config.Endpoint, config.Roster, config.Presence, config.Metrics)}
 	c.records, _ = lru.New[record.Key, record.Item](cachedRecords) // fails only for a size below one
 	c.permits, _ = lru.New[BucketID, record.Permit](cachedPermits)
 	return c

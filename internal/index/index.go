@@ -60,6 +60,7 @@ type Cursor struct{ seen *mirror }
 // Index is a gateway's access to the partitions. Calls ride out seat moves and brief flaps by
 // themselves, and give ErrNoQuorum after about ten seconds without a quorum.
 type Index interface {
+	Listings
 	// Get is a linearizable read. The writer's signature has been checked.
 	Get(ctx context.Context, bucket Bucket, name Name) (Lookup, error)
 	// GetHinted is Get for a caller that can start work on a guess. Before it returns, it passes hint each
@@ -73,7 +74,7 @@ type Index interface {
 	// call at a time. Once it returns, a follower that keeps the highest version of each name has every
 	// write acknowledged before the call, and nothing that a later Get could miss. An entry may be passed
 	// again. With no changes it takes one quorum round. Entries passed before an error count as seen.
-	// It also returns the policy's version.
+	// It also returns the policy's version. An entry with the zero version is of a name that the seats no longer have.
 	Changes(ctx context.Context, bucket Bucket, since Cursor, apply func([]Entry) error) (Cursor, Version, error)
 }
 

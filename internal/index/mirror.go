@@ -34,7 +34,11 @@ func (m *mirror) change(name Name, to Version) record.Sum {
 
 func (m *mirror) set(name Name, to Version) {
 	m.slices[name[0]] = m.slices[name[0]].Add(m.change(name, to))
-	m.stamps.ReplaceOrInsert(record.Stamp{Name: name, Version: to})
+	if to.IsZero() {
+		m.stamps.Delete(record.Stamp{Name: name})
+	} else {
+		m.stamps.ReplaceOrInsert(record.Stamp{Name: name, Version: to})
+	}
 }
 
 func (m *mirror) within(r record.Range) (stamps []record.Stamp) {

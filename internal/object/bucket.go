@@ -156,6 +156,7 @@ func (f *found) commit(ctx context.Context, c content, generation uint64) (summa
 	} else if err != nil {
 		return summary{}, explain(err)
 	}
+	b.wrote()
 	if _, err := b.existing(ctx, policyNow); errors.Is(err, ErrNoBucket) && !c.deleted && !f.live {
 		// The bucket was deleted meanwhile. The write is refused, so it should not stay readable.
 		// An overwrite stands: the deletion will find the name and be taken back.

@@ -94,10 +94,9 @@ func (g *Gateway) DeleteBucket(ctx context.Context, name string) error {
 // destroy marks the bucket deleted if it is empty. A write that races with it either sees the mark and
 // is refused, or is seen by the second look, which takes the mark back.
 func (b *bucket) destroy(ctx context.Context) error {
-	if err := b.sync(ctx); err != nil {
+	if objects, err := b.first(ctx, kindObject, "", 1); err != nil {
 		return err
-	}
-	if b.listing.any(kindObject) {
+	} else if len(objects) > 0 {
 		return ErrNotEmpty
 	}
 	if err := b.expireUploads(ctx, func(summary) bool { return true }); err != nil {
@@ -121,7 +120,12 @@ func (b *bucket) destroy(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if _, err := b.follow(ctx); err != nil || !b.listing.any(kindObject) {
+	r := b.replicate()
+	defer b.listing.replica.Store(nil)
+	if err := r.follow(ctx); err != nil {
+		return err
+	}
+	if s, found, err := r.next(ctx, kindObject); !found || s.Name[:1] != kindObject {
 		return err
 	}
 	_, err = b.changePolicy(ctx, func(p *policy) (bool, error) {

@@ -2,177 +2,269 @@ package object
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/google/btree"
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/snapshot"
+	"keyroute.example/keyroute/internal/object/sorted"
 	"keyroute.example/keyroute/internal/seal"
 )
 
-// followLimit ends a round that is getting nowhere. A round outlives the request that began it, so that
-// a client that times out on a huge bucket finds the work done when it tries again.
-const followLimit = 30 * time.Minute
+const (
+	// backgroundLimit ends work that is getting nowhere. Work outlives the request that began it, so that
+	// a client that times out on a huge bucket finds it done when it tries again.
+	backgroundLimit = time.Hour
+	treeDegree      = 32
+)
 
-// List returns a page that reflects every write acknowledged before the call.
-func (g *Gateway) List(ctx context.Context, name string, query Query) (Page, error) {
-	b, err := g.open(ctx, name)
-	if err == nil {
-		err = b.sync(ctx)
-	}
-	if err != nil {
-		return Page{}, err
-	}
-	return b.listing.page(query), nil
+// replica is a sorted copy of all a bucket's records. A gateway makes one only for a large bucket with no snapshot
+// that it can use: to make the snapshot, or to list the bucket until a writer does.
+type replica struct {
+	bucket *bucket
+	rounds rounds
+	// These are used only inside a round. The index passes each entry once, so they outlive one that fails.
+	cursor   index.Cursor
+	news     []*listed
+	unopened []index.Name
+
+	mu    sync.Mutex
+	names map[index.Name]*listed
+	live  *btree.BTreeG[*listed]
+	sum   record.Sum
+	since map[index.Name]snapshot.Mark // while frozen: how each name that has changed stood
 }
 
-// under returns all live records whose names have a prefix.
-func (b *bucket) under(ctx context.Context, prefix string) ([]summary, error) {
-	if err := b.sync(ctx); err != nil {
-		return nil, err
-	}
-	return b.listing.all(prefix), nil
+// listed is one record in a replica. Only a live one has an Entry.
+type listed struct {
+	sorted.Entry
+	hash    index.Name
+	version index.Version
 }
 
-// sync brings the listing of a bucket that must exist up to date.
-func (b *bucket) sync(ctx context.Context) error {
-	policy, err := b.follow(ctx)
-	switch {
-	case err != nil || b.always || b.listing.exists(policy):
-		return err
-	case policy == index.Version{}:
-		return ErrNoBucket
+// replicate returns the bucket's replica, which may be empty. The caller has a turn.
+func (b *bucket) replicate() *replica {
+	byName := func(a, b *listed) bool { return a.Name < b.Name }
+	r := &replica{bucket: b, names: map[index.Name]*listed{}, live: btree.NewG(treeDegree, byName)}
+	for !b.listing.replica.CompareAndSwap(nil, r) {
+		if earlier := b.listing.replica.Load(); earlier != nil {
+			return earlier
+		}
 	}
-	_, err = b.existing(ctx, policy)
-	return err
+	return r
 }
 
-// follow brings the listing up to date and returns the policy's version.
-func (b *bucket) follow(ctx context.Context) (index.Version, error) {
-	return b.listing.rounds.join(ctx, func() (index.Version, error) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), followLimit)
+// copyInTurn fills a replica in the background, unless another gateway is doing so. If all did at once, none would finish.
+func (b *bucket) copyInTurn() {
+	if !b.listing.copying.CompareAndSwap(false, true) {
+		return
+	}
+	go func() {
+		defer b.listing.copying.Store(false)
+		ctx, cancel := context.WithTimeout(context.Background(), backgroundLimit)
 		defer cancel()
-		return b.fetchChanges(ctx)
+		end, err := b.g.Index.TakeTurn(ctx, b.id, false)
+		if end != nil {
+			defer end()
+			err = b.replicate().follow(ctx)
+		}
+		if err != nil {
+			b.g.Log.Debug("could not read a bucket's records", "error", err)
+		}
+	}()
+}
+
+// follow brings the replica up to date.
+func (r *replica) follow(ctx context.Context) error {
+	return r.rounds.join(ctx, func() error {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), backgroundLimit)
+		defer cancel()
+		return r.fetchChanges(ctx)
 	})
-}
-
-// news is what the index has passed on and the listing does not show yet. The index passes each entry
-// once, so news outlives a round that fails.
-type news struct {
-	changes  []*listed
-	policy   index.Entry
-	unopened []index.Entry
-	void     map[index.Name]index.Version // records of guests that do not open
-}
-
-func (n *news) open(keys *seal.Bucket, entry index.Entry) bool {
-	s, err := openSummary(keys, entry)
-	if err == nil {
-		n.changes = append(n.changes, &listed{summary: s, version: entry.Version, deleted: entry.Deleted})
-	}
-	return err == nil
 }
 
 // fetchChanges applies changes only once the index has returned: until then they may not be on a
 // majority, and a concurrent listing must not show them.
-func (b *bucket) fetchChanges(ctx context.Context) (policy index.Version, err error) {
-	l, n := &b.listing, &b.listing.news
-	l.cursor, policy, err = b.g.Index.Changes(ctx, b.id, l.cursor, func(entries []index.Entry) error {
+func (r *replica) fetchChanges(ctx context.Context) error {
+	b := r.bucket
+	keys, err := b.keys(ctx, index.Version{})
+	if err != nil {
+		return err
+	}
+	r.cursor, _, err = b.g.Index.Changes(ctx, b.id, r.cursor, func(entries []index.Entry) error {
 		for _, entry := range entries {
-			switch {
-			case entry.Name == index.PolicyName:
-				if entry.Version.Compare(n.policy.Version) > 0 {
-					n.policy = entry
-				}
-			case b.ownKeys == nil || !n.open(b.ownKeys, entry): // a guest's keys come with the policy
-				n.unopened = append(n.unopened, entry)
-			}
+			r.open(keys, entry)
 		}
 		return nil
 	})
 	if err != nil {
-		return policy, explain(err)
+		return explain(err)
 	}
-	keys, err := b.keys(ctx, policy)
-	if err != nil {
-		return policy, err
+	if err := r.reread(ctx); err != nil {
+		return err
 	}
-	n.unopened = slices.DeleteFunc(n.unopened, func(entry index.Entry) bool { return n.open(keys, entry) })
-	if err := b.reread(ctx, n); err != nil {
-		return policy, err
+	r.apply(r.news)
+	r.news = nil
+	return nil
+}
+
+func (r *replica) open(keys *seal.Bucket, entry index.Entry) {
+	if entry.Name == index.PolicyName || entry.Version.IsZero() {
+		r.news = append(r.news, listedOf(entry, summary{}, false))
+	} else if s, err := openSummary(keys, entry); err == nil {
+		r.news = append(r.news, listedOf(entry, s, !entry.Deleted))
+	} else {
+		r.unopened = append(r.unopened, entry.Name)
 	}
-	l.apply(n.changes, n.policy)
-	l.drop(keys, n.void)
-	if *n = (news{}); l.any(kindUpload) || l.any(kindPart) {
-		b.hasUploads.Store(true)
+}
+
+func listedOf(entry index.Entry, s summary, live bool) *listed {
+	l := &listed{hash: entry.Name, version: entry.Version}
+	if live {
+		l.Entry = entryOf(s, false)
 	}
-	return policy, nil
+	return l
 }
 
 // reread fetches the signed records of entries that do not open. An entry is one seat's word, so leaving
 // it out would let that seat hide an object.
-func (b *bucket) reread(ctx context.Context, n *news) error {
-	results := make([]*found, len(n.unopened))
+func (r *replica) reread(ctx context.Context) error {
+	results := make([]*listed, len(r.unopened))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCalls)
-	for i, entry := range n.unopened {
-		group.Go(func() (err error) {
-			results[i], err = b.fetch(ctx, entry.Name, nil)
+	for i, name := range r.unopened {
+		group.Go(func() error {
+			f, err := r.bucket.fetch(ctx, name, nil)
+			if err == nil {
+				results[i] = listedOf(index.Entry{Name: name, Version: f.lookup.Record.Entry.Version}, f.summary, f.live)
+			}
 			return err
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	n.unopened, n.void = nil, map[index.Name]index.Version{}
-	for _, f := range results {
-		if entry := f.lookup.Record.Entry; f.void {
-			n.void[entry.Name] = entry.Version
+	r.news, r.unopened = append(r.news, results...), nil
+	return nil
+}
+
+// apply keeps the highest version of each name. The zero version means that the seats no longer have the name.
+func (r *replica) apply(changes []*listed) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	id := r.bucket.id.ID()
+	for _, now := range changes {
+		old := r.names[now.hash]
+		if old == nil {
+			old = &listed{}
+		}
+		if !now.version.IsZero() && now.version.Compare(old.version) <= 0 {
+			continue
+		}
+		if _, marked := r.since[now.hash]; r.since != nil && !marked {
+			r.since[now.hash] = snapshot.Mark{Name: now.hash, Version: old.version, Live: old.Name != ""}
+		}
+		r.sum = r.sum.Add(record.Change(record.Key{Bucket: id, Name: now.hash}, old.version, now.version))
+		if r.names[now.hash] = now; now.version.IsZero() {
+			delete(r.names, now.hash)
+		}
+		if now.Name != "" {
+			r.live.ReplaceOrInsert(now)
 		} else {
-			n.changes = append(n.changes, &listed{summary: f.summary, version: entry.Version, deleted: entry.Deleted})
+			r.live.Delete(old)
 		}
 	}
-	return nil
+}
+
+// next is a seeker.
+func (r *replica) next(ctx context.Context, from string) (summary, bool, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	e, found, err := frozen{live: r.live}.entry(ctx, from)
+	if !found {
+		return summary{}, false, err
+	}
+	s, err := summaryOf(e)
+	return s, err == nil, err
+}
+
+// frozen is a replica as it was at one time.
+type frozen struct {
+	live *btree.BTreeG[*listed]
+	sum  record.Sum
+}
+
+// entry is a sorted.Source.
+func (f frozen) entry(_ context.Context, from string) (e sorted.Entry, found bool, err error) {
+	f.live.AscendGreaterOrEqual(&listed{Entry: sorted.Entry{Name: from}}, func(l *listed) bool {
+		e, found = l.Entry, true
+		return false
+	})
+	return e, found, nil
+}
+
+// freeze returns the replica as it is. Until thaw, marks says how that differs from the replica.
+func (r *replica) freeze() frozen {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.since = map[index.Name]snapshot.Mark{}
+	return frozen{live: r.live.Clone(), sum: r.sum}
+}
+
+func (r *replica) marks() []snapshot.Mark {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Collect(maps.Values(r.since))
+}
+
+func (r *replica) thaw() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.since = nil
 }
 
 // rounds runs one piece of work at a time, and lets callers share it. A caller never shares a round
 // that began before it arrived, as that could have missed a write.
 type rounds struct {
-	running sync.Mutex
-	mu      sync.Mutex
-	next    *round
+	mu         sync.Mutex
+	last, next *round // next has not begun
 }
 
 type round struct {
-	done   chan struct{}
-	policy index.Version
-	err    error
+	done chan struct{}
+	err  error
 }
 
-func (r *rounds) join(ctx context.Context, work func() (index.Version, error)) (index.Version, error) {
+func (r *rounds) join(ctx context.Context, work func() error) error {
 	r.mu.Lock()
 	if r.next == nil {
 		r.next = &round{done: make(chan struct{})}
-		go r.run(r.next, work)
+		go r.run(r.last, r.next, work)
+		r.last = r.next
 	}
 	mine := r.next
 	r.mu.Unlock()
 	select {
 	case <-mine.done:
-		return mine.policy, mine.err
+		return mine.err
 	case <-ctx.Done():
-		return index.Version{}, explain(ctx.Err())
+		return explain(ctx.Err())
 	}
 }
 
-func (r *rounds) run(this *round, work func() (index.Version, error)) {
-	r.running.Lock()
-	defer r.running.Unlock()
+func (r *rounds) run(before, this *round, work func() error) {
+	if before != nil {
+		<-before.done
+	}
 	r.mu.Lock()
 	r.next = nil
 	r.mu.Unlock()
-	this.policy, this.err = work()
+	this.err = work()
 	close(this.done)
 }

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// openBuckets bounds how many buckets' keys and listings stay in memory.
+	// openBuckets bounds how many buckets' keys stay in memory.
 	openBuckets = 512
 	// spareBlocks bounds the blocks in memory beyond the first of each transfer. It covers a 100 Mbit/s
 	// downlink for more than a second.
@@ -47,6 +47,7 @@ type Gateway struct {
 	buckets *lru.Cache[string, *bucket]
 	spare   *semaphore.Weighted
 	players *players
+	lists   listingCache
 	guesses *budget.Retry
 }
 
@@ -60,7 +61,7 @@ func New(cfg Config) *Gateway {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	g := &Gateway{Config: cfg, member: seal.NewMember(cfg.Member), spare: semaphore.NewWeighted(spareBlocks), players: newPlayers(), guesses: newGuesses()}
+	g := &Gateway{Config: cfg, member: seal.NewMember(cfg.Member), spare: semaphore.NewWeighted(spareBlocks), players: newPlayers(), lists: newListingCache(), guesses: newGuesses()}
 	g.buckets, _ = lru.New[string, *bucket](openBuckets) // fails only for a size below one
 	g.catalog = g.ownBucket(catalogName)
 	return g

@@ -30,6 +30,19 @@ func (m *meddler) Put(ctx context.Context, b index.Bucket, r index.Record, gener
 	return m.Index.Put(ctx, b, r, generation)
 }
 
+func (m *meddler) Entries(ctx context.Context, d *index.Delta, changes []index.Change) ([]index.Entry, error) {
+	entries, err := m.Index.Entries(ctx, d, changes)
+	for i := range entries {
+		if m.onEntry != nil {
+			m.onEntry(&entries[i])
+		}
+	}
+	if m.failChanges {
+		err = index.ErrNoQuorum
+	}
+	return entries, err
+}
+
 func (m *meddler) Changes(ctx context.Context, b index.Bucket, since index.Cursor, apply func([]index.Entry) error) (index.Cursor, index.Version, error) {
 	cursor, policy, err := m.Index.Changes(ctx, b, since, func(entries []index.Entry) error {
 		for i := range entries {

@@ -1,139 +1,187 @@
 package object
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"sync"
-
-	"github.com/google/btree"
+	"sync/atomic"
+	"time"
 
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/internal/object/sorted"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/budget"
 )
 
-const treeDegree = 32
+const (
+	// snapshotPatience is how long a listing waits for a snapshot that it can use, before it asks to read all
+	// the bucket's records instead. Seats copy a snapshot, and writers bring one up to date, in less.
+	snapshotPatience = 3 * time.Second
+	// lostMemory is how long a gateway avoids snapshots whose pages it could not get.
+	lostMemory = 10 * time.Minute
+)
 
-// listed is one name in a listing.
-type listed struct {
-	summary
-	version index.Version
-	deleted bool
-}
+var snapshotPolls = budget.Backoff{First: 10 * time.Millisecond, Max: time.Second}
 
-// listing is the decrypted, sorted copy of a bucket's index. Hosts cannot sort what they cannot read.
+// listing is what a gateway remembers in order to list a bucket. None of it grows with the bucket, but for
+// replica, which it has only while the bucket has no snapshot that it can use.
 type listing struct {
-	mu     sync.RWMutex
-	live   *btree.BTreeG[*listed]
-	dead   map[string]index.Version // tombstones, kept apart so that a page never scans them
-	policy index.Entry
+	last    atomic.Pointer[index.Delta]
+	replica atomic.Pointer[replica]
+	// Each is set while that work is under way or due.
+	tidying, copying atomic.Bool
 
-	rounds rounds
-	cursor index.Cursor // used only inside a round
-	news   news         // likewise
+	mu         sync.Mutex
+	lostSeries uint64
+	lostAt     time.Time
 }
 
-func byName(a, b *listed) bool { return a.Name < b.Name }
+// seeker returns the first live record whose name is from or later. from never goes back.
+type seeker func(ctx context.Context, from string) (s summary, found bool, err error)
 
-func pivot(name string) *listed { return &listed{summary: summary{Name: name}} }
+// List returns a page that reflects every write acknowledged before the call.
+func (g *Gateway) List(ctx context.Context, name string, query Query) (page Page, err error) {
+	b, err := g.open(ctx, name)
+	if err != nil {
+		return Page{}, err
+	}
+	err = b.walk(ctx, kindObject, query, func(next seeker) (err error) {
+		page, err = pageOf(ctx, next, query)
+		return err
+	})
+	if err == nil {
+		b.hasUploads.Store(true) // a sweep finds out
+	}
+	return page, err
+}
 
-// apply keeps the highest version of each name.
-func (l *listing) apply(changes []*listed, policy index.Entry) {
+// under returns all live records whose names have a prefix.
+func (b *bucket) under(ctx context.Context, prefix string) ([]summary, error) {
+	return b.first(ctx, prefix, "", 1<<30)
+}
+
+// first returns the first live records whose names have a prefix, and go on with something later than after.
+func (b *bucket) first(ctx context.Context, prefix, after string, most int) (records []summary, err error) {
+	err = b.walk(ctx, prefix, Query{After: after, Max: most}, func(next seeker) error {
+		records = nil
+		for from := startOf(prefix, Query{After: after}); len(records) < most; {
+			s, found, err := next(ctx, from)
+			if err != nil || !found || !strings.HasPrefix(s.Name, prefix) {
+				return err
+			}
+			records, from = append(records, s), s.Name+"\x00"
+		}
+		return nil
+	})
+	if len(records) > 0 && (strings.HasPrefix(prefix, kindUpload) || strings.HasPrefix(prefix, kindPart)) {
+		b.hasUploads.Store(true)
+	}
+	return records, err
+}
+
+// walk gives read the bucket's records, with every write acknowledged before the call. It may start read
+// again. kind and q say what read will ask for.
+func (b *bucket) walk(ctx context.Context, kind string, q Query, read func(seeker) error) error {
+	l, began := &b.listing, time.Now()
+	for polls, losses := 1, 0; ; polls++ {
+		v, err := b.look(ctx, false)
+		if err != nil {
+			return err
+		}
+		if v.writer && (!v.complete() || v.untidy()) {
+			b.tidyAfter(0)
+		}
+		if v.complete() {
+			l.replica.Store(nil)
+			next, err := v.seeker(ctx, kind, q)
+			if err == nil {
+				err = read(next)
+			}
+			if !isLoss(err) {
+				return err
+			}
+			// The first time, the snapshot may only have been replaced.
+			if losses++; losses > 1 {
+				l.lose(v.Series)
+			}
+			continue
+		}
+		if r := l.replica.Load(); r != nil {
+			if err := r.follow(ctx); err != nil {
+				return err
+			}
+			return read(r.next)
+		}
+		if time.Since(began) >= snapshotPatience || !v.writer && v.needsWriter() {
+			b.copyInTurn()
+		}
+		if !wake.After(ctx, snapshotPolls.After(polls)) {
+			return explain(ctx.Err())
+		}
+	}
+}
+
+func isLoss(err error) bool {
+	return errors.Is(err, index.ErrLost) || errors.Is(err, sorted.ErrDamaged)
+}
+
+func (l *listing) lose(series uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.live == nil {
-		l.live, l.dead = btree.NewG(treeDegree, byName), map[string]index.Version{}
+	l.lostSeries, l.lostAt = series, time.Now()
+}
+
+func (l *listing) lost(series uint64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.lostSeries == series && time.Since(l.lostAt) < lostMemory
+}
+
+// startOf is the least name that a query can return.
+func startOf(kind string, q Query) string {
+	if q.After == "" {
+		return kind + q.Prefix
 	}
-	if policy.Version.Compare(l.policy.Version) > 0 {
-		l.policy = policy
-	}
-	for _, change := range changes {
-		known := l.dead[change.Name]
-		if old, ok := l.live.Get(change); ok {
-			known = old.version
+	return kind + max(q.Prefix, q.After+"\x00")
+}
+
+// planOf says which pages a query can do without: those past its prefix, and those inside one common prefix.
+func planOf(kind string, q Query) sorted.Plan {
+	prefix := kind + q.Prefix
+	return sorted.Plan{Entries: min(q.Max, MaxParts), Skips: func(first, limit string) bool {
+		if !strings.HasPrefix(first, prefix) {
+			return first > prefix
+		}
+		group, grouped := commonPrefix(first[len(kind):], q)
+		return grouped && strings.HasPrefix(limit, kind+group)
+	}}
+}
+
+// pageOf answers a query. It seeks past each common prefix, so its cost follows the page, not the bucket.
+func pageOf(ctx context.Context, next seeker, q Query) (page Page, err error) {
+	for from := startOf(kindObject, q); q.Max > 0; {
+		s, found, err := next(ctx, from)
+		if err != nil || !found || !strings.HasPrefix(s.Name, kindObject+q.Prefix) {
+			return page, err
+		}
+		key := s.Name[len(kindObject):]
+		group, grouped := commonPrefix(key, q)
+		if from = s.Name + "\x00"; grouped {
+			from = successor(kindObject + group)
 		}
 		switch {
-		case change.version.Compare(known) <= 0:
-		case change.deleted:
-			l.live.Delete(change)
-			l.dead[change.Name] = change.version
+		case grouped && group <= q.After:
+		case len(page.Objects)+len(page.Prefixes) == q.Max:
+			page.Truncated = true
+			return page, nil
+		case grouped:
+			page.Prefixes, page.Next = append(page.Prefixes, group), group
 		default:
-			l.live.ReplaceOrInsert(change)
-			delete(l.dead, change.Name)
+			page.Objects, page.Next = append(page.Objects, s.public(key)), key
 		}
 	}
-}
-
-// drop removes the names that have been overwritten by void records, which are known only by their hashes.
-func (l *listing) drop(keys *seal.Bucket, void map[index.Name]index.Version) {
-	if len(void) == 0 {
-		return
-	}
-	var tombstones []*listed
-	for _, s := range l.all("") {
-		if version, ok := void[keys.Name(s.Name)]; ok {
-			tombstones = append(tombstones, &listed{summary: s, version: version, deleted: true})
-		}
-	}
-	l.apply(tombstones, index.Entry{})
-}
-
-// exists reports whether the listing holds this version of the policy, and it says that the bucket exists.
-func (l *listing) exists(policy index.Version) bool {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	return policy != index.Version{} && l.policy.Version == policy && !l.policy.Deleted
-}
-
-// ascend visits the live names that have a prefix, starting at from.
-func (l *listing) ascend(prefix, from string, visit func(summary) bool) {
-	l.live.AscendGreaterOrEqual(pivot(max(prefix, from)), func(item *listed) bool {
-		return strings.HasPrefix(item.Name, prefix) && visit(item.summary)
-	})
-}
-
-func (l *listing) any(prefix string) (found bool) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	l.ascend(prefix, "", func(summary) bool { found = true; return false })
-	return found
-}
-
-func (l *listing) all(prefix string) (entries []summary) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	l.ascend(prefix, "", func(s summary) bool { entries = append(entries, s); return true })
-	return entries
-}
-
-// page answers a query. It seeks past each common prefix, so its cost follows the page, not the bucket.
-func (l *listing) page(q Query) (page Page) {
-	l.mu.RLock()
-	defer l.mu.RUnlock()
-	if q.Max <= 0 {
-		return page
-	}
-	room := func(next string) bool {
-		if page.Truncated = len(page.Objects)+len(page.Prefixes) == q.Max; !page.Truncated {
-			page.Next = next
-		}
-		return !page.Truncated
-	}
-	for from, again := kindObject+q.After+"\x00", true; again; {
-		again = false
-		l.ascend(kindObject+q.Prefix, from, func(s summary) bool {
-			key := s.Name[len(kindObject):]
-			group, grouped := commonPrefix(key, q)
-			switch {
-			case !grouped && room(key):
-				page.Objects = append(page.Objects, s.public(key))
-				return true
-			case grouped && group > q.After && room(group):
-				page.Prefixes = append(page.Prefixes, group)
-			}
-			from, again = successor(kindObject+group), !page.Truncated
-			return false
-		})
-	}
-	return page
+	return page, nil
 }
 
 func commonPrefix(key string, q Query) (string, bool) {

@@ -10,6 +10,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index/chains"
 	"keyroute.example/keyroute/internal/index/copies"
+	"keyroute.example/keyroute/internal/index/listings"
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/moves"
 	"keyroute.example/keyroute/mesh/identity"
@@ -37,6 +38,7 @@ type Server struct {
 	mover    *moves.Mover
 	refusals *rate.Limiter
 	quotas   *quotas
+	listings *listings.Keeper
 }
 
 // New opens the store and registers the handlers.
@@ -56,6 +58,7 @@ func New(config Config) (*Server, error) {
 	s.verifier.Serve()
 	s.handleGateways()
 	s.handleUsage()
+	s.listings = s.handleListings()
 	return s, nil
 }
 
@@ -63,6 +66,7 @@ func New(config Config) (*Server, error) {
 func (s *Server) Run(ctx context.Context) error {
 	s.Tasks.Go(s.mover.Run)
 	s.Tasks.Go(s.copier.Run)
+	s.Tasks.Go(s.listings.Run)
 	s.Tasks.Go(s.verifier.Run)
 	<-ctx.Done()
 	s.Tasks.Stop()

@@ -39,8 +39,9 @@ type Options struct {
 	Delay         time.Duration // one way
 	Commit        time.Duration // that each commit takes
 	Generation    time.Duration
-	Hints         bool // presence reports sleepers
-	AllPartitions bool // found them all, not only Bucket's
+	Hints         bool                        // presence reports sleepers
+	AllPartitions bool                        // found them all, not only Bucket's
+	Founds        func(partition uint16) bool // or these
 	Log           *slog.Logger
 	Wrap          func(rpc.Endpoint) rpc.Endpoint
 }
@@ -258,7 +259,9 @@ func (h *Host) Start() {
 	h.Endpoint, config = h.c.config(h.Secret)
 	h.metrics = prometheus.NewRegistry()
 	config.Dir, config.Metrics = h.Dir, h.metrics
-	if p := h.c.Bucket.Partition(); !h.c.AllPartitions {
+	if p := h.c.Bucket.Partition(); h.c.Founds != nil {
+		config.Founds = h.c.Founds
+	} else if !h.c.AllPartitions {
 		config.Founds = func(partition uint16) bool { return partition == p }
 	}
 	h.SetFull(false)

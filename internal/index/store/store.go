@@ -59,7 +59,7 @@ var (
 	slicesTable  = []byte("slices1")  // bucket, a name's first byte -> sum
 	bootsTable   = []byte("boots1")   // no partition: its own name -> the latest runs
 	usageTable   = []byte("usage1")   // no partition: owner -> the cost of its records
-	tables       = [][]byte{bootsTable, usageTable, statesTable, recordsTable, namedTable, totalsTable, slicesTable}
+	tables       = [][]byte{bootsTable, usageTable, statesTable, recordsTable, namedTable, totalsTable, slicesTable, snapshotsTable, marksTable}
 )
 
 // ErrClosed is returned after Close.
@@ -107,6 +107,9 @@ type Store struct {
 	closing chan struct{}
 	closed  chan struct{}
 	rested  time.Time // belongs to the writer
+
+	replaced []replaced // likewise; oldest first
+	reseated chan struct{}
 
 	mu         sync.Mutex
 	committed  sync.Cond
@@ -174,8 +177,8 @@ func openFile(config Config, path string) (*Store, error) {
 	}
 	s := &Store{
 		config: config, db: db, partitions: map[uint16]*partition{},
-		warmer:  warmer{walks: streak{many: manySeeks, pause: walkPause}, lookups: streak{many: manyLookups, pause: lookupPause}},
-		updates: make(chan update), closing: make(chan struct{}), closed: make(chan struct{}),
+		warmer:   warmer{walks: streak{many: manySeeks, pause: walkPause}, lookups: streak{many: manyLookups, pause: lookupPause}},
+		reseated: make(chan struct{}, 1), updates: make(chan update), closing: make(chan struct{}), closed: make(chan struct{}),
 	}
 	s.committed.L = &s.mu
 	if err := guard(func() error { return db.Update(s.load) }); err != nil {

@@ -14,6 +14,7 @@ import (
 func (t *Tx) SetState(state seat.State) {
 	advanced := state.Config.Generation != t.state.Config.Generation
 	t.state, t.stateChanged = state, true
+	t.noteState()
 	t.set(statesTable, t.key(), codec.Marshal(state))
 	if !advanced {
 		return
@@ -51,6 +52,7 @@ func (t *Tx) Replace(item record.Item) {
 		t.SetState(merged)
 	}
 	was, now := decodeBody(old), decodeBody(item)
+	t.noteWrite(old, was.Record.Entry.Deleted, item.Version)
 	dropped := was.Record.Uploads
 	t.charge(cmp.Or(now.Owner(), was.Owner()), Cost(item)-Cost(old))
 	var value []byte

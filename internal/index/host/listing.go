@@ -1,0 +1,27 @@
+package host
+
+import (
+	"context"
+
+	"keyroute.example/keyroute/internal/index/listings"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// handleListings registers the calls that list buckets.
+func (s *Server) handleListings() *listings.Keeper {
+	keeper := listings.New(s.Host, func(tx *store.Tx, bucket record.Bucket, device identity.Key, write bool) bool {
+		return (&request{Server: s}).allows(tx, bucket, bucket.ID(), device, write)
+	})
+	serve(s, wire.Since, func(r *request, ctx context.Context, q wire.SinceRequest) (reply wire.SinceReply, err error) {
+		err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) { reply = keeper.Since(tx, id, q) })
+		return reply, err
+	})
+	serve(s, wire.Turn, func(r *request, ctx context.Context, q wire.TurnRequest) (given bool, err error) {
+		err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) { given = keeper.Turn(tx, id, r.from, q) })
+		return given, err
+	})
+	return keeper
+}

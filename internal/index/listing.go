@@ -1,0 +1,254 @@
+package index
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/quorum"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/snapshot"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// stragglerWait is how long a round waits for more seats, if the first majority has not settled the question.
+const stragglerWait = 250 * time.Millisecond
+
+// The ways in which work on a snapshot fails.
+var (
+	ErrLost    = errors.New("the seats do not have the pages of the bucket's snapshot")
+	ErrRefused = errors.New("the seats have a later snapshot of the bucket, or records that this one does not fit")
+)
+
+// Listings is a gateway's access to the snapshots of buckets. Package snapshot describes them.
+type Listings interface {
+	// Since asks a majority how the bucket stands. last is an earlier result or nil, and saves bytes. With partial,
+	// it returns the first changes even if there are too many to return all.
+	Since(ctx context.Context, bucket Bucket, last *Delta, partial bool) (*Delta, error)
+	// Entries asks single seats for the entries of some of a delta's changes. Nothing vouches for them but their
+	// seals. They may be of other versions, and some may be missing.
+	Entries(ctx context.Context, d *Delta, changes []Change) ([]Entry, error)
+	// Pages fetches parts of packs, from one seat after another until accept takes them.
+	Pages(ctx context.Context, d *Delta, spans []snapshot.Span, accept func([]byte) bool) error
+	// TakeTurn returns nil if another device has the turn. Otherwise the turn lasts until end is called.
+	TakeTurn(ctx context.Context, bucket Bucket, write bool) (end func(), err error)
+	// Publish stores packs on a majority of the delta's seats, and then the head unless it is nil.
+	// marks are as for store.Tx.SetSnapshot.
+	Publish(ctx context.Context, d *Delta, packs [][]byte, head *snapshot.Head, marks []snapshot.Mark) error
+}
+
+// Standing says how much a Delta tells.
+type Standing int
+
+// The standings.
+const (
+	// Unlisted means that the bucket has too many records to return, and no snapshot.
+	Unlisted Standing = iota
+	// Split means that no majority of the seats has the same snapshot, as while one is being replaced or copied.
+	Split
+	// Behind means that too much has changed since the snapshot. Changes holds some of it at most.
+	Behind
+	// Complete means that the snapshot, with the changes, has every write that was acknowledged before the call.
+	Complete
+)
+
+// Delta is a bucket's snapshot and what has changed since. It is never changed.
+type Delta struct {
+	Bucket   Bucket
+	Policy   Version
+	Standing Standing
+	Snapshot snapshot.Snapshot // whose signature has been checked; zero for a small bucket
+	Changes  []Change          // in the order of their names
+	Highest  uint64            // the highest number of a snapshot at any seat that answered
+
+	seats    []identity.Key // those that answered first
+	majority int
+	account  account // of one seat, so that the next call need not fetch it again
+}
+
+// Change is a name that has changed since the snapshot.
+type Change struct {
+	snapshot.Change
+	// Settled means that Now is on a majority. Otherwise it is the highest that any seat has, and only
+	// Get can say whether it counts.
+	Settled bool
+	holders []identity.Key
+}
+
+// account is a seat's records, given as a snapshot and the changes since.
+type account struct {
+	snapshot snapshot.Snapshot
+	sum      record.Sum
+	changes  []snapshot.Change
+	more     bool
+}
+
+// Since implements Listings.
+func (c *Client) Since(ctx context.Context, bucket Bucket, last *Delta, partial bool) (*Delta, error) {
+	s := &survey{bucket: bucket.ID(), accounts: map[identity.Key]*account{}}
+	if last != nil {
+		s.known = last.account
+	}
+	result, err := quorum.Round[wire.SinceRequest, wire.SinceReply]{
+		Method: wire.Since, Partition: s.bucket.Partition(), Everyone: true,
+		Body: wire.SinceRequest{Bucket: bucket, Have: s.known.snapshot.Rank, HaveSum: s.known.sum, Partial: partial},
+		Enough: unlessStraggling(func(answers []quorum.Answer[wire.SinceReply], majority int) bool {
+			return s.agreed(answers, majority) != nil
+		}),
+	}.Run(ctx, c.directory)
+	if err != nil {
+		return nil, err
+	}
+	d := &Delta{Bucket: bucket, Policy: result.Policy, majority: result.Config.Majority(), account: s.known}
+	for _, a := range result.Answers {
+		d.seats = append(d.seats, a.Seat)
+		if own := s.accountOf(a); own != nil && own.snapshot.Signed != nil {
+			// If the seats are split, the next call names the highest snapshot, and those that lack it then copy it.
+			if d.Standing == Unlisted || own.snapshot.Number > d.Highest {
+				d.account = account{snapshot: own.snapshot, sum: own.snapshot.Sum}
+			}
+			d.Standing, d.Highest = Split, max(d.Highest, own.snapshot.Number)
+		}
+	}
+	rand.Shuffle(len(d.seats), func(i, j int) { d.seats[i], d.seats[j] = d.seats[j], d.seats[i] })
+	for _, key := range result.Config.Keys() {
+		if !slices.Contains(d.seats, key) {
+			d.seats = append(d.seats, key)
+		}
+	}
+	if accounts := s.agreed(result.Answers, d.majority); accounts != nil {
+		d.settle(accounts)
+	}
+	return d, nil
+}
+
+// unlessStraggling makes a round wait a little for more seats, while the answers so far are not enough.
+func unlessStraggling[A any](enough func(answers []quorum.Answer[A], majority int) bool) func([]quorum.Answer[A]) bool {
+	var majority int
+	var since time.Time
+	return func(answers []quorum.Answer[A]) bool {
+		if majority == 0 { // a round first asks once it has a majority
+			majority, since = len(answers), time.Now()
+		}
+		return enough(answers, majority) || len(answers) >= 2*majority-1 || time.Since(since) >= stragglerWait
+	}
+}
+
+// survey checks the answers to one call of Since.
+type survey struct {
+	bucket   BucketID
+	known    account
+	verified []snapshot.Snapshot
+	accounts map[identity.Key]*account
+}
+
+// accountOf returns nil for an answer that does not add up, or that has neither a snapshot nor the records.
+func (s *survey) accountOf(answer quorum.Answer[wire.SinceReply]) *account {
+	reply := answer.Body
+	if a := s.accounts[answer.Seat]; a != nil && a.sum == reply.Sum && a.snapshot.Rank == reply.Rank {
+		return a
+	}
+	a := &account{sum: reply.Sum, changes: reply.Changes, more: reply.More}
+	switch i := slices.IndexFunc(s.verified, func(v snapshot.Snapshot) bool { return v.Rank == reply.Rank }); {
+	case reply.Rank == s.known.snapshot.Rank && reply.Sum == s.known.sum:
+		a = &s.known
+	case reply.Rank == s.known.snapshot.Rank:
+		a.snapshot = s.known.snapshot
+	case i >= 0:
+		a.snapshot = s.verified[i]
+	case reply.Signed != nil:
+		a.snapshot, _ = snapshot.Verify(s.bucket, reply.Signed) // the zero value then has the wrong rank
+		s.verified = append(s.verified, a.snapshot)
+	}
+	for i := 1; i < len(a.changes); i++ {
+		if compareNames(a.changes[i-1].Was.Name, a.changes[i].Was.Name) >= 0 {
+			return nil
+		}
+	}
+	if a.snapshot.Rank != reply.Rank || a.more && a.snapshot.Signed == nil || !a.more && a.snapshot.After(s.bucket, a.changes) != a.sum {
+		return nil
+	}
+	s.accounts[answer.Seat] = a
+	return a
+}
+
+// agreed returns accounts of a majority that all start from one snapshot, the highest for which there are such. Seats
+// with the same digest have the same records, so one that lacks the snapshot is given another's account.
+func (s *survey) agreed(answers []quorum.Answer[wire.SinceReply], majority int) map[identity.Key]*account {
+	var given []*account
+	for _, answer := range answers {
+		if a := s.accountOf(answer); a != nil {
+			given = append(given, a)
+		}
+	}
+	slices.SortFunc(given, func(a, b *account) int { return b.snapshot.Rank.Compare(a.snapshot.Rank) })
+	for _, candidate := range given {
+		accounts := map[identity.Key]*account{}
+		for _, answer := range answers {
+			own := s.accountOf(answer)
+			if i := slices.IndexFunc(given, func(a *account) bool {
+				return a.snapshot.Rank == candidate.snapshot.Rank && (a == own || !a.more && a.sum == answer.Body.Sum)
+			}); i >= 0 {
+				accounts[answer.Seat] = given[i]
+			}
+		}
+		if len(accounts) >= majority {
+			return accounts
+		}
+	}
+	return nil
+}
+
+// settle fills in the changes. A seat that does not list a name has the snapshot's version of it.
+func (d *Delta) settle(accounts map[identity.Key]*account) {
+	d.Standing = Complete
+	end := Name(bytes.Repeat([]byte{0xff}, len(Name{}))) // of the names that every account covers
+	lists := map[Name]map[identity.Key]snapshot.Change{}
+	for key, a := range accounts {
+		d.Snapshot, d.account = a.snapshot, *a
+		if a.more {
+			d.Standing, d.account = Behind, account{snapshot: a.snapshot, sum: a.snapshot.Sum}
+			if len(a.changes) == 0 {
+				return
+			}
+			if last := a.changes[len(a.changes)-1].Was.Name; compareNames(last, end) < 0 {
+				end = last
+			}
+		}
+		for _, c := range a.changes {
+			if lists[c.Was.Name] == nil {
+				lists[c.Was.Name] = map[identity.Key]snapshot.Change{}
+			}
+			lists[c.Was.Name][key] = c
+		}
+	}
+	for name, listed := range lists {
+		if compareNames(name, end) > 0 || len(accounts)-len(listed) >= d.majority {
+			continue
+		}
+		holders, live := map[snapshot.Change][]identity.Key{}, false
+		for key, c := range listed {
+			live = live || c.Was.Live
+			c.Was.Live = false
+			holders[c] = append(holders[c], key)
+		}
+		var best Change
+		for c, keys := range holders {
+			if settled := len(keys) >= d.majority; settled || !best.Settled && (best.holders == nil || c.Now.Compare(best.Now) > 0) {
+				best = Change{Change: c, Settled: settled, holders: keys}
+			}
+		}
+		if !best.Settled && len(listed) < len(accounts) && best.Now.Compare(best.Was.Version) < 0 {
+			continue // some seats have missed a write that the snapshot has
+		}
+		best.Was.Live = live
+		d.Changes = append(d.Changes, best)
+	}
+	slices.SortFunc(d.Changes, func(a, b Change) int { return compareNames(a.Was.Name, b.Was.Name) })
+}
+
+func compareNames(a, b Name) int { return bytes.Compare(a[:], b[:]) }

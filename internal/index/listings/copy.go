@@ -1,0 +1,248 @@
+package listings
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/snapshot"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/budget"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+const (
+	sweepEvery = 5 * time.Minute
+	// restBetween bounds the copying that requests can cause.
+	restBetween = 250 * time.Millisecond
+)
+
+var retries = budget.Backoff{First: time.Second, Max: 5 * time.Minute}
+
+// Run copies the snapshots that this host lacks as a seat, and deletes what it does not need, until ctx ends.
+func (k *Keeper) Run(ctx context.Context) {
+	k.Tasks.Go(func(ctx context.Context) { k.heads.run(ctx, k.copyHeads) })
+	k.Tasks.Go(func(ctx context.Context) { k.missing.run(ctx, k.copyPacks) })
+	sweeps := time.NewTicker(sweepEvery)
+	defer sweeps.Stop()
+	for epochs := map[uint16]uint64{}; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-sweeps.C:
+			k.sweep()
+		case <-k.Store.Reseated():
+			// The signal comes before its commit, and an update waits for that. A failed one has changed nothing.
+			_ = k.Store.Update(0, func(*store.Tx) error { return nil })
+			for _, p := range k.Held() {
+				if st := k.Store.Status(p); st.Sum.Count >= snapshot.MinRecords/2 && st.Config.Epoch != epochs[p] {
+					epochs[p] = st.Config.Epoch
+					k.heads.add(p)
+				}
+			}
+		}
+	}
+}
+
+// fellows are the partition's other seats, in a random order. A host that has no seat has none.
+func (k *Keeper) fellows(p uint16) []identity.Key {
+	config := k.Store.Status(p).Config
+	if !config.Has(k.Self.Key) {
+		return nil
+	}
+	keys := slices.DeleteFunc(config.Keys(), func(key identity.Key) bool { return key == k.Self.Key })
+	rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
+	return keys
+}
+
+// ranked lists a partition's snapshots.
+func (k *Keeper) ranked(_ context.Context, _ identity.Key, p uint16) (all []wire.Ranked, err error) {
+	if p >= record.Partitions {
+		return nil, errInvalid
+	}
+	err = k.Store.View(p, func(tx *store.Tx) error {
+		for bucket, s := range tx.Snapshots() {
+			if k.byWriter(tx, bucket, s) {
+				all = append(all, wire.Ranked{Bucket: bucket, Rank: s.Rank})
+			}
+		}
+		return nil
+	})
+	return all, err
+}
+
+func (k *Keeper) marked(_ context.Context, _ identity.Key, id record.BucketID) (m wire.Marked, err error) {
+	err = k.Store.View(id.Partition(), func(tx *store.Tx) error {
+		m.Signed = tx.Snapshot(id).Signed
+		m.Marks, _ = tx.Marks(id, snapshot.MaxMarks)
+		return nil
+	})
+	return m, err
+}
+
+// copyHeads takes from each other seat the snapshots that outrank this host's, and reports whether it could.
+func (k *Keeper) copyHeads(ctx context.Context, p uint16) bool {
+	ctx, cancel := context.WithTimeout(ctx, local.StepTimeout)
+	defer cancel()
+	fellows := k.fellows(p)
+	type answer struct {
+		from   identity.Key
+		offers []wire.Ranked
+		err    error
+	}
+	answers := make(chan answer, len(fellows))
+	for _, key := range fellows {
+		go func() {
+			offers, err := local.Call(ctx, k.Host, wire.Snapshots, rpc.Call{To: key, Class: pace.Index}, p)
+			answers <- answer{key, offers, err}
+		}()
+	}
+	heard, highest := len(fellows) == 0, map[record.Bucket]snapshot.Rank{}
+	for range fellows {
+		a := <-answers
+		heard = heard || a.err == nil
+		ours := k.ranks(ctx, p)
+		for _, offer := range a.offers {
+			if offer.Bucket.Partition() != p || offer.Rank.Compare(ours[offer.Bucket]) <= 0 {
+				continue
+			}
+			if offer.Rank.Compare(highest[offer.Bucket]) > 0 {
+				highest[offer.Bucket] = offer.Rank
+			}
+			marked, err := local.Call(ctx, k.Host, wire.Snapshot, rpc.Call{To: a.from, Class: pace.Index}, offer.Bucket.ID())
+			if err == nil {
+				_, err = k.take(offer.Bucket, marked)
+			}
+			if err != nil {
+				k.Log.Debug("could not copy a snapshot", "from", a.from.Short(), "error", err)
+			}
+		}
+	}
+	ours := k.ranks(ctx, p)
+	maps.DeleteFunc(highest, func(bucket record.Bucket, rank snapshot.Rank) bool { return rank.Compare(ours[bucket]) <= 0 })
+	if len(ours) > 0 {
+		k.missing.add(p)
+	}
+	return heard && len(highest) == 0
+}
+
+func (k *Keeper) ranks(ctx context.Context, p uint16) map[record.Bucket]snapshot.Rank {
+	ranks := map[record.Bucket]snapshot.Rank{}
+	all, _ := k.ranked(ctx, k.Self.Key, p) // a store that cannot be read takes no snapshot either
+	for _, r := range all {
+		ranks[r.Bucket] = r.Rank
+	}
+	return ranks
+}
+
+// copyPacks fetches the packs that the partition's snapshots name and this host lacks, and reports whether it could.
+func (k *Keeper) copyPacks(ctx context.Context, p uint16) bool {
+	type need struct {
+		bucket record.BucketID
+		packs  []snapshot.Hash
+		room   int64
+	}
+	var needs []need
+	err := k.Store.View(p, func(tx *store.Tx) error {
+		for bucket, s := range tx.Snapshots() {
+			needs = append(needs, need{bucket.ID(), s.Packs, k.room(tx, bucket)})
+		}
+		return nil
+	})
+	done := err == nil
+	for _, n := range needs {
+		// The youngest packs come last in a head. They are small, and every listing reads them.
+		for _, pack := range slices.Backward(k.packs.lacking(n.bucket, n.packs)) {
+			fellows := k.fellows(p)
+			if len(fellows) > 0 && !slices.ContainsFunc(fellows, func(from identity.Key) bool {
+				data, err := local.Call(ctx, k.Host, wire.Pack, rpc.Call{To: from, Class: pace.Copy, Punch: true}, wire.PackRequest{Bucket: n.bucket, Pack: pack})
+				return err == nil && snapshot.HashOf(data) == pack && k.packs.write(n.bucket, n.room, data) == nil
+			}) {
+				done = false
+				break
+			}
+		}
+	}
+	return done
+}
+
+// sweep drops the snapshots of buckets that have shrunk, and those that have fallen far behind since this host
+// left their seat. It also deletes the files that no snapshot names.
+func (k *Keeper) sweep() {
+	for _, id := range k.packs.buckets() {
+		var s snapshot.Snapshot
+		var useless bool
+		err := k.Store.View(id.Partition(), func(tx *store.Tx) error {
+			s = tx.Snapshot(id)
+			_, behind := tx.Marks(id, snapshot.MaxChanges)
+			seated := tx.State().Config.Has(k.Self.Key)
+			useless = tx.RangeSum(record.Range{Bucket: id}).Count < snapshot.MinRecords/2 || !seated && (behind || s.Signed == nil)
+			return nil
+		})
+		switch {
+		case err != nil:
+		case useless:
+			k.drop(id, s.Rank)
+			_ = os.RemoveAll(k.packs.dirOf(id)) // the next sweep tries again
+		default:
+			k.packs.sweep(id, s.Packs)
+		}
+	}
+	k.packs.expire(time.Now())
+}
+
+// queue holds the partitions that need a job done.
+type queue struct {
+	wake chan struct{}
+	mu   sync.Mutex
+	due  map[uint16]bool
+}
+
+func newQueue() *queue { return &queue{wake: make(chan struct{}, 1), due: map[uint16]bool{}} }
+
+func (q *queue) add(p uint16) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.due[p] = true
+	wake.Signal(q.wake)
+}
+
+// run does the job for each partition that is added, and again, at growing intervals, until it succeeds.
+func (q *queue) run(ctx context.Context, job func(context.Context, uint16) bool) {
+	failures := map[uint16]int{}
+	timers := map[uint16]*time.Timer{}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-q.wake:
+		}
+		q.mu.Lock()
+		due := q.due
+		q.due = map[uint16]bool{}
+		q.mu.Unlock()
+		for p := range due {
+			if timer := timers[p]; timer != nil {
+				timer.Stop()
+			}
+			if job(ctx, p) {
+				delete(failures, p)
+				delete(timers, p)
+			} else {
+				failures[p]++
+				timers[p] = time.AfterFunc(retries.After(failures[p]), func() { q.add(p) })
+			}
+		}
+		wake.After(ctx, restBetween)
+	}
+}

@@ -1,0 +1,223 @@
+// Package listings is a seat's part in listing buckets. It keeps their snapshots, hands out pages, and copies both
+// from the other seats. Package snapshot says what they are.
+package listings
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/snapshot"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// Packs hold the names again, some of them several times while runs are merged. A bucket's may take
+// packsPerRecord bytes for each record, and packsPerUsage times its owner's records.
+const (
+	packsPerRecord = 4 << 10
+	packsPerUsage  = 4
+	// maxEntryBytes ends a reply of entries early.
+	maxEntryBytes = 4 << 20
+)
+
+var (
+	errDenied  = errors.New("the bucket's policy does not allow this")
+	errInvalid = errors.New("the request is too large")
+)
+
+// Access reports whether a bucket's policy lets a device read, or also write.
+type Access func(tx *store.Tx, bucket record.Bucket, device identity.Key, write bool) bool
+
+// Keeper keeps one host's snapshots.
+type Keeper struct {
+	*local.Host
+	allows Access
+	packs  *packs
+	turns  turns
+	// Each is a queue of partitions, so that a long copy of packs holds up no head.
+	heads, missing    *queue
+	published, served prometheus.Counter
+}
+
+// New registers the handlers of the calls that one seat answers alone.
+func New(h *local.Host, allows Access) *Keeper {
+	k := &Keeper{
+		Host: h, allows: allows, packs: newPacks(filepath.Join(h.Dir, "listings")), heads: newQueue(), missing: newQueue(),
+		published: h.Counter("snapshots_total", "Snapshots of buckets that this host has taken from gateways."),
+		served:    h.Counter("listing_bytes_total", "Bytes of pages and entries that this host has sent to gateways."),
+	}
+	wire.Entries.Handle(h.Endpoint, k.entries)
+	wire.Pages.Handle(h.Endpoint, k.pages)
+	wire.Publish.Handle(h.Endpoint, k.publish)
+	wire.Snapshots.Handle(h.Endpoint, k.ranked)
+	wire.Snapshot.Handle(h.Endpoint, k.marked)
+	wire.Pack.Handle(h.Endpoint, func(_ context.Context, _ identity.Key, q wire.PackRequest) ([]byte, error) {
+		return k.packs.whole(q.Bucket, q.Pack), nil
+	})
+	return k
+}
+
+// Since describes a bucket by its snapshot and the changes since. The caller has checked that tx is a seat's.
+func (k *Keeper) Since(tx *store.Tx, id record.BucketID, q wire.SinceRequest) wire.SinceReply {
+	s, all := tx.Snapshot(id), record.Range{Bucket: id}
+	reply := wire.SinceReply{Sum: tx.RangeSum(all), Rank: s.Rank}
+	if s.Rank != q.Have {
+		reply.Signed = s.Signed
+	} else if reply.Sum == q.HaveSum {
+		return reply
+	}
+	if s.Rank.Compare(q.Have) < 0 {
+		k.heads.add(id.Partition())
+	}
+	if s.Signed == nil {
+		if reply.More = reply.Sum.Count > snapshot.MaxChanges; !reply.More {
+			for item := range tx.Items(all) {
+				reply.Changes = append(reply.Changes, snapshot.Change{Was: snapshot.Mark{Name: item.Key.Name}, Now: item.Version})
+			}
+		}
+		return reply
+	}
+	var marks []snapshot.Mark
+	if marks, reply.More = tx.Marks(id, snapshot.MaxChanges); reply.More && !q.Partial {
+		return reply
+	}
+	for _, mark := range marks {
+		reply.Changes = append(reply.Changes, snapshot.Change{Was: mark, Now: tx.Get(record.Key{Bucket: id, Name: mark.Name}).Version})
+	}
+	if !reply.More && s.After(id, reply.Changes) != reply.Sum { // the marks are damaged
+		k.Tasks.Go(func(context.Context) { k.drop(id, s.Rank) })
+		return wire.SinceReply{Sum: reply.Sum, More: true}
+	}
+	return reply
+}
+
+// drop forgets a snapshot, unless it has been replaced, and looks for another at the other seats.
+func (k *Keeper) drop(id record.BucketID, rank snapshot.Rank) {
+	err := k.Store.Update(id.Partition(), func(tx *store.Tx) error {
+		if tx.Snapshot(id).Rank == rank {
+			tx.DropSnapshot(id)
+		}
+		return nil
+	})
+	if err == nil {
+		k.heads.add(id.Partition())
+	}
+}
+
+// asSeat runs read if this host is one of the bucket's seats, and the device has the access.
+func (k *Keeper) asSeat(bucket record.Bucket, device identity.Key, write bool, read func(*store.Tx)) error {
+	if k.Sick.Load() {
+		return local.ErrNotSeat
+	}
+	return k.Store.View(bucket.Partition(), func(tx *store.Tx) error {
+		switch {
+		case !tx.State().Config.Has(k.Self.Key):
+			return local.ErrNotSeat
+		case !k.allows(tx, bucket, device, write):
+			return errDenied
+		}
+		read(tx)
+		return nil
+	})
+}
+
+func (k *Keeper) entries(_ context.Context, from identity.Key, q wire.EntriesRequest) (entries []record.Entry, err error) {
+	if len(q.Names) > snapshot.MaxChanges {
+		return nil, errInvalid
+	}
+	id, size := q.Bucket.ID(), 0
+	err = k.asSeat(q.Bucket, from, false, func(tx *store.Tx) {
+		for _, name := range q.Names {
+			if signed, err := record.Decode(tx.Get(record.Key{Bucket: id, Name: name}).Body); err == nil && size < maxEntryBytes {
+				entries, size = append(entries, signed.Record.Entry), size+len(signed.Record.Entry.Summary)
+			}
+		}
+	})
+	k.served.Add(float64(size))
+	return entries, err
+}
+
+func (k *Keeper) pages(_ context.Context, from identity.Key, q wire.PagesRequest) ([]byte, error) {
+	size := uint64(0)
+	for _, span := range q.Spans {
+		size += uint64(span.Length)
+	}
+	if size > snapshot.MaxPack {
+		return nil, errInvalid
+	}
+	if err := k.asSeat(q.Bucket, from, false, func(*store.Tx) {}); err != nil {
+		return nil, err
+	}
+	data, err := k.packs.read(q.Bucket.ID(), q.Spans)
+	if err != nil {
+		k.missing.add(q.Bucket.Partition())
+	}
+	k.served.Add(float64(len(data)))
+	return data, nil
+}
+
+func (k *Keeper) publish(_ context.Context, from identity.Key, q wire.PublishRequest) (bool, error) {
+	id, room := q.Bucket.ID(), int64(0)
+	if err := k.asSeat(q.Bucket, from, true, func(tx *store.Tx) { room = k.room(tx, q.Bucket) }); err != nil {
+		return false, err
+	}
+	if err := k.packs.write(id, room, q.Packs...); err != nil || q.Snapshot.Signed == nil {
+		return err == nil, err
+	}
+	taken, err := k.take(q.Bucket, q.Snapshot)
+	if taken {
+		k.published.Inc()
+	} else {
+		k.heads.add(id.Partition())
+	}
+	return taken, err
+}
+
+// room is the bytes that a bucket's packs may take.
+func (k *Keeper) room(tx *store.Tx, bucket record.Bucket) int64 {
+	records := int64(tx.RangeSum(record.Range{Bucket: bucket.ID()}).Count)
+	if records < snapshot.MinRecords/2 {
+		return 0
+	}
+	return min(records*packsPerRecord, tx.Usage(bucket.Owner)*packsPerUsage)
+}
+
+// take makes a snapshot the bucket's, if it outranks the present one and fits the records.
+func (k *Keeper) take(bucket record.Bucket, offer wire.Marked) (taken bool, err error) {
+	id := bucket.ID()
+	s, err := snapshot.Verify(id, offer.Signed)
+	if err != nil || len(offer.Marks) > snapshot.MaxMarks {
+		return false, errors.Join(err, errInvalid)
+	}
+	if err := k.packs.prepare(id); err != nil {
+		return false, err
+	}
+	var old snapshot.Snapshot
+	err = k.Store.Update(id.Partition(), func(tx *store.Tx) error {
+		old = tx.Snapshot(id)
+		outranks := s.Rank.Compare(old.Rank) > 0 || !k.byWriter(tx, bucket, old)
+		taken = s.Rank == old.Rank || outranks && k.byWriter(tx, bucket, s) && k.room(tx, bucket) > 0 && tx.SetSnapshot(bucket, s, offer.Marks)
+		return nil
+	})
+	if err != nil || !taken {
+		return false, err
+	}
+	k.packs.retire(id, old.Packs, s.Packs)
+	if len(k.packs.lacking(id, s.Packs)) > 0 {
+		k.missing.add(id.Partition())
+	}
+	return true, nil
+}
+
+// byWriter reports whether whoever signed a snapshot may write to the bucket. A former guest's counts for
+// nothing, whatever its rank.
+func (k *Keeper) byWriter(tx *store.Tx, bucket record.Bucket, s snapshot.Snapshot) bool {
+	device, admitted := k.Roster.Current().Device(s.Device)
+	return s.Writer == bucket.Owner || admitted && device.Member == s.Writer && k.allows(tx, bucket, s.Device, true)
+}

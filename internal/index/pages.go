@@ -1,0 +1,207 @@
+package index
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keyroute.example/keyroute/internal/index/quorum"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/snapshot"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+const (
+	// nextSeatAfter is how long a seat may send nothing before the next is asked too.
+	nextSeatAfter = 150 * time.Millisecond
+	// smallReply is the size up to which pages and entries travel as the index's own answers do. Larger replies
+	// queue with objects' bytes, so that they never delay those answers.
+	smallReply = 16 << 10
+	// entrySize is about what an entry takes in a reply.
+	entrySize = 160
+	// publishLinger is how long the slower seats may still take, once a majority has a snapshot.
+	publishLinger = 10 * time.Second
+)
+
+// Entries implements Listings.
+func (c *Client) Entries(ctx context.Context, d *Delta, changes []Change) (entries []Entry, err error) {
+	id, bySeat := d.Bucket.ID(), map[int][]Name{}
+	for _, change := range changes {
+		if item, ok := c.records.Peek(record.Key{Bucket: id, Name: change.Was.Name}); ok && item.Version == change.Now {
+			if signed, err := record.Decode(item.Body); err == nil {
+				entries = append(entries, signed.Record.Entry)
+				continue
+			}
+		}
+		i := max(0, slices.IndexFunc(d.seats, func(key identity.Key) bool { return slices.Contains(change.holders, key) }))
+		bySeat[i] = append(bySeat[i], change.Was.Name)
+	}
+	var mu sync.Mutex
+	group, ctx := errgroup.WithContext(ctx)
+	for i, all := range bySeat {
+		for names := range slices.Chunk(all, snapshot.MaxChanges) {
+			group.Go(func() error {
+				seats, request := slices.Concat(d.seats[i:], d.seats[:i]), wire.EntriesRequest{Bucket: d.Bucket, Names: names}
+				_, err := askInTurn(ctx, c, wire.Entries, seats, len(names)*entrySize, request, func(sent []Entry) bool {
+					mu.Lock()
+					defer mu.Unlock()
+					entries = append(entries, sent...)
+					return true
+				})
+				return err
+			})
+		}
+	}
+	err = group.Wait()
+	return entries, err
+}
+
+// Pages implements Listings.
+func (c *Client) Pages(ctx context.Context, d *Delta, spans []snapshot.Span, accept func([]byte) bool) error {
+	size := 0
+	for _, span := range spans {
+		size += int(span.Length)
+	}
+	request := wire.PagesRequest{Bucket: d.Bucket, Spans: spans}
+	lacking, err := askInTurn(ctx, c, wire.Pages, d.seats, size, request, func(data []byte) bool { return len(data) == size && accept(data) })
+	if err != nil && ctx.Err() == nil && lacking >= d.majority {
+		return ErrLost
+	}
+	return err
+}
+
+// askInTurn asks one seat after another until accept takes a reply, and counts the replies that it did not take.
+func askInTurn[Q, A any](ctx context.Context, c *Client, method rpc.Typed[Q, A], seats []identity.Key, size int, request Q, accept func(A) bool) (rejected int, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type outcome struct {
+		reply A
+		err   error
+	}
+	outcomes, began := make(chan outcome, len(seats)), time.Now()
+	var moved atomic.Int64 // when a seat was last asked or last sent bytes, since began
+	for asked, ended := 0, 0; ended < len(seats); {
+		idle := time.Since(began) - time.Duration(moved.Load())
+		if asked < len(seats) && (asked == ended || idle >= nextSeatAfter) {
+			most := 0
+			how := rpc.Call{To: seats[asked], Class: classOf(size), Punch: true, Progress: func(_, received int) {
+				if received > most {
+					most = received
+					moved.Store(int64(time.Since(began)))
+				}
+			}}
+			asked, idle = asked+1, 0
+			moved.Store(int64(time.Since(began)))
+			go func() {
+				reply, err := method.Call(ctx, c.endpoint, how, request)
+				outcomes <- outcome{reply, err}
+			}()
+		}
+		if idle >= quorum.Patience {
+			break
+		}
+		select {
+		case o := <-outcomes:
+			if ended++; o.err == nil && accept(o.reply) {
+				return rejected, nil
+			} else if o.err == nil {
+				rejected++
+			}
+			err = cmp.Or(o.err, err)
+		case <-time.After(nextSeatAfter - idle%nextSeatAfter):
+		case <-ctx.Done():
+			return rejected, ctx.Err()
+		}
+	}
+	return rejected, fmt.Errorf("%w: no seat sent the listing (%v)", ErrNoQuorum, err)
+}
+
+func classOf(size int) pace.Class {
+	if size <= smallReply {
+		return pace.Index
+	}
+	return pace.Live
+}
+
+// TakeTurn implements Listings.
+func (c *Client) TakeTurn(ctx context.Context, bucket Bucket, write bool) (end func(), err error) {
+	ask := func(ctx context.Context, end bool) (bool, error) {
+		given := func(answers []quorum.Answer[bool]) (n int) {
+			for _, a := range answers {
+				if a.Body {
+					n++
+				}
+			}
+			return n
+		}
+		result, err := quorum.Round[wire.TurnRequest, bool]{
+			Method: wire.Turn, Partition: bucket.Partition(), Everyone: true, Body: wire.TurnRequest{Bucket: bucket, Write: write, End: end},
+			Enough: unlessStraggling(func(answers []quorum.Answer[bool], majority int) bool {
+				return given(answers) >= majority || len(answers)-given(answers) >= majority
+			}),
+		}.Run(ctx, c.directory)
+		return err == nil && given(result.Answers) >= result.Config.Majority(), err
+	}
+	// A turn that is not given back, or not renewed, lapses by itself.
+	giveBack := func() { _, _ = ask(ctx, true) }
+	if taken, err := ask(ctx, false); err != nil {
+		return nil, err
+	} else if !taken {
+		giveBack() // a minority may have given it
+		return nil, nil
+	}
+	renewing, stop := context.WithCancel(ctx)
+	go func() {
+		for wake.After(renewing, snapshot.TurnLife/3) {
+			_, _ = ask(renewing, false)
+		}
+	}()
+	return func() { stop(); giveBack() }, nil
+}
+
+// Publish implements Listings.
+func (c *Client) Publish(ctx context.Context, d *Delta, packs [][]byte, head *snapshot.Head, marks []snapshot.Mark) error {
+	if c.member == nil {
+		return fmt.Errorf("%w: this device holds no member's key", ErrDenied)
+	}
+	request := wire.PublishRequest{Bucket: d.Bucket, Packs: packs}
+	if head != nil {
+		head.Device = c.device
+		request.Snapshot = wire.Marked{Signed: snapshot.Sign(*c.member, d.Bucket.ID(), *head).Signed, Marks: marks}
+	}
+	lingering, abandon := context.WithCancel(context.WithoutCancel(ctx))
+	defer func() { time.AfterFunc(publishLinger, abandon) }()
+	outcomes := make(chan error, len(d.seats))
+	for _, key := range d.seats {
+		go func() {
+			taken, err := wire.Publish.Call(lingering, c.endpoint, rpc.Call{To: key, Class: pace.Live, Punch: true}, request)
+			if err == nil && !taken {
+				err = ErrRefused
+			}
+			outcomes <- err
+		}()
+	}
+	for taken, failed := 0, 0; taken < d.majority; {
+		select {
+		case err := <-outcomes:
+			if err == nil {
+				taken++
+			} else if failed++; failed > len(d.seats)-d.majority {
+				return err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}

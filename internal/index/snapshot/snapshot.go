@@ -1,0 +1,145 @@
+// Package snapshot defines what seats keep so that a bucket can be listed a page at a time: a sorted, sealed
+// list of its names as they once were, and the names that have changed since.
+//
+// A snapshot decides nothing. It counts only where its digest, with the changes, is that of a seat's records.
+// One that is lost is made again from the records.
+package snapshot
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// Limits that seats and gateways share.
+const (
+	// MinRecords is the size from which a bucket gets a snapshot. A seat drops that of a bucket of half this size.
+	MinRecords = 128
+	// MaxChanges is the most changes that a seat lists in one answer.
+	MaxChanges = 2048
+	// MaxMarks is the most changes that can be handed to a seat with a snapshot.
+	MaxMarks = 100_000
+	// MaxHead is the largest encoded Signed.
+	MaxHead = 256 << 10
+	// MaxPack is the largest pack.
+	MaxPack = 2 << 20
+	// TurnLife is how long a turn lasts unless it is renewed.
+	TurnLife = 4 * time.Second
+)
+
+const (
+	format  = 1
+	purpose = "keyroute listing snapshot v1"
+)
+
+// Hash names a pack, which is a file of sealed pages, or a head.
+type Hash [16]byte
+
+// HashOf hashes data.
+func HashOf(data []byte) Hash {
+	sum := sha256.Sum256(data)
+	return Hash(sum[:len(Hash{})])
+}
+
+// Head describes a snapshot.
+type Head struct {
+	Format int          `cbor:"1,keyasint"`
+	Number uint64       `cbor:"2,keyasint,omitzero"` // one more than that of the head that it replaces
+	Sum    record.Sum   `cbor:"3,keyasint,omitzero"` // of the versions that it holds
+	Packs  []Hash       `cbor:"4,keyasint,omitempty"`
+	Sealed []byte       `cbor:"5,keyasint,omitempty"` // where the pages are, for gateways alone
+	Writer identity.Key `cbor:"6,keyasint,omitzero"`  // a member
+	Device identity.Key `cbor:"7,keyasint,omitzero"`
+}
+
+// Rank orders a bucket's snapshots. The zero value means none.
+type Rank struct {
+	_      struct{} `cbor:",toarray"`
+	Number uint64
+	Hash   Hash
+}
+
+// Compare orders ranks.
+func (r Rank) Compare(other Rank) int {
+	return cmp.Or(cmp.Compare(r.Number, other.Number), bytes.Compare(r.Hash[:], other.Hash[:]))
+}
+
+// Snapshot is a decoded head. The zero value is that of a bucket with no snapshot, and holds no versions.
+type Snapshot struct {
+	Head
+	Rank   Rank
+	Signed []byte // the signature, then the encoded head
+}
+
+const signatureSize = len(identity.Signature{})
+
+// Sign makes a snapshot. secret is a member's.
+func Sign(secret identity.Secret, bucket record.BucketID, head Head) Snapshot {
+	head.Format, head.Writer = format, secret.Key()
+	encoded := codec.Marshal(head)
+	signature := secret.Sign(purpose, slices.Concat(bucket[:], encoded))
+	return Snapshot{Head: head, Rank: Rank{Number: head.Number, Hash: HashOf(encoded)}, Signed: append(signature[:], encoded...)}
+}
+
+// Decode reads a signed head without checking the signature.
+func Decode(signed []byte) (Snapshot, error) {
+	if len(signed) < signatureSize || len(signed) > MaxHead {
+		return Snapshot{}, errors.New("a snapshot's head is too short or too long")
+	}
+	var head Head
+	if err := codec.UnmarshalShort(signed[signatureSize:], &head); err != nil {
+		return Snapshot{}, fmt.Errorf("malformed snapshot: %w", err)
+	}
+	if head.Format != format {
+		return Snapshot{}, fmt.Errorf("the snapshot has format %d, which needs a newer keyroute", head.Format)
+	}
+	return Snapshot{Head: head, Rank: Rank{Number: head.Number, Hash: HashOf(signed[signatureSize:])}, Signed: signed}, nil
+}
+
+// Verify is Decode, and checks that the head's Writer signed it for this bucket.
+func Verify(bucket record.BucketID, signed []byte) (Snapshot, error) {
+	s, err := Decode(signed)
+	if err == nil && !s.Writer.Verify(purpose, slices.Concat(bucket[:], signed[signatureSize:]), identity.Signature(signed)) {
+		return Snapshot{}, errors.New("the snapshot's signature is forged")
+	}
+	return s, err
+}
+
+// Mark says what a snapshot holds for a name.
+type Mark struct {
+	_       struct{} `cbor:",toarray"`
+	Name    record.Name
+	Version record.Version // zero if it does not hold the name
+	Live    bool           // it is not a deletion
+}
+
+// Change is a name whose version at a seat is not the snapshot's.
+type Change struct {
+	_   struct{} `cbor:",toarray"`
+	Was Mark
+	Now record.Version // zero if the seat has no record
+}
+
+// After is the digest of the snapshot's versions with the changes made.
+func (s Snapshot) After(bucket record.BucketID, changes []Change) record.Sum {
+	sum := s.Sum
+	for _, c := range changes {
+		sum = sum.Add(record.Change(record.Key{Bucket: bucket, Name: c.Was.Name}, c.Was.Version, c.Now))
+	}
+	return sum
+}
+
+// Span is part of a pack.
+type Span struct {
+	_              struct{} `cbor:",toarray"`
+	Pack           Hash
+	Offset, Length uint32
+}

@@ -1,0 +1,214 @@
+package store
+
+import (
+	"bytes"
+	"iter"
+	"slices"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/snapshot"
+	"keyroute.example/keyroute/internal/wake"
+)
+
+// For a bucket with a snapshot, a name has a mark whenever its record is not the version in the snapshot.
+var (
+	snapshotsTable = []byte("snapshots1") // bucket -> storedSnapshot
+	marksTable     = []byte("marks1")     // bucket, name -> snapshot.Mark
+)
+
+// maxReplaced covers the writes of a few round trips, at the most that a seat can take.
+const maxReplaced = 2048
+
+type storedSnapshot struct {
+	Bucket record.Bucket `cbor:"1,keyasint"`
+	Signed []byte        `cbor:"2,keyasint"`
+}
+
+// replaced is what a write took the place of.
+type replaced struct {
+	partition uint16
+	bucket    record.BucketID
+	was       snapshot.Mark
+}
+
+// Reseated is signalled when the state of a partition that may have snapshots is about to change.
+func (s *Store) Reseated() <-chan struct{} { return s.reseated }
+
+func (t *Tx) noteState() {
+	if t.sum.Count >= snapshot.MinRecords/2 {
+		wake.Signal(t.store.reseated)
+	}
+}
+
+// noteWrite keeps the marks true as old gives way to another version.
+func (t *Tx) noteWrite(old record.Item, deleted bool, now record.Version) {
+	bucket := old.Key.Bucket
+	if bucket == record.Releases {
+		return
+	}
+	was := snapshot.Mark{Name: old.Key.Name, Version: old.Version, Live: !old.Version.IsZero() && !deleted}
+	if s := t.store; t.sum.Count >= snapshot.MinRecords {
+		if len(s.replaced) == maxReplaced {
+			s.replaced = slices.Delete(s.replaced, 0, maxReplaced/4)
+		}
+		s.replaced = append(s.replaced, replaced{t.number, bucket, was})
+	}
+	if t.get(snapshotsTable, t.key(bucket[:])) == nil {
+		return
+	}
+	if mark, marked := t.mark(bucket, was.Name); !marked || mark.Version == now {
+		if marked {
+			was = mark
+		}
+		t.setMark(bucket, was, now)
+	}
+}
+
+func (t *Tx) mark(bucket record.BucketID, name record.Name) (mark snapshot.Mark, marked bool) {
+	value := t.get(marksTable, t.key(bucket[:], name[:]))
+	marked = value != nil && codec.Unmarshal(value, &mark) == nil
+	return mark, marked
+}
+
+func (t *Tx) setMark(bucket record.BucketID, mark snapshot.Mark, now record.Version) {
+	var value []byte
+	if mark.Version != now {
+		value = codec.Marshal(mark)
+	}
+	t.set(marksTable, t.key(bucket[:], mark.Name[:]), value)
+}
+
+func (t *Tx) version(bucket record.BucketID, name record.Name) record.Version {
+	return t.Get(record.Key{Bucket: bucket, Name: name}).Version
+}
+
+// Snapshot returns the bucket's snapshot, or the zero value. Like any that is lost, a damaged one is replaced.
+func (t *Tx) Snapshot(bucket record.BucketID) snapshot.Snapshot {
+	_, s := decodeSnapshot(t.get(snapshotsTable, t.key(bucket[:])))
+	return s
+}
+
+// Snapshots walks the partition's snapshots.
+func (t *Tx) Snapshots() iter.Seq2[record.Bucket, snapshot.Snapshot] {
+	return func(yield func(record.Bucket, snapshot.Snapshot) bool) {
+		for _, value := range t.scan(snapshotsTable, t.key(), nil) {
+			if bucket, s := decodeSnapshot(value); s.Signed != nil && !yield(bucket, s) {
+				return
+			}
+		}
+	}
+}
+
+func decodeSnapshot(value []byte) (record.Bucket, snapshot.Snapshot) {
+	var stored storedSnapshot
+	if value == nil || codec.Unmarshal(value, &stored) != nil {
+		return record.Bucket{}, snapshot.Snapshot{}
+	}
+	s, _ := snapshot.Decode(stored.Signed)
+	return stored.Bucket, s
+}
+
+// Marks returns the bucket's first marks, in the order of their names, and whether there are more.
+func (t *Tx) Marks(bucket record.BucketID, most int) (marks []snapshot.Mark, more bool) {
+	for _, value := range t.scan(marksTable, t.key(bucket[:]), nil) {
+		if len(marks) == most {
+			return marks, true
+		}
+		var mark snapshot.Mark
+		if codec.Unmarshal(value, &mark) == nil {
+			marks = append(marks, mark)
+		}
+	}
+	return marks, false
+}
+
+// DropSnapshot forgets the bucket's snapshot.
+func (t *Tx) DropSnapshot(bucket record.BucketID) {
+	var names [][]byte
+	for name := range t.scan(marksTable, t.key(bucket[:]), nil) {
+		names = append(names, bytes.Clone(name))
+	}
+	for _, name := range names {
+		t.set(marksTable, t.key(bucket[:], name), nil)
+	}
+	t.set(snapshotsTable, t.key(bucket[:]), nil)
+}
+
+// SetSnapshot makes s the bucket's snapshot, if it can find the marks that lead from the records to the digest of s.
+// The given marks are a hint. They may be what s adds to the present snapshot, or all that had changed since s a
+// moment ago. A wrong hint changes nothing.
+func (t *Tx) SetSnapshot(bucket record.Bucket, s snapshot.Snapshot, hint []snapshot.Mark) bool {
+	id, marks := bucket.ID(), map[record.Name]snapshot.Mark{}
+	for _, mark := range hint {
+		marks[mark.Name] = mark
+	}
+	switch present := t.Snapshot(id); {
+	case present.Signed != nil && t.extended(id, present.Sum, marks) == s.Sum:
+	case t.completeFromNothing(id, s.Sum, marks) || t.completeFromLatest(id, s.Sum, marks):
+		t.DropSnapshot(id)
+	default:
+		return false
+	}
+	for name, mark := range marks {
+		t.setMark(id, mark, t.version(id, name))
+	}
+	t.set(snapshotsTable, t.key(id[:]), codec.Marshal(storedSnapshot{Bucket: bucket, Signed: s.Signed}))
+	return true
+}
+
+// extended is the digest of the present snapshot with the marked versions put in.
+func (t *Tx) extended(bucket record.BucketID, sum record.Sum, marks map[record.Name]snapshot.Mark) record.Sum {
+	for name, mark := range marks {
+		was, marked := t.mark(bucket, name)
+		if !marked {
+			was.Version = t.version(bucket, name)
+		}
+		sum = sum.Add(record.Change(record.Key{Bucket: bucket, Name: name}, was.Version, mark.Version))
+	}
+	return sum
+}
+
+// completeFromNothing marks every other record as new, if the marks are the whole of a small bucket's snapshot.
+func (t *Tx) completeFromNothing(bucket record.BucketID, wanted record.Sum, marks map[record.Name]snapshot.Mark) bool {
+	var sum record.Sum
+	for name, mark := range marks {
+		sum = sum.Add(record.SumOf(record.Key{Bucket: bucket, Name: name}, mark.Version))
+	}
+	all := record.Range{Bucket: bucket}
+	if sum != wanted || t.RangeSum(all).Count > 4*snapshot.MaxChanges {
+		return false
+	}
+	for _, stamp := range t.Stamps(all) {
+		if _, marked := marks[stamp.Name]; !marked {
+			marks[stamp.Name] = snapshot.Mark{Name: stamp.Name}
+		}
+	}
+	return true
+}
+
+// completeFromLatest adds marks for the writes that came after the given marks were made. It goes back
+// through the latest writes until the digest is the wanted one.
+func (t *Tx) completeFromLatest(bucket record.BucketID, wanted record.Sum, marks map[record.Name]snapshot.Mark) bool {
+	sum := t.RangeSum(record.Range{Bucket: bucket})
+	for name, mark := range marks {
+		sum = sum.Add(record.Change(record.Key{Bucket: bucket, Name: name}, t.version(bucket, name), mark.Version))
+	}
+	added := map[record.Name]bool{}
+	for _, write := range slices.Backward(t.store.replaced) {
+		if sum == wanted {
+			break
+		}
+		name := write.was.Name
+		later, marked := marks[name]
+		if write.partition != t.number || write.bucket != bucket || marked && !added[name] {
+			continue
+		}
+		if !marked {
+			later.Version = t.version(bucket, name)
+		}
+		sum = sum.Add(record.Change(record.Key{Bucket: bucket, Name: name}, later.Version, write.was.Version))
+		marks[name], added[name] = write.was, true
+	}
+	return sum == wanted
+}

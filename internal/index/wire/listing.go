@@ -1,0 +1,92 @@
+package wire
+
+import (
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/snapshot"
+	"keyroute.example/keyroute/internal/rpc"
+)
+
+// The calls with which gateways list a bucket. A quorum answers the first two, and any one seat the others.
+var (
+	Since = quorum[SinceRequest, SinceReply](rpc.Method{ID: 72, Name: "index.since", Access: rpc.Members, ReadOnly: true})
+	// Turn reports whether the seat gives the caller the turn.
+	Turn = quorum[TurnRequest, bool](rpc.Method{ID: 73, Name: "index.turn", Access: rpc.Members, ReadOnly: true})
+	// Entries leaves out the names that the seat has no record of.
+	Entries = rpc.Typed[EntriesRequest, []record.Entry]{Method: rpc.Method{ID: 74, Name: "index.entries", Access: rpc.Members, ReadOnly: true}}
+	// Pages returns the spans one after another, or nothing if the seat lacks one.
+	Pages = rpc.Typed[PagesRequest, []byte]{Method: rpc.Method{ID: 75, Name: "index.pages", Access: rpc.Members, ReadOnly: true}}
+	// Publish reports whether the seat now has all that was sent.
+	Publish = rpc.Typed[PublishRequest, bool]{Method: rpc.Method{ID: 76, Name: "index.publish", Access: rpc.Members, MaxRequest: rpc.MaxMessage}}
+)
+
+// The calls with which seats copy snapshots from each other.
+var (
+	Snapshots = rpc.Typed[uint16, []Ranked]{Method: rpc.Method{ID: 77, Name: "index.snapshots", ReadOnly: true}}
+	Snapshot  = rpc.Typed[record.BucketID, Marked]{Method: rpc.Method{ID: 78, Name: "index.snapshot", ReadOnly: true}}
+	// Pack returns nothing if the seat lacks the pack.
+	Pack = rpc.Typed[PackRequest, []byte]{Method: rpc.Method{ID: 79, Name: "index.pack", ReadOnly: true}}
+)
+
+// SinceRequest asks for a seat's snapshot of a bucket, and for what has changed since.
+type SinceRequest struct {
+	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
+	// The caller has this snapshot, and the changes that lead from it to this digest.
+	Have    snapshot.Rank `cbor:"2,keyasint,omitzero"`
+	HaveSum record.Sum    `cbor:"3,keyasint,omitzero"`
+	// Partial asks for the first changes if there are too many to send them all.
+	Partial bool `cbor:"4,keyasint,omitzero"`
+}
+
+// SinceReply leaves out what the caller has.
+type SinceReply struct {
+	Sum     record.Sum        `cbor:"1,keyasint,omitzero"`
+	Rank    snapshot.Rank     `cbor:"2,keyasint,omitzero"`
+	Signed  []byte            `cbor:"3,keyasint,omitempty"`
+	Changes []snapshot.Change `cbor:"4,keyasint,omitempty"` // in the order of their names
+	More    bool              `cbor:"5,keyasint,omitzero"`  // there are more than snapshot.MaxChanges
+}
+
+// TurnRequest takes, renews or ends a turn. A bucket has one for writing its snapshot, and one for reading
+// all its records. Turns save work, and no answer depends on them.
+type TurnRequest struct {
+	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
+	Write  bool          `cbor:"2,keyasint,omitzero"`
+	End    bool          `cbor:"3,keyasint,omitzero"`
+}
+
+// EntriesRequest asks for up to snapshot.MaxChanges entries.
+type EntriesRequest struct {
+	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
+	Names  []record.Name `cbor:"2,keyasint,omitempty"`
+}
+
+// PagesRequest asks for up to snapshot.MaxPack bytes.
+type PagesRequest struct {
+	Bucket record.Bucket   `cbor:"1,keyasint,omitzero"`
+	Spans  []snapshot.Span `cbor:"2,keyasint,omitempty"`
+}
+
+// PublishRequest stores packs, and then a snapshot if it has one.
+type PublishRequest struct {
+	Bucket   record.Bucket `cbor:"1,keyasint,omitzero"`
+	Packs    [][]byte      `cbor:"2,keyasint,omitempty"`
+	Snapshot Marked        `cbor:"3,keyasint,omitzero"`
+}
+
+// Marked is a signed head, with what it holds for the names that the receiver may otherwise get wrong.
+type Marked struct {
+	Signed []byte          `cbor:"1,keyasint,omitempty"`
+	Marks  []snapshot.Mark `cbor:"2,keyasint,omitempty"`
+}
+
+// Ranked says which snapshot of a bucket a seat has.
+type Ranked struct {
+	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
+	Rank   snapshot.Rank `cbor:"2,keyasint,omitzero"`
+}
+
+// PackRequest asks for a whole pack.
+type PackRequest struct {
+	Bucket record.BucketID `cbor:"1,keyasint,omitzero"`
+	Pack   snapshot.Hash   `cbor:"2,keyasint,omitzero"`
+}

@@ -1,0 +1,193 @@
+// Package sorted keeps a bucket's names in order, in sealed pages that hosts store and cannot read.
+//
+// A run is a tree of pages that never changes. A set is a few runs, each several times as large as the next, in
+// which a younger run's entry hides an older one's. So adding names rewrites little, and a range of names costs a
+// page or two of each run. Whole runs are rewritten, so the pages that change do not show where a name belongs.
+package sorted
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/snapshot"
+	"keyroute.example/keyroute/internal/seal"
+)
+
+const (
+	// leafSize holds about 80 names, so that a short listing fetches little more than it shows.
+	leafSize = 4 << 10
+	// packSize takes about a second to send to five seats, which bounds the work that an interruption loses.
+	packSize = 512 << 10
+	// maxHeight is that of a run of several packs: its root names one page in each, which names the leaves there.
+	maxHeight = 2
+	// maxName is more than any record's name.
+	maxName = 2 << 10
+)
+
+// ErrDamaged means that a page or a set is malformed. Only a gateway with the bucket's keys can have made it so.
+var ErrDamaged = errors.New("the bucket's listing is malformed")
+
+// Entry is a name and what is known of it. An empty Value marks a deletion.
+type Entry struct {
+	Name  string
+	Value []byte
+}
+
+// ref locates a page.
+type ref struct {
+	First string // no name in the page is below it, and every name in the page before is
+	Span  snapshot.Span
+	Hash  snapshot.Hash // of the plaintext
+}
+
+// page is the stored form of a page. A leaf has entries, and any other page has children.
+type page struct {
+	Entries  []storedEntry `cbor:"1,keyasint,omitempty"`
+	Children []storedRef   `cbor:"2,keyasint,omitempty"`
+}
+
+type storedEntry struct {
+	_      struct{} `cbor:",toarray"`
+	Shared uint16   // leading bytes that the name has in common with the one before
+	Rest   string
+	Value  []byte
+}
+
+type storedRef struct {
+	_              struct{} `cbor:",toarray"`
+	First          string
+	Pack           []byte // empty for the pack that holds the reference, whose hash is not known until it is full
+	Offset, Length uint32
+	Hash           snapshot.Hash
+}
+
+func (r ref) stored() storedRef {
+	s := storedRef{First: r.First, Offset: r.Span.Offset, Length: r.Span.Length, Hash: r.Hash}
+	if r.Span.Pack != (snapshot.Hash{}) {
+		s.Pack = r.Span.Pack[:]
+	}
+	return s
+}
+
+func (s storedRef) in(pack snapshot.Hash) ref {
+	copy(pack[:], s.Pack)
+	return ref{First: s.First, Span: snapshot.Span{Pack: pack, Offset: s.Offset, Length: s.Length}, Hash: s.Hash}
+}
+
+func (p page) entries() ([]Entry, error) {
+	entries, last := make([]Entry, len(p.Entries)), ""
+	for i, e := range p.Entries {
+		if int(e.Shared) > len(last) || int(e.Shared)+len(e.Rest) > maxName {
+			return nil, ErrDamaged
+		}
+		name := last[:e.Shared] + e.Rest
+		if name <= last {
+			return nil, ErrDamaged
+		}
+		entries[i], last = Entry{Name: name, Value: e.Value}, name
+	}
+	return entries, nil
+}
+
+// Pages reads and writes the pages of one bucket.
+type Pages struct {
+	Bucket record.BucketID
+	Keys   *seal.Bucket
+	KeyID  seal.KeyID // that seals new pages
+	Cache  *Cache
+	// Fetch passes accept the spans' bytes, one span after another, until it takes them.
+	Fetch func(ctx context.Context, spans []snapshot.Span, accept func([]byte) bool) error
+	// Store keeps a pack.
+	Store func(ctx context.Context, pack []byte) error
+}
+
+// place makes a page's nonce follow from its contents, so that none is ever used for other bytes.
+func place(hash snapshot.Hash) []byte { return append([]byte("listing page "), hash[:]...) }
+
+// read returns pages, and fetches those that are not cached in one call.
+func (ps *Pages) read(ctx context.Context, refs []ref) ([]page, error) {
+	plain := make([][]byte, len(refs))
+	var (
+		lacking []int
+		spans   []snapshot.Span
+		size    uint64
+	)
+	for i, r := range refs {
+		if plain[i] = ps.Cache.get(cacheKey{ps.Bucket, r.Hash}); plain[i] == nil {
+			lacking, spans, size = append(lacking, i), append(spans, r.Span), size+uint64(r.Span.Length)
+		}
+	}
+	if size > snapshot.MaxPack {
+		return nil, ErrDamaged
+	}
+	if len(lacking) > 0 {
+		err := ps.Fetch(ctx, spans, func(data []byte) bool {
+			for _, i := range lacking {
+				r := refs[i]
+				padded, err := ps.Keys.Open(place(r.Hash), data[:r.Span.Length])
+				padding, malformed := codec.UnmarshalFirst(padded, new(struct{}))
+				if plain[i] = padded[:len(padded)-len(padding)]; err != nil || malformed != nil || snapshot.HashOf(plain[i]) != r.Hash {
+					return false
+				}
+				ps.Cache.add(cacheKey{ps.Bucket, r.Hash}, plain[i])
+				data = data[r.Span.Length:]
+			}
+			return true
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	pages := make([]page, len(refs))
+	for i := range pages {
+		if err := codec.UnmarshalShort(plain[i], &pages[i]); err != nil {
+			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+		}
+	}
+	return pages, nil
+}
+
+// Cache holds the pages that were used last, of all buckets.
+type Cache struct {
+	mu    sync.Mutex
+	pages *simplelru.LRU[cacheKey, []byte]
+	room  int
+}
+
+type cacheKey struct {
+	bucket record.BucketID
+	hash   snapshot.Hash
+}
+
+// NewCache makes a cache of about this many bytes.
+func NewCache(bytes int) *Cache {
+	c := &Cache{room: bytes}
+	const smallPage = 256
+	c.pages, _ = simplelru.NewLRU(bytes/smallPage+1, func(_ cacheKey, plain []byte) { c.room += len(plain) }) // fails only for a size below one
+	return c
+}
+
+func (c *Cache) get(key cacheKey) []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	plain, _ := c.pages.Get(key)
+	return plain
+}
+
+func (c *Cache) add(key cacheKey, plain []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.pages.Contains(key) {
+		c.pages.Add(key, plain)
+		c.room -= len(plain)
+	}
+	for c.room < 0 {
+		c.pages.RemoveOldest()
+	}
+}

@@ -1,0 +1,194 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/snapshot"
+	"keyroute.example/keyroute/internal/wake"
+)
+
+// Hosts cannot sort what they cannot read, so the gateways that may write to a bucket keep its snapshot, one at a time.
+const (
+	// foldAt is how many changes are worth a new snapshot. Every listing fetches the changes, and they then cost
+	// about as much as a page.
+	foldAt = 32
+	// One write in lookEvery makes its gateway look at the bucket, lookAfter later so that a burst is folded at once.
+	lookEvery, lookAfter = 16, 500 * time.Millisecond
+	// maxHidden bounds a manifest. A snapshot that is made afresh hides nothing.
+	maxHidden = 256
+	// splitPatience is how long seats get to agree on a snapshot, before a new one is made from the records.
+	splitPatience = 10 * time.Second
+	// After a failure a gateway leaves the work to others for restAfter, and for as long again as it had worked.
+	restAfter = 2 * time.Second
+	// sendAbove is the size of a pack that goes ahead of its snapshot. Smaller ones go with it, in one call.
+	sendAbove = 256 << 10
+	// publishAttempts bounds how often a snapshot made from the records is offered to seats that keep being written to.
+	publishAttempts = 5
+)
+
+var errTooFarBehind = errors.New("the bucket changed too much while its snapshot was being made")
+
+// wrote notes that this gateway has stored a record.
+func (b *bucket) wrote() {
+	if rand.N(lookEvery) == 0 {
+		b.tidyAfter(lookAfter)
+	}
+}
+
+// untidy reports whether a writer should make the next snapshot.
+func (v *view) untidy() bool {
+	if v.Snapshot.Signed == nil {
+		return len(v.Changes) >= snapshot.MinRecords
+	}
+	return v.Standing == index.Behind || len(v.settled()) >= foldAt || v.set.Merging()
+}
+
+func (v *view) settled() []index.Change {
+	return slices.DeleteFunc(slices.Clone(v.Changes), func(c index.Change) bool { return !c.Settled })
+}
+
+// tidyAfter runs tidy in the background, unless it is running. So the work outlives the request that caused it.
+func (b *bucket) tidyAfter(delay time.Duration) {
+	if !b.listing.tidying.CompareAndSwap(false, true) {
+		return
+	}
+	time.AfterFunc(delay, func() {
+		ctx, cancel := context.WithTimeout(context.Background(), backgroundLimit)
+		defer cancel()
+		began := time.Now()
+		if err := b.tidy(ctx); err != nil {
+			b.g.Log.Debug("could not bring a bucket's snapshot up to date", "error", err)
+			time.AfterFunc(restAfter+time.Since(began), func() { b.listing.tidying.Store(false) })
+		} else {
+			b.listing.tidying.Store(false)
+		}
+	})
+}
+
+// tidy makes snapshots until the bucket needs none, unless another gateway has the turn.
+func (b *bucket) tidy(ctx context.Context) error {
+	var end func()
+	for agreed, polls := time.Now(), 0; ; {
+		v, err := b.look(ctx, end != nil)
+		switch {
+		case err != nil:
+			return err
+		case !v.writer || v.complete() && !v.untidy():
+			b.listing.replica.Store(nil)
+			return nil
+		case end == nil:
+			if end, err = b.g.Index.TakeTurn(ctx, b.id, true); end == nil {
+				return err
+			}
+			defer end()
+			continue // the last holder may have done the work
+		case v.Standing == index.Split && time.Since(agreed) < splitPatience:
+			polls++
+			wake.After(ctx, snapshotPolls.After(polls))
+			continue
+		case !v.sound || len(v.Hidden) > maxHidden:
+			err = v.rebuild(ctx)
+		default:
+			err = v.fold(ctx)
+		}
+		if isLoss(err) {
+			b.listing.lose(v.Series)
+		} else if err != nil {
+			return err
+		}
+		agreed, polls = time.Now(), 0
+	}
+}
+
+// outbox holds the packs that have not been sent yet.
+type outbox struct {
+	*view
+	packs [][]byte
+}
+
+func (o *outbox) store(ctx context.Context, pack []byte) error {
+	if len(pack) <= sendAbove {
+		o.packs = append(o.packs, pack)
+		return nil
+	}
+	return o.bucket.g.Index.Publish(ctx, o.Delta, [][]byte{pack}, nil, nil)
+}
+
+var errNoProgress = errors.New("none of the bucket's changes has settled")
+
+// fold makes the next snapshot, of this one and the changes that are on a majority.
+func (v *view) fold(ctx context.Context) error {
+	changes := v.settled()
+	updates, err := v.open(ctx, changes)
+	if err != nil {
+		return err
+	}
+	updates = slices.DeleteFunc(updates, func(u *update) bool { return !u.certain || u.Now == u.Was.Version })
+	entries, hidden := v.cover(updates)
+	if len(changes) > 0 && changes[0].Was.Name == index.PolicyName {
+		updates = append(updates, &update{Change: changes[0]})
+	}
+	if len(updates) == 0 && !v.set.Merging() {
+		return errNoProgress
+	}
+	folded, marks := make([]snapshot.Change, len(updates)), make([]snapshot.Mark, len(updates))
+	for i, u := range updates {
+		folded[i], marks[i] = u.Change.Change, snapshot.Mark{Name: u.Was.Name, Version: u.Now, Live: len(u.Value) > 0}
+	}
+	out := &outbox{view: v}
+	v.pages.Store = out.store
+	set, err := v.pages.Add(ctx, v.set, entries)
+	if err != nil {
+		return err
+	}
+	head, err := v.head(manifest{Series: v.Series, Guests: v.Guests, Hidden: slices.Collect(maps.Keys(hidden))}, set)
+	if err != nil {
+		return err
+	}
+	head.Sum = v.Snapshot.After(v.pages.Bucket, folded)
+	return v.bucket.g.Index.Publish(ctx, v.Delta, out.packs, &head, marks)
+}
+
+// rebuild makes a snapshot from all the bucket's records. Meanwhile this gateway's listings use those records.
+func (v *view) rebuild(ctx context.Context) error {
+	b := v.bucket
+	r := b.replicate()
+	if err := r.follow(ctx); err != nil {
+		return err
+	}
+	frozen := r.freeze()
+	defer r.thaw()
+	out := &outbox{view: v}
+	v.pages.Store = out.store
+	set, err := v.pages.Write(ctx, frozen.entry)
+	if err != nil {
+		return err
+	}
+	for range publishAttempts {
+		var now *view // the seats may have moved since
+		if now, err = b.look(ctx, false); err != nil {
+			return err
+		}
+		var head snapshot.Head
+		if head, err = now.head(manifest{Series: rand.Uint64()}, set); err != nil {
+			return err
+		}
+		if err = r.follow(ctx); err != nil {
+			return err
+		}
+		marks := r.marks()
+		if head.Sum = frozen.sum; len(marks) > snapshot.MaxMarks {
+			return errTooFarBehind
+		}
+		if err = b.g.Index.Publish(ctx, now.Delta, out.packs, &head, marks); !errors.Is(err, index.ErrRefused) {
+			break
+		}
+	}
+	return err
+}

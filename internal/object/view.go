@@ -1,0 +1,288 @@
+package object
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+	"strings"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/errgroup"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/snapshot"
+	"keyroute.example/keyroute/internal/object/sorted"
+	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	manifestFormat = 1
+	manifestSalt   = 16
+	// A gateway keeps pageBytes of pages and openedEntries entries, for all its buckets together.
+	pageBytes     = 4 << 20
+	openedEntries = 4096
+	// confirmBatch is how many doubtful names are read at once, when a listing comes to the first of them.
+	confirmBatch = 32
+)
+
+// manifest is the sealed part of a snapshot's head.
+type manifest struct {
+	Format int    `cbor:"1,keyasint"`
+	Series uint64 `cbor:"2,keyasint"` // drawn when a snapshot is made from the records, and kept by its successors
+	Set    []byte `cbor:"3,keyasint"`
+	// Hidden are the hashes of names that the set shows and that are gone, but whose deletion has no readable name.
+	Hidden []index.Name `cbor:"4,keyasint,omitempty"`
+	// Guests says that a guest wrote part of the series. A guest can put anything in a snapshot, so the series then
+	// counts only while Newest is the bucket's newest key: until anyone loses the right to write.
+	Guests bool       `cbor:"5,keyasint,omitzero"`
+	Newest seal.KeyID `cbor:"6,keyasint,omitzero"`
+}
+
+// listingCache is shared by a gateway's buckets. It saves bytes, and never a quorum.
+type listingCache struct {
+	pages  *sorted.Cache
+	opened *lru.Cache[openedKey, sorted.Entry]
+}
+
+type openedKey struct {
+	bucket  index.BucketID
+	name    index.Name
+	version index.Version
+}
+
+func newListingCache() listingCache {
+	opened, _ := lru.New[openedKey, sorted.Entry](openedEntries) // fails only for a size below one
+	return listingCache{pages: sorted.NewCache(pageBytes), opened: opened}
+}
+
+// view is a bucket as one quorum saw it: a snapshot, and the changes since.
+type view struct {
+	*index.Delta
+	manifest
+	bucket *bucket
+	policy *policy
+	writer bool // this member may write
+	sound  bool // the snapshot opens and is to be believed, or the bucket is small and has none
+	set    sorted.Set
+	pages  *sorted.Pages
+}
+
+// look asks the seats how the bucket stands. partial is as for index.Listings.Since.
+func (b *bucket) look(ctx context.Context, partial bool) (*view, error) {
+	var first sync.WaitGroup
+	if b.policy.Load() == nil {
+		first.Go(func() { _, _ = b.current(ctx, index.Version{}) }) // existing fetches it again if this fails
+	}
+	d, err := b.g.Index.Since(ctx, b.id, b.listing.last.Load(), partial)
+	first.Wait()
+	if err != nil {
+		return nil, explain(err)
+	}
+	if !b.always && d.Policy.IsZero() {
+		return nil, ErrNoBucket
+	}
+	p, err := b.existing(ctx, d.Policy)
+	if err != nil {
+		return nil, err
+	}
+	b.listing.last.Store(d)
+	v := &view{Delta: d, bucket: b, policy: p, writer: b.mayWrite(p, b.g.member.Key())}
+	v.pages = &sorted.Pages{
+		Bucket: b.id.ID(), Keys: p.keys, KeyID: p.keyID(), Cache: b.g.lists.pages,
+		Fetch: func(ctx context.Context, spans []snapshot.Span, accept func([]byte) bool) error {
+			return explain(b.g.Index.Pages(ctx, d, spans, accept))
+		},
+	}
+	v.sound = d.Standing >= index.Behind && (d.Snapshot.Signed == nil || v.openManifest())
+	return v, nil
+}
+
+func (b *bucket) mayWrite(p *policy, member identity.Key) bool {
+	return member == b.id.Owner || slices.Contains(p.grants, index.Grant{Member: member, Write: true})
+}
+
+// newestKey changes whenever a member loses the right to write, and nobody can know it beforehand.
+func (p *policy) newestKey() seal.KeyID {
+	if p.due != nil {
+		return *p.due
+	}
+	return p.keyID()
+}
+
+func (v *view) openManifest() bool {
+	s := v.Snapshot
+	if len(s.Sealed) < manifestSalt || openField(v.policy.keys, manifestPlace(s.Sealed), s.Sealed[manifestSalt:], &v.manifest) != nil {
+		return false
+	}
+	v.Guests = v.Guests || s.Writer != v.Bucket.Owner
+	var err error
+	v.set, err = sorted.Decode(v.Set, s.Packs)
+	return err == nil && v.Format == manifestFormat && !v.bucket.listing.lost(v.Series) &&
+		v.bucket.mayWrite(v.policy, s.Writer) && (!v.Guests || v.Newest == v.policy.newestKey())
+}
+
+func manifestPlace(salted []byte) []byte {
+	return append([]byte("listing manifest "), salted[:manifestSalt]...)
+}
+
+// head seals a set, with the rest of m, as the next snapshot.
+func (v *view) head(m manifest, set sorted.Set) (head snapshot.Head, err error) {
+	m.Format, m.Newest = manifestFormat, v.policy.newestKey()
+	m.Set, head.Packs = set.Encode()
+	salt := make([]byte, manifestSalt)
+	rand.Read(salt)
+	sealed, err := v.policy.keys.Seal(v.policy.keyID(), manifestPlace(salt), codec.Marshal(m))
+	head.Number, head.Sealed = v.Highest+1, append(salt, sealed...)
+	return head, err
+}
+
+// complete reports whether the view can answer a listing.
+func (v *view) complete() bool { return v.sound && v.Standing == index.Complete }
+
+// needsWriter reports whether waiting for the seats would not help.
+func (v *view) needsWriter() bool { return !v.sound && v.Standing != index.Split }
+
+// update is a change, opened.
+type update struct {
+	index.Change
+	sorted.Entry // with no name if the record is absent or void
+	// certain says that the entry is that of Now, and that Now is on a majority.
+	certain bool
+}
+
+func entryOf(s summary, deleted bool) sorted.Entry {
+	e := sorted.Entry{Name: s.Name}
+	if s.Name = ""; !deleted {
+		e.Value = codec.Marshal(s)
+	}
+	return e
+}
+
+func summaryOf(e sorted.Entry) (s summary, err error) {
+	if err := codec.Unmarshal(e.Value, &s); err != nil {
+		return s, fmt.Errorf("%w: %w", sorted.ErrDamaged, err)
+	}
+	s.Name = e.Name
+	return s, nil
+}
+
+// open finds the names of changes, and returns them in that order. It leaves out the policy.
+func (v *view) open(ctx context.Context, changes []index.Change) ([]*update, error) {
+	var (
+		updates []*update
+		wanted  []index.Change
+	)
+	opened, id, unknown := v.bucket.g.lists.opened, v.pages.Bucket, map[index.Name]*update{}
+	for _, c := range changes {
+		if c.Was.Name == index.PolicyName {
+			continue
+		}
+		u := &update{Change: c, certain: c.Settled}
+		updates = append(updates, u)
+		var known bool
+		if u.Entry, known = opened.Get(openedKey{id, c.Was.Name, c.Now}); !known && !(c.Settled && c.Now.IsZero()) {
+			wanted, unknown[c.Was.Name] = append(wanted, c), u
+		}
+	}
+	entries, err := v.bucket.g.Index.Entries(ctx, v.Delta, wanted)
+	if err != nil {
+		return nil, explain(err)
+	}
+	for _, entry := range entries {
+		if s, err := openSummary(v.policy.keys, entry); err == nil && unknown[entry.Name] != nil {
+			u := unknown[entry.Name]
+			u.Entry, u.certain = entryOf(s, entry.Deleted), u.certain && entry.Version == u.Now
+			opened.Add(openedKey{id, entry.Name, entry.Version}, u.Entry)
+			delete(unknown, entry.Name)
+		}
+	}
+	// An entry is one seat's word, so leaving out one that does not open would let that seat hide an object.
+	if err := v.confirm(ctx, slices.Collect(maps.Values(unknown))); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(updates, func(a, b *update) int { return strings.Compare(a.Name, b.Name) })
+	return updates, nil
+}
+
+// confirm reads the updates' records from a quorum, with their signatures.
+func (v *view) confirm(ctx context.Context, updates []*update) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelCalls)
+	for _, u := range updates {
+		group.Go(func() error {
+			f, err := v.bucket.fetch(ctx, u.Was.Name, nil)
+			if err != nil {
+				return err
+			}
+			u.Now, u.Value, u.certain = f.lookup.Record.Entry.Version, nil, true
+			if !f.void && !u.Now.IsZero() {
+				u.Entry = entryOf(f.summary, !f.live)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// cover splits updates into the entries that go over the snapshot's, and the hashes that are then hidden.
+func (v *view) cover(updates []*update) (entries []sorted.Entry, hidden map[index.Name]bool) {
+	hidden = map[index.Name]bool{}
+	for _, name := range v.Hidden {
+		hidden[name] = true
+	}
+	for _, u := range updates {
+		if u.Name != "" {
+			entries = append(entries, u.Entry)
+			delete(hidden, u.Was.Name)
+		} else if u.Was.Live {
+			hidden[u.Was.Name] = true
+		}
+	}
+	return entries, hidden
+}
+
+// seeker walks the view. It reads a doubtful name from a quorum only if the walk comes to it.
+func (v *view) seeker(ctx context.Context, kind string, q Query) (seeker, error) {
+	scan := v.pages.Scan(v.set.Runs(), planOf(kind, q))
+	var fetching errgroup.Group
+	fetching.Go(func() error {
+		_, _, err := scan.Next(ctx, startOf(kind, q))
+		return err
+	})
+	updates, err := v.open(ctx, v.Changes)
+	if err := cmp.Or(fetching.Wait(), err); err != nil {
+		return nil, err
+	}
+	entries, hidden := v.cover(updates)
+	scan.Cover(entries)
+	doubts := slices.DeleteFunc(updates, func(u *update) bool { return u.certain || !strings.HasPrefix(u.Name, kind+q.Prefix) })
+	return func(ctx context.Context, from string) (summary, bool, error) {
+		for {
+			e, found, err := scan.Next(ctx, from)
+			if err != nil || !found || !strings.HasPrefix(e.Name, kind+q.Prefix) {
+				return summary{}, false, err
+			}
+			doubts = doubts[sort.Search(len(doubts), func(i int) bool { return doubts[i].Name >= e.Name }):]
+			if len(doubts) > 0 && doubts[0].Name == e.Name {
+				if !doubts[0].certain {
+					if err := v.confirm(ctx, doubts[:min(len(doubts), confirmBatch)]); err != nil {
+						return summary{}, false, err
+					}
+				}
+				e.Value = doubts[0].Value
+			}
+			if len(e.Value) > 0 && (len(hidden) == 0 || !hidden[v.policy.keys.Name(e.Name)]) {
+				s, err := summaryOf(e)
+				return s, err == nil, err
+			}
+			from = e.Name + "\x00"
+		}
+	}, nil
+}
