@@ -68,6 +68,9 @@ type Blocks interface {
 	// same affinity, such as the parts of one object, get the same volume while it stays usable.
 	// An upload that is a whole object is its own affinity. size is the expected total in bytes.
 	NewUpload(ctx context.Context, partition uint16, id, affinity UploadID, size int64) Upload
+	// NewPrivateUpload is NewUpload for a bucket that only its owner uses. Its large objects share few volumes, so that
+	// they can all be read together while laptops sleep.
+	NewPrivateUpload(ctx context.Context, partition uint16, id, affinity UploadID, size int64) Upload
 	// Read fetches part of a block from any copy or cache. The caller does not change the result.
 	Read(ctx context.Context, read Read) ([]byte, error)
 	// Prefetch starts fetching a whole block that will probably be read soon. It is only a hint.

@@ -46,7 +46,11 @@ func (b *bucket) write(ctx context.Context, w write) (content, error) {
 	s := segment{Upload: block.NewUploadID(b.g.Device), Key: seal.NewKey(), Size: w.body.Size}
 	var upload block.Upload
 	if s.Size > 0 {
-		upload = b.g.Blocks.NewUpload(ctx, b.id.Partition(), s.Upload, cmp.Or(w.affinity, s.Upload), s.Size)
+		start := b.g.Blocks.NewUpload
+		if p := b.policy.Load(); b.ownKeys != nil && (p == nil || len(p.grants) == 0) {
+			start = b.g.Blocks.NewPrivateUpload
+		}
+		upload = start(ctx, b.id.Partition(), s.Upload, cmp.Or(w.affinity, s.Upload), s.Size)
 	}
 	early := b.lookUpEarly(ctx, w, cancel)
 	generation, err := early.generation(s.Size)

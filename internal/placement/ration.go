@@ -17,7 +17,7 @@ const (
 	Kinds = 2 * sizeKinds
 	// Lots cuts each kind into equal parts at random, so that a part of a kind can have one copy more.
 	Lots = 64
-	// run is how many consecutive blocks share a lot. A photo is of use only whole, but a film must be divisible.
+	// run is how many consecutive blocks of a popular upload share a lot.
 	run = 8
 
 	// Each further copy saves about a third as many reads as the one before, if a third of the laptops sleep.
@@ -50,10 +50,15 @@ func (k Kind) Cost(level int) float64 { return float64(k%sizeKinds) + copyCost*f
 // Cell is one lot of one kind. It is below Kinds × Lots.
 type Cell uint16
 
-// CellOf is where a block falls, given its upload's kind and its place in it. Upload IDs are random.
-func CellOf(kind Kind, upload [16]byte, seq uint32) Cell {
+// CellOf is where a block falls. A restore needs all of its blocks, so a volume's uploads share a lot. A popular
+// one is read in parts, and may be too large for the budget, so it is cut up. Upload IDs are random.
+func CellOf(kind Kind, volume uint16, upload [16]byte, seq uint32) Cell {
 	const stride = 27 // odd, so that a long upload visits every lot in turn
-	return Cell(kind)*Lots + Cell((binary.BigEndian.Uint32(upload[4:])+seq/run*stride)%Lots)
+	lot := uint32(volume)
+	if kind == kind.Popular() {
+		lot = binary.BigEndian.Uint32(upload[4:]) + seq/run*stride
+	}
+	return Cell(kind)*Lots + Cell(lot%Lots)
 }
 
 // Stock is what some volumes hold, counting one copy, and how it is read.
@@ -113,11 +118,16 @@ func (r Ration) Next(s Stock, spareHosts int) Ration {
 	}
 	slices.SortFunc(steps, func(a, b step) int { return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(a.cell, b.cell)) })
 	left := int64(aim * float64(s.Budget))
+	var closed [Kinds]bool // one huge upload that does not fit must not leave the rest of the budget unspent
 	for _, step := range steps {
-		if left -= s.Bytes[step.cell]; left < 0 {
+		kind := step.cell / Lots
+		if closed[kind] = closed[kind] || s.Bytes[step.cell] > left; !closed[kind] {
+			left -= s.Bytes[step.cell]
+			next.Steps[kind]++
+		}
+		if closed[kind] && float64(left) <= slack/2*float64(s.Budget) {
 			break
 		}
-		next.Steps[step.cell/Lots] = uint16(next.Spares(step.cell)*Lots + int(step.cell%Lots) + 1)
 	}
 	spent, budget := float64(r.Spend(s)), float64(s.Budget)
 	if next.Boost == r.Boost && spent <= ceiling*budget && spent >= float64(next.Spend(s))-slack*budget && spent > 0 &&

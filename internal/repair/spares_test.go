@@ -184,7 +184,7 @@ func TestSparesGiveWayLongestFirst(t *testing.T) {
 		capacity := h.store.Usage().Bytes + h.shelf.Spares.Usage().Bytes
 		h.store.SetCapacity(capacity)
 		time.Sleep(time.Minute)
-		if used := h.store.Usage().Bytes + h.shelf.Spares.Usage().Bytes; used > capacity*95/100 || used < capacity*90/100 ||
+		if used := h.store.Usage().Bytes + h.shelf.Spares.Usage().Bytes; used > capacity*98/100 || used < capacity*90/100 ||
 			count(long, spareHere) == longBefore || count(long, spareHere) > 0 && count(small, spareHere) < smallBefore {
 			c.Errorf("%d of %d bytes used; %d of %d long and %d of %d small spare copies left",
 				used, capacity, count(long, spareHere), longBefore, count(small, spareHere), smallBefore)

@@ -26,3 +26,10 @@ func TestLongerWaitsCopyLessAndRiskMore(t *testing.T) {
 		t.Errorf("%+v\n%+v", short, long)
 	}
 }
+
+func TestBackupsRestoreAtNight(t *testing.T) {
+	n := Nights(1, Design{Own: true, Spare: 0.75})
+	if n.Restores[0] < 0.95 || n.PreviewFails[0] > 0.0005 || n.PreviewFails[1] > 0.01 || n.Spares > 0.75 {
+		t.Errorf("%+v", n)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 )
@@ -38,6 +39,12 @@ func Report(out io.Writer, rate float64) error {
 		y := Waits(1, hours*time.Hour, years)
 		row("%d\t%.0f\t%.0f\t%.2f\t%.3f%%", int(hours), y.NeededTB, y.NeedlessTB, y.OneCopy, 100*y.LossChance)
 	}
+	row("\ndesign\tpreviews unreadable, %% at 30/50/70%% asleep\t11 GB restores, %%\tvolumes\tfullest disk\tdeviation\tspare bytes\ta tenth die: backups harmed\tby")
+	for _, d := range []Design{{"three copies", false, 0}, {"spares", false, 0.75}, {"own volumes", true, 0}, {"own volumes and spares", true, 0.75}} {
+		n := Nights(1, d)
+		row("%s\t%s\t%s\t%.1f\t%.2f\t%.3f\t%.2f\t%.2f%%\t%.1f%%", d.Name, percents(n.PreviewFails[:]), percents(n.Restores[:]),
+			n.Volumes, n.Fullest, n.Deviation, n.Spares, 100*n.Harmed, 100*n.Harm)
+	}
 	return table.Flush()
 }
 
@@ -56,4 +63,12 @@ func spanOf[T any](results []T, format string, figure func(T) float64) string {
 	}
 	slices.Sort(values)
 	return fmt.Sprintf(format+" ("+format+"-"+format+")", values[len(values)/2], values[0], values[len(values)-1])
+}
+
+func percents(shares []float64) string {
+	var texts []string
+	for _, share := range shares {
+		texts = append(texts, fmt.Sprintf("%.3g", 100*share))
+	}
+	return strings.Join(texts, " / ")
 }

@@ -6,6 +6,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -22,10 +23,21 @@ const (
 	// oldQuotaShare is the most of a disk that is due to a member for a quota that no longer holds. It covers
 	// five homes that have become three.
 	oldQuotaShare = 0.9
+	// ownGain is how many times its part a member's own volumes must need of a host, for that to be allowed.
+	ownGain = 4
 )
 
 // part is how much of its quota a member may upload to this host.
 func (l limits) part(view roster.View) float64 { return l.share * float64(view.Quota()) }
+
+// own takes the place of part on the hosts of a member's own volumes. It lets the member pass its quota by using
+// both kinds of host, so it is zero among few hosts, where a backup has few holders anyway.
+func (l limits) own(view roster.View, member identity.Key) float64 {
+	if own := float64(placement.OwnAllowance(view, member, l.self.Key)); own > ownGain*l.part(view) {
+		return own
+	}
+	return 0
+}
 
 func (l limits) overdraft(view roster.View) float64 {
 	return min(float64(view.Quota())-l.part(view), float64(l.self.Capacity/overdraftShare))
@@ -66,6 +78,9 @@ func (s *Server) accepts(ctx context.Context, view roster.View, member identity.
 		return err
 	}
 	part := l.part(view)
+	if taken+float64(size) >= part {
+		part = max(part, l.own(view, member))
+	}
 	limit := part + l.overdraft(view) - float64(size)
 	if size == 0 || total <= block.MaxSize {
 		limit = min(limit, part)
@@ -89,7 +104,7 @@ func (s *Server) acceptsCopy(ctx context.Context, view roster.View, member ident
 	if err != nil || taken < l.part(view) {
 		return err
 	}
-	limit := l.copies(view, member)
+	limit := l.copies(view, member) + l.own(view, member)
 	if taken < limit || taken < l.writes && taken-s.released.of(ctx, member, taken-limit) < limit {
 		return nil
 	}

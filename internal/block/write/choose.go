@@ -8,6 +8,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -53,20 +54,21 @@ type chooser struct {
 	view     roster.View
 	first    uint16
 	stride   uint16
+	backup   *backupTurn
 	previous *choice
 	hasty    bool // settle for the first two holders that agree
 	start    time.Time
 	probes   map[identity.Key]*probe
 }
 
-// choose finds a volume whose holders take an upload of the given size. It considers previous first,
-// and then volumes in an order that depends only on affinity.
-func (c *Writer) choose(ctx context.Context, affinity block.UploadID, previous *choice, size int64, hasty bool) (*choice, error) {
+// choose finds a volume whose holders take an upload of the given size. It considers the member's own
+// volumes for a backup, then previous, and then volumes in an order that depends only on the object's affinity.
+func (c *Writer) choose(ctx context.Context, object *site, previous *choice, size int64, hasty bool) (*choice, error) {
 	over := make(chan struct{})
 	defer close(over)
 	s := &chooser{
-		writer: c, previous: previous, hasty: hasty, start: time.Now(), probes: map[identity.Key]*probe{},
-		first: binary.BigEndian.Uint16(affinity[:]), stride: binary.BigEndian.Uint16(affinity[2:]) | 1,
+		writer: c, backup: object.backup, previous: previous, hasty: hasty, start: time.Now(), probes: map[identity.Key]*probe{},
+		first: binary.BigEndian.Uint16(object.affinity[:]), stride: binary.BigEndian.Uint16(object.affinity[2:]) | 1,
 	}
 	// A probe outlives the search, to tell later blocks about a third holder that never answered.
 	news := make(chan func())
@@ -135,8 +137,11 @@ func (s *chooser) worth(host identity.Key, now time.Time) int {
 
 // best is the first of the volumes whose holders are worth most.
 func (s *chooser) best(now time.Time) (volume block.Volume, holders []roster.Device) {
+	if volume, holders = s.own(now); holders != nil {
+		return volume, holders
+	}
 	ranks, top := layout.Of(s.view), -1
-	perfect := worthGood * min(layout.Copies, ranks.Homes())
+	perfect := worthGood * min(placement.Copies, ranks.Homes())
 	for i := -1; i < layout.Volumes && top < perfect; i++ {
 		if i == usualScan && (top >= block.Quorum*worthBusy || len(s.view.Hosts())*4 < usualScan) {
 			break
@@ -148,7 +153,7 @@ func (s *chooser) best(now time.Time) (volume block.Volume, holders []roster.Dev
 			}
 			v = s.previous.volume
 		}
-		candidates, sum := ranks.Volume(uint16(v), layout.Copies), 0
+		candidates, sum := placement.Holders(s.view, uint16(v), nil), 0
 		for _, host := range candidates {
 			sum += s.worth(host.Key, now)
 		}

@@ -40,9 +40,10 @@ type choice struct {
 	sent [layout.Copies]time.Duration // each holder's stated queue, and the work sent to it since
 }
 
-// placement is the volume of one object, shared by its parts.
-type placement struct {
+// site is the volume of one object, shared by its parts.
+type site struct {
 	affinity block.UploadID
+	backup   *backupTurn // nil unless the object belongs in one of the member's own volumes
 
 	mu       sync.Mutex
 	current  *choice
@@ -63,14 +64,26 @@ type upload struct {
 	partition uint16
 	id        block.UploadID
 	size      int64
-	placement *placement
+	placement *site
 }
 
 // NewUpload implements Blocks.
 func (c *Writer) NewUpload(ctx context.Context, partition uint16, id, affinity block.UploadID, size int64) block.Upload {
-	p := &placement{affinity: affinity}
-	if id != affinity {
-		p = getOrAdd(c.placements, affinity, func() *placement { return p })
+	return c.newUpload(ctx, partition, id, affinity, size, false)
+}
+
+func (c *Writer) newUpload(ctx context.Context, partition uint16, id, affinity block.UploadID, size int64, private bool) block.Upload {
+	newSite := func() *site {
+		if private && (id != affinity || size < 0 || size > block.MaxSize) { // smaller ones are safe enough with spare copies
+			return &site{affinity: affinity, backup: c.nextTurn(partition)}
+		}
+		return &site{affinity: affinity}
+	}
+	var p *site
+	if id == affinity {
+		p = newSite()
+	} else {
+		p = getOrAdd(c.placements, affinity, newSite)
 	}
 	u := &upload{writer: c, ctx: ctx, partition: partition, id: id, size: size, placement: p}
 	if u.small() {
@@ -125,7 +138,7 @@ func (u *upload) prepare() (*choice, *choosing) {
 
 func (u *upload) choose(search *choosing, previous *choice) {
 	c, p := u.writer, u.placement
-	search.choice, search.err = c.choose(u.ctx, p.affinity, previous, u.size, previous == nil && u.hasty())
+	search.choice, search.err = c.choose(u.ctx, p, previous, u.size, previous == nil && u.hasty())
 	if search.err == nil && u.small() {
 		c.mu.Lock()
 		c.recent = search.choice

@@ -36,17 +36,18 @@ type Writer struct {
 	cfg        Config
 	contacts   *contact.Book
 	refusals   *refusal.Refusals
-	placements *lru.Cache[block.UploadID, *placement]
+	placements *lru.Cache[block.UploadID, *site]
 
 	mu     sync.Mutex
-	recent *choice // the last volume chosen for a small upload
+	recent *choice        // the last volume chosen for a small upload
+	turns  map[uint16]int // objects of backups so far, by partition
 }
 
 // New makes a writer.
 func New(cfg Config) *Writer {
 	cfg.Log = orDiscard(cfg.Log)
-	c := &Writer{cfg: cfg, contacts: contact.New(cfg.Endpoint, cfg.Presence, cfg.Log), refusals: refusal.New()}
-	c.placements, _ = lru.New[block.UploadID, *placement](placementMemory) // fails only for a size below one
+	c := &Writer{cfg: cfg, turns: map[uint16]int{}, contacts: contact.New(cfg.Endpoint, cfg.Presence, cfg.Log), refusals: refusal.New()}
+	c.placements, _ = lru.New[block.UploadID, *site](placementMemory) // fails only for a size below one
 	return c
 }
 

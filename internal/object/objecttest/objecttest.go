@@ -121,6 +121,10 @@ func (h holders) NewUpload(_ context.Context, partition uint16, id, _ block.Uplo
 	return upload{h.Hosts, block.ID{Partition: partition, Upload: id}}
 }
 
+func (h holders) NewPrivateUpload(ctx context.Context, partition uint16, id, affinity block.UploadID, size int64) block.Upload {
+	return h.NewUpload(ctx, partition, id, affinity, size)
+}
+
 func (upload) Admit(context.Context, string) error { return nil }
 
 // Put changes volume every third block, as a real upload does when holders sleep.

@@ -16,17 +16,17 @@ import (
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 const (
 	// Spare copies leave one headroomShare of the offered space free, and up to diskHeadroom of the file system.
-	headroomShare, diskHeadroom = 20, 1 << 30
+	headroomShare, diskHeadroom = 50, 1 << 30
 	// Eviction frees a further bandShare of the space, so that it runs seldom.
 	bandShare = 100
-	// lookEvery is how often the room is measured. No home line fills the headroom so soon.
-	lookEvery = 5 * time.Second
-	// doubtGap bounds the reading that readers' doubts cause.
-	doubtGap = 100 * time.Millisecond
+	// The room is measured when either store grows, and every lookEvery for the owner's files. lookGap
+	// bounds that work, and the reading that readers' doubts cause.
+	lookEvery, lookGap = 15 * time.Second, 100 * time.Millisecond
 )
 
 // room keeps spare copies out of the way. The required store takes no notice of them, so they never cause a refusal.
@@ -84,7 +84,6 @@ func (r *room) run(ctx context.Context) {
 			if _, err := r.Shelf.Spares.Get(ref); errors.Is(err, block.ErrDamaged) && r.Shelf.Spares.Delete(ref) == nil {
 				r.refetch(ref.Volume)
 			}
-			time.Sleep(doubtGap)
 		case <-r.wake:
 		case <-timer.C:
 		}
@@ -95,6 +94,7 @@ func (r *room) run(ctx context.Context) {
 			r.evict(band - left)
 		}
 		timer.Reset(lookEvery)
+		wake.After(ctx, lookGap)
 	}
 }
 

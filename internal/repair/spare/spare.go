@@ -115,7 +115,10 @@ func (s *Service) Run(ctx context.Context) {
 func (s *Service) Pending() int { return s.sponsor.pending() + s.tally.pending() + s.fetcher.pending() }
 
 // Changed says that this host's required copies of a volume have changed.
-func (s *Service) Changed(v block.Volume) { s.sponsor.changed(v) }
+func (s *Service) Changed(v block.Volume) {
+	s.sponsor.changed(v)
+	wake.Signal(s.fetcher.room.wake)
+}
 
 // Promote turns this host's spare copies of a volume into required ones, so that repair need not send them.
 func (s *Service) Promote(ctx context.Context, v block.Volume) { s.fetcher.promote(ctx, v) }

@@ -50,7 +50,7 @@ func (s *survey) kindOf(upload block.UploadID, size int) placement.Kind {
 }
 
 func (s *survey) cellOf(info store.Info) placement.Cell {
-	return placement.CellOf(s.kindOf(info.ID.Upload, info.Size), info.ID.Upload, info.ID.Seq)
+	return placement.CellOf(s.kindOf(info.ID.Upload, info.Size), uint16(info.Volume), info.ID.Upload, info.ID.Seq)
 }
 
 // grants reports whether the spare host at a level should have a block. One that came after the survey has not

@@ -1,0 +1,54 @@
+package write
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// ownPatience is how long a writer holds out for one of the member's own volumes.
+const ownPatience = 3 * time.Second
+
+// backupTurn is an object's place in a backup.
+type backupTurn struct {
+	partition uint16
+	turn      int
+}
+
+// NewPrivateUpload implements Blocks.
+func (c *Writer) NewPrivateUpload(ctx context.Context, partition uint16, id, affinity block.UploadID, size int64) block.Upload {
+	return c.newUpload(ctx, partition, id, affinity, size, true)
+}
+
+// nextTurn counts one more object of a backup.
+func (c *Writer) nextTurn(partition uint16) *backupTurn {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.turns[partition]++
+	return &backupTurn{partition, c.turns[partition]}
+}
+
+// own is the member's own volume for an object of a backup, if one will do. A busy host is waited for, as every
+// further volume is another way for a restore to fail.
+func (s *chooser) own(now time.Time) (block.Volume, []roster.Device) {
+	member, known := s.view.Owner(s.writer.cfg.Secret.Key())
+	if s.backup == nil || !known || now.Sub(s.start) > ownPatience {
+		return 0, nil
+	}
+	volume, hosts := placement.Own(s.view, member, s.backup.partition, s.backup.turn, func(host identity.Key) placement.Standing {
+		refusal := s.writer.contacts.Refusal(host)
+		switch {
+		case errors.Is(refusal, block.ErrFull) || errors.Is(refusal, block.ErrQuota):
+			return placement.Full
+		case s.worth(host, now) < worthBusy:
+			return placement.Away
+		}
+		return placement.Usable
+	})
+	return block.Volume(volume), hosts
+}

@@ -1,0 +1,80 @@
+package write_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/blocktest"
+	"keyroute.example/keyroute/internal/block/fixture"
+	"keyroute.example/keyroute/internal/placement"
+)
+
+// backUp writes the first block of n large objects, and says where each went.
+func backUp(c *blocktest.Cooperative, g *blocktest.Gateway, n int) (refs []block.Ref, volumes map[block.Volume]int) {
+	volumes = map[block.Volume]int{}
+	for range n {
+		id := c.NewID().For(g.Key)
+		v, err := g.NewPrivateUpload(c.Context(), 1, id, id, 16*block.MaxSize).Put(c.Context(), 0, 1, []byte("pack"))
+		fixture.Must(c, err)
+		refs = append(refs, block.Ref{ID: block.ID{Partition: 1, Upload: id}, Volume: v})
+		volumes[v]++
+	}
+	return refs, volumes
+}
+
+func TestBackupStaysOnTwoVolumesWhoeverSleeps(t *testing.T) {
+	for _, hinted := range []bool{true, false} {
+		blocktest.WithCooperative(t, 30, func(c *blocktest.Cooperative) {
+			g := c.Gateway()
+			first, byDay := backUp(c, g, 6)
+			if len(byDay) != 2 || byDay[first[0].Volume] != 3 {
+				c.Fatalf("by day: %v", byDay)
+			}
+			time.Sleep(time.Second)
+			for _, h := range c.Holders(first[0].Volume) {
+				c.Sleep(h, hinted)
+			}
+			refs, _ := backUp(c, g, 6)
+			time.Sleep(time.Minute)
+			for _, ref := range refs {
+				found := slices.DeleteFunc(c.Ranking(ref.Volume, placement.Copies+placement.Spares), func(h *blocktest.Host) bool { return !h.Store.Has(ref, 0) })
+				if byDay[ref.Volume] == 0 || len(found) < placement.Copies {
+					c.Errorf("at night a block went to volume %d, with %d copies where readers look; the backup is in %v", ref.Volume, len(found), byDay)
+				}
+			}
+		})
+	}
+}
+
+func TestBackupMovesOnFromAFullVolume(t *testing.T) {
+	blocktest.WithCooperative(t, 30, func(c *blocktest.Cooperative) {
+		g := c.Gateway()
+		refs, _ := backUp(c, g, 1)
+		c.Holders(refs[0].Volume)[1].Store.SetCapacity(0)
+		time.Sleep(time.Minute)
+		backUp(c, g, 2) // in which it hears of that
+		if _, volumes := backUp(c, g, 6); len(volumes) != 2 || volumes[refs[0].Volume] > 0 {
+			c.Errorf("volume %d is full, and the backup went to %v", refs[0].Volume, volumes)
+		}
+	})
+}
+
+func TestOwnVolumesTakeAWholeQuota(t *testing.T) {
+	blocktest.WithCooperative(t, 60, func(c *blocktest.Cooperative) {
+		const packs, size = 20, 100_000
+		c.Roster.SetQuota(packs * size * 11 / 10)
+		g, volumes := c.Gateway(), map[block.Volume]int{}
+		for range packs {
+			id := c.NewID().For(g.Key)
+			v, err := g.NewPrivateUpload(c.Context(), 1, id, id, -1).Put(c.Context(), 0, 1, make([]byte, size))
+			fixture.Must(c, err)
+			volumes[v]++
+			time.Sleep(time.Second)
+		}
+		if len(volumes) != 2 {
+			c.Errorf("a backup within its quota went to %v", volumes)
+		}
+	})
+}

@@ -1,0 +1,67 @@
+package placement
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+// stockOf spreads uploads over volumes. Each pair is a size and a number of uploads.
+func stockOf(random *rand.Rand, uploads ...[2]int64) Stock {
+	s := Stock{Bytes: map[Cell]int64{}, Reads: map[Kind]int64{}}
+	for _, u := range uploads {
+		for range u[1] {
+			s.Bytes[CellOf(KindOf(u[0]), uint16(random.Uint32()), [16]byte{}, 0)] += u[0]
+			s.Budget += u[0] * 3 / 4
+		}
+	}
+	return s
+}
+
+func meanSpares(r Ration, size int64) float64 { return float64(r.Steps[KindOf(size)]) / Lots }
+
+func TestRationKeepsToItsBudgetAtAnyMix(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	var r Ration
+	for range 200 {
+		s := stockOf(random, [2]int64{1 << random.IntN(32), random.Int64N(2000)}, [2]int64{1 << random.IntN(32), random.Int64N(20)}, [2]int64{1 << random.IntN(22), 500})
+		s.Reads[Kind(random.IntN(Kinds))] = random.Int64N(1000)
+		hosts := random.IntN(Spares + 1)
+		if r = r.Next(s, hosts); r.Spend(s) > s.Budget {
+			t.Fatalf("spends %d of %d", r.Spend(s), s.Budget)
+		}
+		for cell := range s.Bytes {
+			if r.Spares(cell) > hosts {
+				t.Fatalf("%d spare copies on %d hosts", r.Spares(cell), hosts)
+			}
+		}
+		if r.Next(s, hosts) != r {
+			t.Fatal("the ration changes though nothing else has")
+		}
+	}
+}
+
+func TestRationFavoursSmallUploadsUntilReadsSayOtherwise(t *testing.T) {
+	const preview, photo, pack = 150_000, 3_000_000, 17_000_000
+	s := stockOf(rand.New(rand.NewPCG(1, 2)), [2]int64{preview, 20_000}, [2]int64{photo, 350}, [2]int64{pack, 900}, [2]int64{2e9, 1})
+	r := Ration{}.Next(s, Spares)
+	if meanSpares(r, preview) < 4 || meanSpares(r, photo) < 1 || meanSpares(r, pack) > 0.1 || r.Spend(s) < s.Budget*9/10 {
+		t.Errorf("by size: %v", r.Steps)
+	}
+	s.Reads = map[Kind]int64{KindOf(preview): 9000, KindOf(photo): 400, KindOf(pack): 200}
+	if r.Next(s, Spares) != r {
+		t.Error("reads that are roughly as expected moved copies")
+	}
+	s.Reads = map[Kind]int64{KindOf(pack): 10_000}
+	if r = r.Next(s, Spares); meanSpares(r, pack) < 0.7 {
+		t.Errorf("when only packs are read: %v", r.Steps)
+	}
+}
+
+func TestOneHugeUploadLeavesTheBudgetToOthers(t *testing.T) {
+	const preview, film = 150_000, 2_000_000_000
+	s := stockOf(rand.New(rand.NewPCG(1, 2)), [2]int64{preview, 1000}, [2]int64{film, 1})
+	s.Reads[KindOf(film)] = 1_000_000
+	if r := (Ration{}).Next(s, Spares); meanSpares(r, preview) != Spares {
+		t.Errorf("%v", r.Steps)
+	}
+}
