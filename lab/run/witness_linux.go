@@ -118,6 +118,12 @@ func (h harms) Do(a witness.Action, device int) error {
 		return n.fill()
 	case witness.Free:
 		return errors.Join(n.resize(roomy), os.Remove(n.ballast()))
+	case witness.Rot, witness.Mend:
+		return flipBits(n.Dir, a == witness.Mend)
+	case witness.Unplug:
+		return os.Rename(filepath.Join(n.Dir, "blocks"), filepath.Join(n.Dir, unplugged))
+	case witness.Replug:
+		return os.Rename(filepath.Join(n.Dir, unplugged), filepath.Join(n.Dir, "blocks"))
 	case witness.NewNAT:
 		h.Net.ResetNAT(n.Home)
 	}

@@ -24,6 +24,7 @@ var scenes = []scene{
 	{"empty-disk", (*storm).emptyDisk},
 	{"old-disk", (*storm).oldDisk},
 	{"full-disk", (*storm).fullDisk},
+	{"sick-disk", (*storm).sickDisk},
 	{"power-cut", (*storm).powerCut},
 	{"attack", (*storm).attack},
 	{"one-home", (*storm).oneHome},

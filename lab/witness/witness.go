@@ -51,6 +51,10 @@ const (
 	RollBack Action = "roll-back" // kill it, and put that copy back
 	Fill     Action = "fill"      // leave no free space on its disk
 	Free     Action = "free"      // end that
+	Rot      Action = "rot"       // flip a bit in each of its blocks
+	Mend     Action = "mend"      // flip it back in those that it has not replaced
+	Unplug   Action = "unplug"    // take its blocks' directory away while it runs
+	Replug   Action = "replug"    // end that
 	NewNAT   Action = "nat-reset" // give its home a new public address
 )
 
