@@ -81,9 +81,9 @@ type Blocks interface {
 
 // Upload writes the blocks of one upload.
 type Upload interface {
-	// Admit returns ErrBusy if the holders are overloaded and the upload had better not begin. A prompt
-	// retry under the same name waits instead, unless new requests keep coming. Put works whether or not it was called.
-	Admit(ctx context.Context, name string) error
+	// Admit returns ErrBusy if the holders are overloaded and the upload had better not begin.
+	// Put works whether or not it was called.
+	Admit(ctx context.Context) error
 	// Put returns once the block is fsynced in two homes. It changes volume if it must. Several calls may
 	// run at once. data must never change afterwards, as an attempt that lost may still be sending it.
 	Put(ctx context.Context, seq uint32, generation uint64, data []byte) (Volume, error)
@@ -99,8 +99,6 @@ type Read struct {
 	// Verify authenticates a run of whole chunks that starts at offset in the block. Bytes that fail are
 	// fetched elsewhere. It is called on every byte of the result, possibly from several goroutines.
 	Verify func(offset int, ciphertext []byte) error
-	// Started, if set, is called when the read is no longer held back as a retry. One that fails may not call it.
-	Started func()
 
 	Retried bool // it was refused a moment ago, and has waited its turn
 }
@@ -110,14 +108,6 @@ func (r Read) Check() error {
 	if r.BlockSize > MaxSize || r.Offset < 0 || r.Length < 0 || r.Length > r.BlockSize-r.Offset ||
 		r.Offset%ChunkSize != 0 || end%ChunkSize != 0 && end != r.BlockSize || r.Volume >= layout.Volumes {
 		return errors.New("a read must be of whole chunks inside a block")
-	}
-	return nil
-}
-
-// From cuts the read out of a whole block. It returns nil unless those bytes are good.
-func (r Read) From(block []byte) []byte {
-	if end := r.Offset + r.Length; len(block) == r.BlockSize && r.Verify(r.Offset, block[r.Offset:end]) == nil {
-		return block[r.Offset:end:end]
 	}
 	return nil
 }

@@ -92,9 +92,6 @@ func (e *earlyFetch) fetch(ctx context.Context, p piece, blocks block.Blocks) ([
 	if e == nil || e.piece.read.Block != p.read.Block || e.piece.read.Offset != p.read.Offset || e.piece.skip != p.skip || e.piece.keep != p.keep {
 		return p.fetch(ctx, blocks)
 	}
-	if p.read.Started != nil {
-		p.read.Started()
-	}
 	select {
 	case <-e.done:
 		return e.plain, e.err

@@ -39,7 +39,7 @@ func (g *Gateway) Put(ctx context.Context, bucket, key string, attributes Attrib
 	if err != nil {
 		return Summary{}, err
 	}
-	c, err := b.write(ctx, write{name: kindObject + key, shedAs: bucket + "/" + key, attributes: attributes, body: body})
+	c, err := b.write(ctx, write{name: kindObject + key, refusable: true, attributes: attributes, body: body})
 	return c.summary.public(key), err
 }
 

@@ -60,6 +60,7 @@ func (p piece) chunkAt(offset int) int64 { return p.firstChunk + int64(offset/se
 
 // fetch authenticates the bytes again as it decrypts them, so a client's safety rests on this package alone.
 func (p piece) fetch(ctx context.Context, blocks block.Blocks) ([]byte, error) {
+	p.read.Retried = IsRetry(ctx)
 	sealed, err := blocks.Read(ctx, p.read)
 	if err != nil {
 		return nil, explain(err)
@@ -81,19 +82,12 @@ func (f *found) writeRange(ctx context.Context, w io.Writer, offset, length int6
 	})
 	defer ahead.close()
 	begun := false // once a response has begun, waiting is better than cutting it off
-	// Later blocks are never shed, so they must not go ahead of a first one that is held back.
-	first, started := context.WithCancel(ctx)
-	defer started()
 	for p := range f.pieces(max(offset, 0), length) {
 		if err := ahead.reserve(); err != nil {
 			return err
 		}
-		if begun {
-			<-first.Done()
-		}
-		p.read.Patient, p.read.Started, begun = begun, started, true
+		p.read.Patient, begun = begun, true
 		ahead.start(func(ctx context.Context) ([]byte, error) {
-			defer started()
 			return f.early.fetch(ctx, p, g.Blocks)
 		})
 	}

@@ -33,7 +33,7 @@ const (
 type write struct {
 	name       string
 	upload     string // the record of the multipart upload that must be live, if any
-	shedAs     string // what its retry is known by; empty if overload must not refuse it
+	refusable  bool   // overload may refuse it
 	affinity   block.UploadID
 	attributes Attributes
 	body       Body
@@ -57,8 +57,8 @@ func (b *bucket) write(ctx context.Context, w write) (content, error) {
 	if err != nil {
 		return content{}, err
 	}
-	if upload != nil && w.shedAs != "" {
-		if err := upload.Admit(ctx, w.shedAs); err != nil {
+	if upload != nil && w.refusable && !IsRetry(ctx) {
+		if err := upload.Admit(ctx); err != nil {
 			return content{}, cmp.Or(early.wait(), explain(err))
 		}
 	}

@@ -49,6 +49,7 @@ type progressWriter struct {
 }
 
 func (w progressWriter) Write(p []byte) (int, error) {
+	w.r.flowing()
 	defer w.r.overdue.Reset(answerWithin)
 	return w.to.Write(p)
 }

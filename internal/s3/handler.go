@@ -57,6 +57,7 @@ type handler struct {
 	places    chan struct{}
 	strangers chan struct{}
 	requests  *prometheus.CounterVec
+	retries   *retries
 	seconds   *prometheus.HistogramVec
 }
 
@@ -73,6 +74,7 @@ func New(c Config) http.Handler {
 		store:     c.Store,
 		auth:      &authenticator{keys: c.Keys, now: c.Now},
 		log:       c.Log,
+		retries:   newRetries(),
 		places:    make(chan struct{}, maxRequests),
 		strangers: make(chan struct{}, maxUnsigned),
 		requests: metrics.NewCounterVec(prometheus.CounterOpts{
@@ -99,6 +101,8 @@ type request struct {
 
 	// overdue cancels the request's context when it fires. It is stopped while bytes flow.
 	overdue *time.Timer
+	// flowing is called when the bytes of a read have begun to come.
+	flowing func()
 	// body is nil until an operation asks for it.
 	body *clientBody
 	// answering is set once the status line is beyond recall.
@@ -109,7 +113,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 	start := time.Now()
 	ctx, cancel := context.WithCancelCause(hr.Context())
 	defer cancel(nil)
-	r := &request{Request: hr, w: w, conn: http.NewResponseController(w), store: h.store, op: "Unknown"}
+	r := &request{Request: hr, w: w, conn: http.NewResponseController(w), store: h.store, op: "Unknown", flowing: func() {}}
 	w.Header().Set(requestID, strconv.FormatUint(rand.Uint64(), 16))
 	r.overdue = time.AfterFunc(answerWithin, func() { cancel(errOverdue) })
 	defer r.overdue.Stop()
@@ -154,7 +158,17 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 	if err = r.permit(r.bucket, op.writes()); err != nil {
 		return err
 	}
-	if err = h.enter(ctx); err != nil {
+	if !refusable[op.name] {
+		return h.run(ctx, r, op)
+	}
+	return h.retries.admit(ctx, r.retryName(), op.name != "PutObject", func(ctx context.Context, flowing func()) error {
+		r.flowing = flowing
+		return h.run(ctx, r, op)
+	})
+}
+
+func (h *handler) run(ctx context.Context, r *request, op *operation) error {
+	if err := h.enter(ctx); err != nil {
 		return err
 	}
 	defer func() { <-h.places }()

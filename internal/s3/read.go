@@ -75,6 +75,7 @@ func (w *objectWriter) Write(p []byte) (int, error) {
 		return 0, nil
 	}
 	if !w.r.answering {
+		w.r.flowing()
 		w.r.writeHead(w.object, w.span)
 	}
 	w.r.overdue.Stop()

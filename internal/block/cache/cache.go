@@ -1,197 +1,229 @@
-// Package cache keeps blocks in a gateway's memory.
+// Package cache keeps what a gateway has just read, for its own next reads and for other gateways.
+//
+// Nothing is ever uploaded to a cache. A gateway that keeps a block for others tells the block's hosts,
+// and they refer later readers to it. Every reader authenticates every byte, so a cache need not be trusted.
 package cache
 
 import (
-	"cmp"
-	"container/list"
-	"math"
 	"slices"
 	"sync"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/serve"
-	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
+// Use is a set of reasons to keep bytes.
+type Use uint8
+
+// With neither reason, bytes are kept only in case this gateway reads them again.
 const (
-	// minValue keeps a block out of caches until a second gateway has asked for it, or it is down to one
-	// awake holder, so that reading one's own files seldom costs an upload.
-	minValue = 1.6
-	// evictionSample is how many of the least recently used blocks compete to stay.
-	evictionSample = 48
-	// entryOverhead is charged for each entry's bookkeeping, which bounds the number of tiny blocks.
-	entryOverhead = 256
+	Shared Use = 1 << iota // other gateways want them
+	Ahead                  // a player is about to read them
 )
 
-// scarcity weighs a block's readers by how many of its holders sleep. Missing the cache costs some
-// uplink while any is awake, and the whole answer after that, with no way to fetch the block again.
-var scarcity = [layout.Copies + 1]float64{1, 1.5, 6, 100}
+// An entry's age is the time since it was last read, divided by its weight. The oldest makes room.
+const (
+	sharedWeight, aheadWeight = 64, 512
+	// A shared block weighs more with one required host awake, and more still with none: it cannot be fetched again.
+	lastHostWeight, noHostWeight = 2, 16
+	// newAge is the idle time of an entry that asks for room. It keeps a run of new blocks from pushing
+	// out those that are being read.
+	newAge = 300 * time.Millisecond
+	// aheadLife is how long a block counts as Ahead: two blocks of a stream of under 1 Mbit/s.
+	aheadLife = 30 * time.Second
+	// evictionSample is how many entries compete to stay.
+	evictionSample = 64
+	// entryOverhead is charged for each entry's bookkeeping, which bounds the number of tiny blocks.
+	entryOverhead = 512
+)
 
-// Cache holds whole blocks of ciphertext in memory, within a limit. It cannot check what others put
-// in it, and need not: every reader authenticates every byte.
+// Cache holds ciphertext in memory, within a limit. It has one run of chunks of each block.
 type Cache struct {
-	Limit    int64
-	Demand   *serve.Demand
-	sleepers func(block.Volume) int
+	endpoint rpc.Endpoint
+	roster   roster.Source
+	limit    int64
 
 	mu      sync.Mutex
 	bytes   int64
-	lent    int64 // the part of bytes that blocks fetched ahead take
-	entries map[block.ID]*list.Element
-	order   list.List // of *entry, least recently used first
+	entries map[block.ID]*entry
+	review  *time.Timer // nil while no entry is shared
 }
 
 type entry struct {
-	ref       block.Ref
-	data      []byte
-	keepUntil time.Time
+	ref    block.Ref
+	offset int
+	data   []byte
+	used   time.Time
+	ahead  time.Time // until when it counts as Ahead
+
+	shared bool
+	small  bool           // it is a whole object
+	awake  int            // of its required hosts, at the last review
+	told   []identity.Key // the hosts that know of it
+	toldAt time.Time
 }
 
-func New(limit int64, sleepers func(block.Volume) int) *Cache {
-	return &Cache{Limit: limit, Demand: serve.NewDemand(serve.CacheDemandMemory), sleepers: sleepers, entries: map[block.ID]*list.Element{}}
+// New makes a cache of at most limit bytes, and starts serving it on the endpoint.
+func New(e rpc.Endpoint, source roster.Source, limit int64) *Cache {
+	c := &Cache{endpoint: e, roster: source, limit: limit, entries: map[block.ID]*entry{}}
+	serve.New(e, shelf{c})
+	return c
 }
 
-func Cost(size int) int64 { return int64(size + entryOverhead) }
-
+// Size is the bytes in use.
 func (c *Cache) Size() int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.bytes
 }
 
-// Spare reports whether a block would fit without pushing anything out.
-func (c *Cache) Spare(size int) bool { return c.Size()+Cost(size) <= c.Limit }
+// Fits reports whether the cache is large enough for so many bytes.
+func (c *Cache) Fits(size int) bool { return int64(size+entryOverhead) <= c.limit }
 
-// Get returns a block that the caller must not change, or nil.
-func (c *Cache) Get(id block.ID) []byte {
+// Get returns bytes that the caller must not change, or nil. It adds use to the reasons to keep them.
+func (c *Cache) Get(id block.ID, offset, length int, use Use) []byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	element := c.entries[id]
-	if element == nil {
+	e := c.entries[id]
+	if e == nil || offset < e.offset || offset+length > e.end() {
 		return nil
 	}
-	c.order.MoveToBack(element)
-	return element.Value.(*entry).data
+	e.touch(time.Now(), use)
+	return e.data[offset-e.offset:][:length:length]
 }
 
-func (c *Cache) value(ref block.Ref) float64 {
-	return c.Demand.Worth(ref.ID) * scarcity[c.sleepers(ref.Volume)]
-}
-
-// victims lists the entries to push out to make room for size bytes, and the highest of their values.
-// If many small ones must go, it may list only the first.
-func (c *Cache) victims(size int) (victims []*list.Element, highest float64) {
-	need := c.bytes + Cost(size) - c.Limit
-	if need <= 0 {
-		return nil, 0
-	}
-	values := map[*list.Element]float64{}
-	for element := c.order.Front(); element != nil && len(victims) < evictionSample; element = element.Next() {
-		victims, values[element] = append(victims, element), math.Inf(1)
-		if e := element.Value.(*entry); !time.Now().Before(e.keepUntil) {
-			values[element] = c.value(e.ref)
-		}
-	}
-	slices.SortStableFunc(victims, func(a, b *list.Element) int { return cmp.Compare(values[a], values[b]) })
-	n := 0
-	for ; n < len(victims) && need > 0; n++ {
-		need, highest = need-Cost(len(victims[n].Value.(*entry).data)), values[victims[n]]
-	}
-	return victims[:n], highest
-}
-
-// Wants reports whether a block is worth an upload, and more than any that it would push out.
-func (c *Cache) Wants(ref block.Ref, size int) bool {
-	value := c.value(ref)
+// Add offers the cache the result of a read, which must not change afterwards.
+func (c *Cache) Add(read block.Read, data []byte, use Use) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if value < minValue || c.lent+Cost(size) > c.Limit {
-		return false
+	now := time.Now()
+	e := &entry{
+		ref: block.Ref{ID: read.Block, Volume: read.Volume}, offset: read.Offset, data: data,
+		small: read.Block.Seq == 0 && read.BlockSize < block.MaxSize, awake: 2, shared: use&Shared != 0,
 	}
-	_, highest := c.victims(size)
-	return value > highest
-}
-
-// Add keeps data, for at least keepFor unless newer blocks have the same claim. It reports whether
-// data fits.
-func (c *Cache) Add(ref block.Ref, data []byte, keepFor time.Duration) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.unlink(c.entries[ref.ID]); !c.take(len(data)) {
-		return false
+	old := c.entries[read.Block]
+	if old != nil {
+		e.join(old)
 	}
-	c.entries[ref.ID] = c.order.PushBack(&entry{ref: ref, data: data, keepUntil: time.Now().Add(keepFor)})
-	return true
-}
-
-// take makes room for a block and counts it, unless it cannot fit. It needs c.mu.
-func (c *Cache) take(size int) bool {
-	if c.lent+Cost(size) > c.Limit {
-		return false
+	if e.touch(now, use); !c.makeRoom(now, e, old) {
+		return
 	}
-	for c.bytes+Cost(size) > c.Limit {
-		victims, _ := c.victims(size)
-		for _, victim := range victims {
-			c.unlink(victim)
-		}
-	}
-	c.bytes += Cost(size)
-	return true
-}
-
-// Lend sets room aside for a block that is held elsewhere, until giveBack. It reports whether there was any.
-func (c *Cache) Lend(size int) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	fits := c.take(size)
-	if fits {
-		c.lent += Cost(size)
-	}
-	return fits
-}
-
-func (c *Cache) GiveBack(size int) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.bytes, c.lent = c.bytes-Cost(size), c.lent-Cost(size)
-}
-
-func (c *Cache) unlink(element *list.Element) {
-	if element != nil {
-		e := c.order.Remove(element).(*entry)
-		delete(c.entries, e.ref.ID)
-		c.bytes -= Cost(len(e.data))
+	c.entries[read.Block], c.bytes = e, c.bytes+e.cost()-old.cost()
+	if e.shared {
+		c.announce(now, e, true)
 	}
 }
 
+// Remove forgets a block.
 func (c *Cache) Remove(id block.ID) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.unlink(c.entries[id])
+	if e := c.entries[id]; e != nil {
+		c.evict(e)
+	}
 }
 
+// Drop forgets every block.
 func (c *Cache) Drop() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for c.order.Len() > 0 {
-		c.unlink(c.order.Front())
+	for _, e := range c.entries {
+		c.evict(e)
 	}
 }
 
-func (c *Cache) Has(ref block.Ref, end int) bool {
-	data := c.Get(ref.ID)
-	return data != nil && len(data) >= end
+func (e *entry) end() int { return e.offset + len(e.data) }
+
+func (e *entry) cost() int64 {
+	if e == nil {
+		return 0
+	}
+	return int64(len(e.data) + entryOverhead)
 }
 
-// ReadAt copies out part of a block.
-func (c *Cache) ReadAt(ref block.Ref, p []byte, offset int) error {
-	data := c.Get(ref.ID)
-	if len(data) < offset+len(p) {
+func (e *entry) touch(now time.Time, use Use) {
+	if e.used = now; use&Ahead != 0 {
+		e.ahead = now.Add(aheadLife)
+	}
+}
+
+// join takes over from the block's earlier entry, and keeps its bytes too if the two runs touch.
+func (e *entry) join(old *entry) {
+	e.shared, e.ahead, e.told = e.shared || old.shared, old.ahead, old.told
+	if old.offset > e.end() || e.offset > old.end() {
+		return
+	}
+	before := old.data[:max(0, e.offset-old.offset)]
+	after := old.data[min(len(old.data), e.end()-old.offset):]
+	if len(before)+len(after) > 0 {
+		e.offset, e.data = e.offset-len(before), slices.Concat(before, e.data, after)
+	}
+}
+
+func (e *entry) weight(now time.Time) time.Duration {
+	switch {
+	case now.Before(e.ahead):
+		return aheadWeight
+	case !e.shared:
+		return 1
+	case e.awake == 0:
+		return sharedWeight * noHostWeight
+	case e.awake == 1:
+		return sharedWeight * lastHostWeight
+	}
+	return sharedWeight
+}
+
+// makeRoom evicts entries that are older than a new one, and reports whether that then fits in place of old.
+func (c *Cache) makeRoom(now time.Time, fresh, old *entry) bool {
+	age := func(e *entry) time.Duration { return now.Sub(e.used) / e.weight(now) }
+	need := c.bytes + fresh.cost() - old.cost() - c.limit
+	if need <= 0 {
+		return true
+	}
+	var older []*entry
+	var room int64
+	for _, e := range c.entries { // in random order
+		if e != old && age(e) >= newAge/fresh.weight(now) {
+			older, room = append(older, e), room+e.cost()
+		}
+		if len(older) >= evictionSample && room >= need {
+			break
+		}
+	}
+	if room < need {
+		return false
+	}
+	slices.SortFunc(older, func(a, b *entry) int { return int(age(b)/time.Microsecond - age(a)/time.Microsecond) })
+	for ; need > 0; older = older[1:] {
+		need -= older[0].cost()
+		c.evict(older[0])
+	}
+	return true
+}
+
+func (c *Cache) evict(e *entry) {
+	c.tell(e, e.told, 0)
+	delete(c.entries, e.ref.ID)
+	c.bytes -= e.cost()
+}
+
+// shelf is the cache as other gateways read it.
+type shelf struct{ *Cache }
+
+func (s shelf) Has(ref block.Ref, end int) bool { return s.Get(ref.ID, end-1, 1, 0) != nil }
+
+func (s shelf) ReadAt(ref block.Ref, p []byte, offset int) error {
+	data := s.Get(ref.ID, offset, len(p), 0)
+	if data == nil {
 		return block.ErrNotHeld
 	}
-	copy(p, data[offset:])
+	copy(p, data)
 	return nil
 }
 
-func (c *Cache) Delay() time.Duration { return 0 }
+func (shelf) Delay() time.Duration { return 0 }

@@ -14,7 +14,6 @@ import (
 
 // reads is what a host keeps to answer readers.
 type reads struct {
-	Demand  *serve.Demand
 	source  *serve.Source
 	onDoubt atomic.Pointer[func(block.Ref)]
 }
@@ -22,13 +21,7 @@ type reads struct {
 // serveReads starts answering readers.
 func (s *Server) serveReads() {
 	e := s.cfg.Endpoint
-	s.Demand = serve.NewDemand(serve.HostDemandMemory)
-	s.source = &serve.Source{Shelf: cmp.Or[serve.Shelf](s.cfg.Shelf, s.cfg.Store), Endpoint: e, Demand: s.Demand}
-	s.source.Handle(serve.HostSource)
-	serve.ShareMethod.Handle(e, func(_ context.Context, from identity.Key, ref block.Ref) (struct{}, error) {
-		s.Demand.Shared(ref.ID, from)
-		return struct{}{}, nil
-	})
+	s.source = serve.New(e, cmp.Or[serve.Shelf](s.cfg.Shelf, s.cfg.Store))
 	serve.DoubtMethod.Handle(e, func(_ context.Context, _ identity.Key, ref block.Ref) (struct{}, error) {
 		if f := s.onDoubt.Load(); f != nil {
 			(*f)(ref)
@@ -44,5 +37,5 @@ func (s *Server) OnDoubt(f func(block.Ref)) { s.onDoubt.Store(&f) }
 // writeQueue is the uplink's queue. It counts towards overload, as a reader's does.
 func (s *Server) writeQueue(writer identity.Key) (queue time.Duration, overloaded bool) {
 	queue = s.cfg.Endpoint.Backlog(pace.Live, 0)
-	return queue, s.source.Overload.Observe(writer, queue, serve.ShedQueue)
+	return queue, s.source.Overloaded(writer, queue)
 }

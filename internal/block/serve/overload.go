@@ -9,20 +9,17 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
+// Refusing requests has two halves. A source knows whether it is overloaded, as it sees all its readers. The
+// gateway decides what to refuse, as it sees all of a read's sources.
 const (
-	// ShortQueue is the longest wait that a new read joins when several of its sources are overloaded.
-	// It keeps every line busy, and a preview under a second with its three round trips.
-	ShortQueue = 300 * time.Millisecond
-	// ShedQueue is the queue at which a source tells a new small read to look elsewhere first.
-	ShedQueue = 600 * time.Millisecond
-	// IdleQueue is the queue below which a source that is already connected is not worth comparing.
-	IdleQueue = 60 * time.Millisecond
-	// Each reader that finds more than shortQueue uses up a source's allowance, by up to mostCharge for
-	// a queue of several times that. The allowance covers a burst of a few seconds.
-	AllowanceRate, AllowanceBurst, MostCharge = 6, 150, 3
-	// OverloadHold is how long a source that has run out stays overloaded. Without it, every spare unit
+	// longQueue is a queue that counts towards overload.
+	longQueue = 300 * time.Millisecond
+	// Each reader that finds a long queue uses up a source's allowance, by up to mostCharge for a queue of
+	// several times that. The allowance covers a burst of a few seconds.
+	allowanceRate, allowanceBurst, mostCharge = 6, 150, 3
+	// overloadHold is how long a source that has run out stays overloaded. Without it, every spare unit
 	// would let a reader in.
-	OverloadHold = 3 * time.Second
+	overloadHold = 3 * time.Second
 )
 
 // overload tells a standing queue from a burst, a slow line or one large transfer.
@@ -34,20 +31,19 @@ type overload struct {
 }
 
 func newOverload() *overload {
-	return &overload{allowance: rate.NewLimiter(AllowanceRate, AllowanceBurst)}
+	return &overload{allowance: rate.NewLimiter(allowanceRate, allowanceBurst)}
 }
 
-// Observe takes in the queue that a reader found, and reports whether the source is overloaded. One
-// reader alone never overloads it, nor do readers that only wanted it if it was nearly idle.
-func (o *overload) Observe(reader identity.Key, queue, patience time.Duration) bool {
+// observe takes in the queue that a reader found, and reports whether the source is overloaded. One
+// reader alone never overloads it.
+func (o *overload) observe(now time.Time, reader identity.Key, queue time.Duration) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	now := time.Now()
-	if queue > ShortQueue && patience >= ShedQueue {
-		if reader != o.last && !o.allowance.AllowN(now, int(min(queue/ShortQueue, MostCharge))) {
+	if queue > longQueue {
+		if reader != o.last && !o.allowance.AllowN(now, int(min(queue/longQueue, mostCharge))) {
 			o.at = now
 		}
 		o.last = reader
 	}
-	return now.Sub(o.at) < OverloadHold
+	return now.Sub(o.at) < overloadHold
 }

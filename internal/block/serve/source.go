@@ -1,4 +1,3 @@
-// Package serve answers readers, from a host's store or a gateway's cache.
 package serve
 
 import (
@@ -11,43 +10,52 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
 
 const (
-	// PressedQueue is the queue at which a source asks the readers of a popular block to help.
-	PressedQueue = 150 * time.Millisecond
+	// pressedQueue is the queue from which many readers of one block are a crowd.
+	pressedQueue = 150 * time.Millisecond
+	// lanByteTime is a byte's time inside a home, where nothing is paced: a modest Wi-Fi.
+	lanByteTime = 50 * time.Nanosecond
 )
 
 // Shelf is where a source keeps blocks: a host's store or a gateway's cache.
 type Shelf interface {
+	// Has reports whether the shelf has a block's bytes up to end.
 	Has(ref block.Ref, end int) bool
 	ReadAt(ref block.Ref, p []byte, offset int) error
+	// Delay estimates how long a read would take if it started now.
 	Delay() time.Duration
 }
 
-// Source answers readers' asks and pulls.
+// Source answers readers from a shelf, and refers them to gateways that keep the same blocks.
 type Source struct {
-	Shelf    Shelf
-	Endpoint rpc.Endpoint
-	Demand   *Demand
-	Wants    func(block.Ref, int) bool // nil unless the shelf is a cache
-	interest interestInHost
-	Overload *overload
+	shelf    Shelf
+	endpoint rpc.Endpoint
+	tracker  *tracker
+	overload *overload
 }
 
-func (s *Source) Handle(methods SourceMethods) {
-	s.Overload = newOverload()
-	s.Endpoint.Handle(methods.Ask, func(_ context.Context, from identity.Key, body []byte) ([]byte, error) {
-		return s.Answer(from, body, false)
+// New starts answering on the endpoint.
+func New(e rpc.Endpoint, shelf Shelf) *Source {
+	s := &Source{shelf: shelf, endpoint: e, tracker: newTracker(), overload: newOverload()}
+	e.Handle(PullMethod, s.answer)
+	KeepMethod.Handle(e, func(_ context.Context, from identity.Key, n Notice) (struct{}, error) {
+		s.tracker.noticed(time.Now(), from, n)
+		return struct{}{}, nil
 	})
-	s.Endpoint.Handle(methods.Pull, func(_ context.Context, from identity.Key, body []byte) ([]byte, error) {
-		return s.Answer(from, body, true)
-	})
+	return s
 }
 
-func (s *Source) Answer(from identity.Key, body []byte, pull bool) ([]byte, error) {
+// Overloaded counts the queue that another kind of caller found, and reports whether the source is overloaded.
+func (s *Source) Overloaded(caller identity.Key, queue time.Duration) bool {
+	return s.overload.observe(time.Now(), caller, queue)
+}
+
+func (s *Source) answer(_ context.Context, from identity.Key, body []byte) ([]byte, error) {
 	var q Query
 	if err := codec.Unmarshal(body, &q); err != nil {
 		return nil, fmt.Errorf("malformed query: %w", err)
@@ -55,37 +63,46 @@ func (s *Source) Answer(from identity.Key, body []byte, pull bool) ([]byte, erro
 	if q.Offset > block.MaxSize || q.Length > block.MaxSize-q.Offset {
 		return nil, errors.New("query is outside any block")
 	}
-	offset, length := int(q.Offset), int(q.Length)
-	popular := s.Demand.Asked(q.Ref.ID, from)
-	if !s.Shelf.Has(q.Ref, offset+length) {
-		return codec.Marshal(Offer{Status: block.StatusAbsent, Wanted: s.Wants != nil && s.Wants(q.Ref, offset+length) && s.Demand.request(q.Ref.ID)}), nil
-	}
-	disk := s.Shelf.Delay()
-	wait, queue := s.Endpoint.Backlog(pace.Live, length)+disk, s.Endpoint.Backlog(pace.Live, 0)+disk
-	o := Offer{Status: block.StatusOK, Wait: block.ToMillis(wait), Hot: popular && queue > PressedQueue}
-	// Refusing helps nobody if the line is only slow, or if these bytes would overtake its queue.
-	ahead := min(queue, wait-time.Duration(length)*block.UsualByteTime)
-	if o.Overloaded = s.Overload.Observe(from, ahead, q.Patience.Duration()); ahead > q.Patience.Duration() {
-		o.Status = block.StatusBusy
-	}
-	if s.Wants == nil {
-		if o.Wanted = s.interest.spare(length) && !popular && queue < IdleQueue; q.Patience == OnlyIfSpare && o.Wanted {
-			o.Status = block.StatusOK
-		} else if q.Patience == OnlyIfSpare {
-			o.Status = block.StatusBusy
-		}
-	}
-	if o.Hot {
-		o.Peers = s.Demand.sharers(q.Ref.ID, from)
-	}
+	o := s.offer(from, q)
 	reply := codec.Marshal(o)
-	if !pull || o.Status != block.StatusOK {
+	if o.Status != block.StatusOK {
 		return reply, nil
 	}
-	head := len(reply)
+	head, length := len(reply), int(q.Length)
 	reply = slices.Grow(reply, length)[:head+length]
-	if s.Shelf.ReadAt(q.Ref, reply[head:], offset) != nil {
-		return codec.Marshal(Offer{Status: block.StatusAbsent}), nil //nolint:nilerr // the reader goes elsewhere
+	if s.shelf.ReadAt(q.Ref, reply[head:], int(q.Offset)) != nil {
+		o.Status = block.StatusAbsent
+		return codec.Marshal(o), nil //nolint:nilerr // the reader goes elsewhere
 	}
 	return reply, nil
+}
+
+func (s *Source) offer(from identity.Key, q Query) Offer {
+	now, offset, length := time.Now(), int(q.Offset), int(q.Length)
+	o := s.tracker.asked(now, q.Ref.ID, from, ChunksOf(offset, length))
+	if !s.shelf.Has(q.Ref, offset+length) {
+		o.Status, o.Crowd = block.StatusAbsent, false
+		return o
+	}
+	wait, byteTime := s.line(from, length)
+	queue := wait - time.Duration(length)*byteTime
+	wait += s.shelf.Delay()
+	o.Status, o.Wait, o.ByteNanos = block.StatusOK, block.ToMillis(wait), uint32(byteTime) //nolint:gosec // a pacer has a least rate
+	o.Overloaded = s.overload.observe(now, from, queue)
+	o.Crowd = o.Crowd && s.endpoint.Backlog(pace.Live, 0) > pressedQueue
+	if q.Ask || wait > q.Within.Duration() || q.Refer && len(o.Keepers) > 0 {
+		o.Status = block.StatusBusy
+	}
+	return o
+}
+
+// line is how long so many bytes would take to leave for a reader, and how much of that each byte takes.
+func (s *Source) line(reader identity.Key, length int) (wait, byteTime time.Duration) {
+	e := s.endpoint
+	if e.Path(reader).Kind == mesh.LAN {
+		return time.Duration(length) * lanByteTime, lanByteTime
+	}
+	// Nothing queues ahead of the first class, so the difference is the line's own speed.
+	byteTime = (e.Backlog(pace.Control, block.MaxSize) - e.Backlog(pace.Control, 0)) / block.MaxSize
+	return e.Backlog(pace.Live, length), max(byteTime, 1)
 }

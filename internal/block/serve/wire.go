@@ -1,45 +1,83 @@
+// Package serve answers readers. Hosts and gateways' caches answer in the same way.
 package serve
 
 import (
+	"math/bits"
+
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// The calls of readers.
+// The calls. A pull takes a Query, and its reply is an Offer followed by any bytes.
 var (
-	HostSource = SourceMethods{
-		Ask:  rpc.Method{ID: 80, Name: "block.ask", Access: rpc.Members, ReadOnly: true, MaxRequest: block.SmallRequest},
-		Pull: rpc.Method{ID: 81, Name: "block.pull", Access: rpc.Members, ReadOnly: true, MaxRequest: block.SmallRequest},
-	}
-	CacheSource = SourceMethods{
-		Ask:  rpc.Method{ID: 82, Name: "cache.ask", Access: rpc.Members, ReadOnly: true, MaxRequest: block.SmallRequest},
-		Pull: rpc.Method{ID: 83, Name: "cache.pull", Access: rpc.Members, ReadOnly: true, MaxRequest: block.SmallRequest},
-	}
-	FillMethod  = rpc.Method{ID: 84, Name: "cache.fill", Access: rpc.Members, MaxRequest: block.SmallRequest + block.MaxSize}
-	ShareMethod = rpc.Typed[block.Ref, struct{}]{Method: rpc.Method{ID: 85, Name: "block.share", Access: rpc.Members, MaxRequest: block.SmallRequest}}
+	PullMethod  = rpc.Method{ID: 81, Name: "block.pull", Access: rpc.Members, ReadOnly: true, MaxRequest: block.SmallRequest}
+	KeepMethod  = rpc.Typed[Notice, struct{}]{Method: rpc.Method{ID: 85, Name: "block.keep", Access: rpc.Members, ReadOnly: true, MaxRequest: block.SmallRequest}}
 	DoubtMethod = rpc.Typed[block.Ref, struct{}]{Method: rpc.Method{ID: 86, Name: "block.doubt", Access: rpc.Members, MaxRequest: block.SmallRequest}}
 )
 
-// SourceMethods are the calls that read from a host's store or from a gateway's cache. Both take a
-// Query and answer with an offer, which in a successful pull is followed by the bytes.
-type SourceMethods struct{ Ask, Pull rpc.Method }
-
-// Query names a run of bytes in a block.
+// Query asks for a run of bytes in a block.
 type Query struct {
-	_              struct{} `cbor:",toarray"`
-	Ref            block.Ref
-	Offset, Length uint32
-	Patience       block.Millis // the source answers statusBusy rather than queue the bytes for longer
+	Ref    block.Ref `cbor:"1,keyasint"`
+	Offset uint32    `cbor:"2,keyasint,omitempty"`
+	Length uint32    `cbor:"3,keyasint,omitempty"`
+	// Within is the longest that the bytes may take to leave. Past it the source declines, and sends only its Offer.
+	Within block.Millis `cbor:"4,keyasint,omitempty"`
+	// Ask is set if the reader wants only the Offer.
+	Ask bool `cbor:"5,keyasint,omitempty"`
+	// Refer has a host decline if it knows a gateway that keeps these bytes.
+	Refer bool `cbor:"6,keyasint,omitempty"`
 }
 
-// Offer is a source's answer to a query.
+// Offer is a source's answer.
 type Offer struct {
-	_          struct{} `cbor:",toarray"`
-	Status     block.Status
-	Wait       block.Millis   // until the last of the bytes would have left
-	Overloaded bool           // many readers have found a long queue here, so one that can give up should rather than join one
-	Hot        bool           // the source is pressed and many want this block: keep it and share it
-	Wanted     bool           // this cache lacks the block and would keep it; this host has uplink to spare
-	Peers      []identity.Key // gateways that lately offered to share it
+	// Status is OK if the bytes follow, Busy if the source has them but does not send them, or Absent.
+	Status     block.Status `cbor:"1,keyasint"`
+	Wait       block.Millis `cbor:"2,keyasint,omitempty"` // until the last of the bytes would have left
+	ByteNanos  uint32       `cbor:"3,keyasint,omitempty"` // what one byte takes on its line, as measured
+	Overloaded bool         `cbor:"4,keyasint,omitempty"` // many readers have lately found a long queue here
+	Again      bool         `cbor:"5,keyasint,omitempty"` // another gateway has lately wanted this block
+	Crowd      bool         `cbor:"6,keyasint,omitempty"` // many want it at once, and there is a queue
+	Keepers    []Keeper     `cbor:"7,keyasint,omitempty"`
+}
+
+// Keeper is a gateway that has part of a block in its cache, and serves it.
+type Keeper struct {
+	Key identity.Key `cbor:"1,keyasint"`
+	Has Chunks       `cbor:"2,keyasint,omitempty"`
+}
+
+// Notice tells a host what a gateway keeps of a block. Anyone may say that a gateway keeps nothing, but
+// only the gateway itself that it keeps something.
+type Notice struct {
+	Block  block.ID `cbor:"1,keyasint"`
+	Keeper Keeper   `cbor:"2,keyasint"`
+}
+
+// Chunks is a set of a block's chunks. Bit 0 is the first.
+type Chunks uint64
+
+// AllChunks is a whole block of any size.
+const AllChunks = ^Chunks(0)
+
+// ChunksOf is the chunks that a run of bytes touches.
+func ChunksOf(offset, length int) Chunks {
+	first, end := offset/block.ChunkSize, (offset+length+block.ChunkSize-1)/block.ChunkSize
+	return Chunks(1)<<end - Chunks(1)<<first
+}
+
+// Count is how many chunks there are.
+func (c Chunks) Count() int { return bits.OnesCount64(uint64(c)) }
+
+// FirstRun is the lowest chunk and those that follow it without a gap, up to most in all.
+func (c Chunks) FirstRun(most int) Chunks {
+	first := bits.TrailingZeros64(uint64(c))
+	length := min(most, bits.TrailingZeros64(^uint64(c>>first)))
+	return (Chunks(1)<<length - 1) << first
+}
+
+// Span is the bytes of a run of chunks.
+func (c Chunks) Span(blockSize int) (offset, length int) {
+	offset = bits.TrailingZeros64(uint64(c)) * block.ChunkSize
+	return offset, min(c.Count()*block.ChunkSize, blockSize-offset)
 }

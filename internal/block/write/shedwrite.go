@@ -34,18 +34,8 @@ func limiting(stated []statedQueue) statedQueue {
 	return stated[block.Quorum-1]
 }
 
-// Admit implements Upload.
-func (u *upload) Admit(ctx context.Context, name string) error {
-	return u.writer.refusals.Admit(ctx, name, func(retried bool) error {
-		if retried {
-			return nil
-		}
-		return u.checkLoad(ctx)
-	})
-}
-
-// checkLoad costs a call only when the best volume that could be found has a queue.
-func (u *upload) checkLoad(ctx context.Context) error {
+// Admit implements Upload. It costs a call only when the best volume that could be found has a queue.
+func (u *upload) Admit(ctx context.Context) error {
 	c := u.writer
 	ch, err := u.volume(ctx)
 	if err != nil || ch.limit.wait <= noQueue || u.small() && ch.limit.wait <= briefQueue {

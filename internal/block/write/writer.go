@@ -9,7 +9,6 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/contact"
-	"keyroute.example/keyroute/internal/block/refusal"
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
@@ -35,7 +34,6 @@ type Config struct {
 type Writer struct {
 	cfg        Config
 	contacts   *contact.Book
-	refusals   *refusal.Refusals
 	placements *lru.Cache[block.UploadID, *site]
 
 	mu     sync.Mutex
@@ -46,7 +44,7 @@ type Writer struct {
 // New makes a writer.
 func New(cfg Config) *Writer {
 	cfg.Log = orDiscard(cfg.Log)
-	c := &Writer{cfg: cfg, turns: map[uint16]int{}, contacts: contact.New(cfg.Endpoint, cfg.Presence, cfg.Log), refusals: refusal.New()}
+	c := &Writer{cfg: cfg, turns: map[uint16]int{}, contacts: contact.New(cfg.Endpoint, cfg.Presence, cfg.Log)}
 	c.placements, _ = lru.New[block.UploadID, *site](placementMemory) // fails only for a size below one
 	return c
 }

@@ -125,7 +125,7 @@ func (h holders) NewPrivateUpload(ctx context.Context, partition uint16, id, aff
 	return h.NewUpload(ctx, partition, id, affinity, size)
 }
 
-func (upload) Admit(context.Context, string) error { return nil }
+func (upload) Admit(context.Context) error { return nil }
 
 // Put changes volume every third block, as a real upload does when holders sleep.
 func (u upload) Put(_ context.Context, seq uint32, _ uint64, data []byte) (block.Volume, error) {

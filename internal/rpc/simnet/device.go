@@ -94,9 +94,15 @@ func (p port) Path(to identity.Key) mesh.Path {
 		return mesh.Path{}
 	}
 	r := n.route(p.Device, peer)
-	path := mesh.Path{Kind: r.kind, Best: r.kind, Way: uint64(len(r.via))}
+	path := mesh.Path{Kind: r.kind, Best: r.kind, Way: uint64(len(r.via)), Delay: 2 * p.Home.LAN.Delay}
+	if peer.Home != p.Home {
+		path.Delay = p.Home.trip() + peer.Home.trip()
+	}
+	for _, h := range r.via {
+		path.Delay += 2 * h.trip()
+	}
 	if !n.open(p.Device, peer) && !slices.Contains(n.Neighbours, peer) {
-		path.Kind = mesh.Routed
+		path.Kind, path.Delay = mesh.Routed, path.Delay/2+n.FirstContact
 	}
 	return path
 }

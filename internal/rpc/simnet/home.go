@@ -33,6 +33,9 @@ func NewHome(changes ...func(*Home)) *Home {
 	return h
 }
 
+// trip is the home's part of a round trip.
+func (h *Home) trip() time.Duration { return h.Up.Delay + h.Down.Delay }
+
 // Cross takes a packet through lines, and runs arrive at the end unless it is dropped. Call it inside Locked.
 func (n *Network) Cross(size int, lines []*Line, arrive func()) {
 	l, now := lines[0], time.Now()

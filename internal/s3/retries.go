@@ -1,9 +1,10 @@
 // Package refusal holds the retries of requests that a gateway has refused.
-package refusal
+package s3
 
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,14 +12,14 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
 
-	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/block/contact"
+	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/budget"
 )
 
 const (
-	// RetryWithin covers clients' first pause after a 503, of which s3cmd's 3 s is the longest.
-	RetryWithin = 5 * time.Second
+	// retryWithin covers clients' first pause after a 503, of which s3cmd's 3 s is the longest.
+	retryWithin = 5 * time.Second
 	// refusalsKept is that long of a gateway's refusals at its busiest.
 	refusalsKept = 2048
 	// After mostAttempts refusals a name starts afresh, or new requests for it would pass for retries for ever.
@@ -32,21 +33,33 @@ const (
 	fewRetries = 32
 )
 
-// Refusals makes shedding cost a client that slows down one retry, and never its transfer. The aws cli
+// refusable is the operations that overload may refuse.
+var refusable = map[string]bool{"GetObject": true, "PutObject": true, "CopyObject": true, "UploadPartCopy": true}
+
+var errHeld = fmt.Errorf("%w: the cooperative is still overloaded, and new requests keep coming", object.ErrOverloaded)
+
+// retryName is what a request's retry is known by.
+type retryName struct{ op, bucket, key, bytes, part string }
+
+func (r *request) retryName() retryName {
+	return retryName{r.op, r.bucket, r.key, r.Header.Get("Range"), r.query["partNumber"]}
+}
+
+// retries makes overload cost a client that slows down one retry, and never its transfer. The aws cli
 // tries only three times, so with half of all reads refused it would lose one file in eight.
 //
-// A retry is held until the gateway has stopped refusing new requests, and is then not shed. A backup client
+// A retry is held until the gateway has stopped refusing new requests, and is then not refused again. A backup client
 // runs a fixed number of requests, so holding them soon brings that lull about. A program that keeps adding
 // requests never does, and serving its retries would make every answer late.
-type Refusals struct {
+type retries struct {
 	turns     *semaphore.Weighted
-	retries   atomic.Int32 // in progress
+	held      atomic.Int32 // in progress
 	overflows atomic.Int64 // retries beyond maxRetries
-	prompt    contact.Budget
+	prompt    budget.Retry
 
 	mu          sync.Mutex
-	recent      *simplelru.LRU[any, awaited] // by where a read starts, or by the name of a write
-	began, last time.Time                    // of the latest spell
+	recent      *simplelru.LRU[retryName, awaited] // by where a read starts, or by the name of a write
+	began, last time.Time                          // of the latest spell
 	spells      int
 }
 
@@ -56,20 +69,20 @@ type awaited struct {
 	requests, attempts int
 }
 
-func New() *Refusals {
-	recent, _ := simplelru.NewLRU[any, awaited](refusalsKept, nil) // fails only for a size below one
-	return &Refusals{recent: recent, turns: semaphore.NewWeighted(retryTurns)}
+func newRetries() *retries {
+	recent, _ := simplelru.NewLRU[retryName, awaited](refusalsKept, nil) // fails only for a size below one
+	return &retries{recent: recent, turns: semaphore.NewWeighted(retryTurns), prompt: budget.Retry{Share: 0.1, PerSecond: 0.2, Burst: 6}}
 }
 
-// Admit runs a request, and tells it whether it is a retry that must not be shed.
-func (r *Refusals) Admit(ctx context.Context, name any, run func(retried bool) error) (err error) {
+// admit runs a request, once its turn has come if it is a retry. Retries that read take turns until run calls flowing.
+func (r *retries) admit(ctx context.Context, name retryName, reads bool, run func(ctx context.Context, flowing func()) error) (err error) {
 	attempts := r.claim(name)
 	if attempts == 0 {
-		err = run(false)
+		err = run(ctx, func() {})
 	} else {
-		err = r.retry(ctx, attempts, run)
+		err = r.retry(ctx, attempts, reads, run)
 	}
-	if errors.Is(err, block.ErrBusy) || attempts > 0 && err != nil { // a retry that ran out of time keeps its standing
+	if errors.Is(err, object.ErrOverloaded) || attempts > 0 && err != nil { // a retry that ran out of time keeps its standing
 		r.add(name, attempts+1)
 	} else if attempts == 0 {
 		r.prompt.Earn()
@@ -78,15 +91,15 @@ func (r *Refusals) Admit(ctx context.Context, name any, run func(retried bool) e
 }
 
 // pending needs r.mu.
-func (r *Refusals) pending(name any) awaited {
-	if e, _ := r.recent.Peek(name); e.requests > 0 && time.Since(e.at) < RetryWithin {
+func (r *retries) pending(name retryName) awaited {
+	if e, _ := r.recent.Peek(name); e.requests > 0 && time.Since(e.at) < retryWithin {
 		return e
 	}
 	return awaited{}
 }
 
 // claim returns how often a request has been refused before.
-func (r *Refusals) claim(name any) (attempts int) {
+func (r *retries) claim(name retryName) (attempts int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	e := r.pending(name)
@@ -97,7 +110,7 @@ func (r *Refusals) claim(name any) (attempts int) {
 	return e.attempts
 }
 
-func (r *Refusals) add(name any, attempts int) {
+func (r *retries) add(name retryName, attempts int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
@@ -113,35 +126,40 @@ func (r *Refusals) add(name any, attempts int) {
 }
 
 // untilLull needs r.mu.
-func (r *Refusals) untilLull() time.Duration {
+func (r *retries) untilLull() time.Duration {
 	return min(max(r.last.Sub(r.began), shortestLull), longestLull) - time.Since(r.last)
 }
 
-func (r *Refusals) retry(ctx context.Context, attempts int, run func(retried bool) error) error {
-	defer r.retries.Add(-1)
-	if r.retries.Add(1) > maxRetries {
+func (r *retries) retry(ctx context.Context, attempts int, reads bool, run func(context.Context, func()) error) error {
+	leave := sync.OnceFunc(func() { r.held.Add(-1) })
+	defer leave()
+	if r.held.Add(1) > maxRetries {
 		r.overflows.Add(1)
-		return block.ErrBusy
+		return errHeld
 	}
 	waiting, cancel := context.WithTimeout(ctx, retryPatience)
 	defer cancel()
 	if !r.awaitLeave(waiting, attempts) {
-		return block.ErrBusy
+		return errHeld
 	}
-	if r.turns.Acquire(waiting, 1) == nil {
-		defer r.turns.Release(1)
+	flowing := leave
+	if !reads {
+		leave()
+	} else if r.turns.Acquire(waiting, 1) == nil {
+		flowing = sync.OnceFunc(func() { r.turns.Release(1); leave() })
+		defer flowing()
 	}
-	return run(true)
+	return run(object.AsRetry(ctx), flowing)
 }
 
 // awaitLeave holds a retry, and reports whether it is to be served.
-func (r *Refusals) awaitLeave(ctx context.Context, attempts int) bool {
+func (r *retries) awaitLeave(ctx context.Context, attempts int) bool {
 	// A few go at once, as they may only be new requests for something popular.
-	if r.retries.Load() <= fewRetries && r.prompt.Spend() {
+	if r.held.Load() <= fewRetries && r.prompt.Spend(time.Now()) {
 		return true
 	}
 	before := r.overflows.Load()
-	if r.awaitLull(ctx) || r.retries.Load() <= fewRetries {
+	if r.awaitLull(ctx) || r.held.Load() <= fewRetries {
 		return true
 	}
 	// Only an overflow proves that the client is adding requests, so nothing less costs it its last attempt.
@@ -149,7 +167,7 @@ func (r *Refusals) awaitLeave(ctx context.Context, attempts int) bool {
 }
 
 // awaitLull reports whether the present spell ended before ctx did.
-func (r *Refusals) awaitLull(ctx context.Context) bool {
+func (r *retries) awaitLull(ctx context.Context) bool {
 	latest := func() (int, time.Duration) {
 		r.mu.Lock()
 		defer r.mu.Unlock()

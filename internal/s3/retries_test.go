@@ -1,21 +1,22 @@
-package refusal
+package s3
 
 import (
 	"context"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/object"
 )
 
 // swampedGateway sheds a share of new requests, and takes a while over the rest.
 type swampedGateway struct {
 	*testing.T
-	*Refusals
+	*retries
 	takes                         time.Duration
 	shed                          float64
 	fresh, retried, lost, running atomic.Int32
@@ -23,8 +24,14 @@ type swampedGateway struct {
 
 func withSwampedGateway(t *testing.T, shed float64, test func(*swampedGateway)) {
 	synctest.Test(t, func(t *testing.T) {
-		test(&swampedGateway{T: t, Refusals: New(), shed: shed, takes: 400 * time.Millisecond})
+		test(&swampedGateway{T: t, retries: newRetries(), shed: shed, takes: 400 * time.Millisecond})
 	})
+}
+
+func (g *swampedGateway) refused(name int) { g.add(retryName{key: strconv.Itoa(name)}, 1) }
+
+func (g *swampedGateway) try(name int, serve func(retried bool) error) error {
+	return g.admit(g.Context(), retryName{key: strconv.Itoa(name)}, true, func(ctx context.Context, _ func()) error { return serve(object.IsRetry(ctx)) })
 }
 
 // fetch tries three times, as the aws cli does.
@@ -32,16 +39,19 @@ func (g *swampedGateway) fetch(name int) {
 	random := rand.New(rand.NewPCG(uint64(name), 1))
 	serve := func(retried bool) error {
 		if time.Sleep(100 * time.Millisecond); !retried && random.Float64() < g.shed {
-			return block.ErrBusy
+			return object.ErrOverloaded
 		}
 		time.Sleep(g.takes)
-		g.retried.Add(int32(boolInt(retried)))
-		g.fresh.Add(int32(boolInt(!retried)))
+		if retried {
+			g.retried.Add(1)
+		} else {
+			g.fresh.Add(1)
+		}
 		return nil
 	}
 	for attempt := range 3 {
 		time.Sleep(time.Duration(random.Float64() * float64(attempt) * float64(time.Second)))
-		if g.Admit(g.Context(), name, serve) == nil {
+		if g.try(name, serve) == nil {
 			return
 		}
 	}
@@ -94,12 +104,12 @@ func TestRetriesAreBoundedAndTakeTurns(t *testing.T) {
 	withSwampedGateway(t, 0, func(g *swampedGateway) {
 		const beyond = 5
 		for range maxRetries + beyond {
-			g.add("one name", 1)
+			g.refused(0)
 		}
 		var wg sync.WaitGroup
 		for range maxRetries + beyond {
 			wg.Go(func() {
-				err := g.Admit(g.Context(), "one name", func(retried bool) error {
+				err := g.try(0, func(retried bool) error {
 					if running := g.running.Add(1); running > 4 || !retried {
 						g.Errorf("%d are running, and this one is a retry: %v", running, retried)
 					}
@@ -107,7 +117,9 @@ func TestRetriesAreBoundedAndTakeTurns(t *testing.T) {
 					g.running.Add(-1)
 					return nil
 				})
-				g.lost.Add(int32(boolInt(err != nil)))
+				if err != nil {
+					g.lost.Add(1)
+				}
 			})
 		}
 		if wg.Wait(); g.lost.Load() != beyond {
@@ -119,9 +131,9 @@ func TestRetriesAreBoundedAndTakeTurns(t *testing.T) {
 func TestAFewRepeatsAreNotHeld(t *testing.T) {
 	withSwampedGateway(t, 0, func(g *swampedGateway) {
 		for name := range 1000 {
-			g.add(-name-1, 1) // so that there is never a lull
+			g.refused(-name - 1) // so that there is never a lull
 			if name%20 == 0 {
-				g.add(name, 1)
+				g.refused(name)
 			}
 			start := time.Now()
 			if g.fetch(name); time.Since(start) > time.Second {
@@ -133,9 +145,9 @@ func TestAFewRepeatsAreNotHeld(t *testing.T) {
 
 func TestARetryThatRanOutOfTimeIsStillARetry(t *testing.T) {
 	withSwampedGateway(t, 1, func(g *swampedGateway) {
-		g.add(0, 1)
-		_ = g.Admit(g.Context(), 0, func(bool) error { return context.Canceled })
-		_ = g.Admit(g.Context(), 0, func(retried bool) error {
+		g.refused(0)
+		_ = g.try(0, func(bool) error { return context.Canceled })
+		_ = g.try(0, func(retried bool) error {
 			if !retried {
 				g.Error("the client's last attempt could be shed")
 			}

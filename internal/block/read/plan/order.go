@@ -1,0 +1,197 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/serve"
+)
+
+// usable is the sources that a read could pull some of these chunks from.
+func (p *Planner) usable(r *Read, chunks serve.Chunks) (sources []*source) {
+	longest := p.longestWait(r)
+	for _, s := range r.sources {
+		switch {
+		case s.has&chunks == 0, s.state == silent, p.chance(r, s) < likely:
+		case s.state != present && p.way(s.peer).Doubted:
+		case slices.ContainsFunc(s.pulls, func(c *Call) bool { return c.raced && (c.read == r || c.stalled(p.now)) }):
+		case s.state == unknown && s.calls > 0 && p.now.Sub(s.calledAt) > p.Overdue && !slices.ContainsFunc(s.pulls, func(c *Call) bool { return c.read == r }):
+		case s.state == present && p.tooBusy(r, s, longest):
+		default:
+			sources = append(sources, s)
+		}
+	}
+	return sources
+}
+
+// tooBusy reports whether a read should rather be refused, or wait for help, than join a source's queue.
+func (p *Planner) tooBusy(r *Read, s *source, longest time.Duration) bool {
+	if p.crowded(r) {
+		return s.queue > p.crowdQueue(r)
+	}
+	return longest < math.MaxInt64 && p.estimate(r, s).wait() > longest
+}
+
+// crowdQueue is the longest queue that a read joins in a crowd. The queue may be other people's and never
+// shorten, so a few readers at a time give in to it. Only a finished read is passed on, so one that has begun goes first.
+func (p *Planner) crowdQueue(r *Read) time.Duration {
+	longest := p.CrowdQueue + time.Duration(r.yielding*float64(p.now.Sub(r.began)))
+	if r.begun {
+		longest += p.LongSilence
+	}
+	return longest
+}
+
+// longestWait is the wait beyond which a read is refused.
+func (p *Planner) longestWait(r *Read) time.Duration {
+	overloaded := 0
+	for _, s := range r.sources {
+		if s.overloaded {
+			overloaded++
+		}
+	}
+	longest := p.OverloadWait
+	switch {
+	case overloaded == 0 || !r.Refusable() || r.begun:
+		return math.MaxInt64
+	case overloaded == 1:
+		longest = p.HotSpotWait
+	}
+	if r.large {
+		longest /= time.Duration(p.LargeWeight)
+	}
+	return longest
+}
+
+// stripe is one source's part of a read.
+type stripe struct {
+	*source
+	estimate
+	chunks   int
+	finish   time.Duration // of those chunks, with their price
+	perChunk time.Duration
+}
+
+// divide shares out chunks so that the last arrives soonest. It returns the stripes, and when that is.
+func (p *Planner) divide(r *Read, sources []*source, chunks serve.Chunks) (stripes []stripe, finish time.Duration) {
+	for _, s := range sources {
+		t := stripe{source: s, estimate: p.estimate(r, s)}
+		t.finish, t.perChunk = t.estimate.finish(0), block.ChunkSize*t.perByte()
+		if r.large && s.claimStep == p.step {
+			t.finish += time.Duration(s.claimed) * t.perByte()
+		}
+		if p.way(s.peer).Relayed {
+			t.finish += time.Duration(p.RelayPrice * float64(lateBytes*t.byteTime))
+			t.perChunk += time.Duration(p.RelayPrice * float64(block.ChunkSize*t.byteTime))
+		}
+		if s.state == unknown && s.calls > 0 { // its answer is awaited, and the later it is the worse it looks
+			t.finish += p.now.Sub(s.calledAt) / 2
+		}
+		t.finish += time.Duration(max(0, s.declines-1)) * p.Slack // its word has been wrong
+		stripes = append(stripes, t)
+	}
+	if len(stripes) == 0 {
+		return nil, math.MaxInt64
+	}
+	// The source that would be best alone is the read's own. Any other must save more than it risks.
+	alone := func(t stripe) time.Duration { return t.finish + time.Duration(chunks.Count())*t.perChunk }
+	slices.SortStableFunc(stripes, func(a, b stripe) int { return cmp.Compare(alone(a), alone(b)) })
+	for i := range stripes[1:] {
+		if t := &stripes[i+1]; t.state == present {
+			t.finish += p.StripeCost + t.estimate.queue/2
+		} else {
+			t.finish += p.StripeCost + p.usualQueue()
+		}
+	}
+	for range chunks.Count() {
+		var best *stripe
+		for i := range stripes {
+			t := &stripes[i]
+			if t.chunks < (t.has&chunks).Count() && (best == nil || t.finish+t.perChunk < best.finish+best.perChunk) {
+				best = t
+			}
+		}
+		if best == nil {
+			break
+		}
+		best.chunks, best.finish = best.chunks+1, best.finish+best.perChunk
+		finish = max(finish, best.finish)
+	}
+	return slices.DeleteFunc(stripes, func(t stripe) bool { return t.chunks == 0 }), finish
+}
+
+// choose divides chunks among a read's sources. While hosts are loaded, it leaves to keepers what they have,
+// unless they would be much later.
+func (p *Planner) choose(r *Read, chunks serve.Chunks) []stripe {
+	sources := p.usable(r, chunks)
+	stripes, finish := p.divide(r, sources, chunks)
+	if !p.loaded() {
+		return stripes
+	}
+	var kept serve.Chunks
+	keepers := slices.DeleteFunc(sources, func(s *source) bool { return !s.keeper && !p.way(s.peer).LAN })
+	for _, s := range keepers {
+		kept |= s.has & chunks
+	}
+	grace := p.KeeperGrace + time.Duration(kept.Count())*block.ChunkSize*block.UsualByteTime/2
+	if spared, later := p.divide(r, keepers, kept); kept != 0 && later-grace < finish {
+		return spared
+	}
+	return stripes
+}
+
+// order pulls the chunks that are open. It reports whether some wait for a source that is not ready for them.
+func (p *Planner) order(r *Read) (waiting bool) {
+	for open := r.open(); open != 0; {
+		stripes := p.choose(r, open)
+		if len(stripes) == 0 {
+			break
+		}
+		// Sources that have only part of the block pick first.
+		slices.SortStableFunc(stripes, func(a, b stripe) int { return (a.has & open).Count() - (b.has & open).Count() })
+		for _, t := range stripes {
+			ready := p.ready(r, t)
+			run := (open & t.has).FirstRun(t.chunks)
+			if ready {
+				pulls := (t.chunks + p.PullChunks - 1) / p.PullChunks
+				run = run.FirstRun((t.chunks + pulls - 1) / pulls)
+			}
+			switch open &^= run; {
+			case run == 0:
+			case ready:
+				p.pull(r, t.source, run)
+			default:
+				waiting = true
+				p.claim(t.peer, run.Count()*block.ChunkSize)
+			}
+		}
+	}
+	return waiting
+}
+
+// ready reports whether a source should be sent a pull now.
+func (p *Planner) ready(r *Read, t stripe) bool {
+	switch {
+	case t.state == unknown && t.calls > 0:
+		return false // its answer is about to say more
+	case p.now.Sub(t.refusedAt) < p.AskAgain:
+		return false
+	case !r.large:
+		return time.Duration(t.ahead)*t.perByte() < t.delay+p.LongSilence
+	case t.claimStep == p.step && t.claimed > 0:
+		return false // an older read is first
+	}
+	return time.Duration(t.ahead)*t.perByte() < t.delay+p.Depth
+}
+
+// claim has younger reads count bytes that wait for a peer. That sends the later blocks of a long download
+// to sources that a lone read would pass over, such as relayed ones.
+func (p *Planner) claim(to *peer, bytes int) {
+	if to.claimStep != p.step {
+		to.claimStep, to.claimed = p.step, 0
+	}
+	to.claimed += bytes
+}

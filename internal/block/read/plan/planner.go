@@ -1,0 +1,227 @@
+// Package plan decides where a gateway's reads get their bytes. It is a state machine: it makes no calls
+// and reads no clock. Its owner tells it what happened, calls Step, and does what Step returns.
+//
+// A read is pulled at once from the sources that should deliver it soonest, in stripes if that is sooner.
+// Each pull says how long its bytes may take to leave. A source that would take longer declines and states
+// its queue, so under load the same calls turn into asking first.
+package plan
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/serve"
+	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/budget"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// World is what the gateway knows without asking.
+type World interface {
+	Roster() roster.View
+	Way(to identity.Key) Way
+}
+
+// Way is how a peer is reached.
+type Way struct {
+	Delay   time.Duration // from sending a pull until bytes arrive, if the source is idle
+	LAN     bool
+	Relayed bool // bulk data crosses another home's uplink
+	Doubted bool // it is unlikely to answer
+	Asleep  bool // says presence
+}
+
+// Actions is what the owner must do after a Step.
+type Actions struct {
+	Send   []*Call
+	Cancel []*Call // their outcomes are no longer wanted
+	Done   []*Read
+}
+
+// Planner plans all of a gateway's reads together, as they share its sources. It is not safe for concurrent use.
+type Planner struct {
+	Tuning
+	world  World
+	random *rand.Rand
+	now    time.Time
+	step   uint64
+	reads  []*Read // oldest first
+	out    Actions
+	races  budget.Retry
+
+	peers   *simplelru.LRU[identity.Key, *peer]
+	lines   *simplelru.LRU[roster.HomeID, *line]
+	uploads *simplelru.LRU[block.UploadID, *upload]
+	strays  *simplelru.LRU[block.Volume, identity.Key] // where a search last found a volume
+
+	hostQueue, keeperQueue gauge
+	byteTime               gauge
+	lateness               [2]gauge                   // on direct paths, and relayed ones
+	spares                 [2][placement.Spares]gauge // whether each spare place had the block: of small objects, and large
+}
+
+// upload is what the reads of one upload's blocks share.
+type upload struct {
+	has     map[identity.Key]bool // by host: whether it had the last block that it was asked for
+	leaders []identity.Key        // keepers that served its blocks, latest last
+	crowdAt time.Time
+	served  map[block.Volume]time.Time
+
+	step    uint64
+	seeking []uint32 // the blocks that have had their turn in that step
+}
+
+// New makes a Planner.
+func New(world World, tuning Tuning, seed uint64) *Planner {
+	return &Planner{
+		Tuning: tuning, world: world, random: rand.New(rand.NewPCG(seed, 0)), //nolint:gosec // it only spreads load
+		races: budget.Retry{Share: tuning.RaceShare, PerSecond: 0.5, Burst: 8},
+		peers: newLRU[identity.Key, *peer](peersKept), lines: newLRU[roster.HomeID, *line](peersKept),
+		uploads: newLRU[block.UploadID, *upload](uploadsKept), strays: newLRU[block.Volume, identity.Key](straysKept),
+	}
+}
+
+func newLRU[K comparable, V any](size int) *simplelru.LRU[K, V] {
+	l, _ := simplelru.NewLRU[K, V](size, nil) // fails only for a size below one
+	return l
+}
+
+func getOrAdd[K comparable, V any](l *simplelru.LRU[K, *V], key K) *V {
+	v, ok := l.Get(key)
+	if !ok {
+		v = new(V)
+		l.Add(key, v)
+	}
+	return v
+}
+
+// Start adds a read, which must be valid and not empty.
+func (p *Planner) Start(now time.Time, request block.Read) *Read {
+	p.now = now
+	r := &Read{
+		Read: request, view: p.world.Roster(), began: now, upload: getOrAdd(p.uploads, request.Block.Upload),
+		missing: serve.ChunksOf(request.Offset, request.Length), yielding: 0.05 + math.Pow(p.random.Float64(), 3)/2,
+	}
+	if r.upload.has == nil {
+		r.upload.has, r.upload.served = map[identity.Key]bool{}, map[block.Volume]time.Time{}
+	}
+	r.large = r.missing.Count() > p.PullChunks
+	for place, host := range placement.Ranking(r.view, uint16(r.Volume), nil, placement.Copies+placement.Spares) {
+		p.addHost(r, host, place)
+	}
+	p.random.Shuffle(len(r.sources), func(i, j int) { r.sources[i], r.sources[j] = r.sources[j], r.sources[i] })
+	if key, ok := p.strays.Get(r.Volume); ok {
+		host, _ := r.view.Device(key)
+		host.Key = key // it may have been removed, and still serve
+		p.addHost(r, host, placement.Reach).stray = true
+	}
+	p.reads = append(p.reads, r)
+	return r
+}
+
+// Abandon ends a read whose result is no longer wanted.
+func (p *Planner) Abandon(now time.Time, r *Read) {
+	if p.now = now; !r.ended {
+		p.end(r, errAbandoned)
+	}
+}
+
+// Busy reports whether there are reads, so that Step must be called now and then even without news.
+func (p *Planner) Busy() bool { return len(p.reads) > 0 }
+
+// Step plans every read, oldest first.
+func (p *Planner) Step(now time.Time) Actions {
+	p.now, p.step = now, p.step+1
+	for i, r := range p.reads {
+		// With very many reads, the younger ones are looked at only when they have news, or now and then.
+		const alwaysPlanned, planEvery = 32, 100 * time.Millisecond
+		if !r.ended && p.hasTurn(r) && (i < alwaysPlanned || now.Sub(r.plannedAt) > planEvery) {
+			r.plannedAt = now
+			p.plan(r)
+		}
+	}
+	p.reads = slices.DeleteFunc(p.reads, func(r *Read) bool { return r.ended })
+	out := p.out
+	p.out = Actions{}
+	return out
+}
+
+// hasTurn holds back the later blocks of a download until its sources have said that there is no crowd.
+func (p *Planner) hasTurn(r *Read) bool {
+	// nearBlocks is more than one request reads at once. Blocks further off are another request's.
+	const nearBlocks = 16
+	u := r.upload
+	if u.step != p.step {
+		u.step, u.seeking = p.step, u.seeking[:0]
+	}
+	before := 0
+	for _, seq := range u.seeking {
+		if seq < r.Block.Seq && r.Block.Seq-seq <= nearBlocks {
+			before++
+		}
+	}
+	u.seeking = append(u.seeking, r.Block.Seq)
+	return !r.Patient || r.contacted || before < p.CrowdBlocks || len(u.has) > 0 && !p.crowded(r)
+}
+
+func (p *Planner) plan(r *Read) {
+	p.raceLate(r)
+	waiting := p.order(r)
+	p.widen(r)
+	if waiting || r.delivering(p.now) {
+		r.starved = time.Time{}
+		return
+	}
+	if err := p.seek(r); err != nil {
+		p.end(r, err)
+	}
+}
+
+func (p *Planner) end(r *Read, err error) {
+	r.ended, r.Err = true, err
+	for len(r.calls) > 0 {
+		p.cancel(r.calls[0])
+	}
+	if err == nil {
+		r.Keep = p.worthKeeping(r)
+	}
+	p.out.Done = append(p.out.Done, r)
+}
+
+// loaded reports whether hosts' uplinks are scarce.
+func (p *Planner) loaded() bool { return p.usualQueue() > p.LoadedQueue }
+
+func (p *Planner) usualQueue() time.Duration {
+	return time.Duration(p.hostQueue.mean(p.now, loadMemory, 0))
+}
+
+// crowded reports whether a read should wait for other gateways to pass its block on, rather than queue.
+func (p *Planner) crowded(r *Read) bool { return r.large && p.now.Sub(r.upload.crowdAt) < crowdMemory }
+
+// worthKeeping says how much other gateways would gain if this one kept what it has read.
+func (p *Planner) worthKeeping(r *Read) Keep {
+	hosts, keepers, short := 0, 0, false
+	for _, s := range r.sources {
+		switch {
+		case s.keeper:
+			keepers++
+			short = short || s.served && s.queue > p.BusyKeeper
+		case p.chance(r, s) >= likely && !p.way(s.peer).Doubted:
+			hosts++
+			short = short || s.served && p.loaded()
+		}
+	}
+	switch {
+	case r.crowd || p.crowded(r) || hosts < 2 && keepers < 2-hosts:
+		return Needed
+	case keepers == 0 && r.again, keepers > 0 && short:
+		return Useful
+	}
+	return Unwanted
+}

@@ -1,0 +1,173 @@
+package plan
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/serve"
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+var errAbandoned = errors.New("the read was abandoned")
+
+// Keep is what others would gain if the gateway kept the bytes of a read.
+type Keep uint8
+
+// From least to most.
+const (
+	Unwanted Keep = iota
+	Useful        // it would spare hosts' uplinks
+	Needed        // a crowd waits for them, or hardly a host that has them is awake
+)
+
+// Read is one read in progress.
+type Read struct {
+	block.Read
+	// Err and Keep are set when it is done.
+	Err  error
+	Keep Keep
+
+	view     roster.View
+	upload   *upload
+	began    time.Time
+	large    bool
+	yielding float64 // how fast its patience grows in a crowd
+
+	missing   serve.Chunks
+	sources   []*source
+	calls     []*Call // in progress
+	ended     bool
+	plannedAt time.Time // zero if there has been news since
+
+	contacted bool // it has made a call
+	begun     bool // bytes have started to arrive
+	hostHeard bool // so it has had its referrals
+	widened   bool
+	declined  bool
+	again     bool
+	crowd     bool
+
+	starved time.Time // since when it has had no source
+	polled  time.Time
+	search  []roster.Device // the hosts that a search of everyone has yet to ask
+	wave    int             // zero until that begins
+}
+
+// state is a source's last word on a read's block.
+type state uint8
+
+const (
+	unknown state = iota
+	silent
+	present
+	absent // or its bytes were bad
+)
+
+// source is what one read knows of a peer that may have its block.
+type source struct {
+	*peer
+	keeper    bool
+	place     int            // of a host, in the volume's plan; placement.Reach if it has none
+	stray     bool           // a host that a search has found this volume on
+	referrers []identity.Key // the hosts that named a keeper; none for one that served an earlier block
+	has       serve.Chunks
+
+	state      state
+	bad        bool
+	calls      int       // in progress
+	calledAt   time.Time // last
+	declines   int
+	served     bool
+	queue      time.Duration // as last stated
+	overloaded bool
+}
+
+func (s *source) required() bool { return !s.keeper && s.place < placement.Copies }
+
+func (s *source) spare() bool { return !s.keeper && placement.RoleAt(s.place) == placement.Spare }
+
+func (r *Read) source(key identity.Key) *source {
+	if i := slices.IndexFunc(r.sources, func(s *source) bool { return s.key == key }); i >= 0 {
+		return r.sources[i]
+	}
+	return nil
+}
+
+func (p *Planner) addHost(r *Read, host roster.Device, place int) *source {
+	s := r.source(host.Key)
+	if s == nil {
+		s = &source{peer: getOrAdd(p.peers, host.Key), place: place, has: serve.AllChunks}
+		s.key, s.line = host.Key, getOrAdd(p.lines, host.Home)
+		if ranks := layout.Of(r.view); ranks.Weight() > 0 {
+			s.line.share = float64(ranks.HomeWeight(host.Home)) * float64(ranks.Homes()) / float64(ranks.Weight())
+		}
+		r.sources = append(r.sources, s)
+	}
+	return s
+}
+
+func (p *Planner) addKeeper(r *Read, k serve.Keeper) *source {
+	if device, admitted := r.view.Device(k.Key); !admitted || device.IsHost() {
+		return nil
+	}
+	s := r.source(k.Key)
+	if s == nil {
+		s = &source{peer: getOrAdd(p.peers, k.Key), keeper: true, has: k.Has}
+		if s.key = k.Key; s.line == nil {
+			s.line = &line{}
+		}
+		r.sources = append(r.sources, s)
+	}
+	return s
+}
+
+// chance is how likely a source is to have the block.
+func (p *Planner) chance(r *Read, s *source) float64 {
+	had, asked := r.upload.has[s.key]
+	switch {
+	case s.state == absent:
+		return 0
+	case s.state == present, s.required(), had, len(s.referrers) > 0:
+		return 1
+	case asked:
+		return 0
+	case s.stray, s.keeper:
+		return 0.5
+	case !s.spare():
+		return 0
+	}
+	// Spare copies are nested, so one that lacks the block speaks for those below it.
+	if slices.ContainsFunc(r.sources, func(o *source) bool { return o.spare() && o.state == absent && o.place < s.place }) {
+		return 0
+	}
+	return p.spareGauge(r, s).mean(p.now, spareMemory, 0.5)
+}
+
+func (p *Planner) spareGauge(r *Read, s *source) *gauge {
+	size := 1
+	if r.Block.Seq == 0 && r.BlockSize < block.MaxSize {
+		size = 0
+	}
+	return &p.spares[size][s.place-placement.Copies]
+}
+
+// delivering reports whether a pull is under way that shows no sign of having died.
+func (r *Read) delivering(now time.Time) bool {
+	return slices.ContainsFunc(r.calls, func(c *Call) bool { return !c.Query.Ask && !c.stalled(now) })
+}
+
+// open is the chunks that are missing, and that nobody is counted on to send.
+func (r *Read) open() serve.Chunks {
+	open := r.missing
+	for _, c := range r.calls {
+		if !c.raced {
+			open &^= c.chunks
+		}
+	}
+	return open
+}

@@ -1,0 +1,187 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/serve"
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/placement"
+)
+
+// awaited reports whether a source's first answer is still expected.
+func (p *Planner) awaited(s *source) bool {
+	return s.state == unknown && s.calls > 0 && p.now.Sub(s.calledAt) < p.Overdue && !p.way(s.peer).Doubted
+}
+
+// widen asks sources that have not been pulled from, so that a read that is declined or let down knows where to turn.
+func (p *Planner) widen(r *Read) {
+	if r.begun && r.open() == 0 {
+		return
+	}
+	wanted := p.Width
+	if r.declined {
+		wanted += p.WiderBy
+	}
+	if p.crowded(r) { // whoever had the last block first will probably have this one first too
+		for _, key := range r.upload.leaders {
+			if s := p.addKeeper(r, serve.Keeper{Key: key, Has: serve.AllChunks}); s != nil && s.calledAt.IsZero() {
+				p.ask(r, s)
+			}
+		}
+	}
+	var unasked []*source
+	explored := r.widened
+	r.widened = true
+	for _, s := range r.sources {
+		switch chance := p.chance(r, s); {
+		case s.state == present, p.awaited(s):
+			wanted--
+		case !s.calledAt.IsZero(), chance < unlikely, p.way(s.peer).Doubted:
+		case s.spare() && !r.Patient && !explored && p.spareGauge(r, s).samples(p.now, spareMemory) < 2:
+			explored = true // only asking shows which places have spare copies
+			p.ask(r, s)
+		case r.Patient && p.now.Sub(s.peer.calledAt) < freshFor: // an earlier block's call speaks for this one
+			wanted--
+		default:
+			unasked = append(unasked, s)
+		}
+	}
+	if wanted <= 0 {
+		return
+	}
+	cost := func(s *source) float64 { return float64(p.estimate(r, s).finish(r.Length)) / p.chance(r, s) }
+	slices.SortStableFunc(unasked, func(a, b *source) int { return cmp.Compare(cost(a), cost(b)) })
+	for _, s := range unasked[:min(wanted, len(unasked))] {
+		p.ask(r, s)
+	}
+}
+
+// seek looks further afield for a read that nobody is sending to. It returns an error once the read should end.
+func (p *Planner) seek(r *Read) error {
+	if r.starved.IsZero() {
+		r.starved = p.now
+	}
+	var busy, holderSilent, holderAwake, holderLacks bool
+	for _, s := range r.sources {
+		stalled := slices.ContainsFunc(s.pulls, func(c *Call) bool { return c.stalled(p.now) })
+		expected := !s.keeper && s.state != absent && (s.required() || s.stray || r.upload.has[s.key])
+		switch {
+		case s.state == present && !stalled && s.has&r.missing != 0:
+			busy = true
+		case expected:
+			holderSilent, holderAwake = true, holderAwake || !p.way(s.peer).Asleep
+			if s.calls == 0 && p.now.Sub(s.calledAt) > p.AskAgain {
+				p.ask(r, s)
+			}
+		case s.required():
+			holderLacks = true
+		}
+	}
+	awaiting := slices.ContainsFunc(r.sources, p.awaited)
+	switch {
+	case busy && (p.crowded(r) || r.crowd && !r.large && p.now.Sub(r.began) < p.GiveUp):
+		p.poll(r)
+		return nil
+	case busy && (awaiting || slices.ContainsFunc(r.calls, func(c *Call) bool { return !c.Query.Ask && !c.raced })):
+		return nil
+	case busy && p.longestWait(r) < time.Hour:
+		return block.ErrBusy
+	case p.askFurther(r) || awaiting:
+		return nil
+	case (holderLacks || layout.Of(r.view).Homes() < placement.Copies) && p.searchEveryone(r):
+		return nil
+	}
+	// Time in which the volume served other blocks does not count.
+	starved := min(p.now.Sub(r.starved), p.now.Sub(r.upload.served[r.Volume]))
+	unanswered := slices.ContainsFunc(r.calls, func(c *Call) bool { return !p.way(c.to.peer).Asleep })
+	switch {
+	case starved < p.patience(r, holderAwake) && (holderSilent || unanswered):
+		return nil
+	case holderSilent:
+		return block.ErrAsleep
+	}
+	return block.ErrMissing
+}
+
+func (p *Planner) patience(r *Read, holderAwake bool) time.Duration {
+	switch {
+	case r.Patient && holderAwake:
+		return p.PatientGiveUpAwake
+	case r.Patient:
+		return p.PatientGiveUp
+	case holderAwake:
+		return p.GiveUpAwake
+	}
+	return p.GiveUp
+}
+
+// poll asks again for room or for referrals. A whole crowd does this, and hosts' answers take from their
+// uplinks, so it asks only one host at a time.
+func (p *Planner) poll(r *Read) {
+	if r.polled.IsZero() {
+		r.polled = p.now
+	}
+	if p.now.Sub(r.polled) < p.AskAgain {
+		return
+	}
+	r.polled = p.now
+	idle := slices.DeleteFunc(slices.Clone(r.sources), func(s *source) bool {
+		leader := s.keeper && len(s.referrers) == 0
+		return s.calls > 0 || s.bad || s.state != present && !leader
+	})
+	slices.SortStableFunc(idle, func(a, b *source) int { return a.calledAt.Compare(b.calledAt) })
+	hosts, keepers := 1, leadersKept
+	for _, s := range idle {
+		left := &hosts
+		if s.keeper {
+			left = &keepers
+		}
+		if *left--; *left >= 0 {
+			p.ask(r, s)
+		}
+	}
+}
+
+// askFurther goes down the plan until a few awake hosts below the required ones have answered. They may have
+// a spare copy, stand in for a host that is gone, or know a keeper. It reports whether it asked any.
+func (p *Planner) askFurther(r *Read) (asked bool) {
+	wanted := block.StandIns
+	for _, s := range r.sources {
+		if !s.keeper && !s.required() && (s.state >= present || p.awaited(s)) {
+			wanted--
+		}
+	}
+	if wanted <= 0 || r.wave > 0 {
+		return false
+	}
+	for place, slot := range placement.Plan(r.view, uint16(r.Volume), nil) {
+		if s := p.addHost(r, slot.Host, place); wanted > 0 && s.calledAt.IsZero() {
+			// One that is doubted is asked too, as the doubt may be wrong, but is not counted on.
+			doubted := p.way(s.peer).Doubted
+			if p.ask(r, s).Punch, asked = s.spare() && !doubted, true; !doubted {
+				wanted--
+			}
+		}
+	}
+	return asked
+}
+
+// searchEveryone asks the next wave of all hosts, and reports whether there were any. It is for when a
+// required host is awake and lacks the block, as after growth: sleepers alone never set it off.
+func (p *Planner) searchEveryone(r *Read) bool {
+	if r.wave == 0 {
+		r.search, r.wave = placement.Search(r.view, uint16(r.Volume)), firstWave
+	}
+	asked := 0
+	for ; len(r.search) > 0 && asked < r.wave; r.search = r.search[1:] {
+		if s := p.addHost(r, r.search[0], placement.Reach); s.calledAt.IsZero() {
+			p.ask(r, s).Punch = false
+			asked++
+		}
+	}
+	r.wave = min(2*r.wave, maxWave)
+	return asked > 0
+}

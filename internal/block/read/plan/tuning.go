@@ -1,0 +1,99 @@
+package plan
+
+import "time"
+
+// Tuning is every value that steers reads.
+type Tuning struct {
+	// Width is how many sources a read hears from at first, and WiderBy how many more once one has declined.
+	Width, WiderBy int
+	// BlindQueue is the longest queue that a pull joins at a source that has not stated its queue.
+	BlindQueue time.Duration
+	// Slack is how much longer than stated a queue may have grown, for each time that the source has declined.
+	Slack time.Duration
+	// StripeCost is what another source must save. The hosts' usual queue is added, as each source is another draw from it.
+	StripeCost time.Duration
+	// PullChunks is the most that one pull fetches. A read of no more is small: it overtakes large ones at a source.
+	PullChunks int
+	// Depth is how much of a source's time large reads order, beyond its round trip. That keeps its line
+	// busy, yet leaves the rest to whichever source turns out faster.
+	Depth time.Duration
+	// RelayPrice is the share of a relayed byte's time that is added for the second uplink that it spends.
+	RelayPrice float64
+
+	// Hosts are loaded while their usual queue is above LoadedQueue. Reads then turn to keepers, and accept
+	// that those are later by up to KeeperGrace.
+	LoadedQueue, KeeperGrace time.Duration
+	// BusyKeeper is the queue at a keeper from which its readers become keepers too.
+	BusyKeeper time.Duration
+
+	// A late pull is also ordered elsewhere if that would be RaceMargin sooner. Each pull earns RaceShare of a race.
+	RaceMargin time.Duration
+	RaceShare  float64
+	// LongSilence is when a source counts as gone whatever the budget: longer than any queue holds a packet.
+	LongSilence time.Duration
+
+	// In a crowd a large read joins no queue above CrowdQueue at first, and waits for others to pass the
+	// block on. A gateway seeks only CrowdBlocks of an upload at a time, or the questions would fill the hosts' lines.
+	CrowdQueue  time.Duration
+	CrowdBlocks int
+	// AskAgain spaces a read's questions to sources that were busy or silent.
+	AskAgain time.Duration
+	// Overdue is when an answer stops being waited for, though it still counts.
+	Overdue time.Duration
+
+	// A new read is refused if every source would keep it waiting for over HotSpotWait while one is
+	// overloaded, or OverloadWait while several are. A large read's wait counts LargeWeight times.
+	HotSpotWait, OverloadWait time.Duration
+	LargeWeight               int
+
+	// A read with no source gives up after GiveUp if presence agrees that its holders sleep, and otherwise
+	// after GiveUpAwake: they may be swamped with first contacts. An answer that has begun waits long enough
+	// for a restart, or most of a client's own limit.
+	GiveUp, GiveUpAwake               time.Duration
+	PatientGiveUp, PatientGiveUpAwake time.Duration
+}
+
+// Default is the tuning that gateways run with.
+var Default = Tuning{
+	Width: 3, WiderBy: 2,
+	BlindQueue: 80 * time.Millisecond,
+	Slack:      120 * time.Millisecond,
+	StripeCost: 10 * time.Millisecond,
+	PullChunks: 24,
+	Depth:      200 * time.Millisecond,
+	RelayPrice: 1,
+
+	LoadedQueue: 50 * time.Millisecond, KeeperGrace: 250 * time.Millisecond,
+	BusyKeeper: 60 * time.Millisecond,
+
+	RaceMargin: 150 * time.Millisecond, RaceShare: 0.1,
+	LongSilence: time.Second,
+
+	CrowdQueue: 200 * time.Millisecond, CrowdBlocks: 2,
+	AskAgain: 400 * time.Millisecond,
+	Overdue:  500 * time.Millisecond,
+
+	HotSpotWait: 700 * time.Millisecond, OverloadWait: 300 * time.Millisecond, LargeWeight: 3,
+
+	GiveUp: 2500 * time.Millisecond, GiveUpAwake: 12 * time.Second,
+	PatientGiveUp: 20 * time.Second, PatientGiveUpAwake: 45 * time.Second,
+}
+
+// How long things are remembered, and how many.
+const (
+	freshFor    = 500 * time.Millisecond // a stated queue says more than the usual one
+	loadMemory  = 3 * time.Second        // the queues of all hosts together
+	lineMemory  = time.Minute            // one line's queue, speed and lateness
+	spareMemory = 10 * time.Minute       // which places in a plan have spare copies
+	crowdMemory = 10 * time.Second
+
+	peersKept, uploadsKept, straysKept = 1024, 256, 1024
+	// leadersKept is how many of the keepers that served an upload are asked for its next blocks.
+	leadersKept = 3
+)
+
+// The chance that a source has a block decides whether it is pulled from unasked, or asked at all.
+const likely, unlikely = 0.7, 0.1
+
+// A search of every host asks firstWave at once, then twice as many, up to maxWave.
+const firstWave, maxWave = 6, 96

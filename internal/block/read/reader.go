@@ -1,0 +1,170 @@
+// Package read fetches blocks for a gateway. Package plan makes the choices, and this one carries them out.
+package read
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/cache"
+	"keyroute.example/keyroute/internal/block/read/plan"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/rpc"
+)
+
+const (
+	// maxAhead is how many blocks are fetched ahead at once: enough for three players.
+	maxAhead = 6
+	// aheadTimeout ends a fetch ahead that has no luck. A request for its block will try again.
+	aheadTimeout = 30 * time.Second
+)
+
+// Config configures a Reader.
+type Config struct {
+	Endpoint   rpc.Endpoint
+	Roster     roster.Source
+	CacheBytes int64        // memory for ciphertext, kept for this gateway and for others
+	Tuning     *plan.Tuning // nil means plan.Default
+	Log        *slog.Logger
+	Metrics    prometheus.Registerer
+	Events     block.Events
+}
+
+// Reader is a gateway's side of reads. It also serves its cache to other gateways.
+type Reader struct {
+	cfg   Config
+	cache *cache.Cache
+	world *world
+	ahead chan struct{} // a place for each block that is being fetched ahead
+
+	mu      sync.Mutex
+	planner *plan.Planner
+	fetches map[*plan.Read]*fetch
+	byBlock map[block.ID][]*fetch
+	cancels map[*plan.Call]context.CancelFunc
+	tick    *time.Timer // nil while there are no fetches
+}
+
+// New makes a Reader, and starts serving its cache on the endpoint.
+func New(cfg Config) *Reader {
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
+	r := &Reader{
+		cfg: cfg, cache: cache.New(cfg.Endpoint, cfg.Roster, cfg.CacheBytes), ahead: make(chan struct{}, maxAhead),
+		world:   &world{endpoint: cfg.Endpoint, roster: cfg.Roster},
+		fetches: map[*plan.Read]*fetch{}, byBlock: map[block.ID][]*fetch{}, cancels: map[*plan.Call]context.CancelFunc{},
+	}
+	r.planner = plan.New(r.world, *cmp.Or(cfg.Tuning, &plan.Default), rand.Uint64()) //nolint:gosec // it only spreads load
+	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "keyroute_cache_bytes", Help: "Ciphertext in this gateway's cache."},
+		func() float64 { return float64(r.cache.Size()) })
+	return r
+}
+
+// DropCache implements block.Blocks.
+func (r *Reader) DropCache() { r.cache.Drop() }
+
+// Read implements block.Blocks.
+func (r *Reader) Read(ctx context.Context, read block.Read) ([]byte, error) {
+	if err := read.Check(); err != nil || read.Length == 0 {
+		return nil, err
+	}
+	return r.read(ctx, read, 0)
+}
+
+// Prefetch implements block.Blocks.
+func (r *Reader) Prefetch(read block.Read) {
+	if read.Check() != nil || read.Length == 0 || !r.cache.Fits(read.Length) || r.cache.Get(read.Block, read.Offset, read.Length, cache.Ahead) != nil {
+		return
+	}
+	r.mu.Lock()
+	begun := r.covering(read) != nil
+	r.mu.Unlock()
+	if begun {
+		return
+	}
+	select {
+	case r.ahead <- struct{}{}:
+	default:
+		return
+	}
+	r.cfg.Events.Count("prefetch")
+	go func() {
+		defer func() { <-r.ahead }()
+		ctx, cancel := context.WithTimeout(context.Background(), aheadTimeout)
+		defer cancel()
+		_, _ = r.read(ctx, read, cache.Ahead)
+	}()
+}
+
+func (r *Reader) read(ctx context.Context, read block.Read, use cache.Use) ([]byte, error) {
+	for {
+		if data := r.cache.Get(read.Block, read.Offset, read.Length, use); data != nil {
+			if read.Verify(read.Offset, data) == nil {
+				r.cfg.Events.Count("from_memory")
+				return data, nil
+			}
+			r.cache.Remove(read.Block)
+		}
+		f, own := r.join(read, use)
+		select {
+		case <-f.done:
+		case <-ctx.Done():
+			r.leave(f)
+			return nil, ctx.Err()
+		}
+		if f.Err != nil && (own || f.Patient == read.Patient && f.Retried == read.Retried) {
+			return nil, f.Err
+		}
+		// Another read's fetch may have been less patient than this one, or of a block of the same name
+		// under another key. This read then starts its own.
+		if f.Err == nil {
+			if data := f.data[read.Offset-f.Offset:][:read.Length:read.Length]; own || read.Verify(read.Offset, data) == nil {
+				return data, nil
+			}
+		}
+	}
+}
+
+// covering is a fetch in progress that includes all of a read. It needs r.mu.
+func (r *Reader) covering(read block.Read) *fetch {
+	i := slices.IndexFunc(r.byBlock[read.Block], func(f *fetch) bool {
+		return f.Volume == read.Volume && f.Offset <= read.Offset && read.Offset+read.Length <= f.Offset+f.Length
+	})
+	if i < 0 {
+		return nil
+	}
+	return r.byBlock[read.Block][i]
+}
+
+// join returns a fetch that will bring a read's bytes, and whether it was started for this read.
+func (r *Reader) join(read block.Read, use cache.Use) (f *fetch, own bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if f = r.covering(read); f != nil {
+		f.waiters++
+		return f, false
+	}
+	now := time.Now()
+	f = &fetch{Read: r.planner.Start(now, read), use: use, began: now, waiters: 1, done: make(chan struct{})}
+	r.fetches[f.Read], r.byBlock[read.Block] = f, append(r.byBlock[read.Block], f)
+	r.step(now)
+	return f, true
+}
+
+// leave ends a fetch once nobody waits for it.
+func (r *Reader) leave(f *fetch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if f.waiters--; f.waiters == 0 {
+		now := time.Now()
+		r.planner.Abandon(now, f.Read)
+		r.step(now)
+	}
+}

@@ -1,0 +1,90 @@
+package serve
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// KeepLease is how long a host believes a gateway's word that it keeps a block.
+	KeepLease = 2 * time.Minute
+	// Referrals is the most keepers that one offer names.
+	Referrals = 3
+	// trackedBlocks covers the lease at a host's busiest, and keepersKept a block that fills many uplinks.
+	trackedBlocks, keepersKept = 2048, 16
+	// A block has a crowd when crowdReaders gateways have asked for it within crowdSpan.
+	crowdReaders, crowdSpan = 6, time.Second
+)
+
+// tracker remembers who has lately wanted each block, and who keeps it. All of it is hints.
+type tracker struct {
+	mu     sync.Mutex
+	blocks *simplelru.LRU[block.ID, *interest]
+}
+
+type interest struct {
+	readers []visit // the latest distinct ones, oldest first
+	keepers []lease // oldest first
+}
+
+type visit struct {
+	reader [8]byte // the start of its key
+	at     time.Time
+}
+
+type lease struct {
+	Keeper
+	until time.Time
+}
+
+func newTracker() *tracker {
+	blocks, _ := simplelru.NewLRU[block.ID, *interest](trackedBlocks, nil) // fails only for a size below one
+	return &tracker{blocks: blocks}
+}
+
+func (t *tracker) interest(id block.ID) *interest {
+	i, ok := t.blocks.Get(id)
+	if !ok {
+		i = &interest{}
+		t.blocks.Add(id, i)
+	}
+	return i
+}
+
+// asked records a reader, and says what it should know of the others.
+func (t *tracker) asked(now time.Time, id block.ID, reader identity.Key, wanted Chunks) (o Offer) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	i, this := t.interest(id), visit{[8]byte(reader[:]), now}
+	others := slices.DeleteFunc(i.readers, func(v visit) bool { return v.reader == this.reader || now.Sub(v.at) > KeepLease })
+	i.readers = append(slices.Delete(others, 0, max(0, len(others)+1-crowdReaders)), this)
+	o.Again = len(i.readers) > 1
+	o.Crowd = len(i.readers) == crowdReaders && now.Sub(i.readers[0].at) < crowdSpan
+	for _, n := range rand.Perm(len(i.keepers)) {
+		k := i.keepers[n]
+		if k.Key != reader && k.Has&wanted != 0 && now.Before(k.until) && len(o.Keepers) < Referrals {
+			o.Keepers = append(o.Keepers, k.Keeper)
+		}
+	}
+	return o
+}
+
+func (t *tracker) noticed(now time.Time, from identity.Key, n Notice) {
+	if n.Keeper.Has != 0 && n.Keeper.Key != from {
+		return
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	i := t.interest(n.Block)
+	i.keepers = slices.DeleteFunc(i.keepers, func(k lease) bool { return k.Key == n.Keeper.Key || now.After(k.until) })
+	if n.Keeper.Has != 0 {
+		i.keepers = append(slices.Delete(i.keepers, 0, max(0, len(i.keepers)+1-keepersKept)), lease{n.Keeper, now.Add(KeepLease)})
+	}
+}
