@@ -3,7 +3,9 @@ package write_test
 import (
 	"context"
 	"errors"
+	"maps"
 	"os"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -114,6 +116,20 @@ func TestAFullQuotaHasAWayOut(t *testing.T) {
 				x.deleted.Store(b.ID.Upload, true)
 			}
 			time.Sleep(time.Minute)
+		}
+	})
+}
+
+func TestSmallObjectsShareAVolumeAcrossPausesUntilItHasHadItsShare(t *testing.T) {
+	const size = 500_000
+	bothWays(t, 20, func(c *blocktest.Cooperative) {
+		g, bytes := c.Gateway(), map[block.Volume]int{}
+		for range 30 {
+			bytes[c.Put(g, size).Volume] += size
+			time.Sleep(time.Minute)
+		}
+		if most := slices.Max(slices.Collect(maps.Values(bytes))); len(bytes) > 4 || most > 5e6 {
+			c.Errorf("bytes in each volume: %v", bytes)
 		}
 	})
 }

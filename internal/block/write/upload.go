@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,9 +21,6 @@ const (
 	// maxUpgrades is how often an object leaves a volume that still has two holders for one that has
 	// three. Each volume more is another chance of a missing piece at night.
 	maxUpgrades = 3
-	// A burst of small objects shares a volume, for as long and as much as this. That saves each the
-	// wait for new contacts, and still spreads a backup widely enough to restore from many uplinks.
-	burstTime, burstBytes = 3 * time.Second, 4 << 20
 )
 
 // choice is a volume that is being written to.
@@ -34,7 +32,6 @@ type choice struct {
 	full      bool        // every holder was usable then
 	limit     statedQueue // that its blocks would have met then
 	broken    atomic.Bool
-	claimed   atomic.Int64 // bytes of small uploads that share it
 
 	mu   sync.Mutex
 	sent [layout.Copies]time.Duration // each holder's stated queue, and the work sent to it since
@@ -47,6 +44,7 @@ type site struct {
 
 	mu       sync.Mutex
 	current  *choice
+	likely   *choice // to consider first, while there is no current one
 	choosing *choosing
 	upgrades int
 }
@@ -87,11 +85,7 @@ func (c *Writer) newUpload(ctx context.Context, partition uint16, id, affinity b
 	}
 	u := &upload{writer: c, ctx: ctx, partition: partition, id: id, size: size, placement: p}
 	if u.small() {
-		c.mu.Lock()
-		if r := c.recent; r != nil && time.Since(r.made) < burstTime && r.claimed.Add(size) < burstBytes && c.usable(r) == len(r.holders) {
-			p.current = r
-		}
-		c.mu.Unlock()
+		p.current, p.likely = c.join(size)
 	}
 	u.prepare()
 	return u
@@ -138,11 +132,9 @@ func (u *upload) prepare() (*choice, *choosing) {
 
 func (u *upload) choose(search *choosing, previous *choice) {
 	c, p := u.writer, u.placement
-	search.choice, search.err = c.choose(u.ctx, p, previous, u.size, previous == nil && u.hasty())
+	search.choice, search.err = c.choose(u.ctx, p, cmp.Or(previous, p.likely), u.size, previous == nil && u.hasty())
 	if search.err == nil && u.small() {
-		c.mu.Lock()
-		c.recent = search.choice
-		c.mu.Unlock()
+		c.recent.set(search.choice, p.likely)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()

@@ -37,7 +37,7 @@ type Writer struct {
 	placements *lru.Cache[block.UploadID, *site]
 
 	mu     sync.Mutex
-	recent *choice        // the last volume chosen for a small upload
+	recent recent
 	turns  map[uint16]int // objects of backups so far, by partition
 }
 
