@@ -22,6 +22,6 @@ func newBlocks(cfg Config) block.Blocks {
 			Endpoint: cfg.Endpoint, Roster: cfg.Roster,
 			CacheBytes: int64(cfg.Settings.CacheMB) * 1e6, Log: cfg.Log, Metrics: cfg.Metrics, Events: count,
 		}),
-		write.New(write.Config{Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log, Events: count}),
+		write.New(write.Config{Endpoint: cfg.Endpoint, Roster: cfg.Roster, Secret: cfg.Secret, Log: cfg.Log, Events: count}),
 	}
 }

@@ -49,6 +49,7 @@ type Cooperative struct {
 	asleep map[identity.Key]bool
 }
 
+// Host is a holder with its store and its repair.
 type Host struct {
 	*holder.Server
 	Repair   *repair.Service // it makes third copies, but is not run
@@ -60,6 +61,7 @@ type Host struct {
 	Endpoint *rpctest.Endpoint
 }
 
+// Gateway is a writer.
 type Gateway struct {
 	*write.Writer
 	Key      identity.Key
@@ -96,6 +98,9 @@ func (c *Cooperative) Sleep(h *Host, hinted bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.asleep[h.Key] = hinted
+	for _, e := range c.endpoints {
+		e.Health().Hint(h.Key, hinted)
+	}
 }
 
 func (c *Cooperative) admit(d roster.Device) *rpctest.Endpoint {
@@ -106,6 +111,7 @@ func (c *Cooperative) admit(d roster.Device) *rpctest.Endpoint {
 	for _, other := range c.endpoints {
 		other.SetPath(d.Key, path)
 		e.SetPath(other.Self(), path)
+		e.Health().Hint(other.Self(), c.Asleep(other.Self()))
 	}
 	c.endpoints = append(c.endpoints, e)
 	return e
@@ -126,7 +132,7 @@ func (c *Cooperative) AddHomes(n int, capacity int64) {
 		fixture.Must(c, err)
 		c.Cleanup(func() { _ = h.Store.Close(); synctest.Wait() }) // stalled writes end now, before the directory goes
 		h.Endpoint = c.admit(roster.Device{Key: h.Key, Member: h.Key, Home: rostertest.Home(len(c.Hosts)), Capacity: capacity, Weight: capacity})
-		h.Server = holder.New(holder.Config{Store: h.Store, Index: c.Index, Endpoint: h.Endpoint, Roster: c.Roster, Presence: c, Secret: secret})
+		h.Server = holder.New(holder.Config{Store: h.Store, Index: c.Index, Endpoint: h.Endpoint, Roster: c.Roster, Secret: secret})
 		spares, err := store.Open(store.Config{Dir: c.TempDir()})
 		fixture.Must(c, err)
 		c.Cleanup(func() { _ = spares.Close() })
@@ -144,7 +150,7 @@ func (c *Cooperative) Gateway() *Gateway {
 	g := &Gateway{Key: secret.Key()}
 	g.Endpoint = c.admit(roster.Device{Key: g.Key, Member: fixture.SecretOf("member", len(c.Devices)).Key()})
 	g.Endpoint.SetBacklog(c.Lines)
-	g.Writer = write.New(write.Config{Endpoint: g.Endpoint, Roster: c.Roster, Presence: c, Secret: secret})
+	g.Writer = write.New(write.Config{Endpoint: g.Endpoint, Roster: c.Roster, Secret: secret})
 	return g
 }
 

@@ -39,15 +39,15 @@ type Delivery struct {
 // Deliver sends a block and reports on news until ctx ends. The attempt has stalled if the host falls silent,
 // or has had the block for longer than patience. That does not end it: the caller starts another beside it.
 func (c *Book) Deliver(ctx context.Context, call rpc.Call, request block.StoreRequest, data []byte, patience time.Duration, news func(Delivery)) {
-	known, started := c.Of(call.To), time.Now()
+	peers, started := c.endpoint.Health(), time.Now()
 	call.Body, call.Tail, call.Punch = codec.Marshal(request), data, true
 	var arrived atomic.Pointer[time.Time]
 	call.Progress = func(sent, _ int) {
-		if known.Heard(); sent >= call.Size() {
+		if peers.Heard(call.To); sent >= call.Size() {
 			arrived.CompareAndSwap(nil, new(time.Now()))
 		}
 	}
-	c.Retries.Earn()
+	c.retries.Earn()
 	done := make(chan Delivery, 1)
 	go func() {
 		d := c.Store(ctx, call, request)
@@ -74,12 +74,12 @@ func (c *Book) Deliver(ctx context.Context, call rpc.Call, request block.StoreRe
 				return
 			case <-check.C:
 				// A request of one packet is not acknowledged, so an answered ping stands for that.
-				if call.Size() < mesh.MaxPayload && known.LastHeard().After(started) {
+				if call.Size() < mesh.MaxPayload && peers.Of(call.To).Heard.After(started) {
 					arrived.CompareAndSwap(nil, &started)
 				}
-				if c.unresponsive(ctx, call.To, known, started) {
+				if c.unresponsive(ctx, call.To, started) {
 					check.Stop()
-					known.Silent()
+					peers.Missed(call.To)
 					news(Delivery{To: call.To, Stalled: true})
 				} else if at := arrived.Load(); at != nil && time.Since(*at) > patience {
 					check.Stop()
@@ -92,22 +92,18 @@ func (c *Book) Deliver(ctx context.Context, call rpc.Call, request block.StoreRe
 
 // Store makes one call that is answered with a block.StoreReply.
 func (c *Book) Store(ctx context.Context, call rpc.Call, request block.StoreRequest) Delivery {
-	d, known := Delivery{To: call.To}, c.Of(call.To)
+	d := Delivery{To: call.To}
 	body, err := c.endpoint.Call(ctx, call)
 	var reply block.StoreReply
 	if err == nil {
 		err = codec.Unmarshal(body, &reply)
 	}
 	if d.Err = err; err != nil {
-		if ctx.Err() == nil {
-			known.Silent()
-		}
 		return d
 	}
-	known.Heard()
 	if d.Err = reply.Status.Err(); d.Err != nil {
 		if reply.Status != block.StatusAbsent {
-			known.Refuse(d.Err)
+			c.Refused(call.To, d.Err)
 		}
 		return d
 	}
@@ -116,7 +112,7 @@ func (c *Book) Store(ctx context.Context, call rpc.Call, request block.StoreRequ
 	}
 	if n := len(reply.Receipts); n == 0 || n > 1+len(request.Pass) || slices.ContainsFunc(reply.Receipts, bad) {
 		d.Err = fmt.Errorf("host %s sent a bad receipt", call.To.Short())
-		known.Refuse(d.Err)
+		c.Refused(call.To, d.Err)
 		return d
 	}
 	d.Receipts, d.Failed = reply.Receipts, reply.Failed

@@ -134,7 +134,7 @@ func (s *Server) checkLater(h block.Header, hosts []identity.Key) {
 func (s *Server) pass(ctx context.Context, view roster.View, member identity.Key, request block.StoreRequest, b block.Block) (block.StoreReply, error) {
 	self, others := s.cfg.Secret.Key(), s.others(view, request.Pass)
 	rank := func(key identity.Key) int {
-		return 2*boolInt(s.contacts.Asleep(key) || s.contacts.Refusal(key) != nil) + boolInt(!s.contacts.Direct(key))
+		return 2*boolInt(s.contacts.Doubted(key)) + boolInt(!s.contacts.Direct(key))
 	}
 	slices.SortStableFunc(others, func(x, y identity.Key) int { return rank(x) - rank(y) })
 	holders, usual := append([]identity.Key{self}, others...), time.Duration(b.Size)*block.UsualByteTime
@@ -151,7 +151,7 @@ func (s *Server) pass(ctx context.Context, view roster.View, member identity.Key
 		// The third holder needs the block too, and may have a better path, unless this line is the limit.
 		HurryEvery: slowPass + 2*usual,
 		Hurry: func() bool {
-			return s.cfg.Endpoint.Backlog(pace.Live, 0) < slowPass+usual && s.contacts.Retries.Spend()
+			return s.cfg.Endpoint.Backlog(pace.Live, 0) < slowPass+usual && s.contacts.MayRetry()
 		},
 	}.Run(ctx)
 	if len(result.Receipts) == 0 {

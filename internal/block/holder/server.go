@@ -14,7 +14,6 @@ import (
 	"keyroute.example/keyroute/internal/block/serve"
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/codec"
-	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -27,8 +26,7 @@ type Config struct {
 	Shelf    serve.Shelf // what readers are served from; nil for Store alone
 	Endpoint rpc.Endpoint
 	Roster   roster.Source
-	Presence presence.View // may be nil
-	Index    Namer         // may be nil; deleted blocks then count against quotas until they are collected
+	Index    Namer // may be nil; deleted blocks then count against quotas until they are collected
 	Secret   identity.Secret
 	Log      *slog.Logger
 	Metrics  prometheus.Registerer
@@ -48,7 +46,7 @@ type Server struct {
 // New starts serving on the endpoint.
 func New(cfg Config) *Server {
 	cfg.Log = orDiscard(cfg.Log)
-	s := &Server{cfg: cfg, contacts: contact.New(cfg.Endpoint, cfg.Presence, cfg.Log)}
+	s := &Server{cfg: cfg, contacts: contact.New(cfg.Endpoint, cfg.Log)}
 	s.released, s.grace = newReleased(cfg.Store, cfg.Index), newGrace()
 	e := cfg.Endpoint
 	s.serveReads()

@@ -121,7 +121,7 @@ func refused(err error) bool {
 
 func (s *chooser) worth(host identity.Key, now time.Time) int {
 	switch p := s.probes[host]; {
-	case p == nil && s.writer.doubtful(host):
+	case p == nil && s.writer.contacts.Doubted(host):
 		return worthDoubtful
 	case p == nil:
 		return worthGood

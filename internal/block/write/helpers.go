@@ -1,7 +1,6 @@
 package write
 
 import (
-	"context"
 	"log/slog"
 	"time"
 
@@ -31,16 +30,6 @@ func getOrAdd[K comparable, V any](cache *lru.Cache[K, V], key K, create func() 
 		return known
 	}
 	return fresh
-}
-
-// post returns a function that sends on a channel unless ctx has ended.
-func post[T any](ctx context.Context, to chan<- T) func(T) {
-	return func(v T) {
-		select {
-		case to <- v:
-		case <-ctx.Done():
-		}
-	}
 }
 
 func orDiscard(log *slog.Logger) *slog.Logger {

@@ -36,17 +36,13 @@ func (u *upload) hasty() bool {
 // ask puts a writer's question to a host. A hasty writer takes the consent of a host that it is connected to for
 // granted, as the host can still refuse the block. To any other host the question is free: it rides in the handshake.
 func (c *Writer) ask(ctx context.Context, host identity.Key, total int64, hasty bool) (queue time.Duration, err error) {
-	if hasty && c.cfg.Endpoint.Path(host).Kind >= mesh.Direct && !c.doubtful(host) {
+	if hasty && c.cfg.Endpoint.Path(host).Kind >= mesh.Direct && !c.contacts.Doubted(host) {
 		return 0, nil
 	}
-	known := c.contacts.Of(host)
 	reply, err := block.AdmitMethod.Call(ctx, c.cfg.Endpoint, rpc.Call{To: host, Class: pace.Index, Punch: true}, block.AdmitRequest{Total: total})
 	if err == nil {
 		err = reply.Status.Err()
-		known.Heard()
-		known.Refuse(err)
-	} else if ctx.Err() == nil {
-		known.Silent()
+		c.contacts.Refused(host, err)
 	}
 	return reply.Queue.Duration(), err
 }
@@ -61,7 +57,7 @@ func (c *Writer) order(ch *choice, size int) []identity.Key {
 	for i, host := range ch.holders {
 		order[i], costs[host.Key] = host.Key, ch.sent[i]
 		switch {
-		case c.doubtful(host.Key):
+		case c.contacts.Doubted(host.Key):
 			costs[host.Key] += doubtful
 		case c.cfg.Endpoint.Path(host.Key).Kind == mesh.LAN:
 			costs[host.Key] = -1 // the block then crosses this home's line only once
@@ -104,7 +100,7 @@ func (u *upload) store(ctx context.Context, ch *choice, b block.Block) error {
 			case width == 1:
 				request.Duty, patience = block.MakeSecond, passPatience
 				request.Pass = slices.DeleteFunc(slices.Clone(holders), func(k identity.Key) bool { return k == to || soFar.Has(k) })
-				slices.SortStableFunc(request.Pass, func(x, y identity.Key) int { return boolInt(c.doubtful(x)) - boolInt(c.doubtful(y)) })
+				slices.SortStableFunc(request.Pass, func(x, y identity.Key) int { return boolInt(c.contacts.Doubted(x)) - boolInt(c.contacts.Doubted(y)) })
 			case len(soFar.Started) == 1:
 				request.Duty, request.Pass = block.CheckThird, holders[block.Quorum:]
 			}
@@ -114,11 +110,8 @@ func (u *upload) store(ctx context.Context, ch *choice, b block.Block) error {
 			c.contacts.Deliver(ctx, rpc.Call{To: to, Method: block.PutMethod, Class: pace.Live}, request, b.Data, patience, news)
 		},
 	}.Run(ctx)
-	for _, r := range result.Receipts {
-		c.contacts.Of(r.Holder).Heard()
-	}
 	for _, host := range result.Failed {
-		c.contacts.Of(host).Silent()
+		c.contacts.Lagged(host)
 	}
 	if result.Err == nil {
 		ch.passed(result.Last.To, b.Size, result.Last.Passing)

@@ -12,7 +12,6 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/roster"
-	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
@@ -102,13 +101,9 @@ func (c *Writer) usable(ch *choice) (n int) {
 		return 0
 	}
 	for _, host := range ch.holders {
-		n += boolInt(!c.doubtful(host.Key))
+		n += boolInt(!c.contacts.Doubted(host.Key))
 	}
 	return n
-}
-
-func (c *Writer) doubtful(host identity.Key) bool {
-	return c.contacts.Asleep(host) || c.contacts.Refusal(host) != nil
 }
 
 // prepare returns the volume to use now, or else the search for one.

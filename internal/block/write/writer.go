@@ -9,7 +9,6 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/contact"
-	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -24,7 +23,6 @@ const (
 type Config struct {
 	Endpoint rpc.Endpoint
 	Roster   roster.Source
-	Presence presence.View // may be nil
 	Secret   identity.Secret
 	Log      *slog.Logger
 	Events   block.Events
@@ -44,7 +42,7 @@ type Writer struct {
 // New makes a writer.
 func New(cfg Config) *Writer {
 	cfg.Log = orDiscard(cfg.Log)
-	c := &Writer{cfg: cfg, turns: map[uint16]int{}, contacts: contact.New(cfg.Endpoint, cfg.Presence, cfg.Log)}
+	c := &Writer{cfg: cfg, turns: map[uint16]int{}, contacts: contact.New(cfg.Endpoint, cfg.Log)}
 	c.placements, _ = lru.New[block.UploadID, *site](placementMemory) // fails only for a size below one
 	return c
 }
