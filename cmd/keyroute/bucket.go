@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"strings"
 
 	"keyroute.example/keyroute/internal/membership"
@@ -10,8 +11,8 @@ import (
 func init() { register("bucket", "Share buckets with other members.", &bucketCmd{}) }
 
 type bucketCmd struct {
-	Share   bucketShareCmd   `cmd:"" help:"Let a member read a bucket, or also write to it."`
-	Unshare bucketUnshareCmd `cmd:"" help:"End a member's access to a bucket."`
+	Share   bucketShareCmd   `cmd:"" help:"Let a member, or all members, read a bucket, or also write to it."`
+	Unshare bucketUnshareCmd `cmd:"" help:"End a member's access to a bucket, or its sharing with all."`
 	Access  bucketAccessCmd  `cmd:"" help:"List who else may use a bucket."`
 	Accept  bucketAcceptCmd  `cmd:"" help:"Add a bucket that a member has shared with you."`
 }
@@ -32,11 +33,24 @@ func (c *bucketAccessCmd) Run(ctx context.Context) error {
 
 type bucketUnshareCmd struct {
 	bucketAccessCmd
-	Member string `arg:"" help:"The member's name or key."`
+	Member string `arg:"" optional:"" help:"The member's name or key."`
+	All    bool   `help:"The whole cooperative, in place of one member."`
+}
+
+func (c *bucketUnshareCmd) Validate() error {
+	if c.All == (c.Member != "") {
+		return errors.New("give either a member or --all")
+	}
+	return nil
 }
 
 func (c *bucketUnshareCmd) Run(ctx context.Context) error {
-	return c.atDesk(func(d *membership.Desk) error { return d.Unshare(ctx, c.bucket(), c.Member) })
+	return c.atDesk(func(d *membership.Desk) error {
+		if c.All {
+			return d.UnshareWithAll(ctx, c.bucket())
+		}
+		return d.Unshare(ctx, c.bucket(), c.Member)
+	})
 }
 
 type bucketShareCmd struct {
@@ -45,7 +59,12 @@ type bucketShareCmd struct {
 }
 
 func (c *bucketShareCmd) Run(ctx context.Context) error {
-	return c.atDesk(func(d *membership.Desk) error { return d.Share(ctx, c.bucket(), c.Member, c.Write) })
+	return c.atDesk(func(d *membership.Desk) error {
+		if c.All {
+			return d.ShareWithAll(ctx, c.bucket(), c.Write)
+		}
+		return d.Share(ctx, c.bucket(), c.Member, c.Write)
+	})
 }
 
 type bucketAcceptCmd struct {

@@ -22,7 +22,9 @@ const (
 	// The cache saves the bytes and the signature check of a record that has not changed. It never
 	// saves the quorum.
 	cachedRecords = 2048
-	cachedPermits = 256
+	cachedPermits = 1024
+	// keptTickets covers the writes that are under way. One that has lost its ticket takes another round.
+	keptTickets = 1024
 	// readAttempts bounds the rounds of one Get.
 	readAttempts = 4
 )
@@ -45,6 +47,7 @@ type Client struct {
 	directory *quorum.Directory
 	records   *lru.Cache[record.Key, record.Item] // verified
 	permits   *lru.Cache[BucketID, record.Permit]
+	tickets   *lru.Cache[Version, ticket]
 }
 
 var (
@@ -57,6 +60,7 @@ func NewClient(config Config) *Client {
 	c := &Client{endpoint: config.Endpoint, device: config.Endpoint.Self(), member: config.Member, roster: config.Roster, directory: quorum.NewDirectory(config.Endpoint, config.Roster, config.Presence, config.Metrics)}
 	c.records, _ = lru.New[record.Key, record.Item](cachedRecords) // fails only for a size below one
 	c.permits, _ = lru.New[BucketID, record.Permit](cachedPermits)
+	c.tickets, _ = lru.New[Version, ticket](keptTickets)
 	return c
 }
 
@@ -67,11 +71,21 @@ func (c *Client) Get(ctx context.Context, bucket Bucket, name Name) (Lookup, err
 
 // GetHinted implements Index.
 func (c *Client) GetHinted(ctx context.Context, bucket Bucket, name Name, hint func(Record)) (Lookup, error) {
-	lookup, _, err := c.get(ctx, bucket, name, hint)
-	return lookup, err
+	lookup, floor, err := c.read(ctx, bucket, name, hint)
+	if err != nil || lookup.Record.Entry.Deleted {
+		return lookup, err
+	}
+	if lookup.Leftover, err = c.isLeftover(ctx, bucket, lookup.Record.Entry, floor); err != nil {
+		return Lookup{}, err
+	}
+	if lookup.Leftover {
+		lookup.Record = Record{Entry: Entry{Name: name, Version: lookup.Record.Entry.Version, Deleted: true}}
+	}
+	return lookup, nil
 }
 
-func (c *Client) get(ctx context.Context, bucket Bucket, name Name, hint func(Record)) (Lookup, record.Signed, error) {
+// read returns the newest record, even one that is left over from a deleted bucket, and the floor that seats claim.
+func (c *Client) read(ctx context.Context, bucket Bucket, name Name, hint func(Record)) (Lookup, uint64, error) {
 	r := &reading{key: record.Key{Bucket: bucket.ID(), Name: name}, hint: hint}
 	cached, _ := c.records.Get(r.key)
 	if signed, err := record.Decode(cached.Body); err == nil {
@@ -84,31 +98,42 @@ func (c *Client) get(ctx context.Context, bucket Bucket, name Name, hint func(Re
 			Body: wire.GetRequest{Bucket: bucket, Name: name, Have: cached.Version},
 		}.Run(ctx, c.directory)
 		if err != nil {
-			return Lookup{}, record.Signed{}, err
+			return Lookup{}, 0, err
 		}
-		version, holders := newest(result.Answers)
-		lookup := Lookup{Policy: result.Policy, Generation: result.Config.Generation}
-		if version.IsZero() {
-			return lookup, record.Signed{}, nil
+		var signed record.Signed
+		if signed, failure = c.confirm(ctx, bucket, r, &result); failure == nil {
+			return Lookup{Record: signed.Record, Guest: signed.Permit != nil, Policy: result.Policy, Generation: result.Config.Generation}, result.Floor, nil
 		}
-		found, sent := r.find(version)
-		switch failure = nil; {
-		case !sent:
-			failure = errNotSent
-		case len(holders) < result.Config.Majority():
-			// What one reader has seen, every later one must: so it goes to a majority before anyone sees it.
-			_, failure = c.store(ctx, bucket, found.Item, &holders[0])
-		}
-		switch {
-		case failure == nil:
-			c.remember(found.Item)
-			lookup.Record, lookup.Guest = found.signed.Record, found.signed.Permit != nil
-			return lookup, found.signed, nil
-		case errors.Is(failure, ErrNoQuorum) || ctx.Err() != nil:
-			return Lookup{}, record.Signed{}, failure
+		if errors.Is(failure, ErrNoQuorum) || ctx.Err() != nil {
+			return Lookup{}, 0, failure
 		}
 	}
-	return Lookup{}, record.Signed{}, fmt.Errorf("%w: the newest version cannot be confirmed: %s", ErrNoQuorum, failure.Error())
+	return Lookup{}, 0, fmt.Errorf("%w: the newest version cannot be confirmed: %s", ErrNoQuorum, failure.Error())
+}
+
+// confirm returns the newest record among the answers. What one reader has seen, every later one must: so
+// the record first goes to a majority, whose word on the policy then joins the result.
+func (c *Client) confirm(ctx context.Context, bucket Bucket, r *reading, result *quorum.Result[wire.GetReply]) (record.Signed, error) {
+	version, holders := newest(result.Answers)
+	if version.IsZero() {
+		return record.Signed{}, nil
+	}
+	found, sent := r.find(version)
+	if !sent {
+		return record.Signed{}, errNotSent
+	}
+	if len(holders) < result.Config.Majority() {
+		stored, err := c.store(ctx, wire.PutRequest{Bucket: bucket, Body: found.Body, Holder: &holders[0]})
+		if err != nil {
+			return record.Signed{}, err
+		}
+		if result.Floor = max(result.Floor, stored.Floor); stored.Policy.Compare(result.Policy) > 0 {
+			result.Policy = stored.Policy
+		}
+	}
+	c.remember(found.Item)
+	c.keepPermit(r.key.Bucket, found.signed)
+	return found.signed, nil
 }
 
 var errNotSent = errors.New("no seat sent it with a good signature")
@@ -176,57 +201,4 @@ func (c *Client) remember(item record.Item) {
 	if len(item.Body) <= wire.SmallRecord {
 		c.records.Add(item.Key, item)
 	}
-}
-
-// Put implements Index.
-func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation uint64) (Version, error) {
-	if c.member == nil {
-		return Version{}, fmt.Errorf("%w: this device holds no member's key", ErrDenied)
-	}
-	permit, err := c.permit(ctx, bucket, r.Entry.Name)
-	if err != nil {
-		return Version{}, err
-	}
-	item, err := record.Sign(*c.member, bucket, r, generation, permit)
-	if err != nil {
-		return Version{}, err
-	}
-	c.remember(item)
-	return c.store(ctx, bucket, item, nil)
-}
-
-func (c *Client) store(ctx context.Context, bucket Bucket, item record.Item, holder *identity.Key) (Version, error) {
-	result, err := quorum.Round[wire.PutRequest, struct{}]{
-		Method: wire.Put, Partition: item.Key.Bucket.Partition(), Everyone: true,
-		Body: wire.PutRequest{Bucket: bucket, Body: item.Body, Holder: holder},
-	}.Run(ctx, c.directory)
-	if err != nil {
-		return Version{}, err
-	}
-	return result.Policy, nil
-}
-
-// permit returns what this device must attach to a record, which is nothing in its own member's buckets.
-func (c *Client) permit(ctx context.Context, bucket Bucket, name Name) (*record.Permit, error) {
-	device, admitted := c.roster.Current().Device(c.device)
-	if admitted && device.Member == bucket.Owner {
-		return nil, nil
-	}
-	if !admitted || name == PolicyName {
-		return nil, ErrDenied
-	}
-	if permit, ok := c.permits.Get(bucket.ID()); ok {
-		return &permit, nil
-	}
-	_, policy, err := c.get(ctx, bucket, PolicyName, nil)
-	if err != nil {
-		return nil, err
-	}
-	for _, permit := range policy.Issued {
-		if permit.Member == device.Member {
-			c.permits.Add(bucket.ID(), permit)
-			return &permit, nil
-		}
-	}
-	return nil, ErrDenied
 }

@@ -142,7 +142,7 @@ func TestWritingToTheEmptiestSeatGainsLittle(t *testing.T) {
 			r := index.Record{Entry: index.Entry{Name: name(fmt.Sprint(n)), Version: index.Version{Counter: 1}}, Detail: make([]byte, 1<<20)}
 			item, _ := record.Sign(s.gw.Member, bucket, r, 1, nil)
 			reply, _ := wire.Put.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: empty.Key},
-				wire.Request[wire.PutRequest]{Partition: p, Body: wire.PutRequest{Bucket: bucket, Body: item.Body}})
+				wire.Request[wire.PutRequest]{Partition: p, Body: wire.PutRequest{Bucket: bucket, Body: item.Body, Ticket: s.ticket(s.gw, bucket, r.Entry)}})
 			if reply.Head.Status == wire.OK {
 				taken++
 			}

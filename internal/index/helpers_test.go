@@ -116,14 +116,14 @@ func name(key string) index.Name {
 	return index.Name(sum[:16])
 }
 
-// next reads the key and builds the record that would follow.
+// next reserves a version of the key, and builds its record.
 func (s scene) next(gw *indextest.Gateway, key, value string, uploads ...[16]byte) (index.Record, uint64) {
 	s.t.Helper()
-	lookup, err := gw.Get(s.t.Context(), s.Bucket, name(key))
+	lookup, err := gw.Reserve(s.t.Context(), s.Bucket, name(key))
 	if err != nil {
-		s.t.Fatalf("get %s: %v", key, err)
+		s.t.Fatalf("reserve %s: %v", key, err)
 	}
-	entry := index.Entry{Name: name(key), Version: lookup.Next(), Deleted: value == "", Summary: []byte(value)}
+	entry := index.Entry{Name: name(key), Version: lookup.Version, Deleted: value == "", Summary: []byte(value)}
 	return index.Record{Entry: entry, Uploads: uploads}, lookup.Generation
 }
 

@@ -4,6 +4,7 @@ package index
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 
 	"keyroute.example/keyroute/internal/index/quorum"
@@ -25,6 +26,14 @@ var (
 	ErrQuota    = quorum.ErrQuota
 )
 
+// Errors of writes that race with a change of the bucket's policy.
+var (
+	// ErrOutranked means that a policy must be reserved again. The one that was sent may or may not take effect.
+	ErrOutranked = errors.New("another device is changing the bucket")
+	// ErrDeleted means that a write had no effect, as its bucket was deleted first.
+	ErrDeleted = errors.New("the bucket was deleted during the write")
+)
+
 // What the index stores. Package record describes them.
 type (
 	Bucket   = record.Bucket
@@ -40,15 +49,30 @@ type (
 // its Grants.
 var PolicyName = record.PolicyName
 
+// Everyone, as the member of a Grant, stands for all members.
+var Everyone = record.Everyone
+
+// Allows reports whether the grants let a member read, or write.
+var Allows = record.Allows
+
+// Reservation is a version that outranks every write of its name that had ended, well or not, before it was asked for.
+type Reservation struct {
+	Version    Version
+	Policy     Version // as in a Lookup
+	Generation uint64  // likewise
+	Replaces   Record  // for PolicyName: the current policy
+}
+
 // Lookup is the result of a quorum read.
 type Lookup struct {
 	Record     Record  // its Version is zero if the name was never written
 	Guest      bool    // another member than the owner wrote it
+	Leftover   bool    // it ended when its bucket was deleted, and Record is a tombstone with no seal
 	Policy     Version // the newest version of the bucket's policy that the quorum held
 	Generation uint64  // what a write that starts from this read puts on its blocks and its commit
 }
 
-// Next is a fresh version above the one that was read.
+// Next is a version above the one that was read. Unlike a Reservation, it may lose to a write that failed earlier.
 func (l Lookup) Next() Version {
 	return Version{Counter: l.Record.Entry.Version.Counter + 1, Tie: rand.Uint64()}
 }
@@ -67,8 +91,15 @@ type Index interface {
 	// signed record that is newer than the last: first one that it remembers, then those that seats send. A
 	// hint may be outdated, or of a write that never takes effect. hint must not block.
 	GetHinted(ctx context.Context, bucket Bucket, name Name, hint func(Record)) (Lookup, error)
+	// Reserve is the first round of a write. It fails with ErrDenied if this device may not write there.
+	Reserve(ctx context.Context, bucket Bucket, name Name) (Reservation, error)
+	// Fence must come between Reserve and Put of a policy that deletes the bucket, and returns that policy's
+	// Floor. It passes check each live record, and fails with the first error from it. Once it succeeds, the bucket
+	// has no other live records, and gains none unless the deletion fails for good.
+	Fence(ctx context.Context, bucket Bucket, deletion Version, check func(Lookup) error) (floor uint64, err error)
 	// Put signs the record and stores it on a majority. generation is that of the Lookup made before its
 	// uploads were written, or of the oldest one in which they were seen named by another record.
+	// If Put of a policy succeeds, every later policy was made from that one or from a successor of it.
 	Put(ctx context.Context, bucket Bucket, record Record, generation uint64) (policy Version, err error)
 	// Changes passes apply every entry, tombstones included, that the cursor has not seen, in batches, one
 	// call at a time. Once it returns, a follower that keeps the highest version of each name has every

@@ -17,8 +17,8 @@ import (
 // grant replaces the policy.
 func (s scene) grant(grants ...index.Grant) index.Version {
 	s.t.Helper()
-	lookup, err := s.gw.Get(s.t.Context(), s.Bucket, index.PolicyName)
-	policy := index.Record{Entry: index.Entry{Version: lookup.Next()}, Grants: grants}
+	lookup, err := s.gw.Reserve(s.t.Context(), s.Bucket, index.PolicyName)
+	policy := index.Record{Entry: index.Entry{Version: lookup.Version}, Grants: grants}
 	if err == nil {
 		_, err = s.gw.Put(s.t.Context(), s.Bucket, policy, lookup.Generation)
 	}
@@ -121,7 +121,7 @@ func TestWriteBackNeedsASeatThatHoldsTheRecord(t *testing.T) {
 		owners, _ := record.Sign(s.Member("owner"), s.Bucket, index.Record{Grants: []index.Grant{s.friend(true)}}, 1, nil)
 		policy, _ := record.Decode(owners.Body)
 		s.grant(s.friend(false))
-		r, generation := s.next(friend, "a", "1")
+		r, generation := s.next(s.gw, "a", "1")
 		item, _ := record.Sign(s.Member("friend"), s.Bucket, r, generation, &policy.Issued[0])
 		reply, err := wire.Put.Call(s.t.Context(), friend.Endpoint, rpc.Call{To: seat.Key}, wire.Request[wire.PutRequest]{
 			Partition: s.Bucket.Partition(), Body: wire.PutRequest{Bucket: s.Bucket, Body: item.Body, Holder: &s.Seats()[1].Key},
@@ -141,7 +141,7 @@ func TestLimits(t *testing.T) {
 			_, err := s.gw.Put(s.t.Context(), s.Bucket, r, generation)
 			return err
 		}
-		if err := put(func(r *index.Record) { r.Entry.Version.Counter = record.MaxJump + 1 }); !errors.Is(err, quorum.ErrRejected) {
+		if err := put(func(r *index.Record) { r.Entry.Version.Counter += record.MaxJump + 1 }); !errors.Is(err, quorum.ErrRejected) {
 			s.t.Errorf("a jump: %v", err)
 		}
 		if err := put(func(r *index.Record) { r.Detail = make([]byte, index.MaxRecord) }); !errors.Is(err, record.ErrTooLarge) {

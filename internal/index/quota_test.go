@@ -119,7 +119,7 @@ func TestOverwritesCannotFillASeatWithNotes(t *testing.T) {
 	})
 }
 
-// A revocation adds a key for every other grantee, and the first one a ballot.
+// A revocation adds a key for every other grantee.
 func TestAGuestCannotUseUpTheRoomForItsRevocation(t *testing.T) {
 	play(t, indextest.Options{Homes: 5}, func(s scene) {
 		s.Roster.SetQuota(1)
@@ -131,7 +131,8 @@ func TestAGuestCannotUseUpTheRoomForItsRevocation(t *testing.T) {
 				size /= 2
 			}
 		}
-		policy := index.Record{Entry: index.Entry{Version: index.Version{Counter: 2}}, Detail: make([]byte, 1<<20)}
+		reserved, _ := s.gw.Reserve(s.t.Context(), s.Bucket, index.PolicyName)
+		policy := index.Record{Entry: index.Entry{Version: reserved.Version}, Detail: make([]byte, 1<<20)}
 		if _, err := s.gw.Put(s.t.Context(), s.Bucket, policy, 1); err != nil {
 			s.t.Fatal(err)
 		}

@@ -2,7 +2,9 @@ package membership
 
 import (
 	"context"
+	"fmt"
 	"net/url"
+	"slices"
 
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/index"
@@ -25,11 +27,36 @@ func (d *Desk) Share(ctx context.Context, bucket, typed string, write bool) erro
 	return nil
 }
 
+// ShareWithAll lets every member who is given the printed code use a bucket.
+func (d *Desk) ShareWithAll(ctx context.Context, bucket string, write bool) error {
+	var offer object.Offer
+	if err := d.post(ctx, "/v1/bucket/share", control.Share{Bucket: bucket, All: true, Write: write}, &offer); err != nil {
+		return err
+	}
+	say(d.out, "Every member may now %s %s, later newcomers too. Pass this code round, for `keyroute bucket accept`. "+
+		"It holds the bucket's key, so keep it within the cooperative.\n\n%s", rights(write), bucket, paste.Encode(paste.Share, offer))
+	return nil
+}
+
+// UnshareWithAll undoes ShareWithAll.
+func (d *Desk) UnshareWithAll(ctx context.Context, bucket string) error {
+	if err := d.post(ctx, "/v1/bucket/unshare", control.Share{Bucket: bucket, All: true}, nil); err != nil {
+		return err
+	}
+	say(d.out, "%s is no longer shared with everyone, and its code is void. Members may have kept what they had read.", bucket)
+	return d.Access(ctx, bucket)
+}
+
 // Unshare ends a member's access. The member may since have been expelled.
 func (d *Desk) Unshare(ctx context.Context, bucket, typed string) error {
 	grants, err := d.grants(ctx, bucket)
 	if err != nil {
 		return err
+	}
+	everyone := index.Allows(grants, index.Everyone, false)
+	grants = slices.DeleteFunc(grants, func(g index.Grant) bool { return g.Member == index.Everyone })
+	if everyone && len(grants) == 0 {
+		return fmt.Errorf("%s is shared with everyone and with nobody by name; `keyroute bucket unshare %[1]s --all` ends that", bucket)
 	}
 	grant, err := pick(grants, typed, "member with access", "keyroute bucket access", func(g index.Grant) (string, string) {
 		member, _ := d.state.Member(g.Member)
@@ -40,6 +67,10 @@ func (d *Desk) Unshare(ctx context.Context, bucket, typed string) error {
 	}
 	if err := d.post(ctx, "/v1/bucket/unshare", control.Share{Bucket: bucket, Member: grant.Member}, nil); err != nil {
 		return err
+	}
+	if everyone {
+		say(d.out, "%s has no grant of their own now, but %s is still shared with everyone.", d.memberName(grant.Member), bucket)
+		return nil
 	}
 	say(d.out, "%s can no longer use %s, but may have kept what they had read.", d.memberName(grant.Member), bucket)
 	return nil
@@ -52,7 +83,11 @@ func (d *Desk) Access(ctx context.Context, bucket string) error {
 		say(d.out, "%s is shared with nobody.", bucket)
 	}
 	for _, grant := range grants {
-		say(d.out, "%s may %s it.", d.memberName(grant.Member), rights(grant.Write))
+		who := "Every member who has its code"
+		if grant.Member != index.Everyone {
+			who = d.memberName(grant.Member)
+		}
+		say(d.out, "%s may %s it.", who, rights(grant.Write))
 	}
 	return err
 }

@@ -1,30 +1,70 @@
 package object
 
+// A member's catalog lists the member's buckets. It lies in another partition than they do, so it cannot change
+// in one step with them. Instead a bucket's entry is written before the bucket is made and removed after it is
+// deleted, and ListBuckets checks each entry against the bucket's policy. Each life of a bucket has an entry of
+// its own, so a removal that comes late cannot hide the next one.
+
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/seal"
 )
 
 // catalogName is the bucket that lists a member's buckets. S3 cannot name it.
 const catalogName = ""
 
+var (
+	errNewLife    = errors.New("the bucket has been made and deleted meanwhile")
+	errHasUploads = errors.New("the bucket has unfinished uploads")
+)
+
+// catalogEntry names the entry for the life of a bucket that has the given floor.
+func catalogEntry(name string, floor uint64) string {
+	if floor == 0 {
+		return kindBucket + name
+	}
+	return fmt.Sprintf("%s%s/%016x", kindBucket, name, floor)
+}
+
 // Buckets lists the member's own buckets and those accepted from others.
 func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 	entries, err := g.catalog.under(ctx, kindBucket)
-	buckets := make([]Bucket, len(entries))
-	for i, entry := range entries {
-		buckets[i] = Bucket{Name: entry.Name[len(kindBucket):], Created: entry.time()}
-		buckets[i].Shared = isSharedName(buckets[i].Name)
+	if err != nil {
+		return nil, err
 	}
-	return buckets, err
+	buckets := make([]Bucket, len(entries))
+	group, checking := errgroup.WithContext(ctx)
+	group.SetLimit(parallelCalls)
+	for i, entry := range entries {
+		name, _, _ := strings.Cut(entry.Name[len(kindBucket):], "/")
+		if buckets[i] = (Bucket{Name: name, Created: entry.time(), Shared: isSharedName(name)}); buckets[i].Shared {
+			continue
+		}
+		group.Go(func() error {
+			p, _, err := g.ownBucket(name).fetchPolicy(checking)
+			if err == nil && (!p.exists || entry.Name != catalogEntry(name, p.floor)) {
+				buckets[i].Name = ""
+			}
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	buckets = slices.DeleteFunc(buckets, func(b Bucket) bool { return b.Name == "" })
+	slices.SortFunc(buckets, func(a, b Bucket) int { return strings.Compare(a.Name, b.Name) })
+	return buckets, nil
 }
 
-// CreateBucket writes the policy, which makes the bucket exist, and then lists it. Repeating it
-// finishes an attempt that was cut off between the two.
+// CreateBucket lists the bucket, and then writes the policy that makes it exist.
 func (g *Gateway) CreateBucket(ctx context.Context, name string) error {
 	if isSharedName(name) {
 		return fmt.Errorf("%w: names of this form are kept for buckets that others share with you", ErrDenied)
@@ -33,20 +73,40 @@ func (g *Gateway) CreateBucket(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	created := false
-	_, err = b.changePolicy(ctx, func(p *policy) (bool, error) {
-		if p.exists {
-			return false, nil
+	for err = errNewLife; errors.Is(err, errNewLife); {
+		err = b.create(ctx, name)
+	}
+	return err
+}
+
+func (b *bucket) create(ctx context.Context, name string) error {
+	seen, _, err := b.fetchPolicy(ctx)
+	if err != nil {
+		return err
+	}
+	entry := catalogEntry(name, seen.floor)
+	if seen.exists { // the first releases listed a bucket last, and may have been cut off before that
+		listed, err := b.g.catalog.read(ctx, entry)
+		if err == nil && !listed.live {
+			err = b.g.catalog.store(ctx, entry, content{})
 		}
-		p.exists, created = true, true
-		return true, nil
+		return cmp.Or(err, ErrBucketExists)
+	}
+	if err := b.g.catalog.store(ctx, entry, content{}); err != nil {
+		return err
+	}
+	_, err = b.changePolicy(ctx, func(p *policy) error {
+		switch {
+		case p.floor != seen.floor:
+			return errNewLife
+		case p.exists:
+			return ErrBucketExists
+		}
+		if p.exists = true; p.due != nil { // the deletion that drew this key is final
+			p.promote()
+		}
+		return nil
 	})
-	if err == nil {
-		err = g.addToCatalog(ctx, name, nil)
-	}
-	if err == nil && !created {
-		return ErrBucketExists
-	}
 	return err
 }
 
@@ -63,7 +123,7 @@ func (g *Gateway) openExisting(ctx context.Context, name string) (*bucket, *poli
 	}
 	p, _, err := b.fetchPolicy(ctx)
 	if err == nil {
-		p, err = b.existing(ctx, p.version)
+		err = p.usable()
 	}
 	return b, p, err
 }
@@ -75,80 +135,61 @@ func (g *Gateway) DeleteBucket(ctx context.Context, name string) error {
 		return err
 	}
 	if b.ownKeys == nil {
-		g.buckets.Remove(name)
-		return g.catalog.removeAll(ctx, kindBucket+name)
+		defer g.buckets.Remove(name)
+		return g.catalog.erase(ctx, kindBucket+name)
 	}
-	result := b.destroy(ctx)
-	if result != nil && !errors.Is(result, ErrNoBucket) {
-		return result
+	var ended uint64
+	for {
+		_, err := b.changePolicy(ctx, func(p *policy) error {
+			if !p.exists {
+				return ErrNoBucket
+			}
+			if len(p.grants) > 0 {
+				p.rotate()
+			}
+			p.exists, p.grants, p.link, ended = false, nil, nil, p.floor
+			return nil
+		})
+		if err == nil {
+			break
+		}
+		if errors.Is(err, errHasUploads) {
+			err = b.abortUploads(ctx)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	if err := g.catalog.removeAll(ctx, kindBucket+name); err != nil {
-		return err
+	if err := g.catalog.erase(ctx, catalogEntry(name, ended)); err != nil {
+		g.Log.Debug("a deleted bucket keeps its entry in the catalog, which listings skip", "error", err)
 	}
-	if g.StatBucket(ctx, name) == nil { // another device has just made it again
-		return g.addToCatalog(ctx, name, nil)
-	}
-	return result
+	return nil
 }
 
-// destroy marks the bucket deleted if it is empty. A write that races with it either sees the mark and
-// is refused, or is seen by the second look, which takes the mark back.
-func (b *bucket) destroy(ctx context.Context) error {
-	if objects, err := b.first(ctx, kindObject, "", 1); err != nil {
-		return err
-	} else if len(objects) > 0 {
-		return ErrNotEmpty
-	}
-	if err := b.expireUploads(ctx, func(summary) bool { return true }); err != nil {
-		return err
-	}
-	var (
-		grants []index.Grant
-		newest seal.KeyID
-	)
-	_, err := b.changePolicy(ctx, func(p *policy) (bool, error) {
-		if grants = p.grants; !p.exists {
-			return false, nil
+// fence has the seats hold the bucket empty for its deletion, and returns the floor that ends its records.
+// Settings, and guests' records that do not open, end with the bucket.
+func (b *bucket) fence(ctx context.Context, deletion index.Version) (uint64, error) {
+	var verdict error
+	floor, err := b.g.Index.Fence(ctx, b.id, deletion, func(lookup index.Lookup) error {
+		c, err := openRecord(b.ownKeys, lookup.Record)
+		switch name := c.summary.Name; {
+		case err != nil && !lookup.Guest:
+			return err
+		case err != nil:
+		case strings.HasPrefix(name, kindObject):
+			verdict = ErrNotEmpty
+		case strings.HasPrefix(name, kindUpload), strings.HasPrefix(name, kindPart):
+			verdict = errHasUploads
 		}
-		if len(grants) > 0 {
-			p.rotate()
-			newest = *p.due
-		}
-		p.exists, p.grants = false, nil
-		return true, nil
+		return verdict
 	})
-	if err != nil {
-		return err
-	}
-	r := b.replicate()
-	defer b.listing.replica.Store(nil)
-	if err := r.follow(ctx); err != nil {
-		return err
-	}
-	if s, found, err := r.next(ctx, kindObject); !found || s.Name[:1] != kindObject {
-		return err
-	}
-	_, err = b.changePolicy(ctx, func(p *policy) (bool, error) {
-		if p.exists {
-			return false, nil
-		}
-		if p.exists = true; p.due == nil && p.keyID() == newest { // no revocation has come since
-			p.grants = grants
-		}
-		return true, nil
-	})
-	return errors.Join(ErrNotEmpty, err)
+	return floor, cmp.Or(verdict, explain(err))
 }
 
-func (g *Gateway) addToCatalog(ctx context.Context, name string, shared *index.Bucket) error {
-	f, err := g.catalog.read(ctx, kindBucket+name)
-	if err != nil {
-		return err
+// abortUploads ends the multipart uploads of a bucket that holds no object.
+func (b *bucket) abortUploads(ctx context.Context) error {
+	if objects, err := b.first(ctx, kindObject, "", 1); err != nil || len(objects) > 0 {
+		return cmp.Or(err, ErrNotEmpty)
 	}
-	if !f.live {
-		_, err = f.commit(ctx, content{detail: detail{Shared: shared}}, f.lookup.Generation)
-	} else if shared != nil && (f.detail.Shared == nil || *f.detail.Shared != *shared) {
-		err = ErrBucketExists
-	}
-	return err
+	return b.expireUploads(ctx, func(summary) bool { return true })
 }

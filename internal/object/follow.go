@@ -97,7 +97,8 @@ func (r *replica) fetchChanges(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.cursor, _, err = b.g.Index.Changes(ctx, b.id, r.cursor, func(entries []index.Entry) error {
+	var policy index.Version
+	r.cursor, policy, err = b.g.Index.Changes(ctx, b.id, r.cursor, func(entries []index.Entry) error {
 		for _, entry := range entries {
 			r.open(keys, entry)
 		}
@@ -108,6 +109,15 @@ func (r *replica) fetchChanges(ctx context.Context) error {
 	}
 	if err := r.reread(ctx); err != nil {
 		return err
+	}
+	p, err := b.current(ctx, policy)
+	if err != nil {
+		return err
+	}
+	for _, l := range r.news {
+		if l.version.Counter < p.floor { // it ended when the bucket was deleted
+			l.Entry = sorted.Entry{}
+		}
 	}
 	r.apply(r.news)
 	r.news = nil

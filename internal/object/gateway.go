@@ -103,6 +103,7 @@ func (g *Gateway) ownBucket(name string) *bucket {
 func explain(err error) error {
 	for _, meaning := range []struct{ cause, kind error }{
 		{index.ErrDenied, ErrDenied},
+		{index.ErrDeleted, ErrNoBucket},
 		{seal.ErrUnknownKey, ErrDenied},
 		{index.ErrQuota, ErrNoSpace},
 		{block.ErrFull, ErrNoSpace},

@@ -32,6 +32,13 @@ func (h hooked) Get(ctx context.Context, b index.Bucket, name index.Name) (index
 	return h.Index.Get(ctx, b, name)
 }
 
+func (h hooked) Reserve(ctx context.Context, b index.Bucket, name index.Name) (index.Reservation, error) {
+	if err := h.hook(nil, false); err != nil {
+		return index.Reservation{}, err
+	}
+	return h.Index.Reserve(ctx, b, name)
+}
+
 func (h hooked) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Version, error) {
 	if err := h.hook(&r, false); err != nil {
 		return index.Version{}, err
@@ -90,39 +97,6 @@ func TestAStalledChangeDoesNotUndoARevocation(t *testing.T) {
 	}
 }
 
-// A deletion that finds an object after all is taken back, with the grants that it had removed.
-func TestADeletionThatIsTakenBackDoesNotUndoARevocation(t *testing.T) {
-	hosts, member, former := objecttest.NewHosts(), identity.Generate(), identity.Generate().Key()
-	owner, ctx := hosts.Gateway(member), t.Context()
-	want(t, owner.CreateBucket(ctx, bucket), nil)
-	_, err := owner.Share(ctx, bucket, former, false)
-	want(t, err, nil)
-
-	marked, revoked := make(chan struct{}), make(chan error)
-	deleter := pausing(hosts, member, false, func() { want(t, put(t, owner, bucket, "late", nil), nil) })
-	revoker, reads := hosts.Gateway(member), 0
-	revoker.Index = hooked{revoker.Index, func(*index.Record, bool) error {
-		if reads++; reads == 2 { // it has seen that the bucket exists
-			revoked <- nil
-			<-marked
-		}
-		return nil
-	}}
-	go func() { revoked <- revoker.Unshare(ctx, bucket, former) }()
-	<-revoked
-	once := sync.OnceFunc(func() { close(marked); err = <-revoked })
-	deleter.Index = hooked{deleter.Index, func(r *index.Record, done bool) error {
-		if done && r.Entry.Name == index.PolicyName {
-			once()
-		}
-		return nil
-	}}
-	want(t, deleter.DeleteBucket(ctx, bucket), object.ErrNotEmpty)
-	if err == nil && granted(t, owner, former) {
-		t.Fatal("the revoked grant is back")
-	}
-}
-
 // Three devices each grant and revoke a member of their own, through calls that stall and fail, while a
 // fourth writes. Hosts are taken to show everybody every policy that was ever sent to them.
 func TestDevicesThatChangeGrantsAtOnce(t *testing.T) {
@@ -167,11 +141,14 @@ func changeGrantsAtOnce(t *testing.T, seed uint64) {
 		mu.Lock()
 		defer mu.Unlock()
 		return slices.ContainsFunc(policies, func(r index.Record) bool {
-			var d struct {
-				Wrapped map[identity.Key][]byte `cbor:"3,keyasint"`
+			var d storedPolicy
+			if codec.Unmarshal(r.Detail, &d) != nil || d.Ring == nil {
+				return false
 			}
-			_ = codec.Unmarshal(r.Detail, &d)
-			keys, err := seal.NewMember(guest).Unwrap(offer.Bucket.ID(), d.Wrapped[guest.Key()])
+			keys, err := seal.NewMember(guest).OpenRing(offer.Bucket.ID(), d.Ring)
+			if keys == nil {
+				return false
+			}
 			if err == nil {
 				_, err = keys.Seal(id, nil, nil)
 			}
@@ -215,6 +192,9 @@ func changeGrantsAtOnce(t *testing.T, seed uint64) {
 		})
 	}
 	devices.Wait()
+	if !wasGiven(stayerKey, write()) {
+		t.Errorf("seed %d: the grantee who stayed lacks the latest key", seed)
+	}
 	acknowledged := 0
 	for _, outcome := range outcomes {
 		for guest, wanted := range outcome {

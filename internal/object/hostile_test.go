@@ -3,10 +3,8 @@ package object_test
 import (
 	"context"
 	"slices"
-	"sync"
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
@@ -67,7 +65,7 @@ type village struct {
 func inVillage(t *testing.T, test func(v village, owner *object.Gateway, m *meddler)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		v := village{indextest.New(t, indextest.Options{Homes: 3, AllPartitions: true}), t}
+		v := village{indextest.New(t, indextest.Options{Homes: 3, Partitions: partitions()}), t}
 		owner, m := v.gateway("owner")
 		want(t, owner.CreateBucket(t.Context(), bucket), nil)
 		v.put(owner, bucket, "a")
@@ -185,35 +183,5 @@ func TestAnOwnersUnreadableRecordIsAnErrorAndNotAnAbsence(t *testing.T) {
 		}
 		_, err := owner.Stat(v.t.Context(), bucket, "b")
 		want(v.t, err, object.ErrUnavailable)
-	})
-}
-
-// The bucket is found empty, a PUT is acknowledged, and a second PUT of that key meets the deletion's mark.
-func TestAnOverwriteThatMeetsADeletedBucketKeepsTheKey(t *testing.T) {
-	inVillage(t, func(v village, owner *object.Gateway, m *meddler) {
-		ctx := v.t.Context()
-		want(v.t, owner.Delete(ctx, bucket, "a"), nil)
-		deleter, d := v.gateway("owner")
-		marked, overwritten := make(chan struct{}), make(chan error, 1)
-		mark := sync.OnceFunc(func() { close(marked); time.Sleep(time.Second) })
-		d.Index = hooked{d.Index, func(r *index.Record, done bool) error {
-			if done && r.Entry.Name == index.PolicyName {
-				mark()
-			}
-			return nil
-		}}
-		d.onPut = func(r *index.Record) {
-			if r.Entry.Name != index.PolicyName {
-				return
-			}
-			d.onPut = nil
-			v.put(owner, bucket, "b")
-			m.onPut = func(*index.Record) { <-marked }
-			go func() { overwritten <- put(v.t, owner, bucket, "b", nil) }()
-			time.Sleep(time.Second)
-		}
-		want(v.t, deleter.DeleteBucket(ctx, bucket), object.ErrNotEmpty)
-		<-overwritten
-		v.lists(owner, bucket, "b")
 	})
 }

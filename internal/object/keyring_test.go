@@ -14,9 +14,9 @@ import (
 )
 
 type storedPolicy struct {
-	Format  int                     `cbor:"1,keyasint"`
-	KeyIDs  []seal.KeyID            `cbor:"2,keyasint,omitempty"`
-	Wrapped map[identity.Key][]byte `cbor:"3,keyasint,omitempty"`
+	Format int          `cbor:"1,keyasint"`
+	KeyIDs []seal.KeyID `cbor:"2,keyasint,omitempty"`
+	Ring   *seal.Ring   `cbor:"6,keyasint,omitempty"`
 }
 
 // addHistory gives a policy further grants and keys, without the time that making them would take.
@@ -38,9 +38,8 @@ func addHistory(t *testing.T, hosts *objecttest.Hosts, id index.Bucket, grants, 
 func TestARevocationIsPossibleAfterAnyHistory(t *testing.T) {
 	for _, c := range []struct {
 		grants, keys int
-		asReleased   bool // each grantee is still given each key, which is all that the first release reads
 		mayShare     bool
-	}{{997, 45, true, true}, {997, 46, false, true}, {997, 60, false, true}, {0, 29_000, false, true}, {997, 31_000, false, false}} {
+	}{{997, 60, true}, {0, 29_000, true}, {997, 31_000, false}} {
 		t.Run(fmt.Sprint(c.grants, " grants, ", c.keys, " keys"), func(t *testing.T) {
 			t.Parallel()
 			hosts, member, stays, goes := objecttest.NewHosts(), identity.Generate(), identity.Generate(), identity.Generate()
@@ -59,15 +58,12 @@ func TestARevocationIsPossibleAfterAnyHistory(t *testing.T) {
 			want(t, err, nil)
 			addHistory(t, hosts, offer.Bucket, c.grants, c.keys)
 
-			var last storedPolicy
 			owner = hosts.Gateway(member)
 			owner.Index = hooked{owner.Index, func(r *index.Record, _ bool) error {
 				if r == nil || r.Entry.Name != index.PolicyName {
 					return nil
 				}
-				last = storedPolicy{}
 				_, err := record.Sign(member, offer.Bucket, *r, 1, nil)
-				want(t, codec.Unmarshal(r.Detail, &last), nil)
 				return err
 			}}
 			want(t, owner.Unshare(ctx, bucket, goes.Key()), nil)
@@ -81,13 +77,6 @@ func TestARevocationIsPossibleAfterAnyHistory(t *testing.T) {
 				if _, err := get(t, guest, name, key); err != nil {
 					t.Errorf("%s: %v", key, err)
 				}
-			}
-			keys, err := seal.NewMember(stays).Unwrap(offer.Bucket.ID(), last.Wrapped[stays.Key()])
-			if err == nil {
-				_, err = keys.Seal(last.KeyIDs[0], nil, nil)
-			}
-			if c.asReleased && err != nil {
-				t.Error("a grantee that has not upgraded is locked out:", err)
 			}
 			if _, err := owner.Share(ctx, bucket, goes.Key(), false); (err == nil) != c.mayShare {
 				t.Errorf("a further grant: %v", err)

@@ -68,13 +68,8 @@ func (g *Gateway) CreateUpload(ctx context.Context, bucket, key string, attribut
 	}
 	raw := block.NewUploadID(g.Device)
 	id := hex.EncodeToString(raw[:])
-	target, err := b.target(ctx, write{name: uploadName(id, key)})
-	if err != nil {
-		return "", err
-	}
 	b.hasUploads.Store(true)
-	_, err = target.commit(ctx, content{detail: detail{Attributes: attributes}}, target.lookup.Generation)
-	return id, err
+	return id, b.store(ctx, uploadName(id, key), content{detail: detail{Attributes: attributes}})
 }
 
 // PutPart stores or replaces one part.
@@ -152,7 +147,7 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucket, key, id string, pa
 	if err != nil {
 		return Summary{}, err
 	}
-	wanted, request := []string{uploadName(id, key), kindObject + key}, sha256.New()
+	wanted, request := []string{uploadName(id, key)}, sha256.New()
 	for i, part := range parts {
 		if i > 0 && part.Number <= parts[i-1].Number {
 			return Summary{}, ErrPartOrder
@@ -161,12 +156,12 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucket, key, id string, pa
 		fmt.Fprintf(request, "%d %q\n", part.Number, part.ETag)
 	}
 	done := completion{Parts: [32]byte(request.Sum(nil))}
-	records, err := b.prepare(ctx, wanted...)
+	records, err := b.readAll(ctx, wanted...)
 	if err != nil {
 		return Summary{}, err
 	}
-	upload, target := records[0], records[1]
-	c, stored, generation, err := join(parts, records[2:])
+	upload := records[0]
+	c, stored, generation, err := join(parts, records[1:])
 	if errors.Is(err, ErrInvalidPart) && upload.live {
 		// An earlier attempt at this call may have finished and removed the parts since.
 		if again, err := b.read(ctx, uploadName(id, key)); err == nil {
@@ -187,11 +182,10 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucket, key, id string, pa
 		return Summary{}, err
 	}
 	c.detail.Attributes = merged(upload.detail.Attributes, more)
-	if done.Result, err = target.commit(ctx, c, generation); err != nil {
+	if done.Result, err = b.storeNaming(ctx, kindObject+key, c, generation); err != nil {
 		return Summary{}, err
 	}
-	_, err = upload.commit(ctx, content{deleted: true, detail: detail{Completed: &done}}, upload.lookup.Generation)
-	if err != nil {
+	if err := b.store(ctx, uploadName(id, key), content{deleted: true, detail: detail{Completed: &done}}); err != nil {
 		return Summary{}, unsettled(err)
 	}
 	go b.dropParts(context.WithoutCancel(ctx), id)
@@ -237,7 +231,7 @@ func (g *Gateway) AbortUpload(ctx context.Context, bucket, key, id string) error
 	if !upload.live {
 		return ErrNoUpload
 	}
-	if err := upload.remove(ctx); err != nil {
+	if err := b.erase(ctx, uploadName(id, key)); err != nil {
 		return err
 	}
 	go b.dropParts(context.WithoutCancel(ctx), id)

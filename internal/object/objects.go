@@ -58,12 +58,8 @@ func (g *Gateway) Copy(ctx context.Context, source Object, bucket, key string, a
 		c, err := b.write(ctx, write{name: kindObject + key, attributes: attributes, body: body})
 		return c.summary.public(key), err
 	}
-	target, err := b.prepare(ctx, kindObject+key)
-	if err != nil {
-		return Summary{}, err
-	}
 	c := content{summary: from.summary, detail: detail{Attributes: attributes, Segments: from.detail.Segments}}
-	s, err := target[0].commit(ctx, c, from.lookup.Generation)
+	s, err := b.storeNaming(ctx, kindObject+key, c, from.lookup.Generation)
 	return s.public(key), err
 }
 
@@ -73,11 +69,7 @@ func (g *Gateway) Delete(ctx context.Context, bucket, key string) error {
 	if err != nil {
 		return err
 	}
-	target, err := b.target(ctx, write{name: kindObject + key})
-	if err != nil {
-		return err
-	}
-	return target.remove(ctx)
+	return b.erase(ctx, kindObject+key)
 }
 
 // body streams a range of the object as the content of a write.

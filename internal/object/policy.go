@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
@@ -11,11 +12,7 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-const (
-	policyFormat = 1
-	// Besides the wrapped keys, a policy's record takes at most grantSize for each grant and policySize in all.
-	grantSize, policySize = 170, 1 << 10
-)
+const policyFormat = 1
 
 // policy says whether a bucket exists, who else may use it and which key seals new records. Every
 // index reply names the newest policy, so a gateway never acts on an outdated one.
@@ -26,6 +23,9 @@ type policy struct {
 	keyIDs  []seal.KeyID // every key that a record may be sealed under; the last seals new ones
 	due     *seal.KeyID  // one of keyIDs that is to seal new records, once this policy is final
 	edits   []uint64     // the latest that made it
+	serial  uint64       // how many edits have made it
+	floor   uint64       // see index.Record
+	link    *seal.KeyID  // names the key in the code, while the bucket is shared with everyone
 	keys    *seal.Bucket // nil if this member may not read the bucket
 }
 
@@ -33,10 +33,13 @@ type policy struct {
 type policyDetail struct {
 	Format  int                     `cbor:"1,keyasint"`
 	KeyIDs  []seal.KeyID            `cbor:"2,keyasint,omitempty"`
-	Wrapped map[identity.Key][]byte `cbor:"3,keyasint,omitempty"`
+	Wrapped map[identity.Key][]byte `cbor:"3,keyasint,omitempty"` // what the first releases wrote in place of Ring
 	Due     *seal.KeyID             `cbor:"4,keyasint,omitempty"`
 	Edits   []uint64                `cbor:"5,keyasint,omitempty"`
-	Ring    *seal.Ring              `cbor:"6,keyasint,omitempty"` // in place of Wrapped, where that would not fit
+	Ring    *seal.Ring              `cbor:"6,keyasint,omitempty"` // the keys, for members who are named
+	Serial  uint64                  `cbor:"7,keyasint,omitempty"`
+	Link    *seal.KeyID             `cbor:"8,keyasint,omitempty"`
+	Posted  []byte                  `cbor:"9,keyasint,omitempty"` // the keys, for whoever has the code
 }
 
 func (p *policy) keyID() seal.KeyID {
@@ -75,15 +78,32 @@ func (b *bucket) keys(ctx context.Context, version index.Version) (*seal.Bucket,
 // existing is current for a bucket that must exist and be readable.
 func (b *bucket) existing(ctx context.Context, version index.Version) (*policy, error) {
 	p, err := b.current(ctx, version)
-	switch {
-	case err != nil:
-		return nil, err
-	case !p.exists:
-		return nil, ErrNoBucket
-	case p.keys == nil:
-		return nil, explain(index.ErrDenied)
+	if err == nil {
+		err = p.usable()
 	}
-	return p, nil
+	return p, err
+}
+
+func (p *policy) usable() error {
+	switch {
+	case !p.exists:
+		return ErrNoBucket
+	case p.keys == nil && p.link != nil:
+		return fmt.Errorf("%w: the bucket has been shared anew; ask its owner for the present code", ErrDenied)
+	case p.keys == nil:
+		return explain(index.ErrDenied)
+	}
+	return nil
+}
+
+// prefetchPolicy fetches the policy beside a bucket's first request, which would otherwise take a second round.
+func (b *bucket) prefetchPolicy(ctx context.Context) (wait func()) {
+	if b.always || b.policy.Load() != nil {
+		return func() {}
+	}
+	var fetching sync.WaitGroup
+	fetching.Go(func() { _, _, _ = b.fetchPolicy(ctx) }) // whoever needs it tries again
+	return fetching.Wait
 }
 
 // current returns a policy no older than version.
@@ -103,7 +123,14 @@ func (b *bucket) fetchPolicy(ctx context.Context) (*policy, index.Lookup, error)
 	if err != nil {
 		return nil, lookup, explain(err)
 	}
+	b.generation.Store(lookup.Generation)
 	p, err := b.decodePolicy(lookup.Record)
+	if err == nil && p.keys == nil && p.link != nil && b.sharedAs != "" { // another device may have accepted a new code
+		if err = b.loadShare(ctx); err != nil {
+			return nil, lookup, err
+		}
+		p, err = b.decodePolicy(lookup.Record)
+	}
 	if err != nil {
 		return nil, lookup, explain(err)
 	}
@@ -114,14 +141,14 @@ func (b *bucket) fetchPolicy(ctx context.Context) (*policy, index.Lookup, error)
 func (b *bucket) remember(p *policy) {
 	for {
 		old := b.policy.Load()
-		if old != nil && old.version.Compare(p.version) >= 0 || b.policy.CompareAndSwap(old, p) {
+		if old != nil && old.version.Compare(p.version) > 0 || b.policy.CompareAndSwap(old, p) {
 			return
 		}
 	}
 }
 
 func (b *bucket) decodePolicy(record index.Record) (*policy, error) {
-	p := &policy{version: record.Entry.Version, grants: record.Grants, keys: b.ownKeys}
+	p := &policy{version: record.Entry.Version, grants: record.Grants, floor: record.Floor, keys: b.ownKeys}
 	if p.version == (index.Version{}) {
 		return p, nil
 	}
@@ -133,47 +160,68 @@ func (b *bucket) decodePolicy(record index.Record) (*policy, error) {
 		return nil, fmt.Errorf("the bucket's policy has format %d, which needs a newer keyroute", d.Format)
 	}
 	p.exists, p.keyIDs, p.due, p.edits = !record.Entry.Deleted, d.KeyIDs, d.Due, d.Edits
+	p.serial, p.link = d.Serial, d.Link
 	var err error
-	if wrapped, ok := d.Wrapped[b.g.member.Key()]; ok && p.keys == nil {
-		p.keys, err = b.g.member.Unwrap(b.id.ID(), wrapped)
-	} else if d.Ring != nil && p.keys == nil {
-		p.keys, err = b.g.member.OpenRing(b.id.ID(), d.Ring)
+	if p.keys == nil {
+		p.keys, err = b.receiveKeys(d)
 	}
 	return p, err
 }
 
+// receiveKeys returns the keys that a policy gives this member, or nil.
+func (b *bucket) receiveKeys(d policyDetail) (*seal.Bucket, error) {
+	if wrapped, ok := d.Wrapped[b.g.member.Key()]; ok {
+		return b.g.member.Unwrap(b.id.ID(), wrapped)
+	}
+	if d.Ring != nil {
+		if keys, err := b.g.member.OpenRing(b.id.ID(), d.Ring); keys != nil || err != nil {
+			return keys, err
+		}
+	}
+	if s := b.share.Load(); s != nil && s.Link != nil && d.Link != nil {
+		keys, _ := seal.OpenPosted(*s.Link, b.id.ID(), d.Posted) // an earlier code opens nothing
+		return keys, nil
+	}
+	return nil, nil
+}
+
 func (b *bucket) encodePolicy(p *policy) (index.Record, error) {
-	d := policyDetail{Format: policyFormat, KeyIDs: p.keyIDs, Due: p.due, Edits: p.edits, Wrapped: map[identity.Key][]byte{}}
+	d := policyDetail{Format: policyFormat, KeyIDs: p.keyIDs, Due: p.due, Edits: p.edits, Serial: p.serial, Link: p.link}
 	if err := b.shareKeys(&d, p.grants); err != nil {
 		return index.Record{}, err
 	}
 	entry := index.Entry{Name: index.PolicyName, Version: p.version, Deleted: !p.exists}
-	return index.Record{Entry: entry, Detail: codec.Marshal(d), Grants: p.grants}, nil
+	return index.Record{Entry: entry, Detail: codec.Marshal(d), Grants: p.grants, Floor: p.floor}, nil
 }
 
-// shareKeys gives the grantees every key. It makes a ring only if it must, as the first release reads none.
+// shareKeys gives the grantees every key.
 func (b *bucket) shareKeys(d *policyDetail, grants []index.Grant) (err error) {
-	ids, members := append([]seal.KeyID{{}}, d.KeyIDs...), make([]identity.Key, len(grants))
-	for i, grant := range grants {
-		members[i] = grant.Member
-	}
-	if len(members)*(len(ids)*seal.WrappedKeySize+grantSize)+len(codec.Marshal(ids))+policySize > index.MaxRecord {
-		d.Ring, err = b.ownKeys.NewRing(members, b.id.ID(), ids)
-		return err
-	}
-	for _, member := range members {
-		if d.Wrapped[member], err = b.ownKeys.Wrap(member, b.id.ID(), ids); err != nil {
-			return err
+	ids := append([]seal.KeyID{{}}, d.KeyIDs...)
+	var members []identity.Key
+	for _, grant := range grants {
+		if grant.Member != index.Everyone {
+			members = append(members, grant.Member)
 		}
 	}
-	return nil
+	if len(members) > 0 {
+		d.Ring, err = b.ownKeys.NewRing(members, b.id.ID(), ids)
+	}
+	if err == nil && d.Link != nil {
+		d.Posted, err = b.ownKeys.Post(*d.Link, b.id.ID(), ids)
+	}
+	return err
 }
 
 // writable is existing for a bucket that this member must be allowed to write.
 func (b *bucket) writable(ctx context.Context, version index.Version) (*policy, error) {
 	p, err := b.existing(ctx, version)
-	if err == nil && b.ownKeys == nil && !slices.Contains(p.grants, index.Grant{Member: b.g.member.Key(), Write: true}) {
+	if err == nil && !b.writes(p) {
 		return nil, explain(index.ErrDenied)
 	}
 	return p, err
+}
+
+// writes reports whether the policy lets this member write.
+func (b *bucket) writes(p *policy) bool {
+	return p.usable() == nil && b.mayWrite(p, b.g.member.Key())
 }

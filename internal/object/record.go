@@ -45,10 +45,10 @@ func (s summary) time() time.Time { return time.UnixMilli(s.Modified).UTC() }
 
 // detail is the plaintext of index.Record.Detail.
 type detail struct {
-	Attributes Attributes    `cbor:"1,keyasint,omitempty"`
-	Segments   []segment     `cbor:"2,keyasint,omitempty"` // one, or one for each part
-	Shared     *index.Bucket `cbor:"3,keyasint,omitempty"` // in the catalog: another member's bucket
-	Completed  *completion   `cbor:"4,keyasint,omitempty"` // on the tombstone of a multipart upload
+	Attributes Attributes  `cbor:"1,keyasint,omitempty"`
+	Segments   []segment   `cbor:"2,keyasint,omitempty"` // one, or one for each part
+	Completed  *completion `cbor:"4,keyasint,omitempty"` // on the tombstone of a multipart upload
+	share                  // in the catalog
 }
 
 // segment is the bytes of one upload.

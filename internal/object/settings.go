@@ -28,7 +28,7 @@ func (g *Gateway) Configure(ctx context.Context, bucket, name, value string) err
 		return err
 	}
 	if value == "" {
-		return b.removeAll(ctx, kindSetting+name)
+		return b.erase(ctx, kindSetting+name)
 	}
 	_, err = b.write(ctx, write{name: kindSetting + name, attributes: Attributes{name: value}, body: Body{Reader: strings.NewReader("")}})
 	return err

@@ -1,12 +1,15 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
 	"slices"
 
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -15,6 +18,7 @@ const (
 	// MaxGrants keeps a policy, which holds wrapped keys for each grant, within one record.
 	MaxGrants = 1000
 	// maxKeys bounds a policy's keys and grants together, so that it has room for the key that each revocation draws.
+	// A bucket that is also shared with everyone holds each key twice, and may have half as many.
 	maxKeys = 30_000
 )
 
@@ -24,64 +28,107 @@ var sharedName = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]*-shared-[0-9a-f]{8}$`)
 
 func isSharedName(name string) bool { return sharedName.MatchString(name) }
 
-// Offer is what the owner of a bucket hands to a member who has been granted access.
+// Offer is what the owner of a bucket hands to those who have been granted access.
 type Offer struct {
-	_      struct{} `cbor:",toarray"`
-	Bucket index.Bucket
-	Name   string
+	Bucket index.Bucket `cbor:"1,keyasint"`
+	Name   string       `cbor:"2,keyasint"`
+	Link   *seal.Key    `cbor:"3,keyasint,omitempty"` // if the bucket is shared with everyone
 }
 
-// Share lets a member read a bucket, or also write to it.
+// UnmarshalCBOR also reads the codes that the first releases printed, which people may have kept.
+func (o *Offer) UnmarshalCBOR(data []byte) error {
+	var first struct {
+		_      struct{} `cbor:",toarray"`
+		Bucket index.Bucket
+		Name   string
+	}
+	if codec.Unmarshal(data, &first) == nil {
+		*o = Offer{Bucket: first.Bucket, Name: first.Name}
+		return nil
+	}
+	type keyed Offer
+	return codec.Unmarshal(data, (*keyed)(o))
+}
+
+// share is what a member's catalog says of another member's bucket.
+type share struct {
+	Shared *index.Bucket `cbor:"3,keyasint,omitempty"`
+	Names  *seal.NameKey `cbor:"5,keyasint,omitempty"` // so that a first request need not wait for the policy
+	Link   *seal.Key     `cbor:"6,keyasint,omitempty"`
+}
+
+// Share lets a member read a bucket, or also write to it. With index.Everyone, it lets in whoever is a member
+// at the time of a request and has the offer.
 func (g *Gateway) Share(ctx context.Context, name string, with identity.Key, write bool) (Offer, error) {
-	b, _, err := g.openExisting(ctx, name)
+	b, err := g.open(ctx, name)
 	if err != nil {
 		return Offer{}, err
 	}
-	grant := index.Grant{Member: with, Write: write}
-	_, err = b.changePolicy(ctx, func(p *policy) (bool, error) {
-		if !p.exists {
-			return false, ErrNoBucket
-		}
-		if slices.Contains(p.grants, grant) {
-			return false, nil
-		}
-		if p.grants = append(without(p.grants, with), grant); len(p.grants) > MaxGrants {
-			return false, fmt.Errorf("a bucket can be shared with at most %d members", MaxGrants)
-		}
-		if len(p.grants)+len(p.keyIDs) > maxKeys {
-			return false, fmt.Errorf("a bucket can be shared %d times in all: copy its objects to a bucket with a new name", maxKeys)
-		}
-		return true, nil
-	})
-	return Offer{Bucket: b.id, Name: name}, err
+	p, err := b.changePolicy(ctx, func(p *policy) error { return p.grant(index.Grant{Member: with, Write: write}) })
+	if err != nil {
+		return Offer{}, err
+	}
+	offer := Offer{Bucket: b.id, Name: name}
+	if with == index.Everyone && p.link != nil {
+		offer.Link = new(b.ownKeys.Link(*p.link))
+	}
+	return offer, nil
 }
 
-// Unshare ends a member's access, and seals later records under a key that the member never had.
+func (p *policy) grant(grant index.Grant) error {
+	if !p.exists {
+		return ErrNoBucket
+	}
+	if slices.Contains(p.grants, grant) {
+		return nil
+	}
+	if slices.Contains(p.grants, index.Grant{Member: grant.Member, Write: true}) {
+		p.rotate() // the key of a record then shows whether the member could still write
+	}
+	if grant.Member == index.Everyone && p.link == nil {
+		p.link = new(seal.NewKeyID())
+	}
+	if p.grants = append(without(p.grants, grant.Member), grant); len(p.grants) > MaxGrants {
+		return fmt.Errorf("a bucket can be shared with at most %d members by name; `--all` shares it with everyone", MaxGrants)
+	}
+	limit := maxKeys
+	if p.link != nil {
+		limit /= 2
+	}
+	if len(p.grants)+len(p.keyIDs) > limit {
+		return fmt.Errorf("a bucket can be shared %d times in all: copy its objects to a bucket with a new name", limit)
+	}
+	return nil
+}
+
+// Unshare ends a grant, and seals later records under a key that it never gave.
 func (g *Gateway) Unshare(ctx context.Context, name string, with identity.Key) error {
-	b, _, err := g.openExisting(ctx, name)
+	b, err := g.open(ctx, name)
 	if err != nil {
 		return err
 	}
-	_, err = b.changePolicy(ctx, func(p *policy) (bool, error) {
-		if !p.exists { // the deletion may yet be taken back, and the grant with it
-			return false, ErrNoBucket
+	_, err = b.changePolicy(ctx, func(p *policy) error {
+		if !p.exists {
+			return ErrNoBucket
 		}
 		before := len(p.grants)
-		if p.grants = without(p.grants, with); len(p.grants) == before {
-			return false, nil
+		if p.grants = without(p.grants, with); len(p.grants) < before {
+			p.rotate()
 		}
-		p.rotate()
-		return true, nil
+		if with == index.Everyone {
+			p.link = nil
+		}
+		return nil
 	})
 	return err
 }
 
-// Grants lists who else may use a bucket. For its owner, it first finishes any change that was cut off, so
+// Grants lists who else may use a bucket. For its owner, it first settles any change that was cut off, so
 // that a member who is not listed has been revoked in full.
 func (g *Gateway) Grants(ctx context.Context, name string) ([]index.Grant, error) {
 	b, p, err := g.openExisting(ctx, name)
 	if err == nil && b.ownKeys != nil {
-		p, err = b.changePolicy(ctx, func(*policy) (bool, error) { return false, nil })
+		p, err = b.changePolicy(ctx, (*policy).usable)
 	}
 	if err != nil {
 		return nil, err
@@ -97,21 +144,48 @@ func (g *Gateway) Accept(ctx context.Context, offer Offer) (string, error) {
 	if !isSharedName(name) {
 		return "", fmt.Errorf("%q is not a bucket name", offer.Name)
 	}
-	if _, err := (&bucket{g: g, id: offer.Bucket}).existing(ctx, index.Version{}); err != nil {
+	earlier, err := g.catalog.read(ctx, kindBucket+name)
+	if err != nil {
 		return "", err
 	}
-	return name, g.addToCatalog(ctx, name, &offer.Bucket)
+	if earlier.live && (earlier.detail.Shared == nil || *earlier.detail.Shared != offer.Bucket) {
+		return "", ErrBucketExists
+	}
+	s := share{Shared: &offer.Bucket, Link: cmp.Or(offer.Link, earlier.detail.Link)}
+	b := &bucket{g: g, id: offer.Bucket}
+	b.share.Store(new(s))
+	p, err := b.existing(ctx, index.Version{})
+	if err != nil {
+		return "", err
+	}
+	s.Names = new(p.keys.NameKey())
+	if err := g.catalog.store(ctx, kindBucket+name, content{detail: detail{share: s}}); err != nil {
+		return "", err
+	}
+	b.sharedAs = name
+	g.buckets.ContainsOrAdd(name, b)
+	return name, nil
 }
 
 func (g *Gateway) sharedBucket(ctx context.Context, name string) (*bucket, error) {
-	f, err := g.catalog.read(ctx, kindBucket+name)
-	if err != nil {
+	b := &bucket{g: g, sharedAs: name}
+	if err := b.loadShare(ctx); err != nil {
 		return nil, err
 	}
-	if !f.live || f.detail.Shared == nil {
-		return nil, ErrNoBucket
+	b.id = *b.share.Load().Shared
+	return b, nil
+}
+
+func (b *bucket) loadShare(ctx context.Context) error {
+	f, err := b.g.catalog.read(ctx, kindBucket+b.sharedAs)
+	if err != nil {
+		return err
 	}
-	return &bucket{g: g, id: *f.detail.Shared}, nil
+	if !f.live || f.detail.Shared == nil {
+		return ErrNoBucket
+	}
+	b.share.Store(&f.detail.share)
+	return nil
 }
 
 func without(grants []index.Grant, member identity.Key) []index.Grant {

@@ -105,7 +105,7 @@ func (b *bucket) look(ctx context.Context, partial bool) (*view, error) {
 }
 
 func (b *bucket) mayWrite(p *policy, member identity.Key) bool {
-	return member == b.id.Owner || slices.Contains(p.grants, index.Grant{Member: member, Write: true})
+	return member == b.id.Owner || index.Allows(p.grants, member, true)
 }
 
 // newestKey changes whenever a member loses the right to write, and nobody can know it beforehand.
@@ -206,6 +206,11 @@ func (v *view) open(ctx context.Context, changes []index.Change) ([]*update, err
 	// An entry is one seat's word, so leaving out one that does not open would let that seat hide an object.
 	if err := v.confirm(ctx, slices.Collect(maps.Values(unknown))); err != nil {
 		return nil, err
+	}
+	for _, u := range updates {
+		if u.Now.Counter < v.policy.floor { // it ended when the bucket was deleted
+			u.Value = nil
+		}
 	}
 	slices.SortFunc(updates, func(a, b *update) int { return strings.Compare(a.Name, b.Name) })
 	return updates, nil

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/seal"
 )
 
@@ -24,8 +25,8 @@ const (
 	writeAhead = 6
 	// writeCost is in blocks: one on its way out is held sealed, and again in the message that carries it.
 	writeCost = 2
-	// freshVersion is how long an upload may take before it reads the version again. Without that, a
-	// delete or overwrite made during a long upload could win over it although it finished first.
+	// freshVersion is how long a write may take after its body has ended, before it reserves a new version. Without
+	// that, a save that finishes in the morning could lose to a deletion of the night before.
 	freshVersion = 2 * time.Second
 )
 
@@ -44,133 +45,170 @@ func (b *bucket) write(ctx context.Context, w write) (content, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s := segment{Upload: block.NewUploadID(b.g.Device), Key: seal.NewKey(), Size: w.body.Size}
-	var upload block.Upload
-	if s.Size > 0 {
-		start := b.g.Blocks.NewUpload
-		if p := b.policy.Load(); b.ownKeys != nil && (p == nil || len(p.grants) == 0) {
-			start = b.g.Blocks.NewPrivateUpload
-		}
-		upload = start(ctx, b.id.Partition(), s.Upload, cmp.Or(w.affinity, s.Upload), s.Size)
-	}
-	early := b.lookUpEarly(ctx, w, cancel)
-	generation, err := early.generation(s.Size)
-	if err != nil {
+	u := &writing{bucket: b, write: w, segment: s, abandon: cancel}
+	if err := u.begin(ctx); err != nil {
 		return content{}, err
 	}
-	if upload != nil && w.refusable && !IsRetry(ctx) {
-		if err := upload.Admit(ctx); err != nil {
-			return content{}, cmp.Or(early.wait(), explain(err))
-		}
-	}
-	sum := md5.New()
-	s.Volumes, err = b.g.storeBlocks(ctx, upload, s, generation, io.TeeReader(w.body.Reader, sum))
-	if err = cmp.Or(early.wait(), err); err != nil { // a refusal is why the blocks were cancelled
+	err := u.storeBlocks(ctx)
+	if err = cmp.Or(u.reserving.Wait(), err); err != nil { // a refusal is why the blocks were cancelled
 		return content{}, err
 	}
-	c := content{summary: summary{Size: s.Size, MD5: [16]byte(sum.Sum(nil))}, detail: detail{Segments: []segment{s}}}
-	var more Attributes
-	if w.body.Finish != nil {
-		if more, err = w.body.Finish(c.summary.MD5); err != nil {
+	if current := u.slot.Generation; u.only != nil && u.generation != current && u.generation != current-1 {
+		if err := u.storeAgain(ctx, current); err != nil {
 			return content{}, err
 		}
 	}
-	c.detail.Attributes = merged(w.attributes, more)
-	target, err := early.fresh(ctx)
-	if err != nil {
-		return content{}, err
+	if u.slot.age() > freshVersion {
+		if err := u.reserve(ctx); err != nil {
+			return content{}, err
+		}
 	}
-	c.summary, err = target.commit(ctx, c, generation)
-	return c, err
+	u.content.detail.Segments = []segment{u.segment}
+	u.content.summary, err = u.slot.commit(ctx, u.content, u.generation)
+	return u.content, err
 }
 
-// earlyLookup reads the version that a write replaces, while the write's bytes flow.
-type earlyLookup struct {
-	bucket *bucket
-	write  write
-	began  time.Time
-	wait   func() error
-	target *found // set once wait has returned nil
+// writing is a write under way. Its version is reserved once its body has ended, while its last blocks are
+// still on their way. So it outranks whatever was written while its client was sending.
+type writing struct {
+	write
+	bucket  *bucket
+	abandon func()
+
+	segment    segment
+	blocks     block.Upload // nil for an empty body
+	generation uint64       // that the blocks are stored under
+	only       []byte       // the sealed body, if it is one block
+
+	content   content // set once the body has ended
+	reserving errgroup.Group
+	slot      *slot // set once reserving has ended well
 }
 
-// lookUpEarly starts the lookup. It calls abandon if the write cannot succeed.
-func (b *bucket) lookUpEarly(ctx context.Context, w write, abandon func()) *earlyLookup {
-	var running errgroup.Group
-	l := &earlyLookup{bucket: b, write: w, began: time.Now(), wait: running.Wait}
-	running.Go(func() (err error) {
-		if l.target, err = b.target(ctx, w); err != nil {
-			abandon()
+// begin prepares for the blocks. One may leave on the strength of what earlier requests have learnt. More
+// would be too much to waste on a refusal or an outdated generation, so they wait for a read.
+func (u *writing) begin(ctx context.Context) error {
+	b := u.bucket
+	if u.segment.Size == 0 {
+		return nil
+	}
+	u.open(ctx)
+	if p := b.policy.Load(); u.segment.Size > plainBlock || u.upload != "" || p == nil || !b.writes(p) {
+		if err := u.check(ctx); err != nil {
+			return err
+		}
+	}
+	u.generation = b.generation.Load()
+	if !u.refusable || IsRetry(ctx) {
+		return nil
+	}
+	return explain(u.blocks.Admit(ctx))
+}
+
+func (u *writing) open(ctx context.Context) {
+	b, s := u.bucket, u.segment
+	start := b.g.Blocks.NewUpload
+	if p := b.policy.Load(); b.ownKeys != nil && (p == nil || len(p.grants) == 0) {
+		start = b.g.Blocks.NewPrivateUpload
+	}
+	u.blocks = start(ctx, b.id.Partition(), s.Upload, cmp.Or(u.affinity, s.Upload), s.Size)
+}
+
+// check refuses early what the commit would refuse, and learns the generation.
+func (u *writing) check(ctx context.Context) error {
+	b := u.bucket
+	if u.upload != "" {
+		f, err := b.read(ctx, u.upload)
+		if err == nil && !f.live {
+			err = ErrNoUpload
+		}
+		if err == nil {
+			_, err = b.writable(ctx, f.lookup.Policy)
 		}
 		return err
-	})
-	return l
+	}
+	p, _, err := b.fetchPolicy(ctx)
+	if err == nil && !b.writes(p) {
+		err = cmp.Or(p.usable(), explain(index.ErrDenied))
+	}
+	return err
 }
 
-// generation is what the blocks of a body of this size are stored under. One block may leave before
-// the version is known. More would be too much to waste on a refusal, so they wait for the lookup.
-func (l *earlyLookup) generation(size int64) (uint64, error) {
-	if generation, known := l.bucket.recentGeneration(); known && size <= plainBlock {
-		return generation, nil
+// reserve also checks that the multipart upload, if any, is still live.
+func (u *writing) reserve(ctx context.Context) (err error) {
+	var checking errgroup.Group
+	if u.upload != "" {
+		checking.Go(func() error { return u.check(ctx) })
 	}
-	if err := l.wait(); err != nil {
-		return 0, err
-	}
-	return l.target.lookup.Generation, nil
-}
-
-// fresh is the version to commit over: the early one, unless the upload has outlasted freshVersion.
-func (l *earlyLookup) fresh(ctx context.Context) (*found, error) {
-	if err := l.wait(); err != nil || time.Since(l.began) <= freshVersion {
-		return l.target, err
-	}
-	return l.bucket.target(ctx, l.write)
-}
-
-// target reads the version that a write replaces, and refuses early what the commit would refuse.
-func (b *bucket) target(ctx context.Context, w write) (*found, error) {
-	names := []string{w.name}
-	if w.upload != "" {
-		names = append(names, w.upload)
-	}
-	results, err := b.prepare(ctx, names...)
-	if err != nil {
-		return nil, err
-	}
-	if w.upload != "" && !results[1].live {
-		return nil, ErrNoUpload
-	}
-	_, err = b.writable(ctx, results[0].lookup.Policy)
-	return results[0], err
+	u.slot, err = u.bucket.reserve(ctx, u.name)
+	return cmp.Or(checking.Wait(), err)
 }
 
 // storeBlocks reads the body only as fast as its blocks are acknowledged.
-func (g *Gateway) storeBlocks(ctx context.Context, upload block.Upload, s segment, generation uint64, body io.Reader) ([]volumeRun, error) {
-	var runs []volumeRun
-	ahead := newWindow(ctx, g.spare, writeAhead, writeCost, func(run volumeRun) error {
-		if len(runs) == 0 || runs[len(runs)-1].Volume != run.Volume {
-			runs = append(runs, run)
+func (u *writing) storeBlocks(ctx context.Context) error {
+	s := &u.segment
+	ahead := newWindow(ctx, u.bucket.g.spare, writeAhead, writeCost, func(run volumeRun) error {
+		if len(s.Volumes) == 0 || s.Volumes[len(s.Volumes)-1].Volume != run.Volume {
+			s.Volumes = append(s.Volumes, run)
 		}
 		return nil
 	})
 	defer ahead.close()
-	cipher := seal.NewContent(s.Key)
+	cipher, sum := seal.NewContent(s.Key), md5.New()
+	body := io.TeeReader(u.body.Reader, sum)
 	for seq, left := uint32(0), s.Size; left > 0; seq, left = seq+1, left-plainBlock {
 		if err := ahead.reserve(); err != nil {
-			return nil, err
+			return err
 		}
 		data, err := sealBlock(cipher, seq, body, int(min(left, plainBlock)))
 		if err != nil {
-			return nil, fmt.Errorf("reading the body: %w", err)
+			return fmt.Errorf("reading the body: %w", err)
+		}
+		if s.Size <= plainBlock {
+			u.only = data
 		}
 		ahead.start(func(ctx context.Context) (volumeRun, error) {
-			volume, err := upload.Put(ctx, seq, generation, data)
+			volume, err := u.blocks.Put(ctx, seq, u.generation, data)
 			return volumeRun{First: seq, Volume: volume}, explain(err)
 		})
 	}
 	if n, err := io.ReadFull(body, make([]byte, 1)); n > 0 || !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("reading the body: %w", cmp.Or(err, errors.New("it is longer than declared")))
+		return fmt.Errorf("reading the body: %w", cmp.Or(err, errors.New("it is longer than declared")))
 	}
-	err := ahead.finish()
-	return runs, err
+	if err := u.endBody(ctx, [16]byte(sum.Sum(nil))); err != nil {
+		return err
+	}
+	return ahead.finish()
+}
+
+// endBody has the body checked, and starts to reserve the version.
+func (u *writing) endBody(ctx context.Context, md5 [16]byte) (err error) {
+	var more Attributes
+	if u.body.Finish != nil {
+		if more, err = u.body.Finish(md5); err != nil {
+			return err
+		}
+	}
+	u.content = content{summary: summary{Size: u.segment.Size, MD5: md5}, detail: detail{Attributes: merged(u.attributes, more)}}
+	u.reserving.Go(func() error {
+		err := u.reserve(ctx)
+		if err != nil {
+			u.abandon()
+		} else if u.segment.Size == 0 {
+			u.generation = u.slot.Generation
+		}
+		return err
+	})
+	return nil
+}
+
+// storeAgain sends the only block as a new upload. The first went under an outdated generation, and may be collected.
+func (u *writing) storeAgain(ctx context.Context, generation uint64) error {
+	u.segment.Upload, u.generation = block.NewUploadID(u.bucket.g.Device), generation
+	u.open(ctx)
+	volume, err := u.blocks.Put(ctx, 0, generation, u.only)
+	u.segment.Volumes = []volumeRun{{Volume: volume}}
+	return explain(err)
 }
 
 func sealBlock(cipher seal.Content, seq uint32, body io.Reader, size int) ([]byte, error) {

@@ -31,14 +31,24 @@ func NewKeyID() (id KeyID) {
 
 // Bucket hashes the names and seals the records of one bucket.
 type Bucket struct {
+	base      Key // only the owner has it
 	nameKey   Key
 	recordKey func(KeyID) (Key, bool)
 	ciphers   sync.Map // KeyID to cipher.AEAD, for keys that have proved themselves
 }
 
 // Name is the keyed hash under which hosts know a name.
-func (b *Bucket) Name(name string) [16]byte {
-	sum := b.nameKey.derive("name", []byte(name))
+func (b *Bucket) Name(name string) [16]byte { return b.NameKey().Name(name) }
+
+// NameKey hashes a bucket's names. It never changes, so a guest may keep it.
+type NameKey Key
+
+// NameKey returns the bucket's.
+func (b *Bucket) NameKey() NameKey { return NameKey(b.nameKey) }
+
+// Name is the keyed hash under which hosts know a name.
+func (k NameKey) Name(name string) [16]byte {
+	sum := Key(k).derive("name", []byte(name))
 	return [16]byte(sum[:16])
 }
 

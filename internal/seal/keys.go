@@ -43,6 +43,7 @@ func (m Member) Salt(bucket string) [16]byte {
 func (m Member) Own(salt [16]byte) *Bucket {
 	base := m.root.derive("bucket keys", salt[:])
 	return &Bucket{
+		base:    base,
 		nameKey: base.derive("names", nil),
 		recordKey: func(id KeyID) (Key, bool) {
 			return base.derive("records", id[:]), true

@@ -185,7 +185,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"an exposed member's record is offered by two homes", "copies/offer.go",
-		"!view.Exposed(signed.Writer)", "true",
+		"view.Exposed(signed.Writer)", "view.Exposed(signed.Writer) && false",
 		"TestOneHomeOffersNoRecordOfARevokedDevice",
 	},
 	{
@@ -251,7 +251,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"an expired generation cannot commit", "host/put.go",
-		"len(signed.Record.Uploads) > 0 &&", "false &&",
+		"len(w.signed.Record.Uploads) > 0 ||", "false ||",
 		"TestGatewaySleepsBeforeItsCommit",
 	},
 	{
@@ -275,18 +275,33 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestForgottenWriteDoesNotReturnWithItsSeat",
 	},
 	{
-		"a seat reads the policy before it denies", "host/serve.go",
+		"a seat reads the policy before it denies", "host/policy.go",
 		"if !errors.Is(err, refusal(wire.Denied)) {", "if true {",
 		"TestSeatThatMissedAGrant",
 	},
 	{
-		"a seat reads the policy before a guest's write", "host/put.go",
-		"if signed.Permit != nil {", "if false {",
-		"TestSeatThatMissedARevocation",
+		"a write needs the promises of a majority", "host/put.go",
+		"if signers < config.Majority() {", "if signers < 1 {",
+		"TestOneSeatsPromiseIsNoTicket",
+	},
+	{
+		"a reservation is remembered", "host/reserve.go",
+		"e.reserved[key] = version", "_ = version",
+		"TestAFailedWriteNeverReplacesALaterOne",
+	},
+	{
+		"a policy yields to a higher reservation", "host/put.go",
+		"case w.isPolicy() && highest", "case false && highest",
+		"TestAPolicyIsRefusedOnceAnotherIsReserved",
+	},
+	{
+		"one home's offer replaces no record", "copies/offer.go",
+		"!tx.Get(item.Key).Version.IsZero() && !config.Salvaging()", "false",
+		"TestAFailedDeletionDoesNotComeBackWithItsSeat",
 	},
 	{
 		"a write-back is taken from a seat", "host/put.go",
-		"fetchErr == nil && bytes.Equal(held.Body, item.Body)", "fetchErr == nil && bytes.Equal(held.Key.Name[:], item.Key.Name[:])",
+		"!bytes.Equal(held.Body, w.item.Body)", "!bytes.Equal(held.Key.Name[:], w.item.Key.Name[:])",
 		"TestWriteBackNeedsASeatThatHoldsTheRecord",
 	},
 }

@@ -33,7 +33,7 @@ func (pl *puller) limit(ctx context.Context, items []record.Item) error {
 		if item.Key.Bucket == record.Releases && item.Version.Counter > config.Generation {
 			doubtful = append(doubtful, i) // a note that would not expire
 		} else if len(item.Body) > 0 {
-			if signed, _ := record.Decode(item.Body); signed.Writer == keeper || signed.Owner() == keeper || !view.WasMember(signed.Owner()) {
+			if signed, _ := record.Decode(item.Body); signed.Writer == keeper || signed.Owner() == keeper || !view.WasMember(signed.Owner()) || !view.WasMember(signed.Writer) {
 				doubtful, owners[i] = append(doubtful, i), signed.Owner()
 			}
 		}

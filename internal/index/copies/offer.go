@@ -1,15 +1,15 @@
 package copies
 
-// A record is signed with its writer's member key, which the thief of a revoked device keeps, and nothing in it
-// says when or on which device. But a write that was acknowledged reached two homes at least. So from hosts without
-// a seat, such a member's record counts only once two homes show it.
+// A host may hold a record that its partition lacks. It may be a write that lying seats or a rescue left out, but
+// more often it is one that failed, and that nobody expects any more. It may also come from the thief of a revoked
+// device. A write that was acknowledged reached two homes at least. So a record that would replace another, or that a
+// thief could have signed, counts only once two homes show it.
 
 import (
 	"context"
 	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
-	"slices"
 
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
@@ -40,7 +40,7 @@ func (seen sightings) second(view roster.View, key identity.Key, item record.Ite
 }
 
 // takeOffer copies from a host the records that this seat may still take, and reports whether some wait for
-// a second home. A seat needs none, as catch-up takes its word anyway.
+// a second home. What a seat holds needs none, as catch-up takes its word anyway.
 func (s *Copier) takeOffer(ctx context.Context, from identity.Key, news wire.News) (waiting bool, err error) {
 	p := news.Partition % record.Partitions
 	st, panel := s.Store.Status(p), s.Court.Open(p).Panel
@@ -58,11 +58,12 @@ func (s *Copier) takeOffer(ctx context.Context, from identity.Key, news wire.New
 		defer cancel()
 		pl := s.salvager(key, p)
 		pl.asked = true
-		return pl.salvage(ctx, func(tx *store.Tx, item record.Item, _ bool) bool {
+		return pl.salvage(ctx, func(tx *store.Tx, item record.Item, setAside bool) bool {
 			signed, err := record.Decode(item.Body)
-			view := s.Roster.Current()
-			return err == nil && welcome(tx, item, signed) &&
-				(!view.Exposed(signed.Writer) || tx.State().Config.Has(key) || seen.second(view, key, item))
+			view, config := s.Roster.Current(), tx.State().Config
+			doubtful := view.Exposed(signed.Writer) && !config.Has(key) ||
+				!tx.Get(item.Key).Version.IsZero() && !config.Salvaging() && (setAside || !config.Has(key))
+			return err == nil && welcome(tx, item, signed) && (!doubtful || seen.second(view, key, item))
 		})
 	}
 	err = copyFrom(from)
@@ -78,7 +79,13 @@ func (s *Copier) takeOffer(ctx context.Context, from identity.Key, news wire.New
 // its blocks, unless it hides nothing in a partition that is salvaging.
 func welcome(tx *store.Tx, item record.Item, signed record.Signed) bool {
 	config, held := tx.State().Config, tx.Get(item.Key)
-	if item.Version.Counter <= held.Version.Counter || item.Version.Counter > held.Version.Counter+record.MaxJump ||
+	policy, _ := record.Decode(tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName}).Body)
+	// The deletion of a bucket holds only in the epoch whose seats found the bucket empty.
+	if item.Key.Name == record.PolicyName && signed.Record.Entry.Deleted && signed.Record.Floor > 0 {
+		return false
+	}
+	next, _ := record.NextCounter(held.Version.Counter, config.Epoch, policy.Record.Floor)
+	if item.Version.Counter <= held.Version.Counter || !record.Reaches(item.Version.Counter, next) ||
 		!config.Intact(signed.Generation) && (!config.Salvaging() || !held.Version.IsZero()) {
 		return false
 	}
@@ -86,9 +93,5 @@ func welcome(tx *store.Tx, item record.Item, signed record.Signed) bool {
 	if later, err := record.Decode(held.Body); err == nil && later.Generation > signed.Generation+1 {
 		return false
 	}
-	if signed.Permit == nil {
-		return true
-	}
-	policy, err := record.Decode(tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName}).Body)
-	return err == nil && slices.Contains(policy.Record.Grants, record.Grant{Member: signed.Writer, Write: true})
+	return signed.Permit == nil || record.Allows(policy.Record.Grants, signed.Writer, true)
 }

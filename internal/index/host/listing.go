@@ -13,7 +13,7 @@ import (
 // handleListings registers the calls that list buckets.
 func (s *Server) handleListings() *listings.Keeper {
 	keeper := listings.New(s.Host, func(tx *store.Tx, bucket record.Bucket, device identity.Key, write bool) bool {
-		return (&request{Server: s}).allows(tx, bucket, bucket.ID(), device, write)
+		return (&request{Server: s, from: device}).admit(tx, bucket, bucket.ID(), write) == nil
 	})
 	serve(s, wire.Since, func(r *request, ctx context.Context, q wire.SinceRequest) (reply wire.SinceReply, err error) {
 		err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) { reply = keeper.Since(tx, id, q) })

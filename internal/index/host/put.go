@@ -3,79 +3,131 @@ package host
 import (
 	"bytes"
 	"context"
-	"errors"
-	"slices"
 
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/mesh/identity"
 )
 
-// refusalsPerSecond bounds the policy reads that callers without a grant can cause.
-const refusalsPerSecond = 50
+// write is a record on its way into the store.
+type write struct {
+	wire.PutRequest
+	item   record.Item
+	signed record.Signed
+}
 
-func (r *request) put(ctx context.Context, q wire.PutRequest) (none struct{}, err error) {
+func (w write) isPolicy() bool { return w.item.Key.Name == record.PolicyName }
+
+func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutReply, err error) {
 	claimed, err := record.Decode(q.Body)
-	if err != nil {
-		return none, refusal(wire.Rejected)
-	}
 	entry := claimed.Record.Entry
-	item := record.Item{Key: record.Key{Bucket: q.Bucket.ID(), Name: entry.Name}, Version: entry.Version, Body: q.Body}
-	stored, usage := false, int64(0)
-	err = r.read(ctx, q.Bucket, func(tx *store.Tx, _ record.BucketID) {
-		stored, usage = tx.Get(item.Key).Version == item.Version, tx.Usage(q.Bucket.Owner)
+	if err != nil || entry.Version.IsZero() {
+		return reply, refusal(wire.Rejected)
+	}
+	w := write{PutRequest: q, item: record.Item{Key: record.Key{Bucket: q.Bucket.ID(), Name: entry.Name}, Version: entry.Version, Body: q.Body}}
+	var (
+		config seat.Config
+		held   record.Version
+		usage  int64
+	)
+	err = r.view(ctx, q.Bucket, q.Holder == nil, func(tx *store.Tx, _ record.BucketID) error {
+		config, held, usage = tx.State().Config, tx.Get(w.item.Key).Version, tx.Usage(q.Bucket.Owner)
+		return r.passFenceWith(w)
 	})
-	if err != nil || stored && !item.Version.IsZero() {
-		return none, err
+	// A policy's writer must also hear whether a higher version has been reserved.
+	if err != nil || held == entry.Version && !w.isPolicy() || q.Holder != nil && held.Compare(entry.Version) >= 0 {
+		return reply, err
 	}
-	signed, err := record.Verify(item)
-	if err != nil {
+	if w.signed, err = record.Verify(w.item); err != nil {
 		r.Log.Debug("record rejected", "from", r.from.Short(), "error", err)
-		return none, refusal(wire.Rejected)
+		return reply, refusal(wire.Rejected)
 	}
-	// A seat that had missed a revocation would store the write, and the others would then copy it.
-	if signed.Permit != nil {
-		if err := r.refreshPolicy(ctx, item.Key.Bucket); err != nil {
-			return none, err
-		}
+	if q.Holder != nil {
+		return reply, r.writeBack(ctx, config, w)
+	}
+	if err := r.checkTicket(config, w); err != nil {
+		return reply, err
 	}
 	elsewhere := r.usageElsewhere(ctx, q.Bucket.Owner, usage)
-	vouched := uint64(0) // the epoch in which a seat is known to hold the item
-	write := func(tx *store.Tx) error {
-		if err := r.enter(tx, tx.State().Writable(r.Self)); err != nil {
+	err = r.store(config, w, func(tx *store.Tx) (bool, error) {
+		highest := r.highest(tx, w.item.Key)
+		next, _ := record.NextCounter(highest.Counter, config.Epoch, r.head.Floor)
+		switch {
+		case w.isPolicy() && highest.Compare(entry.Version) > 0:
+			reply.Outranked = true
+			return false, nil
+		case (len(w.signed.Record.Uploads) > 0 || entry.Deleted) && config.Expired(w.signed.Generation):
+			return false, refusal(wire.Expired)
+		case w.signed.Generation > config.Generation || !record.Reaches(entry.Version.Counter, next):
+			return false, refusal(wire.Rejected)
+		case !r.fits(tx, w.item, w.signed, elsewhere):
+			return false, refusal(wire.OverQuota)
+		}
+		return true, nil
+	})
+	return reply, err
+}
+
+// checkTicket refuses a new record unless a majority of the seats have let its sender write it.
+//
+// This seat may have slept through the revocation of a grant or of a device, and the others would copy
+// whatever it stores. So its own opinion is not enough.
+func (r *request) checkTicket(config seat.Config, w write) error {
+	if sender, _ := r.Roster.Current().Device(r.from); sender.Member != w.signed.Writer {
+		return refusal(wire.Denied) // a revoked device still has its member's key, and must not write through another
+	}
+	if w.Ticket.Epoch != config.Epoch {
+		return refusal(wire.Stale)
+	}
+	promise := wire.Promise{Epoch: config.Epoch, Device: r.from, Key: w.item.Key, Version: w.item.Version}
+	signers := 0
+	for i, s := range config.Seats {
+		if signature, ok := w.Ticket.Signatures[uint8(i)]; ok && signers < config.Majority() && promise.SignedBy(s.Key, signature) {
+			signers++
+		}
+	}
+	if signers < config.Majority() {
+		return refusal(wire.Denied)
+	}
+	return nil
+}
+
+// writeBack stores a record for a reader, once another seat has shown that it holds the same bytes.
+func (r *request) writeBack(ctx context.Context, config seat.Config, w write) error {
+	source := wire.Source{Partition: r.partition, Epoch: config.Epoch}
+	held, err := r.copier.FetchOne(ctx, *w.Holder, source, w.item.Key)
+	if err != nil || !bytes.Equal(held.Body, w.item.Body) || r.copier.Limit(ctx, *w.Holder, source, w.item) != nil {
+		return refusal(wire.Denied)
+	}
+	return r.store(config, w, func(*store.Tx) (bool, error) { return true, nil })
+}
+
+// store merges a record that was checked in the given epoch, if wanted agrees.
+func (r *request) store(checked seat.Config, w write, wanted func(*store.Tx) (bool, error)) error {
+	defer r.copier.Writing(r.partition)()
+	merged := false
+	err := r.update(func(tx *store.Tx) error {
+		if err := r.enter(tx, tx.State().Writable(r.Self) && tx.State().Config.Epoch == checked.Epoch); err != nil {
 			return err
 		}
-		config, have := tx.State().Config, tx.Get(item.Key).Version
-		// A revoked device still has its member's key, so a new record must come from one that is admitted.
-		sender, _ := r.Roster.Current().Device(r.from)
-		allowed := r.allows(tx, q.Bucket, item.Key.Bucket, r.from, true) && sender.Member == signed.Writer
-		switch {
-		case q.Holder != nil && (vouched == config.Epoch || have.Compare(item.Version) >= 0):
-		case !allowed:
-			return refusal(wire.Denied)
-		case len(signed.Record.Uploads) > 0 && config.Expired(signed.Generation):
-			return refusal(wire.Expired)
-		case signed.Generation > config.Generation || item.Version.Counter > have.Counter+record.MaxJump:
-			return refusal(wire.Rejected)
-		case !r.fits(tx, item, signed, elsewhere):
-			return refusal(wire.OverQuota)
+		if err := r.admit(tx, w.Bucket, w.item.Key.Bucket, w.Holder == nil); err != nil {
+			return err
 		}
-		tx.Merge(item)
-		r.head.Policy = tx.Get(record.Key{Bucket: item.Key.Bucket}).Version
+		if err := r.passFenceWith(w); err != nil {
+			return err
+		}
+		if ok, err := wanted(tx); !ok || err != nil {
+			return err
+		}
+		tx.Merge(w.item)
+		merged = true
 		return nil
+	})
+	if merged && err == nil {
+		r.promises.redeem(r.partition, w.item.Key, w.item.Version)
 	}
-	defer r.copier.Writing(r.partition)()
-	err = r.update(write)
-	var refused refusal
-	if q.Holder != nil && errors.As(err, &refused) && wire.Status(refused) >= wire.Denied {
-		if held, fetchErr := r.fetchOne(ctx, *q.Holder, item.Key); fetchErr == nil && bytes.Equal(held.Body, item.Body) &&
-			r.copier.Limit(ctx, *q.Holder, wire.Source{Partition: r.partition, Epoch: r.head.Epoch}, item) == nil {
-			vouched = r.head.Epoch
-			err = r.update(write)
-		}
-	}
-	return none, err
+	return err
 }
 
 // update hides a refusal that was decided in a commit that then failed.
@@ -85,68 +137,4 @@ func (r *request) update(write func(*store.Tx) error) error {
 		return err
 	}
 	return refused
-}
-
-// allows applies the bucket's policy to a device, and notes the policy's version in the reply.
-func (r *request) allows(tx *store.Tx, bucket record.Bucket, id record.BucketID, key identity.Key, write bool) bool {
-	policy := tx.Get(record.Key{Bucket: id, Name: record.PolicyName})
-	r.head.Policy = policy.Version
-	device, admitted := r.Roster.Current().Device(key)
-	if !admitted || device.Member == bucket.Owner {
-		return admitted
-	}
-	signed, err := record.Decode(policy.Body)
-	return err == nil && slices.ContainsFunc(signed.Record.Grants, func(g record.Grant) bool {
-		return g.Member == device.Member && (g.Write || !write)
-	})
-}
-
-// fetchOne reads an item from another seat of the epoch in which the request was last tried.
-func (r *request) fetchOne(ctx context.Context, from identity.Key, key record.Key) (record.Item, error) {
-	return r.copier.FetchOne(ctx, from, wire.Source{Partition: r.partition, Epoch: r.head.Epoch}, key)
-}
-
-// refreshPolicy makes this seat's copy of a policy at least as new as any that has been acknowledged in
-// the epoch.
-func (r *request) refreshPolicy(ctx context.Context, id record.BucketID) error {
-	ctx, cancel := context.WithTimeout(ctx, holdForChange)
-	defer cancel()
-	s, config := r.Server, r.Store.Status(r.partition).Config
-	key := record.Key{Bucket: id, Name: record.PolicyName}
-	type held struct {
-		record.Item
-		by identity.Key
-	}
-	results := make(chan *held, len(config.Seats))
-	for _, other := range config.Seats {
-		go func() {
-			source := wire.Source{Partition: config.Partition, Epoch: config.Epoch, Boot: other.Boot}
-			if item, err := s.copier.FetchOne(ctx, other.Key, source, key); err == nil {
-				results <- &held{item, other.Key}
-			} else {
-				results <- nil
-			}
-		}()
-	}
-	var newest held
-	answers := 0
-	for range config.Seats {
-		item := <-results
-		if item == nil {
-			continue
-		}
-		if item.Version.Compare(newest.Version) > 0 {
-			newest = *item
-		}
-		if answers++; answers == config.Majority() {
-			break
-		}
-	}
-	if answers < config.Majority() {
-		return refusal(wire.Unready)
-	}
-	if newest.Version.Compare(r.head.Policy) <= 0 {
-		return nil
-	}
-	return s.copier.Take(ctx, newest.by, wire.Source{Partition: r.partition, Epoch: config.Epoch}, newest.Item)
 }

@@ -23,6 +23,9 @@ const (
 	holdForChange = time.Second
 	// holdForNews is how long it waits for word of its own epoch, which is usually on its way.
 	holdForNews = 150 * time.Millisecond
+	// spareBytesPerSecond bounds the records that a host sends without being the lead. They only save a reader
+	// some waiting, so on a busy seat they must not fill the uplink.
+	spareBytesPerSecond = 64 << 10
 	// maxPage is the most entries that a follower gets in one reply.
 	maxPage = 6000
 	// wholeRangeShare: a follower that lacks one in this many of a range's entries gets them all, if the
@@ -34,6 +37,8 @@ const (
 type refusal wire.Status
 
 func (refusal) Error() string { return "refused" }
+
+var errUnready error = refusal(wire.Unready)
 
 // request is one call from a gateway or a collector.
 type request struct {
@@ -47,6 +52,8 @@ type request struct {
 
 func (s *Server) handleGateways() {
 	serve(s, wire.Get, (*request).get)
+	serve(s, wire.Reserve, (*request).reserve)
+	serve(s, wire.Fence, (*request).fence)
 	serve(s, wire.Put, (*request).put)
 	serve(s, wire.Compare, (*request).compare)
 	serve(s, wire.Unused, (*request).unused)
@@ -67,6 +74,11 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 			st := s.Store.Status(q.Partition)
 			r.describe(st.State)
 			body, err := answer(r, ctx, q.Body)
+			if f, held := errors.AsType[fenced](err); held {
+				if err = r.outwait(ctx, f); err == nil {
+					continue
+				}
+			}
 			if err == nil {
 				r.head.Status = wire.OK
 				return wire.Reply[A]{Head: r.head, Body: body}, nil
@@ -110,41 +122,11 @@ func (r *request) enter(tx *store.Tx, ready bool) error {
 	return nil
 }
 
-// read runs do if the caller may read the bucket.
-func (r *request) read(ctx context.Context, bucket record.Bucket, do func(*store.Tx, record.BucketID)) error {
-	id := bucket.ID()
-	if id.Partition() != r.partition {
-		return refusal(wire.Rejected)
-	}
-	attempt := func(tx *store.Tx) error {
-		if err := r.enter(tx, tx.State().Readable(r.Self)); err != nil {
-			return err
-		}
-		if !r.allows(tx, bucket, id, r.from, false) {
-			return refusal(wire.Denied)
-		}
-		do(tx, id)
-		return nil
-	}
-	err := r.Store.View(r.partition, attempt)
-	if !errors.Is(err, refusal(wire.Denied)) {
-		return err
-	}
-	// This seat may have missed the grant.
-	if !r.refusals.Allow() {
-		return rpc.ErrBusy
-	}
-	if err := r.refreshPolicy(ctx, id); err != nil {
-		return err
-	}
-	return r.Store.View(r.partition, attempt)
-}
-
 func (r *request) get(ctx context.Context, q wire.GetRequest) (reply wire.GetReply, err error) {
 	err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) {
 		item := tx.Get(record.Key{Bucket: id, Name: q.Name})
 		reply.Version = item.Version
-		if item.Version != q.Have && (r.lead || len(item.Body) <= wire.SmallRecord) {
+		if item.Version != q.Have && (r.lead || len(item.Body) <= wire.SmallRecord && r.spareBytes.AllowN(time.Now(), len(item.Body))) {
 			reply.Body = bytes.Clone(item.Body)
 		}
 	})

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
 	"keyroute.example/keyroute/internal/index/chains"
@@ -13,6 +14,7 @@ import (
 	"keyroute.example/keyroute/internal/index/listings"
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/moves"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -33,12 +35,15 @@ type SeatStatus struct {
 // Server is a host's part of the index.
 type Server struct {
 	*local.Host
-	copier   *copies.Copier
-	verifier *chains.Verifier
-	mover    *moves.Mover
-	refusals *rate.Limiter
-	quotas   *quotas
-	listings *listings.Keeper
+	copier     *copies.Copier
+	verifier   *chains.Verifier
+	mover      *moves.Mover
+	refusals   *rate.Limiter
+	quotas     *quotas
+	listings   *listings.Keeper
+	promises   promises
+	policies   *lru.Cache[record.BucketID, policy]
+	spareBytes *rate.Limiter
 }
 
 // New opens the store and registers the handlers.
@@ -48,6 +53,9 @@ func New(config Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{Host: h, copier: copies.New(h), refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond), quotas: newQuotas()}
+	s.promises.partitions = map[uint16]*epochPromises{}
+	s.policies, _ = lru.New[record.BucketID, policy](cachedPolicies) // fails only for a size below one
+	s.spareBytes = rate.NewLimiter(spareBytesPerSecond, spareBytesPerSecond)
 	s.verifier = chains.New(h, s.copier)
 	s.mover = moves.New(h, s.copier, s.verifier)
 	if err := s.verifier.Found(s.mover); err != nil {

@@ -41,6 +41,7 @@ type Options struct {
 	Generation    time.Duration
 	Hints         bool                        // presence reports sleepers
 	AllPartitions bool                        // found them all, not only Bucket's
+	Partitions    []uint16                    // or found these too
 	Founds        func(partition uint16) bool // or these
 	Log           *slog.Logger
 	Wrap          func(rpc.Endpoint) rpc.Endpoint
@@ -262,7 +263,7 @@ func (h *Host) Start() {
 	if p := h.c.Bucket.Partition(); h.c.Founds != nil {
 		config.Founds = h.c.Founds
 	} else if !h.c.AllPartitions {
-		config.Founds = func(partition uint16) bool { return partition == p }
+		config.Founds = func(partition uint16) bool { return partition == p || slices.Contains(h.c.Partitions, partition) }
 	}
 	h.SetFull(false)
 	config.BeforeCommit = func() error {

@@ -32,7 +32,14 @@ func (c *Cooperative) Turn(hosts ...*Host) *Gang {
 		e := c.Net.Add(h.Key, nil)
 		g.Endpoints = append(g.Endpoints, e)
 		lie(g, e, wire.Get, func(wire.GetRequest) (none wire.GetReply) { return none })
-		lie(g, e, wire.Put, func(wire.PutRequest) (none struct{}) { return none })
+		lie(g, e, wire.Put, func(wire.PutRequest) (none wire.PutReply) { return none })
+		wire.Reserve.Handle(e, func(_ context.Context, from identity.Key, q wire.Request[wire.ReserveRequest]) (wire.Reply[wire.ReserveReply], error) {
+			reply := wire.Reply[wire.ReserveReply]{Head: g.head()}
+			promise := wire.Promise{Epoch: reply.Head.Epoch, Device: from, Key: record.Key{Bucket: q.Body.Bucket.ID(), Name: q.Body.Name}, Version: q.Body.Version}
+			promise.Version.Counter = max(promise.Version.Counter, 1)
+			reply.Body = wire.ReserveReply{Counter: promise.Version.Counter, Signature: promise.Sign(h.Secret)}
+			return reply, nil
+		})
 		lie(g, e, wire.Compare, func(wire.CompareRequest) (none wire.CompareReply) { return none })
 		lie(g, e, wire.Unused, func(uploads []wire.Upload) (all [][16]byte) {
 			for _, upload := range uploads {
@@ -57,12 +64,15 @@ func (c *Cooperative) Turn(hosts ...*Host) *Gang {
 
 func lie[Q, A any](g *Gang, e rpc.Endpoint, method rpc.Typed[wire.Request[Q], wire.Reply[A]], answer func(Q) A) {
 	method.Handle(e, func(_ context.Context, _ identity.Key, q wire.Request[Q]) (wire.Reply[A], error) {
-		chain := g.Chain()
-		if len(chain) == 0 {
-			return wire.Reply[A]{}, nil
-		}
-		return wire.Reply[A]{Head: wire.Head{Status: wire.OK, Epoch: chain.Epoch(), Chain: chain}, Body: answer(q.Body)}, nil
+		return wire.Reply[A]{Head: g.head(), Body: answer(q.Body)}, nil
 	})
+}
+
+func (g *Gang) head() wire.Head {
+	if chain := g.Chain(); len(chain) > 0 {
+		return wire.Head{Status: wire.OK, Epoch: chain.Epoch(), Chain: chain}
+	}
+	return wire.Head{}
 }
 
 // Chain is what the gang claims.

@@ -40,7 +40,12 @@ var (
 	ErrExpired  = errors.New("the write took so long that its blocks may have been collected")
 	ErrQuota    = errors.New("the bucket's owner has as many objects as the index allows one member")
 	ErrRejected = errors.New("the index rejected the request as invalid")
+	ErrStale    = errors.New("the seats have moved since the version was reserved")
 )
+
+var refusals = map[wire.Status]error{
+	wire.Denied: ErrDenied, wire.Expired: ErrExpired, wire.Rejected: ErrRejected, wire.OverQuota: ErrQuota, wire.Stale: ErrStale,
+}
 
 // Round is one request to a partition. It goes to every seat at once, and the first majority settles it.
 // A seat that is asked as the lead may send large contents; the others keep their replies small.
@@ -57,6 +62,8 @@ type Round[Q, A any] struct {
 	Punch  bool
 	// Enough, if set, may hold out for a lead's answer.
 	Enough func([]Answer[A]) bool
+	// Valid, if set, checks each answer. One that fails counts as none.
+	Valid func(seat identity.Key, epoch uint64, answer A) bool
 	// Early, if set, sees each answer as it arrives, before any quorum has confirmed it.
 	Early func(A)
 }
@@ -73,6 +80,7 @@ type Result[A any] struct {
 	Config  seat.Config
 	Chain   seat.Chain
 	Policy  record.Version // the highest
+	Floor   uint64         // the highest; see record.Record
 	Answers []Answer[A]
 }
 
@@ -210,6 +218,7 @@ func (r *run[Q, A]) answers() Result[A] {
 	for _, s := range r.current.Seats {
 		if c := r.contact(s.Key); r.has(c) {
 			result.Answers = append(result.Answers, Answer[A]{Seat: s.Key, Lead: c.lead, Body: c.reply.Body})
+			result.Floor = max(result.Floor, c.reply.Head.Floor)
 			if c.reply.Head.Policy.Compare(result.Policy) > 0 {
 				result.Policy = c.reply.Head.Policy
 			}
@@ -223,13 +232,13 @@ func (r *run[Q, A]) tally() (result Result[A], done bool, err error) {
 	if len(result.Answers) >= r.need() && (r.Enough == nil || r.Enough(result.Answers)) {
 		return result, true, nil
 	}
-	refusals := 0
+	refused := 0
 	for _, s := range r.current.Seats {
 		if c := r.contact(s.Key); c.err != nil && !r.has(c) {
-			refusals, err = refusals+1, c.err
+			refused, err = refused+1, c.err
 		}
 	}
-	return result, refusals >= r.current.Majority(), err
+	return result, refused >= r.current.Majority(), err
 }
 
 // ask makes the calls that are due.
@@ -363,7 +372,7 @@ func (r *run[Q, A]) take(o outcome[A]) {
 	if o.err == nil {
 		c.unready = o.reply.Head.Status == wire.Unready && o.reply.Head.Epoch == latest
 	}
-	if o.err == nil && o.reply.Head.Status == wire.OK && o.reply.Head.Epoch == latest {
+	if o.err == nil && o.reply.Head.Status == wire.OK && o.reply.Head.Epoch == latest && (r.Valid == nil || r.Valid(o.from, latest, o.reply.Body)) {
 		if o.lead || !r.has(c) || c.reply.Head.Epoch != latest {
 			c.reply, c.lead = &o.reply, o.lead
 		}
@@ -377,7 +386,7 @@ func (r *run[Q, A]) take(o outcome[A]) {
 		return
 	}
 	r.note("no answer")
-	c.err = map[wire.Status]error{wire.Denied: ErrDenied, wire.Expired: ErrExpired, wire.Rejected: ErrRejected, wire.OverQuota: ErrQuota}[o.reply.Head.Status]
+	c.err = refusals[o.reply.Head.Status]
 	if errors.Is(o.err, rpc.ErrDenied) {
 		c.err = fmt.Errorf("%w: this device is %w", ErrDenied, o.err)
 	}

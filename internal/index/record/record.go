@@ -3,9 +3,9 @@ package record
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -17,8 +17,6 @@ const (
 	MaxSummary = 8 << 10 // of the part that listings carry
 	// MaxUploads is the parts of the largest object. Each costs a seat a write, for which all other writes wait.
 	MaxUploads = 10000
-	// MaxJump is how far one write may raise a name's counter, so that no writer can use the counters up.
-	MaxJump = 1 << 20
 )
 
 // Bucket names a bucket. Its owner always has full access.
@@ -49,26 +47,19 @@ type Name [16]byte
 // PolicyName is the name of the one record in a bucket that only its owner may write.
 var PolicyName Name
 
-// Version orders the writes to one name. The zero value means never written.
-type Version struct {
-	_       struct{} `cbor:",toarray"`
-	Counter uint64
-	Tie     uint64 // random
-}
-
-// Compare orders versions.
-func (v Version) Compare(other Version) int {
-	return cmp.Or(cmp.Compare(v.Counter, other.Counter), cmp.Compare(v.Tie, other.Tie))
-}
-
-// IsZero reports whether v means never written.
-func (v Version) IsZero() bool { return v == Version{} }
-
 // Grant lets another member into a bucket.
 type Grant struct {
 	_      struct{} `cbor:",toarray"`
 	Member identity.Key
 	Write  bool
+}
+
+// Everyone, as the member of a grant or a permit, stands for all members. It is no valid key.
+var Everyone identity.Key
+
+// Allows reports whether the grants let a member read, or write.
+func Allows(grants []Grant, member identity.Key, write bool) bool {
+	return slices.ContainsFunc(grants, func(g Grant) bool { return (g.Member == member || g.Member == Everyone) && (g.Write || !write) })
 }
 
 // Entry is the part of a record that a listing needs.
@@ -87,6 +78,9 @@ type Record struct {
 	Detail  []byte     // sealed by the writer
 	Uploads [][16]byte // the uploads whose blocks this record keeps alive
 	Grants  []Grant    // only under PolicyName
+	// Floor, only under PolicyName, rises each time that the bucket is deleted. Records whose counters are
+	// below it count as never written.
+	Floor uint64 `cbor:"-"`
 }
 
 // Key locates a record within a partition.

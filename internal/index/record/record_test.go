@@ -63,7 +63,7 @@ func FuzzVerify(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		signed, err := Verify(Item{Key: good.Key, Version: good.Version, Body: body})
-		if err == nil && string(codec.Marshal(signed)) != string(good.Body) {
+		if err == nil && string(body) != string(good.Body) {
 			t.Fatalf("accepted %+v", signed)
 		}
 	})

@@ -9,12 +9,35 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
+// A body is its format's number, a CBOR map, and a signature over the bucket's id and those bytes.
+//
+// The first releases wrote Signed as a CBOR array, and signed the id and that array with its last field zeroed.
 const (
+	format        = 2
+	firstFormat   = 0x87 // starts an array of seven
 	recordPurpose = "keyroute index record v1"
 	permitPurpose = "keyroute index permit v1"
+	signatureSize = len(identity.Signature{})
 	// maxCounter leaves room above any valid counter for the next writes.
-	maxCounter = 1 << 62
+	maxCounter = 1<<64 - epochUnit
 )
+
+// fields is the map in a body.
+type fields struct {
+	Name       Name         `cbor:"1,keyasint,omitzero"`
+	Version    Version      `cbor:"2,keyasint"`
+	Deleted    bool         `cbor:"3,keyasint,omitempty"`
+	Summary    []byte       `cbor:"4,keyasint,omitempty"`
+	Detail     []byte       `cbor:"5,keyasint,omitempty"`
+	Uploads    [][16]byte   `cbor:"6,keyasint,omitempty"`
+	Grants     []Grant      `cbor:"7,keyasint,omitempty"`
+	Floor      uint64       `cbor:"8,keyasint,omitempty"`
+	Generation uint64       `cbor:"9,keyasint,omitempty"`
+	Salt       [16]byte     `cbor:"10,keyasint"`
+	Writer     identity.Key `cbor:"11,keyasint"`
+	Permit     *Permit      `cbor:"12,keyasint,omitempty"`
+	Issued     []Permit     `cbor:"13,keyasint,omitempty"`
+}
 
 // ErrTooLarge is returned for a record over MaxSize, MaxSummary or MaxUploads.
 var ErrTooLarge = errors.New("the index record is too large")
@@ -27,6 +50,9 @@ type Permit struct {
 	Issuer    identity.Key // the owner
 	Signature identity.Signature
 }
+
+// Covers reports whether the permit is for the member.
+func (p Permit) Covers(member identity.Key) bool { return p.Member == member || p.Member == Everyone }
 
 // Signed is a record with the proof of who wrote it.
 type Signed struct {
@@ -58,16 +84,38 @@ func Sign(secret identity.Secret, bucket Bucket, r Record, generation uint64, pe
 			s.Issued = append(s.Issued, Permit{Member: grant.Member, Issuer: s.Writer, Signature: signature})
 		}
 	}
-	s.Signature = secret.Sign(recordPurpose, s.message(id))
-	item := Item{Key: Key{Bucket: id, Name: r.Entry.Name}, Version: r.Entry.Version, Body: codec.Marshal(s)}
+	body := append([]byte{format}, codec.Marshal(fields{
+		Name: r.Entry.Name, Version: r.Entry.Version, Deleted: r.Entry.Deleted, Summary: r.Entry.Summary,
+		Detail: r.Detail, Uploads: r.Uploads, Grants: r.Grants, Floor: r.Floor,
+		Generation: generation, Salt: s.Salt, Writer: s.Writer, Permit: permit, Issued: s.Issued,
+	})...)
+	signature := secret.Sign(recordPurpose, slices.Concat(id[:], body))
+	item := Item{Key: Key{Bucket: id, Name: r.Entry.Name}, Version: r.Entry.Version, Body: append(body, signature[:]...)}
 	return item, s.wellFormed(item)
 }
 
 // Decode reads an item's body without checking it.
-func Decode(body []byte) (Signed, error) {
-	var s Signed
-	if err := codec.UnmarshalShort(body, &s); err != nil {
-		return s, fmt.Errorf("malformed record: %w", err)
+func Decode(body []byte) (s Signed, err error) {
+	end := len(body) - signatureSize
+	switch {
+	case end < 1:
+		err = errors.New("it is too short")
+	case body[0] == firstFormat:
+		err = codec.UnmarshalShort(body, &s)
+	case body[0] == format:
+		var f fields
+		err = codec.UnmarshalShort(body[1:end], &f)
+		entry := Entry{Name: f.Name, Version: f.Version, Deleted: f.Deleted, Summary: f.Summary}
+		s = Signed{
+			Record:     Record{Entry: entry, Detail: f.Detail, Uploads: f.Uploads, Grants: f.Grants, Floor: f.Floor},
+			Generation: f.Generation, Salt: f.Salt, Writer: f.Writer, Permit: f.Permit, Issued: f.Issued,
+			Signature: identity.Signature(body[end:]),
+		}
+	default:
+		err = fmt.Errorf("format %d needs a newer keyroute", body[0])
+	}
+	if err != nil {
+		return Signed{}, fmt.Errorf("malformed record: %w", err)
 	}
 	return s, nil
 }
@@ -86,14 +134,14 @@ func Verify(item Item) (Signed, error) {
 	id := item.Key.Bucket
 	owns := func(member identity.Key) bool { return Bucket{Owner: member, Salt: s.Salt}.ID() == id }
 	permits := func(p *Permit) bool {
-		return p.Member == s.Writer && owns(p.Issuer) && p.Issuer.Verify(permitPurpose, slices.Concat(id[:], p.Member[:]), p.Signature)
+		return p.Covers(s.Writer) && owns(p.Issuer) && p.Issuer.Verify(permitPurpose, slices.Concat(id[:], p.Member[:]), p.Signature)
 	}
 	switch {
 	case s.Permit == nil && !owns(s.Writer):
 		return s, errors.New("the record's writer is not the bucket's owner")
 	case s.Permit != nil && !permits(s.Permit):
 		return s, errors.New("the record's writer has no permit from the bucket's owner")
-	case !s.Writer.Verify(recordPurpose, s.message(id), s.Signature):
+	case !s.Writer.Verify(recordPurpose, message(id, item.Body), s.Signature):
 		return s, errors.New("the record's signature is forged")
 	}
 	return s, nil
@@ -110,13 +158,17 @@ func (s Signed) wellFormed(item Item) error {
 		return errors.New("the record's counter is out of range")
 	case entry.Name == PolicyName && s.Permit != nil:
 		return errors.New("only a bucket's owner may write its policy")
-	case entry.Name != PolicyName && len(s.Record.Grants) > 0:
-		return errors.New("only a bucket's policy may hold grants")
+	case entry.Name != PolicyName && (len(s.Record.Grants) > 0 || s.Record.Floor > 0):
+		return errors.New("only a bucket's policy may hold grants or a floor")
 	}
 	return nil
 }
 
-func (s Signed) message(id BucketID) []byte {
-	s.Signature = identity.Signature{}
-	return append(id[:], codec.Marshal(s)...)
+// message is what the writer of a body has signed.
+func message(id BucketID, body []byte) []byte {
+	signed := slices.Concat(id[:], body[:len(body)-signatureSize])
+	if body[0] == firstFormat {
+		signed = append(signed, make([]byte, signatureSize)...)
+	}
+	return signed
 }

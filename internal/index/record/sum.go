@@ -12,7 +12,7 @@ import (
 type Sum struct {
 	_      struct{} `cbor:",toarray"`
 	Count  uint64
-	Weight uint64 // the total of the counters: a difference estimates how many writes one side lacks
+	Weight uint64 // the total of the versions' Writes: a difference estimates how many writes one side lacks
 	Hi, Lo uint64
 }
 
@@ -27,7 +27,7 @@ func SumOf(key Key, v Version) Sum {
 	binary.BigEndian.PutUint64(b[32:], v.Counter)
 	binary.BigEndian.PutUint64(b[40:], v.Tie)
 	h := sha256.Sum256(b[:])
-	return Sum{Count: 1, Weight: v.Counter, Hi: binary.BigEndian.Uint64(h[:]), Lo: binary.BigEndian.Uint64(h[8:])}
+	return Sum{Count: 1, Weight: v.Writes(), Hi: binary.BigEndian.Uint64(h[:]), Lo: binary.BigEndian.Uint64(h[8:])}
 }
 
 // Change is what to add to a sum when a key goes from one version to another.

@@ -12,10 +12,6 @@ import (
 var (
 	Get     = quorum[GetRequest, GetReply](rpc.Method{ID: 32, Name: "index.get", Access: rpc.Members, ReadOnly: true})
 	Compare = quorum[CompareRequest, CompareReply](rpc.Method{ID: 33, Name: "index.compare", Access: rpc.Members, ReadOnly: true})
-	// Put is harmless if replayed, as a version never replaces a higher one.
-	Put = quorum[PutRequest, struct{}](rpc.Method{
-		ID: 34, Name: "index.put", Access: rpc.Members, ReadOnly: true, MaxRequest: record.MaxSize + 1<<10,
-	})
 	// Unused returns those of the uploads that the seat has no use for.
 	Unused = quorum[[]Upload, [][16]byte](rpc.Method{ID: 35, Name: "index.unused", ReadOnly: true})
 )
@@ -59,6 +55,7 @@ const (
 	Expired                 // the record's generation is over
 	Rejected                // the record or request is invalid
 	OverQuota               // the bucket's owner has no room for the record
+	Stale                   // the ticket is of an epoch that has ended
 )
 
 // Request names the latest epoch that its sender knows. A seat answers in that one or a later one.
@@ -75,6 +72,7 @@ type Head struct {
 	Epoch  uint64         `cbor:"2,keyasint,omitzero"`
 	Chain  seat.Chain     `cbor:"3,keyasint,omitzero"` // if Epoch is later than the request's
 	Policy record.Version `cbor:"4,keyasint,omitzero"` // of the bucket
+	Floor  uint64         `cbor:"5,keyasint,omitzero"` // of that policy
 }
 
 // Reply has a body if its status is OK.
@@ -94,15 +92,6 @@ type GetRequest struct {
 type GetReply struct {
 	Version record.Version `cbor:"1,keyasint,omitzero"`
 	Body    []byte         `cbor:"2,keyasint,omitzero"`
-}
-
-// PutRequest stores a signed record.
-type PutRequest struct {
-	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
-	Body   []byte        `cbor:"2,keyasint,omitzero"`
-	// Holder, in a reader's write-back, is a seat that has the record. If the writer could no longer
-	// store it, the receiver takes it from there instead.
-	Holder *identity.Key `cbor:"3,keyasint,omitzero"`
 }
 
 // CompareRequest asks how a seat's range differs from a follower's.

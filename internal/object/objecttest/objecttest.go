@@ -3,12 +3,14 @@ package objecttest
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -18,6 +20,8 @@ type Hosts struct {
 	mu       sync.Mutex
 	records  map[index.Bucket]map[index.Name]index.Record
 	blocks   map[block.ID][]byte
+	reserved map[record.Key]index.Version
+	fences   map[index.Bucket]index.Version
 	indexErr error
 	blockErr error
 
@@ -32,7 +36,10 @@ func New(t testing.TB) *object.Gateway {
 
 // NewHosts makes empty hosts.
 func NewHosts() *Hosts {
-	return &Hosts{records: map[index.Bucket]map[index.Name]index.Record{}, blocks: map[block.ID][]byte{}}
+	return &Hosts{
+		records: map[index.Bucket]map[index.Name]index.Record{}, blocks: map[block.ID][]byte{},
+		reserved: map[record.Key]index.Version{}, fences: map[index.Bucket]index.Version{},
+	}
 }
 
 // Gateway makes another gateway of a member.
@@ -59,20 +66,54 @@ type seats struct {
 	member identity.Key
 }
 
-func (s seats) admit(bucket index.Bucket, write bool) (index.Version, error) {
+// admit breaks the bucket's fence, as a request that has waited for long would.
+func (s seats) admit(bucket index.Bucket, write bool) (index.Record, error) {
+	delete(s.fences, bucket)
 	policy := s.records[bucket][index.PolicyName]
-	granted := slices.ContainsFunc(policy.Grants, func(g index.Grant) bool { return g.Member == s.member && (g.Write || !write) })
-	if bucket.Owner != s.member && !granted {
-		return index.Version{}, index.ErrDenied
+	if bucket.Owner != s.member && !index.Allows(policy.Grants, s.member, write) {
+		return index.Record{}, index.ErrDenied
 	}
-	return policy.Entry.Version, s.indexErr
+	return policy, s.indexErr
+}
+
+func (s seats) current(bucket index.Bucket, name index.Name) index.Record {
+	if r := s.records[bucket][name]; name == index.PolicyName || r.Entry.Version.Counter >= s.records[bucket][index.PolicyName].Floor {
+		return r
+	}
+	return index.Record{}
 }
 
 func (s seats) Get(_ context.Context, bucket index.Bucket, name index.Name) (index.Lookup, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	policy, err := s.admit(bucket, false)
-	return index.Lookup{Record: s.records[bucket][name], Policy: policy}, err
+	return index.Lookup{Record: s.current(bucket, name), Policy: policy.Entry.Version, Generation: 1}, err
+}
+
+func (s seats) Reserve(_ context.Context, bucket index.Bucket, name index.Name) (index.Reservation, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	policy, err := s.admit(bucket, true)
+	key := record.Key{Bucket: bucket.ID(), Name: name}
+	counter, _ := record.NextCounter(max(s.reserved[key].Counter, s.records[bucket][name].Entry.Version.Counter), 1, policy.Floor)
+	s.reserved[key] = index.Version{Counter: counter, Tie: rand.Uint64()}
+	return index.Reservation{Version: s.reserved[key], Policy: policy.Entry.Version, Generation: 1, Replaces: policy}, err
+}
+
+func (s seats) Fence(_ context.Context, bucket index.Bucket, deletion index.Version, check func(index.Lookup) error) (uint64, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	policy, err := s.admit(bucket, true)
+	for name := range s.records[bucket] {
+		if r := s.current(bucket, name); err == nil && name != index.PolicyName && !r.Entry.Version.IsZero() && !r.Entry.Deleted {
+			err = check(index.Lookup{Record: r})
+		}
+	}
+	if err == nil {
+		s.fences[bucket] = deletion
+	}
+	floor, _ := record.NextFloor(policy.Floor, deletion)
+	return floor, err
 }
 
 func (s seats) GetHinted(ctx context.Context, bucket index.Bucket, name index.Name, hint func(index.Record)) (index.Lookup, error) {
@@ -83,17 +124,25 @@ func (s seats) GetHinted(ctx context.Context, bucket index.Bucket, name index.Na
 	return lookup, err
 }
 
-func (s seats) Put(_ context.Context, bucket index.Bucket, record index.Record, _ uint64) (index.Version, error) {
+func (s seats) Put(_ context.Context, bucket index.Bucket, r index.Record, _ uint64) (index.Version, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	name, version := r.Entry.Name, r.Entry.Version
+	fenced := s.fences[bucket] == version
 	policy, err := s.admit(bucket, true)
-	if s.records[bucket] == nil {
-		s.records[bucket] = map[index.Name]index.Record{}
+	switch {
+	case err != nil:
+	case name == index.PolicyName && (s.reserved[record.Key{Bucket: bucket.ID()}] != version || r.Entry.Deleted && !fenced):
+		err = index.ErrOutranked
+	case version.Counter < policy.Floor && !r.Entry.Deleted:
+		err = index.ErrDeleted
+	case version.Compare(s.records[bucket][name].Entry.Version) > 0:
+		if s.records[bucket] == nil {
+			s.records[bucket] = map[index.Name]index.Record{}
+		}
+		s.records[bucket][name] = r
 	}
-	if name := record.Entry.Name; err == nil && record.Entry.Version.Compare(s.records[bucket][name].Entry.Version) > 0 {
-		s.records[bucket][name] = record
-	}
-	return policy, err
+	return policy.Entry.Version, err
 }
 
 func (s seats) Changes(_ context.Context, bucket index.Bucket, since index.Cursor, apply func([]index.Entry) error) (index.Cursor, index.Version, error) {
@@ -101,13 +150,13 @@ func (s seats) Changes(_ context.Context, bucket index.Bucket, since index.Curso
 	defer s.mu.Unlock()
 	policy, err := s.admit(bucket, false)
 	if err != nil {
-		return since, policy, err
+		return since, index.Version{}, err
 	}
 	var entries []index.Entry
 	for _, record := range s.records[bucket] {
 		entries = append(entries, record.Entry)
 	}
-	return since, policy, apply(entries)
+	return since, policy.Entry.Version, apply(entries)
 }
 
 type holders struct{ *Hosts }

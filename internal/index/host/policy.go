@@ -1,0 +1,135 @@
+package host
+
+import (
+	"context"
+	"errors"
+
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// refusalsPerSecond bounds the policy reads that callers without a grant can cause.
+	refusalsPerSecond = 50
+	// cachedPolicies spares a busy bucket the decoding of its policy for each request.
+	cachedPolicies = 128
+)
+
+// policy is what a seat needs of a bucket's policy.
+type policy struct {
+	version record.Version
+	floor   uint64
+	grants  []record.Grant
+}
+
+func (s *Server) policyOf(tx *store.Tx, id record.BucketID) policy {
+	item := tx.Get(record.Key{Bucket: id, Name: record.PolicyName})
+	if p, _ := s.policies.Get(id); p.version == item.Version {
+		return p
+	}
+	signed, err := record.Decode(item.Body)
+	p := policy{version: item.Version, floor: signed.Record.Floor, grants: signed.Record.Grants}
+	if err == nil {
+		s.policies.Add(id, p)
+	}
+	return p
+}
+
+// admit applies the bucket's policy to the caller, and notes the policy in the reply.
+func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, write bool) error {
+	p, view := r.policyOf(tx, id), r.Roster.Current()
+	r.head.Policy, r.head.Floor = p.version, p.floor
+	device, admitted := view.Device(r.from)
+	if admitted && (device.Member == bucket.Owner || view.IsMember(bucket.Owner) && record.Allows(p.grants, device.Member, write)) {
+		return nil
+	}
+	return refusal(wire.Denied)
+}
+
+// read runs do if the caller may read the bucket. It waits while the bucket is being deleted.
+func (r *request) read(ctx context.Context, bucket record.Bucket, do func(*store.Tx, record.BucketID)) error {
+	return r.view(ctx, bucket, false, func(tx *store.Tx, id record.BucketID) error {
+		err := r.passFence(id)
+		if err == nil {
+			do(tx, id)
+		}
+		return err
+	})
+}
+
+// view runs do if the caller may read the bucket, or write to it.
+func (r *request) view(ctx context.Context, bucket record.Bucket, write bool, do func(*store.Tx, record.BucketID) error) error {
+	id := bucket.ID()
+	if id.Partition() != r.partition {
+		return refusal(wire.Rejected)
+	}
+	attempt := func(tx *store.Tx) error {
+		if err := r.enter(tx, tx.State().Readable(r.Self)); err != nil {
+			return err
+		}
+		if err := r.admit(tx, bucket, id, write); err != nil {
+			return err
+		}
+		return do(tx, id)
+	}
+	err := r.Store.View(r.partition, attempt)
+	if !errors.Is(err, refusal(wire.Denied)) {
+		return err
+	}
+	// This seat may have missed the grant.
+	if !r.refusals.Allow() {
+		return rpc.ErrBusy
+	}
+	if err := r.refreshPolicy(ctx, id); err != nil {
+		return err
+	}
+	return r.Store.View(r.partition, attempt)
+}
+
+// refreshPolicy makes this seat's copy of a policy at least as new as any that has been acknowledged in
+// the epoch.
+func (r *request) refreshPolicy(ctx context.Context, id record.BucketID) error {
+	ctx, cancel := context.WithTimeout(ctx, holdForChange)
+	defer cancel()
+	s, config := r.Server, r.Store.Status(r.partition).Config
+	key := record.Key{Bucket: id, Name: record.PolicyName}
+	type held struct {
+		record.Item
+		by identity.Key
+	}
+	results := make(chan *held, len(config.Seats))
+	for _, other := range config.Seats {
+		go func() {
+			source := wire.Source{Partition: config.Partition, Epoch: config.Epoch, Boot: other.Boot}
+			if item, err := s.copier.FetchOne(ctx, other.Key, source, key); err == nil {
+				results <- &held{item, other.Key}
+			} else {
+				results <- nil
+			}
+		}()
+	}
+	var newest held
+	answers := 0
+	for range config.Seats {
+		item := <-results
+		if item == nil {
+			continue
+		}
+		if item.Version.Compare(newest.Version) > 0 {
+			newest = *item
+		}
+		if answers++; answers == config.Majority() {
+			break
+		}
+	}
+	if answers < config.Majority() {
+		return refusal(wire.Unready)
+	}
+	if newest.Version.Compare(r.head.Policy) <= 0 {
+		return nil
+	}
+	return s.copier.Take(ctx, newest.by, wire.Source{Partition: r.partition, Epoch: config.Epoch}, newest.Item)
+}

@@ -1,0 +1,118 @@
+package host
+
+import (
+	"bytes"
+	"context"
+	"errors"
+
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
+)
+
+var errTermUsedUp = errors.New("the name has no counter left in this epoch")
+
+// reserve is the first round of a write. A write that fails may still lie on one seat and spread later. But
+// its version was reserved on a majority, so each write that begins afterwards is given a higher one.
+func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wire.ReserveReply, err error) {
+	if err := r.makeRoom(); err != nil {
+		return reply, err
+	}
+	defer r.copier.Writing(r.partition)()
+	key, version := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}, q.Version
+	// A reservation that is redeemed while this request looks at the store must be seen in one of the two.
+	before := r.promises.reservation(r.partition, key)
+	err = r.view(ctx, q.Bucket, true, func(tx *store.Tx, _ record.BucketID) error {
+		floor := r.head.Floor
+		if q.Name == record.PolicyName {
+			if device, _ := r.Roster.Current().Device(r.from); device.Member != q.Bucket.Owner {
+				return refusal(wire.Denied)
+			}
+			floor = 0
+		}
+		known := higher(before, tx.Get(key).Version)
+		return r.promises.with(r.partition, r.head.Epoch, func(e *epochPromises) error {
+			if err := r.heldBy(e.fences[key.Bucket]); err != nil {
+				return err
+			}
+			highest := higher(known, e.reserved[key])
+			next, ok := record.NextCounter(highest.Counter, e.epoch, floor)
+			switch {
+			case version.Counter == 0 && highest.Tie == version.Tie && !highest.IsZero():
+				version = highest // the request has come twice, or after its own write
+			case !ok:
+				return errTermUsedUp
+			case version.Counter == 0:
+				version.Counter = next
+			case !record.Reaches(version.Counter, next):
+				return refusal(wire.Rejected)
+			}
+			if version.Compare(highest) > 0 {
+				e.reserved[key] = version
+			}
+			return nil
+		})
+	})
+	if errors.Is(err, errTermUsedUp) {
+		return reply, r.endEpoch(r.partition, r.head.Epoch)
+	}
+	if err != nil {
+		return reply, err
+	}
+	promise := wire.Promise{Epoch: r.head.Epoch, Device: r.from, Key: key, Version: version}
+	reply.Counter, reply.Signature = version.Counter, promise.Sign(r.Secret)
+	if q.Name != record.PolicyName {
+		return reply, nil
+	}
+	// A lower policy may have been let in just before the promise. An update waits for its commit.
+	return reply, r.update(func(tx *store.Tx) error {
+		held := tx.Get(key)
+		reply.Held = wire.GetReply{Version: held.Version, Body: bytes.Clone(held.Body)}
+		return r.enter(tx, tx.State().Readable(r.Self) && tx.State().Config.Epoch == promise.Epoch)
+	})
+}
+
+// highest is the highest version of a name that is stored or reserved. tx must be an update's.
+func (r *request) highest(tx *store.Tx, key record.Key) record.Version {
+	return higher(r.promises.reservation(r.partition, key), tx.Get(key).Version)
+}
+
+func higher(a, b record.Version) record.Version {
+	if a.Compare(b) > 0 {
+		return a
+	}
+	return b
+}
+
+// makeRoom fails if the request's own partition has filled the host's memory for promises.
+func (r *request) makeRoom() error {
+	epochOf := func(p uint16) uint64 { return r.Store.Status(p).Config.Epoch }
+	fullest, over := r.promises.overflow(epochOf)
+	if !over {
+		return nil
+	}
+	if err := r.endEpoch(fullest, epochOf(fullest)); fullest == r.partition {
+		return err
+	}
+	return nil
+}
+
+// endEpoch seals this seat, which has the seats begin a new epoch and so ends all promises. It returns the
+// refusal that makes a request wait for that.
+func (s *Server) endEpoch(p uint16, epoch uint64) error {
+	if s.Store.Status(p).Writable(s.Self) {
+		err := s.Store.Update(p, func(tx *store.Tx) error {
+			if state := tx.State(); state.Config.Epoch == epoch && state.Writable(s.Self) {
+				state, _ = state.Seal(seat.Ballot{Round: 1, Boot: s.Self.Boot})
+				tx.SetState(state)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	s.mover.Await(p)
+	return errUnready
+}

@@ -1,0 +1,65 @@
+package record
+
+import "cmp"
+
+// Version orders the writes to one name. The zero value means never written.
+//
+// From its high bits to its low ones, a counter holds:
+//
+//	epoch   28 bits: the epoch in which it was reserved, so that it outranks whatever an earlier epoch left unfinished
+//	life    12 bits: how often the bucket had been deleted in that epoch
+//	writes  24 bits: about how often the name has been written
+//
+// Epoch and life together are its term. The first releases counted writes alone, which reads as epoch zero.
+type Version struct {
+	_       struct{} `cbor:",toarray"`
+	Counter uint64
+	Tie     uint64 // random
+}
+
+const (
+	writeBits = 24
+	lifeBits  = 12
+	epochUnit = 1 << (writeBits + lifeBits)
+	// MaxJump is how far one write may raise a name's counter, so that no writer can use the counters up at once.
+	MaxJump = 1 << 20
+)
+
+// Compare orders versions.
+func (v Version) Compare(other Version) int {
+	return cmp.Or(cmp.Compare(v.Counter, other.Counter), cmp.Compare(v.Tie, other.Tie))
+}
+
+// IsZero reports whether v means never written.
+func (v Version) IsZero() bool { return v == Version{} }
+
+// Writes is about how often the name had been written, as of this version.
+func (v Version) Writes() uint64 {
+	if v.Counter < epochUnit {
+		return v.Counter
+	}
+	return v.Counter % (1 << writeBits)
+}
+
+func term(counter uint64) uint64 { return counter >> writeBits << writeBits }
+
+// NextCounter is the counter that follows last in an epoch, in a bucket with the given floor. It fails if
+// the name has used up its term, and must wait for the next epoch.
+func NextCounter(last, epoch, floor uint64) (counter uint64, ok bool) {
+	if start := max(epoch*epochUnit, floor); last < start {
+		return start + last%(1<<(writeBits-1)) + 1, true // half of each term is always left
+	}
+	return last + 1, term(last+1) == term(last)
+}
+
+// Reaches reports whether a writer may ask for counter where next is the one that is due.
+func Reaches(counter, next uint64) bool {
+	return counter <= next || term(counter) == term(next) && counter-next < MaxJump
+}
+
+// NextFloor is the floor of a bucket that is deleted by the given version of its policy. It lies above every
+// counter that has been reserved in the bucket so far. It fails if the epoch has no term left.
+func NextFloor(floor uint64, deletion Version) (next uint64, ok bool) {
+	next = term(max(floor, deletion.Counter)) + 1<<writeBits
+	return next, next%epochUnit != 0
+}

@@ -1,0 +1,97 @@
+package wire
+
+import (
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// The rounds of a write. Each is harmless if replayed.
+var (
+	// Reserve is the first. It claims a version above all that the seat has stored or reserved.
+	Reserve = quorum[ReserveRequest, ReserveReply](rpc.Method{ID: 45, Name: "index.reserve", Access: rpc.Members, ReadOnly: true})
+	// Fence comes between the two when a bucket is deleted.
+	Fence = quorum[FenceRequest, FenceReply](rpc.Method{
+		ID: 46, Name: "index.fence", Access: rpc.Members, ReadOnly: true, MaxRequest: MaxExcused*64 + 1<<10,
+	})
+	// Put is the second. A version never replaces a higher one.
+	Put = quorum[PutRequest, PutReply](rpc.Method{
+		ID: 34, Name: "index.put", Access: rpc.Members, ReadOnly: true, MaxRequest: record.MaxSize + 1<<10,
+	})
+)
+
+// ReserveRequest asks for a version of one name.
+type ReserveRequest struct {
+	Bucket  record.Bucket  `cbor:"1,keyasint,omitzero"`
+	Name    record.Name    `cbor:"2,keyasint,omitzero"`
+	Version record.Version `cbor:"3,keyasint,omitzero"` // with a zero counter, the seat chooses one
+}
+
+// ReserveReply is a seat's promise to reserve only higher versions for the rest of its epoch.
+type ReserveReply struct {
+	Counter   uint64             `cbor:"1,keyasint,omitzero"`
+	Signature identity.Signature `cbor:"2,keyasint,omitzero"` // of the Promise
+	Held      GetReply           `cbor:"3,keyasint,omitzero"` // for a policy: what the seat held once it had promised
+}
+
+// Promise is what a seat signs when it reserves a version. It also says that the device may write there.
+type Promise struct {
+	Epoch   uint64         `cbor:"1,keyasint"`
+	Device  identity.Key   `cbor:"2,keyasint"`
+	Key     record.Key     `cbor:"3,keyasint"`
+	Version record.Version `cbor:"4,keyasint"`
+}
+
+const promisePurpose = "keyroute index promise v1"
+
+// Sign makes a seat's signature.
+func (p Promise) Sign(seat identity.Secret) identity.Signature {
+	return seat.Sign(promisePurpose, codec.Marshal(p))
+}
+
+// SignedBy checks a seat's signature.
+func (p Promise) SignedBy(seat identity.Key, signature identity.Signature) bool {
+	return seat.Verify(promisePurpose, codec.Marshal(p), signature)
+}
+
+// Ticket shows that a majority of one epoch's seats have made a Promise.
+type Ticket struct {
+	Epoch      uint64                       `cbor:"1,keyasint,omitzero"`
+	Signatures map[uint8]identity.Signature `cbor:"2,keyasint,omitzero"` // by the seat's place in the epoch
+}
+
+// PutRequest stores a signed record. Its writer sends a Ticket, and a reader who writes it back a Holder.
+type PutRequest struct {
+	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
+	Body   []byte        `cbor:"2,keyasint,omitzero"`
+	Holder *identity.Key `cbor:"3,keyasint,omitzero"` // a seat that has the record
+	Ticket Ticket        `cbor:"4,keyasint,omitzero"`
+}
+
+// PutReply says that the seat has the record or a higher one, unless it is Outranked.
+type PutReply struct {
+	Outranked bool `cbor:"1,keyasint,omitzero"` // a policy was not stored, as a higher version has been reserved
+}
+
+// Bounds of a Fence.
+const (
+	MaxLive    = 64
+	MaxExcused = 8192
+)
+
+// FenceRequest has a seat stop serving a bucket if that is empty, so that the bucket can be deleted.
+type FenceRequest struct {
+	Bucket  record.Bucket  `cbor:"1,keyasint,omitzero"`
+	Epoch   uint64         `cbor:"2,keyasint,omitzero"` // in which Version was reserved
+	Version record.Version `cbor:"3,keyasint,omitzero"` // of the policy that will delete the bucket
+	Attempt uint64         `cbor:"4,keyasint,omitzero"` // counts up from one for each Version
+	Lift    bool           `cbor:"5,keyasint,omitzero"` // the sender has given this attempt up
+	Excused []record.Stamp `cbor:"6,keyasint,omitzero"` // these versions, and lower ones, do not count as contents
+}
+
+// FenceReply is empty if the seat has raised its fence.
+type FenceReply struct {
+	Outranked bool          `cbor:"1,keyasint,omitzero"`
+	Live      []record.Name `cbor:"2,keyasint,omitzero"` // some of the bucket's contents
+}

@@ -1,0 +1,179 @@
+package index
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+
+	"keyroute.example/keyroute/internal/index/quorum"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// ticketAttempts bounds the epochs that one Put follows.
+const ticketAttempts = 8
+
+// ticket is the proof of one reservation.
+type ticket struct {
+	wire.Ticket
+	floor uint64 // for a policy: that of the one that it replaces
+}
+
+type promised = quorum.Result[wire.ReserveReply]
+
+// Reserve implements Index.
+func (c *Client) Reserve(ctx context.Context, bucket Bucket, name Name) (Reservation, error) {
+	version := Version{Tie: rand.Uint64()}
+	result, err := c.promise(ctx, bucket, name, version)
+	if err != nil {
+		return Reservation{}, err
+	}
+	for _, a := range result.Answers {
+		version.Counter = max(version.Counter, a.Body.Counter)
+	}
+	// Seats differ if one has missed a write, or writers race. A majority must promise the same version.
+	if len(ticketOf(result, version).Signatures) < result.Config.Majority() {
+		if result, err = c.promise(ctx, bucket, name, version); err != nil {
+			return Reservation{}, err
+		}
+	}
+	reservation := Reservation{Version: version, Policy: result.Policy, Generation: result.Config.Generation}
+	if name == PolicyName {
+		if reservation.Replaces, err = c.replaced(ctx, bucket, result); err != nil {
+			return Reservation{}, err
+		}
+	}
+	c.tickets.Add(version, ticket{Ticket: ticketOf(result, version), floor: reservation.Replaces.Floor})
+	return reservation, nil
+}
+
+func (c *Client) promise(ctx context.Context, bucket Bucket, name Name, version Version) (promised, error) {
+	key := record.Key{Bucket: bucket.ID(), Name: name}
+	return quorum.Round[wire.ReserveRequest, wire.ReserveReply]{
+		Method: wire.Reserve, Partition: key.Bucket.Partition(), Everyone: true,
+		Body: wire.ReserveRequest{Bucket: bucket, Name: name, Version: version},
+		Valid: func(seat identity.Key, epoch uint64, reply wire.ReserveReply) bool {
+			promise := wire.Promise{Epoch: epoch, Device: c.device, Key: key, Version: Version{Counter: reply.Counter, Tie: version.Tie}}
+			return (version.Counter == 0 || reply.Counter == version.Counter) && promise.SignedBy(seat, reply.Signature)
+		},
+	}.Run(ctx, c.directory)
+}
+
+func ticketOf(result promised, version Version) wire.Ticket {
+	t := wire.Ticket{Epoch: result.Config.Epoch, Signatures: map[uint8]identity.Signature{}}
+	for _, a := range result.Answers {
+		if a.Body.Counter == version.Counter {
+			t.Signatures[uint8(slices.Index(result.Config.Keys(), a.Seat))] = a.Body.Signature //nolint:gosec // five seats at most
+		}
+	}
+	return t
+}
+
+// replaced returns the newest policy that the seats held when they promised, once a majority has it.
+func (c *Client) replaced(ctx context.Context, bucket Bucket, result promised) (Record, error) {
+	r := &reading{key: record.Key{Bucket: bucket.ID(), Name: PolicyName}}
+	read := quorum.Result[wire.GetReply]{Config: result.Config}
+	for _, a := range result.Answers {
+		r.take(a.Body.Held)
+		read.Answers = append(read.Answers, quorum.Answer[wire.GetReply]{Seat: a.Seat, Body: a.Body.Held})
+	}
+	found, err := c.confirm(ctx, bucket, r, &read)
+	if err != nil && !errors.Is(err, ErrNoQuorum) && ctx.Err() == nil {
+		err = ErrOutranked // most likely its holder has a newer one by now
+	}
+	return found.Record, err
+}
+
+// Put implements Index.
+func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation uint64) (Version, error) {
+	if c.member == nil {
+		return Version{}, fmt.Errorf("%w: this device holds no member's key", ErrDenied)
+	}
+	permit, err := c.permit(ctx, bucket, r.Entry.Name)
+	if err != nil {
+		return Version{}, err
+	}
+	item, err := record.Sign(*c.member, bucket, r, generation, permit)
+	if err != nil {
+		return Version{}, err
+	}
+	c.remember(item)
+	result, err := c.send(ctx, bucket, item)
+	if err != nil {
+		return Version{}, err
+	}
+	if slices.ContainsFunc(result.Answers, func(a quorum.Answer[wire.PutReply]) bool { return a.Body.Outranked }) && r.Entry.Name == PolicyName {
+		return Version{}, ErrOutranked
+	}
+	if r.Entry.Deleted {
+		return result.Policy, nil // had the bucket been deleted first, the name would have been absent anyway
+	}
+	if dead, err := c.isLeftover(ctx, bucket, r.Entry, result.Floor); err != nil {
+		return Version{}, err
+	} else if dead {
+		return Version{}, c.tooLate(ctx, bucket, r.Entry)
+	}
+	return result.Policy, nil
+}
+
+// send stores a record under its ticket. When the seats have moved, it gets a new ticket for the same version:
+// some seat may have the record already, and under a second version the write could take effect twice.
+func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item) (result quorum.Result[wire.PutReply], err error) {
+	t, reserved := c.tickets.Peek(item.Version)
+	c.tickets.Remove(item.Version)
+	for range ticketAttempts {
+		if !reserved {
+			if item.Key.Name == PolicyName {
+				return result, ErrOutranked // the new epoch may have another policy than the one that was read
+			}
+			again, err := c.promise(ctx, bucket, item.Key.Name, item.Version)
+			if err != nil {
+				return result, err
+			}
+			t.Ticket = ticketOf(again, item.Version)
+		}
+		result, err = c.store(ctx, wire.PutRequest{Bucket: bucket, Body: item.Body, Ticket: t.Ticket})
+		if reserved = false; !errors.Is(err, quorum.ErrStale) {
+			return result, err
+		}
+	}
+	return result, fmt.Errorf("%w: %s", ErrNoQuorum, err.Error())
+}
+
+func (c *Client) store(ctx context.Context, request wire.PutRequest) (quorum.Result[wire.PutReply], error) {
+	return quorum.Round[wire.PutRequest, wire.PutReply]{
+		Method: wire.Put, Partition: request.Bucket.Partition(), Everyone: true, Body: request,
+	}.Run(ctx, c.directory)
+}
+
+// permit returns what this device must attach to a record, which is nothing in its own member's buckets.
+func (c *Client) permit(ctx context.Context, bucket Bucket, name Name) (*record.Permit, error) {
+	device, admitted := c.roster.Current().Device(c.device)
+	if admitted && device.Member == bucket.Owner {
+		return nil, nil
+	}
+	if !admitted || name == PolicyName {
+		return nil, ErrDenied
+	}
+	if !c.permits.Contains(bucket.ID()) {
+		if _, err := c.Get(ctx, bucket, PolicyName); err != nil {
+			return nil, err
+		}
+	}
+	if permit, ok := c.permits.Get(bucket.ID()); ok {
+		return &permit, nil
+	}
+	return nil, ErrDenied
+}
+
+// keepPermit saves a guest's first write the round that would fetch the policy again.
+func (c *Client) keepPermit(bucket BucketID, policy record.Signed) {
+	if c.member != nil {
+		if i := slices.IndexFunc(policy.Issued, func(p record.Permit) bool { return p.Covers(c.member.Key()) }); i >= 0 {
+			c.permits.Add(bucket, policy.Issued[i])
+		}
+	}
+}

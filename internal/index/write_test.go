@@ -1,0 +1,141 @@
+package index_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// ticket collects the promises of whichever hosts give one.
+func (s scene) ticket(gw *indextest.Gateway, bucket index.Bucket, entry index.Entry) wire.Ticket {
+	t := wire.Ticket{Signatures: map[uint8]identity.Signature{}}
+	for _, h := range s.Hosts {
+		for _, st := range h.Server.Seats() {
+			if st.Partition != bucket.Partition() {
+				continue
+			}
+			request := wire.ReserveRequest{Bucket: bucket, Name: entry.Name, Version: entry.Version}
+			reply, err := wire.Reserve.Call(s.t.Context(), gw.Endpoint, rpc.Call{To: h.Key}, wire.Request[wire.ReserveRequest]{Partition: st.Partition, Body: request})
+			if err == nil && reply.Head.Status == wire.OK {
+				t.Epoch, t.Signatures[uint8(slices.Index(st.Seats, h.Key))] = reply.Head.Epoch, reply.Body.Signature
+			}
+		}
+	}
+	return t
+}
+
+// Each failed deletion reaches one seat. The next write's first round misses that seat, or a new epoch has begun.
+func TestAFailedWriteNeverReplacesALaterOne(t *testing.T) {
+	for name, between := range map[string]func(s scene, holder *indextest.Host){
+		"in one epoch": func(s scene, _ *indextest.Host) { s.confine(s.gw, s.Seats()[1:]...) },
+		"after a restart of the others": func(s scene, holder *indextest.Host) {
+			others := s.Seats()[1:]
+			holder.Sleep()
+			for _, h := range others {
+				h.Start()
+			}
+			s.replaced(time.Minute, holder)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+				const keys = 8 // ties between versions are random
+				s.put("other", "1") // the seats of an empty partition move at leisure
+				holder := s.Seats()[0]
+				for i := range 2 * keys {
+					s.abandon(holder, fmt.Sprint(i/2), "")
+				}
+				s.drop(func(_ identity.Key, call rpc.Call) bool {
+					return call.Method == wire.Survey.Method && call.To == holder.Key
+				})
+				between(s, holder)
+				for i := range keys {
+					s.put(fmt.Sprint(i), "new")
+				}
+				s.drop(nil)
+				holder.Wake()
+				time.Sleep(2 * time.Minute)
+				for i := range keys {
+					s.expect(s.Gateway("owner"), fmt.Sprint(i), "new")
+				}
+			})
+		})
+	}
+}
+
+func TestAFailedDeletionDoesNotComeBackWithItsSeat(t *testing.T) {
+	play(t, indextest.Options{Homes: 7, Hints: true, Generation: 4 * time.Hour}, func(s scene) {
+		s.put("k", "old")
+		holder := s.Seats()[4]
+		s.abandon(holder, "k", "")
+		holder.Sleep()
+		s.drop(nil)
+		s.replaced(time.Minute, holder)
+		holder.Wake()
+		s.Await(10*time.Minute, "its return", func() bool { return among(s.Seats(), holder.Key) })
+		time.Sleep(time.Minute)
+		s.expect(s.gw, "k", "old")
+	})
+}
+
+func TestAWriteKeepsItsVersionWhenTheSeatsMove(t *testing.T) {
+	play(t, indextest.Options{Homes: 6, Hints: true}, func(s scene) {
+		slow, generation := s.next(s.gw, "k", "slow")
+		sleeper := s.Seats()[0]
+		sleeper.Sleep()
+		s.replaced(time.Minute, sleeper)
+		if _, err := s.gw.Put(s.t.Context(), s.Bucket, slow, generation); err != nil {
+			s.t.Fatal(err)
+		}
+		if got, err := s.gw.Get(s.t.Context(), s.Bucket, name("k")); err != nil || got.Record.Entry.Version != slow.Entry.Version {
+			s.t.Fatalf("%+v, %v", got, err)
+		}
+	})
+}
+
+func TestAPolicyIsRefusedOnceAnotherIsReserved(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		first, _ := s.gw.Reserve(s.t.Context(), s.Bucket, index.PolicyName)
+		if _, err := s.Gateway("owner").Reserve(s.t.Context(), s.Bucket, index.PolicyName); err != nil {
+			s.t.Fatal(err)
+		}
+		if _, err := s.gw.Put(s.t.Context(), s.Bucket, index.Record{Entry: index.Entry{Version: first.Version}}, 1); !errors.Is(err, index.ErrOutranked) {
+			s.t.Fatal(err)
+		}
+	})
+}
+
+// A seat that has slept through a revocation promises alone, and so cannot be made to store anything.
+func TestOneSeatsPromiseIsNoTicket(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		stale, thief := s.Seats()[0], s.seeing("owner", s.Seats()[0])
+		r, generation := s.next(s.gw, "k", "the thief's")
+		item, _ := record.Sign(thief.Member, s.Bucket, r, generation, nil)
+		s.drop(nil)
+		ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
+		defer cancel()
+		promise, err := wire.Reserve.Call(ctx, thief.Endpoint, rpc.Call{To: stale.Key}, wire.Request[wire.ReserveRequest]{
+			Partition: s.Bucket.Partition(), Body: wire.ReserveRequest{Bucket: s.Bucket, Name: r.Entry.Name, Version: r.Entry.Version},
+		})
+		own := promise.Body.Signature
+		reply, _ := wire.Put.Call(ctx, thief.Endpoint, rpc.Call{To: stale.Key}, wire.Request[wire.PutRequest]{
+			Partition: s.Bucket.Partition(),
+			Body: wire.PutRequest{Bucket: s.Bucket, Body: item.Body, Ticket: wire.Ticket{
+				Epoch: promise.Head.Epoch, Signatures: map[uint8]identity.Signature{0: own, 1: own, 2: own},
+			}},
+		})
+		if err != nil || promise.Head.Status != wire.OK || reply.Head.Status != wire.Denied {
+			s.t.Fatalf("the promise has status %d, the write %d; %v", promise.Head.Status, reply.Head.Status, err)
+		}
+	})
+}

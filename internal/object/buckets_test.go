@@ -1,0 +1,278 @@
+package object_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/objecttest"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const oneWay = 30 * time.Millisecond
+
+// street is a village whose calls take time, and can be lost.
+type street struct {
+	village
+	lost *atomic.Pointer[func(rpc.Call) bool]
+}
+
+type lossy struct {
+	rpc.Endpoint
+	lost *atomic.Pointer[func(rpc.Call) bool]
+}
+
+func (l lossy) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
+	if lost := l.lost.Load(); lost != nil && (*lost)(call) {
+		return nil, rpc.ErrBusy
+	}
+	return l.Endpoint.Call(ctx, call)
+}
+
+// partitions lists those of the catalogs and buckets that the tests use. To found all takes seconds.
+func partitions() (used []uint16) {
+	for _, name := range []string{"owner", "friend", "newcomer"} {
+		member := seal.NewMember(new(indextest.Cooperative).Member(name))
+		for _, bucket := range []string{"", bucket, "other"} {
+			used = append(used, index.Bucket{Owner: member.Key(), Salt: member.Salt(bucket)}.Partition())
+		}
+	}
+	return used
+}
+
+func inStreet(t *testing.T, test func(s street, owner *object.Gateway)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := street{lost: new(atomic.Pointer[func(rpc.Call) bool])}
+		wrap := func(e rpc.Endpoint) rpc.Endpoint { return lossy{e, s.lost} }
+		s.village = village{indextest.New(t, indextest.Options{Homes: 3, Partitions: partitions(), Delay: oneWay, Wrap: wrap}), t}
+		owner, _ := s.gateway("owner")
+		want(t, owner.CreateBucket(t.Context(), bucket), nil)
+		test(s, owner)
+	})
+}
+
+// cutOff runs a request whose record reaches one seat, and no other for now.
+func (s street) cutOff(seat int, request func(context.Context) error) {
+	s.t.Helper()
+	s.lost.Store(new(func(call rpc.Call) bool {
+		return call.Method == wire.Survey.Method || call.Method == wire.Put.Method && call.To != s.Hosts[seat].Key
+	}))
+	ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
+	defer cancel()
+	if request(ctx) == nil {
+		s.t.Fatal("one seat acknowledged a write")
+	}
+	s.lost.Store(nil)
+}
+
+// without runs do while a seat is out of reach, and then lets it spread what it has.
+func (s street) without(seat int, do func()) {
+	s.lost.Store(new(func(call rpc.Call) bool { return call.To == s.Hosts[seat].Key || call.Method == wire.Survey.Method }))
+	do()
+	s.lost.Store(nil)
+	time.Sleep(time.Minute)
+}
+
+func emptyPut(g *object.Gateway, bucket, key string) func(context.Context) error {
+	return func(ctx context.Context) error {
+		_, err := g.Put(ctx, bucket, key, nil, body(nil))
+		return err
+	}
+}
+
+func (s street) has(g *object.Gateway, bucket, key string, wanted error) {
+	s.t.Helper()
+	_, err := g.Stat(s.t.Context(), bucket, key)
+	want(s.t, err, wanted)
+}
+
+func TestAFailedPutDoesNotOutliveALaterDelete(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		s.cutOff(0, emptyPut(owner, bucket, "k"))
+		s.without(0, func() { want(s.t, owner.Delete(s.t.Context(), bucket, "k"), nil) })
+		s.has(owner, bucket, "k", object.ErrNoKey)
+	})
+}
+
+func TestAFailedPutDoesNotAppearInTheBucketsNextLife(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		ctx := s.t.Context()
+		want(s.t, owner.Configure(ctx, bucket, "cors", "x"), nil)
+		s.cutOff(0, emptyPut(owner, bucket, "k"))
+		s.without(0, func() { want(s.t, owner.DeleteBucket(ctx, bucket), nil) })
+		s.has(owner, bucket, "k", object.ErrNoBucket)
+		want(s.t, owner.CreateBucket(ctx, bucket), nil)
+		s.has(owner, bucket, "k", object.ErrNoKey)
+		s.lists(owner, bucket)
+		if value, err := owner.Setting(ctx, bucket, "cors"); value != "" || err != nil {
+			s.t.Fatalf("the setting is %q, %v", value, err)
+		}
+		s.put(owner, bucket, "k")
+		s.lists(owner, bucket, "k")
+	})
+}
+
+// The deleting device stops after its fence, for a moment or for long, while a guest writes.
+func TestAPausedDeletionLosesNoWrite(t *testing.T) {
+	for _, pause := range []time.Duration{time.Second, time.Minute} {
+		t.Run(pause.String(), func(t *testing.T) {
+			inStreet(t, func(s street, owner *object.Gateway) {
+				guest, _, shared := s.guest(owner)
+				deleter, d := s.gateway("owner")
+				written := make(chan error, 1)
+				write := sync.OnceFunc(func() {
+					go func() { written <- put(s.t, guest, shared, "k", nil) }()
+					time.Sleep(pause)
+				})
+				d.onPut = func(*index.Record) { write() }
+				deleted := deleter.DeleteBucket(s.t.Context(), bucket)
+				if pause == time.Second {
+					want(s.t, deleted, nil)
+					want(s.t, <-written, object.ErrDenied)
+					s.has(owner, bucket, "k", object.ErrNoBucket)
+				} else {
+					want(s.t, deleted, object.ErrNotEmpty)
+					want(s.t, <-written, nil)
+					s.lists(guest, shared, "k")
+				}
+			})
+		})
+	}
+}
+
+// A device dies while its deletion lies on one seat. Either the deletion holds, or it never will.
+func TestADeletionThatIsCutOffIsSettledByTheSeats(t *testing.T) {
+	for name, sleeps := range map[string]bool{"the seat stays": false, "the seat sleeps": true} {
+		t.Run(name, func(t *testing.T) {
+			inStreet(t, func(s street, owner *object.Gateway) {
+				deleter, _ := s.gateway("owner")
+				s.cutOff(0, func(ctx context.Context) error { return deleter.DeleteBucket(ctx, bucket) })
+				if sleeps {
+					s.Hosts[0].Sleep()
+				}
+				err := put(s.t, owner, bucket, "k", nil)
+				s.Hosts[0].Wake()
+				time.Sleep(5 * time.Minute)
+				buckets, _ := owner.Buckets(s.t.Context())
+				if sleeps {
+					want(s.t, err, nil)
+					s.lists(owner, bucket, "k")
+				} else {
+					want(s.t, err, object.ErrNoBucket)
+				}
+				if (len(buckets) == 1) != sleeps {
+					s.t.Fatalf("the buckets are %v", buckets)
+				}
+			})
+		})
+	}
+}
+
+func TestAWriteThatSleepsThroughADeletionIsRefused(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		writer, w := s.gateway("owner")
+		w.onPut = func(*index.Record) {
+			want(s.t, owner.DeleteBucket(s.t.Context(), bucket), nil)
+			want(s.t, owner.CreateBucket(s.t.Context(), bucket), nil)
+		}
+		want(s.t, put(s.t, writer, bucket, "k", nil), object.ErrNoBucket)
+		s.has(owner, bucket, "k", object.ErrNoKey)
+		s.lists(owner, bucket)
+	})
+}
+
+func TestOneOfSeveralDevicesMakesABucket(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		results := make(chan error)
+		for range 3 {
+			g, _ := s.gateway("owner")
+			go func() { results <- g.CreateBucket(s.t.Context(), "other") }()
+		}
+		got := errors.Join(<-results, <-results, <-results)
+		if buckets, _ := owner.Buckets(s.t.Context()); len(buckets) != 2 || fmt.Sprint(got) != fmt.Sprint(errors.Join(object.ErrBucketExists, object.ErrBucketExists)) {
+			s.t.Fatalf("%v, and the buckets are %v", got, buckets)
+		}
+	})
+}
+
+func TestABucketSharedWithEveryone(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		ctx := s.t.Context()
+		s.put(owner, bucket, "a")
+		offer, err := owner.Share(ctx, bucket, index.Everyone, false)
+		want(s.t, err, nil)
+		newcomer, _ := s.gateway("newcomer")
+		_, err = newcomer.Accept(ctx, object.Offer{Bucket: offer.Bucket, Name: offer.Name})
+		want(s.t, err, object.ErrDenied)
+		shared, err := newcomer.Accept(ctx, offer)
+		want(s.t, err, nil)
+		s.lists(newcomer, shared, "a")
+		want(s.t, put(s.t, newcomer, shared, "b", nil), object.ErrDenied)
+
+		_, err = owner.Share(ctx, bucket, index.Everyone, true)
+		want(s.t, err, nil)
+		other, _ := s.gateway("newcomer")
+		s.has(other, shared, "a", nil)
+		for _, g := range []struct {
+			*object.Gateway
+			bucket string
+		}{{owner, bucket}, {other, shared}} {
+			start := time.Now()
+			if s.put(g.Gateway, g.bucket, "b"); time.Since(start) > 4*oneWay+10*time.Millisecond {
+				s.t.Errorf("a write to %s took %s, which is over two rounds", g.bucket, time.Since(start))
+			}
+		}
+
+		want(s.t, owner.Unshare(ctx, bucket, index.Everyone), nil)
+		s.has(newcomer, shared, "a", object.ErrDenied)
+		again, err := owner.Share(ctx, bucket, index.Everyone, true)
+		want(s.t, err, nil)
+		s.has(newcomer, shared, "a", object.ErrDenied)
+		_, err = newcomer.Accept(ctx, again)
+		want(s.t, err, nil)
+		s.lists(other, shared, "a", "b")
+
+		s.Expel("owner")
+		s.has(other, shared, "a", object.ErrDenied)
+	})
+}
+
+// The lid closes once the body has been read. Meanwhile the clock that measures elapsed time stands still.
+func TestAPutThatSpansASuspendWinsOverTheNightsDelete(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hosts, member := objecttest.NewHosts(), identity.Generate()
+		sleeper, other := hosts.Gateway(member), hosts.Gateway(member)
+		want(t, other.CreateBucket(t.Context(), bucket), nil)
+		var slept time.Duration
+		sleeper.Now = func() time.Time { return time.Now().Add(slept) }
+		sleeper.Index = afterReserving{sleeper.Index, sync.OnceFunc(func() {
+			want(t, put(t, other, bucket, "k", []byte("evening")), nil)
+			want(t, other.Delete(t.Context(), bucket, "k"), nil)
+			slept = 8 * time.Hour
+		})}
+		want(t, put(t, sleeper, bucket, "k", []byte("morning")), nil)
+		holds(t, other, bucket, "k", []byte("morning"))
+	})
+}
+
+type afterReserving struct {
+	index.Index
+	do func()
+}
+
+func (a afterReserving) Reserve(ctx context.Context, b index.Bucket, name index.Name) (index.Reservation, error) {
+	defer a.do()
+	return a.Index.Reserve(ctx, b, name)
+}
