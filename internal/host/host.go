@@ -22,6 +22,7 @@ import (
 	"keyroute.example/keyroute/internal/repair/spare"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -97,6 +98,7 @@ func (h *Host) Run(ctx context.Context) error {
 	var repairing sync.WaitGroup
 	repairing.Go(func() { h.Repair.Run(ctx) })
 	repairing.Go(func() { h.watchSpace(ctx) })
+	repairing.Go(func() { wake.OnResume(ctx, h.Index.Woke) })
 	repairing.Go(func() { h.watchDisk(ctx) })
 	err := h.Index.Run(ctx)
 	cancel()

@@ -19,9 +19,8 @@ import (
 
 // ranked lists the hosts by their rank for the bucket's partition.
 func (s scene) ranked() (hosts []*indextest.Host) {
-	devices, _ := ranking.New(s.Roster).Hosts(s.Bucket.Partition())
-	for _, d := range devices {
-		hosts = append(hosts, s.Host(d.Key))
+	for _, key := range ranking.New(s.Roster).Of(s.Bucket.Partition()).Hosts {
+		hosts = append(hosts, s.Host(key))
 	}
 	return hosts
 }

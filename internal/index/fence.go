@@ -70,9 +70,11 @@ func (c *Client) Fence(ctx context.Context, bucket Bucket, deletion Version, che
 func (c *Client) raiseFence(ctx context.Context, request wire.FenceRequest) ([]Name, error) {
 	began := time.Now()
 	round := quorum.Round[wire.FenceRequest, wire.FenceReply]{Method: wire.Fence, Partition: request.Bucket.Partition(), Everyone: true, Body: request}
+	majority := seat.Wardens
 	round.Enough = func(answers []fenceAnswer) bool {
+		majority = min(majority, len(answers)) // the round first asks when a majority has answered
 		n := raised(answers)
-		return n == 0 || n == len(answers) || n > seat.Target/2 || time.Since(began) >= splitPatience
+		return n == 0 || n == len(answers) || n >= majority || time.Since(began) >= splitPatience
 	}
 	result, err := round.Run(ctx, c.directory)
 	if err == nil && raised(result.Answers) >= result.Config.Majority() {

@@ -16,10 +16,11 @@ import (
 
 // Lids open and close one at a time, so a majority of the seats is always awake, and sleepers wake with old chains.
 func TestFewAwakeHomesHandAPartitionRound(t *testing.T) {
-	for _, least := range []int{2, 3, 4, 6} {
+	// Two or three homes may be all that is left of nine. Of more, they would be too few to leave the morning a quorum.
+	for least, homes := range map[int]int{2: 9, 3: 9, 4: 15, 6: 15} {
 		for seed := range uint64(2) {
 			t.Run(fmt.Sprint(least, " awake, seed ", seed), func(t *testing.T) {
-				play(t, indextest.Options{Homes: 15, Hints: true}, func(s scene) {
+				play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {
 					random, awake := rand.New(rand.NewPCG(seed, 0)), slices.Clone(s.Hosts)
 					var asleep []*indextest.Host
 					move := func(from, to *[]*indextest.Host, do func(*indextest.Host)) {

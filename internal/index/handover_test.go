@@ -87,12 +87,3 @@ func TestAVoterWithoutRecordsRefusesSleepers(t *testing.T) {
 		}
 	})
 }
-
-// unbatched is the endpoint of a host of version 0.1.
-type unbatched struct{ rpc.Endpoint }
-
-func (e unbatched) Handle(method rpc.Method, handler rpc.Handler) {
-	if method != wire.Tell.Method {
-		e.Endpoint.Handle(method, handler)
-	}
-}

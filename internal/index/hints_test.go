@@ -47,9 +47,9 @@ func TestAProposerThatReachesFewCandidatesIsNotRefusedOverAndOver(t *testing.T) 
 	play(t, indextest.Options{Homes: 16, Hints: true}, func(s scene) {
 		s.put("a", "1")
 		seats := s.Seats()
-		ranked, _ := ranking.New(s.Roster).Hosts(s.Latest().Partition)
+		ranked := ranking.New(s.Roster).Of(s.Latest().Partition).Hosts
 		for _, best := range ranked[len(seats):][:4] {
-			s.Net.Cut(seats[0].Key, best.Key)
+			s.Net.Cut(seats[0].Key, best)
 		}
 		time.Sleep(time.Minute)
 		var accepts atomic.Int32

@@ -31,10 +31,9 @@ func hatch(t *testing.T, writer *client) *plot {
 	c.Grow(5 + random.IntN(8))
 	var best []*indextest.Host
 	for {
-		hosts, _ := ranking.New(c.Roster).Hosts(p)
 		best = nil
-		for _, host := range hosts[:seat.Target] {
-			best = append(best, c.Host(host.Key))
+		for _, key := range ranking.New(c.Roster).Of(p).Hosts[:seat.Founders] {
+			best = append(best, c.Host(key))
 		}
 		if slices.ContainsFunc(founders, func(h *indextest.Host) bool { return !slices.Contains(best, h) }) {
 			break

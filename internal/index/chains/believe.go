@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 
 	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/local"
@@ -34,6 +35,10 @@ func (s *Verifier) Learn(p uint16, chain seat.Chain) error {
 			return nil
 		}
 		trust := s.Ranking.Trust(p)
+		// Hosts that took part in a change are sent only its link.
+		if len(chain) == 1 && known.Known() && chain.Epoch() == known.Config.Epoch+1 && chain.Extends(trust.Cooperative, known.Config) {
+			chain = known.Chain.Extend(trust.Founding, chain[0])
+		}
 		if err := chain.Verify(trust, known.Chain); err != nil {
 			return err
 		}
@@ -63,7 +68,7 @@ func (s *Verifier) Learn(p uint16, chain seat.Chain) error {
 func (s *Verifier) evident(known seat.State, trust seat.Trust, chain seat.Chain) bool {
 	head := chain.Head(trust.Founding)
 	switch {
-	case len(chain) == 0:
+	case len(chain) == 0 || s.Court.Open(head.Partition).Vouched(trust.Cooperative, chain):
 		return true
 	case known.Config.Epoch > 0 || head.Epoch == 1 && trust.Founding.Has(s.Self.Key):
 		if known.Accepted != nil && known.Accepted.Link.Config.Same(head) {
@@ -75,7 +80,7 @@ func (s *Verifier) evident(known seat.State, trust seat.Trust, chain seat.Chain)
 		signers := slices.DeleteFunc(trust.Founding.Keys(), func(founder identity.Key) bool {
 			return !slices.ContainsFunc(chain[0].Votes, func(v seat.Vote) bool { return v.Key == founder })
 		})
-		return s.Court.Open(head.Partition).Most(signers, seat.Target)
+		return s.Court.Open(head.Partition).Most(signers, seat.Founders)
 	}
 	return false
 }
@@ -128,8 +133,8 @@ func (s *Verifier) Adopt(p uint16, chain seat.Chain) error {
 		if next, news := was.Learn(s.Runs, tx.Sum(), founding, chain); news {
 			tx.SetState(next)
 			late = next.Late
-			lostSeat := was.Config.Has(s.Self.Key) && !next.Holds(s.Self)
-			owes = tx.Sum().Count > 0 && (lostSeat || next.Config.Epoch-was.Config.Epoch >= seat.RecoveryLeap)
+			lostSeat := was.Config.Has(s.Self.Key) && !was.Config.Parked() && !next.Holds(s.Self)
+			owes = tx.Sum().Count > 0 && (lostSeat && !next.Config.Carries(tx.Sum()) || next.Config.Epoch-was.Config.Epoch >= seat.RecoveryLeap)
 		}
 		return nil
 	})
@@ -183,4 +188,24 @@ func (s *Verifier) brief(ctx context.Context, stocked bool) {
 	if theirs, err := wire.Exchange.Call(ctx, s.Endpoint, rpc.Call{To: awake[rand.N(len(awake))], Class: pace.Index}, news); err == nil {
 		s.Hear(p, theirs)
 	}
+}
+
+// Refresh asks the best-ranked hosts that are awake whether the partition has moved on. In a large cooperative
+// a host that has slept may share no epoch with anyone who knows.
+func (s *Verifier) Refresh(ctx context.Context, p uint16) {
+	const asked = 3
+	ctx, cancel := context.WithTimeout(ctx, local.StepTimeout)
+	defer cancel()
+	config, n := s.Store.Status(p).Config, 0
+	var group sync.WaitGroup
+	for _, key := range s.Ranking.Of(p).Hosts {
+		if n < asked && key != s.Self.Key && !config.Has(key) && !s.Court.Asleep(key) {
+			n++
+			group.Go(func() {
+				later, _ := wire.Exchange.Call(ctx, s.Endpoint, rpc.Call{To: key, Class: pace.Index}, wire.News{Partition: p, Epoch: config.Epoch})
+				s.Hear(p, later) // nothing, if the call failed
+			})
+		}
+	}
+	group.Wait()
 }

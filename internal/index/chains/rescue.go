@@ -41,7 +41,7 @@ func (s *Verifier) takeRescue(ctx context.Context, p uint16, chain seat.Chain) e
 		return errFewJurors
 	}
 	// One host may have woken since the members signed.
-	if h.Count(seats, h.Homes) < max(len(seats), min(seat.Target, h.Count(answered, h.Homes)-1)) || h.PassedOver(seats, seats, answered) > 1 {
+	if h.Count(seats, h.Homes) < max(len(seats), min(seat.Founders, h.Count(answered, h.Homes)-1)) || h.PassedOver(seats, seats, answered) > 1 {
 		return errOtherSeats
 	}
 	for _, tip := range h.Tips() {
@@ -79,7 +79,7 @@ func (s *Verifier) stuck(ctx context.Context, h jury.Hearing, epoch seat.Config)
 		group.Go(func() {
 			voter := seat.Voter{Seat: held} // one that has just answered counts as live
 			if report, err := s.ReportOf(ctx, held.Key, epoch.Partition); err == nil {
-				voter.Seat.Boot, voter.Blank = report.Boot, report.Blank || report.Epoch+1 < epoch.Epoch
+				voter.Seat.Boot, voter.Blank = report.Boot, report.Blank || report.Epoch+1 < epoch.Epoch && !epoch.Parked()
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -87,5 +87,11 @@ func (s *Verifier) stuck(ctx context.Context, h jury.Hearing, epoch seat.Config)
 		})
 	}
 	group.Wait()
+	if epoch.Parked() && !slices.ContainsFunc(h.Witnesses(epoch), func(key identity.Key) bool {
+		report, err := s.ReportOf(ctx, key, epoch.Partition)
+		return err != nil || epoch.Carries(report.Sum)
+	}) {
+		return true // every courier is gone
+	}
 	return epoch.Quorum(voters) == nil
 }

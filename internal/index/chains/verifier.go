@@ -65,7 +65,7 @@ func (s *Verifier) Serve() {
 		for _, p := range s.Store.Partitions((*seat.State).Known) {
 			st := s.Store.Status(p)
 			news := wire.News{Partition: p, Epoch: st.Config.Epoch, Chain: st.Chain}
-			holdings = append(holdings, wire.Holding{News: news, Boot: s.Self.Boot, Blank: st.Blank, Records: st.Sum.Count})
+			holdings = append(holdings, wire.Holding{News: news, Boot: s.Self.Boot, Blank: st.Blank, Sum: st.Sum})
 		}
 		return holdings, nil
 	})
@@ -86,6 +86,7 @@ func (s *Verifier) Serve() {
 // Run keeps the ranked hosts informed until ctx ends.
 func (s *Verifier) Run(ctx context.Context) {
 	for wake.After(ctx, local.Jitter(local.CheckEvery)) {
+		s.Paused(ctx)
 		s.brief(ctx, true)
 		s.Tasks.Go(func(ctx context.Context) { s.brief(ctx, false) })
 	}

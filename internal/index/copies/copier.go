@@ -73,8 +73,13 @@ func (s *Copier) lane(p uint16) *lane {
 }
 
 // CatchUp merges a seat's records into this host's, in the background. It calls gained if that brought any.
+// A warden takes a courier's records instead.
 func (s *Copier) CatchUp(from identity.Key, st store.Status, theirs record.Sum, gained func()) {
-	if !st.Config.Has(from) || s.Crowded.Load() && !st.Config.Has(s.Self.Key) {
+	mode, wanted := Merge, st.Config.Has(from) && (!s.Crowded.Load() || st.Config.Has(s.Self.Key))
+	if st.Config.Parked() {
+		mode, wanted = Mirror, st.Config.Carries(theirs) && st.Config.Has(s.Self.Key)
+	}
+	if !wanted {
 		return
 	}
 	p := st.Config.Partition
@@ -86,7 +91,7 @@ func (s *Copier) CatchUp(from identity.Key, st store.Status, theirs record.Sum, 
 	}
 	l.sources[from] = true
 	class, slots := pace.Copy, s.bulk
-	if st.Holds(s.Self) && theirs.Ahead(st.Sum) <= FewWrites { // a seat's few missed writes wait for no copy
+	if mode == Mirror || st.Holds(s.Self) && theirs.Ahead(st.Sum) <= FewWrites { // a seat's few missed writes wait for no copy
 		class, slots = pace.Live, s.mending
 	}
 	s.Tasks.Go(func(ctx context.Context) {
@@ -106,7 +111,7 @@ func (s *Copier) CatchUp(from identity.Key, st store.Status, theirs record.Sum, 
 		ctx, cancel := context.WithTimeout(ctx, local.CopyTimeout)
 		defer cancel()
 		before := s.Store.Status(p).Sum
-		if err := s.Pull(ctx, from, wire.Source{Partition: p, Epoch: st.Config.Epoch}, Merge, class); err != nil {
+		if err := s.Pull(ctx, from, wire.Source{Partition: p, Epoch: st.Config.Epoch}, mode, class); err != nil {
 			s.Log.Debug("catch-up failed", "partition", p, "error", err)
 		}
 		if s.Store.Status(p).Sum != before {

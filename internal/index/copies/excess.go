@@ -22,7 +22,7 @@ var errExcess = errors.New("the records are past their owner's quota, and no sec
 // covers all but the latest writes. For those, whose other seats may just have gone, each keeper has a credit.
 func (pl *puller) limit(ctx context.Context, items []record.Item) error {
 	config := pl.Store.Status(pl.source.Partition).Config
-	if len(config.Seats) < seat.Floor || config.Seats[0].Boot == 0 {
+	if len(config.Seats) < seat.Floor || config.Seats[0].Boot == 0 && !config.Parked() {
 		return nil // one survivor may be all there is
 	}
 	view := pl.Roster.Current()

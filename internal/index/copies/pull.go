@@ -25,7 +25,10 @@ const (
 	punchAbove    = 64   // missing records that make a direct path worth opening
 )
 
-var errBadReply = errors.New("the reply does not fit the request")
+var (
+	errBadReply = errors.New("the reply does not fit the request")
+	errFrozen   = errors.New("the records are those of a parked epoch")
+)
 
 // Mode is what a pull does where the two copies differ.
 type Mode int
@@ -69,7 +72,12 @@ func (s *Copier) puller(from identity.Key, source wire.Source, mode Mode, class 
 
 // Pull returns once this host has, for every key, at least what the source had at some time during the call.
 func (s *Copier) Pull(ctx context.Context, from identity.Key, source wire.Source, mode Mode, class pace.Class) error {
-	return s.puller(from, source, mode, class).run(ctx)
+	err := s.puller(from, source, mode, class).run(ctx)
+	// A parked epoch's digest must be met exactly, and the records that were replaced have left release notes.
+	if st := s.Store.Status(source.Partition); err == nil && st.Config.Parked() && !st.Config.Carries(st.Sum) {
+		return s.puller(from, source, mode, class).run(ctx)
+	}
+	return err
 }
 
 func (pl *puller) run(ctx context.Context) error {
@@ -295,13 +303,16 @@ func (pl *puller) write(tx *store.Tx, items []record.Item, lie spread) ([]record
 	if tx.State().Config.Epoch != pl.source.Epoch || pl.asked && tx.State().Sealed() {
 		return nil, local.ErrSuperseded
 	}
+	if tx.State().Frozen(tx.Sum()) && !pl.kept { // only a rescue may overrule a parked epoch
+		return nil, errFrozen
+	}
 	if lie != latest {
 		defer tx.Bulk()
 	}
 	for i, item := range items {
 		switch {
 		case pl.take != nil && !pl.take(tx, item):
-		case pl.mode == Mirror && item.Key.Bucket != record.Releases:
+		case pl.mode == Mirror && (item.Key.Bucket != record.Releases || tx.State().Config.Parked()):
 			tx.Replace(item)
 		default:
 			tx.Merge(item)
@@ -345,6 +356,9 @@ func (pl *puller) corroborate(ctx context.Context, items []record.Item) error {
 		return err
 	}
 	config := pl.Store.Status(pl.source.Partition).Config
+	if config.Parked() {
+		return nil // its digest says what is right, and a copy that has it cannot be changed
+	}
 	wanted := min(config.Majority(), len(config.Seats)-1) - 1 // the source is one, and one may be blank
 	for _, key := range config.Keys() {
 		if wanted > 0 && key != pl.how.To && key != pl.Self.Key && !pl.BeliefOf(key).Hinted && pl.raise(ctx, key, items, undoing) == nil {

@@ -148,6 +148,7 @@ func (s *Copier) Run(ctx context.Context) {
 	}
 	waiting := map[uint16]time.Time{}
 	for wake.After(ctx, local.Jitter(local.CheckEvery)) {
+		s.Paused(ctx)
 		for p, since := range waiting {
 			if time.Since(since) >= offerAgain {
 				delete(waiting, p)
@@ -170,13 +171,16 @@ func (s *Copier) Run(ctx context.Context) {
 }
 
 // handIn catches up with a majority of the seats, and has each copy from this host if they then still differ.
-// It reports whether some records wait for a second home.
+// It reports whether some records wait for a second home, or for the morning.
 func (s *Copier) handIn(ctx context.Context, p uint16) (waiting bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, local.CopyTimeout)
 	defer cancel()
 	st := s.Store.Status(p)
 	if !st.Config.Salvaging() && !s.Court.Open(p).Has(s.Self.Key) {
 		return false, nil
+	}
+	if st.Config.Parked() {
+		return true, nil
 	}
 	keys, done := st.Config.Keys(), 0
 	var failure error

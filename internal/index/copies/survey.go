@@ -62,7 +62,7 @@ func (s *Copier) asSource(source wire.Source, read func(*store.Tx)) error {
 		return local.ErrNotSeat
 	}
 	return s.Store.View(source.Partition, func(tx *store.Tx) error {
-		if tx.State().Config.Epoch != source.Epoch || !tx.State().Holds(s.Self) {
+		if tx.State().Config.Epoch != source.Epoch || !tx.State().Source(s.Self, tx.Sum()) {
 			return local.ErrNotSeat
 		}
 		read(tx)

@@ -27,6 +27,7 @@ type SeatStatus struct {
 	Epoch      uint64         `json:"epoch"`
 	Seats      []identity.Key `json:"seats"`
 	Serving    bool           `json:"serving"`
+	Parked     bool           `json:"parked,omitempty"` // for the night; the seats are then its wardens
 	Generation uint64         `json:"generation"`
 	Records    uint64         `json:"records"`
 	Digest     string         `json:"digest"`
@@ -85,6 +86,9 @@ func (s *Server) Run(ctx context.Context) error {
 // nowhere to go.
 func (s *Server) Handover(ctx context.Context) error { return s.mover.Handover(ctx) }
 
+// Woke tells the host that its laptop has just come out of a sleep.
+func (s *Server) Woke() { s.mover.Woke() }
+
 // SetCrowded says whether the host has all but used up the space that it offers. It then gives up its seats
 // where others can take them, stops being a standby, and takes from gateways no record that needs more room.
 func (s *Server) SetCrowded(crowded bool) {
@@ -106,7 +110,7 @@ func (s *Server) Seats() []SeatStatus {
 	for _, p := range s.Held() {
 		if st := s.Store.Status(p); st.Config.Has(s.Self.Key) {
 			seats = append(seats, SeatStatus{
-				Partition: p, Epoch: st.Config.Epoch, Seats: st.Config.Keys(), Serving: st.Writable(s.Self),
+				Partition: p, Epoch: st.Config.Epoch, Seats: st.Config.Keys(), Serving: st.Writable(s.Self), Parked: st.Config.Parked(),
 				Generation: st.Config.Generation, Records: st.Sum.Count, Digest: st.Sum.String(),
 			})
 		}

@@ -3,6 +3,7 @@
 package indextest
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -28,14 +29,14 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// HintDelay is how long presence takes to notice a closed lid.
-const HintDelay = time.Second
-
 // Options shape a Cooperative.
 type Options struct {
 	Seed          uint64 // of the keys, and so of the ranking
 	Homes         int
-	Laptops       int           // in each home; zero means one
+	Laptops       int   // in each home; zero means one
+	Sizes         []int // if set, the laptops of each home, in place of those two
+	Buckets       int   // how many to found, each in its own partition; zero means one
+	HintDelay     time.Duration
 	Delay         time.Duration // one way
 	Commit        time.Duration // that each commit takes
 	Generation    time.Duration
@@ -54,11 +55,13 @@ type Cooperative struct {
 	Roster *rostertest.Source
 	Hosts  []*Host
 	Bucket index.Bucket
+	All    []index.Bucket // Bucket first
 
 	t       testing.TB
 	devices []roster.Device
 	clients int
-	hints   hints
+	founded [index.Partitions]bool
+	hints   *hints
 }
 
 // Host is one laptop.
@@ -75,6 +78,7 @@ type Host struct {
 	metrics *prometheus.Registry
 	mu      sync.Mutex
 	full    bool
+	woken   chan struct{} // nil while the lid is open
 }
 
 // Gateway is one client.
@@ -88,10 +92,17 @@ type Gateway struct {
 
 // New founds a cooperative and starts its hosts. The test's end stops them.
 func New(t testing.TB, options Options) *Cooperative {
-	c := &Cooperative{Options: options, Net: rpctest.New(), t: t, hints: hints{asleep: map[identity.Key]bool{}}}
+	c := &Cooperative{Options: options, Net: rpctest.New(), t: t}
+	c.hints = &hints{delay: cmp.Or(options.HintDelay, HintDelay), asleep: map[identity.Key]bool{}, applied: map[identity.Key]int{}}
 	c.Net.SetDelay(options.Delay)
 	c.Bucket = index.Bucket{Owner: c.Member("owner").Key()}
-	c.enrol(options.Homes)
+	c.All, c.founded[c.Bucket.Partition()] = []index.Bucket{c.Bucket}, true
+	for salt := 1; len(c.All) < options.Buckets; salt++ {
+		if next := (index.Bucket{Owner: c.Bucket.Owner, Salt: [16]byte{byte(salt), byte(salt >> 8)}}); !c.founds(next.Partition()) {
+			c.All, c.founded[next.Partition()] = append(c.All, next), true
+		}
+	}
+	c.enrol(max(options.Homes, len(options.Sizes)))
 	c.Roster = rostertest.New(c.devices...)
 	t.Cleanup(func() {
 		c.Net.Close()
@@ -106,15 +117,24 @@ func New(t testing.TB, options Options) *Cooperative {
 	return c
 }
 
+func (c *Cooperative) founds(p uint16) bool { return c.founded[p] || slices.Contains(c.Partitions, p) }
+
 // Member derives a secret from a name.
 func (c *Cooperative) Member(name string) identity.Secret {
 	return identity.FromSeed(sha256.Sum256(fmt.Append(nil, c.Seed, name)))
 }
 
 func (c *Cooperative) enrol(homes int) (added []*Host) {
-	first := len(c.Hosts) / max(c.Laptops, 1)
+	first := 0
+	if len(c.Hosts) > 0 {
+		first = c.Hosts[len(c.Hosts)-1].Home + 1
+	}
 	for home := first; home < first+homes; home++ {
-		for range max(c.Laptops, 1) {
+		laptops := max(c.Laptops, 1)
+		if home < len(c.Sizes) {
+			laptops = c.Sizes[home]
+		}
+		for range laptops {
 			secret := c.Member(fmt.Sprint("host ", len(c.Hosts)))
 			h := &Host{c: c, Key: secret.Key(), Home: home, Dir: c.t.TempDir(), Secret: secret}
 			c.Hosts, added = append(c.Hosts, h), append(added, h)
@@ -172,7 +192,7 @@ func (c *Cooperative) config(secret identity.Secret) (*rpctest.Endpoint, indexho
 		config.Endpoint = c.Wrap(endpoint)
 	}
 	if c.Hints {
-		config.Presence = &c.hints
+		config.Presence = c.hints.view(secret.Key())
 	}
 	if c.Log != nil {
 		config.Log = c.Log.With("node", secret.Key().Short())
@@ -260,11 +280,13 @@ func (h *Host) Start() {
 	h.Endpoint, config = h.c.config(h.Secret)
 	h.metrics = prometheus.NewRegistry()
 	config.Dir, config.Metrics = h.Dir, h.metrics
-	if p := h.c.Bucket.Partition(); h.c.Founds != nil {
+	if h.c.Founds != nil {
 		config.Founds = h.c.Founds
 	} else if !h.c.AllPartitions {
-		config.Founds = func(partition uint16) bool { return partition == p || slices.Contains(h.c.Partitions, partition) }
+		config.Founds = h.c.founds
 	}
+	config.Paused = h.paused
+	h.setLid(true)
 	h.SetFull(false)
 	config.BeforeCommit = func() error {
 		time.Sleep(h.c.Commit)
@@ -305,13 +327,43 @@ func (h *Host) Kill() {
 // Sleep closes the lid.
 func (h *Host) Sleep() {
 	h.c.Net.Pause(h.Key)
+	h.setLid(false)
+	h.c.hints.deafen(h.Key)
 	h.c.hints.set(h.Key, true)
 }
 
 // Wake opens it, and delivers what was waiting.
 func (h *Host) Wake() {
 	h.c.Net.Resume(h.Key)
+	h.setLid(true)
+	if h.Server != nil {
+		h.Server.Woke()
+	}
 	h.c.hints.set(h.Key, false)
+}
+
+func (h *Host) setLid(open bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if open && h.woken != nil {
+		close(h.woken)
+		h.woken = nil
+	} else if !open && h.woken == nil {
+		h.woken = make(chan struct{})
+	}
+}
+
+// paused holds a sleeper's background work. Its timers, and the work that it has begun, go on.
+func (h *Host) paused(ctx context.Context) {
+	h.mu.Lock()
+	woken := h.woken
+	h.mu.Unlock()
+	if woken != nil {
+		select {
+		case <-woken:
+		case <-ctx.Done():
+		}
+	}
 }
 
 // Slander has presence say, wrongly, that the host sleeps.
@@ -344,49 +396,4 @@ func (h *Host) Restore(disk []byte) {
 	if err != nil {
 		h.c.t.Fatal(err)
 	}
-}
-
-// hints is a presence.View that is HintDelay late.
-type hints struct {
-	mu       sync.Mutex
-	asleep   map[identity.Key]bool
-	watchers []func(identity.Key, bool)
-	changes  int
-	applied  map[identity.Key]int
-}
-
-func (v *hints) Asleep(key identity.Key) bool {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	return v.asleep[key]
-}
-
-func (v *hints) Watch(watch func(identity.Key, bool)) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.watchers = append(v.watchers, watch)
-}
-
-func (v *hints) set(key identity.Key, asleep bool) {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	v.changes++
-	change := v.changes
-	time.AfterFunc(HintDelay, func() {
-		v.mu.Lock()
-		if v.applied == nil {
-			v.applied = map[identity.Key]int{}
-		}
-		var watchers []func(identity.Key, bool)
-		if change > v.applied[key] {
-			if v.asleep[key] != asleep {
-				watchers = v.watchers
-			}
-			v.applied[key], v.asleep[key] = change, asleep
-		}
-		v.mu.Unlock()
-		for _, watch := range watchers {
-			watch(key, asleep)
-		}
-	})
 }

@@ -44,9 +44,8 @@ func (c Court) Asleep(key identity.Key) bool { return c.hints != nil && c.hints.
 
 // Open starts a hearing in which nobody has spoken.
 func (c Court) Open(p uint16, claims ...seat.Chain) Hearing {
-	hosts, _ := c.Ranking.Hosts(p)
 	trust := c.Ranking.Trust(p)
-	return Hearing{Panel: NewPanel(hosts), Founding: trust.Founding, Cooperative: trust.Cooperative, Said: Testimony{}, Claims: claims}
+	return Hearing{Panel: NewPanel(c.Ranking.Of(p)), Founding: trust.Founding, Cooperative: trust.Cooperative, Said: Testimony{}, Claims: claims}
 }
 
 // Hear asks hosts what they hold: the seats of the claims, then one laptop of each ranked home and the seats

@@ -13,57 +13,58 @@ import (
 	"slices"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/seat"
-	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// Backers is how many ranked homes make an epoch believed: one more than a majority of its seats.
-const Backers = seat.Target/2 + 2
+const (
+	// Backers is how many ranked homes make an epoch believed by holding it: one more than may collude.
+	Backers = 4
+	// Signers is how many make it believed by having voted for it: as many honest ones as may collude.
+	Signers = 6
+)
 
 // Panel is a partition's ranking. A home has one voice, through any of its laptops.
 type Panel struct {
-	Hosts []identity.Key // one laptop of each home, best first, and then their siblings
-	Homes int
-	rank  map[identity.Key]int // of each laptop's home
+	Hosts []identity.Key // one laptop of each near home, best first, and then their siblings
+	Homes int            // that are near
+	List  *ranking.List  // with the far homes too
 }
 
-// NewPanel takes the hosts in the order of ranking.Hosts.
-func NewPanel(hosts []roster.Device) Panel {
-	p, homes := Panel{rank: map[identity.Key]int{}}, map[roster.HomeID]int{}
-	for _, host := range hosts {
-		if _, seen := homes[host.Home]; !seen {
-			homes[host.Home] = len(homes)
-		}
-		p.Hosts, p.rank[host.Key] = append(p.Hosts, host.Key), homes[host.Home]
-	}
-	p.Homes = len(homes)
-	return p
+// NewPanel makes a panel of a ranking.
+func NewPanel(list *ranking.List) Panel {
+	return Panel{Hosts: slices.Clone(list.Hosts[:list.Near]), Homes: min(list.Depth, seat.NearHomes), List: list}
 }
 
 // Has reports whether the host is ranked.
-func (p Panel) Has(key identity.Key) bool {
-	_, ranked := p.rank[key]
-	return ranked
-}
+func (p Panel) Has(key identity.Key) bool { return p.List.Has(key) }
 
 // Rank is that of the host's home, from zero. An unranked host comes after all.
-func (p Panel) Rank(key identity.Key) int {
-	if rank, ranked := p.rank[key]; ranked {
-		return rank
-	}
-	return p.Homes
-}
+func (p Panel) Rank(key identity.Key) int { return p.List.Rank(key) }
 
 // Count is how many of the first n homes have a laptop among keys.
 func (p Panel) Count(keys []identity.Key, n int) int {
 	homes := map[int]bool{}
 	for _, key := range keys {
-		if rank, ranked := p.rank[key]; ranked && rank < n {
+		if rank := p.Rank(key); rank < min(n, p.List.Depth) {
 			homes[rank] = true
 		}
 	}
 	return len(homes)
+}
+
+// Voices is how many ranked homes, near or far, have a laptop among keys.
+func (p Panel) Voices(keys []identity.Key) int { return p.Count(keys, p.List.Depth) }
+
+// Vouched reports whether so many ranked homes voted for a verified chain's head that it needs no hearing. Honest
+// seats vote only to end an epoch that they believe in. At night there may be nobody else awake to ask.
+func (p Panel) Vouched(cooperative [32]byte, chain seat.Chain) bool {
+	if len(chain) == 0 {
+		return false
+	}
+	head := chain[len(chain)-1]
+	return !head.Recovery() && len(head.Votes) <= seat.Wardens && p.Voices(voters(head)) >= Signers && head.SignedBy(cooperative, Signers, p.Has)
 }
 
 // Most reports whether keys speak for most of the first n homes.
@@ -72,16 +73,16 @@ func (p Panel) Most(keys []identity.Key, n int) bool { return p.Count(keys, n) >
 // Backed reports whether the word of these hosts is enough. Most of the first five homes need no fourth:
 // the ranking gives them the partition anyway.
 func (p Panel) Backed(keys []identity.Key) bool {
-	return p.Count(keys, p.Homes) >= Backers || p.Most(keys, seat.Target)
+	return p.Voices(keys) >= Backers || p.Most(keys, seat.Founders)
 }
 
 // PassedOver counts the homes with a laptop among willing that have none of the seats, though they rank
-// above one of the newcomers. The first six homes pass over nobody: they take their seats back in the order
+// above one of the newcomers. The ideal homes, and one more, pass over nobody: they take their seats back in the order
 // in which they have woken.
 func (p Panel) PassedOver(seats, newcomers, willing []identity.Key) int {
 	worst := 0
 	for _, key := range newcomers {
-		if rank := p.Rank(key); rank > seat.Target {
+		if rank := p.Rank(key); rank > max(seat.Founders, p.List.Ideal()) {
 			worst = max(worst, rank)
 		}
 	}
@@ -179,7 +180,7 @@ func (h Hearing) Unrivalled(asleep func(identity.Key) bool) bool {
 		return false
 	}
 	head := viable[0].Head(h.Founding)
-	return h.Living(head) && h.Count(h.Witnesses(head), h.Homes) >= Backers
+	return h.Living(head) && h.Voices(h.Witnesses(head)) >= Backers
 }
 
 // Verdict returns the chain to believe once everyone has had time to speak, or nil.
@@ -200,9 +201,9 @@ func (h Hearing) Verdict(least int) seat.Chain {
 	most := 0
 	for i, tip := range tips {
 		head, side := tip.Head(h.Founding), h.side(tip, slices.Delete(slices.Clone(tips), i, i+1))
-		n := h.Count(side, h.Homes)
+		n := h.Voices(side)
 		if h.Living(head) && h.Backed(h.Witnesses(head)) {
-			n += h.Homes
+			n += h.List.Depth
 		} else if !quorate || !h.Backed(side) {
 			continue
 		}

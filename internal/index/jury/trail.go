@@ -35,7 +35,7 @@ func (p Panel) Lengthen(trail, chain seat.Chain) seat.Chain {
 	}
 	var keys []identity.Key
 	first := len(trail)
-	for ; first > max(len(trail)-maxTrail, 0) && p.Count(keys, p.Homes) < Backers; first-- {
+	for ; first > max(len(trail)-maxTrail, 0) && p.Voices(keys) < Backers; first-- {
 		keys = append(keys, voters(trail[first-1])...)
 	}
 	return slices.Clone(trail[first:])
@@ -57,10 +57,11 @@ func (c Court) Judge(ctx context.Context, h Hearing, known seat.Chain, least int
 		return verdict, nil
 	}
 	head := tips[0].Head(h.Founding)
-	if !h.Living(head) || head.Epoch <= known.Epoch() {
+	// A parked epoch is known to its couriers, and not yet to its seats.
+	if !h.Living(head) && !head.Parked() || head.Epoch <= known.Epoch() {
 		return verdict, nil
 	}
-	for _, key := range slices.DeleteFunc(h.Witnesses(head), func(key identity.Key) bool { return !head.Has(key) }) {
+	for _, key := range slices.DeleteFunc(h.Witnesses(head), func(key identity.Key) bool { return !head.Has(key) && !head.Parked() }) {
 		limited, cancel := context.WithTimeout(ctx, answerPatience)
 		theirs, _ := wire.Trail.Call(limited, c.Endpoint, rpc.Call{To: key, Class: pace.Index}, head.Partition) // the witnesses alone may do
 		cancel()
@@ -81,7 +82,7 @@ func (h Hearing) leadingTo(head seat.Config, trail seat.Chain) seat.Chain {
 	for i, link := range slices.Backward(trail) {
 		led := i+1 == len(trail) || trail[i+1:i+2].Extends(h.Cooperative, link.Config)
 		if !led || link.Recovery() || link.Config.Partition != head.Partition ||
-			max(len(link.Votes), len(link.Config.Seats), len(link.Config.Given)) > seat.Target {
+			max(len(link.Votes), len(link.Config.Seats), len(link.Config.Given)) > seat.Wardens {
 			return trail[i+1:]
 		}
 	}

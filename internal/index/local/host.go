@@ -4,6 +4,7 @@ package local
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -39,11 +40,13 @@ type Config struct {
 	Presence   presence.View // nil means no hints
 	Secret     identity.Secret
 	Generation time.Duration // awake time between generations; zero means a day
+	StaysAwake bool          // the laptop has been set up never to sleep
 	Log        *slog.Logger
 	Metrics    prometheus.Registerer
 
 	// For simulations.
 	Founds       func(partition uint16) bool // nil founds them all
+	Paused       func(context.Context)       // returns once the laptop is awake; the busiest loops call it
 	BeforeCommit func() error                // see store.Config
 }
 
@@ -63,19 +66,24 @@ type Host struct {
 	// Sick is set while the laptop finds that its disk does not work.
 	Sick atomic.Bool
 
-	leaveUntil atomic.Pointer[time.Time]
+	leaveUntil, awakeSince atomic.Pointer[time.Time]
+	census                 census
 }
 
 // Open opens the store.
 func Open(config Config) (*Host, error) {
 	config.Generation = cmp.Or(config.Generation, defaultGeneration)
 	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
+	if config.Paused == nil {
+		config.Paused = func(context.Context) {}
+	}
 	self := seat.Seat{Key: config.Secret.Key(), Boot: seat.Boot(rand.Uint64() | 1)}
 	db, err := store.Open(store.Config{Dir: config.Dir, Boot: self.Boot, Log: config.Log, BeforeCommit: config.BeforeCommit})
 	if err != nil {
 		return nil, err
 	}
 	h := &Host{Config: config, Self: self, Started: time.Now(), Store: db, Ranking: ranking.New(config.Roster), Tasks: newTasks()}
+	h.awakeSince.Store(&h.Started)
 	h.Court = jury.NewCourt(config.Endpoint, h.Ranking, config.Presence)
 	h.Peers = &Peers{presence: config.Presence, tasks: h.Tasks, table: map[identity.Key]*peer{}}
 	for _, boot := range db.Boots() {
@@ -103,13 +111,25 @@ func (h *Host) LeaveFor(d time.Duration) {
 // Leaving reports whether the host would rather hold no seat.
 func (h *Host) Leaving() bool {
 	until := h.leaveUntil.Load()
-	return until != nil && time.Now().Before(*until) || h.Store.Failure() != nil || h.Crowded.Load() || h.Sick.Load()
+	return until != nil && time.Now().Before(*until) || h.Store.Failure() != nil || h.Crowded.Load() || h.Sick.Load() || h.Removed()
+}
+
+// Removed reports whether this laptop has been taken off the roster. It then still answers, so that the other
+// seats can end its epochs, but nobody takes its calls.
+func (h *Host) Removed() bool {
+	view := h.Roster.Current()
+	_, admitted := view.Device(h.Self.Key)
+	if admitted {
+		return false
+	}
+	_, known := roster.Laptop(view, h.Self.Key)
+	return known
 }
 
 // BeliefOf is what this host believes of a host, which may be itself.
 func (h *Host) BeliefOf(key identity.Key) Belief {
 	if key == h.Self.Key {
-		return Belief{Boot: h.Self.Boot, Leaving: h.Leaving()}
+		return Belief{Boot: h.Self.Boot, Leaving: h.Leaving(), Tireless: h.Tireless()}
 	}
 	return h.Peers.Belief(key)
 }

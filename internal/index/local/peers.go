@@ -35,13 +35,20 @@ var errSilent = errors.New("the host has gone silent")
 
 // Belief is what this host last heard of another. It guides changes, and safety never depends on it.
 type Belief struct {
-	Boot    seat.Boot // zero if never heard
-	Leaving bool
-	Hinted  bool      // said to be asleep, and not heard since
-	Silent  bool      // it missed a ping
-	Steady  time.Time // since when it has been awake and willing; zero if it is not
+	Boot     seat.Boot // zero if never heard
+	Leaving  bool
+	Tireless bool
+	Hinted   bool      // said to be asleep, and not heard since
+	Silent   bool      // it missed a ping
+	Steady   time.Time // since when it has been awake and willing; zero if it is not
 }
 
+// Report is what the host would report.
+func (b Belief) Report() seat.Report {
+	return seat.Report{Boot: b.Boot, Leaving: b.Leaving, Tireless: b.Tireless}
+}
+
+// Absent reports whether the host seems to be away.
 func (b Belief) Absent() bool { return b.Silent || b.Hinted }
 
 type peer struct {
@@ -78,10 +85,10 @@ func (ps *Peers) Watch(ping func(context.Context, identity.Key), seated func(ide
 
 // lock locks the table and returns the key's entry.
 func (ps *Peers) lock(key identity.Key) *peer {
-	asleep := ps.presence != nil && ps.presence.Asleep(key)
 	ps.mu.Lock()
 	p := ps.table[key]
 	if p == nil {
+		asleep := ps.presence != nil && ps.presence.Asleep(key)
 		p = &peer{key: key, Belief: Belief{Hinted: asleep}}
 		p.calls, p.abandon = context.WithCancel(context.Background())
 		ps.table[key] = p
@@ -151,6 +158,15 @@ func (ps *Peers) Pardon(key identity.Key) {
 	ps.mu.Unlock()
 }
 
+// pardonAll forgets every missed ping.
+func (ps *Peers) pardonAll() {
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	for _, p := range ps.table {
+		p.revive()
+	}
+}
+
 // revive lets calls go to a peer again. It needs peers.mu.
 func (p *peer) revive() {
 	if p.Silent {
@@ -160,13 +176,13 @@ func (p *peer) revive() {
 }
 
 // Heard notes a message from the host.
-func (ps *Peers) Heard(key identity.Key, boot seat.Boot, leaving bool) {
+func (ps *Peers) Heard(key identity.Key, boot seat.Boot, leaving, tireless bool) {
 	p := ps.lock(key)
 	defer ps.mu.Unlock()
 	was := p.Belief
 	p.heard = time.Now()
 	p.revive()
-	p.Belief = Belief{Boot: boot, Leaving: leaving, Steady: was.Steady}
+	p.Belief = Belief{Boot: boot, Leaving: leaving, Tireless: tireless, Steady: was.Steady}
 	if leaving {
 		p.Steady = time.Time{}
 	} else if p.Steady.IsZero() {

@@ -14,6 +14,7 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
@@ -37,7 +38,7 @@ const (
 
 func (s *Mover) handleChecks() {
 	wire.Check.Handle(s.Endpoint, func(_ context.Context, from identity.Key, theirs wire.Claims) (wire.Claims, error) {
-		s.Peers.Heard(from, theirs.Boot, theirs.Leaving)
+		s.Peers.Heard(from, theirs.Boot, theirs.Leaving, theirs.Tireless)
 		ours := s.claims(nil)
 		for _, claim := range theirs.Claims {
 			p := claim.News.Partition
@@ -61,7 +62,7 @@ func (s *Mover) handleChecks() {
 	})
 
 	wire.Suspect.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, suspect identity.Key) (struct{}, error) {
-		if host, ok := s.Roster.Current().Device(suspect); ok && host.IsHost() && suspect != s.Self.Key {
+		if _, ok := roster.Laptop(s.Roster.Current(), suspect); ok && suspect != s.Self.Key {
 			s.Peers.Doubt(suspect)
 		}
 		return struct{}{}, nil
@@ -70,7 +71,7 @@ func (s *Mover) handleChecks() {
 }
 
 func (s *Mover) claims(partitions []uint16) wire.Claims {
-	claims := wire.Claims{Boot: s.Self.Boot, Leaving: s.Leaving()}
+	claims := wire.Claims{Boot: s.Self.Boot, Leaving: s.Leaving(), Tireless: s.Tireless()}
 	for _, p := range partitions {
 		st := s.Store.Status(p)
 		claims.Claims = append(claims.Claims, wire.Claim{News: wire.News{Partition: p, Epoch: st.Config.Epoch}, Sum: st.Sum})
@@ -87,6 +88,7 @@ func (s *Mover) keepChecking(ctx context.Context) {
 		if !wake.After(ctx, recheckGap) || !wake.AfterOr(ctx, local.Jitter(local.CheckEvery), s.recheck) {
 			return
 		}
+		s.Paused(ctx)
 		s.retryDisk()
 	}
 }
@@ -147,14 +149,14 @@ func (s *Mover) checkPartitions(ctx context.Context, partitions []uint16) {
 	for _, p := range partitions {
 		o := s.assess(p)
 		keys := o.Config.Keys()
-		if o.turn == 0 && o.Sum.Count > 0 {
+		if o.turn == 0 && o.Sum.Count > 0 && !o.Config.Parked() {
 			keys = append(keys, o.standbys()...)
 		}
 		for _, key := range keys {
 			shared[key] = append(shared[key], p)
 		}
-		_, ideal := s.Ranking.Hosts(p)
-		for i, c := range o.candidates {
+		ideal := s.Ranking.Of(p).Ideal()
+		for i, c := range o.planner.Candidates {
 			if o.turn == 0 && (i < ideal || len(o.Config.Seats) < ideal) && shared[c.Key] == nil {
 				shared[c.Key] = nil
 			}
@@ -181,7 +183,7 @@ func (s *Mover) checkPartitions(ctx context.Context, partitions []uint16) {
 func (o outlook) standbys() []identity.Key {
 	keys := o.spares(1)
 	n := 0
-	for _, c := range o.candidates {
+	for _, c := range o.planner.Candidates {
 		if !o.Config.Has(c.Key) {
 			if n++; n <= standbys && !slices.Contains(keys, c.Key) {
 				keys = append(keys, c.Key)
@@ -193,13 +195,15 @@ func (o outlook) standbys() []identity.Key {
 
 func (s *Mover) check(ctx context.Context, to identity.Key, partitions []uint16) {
 	asked := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, local.CheckEvery)
+	defer cancel()
 	theirs, err := wire.Check.Call(ctx, s.Endpoint, rpc.Call{To: to, Class: pace.Index}, s.claims(partitions))
 	if err != nil {
 		s.followUp(to, partitions...)
 		return
 	}
 	s.Peers.Timed(time.Since(asked))
-	s.Peers.Heard(to, theirs.Boot, theirs.Leaving)
+	s.Peers.Heard(to, theirs.Boot, theirs.Leaving, theirs.Tireless)
 	var disputed []wire.Claim
 	for _, claim := range theirs.Claims {
 		p := claim.News.Partition
@@ -247,7 +251,9 @@ func (s *Mover) agreeOnEpochs(ctx context.Context, with identity.Key, claims []w
 // catchUp copies from a seat. The first seat passes on what it gains.
 func (s *Mover) catchUp(from identity.Key, st store.Status, theirs record.Sum) {
 	s.copier.CatchUp(from, st, theirs, func() {
-		if st.Holds(s.Self) && s.assess(st.Config.Partition).turn == 0 {
+		if st.Config.Parked() {
+			s.LookAt(st.Config.Partition)
+		} else if st.Holds(s.Self) && s.assess(st.Config.Partition).turn == 0 {
 			wake.Signal(s.recheck)
 		}
 	})

@@ -32,20 +32,28 @@ var errPassedOver = errors.New("the proposed seats pass over better-ranked hosts
 // relents gives in, unless it finds a quorum that is bound to no such choice.
 func (s *Mover) vetChoice(ctx context.Context, st store.Status, next seat.Config, relent bool) error {
 	old, panel := st.Config, s.Court.Open(next.Partition).Panel
-	willing := slices.DeleteFunc(slices.Clone(panel.Hosts[:panel.Homes]), func(key identity.Key) bool {
+	willing := slices.DeleteFunc(panel.List.Firsts(), func(key identity.Key) bool {
 		b := s.BeliefOf(key)
 		return b.Absent() || b.Leaving
 	})
 	ready := willing
 	fair := func(c seat.Config) bool {
+		if c.Parked() {
+			return s.fairParking(st, c)
+		}
+		far := slices.ContainsFunc(c.Keys(), func(key identity.Key) bool { return panel.Has(key) && panel.Rank(key) >= panel.Homes })
+		if far && len(c.Seats) < seat.FarSeats {
+			return false
+		}
 		// A host that lags is no excuse for a worse newcomer, but writes cannot wait for it to fill a seat.
 		return panel.PassedOver(c.Keys(), slices.DeleteFunc(c.Keys(), old.Has), willing) <= passOver &&
-			(len(c.Seats) >= seat.Target-1 || panel.Count(slices.Concat(c.Keys(), ready), panel.Homes)-len(c.Seats) <= passOver)
+			(len(c.Seats) >= panel.List.Ideal()-1 || panel.Voices(slices.Concat(c.Keys(), ready))-len(c.Seats) <= passOver)
 	}
 	if fair(next) || st.Accepted != nil && st.Accepted.Link.Config.Same(next) {
 		return nil
 	}
 	asked := slices.DeleteFunc(slices.Clone(willing), next.Has)
+	asked = asked[:min(len(asked), seat.NearHomes)]
 	reports := s.canvass(ctx, wire.Probe, asked, st)
 	willing = slices.DeleteFunc(willing, func(key identity.Key) bool {
 		report, ok := reports[key]

@@ -26,7 +26,7 @@ func (s *Mover) Handover(ctx context.Context) error {
 	var moved time.Time
 	for before := 0; ; {
 		s.LeaveFor(stayAway)
-		held := s.Held()
+		held := slices.DeleteFunc(s.Held(), func(p uint16) bool { return s.Store.Status(p).Config.Parked() })
 		switch {
 		case len(held) == 0:
 			return nil
@@ -68,10 +68,7 @@ func (s *Mover) takeLeave(partitions []uint16) {
 // laptop has hundreds of those and seconds to go, and would set the pace of them all.
 func (pr *proposer) excuse() {
 	old := pr.outlook.Config
-	pr.mu.Lock()
-	retrying := pr.duty(old.Partition).backoff > 0
-	pr.mu.Unlock()
-	if retrying || pr.Sum.Count > 0 {
+	if pr.retrying() || pr.Sum.Count > 0 || old.Parked() {
 		return
 	}
 	staying := slices.DeleteFunc(pr.present.Voters(old), func(v seat.Voter) bool { return !slices.Contains(pr.planned, v.Seat) })

@@ -29,6 +29,9 @@ var errLagging = errors.New("the copies do not keep up with the writes")
 // the seats to seal, leaving out where it can those that are still far behind.
 func (pr *proposer) closeGaps(ctx context.Context, planned []seat.Seat) ([]seat.Seat, []identity.Key, error) {
 	old := pr.outlook.Config
+	if old.Parked() { // no write is waiting
+		return planned, old.Keys(), nil
+	}
 	for round := range lagRounds {
 		if fullest, _ := pr.fullest(); pr.lags(pr.Self.Key) {
 			source := wire.Source{Partition: old.Partition, Epoch: old.Epoch, Boot: pr.reports[fullest].Boot}
@@ -57,10 +60,10 @@ func (pr *proposer) closeGaps(ctx context.Context, planned []seat.Seat) ([]seat.
 			delete(pr.reports, key)
 		}
 	}
-	if planned = seat.Plan(old, pr.candidates, pr.reports); !pr.calledFor(planned, pr.Generation) {
+	if planned = pr.planner.Plan(pr.reports); !pr.calledFor(planned, pr.reports) {
 		return nil, nil, errLagging
 	}
-	if rest := slices.DeleteFunc(slices.Clone(planned), func(s seat.Seat) bool { return pr.lags(s.Key) }); len(rest) >= seat.Floor {
+	if rest := slices.DeleteFunc(slices.Clone(planned), func(s seat.Seat) bool { return pr.lags(s.Key) }); len(rest) >= seat.Floor && pr.planner.Enough(rest) {
 		planned = rest
 	}
 	lagging := func(key identity.Key) bool { return key != pr.Self.Key && pr.lags(key) }

@@ -11,13 +11,14 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/index/chains"
 	"keyroute.example/keyroute/internal/index/copies"
 	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -25,6 +26,8 @@ import (
 const (
 	// keptReceipts covers the changes that a host takes part in at once.
 	keptReceipts = 256
+	// wakeWait is how long a host that has woken takes to find the mesh, and to hear who else is awake.
+	wakeWait = 2 * time.Second
 	// outrunGap spaces the epochs by which a branch outruns a rival, so that liars cannot keep the seats busy with that.
 	outrunGap = 20 * time.Second
 )
@@ -39,6 +42,7 @@ type Mover struct {
 	lookAtAll atomic.Bool
 	wake      chan struct{} // something may call for a change
 	recheck   chan struct{} // the other seats should hear from this host soon
+	parked    chan struct{} // this host may have become a courier
 	receipts  *lru.Cache[seat.Holding, identity.Signature]
 	moved     prometheus.Counter
 	epochs    *prometheus.CounterVec
@@ -53,7 +57,7 @@ type Mover struct {
 // New makes a Mover, which does nothing before Serve.
 func New(h *local.Host, copier *copies.Copier, verifier *chains.Verifier) *Mover {
 	s := &Mover{
-		Host: h, copier: copier, verifier: verifier, wake: make(chan struct{}, 1), recheck: make(chan struct{}, 1),
+		Host: h, copier: copier, verifier: verifier, wake: make(chan struct{}, 1), recheck: make(chan struct{}, 1), parked: make(chan struct{}, 1),
 		duties: map[uint16]*duty{}, looks: map[uint16]time.Time{},
 		untold: map[identity.Key][]wire.News{}, unsettled: map[identity.Key]map[uint16]bool{},
 		moved: h.Counter("seat_moves_total", "Seats that this host has moved from one host to another."),
@@ -68,7 +72,7 @@ func New(h *local.Host, copier *copies.Copier, verifier *chains.Verifier) *Mover
 // Serve registers the handlers, and starts to follow presence and the roster.
 func (s *Mover) Serve() {
 	s.Peers.Watch(s.ping, s.concerns.seated, s.pokeAbout)
-	s.Roster.Watch(func(roster.View) { s.poke() })
+	s.WatchScene(s.poke)
 	s.handleSteps()
 	s.handleChecks()
 }
@@ -76,6 +80,8 @@ func (s *Mover) Serve() {
 // Run keeps the seats filled until ctx ends.
 func (s *Mover) Run(ctx context.Context) {
 	s.Tasks.Go(s.keepChecking)
+	s.Tasks.Go(s.keepDelivering)
+	s.Tasks.Go(s.refresh)
 	s.keepSeats(ctx)
 }
 
@@ -92,6 +98,9 @@ func (s *Mover) LookAt(p uint16) { s.lookAt(p, nil) }
 func (s *Mover) Adopted(p uint16, late bool) {
 	// The other seats may not know that this one has restarted.
 	s.lookAt(p, func(d *duty) { d.announce = d.announce || late })
+	if s.Store.Status(p).Config.Parked() {
+		wake.Signal(s.parked)
+	}
 	if late {
 		wake.Signal(s.recheck)
 	}
@@ -109,6 +118,26 @@ func (s *Mover) Outrun(own seat.Config) error {
 	defer s.lookAt(own.Partition, nil)
 	ballot := seat.Ballot{Round: 1, Boot: s.Self.Boot}
 	_, err := s.vote(s.Self.Key, wire.Order{News: wire.News{Partition: own.Partition, Epoch: own.Epoch}}, ballot,
-		func(state seat.State) (seat.State, bool) { return state.Seal(ballot) })
+		func(state seat.State, _ record.Sum) (seat.State, bool) { return state.Seal(ballot) })
 	return err
+}
+
+// Woke has a host that has slept find out what became of its seats.
+func (s *Mover) Woke() {
+	s.Host.Woke()
+	s.Reconsider()
+	s.Tasks.Go(s.refresh)
+}
+
+// refresh asks after every seat. Where all homes are near, the checks between the seats are enough.
+func (s *Mover) refresh(ctx context.Context) {
+	if !wake.After(ctx, wakeWait) || !s.Scene().Large() {
+		return
+	}
+	var group errgroup.Group
+	group.SetLimit(epochsAtOnce)
+	for _, p := range s.Held() {
+		group.Go(func() error { s.verifier.Refresh(ctx, p); return nil })
+	}
+	_ = group.Wait() // none fails
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -27,6 +26,8 @@ const (
 	// witnesses is how many more candidates are asked before a partition is founded, in case it has been
 	// already and its founders have lost their disks.
 	witnesses = 4
+	// lateVotes is how long a decided change waits for the other seats' votes.
+	lateVotes = 60 * time.Millisecond
 )
 
 var (
@@ -45,12 +46,13 @@ type proposer struct {
 	shunned []identity.Key
 	excused []identity.Key // not asked, but told the result
 	stalled bool
+	hurried bool // the probe did not wait for every host
 }
 
 // change ends a partition's epoch, if what the hosts report still calls for that.
 func (s *Mover) change(ctx context.Context, p uint16) error {
 	pr := &proposer{Mover: s, outlook: s.assess(p), reports: seat.Reports{}, ownAt: map[identity.Key]record.Sum{}}
-	if !pr.Holds(s.Self) || !pr.wanted {
+	if !pr.able || !pr.wanted {
 		return nil
 	}
 	old := pr.outlook.Config
@@ -58,20 +60,23 @@ func (s *Mover) change(ctx context.Context, p uint16) error {
 	if err := pr.probe(ctx); err != nil {
 		return err
 	}
-	if old.Quorum(pr.reports.Voters(old)) != nil && pr.calledFor(seat.Plan(old, pr.candidates, pr.reports), s.Generation) {
+	if old.Quorum(pr.reports.Voters(old)) != nil && pr.calledFor(pr.planner.Plan(pr.reports), pr.reports) {
 		if err := pr.shun(ctx); err != nil {
 			return err
 		}
 	}
-	planned := seat.Plan(old, pr.candidates, pr.reports)
+	planned := pr.planner.Plan(pr.reports)
+	parking := pr.parks(planned, pr.reports)
 	switch {
 	case !pr.stalled && slices.ContainsFunc(ahead(old, pr.reports, s.Self.Key), func(k identity.Key) bool { return pr.reports[k].Busy }):
 		return errDeferred
 	case old.Quorum(pr.reports.Voters(old)) == nil:
 		return local.ErrNoQuorum
-	case !pr.calledFor(planned, s.Generation):
+	case !pr.calledFor(planned, pr.reports):
 		return nil
-	case pr.pardon(planned):
+	case parking && pr.hurried: // parking lasts the night, so the next attempt waits for everyone
+		return errPassedOver
+	case pr.pardon(planned, parking):
 		return errPassedOver
 	}
 
@@ -94,7 +99,7 @@ func (s *Mover) change(ctx context.Context, p uint16) error {
 
 	// All that was done on a hint alone. Taking a seat away needs a missed ping.
 	for _, key := range pr.skipped {
-		if old.Has(key) && !s.Peers.Confirm(ctx, key) {
+		if !old.Parked() && old.Has(key) && !s.Peers.Confirm(ctx, key) {
 			return errAwake
 		}
 	}
@@ -115,22 +120,39 @@ func (s *Mover) change(ctx context.Context, p uint16) error {
 	}
 	value, inherited := change.Inherited()
 	if !inherited {
-		next := old.Next(pr.awake, s.Generation)
-		sources, err := pr.sound(ctx, change.Sources())
-		if err != nil {
+		if value, err = pr.choose(ctx, change.Sources(), planned, parking); err != nil {
 			return err
 		}
-		if next.Seats, err = pr.install(ctx, sources, planned); err != nil {
-			return err
-		}
-		if next.Seats, err = pr.refill(ctx, planned, next.Seats); err != nil {
-			return err
-		}
-		st := s.Store.Status(p)
-		pr.reports[s.Self.Key] = seat.Report{Boot: s.Self.Boot, Sum: st.Sum, Receipt: s.receipt(st)}
-		value = seat.NewProposal(next, st.Sum, pr.reports)
 	}
 	return pr.decide(ctx, change, change.Propose(value))
+}
+
+// choose brings the sealed records to the planned hosts, and returns the value to propose.
+func (pr *proposer) choose(ctx context.Context, sources, planned []seat.Seat, parking bool) (none seat.Proposal, err error) {
+	old := pr.outlook.Config
+	if old.Parked() {
+		sources = nil // this host has the records, and the other wardens' are of no epoch
+	}
+	if sources, err = pr.sound(ctx, sources); err != nil {
+		return none, err
+	}
+	next := old.Next(pr.awake, pr.Generation)
+	if next.Seats, err = pr.install(ctx, sources, planned); err != nil {
+		return none, err
+	}
+	if parking {
+		sum := pr.Store.Status(old.Partition).Sum
+		return seat.Proposal{Link: seat.Link{Config: old.Park(pr.Ranking.Of(old.Partition).Wardens(), sum, pr.awake)}, Sum: sum}, nil
+	}
+	if next.Seats, err = pr.refill(ctx, planned, next.Seats); err != nil {
+		return none, err
+	}
+	if !pr.planner.Enough(next.Seats) {
+		return none, errNoSeats
+	}
+	st := pr.Store.Status(old.Partition)
+	pr.reports[pr.Self.Key] = seat.Report{Boot: pr.Self.Boot, Sum: st.Sum, Receipt: pr.receipt(st)}
+	return seat.NewProposal(next, st.Sum, pr.reports), nil
 }
 
 // probe collects reports from the seats, and from enough candidates to fill the next epoch.
@@ -157,7 +179,7 @@ func (pr *proposer) probe(ctx context.Context) error {
 		if len(keys) == 0 {
 			break
 		}
-		if err := pr.step(ctx, wire.Probe, keys, nil, nil); err != nil {
+		if err := pr.ask(ctx, keys); err != nil {
 			return err
 		}
 		if pr.outlook = pr.assess(old.Partition); pr.outlook.Config.Epoch != old.Epoch {
@@ -168,15 +190,37 @@ func (pr *proposer) probe(ctx context.Context) error {
 				delete(pr.present, key)
 			}
 		}
-		pr.planned = seat.Plan(old, pr.candidates, pr.present)
+		pr.planned = pr.planner.Plan(pr.present)
 	}
 	return nil
+}
+
+// ask probes the hosts. At night a large cooperative's lids close so fast that one of them has often just gone,
+// and waiting to be sure of each would let the epoch lose its majority. So it then does without the late ones.
+func (pr *proposer) ask(ctx context.Context, keys []identity.Key) error {
+	if !pr.planner.Large() || !pr.planner.Night() || pr.retrying() {
+		return pr.step(ctx, wire.Probe, keys, nil, nil)
+	}
+	limited, cancel := context.WithTimeout(ctx, pr.Peers.Patience(true))
+	defer cancel()
+	if err := pr.step(limited, wire.Probe, keys, nil, nil); !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	pr.hurried = true
+	return nil
+}
+
+// retrying reports whether an earlier attempt to end this epoch has failed.
+func (pr *proposer) retrying() bool {
+	pr.mu.Lock()
+	defer pr.mu.Unlock()
+	return pr.duty(pr.outlook.Config.Partition).backoff > 0
 }
 
 // spares lists the best n candidates that have no seat and seem awake.
 func (o outlook) spares(n int) []identity.Key {
 	var keys []identity.Key
-	for _, c := range o.candidates {
+	for _, c := range o.planner.Candidates {
 		if _, awake := o.present[c.Key]; awake && len(keys) < n && !o.Config.Has(c.Key) {
 			keys = append(keys, c.Key)
 		}
@@ -249,7 +293,7 @@ func (pr *proposer) install(ctx context.Context, sources, planned []seat.Seat) (
 	defer stop()
 	overdue := time.Now().Add(installPatience)
 	enough := func() {
-		if len(ready) >= seat.Floor {
+		if len(ready) >= min(max(seat.Floor, pr.planner.Size()-passOver), pr.planner.Keep(planned, pr.reports)) {
 			time.AfterFunc(time.Until(overdue), stop)
 		}
 	}
@@ -278,7 +322,7 @@ func (pr *proposer) install(ctx context.Context, sources, planned []seat.Seat) (
 
 // refill replaces planned hosts that did not take the records, if so few did that the voters might refuse them.
 func (pr *proposer) refill(ctx context.Context, planned, ready []seat.Seat) ([]seat.Seat, error) {
-	if len(ready) >= min(len(planned), seat.Target-1) {
+	if len(ready) >= min(len(planned), pr.planner.Size()-1) {
 		return ready, nil
 	}
 	defer func(before []identity.Key) { pr.shunned = before }(pr.shunned) // the others may still vote
@@ -291,7 +335,7 @@ func (pr *proposer) refill(ctx context.Context, planned, ready []seat.Seat) ([]s
 	if err := pr.probe(ctx); err != nil {
 		return nil, err
 	}
-	if planned = seat.Plan(pr.outlook.Config, pr.candidates, pr.reports); len(planned) <= len(ready) {
+	if planned = pr.planner.Plan(pr.reports); len(planned) <= len(ready) {
 		return ready, nil
 	}
 	return pr.install(ctx, nil, planned)
@@ -301,16 +345,29 @@ func (pr *proposer) refill(ctx context.Context, planned, ready []seat.Seat) ([]s
 func (pr *proposer) decide(ctx context.Context, change *seat.Change, value seat.Proposal) error {
 	link, next := value.Link, value.Link.Config
 	old, trust := pr.outlook.Config, pr.Ranking.Trust(pr.outlook.Config.Partition)
-	err := pr.step(ctx, wire.Accept, old.Keys(), &wire.Order{Proposal: &value}, func(from identity.Key, a wire.Answer) bool {
+	// Votes beyond a majority keep the chain short, and let hosts believe it without a hearing. They are waited
+	// for briefly, as reads wait too.
+	voting, stop := context.WithCancel(ctx)
+	defer stop()
+	linger := lateVotes
+	if next.Parked() {
+		linger = pr.Peers.Patience(true)
+	}
+	voters := slices.DeleteFunc(old.Keys(), func(key identity.Key) bool { return old.Parked() && pr.BeliefOf(key).Absent() })
+	err := pr.step(voting, wire.Accept, voters, &wire.Order{Proposal: &value}, func(from identity.Key, a wire.Answer) bool {
 		if a.Vote != nil {
 			if vote := (seat.Vote{Key: from, Signature: *a.Vote}); link.Signed(trust.Cooperative, vote) {
 				change.Vote(vote, a.Report)
 			}
 		}
-		_, decided := change.Decided()
-		return decided
+		link, decided := change.Decided()
+		if decided {
+			time.AfterFunc(linger, stop)
+		}
+		return decided && (len(link.Votes) >= len(pr.reports.Voters(old)) || !next.Parked() && len(old.Seats) <= seat.Ideal(pr.planner.Homes))
 	})
-	if err != nil {
+	decided, ok := change.Decided()
+	if !ok || errors.Is(err, local.ErrSuperseded) {
 		pr.remember(func(st *stall) {
 			st.bound = slices.DeleteFunc(old.Keys(), func(key identity.Key) bool {
 				return !change.Bound(key) && !slices.Contains(st.bound, key)
@@ -318,18 +375,23 @@ func (pr *proposer) decide(ctx context.Context, change *seat.Change, value seat.
 		})
 		return err
 	}
-	decided, _ := change.Decided()
 	chain := pr.Chain.Extend(trust.Founding, decided)
-	told := maps.Clone(pr.reports)
+	told := map[identity.Key]seat.Chain{}
 	for _, key := range slices.Concat(next.Keys(), pr.excused) {
-		told[key] = seat.Report{}
-		if !old.Has(key) {
+		if next.Parked() && pr.BeliefOf(key).Absent() {
+			continue
+		}
+		told[key] = chain
+		if !old.Has(key) && !next.Parked() {
 			pr.moved.Inc()
 		}
 	}
+	for key := range pr.reports {
+		told[key] = seat.Chain{decided} // it knows the old epoch
+	}
 	delete(told, pr.Self.Key)
-	for key := range told {
-		pr.tell(key, next.Partition, chain)
+	for key, news := range told {
+		pr.tell(key, next.Partition, news)
 	}
 	reason := pr.reason(next)
 	pr.epochs.WithLabelValues(reason).Inc()
@@ -344,8 +406,13 @@ func (pr *proposer) decide(ctx context.Context, change *seat.Change, value seat.
 // reason names the main cause of a change.
 func (pr *proposer) reason(next seat.Config) string {
 	old := pr.outlook.Config
-	if old.Epoch == 0 {
+	switch {
+	case old.Epoch == 0:
 		return "founding"
+	case next.Parked():
+		return "parking"
+	case old.Parked():
+		return "morning"
 	}
 	for _, was := range old.Seats {
 		switch b := pr.BeliefOf(was.Key); {
@@ -394,9 +461,9 @@ func (pr *proposer) step(ctx context.Context, method wire.Step, to []identity.Ke
 		s.Tasks.Go(func(ctx context.Context) {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			answer, err := local.Call(ctx, s.Host, method, rpc.Call{To: key, Class: pace.Index}, order)
+			answer, err := s.send(ctx, method, key, order)
 			if err == nil && key != s.Self.Key {
-				s.Peers.Heard(key, answer.Report.Boot, answer.Report.Leaving)
+				s.Peers.Heard(key, answer.Report.Boot, answer.Report.Leaving, answer.Report.Tireless)
 			}
 			results <- result{key, answer, err}
 		})
@@ -429,4 +496,17 @@ func (pr *proposer) step(ctx context.Context, method wire.Step, to []identity.Ke
 		return fmt.Errorf("%s: %w %q", method.Name, local.ErrNoQuorum, failures)
 	}
 	return nil
+}
+
+// send gives a host an order. A seat nearly always knows its epoch, so it is first sent only the chain's last link.
+func (s *Mover) send(ctx context.Context, method wire.Step, to identity.Key, order wire.Order) (wire.Answer, error) {
+	how := rpc.Call{To: to, Class: pace.Index}
+	if chain := order.News.Chain; len(chain) > 1 && chain[len(chain)-1].Config.Has(to) {
+		brief := order
+		brief.News.Chain = chain[len(chain)-1:]
+		if answer, err := local.Call(ctx, s.Host, method, how, brief); !errors.As(err, new(*rpc.RemoteError)) {
+			return answer, err
+		}
+	}
+	return local.Call(ctx, s.Host, method, how, order)
 }

@@ -8,9 +8,6 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/local"
-	"keyroute.example/keyroute/internal/index/seat"
-	"keyroute.example/keyroute/internal/index/store"
-	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -30,7 +27,7 @@ const (
 	urgentFor = 3 * time.Second
 	// awaitGap spaces the looks that waiting requests cause. Hundreds may wait for one partition.
 	awaitGap = 500 * time.Millisecond
-	// overdueGenerations is how long a new generation is put off if it would cost a sleeper one of three seats.
+	// overdueGenerations is how long a new generation is put off if it would cost a sleeper one of the last seats.
 	overdueGenerations = 3
 	// handoverAtOnce is how many empty partitions one host changes at once for a seat that is leaving.
 	// The laptop has seconds, and changes that run together share their commits.
@@ -41,7 +38,8 @@ const (
 )
 
 // urgency orders changes. In a small cooperative a host has hundreds of seats, most of them empty, and
-// changing them all at once would hold up the few that someone is waiting for.
+// changing them all at once would hold up the few that someone is waiting for. In a large one it has few, and
+// all count as stocked.
 type urgency int
 
 const (
@@ -64,19 +62,20 @@ var pacing = [urgencies]struct {
 
 // duty is this host's unstored knowledge of a partition. s.mu guards it.
 type duty struct {
-	epoch    uint64
-	began    time.Time // the epoch, as far as this run has seen it
-	wanted   time.Time // since when a change has been called for
-	sealed   time.Time // when this run first took part in ending the epoch
-	stall    stall
-	opened   opening
-	pardoned time.Time // since when plans have waited for silent candidates
-	retry    time.Time
-	backoff  time.Duration
-	busy     bool      // a change is running
-	awaited  time.Time // when a request last found it unready
-	checked  time.Time // when another seat last compared notes
-	announce bool      // the next check is due whoever leads
+	epoch     uint64
+	began     time.Time // the epoch, as far as this run has seen it
+	wanted    time.Time // since when a change has been called for
+	sealed    time.Time // when this run first took part in ending the epoch
+	stall     stall
+	opened    opening
+	pardoned  time.Time // since when plans have waited for silent candidates
+	retry     time.Time
+	backoff   time.Duration
+	busy      bool      // a change is running
+	awaited   time.Time // when a request last found it unready
+	checked   time.Time // when another seat last compared notes
+	refreshed time.Time // when the ranking was last asked for a later epoch
+	announce  bool      // the next check is due whoever leads
 }
 
 // duty needs s.mu.
@@ -91,87 +90,6 @@ func (s *Mover) duty(p uint16) *duty {
 		d.epoch, d.began, d.wanted, d.retry, d.backoff = epoch, time.Now(), time.Time{}, time.Time{}, 0
 	}
 	return d
-}
-
-// outlook is a partition as this host believes it to be.
-type outlook struct {
-	store.Status
-	awake      time.Duration // into the epoch
-	candidates []seat.Candidate
-	present    seat.Reports // what the candidates would report
-	planned    []seat.Seat
-	wanted     bool // a change is called for
-	possible   bool // enough seats seem awake for one
-	turn       int  // how many seats should try before this one
-}
-
-// assess sends nothing.
-func (s *Mover) assess(p uint16) outlook {
-	o := outlook{Status: s.Store.Status(p)}
-	s.mu.Lock()
-	o.awake = time.Since(s.duty(p).began)
-	s.mu.Unlock()
-	config := o.Config
-
-	hosts, ideal := s.Ranking.Hosts(p)
-	ranked := len(hosts)
-	for _, key := range config.Keys() {
-		host, ok := s.Roster.Current().Device(key)
-		if ok && host.IsHost() && !slices.ContainsFunc(hosts[:ranked], func(h roster.Device) bool { return h.Key == key }) {
-			hosts = append(hosts, host)
-		}
-	}
-	o.candidates, o.present = make([]seat.Candidate, 0, len(hosts)), make(seat.Reports, len(hosts))
-	for i, host := range hosts {
-		b := s.BeliefOf(host.Key)
-		settled := i < ideal && !b.Steady.IsZero() && time.Since(b.Steady) >= s.Generation/settleShare
-		o.candidates = append(o.candidates, seat.Candidate{Key: host.Key, Home: host.Home, Leaving: host.Retiring, Settled: settled})
-		if !b.Absent() {
-			o.present[host.Key] = seat.Report{Boot: b.Boot, Leaving: b.Leaving}
-		}
-	}
-	for _, held := range config.Seats {
-		if report, ok := o.present[held.Key]; ok && report.Boot == 0 {
-			report.Boot = max(held.Boot, 1)
-			o.present[held.Key] = report
-		}
-	}
-	o.planned = seat.Plan(config, o.candidates, o.present)
-	o.wanted = o.calledFor(o.planned, s.Generation)
-	o.possible = config.Quorum(o.present.Voters(config)) != nil
-	o.turn = len(ahead(config, o.present, s.Self.Key))
-	return o
-}
-
-func (o outlook) calledFor(planned []seat.Seat, generation time.Duration) bool {
-	if len(planned) < min(seat.Floor, len(o.Config.Seats)) {
-		generation *= overdueGenerations
-	}
-	return o.Config.Enough(len(planned)) && (o.Sealed() || o.Config.Improves(planned) || o.Config.Due(o.awake, generation))
-}
-
-// ahead lists the seats that have a better claim than self to propose: those that stay before those that
-// leave, then the live before the restarted, then by their order.
-func ahead(config seat.Config, reports seat.Reports, self identity.Key) []identity.Key {
-	voters := reports.Voters(config)
-	handicap := func(v seat.Voter) int {
-		switch {
-		case v.Blank || reports[v.Seat.Key].Leaving:
-			return 2
-		case !config.Live(v):
-			return 1
-		}
-		return 0
-	}
-	slices.SortStableFunc(voters, func(a, b seat.Voter) int { return handicap(a) - handicap(b) })
-	var keys []identity.Key
-	for _, v := range voters {
-		if v.Seat.Key == self {
-			break
-		}
-		keys = append(keys, v.Seat.Key)
-	}
-	return keys
 }
 
 // pokeAbout has the scheduler look at the partitions that a change in a host may matter to.
@@ -222,6 +140,7 @@ func (s *Mover) keepSeats(ctx context.Context) {
 	var running [urgencies]atomic.Int32
 	var swept time.Time
 	for sweeps := uint16(0); ; {
+		s.Paused(ctx)
 		now, touched := time.Now(), s.concerns.take()
 		all, sweep := s.lookAtAll.Swap(false), now.Sub(swept) >= local.CheckEvery
 		if sweep {
@@ -306,7 +225,7 @@ func (s *Mover) urgency(p uint16, now time.Time) urgency {
 	switch d := s.duties[p]; {
 	case d != nil && now.Sub(d.awaited) < urgentFor:
 		return awaited
-	case s.Store.Status(p).Sum.Count > 0:
+	case s.Store.Status(p).Sum.Count > 0 || s.Scene().Large():
 		return stocked
 	}
 	return empty
@@ -322,7 +241,7 @@ func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 	s.concerns.settle(p, o)
 	for _, key := range o.Config.Keys() {
 		// Seats that come back announce themselves, unless it was the network that failed.
-		if b := s.BeliefOf(key); b.Absent() && !o.possible || b.Hinted && !b.Silent && o.turn == 0 && u != empty {
+		if b := s.BeliefOf(key); b.Absent() && !o.possible && !o.Config.Parked() || b.Hinted && !b.Silent && o.turn == 0 && u != empty && !o.Config.Parked() {
 			s.Peers.Doubt(key)
 		}
 	}
@@ -331,8 +250,15 @@ func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 	d, now := s.duty(p), time.Now()
 	switch {
 	case d.busy:
-	case !o.Holds(s.Self) || !o.wanted || !o.possible:
+	case !o.able || !o.wanted || !o.possible:
 		d.wanted, d.retry, d.backoff = time.Time{}, time.Time{}, 0
+		if o.Config.Parked() { // it is looked at when a warden wakes, or the records come
+			break
+		}
+		if !o.possible && o.planner.Large() && now.Sub(d.refreshed) >= stuckGap/2 {
+			d.refreshed = now
+			s.Tasks.Go(func(ctx context.Context) { s.verifier.Refresh(ctx, p) })
+		}
 		if !o.possible && u != empty {
 			look = now.Add(local.Jitter(stuckGap))
 		} else if !o.possible {

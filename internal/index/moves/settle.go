@@ -24,7 +24,7 @@ func (s *Mover) followUp(to identity.Key, partitions ...uint16) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, p := range partitions {
-		if st := s.Store.Status(p); to == s.Self.Key || st.Sum.Count == 0 || !st.Config.Has(to) {
+		if st := s.Store.Status(p); to == s.Self.Key || st.Sum.Count == 0 || !st.Config.Has(to) || st.Config.Parked() {
 			continue
 		}
 		if s.unsettled[to] == nil {

@@ -7,6 +7,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index/copies"
 	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -31,7 +32,7 @@ func (s *Mover) handleSteps() {
 	})
 
 	s.handleStep(wire.Seal, func(_ context.Context, from identity.Key, order wire.Order, _ *wire.Answer) error {
-		_, err := s.vote(from, order, order.Ballot, func(state seat.State) (seat.State, bool) { return state.Seal(order.Ballot) })
+		_, err := s.vote(from, order, order.Ballot, func(state seat.State, _ record.Sum) (seat.State, bool) { return state.Seal(order.Ballot) })
 		return err
 	})
 
@@ -46,7 +47,12 @@ func (s *Mover) handleSteps() {
 		if err := s.vet(ctx, st, *order.Proposal); err != nil {
 			return err
 		}
-		accepted, err := s.vote(from, order, order.Proposal.Link.Ballot, func(state seat.State) (seat.State, bool) { return state.Accept(*order.Proposal) })
+		accepted, err := s.vote(from, order, order.Proposal.Link.Ballot, func(state seat.State, sum record.Sum) (seat.State, bool) {
+			if order.Proposal.Link.Config.Parked() && sum != st.Sum { // it must freeze the records that it has vetted
+				return state, false
+			}
+			return state.Accept(*order.Proposal)
+		})
 		if accepted {
 			vote := order.Proposal.Link.Sign(s.Roster.Current().Cooperative(), s.Secret)
 			answer.Vote = &vote.Signature
@@ -77,7 +83,7 @@ func (s *Mover) handleStep(method wire.Step, take func(context.Context, identity
 		}
 		s.mu.Lock()
 		d := s.duty(p)
-		busy := d.busy
+		busy := d.busy && time.Since(d.pardoned) >= pardonFor // another seat may reach the hosts that it waits for
 		if from != s.Self.Key && method != wire.Probe && !d.stalled() {
 			d.retry = time.Now().Add(local.Jitter(pacing[awaited].stagger)) // the proposer is getting on: leave it to finish
 		}
@@ -92,7 +98,7 @@ func (s *Mover) handleStep(method wire.Step, take func(context.Context, identity
 		st := s.Store.Status(p)
 		answer.Chain = local.Newer(st.State, order.News.Epoch)
 		answer.Report = seat.Report{
-			Boot: s.Self.Boot, Epoch: st.Config.Epoch, Blank: st.Blank, Leaving: s.Leaving(), Busy: busy,
+			Boot: s.Self.Boot, Epoch: st.Config.Epoch, Blank: st.Blank, Leaving: s.Leaving(), Tireless: s.Tireless(), Busy: busy,
 			Promised: st.Promised, Sum: st.Sum,
 		}
 		if method == wire.Seal {
@@ -106,7 +112,7 @@ func (s *Mover) handleStep(method wire.Step, take func(context.Context, identity
 }
 
 // vote applies a Paxos step to the stored state, and reports whether it was taken and is on disk.
-func (s *Mover) vote(from identity.Key, order wire.Order, ballot seat.Ballot, step func(seat.State) (seat.State, bool)) (bool, error) {
+func (s *Mover) vote(from identity.Key, order wire.Order, ballot seat.Ballot, step func(seat.State, record.Sum) (seat.State, bool)) (bool, error) {
 	p := order.News.Partition
 	if ballot.Round > s.highestRound(p) || ballot.Compare(s.Store.Status(p).Promised) > 0 && !s.mayPromise(p, from) {
 		return false, nil
@@ -117,7 +123,7 @@ func (s *Mover) vote(from identity.Key, order wire.Order, ballot seat.Ballot, st
 		if state.Config.Epoch != order.News.Epoch || !state.Config.Has(s.Self.Key) {
 			return nil
 		}
-		if state, taken = step(state); taken {
+		if state, taken = step(state, tx.Sum()); taken {
 			tx.SetState(state)
 		}
 		return nil

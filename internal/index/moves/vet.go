@@ -54,6 +54,15 @@ func (s *Mover) vet(ctx context.Context, st store.Status, proposal seat.Proposal
 	if st.Blank || st.Unsure {
 		return nil
 	}
+	if next.Parked() || s.Removed() { // the digest has been compared, or this host can have nobody copy from it
+		return nil
+	}
+	if st.Config.Parked() {
+		if len(proposal.Unproven(s.Roster.Current().Cooperative(), st.Config.ParkedSum(), func(seat.Seat) bool { return false })) > next.Slack() {
+			return errUnproven
+		}
+		return nil
+	}
 	slack := next.Slack()
 	unproven := proposal.Unproven(s.Roster.Current().Cooperative(), st.Sum, func(next seat.Seat) bool {
 		// With no records to hold, a receipt would only show that the host is there.
@@ -120,7 +129,7 @@ type opening struct {
 // is a candidate. A seat that relents allows for a roster that has changed since the value was first proposed.
 func (s *Mover) eligible(old, next seat.Config, relent bool) bool {
 	view := s.Roster.Current()
-	candidates, _ := s.Ranking.Hosts(next.Partition)
+	candidates := s.Ranking.Of(next.Partition)
 	homes, departed := map[roster.HomeID]bool{}, 0
 	return !slices.ContainsFunc(next.Keys(), func(key identity.Key) bool {
 		host, _ := view.Device(key)
@@ -131,6 +140,6 @@ func (s *Mover) eligible(old, next seat.Config, relent bool) bool {
 		}
 		shared := homes[host.Home]
 		homes[host.Home] = true
-		return shared || !relent && !old.Has(key) && !slices.ContainsFunc(candidates, func(c roster.Device) bool { return c.Key == key })
+		return shared || !relent && !old.Has(key) && !candidates.Has(key)
 	})
 }

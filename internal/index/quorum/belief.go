@@ -64,7 +64,8 @@ func (d *Directory) learn(p uint16, from identity.Key, chain seat.Chain) {
 	if chain.Epoch() < known.Epoch || chain.Epoch() == known.Epoch && settled || chain.Verify(trust, known.chain) != nil {
 		return
 	}
-	extends := len(sure) > 0 && chain.Extends(trust.Cooperative, sure.Head(trust.Founding))
+	extends := len(sure) > 0 && chain.Extends(trust.Cooperative, sure.Head(trust.Founding)) ||
+		d.court.Open(p).Vouched(trust.Cooperative, chain)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	b := d.belief(p)

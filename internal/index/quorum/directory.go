@@ -199,15 +199,14 @@ func (d *Directory) search(ctx context.Context, e *epoch) {
 		return
 	}
 	d.note("search")
-	hosts, _ := d.ranking.Hosts(e.Partition)
 	var awake, asleep []identity.Key
-	for _, host := range hosts {
+	for _, key := range d.ranking.Of(e.Partition).Hosts {
 		switch {
-		case e.Has(host.Key):
-		case d.doubted(host.Key):
-			asleep = append(asleep, host.Key)
+		case e.Has(key):
+		case d.doubted(key):
+			asleep = append(asleep, key)
 		default:
-			awake = append(awake, host.Key)
+			awake = append(awake, key)
 		}
 	}
 	keys := slices.Concat(awake, asleep)

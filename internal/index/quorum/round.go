@@ -110,7 +110,7 @@ type run[Q, A any] struct {
 	contacts     map[identity.Key]*contact[A]
 	outcomes     chan outcome[A]
 	finished     chan struct{}
-	began        time.Time
+	began, found time.Time       // the round, and its knowledge of the current epoch
 	late, silent time.Duration   // after which a lead is replaced, and a seat suspected
 	heard        bool            // from any seat
 	lingering    context.Context // of the calls that may outlast the round
@@ -138,7 +138,7 @@ func (round Round[Q, A]) Run(ctx context.Context, d *Directory) (_ Result[A], er
 	defer ticker.Stop()
 	for {
 		if e := d.epoch(r.Partition); e != r.current {
-			r.current, r.heard = e, false
+			r.current, r.heard, r.found = e, false, time.Now()
 			for _, c := range r.contacts {
 				c.err, c.unready, c.retry, c.backoff = nil, false, time.Time{}, 0
 			}
@@ -155,8 +155,8 @@ func (round Round[Q, A]) Run(ctx context.Context, d *Directory) (_ Result[A], er
 			}
 			continue
 		}
-		if r.idle() >= Patience {
-			return Result[A]{}, fmt.Errorf("%w (%d of %d seats answer)", ErrNoQuorum, len(r.answers().Answers), len(r.current.Seats))
+		if r.idle() >= Patience || r.hopeless() {
+			return Result[A]{}, r.refusal()
 		}
 		r.ask(ctx)
 		ticker.Reset(tick)
@@ -245,7 +245,7 @@ func (r *run[Q, A]) tally() (result Result[A], done bool, err error) {
 func (r *run[Q, A]) ask(ctx context.Context) {
 	now := time.Now()
 	order, awake := r.order(r.current)
-	if waited := now.Sub(r.began); awake == 0 || !r.heard && waited >= r.silent || waited >= max(searchAfter, 2*r.silent) {
+	if waited := now.Sub(r.began); awake < r.current.Majority() || !r.heard && waited >= r.silent || waited >= max(searchAfter, 2*r.silent) {
 		if len(r.answers().Answers) < r.current.Majority() {
 			r.search(ctx, r.current)
 		}
@@ -259,7 +259,7 @@ func (r *run[Q, A]) ask(ctx context.Context) {
 			r.call(ctx, key, true)
 		}
 	}
-	for _, key := range order {
+	for _, key := range order[:min(len(order), r.breadth(now))] {
 		if c := r.contact(key); !r.has(c) && r.free(c, now) {
 			r.call(ctx, key, r.Everyone)
 		}

@@ -2,28 +2,32 @@
 package ranking
 
 import (
+	"slices"
 	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
-// depth is how many homes may hold a partition's seats. With 30% of laptops asleep, fewer than five
-// of them are awake once in 1,500 times, even if each home has one laptop.
-const depth = 15
-
-// usualHomeSize sizes a list of candidates. Large homes rank high more often than small ones.
-const usualHomeSize = 4
+// keptLists bounds the lists that are remembered. One takes 7 KB in a large cooperative.
+const keptLists = 128
 
 // Ranking is safe for concurrent use.
 type Ranking struct {
 	roster   roster.Source
 	founders atomic.Pointer[layout.Layout]
+	lists    *lru.Cache[uint16, *List]
 }
 
 // New makes a Ranking. The roster may still be empty.
-func New(source roster.Source) *Ranking { return &Ranking{roster: source} }
+func New(source roster.Source) *Ranking {
+	lists, _ := lru.New[uint16, *List](keptLists) // only a size of zero fails
+	return &Ranking{roster: source, lists: lists}
+}
 
 // Founding is a partition's epoch 0. It has no seats until the charter is known.
 func (r *Ranking) Founding(partition uint16) seat.Config {
@@ -33,7 +37,7 @@ func (r *Ranking) Founding(partition uint16) seat.Config {
 		r.founders.Store(founders)
 	}
 	config := seat.Config{Partition: partition, Generation: 1}
-	for _, host := range founders.Partition(partition, seat.Target) {
+	for _, host := range founders.Partition(partition, seat.Founders) {
 		config.Seats = append(config.Seats, seat.Seat{Key: host.Key})
 	}
 	return config
@@ -48,19 +52,81 @@ func (r *Ranking) Trust(partition uint16) seat.Trust {
 	}
 }
 
-// Hosts lists who may hold a partition's seats, best first: one laptop of each home, then their siblings.
-// The first ideal of them have the seats when everyone is awake.
-func (r *Ranking) Hosts(partition uint16) (hosts []roster.Device, ideal int) {
+// List is who may hold one partition's seats. It is shared, and must not be changed.
+type List struct {
+	// Hosts come best first: one laptop of each near home, then their siblings, then the far homes' laptops.
+	Hosts []identity.Key
+	// Ranks has the rank of each host's home, from zero.
+	Ranks []uint8
+	// Near is how many of Hosts are in near homes.
+	Near int
+	// Depth is how many homes are ranked, of the cooperative's Homes.
+	Depth, Homes int
+
+	placement roster.Hash
+}
+
+// Of lists a partition's candidates.
+func (r *Ranking) Of(partition uint16) *List {
 	view := r.roster.Current()
-	ranked := layout.Of(view).Partition(partition, depth)
-	all := view.Hosts()
-	hosts = append(make([]roster.Device, 0, min(len(all), usualHomeSize*len(ranked))), ranked...)
-	for _, first := range ranked {
-		for i := range all {
-			if host := &all[i]; host.Home == first.Home && host.Key != first.Key && !host.Retiring {
-				hosts = append(hosts, *host)
-			}
+	if l, ok := r.lists.Get(partition); ok && l.placement == view.Placement() {
+		return l
+	}
+	homes := layout.Of(view).Homes()
+	firsts := layout.Of(view).Partition(partition, seat.Depth(homes))
+	l := &List{Depth: len(firsts), Homes: homes, placement: view.Placement()}
+	ranks, siblings := make(map[roster.HomeID]int, len(firsts)), make([][]identity.Key, len(firsts))
+	for rank, first := range firsts {
+		ranks[first.Home] = rank
+	}
+	for _, host := range view.Hosts() {
+		if rank, ranked := ranks[host.Home]; ranked && host.Key != firsts[rank].Key && !host.Retiring {
+			siblings[rank] = append(siblings[rank], host.Key)
 		}
 	}
-	return hosts, min(len(ranked), seat.Target)
+	add := func(rank int, keys ...identity.Key) {
+		l.Hosts, l.Ranks = append(l.Hosts, keys...), append(l.Ranks, slices.Repeat([]uint8{uint8(rank)}, len(keys))...)
+	}
+	near := min(len(firsts), seat.NearHomes)
+	for rank := range near {
+		add(rank, firsts[rank].Key)
+	}
+	for rank := range near {
+		add(rank, siblings[rank]...)
+	}
+	l.Near = len(l.Hosts)
+	for rank := near; rank < len(firsts); rank++ {
+		add(rank, firsts[rank].Key)
+		add(rank, siblings[rank]...)
+	}
+	r.lists.Add(partition, l)
+	return l
 }
+
+// Rank is that of the host's home. An unranked host comes after all.
+func (l *List) Rank(key identity.Key) int {
+	if i := slices.Index(l.Hosts, key); i >= 0 {
+		return int(l.Ranks[i])
+	}
+	return l.Depth
+}
+
+// Has reports whether the host is ranked.
+func (l *List) Has(key identity.Key) bool { return slices.Contains(l.Hosts, key) }
+
+// Ideal is how many of the first hosts have the seats when everyone is awake.
+func (l *List) Ideal() int { return min(l.Depth, seat.Ideal(l.Homes)) }
+
+// Firsts lists the best laptop of each ranked home, in order.
+func (l *List) Firsts() []identity.Key {
+	firsts := make([]identity.Key, 0, l.Depth)
+	for i, key := range l.Hosts {
+		if int(l.Ranks[i]) == len(firsts) {
+			firsts = append(firsts, key)
+		}
+	}
+	return firsts
+}
+
+// Wardens lists the seats of a parked epoch. With an odd number, any two quorums share three of them.
+func (l *List) Wardens() []identity.Key { return l.Firsts()[:(min(l.Depth, seat.Wardens)-1)|1] }

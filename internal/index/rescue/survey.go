@@ -100,7 +100,7 @@ func examine(court jury.Court, p uint16, holders []holder, answering map[identit
 	c.Next.Generation = min(c.Next.Generation, h.Ceiling(c.Next.Epoch))
 	var voters []seat.Voter
 	for _, key := range last.Keys() {
-		voter := seat.Voter{Seat: seat.Seat{Key: key, Boot: 1}, Blank: last.Epoch > 0}
+		voter := seat.Voter{Seat: seat.Seat{Key: key, Boot: 1}, Blank: last.Epoch > 0 && !last.Parked()}
 		if i := slices.IndexFunc(holders, func(h holder) bool { return h.Key == key }); i >= 0 && holders[i].News.Epoch+1 >= last.Epoch {
 			voter = seat.Voter{Seat: seat.Seat{Key: key, Boot: holders[i].Boot}, Blank: holders[i].Blank}
 		}
@@ -111,15 +111,16 @@ func examine(court jury.Court, p uint16, holders []holder, answering map[identit
 			c.Missing = append(c.Missing, key)
 		}
 	}
-	if last.Quorum(voters) != nil {
+	carried := slices.ContainsFunc(holders, func(h holder) bool { return last.Carries(h.Sum) })
+	if last.Quorum(voters) != nil && (carried || !last.Parked()) {
 		return c, false
 	}
 	for _, held := range holders {
-		if held.Records > 0 {
-			c.Records = max(c.Records, held.Records)
+		if held.Sum.Count > 0 {
+			c.Records = max(c.Records, held.Sum.Count)
 			c.Current = c.Current || held.News.Epoch == last.Epoch && !held.Blank
 		}
-		if held.Records > 0 && !h.Has(held.Key) {
+		if held.Sum.Count > 0 && !h.Has(held.Key) {
 			c.Others = append(c.Others, held.Key)
 		}
 	}
@@ -132,7 +133,7 @@ func examine(court jury.Court, p uint16, holders []holder, answering map[identit
 	}
 	slices.SortStableFunc(awake, func(a, b identity.Key) int { return cmp.Compare(h.Rank(a), h.Rank(b)) })
 	for _, key := range awake {
-		if len(seats) < seat.Target && h.Count(append(seats, key), h.Homes) > len(seats) {
+		if len(seats) < seat.Founders && h.Count(append(seats, key), h.Homes) > len(seats) {
 			seats, c.Next.Seats = append(seats, key), append(c.Next.Seats, seat.Seat{Key: key})
 		} else {
 			c.Others = append(c.Others, key)

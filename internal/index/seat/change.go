@@ -1,8 +1,6 @@
 package seat
 
 import (
-	"slices"
-
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -17,7 +15,8 @@ type Report struct {
 	Promised Ballot             `cbor:"6,keyasint,omitempty"`
 	Accepted *Proposal          `cbor:"7,keyasint,omitempty"`
 	Sum      record.Sum         `cbor:"8,keyasint,omitempty"`
-	Receipt  identity.Signature `cbor:"9,keyasint,omitempty"` // of Sum
+	Receipt  identity.Signature `cbor:"9,keyasint,omitempty"`  // of Sum
+	Tireless bool               `cbor:"10,keyasint,omitempty"` // it expects to stay awake through the night
 }
 
 // Reports holds the latest report of each host, all of one epoch.
@@ -112,40 +111,4 @@ func (c *Change) Bound(key identity.Key) bool {
 // Decided returns the next epoch once it is certain.
 func (c *Change) Decided() (Link, bool) {
 	return c.link, c.old.Quorum(c.accepts.Voters(c.old)) != nil
-}
-
-// Candidate is a host that could take a seat.
-type Candidate struct {
-	Key     identity.Key
-	Home    [16]byte
-	Leaving bool // by the roster
-	Settled bool // the ranking gives it a seat, and it has been awake for long enough to take it back
-}
-
-// Plan picks the next seats from the candidates that reported. They come best first, and include
-// the admitted holders of the current seats. Seats stay where they are unless a settled host outranks them.
-func Plan(old Config, candidates []Candidate, reports Reports) []Seat {
-	var seats []Seat
-	homes := map[[16]byte]bool{}
-	fill := func(limit int, fits func(c Candidate, leaving bool) bool) {
-		for _, c := range candidates {
-			report, ok := reports[c.Key]
-			if ok && len(seats) < limit && !homes[c.Home] && fits(c, c.Leaving || report.Leaving) {
-				homes[c.Home] = true
-				seats = append(seats, Seat{Key: c.Key, Boot: report.Boot})
-			}
-		}
-	}
-	fill(Target, func(c Candidate, leaving bool) bool { return !leaving && (c.Settled || old.Has(c.Key)) })
-	fill(Target, func(_ Candidate, leaving bool) bool { return !leaving })
-	fill(Floor, func(c Candidate, _ bool) bool { return old.Has(c.Key) })
-	return seats
-}
-
-// Improves reports whether the planned seats are worth an epoch.
-func (c Config) Improves(planned []Seat) bool {
-	if slices.ContainsFunc(planned, func(s Seat) bool { return !slices.Contains(c.Seats, s) }) {
-		return true
-	}
-	return len(planned) < len(c.Seats) && len(planned) >= Floor
 }

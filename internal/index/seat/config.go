@@ -14,14 +14,6 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// How many seats an epoch has.
-const (
-	Target = 5 // where enough homes are awake
-	// Floor is the fewest that a change aims for. With fewer homes awake, a sleeper keeps its seat, so
-	// that it counts again the moment it wakes.
-	Floor = 3
-)
-
 // Boot is a random, nonzero number that a host draws each time it starts.
 type Boot uint64
 
@@ -30,7 +22,7 @@ type Boot uint64
 type Seat struct {
 	_    struct{} `cbor:",toarray"`
 	Key  identity.Key
-	Boot Boot // zero in a founding or recovered epoch, which therefore never serves
+	Boot Boot // zero in a founding, recovered or parked epoch, which therefore never serves
 }
 
 // Config describes one epoch of a partition.
@@ -41,7 +33,7 @@ type Config struct {
 	Seats      []Seat
 	Generation uint64
 	Age        uint32   // seconds for which the generation had lasted when the epoch began
-	Given      []uint32 // for each seat, the Mark of its records when it was proposed
+	Given      []uint32 // for each seat, the Mark of its records when it was proposed; if parked, their digest
 }
 
 // Mark is a short digest, by which a disk can tell whether it still holds what it reported.
@@ -57,7 +49,8 @@ func (c Config) Has(key identity.Key) bool {
 
 // Same reports whether the two are one epoch. A number alone does not say, where a seat has voted twice.
 func (c Config) Same(other Config) bool {
-	return c.Epoch == other.Epoch && c.Generation == other.Generation && slices.Equal(c.Seats, other.Seats)
+	return c.Epoch == other.Epoch && c.Generation == other.Generation && slices.Equal(c.Seats, other.Seats) &&
+		(!c.Parked() || slices.Equal(c.Given, other.Given))
 }
 
 // Keys lists the seats' hosts.

@@ -179,8 +179,8 @@ func TestWhichDisksAreDoubted(t *testing.T) {
 func TestSoundDisksHoldEveryWrite(t *testing.T) {
 	const punctual, late, unsure, absent, kinds = 0, 1, 2, 3, 4
 	cases := 0
-	for n := 2; n <= Target; n++ {
-		c := config(1, []int{0, 1, 2, 3, 4}[:n]...)
+	for n := 2; n <= daySeats; n++ {
+		c := config(1, []int{0, 1, 2, 3, 4, 5, 6}[:n]...)
 		for shape := range 1 << (2 * n) {
 			kind := func(i int) int { return shape >> (2 * i) % kinds }
 			var disks []Disk

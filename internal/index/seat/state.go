@@ -44,7 +44,7 @@ func (s State) Sealed() bool { return s.Promised != Ballot{} }
 
 // Holds reports whether the host's records belong to the epoch, whether or not it has restarted.
 // Any other copy may hold writes that the partition has since forgotten.
-func (s State) Holds(self Seat) bool { return s.Config.Has(self.Key) && !s.Blank }
+func (s State) Holds(self Seat) bool { return s.Config.Has(self.Key) && !s.Blank && !s.Config.Parked() }
 
 // Readable reports whether self may answer reads. A seal alone does not stop them: no later epoch exists
 // until a majority has accepted, and what a majority held when sealed is in every merge.
@@ -64,7 +64,7 @@ func (s State) Learn(runs []Seat, sum record.Sum, founding Config, chain Chain) 
 	}
 	self, next := runs[len(runs)-1], State{Chain: chain, Config: head}
 	i := slices.IndexFunc(head.Seats, func(named Seat) bool { return named.Key == self.Key })
-	if i < 0 || head.Seats[i] == self || len(chain) == 0 || chain[len(chain)-1].Recovery() {
+	if i < 0 || head.Seats[i] == self || len(chain) == 0 || head.Parked() || chain[len(chain)-1].Recovery() {
 		return next, true
 	}
 	// An earlier run was given the records, but this disk may be from before that. It is trusted if it was a
@@ -90,7 +90,10 @@ func (s State) Accept(proposal Proposal) (State, bool) {
 	link := proposal.Link
 	old, next := s.Config, link.Config
 	if next.Partition != old.Partition || next.Epoch != old.Epoch+1 || !next.wellFormed() ||
-		len(proposal.Receipts) > Target || next.Generation-old.Generation > 1 || !old.Enough(len(next.Seats)) {
+		len(proposal.Receipts) > Wardens || next.Generation-old.Generation > 1 || !old.Enough(len(next.Seats)) {
+		return s, false
+	}
+	if next.Parked() && (old.Parked() || next.Generation != old.Generation || slices.ContainsFunc(next.Seats, func(w Seat) bool { return w.Boot != 0 })) {
 		return s, false
 	}
 	s, ok := s.Seal(link.Ballot)

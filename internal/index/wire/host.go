@@ -75,9 +75,10 @@ type Claim struct {
 
 // Claims describes a host. A reply has only the partitions in which the two differ.
 type Claims struct {
-	Boot    seat.Boot `cbor:"1,keyasint,omitempty"`
-	Leaving bool      `cbor:"2,keyasint,omitempty"`
-	Claims  []Claim   `cbor:"3,keyasint,omitempty"`
+	Boot     seat.Boot `cbor:"1,keyasint,omitempty"`
+	Leaving  bool      `cbor:"2,keyasint,omitempty"`
+	Claims   []Claim   `cbor:"3,keyasint,omitempty"`
+	Tireless bool      `cbor:"4,keyasint,omitempty"`
 }
 
 // Source is the copy that a host wants to read. The call fails unless the receiver holds a seat in the epoch.

@@ -102,7 +102,8 @@ func (e *Endpoint) Call(parent context.Context, call rpc.Call) ([]byte, error) {
 		case <-silence:
 			e.health.Missed(call.To)
 			return nil, rpc.ErrUnreachable
-		case <-out.changed:
+		case <-out.changed[0]:
+		case <-out.changed[1]:
 		case <-ctx.Done():
 		case <-e.ctx.Done():
 		}

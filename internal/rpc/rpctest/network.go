@@ -29,7 +29,7 @@ type Network struct {
 	delay    func(from, to identity.Key) time.Duration
 	loss     float64
 	random   *rand.Rand
-	changed  chan struct{} // closed and replaced at every change
+	changed  map[identity.Key]chan struct{} // closed at the next change that may affect the node
 }
 
 // New makes a network with no delay and no faults.
@@ -40,7 +40,7 @@ func New() *Network {
 		isolated: map[identity.Key]bool{},
 		cut:      map[[2]identity.Key]bool{},
 		delay:    func(_, _ identity.Key) time.Duration { return 0 },
-		changed:  make(chan struct{}),
+		changed:  map[identity.Key]chan struct{}{},
 	}
 }
 
@@ -49,7 +49,7 @@ func New() *Network {
 func (n *Network) Add(key identity.Key, gate rpc.Gate) *Endpoint {
 	e := &Endpoint{net: n, key: key, gate: gate, handlers: map[uint8]registration{}}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
-	n.change(func() {
+	n.changeOne(key, func() {
 		if old := n.nodes[key]; old != nil {
 			old.cancel()
 		}
@@ -61,7 +61,7 @@ func (n *Network) Add(key identity.Key, gate rpc.Gate) *Endpoint {
 
 // Remove kills the key's endpoint.
 func (n *Network) Remove(key identity.Key) {
-	n.change(func() {
+	n.changeOne(key, func() {
 		if old := n.nodes[key]; old != nil {
 			old.cancel()
 		}
@@ -81,10 +81,10 @@ func (n *Network) Close() {
 
 // Pause closes a lid. Nothing reaches or leaves the node, and its own calls hang, without timing out,
 // until Resume or the end of their context. Its goroutines and timers are not stopped.
-func (n *Network) Pause(key identity.Key) { n.change(func() { n.paused[key] = true }) }
+func (n *Network) Pause(key identity.Key) { n.changeOne(key, func() { n.paused[key] = true }) }
 
 // Resume undoes Pause.
-func (n *Network) Resume(key identity.Key) { n.change(func() { delete(n.paused, key) }) }
+func (n *Network) Resume(key identity.Key) { n.changeOne(key, func() { delete(n.paused, key) }) }
 
 // Isolate drops everything to and from the node, which keeps running and sees its calls fail.
 func (n *Network) Isolate(key identity.Key) { n.change(func() { n.isolated[key] = true }) }
@@ -130,21 +130,40 @@ func (n *Network) change(f func()) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	f()
-	close(n.changed)
-	n.changed = make(chan struct{})
+	for _, changed := range n.changed {
+		close(changed)
+	}
+	clear(n.changed)
+}
+
+// changeOne wakes only the calls to and from one node. A town has thousands waiting at each lid.
+func (n *Network) changeOne(key identity.Key, f func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	f()
+	close(n.next(key))
+	delete(n.changed, key)
+}
+
+// next needs n.mu.
+func (n *Network) next(key identity.Key) chan struct{} {
+	if n.changed[key] == nil {
+		n.changed[key] = make(chan struct{})
+	}
+	return n.changed[key]
 }
 
 // link is the state of one direction between two nodes.
 type link struct {
-	peer    *Endpoint // nil if nothing gets through
-	frozen  bool      // the sender is paused
-	changed <-chan struct{}
+	peer    *Endpoint          // nil if nothing gets through
+	frozen  bool               // the sender is paused
+	changed [2]<-chan struct{} // at either end
 }
 
 func (n *Network) link(from, to identity.Key) link {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	l := link{frozen: n.paused[from], changed: n.changed}
+	l := link{frozen: n.paused[from], changed: [2]<-chan struct{}{n.next(from), n.next(to)}}
 	blocked := n.isolated[from] || n.isolated[to] || n.cut[[2]identity.Key{from, to}]
 	if from == to || !l.frozen && !n.paused[to] && !blocked {
 		l.peer = n.nodes[to]

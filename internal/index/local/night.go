@@ -1,0 +1,82 @@
+package local
+
+import (
+	"sync"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// census counts the hosts that presence calls asleep.
+type census struct {
+	mu     sync.Mutex
+	homes  int
+	hosts  int
+	asleep map[identity.Key]bool
+	phase  int
+}
+
+// WatchScene keeps Scene up to date, and calls changed when the night enters another phase or the roster changes.
+func (h *Host) WatchScene(changed func()) {
+	c := &h.census
+	recount := func(roster.View) {
+		view := h.Roster.Current()
+		c.mu.Lock()
+		c.homes, c.hosts, c.asleep = layout.Of(view).Homes(), len(view.Hosts()), map[identity.Key]bool{}
+		for _, host := range view.Hosts() {
+			if h.Court.Asleep(host.Key) {
+				c.asleep[host.Key] = true
+			}
+		}
+		c.mu.Unlock()
+		changed()
+	}
+	recount(nil)
+	h.Roster.Watch(recount)
+	if h.Presence == nil {
+		return
+	}
+	h.Presence.Watch(func(key identity.Key, _ bool) {
+		c.mu.Lock()
+		if h.Court.Asleep(key) { // hints may arrive out of order
+			c.asleep[key] = true
+		} else {
+			delete(c.asleep, key)
+		}
+		was := c.phase
+		c.phase = c.scene().Phase()
+		moved := c.phase != was
+		c.mu.Unlock()
+		if moved {
+			changed()
+		}
+	})
+}
+
+// scene needs c.mu.
+func (c *census) scene() seat.Scene {
+	return seat.Scene{Homes: c.homes, Awake: 1 - float64(len(c.asleep))/float64(max(c.hosts, 1))}
+}
+
+// Scene is the cooperative as this host sees it.
+func (h *Host) Scene() seat.Scene {
+	h.census.mu.Lock()
+	defer h.census.mu.Unlock()
+	return h.census.scene()
+}
+
+// Woke notes that the laptop has just come out of a sleep.
+func (h *Host) Woke() {
+	now := time.Now()
+	h.awakeSince.Store(&now)
+	h.Peers.pardonAll()
+}
+
+// Tireless reports whether this laptop can be expected to stay awake tonight: it was told to, or has been awake for
+// 20 hours of a day, which none is that sleeps at night.
+func (h *Host) Tireless() bool {
+	return h.StaysAwake || time.Since(*h.awakeSince.Load()) >= h.Generation*5/6
+}

@@ -1,0 +1,134 @@
+package moves
+
+import (
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// outlook is a partition as this host believes it to be.
+type outlook struct {
+	store.Status
+	planner    seat.Planner
+	awake      time.Duration // into the epoch
+	generation time.Duration
+	present    seat.Reports // what the candidates and the seats would report
+	planned    []seat.Seat
+	able       bool // this host may propose
+	wanted     bool // a change is called for
+	possible   bool // enough seats seem awake for one
+	turn       int  // how many seats should try before this one
+}
+
+// assess sends nothing.
+func (s *Mover) assess(p uint16) outlook {
+	o := outlook{Status: s.Store.Status(p), generation: s.Generation, present: seat.Reports{}}
+	s.mu.Lock()
+	o.awake = time.Since(s.duty(p).began)
+	s.mu.Unlock()
+	config := o.Config
+	o.planner = seat.Planner{Scene: s.Scene(), Old: config}
+	s.findCandidates(&o)
+	for _, held := range config.Seats {
+		if report, ok := o.present[held.Key]; ok && report.Boot == 0 {
+			report.Boot = max(held.Boot, 1)
+			o.present[held.Key] = report
+		}
+	}
+	o.planned = o.planner.Plan(o.present)
+	o.able = config.Has(s.Self.Key) && o.Source(s.Self, o.Sum) && !s.Removed()
+	o.wanted = o.calledFor(o.planned, o.present)
+	o.possible = config.Quorum(o.present.Voters(config)) != nil
+	o.turn = len(ahead(config, o.present, s.Self.Key))
+	return o
+}
+
+// findCandidates goes down the ranking until it has more awake homes than a plan and its standbys can use, and
+// adds the seats that it has not met by then. A seat that is off the roster still votes, but is no candidate.
+func (s *Mover) findCandidates(o *outlook) {
+	list, view, planner := s.Ranking.Of(o.Config.Partition), s.Roster.Current(), &o.planner
+	homes := map[int]bool{}
+	add := func(c seat.Candidate, ideal bool) {
+		b := s.BeliefOf(c.Key)
+		c.Settled = ideal && !b.Steady.IsZero() && time.Since(b.Steady) >= s.Generation/settleShare
+		planner.Candidates = append(planner.Candidates, c)
+		if !b.Absent() {
+			o.present[c.Key] = b.Report()
+			if !b.Leaving {
+				homes[c.Home] = true
+			}
+		}
+	}
+	for i, key := range list.Hosts {
+		if len(homes) < seat.NearHomes || o.Config.Has(key) {
+			add(seat.Candidate{Key: key, Home: int(list.Ranks[i]), Far: i >= list.Near}, i < list.Ideal())
+		}
+	}
+	for i, key := range slices.DeleteFunc(o.Config.Keys(), list.Has) {
+		if host, admitted := view.Device(key); admitted && host.IsHost() {
+			home := list.Depth + i
+			if sibling := slices.IndexFunc(list.Hosts, func(k identity.Key) bool {
+				other, _ := view.Device(k)
+				return other.Home == host.Home
+			}); sibling >= 0 {
+				home = int(list.Ranks[sibling])
+			}
+			add(seat.Candidate{Key: key, Home: home, Leaving: host.Retiring}, false)
+			continue
+		}
+		planner.Removed = true
+		if _, answers := roster.Laptop(view, key); answers {
+			if b := s.BeliefOf(key); !b.Absent() {
+				o.present[key] = seat.Report{Boot: b.Boot, Leaving: true}
+			}
+		}
+	}
+}
+
+// calledFor reports whether the epoch should end, given the seats that the reports allow.
+func (o outlook) calledFor(planned []seat.Seat, reports seat.Reports) bool {
+	switch {
+	case o.Config.Parked():
+		return o.planner.Enough(planned)
+	case o.parks(planned, reports):
+		return true
+	}
+	generation := o.generation
+	if len(planned) < min(o.planner.Keep(planned, reports), len(o.Config.Seats)) {
+		generation *= overdueGenerations
+	}
+	return o.planner.Enough(planned) && (o.Sealed() || o.planner.Improves(planned, reports) || o.Config.Due(o.awake, generation))
+}
+
+// parks reports whether the next epoch should be a parked one.
+func (o outlook) parks(planned []seat.Seat, reports seat.Reports) bool {
+	return o.planner.Parks(planned, reports, o.Sealed())
+}
+
+// ahead lists the seats that have a better claim than self to propose: those that stay before those that
+// leave, then the live before the restarted, then by their order.
+func ahead(config seat.Config, reports seat.Reports, self identity.Key) []identity.Key {
+	voters := reports.Voters(config)
+	handicap := func(v seat.Voter) int {
+		switch {
+		case v.Blank || reports[v.Seat.Key].Leaving:
+			return 2
+		case !config.Live(v):
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(voters, func(a, b seat.Voter) int { return handicap(a) - handicap(b) })
+	var keys []identity.Key
+	for _, v := range voters {
+		if v.Seat.Key == self {
+			break
+		}
+		keys = append(keys, v.Seat.Key)
+	}
+	return keys
+}

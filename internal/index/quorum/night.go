@@ -1,0 +1,65 @@
+package quorum
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// sleepPatience is how long a round waits for seats that are said to sleep. Hints may be wrong, and the seats
+// may have moved, but a client is better off with a prompt refusal than with the whole of Patience.
+const sleepPatience = 3 * time.Second
+
+// breadth is how many seats a round asks for now. A read of a large epoch begins with one more than it needs, as
+// the further seats are there for bursts of lids and would only cost calls.
+func (r *run[Q, A]) breadth(now time.Time) int {
+	if r.Everyone || r.Unanimous || now.Sub(r.began) >= r.late {
+		return len(r.current.Seats)
+	}
+	return max(seat.Founders, r.need()+1)
+}
+
+// hopeless reports whether a majority sleeps, and the ranking has been asked for a later epoch in vain.
+func (r *run[Q, A]) hopeless() bool {
+	if min(time.Since(r.found), r.idle()) < sleepPatience || len(r.current.Seats)-r.sleepers() >= r.current.Majority() {
+		return false
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.current.searchFrom > searchWidth && r.current.searched.After(r.found.Add(-Patience))
+}
+
+// sleepers counts the seats that are said to sleep and have not answered.
+func (r *run[Q, A]) sleepers() int {
+	return len(slices.DeleteFunc(r.current.Keys(), func(key identity.Key) bool {
+		c := r.contact(key)
+		return r.has(c) || c.unready || !r.court.Asleep(key)
+	}))
+}
+
+// refusal names the reason why a round has no quorum.
+func (r *run[Q, A]) refusal() error {
+	seats, answers, unready := len(r.current.Seats), len(r.answers().Answers), 0
+	for _, key := range r.current.Keys() {
+		if c := r.contact(key); c.unready && !r.has(c) {
+			unready++
+		}
+	}
+	var cause string
+	switch asleep := r.sleepers(); {
+	case r.current.Parked():
+		cause = "it was parked for the night, and starts again when about three laptops in five are awake"
+	case answers >= r.need():
+		cause = "enough seats answer, but none has sent the contents in time"
+	case seats-asleep < r.need():
+		cause = fmt.Sprintf("%d of its %d seats are asleep, and %d must answer", asleep, seats, r.need())
+	case answers+unready >= r.need():
+		cause = fmt.Sprintf("%d of its %d seats are being moved, have restarted or have a failing disk", unready, seats)
+	default:
+		cause = fmt.Sprintf("%d of its %d seats answer, and %d must", answers, seats, r.need())
+	}
+	return fmt.Errorf("%w (%s)", ErrNoQuorum, cause)
+}

@@ -1,0 +1,51 @@
+package seat
+
+// A partition is parked by an ordinary change, to an epoch that serves nothing and so cannot change its records.
+// That epoch names their digest. Its seats, the wardens, are many, mostly asleep, and need hold no records: they
+// only vote on the next epoch. Any host whose copy has the digest is a courier, and can give the records to a warden.
+// So the morning needs any one of the night's hosts, and not most of them. model/parking.pml checks these rules.
+
+import (
+	"time"
+
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// sumWords is the length of a digest in Config.Given.
+const sumWords = 8
+
+// Park is the parked epoch that follows this one. It begins no generation, as that would change the digest.
+func (c Config) Park(wardens []identity.Key, sum record.Sum, awake time.Duration) Config {
+	next := Config{Partition: c.Partition, Epoch: c.Epoch + 1, Generation: c.Generation, Age: c.Age + uint32(awake/time.Second)}
+	for _, key := range wardens {
+		next.Seats = append(next.Seats, Seat{Key: key})
+	}
+	for _, word := range []uint64{sum.Count, sum.Weight, sum.Hi, sum.Lo} {
+		next.Given = append(next.Given, uint32(word>>32), uint32(word))
+	}
+	return next
+}
+
+// Parked reports whether the epoch is a parked one.
+func (c Config) Parked() bool {
+	return len(c.Given) == sumWords && len(c.Seats) > 0 && c.Seats[0].Boot == 0
+}
+
+// ParkedSum is the digest of a parked epoch's records.
+func (c Config) ParkedSum() record.Sum {
+	word := func(i int) uint64 { return uint64(c.Given[2*i])<<32 | uint64(c.Given[2*i+1]) }
+	return record.Sum{Count: word(0), Weight: word(1), Hi: word(2), Lo: word(3)}
+}
+
+// Carries reports whether the epoch is parked, and a copy with that digest is its records.
+func (c Config) Carries(sum record.Sum) bool { return c.Parked() && c.ParkedSum() == sum }
+
+// Frozen reports whether a copy with that digest must stay as it is. It may be the only one of a parked epoch,
+// from the moment that its host votes for that.
+func (s State) Frozen(sum record.Sum) bool {
+	return s.Config.Carries(sum) || s.Accepted != nil && s.Accepted.Link.Config.Carries(sum)
+}
+
+// Source reports whether others may copy the host's records, whose digest is sum, as the epoch's.
+func (s State) Source(self Seat, sum record.Sum) bool { return s.Holds(self) || s.Config.Carries(sum) }

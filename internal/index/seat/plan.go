@@ -1,0 +1,191 @@
+package seat
+
+import (
+	"slices"
+
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// How many seats an epoch has. An epoch stops if most of its seats go before it can replace them, so it has more
+// where lids close fast: in a large cooperative, and at night.
+const (
+	// Founders is the size of epoch 0, of a rescue, and of a small cooperative's epochs by day.
+	Founders = 5
+	// Floor is the fewest seats that a change aims for anywhere.
+	Floor = 3
+	// Wardens is the most seats that a parked epoch has, and so the most of any epoch.
+	Wardens = 21
+
+	daySeats, nightSeats = 7, 11 // in a large cooperative; a smaller one has daySeats at night
+	// FarSeats is the fewest seats of an epoch that has one outside the near homes. Three colluders who stay awake
+	// would win such seats far more often, and must never be a majority there.
+	FarSeats = 6
+	// couriers is how many awake homes a large cooperative wants to see before it lets a partition go on. One of
+	// those that were awake when it parked must be up before it can start again.
+	couriers = 9
+)
+
+// How many of a partition's ranked homes may hold its seats.
+const (
+	// NearHomes are the first in the ranking. They judge chains and rescues, and keep spare copies.
+	NearHomes = 15
+	// A large cooperative ranks half of its homes, up to mostHomes, so that seats can find the few that stay awake.
+	largeFrom, mostHomes = 40, 60
+	// With fewer homes than mediumFrom, any two are too large a share to be all asleep on a normal morning.
+	mediumFrom = 10
+)
+
+// The shares of laptops awake at which an epoch grows for the night, shrinks again, and may park. A voter sees
+// other hints than the proposer, so it allows parking a little earlier.
+const (
+	duskShare, dawnShare   = 1.0 / 2, 2.0 / 3
+	parkShare, parkAllowed = 1.0 / 4, 1.0 / 3
+	// lastShare is parkShare for the last three homes, which a quarter of a small cooperative may well be.
+	lastShare = 1.0 / 5
+)
+
+// Depth is how many of a cooperative's homes a ranking has.
+func Depth(homes int) int {
+	if homes < largeFrom {
+		return min(homes, NearHomes)
+	}
+	return min(homes/2, mostHomes)
+}
+
+// Ideal is how many seats an epoch has by day.
+func Ideal(homes int) int {
+	if homes < largeFrom {
+		return Founders
+	}
+	return daySeats
+}
+
+// Scene is a cooperative as one host sees it.
+type Scene struct {
+	Homes int
+	Awake float64 // the share of its laptops
+}
+
+// Large reports whether rankings go past the near homes.
+func (s Scene) Large() bool { return s.Homes >= largeFrom }
+
+// Night reports whether epochs should have their larger size.
+func (s Scene) Night() bool { return s.Homes >= mediumFrom && s.Awake < duskShare }
+
+// MayPark reports whether a seat should vote to park.
+func (s Scene) MayPark() bool { return s.Homes >= mediumFrom && s.Awake <= parkAllowed }
+
+// Phase differs between two scenes of one cooperative whenever their plans may.
+func (s Scene) Phase() int {
+	phase, _ := slices.BinarySearch([]float64{lastShare, parkShare, duskShare, dawnShare}, s.Awake)
+	return phase
+}
+
+// Candidate is a host that could take a seat.
+type Candidate struct {
+	Key     identity.Key
+	Home    int  // equal for the laptops of one home
+	Far     bool // its home is ranked, but is not one of the near ones
+	Leaving bool // by the roster
+	Settled bool // the ranking gives it a seat, and it has been awake for long enough to take it back
+}
+
+// Planner chooses what should follow an epoch.
+type Planner struct {
+	Scene
+	Old Config
+	// Candidates come best first, and include the admitted holders of the old seats.
+	Candidates []Candidate
+	// Removed is set if the holder of an old seat has been taken off the roster.
+	Removed bool
+}
+
+// Size is how many seats the next epoch should have.
+func (p Planner) Size() int {
+	day := Ideal(p.Homes)
+	grown := !p.Old.Parked() && len(p.Old.Seats) > day && p.Awake < dawnShare
+	switch {
+	case !p.Night() && !grown:
+		return day
+	case p.Large():
+		return nightSeats
+	}
+	return daySeats
+}
+
+// Plan picks the next seats from the candidates that reported. Seats stay where they are unless a settled host
+// outranks them.
+func (p Planner) Plan(reports Reports) []Seat {
+	var seats []Seat
+	homes := map[int]bool{}
+	fill := func(limit int, fits func(c Candidate, leaving bool) bool) {
+		for _, c := range p.Candidates {
+			report, ok := reports[c.Key]
+			if ok && len(seats) < limit && !homes[c.Home] && fits(c, c.Leaving || report.Leaving) {
+				homes[c.Home] = true
+				seats = append(seats, Seat{Key: c.Key, Boot: report.Boot})
+			}
+		}
+	}
+	fill(p.Size(), func(c Candidate, leaving bool) bool { return !leaving && (c.Settled || p.Old.Has(c.Key)) })
+	fill(p.Size(), func(_ Candidate, leaving bool) bool { return !leaving })
+	fill(p.Keep(seats, reports), func(c Candidate, _ bool) bool { return p.Old.Has(c.Key) })
+	return seats
+}
+
+// Keep is the size below which a sleeper keeps its seat, so that it counts again the moment it wakes. The last
+// laptops awake are the last to rise, and must not be left a majority by themselves.
+func (p Planner) Keep(planned []Seat, reports Reports) int {
+	switch {
+	case p.Large():
+		return daySeats
+	case p.Homes < mediumFrom || p.lasts(planned, reports):
+		return Floor
+	}
+	return Founders
+}
+
+// lasts reports whether the seats that never sleep are a majority of the smallest epoch.
+func (p Planner) lasts(planned []Seat, reports Reports) bool {
+	tireless, smallest := 0, Floor
+	for _, s := range planned {
+		if reports[s.Key].Tireless {
+			tireless++
+		}
+	}
+	if p.Large() {
+		smallest = daySeats
+	}
+	return tireless > smallest/2
+}
+
+// Enough reports whether the seats may follow the old epoch.
+func (p Planner) Enough(seats []Seat) bool {
+	next := Config{Seats: seats}
+	far := slices.ContainsFunc(p.Candidates, func(c Candidate) bool { return c.Far && next.Has(c.Key) })
+	return p.Old.Enough(len(seats)) && (!far || len(seats) >= FarSeats)
+}
+
+// Improves reports whether the planned seats are worth an epoch.
+func (p Planner) Improves(planned []Seat, reports Reports) bool {
+	return p.adds(planned) || len(planned) < len(p.Old.Seats) && (len(planned) >= p.Keep(planned, reports) || p.Removed && len(planned) >= Floor)
+}
+
+func (p Planner) adds(planned []Seat) bool {
+	return slices.ContainsFunc(planned, func(s Seat) bool { return !slices.Contains(p.Old.Seats, s) })
+}
+
+// Parks reports whether the partition should be parked for the night: so few hosts are left that it would soon
+// stop, with its majority among the latest to rise. An epoch that is sealed and has too few successors parks too.
+func (p Planner) Parks(planned []Seat, reports Reports, sealed bool) bool {
+	if !p.MayPark() || p.Old.Parked() || !p.Old.Enough(len(planned)) {
+		return false
+	}
+	// A host that wakes is a sign of the morning, so only a loss counts.
+	shrinks := len(planned) < len(p.Old.Seats) && !p.adds(planned)
+	late := p.Awake <= parkShare && len(planned) > Floor || p.Awake <= lastShare && len(planned) == Floor
+	return sealed && !p.Enough(planned) || shrinks && late && p.Dwindles(len(planned)) && !p.lasts(planned, reports)
+}
+
+// Dwindles reports whether so many awake homes are too few to carry a partition further into the night.
+func (p Planner) Dwindles(homes int) bool { return homes < min(couriers, p.Size()) }
