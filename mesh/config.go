@@ -1,8 +1,14 @@
 package mesh
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
+	"math"
+	"net"
 	"net/netip"
+	"os"
+	"strconv"
 	"time"
 
 	"keyroute.example/keyroute/mesh/identity"
@@ -18,6 +24,7 @@ type Config struct {
 	Degree       int      // standing links that a host aims for; zero means the default
 	Punch        bool     // open direct and relayed paths; without it, data follows the trees
 	NoSpray      bool     // open none by trying many ports, which a firewall may take for a scan
+	Metered      bool     // spare the line: relay nothing for others, and keep no unused hole open
 	PortMapping  bool     // ask the home's router for an open port
 	LANDiscovery bool     // look for peers by multicast on the local network
 	UplinkLimit  int64    // bits a second; zero follows the line
@@ -28,6 +35,43 @@ type Config struct {
 	// Now is the wall clock, which only orders this node's own statements across restarts. Nil means time.Now.
 	Now func() time.Time
 	Log *slog.Logger
+}
+
+// The bounds of the settings.
+const (
+	maxDegree   = 96      // as many links to hosts as a node has room for
+	leastUplink = 200_000 // bits a second: the least that the pacer keeps to
+)
+
+func (c Config) check() error {
+	switch {
+	case c.Secret.IsZero():
+		return errors.New("a node needs a Secret: make one with identity.Generate")
+	case c.Degree < 0 || c.Degree > maxDegree:
+		return fmt.Errorf("the Degree is %d, and must be from 1 to %d, or 0 for the default", c.Degree, maxDegree)
+	case c.UplinkLimit != 0 && c.UplinkLimit < leastUplink:
+		return fmt.Errorf("the uplink's limit is %d bits a second, and must be at least %d, or 0 for none", c.UplinkLimit, leastUplink)
+	}
+	for _, peer := range c.Peers {
+		if _, _, err := splitPeer(peer); err != nil {
+			return err
+		}
+	}
+	if c.StateDir != "" {
+		if err := os.MkdirAll(c.StateDir, 0o700); err != nil {
+			return fmt.Errorf("the StateDir: %w", err)
+		}
+	}
+	return nil
+}
+
+func splitPeer(peer string) (host string, port uint16, _ error) {
+	host, service, err := net.SplitHostPort(peer)
+	number, _ := strconv.ParseUint(service, 10, 32)
+	if err != nil || host == "" || number == 0 || number > math.MaxUint16 {
+		return "", 0, fmt.Errorf(`peer %q is not a host and a port from 1 to 65535, such as "friend.example:7475"`, peer)
+	}
+	return host, uint16(number), nil
 }
 
 // Stats is a snapshot of what a node is doing.

@@ -4,13 +4,14 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
+	"math"
 	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"time"
 
 	"keyroute.example/keyroute/mesh/nat"
@@ -30,6 +31,7 @@ type peerCache struct {
 	Endpoints []netip.AddrPort `json:"endpoints"`
 	NAT       nat.Verdict      `json:"nat"`
 	Mapped    uint16           `json:"mapped_port,omitempty"` // that the home's router forwarded
+	Uplink    int              `json:"uplink_mbit,omitempty"` // as last measured
 }
 
 // Ticket says how to reach this node and its mesh.
@@ -58,20 +60,40 @@ func (n *Node) Dial(endpoints ...netip.AddrPort) {
 	n.do(func(now time.Duration) { n.router.Dial(now, endpoints...) })
 }
 
+// surroundings changes when the device joins another network, wakes, or loses or regains its line.
+type surroundings struct {
+	local     string
+	public    netip.Addr
+	routed    bool
+	suspended time.Duration
+}
+
 // keepInTouch does the slow work that needs the operating system.
 func (n *Node) keepInTouch(ctx context.Context) {
 	var saved peerCache
+	var was surroundings
 	for {
 		peers, local := n.resolvePeers(ctx), localEndpoints(n.conn.LocalAddr())
 		n.do(func(now time.Duration) {
 			n.router.SetLocal(local)
 			n.router.AddContacts(true, peers...)
-			n.router.Tick(now)
+			s := n.router.Status()
+			is := surroundings{fmt.Sprint(local), s.Locator.Public.Addr(), s.Routed, n.clock.suspended}
+			if was.local != "" && is.local != was.local {
+				n.router.Unsettle(now)
+			}
+			if was.local != "" && is != was {
+				select {
+				case n.moved <- struct{}{}:
+				default:
+				}
+			}
+			was = is
 		})
 		if !pause(ctx, touchInterval) {
 			return
 		}
-		if cache := n.cache(); cache.NAT != saved.NAT || cache.Mapped != saved.Mapped || !slices.Equal(cache.Endpoints, saved.Endpoints) {
+		if cache := n.cache(); cache.NAT != saved.NAT || cache.Uplink != saved.Uplink || cache.Mapped != saved.Mapped || !slices.Equal(cache.Endpoints, saved.Endpoints) {
 			saved = cache
 			if err := n.saveCache(cache); err != nil {
 				n.cfg.Log.Warn("cannot save the peer cache", "error", err)
@@ -82,17 +104,13 @@ func (n *Node) keepInTouch(ctx context.Context) {
 
 func (n *Node) resolvePeers(ctx context.Context) (endpoints []netip.AddrPort) {
 	for _, peer := range n.cfg.Peers {
-		host, service, _ := net.SplitHostPort(peer) // Listen has checked it
-		port, err := strconv.ParseUint(service, 10, 16)
-		var addrs []netip.Addr
-		if err == nil {
-			addrs, err = net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-		}
+		host, port, _ := splitPeer(peer) // Listen has checked it
+		addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 		if err != nil && ctx.Err() == nil {
 			n.cfg.Log.Warn("cannot resolve a peer", "peer", peer, "error", err)
 		}
 		for _, addr := range addrs {
-			endpoints = append(endpoints, netip.AddrPortFrom(addr.Unmap(), uint16(port)))
+			endpoints = append(endpoints, netip.AddrPortFrom(addr.Unmap(), port))
 		}
 	}
 	return endpoints
@@ -137,6 +155,7 @@ func (n *Node) cache() peerCache {
 	open, others := n.router.Contacts()
 	l := n.router.Status().Locator
 	cache := peerCache{Format: cacheFormat, Endpoints: slices.Concat(open, others), NAT: nat.Verdict{Public: l.Public, Kind: l.NAT, Remaps: l.Traits&wire.TraitRemaps != 0}}
+	cache.Uplink = int(math.Round(n.pacer.Rate() * 8e-6))
 	if n.mapping != nil {
 		cache.Mapped = n.mapping.Outside.Port()
 	}
@@ -168,9 +187,6 @@ func (n *Node) saveCache(cache peerCache) error {
 	}
 	data, err := json.Marshal(cache)
 	if err != nil {
-		return err
-	}
-	if err := os.MkdirAll(n.cfg.StateDir, 0o700); err != nil {
 		return err
 	}
 	// It is only a cache, so it is replaced whole but not synced.

@@ -31,11 +31,12 @@ var (
 type Node struct {
 	cfg     Config
 	key     identity.Key
-	conn    *udp.Conn
+	conn    *udp.Port
 	pacer   *pace.Pacer
 	handler atomic.Pointer[func(Datagram)]
 	stop    context.CancelFunc
-	running sync.WaitGroup
+	running sync.WaitGroup // the goroutines that run no callback
+	moved   chan struct{}  // the surroundings have changed
 	// receiving lets one socket at a time deliver, so that the handler is never run twice at once.
 	receiving sync.Mutex
 
@@ -60,20 +61,19 @@ func Listen(cfg Config) (*Node, error) {
 		cfg.Now = time.Now
 	}
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
-	for _, peer := range cfg.Peers {
-		if _, _, err := net.SplitHostPort(peer); err != nil {
-			return nil, fmt.Errorf("peer: %w", err)
-		}
+	if err := cfg.check(); err != nil {
+		return nil, err
 	}
-	conn, err := udp.Listen(cmp.Or(cfg.Listen, ":0"))
+	conn, err := udp.OpenPort(cmp.Or(cfg.Listen, ":0"))
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, key: cfg.Secret.Key(), conn: conn, pacer: pace.New(cfg.UplinkLimit), clock: newClock(), watchers: map[*watcher]struct{}{}}
+	n := &Node{cfg: cfg, key: cfg.Secret.Key(), conn: conn, pacer: pace.New(cfg.UplinkLimit), clock: newClock(), moved: make(chan struct{}, 1), watchers: map[*watcher]struct{}{}}
 	n.out = outbox{conn: conn, holes: map[netip.AddrPort]*udp.Conn{}, pacer: n.pacer}
 	n.sockets = sockets{node: n, waiting: map[netip.AddrPort][]*udp.Conn{}}
 	cache := n.loadCache()
-	settings := router.Config{NAT: cache.NAT, Secret: cfg.Secret, Trust: cfg.Trust, Degree: cfg.Degree, Punch: cfg.Punch, Protocol: wire.Protocol(cfg.Protocol), Sequence: uint64(max(cfg.Now().UnixMilli(), 0))}
+	n.pacer.Recall(float64(cache.Uplink) / 8e-6)
+	settings := router.Config{NAT: cache.NAT, Secret: cfg.Secret, Trust: cfg.Trust, Degree: cfg.Degree, Punch: cfg.Punch, Metered: cfg.Metered, Protocol: wire.Protocol(cfg.Protocol), Sequence: uint64(max(cfg.Now().UnixMilli(), 0))}
 	if !cfg.NoSpray {
 		settings.Sockets = &n.sockets
 	}
@@ -89,11 +89,7 @@ func Listen(cfg Config) (*Node, error) {
 	n.mu.Lock()
 	n.timer = time.AfterFunc(0, n.tick)
 	n.mu.Unlock()
-	n.running.Go(func() {
-		if err := conn.Read(n.receive); err != nil {
-			cfg.Log.Error("the mesh socket has failed", "error", err)
-		}
-	})
+	go conn.Read(n.receive, n.reopened)
 	n.running.Go(func() { n.keepInTouch(ctx) })
 	if cfg.PortMapping {
 		n.running.Go(func() { n.mapPort(ctx, cache.Mapped) })
@@ -104,6 +100,37 @@ func Listen(cfg Config) (*Node, error) {
 	return n, nil
 }
 
+// reopened follows an attempt to replace a socket that has failed.
+func (n *Node) reopened(cause, failure error) {
+	if failure != nil {
+		n.cfg.Log.Error("the mesh socket has failed, and cannot be opened again yet", "cause", cause, "error", failure)
+		return
+	}
+	n.cfg.Log.Warn("the mesh socket failed, and has been opened again", "cause", cause)
+	n.do(n.router.Unsettle)
+}
+
+// Ready waits until the node has a neighbour and a place in a tree, so that it can find others and be found.
+// Datagrams sent before that are held for a few seconds only.
+func (n *Node) Ready(ctx context.Context) error {
+	return n.until(ctx, "the node has not found the mesh", func() bool { return n.router.Status().Routed })
+}
+
+// until waits for a condition, which is tested under the lock.
+func (n *Node) until(ctx context.Context, otherwise string, holds func() bool) error {
+	const poll = 50 * time.Millisecond
+	for done := false; ; {
+		switch open := n.do(func(time.Duration) { done = holds() }); {
+		case !open:
+			return ErrClosed
+		case done:
+			return nil
+		case !pause(ctx, poll):
+			return fmt.Errorf("%s: %w", otherwise, ctx.Err())
+		}
+	}
+}
+
 // Leave has others take over this node's roots and transit, as before a lid closes. The node can
 // still send and be reached. Return undoes it.
 func (n *Node) Leave() { n.do(func(now time.Duration) { n.router.SetAway(now, true) }) }
@@ -111,24 +138,13 @@ func (n *Node) Leave() { n.do(func(now time.Duration) { n.router.SetAway(now, tr
 // AwaitSuccessor waits, after Leave, until another node is the root of this one's tree. It returns at once
 // if this one was no root, or nobody else may be.
 func (n *Node) AwaitSuccessor(ctx context.Context) error {
-	const poll = 50 * time.Millisecond
-	for {
-		n.mu.Lock()
-		waiting := n.router.AwaitsSuccessor()
-		n.mu.Unlock()
-		if !waiting {
-			return nil
-		}
-		if !pause(ctx, poll) {
-			return fmt.Errorf("no other node has taken over this one's tree: %w", ctx.Err())
-		}
-	}
+	return n.until(ctx, "no other node has taken over this one's tree", func() bool { return !n.router.AwaitsSuccessor() })
 }
 
 // Return offers transit again.
 func (n *Node) Return() { n.do(func(now time.Duration) { n.router.SetAway(now, false) }) }
 
-// Close saves the peer cache and stops the node.
+// Close saves the peer cache and stops the node. A handler may call it, so it does not wait for one that is running.
 func (n *Node) Close() error {
 	n.mu.Lock()
 	was := n.closed
@@ -168,17 +184,18 @@ func (n *Node) leave(now time.Duration) {
 		n.armed = at
 		n.timer.Reset(at - now)
 	}
-	datagram, delivered := n.out.datagram, n.out.delivered
 	events, linkLost := n.out.events, n.linkLost
-	n.out.datagram, n.out.delivered, n.out.events = Datagram{}, false, nil
+	var room [1]Datagram // a packet seldom brings more
+	datagrams := append(room[:0], n.out.datagrams...)
+	n.out.datagrams, n.out.events = n.out.datagrams[:0], nil
 	for _, e := range events {
 		for w := range n.watchers {
 			w.offer(e)
 		}
 	}
 	n.mu.Unlock()
-	if delivered {
-		n.deliver(datagram)
+	for _, d := range datagrams {
+		n.deliver(d)
 	}
 	for _, e := range events {
 		for _, f := range linkLost {
@@ -212,8 +229,8 @@ func (n *Node) receive(from netip.AddrPort, packet []byte, arrived time.Time) {
 	defer n.receiving.Unlock()
 	n.do(func(now time.Duration) {
 		n.router.Waited(n.out.now.Sub(arrived))
+		n.out.arrived = arrived
 		n.router.Receive(now, from, packet)
-		n.out.datagram.Arrived = arrived
 	})
 }
 

@@ -3,6 +3,9 @@ package mesh_test
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,5 +110,60 @@ func TestDatagramsOverIPv6(t *testing.T) {
 		}
 	case <-ctx.Done():
 		t.Fatal("no echo")
+	}
+}
+
+func TestBadSettingsAreRefused(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "file")
+	if err := os.WriteFile(file, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for want, spoil := range map[string]func(*mesh.Config){
+		"Secret":         func(c *mesh.Config) { c.Secret = identity.Secret{} },
+		"Degree is -1":   func(c *mesh.Config) { c.Degree = -1 },
+		"Degree is 1000": func(c *mesh.Config) { c.Degree = 1000 },
+		"is -5 bits":     func(c *mesh.Config) { c.UplinkLimit = -5 },
+		"is 20 bits":     func(c *mesh.Config) { c.UplinkLimit = 20 },
+		`"127.0.0.1"`:    func(c *mesh.Config) { c.Peers = []string{"127.0.0.1"} },
+		`:70000"`:        func(c *mesh.Config) { c.Peers = []string{"127.0.0.1:70000"} },
+		`"127.0.0.1:0"`:  func(c *mesh.Config) { c.Peers = []string{"127.0.0.1:0"} },
+		`":7400"`:        func(c *mesh.Config) { c.Peers = []string{":7400"} },
+		"StateDir":       func(c *mesh.Config) { c.StateDir = file },
+		"listen address": func(c *mesh.Config) { c.Listen = "7400" },
+	} {
+		cfg := mesh.Config{Secret: identity.Generate(), Listen: "127.0.0.1:0"}
+		spoil(&cfg)
+		if n, err := mesh.Listen(cfg); err == nil {
+			n.Close()
+			t.Errorf("%s: accepted", want)
+		} else if !strings.Contains(err.Error(), want) {
+			t.Errorf("%q does not say %s", err, want)
+		}
+	}
+}
+
+func TestAHandlerMayCloseItsNode(t *testing.T) {
+	t.Parallel()
+	nodes, ctx, closed := line(t, 2), patient(t), make(chan error, 1)
+	nodes[0].Handle(func(mesh.Datagram) { closed <- nodes[0].Close() })
+	if err := nodes[1].Ready(ctx); err != nil {
+		t.Fatal(err)
+	}
+	nodes[1].Send(nodes[0].Self(), mesh.SendOptions{}, []byte("stop"))
+	select {
+	case err := <-closed:
+		if err != nil || !errors.Is(nodes[0].Ready(ctx), mesh.ErrClosed) {
+			t.Error(err)
+		}
+	case <-ctx.Done():
+		t.Fatal("Close hangs")
+	}
+}
+
+func TestANodeAloneIsNotReady(t *testing.T) {
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	if err := line(t, 1)[0].Ready(ctx); !errors.Is(err, context.DeadlineExceeded) {
+		t.Error(err)
 	}
 }

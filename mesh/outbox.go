@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"cmp"
 	"net/netip"
 	"time"
 
@@ -16,19 +15,18 @@ const maxTrain = 60000
 
 // outbox is the router's environment. It gathers the packets for one endpoint into one write.
 type outbox struct {
-	conn  *udp.Conn
-	holes map[netip.AddrPort]*udp.Conn // endpoints that only another socket reaches
-	pacer *pace.Pacer
-	now   time.Time
+	conn    *udp.Port
+	holes   map[netip.AddrPort]*udp.Conn // endpoints that only another socket reaches
+	pacer   *pace.Pacer
+	now     time.Time
+	arrived time.Time // the packet that is being received
 
 	to      netip.AddrPort
 	class   pace.Class
 	buffer  []byte
 	packets [][]byte
 
-	// One packet holds one datagram at most.
-	datagram  Datagram
-	delivered bool
+	datagrams []Datagram
 	events    []router.Event
 }
 
@@ -45,8 +43,12 @@ func (o *outbox) flush() {
 	if len(o.packets) == 0 {
 		return
 	}
+	write := o.conn.Write
+	if hole := o.holes[o.to]; hole != nil {
+		write = hole.Write
+	}
 	// A write fails when there is no route, which to a datagram is the same as being lost.
-	if cmp.Or(o.holes[o.to], o.conn).Write(o.to, o.packets...) == nil && !nat.Private(o.to) {
+	if write(o.to, o.packets...) == nil && !nat.Private(o.to) {
 		o.pacer.Charge(o.now, o.class, len(o.buffer)+headerSize(o.to)*len(o.packets))
 	}
 	o.buffer, o.packets = o.buffer[:0], o.packets[:0]
@@ -61,7 +63,7 @@ func headerSize(to netip.AddrPort) int {
 }
 
 func (o *outbox) Deliver(d router.Datagram) {
-	o.datagram, o.delivered = Datagram{From: d.From, Payload: d.Payload, Early: d.Early, Opened: d.Opened, Via: d.Via}, true
+	o.datagrams = append(o.datagrams, Datagram{From: d.From, Payload: d.Payload, Early: d.Early, Opened: d.Opened, Via: d.Via, Arrived: o.arrived})
 }
 
 func (o *outbox) Notify(e router.Event) {

@@ -26,7 +26,7 @@ func (s *sockets) Spray(to netip.AddrPort, count int, packet []byte) {
 		}
 		s.waiting[to] = append(s.waiting[to], conn)
 		_ = conn.Write(to, packet) // to a datagram, failing is the same as being lost
-		n.running.Go(func() { s.serve(conn, to) })
+		go s.serve(conn, to)
 	}
 	n.pacer.Charge(n.out.now, pace.Control, len(s.waiting[to])*(len(packet)+headerSize(to)))
 }

@@ -15,6 +15,7 @@ type Config struct {
 	Degree       int      `json:"degree"`             // standing links to keep; zero means the default
 	Punch        bool     `json:"punch"`              // open direct paths
 	NoSpray      bool     `json:"no_spray,omitempty"` // but none by trying many ports
+	Metered      bool     `json:"metered,omitempty"`  // spare the line: relay and cache nothing for others
 	PortMapping  bool     `json:"port_mapping"`       // ask the router for an open port
 	LANDiscovery bool     `json:"lan_discovery"`      // look for peers on the local network
 	UplinkMbit   float64  `json:"uplink_mbit"`        // most of the uplink to use; zero follows the line

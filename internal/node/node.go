@@ -154,6 +154,7 @@ func (n *Node) connect() (err error) {
 		Degree:       n.Config.Degree,
 		Punch:        n.Config.Punch,
 		NoSpray:      n.Config.NoSpray,
+		Metered:      n.Config.Metered,
 		PortMapping:  n.Config.PortMapping,
 		LANDiscovery: n.Config.LANDiscovery,
 		UplinkLimit:  int64(n.Config.UplinkMbit * 1e6),

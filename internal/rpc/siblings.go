@@ -23,6 +23,7 @@ func (n *Node) announce(now time.Time, x *exchange, train int) {
 	}
 	if now.Sub(s.listed) > searchEvery {
 		s.keys, s.listed = s.keys[:0], now
+		n.pacer.SetResident(n.resident(n.self))
 		for _, link := range n.network.Links() {
 			if link.Kind == mesh.LAN && !n.stranger(link.Key) {
 				s.keys = append(s.keys, link.Key)
@@ -41,6 +42,9 @@ func (n *Node) announce(now time.Time, x *exchange, train int) {
 
 func (n *Node) onSending(now time.Time, d mesh.Datagram, p *packet) {
 	if d.Via == mesh.LAN && !n.stranger(d.From) {
-		n.pacer.SiblingSends(now, d.From, time.Duration(uint32(p.id))*time.Microsecond) //nolint:gosec // the pacer bounds it
+		n.pacer.SiblingSends(now, d.From, n.resident(d.From), time.Duration(uint32(p.id))*time.Microsecond) //nolint:gosec // the pacer bounds it
 	}
 }
+
+// resident reports a member's own device, as opposed to a host.
+func (n *Node) resident(key identity.Key) bool { return n.gate != nil && n.gate(key) == Members }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/meshtest"
 	"keyroute.example/keyroute/mesh/tree"
 	"keyroute.example/keyroute/mesh/trust"
 	"keyroute.example/keyroute/mesh/wire"
@@ -117,6 +118,9 @@ type Attacker struct {
 
 // New makes an attacker that starts at once.
 func New(now time.Duration, cfg Config) *Attacker {
+	if cfg.LowestKey {
+		cfg.Trust = meshtest.LowestKey()
+	}
 	source := rand.NewChaCha8(cfg.Seed)
 	a := &Attacker{
 		cfg: cfg, source: source, random: rand.New(source), view: trust.NewView(cfg.Trust, cfg.Trees),

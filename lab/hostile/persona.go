@@ -45,7 +45,7 @@ func (a *Attacker) newPersona(secret identity.Secret) *persona {
 	p := &persona{Attacker: a, secret: secret, key: secret.Key(), id: wire.IDOf(secret.Key()), byKey: map[identity.Key]*contact{}, first: a.cfg.First}
 	p.local, _ = session.NewLocal(secret, a.source) // every seed makes a valid key
 	believe := func(identity.Key, string, []byte, identity.Signature) bool { return true }
-	p.forest = tree.New(tree.Config{Secret: secret, Trees: a.cfg.Trees, View: a.view, Verify: believe, Random: a.source, LowestKey: a.cfg.LowestKey})
+	p.forest = tree.New(tree.Config{Secret: secret, Trees: a.cfg.Trees, View: a.view, Verify: believe, Random: a.source})
 	p.sign()
 	if len(a.cfg.Victims) > 0 {
 		p.contact(pick(a.random, a.cfg.Victims)).victim = true

@@ -57,7 +57,7 @@ func (w *World) attack(cfg hostile.Config) *hostile.Attacker {
 	honest := w.RouterConfig(identity.Secret{}, nil)
 	cfg.Targets = slices.DeleteFunc(targets(w.Hosts), func(t hostile.Target) bool { return t.Key == cfg.Secrets[0].Key() })
 	cfg.Public, cfg.Seed, cfg.Sequence = d.Public(), honest.Seed, honest.Sequence
-	cfg.Trees, cfg.LowestKey = cmp.Or(honest.Trees, wire.MaxTrees), honest.LowestKey
+	cfg.Trees, cfg.LowestKey = cmp.Or(honest.Trees, wire.MaxTrees), w.Options.LowestKey
 	cfg.Transmit = func(to netip.AddrPort, packet []byte) { d.Transmit(to, pace.Control, packet) }
 	a := hostile.New(w.Now(), cfg)
 	d.Run(a)

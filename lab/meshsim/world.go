@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/meshtest"
 	"keyroute.example/keyroute/mesh/nat"
 	"keyroute.example/keyroute/mesh/router"
 	"keyroute.example/keyroute/mesh/trust"
@@ -183,10 +184,10 @@ func (w *World) NewNode(home *Home) *Node {
 func (w *World) RouterConfig(secret identity.Secret, source trust.Source) router.Config {
 	o := w.Options
 	if o.LowestKey {
-		o.Trees = 1
+		o.Trees, source = 1, meshtest.LowestKey()
 	}
 	return router.Config{
-		Secret: secret, Trust: source, Degree: o.Degree, Trees: o.Trees, Punch: o.Punch, LowestKey: o.LowestKey,
+		Secret: secret, Trust: source, Degree: o.Degree, Trees: o.Trees, Punch: o.Punch,
 		Seed: w.Seed(), Sequence: uint64(w.Now().Milliseconds()), Verify: w.verify,
 	}
 }

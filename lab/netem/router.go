@@ -39,12 +39,13 @@ type home struct {
 // and perhaps lost by the router of the home that it leaves, then waits in
 // the wheel of the router of the home that it enters.
 type router struct {
-	cfg     *Config
-	homes   []*home // by index; nil for other routers' homes
-	shaped  bool
-	cuts    []*Cut
-	wheel   wheel
-	sweepAt int
+	cfg       *Config
+	homes     []*home // by index; nil for other routers' homes
+	shaped    bool
+	cuts      []*Cut
+	wheel     wheel
+	sweepAt   int
+	mostPorts int
 
 	// forward hands a train to the router of t.home, for its wheel.
 	forward func(t *train)
@@ -220,6 +221,7 @@ func (r *router) advance(now time.Duration) {
 		r.sweepAt = (r.sweepAt + 1) % len(r.homes)
 		if h := r.homes[r.sweepAt]; h != nil && h.nat != nil {
 			h.nat.sweep(now)
+			r.mostPorts = max(r.mostPorts, len(h.nat.outside))
 			h.firewall.sweep(now, h.NATTimeout)
 		}
 	}
@@ -311,6 +313,7 @@ func (r *router) write(id ID, t *train) bool {
 }
 
 func (r *router) addStats(s *Stats) {
+	s.MostPorts = max(s.MostPorts, r.mostPorts)
 	for _, h := range r.homes {
 		if h == nil {
 			continue

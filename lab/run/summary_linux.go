@@ -142,6 +142,7 @@ func summarise(in *report.Input, parts []measured) {
 	for i, part := range parts {
 		busy, _ := part.busiest()
 		in.Lab["machine_busy_worst_30s"] = max(in.Lab["machine_busy_worst_30s"], busy)
+		in.Lab["most_ports"] = max(in.Lab["most_ports"], float64(part.Samples[len(part.Samples)-1].Net.MostPorts))
 		in.Lab["dropped_stray"] += float64(part.Overflows)
 		add(in.Counters, part.Counters)
 		in.Usage = append(in.Usage, part.Usage...)

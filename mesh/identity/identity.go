@@ -93,6 +93,9 @@ func FromSeed(seed [ed25519.SeedSize]byte) Secret {
 	return Secret{private: ed25519.NewKeyFromSeed(seed[:])}
 }
 
+// IsZero reports a Secret that was never made. Its other methods panic.
+func (s Secret) IsZero() bool { return s.private == nil }
+
 // Seed is the 32 bytes from which the secret is derived.
 func (s Secret) Seed() [ed25519.SeedSize]byte { return [ed25519.SeedSize]byte(s.private.Seed()) }
 

@@ -2,6 +2,7 @@
 package locate
 
 import (
+	"iter"
 	"math/rand/v2"
 	"time"
 
@@ -16,7 +17,7 @@ type Shelf uint8
 // The shelves.
 const (
 	Hosts Shelf = iota
-	Doors       // members' other devices that anyone can reach or punch to
+	Doors       // members' devices that anyone can reach or punch to, on lines that are free to relay
 	Members
 	Strangers
 	shelves
@@ -32,7 +33,7 @@ func ShelfOf(l *wire.Locator, s trust.Standing) Shelf {
 		return Hosts
 	case !s.Admitted:
 		return Strangers
-	case l.NAT == nat.Open || l.NAT == nat.AddressRestricted:
+	case (l.NAT == nat.Open || l.NAT == nat.AddressRestricted) && l.Traits&(wire.TraitHostLine|wire.TraitMetered) == 0:
 		return Doors
 	}
 	return Members
@@ -92,6 +93,17 @@ func (d *Directory) Sample(shelf Shelf) *wire.Locator {
 		return nil
 	}
 	return d.pick(shelf).locator
+}
+
+// All yields the locators on a shelf.
+func (d *Directory) All(shelf Shelf) iter.Seq[*wire.Locator] {
+	return func(yield func(*wire.Locator) bool) {
+		for _, e := range d.shelves[shelf] {
+			if !yield(e.locator) {
+				return
+			}
+		}
+	}
 }
 
 func (d *Directory) pick(shelf Shelf) *entry {

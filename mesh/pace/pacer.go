@@ -64,6 +64,16 @@ func New(limit int64) *Pacer {
 	return p
 }
 
+// Recall starts from the rate, in bytes a second, that an earlier run measured. Zero is none. A line over twice
+// the first guess is not believed, since the device may have left it, and too fast a start overflows a buffer.
+func (p *Pacer) Recall(rate float64) {
+	if rate >= leastRate {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.uplink = newUplink(min(rate, 2*firstGuess, p.limit))
+	}
+}
+
 // Charge records bytes, IP and UDP headers included, that have just left for the uplink.
 func (p *Pacer) Charge(now time.Time, class Class, bytes int) {
 	p.sent[min(class, Repair)].Add(uint64(bytes)) //nolint:gosec // a length

@@ -12,34 +12,60 @@ const MaxTurn = 60 * time.Millisecond
 
 // siblings is which other devices of the home have said that they are sending. Delay shows that a round
 // trip later, by when two photos sent at the full rate have already overflowed a short buffer.
+//
+// Equal parts would serve worst the people who give most laptops. So while both kinds send, the residents' own
+// devices divide one half of the line, and the hosts the other.
 type siblings struct {
-	until   map[identity.Key]time.Time
-	last    time.Time
-	changes int // of their number
+	resident bool // this device is one
+	turns    map[identity.Key]turn
+	last     time.Time
+	changes  int // of their number
+}
+
+type turn struct {
+	until    time.Time
+	resident bool
+}
+
+// SetResident says whether this device sends for someone who lives in the home, rather than as a host.
+func (p *Pacer) SetResident(resident bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.siblings.resident = resident
 }
 
 // SiblingSends records that another device on the same line will be sending for so long. Until then
-// this one takes an equal part of the home's rate, and its repair waits.
-func (p *Pacer) SiblingSends(now time.Time, key identity.Key, length time.Duration) {
+// this one takes only its part of the home's rate, and its repair waits.
+func (p *Pacer) SiblingSends(now time.Time, key identity.Key, resident bool, length time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s, end := &p.siblings, now.Add(min(length, MaxTurn))
-	if s.until == nil {
-		s.until = map[identity.Key]time.Time{}
+	if s.turns == nil {
+		s.turns = map[identity.Key]turn{}
 	}
-	if _, known := s.until[key]; !known {
+	if _, known := s.turns[key]; !known {
 		s.changes++
 	}
-	if s.until[key] = end; end.After(s.last) {
+	if s.turns[key] = (turn{end, resident}); end.After(s.last) {
 		s.last = end
 	}
 }
 
-// crowd is how many devices share the line if this one sends.
+// crowd is the number that divides the home's rate into this device's part, if it sends.
 func (s *siblings) crowd(now time.Time) float64 {
-	if before := len(s.until); before > 0 {
-		maps.DeleteFunc(s.until, func(_ identity.Key, end time.Time) bool { return !end.After(now) })
-		s.changes += before - len(s.until)
+	before := len(s.turns)
+	if before == 0 {
+		return 1
 	}
-	return float64(1 + len(s.until))
+	maps.DeleteFunc(s.turns, func(_ identity.Key, t turn) bool { return !t.until.After(now) })
+	s.changes += before - len(s.turns)
+	alike, kinds := 1, 1
+	for _, t := range s.turns {
+		if t.resident == s.resident {
+			alike++
+		} else {
+			kinds = 2
+		}
+	}
+	return float64(alike * kinds)
 }

@@ -40,6 +40,8 @@ type Config struct {
 	// Nonce proves to a PCP router who owns the mapping. A node that comes back from a crash with another
 	// cannot renew or remove it.
 	Nonce [12]byte
+	// Changed, if set, says that the device has woken or is on another network, so that the router is asked at once.
+	Changed <-chan struct{}
 	// Report is told the outcome of each attempt, and the mapping to believe after it.
 	Report func(Mapping, error)
 }
@@ -71,6 +73,8 @@ func keep(ctx context.Context, cfg Config, protocols ...protocol) error {
 		cfg.Report(mapping, err)
 		select {
 		case <-ctx.Done():
+		case <-cfg.Changed:
+			retry = firstRetry
 		case <-time.After(wait):
 		}
 	}

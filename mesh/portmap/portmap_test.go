@@ -92,7 +92,7 @@ func (oldLine) AddPortMappingCtx(_ context.Context, _ string, outside uint16, _ 
 
 func TestUPnPRouterWithoutLeases(t *testing.T) {
 	u := upnp{port: 7475, line: oldLine{}}
-	if outside, err := u.add(t.Context(), u.line, "192.168.1.10", 7475); outside != netip.AddrPortFrom(public, 7476) {
+	if outside, err := u.add(t.Context(), u.line, "127.0.0.1", 7475); outside != netip.AddrPortFrom(public, 7476) {
 		t.Error(outside, err)
 	}
 }
@@ -114,4 +114,39 @@ func FuzzPCPReply(f *testing.F) {
 			t.Errorf("accepted %x", reply)
 		}
 	})
+}
+
+func TestAChangeOfNetworkEndsTheWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		router, changed := &fakeRouter{name: "router", life: time.Hour}, make(chan struct{})
+		router.down.Store(true)
+		var believed atomic.Value
+		go keep(t.Context(), Config{Port: 7475, Changed: changed, Report: func(m Mapping, _ error) { believed.Store(m) }}, router)
+		time.Sleep(time.Hour + time.Second)
+		changed <- struct{}{} // the network is back, but the router needs a moment more
+		synctest.Wait()
+		router.down.Store(false)
+		if time.Sleep(2 * firstRetry); believed.Load() == (Mapping{}) {
+			t.Error("the port is still shut")
+		}
+	})
+}
+
+// watchedLine is a UPnP router that forwards to whatever address it is told.
+type watchedLine struct {
+	oldLine
+	to *string
+}
+
+func (l watchedLine) AddPortMappingCtx(_ context.Context, _ string, _ uint16, _ string, _ uint16, to string, _ bool, _ string, _ uint32) error {
+	*l.to = to
+	return nil
+}
+
+func TestUPnPRenewsToThePresentAddress(t *testing.T) {
+	var to string
+	u := upnp{port: 7475, line: watchedLine{to: &to}, router: "127.0.0.1"}
+	if _, _, err := u.open(t.Context(), 7475); err != nil || to != "127.0.0.1" {
+		t.Errorf("renewed to %q: %v", to, err)
+	}
 }

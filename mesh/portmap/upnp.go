@@ -3,6 +3,7 @@ package portmap
 import (
 	"context"
 	"errors"
+	"net"
 	"net/netip"
 	"time"
 
@@ -33,7 +34,7 @@ type connection interface {
 type upnp struct {
 	port    uint16
 	line    connection // of the last mapping
-	local   string     // this machine's address towards it
+	router  string     // its address
 	outside uint16
 }
 
@@ -41,7 +42,7 @@ func (*upnp) String() string { return "UPnP" }
 
 func (u *upnp) open(ctx context.Context, want uint16) (netip.AddrPort, time.Duration, error) {
 	if u.line != nil {
-		if outside, err := u.add(ctx, u.line, u.local, want); err == nil {
+		if outside, err := u.add(ctx, u.line, u.router, want); err == nil {
 			return outside, lease, nil
 		}
 	}
@@ -55,7 +56,7 @@ func (u *upnp) open(ctx context.Context, want uint16) (netip.AddrPort, time.Dura
 	for _, device := range devices {
 		for _, line := range connections(device) {
 			var outside netip.AddrPort
-			if outside, err = u.add(search, line, device.LocalAddr.String(), want); err == nil {
+			if outside, err = u.add(search, line, device.Location.Hostname(), want); err == nil {
 				return outside, lease, nil
 			}
 		}
@@ -81,7 +82,11 @@ func appendLines[C connection](lines []connection, more []C) []connection {
 	return lines
 }
 
-func (u *upnp) add(ctx context.Context, line connection, local string, want uint16) (outside netip.AddrPort, _ error) {
+func (u *upnp) add(ctx context.Context, line connection, router string, want uint16) (outside netip.AddrPort, _ error) {
+	local, err := addressTowards(router)
+	if err != nil {
+		return outside, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, upnpWait)
 	defer cancel()
 	text, err := line.GetExternalIPAddressCtx(ctx)
@@ -97,7 +102,7 @@ func (u *upnp) add(ctx context.Context, line connection, local string, want uint
 		err = line.AddPortMappingCtx(ctx, "", want, "UDP", u.port, local, true, "Keyroute", seconds)
 		switch fault, refused := errors.AsType[*soap.SOAPFaultError](err); {
 		case err == nil:
-			u.line, u.local, u.outside = line, local, want
+			u.line, u.router, u.outside = line, router, want
 			return netip.AddrPortFrom(address, want), nil
 		case !refused:
 			return outside, err
@@ -108,6 +113,17 @@ func (u *upnp) add(ctx context.Context, line connection, local string, want uint
 		}
 	}
 	return outside, err
+}
+
+// addressTowards is this machine's address on a router's network, which may have changed since the last renewal.
+// Connecting a UDP socket sends nothing.
+func addressTowards(router string) (string, error) {
+	conn, err := net.Dial("udp4", net.JoinHostPort(router, "1900"))
+	if err != nil {
+		return "", err
+	}
+	defer conn.Close()
+	return conn.LocalAddr().(*net.UDPAddr).IP.String(), nil
 }
 
 func (u *upnp) remove(ctx context.Context) error {

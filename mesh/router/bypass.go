@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/mesh/budget"
 	"keyroute.example/keyroute/mesh/pace"
 	"keyroute.example/keyroute/mesh/tree"
 	"keyroute.example/keyroute/mesh/wire"
@@ -16,7 +17,6 @@ import (
 // against its first hop.
 const (
 	maxAvoided = 8
-	avoidLife  = 10 * time.Minute
 	// Up to maxUnchecked small packets are kept between checks, for as long as they may be of use.
 	maxUnchecked  = 4
 	uncheckedLife = 1800 * time.Millisecond
@@ -27,10 +27,15 @@ const (
 	expelGap   = 20 * time.Second
 )
 
+// avoidance is how long the nodes of a failed route are kept off. One late answer says little, so it starts short.
+// It grows while routes go on failing, and is at its longest once a repeat has got through where the first copy did not.
+var avoidance = budget.Backoff{First: 15 * time.Second, Max: 10 * time.Minute}
+
 // bypass is what a node does about the routes to one peer that have failed.
 type bypass struct {
 	avoid     []wire.Hub // newest last
 	avoidedAt time.Duration
+	avoidFor  time.Duration
 	firstHop  *peer // of the last check, if that was routed
 	unchecked []unchecked
 }
@@ -65,11 +70,16 @@ func (r *Router) steer(p *peer) {
 	if p.variant = 0; r.now-p.avoidedAt < shunTime {
 		p.variant = r.random.Uint64N(tree.Far) + 1
 	}
+	if since := r.now - p.avoidedAt; since > 4*p.avoidFor {
+		p.avoidFor = avoidance.First
+	} else if since > p.avoidFor {
+		p.avoidFor = avoidance.Next(p.avoidFor)
+	}
 	p.avoidedAt = r.now
 }
 
 func (r *Router) avoiding(p *peer) []wire.Hub {
-	if r.now-p.avoidedAt > avoidLife {
+	if r.now-p.avoidedAt > p.avoidFor {
 		p.avoid, p.variant = nil, 0
 	}
 	return p.avoid
@@ -87,6 +97,9 @@ func (r *Router) resendUnchecked(p *peer) {
 // checked takes the answer to a check. bypassed says that the copy which arrived had kept off some hubs.
 func (r *Router) checked(p *peer, bypassed bool) {
 	p.unchecked = slices.DeleteFunc(p.unchecked, func(u unchecked) bool { return u.sent <= p.check.sent })
+	if bypassed && !p.check.bypassing {
+		p.avoidFor = avoidance.Max
+	}
 	first := p.firstHop
 	if p.firstHop = nil; first == nil || first == p || first.link == nil {
 		return

@@ -17,7 +17,8 @@ const (
 	lonelyGap    = 500 * time.Millisecond
 	maxLonelyGap = 8 * time.Second
 	// A node with links still tries one lost contact every mendGap. That is what rejoins two halves.
-	mendGap = 4 * time.Second
+	mendGap     = 4 * time.Second
+	leafMendGap = 30 * time.Second // a leaf joins no halves
 	// An invited endpoint is tried every dialGap for dialTime, so two people need not be punctual.
 	dialGap  = time.Second
 	dialTime = 5 * time.Minute
@@ -166,7 +167,9 @@ func (r *Router) tendContacts() {
 		}
 		return
 	}
-	c.gap, c.next = 0, r.now+mendGap
+	if c.gap, c.next = 0, r.now+mendGap; !r.standing.Host {
+		c.next = r.now + leafMendGap
+	}
 	for range c.list {
 		c.turn++
 		if k := c.list[c.turn%len(c.list)]; k.missing && !linked[k.addr] {
@@ -200,6 +203,7 @@ func (r *Router) onHello(from netip.AddrPort, t wire.PacketType, m *wire.Hello) 
 			return
 		}
 		r.addLink(p)
+		p.link.invited = invited
 	}
 	// The answer is not authenticated, so a session has to prove the endpoint.
 	p.link.deadline = r.now + linkPatience

@@ -24,13 +24,18 @@ func (r *Router) isDoor(p *peer) bool { return slices.Contains(r.self.doors, p) 
 
 func (r *Router) mayBeDoor(p *peer) bool {
 	return r.cfg.Punch && r.nat.Kind() != nat.Open && p.link != nil && p.link.Up() && p.standing.Admitted &&
-		p.locator != nil && p.addr == p.locator.Public && (p.locator.NAT == nat.Open || r.halfOpen(p.locator))
+		p.locator != nil && p.addr == p.locator.Public && !p.metered() && (p.locator.NAT == nat.Open || r.halfOpen(p.locator))
 }
 
 // halfOpen reports a member's device behind an address-restricted NAT. Anyone can punch to it, so it
 // can relay once they have. It is only ever one of a node's doors, and has open ones of its own.
 func (r *Router) halfOpen(l *wire.Locator) bool {
-	return l.NAT == nat.AddressRestricted && r.nat.Kind() > nat.AddressRestricted && !r.view.Standing(l.Key).Host
+	return l.NAT == nat.AddressRestricted && r.nat.Kind() > nat.AddressRestricted && !r.view.Standing(l.Key).Host && l.Traits&wire.TraitHostLine == 0
+}
+
+// onHostLine reports a node whose uplink serves data, and so should relay only if no idle one can.
+func (p *peer) onHostLine() bool {
+	return p.standing.Host || p.locator != nil && p.locator.Traits&wire.TraitHostLine != 0
 }
 
 // rival is the door that a node would replace; nil if there is a free place for it.
@@ -44,9 +49,9 @@ func (r *Router) rival(l *wire.Locator) *peer {
 	return r.worstDoor()
 }
 
-// crowding ranks doors. A host comes after any other member's device, since its uplink serves data.
+// crowding ranks doors.
 func crowding(p *peer) int {
-	if p.standing.Host {
+	if p.onHostLine() {
 		return 2 * math.MaxUint8
 	}
 	return int(p.link.clients)
@@ -106,7 +111,7 @@ func (r *Router) seekDoor() {
 		spare.linkAfter = r.now + linkBackoff
 	}
 	full := len(s.doors) == wire.MaxDoors
-	if full && (crowding(r.worstDoor()) <= 2*doorMargin || !r.standing.Host && !r.worstDoor().standing.Host) {
+	if full && (crowding(r.worstDoor()) <= 2*doorMargin || !r.standing.Host && !r.worstDoor().onHostLine()) {
 		return
 	}
 	r.askSample(wire.SampleDoors)

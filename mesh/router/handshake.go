@@ -30,6 +30,7 @@ const (
 	maxOffers = 3
 	// amplification bounds what an Init earns, since its source is unproved.
 	amplification = 3
+	maxAhead      = 16
 	maxHeld       = 32
 	heldLife      = 3 * time.Second
 )
@@ -47,13 +48,20 @@ type opening struct {
 	hint     netip.AddrPort   // where the peer has just said that it is
 	begun    time.Duration
 	tries    int
-	sent     time.Duration
+	sent     time.Duration // the first try, since a Response may answer any
 	retry    time.Duration
 	told     uint64
 	replaces bool // the peer has said that it lost the present session
 	cookied  bool
+	ahead    []overtaker
 	bait     bool        // the first try asks for an answer that this node's NAT will not let in
 	rider    *wire.Relay // a packet that the Init asks the peer to pass on
+}
+
+// overtaker is a packet in the new session that has come before the Response, by a shorter way or after its loss.
+type overtaker struct {
+	arrival
+	packet []byte
 }
 
 // offer is a session that a peer has asked for. The request may be a replay, so until a packet
@@ -92,7 +100,7 @@ func (r *Router) retryOpening(p *peer) {
 	case o.tries >= openTries:
 		if p.opening = nil; o.attempt != nil {
 			r.expireLapsed(p, 0)
-			p.lapsed, o.tries, o.replaces, o.cookied = o, 0, false, false
+			p.lapsed, o.tries, o.sent, o.replaces, o.cookied, o.ahead = o, 0, 0, false, false, nil
 		}
 		r.counters.Dropped[DropUnreachable] += uint64(len(p.held))
 		p.held = nil
@@ -157,7 +165,9 @@ func (r *Router) sendInit(p *peer) {
 	if !again && !r.buildInit(p, w) {
 		return
 	}
-	o.sent = r.now
+	if o.sent == 0 {
+		o.sent = r.now
+	}
 	packet := o.attempt.Packet
 	if direct.IsValid() {
 		r.emit(p, way{kind: link.Direct, addr: direct}, pace.Control, packet)
@@ -411,7 +421,9 @@ func (r *Router) onResponse(a *arrival, packet []byte) {
 		return
 	}
 	p.opening, p.lapsed, p.told = nil, nil, o.told
-	p.sampleRTT(r.now, r.now-o.sent)
+	if o.sent != 0 {
+		p.sampleRTT(r.now, r.now-o.sent)
+	}
 	r.install(p, s, statedProtocol(frames))
 	if a.kind >= link.Direct {
 		p.trustDirect()
@@ -420,6 +432,9 @@ func (r *Router) onResponse(a *arrival, packet []byte) {
 	r.onFrames(p, a, frames)
 	if !r.established(p) {
 		r.sendFrames(p, r.choose(p), nil) // any packet confirms the session
+	}
+	for _, early := range o.ahead {
+		r.onSealed(&early.arrival, early.packet)
 	}
 }
 

@@ -47,6 +47,7 @@ type limits struct {
 	handshakes, guests, signatures *budget.Fair // operations
 	announce                       float64      // bytes
 	retries, seeks, doubts, keeps  *budget.Retry
+	turns                          map[uint64]time.Duration // when each stranger's address last got a link
 	usualTrip                      time.Duration
 	leeway                         time.Duration
 	nextExpulsion                  time.Duration
@@ -60,6 +61,7 @@ func (r *Router) initLimits() {
 		seeks:      &budget.Retry{PerSecond: seekTrickle, Burst: seekBurst},
 		doubts:     &budget.Retry{PerSecond: doubtTrickle, Burst: doubtBurst},
 		keeps:      &budget.Retry{Share: keepShare, Burst: keepBurst},
+		turns:      map[uint64]time.Duration{},
 		usualTrip:  usualRTT / 4,
 		handshakes: budget.New(handshakeRate, handshakeRate, salt),
 		guests:     budget.New(guestRate, 4*guestRate, salt),

@@ -13,15 +13,24 @@ import (
 )
 
 const (
-	// Keepalives carry heartbeats and hold mappings open. Traffic notices a dead next hop by itself.
-	hostKeepalive = 2 * time.Second
-	leafKeepalive = 4 * time.Second
+	// Keepalives carry heartbeats and hold mappings open, and are nearly all that a node sends at rest. They can be
+	// slow: traffic notices a dead next hop by itself, and of a sleeper's many neighbours one is always about to miss it.
+	// A host's children pass its heartbeats on, and so get them sooner.
+	childKeepalive = 3 * time.Second
+	hostKeepalive  = 7 * time.Second
+	leafKeepalive  = 9 * time.Second
+	// A host with under fewLinks cannot count on that.
+	fewLinks = 8
+	// aloneAfter is the silence of all peers after which a node takes itself to be cut off.
+	aloneAfter = 2 * time.Second
 	// linkPatience allows an attempt at a link a lookup, a handshake and a punch.
 	linkPatience = 2500 * time.Millisecond
 	// linkBackoff is how long a peer that refused or failed is left alone.
 	linkBackoff = 30 * time.Second
 	// starvedSilence is how long even a node short of CPU waits for a neighbour.
 	starvedSilence = 20 * time.Second
+	// hostLineMemory outlasts the naps of the hosts that a device shares its line with.
+	hostLineMemory = 10 * time.Minute
 	// wakeQuiet is how long after waking lost links are put down to this node's own absence.
 	wakeQuiet = 5 * time.Second
 )
@@ -39,6 +48,7 @@ type standingLink struct {
 	unacked      []unacked
 	number       uint16
 	clients      uint8         // hosts that use it as a door
+	invited      bool          // a person has asked for it, so the peer should make room
 	asDoor       bool          // this node sought it as one
 	weighed      bool          // against the doors in use
 	hurriedUntil time.Duration // it has had paths out of turn
@@ -128,7 +138,7 @@ func (r *Router) tendLink(p *peer) {
 		p.holeUntil, p.shunUntil = 0, r.now+shunTime
 		r.contacts.lost(p.addr)
 		// When every neighbour falls silent at once, it is this node that is cut off.
-		if r.now-r.wokeAt > wakeQuiet && (r.now-r.heardAt < leafKeepalive/2 || len(r.links) <= leafDegree) {
+		if r.now-r.wokeAt > wakeQuiet && (r.now-r.heardAt < aloneAfter || len(r.links) <= leafDegree) {
 			r.env.Notify(Event{Kind: LinkLost, Key: p.key})
 		}
 		r.dropLink(p)
@@ -136,17 +146,24 @@ func (r *Router) tendLink(p *peer) {
 	}
 }
 
+func (r *Router) interval(p *peer, t tally) time.Duration {
+	switch uses := p.link.theirs&wire.LinkParent != 0; {
+	case !p.standing.Host, !r.standing.Host && !uses:
+		return leafKeepalive
+	case r.standing.Host && (uses || t.hosts < fewLinks):
+		return childKeepalive
+	}
+	return hostKeepalive
+}
+
 func (r *Router) keepalive(p *peer, flags wire.LinkFlags) {
 	l, t := p.link, r.tally()
-	l.Interval = leafKeepalive
-	if r.standing.Host && p.standing.Host {
-		l.Interval = hostKeepalive
-	}
+	l.Interval = r.interval(p, t)
 	// A leaf needs the paths of a few hosts only, however many use it as a door.
-	l.follow = p.standing.Host && (r.standing.Host || l.follow || t.followed < leafDegree)
+	l.follow = p.standing.Host && (r.standing.Host || l.follow || t.followed < leafDegree && (!r.sibling(p) || t.followed == 0))
 	for flag, set := range [...]bool{
 		wire.LinkFollow:   l.follow,
-		wire.LinkNeedy:    t.hosts < needyBelow,
+		wire.LinkNeedy:    t.hosts < needyBelow || l.invited && !l.Up(),
 		wire.LinkSurplus:  t.hosts > r.degree(t),
 		wire.LinkStranger: !p.standing.Admitted,
 		wire.LinkRootless: r.treesJoined() == 0,
@@ -190,6 +207,9 @@ func (r *Router) onKeepalive(p *peer, a *arrival, k *wire.Keepalive) {
 	}
 	if l.Usable() {
 		p.trustDirect()
+	}
+	if a.kind == link.LAN && p.standing.Host {
+		r.self.hostLineUntil = r.now + hostLineMemory
 	}
 	if cameUp || l.observed != k.Observed {
 		l.observed, r.self.sighted = k.Observed, true

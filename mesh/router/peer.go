@@ -156,6 +156,9 @@ func (r *Router) sweep() {
 	}
 	r.guests = slices.DeleteFunc(r.guests, func(p *peer) bool { return p.standing.Admitted || r.peers[p.key] != p })
 	r.waiting.Expire(r.now)
+	if !r.standing.Host {
+		r.countSiblings()
+	}
 	r.fitLimits()
 }
 

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"errors"
 	"net/netip"
 	"slices"
@@ -102,8 +103,12 @@ func (r *Router) onSealed(a *arrival, packet []byte) {
 		return
 	}
 	s, offered := p.sessionAt(index)
-	if s == nil { // it has overtaken the Response
-		r.drop(DropNoSession)
+	if s == nil {
+		if o := p.opening; o != nil && len(o.ahead) < maxAhead {
+			o.ahead = append(o.ahead, overtaker{*a, bytes.Clone(packet)})
+		} else {
+			r.drop(DropNoSession)
+		}
 		return
 	}
 	frames, err := s.Open(packet)

@@ -12,12 +12,15 @@ import (
 )
 
 const (
-	// A relay stamps its load on what it passes. The figure fades to a middling one over loadMemory.
+	// A relay stamps its load on what it passes. The figure fades to a usual one over loadMemory.
 	loadMemory  = 2 * time.Second
 	loadRefresh = 10 * time.Millisecond
-	// The middling load is less at a hatch: there are many, and each serves a few nodes.
-	doorLoad, hatchLoad = 0.6, 0.1
-	doorHandicap        = 0.25
+	// The usual load of a door is a little above the mean that doors have stated. That of a hatch is low: there are
+	// many, and each serves a few nodes.
+	unheardLoad = 0.1
+	// Relays are ranked by load, plus these. Doors come after hatches, since first contacts have no other way. A host's
+	// line comes after any that is less than half busy, since it serves data.
+	doorHandicap, hostHandicap = 0.2, 0.6
 	// A pair changes relay for one that is emptier by switchGain, and only between transfers, since to
 	// a transfer a change looks like loss.
 	switchGain = 0.15
@@ -70,32 +73,29 @@ func (r *Router) emptiestRelay(p *peer, suits func(*peer) bool) (relay *peer, co
 		}
 	}
 	for i := range p.hatches {
-		if h := r.byID[p.hatches[(first+i)%len(p.hatches)]]; r.reachable(h) && h.standing.Admitted && !unfit(h) {
+		if h := r.byID[p.hatches[(first+i)%len(p.hatches)]]; r.reachable(h) && h.standing.Admitted && !h.metered() && !unfit(h) {
 			weigh(h)
 		}
 	}
 	return relay, cold
 }
 
-// loadOf ranks relays. Doors come after hatches, since first contacts have no other way, and a host comes
-// after another device, since its uplink serves data.
+// loadOf ranks relays.
 func (r *Router) loadOf(relay *peer) float64 {
 	load := r.statedLoad(relay)
-	switch hatch := relay.likeHatch(); {
-	case relay.standing.Host && hatch:
-		return load + hatchLoad
-	case relay.standing.Host:
-		return load + doorLoad
-	case hatch:
-		return load
+	if !relay.likeHatch() {
+		load += doorHandicap
 	}
-	return load + doorHandicap
+	if relay.onHostLine() {
+		load += hostHandicap
+	}
+	return load
 }
 
 func (r *Router) statedLoad(relay *peer) float64 {
-	usual := doorLoad
-	if relay.likeHatch() {
-		usual = hatchLoad
+	usual := unheardLoad
+	if !relay.likeHatch() {
+		usual += r.holes.doorLoad
 	}
 	stale := min(float64(r.now-relay.loadAt)/float64(loadMemory), 1)
 	return float64(relay.load)/wire.FullLoad*(1-stale) + usual*stale
@@ -103,6 +103,8 @@ func (r *Router) statedLoad(relay *peer) float64 {
 
 // likeHatch reports a node that can only relay as a hatch, and never as a door.
 func (p *peer) likeHatch() bool { return p.locator != nil && p.locator.NAT == nat.PortRestricted }
+
+func (p *peer) metered() bool { return p.locator != nil && p.locator.Traits&wire.TraitMetered != 0 }
 
 func (r *Router) reachable(p *peer) bool {
 	if p == nil || !p.ready() {
@@ -188,7 +190,7 @@ func (r *Router) relay(from *peer, m wire.Relay) {
 		return
 	}
 	to := r.byID[m.Peer]
-	if to == nil || !r.sendRelay(to, wire.FrameRelayed, wire.Relay{Class: m.Class, Load: r.ownLoad(), Peer: from.id, Packet: m.Packet}) {
+	if to == nil || r.cfg.Metered || !r.sendRelay(to, wire.FrameRelayed, wire.Relay{Class: m.Class, Load: r.ownLoad(), Peer: from.id, Packet: m.Packet}) {
 		r.drop(DropNoRoute)
 		if m.Class >= pace.Live || len(m.Packet) > maxRoutedPacket {
 			m.Packet = m.Packet[:1] // the news alone

@@ -45,13 +45,11 @@ type Config struct {
 	// Protocol numbers the format of the datagrams, and is stated to every peer. Zero means wire.FirstProtocol.
 	Protocol wire.Protocol
 	// Sockets, if not nil, lets the node spray holes, at either end.
-	Sockets Sockets
-	// LowestKey gives the root to the lowest key. It is there for comparison only.
-	LowestKey bool
-	Seed      [32]byte      // secret, and never used twice: session keys come from it
-	Sequence  uint64        // of the first locator; best above any of an earlier run
-	NAT       nat.Verdict   // of an earlier run, if any
-	Verify    tree.Verifier // nil means identity.Key.Verify
+	Sockets  Sockets
+	Seed     [32]byte      // secret, and never used twice: session keys come from it
+	Sequence uint64        // of the first locator; best above any of an earlier run
+	NAT      nat.Verdict   // of an earlier run, if any
+	Verify   tree.Verifier // nil means identity.Key.Verify
 }
 
 // Environment is what a router acts on. Its methods must not call the router.
@@ -167,7 +165,7 @@ func New(now time.Duration, cfg Config, env Environment) (*Router, error) {
 		now:    now, nextTick: now, wokeAt: now,
 	}
 	r.standing = r.view.Standing(r.key)
-	r.forest = tree.New(tree.Config{Secret: cfg.Secret, Trees: cfg.Trees, View: r.view, Verify: cfg.Verify, Random: source, LowestKey: cfg.LowestKey})
+	r.forest = tree.New(tree.Config{Secret: cfg.Secret, Trees: cfg.Trees, View: r.view, Verify: cfg.Verify, Random: source})
 	r.directory = locate.NewDirectory(r.random)
 	r.knock = r.random.Uint64()
 	r.nat.Recall(cfg.NAT)
@@ -223,8 +221,18 @@ func (r *Router) begin(now time.Duration) {
 		return
 	}
 	// Neighbours have given this node up, mappings have lapsed, and it may be on another network.
-	r.wokeAt, r.nextTick = r.now, r.now
 	r.forest.Woke(r.now)
+	r.unsettle()
+}
+
+// Unsettle has the router test its links and greet its contacts at once, as after a change of network.
+func (r *Router) Unsettle(now time.Duration) {
+	r.begin(now)
+	r.unsettle()
+}
+
+func (r *Router) unsettle() {
+	r.wokeAt, r.nextTick = r.now, r.now
 	r.contacts.hurry()
 	for _, p := range r.links {
 		p.link.Stall()
@@ -304,7 +312,7 @@ const (
 // onWant answers a neighbour that is in no tree at once, since it cannot route until then. Others wait their turn.
 func (r *Router) onWant(p *peer, trees wire.Trees) {
 	if p.link.unsent |= trees; p.link.theirs&wire.LinkRootless != 0 && r.now >= p.link.hurriedUntil {
-		p.link.hurriedUntil = r.now + hostKeepalive
+		p.link.hurriedUntil = r.now + tree.BeatInterval
 		r.announce(p, trees)
 	}
 }

@@ -16,6 +16,9 @@ const (
 	// A locator whose old coordinates still work is published within lazyPublish, at a random moment,
 	// so that a new root does not set every node off at once.
 	lazyPublish = 6 * time.Second
+	// Members' devices are many, and every root checks each of their locators. They are reached by their doors or open
+	// ports, so their coordinates can wait for leafPublish.
+	leafPublish = 3 * time.Minute
 	// A node counts as routed once its roots have stood for settleTime.
 	settleTime = time.Second
 	// publishGap spaces urgent publications.
@@ -119,8 +122,8 @@ func (r *Router) tendSelf() {
 	if s.locator != s.published {
 		if r.urgent() {
 			s.publishAt = min(s.publishAt, s.publishedAt+publishGap)
-		} else if s.publishAt > r.now+lazyPublish {
-			s.publishAt = r.now + time.Duration(r.random.Int64N(int64(lazyPublish)))
+		} else if within := r.publishWithin(); s.publishAt > r.now+within {
+			s.publishAt = r.now + time.Duration(r.random.Int64N(int64(within)))
 		}
 	}
 	if r.now < s.publishAt || !r.sendUp(wire.Publish{Trees: ^wire.Trees(0), Locator: *s.locator}) {
@@ -142,7 +145,29 @@ func (r *Router) urgent() bool {
 	s := &r.self
 	return s.published == nil || s.published.NAT != s.locator.NAT || s.published.MTU != s.locator.MTU || s.published.Public != s.locator.Public ||
 		len(s.published.Doors) == 0 && len(s.locator.Doors) > 0 ||
-		2*bits.OnesCount8(uint8(s.moved)) > r.treesJoined() || s.moved != 0 && (!s.routed || r.now-r.wokeAt < wakeQuiet)
+		2*bits.OnesCount8(uint8(s.moved)) > r.treesJoined() && !r.stillReached() || s.moved != 0 && (!s.routed || r.now-r.wokeAt < wakeQuiet)
+}
+
+func (r *Router) publishWithin() time.Duration {
+	if r.stillReached() {
+		return leafPublish
+	}
+	return lazyPublish
+}
+
+// stillReached reports a member's device that its published locator leads to without the trees.
+func (r *Router) stillReached() bool {
+	was, is := r.self.published, r.self.locator
+	if r.standing.Host || !r.standing.Admitted || !r.cfg.Punch || was == nil || was.Traits != is.Traits {
+		return false
+	}
+	kept := 0
+	for _, door := range was.Doors {
+		if slices.Contains(is.Doors, door) {
+			kept++
+		}
+	}
+	return is.NAT == nat.Open || 2*kept > wire.MaxDoors
 }
 
 func (r *Router) treesJoined() (n int) {

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"slices"
 	"time"
 
 	"keyroute.example/keyroute/mesh/locate"
@@ -13,8 +14,8 @@ const (
 	leafDegree = 4
 	// A node with fewer than needyBelow links is let in even where there are enough already.
 	needyBelow = 2
-	// siblingLinks are sought within a host's own home, on top of its degree.
-	siblingLinks = 2
+	// siblingLinks are sought within a node's own home, on top of its degree, so that its devices can share their line.
+	siblingLinks = 16
 	maxAttempts  = 4 // at links, at one time
 
 	// Slots, which are separate so that no class of peer can crowd out another.
@@ -25,6 +26,10 @@ const (
 	maxHomeLinks   = 3    // to any one other home, where homes are plenty
 	maxGuestLinks  = 24
 	maxSourceLinks = 4 // to strangers at one address
+
+	// The turns that up to maxTurns addresses have had at those slots are remembered for turnMemory.
+	maxTurns   = 4096
+	turnMemory = 10 * time.Minute
 
 	// trimAge is how old a spare link must be to be closed. By then it is a parent if it joined two meshes.
 	trimAge = 30 * time.Second
@@ -67,8 +72,12 @@ func (r *Router) tally() (t tally) {
 	return t
 }
 
+// sibling reports a host on this node's own line.
 func (r *Router) sibling(p *peer) bool {
-	return r.standing.Host && p.standing.Host && p.standing.Home == r.standing.Home
+	if !r.standing.Host {
+		return p.standing.Host && slices.Contains(r.self.siblings, p.key)
+	}
+	return p.standing.Host && p.standing.Home == r.standing.Home
 }
 
 // degree is how many hosts this node wants links to.
@@ -92,7 +101,7 @@ func (r *Router) roomFor(p *peer, needy bool) bool {
 	case !p.standing.Host:
 		return t.members < maxMemberLinks || needy && t.members < maxNeedyLinks
 	case r.sibling(p):
-		return t.siblings < maxHomeLinks*siblingLinks
+		return t.siblings < 2*siblingLinks
 	case needy || r.mayBridge(p):
 		return t.hosts+t.attempts < maxHostLinks
 	case r.homeLinks(p) >= maxHomeLinks && t.hosts >= r.cfg.Degree/2:
@@ -120,30 +129,37 @@ func (r *Router) homeLinks(p *peer) (n int) {
 	return n
 }
 
-// roomForGuest gives a stranger a slot, if need be that of a stranger whose address has more, or has
-// had its turn. Keys are free but addresses are not, so a flood of keys cannot shut a newcomer out.
+// roomForGuest gives a stranger a slot, if need be the oldest of an address that has most. Keys are free but addresses
+// are not. So an address that has not lately had a turn gets one at once, and a flood cannot shut a newcomer out.
 func (r *Router) roomForGuest(p *peer, t tally) bool {
 	held := map[uint64]int{}
-	var victim *peer
 	for _, q := range r.links {
 		if !q.standing.Admitted {
-			source := r.sourceOf(q)
-			if held[source]++; victim == nil || held[source] > held[r.sourceOf(victim)] {
-				victim = q
-			}
+			held[r.sourceOf(q)]++
+		}
+	}
+	var victim *peer
+	for _, q := range r.links { // oldest first
+		if !q.standing.Admitted && (victim == nil || held[r.sourceOf(q)] > held[r.sourceOf(victim)]) {
+			victim = q
 		}
 	}
 	mine := held[r.sourceOf(p)]
+	last, served := r.limits.turns[r.sourceOf(p)]
 	switch {
 	case mine >= maxSourceLinks:
 		return false
 	case t.guests < maxGuestLinks:
-		return true
-	case held[r.sourceOf(victim)] > mine+1 || mine == 0 && r.now-victim.link.Since() > trimAge:
+	case held[r.sourceOf(victim)] > mine+1, mine == 0 && (!served || r.now-last > turnMemory || r.now-victim.link.Since() > trimAge):
 		r.unlink(victim)
-		return true
+	default:
+		return false
 	}
-	return false
+	if len(r.limits.turns) >= maxTurns {
+		clear(r.limits.turns)
+	}
+	r.limits.turns[r.sourceOf(p)] = r.now
+	return true
 }
 
 // seekLinks works towards the degree, a few siblings and, behind NAT, a few doors.
@@ -235,8 +251,17 @@ func (r *Router) shed() {
 	}
 }
 
+// countSiblings lists the hosts on this node's line. The roster names a host's. Any other device goes by their address.
 func (r *Router) countSiblings() {
 	r.self.siblings = nil
+	if !r.standing.Host && r.standing.Admitted {
+		for l := range r.directory.All(locate.Hosts) {
+			if l.Public.IsValid() && r.sameLine(l) && len(r.self.siblings) < siblingLinks {
+				r.self.siblings = append(r.self.siblings, l.Key)
+			}
+		}
+		return
+	}
 	for _, key := range r.view.Hosts() {
 		if r.standing.Host && key != r.key && r.view.Standing(key).Home == r.standing.Home {
 			r.self.siblings = append(r.self.siblings, key)

@@ -34,8 +34,6 @@ type Config struct {
 	View   *trust.View
 	Verify Verifier
 	Random *rand.ChaCha8
-	// LowestKey makes the lowest key the root, whenever it appears. It is there for comparison only.
-	LowestKey bool
 }
 
 // Forest is one node's state in all trees.
@@ -69,7 +67,8 @@ type offer struct {
 	grant identity.Signature
 	beat  wire.Beat
 	since time.Duration
-	loops bool // it passes through this node
+	heard time.Duration // when beat was last stated
+	loops bool          // it passes through this node
 }
 
 // New makes a forest in which the node has no place yet.
@@ -160,7 +159,7 @@ func (f *Forest) Announced(now time.Duration, n *Neighbour, a *wire.Announce) er
 		return ErrBadPath
 	}
 	slices.Reverse(hubs)
-	*o = offer{known: true, root: r, hops: a.Hops, hubs: hubs, grant: a.Grant, beat: a.Beat, since: now, loops: slices.Contains(hubs, f.hub)}
+	*o = offer{known: true, root: r, hops: a.Hops, hubs: hubs, grant: a.Grant, beat: a.Beat, since: now, heard: now, loops: slices.Contains(hubs, f.hub)}
 	return nil
 }
 
@@ -211,7 +210,8 @@ func (f *Forest) Heard(now time.Duration, n *Neighbour, beats []wire.Beat) (miss
 			continue
 		}
 		listed |= 1 << b.Tree
-		switch o := &n.offers[b.Tree]; {
+		o := &n.offers[b.Tree]
+		switch o.heard = now; {
 		case !o.known || o.beat.Version != b.Version:
 			missed |= 1 << b.Tree
 		case o.root == nil || b.Count <= o.beat.Count:

@@ -12,7 +12,7 @@ const (
 	BeatInterval = 2 * time.Second
 	// ChainLength beats last over two hours. The root then claims again, in a new epoch.
 	ChainLength = 4096
-	// rootTimeout is three of the slowest keepalives. Being slow to give a root up costs little,
+	// rootTimeout is four keepalives from a parent. Being slow to give a root up costs little,
 	// since the other trees route meanwhile, while each new root moves every node.
 	rootTimeout = 12 * time.Second
 )

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/mesh/budget"
+	"keyroute.example/keyroute/mesh/internal/rival"
+	"keyroute.example/keyroute/mesh/trust"
 	"keyroute.example/keyroute/mesh/wire"
 )
 
@@ -19,7 +21,10 @@ const (
 	claimStep = 750 * time.Millisecond
 	// settle is how long a shorter path must have stood before a node leaves a working parent for it.
 	settle = 2 * time.Second
-	// maxLag is how many beats a path may trail the newest, beyond one for each hop.
+	// lingering is how long a node keeps its place under a dead root while it waits for the next. Paths still route
+	// without their root, and if all roots die together they are the only routes that there are.
+	lingering = 12 * time.Second
+	// maxLag is how many beats a path may have trailed the newest when it was last heard of, beyond two for each hop.
 	maxLag = 3
 	// A key whose last maxFlaps claims all beat within flapMemory is not believed again until they age.
 	maxFlaps   = 3
@@ -43,6 +48,9 @@ type place struct {
 
 	farewell *wire.Beat // see Farewells
 }
+
+// rooted reports that the node is under a root that still beats.
+func (p *place) rooted(now time.Duration) bool { return p.root != nil && p.root.alive(now) }
 
 func (p *place) remember(r *root) {
 	if len(p.roots) >= maxRoots {
@@ -69,7 +77,7 @@ func (f *Forest) Tick(now time.Duration, host bool) wire.Trees {
 		p := &f.trees[t]
 		if p.chain != nil && host {
 			f.pulse(now, t)
-		} else if p.chain != nil || p.root != nil && !p.root.alive(now) {
+		} else if p.chain != nil || p.root != nil && !p.root.alive(now-lingering) {
 			f.leave(t)
 		}
 		p.follow()
@@ -77,7 +85,7 @@ func (f *Forest) Tick(now time.Duration, host bool) wire.Trees {
 		if n := f.choose(now, t); n != nil {
 			f.adopt(now, t, n)
 		}
-		if p.root != nil && !p.root.resigned() || len(f.neighbours) == 0 {
+		if p.rooted(now) && !p.root.resigned() || len(f.neighbours) == 0 {
 			p.vacant = now
 		}
 		if host && f.shouldClaim(now, t) {
@@ -126,7 +134,7 @@ func (f *Forest) choose(now time.Duration, t int) *Neighbour {
 			if p.root.resigned() || n != p.parent && len(o.hops) >= len(p.hops) && o.beat.Count <= p.beat.Count {
 				continue
 			}
-		} else if p.root != nil && (tenured || f.compare(o.root, p.root) >= 0) {
+		} else if p.rooted(now) && (tenured || f.compare(o.root, p.root) >= 0) {
 			continue
 		}
 		if best == nil || f.better(now, t, n, best) {
@@ -138,7 +146,7 @@ func (f *Forest) choose(now time.Duration, t int) *Neighbour {
 
 func (o *offer) usable(now time.Duration) bool {
 	return o.root != nil && !o.loops && o.root.alive(now) && len(o.hops) < wire.MaxDepth &&
-		int(o.root.count)-int(o.beat.Count) <= maxLag+len(o.hops)
+		int(o.root.count)-int(o.beat.Count) <= maxLag+2*len(o.hops)+int((now-o.heard)/BeatInterval)
 }
 
 func (f *Forest) better(now time.Duration, t int, a, b *Neighbour) bool {
@@ -165,13 +173,15 @@ func (f *Forest) better(now time.Duration, t int, a, b *Neighbour) bool {
 // compare orders claims, best first. The later epoch wins, so a root that wakes finds itself replaced.
 func (f *Forest) compare(a, b *root) int {
 	byKey, byEpoch := a.claim.Root.Compare(b.claim.Root), cmp.Compare(b.claim.Epoch, a.claim.Epoch)
-	if f.cfg.LowestKey {
+	if f.lowestKey() {
 		return cmp.Or(byKey, byEpoch)
 	}
 	x, _ := f.cfg.View.Bid(a.claim.Root)
 	y, _ := f.cfg.View.Bid(b.claim.Root)
 	return cmp.Or(byEpoch, cmp.Compare(x.Place, y.Place), byKey, bytes.Compare(a.claim.Anchor[:], b.claim.Anchor[:]))
 }
+
+func (f *Forest) lowestKey() bool { return f.cfg.View.Source() == trust.Source(rival.LowestKey{}) }
 
 func (f *Forest) adopt(now time.Duration, t int, n *Neighbour) {
 	p, o := &f.trees[t], &n.offers[t]
@@ -201,13 +211,13 @@ func (f *Forest) moved(t int) {
 
 func (f *Forest) shouldClaim(now time.Duration, t int) bool {
 	p := &f.trees[t]
-	if f.cfg.LowestKey {
-		return p.root == nil || f.self.Compare(p.root.claim.Root) < 0
+	if f.lowestKey() {
+		return !p.rooted(now) || f.self.Compare(p.root.claim.Root) < 0
 	}
 	wait := claimWait
 	if p.root.resigned() {
 		wait = 0
-	} else if p.root != nil {
+	} else if p.rooted(now) {
 		return false
 	}
 	bid, ok := f.cfg.View.Bid(f.self)

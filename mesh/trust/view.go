@@ -41,6 +41,9 @@ func NewView(source Source, trees int) *View {
 	return v
 }
 
+// Source is what the view was read from.
+func (v *View) Source() Source { return v.source }
+
 // Stale reports whether the source has changed since.
 func (v *View) Stale() bool { return v.source != nil && v.source.Revision() != v.revision }
 

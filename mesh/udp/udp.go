@@ -41,11 +41,6 @@ func Listen(addr string) (*Conn, error) {
 	return c, nil
 }
 
-// Another opens a socket on the same address and any port.
-func (c *Conn) Another() (*Conn, error) {
-	return Listen(netip.AddrPortFrom(c.LocalAddr().Addr(), 0).String())
-}
-
 // Await returns the start of the first packet from one endpoint. Unlike Read it needs no large buffer, so
 // hundreds of sockets can wait at once.
 func (c *Conn) Await(peer netip.AddrPort) ([]byte, error) {
