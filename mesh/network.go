@@ -60,6 +60,9 @@ type SendOptions struct {
 	Class pace.Class
 	Early bool // harmless if replayed, so it may ride in a first handshake message
 	Punch bool // Connect as well, in the same packet where that saves a round trip
+	// Unlikely says that the peer is thought to be asleep. The datagrams take the way last known, and until the peer is
+	// heard it is seldom searched for, which spares other nodes the work.
+	Unlikely bool
 }
 
 // PathKind is a way to reach a peer. Higher is better.

@@ -114,7 +114,7 @@ func (n *Node) sendRequest(now time.Time, c *call) {
 	if cold && c.Method.ReadOnly {
 		padding = earlyPadding
 	}
-	n.sendPadded(c.To, mesh.SendOptions{Class: c.class, Early: c.Method.ReadOnly, Punch: c.Punch}, &p, padding)
+	n.sendPadded(c.To, mesh.SendOptions{Class: c.class, Early: c.Method.ReadOnly, Punch: c.Punch, Unlikely: n.asleep(now, c.To)}, &p, padding)
 	n.ask(now, &c.exchange)
 }
 

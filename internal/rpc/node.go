@@ -26,7 +26,7 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-// Node is the Endpoint on a mesh. It has no goroutine of its own.
+// Node is the Endpoint on a mesh. Close ends its goroutines.
 type Node struct {
 	network mesh.Network
 	self    identity.Key
@@ -54,6 +54,7 @@ type Node struct {
 	admission admission
 	downlink  downlink
 	sounder   sounder
+	workers   workers
 	siblings  siblings
 	retries   *retries
 	queue     []*exchange // those with a message leaving
@@ -87,6 +88,7 @@ func New(c Config) *Node {
 		nextID: rand.Uint64(), //nolint:gosec // it only has to differ from the last life's
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.workers = workers{next: make(chan func()), done: n.ctx.Done()}
 	n.pumpTimer = n.newTimer(n.pump)
 	n.sounder.timer = n.newTimer(n.soundIdle)
 	n.sounder.timer.Reset(firstIdlePing)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/health"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // Protocol numbers the calls of this program: their packets, their methods and what their bodies mean. A node
@@ -48,6 +49,12 @@ func (n *Node) hear(now time.Time, x *exchange) {
 		n.health.Heard(p.key)
 	}
 	p.heard, x.silence = now, 0
+}
+
+// asleep reports that presence says a peer sleeps, and that nothing lately heard from it says otherwise.
+func (n *Node) asleep(now time.Time, key identity.Key) bool {
+	known := n.health.Of(key)
+	return known.Asleep && known.Doubted(now)
 }
 
 // missed doubts a peer that has said nothing at all while a question of this node's has long been open.

@@ -102,7 +102,7 @@ func (n *Node) retry(now time.Time, x *exchange) bool {
 	switch waited := now.Sub(x.asked); {
 	case probe:
 	case waited < pollEvery:
-		if !n.retries.early.Spend(now) {
+		if n.asleep(now, p.key) || !n.retries.early.Spend(now) {
 			x.arm(now, pollEvery-waited)
 			return false
 		}

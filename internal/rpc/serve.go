@@ -129,7 +129,7 @@ func (n *Node) runHandler(j *job, body []byte) {
 	ctx, cancel := context.WithCancel(context.Background())
 	j.cancel, j.running, j.in = cancel, true, nil
 	n.downlink.expect(&j.exchange, false)
-	go func() {
+	n.workers.run(func() {
 		code, reply := statusDenied, []byte(nil)
 		if j.size <= onePacket || n.gate.Allows(j.peer.key, j.reg.method) { // a long request may outlast its sender's admission
 			code, reply = outcome(j.reg.handle(ctx, j.peer.key, body))
@@ -147,7 +147,7 @@ func (n *Node) runHandler(j *job, body []byte) {
 		}
 		j.ready, j.status, j.reply = true, code, reply
 		n.sendReply(time.Now(), j)
-	}()
+	})
 }
 
 func (n *Node) sendReply(now time.Time, j *job) {

@@ -140,7 +140,7 @@ func TestFirstCallsComeCloseToOneRoundTrip(t *testing.T) {
 	}{
 		"with no session":            {600 * time.Second, 60 * time.Second, false, 1.6, 0.99},
 		"to hosts used a minute ago": {40 * time.Second, 300 * time.Second, false, 1.12, 0.99},
-		"behind routers that remap":  {40 * time.Second, 300 * time.Second, true, 1.5, 0.95},
+		"behind routers that remap":  {40 * time.Second, 300 * time.Second, true, 1.3, 0.95},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

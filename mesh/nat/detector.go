@@ -2,6 +2,7 @@ package nat
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 )
 
@@ -20,7 +21,7 @@ const (
 	// So many neighbours that see one port rule out a symmetric NAT, whatever the others see.
 	agreeing = 3
 	// remapTests allows for two that come to nothing.
-	remapTests = 4
+	remapTests = 3
 )
 
 // Detector classifies a node's NAT from what its neighbours see and from knocks that get through.
@@ -38,7 +39,7 @@ type Detector struct {
 	earlier   Verdict
 	deafUntil time.Duration
 	remaps    bool
-	tests     int // of whether it does
+	testers   []netip.Addr // of whether it does
 	testedAt  time.Duration
 	otherPort netip.Addr // a peer that has seen another port than the public one
 	credit    int        // for being open: first contacts that got in, less those that did not
@@ -107,7 +108,7 @@ func (d *Detector) Observe(now time.Duration, sightings []Sighting) {
 	})
 	moved := addr != d.public.Addr()
 	if moved {
-		d.rounds, d.next, d.deafUntil, d.tests = 0, 0, 0, 0
+		d.rounds, d.next, d.deafUntil, d.testers = 0, 0, 0, nil
 		if d.filter == AddressRestricted {
 			d.filter = PortRestricted // it may be another router, and this is the safe guess
 		}
@@ -129,22 +130,25 @@ func (d *Detector) Observe(now time.Duration, sightings []Sighting) {
 	}
 }
 
-// Sighted takes one peer's view of this node. Two that see other ports, while most agree, show a NAT that remaps.
+// Sighted takes one peer's view of this node. While most agree on the port, a NAT that remaps shows in another one
+// that is seen in a test, or by any two peers.
 func (d *Detector) Sighted(s Sighting) {
 	if !d.agreed || s.Seen.Addr() != d.public.Addr() || s.Seen == d.public {
 		return
 	}
-	d.remaps = d.remaps || d.otherPort.IsValid() && d.otherPort != s.By.Addr()
+	d.remaps = d.remaps || slices.Contains(d.testers, s.By.Addr()) || d.otherPort.IsValid() && d.otherPort != s.By.Addr()
 	d.otherPort = s.By.Addr()
 }
 
 // Untested reports that the NAT may remap, and that a further test of that is due.
 func (d *Detector) Untested() bool {
-	return d.Kind() == PortRestricted && !d.remaps && d.tests < remapTests && d.rounds < quickRounds
+	return d.Kind() == PortRestricted && !d.remaps && len(d.testers) < remapTests && d.rounds < quickRounds
 }
 
-// Tested counts such a test. Its result comes to Sighted.
-func (d *Detector) Tested(now time.Duration) { d.tests, d.testedAt = d.tests+1, now }
+// Tested counts such a test, made with the node at an address. Its result comes to Sighted.
+func (d *Detector) Tested(now time.Duration, with netip.Addr) {
+	d.testers, d.testedAt = append(d.testers, with), now
+}
 
 // Testing reports that it is too early to say that the NAT does not remap.
 func (d *Detector) Testing(now time.Duration) bool {

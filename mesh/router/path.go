@@ -163,7 +163,7 @@ func (r *Router) heardFrom(p *peer, a *arrival) {
 		r.followRelay(p, a.via)
 	}
 	// The peer is not using the direct path, so it may know better.
-	if p.presumedAt != 0 && r.now-p.presumedAt > minWait {
+	if p.presumedAt != 0 && r.now-p.presumedAt > max(presumeWait, 3*r.limits.usualTrip)+r.limits.leeway {
 		r.disappoint(p)
 	} else if _, sure := r.directEndpoint(p); sure && p.presumedAt == 0 && r.now-p.heardDirect > time.Second {
 		r.doubt(p)
@@ -352,6 +352,9 @@ func (r *Router) suspect(p *peer) {
 	p.suspicions++
 	if r.now-p.heard > suspectGap { // otherwise it is slow, not gone
 		p.spreadUntil = r.now + suspectGap
+	}
+	if p.presumedAt != 0 {
+		r.disappoint(p)
 	}
 	if _, sure := r.directEndpoint(p); sure {
 		r.doubt(p)

@@ -49,8 +49,10 @@ type peer struct {
 	link *standingLink
 
 	lookupAfter   time.Duration
-	lookups       int           // since it was last heard
-	sought        int           // tries that the budget for seeking has paid for since then
+	lookups       int // since it was last heard
+	sought        int // tries that the budget for seeking has paid for since then
+	soughtAt      time.Duration
+	unlikelyUntil time.Duration // the layer above thinks that it sleeps
 	linkAfter     time.Duration // no link before this, since one was refused or failed
 	expelledUntil time.Duration // nor one that it asks for
 	wakeAt        time.Duration // its earliest timer; zero if none

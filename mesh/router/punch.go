@@ -17,6 +17,8 @@ const (
 	punchTime = time.Second
 	// presumeLife is how long a hole that the peer has vouched for is used without a packet through it.
 	presumeLife = 5 * time.Second
+	// presumeWait is how long its packets may go on coming the long way meanwhile.
+	presumeWait = 200 * time.Millisecond
 	// failedMemory is how long a pair that could not punch goes straight to a relay.
 	failedMemory = time.Minute
 	knocks       = 2 // for each request

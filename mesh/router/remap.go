@@ -26,7 +26,7 @@ func (r *Router) testRemapping() {
 			continue
 		}
 		if p := r.peerFor(l.Key); p != nil && p.current == nil && p.opening == nil && p.lapsed == nil && p.link == nil {
-			r.nat.Tested(r.now)
+			r.nat.Tested(r.now, l.Public.Addr())
 			p.opening = &opening{begun: r.now, bait: true}
 			r.sendInit(p)
 			return
@@ -53,7 +53,7 @@ func (r *Router) openerDelay(door *peer) time.Duration {
 	switch {
 	case door.link != nil && door.link.Up():
 		return door.link.Least()
-	case door.least != 0 && door.locator != nil && door.locator.NAT == nat.Open:
+	case door.least != 0 && door.least < 2*r.limits.usualTrip && door.locator != nil && door.locator.NAT == nat.Open:
 		return door.least
 	}
 	return r.limits.usualTrip

@@ -20,6 +20,9 @@ const (
 	seekReserve = seekBurst / 2
 	// seekRefund tries are given back when the peer answers, so the search speeds up as it succeeds.
 	seekRefund = 2
+	// A peer that is thought to sleep gets one search in each unlikelyGap, in case it has only moved. That belief lapses
+	// after unlikelyLife unless it is stated again.
+	unlikelyGap, unlikelyLife = 30 * time.Second, 4 * time.Second
 )
 
 // Testing a path costs little, but it falls on the doors, which are the first nodes to be overloaded. And
@@ -55,6 +58,9 @@ func (r *Router) fitLeeway() {
 
 // mayDoubt draws on that budget. Strangers' keys are free, so they leave half of it to members.
 func (r *Router) mayDoubt(p *peer) bool {
+	if r.now < p.unlikelyUntil {
+		return false
+	}
 	reserve := 0.0
 	if !p.standing.Admitted {
 		reserve = doubtBurst / 2
@@ -64,6 +70,9 @@ func (r *Router) mayDoubt(p *peer) bool {
 
 // maySeek draws on the budget for one try at a silent peer.
 func (r *Router) maySeek(p *peer) bool {
+	if r.now < p.unlikelyUntil && r.now > p.soughtAt && r.now-p.soughtAt < unlikelyGap {
+		return false
+	}
 	reserve := seekReserve
 	if p.standing.Admitted {
 		reserve = min(p.sought*seekStep, seekReserve)
@@ -71,7 +80,7 @@ func (r *Router) maySeek(p *peer) bool {
 	if !r.limits.seeks.Take(r.clock(), 1, float64(reserve)) {
 		return false
 	}
-	p.sought++
+	p.sought, p.soughtAt = p.sought+1, r.now
 	return true
 }
 
@@ -80,7 +89,7 @@ func (r *Router) found(p *peer) {
 	if p.sought > 0 {
 		r.limits.seeks.Refund(float64(min(p.sought, seekRefund)))
 	}
-	p.lookups, p.sought = 0, 0
+	p.lookups, p.sought, p.unlikelyUntil = 0, 0, 0
 }
 
 // mayRoute decides whether a packet for p goes over the trees.

@@ -30,9 +30,10 @@ var (
 
 // SendOptions describes a batch of datagrams.
 type SendOptions struct {
-	Class pace.Class
-	Early bool // harmless if replayed, so it may ride in an Init
-	Punch bool // Connect as well
+	Class    pace.Class
+	Early    bool // harmless if replayed, so it may ride in an Init
+	Punch    bool // Connect as well
+	Unlikely bool // the peer is thought to sleep, so it is not worth a search
 }
 
 // way is one way to send to a peer.
@@ -52,6 +53,9 @@ func (r *Router) Send(now time.Duration, to identity.Key, opts SendOptions, payl
 	}
 	defer r.flush()
 	r.noteCall(p)
+	if opts.Unlikely {
+		p.unlikelyUntil = r.now + unlikelyLife
+	}
 	opts.Class = min(opts.Class, pace.Classes-1)
 	if opts.Punch && (p.locator == nil || r.punchable(p)) {
 		r.wantBulk(p)
