@@ -22,6 +22,7 @@ type Use uint8
 // With neither reason, bytes are kept only in case this gateway reads them again.
 const (
 	Shared Use = 1 << iota // other gateways want them
+	Scarce                 // and their hosts cannot serve them all
 	Ahead                  // a player is about to read them
 )
 
@@ -29,7 +30,7 @@ const (
 const (
 	sharedWeight, aheadWeight = 64, 512
 	// A shared block weighs more with one required host awake, and more still with none: it cannot be fetched again.
-	lastHostWeight, noHostWeight = 2, 16
+	lastHostWeight, noHostWeight = 3, 16
 	// newAge is the idle time of an entry that asks for room. It keeps a run of new blocks from pushing
 	// out those that are being read.
 	newAge = 300 * time.Millisecond
@@ -61,6 +62,7 @@ type entry struct {
 	ahead  time.Time // until when it counts as Ahead
 
 	shared bool
+	scarce bool
 	small  bool           // it is a whole object
 	awake  int            // of its required hosts, at the last review
 	told   []identity.Key // the hosts that know of it
@@ -103,11 +105,11 @@ func (c *Cache) Add(read block.Read, data []byte, use Use) {
 	now := time.Now()
 	e := &entry{
 		ref: block.Ref{ID: read.Block, Volume: read.Volume}, offset: read.Offset, data: data,
-		small: read.Block.Seq == 0 && read.BlockSize < block.MaxSize, awake: 2, shared: use&Shared != 0,
+		small: read.Block.Seq == 0 && read.BlockSize < block.MaxSize, awake: 2, shared: use&Shared != 0, scarce: use&Scarce != 0,
 	}
 	old := c.entries[read.Block]
-	if old != nil {
-		e.join(old)
+	if old != nil && !e.join(old) {
+		return
 	}
 	if e.touch(now, use); !c.makeRoom(now, e, old) {
 		return
@@ -151,17 +153,19 @@ func (e *entry) touch(now time.Time, use Use) {
 	}
 }
 
-// join takes over from the block's earlier entry, and keeps its bytes too if the two runs touch.
-func (e *entry) join(old *entry) {
+// join takes over from the block's earlier entry, and keeps its bytes too if the two runs touch. It reports false
+// if they do not, and other gateways are better served by the earlier one.
+func (e *entry) join(old *entry) bool {
 	e.shared, e.ahead, e.told = e.shared || old.shared, old.ahead, old.told
 	if old.offset > e.end() || e.offset > old.end() {
-		return
+		return !old.shared || len(e.data) >= len(old.data)
 	}
 	before := old.data[:max(0, e.offset-old.offset)]
 	after := old.data[min(len(old.data), e.end()-old.offset):]
 	if len(before)+len(after) > 0 {
 		e.offset, e.data = e.offset-len(before), slices.Concat(before, e.data, after)
 	}
+	return true
 }
 
 func (e *entry) weight(now time.Time) time.Duration {
@@ -172,7 +176,7 @@ func (e *entry) weight(now time.Time) time.Duration {
 		return 1
 	case e.awake == 0:
 		return sharedWeight * noHostWeight
-	case e.awake == 1:
+	case e.awake == 1, e.scarce:
 		return sharedWeight * lastHostWeight
 	}
 	return sharedWeight

@@ -21,6 +21,9 @@ import (
 // tickEvery is how often the planner looks for late pulls when there is no news.
 const tickEvery = 25 * time.Millisecond
 
+// slowRead is the time, beyond the usual for its bytes, from which a read is described in the debug log.
+var slowRead = block.SlowTransfer
+
 // fetch is a planned read and the bytes that it has brought.
 type fetch struct {
 	*plan.Read
@@ -153,16 +156,19 @@ func (r *Reader) finish(f *fetch) {
 	if event, failed := failures[f.Err]; failed {
 		r.cfg.Events.Count(event)
 	}
-	if f.Err == nil {
+	if f.Err == nil && r.cache.Fits(f.Length) {
 		// A gateway in a host's home shares that host's uplink, so serving from there spares nothing.
 		if f.Keep == plan.Needed || f.Keep == plan.Useful && !r.world.inHostHome() {
 			f.use |= cache.Shared
 			r.cfg.Events.Count("kept")
 		}
+		if f.Keep == plan.Needed {
+			f.use |= cache.Scarce
+		}
 		r.cache.Add(f.Read.Read, f.data, f.use)
 	}
 	took := time.Since(f.began)
-	if f.waiters > 0 && (f.Err != nil || took > block.SlowTransfer+time.Duration(f.Length)*block.UsualByteTime) {
+	if f.waiters > 0 && (f.Err != nil || took > slowRead+time.Duration(f.Length)*block.UsualByteTime) {
 		r.cfg.Log.Debug("slow read", "block", block.Ref{ID: f.Block, Volume: f.Volume}, "bytes", f.Length, "took", took, "err", f.Err, "steps", f.trace.String())
 	}
 	close(f.done)

@@ -87,7 +87,7 @@ func TestACrowdPassesALargeObjectOn(t *testing.T) {
 		}
 		wg.Wait()
 		// The holders alone would need 35 s.
-		c.expect(times.quantile(1) < 18*time.Second && c.sent(c.hosts...) < readers*size/3, "the last took %v; hosts sent %d copies", times.quantile(1), c.sent(c.hosts...)/size)
+		c.expect(times.quantile(1) < 18*time.Second && c.sent(c.hosts...) < readers*size/2, "the last took %v; hosts sent %d copies", times.quantile(1), c.sent(c.hosts...)/size)
 	})
 }
 

@@ -16,6 +16,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/cache"
 	"keyroute.example/keyroute/internal/block/read/plan"
+	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 )
@@ -69,6 +70,13 @@ func New(cfg Config) *Reader {
 
 // DropCache implements block.Blocks.
 func (r *Reader) DropCache() { r.cache.Drop() }
+
+// Asleep implements block.Blocks.
+func (r *Reader) Asleep(volume block.Volume) bool {
+	return !slices.ContainsFunc(placement.Holders(r.cfg.Roster.Current(), uint16(volume), nil), func(host roster.Device) bool {
+		return !r.cfg.Endpoint.Health().Doubted(host.Key)
+	})
+}
 
 // Read implements block.Blocks.
 func (r *Reader) Read(ctx context.Context, read block.Read) ([]byte, error) {

@@ -84,25 +84,25 @@ func (s *Source) offer(from identity.Key, q Query) Offer {
 		o.Status, o.Crowd = block.StatusAbsent, false
 		return o
 	}
-	wait, byteTime := s.line(from, length)
+	wait, whole, byteTime := s.line(from, length)
 	queue := wait - time.Duration(length)*byteTime
 	wait += s.shelf.Delay()
 	o.Status, o.Wait, o.ByteNanos = block.StatusOK, block.ToMillis(wait), uint32(byteTime) //nolint:gosec // a pacer has a least rate
 	o.Overloaded = s.overload.observe(now, from, queue)
-	o.Crowd = o.Crowd && s.endpoint.Backlog(pace.Live, 0) > pressedQueue
-	if q.Ask || wait > q.Within.Duration() || q.Refer && len(o.Keepers) > 0 {
+	o.Crowd, o.Behind = o.Crowd && whole > pressedQueue, block.ToMillis(whole-queue)
+	if q.Ask || wait > q.Within.Duration() || q.Behind > 0 && o.Behind > q.Behind || q.Refer && len(o.Keepers) > 0 {
 		o.Status = block.StatusBusy
 	}
 	return o
 }
 
-// line is how long so many bytes would take to leave for a reader, and how much of that each byte takes.
-func (s *Source) line(reader identity.Key, length int) (wait, byteTime time.Duration) {
+// line is how long so many bytes would take to leave for a reader, how long the whole queue is, and what each byte takes.
+func (s *Source) line(reader identity.Key, length int) (wait, whole, byteTime time.Duration) {
 	e := s.endpoint
 	if e.Path(reader).Kind == mesh.LAN {
-		return time.Duration(length) * lanByteTime, lanByteTime
+		return time.Duration(length) * lanByteTime, 0, lanByteTime
 	}
 	// Nothing queues ahead of the first class, so the difference is the line's own speed.
 	byteTime = (e.Backlog(pace.Control, block.MaxSize) - e.Backlog(pace.Control, 0)) / block.MaxSize
-	return e.Backlog(pace.Live, length), max(byteTime, 1)
+	return e.Backlog(pace.Live, length), e.Backlog(pace.Live, 0), max(byteTime, 1)
 }

@@ -21,12 +21,15 @@ const (
 	trackedBlocks, keepersKept = 2048, 16
 	// A block has a crowd when crowdReaders gateways have asked for it within crowdSpan.
 	crowdReaders, crowdSpan = 6, time.Second
+	// An object is popular when two gateways ask for parts of it within popularSpan.
+	popularSpan = 3 * time.Second
 )
 
 // tracker remembers who has lately wanted each block, and who keeps it. All of it is hints.
 type tracker struct {
-	mu     sync.Mutex
-	blocks *simplelru.LRU[block.ID, *interest]
+	mu      sync.Mutex
+	blocks  *simplelru.LRU[block.ID, *interest]
+	uploads *simplelru.LRU[block.UploadID, visit] // the last reader of each
 }
 
 type interest struct {
@@ -46,7 +49,8 @@ type lease struct {
 
 func newTracker() *tracker {
 	blocks, _ := simplelru.NewLRU[block.ID, *interest](trackedBlocks, nil) // fails only for a size below one
-	return &tracker{blocks: blocks}
+	uploads, _ := simplelru.NewLRU[block.UploadID, visit](trackedBlocks/8, nil)
+	return &tracker{blocks: blocks, uploads: uploads}
 }
 
 func (t *tracker) interest(id block.ID) *interest {
@@ -67,6 +71,11 @@ func (t *tracker) asked(now time.Time, id block.ID, reader identity.Key, wanted 
 	i.readers = append(slices.Delete(others, 0, max(0, len(others)+1-crowdReaders)), this)
 	o.Again = len(i.readers) > 1
 	o.Crowd = len(i.readers) == crowdReaders && now.Sub(i.readers[0].at) < crowdSpan
+	// The readers of one block of a large object speak for its other blocks.
+	if last, ok := t.uploads.Get(id.Upload); ok && last.reader != this.reader && now.Sub(last.at) < popularSpan {
+		o.Popular = true
+	}
+	t.uploads.Add(id.Upload, this)
 	for _, n := range rand.Perm(len(i.keepers)) {
 		k := i.keepers[n]
 		if k.Key != reader && k.Has&wanted != 0 && now.Before(k.until) && len(o.Keepers) < Referrals {

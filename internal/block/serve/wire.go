@@ -23,6 +23,8 @@ type Query struct {
 	Length uint32    `cbor:"3,keyasint,omitempty"`
 	// Within is the longest that the bytes may take to leave. Past it the source declines, and sends only its Offer.
 	Within block.Millis `cbor:"4,keyasint,omitempty"`
+	// Behind, unless zero, is the most of larger replies that the bytes may overtake.
+	Behind block.Millis `cbor:"7,keyasint,omitempty"`
 	// Ask is set if the reader wants only the Offer.
 	Ask bool `cbor:"5,keyasint,omitempty"`
 	// Refer has a host decline if it knows a gateway that keeps these bytes.
@@ -39,6 +41,8 @@ type Offer struct {
 	Again      bool         `cbor:"5,keyasint,omitempty"` // another gateway has lately wanted this block
 	Crowd      bool         `cbor:"6,keyasint,omitempty"` // many want it at once, and there is a queue
 	Keepers    []Keeper     `cbor:"7,keyasint,omitempty"`
+	Popular    bool         `cbor:"9,keyasint,omitempty"` // another gateway has just wanted some block of this upload
+	Behind     block.Millis `cbor:"8,keyasint,omitempty"` // the larger replies that these bytes would overtake
 }
 
 // Keeper is a gateway that has part of a block in its cache, and serves it.

@@ -218,3 +218,5 @@ func (h *Hosts) Prefetched() []uint32 {
 }
 
 func (holders) DropCache() {}
+
+func (holders) Asleep(block.Volume) bool { return false }

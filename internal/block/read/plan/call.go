@@ -83,11 +83,14 @@ func (p *Planner) ask(r *Read, s *source) *Call {
 
 func (p *Planner) pull(r *Read, s *source, chunks serve.Chunks) {
 	race := slices.ContainsFunc(r.calls, func(c *Call) bool { return c.chunks&chunks != 0 })
-	c := p.send(r, s, chunks, serve.Query{Refer: !s.keeper && !r.hostHeard && p.loaded() && !p.way(s.peer).LAN})
+	c := p.send(r, s, chunks, serve.Query{Refer: !s.keeper && !r.hostHeard && (p.loaded() || p.crowded(r)) && !p.way(s.peer).LAN})
 	e, queue := c.estimate, p.longestQueue(r, s, c.estimate)
 	c.chunks, c.Race = chunks, race
 	c.Query.Within = block.ToMillis(queue + time.Duration(e.ahead+int(c.Query.Length))*e.byteTime)
-	c.firstBy = p.now.Add(e.delay + e.wait() - e.queue + min(queue, e.queue+p.BlindQueue))
+	if !r.large && s.state != present {
+		c.Query.Behind = block.ToMillis(p.BlindOvertake)
+	}
+	c.firstBy = p.now.Add(e.delay + e.wait() - e.queue + queue)
 	s.pulls = append(s.pulls, c)
 	p.races.Earn()
 }
@@ -182,7 +185,8 @@ func (p *Planner) offered(c *Call, o serve.Offer) {
 			}
 		}
 	}
-	if r.again = r.again || o.Again; o.Crowd {
+	r.again, r.popular = r.again || o.Again, r.popular || o.Popular
+	if o.Crowd {
 		if r.crowd = true; r.large {
 			r.upload.crowdAt = p.now
 		}
@@ -192,7 +196,7 @@ func (p *Planner) offered(c *Call, o serve.Offer) {
 		return
 	}
 	s.state, s.overloaded = present, o.Overloaded
-	p.stated(c, o.Wait.Duration(), max(1, time.Duration(o.ByteNanos)))
+	p.stated(c, o)
 	if o.Status == block.StatusBusy && !c.Query.Ask {
 		s.declines, r.declined = s.declines+1, r.declined || len(o.Keepers) == 0
 	}
@@ -220,12 +224,17 @@ func (p *Planner) delivered(c *Call) (useful bool) {
 	return useful
 }
 
-// quiet is how long a pull's source has sent this gateway nothing, when it should have.
+// quiet is how long a pull's source has sent this gateway nothing, when it should have. A source that queues a
+// pull says so at once.
 func (c *Call) quiet(now time.Time) time.Duration {
-	if c.received > 0 {
-		return now.Sub(c.to.byteAt)
+	due := c.firstBy
+	switch {
+	case c.received > 0:
+		due = c.firstAt
+	case !c.alive:
+		due = c.sent.Add(c.estimate.delay*3/2 + c.estimate.queue/4)
 	}
-	return min(now.Sub(c.firstBy), now.Sub(c.to.byteAt))
+	return min(now.Sub(due), now.Sub(c.to.byteAt))
 }
 
 // stalled reports whether a pull's source has been quiet for longer than a lost packet explains.
@@ -235,10 +244,13 @@ func (c *Call) stalled(now time.Time) bool {
 }
 
 // remaining is how much longer a pull will take, going by its pace. It is zero while there is no sign of trouble.
-func (c *Call) remaining(now time.Time) time.Duration {
+func (p *Planner) remaining(c *Call) time.Duration {
+	now := p.now
 	const judgeAfter = 150 * time.Millisecond
 	length := time.Duration(c.Query.Length)
 	switch {
+	case c.stalled(now) && c.alive:
+		return (length-time.Duration(c.received))*c.estimate.perByte() + c.quiet(now)*3/2
 	case c.stalled(now):
 		// The longer a source has been quiet, the longer it is likely to stay so.
 		return length*c.estimate.perByte() + 4*c.quiet(now)
@@ -256,13 +268,13 @@ func (p *Planner) raceLate(r *Read) {
 		if c.Query.Ask || c.raced {
 			continue
 		}
-		remaining := c.remaining(p.now)
-		gone := c.quiet(p.now) > p.LongSilence || c.stalled(p.now) && p.way(c.to.peer).Doubted
+		remaining := p.remaining(c)
+		gone := c.quiet(p.now) > p.LongSilence+2*p.usualQueue() || c.stalled(p.now) && p.way(c.to.peer).Doubted
 		if !gone && (remaining < p.RaceMargin || p.crowded(r)) {
 			continue
 		}
 		beaten := slices.ContainsFunc(p.usable(r, c.chunks), func(s *source) bool {
-			return s != c.to && p.estimate(r, s).finish(int(c.Query.Length))+p.RaceMargin < remaining
+			return s != c.to && p.estimate(r, s).finish(int(c.Query.Length))+p.RaceMargin+2*p.usualQueue() < remaining
 		})
 		// Half of the budget is kept for sources that have gone quiet.
 		reserve := p.races.Burst / 2

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/serve"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -44,8 +45,8 @@ func (g *gauge) current(now time.Time, prior float64) float64 {
 
 // line is an uplink, as its devices have stated it. The laptops of a home share one.
 type line struct {
-	queue, byteTime gauge
-	share           float64 // of the data, against an average home's; zero for a keeper's
+	queue, behind, byteTime gauge
+	share                   float64 // of the data, against an average home's; zero for a keeper's
 }
 
 // peer is what all reads know of a source.
@@ -89,6 +90,7 @@ func (to *peer) onOrder(r *Read) (bytes int) {
 type estimate struct {
 	delay    time.Duration // of the path
 	queue    time.Duration // of other readers' bytes
+	behind   time.Duration // of the larger replies that it would overtake
 	byteTime time.Duration // on its line
 	lateness time.Duration // for each byte
 	ahead    int           // bytes of this gateway's
@@ -103,6 +105,7 @@ func (p *Planner) estimate(r *Read, s *source) estimate {
 	e := estimate{
 		delay: way.Delay, ahead: s.onOrder(r),
 		queue:    time.Duration(s.line.queue.current(p.now, usual)),
+		behind:   time.Duration(s.line.behind.current(p.now, usual)),
 		byteTime: time.Duration(s.line.byteTime.current(p.now, p.byteTime.mean(p.now, lineMemory, float64(block.UsualByteTime)))),
 		lateness: time.Duration(s.lateness.current(p.now, p.latenessOn(way).mean(p.now, lineMemory, 0))),
 	}
@@ -133,8 +136,8 @@ func (e estimate) finish(bytes int) time.Duration {
 }
 
 // stated takes in what a source has said of its line.
-func (p *Planner) stated(c *Call, wait, byteTime time.Duration) {
-	s := c.to
+func (p *Planner) stated(c *Call, o serve.Offer) {
+	s, wait, byteTime := c.to, o.Wait.Duration(), max(1, time.Duration(o.ByteNanos))
 	s.queue = max(0, wait-time.Duration(c.estimate.ahead+int(c.Query.Length))*byteTime)
 	// An offer that comes with bytes is as old as their wait.
 	at := p.now
@@ -143,6 +146,7 @@ func (p *Planner) stated(c *Call, wait, byteTime time.Duration) {
 	}
 	if !at.Before(s.line.queue.at) {
 		s.line.queue.add(at, lineMemory, float64(s.queue))
+		s.line.behind.add(at, lineMemory, float64(max(0, o.Behind.Duration()-time.Duration(s.onOrder(&Read{large: true}))*byteTime)))
 		s.line.byteTime.add(at, lineMemory, float64(byteTime))
 	}
 	if p.way(s.peer).LAN {
@@ -153,7 +157,7 @@ func (p *Planner) stated(c *Call, wait, byteTime time.Duration) {
 	if s.keeper {
 		all = &p.keeperQueue
 	}
-	all.add(p.now, loadMemory, float64(min(s.queue, 6*p.LoadedQueue))) // one swamped line must not speak for all
+	all.add(p.now, loadMemory, float64(min(s.queue, p.OverloadWait))) // one swamped line must not speak for all
 }
 
 // late takes in how much later a pull was than its source's word.

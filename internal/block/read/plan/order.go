@@ -80,6 +80,9 @@ func (p *Planner) divide(r *Read, sources []*source, chunks serve.Chunks) (strip
 	for _, s := range sources {
 		t := stripe{source: s, estimate: p.estimate(r, s)}
 		t.finish, t.perChunk = t.estimate.finish(0), block.ChunkSize*t.perByte()
+		if !r.large {
+			t.finish += time.Duration(p.OvertakePrice * float64(t.behind))
+		}
 		if r.large && s.claimStep == p.step {
 			t.finish += time.Duration(s.claimed) * t.perByte()
 		}
@@ -100,11 +103,8 @@ func (p *Planner) divide(r *Read, sources []*source, chunks serve.Chunks) (strip
 	alone := func(t stripe) time.Duration { return t.finish + time.Duration(chunks.Count())*t.perChunk }
 	slices.SortStableFunc(stripes, func(a, b stripe) int { return cmp.Compare(alone(a), alone(b)) })
 	for i := range stripes[1:] {
-		if t := &stripes[i+1]; t.state == present {
-			t.finish += p.StripeCost + t.estimate.queue/2
-		} else {
-			t.finish += p.StripeCost + p.usualQueue()
-		}
+		t := &stripes[i+1]
+		t.finish += p.StripeCost + t.perChunk + p.usualQueue()
 	}
 	for range chunks.Count() {
 		var best *stripe
@@ -183,8 +183,10 @@ func (p *Planner) ready(r *Read, t stripe) bool {
 		return time.Duration(t.ahead)*t.perByte() < t.delay+p.LongSilence
 	case t.claimStep == p.step && t.claimed > 0:
 		return false // an older read is first
+	case !r.Patient && !slices.ContainsFunc(t.pulls, func(c *Call) bool { return c.read != r }):
+		return true // a lone read would pay the queue again for each pull that it held back
 	}
-	return time.Duration(t.ahead)*t.perByte() < t.delay+p.Depth
+	return time.Duration(t.ahead)*t.perByte() < t.delay+t.estimate.queue+p.Depth
 }
 
 // claim has younger reads count bytes that wait for a peer. That sends the later blocks of a long download

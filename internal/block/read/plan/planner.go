@@ -206,7 +206,7 @@ func (p *Planner) crowded(r *Read) bool { return r.large && p.now.Sub(r.upload.c
 
 // worthKeeping says how much other gateways would gain if this one kept what it has read.
 func (p *Planner) worthKeeping(r *Read) Keep {
-	hosts, keepers, short := 0, 0, false
+	hosts, keepers, short, pressed := 0, 0, false, false
 	for _, s := range r.sources {
 		switch {
 		case s.keeper:
@@ -214,11 +214,12 @@ func (p *Planner) worthKeeping(r *Read) Keep {
 			short = short || s.served && s.queue > p.BusyKeeper
 		case p.chance(r, s) >= likely && !p.way(s.peer).Doubted:
 			hosts++
+			pressed = pressed || s.served && s.queue > p.CrowdQueue
 			short = short || s.served && p.loaded()
 		}
 	}
 	switch {
-	case r.crowd || p.crowded(r) || hosts < 2 && keepers < 2-hosts:
+	case pressed && (r.popular || r.again), r.crowd || p.crowded(r) || hosts < 2 && keepers < 2-hosts:
 		return Needed
 	case keepers == 0 && r.again, keepers > 0 && short:
 		return Useful

@@ -49,6 +49,7 @@ type Read struct {
 	hostHeard bool // so it has had its referrals
 	widened   bool
 	declined  bool
+	popular   bool
 	again     bool
 	crowd     bool
 

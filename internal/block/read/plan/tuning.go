@@ -20,6 +20,11 @@ type Tuning struct {
 	// RelayPrice is the share of a relayed byte's time that is added for the second uplink that it spends.
 	RelayPrice float64
 
+	// Small reads overtake large ones, which have fewer sources to choose from. OvertakePrice is the share of the
+	// overtaken queue that a read counts as its own, and BlindOvertake the most that it overtakes unasked.
+	OvertakePrice float64
+	BlindOvertake time.Duration
+
 	// Hosts are loaded while their usual queue is above LoadedQueue. Reads then turn to keepers, and accept
 	// that those are later by up to KeeperGrace.
 	LoadedQueue, KeeperGrace time.Duration
@@ -56,20 +61,21 @@ type Tuning struct {
 // Default is the tuning that gateways run with.
 var Default = Tuning{
 	Width: 3, WiderBy: 2,
-	BlindQueue: 80 * time.Millisecond,
-	Slack:      120 * time.Millisecond,
-	StripeCost: 10 * time.Millisecond,
-	PullChunks: 24,
-	Depth:      200 * time.Millisecond,
-	RelayPrice: 1,
+	BlindQueue:    80 * time.Millisecond,
+	Slack:         120 * time.Millisecond,
+	StripeCost:    5 * time.Millisecond,
+	PullChunks:    24,
+	Depth:         200 * time.Millisecond,
+	RelayPrice:    1,
+	OvertakePrice: 0.5, BlindOvertake: 250 * time.Millisecond,
 
-	LoadedQueue: 50 * time.Millisecond, KeeperGrace: 250 * time.Millisecond,
+	LoadedQueue: 30 * time.Millisecond, KeeperGrace: 250 * time.Millisecond,
 	BusyKeeper: 60 * time.Millisecond,
 
 	RaceMargin: 150 * time.Millisecond, RaceShare: 0.1,
 	LongSilence: time.Second,
 
-	CrowdQueue: 200 * time.Millisecond, CrowdBlocks: 2,
+	CrowdQueue: 200 * time.Millisecond, CrowdBlocks: 3,
 	AskAgain: 400 * time.Millisecond,
 	Overdue:  500 * time.Millisecond,
 
