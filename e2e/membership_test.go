@@ -35,7 +35,6 @@ func TestNewcomerJoinsHostsAndIsExpelled(t *testing.T) {
 
 	dan := v.machine("dan")
 	printed := dan.setUp("join", "--name", "Dan", "--s3", "127.0.0.1:0", mailed(ann.run("invite")))
-	dan.savePhrase(printed)
 	dan.start()
 	dan.refuses("not admitted yet", "members")
 	request := mailed(lastCode(printed))
@@ -77,7 +76,7 @@ func TestNewcomerJoinsHostsAndIsExpelled(t *testing.T) {
 	v.vote([]*machine{ann, bob, cat}, "expel", "Dan")
 	deadline := time.Now().Add(refusalLimit)
 	v.refusedEverywhere(asDan, time.Until(deadline))
-	v.refusedEverywhere(asLaptop, time.Until(deadline))
+	v.refusedAllButTheRoster(asLaptop, time.Until(deadline))
 	ann.store("still", "works", photo)
 }
 

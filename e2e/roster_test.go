@@ -20,7 +20,8 @@ func (m *machine) twin(v *village) *machine {
 	return twin
 }
 
-// Two camps expel each other while out of touch, so whichever news counted first would silence the other.
+// Two camps expel each other while out of touch, so whichever news counted first would silence the other. The
+// listener is a member's own device: a laptop would sign the expulsion that it saw first, which decides the matter.
 func TestNewsInAnyOrderGivesOneRoster(t *testing.T) {
 	v := nineHomes(t)
 	// vote has stopped nodes vote in turn, each passing its file on, and returns the last.
@@ -52,7 +53,7 @@ func TestNewsInAnyOrderGivesOneRoster(t *testing.T) {
 			t.Run(fmt.Sprint(order), func(t *testing.T) {
 				t.Parallel()
 				world := &village{t: t}
-				listener := v.laptops[8].twin(world)
+				listener := v.people[8].twin(world)
 				listener.start()
 				for _, next := range order {
 					bearer := news[next].bearer.twin(world)

@@ -27,6 +27,7 @@ import (
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
+	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/lab/process"
 	"keyroute.example/keyroute/mesh"
@@ -74,7 +75,6 @@ func (v *village) agree() *village {
 	for _, name := range []string{"Ann", "Bob", "Cat"} {
 		own, laptop := v.machine(strings.ToLower(name)), v.machine(strings.ToLower(name)+"-laptop")
 		printed := own.setUp("found", "start", name, "--s3", "127.0.0.1:0")
-		own.savePhrase(printed)
 		pledges += laptop.setUp("donate", "--disk", "2GB", lastCode(printed))
 		v.people, v.laptops = append(v.people, own), append(v.laptops, laptop)
 	}
@@ -153,7 +153,18 @@ func (v *village) vote(voters []*machine, args ...string) {
 // setUp runs a command that makes the directory, then keeps the node off the real network.
 func (m *machine) setUp(args ...string) string {
 	m.t.Helper()
-	out := m.run(append(args, "--device", m.name, "--listen", "127.0.0.1:0")...)
+	var shown strings.Builder
+	command := m.command(append(args, "--device", m.name, "--listen", "127.0.0.1:0")...)
+	command.Stderr = &shown
+	printed, err := command.Output()
+	if err != nil {
+		m.t.Fatalf("%v: %v\n%s", args[0], err, shown.String())
+	}
+	out := string(printed)
+	if m.program == "" && phrase.In(out) {
+		m.t.Fatalf("%s put the phrase on standard output", args[0])
+	}
+	m.savePhrase(shown.String() + out) // the released programs print it there
 	c, err := config.Load(m.dir)
 	coop.Must(m.t, err)
 	c.PortMapping, c.LANDiscovery = false, false
@@ -269,8 +280,8 @@ func (v *village) probe(secret identity.Secret) rpc.Endpoint {
 	return endpoint
 }
 
-// rosterPull is a method that every node has and every admitted device may call.
-const rosterPull = 2
+// Methods that every node has and every admitted device may call.
+const rosterList, rosterFetch, statusVitals = 2, 3, 144
 
 func (v *village) call(from rpc.Endpoint, to identity.Key, method uint8) error {
 	_, err := from.Call(v.t.Context(), rpc.Call{To: to, Method: rpc.Method{ID: method}, Body: []byte{0xa0}})
@@ -280,7 +291,7 @@ func (v *village) call(from rpc.Endpoint, to identity.Key, method uint8) error {
 func (v *village) admittedEverywhere(from rpc.Endpoint) {
 	v.t.Helper()
 	for _, m := range v.running {
-		coop.Eventually(v.t, 30*time.Second, func() error { return v.call(from, m.secret().Key(), rosterPull) })
+		coop.Eventually(v.t, 30*time.Second, func() error { return v.call(from, m.secret().Key(), rosterList) })
 	}
 }
 
@@ -288,10 +299,23 @@ func (v *village) admittedEverywhere(from rpc.Endpoint) {
 // every index, block and repair method on each.
 func (v *village) refusedEverywhere(from rpc.Endpoint, within time.Duration) {
 	v.t.Helper()
+	v.refusedAllButTheRoster(from, within)
+	for _, m := range v.running {
+		for _, method := range []uint8{rosterList, rosterFetch} {
+			if err := v.call(from, m.secret().Key(), method); !errors.Is(err, rpc.ErrDenied) {
+				v.t.Fatalf("%s answered method %d with %v", m.name, method, err)
+			}
+		}
+	}
+}
+
+// refusedAllButTheRoster is for a removed laptop, which must know who may copy from it.
+func (v *village) refusedAllButTheRoster(from rpc.Endpoint, within time.Duration) {
+	v.t.Helper()
 	start := time.Now()
 	coop.Eventually(v.t, within, func() error {
 		for _, m := range v.running {
-			if err := v.call(from, m.secret().Key(), rosterPull); !errors.Is(err, rpc.ErrDenied) {
+			if err := v.call(from, m.secret().Key(), statusVitals); !errors.Is(err, rpc.ErrDenied) {
 				return fmt.Errorf("%s answered %v", m.name, err)
 			}
 		}

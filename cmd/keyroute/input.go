@@ -76,6 +76,16 @@ func ask(ctx context.Context, prompt string, enough func(string) bool) (string, 
 	return text, lines.Err()
 }
 
+func confirm(ctx context.Context) error {
+	defer context.AfterFunc(ctx, func() { os.Exit(1) })()
+	fmt.Fprint(os.Stderr, "Go on? Type yes or no: ")
+	answer, _ := bufio.NewReader(os.Stdin).ReadString('\n') // no answer is no
+	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "yes" && answer != "y" {
+		return errors.New("nothing was done")
+	}
+	return nil
+}
+
 func readFile(path string) (string, error) {
 	f, err := os.Open(path)
 	if err != nil {

@@ -33,7 +33,7 @@ type ownFlags struct {
 
 func (f setupFlags) setup(s3 string) membership.Setup {
 	hostname, _ := os.Hostname()
-	return membership.Setup{Dir: f.Dir, Device: cmp.Or(f.Device, hostname, "device"), Listen: f.Listen, S3: s3, Out: os.Stdout}
+	return membership.Setup{Dir: f.Dir, Device: cmp.Or(f.Device, hostname, "device"), Listen: f.Listen, S3: s3, Out: os.Stdout, Private: os.Stderr}
 }
 
 type foundCmd struct {
@@ -114,9 +114,15 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	return c.setup(c.S3).Recover(ticket, p)
 }
 
-type inviteCmd ticketCmd
+type inviteCmd struct {
+	ticketCmd
+	Approved *int `help:"Make this many invitations that other members approve beforehand. Each admits one newcomer at once." placeholder:"COUNT"`
+}
 
 func (c *inviteCmd) Run(ctx context.Context) error {
+	if c.Approved != nil {
+		return c.atDesk(func(d *membership.Desk) error { return d.Invite(ctx, *c.Approved, c.Address) })
+	}
 	return membership.PrintTicket(ctx, c.Dir, os.Stdout,
 		"Install Keyroute, then run `keyroute join --name YOURNAME` with this code. It holds no secret.\n"+
 			"On a laptop that is donated to the sender's home, run `keyroute donate --disk SIZE` with it instead.", c.Address)

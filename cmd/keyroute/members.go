@@ -4,15 +4,20 @@ import (
 	"context"
 	"os"
 
+	"golang.org/x/term"
+
 	"keyroute.example/keyroute/internal/membership"
 )
 
 func init() {
 	register("members", "List the members and the open motions.", &membersCmd{})
-	register("vouch", "Vote to admit a newcomer.", &vouchCmd{})
-	register("home", "Vote to admit a member's home.", &homeCmd{})
+	register("vouch", "Vote to admit newcomers, to readmit a member, or for an open motion.", &vouchCmd{})
+	register("home", "Admit, hand over or close a home.", &homeCmd{})
 	register("expel", "Vote to expel a member, with their devices and home.", &expelCmd{})
-	register("settle", "As the keeper of a home, vote to make recent decisions final.", &settleCmd{})
+	register("withdraw", "Take back your vote or objection on a motion that is not settled.", &withdrawCmd{})
+	register("object", "Object to a motion, so that the laptops do not settle it.", &objectCmd{})
+	register("leave", "Leave the cooperative.", &leaveCmd{})
+	register("settle", "Vote to make recent decisions final.", &settleCmd{})
 	register("device", "List, add and revoke your devices.", &deviceCmd{})
 	register("host", "Show or change what this donated laptop gives.", &hostCmd{})
 }
@@ -26,6 +31,21 @@ func (f dirFlag) atDesk(act func(*membership.Desk) error) error {
 	return act(desk)
 }
 
+// gravely is embedded by commands that ask first when they run on a terminal.
+type gravely struct {
+	dirFlag
+	Yes bool `help:"Do not ask first." short:"y"`
+}
+
+func (g gravely) atDesk(ctx context.Context, act func(*membership.Desk) error) error {
+	return g.dirFlag.atDesk(func(d *membership.Desk) error {
+		if !g.Yes && term.IsTerminal(int(os.Stdin.Fd())) {
+			d.Confirm = func() error { return confirm(ctx) }
+		}
+		return act(d)
+	})
+}
+
 type membersCmd struct{ dirFlag }
 
 func (c *membersCmd) Run() error { return c.atDesk((*membership.Desk).Members) }
@@ -36,7 +56,7 @@ type vouchCmd struct {
 }
 
 func (*vouchCmd) Help() string {
-	return "Give the newcomer's request, or the ID of an open admission from `keyroute members`. " +
+	return "Give up to 256 newcomers' requests, the IDs of open motions from `keyroute members`, or the name of a former member. " +
 		"Vouch only for someone you know, after checking with them that the request is theirs."
 }
 
@@ -49,7 +69,9 @@ func (c *vouchCmd) Run(ctx context.Context) error {
 }
 
 type homeCmd struct {
-	Add homeAddCmd `cmd:"" help:"Vote to admit a member's home. Do so only if no other home shares its building or its line."`
+	Add      homeAddCmd      `cmd:"" help:"Vote to admit a member's home. Do so only if no other home shares its building or its line."`
+	Handover homeHandoverCmd `cmd:"" help:"Propose that another member keeps your home and its laptops."`
+	Close    homeCloseCmd    `cmd:"" help:"Take your home out of the cooperative, once its laptops have retired."`
 }
 
 type homeAddCmd struct {
@@ -61,13 +83,52 @@ func (c *homeAddCmd) Run(ctx context.Context) error {
 	return c.atDesk(func(d *membership.Desk) error { return d.AddHome(ctx, c.Keeper) })
 }
 
-type expelCmd struct {
+type homeHandoverCmd struct {
 	dirFlag
+	Heir string `arg:"" help:"The name or key of the member who is to keep it."`
+}
+
+func (c *homeHandoverCmd) Run(ctx context.Context) error {
+	return c.atDesk(func(d *membership.Desk) error { return d.HandOver(ctx, c.Heir) })
+}
+
+type homeCloseCmd struct {
+	gravely
+	phraseFlag
+}
+
+func (c *homeCloseCmd) Run(ctx context.Context) error {
+	return c.atDesk(ctx, func(d *membership.Desk) error { return d.CloseHome(ctx, c.asker(ctx)) })
+}
+
+type leaveCmd homeCloseCmd
+
+func (c *leaveCmd) Run(ctx context.Context) error {
+	return c.atDesk(ctx, func(d *membership.Desk) error { return d.Leave(ctx, c.asker(ctx)) })
+}
+
+type withdrawCmd struct {
+	dirFlag
+	Motions []string `arg:"" help:"The motion's ID from 'keyroute members', or the name of the member whom it is about."`
+}
+
+func (c *withdrawCmd) Run(ctx context.Context) error {
+	return c.atDesk(func(d *membership.Desk) error { return d.Withdraw(ctx, c.Motions) })
+}
+
+type objectCmd withdrawCmd
+
+func (c *objectCmd) Run(ctx context.Context) error {
+	return c.atDesk(func(d *membership.Desk) error { return d.Object(ctx, c.Motions) })
+}
+
+type expelCmd struct {
+	gravely
 	Member string `arg:"" help:"The member's name or key."`
 }
 
 func (c *expelCmd) Run(ctx context.Context) error {
-	return c.atDesk(func(d *membership.Desk) error { return d.Expel(ctx, c.Member) })
+	return c.atDesk(ctx, func(d *membership.Desk) error { return d.Expel(ctx, c.Member) })
 }
 
 type settleCmd struct {

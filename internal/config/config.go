@@ -30,12 +30,13 @@ type Config struct {
 
 // Timers are the slow timers. All count time that the node spends awake.
 type Timers struct {
-	RepairWait   Duration `json:"repair_wait"`   // silence after which a host counts as gone
-	Reconcile    Duration `json:"reconcile"`     // between comparisons of a volume's holders
-	Scrub        Duration `json:"scrub"`         // to read a whole disk once
-	Generation   Duration `json:"generation"`    // between a partition's collection epochs
-	CollectGrace Duration `json:"collect_grace"` // between finding garbage and deleting it
-	UploadExpiry Duration `json:"upload_expiry"` // after which an unfinished multipart upload is aborted
+	RepairWait   Duration `json:"repair_wait"`     // silence after which a host counts as gone
+	Reconcile    Duration `json:"reconcile"`       // between comparisons of a volume's holders
+	Scrub        Duration `json:"scrub"`           // to read a whole disk once
+	Generation   Duration `json:"generation"`      // between a partition's collection epochs
+	CollectGrace Duration `json:"collect_grace"`   // between finding garbage and deleting it
+	UploadExpiry Duration `json:"upload_expiry"`   // after which an unfinished multipart upload is aborted
+	Settle       Duration `json:"settle,omitzero"` // that a laptop runs between weekly settlements; zero is a week
 }
 
 // Duration is a time.Duration that reads and writes as text, such as "48h".

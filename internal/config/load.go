@@ -98,6 +98,7 @@ func (c Config) Validate() error {
 	check(c.Degree >= 0, "degree", c.Degree, "zero or more")
 	check(c.UplinkMbit >= 0, "uplink_mbit", c.UplinkMbit, "zero or more")
 	check(c.Spare >= 0, "spare", c.Spare, "zero or more")
+	check(c.Timers.Settle >= 0, "settle", time.Duration(c.Timers.Settle), "zero or more")
 	check(c.CacheMB >= 0, "cache_mb", c.CacheMB, "zero or more")
 	for _, timer := range []struct {
 		name  string

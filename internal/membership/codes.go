@@ -3,11 +3,13 @@
 package membership
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
 
 	"keyroute.example/keyroute/internal/paste"
+	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -23,6 +25,12 @@ type Invitation struct {
 	Device      identity.Key // that made it
 	Member      identity.Key // whose device that is; zero if it is not admitted yet
 	Endpoints   []netip.AddrPort
+}
+
+// approved is an invitation that members voted for beforehand. Whoever uses it first is admitted.
+type approved struct {
+	Invitation Invitation `cbor:"1,keyasint"`
+	Seed       [32]byte   `cbor:"2,keyasint"`
 }
 
 // founder is a founder and their first device. Both sign for the zero hash, as there is no charter yet.
@@ -51,6 +59,7 @@ type draft struct {
 // uses tells someone with the wrong kind of code what to do with it.
 var uses = map[paste.Kind]string{
 	paste.Invitation: "give it to `keyroute join`, `keyroute donate`, `keyroute recover` or `keyroute connect`",
+	paste.Approved:   "a newcomer gives it to `keyroute join`",
 	paste.Request:    "a member gives it to `keyroute vouch`",
 	paste.Offer:      "the keeper of the laptop's home gives it to `keyroute device add`",
 	paste.Founder:    "give it to `keyroute donate` on the founder's laptop",
@@ -60,8 +69,15 @@ var uses = map[paste.Kind]string{
 	paste.Rescue:     "a member gives it to `keyroute rescue`",
 }
 
+var errHoldsPhrase = errors.New("WARNING: that text holds a recovery phrase, so nothing was done. Whoever sees a phrase can read and " +
+	"delete its member's data for ever. Delete this text and every copy that was sent, and use only the code, which set-up keeps in " +
+	codeFile + ". If the phrase has reached anyone else, its owner should start again with a new one, in a new directory")
+
 // findAll returns the distinct codes of the wanted kinds in text, which may quote others too.
 func findAll(text string, wanted ...paste.Kind) ([]paste.Code, error) {
+	if phrase.In(text) {
+		return nil, errHoldsPhrase
+	}
 	codes, err := paste.Find(text)
 	if err != nil {
 		return nil, err
@@ -95,9 +111,13 @@ func decodeOne[T any](text string, kind paste.Kind) (v T, err error) {
 // ParseInvitation finds an invitation or ticket in text.
 func ParseInvitation(text string) (Invitation, error) {
 	inv, err := decodeOne[Invitation](text, paste.Invitation)
+	return inv.tidied(), err
+}
+
+func (inv Invitation) tidied() Invitation {
 	inv.Endpoints = slices.DeleteFunc(inv.Endpoints, func(e netip.AddrPort) bool { return !e.IsValid() || e.Port() == 0 })
 	inv.Endpoints = inv.Endpoints[:min(len(inv.Endpoints), maxEndpoints)]
-	return inv, err
+	return inv
 }
 
 func (inv Invitation) peers() (peers []string) {

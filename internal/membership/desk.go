@@ -17,6 +17,9 @@ const minPrefix = 6
 
 // Desk acts on the roster from one admitted node's directory.
 type Desk struct {
+	// Confirm asks whether to go on with what was just described, and fails if not. Nil goes on.
+	Confirm func() error
+
 	dir   string
 	out   io.Writer
 	self  identity.Secret
@@ -33,6 +36,7 @@ func Open(dir string, out io.Writer) (*Desk, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer store.Close()
 	if !store.State().Known() {
 		return nil, errors.New("this device is not admitted yet, or has reached nobody. Leave `keyroute run` running, and " +
 			"check that the members have run `keyroute vouch` (for a donated laptop, `keyroute device add`) with the code in " +
@@ -41,12 +45,9 @@ func Open(dir string, out io.Writer) (*Desk, error) {
 	return &Desk{dir: dir, out: out, self: self, state: store.State()}, nil
 }
 
-func (d *Desk) memberName(key identity.Key) string {
-	if m, ok := d.state.Member(key); ok {
-		return fmt.Sprintf("%s (%s)", m.Name, key.Short())
-	}
-	return key.Short()
-}
+func (d *Desk) memberName(key identity.Key) string { return d.state.Name(key) }
+
+var errAmbiguous = errors.New("fits more than one")
 
 // pick finds the one item that a person means by a name or by the start of an ID. It never guesses
 // between several, since anyone may choose any name.
@@ -68,11 +69,23 @@ func pick[T any](items []T, typed, what, lister string, label func(T) (name, id 
 	case 1:
 		return found, nil
 	}
-	return found, fmt.Errorf("%q fits more than one %s: give one of %s", typed, what, strings.Join(ids, ", "))
+	return found, fmt.Errorf("%q %w %s: give one of %s", typed, errAmbiguous, what, strings.Join(ids, ", "))
 }
 
-// FindMember finds a member who has not been expelled, by name or by the start of their key.
-func (d *Desk) FindMember(typed string) (roster.Member, error) {
-	members := slices.DeleteFunc(d.state.Members(), func(m roster.Member) bool { return m.Expelled })
-	return pick(members, typed, "member", "keyroute members", func(m roster.Member) (string, string) { return m.Name, m.Key.String() })
+// FindMember finds a member who is admitted now, by name or by the start of their key.
+func (d *Desk) FindMember(typed string) (roster.Member, error) { return d.findMember(typed, false) }
+
+func (d *Desk) findMember(typed string, removed bool) (roster.Member, error) {
+	members, what := slices.DeleteFunc(d.state.Members(), func(m roster.Member) bool { return m.Expelled != removed }), "member"
+	if removed {
+		what = "former member"
+	}
+	return pick(members, typed, what, "keyroute members", func(m roster.Member) (string, string) { return m.Name, m.Key.String() })
+}
+
+func (d *Desk) confirm() error {
+	if d.Confirm == nil {
+		return nil
+	}
+	return d.Confirm()
 }

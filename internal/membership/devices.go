@@ -8,6 +8,7 @@ import (
 	"text/tabwriter"
 
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/era"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster"
@@ -17,15 +18,12 @@ import (
 // AskPhrase gets the recovery phrase from the user. It is called only once all else is in order.
 type AskPhrase func() (phrase.Phrase, error)
 
-func (d *Desk) recoveryOf(member identity.Key, ask AskPhrase) (identity.Secret, error) {
+func (d *Desk) phraseOf(member identity.Key, ask AskPhrase) (phrase.Phrase, error) {
 	p, err := ask()
-	if err != nil {
-		return identity.Secret{}, err
+	if m, _ := d.state.Member(member); err == nil && m.Recovery != p.Recovery().Key() {
+		err = fmt.Errorf("that is not the recovery phrase of %s", d.memberName(member))
 	}
-	if m, _ := d.state.Member(member); m.Recovery != p.Recovery().Key() {
-		return identity.Secret{}, fmt.Errorf("that is not the recovery phrase of %s", d.memberName(member))
-	}
-	return p.Recovery(), nil
+	return p, err
 }
 
 // me is the member whose own device this is. The phrase is never asked for on a donated laptop.
@@ -47,37 +45,32 @@ func (d *Desk) AddLaptop(ctx context.Context, text string, ask AskPhrase) error 
 	if err != nil {
 		return err
 	}
-	_, known := d.state.Owner(offer.Device)
-	_, admitted := d.state.Device(offer.Device)
+	laptop, known := d.state.Enrolled(offer.Device)
 	homes := d.state.HomesOf(me)
 	switch {
 	case !offer.Valid(d.state.Cooperative()) || offer.Capacity == 0:
 		return errors.New("that offer is for another cooperative: run `keyroute donate` again, in a new directory, with your `keyroute invite`")
 	case offer.Member != me:
 		return fmt.Errorf("that laptop was offered to %s, who alone can add it", d.memberName(offer.Member))
-	case admitted:
+	case known && !laptop.Revoked:
 		say(d.out, "%s is in your home already.", offer.Name)
 		return nil
 	case known:
 		return fmt.Errorf("%s was revoked, which is for ever: run `keyroute donate` on it again, in a new directory", offer.Name)
 	case len(homes) == 0:
 		return fmt.Errorf("you keep no home yet: ask %d members to run `keyroute home add %s`", d.state.Threshold(), me.Short())
-	case len(d.devicesOf(me)) >= roster.MaxDevices:
-		return fmt.Errorf("a member can add at most %d devices", roster.MaxDevices)
+	case len(d.state.DevicesOf(me)) >= d.state.DeviceLimit(me):
+		return fmt.Errorf("a member can add at most %d devices", d.state.DeviceLimit(me))
 	}
-	recovery, err := d.recoveryOf(me, ask)
+	p, err := d.phraseOf(me, ask)
 	if err != nil {
 		return err
 	}
-	if err := d.publish(ctx, roster.NewClaim(d.state.Cooperative(), recovery, offer, homes[0])); err != nil {
+	if err := d.publish(ctx, roster.NewClaim(d.state.Cooperative(), p.Recovery(), offer, homes[0])); err != nil {
 		return err
 	}
 	say(d.out, "Added %s (%s), which gives %s, to your home.", offer.Name, offer.Device.Short(), Size(offer.Capacity))
 	return nil
-}
-
-func (d *Desk) devicesOf(member identity.Key) []roster.Enrolled {
-	return slices.DeleteFunc(d.state.Devices(), func(e roster.Enrolled) bool { return e.Member != member })
 }
 
 // Revoke shuts one of this member's devices out for ever.
@@ -86,7 +79,7 @@ func (d *Desk) Revoke(ctx context.Context, which string, ask AskPhrase) error {
 	if err != nil {
 		return err
 	}
-	live := slices.DeleteFunc(d.devicesOf(me), func(e roster.Enrolled) bool { return e.Revoked })
+	live := slices.DeleteFunc(d.state.DevicesOf(me), func(e roster.Enrolled) bool { return e.Revoked })
 	device, err := pick(live, which, "unrevoked device of yours", "keyroute device list",
 		func(e roster.Enrolled) (string, string) { return e.Name, e.Key.String() })
 	if err != nil {
@@ -96,17 +89,33 @@ func (d *Desk) Revoke(ctx context.Context, which string, ask AskPhrase) error {
 		// Its neighbours could not hear of it reliably from a device that they then refuse.
 		return errors.New("that is this device: revoke it from another of yours, which `keyroute recover` can set up")
 	}
-	recovery, err := d.recoveryOf(me, ask)
+	p, err := d.phraseOf(me, ask)
 	if err != nil {
 		return err
 	}
-	if err := d.publish(ctx, roster.NewRevoke(d.state.Cooperative(), recovery, me, device.Key)); err != nil {
+	statements, voted := []roster.Statement{roster.NewRevoke(d.state.Cooperative(), p.Recovery(), me, device.Key)}, []roster.Standing(nil)
+	if !device.IsHost() {
+		next, err := era.Begin(d.state, p, device.Key)
+		if err != nil {
+			return err
+		}
+		statements, voted = append(statements, next), d.state.CastFrom(me, device.Key)
+	}
+	if err := d.publish(ctx, statements...); err != nil {
 		return err
 	}
 	say(d.out, "Revoked %s (%s).", device.Name, device.Key.Short())
-	if !device.IsHost() {
-		say(d.out, "It still holds the key to your buckets. If it was stolen, whoever has it could read them, later writes too, with the help of "+
-			"a donated laptop. To end that, join as a new member and copy your data across.")
+	if device.IsHost() {
+		say(d.out, "If it still works, leave it running for a few days, so that the other laptops can copy from it.")
+		return nil
+	}
+	say(d.out, "It still holds the key to your buckets. If it was stolen, whoever has it could read them, later writes too, with the help of "+
+		"a donated laptop. To end that, join as a new member and copy your data across.")
+	if len(voted) > 0 {
+		say(d.out, "\nThese unsettled votes of yours no longer count. Cast again those that you meant:")
+	}
+	for _, o := range voted {
+		say(d.out, "  %s    # to %s", command(o), d.state.Describe(o.Motion))
 	}
 	return nil
 }
@@ -116,7 +125,7 @@ func (d *Desk) Devices() error {
 	me, _ := d.state.Owner(d.self.Key())
 	table := tabwriter.NewWriter(d.out, 0, 0, 2, ' ', 0)
 	say(table, "DEVICE\tKEY\tROLE\tSTANDING")
-	for _, e := range d.devicesOf(me) {
+	for _, e := range d.state.DevicesOf(me) {
 		role, standing := "own device", "admitted"
 		if e.IsHost() {
 			role = "host of " + Size(e.Capacity).String()
@@ -124,6 +133,8 @@ func (d *Desk) Devices() error {
 		switch {
 		case e.Revoked:
 			standing = "revoked"
+		case e.Abandoned:
+			standing = "abandoned, until it runs again"
 		case !e.Admitted:
 			standing = "expelled"
 		case e.Retiring:
@@ -146,12 +157,11 @@ type Change struct {
 
 // Host changes and prints what this laptop gives.
 func (d *Desk) Host(ctx context.Context, change Change) error {
-	devices := d.state.Devices()
-	i := slices.IndexFunc(devices, func(e roster.Enrolled) bool { return e.Key == d.self.Key() && e.Admitted && e.IsHost() })
-	if i < 0 {
+	was, _ := d.state.Enrolled(d.self.Key())
+	if !was.Admitted || !was.IsHost() {
 		return fmt.Errorf("%s is not an admitted host: run this on the donated laptop, or name its directory with --dir", d.dir)
 	}
-	host := devices[i]
+	host := was
 	c, err := config.Load(d.dir)
 	if err != nil {
 		return err
@@ -169,8 +179,8 @@ func (d *Desk) Host(ctx context.Context, change Change) error {
 	if change.Retiring != nil {
 		host.Retiring = *change.Retiring
 	}
-	if host != devices[i] {
-		if host.Sequence >= roster.MaxTerms && (!host.Retiring || devices[i].Retiring) {
+	if host != was {
+		if host.Sequence >= roster.MaxTerms && (!host.Retiring || was.Retiring) {
 			return fmt.Errorf("a laptop can change what it gives %d times, as each change moves blocks, and this one has: "+
 				"run `keyroute retire`, then `keyroute donate` with a new --dir", roster.MaxTerms)
 		}
@@ -187,4 +197,27 @@ func (d *Desk) Host(ctx context.Context, change Change) error {
 		say(d.out, "It is retiring: it takes nothing new. Leave it running until `keyroute retire` says that it is safe to unplug.")
 	}
 	return nil
+}
+
+// Rekey begins a new era of this member's keys, for all their devices that are not revoked.
+func (d *Desk) Rekey(ctx context.Context, ask AskPhrase) error {
+	me, err := d.me()
+	if err != nil {
+		return err
+	}
+	if self, _ := d.state.Enrolled(d.self.Key()); !self.Admitted {
+		return errors.New("this device is not admitted: do this on another of yours, which `keyroute recover` can set up")
+	}
+	p, err := d.phraseOf(me, ask)
+	if err != nil {
+		return err
+	}
+	next, err := era.Begin(d.state, p, identity.Key{})
+	if err == nil {
+		err = d.publish(ctx, next)
+	}
+	if err == nil {
+		say(d.out, "Your keys have changed. All your devices that are not revoked get the new ones, and the phrase stays the same.")
+	}
+	return err
 }

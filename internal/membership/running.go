@@ -40,6 +40,7 @@ func (d *Desk) publish(ctx context.Context, statements ...roster.Statement) erro
 	if err != nil {
 		return err
 	}
+	defer store.Close()
 	if stopped {
 		if err := store.Add(statements...); err != nil {
 			return err
@@ -65,30 +66,37 @@ func reachOf(ctx context.Context, dir string) (*control.Client, control.Reach, e
 // PrintTicket prints the running node's invitation under a line of advice for whoever gets it. A node
 // learns its home's public address from its peers, so one that has none yet may be told it in public.
 func PrintTicket(ctx context.Context, dir string, out io.Writer, advice, public string) error {
+	inv, caveat, err := invitation(ctx, dir, public)
+	if err == nil {
+		say(out, "%s%s\n\n%s", advice, caveat, paste.Encode(paste.Invitation, inv))
+	}
+	return err
+}
+
+func invitation(ctx context.Context, dir, public string) (inv Invitation, caveat string, err error) {
 	_, reach, err := reachOf(ctx, dir)
 	if err != nil {
-		return err
+		return inv, "", err
 	}
 	endpoints := slices.Concat(reach.Ticket.Endpoints, reach.Ticket.Peers)
 	if public != "" {
 		endpoint, err := parseEndpoint(public, reach.Port)
 		if err != nil {
-			return err
+			return inv, "", err
 		}
 		endpoints = slices.Insert(endpoints, 0, endpoint)
 	}
 	if len(endpoints) == 0 {
-		return errors.New("this device has no network address yet: check that it is online, then try again")
+		return inv, "", errors.New("this device has no network address yet: check that it is online, then try again")
 	}
 	if !slices.ContainsFunc(endpoints, func(e netip.AddrPort) bool { return e.Addr().IsGlobalUnicast() && !e.Addr().IsPrivate() }) {
-		advice += "\nIt works only inside this home. For another home, make it again with --address and the public IP address " +
+		caveat = "\nIt works only inside this home. For another home, make it again with --address and the public IP address " +
 			"that this home's router shows."
 	}
-	say(out, "%s\n\n%s", advice, paste.Encode(paste.Invitation, Invitation{
+	return Invitation{
 		Cooperative: reach.Cooperative, Member: reach.Member, Device: reach.Ticket.Key,
 		Endpoints: endpoints[:min(len(endpoints), maxEndpoints)],
-	}))
-	return nil
+	}, caveat, nil
 }
 
 // parseEndpoint reads an IP address, with or without a port. Most routers keep a port's number.

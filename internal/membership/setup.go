@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/era"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster"
@@ -34,6 +35,8 @@ type Setup struct {
 	Listen string // empty for the default
 	S3     string // empty for the default
 	Out    io.Writer
+	// Private is where a new phrase is shown. It is not Out, which people save in a file and send to others.
+	Private io.Writer
 }
 
 // layout is what a new directory is to hold.
@@ -44,6 +47,7 @@ type layout struct {
 	isNew       bool           // the phrase has not been shown yet
 	cooperative roster.Hash    // zero for a founder
 	code        string
+	admission   *roster.Motion // by an approved invitation
 }
 
 func (s Setup) begin(p *phrase.Phrase, inv Invitation) (layout, error) {
@@ -97,6 +101,8 @@ func (s Setup) writeOwn(l layout) error {
 	}
 	if l.isNew {
 		s.showPhrase(*l.phrase)
+	} else if err := era.Entrust(s.Dir, *l.phrase); err != nil {
+		return err
 	}
 	if err := config.SaveS3Keys(s.Dir, []config.S3Key{config.NewS3Key(defaultKey)}); err != nil || l.cooperative == (roster.Hash{}) {
 		return err
@@ -106,32 +112,42 @@ func (s Setup) writeOwn(l layout) error {
 		return err
 	}
 	offer := roster.NewOffer(l.cooperative, l.device, l.phrase.Member().Key(), s.Device, 0)
-	return store.Add(roster.NewClaim(l.cooperative, l.phrase.Recovery(), offer, roster.HomeID{}))
+	statements := []roster.Statement{roster.NewClaim(l.cooperative, l.phrase.Recovery(), offer, roster.HomeID{})}
+	if l.admission != nil {
+		statements = append(statements, roster.Statement{Motion: l.admission})
+	}
+	return store.Add(statements...)
 }
 
 func (s Setup) showPhrase(p phrase.Phrase) {
-	say(s.Out, "Write this recovery phrase on paper now. It is stored nowhere and never shown again.\n"+
+	say(s.Private, "Write this recovery phrase on paper now. It is stored nowhere and never shown again.\n"+
 		"You need it to add or revoke a device, and it is the only way back to your data.\n")
 	for line := range slices.Chunk(p.Words(), 6) {
-		say(s.Out, "    %s", strings.Join(line, " "))
+		say(s.Private, "    %s", strings.Join(line, " "))
 	}
-	say(s.Out, "")
+	say(s.Private, "")
 }
 
 // Join makes a new member from an invitation, or gives a founding device its charter. Given an
 // invitation in a directory that is set up already, it only adds the invitation's peers.
 func (s Setup) Join(text, name string) error {
-	code, err := findOne(text, paste.Invitation, paste.Charter)
+	code, err := findOne(text, paste.Invitation, paste.Approved, paste.Charter)
 	if err != nil {
 		return err
 	}
 	if code.Kind == paste.Charter {
 		return s.acceptCharter(code)
 	}
-	inv, err := ParseInvitation(text)
+	var welcome approved
+	if code.Kind == paste.Approved {
+		err = code.Decode(&welcome)
+	} else {
+		err = code.Decode(&welcome.Invitation)
+	}
 	if err != nil {
 		return err
 	}
+	inv := welcome.Invitation.tidied()
 	if s.isSetUp() {
 		if err := s.attach(inv.Cooperative, nil, inv.peers()); err != nil {
 			return err
@@ -148,9 +164,17 @@ func (s Setup) Join(text, name string) error {
 	if err = errors.Join(err, roster.CheckName(name)); err != nil {
 		return err
 	}
-	l.isNew, l.code = true, paste.Encode(paste.Request, roster.NewRequest(inv.Cooperative, p.Member(), p.Recovery().Key(), name))
+	request := roster.NewRequest(inv.Cooperative, p.Member(), p.Recovery().Key(), name)
+	if l.isNew, l.code = true, paste.Encode(paste.Request, request); code.Kind == paste.Approved {
+		l.admission = roster.NewAdmission(inv.Cooperative, request, identity.FromSeed(welcome.Seed))
+	}
 	if err := s.write(l); err != nil {
 		return err
+	}
+	if l.admission != nil {
+		say(s.Out, "This invitation was approved beforehand, so nobody has to vouch for you. Start `keyroute run`, "+
+			"and then `keyroute settings` shows how to reach your storage.")
+		return nil
 	}
 	say(s.Out, "Send this request to members who know you. Each runs `keyroute vouch` with it.\n\n%s\n\n"+
 		"Then start `keyroute run`. It waits until enough of them (usually three) have vouched.", l.code)

@@ -4,43 +4,123 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
-	"text/tabwriter"
 
-	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// Vouch votes for the newcomer whose request is in text, or for the admission whose ID text is.
+// Vouch votes for the newcomers whose requests are in text. Text may instead be the IDs of open motions, or the
+// name of a former member.
 func (d *Desk) Vouch(ctx context.Context, text string) error {
-	request, err := decodeOne[roster.Request](text, paste.Request)
-	if errors.Is(err, paste.ErrNone) && len(text) <= 2*len(roster.Hash{}) {
-		open, err := d.findMotion(text)
-		if err != nil {
-			return err
-		}
-		if kind := open.Motion.Kind; kind != roster.AdmitMember && kind != roster.AdmitHome {
-			return fmt.Errorf("that motion is to %s: if you agree, use `keyroute expel` or `keyroute settle`", d.describe(open.Motion))
-		}
-		return d.vote(ctx, open.Motion)
+	codes, err := findAll(text, paste.Request)
+	if errors.Is(err, paste.ErrNone) {
+		return d.vouchByName(ctx, text)
 	}
 	if err != nil {
 		return err
 	}
-	if !request.Valid(d.state.Cooperative()) {
-		return errors.New("that request is for another cooperative: send the newcomer the output of `keyroute invite`")
+	var motions []*roster.Motion
+	for _, code := range codes {
+		var request roster.Request
+		if err := code.Decode(&request); err != nil {
+			return err
+		}
+		if !request.Valid(d.state.Cooperative()) {
+			return fmt.Errorf("the request of %q is for another cooperative, so no vote was cast: send them the output of `keyroute invite`", request.Card.Name)
+		}
+		switch m, known := d.state.Member(request.Card.Key); {
+		case known && !m.Expelled && !d.isOpenAdmission(m.Key):
+			say(d.out, "%s is a member already.", d.memberName(m.Key))
+		case known && m.Expelled && m.Established:
+			return fmt.Errorf("%s was a member before, so no vote was cast: to readmit them, run `keyroute vouch %s`", d.memberName(m.Key), longID(m.Key))
+		default:
+			d.noteNamesakes(request.Card)
+			motions = append(motions, d.admissionOf(&request))
+		}
 	}
-	if m, known := d.state.Member(request.Card.Key); known && m.Expelled {
-		return fmt.Errorf("%s was expelled, and can only join afresh, with a new phrase", d.memberName(m.Key))
-	} else if known {
-		say(d.out, "%s is a member already.", d.memberName(m.Key))
-		return nil
+	return d.vote(ctx, motions...)
+}
+
+func longID(key identity.Key) string { return key.String()[:16] }
+
+func (d *Desk) isOpenAdmission(member identity.Key) bool {
+	return !d.state.SettledMember(member).Established
+}
+
+func (d *Desk) admissionOf(request *roster.Request) *roster.Motion {
+	return d.state.Propose(roster.Motion{Kind: roster.AdmitMember, Request: request})
+}
+
+func (d *Desk) vouchByName(ctx context.Context, text string) error {
+	if m, err := d.findMember(text, true); err == nil {
+		return d.readmit(ctx, m)
+	} else if errors.Is(err, errAmbiguous) {
+		return err
 	}
-	return d.vote(ctx, d.state.Propose(roster.Motion{Kind: roster.AdmitMember, Request: &request}))
+	typed := strings.Fields(text)
+	if len(typed) == 0 || slices.ContainsFunc(typed, func(word string) bool { return strings.Trim(strings.ToLower(word), "0123456789abcdef") != "" }) {
+		return fmt.Errorf("%w. It is no motion's ID and no former member's name either", paste.ErrNone)
+	}
+	motions, err := d.findMotions(typed)
+	if err != nil {
+		return err
+	}
+	for _, m := range motions {
+		if m.Kind == roster.Expel || m.Kind == roster.Settle || m.Kind == roster.Leave {
+			return fmt.Errorf("that motion is to %s: if you agree, use `keyroute expel` or `keyroute settle`", d.state.Describe(m))
+		}
+	}
+	return d.vote(ctx, motions...)
+}
+
+// readmit does what brings a member back, which depends on how far their removal has gone.
+func (d *Desk) readmit(ctx context.Context, m roster.Member) error {
+	if d.state.SettledMember(m.Key).Expelled {
+		if d.state.Forfeited(m.Key) {
+			say(d.out, "%s has been gone for over a year, so their data may have been deleted.", d.memberName(m.Key))
+		}
+		return d.vote(ctx, d.state.Propose(roster.Motion{Kind: roster.Readmit, Subject: m.Key}))
+	}
+	for _, o := range d.state.Open() {
+		if kind := o.Motion.Kind; o.Carried && o.Motion.Subject == m.Key && (kind == roster.Expel || kind == roster.Leave) {
+			if kind == roster.Leave {
+				return fmt.Errorf("%s has left, and can be readmitted once that is settled, by the laptops or by `keyroute settle`", d.memberName(m.Key))
+			}
+			return fmt.Errorf("the expulsion of %s is not settled yet. It ends if enough of its voters run `keyroute withdraw %s`, "+
+				"or if %d senior members run `keyroute object %[2]s`", d.memberName(m.Key), o.ID.Short(), 2*d.state.Threshold())
+		}
+	}
+	request, ok := d.state.RequestOf(m.Key)
+	if !ok {
+		return fmt.Errorf("ask %s for their request, which is in %s on their device", d.memberName(m.Key), codeFile)
+	}
+	return d.vote(ctx, d.admissionOf(request))
+}
+
+// Invite makes invitations that admit their holders at once, and votes to approve them.
+func (d *Desk) Invite(ctx context.Context, count int, public string) error {
+	if count < 1 || count > roster.MaxAdmissions {
+		return fmt.Errorf("make from 1 to %d invitations at a time", roster.MaxAdmissions)
+	}
+	inv, caveat, err := invitation(ctx, d.dir, public)
+	if err != nil {
+		return err
+	}
+	m, codes := &roster.Motion{Kind: roster.Invite, Subject: inv.Member}, make([]string, count)
+	for i := range codes {
+		secret := identity.Generate()
+		m.Keep, codes[i] = append(m.Keep, roster.Hash(secret.Key())), paste.Encode(paste.Approved, approved{inv, secret.Seed()})
+	}
+	if err := d.vote(ctx, m); err != nil {
+		return err
+	}
+	say(d.out, "\nOnce that is carried, each code below admits the first person who runs `keyroute join --name THEIRNAME` with it, "+
+		"for about three months.\nSend each to one person, privately. They are stored nowhere and never shown again.%s\n\n%s",
+		caveat, strings.Join(codes, "\n\n"))
+	return nil
 }
 
 // AddHome votes to admit the home that a member keeps.
@@ -49,31 +129,120 @@ func (d *Desk) AddHome(ctx context.Context, keeper string) error {
 	if err != nil {
 		return err
 	}
-	if len(d.state.HomesOf(m.Key)) > 0 {
+	motion := d.state.Propose(roster.Motion{Kind: roster.AdmitHome, Subject: m.Key})
+	if len(d.state.HomesOf(m.Key)) > 0 && !d.state.InForce(motion.ID()) {
 		return fmt.Errorf("%s keeps a home already, and nobody keeps two: add laptops to it with `keyroute donate`", d.memberName(m.Key))
 	}
-	return d.vote(ctx, d.state.Propose(roster.Motion{Kind: roster.AdmitHome, Subject: m.Key}))
+	return d.vote(ctx, motion)
 }
 
-// Expel votes to expel a member, with their devices and their home.
+// Expel votes to expel a member, with their devices and their home. It first says what that affects.
 func (d *Desk) Expel(ctx context.Context, who string) error {
 	m, err := d.FindMember(who)
+	if err != nil && !errors.Is(err, errAmbiguous) {
+		// An expulsion that is in force still takes votes, until it is settled.
+		if former, formerErr := d.findMember(who, true); formerErr == nil && !former.Lapsed && !d.state.SettledMember(former.Key).Expelled {
+			m, err = former, nil
+		}
+	}
 	if err != nil {
 		return err
 	}
-	return d.vote(ctx, d.state.Propose(roster.Motion{Kind: roster.Expel, Subject: m.Key}))
+	motion := d.state.Propose(roster.Motion{Kind: roster.Expel, Subject: m.Key})
+	if _, err := d.cast(roster.For, motion); err != nil {
+		return err
+	}
+	d.sayWhatGoes("Expelling "+d.memberName(m.Key), m.Key)
+	if err := d.confirm(); err != nil {
+		return err
+	}
+	return d.vote(ctx, motion)
+}
+
+func (d *Desk) sayWhatGoes(what string, member identity.Key) {
+	var own, laptops []string
+	for _, e := range d.state.DevicesOf(member) {
+		if e.IsHost() && !e.Revoked {
+			laptops = append(laptops, fmt.Sprintf("%s (%s)", e.Name, Size(e.Capacity)))
+		} else if !e.Revoked {
+			own = append(own, e.Name)
+		}
+	}
+	say(d.out, "%s shuts out %d own device(s): %s.\nNobody can use their buckets then, guests included. The data is kept for %d weeks "+
+		"after this is settled, and returns if they are readmitted.", what, len(own), strings.Join(own, ", "), roster.ForfeitWeeks)
+	if len(laptops) > 0 {
+		say(d.out, "It also removes %d of the cooperative's %d laptops: %s. They hold other members' data, which is copied from them "+
+			"while they keep running. That can take days.", len(laptops), len(d.state.Hosts()), strings.Join(laptops, ", "))
+	}
+	if n := len(slices.DeleteFunc(d.state.Open(), func(o roster.Standing) bool { return !o.Carried || !slices.Contains(o.Voters, member) })); n > 0 {
+		say(d.out, "%d unsettled decision(s) have their vote, and lapse without it unless another member adds one.", n)
+	}
+}
+
+// Withdraw takes back this member's votes or objections.
+func (d *Desk) Withdraw(ctx context.Context, typed []string) error {
+	me, err := d.me()
+	if err != nil {
+		return err
+	}
+	mine := func(o roster.Standing) bool { return slices.Contains(o.Voters, me) || slices.Contains(o.Objectors, me) }
+	return d.dissent(ctx, roster.Withdrawn, "You no longer vote on the motion to", typed, slices.DeleteFunc(d.state.Open(), func(o roster.Standing) bool { return !mine(o) }))
+}
+
+// Object votes against motions.
+func (d *Desk) Object(ctx context.Context, typed []string) error {
+	return d.dissent(ctx, roster.Against, "You object to the motion to", typed, d.state.Open())
+}
+
+func (d *Desk) dissent(ctx context.Context, stance roster.Stance, done string, typed []string, among []roster.Standing) error {
+	what := "open motion"
+	if stance == roster.Withdrawn {
+		what = "unsettled motion with your vote"
+	}
+	var motions []*roster.Motion
+	for _, one := range typed {
+		o, err := pick(among, one, what, "keyroute members", func(o roster.Standing) (string, string) { return d.subjectName(o.Motion), o.ID.String() })
+		if err != nil {
+			return err
+		}
+		motions = append(motions, o.Motion)
+	}
+	statements, err := d.cast(stance, motions...)
+	if err == nil {
+		err = d.publish(ctx, statements...)
+	}
+	if err != nil {
+		return err
+	}
+	open := d.openByID()
+	for _, m := range motions {
+		if o, ok := open[m.ID()]; ok {
+			say(d.out, "%s %s. It has %s.", done, d.state.Describe(m), d.progress(o))
+		} else {
+			say(d.out, "%s %s, which has no votes left.", done, d.state.Describe(m))
+		}
+	}
+	return nil
+}
+
+func (d *Desk) subjectName(m *roster.Motion) string {
+	if m.Request != nil {
+		return m.Request.Card.Name
+	}
+	member, _ := d.state.Member(m.Subject)
+	return member.Name
 }
 
 // Settle votes to make final the motions in force and those in also, and to void those in drop.
 func (d *Desk) Settle(ctx context.Context, also, drop []string) error {
 	var ids [2][]roster.Hash
 	for i, list := range [][]string{also, drop} {
-		for _, typed := range list {
-			open, err := d.findMotion(typed)
-			if err != nil {
-				return err
-			}
-			ids[i] = append(ids[i], open.ID)
+		motions, err := d.findMotions(list)
+		if err != nil {
+			return err
+		}
+		for _, m := range motions {
+			ids[i] = append(ids[i], m.ID())
 		}
 	}
 	m, err := d.state.Settlement(ids[0], ids[1])
@@ -82,43 +251,70 @@ func (d *Desk) Settle(ctx context.Context, also, drop []string) error {
 	}
 	for _, open := range d.state.Open() {
 		if slices.Contains(m.Keep, open.ID) {
-			say(d.out, "Final: %s", d.describe(open.Motion))
+			say(d.out, "Final: %s", d.state.Describe(open.Motion))
 		} else if slices.Contains(m.Drop, open.ID) {
-			say(d.out, "Void: %s", d.describe(open.Motion))
+			say(d.out, "Void: %s", d.state.Describe(open.Motion))
 		}
 	}
 	return d.vote(ctx, m)
 }
 
-func (d *Desk) findMotion(typed string) (roster.Standing, error) {
-	return pick(d.state.Open(), typed, "open motion", "keyroute members", func(s roster.Standing) (string, string) { return "", s.ID.String() })
+func (d *Desk) findMotions(typed []string) (motions []*roster.Motion, err error) {
+	open := d.state.Open()
+	for _, one := range typed {
+		o, err := pick(open, one, "open motion", "keyroute members", func(s roster.Standing) (string, string) { return "", s.ID.String() })
+		if err != nil {
+			return nil, err
+		}
+		motions = append(motions, o.Motion)
+	}
+	return motions, nil
 }
 
-func (d *Desk) vote(ctx context.Context, m *roster.Motion) error {
-	member, err := config.MemberSecret(d.dir)
-	if err != nil {
-		return err
+func (d *Desk) openByID() map[roster.Hash]roster.Standing {
+	open := map[roster.Hash]roster.Standing{}
+	for _, o := range d.state.Open() {
+		open[o.ID] = o
 	}
-	statements, err := d.state.Cast(member, m)
-	if err != nil {
-		return err
+	return open
+}
+
+func (d *Desk) cast(stance roster.Stance, motions ...*roster.Motion) ([]roster.Statement, error) {
+	if _, err := d.me(); err != nil {
+		return nil, err
 	}
-	if m.Kind == roster.AdmitMember {
-		d.noteNamesakes(m.Request.Card)
+	return d.state.Cast(d.self, stance, motions...)
+}
+
+func (d *Desk) vote(ctx context.Context, motions ...*roster.Motion) error {
+	statements, err := d.cast(roster.For, motions...)
+	if err != nil || len(motions) == 0 {
+		return err
 	}
 	if err := d.publish(ctx, statements...); err != nil {
 		return err
 	}
-	if d.state.InForce(m.ID()) {
-		say(d.out, "Carried: %s.", d.describe(m))
-		return nil
+	open, waiting := d.openByID(), []roster.Standing(nil)
+	for _, m := range motions {
+		switch o, kept := open[m.ID()]; {
+		case d.state.InForce(m.ID()):
+			say(d.out, "Carried: %s.", d.state.Describe(m))
+			if o.Wanting > 0 && len(motions) == 1 {
+				say(d.out, "It becomes final once %d more senior member(s) have run `%s` or `keyroute settle`.", o.Wanting, command(o))
+			}
+		case !kept:
+			return errors.New("your vote was not kept, since too many motions that have not passed are open: " +
+				"ask a senior member to vote first, or the keepers of most homes to run `keyroute settle --drop` on those")
+		default:
+			say(d.out, "You voted to %s. It has %s.", d.state.Describe(m), d.progress(o))
+			waiting = append(waiting, o)
+		}
 	}
-	open, err := d.findMotion(m.ID().String())
-	if err != nil {
-		return errors.New("your vote was not kept, since too many of your votes are for motions that have not passed: ask the " +
-			"keepers of most homes to run `keyroute settle --drop` on those")
+	if len(waiting) == 1 {
+		say(d.out, "Others who agree run: %s", command(waiting[0]))
+	} else if len(waiting) > 1 {
+		say(d.out, "Others who agree run the same command, with the same requests or IDs.")
 	}
-	say(d.out, "You voted to %s. It has %s.\nOthers who agree run: %s", d.describe(m), d.progress(open), command(open))
 	return nil
 }
 
@@ -129,95 +325,5 @@ func (d *Desk) noteNamesakes(newcomer roster.Card) {
 			say(d.out, "This newcomer has the same name as %s, and another key. A member who only has a new device "+
 				"needs no votes: they run `keyroute recover`.", d.memberName(m.Key))
 		}
-	}
-}
-
-func (d *Desk) describe(m *roster.Motion) string {
-	switch m.Kind {
-	case roster.AdmitMember:
-		return fmt.Sprintf("admit %s (%s)", m.Request.Card.Name, m.About().Short())
-	case roster.AdmitHome:
-		return "admit the home of " + d.memberName(m.Subject)
-	case roster.Expel:
-		return "expel " + d.memberName(m.Subject)
-	default:
-		return fmt.Sprintf("settle (%d final, %d void)", len(m.Keep), len(m.Drop))
-	}
-}
-
-func (d *Desk) progress(s roster.Standing) string {
-	switch {
-	case s.Carried:
-		return "taken effect"
-	case s.Motion.Kind == roster.Settle:
-		return fmt.Sprintf("%d of %d votes, and %d of %d homes", s.Votes, d.state.Threshold(), s.Homes, s.HomesNeeded)
-	}
-	return fmt.Sprintf("%d of %d votes", s.Votes, d.state.Threshold())
-}
-
-func command(s roster.Standing) string {
-	switch s.Motion.Kind {
-	case roster.Expel:
-		return "keyroute expel " + s.Motion.Subject.String()[:16]
-	case roster.Settle:
-		return "keyroute settle, with the same --also and --drop"
-	default:
-		return "keyroute vouch " + s.ID.Short()
-	}
-}
-
-// Members prints the members and the open motions.
-func (d *Desk) Members() error {
-	s := d.state
-	say(d.out, "Cooperative %s. It takes %d members to admit or expel. Each may store %s.\n", s.Cooperative().Short(), s.Threshold(), Size(s.Quota()))
-	laptops, given := map[identity.Key]int{}, map[identity.Key]Size{}
-	for _, host := range s.Hosts() {
-		laptops[host.Member]++
-		given[host.Member] += Size(host.Capacity)
-	}
-	me, _ := s.Owner(d.self.Key())
-	table := tabwriter.NewWriter(d.out, 0, 0, 2, ' ', 0)
-	say(table, "MEMBER\tKEY\tSTANDING\tHOME")
-	for _, m := range s.Members() {
-		standing, home := "member", "-"
-		if m.Expelled {
-			standing = "expelled"
-		} else if !m.Established {
-			standing = "new"
-		}
-		if m.Key == me {
-			standing += " (you)"
-		}
-		if !m.Expelled && len(s.HomesOf(m.Key)) > 0 {
-			home = fmt.Sprintf("%s on %d laptop(s)", given[m.Key], laptops[m.Key])
-		}
-		say(table, "%s\t%s\t%s\t%s", m.Name, m.Key.Short(), standing, home)
-	}
-	d.listMotions(table)
-	return table.Flush()
-}
-
-func (d *Desk) listMotions(table io.Writer) {
-	open, carried := d.state.Open(), 0
-	// A small cooperative's votes each bring a settlement of their own motion, which is no news.
-	open = slices.DeleteFunc(open, func(s roster.Standing) bool {
-		return s.Motion.Kind == roster.Settle && len(s.Motion.Keep) == 1 && len(s.Motion.Drop) == 0 && !d.state.InForce(s.Motion.Keep[0])
-	})
-	if len(open) > 0 {
-		say(table, "\nMOTION\tTO\tHAS\tVOTERS")
-	}
-	for _, s := range open {
-		var voters []string
-		for _, v := range s.Voters[:min(len(s.Voters), 2*d.state.Threshold())] {
-			m, _ := d.state.Member(v)
-			voters = append(voters, m.Name)
-		}
-		say(table, "%s\t%s\t%s\t%s", s.ID.Short(), d.describe(s.Motion), d.progress(s), strings.Join(voters, ", "))
-		if s.Carried {
-			carried++
-		}
-	}
-	if carried > 0 {
-		say(table, "\nIn effect but not final: %d. If you keep a home and they look right, run `keyroute settle`.", carried)
 	}
 }

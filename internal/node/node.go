@@ -16,11 +16,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/era"
 	"keyroute.example/keyroute/internal/gateway"
 	"keyroute.example/keyroute/internal/host"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/gossip"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/status"
 	"keyroute.example/keyroute/mesh"
@@ -46,10 +48,12 @@ type Node struct {
 	Gateway  *gateway.Gateway // nil unless the device serves S3
 
 	member  *identity.Secret // nil unless the device serves S3
+	eras    *era.Keyring     // likewise
+	mended  bool             // the roster was damaged at the start
 	stopped context.Context
 	stop    context.CancelFunc
 	host    atomic.Pointer[host.Host]
-	gossip  *roster.Gossip
+	gossip  *gossip.Service
 	closers []func() error
 }
 
@@ -101,6 +105,8 @@ func (n *Node) Run(ctx context.Context, services ...func(context.Context, *Node)
 		group.Go(func() error { return serve(ctx, n) })
 	}
 	group.Go(func() error { return n.gossip.Run(ctx) })
+	group.Go(func() error { return n.runClerk(ctx) })
+	group.Go(func() error { return n.keepEras(ctx) })
 	group.Go(func() error { return n.Presence.Run(ctx) })
 	group.Go(func() error { return n.runHost(ctx) })
 	if n.Gateway != nil {
@@ -141,8 +147,7 @@ func (n *Node) load() (err error) {
 		}
 		n.member = &member
 	}
-	n.Roster, err = roster.Open(n.Dir)
-	return err
+	return n.openRoster()
 }
 
 func (n *Node) connect() (err error) {
@@ -170,7 +175,7 @@ func (n *Node) connect() (err error) {
 	}
 	n.RPC = rpc.New(rpc.Config{Network: n.Mesh, Gate: roster.Gate(n.Roster), Log: n.Log, Metrics: n.Metrics})
 	n.closers = append(n.closers, n.Mesh.Close, n.RPC.Close)
-	n.gossip = roster.NewGossip(roster.GossipConfig{Store: n.Roster, Endpoint: n.RPC, Network: n.Mesh, Log: n.Log})
+	n.gossip = gossip.New(gossip.Config{Store: n.Roster, Endpoint: n.RPC, Network: n.Mesh, Log: n.Log})
 	n.Presence = presence.New(presence.Config{Endpoint: n.RPC, Neighbours: n.Mesh, Roster: n.Roster})
 	n.Presence.Watch(n.RPC.Health().Hint)
 	n.Index = index.NewClient(index.Config{Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence, Member: n.member, Metrics: n.Metrics})
@@ -183,7 +188,7 @@ func (n *Node) openGateway() (err error) {
 	}
 	n.Gateway, err = gateway.Open(gateway.Config{
 		Dir: n.Dir, Settings: n.Config, Secret: n.Secret, Member: *n.member, Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence,
-		Index: n.Index, Now: n.Now, Log: n.Log, Metrics: n.Metrics,
+		Index: n.Index, ShutOut: n.gossip.ShutOut, Now: n.Now, Log: n.Log, Metrics: n.Metrics,
 	})
 	return err
 }

@@ -8,7 +8,7 @@ import (
 
 func (n *Node) openStatus() error {
 	cfg := status.Config{
-		Name: n.Config.Name, Endpoint: n.RPC, Mesh: n.Mesh, Roster: n.Roster.State, Now: n.Now,
+		Name: n.Config.Name, Endpoint: n.RPC, Mesh: n.Mesh, Roster: n.Roster.State, Now: n.Now, Trouble: n.trouble,
 		Host: func() status.Host {
 			if h := n.Host(); h != nil {
 				return hostStatus{h}

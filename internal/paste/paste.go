@@ -40,7 +40,7 @@ var (
 	alphabet = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 	// marker takes in the first digit of the count, which is zero, so that prose is not taken for a code.
 	// Only a rescue plan can be longer than that allows.
-	marker = regexp.MustCompile(`keyroute(?:(invitation|request|offer|founder|pledge|charter|share)([1-9])(?:0|$)|(rescueplan)([1-9]))`)
+	marker = regexp.MustCompile(`keyroute(?:(invitation|approved|request|offer|founder|pledge|charter|share)([1-9])(?:0|$)|(rescueplan)([1-9]))`)
 )
 
 // Kind says what a code holds.
@@ -49,6 +49,7 @@ type Kind string
 // The kinds of code.
 const (
 	Invitation Kind = "invitation"
+	Approved   Kind = "approved"
 	Request    Kind = "request"
 	Offer      Kind = "offer"
 	Founder    Kind = "founder"
@@ -100,7 +101,7 @@ func Find(text string) ([]Code, error) {
 	}, text)
 	var codes []Code
 	seen := map[string]bool{} // a reply quotes the message before it
-	for {
+	for found := 0; ; found++ {
 		at := marker.FindStringSubmatchIndex(text)
 		if at == nil {
 			break
@@ -114,6 +115,9 @@ func Find(text string) ([]Code, error) {
 		}
 		body, rest, err := cut(kind, rest)
 		if err != nil {
+			if found > 0 {
+				return nil, fmt.Errorf("code number %d, a %s, is %w; ask for it again, and copy all of it", found+1, kind, err)
+			}
 			return nil, fmt.Errorf("the %s code is %w; ask for it again, and copy all of it", kind, err)
 		}
 		if text = rest; !seen[string(body)] {

@@ -35,8 +35,14 @@ func (p Phrase) Member() identity.Secret { return p.derive("member") }
 // stolen device can do neither.
 func (p Phrase) Recovery() identity.Secret { return p.derive("recovery") }
 
-func (p Phrase) derive(use string) identity.Secret {
-	return identity.FromSeed(sha256.Sum256(append([]byte("keyroute phrase v1 "+use+"\x00"), p[:]...)))
+// Eras is the secret from which the keys of all the member's later eras follow. It cannot be computed from
+// Member either.
+func (p Phrase) Eras() [32]byte { return p.seed("eras") }
+
+func (p Phrase) derive(use string) identity.Secret { return identity.FromSeed(p.seed(use)) }
+
+func (p Phrase) seed(use string) [32]byte {
+	return sha256.Sum256(append([]byte("keyroute phrase v1 "+use+"\x00"), p[:]...))
 }
 
 // Words spells the phrase with the English word list and checksum of BIP 39.
@@ -48,6 +54,28 @@ func (p Phrase) Words() []string {
 // Split finds the words in text, whatever their case and whatever numbers and punctuation part them.
 func Split(text string) []string {
 	return strings.FieldsFunc(strings.ToLower(text), func(r rune) bool { return !unicode.IsLetter(r) })
+}
+
+// In reports whether text holds a phrase, even one that mail has wrapped or that lacks a line. The list has
+// none of the commonest English words, so prose never comes close.
+func In(text string) bool {
+	const enough = Length * 3 / 4
+	listed := func(word string) int {
+		if _, ok := bip39.ReverseWordMap[word]; ok {
+			return 1
+		}
+		return 0
+	}
+	words, found := Split(text), 0
+	for i, word := range words {
+		if found += listed(word); i >= Length {
+			found -= listed(words[i-Length])
+		}
+		if found >= enough {
+			return true
+		}
+	}
+	return false
 }
 
 // Parse reads a phrase. Its errors name a word by its place, so that none ends up in a log.

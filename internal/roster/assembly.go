@@ -12,7 +12,12 @@ type Member struct {
 	Card
 	Round       int  // the settlement that admitted them or is next to; zero for founders
 	Established bool // their admission is settled, so they vote
-	Expelled    bool
+	// Senior is set for founders, keepers of settled homes, and members whose admission people settled by hand.
+	// Only seniors have allowances and decide about homes and one another, and t members cannot make one.
+	Senior   bool
+	Expelled bool // not admitted now, for whatever reason
+	Left     bool // by their own wish
+	Lapsed   bool // their admission was dropped or has lost its votes
 }
 
 // Home is an admitted home.
@@ -20,30 +25,65 @@ type Home struct {
 	ID     HomeID
 	Keeper identity.Key // the one member who adds its laptops and casts its vote
 	Round  int
+	former []identity.Key // its earlier keepers
 }
 
-// assembly is the members and homes after some motions have been applied to the charter.
+// position is a place in the chain of settlements.
+type position struct {
+	round int32 // settlements so far
+	week  int32 // weekly ones among them
+}
+
+// removal is a settled Expel or Leave.
+type removal struct {
+	settlement Hash
+	week       int32
+	spares     []Hash // motions on which the member's vote still counts
+}
+
+type closure struct {
+	final bool // or else void
+	week  int32
+}
+
+// spent stands in for the week of an invitation that has admitted somebody.
+const spent = -1
+
+// community is who belongs. Its members are shared between copies, so they are replaced and never changed.
+type community struct {
+	members map[identity.Key]*Member
+	homes   map[HomeID]Home
+	keeps   map[identity.Key]int          // homes per keeper; only a charter can give one member several
+	heirs   map[identity.Key]identity.Key // the present owners of laptops that were handed over
+}
+
+// assembly is the community after a chain of settlements, and all else that those decided.
 type assembly struct {
-	round    int
-	head     Hash // the last settlement, or zero
-	before   Hash // the one before it
-	members  map[identity.Key]Member
-	homes    map[HomeID]Home
-	keeps    map[identity.Key]int // homes per keeper; only a charter can give one member several
-	expelled expulsions
-	closed   map[Hash]bool // motions that a settlement made final (true) or void (false)
+	community
+	position
+	head, before Hash // the last settlement and the one before it, or zero
+	firm         bool // head also holds without devices that have been revoked since
+
+	chain    map[Hash]position
+	closed   map[Hash]closure
+	removals map[identity.Key]removal  // the latest of each member
+	passes   map[identity.Key]int32    // approved invitations, and the week that settled each
+	revoked  map[identity.Key]int32    // from Week.Revoked, with the week
+	idle     map[identity.Key]position // from Week.Idle
+	weekly   *Week                     // the latest
 }
 
 func foundingAssembly(c *Charter) *assembly {
 	a := &assembly{
-		members:  make(map[identity.Key]Member, len(c.Members)),
-		homes:    make(map[HomeID]Home, len(c.Homes)),
-		keeps:    map[identity.Key]int{},
-		expelled: expulsions{},
-		closed:   map[Hash]bool{},
+		community: community{
+			members: make(map[identity.Key]*Member, len(c.Members)), homes: make(map[HomeID]Home, len(c.Homes)),
+			keeps: map[identity.Key]int{}, heirs: map[identity.Key]identity.Key{},
+		},
+		firm: true, chain: map[Hash]position{}, closed: map[Hash]closure{}, removals: map[identity.Key]removal{},
+		passes: map[identity.Key]int32{}, revoked: map[identity.Key]int32{}, idle: map[identity.Key]position{}, weekly: &Week{},
 	}
 	for _, card := range c.Members {
-		a.members[card.Key] = Member{Card: card, Established: true}
+		a.members[card.Key] = &Member{Card: card, Established: true, Senior: true}
 	}
 	for _, h := range c.Homes {
 		a.homes[h.ID] = Home{ID: h.ID, Keeper: h.Keeper}
@@ -52,59 +92,153 @@ func foundingAssembly(c *Charter) *assembly {
 	return a
 }
 
+func (c community) clone() community {
+	return community{maps.Clone(c.members), maps.Clone(c.homes), maps.Clone(c.keeps), maps.Clone(c.heirs)}
+}
+
 func (a *assembly) clone() *assembly {
 	b := *a
-	b.members, b.homes = maps.Clone(a.members), maps.Clone(a.homes)
-	b.keeps, b.closed = maps.Clone(a.keeps), maps.Clone(a.closed)
-	b.expelled = maps.Clone(a.expelled)
+	b.community, b.chain, b.closed, b.removals = a.community.clone(), maps.Clone(a.chain), maps.Clone(a.closed), maps.Clone(a.removals)
+	b.passes, b.revoked, b.idle = maps.Clone(a.passes), maps.Clone(a.revoked), maps.Clone(a.idle)
 	return &b
 }
 
-func (a *assembly) isMember(key identity.Key) bool {
-	m, ok := a.members[key]
-	return ok && !m.Expelled
+// member is the zero Member for a key that was never admitted.
+func (c community) member(key identity.Key) Member {
+	if m := c.members[key]; m != nil {
+		return *m
+	}
+	return Member{}
 }
 
-// apply carries out a motion. Nothing replaces a member or a home, so a second admission of a key
-// changes neither its recovery key nor its expulsion. It reports false if the motion must wait for
-// its subject's admission.
-func (a *assembly) apply(m *Motion, round int, settled bool) bool {
-	member, known := a.members[m.About()]
+func (c community) isMember(key identity.Key) bool {
+	m := c.members[key]
+	return m != nil && !m.Expelled
+}
+
+func (c community) isSenior(key identity.Key) bool { return c.isMember(key) && c.members[key].Senior }
+
+// speaksFor reports whether a key is a member's recovery key.
+func (c community) speaksFor(by agent) bool {
+	m := c.members[by.member]
+	return m != nil && m.Recovery == by.key
+}
+
+func (c community) change(key identity.Key, edit func(*Member)) {
+	m := *c.members[key]
+	edit(&m)
+	c.members[key] = &m
+}
+
+// applyOrder lets a motion build on another of the same settlement.
+var applyOrder = []Kind{Invite, AdmitMember, Readmit, AdmitHome, HandOver, Expel, Leave}
+
+// apply carries out a motion. Nothing replaces a member, so a second admission of a key changes neither its
+// recovery key nor its expulsion. It reports false if the motion must wait for its subject's admission.
+func (c community) apply(id Hash, m *Motion, round int) bool {
+	_, known := c.members[m.About()]
 	switch {
-	case m.Kind == AdmitMember && !known:
-		a.members[m.About()] = Member{Card: m.Request.Card, Round: round, Established: settled}
-	case m.Kind == AdmitHome && known && a.keeps[m.Subject] == 0:
-		a.homes[HomeOf(m.Subject)] = Home{ID: HomeOf(m.Subject), Keeper: m.Subject, Round: round}
-		a.keeps[m.Subject]++
-	case m.Kind == Expel && known:
-		member.Expelled = true
-		a.members[m.Subject] = member
-		a.expelled[m.Subject] = append(slices.Clip(a.expelled[m.Subject]), m)
+	case m.Kind == Invite:
+	case m.Kind == AdmitMember:
+		if !known {
+			c.members[m.About()] = &Member{Card: m.Request.Card, Round: round}
+		}
+	case !known:
+		return false
+	case m.Kind == AdmitHome && c.keeps[m.Subject] == 0:
+		home := HomeOf(m.Subject)
+		if _, handedOver := c.homes[home]; handedOver {
+			home = HomeID(id[:len(home)])
+		}
+		c.homes[home] = Home{ID: home, Keeper: m.Subject, Round: round}
+		c.keeps[m.Subject]++
+	case m.Kind == HandOver:
+		c.handOver(m.Subject, m.Transfer)
+	case m.Kind == Expel, m.Kind == Leave, m.Kind == Readmit:
+		c.change(m.Subject, func(member *Member) { member.Expelled, member.Left = m.Kind != Readmit, m.Kind == Leave })
 	}
-	return known || m.Kind == AdmitMember
+	return true
 }
 
-// majority counts the homes whose keepers are among voters, and how many make a majority.
-func (a *assembly) majority(voters []identity.Key) (have, need int) {
-	total := 0
-	for keeper, homes := range a.keeps {
-		if a.isMember(keeper) {
-			total += homes
-		}
+func (c community) handOver(keeper identity.Key, t *Transfer) {
+	home := c.homes[t.Home]
+	if home.Keeper != keeper || c.members[t.Heir] == nil || c.keeps[t.Heir] > 0 {
+		return
 	}
-	for _, v := range voters {
-		if a.isMember(v) {
-			have += a.keeps[v]
-		}
+	home.Keeper, home.former = t.Heir, append(slices.Clip(home.former), keeper)
+	c.homes[t.Home] = home
+	c.keeps[keeper]--
+	c.keeps[t.Heir]++
+	for _, laptop := range t.Laptops {
+		c.heirs[laptop] = t.Heir
 	}
-	return have, total/2 + 1
 }
 
-func count(voters []identity.Key, counts func(identity.Key) bool) (n int) {
-	for _, v := range voters {
-		if counts(v) {
-			n++
+// moot reports whether a motion is from before the member's last removal.
+func (a *assembly) moot(m *Motion) bool {
+	return (m.Kind == Expel || m.Kind == Leave || m.Kind == Readmit) && m.Parent != a.removals[m.Subject].settlement
+}
+
+// settle extends the chain.
+func (a *assembly) settle(id Hash, motions map[Hash]*Motion) {
+	s := motions[id]
+	a.round, a.before, a.head = a.round+1, a.head, id
+	if w := s.Week; w != nil {
+		a.week, a.weekly = a.week+1, w
+		for _, device := range w.Revoked {
+			a.revoked[device] = a.week
+		}
+		for _, laptop := range w.Idle {
+			a.idle[laptop] = a.position
 		}
 	}
-	return n
+	a.chain[id] = a.position
+	for _, kind := range applyOrder {
+		for _, kept := range s.Keep {
+			if _, closed := a.closed[kept]; !closed && motions[kept].Kind == kind && a.finalise(kept, motions[kept], s.Week == nil) {
+				a.closed[kept] = closure{true, a.week}
+			}
+		}
+	}
+	for _, dropped := range s.Drop {
+		if _, closed := a.closed[dropped]; !closed {
+			a.closed[dropped] = closure{false, a.week}
+		}
+	}
+}
+
+func (a *assembly) finalise(id Hash, m *Motion, byHand bool) bool {
+	if a.moot(m) {
+		return true
+	}
+	if !a.apply(id, m, int(a.round)) {
+		return false
+	}
+	switch m.Kind {
+	case Invite:
+		for _, key := range m.Keep {
+			if _, known := a.passes[identity.Key(key)]; !known {
+				a.passes[identity.Key(key)] = a.week
+			}
+		}
+	case AdmitMember:
+		a.change(m.About(), func(member *Member) { member.Established, member.Senior = true, member.Senior || byHand })
+		if m.Pass != nil {
+			a.passes[m.Pass.Key] = spent
+		}
+	case AdmitHome:
+		a.change(m.Subject, func(member *Member) { member.Senior = true })
+	case HandOver:
+		if heir := m.Transfer.Heir; a.keeps[heir] > 0 {
+			a.change(heir, func(member *Member) { member.Senior = true })
+		}
+	case Expel, Leave:
+		a.removals[m.Subject] = removal{a.head, a.week, m.Keep}
+	}
+	return true
+}
+
+// silences reports whether a settled removal makes a member's ballot on a motion void.
+func (a *assembly) silences(member identity.Key, motion Hash) bool {
+	return a.member(member).Expelled && !slices.Contains(a.removals[member].spares, motion)
 }

@@ -11,55 +11,89 @@ import (
 
 // Standing is how an open motion stands.
 type Standing struct {
-	ID      Hash
-	Motion  *Motion
-	Voters  []identity.Key
-	Votes   int  // that count
-	Carried bool // in force, though a settlement may yet drop it
+	ID        Hash
+	Motion    *Motion
+	Voters    []identity.Key
+	Objectors []identity.Key
+	Votes     int  // that count
+	Carried   bool // in force, though a settlement may yet drop it
+	Overruled bool // so many object that it has no force
+	// Wanting is how many more seniors must vote for a carried motion before the laptops will settle it.
+	Wanting int
 	// Homes and HomesNeeded are the majority that a settlement also takes.
 	Homes, HomesNeeded int
 }
 
-// Open lists the motions that no settlement has closed, and the proposals for the next settlement.
+// Open lists the motions that no settlement has closed, and people's proposals for the next settlement.
 // Those with most votes come first.
 func (s *State) Open() []Standing {
 	var open []Standing
-	for _, id := range slices.Concat(s.open(AdmitMember), s.open(AdmitHome), s.open(Expel), s.children[s.settled.head]) {
-		st := Standing{ID: id, Motion: s.motions[id], Voters: s.voters[id], Carried: s.carried[id]}
-		if st.Motion.Kind == Settle {
-			st.Votes = count(st.Voters, s.settled.isMember)
-			st.Homes, st.HomesNeeded = s.settled.majority(st.Voters)
-		} else {
-			st.Votes, _ = s.support(id, s.now.expelled)
+	wanting := s.wanting()
+	for _, id := range s.open {
+		p := s.polls[id]
+		st := Standing{
+			ID: id, Motion: s.motions[id], Voters: p.voters, Objectors: p.objectors,
+			Carried: s.carried[id], Overruled: s.overruled(id), Wanting: wanting[id],
 		}
-		open = append(open, st)
+		if st.Votes, _ = s.support(id, s.ousted); st.Carried || len(p.voters) > 0 {
+			open = append(open, st)
+		}
+	}
+	for _, id := range s.children[s.settled.head] {
+		if c := s.firmCount(s.settled, id, s.threshold); s.motions[id].Week == nil && len(c.signed) > 0 {
+			st := Standing{ID: id, Motion: s.motions[id], Votes: len(c.signed)}
+			for member := range c.signed {
+				st.Voters = append(st.Voters, member)
+			}
+			slices.SortFunc(st.Voters, identity.Key.Compare)
+			st.Homes, st.HomesNeeded = c.progress()
+			open = append(open, st)
+		}
 	}
 	slices.SortStableFunc(open, func(a, b Standing) int { return cmp.Compare(b.Votes, a.Votes) })
 	return open
 }
 
-// InForce reports whether a motion has taken effect.
-func (s *State) InForce(motion Hash) bool {
-	return s.carried[motion] || s.settled.closed[motion] || s.onChain[motion] && s.motions[motion].Kind == Settle
+// Name is how people know a member: anyone may choose any name, so the start of the key follows it.
+func (s *State) Name(member identity.Key) string {
+	if m, ok := s.Member(member); ok {
+		return fmt.Sprintf("%s (%s)", m.Name, member.Short())
+	}
+	return member.Short()
 }
 
-// Propose finds the open motion that does what m does, so that votes are not split, or else makes
-// m a new one. An expulsion spares the votes of its subject that have taken effect.
-func (s *State) Propose(m Motion) *Motion {
-	open := s.Open()
-	if m.Kind == Expel {
-		for _, o := range open {
-			if o.Carried && slices.Contains(o.Voters, m.Subject) {
-				m.Keep = append(m.Keep, o.ID)
-			}
-		}
-		slices.SortFunc(m.Keep, Hash.Compare)
+// Describe says what a motion does, as it would follow "to".
+func (s *State) Describe(m *Motion) string {
+	switch m.Kind {
+	case AdmitMember:
+		return fmt.Sprintf("admit %s (%s)", m.Request.Card.Name, m.About().Short())
+	case AdmitHome:
+		return "admit the home of " + s.Name(m.Subject)
+	case Expel:
+		return "expel " + s.Name(m.Subject)
+	case Invite:
+		return fmt.Sprintf("approve %d invitation(s) from %s", len(m.Keep), s.Name(m.Subject))
+	case Readmit:
+		return "readmit " + s.Name(m.Subject)
+	case Leave:
+		return "let " + s.Name(m.Subject) + " leave"
+	case HandOver:
+		return "hand the home of " + s.Name(m.Subject) + " over to " + s.Name(m.Transfer.Heir)
+	default:
+		return fmt.Sprintf("settle (%d final, %d void)", len(m.Keep), len(m.Drop))
 	}
-	for _, o := range open {
-		if o.Motion.Kind == m.Kind && o.Motion.About() == m.About() && slices.Equal(o.Motion.Keep, m.Keep) &&
-			(m.Request == nil || o.Motion.Request.Card == m.Request.Card) {
-			return o.Motion
-		}
+}
+
+// InForce reports whether a motion has taken effect.
+func (s *State) InForce(motion Hash) bool {
+	_, onChain := s.settled.chain[motion]
+	return s.carried[motion] || s.settled.closed[motion].final || onChain
+}
+
+// Propose completes m as every member would, so that their votes are for one motion.
+func (s *State) Propose(m Motion) *Motion {
+	if m.Kind == Expel || m.Kind == Readmit || m.Kind == Leave {
+		m.Parent = s.settled.removals[m.Subject].settlement
 	}
 	for ; ; m.Attempt++ {
 		if _, closed := s.settled.closed[m.ID()]; !closed {
@@ -68,15 +102,31 @@ func (s *State) Propose(m Motion) *Motion {
 	}
 }
 
+// RequestOf finds the request with which a member asked to join. Founders have none.
+func (s *State) RequestOf(member identity.Key) (*Request, bool) {
+	card := s.now.member(member).Card
+	for _, id := range s.order {
+		if r := s.motions[id].Request; r != nil && r.Card == card {
+			return r, true
+		}
+	}
+	return nil, false
+}
+
+// SettledMember is how a member stands after the last settlement, whatever is open.
+func (s *State) SettledMember(key identity.Key) Member { return s.settled.member(key) }
+
+// KeepsSettledHome reports whether a member keeps a home after the last settlement, whatever is open.
+func (s *State) KeepsSettledHome(member identity.Key) bool { return s.settled.keeps[member] > 0 }
+
 // Settlement makes final what is carried now, and also, except drop, which it makes void. It
 // prefers a proposal that others have signed, if that does nothing else, but not one that a vote may
 // have left behind: nobody chose that, and it would keep the other decisions from being settled.
 func (s *State) Settlement(also, drop []Hash) (*Motion, error) {
 	m := &Motion{Kind: Settle, Parent: s.settled.head, Keep: slices.Clone(also), Drop: slices.Clone(drop)}
-	open := s.Open()
-	for _, o := range open {
-		if o.Carried && !slices.Contains(drop, o.ID) && len(m.Keep) < maxListed {
-			m.Keep = append(m.Keep, o.ID)
+	for _, id := range s.open {
+		if s.carried[id] && !slices.Contains(drop, id) && len(m.Keep) < maxListed {
+			m.Keep = append(m.Keep, id)
 		}
 	}
 	slices.SortFunc(m.Keep, Hash.Compare)
@@ -85,46 +135,103 @@ func (s *State) Settlement(also, drop []Hash) (*Motion, error) {
 	if len(m.Drop) > maxListed || slices.ContainsFunc(also, func(id Hash) bool { return slices.Contains(drop, id) }) {
 		return nil, fmt.Errorf("a settlement drops at most %d motions, and none that it also keeps", maxListed)
 	}
-	for _, o := range open {
+	for _, o := range s.Open() {
 		p := o.Motion
-		if s.votesSettle() && len(p.Keep) == 1 && len(p.Drop) == 0 {
-			continue
-		}
-		if p.Kind == Settle && len(p.Keep)+len(p.Drop) > 0 && slices.Equal(p.Drop, m.Drop) && subset(also, p.Keep) && subset(p.Keep, m.Keep) {
+		if p.Kind == Settle && !p.RidesOnVote() && len(p.Keep)+len(p.Drop) > 0 && slices.Equal(p.Drop, m.Drop) && subset(also, p.Keep) && subset(p.Keep, m.Keep) {
 			return p, nil
 		}
 	}
 	return m, nil
 }
 
+// RidesOnVote reports whether a settlement is one that a vote brought with it, in a small cooperative.
+func (m *Motion) RidesOnVote() bool { return m.Kind == Settle && m.Attempt == 1 }
+
 func subset(part, whole []Hash) bool {
 	return !slices.ContainsFunc(part, func(id Hash) bool { return !slices.Contains(whole, id) })
 }
 
-// Cast is the statements with which a member votes for a motion. It refuses a vote that would not
-// count, or that would overdraw an allowance.
-func (s *State) Cast(member identity.Secret, m *Motion) ([]Statement, error) {
-	id, key := m.ID(), member.Key()
-	switch who := (spender{key, s.classOf(m)}); {
-	case !s.IsMember(key):
+// Cast is the statements with which a member's own device takes a stance on motions. It refuses a ballot that
+// would not count, or that would overdraw an allowance.
+func (s *State) Cast(device identity.Secret, stance Stance, motions ...*Motion) (statements []Statement, err error) {
+	d, _ := s.Enrolled(device.Key())
+	switch {
+	case d.Revoked:
+		return nil, errors.New("this device has been revoked, so its votes count for nothing")
+	case !d.Admitted || d.IsHost():
 		return nil, errors.New("only members vote, and you are not one now")
-	case !s.settled.isMember(key):
-		return nil, errors.New("you can vote once your own admission is settled: ask the keepers of most homes to run `keyroute settle`")
-	case m.Kind != Settle && !slices.Contains(s.voters[id], key) && s.spent[who] >= allowance[who.class]:
-		return nil, fmt.Errorf("you have used all %d of your votes of this kind: ask the keepers of most homes to run "+
-			"`keyroute settle`, with --drop for motions that will not pass", allowance[who.class])
+	case !s.settled.isMember(d.Member):
+		return nil, errors.New("you can vote once your own admission is settled, which the laptops do within about three weeks")
 	}
-	statements := []Statement{{Motion: m}, NewVote(s.cooperative, member, id)}
-	if m.Kind != Settle && s.votesSettle() {
-		settle := &Motion{Kind: Settle, Parent: s.settled.head, Keep: []Hash{id}}
-		statements = append(statements, Statement{Motion: settle}, NewVote(s.cooperative, member, settle.ID()))
+	spending, ridden := map[class]int{}, []Hash(nil)
+	for _, m := range motions {
+		b, err := s.ballotFor(d.Member, stance, m, spending)
+		if err != nil {
+			return nil, err
+		}
+		statements = append(statements, Statement{Motion: m}, NewBallot(s.cooperative, device, d.Member, b))
+		if m.Kind != Settle {
+			ridden = append(ridden, b.Motion)
+		}
+	}
+	if stance == For && len(ridden) > 0 && s.votesSettle() && s.settled.isSenior(d.Member) {
+		slices.SortFunc(ridden, Hash.Compare)
+		settle := &Motion{Kind: Settle, Attempt: 1, Parent: s.settled.head, Keep: ridden}
+		statements = append(statements, Statement{Motion: settle}, NewBallot(s.cooperative, device, d.Member, Ballot{Motion: settle.ID()}))
 	}
 	return statements, nil
+}
+
+func (s *State) ballotFor(member identity.Key, stance Stance, m *Motion, spending map[class]int) (Ballot, error) {
+	b, class, senior := Ballot{Motion: m.ID(), Stance: stance}, s.classOf(m), s.settled.isSenior(member)
+	isHeir := m.Transfer != nil && m.Transfer.Heir == member
+	if !senior && (stance == Against || s.forSeniors(m) && !isHeir) {
+		return b, errors.New("that is for the senior members, whom `keyroute members` marks: founders, keepers of homes, and those " +
+			"whose admission was settled by hand")
+	}
+	if m.Kind == Settle {
+		if stance != For {
+			return b, errors.New("a vote to settle cannot be withdrawn or objected to: it lapses with the next settlement")
+		}
+		return b, nil
+	}
+	var last *ballotRecord
+	if p := s.polls[b.Motion]; p != nil {
+		last = p.last[member]
+	}
+	switch {
+	case last != nil && last.stance == stance && !last.fromVote():
+		b.Sequence = last.sequence
+		return b, nil
+	case last != nil && last.sequence == maxSequence:
+		return b, fmt.Errorf("a member can change their mind on one motion %d times, and you have", maxSequence)
+	case last != nil:
+		b.Sequence = last.sequence + 1
+	}
+	if stance == For && senior && (last == nil || last.stance != For) {
+		if spending[class] += m.weight(); s.spent[spender{member, class}]+spending[class] > allowance[class] {
+			return b, fmt.Errorf("you have used all %d of your votes of this kind, or would: they return when those motions are settled. "+
+				"See `keyroute members`, then `keyroute withdraw` or `keyroute settle`", allowance[class])
+		}
+	}
+	return b, nil
 }
 
 // votesSettle reports whether the cooperative is so small that t voters may be most of its homes. Each
 // vote then also settles its motion, so that founders hand on their say without being asked to.
 func (s *State) votesSettle() bool {
-	_, need := s.settled.majority(nil)
+	_, need := newCount(s.settled, s.threshold).progress()
 	return need <= s.threshold
+}
+
+// CastFrom lists the open motions that have a member's vote only from one device.
+func (s *State) CastFrom(member, device identity.Key) (motions []Standing) {
+	for _, o := range s.Open() {
+		if p := s.polls[o.ID]; p != nil {
+			if b := p.last[member]; b != nil && b.stance == For && (b.signer() == device || b.fromVote()) {
+				motions = append(motions, o)
+			}
+		}
+	}
+	return motions
 }

@@ -30,8 +30,8 @@ func grown(b *testing.B, founders int) *world {
 		round = append(round, w.claim(keeper, fmt.Sprint("laptop", i), keeper))
 	}
 	w.add(round...)
-	if len(w.now.members) != 4000 || len(w.devices) != 5000 {
-		b.Fatalf("%d members, %d devices", len(w.now.members), len(w.devices))
+	if len(w.now.members) != 4000 || len(w.Devices()) != 5000 {
+		b.Fatalf("%d members, %d devices", len(w.now.members), len(w.Devices()))
 	}
 	return w
 }

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 var (
@@ -30,7 +31,7 @@ func anything(t *rapid.T, w *world, signers []string) []Statement {
 		}
 		return ids
 	}
-	switch rapid.IntRange(0, 7).Draw(t, "kind") {
+	switch rapid.IntRange(0, 13).Draw(t, "kind") {
 	case 0:
 		return w.votes(w.admission(anyone), voters)
 	case 1:
@@ -48,6 +49,23 @@ func anything(t *rapid.T, w *world, signers []string) []Statement {
 		return []Statement{w.claim(signer, device, rapid.SampledFrom([]string{"", signer, anyone}).Draw(t, "keeper"))}
 	case 6:
 		return []Statement{w.revoke(signer, device)}
+	case 7:
+		if len(w.order) > 0 {
+			b := Ballot{Stance: Stance(rapid.IntRange(0, 2).Draw(t, "stance")), Sequence: uint16(rapid.IntRange(0, 2).Draw(t, "sequence"))}
+			return w.ballots(w.motions[rapid.SampledFrom(w.order).Draw(t, "motion")], b, signer+rapid.SampledFrom([]string{"", "-host"}).Draw(t, "role"))
+		}
+		return nil
+	case 8:
+		return w.votes(w.Propose(Motion{Kind: Readmit, Subject: key(anyone)}), voters)
+	case 9:
+		transfer := &Transfer{Heir: key(signer), Home: HomeOf(key(anyone)), Laptops: []identity.Key{key(anyone + "-host")}}
+		return w.votes(&Motion{Kind: HandOver, Subject: key(anyone), Transfer: transfer}, voters)
+	case 10:
+		return w.votes(&Motion{Kind: Invite, Keep: []Hash{Hash(key(device))}}, voters)
+	case 11:
+		return []Statement{{Motion: NewAdmission(w.cooperative, w.admission(anyone).Request, secret(device))}}
+	case 12:
+		return w.votes(w.Weekly(key(signer)), strings.ReplaceAll(voters+" ", " ", "-host "))
 	default:
 		return []Statement{NewTerms(w.cooperative, secret(device), rapid.SampledFrom([]uint64{0, 1, 2, 65, 99}).Draw(t, "sequence"), gb, rapid.Bool().Draw(t, "retiring"))}
 	}
@@ -66,14 +84,14 @@ func TestAnyOrderFoldsToOneState(t *testing.T) {
 		for range 2 {
 			s := newWorld(t, 9, 5).State
 			for batch := range slices.Chunk(rapid.Permutation(all).Draw(t, "order"), rapid.IntRange(1, 200).Draw(t, "batch")) {
-				s = s.with(w.charter, s.settled.before, batch)
+				s = s.with(batch)
 			}
 			nodes = append(nodes, s)
 		}
 		for range 3 {
 			for i := range nodes {
 				for _, peer := range nodes {
-					nodes[i] = nodes[i].with(w.charter, nodes[i].settled.before, peer.entries)
+					nodes[i] = nodes[i].with(peer.records)
 				}
 			}
 		}
@@ -88,13 +106,17 @@ func TestAnyOrderFoldsToOneState(t *testing.T) {
 func TestFewerThanThreeChangeNobody(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		w := newWorld(t, 9, rapid.IntRange(3, 9).Draw(t, "homes"))
-		w.admit("ann", trio)
-		w.admitHome("ann", trio)
-		w.expel("m8", trio)
-		before := fmt.Sprint(w.Members(), w.now.homes)
+		// The two are not among the voters, who may withdraw.
+		w.admit("ann", "m2 m3 m4")
+		w.admitHome("ann", "m2 m3 m4")
+		w.expel("m8", "m2 m3 m4")
+		belongs := func() string {
+			return fmt.Sprint(slices.DeleteFunc(w.Members(), func(m Member) bool { return m.Lapsed }), w.now.homes)
+		}
+		before := belongs()
 		for range rapid.IntRange(1, 30).Draw(t, "steps") {
 			w.add(anything(t, w, slices.Concat(founders[:2], invented, []string{"ann"}))...)
-			if fmt.Sprint(w.Members(), w.now.homes) != before {
+			if belongs() != before {
 				t.Fatalf("two members changed who belongs")
 			}
 		}
@@ -122,15 +144,19 @@ func TestThreeColludersAreBounded(t *testing.T) {
 // FuzzStatements folds whatever decodes, signed or not, since a member can sign anything.
 func FuzzStatements(f *testing.F) {
 	w := newWorld(f, 5, 3)
-	start := w.State
 	w.admit("ann", trio)
 	w.settleAll(trio, nil, nil)
 	w.admitHome("ann", trio)
 	w.expel("m4", trio)
 	w.add(w.claim("ann", "ann-host", "ann"), w.revoke("m0", "m0-pc"), NewTerms(w.cooperative, secret("m1-host"), 1, gb, true))
-	f.Add(codec.Marshal(pullReply{Charter: w.charter, Statements: w.all}))
+	type copyOfRoster struct {
+		Charter    *Charter
+		Anchor     Hash
+		Statements []Statement
+	}
+	f.Add(codec.Marshal(copyOfRoster{Charter: w.charter, Statements: w.all}))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var page pullReply
+		var page copyOfRoster
 		if codec.Unmarshal(data, &page) != nil {
 			return
 		}
@@ -138,15 +164,16 @@ func FuzzStatements(f *testing.F) {
 		if page.Charter != nil && page.Charter.check() == nil {
 			charter = page.Charter
 		}
-		var entries []entry
+		var records []record
 		for _, s := range page.Statements {
-			if id := s.id(); id != (Hash{}) && (s.valid(w.cooperative) || s.Vote != nil || s.Revoke != nil) {
-				entries = append(entries, entry{ID: id, Statement: s})
+			if id := s.ID(); id != (Hash{}) && (s.Motion == nil && s.Claim == nil && s.Terms == nil || s.valid(w.cooperative)) {
+				records = appendRecord(records, id, s)
 			}
 		}
-		s := start.with(charter, page.Anchor, entries)
+		s := refold(newOrigin(w.cooperative, charter), page.Anchor, nil, records)
 		s.Open()
-		if again := s.with(charter, page.Anchor, nil); outcome(again) != outcome(s) {
+		s.Weekly(key("m0"))
+		if again := refold(s.origin, s.anchor, nil, s.records); outcome(again) != outcome(s) {
 			t.Error("folding what was kept gives another state")
 		}
 	})

@@ -68,7 +68,7 @@ func (s *State) PeakQuota(member identity.Key) int64 {
 // upwards: it counts only the members who were there for the whole of a round and still are, and every
 // laptop that a home has ever had. The largest home counts as the second does, so that a false offer gains little.
 func (s *State) peakQuotas() []int64 {
-	rounds := s.settled.round + 2 // the founding, each settlement, and what is open
+	rounds := s.Round() + 2 // the founding, each settlement, and what is open
 	joined, added, peaks := make([]int64, rounds), make([]int64, rounds), make([]int64, rounds+1)
 	for _, m := range s.now.members {
 		if !m.Expelled {
@@ -76,10 +76,8 @@ func (s *State) peakQuotas() []int64 {
 		}
 	}
 	offered := map[HomeID]int64{}
-	for _, d := range s.devices {
-		if d.IsHost() {
-			offered[d.Home] += d.Capacity
-		}
+	for _, d := range s.laptops {
+		offered[d.Home] += d.Capacity
 	}
 	if len(offered) > 0 {
 		sizes := slices.Sorted(maps.Values(offered))

@@ -1,119 +1,292 @@
 package roster
 
-import "keyroute.example/keyroute/mesh/identity"
+import (
+	"cmp"
+	"slices"
+
+	"keyroute.example/keyroute/mesh/identity"
+)
 
 // What one member can make every node store. Past a bound the lowest IDs stay, so all nodes keep
 // the same statements.
 const (
-	// MaxDevices is how many devices a member can ever claim, revoked ones included.
-	MaxDevices = 256
-	// maxIdleVotes bounds a member's votes for each class of motion that have decided nothing. It is
-	// above every allowance, so the proof that one was overdrawn is never dropped.
-	maxIdleVotes = 24
-	// maxIdleListed bounds the hashes that the settlements among those list, for the keeper of a home. Any
-	// other member, whose vote a settlement seldom needs, gets one full list.
+	// MaxDevices is how many devices a senior can ever claim, revoked ones included. Other members, whom t
+	// colluders can invent, get maxJuniorDevices.
+	MaxDevices, maxJuniorDevices = 256, 32
+	// maxIdleVotes bounds a member's ballots for each class of motion that have decided nothing. It is
+	// above the allowance, so the proof that one was overdrawn is never dropped.
+	maxIdleVotes, maxIdleAdmissions = 24, 2 * MaxAdmissions
+	// maxUnbacked bounds all ballots on motions that no senior has voted for.
+	maxUnbacked = 2048
+	// maxIdleListed bounds the hashes in the proposed settlements that a home signs. Any other member, whose
+	// vote a settlement seldom needs, gets one full list.
 	maxIdleListed = 8 * maxListed
-	// shortList is more than the allowances add up to, and so what an expulsion spares of a member who kept to
-	// them. Of longer idle ones a member keeps only as many as prove an overdraft.
+	// shortList is the most that an expulsion spares of a member who kept to the first release's allowances.
+	// Of longer idle ones a member keeps only as many as prove an overdraft.
 	shortList = 32
-	// spareVotes is how many votes beyond the threshold stay with a motion that can never be open again.
+	// spareVotes is how many votes beyond the threshold a motion keeps of members who are not seniors.
 	spareVotes = 8
+	// laptopProposals is how many of a laptop's latest proposals stay.
+	laptopProposals = 3
 )
 
-// retained is the statements worth keeping and passing on. A statement that arrives ahead of the
-// one that gives its signer a say is dropped, and comes again with the next comparison.
-func (s *State) retained() []entry {
-	keep := make([]bool, len(s.entries))
-	wanted := s.retainVotes(keep)
-	// A newcomer's admission can lapse and be carried again. Their revocations must outlive the gap.
-	recovery := map[[2]identity.Key]bool{}
-	for i, e := range s.entries {
-		if e.Motion != nil && (wanted[e.ID] || s.onChain[e.ID]) {
-			keep[i] = true
-			if r := e.Motion.Request; r != nil && count(s.voters[e.ID], s.everMember) >= s.threshold {
-				recovery[[2]identity.Key{r.Card.Key, r.Card.Recovery}] = true
-			}
-		}
+// DeviceLimit is how many devices a member can ever claim.
+func (s *State) DeviceLimit(member identity.Key) int {
+	if s.settled.member(member).Senior {
+		return MaxDevices
 	}
-	speaks := func(member, key identity.Key) bool {
-		return s.speaksFor(member, key) || recovery[[2]identity.Key{member, key}]
-	}
+	return maxJuniorDevices
+}
 
-	claims, owns := map[identity.Key]int{}, map[[2]identity.Key]bool{}
-	for i, e := range s.entries {
-		if c := e.Claim; c != nil && speaks(c.Offer.Member, c.Recovery) && claims[c.Offer.Member] < MaxDevices {
-			claims[c.Offer.Member]++
-			keep[i], owns[[2]identity.Key{c.Offer.Member, c.Offer.Device}] = true, true
-		}
+// sieve picks the records that are worth keeping and passing on. A statement that arrives ahead of the
+// one that gives its signer a say is dropped, and comes again with the next comparison.
+type sieve struct {
+	*State
+	keptBallots map[*ballotRecord]bool
+	keptMotions map[Hash]bool
+	used        map[tab]int
+}
+
+// tab names one of the bounds that a sieve counts against.
+type tab struct {
+	what   string
+	who    identity.Key
+	motion Hash
+	class  class
+}
+
+// charge counts against a bound, and reports whether there was any room left.
+func (v *sieve) charge(t tab, amount, limit int) bool {
+	if v.used[t] >= limit {
+		return false
 	}
-	var kept []entry
-	terms := map[identity.Key]int{}
-	for i, e := range s.entries {
-		if r := e.Revoke; r != nil {
-			owner, _ := s.Owner(r.Device)
-			keep[i] = speaks(r.Member, r.Recovery) && (owner == r.Member || owns[[2]identity.Key{r.Member, r.Device}])
+	v.used[t] += amount
+	return true
+}
+
+func (v *sieve) keep(b *ballotRecord) { v.keptBallots[b], v.keptMotions[b.motion.Value()] = true, true }
+
+func (s *State) retained() []record {
+	v := &sieve{State: s, keptBallots: map[*ballotRecord]bool{}, keptMotions: map[Hash]bool{}, used: map[tab]int{}}
+	signers := v.siftChain()
+	v.siftProposals()
+	v.siftPolls()
+	v.siftInvited()
+	devices := v.siftDevices(signers)
+	kept := make([]record, 0, len(s.records))
+	for _, r := range s.records {
+		keep := false
+		switch r := r.(type) {
+		case *motionRecord:
+			keep = v.keptMotions[r.id]
+		case *ballotRecord:
+			keep = v.keptBallots[r]
+		case *eraRecord:
+			keep = slices.Contains(s.latestEras(eraMember(r)), r)
+		default:
+			keep = devices(r)
 		}
-		if t := e.Terms; t != nil && terms[t.Device] < 2 { // a second with the same number makes all others moot
-			if d := s.devices[t.Device]; d != nil && t.Sequence > 0 && termsNumber(d.Sequence) == termsNumber(t.Sequence) {
-				keep[i] = true
-				terms[t.Device]++
-			}
-		}
-		if keep[i] {
-			kept = append(kept, e)
+		if keep {
+			kept = append(kept, r)
 		}
 	}
 	return kept
 }
 
-func (s *State) everMember(key identity.Key) bool {
-	_, ok := s.now.members[key]
-	return ok
-}
-
-// retainVotes marks the votes to keep, and returns their motions. Dropping the rest changes no decision.
-func (s *State) retainVotes(keep []bool) map[Hash]bool {
-	wanted, idle, listed, late := map[Hash]bool{}, map[spender]int{}, map[identity.Key]int{}, map[Hash]int{}
-	latest := map[Hash]bool{} // these are open again if another settlement replaces the last
-	if last := s.motions[s.settled.head]; last != nil {
-		for _, id := range last.Keep {
-			latest[id] = true
+// siftChain keeps just enough ballots to prove each settlement, and the motions that it closed. It also keeps
+// spare ones for the last, and the latest of each laptop. It returns the signers of the proofs.
+func (v *sieve) siftChain() (signers map[agent]bool) {
+	signers = map[agent]bool{}
+	for id, proof := range v.proofs {
+		for _, b := range proof {
+			v.keep(b)
+			signers[b.by.Value()] = true
+		}
+		for _, kept := range v.motions[id].Keep {
+			v.keptMotions[kept] = true
+		}
+		for _, dropped := range v.motions[id].Drop {
+			if v.motions[dropped] != nil && v.mayHaveHeld(dropped) {
+				v.keptMotions[dropped] = true
+			}
 		}
 	}
-	for i, e := range s.entries {
-		v := e.Vote
-		if v == nil || s.motions[v.Motion] == nil || !s.settled.members[v.Member].Established {
+	a, seen := v.settled, v.lastSeen()
+	for id, at := range a.chain {
+		for _, b := range v.ballots[id] {
+			d := v.laptops[b.signer()]
+			if d != nil && !d.Revoked && seen[d.Key] == at && v.charge(tab{what: "latest", who: d.Key}, 1, 1) {
+				v.keep(b)
+			}
+		}
+	}
+	for _, b := range v.ballots[a.head] {
+		r := v.roleOf(a.community, b.by.Value())
+		if r != nobody && a.member(b.member()).Senior && b.stance == For && !v.void(a, b) &&
+			v.charge(tab{what: "spare", who: b.member(), class: class(r)}, 1, 2) {
+			v.keep(b)
+		}
+	}
+	return signers
+}
+
+// siftProposals keeps seniors' ballots for settlements that could still be the next, or replace the last.
+func (v *sieve) siftProposals() {
+	a := v.settled
+	for _, parent := range slices.Compact([]Hash{a.head, a.before}) {
+		var ballots []*ballotRecord
+		for _, id := range v.children[parent] {
+			if id != a.head {
+				ballots = append(ballots, v.ballots[id]...)
+			}
+		}
+		slices.SortFunc(ballots, func(a, b *ballotRecord) int { return cmp.Or(cmp.Compare(b.sequence, a.sequence), a.id.Compare(b.id)) })
+		for _, b := range ballots {
+			member, id, r := b.member(), b.motion.Value(), v.roleOf(a.community, b.by.Value())
+			if r == nobody || !a.member(member).Senior || b.stance != For || v.void(a, b) || b.fromVote() && a.week > 0 {
+				continue
+			}
+			mine, limit, lists := tab{what: "proposals", who: member, motion: parent}, maxIdleVotes, maxListed
+			if r == laptop {
+				mine.who, limit = b.signer(), laptopProposals
+			}
+			if a.keeps[member] > 0 {
+				lists = maxIdleListed
+			}
+			listed := tab{what: "listed", who: member, motion: id}
+			if v.charge(mine, 1, limit) && (v.used[listed] > 0 || v.charge(tab{what: "lists", who: member}, v.motions[id].listed(), lists)) {
+				v.used[listed] = 1
+				v.keep(b)
+			}
+		}
+	}
+}
+
+// siftPolls keeps the ballots on open motions. It also keeps those on the motions that the last settlement
+// closed, which are open again if another replaces it.
+func (v *sieve) siftPolls() {
+	polls, decisive := map[Hash]*poll{}, map[Hash]bool{}
+	for _, id := range v.open {
+		polls[id], decisive[id] = v.polls[id], v.carried[id]
+	}
+	if last := v.motions[v.settled.head]; last != nil {
+		for _, id := range slices.Concat(last.Keep, last.Drop) {
+			if m := v.motions[id]; m != nil && m.Kind != Settle {
+				polls[id], decisive[id] = v.pollOf(id), true
+			}
+		}
+	}
+	for _, id := range v.order {
+		p, m := polls[id], v.motions[id]
+		if p == nil {
 			continue
 		}
-		m := s.motions[v.Motion]
-		final, closed := s.settled.closed[v.Motion]
-		switch who := (spender{v.Member, s.classOf(m)}); {
-		case final && !latest[v.Motion]:
-			late[v.Motion]++
-			keep[i] = late[v.Motion] <= s.threshold+spareVotes
-		case s.onChain[v.Motion] || s.carried[v.Motion]:
-			keep[i] = true
-		case closed:
-			// Dropped by a settlement.
-		case m.Kind == Settle && m.Parent != s.settled.head && m.Parent != s.settled.before:
-			// Too late to matter.
-		case m.Kind == Settle:
-			idle[who]++
-			listed[v.Member] += len(m.Keep) + len(m.Drop)
-			keep[i] = idle[who] <= maxIdleVotes && listed[v.Member] <= s.mayList(v.Member)
-		// An expulsion that has its votes can void others' even while it is not carried.
-		case len(m.Keep) <= shortList || idle[who] <= allowance[who.class] || s.passes(v.Motion, nil):
-			idle[who]++
-			keep[i] = idle[who] <= maxIdleVotes
+		if b := v.farewell(id); m.Kind == Leave && b != nil && v.charge(tab{what: "leave", who: m.Subject}, 1, 2) {
+			v.keep(b)
 		}
-		wanted[v.Motion] = wanted[v.Motion] || keep[i]
+		backed := v.seniors(p.voters) > 0
+		for _, b := range v.ballots[id] {
+			if p.last[b.member()] == b && v.worthKeeping(b, m, decisive[id], backed) || len(p.voters) >= v.threshold && slices.Contains(p.sightings, b) {
+				v.keep(b)
+			}
+		}
+		if !decisive[id] && v.mayHaveHeld(id) {
+			v.keepEvidence(id)
+		}
 	}
-	return wanted
 }
 
-func (s *State) mayList(member identity.Key) int {
-	if s.settled.keeps[member] > 0 {
-		return maxIdleListed
+func (v *sieve) keepEvidence(id Hash) {
+	ballots := v.evidence(id)
+	if len(ballots) == v.threshold && v.charge(tab{what: "evidence", who: ballots[0].member()}, v.motions[id].weight(), maxIdleAdmissions) {
+		for _, b := range ballots {
+			v.keep(b)
+		}
 	}
-	return maxListed
+}
+
+func (v *sieve) worthKeeping(b *ballotRecord, m *Motion, decisive, backed bool) bool {
+	member, class := b.member(), v.classOf(m)
+	if !v.settled.member(member).Senior {
+		if !v.charge(tab{what: "juniors", motion: b.motion.Value()}, 1, v.threshold+spareVotes) ||
+			!backed && !v.charge(tab{what: "unbacked"}, m.weight()+m.listed(), maxUnbacked) {
+			return false
+		}
+	}
+	idle, limit := tab{what: "for", who: member, class: class}, maxIdleVotes
+	if b.stance != For {
+		idle.what = "not for"
+	}
+	if class == admitsMember {
+		limit = maxIdleAdmissions
+	} else if len(m.Keep) > shortList {
+		limit = allowance[class] + 1
+	}
+	return decisive || v.charge(idle, m.weight(), limit)
+}
+
+// siftInvited keeps admissions by invitations that are or were approved. Two of each show that it was used twice.
+func (v *sieve) siftInvited() {
+	approved := map[identity.Key]bool{}
+	for _, id := range v.order {
+		if m := v.motions[id]; m.Kind == Invite && v.keptMotions[id] && v.mayHaveHeld(id) {
+			for _, key := range m.Keep {
+				approved[identity.Key(key)] = true
+			}
+		}
+	}
+	for _, id := range v.order {
+		if pass := v.motions[id].Pass; pass != nil {
+			_, closed := v.settled.closed[id]
+			v.keptMotions[id] = closed || v.carried[id] || approved[pass.Key] && v.charge(tab{what: "pass", who: pass.Key}, 1, 2)
+		}
+	}
+}
+
+// siftDevices keeps the claims and revocations of everyone who is or may have been admitted, and each laptop's
+// latest terms.
+func (v *sieve) siftDevices(signers map[agent]bool) (keeps func(record) bool) {
+	// Two requests can give one member different recovery keys, and either admission may be the one that lasts.
+	rivals := map[agent]bool{}
+	for id, kept := range v.keptMotions {
+		if m := v.motions[id]; kept && m != nil && m.Request != nil && !v.now.speaksFor(agent{m.About(), m.Request.Card.Recovery}) && v.mayHaveHeld(id) {
+			rivals[agent{m.About(), m.Request.Card.Recovery}] = true
+		}
+	}
+	speaks := func(by agent) bool { return v.now.speaksFor(by) || rivals[by] }
+
+	claims, surplus := map[identity.Key]int{}, map[*claimRecord]bool{}
+	for _, r := range v.records {
+		c, ok := r.(*claimRecord)
+		if !ok || !speaks(c.by.Value()) {
+			continue
+		}
+		if claims[c.member()]++; claims[c.member()] > v.DeviceLimit(c.member()) {
+			// History and an heir's laptops must outlast whatever the member claims later.
+			_, handedOver := v.now.heirs[c.device]
+			needed := handedOver || signers[agent{c.member(), c.device}]
+			surplus[c] = !needed || v.firstLike(c) != c
+		}
+	}
+	keepsClaim := func(c *claimRecord) bool { return speaks(c.by.Value()) && !surplus[c] }
+	return func(r record) bool {
+		switch r := r.(type) {
+		case *claimRecord:
+			return keepsClaim(r)
+		case *revokeRecord:
+			member := r.by.Value().member
+			return speaks(r.by.Value()) && (v.now.heirs[r.device] == member ||
+				slices.ContainsFunc(v.claimsOf(r.device), func(c *claimRecord) bool { return c.member() == member && keepsClaim(c) }))
+		case *termsRecord:
+			d := v.laptops[r.Device] // a second with the same number makes all others moot
+			return d != nil && r.Sequence > 0 && termsNumber(d.Sequence) == termsNumber(r.Sequence) && v.charge(tab{what: "terms", who: r.Device}, 1, 2)
+		}
+		return false
+	}
+}
+
+// firstLike is the first claim that gives c's device the same role for the same member.
+func (p *papers) firstLike(c *claimRecord) *claimRecord {
+	claims := p.claimsOf(c.device)
+	return claims[slices.IndexFunc(claims, func(other *claimRecord) bool { return other.by == c.by && (other.host == nil) == (c.host == nil) })]
 }

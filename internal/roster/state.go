@@ -4,209 +4,172 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
-	"maps"
-	"math/bits"
 	"slices"
 	"sync"
 
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-const (
-	// homeWeightCap is the most that a home weighs, in median homes. Disk is only declared, so
-	// without it one home could draw a copy of everything.
-	homeWeightCap = 5
-)
+// ForfeitWeeks is how long a member's data is kept after their removal is settled.
+const ForfeitWeeks = 52
 
-// Enrolled is a device that is or was a member's.
-type Enrolled struct {
-	Device
-	Name     string
-	Sequence uint64 // of the host's latest Terms
-	Revoked  bool
-	Admitted bool
+// origin is what a roster starts from.
+type origin struct {
+	cooperative Hash
+	charter     *Charter // nil until a new node has fetched it
+	charted     []*claimRecord
+	founding    []Device // the hosts among those
+}
+
+func newOrigin(cooperative Hash, c *Charter) *origin {
+	o := &origin{cooperative: cooperative, charter: c}
+	if c == nil {
+		return o
+	}
+	recovery := make(map[identity.Key]identity.Key, len(c.Members))
+	for _, m := range c.Members {
+		recovery[m.Key] = m.Recovery
+	}
+	for _, f := range c.Devices {
+		o.charted = append(o.charted, newClaimRecord(f.Key, agent{f.Member, recovery[f.Member]}, f.Name, hosting{f.Home, f.Capacity}))
+		if f.Home != (HomeID{}) && !f.Seatless {
+			o.founding = append(o.founding, Device{Key: f.Key, Member: f.Member, Home: f.Home, Capacity: f.Capacity})
+		}
+	}
+	sortBy(o.charted, claimDevice)
+	slices.SortFunc(o.founding, byKey)
+	Weigh(o.founding)
+	return o
 }
 
 // State is the View that a charter and a set of statements fold to.
 type State struct {
-	cooperative Hash
-	charter     *Charter // nil until a new node has fetched it
-	entries     []entry  // in the order of their IDs
-	digest      Hash
+	*origin
 	*tally
+	records []record // in the order of their IDs
+	digest  Hash
+	anchor  Hash
 
-	devices         map[identity.Key]*Enrolled
-	exposed         map[identity.Key]bool // members with a revoked device
-	hosts, founding []Device
-	removed         []Device
-	gateways        func() []Device // computed on first use, which on a host never comes
-	placement       Hash
-	quota           int64
-	peaks           func() []int64 // see peakQuotas
+	lapsed         map[identity.Key]int32 // see addLapsed
+	own            []enrolment            // in key order
+	laptops        map[identity.Key]*Enrolled
+	exposed        map[identity.Key]bool // members with a revoked device
+	hosts, removed []Device
+	gateways       func() []Device // computed on first use, which on a host never comes
+	placement      Hash
+	quota          int64
+	peaks          func() []int64 // see peakQuotas
 }
 
 // fold computes the state. With no charter, nobody is admitted.
-func fold(cooperative Hash, charter *Charter, entries []entry, anchor Hash) *State {
-	s := &State{cooperative: cooperative, charter: charter}
-	if charter == nil {
-		charter = &Charter{Threshold: DefaultThreshold}
+func fold(o *origin, records []record, anchor Hash) *State {
+	s := &State{origin: o, records: records, anchor: anchor}
+	charter := cmp.Or(o.charter, &Charter{Threshold: DefaultThreshold})
+	s.tally = newTally(charter, arrange(o.charted, records), anchor)
+	if s.Known() {
+		s.digest = digestOf(records)
+		// The anchor trails the head by one settlement, since two can be made at once. Older ones are never
+		// replaced, whoever signs: so those who once were the majority keep no power from it.
+		if s.settled.head != anchor {
+			s.anchor = s.settled.before
+		}
 	}
-	s.setEntries(entries)
-	s.tally = newTally(charter, entries, anchor)
-	s.foldDevices(charter)
+	lapsedHomes := s.addLapsed()
+	s.enrol()
+	s.listHosts(lapsedHomes)
 	s.gateways = sync.OnceValue(s.listGateways)
-	Weigh(s.hosts)
-	Weigh(s.founding)
 	digest := sha256.New()
 	for _, d := range s.hosts {
-		s.devices[d.Key].Weight = d.Weight
 		sum := hashOf("host", []any{d.Key, d.Member, d.Home, d.Capacity, d.Weight, d.Retiring})
 		digest.Write(sum[:])
 	}
 	s.placement = Hash(digest.Sum(nil))
-	members := int64(count(slices.Collect(maps.Keys(s.now.members)), s.now.isMember))
+	members := int64(0)
+	for _, m := range s.now.members {
+		if !m.Expelled {
+			members++
+		}
+	}
 	s.quota = cmp.Or(charter.Quota, fairQuota(Space(s.hosts), members))
 	s.peaks = sync.OnceValue(s.peakQuotas)
 	return s
 }
 
-func (s *State) setEntries(entries []entry) {
-	s.entries = entries
-	if s.charter != nil {
-		s.digest = digestOf(entries)
-	}
-}
-
-func digestOf(entries []entry) Hash {
+func digestOf(records []record) Hash {
 	h := sha256.New()
-	for i := range entries {
-		h.Write(entries[i].ID[:])
+	for _, r := range records {
+		h.Write(r.head().id[:])
 	}
 	return Hash(h.Sum(nil))
 }
 
-func (s *State) speaksFor(member, recovery identity.Key) bool {
-	m, ok := s.now.members[member]
-	return ok && m.Recovery == recovery
+// mayHaveHeld reports whether an admission that is not in force may once have been. Its devices may then
+// have stored blocks, and one may have been revoked, so the roster must not forget them.
+func (t *tally) mayHaveHeld(id Hash) bool {
+	m := t.motions[id]
+	if m.Kind != AdmitMember && m.Kind != AdmitHome && m.Kind != Invite {
+		return false
+	}
+	if _, closed := t.settled.closed[id]; closed || m.Pass != nil {
+		return true
+	}
+	return len(t.evidence(id)) >= t.threshold
 }
 
-func (s *State) foldDevices(c *Charter) {
-	s.devices, s.exposed = make(map[identity.Key]*Enrolled, len(c.Devices)), map[identity.Key]bool{}
-	for _, f := range c.Devices {
-		d := Device{Key: f.Key, Member: f.Member, Home: f.Home, Capacity: f.Capacity}
-		s.devices[f.Key] = &Enrolled{Device: d, Name: f.Name}
-		if d.IsHost() && !f.Seatless {
-			s.founding = append(s.founding, d)
+// evidence is ballots on a motion from up to t established members, the first a senior's, whether or not
+// they still count.
+func (t *tally) evidence(id Hash) (ballots []*ballotRecord) {
+	for _, b := range slices.Concat(t.ballots[id], t.ballots[id]) {
+		m := t.settled.member(b.member())
+		if len(ballots) < t.threshold && (m.Senior || m.Established && len(ballots) > 0) && t.roleOf(t.settled.community, b.by.Value()) == person &&
+			!slices.ContainsFunc(ballots, func(other *ballotRecord) bool { return other.member() == m.Key }) {
+			ballots = append(ballots, b)
 		}
 	}
-	s.foldClaims()
-	terms := map[*Enrolled][]*Terms{} // those with the highest number
-	for _, e := range s.entries {
-		switch {
-		case e.Revoke != nil:
-			r := e.Revoke
-			if d := s.devices[r.Device]; d != nil && d.Member == r.Member && s.speaksFor(r.Member, r.Recovery) {
-				d.Revoked, s.exposed[d.Member] = true, true
-			}
-		case e.Terms != nil:
-			d, number := s.devices[e.Terms.Device], termsNumber(e.Terms.Sequence)
-			switch {
-			case d == nil || !d.IsHost() || number == 0:
-			case number > termsNumber(d.Sequence):
-				d.Sequence, terms[d] = e.Terms.Sequence, []*Terms{e.Terms}
-			case number == termsNumber(d.Sequence):
-				terms[d] = append(terms[d], e.Terms)
-			}
-		}
-	}
-	for d, latest := range terms {
-		if d.Retiring = true; len(latest) == 1 {
-			d.Capacity, d.Retiring = latest[0].Capacity, latest[0].Retiring
-		}
-	}
-	for _, d := range s.devices {
-		home := s.now.homes[d.Home]
-		d.Admitted = !d.Revoked && s.now.isMember(d.Member) && (!d.IsHost() || s.now.isMember(home.Keeper))
-		if d.Admitted && d.IsHost() {
-			d.Seniority = home.Round
-			s.hosts = append(s.hosts, d.Device)
-		} else if d.IsHost() {
-			removed := d.Device
-			removed.Retiring = true
-			s.removed = append(s.removed, removed)
-		}
-	}
-	slices.SortFunc(s.removed, byKey)
-	slices.SortFunc(s.hosts, byKey)
-	slices.SortFunc(s.founding, byKey)
+	return ballots
 }
 
-func (s *State) listGateways() (gateways []Device) {
-	for _, d := range s.devices {
-		if d.Admitted && !d.IsHost() {
-			gateways = append(gateways, d.Device)
-		}
-	}
-	slices.SortFunc(gateways, byKey)
-	return gateways
-}
-
-func byKey(a, b Device) int { return a.Key.Compare(b.Key) }
-
-// foldClaims adds the devices that members have claimed. A device that has consented to two members
-// is shut out, so that a stolen one cannot shed its revocation by changing hands. Its owner is then
-// the senior of them.
-func (s *State) foldClaims() {
-	claimed := map[identity.Key]bool{}
-	for _, e := range s.entries {
-		c := e.Claim
-		if c == nil || !s.speaksFor(c.Offer.Member, c.Recovery) ||
-			c.Home != (HomeID{}) && s.now.homes[c.Home].Keeper != c.Offer.Member {
+// addLapsed lists as not admitted those whose admission was dropped or has lost its votes. It notes the week
+// of the last drop, which is in the future while an admission is open. It returns the homes of that kind.
+func (s *State) addLapsed() (homes map[HomeID]bool) {
+	s.lapsed, homes = map[identity.Key]int32{}, map[HomeID]bool{}
+	for _, id := range s.order {
+		m := s.motions[id]
+		closure, closed := s.settled.closed[id]
+		if closure.final || s.carried[id] || m.Kind == Invite || !s.mayHaveHeld(id) {
 			continue
 		}
-		o := c.Offer
-		next := &Enrolled{Device: Device{Key: o.Device, Member: o.Member, Home: c.Home, Capacity: o.Capacity}, Name: o.Name}
-		switch first := s.devices[o.Device]; {
-		case first == nil:
-			s.devices[o.Device], claimed[o.Device] = next, true
-		case claimed[o.Device] && first.Member != o.Member:
-			first.Revoked, next.Revoked = true, true
-			s.exposed[first.Member], s.exposed[next.Member] = true, true
-			if s.now.members[o.Member].Round < s.now.members[first.Member].Round {
-				s.devices[o.Device] = next
-			}
+		if m.Kind == AdmitHome {
+			homes[HomeOf(m.Subject)] = true
+			continue
 		}
+		week, lapsed := s.lapsed[m.About()]
+		if !lapsed && s.now.members[m.About()] != nil {
+			continue
+		}
+		if len(s.lapsed) == 0 {
+			s.now = s.now.clone()
+		}
+		if !lapsed {
+			s.now.members[m.About()] = &Member{Card: m.Request.Card, Round: s.Round() + 1, Expelled: true, Lapsed: true}
+		}
+		if !closed {
+			closure.week = s.settled.week
+		}
+		s.lapsed[m.About()] = max(week, closure.week)
 	}
+	return homes
 }
 
-// Weigh sets each host's Weight.
-func Weigh(hosts []Device) {
-	offered := map[HomeID]int64{}
-	for _, d := range hosts {
-		if !d.Retiring {
-			offered[d.Home] += d.Capacity
-		}
+// weeksGone counts the weekly settlements since a member's removal became final.
+func (s *State) weeksGone(member identity.Key) int32 {
+	if week, ok := s.lapsed[member]; ok {
+		return s.settled.week - week
 	}
-	if len(offered) == 0 {
-		return
+	if s.settled.member(member).Expelled && !s.IsMember(member) {
+		return s.settled.week - s.settled.removals[member].week
 	}
-	limit := homeWeightCap * slices.Sorted(maps.Values(offered))[(len(offered)-1)/2]
-	for i, d := range hosts {
-		if !d.Retiring {
-			// Integers only: every node must get the same weights on every architecture.
-			hosts[i].Weight = d.Capacity
-			if total := offered[d.Home]; total > limit {
-				hosts[i].Weight = max(1, scale(d.Capacity, limit, total))
-			}
-		}
-	}
-}
-
-// scale is n*part/whole for part < whole.
-func scale(n, part, whole int64) int64 {
-	high, low := bits.Mul64(uint64(n), uint64(part))
-	quotient, _ := bits.Div64(high, low, uint64(whole))
-	return int64(quotient)
+	return 0
 }
 
 // Cooperative implements View.
@@ -222,10 +185,7 @@ func (s *State) Placement() Hash { return s.placement }
 func (s *State) IsMember(member identity.Key) bool { return s.now.isMember(member) }
 
 // WasMember implements View.
-func (s *State) WasMember(member identity.Key) bool {
-	_, ok := s.Member(member)
-	return ok
-}
+func (s *State) WasMember(member identity.Key) bool { return s.now.members[member] != nil }
 
 // Hosts implements View.
 func (s *State) Hosts() []Device { return s.hosts }
@@ -234,7 +194,7 @@ func (s *State) Hosts() []Device { return s.hosts }
 func (s *State) Removed() []Device { return s.removed }
 
 // Forfeited implements View.
-func (s *State) Forfeited(identity.Key) bool { return false }
+func (s *State) Forfeited(member identity.Key) bool { return s.weeksGone(member) >= ForfeitWeeks }
 
 // Gateways implements View.
 func (s *State) Gateways() []Device { return s.gateways() }
@@ -247,7 +207,7 @@ func (s *State) Quota() int64 { return s.quota }
 
 // Device implements View.
 func (s *State) Device(key identity.Key) (Device, bool) {
-	if d := s.devices[key]; d != nil && d.Admitted {
+	if d, _ := s.Enrolled(key); d.Admitted {
 		return d.Device, true
 	}
 	return Device{}, false
@@ -255,32 +215,71 @@ func (s *State) Device(key identity.Key) (Device, bool) {
 
 // Owner implements View.
 func (s *State) Owner(device identity.Key) (identity.Key, bool) {
-	if d := s.devices[device]; d != nil {
-		return d.Member, true
-	}
-	return identity.Key{}, false
+	d, ok := s.Enrolled(device)
+	return d.Member, ok
 }
 
 // Exposed implements View.
 func (s *State) Exposed(member identity.Key) bool { return s.exposed[member] || !s.IsMember(member) }
 
+// Era implements View.
+func (s *State) Era(member identity.Key) (int, identity.Key) {
+	if eras := s.latestEras(member); len(eras) > 0 {
+		return int(eras[0].number), eras[0].key
+	}
+	return 0, member
+}
+
+// latestEras is the statements that begin a member's present era. Two devices can each make one at once.
+func (s *State) latestEras(member identity.Key) (latest []*eraRecord) {
+	for _, e := range withKey(s.eras, eraMember, member) {
+		switch {
+		case !s.now.speaksFor(e.by.Value()):
+		case len(latest) == 0 || e.number > latest[0].number:
+			latest = []*eraRecord{e}
+		case e.number == latest[0].number && len(latest) < 2:
+			latest = append(latest, e)
+		}
+	}
+	return latest
+}
+
+// RevokedOwn counts a member's own devices that are shut out.
+func (s *State) RevokedOwn(member identity.Key) (n int) {
+	for _, e := range s.own {
+		if e.revoked && e.claim.member() == member {
+			n++
+		}
+	}
+	return n
+}
+
+// EraLeaked reports whether a device that is shut out may hold the keys of a member's present era.
+func (s *State) EraLeaked(member identity.Key) bool {
+	revoked, eras := int32(s.RevokedOwn(member)), s.latestEras(member)
+	return revoked > 0 && len(eras) == 0 || slices.ContainsFunc(eras, func(e *eraRecord) bool { return e.revoked < revoked })
+}
+
 // Known reports whether the charter has arrived. Until then the state admits nobody.
 func (s *State) Known() bool { return s.charter != nil }
 
 // Round counts the settlements so far.
-func (s *State) Round() int { return s.settled.round }
+func (s *State) Round() int { return int(s.settled.round) }
 
-// Member finds a member, expelled or not.
-func (s *State) Member(key identity.Key) (Member, bool) {
-	m, ok := s.now.members[key]
-	return m, ok
-}
+// Week counts the laptops' weekly settlements so far.
+func (s *State) Week() int { return int(s.settled.week) }
 
-// Members lists the members by name, the expelled included.
+// Member finds a member, admitted now or not.
+func (s *State) Member(key identity.Key) (Member, bool) { return s.now.member(key), s.WasMember(key) }
+
+// Members lists the members by name, those who are no longer admitted included.
 func (s *State) Members() []Member {
-	return slices.SortedFunc(maps.Values(s.now.members), func(a, b Member) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), a.Key.Compare(b.Key))
-	})
+	members := make([]Member, 0, len(s.now.members))
+	for _, m := range s.now.members {
+		members = append(members, *m)
+	}
+	slices.SortFunc(members, func(a, b Member) int { return cmp.Or(cmp.Compare(a.Name, b.Name), a.Key.Compare(b.Key)) })
+	return members
 }
 
 // HomesOf lists the homes that a member keeps: one at most, unless the charter gave them more.
@@ -295,14 +294,4 @@ func (s *State) HomesOf(keeper identity.Key) (homes []HomeID) {
 	}
 	slices.SortFunc(homes, func(a, b HomeID) int { return bytes.Compare(a[:], b[:]) })
 	return homes
-}
-
-// Devices lists every device by name, those shut out included.
-func (s *State) Devices() []Enrolled {
-	devices := make([]Enrolled, 0, len(s.devices))
-	for _, d := range s.devices {
-		devices = append(devices, *d)
-	}
-	slices.SortFunc(devices, func(a, b Enrolled) int { return cmp.Or(cmp.Compare(a.Name, b.Name), a.Key.Compare(b.Key)) })
-	return devices
 }

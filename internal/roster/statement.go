@@ -8,9 +8,6 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// maxListed bounds each list in a motion, and so the size of a statement, to about 128 KiB.
-const maxListed = 2048
-
 func (h Hash) String() string { return hex.EncodeToString(h[:]) }
 
 // Short is a prefix of String for people to type. It is long enough that nobody can grind a twin.
@@ -19,48 +16,15 @@ func (h Hash) Short() string { return hex.EncodeToString(h[:8]) }
 // Compare orders hashes by their bytes.
 func (h Hash) Compare(other Hash) int { return bytes.Compare(h[:], other[:]) }
 
-// Statement is one fact in the roster. Exactly one field is set.
+// Statement is one fact in the roster. Exactly one field is set. The first five kinds are fixed for ever,
+// as stored signatures cover their fields. Whatever is new goes into Signed.
 type Statement struct {
 	Motion *Motion `cbor:"1,keyasint,omitempty"`
 	Vote   *Vote   `cbor:"2,keyasint,omitempty"`
 	Claim  *Claim  `cbor:"3,keyasint,omitempty"`
 	Revoke *Revoke `cbor:"4,keyasint,omitempty"`
 	Terms  *Terms  `cbor:"5,keyasint,omitempty"`
-}
-
-// Kind is what a motion does.
-type Kind uint8
-
-// The kinds of motion.
-const (
-	AdmitMember Kind = iota + 1
-	AdmitHome
-	Expel
-	Settle
-)
-
-// Motion is something that members vote for. It is unsigned: it counts only through its votes.
-type Motion struct {
-	Kind    Kind         `cbor:"1,keyasint"`
-	Request *Request     `cbor:"2,keyasint,omitempty"` // AdmitMember
-	Subject identity.Key `cbor:"3,keyasint,omitzero"`  // AdmitHome: its keeper. Expel: the member.
-	Attempt int          `cbor:"4,keyasint,omitempty"` // tells a motion from one like it that was dropped
-	Parent  Hash         `cbor:"5,keyasint,omitzero"`  // Settle: the settlement before, or zero
-	// Keep lists, for Expel, the motions on which the member's vote still counts; for Settle, those
-	// that become final.
-	Keep []Hash `cbor:"6,keyasint,omitempty"`
-	Drop []Hash `cbor:"7,keyasint,omitempty"` // Settle: the motions that become void
-}
-
-// ID names the motion.
-func (m *Motion) ID() Hash { return hashOf("motion", m) }
-
-// About is the member whom the motion concerns.
-func (m *Motion) About() identity.Key {
-	if m.Request != nil {
-		return m.Request.Card.Key
-	}
-	return m.Subject
+	Signed *Signed `cbor:"6,keyasint,omitempty"`
 }
 
 // Request is a newcomer's wish to join, signed with the key on the card.
@@ -70,7 +34,8 @@ type Request struct {
 	Sig  identity.Signature
 }
 
-// Vote is a member's support for a motion. It cannot be taken back.
+// Vote is how members supported motions before devices signed ballots. It is signed with the member's key,
+// which a stolen device keeps, so nothing makes one now. Stored rosters hold them.
 type Vote struct {
 	_      struct{} `cbor:",toarray"`
 	Motion Hash
@@ -173,13 +138,6 @@ func (o *Offer) Valid(cooperative Hash) bool {
 	return CheckName(o.Name) == nil && checkCapacity(o.Capacity) == nil && signed(cooperative, o, o.Device, o.Sig)
 }
 
-// NewVote supports a motion.
-func NewVote(cooperative Hash, member identity.Secret, motion Hash) Statement {
-	v := &Vote{Motion: motion, Member: member.Key()}
-	v.Sig = sign(cooperative, v, member)
-	return Statement{Vote: v}
-}
-
 // NewClaim accepts an offer. The home is zero unless the offer is of a host.
 func NewClaim(cooperative Hash, recovery identity.Secret, offer Offer, home HomeID) Statement {
 	c := &Claim{Offer: offer, Home: home, Recovery: recovery.Key()}
@@ -201,9 +159,9 @@ func NewTerms(cooperative Hash, host identity.Secret, sequence uint64, capacity 
 	return Statement{Terms: t}
 }
 
-// id leaves signatures out, so that signing the same thing again makes no new statement. It is
-// zero unless exactly one field is set.
-func (s Statement) id() Hash {
+// ID names a statement. It leaves signatures out, so that signing the same thing again makes no new
+// statement. It is zero unless exactly one field is set.
+func (s Statement) ID() Hash {
 	switch {
 	case s.Motion != nil && s == Statement{Motion: s.Motion}:
 		return s.Motion.ID()
@@ -215,11 +173,26 @@ func (s Statement) id() Hash {
 		return hashOf("statement", s.Revoke.content())
 	case s.Terms != nil && s == Statement{Terms: s.Terms}:
 		return hashOf("statement", s.Terms.content())
+	case s.Signed != nil && s == Statement{Signed: s.Signed}:
+		return hashOf("signed", s.Signed.Body)
 	}
 	return Hash{}
 }
 
-// valid checks form and signatures of a statement that has an id. Whether its signer has any say
+// Device is the device that a claim, a revocation or terms are about, and otherwise zero.
+func (s Statement) Device() identity.Key {
+	switch {
+	case s.Claim != nil:
+		return s.Claim.Offer.Device
+	case s.Revoke != nil:
+		return s.Revoke.Device
+	case s.Terms != nil:
+		return s.Terms.Device
+	}
+	return identity.Key{}
+}
+
+// valid checks form and signatures of a statement that has an ID. Whether its signer has any say
 // is for the fold to decide.
 func (s Statement) valid(cooperative Hash) bool {
 	switch {
@@ -233,24 +206,10 @@ func (s Statement) valid(cooperative Hash) bool {
 			signed(cooperative, c, c.Recovery, c.Sig)
 	case s.Revoke != nil:
 		return signed(cooperative, s.Revoke, s.Revoke.Recovery, s.Revoke.Sig)
-	default:
+	case s.Terms != nil:
 		t := s.Terms
 		return t.Capacity > 0 && checkCapacity(t.Capacity) == nil && signed(cooperative, t, t.Device, t.Sig)
-	}
-}
-
-func (m *Motion) valid(cooperative Hash) bool {
-	if len(m.Keep) > maxListed || len(m.Drop) > maxListed || (m.Request != nil) != (m.Kind == AdmitMember) {
-		return false
-	}
-	switch m.Kind {
-	case AdmitMember:
-		return len(m.Keep)+len(m.Drop) == 0 && m.Request.Valid(cooperative)
-	case AdmitHome:
-		return len(m.Keep)+len(m.Drop) == 0
-	case Expel:
-		return len(m.Drop) == 0
 	default:
-		return m.Kind == Settle
+		return s.Signed.valid(cooperative)
 	}
 }

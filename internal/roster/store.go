@@ -1,65 +1,46 @@
 package roster
 
 import (
-	"bytes"
-	"crypto/sha256"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"keyroute.example/keyroute/internal/codec"
-	"keyroute.example/keyroute/internal/safefile"
 )
 
-// FileName is the roster's file in a node's directory.
-const FileName = "roster.cbor"
-
-// file is followed on disk by its SHA-256. Signatures are checked once, as statements arrive, so
-// starting a node checks none.
-type file struct {
-	_           struct{} `cbor:",toarray"`
-	Format      int
-	Cooperative Hash
-	Charter     *Charter
-	Anchor      Hash
-	Entries     []entry
-}
-
-func (f file) encode() []byte {
-	f.Format = format
-	data := codec.Marshal(f)
-	sum := sha256.Sum256(data)
-	return append(data, sum[:]...)
-}
+// slackFrames is how many dropped statements the file may hold, besides one for every four that are kept.
+const slackFrames = 1024
 
 // Store is a node's copy of the roster. One process at a time may add to it.
 type Store struct {
-	path    string
 	current atomic.Pointer[State]
+
+	confirmed atomic.Pointer[time.Time] // see Confirm
 
 	mu       sync.Mutex
 	watchers []func(View)
 
 	saving sync.Mutex // taken before mu
-	saved  *State
+	file   file
+	saved  *State // nil if the file must be written anew
 }
-
-// Founding is the contents of FileName for a cooperative that has just been founded.
-func Founding(c *Charter) []byte { return file{Cooperative: c.Hash(), Charter: c}.encode() }
 
 // Create starts a roster in dir, or opens the one there if it is of the same cooperative. The charter
 // may be nil: the node then fetches it once it is admitted.
 func Create(dir string, cooperative Hash, charter *Charter) (*Store, error) {
-	s, err := Open(dir)
-	if errors.Is(err, fs.ErrNotExist) {
-		s = &Store{path: filepath.Join(dir, FileName)}
-		s.current.Store(fold(cooperative, nil, nil, Hash{}))
-		err = s.save()
+	s, c, err := load(dir)
+	switch {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, ErrDamaged):
+		c.Cooperative = cmp.Or(c.Cooperative, cooperative)
+		err = s.restart(c)
+	case err == nil:
+		s.start(c)
 	}
 	if err != nil {
 		return nil, err
@@ -67,30 +48,77 @@ func Create(dir string, cooperative Hash, charter *Charter) (*Store, error) {
 	if have := s.State().cooperative; have != cooperative {
 		return nil, fmt.Errorf("%s belongs to another cooperative (%s): choose another directory with --dir", dir, have.Short())
 	}
-	return s, s.add(charter, Hash{}, nil)
+	if charter == nil {
+		return s, nil
+	}
+	return s, s.Adopt(charter, Hash{}, nil)
 }
 
-// Open reads the roster in dir. The error wraps fs.ErrNotExist if there is none.
+// Open reads the roster in dir, and writes nothing. The error wraps fs.ErrNotExist if there is none.
 func Open(dir string) (*Store, error) {
-	s := &Store{path: filepath.Join(dir, FileName)}
-	data, err := os.ReadFile(s.path)
-	if errors.Is(err, fs.ErrNotExist) {
+	s, c, err := load(dir)
+	if errors.Is(err, ErrDamaged) {
+		s.Close()
+		s, c, err = load(dir) // the running node may have been writing the head
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("%s is in no cooperative yet (%s: %w): run `keyroute join` with an invitation or, "+
 			"if you are a founder, with the charter that `keyroute found finish` prints", dir, FileName, fs.ErrNotExist)
-	} else if err != nil {
+	case errors.Is(err, ErrDamaged):
+		s.Close()
+		return nil, fmt.Errorf("%s: %w: start `keyroute run` again, which fetches it from the other nodes. If that fails too, "+
+			"run `keyroute join` with a fresh invitation", s.file.path, ErrDamaged)
+	case err != nil:
 		return nil, err
 	}
-	var f file
-	body := data[:max(0, len(data)-sha256.Size)]
-	if sum := sha256.Sum256(body); !bytes.Equal(sum[:], data[len(body):]) {
-		return nil, fmt.Errorf("%s is damaged: delete it, then run `keyroute join` with a fresh invitation to fetch it again", s.path)
-	}
-	if err := codec.Unmarshal(body, &f); err != nil || f.Format != format {
-		return nil, fmt.Errorf("%s was written by another version of Keyroute: install the newest", s.path)
-	}
-	s.saved = fold(f.Cooperative, f.Charter, f.Entries, f.Anchor)
-	s.current.Store(s.saved)
+	s.start(c)
 	return s, nil
+}
+
+// Mend is Open for the node itself. If the file is damaged or lost it starts again as a new node does, and says so.
+// What is left might lack a revocation or half the hosts, so it admits nobody until a peer has filled it in.
+func Mend(dir string) (s *Store, mended bool, err error) {
+	if s, err = Open(dir); !errors.Is(err, ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+		return s, false, err
+	}
+	s, c, _ := load(dir)
+	if c.Cooperative == (Hash{}) {
+		var ok bool
+		if c.Cooperative, ok = cooperativeOf(dir); !ok {
+			s.Close()
+			return nil, false, err
+		}
+	}
+	_ = s.restart(c) // on a disk that takes no writes it runs from memory, and Save reports that
+	return s, true, nil
+}
+
+func load(dir string) (*Store, contents, error) {
+	s := &Store{file: file{path: filepath.Join(dir, FileName)}}
+	c, err := s.file.load()
+	return s, c, err
+}
+
+func (s *Store) start(c contents) {
+	state := refold(newOrigin(c.Cooperative, c.Charter), c.anchor, nil, c.records)
+	if s.current.Store(state); s.file.open != nil {
+		s.saved = state
+	}
+}
+
+func (s *Store) restart(c contents) error {
+	s.current.Store(refold(newOrigin(c.Cooperative, nil), c.anchor, nil, c.records))
+	return s.Save()
+}
+
+// Close releases the file.
+func (s *Store) Close() {
+	s.saving.Lock()
+	defer s.saving.Unlock()
+	s.file.mu.Lock()
+	defer s.file.mu.Unlock()
+	s.file.close()
 }
 
 // Current implements Source.
@@ -106,135 +134,187 @@ func (s *Store) Watch(f func(View)) {
 	s.watchers = append(s.watchers, f)
 }
 
+// MaxUnconfirmed is how long after Confirm a store counts as caught up.
+const MaxUnconfirmed = 5 * time.Second
+
+// Confirm notes when gossip last knew that it was in touch with the other nodes. The zero time means not yet.
+func (s *Store) Confirm(at time.Time) { s.confirmed.Store(&at) }
+
+// CaughtUp implements Source. The monotonic clock stops while a laptop sleeps, so the wall clock is asked too.
+func (s *Store) CaughtUp() bool {
+	at := s.confirmed.Load()
+	return at == nil || max(time.Since(*at), time.Now().Round(0).Sub(at.Round(0)).Abs()) < MaxUnconfirmed
+}
+
 // ErrForged means that a statement was malformed, or that a signature did not hold.
 var ErrForged = errors.New("a statement is malformed or was not signed for this cooperative")
 
-// Add checks statements, and stores durably those that matter. It adds none if one is forged.
-func (s *Store) Add(statements ...Statement) error { return s.add(nil, Hash{}, statements) }
-
-// add saves before it publishes, so that a node never forgets what it has signed and others have seen.
-func (s *Store) add(charter *Charter, anchor Hash, statements []Statement) error {
+// Add checks statements, and stores durably those that matter. It adds none if one is forged. It saves before it
+// publishes, so that a node never forgets what it has signed and others have seen.
+func (s *Store) Add(statements ...Statement) error {
 	fresh, err := s.State().unseen(statements)
 	if err != nil {
 		return err
 	}
 	s.saving.Lock()
 	defer s.saving.Unlock()
+	if err := s.write(s.State(), true); err != nil {
+		return err
+	}
 	old := s.State()
-	next, err := old.extended(charter, anchor, fresh)
-	if err != nil {
+	next := old.with(fresh)
+	if err := s.write(next, false); err != nil {
 		return err
 	}
-	if err := s.write(next); err != nil {
-		return err
-	}
-	return s.publish(func(now *State) (*State, error) {
+	s.publish(func(now *State) *State {
 		if now == old {
-			return next, nil
+			return next
 		}
-		return now.extended(charter, anchor, fresh)
+		return now.with(fresh)
 	})
+	return nil
 }
 
-// merge takes in what a peer sent, and leaves the disk to save: a full or stalled one must not keep a
-// revoked device in.
-func (s *Store) merge(statements ...Statement) error {
-	fresh, err := s.State().unseen(statements)
-	if err != nil {
+// Merge takes in encoded statements from a peer, and leaves the disk to Save: a full or stalled one must not
+// keep a revoked device in.
+func (s *Store) Merge(encoded [][]byte) error {
+	fresh, err := s.State().decode(encoded)
+	if err == nil {
+		s.publish(func(now *State) *State { return now.with(fresh) })
+	}
+	return err
+}
+
+// Adopt is Merge on first contact. It also takes the charter and the anchor, if the node has none, and saves.
+func (s *Store) Adopt(charter *Charter, anchor Hash, encoded [][]byte) error {
+	if charter.Hash() != s.State().cooperative {
+		return errors.New("the charter is not this cooperative's")
+	}
+	fresh, err := s.State().decode(encoded)
+	if err = errors.Join(err, charter.check()); err != nil {
 		return err
 	}
-	return s.publish(func(now *State) (*State, error) { return now.extended(nil, Hash{}, fresh) })
+	s.publish(func(now *State) *State {
+		if now.Known() {
+			return now.with(fresh)
+		}
+		return refold(newOrigin(now.cooperative, charter), cmp.Or(now.anchor, anchor), now.records, fresh)
+	})
+	return s.Save()
 }
 
-func (s *Store) publish(change func(*State) (*State, error)) error {
+func (s *Store) publish(change func(*State) *State) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	next, err := change(s.State())
-	if err != nil || next == s.State() {
-		return err
+	if next := change(s.State()); next != s.State() {
+		s.current.Store(next)
+		for _, watch := range s.watchers {
+			watch(next)
+		}
 	}
-	s.current.Store(next)
-	for _, watch := range s.watchers {
-		watch(next)
-	}
-	return nil
 }
 
-// save writes what merge has taken in.
-func (s *Store) save() error {
+// Save writes what Merge has taken in.
+func (s *Store) Save() error {
 	s.saving.Lock()
 	defer s.saving.Unlock()
-	return s.write(s.State())
+	return s.write(s.State(), true)
 }
 
-func (s *Store) write(next *State) error {
-	if next == s.saved {
-		return nil
+// write drops from the file what next has dropped only if next is current, since a later state could want it.
+func (s *Store) write(next *State, current bool) error {
+	if next != s.saved {
+		err := errReplaced
+		if s.saved != nil && s.saved.origin == next.origin {
+			err = s.file.extend(next)
+		}
+		if current && errors.Is(err, errReplaced) {
+			err = s.file.rewrite(next)
+		}
+		if err != nil {
+			return err
+		}
+		s.saved = next
 	}
-	// The anchor trails the head by one settlement, since two can be made at once. Older ones are
-	// never replaced, whoever signs: so those who once were the majority keep no power from it.
-	f := file{Cooperative: next.cooperative, Charter: next.charter, Anchor: next.settled.before, Entries: next.entries}
-	if err := safefile.Write(s.path, f.encode(), 0o600); err != nil {
-		return err
+	if current && s.file.frames > len(next.records)*5/4+slackFrames {
+		_ = s.file.rewrite(next) // the longer file does as well
 	}
-	s.saved = next
 	return nil
 }
 
-// extended is s itself if nothing new matters. The charter and the anchor count only on first contact.
-func (s *State) extended(charter *Charter, anchor Hash, fresh []entry) (*State, error) {
-	switch {
-	case s.charter != nil || charter == nil:
-		if len(fresh) == 0 {
-			return s, nil
-		}
-		charter, anchor = s.charter, s.settled.before
-	case charter.Hash() != s.cooperative:
-		return nil, errors.New("the charter is not this cooperative's")
-	default:
-		if err := charter.check(); err != nil {
-			return nil, err
-		}
+// Read returns an encoded statement, or nil if the roster does not hold it.
+func (s *Store) Read(id Hash) ([]byte, error) {
+	if r := s.State().find(id); r != nil {
+		return s.file.read(r.head())
 	}
-	if next := s.with(charter, anchor, fresh); next.charter == nil || next.digest != s.digest {
-		return next, nil
-	}
-	return s, nil
+	return nil, nil
 }
 
-func (s *State) has(id Hash) bool {
-	_, found := slices.BinarySearchFunc(s.entries, id, func(e entry, id Hash) int { return e.ID.Compare(id) })
-	return found
+func (s *State) find(id Hash) record {
+	if i, found := slices.BinarySearchFunc(s.records, id, func(r record, id Hash) int { return r.head().id.Compare(id) }); found {
+		return s.records[i]
+	}
+	return nil
 }
 
 // unseen checks the statements that s lacks.
-func (s *State) unseen(statements []Statement) (fresh []entry, err error) {
+func (s *State) unseen(statements []Statement) (fresh []record, err error) {
 	for _, statement := range statements {
-		id := statement.id()
-		if s.has(id) {
-			continue
+		if id := statement.ID(); !s.Has(id) {
+			if id == (Hash{}) || !statement.valid(s.cooperative) {
+				return nil, ErrForged
+			}
+			fresh = appendRecord(fresh, id, statement)
 		}
-		if id == (Hash{}) || !statement.valid(s.cooperative) {
-			return nil, ErrForged
-		}
-		fresh = append(fresh, entry{ID: id, Statement: statement})
 	}
 	return fresh, nil
 }
 
-// with folds more entries in and drops what does not matter, until the state is the fold of exactly
-// the entries that it holds. Before the charter arrives there is no telling, so it keeps them all.
-func (s *State) with(charter *Charter, anchor Hash, fresh []entry) *State {
-	entries := slices.Concat(s.entries, fresh)
-	slices.SortFunc(entries, func(a, b entry) int { return a.ID.Compare(b.ID) })
-	entries = slices.CompactFunc(entries, func(a, b entry) bool { return a.ID == b.ID })
+// decode is unseen for encoded statements. It skips those of kinds that this version does not know, and lets go
+// of each as it is done with it.
+func (s *State) decode(encoded [][]byte) (fresh []record, err error) {
+	for i, data := range encoded {
+		var statement Statement
+		if codec.UnmarshalShort(data, &statement) != nil {
+			return nil, ErrForged
+		}
+		if encoded[i] = nil; statement == (Statement{}) {
+			continue
+		}
+		one, err := s.unseen([]Statement{statement})
+		if err != nil {
+			return nil, err
+		}
+		fresh = append(fresh, one...)
+	}
+	return fresh, nil
+}
+
+// with is s itself if nothing new matters.
+func (s *State) with(fresh []record) *State {
+	if len(fresh) == 0 {
+		return s
+	}
+	if next := refold(s.origin, s.anchor, s.records, fresh); !s.Known() || next.digest != s.digest {
+		return next
+	}
+	return s
+}
+
+// refold folds more records in and drops what does not matter, until the state is the fold of exactly
+// the records that it holds. Before the charter arrives there is no telling, so it keeps them all.
+func refold(o *origin, anchor Hash, held, fresh []record) *State {
+	records := slices.Concat(held, fresh)
+	slices.SortStableFunc(records, func(a, b record) int { return a.head().id.Compare(b.head().id) })
+	records = slices.CompactFunc(records, func(a, b record) bool { return a.head().id == b.head().id })
 	for {
-		next := fold(s.cooperative, charter, entries, anchor)
-		if charter == nil {
+		next := fold(o, records, anchor)
+		if !next.Known() {
 			return next
 		}
-		if entries = next.retained(); len(entries) == len(next.entries) {
+		if records = next.retained(); len(records) == len(next.records) && anchor == next.anchor {
 			return next
 		}
+		anchor = next.anchor
 	}
 }

@@ -46,6 +46,8 @@ type View interface {
 	Owner(device identity.Key) (member identity.Key, ok bool)
 	// Exposed reports whether a device that is not admitted may hold the member's key.
 	Exposed(member identity.Key) bool
+	// Era is the member's present key era and its public key. Era 0 has the member's own key.
+	Era(member identity.Key) (number int, key identity.Key)
 	// Hosts lists the admitted hosts in key order.
 	Hosts() []Device
 	// Removed lists, in key order, the laptops that were revoked, expelled or abandoned and may still hold
@@ -80,6 +82,9 @@ func Laptop(view View, key identity.Key) (Device, bool) {
 type Source interface {
 	// Current is cheap enough to call for every request.
 	Current() View
+	// CaughtUp is false from a start or a sleep until the node has compared its roster with others', or has
+	// tried to for a few seconds. Until then it may admit a device that has been revoked.
+	CaughtUp() bool
 	// Watch adds a function to call, without blocking, after each change.
 	Watch(func(View))
 }

@@ -47,7 +47,7 @@ func newWorld(t failer, members, homes int) *world {
 	if err := c.check(); err != nil {
 		t.Fatalf("%v", err)
 	}
-	return &world{failer: t, charter: c, State: fold(c.Hash(), c, nil, Hash{})}
+	return &world{failer: t, charter: c, State: fold(newOrigin(c.Hash(), c), nil, Hash{})}
 }
 
 func (w *world) add(statements ...Statement) {
@@ -57,16 +57,72 @@ func (w *world) add(statements ...Statement) {
 		w.Fatalf("%v", err)
 	}
 	w.all = append(w.all, statements...)
-	w.State = w.with(w.charter, w.settled.before, fresh)
+	w.State = w.with(fresh)
 }
 
-func (w *world) votes(m *Motion, voters string) []Statement {
+// ballots signs for each of voters: a device, or a member's name for their device NAME-pc, which it claims too.
+func (w *world) ballots(m *Motion, b Ballot, voters string) []Statement {
 	statements := []Statement{{Motion: m}}
-	for _, name := range strings.Fields(voters) {
-		statements = append(statements, NewVote(w.cooperative, secret(name), m.ID()))
+	b.Motion = m.ID()
+	for _, device := range strings.Fields(voters) {
+		member, _, named := strings.Cut(device, "-")
+		if !named {
+			device += "-pc"
+		}
+		if _, known := w.Owner(key(device)); !known && !named {
+			statements = append(statements, w.claim(member, device, ""))
+		}
+		statements = append(statements, NewBallot(w.cooperative, secret(device), key(member), b))
 	}
 	return statements
 }
+
+func (w *world) votes(m *Motion, voters string) []Statement { return w.ballots(m, Ballot{}, voters) }
+
+// cast takes a stance as the commands do.
+func (w *world) cast(stance Stance, voters string, motions ...*Motion) {
+	w.Helper()
+	for _, voter := range strings.Fields(voters) {
+		statements, err := w.Cast(secret(voter+"-pc"), stance, motions...)
+		if err != nil {
+			w.Fatalf("%s: %v", voter, err)
+		}
+		w.add(statements...)
+	}
+}
+
+// memberVotes are signed with the members' own keys, as the first releases did.
+func (w *world) memberVotes(m *Motion, voters string) []Statement {
+	statements := []Statement{{Motion: m}}
+	for _, name := range strings.Fields(voters) {
+		v := &Vote{Motion: m.ID(), Member: key(name)}
+		v.Sig = sign(w.cooperative, v, secret(name))
+		statements = append(statements, Statement{Vote: v})
+	}
+	return statements
+}
+
+// work has the keepers' laptops sign what they should, all at once.
+func (w *world) work(keepers string, weekIsUp bool) {
+	w.Helper()
+	var statements []Statement
+	for _, keeper := range strings.Fields(keepers) {
+		statements = append(statements, w.Duties(secret(keeper+"-host"), weekIsUp)...)
+	}
+	w.add(statements...)
+}
+
+// weeks passes while the keepers' laptops run and nobody is at a keyboard.
+func (w *world) weeks(n int, keepers string) {
+	w.Helper()
+	for range n {
+		w.work(keepers, true)
+		w.work(keepers, false)
+	}
+}
+
+// newNode is what a node makes of w's statements if it has slept since the founding.
+func (w *world) newNode() *State { return refold(w.origin, Hash{}, nil, w.records) }
 
 func (w *world) vote(m *Motion, voters string) Hash {
 	w.Helper()

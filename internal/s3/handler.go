@@ -46,6 +46,7 @@ type Config struct {
 	Store   object.Store
 	Keys    func(id string) (config.S3Key, bool) // asked on every request, so a removed key stops at once
 	Now     func() time.Time                     // the wall clock that signatures are dated by; nil means time.Now
+	ShutOut func() error                         // if it gives an error, every signed request is denied with its text; may be nil
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 }
@@ -53,6 +54,7 @@ type Config struct {
 type handler struct {
 	store     object.Store
 	auth      *authenticator
+	shutOut   func() error
 	log       *slog.Logger
 	places    chan struct{}
 	strangers chan struct{}
@@ -66,6 +68,9 @@ func New(c Config) http.Handler {
 	if c.Now == nil {
 		c.Now = time.Now
 	}
+	if c.ShutOut == nil {
+		c.ShutOut = func() error { return nil }
+	}
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
@@ -73,6 +78,7 @@ func New(c Config) http.Handler {
 	return &handler{
 		store:     c.Store,
 		auth:      &authenticator{keys: c.Keys, now: c.Now},
+		shutOut:   c.ShutOut,
 		log:       c.Log,
 		retries:   newRetries(),
 		places:    make(chan struct{}, maxRequests),
@@ -155,6 +161,9 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 		return err
 	}
 	r.op = op.name
+	if err = h.shutOut(); err != nil {
+		return errAccessDenied.because("%v", err)
+	}
 	if err = r.permit(r.bucket, op.writes()); err != nil {
 		return err
 	}

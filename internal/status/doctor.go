@@ -41,9 +41,12 @@ func Diagnose(dir string, r Report) []Finding {
 }
 
 func admission(self Self) Answer {
+	if self.Trouble != "" {
+		return Answer{Trouble, self.Trouble}
+	}
 	if !self.Admitted {
 		return Answer{Trouble, "This device is not admitted. A newcomer waits until enough members have run `keyroute vouch`; " +
-			"`keyroute members` shows the votes. A revoked device cannot come back."}
+			"`keyroute members` shows the votes."}
 	}
 	return Answer{Good, "This device is in the cooperative's roster."}
 }

@@ -56,6 +56,8 @@ type Topic struct {
 type Self struct {
 	Name       string     `json:"name"`
 	Admitted   bool       `json:"admitted"`
+	Trouble    string     `json:"trouble,omitempty"` // with its membership
+	Votes      string     `json:"votes,omitempty"`   // the motions that wait for members
 	Retiring   bool       `json:"retiring,omitempty"`
 	S3Endpoint string     `json:"s3_endpoint,omitempty"`
 	Disk       *Disk      `json:"disk,omitempty"` // nil unless it is a host

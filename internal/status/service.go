@@ -83,6 +83,7 @@ type Config struct {
 	Host       func() Host  // returns nil while the device is not one
 	Objects    object.Store // nil unless the device serves S3
 	Now        func() time.Time
+	Trouble    func() (text string, shutOut bool) // what is wrong with this device's membership, if anything; may be nil
 }
 
 // Service answers other devices' questions about this one, and makes this one's reports.
@@ -155,9 +156,9 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	r.Repair.noteSick(r.Homes)
 	r.Repair.qualify(r.Awake)
 	r.Repair.note(r.Homes)
-	if s.cfg.Objects != nil && depth != NoData {
+	if s.cfg.Objects != nil && depth != NoData && r.Self.Admitted {
 		r.Data = s.checkData(ctx, state, r.Homes, depth)
-	} else if s.cfg.Objects != nil {
+	} else if s.cfg.Objects != nil && r.Self.Admitted {
 		r.S3 = s.tryS3(ctx)
 	}
 	r.Answers = r.topics()
@@ -183,6 +184,7 @@ func (s *Service) Self() Self {
 		work := host.Work()
 		self.Disk = &Disk{Used: work.Used, Offered: device.Capacity, Fault: work.DiskFault}
 	}
+	s.noteMembership(&self, state)
 	names := Names(state)
 	for _, link := range s.cfg.Mesh.Links() {
 		self.Peers = append(self.Peers, Peer{link.Key, names[link.Key], link.Endpoint.String(), link.Kind.String(), link.RTT, link.Protocol})

@@ -83,7 +83,7 @@ func (r Report) topics() []Topic {
 	if versions := r.Versions(); versions.Level != Good {
 		topics = append(topics, Topic{"versions", "Versions", versions})
 	}
-	return topics
+	return r.Self.withMembership(topics)
 }
 
 // PeerRows is the device's neighbours as a table.

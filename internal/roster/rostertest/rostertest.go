@@ -17,6 +17,7 @@ import (
 // Source is a roster.Source. Its threshold is 3 and its quota unlimited until they are set.
 type Source struct {
 	current atomic.Pointer[view]
+	behind  atomic.Bool
 
 	mu       sync.Mutex
 	watchers []func(roster.View)
@@ -75,6 +76,12 @@ func (s *Source) SetThreshold(t int) { s.update(func(v *view) { v.threshold = t 
 
 // Current implements roster.Source.
 func (s *Source) Current() roster.View { return s.current.Load() }
+
+// SetCaughtUp changes what CaughtUp says, which is true at first.
+func (s *Source) SetCaughtUp(caughtUp bool) { s.behind.Store(!caughtUp) }
+
+// CaughtUp implements roster.Source.
+func (s *Source) CaughtUp() bool { return !s.behind.Load() }
 
 // Watch implements roster.Source.
 func (s *Source) Watch(f func(roster.View)) {
@@ -139,6 +146,8 @@ func (v *view) Quota() int64                      { return v.quota }
 func (v *view) Removed() []roster.Device { return v.removed }
 
 func (v *view) Forfeited(member identity.Key) bool { return slices.Contains(v.forfeited, member) }
+
+func (v *view) Era(member identity.Key) (int, identity.Key) { return 0, member }
 
 func (v *view) PeakQuota(identity.Key) int64 { return max(v.quota, v.peak) }
 

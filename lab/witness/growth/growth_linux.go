@@ -138,7 +138,7 @@ func (s town) admit(ctx context.Context, i, first int) (err error) {
 	}
 	err = errors.Join(os.WriteFile(words, []byte(phrase.FindString(request)), 0o600), s.Start(member(i)))
 	for voter := first; voter < first+founders; voter++ {
-		do(member(voter), request, "vouch")
+		do(member(voter), phrase.ReplaceAllString(request, ""), "vouch")
 	}
 	for voter := first; voter < first+founders; voter++ {
 		do(member(voter), "", "home", "add", member(i))

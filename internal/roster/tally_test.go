@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"keyroute.example/keyroute/internal/rpc"
@@ -16,7 +17,7 @@ const (
 
 func TestAdmissionTakesThreeMembers(t *testing.T) {
 	w := newWorld(t, 12, 9)
-	w.admit("ann", "m0 m0 m1 ann stranger m0-pc m0-host")
+	w.admit("ann", "m0 m0 m1 ann stranger m0-pc m2-host")
 	w.add(w.claim("ann", "ann-pc", ""))
 	w.want("!ann !ann-pc")
 	w.admit("ann", "m11")
@@ -54,11 +55,11 @@ func TestOnePersonIsOneHome(t *testing.T) {
 
 func TestInventedMembersHaveNoSay(t *testing.T) {
 	w := newWorld(t, 12, 9)
-	fakes := ""
+	fakes, votes := "", []Statement(nil)
 	for i := range allowance[admitsMember] {
-		fakes += fmt.Sprint(" fake", i)
-		w.admit(fmt.Sprint("fake", i), trio)
+		fakes, votes = fakes+fmt.Sprint(" fake", i), append(votes, w.votes(w.admission(fmt.Sprint("fake", i)), trio)...)
 	}
+	w.add(votes...)
 	w.want(fakes)
 	w.admit("more", "m0 m1"+fakes)
 	w.expel("m5", "m0 m1"+fakes)
@@ -93,9 +94,11 @@ func TestColludersTakeOneHomeAtMostAndAMajorityUndoesIt(t *testing.T) {
 func TestOverdrawingAloneUndoesNothing(t *testing.T) {
 	w := newWorld(t, 12, 9)
 	w.admit("ann", trio)
-	for i := range 60 {
-		w.admit(fmt.Sprint("junk", i), "m0 m1")
+	var junk []Statement
+	for i := range 3 * MaxAdmissions {
+		junk = append(junk, w.votes(w.admission(fmt.Sprint("junk", i)), "m0 m1")...)
 	}
+	w.add(junk...)
 	w.want("ann")
 }
 
@@ -111,15 +114,35 @@ func TestExpelledMembersCannotVoteOrBackdate(t *testing.T) {
 		w.admit("pending", "m11")
 		w.admit("after", "m9 m10 m11")
 		w.expel("m5", "m9 m10 m11")
-		w.want("before !pending !after m5 !m9")
+		w.want("!before !pending !after m5 !m9")
+		w.admit("before", "m3")
+		w.want("before")
 	}
 }
 
-func TestRetaliationRestoresNobody(t *testing.T) {
+func TestTheExpelledCannotExpelTheirExpellers(t *testing.T) {
+	for _, expelled := range []string{"m9", "m9 m10 m11"} {
+		w := newWorld(t, 12, 9)
+		for _, name := range strings.Fields(expelled) {
+			w.expel(name, trio)
+		}
+		w.work("m0 m3 m4", false)
+		// One of them keeps no laptop, but has a friend who does and will sign anything.
+		w.expel("m0", "m9 m10 m11 m8-host")
+		w.want("!m9 m0 m0-host")
+		if outcome(w.newNode()) != outcome(w.State) {
+			t.Error("a node that hears it all at once decides otherwise")
+		}
+	}
+}
+
+func TestCampsThatExpelEachOtherAtOnceBothGo(t *testing.T) {
 	w := newWorld(t, 12, 9)
 	w.expel("m9", trio)
-	w.vote(&Motion{Kind: Expel, Subject: key("m0")}, "m9 m10 m11")
-	w.want("!m9")
+	w.expel("m0", "m9 m10 m11")
+	w.want("!m9 !m0")
+	w.expel("m9", "m3")
+	w.want("!m9 m0")
 }
 
 func TestSettledAdmissionsOutliveTheirVoters(t *testing.T) {
@@ -142,13 +165,7 @@ func TestAHomeSettledBeforeItsKeeperIsNotLost(t *testing.T) {
 // Two decisions pass at once, so a vote for the second has also signed a settlement of it alone, which nobody else will.
 func TestSettlingIsNotCapturedByALateVote(t *testing.T) {
 	w := newWorld(t, 5, 5)
-	cast := func(m *Motion, voter string) {
-		statements, err := w.Cast(secret(voter), m)
-		if err != nil {
-			t.Fatal(err)
-		}
-		w.add(statements...)
-	}
+	cast := func(m *Motion, voter string) { w.cast(For, voter, m) }
 	ann, bob := w.admission("ann"), w.admission("bob")
 	for _, voter := range []string{"m0", "m1"} {
 		cast(ann, voter)
@@ -175,11 +192,7 @@ func TestFoundersAreNoStandingAuthority(t *testing.T) {
 	w := newWorld(t, 3, 3)
 	cast := func(m Motion, voters ...string) {
 		for _, voter := range voters {
-			statements, err := w.Cast(secret(voter), w.Propose(m))
-			if err != nil {
-				t.Fatal(err)
-			}
-			w.add(statements...)
+			w.cast(For, voter, w.Propose(m))
 		}
 	}
 	newcomers := []string{"a", "b", "c", "d"}
@@ -253,13 +266,14 @@ func TestForgeriesAreRefused(t *testing.T) {
 	both := w.claim("m0", "x", "")
 	both.Revoke = w.revoke("m0", "m0-pc").Revoke
 	for name, s := range map[string]Statement{
-		"a claim without consent":    NewClaim(w.cooperative, recovery("m0"), unwilling, HomeID{}),
-		"another cooperative's vote": NewVote(other.cooperative, secret("m0"), Hash{1}),
-		"another's request":          {Motion: other.admission("ann")},
-		"a name that garbles":        {Motion: w.admission("a\x1b[2J")},
-		"too much disk":              NewTerms(w.cooperative, secret("m0-host"), 1, MaxCapacity+1, false),
-		"two statements in one":      both,
-		"nothing":                    {},
+		"a claim without consent":      NewClaim(w.cooperative, recovery("m0"), unwilling, HomeID{}),
+		"another cooperative's vote":   other.memberVotes(&Motion{}, "m0")[1],
+		"another cooperative's ballot": other.votes(&Motion{}, "m0")[1],
+		"another's request":            {Motion: other.admission("ann")},
+		"a name that garbles":          {Motion: w.admission("a\x1b[2J")},
+		"too much disk":                NewTerms(w.cooperative, secret("m0-host"), 1, MaxCapacity+1, false),
+		"two statements in one":        both,
+		"nothing":                      {},
 	} {
 		if _, err := w.unseen([]Statement{s}); !errors.Is(err, ErrForged) {
 			t.Errorf("%s: %v", name, err)
@@ -285,8 +299,8 @@ func TestHostsSetTheirOwnTermsWithinTheCap(t *testing.T) {
 	if d := terms("m1-pc", 1, 100*gb, false); d.IsHost() || d.Capacity != 0 {
 		t.Errorf("a device made itself a host: %+v", d)
 	}
-	if w.Placement() == placement || len(w.entries) != 1 {
-		t.Errorf("the placement must change, and of %d statements one should stay", len(w.entries))
+	if w.Placement() == placement || len(w.records) != 1 {
+		t.Errorf("the placement must change, and of %d statements one should stay", len(w.records))
 	}
 }
 
@@ -302,15 +316,15 @@ func TestDefaultQuota(t *testing.T) {
 func TestJunkIsBounded(t *testing.T) {
 	w := newWorld(t, 12, 9)
 	var junk []Statement
-	for i := range 300 {
+	for i := range 600 {
 		name := fmt.Sprint("junk", i)
 		junk = append(junk, w.votes(w.admission(name), "m0 "+name)...)
 		junk = append(junk, w.votes(&Motion{Kind: Settle, Attempt: i}, "m0")...)
 		junk = append(junk, w.claim("m0", name, ""), w.claim(name, name, ""), w.revoke("m0", name+"?"))
 	}
 	w.add(junk...)
-	if want := 2*2*maxIdleVotes + MaxDevices; len(w.entries) != want {
-		t.Errorf("kept %d statements, want %d", len(w.entries), want)
+	if want := 2*(maxIdleAdmissions+maxIdleVotes) + MaxDevices; len(w.records) != want {
+		t.Errorf("kept %d statements, want %d", len(w.records), want)
 	}
 }
 

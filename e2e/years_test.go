@@ -1,0 +1,301 @@
+//go:build unix
+
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	smithyhttp "github.com/aws/smithy-go/transport/http"
+
+	"keyroute.example/keyroute/e2e/coop"
+	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/provision"
+	"keyroute.example/keyroute/internal/roster"
+)
+
+// shortWeek is how long the laptops of a town run between settlements.
+const shortWeek = 2 * time.Second
+
+// town starts a cooperative of founders m0, m1 and so on, the first few with a laptop each. It has too many homes
+// for votes to settle themselves.
+func town(t *testing.T, members, homes int, week time.Duration) *village {
+	t.Parallel()
+	v, out, plan := &village{t: t}, t.TempDir(), provision.Plan{}
+	for i := range members {
+		name := fmt.Sprint("m", i)
+		plan.Members = append(plan.Members, provision.Member{Name: name})
+		plan.Nodes = append(plan.Nodes, provision.Node{Name: name, Member: name, S3Keys: []config.S3Key{{ID: "id", Secret: "secret"}},
+			Config: json.RawMessage(`{"listen": "127.0.0.1:0", "s3": "127.0.0.1:0"}`)})
+		v.people = append(v.people, &machine{village: v, name: name, dir: filepath.Join(out, name), phrase: filepath.Join(out, name+".phrase")})
+		if i < homes {
+			plan.Homes = append(plan.Homes, name)
+			plan.Nodes = append(plan.Nodes, provision.Node{Name: name + "-laptop", Member: name, Home: name, CapacityGB: 2,
+				Config: fmt.Appendf(nil, `{"listen": "127.0.0.1:0", "timers": {"settle": %q}}`, week)})
+			v.laptops = append(v.laptops, &machine{village: v, name: name + "-laptop", dir: filepath.Join(out, name+"-laptop")})
+		}
+	}
+	coop.Must(t, provision.Write(plan, out))
+	var phrases map[string]string
+	data, err := os.ReadFile(filepath.Join(out, provision.PhrasesFile))
+	coop.Must(t, errors.Join(err, json.Unmarshal(data, &phrases)))
+	v.laptops[0].start()
+	ticket := v.laptops[0].run("ticket")
+	for _, m := range slices.Concat(v.laptops[1:], v.people) {
+		m.run("join", ticket)
+		m.start()
+	}
+	for _, m := range v.people {
+		coop.Must(t, os.WriteFile(m.phrase, []byte(phrases[m.name]), 0o600))
+	}
+	return v
+}
+
+// lists waits until a line of `keyroute members` matches.
+func (m *machine) lists(pattern string) {
+	m.t.Helper()
+	coop.Eventually(m.t, time.Minute, func() error {
+		if out, _ := m.command("members").CombinedOutput(); !regexp.MustCompile(`(?m)^` + pattern).Match(out) {
+			return fmt.Errorf("%s does not list %q:\n%s", m.name, pattern, out)
+		}
+		return nil
+	})
+}
+
+// isDenied waits until S3 answers 403 with a reason, and checks that it does so at once.
+func (m *machine) isDenied(reason string) {
+	m.t.Helper()
+	m.sees(reason, "doctor")
+	m.sees(reason, "status")
+	_, err := m.s3().ListBuckets(m.t.Context(), nil)
+	if answer, ok := errors.AsType[*smithyhttp.ResponseError](err); !ok || answer.HTTPStatusCode() != http.StatusForbidden || !strings.Contains(err.Error(), reason) {
+		m.t.Fatalf("S3 on %s says: %v", m.name, err)
+	}
+}
+
+func (m *machine) recovered(name string) *machine {
+	again := m.machine(name)
+	again.setUp("recover", "--phrase-file", m.phrase, "--s3", "127.0.0.1:0", m.laptops[0].run("ticket"))
+	again.phrase = m.phrase
+	again.start()
+	again.sees("admitted (this one)", "device", "list")
+	return again
+}
+
+func TestLaptopsSettleWhileKeepersDriftAway(t *testing.T) {
+	v := town(t, 9, 9, shortWeek)
+	committee, dan := v.people[:3], v.machine("dan")
+	for _, gone := range slices.Concat(v.people[4:], v.laptops[6:]) {
+		gone.kill()
+	}
+	committee[0].lists(`m8 .* on 0 laptop`)
+	// Five of the nine homes are gone now, which would end settling if they all counted.
+	v.laptops[5].kill()
+	v.laptops[4].kill()
+
+	request := lastCode(dan.setUp("join", "--name", "Dan", "--s3", "127.0.0.1:0", committee[0].run("invite")))
+	committee[0].run("vouch", request)
+	v.people[3].sees("Waiting for votes: admit Dan", "status")
+	v.people[3].prints("You object", "object", "dan")
+	committee[1].sees("against: m3", "members")
+	committee[1].run("vouch", request)
+	committee[2].sees("2 of 3", "members")
+	committee[2].prints("Carried", "vouch", request)
+	dan.start()
+	time.Sleep(4 * shortWeek)
+	dan.lists(`Dan +\w+ +new`)
+	dan.refuses("once your own admission is settled", "expel", "m8")
+	v.people[3].run("withdraw", "dan")
+	dan.lists(`Dan +\w+ +member`)
+	dan.refuses("senior members", "expel", "m8")
+
+	v.laptops[8].start()
+	committee[0].lists(`m8 .* on 1 laptop`)
+}
+
+func TestACommitteeAdmitsHundreds(t *testing.T) {
+	v := town(t, 6, 6, time.Hour)
+	committee, invitation, requests := v.people[:3], v.people[0].run("invite"), []string{"vouch"}
+	for i := range 200 {
+		m := v.machine(fmt.Sprint("new", i))
+		m.setUp("join", "--name", m.name, invitation)
+		requests = append(requests, filepath.Join(m.dir, "code.txt"))
+	}
+	for _, m := range committee {
+		m.run(requests...)
+	}
+	coop.Eventually(t, time.Minute, func() error {
+		if n := len(matches(`(?m)^(new\d+) +\w+ +new `, v.people[5].run("members"))); n != 200 {
+			return fmt.Errorf("%d are admitted", n)
+		}
+		return nil
+	})
+
+	// Invitations that were approved beforehand need nobody but the laptops.
+	printed := committee[0].run("invite", "--approved", "2")
+	motion, codes := matches(`keyroute vouch (\w+)`, printed)[0], matches(`(keyroute-\S+)`, printed)
+	for _, m := range committee[1:] {
+		m.sees(motion, "members")
+		m.run("vouch", motion)
+	}
+	v.laptops[0].lists(motion + ".*taken effect")
+	for _, m := range v.people {
+		m.kill()
+	}
+	eve, mallory := v.machine("eve"), v.machine("mallory")
+	start := time.Now()
+	eve.setUp("join", "--name", "Eve", "--s3", "127.0.0.1:0", mailed(codes[0]))
+	eve.start()
+	eve.store("backups", "first", coop.Random("first", 1_000_000))
+	t.Logf("from the invitation to a first backup: %v", time.Since(start).Round(100*time.Millisecond))
+	mallory.setUp("join", "--name", "Mallory", "--s3", "127.0.0.1:0", codes[0])
+	mallory.start()
+	mallory.sees("has been used already", "doctor")
+}
+
+func TestAnExpulsionIsFairAndCanBeUndone(t *testing.T) {
+	v := town(t, 9, 6, shortWeek)
+	voters, seconds, pests := v.people[:3], v.people[3:6], v.people[6:]
+	pest, diary := pests[0], coop.Random("diary", 300_000)
+	pest.store("diary", "monday", diary)
+	voters[0].prints("shuts out 1 own device(s): m6", "expel", "m6")
+	voters[0].prints("no votes left", "withdraw", "m6")
+	v.vote(voters, "expel", "m6")
+	pest.isDenied("been expelled")
+
+	// The other two are still members, and pass on the vote that the expelled one's device casts.
+	pest.kill()
+	pest.run("expel", "m0")
+	pests[1].kill()
+	smuggled, err := os.ReadFile(filepath.Join(pest.dir, roster.FileName))
+	coop.Must(t, errors.Join(err, os.WriteFile(filepath.Join(pests[1].dir, roster.FileName), smuggled, 0o600)))
+	pests[1].run("expel", "m0")
+	pests[1].start()
+	pests[2].lists(`\w+ +expel m0.*2 of 3|\w+ +expel m0.*1 of 3.*m6`)
+	pests[2].run("expel", "m0")
+	voters[1].lists(`\w+ +expel m0.*2 of 3 votes +m\d, m\d, m\d`)
+	voters[1].lists(`m0 +\w+ +senior member`)
+
+	for _, m := range seconds {
+		m.run("expel", "m6")
+	}
+	coop.Eventually(t, time.Minute, func() error { return voters[0].command("vouch", "m6").Run() })
+	for i, m := range voters[1:] {
+		m.lists(fmt.Sprintf(`\w+ +readmit m6.*%d of 3`, i+1))
+		m.run("vouch", "m6")
+	}
+	pest.start()
+	pest.sees("in the cooperative's roster", "doctor")
+	coop.Eventually(t, time.Minute, func() error { _, err := pest.s3().ListBuckets(t.Context(), nil); return err })
+	pest.holds("diary", "monday", diary)
+}
+
+func TestKeepersHandOverCloseAndLeave(t *testing.T) {
+	v := town(t, 8, 7, time.Hour)
+	keeper, heir, other, photo := v.people[6], v.people[7], v.people[0], coop.Random("photo", 300_000)
+	other.store("photos", "beach", photo)
+	keeper.refuses("home handover", "leave", "--phrase-file", keeper.phrase)
+	motion := matches(`keyroute vouch (\w+)`, keeper.run("home", "handover", "m7"))[0]
+	for _, m := range []*machine{heir, other} {
+		m.sees(motion, "members")
+		m.run("vouch", motion)
+	}
+	keeper.lists(`m7 .* on 1 laptop`)
+	keeper.refuses("not settled yet", "leave", "--phrase-file", keeper.phrase)
+	for _, m := range v.people[:4] {
+		m.lists(`m7 .* on 1 laptop`)
+		m.run("settle")
+	}
+	keeper.sees("not the recovery phrase", "leave", "--phrase-file", heir.phrase)
+	keeper.sees("You have left", "leave", "--phrase-file", keeper.phrase)
+	other.lists(`m6 +\w+ +left`)
+	keeper.isDenied("has left")
+
+	heir.refuses("`keyroute retire` on it first", "home", "close", "--phrase-file", heir.phrase)
+	v.laptops[6].run("host", "--retire")
+	heir.sees("Your home is closed", "home", "close", "--phrase-file", heir.phrase)
+	other.lists(`m7 .* on 0 laptop`)
+	other.holds("photos", "beach", photo)
+}
+
+func TestARevokedDeviceIsToldAndHasNoVote(t *testing.T) {
+	v := town(t, 7, 6, time.Hour)
+	stolen := v.people[6]
+	stolen.run("expel", "m5")
+	v.people[0].sees("expel m5", "members")
+	again := stolen.recovered("again")
+	again.sees("expel m5", "members")
+	again.prints("keyroute expel", "device", "revoke", "m6", "--phrase-file", stolen.phrase)
+	stolen.isDenied("has been revoked")
+	stolen.refuses("has been revoked", "expel", "m4")
+	coop.Eventually(t, refusalLimit, func() error {
+		if out := v.people[0].run("members"); strings.Contains(out, "expel m") {
+			return errors.New(out)
+		}
+		return nil
+	})
+}
+
+func TestACopiedDirectoryIsNamed(t *testing.T) {
+	v := town(t, 3, 3, time.Hour)
+	for _, original := range []*machine{v.people[0], v.laptops[1]} {
+		original.kill()
+		twin := original.twin(v)
+		original.start()
+		twin.start()
+	}
+	for _, m := range v.running[len(v.running)-4:] {
+		coop.Eventually(t, 2*time.Minute, func() error {
+			if out, _ := m.command("doctor").CombinedOutput(); !bytes.Contains(out, []byte("A copy of this node's directory is running")) {
+				return fmt.Errorf("%s: %s", m.name, out)
+			}
+			return nil
+		})
+	}
+	v.people[1].prints("in the cooperative's roster", "doctor")
+}
+
+func TestALaptopMendsItsRoster(t *testing.T) {
+	v := town(t, 3, 3, time.Hour)
+	ann, laptop, photo := v.people[0], v.laptops[1], coop.Random("photo", 300_000)
+	ann.store("photos", "beach", photo)
+	ann.sees("1 confirmed in three homes", "status")
+	v.laptops[2].run("host", "--disk", "3GB")
+	laptop.sees("3 GB", "members")
+	want := laptop.run("members")
+	laptop.kill()
+	path := filepath.Join(laptop.dir, roster.FileName)
+	data, err := os.ReadFile(path)
+	coop.Must(t, err)
+	for i := range 5 {
+		data[i*len(data)/5] ^= 8
+	}
+	coop.Must(t, os.WriteFile(path, data, 0o600))
+	laptop.refuses("damaged", "members")
+	laptop.start()
+	laptop.sees(want, "members")
+
+	// There are only three homes, so a third copy needs this laptop.
+	coop.Eventually(t, time.Minute, func() error { return ann.put("photos", "dunes", photo) })
+	ann.sees("2 confirmed in three homes", "status")
+}
+
+func TestACodeThatTravelsWithAPhraseIsRefused(t *testing.T) {
+	v := town(t, 3, 3, time.Hour)
+	dan := v.machine("dan")
+	request := dan.setUp("join", "--name", "Dan", v.people[0].run("invite"))
+	words, err := os.ReadFile(dan.phrase)
+	coop.Must(t, err)
+	v.people[0].refuses("holds a recovery phrase", "vouch", mailed(string(words)+request))
+	v.people[0].prints("1 of 3", "vouch", mailed(request))
+}

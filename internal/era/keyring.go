@@ -1,0 +1,137 @@
+package era
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/phrase"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	fileName = "era.key"
+	// The public key is stored too, so that a flipped digit cannot pass for another secret.
+	fileForm = "keyroute-era-1:%d:%x:%x\n"
+)
+
+// ErrLacking means that the member's keys have changed, and this device was not given the new ones.
+var ErrLacking = errors.New("this device lacks your newest key: run `keyroute device rekey` on it, which asks for the recovery phrase")
+
+// Entrust stores the whole chain in the directory of a device that is being set up from the phrase. It cannot
+// know the present era yet. Its Keyring forgets the later ones as soon as it has the roster.
+func Entrust(dir string, p phrase.Phrase) error { return save(dir, lastLink(p)) }
+
+func save(dir string, l link) error {
+	key := l.secret().Key()
+	return safefile.Write(filepath.Join(dir, fileName), fmt.Appendf(nil, fileForm, l.number, l.seed, key[:]), 0o600)
+}
+
+// load gives era 0 for a file that is missing or damaged. The roster or the phrase then replaces it.
+func load(dir string) (link, error) {
+	data, err := os.ReadFile(filepath.Join(dir, fileName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return link{}, err
+	}
+	var (
+		l         link
+		seed, key []byte
+	)
+	if _, err := fmt.Sscanf(string(data), fileForm, &l.number, &seed, &key); err != nil || len(seed) != len(l.seed) {
+		return link{}, nil
+	}
+	l.seed = [32]byte(seed)
+	if want := l.secret().Key(); string(key) != string(want[:]) || l.number > roster.MaxEra {
+		return link{}, nil
+	}
+	return l, nil
+}
+
+// Keyring is the eras that one of a member's own devices holds.
+type Keyring struct {
+	dir            string
+	device, member identity.Secret
+	store          *roster.Store
+
+	seen    atomic.Pointer[roster.State] // the last that held was brought up to date with
+	mu      sync.Mutex
+	held    link
+	unsaved bool
+	secrets map[int]identity.Secret
+}
+
+// Open reads a device's keyring.
+func Open(dir string, device, member identity.Secret, store *roster.Store) (*Keyring, error) {
+	held, err := load(dir)
+	return &Keyring{dir: dir, device: device, member: member, store: store, held: held, secrets: map[int]identity.Secret{}}, err
+}
+
+// Of is a member's present era, and the public key to wrap shared keys to.
+func (k *Keyring) Of(member identity.Key) (int, identity.Key) { return k.store.State().Era(member) }
+
+// Secret returns the secret of one of this member's eras, or ErrLacking. Era 0 has the member's own.
+func (k *Keyring) Secret(number int) (identity.Secret, error) {
+	if number == 0 {
+		return k.member, nil
+	}
+	_ = k.Update() // the node's own calls report that
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if number < 0 || number > k.held.number {
+		return identity.Secret{}, ErrLacking
+	}
+	if _, ok := k.secrets[number]; !ok {
+		k.secrets[number] = k.held.back(number).secret()
+	}
+	return k.secrets[number], nil
+}
+
+// Update takes the present era from the roster, and forgets any that Entrust stored beyond it.
+func (k *Keyring) Update() error {
+	s := k.store.State()
+	if k.seen.Load() == s || !s.Known() {
+		return nil
+	}
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	s = k.store.State()
+	next := k.held
+	present, key := s.Era(k.member.Key())
+	if present > 0 && next.number >= present && next.back(present).secret().Key() != key {
+		next = link{} // the file's number is damaged
+	}
+	if next.number == roster.MaxEra {
+		next = next.back(present)
+	}
+	for _, id := range s.PresentEra(k.member.Key()) {
+		var statement roster.Statement
+		if next.number >= present {
+			break
+		}
+		encoded, err := k.store.Read(id)
+		if err != nil || codec.Unmarshal(encoded, &statement) != nil {
+			return errors.Join(errors.New("cannot read the newest key from the roster"), err)
+		}
+		if l, err := unwrap(statement.Era(), k.device); err == nil {
+			next = l
+		}
+	}
+	if next != k.held {
+		k.held, k.secrets, k.unsaved = next, map[int]identity.Secret{}, true
+	}
+	if k.unsaved {
+		if err := save(k.dir, k.held); err != nil {
+			return err
+		}
+	}
+	k.unsaved = false
+	k.seen.Store(s)
+	return nil
+}

@@ -1,0 +1,119 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// laptopsOf lists a keeper's laptops that are not revoked.
+func (d *Desk) laptopsOf(keeper identity.Key) []roster.Enrolled {
+	return slices.DeleteFunc(d.state.DevicesOf(keeper), func(e roster.Enrolled) bool { return !e.IsHost() || e.Revoked })
+}
+
+// HandOver proposes that another member keeps this member's home. Its laptops go on as they are.
+func (d *Desk) HandOver(ctx context.Context, typed string) error {
+	me, err := d.me()
+	if err != nil {
+		return err
+	}
+	heir, err := d.FindMember(typed)
+	if err != nil {
+		return err
+	}
+	homes := d.state.HomesOf(me)
+	switch {
+	case len(homes) == 0:
+		return errors.New("you keep no home")
+	case len(d.state.HomesOf(heir.Key)) > 0:
+		return fmt.Errorf("%s keeps a home already, and nobody keeps two", d.memberName(heir.Key))
+	case !heir.Established:
+		return fmt.Errorf("%s can take a home over once their own admission is settled", d.memberName(heir.Key))
+	}
+	transfer := &roster.Transfer{Heir: heir.Key, Home: homes[0]}
+	for _, laptop := range d.laptopsOf(me) {
+		if laptop.Home == transfer.Home {
+			transfer.Laptops = append(transfer.Laptops, laptop.Key)
+		}
+	}
+	say(d.out, "%s must be among those who vote for this. They then keep the home and its %d laptop(s), and no data moves.",
+		d.memberName(heir.Key), len(transfer.Laptops))
+	return d.vote(ctx, d.state.Propose(roster.Motion{Kind: roster.HandOver, Subject: me, Transfer: transfer}))
+}
+
+// CloseHome revokes all of this member's laptops. A home with none takes no part in anything.
+func (d *Desk) CloseHome(ctx context.Context, ask AskPhrase) error {
+	me, err := d.me()
+	if err != nil {
+		return err
+	}
+	laptops := d.laptopsOf(me)
+	if len(laptops) == 0 {
+		say(d.out, "You keep no laptop, so there is nothing to close.")
+		return nil
+	}
+	for _, laptop := range laptops {
+		if !laptop.Retiring && !laptop.Abandoned {
+			return fmt.Errorf("%s still holds other members' data: run `keyroute retire` on it first, or `keyroute device revoke %s` "+
+				"if it no longer works", laptop.Name, laptop.Key.Short())
+		}
+	}
+	say(d.out, "This revokes your %d laptop(s) for ever. Keep each running until `keyroute retire` has said that it is safe to unplug.", len(laptops))
+	if err := d.confirm(); err != nil {
+		return err
+	}
+	p, err := d.phraseOf(me, ask)
+	if err != nil {
+		return err
+	}
+	var statements []roster.Statement
+	for _, laptop := range laptops {
+		statements = append(statements, roster.NewRevoke(d.state.Cooperative(), p.Recovery(), me, laptop.Key))
+	}
+	if err := d.publish(ctx, statements...); err != nil {
+		return err
+	}
+	say(d.out, "Your home is closed. You remain a member, and `keyroute device add` would open it again.")
+	return nil
+}
+
+// Leave ends this member's membership. It takes the phrase, so that the thief of a device cannot do it.
+func (d *Desk) Leave(ctx context.Context, ask AskPhrase) error {
+	me, err := d.me()
+	if err != nil {
+		return err
+	}
+	switch {
+	case !d.state.IsMember(me):
+		return errors.New("you are no longer a member")
+	case len(d.laptopsOf(me)) > 0:
+		return errors.New("your laptops hold other members' data: first run `keyroute home handover MEMBER` or `keyroute home close`")
+	case d.state.KeepsSettledHome(me) && len(d.state.HomesOf(me)) == 0:
+		return errors.New("the hand-over of your home is not settled yet, and would lapse without your vote: see `keyroute members`")
+	case d.othersWhoVote(me) < d.state.Threshold():
+		return fmt.Errorf("every decision takes %d senior members, and without you there would be fewer: admit another home first", d.state.Threshold())
+	}
+	d.sayWhatGoes("Leaving", me)
+	say(d.out, "Copy out first whatever you want to keep. Only the other members can let you back in.")
+	if err := d.confirm(); err != nil {
+		return err
+	}
+	p, err := d.phraseOf(me, ask)
+	if err != nil {
+		return err
+	}
+	m := d.state.Propose(roster.Motion{Kind: roster.Leave, Subject: me})
+	if err := d.publish(ctx, roster.Statement{Motion: m}, roster.NewBallot(d.state.Cooperative(), p.Recovery(), me, roster.Ballot{Motion: m.ID()})); err != nil {
+		return err
+	}
+	say(d.out, "You have left. Keep this node running and online for a minute, so that the others hear of it.")
+	return nil
+}
+
+func (d *Desk) othersWhoVote(me identity.Key) int {
+	return len(slices.DeleteFunc(d.state.Members(), func(m roster.Member) bool { return !m.Senior || m.Expelled || m.Key == me }))
+}

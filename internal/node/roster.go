@@ -1,0 +1,71 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"keyroute.example/keyroute/internal/era"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/clerk"
+	"keyroute.example/keyroute/internal/wake"
+)
+
+var errMending = errors.New("this node's roster was damaged, and it serves nothing until it has fetched it from another node")
+
+func (n *Node) openRoster() (err error) {
+	if n.Roster, n.mended, err = roster.Mend(n.Dir); err != nil {
+		return err
+	}
+	if n.mended {
+		n.Log.Warn(errMending.Error())
+	}
+	n.closers = append(n.closers, func() error { n.Roster.Close(); return nil })
+	if n.member != nil {
+		n.eras, err = era.Open(n.Dir, n.Secret, *n.member, n.Roster)
+	}
+	return err
+}
+
+func (n *Node) runClerk(ctx context.Context) error {
+	if n.member != nil {
+		return nil
+	}
+	return clerk.Run(ctx, clerk.Config{
+		Dir: n.Dir, Week: time.Duration(n.Config.Timers.Settle), Secret: n.Secret, Store: n.Roster, Network: n.Mesh, Log: n.Log,
+	})
+}
+
+// keepEras stores each new era as it arrives, since the roster keeps only the latest.
+func (n *Node) keepEras(ctx context.Context) error {
+	if n.eras == nil {
+		return nil
+	}
+	changed := make(chan struct{}, 1)
+	n.Roster.Watch(func(roster.View) { wake.Signal(changed) })
+	for ctx.Err() == nil {
+		if err := n.eras.Update(); err != nil {
+			n.Log.Warn("could not store this member's newest key", "error", err)
+		}
+		wake.AfterOr(ctx, time.Hour, changed)
+	}
+	return nil
+}
+
+// trouble is the worst that is wrong with this device's place in the cooperative, as a sentence for its user.
+func (n *Node) trouble() (text string, shutOut bool) {
+	out := n.gossip.ShutOut()
+	err := cmp.Or(out, n.gossip.Copied())
+	if refusal := n.gossip.Refusal(); refusal != nil {
+		err = errors.New("this device is not admitted, as " + refusal.Error() + ". A newcomer can still ask members to run " +
+			"`keyroute vouch` with the request in code.txt")
+	} else if n.mended && !n.Roster.State().Known() {
+		err = errMending
+	}
+	if err == nil {
+		return "", false
+	}
+	return strings.ToUpper(err.Error()[:1]) + err.Error()[1:] + ".", out != nil
+}

@@ -1,0 +1,256 @@
+package roster
+
+import (
+	"slices"
+
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// role is what a ballot's signer is to the member whom the ballot names.
+type role uint8
+
+const (
+	nobody role = iota
+	laptop
+	person // one of the member's own devices
+)
+
+// roleOf only ever grows as claims arrive, so nobody can undo an old settlement by signing something later.
+func (p *papers) roleOf(c community, by agent) role {
+	m := c.members[by.member]
+	if m == nil {
+		return nobody
+	}
+	if by.key == by.member {
+		return person
+	}
+	r := nobody
+	heir, handedOver := c.heirs[by.key]
+	if heir == by.member {
+		r = laptop
+	}
+	for _, claim := range p.claimsOf(by.key) {
+		switch {
+		case claim.by.Value() != agent{m.Key, m.Recovery}:
+		case claim.host == nil:
+			return person
+		case !handedOver:
+			r = laptop
+		}
+	}
+	return r
+}
+
+// shutOut reports whether a member has revoked a device. A device that has consented to two members is shut
+// out too, so that a stolen one cannot shed its revocation by changing hands.
+func (p *papers) shutOut(c community, by agent) bool {
+	claims := p.claimsOf(by.key)
+	if len(claims) > 1 && !claims[0].founding() &&
+		slices.ContainsFunc(claims, func(other *claimRecord) bool { return other.member() != claims[0].member() }) {
+		return true
+	}
+	return p.revocation(c, by) != nil
+}
+
+func (p *papers) revocation(c community, by agent) *revokeRecord {
+	for _, r := range withKey(p.revokes, revokeDevice, by.key) {
+		if r.by.Value().member == by.member && c.speaksFor(r.by.Value()) {
+			return r
+		}
+	}
+	return nil
+}
+
+// void reports whether a ballot may be a thief's, or is for a settlement that rode on a vote since taken back.
+func (p *papers) void(a *assembly, b *ballotRecord) bool {
+	m := p.motions[b.motion.Value()]
+	return p.stolen(a, b) || m.RidesOnVote() && p.roleOf(a.community, b.by.Value()) == person &&
+		slices.ContainsFunc(m.Keep, func(id Hash) bool { return p.tookBack(a, b.member(), id) })
+}
+
+func (p *papers) tookBack(a *assembly, member identity.Key, motion Hash) bool {
+	var last *ballotRecord
+	for _, b := range p.ballots[motion] {
+		if b.member() == member && b.follows(last) && p.roleOf(a.community, b.by.Value()) == person && !p.stolen(a, b) {
+			last = b
+		}
+	}
+	return last != nil && last.stance != For
+}
+
+// stolen reports whether a thief may have signed a ballot. A Vote names no device, so all of a member's go
+// together: when they begin a new era, or two weeks after the cooperative was upgraded if they had revoked a
+// device before.
+func (p *papers) stolen(a *assembly, b *ballotRecord) bool {
+	if !b.fromVote() {
+		return p.shutOut(a.community, b.by.Value())
+	}
+	recovery := agent{b.member(), a.member(b.member()).Recovery}
+	return slices.ContainsFunc(withKey(p.eras, eraMember, b.member()), func(e *eraRecord) bool { return e.by.Value() == recovery }) ||
+		a.week >= 2 && slices.ContainsFunc(p.revokes, func(r *revokeRecord) bool { return r.by.Value() == recovery })
+}
+
+// count is the running tally of one proposed settlement. It holds with t seniors, among them the keepers of
+// most homes that take part, whose laptops may sign for them. Those homes must also be more than t, or most of
+// all homes, so that t members gain nothing by outlasting the others. If too many homes go at once, most of
+// the seniors can settle in person.
+//
+// Open expulsions do not thin this electorate, and open admissions do not pad it.
+type count struct {
+	a         *assembly
+	threshold int
+	absent    map[identity.Key]int // homes per keeper
+	signed    map[identity.Key]role
+	inPerson  map[identity.Key]bool
+
+	present, homes                     int // signed for
+	needPresent, needHomes, needPeople int
+}
+
+func newCount(a *assembly, threshold int) *count {
+	c := &count{a: a, threshold: threshold, absent: map[identity.Key]int{}, signed: map[identity.Key]role{}, inPerson: map[identity.Key]bool{}}
+	all, absent := 0, 0
+	for keeper, homes := range a.keeps {
+		if a.isMember(keeper) {
+			all += homes
+		}
+	}
+	for _, id := range a.weekly.Absent {
+		if keeper := a.homes[id].Keeper; a.isMember(keeper) && c.absent[keeper] < a.keeps[keeper] {
+			c.absent[keeper]++
+			absent++
+		}
+	}
+	c.needPresent, c.needHomes = (all-absent)/2+1, min(threshold+1, all/2+1)
+	return c
+}
+
+// add reports whether the ballot made a difference.
+func (c *count) add(b *ballotRecord, r role) bool {
+	member := b.member()
+	_, revoked := c.a.revoked[b.signer()]
+	if r == nobody || revoked || b.stance != For || !c.a.isSenior(member) || b.fromVote() && c.a.week > 0 {
+		return false
+	}
+	first, firstInPerson := c.signed[member] == nobody, r == person && !b.fromVote() && !c.inPerson[member]
+	if first {
+		c.signed[member] = r
+		c.homes += c.a.keeps[member]
+		c.present += c.a.keeps[member] - c.absent[member]
+	}
+	if firstInPerson {
+		c.inPerson[member] = true
+	}
+	return first || firstInPerson
+}
+
+func (c *count) holds() bool {
+	if len(c.signed) >= c.threshold && c.present >= c.needPresent && c.homes >= c.needHomes {
+		return true
+	}
+	if len(c.inPerson) <= c.threshold {
+		return false
+	}
+	if c.needPeople == 0 {
+		seniors := 0
+		for _, m := range c.a.members {
+			if m.Senior && !m.Expelled {
+				seniors++
+			}
+		}
+		c.needPeople = seniors/2 + 1
+	}
+	return len(c.inPerson) >= c.needPeople
+}
+
+// progress is how many homes have signed and how many must.
+func (c *count) progress() (have, need int) {
+	need = max(c.needPresent, c.needHomes)
+	return need - max(0, c.needPresent-c.present, c.needHomes-c.homes), need
+}
+
+// chainer finds the longest chain of settlements. Of two as long, the one with the lower hash counts.
+type chainer struct {
+	*papers
+	threshold int
+	infirm    map[Hash]bool            // settlements that are ruled out
+	proofs    map[Hash][]*ballotRecord // for each settlement that held, the first ballots that are enough
+}
+
+// settled follows the chain from the charter. It must pass through anchor, unless that is zero.
+//
+// A revocation carries no date, so it cannot undo history. It counts against the last settlement, and against
+// all after the week that records it.
+func (ch *chainer) settled(c *Charter, anchor Hash) *assembly {
+	var path []Hash
+	for id := anchor; ch.motions[id] != nil && ch.motions[id].Kind == Settle; id = ch.motions[id].Parent {
+		path = append(path, id)
+	}
+	for builtOn := map[Hash]bool{anchor: true}; ; {
+		a := ch.follow(foundingAssembly(c), path)
+		if a.firm || builtOn[a.head] {
+			return a
+		}
+		ch.infirm[a.head], builtOn[a.before] = true, true
+	}
+}
+
+// follow extends a by the longest chain that starts with path, read from its end. It takes a over.
+func (ch *chainer) follow(a *assembly, path []Hash) *assembly {
+	for {
+		next := slices.DeleteFunc(slices.Clone(ch.children[a.head]), func(id Hash) bool {
+			return len(path) > 0 && id != path[len(path)-1] || ch.infirm[id] || !ch.prove(a, id)
+		})
+		path = path[:max(len(path)-1, 0)]
+		if len(next) == 0 {
+			return a
+		}
+		if len(next) == 1 {
+			ch.extend(a, next[0], len(path) > 0)
+			continue
+		}
+		var best *assembly
+		for _, id := range next {
+			fork := a.clone()
+			ch.extend(fork, id, false)
+			if fork = ch.follow(fork, nil); best == nil || fork.round > best.round {
+				best = fork
+			}
+		}
+		return best
+	}
+}
+
+func (ch *chainer) extend(a *assembly, id Hash, anchored bool) {
+	a.firm = anchored || ch.firmCount(a, id, ch.threshold).holds()
+	a.settle(id, ch.motions)
+}
+
+// prove reports whether a settlement holds after a, whatever has been revoked since.
+func (ch *chainer) prove(a *assembly, id Hash) bool {
+	if slices.ContainsFunc(ch.motions[id].Keep, func(kept Hash) bool { return ch.motions[kept] == nil }) {
+		return false
+	}
+	var proof []*ballotRecord
+	c := newCount(a, ch.threshold)
+	for _, b := range ch.ballots[id] {
+		if c.add(b, ch.roleOf(a.community, b.by.Value())) {
+			if proof = append(proof, b); c.holds() {
+				ch.proofs[id] = proof
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// firmCount counts the ballots for a settlement that no thief can have signed.
+func (p *papers) firmCount(a *assembly, id Hash, threshold int) *count {
+	c := newCount(a, threshold)
+	for _, b := range p.ballots[id] {
+		if !p.void(a, b) {
+			c.add(b, p.roleOf(a.community, b.by.Value()))
+		}
+	}
+	return c
+}

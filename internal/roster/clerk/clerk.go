@@ -1,0 +1,102 @@
+// Package clerk has a donated laptop sign for its home, so that decisions settle without a roll call.
+package clerk
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// DefaultWeek is how long a laptop runs between weekly settlements.
+	DefaultWeek = 7 * 24 * time.Hour
+	fileName    = "week.json"
+	// A week is counted in ticks, of which a restart forgets at most savedEvery.
+	maxTick, savedEvery = time.Minute, 30
+	// pause lets a burst of news arrive before the laptop signs.
+	pause = 200 * time.Millisecond
+)
+
+// Config is what Run needs.
+type Config struct {
+	Dir     string
+	Week    time.Duration // zero for DefaultWeek
+	Secret  identity.Secret
+	Store   *roster.Store
+	Network interface{ Links() []mesh.Link }
+	Log     *slog.Logger
+}
+
+// progress is how long this laptop has been running, and in touch, since a weekly settlement. It counts ticks and
+// reads no date, so neither a sleep nor a wrong clock shortens the time that keepers have to object.
+type progress struct {
+	Format int           `json:"format"`
+	Week   int           `json:"week"`
+	Ran    time.Duration `json:"ran_ns"`
+}
+
+// Run signs what the roster asks of this laptop until ctx ends. On any other device it signs nothing.
+func Run(ctx context.Context, c Config) error {
+	week, path := cmp.Or(c.Week, DefaultWeek), filepath.Join(c.Dir, fileName)
+	tick, changed := min(maxTick, max(week/10, pause)), make(chan struct{}, 1)
+	c.Store.Watch(func(roster.View) { wake.Signal(changed) })
+	var p progress
+	if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &p) != nil {
+		p = progress{} // the week starts again
+	}
+	ticker := time.NewTicker(tick)
+	defer ticker.Stop()
+	for ticks := 0; ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-changed:
+			wake.After(ctx, pause)
+		case <-ticker.C:
+			if c.inTouch() {
+				p.Ran += tick
+				ticks++
+			}
+		}
+		s := c.Store.State()
+		if !s.Known() || !c.Store.CaughtUp() {
+			continue
+		}
+		if s.Week() > p.Week {
+			p.Ran = 0
+		}
+		p.Format, p.Week = 1, max(p.Week, s.Week())
+		var err error
+		if ticks >= savedEvery {
+			data, _ := json.Marshal(p) // numbers always encode
+			ticks, err = 0, safefile.Write(path, data, 0o600)
+		}
+		if duties := s.Duties(c.Secret, p.Ran >= week); len(duties) > 0 {
+			err = c.Store.Add(duties...)
+		}
+		if err != nil {
+			c.Log.Debug("could not record this home's part in settling", "error", err)
+		}
+	}
+}
+
+// inTouch reports whether this is a laptop that another admitted device can reach.
+func (c Config) inTouch() bool {
+	s := c.Store.State()
+	self, _ := s.Enrolled(c.Secret.Key())
+	return self.IsHost() && slices.ContainsFunc(c.Network.Links(), func(link mesh.Link) bool {
+		_, admitted := s.Device(link.Key)
+		return admitted
+	})
+}

@@ -1,0 +1,233 @@
+package roster
+
+import (
+	"cmp"
+	"maps"
+	"math/bits"
+	"slices"
+
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// homeWeightCap is the most that a home weighs, in median homes. Disk is only declared, so
+	// without it one home could draw a copy of everything.
+	homeWeightCap = 5
+	// removedWeeks is how long others may copy from a laptop after its removal is settled.
+	removedWeeks = 13
+)
+
+// Enrolled is a device that is or was a member's.
+type Enrolled struct {
+	Device
+	Name      string
+	Sequence  uint64 // of the host's latest Terms
+	Revoked   bool
+	Abandoned bool // a laptop that has signed no settlement for weeks; it is admitted again when it does
+	Admitted  bool
+}
+
+// enrolment is all that is kept of a member's own device, of which there are many.
+type enrolment struct {
+	claim             *claimRecord
+	revoked, admitted bool
+}
+
+func (e enrolment) device() identity.Key { return e.claim.device }
+
+func (e enrolment) enrolled() Enrolled {
+	return Enrolled{Device: Device{Key: e.claim.device, Member: e.claim.member()}, Name: e.claim.name, Revoked: e.revoked, Admitted: e.admitted}
+}
+
+// enrol decides whose each claimed device is, and whether it is admitted.
+func (s *State) enrol() {
+	s.laptops, s.exposed = map[identity.Key]*Enrolled{}, map[identity.Key]bool{}
+	s.own = make([]enrolment, 0, len(s.claims))
+	seen := s.lastSeen()
+	for rest := s.claims; len(rest) > 0; {
+		claims := withKey(rest, claimDevice, rest[0].device)
+		rest = rest[len(claims):]
+		c := s.leadingClaim(claims)
+		if c == nil {
+			continue
+		}
+		owner := c.member()
+		if heir, ok := s.now.heirs[c.device]; ok && c.host != nil && s.now.homes[c.host.home].Keeper == heir {
+			owner = heir
+		}
+		revoked := s.shutOut(s.now, agent{owner, c.device})
+		for _, claim := range claims {
+			if revoked && (claim == c || !c.founding()) {
+				s.exposed[claim.member()] = true
+			}
+		}
+		if c.host == nil {
+			s.own = append(s.own, enrolment{c, revoked, !revoked && s.now.isMember(owner)})
+			continue
+		}
+		home := s.now.homes[c.host.home]
+		struck, idle := s.settled.idle[c.device]
+		d := &Enrolled{
+			Device: Device{Key: c.device, Member: owner, Home: c.host.home, Capacity: c.host.capacity, Seniority: home.Round},
+			Name:   c.name, Revoked: revoked,
+		}
+		if !revoked && s.now.isMember(owner) && s.now.isMember(home.Keeper) && (home.Keeper == owner || c.founding()) {
+			d.Abandoned = idle && seen[c.device].round < struck.round
+			d.Admitted = !d.Abandoned
+		}
+		s.laptops[c.device] = d
+	}
+	s.applyTerms()
+}
+
+// leadingClaim picks among a device's claims: the charter's, or else that of the member who has been here longest.
+func (s *State) leadingClaim(claims []*claimRecord) (lead *claimRecord) {
+	for _, c := range claims {
+		if c.founding() {
+			return c
+		}
+		if s.now.speaksFor(c.by.Value()) && (lead == nil || s.now.members[c.member()].Round < s.now.members[lead.member()].Round) {
+			lead = c
+		}
+	}
+	return lead
+}
+
+// lastSeen is the latest settlement that each device has signed.
+func (t *tally) lastSeen() map[identity.Key]position {
+	seen := map[identity.Key]position{}
+	for id, at := range t.settled.chain {
+		for _, b := range t.ballots[id] {
+			if at.round > seen[b.signer()].round {
+				seen[b.signer()] = at
+			}
+		}
+	}
+	return seen
+}
+
+func (s *State) applyTerms() {
+	latest := map[*Enrolled][]*termsRecord{} // those with the highest number
+	for _, t := range s.terms {
+		switch d, number := s.laptops[t.Device], termsNumber(t.Sequence); {
+		case d == nil || number == 0:
+		case number > termsNumber(d.Sequence):
+			d.Sequence, latest[d] = t.Sequence, []*termsRecord{t}
+		case number == termsNumber(d.Sequence):
+			latest[d] = append(latest[d], t)
+		}
+	}
+	for d, terms := range latest {
+		if d.Retiring = true; len(terms) == 1 {
+			d.Capacity, d.Retiring = terms[0].Capacity, terms[0].Retiring
+		}
+	}
+}
+
+// listHosts sorts the laptops into the admitted and the removed.
+func (s *State) listHosts(lapsedHomes map[HomeID]bool) {
+	for _, d := range s.laptops {
+		home := s.now.homes[d.Home]
+		hadHome := home.Keeper == d.Member || slices.Contains(home.former, d.Member) ||
+			d.Home == HomeOf(d.Member) && lapsedHomes[d.Home] || s.claimsOf(d.Key)[0].founding()
+		if d.Admitted {
+			s.hosts = append(s.hosts, d.Device)
+		} else if hadHome && !s.longGone(d) {
+			removed := d.Device
+			removed.Retiring = true
+			s.removed = append(s.removed, removed)
+		}
+	}
+	slices.SortFunc(s.hosts, byKey)
+	slices.SortFunc(s.removed, byKey)
+	Weigh(s.hosts)
+	for _, d := range s.hosts {
+		s.laptops[d.Key].Weight = d.Weight
+	}
+}
+
+func (s *State) longGone(d *Enrolled) bool {
+	a := s.settled
+	if week, ok := a.revoked[d.Key]; ok && d.Revoked {
+		return a.week >= week+removedWeeks
+	}
+	if d.Abandoned {
+		return a.week >= a.idle[d.Key].week+removedWeeks
+	}
+	return s.weeksGone(d.Member) >= removedWeeks
+}
+
+func byKey(a, b Device) int { return a.Key.Compare(b.Key) }
+
+// Enrolled finds a device that is or was a member's.
+func (s *State) Enrolled(key identity.Key) (Enrolled, bool) {
+	if d := s.laptops[key]; d != nil {
+		return *d, true
+	}
+	if own := withKey(s.own, enrolment.device, key); len(own) > 0 {
+		return own[0].enrolled(), true
+	}
+	return Enrolled{}, false
+}
+
+// DevicesOf lists a member's devices by name, those shut out included.
+func (s *State) DevicesOf(member identity.Key) []Enrolled {
+	return s.listDevices(func(owner identity.Key) bool { return owner == member })
+}
+
+// Devices lists every device by name, those shut out included.
+func (s *State) Devices() []Enrolled { return s.listDevices(func(identity.Key) bool { return true }) }
+
+func (s *State) listDevices(wanted func(owner identity.Key) bool) (devices []Enrolled) {
+	for _, d := range s.laptops {
+		if wanted(d.Member) {
+			devices = append(devices, *d)
+		}
+	}
+	for _, e := range s.own {
+		if wanted(e.claim.member()) {
+			devices = append(devices, e.enrolled())
+		}
+	}
+	slices.SortFunc(devices, func(a, b Enrolled) int { return cmp.Or(cmp.Compare(a.Name, b.Name), a.Key.Compare(b.Key)) })
+	return devices
+}
+
+func (s *State) listGateways() (gateways []Device) {
+	for _, e := range s.own {
+		if e.admitted {
+			gateways = append(gateways, e.enrolled().Device)
+		}
+	}
+	return gateways
+}
+
+// Weigh sets each host's Weight.
+func Weigh(hosts []Device) {
+	offered := map[HomeID]int64{}
+	for _, d := range hosts {
+		if !d.Retiring {
+			offered[d.Home] += d.Capacity
+		}
+	}
+	if len(offered) == 0 {
+		return
+	}
+	limit := homeWeightCap * slices.Sorted(maps.Values(offered))[(len(offered)-1)/2]
+	for i, d := range hosts {
+		if !d.Retiring {
+			// Integers only: every node must get the same weights on every architecture.
+			hosts[i].Weight = d.Capacity
+			if total := offered[d.Home]; total > limit {
+				hosts[i].Weight = max(1, scale(d.Capacity, limit, total))
+			}
+		}
+	}
+}
+
+// scale is n*part/whole for part < whole.
+func scale(n, part, whole int64) int64 {
+	high, low := bits.Mul64(uint64(n), uint64(part))
+	quotient, _ := bits.Div64(high, low, uint64(whole))
+	return int64(quotient)
+}

@@ -1,0 +1,118 @@
+package roster
+
+import (
+	"errors"
+	"slices"
+	"sort"
+
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// Digest is a hash of all the statements, or zero before the charter has arrived.
+func (s *State) Digest() Hash { return s.digest }
+
+// Origin is what a new node needs besides the statements.
+func (s *State) Origin() (charter *Charter, anchor Hash) { return s.charter, s.anchor }
+
+// Has reports whether the roster holds a statement.
+func (s *State) Has(id Hash) bool { return s.find(id) != nil }
+
+func (s *State) bucket(b int) []record {
+	start := func(b int) int {
+		return sort.Search(len(s.records), func(i int) bool { return int(s.records[i].head().id[0]) >= b })
+	}
+	return s.records[start(b):start(b+1)]
+}
+
+// Bucket lists, in order, the IDs that start with the byte b.
+func (s *State) Bucket(b int) (ids []Hash) {
+	for _, r := range s.bucket(b) {
+		ids = append(ids, r.head().id)
+	}
+	return ids
+}
+
+// BucketDigest is a hash of Bucket.
+func (s *State) BucketDigest(b int) Hash { return digestOf(s.bucket(b)) }
+
+// Revocation is the ID of the statement that revokes a device, if there is one.
+func (s *State) Revocation(device identity.Key) (Hash, bool) {
+	owner, _ := s.Owner(device)
+	if r := s.revocation(s.now, agent{owner, device}); r != nil {
+		return r.id, true
+	}
+	return Hash{}, false
+}
+
+// PresentEra is the IDs of the statements that begin a member's present era.
+func (s *State) PresentEra(member identity.Key) (ids []Hash) {
+	for _, e := range s.latestEras(member) {
+		ids = append(ids, e.id)
+	}
+	return ids
+}
+
+// Era returns the era that a statement begins, or nil.
+func (s Statement) Era() *Era {
+	if s.Signed == nil {
+		return nil
+	}
+	a, _ := s.Signed.act() // a malformed one has none
+	return a.Era
+}
+
+// Introduction is the IDs of what a device that has no roster yet shows to be let in: its claim, and its
+// member's admission if that is by an approved invitation.
+func (s *State) Introduction(device identity.Key) (ids []Hash) {
+	for _, c := range s.claimsOf(device) {
+		ids = append(ids, c.id)
+		for _, id := range s.order {
+			if m := s.motions[id]; m.Pass != nil && m.About() == c.member() {
+				return append(ids, id)
+			}
+		}
+	}
+	return ids
+}
+
+// Why a stranger is not let in. The texts are for its user.
+var (
+	ErrNotYet       = errors.New("its member is not admitted yet")
+	ErrInviteUsed   = errors.New("its invitation has been used already, or has expired")
+	ErrManyDevices  = errors.New("its member has added as many devices as a member may")
+	errIntroduction = errors.New("that is no introduction")
+)
+
+// Vet says whether a stranger's Introduction would admit it. It checks no signature.
+func (s *State) Vet(device identity.Key, claim *Claim, admission *Motion) error {
+	if claim == nil || claim.Offer.Device != device || claim.Home != (HomeID{}) {
+		return errIntroduction
+	}
+	by := agent{claim.Offer.Member, claim.Recovery}
+	if s.IsMember(by.member) && s.now.speaksFor(by) {
+		if len(s.DevicesOf(by.member)) >= s.DeviceLimit(by.member) {
+			return ErrManyDevices
+		}
+		return nil
+	}
+	if admission == nil || admission.Pass == nil || admission.Request == nil || s.WasMember(by.member) ||
+		by != (agent{admission.Request.Card.Key, admission.Request.Card.Recovery}) {
+		return ErrNotYet
+	}
+	pass := admission.Pass.Key
+	week, approved := s.settled.passes[pass]
+	if approved && (week == spent || s.settled.week > week+passWeeks) {
+		return ErrInviteUsed
+	}
+	for _, id := range s.open {
+		m := s.motions[id]
+		if m.Pass != nil && m.Pass.Key == pass {
+			return ErrInviteUsed
+		}
+		approved = approved || m.Kind == Invite && s.carried[id] && slices.Contains(m.Keep, Hash(pass))
+	}
+	if !approved {
+		return ErrNotYet
+	}
+	return nil
+}

@@ -1,0 +1,305 @@
+// Package gossip keeps a node's roster equal to its neighbours', and finds out how the others see this device.
+package gossip
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+const (
+	// restInterval is the time between comparisons with a random neighbour. They only catch up a node
+	// that missed the news, and bound how long it honours a revoked device.
+	restInterval = 5 * time.Second
+	// eagerInterval applies while a node has news to repeat, or waits to be admitted.
+	eagerInterval = time.Second
+	// repeats is how often news is told again, since the telling is unreliable.
+	repeats = 2
+	// pulls is how many peers are pulled from at once, so that one slow peer delays nothing.
+	pulls = 3
+	// maxWaiting bounds the peers that wait for a pull, or rest after one.
+	maxWaiting = 64
+	// quietPeriod is how long a peer is left alone after a pull from it that brought nothing.
+	quietPeriod = 2 * time.Second
+)
+
+// summary says what a node holds. A reply to a device that is not admitted says why not.
+type summary struct {
+	Digest roster.Hash `cbor:"1,keyasint,omitzero"`
+	// Statements is a stranger's introduction, or in a reply the caller's revocation.
+	Statements [][]byte `cbor:"2,keyasint,omitempty"`
+	ShutOut    bool     `cbor:"3,keyasint,omitempty"`
+	Run        uint64   `cbor:"4,keyasint,omitempty"` // see runs
+	Copied     bool     `cbor:"5,keyasint,omitempty"`
+	Refusal    int      `cbor:"6,keyasint,omitempty"` // an index into refusals
+}
+
+var compareMethod = rpc.Typed[summary, summary]{Method: rpc.Method{ID: 1, Name: "roster.compare", Access: rpc.Anyone, MaxRequest: 1 << 10}}
+
+// Config is what a Service needs.
+type Config struct {
+	Store    *roster.Store
+	Endpoint rpc.Endpoint
+	Network  interface{ Links() []mesh.Link }
+	Log      *slog.Logger
+}
+
+// Service keeps a Store equal to its neighbours'. A node that learns something tells each neighbour
+// its new digest, and those that differ pull. Only admitted devices and removed laptops may pull, nothing is
+// pulled from a device that has no say, and a stranger can add nothing but what admits it.
+type Service struct {
+	Config
+	changed chan struct{}
+	unsaved chan struct{}
+	differs chan news
+	pulling chan struct{} // a semaphore
+	changes *rate.Limiter // each costs a fold and a write, and one restless member could cause any number
+	knocks  *rate.Limiter // each costs a few signature checks
+
+	self     self
+	runs     runs
+	warnDisk rate.Sometimes
+}
+
+// news is a peer's digest.
+type news struct {
+	peer   identity.Key
+	digest roster.Hash
+}
+
+// New registers the roster's methods. The store is not caught up until Run has compared it.
+func New(c Config) *Service {
+	if c.Log == nil {
+		c.Log = slog.New(slog.DiscardHandler)
+	}
+	g := &Service{
+		Config: c, changed: make(chan struct{}, 1), unsaved: make(chan struct{}, 1),
+		differs: make(chan news, maxWaiting), pulling: make(chan struct{}, pulls),
+		changes: rate.NewLimiter(1, 20), knocks: rate.NewLimiter(20, 20), warnDisk: rate.Sometimes{Interval: time.Hour},
+	}
+	g.self.doubt = make(chan struct{}, 1)
+	c.Store.Confirm(time.Time{})
+	c.Store.Watch(func(roster.View) {
+		wake.Signal(g.changed)
+		wake.Signal(g.unsaved)
+	})
+	wake.Signal(g.unsaved) // the file may be of the older format
+	compareMethod.Handle(c.Endpoint, g.onCompare)
+	listMethod.Handle(c.Endpoint, g.onList)
+	fetchMethod.Handle(c.Endpoint, g.onFetch)
+	return g
+}
+
+func offer[T any](c chan T, v T) {
+	select {
+	case c <- v:
+	default:
+	}
+}
+
+// Run gossips until ctx ends.
+func (g *Service) Run(ctx context.Context) error {
+	var (
+		workers sync.WaitGroup
+		busy    = map[identity.Key]bool{}
+		again   = map[identity.Key]news{}
+		done    = make(chan identity.Key, maxWaiting)
+		tell    = repeats // statements may have been added while the node was stopped
+		timer   = time.NewTimer(eagerInterval / 4)
+	)
+	defer g.save()
+	defer workers.Wait()
+	defer timer.Stop()
+	for _, work := range []func(context.Context){g.keepSaved, g.keepCaughtUp, g.checkDoubts, g.lookForCopies} {
+		workers.Go(func() { work(ctx) })
+	}
+	for {
+		differs := g.differs
+		if len(busy) == maxWaiting {
+			differs = nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-g.changed:
+			g.announce()
+			tell = repeats
+			timer.Reset(eagerInterval)
+		case heard := <-differs:
+			if busy[heard.peer] {
+				again[heard.peer] = heard
+				continue
+			}
+			busy[heard.peer] = true
+			workers.Go(func() {
+				if rest := g.catchUp(ctx, heard); rest > 0 {
+					wake.After(ctx, rest)
+				}
+				done <- heard.peer
+			})
+		case peer := <-done:
+			if heard, ok := again[peer]; ok {
+				offer(g.differs, heard)
+			}
+			delete(busy, peer)
+			delete(again, peer)
+		case <-timer.C:
+			if peer, ok := g.anyPeer(); ok {
+				workers.Go(func() { g.compare(ctx, peer, 0) })
+				if tell > 0 {
+					g.announce()
+					tell--
+				}
+			}
+			if _, known := g.Store.State().Owner(g.Endpoint.Self()); tell > 0 || !known {
+				timer.Reset(eagerInterval)
+			} else {
+				timer.Reset(restInterval)
+			}
+		}
+	}
+}
+
+// keepSaved writes each change to disk, and tries again while it cannot.
+func (g *Service) keepSaved(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-g.unsaved:
+			if !g.save() {
+				wake.After(ctx, restInterval)
+				wake.Signal(g.unsaved)
+			}
+		}
+	}
+}
+
+func (g *Service) save() (ok bool) {
+	err := g.Store.Save()
+	if err != nil {
+		g.warnDisk.Do(func() { g.Log.Warn("could not save the roster; its changes hold until this node stops", "error", err) })
+	}
+	return err == nil
+}
+
+// anyPeer picks a neighbour, admitted or not: this node's roster may be too old to know. In place of a
+// stranger it picks any host half the time, so that strangers all around cannot keep news from it.
+func (g *Service) anyPeer() (identity.Key, bool) {
+	links, s := g.Network.Links(), g.Store.State()
+	if len(links) == 0 {
+		return identity.Key{}, false
+	}
+	peer, hosts := links[rand.IntN(len(links))].Key, s.Hosts()
+	if _, admitted := s.Device(peer); !admitted && len(hosts) > 0 && rand.IntN(2) == 0 {
+		peer = hosts[rand.IntN(len(hosts))].Key
+	}
+	return peer, true
+}
+
+func (g *Service) announce() {
+	mine := summary{Digest: g.Store.State().Digest()}
+	for _, link := range g.Network.Links() {
+		compareMethod.Notify(g.Endpoint, link.Key, mine)
+	}
+}
+
+// unheard reports whether a device was a member's and has no say now.
+func unheard(s *roster.State, device identity.Key) bool {
+	_, known := s.Owner(device)
+	return known && !s.Heard(device)
+}
+
+// shutOut reports whether a device was a member's and cannot return by itself.
+func shutOut(s *roster.State, device identity.Key) bool {
+	d, known := s.Enrolled(device)
+	return known && !d.Admitted && !d.Abandoned
+}
+
+// mayRead reports whether a device gets the roster. A removed laptop does, as it must know who may copy from it.
+func mayRead(s *roster.State, device identity.Key) bool {
+	d, _ := s.Enrolled(device)
+	_, laptop := roster.Laptop(s, device)
+	return d.Admitted || d.Abandoned || laptop
+}
+
+// compare swaps summaries with a peer, and has the roster pulled from it if they differ.
+func (g *Service) compare(ctx context.Context, peer identity.Key, run uint64) (theirs summary, answered bool) {
+	ctx, cancel := context.WithTimeout(ctx, restInterval)
+	defer cancel()
+	s := g.Store.State()
+	mine := summary{Digest: s.Digest(), Run: run}
+	if !s.Known() {
+		mine.Statements = g.read(s.Introduction(g.Endpoint.Self())...)
+	}
+	theirs, err := compareMethod.Call(ctx, g.Endpoint, rpc.Call{To: peer, Class: pace.Control}, mine)
+	if err != nil {
+		return summary{}, false
+	}
+	g.hear(peer, theirs)
+	if s = g.Store.State(); theirs.Digest != (roster.Hash{}) && theirs.Digest != s.Digest() && !unheard(s, peer) {
+		offer(g.differs, news{peer, theirs.Digest})
+	}
+	return theirs, true
+}
+
+// read leaves out what the disk cannot give back. Peers get that from another node.
+func (g *Service) read(ids ...roster.Hash) (statements [][]byte) {
+	for _, id := range ids {
+		if statement, err := g.Store.Read(id); err != nil {
+			g.warnDisk.Do(func() {
+				g.Log.Warn("part of the roster's file is damaged; this node mends it at its next start", "error", err)
+			})
+		} else if statement != nil {
+			statements = append(statements, statement)
+		}
+	}
+	return statements
+}
+
+func (g *Service) onCompare(_ context.Context, from identity.Key, theirs summary) (reply summary, _ error) {
+	s := g.Store.State()
+	if _, known := s.Owner(from); !known {
+		reply.Refusal = g.answerKnock(s, from, theirs.Statements)
+		s = g.Store.State()
+	}
+	if mayRead(s, from) {
+		reply.Digest, reply.Copied = s.Digest(), g.runs.note(from, theirs.Run)
+	}
+	reply.ShutOut = shutOut(s, from)
+	if id, ok := s.Revocation(from); ok {
+		reply.Statements = g.read(id)
+	}
+	if s.Heard(from) && reply.Digest != (roster.Hash{}) && theirs.Digest != reply.Digest && theirs.Digest != (roster.Hash{}) {
+		offer(g.differs, news{from, theirs.Digest})
+	}
+	return reply, nil
+}
+
+// catchUp pulls from a peer, and returns how long to leave it alone.
+func (g *Service) catchUp(ctx context.Context, heard news) time.Duration {
+	g.pulling <- struct{}{}
+	defer func() { <-g.pulling }()
+	before := g.Store.State()
+	if before.Digest() == heard.digest {
+		return 0 // another neighbour was quicker
+	}
+	if err := g.pull(ctx, heard.peer, before); err != nil && ctx.Err() == nil {
+		g.Log.Debug("could not fetch the roster", "peer", heard.peer.Short(), "error", err)
+	}
+	if g.Store.State() == before {
+		return quietPeriod
+	}
+	return g.changes.Reserve().Delay()
+}

@@ -1,0 +1,76 @@
+package gossip
+
+import (
+	"errors"
+	"hash/maphash"
+	"math"
+	"slices"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// haul is what one pull has brought, in bounded memory.
+//
+// Motions and ballots count only together, so too many are an error. Of too many devices it keeps a random
+// share, each with all its statements so that none arrives without its revocation. Later pulls bring the rest.
+type haul struct {
+	limit int // bytes, of each of the two
+
+	decisions                  [][]byte
+	devices                    []aboutDevice
+	decisionBytes, deviceBytes int
+	seed                       maphash.Seed
+	share                      uint64 // the highest lot that is kept
+}
+
+type aboutDevice struct {
+	lot       uint64
+	statement []byte
+}
+
+func newHaul(limit int) *haul {
+	return &haul{limit: limit, seed: maphash.MakeSeed(), share: math.MaxUint64}
+}
+
+func (h *haul) add(statements [][]byte) error {
+	for _, encoded := range statements {
+		var s roster.Statement
+		if codec.UnmarshalShort(encoded, &s) != nil {
+			return errMalformed
+		}
+		if s.Device() == (identity.Key{}) {
+			if h.decisionBytes += len(encoded); h.decisionBytes > h.limit {
+				return errors.New("the roster has more motions and ballots than a node will fetch")
+			}
+			h.decisions = append(h.decisions, encoded)
+		} else if lot := maphash.Comparable(h.seed, s.Device()); lot <= h.share {
+			h.devices = append(h.devices, aboutDevice{lot, encoded})
+			if h.deviceBytes += len(encoded); h.deviceBytes > h.limit {
+				h.halve()
+			}
+		}
+	}
+	return nil
+}
+
+func (h *haul) halve() {
+	h.share /= 2
+	h.devices = slices.DeleteFunc(h.devices, func(d aboutDevice) bool {
+		if d.lot > h.share {
+			h.deviceBytes -= len(d.statement)
+		}
+		return d.lot > h.share
+	})
+}
+
+// statements empties the haul.
+func (h *haul) statements() [][]byte {
+	all := h.decisions
+	for _, d := range h.devices {
+		all = append(all, d.statement)
+	}
+	h.decisions, h.devices = nil, nil
+	return all
+}

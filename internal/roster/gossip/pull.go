@@ -1,0 +1,163 @@
+package gossip
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+const (
+	// callTimeout lets a page cross a slow line, and keeps a stalling peer from holding a worker long.
+	callTimeout = 20 * time.Second
+
+	buckets, bucketDigestSize = 256, 8
+	pageIDs, pageBytes        = 8192, 256 << 10
+	fetchIDs                  = 1024
+	// maxPull is the most that one pull brings of motions and ballots, and again of devices: several times
+	// the roster of five years. maxCalls ends a pull from a peer that never does.
+	maxPull, maxCalls = 32 << 20, 4096
+)
+
+// listRequest asks for the IDs in the buckets that differ. A bucket is the IDs with one first byte.
+type listRequest struct {
+	Buckets []byte      `cbor:"1,keyasint,omitempty"` // the start of each bucket's digest; empty for the charter too
+	After   roster.Hash `cbor:"2,keyasint,omitzero"`
+}
+
+type listReply struct {
+	Charter *roster.Charter `cbor:"1,keyasint,omitempty"`
+	Anchor  roster.Hash     `cbor:"2,keyasint,omitzero"`
+	IDs     []roster.Hash   `cbor:"3,keyasint,omitempty"`
+	More    bool            `cbor:"4,keyasint,omitempty"`
+}
+
+type fetchRequest struct {
+	IDs []roster.Hash `cbor:"1,keyasint,omitempty"`
+}
+
+type fetchReply struct {
+	Statements [][]byte `cbor:"1,keyasint,omitempty"` // as they are stored
+	Done       int      `cbor:"2,keyasint,omitempty"` // how many of the IDs this answers
+}
+
+var (
+	listMethod  = rpc.Typed[listRequest, listReply]{Method: rpc.Method{ID: 2, Name: "roster.list", Access: rpc.Anyone, MaxRequest: 4 << 10}}
+	fetchMethod = rpc.Typed[fetchRequest, fetchReply]{Method: rpc.Method{ID: 3, Name: "roster.fetch", Access: rpc.Anyone, MaxRequest: 40 << 10}}
+
+	errMalformed = errors.New("malformed roster")
+)
+
+// puller is one pull from one peer.
+type puller struct {
+	endpoint rpc.Endpoint
+	peer     identity.Key
+	calls    int
+}
+
+func call[Request, Reply any](ctx context.Context, p *puller, method rpc.Typed[Request, Reply], request Request) (reply Reply, err error) {
+	if p.calls++; p.calls > maxCalls {
+		return reply, errMalformed
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return method.Call(ctx, p.endpoint, rpc.Call{To: p.peer, Class: pace.Index}, request)
+}
+
+// pull fetches every statement that s lacks and adds them in one step, since one may count only through another.
+func (g *Service) pull(ctx context.Context, peer identity.Key, s *roster.State) error {
+	var (
+		request listRequest
+		first   *listReply
+		p, h    = &puller{endpoint: g.Endpoint, peer: peer}, newHaul(maxPull)
+	)
+	for b := 0; b < buckets && s.Known(); b++ {
+		request.Buckets = append(request.Buckets, bucketDigest(s, b)...)
+	}
+	for more := true; more; {
+		page, err := call(ctx, p, listMethod, request)
+		if err != nil {
+			return err
+		}
+		if first == nil {
+			first = &listReply{Charter: page.Charter, Anchor: page.Anchor}
+		}
+		if more = page.More && len(page.IDs) > 0; more {
+			request.After = page.IDs[len(page.IDs)-1]
+		}
+		if err := p.fetch(ctx, slices.DeleteFunc(page.IDs, s.Has), h); err != nil {
+			return err
+		}
+	}
+	if s.Known() {
+		return g.Store.Merge(h.statements())
+	}
+	if first.Charter == nil {
+		return errors.New("the peer sent no charter")
+	}
+	return g.Store.Adopt(first.Charter, first.Anchor, h.statements())
+}
+
+func (p *puller) fetch(ctx context.Context, ids []roster.Hash, h *haul) error {
+	for len(ids) > 0 {
+		page, err := call(ctx, p, fetchMethod, fetchRequest{ids[:min(len(ids), fetchIDs)]})
+		if err != nil {
+			return err
+		}
+		if page.Done < 1 || page.Done > len(ids) || len(page.Statements) > page.Done {
+			return errMalformed
+		}
+		if err := h.add(page.Statements); err != nil {
+			return err
+		}
+		ids = ids[page.Done:]
+	}
+	return nil
+}
+
+func bucketDigest(s *roster.State, b int) []byte {
+	digest := s.BucketDigest(b)
+	return digest[:bucketDigestSize]
+}
+
+func (g *Service) onList(_ context.Context, from identity.Key, request listRequest) (reply listReply, _ error) {
+	s := g.Store.State()
+	if !mayRead(s, from) {
+		return reply, rpc.ErrDenied
+	}
+	fresh := len(request.Buckets) != buckets*bucketDigestSize
+	if fresh && request.After == (roster.Hash{}) {
+		reply.Charter, reply.Anchor = s.Origin()
+	}
+	for b := int(request.After[0]); b < buckets; b++ {
+		if !fresh && bytes.HasPrefix(request.Buckets[b*bucketDigestSize:], bucketDigest(s, b)) {
+			continue
+		}
+		for _, id := range s.Bucket(b) {
+			if reply.More = len(reply.IDs) == pageIDs; reply.More {
+				return reply, nil
+			} else if id.Compare(request.After) > 0 {
+				reply.IDs = append(reply.IDs, id)
+			}
+		}
+	}
+	return reply, nil
+}
+
+func (g *Service) onFetch(_ context.Context, from identity.Key, request fetchRequest) (reply fetchReply, _ error) {
+	if !mayRead(g.Store.State(), from) {
+		return reply, rpc.ErrDenied
+	}
+	for size := 0; reply.Done < len(request.IDs) && size < pageBytes; reply.Done++ {
+		for _, statement := range g.read(request.IDs[reply.Done]) {
+			reply.Statements, size = append(reply.Statements, statement), size+len(statement)
+		}
+	}
+	return reply, nil
+}

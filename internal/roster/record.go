@@ -1,0 +1,188 @@
+package roster
+
+import (
+	"slices"
+	"sort"
+	"sync/atomic"
+	"unique"
+
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// record is what the fold needs of a statement whose signatures have been checked. Years of statements do
+// not fit a laptop's memory, so their bytes stay in the file, and records share the keys that they repeat.
+type record interface{ head() *header }
+
+type header struct {
+	id      Hash
+	unsaved atomic.Pointer[[]byte] // the encoded statement, until the file has it
+	at      int64                  // where the file has it; guarded by the file's lock
+}
+
+func (h *header) head() *header { return h }
+
+// agent is a key that acts for a member.
+type agent struct{ member, key identity.Key }
+
+type motionRecord struct {
+	header
+	Motion
+}
+
+type ballotRecord struct {
+	header
+	by       unique.Handle[agent]
+	motion   unique.Handle[Hash]
+	sequence uint16
+	stance   Stance
+}
+
+func (b *ballotRecord) member() identity.Key { return b.by.Value().member }
+func (b *ballotRecord) signer() identity.Key { return b.by.Value().key }
+
+// follows reports whether b replaces another ballot of its member on its motion, which may be nil.
+func (b *ballotRecord) follows(other *ballotRecord) bool {
+	return other == nil || b.sequence > other.sequence || b.sequence == other.sequence && b.stance > other.stance
+}
+
+// fromVote reports whether the member's own key signed, as it does only in a Vote.
+func (b *ballotRecord) fromVote() bool { return b.signer() == b.member() }
+
+// claimRecord also stands for a device in the charter, and then has no ID.
+type claimRecord struct {
+	header
+	device identity.Key
+	by     unique.Handle[agent]
+	name   string
+	host   *hosting // nil for a member's own device
+}
+
+type hosting struct {
+	home     HomeID
+	capacity int64
+}
+
+func (c *claimRecord) member() identity.Key { return c.by.Value().member }
+func (c *claimRecord) founding() bool       { return c.id == Hash{} }
+
+type revokeRecord struct {
+	header
+	device identity.Key
+	by     unique.Handle[agent]
+}
+
+type termsRecord struct {
+	header
+	Terms
+}
+
+type eraRecord struct {
+	header
+	by              unique.Handle[agent]
+	key             identity.Key
+	number, revoked int32
+}
+
+// newRecord returns nil for a kind of statement that this version does not know.
+func newRecord(id Hash, s Statement) (r record) {
+	switch {
+	case s.Motion != nil:
+		r = &motionRecord{Motion: *s.Motion}
+	case s.Vote != nil:
+		r = &ballotRecord{by: unique.Make(agent{s.Vote.Member, s.Vote.Member}), motion: unique.Make(s.Vote.Motion)}
+	case s.Claim != nil:
+		o := s.Claim.Offer
+		r = newClaimRecord(o.Device, agent{o.Member, s.Claim.Recovery}, o.Name, hosting{s.Claim.Home, o.Capacity})
+	case s.Revoke != nil:
+		r = &revokeRecord{device: s.Revoke.Device, by: unique.Make(agent{s.Revoke.Member, s.Revoke.Recovery})}
+	case s.Terms != nil:
+		r = &termsRecord{Terms: *s.Terms}
+	case s.Signed != nil:
+		a, _ := s.Signed.act() // it was checked on arrival
+		by := unique.Make(agent{a.Member, a.Signer})
+		if b := a.Ballot; b != nil && a.Signer != a.Member {
+			r = &ballotRecord{by: by, motion: unique.Make(b.Motion), sequence: b.Sequence, stance: b.Stance}
+		} else if e := a.Era; e != nil {
+			r = &eraRecord{by: by, key: e.Key, number: int32(e.Number), revoked: int32(e.Revoked)}
+		}
+	}
+	if r != nil {
+		r.head().id = id
+	}
+	return r
+}
+
+func newClaimRecord(device identity.Key, by agent, name string, h hosting) *claimRecord {
+	c := &claimRecord{device: device, by: unique.Make(by), name: name}
+	if h.home != (HomeID{}) {
+		c.host = &hosting{h.home, h.capacity}
+	}
+	return c
+}
+
+// papers is a charter's devices and a set of records, arranged for looking things up. Within each list, records
+// are in the order of their IDs.
+type papers struct {
+	order    []Hash // of the motions
+	motions  map[Hash]*Motion
+	children map[Hash][]Hash // proposed settlements, by parent
+	ballots  map[Hash][]*ballotRecord
+	claims   []*claimRecord  // by device
+	revokes  []*revokeRecord // by device
+	terms    []*termsRecord
+	eras     []*eraRecord // by member
+}
+
+func arrange(founding []*claimRecord, records []record) *papers {
+	p := &papers{motions: map[Hash]*Motion{}, children: map[Hash][]Hash{}, ballots: map[Hash][]*ballotRecord{}, claims: slices.Clone(founding)}
+	for _, r := range records {
+		switch r := r.(type) {
+		case *motionRecord:
+			p.order, p.motions[r.id] = append(p.order, r.id), &r.Motion
+			if r.Kind == Settle {
+				p.children[r.Parent] = append(p.children[r.Parent], r.id)
+			}
+		case *ballotRecord:
+			p.ballots[r.motion.Value()] = append(p.ballots[r.motion.Value()], r)
+		case *claimRecord:
+			p.claims = append(p.claims, r)
+		case *revokeRecord:
+			p.revokes = append(p.revokes, r)
+		case *termsRecord:
+			p.terms = append(p.terms, r)
+		case *eraRecord:
+			p.eras = append(p.eras, r)
+		}
+	}
+	sortBy(p.claims, claimDevice)
+	sortBy(p.revokes, revokeDevice)
+	sortBy(p.eras, eraMember)
+	return p
+}
+
+func claimDevice(c *claimRecord) identity.Key   { return c.device }
+func revokeDevice(r *revokeRecord) identity.Key { return r.device }
+func eraMember(e *eraRecord) identity.Key       { return e.by.Value().member }
+
+func (p *papers) claimsOf(device identity.Key) []*claimRecord {
+	return withKey(p.claims, claimDevice, device)
+}
+
+func sortBy[R record](records []R, keyOf func(R) identity.Key) {
+	slices.SortFunc(records, func(a, b R) int {
+		if order := keyOf(a).Compare(keyOf(b)); order != 0 {
+			return order
+		}
+		return a.head().id.Compare(b.head().id)
+	})
+}
+
+// withKey is the part of a sorted list that has a key.
+func withKey[T any](sorted []T, keyOf func(T) identity.Key, key identity.Key) []T {
+	start := sort.Search(len(sorted), func(i int) bool { return keyOf(sorted[i]).Compare(key) >= 0 })
+	end := start
+	for end < len(sorted) && keyOf(sorted[end]) == key {
+		end++
+	}
+	return sorted[start:end]
+}

@@ -1,0 +1,267 @@
+package roster
+
+import (
+	"maps"
+	"slices"
+
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// MaxAdmissions is how many unsettled newcomers and invitations one member may vote for.
+	MaxAdmissions = 256
+	// maxSequence is how often a member may change their mind on one motion. Each change can move blocks.
+	maxSequence = 8
+	// An approved invitation can be used for passWeeks after it is settled. Its holder's admission stands for as
+	// long again, which is ample to settle that too.
+	passWeeks = 13
+)
+
+// class is a kind of motion as allowances count them.
+type class uint8
+
+const (
+	admitsMember class = iota
+	admitsHome
+	expelsMember
+	expelsKeeper
+	settles
+)
+
+// allowance is how many unsettled motions of each class one senior may vote for. It is all that t colluders
+// can do before others have looked at it. One keeper, because the store survives the loss of any one home.
+var allowance = [...]int{admitsMember: MaxAdmissions, admitsHome: 2, expelsMember: 3, expelsKeeper: 1, settles: 0}
+
+type spender struct {
+	member identity.Key
+	class  class
+}
+
+// poll is the ballots that count on an open motion.
+type poll struct {
+	last      map[identity.Key]*ballotRecord // each member's last word
+	voters    []identity.Key
+	objectors []identity.Key  // seniors only
+	sightings []*ballotRecord // of an expulsion: one from each home whose laptop saw it in force
+}
+
+// tally decides which motions are in force. It reads no clock and no order of arrival, and no
+// statement carries a date or a position that its signer could set back.
+type tally struct {
+	*papers
+	threshold int
+	proofs    map[Hash][]*ballotRecord // see chainer
+
+	settled *assembly // after the last settlement
+	now     community // after the open motions that are carried, too
+	open    []Hash    // motions that are neither settlements, closed nor moot
+	polls   map[Hash]*poll
+	spent   map[spender]int
+	carried map[Hash]bool // open motions in force
+	ousted  ousted
+}
+
+// ousted maps each member whom an open expulsion removes to the motions that do it.
+type ousted map[identity.Key][]*Motion
+
+func (x ousted) voids(voter identity.Key, motion Hash) bool {
+	return len(x[voter]) > 0 && !slices.ContainsFunc(x[voter], func(m *Motion) bool { return slices.Contains(m.Keep, motion) })
+}
+
+func newTally(c *Charter, p *papers, anchor Hash) *tally {
+	ch := &chainer{papers: p, threshold: c.Threshold, infirm: map[Hash]bool{}, proofs: map[Hash][]*ballotRecord{}}
+	t := &tally{
+		papers: p, threshold: c.Threshold, settled: ch.settled(c, anchor), proofs: ch.proofs,
+		polls: map[Hash]*poll{}, spent: map[spender]int{}, carried: map[Hash]bool{},
+	}
+	for _, id := range p.order {
+		m := p.motions[id]
+		if _, closed := t.settled.closed[id]; closed || m.Kind == Settle || t.settled.moot(m) {
+			continue
+		}
+		t.open, t.polls[id] = append(t.open, id), t.pollOf(id)
+		for _, v := range t.polls[id].voters {
+			t.spent[spender{v, t.classOf(m)}] += m.weight()
+		}
+	}
+	t.decideOpen()
+	return t
+}
+
+func (t *tally) pollOf(id Hash) *poll {
+	p, a, m := &poll{last: map[identity.Key]*ballotRecord{}}, t.settled, t.motions[id]
+	seen := map[identity.Key]bool{}
+	for _, b := range t.ballots[id] {
+		member := b.member()
+		if !a.member(member).Established || a.silences(member, id) || b.sequence > maxSequence || t.void(a, b) {
+			continue
+		}
+		switch t.roleOf(a.community, b.by.Value()) {
+		case person:
+			if b.follows(p.last[member]) {
+				p.last[member] = b
+			}
+		case laptop:
+			if m.Kind == Expel && a.keeps[member] > 0 && !seen[member] {
+				p.sightings, seen[member] = append(p.sightings, b), true
+			}
+		}
+	}
+	for _, member := range slices.SortedFunc(maps.Keys(p.last), identity.Key.Compare) {
+		if stance := p.last[member].stance; stance == For {
+			p.voters = append(p.voters, member)
+		} else if stance == Against && a.isSenior(member) && member != m.About() {
+			p.objectors = append(p.objectors, member)
+		}
+	}
+	return p
+}
+
+func (t *tally) classOf(m *Motion) class {
+	switch m.Kind {
+	case AdmitMember, Invite:
+		return admitsMember
+	case AdmitHome, HandOver:
+		return admitsHome
+	case Settle:
+		return settles
+	}
+	if t.settled.keeps[m.Subject] > 0 {
+		return expelsKeeper
+	}
+	return expelsMember
+}
+
+// forSeniors reports whether only seniors' votes count on a motion. Laptops settle admissions that nobody but
+// their voters has looked at, so the other members may all have been invented by t of them.
+func (t *tally) forSeniors(m *Motion) bool {
+	switch t.classOf(m) {
+	case admitsMember:
+		return false
+	case expelsMember:
+		return t.settled.member(m.Subject).Senior
+	}
+	return true
+}
+
+// support counts the votes that stand for an open motion, and says whether one of them is within a senior's
+// allowance. A motion falls only if all its voters have overdrawn, so fewer than t cannot undo one by overdrawing.
+func (t *tally) support(id Hash, x ousted) (votes int, allowed bool) {
+	m := t.motions[id]
+	class := t.classOf(m)
+	for _, v := range t.polls[id].voters {
+		if senior := t.settled.member(v).Senior; !x.voids(v, id) && (senior || !t.forSeniors(m)) {
+			votes++
+			allowed = allowed || senior && t.spent[spender{v, class}] <= allowance[class]
+		}
+	}
+	return votes, allowed
+}
+
+// wide is a number of seniors that t colluders cannot muster, with room to spare.
+func (t *tally) wide() int { return 2 * t.threshold }
+
+func (t *tally) seniors(members []identity.Key) int { return countOf(members, t.settled.isSenior) }
+
+// overruled reports whether so many object that the motion has no force.
+func (t *tally) overruled(id Hash) bool {
+	p := t.polls[id]
+	return t.motions[id].Kind != Leave && len(p.objectors) >= t.wide() && len(p.objectors) > t.seniors(p.voters)
+}
+
+func (t *tally) passes(id Hash, x ousted) bool {
+	m, p := t.motions[id], t.polls[id]
+	if m.Kind == HandOver && !(slices.Contains(p.voters, m.Subject) && slices.Contains(p.voters, m.Transfer.Heir)) {
+		return false
+	}
+	votes, allowed := t.support(id, x)
+	return votes >= t.threshold && allowed && !t.overruled(id)
+}
+
+// oust decides the open expulsions. An expulsion voids its subject's votes, so those that stand whatever becomes
+// of the rest come first. If camps expel each other, the expulsion that most homes saw in force stands, and
+// so nobody returns by expelling those who expelled them. Camps that are level both go.
+func (t *tally) oust() {
+	t.ousted = ousted{}
+	left := slices.DeleteFunc(slices.Clone(t.open), func(id Hash) bool { return t.motions[id].Kind != Expel })
+	for {
+		if left = slices.DeleteFunc(left, func(id Hash) bool { return t.carried[id] || !t.passes(id, t.ousted) }); len(left) == 0 {
+			return
+		}
+		worst, most := maps.Clone(t.ousted), 0
+		for _, id := range left {
+			m := t.motions[id]
+			worst[m.Subject], most = append(slices.Clip(worst[m.Subject]), m), max(most, len(t.polls[id].sightings))
+		}
+		next := slices.DeleteFunc(slices.Clone(left), func(id Hash) bool { return !t.passes(id, worst) })
+		if len(next) == 0 {
+			next = slices.DeleteFunc(slices.Clone(left), func(id Hash) bool { return len(t.polls[id].sightings) < most })
+		}
+		for _, id := range next {
+			m := t.motions[id]
+			t.carried[id], t.ousted[m.Subject] = true, append(t.ousted[m.Subject], m)
+		}
+	}
+}
+
+func (t *tally) decideOpen() {
+	if t.now = t.settled.community; len(t.open) == 0 {
+		return
+	}
+	t.now = t.now.clone()
+	t.oust()
+	invited := map[identity.Key]bool{} // true for an open invitation, and false once any is used
+	for _, kind := range applyOrder {
+		for _, id := range t.open {
+			m := t.motions[id]
+			switch {
+			case m.Kind != kind:
+				continue
+			case kind == Expel:
+			case kind == Leave:
+				t.carried[id] = t.farewell(id) != nil
+			case m.Pass != nil && !t.overruled(id) && t.mayUse(m.Pass.Key, invited):
+				t.carried[id], invited[m.Pass.Key] = true, false
+			default:
+				t.carried[id] = t.passes(id, t.ousted)
+			}
+			if !t.carried[id] {
+				continue
+			}
+			t.now.apply(id, m, int(t.settled.round)+1)
+			if kind == Invite {
+				for _, key := range m.Keep {
+					invited[identity.Key(key)] = true
+				}
+			}
+		}
+	}
+}
+
+func (t *tally) mayUse(pass identity.Key, invited map[identity.Key]bool) bool {
+	open, listed := invited[pass]
+	week, settled := t.settled.passes[pass]
+	if settled {
+		return (open || !listed) && week != spent && t.settled.week <= week+2*passWeeks
+	}
+	return open
+}
+
+// farewell is the ballot with which a member's recovery key agrees to their leaving, if there is one.
+func (t *tally) farewell(id Hash) *ballotRecord {
+	for _, b := range t.ballots[id] {
+		if b.member() == t.motions[id].Subject && t.now.speaksFor(b.by.Value()) {
+			return b
+		}
+	}
+	return nil
+}
+
+func countOf(members []identity.Key, counts func(identity.Key) bool) (n int) {
+	for _, member := range members {
+		if counts(member) {
+			n++
+		}
+	}
+	return n
+}

@@ -1,0 +1,179 @@
+package roster
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// IdleWeeks is how many weekly settlements a laptop may miss before it counts as abandoned.
+	IdleWeeks = 6
+	// membersPerHome bounds how many members laptops will ever settle on t votes alone. It is about three times
+	// what a home's disks are meant for, and all that t patient colluders can add to the roster.
+	membersPerHome = 50
+)
+
+// wanting is, for each carried motion, how many more seniors must vote for it before laptops settle it.
+//
+// An admission needs only its t votes, and makes a member with little power. Anything else needs 2t seniors, so t
+// colluders never get a home, a senior or an expulsion settled. Each objection cancels one vote. A senior who has
+// signed a proposal to settle a motion counts as having voted for it.
+func (s *State) wanting() map[Hash]int {
+	backers := map[Hash][]identity.Key{}
+	for _, id := range s.children[s.settled.head] {
+		signed := slices.Collect(maps.Keys(s.firmCount(s.settled, id, s.threshold).inPerson))
+		for _, kept := range s.motions[id].Keep {
+			backers[kept] = append(backers[kept], signed...)
+		}
+	}
+	room := membersPerHome*len(s.settled.homes) - len(s.settled.members)
+	for _, week := range s.settled.passes {
+		if week != spent && s.settled.week <= week+2*passWeeks {
+			room--
+		}
+	}
+	wanting := map[Hash]int{}
+	for _, id := range s.open {
+		m, p := s.motions[id], s.polls[id]
+		if !s.carried[id] || m.Kind == Leave {
+			continue
+		}
+		all := slices.Concat(p.voters, backers[id])
+		slices.SortFunc(all, identity.Key.Compare)
+		all = slices.DeleteFunc(slices.Compact(all), func(v identity.Key) bool { return s.ousted.voids(v, id) || slices.Contains(p.objectors, v) })
+		wanting[id] = max(0, s.wide()+len(p.objectors)-s.seniors(all))
+		switch {
+		case s.classOf(m) != admitsMember || wanting[id] == 0:
+		case m.Pass != nil && s.settled.hasPass(m.Pass.Key):
+			wanting[id] = max(0, len(p.objectors)-len(all))
+		case m.Pass != nil:
+			wanting[id] = awaitsInvitation
+		case room >= m.weight():
+			room -= m.weight()
+			wanting[id] = max(0, s.threshold+len(p.objectors)-len(all))
+		}
+	}
+	return wanting
+}
+
+// awaitsInvitation stands in Standing.Wanting for an admission that is settled after its invitation is.
+const awaitsInvitation = -1
+
+func (a *assembly) hasPass(key identity.Key) bool {
+	_, ok := a.passes[key]
+	return ok
+}
+
+// Weekly is the settlement that a laptop proposes once a week has passed since the last. It follows from the
+// roster alone, so laptops sign the same one without conferring. It closes what the last one gave notice of, and
+// gives notice of what is ready now. It keeps nothing to which the laptop's keeper objects.
+func (s *State) Weekly(keeper identity.Key) *Motion {
+	a, wanting := s.settled, s.wanting()
+	m := &Motion{Kind: Settle, Parent: a.head, Week: &Week{}}
+	for _, id := range s.open {
+		noticed, objectors := slices.Contains(a.weekly.Next, id), s.polls[id].objectors
+		ready := s.carried[id] && wanting[id] == 0
+		switch {
+		case noticed && s.overruled(id):
+			m.Drop = append(m.Drop, id)
+		case noticed && s.carried[id] && (ready || len(objectors) == 0):
+			if !slices.Contains(objectors, keeper) {
+				m.Keep = append(m.Keep, id)
+			}
+		case ready || s.overruled(id):
+			m.Week.Next = append(m.Week.Next, id)
+		}
+	}
+	s.recordDevices(m.Week)
+	m.Keep, m.Drop, m.Week.Next = capped(m.Keep), capped(m.Drop), capped(m.Week.Next)
+	return m
+}
+
+func capped[T any](list []T) []T { return list[:min(len(list), maxListed)] }
+
+// recordDevices notes which devices have been revoked or abandoned, and which homes are left with no laptop.
+func (s *State) recordDevices(w *Week) {
+	a, seen, present := s.settled, s.lastSeen(), map[HomeID]bool{}
+	for _, d := range s.laptops {
+		_, recorded := a.revoked[d.Key]
+		switch {
+		case d.Revoked && !recorded:
+			w.Revoked = append(w.Revoked, d.Key)
+		case d.Revoked, d.Abandoned:
+		case d.Admitted && a.week >= seen[d.Key].week+IdleWeeks:
+			w.Idle = append(w.Idle, d.Key)
+		case a.homes[d.Home].Keeper == d.Member || s.now.homes[d.Home].Keeper == d.Member || s.claimsOf(d.Key)[0].founding():
+			present[d.Home] = true
+		}
+	}
+	for _, e := range s.own {
+		if _, recorded := a.revoked[e.device()]; e.revoked && !recorded && a.isSenior(e.claim.member()) {
+			w.Revoked = append(w.Revoked, e.device())
+		}
+	}
+	for id, home := range a.homes {
+		if !present[id] && a.isMember(home.Keeper) {
+			w.Absent = append(w.Absent, id)
+		}
+	}
+	slices.SortFunc(w.Revoked, identity.Key.Compare)
+	slices.SortFunc(w.Idle, identity.Key.Compare)
+	slices.SortFunc(w.Absent, func(a, b HomeID) int { return bytes.Compare(a[:], b[:]) })
+	w.Revoked, w.Idle, w.Absent = capped(w.Revoked), capped(w.Idle), capped(w.Absent)
+}
+
+// Heard reports whether a device has any say. An abandoned laptop has, since it returns by signing. So has the
+// laptop of a keeper whose expulsion is open, or t members could take a home from the majority that settles.
+func (s *State) Heard(device identity.Key) bool {
+	d, _ := s.Enrolled(device)
+	return d.Admitted || d.Abandoned || d.IsHost() && !d.Revoked && s.settled.isMember(d.Member) && s.settled.homes[d.Home].Keeper == d.Member
+}
+
+// Duties is what a laptop should sign now. It signs the last settlement, which shows that it takes part, and each
+// expulsion that it sees in force. If a week has passed since the last weekly settlement, it proposes the next.
+func (s *State) Duties(host identity.Secret, weekIsUp bool) (statements []Statement) {
+	self, a := host.Key(), s.settled
+	d := s.laptops[self]
+	if d == nil || !s.Heard(self) {
+		return nil
+	}
+	keeper := d.Member
+	if settled := a.homes[d.Home].Keeper; s.roleOf(a.community, agent{settled, self}) == laptop {
+		keeper = settled // it differs while a hand-over is open
+	}
+	sign := func(b Ballot) { statements = append(statements, NewBallot(s.cooperative, host, keeper, b)) }
+	mine := func(b *ballotRecord) bool { return b.by.Value() == agent{keeper, self} }
+	if a.round > 0 && !slices.ContainsFunc(s.ballots[a.head], func(b *ballotRecord) bool { return b.signer() == self }) {
+		sign(Ballot{Motion: a.head})
+	}
+	if a.keeps[keeper] == 0 {
+		return statements
+	}
+	for _, id := range s.open {
+		if s.motions[id].Kind == Expel && s.carried[id] &&
+			!slices.ContainsFunc(s.polls[id].sightings, func(b *ballotRecord) bool { return b.member() == keeper }) {
+			sign(Ballot{Motion: id})
+		}
+	}
+	if !weekIsUp {
+		return statements
+	}
+	m := s.Weekly(keeper)
+	b := Ballot{Motion: m.ID()}
+	if slices.ContainsFunc(s.ballots[b.Motion], mine) {
+		return statements
+	}
+	for _, id := range s.children[a.head] {
+		for _, earlier := range s.ballots[id] {
+			if mine(earlier) {
+				b.Sequence = max(b.Sequence, earlier.sequence+1)
+			}
+		}
+	}
+	statements = append(statements, Statement{Motion: m})
+	sign(b)
+	return statements
+}

@@ -1,0 +1,360 @@
+package roster
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const nine = trio + " " + majority + " m8"
+
+func (w *world) member(name string) Member {
+	m, _ := w.Member(key(name))
+	return m
+}
+
+func (w *world) wantSameForSleepers() {
+	w.Helper()
+	if got := w.newNode(); outcome(got) != outcome(w.State) || got.digest != w.digest {
+		w.Fatalf("a node that slept through it all is in round %d, not %d", got.Round(), w.Round())
+	}
+}
+
+func TestLaptopsSettleAnAdmissionThatStoodForAWeek(t *testing.T) {
+	w := newWorld(t, 12, 9)
+	w.admit("ann", trio)
+	if w.weeks(1, majority); w.member("ann").Established {
+		t.Fatal("settled with no time to object")
+	}
+	if w.weeks(1, majority); !w.member("ann").Established || w.member("ann").Senior {
+		t.Fatalf("%+v", w.member("ann"))
+	}
+	w.admit("bob", "ann m3 m4")
+	w.admitHome("m10", "ann m3 m4")
+	if w.want("bob"); len(w.HomesOf(key("m10"))) > 0 {
+		t.Error("a member whom no senior but the vouchers has looked at decided about a home")
+	}
+	w.wantSameForSleepers()
+}
+
+func TestAnObjectionStopsTheLaptops(t *testing.T) {
+	w := newWorld(t, 12, 9)
+	ann := w.admission("ann")
+	w.cast(For, trio, ann)
+	w.weeks(1, nine)
+	w.cast(Against, "m5", ann)
+	if w.weeks(3, nine); w.member("ann").Established || w.Week() != 4 {
+		t.Fatalf("in week %d: %+v", w.Week(), w.member("ann"))
+	}
+	w.want("ann")
+	w.cast(For, "m3", ann)
+	if w.weeks(2, nine); !w.member("ann").Established {
+		t.Error("a further vote did not answer the objection")
+	}
+}
+
+func TestSixSeniorsSettleOrUndoAnExpulsion(t *testing.T) {
+	w := newWorld(t, 14, 9)
+	coup := w.Propose(Motion{Kind: Expel, Subject: key("m8")})
+	w.cast(For, trio, coup)
+	if w.weeks(3, nine); w.SettledMember(key("m8")).Expelled {
+		t.Fatal("three votes alone became final")
+	}
+	w.cast(Against, majority, coup)
+	w.want("!m8")
+	w.cast(Against, "m9", coup)
+	w.want("m8 m8-host")
+	if w.weeks(2, nine); len(w.Open()) > 0 {
+		t.Fatal("the overruled motion stays open")
+	}
+
+	w.expel("m7", trio)
+	settlement, _ := w.Settlement(nil, nil)
+	w.cast(For, "m9 m10 m11", settlement)
+	if w.weeks(2, nine); !w.SettledMember(key("m7")).Expelled {
+		t.Error("three voters and three who ran `settle` were not enough")
+	}
+	w.wantSameForSleepers()
+}
+
+func TestAVoteCanBeWithdrawn(t *testing.T) {
+	for _, homes := range []int{9, 5} { // with five, each vote brings a settlement
+		w := newWorld(t, 12, homes)
+		m := w.Propose(Motion{Kind: Expel, Subject: key("m11")})
+		w.cast(For, "m0 m1", m)
+		sent := slices.Clone(w.all)
+		w.cast(Withdrawn, "m0", m)
+		w.cast(For, "m2", m)
+		w.add(sent...)
+		w.want("m11")
+		w.cast(For, "m0", m)
+		w.want("!m11")
+	}
+}
+
+func TestVotesToExpelNeverSplit(t *testing.T) {
+	w := newWorld(t, 12, 9)
+	for i, voter := range strings.Fields(trio) {
+		w.cast(For, voter, w.Propose(Motion{Kind: Expel, Subject: key("m8")}))
+		w.admit(fmt.Sprint("new", i), "m8 m9 m10")
+	}
+	w.want("!m8")
+}
+
+func TestSettlingOutlivesHalfTheKeepers(t *testing.T) {
+	w := newWorld(t, 20, 20)
+	var running []string
+	for i := range 20 {
+		running = append(running, fmt.Sprint("m", i))
+	}
+	for ; len(running) >= 7; running = running[:len(running)-3] {
+		before := w.Week()
+		if w.weeks(IdleWeeks+1, strings.Join(running, " ")); w.Week() != before+IdleWeeks+1 || len(w.Hosts()) != len(running) {
+			t.Fatalf("with %d homes left: week %d, %d hosts", len(running), w.Week(), len(w.Hosts()))
+		}
+	}
+	if _, reachable := Laptop(w, key("m8-host")); !reachable || len(w.Removed()) == 12 {
+		t.Errorf("the lately abandoned, and no others, should be listed: %d", len(w.Removed()))
+	}
+	w.work("m19", false)
+	w.want("m19-host !m18-host m18 m18-pc")
+	w.wantSameForSleepers()
+}
+
+func TestThreeHomesThatOutlastTheRestCannotSettle(t *testing.T) {
+	w := newWorld(t, 9, 9)
+	for _, running := range []string{nine, trio + " m3 m4", trio + " m3", trio} {
+		w.weeks(IdleWeeks+2, running)
+	}
+	round := w.Round()
+	w.vote(&Motion{Kind: Settle, Parent: w.settled.head}, trio)
+	if w.weeks(1, trio); w.Round() != round {
+		t.Fatal("three settled")
+	}
+	if w.weeks(2, trio+" m3 m8"); w.Round() == round {
+		t.Error("homes that returned could not settle")
+	}
+}
+
+func TestMostSeniorsSettleWhenMostHomesGoAtOnce(t *testing.T) {
+	w := newWorld(t, 12, 7)
+	w.admit("ann", trio)
+	w.settleAll(trio+" m7 m8 m9 m3-host", nil, nil) // m3's laptop makes four homes
+	w.admit("bob", trio)
+	if w.settleAll(trio+" m7 m8 m9", nil, nil); w.Round() != 1 {
+		t.Fatal("six of thirteen settled")
+	}
+	if w.settleAll("m10", nil, nil); !w.member("bob").Established {
+		t.Error("seven of thirteen did not")
+	}
+}
+
+// Nobody else is ever at a keyboard. The three sign anything, as do their laptops and the members whom they invent.
+func TestPatientColludersNeitherTakeOverNorStopIt(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		w, gang := newWorld(t, 9, 7), slices.Concat(founders[:3], invented)
+		for _, name := range invented {
+			w.admit(name, trio)
+		}
+		for week := range 8 {
+			for range rapid.IntRange(0, 4).Draw(t, "steps") {
+				w.add(anything(t, w, gang)...)
+			}
+			w.weeks(1, "m3 m4 m5 m6")
+			lost := 4 - countOf([]identity.Key{key("m3"), key("m4"), key("m5"), key("m6")}, w.IsMember)
+			for _, m := range w.settled.members {
+				if founder := slices.Contains(founders, m.Name); m.Senior != founder || m.Expelled {
+					t.Fatalf("they settled this: %+v", m)
+				}
+			}
+			if lost > 1 || len(w.now.homes) > 7+allowance[admitsHome] || len(w.settled.homes) != 7 {
+				t.Fatalf("they removed %d homes, and made it %d", lost, len(w.now.homes))
+			}
+			if w.Week() != week+1 {
+				t.Fatalf("they stopped the laptops in week %d", w.Week())
+			}
+		}
+	})
+}
+
+func TestPatientColludersInventOnlySoMany(t *testing.T) {
+	w := newWorld(t, 7, 7)
+	for round := range 4 {
+		var batch []*Motion
+		for i := range 120 {
+			batch = append(batch, w.admission(fmt.Sprint("fake", round, "x", i)))
+		}
+		w.cast(For, trio, batch...)
+		w.weeks(2, nine)
+	}
+	if len(w.settled.members) != 7*membersPerHome {
+		t.Errorf("%d members are settled", len(w.settled.members))
+	}
+}
+
+func TestARevokedDevicesVotesCountForNothing(t *testing.T) {
+	w := newWorld(t, 12, 9)
+	w.expel("m8", trio)
+	w.add(w.revoke("m0", "m0-pc"))
+	w.want("m8")
+	w.admit("ann", trio)
+	w.vote(&Motion{Kind: Settle}, trio+" m3 m4")
+	if w.want("!ann"); w.Round() != 0 {
+		t.Error("a revoked device completed a settlement")
+	}
+	w.add(w.claim("m0", "m0-new", ""))
+	w.admit("ann", "m0-new")
+	w.want("ann")
+
+	// The thief has the member's key too.
+	w.add(NewEra(w.cooperative, recovery("m0"), key("m0"), Era{Number: 1}))
+	w.add(w.memberVotes(w.admission("bob"), trio)...)
+	w.want("!bob")
+}
+
+func TestHistoryOutlivesItsSigners(t *testing.T) {
+	w := newWorld(t, 3, 3)
+	w.cast(For, trio, w.admission("ann"))
+	w.work(trio, false)
+	w.add(w.revoke("m0", "m0-pc"))
+	w.want("ann")
+	w.weeks(2, trio)
+	w.add(w.claim("m1", "m1-old", "m1"))
+	w.add(w.revoke("m1", "m1-host"), w.claim("m0", "m1-old", ""))
+	w.want("ann")
+	w.wantSameForSleepers()
+}
+
+func TestAKeeperCannotCrowdOutTheLaptopThatSigned(t *testing.T) {
+	w := newWorld(t, 3, 3)
+	w.add(w.claim("m0", "second-host", "m0"))
+	w.weeks(3, "second m1 m2")
+	var claims []Statement
+	for i := range 8 * MaxDevices {
+		claims = append(claims, w.claim("m0", fmt.Sprint("junk", i), ""))
+	}
+	if w.add(claims...); w.Week() != 3 {
+		t.Errorf("week %d", w.Week())
+	}
+	w.wantSameForSleepers()
+}
+
+func TestNobodyIsForgotten(t *testing.T) {
+	for name, remove := range map[string]func(w *world, admission, home *Motion){
+		"dropped":   func(w *world, a, h *Motion) { w.settleAll(majority, nil, []Hash{a.ID(), h.ID()}); w.weeks(2, nine) },
+		"withdrawn": func(w *world, a, h *Motion) { w.cast(Withdrawn, trio, a, h) },
+		"voided":    func(w *world, _, _ *Motion) { w.add(w.revoke("m0", "m0-pc")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t, 12, 9)
+			admission, home := w.admission("ann"), &Motion{Kind: AdmitHome, Subject: key("ann")}
+			w.cast(For, trio, admission, home)
+			w.add(w.claim("ann", "ann-pc", ""), w.claim("ann", "ann-host", "ann"), w.claim("ann", "stolen", ""), w.revoke("ann", "stolen"))
+			remove(w, admission, home)
+			w.want("!ann !ann-pc !ann-host")
+			if owner, _ := w.Owner(key("ann-pc")); owner != key("ann") || !w.WasMember(owner) || len(w.Removed()) != 1 {
+				t.Fatalf("her blocks cannot be repaired, or her laptop copied from: %v", w.Removed())
+			}
+			w.wantSameForSleepers()
+			w.cast(For, "m3 m4 m5", w.Propose(*admission))
+			w.add(w.claim("ann", "stolen", ""))
+			w.want("ann ann-pc !stolen")
+		})
+	}
+}
+
+func TestReadmissionAndForfeiture(t *testing.T) {
+	w := newWorld(t, 12, 9)
+	w.expel("m8", trio)
+	w.expel("m9", trio)
+	w.settleAll(majority, nil, nil)
+	old := slices.Clone(w.all)
+	w.weeks(ForfeitWeeks-1, majority)
+	w.cast(For, "m3 m4 m5", w.Propose(Motion{Kind: Readmit, Subject: key("m8")}))
+	w.settleAll(majority, nil, nil)
+	w.add(old...)
+	w.vote(&Motion{Kind: Expel, Subject: key("m8"), Attempt: 1}, trio)
+	if w.want("m8 m8-pc m8-host"); w.Forfeited(key("m9")) {
+		t.Fatal("forfeited early")
+	}
+	if w.weeks(1, majority); !w.Forfeited(key("m9")) || w.Forfeited(key("m8")) {
+		t.Error("only m9 has been gone for a year")
+	}
+	w.expel("m8", trio)
+	w.want("!m8")
+}
+
+func TestLeavingTakesThePhrase(t *testing.T) {
+	w := newWorld(t, 12, 9)
+	m := w.Propose(Motion{Kind: Leave, Subject: key("m11")})
+	w.vote(m, "m11 "+trio)
+	w.add(NewBallot(w.cooperative, recovery("m0"), key("m11"), Ballot{Motion: m.ID()}))
+	w.want("m11")
+	w.add(NewBallot(w.cooperative, recovery("m11"), key("m11"), Ballot{Motion: m.ID()}))
+	w.want("!m11 !m11-pc")
+	if w.weeks(2, nine); !w.SettledMember(key("m11")).Left {
+		t.Error("the laptops did not settle it")
+	}
+}
+
+func TestAHomeIsHandedOverWithItsLaptops(t *testing.T) {
+	w := newWorld(t, 12, 9)
+	w.weeks(1, nine)
+	before := w.Hosts()
+	m := &Motion{Kind: HandOver, Subject: key("m0"), Transfer: &Transfer{key("m10"), HomeOf(key("m0")), []identity.Key{key("m0-host")}}}
+	if w.cast(For, trio, m); len(w.HomesOf(key("m10"))) > 0 {
+		t.Fatal("handed over without the heir's consent")
+	}
+	w.cast(For, "m10 m3 m4", m)
+	w.weeks(3, nine)
+	w.add(w.claim("m0", "late", "m0"), w.revoke("m0", "m0-host"), w.claim("m10", "added", "m0"))
+	w.expel("m0", "m1 m2 m3")
+	w.want("m0-host added !late !m0")
+	for _, was := range before {
+		if now, _ := w.Device(was.Key); now.Home != was.Home || now.Weight != was.Weight {
+			t.Errorf("%+v became %+v", was, now)
+		}
+	}
+	w.add(w.revoke("m10", "m0-host"))
+	w.want("!m0-host")
+	w.wantSameForSleepers()
+}
+
+func TestAnApprovedInvitationAdmitsOnePerson(t *testing.T) {
+	w := newWorld(t, 12, 9)
+	invite := &Motion{Kind: Invite, Keep: []Hash{Hash(key("first")), Hash(key("second"))}}
+	knock := func(name, pass string) error {
+		admission, claim := NewAdmission(w.cooperative, w.admission(name).Request, secret(pass)), w.claim(name, name+"-pc", "")
+		err := w.Vet(key(name+"-pc"), claim.Claim, admission)
+		if err == nil {
+			w.add(claim, Statement{Motion: admission})
+		}
+		return err
+	}
+	w.cast(For, "m0 m1", invite)
+	w.add(Statement{Motion: NewAdmission(w.cooperative, w.admission("eve").Request, secret("first"))})
+	if err := knock("ann", "first"); !errors.Is(err, ErrNotYet) {
+		t.Fatal(err)
+	}
+	w.cast(For, "m2", invite)
+	for i, want := range []error{nil, ErrInviteUsed} {
+		if err := knock([]string{"ann", "bob"}[i], "first"); !errors.Is(err, want) {
+			t.Fatal(err)
+		}
+	}
+	w.want("ann ann-pc !bob !eve")
+	w.weeks(4, nine)
+	for i := range 20 {
+		w.add(Statement{Motion: NewAdmission(w.cooperative, w.admission(fmt.Sprint("late", i)).Request, secret("first"))})
+		w.want(fmt.Sprint("ann !late", i))
+	}
+	if w.weeks(passWeeks, nine); !errors.Is(knock("cat", "second"), ErrInviteUsed) || !w.member("ann").Established {
+		t.Error("invitations should expire, and their admissions settle")
+	}
+}

@@ -1,0 +1,64 @@
+package status
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"keyroute.example/keyroute/internal/roster"
+)
+
+// namedMotions is how many motions of each sort a report spells out.
+const namedMotions = 3
+
+func (s *Service) noteMembership(self *Self, state *roster.State) {
+	if s.cfg.Trouble != nil {
+		var shutOut bool
+		self.Trouble, shutOut = s.cfg.Trouble()
+		self.Admitted = self.Admitted && !shutOut
+	}
+	if self.Admitted {
+		self.Votes = waitingVotes(state)
+	}
+}
+
+func waitingVotes(state *roster.State) string {
+	var voting, seconding, settling, sentences []string
+	for _, o := range state.Open() {
+		switch what := state.Describe(o.Motion); {
+		case o.Motion.Kind == roster.Settle, o.Overruled:
+		case !o.Carried:
+			voting = append(voting, fmt.Sprintf("%s, with %d of %d", what, o.Votes, state.Threshold()))
+		case o.Wanting > 0:
+			seconding = append(seconding, what)
+		default:
+			settling = append(settling, what)
+		}
+	}
+	tell := func(lead string, motions []string) {
+		if more := len(motions) - namedMotions; more > 0 {
+			motions = append(motions[:namedMotions], fmt.Sprintf("and %d more", more))
+		}
+		if len(motions) > 0 {
+			sentences = append(sentences, lead+strings.Join(motions, "; ")+".")
+		}
+	}
+	tell("Waiting for votes: ", voting)
+	tell("In force, but not final until more senior members agree: ", seconding)
+	tell("To become final unless somebody objects: ", settling)
+	if len(sentences) == 0 {
+		return ""
+	}
+	return strings.Join(sentences, " ") + " See `keyroute members`."
+}
+
+// withMembership puts trouble before the other topics, and waiting votes after them.
+func (s Self) withMembership(topics []Topic) []Topic {
+	if s.Trouble != "" {
+		topics = slices.Insert(topics, 0, Topic{"membership", "Membership", Answer{Trouble, s.Trouble}})
+	}
+	if s.Votes != "" {
+		topics = append(topics, Topic{"votes", "Votes", Answer{Notice, s.Votes}})
+	}
+	return topics
+}
