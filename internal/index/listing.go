@@ -16,7 +16,7 @@ import (
 )
 
 // stragglerWait is how long a round waits for more seats, if the first majority has not settled the question.
-const stragglerWait = 250 * time.Millisecond
+const stragglerWait = 150 * time.Millisecond
 
 // The ways in which work on a snapshot fails.
 var (
@@ -94,7 +94,7 @@ func (c *Client) Since(ctx context.Context, bucket Bucket, last *Delta, partial 
 		s.known = last.account
 	}
 	result, err := quorum.Round[wire.SinceRequest, wire.SinceReply]{
-		Method: wire.Since, Partition: s.bucket.Partition(), Everyone: true,
+		Method: wire.Since, Partition: s.bucket.Partition(),
 		Body: wire.SinceRequest{Bucket: bucket, Have: s.known.snapshot.Rank, HaveSum: s.known.sum, Partial: partial},
 		Enough: unlessStraggling(func(answers []quorum.Answer[wire.SinceReply], majority int) bool {
 			return s.agreed(answers, majority) != nil

@@ -49,7 +49,7 @@ func TestAFailedWriteNeverReplacesALaterOne(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
-				const keys = 8 // ties between versions are random
+				const keys = 8      // ties between versions are random
 				s.put("other", "1") // the seats of an empty partition move at leisure
 				holder := s.Seats()[0]
 				for i := range 2 * keys {

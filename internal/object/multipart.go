@@ -95,33 +95,6 @@ func (g *Gateway) CopyPart(ctx context.Context, source Object, offset, length in
 	return g.PutPart(ctx, bucket, key, id, number, body)
 }
 
-// Parts lists the parts stored so far.
-func (g *Gateway) Parts(ctx context.Context, bucket, key, id string) (Upload, []Part, error) {
-	b, _, err := g.openUpload(ctx, bucket, id)
-	if err != nil {
-		return Upload{}, nil, err
-	}
-	entries, err := b.under(ctx, kindPart+id)
-	if err != nil {
-		return Upload{}, nil, err
-	}
-	records, err := b.readAll(ctx, append(names(entries), uploadName(id, key))...)
-	if err != nil {
-		return Upload{}, nil, err
-	}
-	upload := records[len(entries)]
-	if !upload.live {
-		return Upload{}, nil, ErrNoUpload
-	}
-	var parts []Part
-	for _, record := range records[:len(entries)] {
-		if record.live {
-			parts = append(parts, record.part())
-		}
-	}
-	return upload.upload(), parts, nil
-}
-
 // Uploads lists the unfinished uploads.
 func (g *Gateway) Uploads(ctx context.Context, bucket, prefix string) ([]Upload, error) {
 	b, err := g.open(ctx, bucket)

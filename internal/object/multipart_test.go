@@ -24,7 +24,7 @@ func TestUploadCarriesOnThroughAnotherGateway(t *testing.T) {
 	want(t, err, nil)
 	_, err = b.PutPart(ctx, bucket, "another key", id, 2, body(nil))
 	want(t, err, object.ErrNoUpload)
-	if _, parts, err := b.Parts(ctx, bucket, "k", id); err != nil || len(parts) != 2 || parts[1].Number != 3 {
+	if _, parts, err := b.Parts(ctx, bucket, "k", id, 0, 10); err != nil || len(parts) != 2 || parts[1].Number != 3 {
 		t.Fatalf("%v, %v", parts, err)
 	}
 	complete := func(parts ...object.Part) (object.Summary, error) {

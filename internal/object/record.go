@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
@@ -31,6 +32,22 @@ type summary struct {
 	MD5      [16]byte
 	Parts    uint16 // zero unless it was a multipart upload
 	Modified int64  // Unix milliseconds, for display only
+
+	// notes follow the array. A part has its encoded attributes here too, so that a listing of parts reads no records.
+	notes []byte
+}
+
+func (s summary) encode() []byte { return append(codec.Marshal(s), s.notes...) }
+
+// decodeSummary reverses encode, and ignores any padding.
+func decodeSummary(plain []byte) (s summary, err error) {
+	rest, err := codec.UnmarshalFirst(plain, &s)
+	if err == nil && len(rest) > 0 && rest[0] != 0 {
+		var padding []byte
+		padding, err = codec.UnmarshalFirst(rest, new(Attributes))
+		s.notes = rest[:len(rest)-len(padding)]
+	}
+	return s, err
 }
 
 func (s summary) public(key string) Summary {
@@ -93,8 +110,11 @@ func place(entry index.Entry, field string) []byte {
 func sealRecord(keys *seal.Bucket, id seal.KeyID, version index.Version, c content) (index.Record, error) {
 	entry := index.Entry{Name: keys.Name(c.summary.Name), Version: version, Deleted: c.deleted}
 	record := index.Record{Entry: entry}
+	if strings.HasPrefix(c.summary.Name, kindPart) {
+		c.summary.notes = codec.Marshal(c.detail.Attributes)
+	}
 	var err error
-	if record.Entry.Summary, err = keys.Seal(id, place(entry, "summary"), codec.Marshal(c.summary)); err != nil {
+	if record.Entry.Summary, err = keys.Seal(id, place(entry, "summary"), c.summary.encode()); err != nil {
 		return record, err
 	}
 	if record.Detail, err = keys.Seal(id, place(entry, "detail"), codec.Marshal(c.detail)); err != nil {
@@ -130,8 +150,11 @@ func openRecord(keys *seal.Bucket, record index.Record) (content, error) {
 }
 
 func openSummary(keys *seal.Bucket, entry index.Entry) (summary, error) {
-	var s summary
-	err := openField(keys, place(entry, "summary"), entry.Summary, &s)
+	plain, err := keys.Open(place(entry, "summary"), entry.Summary)
+	if err != nil {
+		return summary{}, fmt.Errorf("a record does not open: %w", err)
+	}
+	s, err := decodeSummary(plain)
 	if err == nil && (keys.Name(s.Name) != entry.Name || s.Size < 0) {
 		err = errInconsistent
 	}

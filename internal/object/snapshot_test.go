@@ -368,6 +368,10 @@ func (f forger) GetHinted(ctx context.Context, b index.Bucket, name index.Name, 
 func TestAGuestsFalseSnapshotEndsWithItsRightToWrite(t *testing.T) {
 	for name, revoke := range map[string]func(a *album, member identity.Key) error{
 		"unshared": func(a *album, member identity.Key) error { return a.owner.Unshare(a.t.Context(), bucket, member) },
+		"read-only": func(a *album, member identity.Key) error {
+			_, err := a.owner.Share(a.t.Context(), bucket, member, false)
+			return err
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			inAlbum(t, 3, func(a *album) {
@@ -427,5 +431,42 @@ func TestSeatsRefuseFalseSnapshots(t *testing.T) {
 		want(a.t, writer.Publish(ctx, d, nil, &head, nil), nil)
 		a.settle()
 		a.cheap()
+	})
+}
+
+func TestAPageOfPartsReadsNoPartsRecord(t *testing.T) {
+	inAlbum(t, 3, func(a *album) {
+		ctx := a.t.Context()
+		id, err := a.owner.CreateUpload(ctx, bucket, "k", nil)
+		want(a.t, err, nil)
+		var group errgroup.Group
+		group.SetLimit(64)
+		for n := 1; n <= 300; n++ {
+			group.Go(func() error {
+				part := body(nil)
+				part.Finish = func([16]byte) (object.Attributes, error) { return object.Attributes{"sum": fmt.Sprint(n)}, nil }
+				_, err := a.owner.PutPart(ctx, bucket, "k", id, n, part)
+				return err
+			})
+		}
+		want(a.t, group.Wait(), nil)
+		a.settle()
+		g, _ := a.gateway("owner")
+		gets := 0
+		a.tap(func(call rpc.Call) bool {
+			if call.Method.ID == wire.Get.ID {
+				gets++
+			}
+			return true
+		})
+		_, parts, err := g.Parts(ctx, bucket, "k", id, 99, 150)
+		if a.tap(nil); err != nil || len(parts) != 150 || gets > 12 {
+			a.t.Fatalf("%d parts took %d reads: %v", len(parts), gets, err)
+		}
+		for i, part := range parts {
+			if part.Number != 100+i || part.Attributes["sum"] != fmt.Sprint(part.Number) {
+				a.t.Fatalf("part %d is %+v", 100+i, part)
+			}
+		}
 	})
 }

@@ -131,8 +131,8 @@ type Store interface {
 	CreateUpload(ctx context.Context, bucket, key string, attributes Attributes) (id string, err error)
 	PutPart(ctx context.Context, bucket, key, id string, number int, body Body) (Part, error)
 	CopyPart(ctx context.Context, source Object, offset, length int64, bucket, key, id string, number int) (Part, error)
-	// Parts returns an upload and all its parts, in order.
-	Parts(ctx context.Context, bucket, key, id string) (Upload, []Part, error)
+	// Parts returns an upload and the first of its parts whose numbers are above after, in order.
+	Parts(ctx context.Context, bucket, key, id string, after, most int) (Upload, []Part, error)
 	// Uploads returns all unfinished uploads under a prefix, by key and then by start.
 	Uploads(ctx context.Context, bucket, prefix string) ([]Upload, error)
 	// CompleteUpload joins the parts named by Number and ETag. finish, if set, sees the stored parts before

@@ -160,13 +160,13 @@ type update struct {
 func entryOf(s summary, deleted bool) sorted.Entry {
 	e := sorted.Entry{Name: s.Name}
 	if s.Name = ""; !deleted {
-		e.Value = codec.Marshal(s)
+		e.Value = s.encode()
 	}
 	return e
 }
 
 func summaryOf(e sorted.Entry) (s summary, err error) {
-	if err := codec.Unmarshal(e.Value, &s); err != nil {
+	if s, err = decodeSummary(e.Value); err != nil {
 		return s, fmt.Errorf("%w: %w", sorted.ErrDamaged, err)
 	}
 	s.Name = e.Name

@@ -23,12 +23,10 @@ func (r *request) listParts(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	upload, parts, err := r.store.Parts(ctx, r.bucket, r.key, r.query["uploadId"])
+	upload, parts, err := r.store.Parts(ctx, r.bucket, r.key, r.query["uploadId"], marker, limit+1)
 	if err != nil {
 		return err
 	}
-	first, _ := findPart(parts, marker+1)
-	parts = parts[first:]
 	d := r.aboutObject("ListPartsResult", encoded)
 	d.aboutUpload(upload)
 	if name := upload.Attributes[algorithmAttribute]; name != "" {

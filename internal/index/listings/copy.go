@@ -148,14 +148,14 @@ func (k *Keeper) ranks(ctx context.Context, p uint16) map[record.Bucket]snapshot
 // copyPacks fetches the packs that the partition's snapshots name and this host lacks, and reports whether it could.
 func (k *Keeper) copyPacks(ctx context.Context, p uint16) bool {
 	type need struct {
-		bucket record.BucketID
+		bucket record.Bucket
 		packs  []snapshot.Hash
 		room   int64
 	}
 	var needs []need
 	err := k.Store.View(p, func(tx *store.Tx) error {
 		for bucket, s := range tx.Snapshots() {
-			needs = append(needs, need{bucket.ID(), s.Packs, k.room(tx, bucket)})
+			needs = append(needs, need{bucket, s.Packs, k.room(tx, bucket)})
 		}
 		return nil
 	})
@@ -179,7 +179,8 @@ func (k *Keeper) copyPacks(ctx context.Context, p uint16) bool {
 // sweep drops the snapshots of buckets that have shrunk, and those that have fallen far behind since this host
 // left their seat. It also deletes the files that no snapshot names.
 func (k *Keeper) sweep() {
-	for _, id := range k.packs.buckets() {
+	for _, bucket := range k.packs.buckets() {
+		id := bucket.ID()
 		var s snapshot.Snapshot
 		var useless bool
 		err := k.Store.View(id.Partition(), func(tx *store.Tx) error {
@@ -193,9 +194,9 @@ func (k *Keeper) sweep() {
 		case err != nil:
 		case useless:
 			k.drop(id, s.Rank)
-			_ = os.RemoveAll(k.packs.dirOf(id)) // the next sweep tries again
+			_ = os.RemoveAll(k.packs.dirOf(bucket)) // the next sweep tries again
 		default:
-			k.packs.sweep(id, s.Packs)
+			k.packs.sweep(bucket, s.Packs)
 		}
 	}
 	k.packs.expire(time.Now())

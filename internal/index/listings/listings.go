@@ -17,11 +17,10 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// Packs hold the names again, some of them several times while runs are merged. A bucket's may take
-// packsPerRecord bytes for each record, and packsPerUsage times its owner's records.
 const (
-	packsPerRecord = 4 << 10
-	packsPerUsage  = 4
+	// An owner's packs may take packsPerUsage times the bytes of the owner's records. They usually take a tenth,
+	// but long names are most of a record, and a merge holds them twice.
+	packsPerUsage = 2
 	// maxEntryBytes ends a reply of entries early.
 	maxEntryBytes = 4 << 20
 )
@@ -154,7 +153,7 @@ func (k *Keeper) pages(_ context.Context, from identity.Key, q wire.PagesRequest
 	if err := k.asSeat(q.Bucket, from, false, func(*store.Tx) {}); err != nil {
 		return nil, err
 	}
-	data, err := k.packs.read(q.Bucket.ID(), q.Spans)
+	data, err := k.packs.read(q.Bucket, q.Spans)
 	if err != nil {
 		k.missing.add(q.Bucket.Partition())
 	}
@@ -167,7 +166,7 @@ func (k *Keeper) publish(_ context.Context, from identity.Key, q wire.PublishReq
 	if err := k.asSeat(q.Bucket, from, true, func(tx *store.Tx) { room = k.room(tx, q.Bucket) }); err != nil {
 		return false, err
 	}
-	if err := k.packs.write(id, room, q.Packs...); err != nil || q.Snapshot.Signed == nil {
+	if err := k.packs.write(q.Bucket, room, q.Packs...); err != nil || q.Snapshot.Signed == nil {
 		return err == nil, err
 	}
 	taken, err := k.take(q.Bucket, q.Snapshot)
@@ -179,13 +178,12 @@ func (k *Keeper) publish(_ context.Context, from identity.Key, q wire.PublishReq
 	return taken, err
 }
 
-// room is the bytes that a bucket's packs may take.
+// room is the bytes that the packs of a bucket's owner may take, or zero if the bucket is too small to have any.
 func (k *Keeper) room(tx *store.Tx, bucket record.Bucket) int64 {
-	records := int64(tx.RangeSum(record.Range{Bucket: bucket.ID()}).Count)
-	if records < snapshot.MinRecords/2 {
+	if tx.RangeSum(record.Range{Bucket: bucket.ID()}).Count < snapshot.MinRecords/2 {
 		return 0
 	}
-	return min(records*packsPerRecord, tx.Usage(bucket.Owner)*packsPerUsage)
+	return tx.Usage(bucket.Owner) * packsPerUsage
 }
 
 // take makes a snapshot the bucket's, if it outranks the present one and fits the records.
@@ -195,7 +193,7 @@ func (k *Keeper) take(bucket record.Bucket, offer wire.Marked) (taken bool, err 
 	if err != nil || len(offer.Marks) > snapshot.MaxMarks {
 		return false, errors.Join(err, errInvalid)
 	}
-	if err := k.packs.prepare(id); err != nil {
+	if err := k.packs.prepare(bucket); err != nil {
 		return false, err
 	}
 	var old snapshot.Snapshot
@@ -208,8 +206,8 @@ func (k *Keeper) take(bucket record.Bucket, offer wire.Marked) (taken bool, err 
 	if err != nil || !taken {
 		return false, err
 	}
-	k.packs.retire(id, old.Packs, s.Packs)
-	if len(k.packs.lacking(id, s.Packs)) > 0 {
+	k.packs.retire(bucket, old.Packs, s.Packs)
+	if len(k.packs.lacking(bucket, s.Packs)) > 0 {
 		k.missing.add(id.Partition())
 	}
 	return true, nil

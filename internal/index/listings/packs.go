@@ -3,8 +3,10 @@ package listings
 import (
 	"encoding/hex"
 	"errors"
+	"io/fs"
 	"maps"
 	"os"
+	"path"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -13,6 +15,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
@@ -34,29 +37,30 @@ type packs struct {
 
 func newPacks(dir string) *packs { return &packs{dir: dir, doomed: map[string]time.Time{}} }
 
-func (p *packs) dirOf(bucket record.BucketID) string {
-	return filepath.Join(p.dir, hex.EncodeToString(bucket[:]))
+func (p *packs) dirOf(bucket record.Bucket) string {
+	return filepath.Join(p.dir, bucket.Owner.String(), hex.EncodeToString(bucket.Salt[:]))
 }
 
-func (p *packs) path(bucket record.BucketID, pack snapshot.Hash) string {
+func (p *packs) path(bucket record.Bucket, pack snapshot.Hash) string {
 	return filepath.Join(p.dirOf(bucket), hex.EncodeToString(pack[:]))
 }
 
 // prepare makes the bucket's directory, by which sweeps find its snapshot.
-func (p *packs) prepare(bucket record.BucketID) error { return os.MkdirAll(p.dirOf(bucket), 0o700) }
+func (p *packs) prepare(bucket record.Bucket) error { return os.MkdirAll(p.dirOf(bucket), 0o700) }
 
-func (p *packs) buckets() (buckets []record.BucketID) {
-	entries, _ := os.ReadDir(p.dir) // it is absent until the first snapshot
-	for _, entry := range entries {
-		if raw, err := hex.DecodeString(entry.Name()); err == nil && len(raw) == len(record.BucketID{}) {
-			buckets = append(buckets, record.BucketID(raw))
+func (p *packs) buckets() (buckets []record.Bucket) {
+	dirs, _ := fs.Glob(os.DirFS(p.dir), "*/*") // the pattern is well formed
+	for _, dir := range dirs {
+		owner, err := identity.ParseKey(path.Dir(dir))
+		if salt, _ := hex.DecodeString(path.Base(dir)); err == nil && len(salt) == len(record.Bucket{}.Salt) {
+			buckets = append(buckets, record.Bucket{Owner: owner, Salt: [16]byte(salt)})
 		}
 	}
 	return buckets
 }
 
-// write stores packs, if the bucket's then take no more than room bytes.
-func (p *packs) write(bucket record.BucketID, room int64, packs ...[]byte) error {
+// write stores packs, if those of the bucket's owner then take no more than room bytes.
+func (p *packs) write(bucket record.Bucket, room int64, packs ...[]byte) error {
 	if len(packs) == 0 {
 		return nil
 	}
@@ -74,29 +78,31 @@ func (p *packs) write(bucket record.BucketID, room int64, packs ...[]byte) error
 		return err
 	}
 	for _, pack := range packs {
-		path := p.path(bucket, snapshot.HashOf(pack))
+		file := p.path(bucket, snapshot.HashOf(pack))
 		p.mu.Lock()
-		delete(p.doomed, path)
+		delete(p.doomed, file)
 		p.mu.Unlock()
-		if err := safefile.Write(path, pack, 0o600); err != nil {
+		if err := safefile.Write(file, pack, 0o600); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// size counts a small file as the disk block that it takes.
-func (p *packs) size(bucket record.BucketID) (bytes int64) {
-	entries, _ := os.ReadDir(p.dirOf(bucket))
-	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil {
-			bytes += max(info.Size(), 4<<10)
+// size is that of the packs of all the buckets of this one's owner. A small file counts as the disk block that it takes.
+func (p *packs) size(bucket record.Bucket) (bytes int64) {
+	_ = filepath.WalkDir(filepath.Dir(p.dirOf(bucket)), func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			if info, err := entry.Info(); err == nil {
+				bytes += max(info.Size(), 4<<10)
+			}
 		}
-	}
+		return nil // files come and go meanwhile
+	})
 	return bytes
 }
 
-func (p *packs) read(bucket record.BucketID, spans []snapshot.Span) (data []byte, err error) {
+func (p *packs) read(bucket record.Bucket, spans []snapshot.Span) (data []byte, err error) {
 	files := map[snapshot.Hash]*os.File{}
 	for _, span := range spans {
 		f := files[span.Pack]
@@ -117,7 +123,7 @@ func (p *packs) read(bucket record.BucketID, spans []snapshot.Span) (data []byte
 }
 
 // whole returns a pack, or nil. It deletes one that has rotted, which is then copied again.
-func (p *packs) whole(bucket record.BucketID, pack snapshot.Hash) []byte {
+func (p *packs) whole(bucket record.Bucket, pack snapshot.Hash) []byte {
 	data, err := os.ReadFile(p.path(bucket, pack))
 	if err == nil && snapshot.HashOf(data) == pack {
 		return data
@@ -126,7 +132,7 @@ func (p *packs) whole(bucket record.BucketID, pack snapshot.Hash) []byte {
 	return nil
 }
 
-func (p *packs) lacking(bucket record.BucketID, packs []snapshot.Hash) []snapshot.Hash {
+func (p *packs) lacking(bucket record.Bucket, packs []snapshot.Hash) []snapshot.Hash {
 	return slices.DeleteFunc(slices.Clone(packs), func(pack snapshot.Hash) bool {
 		_, err := os.Stat(p.path(bucket, pack))
 		return err == nil
@@ -134,7 +140,7 @@ func (p *packs) lacking(bucket record.BucketID, packs []snapshot.Hash) []snapsho
 }
 
 // retire notes that a snapshot with the packs in kept has replaced one with those in old.
-func (p *packs) retire(bucket record.BucketID, old, kept []snapshot.Hash) {
+func (p *packs) retire(bucket record.Bucket, old, kept []snapshot.Hash) {
 	p.mu.Lock()
 	for _, pack := range old {
 		p.doomed[p.path(bucket, pack)] = time.Now().Add(retiredLife)
@@ -147,13 +153,13 @@ func (p *packs) retire(bucket record.BucketID, old, kept []snapshot.Hash) {
 }
 
 // sweep dooms the bucket's files that are not among kept, such as those of a gateway that vanished.
-func (p *packs) sweep(bucket record.BucketID, kept []snapshot.Hash) {
+func (p *packs) sweep(bucket record.Bucket, kept []snapshot.Hash) {
 	entries, _ := os.ReadDir(p.dirOf(bucket))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, entry := range entries {
-		if path := filepath.Join(p.dirOf(bucket), entry.Name()); p.doomed[path].IsZero() {
-			p.doomed[path] = time.Now().Add(unclaimedLife)
+		if file := filepath.Join(p.dirOf(bucket), entry.Name()); p.doomed[file].IsZero() {
+			p.doomed[file] = time.Now().Add(unclaimedLife)
 		}
 	}
 	for _, pack := range kept {
@@ -165,9 +171,9 @@ func (p *packs) sweep(bucket record.BucketID, kept []snapshot.Hash) {
 func (p *packs) expire(by time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	maps.DeleteFunc(p.doomed, func(path string, at time.Time) bool {
+	maps.DeleteFunc(p.doomed, func(file string, at time.Time) bool {
 		if !at.After(by) {
-			_ = os.Remove(path)
+			_ = os.Remove(file)
 		}
 		return !at.After(by)
 	})

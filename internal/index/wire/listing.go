@@ -87,6 +87,6 @@ type Ranked struct {
 
 // PackRequest asks for a whole pack.
 type PackRequest struct {
-	Bucket record.BucketID `cbor:"1,keyasint,omitzero"`
-	Pack   snapshot.Hash   `cbor:"2,keyasint,omitzero"`
+	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
+	Pack   snapshot.Hash `cbor:"2,keyasint,omitzero"`
 }
