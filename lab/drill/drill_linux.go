@@ -34,7 +34,7 @@ const (
 var drills = map[string]func(*drill){
 	"loss": (*drill).loss, "household": (*drill).household, "return": (*drill).comeBack, "second": (*drill).second,
 	"naps": (*drill).naps, "scrub": (*drill).scrub, "retire": (*drill).retire, "grow": (*drill).grow, "collect": (*drill).collect,
-	"full": (*drill).full, "crowd": (*drill).crowd,
+	"full": (*drill).full, "crowd": (*drill).crowd, "tight": (*drill).tight, "restore": (*drill).restore,
 }
 
 // drill remembers its failures. After an error of the lab's own, its steps do nothing.
@@ -210,7 +210,7 @@ func (d *drill) progress() map[*run.Node]repair.Progress {
 	return all
 }
 
-// census is the awake laptops' copies of each block.
+// census is the awake laptops' copies of each block, without spare ones.
 type census map[string]map[*run.Node]control.Block
 
 func (d *drill) census() census {
@@ -220,6 +220,9 @@ func (d *drill) census() census {
 			var b control.Block
 			if err := lines.Decode(&b); err != nil {
 				return err
+			}
+			if b.Spare {
+				continue
 			}
 			name := b.ID
 			if c[name] == nil {
@@ -267,7 +270,7 @@ func (d *drill) inThreeHomes() bool {
 	return fewest >= 3
 }
 
-// awaitExactlyThree waits until no block has a copy to spare, and expects none to fall short meanwhile.
+// awaitExactlyThree waits until no block has more than three copies, and expects none to fall short meanwhile.
 func (d *drill) awaitExactlyThree() time.Duration {
 	least := 3
 	took := d.await("exactly three copies", func() bool {

@@ -116,7 +116,7 @@ func (d *drill) second() {
 // naps has 30% of the laptops sleep for an hour, and for a night and a day, three times. Then for a
 // week one laptop sleeps and a third of the homes are cut off.
 func (d *drill) naps() {
-	before, random := d.sent(), d.Plan.Rand("naps")
+	before, random := d.sent()+d.total(spareReceived), d.Plan.Rand("naps")
 	for _, hours := range []time.Duration{1, 36, 1, 36, 1, 36} {
 		sleepers := append([]int{0}, random.Perm(len(d.laptops))[:len(d.laptops)*3/10]...)
 		for _, i := range sleepers {
@@ -129,7 +129,7 @@ func (d *drill) naps() {
 		d.sleep(d.compressed(8 * time.Hour))
 	}
 	_, most := d.copies()
-	sent := d.sent() - before
+	sent := d.sent() + d.total(spareReceived) - before
 	d.expect(sent == 0 && most == 3, "after six naps: %.0f bytes sent, at most %d copies of a block", sent, most)
 
 	sleeper, minority := d.laptops[len(d.laptops)-1], (d.lastHome()+1)/3
