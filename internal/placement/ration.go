@@ -26,7 +26,7 @@ const (
 	// lotSpread, in doublings, lets kinds of equal worth grow together.
 	lotSpread = 0.25
 	// Reads are counted roughly, so a kind must be read noise doublings more or less than its size suggests
-	// before that counts. Fewer than evidence reads say little.
+	// before that counts, and half of that is always discounted. Fewer than evidence reads say little.
 	noise, evidence = 2, 16
 	// A new ration spends up to aim of the budget, which leaves room for copies that are on their way out. It stands
 	// while it spends no more than ceiling, and no less than slack below what a new one would.
@@ -159,7 +159,7 @@ func (r Ration) boost(s Stock) [Kinds]int8 {
 		if read >= evidence {
 			doublings = math.Log2(read / expected)
 		}
-		doublings = math.Copysign(min(max(math.Abs(doublings)-noise, 0), math.MaxInt8), doublings)
+		doublings = math.Copysign(max(0, min(2*(math.Abs(doublings)-noise), math.Abs(doublings)-noise/2, math.MaxInt8)), doublings)
 		if math.Abs(doublings-float64(boost[kind])) >= 1 {
 			boost[kind] = int8(math.Round(doublings))
 		}

@@ -144,6 +144,7 @@ func (f *fetcher) release(j *job, result outcome) {
 		time.AfterFunc(j.pause, func() { wake.Signal(f.plannable) })
 	case result == finished && !j.again:
 		delete(f.jobs, j.volume)
+		f.spares.Changed(j.volume)
 	case j.plan != nil:
 		wake.Signal(f.movable)
 	}

@@ -31,12 +31,6 @@ func (o outlook) ranking(v block.Volume, n int) (hosts []identity.Key) {
 	return hosts
 }
 
-// holders is where a volume belongs, unless one of them is full.
-func (o outlook) holders(v block.Volume) (hosts [placement.Copies]identity.Key) {
-	copy(hosts[:], o.ranking(v, placement.Copies))
-	return hosts
-}
-
 func (o outlook) holds(v block.Volume, host identity.Key) bool {
 	return slices.Contains(o.ranking(v, placement.Copies), host)
 }

@@ -47,7 +47,7 @@ type reconciler struct {
 
 type censusEntry struct {
 	summary
-	holders [placement.Copies]identity.Key
+	hosts [placement.Copies + placement.Spares]identity.Key // the holders, and those likeliest to stand in for them
 }
 
 func (s *Service) reconcile(ctx context.Context) {
@@ -107,13 +107,14 @@ func (r *reconciler) census() {
 	all, deleted := r.stock.census()
 	known := make(map[block.Volume]censusEntry, len(all))
 	for v, now := range all {
-		e := censusEntry{summary: now, holders: o.holders(v)}
+		e := censusEntry{summary: now}
+		copy(e.hosts[:], o.ranking(v, len(e.hosts)))
 		last, had := r.known[v]
 		known[v] = e
-		belongs := slices.Contains(e.holders[:], r.self)
+		belongs := slices.Contains(e.hosts[:placement.Copies], r.self)
 		switch {
 		case r.known == nil: // third copies that were owed are forgotten in a restart
-		case had && e.holders != last.holders:
+		case had && e.hosts != last.hosts:
 		case !had && o.changes != r.changes:
 		case now.blocks > last.blocks && (!belongs || o.bereaved(v)):
 		default:
@@ -155,7 +156,8 @@ func (r *reconciler) routine(period time.Duration) (volumes []block.Volume) {
 	at, _ := slices.BinarySearch(held, r.cursor)
 	for ; r.credit >= 1 && len(volumes) < len(held); at++ {
 		v := held[at%len(held)]
-		for _, host := range r.known[v].holders {
+		hosts := r.known[v].hosts
+		for _, host := range hosts[:placement.Copies] {
 			peers[host] = true
 		}
 		if len(peers) > routinePeers+1 {

@@ -201,3 +201,15 @@ func TestRostersThatDifferNeverCostACopy(t *testing.T) {
 		})
 	}
 }
+
+func TestLostStandInIsReplaced(t *testing.T) {
+	withCooperative(t, 8, func(c *cooperative) {
+		r := c.ranking(0, 5)
+		r[2].store.SetCapacity(0)
+		blocks := c.store(0, 3, r[0], r[1], r[3])
+		time.Sleep(2 * time.Hour)
+		r[3].kill()
+		c.roster.Set(c.devices(r[3])...)
+		c.await(time.Minute, "three homes", func() bool { return c.allIn(3, blocks) })
+	})
+}

@@ -38,7 +38,9 @@ func (t *traffic) begin() (stop func()) {
 			if r.Outcome == load.Wrong {
 				t.abort(fmt.Errorf("%s: %s", t.Plan.Path(r.Key), r.Message))
 			}
-			t.note(r.Op, r.Done-r.At, r.Outcome == load.Answered)
+			if r.Status != 0 || ctx.Err() == nil { // not cut short by stop
+				t.note(r.Op, r.Done-r.At, r.Outcome == load.Answered)
+			}
 		})
 	})
 	return func() { cancel(); requests.Wait() }

@@ -12,7 +12,7 @@ const (
 	// Copying a kind of upload takes days, so its reads are remembered for a week. One upload is copied in minutes.
 	kindMemory, uploadMemory = 7 * 24 * time.Hour, 24 * time.Hour
 	// An upload becomes popular once its sponsor has served popularReads blocks of it, and ends being so at a quarter of that.
-	popularReads = 64
+	popularReads = 12
 	// maxWatched bounds the uploads whose reads are counted.
 	maxWatched = 4096
 	// A read of a large upload counts as the share of a block that it is, but at least as leastRead.

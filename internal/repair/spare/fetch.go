@@ -179,6 +179,7 @@ func (f *fetcher) release(v block.Volume, err error) {
 	case errors.Is(err, errMore):
 		j.retryAt, j.pause = time.Now().Add(retry.First), 0
 	default:
+		f.Log.Debug("cannot update spare copies", "volume", v, "err", err)
 		j.pause = retry.Next(j.pause)
 		j.retryAt = time.Now().Add(j.pause)
 	}

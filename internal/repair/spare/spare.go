@@ -114,7 +114,7 @@ func (s *Service) Run(ctx context.Context) {
 // Pending is how much this host still means to do. It is zero on every host once spare copies have settled.
 func (s *Service) Pending() int { return s.sponsor.pending() + s.tally.pending() + s.fetcher.pending() }
 
-// Changed says that this host's required copies of a volume have changed.
+// Changed says that this host's required copies of a volume have changed, or that it no longer lacks any.
 func (s *Service) Changed(v block.Volume) {
 	s.sponsor.changed(v)
 	wake.Signal(s.fetcher.room.wake)

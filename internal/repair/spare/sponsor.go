@@ -160,7 +160,7 @@ func (s *sponsor) report(ctx context.Context) bool {
 	stock := placement.Stock{Bytes: map[placement.Cell]int64{}, Reads: s.demand.report()}
 	s.mu.Unlock()
 
-	later := s.resurvey(surveys, stale, all)
+	s.resurvey(surveys, stale, all)
 	var bytes int64
 	for _, in := range surveys {
 		for cell, total := range in.cells {
@@ -173,20 +173,18 @@ func (s *sponsor) report(ctx context.Context) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err != nil {
+		s.Log.Debug("cannot report to the tally of spare copies", "err", err)
 		maps.Copy(s.stale, stale)
 		s.staleAll, s.nudged = s.staleAll || all, true
 		return false
 	}
-	for _, v := range later {
-		s.stale[v] = true
-	}
 	s.surveys, s.ration = surveys, ration
-	return len(later) == 0
+	return true
 }
 
-// resurvey brings surveys up to date. It returns the volumes that must wait: while this host is short of
-// blocks, its list would make spare hosts drop just the copies that are most needed.
-func (s *sponsor) resurvey(surveys map[block.Volume]*survey, stale map[block.Volume]bool, all bool) (later []block.Volume) {
+// resurvey brings surveys up to date. A volume that this host is short of waits until repair has finished with it,
+// or its list would make spare hosts drop just the copies that are most needed.
+func (s *sponsor) resurvey(surveys map[block.Volume]*survey, stale map[block.Volume]bool, all bool) {
 	if all {
 		for v := range surveys {
 			stale[v] = true
@@ -204,7 +202,6 @@ func (s *sponsor) resurvey(surveys map[block.Volume]*survey, stale map[block.Vol
 		}
 		switch held, err := s.Shelf.Required.List(v); {
 		case err != nil || s.Repair.Lacks(v):
-			later = append(later, v)
 		case len(held) == 0:
 			delete(surveys, v)
 		default:
@@ -213,7 +210,6 @@ func (s *sponsor) resurvey(surveys map[block.Volume]*survey, stale map[block.Vol
 			s.mu.Unlock()
 		}
 	}
-	return later
 }
 
 // offer calls the spare hosts that should have other blocks than they were last told. One that sleeps is told
@@ -256,6 +252,7 @@ func (s *sponsor) offer(ctx context.Context) (done bool) {
 	for host, volumes := range offers {
 		group.Go(func() error {
 			if _, err := offerMethod.Call(ctx, s.Endpoint, rpc.Call{To: host, Class: pace.Copy, Punch: true}, offer{volumes}); err != nil {
+				s.Log.Debug("cannot offer spare copies", "host", host.Short(), "err", err)
 				return err
 			}
 			mu.Lock()
