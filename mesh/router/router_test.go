@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/internal/courier"
+	"keyroute.example/keyroute/mesh/internal/peers"
 	"keyroute.example/keyroute/mesh/pace"
 	"keyroute.example/keyroute/mesh/session"
 	"keyroute.example/keyroute/mesh/wire"
@@ -39,8 +41,11 @@ func (n *benchNode) Transmit(to netip.AddrPort, _ pace.Class, packet []byte) {
 	}
 	n.bench.wire = append(n.bench.wire, sent{n.addr, to, bytes.Clone(packet)})
 }
-func (n *benchNode) Deliver(d Datagram)           { n.got = append(n.got, d) }
-func (n *benchNode) Notify(Event)                 {}
+
+func (n *benchNode) Deliver(d Datagram) { n.got = append(n.got, d) }
+
+func (n *benchNode) Notify(Event) {}
+
 func (n *benchNode) Uplink() (rate, load float64) { return 2.5e6, 0 }
 
 func newBench(t testing.TB, punch bool) (b *bench, left, middle, right *benchNode) {
@@ -83,19 +88,19 @@ func (b *bench) run(d time.Duration) {
 
 // seal makes a packet of any frames in a node's session with another.
 func (n *benchNode) seal(to *benchNode, frames []byte) []byte {
-	return n.peers[to.key].current.Seal(append(session.Begin(make([]byte, wire.MaxPacket)), frames...))
+	return n.table.Peers[to.table.Key].Current.Seal(append(session.Begin(make([]byte, wire.MaxPacket)), frames...))
 }
 
 func TestForgedSourceIsDroppedAndCounted(t *testing.T) {
 	b, left, middle, right := newBench(t, false)
-	left.Send(b.now, right.key, SendOptions{}, []byte("true"))
+	left.Send(b.now, right.table.Key, SendOptions{}, []byte("true"))
 	b.run(time.Second)
 	// With no hops the first hop catches it. With some, it passes for transit, and the destination does.
 	for hops, catcher := range []*benchNode{middle, right} {
-		m := wire.Routed{Src: 42, Dst: right.id, Hops: uint8(hops), Distance: 9, Packet: left.seal(right, []byte("\x00forged"))}
+		m := wire.Routed{Src: 42, Dst: right.table.ID, Hops: uint8(hops), Distance: 9, Packet: left.seal(right, []byte("\x00forged"))}
 		middle.Receive(b.now, left.addr, left.seal(middle, m.AppendFrame(nil)))
 		b.deliver()
-		if catcher.counters.Dropped[DropForgedSource] != 1 {
+		if catcher.table.Counters.Dropped[DropForgedSource] != 1 {
 			t.Errorf("not counted after %d hops", hops)
 		}
 	}
@@ -106,26 +111,26 @@ func TestForgedSourceIsDroppedAndCounted(t *testing.T) {
 
 func TestReplayedInitChangesNothingAndEarnsLittle(t *testing.T) {
 	b, left, _, right := newBench(t, true)
-	if p := left.peers[right.key]; p != nil {
-		left.forget(p)
+	if p := left.table.Peers[right.table.Key]; p != nil {
+		left.courier.Forget(p)
 	}
-	left.Resolve(b.now, right.id)
+	left.Resolve(b.now, right.table.ID)
 	b.deliver()
-	left.Send(b.now, right.key, SendOptions{Early: true}, []byte("ask"))
+	left.Send(b.now, right.table.Key, SendOptions{Early: true}, []byte("ask"))
 	init := bytes.Clone(b.wire[0].packet)
-	b.run(2 * offerLife)
+	b.run(2 * courier.OfferLife)
 	if wire.PacketType(init[0]) != wire.PacketInit || len(right.got) != 1 || !right.got[0].Early {
 		t.Fatalf("the payload did not ride in the Init: %v", right.got)
 	}
 
 	// The newest Init is known again and ignored, so this one has to be older than that.
-	left.open(left.peers[right.key], netip.AddrPort{})
-	b.run(offerFresh)
-	victim, p := netip.MustParseAddrPort("127.0.0.1:9"), right.peers[left.key]
-	before := p.current
+	left.courier.Open(left.table.Peers[right.table.Key], netip.AddrPort{})
+	b.run(courier.OfferFresh)
+	victim, p := netip.MustParseAddrPort("127.0.0.1:9"), right.table.Peers[left.table.Key]
+	before := p.Current
 	right.Receive(b.now, victim, bytes.Clone(init))
 	for range 20 {
-		right.Send(b.now, left.key, SendOptions{}, make([]byte, 300))
+		right.Send(b.now, left.table.Key, SendOptions{}, make([]byte, 300))
 	}
 	earned := 0
 	for _, s := range b.wire {
@@ -134,19 +139,19 @@ func TestReplayedInitChangesNothingAndEarnsLittle(t *testing.T) {
 		}
 	}
 	b.deliver()
-	if earned == 0 || earned > amplification*len(init) || p.current != before || p.addr == victim || len(left.got) != 20 {
-		t.Errorf("an Init of %d bytes earned %d; endpoint %v; %d of 20 reached the real peer", len(init), earned, p.addr, len(left.got))
+	if earned == 0 || earned > courier.Amplification*len(init) || p.Current != before || p.Addr == victim || len(left.got) != 20 {
+		t.Errorf("an Init of %d bytes earned %d; endpoint %v; %d of 20 reached the real peer", len(init), earned, p.Addr, len(left.got))
 	}
 }
 
 func TestOnlyEarlyPayloadsRideInAnInit(t *testing.T) {
 	b, left, _, right := newBench(t, false)
-	left.Send(b.now, right.key, SendOptions{}, []byte("write"))
+	left.Send(b.now, right.table.Key, SendOptions{}, []byte("write"))
 	b.run(time.Second)
 	if len(right.got) != 1 || right.got[0].Early {
 		t.Errorf("%v", right.got)
 	}
-	if err := left.Send(b.now, right.key, SendOptions{}, make([]byte, MaxBulkPayload)); !errors.Is(err, ErrTooLarge) {
+	if err := left.Send(b.now, right.table.Key, SendOptions{}, make([]byte, MaxBulkPayload)); !errors.Is(err, ErrTooLarge) {
 		t.Errorf("a bulk payload over the trees: %v", err)
 	}
 }
@@ -159,9 +164,9 @@ func TestAwayNodeGivesUpItsRootAndStaysReachable(t *testing.T) {
 	was := isRoot()
 	left.SetAway(b.now, true)
 	b.run(time.Second)
-	middle.Send(b.now, left.key, SendOptions{}, []byte("still here"))
+	middle.Send(b.now, left.table.Key, SendOptions{}, []byte("still here"))
 	b.run(time.Second)
-	if !was || isRoot() || middle.peers[left.key].link.neighbour.Transit || len(left.got) != 1 {
+	if !was || isRoot() || middle.table.Peers[left.table.Key].Link.Neighbour.Transit || len(left.got) != 1 {
 		t.Errorf("root %v then %v; got %v", was, isRoot(), left.got)
 	}
 }
@@ -172,35 +177,35 @@ func FuzzNeighbour(f *testing.F) {
 	b, left, middle, right := newBench(f, true)
 	trace := wire.Packet(wire.PacketTrace, &wire.Trace{Return: wire.Label{}.With(1)})
 	for _, frames := range [][]byte{
-		wire.AppendFrame(nil, wire.FrameKeepalive, &wire.Keepalive{Flags: wire.LinkProbe, Beats: left.forest.Beats()}),
-		wire.AppendFrame(nil, wire.FrameAnnounce, left.forest.Announcement(int(left.forest.Beats()[0].Tree), &left.links[0].link.neighbour)),
-		wire.AppendFrame(nil, wire.FrameSelf, left.self.locator),
-		wire.AppendFrame(nil, wire.FrameFound, right.self.locator),
-		wire.AppendFrame(nil, wire.FramePublish, &wire.Publish{Trees: 255, Locator: *left.self.locator}),
-		wire.AppendFrame(nil, wire.FrameLookup, &wire.Lookup{Target: right.id}),
+		wire.AppendFrame(nil, wire.FrameKeepalive, &wire.Keepalive{Flags: wire.LinkProbe, Beats: left.overlay.Forest.Beats()}),
+		wire.AppendFrame(nil, wire.FrameAnnounce, left.overlay.Forest.Announcement(int(left.overlay.Forest.Beats()[0].Tree), &left.table.Links[0].Link.Neighbour)),
+		wire.AppendFrame(nil, wire.FrameSelf, left.table.Self.Locator),
+		wire.AppendFrame(nil, wire.FrameFound, right.table.Self.Locator),
+		wire.AppendFrame(nil, wire.FramePublish, &wire.Publish{Trees: 255, Locator: *left.table.Self.Locator}),
+		wire.AppendFrame(nil, wire.FrameLookup, &wire.Lookup{Target: right.table.ID}),
 		wire.AppendFrame(nil, wire.FramePing, &wire.Ping{}),
 		wire.AppendFrame(nil, wire.FrameKnock, &wire.Knock{Target: right.addr}),
 		wire.AppendFrame(wire.AppendFrame(nil, wire.FrameSample, new(wire.Sample)), wire.FrameUnlink, nil),
-		(&wire.Routed{Src: left.id, Dst: right.id, Ack: 1, Label: right.self.locator.Label, Packet: trace}).AppendFrame(nil),
-		(&wire.Routed{Src: left.id, Dst: middle.id, Packet: trace}).AppendFrame(nil),
-		(&wire.Routed{Src: left.id, Dst: middle.id, Packet: left.seal(middle, wire.AppendFrame(nil, wire.FramePunch, &wire.Punch{From: left.addr}))}).AppendFrame(nil),
-		wire.Relay{Peer: right.id, Packet: trace}.AppendFrame(nil, wire.FrameRelay),
-		wire.Relay{Peer: right.id, Packet: trace}.AppendFrame(nil, wire.FrameBounced),
+		(&wire.Routed{Src: left.table.ID, Dst: right.table.ID, Ack: 1, Label: right.table.Self.Locator.Label, Packet: trace}).AppendFrame(nil),
+		(&wire.Routed{Src: left.table.ID, Dst: middle.table.ID, Packet: trace}).AppendFrame(nil),
+		(&wire.Routed{Src: left.table.ID, Dst: middle.table.ID, Packet: left.seal(middle, wire.AppendFrame(nil, wire.FramePunch, &wire.Punch{From: left.addr}))}).AppendFrame(nil),
+		wire.Relay{Peer: right.table.ID, Packet: trace}.AppendFrame(nil, wire.FrameRelay),
+		wire.Relay{Peer: right.table.ID, Packet: trace}.AppendFrame(nil, wire.FrameBounced),
 		wire.Packet(wire.PacketHello, &wire.Hello{}),
 	} {
 		f.Add(frames)
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
-		left.Send(b.now, middle.key, SendOptions{}, nil) // keeps their session, linked or not
+		left.Send(b.now, middle.table.Key, SendOptions{}, nil) // keeps their session, linked or not
 		b.deliver()
 		if len(input) <= wire.MaxPacket-session.Overhead {
 			middle.Receive(b.now, left.addr, left.seal(middle, input))
 		}
 		middle.Receive(b.now, netip.MustParseAddrPort("127.0.0.1:9"), bytes.Clone(input))
-		b.run(tickInterval)
+		b.run(peers.TickInterval)
 		middle.got = nil
-		right.Send(b.now, middle.key, SendOptions{}, []byte("hello"))
-		if b.deliver(); !slices.ContainsFunc(middle.got, func(d Datagram) bool { return d.From == right.key }) {
+		right.Send(b.now, middle.table.Key, SendOptions{}, []byte("hello"))
+		if b.deliver(); !slices.ContainsFunc(middle.got, func(d Datagram) bool { return d.From == right.table.Key }) {
 			t.Fatal("the other neighbour is cut off")
 		}
 	})
@@ -211,7 +216,7 @@ func BenchmarkBulkPacket(b *testing.B) {
 	payload := make([]byte, MaxBulkPayload)
 	b.SetBytes(MaxBulkPayload)
 	for b.Loop() {
-		left.Send(net.now, middle.key, SendOptions{Class: pace.Live}, payload)
+		left.Send(net.now, middle.table.Key, SendOptions{Class: pace.Live}, payload)
 		net.deliver()
 		middle.got = middle.got[:0]
 	}

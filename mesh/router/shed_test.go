@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/mesh/internal/peers"
 	"keyroute.example/keyroute/mesh/pace"
 )
 
@@ -13,17 +14,17 @@ func TestSheddingNeedsAStandingQueueAndSparesSmallCalls(t *testing.T) {
 	ticks := func(count int, queues ...time.Duration) (bulk, calls int) {
 		for range count {
 			for range 400 {
-				if n.sheds(pace.Live, MaxBulkPayload) {
+				if n.table.Sheds(pace.Live, MaxBulkPayload) {
 					bulk++
 				}
-				if n.sheds(pace.Index, MaxPayload) || n.sheds(pace.Live, 100) {
+				if n.table.Sheds(pace.Index, MaxPayload) || n.table.Sheds(pace.Live, 100) {
 					calls++
 				}
 			}
 			for _, q := range queues {
-				n.line.shedding.sample(q)
+				n.table.Line.Shedding.Sample(q)
 			}
-			n.tendShedding()
+			n.overlay.TendShedding()
 		}
 		return bulk, calls
 	}
@@ -48,11 +49,11 @@ func TestABacklogInTheSocketIsShedAndOnePauseIsNot(t *testing.T) {
 	ticks := func(count int, waits ...time.Duration) (shed int) {
 		for range count {
 			for i := range 400 {
-				if n.Waited(waits[i%len(waits)]); n.sheds(pace.Live, MaxBulkPayload) {
+				if n.Waited(waits[i%len(waits)]); n.table.Sheds(pace.Live, MaxBulkPayload) {
 					shed++
 				}
 			}
-			n.tendShedding()
+			n.overlay.TendShedding()
 		}
 		return shed
 	}
@@ -67,12 +68,12 @@ func TestABacklogInTheSocketIsShedAndOnePauseIsNot(t *testing.T) {
 func TestStrangersLeaveMembersTheirShareOfSeeking(t *testing.T) {
 	_, _, n, _ := newBench(t, true)
 	for range 1000 {
-		n.maySeek(&peer{})
-		n.mayDoubt(&peer{})
+		n.table.MaySeek(&peers.Peer{})
+		n.table.MayDoubt(&peers.Peer{})
 	}
-	for range doubtBurst / 2 {
-		member := &peer{}
-		if member.standing.Admitted = true; !n.maySeek(member) || !n.mayDoubt(member) {
+	for range peers.DoubtBurst / 2 {
+		member := &peers.Peer{}
+		if member.Standing.Admitted = true; !n.table.MaySeek(member) || !n.table.MayDoubt(member) {
 			t.Fatal("a member cannot be sought")
 		}
 	}

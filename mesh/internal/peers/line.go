@@ -1,0 +1,122 @@
+package peers
+
+import (
+	"math"
+	"net/netip"
+	"time"
+
+	"keyroute.example/keyroute/mesh/mtu"
+	"keyroute.example/keyroute/mesh/nat"
+	"keyroute.example/keyroute/mesh/pace"
+	"keyroute.example/keyroute/mesh/session"
+	"keyroute.example/keyroute/mesh/wire"
+)
+
+// loadRefresh is how often the load that a relay states is read again.
+const loadRefresh = 10 * time.Millisecond
+
+// Line is what the router knows of its home's line.
+type Line struct {
+	Prober   mtu.Prober
+	joiner   mtu.Joiner
+	number   uint16 // of the last packet sent in parts
+	load     uint8
+	Shedding Shedding
+	loadAt   time.Duration
+}
+
+// TransmitTo sends a packet straight to a peer, in parts if its line or this node's is too narrow.
+func (tb *Table) TransmitTo(p *Peer, to netip.AddrPort, class pace.Class, packet []byte) {
+	limit := math.MaxInt
+	if mine := tb.Line.Prober.Limit(); mine != 0 {
+		limit = min(limit, int(mine))
+	}
+	if p.Locator != nil && p.Locator.MTU != 0 {
+		limit = min(limit, max(int(p.Locator.MTU), mtu.Least))
+	}
+	if to.Addr().Is6() {
+		limit -= 20 // its header is that much longer than the one which the probes may have had
+	}
+	if limit >= len(packet) {
+		tb.Transmit(to, class, packet)
+		return
+	}
+	tb.Line.number++
+	for part := range mtu.Split(packet, limit, tb.Line.number) {
+		tb.Transmit(to, class, part)
+	}
+}
+
+// Whole returns a packet as it is or, for the last of its parts, joined. Otherwise it returns nil.
+func (tb *Table) Whole(from netip.AddrPort, packet []byte) []byte {
+	if len(packet) == 0 || wire.PacketType(packet[0]) != wire.PacketPart {
+		return packet
+	}
+	packet, err := tb.Line.joiner.Add(from, packet)
+	if err != nil {
+		tb.Drop(DropMalformed)
+	}
+	return packet
+}
+
+// TendLine sends padded probes to a neighbour outside the home.
+func (tb *Table) TendLine() {
+	p := tb.RandomLink(func(p *Peer) bool { return p.Standing.Admitted && !nat.Private(p.Addr) })
+	if p == nil {
+		return
+	}
+	for _, size := range tb.Line.Prober.Due(tb.Now) {
+		packet := wire.AppendFrame(session.Begin(tb.Outer[:]), wire.FrameSize, new(wire.Size(size)))
+		padding := tb.Outer[len(packet) : size-session.TagSize]
+		clear(padding)
+		padding[0] = byte(wire.FramePadding)
+		tb.Transmit(p.Addr, pace.Control, p.Current.Seal(tb.Outer[:size-session.TagSize]))
+	}
+}
+
+func (tb *Table) OwnLoad() uint8 {
+	if tb.Now-tb.Line.loadAt >= loadRefresh {
+		_, load := tb.Env.Uplink()
+		tb.Line.load, tb.Line.loadAt = uint8(min(max(load, 0), 1)*wire.FullLoad), tb.Now
+	}
+	return tb.Line.load
+}
+
+func (tb *Table) Transmit(to netip.AddrPort, class pace.Class, packet []byte) {
+	tb.NAT.Sent(tb.Now, to)
+	tb.Env.Transmit(to, class, packet)
+}
+
+// Queue adds a frame to those that go straight to a neighbour at the end of this call, and returns
+// its size.
+func (tb *Table) Queue(p *Peer, t wire.FrameType, m wire.Message) int {
+	before := len(p.Frames)
+	if before == 0 {
+		tb.queued = append(tb.queued, p)
+	}
+	p.Frames = wire.AppendFrame(p.Frames, t, m)
+	size := len(p.Frames) - before
+	if len(p.Frames) > wire.MaxPacket-session.Overhead {
+		tb.sendQueued(p, p.Frames[:before])
+		p.Frames = p.Frames[before:]
+	}
+	return size
+}
+
+func (tb *Table) Flush() {
+	for i, p := range tb.queued {
+		tb.sendQueued(p, p.Frames)
+		p.Frames, tb.queued[i] = nil, nil
+	}
+	tb.queued = tb.queued[:0]
+}
+
+func (tb *Table) sendQueued(p *Peer, frames []byte) {
+	if p.Current == nil || len(frames) == 0 || !p.Addr.IsValid() {
+		return
+	}
+	packet := p.Current.Seal(append(session.Begin(tb.Outer[:]), frames...))
+	if packet != nil && tb.Affords(p, packet) {
+		tb.TransmitTo(p, p.Addr, pace.Control, packet)
+	}
+}

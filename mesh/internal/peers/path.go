@@ -1,0 +1,154 @@
+package peers
+
+import (
+	"bytes"
+	"cmp"
+	"net/netip"
+	"time"
+
+	"keyroute.example/keyroute/mesh/pace"
+	"keyroute.example/keyroute/mesh/wire"
+)
+
+// bypass is what a node does about the routes to one peer that have failed.
+type bypass struct {
+	Avoid     []wire.Hub // newest last
+	AvoidedAt time.Duration
+	AvoidFor  time.Duration
+	FirstHop  *Peer // of the last check, if that was routed
+	Unchecked []Unchecked
+}
+
+// Unchecked is a routed packet that no answered check has followed yet.
+type Unchecked struct {
+	Packet []byte
+	Class  pace.Class
+	Sent   time.Duration
+}
+
+// sprayed is what is known of holes to one peer, and of its holes to others.
+type sprayed struct {
+	Spray         *Spraying
+	SprayAfter    time.Duration
+	SprayFailures int
+	Relayed       int64          // bytes of bulk data, towards holeWorth
+	Hole          netip.AddrPort // that this node keeps a socket for
+	SentAt        time.Duration  // for the layer above, or as a relay
+
+	Hatches     wire.Hatches
+	WarmAfter   time.Duration // none of them is punched to before this
+	ToldHatches uint32
+	HatchesAt   time.Duration // when it was told
+}
+
+// carrying is what bulk data for this node a peer's uplink has lately carried, as sender or as relay.
+type carrying struct {
+	CarriedFor  *Peer // the sender of the last packet
+	CarriedAt   time.Duration
+	SharedAt    time.Duration // when it last changed from one sender to another
+	SharedSince time.Duration
+	HeldUntil   time.Duration // the relay to this peer follows none of its packets until then
+}
+
+// path is the state of the ways to a peer.
+type path struct {
+	Addr        netip.AddrPort // where its direct packets come from
+	HeardDirect time.Duration
+	HoleUntil   time.Duration // addr is usable until then
+	PresumedAt  time.Duration // when addr was taken on the peer's word; zero once heard from
+	ShunUntil   time.Duration
+	DoubtUntil  time.Duration // when to probe again; zero unless the direct path is in doubt
+	ProbedAt    time.Duration
+	DoubtedAt   time.Duration
+
+	Relay       *Peer
+	RelayUntil  time.Duration
+	FailedRelay *Peer // passed over until failedUntil
+	FailedUntil time.Duration
+	BulkAt      time.Duration // when bulk data last went either way through the relay
+	Load        uint8         // of its uplink, if it is a relay
+	LoadAt      time.Duration
+	DoorAfter   time.Duration // as a door, it is not tried again before this
+
+	Punch Punching
+	sprayed
+	carrying
+
+	RoutedAt time.Duration
+	bypass
+	Variant    uint64 // if not zero, steers routed packets away from the shortest route
+	Check      Check
+	Unanswered time.Duration // when data was first sent since the peer was last heard
+	Owed       wire.Ping     // a lazy ping to answer
+	OwedAt     time.Duration
+
+	SuspectedAt time.Duration
+	Suspicions  int
+	SpreadUntil time.Duration // the next small packet before then also goes a second way
+	rtt, rttAt  time.Duration
+	Least       time.Duration // round trip, by any way
+}
+
+// Check is an end-to-end acknowledgement that is awaited.
+type Check struct {
+	Nonce     uint32
+	Sent      time.Duration
+	Deadline  time.Duration // zero if none is out
+	Packet    []byte        // the one that carried the question, to send again by another route
+	Class     pace.Class
+	Misses    int  // in a row
+	Bypassing bool // it kept off some hubs from the first
+}
+
+func (c *Check) Keep(now time.Duration, class pace.Class, packet []byte) {
+	if c.Deadline != 0 && c.Sent == now && c.Packet == nil && class < pace.Live && len(packet) <= MaxRoutedPacket {
+		c.Packet, c.Class = bytes.Clone(packet), class
+	}
+}
+
+func (p *path) SampleRTT(now, sample time.Duration) {
+	was := cmp.Or(p.RoundTrip(now), sample)
+	p.rtt, p.rttAt = was+(sample-was)/4, now
+	p.Least = min(cmp.Or(p.Least+p.Least/16, sample), sample) // it creeps up, in case the route has changed
+}
+
+func (p *path) RoundTrip(now time.Duration) time.Duration {
+	if now-p.rttAt > rttLife {
+		return min(p.rtt, usualRTT)
+	}
+	return p.rtt
+}
+
+func (p *path) Patience() time.Duration { return min(max(minWait, 3*p.rtt), 2*time.Second) }
+
+func (p *path) TrustDirect() { p.ShunUntil, p.DoubtUntil = 0, 0 }
+
+// Punching is an attempt at a direct path.
+type Punching struct {
+	OpenedAt    time.Duration
+	OpenerAt    time.Duration // when to send an opener that has been held back; zero if there is none
+	Guesses     int           // packets still to be sent straight as well
+	Since       time.Duration
+	Until       time.Duration // bulk data is waiting until then
+	FailedUntil time.Duration
+	MissedUntil time.Duration // its word against this node's open port has been counted
+	WaryUntil   time.Duration // an answer was lost, so the peer should test the hole before using it
+}
+
+func (p *Punching) Overdue(now time.Duration) bool { return p.Until != 0 && now-p.Since > OpenerGap }
+
+// Spraying is one end of an attempt at a hole.
+type Spraying struct {
+	Hard        bool // this is the symmetric end, which leads
+	Until, Next time.Duration
+	Target      netip.AddrPort // as the peer claims
+	Nonce       uint64
+	Proved      bool           // the peer does receive at target
+	Echo        uint64         // the peer's nonce
+	Proof       []wire.Voucher // of this node's address, for echo
+	AskAfter    time.Duration  // for more of those
+	Opened      bool
+	Sent        int // openers, until they have made a hole
+}
+
+func (s *Spraying) Vouched() bool { return len(s.Proof) == wire.ProofHomes }

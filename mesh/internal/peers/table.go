@@ -1,0 +1,143 @@
+// Package peers is the state that the parts of a router share: who this node is, what it knows of each other node,
+// its clock and its budgets. It sends packets only straight to an endpoint.
+package peers
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/locate"
+	"keyroute.example/keyroute/mesh/nat"
+	"keyroute.example/keyroute/mesh/trust"
+	"keyroute.example/keyroute/mesh/wire"
+)
+
+// Table is one node's shared state. Like the router, it does no I/O and is not safe for concurrent use.
+type Table struct {
+	Config   Config
+	Env      Environment
+	Key      identity.Key
+	ID       wire.ID
+	Random   *rand.Rand
+	View     *trust.View
+	Standing trust.Standing
+	Away     bool // about to sleep
+	Self     SelfLocator
+	NAT      nat.Detector
+	Life     nat.Life
+	Line     Line
+	Limits   Limits
+	Counters Counters
+
+	Peers     map[identity.Key]*Peer
+	ByID      map[wire.ID]*Peer
+	Guests    []*Peer // unadmitted peers, oldest first
+	Links     []*Peer // standing links, and attempts at them
+	Directory *locate.Directory
+	// Forget ends everything that concerns a peer, and takes it out of the table.
+	Forget func(*Peer)
+
+	Now, NextTick   time.Duration
+	Lag             time.Duration // how late ticks and packets have lately been
+	WokeAt, HeardAt time.Duration
+	Timers          Timers
+
+	queued []*Peer // with frames to flush
+	// A packet is sealed in Inner, and sealed again in Outer if it goes by way of another node.
+	Inner, Outer [wire.MaxPacket]byte
+}
+
+// New makes a table that knows nobody. Call InitLimits before using it.
+func New(now time.Duration, cfg Config, env Environment, random *rand.Rand) *Table {
+	tb := &Table{
+		Config: cfg, Env: env, Key: cfg.Secret.Key(), ID: wire.IDOf(cfg.Secret.Key()), Random: random,
+		View: trust.NewView(cfg.Trust, cfg.Trees), Directory: locate.NewDirectory(random),
+		Peers: map[identity.Key]*Peer{}, ByID: map[wire.ID]*Peer{},
+		Now: now, NextTick: now, WokeAt: now,
+	}
+	tb.Standing, tb.Self.Floor = tb.View.Standing(tb.Key), cfg.Sequence
+	tb.NAT.Recall(cfg.NAT)
+	return tb
+}
+
+// RandomLink picks a usable neighbour that meets a condition; nil if there is none.
+func (tb *Table) RandomLink(ok func(*Peer) bool) (chosen *Peer) {
+	seen := 0
+	for _, p := range tb.Links {
+		if p.Link.Usable() && ok(p) {
+			if seen++; tb.Random.IntN(seen) == 0 {
+				chosen = p
+			}
+		}
+	}
+	return chosen
+}
+
+func (tb *Table) LocatorOf(id wire.ID) *wire.Locator {
+	if id == tb.ID {
+		return tb.Self.Locator
+	}
+	if p := tb.ByID[id]; p != nil && p.Locator != nil {
+		return p.Locator
+	}
+	l, _ := tb.Directory.Get(id)
+	return l
+}
+
+// PeerFor finds or makes a peer. It returns nil if there is no room.
+func (tb *Table) PeerFor(key identity.Key) *Peer {
+	if p := tb.Peers[key]; p != nil {
+		return p
+	}
+	p := &Peer{Key: key, ID: wire.IDOf(key), Standing: tb.View.Standing(key), Used: tb.Now}
+	if p.ID == tb.ID || tb.ByID[p.ID] != nil || len(tb.Peers) >= MaxPeers {
+		return nil
+	}
+	if !p.Standing.Admitted {
+		tb.evictGuest()
+		tb.Guests = append(tb.Guests, p)
+	}
+	p.Locator, _ = tb.Directory.Get(p.ID)
+	tb.Peers[key], tb.ByID[p.ID] = p, p
+	return p
+}
+
+// evictGuest makes room for one more stranger, at the cost of the longest idle of the oldest few.
+func (tb *Table) evictGuest() {
+	const candidates = 8
+	for len(tb.Guests) >= maxGuests {
+		victim := 0
+		for i, p := range tb.Guests[:candidates] {
+			if p.Used < tb.Guests[victim].Used {
+				victim = i
+			}
+		}
+		p := tb.Guests[victim]
+		tb.Guests = slices.Delete(tb.Guests, victim, victim+1)
+		if !p.Standing.Admitted && tb.Peers[p.Key] == p {
+			tb.Forget(p)
+		}
+	}
+}
+
+func (tb *Table) RemoteHost(p *Peer) bool { return p.Standing.Host && !nat.Private(p.Addr) }
+
+// Parse decodes a message, and counts a failure.
+func Parse[T any, M interface {
+	*T
+	wire.Message
+}](r *Table, b []byte) (M, bool) {
+	m := M(new(T))
+	if wire.Parse(b, m) != nil {
+		r.Drop(DropMalformed)
+		return nil, false
+	}
+	return m, true
+}
+
+// Clock is the present, for the budgets.
+func (tb *Table) Clock() time.Time { return time.Time{}.Add(tb.Now) }
+
+func (tb *Table) Starved() bool { return tb.Lag > starvedLag }

@@ -1,0 +1,188 @@
+package traverse
+
+import (
+	"bytes"
+	"time"
+
+	"keyroute.example/keyroute/mesh/internal/peers"
+	"keyroute.example/keyroute/mesh/link"
+	"keyroute.example/keyroute/mesh/pace"
+	"keyroute.example/keyroute/mesh/session"
+	"keyroute.example/keyroute/mesh/wire"
+)
+
+const (
+	// A relay stamps its load on what it passes. The figure fades to a usual one over loadMemory.
+	loadMemory = 2 * time.Second
+	// The usual load of a door is a little above the mean that doors have stated. That of a hatch is low: there are
+	// many, and each serves a few nodes.
+	unheardLoad = 0.1
+	// Relays are ranked by load, plus these. Doors come after hatches, since first contacts have no other way. A host's
+	// line comes after any that is less than half busy, since it serves data.
+	doorHandicap, hostHandicap = 0.2, 0.6
+	// A pair changes relay for one that is emptier by switchGain, and only between transfers, since to
+	// a transfer a change looks like loss.
+	switchGain = 0.15
+	bulkPause  = 250 * time.Millisecond
+	// doorRetry spaces the attempts to reach a door.
+	doorRetry = 5 * time.Second
+)
+
+// relayFor picks the relay to p: the one in use, or else the emptiest of its doors and hatches.
+// Relays keep no state, as the packets of both ends keep their own mappings open. cold is a door worth opening.
+func (ps *Paths) relayFor(p *peers.Peer) (relay *peers.Peer, cold *wire.Door) {
+	if !ps.Config.Punch {
+		return nil, nil
+	}
+	if ps.Now < p.RelayUntil && ps.Reachable(p.Relay) {
+		relay = p.Relay
+	}
+	if relay != nil && ps.Now-p.BulkAt < bulkPause {
+		return relay, nil
+	}
+	other, cold := ps.emptiestRelay(p, func(*peers.Peer) bool { return true })
+	if relay == nil || other != nil && ps.loadOf(other) < ps.loadOf(relay)-switchGain {
+		relay = other
+	}
+	return relay, cold
+}
+
+// emptiestRelay picks among those of p's doors and hatches that suit. Each pair starts at another place
+// in the lists, so that ties do not all go to one.
+func (ps *Paths) emptiestRelay(p *peers.Peer, suits func(*peers.Peer) bool) (relay *peers.Peer, cold *wire.Door) {
+	if p.Locator == nil {
+		return nil, nil
+	}
+	var least float64
+	weigh := func(d *peers.Peer) {
+		if load := ps.loadOf(d); relay == nil || load < least {
+			relay, least = d, load
+		}
+	}
+	unfit := func(d *peers.Peer) bool { return d == p.FailedRelay && ps.Now < p.FailedUntil || !suits(d) }
+	doors, first := p.Locator.Doors, int((ps.ID^p.ID)%wire.MaxHatches)
+	for i := range doors {
+		door := &doors[(first+i)%len(doors)]
+		switch d := ps.Peers[door.Key]; {
+		case door.Key == ps.Key || d != nil && unfit(d):
+		case ps.Reachable(d):
+			weigh(d)
+		case cold == nil && (d == nil || ps.Now >= d.DoorAfter):
+			cold = door
+		}
+	}
+	for i := range p.Hatches {
+		if h := ps.ByID[p.Hatches[(first+i)%len(p.Hatches)]]; ps.Reachable(h) && h.Standing.Admitted && !h.Metered() && !unfit(h) {
+			weigh(h)
+		}
+	}
+	return relay, cold
+}
+
+// loadOf ranks relays.
+func (ps *Paths) loadOf(relay *peers.Peer) float64 {
+	load := ps.statedLoad(relay)
+	if !relay.LikeHatch() {
+		load += doorHandicap
+	}
+	if relay.OnHostLine() {
+		load += hostHandicap
+	}
+	return load
+}
+
+func (ps *Paths) statedLoad(relay *peers.Peer) float64 {
+	usual := unheardLoad
+	if !relay.LikeHatch() {
+		usual += ps.holes.doorLoad
+	}
+	stale := min(float64(ps.Now-relay.LoadAt)/float64(loadMemory), 1)
+	return float64(relay.Load)/wire.FullLoad*(1-stale) + usual*stale
+}
+
+func (ps *Paths) openDoor(door *wire.Door) {
+	d := ps.PeerFor(door.Key)
+	if d == nil {
+		return
+	}
+	if d.DoorAfter = ps.Now + doorRetry; !d.Standing.Admitted {
+		return
+	}
+	switch d.Used = ps.Now; {
+	case !ps.Dialable(door.Endpoint):
+		ps.WantBulk(d)
+		ps.Connect(d)
+	case d.Ready():
+		ps.Probe(d, door.Endpoint)
+	default:
+		ps.courier.Open(d, door.Endpoint)
+	}
+}
+
+func (ps *Paths) RotateRelay(p *peers.Peer) {
+	p.FailedRelay, _ = ps.relayFor(p)
+	p.FailedUntil, p.RelayUntil = ps.Now+doorRetry, 0
+}
+
+func (ps *Paths) SendRelay(to *peers.Peer, t wire.FrameType, m wire.Relay) bool {
+	addr, sure := ps.DirectEndpoint(to)
+	if !sure || to.Current == nil || len(m.Packet) > peers.MaxRelayedPacket {
+		return false
+	}
+	ps.NoteCall(to)
+	ps.courier.Emit(to, peers.Way{Kind: link.Direct, Addr: addr}, m.Class, to.Current.Seal(m.AppendFrame(session.Begin(ps.Outer[:]), t)))
+	return true
+}
+
+func (ps *Paths) OnRelay(from *peers.Peer, t wire.FrameType, body []byte) {
+	m, err := wire.ParseRelay(body)
+	switch {
+	case err != nil:
+		ps.Drop(peers.DropMalformed)
+	case t == wire.FrameRelay:
+		ps.relay(from, m)
+	case !from.Standing.Admitted:
+		ps.Drop(peers.DropForgedSource) // nobody chooses a stranger as a relay
+	case t == wire.FrameRelayed:
+		from.Load, from.LoadAt = m.Load, ps.Now
+		ps.weighDoor(from)
+		if p := ps.ByID[m.Peer]; p != nil && len(m.Packet) > peers.MaxPayload {
+			ps.Carried(p, len(m.Packet))
+		}
+		ps.courier.OnPacket(&peers.Arrival{Kind: link.Relayed, Via: from, Src: m.Peer, Hops: 2}, m.Packet)
+	default:
+		if p := ps.ByID[m.Peer]; p != nil && ps.Now-p.Used < peers.HeldLife {
+			if relay, _ := ps.relayFor(p); relay == from {
+				ps.RotateRelay(p)
+			}
+			ps.overlay.Lookup(p)
+			if len(m.Packet) > 1 && ps.MayRetry() {
+				ps.courier.Emit(p, ps.overlay.Routed(p), m.Class, m.Packet)
+				// The label may be as stale as the door, so it goes again if the lookup finds a newer one.
+				if p.Check.Deadline == 0 {
+					p.Check = peers.Check{Sent: ps.Now, Packet: bytes.Clone(m.Packet), Class: m.Class}
+				}
+			}
+		}
+	}
+}
+
+// relay passes a packet on, naming its true sender, or else hands it back.
+func (ps *Paths) relay(from *peers.Peer, m wire.Relay) {
+	if !from.Standing.Admitted && !ps.Spend(ps.SourceOf(from), len(m.Packet)) {
+		return
+	}
+	if ps.Sheds(m.Class, len(m.Packet)) {
+		return
+	}
+	to := ps.ByID[m.Peer]
+	if to == nil || ps.Config.Metered || !ps.SendRelay(to, wire.FrameRelayed, wire.Relay{Class: m.Class, Load: ps.OwnLoad(), Peer: from.ID, Packet: m.Packet}) {
+		ps.Drop(peers.DropNoRoute)
+		if m.Class >= pace.Live || len(m.Packet) > peers.MaxRoutedPacket {
+			m.Packet = m.Packet[:1] // the news alone
+		}
+		ps.SendRelay(from, wire.FrameBounced, m)
+		return
+	}
+	ps.Counters.RelayedBytes += uint64(len(m.Packet))
+}
