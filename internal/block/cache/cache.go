@@ -26,7 +26,7 @@ const (
 	Ahead                  // a player is about to read them
 )
 
-// An entry's age is the time since it was last read, divided by its weight. The oldest makes room.
+// An entry's age is the time since it was last read and the usual gap between its reads, divided by its weight. The oldest makes room.
 const (
 	sharedWeight, aheadWeight = 64, 512
 	// A shared block weighs more with one required host awake, and more still with none: it cannot be fetched again.
@@ -34,6 +34,8 @@ const (
 	// newAge is the idle time of an entry that asks for room. It keeps a run of new blocks from pushing
 	// out those that are being read.
 	newAge = 300 * time.Millisecond
+	// sameRead is how far apart the calls of one read may be.
+	sameRead = 100 * time.Millisecond
 	// aheadLife is how long a block counts as Ahead: two blocks of a stream of under 1 Mbit/s.
 	aheadLife = 30 * time.Second
 	// evictionSample is how many entries compete to stay.
@@ -59,7 +61,8 @@ type entry struct {
 	offset int
 	data   []byte
 	used   time.Time
-	ahead  time.Time // until when it counts as Ahead
+	gap    time.Duration // the usual time between its reads
+	ahead  time.Time     // until when it counts as Ahead
 
 	shared bool
 	scarce bool
@@ -98,8 +101,9 @@ func (c *Cache) Get(id block.ID, offset, length int, use Use) []byte {
 	return e.data[offset-e.offset:][:length:length]
 }
 
-// Add offers the cache the result of a read, which must not change afterwards.
-func (c *Cache) Add(read block.Read, data []byte, use Use) {
+// Add offers the cache the result of a read, which must not change afterwards. If it is Shared, gap is
+// how often other gateways are expected to read it.
+func (c *Cache) Add(read block.Read, data []byte, use Use, gap time.Duration) (kept bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
@@ -107,17 +111,21 @@ func (c *Cache) Add(read block.Read, data []byte, use Use) {
 		ref: block.Ref{ID: read.Block, Volume: read.Volume}, offset: read.Offset, data: data,
 		small: read.Block.Seq == 0 && read.BlockSize < block.MaxSize, awake: 2, shared: use&Shared != 0, scarce: use&Scarce != 0,
 	}
+	if e.shared && use&Ahead == 0 {
+		e.gap = gap
+	}
 	old := c.entries[read.Block]
 	if old != nil && !e.join(old) {
-		return
+		return false
 	}
 	if e.touch(now, use); !c.makeRoom(now, e, old) {
-		return
+		return false
 	}
 	c.entries[read.Block], c.bytes = e, c.bytes+e.cost()-old.cost()
 	if e.shared {
 		c.announce(now, e, true)
 	}
+	return true
 }
 
 // Remove forgets a block.
@@ -148,6 +156,9 @@ func (e *entry) cost() int64 {
 }
 
 func (e *entry) touch(now time.Time, use Use) {
+	if idle := now.Sub(e.used); idle > sameRead && !e.used.IsZero() {
+		e.gap += (idle - e.gap) / 3
+	}
 	if e.used = now; use&Ahead != 0 {
 		e.ahead = now.Add(aheadLife)
 	}
@@ -184,7 +195,7 @@ func (e *entry) weight(now time.Time) time.Duration {
 
 // makeRoom evicts entries that are older than a new one, and reports whether that then fits in place of old.
 func (c *Cache) makeRoom(now time.Time, fresh, old *entry) bool {
-	age := func(e *entry) time.Duration { return now.Sub(e.used) / e.weight(now) }
+	age := func(e *entry) time.Duration { return (now.Sub(e.used) + e.gap) / e.weight(now) }
 	need := c.bytes + fresh.cost() - old.cost() - c.limit
 	if need <= 0 {
 		return true
@@ -192,7 +203,7 @@ func (c *Cache) makeRoom(now time.Time, fresh, old *entry) bool {
 	var older []*entry
 	var room int64
 	for _, e := range c.entries { // in random order
-		if e != old && age(e) >= newAge/fresh.weight(now) {
+		if e != old && age(e) >= (newAge+2*fresh.gap)/fresh.weight(now) {
 			older, room = append(older, e), room+e.cost()
 		}
 		if len(older) >= evictionSample && room >= need {

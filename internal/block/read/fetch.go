@@ -160,12 +160,13 @@ func (r *Reader) finish(f *fetch) {
 		// A gateway in a host's home shares that host's uplink, so serving from there spares nothing.
 		if f.Keep == plan.Needed || f.Keep == plan.Useful && !r.world.inHostHome() {
 			f.use |= cache.Shared
-			r.cfg.Events.Count("kept")
 		}
 		if f.Keep == plan.Needed {
 			f.use |= cache.Scarce
 		}
-		r.cache.Add(f.Read.Read, f.data, f.use)
+		if r.cache.Add(f.Read.Read, f.data, f.use, f.Gap) && f.use&cache.Shared != 0 {
+			r.cfg.Events.Count("kept")
+		}
 	}
 	took := time.Since(f.began)
 	if f.waiters > 0 && (f.Err != nil || took > slowRead+time.Duration(f.Length)*block.UsualByteTime) {

@@ -69,7 +69,9 @@ func (t *tracker) asked(now time.Time, id block.ID, reader identity.Key, wanted 
 	i, this := t.interest(id), visit{[8]byte(reader[:]), now}
 	others := slices.DeleteFunc(i.readers, func(v visit) bool { return v.reader == this.reader || now.Sub(v.at) > KeepLease })
 	i.readers = append(slices.Delete(others, 0, max(0, len(others)+1-crowdReaders)), this)
-	o.Again = len(i.readers) > 1
+	if gaps := len(i.readers) - 1; gaps > 0 {
+		o.Gap = max(1, block.ToMillis(now.Sub(i.readers[0].at)/time.Duration(gaps)))
+	}
 	o.Crowd = len(i.readers) == crowdReaders && now.Sub(i.readers[0].at) < crowdSpan
 	// The readers of one block of a large object speak for its other blocks.
 	if last, ok := t.uploads.Get(id.Upload); ok && last.reader != this.reader && now.Sub(last.at) < popularSpan {

@@ -38,7 +38,7 @@ type Offer struct {
 	Wait       block.Millis `cbor:"2,keyasint,omitempty"` // until the last of the bytes would have left
 	ByteNanos  uint32       `cbor:"3,keyasint,omitempty"` // what one byte takes on its line, as measured
 	Overloaded bool         `cbor:"4,keyasint,omitempty"` // many readers have lately found a long queue here
-	Again      bool         `cbor:"5,keyasint,omitempty"` // another gateway has lately wanted this block
+	Gap        block.Millis `cbor:"5,keyasint,omitempty"` // between this block's latest readers; zero if this is the only one
 	Crowd      bool         `cbor:"6,keyasint,omitempty"` // many want it at once, and there is a queue
 	Keepers    []Keeper     `cbor:"7,keyasint,omitempty"`
 	Popular    bool         `cbor:"9,keyasint,omitempty"` // another gateway has just wanted some block of this upload

@@ -185,7 +185,10 @@ func (p *Planner) offered(c *Call, o serve.Offer) {
 			}
 		}
 	}
-	r.again, r.popular = r.again || o.Again, r.popular || o.Popular
+	if gap := o.Gap.Duration(); gap > 0 && !s.keeper {
+		r.Gap = min(r.Gap, gap)
+	}
+	r.popular = r.popular || o.Popular
 	if o.Crowd {
 		if r.crowd = true; r.large {
 			r.upload.crowdAt = p.now

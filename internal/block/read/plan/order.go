@@ -104,7 +104,7 @@ func (p *Planner) divide(r *Read, sources []*source, chunks serve.Chunks) (strip
 	slices.SortStableFunc(stripes, func(a, b stripe) int { return cmp.Compare(alone(a), alone(b)) })
 	for i := range stripes[1:] {
 		t := &stripes[i+1]
-		t.finish += p.StripeCost + t.perChunk + p.usualQueue()
+		t.finish += p.usualQueue()
 	}
 	for range chunks.Count() {
 		var best *stripe
@@ -119,6 +119,15 @@ func (p *Planner) divide(r *Read, sources []*source, chunks serve.Chunks) (strip
 		}
 		best.chunks, best.finish = best.chunks+1, best.finish+best.perChunk
 		finish = max(finish, best.finish)
+	}
+	least := p.LeastStripe
+	if r.large {
+		least *= 3
+	}
+	for i := range stripes[1:] { // a sliver saves less than its call costs
+		if t, own := &stripes[i+1], &stripes[0]; t.chunks < least && own.has&chunks == chunks {
+			own.chunks, t.chunks = own.chunks+t.chunks, 0
+		}
 	}
 	return slices.DeleteFunc(stripes, func(t stripe) bool { return t.chunks == 0 }), finish
 }

@@ -7,6 +7,7 @@
 package plan
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -62,13 +63,14 @@ type Planner struct {
 
 	hostQueue, keeperQueue gauge
 	byteTime               gauge
-	lateness               [2]gauge                   // on direct paths, and relayed ones
-	spares                 [2][placement.Spares]gauge // whether each spare place had the block: of small objects, and large
+	lateness               [2]gauge                             // on direct paths, and relayed ones
+	spares                 [sizeClasses][placement.Spares]gauge // whether each spare place had the block
 }
 
 // upload is what the reads of one upload's blocks share.
 type upload struct {
 	has     map[identity.Key]bool // by host: whether it had the last block that it was asked for
+	lacksAt time.Time             // since when those that did not are believed
 	leaders []identity.Key        // keepers that served its blocks, latest last
 	crowdAt time.Time
 	served  map[block.Volume]time.Time
@@ -105,11 +107,15 @@ func getOrAdd[K comparable, V any](l *simplelru.LRU[K, *V], key K) *V {
 func (p *Planner) Start(now time.Time, request block.Read) *Read {
 	p.now = now
 	r := &Read{
-		Read: request, view: p.world.Roster(), began: now, upload: getOrAdd(p.uploads, request.Block.Upload),
+		Read: request, Gap: noGap, view: p.world.Roster(), began: now, upload: getOrAdd(p.uploads, request.Block.Upload),
 		missing: serve.ChunksOf(request.Offset, request.Length), yielding: 0.05 + math.Pow(p.random.Float64(), 3)/2,
 	}
 	if r.upload.has == nil {
 		r.upload.has, r.upload.served = map[identity.Key]bool{}, map[block.Volume]time.Time{}
+	}
+	if u := r.upload; now.Sub(u.lacksAt) > lackMemory {
+		u.lacksAt = now
+		maps.DeleteFunc(u.has, func(_ identity.Key, has bool) bool { return !has })
 	}
 	r.large = r.missing.Count() > p.PullChunks
 	for place, host := range placement.Ranking(r.view, uint16(r.Volume), nil, placement.Copies+placement.Spares) {
@@ -174,7 +180,7 @@ func (p *Planner) plan(r *Read) {
 	p.raceLate(r)
 	waiting := p.order(r)
 	p.widen(r)
-	if waiting || r.delivering(p.now) {
+	if waiting || p.delivering(r) {
 		r.starved = time.Time{}
 		return
 	}
@@ -218,10 +224,15 @@ func (p *Planner) worthKeeping(r *Read) Keep {
 			short = short || s.served && p.loaded()
 		}
 	}
+	again := r.Gap < noGap
+	if pressed && r.popular {
+		r.Gap = min(r.Gap, popularGap)
+	}
+	r.Gap = r.Gap / 2 * time.Duration(keepers+1) // a host sees about half of the readers, and keepers share them
 	switch {
-	case pressed && (r.popular || r.again), r.crowd || p.crowded(r) || hosts < 2 && keepers < 2-hosts:
+	case pressed && (r.popular || again), r.crowd || p.crowded(r) || hosts < 2 && keepers < 2-hosts:
 		return Needed
-	case keepers == 0 && r.again, keepers > 0 && short:
+	case keepers == 0 && again, keepers > 0 && short:
 		return Useful
 	}
 	return Unwanted

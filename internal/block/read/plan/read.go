@@ -2,6 +2,7 @@ package plan
 
 import (
 	"errors"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -14,6 +15,12 @@ import (
 )
 
 var errAbandoned = errors.New("the read was abandoned")
+
+// noGap is the gap of a block that has had one reader: more than an offer can state.
+const noGap = 70 * time.Second
+
+// popularGap is the gap that is assumed for any block of a popular object.
+const popularGap = 4 * time.Second
 
 // Keep is what others would gain if the gateway kept the bytes of a read.
 type Keep uint8
@@ -28,9 +35,10 @@ const (
 // Read is one read in progress.
 type Read struct {
 	block.Read
-	// Err and Keep are set when it is done.
+	// Err, Keep and Gap are set when it is done.
 	Err  error
 	Keep Keep
+	Gap  time.Duration // how soon the bytes would be read again if they were kept
 
 	view     roster.View
 	upload   *upload
@@ -50,7 +58,6 @@ type Read struct {
 	widened   bool
 	declined  bool
 	popular   bool
-	again     bool
 	crowd     bool
 
 	starved time.Time // since when it has had no source
@@ -149,17 +156,22 @@ func (p *Planner) chance(r *Read, s *source) float64 {
 	return p.spareGauge(r, s).mean(p.now, spareMemory, 0.5)
 }
 
+// sizeClasses is how many sizes of object are told apart: each doubling from 64 KiB, and several blocks.
+const sizeClasses = 6
+
 func (p *Planner) spareGauge(r *Read, s *source) *gauge {
-	size := 1
-	if r.Block.Seq == 0 && r.BlockSize < block.MaxSize {
-		size = 0
+	size := sizeClasses - 1
+	if r.Block.Seq == 0 {
+		size = bits.Len(uint(r.BlockSize >> 16))
 	}
 	return &p.spares[size][s.place-placement.Copies]
 }
 
 // delivering reports whether a pull is under way that shows no sign of having died.
-func (r *Read) delivering(now time.Time) bool {
-	return slices.ContainsFunc(r.calls, func(c *Call) bool { return !c.Query.Ask && !c.stalled(now) })
+func (p *Planner) delivering(r *Read) bool {
+	return slices.ContainsFunc(r.calls, func(c *Call) bool {
+		return !c.Query.Ask && (!c.stalled(p.now) || c.alive && !c.raced)
+	})
 }
 
 // open is the chunks that are missing, and that nobody is counted on to send.

@@ -39,7 +39,7 @@ func (p *Planner) widen(r *Read) {
 		switch chance := p.chance(r, s); {
 		case s.state == present, p.awaited(s):
 			wanted--
-		case !s.calledAt.IsZero(), chance < unlikely, p.way(s.peer).Doubted:
+		case !s.calledAt.IsZero(), chance == 0, chance < unlikely && !r.declined && !r.popular, p.way(s.peer).Doubted:
 		case s.spare() && !r.Patient && !explored && p.spareGauge(r, s).samples(p.now, spareMemory) < 2:
 			explored = true // only asking shows which places have spare copies
 			p.ask(r, s)
@@ -158,12 +158,13 @@ func (p *Planner) askFurther(r *Read) (asked bool) {
 		return false
 	}
 	for place, slot := range placement.Plan(r.view, uint16(r.Volume), nil) {
-		if s := p.addHost(r, slot.Host, place); wanted > 0 && s.calledAt.IsZero() {
-			// One that is doubted is asked too, as the doubt may be wrong, but is not counted on.
-			doubted := p.way(s.peer).Doubted
-			if p.ask(r, s).Punch, asked = s.spare() && !doubted, true; !doubted {
-				wanted--
-			}
+		s := p.addHost(r, slot.Host, place)
+		switch doubted := p.way(s.peer).Doubted; {
+		case wanted == 0, !s.calledAt.IsZero():
+		case !doubted:
+			p.ask(r, s).Punch, asked, wanted = s.spare(), true, wanted-1
+		case s.spare() && p.chance(r, s) > 0: // the doubt may be wrong
+			p.ask(r, s).Punch = false
 		}
 	}
 	return asked

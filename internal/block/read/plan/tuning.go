@@ -10,8 +10,8 @@ type Tuning struct {
 	BlindQueue time.Duration
 	// Slack is how much longer than stated a queue may have grown, for each time that the source has declined.
 	Slack time.Duration
-	// StripeCost is what another source must save. The hosts' usual queue is added, as each source is another draw from it.
-	StripeCost time.Duration
+	// LeastStripe is the fewest chunks that are worth another source.
+	LeastStripe int
 	// PullChunks is the most that one pull fetches. A read of no more is small: it overtakes large ones at a source.
 	PullChunks int
 	// Depth is how much of a source's time large reads order, beyond its round trip. That keeps its line
@@ -60,16 +60,17 @@ type Tuning struct {
 
 // Default is the tuning that gateways run with.
 var Default = Tuning{
+
 	Width: 3, WiderBy: 2,
 	BlindQueue:    80 * time.Millisecond,
 	Slack:         120 * time.Millisecond,
-	StripeCost:    5 * time.Millisecond,
+	LeastStripe:   2,
 	PullChunks:    24,
 	Depth:         200 * time.Millisecond,
 	RelayPrice:    1,
 	OvertakePrice: 0.5, BlindOvertake: 250 * time.Millisecond,
 
-	LoadedQueue: 30 * time.Millisecond, KeeperGrace: 250 * time.Millisecond,
+	LoadedQueue: 25 * time.Millisecond, KeeperGrace: 250 * time.Millisecond,
 	BusyKeeper: 60 * time.Millisecond,
 
 	RaceMargin: 150 * time.Millisecond, RaceShare: 0.1,
@@ -91,6 +92,7 @@ const (
 	loadMemory  = 3 * time.Second        // the queues of all hosts together
 	lineMemory  = time.Minute            // one line's queue, speed and lateness
 	spareMemory = 10 * time.Minute       // which places in a plan have spare copies
+	lackMemory  = 8 * time.Second        // that a host lacks an upload: popular ones gain spare copies
 	crowdMemory = 10 * time.Second
 
 	peersKept, uploadsKept, straysKept = 1024, 256, 1024
