@@ -29,17 +29,20 @@ type hostStatus struct{ *host.Host }
 func (h hostStatus) Work() status.Work {
 	p := h.Repair.Progress()
 	return status.Work{
-		Used: h.Store.Usage().Bytes, ThirdCopies: int64(h.Repair.Owed()),
+		Used: h.Store.Usage().Bytes, Spare: h.Spares.Usage().Bytes, ThirdCopies: int64(h.Repair.Owed()),
 		RepairBlocks: p.FetchBlocks, RepairBytes: p.FetchBytes, RepairRate: int64(p.ReceiveRate),
 		MovingBytes: p.ShedBytes, Damaged: int64(p.Damaged), Gone: status.Tags(p.Gone), Liars: status.Tags(p.Liars),
 		DiskFault: status.FaultText(h.DiskFault()),
 	}
 }
 
-func (h hostStatus) Holds(ref block.Ref) bool {
+func (h hostStatus) Holds(ref block.Ref) status.Copy {
 	if h.Store.Health().Fault() != nil {
-		return false
+		return status.NoCopy
+	} else if _, err := h.Store.Header(ref); err == nil {
+		return status.CountedCopy
+	} else if _, err := h.Spares.Header(ref); err == nil {
+		return status.SpareCopy
 	}
-	_, err := h.Store.Header(ref)
-	return err == nil
+	return status.NoCopy
 }

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -44,6 +44,7 @@ type objectName struct{ bucket, key string }
 type copies struct {
 	ref      block.Ref
 	homes    []roster.HomeID // that confirmed it
+	spare    bool            // a host that is awake has a spare copy
 	answered []identity.Key
 }
 
@@ -146,11 +147,11 @@ func (c *census) check(ctx context.Context, names []objectName) error {
 	if err := stats.Wait(); err != nil {
 		return err
 	}
-	ranks, all := layout.Of(c.view), slices.Concat(objects...)
-	c.ask(ctx, all, func(v uint16) []roster.Device { return ranks.Volume(v, layout.Copies) })
-	all = slices.DeleteFunc(all, func(b *copies) bool { return len(b.homes) >= layout.Copies })
+	all := slices.Concat(objects...)
+	c.ask(ctx, all, func(v uint16) []roster.Device { return placement.Holders(c.view, v, nil) })
+	all = slices.DeleteFunc(all, func(b *copies) bool { return len(b.homes) >= placement.Copies })
 	c.ask(ctx, all, func(v uint16) []roster.Device {
-		hosts := ranks.Search(v)
+		hosts := placement.Search(c.view, v)
 		return hosts[:min(len(hosts), searchDepth)]
 	})
 	if ctx.Err() != nil {
@@ -158,8 +159,8 @@ func (c *census) check(ctx context.Context, names []objectName) error {
 	}
 	for i, blocks := range objects {
 		before := c.Asleep
-		if c.tally(ranks, blocks); c.Asleep > before && len(c.Waiting) < maxWaiting {
-			c.Waiting = append(c.Waiting, Waiting{names[i].bucket + "/" + names[i].key, c.awaited(ranks, blocks)})
+		if c.tally(blocks); c.Asleep > before && len(c.Waiting) < maxWaiting {
+			c.Waiting = append(c.Waiting, Waiting{names[i].bucket + "/" + names[i].key, c.awaited(blocks)})
 		}
 	}
 	return nil
@@ -202,7 +203,8 @@ func (c *census) ask(ctx context.Context, blocks []*copies, hostsOf func(volume 
 				mu.Lock()
 				for i, b := range batch {
 					b.answered = append(b.answered, host.Key)
-					if held[i] && !slices.Contains(b.homes, host.Home) {
+					b.spare = b.spare || held[i] == SpareCopy
+					if held[i] == CountedCopy && !slices.Contains(b.homes, host.Home) {
 						b.homes = append(b.homes, host.Home)
 					}
 				}
@@ -214,7 +216,7 @@ func (c *census) ask(ctx context.Context, blocks []*copies, hostsOf func(volume 
 	_ = asks.Wait() // a host that fails to answer counts as asleep
 }
 
-func (c *census) holds(ctx context.Context, host identity.Key, blocks []*copies) ([]bool, error) {
+func (c *census) holds(ctx context.Context, host identity.Key, blocks []*copies) ([]Copy, error) {
 	ctx, cancel := context.WithTimeout(ctx, holdsWait)
 	defer cancel()
 	refs := make([]block.Ref, len(blocks))
@@ -229,9 +231,9 @@ func (c *census) holds(ctx context.Context, host identity.Key, blocks []*copies)
 }
 
 // awaited names the holders of an object's first block that no host has shown.
-func (c *census) awaited(ranks *layout.Layout, blocks []*copies) (laptops []string) {
-	b := blocks[slices.IndexFunc(blocks, func(b *copies) bool { return len(b.homes) == 0 })]
-	for _, holder := range ranks.Volume(uint16(b.ref.Volume), layout.Copies) {
+func (c *census) awaited(blocks []*copies) (laptops []string) {
+	b := blocks[slices.IndexFunc(blocks, func(b *copies) bool { return len(b.homes) == 0 && !b.spare })]
+	for _, holder := range placement.Holders(c.view, uint16(b.ref.Volume), nil) {
 		if laptop := c.laptops[holder.Key]; !laptop.Gone && !slices.Contains(b.answered, holder.Key) {
 			laptops = append(laptops, laptop.seen(c.cfg.Now()))
 		}
@@ -240,7 +242,7 @@ func (c *census) awaited(ranks *layout.Layout, blocks []*copies) (laptops []stri
 }
 
 // tally counts an object by its worst block.
-func (c *census) tally(ranks *layout.Layout, blocks []*copies) {
+func (c *census) tally(blocks []*copies) {
 	if len(blocks) == 0 {
 		return
 	}
@@ -251,14 +253,14 @@ func (c *census) tally(ranks *layout.Layout, blocks []*copies) {
 	}
 	for _, b := range blocks {
 		found, silent := len(b.homes), 0
-		for _, holder := range ranks.Volume(uint16(b.ref.Volume), layout.Copies) {
+		for _, holder := range placement.Holders(c.view, uint16(b.ref.Volume), nil) {
 			if laptop := c.laptops[holder.Key]; !laptop.Gone && !laptop.Doubted &&
 				!slices.Contains(b.answered, holder.Key) && !slices.Contains(b.homes, holder.Home) {
 				silent++
 			}
 		}
 		c.FewestHomes = min(c.FewestHomes, found)
-		worst = min(worst, slices.Index([]bool{found+silent == 0, found == 0, found+silent < layout.Copies, found < layout.Copies, true}, true))
+		worst = min(worst, slices.Index([]bool{found+silent == 0 && !b.spare, found == 0 && !b.spare, found+silent < placement.Copies, found < placement.Copies, true}, true))
 	}
 	*worstFirst[worst]++
 }

@@ -122,7 +122,7 @@ func disk(free int64, offer *Disk) Answer {
 		return Answer{Trouble, fmt.Sprintf("Only %s is free. Make room, or this node may fail to save its state.", size(free))}
 	case offer == nil:
 		return Answer{Good, size(free) + " is free."}
-	case offer.Offered-offer.Used > free:
+	case offer.Offered-offer.Used-offer.Spare > free:
 		return Answer{Notice, fmt.Sprintf("This laptop offers %s and holds %s, but only %s more is free. Make room, or offer less with `keyroute host`.",
 			size(offer.Offered), size(offer.Used), size(free))}
 	}

@@ -68,6 +68,7 @@ type Self struct {
 // Disk is a host's use of the space that it offers.
 type Disk struct {
 	Used    int64  `json:"used_bytes"`
+	Spare   int64  `json:"spare_bytes,omitempty"` // beside Used; they give way to anything else
 	Offered int64  `json:"offered_bytes"`
 	Fault   string `json:"disk_fault,omitempty"` // why its disk does not work
 }

@@ -24,7 +24,7 @@ const (
 
 var (
 	vitalsMethod = rpc.Typed[struct{}, vitals]{Method: rpc.Method{ID: 144, Name: "status.vitals", Access: rpc.Members, ReadOnly: true, MaxRequest: 16}}
-	holdsMethod  = rpc.Typed[[]block.Ref, []bool]{Method: rpc.Method{ID: 145, Name: "status.holds", Access: rpc.Members}}
+	holdsMethod  = rpc.Typed[[]block.Ref, []Copy]{Method: rpc.Method{ID: 145, Name: "status.holds", Access: rpc.Members}}
 
 	errNotHost = errors.New("not a host")
 )
@@ -42,11 +42,12 @@ type Work struct {
 	ThirdCopies  int64    `cbor:"2,keyasint,omitempty"`
 	RepairBlocks int64    `cbor:"3,keyasint,omitempty"`
 	RepairBytes  int64    `cbor:"4,keyasint,omitempty"`
-	RepairRate   int64    `cbor:"5,keyasint,omitempty"` // bytes a second, lately
-	MovingBytes  int64    `cbor:"6,keyasint,omitempty"` // held until their new holders have them
-	Damaged      int64    `cbor:"7,keyasint,omitempty"` // blocks
-	Gone         []uint32 `cbor:"8,keyasint,omitempty"` // tags of the hosts that it judges lost
-	Liars        []uint32 `cbor:"9,keyasint,omitempty"` // and of those that failed its challenges
+	RepairRate   int64    `cbor:"5,keyasint,omitempty"`  // bytes a second, lately
+	MovingBytes  int64    `cbor:"6,keyasint,omitempty"`  // held until their new holders have them
+	Damaged      int64    `cbor:"7,keyasint,omitempty"`  // blocks
+	Gone         []uint32 `cbor:"8,keyasint,omitempty"`  // tags of the hosts that it judges lost
+	Liars        []uint32 `cbor:"9,keyasint,omitempty"`  // and of those that failed its challenges
+	Spare        int64    `cbor:"30,keyasint,omitempty"` // bytes of spare copies, beside Used
 	DiskFault    string   `cbor:"20,keyasint,omitempty"`
 }
 
@@ -64,8 +65,17 @@ func Tags(keys []identity.Key) (tags []uint32) {
 // Host is the part of a host that reports on itself.
 type Host interface {
 	Work() Work
-	Holds(block.Ref) bool
+	Holds(block.Ref) Copy
 }
+
+// Copy is what a host has of a block.
+type Copy uint8
+
+const (
+	NoCopy      Copy = iota
+	CountedCopy      // one of the three
+	SpareCopy        // it can be read, but counts towards no promise
+)
 
 // Mesh is the part of the mesh that a report describes.
 type Mesh interface {
@@ -108,7 +118,7 @@ func New(cfg Config) *Service {
 		return v, nil
 	})
 	var looking sync.Mutex // so that these questions never take more than one place in the disk's queue
-	holdsMethod.Handle(cfg.Endpoint, func(ctx context.Context, _ identity.Key, refs []block.Ref) ([]bool, error) {
+	holdsMethod.Handle(cfg.Endpoint, func(ctx context.Context, _ identity.Key, refs []block.Ref) ([]Copy, error) {
 		host := cfg.Host()
 		if host == nil {
 			return nil, errNotHost
@@ -117,7 +127,7 @@ func New(cfg Config) *Service {
 		}
 		looking.Lock()
 		defer looking.Unlock()
-		held := make([]bool, len(refs))
+		held := make([]Copy, len(refs))
 		for i := 0; i < len(refs) && ctx.Err() == nil; i++ {
 			held[i] = host.Holds(refs[i])
 		}
@@ -182,7 +192,7 @@ func (s *Service) Self() Self {
 	self := Self{Name: s.cfg.Name, Admitted: admitted, Retiring: device.Retiring, S3Endpoint: s.cfg.S3Endpoint, Mesh: s.cfg.Mesh.Stats(), Peers: []Peer{}}
 	if host := s.cfg.Host(); host != nil {
 		work := host.Work()
-		self.Disk = &Disk{Used: work.Used, Offered: device.Capacity, Fault: work.DiskFault}
+		self.Disk = &Disk{Used: work.Used, Spare: work.Spare, Offered: device.Capacity, Fault: work.DiskFault}
 	}
 	s.noteMembership(&self, state)
 	names := Names(state)

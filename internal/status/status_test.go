@@ -29,14 +29,14 @@ func TestAnObjectIsAsSafeAsItsWorstBlock(t *testing.T) {
 		hosts = append(hosts, roster.Device{Key: identity.Key{i + 1}, Home: roster.HomeID{i + 1}, Capacity: 1, Weight: 1})
 	}
 	ranks := layout.New(hosts)
-	// One letter for each host in the ranking: it has the block, lacks it, or is silent.
+	// One letter for each host in the ranking: it has the block, has a spare copy, lacks it, or is silent.
 	block := func(answers string) *copies {
 		b := new(copies)
 		for i, host := range ranks.Volume(0, len(answers)) {
 			if answers[i] != '?' {
 				b.answered = append(b.answered, host.Key)
 			}
-			if answers[i] == 'y' {
+			if b.spare = b.spare || answers[i] == 's'; answers[i] == 'y' {
 				b.homes = append(b.homes, host.Home)
 			}
 		}
@@ -52,10 +52,11 @@ func TestAnObjectIsAsSafeAsItsWorstBlock(t *testing.T) {
 		"yyn":  {Notice, "short of a copy. The least protected is confirmed in 2 homes."},
 		"yn?":  {Notice, "short of a copy"},
 		"nn?":  {Notice, "unreadable until a holder wakes"},
+		"???s": {Notice, "readable, with other holders asleep"},
 		"nnn":  {Trouble, "No."},
 	} {
-		c := new(census)
-		c.tally(ranks, []*copies{block("yyy"), block(answers), block("yyy")})
+		c := &census{view: rostertest.New(hosts...).Current()}
+		c.tally([]*copies{block("yyy"), block(answers), block("yyy")})
 		says(t, c.verdict(nil), want.level, want.text)
 	}
 	says(t, new(Data).verdict(errors.New("no quorum")), Trouble, "Unknown")

@@ -45,6 +45,9 @@ func (r Report) Rows() [][]string {
 	}
 	if d := r.Self.Disk; d != nil {
 		rows = append(rows, []string{"", fmt.Sprintf("It holds %s of the %s that it offers.", size(d.Used), size(d.Offered))})
+		if d.Spare > 0 {
+			rows = append(rows, []string{"", "Spare copies, which give way to anything else, take " + size(d.Spare) + " more."})
+		}
 		if d.Fault != "" {
 			rows = append(rows, []string{"", d.sickness().Text})
 		}
