@@ -13,43 +13,79 @@ linters:
     - wastedassign
   settings:
     depguard:
-      # Imports point one way: s3 -> object -> index, block, seal -> rpc -> mesh.
+      # Imports point down the layers of docs/architecture.md. Each layer's rule names those that may import it.
       rules:
         product:
           files: ["**/cmd/keyroute/*.go", "**/internal/**", "**/mesh/**", "!**/lab/**", "!$test"]
           deny:
             - { pkg: keyroute.example/keyroute/lab, desc: the product never imports the lab }
             - { pkg: keyroute.example/keyroute/e2e, desc: the product never imports the test harness }
+        commands:
+          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control}/**", "!**/*test/*.go", "!$test"]
+          deny:
+            - { pkg: keyroute.example/keyroute/internal/demo, desc: a higher layer }
+            - { pkg: keyroute.example/keyroute/internal/membership, desc: a higher layer }
+            - { pkg: keyroute.example/keyroute/internal/provision, desc: a higher layer }
+            - { pkg: keyroute.example/keyroute/internal/control, desc: a higher layer }
+        wiring:
+          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host}/**", "!**/*test/*.go", "!$test"]
+          deny:
+            - { pkg: keyroute.example/keyroute/internal/node, desc: a higher layer }
+            - { pkg: keyroute.example/keyroute/internal/gateway, desc: a higher layer }
+            - { pkg: keyroute.example/keyroute/internal/host, desc: a higher layer }
+        status:
+          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status}/**", "!**/*test/*.go", "!$test"]
+          deny:
+            - { pkg: keyroute.example/keyroute/internal/status, desc: a higher layer }
+        s3:
+          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3}/**", "!**/*test/*.go", "!$test"]
+          deny:
+            - { pkg: keyroute.example/keyroute/internal/s3, desc: a higher layer }
+        objects:
+          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,seal,era}/**", "!**/*test/*.go", "!$test"]
+          deny:
+            - { pkg: keyroute.example/keyroute/internal/object, desc: a higher layer }
+            - { pkg: keyroute.example/keyroute/internal/seal, desc: a higher layer }
+            - { pkg: keyroute.example/keyroute/internal/era, desc: a higher layer }
+        repair:
+          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,seal,era,repair}/**", "!**/*test/*.go", "!$test"]
+          deny:
+            - { pkg: keyroute.example/keyroute/internal/repair, desc: a higher layer }
+        storage:
+          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,seal,era,repair,index,block,placement,layout}/**", "!**/*test/*.go", "!$test"]
+          deny:
+            - { pkg: keyroute.example/keyroute/internal/index, desc: a higher layer }
+            - { pkg: keyroute.example/keyroute/internal/block, desc: a higher layer }
+            - { pkg: keyroute.example/keyroute/internal/placement, desc: a higher layer }
+            - { pkg: keyroute.example/keyroute/internal/layout, desc: a higher layer }
+        membership:
+          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,seal,era,repair,index,block,placement,layout,presence,roster}/**", "!**/*test/*.go", "!$test"]
+          deny:
+            - { pkg: keyroute.example/keyroute/internal/presence, desc: a higher layer }
+            - { pkg: keyroute.example/keyroute/internal/roster, desc: a higher layer }
+        calls:
+          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,seal,era,repair,index,block,placement,layout,presence,roster,rpc,health}/**", "!**/*test/*.go", "!$test"]
+          deny:
+            - { pkg: keyroute.example/keyroute/internal/rpc, desc: a higher layer }
+            - { pkg: keyroute.example/keyroute/internal/health, desc: a higher layer }
         mesh:
           files: ["**/mesh/**", "!**/lab/**"]
           deny:
             - { pkg: keyroute.example/keyroute/internal, desc: the mesh is public and knows nothing of storage }
-        rpc:
-          files: ["**/internal/rpc/**", "!$test"]
-          deny:
-            - { pkg: keyroute.example/keyroute/internal/roster, desc: the roster is built on calls }
-            - { pkg: keyroute.example/keyroute/internal/index, desc: the index is built on calls }
-            - { pkg: keyroute.example/keyroute/internal/block, desc: blocks are built on calls }
-        host:
-          files:
-            - "**/internal/rpc/**"
-            - "**/internal/roster/**"
-            - "**/internal/presence/**"
-            - "**/internal/layout/**"
-            - "**/internal/placement/**"
-            - "**/internal/index/**"
-            - "**/internal/block/**"
-            - "**/internal/repair/**"
+        ciphertext:
+          files: ["**/internal/host/**"]
           deny:
             - { pkg: keyroute.example/keyroute/internal/seal, desc: hosts hold only ciphertext }
-            - { pkg: keyroute.example/keyroute/internal/object, desc: objects exist only on a member's device }
-            - { pkg: keyroute.example/keyroute/internal/s3, desc: S3 exists only on a member's device }
-        object:
-          files: ["**/internal/object/**", "**/internal/seal/**", "!$test"]
+            - { pkg: keyroute.example/keyroute/internal/object, desc: hosts hold only ciphertext }
+        index-client:
+          files: ["**/internal/index/*.go", "**/internal/index/quorum/**", "!$test"]
           deny:
-            - { pkg: keyroute.example/keyroute/internal/s3, desc: S3 is built on objects }
-        s3:
+            - { pkg: keyroute.example/keyroute/internal/index/host, desc: the index's client does not import its server }
+            - { pkg: keyroute.example/keyroute/internal/index/store, desc: the index's client does not import its server }
+        s3-store:
           files: ["**/internal/s3/**", "!$test"]
+          list-mode: lax
+          allow: [keyroute.example/keyroute/mesh/budget]
           deny:
             - { pkg: keyroute.example/keyroute/internal/index, desc: S3 goes through object.Store }
             - { pkg: keyroute.example/keyroute/internal/block, desc: S3 goes through object.Store }

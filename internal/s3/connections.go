@@ -36,7 +36,7 @@ func (c *connections) track(conn net.Conn, state http.ConnState) {
 	if oldest := c.idle.Front(); c.open >= maxConnections && oldest != nil {
 		victim := c.idle.Remove(oldest).(net.Conn)
 		delete(c.place, victim)
-		go victim.Close() //nolint:errcheck // closing a TLS connection may block, and nothing depends on the result
+		go victim.Close() // closing a TLS connection may block
 	}
 	c.place[conn] = c.idle.PushBack(conn)
 }

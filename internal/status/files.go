@@ -27,9 +27,11 @@ func checkFiles(dir string) error {
 	if _, err := config.DeviceSecret(dir); err != nil {
 		return err
 	}
-	if _, err := roster.Open(dir); err != nil {
+	members, err := roster.Open(dir)
+	if err != nil {
 		return err
 	}
+	members.Close()
 	probe, err := os.CreateTemp(dir, ".doctor.*")
 	if err != nil {
 		return fmt.Errorf("the node cannot save its state: %w", err)

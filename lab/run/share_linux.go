@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os/exec"
+	"sync"
 	"time"
 
 	"keyroute.example/keyroute/lab/shard"
@@ -13,8 +14,9 @@ import (
 )
 
 const (
-	shareAttempts = 5
-	shareTimeout  = time.Minute
+	parallelAccepts = 128
+	shareAttempts   = 5
+	shareTimeout    = time.Minute
 )
 
 // separateMembers reports whether each gateway can be a member of its own. That takes a program that
@@ -50,28 +52,33 @@ func (l *Lab) shareBuckets(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	type acceptance struct {
+		guest  *Node
+		bucket int
+	}
+	var due []acceptance
 	for _, i := range shared {
-		b := &p.Buckets[i]
-		offer := machines[l.topology.Homes[p.Devices[b.Creator].Home].Machine][i]
-		var guests []*Node
 		for _, n := range l.Nodes {
-			if n.Role == workload.Gateway && n.Index != b.Creator {
-				guests = append(guests, n)
+			if n.Role == workload.Gateway && n.Index != p.Buckets[i].Creator {
+				due = append(due, acceptance{n, i})
 			}
 		}
-		err := each(guests, 64, func(n *Node) error {
-			name, err := n.insist(ctx, "/v1/bucket/accept", offer)
-			if err == nil && n == guests[0] { // the name follows from the bucket, so all get the same
-				err = json.Unmarshal(name, &b.GuestName)
-			}
-			return err
-		})
+	}
+	var naming sync.Mutex // the name follows from the bucket, so all guests get the same
+	err = each(due, parallelAccepts, func(a acceptance) error {
+		b := &p.Buckets[a.bucket]
+		name, err := a.guest.insist(ctx, "/v1/bucket/accept", machines[l.topology.Homes[p.Devices[b.Creator].Home].Machine][a.bucket])
 		if err != nil {
 			return err
 		}
+		naming.Lock()
+		defer naming.Unlock()
+		return json.Unmarshal(name, &b.GuestName)
+	})
+	if err == nil {
+		l.logf("shared %d buckets with every member", len(shared))
 	}
-	l.logf("shared %d buckets with every member", len(shared))
-	return nil
+	return err
 }
 
 // insist repeats a call that is not scored, as the cooperative has only just started.

@@ -170,4 +170,9 @@ func crossOriginRules(t *testing.T, f *Client) {
 
 	f.Do("DELETE", "/box?cors", "").Is(204)
 	ask("box", page, "PUT", "").Is(403)
+
+	f.Do("PUT", "/box?cors", rules).Is(200)
+	f.Wipe()
+	f.Do("PUT", "/box", "").Is(200)
+	ask("box", page, "PUT", "").Is(403)
 }
