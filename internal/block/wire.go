@@ -105,8 +105,6 @@ type StoreRequest struct {
 	Duty   Duty           `cbor:"4,keyasint,omitempty"`
 	// Total is the bytes of the upload, while its writer waits for this copy. It is zero in third copies and repair.
 	Total int64 `cbor:"5,keyasint,omitempty"`
-	// InPieces says that the data comes by PieceMethod.
-	InPieces bool `cbor:"6,keyasint,omitempty"`
 }
 
 // StoreReply has the answering host's receipt, or for MakeSecond those that it could get.

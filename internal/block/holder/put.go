@@ -34,7 +34,7 @@ func (s *Server) admit(ctx context.Context, from identity.Key, request block.Adm
 }
 
 // storeHandler decodes and verifies a block for handle.
-func (s *Server) storeHandler(handle func(context.Context, identity.Key, block.StoreRequest, block.Block) (block.StoreReply, error)) rpc.Handler {
+func storeHandler(handle func(context.Context, identity.Key, block.StoreRequest, block.Block) (block.StoreReply, error)) rpc.Handler {
 	return func(ctx context.Context, from identity.Key, body []byte) ([]byte, error) {
 		var request block.StoreRequest
 		data, err := codec.UnmarshalFirst(body, &request)
@@ -43,9 +43,6 @@ func (s *Server) storeHandler(handle func(context.Context, identity.Key, block.S
 		}
 		if len(request.Pass) >= layout.Copies {
 			return nil, errors.New("too many holders")
-		}
-		if request.InPieces {
-			data = s.assemble(ctx, request)
 		}
 		b := block.Block{Header: request.Header, Data: data}
 		if err := b.Verify(); err != nil {
@@ -139,9 +136,7 @@ func (s *Server) pass(ctx context.Context, view roster.View, member identity.Key
 	rank := func(key identity.Key) int {
 		return 2*boolInt(s.contacts.Doubted(key)) + boolInt(!s.contacts.Direct(key))
 	}
-	if !request.InPieces {
-		slices.SortStableFunc(others, func(x, y identity.Key) int { return rank(x) - rank(y) })
-	}
+	slices.SortStableFunc(others, func(x, y identity.Key) int { return rank(x) - rank(y) })
 	holders, usual := append([]identity.Key{self}, others...), time.Duration(b.Size)*block.UsualByteTime
 	result := contact.Gathering{
 		Hosts: holders, Width: block.Quorum,
@@ -151,11 +146,7 @@ func (s *Server) pass(ctx context.Context, view roster.View, member identity.Key
 				return
 			}
 			next := block.StoreRequest{Header: b.Header, Nonce: request.Nonce, Pass: soFar.Neediest(holders, to), Total: request.Total}
-			data := b.Data
-			if request.InPieces && to == others[0] {
-				next.InPieces, data = true, nil
-			}
-			s.contacts.Deliver(ctx, rpc.Call{To: to, Method: block.CopyMethod, Class: pace.Live}, next, data, contact.DiskPatience, news)
+			s.contacts.Deliver(ctx, rpc.Call{To: to, Method: block.CopyMethod, Class: pace.Live}, next, b.Data, contact.DiskPatience, news)
 		},
 		// The third holder needs the block too, and may have a better path, unless this line is the limit.
 		HurryEvery: slowPass + 2*usual,

@@ -9,8 +9,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/contact"
 	"keyroute.example/keyroute/internal/block/serve"
@@ -42,7 +40,6 @@ type Server struct {
 	onFresh  atomic.Pointer[func(Fresh)]
 	cached   limitsCache
 	released *released
-	pieces   *lru.Cache[block.Nonce, *assembly]
 	grace    *grace
 }
 
@@ -53,10 +50,8 @@ func New(cfg Config) *Server {
 	s.released, s.grace = newReleased(cfg.Store, cfg.Index), newGrace()
 	e := cfg.Endpoint
 	s.serveReads()
-	s.pieces, _ = lru.New[block.Nonce, *assembly](32)
-	e.Handle(block.PieceMethod, s.piece)
-	e.Handle(block.PutMethod, s.storeHandler(s.put))
-	e.Handle(block.CopyMethod, s.storeHandler(s.copy))
+	e.Handle(block.PutMethod, storeHandler(s.put))
+	e.Handle(block.CopyMethod, storeHandler(s.copy))
 	e.Handle(block.PingMethod, func(context.Context, identity.Key, []byte) ([]byte, error) { return nil, nil })
 	block.AdmitMethod.Handle(e, s.admit)
 	block.ConfirmMethod.Handle(e, s.confirm)

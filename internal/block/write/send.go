@@ -3,13 +3,11 @@ package write
 import (
 	"cmp"
 	"context"
-	"os"
 	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/contact"
-	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh"
@@ -28,14 +26,11 @@ const (
 	passPatience = 10 * time.Second
 )
 
-// trial picks the way that small blocks travel: "chain", "pieces" or, by default, twice from the writer.
-var trial = os.Getenv("KEYROUTE_SMALL_PUT")
-
 // hasty reports whether to spend the member's line on speed: the object is one small block, and nothing else
 // wants the line. Under load each block leaves the member once, as the line would otherwise carry half as many.
 func (u *upload) hasty() bool {
 	e := u.writer.cfg.Endpoint
-	return trial != "chain" && u.small() && e.Backlog(pace.Live, 0) < idleQueue && e.Backlog(pace.Live, int(u.size)) < twiceWithin
+	return u.small() && e.Backlog(pace.Live, 0) < idleQueue && e.Backlog(pace.Live, int(u.size)) < twiceWithin
 }
 
 // ask puts a writer's question to a host. A hasty writer takes the consent of a host that it is connected to for
@@ -92,8 +87,7 @@ func (u *upload) store(ctx context.Context, ch *choice, b block.Block) error {
 	c := u.writer
 	holders, nonce, width := c.order(ch, b.Size), block.NewNonce(), 1
 	// A relay's line is not idle, and a holder in this home can send the second copy as well as this device can.
-	pieces := trial == "pieces" && u.hasty()
-	if !pieces && u.hasty() && c.contacts.Direct(holders[1]) && c.cfg.Endpoint.Path(holders[0]).Kind != mesh.LAN {
+	if u.hasty() && c.contacts.Direct(holders[1]) && c.cfg.Endpoint.Path(holders[0]).Kind != mesh.LAN {
 		width = block.Quorum
 		c.count("sent_twice")
 	}
@@ -113,18 +107,7 @@ func (u *upload) store(ctx context.Context, ch *choice, b block.Block) error {
 			if len(soFar.Started) >= width {
 				c.count("resend")
 			}
-			data := b.Data
-			if pieces && len(soFar.Started) == 0 {
-				request.InPieces, data = true, nil
-				for i := 0; i*block.PieceSize < b.Size; i++ {
-					call := rpc.Call{
-						To: to, Method: block.PieceMethod, Class: pace.Live, Punch: true,
-						Body: codec.Marshal(block.Piece{Nonce: nonce, Index: i, Next: request.Pass[0]}), Tail: b.Data[i*block.PieceSize : min((i+1)*block.PieceSize, b.Size)],
-					}
-					go func() { _, _ = c.cfg.Endpoint.Call(ctx, call) }()
-				}
-			}
-			c.contacts.Deliver(ctx, rpc.Call{To: to, Method: block.PutMethod, Class: pace.Live}, request, data, patience, news)
+			c.contacts.Deliver(ctx, rpc.Call{To: to, Method: block.PutMethod, Class: pace.Live}, request, b.Data, patience, news)
 		},
 	}.Run(ctx)
 	for _, host := range result.Failed {
