@@ -18,6 +18,11 @@ func TestASickDiskIsTroubleAtHomeAndNamedElsewhere(t *testing.T) {
 	if f := DiagnoseDisk(t.TempDir(), &disk); f.Level != Trouble || !strings.Contains(f.Text, disk.Fault) {
 		t.Errorf("the doctor says %+v", f)
 	}
+	for _, f := range Diagnose(t.TempDir(), Report{Self: Self{Disk: &disk}}) {
+		if f.Check == "Files" {
+			t.Error("the doctor tried to write to a disk that may have stalled")
+		}
+	}
 	r := Repair{Answer: Answer{Good, "Nothing to repair."}}
 	if r.noteSick([]Home{{Laptops: []Laptop{{Name: "attic", Disk: disk}, {Name: "cellar"}}}}); r.Level == Good ||
 		!strings.HasSuffix(r.Text, ": attic.") || strings.Contains(r.Text, "Nothing") {

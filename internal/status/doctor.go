@@ -24,8 +24,12 @@ type Finding struct {
 
 // Diagnose explains a running node's report.
 func Diagnose(dir string, r Report) []Finding {
-	findings := []Finding{
-		DiagnoseFiles(dir),
+	var findings []Finding
+	// Writing to a stalled disk would hang this process, beyond the reach of any signal.
+	if disk := r.Self.Disk; disk == nil || disk.Fault == "" {
+		findings = append(findings, DiagnoseFiles(dir))
+	}
+	findings = append(findings, []Finding{
 		{"Admission", admission(r.Self)},
 		{"Reachability", reachability(r)},
 		{"Versions", r.Versions()},
@@ -33,7 +37,7 @@ func Diagnose(dir string, r Report) []Finding {
 		{"Port mapping", mapping(r.Self)},
 		DiagnoseDisk(dir, r.Self.Disk),
 		{"Clock", clock(r)},
-	}
+	}...)
 	if r.S3 != nil {
 		findings = append(findings, Finding{"S3", *r.S3})
 	}
