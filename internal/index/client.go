@@ -47,7 +47,8 @@ type Client struct {
 	directory *quorum.Directory
 	records   *lru.Cache[record.Key, record.Item] // verified
 	permits   *lru.Cache[BucketID, record.Permit]
-	tickets   *lru.Cache[Version, ticket]
+	tickets   *lru.Cache[Version, wire.Ticket]
+	verdicts  *lru.Cache[closingOf, bool] // whether the bucket was deleted
 }
 
 var (
@@ -60,7 +61,8 @@ func NewClient(config Config) *Client {
 	c := &Client{endpoint: config.Endpoint, device: config.Endpoint.Self(), member: config.Member, roster: config.Roster, directory: quorum.NewDirectory(config.Endpoint, config.Roster, config.Presence, config.Metrics)}
 	c.records, _ = lru.New[record.Key, record.Item](cachedRecords) // fails only for a size below one
 	c.permits, _ = lru.New[BucketID, record.Permit](cachedPermits)
-	c.tickets, _ = lru.New[Version, ticket](keptTickets)
+	c.tickets, _ = lru.New[Version, wire.Ticket](keptTickets)
+	c.verdicts, _ = lru.New[closingOf, bool](knownVerdicts)
 	return c
 }
 
@@ -72,8 +74,11 @@ func (c *Client) Get(ctx context.Context, bucket Bucket, name Name) (Lookup, err
 // GetHinted implements Index.
 func (c *Client) GetHinted(ctx context.Context, bucket Bucket, name Name, hint func(Record)) (Lookup, error) {
 	lookup, floor, err := c.read(ctx, bucket, name, hint)
-	if err != nil || lookup.Record.Entry.Deleted {
-		return lookup, err
+	if err != nil {
+		return Lookup{}, err
+	}
+	if name == PolicyName {
+		return c.settle(ctx, bucket, lookup)
 	}
 	if lookup.Leftover, err = c.isLeftover(ctx, bucket, lookup.Record.Entry, floor); err != nil {
 		return Lookup{}, err

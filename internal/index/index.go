@@ -41,6 +41,7 @@ type (
 	Name     = record.Name
 	Version  = record.Version
 	Grant    = record.Grant
+	Closing  = record.Closing
 	Entry    = record.Entry
 	Record   = record.Record
 )
@@ -55,12 +56,15 @@ var Everyone = record.Everyone
 // Allows reports whether the grants let a member read, or write.
 var Allows = record.Allows
 
+// NextFloor is the floor for a policy that closes its bucket.
+var NextFloor = record.NextFloor
+
 // Reservation is a version that outranks every write of its name that had ended, well or not, before it was asked for.
 type Reservation struct {
 	Version    Version
 	Policy     Version // as in a Lookup
 	Generation uint64  // likewise
-	Replaces   Record  // for PolicyName: the current policy
+	Replaces   Record  // for a guarded name: the current record, as Get would return it
 }
 
 // Lookup is the result of a quorum read.
@@ -85,7 +89,8 @@ type Cursor struct{ seen *mirror }
 // themselves, and give ErrNoQuorum after about ten seconds without a quorum.
 type Index interface {
 	Listings
-	// Get is a linearizable read. The writer's signature has been checked.
+	// Get is a linearizable read. The writer's signature has been checked. A policy that is closing is returned
+	// once it has a verdict, and then as deleted and with its new floor if that is the verdict.
 	Get(ctx context.Context, bucket Bucket, name Name) (Lookup, error)
 	// GetHinted is Get for a caller that can start work on a guess. Before it returns, it passes hint each
 	// signed record that is newer than the last: first one that it remembers, then those that seats send. A
@@ -93,10 +98,12 @@ type Index interface {
 	GetHinted(ctx context.Context, bucket Bucket, name Name, hint func(Record)) (Lookup, error)
 	// Reserve is the first round of a write. It fails with ErrDenied if this device may not write there.
 	Reserve(ctx context.Context, bucket Bucket, name Name) (Reservation, error)
-	// Fence must come between Reserve and Put of a policy that deletes the bucket, and returns that policy's
-	// Floor. It passes check each live record, and fails with the first error from it. Once it succeeds, the bucket
-	// has no other live records, and gains none unless the deletion fails for good.
-	Fence(ctx context.Context, bucket Bucket, deletion Version, check func(Lookup) error) (floor uint64, err error)
+	// Contents passes check each live record of a bucket, and fails with the first error from it. If the policy
+	// is a closing that has been Put, any record that it misses counts only once the bucket has been kept.
+	Contents(ctx context.Context, bucket Bucket, policy Record, check func(Lookup) error) (generation uint64, err error)
+	// Decide proposes the verdict on a closing, and returns the one that holds. To propose that the bucket is
+	// deleted, the caller must have Put the closing, and then have found no Contents in that generation.
+	Decide(ctx context.Context, bucket Bucket, closing Closing, deleted bool, generation uint64) (bool, error)
 	// Put signs the record and stores it on a majority. generation is that of the Lookup made before its
 	// uploads were written, or of the oldest one in which they were seen named by another record.
 	// If Put of a policy succeeds, every later policy was made from that one or from a successor of it.

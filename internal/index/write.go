@@ -16,12 +16,6 @@ import (
 // ticketAttempts bounds the epochs that one Put follows.
 const ticketAttempts = 8
 
-// ticket is the proof of one reservation.
-type ticket struct {
-	wire.Ticket
-	floor uint64 // for a policy: that of the one that it replaces
-}
-
 type promised = quorum.Result[wire.ReserveReply]
 
 // Reserve implements Index.
@@ -41,12 +35,12 @@ func (c *Client) Reserve(ctx context.Context, bucket Bucket, name Name) (Reserva
 		}
 	}
 	reservation := Reservation{Version: version, Policy: result.Policy, Generation: result.Config.Generation}
-	if name == PolicyName {
-		if reservation.Replaces, err = c.replaced(ctx, bucket, result); err != nil {
+	if name.Guarded() {
+		if reservation.Replaces, err = c.replaced(ctx, bucket, name, result); err != nil {
 			return Reservation{}, err
 		}
 	}
-	c.tickets.Add(version, ticket{Ticket: ticketOf(result, version), floor: reservation.Replaces.Floor})
+	c.tickets.Add(version, ticketOf(result, version))
 	return reservation, nil
 }
 
@@ -72,9 +66,9 @@ func ticketOf(result promised, version Version) wire.Ticket {
 	return t
 }
 
-// replaced returns the newest policy that the seats held when they promised, once a majority has it.
-func (c *Client) replaced(ctx context.Context, bucket Bucket, result promised) (Record, error) {
-	r := &reading{key: record.Key{Bucket: bucket.ID(), Name: PolicyName}}
+// replaced returns the newest record that the seats held when they promised, once a majority has it.
+func (c *Client) replaced(ctx context.Context, bucket Bucket, name Name, result promised) (Record, error) {
+	r := &reading{key: record.Key{Bucket: bucket.ID(), Name: name}}
 	read := quorum.Result[wire.GetReply]{Config: result.Config}
 	for _, a := range result.Answers {
 		r.take(a.Body.Held)
@@ -84,7 +78,14 @@ func (c *Client) replaced(ctx context.Context, bucket Bucket, result promised) (
 	if err != nil && !errors.Is(err, ErrNoQuorum) && ctx.Err() == nil {
 		err = ErrOutranked // most likely its holder has a newer one by now
 	}
-	return found.Record, err
+	if err != nil {
+		return Record{}, err
+	}
+	settled, err := c.settle(ctx, bucket, Lookup{Record: found.Record})
+	if err == nil && settled.Record.Entry.Version != found.Record.Entry.Version {
+		err = ErrOutranked
+	}
+	return settled.Record, err
 }
 
 // Put implements Index.
@@ -101,15 +102,13 @@ func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation ui
 		return Version{}, err
 	}
 	c.remember(item)
-	result, err := c.send(ctx, bucket, item)
+	guarded := r.Entry.Name.Guarded() && !(r.Entry.Name == PolicyName && r.Entry.Deleted)
+	result, err := c.send(ctx, bucket, item, guarded)
 	if err != nil {
 		return Version{}, err
 	}
-	if slices.ContainsFunc(result.Answers, func(a quorum.Answer[wire.PutReply]) bool { return a.Body.Outranked }) && r.Entry.Name == PolicyName {
+	if guarded && slices.ContainsFunc(result.Answers, func(a quorum.Answer[wire.PutReply]) bool { return a.Body.Outranked }) {
 		return Version{}, ErrOutranked
-	}
-	if r.Entry.Deleted {
-		return result.Policy, nil // had the bucket been deleted first, the name would have been absent anyway
 	}
 	if dead, err := c.isLeftover(ctx, bucket, r.Entry, result.Floor); err != nil {
 		return Version{}, err
@@ -121,21 +120,21 @@ func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation ui
 
 // send stores a record under its ticket. When the seats have moved, it gets a new ticket for the same version:
 // some seat may have the record already, and under a second version the write could take effect twice.
-func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item) (result quorum.Result[wire.PutReply], err error) {
+func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item, guarded bool) (result quorum.Result[wire.PutReply], err error) {
 	t, reserved := c.tickets.Peek(item.Version)
 	c.tickets.Remove(item.Version)
 	for range ticketAttempts {
 		if !reserved {
-			if item.Key.Name == PolicyName {
-				return result, ErrOutranked // the new epoch may have another policy than the one that was read
+			if guarded {
+				return result, ErrOutranked // the new epoch may have another record than the one that was read
 			}
 			again, err := c.promise(ctx, bucket, item.Key.Name, item.Version)
 			if err != nil {
 				return result, err
 			}
-			t.Ticket = ticketOf(again, item.Version)
+			t = ticketOf(again, item.Version)
 		}
-		result, err = c.store(ctx, wire.PutRequest{Bucket: bucket, Body: item.Body, Ticket: t.Ticket})
+		result, err = c.store(ctx, wire.PutRequest{Bucket: bucket, Body: item.Body, Ticket: t})
 		if reserved = false; !errors.Is(err, quorum.ErrStale) {
 			return result, err
 		}

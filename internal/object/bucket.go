@@ -35,7 +35,7 @@ type found struct {
 	live   bool
 	// void marks a guest's record that does not open. It counts as a deletion, which the guest could have
 	// made anyway; as an error it would stop every listing, and nobody could overwrite it.
-	// A leftover of a deleted bucket is void too.
+	// So are a leftover of a deleted bucket, and the verdict on a deletion.
 	void bool
 	// early is the first block, if Open has begun to fetch it.
 	early *earlyFetch
@@ -92,7 +92,7 @@ func (b *bucket) fetch(ctx context.Context, name index.Name, hint func(index.Rec
 	}
 	b.generation.Store(lookup.Generation)
 	f := &found{bucket: b, lookup: lookup}
-	if f.void = lookup.Leftover; f.void || lookup.Record.Entry.Version.IsZero() {
+	if f.void = lookup.Leftover || name.Guarded(); f.void || lookup.Record.Entry.Version.IsZero() {
 		return f, nil
 	}
 	keys, err := b.keys(ctx, lookup.Policy)

@@ -66,15 +66,19 @@ func inStreet(t *testing.T, test func(s street, owner *object.Gateway)) {
 // cutOff runs a request whose record reaches one seat, and no other for now.
 func (s street) cutOff(seat int, request func(context.Context) error) {
 	s.t.Helper()
-	s.lost.Store(new(func(call rpc.Call) bool {
-		return call.Method == wire.Survey.Method || call.Method == wire.Put.Method && call.To != s.Hosts[seat].Key
-	}))
+	s.reachOnly(seat)
 	ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
 	defer cancel()
 	if request(ctx) == nil {
 		s.t.Fatal("one seat acknowledged a write")
 	}
 	s.lost.Store(nil)
+}
+
+func (s street) reachOnly(seat int) {
+	s.lost.Store(new(func(call rpc.Call) bool {
+		return call.Method == wire.Survey.Method || call.Method == wire.Put.Method && call.To != s.Hosts[seat].Key
+	}))
 }
 
 // without runs do while a seat is out of reach, and then lets it spread what it has.
@@ -124,60 +128,66 @@ func TestAFailedPutDoesNotAppearInTheBucketsNextLife(t *testing.T) {
 	})
 }
 
-// The deleting device stops after its fence, for a moment or for long, while a guest writes.
+// The deleting device stops on either side of its verdict, for a moment or for long, while a guest writes.
 func TestAPausedDeletionLosesNoWrite(t *testing.T) {
-	for _, pause := range []time.Duration{time.Second, time.Minute} {
-		t.Run(pause.String(), func(t *testing.T) {
+	for _, c := range []struct {
+		pause         time.Duration
+		decided, kept bool
+	}{{time.Second, false, false}, {time.Minute, false, true}, {time.Minute, true, false}} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			inStreet(t, func(s street, owner *object.Gateway) {
 				guest, _, shared := s.guest(owner)
 				deleter, d := s.gateway("owner")
 				written := make(chan error, 1)
-				write := sync.OnceFunc(func() {
-					go func() { written <- put(s.t, guest, shared, "k", nil) }()
-					time.Sleep(pause)
-				})
-				d.onPut = func(*index.Record) { write() }
+				d.onDecide = func(done bool) {
+					if done == c.decided {
+						d.onDecide = func(bool) {}
+						go func() { written <- put(s.t, guest, shared, "k", nil) }()
+						time.Sleep(c.pause)
+					}
+				}
 				deleted := deleter.DeleteBucket(s.t.Context(), bucket)
-				if pause == time.Second {
-					want(s.t, deleted, nil)
-					want(s.t, <-written, object.ErrDenied)
-					s.has(owner, bucket, "k", object.ErrNoBucket)
-				} else {
+				if c.kept {
 					want(s.t, deleted, object.ErrNotEmpty)
 					want(s.t, <-written, nil)
 					s.lists(guest, shared, "k")
+					return
 				}
+				if want(s.t, deleted, nil); <-written == nil {
+					s.t.Fatal("a write to the deleted bucket was acknowledged")
+				}
+				s.has(owner, bucket, "k", object.ErrNoBucket)
 			})
 		})
 	}
 }
 
-// A device dies while its deletion lies on one seat. Either the deletion holds, or it never will.
-func TestADeletionThatIsCutOffIsSettledByTheSeats(t *testing.T) {
-	for name, sleeps := range map[string]bool{"the seat stays": false, "the seat sleeps": true} {
-		t.Run(name, func(t *testing.T) {
-			inStreet(t, func(s street, owner *object.Gateway) {
-				deleter, _ := s.gateway("owner")
-				s.cutOff(0, func(ctx context.Context) error { return deleter.DeleteBucket(ctx, bucket) })
-				if sleeps {
-					s.Hosts[0].Sleep()
-				}
-				err := put(s.t, owner, bucket, "k", nil)
-				s.Hosts[0].Wake()
-				time.Sleep(5 * time.Minute)
-				buckets, _ := owner.Buckets(s.t.Context())
-				if sleeps {
-					want(s.t, err, nil)
-					s.lists(owner, bucket, "k")
-				} else {
-					want(s.t, err, object.ErrNoBucket)
-				}
-				if (len(buckets) == 1) != sleeps {
-					s.t.Fatalf("the buckets are %v", buckets)
-				}
-			})
-		})
-	}
+// The deleting device dies with its verdict on one seat. A guest keeps the bucket, and that seat then spreads the verdict.
+func TestADeletionThatWasCutOffDoesNotReturn(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		guest, _, shared := s.guest(owner)
+		reader, _ := s.gateway("newcomer")
+		offer, err := owner.Share(s.t.Context(), bucket, index.Everyone, false)
+		want(s.t, err, nil)
+		_, err = reader.Accept(s.t.Context(), offer)
+		want(s.t, err, nil)
+		deleter, d := s.gateway("owner")
+		ctx, die := context.WithCancel(s.t.Context())
+		defer die()
+		d.onDecide = func(bool) {
+			s.reachOnly(0)
+			time.AfterFunc(time.Second, die)
+		}
+		if deleter.DeleteBucket(ctx, bucket) == nil {
+			s.t.Fatal("one seat deleted the bucket")
+		}
+		s.without(0, func() { s.put(guest, shared, "k") })
+		s.lists(reader, shared, "k")
+		s.lists(owner, bucket, "k")
+		if buckets, err := owner.Buckets(s.t.Context()); len(buckets) != 1 {
+			s.t.Fatalf("the buckets are %v, %v", buckets, err)
+		}
+	})
 }
 
 func TestAWriteThatSleepsThroughADeletionIsRefused(t *testing.T) {

@@ -14,17 +14,12 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
-
-	"keyroute.example/keyroute/internal/index"
 )
 
 // catalogName is the bucket that lists a member's buckets. S3 cannot name it.
 const catalogName = ""
 
-var (
-	errNewLife    = errors.New("the bucket has been made and deleted meanwhile")
-	errHasUploads = errors.New("the bucket has unfinished uploads")
-)
+var errNewLife = errors.New("the bucket has been made and deleted meanwhile")
 
 // catalogEntry names the entry for the life of a bucket that has the given floor.
 func catalogEntry(name string, floor uint64) string {
@@ -126,70 +121,4 @@ func (g *Gateway) openExisting(ctx context.Context, name string) (*bucket, *poli
 		err = p.usable()
 	}
 	return b, p, err
-}
-
-// DeleteBucket deletes an empty bucket. For another member's bucket it only forgets the name.
-func (g *Gateway) DeleteBucket(ctx context.Context, name string) error {
-	b, err := g.open(ctx, name)
-	if err != nil {
-		return err
-	}
-	if b.ownKeys == nil {
-		defer g.buckets.Remove(name)
-		return g.catalog.erase(ctx, kindBucket+name)
-	}
-	var ended uint64
-	for {
-		_, err := b.changePolicy(ctx, func(p *policy) error {
-			if !p.exists {
-				return ErrNoBucket
-			}
-			if len(p.grants) > 0 {
-				p.rotate()
-			}
-			p.exists, p.grants, p.link, ended = false, nil, nil, p.floor
-			return nil
-		})
-		if err == nil {
-			break
-		}
-		if errors.Is(err, errHasUploads) {
-			err = b.abortUploads(ctx)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if err := g.catalog.erase(ctx, catalogEntry(name, ended)); err != nil {
-		g.Log.Debug("a deleted bucket keeps its entry in the catalog, which listings skip", "error", err)
-	}
-	return nil
-}
-
-// fence has the seats hold the bucket empty for its deletion, and returns the floor that ends its records.
-// Settings, and guests' records that do not open, end with the bucket.
-func (b *bucket) fence(ctx context.Context, deletion index.Version) (uint64, error) {
-	var verdict error
-	floor, err := b.g.Index.Fence(ctx, b.id, deletion, func(lookup index.Lookup) error {
-		c, err := openRecord(b.ownKeys, lookup.Record)
-		switch name := c.summary.Name; {
-		case err != nil && !lookup.Guest:
-			return err
-		case err != nil:
-		case strings.HasPrefix(name, kindObject):
-			verdict = ErrNotEmpty
-		case strings.HasPrefix(name, kindUpload), strings.HasPrefix(name, kindPart):
-			verdict = errHasUploads
-		}
-		return verdict
-	})
-	return floor, cmp.Or(verdict, explain(err))
-}
-
-// abortUploads ends the multipart uploads of a bucket that holds no object.
-func (b *bucket) abortUploads(ctx context.Context) error {
-	if objects, err := b.first(ctx, kindObject, "", 1); err != nil || len(objects) > 0 {
-		return cmp.Or(err, ErrNotEmpty)
-	}
-	return b.expireUploads(ctx, func(summary) bool { return true })
 }

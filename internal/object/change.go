@@ -25,7 +25,7 @@ var errOvertaken = fmt.Errorf("%w: other devices changed this bucket meanwhile; 
 
 // changePolicy lets the owner edit the policy, and returns one that is final: every later policy descends from
 // it, whatever the owner's other devices are doing or have left half done. edit may be run several times, but
-// takes effect at most once. It must fail if the bucket is absent and stays so.
+// takes effect at most once. It must fail if the bucket is absent and stays so, and may not delete it.
 //
 // This is Paxos. The reservation is the ballot, and seats refuse a policy once they have promised a higher one.
 // Even an edit that changes nothing is written, as an earlier change that failed could otherwise still appear.
@@ -43,7 +43,7 @@ func (b *bucket) changePolicy(ctx context.Context, edit func(*policy) error) (*p
 			}
 		case err != nil:
 			return nil, err
-		case p.due == nil || !p.exists:
+		case p.due == nil || !p.exists || p.closing != nil:
 			return p, nil
 		default:
 			c.promote = p.due
@@ -73,15 +73,16 @@ func (c *change) attempt(ctx context.Context) (*policy, error) {
 	c.generation.Store(reserved.Generation)
 	c.remember(current)
 	if !current.exists && (c.promote != nil || slices.Contains(current.edits, c.tag)) {
-		return current, nil // a deletion that can be read is final, thanks to its fence
+		return current, nil // the edit got in, and the bucket has been deleted since
 	}
 	next, err := c.apply(current)
 	if err != nil {
 		return nil, err
 	}
-	if next.version = reserved.Version; !next.exists {
-		if next.floor, err = c.fence(ctx, next.version); err != nil {
-			return nil, err
+	if next.version = reserved.Version; next.closing != nil {
+		var ok bool
+		if next.closing.Floor, ok = index.NextFloor(next.floor, next.version); !ok {
+			return nil, fmt.Errorf("%w: the bucket has been deleted too often today", ErrUnavailable)
 		}
 	}
 	record, err := c.encodePolicy(next)
@@ -94,14 +95,16 @@ func (c *change) attempt(ctx context.Context) (*policy, error) {
 	if _, err := c.g.Index.Put(ctx, c.id, record, reserved.Generation); err != nil {
 		return nil, explain(err)
 	}
-	c.remember(next)
+	if next.closing == nil { // a closing counts only with its verdict
+		c.remember(next)
+	}
 	return next, nil
 }
 
 // apply returns a copy of p that has the edit. To make an edit twice could undo what was done in between.
 func (c *change) apply(p *policy) (*policy, error) {
 	next := *p
-	next.grants = slices.Clone(p.grants)
+	next.grants, next.closing = slices.Clone(p.grants), nil
 	if c.promote != nil { // the edit is final already
 		if p.due != nil && *p.due == *c.promote {
 			next.promote()

@@ -19,6 +19,15 @@ type meddler struct {
 	failChanges bool               // after all the entries have been passed on
 	onEntry     func(*index.Entry) // as a lying seat would
 	onPut       func(*index.Record)
+	onDecide    func(done bool)
+}
+
+func (m *meddler) Decide(ctx context.Context, b index.Bucket, c index.Closing, deleted bool, generation uint64) (bool, error) {
+	if m.onDecide != nil {
+		m.onDecide(false)
+		defer m.onDecide(true)
+	}
+	return m.Index.Decide(ctx, b, c, deleted, generation)
 }
 
 func (m *meddler) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Version, error) {

@@ -20,13 +20,14 @@ type policy struct {
 	version index.Version
 	exists  bool
 	grants  []index.Grant
-	keyIDs  []seal.KeyID // every key that a record may be sealed under; the last seals new ones
-	due     *seal.KeyID  // one of keyIDs that is to seal new records, once this policy is final
-	edits   []uint64     // the latest that made it
-	serial  uint64       // how many edits have made it
-	floor   uint64       // see index.Record
-	link    *seal.KeyID  // names the key in the code, while the bucket is shared with everyone
-	keys    *seal.Bucket // nil if this member may not read the bucket
+	keyIDs  []seal.KeyID   // every key that a record may be sealed under; the last seals new ones
+	due     *seal.KeyID    // one of keyIDs that is to seal new records, once this policy is final
+	edits   []uint64       // the latest that made it
+	serial  uint64         // how many edits have made it
+	floor   uint64         // see index.Record
+	closing *index.Closing // likewise; exists and floor then follow its verdict
+	link    *seal.KeyID    // names the key in the code, while the bucket is shared with everyone
+	keys    *seal.Bucket   // nil if this member may not read the bucket
 }
 
 // policyDetail is the Detail of the policy record. It is signed but not secret.
@@ -51,8 +52,9 @@ func (p *policy) keyID() seal.KeyID {
 
 // rotate draws a key that no former grantee has. It seals nothing yet: another device's policy may still
 // replace this one, and grantees could then never open what the key had sealed.
-func (p *policy) rotate() {
-	id := seal.NewKeyID()
+func (p *policy) rotate() { p.rotateTo(seal.NewKeyID()) }
+
+func (p *policy) rotateTo(id seal.KeyID) {
 	p.keyIDs, p.due = slices.Concat(p.keyIDs[:max(0, len(p.keyIDs)-1)], []seal.KeyID{id, p.keyID()}), &id
 }
 
@@ -148,7 +150,7 @@ func (b *bucket) remember(p *policy) {
 }
 
 func (b *bucket) decodePolicy(record index.Record) (*policy, error) {
-	p := &policy{version: record.Entry.Version, grants: record.Grants, floor: record.Floor, keys: b.ownKeys}
+	p := &policy{version: record.Entry.Version, grants: record.Grants, floor: record.Floor, closing: record.Closing, keys: b.ownKeys}
 	if p.version == (index.Version{}) {
 		return p, nil
 	}
@@ -161,6 +163,9 @@ func (b *bucket) decodePolicy(record index.Record) (*policy, error) {
 	}
 	p.exists, p.keyIDs, p.due, p.edits = !record.Entry.Deleted, d.KeyIDs, d.Due, d.Edits
 	p.serial, p.link = d.Serial, d.Link
+	if p.closing != nil && !p.exists {
+		p.end()
+	}
 	var err error
 	if p.keys == nil {
 		p.keys, err = b.receiveKeys(d)
@@ -191,7 +196,7 @@ func (b *bucket) encodePolicy(p *policy) (index.Record, error) {
 		return index.Record{}, err
 	}
 	entry := index.Entry{Name: index.PolicyName, Version: p.version, Deleted: !p.exists}
-	return index.Record{Entry: entry, Detail: codec.Marshal(d), Grants: p.grants, Floor: p.floor}, nil
+	return index.Record{Entry: entry, Detail: codec.Marshal(d), Grants: p.grants, Floor: p.floor, Closing: p.closing}, nil
 }
 
 // shareKeys gives the grantees every key.

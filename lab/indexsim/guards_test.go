@@ -286,12 +286,12 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a reservation is remembered", "host/reserve.go",
-		"e.reserved[key] = version", "_ = version",
+		"if version.Compare(highest) <= 0 {", "if true {",
 		"TestAFailedWriteNeverReplacesALaterOne",
 	},
 	{
 		"a policy yields to a higher reservation", "host/put.go",
-		"case w.isPolicy() && highest", "case false && highest",
+		"case w.guarded() && highest", "case false && highest",
 		"TestAPolicyIsRefusedOnceAnotherIsReserved",
 	},
 	{

@@ -26,16 +26,16 @@ const (
 
 // Stats counts what a run did, to show that it did something.
 type Stats struct {
-	Answered, Refused, Epochs, Collected int
-	Converged                            time.Duration // the slowest time
-	Faults                               map[string]int
+	Answered, Refused, Epochs, Collected, BucketsDeleted int
+	Converged                                            time.Duration // the slowest time
+	Faults                                               map[string]int
 }
 
 // Add adds another run's counts.
 func (s *Stats) Add(o Stats) {
 	s.Answered, s.Refused = s.Answered+o.Answered, s.Refused+o.Refused
 	s.Epochs, s.Collected = s.Epochs+o.Epochs, s.Collected+o.Collected
-	s.Converged = max(s.Converged, o.Converged)
+	s.Converged, s.BucketsDeleted = max(s.Converged, o.Converged), s.BucketsDeleted+o.BucketsDeleted
 	if s.Faults == nil {
 		s.Faults = map[string]int{}
 	}
@@ -68,6 +68,7 @@ func Run(t *testing.T, seed uint64, liars bool, log *slog.Logger) Stats {
 	for i := range gateways {
 		clients = append(clients, load.client(rand.New(rand.NewPCG(seed, uint64(i)+1))))
 	}
+	buckets := newBucketLoad(load, seed)
 	weather := &weather{Cooperative: c, random: random, network: network, plot: plot, log: log, counts: map[string]int{}}
 	var stats Stats
 	for range storms {
@@ -83,6 +84,7 @@ func Run(t *testing.T, seed uint64, liars bool, log *slog.Logger) Stats {
 			weather.gateways = append(weather.gateways, cl.gateway.Key)
 			running.Go(func() { cl.work(end) })
 		}
+		weather.gateways = append(weather.gateways, buckets.start(&running, end)...)
 		running.Go(func() { load.collect(end) })
 		weather.storm(end)
 		calm := time.Now()
@@ -92,10 +94,12 @@ func Run(t *testing.T, seed uint64, liars bool, log *slog.Logger) Stats {
 		// A new gateway, which knows only the founding epoch, must get every answer.
 		clients[0] = load.client(clients[0].random)
 		clients[0].audit()
+		buckets.audit()
 		// The index tolerates one bad disk at a time, so everyone hears of the present before the next.
 		time.Sleep(convergence - time.Since(calm))
 	}
 	load.check()
+	stats.BucketsDeleted = buckets.check()
 	stats.Answered, stats.Refused, stats.Collected = load.answered, load.refused, len(load.collected)
 	stats.Epochs, stats.Faults = int(c.Latest().Epoch), weather.counts
 	return stats

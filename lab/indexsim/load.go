@@ -228,14 +228,14 @@ func (c *client) list(ctx context.Context) (err error) {
 // put writes a new upload, a tombstone, or a copy of source.
 func (c *client) put(ctx context.Context, key int, source *index.Lookup) {
 	call := c.tick()
-	lookup, err := c.get(ctx, key)
-	if err != nil {
+	lookup, err := c.gateway.Reserve(ctx, c.c.Bucket, name(key))
+	if c.note(call, err); err != nil {
 		return
 	}
 	c.mu.Lock()
 	c.values++
 	v := c.values
-	r := index.Record{Entry: index.Entry{Name: name(key), Version: lookup.Next(), Summary: binary.AppendUvarint(nil, v)}}
+	r := index.Record{Entry: index.Entry{Name: name(key), Version: lookup.Version, Summary: binary.AppendUvarint(nil, v)}}
 	generation := lookup.Generation
 	switch {
 	case source != nil:

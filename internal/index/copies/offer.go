@@ -80,10 +80,6 @@ func (s *Copier) takeOffer(ctx context.Context, from identity.Key, news wire.New
 func welcome(tx *store.Tx, item record.Item, signed record.Signed) bool {
 	config, held := tx.State().Config, tx.Get(item.Key)
 	policy, _ := record.Decode(tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName}).Body)
-	// The deletion of a bucket holds only in the epoch whose seats found the bucket empty.
-	if item.Key.Name == record.PolicyName && signed.Record.Entry.Deleted && signed.Record.Floor > 0 {
-		return false
-	}
 	next, _ := record.NextCounter(held.Version.Counter, config.Epoch, policy.Record.Floor)
 	if item.Version.Counter <= held.Version.Counter || !record.Reaches(item.Version.Counter, next) ||
 		!config.Intact(signed.Generation) && (!config.Salvaging() || !held.Version.IsZero()) {

@@ -22,6 +22,7 @@ const (
 type policy struct {
 	version record.Version
 	floor   uint64
+	closing uint64 // the floor of its closing, or zero
 	grants  []record.Grant
 }
 
@@ -32,6 +33,9 @@ func (s *Server) policyOf(tx *store.Tx, id record.BucketID) policy {
 	}
 	signed, err := record.Decode(item.Body)
 	p := policy{version: item.Version, floor: signed.Record.Floor, grants: signed.Record.Grants}
+	if signed.Record.Closing != nil {
+		p.closing = signed.Record.Closing.Floor
+	}
 	if err == nil {
 		s.policies.Add(id, p)
 	}
@@ -41,7 +45,7 @@ func (s *Server) policyOf(tx *store.Tx, id record.BucketID) policy {
 // admit applies the bucket's policy to the caller, and notes the policy in the reply.
 func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, write bool) error {
 	p, view := r.policyOf(tx, id), r.Roster.Current()
-	r.head.Policy, r.head.Floor = p.version, p.floor
+	r.head.Policy, r.head.Floor = p.version, max(p.floor, p.closing)
 	device, admitted := view.Device(r.from)
 	if admitted && (device.Member == bucket.Owner || view.IsMember(bucket.Owner) && record.Allows(p.grants, device.Member, write)) {
 		return nil
@@ -49,14 +53,11 @@ func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, 
 	return refusal(wire.Denied)
 }
 
-// read runs do if the caller may read the bucket. It waits while the bucket is being deleted.
+// read runs do if the caller may read the bucket.
 func (r *request) read(ctx context.Context, bucket record.Bucket, do func(*store.Tx, record.BucketID)) error {
 	return r.view(ctx, bucket, false, func(tx *store.Tx, id record.BucketID) error {
-		err := r.passFence(id)
-		if err == nil {
-			do(tx, id)
-		}
-		return err
+		do(tx, id)
+		return nil
 	})
 }
 

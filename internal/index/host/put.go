@@ -17,7 +17,11 @@ type write struct {
 	signed record.Signed
 }
 
-func (w write) isPolicy() bool { return w.item.Key.Name == record.PolicyName }
+// guarded reports whether the record must yield to a higher reservation. A policy that deletes its bucket need
+// not, as it only writes down a verdict.
+func (w write) guarded() bool {
+	return w.item.Key.Name.Guarded() && !(w.item.Key.Name == record.PolicyName && w.signed.Record.Entry.Deleted)
+}
 
 func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutReply, err error) {
 	claimed, err := record.Decode(q.Body)
@@ -33,10 +37,10 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 	)
 	err = r.view(ctx, q.Bucket, q.Holder == nil, func(tx *store.Tx, _ record.BucketID) error {
 		config, held, usage = tx.State().Config, tx.Get(w.item.Key).Version, tx.Usage(q.Bucket.Owner)
-		return r.passFenceWith(w)
+		return nil
 	})
-	// A policy's writer must also hear whether a higher version has been reserved.
-	if err != nil || held == entry.Version && !w.isPolicy() || q.Holder != nil && held.Compare(entry.Version) >= 0 {
+	// The writer of a guarded name must also hear whether a higher version has been reserved.
+	if err != nil || held == entry.Version && !entry.Name.Guarded() || q.Holder != nil && held.Compare(entry.Version) >= 0 {
 		return reply, err
 	}
 	if w.signed, err = record.Verify(w.item); err != nil {
@@ -52,9 +56,9 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 	elsewhere := r.usageElsewhere(ctx, q.Bucket.Owner, usage)
 	err = r.store(config, w, func(tx *store.Tx) (bool, error) {
 		highest := r.highest(tx, w.item.Key)
-		next, _ := record.NextCounter(highest.Counter, config.Epoch, r.head.Floor)
+		next, _ := record.NextCounter(highest.Counter, config.Epoch, r.policyOf(tx, w.item.Key.Bucket).floor)
 		switch {
-		case w.isPolicy() && highest.Compare(entry.Version) > 0:
+		case w.guarded() && highest.Compare(entry.Version) > 0:
 			reply.Outranked = true
 			return false, nil
 		case (len(w.signed.Record.Uploads) > 0 || entry.Deleted) && config.Expired(w.signed.Generation):
@@ -112,9 +116,6 @@ func (r *request) store(checked seat.Config, w write, wanted func(*store.Tx) (bo
 			return err
 		}
 		if err := r.admit(tx, w.Bucket, w.item.Key.Bucket, w.Holder == nil); err != nil {
-			return err
-		}
-		if err := r.passFenceWith(w); err != nil {
 			return err
 		}
 		if ok, err := wanted(tx); !ok || err != nil {

@@ -4,18 +4,32 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"time"
 
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/wake"
 )
+
+// guestProposals bounds the attempts at one verdict that guests may make. One who could outrank the owner for
+// ever would put off their own revocation.
+const guestProposals = 32
+
+const rosterPoll = 20 * time.Millisecond
 
 var errTermUsedUp = errors.New("the name has no counter left in this epoch")
 
 // reserve is the first round of a write. A write that fails may still lie on one seat and spread later. But
 // its version was reserved on a majority, so each write that begins afterwards is given a higher one.
 func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wire.ReserveReply, err error) {
+	// A whole majority may have slept through a revocation, so a host that has just woken first hears the roster's news.
+	for !r.Roster.CaughtUp() {
+		if !wake.After(ctx, rosterPoll) {
+			return reply, ctx.Err()
+		}
+	}
 	if err := r.makeRoom(); err != nil {
 		return reply, err
 	}
@@ -24,34 +38,32 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	// A reservation that is redeemed while this request looks at the store must be seen in one of the two.
 	before := r.promises.reservation(r.partition, key)
 	err = r.view(ctx, q.Bucket, true, func(tx *store.Tx, _ record.BucketID) error {
-		floor := r.head.Floor
+		device, _ := r.Roster.Current().Device(r.from)
+		guest, floor := device.Member != q.Bucket.Owner, r.policyOf(tx, key.Bucket).floor
 		if q.Name == record.PolicyName {
-			if device, _ := r.Roster.Current().Device(r.from); device.Member != q.Bucket.Owner {
-				return refusal(wire.Denied)
-			}
 			floor = 0
 		}
 		known := higher(before, tx.Get(key).Version)
-		return r.promises.with(r.partition, r.head.Epoch, func(e *epochPromises) error {
-			if err := r.heldBy(e.fences[key.Bucket]); err != nil {
-				return err
-			}
-			highest := higher(known, e.reserved[key])
-			next, ok := record.NextCounter(highest.Counter, e.epoch, floor)
+		return r.promises.raise(r.partition, r.head.Epoch, key, func(reserved record.Version) (record.Version, error) {
+			highest := higher(known, reserved)
+			next, ok := record.NextCounter(highest.Counter, r.head.Epoch, floor)
 			switch {
 			case version.Counter == 0 && highest.Tie == version.Tie && !highest.IsZero():
 				version = highest // the request has come twice, or after its own write
 			case !ok:
-				return errTermUsedUp
+				return version, errTermUsedUp
 			case version.Counter == 0:
 				version.Counter = next
 			case !record.Reaches(version.Counter, next):
-				return refusal(wire.Rejected)
+				return version, refusal(wire.Rejected)
 			}
-			if version.Compare(highest) > 0 {
-				e.reserved[key] = version
+			if guest && (q.Name == record.PolicyName || q.Name.Guarded() && version.Writes() > guestProposals) {
+				return version, refusal(wire.Denied)
 			}
-			return nil
+			if version.Compare(highest) <= 0 {
+				return reserved, nil
+			}
+			return version, nil
 		})
 	})
 	if errors.Is(err, errTermUsedUp) {
@@ -62,10 +74,10 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	}
 	promise := wire.Promise{Epoch: r.head.Epoch, Device: r.from, Key: key, Version: version}
 	reply.Counter, reply.Signature = version.Counter, promise.Sign(r.Secret)
-	if q.Name != record.PolicyName {
+	if !q.Name.Guarded() {
 		return reply, nil
 	}
-	// A lower policy may have been let in just before the promise. An update waits for its commit.
+	// A lower version may have been let in just before the promise. An update waits for its commit.
 	return reply, r.update(func(tx *store.Tx) error {
 		held := tx.Get(key)
 		reply.Held = wire.GetReply{Version: held.Version, Body: bytes.Clone(held.Body)}

@@ -53,7 +53,7 @@ type request struct {
 func (s *Server) handleGateways() {
 	serve(s, wire.Get, (*request).get)
 	serve(s, wire.Reserve, (*request).reserve)
-	serve(s, wire.Fence, (*request).fence)
+	serve(s, wire.Contents, (*request).contents)
 	serve(s, wire.Put, (*request).put)
 	serve(s, wire.Compare, (*request).compare)
 	serve(s, wire.Unused, (*request).unused)
@@ -74,11 +74,6 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 			st := s.Store.Status(q.Partition)
 			r.describe(st.State)
 			body, err := answer(r, ctx, q.Body)
-			if f, held := errors.AsType[fenced](err); held {
-				if err = r.outwait(ctx, f); err == nil {
-					continue
-				}
-			}
 			if err == nil {
 				r.head.Status = wire.OK
 				return wire.Reply[A]{Head: r.head, Body: body}, nil

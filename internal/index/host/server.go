@@ -54,7 +54,7 @@ func New(config Config) (*Server, error) {
 		return nil, err
 	}
 	s := &Server{Host: h, copier: copies.New(h), refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond), quotas: newQuotas()}
-	s.promises.partitions = map[uint16]*epochPromises{}
+	s.promises.partitions = map[uint16]epochPromises{}
 	s.policies, _ = lru.New[record.BucketID, policy](cachedPolicies) // fails only for a size below one
 	s.spareBytes = rate.NewLimiter(spareBytesPerSecond, spareBytesPerSecond)
 	s.verifier = chains.New(h, s.copier)

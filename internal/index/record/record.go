@@ -80,7 +80,8 @@ type Record struct {
 	Grants  []Grant    // only under PolicyName
 	// Floor, only under PolicyName, rises each time that the bucket is deleted. Records whose counters are
 	// below it count as never written.
-	Floor uint64 `cbor:"-"`
+	Floor   uint64   `cbor:"-"`
+	Closing *Closing `cbor:"-"` // likewise
 }
 
 // Key locates a record within a partition.

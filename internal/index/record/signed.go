@@ -37,6 +37,7 @@ type fields struct {
 	Writer     identity.Key `cbor:"11,keyasint"`
 	Permit     *Permit      `cbor:"12,keyasint,omitempty"`
 	Issued     []Permit     `cbor:"13,keyasint,omitempty"`
+	Closing    *Closing     `cbor:"20,keyasint,omitempty"`
 }
 
 // ErrTooLarge is returned for a record over MaxSize, MaxSummary or MaxUploads.
@@ -86,7 +87,7 @@ func Sign(secret identity.Secret, bucket Bucket, r Record, generation uint64, pe
 	}
 	body := append([]byte{format}, codec.Marshal(fields{
 		Name: r.Entry.Name, Version: r.Entry.Version, Deleted: r.Entry.Deleted, Summary: r.Entry.Summary,
-		Detail: r.Detail, Uploads: r.Uploads, Grants: r.Grants, Floor: r.Floor,
+		Detail: r.Detail, Uploads: r.Uploads, Grants: r.Grants, Floor: r.Floor, Closing: r.Closing,
 		Generation: generation, Salt: s.Salt, Writer: s.Writer, Permit: permit, Issued: s.Issued,
 	})...)
 	signature := secret.Sign(recordPurpose, slices.Concat(id[:], body))
@@ -107,7 +108,7 @@ func Decode(body []byte) (s Signed, err error) {
 		err = codec.UnmarshalShort(body[1:end], &f)
 		entry := Entry{Name: f.Name, Version: f.Version, Deleted: f.Deleted, Summary: f.Summary}
 		s = Signed{
-			Record:     Record{Entry: entry, Detail: f.Detail, Uploads: f.Uploads, Grants: f.Grants, Floor: f.Floor},
+			Record:     Record{Entry: entry, Detail: f.Detail, Uploads: f.Uploads, Grants: f.Grants, Floor: f.Floor, Closing: f.Closing},
 			Generation: f.Generation, Salt: f.Salt, Writer: f.Writer, Permit: f.Permit, Issued: f.Issued,
 			Signature: identity.Signature(body[end:]),
 		}
@@ -158,7 +159,7 @@ func (s Signed) wellFormed(item Item) error {
 		return errors.New("the record's counter is out of range")
 	case entry.Name == PolicyName && s.Permit != nil:
 		return errors.New("only a bucket's owner may write its policy")
-	case entry.Name != PolicyName && (len(s.Record.Grants) > 0 || s.Record.Floor > 0):
+	case entry.Name != PolicyName && (len(s.Record.Grants) > 0 || s.Record.Floor > 0 || s.Record.Closing != nil):
 		return errors.New("only a bucket's policy may hold grants or a floor")
 	}
 	return nil

@@ -57,9 +57,9 @@ func Reaches(counter, next uint64) bool {
 	return counter <= next || term(counter) == term(next) && counter-next < MaxJump
 }
 
-// NextFloor is the floor of a bucket that is deleted by the given version of its policy. It lies above every
+// NextFloor is the floor of a bucket that is closed by the given version of its policy. It lies above every
 // counter that has been reserved in the bucket so far. It fails if the epoch has no term left.
-func NextFloor(floor uint64, deletion Version) (next uint64, ok bool) {
-	next = term(max(floor, deletion.Counter)) + 1<<writeBits
+func NextFloor(floor uint64, closing Version) (next uint64, ok bool) {
+	next = term(max(floor, closing.Counter)) + 1<<writeBits
 	return next, next%epochUnit != 0
 }

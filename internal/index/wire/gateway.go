@@ -72,7 +72,7 @@ type Head struct {
 	Epoch  uint64         `cbor:"2,keyasint,omitzero"`
 	Chain  seat.Chain     `cbor:"3,keyasint,omitzero"` // if Epoch is later than the request's
 	Policy record.Version `cbor:"4,keyasint,omitzero"` // of the bucket
-	Floor  uint64         `cbor:"5,keyasint,omitzero"` // of that policy
+	Floor  uint64         `cbor:"5,keyasint,omitzero"` // of that policy, or of its closing
 }
 
 // Reply has a body if its status is OK.

@@ -11,15 +11,14 @@ import (
 var (
 	// Reserve is the first. It claims a version above all that the seat has stored or reserved.
 	Reserve = quorum[ReserveRequest, ReserveReply](rpc.Method{ID: 45, Name: "index.reserve", Access: rpc.Members, ReadOnly: true})
-	// Fence comes between the two when a bucket is deleted.
-	Fence = quorum[FenceRequest, FenceReply](rpc.Method{
-		ID: 46, Name: "index.fence", Access: rpc.Members, ReadOnly: true, MaxRequest: MaxExcused*64 + 1<<10,
-	})
 	// Put is the second. A version never replaces a higher one.
 	Put = quorum[PutRequest, PutReply](rpc.Method{
 		ID: 34, Name: "index.put", Access: rpc.Members, ReadOnly: true, MaxRequest: record.MaxSize + 1<<10,
 	})
 )
+
+// Contents names the first MaxLive live records after a name.
+var Contents = quorum[ContentsRequest, []record.Name](rpc.Method{ID: 46, Name: "index.contents", Access: rpc.Members, ReadOnly: true})
 
 // ReserveRequest asks for a version of one name.
 type ReserveRequest struct {
@@ -32,7 +31,7 @@ type ReserveRequest struct {
 type ReserveReply struct {
 	Counter   uint64             `cbor:"1,keyasint,omitzero"`
 	Signature identity.Signature `cbor:"2,keyasint,omitzero"` // of the Promise
-	Held      GetReply           `cbor:"3,keyasint,omitzero"` // for a policy: what the seat held once it had promised
+	Held      GetReply           `cbor:"3,keyasint,omitzero"` // for a guarded name: what the seat held once it had promised
 }
 
 // Promise is what a seat signs when it reserves a version. It also says that the device may write there.
@@ -71,27 +70,15 @@ type PutRequest struct {
 
 // PutReply says that the seat has the record or a higher one, unless it is Outranked.
 type PutReply struct {
-	Outranked bool `cbor:"1,keyasint,omitzero"` // a policy was not stored, as a higher version has been reserved
+	Outranked bool `cbor:"1,keyasint,omitzero"` // a guarded record was not stored, as a higher version has been reserved
 }
 
-// Bounds of a Fence.
-const (
-	MaxLive    = 64
-	MaxExcused = 8192
-)
+// MaxLive bounds the reply to Contents.
+const MaxLive = 16
 
-// FenceRequest has a seat stop serving a bucket if that is empty, so that the bucket can be deleted.
-type FenceRequest struct {
-	Bucket  record.Bucket  `cbor:"1,keyasint,omitzero"`
-	Epoch   uint64         `cbor:"2,keyasint,omitzero"` // in which Version was reserved
-	Version record.Version `cbor:"3,keyasint,omitzero"` // of the policy that will delete the bucket
-	Attempt uint64         `cbor:"4,keyasint,omitzero"` // counts up from one for each Version
-	Lift    bool           `cbor:"5,keyasint,omitzero"` // the sender has given this attempt up
-	Excused []record.Stamp `cbor:"6,keyasint,omitzero"` // these versions, and lower ones, do not count as contents
-}
-
-// FenceReply is empty if the seat has raised its fence.
-type FenceReply struct {
-	Outranked bool          `cbor:"1,keyasint,omitzero"`
-	Live      []record.Name `cbor:"2,keyasint,omitzero"` // some of the bucket's contents
+// ContentsRequest asks whether a bucket is empty.
+type ContentsRequest struct {
+	Bucket record.Bucket  `cbor:"1,keyasint,omitzero"`
+	Policy record.Version `cbor:"2,keyasint,omitzero"` // that the seat must have first
+	After  record.Name    `cbor:"3,keyasint,omitzero"`
 }

@@ -21,7 +21,7 @@ type Hosts struct {
 	records  map[index.Bucket]map[index.Name]index.Record
 	blocks   map[block.ID][]byte
 	reserved map[record.Key]index.Version
-	fences   map[index.Bucket]index.Version
+	verdicts map[index.Closing]bool
 	indexErr error
 	blockErr error
 
@@ -38,7 +38,7 @@ func New(t testing.TB) *object.Gateway {
 func NewHosts() *Hosts {
 	return &Hosts{
 		records: map[index.Bucket]map[index.Name]index.Record{}, blocks: map[block.ID][]byte{},
-		reserved: map[record.Key]index.Version{}, fences: map[index.Bucket]index.Version{},
+		reserved: map[record.Key]index.Version{}, verdicts: map[index.Closing]bool{},
 	}
 }
 
@@ -66,9 +66,8 @@ type seats struct {
 	member identity.Key
 }
 
-// admit breaks the bucket's fence, as a request that has waited for long would.
+// admit returns the policy as it stands.
 func (s seats) admit(bucket index.Bucket, write bool) (index.Record, error) {
-	delete(s.fences, bucket)
 	policy := s.records[bucket][index.PolicyName]
 	if bucket.Owner != s.member && !index.Allows(policy.Grants, s.member, write) {
 		return index.Record{}, index.ErrDenied
@@ -76,8 +75,33 @@ func (s seats) admit(bucket index.Bucket, write bool) (index.Record, error) {
 	return policy, s.indexErr
 }
 
+// settled returns the policy. A closing that has no verdict yet is given one at once.
+func (s seats) settled(bucket index.Bucket) index.Record {
+	policy := s.records[bucket][index.PolicyName]
+	if policy.Closing != nil && s.decide(*policy.Closing, false) {
+		policy.Entry.Deleted, policy.Floor = true, policy.Closing.Floor
+	}
+	return policy
+}
+
+func (s seats) decide(closing index.Closing, deleted bool) bool {
+	if _, decided := s.verdicts[closing]; !decided {
+		s.verdicts[closing] = deleted
+	}
+	return s.verdicts[closing]
+}
+
+func (s seats) Decide(_ context.Context, _ index.Bucket, closing index.Closing, deleted bool, _ uint64) (bool, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.decide(closing, deleted), s.indexErr
+}
+
 func (s seats) current(bucket index.Bucket, name index.Name) index.Record {
-	if r := s.records[bucket][name]; name == index.PolicyName || r.Entry.Version.Counter >= s.records[bucket][index.PolicyName].Floor {
+	if name == index.PolicyName {
+		return s.settled(bucket)
+	}
+	if r := s.records[bucket][name]; r.Entry.Version.Counter >= s.settled(bucket).Floor {
 		return r
 	}
 	return index.Record{}
@@ -97,23 +121,19 @@ func (s seats) Reserve(_ context.Context, bucket index.Bucket, name index.Name) 
 	key := record.Key{Bucket: bucket.ID(), Name: name}
 	counter, _ := record.NextCounter(max(s.reserved[key].Counter, s.records[bucket][name].Entry.Version.Counter), 1, policy.Floor)
 	s.reserved[key] = index.Version{Counter: counter, Tie: rand.Uint64()}
-	return index.Reservation{Version: s.reserved[key], Policy: policy.Entry.Version, Generation: 1, Replaces: policy}, err
+	return index.Reservation{Version: s.reserved[key], Policy: policy.Entry.Version, Generation: 1, Replaces: s.settled(bucket)}, err
 }
 
-func (s seats) Fence(_ context.Context, bucket index.Bucket, deletion index.Version, check func(index.Lookup) error) (uint64, error) {
+func (s seats) Contents(_ context.Context, bucket index.Bucket, policy index.Record, check func(index.Lookup) error) (uint64, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	policy, err := s.admit(bucket, true)
-	for name := range s.records[bucket] {
-		if r := s.current(bucket, name); err == nil && name != index.PolicyName && !r.Entry.Version.IsZero() && !r.Entry.Deleted {
+	_, err := s.admit(bucket, true)
+	for name, r := range s.records[bucket] {
+		if err == nil && name != index.PolicyName && !r.Entry.Deleted && r.Entry.Version.Counter >= policy.Floor {
 			err = check(index.Lookup{Record: r})
 		}
 	}
-	if err == nil {
-		s.fences[bucket] = deletion
-	}
-	floor, _ := record.NextFloor(policy.Floor, deletion)
-	return floor, err
+	return 1, err
 }
 
 func (s seats) GetHinted(ctx context.Context, bucket index.Bucket, name index.Name, hint func(index.Record)) (index.Lookup, error) {
@@ -128,13 +148,12 @@ func (s seats) Put(_ context.Context, bucket index.Bucket, r index.Record, _ uin
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	name, version := r.Entry.Name, r.Entry.Version
-	fenced := s.fences[bucket] == version
 	policy, err := s.admit(bucket, true)
 	switch {
 	case err != nil:
-	case name == index.PolicyName && (s.reserved[record.Key{Bucket: bucket.ID()}] != version || r.Entry.Deleted && !fenced):
+	case name == index.PolicyName && !r.Entry.Deleted && s.reserved[record.Key{Bucket: bucket.ID()}] != version:
 		err = index.ErrOutranked
-	case version.Counter < policy.Floor && !r.Entry.Deleted:
+	case name != index.PolicyName && !r.Entry.Deleted && version.Counter < s.settled(bucket).Floor:
 		err = index.ErrDeleted
 	case version.Compare(s.records[bucket][name].Entry.Version) > 0:
 		if s.records[bucket] == nil {

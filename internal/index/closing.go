@@ -1,0 +1,197 @@
+package index
+
+// A bucket may be deleted only while it is empty, and no write may slip in between the look and the deletion.
+// So the owner's device first writes a policy that is marked as closing, and then looks. A write that the look
+// misses is answered with that mark, and so is every read of it. Neither counts until the closing has a verdict.
+//
+// Only the device that has seen the bucket empty proposes to delete it. If that device stops, whoever else may
+// write proposes to keep the bucket. Paxos, on a record of its own, picks one of the two for good.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/quorum"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/budget"
+)
+
+const (
+	// closingGrace is how long others leave a closing to the device that began it.
+	closingGrace = 2 * time.Second
+	// knownVerdicts covers the closings that stay in their policies until the owner returns.
+	knownVerdicts = 64
+)
+
+// closingWaits spaces the looks at a closing, and the proposals of rival devices.
+var closingWaits = budget.Backoff{First: 50 * time.Millisecond, Max: 500 * time.Millisecond}
+
+// verdict is the Summary of the record under a closing's VerdictName.
+type verdict struct {
+	Deleted bool `cbor:"1,keyasint,omitempty"`
+	Final   bool `cbor:"2,keyasint,omitempty"` // it has been chosen, which those who may only read cannot find out
+}
+
+func verdictOf(r Record) (v verdict) {
+	_ = codec.Unmarshal(r.Entry.Summary, &v) // anything else keeps the bucket
+	return v
+}
+
+// Contents implements Index.
+func (c *Client) Contents(ctx context.Context, bucket Bucket, policy Record, check func(Lookup) error) (uint64, error) {
+	request := wire.ContentsRequest{Bucket: bucket, Policy: policy.Entry.Version}
+	for {
+		result, err := quorum.Round[wire.ContentsRequest, []Name]{
+			Method: wire.Contents, Partition: bucket.Partition(), Everyone: true, Body: request,
+		}.Run(ctx, c.directory)
+		if err != nil {
+			return 0, err
+		}
+		var names []Name
+		for _, a := range result.Answers {
+			names = append(names, slices.DeleteFunc(a.Body, func(n Name) bool { return bytes.Compare(n[:], request.After[:]) <= 0 })...)
+		}
+		slices.SortFunc(names, compareNames)
+		names = slices.Compact(names)
+		more := len(names) >= wire.MaxLive
+		names = names[:min(len(names), wire.MaxLive)] // as far as every answer reaches
+		// A seat may have missed a tombstone, or hold a write that was never acknowledged. A read tells.
+		lookups := make([]Lookup, len(names))
+		reads, reading := errgroup.WithContext(ctx)
+		for i, name := range names {
+			reads.Go(func() (err error) {
+				lookups[i], _, err = c.read(reading, bucket, name, nil)
+				return err
+			})
+		}
+		if err := reads.Wait(); err != nil {
+			return 0, err
+		}
+		for _, lookup := range lookups {
+			if entry := lookup.Record.Entry; !entry.Version.IsZero() && !entry.Deleted && entry.Version.Counter >= policy.Floor {
+				if err := check(lookup); err != nil {
+					return 0, err
+				}
+			}
+		}
+		if !more {
+			return result.Config.Generation, nil
+		}
+		request.After = names[len(names)-1]
+	}
+}
+
+// Decide implements Index.
+func (c *Client) Decide(ctx context.Context, bucket Bucket, closing Closing, deleted bool, generation uint64) (bool, error) {
+	return c.propose(ctx, bucket, closing, verdict{Deleted: deleted}, generation)
+}
+
+// propose returns the verdict that is chosen. One that an earlier proposal has left is proposed again in place of v.
+func (c *Client) propose(ctx context.Context, bucket Bucket, closing Closing, v verdict, generation uint64) (bool, error) {
+	for wait, began := time.Duration(0), time.Now(); time.Since(began) < quorum.Patience; {
+		reserved, err := c.Reserve(ctx, bucket, closing.VerdictName())
+		if err == nil {
+			if !reserved.Replaces.Entry.Version.IsZero() {
+				v.Deleted = verdictOf(reserved.Replaces).Deleted
+			}
+			// As a tombstone it is no part of the bucket's contents, has room past a full quota, and expires.
+			entry := Entry{Name: closing.VerdictName(), Version: reserved.Version, Deleted: true, Summary: codec.Marshal(v)}
+			_, err = c.Put(ctx, bucket, Record{Entry: entry}, generation)
+		}
+		if err == nil {
+			c.verdicts.Add(closingOf{bucket, closing}, v.Deleted)
+		}
+		if !errors.Is(err, ErrOutranked) {
+			return v.Deleted, err
+		}
+		wait = closingWaits.Next(wait)
+		wake.After(ctx, rand.N(wait))
+	}
+	return false, fmt.Errorf("%w: %s", ErrNoQuorum, ErrOutranked.Error())
+}
+
+type closingOf struct {
+	bucket  Bucket
+	closing Closing
+}
+
+// settle returns a policy no older than the given one, with the verdict on its closing, if any, worked in.
+func (c *Client) settle(ctx context.Context, bucket Bucket, policy Lookup) (Lookup, error) {
+	for wait, began := time.Duration(0), time.Now(); policy.Record.Closing != nil; {
+		closing := *policy.Record.Closing
+		if deleted, known := c.verdicts.Get(closingOf{bucket, closing}); known {
+			if deleted {
+				policy.Record.Entry.Deleted, policy.Record.Floor = true, closing.Floor
+			}
+			return policy, nil
+		}
+		if time.Since(began) >= quorum.Patience {
+			return Lookup{}, fmt.Errorf("%w: the bucket's deletion was cut off, and a member who may write must use it first", ErrNoQuorum)
+		}
+		decided, err := c.learnVerdict(ctx, bucket, closing, time.Since(began) >= closingGrace)
+		if err == nil && !decided {
+			wait = closingWaits.Next(wait)
+			wake.After(ctx, wait)
+			if policy, _, err = c.read(ctx, bucket, PolicyName, nil); err == nil && policy.Record.Closing != nil && *policy.Record.Closing != closing {
+				began = time.Now()
+			}
+		}
+		if err != nil {
+			return Lookup{}, err
+		}
+	}
+	return policy, nil
+}
+
+// learnVerdict reads a final verdict into c.verdicts. If there is none and it is overdue, it has one chosen.
+func (c *Client) learnVerdict(ctx context.Context, bucket Bucket, closing Closing, overdue bool) (decided bool, err error) {
+	lookup, _, err := c.read(ctx, bucket, closing.VerdictName(), nil)
+	if v := verdictOf(lookup.Record); v.Final {
+		c.verdicts.Add(closingOf{bucket, closing}, v.Deleted)
+		return true, nil
+	}
+	if err != nil || !overdue {
+		return false, err
+	}
+	deleted, err := c.propose(ctx, bucket, closing, verdict{}, lookup.Generation)
+	if err == nil {
+		_, _ = c.propose(ctx, bucket, closing, verdict{Deleted: deleted, Final: true}, lookup.Generation) // it only spares others the wait
+		return true, nil
+	}
+	if errors.Is(err, ErrDenied) {
+		err = nil
+	}
+	return false, err
+}
+
+// isLeftover reports whether an entry lies below its bucket's floor, and so ended when the bucket was deleted.
+// claimed is the highest floor that a seat has named, even of a closing. Only the signed policy is believed.
+func (c *Client) isLeftover(ctx context.Context, bucket Bucket, entry Entry, claimed uint64) (bool, error) {
+	if entry.Name == PolicyName || entry.Deleted || entry.Version.IsZero() || entry.Version.Counter >= claimed {
+		return false, nil
+	}
+	policy, err := c.Get(ctx, bucket, PolicyName)
+	return entry.Version.Counter < policy.Record.Floor, err
+}
+
+// tooLate is the error of a write that met its bucket's deletion. Had anyone seen the write, the bucket could
+// have been deleted only after a higher version had replaced it.
+func (c *Client) tooLate(ctx context.Context, bucket Bucket, entry Entry) error {
+	newest, _, err := c.read(ctx, bucket, entry.Name, nil)
+	switch {
+	case err != nil:
+		return err
+	case newest.Record.Entry.Version.Compare(entry.Version) > 0:
+		return fmt.Errorf("%w: the bucket was deleted during the write, which may have taken effect before that", ErrNoQuorum)
+	}
+	return ErrDeleted
+}

@@ -1,0 +1,134 @@
+package object
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"strings"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/seal"
+)
+
+var (
+	errHasUploads = errors.New("the bucket has unfinished uploads")
+	errKept       = errors.New("another device has ended the attempt")
+)
+
+// DeleteBucket deletes an empty bucket. For another member's bucket it only forgets the name.
+func (g *Gateway) DeleteBucket(ctx context.Context, name string) error {
+	b, err := g.open(ctx, name)
+	if err != nil {
+		return err
+	}
+	if b.ownKeys == nil {
+		defer g.buckets.Remove(name)
+		return g.catalog.erase(ctx, kindBucket+name)
+	}
+	for {
+		ended, err := b.destroy(ctx)
+		switch {
+		case errors.Is(err, errKept):
+		case errors.Is(err, errHasUploads):
+			if err := b.abortUploads(ctx); err != nil {
+				return err
+			}
+		case err != nil:
+			return err
+		default:
+			if err := g.catalog.erase(ctx, catalogEntry(name, ended)); err != nil {
+				g.Log.Debug("a deleted bucket keeps its entry in the catalog, which listings skip", "error", err)
+			}
+			return nil
+		}
+	}
+}
+
+// destroy makes one attempt, and returns the floor of the life that it has ended. Package index describes the steps.
+func (b *bucket) destroy(ctx context.Context) (ended uint64, err error) {
+	p, _, err := b.fetchPolicy(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if !p.exists {
+		return 0, cmp.Or(b.bury(ctx, p), ErrNoBucket)
+	}
+	if _, err := b.checkEmpty(ctx, p); err != nil { // a closing would hold up the users of a full bucket
+		return 0, err
+	}
+	p, err = b.changePolicy(ctx, func(p *policy) error {
+		p.closing = &index.Closing{ID: rand.Uint64() | 1}
+		return p.usable()
+	})
+	if err != nil || p.closing == nil || !p.exists {
+		return 0, cmp.Or(err, errKept)
+	}
+	generation, objection := b.checkEmpty(ctx, p)
+	deleted, err := b.g.Index.Decide(ctx, b.id, *p.closing, objection == nil, cmp.Or(generation, b.generation.Load()))
+	if err != nil {
+		return 0, explain(err)
+	}
+	if !deleted {
+		_, _ = b.changePolicy(ctx, (*policy).usable) // without the mark, others need not look for the verdict
+		return 0, cmp.Or(objection, errKept)
+	}
+	gone := *p
+	gone.end()
+	return p.floor, b.bury(ctx, &gone)
+}
+
+// end works into a closing policy the verdict that its bucket is deleted. Every device must arrive at the
+// same new key, as either of two rival policies may be the one that is read for a while.
+func (p *policy) end() {
+	if len(p.grants) > 0 {
+		p.rotateTo(seal.KeyID(binary.LittleEndian.AppendUint64(nil, p.closing.ID)))
+	}
+	p.exists, p.floor, p.grants, p.link = false, p.closing.Floor, nil, nil
+}
+
+// bury writes down the deletion of a bucket whose policy is still closing, so that seats refuse its guests. The
+// version lies just above the closing's, and so below that of any policy which makes the bucket again.
+func (b *bucket) bury(ctx context.Context, p *policy) error {
+	if p.closing == nil {
+		return nil
+	}
+	buried := *p
+	buried.closing = nil
+	buried.version.Tie++
+	record, err := b.encodePolicy(&buried)
+	if err == nil {
+		_, err = b.g.Index.Put(ctx, b.id, record, b.generation.Load())
+	}
+	return explain(err)
+}
+
+// checkEmpty fails if the bucket holds objects or uploads. Settings, and guests' records that do not open, end
+// with the bucket.
+func (b *bucket) checkEmpty(ctx context.Context, p *policy) (generation uint64, err error) {
+	var objection error
+	record := index.Record{Entry: index.Entry{Version: p.version}, Floor: p.floor}
+	generation, err = b.g.Index.Contents(ctx, b.id, record, func(lookup index.Lookup) error {
+		c, err := openRecord(b.ownKeys, lookup.Record)
+		switch name := c.summary.Name; {
+		case err != nil && !lookup.Guest:
+			return err
+		case err != nil:
+		case strings.HasPrefix(name, kindObject):
+			objection = ErrNotEmpty
+		case strings.HasPrefix(name, kindUpload), strings.HasPrefix(name, kindPart):
+			objection = errHasUploads
+		}
+		return objection
+	})
+	return generation, cmp.Or(objection, explain(err))
+}
+
+// abortUploads ends the multipart uploads of a bucket that holds no object.
+func (b *bucket) abortUploads(ctx context.Context) error {
+	if objects, err := b.first(ctx, kindObject, "", 1); err != nil || len(objects) > 0 {
+		return cmp.Or(err, ErrNotEmpty)
+	}
+	return b.expireUploads(ctx, func(summary) bool { return true })
+}
