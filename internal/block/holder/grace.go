@@ -17,9 +17,11 @@ import (
 var graceClasses = [...]struct {
 	largest int64
 	refill  time.Duration
-}{{20 << 20, time.Hour}, {1 << 20, time.Hour}, {64 << 10, time.Hour}, {2 << 10, time.Minute}}
+}{{20 << 20, time.Hour}, {1 << 20, time.Hour}, {64 << 10, time.Hour}, {lockSize, time.Minute}}
 
 const (
+	// lockSize is more than a backup program's lock takes.
+	lockSize = 2 << 10
 	// A class's allowance is one graceShare of the member's part of the quota, within these bounds.
 	graceShare, leastGrace, mostGrace = 25, 64 << 10, 64 << 20
 	// graceSteps bounds a member who keeps writing: each smaller class stops that many allowances further on.

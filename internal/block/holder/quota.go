@@ -61,6 +61,9 @@ func (s *Server) room(l limits, member identity.Key, size int, fresh bool) (take
 		return 0, store.ErrSick
 	}
 	space := s.cfg.Store.Room(member)
+	if size <= lockSize { // so that a backup can be restored from a full cooperative
+		l.writes += l.writes / overdraftShare
+	}
 	if need := store.Footprint(size); fresh && (space.Free < need || float64(space.Used+need) > l.writes) {
 		return 0, block.ErrFull
 	}

@@ -64,6 +64,8 @@ func BenchmarkFullDisk(b *testing.B) {
 		b.ReportMetric(float64(after.HeapAlloc)-float64(before.HeapAlloc), "B-resident")
 	})
 	b.Run("list-volume", func(b *testing.B) {
+		s = openStore(b, dir, 1<<40)
+		<-s.swept
 		for b.Loop() {
 			_, err := s.List(last.Volume)
 			fixture.Must(b, err)

@@ -133,3 +133,21 @@ func TestSmallObjectsShareAVolumeAcrossPausesUntilItHasHadItsShare(t *testing.T)
 		}
 	})
 }
+
+func TestAFullCooperativeStillTakesALock(t *testing.T) {
+	bothWays(t, 0, func(c *blocktest.Cooperative) {
+		c.AddHomes(3, 2e6)
+		g := c.Gateway()
+		for _, size := range []int{100_000, 3000} {
+			for err := error(nil); !errors.Is(err, block.ErrFull); time.Sleep(time.Second) {
+				_, err = c.TryPut(g, size)
+			}
+		}
+		c.Put(g, 200)
+		for _, h := range c.Hosts {
+			if u := h.Store.Usage(); u.Bytes > u.Capacity*87/100 {
+				c.Errorf("writes took %d of %d bytes", u.Bytes, u.Capacity)
+			}
+		}
+	})
+}
