@@ -43,6 +43,8 @@ func (p *Planner) widen(r *Read) {
 		case s.spare() && !r.Patient && !explored && p.spareGauge(r, s).samples(p.now, spareMemory) < 2:
 			explored = true // only asking shows which places have spare copies
 			p.ask(r, s)
+		case chance >= likely && !r.declined && !p.loaded(): // it is there to turn to, and probably idle
+			wanted--
 		case r.Patient && p.now.Sub(s.peer.calledAt) < freshFor: // an earlier block's call speaks for this one
 			wanted--
 		default:

@@ -68,7 +68,7 @@ var Default = Tuning{
 	PullChunks:    24,
 	Depth:         200 * time.Millisecond,
 	RelayPrice:    1,
-	OvertakePrice: 0.5, BlindOvertake: 250 * time.Millisecond,
+	OvertakePrice: 1, BlindOvertake: 150 * time.Millisecond,
 
 	LoadedQueue: 25 * time.Millisecond, KeeperGrace: 250 * time.Millisecond,
 	BusyKeeper: 60 * time.Millisecond,
