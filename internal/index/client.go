@@ -127,6 +127,9 @@ func (c *Client) confirm(ctx context.Context, bucket Bucket, r *reading, result 
 	if !sent {
 		return record.Signed{}, errNotSent
 	}
+	if entry := found.signed.Record.Entry; entry.Deleted && entry.Name != PolicyName && result.Config.Forgets(found.signed.Generation) {
+		return found.signed, nil // the other seats have dropped it, or soon will
+	}
 	if len(holders) < result.Config.Majority() {
 		stored, err := c.store(ctx, wire.PutRequest{Bucket: bucket, Body: found.Body, Holder: &holders[0]})
 		if err != nil {

@@ -5,6 +5,7 @@ package copies
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -33,6 +34,7 @@ type Copier struct {
 	storing chan struct{}    // held to commit a large batch
 	credits quota.Allowances // by a source's keeper; see limit
 	copied  prometheus.Counter
+	swept   [record.Partitions]atomic.Uint64 // the generation in which spent records were last dropped
 
 	mu    sync.Mutex
 	lanes map[uint16]*lane

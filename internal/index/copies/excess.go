@@ -28,13 +28,13 @@ func (pl *puller) limit(ctx context.Context, items []record.Item) error {
 	view := pl.Roster.Current()
 	keeper, _ := view.Owner(pl.how.To)
 	var doubtful []int
-	owners := map[int]identity.Key{}
+	records := map[int]record.Signed{}
 	for i, item := range items {
 		if item.Key.Bucket == record.Releases && item.Version.Counter > config.Generation {
 			doubtful = append(doubtful, i) // a note that would not expire
 		} else if len(item.Body) > 0 {
 			if signed, _ := record.Decode(item.Body); signed.Writer == keeper || signed.Owner() == keeper || !view.WasMember(signed.Owner()) || !view.WasMember(signed.Writer) {
-				doubtful, owners[i] = append(doubtful, i), signed.Owner()
+				doubtful, records[i] = append(doubtful, i), signed
 			}
 		}
 	}
@@ -46,14 +46,15 @@ func (pl *puller) limit(ctx context.Context, items []record.Item) error {
 		added := map[identity.Key]int64{}
 		doubtful = slices.DeleteFunc(doubtful, func(i int) bool {
 			old := tx.Get(items[i].Key)
-			owner, signed := owners[i]
-			if held := items[i].Version.Compare(old.Version) <= 0; held || !signed {
+			signed, isRecord := records[i]
+			if held := items[i].Version.Compare(old.Version) <= 0; held || !isRecord {
 				growth[i] = record.MaxSummary // for a note, far more than it takes: no honest seat makes such
 				return held
 			}
 			growth[i] = max(0, store.Cost(items[i])-store.Cost(old))
-			added[owner] += growth[i]
-			return growth[i] == 0 || view.WasMember(owner) && tx.Usage(owner)+added[owner] <= 2*bound
+			account := store.Account(items[i], signed)
+			added[account] += growth[i]
+			return growth[i] == 0 || view.WasMember(signed.Owner()) && view.WasMember(signed.Writer) && tx.Usage(account)+added[account] <= 2*bound
 		})
 		return nil
 	})

@@ -141,6 +141,7 @@ func (s *Copier) Owe(p uint16) {
 
 // Run offers the seats the records that they may lack, until ctx ends.
 func (s *Copier) Run(ctx context.Context) {
+	s.Tasks.Go(s.keepSweeping)
 	for _, p := range s.Store.Partitions((*seat.State).Known) { // what the last run may have owed
 		if st := s.Store.Status(p); st.Config.Salvaging() && st.Sum.Count > 0 || s.Store.Status(aside(p)).Sum.Count > 0 {
 			s.Owe(p)

@@ -30,13 +30,14 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 		return reply, refusal(wire.Rejected)
 	}
 	w := write{PutRequest: q, item: record.Item{Key: record.Key{Bucket: q.Bucket.ID(), Name: entry.Name}, Version: entry.Version, Body: q.Body}}
+	account := store.Account(w.item, claimed)
 	var (
 		config seat.Config
 		held   record.Version
 		usage  int64
 	)
 	err = r.view(ctx, q.Bucket, q.Holder == nil, func(tx *store.Tx, _ record.BucketID) error {
-		config, held, usage = tx.State().Config, tx.Get(w.item.Key).Version, tx.Usage(q.Bucket.Owner)
+		config, held, usage = tx.State().Config, tx.Get(w.item.Key).Version, tx.Usage(account)
 		return nil
 	})
 	// The writer of a guarded name must also hear whether a higher version has been reserved.
@@ -53,7 +54,7 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 	if err := r.checkTicket(config, w); err != nil {
 		return reply, err
 	}
-	elsewhere := r.usageElsewhere(ctx, q.Bucket.Owner, usage)
+	elsewhere := r.usageElsewhere(ctx, account, usage)
 	err = r.store(config, w, func(tx *store.Tx) (bool, error) {
 		highest := r.highest(tx, w.item.Key)
 		next, _ := record.NextCounter(highest.Counter, config.Epoch, r.policyOf(tx, w.item.Key.Bucket).floor)

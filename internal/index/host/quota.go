@@ -57,7 +57,7 @@ func (s *Server) handleUsage() {
 	})
 }
 
-// usageElsewhere estimates an owner's bytes at the second fullest of the other seats, given those here.
+// usageElsewhere estimates an account's bytes at the second fullest of the other seats, given those here.
 //
 // Catch-up hands the others whatever one seat takes, so the emptiest must not decide alone. Nor may the
 // fullest, which could be lying.
@@ -90,30 +90,37 @@ func (r *request) usageElsewhere(ctx context.Context, owner identity.Key, here i
 	return last.elsewhere
 }
 
-// fits reports whether the bucket's owner has room, here and elsewhere, for a gateway's new record.
+// fits reports whether there is room, here and elsewhere, for a gateway's new record. elsewhere is of its account.
 //
 // A write that adds nothing always fits. A deletion, or a change of policy such as a revocation, can be a
 // little larger than what it replaces, so those get twice the quota. They cannot be free, as seats cannot
-// tell a true one from padding. A guest's get less, or it could use up the room for its own revocation.
+// tell a true one from padding. Each new object may become a tombstone, so a member who has written very many
+// of those must wait for some to expire.
 func (r *request) fits(tx *store.Tx, item record.Item, signed record.Signed, elsewhere int64) bool {
 	if !r.mayName(signed.Owner(), len(signed.Record.Uploads)) {
 		return false
 	}
 	old := tx.Get(item.Key)
 	growth := store.Cost(item) - store.Cost(old)
-	if growth <= 0 || old.Version.Compare(item.Version) >= 0 {
+	if growth <= 0 && !revives(old, signed) || old.Version.Compare(item.Version) >= 0 {
 		return true
 	}
-	bound := quota.Records(r.Roster.Current())
-	switch deleted := signed.Record.Entry.Deleted; {
-	case deleted && signed.Permit != nil:
-		bound += bound / 2
-	case deleted || item.Key.Name == record.PolicyName && !old.Version.IsZero():
-		bound *= 2
-	case r.Crowded.Load():
-		return false
+	bound, used := quota.Records(r.Roster.Current()), max(tx.Usage(store.Account(item, signed)), elsewhere)
+	switch {
+	case item.Key.Name == record.PolicyName && !old.Version.IsZero():
+		return used+growth <= 2*bound
+	case signed.Record.Entry.Deleted:
+		return used+tx.Usage(signed.Owner())+growth <= 2*bound
+	case revives(old, signed):
+		growth = store.Cost(item)
 	}
-	return max(tx.Usage(signed.Owner()), elsewhere)+growth <= bound
+	return !r.Crowded.Load() && used+growth <= bound && tx.Usage(store.Deletions(signed.Writer)) <= bound+bound/2
+}
+
+// revives reports whether an object takes the place of a tombstone, which frees nothing in the owner's account.
+func revives(old record.Item, signed record.Signed) bool {
+	was, _ := record.Decode(old.Body)
+	return was.Record.Entry.Deleted && !signed.Record.Entry.Deleted && old.Key.Name != record.PolicyName
 }
 
 // mayName spends part of an owner's allowance of uploads. Each may become a release note, which has no owner

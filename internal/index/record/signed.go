@@ -95,6 +95,9 @@ func Sign(secret identity.Secret, bucket Bucket, r Record, generation uint64, pe
 	return item, s.wellFormed(item)
 }
 
+// IsFirstFormat reports whether one of the first releases wrote the body.
+func IsFirstFormat(body []byte) bool { return len(body) > 0 && body[0] == firstFormat }
+
 // Decode reads an item's body without checking it.
 func Decode(body []byte) (s Signed, err error) {
 	end := len(body) - signatureSize
@@ -168,7 +171,7 @@ func (s Signed) wellFormed(item Item) error {
 // message is what the writer of a body has signed.
 func message(id BucketID, body []byte) []byte {
 	signed := slices.Concat(id[:], body[:len(body)-signatureSize])
-	if body[0] == firstFormat {
+	if IsFirstFormat(body) {
 		signed = append(signed, make([]byte, signatureSize)...)
 	}
 	return signed

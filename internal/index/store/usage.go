@@ -1,6 +1,7 @@
 package store
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 
 	"keyroute.example/keyroute/internal/index/record"
@@ -18,7 +19,22 @@ func Cost(item record.Item) int64 {
 	return int64(len(item.Body)) + recordOverhead
 }
 
-// Usage is the cost of all the records in an owner's buckets, in every partition of this store.
+// Account is what an item is charged to: the bucket's owner, or for a tombstone its writer's Deletions. So
+// tombstones take no room from objects, and a guest's take none from the owner. The first releases charged
+// theirs to the owner, where they stay until they expire.
+func Account(item record.Item, signed record.Signed) identity.Key {
+	if signed.Record.Entry.Deleted && item.Key.Name != record.PolicyName && !record.IsFirstFormat(item.Body) {
+		return Deletions(signed.Writer)
+	}
+	return signed.Owner()
+}
+
+// Deletions is the account of the tombstones that a member has written.
+func Deletions(member identity.Key) identity.Key {
+	return sha256.Sum256(append([]byte("keyroute deletions "), member[:]...))
+}
+
+// Usage is the cost of all the records in an account, in every partition of this store.
 func (t *Tx) Usage(owner identity.Key) int64 {
 	n, _ := binary.Varint(t.tx.Bucket(usageTable).Get(owner[:]))
 	return n

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"encoding/binary"
 	"errors"
 
@@ -54,7 +53,8 @@ func (t *Tx) Replace(item record.Item) {
 	was, now := decodeBody(old), decodeBody(item)
 	t.noteWrite(old, was.Record.Entry.Deleted, item.Version)
 	dropped := was.Record.Uploads
-	t.charge(cmp.Or(now.Owner(), was.Owner()), Cost(item)-Cost(old))
+	t.charge(Account(old, was), -Cost(old))
+	t.charge(Account(item, now), Cost(item))
 	var value []byte
 	if !item.Version.IsZero() {
 		value = append(words(item.Version.Counter, item.Version.Tie), item.Body...)

@@ -1,0 +1,130 @@
+package copies
+
+// Each host drops spent records by itself, once in each generation. Until all have, their digests differ, so a
+// copy leaves out the spent records that the host lacks. To hold one for longer is always safe.
+
+import (
+	"context"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/wake"
+)
+
+const (
+	// sweepEvery is how soon a host notices a new generation.
+	sweepEvery = 5 * time.Second
+	// sweepBatch is how many records one transaction looks at.
+	sweepBatch = 1024
+)
+
+// judge tells spent records from the rest, within one transaction.
+type judge struct {
+	tx     *store.Tx
+	view   roster.View
+	bucket record.BucketID // whose floor is known
+	floor  uint64
+}
+
+// spent reports whether an item is an old tombstone, an old leftover of a deleted bucket, or the record of an
+// owner who has forfeited it. A policy stays as long as its owner, as it holds the bucket's floor and keys.
+func (j *judge) spent(item record.Item) bool {
+	signed, err := record.Decode(item.Body)
+	config := j.tx.State().Config
+	switch {
+	case err != nil || config.Salvaging():
+		return false
+	case j.view.Forfeited(signed.Owner()):
+		return true
+	case item.Key.Name == record.PolicyName || !config.Forgets(signed.Generation):
+		return false
+	case signed.Record.Entry.Deleted:
+		return true
+	}
+	if j.bucket != item.Key.Bucket {
+		policy, _ := record.Decode(j.tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName}).Body)
+		j.bucket, j.floor = item.Key.Bucket, policy.Record.Floor
+	}
+	return item.Version.Counter < j.floor
+}
+
+// skips reports whether a copy leaves an item out. A seat change needs equal digests, so it takes everything.
+func (pl *puller) skips(j *judge, item record.Item) bool {
+	if !j.spent(item) {
+		return false
+	}
+	if pl.mode == Merge && !j.tx.State().Sealed() && j.tx.Get(item.Key).Version.IsZero() {
+		return true
+	}
+	pl.swept[pl.source.Partition].Store(0)
+	return false
+}
+
+func (s *Copier) keepSweeping(ctx context.Context) {
+	for wake.After(ctx, sweepEvery) {
+		for _, p := range s.Store.Partitions(func(state *seat.State) bool { return state.Config.Forgets(0) }) {
+			st := s.Store.Status(p)
+			if st.Sum.Count == 0 || !s.maySweep(st.State, st.Sum) || s.swept[p].Swap(st.Config.Generation) == st.Config.Generation {
+				continue
+			}
+			if err := s.sweep(ctx, p); err != nil {
+				s.swept[p].Store(0)
+			}
+		}
+	}
+}
+
+// maySweep leaves alone a copy that is part of a seat change, or of a parked epoch.
+func (s *Copier) maySweep(state seat.State, sum record.Sum) bool {
+	return state.Writable(s.Self) || !state.Config.Has(s.Self.Key) && !state.Config.Parked() && !state.Frozen(sum)
+}
+
+func (s *Copier) sweep(ctx context.Context, p uint16) error {
+	for from := new(record.Key); from != nil && ctx.Err() == nil; {
+		var spent []record.Item
+		err := s.Store.View(p, func(tx *store.Tx) error {
+			spent, from = findSpent(&judge{tx: tx, view: s.Roster.Current()}, *from)
+			return nil
+		})
+		for err == nil && len(spent) > 0 {
+			err = s.Store.Update(p, func(tx *store.Tx) error {
+				if !s.maySweep(tx.State(), tx.Sum()) {
+					return local.ErrSuperseded
+				}
+				for full := false; len(spent) > 0 && !full; spent, full = spent[1:], tx.Full() {
+					if tx.Get(spent[0].Key).Version == spent[0].Version {
+						tx.Replace(record.Item{Key: spent[0].Key})
+					}
+				}
+				return nil
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// findSpent looks at one batch of records, and returns where the next begins, or nil.
+func findSpent(j *judge, from record.Key) (spent []record.Item, next *record.Key) {
+	seen := 0
+	for bucket := range j.tx.Buckets(from.Bucket) {
+		if bucket.Range.Bucket == from.Bucket {
+			bucket.Range.First = from.Name
+		}
+		for item := range j.tx.Items(bucket.Range) {
+			if seen++; seen > sweepBatch {
+				return spent, &item.Key
+			}
+			if j.spent(item) {
+				spent = append(spent, record.Item{Key: item.Key, Version: item.Version})
+			}
+		}
+	}
+	return spent, nil
+}

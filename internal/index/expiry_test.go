@@ -1,0 +1,78 @@
+package index_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/seat"
+)
+
+func TestTombstonesExpireAndWhatTheyDeletedStaysDeleted(t *testing.T) {
+	play(t, indextest.Options{Homes: 7, Hints: true, Generation: generation}, func(s scene) {
+		s.put("kept", "1")
+		s.put("deleted", "1")
+		var l listing
+		s.follow(s.gw, &l)
+		time.Sleep(time.Second)
+		sleeper := s.Seats()[0]
+		sleeper.Sleep()
+		s.replaced(time.Minute, sleeper)
+		s.put("deleted", "")
+		s.age(seat.TombstoneGenerations - 1)
+		if n := s.Latest().Records; n != 2 {
+			s.t.Fatal(n, "records before the tombstone's time is up")
+		}
+		s.age(1)
+		s.Await(time.Minute, "expiry", func() bool { return s.Converged() && s.Latest().Records == 1 })
+		if s.follow(s.gw, &l); !l.entries[name("deleted")].Version.IsZero() {
+			s.t.Error("a follower that missed the tombstone still has the name")
+		}
+
+		sleeper.Wake()
+		s.Await(10*time.Minute, "the sleeper's return", func() bool { return among(s.Seats(), sleeper.Key) && s.Converged() })
+		time.Sleep(time.Minute)
+		s.expect(s.Gateway("owner"), "deleted", "")
+		s.expect(s.gw, "kept", "1")
+		s.put("deleted", "2")
+		s.expect(s.Gateway("owner"), "deleted", "2")
+	})
+}
+
+func TestAGuestsTombstonesStopOnlyTheGuest(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Generation: generation}, func(s scene) {
+		s.Roster.SetQuota(1)
+		s.grant(s.friend(true))
+		friend := s.Gateway("friend")
+		var err error
+		for n := 0; err == nil && n < 100; n++ {
+			if err = s.putLarge(friend, s.Bucket, fmt.Sprint(n), false); err == nil {
+				err = s.putLarge(friend, s.Bucket, fmt.Sprint(n), true)
+			}
+		}
+		if !errors.Is(err, index.ErrQuota) {
+			s.t.Fatalf("the guest's writes end with %v", err)
+		}
+		s.fillQuota("own", false, 15)
+		s.put("own0", "")
+		s.age(seat.TombstoneGenerations + 1)
+		if err := s.putLarge(friend, s.Bucket, "later", false); err != nil {
+			s.t.Fatalf("the guest, once its tombstones have expired: %v", err)
+		}
+	})
+}
+
+func TestAForfeitedOwnersRecordsAreDropped(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Generation: generation}, func(s scene) {
+		s.put("a", "1", upload.ID)
+		s.Expel("owner")
+		s.age(seat.TombstoneGenerations + 1)
+		s.garbage(false)
+		s.Roster.Forfeit(s.Bucket.Owner)
+		s.age(4)
+		s.garbage(true)
+	})
+}
