@@ -229,6 +229,36 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestCutOffMinorityMovesNoSeat",
 	},
 	{
+		"a warden's own records are of no epoch", "seat/state.go",
+		" && !s.Config.Parked() }", " }",
+		"TestAnyOneCourierStartsAParkedPartition",
+	},
+	{
+		"a courier's records are frozen", "copies/pull.go",
+		"tx.State().Frozen(tx.Sum()) && !pl.kept", "false",
+		"TestALyingWardenNeitherEmptiesACourierNorSeatsEmptyHosts",
+	},
+	{
+		"a warden sees that the next seats hold the parked records", "moves/vet.go",
+		"return false })) > next.Slack()", "return true })) > next.Slack()",
+		"TestALyingWardenNeitherEmptiesACourierNorSeatsEmptyHosts",
+	},
+	{
+		"a seat parks only its own records", "moves/park.go",
+		"st.Blank || st.Unsure || next.Carries(st.Sum)", "true",
+		"TestSeatsVoteOnlyToParkTheirOwnRecordsAtNight",
+	},
+	{
+		"an epoch with a far seat has six", "moves/choice.go",
+		"len(c.Seats) < seat.FarSeats", "false",
+		"TestAFarHostGetsNoSeatAmongFewerThanSix",
+	},
+	{
+		"a seat that has lost records answers nothing", "seat/state.go",
+		"self) && !s.Blank && s.Accepted", "self) && s.Accepted",
+		"TestARottenNameIsNotTakenForAbsent",
+	},
+	{
 		"a hint is confirmed by a ping", "moves/propose.go",
 		"old.Has(key) && !s.Peers.Confirm(ctx, key)", "key.IsZero()",
 		"TestHintAloneMovesNoSeat",

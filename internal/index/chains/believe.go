@@ -130,7 +130,7 @@ func (s *Verifier) Adopt(p uint16, chain seat.Chain) error {
 	s.lengthenTrail(p, s.Store.Status(p).Chain, chain)
 	err := s.Store.Update(p, func(tx *store.Tx) error {
 		was := tx.State()
-		if next, news := was.Learn(s.Runs, tx.Sum(), founding, chain); news {
+		if next, news := was.Learn(s.Runs(), tx.Sum(), founding, chain); news {
 			tx.SetState(next)
 			late = next.Late
 			lostSeat := was.Config.Has(s.Self.Key) && !was.Config.Parked() && !next.Holds(s.Self)
@@ -140,6 +140,9 @@ func (s *Verifier) Adopt(p uint16, chain seat.Chain) error {
 	})
 	if owes {
 		s.copier.Owe(p)
+	}
+	if chain.Head(founding).Has(s.Self.Key) {
+		s.copier.InUse(p)
 	}
 	s.seats.Adopted(p, late)
 	return err

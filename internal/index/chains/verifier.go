@@ -5,7 +5,6 @@ import (
 	"context"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"keyroute.example/keyroute/internal/index/copies"
@@ -48,15 +47,15 @@ func New(h *local.Host, copier *copies.Copier) *Verifier {
 }
 
 // Found notes the partitions whose epoch 0 names this host, unless it knows a later one.
-func (s *Verifier) Found(seats Seats) error {
+func (s *Verifier) Found(seats Seats) {
 	s.seats = seats
-	var group errgroup.Group
+	var group sync.WaitGroup
 	for p := range uint16(record.Partitions) {
 		if (s.Founds == nil || s.Founds(p)) && !s.Store.Status(p).Known() && s.Ranking.Founding(p).Has(s.Self.Key) {
-			group.Go(func() error { return s.Learn(p, nil) })
+			group.Go(func() { _ = s.Learn(p, nil) }) // if the disk fails, the other founders will tell it
 		}
 	}
-	return group.Wait()
+	group.Wait()
 }
 
 // Serve registers the handlers.

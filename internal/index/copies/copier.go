@@ -21,6 +21,7 @@ import (
 
 // Epochs is how a Copier passes on the chains that it meets.
 type Epochs interface {
+	Refresh(ctx context.Context, p uint16)
 	Hear(p uint16, chain seat.Chain)
 	Teach(ctx context.Context, to identity.Key, p uint16, chain seat.Chain)
 }
@@ -39,6 +40,7 @@ type Copier struct {
 	mu    sync.Mutex
 	lanes map[uint16]*lane
 	owed  map[uint16]bool // see Owe
+	used  map[uint16]bool // since idle time was last counted
 }
 
 // lane orders the copies of one partition. Copier.mu guards it.
@@ -54,7 +56,7 @@ type lane struct {
 func New(h *local.Host) *Copier {
 	return &Copier{
 		Host: h, bulk: make(chan struct{}, maxBulkCopies), mending: make(chan struct{}, maxBulkCopies), storing: make(chan struct{}, 1),
-		lanes: map[uint16]*lane{}, owed: map[uint16]bool{},
+		lanes: map[uint16]*lane{}, owed: map[uint16]bool{}, used: map[uint16]bool{},
 		copied: h.Counter("catchup_bytes_total", "Bytes that this host has read from other seats."),
 	}
 }

@@ -147,6 +147,7 @@ func (s *Copier) Run(ctx context.Context) {
 			s.Owe(p)
 		}
 	}
+	s.Tasks.Go(s.keepExpiring)
 	waiting := map[uint16]time.Time{}
 	for wake.After(ctx, local.Jitter(local.CheckEvery)) {
 		s.Paused(ctx)

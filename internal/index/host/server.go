@@ -4,7 +4,7 @@ package host
 
 import (
 	"context"
-	"errors"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
@@ -15,8 +15,12 @@ import (
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/moves"
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
+
+// firstScrub leaves the disk to the catching up that follows a start.
+const firstScrub = 2 * time.Minute
 
 // Config configures the index on a node.
 type Config = local.Config
@@ -59,9 +63,7 @@ func New(config Config) (*Server, error) {
 	s.spareBytes = rate.NewLimiter(spareBytesPerSecond, spareBytesPerSecond)
 	s.verifier = chains.New(h, s.copier)
 	s.mover = moves.New(h, s.copier, s.verifier)
-	if err := s.verifier.Found(s.mover); err != nil {
-		return nil, errors.Join(err, h.Store.Close())
-	}
+	s.verifier.Found(s.mover)
 	s.mover.Serve()
 	s.copier.Serve(s.verifier)
 	s.verifier.Serve()
@@ -77,9 +79,25 @@ func (s *Server) Run(ctx context.Context) error {
 	s.Tasks.Go(s.copier.Run)
 	s.Tasks.Go(s.listings.Run)
 	s.Tasks.Go(s.verifier.Run)
-	<-ctx.Done()
+	s.Tasks.Go(s.keepScrubbing)
+	for ctx.Err() == nil {
+		select {
+		case <-s.Store.Ailing():
+			s.mover.Reconsider()
+		case <-ctx.Done():
+		}
+	}
 	s.Tasks.Stop()
 	return s.Store.Close()
+}
+
+// keepScrubbing reads the index file soon after the start, and then once in each generation.
+func (s *Server) keepScrubbing(ctx context.Context) {
+	for wait := firstScrub; wake.After(ctx, local.Jitter(wait)); wait = max(s.Generation, firstScrub) {
+		if err := s.Store.Scrub(ctx); err != nil && ctx.Err() == nil {
+			s.Log.Debug("the scrub of the index file ended early", "error", err)
+		}
+	}
 }
 
 // Handover gives this host's seats to others, before its lid closes or it retires. It fails if some have
@@ -92,6 +110,7 @@ func (s *Server) Woke() { s.mover.Woke() }
 // SetCrowded says whether the host has all but used up the space that it offers. It then gives up its seats
 // where others can take them, stops being a standby, and takes from gateways no record that needs more room.
 func (s *Server) SetCrowded(crowded bool) {
+	crowded = crowded || s.Store.Crowded()
 	if s.Crowded.Swap(crowded) != crowded {
 		s.mover.Reconsider()
 	}

@@ -78,6 +78,7 @@ type Host struct {
 	metrics *prometheus.Registry
 	mu      sync.Mutex
 	full    bool
+	stalled bool
 	woken   chan struct{} // nil while the lid is open
 }
 
@@ -292,6 +293,11 @@ func (h *Host) Start() {
 		time.Sleep(h.c.Commit)
 		h.mu.Lock()
 		defer h.mu.Unlock()
+		for h.stalled && !h.full {
+			h.mu.Unlock()
+			time.Sleep(time.Second)
+			h.mu.Lock()
+		}
 		if h.full {
 			return syscall.ENOSPC
 		}
@@ -374,6 +380,13 @@ func (h *Host) SetFull(full bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.full = full
+}
+
+// SetStalled makes every commit hang.
+func (h *Host) SetStalled(stalled bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.stalled = stalled
 }
 
 // Disk copies the host's disk. Call it while the host is stopped, or after synctest.Wait.

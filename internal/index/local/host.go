@@ -45,9 +45,9 @@ type Config struct {
 	Metrics    prometheus.Registerer
 
 	// For simulations.
-	Founds       func(partition uint16) bool // nil founds them all
-	Paused       func(context.Context)       // returns once the laptop is awake; the busiest loops call it
-	BeforeCommit func() error                // see store.Config
+	Founds                    func(partition uint16) bool // nil founds them all
+	Paused                    func(context.Context)       // returns once the laptop is awake; the busiest loops call it
+	BeforeCommit, AfterCommit func() error                // see store.Config
 }
 
 // Host is one run of one laptop. It is safe for concurrent use.
@@ -55,7 +55,6 @@ type Host struct {
 	Config
 	Self    seat.Seat
 	Started time.Time
-	Runs    []seat.Seat // that the disk remembers, this one last
 	Store   *store.Store
 	Ranking *ranking.Ranking
 	Court   jury.Court
@@ -78,7 +77,7 @@ func Open(config Config) (*Host, error) {
 		config.Paused = func(context.Context) {}
 	}
 	self := seat.Seat{Key: config.Secret.Key(), Boot: seat.Boot(rand.Uint64() | 1)}
-	db, err := store.Open(store.Config{Dir: config.Dir, Boot: self.Boot, Log: config.Log, BeforeCommit: config.BeforeCommit})
+	db, err := store.Open(store.Config{Dir: config.Dir, Boot: self.Boot, Log: config.Log, BeforeCommit: config.BeforeCommit, AfterCommit: config.AfterCommit})
 	if err != nil {
 		return nil, err
 	}
@@ -86,10 +85,15 @@ func Open(config Config) (*Host, error) {
 	h.awakeSince.Store(&h.Started)
 	h.Court = jury.NewCourt(config.Endpoint, h.Ranking, config.Presence)
 	h.Peers = &Peers{presence: config.Presence, tasks: h.Tasks, table: map[identity.Key]*peer{}}
-	for _, boot := range db.Boots() {
-		h.Runs = append(h.Runs, seat.Seat{Key: self.Key, Boot: boot})
-	}
 	return h, nil
+}
+
+// Runs lists the runs that the disk remembers, this one last.
+func (h *Host) Runs() (runs []seat.Seat) {
+	for _, boot := range h.Store.Boots() {
+		runs = append(runs, seat.Seat{Key: h.Self.Key, Boot: boot})
+	}
+	return runs
 }
 
 // Counter registers a metric.

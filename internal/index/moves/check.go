@@ -2,6 +2,7 @@ package moves
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -47,6 +48,7 @@ func (s *Mover) handleChecks() {
 			}
 			st := s.Store.Status(p)
 			if st.Known() && st.Config.Epoch == claim.News.Epoch {
+				s.copier.InUse(p)
 				s.mu.Lock()
 				s.duty(p).checked = time.Now()
 				s.mu.Unlock()
@@ -137,7 +139,7 @@ func (s *Mover) retryDisk() {
 		tx.SetState(tx.State())
 		return nil
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, store.ErrDamaged) {
 		s.Log.Warn("the index cannot be written, so its seats are moving to other laptops", "error", err)
 	}
 }

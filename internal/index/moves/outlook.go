@@ -40,7 +40,7 @@ func (s *Mover) assess(p uint16) outlook {
 		}
 	}
 	o.planned = o.planner.Plan(o.present)
-	o.able = config.Has(s.Self.Key) && o.Source(s.Self, o.Sum) && !s.Removed()
+	o.able = config.Has(s.Self.Key) && o.Source(s.Self, o.Sum) && !s.Removed() && !s.Sick.Load() && s.Store.Failure() == nil
 	o.wanted = o.calledFor(o.planned, o.present)
 	o.possible = config.Quorum(o.present.Voters(config)) != nil
 	o.turn = len(ahead(config, o.present, s.Self.Key))

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -250,6 +252,12 @@ func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 	d, now := s.duty(p), time.Now()
 	switch {
 	case d.busy:
+	case o.Blank && slices.Contains(o.Config.Seats, s.Self) && s.Store.Failure() == nil:
+		// Only a new epoch lets this seat serve again, and the others cannot tell that it needs one.
+		if look = now.Add(local.Jitter(stuckGap)); o.possible && o.planner.Enough(o.planned) && now.After(d.retry) {
+			d.retry = now.Add(stuckGap / 2)
+			s.Tasks.Go(func(ctx context.Context) { s.askForChange(ctx, o.Config) })
+		}
 	case !o.able || !o.wanted || !o.possible:
 		d.wanted, d.retry, d.backoff = time.Time{}, time.Time{}, 0
 		if o.Config.Parked() { // it is looked at when a warden wakes, or the records come
@@ -300,4 +308,21 @@ func (s *Mover) tend(ctx context.Context, p uint16, running *atomic.Int32) {
 			d.retry = time.Now().Add(local.Jitter(d.backoff))
 		}
 	})
+}
+
+// askForChange seals the epoch at another seat, with the lowest ballot. That has it propose.
+func (s *Mover) askForChange(ctx context.Context, old seat.Config) {
+	ctx, cancel := context.WithTimeout(ctx, local.StepTimeout)
+	defer cancel()
+	order := wire.Order{News: wire.News{Partition: old.Partition, Epoch: old.Epoch}, Boot: s.Self.Boot, Ballot: seat.Ballot{Round: 1, Boot: 1}}
+	for _, key := range old.Keys() {
+		if key == s.Self.Key || s.BeliefOf(key).Absent() {
+			continue
+		}
+		// One is enough, and the others go on taking writes until it proposes.
+		if answer, err := s.send(ctx, wire.Seal, key, order); err == nil && !answer.Report.Blank {
+			s.verifier.Hear(old.Partition, answer.Chain)
+			return
+		}
+	}
 }

@@ -77,6 +77,7 @@ func (s *Mover) handleStep(method wire.Step, take func(context.Context, identity
 			if !config.Has(from) || !order.News.Chain.Head(config).Same(config) {
 				return answer, local.ErrNotSeat
 			}
+			s.copier.InUse(p)
 			if err := take(ctx, from, order, &answer); err != nil {
 				return answer, err
 			}

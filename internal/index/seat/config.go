@@ -91,8 +91,8 @@ type Voter struct {
 	Blank bool // it knows that its disk has lost the epoch
 }
 
-// Live reports whether the voter is still the run that the epoch names.
-func (c Config) Live(v Voter) bool { return slices.Contains(c.Seats, v.Seat) }
+// Live reports whether the voter is still the run that the epoch names, and has forgotten nothing.
+func (c Config) Live(v Voter) bool { return slices.Contains(c.Seats, v.Seat) && !v.Blank }
 
 // Quorum returns the voters to rely on if they are enough to end the epoch, else nil. Voters are distinct.
 //

@@ -26,7 +26,7 @@ type State struct {
 	_      struct{} `cbor:",toarray"`
 	Chain  Chain
 	Config Config // the chain's head
-	Blank  bool   // the epoch names this host, but this disk was never given its records
+	Blank  bool   // this disk was never given the epoch's records, or has lost some
 	Late   bool   // the host heard of the epoch only after the run that it names
 	// Unsure marks a disk that may hold a write which the partition has forgotten and collected. Usually it is
 	// sound, so it counts like any other, but its records are used only when Sound finds too few others.
@@ -49,7 +49,7 @@ func (s State) Holds(self Seat) bool { return s.Config.Has(self.Key) && !s.Blank
 // Readable reports whether self may answer reads. A seal alone does not stop them: no later epoch exists
 // until a majority has accepted, and what a majority held when sealed is in every merge.
 func (s State) Readable(self Seat) bool {
-	return slices.Contains(s.Config.Seats, self) && s.Accepted == nil && !s.Merged
+	return slices.Contains(s.Config.Seats, self) && !s.Blank && s.Accepted == nil && !s.Merged
 }
 
 // Writable reports whether self may store a write.
@@ -64,7 +64,12 @@ func (s State) Learn(runs []Seat, sum record.Sum, founding Config, chain Chain) 
 	}
 	self, next := runs[len(runs)-1], State{Chain: chain, Config: head}
 	i := slices.IndexFunc(head.Seats, func(named Seat) bool { return named.Key == self.Key })
-	if i < 0 || head.Seats[i] == self || len(chain) == 0 || head.Parked() || chain[len(chain)-1].Recovery() {
+	if i >= 0 && head.Seats[i] == self {
+		// It may have lost records after it reported them.
+		next.Blank = s.Blank && (i >= len(head.Given) || head.Given[i] != Mark(sum))
+		return next, true
+	}
+	if i < 0 || len(chain) == 0 || head.Parked() || chain[len(chain)-1].Recovery() {
 		return next, true
 	}
 	// An earlier run was given the records, but this disk may be from before that. It is trusted if it was a
@@ -72,7 +77,8 @@ func (s State) Learn(runs []Seat, sum record.Sum, founding Config, chain Chain) 
 	next.Late = true
 	follows := s.Known() && s.Config.Epoch+1 == head.Epoch && slices.Contains(runs, head.Seats[i])
 	intact := s.Holds(self) && !s.Late || i < len(head.Given) && head.Given[i] == Mark(sum)
-	next.Blank, next.Unsure = !follows, follows && !intact
+	next.Blank = !follows || s.Blank && !intact
+	next.Unsure = !next.Blank && !intact
 	return next, true
 }
 

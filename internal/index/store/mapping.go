@@ -3,7 +3,6 @@ package store
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 	"unsafe"
 
 	bolt "go.etcd.io/bbolt"
@@ -30,13 +29,6 @@ type mapping struct {
 
 	mu    sync.Mutex
 	floor int64 // the process's mapped bytes without the file's
-}
-
-// get is a lookup in one of the large tables.
-func (t *Tx) get(table, key []byte) []byte {
-	t.touch(stepsPerLookup)
-	defer t.store.waited(time.Now(), &t.store.warmer.lookups)
-	return t.tx.Bucket(table).Get(key)
 }
 
 // touch counts steps in the file.

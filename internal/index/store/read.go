@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"encoding/binary"
 	"iter"
 	"slices"
@@ -93,7 +92,7 @@ func (t *Tx) Buckets(from record.BucketID) iter.Seq[record.RangeSum] {
 // RangeSum is the digest of a range.
 func (t *Tx) RangeSum(r record.Range) record.Sum {
 	if r.Depth == 0 {
-		return decodeSum(t.tx.Bucket(totalsTable).Get(t.key(r.Bucket[:])))
+		return decodeSum(t.lookup(totalsTable, t.key(r.Bucket[:])))
 	}
 	var sum record.Sum
 	for _, child := range t.Children(r) {
@@ -137,19 +136,6 @@ func (t *Tx) key(parts ...[]byte) []byte {
 		key = append(key, part...)
 	}
 	return key
-}
-
-// scan walks the keys that have the prefix, starting at prefix+from, and yields them without it.
-func (t *Tx) scan(table, prefix, from []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func(rest, value []byte) bool) {
-		t.touch(stepsPerLookup)
-		c := t.tx.Bucket(table).Cursor()
-		for k, v := c.Seek(slices.Concat(prefix, from)); bytes.HasPrefix(k, prefix); k, v = t.next(c) {
-			if !yield(k[len(prefix):], v) {
-				return
-			}
-		}
-	}
 }
 
 func decodeItem(key record.Key, value []byte) record.Item {

@@ -3,15 +3,10 @@
 package store
 
 import (
-	"encoding/binary"
+	"cmp"
 	"errors"
-	"fmt"
 	"log/slog"
-	"os"
-	"path/filepath"
-	"runtime/debug"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,23 +14,13 @@ import (
 	bolt "go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
-	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
-	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/wake"
 )
 
-// FileName is the store's one file.
-const FileName = "index.db"
-
-const damagedSuffix = ".damaged"
-
-var errDamaged = errors.New("the index file is damaged")
-
 const (
-	lockWait = 5 * time.Second // for an earlier process to let go of the file
-	maxBoots = 256             // runs remembered
-	maxGroup = 256             // updates in one commit
+	maxGroup = 256 // updates in one commit
 	// maxRecent is how many of a partition's latest changes are remembered. Someone further behind
 	// compares digests instead, which takes more rounds.
 	maxRecent = 512
@@ -48,30 +33,26 @@ const (
 	slowCommit  = 40 * time.Millisecond
 	restShare   = 3
 	longestRest = time.Second
+	// stallAfter is when a commit counts as stuck. Further updates are then refused, and the host gives up its seats.
+	stallAfter = 5 * time.Second
+	// mendGap is the least time between attempts to mend or open the file.
+	mendGap = 5 * time.Second
 )
 
-// The tables. Every key starts with the partition. The names carry the format's version.
+// Reasons for which a store refuses.
 var (
-	statesTable  = []byte("states1")  // -> seat.State
-	recordsTable = []byte("records1") // bucket, name -> version, body
-	namedTable   = []byte("named1")   // upload -> how many records name it
-	totalsTable  = []byte("totals1")  // nothing, or bucket -> sum
-	slicesTable  = []byte("slices1")  // bucket, a name's first byte -> sum
-	bootsTable   = []byte("boots1")   // no partition: its own name -> the latest runs
-	usageTable   = []byte("usage1")   // no partition: owner -> the cost of its records
-	tables       = [][]byte{bootsTable, usageTable, statesTable, recordsTable, namedTable, totalsTable, slicesTable, snapshotsTable, marksTable}
+	ErrClosed  = errors.New("the index store is closed")
+	ErrStalled = errors.New("the index file's disk does not answer")
 )
-
-// ErrClosed is returned after Close.
-var ErrClosed = errors.New("the index store is closed")
 
 // Config configures a Store.
 type Config struct {
 	Dir  string
 	Boot seat.Boot
 	Log  *slog.Logger // may be nil
-	// BeforeCommit, if set, may delay or fail each commit, as a slow or full disk would.
-	BeforeCommit func() error
+	// BeforeCommit, if set, may delay or fail each commit, as a slow or full disk would. AfterCommit may fail it
+	// once it is in the file, as its last fsync would.
+	BeforeCommit, AfterCommit func() error
 }
 
 // Status is the committed state of a partition.
@@ -96,134 +77,51 @@ type update struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	config  Config
-	db      *bolt.DB
-	boots   []seat.Boot
-	damage  atomic.Pointer[error]
-	mapping mapping
-	warmer  warmer
-	hurry   atomic.Int32
-	updates chan update
-	closing chan struct{}
-	closed  chan struct{}
-	rested  time.Time // belongs to the writer
+	config           Config
+	ailing, breaking chan struct{} // for the host, and for the writer
+	mapping          mapping
+	warmer           warmer
+	hurry            atomic.Int32
+	updates          chan update
+	closing          chan struct{}
+	closed           chan struct{}
+	rested, mended   time.Time      // belong to the writer
+	doubtful         map[uint16]*Tx // likewise: a commit that failed, and yet is in the file
 
 	replaced []replaced // likewise; oldest first
 	reseated chan struct{}
 
 	mu         sync.Mutex
 	committed  sync.Cond
-	durable    int // the last transaction known to be fsynced
+	db         *database // nil if it could not be opened
+	boots      []seat.Boot
+	broken     error         // why the file must be mended or opened again before it is used
+	stalled    chan struct{} // closed while a commit is overdue
+	durable    int           // the last transaction known to be fsynced
 	committing bool
 	failure    error // of the last commit
 	partitions map[uint16]*partition
 }
 
-// Open opens or creates the store. Its cost does not depend on how many records there are.
-//
-// A file that cannot be read as a store is set aside. The host then returns as one with an empty disk.
+// Open opens or creates the store, and mends a file that is damaged or of an earlier format. If the disk does not
+// allow that, the store refuses everything and keeps trying, so that the host's other parts can start.
 func Open(config Config) (*Store, error) {
-	if err := os.MkdirAll(config.Dir, 0o700); err != nil {
-		return nil, err
-	}
-	path := filepath.Join(config.Dir, FileName)
-	s, err := openFile(config, path)
-	if errors.Is(err, errDamaged) || errors.Is(err, bolterrors.ErrInvalid) || errors.Is(err, bolterrors.ErrChecksum) {
-		if config.Log != nil {
-			config.Log.Warn("the index file is damaged; it will be copied again from the other seats", "kept_as", path+damagedSuffix, "error", err)
-		}
-		if err = os.Rename(path, path+damagedSuffix); err == nil {
-			s, err = openFile(config, path)
-		}
-	}
-	if err != nil {
-		return nil, err
-	}
-	go s.write()
-	return s, errors.Join(safefile.SyncDir(config.Dir), safefile.SyncDir(filepath.Dir(config.Dir)))
-}
-
-// guard turns what a damaged page does to bbolt, a panic or a memory fault, into an error.
-func guard(do func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", errDamaged, cause)
-		}
-	}()
-	return do()
-}
-
-func openFile(config Config, path string) (*Store, error) {
-	var db *bolt.DB
-	var file *os.File
-	open := func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
-		file, err = os.OpenFile(name, flag, mode)
-		return file, err
-	}
-	err := guard(func() (err error) {
-		db, err = bolt.Open(path, 0o600, &bolt.Options{Timeout: lockWait, FreelistType: bolt.FreelistMapType, OpenFile: open})
-		return err
-	})
-	if errors.Is(err, errDamaged) {
-		_ = file.Close() // a panic leaves it open, and Windows renames no open file
-	}
-	// A file that was torn as it was made. bbolt has no value for this error.
-	if err != nil && strings.HasPrefix(err.Error(), "file size too small") {
-		err = fmt.Errorf("%w: %w", errDamaged, err)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", path, err)
-	}
+	config.Log = cmp.Or(config.Log, slog.New(slog.DiscardHandler))
 	s := &Store{
-		config: config, db: db, partitions: map[uint16]*partition{},
+		config: config, partitions: map[uint16]*partition{}, boots: []seat.Boot{config.Boot},
 		warmer:   warmer{walks: streak{many: manySeeks, pause: walkPause}, lookups: streak{many: manyLookups, pause: lookupPause}},
-		reseated: make(chan struct{}, 1), updates: make(chan update), closing: make(chan struct{}), closed: make(chan struct{}),
+		reseated: make(chan struct{}, 1), ailing: make(chan struct{}, 1), breaking: make(chan struct{}, 1), stalled: make(chan struct{}),
+		updates: make(chan update), closing: make(chan struct{}), closed: make(chan struct{}),
 	}
 	s.committed.L = &s.mu
-	if err := guard(func() error { return db.Update(s.load) }); err != nil {
-		return nil, errors.Join(fmt.Errorf("read %s: %w", path, err), db.Close())
+	if err := s.start(); errors.Is(err, errNewer) || errors.Is(err, bolterrors.ErrTimeout) {
+		return nil, err
+	} else if err != nil {
+		config.Log.Warn("the index file cannot be opened, so this laptop holds no seats", "error", err)
+		s.broken = err
 	}
+	go s.write()
 	return s, nil
-}
-
-func (s *Store) load(tx *bolt.Tx) error {
-	s.durable = tx.ID()
-	// bbolt maps only what is there, so touch would give up memory that is not the file's.
-	if info, err := os.Stat(s.db.Path()); err != nil {
-		return err
-	} else if info.Size() < tx.Size() {
-		return fmt.Errorf("%w: it has %d of its %d bytes", errDamaged, info.Size(), tx.Size())
-	}
-	err := tx.ForEach(func(name []byte, _ *bolt.Bucket) error {
-		if !slices.ContainsFunc(tables, func(t []byte) bool { return string(t) == string(name) }) {
-			return fmt.Errorf("table %q was written by a newer version of keyroute", name)
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	for _, name := range tables {
-		if _, err := tx.CreateBucketIfNotExists(name); err != nil {
-			return err
-		}
-	}
-	if stored := tx.Bucket(bootsTable).Get(bootsTable); stored != nil {
-		if err := codec.Unmarshal(stored, &s.boots); err != nil {
-			return err
-		}
-	}
-	s.boots = append(s.boots[max(0, len(s.boots)-maxBoots):], s.config.Boot)
-	if err := tx.Bucket(bootsTable).Put(bootsTable, codec.Marshal(s.boots)); err != nil {
-		return err
-	}
-	t := &Tx{tx: tx, store: s}
-	return tx.Bucket(statesTable).ForEach(func(key, value []byte) error {
-		p := s.partition(binary.BigEndian.Uint16(key))
-		p.sum = decodeSum(t.get(totalsTable, key))
-		return codec.Unmarshal(value, &p.state)
-	})
 }
 
 // Close waits for the commit in progress. Call it once.
@@ -231,11 +129,18 @@ func (s *Store) Close() error {
 	close(s.closing)
 	<-s.closed
 	defer s.warmer.running.Wait()
-	return s.db.Close()
+	if s.db == nil {
+		return nil
+	}
+	return s.db.close()
 }
 
 // Boots lists the runs that have used this disk, the current one last.
-func (s *Store) Boots() []seat.Boot { return s.boots }
+func (s *Store) Boots() []seat.Boot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.boots
+}
 
 // partition needs s.mu.
 func (s *Store) partition(number uint16) *partition {
@@ -269,20 +174,29 @@ func (s *Store) Partitions(match func(*seat.State) bool) []uint16 {
 	return numbers
 }
 
-// Failure is the error of the last commit, or of any damaged page met since Open.
-func (s *Store) Failure() error {
-	if damage := s.damage.Load(); damage != nil {
-		return *damage
-	}
+// Stocked lists the partitions and shelves that have records, in order.
+func (s *Store) Stocked() (numbers []uint16) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.failure
+	for number, p := range s.partitions {
+		if p.sum.Count > 0 {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
 }
 
 // View runs read on one durable state of a partition.
 func (s *Store) View(number uint16, read func(*Tx) error) error {
 	for {
-		tx, err := s.db.Begin(false)
+		s.mu.Lock()
+		db, err := s.db, s.refusal()
+		s.mu.Unlock()
+		if err != nil {
+			return err
+		}
+		tx, err := db.Begin(false)
 		if err != nil {
 			return err
 		}
@@ -291,13 +205,17 @@ func (s *Store) View(number uint16, read func(*Tx) error) error {
 		for tx.ID() > s.durable && s.committing {
 			s.committed.Wait()
 		}
-		durable, failure, view := s.durable, s.failure, s.begin(tx, number)
+		durable, failure, broken, view := s.durable, s.failure, s.broken, s.begin(tx, number)
 		s.mu.Unlock()
 		switch {
+		case broken != nil:
+			return errors.Join(broken, tx.Rollback())
 		case tx.ID() == durable:
 			err := guard(func() error { return read(view) })
-			if errors.Is(err, errDamaged) {
-				s.damage.Store(&err)
+			if errors.Is(err, ErrDamaged) {
+				s.mu.Lock()
+				s.breakDown(db, err)
+				s.mu.Unlock()
 			}
 			return errors.Join(err, view.err, tx.Rollback())
 		case tx.ID() > durable:
@@ -319,9 +237,17 @@ func (s *Store) begin(tx *bolt.Tx, number uint16) *Tx {
 // from apply undoes nothing.
 func (s *Store) Update(number uint16, apply func(*Tx) error) error {
 	u := update{partition: number, apply: apply, done: make(chan error, 1)}
+	s.mu.Lock()
+	err, stalled := s.refusal(), s.stalled
+	s.mu.Unlock()
+	if err != nil {
+		return err
+	}
 	select {
 	case s.updates <- u:
 		return <-u.done
+	case <-stalled:
+		return ErrStalled
 	case <-s.closing:
 		return ErrClosed
 	}
@@ -330,8 +256,22 @@ func (s *Store) Update(number uint16, apply func(*Tx) error) error {
 func (s *Store) write() {
 	defer close(s.closed)
 	for group := []update(nil); ; {
+		s.mu.Lock()
+		broken := s.broken
+		s.mu.Unlock()
+		if broken != nil {
+			for _, u := range group {
+				u.done <- broken
+			}
+			group = nil
+			if !s.restore() {
+				return
+			}
+		}
 		if len(group) == 0 {
 			select {
+			case <-s.breaking:
+				continue
 			case u := <-s.updates:
 				group = s.rest(u)
 			case <-s.closing:
@@ -346,7 +286,9 @@ func (s *Store) write() {
 				more = false
 			}
 		}
+		ended := s.watchCommit()
 		results, err := s.commit(group)
+		ended()
 		for i, result := range results {
 			group[i].done <- errors.Join(result, err)
 		}
@@ -382,7 +324,7 @@ func (s *Store) commit(group []update) ([]error, error) {
 	if err != nil {
 		return results, err
 	}
-	defer tx.Rollback() //nolint:errcheck // fails only after a commit
+	defer s.db.abort(tx)
 	open, dirty := map[uint16]*Tx{}, false
 	for i, u := range group {
 		t := open[u.partition]
@@ -392,12 +334,11 @@ func (s *Store) commit(group []update) ([]error, error) {
 			s.mu.Unlock()
 			open[u.partition] = t
 		}
-		if results[i] = guard(func() error { return u.apply(t) }); errors.Is(results[i], errDamaged) {
+		if results[i] = guard(func() error { return u.apply(t) }); errors.Is(results[i], ErrDamaged) {
 			t.err = results[i]
-			s.damage.Store(&results[i])
 		}
 		dirty, err = dirty || t.dirty, errors.Join(err, t.err)
-		if t.Full() {
+		if t.Full() || t.err != nil {
 			results = results[:i+1]
 			break
 		}
@@ -413,17 +354,29 @@ func (s *Store) commit(group []update) ([]error, error) {
 		s.mu.Lock()
 		s.committing = true
 		s.mu.Unlock()
-		s.mapping.makeRoom(tx)
 		start := time.Now()
-		if err = guard(tx.Commit); time.Since(start) > slowCommit {
+		if err = guard(func() error { s.mapping.makeRoom(tx); return tx.Commit() }); time.Since(start) > slowCommit {
 			s.rested = time.Now().Add(min(restShare*time.Since(start), longestRest))
 		}
+		if err == nil && s.config.AfterCommit != nil {
+			err = s.config.AfterCommit()
+		}
+	}
+	// bbolt does not take a commit back if its last fsync fails, and nobody knows what of it is on the disk.
+	if err != nil && !errors.Is(err, ErrDamaged) && s.shows(id) {
+		s.doubtful = open
 	}
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	defer s.committed.Broadcast()
+	if (s.failure == nil) != (err == nil) {
+		wake.Signal(s.ailing)
+	}
 	s.committing, s.failure = false, err
+	if errors.Is(err, ErrDamaged) || s.doubtful != nil {
+		s.breakDown(s.db, err)
+	}
 	if err != nil {
 		return results, err
 	}
@@ -432,6 +385,13 @@ func (s *Store) commit(group []update) ([]error, error) {
 		s.partition(number).publish(t)
 	}
 	return results, nil
+}
+
+// shows reports whether readers would see a commit, or cannot be sure.
+func (s *Store) shows(id int) bool {
+	shown := true
+	_ = s.db.View(func(tx *bolt.Tx) error { shown = tx.ID() >= id; return nil })
+	return shown
 }
 
 func (p *partition) publish(t *Tx) {

@@ -149,14 +149,14 @@ func TestDamagedFileIsSetAside(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			config := Config{Dir: t.TempDir()}
 			s := open(t, config)
-			s.Update(1, func(tx *Tx) error { tx.SetState(generation(1)); return nil })
+			all := sample(t, s, 20)
 			s.Close()
 			path := filepath.Join(config.Dir, FileName)
 			data, _ := os.ReadFile(path)
 			os.WriteFile(path, damage(data), 0o600)
 			s = open(t, config)
 			defer s.Close()
-			if _, err := os.Stat(path + damagedSuffix); err != nil || s.Status(1).Known() {
+			if _, err := os.Stat(path + damagedSuffix); err != nil || s.Failure() != nil || expectWholeOrBlank(t, s, all) > 0 {
 				t.Fatal(err)
 			}
 		})

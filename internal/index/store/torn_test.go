@@ -4,6 +4,8 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+
+	"keyroute.example/keyroute/internal/index/record"
 )
 
 // bbolt does not make its file atomically, so a power cut or a full disk can leave any part of it.
@@ -53,7 +55,7 @@ func TestAFileThatLostItsEndIsSetAside(t *testing.T) {
 	}
 	s = open(t, config)
 	defer s.Close()
-	if _, err := os.Stat(path + damagedSuffix); err != nil || s.Status(1).Known() {
+	if _, err := os.Stat(path + damagedSuffix); err != nil || merge(s, item(1, record.Name{1}, 1)) != nil {
 		t.Fatal(err)
 	}
 }

@@ -36,7 +36,7 @@ func Deletions(member identity.Key) identity.Key {
 
 // Usage is the cost of all the records in an account, in every partition of this store.
 func (t *Tx) Usage(owner identity.Key) int64 {
-	n, _ := binary.Varint(t.tx.Bucket(usageTable).Get(owner[:]))
+	n, _ := binary.Varint(t.lookup(usageTable, owner[:]))
 	return n
 }
 

@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/record"
@@ -112,18 +111,39 @@ func (t *Tx) count(uploads [][16]byte, by int64) {
 
 func (t *Tx) addSum(table, key []byte, change record.Sum) {
 	var value []byte
-	if sum := decodeSum(t.tx.Bucket(table).Get(key)).Add(change); sum.Count > 0 {
+	if sum := decodeSum(t.lookup(table, key)).Add(change); sum.Count > 0 {
 		value = words(sum.Count, sum.Weight, sum.Hi, sum.Lo)
 	}
 	t.set(table, key, value)
 }
 
-// set deletes the key if value is nil.
-func (t *Tx) set(table, key, value []byte) {
-	t.dirty = true
-	if value == nil {
-		t.err = errors.Join(t.err, t.tx.Bucket(table).Delete(key))
-	} else {
-		t.err = errors.Join(t.err, t.tx.Bucket(table).Put(key, value))
+// DropSome deletes records, as many as fit a commit. The partition is marked blank, so that an epoch which was
+// told of them knows that they are gone.
+func (t *Tx) DropSome() {
+	const batch = 256
+	if state := t.state; state.Known() && !state.Blank {
+		state.Blank = true
+		t.SetState(state)
+	}
+	var keys []record.Key
+	for rest := range t.scan(recordsTable, t.key(), nil) {
+		bucket := record.BucketID(rest)
+		if keys = append(keys, record.Key{Bucket: bucket, Name: record.Name(rest[len(bucket):])}); len(keys) == batch {
+			break
+		}
+	}
+	for i, key := range keys {
+		if i == 0 || key.Bucket != keys[i-1].Bucket {
+			t.DropSnapshot(key.Bucket)
+		}
+		if t.Replace(record.Item{Key: key}); t.Full() {
+			break
+		}
 	}
 }
+
+// Note returns a value that belongs to the host and to no partition, or nil.
+func (t *Tx) Note(name string) []byte { return t.lookup(hostTable, []byte(name)) }
+
+// SetNote stores one.
+func (t *Tx) SetNote(name string, value []byte) { t.set(hostTable, []byte(name), value) }

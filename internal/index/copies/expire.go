@@ -1,0 +1,113 @@
+package copies
+
+// A host that loses a seat keeps its copy, which makes its return cheap and may serve a rescue. But every host
+// would in time have a copy of every partition that it is ranked for, so those that go unused are dropped.
+
+import (
+	"context"
+	"maps"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/wake"
+)
+
+const (
+	// KeptGenerations is for how much awake time a copy is kept that is neither a seat's nor a standby's.
+	KeptGenerations = 20
+	// idleSteps is how often in a generation that time is counted. The count is stored, as laptops restart.
+	idleSteps = 8
+	idleNote  = "idle"
+)
+
+// InUse notes that a partition's seats count on this host's copy.
+func (s *Copier) InUse(p uint16) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.used[p] = true
+}
+
+func (s *Copier) inUse(p uint16) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.used[p]
+}
+
+// keepExpiring counts each copy's idle time, and drops those whose time is up.
+func (s *Copier) keepExpiring(ctx context.Context) {
+	for wake.After(ctx, s.Generation/idleSteps) {
+		s.Paused(ctx)
+		for _, p := range s.countIdle() {
+			if s.servesWithout(ctx, p) {
+				s.drop(p)
+			}
+		}
+	}
+}
+
+// countIdle returns the partitions whose time is up. If the count cannot be stored, that only keeps them for longer.
+func (s *Copier) countIdle() (due []uint16) {
+	s.mu.Lock()
+	used := maps.Clone(s.used)
+	clear(s.used)
+	s.mu.Unlock()
+	idle := map[uint16]int{}
+	for _, shelf := range s.Store.Stocked() {
+		if p := shelf % record.Partitions; !used[p] && !s.Store.Status(p).Config.Has(s.Self.Key) {
+			idle[p] = 1
+		}
+	}
+	_ = s.Store.Update(0, func(tx *store.Tx) error {
+		before := map[uint16]int{}
+		_ = codec.Unmarshal(tx.Note(idleNote), &before) // there is none at first
+		for p := range idle {
+			if idle[p] += before[p]; idle[p] >= KeptGenerations*idleSteps {
+				due = append(due, p)
+			}
+		}
+		if !maps.Equal(idle, before) {
+			tx.SetNote(idleNote, codec.Marshal(idle))
+		}
+		return nil
+	})
+	return due
+}
+
+// servesWithout reports whether a majority of the partition's seats is in order, so that no rescue needs this copy.
+func (s *Copier) servesWithout(ctx context.Context, p uint16) bool {
+	s.epochs.Refresh(ctx, p)
+	st, sound := s.Store.Status(p), 0
+	if st.Config.Parked() || st.Config.Salvaging() {
+		return false
+	}
+	for _, held := range st.Config.Seats {
+		report, err := s.ReportOf(ctx, held.Key, p)
+		if err == nil && report.Epoch > st.Config.Epoch {
+			s.epochs.Teach(ctx, held.Key, p, st.Chain) // it answers with its own, for the next time
+		}
+		if err == nil && report.Epoch == st.Config.Epoch && report.Boot == held.Boot && !report.Blank {
+			sound++
+		}
+	}
+	return sound >= st.Config.Majority()
+}
+
+// drop deletes a copy and what was set aside from it. It stops if the copy comes into use.
+func (s *Copier) drop(p uint16) {
+	for _, shelf := range []uint16{p, aside(p)} {
+		for s.Store.Status(shelf).Sum.Count > 0 {
+			err := s.Store.Update(shelf, func(tx *store.Tx) error {
+				if s.inUse(p) || tx.State().Config.Has(s.Self.Key) || tx.State().Frozen(tx.Sum()) {
+					return local.ErrSuperseded
+				}
+				tx.DropSome()
+				return nil
+			})
+			if err != nil {
+				return
+			}
+		}
+	}
+}

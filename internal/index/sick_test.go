@@ -1,0 +1,118 @@
+package index_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/copies"
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/store"
+)
+
+// rot flips a bit wherever the host's file has the bytes, while it runs.
+func (s scene) rot(h *indextest.Host, target []byte) {
+	synctest.Wait()
+	file, err := os.OpenFile(filepath.Join(h.Dir, store.FileName), os.O_WRONLY, 0)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	defer file.Close()
+	for disk := h.Disk(); bytes.Contains(disk, target); {
+		at := bytes.Index(disk, target) + len(target) - 1
+		disk[at] ^= 1
+		file.WriteAt(disk[at:at+1], int64(at))
+	}
+}
+
+func TestASickSeatCostsNoRequestASecond(t *testing.T) {
+	for name, sicken := range map[string]func(scene, *indextest.Host){
+		"stalled":      func(_ scene, h *indextest.Host) { h.SetStalled(true) },
+		"unwritable":   func(_ scene, h *indextest.Host) { h.SetFull(true) },
+		"found sick":   func(_ scene, h *indextest.Host) { h.Server.SetSick(true) },
+		"rotten value": func(s scene, h *indextest.Host) { s.rot(h, []byte("old value")) },
+		"rotten name":  func(s scene, h *indextest.Host) { key := name("old"); s.rot(h, key[:]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+				s.Net.SetDelay(25 * time.Millisecond) // as between the reference workloads' homes
+				s.put("old", "old value")
+				time.Sleep(time.Minute)
+				before := s.Latest().Epoch
+				sicken(s, s.Seats()[0])
+				for i := range 100 {
+					s.within(time.Second, "a write", func() { s.put("new", fmt.Sprint(i)) })
+					s.within(time.Second, "a read", func() { s.expect(s.gw, "old", "old value") })
+				}
+				s.Await(5*time.Second, "five sound seats", func() bool {
+					return s.Latest().Epoch > before && len(s.Seats()) == 5 && s.Converged()
+				})
+			})
+		})
+	}
+}
+
+// The other seat of the reader's majority missed the write, so the rotten one must not say that the name is absent.
+func TestARottenNameIsNotTakenForAbsent(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		s.put("other", "1")
+		seats, key := s.Seats(), name("a")
+		s.only(seats[:2]...)
+		s.put("a", "1")
+		s.rot(seats[1], key[:])
+		s.refuses(s.seeing("owner", seats[1:]...), "a")
+		s.drop(nil)
+		s.Await(time.Minute, "mending", func() bool { return s.Converged() && s.Latest().Records == 2 })
+		s.expect(s.seeing("owner", seats[1:]...), "a", "1")
+	})
+}
+
+func TestRemovedLaptopsVoteTheirSeatsAway(t *testing.T) {
+	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		removed := s.Seats()[:3]
+		s.only(s.Seats()[1:4]...)
+		s.put("a", "2") // one of the removed seats misses this, and may not copy it
+		s.Roster.Remove(removed[0].Key, removed[1].Key, removed[2].Key)
+		s.drop(nil)
+		s.replaced(10*time.Second, removed...)
+		s.expect(s.gw, "a", "2")
+	})
+}
+
+func TestAnUnusedCopyExpiresUnlessARescueMayNeedIt(t *testing.T) {
+	for name, stuck := range map[string]bool{"serving": false, "stuck": true} {
+		t.Run(name, func(t *testing.T) {
+			const generation = 4 * time.Minute
+			play(t, indextest.Options{Homes: 12, Hints: true, Generation: generation}, func(s scene) {
+				s.put("a", "1", [16]byte{1})
+				ranked := s.ranked()
+				former, standby := ranked[11], ranked[5]
+				holds := func(h *indextest.Host) bool { return h.Server.Store.Status(s.Bucket.Partition()).Sum.Count > 0 }
+				s.bedtime(ranked[7:]...)
+				s.wakeAllBut()
+				s.Await(2*generation, "the day's seats", func() bool { return !slices.Contains(s.Seats(), former) && s.Converged() })
+				if stuck {
+					for _, h := range s.Seats()[:3] {
+						h.Kill()
+					}
+				}
+				for range copies.KeptGenerations - 2 {
+					time.Sleep(generation + time.Second)
+					former.Start()
+				}
+				if !holds(former) {
+					s.t.Fatal("the copy went early")
+				}
+				if time.Sleep(4 * generation); holds(former) != stuck || !holds(standby) {
+					s.t.Errorf("the former seat has a copy: %v; the standby: %v", holds(former), holds(standby))
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,95 @@
+package store
+
+import (
+	"cmp"
+	"maps"
+	"time"
+
+	"keyroute.example/keyroute/internal/wake"
+)
+
+// Failure says why the store is out of use, or else why its last commit failed.
+func (s *Store) Failure() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return cmp.Or(s.refusal(), s.failure)
+}
+
+// Ailing is signalled when the store begins to fail, and when it works again.
+func (s *Store) Ailing() <-chan struct{} { return s.ailing }
+
+// refusal needs s.mu.
+func (s *Store) refusal() error {
+	select {
+	case <-s.stalled:
+		return cmp.Or(s.broken, ErrStalled)
+	default:
+		return s.broken
+	}
+}
+
+// breakDown takes a file out of use until it is mended. It needs s.mu.
+func (s *Store) breakDown(db *database, cause error) {
+	if s.db == db && s.broken == nil {
+		s.broken = cause
+		wake.Signal(s.breaking)
+		wake.Signal(s.ailing)
+	}
+}
+
+// watchCommit makes the store refuse while the commit that is beginning is overdue.
+func (s *Store) watchCommit() (ended func()) {
+	s.mu.Lock()
+	stalled := s.stalled
+	s.mu.Unlock()
+	overdue := time.AfterFunc(stallAfter, func() { close(stalled); wake.Signal(s.ailing) })
+	return func() {
+		if !overdue.Stop() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.stalled = make(chan struct{})
+			wake.Signal(s.ailing)
+		}
+	}
+}
+
+// restore mends the file, or opens it again, and refuses updates until that works. It fails if the store closes.
+func (s *Store) restore() bool {
+	s.mu.Lock()
+	db, cause, known := s.db, s.broken, map[uint16]*Tx{}
+	for number, p := range s.partitions {
+		known[number] = &Tx{state: p.state, sum: p.sum}
+	}
+	s.db = nil
+	s.mu.Unlock()
+	maps.Copy(known, s.doubtful)
+	s.doubtful = nil
+	attempt := s.start
+	if db != nil {
+		_ = db.close() // it is about to be replaced
+		attempt = func() error {
+			if err := s.mend(cause, known); err != nil {
+				return err
+			}
+			return s.attach()
+		}
+	}
+	for wait := time.Until(s.mended.Add(mendGap)); ; wait = mendGap {
+		for due := time.After(wait); due != nil; {
+			select {
+			case u := <-s.updates:
+				u.done <- cause
+			case <-due:
+				due = nil
+			case <-s.closing:
+				return false
+			}
+		}
+		err := attempt()
+		if s.mended = time.Now(); err == nil {
+			wake.Signal(s.ailing)
+			return true
+		}
+		s.config.Log.Debug("the index file is still out of use", "error", err)
+	}
+}

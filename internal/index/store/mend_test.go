@@ -1,0 +1,265 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	bolt "go.etcd.io/bbolt"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
+)
+
+const sampledPartitions = 4
+
+// sample gives each of a few partitions a state and records, in several commits, so that the file has stale pages too.
+func sample(t *testing.T, s *Store, each int) (all [sampledPartitions][]record.Item) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for p := range uint16(sampledPartitions) {
+		for range each {
+			name := record.Name{byte(random.Uint32()), byte(random.Uint32()), byte(random.Uint32())}
+			i := item(1, name, 1)
+			i.Body = codec.Marshal(record.Signed{Record: record.Record{
+				Entry: record.Entry{Name: name, Version: i.Version, Summary: make([]byte, 200)}, Uploads: [][16]byte{name},
+			}})
+			all[p] = append(all[p], i)
+		}
+		for batch := range slices.Chunk(all[p], 20) {
+			err := s.Update(p, func(tx *Tx) error {
+				tx.SetState(generation(1))
+				for _, i := range batch {
+					tx.Merge(i)
+				}
+				return nil
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+		}
+		s.Update(p, func(tx *Tx) error { tx.SetState(generation(1)); return nil }) // a damaged header undoes the last commit
+	}
+	return all
+}
+
+// flip changes bits of the file in place, among the bytes that are in use.
+func flip(t *testing.T, path string, random *rand.Rand, from, bits int) {
+	data, _ := os.ReadFile(path)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer file.Close()
+	for bits > 0 {
+		if at := from + random.IntN(len(data)-from); len(bytes.Trim(data[at&^15:][:16], "\x00")) > 0 {
+			file.WriteAt([]byte{data[at] ^ 1<<random.IntN(8)}, int64(at))
+			bits--
+		}
+	}
+}
+
+// expectWholeOrBlank fails if a partition that could vote has a wrong record. It returns how many could.
+func expectWholeOrBlank(t *testing.T, s *Store, all [sampledPartitions][]record.Item) (whole int) {
+	t.Helper()
+	for p, items := range all {
+		wrong := 0
+		err := s.View(uint16(p), func(tx *Tx) error {
+			if !tx.State().Known() || tx.State().Blank {
+				return errors.New("it cannot vote")
+			}
+			for _, i := range items {
+				if got := tx.Get(i.Key); got.Version != i.Version || !bytes.Equal(got.Body, i.Body) || !tx.Names(i.Key.Name) {
+					wrong++
+				}
+			}
+			return nil
+		})
+		if wrong > 0 {
+			t.Fatalf("partition %d gives %d wrong answers", p, wrong)
+		} else if err == nil {
+			whole++
+		}
+	}
+	return whole
+}
+
+func TestFlippedBitsCostOnlyThePartitionsThatTheyHit(t *testing.T) {
+	config := Config{Dir: t.TempDir(), Boot: 1}
+	s := open(t, config)
+	all := sample(t, s, 100)
+	s.Close()
+	path := filepath.Join(config.Dir, FileName)
+	good, _ := os.ReadFile(path)
+	const trials = 150
+	whole := 0
+	for seed := range uint64(trials) {
+		os.WriteFile(path, good, 0o600)
+		flip(t, path, rand.New(rand.NewPCG(seed, 0)), 0, 5)
+		s := open(t, config)
+		if err := errors.Join(s.Failure(), merge(s, item(2, record.Name{1}, 1))); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		for p := range uint16(sampledPartitions) {
+			if st := s.Status(p); st.Known() && !st.Blank {
+				whole++
+			}
+		}
+		expectWholeOrBlank(t, s, all)
+		s.Close()
+	}
+	if whole < trials || whole == trials*sampledPartitions {
+		t.Errorf("%d of %d partitions came through whole", whole, trials*sampledPartitions)
+	}
+}
+
+func TestRotInARunningStoreIsFoundAndMended(t *testing.T) {
+	mended := 0
+	for seed := range uint64(40) {
+		synctest.Test(t, func(t *testing.T) {
+			config := Config{Dir: t.TempDir(), Boot: 1}
+			s := open(t, config)
+			defer s.Close()
+			all := sample(t, s, 60)
+			path := filepath.Join(config.Dir, FileName)
+			flip(t, path, rand.New(rand.NewPCG(seed, 0)), 2*os.Getpagesize(), 5)
+			if seed%2 == 0 {
+				expectWholeOrBlank(t, s, all)
+			}
+			s.Scrub(t.Context())
+			time.Sleep(2 * mendGap)
+			if err := errors.Join(s.Failure(), s.Scrub(t.Context()), merge(s, item(2, record.Name{1}, 1))); err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+			if expectWholeOrBlank(t, s, all); !slices.Equal(s.Boots(), []seat.Boot{1}) {
+				t.Errorf("seed %d: the runs are %v", seed, s.Boots())
+			}
+			if _, err := os.Stat(path + damagedSuffix); err == nil {
+				mended++
+			}
+		})
+	}
+	if mended < 20 {
+		t.Errorf("only %d files were mended", mended)
+	}
+}
+
+func TestAFailedLastFsyncLeavesMemoryAndFileInStep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var failure error
+		config := Config{Dir: t.TempDir(), AfterCommit: func() error { return failure }}
+		s := open(t, config)
+		s.Update(1, func(tx *Tx) error { tx.SetState(generation(1)); return nil })
+		failure = syscall.EIO
+		if err := merge(s, item(1, record.Name{1}, 1)); !errors.Is(err, failure) {
+			t.Fatal(err)
+		}
+		failure = nil
+		time.Sleep(2 * mendGap)
+		if err := merge(s, item(1, record.Name{2}, 1)); err != nil {
+			t.Fatal(err)
+		}
+		before := s.Status(1)
+		s.Close()
+		s = open(t, config)
+		defer s.Close()
+		if after := s.Status(1); after.Sum != before.Sum || after.Sum.Count != 2 || before.Blank {
+			t.Errorf("in memory %+v, in the file %+v", before, after)
+		}
+	})
+}
+
+func TestAStalledCommitHoldsOtherUpdatesOnlyBriefly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		stuck := make(chan struct{})
+		s := open(t, Config{Dir: t.TempDir(), BeforeCommit: func() error { <-stuck; return nil }})
+		defer s.Close()
+		go merge(s, item(1, record.Name{1}, 1))
+		synctest.Wait()
+		if err := merge(s, item(1, record.Name{2}, 1)); !errors.Is(err, ErrStalled) || s.Failure() == nil {
+			t.Error(err, s.Failure())
+		}
+		close(stuck)
+		synctest.Wait()
+		if err := errors.Join(merge(s, item(1, record.Name{2}, 1)), s.Failure()); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAStoreThatCannotBeOpenedStartsAndKeepsTrying(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		dir := filepath.Join(t.TempDir(), "index")
+		os.WriteFile(dir, nil, 0o600) // in the directory's way
+		s := open(t, Config{Dir: dir})
+		defer s.Close()
+		if merge(s, item(1, record.Name{1}, 1)) == nil || s.Failure() == nil {
+			t.Fatal("it takes writes")
+		}
+		os.Remove(dir)
+		time.Sleep(2 * mendGap)
+		if err := merge(s, item(1, record.Name{1}, 1)); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
+func TestAFileOverTheCeilingIsCutDown(t *testing.T) {
+	config := Config{Dir: t.TempDir()}
+	s := open(t, config)
+	all := sample(t, s, 7000)
+	s.Close()
+	defer func(was int64) { ceiling = was }(ceiling)
+	ceiling = 8 << 20
+	s = open(t, config)
+	defer s.Close()
+	if whole := expectWholeOrBlank(t, s, all); whole == 0 || whole == sampledPartitions || s.Failure() != nil || !s.Crowded() {
+		t.Errorf("%d partitions are whole; crowded %v, %v", whole, s.Crowded(), s.Failure())
+	}
+}
+
+func TestFormatOneOpensWholeAndANewerOneIsLeftAlone(t *testing.T) {
+	config := Config{Dir: t.TempDir(), Boot: 1}
+	s := open(t, config)
+	all := sample(t, s, 50)
+	before := s.Status(1).Sum
+	s.Close()
+	edit := func(change func(*bolt.Tx)) {
+		db, _ := bolt.Open(filepath.Join(config.Dir, FileName), 0o600, nil)
+		defer db.Close()
+		db.Update(func(tx *bolt.Tx) error { change(tx); return nil })
+	}
+	edit(func(tx *bolt.Tx) {
+		for name, table := range olderTables {
+			older, _ := tx.CreateBucket([]byte(name))
+			tx.Bucket(table).ForEach(func(key, stored []byte) error {
+				if bytes.Equal(key, formatKey) {
+					return nil
+				} else if bytes.Equal(key, bootsKey) {
+					key = []byte(name)
+				}
+				return older.Put(key, stored[:len(stored)-checksumSize])
+			})
+		}
+		for _, table := range tables {
+			tx.DeleteBucket(table)
+		}
+	})
+	config.Boot = 2
+	s = open(t, config)
+	if expectWholeOrBlank(t, s, all) != sampledPartitions || s.Status(1).Sum != before || !slices.Equal(s.Boots(), []seat.Boot{1, 2}) {
+		t.Errorf("%+v, runs %v", s.Status(1), s.Boots())
+	}
+	s.Close()
+	edit(func(tx *bolt.Tx) { (&Tx{tx: tx}).set(hostTable, formatKey, []byte{format + 1}) })
+	if _, err := Open(config); !errors.Is(err, errNewer) {
+		t.Error(err)
+	}
+}

@@ -1,0 +1,97 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/wake"
+)
+
+const (
+	// scrubStep is about how many entries one transaction of a scrub reads. A long one would hold up commits.
+	scrubStep = 500
+	// scrubRest is how many times as long as each step a scrub rests.
+	scrubRest = 9
+)
+
+// Scrub reads the whole file, slowly. Lookups check only what they pass, so this finds the rot in the rest, and
+// entries that a bad page has hidden. Damage is mended as when a lookup meets it.
+func (s *Store) Scrub(ctx context.Context) error {
+	step := func(number uint16, read func(*Tx) error) error {
+		began := time.Now()
+		err := s.View(number, read)
+		wake.After(ctx, scrubRest*time.Since(began))
+		return errors.Join(err, ctx.Err())
+	}
+	for _, number := range s.Stocked() {
+		if err := step(number, (*Tx).checkTotals); err != nil {
+			return err
+		}
+		for from := []byte{}; from != nil; {
+			if err := step(number, func(t *Tx) (err error) { from, err = t.checkSlices(from); return err }); err != nil {
+				return err
+			}
+		}
+	}
+	for _, table := range slices.DeleteFunc(slices.Clone(tables), func(table []byte) bool { return bytes.Equal(table, recordsTable) }) {
+		for from := []byte{0}; from != nil; {
+			if err := step(0, func(t *Tx) error { from = t.checkEntries(table, from); return nil }); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkTotals adds the slices' digests up to the buckets', and those up to the partition's.
+func (t *Tx) checkTotals() error {
+	var sum record.Sum
+	for bucket := range t.Buckets(record.BucketID{}) {
+		var parts record.Sum
+		for _, child := range t.Children(bucket.Range) {
+			parts = parts.Add(child)
+		}
+		if sum = sum.Add(bucket.Sum); parts != bucket.Sum {
+			return fmt.Errorf("%w: a bucket's digests disagree", ErrDamaged)
+		}
+	}
+	if sum != t.sum {
+		return fmt.Errorf("%w: a partition's digests disagree", ErrDamaged)
+	}
+	return nil
+}
+
+// checkSlices compares some records with their digests, and returns where to go on.
+func (t *Tx) checkSlices(from []byte) (next []byte, _ error) {
+	read := uint64(0)
+	for key, value := range t.scan(slicesTable, t.key(), from) {
+		if read >= scrubStep {
+			return bytes.Clone(key), nil
+		}
+		var sum record.Sum
+		bucket := record.BucketID(key)
+		for item := range t.Items(record.Range{Bucket: bucket, First: record.Name{key[len(bucket)]}, Depth: sliceDepth}) {
+			sum = sum.Add(record.SumOf(item.Key, item.Version))
+		}
+		if read += sum.Count; sum != decodeSum(value) {
+			return nil, fmt.Errorf("%w: some records do not match their digest", ErrDamaged)
+		}
+	}
+	return nil, nil
+}
+
+// checkEntries reads some of a table, and returns where to go on.
+func (t *Tx) checkEntries(table, from []byte) (next []byte) {
+	read := 0
+	for key := range t.scan(table, nil, from) {
+		if read++; read > scrubStep {
+			return bytes.Clone(key)
+		}
+	}
+	return nil
+}
