@@ -82,7 +82,8 @@ func Open(cfg Config) (*Host, error) {
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Secret: cfg.Secret, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	h.Repair = repair.Open(repair.Config{
-		Dir: filepath.Join(cfg.Dir, "repair"), Timers: cfg.Settings.Timers, Store: held, Shelf: shelf, Spare: cfg.Settings.Spare, Blocks: h.Blocks, Collector: cfg.Collector,
+		Dir: filepath.Join(cfg.Dir, "repair"), Timers: cfg.Settings.Timers, Store: held, Shelf: shelf, Spare: cfg.Settings.Spare, Blocks: h.Blocks,
+		Collector: cfg.Collector, Namer: cfg.Namer,
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	cfg.Roster.Watch(func(view roster.View) {

@@ -59,6 +59,7 @@ type cooperative struct {
 	writer    identity.Secret
 	random    *rand.Rand
 	spare     float64
+	unnamed   unnamed
 	pushTime  time.Duration // that each repaired block takes of its sender's uplink
 
 	mu       sync.Mutex
@@ -226,7 +227,7 @@ func (h *host) startOn(endpoint rpc.Endpoint, collector index.Collector) {
 	e := line{Endpoint: endpoint, host: h, busy: make(chan struct{}, 1)}
 	blocks := holder.New(holder.Config{Store: store, Endpoint: e, Roster: h.roster, Secret: h.secret})
 	service := Open(Config{
-		Dir: filepath.Join(h.dir, "repair"), Timers: c.timers, Store: store, Shelf: h.shelf, Spare: c.spare, Blocks: blocks, Collector: collector,
+		Dir: filepath.Join(h.dir, "repair"), Timers: c.timers, Store: store, Shelf: h.shelf, Spare: c.spare, Namer: &c.unnamed, Blocks: blocks, Collector: collector,
 		Endpoint: e, Roster: h.roster, Presence: c, Secret: h.secret,
 	})
 	ctx, cancel := context.WithCancel(context.Background())

@@ -44,6 +44,7 @@ type Config struct {
 	Shelf     *spare.Shelf // Store, and the store of spare copies
 	Spare     float64      // bytes of spare copies for each byte of data
 	Collector index.Collector
+	Namer     spare.Namer // may be nil
 	Endpoint  rpc.Endpoint
 	Roster    roster.Source
 	Presence  presence.View

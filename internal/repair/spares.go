@@ -16,7 +16,7 @@ const pullQueue = time.Second
 
 func (s *Service) openSpares() {
 	s.spares = spare.Open(spare.Config{
-		Dir: s.cfg.Dir, Share: s.cfg.Spare, Routine: max(time.Duration(s.cfg.Timers.Reconcile), retry.Max), Shelf: s.cfg.Shelf, Repair: forSpares{s}, Replans: s.replans,
+		Dir: s.cfg.Dir, Share: s.cfg.Spare, Routine: max(time.Duration(s.cfg.Timers.Reconcile), retry.Max), Shelf: s.cfg.Shelf, Repair: forSpares{s}, Index: s.cfg.Namer, Replans: s.replans,
 		Endpoint: s.cfg.Endpoint, Roster: s.cfg.Roster, Presence: s.cfg.Presence, Log: s.cfg.Log, Metrics: s.cfg.Metrics,
 	})
 }

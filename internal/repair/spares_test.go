@@ -1,8 +1,10 @@
 package repair
 
 import (
+	"context"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -222,5 +224,33 @@ func TestDamagedSpareIsReplaced(t *testing.T) {
 		fixture.Must(c, os.Truncate(h.shelf.Spares.Path(b.Ref), 500))
 		h.spares.Doubt(b.Ref)
 		c.await(time.Minute, "a good copy", func() bool { _, err := h.shelf.Spares.Get(b.Ref); return err == nil })
+	}, withSpares)
+}
+
+// unnamed is an index that names every upload but those stored in it.
+type unnamed struct{ sync.Map }
+
+func (u *unnamed) Named(_ context.Context, _ uint16, uploads [][16]byte) (map[[16]byte]bool, error) {
+	named := map[[16]byte]bool{}
+	for _, id := range uploads {
+		_, gone := u.Load(block.UploadID(id))
+		named[id] = !gone
+	}
+	return named, nil
+}
+
+func TestOverwrittenDataNeitherHasSparesNorPaysForThem(t *testing.T) {
+	withCooperative(t, 12, func(c *cooperative) {
+		small, long := c.mixed()
+		old := slices.Concat(small[:20], long)
+		for _, b := range old {
+			c.unnamed.Store(b.ID.Upload, true)
+		}
+		small = slices.Concat(small[20:], c.fill(20, 1))
+		c.settleSpares()
+		c.wantWithinBudget(small)
+		if copies, _ := c.spareCopies(old); len(copies) > 0 {
+			c.Errorf("overwritten blocks keep %d spare copies", len(copies))
+		}
 	}, withSpares)
 }

@@ -3,6 +3,7 @@ package drill
 import (
 	"crypto/sha256"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -11,6 +12,7 @@ import (
 	"strconv"
 	"time"
 
+	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/lab/run"
 	"keyroute.example/keyroute/lab/workload"
 )
@@ -49,11 +51,13 @@ func (d *drill) tight() {
 	d.sleep(ripening)
 	describe("after the writes")
 
+	preloaded := d.before // later blocks include those of attempts that were given up, which collection takes
 	d.before = d.census()
+	maps.DeleteFunc(d.before, func(name string, _ map[*run.Node]control.Block) bool { return preloaded[name] == nil })
 	sent, lost := d.sent(), d.darken(d.lastHome())
 	d.awaitVerdict(len(d.home(d.lastHome())))
 	took := d.await("three homes", d.inThreeHomes)
-	d.say("%.0f MB lost; three homes again %v after the verdict, with %.0f MB sent", lost/1e6, took, (d.sent()-sent)/1e6)
+	d.say("%.0f MB of preloaded copies lost; three homes again %v after the verdict, with %.0f MB sent", lost/1e6, took, (d.sent()-sent)/1e6)
 	d.sleep(time.Second)
 	held, _ := d.metric(spareHeld)
 	now, fullest := d.census(), 0.0

@@ -57,6 +57,7 @@ type Config struct {
 	Routine  time.Duration // between checks that no event has called for
 	Shelf    *Shelf
 	Repair   Repair
+	Index    Namer           // nil takes every upload for live
 	Replans  <-chan struct{} // signalled when the roster or the verdicts change
 	Endpoint rpc.Endpoint
 	Roster   roster.Source

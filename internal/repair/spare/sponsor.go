@@ -31,7 +31,13 @@ const (
 type sponsor struct {
 	Config
 	wake chan struct{}
-	told map[slot]uint64 // the sum that each spare host was last told of; only run uses it
+
+	// Only run uses these.
+	told       map[slot]uint64 // the sum that each spare host was last told of
+	deleted    deleted
+	count      uint32 // the tally's, as last heard
+	recountDue bool
+	restUntil  time.Time
 
 	mu       sync.Mutex
 	surveys  map[block.Volume]*survey // as the tally has counted them; nil until it has
@@ -51,7 +57,7 @@ type slot struct {
 
 func newSponsor(cfg Config) *sponsor {
 	s := &sponsor{
-		Config: cfg, wake: make(chan struct{}, 1), told: map[slot]uint64{}, stale: map[block.Volume]bool{}, staleAll: true,
+		Config: cfg, wake: make(chan struct{}, 1), told: map[slot]uint64{}, stale: map[block.Volume]bool{}, staleAll: true, recountDue: true,
 		demand: demand{uploads: map[block.UploadID]*interest{}},
 	}
 	listMethod.Handle(cfg.Endpoint, s.serveList)
@@ -111,7 +117,10 @@ func (s *sponsor) run(ctx context.Context) {
 		if !time.Now().Before(routineAt) { // a spare host may have lost its disk, or found room
 			routineAt = time.Now().Add(s.Routine)
 			maps.DeleteFunc(s.told, func(_ slot, sum uint64) bool { return sum != 0 })
-			s.replan()
+			s.recountDue = true
+		}
+		if s.recountDue && !time.Now().Before(s.restUntil) {
+			s.findDeleted(ctx)
 		}
 		s.mu.Lock()
 		due := s.due()
@@ -120,7 +129,7 @@ func (s *sponsor) run(ctx context.Context) {
 		reported := !due || s.report(ctx)
 		done := s.offer(ctx) && reported
 		s.mu.Lock()
-		s.working = !done
+		s.working = !done || s.recountDue
 		s.mu.Unlock()
 		wait := time.Until(routineAt)
 		if pause = retry.Next(pause); done {
@@ -128,15 +137,27 @@ func (s *sponsor) run(ctx context.Context) {
 		} else {
 			wait = min(wait, pause)
 		}
+		if s.recountDue {
+			wait = min(wait, time.Until(s.restUntil))
+		}
 		wake.AfterOr(ctx, wait, s.wake)
 	}
+}
+
+func (s *sponsor) findDeleted(ctx context.Context) {
+	if s.recountDue = false; s.Index != nil && s.Share > 0 {
+		var uploads int
+		s.deleted, uploads = s.recount(ctx, s.deleted)
+		s.restUntil = time.Now().Add(time.Duration(uploads) * recountRest)
+	}
+	s.replan()
 }
 
 // gap is how long to let changes collect. Spare copies can wait, so it is longer while readers are about.
 func (s *sponsor) gap() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.nudged || time.Since(s.demand.last) > busyGap {
+	if s.nudged || s.recountDue && !time.Now().Before(s.restUntil) || time.Since(s.demand.last) > busyGap {
 		return gather
 	}
 	gap := busyGap
@@ -168,7 +189,7 @@ func (s *sponsor) report(ctx context.Context) bool {
 		}
 	}
 	stock.Budget = int64(min(s.Share, maxShare) * float64(bytes))
-	ration, err := reportMethod.Call(ctx, s.Endpoint, rpc.Call{To: tallier, Class: pace.Copy}, stock)
+	allotted, err := reportMethod.Call(ctx, s.Endpoint, rpc.Call{To: tallier, Class: pace.Copy}, stock)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -178,7 +199,8 @@ func (s *sponsor) report(ctx context.Context) bool {
 		s.staleAll, s.nudged = s.staleAll || all, true
 		return false
 	}
-	s.surveys, s.ration = surveys, ration
+	s.recountDue = s.recountDue || s.surveys != nil && allotted.Count != s.count
+	s.surveys, s.ration, s.count = surveys, allotted.Ration, allotted.Count
 	return true
 }
 
@@ -206,7 +228,8 @@ func (s *sponsor) resurvey(surveys map[block.Volume]*survey, stale map[block.Vol
 			delete(surveys, v)
 		default:
 			s.mu.Lock()
-			surveys[v] = newSurvey(held, s.demand.popular)
+			surveys[v] = newSurvey(slices.DeleteFunc(held, s.deleted.has), s.demand.popular)
+			surveys[v].deleted = s.deleted
 			s.mu.Unlock()
 		}
 	}

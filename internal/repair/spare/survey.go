@@ -9,10 +9,11 @@ import (
 
 // survey is what a volume held at one moment. It never changes.
 type survey struct {
-	cells  map[placement.Cell]cellTotal
-	large  map[block.UploadID]placement.Kind // the uploads of several blocks
-	newest int64                             // when its last block was stored, in Unix nanoseconds
-	blocks int
+	cells   map[placement.Cell]cellTotal
+	large   map[block.UploadID]placement.Kind // the uploads of several blocks
+	newest  int64                             // when its last block was stored, in Unix nanoseconds
+	blocks  int
+	deleted deleted // it leaves these out
 }
 
 type cellTotal struct {
@@ -56,7 +57,7 @@ func (s *survey) cellOf(info store.Info) placement.Cell {
 // grants reports whether the spare host at a level should have a block. One that came after the survey has not
 // been counted against the budget, so it waits for the next.
 func (s *survey) grants(ration placement.Ration, level int, info store.Info) bool {
-	return info.Stored.UnixNano() <= s.newest && ration.Spares(s.cellOf(info)) > level
+	return info.Stored.UnixNano() <= s.newest && !s.deleted.has(info) && ration.Spares(s.cellOf(info)) > level
 }
 
 // sums stands for what the spare host at each level should have.

@@ -24,6 +24,9 @@ const (
 	poolSize = 320
 	// A new tally waits to hear from every host of its pool that is awake, but no longer than quorumPatience.
 	quorumPatience = time.Minute
+	// Hosts hear nothing of a delete. So once writes have added one countShare to the pool, and then paused
+	// for quietTime, its sponsors ask the index what is still live. They also do so in their routine.
+	countShare, quietTime = 100, 6 * time.Second
 	// saveEvery bounds what a crash makes a tally forget.
 	saveEvery = 10 * time.Minute
 	// No one host's report counts for more reads than maxReads, or more budget than maxShare times its bytes.
@@ -58,6 +61,8 @@ type tally struct {
 	total   placement.Stock
 	changed bool      // total has, since the ration was worked out
 	began   time.Time // of the wait for a first round of reports
+	grown   int64     // bytes written since the last count
+	grewAt  time.Time
 	saved   time.Time
 	unsaved bool
 }
@@ -67,19 +72,21 @@ type tallyFile struct {
 	Ration   placement.Ration          `cbor:"1,keyasint"`
 	Accounts map[identity.Key]*account `cbor:"2,keyasint,omitempty"`
 	Complete bool                      `cbor:"3,keyasint,omitempty"` // the first round of reports is in
+	Count    uint32                    `cbor:"4,keyasint,omitempty"` // as in allotment
 }
 
 type account struct {
 	Stock placement.Stock  `cbor:"1,keyasint"`
 	Told  placement.Ration `cbor:"2,keyasint"`
-	owed  bool             // Told gives its stock other copies than the ration does
+	Count uint32           `cbor:"3,keyasint,omitempty"` // that it was told
+	owed  bool             // it has yet to hear of a count, or of a ration that gives its stock other copies
 }
 
 func newTally(cfg Config) *tally {
 	t := &tally{Config: cfg, wake: make(chan struct{}, 1), saved: time.Now()}
 	var file tallyFile
 	if raw, err := os.ReadFile(t.path()); err == nil && codec.Unmarshal(raw, &file) == nil {
-		t.Ration, t.Complete = file.Ration, file.Complete
+		t.Ration, t.Complete, t.Count = file.Ration, file.Complete, file.Count
 	}
 	t.Accounts = map[identity.Key]*account{}
 	for host, a := range file.Accounts {
@@ -96,27 +103,27 @@ func (t *tally) path() string { return filepath.Join(t.Dir, "tally.v1") }
 
 func (t *tally) plausible(host identity.Key, stock placement.Stock) bool {
 	device, _ := t.Roster.Current().Device(host)
-	var total int64
+	var sum int64
 	for cell, bytes := range stock.Bytes {
-		if cell >= placement.Kinds*placement.Lots || bytes < 0 || bytes > 2*device.Capacity-total {
+		if cell >= placement.Kinds*placement.Lots || bytes < 0 || bytes > 2*device.Capacity-sum {
 			return false
 		}
-		total += bytes
+		sum += bytes
 	}
 	for kind, reads := range stock.Reads {
 		if kind >= placement.Kinds || reads < 0 || reads > maxReads {
 			return false
 		}
 	}
-	return stock.Budget >= 0 && stock.Budget/maxShare <= total
+	return stock.Budget >= 0 && stock.Budget/maxShare <= sum
 }
 
-func (t *tally) serveReport(_ context.Context, from identity.Key, stock placement.Stock) (placement.Ration, error) {
+func (t *tally) serveReport(_ context.Context, from identity.Key, stock placement.Stock) (allotment, error) {
 	if t.tallier(from) != t.Endpoint.Self() {
-		return placement.Ration{}, errNotNow
+		return allotment{}, errNotNow
 	}
 	if !t.plausible(from, stock) {
-		return placement.Ration{}, errBadReport
+		return allotment{}, errBadReport
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -124,21 +131,26 @@ func (t *tally) serveReport(_ context.Context, from identity.Key, stock placemen
 	if len(t.Accounts) == 0 {
 		t.began = time.Now()
 	}
+	grown := total(stock)
 	if old := t.Accounts[from]; old != nil {
 		t.total.Add(old.Stock, -1)
+		grown -= total(old.Stock)
+	}
+	if grown > 0 {
+		t.grown, t.grewAt = t.grown+grown, time.Now()
 	}
 	a := &account{Stock: stock}
 	t.Accounts[from], t.changed, t.unsaved = a, true, true
 	t.total.Add(stock, 1)
 	if !t.Complete && len(stock.Bytes) > 0 {
 		a.owed = true
-		return placement.Ration{}, errNotNow
+		return allotment{}, errNotNow
 	}
 	if t.Ration.Spend(t.total) > t.total.Budget {
 		t.reckon()
 	}
-	a.Told = t.Ration
-	return t.Ration, nil
+	a.Told, a.Count = t.Ration, t.Count
+	return allotment{t.Ration, t.Count}, nil
 }
 
 // reckon brings the ration up to date. It needs t.mu.
@@ -146,7 +158,7 @@ func (t *tally) reckon() {
 	t.changed = false
 	t.Ration = t.Ration.Next(t.total, min(max(layout.Of(t.Roster.Current()).Homes()-placement.Copies, 0), placement.Spares))
 	for _, a := range t.Accounts {
-		a.owed = false
+		a.owed = a.Count != t.Count && len(a.Stock.Bytes) > 0
 		if a.Told.Steps != t.Ration.Steps {
 			for cell := range a.Stock.Bytes {
 				a.owed = a.owed || a.Told.Spares(cell) != t.Ration.Spares(cell)
@@ -162,7 +174,7 @@ func (t *tally) run(ctx context.Context) {
 		if pause = retry.Next(pause); t.round() {
 			pause = 0
 		} else {
-			wait = pause
+			wait = min(pause, quietTime)
 		}
 		if time.Since(t.saved) > saveEvery {
 			t.save()
@@ -177,7 +189,7 @@ func (t *tally) round() (done bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if len(t.Accounts) == 0 {
-		t.Complete = false
+		t.Complete, t.grown = false, 0
 		return true
 	}
 	view, gone, pools := t.Roster.Current(), t.Repair.Gone(), map[uint16]bool{}
@@ -204,8 +216,11 @@ func (t *tally) round() (done bool) {
 	if t.Complete = t.Complete || !missing || time.Since(t.began) > quorumPatience; !t.Complete {
 		return false
 	}
+	if t.countDue() && time.Since(t.grewAt) > quietTime {
+		t.Count, t.grown, t.unsaved = t.Count+1, 0, true
+	}
 	t.reckon()
-	done = true
+	done = !t.countDue()
 	for host, a := range t.Accounts {
 		if a.owed && !t.Presence.Asleep(host) {
 			nudgeMethod.Notify(t.Endpoint, host, struct{}{})
@@ -215,9 +230,15 @@ func (t *tally) round() (done bool) {
 	return done
 }
 
+// countDue reports whether so much has been written that much may have been overwritten. It needs t.mu.
+func (t *tally) countDue() bool { return t.grown > total(t.total)/countShare }
+
 func (t *tally) pending() (n int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	if t.countDue() {
+		n++
+	}
 	for host, a := range t.Accounts {
 		if t.changed || a.owed && !t.Presence.Asleep(host) {
 			n++

@@ -11,7 +11,7 @@ import (
 
 // The calls, for hosts only. Blocks travel by transfer.Pull.
 var (
-	reportMethod = rpc.Typed[placement.Stock, placement.Ration]{Method: rpc.Method{ID: 128, Name: "spare.report"}}
+	reportMethod = rpc.Typed[placement.Stock, allotment]{Method: rpc.Method{ID: 128, Name: "spare.report"}}
 	nudgeMethod  = rpc.Typed[struct{}, struct{}]{Method: rpc.Method{ID: 129, Name: "spare.nudge", MaxRequest: 64}}
 	offerMethod  = rpc.Typed[offer, struct{}]{Method: rpc.Method{ID: 130, Name: "spare.offer", MaxRequest: 128 << 10}}
 	listMethod   = rpc.Typed[listRequest, listReply]{Method: rpc.Method{ID: 131, Name: "spare.list", ReadOnly: true, MaxRequest: 4 << 10}}
@@ -19,6 +19,12 @@ var (
 
 // errNotNow answers a caller whose roster or verdicts differ, or who is early. It asks again later.
 var errNotNow = errors.New("not this host's job just now")
+
+// allotment answers a report.
+type allotment struct {
+	Ration placement.Ration `cbor:"1,keyasint"`
+	Count  uint32           `cbor:"2,keyasint,omitempty"` // changes when sponsors should find out again what has been deleted
+}
 
 // offer tells a spare host the volumes of which it should now have other blocks than before.
 type offer struct {

@@ -1,0 +1,87 @@
+package spare
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/placement"
+)
+
+const (
+	// arriving is how long after its latest block an upload is taken to be live although no record names it yet.
+	arriving = quietTime
+	// namePatience is how long one partition is waited for.
+	namePatience = 5 * time.Second
+	// After asking about its uploads, a sponsor rests for recountRest for each: two hours on a full disk.
+	recountRest = 200 * time.Millisecond
+)
+
+// Namer asks the index which of a partition's uploads a live record names.
+type Namer interface {
+	Named(ctx context.Context, partition uint16, uploads [][16]byte) (map[[16]byte]bool, error)
+}
+
+// deleted is the uploads that no record names. They stay on the disk for days until they are collected, but
+// neither have spare copies nor pay for any. A wrong entry costs only spare copies, until the next count.
+type deleted map[block.ID]bool
+
+func uploadOf(id block.ID) block.ID { return block.ID{Partition: id.Partition, Upload: id.Upload} }
+
+func (d deleted) has(info store.Info) bool { return d[uploadOf(info.ID)] }
+
+// recount asks the index about every upload that this host sponsors. What a partition does not answer stays as
+// it was. It also returns how many uploads there are.
+func (c Config) recount(ctx context.Context, before deleted) (now deleted, uploads int) {
+	settled, volume, sponsored := map[block.ID]bool{}, -1, false
+	for info, err := range c.Shelf.Required.All() {
+		if err == nil && int(info.Volume) != volume {
+			volume, sponsored = int(info.Volume), c.place(info.Volume) == 0
+		}
+		if err == nil && sponsored {
+			old, seen := settled[uploadOf(info.ID)]
+			settled[uploadOf(info.ID)] = (old || !seen) && time.Since(info.Stored).Abs() >= arriving
+		}
+	}
+	byPartition := map[uint16][][16]byte{}
+	for id, ask := range settled {
+		if ask {
+			byPartition[id.Partition] = append(byPartition[id.Partition], id.Upload)
+		}
+	}
+	var (
+		group errgroup.Group
+		mu    sync.Mutex
+	)
+	now = deleted{}
+	group.SetLimit(calls)
+	for partition := range byPartition {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, namePatience)
+			defer cancel()
+			named, err := c.Index.Named(ctx, partition, byPartition[partition])
+			mu.Lock()
+			defer mu.Unlock()
+			for _, upload := range byPartition[partition] {
+				if id := (block.ID{Partition: partition, Upload: upload}); err == nil && !named[upload] || err != nil && before[id] {
+					now[id] = true
+				}
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // none fails
+	return now, len(settled)
+}
+
+// total is the bytes of a stock.
+func total(s placement.Stock) (bytes int64) {
+	for _, held := range s.Bytes {
+		bytes += held
+	}
+	return bytes
+}
