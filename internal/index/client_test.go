@@ -41,3 +41,16 @@ func TestAHintComesBeforeTheQuorum(t *testing.T) {
 		}
 	})
 }
+
+func TestReadsMakeNoSpareCallsWhileSeatsAreSlow(t *testing.T) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		s.Net.SetDelay(300 * time.Millisecond)
+		for range 20 {
+			s.expect(s.gw, "k", "")
+		}
+		before := s.gw.Endpoint.Calls(wire.Get.Method)
+		if s.expect(s.gw, "k", ""); s.gw.Endpoint.Calls(wire.Get.Method)-before != 3 {
+			s.t.Fatal(s.gw.Endpoint.Calls(wire.Get.Method)-before, "calls")
+		}
+	})
+}

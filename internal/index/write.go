@@ -47,7 +47,7 @@ func (c *Client) Reserve(ctx context.Context, bucket Bucket, name Name) (Reserva
 func (c *Client) promise(ctx context.Context, bucket Bucket, name Name, version Version) (promised, error) {
 	key := record.Key{Bucket: bucket.ID(), Name: name}
 	return quorum.Round[wire.ReserveRequest, wire.ReserveReply]{
-		Method: wire.Reserve, Partition: key.Bucket.Partition(), Everyone: true,
+		Method: wire.Reserve, Partition: key.Bucket.Partition(),
 		Body: wire.ReserveRequest{Bucket: bucket, Name: name, Version: version},
 		Valid: func(seat identity.Key, epoch uint64, reply wire.ReserveReply) bool {
 			promise := wire.Promise{Epoch: epoch, Device: c.device, Key: key, Version: Version{Counter: reply.Counter, Tie: version.Tie}}

@@ -139,3 +139,17 @@ func TestOneSeatsPromiseIsNoTicket(t *testing.T) {
 		}
 	})
 }
+
+// Every seat has slept through the revocation of a device, and hears of it just after waking.
+func TestSeatsThatHaveJustWokenPromiseNothing(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		s.Roster.SetCaughtUp(false)
+		stolen := s.Gateway("owner")
+		time.AfterFunc(2*time.Second, func() {
+			s.Revoke(stolen.Key)
+			s.Roster.SetCaughtUp(true)
+		})
+		_, err := stolen.Reserve(s.t.Context(), s.Bucket, name("k"))
+		s.denied("a reservation", err)
+	})
+}

@@ -26,7 +26,7 @@ const (
 	hotKeys = 3
 )
 
-// access is a read or a write of one key. Every write has a value of its own; zero is the first.
+// access is a read or a write of one key. Every write has a value of its own, but for deletions. Zero is absence.
 type access struct {
 	key   int
 	write bool
@@ -211,7 +211,7 @@ func (c *client) list(ctx context.Context) (err error) {
 	call := c.tick()
 	c.cursor, _, err = c.gateway.Changes(ctx, c.c.Bucket, c.cursor, func(entries []index.Entry) error {
 		for _, e := range entries {
-			if held := &c.listed[e.Name[1]]; e.Version.Compare(held.Version) > 0 {
+			if held := &c.listed[e.Name[1]]; e.Version.IsZero() || e.Version.Compare(held.Version) > 0 {
 				*held = e
 			}
 		}
@@ -241,7 +241,7 @@ func (c *client) put(ctx context.Context, key int, source *index.Lookup) {
 	case source != nil:
 		r.Uploads, generation = source.Record.Uploads, source.Generation
 	case c.random.IntN(4) == 0:
-		r.Entry.Deleted = true
+		r.Entry.Deleted, r.Entry.Summary, v = true, nil, 0 // its tombstone may expire
 	default:
 		upload := index.Upload{Generation: generation}
 		binary.BigEndian.PutUint64(upload.ID[:], v)

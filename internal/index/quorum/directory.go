@@ -19,6 +19,7 @@ import (
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/budget"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
@@ -28,7 +29,6 @@ const (
 	firstRTT = 125 * time.Millisecond
 	// minSuspicion is the least time for which a seat is silent before it is asked last and reported.
 	minSuspicion = 700 * time.Millisecond
-	suspectFor   = 30 * time.Second
 	reportGap    = 2 * time.Second
 	// unknownRTT ranks a seat that would need a new session behind those that have one.
 	unknownRTT = time.Second
@@ -41,29 +41,25 @@ const (
 	// A seat that has failed a round is asked again from a budget for all rounds. When most are held up, as
 	// after a power cut, repeats would be three calls in four, and keep the hosts from mending anything.
 	// Each answer earns a part of one, so a busy gateway has more.
-	repeatGap    = 250 * time.Millisecond
-	repeatRefund = repeatGap / 4
-	repeatBurst  = 64
+	repeatsPerSecond, repeatShare, repeatBurst = 4, 0.25, 64
 	// Reports of silent seats have one too. Many at once tell the hosts nothing that presence does not.
 	reportsPerSecond = 0.5
 	reportBurst      = 8
 )
 
-// Directory remembers each partition's latest known epoch, and which seats answer. It is safe for
-// concurrent use.
+// Directory remembers each partition's latest known epoch. It is safe for concurrent use.
 type Directory struct {
 	endpoint       rpc.Endpoint
 	ranking        *ranking.Ranking
 	court          jury.Court
 	rounds, events *prometheus.CounterVec
+	repeats        *budget.Retry
 
 	mu                sync.Mutex
 	partitions        map[uint16]*epoch
 	beliefs           map[uint16]*belief
-	suspects          map[identity.Key]time.Time
 	rtt               time.Duration
 	searches, reports *rate.Limiter
-	repeatsFull       time.Time // when their budget will be whole again
 }
 
 // epoch is immutable but for the fields that Directory.mu guards.
@@ -88,7 +84,8 @@ func NewDirectory(endpoint rpc.Endpoint, source roster.Source, hints presence.Vi
 		endpoint: endpoint, ranking: ranks, court: jury.NewCourt(endpoint, ranks, hints), rtt: firstRTT,
 		searches:   rate.NewLimiter(searchesPerSecond, searchBurst),
 		reports:    rate.NewLimiter(reportsPerSecond, reportBurst),
-		partitions: map[uint16]*epoch{}, beliefs: map[uint16]*belief{}, suspects: map[identity.Key]time.Time{},
+		partitions: map[uint16]*epoch{}, beliefs: map[uint16]*belief{},
+		repeats: &budget.Retry{Share: repeatShare, PerSecond: repeatsPerSecond, Burst: repeatBurst},
 	}
 }
 
@@ -127,24 +124,15 @@ func (d *Directory) order(e *epoch) (keys []identity.Key, awake int) {
 }
 
 func (d *Directory) doubted(key identity.Key) bool {
-	if d.court.Asleep(key) {
-		return true
-	}
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	since, ok := d.suspects[key]
-	return ok && time.Since(since) < suspectFor
+	return d.court.Asleep(key) || d.endpoint.Health().Doubted(key)
 }
 
-// answered clears a suspect. A typical answer, neither held nor large, also measures the round trip.
-func (d *Directory) answered(key identity.Key, took time.Duration, typical bool) {
+// measure takes the round trip of a typical answer, one that was neither held nor large.
+func (d *Directory) measure(took time.Duration) {
+	d.repeats.Earn()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	delete(d.suspects, key)
-	if typical {
-		d.repeatsFull = d.repeatsFull.Add(-repeatRefund)
-		d.rtt += (min(took, 3*d.rtt+firstRetry) - d.rtt) / 8
-	}
+	d.rtt += (min(took, 3*d.rtt+firstRetry) - d.rtt) / 8
 }
 
 // roundTrip is how long a seat usually takes to answer.
@@ -154,23 +142,11 @@ func (d *Directory) roundTrip() time.Duration {
 	return d.rtt
 }
 
-func (d *Directory) mayRepeat(now time.Time) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.repeatsFull.Sub(now) < repeatBurst*repeatGap
-}
-
-func (d *Directory) spendRepeat() {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.repeatsFull = time.Now().Add(max(time.Until(d.repeatsFull), 0) + repeatGap)
-}
-
 // suspect notes that a seat is silent, and tells the two that are most likely to replace it.
 func (d *Directory) suspect(e *epoch, key identity.Key) {
 	d.note("suspect")
+	d.endpoint.Health().Missed(key)
 	d.mu.Lock()
-	d.suspects[key] = time.Now()
 	report := time.Since(e.reported) >= reportGap && d.reports.Allow()
 	if report {
 		e.reported = time.Now()

@@ -19,6 +19,9 @@ func (r *run[Q, A]) breadth(now time.Time) int {
 	if r.Everyone || r.Unanimous || now.Sub(r.began) >= r.late {
 		return len(r.current.Seats)
 	}
+	if r.crowded {
+		return r.need()
+	}
 	return max(seat.Founders, r.need()+1)
 }
 

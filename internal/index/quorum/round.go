@@ -13,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh"
+	"keyroute.example/keyroute/mesh/budget"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
@@ -29,6 +30,8 @@ const (
 	// A seat that could not answer is asked again after firstRetry, then at doubling intervals.
 	firstRetry = 50 * time.Millisecond
 	lastRetry  = time.Second
+	// crowdedRTT is a usual round trip that only queues explain. Spare calls would then lengthen them.
+	crowdedRTT = 500 * time.Millisecond
 	// largeMessage is the size above which the bytes of a request or reply count as progress.
 	largeMessage = 64 << 10
 )
@@ -47,7 +50,7 @@ var refusals = map[wire.Status]error{
 	wire.Denied: ErrDenied, wire.Expired: ErrExpired, wire.Rejected: ErrRejected, wire.OverQuota: ErrQuota, wire.Stale: ErrStale,
 }
 
-// Round is one request to a partition. It goes to every seat at once, and the first majority settles it.
+// Round is one request to a partition. It goes to more seats than it needs, and the first majority settles it.
 // A seat that is asked as the lead may send large contents; the others keep their replies small.
 type Round[Q, A any] struct {
 	Method    rpc.Typed[wire.Request[Q], wire.Reply[A]]
@@ -112,6 +115,7 @@ type run[Q, A any] struct {
 	finished     chan struct{}
 	began, found time.Time       // the round, and its knowledge of the current epoch
 	late, silent time.Duration   // after which a lead is replaced, and a seat suspected
+	crowded      bool            // seats have lately been slow to answer
 	heard        bool            // from any seat
 	lingering    context.Context // of the calls that may outlast the round
 	moved        atomic.Int64    // when bytes last did, since began
@@ -130,7 +134,7 @@ func (round Round[Q, A]) Run(ctx context.Context, d *Directory) (_ Result[A], er
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	rtt := d.roundTrip()
-	r.late, r.silent = max(2*rtt, tick), max(minSuspicion, 4*rtt)
+	r.late, r.silent, r.crowded = max(2*rtt, tick), max(minSuspicion, 4*rtt), rtt >= crowdedRTT
 	var abandon context.CancelFunc
 	r.lingering, abandon = context.WithCancel(context.WithoutCancel(ctx))
 	defer r.linger(abandon)
@@ -269,7 +273,7 @@ func (r *run[Q, A]) ask(ctx context.Context) {
 // free reports whether a seat may be asked now. Those that are unready are asked one at a time, each in
 // its turn: any of them can tell of the next epoch, and after a power cut they are busy making it.
 func (r *run[Q, A]) free(c *contact[A], now time.Time) bool {
-	if c.calls > 0 || now.Before(c.retry) || c.backoff >= firstRetry && !r.mayRepeat(now) {
+	if c.calls > 0 || now.Before(c.retry) || c.backoff >= firstRetry && r.repeats.Left(now) < 1 {
 		return false
 	}
 	for _, s := range r.current.Seats {
@@ -325,7 +329,7 @@ func (r *run[Q, A]) call(ctx context.Context, to identity.Key, lead bool) {
 	c := r.contact(to)
 	c.calls, c.asked = c.calls+1, time.Now()
 	if c.backoff >= firstRetry {
-		r.spendRepeat()
+		r.repeats.Spend(c.asked)
 	}
 	e, bulk := r.current, lead && r.Bulk > 0
 	if !bulk {
@@ -351,7 +355,9 @@ func (r *run[Q, A]) call(ctx context.Context, to identity.Key, lead bool) {
 		reply, err := r.Method.Call(ctx, r.endpoint, how, request)
 		silence.Stop()
 		if err == nil {
-			r.answered(to, time.Since(asked), !bulk && reply.Head.Status == wire.OK)
+			if !bulk && reply.Head.Status == wire.OK {
+				r.measure(time.Since(asked))
+			}
 			r.learn(e.Partition, to, reply.Head.Chain)
 			if reply.Head.Status == wire.Behind {
 				r.exchange(ctx, to, wire.News{Partition: e.Partition, Epoch: e.Epoch, Chain: e.chain})
@@ -390,6 +396,6 @@ func (r *run[Q, A]) take(o outcome[A]) {
 	if errors.Is(o.err, rpc.ErrDenied) {
 		c.err = fmt.Errorf("%w: this device is %w", ErrDenied, o.err)
 	}
-	c.backoff = min(max(2*c.backoff, firstRetry), lastRetry)
+	c.backoff = budget.Backoff{First: firstRetry, Max: lastRetry}.Next(c.backoff)
 	c.retry = time.Now().Add(c.backoff)
 }
