@@ -299,3 +299,49 @@ func TestACodeThatTravelsWithAPhraseIsRefused(t *testing.T) {
 	v.people[0].refuses("holds a recovery phrase", "vouch", mailed(string(words)+request))
 	v.people[0].prints("1 of 3", "vouch", mailed(request))
 }
+
+func TestARevocationChangesTheKeysAndThePhraseRecoversEveryEra(t *testing.T) {
+	v := town(t, 3, 3, time.Hour)
+	ann, bob, contents := v.people[0], v.people[1], map[string][]byte{}
+	ann.store("own", "era 0", []byte{0})
+	ann.store("shared", "era 0", []byte{0})
+	words := strings.Fields(bob.run("bucket", "accept", ann.run("bucket", "share", "shared", "m1", "--write")))
+	bobs, drawer := words[len(words)-1], ann.recovered("drawer")
+	drawer.kill()
+	contents["era 0"] = []byte{0}
+	for era := 1; era <= 2; era++ {
+		next, key := ann.recovered(fmt.Sprint("ann", era)), fmt.Sprint("era ", era)
+		coop.Eventually(t, time.Minute, func() error { _, err := next.s3().ListBuckets(t.Context(), nil); return err })
+		next.prints("may read and write shared", "device", "revoke", ann.name, "--phrase-file", ann.phrase)
+		ann.isDenied("has been revoked")
+		ann.kill()
+		ann, contents[key] = next, coop.Random(key, 100_000)
+		coop.Must(t, ann.put("own", key, contents[key]))
+		coop.Eventually(t, refusalLimit, func() error { return bob.put(bobs, key, contents[key]) })
+		coop.Must(t, ann.put("own", "last", nil))
+	}
+	bobAgain := bob.recovered("bob1")
+	bobAgain.run("device", "revoke", "m1", "--phrase-file", bob.phrase)
+	contents["after Bob's"] = []byte{3}
+	for _, bucket := range []string{"own", "shared"} {
+		coop.Eventually(t, refusalLimit, func() error { return ann.put(bucket, "after Bob's", []byte{3}) })
+	}
+	for key, content := range contents {
+		coop.Eventually(t, refusalLimit, func() error { _, err := bobAgain.s3().ListBuckets(t.Context(), nil); return err })
+		bobAgain.holds(bobs, key, content)
+	}
+
+	ann.kill()
+	drawer.start()
+	drawer.sees("ann2", "device", "list")
+	for _, m := range []*machine{drawer, ann.recovered("from-the-phrase")} {
+		m.sees("It lists your 2 buckets", "doctor")
+		for key, content := range contents {
+			m.holds("own", key, content)
+			m.holds("shared", key, content)
+		}
+		if held, _ := os.ReadFile(filepath.Join(m.dir, "era.key")); !bytes.HasPrefix(held, []byte("keyroute-era-1:2:")) {
+			t.Errorf("%s holds %.18s", m.name, held)
+		}
+	}
+}

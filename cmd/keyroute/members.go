@@ -145,6 +145,7 @@ type deviceCmd struct {
 	List   deviceListCmd   `cmd:"" default:"withargs" help:"List your devices."`
 	Add    deviceAddCmd    `cmd:"" help:"Take a donated laptop into your home. For another device of your own, run 'keyroute recover' on it."`
 	Revoke deviceRevokeCmd `cmd:"" help:"Shut a lost or retired device out for ever."`
+	Rekey  deviceRekeyCmd  `cmd:"" help:"Change your keys, and give the new ones to all your devices that are not revoked."`
 }
 
 type deviceListCmd struct{ dirFlag }
@@ -165,14 +166,20 @@ func (c *deviceAddCmd) Run(ctx context.Context) error {
 	return c.atDesk(func(d *membership.Desk) error { return d.AddLaptop(ctx, text, c.asker(ctx)) })
 }
 
+type deviceRekeyCmd homeCloseCmd
+
+func (c *deviceRekeyCmd) Run(ctx context.Context) error {
+	return c.atDesk(ctx, func(d *membership.Desk) error { return d.Rekey(ctx, c.asker(ctx)) })
+}
+
 type deviceRevokeCmd struct {
-	dirFlag
+	gravely
 	phraseFlag
 	Device string `arg:"" help:"The device's name or key."`
 }
 
 func (c *deviceRevokeCmd) Run(ctx context.Context) error {
-	return c.atDesk(func(d *membership.Desk) error { return d.Revoke(ctx, c.Device, c.asker(ctx)) })
+	return c.atDesk(ctx, func(d *membership.Desk) error { return d.Revoke(ctx, c.Device, c.asker(ctx)) })
 }
 
 type hostCmd struct {

@@ -20,6 +20,7 @@ import (
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/s3"
+	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -29,6 +30,7 @@ type Config struct {
 	Settings config.Config
 	Secret   identity.Secret
 	Member   identity.Secret
+	Eras     seal.Eras
 	Endpoint rpc.Endpoint
 	Roster   roster.Source
 	Presence presence.View
@@ -66,7 +68,7 @@ func Open(cfg Config) (*Gateway, error) {
 	g.URL += listener.Addr().String()
 	g.Blocks = newBlocks(cfg)
 	g.Objects = object.New(object.Config{
-		Member: cfg.Member, Device: cfg.Secret.Key(), Index: cfg.Index, Blocks: g.Blocks,
+		Member: cfg.Member, Eras: cfg.Eras, Device: cfg.Secret.Key(), Index: cfg.Index, Blocks: g.Blocks,
 		UploadExpiry: time.Duration(cfg.Settings.Timers.UploadExpiry), Now: cfg.Now, Log: cfg.Log,
 	})
 	keys := config.S3KeyLookup(cfg.Dir, func(err error) { cfg.Log.Error("cannot read the S3 keys", "error", err) })

@@ -109,14 +109,15 @@ func (d *Desk) Revoke(ctx context.Context, which string, ask AskPhrase) error {
 		say(d.out, "If it still works, leave it running for a few days, so that the other laptops can copy from it.")
 		return nil
 	}
-	say(d.out, "It still holds the key to your buckets. If it was stolen, whoever has it could read them, later writes too, with the help of "+
-		"a donated laptop. To end that, join as a new member and copy your data across.")
+	say(d.out, "Your keys have changed, so it cannot read what is written from now on. With a donated laptop's help it could still read "+
+		"what was there before.")
 	if len(voted) > 0 {
 		say(d.out, "\nThese unsettled votes of yours no longer count. Cast again those that you meant:")
 	}
 	for _, o := range voted {
 		say(d.out, "  %s    # to %s", command(o), d.state.Describe(o.Motion))
 	}
+	d.confirmSharing(ctx)
 	return nil
 }
 
@@ -197,27 +198,4 @@ func (d *Desk) Host(ctx context.Context, change Change) error {
 		say(d.out, "It is retiring: it takes nothing new. Leave it running until `keyroute retire` says that it is safe to unplug.")
 	}
 	return nil
-}
-
-// Rekey begins a new era of this member's keys, for all their devices that are not revoked.
-func (d *Desk) Rekey(ctx context.Context, ask AskPhrase) error {
-	me, err := d.me()
-	if err != nil {
-		return err
-	}
-	if self, _ := d.state.Enrolled(d.self.Key()); !self.Admitted {
-		return errors.New("this device is not admitted: do this on another of yours, which `keyroute recover` can set up")
-	}
-	p, err := d.phraseOf(me, ask)
-	if err != nil {
-		return err
-	}
-	next, err := era.Begin(d.state, p, identity.Key{})
-	if err == nil {
-		err = d.publish(ctx, next)
-	}
-	if err == nil {
-		say(d.out, "Your keys have changed. All your devices that are not revoked get the new ones, and the phrase stays the same.")
-	}
-	return err
 }

@@ -104,7 +104,7 @@ func (d *Desk) progress(s roster.Standing) string {
 	case s.Carried:
 		return "taken effect"
 	case s.Motion.Kind == roster.Settle:
-		return fmt.Sprintf("%d of %d votes, and %d of %d homes", s.Votes, d.state.Threshold(), s.Homes, s.HomesNeeded)
+		return fmt.Sprintf("%d of %d votes, and %d of %d homes (or else %d senior members)", s.Votes, d.state.Threshold(), s.Homes, s.HomesNeeded, s.SeniorsInstead)
 	case s.Votes >= d.state.Threshold() && s.Motion.Kind == roster.HandOver:
 		return fmt.Sprintf("%d votes, and needs the keeper's and the heir's", s.Votes)
 	case s.Votes >= d.state.Threshold():

@@ -29,7 +29,9 @@ func wantError(t *testing.T, err error, want string) {
 	}
 }
 
-func newSetup(t testing.TB) Setup { return Setup{Dir: t.TempDir(), Device: "device", Out: io.Discard, Private: io.Discard} }
+func newSetup(t testing.TB) Setup {
+	return Setup{Dir: t.TempDir(), Device: "device", Out: io.Discard, Private: io.Discard}
+}
 
 func codeOf(t testing.TB, s Setup) string {
 	code, err := os.ReadFile(filepath.Join(s.Dir, codeFile))

@@ -245,18 +245,21 @@ func (d *Desk) Settle(ctx context.Context, also, drop []string) error {
 			ids[i] = append(ids[i], m.ID())
 		}
 	}
-	m, err := d.state.Settlement(ids[0], ids[1])
+	proposals, err := d.state.Settlements(ids[0], ids[1])
 	if err != nil {
 		return err
 	}
+	if len(proposals) == 0 {
+		say(d.out, "There is nothing to settle.")
+	}
 	for _, open := range d.state.Open() {
-		if slices.Contains(m.Keep, open.ID) {
+		if slices.ContainsFunc(proposals, func(m *roster.Motion) bool { return slices.Contains(m.Keep, open.ID) }) {
 			say(d.out, "Final: %s", d.state.Describe(open.Motion))
-		} else if slices.Contains(m.Drop, open.ID) {
+		} else if slices.Contains(ids[1], open.ID) {
 			say(d.out, "Void: %s", d.state.Describe(open.Motion))
 		}
 	}
-	return d.vote(ctx, m)
+	return d.vote(ctx, proposals...)
 }
 
 func (d *Desk) findMotions(typed []string) (motions []*roster.Motion, err error) {
@@ -302,6 +305,7 @@ func (d *Desk) vote(ctx context.Context, motions ...*roster.Motion) error {
 			if o.Wanting > 0 && len(motions) == 1 {
 				say(d.out, "It becomes final once %d more senior member(s) have run `%s` or `keyroute settle`.", o.Wanting, command(o))
 			}
+		case !kept && m.Kind == roster.Settle && slices.ContainsFunc(motions, func(rival *roster.Motion) bool { return d.state.InForce(rival.ID()) }):
 		case !kept:
 			return errors.New("your vote was not kept, since too many motions that have not passed are open: " +
 				"ask a senior member to vote first, or the keepers of most homes to run `keyroute settle --drop` on those")
@@ -310,7 +314,7 @@ func (d *Desk) vote(ctx context.Context, motions ...*roster.Motion) error {
 			waiting = append(waiting, o)
 		}
 	}
-	if len(waiting) == 1 {
+	if len(waiting) == 1 || len(waiting) > 1 && waiting[0].Motion.Kind == roster.Settle {
 		say(d.out, "Others who agree run: %s", command(waiting[0]))
 	} else if len(waiting) > 1 {
 		say(d.out, "Others who agree run the same command, with the same requests or IDs.")

@@ -107,6 +107,7 @@ func (n *Node) Run(ctx context.Context, services ...func(context.Context, *Node)
 	group.Go(func() error { return n.gossip.Run(ctx) })
 	group.Go(func() error { return n.runClerk(ctx) })
 	group.Go(func() error { return n.keepEras(ctx) })
+	group.Go(func() error { return n.renewShared(ctx) })
 	group.Go(func() error { return n.Presence.Run(ctx) })
 	group.Go(func() error { return n.runHost(ctx) })
 	if n.Gateway != nil {
@@ -187,7 +188,7 @@ func (n *Node) openGateway() (err error) {
 		return nil
 	}
 	n.Gateway, err = gateway.Open(gateway.Config{
-		Dir: n.Dir, Settings: n.Config, Secret: n.Secret, Member: *n.member, Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence,
+		Dir: n.Dir, Settings: n.Config, Secret: n.Secret, Member: *n.member, Eras: n.eras, Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence,
 		Index: n.Index, ShutOut: n.gossip.ShutOut, Now: n.Now, Log: n.Log, Metrics: n.Metrics,
 	})
 	return err

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -13,7 +14,13 @@ import (
 	"keyroute.example/keyroute/internal/wake"
 )
 
-var errMending = errors.New("this node's roster was damaged, and it serves nothing until it has fetched it from another node")
+const renewSpread, renewRetry = 100 * time.Millisecond, 5 * time.Minute
+
+var (
+	errMending = errors.New("this node's roster was damaged, and it serves nothing until it has fetched it from another node")
+	errLeaked  = errors.New("a device that you revoked still has your present keys, and with a donated laptop's help could read what you " +
+		"write. Run `keyroute device rekey`")
+)
 
 func (n *Node) openRoster() (err error) {
 	if n.Roster, n.mended, err = roster.Mend(n.Dir); err != nil {
@@ -54,10 +61,49 @@ func (n *Node) keepEras(ctx context.Context) error {
 	return nil
 }
 
+// renewShared changes the keys of this member's shared buckets after their guests have revoked devices. Every
+// gateway hears of a revocation at once, so each first waits for a time that grows with their number.
+func (n *Node) renewShared(ctx context.Context) error {
+	if n.Gateway == nil {
+		return nil
+	}
+	changed := make(chan struct{}, 1)
+	n.Roster.Watch(func(roster.View) { wake.Signal(changed) })
+	for done := 0; ctx.Err() == nil; wake.AfterOr(ctx, renewRetry, changed) {
+		s := n.Roster.State()
+		if s.EraSum() == done || !wake.After(ctx, rand.N(time.Duration(1+len(s.Gateways()))*renewSpread)) {
+			continue
+		}
+		renewing, cancel := context.WithTimeout(ctx, renewRetry)
+		if err := n.Gateway.Objects.RenewShared(renewing); err != nil {
+			n.Log.Debug("could not renew the keys of shared buckets", "error", err)
+		} else {
+			done = s.EraSum()
+		}
+		cancel()
+	}
+	return nil
+}
+
+// keyTrouble says what is wrong with the keys that this device holds, if anything.
+func (n *Node) keyTrouble() error {
+	if n.eras == nil {
+		return nil
+	}
+	present, _ := n.eras.Of(n.member.Key())
+	if _, err := n.eras.Secret(present); err != nil {
+		return err
+	}
+	if n.Roster.State().EraLeaked(n.member.Key()) {
+		return errLeaked
+	}
+	return nil
+}
+
 // trouble is the worst that is wrong with this device's place in the cooperative, as a sentence for its user.
 func (n *Node) trouble() (text string, shutOut bool) {
 	out := n.gossip.ShutOut()
-	err := cmp.Or(out, n.gossip.Copied())
+	err := cmp.Or(out, n.gossip.Copied(), n.keyTrouble())
 	if refusal := n.gossip.Refusal(); refusal != nil {
 		err = errors.New("this device is not admitted, as " + refusal.Error() + ". A newcomer can still ask members to run " +
 			"`keyroute vouch` with the request in code.txt")

@@ -2,6 +2,7 @@ package object
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -99,7 +100,14 @@ func (b *bucket) fetch(ctx context.Context, name index.Name, hint func(index.Rec
 	if err != nil {
 		return nil, err
 	}
-	switch c, err := openRecord(keys, lookup.Record); {
+	c, err := openRecord(keys, lookup.Record)
+	if errors.Is(err, seal.ErrLaterEra) && lookup.Guest { // either this device is behind, or the guest made the era up
+		if _, err = b.existing(ctx, lookup.Policy); err != nil {
+			return nil, err
+		}
+		c, err = openRecord(keys, lookup.Record)
+	}
+	switch {
 	case err == nil:
 		f.content, f.live = c, !c.deleted
 	case lookup.Guest:

@@ -75,7 +75,7 @@ func (c *change) attempt(ctx context.Context) (*policy, error) {
 	if !current.exists && (c.promote != nil || slices.Contains(current.edits, c.tag)) {
 		return current, nil // the edit got in, and the bucket has been deleted since
 	}
-	next, err := c.apply(current)
+	next, err := c.renewing(current, c.apply)
 	if err != nil {
 		return nil, err
 	}

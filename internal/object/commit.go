@@ -22,6 +22,19 @@ type slot struct {
 
 // reserve is the first round of a write. It fails if the bucket is absent, or this member may not write there.
 func (b *bucket) reserve(ctx context.Context, name string) (*slot, error) {
+	s, err := b.reserveOnce(ctx, name)
+	if err == nil && b.ownKeys != nil && b.wantsRenewal(s.policy) {
+		if _, err = b.changePolicy(ctx, (*policy).usable); err == nil {
+			s, err = b.reserveOnce(ctx, name)
+		}
+	}
+	if err == nil {
+		err = b.sealsSafely(s.policy)
+	}
+	return s, err
+}
+
+func (b *bucket) reserveOnce(ctx context.Context, name string) (*slot, error) {
 	s := &slot{bucket: b, name: name, monotonic: time.Now(), wall: b.g.Now().Round(0)}
 	hash, err := b.hash(ctx, name)
 	if err != nil {

@@ -83,9 +83,12 @@ func (b *bucket) destroy(ctx context.Context) (ended uint64, err error) {
 // same new key, as either of two rival policies may be the one that is read for a while.
 func (p *policy) end() {
 	if len(p.grants) > 0 {
-		p.rotateTo(seal.KeyID(binary.LittleEndian.AppendUint64(nil, p.closing.ID)))
+		id := seal.FirstKeyID(p.era)
+		binary.LittleEndian.PutUint32(id[:], uint32(p.closing.ID))
+		p.rotateTo(id)
 	}
 	p.exists, p.floor, p.grants, p.link = false, p.closing.Floor, nil, nil
+	p.grantees, p.wrapTo = nil, nil
 }
 
 // bury writes down the deletion of a bucket whose policy is still closing, so that seats refuse its guests. The
@@ -94,7 +97,10 @@ func (b *bucket) bury(ctx context.Context, p *policy) error {
 	if p.closing == nil {
 		return nil
 	}
-	buried := *p
+	buried, err := b.rewritable(p)
+	if err != nil {
+		return err
+	}
 	buried.closing = nil
 	buried.version.Tie++
 	record, err := b.encodePolicy(&buried)

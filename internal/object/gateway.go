@@ -30,6 +30,7 @@ const (
 // Config is what a Gateway is built from.
 type Config struct {
 	Member identity.Secret
+	Eras   seal.Eras    // nil if no member's keys ever change
 	Device identity.Key // that signs the blocks
 	Index  index.Index
 	Blocks block.Blocks
@@ -61,7 +62,10 @@ func New(cfg Config) *Gateway {
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}
-	g := &Gateway{Config: cfg, member: seal.NewMember(cfg.Member), spare: semaphore.NewWeighted(spareBlocks), players: newPlayers(), lists: newListingCache(), guesses: newGuesses()}
+	if cfg.Eras == nil {
+		cfg.Eras = seal.OneEra(cfg.Member)
+	}
+	g := &Gateway{Config: cfg, member: seal.NewMember(cfg.Member).WithEras(cfg.Eras), spare: semaphore.NewWeighted(spareBlocks), players: newPlayers(), lists: newListingCache(), guesses: newGuesses()}
 	g.buckets, _ = lru.New[string, *bucket](openBuckets) // fails only for a size below one
 	g.catalog = g.ownBucket(catalogName)
 	return g

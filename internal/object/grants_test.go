@@ -127,7 +127,7 @@ func changeGrantsAtOnce(t *testing.T, seed uint64) {
 		g := hosts.Gateway(member)
 		g.Index = hooked{g.Index, func(r *index.Record, _ bool) error {
 			if r != nil {
-				id = seal.KeyID(r.Entry.Summary[1:])
+				copy(id[:], r.Entry.Summary[1:5])
 			}
 			return nil
 		}}
@@ -145,7 +145,7 @@ func changeGrantsAtOnce(t *testing.T, seed uint64) {
 			if codec.Unmarshal(r.Detail, &d) != nil || d.Ring == nil {
 				return false
 			}
-			keys, err := seal.NewMember(guest).OpenRing(offer.Bucket.ID(), d.Ring)
+			keys, err := seal.NewMember(guest).OpenRing(offer.Bucket.ID(), d.Ring, 0)
 			if keys == nil {
 				return false
 			}

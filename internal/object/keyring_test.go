@@ -28,7 +28,7 @@ func addHistory(t *testing.T, hosts *objecttest.Hosts, id index.Bucket, grants, 
 			r.Grants = append(r.Grants, index.Grant{Member: identity.Generate().Key()})
 		}
 		for range keys {
-			d.KeyIDs = append(d.KeyIDs, seal.NewKeyID())
+			d.KeyIDs = append(d.KeyIDs, seal.NewKeyID(0))
 		}
 		r.Detail = codec.Marshal(d)
 		records[id][index.PolicyName] = r

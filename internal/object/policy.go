@@ -28,6 +28,7 @@ type policy struct {
 	closing *index.Closing // likewise; exists and floor then follow its verdict
 	link    *seal.KeyID    // names the key in the code, while the bucket is shared with everyone
 	keys    *seal.Bucket   // nil if this member may not read the bucket
+	policyEras
 }
 
 // policyDetail is the Detail of the policy record. It is signed but not secret.
@@ -40,7 +41,9 @@ type policyDetail struct {
 	Ring    *seal.Ring              `cbor:"6,keyasint,omitempty"` // the keys, for members who are named
 	Serial  uint64                  `cbor:"7,keyasint,omitempty"`
 	Link    *seal.KeyID             `cbor:"8,keyasint,omitempty"`
-	Posted  []byte                  `cbor:"9,keyasint,omitempty"` // the keys, for whoever has the code
+	Posted  []byte                  `cbor:"9,keyasint,omitempty"`  // the keys, for whoever has the code
+	Era     int                     `cbor:"10,keyasint,omitempty"` // the owner's; after era 0, its signature follows the detail
+	Eras    map[identity.Key]int    `cbor:"11,keyasint,omitempty"` // the grantees' in Ring, unless 0
 }
 
 func (p *policy) keyID() seal.KeyID {
@@ -52,7 +55,7 @@ func (p *policy) keyID() seal.KeyID {
 
 // rotate draws a key that no former grantee has. It seals nothing yet: another device's policy may still
 // replace this one, and grantees could then never open what the key had sealed.
-func (p *policy) rotate() { p.rotateTo(seal.NewKeyID()) }
+func (p *policy) rotate() { p.rotateTo(seal.NewKeyID(p.era)) }
 
 func (p *policy) rotateTo(id seal.KeyID) {
 	p.keyIDs, p.due = slices.Concat(p.keyIDs[:max(0, len(p.keyIDs)-1)], []seal.KeyID{id, p.keyID()}), &id
@@ -90,6 +93,8 @@ func (p *policy) usable() error {
 	switch {
 	case !p.exists:
 		return ErrNoBucket
+	case p.lacking != nil:
+		return explain(p.lacking)
 	case p.keys == nil && p.link != nil:
 		return fmt.Errorf("%w: the bucket has been shared anew; ask its owner for the present code", ErrDenied)
 	case p.keys == nil:
@@ -111,7 +116,7 @@ func (b *bucket) prefetchPolicy(ctx context.Context) (wait func()) {
 // current returns a policy no older than version.
 func (b *bucket) current(ctx context.Context, version index.Version) (*policy, error) {
 	if b.always {
-		return &policy{exists: true, keys: b.ownKeys}, nil
+		return b.catalogPolicy(), nil
 	}
 	if p := b.policy.Load(); p != nil && p.exists && p.keys != nil && p.version.Compare(version) >= 0 {
 		return p, nil
@@ -155,7 +160,8 @@ func (b *bucket) decodePolicy(record index.Record) (*policy, error) {
 		return p, nil
 	}
 	var d policyDetail
-	if err := codec.Unmarshal(record.Detail, &d); err != nil {
+	signature, err := codec.UnmarshalFirst(record.Detail, &d)
+	if err != nil {
 		return nil, fmt.Errorf("malformed bucket policy: %w", err)
 	}
 	if d.Format != policyFormat {
@@ -163,12 +169,14 @@ func (b *bucket) decodePolicy(record index.Record) (*policy, error) {
 	}
 	p.exists, p.keyIDs, p.due, p.edits = !record.Entry.Deleted, d.KeyIDs, d.Due, d.Edits
 	p.serial, p.link = d.Serial, d.Link
+	p.policyEras = policyEras{era: d.Era, grantees: d.Eras, proof: b.proofOf(record, signature)}
 	if p.closing != nil && !p.exists {
 		p.end()
 	}
-	var err error
 	if p.keys == nil {
 		p.keys, err = b.receiveKeys(d)
+	} else if _, p.lacking = b.g.member.InEra(p.era); p.lacking != nil {
+		p.keys = nil
 	}
 	return p, err
 }
@@ -179,7 +187,7 @@ func (b *bucket) receiveKeys(d policyDetail) (*seal.Bucket, error) {
 		return b.g.member.Unwrap(b.id.ID(), wrapped)
 	}
 	if d.Ring != nil {
-		if keys, err := b.g.member.OpenRing(b.id.ID(), d.Ring); keys != nil || err != nil {
+		if keys, err := b.g.member.OpenRing(b.id.ID(), d.Ring, d.Eras[b.g.member.Key()]); keys != nil || err != nil {
 			return keys, err
 		}
 	}
@@ -191,23 +199,18 @@ func (b *bucket) receiveKeys(d policyDetail) (*seal.Bucket, error) {
 }
 
 func (b *bucket) encodePolicy(p *policy) (index.Record, error) {
-	d := policyDetail{Format: policyFormat, KeyIDs: p.keyIDs, Due: p.due, Edits: p.edits, Serial: p.serial, Link: p.link}
-	if err := b.shareKeys(&d, p.grants); err != nil {
+	d := policyDetail{Format: policyFormat, KeyIDs: p.keyIDs, Due: p.due, Edits: p.edits, Serial: p.serial, Link: p.link, Era: p.era, Eras: p.grantees}
+	if err := b.shareKeys(&d, p.wrapTo); err != nil {
 		return index.Record{}, err
 	}
 	entry := index.Entry{Name: index.PolicyName, Version: p.version, Deleted: !p.exists}
-	return index.Record{Entry: entry, Detail: codec.Marshal(d), Grants: p.grants, Floor: p.floor, Closing: p.closing}, nil
+	return b.signPolicy(p, index.Record{Entry: entry, Detail: codec.Marshal(d), Grants: p.grants, Floor: p.floor, Closing: p.closing})
 }
 
 // shareKeys gives the grantees every key.
-func (b *bucket) shareKeys(d *policyDetail, grants []index.Grant) (err error) {
-	ids := append([]seal.KeyID{{}}, d.KeyIDs...)
-	var members []identity.Key
-	for _, grant := range grants {
-		if grant.Member != index.Everyone {
-			members = append(members, grant.Member)
-		}
-	}
+func (b *bucket) shareKeys(d *policyDetail, members map[identity.Key]identity.Key) (err error) {
+	// A policy that the owner has not confirmed may be a thief's, and must not bring out keys of later eras.
+	ids := slices.DeleteFunc(append([]seal.KeyID{{}}, d.KeyIDs...), func(id seal.KeyID) bool { return id.Era() > d.Era })
 	if len(members) > 0 {
 		d.Ring, err = b.ownKeys.NewRing(members, b.id.ID(), ids)
 	}

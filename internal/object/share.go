@@ -70,9 +70,10 @@ func (g *Gateway) Share(ctx context.Context, name string, with identity.Key, wri
 	}
 	offer := Offer{Bucket: b.id, Name: name}
 	if with == index.Everyone && p.link != nil {
-		offer.Link = new(b.ownKeys.Link(*p.link))
+		offer.Link = new(seal.Key)
+		*offer.Link, err = b.ownKeys.Link(*p.link)
 	}
-	return offer, nil
+	return offer, explain(err)
 }
 
 func (p *policy) grant(grant index.Grant) error {
@@ -86,19 +87,22 @@ func (p *policy) grant(grant index.Grant) error {
 		p.rotate() // the key of a record then shows whether the member could still write
 	}
 	if grant.Member == index.Everyone && p.link == nil {
-		p.link = new(seal.NewKeyID())
+		p.link = new(seal.NewKeyID(p.era))
 	}
 	if p.grants = append(without(p.grants, grant.Member), grant); len(p.grants) > MaxGrants {
 		return fmt.Errorf("a bucket can be shared with at most %d members by name; `--all` shares it with everyone", MaxGrants)
 	}
-	limit := maxKeys
-	if p.link != nil {
-		limit /= 2
-	}
-	if len(p.grants)+len(p.keyIDs) > limit {
+	if limit := p.keyLimit(); len(p.grants)+len(p.keyIDs) > limit {
 		return fmt.Errorf("a bucket can be shared %d times in all: copy its objects to a bucket with a new name", limit)
 	}
 	return nil
+}
+
+func (p *policy) keyLimit() int {
+	if p.link != nil {
+		return maxKeys / 2
+	}
+	return maxKeys
 }
 
 // Unshare ends a grant, and seals later records under a key that it never gave.

@@ -93,7 +93,7 @@ func (b *bucket) look(ctx context.Context, partial bool) (*view, error) {
 		return nil, err
 	}
 	b.listing.last.Store(d)
-	v := &view{Delta: d, bucket: b, policy: p, writer: b.mayWrite(p, b.g.member.Key())}
+	v := &view{Delta: d, bucket: b, policy: p, writer: b.mayWrite(p, b.g.member.Key()) && b.sealsSafely(p) == nil}
 	v.pages = &sorted.Pages{
 		Bucket: b.id.ID(), Keys: p.keys, KeyID: p.keyID(), Cache: b.g.lists.pages,
 		Fetch: func(ctx context.Context, spans []snapshot.Span, accept func([]byte) bool) error {

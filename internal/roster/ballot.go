@@ -9,6 +9,9 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
+// rivalProposals is how many proposed settlements a member signs at once.
+const rivalProposals = 4
+
 // Standing is how an open motion stands.
 type Standing struct {
 	ID        Hash
@@ -22,6 +25,7 @@ type Standing struct {
 	Wanting int
 	// Homes and HomesNeeded are the majority that a settlement also takes.
 	Homes, HomesNeeded int
+	SeniorsInstead     int // how many seniors can settle without them
 }
 
 // Open lists the motions that no settlement has closed, and people's proposals for the next settlement.
@@ -47,6 +51,7 @@ func (s *State) Open() []Standing {
 			}
 			slices.SortFunc(st.Voters, identity.Key.Compare)
 			st.Homes, st.HomesNeeded = c.progress()
+			st.SeniorsInstead = c.peopleNeeded()
 			open = append(open, st)
 		}
 	}
@@ -119,10 +124,10 @@ func (s *State) SettledMember(key identity.Key) Member { return s.settled.member
 // KeepsSettledHome reports whether a member keeps a home after the last settlement, whatever is open.
 func (s *State) KeepsSettledHome(member identity.Key) bool { return s.settled.keeps[member] > 0 }
 
-// Settlement makes final what is carried now, and also, except drop, which it makes void. It
-// prefers a proposal that others have signed, if that does nothing else, but not one that a vote may
-// have left behind: nobody chose that, and it would keep the other decisions from being settled.
-func (s *State) Settlement(also, drop []Hash) (*Motion, error) {
+// Settlements makes final what is carried now, and also, except drop, which it makes void. People hear of
+// motions at different times, so it returns the proposals that others have signed and that do nothing else, if there
+// are any. It leaves out those that rode on a vote: nobody chose them, and they would hold the other decisions up.
+func (s *State) Settlements(also, drop []Hash) (proposals []*Motion, _ error) {
 	m := &Motion{Kind: Settle, Parent: s.settled.head, Keep: slices.Clone(also), Drop: slices.Clone(drop)}
 	for _, id := range s.open {
 		if s.carried[id] && !slices.Contains(drop, id) && len(m.Keep) < maxListed {
@@ -138,10 +143,13 @@ func (s *State) Settlement(also, drop []Hash) (*Motion, error) {
 	for _, o := range s.Open() {
 		p := o.Motion
 		if p.Kind == Settle && !p.RidesOnVote() && len(p.Keep)+len(p.Drop) > 0 && slices.Equal(p.Drop, m.Drop) && subset(also, p.Keep) && subset(p.Keep, m.Keep) {
-			return p, nil
+			proposals = append(proposals, p)
 		}
 	}
-	return m, nil
+	if len(proposals) == 0 && m.listed() > 0 {
+		return []*Motion{m}, nil
+	}
+	return proposals[:min(len(proposals), rivalProposals)], nil
 }
 
 // RidesOnVote reports whether a settlement is one that a vote brought with it, in a small cooperative.

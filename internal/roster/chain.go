@@ -148,9 +148,10 @@ func (c *count) holds() bool {
 	if len(c.signed) >= c.threshold && c.present >= c.needPresent && c.homes >= c.needHomes {
 		return true
 	}
-	if len(c.inPerson) <= c.threshold {
-		return false
-	}
+	return len(c.inPerson) > c.threshold && len(c.inPerson) >= c.peopleNeeded()
+}
+
+func (c *count) peopleNeeded() int {
 	if c.needPeople == 0 {
 		seniors := 0
 		for _, m := range c.a.members {
@@ -158,9 +159,9 @@ func (c *count) holds() bool {
 				seniors++
 			}
 		}
-		c.needPeople = seniors/2 + 1
+		c.needPeople = max(seniors/2, c.threshold) + 1
 	}
-	return len(c.inPerson) >= c.needPeople
+	return c.needPeople
 }
 
 // progress is how many homes have signed and how many must.

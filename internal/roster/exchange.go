@@ -61,18 +61,19 @@ func (s Statement) Era() *Era {
 	return a.Era
 }
 
-// Introduction is the IDs of what a device that has no roster yet shows to be let in: its claim, and its
+// Introduction is the IDs of what a member's own device shows to be let in: its claim, and its
 // member's admission if that is by an approved invitation.
-func (s *State) Introduction(device identity.Key) (ids []Hash) {
-	for _, c := range s.claimsOf(device) {
-		ids = append(ids, c.id)
-		for _, id := range s.order {
-			if m := s.motions[id]; m.Pass != nil && m.About() == c.member() {
-				return append(ids, id)
-			}
+func (s *State) Introduction(device identity.Key) []Hash {
+	claims := s.claimsOf(device)
+	if len(claims) == 0 || claims[0].founding() || claims[0].host != nil {
+		return nil
+	}
+	for _, id := range s.order {
+		if m := s.motions[id]; m.Pass != nil && m.About() == claims[0].member() {
+			return []Hash{claims[0].id, id}
 		}
 	}
-	return ids
+	return []Hash{claims[0].id}
 }
 
 // Why a stranger is not let in. The texts are for its user.

@@ -230,6 +230,16 @@ func (s *State) Era(member identity.Key) (int, identity.Key) {
 	return 0, member
 }
 
+// EraSum grows whenever any member begins an era.
+func (s *State) EraSum() (sum int) {
+	for i, e := range s.eras {
+		if i == 0 || s.eras[i-1].by != e.by {
+			sum += int(e.number)
+		}
+	}
+	return sum
+}
+
 // latestEras is the statements that begin a member's present era. Two devices can each make one at once.
 func (s *State) latestEras(member identity.Key) (latest []*eraRecord) {
 	for _, e := range withKey(s.eras, eraMember, member) {

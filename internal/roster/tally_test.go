@@ -175,11 +175,7 @@ func TestSettlingIsNotCapturedByALateVote(t *testing.T) {
 	cast(bob, "m2")
 	w.admitHome("bob", trio)
 	for _, keeper := range []string{"m0", "m1", "m2"} {
-		m, err := w.Settlement(nil, nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		cast(m, keeper)
+		cast(w.settlement(nil, nil), keeper)
 	}
 	for _, open := range w.Open() {
 		if open.Carried {

@@ -75,12 +75,27 @@ func TestSixSeniorsSettleOrUndoAnExpulsion(t *testing.T) {
 	}
 
 	w.expel("m7", trio)
-	settlement, _ := w.Settlement(nil, nil)
-	w.cast(For, "m9 m10 m11", settlement)
+	w.cast(For, "m9 m10 m11", w.settlement(nil, nil))
 	if w.weeks(2, nine); !w.SettledMember(key("m7")).Expelled {
 		t.Error("three voters and three who ran `settle` were not enough")
 	}
 	w.wantSameForSleepers()
+}
+
+func TestVotesToSettleDoNotSplit(t *testing.T) {
+	w := newWorld(t, 12, 9)
+	w.admit("ann", trio)
+	early := w.settlement(nil, nil)
+	w.admit("bob", trio)
+	w.cast(For, "m1 m2", w.settlement(nil, nil))
+	w.cast(For, "m0", early)
+	for _, keeper := range []string{"m3", "m4", "m5"} {
+		proposals, _ := w.Settlements(nil, nil)
+		w.cast(For, keeper, proposals...)
+	}
+	if !w.member("bob").Established {
+		t.Error("five keepers who agree did not settle")
+	}
 }
 
 func TestAVoteCanBeWithdrawn(t *testing.T) {

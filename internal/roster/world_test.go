@@ -146,11 +146,16 @@ func (w *world) expel(name, voters string) Hash {
 
 func (w *world) settleAll(voters string, also, drop []Hash) {
 	w.Helper()
-	m, err := w.Settlement(also, drop)
+	w.vote(w.settlement(also, drop), voters)
+}
+
+func (w *world) settlement(also, drop []Hash) *Motion {
+	w.Helper()
+	proposals, err := w.Settlements(also, drop)
 	if err != nil {
 		w.Fatalf("%v", err)
 	}
-	w.vote(m, voters)
+	return append(proposals, &Motion{Kind: Settle, Parent: w.settled.head})[0]
 }
 
 // claim is member's claim of a device, as a host in keeper's home unless keeper is empty.

@@ -2,7 +2,6 @@ package seal
 
 import (
 	"crypto/cipher"
-	"crypto/rand"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -12,28 +11,19 @@ import (
 )
 
 const (
-	recordFormat = 1
-	headerSize   = 1 + len(KeyID{})
-	padding      = 16 // hosts learn the length of a name or of metadata only to this step
+	// A sealed field starts with its format and its key's id. An id of era 0 leaves the era out.
+	firstEraFormat, laterEraFormat = 1, 2
+	padding                        = 16 // hosts learn the length of a name or of metadata only to this step
 )
 
 // ErrUnknownKey means that a record is sealed under a key that this member has not been given.
 var ErrUnknownKey = errors.New("the record is sealed under a key that was not shared")
 
-// KeyID names one of a bucket's record keys. The first is zero, and each rotation draws another.
-type KeyID [4]byte
-
-// NewKeyID draws the name of a fresh record key.
-func NewKeyID() (id KeyID) {
-	rand.Read(id[:])
-	return id
-}
-
 // Bucket hashes the names and seals the records of one bucket.
 type Bucket struct {
-	base      Key // only the owner has it
+	base      func(era int) (Key, error) // only the owner has it
 	nameKey   Key
-	recordKey func(KeyID) (Key, bool)
+	recordKey func(KeyID) (Key, error)
 	ciphers   sync.Map // KeyID to cipher.AEAD, for keys that have proved themselves
 }
 
@@ -59,7 +49,10 @@ func (b *Bucket) Seal(id KeyID, place, plain []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	header := append([]byte{recordFormat}, id[:]...)
+	header := append([]byte{firstEraFormat}, id.bytes()...)
+	if id.Era() > 0 {
+		header[0] = laterEraFormat
+	}
 	padded := make([]byte, (len(plain)+padding-1)/padding*padding)
 	copy(padded, plain)
 	return append(header, aead.Seal(nil, nonceAt(place), padded, header)...), nil
@@ -67,13 +60,17 @@ func (b *Bucket) Seal(id KeyID, place, plain []byte) ([]byte, error) {
 
 // Open reverses Seal. The padding stays on.
 func (b *Bucket) Open(place, sealed []byte) ([]byte, error) {
-	if len(sealed) < headerSize {
+	var id KeyID
+	headerSize := 1 + len(id)
+	if len(sealed) < headerSize { // a tag follows even the shorter header
 		return nil, ErrForged
 	}
-	if sealed[0] != recordFormat {
+	if sealed[0] == firstEraFormat {
+		headerSize = 1 + drawnSize
+	} else if sealed[0] != laterEraFormat {
 		return nil, fmt.Errorf("the record has format %d, which needs a newer keyroute", sealed[0])
 	}
-	id := KeyID(sealed[1:headerSize])
+	copy(id[:], sealed[1:headerSize])
 	aead, err := b.cipher(id)
 	if err != nil {
 		return nil, err
@@ -90,9 +87,9 @@ func (b *Bucket) cipher(id KeyID) (cipher.AEAD, error) {
 	if known, ok := b.ciphers.Load(id); ok {
 		return known.(cipher.AEAD), nil
 	}
-	key, ok := b.recordKey(id)
-	if !ok {
-		return nil, ErrUnknownKey
+	key, err := b.recordKey(id)
+	if err != nil {
+		return nil, err
 	}
 	return chacha20poly1305.NewX(key[:])
 }

@@ -21,13 +21,18 @@ type Key [32]byte
 type Member struct {
 	secret identity.Secret
 	root   Key
+	eras   Eras
 }
 
-// NewMember derives a member's storage keys from the member's secret.
+// NewMember derives a member's storage keys from the member's secret. It has those of era 0 only.
 func NewMember(secret identity.Secret) Member {
+	return Member{secret: secret, root: rootOf(secret), eras: OneEra(secret)}
+}
+
+func rootOf(secret identity.Secret) Key {
 	seed := secret.Seed()
 	root, _ := hkdf.Extract(sha256.New, seed[:], []byte("keyroute storage v1")) // fails only for weak parameters
-	return Member{secret: secret, root: Key(root)}
+	return Key(root)
 }
 
 // Key is the member's public key.
@@ -41,12 +46,20 @@ func (m Member) Salt(bucket string) [16]byte {
 
 // Own returns the keys of one of the member's buckets, past and future rotations included.
 func (m Member) Own(salt [16]byte) *Bucket {
-	base := m.root.derive("bucket keys", salt[:])
+	first := m.root.derive("bucket keys", salt[:])
+	base := func(era int) (Key, error) {
+		if era == 0 {
+			return first, nil
+		}
+		in, err := m.InEra(era)
+		return in.root.derive("bucket keys", salt[:]), err
+	}
 	return &Bucket{
 		base:    base,
-		nameKey: base.derive("names", nil),
-		recordKey: func(id KeyID) (Key, bool) {
-			return base.derive("records", id[:]), true
+		nameKey: first.derive("names", nil),
+		recordKey: func(id KeyID) (Key, error) {
+			key, err := base(id.Era())
+			return key.derive("records", id.bytes()), err
 		},
 	}
 }

@@ -7,7 +7,10 @@ import (
 )
 
 // Link is the key in the code of a bucket that is shared with everyone. id tells one such code from the next.
-func (b *Bucket) Link(id KeyID) Key { return b.base.derive("link", id[:]) }
+func (b *Bucket) Link(id KeyID) (Key, error) {
+	base, err := b.base(id.Era())
+	return base.derive("link", id.bytes()), err
+}
 
 // Post encrypts the bucket's name key and the listed record keys for whoever has the link.
 func (b *Bucket) Post(link KeyID, bucket [16]byte, ids []KeyID) ([]byte, error) {
@@ -15,7 +18,10 @@ func (b *Bucket) Post(link KeyID, bucket [16]byte, ids []KeyID) ([]byte, error) 
 	if err != nil {
 		return nil, err
 	}
-	key := b.Link(link)
+	key, err := b.Link(link)
+	if err != nil {
+		return nil, err
+	}
 	aead, err := chacha20poly1305.NewX(key[:])
 	if err != nil {
 		return nil, err

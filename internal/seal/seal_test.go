@@ -39,7 +39,7 @@ func TestRecordOpensOnlyInItsPlaceAndUnchanged(t *testing.T) {
 
 func TestSharedKeysOpenOnlyWhatWasShared(t *testing.T) {
 	owner, friend, other := seal.NewMember(identity.Generate()), seal.NewMember(identity.Generate()), seal.NewMember(identity.Generate())
-	keys, bucket, rotated := owner.Own(owner.Salt("photos")), [16]byte{1}, seal.NewKeyID()
+	keys, bucket, rotated := owner.Own(owner.Salt("photos")), [16]byte{1}, seal.NewKeyID(0)
 	wrapped, err := keys.Wrap(friend.Key(), bucket, []seal.KeyID{{}})
 	if err != nil {
 		t.Fatal(err)

@@ -16,9 +16,6 @@ const (
 	ringPurpose  = "keyroute bucket ring v1"
 )
 
-// WrappedKeySize is what each record key adds to a result of Wrap, and to a Ring.
-const WrappedKeySize = 1 + len(KeyID{}) + 2 + len(Key{})
-
 type sharedKeys struct {
 	_       struct{} `cbor:",toarray"`
 	Name    Key
@@ -51,8 +48,8 @@ type Ring struct {
 	Holders map[identity.Key][]byte // that key, wrapped to each
 }
 
-// NewRing shares the bucket's name key and the listed record keys.
-func (b *Bucket) NewRing(to []identity.Key, bucket [16]byte, ids []KeyID) (*Ring, error) {
+// NewRing shares the bucket's name key and the listed record keys. to gives each member's present public key.
+func (b *Bucket) NewRing(to map[identity.Key]identity.Key, bucket [16]byte, ids []KeyID) (*Ring, error) {
 	keys, err := b.export(ids)
 	if err != nil {
 		return nil, err
@@ -64,19 +61,27 @@ func (b *Bucket) NewRing(to []identity.Key, bucket [16]byte, ids []KeyID) (*Ring
 		return nil, err
 	}
 	ring := &Ring{Keys: aead.Seal(nil, make([]byte, aead.NonceSize()), keys, nil), Holders: map[identity.Key][]byte{}}
-	for _, member := range to {
-		if ring.Holders[member], err = wrap(member, ringPurpose, bucket, key[:]); err != nil {
+	for member, public := range to {
+		// A member chooses their later keys, and with one that is unusable must shut out only themselves.
+		if wrapped, err := wrap(public, ringPurpose, bucket, key[:]); err == nil {
+			ring.Holders[member] = wrapped
+		} else if public == member {
 			return nil, err
 		}
 	}
 	return ring, nil
 }
 
-// OpenRing returns the keys on a ring, or nil if this member is not among its holders.
-func (m Member) OpenRing(bucket [16]byte, ring *Ring) (*Bucket, error) {
+// OpenRing returns the keys on a ring, or nil if this member is not among its holders. era is the member's
+// when the ring was made.
+func (m Member) OpenRing(bucket [16]byte, ring *Ring, era int) (*Bucket, error) {
 	wrapped, ok := ring.Holders[m.Key()]
 	if !ok {
 		return nil, nil
+	}
+	m, err := m.InEra(era)
+	if err != nil {
+		return nil, err
 	}
 	key, err := m.unwrap(ringPurpose, bucket, wrapped)
 	if err != nil {
@@ -96,9 +101,9 @@ func (m Member) OpenRing(bucket [16]byte, ring *Ring) (*Bucket, error) {
 func (b *Bucket) export(ids []KeyID) ([]byte, error) {
 	keys := sharedKeys{Name: b.nameKey, Records: map[KeyID]Key{}}
 	for _, id := range ids {
-		key, ok := b.recordKey(id)
-		if !ok {
-			return nil, ErrUnknownKey
+		key, err := b.recordKey(id)
+		if err != nil {
+			return nil, err
 		}
 		keys.Records[id] = key
 	}
@@ -112,9 +117,12 @@ func importKeys(plain []byte) (*Bucket, error) {
 	}
 	return &Bucket{
 		nameKey: keys.Name,
-		recordKey: func(id KeyID) (Key, bool) {
+		recordKey: func(id KeyID) (Key, error) {
 			key, ok := keys.Records[id]
-			return key, ok
+			if !ok {
+				return key, ErrUnknownKey
+			}
+			return key, nil
 		},
 	}, nil
 }

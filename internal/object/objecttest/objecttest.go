@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -44,7 +45,12 @@ func NewHosts() *Hosts {
 
 // Gateway makes another gateway of a member.
 func (h *Hosts) Gateway(member identity.Secret) *object.Gateway {
-	return object.New(object.Config{Member: member, Index: seats{h, member.Key()}, Blocks: holders{h}})
+	return h.GatewayWithEras(member, nil)
+}
+
+// GatewayWithEras is Gateway for members whose keys change.
+func (h *Hosts) GatewayWithEras(member identity.Secret, eras seal.Eras) *object.Gateway {
+	return object.New(object.Config{Member: member, Eras: eras, Index: seats{h, member.Key()}, Blocks: holders{h}})
 }
 
 // Fail makes every index call and every block call fail with these errors, until they are set to nil.

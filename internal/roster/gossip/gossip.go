@@ -240,10 +240,12 @@ func (g *Service) compare(ctx context.Context, peer identity.Key, run uint64) (t
 	defer cancel()
 	s := g.Store.State()
 	mine := summary{Digest: s.Digest(), Run: run}
-	if !s.Known() {
-		mine.Statements = g.read(s.Introduction(g.Endpoint.Self())...)
-	}
 	theirs, err := compareMethod.Call(ctx, g.Endpoint, rpc.Call{To: peer, Class: pace.Control}, mine)
+	if err == nil && theirs.Digest == (roster.Hash{}) && !theirs.ShutOut { // it may not know this device
+		if mine.Statements = g.read(s.Introduction(g.Endpoint.Self())...); len(mine.Statements) > 0 {
+			theirs, err = compareMethod.Call(ctx, g.Endpoint, rpc.Call{To: peer, Class: pace.Control}, mine)
+		}
+	}
 	if err != nil {
 		return summary{}, false
 	}
@@ -270,7 +272,7 @@ func (g *Service) read(ids ...roster.Hash) (statements [][]byte) {
 
 func (g *Service) onCompare(_ context.Context, from identity.Key, theirs summary) (reply summary, _ error) {
 	s := g.Store.State()
-	if _, known := s.Owner(from); !known {
+	if _, known := s.Owner(from); !known && g.ShutOut() == nil {
 		reply.Refusal = g.answerKnock(s, from, theirs.Statements)
 		s = g.Store.State()
 	}

@@ -305,6 +305,23 @@ func TestADeviceLearnsThatItIsShutOutAndGetsNothingMore(t *testing.T) {
 	})
 }
 
+func TestANewDeviceIsNotMisledByOneThatIsShutOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := newVillage(t)
+		v.tell(v.stores[0], v.Revoke("m25", "m25-pc"))
+		time.Sleep(2 * restInterval)
+		misled, _ := v.start("misled", nil, "m25-pc")
+		v.tell(misled, v.Claim("m7", "misled", ""))
+		if time.Sleep(time.Minute); misled.State().Known() {
+			t.Error("it took the roster of a revoked device, which no longer follows it")
+		}
+		// This one has its roster from a node that was then cut off, and is nobody's neighbour.
+		lonely, _ := v.start("lonely", v.Charter, "m3-pc")
+		v.tell(lonely, v.Claim("m7", "lonely", ""))
+		v.wantEverywhere(3*time.Second, "lonely", v.stores[:25]...)
+	})
+}
+
 func TestOneLiarShutsNobodyOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newVillage(t).withLaptops()

@@ -133,6 +133,9 @@ func (g *Service) onList(_ context.Context, from identity.Key, request listReque
 	}
 	fresh := len(request.Buckets) != buckets*bucketDigestSize
 	if fresh && request.After == (roster.Hash{}) {
+		if g.ShutOut() != nil || !g.Store.CaughtUp() {
+			return reply, rpc.ErrBusy // a new device takes its member's present era from its first roster
+		}
 		reply.Charter, reply.Anchor = s.Origin()
 	}
 	for b := int(request.After[0]); b < buckets; b++ {

@@ -1,0 +1,123 @@
+package era
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// household is member m0 with several devices, which all see one roster.
+type household struct {
+	*rostertest.Signer
+	t     *testing.T
+	store *roster.Store
+	dirs  map[string]string
+}
+
+func newHousehold(t *testing.T, devices ...string) *household {
+	h := &household{Signer: rostertest.NewSigner(3, 3), t: t, dirs: map[string]string{}}
+	var err error
+	h.store, err = roster.Create(t.TempDir(), h.Cooperative, h.Charter)
+	h.must(err)
+	t.Cleanup(h.store.Close)
+	for _, name := range devices {
+		h.must(h.store.Add(h.Claim("m0", name, "")))
+	}
+	return h
+}
+
+func (h *household) must(err error) {
+	h.t.Helper()
+	if err != nil {
+		h.t.Fatal(err)
+	}
+}
+
+func (h *household) dir(device string) string {
+	if h.dirs[device] == "" {
+		h.dirs[device] = h.t.TempDir()
+	}
+	return h.dirs[device]
+}
+
+func (h *household) revocation(device string) []roster.Statement {
+	next, err := Begin(h.store.State(), rostertest.Phrase("m0"), rostertest.Key(device))
+	h.must(err)
+	return []roster.Statement{h.Revoke("m0", device), next}
+}
+
+// holds starts a device afresh, and checks that it has the right secrets up to an era, and no later one.
+func (h *household) holds(device string, latest int) {
+	h.t.Helper()
+	k, err := Open(h.dir(device), rostertest.Secret(device), rostertest.Secret("m0"), h.store)
+	h.must(err)
+	for number := 1; number <= latest; number++ {
+		if secret, err := k.Secret(number); err != nil || secret.Key() != lastLink(rostertest.Phrase("m0")).back(number).secret().Key() {
+			h.t.Errorf("%s has another secret for era %d: %v", device, number, err)
+		}
+	}
+	if _, err := k.Secret(latest + 1); !errors.Is(err, ErrLacking) {
+		h.t.Errorf("%s holds era %d", device, latest+1)
+	}
+}
+
+func TestARevokedDeviceGetsNoLaterEraAndTheOthersGetAll(t *testing.T) {
+	h := newHousehold(t, "phone", "tablet", "drawer")
+	h.must(h.store.Add(h.revocation("phone")...))
+	h.holds("tablet", 1)
+	h.must(h.store.Add(h.revocation("tablet")...))
+	for device, era := range map[string]int{"phone": 0, "tablet": 1, "m0-pc": 2, "drawer": 2, "m0-host": 0} {
+		h.holds(device, era)
+	}
+	if h.store.State().EraLeaked(rostertest.Key("m0")) {
+		t.Error("no revoked device has the present era")
+	}
+}
+
+func TestThePhraseRecoversEveryEraAndLeavesNoLaterOne(t *testing.T) {
+	h := newHousehold(t, "phone")
+	h.must(Entrust(h.dir("early"), rostertest.Phrase("m0")))
+	h.holds("early", 0)
+	h.must(h.store.Add(h.revocation("phone")...))
+	h.must(h.store.Add(h.revocation("m0-pc")...))
+	h.holds("early", 0)
+	h.must(Entrust(h.dir("new"), rostertest.Phrase("m0")))
+	h.holds("new", 2)
+	if l, _ := load(h.dir("new")); l.number != 2 {
+		t.Errorf("the file holds era %d", l.number)
+	}
+}
+
+func TestADamagedFileIsNeverTakenForAKey(t *testing.T) {
+	h := newHousehold(t, "phone", "tablet")
+	h.must(h.store.Add(h.revocation("phone")...))
+	h.must(h.store.Add(h.revocation("tablet")...))
+	h.holds("m0-pc", 2)
+	path := filepath.Join(h.dir("m0-pc"), fileName)
+	good, err := os.ReadFile(path)
+	h.must(err)
+	for _, bad := range []string{"", string(good[:40]), strings.Replace(string(good), ":2:", ":3:", 1), strings.Replace(string(good), ":2:", ":1:", 1),
+		strings.Replace(string(good), "a", "b", 3)} {
+		h.must(os.WriteFile(path, []byte(bad), 0o600))
+		h.holds("m0-pc", 2)
+	}
+}
+
+func TestRevocationsThatCrossAreNoticed(t *testing.T) {
+	h := newHousehold(t, "phone", "tablet")
+	h.must(h.store.Add(append(h.revocation("phone"), h.revocation("tablet")...)...))
+	if h.holds("m0-pc", 1); !h.store.State().EraLeaked(rostertest.Key("m0")) {
+		t.Fatal("each of the two was given the other's era")
+	}
+	next, err := Begin(h.store.State(), rostertest.Phrase("m0"), identity.Key{})
+	h.must(errors.Join(err, h.store.Add(next)))
+	if h.holds("m0-pc", 2); h.store.State().EraLeaked(rostertest.Key("m0")) {
+		t.Error("a further era did not end it")
+	}
+}

@@ -1,0 +1,83 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"keyroute.example/keyroute/internal/control"
+	"keyroute.example/keyroute/internal/era"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// confirmWait bounds each call that renews shared buckets, as the homes that keep one may be asleep.
+const confirmWait = time.Minute
+
+// Rekey begins a new era of this member's keys, for all their devices that are not revoked.
+func (d *Desk) Rekey(ctx context.Context, ask AskPhrase) error {
+	me, err := d.me()
+	if err != nil {
+		return err
+	}
+	if self, _ := d.state.Enrolled(d.self.Key()); !self.Admitted {
+		return errors.New("this device is not admitted: do this on another of yours, which `keyroute recover` can set up")
+	}
+	p, err := d.phraseOf(me, ask)
+	if err != nil {
+		return err
+	}
+	next, err := era.Begin(d.state, p, identity.Key{})
+	if err == nil {
+		err = d.publish(ctx, next)
+	}
+	if err != nil {
+		return err
+	}
+	say(d.out, "Your keys have changed. All your devices that are not revoked get the new ones, and the phrase stays the same.")
+	d.confirmSharing(ctx)
+	return nil
+}
+
+// confirmSharing passes the new keys on to the guests of this member's buckets. It shows them first, since a thief
+// may have added one. The keys have changed whatever happens here, so a failure is advice and no error.
+func (d *Desk) confirmSharing(ctx context.Context) {
+	if err := d.tryConfirmSharing(ctx); err != nil {
+		say(d.out, "\nAny bucket that you share with others takes no writes until it has new keys, and that was not finished: %v.\n"+
+			"End any access that you did not give, with `keyroute bucket unshare`. Then run `keyroute device rekey` while this node is online.", err)
+	}
+}
+
+func (d *Desk) tryConfirmSharing(ctx context.Context) error {
+	node, err := control.Dial(d.dir)
+	if err != nil {
+		return err
+	}
+	var shared []object.Sharing
+	listing, cancel := context.WithTimeout(ctx, confirmWait)
+	defer cancel()
+	if err := node.Get(listing, "/v1/bucket/unconfirmed", &shared); err != nil || len(shared) == 0 {
+		return err
+	}
+	say(d.out, "\nThese members are about to get new keys to your buckets. Check that you gave each of them access:")
+	for _, s := range shared {
+		for _, grant := range s.Grants {
+			if grant.Member == index.Everyone {
+				say(d.out, "  Everyone may %s %s, but needs the new code from `keyroute bucket share %[2]s --all%s`.",
+					rights(grant.Write), s.Bucket, map[bool]string{true: " --write"}[grant.Write])
+			} else {
+				say(d.out, "  %s may %s %s.", d.memberName(grant.Member), rights(grant.Write), s.Bucket)
+			}
+		}
+	}
+	if err := d.confirm(); err != nil {
+		return err
+	}
+	for _, s := range shared {
+		one, cancel := context.WithTimeout(ctx, confirmWait)
+		err = errors.Join(err, node.Post(one, "/v1/bucket/confirm", s, nil))
+		cancel()
+	}
+	return err
+}

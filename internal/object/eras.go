@@ -1,0 +1,256 @@
+package object
+
+// A revocation begins a new era of a member's keys, and the revoked device keeps the member's old secret. With a
+// host's help it can read any record and plant any policy. So nothing new is sealed under a policy unless the
+// owner's present era has signed it and its key is of that era. Reading needs neither.
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const policyPurpose = "keyroute bucket policy v1"
+
+var (
+	errBehind      = fmt.Errorf("%w: somebody's keys have just changed, and this device has not heard of it yet", ErrUnavailable)
+	errUnconfirmed = fmt.Errorf("%w: the owner's keys have changed, and they have not confirmed whom this bucket is shared with. "+
+		"`keyroute device rekey` does that", ErrUnavailable)
+)
+
+// policyEras is what a policy says about eras.
+type policyEras struct {
+	era      int                           // the owner's, as the policy claims
+	proof    *proof                        // of that claim
+	grantees map[identity.Key]int          // the eras to which the keys are wrapped
+	wrapTo   map[identity.Key]identity.Key // the named grantees' public keys of those eras, in a policy that is being made
+	lacking  error                         // set if this device of the owner's does not hold era
+	// confirmed is set by an edit in which the owner has seen the grants.
+	confirmed bool
+}
+
+// proof is an era's signature on a policy.
+type proof struct {
+	digest    [32]byte
+	signature identity.Signature
+	signer    atomic.Pointer[identity.Key] // once checked
+}
+
+// proofOf takes a record whose Detail ends with signature.
+func (b *bucket) proofOf(r index.Record, signature []byte) *proof {
+	if len(signature) != len(identity.Signature{}) {
+		return nil
+	}
+	r.Detail = r.Detail[:len(r.Detail)-len(signature)]
+	return &proof{digest: b.digest(r), signature: identity.Signature(signature)}
+}
+
+func (b *bucket) digest(r index.Record) [32]byte {
+	signed := []any{b.id.ID(), r.Entry.Version, r.Detail}
+	for _, grant := range r.Grants {
+		signed = append(signed, grant.Member, grant.Write)
+	}
+	return sha256.Sum256(codec.Marshal(signed))
+}
+
+func (p *proof) by(key identity.Key) bool {
+	if p == nil {
+		return false
+	}
+	if known := p.signer.Load(); known != nil && *known == key {
+		return true
+	}
+	if !key.Verify(policyPurpose, p.digest[:], p.signature) {
+		return false
+	}
+	p.signer.Store(&key)
+	return true
+}
+
+// signPolicy adds the signature of p's era to its record.
+func (b *bucket) signPolicy(p *policy, r index.Record) (index.Record, error) {
+	if p.proof = nil; p.era == 0 {
+		return r, nil
+	}
+	secret, err := b.g.Eras.Secret(p.era)
+	if err != nil {
+		return r, err
+	}
+	p.proof = &proof{digest: b.digest(r)}
+	p.proof.signature = secret.Sign(policyPurpose, p.proof.digest[:])
+	r.Detail = append(r.Detail, p.proof.signature[:]...)
+	return r, nil
+}
+
+// catalogPolicy stands in for the policy that the catalog does not have.
+func (b *bucket) catalogPolicy() *policy {
+	era, _ := b.g.Eras.Of(b.id.Owner)
+	return &policy{exists: true, keys: b.ownKeys, keyIDs: []seal.KeyID{seal.FirstKeyID(era)}}
+}
+
+// trusts reports whether no revoked device can have made p. It also returns the owner's present era.
+func (b *bucket) trusts(p *policy) (era int, trusted bool) {
+	era, key := b.g.Eras.Of(b.id.Owner)
+	return era, b.always || p.era == era && (era == 0 || p.proof.by(key))
+}
+
+// sealsSafely says why nothing new may be sealed under p, if so.
+func (b *bucket) sealsSafely(p *policy) error {
+	switch era, trusted := b.trusts(p); {
+	case p.era > era:
+		return errBehind
+	case !trusted || p.keyID().Era() < era:
+		return errUnconfirmed
+	}
+	return nil
+}
+
+// wantsRenewal reports whether the owner's device can and should give p new keys, without asking.
+func (b *bucket) wantsRenewal(p *policy) bool {
+	era, trusted := b.trusts(p)
+	if b.always {
+		return false
+	}
+	if !trusted {
+		return p.era <= era && len(p.grants) == 0
+	}
+	return p.keyID().Era() < era || p.due != nil && len(p.grantees) > 0 || b.granteeMovedOn(p)
+}
+
+// granteeMovedOn reports whether a device that a grantee has revoked could open p's keys, and p has room for another.
+func (b *bucket) granteeMovedOn(p *policy) bool {
+	return len(p.grants)+len(p.keyIDs) < p.keyLimit() && slices.ContainsFunc(p.grants, func(g index.Grant) bool {
+		era, _ := b.g.Eras.Of(g.Member)
+		return era > p.grantees[g.Member]
+	})
+}
+
+// rewritable copies p to be written again. Unless p is trusted, the copy is of an earlier era than the present one.
+func (b *bucket) rewritable(p *policy) (policy, error) {
+	era, trusted := b.trusts(p)
+	if p.era > era {
+		return policy{}, errBehind
+	}
+	again := *p
+	if again.confirmed = false; !trusted {
+		again.era = min(p.era, era-1)
+	}
+	return again, nil
+}
+
+// renewing applies a change to p, and brings the result into everyone's present era. A policy of an earlier era
+// stays there while it has grants that the owner has not confirmed, and can only lose some.
+func (b *bucket) renewing(p *policy, apply func(*policy) (*policy, error)) (*policy, error) {
+	base, err := b.rewritable(p)
+	if err != nil {
+		return nil, err
+	}
+	era, trusted := b.trusts(p)
+	trusted = trusted && base.era == era // the roster may have changed in between
+	if _, err := b.g.member.InEra(era); err != nil {
+		return nil, explain(err)
+	}
+	if !trusted && !p.exists {
+		base.grants, base.link = nil, nil
+	}
+	next, err := apply(&base)
+	if err != nil {
+		return nil, err
+	}
+	next.grantees, next.wrapTo = map[identity.Key]int{}, map[identity.Key]identity.Key{}
+	for _, g := range next.grants {
+		known, key := b.g.Eras.Of(g.Member)
+		if trusted && known < p.grantees[g.Member] {
+			return nil, errBehind // the keys would be wrapped to one that a revoked device has
+		}
+		if g.Member != index.Everyone {
+			next.wrapTo[g.Member] = key
+		}
+		if known > 0 {
+			next.grantees[g.Member] = known
+		}
+	}
+	switch {
+	case trusted && b.granteeMovedOn(p):
+		next.rotate()
+	case trusted:
+	case next.confirmed || len(base.grants) == 0 || len(next.grants) == 0:
+		next.era = era
+		next.rotate()
+		if next.link != nil {
+			next.link = new(seal.NewKeyID(era))
+		}
+	case slices.ContainsFunc(next.grants, func(g index.Grant) bool { return !index.Allows(base.grants, g.Member, g.Write) }):
+		return nil, errUnconfirmed
+	}
+	return next, nil
+}
+
+// Sharing is one of the member's buckets, and who else may use it.
+type Sharing struct {
+	Bucket string        `json:"bucket"`
+	Grants []index.Grant `json:"grants"`
+}
+
+// eachShared calls visit for each of the member's own buckets that is shared, and goes on after a failure.
+func (g *Gateway) eachShared(ctx context.Context, visit func(name string, b *bucket, p *policy) error) error {
+	buckets, err := g.Buckets(ctx)
+	for _, listed := range buckets {
+		if listed.Shared {
+			continue
+		}
+		b := g.ownBucket(listed.Name)
+		p, _, failure := b.fetchPolicy(ctx)
+		if failure == nil && p.exists && len(p.grants) > 0 {
+			failure = visit(listed.Name, b, p)
+		}
+		err = errors.Join(err, failure)
+	}
+	return err
+}
+
+// Unconfirmed lists the shared buckets that take no writes until the owner has seen their grants and called Confirm.
+func (g *Gateway) Unconfirmed(ctx context.Context) (list []Sharing, err error) {
+	err = g.eachShared(ctx, func(name string, b *bucket, p *policy) error {
+		if _, trusted := b.trusts(p); !trusted {
+			list = append(list, Sharing{name, p.grants})
+		}
+		return nil
+	})
+	return list, err
+}
+
+// Confirm gives a bucket keys of the owner's present era, and shares those as the owner has seen. A bucket that is
+// shared with everyone gets a new code.
+func (g *Gateway) Confirm(ctx context.Context, seen Sharing) error {
+	b, err := g.open(ctx, seen.Bucket)
+	if err != nil {
+		return err
+	}
+	_, err = b.changePolicy(ctx, func(p *policy) error {
+		if p.confirmed = true; !slices.Equal(p.grants, seen.Grants) {
+			return errOvertaken
+		}
+		return p.usable()
+	})
+	return err
+}
+
+// RenewShared gives new keys to the buckets that are shared with members who have revoked a device. The owner's
+// next write would do that too, but other grantees may write first.
+func (g *Gateway) RenewShared(ctx context.Context) error {
+	return g.eachShared(ctx, func(_ string, b *bucket, p *policy) (err error) {
+		if b.wantsRenewal(p) {
+			_, err = b.changePolicy(ctx, (*policy).usable)
+		}
+		return err
+	})
+}
