@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -165,10 +166,14 @@ func (m *machine) setUp(args ...string) string {
 		m.t.Fatalf("%s put the phrase on standard output", args[0])
 	}
 	m.savePhrase(shown.String() + out) // the released programs print it there
-	c, err := config.Load(m.dir)
-	coop.Must(m.t, err)
-	c.PortMapping, c.LANDiscovery = false, false
-	coop.Must(m.t, config.Save(m.dir, c))
+	// config.Save would add settings that the released programs do not know.
+	var settings map[string]any
+	path := filepath.Join(m.dir, "config.json")
+	data, err := os.ReadFile(path)
+	coop.Must(m.t, errors.Join(err, json.Unmarshal(data, &settings)))
+	settings["port_mapping"], settings["lan_discovery"] = false, false
+	data, err = json.Marshal(settings)
+	coop.Must(m.t, errors.Join(err, os.WriteFile(path, data, 0o600)))
 	return out
 }
 
