@@ -22,13 +22,14 @@ var (
 
 // Block describes a block, in the replies to GET /v1/locate and, one to a line, GET /v1/blocks.
 type Block struct {
-	ID      string    `json:"id"`
-	Volume  uint16    `json:"volume"`
-	Size    int       `json:"size"`
-	Stored  time.Time `json:"stored,omitzero"`    // when this host wrote its copy
-	Path    string    `json:"path,omitempty"`     // the file that holds this host's copy
-	Spare   bool      `json:"spare,omitempty"`    // it counts towards no promise
-	StandIn bool      `json:"stand_in,omitempty"` // it is held for a required host, and goes there when it can
+	ID       string    `json:"id"`
+	Volume   uint16    `json:"volume"`
+	Size     int       `json:"size"`
+	Stored   time.Time `json:"stored,omitzero"`     // when this host wrote its copy
+	Path     string    `json:"path,omitempty"`      // the file that holds this host's copy
+	Spare    bool      `json:"spare,omitempty"`     // it counts towards no promise
+	StandIn  bool      `json:"stand_in,omitempty"`  // it is held for a required host, and goes there when it can
+	HandedOn bool      `json:"handed_on,omitempty"` // it has gone there; listed only with ?handed_on
 }
 
 // Location is the reply to GET /v1/locate?bucket=&key=.
@@ -102,7 +103,7 @@ func locate(n *node.Node, r *http.Request) (Location, error) {
 	return reply, nil
 }
 
-func blocks(n *node.Node, w http.ResponseWriter, _ *http.Request) {
+func blocks(n *node.Node, w http.ResponseWriter, r *http.Request) {
 	if n.Host() == nil {
 		http.Error(w, errNoHost.Error(), statusOf(errNoHost))
 		return
@@ -119,6 +120,13 @@ func blocks(n *node.Node, w http.ResponseWriter, _ *http.Request) {
 			}
 			if err != nil {
 				panic(http.ErrAbortHandler) // a cut list must not look complete
+			}
+		}
+	}
+	if r.URL.Query().Has("handed_on") {
+		for _, info := range n.Host().Repair.HandedOn() {
+			if out.Encode(Block{ID: blockName(info.ID, info.Volume), Volume: uint16(info.Volume), Size: info.Size, Stored: info.Stored, HandedOn: true}) != nil {
+				panic(http.ErrAbortHandler)
 			}
 		}
 	}

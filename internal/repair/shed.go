@@ -20,17 +20,20 @@ const (
 	receiptLife = 30 * time.Second
 	// shedders is how many volumes are shed at once, and drops how many blocks of each.
 	shedders, drops = 4, 2
+	// handedOnMemory is how many copies a host remembers having handed on.
+	handedOnMemory = 2048
 )
 
 // shedQueue is the volumes of which this host may have copies to hand on.
 type shedQueue struct {
 	wake chan struct{}
 
-	mu      sync.Mutex
-	queued  map[block.Volume][]identity.Key // with the hosts above this one that have just answered
-	busy    map[block.Volume]bool
-	surplus map[block.Volume]summary    // what is held of volumes that belong elsewhere
-	garbage map[block.Volume]garbageSet // of those, what nobody will take
+	mu       sync.Mutex
+	queued   map[block.Volume][]identity.Key // with the hosts above this one that have just answered
+	busy     map[block.Volume]bool
+	surplus  map[block.Volume]summary    // what is held of volumes that belong elsewhere
+	garbage  map[block.Volume]garbageSet // of those, what nobody will take
+	handedOn []store.Info
 }
 
 func newShedQueue() *shedQueue {
@@ -79,9 +82,18 @@ func (q *shedQueue) set(v block.Volume, held summary, surplus bool) {
 func (q *shedQueue) dropped(info store.Info) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	q.handedOn = append(q.handedOn[max(0, len(q.handedOn)-handedOnMemory+1):], info)
 	if held, ok := q.surplus[info.Volume]; ok && held.blocks > 0 {
 		q.surplus[info.Volume] = summary{blocks: held.blocks - 1, bytes: held.bytes - int64(info.Size)}
 	}
+}
+
+// HandedOn lists the latest copies that this host has deleted because better-ranked hosts have them. A stand-in
+// may have signed for a write, and nothing else shows when it had the block.
+func (s *Service) HandedOn() []store.Info {
+	s.shedding.mu.Lock()
+	defer s.shedding.mu.Unlock()
+	return slices.Clone(s.shedding.handedOn)
 }
 
 func (s *Service) shed(ctx context.Context) {

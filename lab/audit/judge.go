@@ -85,9 +85,9 @@ func (r *Result) violate(kind, format string, args ...any) {
 type judge struct {
 	Input
 	*Result
-	before, dark, during, after placement
-	darkAt                      map[int]time.Time // by home
-	thirdCopy                   []float64
+	before, dark, during, after, handedOn placement
+	darkAt                                map[int]time.Time // by home
+	thirdCopy                             []float64
 }
 
 // Judge decides which promises the evidence shows broken.
@@ -96,6 +96,7 @@ func Judge(in Input) Result {
 	j := judge{
 		Input: in, Result: &Result{BlocksByHomes: map[int]int{}},
 		before: place(p, in.Before), dark: place(p, in.Dark), during: place(p, in.During), after: place(p, in.After), darkAt: map[int]time.Time{},
+		handedOn: placeHandedOn(p, in.Dark, in.During, in.After),
 	}
 	for _, e := range p.Events {
 		if e.Fault.Do == workload.HomeDark {
@@ -211,16 +212,17 @@ func (j *judge) checkAcknowledgement(object Object, write *load.Record, doubtful
 	}
 	third, complete := 0.0, true
 	for _, b := range object.Blocks {
-		homes := j.everIn(b)
+		// A stand-in may have signed for the block, and have handed it on since.
+		homes, first := j.everIn(b), arrivals(slices.Concat(j.after[b.ID], j.dark[b.ID], j.handedOn[b.ID]))
 		switch {
 		case len(homes) < needed:
 			problem = fmt.Sprintf("block %s is in %d homes", b.ID, len(homes))
-		case timed && needed > 0 && homes[needed-1].Sub(acknowledged) > j.Uncertainty+clockSlack:
+		case timed && needed > 0 && first[needed-1].Sub(acknowledged) > j.Uncertainty+clockSlack:
 			problem = fmt.Sprintf("block %s reached a second home %.3f s after the acknowledgement at %.3f s",
-				b.ID, homes[needed-1].Sub(acknowledged).Seconds(), write.Done.Seconds())
+				b.ID, first[needed-1].Sub(acknowledged).Seconds(), write.Done.Seconds())
 		}
 		if complete = complete && len(homes) >= wantedHomes; complete {
-			homes = arrivals(slices.Concat(j.after[b.ID], j.dark[b.ID], j.during[b.ID]))
+			homes = arrivals(slices.Concat(j.after[b.ID], j.dark[b.ID], j.during[b.ID], j.handedOn[b.ID]))
 			third = max(third, homes[wantedHomes-1].Sub(acknowledged).Seconds())
 		}
 	}

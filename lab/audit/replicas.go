@@ -27,6 +27,18 @@ func place(p *workload.Plan, e Evidence) placement {
 	return all
 }
 
+func placeHandedOn(p *workload.Plan, evidence ...Evidence) placement {
+	all := placement{}
+	for _, e := range evidence {
+		for device, host := range e.Hosts {
+			for _, c := range host.HandedOn {
+				all[c.ID] = append(all[c.ID], placed{c, device, p.Devices[device].Home})
+			}
+		}
+	}
+	return all
+}
+
 // arrivals returns when each distinct home first had one of the copies, earliest first. Spares do not count.
 func arrivals(copies []placed) []time.Time {
 	copies = slices.SortedFunc(slices.Values(copies), func(a, b placed) int { return a.Stored.Compare(b.Stored) })

@@ -45,10 +45,19 @@ func (s *chooser) own(now time.Time) (block.Volume, []roster.Device) {
 		switch {
 		case errors.Is(refusal, block.ErrFull) || errors.Is(refusal, block.ErrQuota):
 			return placement.Full
-		case s.worth(host, now) < worthBusy:
+		case refusal != nil || s.away(host, now):
 			return placement.Away
 		}
 		return placement.Usable
 	})
 	return block.Volume(volume), hosts
+}
+
+// away reports whether to use a stand-in for a host. That costs a copy, so a host that is only slow keeps its place.
+func (s *chooser) away(host identity.Key, now time.Time) bool {
+	p := s.probes[host]
+	if p != nil && !p.answered.IsZero() {
+		return p.err != nil
+	}
+	return s.writer.cfg.Endpoint.Health().Of(host).Asleep || p != nil && now.Sub(p.asked) > ownPatience/2
 }
