@@ -147,10 +147,10 @@ func (p *Planner) poll(r *Read) {
 	}
 }
 
-// askFurther goes down the plan until a few awake hosts below the required ones have answered. They may have
+// askFurther goes down the plan until five awake hosts below the required ones have answered. They may have
 // a spare copy, stand in for a host that is gone, or know a keeper. It reports whether it asked any.
 func (p *Planner) askFurther(r *Read) (asked bool) {
-	wanted := block.StandIns
+	wanted := placement.Spares
 	for _, s := range r.sources {
 		if !s.keeper && !s.required() && (s.state >= present || p.awaited(s)) {
 			wanted--
