@@ -77,7 +77,8 @@ func (o *outcome) String() string {
 	return fmt.Sprintf("small %v, large %v, bytes %.2f, of hosts %.2f", &o.small, &o.large, o.all, o.hosts)
 }
 
-// build makes the evening's homes: a sixth of the gateways live with hosts, and an eighth of all pairs need a relay.
+// build makes the evening's homes: a sixth of the gateways live with hosts, and a symmetric NAT needs a relay to
+// reach three homes in four.
 func (c *town) build(e evening) {
 	scaled := func(n float64) int { return int(math.Round(n * e.scale)) }
 	vary := func(h *simnet.Home) {
@@ -99,10 +100,15 @@ func (c *town) build(e evening) {
 	for range scaled(60) {
 		c.gatewayIn(c.hosts[c.random.IntN(len(c.hosts))].Home, e.cache)
 	}
+	const symmetric, strict = 20, 75 // in a hundred homes; the second includes the first
+	nat := map[*simnet.Home]int{}
+	for _, n := range c.nodes {
+		nat[n.Home] = c.random.IntN(100)
+	}
 	for i, a := range c.nodes[4:] {
 		for _, b := range c.nodes[4+i:] {
-			if via := c.gateways[c.random.IntN(own)].Home; c.random.IntN(8) == 0 && a.Home != b.Home {
-				c.relay(a, b, via)
+			if x, y := nat[a.Home], nat[b.Home]; min(x, y) < symmetric && max(x, y) < strict && a.Home != b.Home {
+				c.relay(a, b, c.gateways[c.random.IntN(own)].Home)
 			}
 		}
 	}
@@ -162,8 +168,12 @@ func (c *town) offer(rps float64, warm, span time.Duration, draw func() (*gatewa
 	var wg sync.WaitGroup
 	uplinks := func() (hosts, all float64) {
 		c.Locked(func() {
+			homes := map[*simnet.Home]bool{}
 			for _, n := range c.nodes {
-				all += float64(n.Bytes)
+				homes[n.Home] = true
+			}
+			for home := range homes {
+				all += float64(home.Up.Bytes)
 			}
 		})
 		return float64(c.sent(c.hosts...)), all

@@ -53,17 +53,15 @@ func (p *Planner) longestWait(r *Read) time.Duration {
 			overloaded++
 		}
 	}
-	longest := p.OverloadWait
 	switch {
 	case overloaded == 0 || !r.Refusable() || r.begun:
 		return math.MaxInt64
-	case overloaded == 1:
-		longest = p.HotSpotWait
+	case overloaded == 1 || p.usualQueue() < p.SwampedQueue:
+		return p.HotSpotWait
+	case r.large:
+		return p.OverloadWait / time.Duration(p.LargeWeight)
 	}
-	if r.large {
-		longest /= time.Duration(p.LargeWeight)
-	}
-	return longest
+	return p.OverloadWait
 }
 
 // stripe is one source's part of a read.
@@ -87,8 +85,12 @@ func (p *Planner) divide(r *Read, sources []*source, chunks serve.Chunks) (strip
 			t.finish += time.Duration(s.claimed) * t.perByte()
 		}
 		if p.way(s.peer).Relayed {
-			t.finish += time.Duration(p.RelayPrice * float64(lateBytes*t.byteTime))
-			t.perChunk += time.Duration(p.RelayPrice * float64(block.ChunkSize*t.byteTime))
+			price := p.RelayPrice
+			if r.large {
+				price = p.LargeRelayPrice
+			}
+			t.finish += time.Duration(price * float64(lateBytes*t.byteTime))
+			t.perChunk += time.Duration(price * float64(block.ChunkSize*t.byteTime))
 		}
 		if s.state == unknown && s.calls > 0 { // its answer is awaited, and the later it is the worse it looks
 			t.finish += p.now.Sub(s.calledAt) / 2

@@ -18,7 +18,8 @@ type Tuning struct {
 	// busy, yet leaves the rest to whichever source turns out faster.
 	Depth time.Duration
 	// RelayPrice is the share of a relayed byte's time that is added for the second uplink that it spends.
-	RelayPrice float64
+	// It is less for a large read, which has fewer sources.
+	RelayPrice, LargeRelayPrice float64
 
 	// Small reads overtake large ones, which have fewer sources to choose from. OvertakePrice is the share of the
 	// overtaken queue that a read counts as its own, and BlindOvertake the most that it overtakes unasked.
@@ -46,10 +47,11 @@ type Tuning struct {
 	// Overdue is when an answer stops being waited for, though it still counts.
 	Overdue time.Duration
 
-	// A new read is refused if every source would keep it waiting for over HotSpotWait while one is
-	// overloaded, or OverloadWait while several are. A large read's wait counts LargeWeight times.
-	HotSpotWait, OverloadWait time.Duration
-	LargeWeight               int
+	// A new read with an overloaded source is refused if every source would keep it waiting for over HotSpotWait.
+	// If several are overloaded and the hosts' usual queue is above SwampedQueue too, the whole cooperative
+	// is, and the limit is OverloadWait. A large read's wait then counts LargeWeight times.
+	HotSpotWait, OverloadWait, SwampedQueue time.Duration
+	LargeWeight                             int
 
 	// A read with no source gives up after GiveUp if presence agrees that its holders sleep, and otherwise
 	// after GiveUpAwake: they may be swamped with first contacts. An answer that has begun waits long enough
@@ -62,12 +64,12 @@ type Tuning struct {
 var Default = Tuning{
 
 	Width: 3, WiderBy: 2,
-	BlindQueue:    80 * time.Millisecond,
-	Slack:         120 * time.Millisecond,
-	LeastStripe:   2,
-	PullChunks:    24,
-	Depth:         200 * time.Millisecond,
-	RelayPrice:    1,
+	BlindQueue:      80 * time.Millisecond,
+	Slack:           120 * time.Millisecond,
+	LeastStripe:     2,
+	PullChunks:      24,
+	Depth:           200 * time.Millisecond,
+	LargeRelayPrice: 1, RelayPrice: 2.5,
 	OvertakePrice: 1, BlindOvertake: 150 * time.Millisecond,
 
 	LoadedQueue: 25 * time.Millisecond, KeeperGrace: 250 * time.Millisecond,
@@ -81,6 +83,7 @@ var Default = Tuning{
 	Overdue:  500 * time.Millisecond,
 
 	HotSpotWait: 700 * time.Millisecond, OverloadWait: 300 * time.Millisecond, LargeWeight: 3,
+	SwampedQueue: 200 * time.Millisecond,
 
 	GiveUp: 2500 * time.Millisecond, GiveUpAwake: 12 * time.Second,
 	PatientGiveUp: 20 * time.Second, PatientGiveUpAwake: 45 * time.Second,
