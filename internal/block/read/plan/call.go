@@ -66,7 +66,7 @@ func (p *Planner) send(r *Read, s *source, chunks serve.Chunks, q serve.Query) *
 	offset, length := chunks.Span(r.BlockSize)
 	q.Ref, q.Offset, q.Length = block.Ref{ID: r.Block, Volume: r.Volume}, uint32(offset), uint32(length) //nolint:gosec // inside a block
 	c := &Call{To: s.key, Query: q, Punch: true, read: r, to: s, estimate: p.estimate(r, s), sent: p.now}
-	r.calls, r.contacted = append(r.calls, c), true
+	r.calls = append(r.calls, c)
 	s.calls, s.calledAt, s.peer.calledAt = s.calls+1, p.now, p.now
 	p.out.Send = append(p.out.Send, c)
 	return c
@@ -147,7 +147,7 @@ func (p *Planner) Ended(now time.Time, c *Call, outcome Outcome, offer serve.Off
 		s.state = silent
 		return false
 	case outcome == BadBytes:
-		s.state, s.bad = absent, true
+		s.state = absent
 		for _, other := range slices.Clone(c.read.calls) {
 			if other.to == s {
 				p.cancel(other)
@@ -210,10 +210,7 @@ func (p *Planner) delivered(c *Call) (useful bool) {
 	useful = r.missing&c.chunks != 0
 	r.missing, r.begun, s.served, s.declines = r.missing&^c.chunks, true, true, 0
 	u.served[r.Volume] = p.now
-	if s.keeper {
-		others := slices.DeleteFunc(u.leaders, func(key identity.Key) bool { return key == s.key })
-		u.leaders = append(slices.Delete(others, 0, max(0, len(others)+1-leadersKept)), s.key)
-	} else if !s.required() && !s.spare() {
+	if !s.keeper && !s.required() && !s.spare() {
 		p.strays.Add(r.Volume, s.key)
 	}
 	for _, other := range slices.Clone(r.calls) {

@@ -46,7 +46,6 @@ func (g *gauge) current(now time.Time, prior float64) float64 {
 // line is an uplink, as its devices have stated it. The laptops of a home share one.
 type line struct {
 	queue, behind, byteTime gauge
-	share                   float64 // of the data, against an average home's; zero for a keeper's
 }
 
 // peer is what all reads know of a source.
@@ -98,7 +97,7 @@ type estimate struct {
 
 func (p *Planner) estimate(r *Read, s *source) estimate {
 	way := p.way(s.peer)
-	usual := float64(p.usualQueue()) * s.line.share
+	usual := float64(p.usualQueue())
 	if s.keeper {
 		usual = p.keeperQueue.mean(p.now, loadMemory, 0)
 	}

@@ -56,7 +56,7 @@ func (p *Planner) longestWait(r *Read) time.Duration {
 	switch {
 	case overloaded == 0 || !r.Refusable() || r.begun:
 		return math.MaxInt64
-	case overloaded == 1 || p.usualQueue() < p.SwampedQueue:
+	case overloaded == 1 || p.hostQueue.sum < p.hostQueue.weight*float64(p.SwampedQueue):
 		return p.HotSpotWait
 	case r.large:
 		return p.OverloadWait / time.Duration(p.LargeWeight)

@@ -71,12 +71,8 @@ type Planner struct {
 type upload struct {
 	has     map[identity.Key]bool // by host: whether it had the last block that it was asked for
 	lacksAt time.Time             // since when those that did not are believed
-	leaders []identity.Key        // keepers that served its blocks, latest last
 	crowdAt time.Time
 	served  map[block.Volume]time.Time
-
-	step    uint64
-	seeking []uint32 // the blocks that have had their turn in that step
 }
 
 // New makes a Planner.
@@ -147,7 +143,7 @@ func (p *Planner) Step(now time.Time) Actions {
 	for i, r := range p.reads {
 		// With very many reads, the younger ones are looked at only when they have news, or now and then.
 		const alwaysPlanned, planEvery = 32, 100 * time.Millisecond
-		if !r.ended && p.hasTurn(r) && (i < alwaysPlanned || now.Sub(r.plannedAt) > planEvery) {
+		if !r.ended && (i < alwaysPlanned || now.Sub(r.plannedAt) > planEvery) {
 			r.plannedAt = now
 			p.plan(r)
 		}
@@ -156,24 +152,6 @@ func (p *Planner) Step(now time.Time) Actions {
 	out := p.out
 	p.out = Actions{}
 	return out
-}
-
-// hasTurn holds back the later blocks of a download until its sources have said that there is no crowd.
-func (p *Planner) hasTurn(r *Read) bool {
-	// nearBlocks is more than one request reads at once. Blocks further off are another request's.
-	const nearBlocks = 16
-	u := r.upload
-	if u.step != p.step {
-		u.step, u.seeking = p.step, u.seeking[:0]
-	}
-	before := 0
-	for _, seq := range u.seeking {
-		if seq < r.Block.Seq && r.Block.Seq-seq <= nearBlocks {
-			before++
-		}
-	}
-	u.seeking = append(u.seeking, r.Block.Seq)
-	return !r.Patient || r.contacted || before < p.CrowdBlocks || len(u.has) > 0 && !p.crowded(r)
 }
 
 func (p *Planner) plan(r *Read) {
@@ -217,7 +195,6 @@ func (p *Planner) worthKeeping(r *Read) Keep {
 		switch {
 		case s.keeper:
 			keepers++
-			short = short || s.served && s.queue > p.BusyKeeper
 		case p.chance(r, s) >= likely && !p.way(s.peer).Doubted:
 			hosts++
 			pressed = pressed || s.served && s.queue > p.CrowdQueue

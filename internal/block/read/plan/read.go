@@ -8,7 +8,6 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/serve"
-	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
@@ -52,7 +51,6 @@ type Read struct {
 	ended     bool
 	plannedAt time.Time // zero if there has been news since
 
-	contacted bool // it has made a call
 	begun     bool // bytes have started to arrive
 	hostHeard bool // so it has had its referrals
 	widened   bool
@@ -82,11 +80,10 @@ type source struct {
 	keeper    bool
 	place     int            // of a host, in the volume's plan; placement.Reach if it has none
 	stray     bool           // a host that a search has found this volume on
-	referrers []identity.Key // the hosts that named a keeper; none for one that served an earlier block
+	referrers []identity.Key // the hosts that named a keeper
 	has       serve.Chunks
 
 	state      state
-	bad        bool
 	calls      int       // in progress
 	calledAt   time.Time // last
 	declines   int
@@ -111,9 +108,6 @@ func (p *Planner) addHost(r *Read, host roster.Device, place int) *source {
 	if s == nil {
 		s = &source{peer: getOrAdd(p.peers, host.Key), place: place, has: serve.AllChunks}
 		s.key, s.line = host.Key, getOrAdd(p.lines, host.Home)
-		if ranks := layout.Of(r.view); ranks.Weight() > 0 {
-			s.line.share = float64(ranks.HomeWeight(host.Home)) * float64(ranks.Homes()) / float64(ranks.Weight())
-		}
 		r.sources = append(r.sources, s)
 	}
 	return s
@@ -140,11 +134,11 @@ func (p *Planner) chance(r *Read, s *source) float64 {
 	switch {
 	case s.state == absent:
 		return 0
-	case s.state == present, s.required(), had, len(s.referrers) > 0:
+	case s.state == present, s.required(), had, s.keeper:
 		return 1
 	case asked:
 		return 0
-	case s.stray, s.keeper:
+	case s.stray:
 		return 0.5
 	case !s.spare():
 		return 0

@@ -25,13 +25,6 @@ func (p *Planner) widen(r *Read) {
 	if r.declined {
 		wanted += p.WiderBy
 	}
-	if p.crowded(r) { // whoever had the last block first will probably have this one first too
-		for _, key := range r.upload.leaders {
-			if s := p.addKeeper(r, serve.Keeper{Key: key, Has: serve.AllChunks}); s != nil && s.calledAt.IsZero() {
-				p.ask(r, s)
-			}
-		}
-	}
 	var unasked []*source
 	explored := r.widened
 	r.widened = true
@@ -121,21 +114,18 @@ func (p *Planner) patience(r *Read, holderAwake bool) time.Duration {
 }
 
 // poll asks again for room or for referrals. A whole crowd does this, and hosts' answers take from their
-// uplinks, so it asks only one host at a time.
+// uplinks, so it asks only one host at a time, and less often the longer it has waited.
 func (p *Planner) poll(r *Read) {
 	if r.polled.IsZero() {
 		r.polled = p.now
 	}
-	if p.now.Sub(r.polled) < p.AskAgain {
+	if p.now.Sub(r.polled) < p.AskAgain+p.now.Sub(r.began)/10 {
 		return
 	}
 	r.polled = p.now
-	idle := slices.DeleteFunc(slices.Clone(r.sources), func(s *source) bool {
-		leader := s.keeper && len(s.referrers) == 0
-		return s.calls > 0 || s.bad || s.state != present && !leader
-	})
+	idle := slices.DeleteFunc(slices.Clone(r.sources), func(s *source) bool { return s.calls > 0 || s.state != present })
 	slices.SortStableFunc(idle, func(a, b *source) int { return a.calledAt.Compare(b.calledAt) })
-	hosts, keepers := 1, leadersKept
+	hosts, keepers := 1, serve.Referrals
 	for _, s := range idle {
 		left := &hosts
 		if s.keeper {

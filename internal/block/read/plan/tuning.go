@@ -29,8 +29,6 @@ type Tuning struct {
 	// Hosts are loaded while their usual queue is above LoadedQueue. Reads then turn to keepers, and accept
 	// that those are later by up to KeeperGrace.
 	LoadedQueue, KeeperGrace time.Duration
-	// BusyKeeper is the queue at a keeper from which its readers become keepers too.
-	BusyKeeper time.Duration
 
 	// A late pull is also ordered elsewhere if that would be RaceMargin sooner. Each pull earns RaceShare of a race.
 	RaceMargin time.Duration
@@ -39,9 +37,8 @@ type Tuning struct {
 	LongSilence time.Duration
 
 	// In a crowd a large read joins no queue above CrowdQueue at first, and waits for others to pass the
-	// block on. A gateway seeks only CrowdBlocks of an upload at a time, or the questions would fill the hosts' lines.
-	CrowdQueue  time.Duration
-	CrowdBlocks int
+	// block on.
+	CrowdQueue time.Duration
 	// AskAgain spaces a read's questions to sources that were busy or silent.
 	AskAgain time.Duration
 	// Overdue is when an answer stops being waited for, though it still counts.
@@ -73,14 +70,13 @@ var Default = Tuning{
 	OvertakePrice: 1, BlindOvertake: 150 * time.Millisecond,
 
 	LoadedQueue: 25 * time.Millisecond, KeeperGrace: 250 * time.Millisecond,
-	BusyKeeper: 60 * time.Millisecond,
 
 	RaceMargin: 150 * time.Millisecond, RaceShare: 0.1,
 	LongSilence: time.Second,
 
-	CrowdQueue: 200 * time.Millisecond, CrowdBlocks: 3,
-	AskAgain: 400 * time.Millisecond,
-	Overdue:  500 * time.Millisecond,
+	CrowdQueue: 200 * time.Millisecond,
+	AskAgain:   400 * time.Millisecond,
+	Overdue:    500 * time.Millisecond,
 
 	HotSpotWait: 700 * time.Millisecond, OverloadWait: 300 * time.Millisecond, LargeWeight: 3,
 	SwampedQueue: 200 * time.Millisecond,
@@ -99,8 +95,6 @@ const (
 	crowdMemory = 10 * time.Second
 
 	peersKept, uploadsKept, straysKept = 1024, 256, 1024
-	// leadersKept is how many of the keepers that served an upload are asked for its next blocks.
-	leadersKept = 3
 )
 
 // The chance that a source has a block decides whether it is pulled from unasked, or asked at all.
