@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -20,12 +21,23 @@ type bucket struct {
 	policy  atomic.Pointer[policy]
 	// generation is the latest that the seats have reported, or zero.
 	generation atomic.Uint64
+	notedAt    atomic.Int64 // in Unix nanoseconds, as that clock counts a sleep
 	// For another member's bucket: its name in the catalog, and what that says of it.
 	sharedAs string
 	share    atomic.Pointer[share]
 	listing  listing
 	// hasUploads is set once this gateway knows of a multipart upload here, which may need expiring.
 	hasUploads atomic.Bool
+}
+
+func (b *bucket) noteGeneration(generation uint64) {
+	b.generation.Store(generation)
+	b.notedAt.Store(b.g.Now().UnixNano())
+}
+
+// knowsGeneration reports whether blocks that are stored under b.generation can probably still be committed.
+func (b *bucket) knowsGeneration() bool {
+	return b.g.Now().Sub(time.Unix(0, b.notedAt.Load())).Abs() < b.g.Generation/2
 }
 
 // found is the result of reading one name.
@@ -91,7 +103,7 @@ func (b *bucket) fetch(ctx context.Context, name index.Name, hint func(index.Rec
 	if fetched(); err != nil {
 		return nil, explain(err)
 	}
-	b.generation.Store(lookup.Generation)
+	b.noteGeneration(lookup.Generation)
 	f := &found{bucket: b, lookup: lookup}
 	if f.void = lookup.Leftover || name.Guarded(); f.void || lookup.Record.Entry.Version.IsZero() {
 		return f, nil

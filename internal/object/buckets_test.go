@@ -286,3 +286,33 @@ func (a afterReserving) Reserve(ctx context.Context, b index.Bucket, name index.
 	defer a.do()
 	return a.Index.Reserve(ctx, b, name)
 }
+
+// aging reports a later generation than the hosts in memory do.
+type aging struct {
+	index.Index
+	committed *uint64
+}
+
+func (a aging) Reserve(ctx context.Context, b index.Bucket, name index.Name) (index.Reservation, error) {
+	reserved, err := a.Index.Reserve(ctx, b, name)
+	reserved.Generation += 2
+	return reserved, err
+}
+
+func (a aging) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Version, error) {
+	*a.committed = generation
+	return a.Index.Put(ctx, b, r, generation)
+}
+
+func TestABlockSentUnderAnExpiredGenerationIsSentAgain(t *testing.T) {
+	hosts, a, b := pair(t)
+	var committed uint64
+	a.Index = aging{a.Index, &committed}
+	want(t, put(t, a, bucket, "k", []byte("x")), nil)
+	holds(t, b, bucket, "k", []byte("x"))
+	hosts.Tamper(func(_ records, held blocks) {
+		if len(held) != 2 || committed != 3 {
+			t.Fatalf("%d blocks were sent, and the record has generation %d", len(held), committed)
+		}
+	})
+}

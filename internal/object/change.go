@@ -70,7 +70,7 @@ func (c *change) attempt(ctx context.Context) (*policy, error) {
 	if err != nil {
 		return nil, explain(err)
 	}
-	c.generation.Store(reserved.Generation)
+	c.noteGeneration(reserved.Generation)
 	c.remember(current)
 	if !current.exists && (c.promote != nil || slices.Contains(current.edits, c.tag)) {
 		return current, nil // the edit got in, and the bucket has been deleted since

@@ -45,7 +45,7 @@ func (b *bucket) reserveOnce(ctx context.Context, name string) (*slot, error) {
 	if fetched(); err != nil {
 		return nil, explain(err)
 	}
-	b.generation.Store(s.Generation)
+	b.noteGeneration(s.Generation)
 	s.policy, err = b.writable(ctx, s.Policy)
 	return s, err
 }

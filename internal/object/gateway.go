@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,8 @@ type Config struct {
 	Device identity.Key // that signs the blocks
 	Index  index.Index
 	Blocks block.Blocks
+	// Generation is the length of the hosts' generations. A wrong value costs time, never a right answer.
+	Generation time.Duration
 	// UploadExpiry is the age at which Run aborts an unfinished multipart upload.
 	UploadExpiry time.Duration
 	Now          func() time.Time // stamps objects; nil means time.Now
@@ -59,6 +62,7 @@ func New(cfg Config) *Gateway {
 	if cfg.Now == nil {
 		cfg.Now = time.Now
 	}
+	cfg.Generation = cmp.Or(cfg.Generation, 24*time.Hour)
 	if cfg.Log == nil {
 		cfg.Log = slog.New(slog.DiscardHandler)
 	}

@@ -130,7 +130,7 @@ func (b *bucket) fetchPolicy(ctx context.Context) (*policy, index.Lookup, error)
 	if err != nil {
 		return nil, lookup, explain(err)
 	}
-	b.generation.Store(lookup.Generation)
+	b.noteGeneration(lookup.Generation)
 	p, err := b.decodePolicy(lookup.Record)
 	if err == nil && p.keys == nil && p.link != nil && b.sharedAs != "" { // another device may have accepted a new code
 		if err = b.loadShare(ctx); err != nil {

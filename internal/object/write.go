@@ -93,7 +93,7 @@ func (u *writing) begin(ctx context.Context) error {
 		return nil
 	}
 	u.open(ctx)
-	if p := b.policy.Load(); u.segment.Size > plainBlock || u.upload != "" || p == nil || !b.writes(p) {
+	if p := b.policy.Load(); u.segment.Size > plainBlock || u.upload != "" || p == nil || !b.writes(p) || !b.knowsGeneration() {
 		if err := u.check(ctx); err != nil {
 			return err
 		}
