@@ -28,7 +28,10 @@ const (
 	orderPatience = 5 * time.Minute
 	// A new block's first holder has sent it once already, so the second gets headStart on the third copy. It
 	// loses the order if its queue is longer than that, or if it has not finished in urgentPatience.
-	headStart, urgentPatience = time.Second, 15 * time.Second
+	// The last source gets as much again for each megabyte, and then another host is tried.
+	headStart, urgentPatience = time.Second, 10 * time.Second
+	// Third copies must keep up with their writer, however fast its line, so their orders are larger and more.
+	urgentOrders, urgentBytes = 3, 2 << 20
 )
 
 // move is one plan being carried out.
@@ -54,6 +57,7 @@ type order struct {
 	source   identity.Key
 	wants    []*want
 	rivalled bool // another source could send them
+	bytes    int
 }
 
 // carryOut fetches a plan's blocks, each from whichever of its sources is free first.
@@ -96,12 +100,13 @@ func (f *fetcher) newMove(j *job, changes uint64, wants []*want) *move {
 
 // run keeps every source at work until none has anything more to send.
 func (m *move) run(ctx context.Context) {
-	lines := slices.Repeat(slices.Collect(maps.Keys(m.local)), orders)
+	perSource, _ := m.orders()
+	lines, backlog := slices.Repeat(slices.Collect(maps.Keys(m.local)), perSource), len(m.wants) == orderBlocks
 	waiting, over := context.WithCancel(ctx)
 	defer over()
 	each(lines, len(lines), func(source identity.Key) {
 		defer over()
-		if m.urgent() && source != m.urgedBy {
+		if m.urgent() && source != m.urgedBy && !backlog {
 			wake.After(waiting, headStart)
 		}
 		for o := m.next(ctx, source); o != nil; o = m.next(ctx, source) {
@@ -110,6 +115,14 @@ func (m *move) run(ctx context.Context) {
 			}
 		}
 	})
+}
+
+// orders is how many are placed with each source, and the size past which one ends.
+func (m *move) orders() (perSource, bytes int) {
+	if m.urgent() {
+		return urgentOrders, urgentBytes
+	}
+	return orders, orderBytes
 }
 
 func (m *move) urgent() bool { return !m.urgedBy.IsZero() }
@@ -164,14 +177,15 @@ func (m *move) claim(source identity.Key) *order {
 			copies = min(copies, other.wants[0].copies)
 		}
 	}
-	share := min(orderBlocks, 1+len(m.wants)/(orders*len(m.local))) // the last few are shared out too
+	perSource, limit := m.orders()
+	share := min(orderBlocks, 1+len(m.wants)/(perSource*len(m.local))) // the last few are shared out too
 	m.wants = slices.DeleteFunc(m.wants, func(w *want) bool {
-		if size >= orderBytes || len(o.wants) == share || w.copies > copies || !slices.Contains(w.sources, source) ||
+		if size >= limit || len(o.wants) == share || w.copies > copies || !slices.Contains(w.sources, source) ||
 			!m.local[source] && slices.ContainsFunc(w.sources, func(other identity.Key) bool { return m.local[other] }) {
 			return false
 		}
 		o.wants, size, copies = append(o.wants, w), size+int(w.Size), w.copies
-		o.rivalled = len(w.sources) > 1
+		o.rivalled, o.bytes = len(w.sources) > 1, size
 		return true
 	})
 	return o
@@ -186,8 +200,8 @@ func (m *move) place(ctx context.Context, o *order) (busy bool) {
 	patience := orderPatience
 	if m.urgent() {
 		request.Urgent = block.ToMillis(headStart + time.Since(m.began))
-		if o.rivalled {
-			patience = urgentPatience
+		if patience = urgentPatience; !o.rivalled {
+			patience += urgentPatience * time.Duration(o.bytes) / (1 << 20)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)

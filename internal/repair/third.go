@@ -127,17 +127,17 @@ func (t *thirds) next(e errand, done int) []owed {
 func (t *thirds) run(e errand) {
 	to := []identity.Key{e.third} // and then those that stand in for it
 	for batch := t.next(e, 0); len(batch) > 0 && wake.After(t.ctx, time.Until(batch[0].due)); batch = t.next(e, len(batch)) {
-		for pause := time.Duration(0); ; {
+		for began, pause := time.Now(), time.Duration(0); ; {
 			err := t.urge(e, to[len(to)-1], batch)
 			if err == nil {
 				break
 			}
-			waited := time.Since(batch[0].due)
-			if e.isCheck() || waited > owedLife {
+			t.cfg.Log.Debug("a third copy is late", "volume", e.volume, "host", to[len(to)-1].Short(), "check", e.isCheck(), "err", err)
+			if e.isCheck() || time.Since(batch[0].due) > owedLife {
 				t.schedule.later(e.volume, retry.First)
 				break
 			}
-			if standIn, ok := t.standIn(e, to); ok && (errors.Is(err, errRefused) || waited >= standInAfter) {
+			if standIn, ok := t.standIn(e, to); ok && (errors.Is(err, errRefused) || time.Since(began) >= standInAfter) {
 				to, pause = append(to, standIn), 0
 			} else if pause = urgeRetry.Next(pause); !wake.After(t.ctx, pause) {
 				return
