@@ -22,7 +22,7 @@ const (
 	FarSeats = 6
 	// couriers is how many awake homes a large cooperative wants to see before it lets a partition go on. One of
 	// those that were awake when it parked must be up before it can start again.
-	couriers = 9
+	couriers = 10
 )
 
 // How many of a partition's ranked homes may hold its seats.
