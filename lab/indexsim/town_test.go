@@ -20,6 +20,7 @@ var (
 	townSeeds  = flag.Int("town", 0, "measure nights and bursts in this many towns")
 	townParts  = flag.Int("partitions", 64, "with -town, how many partitions each has")
 	townDays   = flag.Int("days", 7, "with -town, how many days of habits are measured")
+	townDusk   = flag.Duration("dusk", 280*time.Second, "with -town, how long the lids of TestTownMorning take to close")
 	townSpeed  = flag.Int("speed", 30, "with -town, how much faster than life the days pass")
 	townTrials = func(t *testing.T, trial func(t *testing.T, seed uint64) []tally) (all []tally) {
 		if *townSeeds == 0 {
@@ -38,16 +39,16 @@ func always(tally) bool { return true }
 func TestTownMorning(t *testing.T) {
 	all := townTrials(t, func(t *testing.T, seed uint64) []tally {
 		w := newTown(t, seed, largeTown, *townParts, 0)
-		script := closing(rand.New(rand.NewPCG(seed, 0)), len(w.Hosts), 0.9, 280*time.Second)
+		script := closing(rand.New(rand.NewPCG(seed, 0)), len(w.Hosts), 0.9, *townDusk)
 		risers := slices.Clone(script[:len(script)*78/100])
 		for i, closed := range risers {
-			at := 310*time.Second + 80*time.Second*time.Duration(i)/time.Duration(len(risers))
+			at := *townDusk + 30*time.Second + 80*time.Second*time.Duration(i)/time.Duration(len(risers))
 			script = append(script, lid{at: at, laptop: closed.laptop, open: true})
 		}
-		return w.play(script, 480*time.Second, 10*time.Second, true)
+		return w.play(script, *townDusk+200*time.Second, 10*time.Second, true)
 	})
 	t.Logf("no quorum: %.2f%% over the run, %.2f%% with 80%% awake again",
-		refusals(all, always), refusals(all, func(s tally) bool { return s.at >= 390*time.Second }))
+		refusals(all, always), refusals(all, func(s tally) bool { return s.at >= *townDusk+110*time.Second }))
 }
 
 // The figure is the share of partitions that refuse half a minute after the burst.

@@ -40,7 +40,6 @@ type Config struct {
 	Presence   presence.View // nil means no hints
 	Secret     identity.Secret
 	Generation time.Duration // awake time between generations; zero means a day
-	StaysAwake bool          // the laptop has been set up never to sleep
 	Log        *slog.Logger
 	Metrics    prometheus.Registerer
 
@@ -64,6 +63,8 @@ type Host struct {
 	Crowded atomic.Bool
 	// Sick is set while the laptop finds that its disk does not work.
 	Sick atomic.Bool
+	// StaysAwake is set while the laptop is held awake even with its lid shut.
+	StaysAwake atomic.Bool
 
 	leaveUntil, awakeSince atomic.Pointer[time.Time]
 	census                 census
@@ -84,7 +85,7 @@ func Open(config Config) (*Host, error) {
 	h := &Host{Config: config, Self: self, Started: time.Now(), Store: db, Ranking: ranking.New(config.Roster), Tasks: newTasks()}
 	h.awakeSince.Store(&h.Started)
 	h.Court = jury.NewCourt(config.Endpoint, h.Ranking, config.Presence)
-	h.Peers = &Peers{presence: config.Presence, tasks: h.Tasks, table: map[identity.Key]*peer{}}
+	h.Peers = &Peers{presence: config.Presence, health: config.Endpoint.Health(), tasks: h.Tasks, table: map[identity.Key]*peer{}}
 	return h, nil
 }
 

@@ -78,5 +78,8 @@ func (h *Host) Woke() {
 // Tireless reports whether this laptop can be expected to stay awake tonight: it was told to, or has been awake for
 // 20 hours of a day, which none is that sleeps at night.
 func (h *Host) Tireless() bool {
-	return h.StaysAwake || time.Since(*h.awakeSince.Load()) >= h.Generation*5/6
+	return h.StaysAwake.Load() || time.Since(*h.awakeSince.Load()) >= h.Generation*5/6
 }
+
+// RanADay reports whether this run began at least a day ago, counting its sleeps.
+func (h *Host) RanADay() bool { return time.Now().Round(0).Sub(h.Started) >= h.Generation }

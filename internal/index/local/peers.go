@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyroute.example/keyroute/internal/health"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/wake"
@@ -61,9 +62,11 @@ type peer struct {
 	abandon       context.CancelFunc
 }
 
-// Peers tracks the hosts that share a partition with this one. It sends nothing unless given a reason.
+// Peers tracks the hosts that share a partition with this one: their runs, and whether they are willing. A seat is
+// taken away only after a missed ping, so it pings where health.Table only doubts. It sends nothing unless given a reason.
 type Peers struct {
 	presence presence.View
+	health   *health.Table
 	tasks    *Tasks
 	ping     func(context.Context, identity.Key)
 	seated   func(identity.Key) bool // beside this host, in some partition
@@ -228,9 +231,12 @@ func (ps *Peers) Doubt(key identity.Key) {
 func (ps *Peers) judge(p *peer, ended bool) {
 	waited := time.Since(p.pinged)
 	overdue := ended || waited >= p.long || p.Hinted && waited >= p.short
-	if p.pinging && overdue && !p.Silent && p.heard.Before(p.pinged) {
+	// A busy host may be slow with the ping while its other calls show that it is there.
+	busy := !ended && ps.health.Of(p.key).Heard.After(p.pinged)
+	if p.pinging && overdue && !busy && !p.Silent && p.heard.Before(p.pinged) {
 		p.Silent, p.Steady = true, time.Time{}
 		p.abandon()
+		ps.health.Missed(p.key)
 		ps.changed(p.key)
 	}
 }

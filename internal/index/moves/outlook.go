@@ -132,3 +132,14 @@ func ahead(config seat.Config, reports seat.Reports, self identity.Key) []identi
 	}
 	return keys
 }
+
+// absent counts the seats that seem to be away, in an epoch that needs them.
+func (o outlook) absent() int {
+	if o.Config.Parked() {
+		return 0
+	}
+	return len(o.Config.Seats) - len(o.present.Voters(o.Config))
+}
+
+// endangered reports whether a large cooperative's epoch has lost several seats, and may soon lose more.
+func (o outlook) endangered() bool { return o.planner.Large() && o.absent() > 1 }

@@ -74,7 +74,7 @@ func (s *Mover) change(ctx context.Context, p uint16) error {
 		return local.ErrNoQuorum
 	case !pr.calledFor(planned, pr.reports):
 		return nil
-	case parking && pr.hurried: // parking lasts the night, so the next attempt waits for everyone
+	case parking && pr.hurried: // parking lasts the night, so it waits until the late ones are known to be away
 		return errPassedOver
 	case pr.pardon(planned, parking):
 		return errPassedOver
@@ -195,10 +195,11 @@ func (pr *proposer) probe(ctx context.Context) error {
 	return nil
 }
 
-// ask probes the hosts. At night a large cooperative's lids close so fast that one of them has often just gone,
-// and waiting to be sure of each would let the epoch lose its majority. So it then does without the late ones.
+// ask probes the hosts. While a large cooperative's lids are closing, one of them has often just gone, and waiting
+// to be sure of each would let the epoch lose its majority. So a change that replaces a seat does without the late ones.
 func (pr *proposer) ask(ctx context.Context, keys []identity.Key) error {
-	if !pr.planner.Large() || !pr.planner.Night() || pr.retrying() {
+	pressed := pr.endangered() || pr.absent() > 0 && !pr.retrying()
+	if !pr.planner.Large() || !pressed || pr.parks(pr.planned, pr.present) {
 		return pr.step(ctx, wire.Probe, keys, nil, nil)
 	}
 	limited, cancel := context.WithTimeout(ctx, pr.Peers.Patience(true))
@@ -207,6 +208,11 @@ func (pr *proposer) ask(ctx context.Context, keys []identity.Key) error {
 		return err
 	}
 	pr.hurried = true
+	for _, key := range keys {
+		if _, ok := pr.reports[key]; !ok {
+			pr.Peers.Doubt(key)
+		}
+	}
 	return nil
 }
 

@@ -23,6 +23,8 @@ const (
 	// startGrace is how long after its own start a host lets an empty partition wait for a silent seat,
 	// which may be starting too. After a restart they all wait, so that those with records go first.
 	startGrace = 20 * time.Second
+	// hastyStagger replaces the stagger of an endangered epoch, whose first seat may be one more that has gone.
+	hastyStagger = 600 * time.Millisecond
 	// stuckGap is how often a partition without a quorum asks after its silent seats.
 	stuckGap = 5 * time.Second
 	// urgentFor is how long a partition stays urgent after a request found it unready.
@@ -279,6 +281,9 @@ func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 			d.wanted = now
 		}
 		wait := time.Duration(o.turn) * pacing[u].stagger
+		if o.endangered() {
+			wait = time.Duration(o.turn) * hastyStagger
+		}
 		restarted := o.Config.Epoch > 0 && !slices.Contains(o.Config.Seats, s.Self) && !s.Leaving()
 		if u == empty && (restarted || slices.ContainsFunc(o.Config.Keys(), s.mayBeStarting)) {
 			wait = max(wait, s.Started.Add(startGrace).Sub(d.wanted))

@@ -16,7 +16,7 @@ const (
 	// Wardens is the most seats that a parked epoch has, and so the most of any epoch.
 	Wardens = 21
 
-	daySeats, nightSeats = 7, 11 // in a large cooperative; a smaller one has daySeats at night
+	daySeats, nightSeats = 7, 13 // in a large cooperative; a smaller one has daySeats at night
 	// FarSeats is the fewest seats of an epoch that has one outside the near homes. Three colluders who stay awake
 	// would win such seats far more often, and must never be a majority there.
 	FarSeats = 6
@@ -38,7 +38,7 @@ const (
 // The shares of laptops awake at which an epoch grows for the night, shrinks again, and may park. A voter sees
 // other hints than the proposer, so it allows parking a little earlier.
 const (
-	duskShare, dawnShare   = 1.0 / 2, 2.0 / 3
+	duskShare, dawnShare   = 3.0 / 5, 2.0 / 3
 	parkShare, parkAllowed = 1.0 / 4, 1.0 / 3
 	// lastShare is parkShare for the last three homes, which a quarter of a small cooperative may well be.
 	lastShare = 1.0 / 5
