@@ -184,13 +184,14 @@ func (c *deviceRevokeCmd) Run(ctx context.Context) error {
 
 type hostCmd struct {
 	dirFlag
-	Disk   *membership.Size `help:"The disk space to give, such as 300GB." placeholder:"SIZE"`
-	Uplink *float64         `help:"The most of the uplink to use, in Mbit/s. 0 is whatever the household leaves free." placeholder:"MBIT"`
-	Retire *bool            `negatable:"" help:"Take nothing new, and hand on what it holds."`
+	Disk      *membership.Size `help:"The disk space to give, such as 300GB." placeholder:"SIZE"`
+	Uplink    *float64         `help:"The most of the uplink to use, in Mbit/s. 0 is whatever the household leaves free." placeholder:"MBIT"`
+	Retire    *bool            `negatable:"" help:"Take nothing new, and hand on what it holds."`
+	StayAwake *bool            `negatable:"" help:"On mains, keep running with the lid shut, where the system allows."`
 }
 
 func (c *hostCmd) Run(ctx context.Context) error {
 	return c.atDesk(func(d *membership.Desk) error {
-		return d.Host(ctx, membership.Change{Capacity: c.Disk, UplinkMbit: c.Uplink, Retiring: c.Retire})
+		return d.Host(ctx, membership.Change{Capacity: c.Disk, UplinkMbit: c.Uplink, Retiring: c.Retire, StayAwake: c.StayAwake})
 	})
 }

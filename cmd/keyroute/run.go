@@ -26,5 +26,5 @@ func (c *runCmd) Run(ctx context.Context) error {
 		return err
 	}
 	log.Info("started", "name", n.Config.Name, "address", n.Secret.Key().Address(), "host", n.Host() != nil, "gateway", n.Gateway != nil)
-	return errors.Join(n.Run(ctx, control.Serve, node.SaveMemory, node.WatchLid), n.Close())
+	return errors.Join(n.Run(ctx, control.Serve, node.SaveMemory, node.WatchLid, node.KeepAwake), n.Close())
 }

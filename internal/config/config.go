@@ -19,6 +19,7 @@ type Config struct {
 	PortMapping  bool     `json:"port_mapping"`       // ask the router for an open port
 	LANDiscovery bool     `json:"lan_discovery"`      // look for peers on the local network
 	UplinkMbit   float64  `json:"uplink_mbit"`        // most of the uplink to use; zero follows the line
+	Sleep        string   `json:"sleep,omitempty"`    // when a host on mains may sleep; empty is SleepLid
 	CacheMB      int      `json:"cache_mb"`
 	Spare        float64  `json:"spare"`        // bytes of spare copies for each byte of data; zero for none
 	ClockOffset  Duration `json:"clock_offset"` // added to a wall clock that is known to be wrong
@@ -27,6 +28,13 @@ type Config struct {
 	S3TLS        bool     `json:"s3_tls"`
 	Timers       Timers   `json:"timers"`
 }
+
+// The values of Sleep.
+const (
+	SleepIdle  = "idle"  // whenever the system likes
+	SleepLid   = "lid"   // when its lid closes, or its user says so
+	SleepNever = "never" // only when its user says so
+)
 
 // Timers are the slow timers. All count time that the node spends awake.
 type Timers struct {

@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -75,6 +76,9 @@ func Save(dir string, c Config) error {
 
 // Validate names every setting that a node cannot run with.
 func (c Config) Validate() error {
+	if !slices.Contains([]string{"", SleepIdle, SleepLid, SleepNever}, c.Sleep) {
+		return fmt.Errorf("sleep is %q; it must be %q, %q or %q", c.Sleep, SleepIdle, SleepLid, SleepNever)
+	}
 	if c.Format != format {
 		return fmt.Errorf(`"format" is %d, but this Keyroute reads format %d`, c.Format, format)
 	}

@@ -154,6 +154,7 @@ type Change struct {
 	Capacity   *Size
 	UplinkMbit *float64
 	Retiring   *bool
+	StayAwake  *bool
 }
 
 // Host changes and prints what this laptop gives.
@@ -173,6 +174,12 @@ func (d *Desk) Host(ctx context.Context, change Change) error {
 			return err
 		}
 		say(d.out, "The uplink limit applies from the node's next start.")
+	}
+	if change.StayAwake != nil {
+		c.Sleep = map[bool]string{true: config.SleepNever, false: config.SleepLid}[*change.StayAwake]
+		if err := config.Save(d.dir, c); err != nil {
+			return err
+		}
 	}
 	if change.Capacity != nil {
 		host.Capacity = int64(*change.Capacity)
@@ -194,6 +201,9 @@ func (d *Desk) Host(ctx context.Context, change Change) error {
 		uplink = fmt.Sprintf("up to %g Mbit/s", c.UplinkMbit)
 	}
 	say(d.out, "%s gives %s and %s.", host.Name, Size(host.Capacity), uplink)
+	if c.Sleep == config.SleepNever {
+		say(d.out, "On mains it stays awake with its lid shut, if the system allows that: the node's log says. Keep its vents free.")
+	}
 	if host.Retiring {
 		say(d.out, "It is retiring: it takes nothing new. Leave it running until `keyroute retire` says that it is safe to unplug.")
 	}

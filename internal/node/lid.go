@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -25,11 +26,13 @@ func WatchLid(ctx context.Context, n *Node) error {
 		if n.Host() == nil {
 			return
 		}
+		ctx, cancel := whileRouted(ctx, n.Mesh.Links())
+		defer cancel()
 		began, seats := time.Now(), len(n.Host().Index.Seats())
 		if err := n.Handover(ctx); err != nil {
 			// Empty seats go last, and a small cooperative's laptop has hundreds.
 			stocked := slices.DeleteFunc(n.Host().Index.Seats(), func(s indexhost.SeatStatus) bool { return s.Records == 0 })
-			n.Log.Warn("the lid closed before everything was handed over", "seats", seats, "seats_with_records", len(stocked), "error", err)
+			n.Log.Warn("the lid closed before everything was handed over", "seats", seats, "seats_with_records", len(stocked), "error", cmp.Or(context.Cause(ctx), err))
 		} else {
 			n.Log.Info("handed over before sleep or shutdown", "seats", seats, "ms", time.Since(began).Milliseconds())
 		}

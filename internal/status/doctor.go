@@ -2,9 +2,10 @@ package status
 
 import (
 	"fmt"
-	"keyroute.example/keyroute/internal/safefile"
 	"slices"
 	"time"
+
+	"keyroute.example/keyroute/internal/safefile"
 )
 
 const (

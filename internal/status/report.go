@@ -39,6 +39,7 @@ type Report struct {
 	Data   *Data     `json:"data,omitempty"` // nil on a device without the member's keys
 	S3     *Answer   `json:"s3,omitempty"`   // whether the member's buckets can be listed; only with NoData
 	Awake  Awake     `json:"awake"`
+	Night  *Night    `json:"night,omitempty"`
 	Repair Repair    `json:"repair"`
 	Homes  []Home    `json:"homes"`
 	// Answers are the findings other than Data, in the order in which to show them.

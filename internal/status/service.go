@@ -48,6 +48,8 @@ type Work struct {
 	Gone         []uint32 `cbor:"8,keyasint,omitempty"`  // tags of the hosts that it judges lost
 	Liars        []uint32 `cbor:"9,keyasint,omitempty"`  // and of those that failed its challenges
 	Spare        int64    `cbor:"30,keyasint,omitempty"` // bytes of spare copies, beside Used
+	Tireless     bool     `cbor:"40,keyasint,omitempty"` // it stays awake at night
+	RanADay      bool     `cbor:"41,keyasint,omitempty"` // so it would know
 	DiskFault    string   `cbor:"20,keyasint,omitempty"`
 }
 
@@ -163,6 +165,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	s.noteProtocols(r.Homes)
 	s.noteLastSeen(ctx, r.Homes, heard)
 	r.Awake, r.Repair = countAwake(r.Self, r.Homes, refused), sumRepair(heard)
+	r.Night = countNight(r.Awake.Laptops, heard)
 	r.Repair.noteSick(r.Homes)
 	r.Repair.qualify(r.Awake)
 	r.Repair.note(r.Homes)

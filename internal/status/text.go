@@ -83,6 +83,9 @@ func (r Report) topics() []Topic {
 	if r.Data != nil && r.Data.counted {
 		topics = append(topics, Topic{"room", "Quota", r.Data.room()})
 	}
+	if r.Night != nil {
+		topics = append(topics, Topic{"night", "At night", r.Night.Answer})
+	}
 	if versions := r.Versions(); versions.Level != Good {
 		topics = append(topics, Topic{"versions", "Versions", versions})
 	}
