@@ -67,7 +67,6 @@ type Host struct {
 	StaysAwake atomic.Bool
 
 	leaveUntil, awakeSince atomic.Pointer[time.Time]
-	risesLate              atomic.Bool
 	census                 census
 }
 
@@ -117,7 +116,7 @@ func (h *Host) LeaveFor(d time.Duration) {
 // Leaving reports whether the host would rather hold no seat.
 func (h *Host) Leaving() bool {
 	until := h.leaveUntil.Load()
-	return until != nil && time.Now().Before(*until) || h.Store.Failure() != nil || h.Crowded.Load() || h.Sick.Load() || h.Removed() || h.declines()
+	return until != nil && time.Now().Before(*until) || h.Store.Failure() != nil || h.Crowded.Load() || h.Sick.Load() || h.Removed()
 }
 
 // Removed reports whether this laptop has been taken off the roster. It then still answers, so that the other

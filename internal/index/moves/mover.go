@@ -72,7 +72,7 @@ func New(h *local.Host, copier *copies.Copier, verifier *chains.Verifier) *Mover
 // Serve registers the handlers, and starts to follow presence and the roster.
 func (s *Mover) Serve() {
 	s.Peers.Watch(s.ping, s.concerns.seated, s.pokeAbout)
-	s.WatchScene(s.Reconsider)
+	s.WatchScene(s.poke)
 	s.handleSteps()
 	s.handleChecks()
 }
@@ -82,7 +82,6 @@ func (s *Mover) Run(ctx context.Context) {
 	s.Tasks.Go(s.keepChecking)
 	s.Tasks.Go(s.keepDelivering)
 	s.Tasks.Go(s.refresh)
-	s.Tasks.Go(s.NoteRising)
 	s.keepSeats(ctx)
 }
 
@@ -128,7 +127,6 @@ func (s *Mover) Woke() {
 	s.Host.Woke()
 	s.Reconsider()
 	s.Tasks.Go(s.refresh)
-	s.Tasks.Go(s.NoteRising)
 }
 
 // refresh asks after every seat. Where all homes are near, the checks between the seats are enough.

@@ -44,9 +44,6 @@ const (
 	lastShare = 1.0 / 5
 )
 
-// parking is off while late risers decline seats instead.
-const parking = false
-
 // Depth is how many of a cooperative's homes a ranking has.
 func Depth(homes int) int {
 	if homes < largeFrom {
@@ -132,9 +129,7 @@ func (p Planner) Plan(reports Reports) []Seat {
 	}
 	fill(p.Size(), func(c Candidate, leaving bool) bool { return !leaving && (c.Settled || p.Old.Has(c.Key)) })
 	fill(p.Size(), func(_ Candidate, leaving bool) bool { return !leaving })
-	if !p.Night() { // by night, a sleeper in a seat is better than a late riser in the next epoch
-		fill(p.Keep(seats, reports), func(c Candidate, _ bool) bool { return p.Old.Has(c.Key) })
-	}
+	fill(p.Keep(seats, reports), func(c Candidate, _ bool) bool { return p.Old.Has(c.Key) })
 	return seats
 }
 
@@ -183,7 +178,7 @@ func (p Planner) adds(planned []Seat) bool {
 // Parks reports whether the partition should be parked for the night: so few hosts are left that it would soon
 // stop, with its majority among the latest to rise. An epoch that is sealed and has too few successors parks too.
 func (p Planner) Parks(planned []Seat, reports Reports, sealed bool) bool {
-	if !parking || !p.MayPark() || p.Old.Parked() || !p.Old.Enough(len(planned)) {
+	if !p.MayPark() || p.Old.Parked() || !p.Old.Enough(len(planned)) {
 		return false
 	}
 	// A host that wakes is a sign of the morning, so only a loss counts.
