@@ -93,8 +93,9 @@ func (c *Client) Since(ctx context.Context, bucket Bucket, last *Delta, partial 
 	if last != nil {
 		s.known = last.account
 	}
+	// Every seat is asked at once. The replies take several packets, and so are slow from a seat whose line is full.
 	result, err := quorum.Round[wire.SinceRequest, wire.SinceReply]{
-		Method: wire.Since, Partition: s.bucket.Partition(),
+		Method: wire.Since, Partition: s.bucket.Partition(), Everyone: true,
 		Body: wire.SinceRequest{Bucket: bucket, Have: s.known.snapshot.Rank, HaveSum: s.known.sum, Partial: partial},
 		Enough: unlessStraggling(func(answers []quorum.Answer[wire.SinceReply], majority int) bool {
 			return s.agreed(answers, majority) != nil

@@ -24,11 +24,11 @@ import (
 const (
 	// nextSeatAfter is how long a seat may send nothing before the next is asked too.
 	nextSeatAfter = 150 * time.Millisecond
-	// smallReply is the size up to which pages and entries travel as the index's own answers do. Larger replies
+	// smallMessage is the size up to which packs, pages and entries travel as the index's own answers do. Larger messages
 	// queue with objects' bytes, so that they never delay those answers.
-	smallReply = 16 << 10
-	// entrySize is about what an entry takes in a reply.
-	entrySize = 160
+	smallMessage = 16 << 10
+	// These are about what an entry and a mark take in a message.
+	entrySize, markSize = 160, 40
 	// publishLinger is how long the slower seats may still take, once a majority has a snapshot.
 	publishLinger = 10 * time.Second
 )
@@ -127,7 +127,7 @@ func askInTurn[Q, A any](ctx context.Context, c *Client, method rpc.Typed[Q, A],
 }
 
 func classOf(size int) pace.Class {
-	if size <= smallReply {
+	if size <= smallMessage {
 		return pace.Index
 	}
 	return pace.Live
@@ -179,12 +179,16 @@ func (c *Client) Publish(ctx context.Context, d *Delta, packs [][]byte, head *sn
 		head.Device = c.device
 		request.Snapshot = wire.Marked{Signed: snapshot.Sign(*c.member, d.Bucket.ID(), *head).Signed, Marks: marks}
 	}
+	size := len(request.Snapshot.Signed) + len(marks)*markSize
+	for _, pack := range packs {
+		size += len(pack)
+	}
 	lingering, abandon := context.WithCancel(context.WithoutCancel(ctx))
 	defer func() { time.AfterFunc(publishLinger, abandon) }()
 	outcomes := make(chan error, len(d.seats))
 	for _, key := range d.seats {
 		go func() {
-			taken, err := wire.Publish.Call(lingering, c.endpoint, rpc.Call{To: key, Class: pace.Live, Punch: true}, request)
+			taken, err := wire.Publish.Call(lingering, c.endpoint, rpc.Call{To: key, Class: classOf(size), Punch: true}, request)
 			if err == nil && !taken {
 				err = ErrRefused
 			}

@@ -24,7 +24,9 @@ import (
 const (
 	sweepEvery = 5 * time.Minute
 	// restBetween bounds the copying that requests can cause.
-	restBetween = 250 * time.Millisecond
+	restBetween = 100 * time.Millisecond
+	// slowFellow is how long the other seats get once one has answered, so that a sleeper holds nothing up.
+	slowFellow = 400 * time.Millisecond
 )
 
 var retries = budget.Backoff{First: time.Second, Max: 5 * time.Minute}
@@ -84,7 +86,10 @@ func (k *Keeper) ranked(_ context.Context, _ identity.Key, p uint16) (all []wire
 func (k *Keeper) marked(_ context.Context, _ identity.Key, id record.BucketID) (m wire.Marked, err error) {
 	err = k.Store.View(id.Partition(), func(tx *store.Tx) error {
 		m.Signed = tx.Snapshot(id).Signed
-		m.Marks, _ = tx.Marks(id, snapshot.MaxMarks)
+		changes, _ := tx.Changes(id, snapshot.MaxMarks)
+		for _, change := range changes {
+			m.Marks = append(m.Marks, change.Was)
+		}
 		return nil
 	})
 	return m, err
@@ -101,16 +106,21 @@ func (k *Keeper) copyHeads(ctx context.Context, p uint16) bool {
 		err    error
 	}
 	answers := make(chan answer, len(fellows))
+	asking, enough := context.WithCancel(ctx)
+	defer enough()
 	for _, key := range fellows {
 		go func() {
-			offers, err := local.Call(ctx, k.Host, wire.Snapshots, rpc.Call{To: key, Class: pace.Index}, p)
+			offers, err := local.Call(asking, k.Host, wire.Snapshots, rpc.Call{To: key, Class: pace.Index}, p)
 			answers <- answer{key, offers, err}
 		}()
 	}
 	heard, highest := len(fellows) == 0, map[record.Bucket]snapshot.Rank{}
 	for range fellows {
 		a := <-answers
-		heard = heard || a.err == nil
+		if a.err == nil && !heard {
+			heard = true
+			time.AfterFunc(slowFellow, enough)
+		}
 		ours := k.ranks(ctx, p)
 		for _, offer := range a.offers {
 			if offer.Bucket.Partition() != p || offer.Rank.Compare(ours[offer.Bucket]) <= 0 {
@@ -185,7 +195,7 @@ func (k *Keeper) sweep() {
 		var useless bool
 		err := k.Store.View(id.Partition(), func(tx *store.Tx) error {
 			s = tx.Snapshot(id)
-			_, behind := tx.Marks(id, snapshot.MaxChanges)
+			_, behind := tx.Changes(id, snapshot.MaxChanges)
 			seated := tx.State().Config.Has(k.Self.Key)
 			useless = tx.RangeSum(record.Range{Bucket: id}).Count < snapshot.MinRecords/2 || !seated && (behind || s.Signed == nil)
 			return nil

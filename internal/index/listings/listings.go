@@ -82,12 +82,8 @@ func (k *Keeper) Since(tx *store.Tx, id record.BucketID, q wire.SinceRequest) wi
 		}
 		return reply
 	}
-	var marks []snapshot.Mark
-	if marks, reply.More = tx.Marks(id, snapshot.MaxChanges); reply.More && !q.Partial {
-		return reply
-	}
-	for _, mark := range marks {
-		reply.Changes = append(reply.Changes, snapshot.Change{Was: mark, Now: tx.Get(record.Key{Bucket: id, Name: mark.Name}).Version})
+	if reply.Changes, reply.More = tx.Changes(id, snapshot.MaxChanges); reply.More && !q.Partial {
+		reply.Changes = nil
 	}
 	if !reply.More && s.After(id, reply.Changes) != reply.Sum { // the marks are damaged
 		k.Tasks.Go(func(context.Context) { k.drop(id, s.Rank) })

@@ -14,7 +14,7 @@ import (
 // For a bucket with a snapshot, a name has a mark whenever its record is not the version in the snapshot.
 var (
 	snapshotsTable = []byte("snapshots1") // bucket -> storedSnapshot
-	marksTable     = []byte("marks1")     // bucket, name -> snapshot.Mark
+	marksTable     = []byte("marks1")     // bucket, name -> snapshot.Change
 )
 
 // maxReplaced covers the writes of a few round trips, at the most that a seat can take.
@@ -57,24 +57,23 @@ func (t *Tx) noteWrite(old record.Item, deleted bool, now record.Version) {
 	if t.get(snapshotsTable, t.key(bucket[:])) == nil {
 		return
 	}
-	if mark, marked := t.mark(bucket, was.Name); !marked || mark.Version == now {
-		if marked {
-			was = mark
-		}
-		t.setMark(bucket, was, now)
+	if mark, marked := t.mark(bucket, was.Name); marked {
+		was = mark
 	}
+	t.setMark(bucket, was, now)
 }
 
 func (t *Tx) mark(bucket record.BucketID, name record.Name) (mark snapshot.Mark, marked bool) {
 	value := t.get(marksTable, t.key(bucket[:], name[:]))
-	marked = value != nil && codec.Unmarshal(value, &mark) == nil
-	return mark, marked
+	var change snapshot.Change
+	marked = value != nil && codec.Unmarshal(value, &change) == nil
+	return change.Was, marked
 }
 
 func (t *Tx) setMark(bucket record.BucketID, mark snapshot.Mark, now record.Version) {
 	var value []byte
 	if mark.Version != now {
-		value = codec.Marshal(mark)
+		value = codec.Marshal(snapshot.Change{Was: mark, Now: now})
 	}
 	t.set(marksTable, t.key(bucket[:], mark.Name[:]), value)
 }
@@ -109,18 +108,18 @@ func decodeSnapshot(value []byte) (record.Bucket, snapshot.Snapshot) {
 	return stored.Bucket, s
 }
 
-// Marks returns the bucket's first marks, in the order of their names, and whether there are more.
-func (t *Tx) Marks(bucket record.BucketID, most int) (marks []snapshot.Mark, more bool) {
+// Changes returns the first changes since the bucket's snapshot, in the order of their names, and whether there are more.
+func (t *Tx) Changes(bucket record.BucketID, most int) (changes []snapshot.Change, more bool) {
 	for _, value := range t.scan(marksTable, t.key(bucket[:]), nil) {
-		if len(marks) == most {
-			return marks, true
+		if len(changes) == most {
+			return changes, true
 		}
-		var mark snapshot.Mark
-		if codec.Unmarshal(value, &mark) == nil {
-			marks = append(marks, mark)
+		var change snapshot.Change
+		if codec.Unmarshal(value, &change) == nil {
+			changes = append(changes, change)
 		}
 	}
-	return marks, false
+	return changes, false
 }
 
 // DropSnapshot forgets the bucket's snapshot.
