@@ -43,11 +43,11 @@ var errUnready error = refusal(wire.Unready)
 // request is one call from a gateway or a collector.
 type request struct {
 	*Server
-	from      identity.Key
-	partition uint16
-	epoch     uint64
-	lead      bool
-	head      wire.Head
+	from        identity.Key
+	partition   uint16
+	epoch       uint64
+	lead, brief bool
+	head        wire.Head
 }
 
 func (s *Server) handleGateways() {
@@ -69,7 +69,7 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 		if s.Sick.Load() {
 			return wire.Reply[A]{Head: wire.Head{Status: wire.Unready}}, nil
 		}
-		r := &request{Server: s, from: from, partition: q.Partition, epoch: q.Epoch, lead: q.Lead}
+		r := &request{Server: s, from: from, partition: q.Partition, epoch: q.Epoch, lead: q.Lead, brief: q.Brief}
 		for arrived := time.Now(); ; {
 			st := s.Store.Status(q.Partition)
 			r.describe(st.State)
@@ -121,7 +121,7 @@ func (r *request) get(ctx context.Context, q wire.GetRequest) (reply wire.GetRep
 	err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) {
 		item := tx.Get(record.Key{Bucket: id, Name: q.Name})
 		reply.Version = item.Version
-		if item.Version != q.Have && (r.lead || len(item.Body) <= wire.SmallRecord && r.spareBytes.AllowN(time.Now(), len(item.Body))) {
+		if item.Version != q.Have && (r.lead || !r.brief && len(item.Body) <= wire.SmallRecord && r.spareBytes.AllowN(time.Now(), len(item.Body))) {
 			reply.Body = bytes.Clone(item.Body)
 		}
 	})

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -13,8 +12,11 @@ import (
 // may have moved, but a client is better off with a prompt refusal than with the whole of Patience.
 const sleepPatience = 3 * time.Second
 
-// breadth is how many seats a round asks for now. A read of a large epoch begins with one more than it needs, as
-// the further seats are there for bursts of lids and would only cost calls.
+// spareCalls is how many seats a round asks at first, beyond those that it needs. Each shortens the wait for the
+// slowest of the majority. A night's further seats are there for bursts of lids, and would only cost calls.
+const spareCalls = 3
+
+// breadth is how many seats a round asks for now.
 func (r *run[Q, A]) breadth(now time.Time) int {
 	if r.Everyone || r.Unanimous || now.Sub(r.began) >= r.late {
 		return len(r.current.Seats)
@@ -22,7 +24,7 @@ func (r *run[Q, A]) breadth(now time.Time) int {
 	if r.crowded {
 		return r.need()
 	}
-	return max(seat.Founders, r.need()+1)
+	return r.need() + spareCalls
 }
 
 // hopeless reports whether a majority sleeps, and the ranking has been asked for a later epoch in vain.

@@ -32,6 +32,8 @@ const (
 	lastRetry  = time.Second
 	// crowdedRTT is a usual round trip that only queues explain. Spare calls would then lengthen them.
 	crowdedRTT = 500 * time.Millisecond
+	// senders is how many of the nearest seats may send small contents. Any three of five include one of them.
+	senders = 3
 	// largeMessage is the size above which the bytes of a request or reply count as progress.
 	largeMessage = 64 << 10
 )
@@ -260,12 +262,12 @@ func (r *run[Q, A]) ask(ctx context.Context) {
 				r.note("new lead")
 			}
 			r.leader, r.led = key, now
-			r.call(ctx, key, true)
+			r.call(ctx, key, true, false)
 		}
 	}
-	for _, key := range order[:min(len(order), r.breadth(now))] {
+	for i, key := range order[:min(len(order), r.breadth(now))] {
 		if c := r.contact(key); !r.has(c) && r.free(c, now) {
-			r.call(ctx, key, r.Everyone)
+			r.call(ctx, key, r.Everyone, i >= senders)
 		}
 	}
 }
@@ -325,7 +327,7 @@ func (r *run[Q, A]) pickLeader(order []identity.Key, awake int) (identity.Key, b
 	return fallback[0], true
 }
 
-func (r *run[Q, A]) call(ctx context.Context, to identity.Key, lead bool) {
+func (r *run[Q, A]) call(ctx context.Context, to identity.Key, lead, brief bool) {
 	c := r.contact(to)
 	c.calls, c.asked = c.calls+1, time.Now()
 	if c.backoff >= firstRetry {
@@ -351,7 +353,7 @@ func (r *run[Q, A]) call(ctx context.Context, to identity.Key, lead bool) {
 		if bulk && r.Punch {
 			how.Class, how.Punch = pace.Live, true
 		}
-		request := wire.Request[Q]{Partition: e.Partition, Epoch: e.Epoch, Lead: lead, Body: r.Body}
+		request := wire.Request[Q]{Partition: e.Partition, Epoch: e.Epoch, Lead: lead, Brief: brief && !lead, Body: r.Body}
 		reply, err := r.Method.Call(ctx, r.endpoint, how, request)
 		silence.Stop()
 		if err == nil {

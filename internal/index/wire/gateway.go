@@ -30,7 +30,7 @@ var (
 	Trail = rpc.Typed[uint16, seat.Chain]{Method: rpc.Method{ID: 47, Name: "index.trail", Access: rpc.Members, ReadOnly: true}}
 )
 
-// SmallRecord is the size up to which every seat sends a record that a reader lacks.
+// SmallRecord is the size up to which a seat that is not the lead sends a record that a reader lacks.
 const SmallRecord = 2 << 10
 
 // MaxUploads is the most that one Unused call asks about.
@@ -64,6 +64,7 @@ type Request[T any] struct {
 	Epoch     uint64 `cbor:"2,keyasint,omitzero"`
 	Lead      bool   `cbor:"3,keyasint,omitzero"` // send contents too, not only versions or digests
 	Body      T      `cbor:"4,keyasint,omitzero"`
+	Brief     bool   `cbor:"5,keyasint,omitzero"` // send not even small contents
 }
 
 // Head is the part that all replies share.
