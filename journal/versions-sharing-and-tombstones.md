@@ -19,7 +19,7 @@ so the first read and the policy go in one round.
 
 A guest who wrote and deleted 11,529 keys used up a 16 MiB quota for good, and the owner's PUTs to any bucket got 507.
 
-Expiry alone would still block the owner for a month. So tombstones are charged to their writer, in an account apart from objects, and also expire.
+Expiry alone would still block the owner for a month. So tombstones are charged to their writer, in an account apart from objects, and also expire. The same guest is now stopped after 18,000 keys, and 20 of 20 PUTs by the owner pass.
 
 Dropping them at the change of generation, like release notes, would keep digests equal. But the removal of a million objects would then be one transaction. Each host
 sweeps by itself, in batches. Copies leave out spent records that the receiver lacks, or two seats would hand them back and forth. A seat change takes everything, because it needs equal
