@@ -130,9 +130,6 @@ const (
 	UsualByteTime = 440 * time.Nanosecond
 	// SlowTransfer is the time, beyond twice the usual for its bytes, from which a transfer is described in the debug log.
 	SlowTransfer = 600 * time.Millisecond
-	// StandIns is how far down the ranking such a copy goes, and how many awake hosts below the holders a
-	// reader asks.
-	StandIns = 3
 )
 
 // Events counts what happens to a gateway's reads and writes. The nil value counts nothing.

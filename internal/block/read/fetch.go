@@ -21,9 +21,6 @@ import (
 // tickEvery is how often the planner looks for late pulls when there is no news.
 const tickEvery = 25 * time.Millisecond
 
-// slowRead is the time, beyond the usual for its bytes, from which a read is described in the debug log.
-var slowRead = block.SlowTransfer
-
 // fetch is a planned read and the bytes that it has brought.
 type fetch struct {
 	*plan.Read
@@ -169,7 +166,7 @@ func (r *Reader) finish(f *fetch) {
 		}
 	}
 	took := time.Since(f.began)
-	if f.waiters > 0 && (f.Err != nil || took > slowRead+time.Duration(f.Length)*block.UsualByteTime) {
+	if f.waiters > 0 && (f.Err != nil || took > block.SlowTransfer+time.Duration(f.Length)*block.UsualByteTime) {
 		r.cfg.Log.Debug("slow read", "block", block.Ref{ID: f.Block, Volume: f.Volume}, "bytes", f.Length, "took", took, "err", f.Err, "steps", f.trace.String())
 	}
 	close(f.done)

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -51,17 +50,6 @@ func (c *Call) Role() string {
 // Referrers is the hosts that named the peer as a keeper.
 func (c *Call) Referrers() []identity.Key { return c.to.referrers }
 
-// Outcome is how a call ended.
-type Outcome uint8
-
-// The outcomes.
-const (
-	Answered   Outcome = iota // with an offer, and with good bytes if that says OK
-	BadBytes                  // they failed authentication
-	Refused                   // the peer is past its limits on calls
-	Unanswered                // it is silent, or the call failed
-)
-
 func (p *Planner) send(r *Read, s *source, chunks serve.Chunks, q serve.Query) *Call {
 	offset, length := chunks.Span(r.BlockSize)
 	q.Ref, q.Offset, q.Length = block.Ref{ID: r.Block, Volume: r.Volume}, uint32(offset), uint32(length) //nolint:gosec // inside a block
@@ -97,7 +85,7 @@ func (p *Planner) pull(r *Read, s *source, chunks serve.Chunks) {
 
 // longestQueue is the most of other readers' bytes that a pull should wait behind.
 func (p *Planner) longestQueue(r *Read, s *source, e estimate) time.Duration {
-	if s.state != present && !r.upload.has[s.key] || s.state != present && !r.Patient {
+	if known := s.state == present || r.Patient && r.upload.has[s.key]; !known {
 		return p.BlindQueue
 	}
 	longest := max(e.queue, s.queue)*3/2 + time.Duration(max(1, s.declines))*p.Slack
@@ -121,167 +109,4 @@ func (p *Planner) cancel(c *Call) {
 		p.late(c, p.now.Sub(c.sent)-c.estimate.delay-c.estimate.queue)
 	}
 	p.out.Cancel = append(p.out.Cancel, c)
-}
-
-// Progress records that the peer has a call, and that so many bytes of its reply have arrived.
-func (p *Planner) Progress(now time.Time, c *Call, received int) {
-	if c.alive = true; c.over || received <= max(c.received, block.SmallRequest) { // an offer alone is no larger
-		return
-	}
-	if c.received == 0 {
-		c.firstAt = now
-	}
-	c.received, c.to.byteAt, c.to.state, c.read.begun = received, now, present, true
-}
-
-// Ended records the end of a call. It reports whether the call brought bytes that its read still needed.
-func (p *Planner) Ended(now time.Time, c *Call, outcome Outcome, offer serve.Offer) (useful bool) {
-	if p.now = now; c.over {
-		return false
-	}
-	p.forget(c)
-	s := c.to
-	s.calledAt, c.read.plannedAt = now, time.Time{}
-	switch {
-	case outcome == Unanswered:
-		s.state = silent
-		return false
-	case outcome == BadBytes:
-		s.state = absent
-		for _, other := range slices.Clone(c.read.calls) {
-			if other.to == s {
-				p.cancel(other)
-			}
-		}
-		return false
-	case outcome == Refused: // only a source with seconds of bytes to send does that
-		s.refusedAt = now
-		s.line.queue.add(now, lineMemory, float64(p.LongSilence))
-		return false
-	}
-	p.offered(c, offer)
-	if offer.Status != block.StatusOK || c.Query.Ask {
-		return false
-	}
-	p.late(c, now.Sub(c.sent)-c.estimate.delay-offer.Wait.Duration())
-	return p.delivered(c)
-}
-
-func (p *Planner) offered(c *Call, o serve.Offer) {
-	r, s := c.read, c.to
-	has := o.Status == block.StatusOK || o.Status == block.StatusBusy
-	if !s.keeper {
-		if s.spare() && !r.Patient && (s.state == unknown || c.received > 0) {
-			sample := 0.0
-			if has {
-				sample = 1
-			}
-			p.spareGauge(r, s).add(p.now, spareMemory, sample)
-		}
-		r.upload.has[s.key], r.hostHeard = has, true
-		for _, k := range o.Keepers[:min(len(o.Keepers), serve.Referrals)] {
-			if keeper := p.addKeeper(r, k); keeper != nil && !slices.Contains(keeper.referrers, s.key) {
-				keeper.referrers = append(keeper.referrers, s.key)
-			}
-		}
-	}
-	if gap := o.Gap.Duration(); gap > 0 && !s.keeper {
-		r.Gap = min(r.Gap, gap)
-	}
-	r.popular = r.popular || o.Popular
-	if o.Crowd {
-		if r.crowd = true; r.large {
-			r.upload.crowdAt = p.now
-		}
-	}
-	if !has {
-		s.state = absent
-		return
-	}
-	s.state, s.overloaded = present, o.Overloaded
-	p.stated(c, o)
-	if o.Status == block.StatusBusy && !c.Query.Ask {
-		s.declines, r.declined = s.declines+1, r.declined || len(o.Keepers) == 0
-	}
-}
-
-func (p *Planner) delivered(c *Call) (useful bool) {
-	r, s, u := c.read, c.to, c.read.upload
-	useful = r.missing&c.chunks != 0
-	r.missing, r.begun, s.served, s.declines = r.missing&^c.chunks, true, true, 0
-	u.served[r.Volume] = p.now
-	if !s.keeper && !s.required() && !s.spare() {
-		p.strays.Add(r.Volume, s.key)
-	}
-	for _, other := range slices.Clone(r.calls) {
-		if !other.Query.Ask && other.chunks&r.missing == 0 {
-			p.cancel(other)
-		}
-	}
-	if r.missing == 0 {
-		p.end(r, nil)
-	}
-	return useful
-}
-
-// quiet is how long a pull's source has sent this gateway nothing, when it should have. A source that queues a
-// pull says so at once.
-func (c *Call) quiet(now time.Time) time.Duration {
-	due := c.firstBy
-	switch {
-	case c.received > 0:
-		due = c.firstAt
-	case !c.alive:
-		due = c.sent.Add(c.estimate.delay*3/2 + c.estimate.queue/4)
-	}
-	return min(now.Sub(due), now.Sub(c.to.byteAt))
-}
-
-// stalled reports whether a pull's source has been quiet for longer than a lost packet explains.
-func (c *Call) stalled(now time.Time) bool {
-	const lostPacket = 100 * time.Millisecond
-	return c.quiet(now) > lostPacket+c.estimate.delay/2
-}
-
-// remaining is how much longer a pull will take, going by its pace. It is zero while there is no sign of trouble.
-func (p *Planner) remaining(c *Call) time.Duration {
-	now := p.now
-	const judgeAfter = 150 * time.Millisecond
-	length := time.Duration(c.Query.Length)
-	switch {
-	case c.stalled(now) && c.alive:
-		return (length-time.Duration(c.received))*c.estimate.perByte() + c.quiet(now)*3/2
-	case c.stalled(now):
-		// The longer a source has been quiet, the longer it is likely to stay so.
-		return length*c.estimate.perByte() + 4*c.quiet(now)
-	case c.received == 0 || now.Sub(c.firstAt) < judgeAfter:
-		return 0
-	}
-	pace := float64(now.Sub(c.firstAt)) / float64(c.received)
-	return time.Duration(math.Max(0, pace*float64(int(length)-c.received)))
-}
-
-// raceLate stops counting on pulls that another source would beat. When everything is slow, racing every
-// pull would double the load that made it so. Races are therefore rationed, unless the source seems gone.
-func (p *Planner) raceLate(r *Read) {
-	for _, c := range r.calls {
-		if c.Query.Ask || c.raced {
-			continue
-		}
-		remaining := p.remaining(c)
-		gone := c.quiet(p.now) > p.LongSilence+2*p.usualQueue() || c.stalled(p.now) && p.way(c.to.peer).Doubted
-		if !gone && (remaining < p.RaceMargin || p.crowded(r)) {
-			continue
-		}
-		beaten := slices.ContainsFunc(p.usable(r, c.chunks), func(s *source) bool {
-			return s != c.to && p.estimate(r, s).finish(int(c.Query.Length))+p.RaceMargin+2*p.usualQueue() < remaining
-		})
-		// Half of the budget is kept for sources that have gone quiet.
-		reserve := p.races.Burst / 2
-		if c.stalled(p.now) {
-			reserve = 0
-		}
-		sibling := slices.ContainsFunc(c.to.pulls, func(o *Call) bool { return o.raced }) && c.stalled(p.now)
-		c.raced = gone || beaten && (sibling || p.races.Take(p.now, 1, reserve))
-	}
 }

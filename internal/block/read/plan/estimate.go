@@ -60,12 +60,7 @@ type peer struct {
 
 	cachedWay Way
 	wayAt     time.Time
-	claimed   int // bytes that older reads wait to order from it
-	claimStep uint64
 }
-
-// lateBytes is added to a pull's size to share out its lateness, as part of that does not depend on size.
-const lateBytes = 128 << 10
 
 func (p *Planner) way(to *peer) Way {
 	const reuse = 10 * time.Millisecond
@@ -75,10 +70,10 @@ func (p *Planner) way(to *peer) Way {
 	return to.cachedWay
 }
 
-// onOrder is the bytes that a peer has yet to send this gateway, ahead of a new pull of a read.
-func (to *peer) onOrder(r *Read) (bytes int) {
+// onOrder is the bytes that a peer has yet to send this gateway, ahead of a pull for a large read or a small one.
+func (to *peer) onOrder(large bool) (bytes int) {
 	for _, c := range to.pulls {
-		if r.large || !c.read.large {
+		if large || !c.read.large {
 			bytes += int(c.Query.Length) - c.received
 		}
 	}
@@ -102,7 +97,7 @@ func (p *Planner) estimate(r *Read, s *source) estimate {
 		usual = p.keeperQueue.mean(p.now, loadMemory, 0)
 	}
 	e := estimate{
-		delay: way.Delay, ahead: s.onOrder(r),
+		delay: way.Delay, ahead: s.onOrder(r.large),
 		queue:    time.Duration(s.line.queue.current(p.now, usual)),
 		behind:   time.Duration(s.line.behind.current(p.now, usual)),
 		byteTime: time.Duration(s.line.byteTime.current(p.now, p.byteTime.mean(p.now, lineMemory, float64(block.UsualByteTime)))),
@@ -145,7 +140,7 @@ func (p *Planner) stated(c *Call, o serve.Offer) {
 	}
 	if !at.Before(s.line.queue.at) {
 		s.line.queue.add(at, lineMemory, float64(s.queue))
-		s.line.behind.add(at, lineMemory, float64(max(0, o.Behind.Duration()-time.Duration(s.onOrder(&Read{large: true}))*byteTime)))
+		s.line.behind.add(at, lineMemory, float64(max(0, o.Behind.Duration()-time.Duration(s.onOrder(true))*byteTime)))
 		s.line.byteTime.add(at, lineMemory, float64(byteTime))
 	}
 	if p.way(s.peer).LAN {

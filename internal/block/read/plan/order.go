@@ -8,6 +8,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/serve"
+	"keyroute.example/keyroute/mesh/budget"
 )
 
 // usable is the sources that a read could pull some of these chunks from.
@@ -81,9 +82,6 @@ func (p *Planner) divide(r *Read, sources []*source, chunks serve.Chunks) (strip
 		if !r.large {
 			t.finish += time.Duration(p.OvertakePrice * float64(t.behind))
 		}
-		if r.large && s.claimStep == p.step {
-			t.finish += time.Duration(s.claimed) * t.perByte()
-		}
 		if p.way(s.peer).Relayed {
 			price := p.RelayPrice
 			if r.large {
@@ -95,7 +93,7 @@ func (p *Planner) divide(r *Read, sources []*source, chunks serve.Chunks) (strip
 		if s.state == unknown && s.calls > 0 { // its answer is awaited, and the later it is the worse it looks
 			t.finish += p.now.Sub(s.calledAt) / 2
 		}
-		t.finish += time.Duration(max(0, s.declines-1)) * p.Slack // its word has been wrong
+		t.finish += budget.Backoff{First: p.Slack, Max: p.GiveUpAwake}.After(s.letdowns)
 		stripes = append(stripes, t)
 	}
 	if len(stripes) == 0 {
@@ -176,7 +174,6 @@ func (p *Planner) order(r *Read) (waiting bool) {
 				p.pull(r, t.source, run)
 			default:
 				waiting = true
-				p.claim(t.peer, run.Count()*block.ChunkSize)
 			}
 		}
 	}
@@ -192,19 +189,8 @@ func (p *Planner) ready(r *Read, t stripe) bool {
 		return false
 	case !r.large:
 		return time.Duration(t.ahead)*t.perByte() < t.delay+p.LongSilence
-	case t.claimStep == p.step && t.claimed > 0:
-		return false // an older read is first
 	case !r.Patient && !slices.ContainsFunc(t.pulls, func(c *Call) bool { return c.read != r }):
 		return true // a lone read would pay the queue again for each pull that it held back
 	}
 	return time.Duration(t.ahead)*t.perByte() < t.delay+t.estimate.queue+p.Depth
-}
-
-// claim has younger reads count bytes that wait for a peer. That sends the later blocks of a long download
-// to sources that a lone read would pass over, such as relayed ones.
-func (p *Planner) claim(to *peer, bytes int) {
-	if to.claimStep != p.step {
-		to.claimStep, to.claimed = p.step, 0
-	}
-	to.claimed += bytes
 }

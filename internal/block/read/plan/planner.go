@@ -51,7 +51,6 @@ type Planner struct {
 	world  World
 	random *rand.Rand
 	now    time.Time
-	step   uint64
 	reads  []*Read // oldest first
 	out    Actions
 	races  budget.Retry
@@ -139,7 +138,7 @@ func (p *Planner) Busy() bool { return len(p.reads) > 0 }
 
 // Step plans every read, oldest first.
 func (p *Planner) Step(now time.Time) Actions {
-	p.now, p.step = now, p.step+1
+	p.now = now
 	for i, r := range p.reads {
 		// With very many reads, the younger ones are looked at only when they have news, or now and then.
 		const alwaysPlanned, planEvery = 32, 100 * time.Millisecond
@@ -173,7 +172,7 @@ func (p *Planner) end(r *Read, err error) {
 		p.cancel(r.calls[0])
 	}
 	if err == nil {
-		r.Keep = p.worthKeeping(r)
+		r.Keep, r.Gap = p.worthKeeping(r)
 	}
 	p.out.Done = append(p.out.Done, r)
 }
@@ -187,30 +186,3 @@ func (p *Planner) usualQueue() time.Duration {
 
 // crowded reports whether a read should wait for other gateways to pass its block on, rather than queue.
 func (p *Planner) crowded(r *Read) bool { return r.large && p.now.Sub(r.upload.crowdAt) < crowdMemory }
-
-// worthKeeping says how much other gateways would gain if this one kept what it has read.
-func (p *Planner) worthKeeping(r *Read) Keep {
-	hosts, keepers, short, pressed := 0, 0, false, false
-	for _, s := range r.sources {
-		switch {
-		case s.keeper:
-			keepers++
-		case p.chance(r, s) >= likely && !p.way(s.peer).Doubted:
-			hosts++
-			pressed = pressed || s.served && s.queue > p.CrowdQueue
-			short = short || s.served && p.loaded()
-		}
-	}
-	again := r.Gap < noGap
-	if pressed && r.popular {
-		r.Gap = min(r.Gap, popularGap)
-	}
-	r.Gap = r.Gap / 2 * time.Duration(keepers+1) // a host sees about half of the readers, and keepers share them
-	switch {
-	case pressed && (r.popular || again), r.crowd || p.crowded(r) || hosts < 2 && keepers < 2-hosts:
-		return Needed
-	case keepers == 0 && again, keepers > 0 && short:
-		return Useful
-	}
-	return Unwanted
-}

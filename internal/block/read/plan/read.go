@@ -15,22 +15,6 @@ import (
 
 var errAbandoned = errors.New("the read was abandoned")
 
-// noGap is the gap of a block that has had one reader: more than an offer can state.
-const noGap = 70 * time.Second
-
-// popularGap is the gap that is assumed for any block of a popular object.
-const popularGap = 4 * time.Second
-
-// Keep is what others would gain if the gateway kept the bytes of a read.
-type Keep uint8
-
-// From least to most.
-const (
-	Unwanted Keep = iota
-	Useful        // it would spare hosts' uplinks
-	Needed        // a crowd waits for them, or hardly a host that has them is awake
-)
-
 // Read is one read in progress.
 type Read struct {
 	block.Read
@@ -53,10 +37,10 @@ type Read struct {
 
 	begun     bool // bytes have started to arrive
 	hostHeard bool // so it has had its referrals
-	widened   bool
-	declined  bool
-	popular   bool
-	crowd     bool
+	widened   bool // it has chosen whom to ask first
+	declined  bool // a source had too long a queue, and named no keeper
+	popular   bool // a host says that others are reading the same object
+	crowd     bool // or very many this block
 
 	starved time.Time // since when it has had no source
 	polled  time.Time
@@ -87,6 +71,7 @@ type source struct {
 	calls      int       // in progress
 	calledAt   time.Time // last
 	declines   int
+	letdowns   int // how often it has not kept its word since it last served
 	served     bool
 	queue      time.Duration // as last stated
 	overloaded bool

@@ -4,7 +4,7 @@ import "time"
 
 // Tuning is every value that steers reads.
 type Tuning struct {
-	// Width is how many sources a read hears from at first, and WiderBy how many more once one has declined.
+	// Width is how many sources a read keeps in view, and WiderBy how many more once one has declined.
 	Width, WiderBy int
 	// BlindQueue is the longest queue that a pull joins at a source that has not stated its queue.
 	BlindQueue time.Duration
@@ -36,8 +36,7 @@ type Tuning struct {
 	// LongSilence is when a source counts as gone whatever the budget: longer than any queue holds a packet.
 	LongSilence time.Duration
 
-	// In a crowd a large read joins no queue above CrowdQueue at first, and waits for others to pass the
-	// block on.
+	// In a crowd a large read joins no queue above CrowdQueue at first, and waits for others to pass the block on.
 	CrowdQueue time.Duration
 	// AskAgain spaces a read's questions to sources that were busy or silent.
 	AskAgain time.Duration
@@ -59,7 +58,6 @@ type Tuning struct {
 
 // Default is the tuning that gateways run with.
 var Default = Tuning{
-
 	Width: 3, WiderBy: 2,
 	BlindQueue:      80 * time.Millisecond,
 	Slack:           120 * time.Millisecond,
@@ -95,6 +93,20 @@ const (
 	crowdMemory = 10 * time.Second
 
 	peersKept, uploadsKept, straysKept = 1024, 256, 1024
+)
+
+const (
+	// lostPacket is how long a silence one lost packet explains, beyond half a round trip.
+	lostPacket = 100 * time.Millisecond
+	// judgeAfter is how long bytes must have been arriving before their pace means anything.
+	judgeAfter = 150 * time.Millisecond
+	// lateBytes is added to a pull's size to share out its lateness, as part of that does not depend on size.
+	lateBytes = 128 << 10
+	// Each letdown doubles what a read holds against a source. A second decline is one, and a lost race or a
+	// refusal heavyLetdown.
+	heavyLetdown = 3
+	// popularGap is the time between readers that is assumed for any block of a popular object.
+	popularGap = 4 * time.Second
 )
 
 // The chance that a source has a block decides whether it is pulled from unasked, or asked at all.
