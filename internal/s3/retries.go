@@ -1,4 +1,3 @@
-// Package refusal holds the retries of requests that a gateway has refused.
 package s3
 
 import (

@@ -90,8 +90,8 @@ func (l *Lab) awaitThreeCopies(ctx context.Context, preloaded []load.Record) (au
 	return own, nil
 }
 
-// awaitSpares returns what the hosts hold once none has had a spare copy to make for sparesQuiet seconds.
-func (l *Lab) awaitSpares(ctx context.Context, held audit.Evidence) (audit.Evidence, error) {
+// awaitSpares returns once no host has had a spare copy to make for sparesQuiet seconds.
+func (l *Lab) awaitSpares(ctx context.Context) error {
 	type poll struct {
 		Pending int64
 		GiveUp  bool
@@ -99,16 +99,16 @@ func (l *Lab) awaitSpares(ctx context.Context, held audit.Evidence) (audit.Evide
 	until := time.Now().Add(cmp.Or(l.opts.Settle, sparesTimeout))
 	for quiet := 0; quiet < sparesQuiet; {
 		var pending atomic.Int64
-		_ = each(l.Nodes, 16, func(n *Node) error {
+		_ = each(l.inState(Awake), 16, func(n *Node) error {
 			if n.Role == workload.Laptop {
-				m, _ := n.scrape(ctx) // a host that is down fails the collection below
+				m, _ := n.scrape(ctx) // a host that is down fails the collection that follows
 				pending.Add(int64(m["keyroute_spare_pending"]))
 			}
 			return nil
 		})
 		polls, err := shard.Gather(ctx, l.group, poll{pending.Load(), time.Now().After(until)})
 		if err = cmp.Or(err, sleep(ctx, time.Second)); err != nil {
-			return held, err
+			return err
 		}
 		if quiet++; slices.ContainsFunc(polls, func(p poll) bool { return p.Pending > 0 }) {
 			quiet = 0
@@ -117,6 +117,14 @@ func (l *Lab) awaitSpares(ctx context.Context, held audit.Evidence) (audit.Evide
 			l.logf("spare copies are still being made")
 			break
 		}
+	}
+	return nil
+}
+
+// withSpares adds the spare copies to what the hosts were found to hold, once they are made.
+func (l *Lab) withSpares(ctx context.Context, held audit.Evidence) (audit.Evidence, error) {
+	if err := l.awaitSpares(ctx); err != nil {
+		return held, err
 	}
 	hosts, err := l.collect(ctx, l.inState(Awake), nil, audit.Options{})
 	held = audit.Merge(held, hosts)
@@ -132,6 +140,9 @@ func (l *Lab) audit(ctx context.Context, start time.Time, own *part) error {
 	l.showing("read-back", func() { back = l.load.ReadBack(ctx, start, own.Records) })
 	own.Records = append(own.Records, back...)
 	if err := l.group.Barrier(ctx); err != nil || !l.audited() {
+		return err
+	}
+	if err := l.awaitSpares(ctx); err != nil {
 		return err
 	}
 	until := time.Now().Add(cmp.Or(l.opts.Settle, settleTimeout))

@@ -172,7 +172,7 @@ func (l *Lab) Preload(ctx context.Context) (records []load.Record, held audit.Ev
 	if held, err = l.awaitThreeCopies(ctx, records); err != nil {
 		return nil, held, err
 	}
-	if held, err = l.awaitSpares(ctx, held); err != nil {
+	if held, err = l.withSpares(ctx, held); err != nil {
 		return nil, held, err
 	}
 	return records, held, each(l.Nodes, 16, func(n *Node) error {
