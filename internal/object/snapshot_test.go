@@ -20,6 +20,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/object"
@@ -69,7 +70,9 @@ func (a *album) tap(onCall func(rpc.Call) bool) {
 
 func noTurns(call rpc.Call) bool { return call.Method.ID != wire.Turn.ID }
 
-func inAlbum(t *testing.T, homes int, test func(a *album)) {
+func inAlbum(t *testing.T, homes int, test func(a *album)) { inAgingAlbum(t, homes, 0, test) }
+
+func inAgingAlbum(t *testing.T, homes int, generation time.Duration, test func(a *album)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		a := &album{keys: map[string]bool{}, received: map[identity.Key]int{}, copiers: map[identity.Key]bool{}}
@@ -82,7 +85,7 @@ func inAlbum(t *testing.T, homes int, test func(a *album)) {
 			used = append(used, bucketOf(member, "").Partition())
 		}
 		a.village = village{indextest.New(t, indextest.Options{
-			Homes: homes, Hints: true, Delay: 20 * time.Millisecond, Wrap: func(e rpc.Endpoint) rpc.Endpoint { return tapped{e, a} },
+			Homes: homes, Generation: generation, Hints: true, Delay: 20 * time.Millisecond, Wrap: func(e rpc.Endpoint) rpc.Endpoint { return tapped{e, a} },
 			Founds: func(p uint16) bool { return slices.Contains(used, p) },
 		}), t}
 		a.Bucket = bucketOf("owner", bucket)
@@ -467,6 +470,76 @@ func TestAPageOfPartsReadsNoPartsRecord(t *testing.T) {
 			if part.Number != 100+i || part.Attributes["sum"] != fmt.Sprint(part.Number) {
 				a.t.Fatalf("part %d is %+v", 100+i, part)
 			}
+		}
+	})
+}
+
+func (a *album) remove(keys []string) {
+	a.t.Helper()
+	var group errgroup.Group
+	group.SetLimit(64)
+	for _, key := range keys {
+		a.keys[key] = false
+		group.Go(func() error { return a.owner.Delete(a.t.Context(), bucket, key) })
+	}
+	want(a.t, group.Wait(), nil)
+}
+
+// A tombstone that expires before it is in a snapshot takes the only record of its name with it.
+func TestADeletionOutlivesItsTombstone(t *testing.T) {
+	inAgingAlbum(t, 3, time.Minute, func(a *album) {
+		a.fill(a.owner, bucket, 300)
+		a.remove(a.sorted()[:100])
+		a.settle()
+		a.tap(noTurns)
+		a.remove(a.sorted()[:5])
+		time.Sleep((seat.TombstoneGenerations + 10) * time.Minute)
+		if records := a.Latest().Records; records > 200 {
+			a.t.Fatalf("%d records are left", records)
+		}
+		a.tap(nil)
+		for range 2 { // among the changes, and then in a snapshot
+			a.cheap()
+			a.settle()
+		}
+		if len(a.copiers) > 0 {
+			a.t.Fatal("a gateway read every record")
+		}
+	})
+}
+
+func TestASnapshotEndsWithItsBucket(t *testing.T) {
+	inAgingAlbum(t, 3, time.Minute, func(a *album) {
+		ctx := a.t.Context()
+		a.fill(a.owner, bucket, 200)
+		a.settle()
+		a.remove(a.sorted())
+		want(a.t, a.owner.DeleteBucket(ctx, bucket), nil)
+		_, err := a.owner.List(ctx, bucket, object.Query{Max: 1})
+		want(a.t, err, object.ErrNoBucket)
+		want(a.t, a.owner.CreateBucket(ctx, bucket), nil)
+		a.fill(a.owner, bucket, 3)
+		a.settle()
+		time.Sleep((seat.TombstoneGenerations + 15) * time.Minute)
+		if a.cheap(); len(a.packs()) > 0 {
+			a.t.Fatalf("a bucket of three keys has %d packs", len(a.packs()))
+		}
+	})
+}
+
+func TestASnapshotOutlastsAPowerCutAndAnEmptyDisk(t *testing.T) {
+	inAlbum(t, 5, func(a *album) {
+		a.fill(a.owner, bucket, 300)
+		a.settle()
+		before := len(a.packs())
+		a.Hosts[0].Restore(nil)
+		os.RemoveAll(filepath.Join(a.Hosts[0].Dir, "listings"))
+		for _, h := range a.Hosts {
+			h.Start()
+		}
+		time.Sleep(2 * time.Minute)
+		if a.cheap(); len(a.packs()) <= before*4/5 {
+			a.t.Fatal("the empty disk has not copied the packs")
 		}
 	})
 }
