@@ -113,9 +113,6 @@ type outbox struct {
 }
 
 func (o *outbox) store(ctx context.Context, pack []byte) error {
-	if o.bucket.g.Blocks != nil {
-		return o.storeAsBlocks(ctx, pack)
-	}
 	if len(pack) <= sendAbove {
 		o.packs = append(o.packs, pack)
 		return nil
@@ -178,7 +175,6 @@ func (v *view) rebuild(ctx context.Context) error {
 		if now, err = b.look(ctx, false); err != nil {
 			return err
 		}
-		now.Packs, now.Where = v.Packs, v.Where
 		var head snapshot.Head
 		if head, err = now.head(manifest{Series: rand.Uint64()}, set); err != nil {
 			return err

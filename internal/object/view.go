@@ -43,9 +43,6 @@ type manifest struct {
 	// counts only while Newest is the bucket's newest key: until anyone loses the right to write.
 	Guests bool       `cbor:"5,keyasint,omitzero"`
 	Newest seal.KeyID `cbor:"6,keyasint,omitzero"`
-
-	Packs []snapshot.Hash `cbor:"7,keyasint,omitempty"`
-	Where []segment       `cbor:"8,keyasint,omitempty"`
 }
 
 // listingCache is shared by a gateway's buckets. It saves bytes, and never a quorum.
@@ -103,9 +100,6 @@ func (b *bucket) look(ctx context.Context, partial bool) (*view, error) {
 			return explain(b.g.Index.Pages(ctx, d, spans, accept))
 		},
 	}
-	if b.g.Blocks != nil {
-		v.pages.Fetch = v.fetchFromBlocks
-	}
 	v.sound = d.Standing >= index.Behind && (d.Snapshot.Signed == nil || v.openManifest())
 	return v, nil
 }
@@ -129,7 +123,7 @@ func (v *view) openManifest() bool {
 	}
 	v.Guests = v.Guests || s.Writer != v.Bucket.Owner
 	var err error
-	v.set, err = sorted.Decode(v.Set, append(v.Packs, s.Packs...))
+	v.set, err = sorted.Decode(v.Set, s.Packs)
 	return err == nil && v.Format == manifestFormat && !v.bucket.listing.lost(v.Series) &&
 		v.bucket.mayWrite(v.policy, s.Writer) && (!v.Guests || v.Newest == v.policy.newestKey())
 }
@@ -142,12 +136,6 @@ func manifestPlace(salted []byte) []byte {
 func (v *view) head(m manifest, set sorted.Set) (head snapshot.Head, err error) {
 	m.Format, m.Newest = manifestFormat, v.policy.newestKey()
 	m.Set, head.Packs = set.Encode()
-	if v.bucket.g.Blocks != nil {
-		m.Packs, head.Packs = head.Packs, nil
-		for _, pack := range m.Packs {
-			m.Where = append(m.Where, v.Where[slices.Index(v.Packs, pack)])
-		}
-	}
 	salt := make([]byte, manifestSalt)
 	rand.Read(salt)
 	sealed, err := v.policy.keys.Seal(v.policy.keyID(), manifestPlace(salt), codec.Marshal(m))
