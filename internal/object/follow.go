@@ -125,7 +125,7 @@ func (r *replica) fetchChanges(ctx context.Context) error {
 }
 
 func (r *replica) open(keys *seal.Bucket, entry index.Entry) {
-	if entry.Name == index.PolicyName || entry.Version.IsZero() {
+	if entry.Name.Guarded() || entry.Version.IsZero() {
 		r.news = append(r.news, listedOf(entry, summary{}, false))
 	} else if s, err := openSummary(keys, entry); err == nil {
 		r.news = append(r.news, listedOf(entry, s, !entry.Deleted))

@@ -543,3 +543,28 @@ func TestASnapshotOutlastsAPowerCutAndAnEmptyDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestARevokedDevicesFalseSnapshotEndsWithItsEra(t *testing.T) {
+	inAlbum(t, 3, func(a *album) {
+		a.fill(a.owner, bucket, 300)
+		a.settle()
+		a.tap(noTurns)
+		a.put(a.owner, bucket, "hidden")
+		a.keys["hidden"] = true
+		time.Sleep(time.Minute)
+		a.tap(nil)
+		thief, m := a.gateway("owner")
+		member := seal.NewMember(a.Member("owner"))
+		m.Index = forger{m.Index, member.Own(member.Salt(bucket)).Name("ohidden")}
+		a.fill(thief, bucket, 100)
+		a.all(thief, bucket)
+		time.Sleep(20 * time.Second)
+		if slices.Contains(a.all(a.owner, bucket), "hidden") {
+			a.t.Fatal("the forgery did not take")
+		}
+		ring := keyring{&ages{names: map[identity.Key]string{a.Member("owner").Key(): "owner"}}, "owner", map[string]int{"owner": 1}, -1}
+		a.owner = object.New(object.Config{Member: a.Member("owner"), Index: a.Gateway("owner"), Eras: ring})
+		a.fill(a.owner, bucket, 1)
+		a.right(a.owner, bucket)
+	})
+}

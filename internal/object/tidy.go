@@ -124,16 +124,12 @@ var errNoProgress = errors.New("none of the bucket's changes has settled")
 
 // fold makes the next snapshot, of this one and the changes that are on a majority.
 func (v *view) fold(ctx context.Context) error {
-	changes := v.settled()
-	updates, err := v.open(ctx, changes)
+	updates, err := v.open(ctx, v.settled())
 	if err != nil {
 		return err
 	}
 	updates = slices.DeleteFunc(updates, func(u *update) bool { return !u.certain || u.Now == u.Was.Version })
 	entries, hidden := v.cover(updates)
-	if len(changes) > 0 && changes[0].Was.Name == index.PolicyName {
-		updates = append(updates, &update{Change: changes[0]})
-	}
 	if len(updates) == 0 && !v.set.Merging() {
 		return errNoProgress
 	}

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sort"
 	"strings"
-	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
@@ -76,13 +75,9 @@ type view struct {
 
 // look asks the seats how the bucket stands. partial is as for index.Listings.Since.
 func (b *bucket) look(ctx context.Context, partial bool) (*view, error) {
-	var first sync.WaitGroup
-	if b.policy.Load() == nil {
-		first.Go(func() { _, _ = b.current(ctx, index.Version{}) }) // existing fetches it again if this fails
-	}
+	fetched := b.prefetchPolicy(ctx)
 	d, err := b.g.Index.Since(ctx, b.id, b.listing.last.Load(), partial)
-	first.Wait()
-	if err != nil {
+	if fetched(); err != nil {
 		return nil, explain(err)
 	}
 	if !b.always && d.Policy.IsZero() {
@@ -124,8 +119,14 @@ func (v *view) openManifest() bool {
 	v.Guests = v.Guests || s.Writer != v.Bucket.Owner
 	var err error
 	v.set, err = sorted.Decode(v.Set, s.Packs)
-	return err == nil && v.Format == manifestFormat && !v.bucket.listing.lost(v.Series) &&
-		v.bucket.mayWrite(v.policy, s.Writer) && (!v.Guests || v.Newest == v.policy.newestKey())
+	return err == nil && v.Format == manifestFormat && !v.bucket.listing.lost(v.Series) && v.byPresentWriters()
+}
+
+// byPresentWriters reports whether all who had a hand in the snapshot may still write. A former guest, or a
+// device that the owner has revoked, could otherwise hide objects for good.
+func (v *view) byPresentWriters() bool {
+	s, p := v.Snapshot, v.policy
+	return v.bucket.mayWrite(p, s.Writer) && (!v.Guests || v.Newest == p.newestKey()) && seal.EraOf(s.Sealed[manifestSalt:]) >= p.keyID().Era()
 }
 
 func manifestPlace(salted []byte) []byte {
@@ -173,7 +174,7 @@ func summaryOf(e sorted.Entry) (s summary, err error) {
 	return s, nil
 }
 
-// open finds the names of changes, and returns them in that order. It leaves out the policy.
+// open finds the names of changes, and returns them in that order.
 func (v *view) open(ctx context.Context, changes []index.Change) ([]*update, error) {
 	var (
 		updates []*update
@@ -181,11 +182,11 @@ func (v *view) open(ctx context.Context, changes []index.Change) ([]*update, err
 	)
 	opened, id, unknown := v.bucket.g.lists.opened, v.pages.Bucket, map[index.Name]*update{}
 	for _, c := range changes {
-		if c.Was.Name == index.PolicyName {
+		u := &update{Change: c, certain: c.Settled}
+		if updates = append(updates, u); c.Was.Name.Guarded() { // it is about the bucket itself
+			u.Was.Live = false
 			continue
 		}
-		u := &update{Change: c, certain: c.Settled}
-		updates = append(updates, u)
 		var known bool
 		if u.Entry, known = opened.Get(openedKey{id, c.Was.Name, c.Now}); !known && !(c.Settled && c.Now.IsZero()) {
 			wanted, unknown[c.Was.Name] = append(wanted, c), u

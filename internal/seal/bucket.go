@@ -58,6 +58,14 @@ func (b *Bucket) Seal(id KeyID, place, plain []byte) ([]byte, error) {
 	return append(header, aead.Seal(nil, nonceAt(place), padded, header)...), nil
 }
 
+// EraOf is the era of the key under which a field claims to be sealed. Open checks the claim.
+func EraOf(sealed []byte) int {
+	if len(sealed) <= len(KeyID{}) || sealed[0] != laterEraFormat {
+		return 0
+	}
+	return KeyID(sealed[1:]).Era()
+}
+
 // Open reverses Seal. The padding stays on.
 func (b *Bucket) Open(place, sealed []byte) ([]byte, error) {
 	var id KeyID
