@@ -28,7 +28,7 @@ import (
 var releases = map[string]string{"0.1": "8073cfd", "0.2": "a12b2de"}
 
 // eachRelease runs a test on a village that a released program has founded.
-func eachRelease(t *testing.T, test func(v *village)) {
+func eachRelease(t *testing.T, timers map[string]string, test func(v *village)) {
 	coop.Program(t)
 	coop.Need(t, "git", "tar")
 	t.Parallel()
@@ -42,7 +42,11 @@ func eachRelease(t *testing.T, test func(v *village)) {
 			}
 			coop.Run(t, exec.Command("tar", "-C", source, "-xf", archive))
 			coop.Run(t, exec.Command("go", "-C", source, "build", "-trimpath", "-o", "keyroute", "./cmd/keyroute"))
-			test((&village{t: t, release: filepath.Join(source, "keyroute")}).agree().meet())
+			v := (&village{t: t, release: filepath.Join(source, "keyroute")}).agree()
+			for _, laptop := range v.laptops {
+				laptop.set(map[string]any{"timers": timers})
+			}
+			test(v.meet())
 		})
 	}
 }
@@ -117,7 +121,9 @@ func (m *machine) beginUpload(bucket, key string, parts ...[]byte) *s3.CompleteM
 // A release stores one of everything. Then the nodes upgrade one by one, as a cooperative's do. Meanwhile those of
 // each protocol take the others for silent: the old side works while it has most laptops, and a side with few refuses.
 func TestUpgradeOneNodeAtATime(t *testing.T) {
-	eachRelease(t, func(v *village) {
+	// With these, each step is days of silence to the hosts that judge, collect and repair.
+	days := map[string]string{"repair_wait": "6s", "reconcile": "10s", "generation": "20s", "collect_grace": "5s"}
+	eachRelease(t, days, func(v *village) {
 		t, ctx := v.t, v.t.Context()
 		ann, bob, cat := v.people[0], v.people[1], v.people[2]
 		album, film := aws.String("album"), coop.Random("film", 6<<20)
@@ -217,7 +223,7 @@ func TestUpgradeOneNodeAtATime(t *testing.T) {
 
 // Here no old node is left running, so everything comes from the old disks, whose partitions were rescued.
 func TestUpgradeAllAtOnceAfterARescue(t *testing.T) {
-	eachRelease(t, func(v *village) {
+	eachRelease(t, map[string]string{}, func(v *village) {
 		t, ann := v.t, v.people[0]
 		want := map[string][]byte{"before": coop.Random("before", 300_000), "after": coop.Random("after", 300_000)}
 		ann.store("photos", "before", want["before"])

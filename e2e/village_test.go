@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -166,15 +167,18 @@ func (m *machine) setUp(args ...string) string {
 		m.t.Fatalf("%s put the phrase on standard output", args[0])
 	}
 	m.savePhrase(shown.String() + out) // the released programs print it there
-	// config.Save would add settings that the released programs do not know.
-	var settings map[string]any
-	path := filepath.Join(m.dir, "config.json")
-	data, err := os.ReadFile(path)
-	coop.Must(m.t, errors.Join(err, json.Unmarshal(data, &settings)))
-	settings["port_mapping"], settings["lan_discovery"] = false, false
-	data, err = json.Marshal(settings)
-	coop.Must(m.t, errors.Join(err, os.WriteFile(path, data, 0o600)))
+	m.set(map[string]any{"port_mapping": false, "lan_discovery": false})
 	return out
+}
+
+// set changes some settings. config.Save would add others, which the released programs do not know.
+func (m *machine) set(changes map[string]any) {
+	path, settings := filepath.Join(m.dir, "config.json"), map[string]any{}
+	text, err := os.ReadFile(path)
+	coop.Must(m.t, errors.Join(err, json.Unmarshal(text, &settings)))
+	maps.Copy(settings, changes)
+	text, err = json.Marshal(settings)
+	coop.Must(m.t, errors.Join(err, os.WriteFile(path, text, 0o600)))
 }
 
 func (m *machine) savePhrase(printed string) {
