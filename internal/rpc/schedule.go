@@ -18,10 +18,10 @@ const (
 	largeMessage = 160 << 10
 	// heldByMesh is how much the mesh holds while it opens a session.
 	heldByMesh = 3 * (mesh.MaxPayload - dataHeader)
-	// patience orders messages within a class: each byte still to send puts a message this much further
-	// back. A preview overtakes a block of a megabyte unless that has waited four seconds, and of equal
-	// messages the older always wins.
-	patience = 4 * time.Microsecond
+	// patience orders messages within a class: what is still to send puts a message this many times its own sending
+	// time further back. At 20 Mbit/s a preview overtakes a block of a megabyte unless that has waited four seconds,
+	// and of equal messages the older always wins.
+	patience = 10
 	// copyTurn gives one train in so many to third copies, which live traffic must not starve.
 	copyTurn = 12
 	// pathPoll is how often a message that waits for a path looks again.
@@ -64,13 +64,20 @@ func (n *Node) atOnce(now time.Time, x *exchange) bool {
 	return x.class <= pace.Index && x.out.body.size() <= smallMessage && n.pacer.Behind(now) < unpacedLimit
 }
 
-func (x *exchange) rank() time.Time { return x.out.queued.Add(time.Duration(x.out.left) * patience) }
+// order ranks messages at the rate that the device sends at now.
+type order struct{ perKiB time.Duration }
 
-func (x *exchange) before(y *exchange) bool {
+func (n *Node) order(now time.Time) order { return order{patience * n.pacer.Time(now, 1<<10)} }
+
+func (o order) rank(queued time.Time, left int) time.Time {
+	return queued.Add(time.Duration(left) * o.perKiB >> 10)
+}
+
+func (o order) before(x, y *exchange) bool {
 	if y == nil || x.class != y.class {
 		return y == nil || x.class < y.class
 	}
-	return x.rank().Before(y.rank())
+	return o.rank(x.out.queued, x.out.left).Before(o.rank(y.out.queued, y.out.left))
 }
 
 // room is how many more bytes x may put in flight, or else how soon that may change by itself.
@@ -122,7 +129,11 @@ func (c *choice) waitFor(d time.Duration) {
 
 // choose picks the next train.
 func (n *Node) choose(now time.Time) (c choice) {
+	if len(n.queue) == 0 {
+		return c
+	}
 	var first, copies choice
+	order := n.order(now)
 	for _, x := range n.queue {
 		if x.out.left == 0 {
 			continue
@@ -133,14 +144,14 @@ func (n *Node) choose(now time.Time) (c choice) {
 			c.waitFor(wait)
 		case room == 0:
 		case n.atOnce(now, x) || x.peer.path.Kind == mesh.LAN:
-			if x.before(c.x) {
+			if order.before(x, c.x) {
 				c.x, c.size = x, min(room, lanTrain)
 			}
 		default:
-			if x.class == pace.Copy && x.before(copies.x) {
+			if x.class == pace.Copy && order.before(x, copies.x) {
 				copies = this
 			}
-			if x.before(first.x) {
+			if order.before(x, first.x) {
 				first = this
 			}
 		}
@@ -189,10 +200,11 @@ func (n *Node) Backlog(class pace.Class, size int) time.Duration {
 
 // ahead is how many bytes would go up the line before a new message.
 func (n *Node) ahead(now time.Time, class pace.Class, size int) (ahead int) {
-	rank := now.Add(time.Duration(size) * patience)
+	order := n.order(now)
+	rank := order.rank(now, size)
 	for _, x := range n.queue {
 		stalled := x.tries > 1 // its peer has gone quiet, so it will not use the line
-		if !stalled && x.peer.path.Kind != mesh.LAN && (x.class < class || x.class == class && (size == 0 || !x.rank().After(rank))) {
+		if !stalled && x.peer.path.Kind != mesh.LAN && (x.class < class || x.class == class && (size == 0 || !order.rank(x.out.queued, x.out.left).After(rank))) {
 			ahead += x.out.left
 		}
 	}

@@ -130,7 +130,7 @@ func (f *Flow) Observe(now time.Time, r Receipt) {
 	f.heard = now
 	var own time.Duration
 	if f.route != Local {
-		own = f.pacer.report(now, r, f.route, f.round.full)
+		own = f.pacer.report(now, r, f)
 	}
 	queue := f.gauge.measure(r.Sent, r.Arrival, rtt, own)
 	if f.round.start.IsZero() || r.Sent.Sub(f.round.start) > rtt+freshFor {

@@ -48,6 +48,7 @@ type Pacer struct {
 	all      meter
 	paced    meter
 	uplink   uplink
+	survey   survey
 	yielder  yielder
 	siblings siblings
 	sample   sample // the latest, unfiltered
@@ -197,7 +198,7 @@ func (p *Pacer) Drain(now time.Time, class Class, bytes int) time.Duration {
 }
 
 // report takes in what a receipt says of the line, and returns the queue on the uplink.
-func (p *Pacer) report(now time.Time, r Receipt, route Route, full bool) time.Duration {
+func (p *Pacer) report(now time.Time, r Receipt, f *Flow) time.Duration {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.uplink.spread(now, r.Spread, r.Held)
@@ -206,9 +207,12 @@ func (p *Pacer) report(now time.Time, r Receipt, route Route, full bool) time.Du
 		u.line = max(firstGuess, u.line*0.7)
 		u.share = min(u.share, u.line)
 	}
-	if route == Direct {
+	if u := &p.uplink; f.route == Direct {
+		if line := p.survey.add(f, r.Spread, r.Held, u.line); line < u.line {
+			u.line, u.share, u.floor = line, min(u.share, line), min(u.floor, line*rivalShare)
+		}
 		p.uplink.delivered += r.Delivered
-		p.uplink.held = p.uplink.held || full
+		p.uplink.held = p.uplink.held || f.round.full
 		p.uplink.lost += r.Lost
 	}
 	return p.uplink.queueAt(now)

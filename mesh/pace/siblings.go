@@ -10,11 +10,14 @@ import (
 // MaxTurn is the longest that one announcement by a sibling holds. A closed lid costs no more.
 const MaxTurn = 60 * time.Millisecond
 
+// residentShare is most of the line, since residents have no other, while the hosts' readers have other holders.
+const residentShare = 0.7
+
 // siblings is which other devices of the home have said that they are sending. Delay shows that a round
 // trip later, by when two photos sent at the full rate have already overflowed a short buffer.
 //
 // Equal parts would serve worst the people who give most laptops. So while both kinds send, the residents' own
-// devices divide one half of the line, and the hosts the other.
+// devices divide residentShare of the line, and the hosts the rest.
 type siblings struct {
 	resident bool // this device is one
 	turns    map[identity.Key]turn
@@ -59,13 +62,16 @@ func (s *siblings) crowd(now time.Time) float64 {
 	}
 	maps.DeleteFunc(s.turns, func(_ identity.Key, t turn) bool { return !t.until.After(now) })
 	s.changes += before - len(s.turns)
-	alike, kinds := 1, 1
+	alike, part := 1.0, 1.0
 	for _, t := range s.turns {
-		if t.resident == s.resident {
+		switch {
+		case t.resident == s.resident:
 			alike++
-		} else {
-			kinds = 2
+		case s.resident:
+			part = residentShare
+		default:
+			part = 1 - residentShare
 		}
 	}
-	return float64(alike * kinds)
+	return alike / part
 }
