@@ -22,6 +22,7 @@ const (
 func (n *Node) Stats() Stats {
 	n.mu.Lock()
 	s, links, mapping := n.router.Status(), len(n.router.Neighbours()), n.mapping
+	s.Dropped[router.DropCongested] += n.out.transit.dropped
 	n.mu.Unlock()
 	stats := Stats{
 		Key: n.key, Address: n.key.Address(), Routed: s.Routed, NAT: s.Locator.NAT.String(),

@@ -88,6 +88,7 @@ func Listen(cfg Config) (*Node, error) {
 	n.stop = stop
 	n.mu.Lock()
 	n.timer = time.AfterFunc(0, n.tick)
+	n.out.transit = transit{waiting: map[netip.AddrPort]int{}, timer: time.AfterFunc(time.Hour, n.passTrain)}
 	n.mu.Unlock()
 	go conn.Read(n.receive, n.reopened)
 	n.running.Go(func() { n.keepInTouch(ctx) })
@@ -150,6 +151,7 @@ func (n *Node) Close() error {
 	was := n.closed
 	n.closed = true
 	n.timer.Stop()
+	n.out.transit.timer.Stop()
 	n.sockets.close()
 	n.mu.Unlock()
 	if was {
@@ -193,7 +195,14 @@ func (n *Node) leave(now time.Duration) {
 			w.offer(e)
 		}
 	}
+	passed := n.out.passed
+	if passed >= reportPassed {
+		n.out.passed = 0
+	}
 	n.mu.Unlock()
+	if passed >= reportPassed {
+		n.pacer.Passed(passed)
+	}
 	for _, d := range datagrams {
 		n.deliver(d)
 	}
@@ -224,13 +233,16 @@ func (n *Node) do(call func(now time.Duration)) bool {
 
 func (n *Node) tick() { n.do(n.router.Tick) }
 
+func (n *Node) passTrain() { n.do(func(time.Duration) { n.out.passTrain() }) }
+
 func (n *Node) receive(from netip.AddrPort, packet []byte, arrived time.Time) {
 	n.receiving.Lock()
 	defer n.receiving.Unlock()
 	n.do(func(now time.Duration) {
 		n.router.Waited(n.out.now.Sub(arrived))
-		n.out.arrived = arrived
+		n.out.arrived, n.out.receiving = arrived, true
 		n.router.Receive(now, from, packet)
+		n.out.receiving = false
 	})
 }
 

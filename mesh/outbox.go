@@ -26,11 +26,21 @@ type outbox struct {
 	buffer  []byte
 	packets [][]byte
 
+	receiving bool // a packet, so whatever bulk data leaves is being passed on
+	transit   transit
+	passed    int // bytes of that, since the pacer was last told
+
 	datagrams []Datagram
 	events    []router.Event
 }
 
 func (o *outbox) Transmit(to netip.AddrPort, class pace.Class, packet []byte) {
+	if !o.receiving || !o.holds(to, class, packet) {
+		o.add(to, class, packet)
+	}
+}
+
+func (o *outbox) add(to netip.AddrPort, class pace.Class, packet []byte) {
 	if to != o.to || class != o.class || len(o.buffer)+len(packet) > maxTrain {
 		o.flush()
 	}
@@ -70,4 +80,4 @@ func (o *outbox) Notify(e router.Event) {
 	o.events = append(o.events, e)
 }
 
-func (o *outbox) Uplink() (rate, load float64) { return o.pacer.Rate(), o.pacer.Load(o.now) }
+func (o *outbox) Uplink() (rate, load float64) { return o.pacer.Rate(), o.load() }

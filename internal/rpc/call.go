@@ -138,8 +138,9 @@ func (n *Node) callTimeout(now time.Time, c *call) {
 	case c.silence >= silenceLimit:
 		n.health.Missed(c.To)
 		n.cancelCall(c, ErrUnreachable)
-	case !c.Method.ReadOnly && now.Sub(c.deadline) > finishedMemory/2:
-		// This process was stopped for so long that the server may have forgotten running the call.
+	case !c.Method.ReadOnly && max(now.Sub(c.deadline), now.Round(0).Sub(c.deadline.Round(0))) > finishedMemory/2:
+		// This process was stopped for so long that the server may have forgotten running the call. Only the wall clock
+		// counts a suspend.
 		n.cancelCall(c, ErrUnreachable)
 	case c.out != nil && len(c.out.flights) > 0:
 		n.probe(now, &c.exchange)

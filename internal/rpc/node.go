@@ -93,6 +93,7 @@ func New(c Config) *Node {
 	n.sounder.timer = n.newTimer(n.soundIdle)
 	n.sounder.timer.Reset(firstIdlePing)
 	n.register(promauto.With(c.Metrics))
+	n.pacer.OnPassed(n.passed)
 	c.Network.Handle(n.receive)
 	return n
 }

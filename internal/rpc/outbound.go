@@ -57,8 +57,10 @@ func (n *Node) sendTrain(now time.Time, x *exchange, s span) {
 	o.train++
 	f := flight{train: o.train, span: s, flow: n.flow(p), sent: now}
 	if p.path.Kind != mesh.LAN {
-		n.announce(now, x, s.size())
-		n.sound(now, p, x.stranger)
+		if x.class < pace.Repair && o.body.size() > smallMessage {
+			n.announce(now, s.size())
+		}
+		n.sound(now, p.key, p.path.Kind == mesh.Direct && !x.stranger)
 		n.pacer.Begin(now, x.class, s.size())
 	}
 	o.flights = append(o.flights, f)

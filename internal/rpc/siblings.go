@@ -16,11 +16,8 @@ type siblings struct {
 }
 
 // announce renews the announcement, if it is about to run out, ahead of a train.
-func (n *Node) announce(now time.Time, x *exchange, train int) {
+func (n *Node) announce(now time.Time, train int) {
 	s := &n.siblings
-	if x.class >= pace.Repair || x.out.body.size() <= smallMessage {
-		return
-	}
 	if now.Sub(s.listed) > searchEvery {
 		s.keys, s.listed = s.keys[:0], now
 		n.pacer.SetResident(n.resident(n.self))

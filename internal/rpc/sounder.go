@@ -51,19 +51,29 @@ type ping struct {
 	mark   pace.Mark
 }
 
-// sound pings a reference, if it is time to, ahead of a train to p.
-func (n *Node) sound(now time.Time, p *peer, stranger bool) {
+// sound pings a reference, if it is time to, ahead of a train. If there is none, the train's receiver will do if it is fit.
+func (n *Node) sound(now time.Time, receiver identity.Key, fit bool) {
 	s := &n.sounder
 	if now.Sub(s.pinged) < pingEvery {
 		return
 	}
 	n.findReferences(now)
-	if len(s.references) == 0 && p.path.Kind == mesh.Direct && !stranger {
-		n.addReference(now, p.key)
+	if len(s.references) == 0 && fit {
+		n.addReference(now, receiver)
 	}
 	if len(s.references) > 0 && s.pinged.Before(now) {
 		s.turn = (s.turn + 1) % len(s.references)
 		n.ping(now, s.references[s.turn])
+	}
+}
+
+// passed measures the line, and tells the siblings, while the mesh relays for others.
+func (n *Node) passed(bytes int) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if now := time.Now(); !n.closed {
+		n.announce(now, 4*bytes) // more is nearly always on its way
+		n.sound(now, identity.Key{}, false)
 	}
 }
 

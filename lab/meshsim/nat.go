@@ -89,3 +89,13 @@ func (h *Home) inbound(now time.Duration, from, to netip.AddrPort) socket {
 	}
 	return socket{}
 }
+
+// Ports counts the public ports that the home's NAT holds.
+func (h *Home) Ports(now time.Duration) (held int) {
+	for _, m := range h.outside {
+		if now-m.used <= h.Timeout {
+			held++
+		}
+	}
+	return held
+}

@@ -36,7 +36,8 @@ const (
 // A bulk sender waits out Delay, calls Begin, sends at most Train bytes, and passes the receiver's
 // answer to the peer's Flow. Meanwhile it probes its References. Everything else is sent at once and only charged.
 type Pacer struct {
-	sent [Classes]atomic.Uint64
+	sent     [Classes]atomic.Uint64
+	onPassed atomic.Pointer[func(bytes int)]
 
 	mu       sync.Mutex
 	limit    float64 // bytes a second
@@ -175,6 +176,20 @@ func (p *Pacer) Begin(now time.Time, class Class, bytes int) {
 	pause := p.uplink.pause(now)
 	p.free, p.idle = p.free.Add(pause), p.idle+pause
 	p.turn = now.Add(time.Duration(float64(length)/leastTurn) + pause)
+}
+
+// OnPassed sets a function to call as the mesh passes bulk data on for others. It should probe the references as it
+// does ahead of a train of its own. The mesh paces such data only if there is one, since nothing else measures the line.
+func (p *Pacer) OnPassed(f func(bytes int)) { p.onPassed.Store(&f) }
+
+// Measured reports whether OnPassed has been called.
+func (p *Pacer) Measured() bool { return p.onPassed.Load() != nil }
+
+// Passed calls the function of OnPassed.
+func (p *Pacer) Passed(bytes int) {
+	if f := p.onPassed.Load(); f != nil {
+		(*f)(bytes)
+	}
 }
 
 // Time is how long the device takes to send bytes of live data at its present rate.

@@ -8,8 +8,9 @@ import (
 const (
 	// surveyed is how many peers in a row must show a slower line than the estimate. One may have a slow line of its own.
 	surveyed = 4
-	// slowerBy is the part of the estimate that they must all stay under. Jitter explains less.
+	// slowerBy is the part of the estimate that they must all stay under, even if each was timed too long by jitter.
 	slowerBy = 0.85
+	jitter   = 3 * time.Millisecond
 )
 
 // survey finds a slow uplink from short transfers, which end before any queue is heard of. The packets of a train
@@ -36,11 +37,12 @@ func (s *survey) add(flow *Flow, bytes int, took time.Duration, line float64) fl
 	}
 	(*s)[i].bytes += bytes
 	(*s)[i].took += took
-	fastest := 0.0
+	fastest, sure := 0.0, len(*s) == surveyed
 	for _, to := range *s {
 		fastest = max(fastest, to.rate())
+		sure = sure && timeFor(to.bytes, slowerBy*line/WireShare) < to.took-jitter
 	}
-	if len(*s) < surveyed || fastest > slowerBy*line {
+	if !sure {
 		return line
 	}
 	*s = nil

@@ -18,11 +18,13 @@ import (
 // homes is a simulated cooperative whose NATs all forget in 15 s, and whose doors are busy.
 type homes struct{ *meshsim.World }
 
-func newHomes(t *testing.T, seed uint64) homes {
+func newHomes(t *testing.T, seed uint64) homes { return homesThatForgetIn(t, seed, 15*time.Second) }
+
+func homesThatForgetIn(t *testing.T, seed uint64, timeout time.Duration) homes {
 	t.Parallel()
 	w := meshsim.NewWorld(meshsim.Options{Seed: seed, Nodes: 30, Gateways: 40, NAT: true, Punch: true})
 	for _, n := range w.Nodes() {
-		n.Home.Timeout = 15 * time.Second
+		n.Home.Timeout = timeout
 		if n.Home.NAT <= nat.AddressRestricted {
 			n.Load = 0.8
 		}
@@ -119,38 +121,46 @@ func TestANodeThatWillNotSprayStaysRelayed(t *testing.T) {
 func TestMostAttemptsHitAndCostLittle(t *testing.T) {
 	w := newHomes(t, 6)
 	var attempts, holes, sprayed uint64
-	for _, easy := range w.behind(nat.PortRestricted)[:8] {
+	easy := w.behind(nat.PortRestricted)
+	for range 8 {
 		for _, hard := range w.behind(nat.Symmetric) {
-			w.transfer(hard, easy, 100)
+			w.transfer(hard, easy[attempts%uint64(len(easy))], 100)
 			attempts++
 		}
-		sprayed += openers(easy)
+		w.Run(25 * time.Second) // for ports to come free
+		w.chat(4 * time.Second)
+	}
+	for _, n := range easy {
+		sprayed += openers(n)
 	}
 	for _, hard := range w.behind(nat.Symmetric) {
 		holes += hard.Router.Status().Holes
 	}
-	if t.Logf("%d holes in %d attempts, for %d ports tried", holes, attempts, sprayed); 10*holes < 9*attempts || sprayed > 400*attempts {
+	if t.Logf("%d holes in %d attempts, for %d ports tried", holes, attempts, sprayed); 10*holes < 9*attempts || sprayed > 1600*attempts {
 		t.Fail()
 	}
 }
 
-func TestSprayingKeepsToItsRate(t *testing.T) {
-	w := newHomes(t, 6)
-	hard, began := w.behind(nat.Symmetric)[0], w.Now()
-	for range 3 {
-		for _, easy := range w.behind(nat.PortRestricted) {
-			hard.Router.Connect(w.Now(), easy.Key)
-			for range 50 {
-				hard.Send(easy, router.SendOptions{Class: pace.Live}, make([]byte, router.MaxBulkPayload))
+func TestSprayingKeepsAHomeUnder256Ports(t *testing.T) {
+	for _, timeout := range []time.Duration{15 * time.Second, 3 * time.Minute} {
+		t.Run(timeout.String(), func(t *testing.T) {
+			w := homesThatForgetIn(t, 6, timeout)
+			hard := w.behind(nat.Symmetric)[0]
+			for range 24 {
+				for _, easy := range w.behind(nat.PortRestricted) {
+					hard.Router.Connect(w.Now(), easy.Key)
+					for range 50 {
+						hard.Send(easy, router.SendOptions{Class: pace.Live}, make([]byte, router.MaxBulkPayload))
+					}
+					if w.Run(400 * time.Millisecond); hard.Home.Ports(w.Now()) > 256 {
+						t.Fatalf("%d ports", hard.Home.Ports(w.Now()))
+					}
+				}
 			}
-			w.Run(400 * time.Millisecond)
-			if n, passed := openers(hard), w.Now()-began; float64(n) > 1536+48*passed.Seconds() { // as docs/mesh.md has it
-				t.Fatalf("%d openers in %v", n, passed)
+			if holes := hard.Router.Status().Holes; holes < 3 {
+				t.Errorf("only %d holes", holes)
 			}
-		}
-	}
-	if n := openers(hard); n <= 1536 {
-		t.Errorf("only %d openers", n)
+		})
 	}
 }
 

@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// queueProbes neighbours are asked in each tick in which the queue on the line is measured.
+	queueProbes = 3
 	// Keepalives carry heartbeats and hold mappings open, and are nearly all that a node sends at rest. They can be
 	// slow: traffic notices a dead next hop by itself, and of a sleeper's many neighbours one is always about to miss it.
 	// A host's children pass its heartbeats on, and so get them sooner.
@@ -234,22 +236,12 @@ func (ov *Overlay) linkable(l *wire.Locator) bool {
 	return l.NAT == nat.Open || ov.SameLine(l) || ov.Config.Punch && nat.Punchable(ov.NAT.Kind(), l.NAT)
 }
 
+// TendShedding measures the queue on the line while the node passes bulk data on.
 func (ov *Overlay) TendShedding() {
-	s := &ov.Line.Shedding
-	behind := s.Late && !s.Prompt
-	s.Late, s.Prompt = false, false
-	switch {
-	case s.Offered < peers.GaugeAfter:
-		*s = peers.Shedding{Pressure: s.Pressure / 2}
+	if !ov.Line.Shedding.Tick() {
 		return
-	case s.Samples < 2 && !behind:
-	case s.Queue > peers.StandingQueue || behind:
-		s.Pressure, s.Samples = min(s.Pressure+peers.ShedStep, peers.ShedGrace+peers.MaxShed), 0
-	default:
-		s.Pressure, s.Samples = max(s.Pressure-peers.ShedStep, 0), 0
 	}
-	s.Offered = 0
-	for range peers.QueueProbes {
+	for range queueProbes {
 		if p := ov.RandomLink(func(p *peers.Peer) bool {
 			return p.Standing.Admitted && !nat.Private(p.Addr) && !p.Addr.Addr().IsLoopback()
 		}); p != nil {

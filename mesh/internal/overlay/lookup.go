@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"slices"
 	"time"
 
 	"keyroute.example/keyroute/mesh/internal/peers"
@@ -271,6 +272,13 @@ func (w *warming) restart(now time.Duration) {
 	w.between, w.resume = 0, min(w.resume, now+warmPass)
 }
 
+// unsettled reports a locator that its host is likely to have replaced. One that has just started does not know its
+// NAT yet, and takes hosts for doors until it finds idle ones.
+func (ov *Overlay) unsettled(l *wire.Locator) bool {
+	hostDoor := slices.ContainsFunc(l.Doors, func(d wire.Door) bool { return ov.View.Standing(d.Key).Host })
+	return l.NAT != nat.Open && (l.NAT == nat.Unknown || len(l.Doors) == 0 || hostDoor || l.Traits&wire.TraitTesting != 0)
+}
+
 func (ov *Overlay) Warm() {
 	w, hosts := &ov.warming, ov.View.Hosts()
 	if !ov.Config.Punch || !ov.Standing.Admitted || ov.Starved() || ov.Limits.Doubts.Left(ov.Clock()) < peers.DoubtBurst/2 || ov.Now < w.resume || ov.TreesJoined() == 0 {
@@ -281,7 +289,7 @@ func (ov *Overlay) Warm() {
 		if l := ov.LocatorOf(id); l == nil {
 			ov.askTrees(id, 0, 1)
 			asked++
-		} else if id != ov.ID && l.NAT != nat.Open && (l.NAT == nat.Unknown || len(l.Doors) == 0 || l.Traits&wire.TraitTesting != 0) {
+		} else if id != ov.ID && ov.unsettled(l) {
 			ov.askTrees(id, l.Seq, 1)
 			asked++
 		}

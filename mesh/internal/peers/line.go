@@ -74,10 +74,12 @@ func (tb *Table) TendLine() {
 	}
 }
 
+// OwnLoad is the load that this node states as a relay. The line's rate is measured only by the node's own transfers,
+// so the queue counts too.
 func (tb *Table) OwnLoad() uint8 {
 	if tb.Now-tb.Line.loadAt >= loadRefresh {
 		_, load := tb.Env.Uplink()
-		tb.Line.load, tb.Line.loadAt = uint8(min(max(load, 0), 1)*wire.FullLoad), tb.Now
+		tb.Line.load, tb.Line.loadAt = uint8(min(max(load, tb.Line.Shedding.strain), 1)*wire.FullLoad), tb.Now
 	}
 	return tb.Line.load
 }

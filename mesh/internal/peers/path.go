@@ -54,6 +54,7 @@ type carrying struct {
 type path struct {
 	Addr        netip.AddrPort // where its direct packets come from
 	HeardDirect time.Duration
+	Pause       time.Duration // the last long one between them
 	HoleUntil   time.Duration // addr is usable until then
 	PresumedAt  time.Duration // when addr was taken on the peer's word; zero once heard from
 	ShunUntil   time.Duration

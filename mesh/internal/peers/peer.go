@@ -151,3 +151,8 @@ func (p *Peer) Remapped(from netip.AddrPort) bool {
 	return from != p.Addr && l != nil && l.NAT == nat.PortRestricted && l.Traits&wire.TraitRemaps == 0 &&
 		from.Addr() == l.Public.Addr() && from != l.Public
 }
+
+// Renumbered reports that a peer behind a symmetric NAT is heard from a new port, so its old one has lapsed.
+func (p *Peer) Renumbered(from netip.AddrPort) bool {
+	return p.Locator != nil && p.Locator.NAT == nat.Symmetric && from.Addr() == p.Addr.Addr() && from != p.Addr
+}

@@ -14,7 +14,7 @@ import (
 // A sprayed hole is dear, so it is made only for a pair that relays bulk data, and is then kept open.
 // Its far end is a hatch: a relay to this node for whoever reaches that end directly.
 const (
-	// A pair earns a hole by relaying holeWorth bytes, with no pause above holeIdle. That is four times
+	// A pair earns a hole by relaying holeWorth bytes, with no pause above holeIdle. That is twice
 	// what the spraying sends.
 	holeWorth = 64 << 10
 	// While the doors in use have a mean load below quietDoors, it must relay holeWorthAlways.
@@ -51,7 +51,7 @@ type holes struct {
 
 // weighDoor takes in the load that a relay has just stated. Samples are spaced, or transfers would outvote calls.
 func (ps *Paths) weighDoor(relay *peers.Peer) {
-	const memory = 16 // samples
+	const memory = 6 // samples
 	if h := &ps.holes; !relay.LikeHatch() && ps.Now-h.doorLoadAt >= peers.TickInterval {
 		h.doorLoad += (ps.statedLoad(relay) - h.doorLoad) / memory
 		h.doorLoadAt = ps.Now

@@ -46,6 +46,7 @@ func (ps *Paths) OnMoved(p *peers.Peer, a *peers.Arrival, seen netip.AddrPort) {
 		return
 	}
 	if !peers.Elsewhere(seen, ps.NAT.Public()) {
+		ps.portChanged(p)
 		ps.NAT.Sighted(nat.Sighting{By: a.Addr, Seen: seen})
 		return
 	}

@@ -49,8 +49,11 @@ func (ps *Paths) HeardFrom(p *peers.Peer, a *peers.Arrival) {
 		if a.Kind == link.Direct && nat.Private(p.Addr) && ps.Now-p.HeardDirect < nat.HoleLife && ps.Now >= p.ShunUntil {
 			return // the LAN works, and is better than a router's hairpin
 		}
-		if p.Standing.Admitted && (peers.Elsewhere(p.Addr, a.Addr) || p.Remapped(a.Addr)) {
+		if p.Standing.Admitted && (peers.Elsewhere(p.Addr, a.Addr) || p.Remapped(a.Addr) || ps.NAT.Kind() == nat.Open && p.Renumbered(a.Addr)) {
 			ps.Queue(p, wire.FrameMoved, &wire.Moved{Seen: a.Addr})
+		}
+		if pause := ps.Now - p.HeardDirect; pause > time.Second {
+			p.Pause = pause
 		}
 		p.Addr, p.HeardDirect, p.HoleUntil, p.PresumedAt = a.Addr, ps.Now, ps.Now+p.HoleLife(), 0
 		p.Punch.Until, p.Punch.FailedUntil, p.Punch.OpenerAt = 0, 0, 0

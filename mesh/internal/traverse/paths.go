@@ -17,6 +17,7 @@ type Paths struct {
 	overlay Overlay
 
 	holes  holes
+	ports  ports
 	moving moving
 	knock  uint64 // nonce of the NAT test
 }

@@ -109,7 +109,9 @@ func (ps *Paths) AppendPunch(b []byte, p *peers.Peer, w peers.Way) []byte {
 		}
 		return b
 	default:
-		p.Punch.OpenerAt = ps.Now + ps.openerDelay(w.Relay)
+		// The opener must not arrive before the peer has answered, and must leave before that answer arrives. One round
+		// trip to the door is between the two, whatever the distances are.
+		p.Punch.OpenerAt = ps.Now + ps.tripTo(w.Relay)
 		ps.Wake(p, p.Punch.OpenerAt)
 	}
 	return wire.AppendFrame(b, wire.FramePunch, ps.Opened(p, p.Locator.Public, flags))

@@ -14,13 +14,17 @@ import (
 const (
 	// A relay stamps its load on what it passes. The figure fades to a usual one over loadMemory.
 	loadMemory = 2 * time.Second
+	// A relay that was busier than usual counts as somewhat so for busyMemory: the same pairs go on using it.
+	busyMemory = 10 * time.Second
 	// The usual load of a door is a little above the mean that doors have stated. That of a hatch is low: there are
 	// many, and each serves a few nodes.
 	unheardLoad = 0.1
 	// Relays are ranked by load, plus these. Doors come after hatches, since first contacts have no other way. A host's
-	// line comes after any that is less than half busy, since it serves data.
-	doorHandicap, hostHandicap = 0.2, 0.6
-	// A pair changes relay for one that is emptier by switchGain, and only between transfers, since to
+	// line comes after any that is not much busier, since it serves data.
+	doorHandicap, hostHandicap = 0.2, 0.3
+	// A relay's own distance is added to every call twice, so a round trip of fullTrip counts like a full line.
+	fullTrip = 200 * time.Millisecond
+	// A pair with bulk data changes relay only for one that is emptier by switchGain, and only between transfers, since to
 	// a transfer a change looks like loss.
 	switchGain = 0.15
 	bulkPause  = 250 * time.Millisecond
@@ -40,8 +44,12 @@ func (ps *Paths) relayFor(p *peers.Peer) (relay *peers.Peer, cold *wire.Door) {
 	if relay != nil && ps.Now-p.BulkAt < bulkPause {
 		return relay, nil
 	}
+	gain := switchGain
+	if ps.Now-p.BulkAt > busyMemory {
+		gain = 0
+	}
 	other, cold := ps.emptiestRelay(p, func(*peers.Peer) bool { return true })
-	if relay == nil || other != nil && ps.loadOf(other) < ps.loadOf(relay)-switchGain {
+	if relay == nil || other != nil && ps.loadOf(other) < ps.loadOf(relay)-gain {
 		relay = other
 	}
 	return relay, cold
@@ -81,7 +89,7 @@ func (ps *Paths) emptiestRelay(p *peers.Peer, suits func(*peers.Peer) bool) (rel
 
 // loadOf ranks relays.
 func (ps *Paths) loadOf(relay *peers.Peer) float64 {
-	load := ps.statedLoad(relay)
+	load := ps.statedLoad(relay) + float64(ps.tripTo(relay))/float64(fullTrip)
 	if !relay.LikeHatch() {
 		load += doorHandicap
 	}
@@ -96,8 +104,12 @@ func (ps *Paths) statedLoad(relay *peers.Peer) float64 {
 	if !relay.LikeHatch() {
 		usual += ps.holes.doorLoad
 	}
+	stated := float64(relay.Load) / wire.FullLoad
+	if ps.Now-relay.LoadAt < busyMemory {
+		usual = max(usual, (usual+stated)/2)
+	}
 	stale := min(float64(ps.Now-relay.LoadAt)/float64(loadMemory), 1)
-	return float64(relay.Load)/wire.FullLoad*(1-stale) + usual*stale
+	return stated*(1-stale) + usual*stale
 }
 
 func (ps *Paths) openDoor(door *wire.Door) {

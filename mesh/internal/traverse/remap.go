@@ -39,15 +39,13 @@ func (ps *Paths) touchy(p *peers.Peer) bool {
 	return p.Locator.Traits&wire.TraitRemaps != 0 && (ps.NAT.Kind() == nat.PortRestricted || ps.NAT.Kind() == nat.Unknown)
 }
 
-// openerDelay is how long after its Punch has left for a door an opener to a touchy peer should follow. The opener must
-// not arrive before the peer has answered, and must leave before that answer arrives. One round trip to the door is
-// between the two, whatever the distances are.
-func (ps *Paths) openerDelay(door *peers.Peer) time.Duration {
+// tripTo is the round trip to a relay, without queues.
+func (ps *Paths) tripTo(relay *peers.Peer) time.Duration {
 	switch {
-	case door.Link != nil && door.Link.Up():
-		return door.Link.Least()
-	case door.Least != 0 && door.Least < 2*ps.Limits.UsualTrip && door.Locator != nil && door.Locator.NAT == nat.Open:
-		return door.Least
+	case relay.Link != nil && relay.Link.Up():
+		return relay.Link.Least()
+	case relay.Least != 0 && relay.Least < 2*ps.Limits.UsualTrip && relay.Locator != nil && relay.Locator.NAT == nat.Open:
+		return relay.Least // to any other node, it may be that of a first contact
 	}
 	return ps.Limits.UsualTrip
 }

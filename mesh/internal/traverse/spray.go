@@ -17,9 +17,9 @@ import (
 // Neither end can be turned on a third party. It sprays only for an admitted peer that asks, round by
 // round, and only at an address where hosts in two homes vouch that the peer receives.
 const (
-	// One port in 252 is a hit, so four rounds are usual and sprayRounds fail once in sixty.
-	spraySockets = 256
-	roundPorts   = 64
+	// One port in a thousand is a hit, so five rounds are usual and sprayRounds fail once in twenty.
+	spraySockets = 64
+	roundPorts   = 192
 	sprayRounds  = 16
 	firstPort    = 1024
 	// sprayGap spaces the steps. It is above most round trips, so that few rounds follow the hit.
@@ -31,13 +31,13 @@ const (
 	maxSprayBackoff = 8
 )
 
-// Each opener holds an entry in the home's router until that times out. A home's hosts share this
-// many a second, and this many at once. At the easy end an entry takes no public port, so it may have more.
-const openerRate, openerBurst, easyShare = 48, 1536, 2
+// At the easy end an opener takes no public port, but it holds an entry in the home's router until that times out.
+// A home's hosts share this many a second, and begin no attempt while they are this far ahead of that.
+const openerRate, openerBurst = 96, 1024
 
 // Openers that make no hole have a far smaller budget. It stops a node whose router defeats them, and bounds
 // what two homes that vouch falsely can have sent.
-const wasteRate, wasteBurst = 8, 2048
+const wasteRate, wasteBurst = 8, 1024
 
 // sprayable reports whether this node can lead an attempt with a peer.
 func (ps *Paths) sprayable(p *peers.Peer) bool {
@@ -56,11 +56,11 @@ func (ps *Paths) mayOpen() bool {
 	share := 1 / float64(1+len(ps.Self.Siblings))
 	passed := share * (ps.Now - h.spentAt).Seconds()
 	h.spentAt, h.wasted = ps.Now, max(h.wasted-wasteRate*passed, 0)
-	if ps.NAT.Kind() != nat.Symmetric {
-		share, passed = easyShare*share, easyShare*passed
-	}
 	h.spent = max(h.spent-openerRate*passed, 0)
-	return h.spent <= max(openerBurst*share-spraySockets, 0) && h.wasted <= wasteBurst
+	if ps.NAT.Kind() == nat.Symmetric {
+		return h.wasted <= wasteBurst && ps.hasPorts()
+	}
+	return h.wasted <= wasteBurst && h.spent <= openerBurst*share
 }
 
 func (ps *Paths) beginSpray(p *peers.Peer, hard bool) {
@@ -160,7 +160,7 @@ func (ps *Paths) openSockets(s *peers.Spraying) bool {
 	if !s.Hard || s.Opened || !s.Proved || !s.Vouched() {
 		return false
 	}
-	s.Opened = true
+	s.Opened, ps.ports.sprays = true, append(ps.ports.sprays, ps.Now)
 	ps.spendOpeners(s, spraySockets)
 	ps.Config.Sockets.Spray(s.Target, spraySockets, []byte{byte(wire.PacketOpener)})
 	return true
