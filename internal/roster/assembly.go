@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -66,7 +67,7 @@ type assembly struct {
 
 	chain    map[Hash]position
 	closed   map[Hash]closure
-	removals map[identity.Key]removal  // the latest of each member
+	removals map[identity.Key]*removal // the latest of each member
 	passes   map[identity.Key]int32    // approved invitations, and the week that settled each
 	revoked  map[identity.Key]int32    // from Week.Revoked, with the week
 	idle     map[identity.Key]position // from Week.Idle
@@ -79,7 +80,7 @@ func foundingAssembly(c *Charter) *assembly {
 			members: make(map[identity.Key]*Member, len(c.Members)), homes: make(map[HomeID]Home, len(c.Homes)),
 			keeps: map[identity.Key]int{}, heirs: map[identity.Key]identity.Key{},
 		},
-		firm: true, chain: map[Hash]position{}, closed: map[Hash]closure{}, removals: map[identity.Key]removal{},
+		firm: true, chain: map[Hash]position{}, closed: map[Hash]closure{}, removals: map[identity.Key]*removal{},
 		passes: map[identity.Key]int32{}, revoked: map[identity.Key]int32{}, idle: map[identity.Key]position{}, weekly: &Week{},
 	}
 	for _, card := range c.Members {
@@ -174,14 +175,19 @@ func (c community) handOver(keeper identity.Key, t *Transfer) {
 	}
 }
 
+// removal is the zero removal for a member who was never removed.
+func (a *assembly) removal(member identity.Key) removal {
+	return *cmp.Or(a.removals[member], &removal{})
+}
+
 // moot reports whether a motion is from before the member's last removal.
 func (a *assembly) moot(m *Motion) bool {
-	return (m.Kind == Expel || m.Kind == Leave || m.Kind == Readmit) && m.Parent != a.removals[m.Subject].settlement
+	return (m.Kind == Expel || m.Kind == Leave || m.Kind == Readmit) && m.Parent != a.removal(m.Subject).settlement
 }
 
 // settle extends the chain.
-func (a *assembly) settle(id Hash, motions map[Hash]*Motion) {
-	s := motions[id]
+func (a *assembly) settle(id Hash, p *papers) {
+	s := p.motion(id)
 	a.round, a.before, a.head = a.round+1, a.head, id
 	if w := s.Week; w != nil {
 		a.week, a.weekly = a.week+1, w
@@ -195,7 +201,7 @@ func (a *assembly) settle(id Hash, motions map[Hash]*Motion) {
 	a.chain[id] = a.position
 	for _, kind := range applyOrder {
 		for _, kept := range s.Keep {
-			if _, closed := a.closed[kept]; !closed && motions[kept].Kind == kind && a.finalise(kept, motions[kept], s.Week == nil) {
+			if _, closed := a.closed[kept]; !closed && p.motion(kept).Kind == kind && a.finalise(kept, p.motion(kept), s.Week == nil) {
 				a.closed[kept] = closure{true, a.week}
 			}
 		}
@@ -233,12 +239,12 @@ func (a *assembly) finalise(id Hash, m *Motion, byHand bool) bool {
 			a.change(heir, func(member *Member) { member.Senior = true })
 		}
 	case Expel, Leave:
-		a.removals[m.Subject] = removal{a.head, a.week, m.Keep}
+		a.removals[m.Subject] = &removal{a.head, a.week, m.Keep}
 	}
 	return true
 }
 
 // silences reports whether a settled removal makes a member's ballot on a motion void.
 func (a *assembly) silences(member identity.Key, motion Hash) bool {
-	return a.member(member).Expelled && !slices.Contains(a.removals[member].spares, motion)
+	return a.member(member).Expelled && !slices.Contains(a.removal(member).spares, motion)
 }

@@ -36,7 +36,7 @@ func (s *State) Open() []Standing {
 	for _, id := range s.open {
 		p := s.polls[id]
 		st := Standing{
-			ID: id, Motion: s.motions[id], Voters: p.voters, Objectors: p.objectors,
+			ID: id, Motion: s.motion(id), Voters: p.voters, Objectors: p.objectors,
 			Carried: s.carried[id], Overruled: s.overruled(id), Wanting: wanting[id],
 		}
 		if st.Votes, _ = s.support(id, s.ousted); st.Carried || len(p.voters) > 0 {
@@ -44,8 +44,8 @@ func (s *State) Open() []Standing {
 		}
 	}
 	for _, id := range s.children[s.settled.head] {
-		if c := s.firmCount(s.settled, id, s.threshold); s.motions[id].Week == nil && len(c.signed) > 0 {
-			st := Standing{ID: id, Motion: s.motions[id], Votes: len(c.signed)}
+		if c := s.firmCount(s.settled, id, s.threshold); s.motion(id).Week == nil && len(c.signed) > 0 {
+			st := Standing{ID: id, Motion: s.motion(id), Votes: len(c.signed)}
 			for member := range c.signed {
 				st.Voters = append(st.Voters, member)
 			}
@@ -98,7 +98,7 @@ func (s *State) InForce(motion Hash) bool {
 // Propose completes m as every member would, so that their votes are for one motion.
 func (s *State) Propose(m Motion) *Motion {
 	if m.Kind == Expel || m.Kind == Readmit || m.Kind == Leave {
-		m.Parent = s.settled.removals[m.Subject].settlement
+		m.Parent = s.settled.removal(m.Subject).settlement
 	}
 	for ; ; m.Attempt++ {
 		if _, closed := s.settled.closed[m.ID()]; !closed {
@@ -110,8 +110,8 @@ func (s *State) Propose(m Motion) *Motion {
 // RequestOf finds the request with which a member asked to join. Founders have none.
 func (s *State) RequestOf(member identity.Key) (*Request, bool) {
 	card := s.now.member(member).Card
-	for _, id := range s.order {
-		if r := s.motions[id].Request; r != nil && r.Card == card {
+	for _, m := range s.motions {
+		if r := m.Request; r != nil && r.Card == card {
 			return r, true
 		}
 	}

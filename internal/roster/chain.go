@@ -31,7 +31,7 @@ func (p *papers) roleOf(c community, by agent) role {
 	}
 	for _, claim := range p.claimsOf(by.key) {
 		switch {
-		case claim.by.Value() != agent{m.Key, m.Recovery}:
+		case *claim.by != agent{m.Key, m.Recovery}:
 		case claim.host == nil:
 			return person
 		case !handedOver:
@@ -54,7 +54,7 @@ func (p *papers) shutOut(c community, by agent) bool {
 
 func (p *papers) revocation(c community, by agent) *revokeRecord {
 	for _, r := range withKey(p.revokes, revokeDevice, by.key) {
-		if r.by.Value().member == by.member && c.speaksFor(r.by.Value()) {
+		if r.by.member == by.member && c.speaksFor(*r.by) {
 			return r
 		}
 	}
@@ -63,15 +63,15 @@ func (p *papers) revocation(c community, by agent) *revokeRecord {
 
 // void reports whether a ballot may be a thief's, or is for a settlement that rode on a vote since taken back.
 func (p *papers) void(a *assembly, b *ballotRecord) bool {
-	m := p.motions[b.motion.Value()]
-	return p.stolen(a, b) || m.RidesOnVote() && p.roleOf(a.community, b.by.Value()) == person &&
+	m := p.motion(*b.motion)
+	return p.stolen(a, b) || m.RidesOnVote() && p.roleOf(a.community, *b.by) == person &&
 		slices.ContainsFunc(m.Keep, func(id Hash) bool { return p.tookBack(a, b.member(), id) })
 }
 
 func (p *papers) tookBack(a *assembly, member identity.Key, motion Hash) bool {
 	var last *ballotRecord
 	for _, b := range p.ballots[motion] {
-		if b.member() == member && b.follows(last) && p.roleOf(a.community, b.by.Value()) == person && !p.stolen(a, b) {
+		if b.member() == member && b.follows(last) && p.roleOf(a.community, *b.by) == person && !p.stolen(a, b) {
 			last = b
 		}
 	}
@@ -83,11 +83,11 @@ func (p *papers) tookBack(a *assembly, member identity.Key, motion Hash) bool {
 // device before.
 func (p *papers) stolen(a *assembly, b *ballotRecord) bool {
 	if !b.fromVote() {
-		return p.shutOut(a.community, b.by.Value())
+		return p.shutOut(a.community, *b.by)
 	}
 	recovery := agent{b.member(), a.member(b.member()).Recovery}
-	return slices.ContainsFunc(withKey(p.eras, eraMember, b.member()), func(e *eraRecord) bool { return e.by.Value() == recovery }) ||
-		a.week >= 2 && slices.ContainsFunc(p.revokes, func(r *revokeRecord) bool { return r.by.Value() == recovery })
+	return slices.ContainsFunc(withKey(p.eras, eraMember, b.member()), func(e *eraRecord) bool { return *e.by == recovery }) ||
+		a.week >= 2 && slices.ContainsFunc(p.revokes, func(r *revokeRecord) bool { return *r.by == recovery })
 }
 
 // count is the running tally of one proposed settlement. It holds with t seniors, among them the keepers of
@@ -184,7 +184,7 @@ type chainer struct {
 // all after the week that records it.
 func (ch *chainer) settled(c *Charter, anchor Hash) *assembly {
 	var path []Hash
-	for id := anchor; ch.motions[id] != nil && ch.motions[id].Kind == Settle; id = ch.motions[id].Parent {
+	for id := anchor; ch.motion(id) != nil && ch.motion(id).Kind == Settle; id = ch.motion(id).Parent {
 		path = append(path, id)
 	}
 	for builtOn := map[Hash]bool{anchor: true}; ; {
@@ -224,18 +224,18 @@ func (ch *chainer) follow(a *assembly, path []Hash) *assembly {
 
 func (ch *chainer) extend(a *assembly, id Hash, anchored bool) {
 	a.firm = anchored || ch.firmCount(a, id, ch.threshold).holds()
-	a.settle(id, ch.motions)
+	a.settle(id, ch.papers)
 }
 
 // prove reports whether a settlement holds after a, whatever has been revoked since.
 func (ch *chainer) prove(a *assembly, id Hash) bool {
-	if slices.ContainsFunc(ch.motions[id].Keep, func(kept Hash) bool { return ch.motions[kept] == nil }) {
+	if slices.ContainsFunc(ch.motion(id).Keep, func(kept Hash) bool { return ch.motion(kept) == nil }) {
 		return false
 	}
 	var proof []*ballotRecord
 	c := newCount(a, ch.threshold)
 	for _, b := range ch.ballots[id] {
-		if c.add(b, ch.roleOf(a.community, b.by.Value())) {
+		if c.add(b, ch.roleOf(a.community, *b.by)) {
 			if proof = append(proof, b); c.holds() {
 				ch.proofs[id] = proof
 				return true
@@ -250,7 +250,7 @@ func (p *papers) firmCount(a *assembly, id Hash, threshold int) *count {
 	c := newCount(a, threshold)
 	for _, b := range p.ballots[id] {
 		if !p.void(a, b) {
-			c.add(b, p.roleOf(a.community, b.by.Value()))
+			c.add(b, p.roleOf(a.community, *b.by))
 		}
 	}
 	return c

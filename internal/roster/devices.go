@@ -86,7 +86,7 @@ func (s *State) leadingClaim(claims []*claimRecord) (lead *claimRecord) {
 		if c.founding() {
 			return c
 		}
-		if s.now.speaksFor(c.by.Value()) && (lead == nil || s.now.members[c.member()].Round < s.now.members[lead.member()].Round) {
+		if s.now.speaksFor(*c.by) && (lead == nil || s.now.members[c.member()].Round < s.now.members[lead.member()].Round) {
 			lead = c
 		}
 	}

@@ -68,8 +68,8 @@ func (s *State) Introduction(device identity.Key) []Hash {
 	if len(claims) == 0 || claims[0].founding() || claims[0].host != nil {
 		return nil
 	}
-	for _, id := range s.order {
-		if m := s.motions[id]; m.Pass != nil && m.About() == claims[0].member() {
+	for id, m := range s.allMotions() {
+		if m.Pass != nil && m.About() == claims[0].member() {
 			return []Hash{claims[0].id, id}
 		}
 	}
@@ -106,7 +106,7 @@ func (s *State) Vet(device identity.Key, claim *Claim, admission *Motion) error 
 		return ErrInviteUsed
 	}
 	for _, id := range s.open {
-		m := s.motions[id]
+		m := s.motion(id)
 		if m.Pass != nil && m.Pass.Key == pass {
 			return ErrInviteUsed
 		}

@@ -134,11 +134,11 @@ func (f *file) load() (c contents, err error) {
 	if !bytes.Equal(head, encodeHead(f.length, c.anchor)) {
 		f.length, c.anchor, err = info.Size(), Hash{}, ErrDamaged
 	}
-	r := bufio.NewReader(open)
+	r, in := bufio.NewReader(open), newIntake()
 	for at := int64(headSize); at < f.length; f.frames++ {
 		payload, size, damage := readFrame(r, min(f.length, info.Size())-at)
 		if damage == nil {
-			damage = c.add(payload, at)
+			damage = c.add(in, payload, at)
 		}
 		if damage != nil {
 			if err = ErrDamaged; size == 0 {
@@ -150,7 +150,7 @@ func (f *file) load() (c contents, err error) {
 	return c, err
 }
 
-func (c *contents) add(payload []byte, at int64) error {
+func (c *contents) add(in intake, payload []byte, at int64) error {
 	if at == int64(headSize) {
 		return codec.Unmarshal(payload, &c.preface)
 	}
@@ -158,7 +158,7 @@ func (c *contents) add(payload []byte, at int64) error {
 	if err := codec.Unmarshal(payload[len(Hash{}):], &s); err != nil {
 		return err
 	}
-	if r := newRecord(Hash(payload), s); r != nil {
+	if r := in.newRecord(Hash(payload), s); r != nil {
 		r.head().at = at
 		c.records = append(c.records, r)
 	}
@@ -176,20 +176,11 @@ func loadWhole(r io.Reader) (c contents, err error) {
 		return c, ErrDamaged
 	}
 	c = contents{preface: preface{whole.Cooperative, whole.Charter}, anchor: whole.Anchor}
+	in := newIntake()
 	for _, e := range whole.Entries {
-		c.records = appendRecord(c.records, e.ID, e.Statement)
+		c.records = in.appendUnsaved(c.records, e.ID, e.Statement)
 	}
 	return c, nil
-}
-
-// appendRecord adds a statement that no file has yet.
-func appendRecord(records []record, id Hash, s Statement) []record {
-	r := newRecord(id, s)
-	if r == nil {
-		return records
-	}
-	r.head().unsaved.Store(new(codec.Marshal(s)))
-	return append(records, r)
 }
 
 // cooperativeOf finds the name of the cooperative whose roster in dir is damaged or missing.

@@ -24,7 +24,7 @@ func anything(t *rapid.T, w *world, signers []string) []Statement {
 	voters := strings.Join(rapid.Permutation(signers).Draw(t, "voters")[:rapid.IntRange(min(2, len(signers)), len(signers)).Draw(t, "count")], " ")
 	device := fmt.Sprint("d", rapid.IntRange(0, 3).Draw(t, "device"))
 	some := func() (ids []Hash) {
-		for _, id := range w.order {
+		for id := range w.allMotions() {
 			if rapid.Bool().Draw(t, "listed") {
 				ids = append(ids, id)
 			}
@@ -41,8 +41,8 @@ func anything(t *rapid.T, w *world, signers []string) []Statement {
 	case 3:
 		return w.votes(&Motion{Kind: Settle, Parent: w.settled.head, Keep: some(), Drop: some()}, voters)
 	case 4:
-		if len(w.order) > 0 {
-			return w.votes(w.motions[rapid.SampledFrom(w.order).Draw(t, "motion")], signer)
+		if len(w.motions) > 0 {
+			return w.votes(&rapid.SampledFrom(w.motions).Draw(t, "motion").Motion, signer)
 		}
 		return nil
 	case 5:
@@ -50,9 +50,9 @@ func anything(t *rapid.T, w *world, signers []string) []Statement {
 	case 6:
 		return []Statement{w.revoke(signer, device)}
 	case 7:
-		if len(w.order) > 0 {
+		if len(w.motions) > 0 {
 			b := Ballot{Stance: Stance(rapid.IntRange(0, 2).Draw(t, "stance")), Sequence: uint16(rapid.IntRange(0, 2).Draw(t, "sequence"))}
-			return w.ballots(w.motions[rapid.SampledFrom(w.order).Draw(t, "motion")], b, signer+rapid.SampledFrom([]string{"", "-host"}).Draw(t, "role"))
+			return w.ballots(&rapid.SampledFrom(w.motions).Draw(t, "motion").Motion, b, signer+rapid.SampledFrom([]string{"", "-host"}).Draw(t, "role"))
 		}
 		return nil
 	case 8:
@@ -167,7 +167,7 @@ func FuzzStatements(f *testing.F) {
 		var records []record
 		for _, s := range page.Statements {
 			if id := s.ID(); id != (Hash{}) && (s.Motion == nil && s.Claim == nil && s.Terms == nil || s.valid(w.cooperative)) {
-				records = appendRecord(records, id, s)
+				records = newIntake().appendUnsaved(records, id, s)
 			}
 		}
 		s := refold(newOrigin(w.cooperative, charter), page.Anchor, nil, records)

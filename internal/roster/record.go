@@ -1,16 +1,17 @@
 package roster
 
 import (
+	"iter"
 	"slices"
 	"sort"
 	"sync/atomic"
-	"unique"
 
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 // record is what the fold needs of a statement whose signatures have been checked. Years of statements do
-// not fit a laptop's memory, so their bytes stay in the file, and records share the keys that they repeat.
+// not fit a laptop's memory, so their bytes stay in the file.
 type record interface{ head() *header }
 
 type header struct {
@@ -31,14 +32,14 @@ type motionRecord struct {
 
 type ballotRecord struct {
 	header
-	by       unique.Handle[agent]
-	motion   unique.Handle[Hash]
+	by       *agent
+	motion   *Hash
 	sequence uint16
 	stance   Stance
 }
 
-func (b *ballotRecord) member() identity.Key { return b.by.Value().member }
-func (b *ballotRecord) signer() identity.Key { return b.by.Value().key }
+func (b *ballotRecord) member() identity.Key { return b.by.member }
+func (b *ballotRecord) signer() identity.Key { return b.by.key }
 
 // follows reports whether b replaces another ballot of its member on its motion, which may be nil.
 func (b *ballotRecord) follows(other *ballotRecord) bool {
@@ -52,7 +53,7 @@ func (b *ballotRecord) fromVote() bool { return b.signer() == b.member() }
 type claimRecord struct {
 	header
 	device identity.Key
-	by     unique.Handle[agent]
+	by     *agent
 	name   string
 	host   *hosting // nil for a member's own device
 }
@@ -62,13 +63,13 @@ type hosting struct {
 	capacity int64
 }
 
-func (c *claimRecord) member() identity.Key { return c.by.Value().member }
+func (c *claimRecord) member() identity.Key { return c.by.member }
 func (c *claimRecord) founding() bool       { return c.id == Hash{} }
 
 type revokeRecord struct {
 	header
 	device identity.Key
-	by     unique.Handle[agent]
+	by     *agent
 }
 
 type termsRecord struct {
@@ -78,30 +79,55 @@ type termsRecord struct {
 
 type eraRecord struct {
 	header
-	by              unique.Handle[agent]
+	by              *agent
 	key             identity.Key
 	number, revoked int32
 }
 
+// intake makes records that share the keys which they repeat.
+type intake struct {
+	agents  map[agent]*agent
+	motions map[Hash]*Hash
+}
+
+func newIntake() intake { return intake{map[agent]*agent{}, map[Hash]*Hash{}} }
+
+func share[T comparable](known map[T]*T, value T) *T {
+	if known[value] == nil {
+		known[value] = new(value)
+	}
+	return known[value]
+}
+
+// appendUnsaved adds the record of a statement that no file has yet.
+func (in intake) appendUnsaved(records []record, id Hash, s Statement) []record {
+	r := in.newRecord(id, s)
+	if r == nil {
+		return records
+	}
+	r.head().unsaved.Store(new(codec.Marshal(s)))
+	return append(records, r)
+}
+
 // newRecord returns nil for a kind of statement that this version does not know.
-func newRecord(id Hash, s Statement) (r record) {
+func (in intake) newRecord(id Hash, s Statement) (r record) {
 	switch {
 	case s.Motion != nil:
 		r = &motionRecord{Motion: *s.Motion}
 	case s.Vote != nil:
-		r = &ballotRecord{by: unique.Make(agent{s.Vote.Member, s.Vote.Member}), motion: unique.Make(s.Vote.Motion)}
+		r = &ballotRecord{by: share(in.agents, agent{s.Vote.Member, s.Vote.Member}), motion: share(in.motions, s.Vote.Motion)}
 	case s.Claim != nil:
 		o := s.Claim.Offer
-		r = newClaimRecord(o.Device, agent{o.Member, s.Claim.Recovery}, o.Name, hosting{s.Claim.Home, o.Capacity})
+		r = in.newClaimRecord(o.Device, agent{o.Member, s.Claim.Recovery}, o.Name, hosting{s.Claim.Home, o.Capacity})
 	case s.Revoke != nil:
-		r = &revokeRecord{device: s.Revoke.Device, by: unique.Make(agent{s.Revoke.Member, s.Revoke.Recovery})}
+		r = &revokeRecord{device: s.Revoke.Device, by: share(in.agents, agent{s.Revoke.Member, s.Revoke.Recovery})}
 	case s.Terms != nil:
 		r = &termsRecord{Terms: *s.Terms}
 	case s.Signed != nil:
 		a, _ := s.Signed.act() // it was checked on arrival
-		by := unique.Make(agent{a.Member, a.Signer})
+		by := share(in.agents, agent{a.Member, a.Signer})
 		if b := a.Ballot; b != nil && a.Signer != a.Member {
-			r = &ballotRecord{by: by, motion: unique.Make(b.Motion), sequence: b.Sequence, stance: b.Stance}
+			r = &ballotRecord{by: by, motion: share(in.motions, b.Motion), sequence: b.Sequence, stance: b.Stance}
 		} else if e := a.Era; e != nil {
 			r = &eraRecord{by: by, key: e.Key, number: int32(e.Number), revoked: int32(e.Revoked)}
 		}
@@ -112,8 +138,8 @@ func newRecord(id Hash, s Statement) (r record) {
 	return r
 }
 
-func newClaimRecord(device identity.Key, by agent, name string, h hosting) *claimRecord {
-	c := &claimRecord{device: device, by: unique.Make(by), name: name}
+func (in intake) newClaimRecord(device identity.Key, by agent, name string, h hosting) *claimRecord {
+	c := &claimRecord{device: device, by: share(in.agents, by), name: name}
 	if h.home != (HomeID{}) {
 		c.host = &hosting{h.home, h.capacity}
 	}
@@ -123,8 +149,7 @@ func newClaimRecord(device identity.Key, by agent, name string, h hosting) *clai
 // papers is a charter's devices and a set of records, arranged for looking things up. Within each list, records
 // are in the order of their IDs.
 type papers struct {
-	order    []Hash // of the motions
-	motions  map[Hash]*Motion
+	motions  []*motionRecord
 	children map[Hash][]Hash // proposed settlements, by parent
 	ballots  map[Hash][]*ballotRecord
 	claims   []*claimRecord  // by device
@@ -134,16 +159,16 @@ type papers struct {
 }
 
 func arrange(founding []*claimRecord, records []record) *papers {
-	p := &papers{motions: map[Hash]*Motion{}, children: map[Hash][]Hash{}, ballots: map[Hash][]*ballotRecord{}, claims: slices.Clone(founding)}
+	p := &papers{children: map[Hash][]Hash{}, ballots: map[Hash][]*ballotRecord{}, claims: slices.Clone(founding)}
 	for _, r := range records {
 		switch r := r.(type) {
 		case *motionRecord:
-			p.order, p.motions[r.id] = append(p.order, r.id), &r.Motion
+			p.motions = append(p.motions, r)
 			if r.Kind == Settle {
 				p.children[r.Parent] = append(p.children[r.Parent], r.id)
 			}
 		case *ballotRecord:
-			p.ballots[r.motion.Value()] = append(p.ballots[r.motion.Value()], r)
+			p.ballots[*r.motion] = append(p.ballots[*r.motion], r)
 		case *claimRecord:
 			p.claims = append(p.claims, r)
 		case *revokeRecord:
@@ -160,9 +185,27 @@ func arrange(founding []*claimRecord, records []record) *papers {
 	return p
 }
 
+// motion is nil for an ID that is not a motion's.
+func (p *papers) motion(id Hash) *Motion {
+	if i, found := slices.BinarySearchFunc(p.motions, id, func(m *motionRecord, id Hash) int { return m.id.Compare(id) }); found {
+		return &p.motions[i].Motion
+	}
+	return nil
+}
+
+func (p *papers) allMotions() iter.Seq2[Hash, *Motion] {
+	return func(yield func(Hash, *Motion) bool) {
+		for _, m := range p.motions {
+			if !yield(m.id, &m.Motion) {
+				return
+			}
+		}
+	}
+}
+
 func claimDevice(c *claimRecord) identity.Key   { return c.device }
 func revokeDevice(r *revokeRecord) identity.Key { return r.device }
-func eraMember(e *eraRecord) identity.Key       { return e.by.Value().member }
+func eraMember(e *eraRecord) identity.Key       { return e.by.member }
 
 func (p *papers) claimsOf(device identity.Key) []*claimRecord {
 	return withKey(p.claims, claimDevice, device)

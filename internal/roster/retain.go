@@ -64,7 +64,7 @@ func (v *sieve) charge(t tab, amount, limit int) bool {
 	return true
 }
 
-func (v *sieve) keep(b *ballotRecord) { v.keptBallots[b], v.keptMotions[b.motion.Value()] = true, true }
+func (v *sieve) keep(b *ballotRecord) { v.keptBallots[b], v.keptMotions[*b.motion] = true, true }
 
 func (s *State) retained() []record {
 	v := &sieve{State: s, keptBallots: map[*ballotRecord]bool{}, keptMotions: map[Hash]bool{}, used: map[tab]int{}}
@@ -100,13 +100,13 @@ func (v *sieve) siftChain() (signers map[agent]bool) {
 	for id, proof := range v.proofs {
 		for _, b := range proof {
 			v.keep(b)
-			signers[b.by.Value()] = true
+			signers[*b.by] = true
 		}
-		for _, kept := range v.motions[id].Keep {
+		for _, kept := range v.motion(id).Keep {
 			v.keptMotions[kept] = true
 		}
-		for _, dropped := range v.motions[id].Drop {
-			if v.motions[dropped] != nil && v.mayHaveHeld(dropped) {
+		for _, dropped := range v.motion(id).Drop {
+			if v.motion(dropped) != nil && v.mayHaveHeld(dropped) {
 				v.keptMotions[dropped] = true
 			}
 		}
@@ -121,7 +121,7 @@ func (v *sieve) siftChain() (signers map[agent]bool) {
 		}
 	}
 	for _, b := range v.ballots[a.head] {
-		r := v.roleOf(a.community, b.by.Value())
+		r := v.roleOf(a.community, *b.by)
 		if r != nobody && a.member(b.member()).Senior && b.stance == For && !v.void(a, b) &&
 			v.charge(tab{what: "spare", who: b.member(), class: class(r)}, 1, 2) {
 			v.keep(b)
@@ -142,7 +142,7 @@ func (v *sieve) siftProposals() {
 		}
 		slices.SortFunc(ballots, func(a, b *ballotRecord) int { return cmp.Or(cmp.Compare(b.sequence, a.sequence), a.id.Compare(b.id)) })
 		for _, b := range ballots {
-			member, id, r := b.member(), b.motion.Value(), v.roleOf(a.community, b.by.Value())
+			member, id, r := b.member(), *b.motion, v.roleOf(a.community, *b.by)
 			if r == nobody || !a.member(member).Senior || b.stance != For || v.void(a, b) || b.fromVote() && a.week > 0 {
 				continue
 			}
@@ -154,7 +154,7 @@ func (v *sieve) siftProposals() {
 				lists = maxIdleListed
 			}
 			listed := tab{what: "listed", who: member, motion: id}
-			if v.charge(mine, 1, limit) && (v.used[listed] > 0 || v.charge(tab{what: "lists", who: member}, v.motions[id].listed(), lists)) {
+			if v.charge(mine, 1, limit) && (v.used[listed] > 0 || v.charge(tab{what: "lists", who: member}, v.motion(id).listed(), lists)) {
 				v.used[listed] = 1
 				v.keep(b)
 			}
@@ -169,15 +169,15 @@ func (v *sieve) siftPolls() {
 	for _, id := range v.open {
 		polls[id], decisive[id] = v.polls[id], v.carried[id]
 	}
-	if last := v.motions[v.settled.head]; last != nil {
+	if last := v.motion(v.settled.head); last != nil {
 		for _, id := range slices.Concat(last.Keep, last.Drop) {
-			if m := v.motions[id]; m != nil && m.Kind != Settle {
+			if m := v.motion(id); m != nil && m.Kind != Settle {
 				polls[id], decisive[id] = v.pollOf(id), true
 			}
 		}
 	}
-	for _, id := range v.order {
-		p, m := polls[id], v.motions[id]
+	for id, m := range v.allMotions() {
+		p := polls[id]
 		if p == nil {
 			continue
 		}
@@ -198,7 +198,7 @@ func (v *sieve) siftPolls() {
 
 func (v *sieve) keepEvidence(id Hash) {
 	ballots := v.evidence(id)
-	if len(ballots) == v.threshold && v.charge(tab{what: "evidence", who: ballots[0].member()}, v.motions[id].weight(), maxIdleAdmissions) {
+	if len(ballots) == v.threshold && v.charge(tab{what: "evidence", who: ballots[0].member()}, v.motion(id).weight(), maxIdleAdmissions) {
 		for _, b := range ballots {
 			v.keep(b)
 		}
@@ -208,7 +208,7 @@ func (v *sieve) keepEvidence(id Hash) {
 func (v *sieve) worthKeeping(b *ballotRecord, m *Motion, decisive, backed bool) bool {
 	member, class := b.member(), v.classOf(m)
 	if !v.settled.member(member).Senior {
-		if !v.charge(tab{what: "juniors", motion: b.motion.Value()}, 1, v.threshold+spareVotes) ||
+		if !v.charge(tab{what: "juniors", motion: *b.motion}, 1, v.threshold+spareVotes) ||
 			!backed && !v.charge(tab{what: "unbacked"}, m.weight()+m.listed(), maxUnbacked) {
 			return false
 		}
@@ -228,15 +228,15 @@ func (v *sieve) worthKeeping(b *ballotRecord, m *Motion, decisive, backed bool) 
 // siftInvited keeps admissions by invitations that are or were approved. Two of each show that it was used twice.
 func (v *sieve) siftInvited() {
 	approved := map[identity.Key]bool{}
-	for _, id := range v.order {
-		if m := v.motions[id]; m.Kind == Invite && v.keptMotions[id] && v.mayHaveHeld(id) {
+	for id, m := range v.allMotions() {
+		if m.Kind == Invite && v.keptMotions[id] && v.mayHaveHeld(id) {
 			for _, key := range m.Keep {
 				approved[identity.Key(key)] = true
 			}
 		}
 	}
-	for _, id := range v.order {
-		if pass := v.motions[id].Pass; pass != nil {
+	for id, m := range v.allMotions() {
+		if pass := m.Pass; pass != nil {
 			_, closed := v.settled.closed[id]
 			v.keptMotions[id] = closed || v.carried[id] || approved[pass.Key] && v.charge(tab{what: "pass", who: pass.Key}, 1, 2)
 		}
@@ -249,7 +249,7 @@ func (v *sieve) siftDevices(signers map[agent]bool) (keeps func(record) bool) {
 	// Two requests can give one member different recovery keys, and either admission may be the one that lasts.
 	rivals := map[agent]bool{}
 	for id, kept := range v.keptMotions {
-		if m := v.motions[id]; kept && m != nil && m.Request != nil && !v.now.speaksFor(agent{m.About(), m.Request.Card.Recovery}) && v.mayHaveHeld(id) {
+		if m := v.motion(id); kept && m != nil && m.Request != nil && !v.now.speaksFor(agent{m.About(), m.Request.Card.Recovery}) && v.mayHaveHeld(id) {
 			rivals[agent{m.About(), m.Request.Card.Recovery}] = true
 		}
 	}
@@ -258,7 +258,7 @@ func (v *sieve) siftDevices(signers map[agent]bool) (keeps func(record) bool) {
 	claims, surplus := map[identity.Key]int{}, map[*claimRecord]bool{}
 	for _, r := range v.records {
 		c, ok := r.(*claimRecord)
-		if !ok || !speaks(c.by.Value()) {
+		if !ok || !speaks(*c.by) {
 			continue
 		}
 		if claims[c.member()]++; claims[c.member()] > v.DeviceLimit(c.member()) {
@@ -268,14 +268,14 @@ func (v *sieve) siftDevices(signers map[agent]bool) (keeps func(record) bool) {
 			surplus[c] = !needed || v.firstLike(c) != c
 		}
 	}
-	keepsClaim := func(c *claimRecord) bool { return speaks(c.by.Value()) && !surplus[c] }
+	keepsClaim := func(c *claimRecord) bool { return speaks(*c.by) && !surplus[c] }
 	return func(r record) bool {
 		switch r := r.(type) {
 		case *claimRecord:
 			return keepsClaim(r)
 		case *revokeRecord:
-			member := r.by.Value().member
-			return speaks(r.by.Value()) && (v.now.heirs[r.device] == member ||
+			member := r.by.member
+			return speaks(*r.by) && (v.now.heirs[r.device] == member ||
 				slices.ContainsFunc(v.claimsOf(r.device), func(c *claimRecord) bool { return c.member() == member && keepsClaim(c) }))
 		case *termsRecord:
 			d := v.laptops[r.Device] // a second with the same number makes all others moot
@@ -288,5 +288,5 @@ func (v *sieve) siftDevices(signers map[agent]bool) (keeps func(record) bool) {
 // firstLike is the first claim that gives c's device the same role for the same member.
 func (p *papers) firstLike(c *claimRecord) *claimRecord {
 	claims := p.claimsOf(c.device)
-	return claims[slices.IndexFunc(claims, func(other *claimRecord) bool { return other.by == c.by && (other.host == nil) == (c.host == nil) })]
+	return claims[slices.IndexFunc(claims, func(other *claimRecord) bool { return *other.by == *c.by && (other.host == nil) == (c.host == nil) })]
 }

@@ -30,8 +30,9 @@ func newOrigin(cooperative Hash, c *Charter) *origin {
 	for _, m := range c.Members {
 		recovery[m.Key] = m.Recovery
 	}
+	in := newIntake()
 	for _, f := range c.Devices {
-		o.charted = append(o.charted, newClaimRecord(f.Key, agent{f.Member, recovery[f.Member]}, f.Name, hosting{f.Home, f.Capacity}))
+		o.charted = append(o.charted, in.newClaimRecord(f.Key, agent{f.Member, recovery[f.Member]}, f.Name, hosting{f.Home, f.Capacity}))
 		if f.Home != (HomeID{}) && !f.Seatless {
 			o.founding = append(o.founding, Device{Key: f.Key, Member: f.Member, Home: f.Home, Capacity: f.Capacity})
 		}
@@ -106,7 +107,7 @@ func digestOf(records []record) Hash {
 // mayHaveHeld reports whether an admission that is not in force may once have been. Its devices may then
 // have stored blocks, and one may have been revoked, so the roster must not forget them.
 func (t *tally) mayHaveHeld(id Hash) bool {
-	m := t.motions[id]
+	m := t.motion(id)
 	if m.Kind != AdmitMember && m.Kind != AdmitHome && m.Kind != Invite {
 		return false
 	}
@@ -121,7 +122,7 @@ func (t *tally) mayHaveHeld(id Hash) bool {
 func (t *tally) evidence(id Hash) (ballots []*ballotRecord) {
 	for _, b := range slices.Concat(t.ballots[id], t.ballots[id]) {
 		m := t.settled.member(b.member())
-		if len(ballots) < t.threshold && (m.Senior || m.Established && len(ballots) > 0) && t.roleOf(t.settled.community, b.by.Value()) == person &&
+		if len(ballots) < t.threshold && (m.Senior || m.Established && len(ballots) > 0) && t.roleOf(t.settled.community, *b.by) == person &&
 			!slices.ContainsFunc(ballots, func(other *ballotRecord) bool { return other.member() == m.Key }) {
 			ballots = append(ballots, b)
 		}
@@ -133,8 +134,7 @@ func (t *tally) evidence(id Hash) (ballots []*ballotRecord) {
 // of the last drop, which is in the future while an admission is open. It returns the homes of that kind.
 func (s *State) addLapsed() (homes map[HomeID]bool) {
 	s.lapsed, homes = map[identity.Key]int32{}, map[HomeID]bool{}
-	for _, id := range s.order {
-		m := s.motions[id]
+	for id, m := range s.allMotions() {
 		closure, closed := s.settled.closed[id]
 		if closure.final || s.carried[id] || m.Kind == Invite || !s.mayHaveHeld(id) {
 			continue
@@ -167,7 +167,7 @@ func (s *State) weeksGone(member identity.Key) int32 {
 		return s.settled.week - week
 	}
 	if s.settled.member(member).Expelled && !s.IsMember(member) {
-		return s.settled.week - s.settled.removals[member].week
+		return s.settled.week - s.settled.removal(member).week
 	}
 	return 0
 }
@@ -233,7 +233,7 @@ func (s *State) Era(member identity.Key) (int, identity.Key) {
 // EraSum grows whenever any member begins an era.
 func (s *State) EraSum() (sum int) {
 	for i, e := range s.eras {
-		if i == 0 || s.eras[i-1].by != e.by {
+		if i == 0 || *s.eras[i-1].by != *e.by {
 			sum += int(e.number)
 		}
 	}
@@ -244,7 +244,7 @@ func (s *State) EraSum() (sum int) {
 func (s *State) latestEras(member identity.Key) (latest []*eraRecord) {
 	for _, e := range withKey(s.eras, eraMember, member) {
 		switch {
-		case !s.now.speaksFor(e.by.Value()):
+		case !s.now.speaksFor(*e.by):
 		case len(latest) == 0 || e.number > latest[0].number:
 			latest = []*eraRecord{e}
 		case e.number == latest[0].number && len(latest) < 2:

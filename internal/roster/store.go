@@ -259,20 +259,30 @@ func (s *State) find(id Hash) record {
 
 // unseen checks the statements that s lacks.
 func (s *State) unseen(statements []Statement) (fresh []record, err error) {
+	in := newIntake()
 	for _, statement := range statements {
-		if id := statement.ID(); !s.Has(id) {
-			if id == (Hash{}) || !statement.valid(s.cooperative) {
-				return nil, ErrForged
-			}
-			fresh = appendRecord(fresh, id, statement)
+		if fresh, err = s.appendUnseen(in, fresh, statement); err != nil {
+			return nil, err
 		}
 	}
 	return fresh, nil
 }
 
+func (s *State) appendUnseen(in intake, fresh []record, statement Statement) ([]record, error) {
+	id := statement.ID()
+	if s.Has(id) {
+		return fresh, nil
+	}
+	if id == (Hash{}) || !statement.valid(s.cooperative) {
+		return nil, ErrForged
+	}
+	return in.appendUnsaved(fresh, id, statement), nil
+}
+
 // decode is unseen for encoded statements. It skips those of kinds that this version does not know, and lets go
 // of each as it is done with it.
 func (s *State) decode(encoded [][]byte) (fresh []record, err error) {
+	in := newIntake()
 	for i, data := range encoded {
 		var statement Statement
 		if codec.UnmarshalShort(data, &statement) != nil {
@@ -281,11 +291,9 @@ func (s *State) decode(encoded [][]byte) (fresh []record, err error) {
 		if encoded[i] = nil; statement == (Statement{}) {
 			continue
 		}
-		one, err := s.unseen([]Statement{statement})
-		if err != nil {
+		if fresh, err = s.appendUnseen(in, fresh, statement); err != nil {
 			return nil, err
 		}
-		fresh = append(fresh, one...)
 	}
 	return fresh, nil
 }

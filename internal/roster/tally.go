@@ -74,8 +74,7 @@ func newTally(c *Charter, p *papers, anchor Hash) *tally {
 		papers: p, threshold: c.Threshold, settled: ch.settled(c, anchor), proofs: ch.proofs,
 		polls: map[Hash]*poll{}, spent: map[spender]int{}, carried: map[Hash]bool{},
 	}
-	for _, id := range p.order {
-		m := p.motions[id]
+	for id, m := range p.allMotions() {
 		if _, closed := t.settled.closed[id]; closed || m.Kind == Settle || t.settled.moot(m) {
 			continue
 		}
@@ -89,14 +88,14 @@ func newTally(c *Charter, p *papers, anchor Hash) *tally {
 }
 
 func (t *tally) pollOf(id Hash) *poll {
-	p, a, m := &poll{last: map[identity.Key]*ballotRecord{}}, t.settled, t.motions[id]
+	p, a, m := &poll{last: map[identity.Key]*ballotRecord{}}, t.settled, t.motion(id)
 	seen := map[identity.Key]bool{}
 	for _, b := range t.ballots[id] {
 		member := b.member()
 		if !a.member(member).Established || a.silences(member, id) || b.sequence > maxSequence || t.void(a, b) {
 			continue
 		}
-		switch t.roleOf(a.community, b.by.Value()) {
+		switch t.roleOf(a.community, *b.by) {
 		case person:
 			if b.follows(p.last[member]) {
 				p.last[member] = b
@@ -147,7 +146,7 @@ func (t *tally) forSeniors(m *Motion) bool {
 // support counts the votes that stand for an open motion, and says whether one of them is within a senior's
 // allowance. A motion falls only if all its voters have overdrawn, so fewer than t cannot undo one by overdrawing.
 func (t *tally) support(id Hash, x ousted) (votes int, allowed bool) {
-	m := t.motions[id]
+	m := t.motion(id)
 	class := t.classOf(m)
 	for _, v := range t.polls[id].voters {
 		if senior := t.settled.member(v).Senior; !x.voids(v, id) && (senior || !t.forSeniors(m)) {
@@ -166,11 +165,11 @@ func (t *tally) seniors(members []identity.Key) int { return countOf(members, t.
 // overruled reports whether so many object that the motion has no force.
 func (t *tally) overruled(id Hash) bool {
 	p := t.polls[id]
-	return t.motions[id].Kind != Leave && len(p.objectors) >= t.wide() && len(p.objectors) > t.seniors(p.voters)
+	return t.motion(id).Kind != Leave && len(p.objectors) >= t.wide() && len(p.objectors) > t.seniors(p.voters)
 }
 
 func (t *tally) passes(id Hash, x ousted) bool {
-	m, p := t.motions[id], t.polls[id]
+	m, p := t.motion(id), t.polls[id]
 	if m.Kind == HandOver && !(slices.Contains(p.voters, m.Subject) && slices.Contains(p.voters, m.Transfer.Heir)) {
 		return false
 	}
@@ -183,14 +182,14 @@ func (t *tally) passes(id Hash, x ousted) bool {
 // so nobody returns by expelling those who expelled them. Camps that are level both go.
 func (t *tally) oust() {
 	t.ousted = ousted{}
-	left := slices.DeleteFunc(slices.Clone(t.open), func(id Hash) bool { return t.motions[id].Kind != Expel })
+	left := slices.DeleteFunc(slices.Clone(t.open), func(id Hash) bool { return t.motion(id).Kind != Expel })
 	for {
 		if left = slices.DeleteFunc(left, func(id Hash) bool { return t.carried[id] || !t.passes(id, t.ousted) }); len(left) == 0 {
 			return
 		}
 		worst, most := maps.Clone(t.ousted), 0
 		for _, id := range left {
-			m := t.motions[id]
+			m := t.motion(id)
 			worst[m.Subject], most = append(slices.Clip(worst[m.Subject]), m), max(most, len(t.polls[id].sightings))
 		}
 		next := slices.DeleteFunc(slices.Clone(left), func(id Hash) bool { return !t.passes(id, worst) })
@@ -198,7 +197,7 @@ func (t *tally) oust() {
 			next = slices.DeleteFunc(slices.Clone(left), func(id Hash) bool { return len(t.polls[id].sightings) < most })
 		}
 		for _, id := range next {
-			m := t.motions[id]
+			m := t.motion(id)
 			t.carried[id], t.ousted[m.Subject] = true, append(t.ousted[m.Subject], m)
 		}
 	}
@@ -213,7 +212,7 @@ func (t *tally) decideOpen() {
 	invited := map[identity.Key]bool{} // true for an open invitation, and false once any is used
 	for _, kind := range applyOrder {
 		for _, id := range t.open {
-			m := t.motions[id]
+			m := t.motion(id)
 			switch {
 			case m.Kind != kind:
 				continue
@@ -250,7 +249,7 @@ func (t *tally) mayUse(pass identity.Key, invited map[identity.Key]bool) bool {
 // farewell is the ballot with which a member's recovery key agrees to their leaving, if there is one.
 func (t *tally) farewell(id Hash) *ballotRecord {
 	for _, b := range t.ballots[id] {
-		if b.member() == t.motions[id].Subject && t.now.speaksFor(b.by.Value()) {
+		if b.member() == t.motion(id).Subject && t.now.speaksFor(*b.by) {
 			return b
 		}
 	}

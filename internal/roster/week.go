@@ -25,7 +25,7 @@ func (s *State) wanting() map[Hash]int {
 	backers := map[Hash][]identity.Key{}
 	for _, id := range s.children[s.settled.head] {
 		signed := slices.Collect(maps.Keys(s.firmCount(s.settled, id, s.threshold).inPerson))
-		for _, kept := range s.motions[id].Keep {
+		for _, kept := range s.motion(id).Keep {
 			backers[kept] = append(backers[kept], signed...)
 		}
 	}
@@ -37,7 +37,7 @@ func (s *State) wanting() map[Hash]int {
 	}
 	wanting := map[Hash]int{}
 	for _, id := range s.open {
-		m, p := s.motions[id], s.polls[id]
+		m, p := s.motion(id), s.polls[id]
 		if !s.carried[id] || m.Kind == Leave {
 			continue
 		}
@@ -145,7 +145,7 @@ func (s *State) Duties(host identity.Secret, weekIsUp bool) (statements []Statem
 		keeper = settled // it differs while a hand-over is open
 	}
 	sign := func(b Ballot) { statements = append(statements, NewBallot(s.cooperative, host, keeper, b)) }
-	mine := func(b *ballotRecord) bool { return b.by.Value() == agent{keeper, self} }
+	mine := func(b *ballotRecord) bool { return *b.by == agent{keeper, self} }
 	if a.round > 0 && !slices.ContainsFunc(s.ballots[a.head], func(b *ballotRecord) bool { return b.signer() == self }) {
 		sign(Ballot{Motion: a.head})
 	}
@@ -153,7 +153,7 @@ func (s *State) Duties(host identity.Secret, weekIsUp bool) (statements []Statem
 		return statements
 	}
 	for _, id := range s.open {
-		if s.motions[id].Kind == Expel && s.carried[id] &&
+		if s.motion(id).Kind == Expel && s.carried[id] &&
 			!slices.ContainsFunc(s.polls[id].sightings, func(b *ballotRecord) bool { return b.member() == keeper }) {
 			sign(Ballot{Motion: id})
 		}

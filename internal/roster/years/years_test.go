@@ -68,7 +68,6 @@ func TestASmallCooperativesYear(t *testing.T) {
 func heap() float64 {
 	var stats runtime.MemStats
 	runtime.GC()
-	runtime.GC() // the first frees only the keys that records shared
 	runtime.ReadMemStats(&stats)
 	return float64(stats.HeapAlloc) / 1e6
 }
