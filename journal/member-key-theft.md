@@ -1,5 +1,7 @@
 # A stolen device keeps the member's key
 
+The eras have since been [built](key-eras.md).
+
 **Problem.** Revoking a device shuts it out of the network, but it still holds the member's secret, from which every record key follows. Any host may
 read any partition, so a thief with one host's help reads later writes too. Nothing below was built or measured. It is a design, and the reasons for not yet building it.
 

@@ -132,13 +132,13 @@ func (c *expelCmd) Run(ctx context.Context) error {
 }
 
 type settleCmd struct {
-	dirFlag
+	gravely
 	Also []string `help:"Also make final this motion, which has not passed." placeholder:"MOTION"`
 	Drop []string `help:"Make this motion void, even if it has passed." placeholder:"MOTION"`
 }
 
 func (c *settleCmd) Run(ctx context.Context) error {
-	return c.atDesk(func(d *membership.Desk) error { return d.Settle(ctx, c.Also, c.Drop) })
+	return c.atDesk(ctx, func(d *membership.Desk) error { return d.Settle(ctx, c.Also, c.Drop) })
 }
 
 type deviceCmd struct {

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"errors"
 	"io"
 	"net/netip"
 	"os"
@@ -12,6 +13,7 @@ import (
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/paste"
+	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster"
 )
 
@@ -97,6 +99,37 @@ func TestWrongCodesSayWhatToDo(t *testing.T) {
 	wantError(t, desk.Vouch(t.Context(), elsewhere), "keyroute join")
 	wantError(t, desk.Expel(t.Context(), "ANN"), "more than one")
 	wantError(t, desk.Expel(t.Context(), "Eve"), "keyroute members")
+}
+
+func TestExpelAsksFirst(t *testing.T) {
+	own, pledges := founders(t, "Ann", "Bob", "Cat")
+	must(t, own[0].Join(charterOf(t, pledges), ""))
+	var out strings.Builder
+	desk, err := Open(own[0].Dir, &out)
+	must(t, err)
+	desk.Confirm = func() error { return errors.New("asked after: " + out.String()) }
+	wantError(t, desk.Expel(t.Context(), "bob"), "removes 1 of the cooperative's 3 laptops")
+	if desk, err = Open(own[0].Dir, &out); err != nil || len(desk.state.Open()) > 0 {
+		t.Errorf("a vote was cast all the same: %v", err)
+	}
+}
+
+func TestAPhraseIsKeptApartFromCodes(t *testing.T) {
+	var out, private strings.Builder
+	s := newSetup(t)
+	s.Out, s.Private = &out, &private
+	must(t, s.Found("Ann"))
+	must(t, newSetup(t).Donate(out.String(), Gift{Capacity: 1e9}))
+	lines := strings.Split(private.String(), "\n")
+	for _, leaked := range []string{private.String(), strings.ToUpper(private.String()), strings.Join(lines[4:], "\r\n> ")} {
+		wantError(t, newSetup(t).Donate(out.String()+leaked, Gift{Capacity: 1e9}), "holds a recovery phrase")
+	}
+	for _, page := range []string{"members", "security", "roster"} {
+		prose, err := os.ReadFile(filepath.Join("..", "..", "docs", page+".md"))
+		if must(t, err); phrase.In(string(prose)) {
+			t.Errorf("%s.md passes for a phrase", page)
+		}
+	}
 }
 
 func TestAVoteWaitsForAStoppedNode(t *testing.T) {

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -169,7 +170,7 @@ func (d *Desk) sayWhatGoes(what string, member identity.Key) {
 		}
 	}
 	say(d.out, "%s shuts out %d own device(s): %s.\nNobody can use their buckets then, guests included. The data is kept for %d weeks "+
-		"after this is settled, and returns if they are readmitted.", what, len(own), strings.Join(own, ", "), roster.ForfeitWeeks)
+		"after this is settled, and returns if they are readmitted.", what, len(own), cmp.Or(strings.Join(own, ", "), "none"), roster.ForfeitWeeks)
 	if len(laptops) > 0 {
 		say(d.out, "It also removes %d of the cooperative's %d laptops: %s. They hold other members' data, which is copied from them "+
 			"while they keep running. That can take days.", len(laptops), len(d.state.Hosts()), strings.Join(laptops, ", "))
@@ -251,6 +252,7 @@ func (d *Desk) Settle(ctx context.Context, also, drop []string) error {
 	}
 	if len(proposals) == 0 {
 		say(d.out, "There is nothing to settle.")
+		return nil
 	}
 	for _, open := range d.state.Open() {
 		if slices.ContainsFunc(proposals, func(m *roster.Motion) bool { return slices.Contains(m.Keep, open.ID) }) {
@@ -258,6 +260,9 @@ func (d *Desk) Settle(ctx context.Context, also, drop []string) error {
 		} else if slices.Contains(ids[1], open.ID) {
 			say(d.out, "Void: %s", d.state.Describe(open.Motion))
 		}
+	}
+	if err := d.confirm(); err != nil {
+		return err
 	}
 	return d.vote(ctx, proposals...)
 }

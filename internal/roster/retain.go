@@ -75,7 +75,7 @@ func (s *State) retained() []record {
 	devices := v.siftDevices(signers)
 	kept := make([]record, 0, len(s.records))
 	for _, r := range s.records {
-		keep := false
+		var keep bool
 		switch r := r.(type) {
 		case *motionRecord:
 			keep = v.keptMotions[r.id]

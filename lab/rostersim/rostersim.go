@@ -1,5 +1,5 @@
-// Package years simulates the life of a cooperative's roster.
-package years
+// Package rostersim simulates the life of a cooperative's roster.
+package rostersim
 
 import (
 	"fmt"
@@ -20,8 +20,8 @@ type Life struct {
 	Admissions, Departures, Revocations int
 }
 
-// Five is the life that a roster is meant for.
-var Five = Life{Weeks: 260, Homes: 220, LaptopsPerHome: 3, Admissions: 6000, Departures: 2000, Revocations: 12_000}
+// FiveYears is the life that a roster is meant for.
+var FiveYears = Life{Weeks: 260, Homes: 220, LaptopsPerHome: 3, Admissions: 6000, Departures: 2000, Revocations: 12_000}
 
 // run is a Life under way.
 type run struct {

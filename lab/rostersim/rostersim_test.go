@@ -1,4 +1,4 @@
-package years
+package rostersim
 
 import (
 	"flag"
@@ -83,7 +83,7 @@ func BenchmarkFiveYears(b *testing.B) {
 	must(b, config.Save(dir, settings))
 	must(b, config.SaveDeviceSecret(dir, rostertest.Secret("m0-host")))
 	before := heap()
-	signer := live(b, Five, dir)
+	signer := live(b, FiveYears, dir)
 	store, err := roster.Open(dir)
 	must(b, err)
 	defer store.Close()

@@ -1,0 +1,23 @@
+# Five years of roster in a laptop's memory
+
+**Problem.** With 6,000 admissions, 2,000 departures, 12,000 revocations and weekly settlements, the roster took 38 MB of heap. Each change allocated 155 MB and rewrote a 21 MB file.
+Forgetting nobody, ballots that name a device, and key eras all add to that.
+
+| Option | Heap | Verdict |
+|---|---|---|
+| Prune, and keep whole statements in memory | about 25 MB, estimated | Too much beside a host's work. |
+| **Prune, keep statements on disk, and hold only what the fold reads** | 18 MB, then 15 MB | Built. |
+| Fold from a summary of the anchored past | about 7 MB, estimated | Nodes would summarise at different times, so their digests would differ. A late ballot would have to thaw it. |
+| Have each settlement sign the state, and drop all before it | about 3 MB, estimated | A device that slept for months could not check its way forward, and most homes could forge a member's era. |
+
+Votes for final motions are dropped, and a settlement keeps the lowest ballots that prove it. The file became a log, so a change appends.
+Gossip lists IDs and then fetches what is missing. It used to send a whole bucket, which would now mean 280 reads and 70 kB for each change, and would let a stalled disk hide a revocation.
+
+**Wrong guess.** I expected 13 MB. Go's `unique` table, used to share keys, cost 1.7 MB of its own, and the map of motions cost 1 MB in each of the two states that are alive during a change.
+Replacing both took a real host from 59 to 56 MB at rest, and from 84 to 75 MB at its peak.
+
+**What is left.** Every change folds all 65,000 records again, twice if it drops one, and the old state lives meanwhile. That is the peak. Only the third option removes it.
+
+**Damage.** Skipping bad frames and carrying on is tempting, and wrong: one lost motion can drop half the hosts, and repair would act on that. A damaged roster admits nobody until a peer has filled it in.
+
+**Upgrade.** Each release wrote 150 random histories. All 300 opened with the same members, devices, weights and placement. Four are kept as test data.
