@@ -49,6 +49,7 @@ type Cache struct {
 	endpoint rpc.Endpoint
 	roster   roster.Source
 	limit    int64
+	barred   Use // reasons that this cache does not heed
 
 	mu      sync.Mutex
 	bytes   int64
@@ -79,6 +80,9 @@ func New(e rpc.Endpoint, source roster.Source, limit int64) *Cache {
 	return c
 }
 
+// KeepPrivate has the cache keep nothing for other gateways, as on a metered line. Call it before any other method.
+func (c *Cache) KeepPrivate() { c.barred = Shared | Scarce }
+
 // Size is the bytes in use.
 func (c *Cache) Size() int64 {
 	c.mu.Lock()
@@ -97,7 +101,7 @@ func (c *Cache) Get(id block.ID, offset, length int, use Use) []byte {
 	if e == nil || offset < e.offset || offset+length > e.end() {
 		return nil
 	}
-	e.touch(time.Now(), use)
+	e.touch(time.Now(), use&^c.barred)
 	return e.data[offset-e.offset:][:length:length]
 }
 
@@ -106,7 +110,7 @@ func (c *Cache) Get(id block.ID, offset, length int, use Use) []byte {
 func (c *Cache) Add(read block.Read, data []byte, use Use, gap time.Duration) (kept bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now := time.Now()
+	now, use := time.Now(), use&^c.barred
 	e := &entry{
 		ref: block.Ref{ID: read.Block, Volume: read.Volume}, offset: read.Offset, data: data,
 		small: read.Block.Seq == 0 && read.BlockSize < block.MaxSize, awake: 2, shared: use&Shared != 0, scarce: use&Scarce != 0,

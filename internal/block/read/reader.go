@@ -33,6 +33,7 @@ type Config struct {
 	Endpoint   rpc.Endpoint
 	Roster     roster.Source
 	CacheBytes int64        // memory for ciphertext, kept for this gateway and for others
+	Metered    bool         // keep none for others
 	Tuning     *plan.Tuning // nil means plan.Default
 	Log        *slog.Logger
 	Metrics    prometheus.Registerer
@@ -61,6 +62,9 @@ func New(cfg Config) *Reader {
 		cfg: cfg, cache: cache.New(cfg.Endpoint, cfg.Roster, cfg.CacheBytes), ahead: make(chan struct{}, maxAhead),
 		world:   &world{endpoint: cfg.Endpoint, roster: cfg.Roster},
 		fetches: map[*plan.Read]*fetch{}, byBlock: map[block.ID][]*fetch{}, cancels: map[*plan.Call]context.CancelFunc{},
+	}
+	if cfg.Metered {
+		r.cache.KeepPrivate()
 	}
 	r.planner = plan.New(r.world, *cmp.Or(cfg.Tuning, &plan.Default), rand.Uint64()) //nolint:gosec // it only spreads load
 	promauto.With(cfg.Metrics).NewGaugeFunc(prometheus.GaugeOpts{Name: "keyroute_cache_bytes", Help: "Ciphertext in this gateway's cache."},

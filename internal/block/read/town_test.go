@@ -38,6 +38,7 @@ type town struct {
 	*simnet.Network
 	random   *rand.Rand // for the test's own goroutine
 	tuning   plan.Tuning
+	metered  bool
 	roster   *rostertest.Source
 	devices  []roster.Device
 	nodes    []*node
@@ -119,7 +120,7 @@ func (c *town) addHomes(homes, laptops int, changes ...func(*simnet.Home)) {
 
 func (c *town) gatewayIn(home *simnet.Home, cacheBytes int64) *gateway {
 	g := &gateway{node: c.node(fixture.SecretOf("gateway", len(c.gateways)).Key(), home)}
-	g.Reader = read.New(read.Config{Endpoint: g.Node, Roster: c.roster, CacheBytes: cacheBytes, Tuning: &c.tuning, Log: testLog, Events: func(event string) {
+	g.Reader = read.New(read.Config{Endpoint: g.Node, Roster: c.roster, CacheBytes: cacheBytes, Metered: c.metered, Tuning: &c.tuning, Log: testLog, Events: func(event string) {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		c.events[event]++
