@@ -27,7 +27,9 @@ const (
 	lotSpread = 0.25
 	// Reads are counted roughly, so a kind must be read noise doublings more or less than its size suggests
 	// before that counts, and half of that is always discounted. Fewer than evidence reads say little.
-	noise, evidence = 2, 16
+	noise, evidence = 2, 10
+	// Following the reads moves data, so it must save at least this share of the misses.
+	gain = 0.15
 	// A new ration spends up to aim of the budget, which leaves room for copies that are on their way out. It stands
 	// while it spends no more than ceiling, and no less than slack below what a new one would.
 	aim, ceiling, slack = 0.96, 0.985, 0.02
@@ -104,7 +106,31 @@ func (r Ration) Spend(s Stock) (bytes int64) {
 // Next is the ration to follow r, for a stock whose volumes have so many spare hosts. It never spends more than
 // the budget. Every change moves data, so it is r itself while that is nearly as good.
 func (r Ration) Next(s Stock, spareHosts int) Ration {
-	next := Ration{Boost: r.boost(s)}
+	next := fill(s, spareHosts, r.Boost)
+	if boost := r.boost(s); boost != r.Boost {
+		if other := fill(s, spareHosts, boost); other.misses(s, boost) < (1-gain)*next.misses(s, boost) {
+			return other
+		}
+	}
+	spent, budget := float64(r.Spend(s)), float64(s.Budget)
+	if spent > 0 && spent <= ceiling*budget && spent >= float64(next.Spend(s))-slack*budget && int(slices.Max(r.Steps[:])) <= spareHosts*Lots {
+		return r
+	}
+	return next
+}
+
+// misses is in proportion to the reads that would find every copy asleep, were kinds read as boost says.
+func (r Ration) misses(s Stock, boost [Kinds]int8) (sum float64) {
+	for cell := range Cell(Kinds * Lots) {
+		kind := Kind(cell / Lots)
+		sum += float64(s.Bytes[cell]) * math.Exp2(float64(boost[kind])-kind.Cost(r.Spares(cell)))
+	}
+	return sum
+}
+
+// fill spends the budget on the copies that cost least.
+func fill(s Stock, spareHosts int, boost [Kinds]int8) Ration {
+	next := Ration{Boost: boost}
 	type step struct {
 		cell Cell
 		cost float64
@@ -128,11 +154,6 @@ func (r Ration) Next(s Stock, spareHosts int) Ration {
 		if closed[kind] && float64(left) <= slack/2*float64(s.Budget) {
 			break
 		}
-	}
-	spent, budget := float64(r.Spend(s)), float64(s.Budget)
-	if next.Boost == r.Boost && spent <= ceiling*budget && spent >= float64(next.Spend(s))-slack*budget && spent > 0 &&
-		int(slices.Max(r.Steps[:])) <= spareHosts*Lots {
-		return r
 	}
 	return next
 }

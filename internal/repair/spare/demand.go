@@ -31,10 +31,11 @@ type demand struct {
 type interest struct {
 	reads   fade.Sum
 	popular bool
+	news    float64 // the reads at which the tally should hear of it again at once
 }
 
-// note counts a read, and reports whether that made its upload popular.
-func (d *demand) note(in *survey, upload block.UploadID, offset, length int) (promoted bool) {
+// note counts a read, and reports whether its upload has just become popular, or twice as popular.
+func (d *demand) note(in *survey, upload block.UploadID, offset, length int) (urgent bool) {
 	weight := 1.0
 	if _, large := in.large[upload]; large {
 		weight = max(float64(length)/block.MaxSize, leastRead)
@@ -42,18 +43,21 @@ func (d *demand) note(in *survey, upload block.UploadID, offset, length int) (pr
 			d.uploads[upload] = &interest{}
 		}
 		if i := d.uploads[upload]; i != nil && i.reads.Add(weight, uploadMemory) >= popularReads && !i.popular {
-			i.popular, promoted = true, true
+			i.popular = true
 			d.kinds[in.large[upload]].Add(-popularReads, kindMemory) // its reads say nothing of the rest of its kind
 			d.kinds[in.large[upload].Popular()].Add(popularReads, kindMemory)
 		}
 	}
 	kind := in.kindOf(upload, offset+length)
-	if d.popular(upload) {
+	if i := d.uploads[upload]; d.popular(upload) {
 		kind = kind.Popular()
+		if reads := i.reads.Value(uploadMemory); reads > i.news {
+			i.news, urgent = 2*reads, true
+		}
 	}
 	d.kinds[kind].Add(weight, kindMemory)
 	d.last, d.unreported = time.Now(), d.unreported+weight
-	return promoted
+	return urgent
 }
 
 // news reports whether enough has been read since the last report to be worth another.

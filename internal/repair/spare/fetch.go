@@ -226,10 +226,10 @@ func (f *fetcher) update(ctx context.Context, v block.Volume) error {
 	return f.fetch(ctx, v, hosts[:placement.Copies], place-placement.Copies, slices.Collect(maps.Values(wanted)))
 }
 
-// fetch pulls blocks from those of a volume's holders that are awake, the smallest uploads first.
+// fetch pulls blocks from those of a volume's holders that are awake: popular uploads first, and then the smallest.
 func (f *fetcher) fetch(ctx context.Context, v block.Volume, holders []identity.Key, level int, wants []entry) error {
 	slices.SortFunc(wants, func(a, b entry) int {
-		return cmp.Or(cmp.Compare(a.Kind.Cost(0), b.Kind.Cost(0)), slices.Compare(a.ID.Upload[:], b.ID.Upload[:]), cmp.Compare(a.ID.Seq, b.ID.Seq))
+		return cmp.Or(cmp.Compare(a.order(), b.order()), slices.Compare(a.ID.Upload[:], b.ID.Upload[:]), cmp.Compare(a.ID.Seq, b.ID.Seq))
 	})
 	var (
 		mu      sync.Mutex
@@ -237,29 +237,30 @@ func (f *fetcher) fetch(ctx context.Context, v block.Volume, holders []identity.
 		group   errgroup.Group
 	)
 	all, until := missing, time.Now().Add(turnTime)
-	next := func() (ids []block.ID) {
+	next := func() (request transfer.Request) {
 		mu.Lock()
 		defer mu.Unlock()
 		if len(wants) > 0 && !f.room.admits(wants[0].Kind.Cost(level)) {
 			missing, wants = missing-len(wants), nil // the sponsor's routine offers them again
 		}
 		if f.Repair.Moving() || time.Now().After(until) {
-			return nil
+			return request
 		}
-		for size := 0; len(wants) > 0 && len(ids) < transfer.MaxBlocks && size < transfer.MaxBytes; wants = wants[1:] {
-			ids, size = append(ids, wants[0].ID), size+int(wants[0].Size)
+		request = transfer.Request{Volume: v, Spare: true, Wanted: len(wants) > 0 && wants[0].order() < 0}
+		for size := 0; len(wants) > 0 && len(request.IDs) < transfer.MaxBlocks && size < transfer.MaxBytes; wants = wants[1:] {
+			request.IDs, size = append(request.IDs, wants[0].ID), size+int(wants[0].Size)
 		}
-		return ids
+		return request
 	}
 	for _, holder := range slices.DeleteFunc(slices.Clone(holders), f.Presence.Asleep) {
-		ids := next() // before the others start, so that a small job takes one call, to the sponsor
+		request := next() // before the others start, so that a small job takes one call, to the sponsor
 		group.Go(func() error {
-			for ; len(ids) > 0; ids = next() {
-				stored, err := f.pull(ctx, holder, v, ids)
+			for ; len(request.IDs) > 0; request = next() {
+				stored, err := f.pull(ctx, holder, request)
 				mu.Lock()
 				missing -= stored
 				mu.Unlock()
-				if stored < len(ids) {
+				if stored < len(request.IDs) {
 					return err
 				}
 			}
@@ -276,10 +277,10 @@ func (f *fetcher) fetch(ctx context.Context, v block.Volume, holders []identity.
 	return cmp.Or(err, block.ErrNotHeld)
 }
 
-func (f *fetcher) pull(ctx context.Context, holder identity.Key, v block.Volume, ids []block.ID) (stored int, _ error) {
+func (f *fetcher) pull(ctx context.Context, holder identity.Key, request transfer.Request) (stored int, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, pullPatience)
 	defer cancel()
-	blocks, err := transfer.Pull(ctx, f.Endpoint, holder, transfer.Request{Volume: v, IDs: ids, Spare: true})
+	blocks, err := transfer.Pull(ctx, f.Endpoint, holder, request)
 	for _, b := range blocks {
 		member, known := f.Roster.Current().Owner(b.Writer)
 		if !known || b.ID.Upload != b.ID.Upload.For(b.Writer) {

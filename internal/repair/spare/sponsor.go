@@ -30,7 +30,8 @@ const (
 // sponsor looks after the spare copies of the volumes whose first holder this host is.
 type sponsor struct {
 	Config
-	wake chan struct{}
+	wake  chan struct{}
+	hurry chan struct{} // cuts the gap between rounds short
 
 	// Only run uses these.
 	told       map[slot]uint64 // the sum that each spare host was last told of
@@ -57,13 +58,14 @@ type slot struct {
 
 func newSponsor(cfg Config) *sponsor {
 	s := &sponsor{
-		Config: cfg, wake: make(chan struct{}, 1), told: map[slot]uint64{}, stale: map[block.Volume]bool{}, staleAll: true, recountDue: true,
+		Config: cfg, wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1), told: map[slot]uint64{}, stale: map[block.Volume]bool{}, staleAll: true, recountDue: true,
 		demand: demand{uploads: map[block.UploadID]*interest{}},
 	}
 	listMethod.Handle(cfg.Endpoint, s.serveList)
 	nudgeMethod.Handle(cfg.Endpoint, func(_ context.Context, from identity.Key, _ struct{}) (struct{}, error) {
 		if from == s.tallier(cfg.Endpoint.Self()) {
 			s.update(func() { s.nudged = true })
+			wake.Signal(s.hurry)
 		}
 		return struct{}{}, nil
 	})
@@ -91,6 +93,7 @@ func (s *sponsor) read(ref block.Ref, offset, length int) {
 	if in := s.surveys[ref.Volume]; in != nil {
 		if s.demand.note(in, ref.ID.Upload, offset, length) {
 			s.stale[ref.Volume] = true
+			wake.Signal(s.hurry)
 		}
 		if s.due() {
 			wake.Signal(s.wake)
@@ -113,7 +116,7 @@ func (s *sponsor) pending() int {
 
 func (s *sponsor) run(ctx context.Context) {
 	routineAt, pause := time.Now().Add(s.Routine), time.Duration(0)
-	for wake.After(ctx, s.gap()) {
+	for wake.AfterOr(ctx, s.gap(), s.hurry) {
 		if !time.Now().Before(routineAt) { // a spare host may have lost its disk, or found room
 			routineAt = time.Now().Add(s.Routine)
 			maps.DeleteFunc(s.told, func(_ slot, sum uint64) bool { return sum != 0 })
@@ -157,7 +160,7 @@ func (s *sponsor) findDeleted(ctx context.Context) {
 func (s *sponsor) gap() time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.nudged || s.recountDue && !time.Now().Before(s.restUntil) || time.Since(s.demand.last) > busyGap {
+	if s.recountDue && !time.Now().Before(s.restUntil) || time.Since(s.demand.last) > busyGap {
 		return gather
 	}
 	gap := busyGap

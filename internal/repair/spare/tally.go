@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -156,7 +157,11 @@ func (t *tally) serveReport(_ context.Context, from identity.Key, stock placemen
 // reckon brings the ration up to date. It needs t.mu.
 func (t *tally) reckon() {
 	t.changed = false
-	t.Ration = t.Ration.Next(t.total, min(max(layout.Of(t.Roster.Current()).Homes()-placement.Copies, 0), placement.Spares))
+	next := t.Ration.Next(t.total, min(max(layout.Of(t.Roster.Current()).Homes()-placement.Copies, 0), placement.Spares))
+	if next != t.Ration {
+		t.Log.Debug("a new ration of spare copies", "budget", t.total.Budget, "steps", fmt.Sprint(next.Steps), "boost", fmt.Sprint(next.Boost))
+	}
+	t.Ration = next
 	for _, a := range t.Accounts {
 		a.owed = a.Count != t.Count && len(a.Stock.Bytes) > 0
 		if a.Told.Steps != t.Ration.Steps {

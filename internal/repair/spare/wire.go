@@ -48,3 +48,11 @@ type entry struct {
 	Size       uint32         `cbor:"3,keyasint,omitempty"`
 	Kind       placement.Kind `cbor:"4,keyasint,omitempty"`
 }
+
+// order is negative for a popular upload, and otherwise grows with its size.
+func (e entry) order() int {
+	if e.Kind == e.Kind.Popular() {
+		return -1
+	}
+	return int(e.Kind)
+}

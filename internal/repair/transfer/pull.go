@@ -20,6 +20,15 @@ type Request struct {
 	Volume block.Volume `cbor:"1,keyasint,omitempty"`
 	IDs    []block.ID   `cbor:"2,keyasint,omitempty"`
 	Spare  bool         `cbor:"3,keyasint,omitempty"` // they are to be spare copies, so anything else goes first
+	Wanted bool         `cbor:"4,keyasint,omitempty"` // readers are queueing for them, so more copies will free the line
+}
+
+// Class is how the blocks are sent.
+func (r Request) Class() pace.Class {
+	if r.Wanted {
+		return pace.Copy
+	}
+	return pace.Repair
 }
 
 type reply struct {
@@ -52,7 +61,7 @@ func Serve(e rpc.Endpoint, busy func(Request) bool, read func(block.Ref) (block.
 
 // Pull returns those of the blocks that a laptop has, or rpc.ErrBusy. The caller verifies them.
 func Pull(ctx context.Context, e rpc.Endpoint, from identity.Key, request Request) (blocks []block.Block, err error) {
-	r, err := pullMethod.Call(ctx, e, rpc.Call{To: from, Class: pace.Repair, Punch: true}, request)
+	r, err := pullMethod.Call(ctx, e, rpc.Call{To: from, Class: request.Class(), Punch: true}, request)
 	if r.Busy {
 		return nil, rpc.ErrBusy
 	}
