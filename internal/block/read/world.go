@@ -27,9 +27,20 @@ func (w *world) Roster() roster.View { return w.roster.Current() }
 
 func (w *world) Way(to identity.Key) plan.Way {
 	path, health := w.endpoint.Path(to), w.endpoint.Health().Of(to)
+	kind, relays := path.Kind, 0
+	if kind <= mesh.Routed { // bulk data waits for a better path
+		kind = path.Best
+	}
+	switch kind {
+	case mesh.Relayed:
+		relays = 1
+	case mesh.Routed:
+		relays = 3 // a usual way over the trees
+	default:
+	}
 	return plan.Way{
 		Delay: path.Delay, LAN: path.Kind == mesh.LAN,
-		Relayed: path.Kind == mesh.Relayed || path.Kind < mesh.Direct && (path.Best == mesh.Relayed || path.Best == mesh.Routed),
+		Relays:  relays,
 		Doubted: health.Doubted(time.Now()), Asleep: health.Asleep,
 	}
 }

@@ -110,10 +110,7 @@ func (p *Planner) estimate(r *Read, s *source) estimate {
 }
 
 func (p *Planner) latenessOn(way Way) *gauge {
-	if way.Relayed {
-		return &p.lateness[1]
-	}
-	return &p.lateness[0]
+	return &p.lateness[min(way.Relays, 1)]
 }
 
 // perByte is what each further byte adds.

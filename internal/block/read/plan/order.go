@@ -74,27 +74,30 @@ type stripe struct {
 	perChunk time.Duration
 }
 
+// priced is a stripe of no chunks yet. Its times include what using the source would cost other readers.
+func (p *Planner) priced(r *Read, s *source) stripe {
+	relayPrice := p.RelayPrice
+	if r.large {
+		relayPrice = p.LargeRelayPrice
+	}
+	t := stripe{source: s, estimate: p.estimate(r, s)}
+	t.finish, t.perChunk = t.estimate.finish(0), block.ChunkSize*t.perByte()
+	if !r.large {
+		t.finish += time.Duration(p.OvertakePrice * float64(t.behind))
+	}
+	price := time.Duration(relayPrice * float64(p.way(s.peer).Relays) * float64(t.byteTime))
+	t.finish, t.perChunk = t.finish+lateBytes*price, t.perChunk+block.ChunkSize*price
+	if s.state == unknown && s.calls > 0 { // its answer is awaited, and the later it is the worse it looks
+		t.finish += p.now.Sub(s.calledAt) / 2
+	}
+	t.finish += budget.Backoff{First: p.Slack, Max: p.GiveUpAwake}.After(s.letdowns)
+	return t
+}
+
 // divide shares out chunks so that the last arrives soonest. It returns the stripes, and when that is.
 func (p *Planner) divide(r *Read, sources []*source, chunks serve.Chunks) (stripes []stripe, finish time.Duration) {
 	for _, s := range sources {
-		t := stripe{source: s, estimate: p.estimate(r, s)}
-		t.finish, t.perChunk = t.estimate.finish(0), block.ChunkSize*t.perByte()
-		if !r.large {
-			t.finish += time.Duration(p.OvertakePrice * float64(t.behind))
-		}
-		if p.way(s.peer).Relayed {
-			price := p.RelayPrice
-			if r.large {
-				price = p.LargeRelayPrice
-			}
-			t.finish += time.Duration(price * float64(lateBytes*t.byteTime))
-			t.perChunk += time.Duration(price * float64(block.ChunkSize*t.byteTime))
-		}
-		if s.state == unknown && s.calls > 0 { // its answer is awaited, and the later it is the worse it looks
-			t.finish += p.now.Sub(s.calledAt) / 2
-		}
-		t.finish += budget.Backoff{First: p.Slack, Max: p.GiveUpAwake}.After(s.letdowns)
-		stripes = append(stripes, t)
+		stripes = append(stripes, p.priced(r, s))
 	}
 	if len(stripes) == 0 {
 		return nil, math.MaxInt64
@@ -103,8 +106,7 @@ func (p *Planner) divide(r *Read, sources []*source, chunks serve.Chunks) (strip
 	alone := func(t stripe) time.Duration { return t.finish + time.Duration(chunks.Count())*t.perChunk }
 	slices.SortStableFunc(stripes, func(a, b stripe) int { return cmp.Compare(alone(a), alone(b)) })
 	for i := range stripes[1:] {
-		t := &stripes[i+1]
-		t.finish += p.usualQueue()
+		stripes[i+1].finish += p.usualQueue()
 	}
 	for range chunks.Count() {
 		var best *stripe

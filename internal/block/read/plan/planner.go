@@ -33,7 +33,7 @@ type World interface {
 type Way struct {
 	Delay   time.Duration // from sending a pull until bytes arrive, if the source is idle
 	LAN     bool
-	Relayed bool // bulk data crosses another home's uplink
+	Relays  int  // how many other homes' uplinks bulk data crosses
 	Doubted bool // it is unlikely to answer
 	Asleep  bool // says presence
 }

@@ -49,7 +49,11 @@ func (p *Planner) raceLate(r *Read) {
 		}
 		// Under load both the pull's lateness and its rival's estimate say less.
 		remaining, doubt := p.remaining(c), 2*p.usualQueue()
-		gone := c.quiet(p.now) > p.LongSilence+doubt || c.stalled(p.now) && p.way(c.to.peer).Doubted
+		silence := p.LongSilence + doubt
+		if c.alive { // its bytes may be in a relay's queue, and if it has gone since, calls will soon doubt it
+			silence *= 3
+		}
+		gone := c.quiet(p.now) > silence || c.stalled(p.now) && p.way(c.to.peer).Doubted
 		if !gone && (remaining < p.RaceMargin || p.crowded(r)) {
 			continue
 		}
