@@ -17,13 +17,16 @@ func TestModel(t *testing.T) {
 			t.Skipf("%s is not installed", program)
 		}
 	}
-	model, _ := filepath.Abs("model/seats.pml")
 	for _, search := range []struct {
-		switches    string
-		holds, slow bool
+		switches             string
+		holds, slow, parking bool
 	}{
 		{switches: "-DBALLOTS=1", holds: true},
 		{switches: "-DWRITES=0", holds: true},
+		{switches: "-DPARKING", parking: true, holds: true, slow: true},
+		{switches: "-DNO_FREEZE", parking: true},
+		{switches: "-DNO_MATCH", parking: true, slow: true},
+		{switches: "-DNO_DIGEST", parking: true, slow: true},
 		{switches: "-DN=3", holds: true, slow: true},
 		{switches: "-DN=4 -DBALLOTS=1", holds: true, slow: true},
 		{switches: "-DN=4 -DWRITES=0", holds: true, slow: true},
@@ -44,6 +47,7 @@ func TestModel(t *testing.T) {
 		}
 		t.Run(search.switches, func(t *testing.T) {
 			dir := t.TempDir()
+			model, _ := filepath.Abs(map[bool]string{false: "model/seats.pml", true: "model/parking.pml"}[search.parking])
 			var out []byte
 			for _, args := range [][]string{
 				append(append([]string{"spin"}, strings.Fields(search.switches)...), "-a", model),

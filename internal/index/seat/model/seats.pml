@@ -6,7 +6,7 @@
  *
  * Messages may be lost, late or repeated: once an order has been sent, any seat may take it at any
  * later time, any number of times, and its answer may or may not count. Any seats may restart. Either
- * one disk goes back in time unnoticed, or any number of disks are emptied and know it.
+ * one disk goes back in time unnoticed, or any number of disks are emptied or rot, and know it.
  *
  * Properties:
  *   agreement   at most one next epoch is decided
@@ -15,7 +15,8 @@
  *   -DPOWER_CUT asserts that no epoch is ever decided after every seat has restarted and a disk has gone
  *               bad. Spin must refute that, or a power cut would be a deadlock.
  * Each -DNO_... switch removes one rule, and must break a property.
- * Five seats are searched in two halves: -DBALLOTS=1, and -DWRITES=0.
+ * Five seats are searched in two halves: -DBALLOTS=1, and -DWRITES=0. For larger epochs, TestQuorumsOverlap checks
+ * the overlaps that these searches rest on.
  */
 #ifndef N
 #define N 3
@@ -189,6 +190,8 @@ end:	do
 	:: d_step { MAY_AGE(i) -> SET(i, OLD); CLEAR(i, ACCEPTS); settle() }
 	:: d_step { MAY_AGE(i) -> SET(i, OLD); CLEAR(i, HAS | PROMISES | ACCEPTS); settle() }
 	:: d_step { ANY(i, RESTARTED) && COUNT(OLD) == 0 -> SET(i, BLANK); CLEAR(i, HAS | PROMISES | ACCEPTS); settle() }
+	/* Rot takes records from a running seat. It keeps its promises, knows of the loss, and is no longer live. */
+	:: d_step { COUNT(OLD) == 0 -> SET(i, RESTARTED | BLANK); CLEAR(i, HAS | MERGED); settle() }
 	od
 }
 

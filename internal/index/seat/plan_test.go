@@ -1,0 +1,54 @@
+package seat
+
+import (
+	"testing"
+
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// Every kind of quorum, at every size, overlaps the others as the spin models assume.
+func TestQuorumsOverlap(t *testing.T) {
+	for n := Floor; n <= Wardens; n++ {
+		var c Config
+		for i := range n {
+			c.Seats = append(c.Seats, Seat{Key: identity.Key{byte(i)}, Boot: 1})
+		}
+		// fewest is the smallest quorum of voters in that run, of which so many are blank.
+		fewest := func(boot Boot, blank int) int {
+			var voters []Voter
+			for i, s := range c.Seats {
+				if voters = append(voters, Voter{Seat: Seat{Key: s.Key, Boot: boot}, Blank: i < blank}); c.Quorum(voters) != nil {
+					return len(voters)
+				}
+			}
+			return n + 1
+		}
+		live, disks := fewest(1, 0), fewest(2, 0)
+		if 2*live <= n || disks+c.Majority()-n < 2 || n%2 == 1 && 2*disks-n < 3 {
+			t.Errorf("%d seats end with %d live ones or %d disks", n, live, disks)
+		}
+		for blank := 1; blank <= n; blank++ {
+			if got := fewest(1, blank); got <= n && got-blank < c.Majority() {
+				t.Errorf("%d seats end with %d, though %d have rotted", n, got, blank)
+			}
+		}
+	}
+}
+
+func TestAParkedEpochServesNothingAndKeepsItsDigest(t *testing.T) {
+	self, sum := Seat{Key: identity.Key{1}, Boot: 7}, record.Sum{Count: 3, Weight: 1 << 40, Hi: 1<<63 + 5, Lo: 9}
+	old := Config{Epoch: 4, Generation: 2, Seats: []Seat{self, {Key: identity.Key{2}, Boot: 1}}}
+	parked := old.Park(old.Keys(), sum, 0)
+	state, _ := State{Config: old}.Learn([]Seat{self}, record.Sum{}, Config{}, Chain{{Config: parked, Ballot: Ballot{Round: 1}}})
+	if old.Parked() || !parked.Carries(sum) || state.Readable(self) || state.Source(self, record.Sum{}) || !state.Source(self, sum) {
+		t.Errorf("%+v", state)
+	}
+	if parked.Same(old.Park(old.Keys(), record.Sum{}, 0)) {
+		t.Error("two digests make one epoch")
+	}
+	parked.Generation++
+	if _, ok := (State{Config: old}).Accept(Proposal{Link: Link{Config: parked, Ballot: Ballot{Round: 1}}}); ok {
+		t.Error("parking may begin a generation")
+	}
+}
