@@ -32,8 +32,9 @@ type Listings interface {
 	// Entries asks single seats for the entries of some of a delta's changes. Nothing vouches for them but their
 	// seals. They may be of other versions, and some may be missing.
 	Entries(ctx context.Context, d *Delta, changes []Change) ([]Entry, error)
-	// Pages fetches parts of packs, from one seat after another until accept takes them.
-	Pages(ctx context.Context, d *Delta, spans []snapshot.Span, accept func([]byte) bool) error
+	// Pages fetches parts of packs, from one seat after another until accept takes them. Unless they are
+	// urgent, they give way to all that a client is waiting for.
+	Pages(ctx context.Context, d *Delta, spans []snapshot.Span, urgent bool, accept func([]byte) bool) error
 	// TakeTurn returns nil if another device has the turn. Otherwise the turn lasts until end is called.
 	TakeTurn(ctx context.Context, bucket Bucket, write bool) (end func(), err error)
 	// Publish stores packs on a majority of the delta's seats, and then the head unless it is nil.

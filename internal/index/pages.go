@@ -24,11 +24,13 @@ import (
 const (
 	// nextSeatAfter is how long a seat may send nothing before the next is asked too.
 	nextSeatAfter = 150 * time.Millisecond
+	// unhurriedAfter is the same where no client is waiting.
+	unhurriedAfter = 2 * time.Second
 	// smallMessage is the size up to which packs, pages and entries travel as the index's own answers do. Larger messages
 	// queue with objects' bytes, so that they never delay those answers.
 	smallMessage = 16 << 10
 	// These are about what an entry and a mark take in a message.
-	entrySize, markSize = 160, 40
+	entrySize, markSize = 200, 40
 	// publishLinger is how long the slower seats may still take, once a majority has a snapshot.
 	publishLinger = 10 * time.Second
 )
@@ -52,7 +54,7 @@ func (c *Client) Entries(ctx context.Context, d *Delta, changes []Change) (entri
 		for names := range slices.Chunk(all, snapshot.MaxChanges) {
 			group.Go(func() error {
 				seats, request := slices.Concat(d.seats[i:], d.seats[:i]), wire.EntriesRequest{Bucket: d.Bucket, Names: names}
-				_, err := askInTurn(ctx, c, wire.Entries, seats, len(names)*entrySize, request, func(sent []Entry) bool {
+				_, err := askInTurn(ctx, c, wire.Entries, seats, classOf(len(names)*entrySize), request, func(sent []Entry) bool {
 					mu.Lock()
 					defer mu.Unlock()
 					entries = append(entries, sent...)
@@ -67,13 +69,17 @@ func (c *Client) Entries(ctx context.Context, d *Delta, changes []Change) (entri
 }
 
 // Pages implements Listings.
-func (c *Client) Pages(ctx context.Context, d *Delta, spans []snapshot.Span, accept func([]byte) bool) error {
+func (c *Client) Pages(ctx context.Context, d *Delta, spans []snapshot.Span, urgent bool, accept func([]byte) bool) error {
 	size := 0
 	for _, span := range spans {
 		size += int(span.Length)
 	}
 	request := wire.PagesRequest{Bucket: d.Bucket, Spans: spans}
-	lacking, err := askInTurn(ctx, c, wire.Pages, d.seats, size, request, func(data []byte) bool { return len(data) == size && accept(data) })
+	class := pace.Copy
+	if urgent {
+		class = classOf(size)
+	}
+	lacking, err := askInTurn(ctx, c, wire.Pages, d.seats, class, request, func(data []byte) bool { return len(data) == size && accept(data) })
 	if err != nil && ctx.Err() == nil && lacking >= d.majority {
 		return ErrLost
 	}
@@ -81,7 +87,7 @@ func (c *Client) Pages(ctx context.Context, d *Delta, spans []snapshot.Span, acc
 }
 
 // askInTurn asks one seat after another until accept takes a reply, and counts the replies that it did not take.
-func askInTurn[Q, A any](ctx context.Context, c *Client, method rpc.Typed[Q, A], seats []identity.Key, size int, request Q, accept func(A) bool) (rejected int, err error) {
+func askInTurn[Q, A any](ctx context.Context, c *Client, method rpc.Typed[Q, A], seats []identity.Key, class pace.Class, request Q, accept func(A) bool) (rejected int, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type outcome struct {
@@ -89,12 +95,16 @@ func askInTurn[Q, A any](ctx context.Context, c *Client, method rpc.Typed[Q, A],
 		err   error
 	}
 	outcomes, began := make(chan outcome, len(seats)), time.Now()
+	patience := nextSeatAfter
+	if class == pace.Copy {
+		patience = unhurriedAfter
+	}
 	var moved atomic.Int64 // when a seat was last asked or last sent bytes, since began
 	for asked, ended := 0, 0; ended < len(seats); {
 		idle := time.Since(began) - time.Duration(moved.Load())
-		if asked < len(seats) && (asked == ended || idle >= nextSeatAfter) {
+		if asked < len(seats) && (asked == ended || idle >= patience) {
 			most := 0
-			how := rpc.Call{To: seats[asked], Class: classOf(size), Punch: true, Progress: func(_, received int) {
+			how := rpc.Call{To: seats[asked], Class: class, Punch: true, Progress: func(_, received int) {
 				if received > most {
 					most = received
 					moved.Store(int64(time.Since(began)))
@@ -118,7 +128,7 @@ func askInTurn[Q, A any](ctx context.Context, c *Client, method rpc.Typed[Q, A],
 				rejected++
 			}
 			err = cmp.Or(o.err, err)
-		case <-time.After(nextSeatAfter - idle%nextSeatAfter):
+		case <-time.After(patience - idle%patience):
 		case <-ctx.Done():
 			return rejected, ctx.Err()
 		}

@@ -2,6 +2,7 @@ package object
 
 import (
 	"context"
+	"reflect"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
@@ -9,64 +10,75 @@ import (
 	"keyroute.example/keyroute/mesh/budget"
 )
 
+// atOnce is less than any round trip. A guess made within it came from memory, and one dropped within it cost nothing.
+const atOnce = 2 * time.Millisecond
+
 // newGuesses limits the blocks that are fetched for versions that turn out not to be current. A right guess
 // moves no byte that the read would not have moved, so only wrong ones are paid for.
 func newGuesses() *budget.Retry { return &budget.Retry{Share: 0.05, PerSecond: 0.2, Burst: 8} }
 
 // earlyFetch is the first block of a read, fetched while the quorum confirms the version.
 type earlyFetch struct {
-	version index.Version
-	piece   piece
-	cancel  func()
-	done    chan struct{}
-	plain   []byte
-	err     error
+	segments []segment // of the version that was guessed
+	piece    piece
+	began    time.Time
+	cancel   func()
+	done     chan struct{}
+	plain    []byte
+	err      error
 }
 
-// Open finds the current version, and meanwhile starts to fetch the version that is likely to be it.
+// Open finds the current version, and meanwhile starts to fetch the version that is likely to be it. The guess
+// comes from a listing, from the record that was read last time, or from the first seat to answer.
 func (g *Gateway) Open(ctx context.Context, bucket, key string, wanted func(Object) (offset, length int64)) (Object, error) {
 	b, err := g.open(ctx, bucket)
 	if err != nil {
 		return Object{}, err
 	}
 	var early *earlyFetch
-	abandon := func() {
-		if early != nil {
-			early.cancel()
-			g.guesses.Spend(time.Now())
+	began := time.Now()
+	guess := func(c content) {
+		if !early.isOf(c) {
+			early.abandon(g)
+			early = b.fetchEarly(ctx, key, c, wanted)
 		}
 	}
-	f, err := b.readHinted(ctx, kindObject+key, func(record index.Record) {
-		abandon()
-		early = b.fetchEarly(ctx, key, record, wanted)
-	})
+	guess(b.listed(kindObject + key))
+	f, err := b.readHinted(ctx, kindObject+key, func(record index.Record) { guess(b.openHint(record)) })
 	if err == nil && !f.live {
 		err = ErrNoKey
 	}
 	if err != nil {
-		abandon()
+		early.abandon(g)
 		return Object{}, err
 	}
-	if early != nil && early.version == f.lookup.Record.Entry.Version {
+	if early.isOf(f.content) {
 		g.guesses.Earn()
 		f.early = early
+		b.guessed(f.summary, early.began.Sub(began) < atOnce)
 	} else {
-		abandon()
+		early.abandon(g)
 	}
 	return f.object(key), nil
 }
 
-// fetchEarly returns nil if the record calls for no bytes, or the gateway has no room for a guess.
-func (b *bucket) fetchEarly(ctx context.Context, key string, record index.Record, wanted func(Object) (offset, length int64)) *earlyFetch {
+// openHint returns nothing for a deletion, or for a record that the keys at hand do not open.
+func (b *bucket) openHint(record index.Record) content {
 	keys := b.ownKeys
 	if p := b.policy.Load(); keys == nil && p != nil {
 		keys = p.keys
 	}
-	if keys == nil || record.Entry.Deleted || b.g.guesses.Left(time.Now()) < 1 {
-		return nil
+	if keys != nil && !record.Entry.Deleted {
+		if c, err := openRecord(keys, record); err == nil {
+			return c
+		}
 	}
-	c, err := openRecord(keys, record)
-	if err != nil {
+	return content{}
+}
+
+// fetchEarly returns nil if the version calls for no bytes, or the gateway has no room for a guess.
+func (b *bucket) fetchEarly(ctx context.Context, key string, c content, wanted func(Object) (offset, length int64)) *earlyFetch {
+	if len(c.detail.Segments) == 0 || b.g.guesses.Left(time.Now()) < 1 {
 		return nil
 	}
 	guess := &found{content: c, bucket: b}
@@ -75,7 +87,7 @@ func (b *bucket) fetchEarly(ctx context.Context, key string, record index.Record
 			break
 		}
 		ctx, cancel := context.WithCancel(ctx)
-		e := &earlyFetch{version: record.Entry.Version, piece: p, cancel: cancel, done: make(chan struct{})}
+		e := &earlyFetch{segments: c.detail.Segments, piece: p, began: time.Now(), cancel: cancel, done: make(chan struct{})}
 		go func() {
 			defer b.g.spare.Release(1)
 			defer cancel()
@@ -85,6 +97,20 @@ func (b *bucket) fetchEarly(ctx context.Context, key string, record index.Record
 		return e
 	}
 	return nil
+}
+
+// isOf reports whether e fetches the bytes of a version: the same blocks, opened with the same keys.
+func (e *earlyFetch) isOf(c content) bool {
+	return e != nil && reflect.DeepEqual(e.segments, c.detail.Segments)
+}
+
+func (e *earlyFetch) abandon(g *Gateway) {
+	if e == nil {
+		return
+	}
+	if e.cancel(); time.Since(e.began) >= atOnce {
+		g.guesses.Spend(time.Now())
+	}
 }
 
 // fetch returns a piece of the confirmed version, from the early fetch if that is for the same bytes.

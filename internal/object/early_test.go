@@ -3,14 +3,18 @@ package object_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/objecttest"
 )
 
 const step = 100 * time.Millisecond
@@ -90,6 +94,69 @@ func TestWrongGuessesCostFewBytesAndNoAnswer(t *testing.T) {
 		time.Sleep(time.Minute)
 		want(t, a.Delete(t.Context(), bucket, "k"), nil)
 		_, err := b.Open(t.Context(), bucket, "k", whole)
+		want(t, err, object.ErrNoKey)
+	})
+}
+
+// photos fills an album with objects that hold their own keys.
+func photos(a *album, count int) (blocks block.Blocks, keys []string) {
+	a.owner.Blocks = objecttest.NewHosts().Gateway(a.Member("owner")).Blocks
+	var group errgroup.Group
+	group.SetLimit(64)
+	for i := range count {
+		key := fmt.Sprintf("%04d", i)
+		keys, a.keys[key] = append(keys, key), true
+		group.Go(func() error { return put(a.t, a.owner, bucket, key, []byte(key)) })
+	}
+	want(a.t, group.Wait(), nil)
+	a.settle()
+	return &slowBlocks{Blocks: a.owner.Blocks}, keys
+}
+
+// waits counts the GETs that took longer than their bytes did.
+func waits(a *album, g *object.Gateway, keys []string) (n int) {
+	for _, key := range keys {
+		start := time.Now()
+		o, err := g.Open(a.t.Context(), bucket, key, whole)
+		want(a.t, err, nil)
+		var out bytes.Buffer
+		if want(a.t, o.WriteRange(a.t.Context(), &out, 0, o.Size), nil); out.String() != key {
+			a.t.Fatalf("%s holds %q", key, out.String())
+		}
+		if time.Since(start) > step {
+			n++
+		}
+	}
+	return n
+}
+
+func TestAListingSaysWhereToFetch(t *testing.T) {
+	inAlbum(t, 3, func(a *album) {
+		t := a.t
+		blocks, keys := photos(a, 300)
+		lister, _ := a.gateway("owner")
+		browser, _ := a.gateway("owner")
+		lister.Blocks, browser.Blocks = blocks, blocks
+		if a.right(lister, bucket); waits(a, lister, keys) > 0 {
+			t.Error("a GET after a listing waited for a seat")
+		}
+		if n := waits(a, browser, keys); n < 3 || n > 10 {
+			t.Errorf("%d GETs of a gateway that never listed waited for a seat", n)
+		}
+
+		// The listing is now out of date.
+		late, _ := a.gateway("owner")
+		late.Blocks = blocks
+		a.right(late, bucket)
+		want(t, put(t, a.owner, bucket, keys[0], []byte("new!")), nil)
+		want(t, a.owner.Delete(t.Context(), bucket, keys[1]), nil)
+		o, err := late.Open(t.Context(), bucket, keys[0], whole)
+		want(t, err, nil)
+		var out bytes.Buffer
+		if want(t, o.WriteRange(t.Context(), &out, 0, o.Size), nil); out.String() != "new!" {
+			t.Errorf("an overwritten key holds %q", out.String())
+		}
+		_, err = late.Open(t.Context(), bucket, keys[1], whole)
 		want(t, err, object.ErrNoKey)
 	})
 }

@@ -27,8 +27,9 @@ var snapshotPolls = budget.Backoff{First: 10 * time.Millisecond, Max: time.Secon
 // listing is what a gateway remembers in order to list a bucket. None of it grows with the bucket, but for
 // replica, which it has only while the bucket has no snapshot that it can use.
 type listing struct {
-	last    atomic.Pointer[index.Delta]
-	replica atomic.Pointer[replica]
+	last      atomic.Pointer[index.Delta]
+	replica   atomic.Pointer[replica]
+	locations locations
 	// Each is set while that work is under way or due.
 	tidying, copying atomic.Bool
 
@@ -94,6 +95,7 @@ func (b *bucket) walk(ctx context.Context, kind string, q Query, read func(seeke
 		}
 		if v.complete() {
 			l.replica.Store(nil)
+			l.locations.view.Store(v)
 			next, err := v.seeker(ctx, kind, q)
 			if err == nil {
 				err = read(next)

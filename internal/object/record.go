@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
+
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
@@ -33,7 +35,7 @@ type summary struct {
 	Parts    uint16 // zero unless it was a multipart upload
 	Modified int64  // Unix milliseconds, for display only
 
-	// notes follow the array. A part has its encoded attributes here too, so that a listing of parts reads no records.
+	// notes follow the array. They repeat what a listing needs of the detail: a part's attributes, or a small object's location.
 	notes []byte
 }
 
@@ -44,7 +46,7 @@ func decodeSummary(plain []byte) (s summary, err error) {
 	rest, err := codec.UnmarshalFirst(plain, &s)
 	if err == nil && len(rest) > 0 && rest[0] != 0 {
 		var padding []byte
-		padding, err = codec.UnmarshalFirst(rest, new(Attributes))
+		padding, err = codec.UnmarshalFirst(rest, new(cbor.RawMessage))
 		s.notes = rest[:len(rest)-len(padding)]
 	}
 	return s, err
@@ -112,6 +114,8 @@ func sealRecord(keys *seal.Bucket, id seal.KeyID, version index.Version, c conte
 	record := index.Record{Entry: entry}
 	if strings.HasPrefix(c.summary.Name, kindPart) {
 		c.summary.notes = codec.Marshal(c.detail.Attributes)
+	} else {
+		c.summary.notes = c.location()
 	}
 	var err error
 	if record.Entry.Summary, err = keys.Seal(id, place(entry, "summary"), c.summary.encode()); err != nil {

@@ -18,6 +18,7 @@ import (
 	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/object/sorted"
 	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/mesh/budget"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -48,6 +49,8 @@ type manifest struct {
 type listingCache struct {
 	pages  *sorted.Cache
 	opened *lru.Cache[openedKey, sorted.Entry]
+	// learning is the bytes that listings read unasked may take.
+	learning *budget.Retry
 }
 
 type openedKey struct {
@@ -58,7 +61,7 @@ type openedKey struct {
 
 func newListingCache() listingCache {
 	opened, _ := lru.New[openedKey, sorted.Entry](openedEntries) // fails only for a size below one
-	return listingCache{pages: sorted.NewCache(pageBytes), opened: opened}
+	return listingCache{pages: sorted.NewCache(pageBytes), opened: opened, learning: newLearning()}
 }
 
 // view is a bucket as one quorum saw it: a snapshot, and the changes since.
@@ -92,7 +95,7 @@ func (b *bucket) look(ctx context.Context, partial bool) (*view, error) {
 	v.pages = &sorted.Pages{
 		Bucket: b.id.ID(), Keys: p.keys, KeyID: p.keyID(), Cache: b.g.lists.pages,
 		Fetch: func(ctx context.Context, spans []snapshot.Span, accept func([]byte) bool) error {
-			return explain(b.g.Index.Pages(ctx, d, spans, accept))
+			return explain(b.g.Index.Pages(ctx, d, spans, true, accept))
 		},
 	}
 	v.sound = d.Standing >= index.Behind && (d.Snapshot.Signed == nil || v.openManifest())

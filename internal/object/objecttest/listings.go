@@ -32,7 +32,7 @@ func (s seats) Entries(_ context.Context, d *index.Delta, changes []index.Change
 	return entries, nil
 }
 
-func (seats) Pages(context.Context, *index.Delta, []snapshot.Span, func([]byte) bool) error {
+func (seats) Pages(context.Context, *index.Delta, []snapshot.Span, bool, func([]byte) bool) error {
 	return index.ErrLost
 }
 

@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// leafSize holds about 80 names, so that a short listing fetches little more than it shows.
+	// leafSize holds 40 to 80 names, so that a short listing fetches little more than it shows.
 	leafSize = 4 << 10
 	// packSize takes about a second to send to five seats, which bounds the work that an interruption loses.
 	packSize = 512 << 10

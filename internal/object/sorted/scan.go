@@ -2,10 +2,13 @@ package sorted
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sort"
 
 	"golang.org/x/sync/errgroup"
+
+	"keyroute.example/keyroute/internal/index/snapshot"
 )
 
 const (
@@ -13,7 +16,7 @@ const (
 	growth   = 4
 	maxBatch = 256 << 10
 	// entriesPerLeaf is on the low side, so that a first fetch is usually enough.
-	entriesPerLeaf = 64
+	entriesPerLeaf = 36
 )
 
 // Plan tells a scan what it will be asked, so that it can fetch many pages in one call. It changes no result.
@@ -74,6 +77,20 @@ func (s *Scan) Next(ctx context.Context, from string) (first Entry, found bool, 
 	}
 	return first, found, nil
 }
+
+// Peek returns the youngest entry of a name that is in the cached pages, if any. It fetches nothing.
+func (ps *Pages) Peek(runs []Run, name string) Entry {
+	offline := &Pages{Bucket: ps.Bucket, Cache: ps.Cache, Fetch: func(context.Context, []snapshot.Span, func([]byte) bool) error { return errNotCached }}
+	for _, c := range offline.Scan(runs, Plan{}).cursors {
+		c.from = name
+		if c.load(context.Background()) == nil && len(c.leaves[0].entries) > 0 && c.leaves[0].entries[0].Name == name {
+			return c.leaves[0].entries[0]
+		}
+	}
+	return Entry{}
+}
+
+var errNotCached = errors.New("the page is not cached")
 
 // bounded is a page that holds the names from its First up to limit. An empty limit means no end.
 type bounded struct {
