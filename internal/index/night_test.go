@@ -3,6 +3,7 @@ package index_test
 import (
 	"context"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -153,9 +154,9 @@ func TestSeatsVoteOnlyToParkTheirOwnRecordsAtNight(t *testing.T) {
 }
 
 // Three colluders would be the majority of five.
-func TestAFarHostGetsNoSeatAmongFewerThanSix(t *testing.T) {
+func TestALargeCooperativeHasNoEpochOfFewerThanSix(t *testing.T) {
 	for n, want := range map[int]bool{5: false, 6: true} {
-		t.Run(strings.Repeat("I", n), func(t *testing.T) {
+		t.Run(strconv.Itoa(n), func(t *testing.T) {
 			play(t, large, func(s scene) {
 				time.Sleep(time.Minute)
 				seats, ranked := s.Seats(), s.ranked()

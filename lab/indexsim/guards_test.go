@@ -249,9 +249,9 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestSeatsVoteOnlyToParkTheirOwnRecordsAtNight",
 	},
 	{
-		"an epoch with a far seat has six", "moves/choice.go",
-		"len(c.Seats) < seat.FarSeats", "false",
-		"TestAFarHostGetsNoSeatAmongFewerThanSix",
+		"a large cooperative's epoch has six seats", "moves/choice.go",
+		"!s.Scene().Allows(len(c.Seats))", "false",
+		"TestALargeCooperativeHasNoEpochOfFewerThanSix",
 	},
 	{
 		"a seat that has lost records answers nothing", "seat/state.go",

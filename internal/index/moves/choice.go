@@ -41,8 +41,7 @@ func (s *Mover) vetChoice(ctx context.Context, st store.Status, next seat.Config
 		if c.Parked() {
 			return s.fairParking(st, c)
 		}
-		far := slices.ContainsFunc(c.Keys(), func(key identity.Key) bool { return panel.Has(key) && panel.Rank(key) >= panel.Homes })
-		if far && len(c.Seats) < seat.FarSeats {
+		if !s.Scene().Allows(len(c.Seats)) {
 			return false
 		}
 		// A host that lags is no excuse for a worse newcomer, but writes cannot wait for it to fill a seat.

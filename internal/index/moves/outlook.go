@@ -65,7 +65,7 @@ func (s *Mover) findCandidates(o *outlook) {
 	}
 	for i, key := range list.Hosts {
 		if len(homes) < seat.NearHomes || o.Config.Has(key) {
-			add(seat.Candidate{Key: key, Home: int(list.Ranks[i]), Far: i >= list.Near}, i < list.Ideal())
+			add(seat.Candidate{Key: key, Home: int(list.Ranks[i])}, i < list.Ideal())
 		}
 	}
 	for i, key := range slices.DeleteFunc(o.Config.Keys(), list.Has) {

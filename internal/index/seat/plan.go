@@ -17,9 +17,9 @@ const (
 	Wardens = 21
 
 	daySeats, nightSeats = 7, 13 // in a large cooperative; a smaller one has daySeats at night
-	// FarSeats is the fewest seats of an epoch that has one outside the near homes. Three colluders who stay awake
-	// would win such seats far more often, and must never be a majority there.
-	FarSeats = 6
+	// leastSeats is the fewest in a large cooperative. Its rankings are long, so colluders who stay awake often win
+	// seats at night, and three must never be a majority.
+	leastSeats = 6
 	// couriers is how many awake homes a large cooperative wants to see before it lets a partition go on. One of
 	// those that were awake when it parked must be up before it can start again.
 	couriers = 10
@@ -72,6 +72,9 @@ func (s Scene) Large() bool { return s.Homes >= largeFrom }
 // Night reports whether epochs should have their larger size.
 func (s Scene) Night() bool { return s.Homes >= mediumFrom && s.Awake < duskShare }
 
+// Allows reports whether an epoch that serves may have so few seats.
+func (s Scene) Allows(seats int) bool { return !s.Large() || seats >= leastSeats }
+
 // MayPark reports whether a seat should vote to park.
 func (s Scene) MayPark() bool { return s.Homes >= mediumFrom && s.Awake <= parkAllowed }
 
@@ -85,7 +88,6 @@ func (s Scene) Phase() int {
 type Candidate struct {
 	Key     identity.Key
 	Home    int  // equal for the laptops of one home
-	Far     bool // its home is ranked, but is not one of the near ones
 	Leaving bool // by the roster
 	Settled bool // the ranking gives it a seat, and it has been awake for long enough to take it back
 }
@@ -130,6 +132,9 @@ func (p Planner) Plan(reports Reports) []Seat {
 	fill(p.Size(), func(c Candidate, leaving bool) bool { return !leaving && (c.Settled || p.Old.Has(c.Key)) })
 	fill(p.Size(), func(_ Candidate, leaving bool) bool { return !leaving })
 	fill(p.Keep(seats, reports), func(c Candidate, _ bool) bool { return p.Old.Has(c.Key) })
+	if p.Large() && !p.Allows(len(p.Old.Seats)) { // it cannot go on without growing, even if every other host is full
+		fill(leastSeats, func(Candidate, bool) bool { return true })
+	}
 	return seats
 }
 
@@ -160,11 +165,7 @@ func (p Planner) lasts(planned []Seat, reports Reports) bool {
 }
 
 // Enough reports whether the seats may follow the old epoch.
-func (p Planner) Enough(seats []Seat) bool {
-	next := Config{Seats: seats}
-	far := slices.ContainsFunc(p.Candidates, func(c Candidate) bool { return c.Far && next.Has(c.Key) })
-	return p.Old.Enough(len(seats)) && (!far || len(seats) >= FarSeats)
-}
+func (p Planner) Enough(seats []Seat) bool { return p.Old.Enough(len(seats)) && p.Allows(len(seats)) }
 
 // Improves reports whether the planned seats are worth an epoch.
 func (p Planner) Improves(planned []Seat, reports Reports) bool {
