@@ -100,6 +100,7 @@ func (co *Courier) postpone(p *peers.Peer) {
 	co.Wake(p, o.Retry)
 }
 
+// EndOpening gives up the handshake that this node has begun.
 func (co *Courier) EndOpening(p *peers.Peer) {
 	if p.Opening != nil && p.Opening.Attempt != nil {
 		delete(co.byIndex, p.Opening.Attempt.Index)
@@ -355,6 +356,7 @@ func (co *Courier) sendOffered(p *peers.Peer, class pace.Class, payload []byte) 
 	return co.emitOffered(p, o, class, o.Session.Seal(packet))
 }
 
+// FreshOffer is the session that the peer has just asked for and not yet confirmed, or nil.
 func (co *Courier) FreshOffer(p *peers.Peer) *peers.Offer {
 	if n := len(p.Offers); n > 0 && p.Offers[n-1].Session != nil && co.Now-p.Offers[n-1].At < OfferFresh {
 		return p.Offers[n-1]

@@ -21,6 +21,7 @@ func (co *Courier) Receive(from netip.AddrPort, packet []byte) {
 	co.Flush()
 }
 
+// OnPacket takes a packet, however it came.
 func (co *Courier) OnPacket(a *peers.Arrival, packet []byte) {
 	if len(packet) == 0 || len(packet) > wire.MaxPacket {
 		co.Drop(peers.DropMalformed)

@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/mesh/session"
 )
 
+// Forget ends everything that concerns a peer, and takes it out of the table.
 func (co *Courier) Forget(p *peers.Peer) {
 	if p.Link != nil {
 		co.overlay.DropLink(p)
@@ -50,6 +51,7 @@ func (co *Courier) newIndex(p *peers.Peer) uint32 {
 	}
 }
 
+// Sweep forgets old handshakes and idle peers.
 func (co *Courier) Sweep() {
 	for _, p := range co.Peers {
 		co.expireOffers(p, OfferLife)
@@ -76,6 +78,7 @@ func (co *Courier) Sweep() {
 	co.FitLimits()
 }
 
+// RunTimers attends to the peers whose time has come.
 func (co *Courier) RunTimers() {
 	for len(co.Timers) > 0 && co.Timers[0].At <= co.Now {
 		t := co.Timers[0]
@@ -92,6 +95,7 @@ func (co *Courier) RunTimers() {
 // Sessions counts the open sessions.
 func (co *Courier) Sessions() int { return len(co.byRemote) }
 
+// Rekey starts a new handshake if the session is old.
 func (co *Courier) Rekey(p *peers.Peer) {
 	if p.Opening == nil && (p.Current.Worn() || co.Now-p.Keyed > peers.SessionLife) {
 		co.Open(p, netip.AddrPort{})

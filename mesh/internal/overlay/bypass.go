@@ -64,6 +64,7 @@ func (ov *Overlay) Steer(p *peers.Peer) {
 	p.AvoidedAt = ov.Now
 }
 
+// Avoiding lists the hubs that routes to a peer keep off.
 func (ov *Overlay) Avoiding(p *peers.Peer) []wire.Hub {
 	if ov.Now-p.AvoidedAt > p.AvoidFor {
 		p.Avoid, p.Variant = nil, 0
@@ -71,6 +72,7 @@ func (ov *Overlay) Avoiding(p *peers.Peer) []wire.Hub {
 	return p.Avoid
 }
 
+// ResendUnchecked repeats the small packets that went by a route whose check has failed.
 func (ov *Overlay) ResendUnchecked(p *peers.Peer) {
 	for _, u := range p.Unchecked {
 		if ov.Now-u.Sent < UncheckedLife && p.Check.Misses <= 2 && ov.MayRetry() {

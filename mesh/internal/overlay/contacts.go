@@ -128,6 +128,7 @@ func (ov *Overlay) hello(k *contact) {
 	ov.Transmit(k.addr, pace.Control, wire.Packet(wire.PacketHello, &wire.Hello{Nonce: k.nonce}))
 }
 
+// TendContacts greets the endpoints that should have a link and lack one.
 func (ov *Overlay) TendContacts() {
 	c := &ov.contacts
 	for _, k := range c.list {
@@ -177,6 +178,7 @@ func (ov *Overlay) TendContacts() {
 	}
 }
 
+// OnHello answers a greeting, or links to the node that has answered one.
 func (ov *Overlay) OnHello(from netip.AddrPort, t wire.PacketType, m *wire.Hello) {
 	if t == wire.PacketHello {
 		ov.Answer(from, wire.Packet(wire.PacketIdentity, &wire.Hello{Nonce: m.Nonce, Key: ov.Key}))
@@ -212,6 +214,7 @@ func (ov *Overlay) OnHello(from netip.AddrPort, t wire.PacketType, m *wire.Hello
 	}
 }
 
+// Unsettle tests every link and greets every contact at once.
 func (ov *Overlay) Unsettle() {
 	ov.WokeAt, ov.NextTick = ov.Now, ov.Now
 	ov.contacts.hurry()

@@ -107,6 +107,7 @@ func (ov *Overlay) retry(u peers.Unacked) {
 	}
 }
 
+// OnRouted delivers or forwards a packet that has come over the trees.
 func (ov *Overlay) OnRouted(from *peers.Peer, body []byte) {
 	m, err := wire.ParseRouted(body)
 	if err != nil {
@@ -187,6 +188,7 @@ func (ov *Overlay) onTrace(from *peers.Peer, m *wire.Routed) bool {
 	return false
 }
 
+// Routed is the way to a peer over the trees. It looks the peer up if its label is missing or stale.
 func (ov *Overlay) Routed(p *peers.Peer) peers.Way {
 	if p.Locator == nil {
 		ov.Lookup(p)

@@ -61,6 +61,7 @@ func (ov *Overlay) Pursue(p *peers.Peer) {
 	}
 }
 
+// DropLink ends a link without telling the neighbour.
 func (ov *Overlay) DropLink(p *peers.Peer) {
 	l := p.Link
 	p.Link = nil
@@ -82,11 +83,13 @@ func (ov *Overlay) unlink(p *peers.Peer) {
 	}
 }
 
+// OnUnlink takes a neighbour's word that it wants no link.
 func (ov *Overlay) OnUnlink(p *peers.Peer) {
 	p.LinkAfter = ov.Now + linkBackoff
 	ov.DropLink(p)
 }
 
+// TendLinks sends the keepalives that are due, and gives up links and attempts that have failed.
 func (ov *Overlay) TendLinks() {
 	for _, p := range slices.Clone(ov.Links) {
 		switch {
@@ -135,6 +138,7 @@ func (ov *Overlay) interval(p *peers.Peer, t tally) time.Duration {
 	return hostKeepalive
 }
 
+// Keepalive sends one to a neighbour now, with these flags as well as the usual ones.
 func (ov *Overlay) Keepalive(p *peers.Peer, flags wire.LinkFlags) {
 	l, t := p.Link, ov.tally()
 	l.Interval = ov.interval(p, t)
@@ -215,6 +219,7 @@ func (ov *Overlay) OnKeepalive(p *peers.Peer, a *peers.Arrival, k *wire.Keepaliv
 	}
 }
 
+// OnAnnounce takes a neighbour's path in one tree.
 func (ov *Overlay) OnAnnounce(p *peers.Peer, a *wire.Announce) {
 	if !p.Link.Up() || !p.Link.Follow {
 		ov.Drop(peers.DropUntrustedPath)

@@ -56,6 +56,7 @@ func (ov *Overlay) Lookup(p *peers.Peer) {
 	}
 }
 
+// Ask looks for a locator newer than a sequence number.
 func (ov *Overlay) Ask(id wire.ID, after uint64) { ov.askTrees(id, after, lookupTrees) }
 
 func (ov *Overlay) askTrees(id wire.ID, after uint64, trees int) {
@@ -77,6 +78,7 @@ func (ov *Overlay) parent(t int) *peers.Peer {
 	return nil
 }
 
+// OnLookup answers a lookup, or passes it towards the root.
 func (ov *Overlay) OnLookup(from *peers.Peer, m *wire.Lookup) {
 	if !from.Standing.Admitted {
 		m.Origin = ov.OriginOf(from)
@@ -110,6 +112,7 @@ func (ov *Overlay) OnSelf(p *peers.Peer, l *wire.Locator) {
 	ov.Self.Dirty = ov.Self.Dirty || p.Link != nil
 }
 
+// OnFound takes a locator that a lookup or a sample has brought.
 func (ov *Overlay) OnFound(from *peers.Peer, l *wire.Locator) {
 	if from.Standing.Admitted && ov.store(from, l) {
 		ov.Env.Notify(peers.Event{Kind: peers.Located, Key: l.Key})
@@ -175,6 +178,7 @@ func (ov *Overlay) relocate(p *peers.Peer, l *wire.Locator) {
 	}
 }
 
+// OnPublish keeps a locator, and passes it towards the roots.
 func (ov *Overlay) OnPublish(from *peers.Peer, m *wire.Publish) {
 	if !ov.Standing.Host {
 		return
@@ -243,6 +247,7 @@ func (ov *Overlay) askSample(of wire.Sample) {
 	}
 }
 
+// SendSample tells a peer of a few nodes that it might link to.
 func (ov *Overlay) SendSample(to *peers.Peer, of wire.Sample) {
 	for i := range sampleSize {
 		// The first has an open port if any has, since a newcomer can reach no other.
@@ -279,6 +284,7 @@ func (ov *Overlay) unsettled(l *wire.Locator) bool {
 	return l.NAT != nat.Open && (l.NAT == nat.Unknown || len(l.Doors) == 0 || hostDoor || l.Traits&wire.TraitTesting != 0)
 }
 
+// Warm looks up the next few hosts whose locators are missing or unsettled.
 func (ov *Overlay) Warm() {
 	w, hosts := &ov.warming, ov.View.Hosts()
 	if !ov.Config.Punch || !ov.Standing.Admitted || ov.Starved() || ov.Limits.Doubts.Left(ov.Clock()) < peers.DoubtBurst/2 || ov.Now < w.resume || ov.TreesJoined() == 0 {

@@ -87,6 +87,7 @@ func sameEndpoints(a, b *wire.Locator) bool {
 	return a.NAT == b.NAT && a.MTU == b.MTU && a.Traits == b.Traits && a.Public == b.Public && slices.Equal(a.Local, b.Local) && slices.Equal(a.Doors, b.Doors)
 }
 
+// TendSelf keeps this node's locator true, and publishes it.
 func (ov *Overlay) TendSelf() {
 	s := &ov.Self
 	s.Routed = ov.TreesJoined() > 0 && ov.RandomLink(func(*peers.Peer) bool { return true }) != nil &&
@@ -148,6 +149,7 @@ func (ov *Overlay) stillReached() bool {
 	return is.NAT == nat.Open || 2*kept > wire.MaxDoors
 }
 
+// TreesJoined counts the trees that this node has a place in.
 func (ov *Overlay) TreesJoined() (n int) {
 	for t := range ov.Config.Trees {
 		if _, _, ok := ov.Forest.Place(t); ok {

@@ -9,6 +9,7 @@ import (
 	"keyroute.example/keyroute/mesh/wire"
 )
 
+// ApplyRoster brings every peer's standing, and the trees, up to date with a new roster.
 func (ov *Overlay) ApplyRoster() {
 	ov.View = trust.NewView(ov.Config.Trust, ov.Config.Trees)
 	ov.Standing = ov.View.Standing(ov.Key)
@@ -36,6 +37,7 @@ func (ov *Overlay) classify(p *peers.Peer) {
 	p.Link.Neighbour.Transit = says && p.Standing.Host
 }
 
+// TendTrees chooses roots and parents, and tells the neighbours what has changed.
 func (ov *Overlay) TendTrees() {
 	if ov.View.Flat() {
 		// A node without a roster that has joined a mesh with one is a leaf there.

@@ -29,6 +29,7 @@ func (d Drop) String() string {
 	}[d]
 }
 
+// Drop counts a packet that was dropped.
 func (tb *Table) Drop(why Drop) { tb.Counters.Dropped[why]++ }
 
 // Counters only rise.

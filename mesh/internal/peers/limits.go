@@ -47,6 +47,7 @@ const (
 	CookieLife = 2 * time.Minute
 )
 
+// Limits is the budgets for all that others, or silence, can make a node do.
 type Limits struct {
 	strangers, Anonymous           *budget.Fair // bytes
 	Handshakes, Guests, Signatures *budget.Fair // operations
@@ -59,6 +60,7 @@ type Limits struct {
 	CookieKey                      []byte
 }
 
+// InitLimits fills the budgets. The siblings must have been counted.
 func (tb *Table) InitLimits() {
 	salt := tb.Random.Uint64()
 	tb.Limits = Limits{
@@ -80,11 +82,13 @@ func (tb *Table) InitLimits() {
 	tb.Limits.Anonymous = budget.New(rate*anonymousShare, rate*anonymousShare*burstSeconds, salt)
 }
 
+// LineShare is this device's part of its home's uplink, in bytes a second.
 func (tb *Table) LineShare() float64 {
 	rate, _ := tb.Env.Uplink()
 	return rate / float64(1+len(tb.Self.Siblings))
 }
 
+// FitLimits follows the line's rate.
 func (tb *Table) FitLimits() {
 	rate := tb.LineShare()
 	tb.Limits.strangers.SetRate(rate*strangerShare, rate*strangerShare*burstSeconds)
@@ -122,6 +126,7 @@ func (tb *Table) OriginOf(p *Peer) wire.Origin {
 	return max(wire.Origin(budget.Mix(from)>>48), 1)
 }
 
+// SourceAt is whom an arriving packet is counted against.
 func (tb *Table) SourceAt(a *Arrival) uint64 {
 	if a.Kind >= link.Direct {
 		return source(a.Addr)

@@ -84,6 +84,7 @@ func (tb *Table) OwnLoad() uint8 {
 	return tb.Line.load
 }
 
+// Transmit sends a packet as it is.
 func (tb *Table) Transmit(to netip.AddrPort, class pace.Class, packet []byte) {
 	tb.NAT.Sent(tb.Now, to)
 	tb.Env.Transmit(to, class, packet)
@@ -105,6 +106,7 @@ func (tb *Table) Queue(p *Peer, t wire.FrameType, m wire.Message) int {
 	return size
 }
 
+// Flush sends the frames that Queue has gathered.
 func (tb *Table) Flush() {
 	for i, p := range tb.queued {
 		tb.sendQueued(p, p.Frames)

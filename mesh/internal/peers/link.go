@@ -19,6 +19,7 @@ type Unacked struct {
 	From   *tree.Neighbour
 }
 
+// Acknowledge takes the neighbour's word that it has a routed packet.
 func (l *Link) Acknowledge(now time.Duration, number uint16) {
 	l.Acknowledged()
 	l.Losses = 0

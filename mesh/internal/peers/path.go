@@ -55,8 +55,8 @@ type path struct {
 	Addr        netip.AddrPort // where its direct packets come from
 	HeardDirect time.Duration
 	Pause       time.Duration // the last long one between them
-	HoleUntil   time.Duration // addr is usable until then
-	PresumedAt  time.Duration // when addr was taken on the peer's word; zero once heard from
+	HoleUntil   time.Duration // Addr is usable until then
+	PresumedAt  time.Duration // when Addr was taken on the peer's word; zero once heard from
 	ShunUntil   time.Duration
 	DoubtUntil  time.Duration // when to probe again; zero unless the direct path is in doubt
 	ProbedAt    time.Duration
@@ -64,7 +64,7 @@ type path struct {
 
 	Relay       *Peer
 	RelayUntil  time.Duration
-	FailedRelay *Peer // passed over until failedUntil
+	FailedRelay *Peer // passed over until FailedUntil
 	FailedUntil time.Duration
 	BulkAt      time.Duration // when bulk data last went either way through the relay
 	Load        uint8         // of its uplink, if it is a relay
@@ -101,18 +101,21 @@ type Check struct {
 	Bypassing bool // it kept off some hubs from the first
 }
 
+// Keep copies the small packet that carries the check's question.
 func (c *Check) Keep(now time.Duration, class pace.Class, packet []byte) {
 	if c.Deadline != 0 && c.Sent == now && c.Packet == nil && class < pace.Live && len(packet) <= MaxRoutedPacket {
 		c.Packet, c.Class = bytes.Clone(packet), class
 	}
 }
 
+// SampleRTT takes a measured round trip.
 func (p *path) SampleRTT(now, sample time.Duration) {
 	was := cmp.Or(p.RoundTrip(now), sample)
 	p.rtt, p.rttAt = was+(sample-was)/4, now
 	p.Least = min(cmp.Or(p.Least+p.Least/16, sample), sample) // it creeps up, in case the route has changed
 }
 
+// RoundTrip is the smoothed round trip, or zero if none has been measured.
 func (p *path) RoundTrip(now time.Duration) time.Duration {
 	if now-p.rttAt > rttLife {
 		return min(p.rtt, usualRTT)
@@ -120,8 +123,10 @@ func (p *path) RoundTrip(now time.Duration) time.Duration {
 	return p.rtt
 }
 
+// Patience is how long an end-to-end answer may take.
 func (p *path) Patience() time.Duration { return min(max(minWait, 3*p.rtt), 2*time.Second) }
 
+// TrustDirect ends any doubt about the direct path.
 func (p *path) TrustDirect() { p.ShunUntil, p.DoubtUntil = 0, 0 }
 
 // Punching is an attempt at a direct path.
@@ -136,6 +141,7 @@ type Punching struct {
 	WaryUntil   time.Duration // an answer was lost, so the peer should test the hole before using it
 }
 
+// Overdue reports that bulk data has waited long enough for a hole.
 func (p *Punching) Overdue(now time.Duration) bool { return p.Until != 0 && now-p.Since > OpenerGap }
 
 // Spraying is one end of an attempt at a hole.
@@ -152,4 +158,5 @@ type Spraying struct {
 	Sent        int // openers, until they have made a hole
 }
 
+// Vouched reports that enough homes have vouched for this node's address.
 func (s *Spraying) Vouched() bool { return len(s.Proof) == wire.ProofHomes }

@@ -57,10 +57,13 @@ type Offer struct {
 	At       time.Duration
 }
 
+// Ready reports that there is a session to send in.
 func (p *Peer) Ready() bool { return p.Current != nil && (p.Opening == nil || !p.Opening.Replaces) }
 
+// HeardLately reports that the peer's direct path should still be open.
 func (p *Peer) HeardLately(now time.Duration) bool { return now < p.HoleUntil }
 
+// HoleLife is how long the peer's NAT is trusted to keep a hole.
 func (p *Peer) HoleLife() time.Duration {
 	if p.Locator != nil && p.Locator.Traits&wire.TraitBrief != 0 {
 		return nat.BriefLife
@@ -143,6 +146,7 @@ func (p *Peer) SessionAt(index uint32) (*session.Session, int) {
 // LikeHatch reports a node that can only relay as a hatch, and never as a door.
 func (p *Peer) LikeHatch() bool { return p.Locator != nil && p.Locator.NAT == nat.PortRestricted }
 
+// Metered reports a peer that relays nothing.
 func (p *Peer) Metered() bool { return p.Locator != nil && p.Locator.Traits&wire.TraitMetered != 0 }
 
 // Remapped reports that a peer whose NAT should have one port for everyone is heard from another for the first time.

@@ -62,6 +62,7 @@ const (
 	leewayPerRetry = 200 * time.Millisecond
 )
 
+// FitLeeway sets how much longer every wait is, from how late the neighbours answer.
 func (tb *Table) FitLeeway() {
 	late := make([]time.Duration, 0, 2*DefaultDegree)
 	for _, p := range tb.Links {

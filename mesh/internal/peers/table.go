@@ -75,6 +75,7 @@ func (tb *Table) RandomLink(ok func(*Peer) bool) (chosen *Peer) {
 	return chosen
 }
 
+// LocatorOf is the newest locator known of a node, or nil.
 func (tb *Table) LocatorOf(id wire.ID) *wire.Locator {
 	if id == tb.ID {
 		return tb.Self.Locator
@@ -122,6 +123,7 @@ func (tb *Table) evictGuest() {
 	}
 }
 
+// RemoteHost reports a host that is not reached over the LAN.
 func (tb *Table) RemoteHost(p *Peer) bool { return p.Standing.Host && !nat.Private(p.Addr) }
 
 // Parse decodes a message, and counts a failure.
@@ -140,4 +142,5 @@ func Parse[T any, M interface {
 // Clock is the present, for the budgets.
 func (tb *Table) Clock() time.Time { return time.Time{}.Add(tb.Now) }
 
+// Starved reports that the node is short of CPU.
 func (tb *Table) Starved() bool { return tb.Lag > starvedLag }

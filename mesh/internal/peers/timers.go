@@ -10,6 +10,7 @@ type timer struct {
 	Peer *Peer
 }
 
+// Timers is a heap of the times at which peers need attention.
 type Timers []timer
 
 func (t Timers) Len() int { return len(t) }

@@ -13,6 +13,7 @@ func Elsewhere(a, b netip.AddrPort) bool {
 	return a.Addr() != b.Addr() && a.IsValid() && b.IsValid() && a.Addr().Is4() == b.Addr().Is4() && !nat.Private(a) && !nat.Private(b)
 }
 
+// DirectKind says whether an endpoint is on the LAN or beyond it.
 func DirectKind(addr netip.AddrPort) link.Kind {
 	if nat.Private(addr) {
 		return link.LAN
@@ -81,6 +82,7 @@ type Arrival struct {
 	Bypassed bool        // its route kept off some hubs
 }
 
+// Reachable reports a peer, which may be nil, that has a session and a sure direct path.
 func (tb *Table) Reachable(p *Peer) bool {
 	if p == nil || !p.Ready() {
 		return false
@@ -97,6 +99,7 @@ type Way struct {
 	Label wire.Label     // Routed
 }
 
+// Room is the largest packet that fits the way.
 func (w Way) Room() int {
 	if w.Kind >= link.Direct || w.Kind == link.Relayed && !w.Addr.IsValid() {
 		return MaxRelayedPacket

@@ -56,6 +56,7 @@ func (ps *Paths) PingKey(to identity.Key, nonce uint32) error {
 	return nil
 }
 
+// OnPing answers a ping in the way that it asks for.
 func (ps *Paths) OnPing(p *peers.Peer, a *peers.Arrival, ping *wire.Ping) {
 	ping.Hops = uint8(a.Hops)
 	switch {
@@ -76,6 +77,7 @@ func (ps *Paths) OnPing(p *peers.Peer, a *peers.Arrival, ping *wire.Ping) {
 	}
 }
 
+// OnPong takes the answer to a ping, a probe or a check.
 func (ps *Paths) OnPong(p *peers.Peer, a *peers.Arrival, pong *wire.Ping) {
 	switch {
 	case pong.Mode == wire.PingNow:

@@ -126,6 +126,7 @@ func (ps *Paths) holeMade(p *peers.Peer, at netip.AddrPort) {
 	ps.EndSpray(p)
 }
 
+// CloseHole gives up a sprayed hole and its socket.
 func (ps *Paths) CloseHole(p *peers.Peer) {
 	h := &ps.holes
 	ps.Config.Sockets.Release(p.Hole)
@@ -136,6 +137,7 @@ func (ps *Paths) CloseHole(p *peers.Peer) {
 	h.kept, h.version = slices.DeleteFunc(h.kept, func(q *peers.Peer) bool { return q == p }), h.version+1
 }
 
+// TendHoles keeps sprayed holes open, and closes those that are dead or idle.
 func (ps *Paths) TendHoles() {
 	for _, p := range slices.Backward(ps.holes.kept) {
 		switch quiet := ps.Now - p.HeardDirect; {

@@ -57,6 +57,7 @@ func (ps *Paths) OnKnockRequest(p *peers.Peer, m *wire.Knock) {
 	}
 }
 
+// OnKnocked takes a knock that this node has asked for.
 func (ps *Paths) OnKnocked(from netip.AddrPort, m *wire.Knock) {
 	if m.Nonce == ps.knock && !nat.Private(from) {
 		ps.NAT.Knocked(ps.Now, from)

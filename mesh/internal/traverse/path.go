@@ -88,6 +88,7 @@ func (ps *Paths) Choose(p *peers.Peer) peers.Way {
 	return ps.Indirect(p)
 }
 
+// Indirect is the best way to a peer that is not direct. It starts opening a door that would be better.
 func (ps *Paths) Indirect(p *peers.Peer) peers.Way {
 	relay, cold := ps.relayFor(p)
 	if cold != nil && relay == nil {
@@ -254,6 +255,7 @@ func (ps *Paths) Probe(p *peers.Peer, addr netip.AddrPort) {
 	}
 }
 
+// TendPath acts on those of a peer's deadlines that have come.
 func (ps *Paths) TendPath(p *peers.Peer) {
 	if ps.Due(p, p.DoubtUntil) {
 		ps.probeDoubted(p)

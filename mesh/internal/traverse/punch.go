@@ -43,6 +43,7 @@ func (ps *Paths) WantBulk(p *peers.Peer) bool {
 	return true
 }
 
+// Connect takes the next step towards a session and a path fit for bulk data.
 func (ps *Paths) Connect(p *peers.Peer) {
 	if !p.Ready() {
 		if ps.courier.FreshOffer(p) == nil {
@@ -76,10 +77,12 @@ func (ps *Paths) retryPunch(p *peers.Peer) {
 	}
 }
 
+// MayPunch reports that punching is on, and has not lately failed with this peer.
 func (ps *Paths) MayPunch(p *peers.Peer) bool {
 	return ps.Config.Punch && ps.Now >= p.Punch.FailedUntil
 }
 
+// Punchable reports that the two NATs allow a hole, and that it may be tried now.
 func (ps *Paths) Punchable(p *peers.Peer) bool {
 	l := p.Locator
 	return ps.MayPunch(p) && l != nil && ps.Dialable(l.Public) && !ps.SameLine(l) && nat.Punchable(ps.NAT.Kind(), l.NAT)
@@ -134,6 +137,7 @@ func (ps *Paths) Opened(p *peers.Peer, to netip.AddrPort, flags wire.PunchFlags)
 	return &wire.Punch{Flags: flags, NAT: ps.NAT.Kind(), From: ps.NAT.Public(), Aimed: to}
 }
 
+// Presumable reports that a Punch promises a hole which this node's packets will fit.
 func (ps *Paths) Presumable(m *wire.Punch) bool {
 	return m.Flags&wire.PunchPresume != 0 && ps.Dialable(m.From) && !nat.Private(m.From) &&
 		m.NAT.Admits(m.Aimed, ps.NAT.Kind(), ps.NAT.Public())
@@ -161,6 +165,7 @@ func (ps *Paths) Disappoint(p *peers.Peer) {
 	p.HoleUntil, p.PresumedAt, p.Punch.FailedUntil = 0, 0, ps.Now+ShunTime
 }
 
+// OnPunch uses or tests the hole that a peer has opened.
 func (ps *Paths) OnPunch(p *peers.Peer, m *wire.Punch) {
 	if !ps.Config.Punch || !ps.Dialable(m.From) || nat.Private(m.From) {
 		return

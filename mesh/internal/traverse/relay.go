@@ -131,11 +131,13 @@ func (ps *Paths) openDoor(door *wire.Door) {
 	}
 }
 
+// RotateRelay passes over the peer's present relay for a while.
 func (ps *Paths) RotateRelay(p *peers.Peer) {
 	p.FailedRelay, _ = ps.relayFor(p)
 	p.FailedUntil, p.RelayUntil = ps.Now+doorRetry, 0
 }
 
+// SendRelay sends a relay frame to a peer that is reached directly, and reports whether it could.
 func (ps *Paths) SendRelay(to *peers.Peer, t wire.FrameType, m wire.Relay) bool {
 	addr, sure := ps.DirectEndpoint(to)
 	if !sure || to.Current == nil || len(m.Packet) > peers.MaxRelayedPacket {
@@ -146,6 +148,7 @@ func (ps *Paths) SendRelay(to *peers.Peer, t wire.FrameType, m wire.Relay) bool 
 	return true
 }
 
+// OnRelay takes a packet to pass on, one that has been passed on, or one that has bounced.
 func (ps *Paths) OnRelay(from *peers.Peer, t wire.FrameType, body []byte) {
 	m, err := wire.ParseRelay(body)
 	switch {

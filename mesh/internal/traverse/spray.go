@@ -69,6 +69,7 @@ func (ps *Paths) beginSpray(p *peers.Peer, hard bool) {
 	ps.Wake(p, p.Spray.Until)
 }
 
+// EndSpray ends an attempt at a hole, and counts its waste.
 func (ps *Paths) EndSpray(p *peers.Peer) {
 	s := p.Spray
 	if s.Opened && p.Hole != s.Target {
@@ -113,6 +114,7 @@ func (ps *Paths) sendSpray(p *peers.Peer) {
 	ps.courier.SendFrames(p, ps.Indirect(p), wire.AppendFrame(nil, wire.FrameSpray, &m))
 }
 
+// OnSpray takes the peer's next step in an attempt at a hole.
 func (ps *Paths) OnSpray(p *peers.Peer, a *peers.Arrival, m *wire.Spray) {
 	if p.Spray == nil && m.Flags == 0 && m.Echo == 0 && ps.NAT.Kind() == nat.PortRestricted {
 		if !ps.maySpray(p, m.From) || ps.Now < p.SprayAfter || ps.holes.spraying >= maxSpraying || !ps.mayOpen() {

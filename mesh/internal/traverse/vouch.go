@@ -61,10 +61,12 @@ func (ps *Paths) askVouchers(p *peers.Peer) {
 	}
 }
 
+// Voucher signs that a node receives at an address.
 func (ps *Paths) Voucher(subject identity.Key, at netip.Addr, nonce uint64) identity.Signature {
 	return ps.Config.Secret.Sign(vouchPurpose, wire.Whereabouts{Key: subject, At: at, Nonce: nonce}.Signed())
 }
 
+// OnVouch tells an admitted peer, with a signature, where this host sees it.
 func (ps *Paths) OnVouch(p *peers.Peer, a *peers.Arrival, m *wire.Vouch) {
 	if ps.Standing.Host && p.Standing.Admitted && a.Kind == link.Direct && ps.Limits.Signatures.Allow(ps.Now, ps.SourceOf(p), 1) {
 		m.Sig = ps.Voucher(p.Key, a.Addr.Addr(), m.Nonce)
@@ -72,6 +74,7 @@ func (ps *Paths) OnVouch(p *peers.Peer, a *peers.Arrival, m *wire.Vouch) {
 	}
 }
 
+// OnVouched adds a host's voucher to the proof of an attempt.
 func (ps *Paths) OnVouched(host *peers.Peer, m *wire.Vouch) {
 	p := ps.ByID[m.For]
 	if p == nil || p.Spray == nil || p.Spray.Echo != m.Nonce || p.Spray.Vouched() {
