@@ -44,20 +44,34 @@ func (s *Stats) Add(o Stats) {
 	}
 }
 
-// Run simulates one seed. Call it inside a synctest bubble. log may be nil. With liars, three founders
-// forge chains and rescues all through the faults.
-func Run(t *testing.T, seed uint64, liars bool, log *slog.Logger) Stats {
+// Twist is what a run has besides its faults.
+type Twist int
+
+// The twists.
+const (
+	Plain  Twist = iota
+	Liars        // three founders forge chains and rescues all through the faults
+	Nights       // most lids close in each storm, so that the partition is parked and started again
+)
+
+// Run simulates one seed. Call it inside a synctest bubble. log may be nil.
+func Run(t *testing.T, seed uint64, twist Twist, log *slog.Logger) Stats {
+	liars := twist == Liars
 	random := rand.New(rand.NewPCG(seed, 0))
 	shape := pick(random, [][2]int{{3, 1}, {3, 2}, {4, 1}, {5, 1}, {6, 1}, {7, 1}, {9, 1}})
 	if liars {
 		shape = [2]int{3, 1}
 	}
 	network := newNetwork(seed)
-	c := indextest.New(t, indextest.Options{
+	options := indextest.Options{
 		Seed: seed, Homes: shape[0], Laptops: shape[1], Hints: random.IntN(4) > 0, Log: log, Wrap: network.wrap,
 		Commit:     pick(random, []time.Duration{0, 5 * time.Millisecond, 100 * time.Millisecond}),
 		Generation: pick(random, []time.Duration{time.Second, 3 * time.Second, time.Minute, 24 * time.Hour}),
-	})
+	}
+	if twist == Nights { // in a short generation, every host would seem never to sleep
+		options.Homes, options.Laptops, options.Hints, options.Generation = pick(random, []int{15, 15, 42}), 2, true, 24*time.Hour
+	}
+	c := indextest.New(t, options)
 	c.Net.SetDelayFunc(network.delay)
 	load := newLoad(t, c)
 	var plot *plot
@@ -86,6 +100,9 @@ func Run(t *testing.T, seed uint64, liars bool, log *slog.Logger) Stats {
 		}
 		weather.gateways = append(weather.gateways, buckets.start(&running, end)...)
 		running.Go(func() { load.collect(end) })
+		if twist == Nights {
+			weather.night(end)
+		}
 		weather.storm(end)
 		calm := time.Now()
 		running.Wait()

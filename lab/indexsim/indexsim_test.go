@@ -16,11 +16,13 @@ var (
 	trace = flag.Bool("trace", false, "log every fault and seat change, even of a seed that passes")
 )
 
-func TestSeeds(t *testing.T) { runSeeds(t, false) }
+func TestSeeds(t *testing.T) { runSeeds(t, Plain) }
 
-func TestLiars(t *testing.T) { runSeeds(t, true) }
+func TestLiars(t *testing.T) { runSeeds(t, Liars) }
 
-func runSeeds(t *testing.T, liars bool) {
+func TestNights(t *testing.T) { runSeeds(t, Nights) }
+
+func runSeeds(t *testing.T, twist Twist) {
 	var mu sync.Mutex
 	var total Stats
 	t.Cleanup(func() {
@@ -40,7 +42,7 @@ func runSeeds(t *testing.T, liars bool) {
 				}
 			}()
 			synctest.Test(t, func(t *testing.T) {
-				stats := Run(t, seed, liars, log)
+				stats := Run(t, seed, twist, log)
 				mu.Lock()
 				defer mu.Unlock()
 				total.Add(stats)

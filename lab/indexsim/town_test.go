@@ -64,8 +64,9 @@ func TestTownBursts(t *testing.T) {
 			}
 			return script
 		},
-		"30% at once": func(w *town, random *rand.Rand) []lid { return closing(random, len(w.Hosts), 0.3, 0) },
-		"70% in 60 s": func(w *town, random *rand.Rand) []lid { return closing(random, len(w.Hosts), 0.7, time.Minute) },
+		"30% at once":  func(w *town, random *rand.Rand) []lid { return closing(random, len(w.Hosts), 0.3, 0) },
+		"70% in 180 s": func(w *town, random *rand.Rand) []lid { return closing(random, len(w.Hosts), 0.7, 3*time.Minute) },
+		"70% in 60 s":  func(w *town, random *rand.Rand) []lid { return closing(random, len(w.Hosts), 0.7, time.Minute) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			all := townTrials(t, func(t *testing.T, seed uint64) []tally {

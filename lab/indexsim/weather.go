@@ -67,6 +67,29 @@ func (w *weather) storm(end time.Time) {
 	w.Net.SetLoss(0, 0)
 }
 
+// night closes most lids now and the seats' one by one, and opens them all again before end.
+func (w *weather) night(end time.Time) {
+	length, seats := time.Until(end), w.Seats()
+	after := func(d time.Duration, do func()) { w.undo = append(w.undo, pending{at: time.Now().Add(d), do: do}) }
+	for _, h := range w.Hosts {
+		if slices.Contains(seats, h) {
+			after(length/5+upTo(w.random, length), func() {
+				if time.Until(end) > length/3 {
+					h.Sleep()
+				}
+			})
+		} else if w.random.IntN(len(w.Hosts)) > 1 {
+			h.Sleep()
+		}
+		after(length*2/3+upTo(w.random, length/3), h.Wake)
+	}
+	after(length*2/3, func() {
+		if w.Latest().Parked {
+			w.counts["parked"]++
+		}
+	})
+}
+
 func (w *weather) mend(now time.Time) {
 	w.undo = slices.DeleteFunc(w.undo, func(p pending) bool {
 		if p.at.After(now) {
