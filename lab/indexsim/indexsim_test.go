@@ -23,15 +23,19 @@ func TestLiars(t *testing.T) { runSeeds(t, Liars) }
 func TestNights(t *testing.T) { runSeeds(t, Nights) }
 
 func runSeeds(t *testing.T, twist Twist) {
+	count := *seeds
+	if twist == Nights {
+		count = (count + 3) / 4 // each has several times as many hosts
+	}
 	var mu sync.Mutex
 	var total Stats
 	t.Cleanup(func() {
-		fmt.Printf("%d seeds: %+v\n", *seeds, total)
+		fmt.Printf("%d seeds: %+v\n", count, total)
 		if !t.Failed() && (total.Answered == 0 || total.Epochs == 0) {
 			t.Error("the simulation did nothing")
 		}
 	})
-	for seed := *first; seed < *first+*seeds; seed++ {
+	for seed := *first; seed < *first+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			var events bytes.Buffer

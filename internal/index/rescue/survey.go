@@ -125,6 +125,9 @@ func examine(court jury.Court, p uint16, holders []holder, answering map[identit
 		}
 	}
 	c.Current = c.Current || slices.ContainsFunc(voters, func(v seat.Voter) bool { return !v.Blank })
+	if last.Parked() {
+		c.Current = carried
+	}
 	var awake, seats []identity.Key
 	for _, key := range h.Hosts {
 		if answering[key] {
