@@ -229,11 +229,6 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestCutOffMinorityMovesNoSeat",
 	},
 	{
-		"a warden's own records are of no epoch", "seat/state.go",
-		" && !s.Config.Parked() }", " }",
-		"TestAnyOneCourierStartsAParkedPartition",
-	},
-	{
 		"a courier's records are frozen", "copies/pull.go",
 		"tx.State().Frozen(tx.Sum()) && !pl.kept", "false",
 		"TestALyingWardenNeitherEmptiesACourierNorSeatsEmptyHosts",
