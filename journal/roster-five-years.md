@@ -6,7 +6,7 @@ Forgetting nobody, ballots that name a device, and key eras all add to that.
 | Option | Heap | Verdict |
 |---|---|---|
 | Prune, and keep whole statements in memory | about 25 MB, estimated | Too much beside a host's work. |
-| **Prune, keep statements on disk, and hold only what the fold reads** | 18 MB, then 15 MB | Built. |
+| **Prune, keep statements on disk, and hold only what the fold reads** | 18.1 MB, then 15.6 MB | Built. |
 | Fold from a summary of the anchored past | about 7 MB, estimated | Nodes would summarise at different times, so their digests would differ. A late ballot would have to thaw it. |
 | Have each settlement sign the state, and drop all before it | about 3 MB, estimated | A device that slept for months could not check its way forward, and most homes could forge a member's era. |
 

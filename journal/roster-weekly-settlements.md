@@ -40,4 +40,4 @@ A set of undated statements cannot say. "Both go" lets the expelled take revenge
 Laptops now sign each expulsion that they see in force, and the one with more homes stands. The list of spared votes, which caused the splits, is gone. Its price: expelling a member,
 or revoking a device, suspends unsettled decisions that had only three votes. Both commands say so.
 
-Votes to settle split in the same way on real processes, when a keeper had not yet heard the last vote: 8 and 2 of the 10 needed. `settle` now signs every proposal that agrees.
+Votes to settle split in the same way on real processes, when a keeper had not yet heard the last vote: 8 and 2 of the 10 needed. `settle` now signs every proposal that agrees. The lag itself came from pulling from neighbours that were merely behind, and then resting from them for 2 s. A node now knows its own past digests.

@@ -103,8 +103,8 @@ func (d *Desk) progress(s roster.Standing) string {
 		return fmt.Sprintf("taken effect; final with %d more", s.Wanting)
 	case s.Carried:
 		return "taken effect"
-	case s.Motion.Kind == roster.Settle:
-		return fmt.Sprintf("%d of %d votes, and %d of %d homes (or else %d senior members)", s.Votes, d.state.Threshold(), s.Homes, s.HomesNeeded, s.SeniorsInstead)
+	case s.Motion.Kind == roster.Settle && s.Homes < s.HomesNeeded:
+		return fmt.Sprintf("%d of %d homes, or else %d of %d senior members", s.Homes, s.HomesNeeded, s.Votes, s.SeniorsInstead)
 	case s.Votes >= d.state.Threshold() && s.Motion.Kind == roster.HandOver:
 		return fmt.Sprintf("%d votes, and needs the keeper's and the heir's", s.Votes)
 	case s.Votes >= d.state.Threshold():

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
 	"keyroute.example/keyroute/internal/roster"
@@ -32,6 +33,7 @@ const (
 	maxWaiting = 64
 	// quietPeriod is how long a peer is left alone after a pull from it that brought nothing.
 	quietPeriod = 2 * time.Second
+	pastDigests = 16
 )
 
 // summary says what a node holds. A reply to a device that is not admitted says why not.
@@ -67,6 +69,8 @@ type Service struct {
 	changes *rate.Limiter // each costs a fold and a write, and one restless member could cause any number
 	knocks  *rate.Limiter // each costs a few signature checks
 
+	outgrown *lru.Cache[roster.Hash, struct{}] // this node's latest digests; a peer with one of them has no news
+
 	self     self
 	runs     runs
 	warnDisk rate.Sometimes
@@ -90,7 +94,10 @@ func New(c Config) *Service {
 	}
 	g.self.doubt = make(chan struct{}, 1)
 	c.Store.Confirm(time.Time{})
+	g.outgrown, _ = lru.New[roster.Hash, struct{}](pastDigests) // fails only for a size below one
+	g.outgrown.Add(c.Store.State().Digest(), struct{}{})
 	c.Store.Watch(func(roster.View) {
+		g.outgrown.Add(c.Store.State().Digest(), struct{}{})
 		wake.Signal(g.changed)
 		wake.Signal(g.unsaved)
 	})
@@ -294,8 +301,8 @@ func (g *Service) catchUp(ctx context.Context, heard news) time.Duration {
 	g.pulling <- struct{}{}
 	defer func() { <-g.pulling }()
 	before := g.Store.State()
-	if before.Digest() == heard.digest {
-		return 0 // another neighbour was quicker
+	if g.outgrown.Contains(heard.digest) {
+		return 0 // it is behind, or another neighbour was quicker
 	}
 	if err := g.pull(ctx, heard.peer, before); err != nil && ctx.Err() == nil {
 		g.Log.Debug("could not fetch the roster", "peer", heard.peer.Short(), "error", err)

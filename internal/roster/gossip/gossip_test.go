@@ -322,6 +322,20 @@ func TestANewDeviceIsNotMisledByOneThatIsShutOut(t *testing.T) {
 	})
 }
 
+func TestANeighbourThatIsBehindIsNotPulledFrom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := newVillage(t)
+		v.net.SetLoss(0.3, 1)
+		for i := range 5 {
+			v.tell(v.stores[0], v.Claim("m0", fmt.Sprint("device", i), ""))
+			time.Sleep(100 * time.Millisecond)
+		}
+		if v.wantEverywhere(time.Minute, "device4", v.stores...); v.endpoints[0].Calls(listMethod.Method) > 0 {
+			t.Error("the source of all the news pulled, and would then have ignored that neighbour for a while")
+		}
+	})
+}
+
 func TestOneLiarShutsNobodyOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newVillage(t).withLaptops()
