@@ -51,6 +51,7 @@ type witnessFaultsCmd struct {
 
 	Scenes []string      `help:"The scenes to play, in order. The default is all, as docs/promises.md lists them."`
 	Length time.Duration `default:"40s" help:"How long each scene's load lasts."`
+	From   string        `type:"existingfile" placeholder:"BINARY" help:"Start the nodes with this earlier release. The first scene must then be upgrade."`
 	Shards []string      `placeholder:"HOST:PORT" help:"Every machine of the run, in the same order on each."`
 	Shard  int           `help:"This machine's place in --shards, from 0. Shard 0 writes the report."`
 }
@@ -61,7 +62,7 @@ func (c *witnessFaultsCmd) Run(ctx context.Context) error {
 		return err
 	}
 	opts.Shards, opts.Shard, opts.Logs = c.Shards, c.Shard, cmp.Or(opts.Logs, filepath.Join(c.Witness.Out, "logs"))
-	return c.Witness.conclude(run.Witness(ctx, w, opts, witness.Config{Scenes: c.Scenes, Length: c.Length, HotRate: c.Witness.Hot, Progress: os.Stderr}))
+	return c.Witness.conclude(run.Witness(ctx, w, opts, c.From, witness.Config{Scenes: c.Scenes, Length: c.Length, HotRate: c.Witness.Hot, Progress: os.Stderr}))
 }
 
 type witnessGrowthCmd struct {

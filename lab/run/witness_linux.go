@@ -29,8 +29,8 @@ const (
 )
 
 // Witness lends a workload's homes, lines and total rate to the independent check, which brings its own data,
-// requests and faults. With several machines, only the first gets a report.
-func Witness(ctx context.Context, w *workload.Workload, opts Options, cfg witness.Config) (report *witness.Report, err error) {
+// requests and faults. With several machines, only the first gets a report. If from is set, the nodes start with that program.
+func Witness(ctx context.Context, w *workload.Workload, opts Options, from string, cfg witness.Config) (report *witness.Report, err error) {
 	if w, err = w.Adjust(opts.Adjust); err != nil {
 		return nil, err
 	}
@@ -45,6 +45,8 @@ func Witness(ctx context.Context, w *workload.Workload, opts Options, cfg witnes
 		{Do: workload.Spoof, Until: length, PacketsPerS: 2000},
 		{Do: workload.HostileMember, Until: length, Behaviour: "capture"},
 	}
+	program := opts.Keyroute
+	opts.Keyroute, cfg.Old = cmp.Or(from, program), from != ""
 	l, ctx, err := Open(ctx, w, opts)
 	if err != nil {
 		return nil, err
@@ -64,7 +66,7 @@ func Witness(ctx context.Context, w *workload.Workload, opts Options, cfg witnes
 	for _, s := range w.Streams {
 		cfg.Rate += s.RPS
 	}
-	cfg.AccessKey, cfg.SecretKey, cfg.Seed, cfg.Faults = l.AccessKey, l.SecretKey, uint64(w.Seed), harms{l}
+	cfg.AccessKey, cfg.SecretKey, cfg.Seed, cfg.Faults = l.AccessKey, l.SecretKey, uint64(w.Seed), harms{l, program, new(sync.Map)}
 	if l.group.Size() > 1 {
 		cfg.Machines = machines{l.group}
 	}
@@ -85,7 +87,11 @@ func (m machines) Exchange(ctx context.Context, own []byte) ([][]byte, error) {
 }
 
 // harms carries out the witness's faults.
-type harms struct{ *Lab }
+type harms struct {
+	*Lab
+	program string    // under test
+	disks   *sync.Map // by device, each *realDisk
+}
 
 func (h harms) Do(a witness.Action, device int) error {
 	n := h.byDevice[device]
@@ -126,6 +132,23 @@ func (h harms) Do(a witness.Action, device int) error {
 		return os.Rename(filepath.Join(n.Dir, unplugged), filepath.Join(n.Dir, "blocks"))
 	case witness.NewNAT:
 		h.Net.ResetNAT(n.Home)
+	case witness.Restart:
+		n.Kill()
+		return n.Start()
+	case witness.Upgrade:
+		n.Kill()
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.Argv[0] = h.program
+	case witness.Garble:
+		return garble(n.Dir, uint64(h.Plan.Workload.Seed))
+	case witness.FitDisk:
+		disk, err := fitDisk(n)
+		h.disks.Store(device, disk)
+		return err
+	default:
+		disk, _ := h.disks.Load(device)
+		return disk.(*realDisk).do(a)
 	}
 	return nil
 }

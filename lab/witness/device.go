@@ -103,6 +103,9 @@ func (r *run) locate(ctx context.Context, gateway int, key string) (files []stri
 	return files, err
 }
 
+// spare names the file that a spare copy of a block would have.
+func spare(file string) string { return "spares" + strings.TrimPrefix(file, "blocks") }
+
 func (d Device) holds(file string) bool {
 	_, err := os.Stat(filepath.Join(d.Dir, file))
 	return d.Dir != "" && err == nil

@@ -205,8 +205,8 @@ func (l *load) contended() []stream {
 }
 
 // offer starts requests from one time until another, or until more is false. It does not wait for them.
-func (l *load) offer(ctx context.Context, from time.Duration, more func(at time.Duration) bool, expect record.Expect) {
-	rng, peak, contended := l.random("load"), l.peak(), l.contended()
+func (l *load) offer(ctx context.Context, from time.Duration, more func(at time.Duration) bool, expect record.Expect, extra ...stream) {
+	rng, peak, contended := l.random("load"), l.peak(), append(l.contended(), extra...)
 	for at := from; more(at) && l.until(ctx, at); at += time.Duration(rng.ExpFloat64() / (l.Rate + l.HotRate) * float64(time.Second)) {
 		streams := peak
 		if rng.Float64()*(l.Rate+l.HotRate) < l.HotRate {
@@ -220,8 +220,11 @@ func (l *load) offer(ctx context.Context, from time.Duration, more func(at time.
 		l.pending.Go(func() {
 			for _, op := range ops {
 				op.Expect = expect
-				if op = l.send(ctx, g, op); !op.Accepted() || !op.Kind.Writes() {
+				if op = l.send(ctx, g, op); !op.Accepted() {
 					return
+				}
+				if !op.Kind.Writes() {
+					continue
 				}
 				// A read that starts the moment after an acknowledgement, elsewhere, is the likeliest to be stale.
 				l.send(ctx, checker, record.Op{Kind: check, Key: op.Key, Length: 1, Expect: expect})

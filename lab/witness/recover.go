@@ -17,6 +17,7 @@ const (
 	noService     = "no_service"
 	unreadable    = "unreadable"
 	fewCopies     = "few_copies"
+	noSpare       = "no_spare"
 	plaintext     = "plaintext"
 	spoofed       = "spoof_accepted"
 	notSpread     = "not_spread"
@@ -194,6 +195,11 @@ func (r *run) readBack(ctx context.Context, all bool) {
 		defer r.mu.Unlock()
 		r.written[key], r.blocks[key] = false, files
 	})
+	each(r.raced, 8, func(i int, name string) {
+		for _, op := range survey(name) {
+			r.insist(ctx, deadline, unreadable, func() record.Op { return r.send(ctx, r.local[(i+shift)%len(r.local)], op) })
+		}
+	})
 }
 
 // awaitCopies waits until every block of a current version is on disks in two homes, so that the next scene may lose one.
@@ -205,15 +211,7 @@ func (r *run) awaitCopies(ctx context.Context) (byHomes [4]int) {
 	}
 	for pause(ctx, 0) {
 		late := r.together(ctx) > deadline
-		own := map[string][]int{}
-		for _, d := range r.hosts {
-			if r.Devices[d].Dir != "" && !r.dark[d] {
-				for _, file := range r.Devices[d].files() {
-					own[file] = append(own[file], d)
-				}
-			}
-		}
-		held := gather(ctx, r, own)
+		held := gather(ctx, r, r.inventory())
 		var counts [4]int
 		for key, files := range r.blocks {
 			for _, file := range files {
@@ -246,6 +244,19 @@ func (r *run) awaitCopies(ctx context.Context) (byHomes [4]int) {
 		pause(ctx, 3*time.Second)
 	}
 	return byHomes
+}
+
+// inventory returns, for each block on this machine, the hosts that have it.
+func (r *run) inventory() map[string][]int {
+	own := map[string][]int{}
+	for _, d := range r.hosts {
+		if r.Devices[d].Dir != "" && !r.dark[d] {
+			for _, file := range r.Devices[d].files() {
+				own[file] = append(own[file], d)
+			}
+		}
+	}
+	return own
 }
 
 func (r *run) names(devices []int) (names []string) {

@@ -13,6 +13,7 @@ import (
 	"regexp"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"keyroute.example/keyroute/lab/witness/judge"
 	"keyroute.example/keyroute/lab/witness/record"
@@ -21,10 +22,14 @@ import (
 // shown is how many violations of each kind a report has in full.
 const shown = 20
 
+const smallObject = 200_000
+
 // Tally counts requests.
 type Tally struct {
 	Sent     int `json:"sent"`
 	Answered int `json:"answered"`
+	// Slowest is the longest that an answered request took, of those that moved at most smallObject bytes.
+	Slowest time.Duration `json:"slowest_small_ns"`
 }
 
 // Report is the outcome of a run.
@@ -133,7 +138,9 @@ func Judge(rec record.Record, found ...judge.Violation) *Report {
 
 func (t Tally) add(op record.Op) Tally {
 	if t.Sent++; op.Answered() {
-		t.Answered++
+		if t.Answered++; max(op.Sent.Size, op.Got.Size) <= smallObject && op.Kind != record.Copy {
+			t.Slowest = max(t.Slowest, (op.End - op.Start).Round(10*time.Millisecond))
+		}
 	}
 	return t
 }
@@ -155,15 +162,15 @@ func (r *Report) Save(dir string) error {
 func (r *Report) Print(w io.Writer) error {
 	printf := func(format string, args ...any) { _, _ = fmt.Fprintf(w, format, args...) }
 	printf("%d requests, %d sightings of a key, %d MB of hosts' disks searched\n", len(r.Record.Ops), r.Sightings, r.Searched/1e6)
-	printf("{sent answered}: %v\nfaults: %v\n", r.Kinds, r.Faults)
+	printf("{sent answered slowest}: %v\nfaults: %v\n", r.Kinds, r.Faults)
 	if len(r.Access) > 0 {
-		printf("%d changes of rights; {sent answered}: %v\n", len(r.Record.Changes), r.Access)
+		printf("%d changes of rights; {sent answered slowest}: %v\n", len(r.Record.Changes), r.Access)
 	} else {
-		printf("%-15s %7s %8s %7s %7s %7s  %s\n", "scene", "sent", "answered", "seats", "service", "copies", "blocks in 0, 1, 2, 3 homes")
+		printf("%-15s %7s %8s %7s %7s %7s %7s  %s\n", "scene", "sent", "answered", "slowest", "seats", "service", "copies", "blocks in 0, 1, 2, 3 homes")
 	}
 	for _, s := range r.Recoveries {
 		t := r.Scenes[s.Scene]
-		printf("%-15s %7d %8d %6.1fs %6.1fs %6.1fs  %v\n", s.Scene, t.Sent, t.Answered, s.Seats, s.Service, s.Copies, s.Homes)
+		printf("%-15s %7d %8d %6.1fs %6.1fs %6.1fs %6.1fs  %v\n", s.Scene, t.Sent, t.Answered, t.Slowest.Seconds(), s.Seats, s.Service, s.Copies, s.Homes)
 	}
 	errs := slices.SortedFunc(maps.Keys(r.Errors), func(a, b string) int { return r.Errors[b] - r.Errors[a] })
 	for _, e := range errs[:min(10, len(errs))] {

@@ -16,21 +16,38 @@ import (
 type scene struct {
 	name string
 	play func(*storm)
+
+	prepare func(*storm)  // comes before the load, if set
+	lengths time.Duration // how many times Config.Length it lasts, if not once
+	expect  record.Expect
+	extra   func(*load) []stream // joins the contended load, if set
 }
 
 var scenes = []scene{
-	{"bedtime", (*storm).bedtime},
-	{"storm", func(s *storm) { s.rage(1.5, pauses, kills, cuts) }},
-	{"empty-disk", (*storm).emptyDisk},
-	{"old-disk", (*storm).oldDisk},
-	{"full-disk", (*storm).fullDisk},
-	{"sick-disk", (*storm).sickDisk},
-	{"power-cut", (*storm).powerCut},
-	{"attack", (*storm).attack},
-	{"one-home", (*storm).oneHome},
-	{"copies-asleep", (*storm).copiesAsleep},
-	{"dark-home", (*storm).darkHome},
+	{name: upgrade, play: (*storm).upgrade, lengths: 2},
+	{name: "bedtime", play: (*storm).bedtime},
+	{name: "storm", play: (*storm).tempest},
+	{name: "buckets", play: (*storm).bucketRaces},
+	{name: "album", play: (*storm).tempest, prepare: (*storm).fillAlbum, extra: (*load).album},
+	{name: "empty-disk", play: (*storm).emptyDisk},
+	{name: "old-disk", play: (*storm).oldDisk},
+	{name: "full-disk", play: (*storm).fullDisk},
+	{name: "sick-disk", play: (*storm).sickDisk},
+	{name: "stalled-disk", play: failingDisk(Stall), prepare: (*storm).fitDisk, expect: record.Spared},
+	{name: "dead-disk", play: failingDisk(Break), prepare: (*storm).fitDisk, expect: record.Spared},
+	{name: "read-only-disk", play: failingDisk(ReadOnly), prepare: (*storm).fitDisk, expect: record.Spared},
+	{name: "garbled-disk", play: (*storm).garbledDisk, expect: record.Spared},
+	{name: "power-cut", play: (*storm).powerCut},
+	{name: "attack", play: (*storm).attack},
+	{name: "one-home", play: (*storm).oneHome},
+	{name: "copies-asleep", play: (*storm).copiesAsleep},
+	{name: "spares", play: (*storm).spares},
+	{name: "night", play: (*storm).night, lengths: 4},
+	{name: "dark-home", play: (*storm).darkHome},
 }
+
+// upgrade is the first scene of a run that starts with an earlier release, and is in no other run.
+const upgrade = "upgrade"
 
 // Scenes names the scenes in the order of a whole run.
 func Scenes() (names []string) {
@@ -50,7 +67,10 @@ const (
 // Run plays the scenes. Only the first machine gets a report.
 func Run(ctx context.Context, cfg Config) (*Report, error) {
 	if len(cfg.Scenes) == 0 {
-		cfg.Scenes = Scenes()
+		cfg.Scenes = slices.DeleteFunc(Scenes(), func(name string) bool { return name == upgrade && !cfg.Old })
+	}
+	if cfg.Old != (cfg.Scenes[0] == upgrade) {
+		return nil, fmt.Errorf("a run from an earlier release, and no other, starts with the scene %q", upgrade)
 	}
 	for _, name := range cfg.Scenes {
 		if !slices.Contains(Scenes(), name) {
@@ -65,18 +85,32 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 		if r.scene = name; slices.Index(cfg.Scenes, name) < i {
 			r.scene = fmt.Sprintf("%s-%d", name, i)
 		}
-		r.Faults.Shape(true)
-		s := &storm{run: r, ctx: ctx, rng: r.random("faults"), from: r.together(ctx), taken: map[int][]record.Fault{}}
-		s.to = s.from + r.Length
-		r.logf("begins")
-		s.tasks.Go(func() { r.load.offer(ctx, s.from, func(at time.Duration) bool { return at < s.to }, "") })
-		scenes[slices.Index(Scenes(), name)].play(s)
-		s.tasks.Wait()
+		r.play(ctx, scenes[slices.Index(Scenes(), name)])
 		if r.recover(ctx); r.failure(ctx) != nil {
 			break
 		}
 	}
 	return r.finish(ctx)
+}
+
+func (r *run) play(ctx context.Context, sc scene) {
+	s := &storm{run: r, ctx: ctx, rng: r.random("faults"), taken: map[int][]record.Fault{}}
+	if sc.prepare != nil {
+		sc.prepare(s)
+	}
+	var extra []stream
+	if sc.extra != nil {
+		extra = sc.extra(r.load)
+	}
+	r.Faults.Shape(true)
+	s.from = r.together(ctx)
+	s.to = s.from + r.Length*max(1, sc.lengths)
+	r.logf("begins")
+	s.tasks.Go(func() {
+		r.load.offer(ctx, s.from, func(at time.Duration) bool { return at < s.to }, sc.expect, extra...)
+	})
+	sc.play(s)
+	s.tasks.Wait()
 }
 
 // Watch offers load while something else happens to the cooperative, and checks it once that has returned.
@@ -98,6 +132,9 @@ func Watch(ctx context.Context, cfg Config, flawless bool, meanwhile func(contex
 		defer done()
 		added, err = meanwhile(ctx)
 	}()
+	if !flawless {
+		r.pending.Go(func() { r.raceBuckets(ctx, 0, func() bool { return happening.Err() == nil }, nil) })
+	}
 	r.load.offer(ctx, r.now(), func(time.Duration) bool { return happening.Err() == nil }, expect)
 	<-happening.Done()
 	r.pending.Wait()
@@ -145,6 +182,38 @@ func begin(ctx context.Context, cfg Config) (*run, error) {
 	r.together(ctx)
 	r.logf("stored %d objects", len(r.written))
 	return r, r.failure(ctx)
+}
+
+func (s *storm) tempest() { s.rage(1.5, pauses, kills, cuts) }
+
+// upgrade restarts every device with the program under test, in a random order. Old and new do not talk, so many
+// requests are refused meanwhile.
+func (s *storm) upgrade() {
+	for i, d := range s.rng.Perm(len(s.Devices)) {
+		at := s.part(0.15 + 0.7*float64(i)/float64(len(s.Devices)))
+		s.take([]int{d}, 1, at, at+time.Second)
+		s.tasks.Go(func() {
+			s.until(s.ctx, at)
+			s.apply(Upgrade, []int{d})
+			s.mu.Lock()
+			s.upgraded[d] = true
+			s.mu.Unlock()
+			s.apply(Start, []int{d})
+			s.awaitListening(s.ctx, []int{d})
+			s.note(upgrade, []int{d}, at)
+		})
+	}
+	s.rage(4, pauses, kills)
+}
+
+// night closes nine lids in ten one by one, and opens them in another order. A third of the sleepers restart as they wake.
+func (s *storm) night() {
+	order := s.rng.Perm(len(s.hosts))[:len(s.hosts)*9/10]
+	for i, place := range order {
+		from, to := s.part(0.55*float64(i)/float64(len(order))), s.part(0.65+0.25*s.rng.Float64())
+		s.during("night", Sleep, pick(s.rng, []Action{Wake, Wake, Restart}), s.take(s.hosts[place:place+1], 1, from, to), from, to)
+	}
+	s.rage(6, pauses)
 }
 
 // bedtime closes 30% of the lids one by one, while some homes change address.
@@ -261,13 +330,13 @@ func (s *storm) store(g int, key string, size int64) []string {
 	return files
 }
 
-// holders returns the hosts, on any machine, whose disks have a block.
-func (s *storm) holders(file string) []int {
-	own := slices.DeleteFunc(slices.Clone(s.hosts), func(d int) bool { return !s.Devices[d].holds(file) })
+// holders returns the hosts, on any machine, whose disks have any of these files.
+func (s *storm) holders(files ...string) []int {
+	own := slices.DeleteFunc(slices.Clone(s.hosts), func(d int) bool { return !slices.ContainsFunc(files, s.Devices[d].holds) })
 	return slices.Concat(gather(s.ctx, s.run, own)...)
 }
 
-// copiesAsleep overwrites a key, and closes the lids over every copy of the new version.
+// copiesAsleep overwrites a key, and closes the lids over every copy of the new version, spare ones too.
 func (s *storm) copiesAsleep() {
 	name := key("album", 0, s.scene, 0)
 	var files []string
@@ -285,7 +354,7 @@ func (s *storm) copiesAsleep() {
 	pause(s.ctx, 3*time.Second)
 	from := s.now()
 	var asleep []int
-	for holders := s.holders(files[0]); len(holders) > len(asleep); holders = s.holders(files[0]) {
+	for holders := s.holders(files[0], spare(files[0])); len(holders) > len(asleep); holders = s.holders(files[0], spare(files[0])) {
 		asleep = holders
 		s.apply(Sleep, asleep)
 		pause(s.ctx, time.Second) // a copy may have been on its way
@@ -304,6 +373,52 @@ func (s *storm) copiesAsleep() {
 	s.together(s.ctx)
 	s.apply(Wake, asleep)
 	s.note("copies-asleep", asleep, from)
+}
+
+// spares closes the lids over a photo's required copies, one by one so that seats can move. It must then be read from a
+// spare copy. Once it is overwritten, that copy must not be shown again.
+func (s *storm) spares() {
+	name, file := s.sparedPhoto()
+	if name == "" {
+		s.find(noSpare, "no photo has a spare copy")
+		return
+	}
+	from, asleep := s.now(), s.holders(file)
+	for _, d := range asleep {
+		s.apply(Sleep, []int{d})
+		pause(s.ctx, 5*time.Second)
+	}
+	read := func() {
+		s.dropCaches(s.ctx)
+		deadline := s.together(s.ctx) + promptRead
+		each(s.local[:min(6, len(s.local))], 6, func(i, g int) {
+			op := record.Op{Kind: record.Get, Key: name}
+			if i%2 == 1 {
+				op.Kind, op.Offset, op.Length = record.Range, 10_000, 20_000
+			}
+			s.insist(s.ctx, deadline, noSpare, func() record.Op { return s.send(s.ctx, g, op) })
+		})
+		s.together(s.ctx)
+	}
+	if read(); s.machine() == 0 {
+		s.store(s.local[0], name, 140_000)
+	}
+	read()
+	s.until(s.ctx, s.to)
+	s.apply(Wake, asleep)
+	s.note("holders-asleep", asleep, from)
+}
+
+// sparedPhoto waits for one of the first photos to have a spare copy, and returns its key and its block.
+func (s *storm) sparedPhoto() (name, file string) {
+	for n, deadline := 0, s.from+copiesWithin; s.together(s.ctx) < deadline && pause(s.ctx, 100*time.Millisecond); n++ {
+		name = s.load.photo(n % photosEach)
+		files, _ := s.locate(s.ctx, s.local[0], name)
+		if files = gather(s.ctx, s.run, files)[0]; len(files) == 1 && s.homesOf(s.holders(files[0], spare(files[0]))) > s.homesOf(s.holders(files[0])) {
+			return name, files[0]
+		}
+	}
+	return "", ""
 }
 
 func (r *run) homesOf(hosts []int) int {

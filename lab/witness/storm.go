@@ -19,6 +19,7 @@ type storm struct {
 	from, to time.Duration
 	taken    map[int][]record.Fault // by device; one device has one fault at a time
 	tasks    sync.WaitGroup
+	victim   []int // the host whose disk is to fail
 }
 
 // between draws a time in seconds.

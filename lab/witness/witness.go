@@ -1,4 +1,4 @@
-// Package witness checks Keyroute's promises from outside. It was written from docs/promises.md alone, and shares no
+// Package witness checks Keyroute's promises from outside. It was written from the manual alone, and shares no
 // code with the product or with the lab's own generator and checker. It offers load through S3 while it injects seeded
 // faults, records every request and reply, and has package judge weigh the record.
 //
@@ -56,6 +56,16 @@ const (
 	Unplug   Action = "unplug"    // take its blocks' directory away while it runs
 	Replug   Action = "replug"    // end that
 	NewNAT   Action = "nat-reset" // give its home a new public address
+	Restart  Action = "restart"   // kill it, awake or asleep, and start it
+	Upgrade  Action = "upgrade"   // kill it, and use the program under test from its next start
+	Garble   Action = "garble"    // flip a few bits in its index, its roster and its lists of blocks
+
+	FitDisk  Action = "fit-disk"  // restart it on a real file system of its own, which the next four need
+	Stall    Action = "stall"     // make every write to its disk hang
+	Unstall  Action = "unstall"   // end that
+	Break    Action = "break"     // make its disk fail every call, and lose what was not synced
+	ReadOnly Action = "read-only" // make its disk turn read-only, as after an error
+	Refit    Action = "refit"     // kill it, and give it a sound disk with what that one has kept
 )
 
 // Faults is the means of harming a cooperative. Every machine makes the same calls.
@@ -89,6 +99,9 @@ type Config struct {
 	Machines             Machines  // nil on one machine
 	Epoch                time.Time // the same instant on every machine
 
+	// Old means that the devices start with an earlier release, until the scene "upgrade".
+	Old bool
+
 	Seed     uint64
 	Scenes   []string      // from Scenes; empty means all
 	Length   time.Duration // of each scene's load
@@ -113,12 +126,15 @@ type run struct {
 	violations []judge.Violation
 	written    map[string]bool     // keys that this machine has tried to change; true until read back
 	blocks     map[string][]string // by key, the files of its version
+	raced      []string            // buckets that came and went
+	upgraded   map[int]bool
 	recoveries []Recovery
 	broken     error // the first fault that could not be carried out
 }
 
 func newRun(cfg Config) (*run, error) {
 	r := &run{Config: cfg, clients: map[int]*client.Client{}, dark: map[int]bool{}, written: map[string]bool{}, blocks: map[string][]string{}}
+	r.upgraded = map[int]bool{}
 	for i, d := range cfg.Devices {
 		if d.Host {
 			r.hosts = append(r.hosts, i)
@@ -168,11 +184,13 @@ func (r *run) client(gateway int) *client.Client {
 
 // send makes one request through one of this machine's gateways, and records it.
 func (r *run) send(ctx context.Context, gateway int, op record.Op) record.Op {
-	op.Scene = r.scene
+	r.mu.Lock()
+	op.Scene, op.Old = r.scene, r.Old && !r.upgraded[gateway]
+	r.mu.Unlock()
 	op = r.client(gateway).Do(ctx, op)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.record.Ops = append(r.record.Ops, op); op.Kind.Writes() {
+	if r.record.Ops = append(r.record.Ops, op); op.Kind.Writes() && op.Expect != record.Racing {
 		r.written[op.Key] = true
 	}
 	return op

@@ -8,11 +8,13 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -66,16 +68,20 @@ func (c *Client) Do(ctx context.Context, op record.Op) record.Op {
 		c.multipart(ctx, &op)
 	case record.Copy:
 		c.copy(ctx, &op)
-	case record.Delete:
+	case record.Delete, record.RemoveBucket:
 		c.call(ctx, &op, http.MethodDelete, op.Key, nil, nil, nil)
 	case record.List:
 		c.list(ctx, &op)
 	case record.Buckets:
 		c.buckets(ctx, &op)
+	case record.MakeBucket:
+		c.call(ctx, &op, http.MethodPut, op.Key, nil, nil, nil)
+	case record.HeadBucket:
+		c.call(ctx, &op, http.MethodHead, op.Key, nil, nil, nil)
 	default:
 		c.read(ctx, &op)
 	}
-	op.End = time.Since(c.Epoch)
+	op.End, op.Abandoned = time.Since(c.Epoch), op.Status == 0 && ctx.Err() != nil
 	return op
 }
 
@@ -124,7 +130,7 @@ func (c *Client) send(ctx context.Context, op *record.Op, method, path string, h
 	}
 	op.Silence = max(op.Silence, time.Since(began))
 	if err != nil {
-		op.Error = err.Error()
+		op.Error, op.Unsent = err.Error(), errors.Is(err, syscall.ECONNREFUSED)
 		return nil
 	}
 	if op.Status = resp.StatusCode; op.Accepted() {

@@ -117,6 +117,9 @@ func (c *Client) buckets(ctx context.Context, op *record.Op) {
 func (c *Client) list(ctx context.Context, op *record.Op) {
 	bucket, prefix, _ := strings.Cut(op.Key, "/")
 	query := url.Values{"list-type": {"2"}, "prefix": {prefix}, "max-keys": {strconv.FormatInt(op.Length, 10)}}
+	if op.After != "" {
+		query.Set("start-after", strings.TrimPrefix(op.After, bucket+"/"))
+	}
 	var page struct {
 		IsTruncated bool
 		Contents    []struct {

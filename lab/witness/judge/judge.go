@@ -21,15 +21,17 @@ type Violation struct {
 
 // The kinds of violation that a record can show.
 const (
-	WrongBytes   = "wrong_bytes"     // content, size, metadata or an ETag that nobody had sent to that key
-	WrongListing = "wrong_listing"   // out of order, outside its prefix, or too long
-	Stale        = "stale_read"      // no single order of a key's writes explains the replies
-	Lost         = "lost_write"      // a key was absent that no deletion explains
-	WrongError   = "wrong_error"     // a failure that the manual does not allow
-	Hung         = "hung"            // a gateway neither answered nor refused
-	NotRefused   = "not_refused"     // a request that had to get a prompt 503 did not
-	NotServed    = "failed_request"  // a request that had to succeed did not
-	NotShed      = "shed_write_seen" // a PUT that got SlowDown took effect
+	WrongBytes   = "wrong_bytes"      // content, size, metadata or an ETag that nobody had sent to that key
+	WrongListing = "wrong_listing"    // out of order, outside its prefix, or too long
+	Stale        = "stale_read"       // no single order of a key's writes explains the replies
+	Lost         = "lost_write"       // a key was absent that no deletion explains
+	WrongError   = "wrong_error"      // a failure that the manual does not allow
+	Hung         = "hung"             // a gateway neither answered nor refused
+	NotRefused   = "not_refused"      // a request that had to get a prompt 503 did not
+	NotServed    = "failed_request"   // a request that had to succeed did not
+	NotShed      = "shed_write_seen"  // a PUT that got SlowDown took effect
+	FailedWon    = "failed_write_won" // a write that had failed replaced one that began later and was acknowledged
+	BucketRace   = "bucket_race"      // no single order explains the replies about a bucket that came and went
 )
 
 const (
@@ -73,12 +75,14 @@ func Check(r record.Record) (violations []Violation, sightings int) {
 	c := &court{faults: r.Faults, registers: map[string]*register{}, uploads: map[string]string{}, void: map[*record.Op]bool{}}
 	c.rights = NewRights(r.Changes)
 	c.checkChanges(r.Changes)
-	var copies []*record.Op
+	var copies, racing []*record.Op
 	for i := range r.Ops {
 		op := &r.Ops[i]
 		c.checkReply(op)
 		c.checkAccess(op)
 		switch {
+		case op.Expect == record.Racing:
+			racing = append(racing, op)
 		case op.Kind == record.Delete && c.void[op]:
 		case op.Kind == record.Delete:
 			c.register(op.Key).deletions = append(c.register(op.Key).deletions, op)
@@ -97,6 +101,7 @@ func Check(r record.Record) (violations []Violation, sightings int) {
 	keys := slices.Sorted(maps.Keys(c.registers))
 	for i := range r.Ops {
 		switch op := &r.Ops[i]; {
+		case op.Expect == record.Racing:
 		case op.Kind == record.List && op.Answered():
 			c.seeListing(op, keys)
 		case op.Kind == record.Copy && op.Absent():
@@ -116,6 +121,7 @@ func Check(r record.Record) (violations []Violation, sightings int) {
 		c.checkOrder(c.registers[key])
 		sightings += c.registers[key].sightings
 	}
+	c.checkBuckets(racing)
 	return c.violations, sightings
 }
 
@@ -172,7 +178,7 @@ func (c *court) see(key string, op *record.Op, got *record.Object) {
 
 // seeListing treats a page as a read of every key that it covers, shown or not.
 func (c *court) seeListing(op *record.Op, keys []string) {
-	shown, last := map[string]bool{}, ""
+	shown, last := map[string]bool{}, op.After
 	for _, e := range op.Entries {
 		if e.Key <= last || !strings.HasPrefix(e.Key, op.Key) {
 			c.find(WrongListing, e.Key+" is out of place", op)
@@ -180,7 +186,7 @@ func (c *court) seeListing(op *record.Op, keys []string) {
 		shown[e.Key], last = true, e.Key
 		c.see(e.Key, op, &e.Object)
 	}
-	if int64(len(op.Entries)) > op.Length || op.Truncated && last == "" {
+	if int64(len(op.Entries)) > op.Length || op.Truncated && len(op.Entries) == 0 {
 		c.find(WrongListing, fmt.Sprintf("a page has %d entries", len(op.Entries)), op)
 	}
 	first, _ := slices.BinarySearch(keys, op.Key)
@@ -188,7 +194,7 @@ func (c *court) seeListing(op *record.Op, keys []string) {
 		if !strings.HasPrefix(key, op.Key) || op.Truncated && key > last {
 			break
 		}
-		if !shown[key] {
+		if !shown[key] && key > op.After {
 			c.see(key, op, nil)
 		}
 	}
@@ -207,11 +213,12 @@ func (c *court) checkReply(op *record.Op) {
 		c.find(WrongBytes, "a write was acknowledged with another ETag", op)
 	case op.Expect == record.Refused && (op.Status != 503 || op.End-op.Start > op.Within):
 		c.find(NotRefused, said, op)
-	case op.Expect == record.Served && !op.Answered():
+	case op.Expect == record.Served && !op.Answered(), op.Expect == record.Spared && !op.Answered() && op.Code != "SlowDown":
 		c.find(NotServed, said, op)
 	case op.Silence > longestSilence && op.Sent.Size <= smallBody && op.Kind != record.Copy && !disturbed():
 		c.find(Hung, said, op)
 	case op.Accepted(), op.Status == 503, op.Absent() && (op.Kind == record.Copy || !op.Kind.Writes() && op.Kind != record.List):
+	case op.Expect == record.Racing && op.Answered(): // checkBuckets weighs it
 	case op.Denied() && len(op.By) > 0: // checkAccess weighs it
 	case op.Status == 507 && c.during(op, func(f record.Fault) bool { return f.Do == record.FullDisk }):
 	// A server that refuses a long body may close the connection before the client has read why.

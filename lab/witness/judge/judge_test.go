@@ -73,9 +73,10 @@ func TestPlantedViolations(t *testing.T) {
 		ops        ops
 	}{
 		{"overlapping writes in either order", "", ops{put(1, 0, 5), put(2, 1, 4), get(1, 6, 7)}},
-		{"a failed write takes effect late", "", ops{failed(put(1, 0, 1)), put(2, 2, 3), get(2, 4, 5), get(1, 6, 7)}},
+		{"a failed write takes effect late", "", ops{put(2, 0, 1), failed(put(1, 2, 3)), get(2, 4, 5), get(1, 6, 7)}},
+		{"a failed write replaces one beside it", "", ops{failed(put(1, 0, 3)), put(2, 1, 2), get(2, 4, 5), get(1, 6, 7)}},
 		{"a shed write has no effect", "", ops{put(1, 0, 1), shed(put(2, 2, 3)), get(1, 4, 5)}},
-		{"a failed deletion takes effect late", "", ops{failed(del(0, 1)), put(1, 2, 3), get(0, 4, 5), get(0, 6, 7)}},
+		{"a failed deletion takes effect late", "", ops{put(1, 0, 1), failed(del(2, 3)), get(1, 4, 5), get(0, 6, 7)}},
 		{"a failed copy takes effect", "", ops{put(1, 0, 1), failed(copied(1, 2, 3)), ofCopy(get(1, 4, 5))}},
 		{"a copy of an upload has its MD5", "", ops{with(put(1, 0, 1), func(o *record.Op) { o.MD5 = "e8" }), copied(8, 2, 3)}},
 		{"a full page ends before a key", "", ops{put(1, 0, 1), ofCopy(put(2, 0, 1)), with(list(2, 3, entry("b/c", 2)), func(o *record.Op) { o.Truncated = true })}},
@@ -87,12 +88,17 @@ func TestPlantedViolations(t *testing.T) {
 		{"a deleted object returns", Stale, ops{put(1, 0, 1), del(2, 3), get(1, 4, 5)}},
 		{"an old version is listed", Stale, ops{put(1, 0, 1), put(2, 2, 3), list(4, 5, entry("b/k", 1))}},
 		{"an old version is copied", Stale, ops{put(1, 0, 1), put(2, 2, 3), copied(1, 4, 5)}},
+		{"a failed write replaces a later one", FailedWon, ops{failed(put(1, 0, 1)), put(2, 2, 3), get(1, 4, 5)}},
+		{"a failed write undoes a later deletion", FailedWon, ops{failed(put(1, 0, 1)), del(2, 3), get(1, 4, 5)}},
+		{"a failed deletion removes a later write", Lost, ops{failed(del(0, 1)), put(1, 2, 3), get(0, 4, 5)}},
+		{"a listing starts too early", WrongListing, ops{put(1, 0, 1), with(list(2, 3, entry("b/k", 1)), func(o *record.Op) { o.After = "b/k" })}},
+		{"a sick disk fails a request", NotServed, ops{expect(failed(get(1, 0, 1)), record.Spared)}},
 		{"a write is lost", Lost, ops{put(1, 0, 1), get(0, 2, 3)}},
 		{"a write after a deletion is lost", Lost, ops{del(0, 1), put(1, 2, 3), get(0, 4, 5)}},
 		{"a write is not listed", Lost, ops{put(1, 0, 1), list(2, 3)}},
 		{"a copy is lost", Lost, ops{put(1, 0, 1), copied(1, 2, 3), ofCopy(get(0, 4, 5))}},
 		{"a key blinks", Lost, ops{put(1, 0, 1), failed(del(2, 3)), get(0, 4, 5), get(1, 6, 7)}},
-		{"one failed deletion removes two writes", Lost, ops{failed(del(0, 1)), put(1, 2, 3), get(0, 4, 5), put(2, 6, 7), get(0, 8, 9)}},
+		{"one failed deletion removes two writes", Lost, ops{failed(del(0, 7)), put(1, 2, 3), get(0, 4, 5), put(2, 6, 7), get(0, 8, 9)}},
 		{"bytes that nobody sent", WrongBytes, ops{put(1, 0, 1), get(9, 2, 3)}},
 		{"another key's bytes", WrongBytes, ops{put(1, 0, 1), ofCopy(get(1, 2, 3))}},
 		{"bytes from the future", WrongBytes, ops{get(1, 0, 1), put(1, 2, 3)}},
@@ -121,13 +127,23 @@ func TestPlantedViolations(t *testing.T) {
 // TestAgainstPorcupine compares the judge with an exhaustive search on random histories. It must never accuse
 // wrongly. Without deletions it must miss nothing, and with them very little.
 func TestAgainstPorcupine(t *testing.T) {
+	type state struct {
+		content uint64
+		began   time.Duration // the latest start of an acknowledged write
+	}
 	model := porcupine.Model{
-		Init: func() any { return uint64(0) },
-		Step: func(state, in, _ any) (bool, any) {
-			if o := in.(record.Op); !o.Kind.Writes() {
-				return state == o.Got.Content, state
+		Init: func() any { return state{} },
+		Step: func(before, in, _ any) (bool, any) {
+			switch s, o := before.(state), in.(record.Op); {
+			case !o.Kind.Writes():
+				return s.content == o.Got.Content, s
+			case o.Accepted():
+				return true, state{o.Sent.Content, max(s.began, o.Start)}
+			case s.began > o.End:
+				return true, s
+			default:
+				return true, state{o.Sent.Content, s.began}
 			}
-			return true, in.(record.Op).Sent.Content
 		},
 	}
 	wrong, missed := 0, 0

@@ -35,7 +35,7 @@ type version struct {
 	settled, current   time.Duration
 }
 
-// written allows a write that failed to take effect at any later time, or never.
+// written allows a write that failed to take effect at any later time, or never. See outdates for the one limit.
 func written(op *record.Op, object record.Object) *version {
 	v := &version{Object: object, write: op, first: op, last: op, settled: op.End, current: op.Start}
 	if !op.Accepted() {
@@ -51,6 +51,24 @@ func (v *version) seenBy(op *record.Op, end time.Duration) {
 	if op.Start > v.current {
 		v.current, v.last = op.Start, op
 	}
+}
+
+// outdates reports whether a write is one that the failed write must not replace. Earlier releases did not promise that.
+func outdates(write, failed *record.Op) bool {
+	return write.Accepted() && !failed.Accepted() && !failed.Abandoned && write.Start > failed.End && (!write.Old || !failed.Old)
+}
+
+// barring returns a version that had taken effect before a time, and that a failed write must not replace, or nil.
+func (t timeline) barring(failed *record.Op, before time.Duration) *version {
+	if failed == nil || failed.Accepted() {
+		return nil
+	}
+	for _, v := range t.versions {
+		if v.settled < before && outdates(v.write, failed) {
+			return v
+		}
+	}
+	return nil
 }
 
 // timeline is versions in the order in which they settled.
@@ -96,19 +114,26 @@ func (c *court) checkOrder(r *register) {
 			break
 		}
 	}
+	for _, v := range stored {
+		if u := all.barring(v.write, v.current); u != nil {
+			c.find(FailedWon, r.key+": a write that had failed was seen after a later one", v.write, u.write, u.first, v.last)
+			break
+		}
+	}
 	c.checkAbsences(r, newTimeline(stored), deleted)
 }
 
 // checkAbsences finds a deletion, or the key's beginning, for each reply that showed no object. Deletions look alike,
 // so any that fits will do. One that failed can take effect only once, and is spent only when nothing else fits.
+// The one that failed first is spent first, since it can explain the least.
 func (c *court) checkAbsences(r *register, stored timeline, deleted []*version) {
-	slices.SortFunc(deleted, func(a, b *version) int { return cmp.Compare(b.current, a.current) })
+	slices.SortFunc(deleted, func(a, b *version) int { return cmp.Compare(a.write.End, b.write.End) })
 	deleted = append(deleted, &version{settled: always, current: always})
 	slices.SortFunc(r.absences, func(a, b *record.Op) int { return cmp.Compare(a.End, b.End) })
 	n := len(stored.versions)
 	for _, op := range r.absences {
 		fits := func(d *version) bool {
-			return d.current <= op.End && stored.conflict(n, min(d.settled, op.End), max(d.current, op.Start)) == nil
+			return d.current <= op.End && stored.conflict(n, min(d.settled, op.End), max(d.current, op.Start)) == nil && stored.barring(d.write, op.Start) == nil
 		}
 		if slices.ContainsFunc(deleted, func(d *version) bool { return d.settled != never && fits(d) }) {
 			continue

@@ -24,6 +24,11 @@ const (
 	Head      Kind = "head"
 	List      Kind = "list"
 	Buckets   Kind = "buckets" // lists the caller's buckets
+
+	// The key of these is a bucket's name.
+	MakeBucket   Kind = "make-bucket"
+	RemoveBucket Kind = "remove-bucket"
+	HeadBucket   Kind = "head-bucket"
 )
 
 // Writes reports whether a request of this kind changes its key.
@@ -36,6 +41,8 @@ type Expect string
 const (
 	Served  Expect = "served"  // nothing is wrong, so it must succeed
 	Refused Expect = "refused" // it cannot be done safely, so it must get 503 within Op.Within
+	Spared  Expect = "spared"  // the fault is one that no request may feel, so it must succeed or get SlowDown
+	Racing  Expect = "racing"  // its bucket comes and goes, so a 404 or a 409 about the bucket is an answer
 )
 
 // Object is a version, as it was sent or as a reply described it.
@@ -63,6 +70,8 @@ type Op struct {
 	MD5     string        `json:"md5,omitempty"` // of a multipart upload's whole content
 	Offset  int64         `json:"offset,omitempty"`
 	Length  int64         `json:"length,omitempty"` // of a range, or of a page of a listing
+	After   string        `json:"after,omitempty"`  // the key after which a listing starts
+	Old     bool          `json:"old,omitempty"`    // the gateway still ran an earlier release
 	Expect  Expect        `json:"expect,omitempty"`
 	Within  time.Duration `json:"within,omitempty"`
 
@@ -70,6 +79,10 @@ type Op struct {
 	End   time.Duration `json:"end"`
 	// Silence is the longest wait for a reply's header.
 	Silence time.Duration `json:"silence,omitempty"`
+	// Abandoned means that the client stopped waiting, so the gateway may have carried on after End.
+	Abandoned bool `json:"abandoned,omitempty"`
+	// Unsent means that the gateway took no connection.
+	Unsent bool `json:"unsent,omitempty"`
 	// Status is zero if no header came.
 	Status int    `json:"status"`
 	Code   string `json:"code,omitempty"`
@@ -94,7 +107,9 @@ func (o *Op) Absent() bool {
 func (o *Op) Denied() bool { return o.Status == 403 }
 
 // Answered reports whether the request was carried out in full.
-func (o *Op) Answered() bool { return o.Accepted() && o.Error == "" || o.Absent() }
+func (o *Op) Answered() bool {
+	return o.Accepted() && o.Error == "" || o.Absent() || o.Expect == Racing && (o.Status == 404 || o.Status == 409)
+}
 
 // Fault is something done to devices or homes.
 type Fault struct {
