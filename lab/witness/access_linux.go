@@ -1,8 +1,10 @@
 package witness
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -36,9 +38,12 @@ const (
 // rosterWithin is how long an admission, a revocation or an expulsion may take to hold at a host that is awake.
 const rosterWithin = 10 * time.Second
 
+// firstOpen is the first of the buckets that are shared with everyone, and not by name.
+const firstOpen = 5
+
 var (
 	keepers = []string{"ann", "bob", "cat", "dan", "eve", "fay", "gus"} // each has one laptop
-	owners  = []int{ann, bob, cat, dan, bob}                            // of the buckets
+	owners  = []int{ann, bob, cat, dan, bob, ann, bob}                  // of the buckets
 
 	setting    = regexp.MustCompile(`(?m)^export AWS_(?:ENDPOINT_URL|ACCESS_KEY_ID|SECRET_ACCESS_KEY)=(\S+)`)
 	sharedName = regexp.MustCompile(`\S+-shared-\w{8}`)
@@ -49,7 +54,8 @@ type town struct {
 	*run
 	*street.Street
 	aliases  [dan + 1]map[string]string
-	weather  sync.Mutex // held during each fault of hosts
+	weather  sync.Mutex   // held during each fault of hosts
+	opening  sync.RWMutex // read-held while a bucket's sharing with everyone changes, and held during a change of keys
 	shutOut  map[int]time.Duration
 	expelled string // the laptop that went with its keeper
 }
@@ -100,7 +106,7 @@ func (t *town) must(ctx context.Context, node, input string, args ...string) (ou
 
 // change records a change of a right, which is what do brings about.
 func (t *town) change(c record.Change, do func() error) (end time.Duration) {
-	c.Start = t.now()
+	c.Start = cmp.Or(c.Start, t.now())
 	if err := do(); err != nil {
 		c.Error = err.Error()
 	}
@@ -178,10 +184,14 @@ func (t *town) found(ctx context.Context) {
 			if guest == owner {
 				continue
 			}
-			if _, err := t.Once(ctx, device(guest), code, "bucket", "accept"); err == nil {
-				t.find(judge.NoRight, device(guest)+" accepted another member's code")
+			whom := "--all"
+			if b < firstOpen {
+				whom = keepers[guest]
+				if _, err := t.Once(ctx, device(guest), code, "bucket", "accept"); err == nil {
+					t.find(judge.NoRight, device(guest)+" accepted another member's code")
+				}
 			}
-			code = t.must(ctx, device(owner), "", "bucket", "share", name, keepers[guest])
+			code = t.must(ctx, device(owner), "", "bucket", "share", name, whom)
 			t.aliases[guest][name] = sharedName.FindString(t.must(ctx, device(guest), code, "bucket", "accept"))
 			t.given(grantee(guest), name, record.Reading)
 		}
@@ -207,7 +217,10 @@ func (t *town) play(ctx context.Context) {
 	}
 	tasks.Go(func() { t.load.offer(ctx, t.now(), func(time.Duration) bool { return going.Err() == nil }, "") })
 	repeat("faults", func(rng *rand.Rand) { t.strike(ctx, rng, 1+rng.IntN(2), pick(rng, []Action{Freeze, Kill})) })
-	for b, owner := range owners {
+	for b := firstOpen; b < len(owners); b++ {
+		repeat(fmt.Sprint("open", b), func(rng *rand.Rand) { t.reopen(ctx, rng, b) })
+	}
+	for b, owner := range owners[:firstOpen] {
 		for guest := range t.aliases {
 			if guest != owner {
 				repeat(fmt.Sprint("grants", b, guest), func(rng *rand.Rand) { t.regrant(ctx, rng, b, guest) })
@@ -221,7 +234,7 @@ func (t *town) play(ctx context.Context) {
 	steps := map[string]func(){
 		"a device is revoked":   func() { t.revoke(ctx) },
 		"a member is expelled":  func() { t.expel(ctx) },
-		"a member recovers":     func() { t.replace(ctx) },
+		"a member recovers":     func() { t.recoverEras(ctx) },
 		"most hosts are paused": func() { t.strike(ctx, rng, 4, Freeze) },
 		"all hosts are killed":  func() { t.strike(ctx, rng, len(t.hosts), Kill) },
 	}
@@ -263,16 +276,60 @@ func (t *town) regrant(ctx context.Context, rng *rand.Rand, b, guest int) {
 	if rng.IntN(2) == 0 && caller == ann {
 		caller = annsOther
 	}
-	args := map[record.Right][]string{record.Nothing: {"unshare"}, record.Reading: {"share"}, record.Writing: {"share", "--write"}}[right]
 	c := t.client(caller)
 	t.change(record.Change{Who: grantee(guest), Bucket: name, Right: right, By: c.By}, func() error {
-		_, err := t.Once(ctx, c.Name, "", slices.Concat([]string{"bucket"}, args, []string{name, keepers[guest]})...)
+		_, err := t.Once(ctx, c.Name, "", granting(right, name, keepers[guest])...)
 		if err != nil && strings.Contains(err.Error(), "there is no member with access") {
 			return nil // the owner is told that the guest has none
 		}
 		return err
 	})
 	pause(ctx, seconds(rng, 0, 4))
+}
+
+func granting(right record.Right, bucket, whom string) []string {
+	verb := map[record.Right][]string{record.Nothing: {"unshare"}, record.Reading: {"share"}, record.Writing: {"share", "--write"}}[right]
+	return slices.Concat([]string{"bucket"}, verb, []string{bucket, whom})
+}
+
+// guests returns all members but a bucket's owner.
+func guests(b int) []int {
+	return slices.DeleteFunc([]int{ann, bob, cat, dan}, func(member int) bool { return member == owners[b] })
+}
+
+// reopen sets everyone's right in one bucket. A guest's right counts once they have accepted the code.
+func (t *town) reopen(ctx context.Context, rng *rand.Rand, b int) {
+	defer pause(ctx, seconds(rng, 1, 5))
+	t.opening.RLock()
+	defer t.opening.RUnlock()
+	c, right, name := t.client(owners[b]), record.Right(rng.IntN(3)), bucket("hot", b)
+	start := t.now()
+	code, err := t.Once(ctx, c.Name, "", granting(right, name, "--all")...)
+	each(guests(b), len(t.aliases), func(_, guest int) {
+		t.change(record.Change{Who: grantee(guest), Bucket: name, Right: right, By: c.By, Start: start}, func() error {
+			if err != nil || right == record.Nothing {
+				return err
+			}
+			_, err := t.Once(ctx, t.client(guest).Name, code, "bucket", "accept")
+			return err
+		})
+	})
+}
+
+// rekeying wraps a revocation, after which the codes of the member's open buckets no longer hold.
+func (t *town) rekeying(member int, revoke func() error) func() error {
+	return func() error {
+		t.opening.Lock()
+		defer t.opening.Unlock()
+		for b := firstOpen; b < len(owners); b++ {
+			for _, guest := range guests(b) {
+				if owners[b] == member {
+					t.change(record.Change{Who: grantee(guest), Bucket: bucket("hot", b)}, func() error { return errors.New("it gets a new code") })
+				}
+			}
+		}
+		return revoke()
+	}
 }
 
 // lendKey makes a limited key for a caller, and soon removes it. The caller goes on using it until the next.
@@ -313,7 +370,7 @@ func (t *town) phrase(member int) string {
 
 func (t *town) revoke(ctx context.Context) {
 	device := t.client(annsOther).Name
-	t.shut(ctx, annsOther, "device "+device, t.command(ctx, t.client(ann).Name, "device", "revoke", device, t.phrase(ann)))
+	t.shut(ctx, annsOther, "device "+device, t.rekeying(ann, t.command(ctx, t.client(ann).Name, "device", "revoke", "--yes", device, t.phrase(ann))))
 }
 
 // expel leaves time after two votes, which must change nothing.
@@ -380,10 +437,19 @@ func (t *town) checkRefused(ctx context.Context, caller int, since time.Duration
 	}
 }
 
+// recoverEras has Bob lose three devices. With the third he revokes the second, so the fourth needs the keys of two eras.
+// The first is left alone, as revoking it would take back its vote.
+func (t *town) recoverEras(ctx context.Context) {
+	t.replace(ctx, 2)
+	t.replace(ctx, 3)
+	t.change(record.Change{Who: "device bob2", Within: rosterWithin}, t.rekeying(bob, t.command(ctx, "bob3", "device", "revoke", "--yes", "bob2", t.phrase(bob))))
+	pause(ctx, rosterWithin)
+	t.replace(ctx, 4)
+}
+
 // replace destroys Bob's only device, and makes a new one from his phrase. It must list all his buckets, and read all of his own.
-func (t *town) replace(ctx context.Context) {
-	const device = "bob2"
-	old := t.client(bob).Name
+func (t *town) replace(ctx context.Context, n int) {
+	device, old := fmt.Sprint("bob", n), t.client(bob).Name
 	t.mu.Lock()
 	t.record.Faults = append(t.record.Faults, record.Fault{Do: string(Wipe), On: []string{old}, Start: t.now(), End: t.now() + 24*time.Hour})
 	t.mu.Unlock()
@@ -391,7 +457,7 @@ func (t *town) replace(ctx context.Context) {
 	t.fail(os.RemoveAll(filepath.Join(t.Dir, old)))
 	t.change(record.Change{Who: "device " + device, Right: record.Writing, Within: rosterWithin}, func() error {
 		ticket := t.must(ctx, t.client(dan).Name, "", "ticket")
-		t.must(ctx, device, ticket, "recover", "--device", device, "--listen", street.Address(3100), "--s3", street.Address(4100), t.phrase(bob))
+		t.must(ctx, device, ticket, "recover", "--device", device, "--listen", street.Address(3100+n), "--s3", street.Address(4100+n), t.phrase(bob))
 		t.fail(t.Start(device))
 		t.connect(ctx, bob, bob, device, "")
 		t.insist(ctx, t.now()+serviceWithin, noService, func() record.Op { return t.send(ctx, bob, record.Op{Kind: record.Buckets}) })
