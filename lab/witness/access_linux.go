@@ -167,6 +167,9 @@ func (t *town) found(ctx context.Context) {
 	for m := range t.aliases {
 		t.aliases[m] = map[string]string{}
 		t.given("member "+keepers[m], "", record.Writing)
+		if m != cat {
+			t.given("member "+keepers[m], bucket("hot", cat), record.Writing)
+		}
 	}
 	for caller := range annsKey {
 		t.given("device "+device(caller), "", record.Writing)
@@ -379,15 +382,13 @@ func (t *town) expel(ctx context.Context) {
 	_, _ = vote(ann)(), vote(bob)()
 	pause(ctx, rosterWithin/2)
 	t.expelled = laptopOf(keepers[cat])
-	from := t.now()
-	t.shut(ctx, cat, "member "+keepers[cat], vote(dan))
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	for _, guest := range []int{ann, bob, dan} {
-		t.record.Changes = append(t.record.Changes, record.Change{
-			Who: grantee(guest), Bucket: bucket("hot", cat), Start: from, End: t.now(), Error: "the manual does not say whether grants outlive their owner",
-		})
-	}
+	t.shut(ctx, cat, "member "+keepers[cat], func() error {
+		from, err := t.now(), vote(dan)()
+		for _, guest := range guests(cat) { // grants end with their owner's membership
+			t.change(record.Change{Who: "member " + keepers[guest], Bucket: bucket("hot", cat), Start: from, Within: rosterWithin}, func() error { return err })
+		}
+		return err
+	})
 }
 
 // shut shuts a caller out. Its device goes on running, and asking.
