@@ -1,0 +1,37 @@
+# A relay paces what it passes on, and then needs few sprayed holes
+
+## The problem
+
+Three aims pulled against each other: take relays off the hosts' lines, hold at most 256 ports in a home, and leave `hard-nats` no worse. A hole cost 256 ports, and homes held up to 7,400.
+
+## The runs
+
+`hard-nats --scale 0.3 --duration 70s --no-audit`, one run each on four cores. Other layers changed between rows, the reader above all.
+
+| Build | On time | Most ports | Packets lost in modems' buffers | Dropped by relays |
+|---|---|---|---|---|
+| a12b2de | 99.75% | 2,598 | 22,290 | 322 |
+| Members' doors before any host's line (4d49fa6) | 98.75% | 2,596 | not read | 10,783 |
+| The same with no spraying | 98.32% | 297 | 36,840 | 18,179 |
+| 64 sockets, within 256 ports | 95.68% | 343 | 27,860 | 56,820 |
+| And half the preference for members' doors | 98.89% | 332 | 19,490 | 6,507 |
+| That preference with full spraying | 96.81% | 3,632 | 26,240 | 18,305 |
+| Within 256 ports, and a relay's queue counts as its load | 98.96% | 388 | 42,790 | 1 |
+| That load, full spraying, and the old order of relays | 99.96% | 2,336 | 7,987 | 0 |
+| Within 256 ports, members' doors first, and relays pace (0aa15e9, kept) | 99.80% | 356 | 2,490 | 1,855 |
+
+The rows between the named commits were uncommitted settings of the same code.
+
+## What it was
+
+I first blamed the lack of holes, but full spraying did no better. The misses were bursts at a few doors. Each sender starts at its own line's rate, and a striped read has three at once. The door passed all
+of it to its modem, where small calls waited and were lost. It also called itself idle, since its load was a share of a rate that only its own uploads measured.
+
+Now bulk data waits in the relay, which sends it like its own: paced, with pings, and announced to its home. Small calls overtake it, and the queue is the load that it states.
+
+The old order with full spraying is the best row, by about one run's noise. It lost because a home's ports are not ours to use up, and because its hatches are hosts.
+
+## Ports
+
+A symmetric node counts its peers and recent attempts against its part of 256. It learns how long its NAT keeps a port from peers that see a new one. The target is still missed where
+a home of five laptops holds about 300 for its peers alone. Relaying those would need more doors than there are. Fewer than 64 sockets would need over 2,000 entries in the other end's router for each hole.
