@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -75,11 +76,12 @@ func (c *Client) Pages(ctx context.Context, d *Delta, spans []snapshot.Span, urg
 		size += int(span.Length)
 	}
 	request := wire.PagesRequest{Bucket: d.Bucket, Spans: spans}
-	class := pace.Copy
+	first := rand.N(d.majority) // these have just answered
+	seats, class := slices.Concat(d.seats[first:d.majority], d.seats[:first], d.seats[d.majority:]), pace.Copy
 	if urgent {
 		class = classOf(size)
 	}
-	lacking, err := askInTurn(ctx, c, wire.Pages, d.seats, class, request, func(data []byte) bool { return len(data) == size && accept(data) })
+	lacking, err := askInTurn(ctx, c, wire.Pages, seats, class, request, func(data []byte) bool { return len(data) == size && accept(data) })
 	if err != nil && ctx.Err() == nil && lacking >= d.majority {
 		return ErrLost
 	}

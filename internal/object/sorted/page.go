@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/record"
@@ -24,6 +25,8 @@ const (
 	leafSize = 4 << 10
 	// packSize takes about a second to send to five seats, which bounds the work that an interruption loses.
 	packSize = 512 << 10
+	// callSize takes a home's line about as long to send as a call takes anyway.
+	callSize = 64 << 10
 	// maxHeight is that of a run of several packs: its root names one page in each, which names the leaves there.
 	maxHeight = 2
 	// maxName is more than any record's name.
@@ -110,39 +113,45 @@ type Pages struct {
 // place makes a page's nonce follow from its contents, so that none is ever used for other bytes.
 func place(hash snapshot.Hash) []byte { return append([]byte("listing page "), hash[:]...) }
 
-// read returns pages, and fetches those that are not cached in one call.
+// read returns pages. It fetches those that are not cached side by side, so that several seats send a large batch.
 func (ps *Pages) read(ctx context.Context, refs []ref) ([]page, error) {
 	plain := make([][]byte, len(refs))
+	group, ctx := errgroup.WithContext(ctx)
 	var (
-		lacking []int
-		spans   []snapshot.Span
-		size    uint64
+		calls [][]int // of the pages' numbers
+		size  int
 	)
 	for i, r := range refs {
-		if plain[i] = ps.Cache.get(cacheKey{ps.Bucket, r.Hash}); plain[i] == nil {
-			lacking, spans, size = append(lacking, i), append(spans, r.Span), size+uint64(r.Span.Length)
+		if plain[i] = ps.Cache.get(cacheKey{ps.Bucket, r.Hash}); plain[i] != nil {
+			continue
 		}
+		if r.Span.Length > snapshot.MaxPack {
+			return nil, ErrDamaged
+		}
+		if size += int(r.Span.Length); calls == nil || size > callSize {
+			calls, size = append(calls, nil), int(r.Span.Length)
+		}
+		calls[len(calls)-1] = append(calls[len(calls)-1], i)
 	}
-	if size > snapshot.MaxPack {
-		return nil, ErrDamaged
-	}
-	if len(lacking) > 0 {
-		err := ps.Fetch(ctx, spans, func(data []byte) bool {
-			for _, i := range lacking {
-				r := refs[i]
-				padded, err := ps.Keys.Open(place(r.Hash), data[:r.Span.Length])
-				padding, malformed := codec.UnmarshalFirst(padded, new(struct{}))
-				if plain[i] = padded[:len(padded)-len(padding)]; err != nil || malformed != nil || snapshot.HashOf(plain[i]) != r.Hash {
-					return false
+	for _, call := range calls {
+		spans := make([]snapshot.Span, len(call))
+		for n, i := range call {
+			spans[n] = refs[i].Span
+		}
+		group.Go(func() error {
+			return ps.Fetch(ctx, spans, func(data []byte) bool {
+				for _, i := range call {
+					if plain[i] = ps.open(refs[i], data[:refs[i].Span.Length]); plain[i] == nil {
+						return false
+					}
+					data = data[refs[i].Span.Length:]
 				}
-				ps.Cache.add(cacheKey{ps.Bucket, r.Hash}, plain[i])
-				data = data[r.Span.Length:]
-			}
-			return true
+				return true
+			})
 		})
-		if err != nil {
-			return nil, err
-		}
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
 	}
 	pages := make([]page, len(refs))
 	for i := range pages {
@@ -151,6 +160,18 @@ func (ps *Pages) read(ctx context.Context, refs []ref) ([]page, error) {
 		}
 	}
 	return pages, nil
+}
+
+// open returns a page's plaintext and caches it. It returns nil for any other bytes than the page's.
+func (ps *Pages) open(r ref, sealed []byte) []byte {
+	padded, err := ps.Keys.Open(place(r.Hash), sealed)
+	padding, malformed := codec.UnmarshalFirst(padded, new(struct{}))
+	plain := padded[:len(padded)-len(padding)]
+	if err != nil || malformed != nil || snapshot.HashOf(plain) != r.Hash {
+		return nil
+	}
+	ps.Cache.add(cacheKey{ps.Bucket, r.Hash}, plain)
+	return plain
 }
 
 // Cache holds the pages that were used last, of all buckets.

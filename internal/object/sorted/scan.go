@@ -14,7 +14,7 @@ import (
 const (
 	// A scan that goes on fetches growth times as many pages each time, up to maxBatch bytes.
 	growth   = 4
-	maxBatch = 256 << 10
+	maxBatch = 512 << 10
 	// entriesPerLeaf is on the low side, so that a first fetch is usually enough.
 	entriesPerLeaf = 36
 )
