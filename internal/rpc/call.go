@@ -138,9 +138,7 @@ func (n *Node) callTimeout(now time.Time, c *call) {
 	case c.silence >= silenceLimit:
 		n.health.Missed(c.To)
 		n.cancelCall(c, ErrUnreachable)
-	case !c.Method.ReadOnly && max(now.Sub(c.deadline), now.Round(0).Sub(c.deadline.Round(0))) > finishedMemory/2:
-		// This process was stopped for so long that the server may have forgotten running the call. Only the wall clock
-		// counts a suspend.
+	case c.mayBeForgotten(now):
 		n.cancelCall(c, ErrUnreachable)
 	case c.out != nil && len(c.out.flights) > 0:
 		n.probe(now, &c.exchange)
@@ -149,6 +147,24 @@ func (n *Node) callTimeout(now time.Time, c *call) {
 	default:
 		n.poll(now, c)
 	}
+}
+
+// mayBeForgotten reports a write that left so long ago, unanswered, that the server may have run it and forgotten that.
+// Repeating it could run it twice. This happens only if the process was stopped, and the monotonic clock does not
+// count a suspend, so the wall clock is read too. Once the server has answered, its run tells a second attempt apart.
+func (c *call) mayBeForgotten(now time.Time) bool {
+	var left time.Time
+	switch {
+	case c.Method.ReadOnly || c.noticed:
+		return false
+	case len(c.copies) > 0:
+		left = c.copies[0]
+	case c.out != nil && len(c.out.flights) > 0:
+		left = c.out.flights[0].sent
+	default:
+		return false
+	}
+	return max(now.Sub(left), now.Round(0).Sub(left.Round(0)).Abs()) > finishedMemory/2
 }
 
 // cancelCall ends a call early. A small call of which nothing has been heard is not worth a packet:
