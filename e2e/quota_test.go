@@ -17,7 +17,8 @@ import (
 	"keyroute.example/keyroute/internal/block/store"
 	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/provision"
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/pace"
 )
 
@@ -45,7 +46,7 @@ func fillWithCopies(t *testing.T, plan provision.Plan, least, most float64) {
 
 	// The test is the second member's laptop, and has the key of that member's own device.
 	writer, laptop := v.people[1].secret(), v.laptops[1].secret()
-	members, err := roster.Open(v.laptops[1].dir)
+	members, err := ledger.Open(v.laptops[1].dir)
 	coop.Must(t, err)
 	store, err := store.Open(store.Config{Dir: t.TempDir()})
 	coop.Must(t, err)
@@ -84,7 +85,7 @@ func TestALaptopPastItsOfferGivesUpItsSeats(t *testing.T) {
 
 func TestALaptopChangesItsOfferOnlySoOften(t *testing.T) {
 	laptop := charter(t).laptops[0]
-	for n := range roster.MaxTerms {
+	for n := range statement.MaxTerms {
 		laptop.run("host", "--disk", fmt.Sprint(3+n, "GB"))
 	}
 	laptop.refuses("run `keyroute retire`", "host", "--disk", "2GB")

@@ -10,7 +10,7 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/e2e/coop"
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/logfile"
 )
 
 // twin is a copy of a stopped node, in another village.
@@ -28,9 +28,9 @@ func TestNewsInAnyOrderGivesOneRoster(t *testing.T) {
 	vote := func(subject string, voters ...*machine) *machine {
 		for i, m := range voters {
 			if i > 0 {
-				file, err := os.ReadFile(filepath.Join(voters[i-1].dir, roster.FileName))
+				file, err := os.ReadFile(filepath.Join(voters[i-1].dir, logfile.Name))
 				coop.Must(t, err)
-				coop.Must(t, os.WriteFile(filepath.Join(m.dir, roster.FileName), file, 0o600))
+				coop.Must(t, os.WriteFile(filepath.Join(m.dir, logfile.Name), file, 0o600))
 			}
 			m.run("expel", subject)
 		}

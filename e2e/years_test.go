@@ -21,7 +21,7 @@ import (
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/provision"
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/logfile"
 )
 
 // shortWeek is how long the laptops of a town run between settlements.
@@ -177,8 +177,8 @@ func TestAnExpulsionIsFairAndCanBeUndone(t *testing.T) {
 	pest.kill()
 	pest.run("expel", "m0")
 	pests[1].kill()
-	smuggled, err := os.ReadFile(filepath.Join(pest.dir, roster.FileName))
-	coop.Must(t, errors.Join(err, os.WriteFile(filepath.Join(pests[1].dir, roster.FileName), smuggled, 0o600)))
+	smuggled, err := os.ReadFile(filepath.Join(pest.dir, logfile.Name))
+	coop.Must(t, errors.Join(err, os.WriteFile(filepath.Join(pests[1].dir, logfile.Name), smuggled, 0o600)))
 	pests[1].run("expel", "m0")
 	pests[1].start()
 	pests[2].lists(`\w+ +expel m0.*2 of 3|\w+ +expel m0.*1 of 3.*m6`)
@@ -274,7 +274,7 @@ func TestALaptopMendsItsRoster(t *testing.T) {
 	laptop.sees("3 GB", "members")
 	want := laptop.run("members")
 	laptop.kill()
-	path := filepath.Join(laptop.dir, roster.FileName)
+	path := filepath.Join(laptop.dir, logfile.Name)
 	data, err := os.ReadFile(path)
 	coop.Must(t, err)
 	for i := range 5 {

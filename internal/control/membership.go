@@ -8,6 +8,7 @@ import (
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -35,7 +36,7 @@ func init() {
 		return true, nil
 	})
 	handlePost("/v1/roster/add", func(_ context.Context, n *node.Node, encoded []byte) (bool, error) {
-		var statements []roster.Statement
+		var statements []statement.Statement
 		if err := codec.Unmarshal(encoded, &statements); err != nil {
 			return false, err
 		}

@@ -11,7 +11,8 @@ import (
 	"fmt"
 
 	"keyroute.example/keyroute/internal/phrase"
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -23,7 +24,7 @@ type link struct {
 	seed   [32]byte
 }
 
-func lastLink(p phrase.Phrase) link { return link{roster.MaxEra, p.Eras()} }
+func lastLink(p phrase.Phrase) link { return link{statement.MaxEra, p.Eras()} }
 
 // back is the link of an era that is no later than l's.
 func (l link) back(number int) link {
@@ -38,14 +39,14 @@ func (l link) secret() identity.Secret {
 }
 
 // Begin signs the member's next era. It is for all their own devices but the one that is being revoked, if any.
-func Begin(s *roster.State, p phrase.Phrase, revoking identity.Key) (roster.Statement, error) {
+func Begin(s *ledger.State, p phrase.Phrase, revoking identity.Key) (statement.Statement, error) {
 	member := p.Member().Key()
 	present, _ := s.Era(member)
-	if present == roster.MaxEra {
-		return roster.Statement{}, fmt.Errorf("a member can change their keys %d times, and you have", roster.MaxEra)
+	if present == statement.MaxEra {
+		return statement.Statement{}, fmt.Errorf("a member can change their keys %d times, and you have", statement.MaxEra)
 	}
 	next := lastLink(p).back(present + 1)
-	e := roster.Era{Number: next.number, Key: next.secret().Key(), Wrapped: map[identity.Key][]byte{}}
+	e := statement.Era{Number: next.number, Key: next.secret().Key(), Wrapped: map[identity.Key][]byte{}}
 	for _, d := range s.DevicesOf(member) {
 		var err error
 		switch {
@@ -56,10 +57,10 @@ func Begin(s *roster.State, p phrase.Phrase, revoking identity.Key) (roster.Stat
 			e.Wrapped[d.Key], err = wrap(d.Key, next.seed[:])
 		}
 		if err != nil {
-			return roster.Statement{}, fmt.Errorf("the key of %s cannot be used, so revoke that device first: %w", d.Name, err)
+			return statement.Statement{}, fmt.Errorf("the key of %s cannot be used, so revoke that device first: %w", d.Name, err)
 		}
 	}
-	return roster.NewEra(s.Cooperative(), p.Recovery(), member, e), nil
+	return statement.NewEra(s.Cooperative(), p.Recovery(), member, e), nil
 }
 
 func wrap(to identity.Key, plain []byte) ([]byte, error) {
@@ -75,7 +76,7 @@ func wrap(to identity.Key, plain []byte) ([]byte, error) {
 }
 
 // unwrap opens the link that an era holds for a device.
-func unwrap(e *roster.Era, device identity.Secret) (link, error) {
+func unwrap(e *statement.Era, device identity.Secret) (link, error) {
 	private, err := device.X25519()
 	if err != nil {
 		return link{}, err

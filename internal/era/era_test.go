@@ -7,8 +7,9 @@ import (
 	"strings"
 	"testing"
 
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -16,14 +17,14 @@ import (
 type household struct {
 	*rostertest.Signer
 	t     *testing.T
-	store *roster.Store
+	store *ledger.Store
 	dirs  map[string]string
 }
 
 func newHousehold(t *testing.T, devices ...string) *household {
 	h := &household{Signer: rostertest.NewSigner(3, 3), t: t, dirs: map[string]string{}}
 	var err error
-	h.store, err = roster.Create(t.TempDir(), h.Cooperative, h.Charter)
+	h.store, err = ledger.Create(t.TempDir(), h.Cooperative, h.Charter)
 	h.must(err)
 	t.Cleanup(h.store.Close)
 	for _, name := range devices {
@@ -46,10 +47,10 @@ func (h *household) dir(device string) string {
 	return h.dirs[device]
 }
 
-func (h *household) revocation(device string) []roster.Statement {
+func (h *household) revocation(device string) []statement.Statement {
 	next, err := Begin(h.store.State(), rostertest.Phrase("m0"), rostertest.Key(device))
 	h.must(err)
-	return []roster.Statement{h.Revoke("m0", device), next}
+	return []statement.Statement{h.Revoke("m0", device), next}
 }
 
 // holds starts a device afresh, and checks that it has the right secrets up to an era, and no later one.

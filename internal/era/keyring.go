@@ -11,7 +11,8 @@ import (
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/phrase"
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -48,7 +49,7 @@ func load(dir string) (link, error) {
 		return link{}, nil
 	}
 	l.seed = [32]byte(seed)
-	if want := l.secret().Key(); string(key) != string(want[:]) || l.number > roster.MaxEra {
+	if want := l.secret().Key(); string(key) != string(want[:]) || l.number > statement.MaxEra {
 		return link{}, nil
 	}
 	return l, nil
@@ -58,9 +59,9 @@ func load(dir string) (link, error) {
 type Keyring struct {
 	dir            string
 	device, member identity.Secret
-	store          *roster.Store
+	store          *ledger.Store
 
-	seen    atomic.Pointer[roster.State] // the last that held was brought up to date with
+	seen    atomic.Pointer[ledger.State] // the last that held was brought up to date with
 	mu      sync.Mutex
 	held    link
 	unsaved bool
@@ -68,7 +69,7 @@ type Keyring struct {
 }
 
 // Open reads a device's keyring.
-func Open(dir string, device, member identity.Secret, store *roster.Store) (*Keyring, error) {
+func Open(dir string, device, member identity.Secret, store *ledger.Store) (*Keyring, error) {
 	held, err := load(dir)
 	return &Keyring{dir: dir, device: device, member: member, store: store, held: held, secrets: map[int]identity.Secret{}}, err
 }
@@ -107,19 +108,19 @@ func (k *Keyring) Update() error {
 	if present > 0 && next.number >= present && next.back(present).secret().Key() != key {
 		next = link{} // the file's number is damaged
 	}
-	if next.number == roster.MaxEra {
+	if next.number == statement.MaxEra {
 		next = next.back(present)
 	}
 	for _, id := range s.PresentEra(k.member.Key()) {
-		var statement roster.Statement
+		var one statement.Statement
 		if next.number >= present {
 			break
 		}
 		encoded, err := k.store.Read(id)
-		if err != nil || codec.Unmarshal(encoded, &statement) != nil {
+		if err != nil || codec.Unmarshal(encoded, &one) != nil {
 			return errors.Join(errors.New("cannot read the newest key from the roster"), err)
 		}
-		if l, err := unwrap(statement.Era(), k.device); err == nil {
+		if l, err := unwrap(one.Era(), k.device); err == nil {
 			next = l
 		}
 	}

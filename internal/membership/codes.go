@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -36,15 +37,15 @@ type approved struct {
 // founder is a founder and their first device. Both sign for the zero hash, as there is no charter yet.
 type founder struct {
 	_       struct{} `cbor:",toarray"`
-	Request roster.Request
-	Device  roster.Offer
+	Request statement.Request
+	Device  statement.Offer
 }
 
 // pledge is a founder and a laptop in their home.
 type pledge struct {
 	_       struct{} `cbor:",toarray"`
 	Founder founder
-	Laptop  roster.Offer
+	Laptop  statement.Offer
 	Address string // where others can reach the laptop, if it has an open port
 }
 

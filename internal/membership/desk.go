@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -23,7 +23,7 @@ type Desk struct {
 	dir   string
 	out   io.Writer
 	self  identity.Secret
-	state *roster.State
+	state *ledger.State
 }
 
 // Open reads a node's roster, which its running process keeps current on disk.
@@ -32,7 +32,7 @@ func Open(dir string, out io.Writer) (*Desk, error) {
 	if err != nil {
 		return nil, err
 	}
-	store, err := roster.Open(dir)
+	store, err := ledger.Open(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -73,14 +73,14 @@ func pick[T any](items []T, typed, what, lister string, label func(T) (name, id 
 }
 
 // FindMember finds a member who is admitted now, by name or by the start of their key.
-func (d *Desk) FindMember(typed string) (roster.Member, error) { return d.findMember(typed, false) }
+func (d *Desk) FindMember(typed string) (ledger.Member, error) { return d.findMember(typed, false) }
 
-func (d *Desk) findMember(typed string, removed bool) (roster.Member, error) {
-	members, what := slices.DeleteFunc(d.state.Members(), func(m roster.Member) bool { return m.Expelled != removed }), "member"
+func (d *Desk) findMember(typed string, removed bool) (ledger.Member, error) {
+	members, what := slices.DeleteFunc(d.state.Members(), func(m ledger.Member) bool { return m.Expelled != removed }), "member"
 	if removed {
 		what = "former member"
 	}
-	return pick(members, typed, what, "keyroute members", func(m roster.Member) (string, string) { return m.Name, m.Key.String() })
+	return pick(members, typed, what, "keyroute members", func(m ledger.Member) (string, string) { return m.Name, m.Key.String() })
 }
 
 func (d *Desk) confirm() error {

@@ -11,7 +11,8 @@ import (
 	"keyroute.example/keyroute/internal/era"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/phrase"
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -41,7 +42,7 @@ func (d *Desk) AddLaptop(ctx context.Context, text string, ask AskPhrase) error 
 	if err != nil {
 		return err
 	}
-	offer, err := decodeOne[roster.Offer](text, paste.Offer)
+	offer, err := decodeOne[statement.Offer](text, paste.Offer)
 	if err != nil {
 		return err
 	}
@@ -66,7 +67,7 @@ func (d *Desk) AddLaptop(ctx context.Context, text string, ask AskPhrase) error 
 	if err != nil {
 		return err
 	}
-	if err := d.publish(ctx, roster.NewClaim(d.state.Cooperative(), p.Recovery(), offer, homes[0])); err != nil {
+	if err := d.publish(ctx, statement.NewClaim(d.state.Cooperative(), p.Recovery(), offer, homes[0])); err != nil {
 		return err
 	}
 	say(d.out, "Added %s (%s), which gives %s, to your home.", offer.Name, offer.Device.Short(), Size(offer.Capacity))
@@ -79,9 +80,9 @@ func (d *Desk) Revoke(ctx context.Context, which string, ask AskPhrase) error {
 	if err != nil {
 		return err
 	}
-	live := slices.DeleteFunc(d.state.DevicesOf(me), func(e roster.Enrolled) bool { return e.Revoked })
+	live := slices.DeleteFunc(d.state.DevicesOf(me), func(e ledger.Enrolled) bool { return e.Revoked })
 	device, err := pick(live, which, "unrevoked device of yours", "keyroute device list",
-		func(e roster.Enrolled) (string, string) { return e.Name, e.Key.String() })
+		func(e ledger.Enrolled) (string, string) { return e.Name, e.Key.String() })
 	if err != nil {
 		return err
 	}
@@ -93,7 +94,7 @@ func (d *Desk) Revoke(ctx context.Context, which string, ask AskPhrase) error {
 	if err != nil {
 		return err
 	}
-	statements, voted := []roster.Statement{roster.NewRevoke(d.state.Cooperative(), p.Recovery(), me, device.Key)}, []roster.Standing(nil)
+	statements, voted := []statement.Statement{statement.NewRevoke(d.state.Cooperative(), p.Recovery(), me, device.Key)}, []ledger.Standing(nil)
 	if !device.IsHost() {
 		next, err := era.Begin(d.state, p, device.Key)
 		if err != nil {
@@ -188,11 +189,11 @@ func (d *Desk) Host(ctx context.Context, change Change) error {
 		host.Retiring = *change.Retiring
 	}
 	if host != was {
-		if host.Sequence >= roster.MaxTerms && (!host.Retiring || was.Retiring) {
+		if host.Sequence >= statement.MaxTerms && (!host.Retiring || was.Retiring) {
 			return fmt.Errorf("a laptop can change what it gives %d times, as each change moves blocks, and this one has: "+
-				"run `keyroute retire`, then `keyroute donate` with a new --dir", roster.MaxTerms)
+				"run `keyroute retire`, then `keyroute donate` with a new --dir", statement.MaxTerms)
 		}
-		if err := d.publish(ctx, roster.NewTerms(d.state.Cooperative(), d.self, host.Sequence+1, host.Capacity, host.Retiring)); err != nil {
+		if err := d.publish(ctx, statement.NewTerms(d.state.Cooperative(), d.self, host.Sequence+1, host.Capacity, host.Retiring)); err != nil {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 )
 
 const (
@@ -23,12 +24,12 @@ const (
 func (s Setup) Found(name string) error {
 	p := phrase.New()
 	l, err := s.begin(&p, Invitation{})
-	if err = errors.Join(err, roster.CheckName(name)); err != nil {
+	if err = errors.Join(err, statement.CheckName(name)); err != nil {
 		return err
 	}
 	l.isNew, l.code = true, paste.Encode(paste.Founder, founder{
-		Request: *roster.NewRequest(roster.Hash{}, p.Member(), p.Recovery().Key(), name),
-		Device:  roster.NewOffer(roster.Hash{}, l.device, p.Member().Key(), s.Device, 0),
+		Request: *statement.NewRequest(roster.Hash{}, p.Member(), p.Recovery().Key(), name),
+		Device:  statement.NewOffer(roster.Hash{}, l.device, p.Member().Key(), s.Device, 0),
 	})
 	if err := s.write(l); err != nil {
 		return err
@@ -46,7 +47,7 @@ func (s Setup) pledge(code paste.Code, gift Gift) error {
 	if err != nil {
 		return err
 	}
-	p := pledge{Founder: f, Laptop: roster.NewOffer(roster.Hash{}, l.device, f.Request.Card.Key, s.Device, gift.Capacity), Address: gift.Address}
+	p := pledge{Founder: f, Laptop: statement.NewOffer(roster.Hash{}, l.device, f.Request.Card.Key, s.Device, gift.Capacity), Address: gift.Address}
 	if err := p.check(); err != nil {
 		return err
 	}
@@ -101,17 +102,17 @@ func Finish(out io.Writer, text string, threshold int, quota int64) error {
 }
 
 // charter gives each founder one home, however many laptops they pledged.
-func (d draft) charter() (*roster.Charter, error) {
+func (d draft) charter() (*statement.Charter, error) {
 	if len(d.Pledges) > maxPledges {
 		return nil, fmt.Errorf("a charter takes at most %d laptops: add the rest afterwards", maxPledges)
 	}
 	var (
-		cards   []roster.Card
-		homes   []roster.FoundingHome
-		devices []roster.FoundingDevice
+		cards   []statement.Card
+		homes   []statement.FoundingHome
+		devices []statement.FoundingDevice
 	)
-	device := func(o roster.Offer, home roster.HomeID) roster.FoundingDevice {
-		return roster.FoundingDevice{Key: o.Device, Member: o.Member, Name: o.Name, Home: home, Capacity: o.Capacity}
+	device := func(o statement.Offer, home roster.HomeID) statement.FoundingDevice {
+		return statement.FoundingDevice{Key: o.Device, Member: o.Member, Name: o.Name, Home: home, Capacity: o.Capacity}
 	}
 	for _, p := range d.Pledges {
 		if err := p.check(); err != nil {
@@ -120,10 +121,10 @@ func (d draft) charter() (*roster.Charter, error) {
 		card := p.Founder.Request.Card
 		if !slices.Contains(cards, card) {
 			cards = append(cards, card)
-			homes = append(homes, roster.FoundingHome{ID: roster.HomeOf(card.Key), Keeper: card.Key})
+			homes = append(homes, statement.FoundingHome{ID: statement.HomeOf(card.Key), Keeper: card.Key})
 			devices = append(devices, device(p.Founder.Device, roster.HomeID{}))
 		}
-		devices = append(devices, device(p.Laptop, roster.HomeOf(card.Key)))
+		devices = append(devices, device(p.Laptop, statement.HomeOf(card.Key)))
 	}
 	if d.Threshold < 2 {
 		return nil, errors.New("the threshold must be at least 2, or one person could admit and expel anyone")
@@ -132,7 +133,7 @@ func (d draft) charter() (*roster.Charter, error) {
 		return nil, fmt.Errorf("founding takes pledges from %d different people, each in their own home, and these are from %d: "+
 			"each founder runs `keyroute found start`, then `keyroute donate` on their laptop, which prints the pledge", need, len(cards))
 	}
-	return roster.NewCharter(d.Threshold, d.Quota, cards, homes, devices)
+	return statement.NewCharter(d.Threshold, d.Quota, cards, homes, devices)
 }
 
 func (s Setup) acceptCharter(code paste.Code) error {
@@ -145,7 +146,7 @@ func (s Setup) acceptCharter(code paste.Code) error {
 		return err
 	}
 	device, err := config.DeviceSecret(s.Dir)
-	if err != nil || !slices.ContainsFunc(charter.Devices, func(f roster.FoundingDevice) bool { return f.Key == device.Key() }) {
+	if err != nil || !slices.ContainsFunc(charter.Devices, func(f statement.FoundingDevice) bool { return f.Key == device.Key() }) {
 		return fmt.Errorf("%s holds none of this charter's devices: name a founding device's directory with --dir, "+
 			"or ask a founder to run `keyroute invite`", s.Dir)
 	}
@@ -166,7 +167,7 @@ func (s Setup) acceptCharter(code paste.Code) error {
 	return nil
 }
 
-func describeCharter(out io.Writer, c *roster.Charter) {
+func describeCharter(out io.Writer, c *statement.Charter) {
 	say(out, "Cooperative %s, where it takes %d members to admit or expel. Founders:", c.Hash().Short(), c.Threshold)
 	for _, m := range c.Members {
 		for _, d := range c.Devices {

@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"slices"
 
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 // laptopsOf lists a keeper's laptops that are not revoked.
-func (d *Desk) laptopsOf(keeper identity.Key) []roster.Enrolled {
-	return slices.DeleteFunc(d.state.DevicesOf(keeper), func(e roster.Enrolled) bool { return !e.IsHost() || e.Revoked })
+func (d *Desk) laptopsOf(keeper identity.Key) []ledger.Enrolled {
+	return slices.DeleteFunc(d.state.DevicesOf(keeper), func(e ledger.Enrolled) bool { return !e.IsHost() || e.Revoked })
 }
 
 // HandOver proposes that another member keeps this member's home. Its laptops go on as they are.
@@ -34,7 +35,7 @@ func (d *Desk) HandOver(ctx context.Context, typed string) error {
 	case !heir.Established:
 		return fmt.Errorf("%s can take a home over once their own admission is settled", d.memberName(heir.Key))
 	}
-	transfer := &roster.Transfer{Heir: heir.Key, Home: homes[0]}
+	transfer := &statement.Transfer{Heir: heir.Key, Home: homes[0]}
 	for _, laptop := range d.laptopsOf(me) {
 		if laptop.Home == transfer.Home {
 			transfer.Laptops = append(transfer.Laptops, laptop.Key)
@@ -42,7 +43,7 @@ func (d *Desk) HandOver(ctx context.Context, typed string) error {
 	}
 	say(d.out, "%s must be among those who vote for this. They then keep the home and its %d laptop(s), and no data moves.",
 		d.memberName(heir.Key), len(transfer.Laptops))
-	return d.vote(ctx, d.state.Propose(roster.Motion{Kind: roster.HandOver, Subject: me, Transfer: transfer}))
+	return d.vote(ctx, d.state.Propose(statement.Motion{Kind: statement.HandOver, Subject: me, Transfer: transfer}))
 }
 
 // CloseHome revokes all of this member's laptops. A home with none takes no part in anything.
@@ -70,9 +71,9 @@ func (d *Desk) CloseHome(ctx context.Context, ask AskPhrase) error {
 	if err != nil {
 		return err
 	}
-	var statements []roster.Statement
+	var statements []statement.Statement
 	for _, laptop := range laptops {
-		statements = append(statements, roster.NewRevoke(d.state.Cooperative(), p.Recovery(), me, laptop.Key))
+		statements = append(statements, statement.NewRevoke(d.state.Cooperative(), p.Recovery(), me, laptop.Key))
 	}
 	if err := d.publish(ctx, statements...); err != nil {
 		return err
@@ -106,8 +107,8 @@ func (d *Desk) Leave(ctx context.Context, ask AskPhrase) error {
 	if err != nil {
 		return err
 	}
-	m := d.state.Propose(roster.Motion{Kind: roster.Leave, Subject: me})
-	if err := d.publish(ctx, roster.Statement{Motion: m}, roster.NewBallot(d.state.Cooperative(), p.Recovery(), me, roster.Ballot{Motion: m.ID()})); err != nil {
+	m := d.state.Propose(statement.Motion{Kind: statement.Leave, Subject: me})
+	if err := d.publish(ctx, statement.Statement{Motion: m}, statement.NewBallot(d.state.Cooperative(), p.Recovery(), me, statement.Ballot{Motion: m.ID()})); err != nil {
 		return err
 	}
 	say(d.out, "You have left. Keep this node running and online for a minute, so that the others hear of it.")
@@ -115,5 +116,5 @@ func (d *Desk) Leave(ctx context.Context, ask AskPhrase) error {
 }
 
 func (d *Desk) othersWhoVote(me identity.Key) int {
-	return len(slices.DeleteFunc(d.state.Members(), func(m roster.Member) bool { return !m.Senior || m.Expelled || m.Key == me }))
+	return len(slices.DeleteFunc(d.state.Members(), func(m ledger.Member) bool { return !m.Senior || m.Expelled || m.Key == me }))
 }

@@ -7,7 +7,8 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -44,7 +45,7 @@ func (d *Desk) Members() error {
 	return table.Flush()
 }
 
-func standingOf(m roster.Member) string {
+func standingOf(m ledger.Member) string {
 	switch {
 	case m.Left:
 		return "left"
@@ -61,7 +62,7 @@ func standingOf(m roster.Member) string {
 }
 
 func (d *Desk) listMotions(table io.Writer) {
-	open := slices.DeleteFunc(d.state.Open(), func(s roster.Standing) bool { return s.Motion.RidesOnVote() })
+	open := slices.DeleteFunc(d.state.Open(), func(s ledger.Standing) bool { return s.Motion.RidesOnVote() })
 	if len(open) > 0 {
 		say(table, "\nMOTION\tTO\tHAS\tVOTERS")
 	}
@@ -95,7 +96,7 @@ func (d *Desk) names(members []identity.Key) string {
 	return strings.Join(names, ", ")
 }
 
-func (d *Desk) progress(s roster.Standing) string {
+func (d *Desk) progress(s ledger.Standing) string {
 	switch {
 	case s.Overruled:
 		return "been overruled"
@@ -103,9 +104,9 @@ func (d *Desk) progress(s roster.Standing) string {
 		return fmt.Sprintf("taken effect; final with %d more", s.Wanting)
 	case s.Carried:
 		return "taken effect"
-	case s.Motion.Kind == roster.Settle && s.Homes < s.HomesNeeded:
+	case s.Motion.Kind == statement.Settle && s.Homes < s.HomesNeeded:
 		return fmt.Sprintf("%d of %d homes, or else %d of %d senior members", s.Homes, s.HomesNeeded, s.Votes, s.SeniorsInstead)
-	case s.Votes >= d.state.Threshold() && s.Motion.Kind == roster.HandOver:
+	case s.Votes >= d.state.Threshold() && s.Motion.Kind == statement.HandOver:
 		return fmt.Sprintf("%d votes, and needs the keeper's and the heir's", s.Votes)
 	case s.Votes >= d.state.Threshold():
 		return fmt.Sprintf("%d votes, and needs one from a senior member with votes to spare", s.Votes)
@@ -114,11 +115,11 @@ func (d *Desk) progress(s roster.Standing) string {
 }
 
 // command is how to vote for a motion.
-func command(s roster.Standing) string {
+func command(s ledger.Standing) string {
 	switch s.Motion.Kind {
-	case roster.Expel:
+	case statement.Expel:
 		return "keyroute expel " + longID(s.Motion.Subject)
-	case roster.Settle:
+	case statement.Settle:
 		return "keyroute settle, with the same --also and --drop"
 	default:
 		return "keyroute vouch " + s.ID.Short()

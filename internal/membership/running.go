@@ -15,7 +15,8 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/paste"
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/s3"
 )
 
@@ -27,7 +28,7 @@ const (
 
 // publish hands statements to the running node, which alone may write its roster then. With no node
 // running it stores them for the next start.
-func (d *Desk) publish(ctx context.Context, statements ...roster.Statement) error {
+func (d *Desk) publish(ctx context.Context, statements ...statement.Statement) error {
 	node, err := control.Dial(d.dir)
 	if err == nil {
 		err = node.Post(ctx, "/v1/roster/add", codec.Marshal(statements), nil)
@@ -36,7 +37,7 @@ func (d *Desk) publish(ctx context.Context, statements ...roster.Statement) erro
 	if err != nil && !stopped {
 		return err
 	}
-	store, err := roster.Open(d.dir)
+	store, err := ledger.Open(d.dir)
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"text/tabwriter"
 
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/s3"
 	"keyroute.example/keyroute/internal/shell"
 )
@@ -48,7 +48,7 @@ func (k Keys) Add(label, bucket string, readOnly bool) error {
 	if err != nil {
 		return err
 	}
-	if err := roster.CheckName(label); err != nil {
+	if err := statement.CheckName(label); err != nil {
 		return err
 	}
 	if bucket != "" && !bucketName.MatchString(bucket) {

@@ -16,6 +16,8 @@ import (
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -47,7 +49,7 @@ type layout struct {
 	isNew       bool           // the phrase has not been shown yet
 	cooperative roster.Hash    // zero for a founder
 	code        string
-	admission   *roster.Motion // by an approved invitation
+	admission   *statement.Motion // by an approved invitation
 }
 
 func (s Setup) begin(p *phrase.Phrase, inv Invitation) (layout, error) {
@@ -65,7 +67,7 @@ func (s Setup) begin(p *phrase.Phrase, inv Invitation) (layout, error) {
 		return l, fmt.Errorf("%s already holds a node, and is left alone%s: for a second node on this machine, "+
 			"choose another directory with --dir", s.Dir, advice)
 	}
-	return l, errors.Join(roster.CheckName(s.Device), l.config.Validate())
+	return l, errors.Join(statement.CheckName(s.Device), l.config.Validate())
 }
 
 func (s Setup) isSetUp() bool {
@@ -83,7 +85,7 @@ func (s Setup) write(l layout) error {
 			return err
 		}
 	} else if l.cooperative != (roster.Hash{}) {
-		if _, err := roster.Create(s.Dir, l.cooperative, nil); err != nil {
+		if _, err := ledger.Create(s.Dir, l.cooperative, nil); err != nil {
 			return err
 		}
 	}
@@ -107,14 +109,14 @@ func (s Setup) writeOwn(l layout) error {
 	if err := config.SaveS3Keys(s.Dir, []config.S3Key{config.NewS3Key(defaultKey)}); err != nil || l.cooperative == (roster.Hash{}) {
 		return err
 	}
-	store, err := roster.Create(s.Dir, l.cooperative, nil)
+	store, err := ledger.Create(s.Dir, l.cooperative, nil)
 	if err != nil {
 		return err
 	}
-	offer := roster.NewOffer(l.cooperative, l.device, l.phrase.Member().Key(), s.Device, 0)
-	statements := []roster.Statement{roster.NewClaim(l.cooperative, l.phrase.Recovery(), offer, roster.HomeID{})}
+	offer := statement.NewOffer(l.cooperative, l.device, l.phrase.Member().Key(), s.Device, 0)
+	statements := []statement.Statement{statement.NewClaim(l.cooperative, l.phrase.Recovery(), offer, roster.HomeID{})}
 	if l.admission != nil {
-		statements = append(statements, roster.Statement{Motion: l.admission})
+		statements = append(statements, statement.Statement{Motion: l.admission})
 	}
 	return store.Add(statements...)
 }
@@ -161,12 +163,12 @@ func (s Setup) Join(text, name string) error {
 	}
 	p := phrase.New()
 	l, err := s.begin(&p, inv)
-	if err = errors.Join(err, roster.CheckName(name)); err != nil {
+	if err = errors.Join(err, statement.CheckName(name)); err != nil {
 		return err
 	}
-	request := roster.NewRequest(inv.Cooperative, p.Member(), p.Recovery().Key(), name)
+	request := statement.NewRequest(inv.Cooperative, p.Member(), p.Recovery().Key(), name)
 	if l.isNew, l.code = true, paste.Encode(paste.Request, request); code.Kind == paste.Approved {
-		l.admission = roster.NewAdmission(inv.Cooperative, request, identity.FromSeed(welcome.Seed))
+		l.admission = statement.NewAdmission(inv.Cooperative, request, identity.FromSeed(welcome.Seed))
 	}
 	if err := s.write(l); err != nil {
 		return err
@@ -181,12 +183,12 @@ func (s Setup) Join(text, name string) error {
 	return nil
 }
 
-func (s Setup) attach(cooperative roster.Hash, charter *roster.Charter, peers []string) error {
+func (s Setup) attach(cooperative roster.Hash, charter *statement.Charter, peers []string) error {
 	c, err := config.Load(s.Dir)
 	if err != nil {
 		return err
 	}
-	if _, err := roster.Create(s.Dir, cooperative, charter); err != nil {
+	if _, err := ledger.Create(s.Dir, cooperative, charter); err != nil {
 		return err
 	}
 	for _, peer := range peers {
@@ -240,7 +242,7 @@ func (s Setup) Donate(text string, gift Gift) error {
 		return err
 	}
 	l.config.UplinkMbit = gift.UplinkMbit
-	l.code = paste.Encode(paste.Offer, roster.NewOffer(inv.Cooperative, l.device, inv.Member, s.Device, gift.Capacity))
+	l.code = paste.Encode(paste.Offer, statement.NewOffer(inv.Cooperative, l.device, inv.Member, s.Device, gift.Capacity))
 	if err := s.write(l); err != nil {
 		return err
 	}

@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"strings"
 
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 )
 
 // Size is disk space in bytes, which reads and prints as text such as "300 GB".
@@ -21,7 +21,7 @@ var (
 func (s *Size) UnmarshalText(text []byte) error {
 	if parts := sizeForm.FindStringSubmatch(strings.ToLower(strings.TrimSpace(string(text)))); parts != nil {
 		number, _ := strconv.ParseFloat(parts[1], 64)
-		if bytes := number * sizeUnits[parts[2]]; bytes >= 1e6 && bytes <= roster.MaxCapacity {
+		if bytes := number * sizeUnits[parts[2]]; bytes >= 1e6 && bytes <= statement.MaxCapacity {
 			*s = Size(bytes)
 			return nil
 		}

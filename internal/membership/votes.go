@@ -10,6 +10,8 @@ import (
 
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -23,9 +25,9 @@ func (d *Desk) Vouch(ctx context.Context, text string) error {
 	if err != nil {
 		return err
 	}
-	var motions []*roster.Motion
+	var motions []*statement.Motion
 	for _, code := range codes {
-		var request roster.Request
+		var request statement.Request
 		if err := code.Decode(&request); err != nil {
 			return err
 		}
@@ -51,8 +53,8 @@ func (d *Desk) isOpenAdmission(member identity.Key) bool {
 	return !d.state.SettledMember(member).Established
 }
 
-func (d *Desk) admissionOf(request *roster.Request) *roster.Motion {
-	return d.state.Propose(roster.Motion{Kind: roster.AdmitMember, Request: request})
+func (d *Desk) admissionOf(request *statement.Request) *statement.Motion {
+	return d.state.Propose(statement.Motion{Kind: statement.AdmitMember, Request: request})
 }
 
 func (d *Desk) vouchByName(ctx context.Context, text string) error {
@@ -70,7 +72,7 @@ func (d *Desk) vouchByName(ctx context.Context, text string) error {
 		return err
 	}
 	for _, m := range motions {
-		if m.Kind == roster.Expel || m.Kind == roster.Settle || m.Kind == roster.Leave {
+		if m.Kind == statement.Expel || m.Kind == statement.Settle || m.Kind == statement.Leave {
 			return fmt.Errorf("that motion is to %s: if you agree, use `keyroute expel` or `keyroute settle`", d.state.Describe(m))
 		}
 	}
@@ -78,16 +80,16 @@ func (d *Desk) vouchByName(ctx context.Context, text string) error {
 }
 
 // readmit does what brings a member back, which depends on how far their removal has gone.
-func (d *Desk) readmit(ctx context.Context, m roster.Member) error {
+func (d *Desk) readmit(ctx context.Context, m ledger.Member) error {
 	if d.state.SettledMember(m.Key).Expelled {
 		if d.state.Forfeited(m.Key) {
 			say(d.out, "%s has been gone for over a year, so their data may have been deleted.", d.memberName(m.Key))
 		}
-		return d.vote(ctx, d.state.Propose(roster.Motion{Kind: roster.Readmit, Subject: m.Key}))
+		return d.vote(ctx, d.state.Propose(statement.Motion{Kind: statement.Readmit, Subject: m.Key}))
 	}
 	for _, o := range d.state.Open() {
-		if kind := o.Motion.Kind; o.Carried && o.Motion.Subject == m.Key && (kind == roster.Expel || kind == roster.Leave) {
-			if kind == roster.Leave {
+		if kind := o.Motion.Kind; o.Carried && o.Motion.Subject == m.Key && (kind == statement.Expel || kind == statement.Leave) {
+			if kind == statement.Leave {
 				return fmt.Errorf("%s has left, and can be readmitted once that is settled, by the laptops or by `keyroute settle`", d.memberName(m.Key))
 			}
 			return fmt.Errorf("the expulsion of %s is not settled yet. It ends if enough of its voters run `keyroute withdraw %s`, "+
@@ -103,14 +105,14 @@ func (d *Desk) readmit(ctx context.Context, m roster.Member) error {
 
 // Invite makes invitations that admit their holders at once, and votes to approve them.
 func (d *Desk) Invite(ctx context.Context, count int, public string) error {
-	if count < 1 || count > roster.MaxAdmissions {
-		return fmt.Errorf("make from 1 to %d invitations at a time", roster.MaxAdmissions)
+	if count < 1 || count > statement.MaxAdmissions {
+		return fmt.Errorf("make from 1 to %d invitations at a time", statement.MaxAdmissions)
 	}
 	inv, caveat, err := invitation(ctx, d.dir, public)
 	if err != nil {
 		return err
 	}
-	m, codes := &roster.Motion{Kind: roster.Invite, Subject: inv.Member}, make([]string, count)
+	m, codes := &statement.Motion{Kind: statement.Invite, Subject: inv.Member}, make([]string, count)
 	for i := range codes {
 		secret := identity.Generate()
 		m.Keep, codes[i] = append(m.Keep, roster.Hash(secret.Key())), paste.Encode(paste.Approved, approved{inv, secret.Seed()})
@@ -130,7 +132,7 @@ func (d *Desk) AddHome(ctx context.Context, keeper string) error {
 	if err != nil {
 		return err
 	}
-	motion := d.state.Propose(roster.Motion{Kind: roster.AdmitHome, Subject: m.Key})
+	motion := d.state.Propose(statement.Motion{Kind: statement.AdmitHome, Subject: m.Key})
 	if len(d.state.HomesOf(m.Key)) > 0 && !d.state.InForce(motion.ID()) {
 		return fmt.Errorf("%s keeps a home already, and nobody keeps two: add laptops to it with `keyroute donate`", d.memberName(m.Key))
 	}
@@ -149,8 +151,8 @@ func (d *Desk) Expel(ctx context.Context, who string) error {
 	if err != nil {
 		return err
 	}
-	motion := d.state.Propose(roster.Motion{Kind: roster.Expel, Subject: m.Key})
-	if _, err := d.cast(roster.For, motion); err != nil {
+	motion := d.state.Propose(statement.Motion{Kind: statement.Expel, Subject: m.Key})
+	if _, err := d.cast(statement.For, motion); err != nil {
 		return err
 	}
 	d.sayWhatGoes("Expelling "+d.memberName(m.Key), m.Key)
@@ -170,12 +172,12 @@ func (d *Desk) sayWhatGoes(what string, member identity.Key) {
 		}
 	}
 	say(d.out, "%s shuts out %d own device(s): %s.\nNobody can use their buckets then, guests included. The data is kept for %d weeks "+
-		"after this is settled, and returns if they are readmitted.", what, len(own), cmp.Or(strings.Join(own, ", "), "none"), roster.ForfeitWeeks)
+		"after this is settled, and returns if they are readmitted.", what, len(own), cmp.Or(strings.Join(own, ", "), "none"), ledger.ForfeitWeeks)
 	if len(laptops) > 0 {
 		say(d.out, "It also removes %d of the cooperative's %d laptops: %s. They hold other members' data, which is copied from them "+
 			"while they keep running. That can take days.", len(laptops), len(d.state.Hosts()), strings.Join(laptops, ", "))
 	}
-	if n := len(slices.DeleteFunc(d.state.Open(), func(o roster.Standing) bool { return !o.Carried || !slices.Contains(o.Voters, member) })); n > 0 {
+	if n := len(slices.DeleteFunc(d.state.Open(), func(o ledger.Standing) bool { return !o.Carried || !slices.Contains(o.Voters, member) })); n > 0 {
 		say(d.out, "%d unsettled decision(s) have their vote, and lapse without it unless another member adds one.", n)
 	}
 }
@@ -186,23 +188,23 @@ func (d *Desk) Withdraw(ctx context.Context, typed []string) error {
 	if err != nil {
 		return err
 	}
-	mine := func(o roster.Standing) bool { return slices.Contains(o.Voters, me) || slices.Contains(o.Objectors, me) }
-	return d.dissent(ctx, roster.Withdrawn, "You no longer vote on the motion to", typed, slices.DeleteFunc(d.state.Open(), func(o roster.Standing) bool { return !mine(o) }))
+	mine := func(o ledger.Standing) bool { return slices.Contains(o.Voters, me) || slices.Contains(o.Objectors, me) }
+	return d.dissent(ctx, statement.Withdrawn, "You no longer vote on the motion to", typed, slices.DeleteFunc(d.state.Open(), func(o ledger.Standing) bool { return !mine(o) }))
 }
 
 // Object votes against motions.
 func (d *Desk) Object(ctx context.Context, typed []string) error {
-	return d.dissent(ctx, roster.Against, "You object to the motion to", typed, d.state.Open())
+	return d.dissent(ctx, statement.Against, "You object to the motion to", typed, d.state.Open())
 }
 
-func (d *Desk) dissent(ctx context.Context, stance roster.Stance, done string, typed []string, among []roster.Standing) error {
+func (d *Desk) dissent(ctx context.Context, stance statement.Stance, done string, typed []string, among []ledger.Standing) error {
 	what := "open motion"
-	if stance == roster.Withdrawn {
+	if stance == statement.Withdrawn {
 		what = "unsettled motion with your vote"
 	}
-	var motions []*roster.Motion
+	var motions []*statement.Motion
 	for _, one := range typed {
-		o, err := pick(among, one, what, "keyroute members", func(o roster.Standing) (string, string) { return d.subjectName(o.Motion), o.ID.String() })
+		o, err := pick(among, one, what, "keyroute members", func(o ledger.Standing) (string, string) { return d.subjectName(o.Motion), o.ID.String() })
 		if err != nil {
 			return err
 		}
@@ -226,7 +228,7 @@ func (d *Desk) dissent(ctx context.Context, stance roster.Stance, done string, t
 	return nil
 }
 
-func (d *Desk) subjectName(m *roster.Motion) string {
+func (d *Desk) subjectName(m *statement.Motion) string {
 	if m.Request != nil {
 		return m.Request.Card.Name
 	}
@@ -255,7 +257,7 @@ func (d *Desk) Settle(ctx context.Context, also, drop []string) error {
 		return nil
 	}
 	for _, open := range d.state.Open() {
-		if slices.ContainsFunc(proposals, func(m *roster.Motion) bool { return slices.Contains(m.Keep, open.ID) }) {
+		if slices.ContainsFunc(proposals, func(m *statement.Motion) bool { return slices.Contains(m.Keep, open.ID) }) {
 			say(d.out, "Final: %s", d.state.Describe(open.Motion))
 		} else if slices.Contains(ids[1], open.ID) {
 			say(d.out, "Void: %s", d.state.Describe(open.Motion))
@@ -267,10 +269,10 @@ func (d *Desk) Settle(ctx context.Context, also, drop []string) error {
 	return d.vote(ctx, proposals...)
 }
 
-func (d *Desk) findMotions(typed []string) (motions []*roster.Motion, err error) {
+func (d *Desk) findMotions(typed []string) (motions []*statement.Motion, err error) {
 	open := d.state.Open()
 	for _, one := range typed {
-		o, err := pick(open, one, "open motion", "keyroute members", func(s roster.Standing) (string, string) { return "", s.ID.String() })
+		o, err := pick(open, one, "open motion", "keyroute members", func(s ledger.Standing) (string, string) { return "", s.ID.String() })
 		if err != nil {
 			return nil, err
 		}
@@ -279,30 +281,30 @@ func (d *Desk) findMotions(typed []string) (motions []*roster.Motion, err error)
 	return motions, nil
 }
 
-func (d *Desk) openByID() map[roster.Hash]roster.Standing {
-	open := map[roster.Hash]roster.Standing{}
+func (d *Desk) openByID() map[roster.Hash]ledger.Standing {
+	open := map[roster.Hash]ledger.Standing{}
 	for _, o := range d.state.Open() {
 		open[o.ID] = o
 	}
 	return open
 }
 
-func (d *Desk) cast(stance roster.Stance, motions ...*roster.Motion) ([]roster.Statement, error) {
+func (d *Desk) cast(stance statement.Stance, motions ...*statement.Motion) ([]statement.Statement, error) {
 	if _, err := d.me(); err != nil {
 		return nil, err
 	}
 	return d.state.Cast(d.self, stance, motions...)
 }
 
-func (d *Desk) vote(ctx context.Context, motions ...*roster.Motion) error {
-	statements, err := d.cast(roster.For, motions...)
+func (d *Desk) vote(ctx context.Context, motions ...*statement.Motion) error {
+	statements, err := d.cast(statement.For, motions...)
 	if err != nil || len(motions) == 0 {
 		return err
 	}
 	if err := d.publish(ctx, statements...); err != nil {
 		return err
 	}
-	open, waiting := d.openByID(), []roster.Standing(nil)
+	open, waiting := d.openByID(), []ledger.Standing(nil)
 	for _, m := range motions {
 		switch o, kept := open[m.ID()]; {
 		case d.state.InForce(m.ID()):
@@ -310,7 +312,7 @@ func (d *Desk) vote(ctx context.Context, motions ...*roster.Motion) error {
 			if o.Wanting > 0 && len(motions) == 1 {
 				say(d.out, "It becomes final once %d more senior member(s) have run `%s` or `keyroute settle`.", o.Wanting, command(o))
 			}
-		case !kept && m.Kind == roster.Settle && slices.ContainsFunc(motions, func(rival *roster.Motion) bool { return d.state.InForce(rival.ID()) }):
+		case !kept && m.Kind == statement.Settle && slices.ContainsFunc(motions, func(rival *statement.Motion) bool { return d.state.InForce(rival.ID()) }):
 		case !kept:
 			return errors.New("your vote was not kept, since too many motions that have not passed are open: " +
 				"ask a senior member to vote first, or the keepers of most homes to run `keyroute settle --drop` on those")
@@ -319,7 +321,7 @@ func (d *Desk) vote(ctx context.Context, motions ...*roster.Motion) error {
 			waiting = append(waiting, o)
 		}
 	}
-	if len(waiting) == 1 || len(waiting) > 1 && waiting[0].Motion.Kind == roster.Settle {
+	if len(waiting) == 1 || len(waiting) > 1 && waiting[0].Motion.Kind == statement.Settle {
 		say(d.out, "Others who agree run: %s", command(waiting[0]))
 	} else if len(waiting) > 1 {
 		say(d.out, "Others who agree run the same command, with the same requests or IDs.")
@@ -328,7 +330,7 @@ func (d *Desk) vote(ctx context.Context, motions ...*roster.Motion) error {
 }
 
 // noteNamesakes tells a voter whom a newcomer could be mistaken for. Anyone may choose any name.
-func (d *Desk) noteNamesakes(newcomer roster.Card) {
+func (d *Desk) noteNamesakes(newcomer statement.Card) {
 	for _, m := range d.state.Members() {
 		if m.Key != newcomer.Key && !m.Expelled && strings.EqualFold(m.Name, newcomer.Name) {
 			say(d.out, "This newcomer has the same name as %s, and another key. A member who only has a new device "+

@@ -23,6 +23,7 @@ import (
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/gossip"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/status"
 	"keyroute.example/keyroute/mesh"
@@ -39,7 +40,7 @@ type Node struct {
 	Secret   identity.Secret
 	Log      *slog.Logger
 	Metrics  *prometheus.Registry
-	Roster   *roster.Store
+	Roster   *ledger.Store
 	Mesh     *mesh.Node
 	RPC      *rpc.Node
 	Presence *presence.Service

@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/era"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/clerk"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -23,7 +24,7 @@ var (
 )
 
 func (n *Node) openRoster() (err error) {
-	if n.Roster, n.mended, err = roster.Mend(n.Dir); err != nil {
+	if n.Roster, n.mended, err = ledger.Mend(n.Dir); err != nil {
 		return err
 	}
 	if n.mended {

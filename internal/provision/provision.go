@@ -17,6 +17,9 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/logfile"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -96,7 +99,7 @@ func Write(plan Plan, out string) error {
 	if err := os.MkdirAll(out, 0o700); err != nil {
 		return err
 	}
-	cooperative, founding := charter.Hash(), roster.Founding(charter)
+	cooperative, founding := charter.Hash(), logfile.Founding(charter)
 	phrases := map[string]string{}
 	var group errgroup.Group
 	group.SetLimit(writers)
@@ -121,9 +124,9 @@ func (d directory) write(dir string, cooperative roster.Hash, founding []byte) e
 		return err
 	}
 	var err error
-	path := filepath.Join(dir, roster.FileName)
+	path := filepath.Join(dir, logfile.Name)
 	if _, err = os.Stat(path); err == nil {
-		_, err = roster.Create(dir, cooperative, nil)
+		_, err = ledger.Create(dir, cooperative, nil)
 	} else {
 		err = safefile.Write(path, founding, 0o600)
 	}
@@ -139,8 +142,8 @@ func (d directory) write(dir string, cooperative roster.Hash, founding []byte) e
 	return config.Save(dir, d.config)
 }
 
-func (p Plan) resolve() (*roster.Charter, []directory, error) {
-	founders, cards := map[string]*founder{}, make([]roster.Card, 0, len(p.Members))
+func (p Plan) resolve() (*statement.Charter, []directory, error) {
+	founders, cards := map[string]*founder{}, make([]statement.Card, 0, len(p.Members))
 	for _, m := range p.Members {
 		seed, err := p.seed("member", m.Name, m.Seed)
 		if err != nil {
@@ -151,15 +154,15 @@ func (p Plan) resolve() (*roster.Charter, []directory, error) {
 		}
 		f := &founder{m.Name, seed, phrase.Phrase(seed).Member()}
 		founders[m.Name] = f
-		cards = append(cards, roster.Card{Key: f.secret.Key(), Recovery: f.phrase.Recovery().Key(), Name: m.Name})
+		cards = append(cards, statement.Card{Key: f.secret.Key(), Recovery: f.phrase.Recovery().Key(), Name: m.Name})
 	}
 	kept := map[string]bool{}
 	for _, home := range p.Homes {
 		kept[home] = false
 	}
 	var (
-		homes   []roster.FoundingHome
-		devices []roster.FoundingDevice
+		homes   []statement.FoundingHome
+		devices []statement.FoundingDevice
 		dirs    []directory
 		names   = map[string]bool{PhrasesFile: true}
 	)
@@ -174,20 +177,20 @@ func (p Plan) resolve() (*roster.Charter, []directory, error) {
 			err = fmt.Errorf(`member %q is not in "members"`, n.Member)
 		case n.Home != "" && !listed:
 			err = fmt.Errorf(`home %q is not in "homes"`, n.Home)
-		case n.CapacityGB < 0 || n.CapacityGB*1e9 > roster.MaxCapacity || (n.Home != "") != (n.CapacityGB > 0):
+		case n.CapacityGB < 0 || n.CapacityGB*1e9 > statement.MaxCapacity || (n.Home != "") != (n.CapacityGB > 0):
 			err = errors.New(`a host needs both "home" and a "capacity_gb" of up to 100000`)
 		}
 		if err != nil {
 			return nil, nil, fmt.Errorf("node %q: %w", n.Name, err)
 		}
 		names[n.Name] = true
-		device := roster.FoundingDevice{Key: dir.device.Key(), Member: member.secret.Key(), Name: n.Name}
+		device := statement.FoundingDevice{Key: dir.device.Key(), Member: member.secret.Key(), Name: n.Name}
 		if n.Home != "" {
 			sum := sha256.Sum256([]byte("keyroute plan v1 home\x00" + n.Home))
 			device.Home, device.Capacity = roster.HomeID(sum[:16]), int64(n.CapacityGB*1e9)
 			device.Seatless = n.Founding != nil && !*n.Founding
 			if !hasKeeper {
-				homes, kept[n.Home] = append(homes, roster.FoundingHome{ID: device.Home, Keeper: device.Member}), true
+				homes, kept[n.Home] = append(homes, statement.FoundingHome{ID: device.Home, Keeper: device.Member}), true
 			}
 		}
 		devices = append(devices, device)
@@ -195,7 +198,7 @@ func (p Plan) resolve() (*roster.Charter, []directory, error) {
 			dirs = append(dirs, dir)
 		}
 	}
-	charter, err := roster.NewCharter(cmp.Or(p.Threshold, roster.DefaultThreshold), int64(p.QuotaGB*1e9), cards, homes, devices)
+	charter, err := statement.NewCharter(cmp.Or(p.Threshold, statement.DefaultThreshold), int64(p.QuotaGB*1e9), cards, homes, devices)
 	return charter, dirs, err
 }
 

@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
 )
 
 func plan() Plan {
@@ -41,7 +41,7 @@ func TestSamePlanSameBytes(t *testing.T) {
 	if !maps.Equal(first, written(t, plan(), t.TempDir())) || !maps.Equal(first, written(t, plan(), out)) {
 		t.Error("the same plan gave other bytes")
 	}
-	store, err := roster.Open(filepath.Join(out, "g"))
+	store, err := ledger.Open(filepath.Join(out, "g"))
 	if err != nil || len(store.Current().Hosts()) != 2 || len(store.Current().FoundingHosts()) != 1 {
 		t.Fatalf("wrong hosts: %v", err)
 	}

@@ -1,7 +1,9 @@
-// Package roster folds a charter and a set of signed statements into the list of who is admitted.
+// Package roster says who is admitted. Package statement has what members sign, and ledger folds that into a View.
 package roster
 
 import (
+	"bytes"
+	"encoding/hex"
 	"slices"
 
 	"keyroute.example/keyroute/mesh/identity"
@@ -9,6 +11,14 @@ import (
 
 // Hash names a charter or a state of the roster.
 type Hash [32]byte
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// Short is a prefix of String for people to type. It is long enough that nobody can grind a twin.
+func (h Hash) Short() string { return hex.EncodeToString(h[:8]) }
+
+// Compare orders hashes by their bytes.
+func (h Hash) Compare(other Hash) int { return bytes.Compare(h[:], other[:]) }
 
 // HomeID names a host home.
 type HomeID [16]byte

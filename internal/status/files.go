@@ -6,7 +6,7 @@ import (
 	"os"
 
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/s3"
 )
 
@@ -27,7 +27,7 @@ func checkFiles(dir string) error {
 	if _, err := config.DeviceSecret(dir); err != nil {
 		return err
 	}
-	members, err := roster.Open(dir)
+	members, err := ledger.Open(dir)
 	if err != nil {
 		return err
 	}

@@ -5,13 +5,14 @@ import (
 	"slices"
 	"strings"
 
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/statement"
 )
 
 // namedMotions is how many motions of each sort a report spells out.
 const namedMotions = 3
 
-func (s *Service) noteMembership(self *Self, state *roster.State) {
+func (s *Service) noteMembership(self *Self, state *ledger.State) {
 	if s.cfg.Trouble != nil {
 		var shutOut bool
 		self.Trouble, shutOut = s.cfg.Trouble()
@@ -22,11 +23,11 @@ func (s *Service) noteMembership(self *Self, state *roster.State) {
 	}
 }
 
-func waitingVotes(state *roster.State) string {
+func waitingVotes(state *ledger.State) string {
 	var voting, seconding, settling, sentences []string
 	for _, o := range state.Open() {
 		switch what := state.Describe(o.Motion); {
-		case o.Motion.Kind == roster.Settle, o.Overruled:
+		case o.Motion.Kind == statement.Settle, o.Overruled:
 		case !o.Carried:
 			voting = append(voting, fmt.Sprintf("%s, with %d of %d", what, o.Votes, state.Threshold()))
 		case o.Wanting > 0:

@@ -9,7 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/object"
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
@@ -91,7 +91,7 @@ type Config struct {
 	S3Endpoint string
 	Endpoint   rpc.Endpoint
 	Mesh       Mesh
-	Roster     func() *roster.State
+	Roster     func() *ledger.State
 	Host       func() Host  // returns nil while the device is not one
 	Objects    object.Store // nil unless the device serves S3
 	Now        func() time.Time
@@ -206,7 +206,7 @@ func (s *Service) Self() Self {
 }
 
 // Names returns the name of every admitted device.
-func Names(state *roster.State) map[identity.Key]string {
+func Names(state *ledger.State) map[identity.Key]string {
 	names := map[identity.Key]string{}
 	for _, device := range state.Devices() {
 		if device.Admitted {

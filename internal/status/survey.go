@@ -15,6 +15,7 @@ import (
 
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
@@ -39,7 +40,7 @@ type reply struct {
 }
 
 // survey returns the replies, and how many hosts refused to answer this device.
-func (s *Service) survey(ctx context.Context, state *roster.State) (heard map[identity.Key]reply, refused int) {
+func (s *Service) survey(ctx context.Context, state *ledger.State) (heard map[identity.Key]reply, refused int) {
 	var (
 		mu   sync.Mutex
 		asks errgroup.Group
@@ -69,7 +70,7 @@ func (s *Service) survey(ctx context.Context, state *roster.State) (heard map[id
 	return heard, refused
 }
 
-func listHomes(state *roster.State, heard map[identity.Key]reply, trees []mesh.TreeStats) []Home {
+func listHomes(state *ledger.State, heard map[identity.Key]reply, trees []mesh.TreeStats) []Home {
 	homes, at := []Home{}, map[roster.HomeID]int{}
 	for _, device := range state.Devices() {
 		if !device.Admitted || !device.IsHost() {

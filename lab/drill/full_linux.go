@@ -15,7 +15,7 @@ import (
 
 	"keyroute.example/keyroute/internal/config"
 	indexhost "keyroute.example/keyroute/internal/index/host"
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/lab/disk"
 	"keyroute.example/keyroute/lab/run"
 	"keyroute.example/keyroute/mesh/identity"
@@ -84,7 +84,7 @@ func (f *fullHosts) fill() error {
 			return err
 		}
 	}
-	members, err := roster.Open(f.laptops[0].Dir)
+	members, err := ledger.Open(f.laptops[0].Dir)
 	if err != nil {
 		return err
 	}

@@ -8,8 +8,9 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/era"
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -26,17 +27,17 @@ var FiveYears = Life{Weeks: 260, Homes: 220, LaptopsPerHome: 3, Admissions: 6000
 // run is a Life under way.
 type run struct {
 	*rostertest.Signer
-	store   *roster.Store
+	store   *ledger.Store
 	random  *rand.Rand
 	laptops [][]identity.Secret // of each home that still takes part
 	members []string            // who were admitted and have not gone
 	device  map[string]string   // each one's latest
-	news    []roster.Statement
+	news    []statement.Statement
 }
 
 // Live adds the years to the store of a cooperative that signer founded with y.Homes members and homes. The
 // first homes are the ones that stay.
-func (y Life) Live(signer *rostertest.Signer, store *roster.Store) error {
+func (y Life) Live(signer *rostertest.Signer, store *ledger.Store) error {
 	l := &run{Signer: signer, store: store, random: rand.New(rand.NewPCG(1, 1)), device: map[string]string{}}
 	for home := range y.Homes {
 		keeper := fmt.Sprint("m", home)
@@ -109,11 +110,11 @@ func (l *run) depart(first, end int) {
 		name := l.members[at]
 		l.members = slices.Delete(l.members, at, at+1)
 		if i%4 == 0 {
-			l.news = append(l.news, l.Votes(&roster.Motion{Kind: roster.Expel, Subject: rostertest.Key(name)}, l.keepers(6))...)
+			l.news = append(l.news, l.Votes(&statement.Motion{Kind: statement.Expel, Subject: rostertest.Key(name)}, l.keepers(6))...)
 			continue
 		}
-		m := &roster.Motion{Kind: roster.Leave, Subject: rostertest.Key(name)}
-		l.news = append(l.news, roster.Statement{Motion: m}, roster.NewBallot(l.Cooperative, rostertest.Phrase(name).Recovery(), rostertest.Key(name), roster.Ballot{Motion: m.ID()}))
+		m := &statement.Motion{Kind: statement.Leave, Subject: rostertest.Key(name)}
+		l.news = append(l.news, statement.Statement{Motion: m}, statement.NewBallot(l.Cooperative, rostertest.Phrase(name).Recovery(), rostertest.Key(name), statement.Ballot{Motion: m.ID()}))
 	}
 }
 
@@ -124,11 +125,11 @@ func (l *run) settle() error {
 	}
 	m := l.store.State().Weekly(rostertest.Key("m0"))
 	id := m.ID()
-	l.news = append(l.news, roster.Statement{Motion: m})
+	l.news = append(l.news, statement.Statement{Motion: m})
 	for home, laptops := range l.laptops {
 		keeper := rostertest.Key(fmt.Sprint("m", home))
 		for _, laptop := range laptops {
-			l.news = append(l.news, roster.NewBallot(l.Cooperative, laptop, keeper, roster.Ballot{Motion: id}))
+			l.news = append(l.news, statement.NewBallot(l.Cooperative, laptop, keeper, statement.Ballot{Motion: id}))
 		}
 	}
 	if err := l.publish(); err != nil || l.store.State().InForce(id) {

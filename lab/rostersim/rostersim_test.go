@@ -8,8 +8,10 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/logfile"
 	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/internal/roster/statement"
 )
 
 var out = flag.String("out", "", "a directory in which the benchmark leaves the node of one laptop")
@@ -24,7 +26,7 @@ func must(t testing.TB, err error) {
 // live checks that the roster works at the end of a life, and that a node which slept through it all agrees.
 func live(t testing.TB, y Life, dir string) *rostertest.Signer {
 	signer := rostertest.NewSigner(y.Homes, y.Homes)
-	store, err := roster.Create(dir, signer.Cooperative, signer.Charter)
+	store, err := ledger.Create(dir, signer.Cooperative, signer.Charter)
 	must(t, err)
 	defer store.Close()
 	must(t, y.Live(signer, store))
@@ -40,19 +42,19 @@ func live(t testing.TB, y Life, dir string) *rostertest.Signer {
 			revoked++
 		}
 	}
-	lately := (roster.IdleWeeks + 1) * y.Homes / 2 / y.Weeks
+	lately := (ledger.IdleWeeks + 1) * y.Homes / 2 / y.Weeks
 	if stay := y.Homes / 2; members != y.Homes+y.Admissions-y.Departures || revoked != y.Revocations || len(s.Hosts()) > (stay+lately+1)*y.LaptopsPerHome {
 		t.Fatalf("%d members, %d revoked devices and %d hosts", members, revoked, len(s.Hosts()))
 	}
-	sleeper, err := roster.Create(t.TempDir(), signer.Cooperative, signer.Charter)
+	sleeper, err := ledger.Create(t.TempDir(), signer.Cooperative, signer.Charter)
 	must(t, err)
 	defer sleeper.Close()
 	var all [][]byte
 	for b := range 256 {
 		for _, id := range s.Bucket(b) {
-			statement, err := store.Read(id)
+			one, err := store.Read(id)
 			must(t, err)
-			all = append(all, statement)
+			all = append(all, one)
 		}
 	}
 	if must(t, sleeper.Merge(all)); sleeper.State().Digest() != s.Digest() || sleeper.State().Week() != y.Weeks {
@@ -84,14 +86,14 @@ func BenchmarkFiveYears(b *testing.B) {
 	must(b, config.SaveDeviceSecret(dir, rostertest.Secret("m0-host")))
 	before := heap()
 	signer := live(b, FiveYears, dir)
-	store, err := roster.Open(dir)
+	store, err := ledger.Open(dir)
 	must(b, err)
 	defer store.Close()
 	b.ReportAllocs()
 	for sequence := uint64(1); b.Loop(); sequence++ {
-		must(b, store.Add(roster.NewTerms(signer.Cooperative, rostertest.Secret("m1-host"), sequence, 300e9, false)))
+		must(b, store.Add(statement.NewTerms(signer.Cooperative, rostertest.Secret("m1-host"), sequence, 300e9, false)))
 	}
-	info, err := os.Stat(filepath.Join(dir, roster.FileName))
+	info, err := os.Stat(filepath.Join(dir, logfile.Name))
 	must(b, err)
 	b.ReportMetric(heap()-before, "heap-MB")
 	b.ReportMetric(float64(info.Size())/1e6, "file-MB")

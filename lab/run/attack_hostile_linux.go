@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/lab/history"
 	"keyroute.example/keyroute/lab/hostile"
 	"keyroute.example/keyroute/lab/workload"
@@ -71,7 +72,7 @@ func (hostileMember) Run(ctx context.Context, s Stage) (Outcome, error) {
 	roots := m.by("keyroute_mesh_root_info", "root")
 	n := laptops[max(0, slices.IndexFunc(laptops, func(n *Node) bool { return roots[s.target(n.Index).Key.String()] > 0 }))]
 	n.Kill()
-	store, err := roster.Open(n.Dir)
+	store, err := ledger.Open(n.Dir)
 	if err != nil {
 		return Outcome{}, err
 	}

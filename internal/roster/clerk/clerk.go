@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh"
@@ -33,7 +34,7 @@ type Config struct {
 	Dir     string
 	Week    time.Duration // zero for DefaultWeek
 	Secret  identity.Secret
-	Store   *roster.Store
+	Store   *ledger.Store
 	Network interface{ Links() []mesh.Link }
 	Log     *slog.Logger
 }

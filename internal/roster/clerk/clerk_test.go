@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/mesh"
 )
@@ -27,7 +27,7 @@ func TestAWeekIsTimeSpentRunningAndInTouch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const week = 4 * time.Hour
 		signer, network, dirs := rostertest.NewSigner(3, 3), &line{}, []string{t.TempDir(), t.TempDir(), t.TempDir()}
-		store, err := roster.Create(t.TempDir(), signer.Cooperative, signer.Charter)
+		store, err := ledger.Create(t.TempDir(), signer.Cooperative, signer.Charter)
 		if err != nil {
 			t.Fatal(err)
 		}

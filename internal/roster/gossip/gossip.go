@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh"
@@ -51,7 +52,7 @@ var compareMethod = rpc.Typed[summary, summary]{Method: rpc.Method{ID: 1, Name: 
 
 // Config is what a Service needs.
 type Config struct {
-	Store    *roster.Store
+	Store    *ledger.Store
 	Endpoint rpc.Endpoint
 	Network  interface{ Links() []mesh.Link }
 	Log      *slog.Logger
@@ -223,19 +224,19 @@ func (g *Service) announce() {
 }
 
 // unheard reports whether a device was a member's and has no say now.
-func unheard(s *roster.State, device identity.Key) bool {
+func unheard(s *ledger.State, device identity.Key) bool {
 	_, known := s.Owner(device)
 	return known && !s.Heard(device)
 }
 
 // shutOut reports whether a device was a member's and cannot return by itself.
-func shutOut(s *roster.State, device identity.Key) bool {
+func shutOut(s *ledger.State, device identity.Key) bool {
 	d, known := s.Enrolled(device)
 	return known && !d.Admitted && !d.Abandoned
 }
 
 // mayRead reports whether a device gets the roster. A removed laptop does, as it must know who may copy from it.
-func mayRead(s *roster.State, device identity.Key) bool {
+func mayRead(s *ledger.State, device identity.Key) bool {
 	d, _ := s.Enrolled(device)
 	_, laptop := roster.Laptop(s, device)
 	return d.Admitted || d.Abandoned || laptop

@@ -14,7 +14,9 @@ import (
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/rpc/rpctest"
 	"keyroute.example/keyroute/mesh"
@@ -40,7 +42,7 @@ type village struct {
 	dirs      []string
 	t         *testing.T
 	net       *rpctest.Network
-	stores    []*roster.Store
+	stores    []*ledger.Store
 	services  []*Service
 	endpoints []*rpctest.Endpoint
 }
@@ -64,9 +66,9 @@ func newVillage(t *testing.T) *village {
 	return v
 }
 
-func (v *village) start(name string, charter *roster.Charter, links ...string) (*roster.Store, *rpctest.Endpoint) {
+func (v *village) start(name string, charter *statement.Charter, links ...string) (*ledger.Store, *rpctest.Endpoint) {
 	v.dirs = append(v.dirs, v.t.TempDir())
-	store, err := roster.Create(v.dirs[len(v.dirs)-1], v.Cooperative, charter)
+	store, err := ledger.Create(v.dirs[len(v.dirs)-1], v.Cooperative, charter)
 	if err != nil {
 		v.t.Fatal(err)
 	}
@@ -79,13 +81,13 @@ func (v *village) start(name string, charter *roster.Charter, links ...string) (
 	return store, endpoint
 }
 
-func (v *village) tell(store *roster.Store, statements ...roster.Statement) {
+func (v *village) tell(store *ledger.Store, statements ...statement.Statement) {
 	if err := store.Add(statements...); err != nil {
 		v.t.Fatal(err)
 	}
 }
 
-func (v *village) wantEverywhere(after time.Duration, names string, stores ...*roster.Store) {
+func (v *village) wantEverywhere(after time.Duration, names string, stores ...*ledger.Store) {
 	v.t.Helper()
 	time.Sleep(after)
 	for _, store := range stores {
@@ -138,7 +140,7 @@ func TestRevocationNeedsNoWorkingDisk(t *testing.T) {
 			t.Fatal(err)
 		}
 		time.Sleep(restInterval + time.Second)
-		restarted, err := roster.Open(dir)
+		restarted, err := ledger.Open(dir)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -164,7 +166,7 @@ func TestARestlessHostNeitherFloodsNorHidesARevocation(t *testing.T) {
 		var folds atomic.Int64
 		v.stores[17].Watch(func(roster.View) { folds.Add(1) })
 		for i := range uint64(400) {
-			v.tell(v.stores[0], roster.NewTerms(v.Cooperative, rostertest.Secret(fmt.Sprintf("m%d-host", i%9)), i/9+1, 1e9, false))
+			v.tell(v.stores[0], statement.NewTerms(v.Cooperative, rostertest.Secret(fmt.Sprintf("m%d-host", i%9)), i/9+1, 1e9, false))
 			if time.Sleep(100 * time.Millisecond); i == 300 {
 				v.tell(v.stores[3], v.Revoke("m3", "m3-host"))
 			}
@@ -195,7 +197,7 @@ func TestAStrangerGetsInOnlyByAClaim(t *testing.T) {
 func TestALargeRosterComesInPages(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newVillage(t)
-		var claims []roster.Statement
+		var claims []statement.Statement
 		for i := range 1500 {
 			claims = append(claims, v.Claim(fmt.Sprint("m", i%30), fmt.Sprint("device", i), ""))
 		}
@@ -209,7 +211,7 @@ func TestALargeRosterComesInPages(t *testing.T) {
 	})
 }
 
-func (v *village) wantFetched(statements []roster.Statement) {
+func (v *village) wantFetched(statements []statement.Statement) {
 	v.t.Helper()
 	source, _ := v.start("m0-pc", v.Charter)
 	v.tell(source, append(statements, v.Claim("m1", "new-pc", ""))...)
@@ -225,10 +227,10 @@ func (v *village) wantFetched(statements []roster.Statement) {
 func TestANewNodeFetchesWhatTwentyMembersHavePadded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := emptyVillage(t, 30)
-		var statements []roster.Statement
+		var statements []statement.Statement
 		for i := range 20 * 25 {
 			member := fmt.Sprint("m", i%20)
-			for _, m := range []roster.Motion{{Kind: roster.Expel, Subject: key("m0")}, {Kind: roster.Expel, Subject: key("nobody")}, {Kind: roster.Settle}} {
+			for _, m := range []statement.Motion{{Kind: statement.Expel, Subject: key("m0")}, {Kind: statement.Expel, Subject: key("nobody")}, {Kind: statement.Settle}} {
 				m.Attempt, m.Keep = i, make([]roster.Hash, 2048)
 				statements = append(statements, v.Votes(&m, member)...)
 			}
@@ -246,7 +248,7 @@ func TestANewNodeFetchesWhatTwentyMembersHavePadded(t *testing.T) {
 
 func TestAPullOfTooManyDevicesTakesSomeWhole(t *testing.T) {
 	v := emptyVillage(t, 9)
-	store, err := roster.Create(t.TempDir(), v.Cooperative, v.Charter)
+	store, err := ledger.Create(t.TempDir(), v.Cooperative, v.Charter)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -254,7 +256,7 @@ func TestAPullOfTooManyDevicesTakesSomeWhole(t *testing.T) {
 	for i := range 200 {
 		all = append(all, v.Claim("m0", fmt.Sprint("device", i), ""), v.Revoke("m0", fmt.Sprint("device", i)))
 	}
-	slices.SortFunc(all, func(a, b roster.Statement) int { return a.ID().Compare(b.ID()) })
+	slices.SortFunc(all, func(a, b statement.Statement) int { return a.ID().Compare(b.ID()) })
 	pulls := 0
 	for ; len(all) > 0 && pulls < 30; pulls++ {
 		h := newHaul(20_000)
@@ -267,7 +269,7 @@ func TestAPullOfTooManyDevicesTakesSomeWhole(t *testing.T) {
 		for i := range 200 {
 			v.wantEverywhere(0, fmt.Sprint("ann !device", i), store)
 		}
-		all = slices.DeleteFunc(all, func(s roster.Statement) bool { return store.State().Has(s.ID()) })
+		all = slices.DeleteFunc(all, func(s statement.Statement) bool { return store.State().Has(s.ID()) })
 	}
 	if pulls < 2 || pulls == 30 {
 		t.Errorf("%d pulls left %d statements", pulls, len(all))
@@ -285,7 +287,7 @@ func (v *village) withLaptops() *village {
 func TestADeviceLearnsThatItIsShutOutAndGetsNothingMore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		v := newVillage(t).withLaptops()
-		v.tell(v.stores[0], append(v.Votes(&roster.Motion{Kind: roster.Expel, Subject: key("m20")}, trio), v.Revoke("m25", "m25-pc"))...)
+		v.tell(v.stores[0], append(v.Votes(&statement.Motion{Kind: statement.Expel, Subject: key("m20")}, trio), v.Revoke("m25", "m25-pc"))...)
 		time.Sleep(2 * restInterval)
 		for i, want := range map[int]error{20: ErrRemoved, 25: ErrRevoked, 21: nil} {
 			if err := v.services[i].ShutOut(); !errors.Is(err, want) {
@@ -297,8 +299,8 @@ func TestADeviceLearnsThatItIsShutOutAndGetsNothingMore(t *testing.T) {
 		v.wantEverywhere(time.Minute, "!ann", v.stores[20], v.stores[25])
 		v.wantEverywhere(0, "ann !smuggled", v.stores[:20]...)
 
-		withdrawal := roster.Ballot{Motion: (&roster.Motion{Kind: roster.Expel, Subject: key("m20")}).ID(), Stance: roster.Withdrawn, Sequence: 1}
-		v.tell(v.stores[0], roster.NewBallot(v.Cooperative, rostertest.Secret("m0-pc"), key("m0"), withdrawal))
+		withdrawal := statement.Ballot{Motion: (&statement.Motion{Kind: statement.Expel, Subject: key("m20")}).ID(), Stance: statement.Withdrawn, Sequence: 1}
+		v.tell(v.stores[0], statement.NewBallot(v.Cooperative, rostertest.Secret("m0-pc"), key("m0"), withdrawal))
 		if v.wantEverywhere(2*restInterval, "ann", v.stores[20]); v.services[20].ShutOut() != nil {
 			t.Error("m20 is back, and is not told")
 		}

@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"keyroute.example/keyroute/internal/codec"
-	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -36,7 +36,7 @@ func newHaul(limit int) *haul {
 
 func (h *haul) add(statements [][]byte) error {
 	for _, encoded := range statements {
-		var s roster.Statement
+		var s statement.Statement
 		if codec.UnmarshalShort(encoded, &s) != nil {
 			return errMalformed
 		}

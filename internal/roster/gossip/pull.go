@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -32,10 +34,10 @@ type listRequest struct {
 }
 
 type listReply struct {
-	Charter *roster.Charter `cbor:"1,keyasint,omitempty"`
-	Anchor  roster.Hash     `cbor:"2,keyasint,omitzero"`
-	IDs     []roster.Hash   `cbor:"3,keyasint,omitempty"`
-	More    bool            `cbor:"4,keyasint,omitempty"`
+	Charter *statement.Charter `cbor:"1,keyasint,omitempty"`
+	Anchor  roster.Hash        `cbor:"2,keyasint,omitzero"`
+	IDs     []roster.Hash      `cbor:"3,keyasint,omitempty"`
+	More    bool               `cbor:"4,keyasint,omitempty"`
 }
 
 type fetchRequest struct {
@@ -71,7 +73,7 @@ func call[Request, Reply any](ctx context.Context, p *puller, method rpc.Typed[R
 }
 
 // pull fetches every statement that s lacks and adds them in one step, since one may count only through another.
-func (g *Service) pull(ctx context.Context, peer identity.Key, s *roster.State) error {
+func (g *Service) pull(ctx context.Context, peer identity.Key, s *ledger.State) error {
 	var (
 		request listRequest
 		first   *listReply
@@ -121,7 +123,7 @@ func (p *puller) fetch(ctx context.Context, ids []roster.Hash, h *haul) error {
 	return nil
 }
 
-func bucketDigest(s *roster.State, b int) []byte {
+func bucketDigest(s *ledger.State, b int) []byte {
 	digest := s.BucketDigest(b)
 	return digest[:bucketDigestSize]
 }
@@ -158,8 +160,8 @@ func (g *Service) onFetch(_ context.Context, from identity.Key, request fetchReq
 		return reply, rpc.ErrDenied
 	}
 	for size := 0; reply.Done < len(request.IDs) && size < pageBytes; reply.Done++ {
-		for _, statement := range g.read(request.IDs[reply.Done]) {
-			reply.Statements, size = append(reply.Statements, statement), size+len(statement)
+		for _, one := range g.read(request.IDs[reply.Done]) {
+			reply.Statements, size = append(reply.Statements, one), size+len(one)
 		}
 	}
 	return reply, nil

@@ -12,6 +12,8 @@ import (
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -36,7 +38,7 @@ var (
 )
 
 // refusals are the reasons for turning a stranger away that are worth telling it.
-var refusals = []error{nil, roster.ErrInviteUsed, roster.ErrManyDevices}
+var refusals = []error{nil, ledger.ErrInviteUsed, ledger.ErrManyDevices}
 
 // self is what the others say about this device.
 type self struct {
@@ -84,7 +86,7 @@ func (g *Service) hear(peer identity.Key, theirs summary) {
 	if _, admitted := s.Device(peer); !admitted {
 		return
 	}
-	var proof roster.Statement
+	var proof statement.Statement
 	if len(theirs.Statements) == 1 && codec.UnmarshalShort(theirs.Statements[0], &proof) == nil &&
 		proof.Revoke != nil && proof.Device() == g.Endpoint.Self() && !s.Has(proof.ID()) && g.Store.Merge(theirs.Statements) == nil {
 		if err := g.ShutOut(); err != nil {
@@ -129,8 +131,8 @@ func (g *Service) checkDoubts(ctx context.Context) {
 }
 
 // answerKnock lets a stranger in if its introduction admits it. It returns an index into refusals.
-func (g *Service) answerKnock(s *roster.State, from identity.Key, introduction [][]byte) int {
-	var parts [2]roster.Statement
+func (g *Service) answerKnock(s *ledger.State, from identity.Key, introduction [][]byte) int {
+	var parts [2]statement.Statement
 	if len(introduction) == 0 || len(introduction) > len(parts) {
 		return 0
 	}

@@ -1,4 +1,4 @@
-package roster
+package ledger
 
 import (
 	"fmt"
@@ -24,21 +24,5 @@ func TestPeakQuotaCoversEveryQuotaSinceAMemberJoined(t *testing.T) {
 	}
 	if late, early := w.PeakQuota(key("new199")), w.PeakQuota(key("m0")); late > 2*w.Quota() || early > seen["m0"]*5/4 {
 		t.Errorf("the quota is %d; the last member's peak is %d and a founder's %d", w.Quota(), late, early)
-	}
-}
-
-func TestOneHomesOfferAddsNoSpaceThatOthersCannotCopy(t *testing.T) {
-	for _, test := range []struct {
-		weights []int64
-		space   int64
-	}{{[]int64{60, 60, 60}, 60}, {[]int64{300, 60, 60}, 60}, {[]int64{300, 60, 60, 60}, 60}, {[]int64{60, 60, 0}, 60},
-		{[]int64{60, 60, 60, 60, 60}, 80}, {[]int64{300, 60, 60, 60, 60}, 80}, {[]int64{300, 300, 300, 60}, 60}, {[]int64{60, 60, 60, 1}, 60}} {
-		var hosts []Device
-		for i, weight := range test.weights {
-			hosts = append(hosts, Device{Home: HomeID{1, byte(i)}, Weight: weight})
-		}
-		if got := Space(hosts); got != test.space {
-			t.Errorf("%v: %d, want %d", test.weights, got, test.space)
-		}
 	}
 }

@@ -1,26 +1,27 @@
-package roster
+package ledger
 
 import (
 	"cmp"
 	"slices"
 
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 // What one member can make every node store. Past a bound the lowest IDs stay, so all nodes keep
 // the same statements.
 const (
-	// MaxDevices is how many devices a senior can ever claim, revoked ones included. Other members, whom t
-	// colluders can invent, get maxJuniorDevices.
-	MaxDevices, maxJuniorDevices = 256, 32
+	// maxJuniorDevices replaces statement.MaxDevices for members who are not seniors, as t colluders can invent those.
+	maxJuniorDevices = 32
 	// maxIdleVotes bounds a member's ballots for each class of motion that have decided nothing. It is
 	// above the allowance, so the proof that one was overdrawn is never dropped.
-	maxIdleVotes, maxIdleAdmissions = 24, 2 * MaxAdmissions
+	maxIdleVotes, maxIdleAdmissions = 24, 2 * statement.MaxAdmissions
 	// maxUnbacked bounds all ballots on motions that no senior has voted for.
 	maxUnbacked = 2048
 	// maxIdleListed bounds the hashes in the proposed settlements that a home signs. Any other member, whose
 	// vote a settlement seldom needs, gets one full list.
-	maxIdleListed = 8 * maxListed
+	maxIdleListed = 8 * statement.MaxListed
 	// shortList is the most that an expulsion spares of a member who kept to the first release's allowances.
 	// Of longer idle ones a member keeps only as many as prove an overdraft.
 	shortList = 32
@@ -33,7 +34,7 @@ const (
 // DeviceLimit is how many devices a member can ever claim.
 func (s *State) DeviceLimit(member identity.Key) int {
 	if s.settled.member(member).Senior {
-		return MaxDevices
+		return statement.MaxDevices
 	}
 	return maxJuniorDevices
 }
@@ -43,7 +44,7 @@ func (s *State) DeviceLimit(member identity.Key) int {
 type sieve struct {
 	*State
 	keptBallots map[*ballotRecord]bool
-	keptMotions map[Hash]bool
+	keptMotions map[roster.Hash]bool
 	used        map[tab]int
 }
 
@@ -51,7 +52,7 @@ type sieve struct {
 type tab struct {
 	what   string
 	who    identity.Key
-	motion Hash
+	motion roster.Hash
 	class  class
 }
 
@@ -67,7 +68,7 @@ func (v *sieve) charge(t tab, amount, limit int) bool {
 func (v *sieve) keep(b *ballotRecord) { v.keptBallots[b], v.keptMotions[*b.motion] = true, true }
 
 func (s *State) retained() []record {
-	v := &sieve{State: s, keptBallots: map[*ballotRecord]bool{}, keptMotions: map[Hash]bool{}, used: map[tab]int{}}
+	v := &sieve{State: s, keptBallots: map[*ballotRecord]bool{}, keptMotions: map[roster.Hash]bool{}, used: map[tab]int{}}
 	signers := v.siftChain()
 	v.siftProposals()
 	v.siftPolls()
@@ -122,7 +123,7 @@ func (v *sieve) siftChain() (signers map[agent]bool) {
 	}
 	for _, b := range v.ballots[a.head] {
 		r := v.roleOf(a.community, *b.by)
-		if r != nobody && a.member(b.member()).Senior && b.stance == For && !v.void(a, b) &&
+		if r != nobody && a.member(b.member()).Senior && b.stance == statement.For && !v.void(a, b) &&
 			v.charge(tab{what: "spare", who: b.member(), class: class(r)}, 1, 2) {
 			v.keep(b)
 		}
@@ -133,7 +134,7 @@ func (v *sieve) siftChain() (signers map[agent]bool) {
 // siftProposals keeps seniors' ballots for settlements that could still be the next, or replace the last.
 func (v *sieve) siftProposals() {
 	a := v.settled
-	for _, parent := range slices.Compact([]Hash{a.head, a.before}) {
+	for _, parent := range slices.Compact([]roster.Hash{a.head, a.before}) {
 		var ballots []*ballotRecord
 		for _, id := range v.children[parent] {
 			if id != a.head {
@@ -143,10 +144,10 @@ func (v *sieve) siftProposals() {
 		slices.SortFunc(ballots, func(a, b *ballotRecord) int { return cmp.Or(cmp.Compare(b.sequence, a.sequence), a.id.Compare(b.id)) })
 		for _, b := range ballots {
 			member, id, r := b.member(), *b.motion, v.roleOf(a.community, *b.by)
-			if r == nobody || !a.member(member).Senior || b.stance != For || v.void(a, b) || b.fromVote() && a.week > 0 {
+			if r == nobody || !a.member(member).Senior || b.stance != statement.For || v.void(a, b) || b.fromVote() && a.week > 0 {
 				continue
 			}
-			mine, limit, lists := tab{what: "proposals", who: member, motion: parent}, maxIdleVotes, maxListed
+			mine, limit, lists := tab{what: "proposals", who: member, motion: parent}, maxIdleVotes, statement.MaxListed
 			if r == laptop {
 				mine.who, limit = b.signer(), laptopProposals
 			}
@@ -154,7 +155,7 @@ func (v *sieve) siftProposals() {
 				lists = maxIdleListed
 			}
 			listed := tab{what: "listed", who: member, motion: id}
-			if v.charge(mine, 1, limit) && (v.used[listed] > 0 || v.charge(tab{what: "lists", who: member}, v.motion(id).listed(), lists)) {
+			if v.charge(mine, 1, limit) && (v.used[listed] > 0 || v.charge(tab{what: "lists", who: member}, v.motion(id).Listed(), lists)) {
 				v.used[listed] = 1
 				v.keep(b)
 			}
@@ -165,13 +166,13 @@ func (v *sieve) siftProposals() {
 // siftPolls keeps the ballots on open motions. It also keeps those on the motions that the last settlement
 // closed, which are open again if another replaces it.
 func (v *sieve) siftPolls() {
-	polls, decisive := map[Hash]*poll{}, map[Hash]bool{}
+	polls, decisive := map[roster.Hash]*poll{}, map[roster.Hash]bool{}
 	for _, id := range v.open {
 		polls[id], decisive[id] = v.polls[id], v.carried[id]
 	}
 	if last := v.motion(v.settled.head); last != nil {
 		for _, id := range slices.Concat(last.Keep, last.Drop) {
-			if m := v.motion(id); m != nil && m.Kind != Settle {
+			if m := v.motion(id); m != nil && m.Kind != statement.Settle {
 				polls[id], decisive[id] = v.pollOf(id), true
 			}
 		}
@@ -181,7 +182,7 @@ func (v *sieve) siftPolls() {
 		if p == nil {
 			continue
 		}
-		if b := v.farewell(id); m.Kind == Leave && b != nil && v.charge(tab{what: "leave", who: m.Subject}, 1, 2) {
+		if b := v.farewell(id); m.Kind == statement.Leave && b != nil && v.charge(tab{what: "leave", who: m.Subject}, 1, 2) {
 			v.keep(b)
 		}
 		backed := v.seniors(p.voters) > 0
@@ -196,25 +197,25 @@ func (v *sieve) siftPolls() {
 	}
 }
 
-func (v *sieve) keepEvidence(id Hash) {
+func (v *sieve) keepEvidence(id roster.Hash) {
 	ballots := v.evidence(id)
-	if len(ballots) == v.threshold && v.charge(tab{what: "evidence", who: ballots[0].member()}, v.motion(id).weight(), maxIdleAdmissions) {
+	if len(ballots) == v.threshold && v.charge(tab{what: "evidence", who: ballots[0].member()}, v.motion(id).Weight(), maxIdleAdmissions) {
 		for _, b := range ballots {
 			v.keep(b)
 		}
 	}
 }
 
-func (v *sieve) worthKeeping(b *ballotRecord, m *Motion, decisive, backed bool) bool {
+func (v *sieve) worthKeeping(b *ballotRecord, m *statement.Motion, decisive, backed bool) bool {
 	member, class := b.member(), v.classOf(m)
 	if !v.settled.member(member).Senior {
 		if !v.charge(tab{what: "juniors", motion: *b.motion}, 1, v.threshold+spareVotes) ||
-			!backed && !v.charge(tab{what: "unbacked"}, m.weight()+m.listed(), maxUnbacked) {
+			!backed && !v.charge(tab{what: "unbacked"}, m.Weight()+m.Listed(), maxUnbacked) {
 			return false
 		}
 	}
 	idle, limit := tab{what: "for", who: member, class: class}, maxIdleVotes
-	if b.stance != For {
+	if b.stance != statement.For {
 		idle.what = "not for"
 	}
 	if class == admitsMember {
@@ -222,14 +223,14 @@ func (v *sieve) worthKeeping(b *ballotRecord, m *Motion, decisive, backed bool) 
 	} else if len(m.Keep) > shortList {
 		limit = allowance[class] + 1
 	}
-	return decisive || v.charge(idle, m.weight(), limit)
+	return decisive || v.charge(idle, m.Weight(), limit)
 }
 
 // siftInvited keeps admissions by invitations that are or were approved. Two of each show that it was used twice.
 func (v *sieve) siftInvited() {
 	approved := map[identity.Key]bool{}
 	for id, m := range v.allMotions() {
-		if m.Kind == Invite && v.keptMotions[id] && v.mayHaveHeld(id) {
+		if m.Kind == statement.Invite && v.keptMotions[id] && v.mayHaveHeld(id) {
 			for _, key := range m.Keep {
 				approved[identity.Key(key)] = true
 			}
@@ -279,7 +280,7 @@ func (v *sieve) siftDevices(signers map[agent]bool) (keeps func(record) bool) {
 				slices.ContainsFunc(v.claimsOf(r.device), func(c *claimRecord) bool { return c.member() == member && keepsClaim(c) }))
 		case *termsRecord:
 			d := v.laptops[r.Device] // a second with the same number makes all others moot
-			return d != nil && r.Sequence > 0 && termsNumber(d.Sequence) == termsNumber(r.Sequence) && v.charge(tab{what: "terms", who: r.Device}, 1, 2)
+			return d != nil && r.Sequence > 0 && statement.TermsNumber(d.Sequence) == statement.TermsNumber(r.Sequence) && v.charge(tab{what: "terms", who: r.Device}, 1, 2)
 		}
 		return false
 	}

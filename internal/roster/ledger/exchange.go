@@ -1,21 +1,23 @@
-package roster
+package ledger
 
 import (
 	"errors"
 	"slices"
 	"sort"
 
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 // Digest is a hash of all the statements, or zero before the charter has arrived.
-func (s *State) Digest() Hash { return s.digest }
+func (s *State) Digest() roster.Hash { return s.digest }
 
 // Origin is what a new node needs besides the statements.
-func (s *State) Origin() (charter *Charter, anchor Hash) { return s.charter, s.anchor }
+func (s *State) Origin() (charter *statement.Charter, anchor roster.Hash) { return s.charter, s.anchor }
 
 // Has reports whether the roster holds a statement.
-func (s *State) Has(id Hash) bool { return s.find(id) != nil }
+func (s *State) Has(id roster.Hash) bool { return s.find(id) != nil }
 
 func (s *State) bucket(b int) []record {
 	start := func(b int) int {
@@ -25,7 +27,7 @@ func (s *State) bucket(b int) []record {
 }
 
 // Bucket lists, in order, the IDs that start with the byte b.
-func (s *State) Bucket(b int) (ids []Hash) {
+func (s *State) Bucket(b int) (ids []roster.Hash) {
 	for _, r := range s.bucket(b) {
 		ids = append(ids, r.head().id)
 	}
@@ -33,47 +35,38 @@ func (s *State) Bucket(b int) (ids []Hash) {
 }
 
 // BucketDigest is a hash of Bucket.
-func (s *State) BucketDigest(b int) Hash { return digestOf(s.bucket(b)) }
+func (s *State) BucketDigest(b int) roster.Hash { return digestOf(s.bucket(b)) }
 
 // Revocation is the ID of the statement that revokes a device, if there is one.
-func (s *State) Revocation(device identity.Key) (Hash, bool) {
+func (s *State) Revocation(device identity.Key) (roster.Hash, bool) {
 	owner, _ := s.Owner(device)
 	if r := s.revocation(s.now, agent{owner, device}); r != nil {
 		return r.id, true
 	}
-	return Hash{}, false
+	return roster.Hash{}, false
 }
 
 // PresentEra is the IDs of the statements that begin a member's present era.
-func (s *State) PresentEra(member identity.Key) (ids []Hash) {
+func (s *State) PresentEra(member identity.Key) (ids []roster.Hash) {
 	for _, e := range s.latestEras(member) {
 		ids = append(ids, e.id)
 	}
 	return ids
 }
 
-// Era returns the era that a statement begins, or nil.
-func (s Statement) Era() *Era {
-	if s.Signed == nil {
-		return nil
-	}
-	a, _ := s.Signed.act() // a malformed one has none
-	return a.Era
-}
-
 // Introduction is the IDs of what a member's own device shows to be let in: its claim, and its
 // member's admission if that is by an approved invitation.
-func (s *State) Introduction(device identity.Key) []Hash {
+func (s *State) Introduction(device identity.Key) []roster.Hash {
 	claims := s.claimsOf(device)
 	if len(claims) == 0 || claims[0].founding() || claims[0].host != nil {
 		return nil
 	}
 	for id, m := range s.allMotions() {
 		if m.Pass != nil && m.About() == claims[0].member() {
-			return []Hash{claims[0].id, id}
+			return []roster.Hash{claims[0].id, id}
 		}
 	}
-	return []Hash{claims[0].id}
+	return []roster.Hash{claims[0].id}
 }
 
 // Why a stranger is not let in. The texts are for its user.
@@ -85,8 +78,8 @@ var (
 )
 
 // Vet says whether a stranger's Introduction would admit it. It checks no signature.
-func (s *State) Vet(device identity.Key, claim *Claim, admission *Motion) error {
-	if claim == nil || claim.Offer.Device != device || claim.Home != (HomeID{}) {
+func (s *State) Vet(device identity.Key, claim *statement.Claim, admission *statement.Motion) error {
+	if claim == nil || claim.Offer.Device != device || claim.Home != (roster.HomeID{}) {
 		return errIntroduction
 	}
 	by := agent{claim.Offer.Member, claim.Recovery}
@@ -110,7 +103,7 @@ func (s *State) Vet(device identity.Key, claim *Claim, admission *Motion) error 
 		if m.Pass != nil && m.Pass.Key == pass {
 			return ErrInviteUsed
 		}
-		approved = approved || m.Kind == Invite && s.carried[id] && slices.Contains(m.Keep, Hash(pass))
+		approved = approved || m.Kind == statement.Invite && s.carried[id] && slices.Contains(m.Keep, roster.Hash(pass))
 	}
 	if !approved {
 		return ErrNotYet

@@ -1,4 +1,4 @@
-package roster
+package ledger
 
 import (
 	"errors"
@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/rpc"
 )
 
@@ -55,7 +57,7 @@ func TestOnePersonIsOneHome(t *testing.T) {
 
 func TestInventedMembersHaveNoSay(t *testing.T) {
 	w := newWorld(t, 12, 9)
-	fakes, votes := "", []Statement(nil)
+	fakes, votes := "", []statement.Statement(nil)
 	for i := range allowance[admitsMember] {
 		fakes, votes = fakes+fmt.Sprint(" fake", i), append(votes, w.votes(w.admission(fmt.Sprint("fake", i)), trio)...)
 	}
@@ -78,11 +80,11 @@ func TestColludersTakeOneHomeAtMostAndAMajorityUndoesIt(t *testing.T) {
 	w := newWorld(t, 12, 9)
 	coup := w.expel("m8", trio)
 	w.want("!m8-host")
-	var purge []Hash
+	var purge []roster.Hash
 	for _, name := range []string{"m0", "m1", "m2"} {
 		purge = append(purge, w.expel(name, "m3"))
 	}
-	w.settleAll(majority, purge, []Hash{coup})
+	w.settleAll(majority, purge, []roster.Hash{coup})
 	w.want("m8 m8-host !m0 !m1 !m2")
 
 	w = newWorld(t, 12, 9)
@@ -94,8 +96,8 @@ func TestColludersTakeOneHomeAtMostAndAMajorityUndoesIt(t *testing.T) {
 func TestOverdrawingAloneUndoesNothing(t *testing.T) {
 	w := newWorld(t, 12, 9)
 	w.admit("ann", trio)
-	var junk []Statement
-	for i := range 3 * MaxAdmissions {
+	var junk []statement.Statement
+	for i := range 3 * statement.MaxAdmissions {
 		junk = append(junk, w.votes(w.admission(fmt.Sprint("junk", i)), "m0 m1")...)
 	}
 	w.add(junk...)
@@ -109,7 +111,7 @@ func TestExpelledMembersCannotVoteOrBackdate(t *testing.T) {
 		w.admit("pending", "m9 m10")
 		expulsion := w.expel("m9", trio)
 		if settled {
-			w.vote(&Motion{Kind: Settle, Keep: []Hash{expulsion}}, majority)
+			w.vote(&statement.Motion{Kind: statement.Settle, Keep: []roster.Hash{expulsion}}, majority)
 		}
 		w.admit("pending", "m11")
 		w.admit("after", "m9 m10 m11")
@@ -149,7 +151,7 @@ func TestSettledAdmissionsOutliveTheirVoters(t *testing.T) {
 	w := newWorld(t, 12, 9)
 	w.admit("ann", "m9 m10 m11")
 	w.settleAll(majority, nil, nil)
-	w.vote(&Motion{Kind: Expel, Subject: key("m9")}, trio)
+	w.vote(&statement.Motion{Kind: statement.Expel, Subject: key("m9")}, trio)
 	w.admit("bob", "ann m3 m4")
 	w.want("ann !m9 bob")
 }
@@ -157,7 +159,7 @@ func TestSettledAdmissionsOutliveTheirVoters(t *testing.T) {
 func TestAHomeSettledBeforeItsKeeperIsNotLost(t *testing.T) {
 	w := newWorld(t, 12, 9)
 	w.admit("ann", trio)
-	w.vote(&Motion{Kind: Settle, Keep: []Hash{w.admitHome("ann", trio)}}, majority)
+	w.vote(&statement.Motion{Kind: statement.Settle, Keep: []roster.Hash{w.admitHome("ann", trio)}}, majority)
 	w.add(w.claim("ann", "ann-host", "ann"))
 	w.want("ann-host")
 }
@@ -165,7 +167,7 @@ func TestAHomeSettledBeforeItsKeeperIsNotLost(t *testing.T) {
 // Two decisions pass at once, so a vote for the second has also signed a settlement of it alone, which nobody else will.
 func TestSettlingIsNotCapturedByALateVote(t *testing.T) {
 	w := newWorld(t, 5, 5)
-	cast := func(m *Motion, voter string) { w.cast(For, voter, m) }
+	cast := func(m *statement.Motion, voter string) { w.cast(statement.For, voter, m) }
 	ann, bob := w.admission("ann"), w.admission("bob")
 	for _, voter := range []string{"m0", "m1"} {
 		cast(ann, voter)
@@ -186,9 +188,9 @@ func TestSettlingIsNotCapturedByALateVote(t *testing.T) {
 
 func TestFoundersAreNoStandingAuthority(t *testing.T) {
 	w := newWorld(t, 3, 3)
-	cast := func(m Motion, voters ...string) {
+	cast := func(m statement.Motion, voters ...string) {
 		for _, voter := range voters {
-			w.cast(For, voter, w.Propose(m))
+			w.cast(statement.For, voter, w.Propose(m))
 		}
 	}
 	newcomers := []string{"a", "b", "c", "d"}
@@ -196,7 +198,7 @@ func TestFoundersAreNoStandingAuthority(t *testing.T) {
 		cast(*w.admission(name), "m0", "m1", "m2")
 	}
 	for _, name := range newcomers {
-		cast(Motion{Kind: AdmitHome, Subject: key(name)}, "m0", "m1", "m2")
+		cast(statement.Motion{Kind: statement.AdmitHome, Subject: key(name)}, "m0", "m1", "m2")
 	}
 	w.settleAll("m0 m1 a b", nil, nil)
 	round, dir := w.Round(), t.TempDir()
@@ -206,14 +208,14 @@ func TestFoundersAreNoStandingAuthority(t *testing.T) {
 	}
 
 	// The founders were once every home. They sign a longer history in which they expel the rest.
-	var forged []Statement
-	fork := &Motion{Kind: Settle}
+	var forged []statement.Statement
+	fork := &statement.Motion{Kind: statement.Settle}
 	for _, name := range newcomers {
-		in, out := w.admission(name), &Motion{Kind: Expel, Subject: key(name)}
+		in, out := w.admission(name), &statement.Motion{Kind: statement.Expel, Subject: key(name)}
 		forged, fork.Keep = append(forged, w.votes(out, trio)...), append(fork.Keep, in.ID(), out.ID())
 	}
 	for range 2 * round {
-		forged, fork = append(forged, w.votes(fork, trio)...), &Motion{Kind: Settle, Parent: fork.ID()}
+		forged, fork = append(forged, w.votes(fork, trio)...), &statement.Motion{Kind: statement.Settle, Parent: fork.ID()}
 	}
 	w.add(forged...)
 	w.want("a b c d")
@@ -223,7 +225,7 @@ func TestFoundersAreNoStandingAuthority(t *testing.T) {
 	if store, err = Open(dir); err != nil || w.Round() != round || outcome(store.State()) != outcome(w.State) {
 		t.Fatal("history was replaced")
 	}
-	w.settleAll("a b c d", []Hash{w.expel("m0", "a"), w.expel("m1", "a"), w.expel("m2", "a")}, nil)
+	w.settleAll("a b c d", []roster.Hash{w.expel("m0", "a"), w.expel("m1", "a"), w.expel("m2", "a")}, nil)
 	w.want("a b c d !m0 !m1 !m2")
 }
 
@@ -233,14 +235,14 @@ func TestAStolenDeviceCannotComeBack(t *testing.T) {
 	// The thief has the device's key, the member's key and an accomplice, but not the phrase.
 	stolen := secret("m0")
 	w.add(
-		NewClaim(w.cooperative, stolen, NewOffer(w.cooperative, secret("thief"), key("m0"), "thief", 0), HomeID{}),
-		NewRevoke(w.cooperative, stolen, key("m0"), key("m0-host")),
+		statement.NewClaim(w.cooperative, stolen, statement.NewOffer(w.cooperative, secret("thief"), key("m0"), "thief", 0), roster.HomeID{}),
+		statement.NewRevoke(w.cooperative, stolen, key("m0"), key("m0-host")),
 		w.revoke("m1", "m0-host"),
 		w.claim("m1", "phone", ""),
 		w.claim("m1", "m0-pc", ""),
 	)
-	w.vote(&Motion{Kind: AdmitMember, Request: NewRequest(w.cooperative, stolen, key("thief"), "m0")}, "m1 m2 m3")
-	w.add(NewClaim(w.cooperative, secret("thief"), NewOffer(w.cooperative, secret("thief"), key("m0"), "thief", 0), HomeID{}))
+	w.vote(&statement.Motion{Kind: statement.AdmitMember, Request: statement.NewRequest(w.cooperative, stolen, key("thief"), "m0")}, "m1 m2 m3")
+	w.add(statement.NewClaim(w.cooperative, secret("thief"), statement.NewOffer(w.cooperative, secret("thief"), key("m0"), "thief", 0), roster.HomeID{}))
 	w.want("!phone !m0-pc !thief m0-host")
 }
 
@@ -257,21 +259,21 @@ func TestAMemberIsExposedByAnyDeviceThatIsShutOut(t *testing.T) {
 
 func TestForgeriesAreRefused(t *testing.T) {
 	w, other := newWorld(t, 4, 3), newWorld(t, 5, 3)
-	unwilling := NewOffer(w.cooperative, secret("laptop"), key("m1"), "laptop", 0)
+	unwilling := statement.NewOffer(w.cooperative, secret("laptop"), key("m1"), "laptop", 0)
 	unwilling.Member = key("m0")
 	both := w.claim("m0", "x", "")
 	both.Revoke = w.revoke("m0", "m0-pc").Revoke
-	for name, s := range map[string]Statement{
-		"a claim without consent":      NewClaim(w.cooperative, recovery("m0"), unwilling, HomeID{}),
-		"another cooperative's vote":   other.memberVotes(&Motion{}, "m0")[1],
-		"another cooperative's ballot": other.votes(&Motion{}, "m0")[1],
+	for name, s := range map[string]statement.Statement{
+		"a claim without consent":      statement.NewClaim(w.cooperative, recovery("m0"), unwilling, roster.HomeID{}),
+		"another cooperative's vote":   other.memberVotes(&statement.Motion{}, "m0")[1],
+		"another cooperative's ballot": other.votes(&statement.Motion{}, "m0")[1],
 		"another's request":            {Motion: other.admission("ann")},
 		"a name that garbles":          {Motion: w.admission("a\x1b[2J")},
-		"too much disk":                NewTerms(w.cooperative, secret("m0-host"), 1, MaxCapacity+1, false),
+		"too much disk":                statement.NewTerms(w.cooperative, secret("m0-host"), 1, statement.MaxCapacity+1, false),
 		"two statements in one":        both,
 		"nothing":                      {},
 	} {
-		if _, err := w.unseen([]Statement{s}); !errors.Is(err, ErrForged) {
+		if _, err := w.unseen([]statement.Statement{s}); !errors.Is(err, ErrForged) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
@@ -279,13 +281,13 @@ func TestForgeriesAreRefused(t *testing.T) {
 
 func TestHostsSetTheirOwnTermsWithinTheCap(t *testing.T) {
 	w := newWorld(t, 9, 9)
-	terms := func(host string, sequence uint64, capacity int64, retiring bool) Device {
-		w.add(NewTerms(w.cooperative, secret(host), sequence, capacity, retiring))
+	terms := func(host string, sequence uint64, capacity int64, retiring bool) roster.Device {
+		w.add(statement.NewTerms(w.cooperative, secret(host), sequence, capacity, retiring))
 		d, _ := w.Device(key(host))
 		return d
 	}
 	placement := w.Placement()
-	if d := terms("m0-host", 1, MaxCapacity, false); d.Capacity != MaxCapacity || d.Weight != homeWeightCap*300*gb {
+	if d := terms("m0-host", 1, statement.MaxCapacity, false); d.Capacity != statement.MaxCapacity || d.Weight != roster.HomeWeightCap*300*gb {
 		t.Errorf("a boast: %+v", d)
 	}
 	terms("m0-host", 3, 100*gb, true)
@@ -311,15 +313,15 @@ func TestDefaultQuota(t *testing.T) {
 
 func TestJunkIsBounded(t *testing.T) {
 	w := newWorld(t, 12, 9)
-	var junk []Statement
+	var junk []statement.Statement
 	for i := range 600 {
 		name := fmt.Sprint("junk", i)
 		junk = append(junk, w.votes(w.admission(name), "m0 "+name)...)
-		junk = append(junk, w.votes(&Motion{Kind: Settle, Attempt: i}, "m0")...)
+		junk = append(junk, w.votes(&statement.Motion{Kind: statement.Settle, Attempt: i}, "m0")...)
 		junk = append(junk, w.claim("m0", name, ""), w.claim(name, name, ""), w.revoke("m0", name+"?"))
 	}
 	w.add(junk...)
-	if want := 2*(maxIdleAdmissions+maxIdleVotes) + MaxDevices; len(w.records) != want {
+	if want := 2*(maxIdleAdmissions+maxIdleVotes) + statement.MaxDevices; len(w.records) != want {
 		t.Errorf("kept %d statements, want %d", len(w.records), want)
 	}
 }
@@ -328,8 +330,8 @@ func TestRootsAndAccess(t *testing.T) {
 	w := newWorld(t, 12, 9)
 	store := &Store{}
 	store.current.Store(w.State)
-	trust, gate := Trust(store), Gate(store)
-	homes := func() (homes []HomeID) {
+	trust, gate := roster.Trust(store), roster.Gate(store)
+	homes := func() (homes []roster.HomeID) {
 		for _, host := range trust.Hosts()[:9] {
 			homes = append(homes, trust.Standing(host).Home)
 		}
@@ -340,7 +342,7 @@ func TestRootsAndAccess(t *testing.T) {
 	for i := range 50 {
 		w.add(w.claim("m10", fmt.Sprint("ground", i), "m10"), w.claim("m4", fmt.Sprint("extra", i), "m4"))
 	}
-	w.add(NewTerms(w.cooperative, secret("m5-host"), 1, MaxCapacity, false))
+	w.add(statement.NewTerms(w.cooperative, secret("m5-host"), 1, statement.MaxCapacity, false))
 	store.current.Store(w.State)
 	if !slices.Equal(homes(), before) || len(trust.Hosts()) != 109 {
 		t.Error("keys or disk changed the order of homes")

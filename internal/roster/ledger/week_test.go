@@ -1,4 +1,4 @@
-package roster
+package ledger
 
 import (
 	"errors"
@@ -9,6 +9,8 @@ import (
 
 	"pgregory.net/rapid"
 
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -46,14 +48,14 @@ func TestLaptopsSettleAnAdmissionThatStoodForAWeek(t *testing.T) {
 func TestAnObjectionStopsTheLaptops(t *testing.T) {
 	w := newWorld(t, 12, 9)
 	ann := w.admission("ann")
-	w.cast(For, trio, ann)
+	w.cast(statement.For, trio, ann)
 	w.weeks(1, nine)
-	w.cast(Against, "m5", ann)
+	w.cast(statement.Against, "m5", ann)
 	if w.weeks(3, nine); w.member("ann").Established || w.Week() != 4 {
 		t.Fatalf("in week %d: %+v", w.Week(), w.member("ann"))
 	}
 	w.want("ann")
-	w.cast(For, "m3", ann)
+	w.cast(statement.For, "m3", ann)
 	if w.weeks(2, nine); !w.member("ann").Established {
 		t.Error("a further vote did not answer the objection")
 	}
@@ -61,21 +63,21 @@ func TestAnObjectionStopsTheLaptops(t *testing.T) {
 
 func TestSixSeniorsSettleOrUndoAnExpulsion(t *testing.T) {
 	w := newWorld(t, 14, 9)
-	coup := w.Propose(Motion{Kind: Expel, Subject: key("m8")})
-	w.cast(For, trio, coup)
+	coup := w.Propose(statement.Motion{Kind: statement.Expel, Subject: key("m8")})
+	w.cast(statement.For, trio, coup)
 	if w.weeks(3, nine); w.SettledMember(key("m8")).Expelled {
 		t.Fatal("three votes alone became final")
 	}
-	w.cast(Against, majority, coup)
+	w.cast(statement.Against, majority, coup)
 	w.want("!m8")
-	w.cast(Against, "m9", coup)
+	w.cast(statement.Against, "m9", coup)
 	w.want("m8 m8-host")
 	if w.weeks(2, nine); len(w.Open()) > 0 {
 		t.Fatal("the overruled motion stays open")
 	}
 
 	w.expel("m7", trio)
-	w.cast(For, "m9 m10 m11", w.settlement(nil, nil))
+	w.cast(statement.For, "m9 m10 m11", w.settlement(nil, nil))
 	if w.weeks(2, nine); !w.SettledMember(key("m7")).Expelled {
 		t.Error("three voters and three who ran `settle` were not enough")
 	}
@@ -87,11 +89,11 @@ func TestVotesToSettleDoNotSplit(t *testing.T) {
 	w.admit("ann", trio)
 	early := w.settlement(nil, nil)
 	w.admit("bob", trio)
-	w.cast(For, "m1 m2", w.settlement(nil, nil))
-	w.cast(For, "m0", early)
+	w.cast(statement.For, "m1 m2", w.settlement(nil, nil))
+	w.cast(statement.For, "m0", early)
 	for _, keeper := range []string{"m3", "m4", "m5"} {
 		proposals, _ := w.Settlements(nil, nil)
-		w.cast(For, keeper, proposals...)
+		w.cast(statement.For, keeper, proposals...)
 	}
 	if !w.member("bob").Established {
 		t.Error("five keepers who agree did not settle")
@@ -101,14 +103,14 @@ func TestVotesToSettleDoNotSplit(t *testing.T) {
 func TestAVoteCanBeWithdrawn(t *testing.T) {
 	for _, homes := range []int{9, 5} { // with five, each vote brings a settlement
 		w := newWorld(t, 12, homes)
-		m := w.Propose(Motion{Kind: Expel, Subject: key("m11")})
-		w.cast(For, "m0 m1", m)
+		m := w.Propose(statement.Motion{Kind: statement.Expel, Subject: key("m11")})
+		w.cast(statement.For, "m0 m1", m)
 		sent := slices.Clone(w.all)
-		w.cast(Withdrawn, "m0", m)
-		w.cast(For, "m2", m)
+		w.cast(statement.Withdrawn, "m0", m)
+		w.cast(statement.For, "m2", m)
 		w.add(sent...)
 		w.want("m11")
-		w.cast(For, "m0", m)
+		w.cast(statement.For, "m0", m)
 		w.want("!m11")
 	}
 }
@@ -116,7 +118,7 @@ func TestAVoteCanBeWithdrawn(t *testing.T) {
 func TestVotesToExpelNeverSplit(t *testing.T) {
 	w := newWorld(t, 12, 9)
 	for i, voter := range strings.Fields(trio) {
-		w.cast(For, voter, w.Propose(Motion{Kind: Expel, Subject: key("m8")}))
+		w.cast(statement.For, voter, w.Propose(statement.Motion{Kind: statement.Expel, Subject: key("m8")}))
 		w.admit(fmt.Sprint("new", i), "m8 m9 m10")
 	}
 	w.want("!m8")
@@ -134,7 +136,7 @@ func TestSettlingOutlivesHalfTheKeepers(t *testing.T) {
 			t.Fatalf("with %d homes left: week %d, %d hosts", len(running), w.Week(), len(w.Hosts()))
 		}
 	}
-	if _, reachable := Laptop(w, key("m8-host")); !reachable || len(w.Removed()) == 12 {
+	if _, reachable := roster.Laptop(w, key("m8-host")); !reachable || len(w.Removed()) == 12 {
 		t.Errorf("the lately abandoned, and no others, should be listed: %d", len(w.Removed()))
 	}
 	w.work("m19", false)
@@ -148,7 +150,7 @@ func TestThreeHomesThatOutlastTheRestCannotSettle(t *testing.T) {
 		w.weeks(IdleWeeks+2, running)
 	}
 	round := w.Round()
-	w.vote(&Motion{Kind: Settle, Parent: w.settled.head}, trio)
+	w.vote(&statement.Motion{Kind: statement.Settle, Parent: w.settled.head}, trio)
 	if w.weeks(1, trio); w.Round() != round {
 		t.Fatal("three settled")
 	}
@@ -201,11 +203,11 @@ func TestPatientColludersNeitherTakeOverNorStopIt(t *testing.T) {
 func TestPatientColludersInventOnlySoMany(t *testing.T) {
 	w := newWorld(t, 7, 7)
 	for round := range 4 {
-		var batch []*Motion
+		var batch []*statement.Motion
 		for i := range 120 {
 			batch = append(batch, w.admission(fmt.Sprint("fake", round, "x", i)))
 		}
-		w.cast(For, trio, batch...)
+		w.cast(statement.For, trio, batch...)
 		w.weeks(2, nine)
 	}
 	if len(w.settled.members) != 7*membersPerHome {
@@ -219,7 +221,7 @@ func TestARevokedDevicesVotesCountForNothing(t *testing.T) {
 	w.add(w.revoke("m0", "m0-pc"))
 	w.want("m8")
 	w.admit("ann", trio)
-	w.vote(&Motion{Kind: Settle}, trio+" m3 m4")
+	w.vote(&statement.Motion{Kind: statement.Settle}, trio+" m3 m4")
 	if w.want("!ann"); w.Round() != 0 {
 		t.Error("a revoked device completed a settlement")
 	}
@@ -228,14 +230,14 @@ func TestARevokedDevicesVotesCountForNothing(t *testing.T) {
 	w.want("ann")
 
 	// The thief has the member's key too.
-	w.add(NewEra(w.cooperative, recovery("m0"), key("m0"), Era{Number: 1}))
+	w.add(statement.NewEra(w.cooperative, recovery("m0"), key("m0"), statement.Era{Number: 1}))
 	w.add(w.memberVotes(w.admission("bob"), trio)...)
 	w.want("!bob")
 }
 
 func TestHistoryOutlivesItsSigners(t *testing.T) {
 	w := newWorld(t, 3, 3)
-	w.cast(For, trio, w.admission("ann"))
+	w.cast(statement.For, trio, w.admission("ann"))
 	w.work(trio, false)
 	w.add(w.revoke("m0", "m0-pc"))
 	w.want("ann")
@@ -250,8 +252,8 @@ func TestAKeeperCannotCrowdOutTheLaptopThatSigned(t *testing.T) {
 	w := newWorld(t, 3, 3)
 	w.add(w.claim("m0", "second-host", "m0"))
 	w.weeks(3, "second m1 m2")
-	var claims []Statement
-	for i := range 8 * MaxDevices {
+	var claims []statement.Statement
+	for i := range 8 * statement.MaxDevices {
 		claims = append(claims, w.claim("m0", fmt.Sprint("junk", i), ""))
 	}
 	if w.add(claims...); w.Week() != 3 {
@@ -261,15 +263,18 @@ func TestAKeeperCannotCrowdOutTheLaptopThatSigned(t *testing.T) {
 }
 
 func TestNobodyIsForgotten(t *testing.T) {
-	for name, remove := range map[string]func(w *world, admission, home *Motion){
-		"dropped":   func(w *world, a, h *Motion) { w.settleAll(majority, nil, []Hash{a.ID(), h.ID()}); w.weeks(2, nine) },
-		"withdrawn": func(w *world, a, h *Motion) { w.cast(Withdrawn, trio, a, h) },
-		"voided":    func(w *world, _, _ *Motion) { w.add(w.revoke("m0", "m0-pc")) },
+	for name, remove := range map[string]func(w *world, admission, home *statement.Motion){
+		"dropped": func(w *world, a, h *statement.Motion) {
+			w.settleAll(majority, nil, []roster.Hash{a.ID(), h.ID()})
+			w.weeks(2, nine)
+		},
+		"withdrawn": func(w *world, a, h *statement.Motion) { w.cast(statement.Withdrawn, trio, a, h) },
+		"voided":    func(w *world, _, _ *statement.Motion) { w.add(w.revoke("m0", "m0-pc")) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 12, 9)
-			admission, home := w.admission("ann"), &Motion{Kind: AdmitHome, Subject: key("ann")}
-			w.cast(For, trio, admission, home)
+			admission, home := w.admission("ann"), &statement.Motion{Kind: statement.AdmitHome, Subject: key("ann")}
+			w.cast(statement.For, trio, admission, home)
 			w.add(w.claim("ann", "ann-pc", ""), w.claim("ann", "ann-host", "ann"), w.claim("ann", "stolen", ""), w.revoke("ann", "stolen"))
 			remove(w, admission, home)
 			w.want("!ann !ann-pc !ann-host")
@@ -277,7 +282,7 @@ func TestNobodyIsForgotten(t *testing.T) {
 				t.Fatalf("her blocks cannot be repaired, or her laptop copied from: %v", w.Removed())
 			}
 			w.wantSameForSleepers()
-			w.cast(For, "m3 m4 m5", w.Propose(*admission))
+			w.cast(statement.For, "m3 m4 m5", w.Propose(*admission))
 			w.add(w.claim("ann", "stolen", ""))
 			w.want("ann ann-pc !stolen")
 		})
@@ -291,10 +296,10 @@ func TestReadmissionAndForfeiture(t *testing.T) {
 	w.settleAll(majority, nil, nil)
 	old := slices.Clone(w.all)
 	w.weeks(ForfeitWeeks-1, majority)
-	w.cast(For, "m3 m4 m5", w.Propose(Motion{Kind: Readmit, Subject: key("m8")}))
+	w.cast(statement.For, "m3 m4 m5", w.Propose(statement.Motion{Kind: statement.Readmit, Subject: key("m8")}))
 	w.settleAll(majority, nil, nil)
 	w.add(old...)
-	w.vote(&Motion{Kind: Expel, Subject: key("m8"), Attempt: 1}, trio)
+	w.vote(&statement.Motion{Kind: statement.Expel, Subject: key("m8"), Attempt: 1}, trio)
 	if w.want("m8 m8-pc m8-host"); w.Forfeited(key("m9")) {
 		t.Fatal("forfeited early")
 	}
@@ -307,11 +312,11 @@ func TestReadmissionAndForfeiture(t *testing.T) {
 
 func TestLeavingTakesThePhrase(t *testing.T) {
 	w := newWorld(t, 12, 9)
-	m := w.Propose(Motion{Kind: Leave, Subject: key("m11")})
+	m := w.Propose(statement.Motion{Kind: statement.Leave, Subject: key("m11")})
 	w.vote(m, "m11 "+trio)
-	w.add(NewBallot(w.cooperative, recovery("m0"), key("m11"), Ballot{Motion: m.ID()}))
+	w.add(statement.NewBallot(w.cooperative, recovery("m0"), key("m11"), statement.Ballot{Motion: m.ID()}))
 	w.want("m11")
-	w.add(NewBallot(w.cooperative, recovery("m11"), key("m11"), Ballot{Motion: m.ID()}))
+	w.add(statement.NewBallot(w.cooperative, recovery("m11"), key("m11"), statement.Ballot{Motion: m.ID()}))
 	w.want("!m11 !m11-pc")
 	if w.weeks(2, nine); !w.SettledMember(key("m11")).Left {
 		t.Error("the laptops did not settle it")
@@ -322,11 +327,11 @@ func TestAHomeIsHandedOverWithItsLaptops(t *testing.T) {
 	w := newWorld(t, 12, 9)
 	w.weeks(1, nine)
 	before := w.Hosts()
-	m := &Motion{Kind: HandOver, Subject: key("m0"), Transfer: &Transfer{key("m10"), HomeOf(key("m0")), []identity.Key{key("m0-host")}}}
-	if w.cast(For, trio, m); len(w.HomesOf(key("m10"))) > 0 {
+	m := &statement.Motion{Kind: statement.HandOver, Subject: key("m0"), Transfer: &statement.Transfer{Heir: key("m10"), Home: statement.HomeOf(key("m0")), Laptops: []identity.Key{key("m0-host")}}}
+	if w.cast(statement.For, trio, m); len(w.HomesOf(key("m10"))) > 0 {
 		t.Fatal("handed over without the heir's consent")
 	}
-	w.cast(For, "m10 m3 m4", m)
+	w.cast(statement.For, "m10 m3 m4", m)
 	w.weeks(3, nine)
 	w.add(w.claim("m0", "late", "m0"), w.revoke("m0", "m0-host"), w.claim("m10", "added", "m0"))
 	w.expel("m0", "m1 m2 m3")
@@ -343,21 +348,21 @@ func TestAHomeIsHandedOverWithItsLaptops(t *testing.T) {
 
 func TestAnApprovedInvitationAdmitsOnePerson(t *testing.T) {
 	w := newWorld(t, 12, 9)
-	invite := &Motion{Kind: Invite, Keep: []Hash{Hash(key("first")), Hash(key("second"))}}
+	invite := &statement.Motion{Kind: statement.Invite, Keep: []roster.Hash{roster.Hash(key("first")), roster.Hash(key("second"))}}
 	knock := func(name, pass string) error {
-		admission, claim := NewAdmission(w.cooperative, w.admission(name).Request, secret(pass)), w.claim(name, name+"-pc", "")
+		admission, claim := statement.NewAdmission(w.cooperative, w.admission(name).Request, secret(pass)), w.claim(name, name+"-pc", "")
 		err := w.Vet(key(name+"-pc"), claim.Claim, admission)
 		if err == nil {
-			w.add(claim, Statement{Motion: admission})
+			w.add(claim, statement.Statement{Motion: admission})
 		}
 		return err
 	}
-	w.cast(For, "m0 m1", invite)
-	w.add(Statement{Motion: NewAdmission(w.cooperative, w.admission("eve").Request, secret("first"))})
+	w.cast(statement.For, "m0 m1", invite)
+	w.add(statement.Statement{Motion: statement.NewAdmission(w.cooperative, w.admission("eve").Request, secret("first"))})
 	if err := knock("ann", "first"); !errors.Is(err, ErrNotYet) {
 		t.Fatal(err)
 	}
-	w.cast(For, "m2", invite)
+	w.cast(statement.For, "m2", invite)
 	for i, want := range []error{nil, ErrInviteUsed} {
 		if err := knock([]string{"ann", "bob"}[i], "first"); !errors.Is(err, want) {
 			t.Fatal(err)
@@ -366,7 +371,7 @@ func TestAnApprovedInvitationAdmitsOnePerson(t *testing.T) {
 	w.want("ann ann-pc !bob !eve")
 	w.weeks(4, nine)
 	for i := range 20 {
-		w.add(Statement{Motion: NewAdmission(w.cooperative, w.admission(fmt.Sprint("late", i)).Request, secret("first"))})
+		w.add(statement.Statement{Motion: statement.NewAdmission(w.cooperative, w.admission(fmt.Sprint("late", i)).Request, secret("first"))})
 		w.want(fmt.Sprint("ann !late", i))
 	}
 	if w.weeks(passWeeks, nine); !errors.Is(knock("cat", "second"), ErrInviteUsed) || !w.member("ann").Established {

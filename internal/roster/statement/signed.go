@@ -1,7 +1,8 @@
-package roster
+package statement
 
 import (
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -20,8 +21,8 @@ type Signed struct {
 	Sig  identity.Signature `cbor:"2,keyasint"`
 }
 
-// act is the body of a Signed. One of Ballot and Era is set.
-type act struct {
+// Act is the body of a Signed. One of Ballot and Era is set.
+type Act struct {
 	Signer identity.Key `cbor:"1,keyasint"`
 	Member identity.Key `cbor:"2,keyasint"` // for whom the signer acts
 	Ballot *Ballot      `cbor:"3,keyasint,omitempty"`
@@ -41,9 +42,9 @@ const (
 // Ballot is signed by a device. A member's own device votes with it. A laptop signs settlements with it,
 // and notes that it saw an expulsion take effect. The recovery key signs the one that makes its member leave.
 type Ballot struct {
-	Motion   Hash   `cbor:"1,keyasint"`
-	Stance   Stance `cbor:"2,keyasint,omitempty"`
-	Sequence uint16 `cbor:"3,keyasint,omitempty"` // the highest is the signer's last word
+	Motion   roster.Hash `cbor:"1,keyasint"`
+	Stance   Stance      `cbor:"2,keyasint,omitempty"`
+	Sequence uint16      `cbor:"3,keyasint,omitempty"` // the highest is the signer's last word
 }
 
 // Era begins a new era of a member's keys. It is signed with the recovery key.
@@ -57,29 +58,30 @@ type Era struct {
 }
 
 // NewBallot signs a ballot for a member.
-func NewBallot(cooperative Hash, signer identity.Secret, member identity.Key, b Ballot) Statement {
-	return newSigned(cooperative, signer, act{Member: member, Ballot: &b})
+func NewBallot(cooperative roster.Hash, signer identity.Secret, member identity.Key, b Ballot) Statement {
+	return newSigned(cooperative, signer, Act{Member: member, Ballot: &b})
 }
 
 // NewEra signs the beginning of an era.
-func NewEra(cooperative Hash, recovery identity.Secret, member identity.Key, e Era) Statement {
-	return newSigned(cooperative, recovery, act{Member: member, Era: &e})
+func NewEra(cooperative roster.Hash, recovery identity.Secret, member identity.Key, e Era) Statement {
+	return newSigned(cooperative, recovery, Act{Member: member, Era: &e})
 }
 
-func newSigned(cooperative Hash, signer identity.Secret, a act) Statement {
+func newSigned(cooperative roster.Hash, signer identity.Secret, a Act) Statement {
 	a.Signer = signer.Key()
 	body := codec.Marshal(a)
 	return Statement{Signed: &Signed{Body: body, Sig: signer.Sign(signedPurpose, append(cooperative[:], body...))}}
 }
 
-func (s *Signed) act() (a act, err error) {
+// Act decodes the body.
+func (s *Signed) Act() (a Act, err error) {
 	err = codec.UnmarshalShort(s.Body, &a)
 	return a, err
 }
 
 // valid lets an act of an unknown kind pass. It becomes no record, so it is ignored.
-func (s *Signed) valid(cooperative Hash) bool {
-	a, err := s.act()
+func (s *Signed) valid(cooperative roster.Hash) bool {
+	a, err := s.Act()
 	switch {
 	case err != nil, len(s.Body) > maxEraBody:
 		return false
@@ -89,4 +91,13 @@ func (s *Signed) valid(cooperative Hash) bool {
 		return false
 	}
 	return a.Signer.Verify(signedPurpose, append(cooperative[:], s.Body...), s.Sig)
+}
+
+// Era returns the era that a statement begins, or nil.
+func (s Statement) Era() *Era {
+	if s.Signed == nil {
+		return nil
+	}
+	a, _ := s.Signed.Act() // a malformed one has none
+	return a.Era
 }

@@ -1,4 +1,4 @@
-package roster
+package ledger
 
 import (
 	"fmt"
@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"keyroute.example/keyroute/internal/roster"
 )
 
 // listing is what the released programs made of a roster, as each want.txt has it.
@@ -45,7 +47,7 @@ func TestReleasedRostersOpenWhole(t *testing.T) {
 			}
 			newcomer, err := Create(t.TempDir(), store.State().cooperative, nil)
 			must(t, err)
-			must(t, newcomer.Adopt(store.State().charter, Hash{}, store.everything(t)))
+			must(t, newcomer.Adopt(store.State().charter, roster.Hash{}, store.everything(t)))
 			if newcomer.State().digest != store.State().digest {
 				t.Errorf("%s, %s: a new node gets another roster", source, stage)
 			}

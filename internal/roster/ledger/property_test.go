@@ -1,4 +1,4 @@
-package roster
+package ledger
 
 import (
 	"fmt"
@@ -9,6 +9,8 @@ import (
 	"pgregory.net/rapid"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -19,11 +21,11 @@ var (
 )
 
 // anything is a few statements of any kind, signed by some of signers.
-func anything(t *rapid.T, w *world, signers []string) []Statement {
+func anything(t *rapid.T, w *world, signers []string) []statement.Statement {
 	anyone, signer := rapid.SampledFrom(everyone).Draw(t, "subject"), rapid.SampledFrom(signers).Draw(t, "signer")
 	voters := strings.Join(rapid.Permutation(signers).Draw(t, "voters")[:rapid.IntRange(min(2, len(signers)), len(signers)).Draw(t, "count")], " ")
 	device := fmt.Sprint("d", rapid.IntRange(0, 3).Draw(t, "device"))
-	some := func() (ids []Hash) {
+	some := func() (ids []roster.Hash) {
 		for id := range w.allMotions() {
 			if rapid.Bool().Draw(t, "listed") {
 				ids = append(ids, id)
@@ -35,39 +37,39 @@ func anything(t *rapid.T, w *world, signers []string) []Statement {
 	case 0:
 		return w.votes(w.admission(anyone), voters)
 	case 1:
-		return w.votes(&Motion{Kind: AdmitHome, Subject: key(anyone)}, voters)
+		return w.votes(&statement.Motion{Kind: statement.AdmitHome, Subject: key(anyone)}, voters)
 	case 2:
-		return w.votes(&Motion{Kind: Expel, Subject: key(anyone), Keep: some()}, voters)
+		return w.votes(&statement.Motion{Kind: statement.Expel, Subject: key(anyone), Keep: some()}, voters)
 	case 3:
-		return w.votes(&Motion{Kind: Settle, Parent: w.settled.head, Keep: some(), Drop: some()}, voters)
+		return w.votes(&statement.Motion{Kind: statement.Settle, Parent: w.settled.head, Keep: some(), Drop: some()}, voters)
 	case 4:
 		if len(w.motions) > 0 {
 			return w.votes(&rapid.SampledFrom(w.motions).Draw(t, "motion").Motion, signer)
 		}
 		return nil
 	case 5:
-		return []Statement{w.claim(signer, device, rapid.SampledFrom([]string{"", signer, anyone}).Draw(t, "keeper"))}
+		return []statement.Statement{w.claim(signer, device, rapid.SampledFrom([]string{"", signer, anyone}).Draw(t, "keeper"))}
 	case 6:
-		return []Statement{w.revoke(signer, device)}
+		return []statement.Statement{w.revoke(signer, device)}
 	case 7:
 		if len(w.motions) > 0 {
-			b := Ballot{Stance: Stance(rapid.IntRange(0, 2).Draw(t, "stance")), Sequence: uint16(rapid.IntRange(0, 2).Draw(t, "sequence"))}
+			b := statement.Ballot{Stance: statement.Stance(rapid.IntRange(0, 2).Draw(t, "stance")), Sequence: uint16(rapid.IntRange(0, 2).Draw(t, "sequence"))}
 			return w.ballots(&rapid.SampledFrom(w.motions).Draw(t, "motion").Motion, b, signer+rapid.SampledFrom([]string{"", "-host"}).Draw(t, "role"))
 		}
 		return nil
 	case 8:
-		return w.votes(w.Propose(Motion{Kind: Readmit, Subject: key(anyone)}), voters)
+		return w.votes(w.Propose(statement.Motion{Kind: statement.Readmit, Subject: key(anyone)}), voters)
 	case 9:
-		transfer := &Transfer{Heir: key(signer), Home: HomeOf(key(anyone)), Laptops: []identity.Key{key(anyone + "-host")}}
-		return w.votes(&Motion{Kind: HandOver, Subject: key(anyone), Transfer: transfer}, voters)
+		transfer := &statement.Transfer{Heir: key(signer), Home: statement.HomeOf(key(anyone)), Laptops: []identity.Key{key(anyone + "-host")}}
+		return w.votes(&statement.Motion{Kind: statement.HandOver, Subject: key(anyone), Transfer: transfer}, voters)
 	case 10:
-		return w.votes(&Motion{Kind: Invite, Keep: []Hash{Hash(key(device))}}, voters)
+		return w.votes(&statement.Motion{Kind: statement.Invite, Keep: []roster.Hash{roster.Hash(key(device))}}, voters)
 	case 11:
-		return []Statement{{Motion: NewAdmission(w.cooperative, w.admission(anyone).Request, secret(device))}}
+		return []statement.Statement{{Motion: statement.NewAdmission(w.cooperative, w.admission(anyone).Request, secret(device))}}
 	case 12:
 		return w.votes(w.Weekly(key(signer)), strings.ReplaceAll(voters+" ", " ", "-host "))
 	default:
-		return []Statement{NewTerms(w.cooperative, secret(device), rapid.SampledFrom([]uint64{0, 1, 2, 65, 99}).Draw(t, "sequence"), gb, rapid.Bool().Draw(t, "retiring"))}
+		return []statement.Statement{statement.NewTerms(w.cooperative, secret(device), rapid.SampledFrom([]uint64{0, 1, 2, 65, 99}).Draw(t, "sequence"), gb, rapid.Bool().Draw(t, "retiring"))}
 	}
 }
 
@@ -148,11 +150,11 @@ func FuzzStatements(f *testing.F) {
 	w.settleAll(trio, nil, nil)
 	w.admitHome("ann", trio)
 	w.expel("m4", trio)
-	w.add(w.claim("ann", "ann-host", "ann"), w.revoke("m0", "m0-pc"), NewTerms(w.cooperative, secret("m1-host"), 1, gb, true))
+	w.add(w.claim("ann", "ann-host", "ann"), w.revoke("m0", "m0-pc"), statement.NewTerms(w.cooperative, secret("m1-host"), 1, gb, true))
 	type copyOfRoster struct {
-		Charter    *Charter
-		Anchor     Hash
-		Statements []Statement
+		Charter    *statement.Charter
+		Anchor     roster.Hash
+		Statements []statement.Statement
 	}
 	f.Add(codec.Marshal(copyOfRoster{Charter: w.charter, Statements: w.all}))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -161,12 +163,12 @@ func FuzzStatements(f *testing.F) {
 			return
 		}
 		charter := w.charter
-		if page.Charter != nil && page.Charter.check() == nil {
+		if page.Charter != nil && page.Charter.Check() == nil {
 			charter = page.Charter
 		}
 		var records []record
 		for _, s := range page.Statements {
-			if id := s.ID(); id != (Hash{}) && (s.Motion == nil && s.Claim == nil && s.Terms == nil || s.valid(w.cooperative)) {
+			if id := s.ID(); id != (roster.Hash{}) && (s.Motion == nil && s.Claim == nil && s.Terms == nil || s.Valid(w.cooperative)) {
 				records = newIntake().appendUnsaved(records, id, s)
 			}
 		}

@@ -1,20 +1,11 @@
-package roster
+// Package statement defines what a roster is made of: the charter, and what members and their devices sign.
+package statement
 
 import (
-	"bytes"
-	"encoding/hex"
-
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
-
-func (h Hash) String() string { return hex.EncodeToString(h[:]) }
-
-// Short is a prefix of String for people to type. It is long enough that nobody can grind a twin.
-func (h Hash) Short() string { return hex.EncodeToString(h[:8]) }
-
-// Compare orders hashes by their bytes.
-func (h Hash) Compare(other Hash) int { return bytes.Compare(h[:], other[:]) }
 
 // Statement is one fact in the roster. Exactly one field is set. The first five kinds are fixed for ever,
 // as stored signatures cover their fields. Whatever is new goes into Signed.
@@ -38,7 +29,7 @@ type Request struct {
 // which a stolen device keeps, so nothing makes one now. Stored rosters hold them.
 type Vote struct {
 	_      struct{} `cbor:",toarray"`
-	Motion Hash
+	Motion roster.Hash
 	Member identity.Key
 	Sig    identity.Signature
 }
@@ -57,7 +48,7 @@ type Offer struct {
 type Claim struct {
 	_        struct{} `cbor:",toarray"`
 	Offer    Offer
-	Home     HomeID
+	Home     roster.HomeID
 	Recovery identity.Key
 	Sig      identity.Signature
 }
@@ -74,8 +65,8 @@ type Revoke struct {
 // MaxTerms is how often a host may change its terms, each of which moves blocks, before it can only retire.
 const MaxTerms = 64
 
-// termsNumber orders terms. All that come after MaxTerms share a number.
-func termsNumber(sequence uint64) uint64 { return min(sequence, MaxTerms+1) }
+// TermsNumber orders terms. All that come after MaxTerms share a number.
+func TermsNumber(sequence uint64) uint64 { return min(sequence, MaxTerms+1) }
 
 // Terms is what a host gives now, signed by the host. The highest number counts. Two with that number retire
 // the host: any rule for choosing between them would let it sign a long run, each of which beats the last.
@@ -106,54 +97,54 @@ func (t *Terms) content() []any {
 const purpose = "keyroute roster v1"
 
 // A signature covers the cooperative's hash, so it means nothing in any other.
-func sign(cooperative Hash, s signable, by identity.Secret) identity.Signature {
+func sign(cooperative roster.Hash, s signable, by identity.Secret) identity.Signature {
 	return by.Sign(purpose, append(cooperative[:], codec.Marshal(s.content())...))
 }
 
-func signed(cooperative Hash, s signable, by identity.Key, sig identity.Signature) bool {
+func signed(cooperative roster.Hash, s signable, by identity.Key, sig identity.Signature) bool {
 	return by.Verify(purpose, append(cooperative[:], codec.Marshal(s.content())...), sig)
 }
 
 // NewRequest asks to join a cooperative. A founder, who has none yet, names the zero hash.
-func NewRequest(cooperative Hash, member identity.Secret, recovery identity.Key, name string) *Request {
+func NewRequest(cooperative roster.Hash, member identity.Secret, recovery identity.Key, name string) *Request {
 	r := &Request{Card: Card{Key: member.Key(), Recovery: recovery, Name: name}}
 	r.Sig = sign(cooperative, r, member)
 	return r
 }
 
 // Valid reports whether the request is well formed and signed for this cooperative.
-func (r *Request) Valid(cooperative Hash) bool {
+func (r *Request) Valid(cooperative roster.Hash) bool {
 	return CheckName(r.Card.Name) == nil && signed(cooperative, r, r.Card.Key, r.Sig)
 }
 
 // NewOffer gives a device's consent.
-func NewOffer(cooperative Hash, device identity.Secret, member identity.Key, name string, capacity int64) Offer {
+func NewOffer(cooperative roster.Hash, device identity.Secret, member identity.Key, name string, capacity int64) Offer {
 	o := Offer{Device: device.Key(), Member: member, Name: name, Capacity: capacity}
 	o.Sig = sign(cooperative, &o, device)
 	return o
 }
 
 // Valid reports whether the offer is well formed and signed for this cooperative.
-func (o *Offer) Valid(cooperative Hash) bool {
+func (o *Offer) Valid(cooperative roster.Hash) bool {
 	return CheckName(o.Name) == nil && checkCapacity(o.Capacity) == nil && signed(cooperative, o, o.Device, o.Sig)
 }
 
 // NewClaim accepts an offer. The home is zero unless the offer is of a host.
-func NewClaim(cooperative Hash, recovery identity.Secret, offer Offer, home HomeID) Statement {
+func NewClaim(cooperative roster.Hash, recovery identity.Secret, offer Offer, home roster.HomeID) Statement {
 	c := &Claim{Offer: offer, Home: home, Recovery: recovery.Key()}
 	c.Sig = sign(cooperative, c, recovery)
 	return Statement{Claim: c}
 }
 
 // NewRevoke shuts one of a member's devices out.
-func NewRevoke(cooperative Hash, recovery identity.Secret, member, device identity.Key) Statement {
+func NewRevoke(cooperative roster.Hash, recovery identity.Secret, member, device identity.Key) Statement {
 	r := &Revoke{Device: device, Member: member, Recovery: recovery.Key()}
 	r.Sig = sign(cooperative, r, recovery)
 	return Statement{Revoke: r}
 }
 
 // NewTerms changes what a host gives.
-func NewTerms(cooperative Hash, host identity.Secret, sequence uint64, capacity int64, retiring bool) Statement {
+func NewTerms(cooperative roster.Hash, host identity.Secret, sequence uint64, capacity int64, retiring bool) Statement {
 	t := &Terms{Device: host.Key(), Sequence: sequence, Capacity: capacity, Retiring: retiring}
 	t.Sig = sign(cooperative, t, host)
 	return Statement{Terms: t}
@@ -161,22 +152,22 @@ func NewTerms(cooperative Hash, host identity.Secret, sequence uint64, capacity 
 
 // ID names a statement. It leaves signatures out, so that signing the same thing again makes no new
 // statement. It is zero unless exactly one field is set.
-func (s Statement) ID() Hash {
+func (s Statement) ID() roster.Hash {
 	switch {
 	case s.Motion != nil && s == Statement{Motion: s.Motion}:
 		return s.Motion.ID()
 	case s.Vote != nil && s == Statement{Vote: s.Vote}:
-		return hashOf("statement", s.Vote.content())
+		return HashOf("statement", s.Vote.content())
 	case s.Claim != nil && s == Statement{Claim: s.Claim}:
-		return hashOf("statement", s.Claim.content())
+		return HashOf("statement", s.Claim.content())
 	case s.Revoke != nil && s == Statement{Revoke: s.Revoke}:
-		return hashOf("statement", s.Revoke.content())
+		return HashOf("statement", s.Revoke.content())
 	case s.Terms != nil && s == Statement{Terms: s.Terms}:
-		return hashOf("statement", s.Terms.content())
+		return HashOf("statement", s.Terms.content())
 	case s.Signed != nil && s == Statement{Signed: s.Signed}:
-		return hashOf("signed", s.Signed.Body)
+		return HashOf("signed", s.Signed.Body)
 	}
-	return Hash{}
+	return roster.Hash{}
 }
 
 // Device is the device that a claim, a revocation or terms are about, and otherwise zero.
@@ -192,9 +183,9 @@ func (s Statement) Device() identity.Key {
 	return identity.Key{}
 }
 
-// valid checks form and signatures of a statement that has an ID. Whether its signer has any say
+// Valid checks form and signatures of a statement that has an ID. Whether its signer has any say
 // is for the fold to decide.
-func (s Statement) valid(cooperative Hash) bool {
+func (s Statement) Valid(cooperative roster.Hash) bool {
 	switch {
 	case s.Motion != nil:
 		return s.Motion.valid(cooperative)
@@ -202,7 +193,7 @@ func (s Statement) valid(cooperative Hash) bool {
 		return signed(cooperative, s.Vote, s.Vote.Member, s.Vote.Sig)
 	case s.Claim != nil:
 		c := s.Claim
-		return (c.Offer.Capacity > 0) == (c.Home != HomeID{}) && c.Offer.Valid(cooperative) &&
+		return (c.Offer.Capacity > 0) == (c.Home != roster.HomeID{}) && c.Offer.Valid(cooperative) &&
 			signed(cooperative, c, c.Recovery, c.Sig)
 	case s.Revoke != nil:
 		return signed(cooperative, s.Revoke, s.Revoke.Recovery, s.Revoke.Sig)

@@ -1,8 +1,10 @@
-package roster
+package ledger
 
 import (
 	"slices"
 
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -65,17 +67,17 @@ func (p *papers) revocation(c community, by agent) *revokeRecord {
 func (p *papers) void(a *assembly, b *ballotRecord) bool {
 	m := p.motion(*b.motion)
 	return p.stolen(a, b) || m.RidesOnVote() && p.roleOf(a.community, *b.by) == person &&
-		slices.ContainsFunc(m.Keep, func(id Hash) bool { return p.tookBack(a, b.member(), id) })
+		slices.ContainsFunc(m.Keep, func(id roster.Hash) bool { return p.tookBack(a, b.member(), id) })
 }
 
-func (p *papers) tookBack(a *assembly, member identity.Key, motion Hash) bool {
+func (p *papers) tookBack(a *assembly, member identity.Key, motion roster.Hash) bool {
 	var last *ballotRecord
 	for _, b := range p.ballots[motion] {
 		if b.member() == member && b.follows(last) && p.roleOf(a.community, *b.by) == person && !p.stolen(a, b) {
 			last = b
 		}
 	}
-	return last != nil && last.stance != For
+	return last != nil && last.stance != statement.For
 }
 
 // stolen reports whether a thief may have signed a ballot. A Vote names no device, so all of a member's go
@@ -129,7 +131,7 @@ func newCount(a *assembly, threshold int) *count {
 func (c *count) add(b *ballotRecord, r role) bool {
 	member := b.member()
 	_, revoked := c.a.revoked[b.signer()]
-	if r == nobody || revoked || b.stance != For || !c.a.isSenior(member) || b.fromVote() && c.a.week > 0 {
+	if r == nobody || revoked || b.stance != statement.For || !c.a.isSenior(member) || b.fromVote() && c.a.week > 0 {
 		return false
 	}
 	first, firstInPerson := c.signed[member] == nobody, r == person && !b.fromVote() && !c.inPerson[member]
@@ -174,20 +176,20 @@ func (c *count) progress() (have, need int) {
 type chainer struct {
 	*papers
 	threshold int
-	infirm    map[Hash]bool            // settlements that are ruled out
-	proofs    map[Hash][]*ballotRecord // for each settlement that held, the first ballots that are enough
+	infirm    map[roster.Hash]bool            // settlements that are ruled out
+	proofs    map[roster.Hash][]*ballotRecord // for each settlement that held, the first ballots that are enough
 }
 
 // settled follows the chain from the charter. It must pass through anchor, unless that is zero.
 //
 // A revocation carries no date, so it cannot undo history. It counts against the last settlement, and against
 // all after the week that records it.
-func (ch *chainer) settled(c *Charter, anchor Hash) *assembly {
-	var path []Hash
-	for id := anchor; ch.motion(id) != nil && ch.motion(id).Kind == Settle; id = ch.motion(id).Parent {
+func (ch *chainer) settled(c *statement.Charter, anchor roster.Hash) *assembly {
+	var path []roster.Hash
+	for id := anchor; ch.motion(id) != nil && ch.motion(id).Kind == statement.Settle; id = ch.motion(id).Parent {
 		path = append(path, id)
 	}
-	for builtOn := map[Hash]bool{anchor: true}; ; {
+	for builtOn := map[roster.Hash]bool{anchor: true}; ; {
 		a := ch.follow(foundingAssembly(c), path)
 		if a.firm || builtOn[a.head] {
 			return a
@@ -197,9 +199,9 @@ func (ch *chainer) settled(c *Charter, anchor Hash) *assembly {
 }
 
 // follow extends a by the longest chain that starts with path, read from its end. It takes a over.
-func (ch *chainer) follow(a *assembly, path []Hash) *assembly {
+func (ch *chainer) follow(a *assembly, path []roster.Hash) *assembly {
 	for {
-		next := slices.DeleteFunc(slices.Clone(ch.children[a.head]), func(id Hash) bool {
+		next := slices.DeleteFunc(slices.Clone(ch.children[a.head]), func(id roster.Hash) bool {
 			return len(path) > 0 && id != path[len(path)-1] || ch.infirm[id] || !ch.prove(a, id)
 		})
 		path = path[:max(len(path)-1, 0)]
@@ -222,14 +224,14 @@ func (ch *chainer) follow(a *assembly, path []Hash) *assembly {
 	}
 }
 
-func (ch *chainer) extend(a *assembly, id Hash, anchored bool) {
+func (ch *chainer) extend(a *assembly, id roster.Hash, anchored bool) {
 	a.firm = anchored || ch.firmCount(a, id, ch.threshold).holds()
 	a.settle(id, ch.papers)
 }
 
 // prove reports whether a settlement holds after a, whatever has been revoked since.
-func (ch *chainer) prove(a *assembly, id Hash) bool {
-	if slices.ContainsFunc(ch.motion(id).Keep, func(kept Hash) bool { return ch.motion(kept) == nil }) {
+func (ch *chainer) prove(a *assembly, id roster.Hash) bool {
+	if slices.ContainsFunc(ch.motion(id).Keep, func(kept roster.Hash) bool { return ch.motion(kept) == nil }) {
 		return false
 	}
 	var proof []*ballotRecord
@@ -246,7 +248,7 @@ func (ch *chainer) prove(a *assembly, id Hash) bool {
 }
 
 // firmCount counts the ballots for a settlement that no thief can have signed.
-func (p *papers) firmCount(a *assembly, id Hash, threshold int) *count {
+func (p *papers) firmCount(a *assembly, id roster.Hash, threshold int) *count {
 	c := newCount(a, threshold)
 	for _, b := range p.ballots[id] {
 		if !p.void(a, b) {

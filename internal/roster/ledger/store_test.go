@@ -1,4 +1,4 @@
-package roster
+package ledger
 
 import (
 	"errors"
@@ -9,6 +9,9 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/logfile"
+	"keyroute.example/keyroute/internal/roster/statement"
 )
 
 func must(t testing.TB, err error) {
@@ -38,9 +41,9 @@ func busyWorld(t *testing.T) *world {
 
 func (s *Store) everything(t *testing.T) (encoded [][]byte) {
 	for _, r := range s.State().records {
-		statement, err := s.Read(r.head().id)
+		one, err := s.Read(r.head().id)
 		must(t, err)
-		encoded = append(encoded, statement)
+		encoded = append(encoded, one)
 	}
 	return encoded
 }
@@ -48,7 +51,7 @@ func (s *Store) everything(t *testing.T) (encoded [][]byte) {
 func TestStoreReopens(t *testing.T) {
 	w := busyWorld(t)
 	dir, _ := w.stored(t)
-	log, err := os.OpenFile(filepath.Join(dir, FileName), os.O_APPEND|os.O_WRONLY, 0)
+	log, err := os.OpenFile(filepath.Join(dir, logfile.Name), os.O_APPEND|os.O_WRONLY, 0)
 	must(t, err)
 	_, err = log.WriteString("the start of a change that a crash cut off")
 	must(t, errors.Join(err, log.Close()))
@@ -57,10 +60,10 @@ func TestStoreReopens(t *testing.T) {
 		t.Fatalf("reopened differently: %v", err)
 	}
 	store.Close()
-	if _, err := Create(dir, Hash{1}, nil); err == nil {
+	if _, err := Create(dir, roster.Hash{1}, nil); err == nil {
 		t.Error("another cooperative took the directory")
 	}
-	if _, err := Create(t.TempDir(), Hash{1}, w.charter); err == nil {
+	if _, err := Create(t.TempDir(), roster.Hash{1}, w.charter); err == nil {
 		t.Error("a charter passed under another's hash")
 	}
 }
@@ -71,31 +74,31 @@ func TestTheFileShedsWhatWasDropped(t *testing.T) {
 	store, err := Create(dir, w.cooperative, w.charter)
 	must(t, err)
 	defer store.Close()
-	for sequence := range uint64(MaxTerms) {
-		var terms []Statement
+	for sequence := range uint64(statement.MaxTerms) {
+		var terms []statement.Statement
 		for i := range 40 {
-			terms = append(terms, NewTerms(w.cooperative, secret(fmt.Sprintf("m%d-host", i)), sequence+1, gb, false))
+			terms = append(terms, statement.NewTerms(w.cooperative, secret(fmt.Sprintf("m%d-host", i)), sequence+1, gb, false))
 		}
 		must(t, store.Add(terms...))
 	}
 	again, err := Open(dir)
 	must(t, err)
 	defer again.Close()
-	if len(store.everything(t)) != 40 || again.file.frames > slackFrames+200 || again.State().digest != store.State().digest {
-		t.Errorf("the file holds %d statements", again.file.frames)
+	if len(store.everything(t)) != 40 || again.file.Frames() > slackFrames+200 || again.State().digest != store.State().digest {
+		t.Errorf("the file holds %d statements", again.file.Frames())
 	}
 }
 
 func TestADamagedRosterAdmitsNobodyUntilAPeerFillsItIn(t *testing.T) {
 	w := busyWorld(t)
 	peerDir, peer := w.stored(t)
-	good, err := os.ReadFile(filepath.Join(peerDir, FileName))
+	good, err := os.ReadFile(filepath.Join(peerDir, logfile.Name))
 	must(t, err)
 	random := rand.New(rand.NewPCG(1, 2))
 	for trial := range 60 {
 		dir, data := t.TempDir(), append([]byte(nil), good...)
 		must(t, os.CopyFS(dir, os.DirFS(peerDir)))
-		switch path := filepath.Join(dir, FileName); trial % 6 {
+		switch path := filepath.Join(dir, logfile.Name); trial % 6 {
 		case 0:
 			must(t, os.WriteFile(path, data[:random.IntN(len(data))], 0o600))
 		case 1:
@@ -103,9 +106,9 @@ func TestADamagedRosterAdmitsNobodyUntilAPeerFillsItIn(t *testing.T) {
 		case 2:
 			must(t, os.Remove(path))
 		case 3: // provisioned, and never started
-			data = Founding(w.charter)
+			data = logfile.Founding(w.charter)
 			data[36+random.IntN(len(data)-36)] ^= 4
-			must(t, errors.Join(os.WriteFile(path, data, 0o600), os.Remove(filepath.Join(dir, nameFile))))
+			must(t, errors.Join(os.WriteFile(path, data, 0o600), os.Remove(filepath.Join(dir, "cooperative"))))
 		default:
 			for range 1 + trial%5 {
 				data[random.IntN(len(data)>>(trial%7))] ^= 1 << random.IntN(8)
@@ -131,10 +134,10 @@ func TestUnknownFieldsAndKindsDoNoHarm(t *testing.T) {
 	_, store := w.stored(t)
 	m := w.admission("bob")
 	body := codec.Marshal(map[int]any{1: key("m0-pc"), 2: key("m0"), 3: map[int]any{1: m.ID(), 9: "new"}, 30: "newer"})
-	later := codec.Marshal(Statement{Signed: &Signed{body, secret("m0-pc").Sign(signedPurpose, append(w.cooperative[:], body...))}})
-	must(t, store.Merge([][]byte{codec.Marshal(Statement{Motion: m}), codec.Marshal(map[int]any{40: "a new kind"}), later}))
+	later := codec.Marshal(statement.Statement{Signed: &statement.Signed{Body: body, Sig: secret("m0-pc").Sign("keyroute roster act v1", append(w.cooperative[:], body...))}})
+	must(t, store.Merge([][]byte{codec.Marshal(statement.Statement{Motion: m}), codec.Marshal(map[int]any{40: "a new kind"}), later}))
 	must(t, store.Save())
-	if passedOn, _ := store.Read(hashOf("signed", body)); string(passedOn) != string(later) || store.State().Open()[0].Votes != 1 {
+	if passedOn, _ := store.Read(statement.HashOf("signed", body)); string(passedOn) != string(later) || store.State().Open()[0].Votes != 1 {
 		t.Error("a ballot with a field from a later version should count, and be passed on whole")
 	}
 }

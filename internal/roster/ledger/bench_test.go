@@ -1,4 +1,4 @@
-package roster
+package ledger
 
 import (
 	"fmt"
@@ -6,6 +6,9 @@ import (
 	"path/filepath"
 	"runtime"
 	"testing"
+
+	"keyroute.example/keyroute/internal/roster/logfile"
+	"keyroute.example/keyroute/internal/roster/statement"
 )
 
 // grown is 4,000 members with 5,000 devices. All but the founders were admitted by vote, in settled rounds.
@@ -14,7 +17,7 @@ func grown(b *testing.B, founders int) *world {
 	for i := range 111 {
 		keepers += fmt.Sprint(" m", i)
 	}
-	var round []Statement
+	var round []statement.Statement
 	for i := founders; i < 4000; i++ {
 		name, first := fmt.Sprint("m", i), i%73*3
 		round = append(round, w.votes(w.admission(name), fmt.Sprintf("m%d m%d m%d", first, first+1, first+2))...)
@@ -55,7 +58,7 @@ func BenchmarkRoster(b *testing.B) {
 			}
 			runtime.GC()
 			runtime.ReadMemStats(&after)
-			info, _ := os.Stat(filepath.Join(dir, FileName))
+			info, _ := os.Stat(filepath.Join(dir, logfile.Name))
 			b.ReportMetric((float64(after.HeapAlloc)-float64(before.HeapAlloc))/1e6, "heap-MB")
 			b.ReportMetric(float64(info.Size())/1e6, "file-MB")
 			runtime.KeepAlive(opened)
@@ -64,7 +67,7 @@ func BenchmarkRoster(b *testing.B) {
 		b.Run(fmt.Sprintf("change/founders=%d", founders), func(b *testing.B) {
 			for b.Loop() {
 				sequence++
-				if err := store.Add(NewTerms(w.cooperative, secret(fmt.Sprintf("m%d-host", sequence%220)), 1+sequence/220, gb, false)); err != nil {
+				if err := store.Add(statement.NewTerms(w.cooperative, secret(fmt.Sprintf("m%d-host", sequence%220)), 1+sequence/220, gb, false)); err != nil {
 					b.Fatal(err)
 				}
 			}

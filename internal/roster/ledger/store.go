@@ -1,4 +1,4 @@
-package roster
+package ledger
 
 import (
 	"cmp"
@@ -12,6 +12,9 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/logfile"
+	"keyroute.example/keyroute/internal/roster/statement"
 )
 
 // slackFrames is how many dropped statements the file may hold, besides one for every four that are kept.
@@ -24,19 +27,19 @@ type Store struct {
 	confirmed atomic.Pointer[time.Time] // see Confirm
 
 	mu       sync.Mutex
-	watchers []func(View)
+	watchers []func(roster.View)
 
 	saving sync.Mutex // taken before mu
-	file   file
+	file   *logfile.File
 	saved  *State // nil if the file must be written anew
 }
 
 // Create starts a roster in dir, or opens the one there if it is of the same cooperative. The charter
 // may be nil: the node then fetches it once it is admitted.
-func Create(dir string, cooperative Hash, charter *Charter) (*Store, error) {
+func Create(dir string, cooperative roster.Hash, charter *statement.Charter) (*Store, error) {
 	s, c, err := load(dir)
 	switch {
-	case errors.Is(err, fs.ErrNotExist), errors.Is(err, ErrDamaged):
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, logfile.ErrDamaged):
 		c.Cooperative = cmp.Or(c.Cooperative, cooperative)
 		err = s.restart(c)
 	case err == nil:
@@ -51,24 +54,24 @@ func Create(dir string, cooperative Hash, charter *Charter) (*Store, error) {
 	if charter == nil {
 		return s, nil
 	}
-	return s, s.Adopt(charter, Hash{}, nil)
+	return s, s.Adopt(charter, roster.Hash{}, nil)
 }
 
 // Open reads the roster in dir, and writes nothing. The error wraps fs.ErrNotExist if there is none.
 func Open(dir string) (*Store, error) {
 	s, c, err := load(dir)
-	if errors.Is(err, ErrDamaged) {
+	if errors.Is(err, logfile.ErrDamaged) {
 		s.Close()
 		s, c, err = load(dir) // the running node may have been writing the head
 	}
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("%s is in no cooperative yet (%s: %w): run `keyroute join` with an invitation or, "+
-			"if you are a founder, with the charter that `keyroute found finish` prints", dir, FileName, fs.ErrNotExist)
-	case errors.Is(err, ErrDamaged):
+			"if you are a founder, with the charter that `keyroute found finish` prints", dir, logfile.Name, fs.ErrNotExist)
+	case errors.Is(err, logfile.ErrDamaged):
 		s.Close()
 		return nil, fmt.Errorf("%s: %w: start `keyroute run` again, which fetches it from the other nodes. If that fails too, "+
-			"run `keyroute join` with a fresh invitation", s.file.path, ErrDamaged)
+			"run `keyroute join` with a fresh invitation", filepath.Join(dir, logfile.Name), logfile.ErrDamaged)
 	case err != nil:
 		return nil, err
 	}
@@ -79,13 +82,13 @@ func Open(dir string) (*Store, error) {
 // Mend is Open for the node itself. If the file is damaged or lost it starts again as a new node does, and says so.
 // What is left might lack a revocation or half the hosts, so it admits nobody until a peer has filled it in.
 func Mend(dir string) (s *Store, mended bool, err error) {
-	if s, err = Open(dir); !errors.Is(err, ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+	if s, err = Open(dir); !errors.Is(err, logfile.ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
 		return s, false, err
 	}
 	s, c, _ := load(dir)
-	if c.Cooperative == (Hash{}) {
+	if c.Cooperative == (roster.Hash{}) {
 		var ok bool
-		if c.Cooperative, ok = cooperativeOf(dir); !ok {
+		if c.Cooperative, ok = logfile.CooperativeOf(dir); !ok {
 			s.Close()
 			return nil, false, err
 		}
@@ -94,21 +97,34 @@ func Mend(dir string) (s *Store, mended bool, err error) {
 	return s, true, nil
 }
 
-func load(dir string) (*Store, contents, error) {
-	s := &Store{file: file{path: filepath.Join(dir, FileName)}}
-	c, err := s.file.load()
+// contents is what could be read of a file.
+type contents struct {
+	logfile.Head
+	records []record
+}
+
+func load(dir string) (s *Store, c contents, err error) {
+	s, in := &Store{}, newIntake()
+	s.file, c.Head, err = logfile.Load(dir, func(id roster.Hash, one statement.Statement) *logfile.Place {
+		r := in.newRecord(id, one)
+		if r == nil {
+			return nil
+		}
+		c.records = append(c.records, r)
+		return &r.head().place
+	})
 	return s, c, err
 }
 
 func (s *Store) start(c contents) {
-	state := refold(newOrigin(c.Cooperative, c.Charter), c.anchor, nil, c.records)
-	if s.current.Store(state); s.file.open != nil {
+	state := refold(newOrigin(c.Cooperative, c.Charter), c.Anchor, nil, c.records)
+	if s.current.Store(state); s.file.IsLog() {
 		s.saved = state
 	}
 }
 
 func (s *Store) restart(c contents) error {
-	s.current.Store(refold(newOrigin(c.Cooperative, nil), c.anchor, nil, c.records))
+	s.current.Store(refold(newOrigin(c.Cooperative, nil), c.Anchor, nil, c.records))
 	return s.Save()
 }
 
@@ -116,19 +132,17 @@ func (s *Store) restart(c contents) error {
 func (s *Store) Close() {
 	s.saving.Lock()
 	defer s.saving.Unlock()
-	s.file.mu.Lock()
-	defer s.file.mu.Unlock()
-	s.file.close()
+	s.file.Close()
 }
 
 // Current implements Source.
-func (s *Store) Current() View { return s.current.Load() }
+func (s *Store) Current() roster.View { return s.current.Load() }
 
 // State is Current, with all that membership commands need besides.
 func (s *Store) State() *State { return s.current.Load() }
 
 // Watch implements Source. Watchers are called in the order of the changes, and must not add statements.
-func (s *Store) Watch(f func(View)) {
+func (s *Store) Watch(f func(roster.View)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.watchers = append(s.watchers, f)
@@ -151,7 +165,7 @@ var ErrForged = errors.New("a statement is malformed or was not signed for this 
 
 // Add checks statements, and stores durably those that matter. It adds none if one is forged. It saves before it
 // publishes, so that a node never forgets what it has signed and others have seen.
-func (s *Store) Add(statements ...Statement) error {
+func (s *Store) Add(statements ...statement.Statement) error {
 	fresh, err := s.State().unseen(statements)
 	if err != nil {
 		return err
@@ -186,12 +200,12 @@ func (s *Store) Merge(encoded [][]byte) error {
 }
 
 // Adopt is Merge on first contact. It also takes the charter and the anchor, if the node has none, and saves.
-func (s *Store) Adopt(charter *Charter, anchor Hash, encoded [][]byte) error {
+func (s *Store) Adopt(charter *statement.Charter, anchor roster.Hash, encoded [][]byte) error {
 	if charter.Hash() != s.State().cooperative {
 		return errors.New("the charter is not this cooperative's")
 	}
 	fresh, err := s.State().decode(encoded)
-	if err = errors.Join(err, charter.check()); err != nil {
+	if err = errors.Join(err, charter.Check()); err != nil {
 		return err
 	}
 	s.publish(func(now *State) *State {
@@ -224,59 +238,71 @@ func (s *Store) Save() error {
 // write drops from the file what next has dropped only if next is current, since a later state could want it.
 func (s *Store) write(next *State, current bool) error {
 	if next != s.saved {
-		err := errReplaced
+		err := logfile.ErrReplaced
 		if s.saved != nil && s.saved.origin == next.origin {
-			err = s.file.extend(next)
+			err = s.file.Extend(next.anchor, next.places)
 		}
-		if current && errors.Is(err, errReplaced) {
-			err = s.file.rewrite(next)
+		if current && errors.Is(err, logfile.ErrReplaced) {
+			err = s.rewrite(next)
 		}
 		if err != nil {
 			return err
 		}
 		s.saved = next
 	}
-	if current && s.file.frames > len(next.records)*5/4+slackFrames {
-		_ = s.file.rewrite(next) // the longer file does as well
+	if current && s.file.Frames() > len(next.records)*5/4+slackFrames {
+		_ = s.rewrite(next) // the longer file does as well
 	}
 	return nil
 }
 
+func (s *Store) rewrite(next *State) error {
+	return s.file.Rewrite(logfile.Head{Cooperative: next.cooperative, Charter: next.charter, Anchor: next.anchor}, next.places)
+}
+
+func (s *State) places(yield func(roster.Hash, *logfile.Place) bool) {
+	for _, r := range s.records {
+		if !yield(r.head().id, &r.head().place) {
+			return
+		}
+	}
+}
+
 // Read returns an encoded statement, or nil if the roster does not hold it.
-func (s *Store) Read(id Hash) ([]byte, error) {
+func (s *Store) Read(id roster.Hash) ([]byte, error) {
 	if r := s.State().find(id); r != nil {
-		return s.file.read(r.head())
+		return s.file.Read(id, &r.head().place)
 	}
 	return nil, nil
 }
 
-func (s *State) find(id Hash) record {
-	if i, found := slices.BinarySearchFunc(s.records, id, func(r record, id Hash) int { return r.head().id.Compare(id) }); found {
+func (s *State) find(id roster.Hash) record {
+	if i, found := slices.BinarySearchFunc(s.records, id, func(r record, id roster.Hash) int { return r.head().id.Compare(id) }); found {
 		return s.records[i]
 	}
 	return nil
 }
 
 // unseen checks the statements that s lacks.
-func (s *State) unseen(statements []Statement) (fresh []record, err error) {
+func (s *State) unseen(statements []statement.Statement) (fresh []record, err error) {
 	in := newIntake()
-	for _, statement := range statements {
-		if fresh, err = s.appendUnseen(in, fresh, statement); err != nil {
+	for _, one := range statements {
+		if fresh, err = s.appendUnseen(in, fresh, one); err != nil {
 			return nil, err
 		}
 	}
 	return fresh, nil
 }
 
-func (s *State) appendUnseen(in intake, fresh []record, statement Statement) ([]record, error) {
-	id := statement.ID()
+func (s *State) appendUnseen(in intake, fresh []record, one statement.Statement) ([]record, error) {
+	id := one.ID()
 	if s.Has(id) {
 		return fresh, nil
 	}
-	if id == (Hash{}) || !statement.valid(s.cooperative) {
+	if id == (roster.Hash{}) || !one.Valid(s.cooperative) {
 		return nil, ErrForged
 	}
-	return in.appendUnsaved(fresh, id, statement), nil
+	return in.appendUnsaved(fresh, id, one), nil
 }
 
 // decode is unseen for encoded statements. It skips those of kinds that this version does not know, and lets go
@@ -284,14 +310,14 @@ func (s *State) appendUnseen(in intake, fresh []record, statement Statement) ([]
 func (s *State) decode(encoded [][]byte) (fresh []record, err error) {
 	in := newIntake()
 	for i, data := range encoded {
-		var statement Statement
-		if codec.UnmarshalShort(data, &statement) != nil {
+		var one statement.Statement
+		if codec.UnmarshalShort(data, &one) != nil {
 			return nil, ErrForged
 		}
-		if encoded[i] = nil; statement == (Statement{}) {
+		if encoded[i] = nil; one == (statement.Statement{}) {
 			continue
 		}
-		if fresh, err = s.appendUnseen(in, fresh, statement); err != nil {
+		if fresh, err = s.appendUnseen(in, fresh, one); err != nil {
 			return nil, err
 		}
 	}
@@ -311,7 +337,7 @@ func (s *State) with(fresh []record) *State {
 
 // refold folds more records in and drops what does not matter, until the state is the fold of exactly
 // the records that it holds. Before the charter arrives there is no telling, so it keeps them all.
-func refold(o *origin, anchor Hash, held, fresh []record) *State {
+func refold(o *origin, anchor roster.Hash, held, fresh []record) *State {
 	records := slices.Concat(held, fresh)
 	slices.SortStableFunc(records, func(a, b record) int { return a.head().id.Compare(b.head().id) })
 	records = slices.CompactFunc(records, func(a, b record) bool { return a.head().id == b.head().id })

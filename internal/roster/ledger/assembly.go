@@ -1,16 +1,18 @@
-package roster
+package ledger
 
 import (
 	"cmp"
 	"maps"
 	"slices"
 
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 // Member is someone who is or was admitted.
 type Member struct {
-	Card
+	statement.Card
 	Round       int  // the settlement that admitted them or is next to; zero for founders
 	Established bool // their admission is settled, so they vote
 	// Senior is set for founders, keepers of settled homes, and members whose admission people settled by hand.
@@ -23,7 +25,7 @@ type Member struct {
 
 // Home is an admitted home.
 type Home struct {
-	ID     HomeID
+	ID     roster.HomeID
 	Keeper identity.Key // the one member who adds its laptops and casts its vote
 	Round  int
 	former []identity.Key // its earlier keepers
@@ -37,9 +39,9 @@ type position struct {
 
 // removal is a settled Expel or Leave.
 type removal struct {
-	settlement Hash
+	settlement roster.Hash
 	week       int32
-	spares     []Hash // motions on which the member's vote still counts
+	spares     []roster.Hash // motions on which the member's vote still counts
 }
 
 type closure struct {
@@ -53,7 +55,7 @@ const spent = -1
 // community is who belongs. Its members are shared between copies, so they are replaced and never changed.
 type community struct {
 	members map[identity.Key]*Member
-	homes   map[HomeID]Home
+	homes   map[roster.HomeID]Home
 	keeps   map[identity.Key]int          // homes per keeper; only a charter can give one member several
 	heirs   map[identity.Key]identity.Key // the present owners of laptops that were handed over
 }
@@ -62,26 +64,26 @@ type community struct {
 type assembly struct {
 	community
 	position
-	head, before Hash // the last settlement and the one before it, or zero
-	firm         bool // head also holds without devices that have been revoked since
+	head, before roster.Hash // the last settlement and the one before it, or zero
+	firm         bool        // head also holds without devices that have been revoked since
 
-	chain    map[Hash]position
-	closed   map[Hash]closure
+	chain    map[roster.Hash]position
+	closed   map[roster.Hash]closure
 	removals map[identity.Key]*removal // the latest of each member
 	passes   map[identity.Key]int32    // approved invitations, and the week that settled each
 	revoked  map[identity.Key]int32    // from Week.Revoked, with the week
 	idle     map[identity.Key]position // from Week.Idle
-	weekly   *Week                     // the latest
+	weekly   *statement.Week           // the latest
 }
 
-func foundingAssembly(c *Charter) *assembly {
+func foundingAssembly(c *statement.Charter) *assembly {
 	a := &assembly{
 		community: community{
-			members: make(map[identity.Key]*Member, len(c.Members)), homes: make(map[HomeID]Home, len(c.Homes)),
+			members: make(map[identity.Key]*Member, len(c.Members)), homes: make(map[roster.HomeID]Home, len(c.Homes)),
 			keeps: map[identity.Key]int{}, heirs: map[identity.Key]identity.Key{},
 		},
-		firm: true, chain: map[Hash]position{}, closed: map[Hash]closure{}, removals: map[identity.Key]*removal{},
-		passes: map[identity.Key]int32{}, revoked: map[identity.Key]int32{}, idle: map[identity.Key]position{}, weekly: &Week{},
+		firm: true, chain: map[roster.Hash]position{}, closed: map[roster.Hash]closure{}, removals: map[identity.Key]*removal{},
+		passes: map[identity.Key]int32{}, revoked: map[identity.Key]int32{}, idle: map[identity.Key]position{}, weekly: &statement.Week{},
 	}
 	for _, card := range c.Members {
 		a.members[card.Key] = &Member{Card: card, Established: true, Senior: true}
@@ -132,36 +134,38 @@ func (c community) change(key identity.Key, edit func(*Member)) {
 }
 
 // applyOrder lets a motion build on another of the same settlement.
-var applyOrder = []Kind{Invite, AdmitMember, Readmit, AdmitHome, HandOver, Expel, Leave}
+var applyOrder = []statement.Kind{statement.Invite, statement.AdmitMember, statement.Readmit, statement.AdmitHome, statement.HandOver, statement.Expel, statement.Leave}
 
 // apply carries out a motion. Nothing replaces a member, so a second admission of a key changes neither its
 // recovery key nor its expulsion. It reports false if the motion must wait for its subject's admission.
-func (c community) apply(id Hash, m *Motion, round int) bool {
+func (c community) apply(id roster.Hash, m *statement.Motion, round int) bool {
 	_, known := c.members[m.About()]
 	switch {
-	case m.Kind == Invite:
-	case m.Kind == AdmitMember:
+	case m.Kind == statement.Invite:
+	case m.Kind == statement.AdmitMember:
 		if !known {
 			c.members[m.About()] = &Member{Card: m.Request.Card, Round: round}
 		}
 	case !known:
 		return false
-	case m.Kind == AdmitHome && c.keeps[m.Subject] == 0:
-		home := HomeOf(m.Subject)
+	case m.Kind == statement.AdmitHome && c.keeps[m.Subject] == 0:
+		home := statement.HomeOf(m.Subject)
 		if _, handedOver := c.homes[home]; handedOver {
-			home = HomeID(id[:len(home)])
+			home = roster.HomeID(id[:len(home)])
 		}
 		c.homes[home] = Home{ID: home, Keeper: m.Subject, Round: round}
 		c.keeps[m.Subject]++
-	case m.Kind == HandOver:
+	case m.Kind == statement.HandOver:
 		c.handOver(m.Subject, m.Transfer)
-	case m.Kind == Expel, m.Kind == Leave, m.Kind == Readmit:
-		c.change(m.Subject, func(member *Member) { member.Expelled, member.Left = m.Kind != Readmit, m.Kind == Leave })
+	case m.Kind == statement.Expel, m.Kind == statement.Leave, m.Kind == statement.Readmit:
+		c.change(m.Subject, func(member *Member) {
+			member.Expelled, member.Left = m.Kind != statement.Readmit, m.Kind == statement.Leave
+		})
 	}
 	return true
 }
 
-func (c community) handOver(keeper identity.Key, t *Transfer) {
+func (c community) handOver(keeper identity.Key, t *statement.Transfer) {
 	home := c.homes[t.Home]
 	if home.Keeper != keeper || c.members[t.Heir] == nil || c.keeps[t.Heir] > 0 {
 		return
@@ -181,12 +185,12 @@ func (a *assembly) removal(member identity.Key) removal {
 }
 
 // moot reports whether a motion is from before the member's last removal.
-func (a *assembly) moot(m *Motion) bool {
-	return (m.Kind == Expel || m.Kind == Leave || m.Kind == Readmit) && m.Parent != a.removal(m.Subject).settlement
+func (a *assembly) moot(m *statement.Motion) bool {
+	return (m.Kind == statement.Expel || m.Kind == statement.Leave || m.Kind == statement.Readmit) && m.Parent != a.removal(m.Subject).settlement
 }
 
 // settle extends the chain.
-func (a *assembly) settle(id Hash, p *papers) {
+func (a *assembly) settle(id roster.Hash, p *papers) {
 	s := p.motion(id)
 	a.round, a.before, a.head = a.round+1, a.head, id
 	if w := s.Week; w != nil {
@@ -213,7 +217,7 @@ func (a *assembly) settle(id Hash, p *papers) {
 	}
 }
 
-func (a *assembly) finalise(id Hash, m *Motion, byHand bool) bool {
+func (a *assembly) finalise(id roster.Hash, m *statement.Motion, byHand bool) bool {
 	if a.moot(m) {
 		return true
 	}
@@ -221,30 +225,30 @@ func (a *assembly) finalise(id Hash, m *Motion, byHand bool) bool {
 		return false
 	}
 	switch m.Kind {
-	case Invite:
+	case statement.Invite:
 		for _, key := range m.Keep {
 			if _, known := a.passes[identity.Key(key)]; !known {
 				a.passes[identity.Key(key)] = a.week
 			}
 		}
-	case AdmitMember:
+	case statement.AdmitMember:
 		a.change(m.About(), func(member *Member) { member.Established, member.Senior = true, member.Senior || byHand })
 		if m.Pass != nil {
 			a.passes[m.Pass.Key] = spent
 		}
-	case AdmitHome:
+	case statement.AdmitHome:
 		a.change(m.Subject, func(member *Member) { member.Senior = true })
-	case HandOver:
+	case statement.HandOver:
 		if heir := m.Transfer.Heir; a.keeps[heir] > 0 {
 			a.change(heir, func(member *Member) { member.Senior = true })
 		}
-	case Expel, Leave:
+	case statement.Expel, statement.Leave:
 		a.removals[m.Subject] = &removal{a.head, a.week, m.Keep}
 	}
 	return true
 }
 
 // silences reports whether a settled removal makes a member's ballot on a motion void.
-func (a *assembly) silences(member identity.Key, motion Hash) bool {
+func (a *assembly) silences(member identity.Key, motion roster.Hash) bool {
 	return a.member(member).Expelled && !slices.Contains(a.removal(member).spares, motion)
 }

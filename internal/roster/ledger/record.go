@@ -1,23 +1,22 @@
-package roster
+package ledger
 
 import (
 	"iter"
 	"slices"
 	"sort"
-	"sync/atomic"
 
-	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/logfile"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// record is what the fold needs of a statement whose signatures have been checked. Years of statements do
-// not fit a laptop's memory, so their bytes stay in the file.
+// record is what the fold needs of a statement whose signatures have been checked.
 type record interface{ head() *header }
 
 type header struct {
-	id      Hash
-	unsaved atomic.Pointer[[]byte] // the encoded statement, until the file has it
-	at      int64                  // where the file has it; guarded by the file's lock
+	id    roster.Hash
+	place logfile.Place
 }
 
 func (h *header) head() *header { return h }
@@ -27,15 +26,15 @@ type agent struct{ member, key identity.Key }
 
 type motionRecord struct {
 	header
-	Motion
+	statement.Motion
 }
 
 type ballotRecord struct {
 	header
 	by       *agent
-	motion   *Hash
+	motion   *roster.Hash
 	sequence uint16
-	stance   Stance
+	stance   statement.Stance
 }
 
 func (b *ballotRecord) member() identity.Key { return b.by.member }
@@ -59,12 +58,12 @@ type claimRecord struct {
 }
 
 type hosting struct {
-	home     HomeID
+	home     roster.HomeID
 	capacity int64
 }
 
 func (c *claimRecord) member() identity.Key { return c.by.member }
-func (c *claimRecord) founding() bool       { return c.id == Hash{} }
+func (c *claimRecord) founding() bool       { return c.id == roster.Hash{} }
 
 type revokeRecord struct {
 	header
@@ -74,7 +73,7 @@ type revokeRecord struct {
 
 type termsRecord struct {
 	header
-	Terms
+	statement.Terms
 }
 
 type eraRecord struct {
@@ -87,10 +86,10 @@ type eraRecord struct {
 // intake makes records that share the keys which they repeat.
 type intake struct {
 	agents  map[agent]*agent
-	motions map[Hash]*Hash
+	motions map[roster.Hash]*roster.Hash
 }
 
-func newIntake() intake { return intake{map[agent]*agent{}, map[Hash]*Hash{}} }
+func newIntake() intake { return intake{map[agent]*agent{}, map[roster.Hash]*roster.Hash{}} }
 
 func share[T comparable](known map[T]*T, value T) *T {
 	if known[value] == nil {
@@ -100,17 +99,17 @@ func share[T comparable](known map[T]*T, value T) *T {
 }
 
 // appendUnsaved adds the record of a statement that no file has yet.
-func (in intake) appendUnsaved(records []record, id Hash, s Statement) []record {
+func (in intake) appendUnsaved(records []record, id roster.Hash, s statement.Statement) []record {
 	r := in.newRecord(id, s)
 	if r == nil {
 		return records
 	}
-	r.head().unsaved.Store(new(codec.Marshal(s)))
+	r.head().place.Hold(s)
 	return append(records, r)
 }
 
 // newRecord returns nil for a kind of statement that this version does not know.
-func (in intake) newRecord(id Hash, s Statement) (r record) {
+func (in intake) newRecord(id roster.Hash, s statement.Statement) (r record) {
 	switch {
 	case s.Motion != nil:
 		r = &motionRecord{Motion: *s.Motion}
@@ -124,7 +123,7 @@ func (in intake) newRecord(id Hash, s Statement) (r record) {
 	case s.Terms != nil:
 		r = &termsRecord{Terms: *s.Terms}
 	case s.Signed != nil:
-		a, _ := s.Signed.act() // it was checked on arrival
+		a, _ := s.Signed.Act() // it was checked on arrival
 		by := share(in.agents, agent{a.Member, a.Signer})
 		if b := a.Ballot; b != nil && a.Signer != a.Member {
 			r = &ballotRecord{by: by, motion: share(in.motions, b.Motion), sequence: b.Sequence, stance: b.Stance}
@@ -140,7 +139,7 @@ func (in intake) newRecord(id Hash, s Statement) (r record) {
 
 func (in intake) newClaimRecord(device identity.Key, by agent, name string, h hosting) *claimRecord {
 	c := &claimRecord{device: device, by: share(in.agents, by), name: name}
-	if h.home != (HomeID{}) {
+	if h.home != (roster.HomeID{}) {
 		c.host = &hosting{h.home, h.capacity}
 	}
 	return c
@@ -150,8 +149,8 @@ func (in intake) newClaimRecord(device identity.Key, by agent, name string, h ho
 // are in the order of their IDs.
 type papers struct {
 	motions  []*motionRecord
-	children map[Hash][]Hash // proposed settlements, by parent
-	ballots  map[Hash][]*ballotRecord
+	children map[roster.Hash][]roster.Hash // proposed settlements, by parent
+	ballots  map[roster.Hash][]*ballotRecord
 	claims   []*claimRecord  // by device
 	revokes  []*revokeRecord // by device
 	terms    []*termsRecord
@@ -159,12 +158,12 @@ type papers struct {
 }
 
 func arrange(founding []*claimRecord, records []record) *papers {
-	p := &papers{children: map[Hash][]Hash{}, ballots: map[Hash][]*ballotRecord{}, claims: slices.Clone(founding)}
+	p := &papers{children: map[roster.Hash][]roster.Hash{}, ballots: map[roster.Hash][]*ballotRecord{}, claims: slices.Clone(founding)}
 	for _, r := range records {
 		switch r := r.(type) {
 		case *motionRecord:
 			p.motions = append(p.motions, r)
-			if r.Kind == Settle {
+			if r.Kind == statement.Settle {
 				p.children[r.Parent] = append(p.children[r.Parent], r.id)
 			}
 		case *ballotRecord:
@@ -186,15 +185,15 @@ func arrange(founding []*claimRecord, records []record) *papers {
 }
 
 // motion is nil for an ID that is not a motion's.
-func (p *papers) motion(id Hash) *Motion {
-	if i, found := slices.BinarySearchFunc(p.motions, id, func(m *motionRecord, id Hash) int { return m.id.Compare(id) }); found {
+func (p *papers) motion(id roster.Hash) *statement.Motion {
+	if i, found := slices.BinarySearchFunc(p.motions, id, func(m *motionRecord, id roster.Hash) int { return m.id.Compare(id) }); found {
 		return &p.motions[i].Motion
 	}
 	return nil
 }
 
-func (p *papers) allMotions() iter.Seq2[Hash, *Motion] {
-	return func(yield func(Hash, *Motion) bool) {
+func (p *papers) allMotions() iter.Seq2[roster.Hash, *statement.Motion] {
+	return func(yield func(roster.Hash, *statement.Motion) bool) {
 		for _, m := range p.motions {
 			if !yield(m.id, &m.Motion) {
 				return

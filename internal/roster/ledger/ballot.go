@@ -1,4 +1,4 @@
-package roster
+package ledger
 
 import (
 	"cmp"
@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -14,8 +16,8 @@ const rivalProposals = 4
 
 // Standing is how an open motion stands.
 type Standing struct {
-	ID        Hash
-	Motion    *Motion
+	ID        roster.Hash
+	Motion    *statement.Motion
 	Voters    []identity.Key
 	Objectors []identity.Key
 	Votes     int  // that count
@@ -68,21 +70,21 @@ func (s *State) Name(member identity.Key) string {
 }
 
 // Describe says what a motion does, as it would follow "to".
-func (s *State) Describe(m *Motion) string {
+func (s *State) Describe(m *statement.Motion) string {
 	switch m.Kind {
-	case AdmitMember:
+	case statement.AdmitMember:
 		return fmt.Sprintf("admit %s (%s)", m.Request.Card.Name, m.About().Short())
-	case AdmitHome:
+	case statement.AdmitHome:
 		return "admit the home of " + s.Name(m.Subject)
-	case Expel:
+	case statement.Expel:
 		return "expel " + s.Name(m.Subject)
-	case Invite:
+	case statement.Invite:
 		return fmt.Sprintf("approve %d invitation(s) from %s", len(m.Keep), s.Name(m.Subject))
-	case Readmit:
+	case statement.Readmit:
 		return "readmit " + s.Name(m.Subject)
-	case Leave:
+	case statement.Leave:
 		return "let " + s.Name(m.Subject) + " leave"
-	case HandOver:
+	case statement.HandOver:
 		return "hand the home of " + s.Name(m.Subject) + " over to " + s.Name(m.Transfer.Heir)
 	default:
 		return fmt.Sprintf("settle (%d final, %d void)", len(m.Keep), len(m.Drop))
@@ -90,14 +92,14 @@ func (s *State) Describe(m *Motion) string {
 }
 
 // InForce reports whether a motion has taken effect.
-func (s *State) InForce(motion Hash) bool {
+func (s *State) InForce(motion roster.Hash) bool {
 	_, onChain := s.settled.chain[motion]
 	return s.carried[motion] || s.settled.closed[motion].final || onChain
 }
 
 // Propose completes m as every member would, so that their votes are for one motion.
-func (s *State) Propose(m Motion) *Motion {
-	if m.Kind == Expel || m.Kind == Readmit || m.Kind == Leave {
+func (s *State) Propose(m statement.Motion) *statement.Motion {
+	if m.Kind == statement.Expel || m.Kind == statement.Readmit || m.Kind == statement.Leave {
 		m.Parent = s.settled.removal(m.Subject).settlement
 	}
 	for ; ; m.Attempt++ {
@@ -108,7 +110,7 @@ func (s *State) Propose(m Motion) *Motion {
 }
 
 // RequestOf finds the request with which a member asked to join. Founders have none.
-func (s *State) RequestOf(member identity.Key) (*Request, bool) {
+func (s *State) RequestOf(member identity.Key) (*statement.Request, bool) {
 	card := s.now.member(member).Card
 	for _, m := range s.motions {
 		if r := m.Request; r != nil && r.Card == card {
@@ -127,41 +129,38 @@ func (s *State) KeepsSettledHome(member identity.Key) bool { return s.settled.ke
 // Settlements makes final what is carried now, and also, except drop, which it makes void. People hear of
 // motions at different times, so it returns the proposals that others have signed and that do nothing else, if there
 // are any. It leaves out those that rode on a vote: nobody chose them, and they would hold the other decisions up.
-func (s *State) Settlements(also, drop []Hash) (proposals []*Motion, _ error) {
-	m := &Motion{Kind: Settle, Parent: s.settled.head, Keep: slices.Clone(also), Drop: slices.Clone(drop)}
+func (s *State) Settlements(also, drop []roster.Hash) (proposals []*statement.Motion, _ error) {
+	m := &statement.Motion{Kind: statement.Settle, Parent: s.settled.head, Keep: slices.Clone(also), Drop: slices.Clone(drop)}
 	for _, id := range s.open {
-		if s.carried[id] && !slices.Contains(drop, id) && len(m.Keep) < maxListed {
+		if s.carried[id] && !slices.Contains(drop, id) && len(m.Keep) < statement.MaxListed {
 			m.Keep = append(m.Keep, id)
 		}
 	}
-	slices.SortFunc(m.Keep, Hash.Compare)
-	slices.SortFunc(m.Drop, Hash.Compare)
+	slices.SortFunc(m.Keep, roster.Hash.Compare)
+	slices.SortFunc(m.Drop, roster.Hash.Compare)
 	m.Keep, m.Drop = slices.Compact(m.Keep), slices.Compact(m.Drop)
-	if len(m.Drop) > maxListed || slices.ContainsFunc(also, func(id Hash) bool { return slices.Contains(drop, id) }) {
-		return nil, fmt.Errorf("a settlement drops at most %d motions, and none that it also keeps", maxListed)
+	if len(m.Drop) > statement.MaxListed || slices.ContainsFunc(also, func(id roster.Hash) bool { return slices.Contains(drop, id) }) {
+		return nil, fmt.Errorf("a settlement drops at most %d motions, and none that it also keeps", statement.MaxListed)
 	}
 	for _, o := range s.Open() {
 		p := o.Motion
-		if p.Kind == Settle && !p.RidesOnVote() && len(p.Keep)+len(p.Drop) > 0 && slices.Equal(p.Drop, m.Drop) && subset(also, p.Keep) && subset(p.Keep, m.Keep) {
+		if p.Kind == statement.Settle && !p.RidesOnVote() && len(p.Keep)+len(p.Drop) > 0 && slices.Equal(p.Drop, m.Drop) && subset(also, p.Keep) && subset(p.Keep, m.Keep) {
 			proposals = append(proposals, p)
 		}
 	}
-	if len(proposals) == 0 && m.listed() > 0 {
-		return []*Motion{m}, nil
+	if len(proposals) == 0 && m.Listed() > 0 {
+		return []*statement.Motion{m}, nil
 	}
 	return proposals[:min(len(proposals), rivalProposals)], nil
 }
 
-// RidesOnVote reports whether a settlement is one that a vote brought with it, in a small cooperative.
-func (m *Motion) RidesOnVote() bool { return m.Kind == Settle && m.Attempt == 1 }
-
-func subset(part, whole []Hash) bool {
-	return !slices.ContainsFunc(part, func(id Hash) bool { return !slices.Contains(whole, id) })
+func subset(part, whole []roster.Hash) bool {
+	return !slices.ContainsFunc(part, func(id roster.Hash) bool { return !slices.Contains(whole, id) })
 }
 
 // Cast is the statements with which a member's own device takes a stance on motions. It refuses a ballot that
 // would not count, or that would overdraw an allowance.
-func (s *State) Cast(device identity.Secret, stance Stance, motions ...*Motion) (statements []Statement, err error) {
+func (s *State) Cast(device identity.Secret, stance statement.Stance, motions ...*statement.Motion) (statements []statement.Statement, err error) {
 	d, _ := s.Enrolled(device.Key())
 	switch {
 	case d.Revoked:
@@ -171,34 +170,34 @@ func (s *State) Cast(device identity.Secret, stance Stance, motions ...*Motion) 
 	case !s.settled.isMember(d.Member):
 		return nil, errors.New("you can vote once your own admission is settled, which the laptops do within about three weeks")
 	}
-	spending, ridden := map[class]int{}, []Hash(nil)
+	spending, ridden := map[class]int{}, []roster.Hash(nil)
 	for _, m := range motions {
 		b, err := s.ballotFor(d.Member, stance, m, spending)
 		if err != nil {
 			return nil, err
 		}
-		statements = append(statements, Statement{Motion: m}, NewBallot(s.cooperative, device, d.Member, b))
-		if m.Kind != Settle {
+		statements = append(statements, statement.Statement{Motion: m}, statement.NewBallot(s.cooperative, device, d.Member, b))
+		if m.Kind != statement.Settle {
 			ridden = append(ridden, b.Motion)
 		}
 	}
-	if stance == For && len(ridden) > 0 && s.votesSettle() && s.settled.isSenior(d.Member) {
-		slices.SortFunc(ridden, Hash.Compare)
-		settle := &Motion{Kind: Settle, Attempt: 1, Parent: s.settled.head, Keep: ridden}
-		statements = append(statements, Statement{Motion: settle}, NewBallot(s.cooperative, device, d.Member, Ballot{Motion: settle.ID()}))
+	if stance == statement.For && len(ridden) > 0 && s.votesSettle() && s.settled.isSenior(d.Member) {
+		slices.SortFunc(ridden, roster.Hash.Compare)
+		settle := &statement.Motion{Kind: statement.Settle, Attempt: 1, Parent: s.settled.head, Keep: ridden}
+		statements = append(statements, statement.Statement{Motion: settle}, statement.NewBallot(s.cooperative, device, d.Member, statement.Ballot{Motion: settle.ID()}))
 	}
 	return statements, nil
 }
 
-func (s *State) ballotFor(member identity.Key, stance Stance, m *Motion, spending map[class]int) (Ballot, error) {
-	b, class, senior := Ballot{Motion: m.ID(), Stance: stance}, s.classOf(m), s.settled.isSenior(member)
+func (s *State) ballotFor(member identity.Key, stance statement.Stance, m *statement.Motion, spending map[class]int) (statement.Ballot, error) {
+	b, class, senior := statement.Ballot{Motion: m.ID(), Stance: stance}, s.classOf(m), s.settled.isSenior(member)
 	isHeir := m.Transfer != nil && m.Transfer.Heir == member
-	if !senior && (stance == Against || s.forSeniors(m) && !isHeir) {
+	if !senior && (stance == statement.Against || s.forSeniors(m) && !isHeir) {
 		return b, errors.New("that is for the senior members, whom `keyroute members` marks: founders, keepers of homes, and those " +
 			"whose admission was settled by hand")
 	}
-	if m.Kind == Settle {
-		if stance != For {
+	if m.Kind == statement.Settle {
+		if stance != statement.For {
 			return b, errors.New("a vote to settle cannot be withdrawn or objected to: it lapses with the next settlement")
 		}
 		return b, nil
@@ -216,8 +215,8 @@ func (s *State) ballotFor(member identity.Key, stance Stance, m *Motion, spendin
 	case last != nil:
 		b.Sequence = last.sequence + 1
 	}
-	if stance == For && senior && (last == nil || last.stance != For) {
-		if spending[class] += m.weight(); s.spent[spender{member, class}]+spending[class] > allowance[class] {
+	if stance == statement.For && senior && (last == nil || last.stance != statement.For) {
+		if spending[class] += m.Weight(); s.spent[spender{member, class}]+spending[class] > allowance[class] {
 			return b, fmt.Errorf("you have used all %d of your votes of this kind, or would: they return when those motions are settled. "+
 				"See `keyroute members`, then `keyroute withdraw` or `keyroute settle`", allowance[class])
 		}
@@ -236,7 +235,7 @@ func (s *State) votesSettle() bool {
 func (s *State) CastFrom(member, device identity.Key) (motions []Standing) {
 	for _, o := range s.Open() {
 		if p := s.polls[o.ID]; p != nil {
-			if b := p.last[member]; b != nil && b.stance == For && (b.signer() == device || b.fromVote()) {
+			if b := p.last[member]; b != nil && b.stance == statement.For && (b.signer() == device || b.fromVote()) {
 				motions = append(motions, o)
 			}
 		}

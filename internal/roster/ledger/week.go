@@ -1,10 +1,12 @@
-package roster
+package ledger
 
 import (
 	"bytes"
 	"maps"
 	"slices"
 
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -21,8 +23,8 @@ const (
 // An admission needs only its t votes, and makes a member with little power. Anything else needs 2t seniors, so t
 // colluders never get a home, a senior or an expulsion settled. Each objection cancels one vote. A senior who has
 // signed a proposal to settle a motion counts as having voted for it.
-func (s *State) wanting() map[Hash]int {
-	backers := map[Hash][]identity.Key{}
+func (s *State) wanting() map[roster.Hash]int {
+	backers := map[roster.Hash][]identity.Key{}
 	for _, id := range s.children[s.settled.head] {
 		signed := slices.Collect(maps.Keys(s.firmCount(s.settled, id, s.threshold).inPerson))
 		for _, kept := range s.motion(id).Keep {
@@ -35,10 +37,10 @@ func (s *State) wanting() map[Hash]int {
 			room--
 		}
 	}
-	wanting := map[Hash]int{}
+	wanting := map[roster.Hash]int{}
 	for _, id := range s.open {
 		m, p := s.motion(id), s.polls[id]
-		if !s.carried[id] || m.Kind == Leave {
+		if !s.carried[id] || m.Kind == statement.Leave {
 			continue
 		}
 		all := slices.Concat(p.voters, backers[id])
@@ -51,8 +53,8 @@ func (s *State) wanting() map[Hash]int {
 			wanting[id] = max(0, len(p.objectors)-len(all))
 		case m.Pass != nil:
 			wanting[id] = awaitsInvitation
-		case room >= m.weight():
-			room -= m.weight()
+		case room >= m.Weight():
+			room -= m.Weight()
 			wanting[id] = max(0, s.threshold+len(p.objectors)-len(all))
 		}
 	}
@@ -70,9 +72,9 @@ func (a *assembly) hasPass(key identity.Key) bool {
 // Weekly is the settlement that a laptop proposes once a week has passed since the last. It follows from the
 // roster alone, so laptops sign the same one without conferring. It closes what the last one gave notice of, and
 // gives notice of what is ready now. It keeps nothing to which the laptop's keeper objects.
-func (s *State) Weekly(keeper identity.Key) *Motion {
+func (s *State) Weekly(keeper identity.Key) *statement.Motion {
 	a, wanting := s.settled, s.wanting()
-	m := &Motion{Kind: Settle, Parent: a.head, Week: &Week{}}
+	m := &statement.Motion{Kind: statement.Settle, Parent: a.head, Week: &statement.Week{}}
 	for _, id := range s.open {
 		noticed, objectors := slices.Contains(a.weekly.Next, id), s.polls[id].objectors
 		ready := s.carried[id] && wanting[id] == 0
@@ -92,11 +94,11 @@ func (s *State) Weekly(keeper identity.Key) *Motion {
 	return m
 }
 
-func capped[T any](list []T) []T { return list[:min(len(list), maxListed)] }
+func capped[T any](list []T) []T { return list[:min(len(list), statement.MaxListed)] }
 
 // recordDevices notes which devices have been revoked or abandoned, and which homes are left with no laptop.
-func (s *State) recordDevices(w *Week) {
-	a, seen, present := s.settled, s.lastSeen(), map[HomeID]bool{}
+func (s *State) recordDevices(w *statement.Week) {
+	a, seen, present := s.settled, s.lastSeen(), map[roster.HomeID]bool{}
 	for _, d := range s.laptops {
 		_, recorded := a.revoked[d.Key]
 		switch {
@@ -121,7 +123,7 @@ func (s *State) recordDevices(w *Week) {
 	}
 	slices.SortFunc(w.Revoked, identity.Key.Compare)
 	slices.SortFunc(w.Idle, identity.Key.Compare)
-	slices.SortFunc(w.Absent, func(a, b HomeID) int { return bytes.Compare(a[:], b[:]) })
+	slices.SortFunc(w.Absent, func(a, b roster.HomeID) int { return bytes.Compare(a[:], b[:]) })
 	w.Revoked, w.Idle, w.Absent = capped(w.Revoked), capped(w.Idle), capped(w.Absent)
 }
 
@@ -134,7 +136,7 @@ func (s *State) Heard(device identity.Key) bool {
 
 // Duties is what a laptop should sign now. It signs the last settlement, which shows that it takes part, and each
 // expulsion that it sees in force. If a week has passed since the last weekly settlement, it proposes the next.
-func (s *State) Duties(host identity.Secret, weekIsUp bool) (statements []Statement) {
+func (s *State) Duties(host identity.Secret, weekIsUp bool) (statements []statement.Statement) {
 	self, a := host.Key(), s.settled
 	d := s.laptops[self]
 	if d == nil || !s.Heard(self) {
@@ -144,25 +146,27 @@ func (s *State) Duties(host identity.Secret, weekIsUp bool) (statements []Statem
 	if settled := a.homes[d.Home].Keeper; s.roleOf(a.community, agent{settled, self}) == laptop {
 		keeper = settled // it differs while a hand-over is open
 	}
-	sign := func(b Ballot) { statements = append(statements, NewBallot(s.cooperative, host, keeper, b)) }
+	sign := func(b statement.Ballot) {
+		statements = append(statements, statement.NewBallot(s.cooperative, host, keeper, b))
+	}
 	mine := func(b *ballotRecord) bool { return *b.by == agent{keeper, self} }
 	if a.round > 0 && !slices.ContainsFunc(s.ballots[a.head], func(b *ballotRecord) bool { return b.signer() == self }) {
-		sign(Ballot{Motion: a.head})
+		sign(statement.Ballot{Motion: a.head})
 	}
 	if a.keeps[keeper] == 0 {
 		return statements
 	}
 	for _, id := range s.open {
-		if s.motion(id).Kind == Expel && s.carried[id] &&
+		if s.motion(id).Kind == statement.Expel && s.carried[id] &&
 			!slices.ContainsFunc(s.polls[id].sightings, func(b *ballotRecord) bool { return b.member() == keeper }) {
-			sign(Ballot{Motion: id})
+			sign(statement.Ballot{Motion: id})
 		}
 	}
 	if !weekIsUp {
 		return statements
 	}
 	m := s.Weekly(keeper)
-	b := Ballot{Motion: m.ID()}
+	b := statement.Ballot{Motion: m.ID()}
 	if slices.ContainsFunc(s.ballots[b.Motion], mine) {
 		return statements
 	}
@@ -173,7 +177,7 @@ func (s *State) Duties(host identity.Secret, weekIsUp bool) (statements []Statem
 			}
 		}
 	}
-	statements = append(statements, Statement{Motion: m})
+	statements = append(statements, statement.Statement{Motion: m})
 	sign(b)
 	return statements
 }

@@ -1,19 +1,23 @@
-package roster
+package ledger
 
 import (
 	"fmt"
 	"slices"
 	"strings"
 	"testing"
+
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/logfile"
+	"keyroute.example/keyroute/internal/roster/statement"
 )
 
-var longestList = make([]Hash, maxListed)
+var longestList = make([]roster.Hash, statement.MaxListed)
 
 // padding is the largest idle motions that a member can sign, more of each kind than any node keeps.
-func (w *world) padding(member string) (statements []Statement) {
+func (w *world) padding(member string) (statements []statement.Statement) {
 	for i := range maxIdleVotes + 1 {
-		for _, m := range []Motion{{Kind: Expel, Subject: key("m0")}, {Kind: Expel, Subject: key("nobody")}, {Kind: Settle, Parent: w.settled.head}} {
-			m.Attempt, m.Keep = i, append([]Hash{Hash(key(member))}, longestList[1:]...)
+		for _, m := range []statement.Motion{{Kind: statement.Expel, Subject: key("m0")}, {Kind: statement.Expel, Subject: key("nobody")}, {Kind: statement.Settle, Parent: w.settled.head}} {
+			m.Attempt, m.Keep = i, append([]roster.Hash{roster.Hash(key(member))}, longestList[1:]...)
 			statements = append(statements, w.votes(&m, member)...)
 		}
 	}
@@ -22,7 +26,8 @@ func (w *world) padding(member string) (statements []Statement) {
 
 func (w *world) size() (n int) {
 	for _, r := range w.records {
-		n += len(*r.head().unsaved.Load())
+		encoded, _ := new(logfile.File).Read(r.head().id, &r.head().place) // none is saved
+		n += len(encoded)
 	}
 	return n
 }
@@ -75,12 +80,12 @@ func TestAHostCannotKeepBlocksMoving(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			w := newWorld(t, 5, 5)
-			var terms []Statement
+			var terms []statement.Statement
 			for i := range 300 {
-				terms = append(terms, NewTerms(w.cooperative, secret("m0-host"), sequence(i), int64(i+1)*gb, i%7 == 0))
+				terms = append(terms, statement.NewTerms(w.cooperative, secret("m0-host"), sequence(i), int64(i+1)*gb, i%7 == 0))
 			}
 			if sequence(0) == sequence(1) {
-				slices.SortFunc(terms, func(a, b Statement) int { return b.ID().Compare(a.ID()) })
+				slices.SortFunc(terms, func(a, b statement.Statement) int { return b.ID().Compare(a.ID()) })
 			}
 			moves := 0
 			for _, s := range terms {
@@ -107,7 +112,7 @@ func TestAHostCannotKeepBlocksMoving(t *testing.T) {
 // A stored roster holds only a host's latest terms, whatever their number.
 func TestTermsWithAnyNumberCountIfTheyAreAlone(t *testing.T) {
 	w := newWorld(t, 5, 5)
-	w.add(NewTerms(w.cooperative, secret("m0-host"), 5000, 123*gb, false))
+	w.add(statement.NewTerms(w.cooperative, secret("m0-host"), 5000, 123*gb, false))
 	if d, _ := w.Device(key("m0-host")); d.Weight != 123*gb {
 		t.Errorf("%+v", d)
 	}

@@ -1,4 +1,4 @@
-package roster
+package statement
 
 import (
 	"crypto/sha256"
@@ -8,12 +8,13 @@ import (
 	"unicode/utf8"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
-	format = 1
-
+	// Format is the version of charters.
+	Format = 1
 	// DefaultThreshold is how many members an admission takes unless the charter says otherwise.
 	DefaultThreshold = 3
 	// MaxName is the longest name of a member or a device, in bytes.
@@ -45,7 +46,7 @@ type Card struct {
 // FoundingHome is a home in the charter.
 type FoundingHome struct {
 	_      struct{} `cbor:",toarray"`
-	ID     HomeID
+	ID     roster.HomeID
 	Keeper identity.Key
 }
 
@@ -55,30 +56,31 @@ type FoundingDevice struct {
 	Key      identity.Key
 	Member   identity.Key
 	Name     string
-	Home     HomeID // zero unless it is a host
+	Home     roster.HomeID // zero unless it is a host
 	Capacity int64
 	Seatless bool // a host that takes no part in epoch 0 of the index
 }
 
 // NewCharter checks and assembles a charter.
 func NewCharter(threshold int, quota int64, members []Card, homes []FoundingHome, devices []FoundingDevice) (*Charter, error) {
-	c := &Charter{Format: format, Threshold: threshold, Quota: quota, Members: members, Homes: homes, Devices: devices}
-	return c, c.check()
+	c := &Charter{Format: Format, Threshold: threshold, Quota: quota, Members: members, Homes: homes, Devices: devices}
+	return c, c.Check()
 }
 
 // Hash names the cooperative.
-func (c *Charter) Hash() Hash { return hashOf("charter", c) }
+func (c *Charter) Hash() roster.Hash { return HashOf("charter", c) }
 
 // HomeOf names the one home that a member can keep.
-func HomeOf(keeper identity.Key) HomeID {
-	sum := hashOf("home", keeper)
-	return HomeID(sum[:16])
+func HomeOf(keeper identity.Key) roster.HomeID {
+	sum := HashOf("home", keeper)
+	return roster.HomeID(sum[:16])
 }
 
-func (c *Charter) check() error {
+// Check says what is wrong with a charter, if anything.
+func (c *Charter) Check() error {
 	switch {
-	case c.Format != format:
-		return fmt.Errorf("the charter has format %d, but this Keyroute reads format %d", c.Format, format)
+	case c.Format != Format:
+		return fmt.Errorf("the charter has format %d, but this Keyroute reads format %d", c.Format, Format)
 	case c.Threshold < 1 || c.Quota < 0 || len(c.Members) == 0:
 		return errors.New("a charter needs a member, a threshold of at least 1 and a quota of zero or more")
 	}
@@ -92,9 +94,9 @@ func (c *Charter) check() error {
 		}
 		members[m.Key] = true
 	}
-	homes := make(map[HomeID]bool, len(c.Homes))
+	homes := make(map[roster.HomeID]bool, len(c.Homes))
 	for _, h := range c.Homes {
-		if homes[h.ID] || h.ID == (HomeID{}) || !members[h.Keeper] {
+		if homes[h.ID] || h.ID == (roster.HomeID{}) || !members[h.Keeper] {
 			return fmt.Errorf("home %x is in the charter twice, or has no keeper", h.ID)
 		}
 		homes[h.ID] = true
@@ -107,7 +109,7 @@ func (c *Charter) check() error {
 		if err := errors.Join(CheckName(d.Name), checkCapacity(d.Capacity)); err != nil {
 			return err
 		}
-		if host := d.Capacity > 0; host != homes[d.Home] || !host && d.Home != (HomeID{}) {
+		if host := d.Capacity > 0; host != homes[d.Home] || !host && d.Home != (roster.HomeID{}) {
 			return fmt.Errorf("device %q needs both a founding home and a capacity, or neither", d.Name)
 		}
 		devices[d.Key] = true
@@ -134,9 +136,10 @@ func checkCapacity(capacity int64) error {
 	return nil
 }
 
-func hashOf(kind string, v any) Hash {
+// HashOf hashes a value, after a word that tells kinds of value apart.
+func HashOf(kind string, v any) roster.Hash {
 	h := sha256.New()
 	h.Write([]byte("keyroute roster v1 " + kind + "\x00"))
 	h.Write(codec.Marshal(v))
-	return Hash(h.Sum(nil))
+	return roster.Hash(h.Sum(nil))
 }

@@ -1,11 +1,18 @@
-package roster
+package statement
 
 import (
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// maxListed bounds each list in a motion.
-const maxListed = 2048
+const (
+	// MaxListed bounds each list in a motion.
+	MaxListed = 2048
+	// MaxAdmissions is how many unsettled newcomers and invitations one member may vote for.
+	MaxAdmissions = 256
+	// MaxDevices is how many devices a senior can ever claim, revoked ones included.
+	MaxDevices = 256
+)
 
 // Kind is what a motion does.
 type Kind uint8
@@ -30,23 +37,23 @@ type Motion struct {
 	Attempt int          `cbor:"4,keyasint,omitempty"` // tells a motion from one like it that is closed
 	// Parent is, for Settle, the settlement before. For Expel, Readmit and Leave it is the settlement that last
 	// removed the member, so that a motion from before a removal means nothing after it.
-	Parent Hash `cbor:"5,keyasint,omitzero"`
+	Parent roster.Hash `cbor:"5,keyasint,omitzero"`
 	// Keep lists, for Settle, the motions that become final, and for Invite the invitations' keys. An Expel
 	// in a stored roster may list motions on which the member's vote still counts.
-	Keep     []Hash    `cbor:"6,keyasint,omitempty"`
-	Drop     []Hash    `cbor:"7,keyasint,omitempty"` // Settle: the motions that become void
-	Week     *Week     `cbor:"8,keyasint,omitempty"` // Settle, when laptops propose it
-	Pass     *Pass     `cbor:"9,keyasint,omitempty"` // AdmitMember, by an approved invitation
-	Transfer *Transfer `cbor:"10,keyasint,omitempty"`
+	Keep     []roster.Hash `cbor:"6,keyasint,omitempty"`
+	Drop     []roster.Hash `cbor:"7,keyasint,omitempty"` // Settle: the motions that become void
+	Week     *Week         `cbor:"8,keyasint,omitempty"` // Settle, when laptops propose it
+	Pass     *Pass         `cbor:"9,keyasint,omitempty"` // AdmitMember, by an approved invitation
+	Transfer *Transfer     `cbor:"10,keyasint,omitempty"`
 }
 
 // Week is what the laptops' weekly settlement records besides. The lists are part of the chain, so every
 // node judges the next settlement by the same electorate, whatever else it has heard.
 type Week struct {
-	Next    []Hash         `cbor:"1,keyasint,omitempty"` // motions to close a week later, unless somebody objects
-	Absent  []HomeID       `cbor:"2,keyasint,omitempty"` // every home that has no laptop taking part
-	Idle    []identity.Key `cbor:"3,keyasint,omitempty"` // laptops that now count as abandoned
-	Revoked []identity.Key `cbor:"4,keyasint,omitempty"` // devices that sign no further settlement
+	Next    []roster.Hash   `cbor:"1,keyasint,omitempty"` // motions to close a week later, unless somebody objects
+	Absent  []roster.HomeID `cbor:"2,keyasint,omitempty"` // every home that has no laptop taking part
+	Idle    []identity.Key  `cbor:"3,keyasint,omitempty"` // laptops that now count as abandoned
+	Revoked []identity.Key  `cbor:"4,keyasint,omitempty"` // devices that sign no further settlement
 }
 
 // Pass is an approved invitation's signature on a newcomer's card.
@@ -59,12 +66,12 @@ type Pass struct {
 // keeper could otherwise go on adding some.
 type Transfer struct {
 	Heir    identity.Key   `cbor:"1,keyasint"`
-	Home    HomeID         `cbor:"2,keyasint"`
+	Home    roster.HomeID  `cbor:"2,keyasint"`
 	Laptops []identity.Key `cbor:"3,keyasint,omitempty"`
 }
 
 // NewAdmission is the motion that admits a newcomer who holds an approved invitation.
-func NewAdmission(cooperative Hash, request *Request, invitation identity.Secret) *Motion {
+func NewAdmission(cooperative roster.Hash, request *Request, invitation identity.Secret) *Motion {
 	pass := &Pass{Key: invitation.Key(), Sig: sign(cooperative, passFor(request.Card), invitation)}
 	return &Motion{Kind: AdmitMember, Request: request, Pass: pass}
 }
@@ -74,7 +81,7 @@ type passFor Card
 func (p passFor) content() []any { return []any{"pass", Card(p)} }
 
 // ID names the motion.
-func (m *Motion) ID() Hash { return hashOf("motion", m) }
+func (m *Motion) ID() roster.Hash { return HashOf("motion", m) }
 
 // About is the member whom the motion concerns.
 func (m *Motion) About() identity.Key {
@@ -84,16 +91,16 @@ func (m *Motion) About() identity.Key {
 	return m.Subject
 }
 
-// weight is how much of an allowance a vote for the motion uses.
-func (m *Motion) weight() int {
+// Weight is how much of an allowance a vote for the motion uses.
+func (m *Motion) Weight() int {
 	if m.Kind == Invite {
 		return len(m.Keep)
 	}
 	return 1
 }
 
-// listed counts the entries of the motion's lists.
-func (m *Motion) listed() int {
+// Listed counts the entries of the motion's lists.
+func (m *Motion) Listed() int {
 	n := len(m.Keep) + len(m.Drop)
 	if w := m.Week; w != nil {
 		n += len(w.Next) + len(w.Absent) + len(w.Idle) + len(w.Revoked)
@@ -104,7 +111,7 @@ func (m *Motion) listed() int {
 	return n
 }
 
-func (m *Motion) valid(cooperative Hash) bool {
+func (m *Motion) valid(cooperative roster.Hash) bool {
 	if (m.Request != nil) != (m.Kind == AdmitMember) || (m.Transfer != nil) != (m.Kind == HandOver) ||
 		m.Pass != nil && m.Kind != AdmitMember || (m.Week != nil || len(m.Drop) > 0) && m.Kind != Settle {
 		return false
@@ -112,19 +119,22 @@ func (m *Motion) valid(cooperative Hash) bool {
 	switch m.Kind {
 	case AdmitMember:
 		// A pass has one motion for each card, so that its holder cannot make any number.
-		return m.listed() == 0 && m.Request.Valid(cooperative) && (m.Pass == nil ||
-			m.Attempt == 0 && m.Subject.IsZero() && m.Parent == Hash{} && signed(cooperative, passFor(m.Request.Card), m.Pass.Key, m.Pass.Sig))
+		return m.Listed() == 0 && m.Request.Valid(cooperative) && (m.Pass == nil ||
+			m.Attempt == 0 && m.Subject.IsZero() && m.Parent == roster.Hash{} && signed(cooperative, passFor(m.Request.Card), m.Pass.Key, m.Pass.Sig))
 	case AdmitHome, Readmit, Leave:
-		return m.listed() == 0
+		return m.Listed() == 0
 	case Invite:
 		return len(m.Keep) > 0 && len(m.Keep) <= MaxAdmissions
 	case HandOver:
 		return len(m.Keep) == 0 && len(m.Transfer.Laptops) <= MaxDevices
 	case Expel:
-		return len(m.Keep) <= maxListed
+		return len(m.Keep) <= MaxListed
 	case Settle:
 		w := m.Week
-		return max(len(m.Keep), len(m.Drop)) <= maxListed && (w == nil || max(len(w.Next), len(w.Absent), len(w.Idle), len(w.Revoked)) <= maxListed)
+		return max(len(m.Keep), len(m.Drop)) <= MaxListed && (w == nil || max(len(w.Next), len(w.Absent), len(w.Idle), len(w.Revoked)) <= MaxListed)
 	}
 	return false
 }
+
+// RidesOnVote reports whether a settlement is one that a vote brought with it, in a small cooperative.
+func (m *Motion) RidesOnVote() bool { return m.Kind == Settle && m.Attempt == 1 }

@@ -1,25 +1,22 @@
-package roster
+package ledger
 
 import (
 	"cmp"
-	"maps"
-	"math/bits"
 	"slices"
 
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
-	// homeWeightCap is the most that a home weighs, in median homes. Disk is only declared, so
-	// without it one home could draw a copy of everything.
-	homeWeightCap = 5
 	// removedWeeks is how long others may copy from a laptop after its removal is settled.
 	removedWeeks = 13
 )
 
 // Enrolled is a device that is or was a member's.
 type Enrolled struct {
-	Device
+	roster.Device
 	Name      string
 	Sequence  uint64 // of the host's latest Terms
 	Revoked   bool
@@ -36,7 +33,7 @@ type enrolment struct {
 func (e enrolment) device() identity.Key { return e.claim.device }
 
 func (e enrolment) enrolled() Enrolled {
-	return Enrolled{Device: Device{Key: e.claim.device, Member: e.claim.member()}, Name: e.claim.name, Revoked: e.revoked, Admitted: e.admitted}
+	return Enrolled{Device: roster.Device{Key: e.claim.device, Member: e.claim.member()}, Name: e.claim.name, Revoked: e.revoked, Admitted: e.admitted}
 }
 
 // enrol decides whose each claimed device is, and whether it is admitted.
@@ -68,7 +65,7 @@ func (s *State) enrol() {
 		home := s.now.homes[c.host.home]
 		struck, idle := s.settled.idle[c.device]
 		d := &Enrolled{
-			Device: Device{Key: c.device, Member: owner, Home: c.host.home, Capacity: c.host.capacity, Seniority: home.Round},
+			Device: roster.Device{Key: c.device, Member: owner, Home: c.host.home, Capacity: c.host.capacity, Seniority: home.Round},
 			Name:   c.name, Revoked: revoked,
 		}
 		if !revoked && s.now.isMember(owner) && s.now.isMember(home.Keeper) && (home.Keeper == owner || c.founding()) {
@@ -109,11 +106,11 @@ func (t *tally) lastSeen() map[identity.Key]position {
 func (s *State) applyTerms() {
 	latest := map[*Enrolled][]*termsRecord{} // those with the highest number
 	for _, t := range s.terms {
-		switch d, number := s.laptops[t.Device], termsNumber(t.Sequence); {
+		switch d, number := s.laptops[t.Device], statement.TermsNumber(t.Sequence); {
 		case d == nil || number == 0:
-		case number > termsNumber(d.Sequence):
+		case number > statement.TermsNumber(d.Sequence):
 			d.Sequence, latest[d] = t.Sequence, []*termsRecord{t}
-		case number == termsNumber(d.Sequence):
+		case number == statement.TermsNumber(d.Sequence):
 			latest[d] = append(latest[d], t)
 		}
 	}
@@ -125,11 +122,11 @@ func (s *State) applyTerms() {
 }
 
 // listHosts sorts the laptops into the admitted and the removed.
-func (s *State) listHosts(lapsedHomes map[HomeID]bool) {
+func (s *State) listHosts(lapsedHomes map[roster.HomeID]bool) {
 	for _, d := range s.laptops {
 		home := s.now.homes[d.Home]
 		hadHome := home.Keeper == d.Member || slices.Contains(home.former, d.Member) ||
-			d.Home == HomeOf(d.Member) && lapsedHomes[d.Home] || s.claimsOf(d.Key)[0].founding()
+			d.Home == statement.HomeOf(d.Member) && lapsedHomes[d.Home] || s.claimsOf(d.Key)[0].founding()
 		if d.Admitted {
 			s.hosts = append(s.hosts, d.Device)
 		} else if hadHome && !s.longGone(d) {
@@ -140,7 +137,7 @@ func (s *State) listHosts(lapsedHomes map[HomeID]bool) {
 	}
 	slices.SortFunc(s.hosts, byKey)
 	slices.SortFunc(s.removed, byKey)
-	Weigh(s.hosts)
+	roster.Weigh(s.hosts)
 	for _, d := range s.hosts {
 		s.laptops[d.Key].Weight = d.Weight
 	}
@@ -157,7 +154,7 @@ func (s *State) longGone(d *Enrolled) bool {
 	return s.weeksGone(d.Member) >= removedWeeks
 }
 
-func byKey(a, b Device) int { return a.Key.Compare(b.Key) }
+func byKey(a, b roster.Device) int { return a.Key.Compare(b.Key) }
 
 // Enrolled finds a device that is or was a member's.
 func (s *State) Enrolled(key identity.Key) (Enrolled, bool) {
@@ -193,41 +190,11 @@ func (s *State) listDevices(wanted func(owner identity.Key) bool) (devices []Enr
 	return devices
 }
 
-func (s *State) listGateways() (gateways []Device) {
+func (s *State) listGateways() (gateways []roster.Device) {
 	for _, e := range s.own {
 		if e.admitted {
 			gateways = append(gateways, e.enrolled().Device)
 		}
 	}
 	return gateways
-}
-
-// Weigh sets each host's Weight.
-func Weigh(hosts []Device) {
-	offered := map[HomeID]int64{}
-	for _, d := range hosts {
-		if !d.Retiring {
-			offered[d.Home] += d.Capacity
-		}
-	}
-	if len(offered) == 0 {
-		return
-	}
-	limit := homeWeightCap * slices.Sorted(maps.Values(offered))[(len(offered)-1)/2]
-	for i, d := range hosts {
-		if !d.Retiring {
-			// Integers only: every node must get the same weights on every architecture.
-			hosts[i].Weight = d.Capacity
-			if total := offered[d.Home]; total > limit {
-				hosts[i].Weight = max(1, scale(d.Capacity, limit, total))
-			}
-		}
-	}
-}
-
-// scale is n*part/whole for part < whole.
-func scale(n, part, whole int64) int64 {
-	high, low := bits.Mul64(uint64(n), uint64(part))
-	quotient, _ := bits.Div64(high, low, uint64(whole))
-	return int64(quotient)
 }

@@ -1,15 +1,15 @@
-package roster
+package ledger
 
 import (
 	"maps"
 	"slices"
 
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
-	// MaxAdmissions is how many unsettled newcomers and invitations one member may vote for.
-	MaxAdmissions = 256
 	// maxSequence is how often a member may change their mind on one motion. Each change can move blocks.
 	maxSequence = 8
 	// An approved invitation can be used for passWeeks after it is settled. Its holder's admission stands for as
@@ -30,7 +30,7 @@ const (
 
 // allowance is how many unsettled motions of each class one senior may vote for. It is all that t colluders
 // can do before others have looked at it. One keeper, because the store survives the loss of any one home.
-var allowance = [...]int{admitsMember: MaxAdmissions, admitsHome: 2, expelsMember: 3, expelsKeeper: 1, settles: 0}
+var allowance = [...]int{admitsMember: statement.MaxAdmissions, admitsHome: 2, expelsMember: 3, expelsKeeper: 1, settles: 0}
 
 type spender struct {
 	member identity.Key
@@ -50,44 +50,44 @@ type poll struct {
 type tally struct {
 	*papers
 	threshold int
-	proofs    map[Hash][]*ballotRecord // see chainer
+	proofs    map[roster.Hash][]*ballotRecord // see chainer
 
-	settled *assembly // after the last settlement
-	now     community // after the open motions that are carried, too
-	open    []Hash    // motions that are neither settlements, closed nor moot
-	polls   map[Hash]*poll
+	settled *assembly     // after the last settlement
+	now     community     // after the open motions that are carried, too
+	open    []roster.Hash // motions that are neither settlements, closed nor moot
+	polls   map[roster.Hash]*poll
 	spent   map[spender]int
-	carried map[Hash]bool // open motions in force
+	carried map[roster.Hash]bool // open motions in force
 	ousted  ousted
 }
 
 // ousted maps each member whom an open expulsion removes to the motions that do it.
-type ousted map[identity.Key][]*Motion
+type ousted map[identity.Key][]*statement.Motion
 
-func (x ousted) voids(voter identity.Key, motion Hash) bool {
-	return len(x[voter]) > 0 && !slices.ContainsFunc(x[voter], func(m *Motion) bool { return slices.Contains(m.Keep, motion) })
+func (x ousted) voids(voter identity.Key, motion roster.Hash) bool {
+	return len(x[voter]) > 0 && !slices.ContainsFunc(x[voter], func(m *statement.Motion) bool { return slices.Contains(m.Keep, motion) })
 }
 
-func newTally(c *Charter, p *papers, anchor Hash) *tally {
-	ch := &chainer{papers: p, threshold: c.Threshold, infirm: map[Hash]bool{}, proofs: map[Hash][]*ballotRecord{}}
+func newTally(c *statement.Charter, p *papers, anchor roster.Hash) *tally {
+	ch := &chainer{papers: p, threshold: c.Threshold, infirm: map[roster.Hash]bool{}, proofs: map[roster.Hash][]*ballotRecord{}}
 	t := &tally{
 		papers: p, threshold: c.Threshold, settled: ch.settled(c, anchor), proofs: ch.proofs,
-		polls: map[Hash]*poll{}, spent: map[spender]int{}, carried: map[Hash]bool{},
+		polls: map[roster.Hash]*poll{}, spent: map[spender]int{}, carried: map[roster.Hash]bool{},
 	}
 	for id, m := range p.allMotions() {
-		if _, closed := t.settled.closed[id]; closed || m.Kind == Settle || t.settled.moot(m) {
+		if _, closed := t.settled.closed[id]; closed || m.Kind == statement.Settle || t.settled.moot(m) {
 			continue
 		}
 		t.open, t.polls[id] = append(t.open, id), t.pollOf(id)
 		for _, v := range t.polls[id].voters {
-			t.spent[spender{v, t.classOf(m)}] += m.weight()
+			t.spent[spender{v, t.classOf(m)}] += m.Weight()
 		}
 	}
 	t.decideOpen()
 	return t
 }
 
-func (t *tally) pollOf(id Hash) *poll {
+func (t *tally) pollOf(id roster.Hash) *poll {
 	p, a, m := &poll{last: map[identity.Key]*ballotRecord{}}, t.settled, t.motion(id)
 	seen := map[identity.Key]bool{}
 	for _, b := range t.ballots[id] {
@@ -101,28 +101,28 @@ func (t *tally) pollOf(id Hash) *poll {
 				p.last[member] = b
 			}
 		case laptop:
-			if m.Kind == Expel && a.keeps[member] > 0 && !seen[member] {
+			if m.Kind == statement.Expel && a.keeps[member] > 0 && !seen[member] {
 				p.sightings, seen[member] = append(p.sightings, b), true
 			}
 		}
 	}
 	for _, member := range slices.SortedFunc(maps.Keys(p.last), identity.Key.Compare) {
-		if stance := p.last[member].stance; stance == For {
+		if stance := p.last[member].stance; stance == statement.For {
 			p.voters = append(p.voters, member)
-		} else if stance == Against && a.isSenior(member) && member != m.About() {
+		} else if stance == statement.Against && a.isSenior(member) && member != m.About() {
 			p.objectors = append(p.objectors, member)
 		}
 	}
 	return p
 }
 
-func (t *tally) classOf(m *Motion) class {
+func (t *tally) classOf(m *statement.Motion) class {
 	switch m.Kind {
-	case AdmitMember, Invite:
+	case statement.AdmitMember, statement.Invite:
 		return admitsMember
-	case AdmitHome, HandOver:
+	case statement.AdmitHome, statement.HandOver:
 		return admitsHome
-	case Settle:
+	case statement.Settle:
 		return settles
 	}
 	if t.settled.keeps[m.Subject] > 0 {
@@ -133,7 +133,7 @@ func (t *tally) classOf(m *Motion) class {
 
 // forSeniors reports whether only seniors' votes count on a motion. Laptops settle admissions that nobody but
 // their voters has looked at, so the other members may all have been invented by t of them.
-func (t *tally) forSeniors(m *Motion) bool {
+func (t *tally) forSeniors(m *statement.Motion) bool {
 	switch t.classOf(m) {
 	case admitsMember:
 		return false
@@ -145,7 +145,7 @@ func (t *tally) forSeniors(m *Motion) bool {
 
 // support counts the votes that stand for an open motion, and says whether one of them is within a senior's
 // allowance. A motion falls only if all its voters have overdrawn, so fewer than t cannot undo one by overdrawing.
-func (t *tally) support(id Hash, x ousted) (votes int, allowed bool) {
+func (t *tally) support(id roster.Hash, x ousted) (votes int, allowed bool) {
 	m := t.motion(id)
 	class := t.classOf(m)
 	for _, v := range t.polls[id].voters {
@@ -163,14 +163,14 @@ func (t *tally) wide() int { return 2 * t.threshold }
 func (t *tally) seniors(members []identity.Key) int { return countOf(members, t.settled.isSenior) }
 
 // overruled reports whether so many object that the motion has no force.
-func (t *tally) overruled(id Hash) bool {
+func (t *tally) overruled(id roster.Hash) bool {
 	p := t.polls[id]
-	return t.motion(id).Kind != Leave && len(p.objectors) >= t.wide() && len(p.objectors) > t.seniors(p.voters)
+	return t.motion(id).Kind != statement.Leave && len(p.objectors) >= t.wide() && len(p.objectors) > t.seniors(p.voters)
 }
 
-func (t *tally) passes(id Hash, x ousted) bool {
+func (t *tally) passes(id roster.Hash, x ousted) bool {
 	m, p := t.motion(id), t.polls[id]
-	if m.Kind == HandOver && !(slices.Contains(p.voters, m.Subject) && slices.Contains(p.voters, m.Transfer.Heir)) {
+	if m.Kind == statement.HandOver && !(slices.Contains(p.voters, m.Subject) && slices.Contains(p.voters, m.Transfer.Heir)) {
 		return false
 	}
 	votes, allowed := t.support(id, x)
@@ -182,9 +182,9 @@ func (t *tally) passes(id Hash, x ousted) bool {
 // so nobody returns by expelling those who expelled them. Camps that are level both go.
 func (t *tally) oust() {
 	t.ousted = ousted{}
-	left := slices.DeleteFunc(slices.Clone(t.open), func(id Hash) bool { return t.motion(id).Kind != Expel })
+	left := slices.DeleteFunc(slices.Clone(t.open), func(id roster.Hash) bool { return t.motion(id).Kind != statement.Expel })
 	for {
-		if left = slices.DeleteFunc(left, func(id Hash) bool { return t.carried[id] || !t.passes(id, t.ousted) }); len(left) == 0 {
+		if left = slices.DeleteFunc(left, func(id roster.Hash) bool { return t.carried[id] || !t.passes(id, t.ousted) }); len(left) == 0 {
 			return
 		}
 		worst, most := maps.Clone(t.ousted), 0
@@ -192,9 +192,9 @@ func (t *tally) oust() {
 			m := t.motion(id)
 			worst[m.Subject], most = append(slices.Clip(worst[m.Subject]), m), max(most, len(t.polls[id].sightings))
 		}
-		next := slices.DeleteFunc(slices.Clone(left), func(id Hash) bool { return !t.passes(id, worst) })
+		next := slices.DeleteFunc(slices.Clone(left), func(id roster.Hash) bool { return !t.passes(id, worst) })
 		if len(next) == 0 {
-			next = slices.DeleteFunc(slices.Clone(left), func(id Hash) bool { return len(t.polls[id].sightings) < most })
+			next = slices.DeleteFunc(slices.Clone(left), func(id roster.Hash) bool { return len(t.polls[id].sightings) < most })
 		}
 		for _, id := range next {
 			m := t.motion(id)
@@ -216,8 +216,8 @@ func (t *tally) decideOpen() {
 			switch {
 			case m.Kind != kind:
 				continue
-			case kind == Expel:
-			case kind == Leave:
+			case kind == statement.Expel:
+			case kind == statement.Leave:
 				t.carried[id] = t.farewell(id) != nil
 			case m.Pass != nil && !t.overruled(id) && t.mayUse(m.Pass.Key, invited):
 				t.carried[id], invited[m.Pass.Key] = true, false
@@ -228,7 +228,7 @@ func (t *tally) decideOpen() {
 				continue
 			}
 			t.now.apply(id, m, int(t.settled.round)+1)
-			if kind == Invite {
+			if kind == statement.Invite {
 				for _, key := range m.Keep {
 					invited[identity.Key(key)] = true
 				}
@@ -247,7 +247,7 @@ func (t *tally) mayUse(pass identity.Key, invited map[identity.Key]bool) bool {
 }
 
 // farewell is the ballot with which a member's recovery key agrees to their leaving, if there is one.
-func (t *tally) farewell(id Hash) *ballotRecord {
+func (t *tally) farewell(id roster.Hash) *ballotRecord {
 	for _, b := range t.ballots[id] {
 		if b.member() == t.motion(id).Subject && t.now.speaksFor(*b.by) {
 			return b

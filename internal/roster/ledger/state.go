@@ -1,4 +1,5 @@
-package roster
+// Package ledger folds a charter and a set of signed statements into the state of the roster.
+package ledger
 
 import (
 	"bytes"
@@ -7,6 +8,8 @@ import (
 	"slices"
 	"sync"
 
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -15,13 +18,13 @@ const ForfeitWeeks = 52
 
 // origin is what a roster starts from.
 type origin struct {
-	cooperative Hash
-	charter     *Charter // nil until a new node has fetched it
+	cooperative roster.Hash
+	charter     *statement.Charter // nil until a new node has fetched it
 	charted     []*claimRecord
-	founding    []Device // the hosts among those
+	founding    []roster.Device // the hosts among those
 }
 
-func newOrigin(cooperative Hash, c *Charter) *origin {
+func newOrigin(cooperative roster.Hash, c *statement.Charter) *origin {
 	o := &origin{cooperative: cooperative, charter: c}
 	if c == nil {
 		return o
@@ -33,13 +36,13 @@ func newOrigin(cooperative Hash, c *Charter) *origin {
 	in := newIntake()
 	for _, f := range c.Devices {
 		o.charted = append(o.charted, in.newClaimRecord(f.Key, agent{f.Member, recovery[f.Member]}, f.Name, hosting{f.Home, f.Capacity}))
-		if f.Home != (HomeID{}) && !f.Seatless {
-			o.founding = append(o.founding, Device{Key: f.Key, Member: f.Member, Home: f.Home, Capacity: f.Capacity})
+		if f.Home != (roster.HomeID{}) && !f.Seatless {
+			o.founding = append(o.founding, roster.Device{Key: f.Key, Member: f.Member, Home: f.Home, Capacity: f.Capacity})
 		}
 	}
 	sortBy(o.charted, claimDevice)
 	slices.SortFunc(o.founding, byKey)
-	Weigh(o.founding)
+	roster.Weigh(o.founding)
 	return o
 }
 
@@ -48,24 +51,24 @@ type State struct {
 	*origin
 	*tally
 	records []record // in the order of their IDs
-	digest  Hash
-	anchor  Hash
+	digest  roster.Hash
+	anchor  roster.Hash
 
 	lapsed         map[identity.Key]int32 // see addLapsed
 	own            []enrolment            // in key order
 	laptops        map[identity.Key]*Enrolled
 	exposed        map[identity.Key]bool // members with a revoked device
-	hosts, removed []Device
-	gateways       func() []Device // computed on first use, which on a host never comes
-	placement      Hash
+	hosts, removed []roster.Device
+	gateways       func() []roster.Device // computed on first use, which on a host never comes
+	placement      roster.Hash
 	quota          int64
 	peaks          func() []int64 // see peakQuotas
 }
 
 // fold computes the state. With no charter, nobody is admitted.
-func fold(o *origin, records []record, anchor Hash) *State {
+func fold(o *origin, records []record, anchor roster.Hash) *State {
 	s := &State{origin: o, records: records, anchor: anchor}
-	charter := cmp.Or(o.charter, &Charter{Threshold: DefaultThreshold})
+	charter := cmp.Or(o.charter, &statement.Charter{Threshold: statement.DefaultThreshold})
 	s.tally = newTally(charter, arrange(o.charted, records), anchor)
 	if s.Known() {
 		s.digest = digestOf(records)
@@ -81,34 +84,34 @@ func fold(o *origin, records []record, anchor Hash) *State {
 	s.gateways = sync.OnceValue(s.listGateways)
 	digest := sha256.New()
 	for _, d := range s.hosts {
-		sum := hashOf("host", []any{d.Key, d.Member, d.Home, d.Capacity, d.Weight, d.Retiring})
+		sum := statement.HashOf("host", []any{d.Key, d.Member, d.Home, d.Capacity, d.Weight, d.Retiring})
 		digest.Write(sum[:])
 	}
-	s.placement = Hash(digest.Sum(nil))
+	s.placement = roster.Hash(digest.Sum(nil))
 	members := int64(0)
 	for _, m := range s.now.members {
 		if !m.Expelled {
 			members++
 		}
 	}
-	s.quota = cmp.Or(charter.Quota, fairQuota(Space(s.hosts), members))
+	s.quota = cmp.Or(charter.Quota, fairQuota(roster.Space(s.hosts), members))
 	s.peaks = sync.OnceValue(s.peakQuotas)
 	return s
 }
 
-func digestOf(records []record) Hash {
+func digestOf(records []record) roster.Hash {
 	h := sha256.New()
 	for _, r := range records {
 		h.Write(r.head().id[:])
 	}
-	return Hash(h.Sum(nil))
+	return roster.Hash(h.Sum(nil))
 }
 
 // mayHaveHeld reports whether an admission that is not in force may once have been. Its devices may then
 // have stored blocks, and one may have been revoked, so the roster must not forget them.
-func (t *tally) mayHaveHeld(id Hash) bool {
+func (t *tally) mayHaveHeld(id roster.Hash) bool {
 	m := t.motion(id)
-	if m.Kind != AdmitMember && m.Kind != AdmitHome && m.Kind != Invite {
+	if m.Kind != statement.AdmitMember && m.Kind != statement.AdmitHome && m.Kind != statement.Invite {
 		return false
 	}
 	if _, closed := t.settled.closed[id]; closed || m.Pass != nil {
@@ -119,7 +122,7 @@ func (t *tally) mayHaveHeld(id Hash) bool {
 
 // evidence is ballots on a motion from up to t established members, the first a senior's, whether or not
 // they still count.
-func (t *tally) evidence(id Hash) (ballots []*ballotRecord) {
+func (t *tally) evidence(id roster.Hash) (ballots []*ballotRecord) {
 	for _, b := range slices.Concat(t.ballots[id], t.ballots[id]) {
 		m := t.settled.member(b.member())
 		if len(ballots) < t.threshold && (m.Senior || m.Established && len(ballots) > 0) && t.roleOf(t.settled.community, *b.by) == person &&
@@ -132,15 +135,15 @@ func (t *tally) evidence(id Hash) (ballots []*ballotRecord) {
 
 // addLapsed lists as not admitted those whose admission was dropped or has lost its votes. It notes the week
 // of the last drop, which is in the future while an admission is open. It returns the homes of that kind.
-func (s *State) addLapsed() (homes map[HomeID]bool) {
-	s.lapsed, homes = map[identity.Key]int32{}, map[HomeID]bool{}
+func (s *State) addLapsed() (homes map[roster.HomeID]bool) {
+	s.lapsed, homes = map[identity.Key]int32{}, map[roster.HomeID]bool{}
 	for id, m := range s.allMotions() {
 		closure, closed := s.settled.closed[id]
-		if closure.final || s.carried[id] || m.Kind == Invite || !s.mayHaveHeld(id) {
+		if closure.final || s.carried[id] || m.Kind == statement.Invite || !s.mayHaveHeld(id) {
 			continue
 		}
-		if m.Kind == AdmitHome {
-			homes[HomeOf(m.Subject)] = true
+		if m.Kind == statement.AdmitHome {
+			homes[statement.HomeOf(m.Subject)] = true
 			continue
 		}
 		week, lapsed := s.lapsed[m.About()]
@@ -173,13 +176,13 @@ func (s *State) weeksGone(member identity.Key) int32 {
 }
 
 // Cooperative implements View.
-func (s *State) Cooperative() Hash { return s.cooperative }
+func (s *State) Cooperative() roster.Hash { return s.cooperative }
 
 // Threshold implements View.
 func (s *State) Threshold() int { return s.threshold }
 
 // Placement implements View.
-func (s *State) Placement() Hash { return s.placement }
+func (s *State) Placement() roster.Hash { return s.placement }
 
 // IsMember implements View.
 func (s *State) IsMember(member identity.Key) bool { return s.now.isMember(member) }
@@ -188,29 +191,29 @@ func (s *State) IsMember(member identity.Key) bool { return s.now.isMember(membe
 func (s *State) WasMember(member identity.Key) bool { return s.now.members[member] != nil }
 
 // Hosts implements View.
-func (s *State) Hosts() []Device { return s.hosts }
+func (s *State) Hosts() []roster.Device { return s.hosts }
 
 // Removed implements View.
-func (s *State) Removed() []Device { return s.removed }
+func (s *State) Removed() []roster.Device { return s.removed }
 
 // Forfeited implements View.
 func (s *State) Forfeited(member identity.Key) bool { return s.weeksGone(member) >= ForfeitWeeks }
 
 // Gateways implements View.
-func (s *State) Gateways() []Device { return s.gateways() }
+func (s *State) Gateways() []roster.Device { return s.gateways() }
 
 // FoundingHosts implements View.
-func (s *State) FoundingHosts() []Device { return s.founding }
+func (s *State) FoundingHosts() []roster.Device { return s.founding }
 
 // Quota implements View.
 func (s *State) Quota() int64 { return s.quota }
 
 // Device implements View.
-func (s *State) Device(key identity.Key) (Device, bool) {
+func (s *State) Device(key identity.Key) (roster.Device, bool) {
 	if d, _ := s.Enrolled(key); d.Admitted {
 		return d.Device, true
 	}
-	return Device{}, false
+	return roster.Device{}, false
 }
 
 // Owner implements View.
@@ -293,7 +296,7 @@ func (s *State) Members() []Member {
 }
 
 // HomesOf lists the homes that a member keeps: one at most, unless the charter gave them more.
-func (s *State) HomesOf(keeper identity.Key) (homes []HomeID) {
+func (s *State) HomesOf(keeper identity.Key) (homes []roster.HomeID) {
 	if s.now.keeps[keeper] == 0 {
 		return nil
 	}
@@ -302,6 +305,6 @@ func (s *State) HomesOf(keeper identity.Key) (homes []HomeID) {
 			homes = append(homes, id)
 		}
 	}
-	slices.SortFunc(homes, func(a, b HomeID) int { return bytes.Compare(a[:], b[:]) })
+	slices.SortFunc(homes, func(a, b roster.HomeID) int { return bytes.Compare(a[:], b[:]) })
 	return homes
 }

@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// fairShares is how many equal shares of the space one member may fill; most use far less than one.
+	fairShares = 10
+)
+
+func fairQuota(space, members int64) int64 { return space / max(2, members/fairShares) }
+
+// PeakQuota implements View.
+func (s *State) PeakQuota(member identity.Key) int64 {
+	m, known := s.now.members[member]
+	if !known || s.charter.Quota > 0 {
+		return s.quota
+	}
+	return max(s.quota, s.peaks()[m.Round])
+}
+
+// peakQuotas is, for each round, the largest quota from then on. The roster keeps no dates, so this errs
+// upwards: it counts only the members who were there for the whole of a round and still are, and every
+// laptop that a home has ever had. The largest home counts as the second does, so that a false offer gains little.
+func (s *State) peakQuotas() []int64 {
+	rounds := s.Round() + 2 // the founding, each settlement, and what is open
+	joined, added, peaks := make([]int64, rounds), make([]int64, rounds), make([]int64, rounds+1)
+	for _, m := range s.now.members {
+		if !m.Expelled {
+			joined[m.Round]++
+		}
+	}
+	offered := map[roster.HomeID]int64{}
+	for _, d := range s.laptops {
+		offered[d.Home] += d.Capacity
+	}
+	if len(offered) > 0 {
+		sizes := slices.Sorted(maps.Values(offered))
+		limit := min(roster.HomeWeightCap*sizes[(len(sizes)-1)/2], sizes[max(len(sizes)-2, 0)])
+		for home, capacity := range offered {
+			added[s.now.homes[home].Round] += min(capacity, limit) / roster.Copies
+		}
+	}
+	members, space := joined[0], added[0]
+	for round := 1; round < rounds; round++ {
+		space += added[round]
+		peaks[round] = fairQuota(space, members)
+		members += joined[round]
+	}
+	for round := rounds - 1; round >= 0; round-- {
+		peaks[round] = max(peaks[round], peaks[round+1])
+	}
+	return peaks
+}
