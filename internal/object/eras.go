@@ -140,8 +140,15 @@ func (b *bucket) rewritable(p *policy) (policy, error) {
 		return policy{}, errBehind
 	}
 	again := *p
-	if again.confirmed = false; !trusted {
-		again.era = min(p.era, era-1)
+	if again.confirmed = false; !trusted && p.era > 0 {
+		// The copy gives its grantees the keys of its era. So it keeps p's only if p's writer held that era too.
+		secret, err := b.g.Eras.Secret(p.era)
+		if err != nil {
+			return policy{}, explain(err)
+		}
+		if p.era == era || !p.proof.by(secret.Key()) {
+			again.era = 0
+		}
 	}
 	return again, nil
 }
@@ -200,8 +207,11 @@ type Sharing struct {
 	Grants []index.Grant `json:"grants"`
 }
 
-// eachShared calls visit for each of the member's own buckets that is shared, and goes on after a failure.
-func (g *Gateway) eachShared(ctx context.Context, visit func(name string, b *bucket, p *policy) error) error {
+// Unconfirmed renews the keys of the member's own buckets as far as it can without asking. It lists the shared ones
+// that take no writes until the owner has seen their grants and called Confirm.
+//
+// A write would renew its bucket too. But a device or a guest that has not heard of the revocation may write first.
+func (g *Gateway) Unconfirmed(ctx context.Context) (list []Sharing, err error) {
 	buckets, err := g.Buckets(ctx)
 	for _, listed := range buckets {
 		if listed.Shared {
@@ -209,22 +219,15 @@ func (g *Gateway) eachShared(ctx context.Context, visit func(name string, b *buc
 		}
 		b := g.ownBucket(listed.Name)
 		p, _, failure := b.fetchPolicy(ctx)
-		if failure == nil && p.exists && len(p.grants) > 0 {
-			failure = visit(listed.Name, b, p)
+		if failure == nil && p.exists {
+			if b.wantsRenewal(p) {
+				_, failure = b.changePolicy(ctx, (*policy).usable)
+			} else if _, trusted := b.trusts(p); !trusted && len(p.grants) > 0 {
+				list = append(list, Sharing{listed.Name, p.grants})
+			}
 		}
 		err = errors.Join(err, failure)
 	}
-	return err
-}
-
-// Unconfirmed lists the shared buckets that take no writes until the owner has seen their grants and called Confirm.
-func (g *Gateway) Unconfirmed(ctx context.Context) (list []Sharing, err error) {
-	err = g.eachShared(ctx, func(name string, b *bucket, p *policy) error {
-		if _, trusted := b.trusts(p); !trusted {
-			list = append(list, Sharing{name, p.grants})
-		}
-		return nil
-	})
 	return list, err
 }
 
@@ -244,13 +247,8 @@ func (g *Gateway) Confirm(ctx context.Context, seen Sharing) error {
 	return err
 }
 
-// RenewShared gives new keys to the buckets that are shared with members who have revoked a device. The owner's
-// next write would do that too, but other grantees may write first.
+// RenewShared is Unconfirmed for a device with nobody to ask.
 func (g *Gateway) RenewShared(ctx context.Context) error {
-	return g.eachShared(ctx, func(_ string, b *bucket, p *policy) (err error) {
-		if b.wantsRenewal(p) {
-			_, err = b.changePolicy(ctx, (*policy).usable)
-		}
-		return err
-	})
+	_, err := g.Unconfirmed(ctx)
+	return err
 }
