@@ -8,6 +8,8 @@ import (
 	"golang.org/x/net/http/httpguts"
 
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/auth"
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
 const (
@@ -37,7 +39,7 @@ func readAttributes(header http.Header) (object.Attributes, error) {
 			value = withoutAWSChunked(value)
 		}
 		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) { // from a presigned URL
-			return nil, errInvalidArgument.because("metadata must be fit to send as a header")
+			return nil, refusal.InvalidArgument.Because("metadata must be fit to send as a header")
 		}
 		if isMeta {
 			metadata += len(field) + len(value)
@@ -48,13 +50,13 @@ func readAttributes(header http.Header) (object.Attributes, error) {
 		attributes[name] = value
 	}
 	if metadata > maxMetadata || total > maxAttributes {
-		return nil, errMetadataSize
+		return nil, refusal.MetadataSize
 	}
 	return attributes, nil
 }
 
 func withoutAWSChunked(encodings string) string {
-	kept := slices.DeleteFunc(strings.Split(encodings, ","), func(e string) bool { return strings.TrimSpace(e) == awsChunked })
+	kept := slices.DeleteFunc(strings.Split(encodings, ","), func(e string) bool { return strings.TrimSpace(e) == auth.AWSChunked })
 	return strings.TrimSpace(strings.Join(kept, ","))
 }
 

@@ -33,7 +33,7 @@ func (w discardingWriter) SetWriteDeadline(time.Time) error { return nil }
 func fullPage() (page object.Page) {
 	for i := range maxPage {
 		page.Objects = append(page.Objects, object.Summary{
-			Key: fmt.Sprintf("photos/2026/IMG_%04d.jpg", i), Size: 140000, ETag: emptySHA256[:32], Modified: time.Now(),
+			Key: fmt.Sprintf("photos/2026/IMG_%04d.jpg", i), Size: 140000, ETag: "d41d8cd98f00b204e9800998ecf8427e", Modified: time.Now(),
 		})
 	}
 	return page

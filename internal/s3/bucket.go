@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
 // defaultRegion is the region that S3 spells as an empty location.
@@ -53,13 +54,13 @@ func (r *request) listBuckets(ctx context.Context) error {
 
 func (r *request) createBucket(ctx context.Context) error {
 	if _, err := netip.ParseAddr(r.bucket); err == nil || !bucketName.MatchString(r.bucket) || reservedName.MatchString(r.bucket) {
-		return errBucketName
+		return refusal.BucketName
 	}
 	if _, err := r.readDocument(true); err != nil { // it names a region, and any will do
 		return err
 	}
 	err := r.store.CreateBucket(ctx, r.bucket)
-	if errors.Is(err, object.ErrBucketExists) && r.signer.region == defaultRegion {
+	if errors.Is(err, object.ErrBucketExists) && r.signer.Region == defaultRegion {
 		err = nil // as on S3, in that region alone
 	}
 	if err == nil {
@@ -69,7 +70,7 @@ func (r *request) createBucket(ctx context.Context) error {
 }
 
 func (r *request) headBucket(ctx context.Context) error {
-	r.w.Header().Set("X-Amz-Bucket-Region", r.signer.region)
+	r.w.Header().Set("X-Amz-Bucket-Region", r.signer.Region)
 	return r.store.StatBucket(ctx, r.bucket)
 }
 

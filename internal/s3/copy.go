@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/checksum"
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
 // copySource finds the version to copy, which the signing key must be allowed to read.
@@ -21,10 +23,10 @@ func (r *request) copySource(ctx context.Context) (source object.Object, sameNam
 	path, err := url.QueryUnescape(escaped) // as on S3, a plus is a space
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || bucket == "" || key == "" || len(key) > object.MaxKey {
-		return source, false, errInvalidArgument.because("x-amz-copy-source must be BUCKET/KEY, percent-encoded")
+		return source, false, refusal.InvalidArgument.Because("x-amz-copy-source must be BUCKET/KEY, percent-encoded")
 	}
 	if r.ContentLength > 0 {
-		return source, false, errInvalidRequest.because("a copy has no body")
+		return source, false, refusal.InvalidRequest.Because("a copy has no body")
 	}
 	if err := r.permit(bucket, false); err != nil {
 		return source, false, err
@@ -33,7 +35,7 @@ func (r *request) copySource(ctx context.Context) (source object.Object, sameNam
 		return source, false, err
 	}
 	if evaluate(r.Header, "X-Amz-Copy-Source-", source.Summary) != http.StatusOK {
-		return source, false, errPrecondition
+		return source, false, refusal.Precondition
 	}
 	writeRange := source.WriteRange
 	source.WriteRange = func(ctx context.Context, w io.Writer, offset, length int64) error {
@@ -56,7 +58,7 @@ func (w progressWriter) Write(p []byte) (int, error) {
 
 func (r *request) copyObject(ctx context.Context) error {
 	if r.Header.Get("X-Amz-Copy-Source-Range") != "" {
-		return errInvalidArgument.because("only a part can be copied from a range")
+		return refusal.InvalidArgument.Because("only a part can be copied from a range")
 	}
 	source, sameName, err := r.copySource(ctx)
 	if err != nil {
@@ -67,7 +69,7 @@ func (r *request) copyObject(ctx context.Context) error {
 		return err
 	}
 	return r.answerPatiently(ctx, func() (*document, error) {
-		if err := resum(ctx, source, attributes, algorithmNamed(r.Header.Get(algorithmAttribute))); err != nil {
+		if err := resum(ctx, source, attributes, checksum.Named(r.Header.Get(algorithmAttribute))); err != nil {
 			return nil, err
 		}
 		stored, err := r.store.Copy(ctx, source, r.bucket, r.key, attributes)
@@ -83,29 +85,29 @@ func (r *request) copyObject(ctx context.Context) error {
 }
 
 // resum gives a copy the checksum that was asked for in place of its source's, which takes a read of the source.
-func resum(ctx context.Context, source object.Object, attributes object.Attributes, wanted *algorithm) error {
-	kept, _ := storedChecksum(attributes)
+func resum(ctx context.Context, source object.Object, attributes object.Attributes, wanted *checksum.Algorithm) error {
+	kept, _ := checksum.Stored(attributes)
 	if wanted == nil || wanted == kept {
 		return nil
 	}
 	if kept != nil {
-		delete(attributes, kept.header)
+		delete(attributes, kept.Header)
 	}
-	sum := wanted.new()
+	sum := wanted.New()
 	err := source.WriteRange(ctx, sum, 0, source.Size)
-	attributes[wanted.header] = base64.StdEncoding.EncodeToString(sum.Sum(nil))
+	attributes[wanted.Header] = base64.StdEncoding.EncodeToString(sum.Sum(nil))
 	return err
 }
 
 func (r *request) copyAttributes(source object.Object, sameName bool) (object.Attributes, error) {
-	kept, checksum := storedChecksum(source.Attributes)
-	if name := r.Header.Get(algorithmAttribute); name != "" && algorithmNamed(name) == nil {
-		return nil, errNotImplemented.because("Keyroute does not support the checksum %s", name)
+	kept, sum := checksum.Stored(source.Attributes)
+	if name := r.Header.Get(algorithmAttribute); name != "" && checksum.Named(name) == nil {
+		return nil, refusal.NotImplemented.Because("Keyroute does not support the checksum %s", name)
 	}
 	switch r.Header.Get("X-Amz-Metadata-Directive") {
 	case "", "COPY":
 		if sameName && r.Header.Get("X-Amz-Storage-Class") == "" {
-			return nil, errInvalidRequest.because("a copy of an object onto itself must replace its metadata")
+			return nil, refusal.InvalidRequest.Because("a copy of an object onto itself must replace its metadata")
 		}
 		attributes := object.Attributes{}
 		maps.Copy(attributes, source.Attributes)
@@ -113,11 +115,11 @@ func (r *request) copyAttributes(source object.Object, sameName bool) (object.At
 	case "REPLACE":
 		attributes, err := readAttributes(r.Header)
 		if err == nil && kept != nil {
-			attributes[kept.header] = checksum
+			attributes[kept.Header] = sum
 		}
 		return attributes, err
 	}
-	return nil, errInvalidArgument.because("x-amz-metadata-directive is COPY or REPLACE")
+	return nil, refusal.InvalidArgument.Because("x-amz-metadata-directive is COPY or REPLACE")
 }
 
 func (r *request) copyPart(ctx context.Context) error {
@@ -134,7 +136,7 @@ func (r *request) copyPart(ctx context.Context) error {
 		return err
 	}
 	if s.length > object.MaxPutSize {
-		return errTooLarge.because("a part is at most 5 GiB")
+		return refusal.TooLarge.Because("a part is at most 5 GiB")
 	}
 	return r.answerPatiently(ctx, func() (*document, error) {
 		part, err := r.store.CopyPart(ctx, source, s.offset, s.length, r.bucket, r.key, r.query["uploadId"], number)
@@ -158,13 +160,13 @@ func parseCopyRange(header string, size int64) (span, error) {
 	first, hasFirst := parseOffset(from)
 	last, hasLast := parseOffset(to)
 	if !inBytes || !hasFirst || !hasLast || first > last || last >= size {
-		return span{}, errInvalidArgument.because("x-amz-copy-source-range must be bytes=FIRST-LAST, within the source's %d bytes", size)
+		return span{}, refusal.InvalidArgument.Because("x-amz-copy-source-range must be bytes=FIRST-LAST, within the source's %d bytes", size)
 	}
 	return span{offset: first, length: last - first + 1}, nil
 }
 
 func (d *document) checksum(attributes object.Attributes) {
-	if a, value := storedChecksum(attributes); a != nil {
-		d.text(a.element(), value)
+	if a, value := checksum.Stored(attributes); a != nil {
+		d.text(a.Element(), value)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
 // corsSetting names the bucket's setting that holds its rules, as XML. A bucket without it answers no other site.
@@ -23,8 +24,8 @@ const (
 
 var (
 	corsMethods = []string{"GET", "PUT", "HEAD", "POST", "DELETE"}
-	errNoCORS   = &apiError{404, "NoSuchCORSConfiguration", "the bucket has no CORS rules"}
-	errCORS     = &apiError{403, "AccessForbidden", "no CORS rule of this bucket allows the request"}
+	errNoCORS   = refusal.New(404, "NoSuchCORSConfiguration", "the bucket has no CORS rules")
+	errCORS     = refusal.New(403, "AccessForbidden", "no CORS rule of this bucket allows the request")
 )
 
 type corsRules struct {
@@ -43,16 +44,16 @@ type corsRule struct {
 
 func (c corsRules) check() error {
 	if len(c.Rules) == 0 || len(c.Rules) > maxCORSRules {
-		return errMalformedXML.because("a bucket has from 1 to %d CORS rules", maxCORSRules)
+		return refusal.MalformedXML.Because("a bucket has from 1 to %d CORS rules", maxCORSRules)
 	}
 	for _, rule := range c.Rules {
 		switch {
 		case len(rule.Origins) == 0 || len(rule.Methods) == 0:
-			return errMalformedXML.because("a CORS rule needs an AllowedOrigin and an AllowedMethod")
+			return refusal.MalformedXML.Because("a CORS rule needs an AllowedOrigin and an AllowedMethod")
 		case slices.ContainsFunc(rule.Methods, func(m string) bool { return !slices.Contains(corsMethods, m) }):
-			return errInvalidRequest.because("an AllowedMethod is one of %s", strings.Join(corsMethods, ", "))
+			return refusal.InvalidRequest.Because("an AllowedMethod is one of %s", strings.Join(corsMethods, ", "))
 		case slices.ContainsFunc(slices.Concat(rule.Origins, rule.Headers), func(p string) bool { return strings.Count(p, "*") > 1 }):
-			return errInvalidRequest.because("an AllowedOrigin or AllowedHeader has at most one *")
+			return refusal.InvalidRequest.Because("an AllowedOrigin or AllowedHeader has at most one *")
 		}
 	}
 	return nil
@@ -82,7 +83,7 @@ func (r *request) putCORS(ctx context.Context) error {
 	}
 	text, err := xml.Marshal(rules)
 	if err != nil || len(text) > maxCORSBytes {
-		return errTooLarge.because("a bucket's CORS rules are at most 64 KiB")
+		return refusal.TooLarge.Because("a bucket's CORS rules are at most 64 KiB")
 	}
 	return r.store.Configure(ctx, r.bucket, corsSetting, string(text))
 }
@@ -119,7 +120,7 @@ func (r *request) getCORS(ctx context.Context) error {
 func (r *request) preflight(ctx context.Context) error {
 	method := r.Header.Get("Access-Control-Request-Method")
 	if r.Header.Get("Origin") == "" || method == "" {
-		return &apiError{400, "BadRequest", "a preflight needs Origin and Access-Control-Request-Method"}
+		return refusal.New(400, "BadRequest", "a preflight needs Origin and Access-Control-Request-Method")
 	}
 	headers := commaList(r.Header, "Access-Control-Request-Headers")
 	err := r.allowOrigin(ctx, method, headers)

@@ -5,6 +5,9 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+
+	"keyroute.example/keyroute/internal/s3/checksum"
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
 var objectAttributes = []string{"ETag", "Checksum", "ObjectParts", "StorageClass", "ObjectSize"}
@@ -12,7 +15,7 @@ var objectAttributes = []string{"ETag", "Checksum", "ObjectParts", "StorageClass
 func (r *request) getObjectAttributes(ctx context.Context) error {
 	wanted := commaList(r.Header, "X-Amz-Object-Attributes")
 	if len(wanted) == 0 || slices.ContainsFunc(wanted, func(name string) bool { return !slices.Contains(objectAttributes, name) }) {
-		return errInvalidArgument.because("x-amz-object-attributes names some of %s", strings.Join(objectAttributes, ", "))
+		return refusal.InvalidArgument.Because("x-amz-object-attributes names some of %s", strings.Join(objectAttributes, ", "))
 	}
 	o, err := r.store.Stat(ctx, r.bucket, r.key)
 	if err != nil {
@@ -20,7 +23,7 @@ func (r *request) getObjectAttributes(ctx context.Context) error {
 	}
 	r.w.Header().Set("Last-Modified", o.Modified.UTC().Format(http.TimeFormat))
 	d := newDocument("GetObjectAttributesResponse")
-	a, checksum := storedChecksum(o.Attributes)
+	a, sum := checksum.Stored(o.Attributes)
 	for _, name := range objectAttributes {
 		switch {
 		case !slices.Contains(wanted, name):
@@ -28,9 +31,9 @@ func (r *request) getObjectAttributes(ctx context.Context) error {
 			d.text(name, o.ETag)
 		case name == "Checksum" && a != nil:
 			d.open(name)
-			withoutCount, _, _ := strings.Cut(checksum, "-")
-			d.text(a.element(), withoutCount)
-			d.text("ChecksumType", checksumType(checksum))
+			withoutCount, _, _ := strings.Cut(sum, "-")
+			d.text(a.Element(), withoutCount)
+			d.text("ChecksumType", checksum.TypeOf(sum))
 			d.close(name)
 		case name == "ObjectParts" && o.PartSizes != nil:
 			d.partSizes(o.PartSizes, r.Header)

@@ -16,6 +16,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/refusal"
 	"keyroute.example/keyroute/internal/s3/s3test"
 )
 
@@ -158,7 +159,7 @@ func TestStuckCopyFailsWithinAMinute(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
 		w := record(New(Config{Store: slowStore{takes: time.Hour}, Keys: testKeys}), signedPut(t, "", "X-Amz-Copy-Source", "other/a"))
-		equal(t, w.Body.String(), strings.Contains(w.Body.String(), "<Error><Code>"+errOverdue.code), true)
+		equal(t, w.Body.String(), strings.Contains(w.Body.String(), "<Error><Code>"+refusal.Overdue.Code), true)
 		equal(t, "within a minute", time.Since(start) < time.Minute, true)
 	})
 }
@@ -179,8 +180,8 @@ func TestTooManyRequestsAreToldToSlowDown(t *testing.T) {
 
 // FuzzRequest checks that nothing without a key's signature reaches the store, which is nil here.
 func FuzzRequest(f *testing.F) {
-	f.Add("/box/a", "uploads&a=%zz", sigV4+" Credential=full/20130524/r/s3/aws4_request,SignedHeaders=host,Signature=0", "20130524T000000Z")
-	f.Add("/", "X-Amz-Algorithm="+sigV4+"&X-Amz-Expires=1&X-Amz-Date=20130524T000000Z", "", "")
+	f.Add("/box/a", "uploads&a=%zz", "AWS4-HMAC-SHA256 Credential=full/20130524/r/s3/aws4_request,SignedHeaders=host,Signature=0", "20130524T000000Z")
+	f.Add("/", "X-Amz-Algorithm=AWS4-HMAC-SHA256&X-Amz-Expires=1&X-Amz-Date=20130524T000000Z", "", "")
 	handler := New(Config{Keys: testKeys})
 	f.Fuzz(func(t *testing.T, path, query, authorization, date string) {
 		r := httptest.NewRequest("GET", "/", nil)

@@ -21,6 +21,9 @@ import (
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/auth"
+	"keyroute.example/keyroute/internal/s3/refusal"
+	"keyroute.example/keyroute/internal/s3/retries"
 )
 
 const (
@@ -41,6 +44,9 @@ const (
 
 const requestID = "X-Amz-Request-Id"
 
+// refusable is the operations that overload may refuse.
+var refusable = map[string]bool{"GetObject": true, "PutObject": true, "CopyObject": true, "UploadPartCopy": true}
+
 // Config configures a handler.
 type Config struct {
 	Store   object.Store
@@ -53,13 +59,13 @@ type Config struct {
 
 type handler struct {
 	store     object.Store
-	auth      *authenticator
+	auth      *auth.Verifier
 	shutOut   func() error
 	log       *slog.Logger
 	places    chan struct{}
 	strangers chan struct{}
 	requests  *prometheus.CounterVec
-	retries   *retries
+	retries   *retries.Gate
 	seconds   *prometheus.HistogramVec
 }
 
@@ -77,10 +83,10 @@ func New(c Config) http.Handler {
 	metrics := promauto.With(c.Metrics)
 	return &handler{
 		store:     c.Store,
-		auth:      &authenticator{keys: c.Keys, now: c.Now},
+		auth:      &auth.Verifier{Keys: c.Keys, Now: c.Now, Lifted: contentHeaders, Region: Region, Unsigned: v2Unsigned},
 		shutOut:   c.ShutOut,
 		log:       c.Log,
-		retries:   newRetries(),
+		retries:   retries.New(),
 		places:    make(chan struct{}, maxRequests),
 		strangers: make(chan struct{}, maxUnsigned),
 		requests: metrics.NewCounterVec(prometheus.CounterOpts{
@@ -103,7 +109,7 @@ type request struct {
 	op          string
 	bucket, key string
 	query       map[string]string
-	signer      signer
+	signer      auth.Signer
 
 	// overdue cancels the request's context when it fires. It is stopped while bytes flow.
 	overdue *time.Timer
@@ -121,17 +127,17 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 	defer cancel(nil)
 	r := &request{Request: hr, w: w, conn: http.NewResponseController(w), store: h.store, op: "Unknown", flowing: func() {}}
 	w.Header().Set(requestID, strconv.FormatUint(rand.Uint64(), 16))
-	r.overdue = time.AfterFunc(answerWithin, func() { cancel(errOverdue) })
+	r.overdue = time.AfterFunc(answerWithin, func() { cancel(refusal.Overdue) })
 	defer r.overdue.Stop()
 
 	err := h.serve(ctx, r)
 	code := "OK"
 	if err != nil {
-		refusal := classify(ctx, err)
-		code = refusal.code
-		h.logFailure(r, refusal)
+		failure := refusal.Of(ctx, err)
+		code = failure.Code
+		h.logFailure(r, failure)
 		if !r.answering {
-			r.refuseAndDrain(refusal)
+			r.refuseAndDrain(failure)
 			err = nil
 		}
 	}
@@ -153,7 +159,11 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 	if r.Header.Get("Origin") != "" { // before the signature, so that a page can read why its link was refused
 		_ = h.unsigned(ctx, func(ctx context.Context) error { return r.allowOrigin(ctx, r.Method, nil) }) // the browser enforces a refusal
 	}
-	if r.signer, err = h.auth.verify(r); err != nil {
+	signed := auth.Request{Request: r.Request, Query: r.query}
+	if _, virtual := r.virtualHost(); virtual {
+		signed.HostBucket = r.bucket
+	}
+	if r.signer, err = h.auth.Verify(&signed); err != nil {
 		return err
 	}
 	op, err := route(r)
@@ -162,7 +172,7 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 	}
 	r.op = op.name
 	if err = h.shutOut(); err != nil {
-		return errAccessDenied.because("%v", err)
+		return refusal.AccessDenied.Because("%v", err)
 	}
 	if err = r.permit(r.bucket, op.writes()); err != nil {
 		return err
@@ -170,7 +180,8 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 	if !refusable[op.name] {
 		return h.run(ctx, r, op)
 	}
-	return h.retries.admit(ctx, r.retryName(), op.name != "PutObject", func(ctx context.Context, flowing func()) error {
+	name := retries.Name{Op: r.op, Bucket: r.bucket, Key: r.key, Range: r.Header.Get("Range"), Part: r.query["partNumber"]}
+	return h.retries.Admit(ctx, name, op.name != "PutObject", func(ctx context.Context, flowing func()) error {
 		r.flowing = flowing
 		return h.run(ctx, r, op)
 	})
@@ -212,17 +223,17 @@ func (h *handler) enter(ctx context.Context) error {
 	case <-ctx.Done():
 		return ctx.Err()
 	case <-time.After(queueWait):
-		return errSlowDown.because("this gateway already has %d requests in progress", maxRequests)
+		return refusal.SlowDown.Because("this gateway already has %d requests in progress", maxRequests)
 	}
 }
 
 // permit checks the limits of the key that signed the request.
 func (r *request) permit(bucket string, write bool) error {
-	switch key := r.signer.key; {
+	switch key := r.signer.Key; {
 	case write && key.ReadOnly:
-		return errAccessDenied.because("this access key is read-only")
+		return refusal.AccessDenied.Because("this access key is read-only")
 	case key.Bucket != "" && bucket != "" && bucket != key.Bucket:
-		return errAccessDenied.because("this access key is limited to another bucket")
+		return refusal.AccessDenied.Because("this access key is limited to another bucket")
 	}
 	return nil
 }
@@ -232,7 +243,7 @@ func (r *request) expectsContinue() bool {
 }
 
 // refuseAndDrain answers with an error, and reads what is left of the body.
-func (r *request) refuseAndDrain(e *apiError) {
+func (r *request) refuseAndDrain(e *refusal.Error) {
 	drain := func() {
 		_ = r.conn.SetReadDeadline(time.Now().Add(drainWait))
 		_, _ = io.Copy(io.Discard, r.Body)
@@ -253,16 +264,16 @@ func (r *request) refuseAndDrain(e *apiError) {
 
 // logFailure records the gateway's own failures. Names are the member's secret, so they are blanked
 // even where a lower layer put one in its message.
-func (h *handler) logFailure(r *request, e *apiError) {
-	if e.status < http.StatusInternalServerError || e.status == http.StatusNotImplemented {
+func (h *handler) logFailure(r *request, e *refusal.Error) {
+	if e.Status < http.StatusInternalServerError || e.Status == http.StatusNotImplemented {
 		return
 	}
-	cause := e.message
+	cause := e.Message
 	for _, name := range []string{r.key, r.bucket} {
 		if name != "" {
 			quoted := strconv.Quote(name)
 			cause = strings.NewReplacer(quoted, "…", name, "…").Replace(cause)
 		}
 	}
-	h.log.Warn("S3 request failed", "op", r.op, "code", e.code, "cause", cause)
+	h.log.Warn("S3 request failed", "op", r.op, "code", e.Code, "cause", cause)
 }

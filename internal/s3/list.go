@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
 // maxPage is S3's limit on the entries in one page of any listing.
@@ -18,7 +19,7 @@ func (r *request) count(name string, most int) (int, error) {
 	}
 	n, ok := parseOffset(r.query[name])
 	if !ok {
-		return 0, errInvalidArgument.because("%s must be a whole number", name)
+		return 0, refusal.InvalidArgument.Because("%s must be a whole number", name)
 	}
 	return int(min(n, int64(most))), nil
 }
@@ -27,7 +28,7 @@ func (r *request) count(name string, most int) (int, error) {
 func (r *request) urlEncoded() (bool, error) {
 	encoding := r.query["encoding-type"]
 	if encoding != "" && encoding != "url" {
-		return false, errInvalidArgument.because("the only encoding-type is url")
+		return false, refusal.InvalidArgument.Because("the only encoding-type is url")
 	}
 	return encoding == "url", nil
 }
@@ -129,14 +130,14 @@ func (r *request) listVersions(ctx context.Context) error {
 
 func (r *request) listObjectsV2(ctx context.Context) error {
 	if r.query["list-type"] != "2" {
-		return errInvalidArgument.because("the only list-type is 2")
+		return refusal.InvalidArgument.Because("the only list-type is 2")
 	}
 	after := r.query["start-after"]
 	token, continued := r.query["continuation-token"]
 	if token != "" {
 		last, err := base64.RawURLEncoding.DecodeString(token)
 		if err != nil {
-			return errInvalidArgument.because("the continuation token is not one that a listing gave")
+			return refusal.InvalidArgument.Because("the continuation token is not one that a listing gave")
 		}
 		after = string(last)
 	}

@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/checksum"
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
 // The attributes in which an upload remembers the checksum that its object is to have.
@@ -20,7 +22,7 @@ const (
 func (r *request) partNumber() (int, error) {
 	number, err := strconv.Atoi(r.query["partNumber"])
 	if err != nil || number < 1 || number > object.MaxParts {
-		return 0, errInvalidArgument.because("partNumber must be from 1 to %d", object.MaxParts)
+		return 0, refusal.InvalidArgument.Because("partNumber must be from 1 to %d", object.MaxParts)
 	}
 	return number, nil
 }
@@ -31,16 +33,16 @@ func (r *request) createUpload(ctx context.Context) error {
 		return err
 	}
 	if name := r.Header.Get(algorithmAttribute); name != "" {
-		a := algorithmNamed(name)
+		a := checksum.Named(name)
 		if a == nil {
-			return errNotImplemented.because("Keyroute does not support the checksum %s", name)
+			return refusal.NotImplemented.Because("Keyroute does not support the checksum %s", name)
 		}
-		kind := cmp.Or(r.Header.Get(typeAttribute), a.defaultType())
-		if kind == fullObject && a.polynomial == 0 {
-			return errInvalidRequest.because("only a CRC can be a multipart upload's %s checksum", fullObject)
+		kind := cmp.Or(r.Header.Get(typeAttribute), defaultType(a))
+		if kind == checksum.FullObject && a.Polynomial == 0 {
+			return refusal.InvalidRequest.Because("only a CRC can be a multipart upload's %s checksum", checksum.FullObject)
 		}
-		attributes[algorithmAttribute], attributes[typeAttribute] = a.name, kind
-		r.w.Header().Set(algorithmAttribute, a.name)
+		attributes[algorithmAttribute], attributes[typeAttribute] = a.Name, kind
+		r.w.Header().Set(algorithmAttribute, a.Name)
 		r.w.Header().Set(typeAttribute, kind)
 	}
 	id, err := r.store.CreateUpload(ctx, r.bucket, r.key, attributes)
@@ -52,11 +54,11 @@ func (r *request) createUpload(ctx context.Context) error {
 	return r.ok(d)
 }
 
-func (a *algorithm) defaultType() string {
-	if a.name == "CRC64NVME" {
-		return fullObject
+func defaultType(a *checksum.Algorithm) string {
+	if a.Name == "CRC64NVME" {
+		return checksum.FullObject
 	}
-	return composite
+	return checksum.Composite
 }
 
 func (r *request) aboutObject(root string, encoded bool) *document {
@@ -99,7 +101,7 @@ type completion struct {
 // parts returns the list, with each part's claimed checksums as its attributes.
 func (c *completion) parts() ([]object.Part, error) {
 	if len(c.Parts) == 0 || len(c.Parts) > object.MaxParts {
-		return nil, errMalformedXML.because("an upload has from 1 to %d parts", object.MaxParts)
+		return nil, refusal.MalformedXML.Because("an upload has from 1 to %d parts", object.MaxParts)
 	}
 	parts := make([]object.Part, len(c.Parts))
 	for i, listed := range c.Parts {
@@ -109,11 +111,11 @@ func (c *completion) parts() ([]object.Part, error) {
 			if !isChecksum || other.Value == "" {
 				continue
 			}
-			a := algorithmNamed(name)
+			a := checksum.Named(name)
 			if a == nil {
-				return nil, errNotImplemented.because("Keyroute does not support the checksum %s", name)
+				return nil, refusal.NotImplemented.Because("Keyroute does not support the checksum %s", name)
 			}
-			parts[i].Attributes[a.header] = other.Value
+			parts[i].Attributes[a.Header] = other.Value
 		}
 	}
 	return parts, nil
@@ -133,23 +135,23 @@ func (r *request) completeUpload(ctx context.Context) error {
 }
 
 func (r *request) joinParts(ctx context.Context, listed []object.Part) (*document, error) {
-	var checksum object.Attributes
+	var kept object.Attributes
 	repeated := true
 	stored, err := r.store.CompleteUpload(ctx, r.bucket, r.key, r.query["uploadId"], listed,
 		func(upload object.Upload, held []object.Part) (object.Attributes, error) {
 			repeated = false
 			parts, err := r.matchParts(listed, held)
 			if err == nil {
-				checksum, err = r.objectChecksum(upload, parts)
+				kept, err = r.objectChecksum(upload, parts)
 			}
-			return checksum, err
+			return kept, err
 		})
 	if err != nil {
 		return nil, err
 	}
 	if repeated { // the checksum is with the object, unless that has been replaced since
 		if o, err := r.store.Stat(ctx, r.bucket, r.key); err == nil && o.ETag == stored.ETag {
-			checksum = o.Attributes
+			kept = o.Attributes
 		}
 	}
 	d := r.aboutObject("CompleteMultipartUploadResult", false)
@@ -159,9 +161,9 @@ func (r *request) joinParts(ctx context.Context, listed []object.Part) (*documen
 	}
 	d.text("Location", scheme+r.Host+r.URL.EscapedPath())
 	d.etag(stored.ETag)
-	if a, value := storedChecksum(checksum); a != nil {
-		d.text(a.element(), value)
-		d.text("ChecksumType", checksumType(value))
+	if a, value := checksum.Stored(kept); a != nil {
+		d.text(a.Element(), value)
+		d.text("ChecksumType", checksum.TypeOf(value))
 	}
 	return d, nil
 }
@@ -179,12 +181,12 @@ func (r *request) matchParts(listed, held []object.Part) ([]object.Part, error) 
 		size += parts[i].Size
 		for name, value := range claimed.Attributes {
 			if parts[i].Attributes[name] != value {
-				return nil, errInvalidPart.because("part %d was not stored with this %s", claimed.Number, name)
+				return nil, refusal.InvalidPart.Because("part %d was not stored with this %s", claimed.Number, name)
 			}
 		}
 	}
 	if declared := r.Header.Get("X-Amz-Mp-Object-Size"); declared != "" && declared != strconv.FormatInt(size, 10) {
-		return nil, errInvalidRequest.because("the parts add up to %d bytes, which is not x-amz-mp-object-size", size)
+		return nil, refusal.InvalidRequest.Because("the parts add up to %d bytes, which is not x-amz-mp-object-size", size)
 	}
 	return parts, nil
 }
@@ -195,27 +197,27 @@ func findPart(parts []object.Part, number int) (int, bool) {
 
 // objectChecksum works out the finished object's checksum, and checks it against the client's if it gave one.
 func (r *request) objectChecksum(upload object.Upload, parts []object.Part) (object.Attributes, error) {
-	a, claimed, err := headerChecksum(r.Header)
+	a, claimed, err := checksum.InHeader(r.Header)
 	if err != nil {
 		return nil, err
 	}
 	if a == nil {
-		if a = algorithmNamed(upload.Attributes[algorithmAttribute]); a == nil {
+		if a = checksum.Named(upload.Attributes[algorithmAttribute]); a == nil {
 			return nil, nil
 		}
 	}
-	kind := cmp.Or(r.Header.Get(typeAttribute), upload.Attributes[typeAttribute], checksumType(claimed))
-	value, known := a.join(kind, parts)
+	kind := cmp.Or(r.Header.Get(typeAttribute), upload.Attributes[typeAttribute], checksum.TypeOf(claimed))
+	value, known := a.Join(kind, parts)
 	withoutCount, _, _ := strings.Cut(value, "-")
 	switch {
 	case !known && claimed == "":
 		return nil, nil
 	case !known:
-		return nil, errNotImplemented.because("the object's %s cannot be checked unless every part was uploaded with one", a.name)
+		return nil, refusal.NotImplemented.Because("the object's %s cannot be checked unless every part was uploaded with one", a.Name)
 	case claimed != "" && claimed != value && claimed != withoutCount:
-		return nil, errBadDigest.because("the parts do not match the object's %s checksum", a.name)
+		return nil, refusal.BadDigest.Because("the parts do not match the object's %s checksum", a.Name)
 	}
-	return object.Attributes{a.header: value}, nil
+	return object.Attributes{a.Header: value}, nil
 }
 
 func (r *request) abortUpload(ctx context.Context) error {

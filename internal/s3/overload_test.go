@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/objecttest"
+	"keyroute.example/keyroute/internal/s3/retries"
 )
 
 // overloaded refuses every read and write that may be refused.
@@ -57,7 +58,7 @@ func TestARetryIsNotShedAgain(t *testing.T) {
 			equal(t, "a new "+method, status(method, target), 503)
 			equal(t, "its retry", status(method, target), 200)
 			equal(t, "the next one", status(method, target), 503)
-			time.Sleep(retryWithin)
+			time.Sleep(retries.Within)
 			equal(t, "one that comes too late to be a retry", status(method, target), 503)
 		}
 	})

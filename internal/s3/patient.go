@@ -5,6 +5,8 @@ import (
 	"encoding/xml"
 	"io"
 	"time"
+
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
 // keepAliveGap is the time between the spaces that keep a client waiting. It is longer than the store takes
@@ -49,11 +51,11 @@ func (r *request) keepAlive() {
 
 func (r *request) endPatientAnswer(ctx context.Context, d *document, failure error) error {
 	if failure != nil {
-		d = r.errorDocument(classify(ctx, failure))
+		d = r.errorDocument(refusal.Of(ctx, failure))
 	}
 	d.close(d.root)
 	if _, err := r.w.Write(d.buf[len(xml.Header):]); err != nil {
-		return errClientGone
+		return refusal.ClientGone
 	}
 	if failure != nil {
 		return reportedError{failure}

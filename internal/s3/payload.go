@@ -16,6 +16,9 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/auth"
+	"keyroute.example/keyroute/internal/s3/checksum"
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
 // clientBody is the body as it comes off the connection.
@@ -38,12 +41,12 @@ func (b *clientBody) Read(p []byte) (int, error) {
 	case err == nil:
 		return n, nil
 	case errors.Is(err, os.ErrDeadlineExceeded):
-		err = errBodyTimeout
+		err = refusal.BodyTimeout
 	case errors.Is(err, io.EOF):
 		// From here net/http watches the connection, and would take a deadline for the client's leaving.
 		_ = b.r.conn.SetReadDeadline(time.Time{})
 	default:
-		err = errIncomplete
+		err = refusal.Incomplete
 	}
 	b.ended.Store(true)
 	return n, err
@@ -53,7 +56,7 @@ func (b *clientBody) Read(p []byte) (int, error) {
 // been found right, and the store commits only after io.EOF.
 type payload struct {
 	source     io.Reader
-	chunks     *chunkReader // source, if the body is aws-chunked
+	chunks     *auth.ChunkReader // source, if the body is aws-chunked
 	size, read int64
 	err        error
 
@@ -61,7 +64,7 @@ type payload struct {
 	wantSHA256 []byte
 	wantMD5    []byte
 
-	algorithm    *algorithm // nil without an x-amz-checksum
+	algorithm    *checksum.Algorithm // nil without an x-amz-checksum
 	checksum     hash.Hash
 	wantChecksum string // empty until the trailer, if it comes there
 }
@@ -75,12 +78,12 @@ func (r *request) openPayload(limit int64, withChecksum bool) (*payload, error) 
 		return nil, err
 	}
 	if p.size > limit {
-		return nil, errTooLarge.because("the body is over this operation's limit of %d bytes", limit)
+		return nil, refusal.TooLarge.Because("the body is over this operation's limit of %d bytes", limit)
 	}
 	if values, ok := r.Header["Content-Md5"]; ok {
 		var err error
 		if p.wantMD5, err = base64.StdEncoding.DecodeString(values[0]); err != nil || len(p.wantMD5) != md5.Size {
-			return nil, errInvalidDigest
+			return nil, refusal.InvalidDigest
 		}
 	}
 	if p.size < 0 {
@@ -93,51 +96,51 @@ func (r *request) openPayload(limit int64, withChecksum bool) (*payload, error) 
 }
 
 func (p *payload) chooseMode(r *request) (err error) {
-	mode := r.signer.payload
+	mode := r.signer.Payload
 	switch mode {
-	case unsignedPayload:
-	case signedChunks, signedChunksTrailer:
-		p.chunks = newChunkReader(p.source, &r.signer, mode == signedChunksTrailer)
-	case unsignedChunksTrailer:
-		p.chunks = newChunkReader(p.source, nil, true)
+	case auth.UnsignedPayload:
+	case auth.SignedChunks, auth.SignedChunksTrailer:
+		p.chunks = auth.NewChunkReader(p.source, &r.signer, mode == auth.SignedChunksTrailer)
+	case auth.UnsignedChunksTrailer:
+		p.chunks = auth.NewChunkReader(p.source, nil, true)
 	default:
 		if strings.HasPrefix(mode, "STREAMING-") {
-			return errNotImplemented.because("Keyroute does not support the payload mode %s", mode)
+			return refusal.NotImplemented.Because("Keyroute does not support the payload mode %s", mode)
 		}
 		if p.wantSHA256, err = hex.DecodeString(mode); err != nil || len(p.wantSHA256) != sha256.Size {
-			return errInvalidArgument.because("x-amz-content-sha256 is neither a SHA-256 nor a payload mode")
+			return refusal.InvalidArgument.Because("x-amz-content-sha256 is neither a SHA-256 nor a payload mode")
 		}
 		p.sha256 = sha256.New()
 	}
 	declared := r.Header.Get("X-Amz-Decoded-Content-Length")
 	if p.chunks == nil {
-		if declared != "" && strings.Contains(r.Header.Get("Content-Encoding"), awsChunked) {
+		if declared != "" && strings.Contains(r.Header.Get("Content-Encoding"), auth.AWSChunked) {
 			// Taking it as it is would store the framing.
-			return errInvalidRequest.because("an aws-chunked body needs a STREAMING mode in x-amz-content-sha256")
+			return refusal.InvalidRequest.Because("an aws-chunked body needs a STREAMING mode in x-amz-content-sha256")
 		}
 		return nil
 	}
 	p.source = p.chunks
 	if p.size, err = strconv.ParseInt(declared, 10, 64); err != nil || p.size < 0 {
-		return errNoLength
+		return refusal.NoLength
 	}
 	return nil
 }
 
 func (p *payload) chooseChecksum(r *request) (err error) {
-	if p.algorithm, p.wantChecksum, err = headerChecksum(r.Header); err != nil {
+	if p.algorithm, p.wantChecksum, err = checksum.InHeader(r.Header); err != nil {
 		return err
 	}
 	if trailer := r.Header.Get("X-Amz-Trailer"); trailer != "" {
-		if p.algorithm != nil || p.chunks == nil || !p.chunks.hasTrailer {
-			return errInvalidRequest.because("x-amz-trailer needs a payload mode with a trailer, and no other checksum")
+		if p.algorithm != nil || p.chunks == nil || !p.chunks.HasTrailer {
+			return refusal.InvalidRequest.Because("x-amz-trailer needs a payload mode with a trailer, and no other checksum")
 		}
-		if p.algorithm = algorithmOfHeader(trailer); p.algorithm == nil {
-			return errNotImplemented.because("Keyroute does not support the trailer %s", trailer)
+		if p.algorithm = checksum.OfHeader(trailer); p.algorithm == nil {
+			return refusal.NotImplemented.Because("Keyroute does not support the trailer %s", trailer)
 		}
 	}
 	if p.algorithm != nil {
-		p.checksum = p.algorithm.new()
+		p.checksum = p.algorithm.New()
 	}
 	return nil
 }
@@ -148,7 +151,7 @@ func (p *payload) Read(b []byte) (int, error) {
 	}
 	n, err := p.source.Read(b)
 	if p.read += int64(n); p.size >= 0 && p.read > p.size {
-		n, err = 0, errIncomplete
+		n, err = 0, refusal.Incomplete
 	}
 	if p.sha256 != nil {
 		p.sha256.Write(b[:n])
@@ -168,26 +171,26 @@ func (p *payload) Read(b []byte) (int, error) {
 
 func (p *payload) verify() error {
 	if p.size >= 0 && p.read != p.size {
-		return errIncomplete
+		return refusal.Incomplete
 	}
 	if p.sha256 != nil && !bytes.Equal(p.sha256.Sum(nil), p.wantSHA256) {
-		return errPayloadHash
+		return refusal.PayloadHash
 	}
-	if p.chunks != nil && p.chunks.trailerName != "" {
-		if p.algorithm == nil || p.wantChecksum != "" || p.chunks.trailerName != p.algorithm.header {
-			return errInvalidRequest.because("the trailer is not the one that x-amz-trailer announced")
+	if p.chunks != nil && p.chunks.TrailerName != "" {
+		if p.algorithm == nil || p.wantChecksum != "" || p.chunks.TrailerName != p.algorithm.Header {
+			return refusal.InvalidRequest.Because("the trailer is not the one that x-amz-trailer announced")
 		}
-		p.wantChecksum = p.chunks.trailerValue
+		p.wantChecksum = p.chunks.TrailerValue
 	}
 	if p.algorithm != nil && base64.StdEncoding.EncodeToString(p.checksum.Sum(nil)) != p.wantChecksum {
-		return errBadDigest.because("the body does not match its %s checksum", p.algorithm.name)
+		return refusal.BadDigest.Because("the body does not match its %s checksum", p.algorithm.Name)
 	}
 	return nil
 }
 
 func (p *payload) checkMD5(sum [md5.Size]byte) error {
 	if p.wantMD5 != nil && !bytes.Equal(sum[:], p.wantMD5) {
-		return errBadDigest.because("the body does not match Content-MD5")
+		return refusal.BadDigest.Because("the body does not match Content-MD5")
 	}
 	return nil
 }
@@ -202,7 +205,7 @@ func (p *payload) finish(sum [md5.Size]byte) (object.Attributes, error) {
 	if err := p.checkMD5(sum); err != nil || p.algorithm == nil {
 		return nil, err
 	}
-	return object.Attributes{p.algorithm.header: p.wantChecksum}, nil
+	return object.Attributes{p.algorithm.Header: p.wantChecksum}, nil
 }
 
 // openContent prepares the body of an object or a part.
@@ -212,7 +215,7 @@ func (r *request) openContent() (*payload, object.Body, error) {
 		return nil, object.Body{}, err
 	}
 	if p.size < 0 {
-		return nil, object.Body{}, errNoLength
+		return nil, object.Body{}, refusal.NoLength
 	}
 	return p, object.Body{Reader: p, Size: p.size, Finish: p.finish}, nil
 }
@@ -221,6 +224,6 @@ func (r *request) openContent() (*payload, object.Body, error) {
 func (r *request) acknowledge(p *payload, etag string) {
 	setETag(r.w.Header(), etag)
 	if p.algorithm != nil {
-		r.w.Header().Set(p.algorithm.header, p.wantChecksum)
+		r.w.Header().Set(p.algorithm.Header, p.wantChecksum)
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/checksum"
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
 // span is the part of an object that a read asks for.
@@ -26,7 +28,7 @@ func (r *request) getObject(ctx context.Context) error {
 	}
 	switch evaluate(r.Header, "", o.Summary) {
 	case http.StatusPreconditionFailed:
-		return errPrecondition
+		return refusal.Precondition
 	case http.StatusNotModified:
 		r.writeValidators(o)
 		r.writeAttributes(o.Attributes) // a cache renews its copy's Cache-Control and Expires from these
@@ -84,7 +86,7 @@ func (w *objectWriter) Write(p []byte) (int, error) {
 	n, err := w.r.w.Write(p)
 	w.written += int64(n)
 	if err != nil && !errors.Is(err, http.ErrContentLength) {
-		err = errClientGone
+		err = refusal.ClientGone
 	}
 	return n, err
 }
@@ -105,9 +107,9 @@ func (r *request) writeHead(o object.Object, s span) {
 		header.Set("X-Amz-Mp-Parts-Count", strconv.Itoa(len(o.PartSizes)))
 	}
 	if s.length == o.Size && strings.EqualFold(r.Header.Get("X-Amz-Checksum-Mode"), "ENABLED") {
-		if a, value := storedChecksum(o.Attributes); a != nil {
-			header.Set(a.header, value)
-			header.Set("X-Amz-Checksum-Type", checksumType(value))
+		if a, value := checksum.Stored(o.Attributes); a != nil {
+			header.Set(a.Header, value)
+			header.Set("X-Amz-Checksum-Type", checksum.TypeOf(value))
 		}
 	}
 	status := http.StatusOK
@@ -123,7 +125,7 @@ func (r *request) chooseSpan(o object.Object) (span, error) {
 	ranges := r.Header.Get("Range")
 	if _, ok := r.query["partNumber"]; ok {
 		if ranges != "" {
-			return span{}, errInvalidRequest.because("a read has a Range or a partNumber, not both")
+			return span{}, refusal.InvalidRequest.Because("a read has a Range or a partNumber, not both")
 		}
 		return r.partSpan(o)
 	}
@@ -144,7 +146,7 @@ func (r *request) partSpan(o object.Object) (span, error) {
 		sizes = []int64{o.Size}
 	}
 	if number > len(sizes) {
-		return span{}, errPartNumber
+		return span{}, refusal.PartNumber
 	}
 	s := span{length: sizes[number-1], partial: sizes[number-1] > 0}
 	for _, size := range sizes[:number-1] {
@@ -175,7 +177,7 @@ func parseRange(header string, size int64) (span, error) {
 		return whole, nil
 	}
 	if first >= size {
-		return span{}, errRange
+		return span{}, refusal.Range
 	}
 	return span{offset: first, length: min(last, size-1) - first + 1, partial: true}, nil
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/checksum"
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
 // level is what a URL names.
@@ -124,14 +126,14 @@ func route(r *request) (*operation, error) {
 		}
 	}
 	if !slices.ContainsFunc(operations, func(op operation) bool { return op.method == r.Method }) {
-		return nil, errMethod
+		return nil, refusal.Method
 	}
-	return nil, errNotImplemented.because("Keyroute does not support this operation or one of its parameters")
+	return nil, refusal.NotImplemented.Because("Keyroute does not support this operation or one of its parameters")
 }
 
 func checkVersion(id string) error {
 	if id != "" && id != "null" {
-		return errNotImplemented.because("Keyroute keeps only the current version of an object")
+		return refusal.NotImplemented.Because("Keyroute keeps only the current version of an object")
 	}
 	return nil
 }
@@ -146,7 +148,7 @@ var amzHeaders = map[string][]string{
 	"X-Amz-Sdk-Checksum-Algorithm": nil,
 	"X-Amz-Checksum-Algorithm":     nil,
 	"X-Amz-Checksum-Mode":          nil,
-	"X-Amz-Checksum-Type":          {fullObject, composite},
+	"X-Amz-Checksum-Type":          {checksum.FullObject, checksum.Composite},
 	"X-Amz-Mp-Object-Size":         nil,
 	"X-Amz-Metadata-Directive":     nil,
 	"X-Amz-Object-Attributes":      nil,
@@ -189,12 +191,12 @@ func checkHeaders(header http.Header, op *operation) error {
 		case strings.HasPrefix(name, "X-Amz-"):
 			allowed, known := amzHeaders[name]
 			supported = known && (allowed == nil || len(values) == 1 && slices.Contains(allowed, values[0])) ||
-				algorithmOfHeader(name) != nil
+				checksum.OfHeader(name) != nil
 		case strings.HasPrefix(name, "If-"), name == "Content-Range":
 			supported = !op.writes()
 		}
 		if !supported {
-			return errNotImplemented.because("Keyroute does not support this use of the header %s", name)
+			return refusal.NotImplemented.Because("Keyroute does not support this use of the header %s", name)
 		}
 	}
 	return nil
@@ -210,7 +212,7 @@ func (r *request) virtualHost() (string, bool) {
 func (r *request) parseTarget() error {
 	path, rooted := strings.CutPrefix(r.URL.Path, "/")
 	if !rooted {
-		return errInvalidURI
+		return refusal.InvalidURI
 	}
 	if bucket, virtual := r.virtualHost(); virtual {
 		r.bucket, r.key = bucket, path
@@ -218,10 +220,10 @@ func (r *request) parseTarget() error {
 		r.bucket, r.key, _ = strings.Cut(path, "/")
 	}
 	if r.bucket == "" && path != "" {
-		return errBucketName
+		return refusal.BucketName
 	}
 	if len(r.key) > object.MaxKey {
-		return errKeyTooLong
+		return refusal.KeyTooLong
 	}
 	if r.URL.RawQuery == "" {
 		return nil
@@ -236,9 +238,12 @@ func (r *request) parseTarget() error {
 		name, nameErr := url.QueryUnescape(rawName)
 		value, valueErr := url.QueryUnescape(rawValue)
 		if _, repeated := r.query[name]; repeated || name == "" || nameErr != nil || valueErr != nil {
-			return errInvalidURI
+			return refusal.InvalidURI
 		}
 		r.query[name] = value
 	}
 	return nil
 }
+
+// v2Unsigned are the parameters that a version 2 signature leaves out. They only shape a listing.
+var v2Unsigned = slices.Concat(listParams, listV2Params, uploadsParams, bucketsParams, partsParams, versionsParams, []string{"list-type", "x-id"})

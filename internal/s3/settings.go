@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/xml"
+
+	"keyroute.example/keyroute/internal/s3/auth"
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
 // Every bucket is private and unversioned, with no policy, tags or rules. Clients ask in passing, and get
@@ -12,8 +15,8 @@ import (
 // getLocation says that the bucket is wherever the client thinks it is.
 func (r *request) getLocation(ctx context.Context) error {
 	var region []byte
-	if r.signer.region != defaultRegion {
-		region = appendEscaped(nil, r.signer.region, false)
+	if r.signer.Region != defaultRegion {
+		region = auth.AppendEscaped(nil, r.signer.Region, false)
 	}
 	return fixed("LocationConstraint", string(region))(r, ctx)
 }
@@ -40,7 +43,7 @@ func unset(code string) func(*request, context.Context) error {
 		if err := r.statTarget(ctx); err != nil {
 			return err
 		}
-		return &apiError{404, code, "the bucket has no such setting"}
+		return refusal.New(404, code, "the bucket has no such setting")
 	}
 }
 
@@ -68,9 +71,9 @@ func (r *request) putACL(ctx context.Context) error {
 	switch {
 	case len(bytes.TrimSpace(body)) == 0:
 	case xml.Unmarshal(body, &policy) != nil:
-		return &apiError{400, "MalformedACLError", "the body is not an AccessControlPolicy"}
+		return refusal.New(400, "MalformedACLError", "the body is not an AccessControlPolicy")
 	case len(policy.Grants) != 1 || policy.Grants[0].ID != ownerID || policy.Grants[0].Permission != "FULL_CONTROL":
-		return errNotImplemented.because("the only ACL is private; `keyroute bucket share` gives other members access")
+		return refusal.NotImplemented.Because("the only ACL is private; `keyroute bucket share` gives other members access")
 	}
 	return r.statTarget(ctx)
 }

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
 const (
@@ -57,16 +58,16 @@ type deleteBatch struct {
 
 func (b *deleteBatch) check() error {
 	if len(b.Objects) == 0 || len(b.Objects) > maxBatch {
-		return errMalformedXML.because("a batch deletes from 1 to %d keys", maxBatch)
+		return refusal.MalformedXML.Because("a batch deletes from 1 to %d keys", maxBatch)
 	}
 	for _, o := range b.Objects {
 		switch {
 		case len(o.Conditions) > 0:
-			return errNotImplemented.because("Keyroute does not support conditional deletes")
+			return refusal.NotImplemented.Because("Keyroute does not support conditional deletes")
 		case o.Key == "":
-			return errMalformedXML.because("an object in the batch has no key")
+			return refusal.MalformedXML.Because("an object in the batch has no key")
 		case len(o.Key) > object.MaxKey:
-			return errKeyTooLong
+			return refusal.KeyTooLong
 		}
 		if err := checkVersion(o.VersionID); err != nil {
 			return err

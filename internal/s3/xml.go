@@ -7,6 +7,9 @@ import (
 	"strconv"
 	"sync"
 	"time"
+
+	"keyroute.example/keyroute/internal/s3/auth"
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
 // maxDocument bounds a request's XML. 10,000 parts with checksums take under 3 MB.
@@ -64,7 +67,7 @@ func (d *document) key(name, value string, encoded bool) {
 		return
 	}
 	d.open(name)
-	d.buf = appendEscaped(d.buf, value, true)
+	d.buf = auth.AppendEscaped(d.buf, value, true)
 	d.close(name)
 }
 
@@ -140,7 +143,7 @@ func (r *request) decodeDocument(into any, withChecksum bool) error {
 		return err
 	}
 	if err := xml.Unmarshal(data, into); err != nil {
-		return errMalformedXML.because("the body is not the XML that this operation takes: %v", err)
+		return refusal.MalformedXML.Because("the body is not the XML that this operation takes: %v", err)
 	}
 	return nil
 }

@@ -1,4 +1,5 @@
-package s3
+// Package checksum has S3's x-amz-checksum algorithms.
+package checksum
 
 import (
 	"crypto/md5"
@@ -16,23 +17,25 @@ import (
 	"github.com/minio/crc64nvme"
 
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
 // The two kinds of checksum that a multipart object can have: of its bytes, or of its parts' checksums.
 const (
-	fullObject = "FULL_OBJECT"
-	composite  = "COMPOSITE"
+	FullObject = "FULL_OBJECT"
+	Composite  = "COMPOSITE"
 )
 
-// algorithm is one of S3's x-amz-checksum algorithms.
-type algorithm struct {
-	name       string
-	header     string // also the name of the attribute that keeps it
-	new        func() hash.Hash
-	polynomial uint64 // bit-reversed; zero unless it is a CRC
+// Algorithm is one of S3's x-amz-checksum algorithms.
+type Algorithm struct {
+	Name       string
+	Header     string // also the name of the attribute that keeps it
+	New        func() hash.Hash
+	Polynomial uint64 // bit-reversed; zero unless it is a CRC
 }
 
-var algorithms = []*algorithm{
+// All lists the algorithms.
+var All = []*Algorithm{
 	{"CRC32", "x-amz-checksum-crc32", func() hash.Hash { return crc32.NewIEEE() }, crc32.IEEE},
 	{"CRC32C", "x-amz-checksum-crc32c", func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }, crc32.Castagnoli},
 	{"CRC64NVME", "x-amz-checksum-crc64nvme", func() hash.Hash { return crc64nvme.New() }, crc64nvme.NVME},
@@ -42,26 +45,28 @@ var algorithms = []*algorithm{
 	{"MD5", "x-amz-checksum-md5", md5.New, 0},
 }
 
-func algorithmOfHeader(header string) *algorithm {
-	for _, a := range algorithms {
-		if strings.EqualFold(header, a.header) {
+// OfHeader returns the algorithm whose checksum a header holds, or nil.
+func OfHeader(header string) *Algorithm {
+	for _, a := range All {
+		if strings.EqualFold(header, a.Header) {
 			return a
 		}
 	}
 	return nil
 }
 
-func algorithmNamed(name string) *algorithm { return algorithmOfHeader("x-amz-checksum-" + name) }
+// Named returns the algorithm of a name such as CRC32, or nil.
+func Named(name string) *Algorithm { return OfHeader("x-amz-checksum-" + name) }
 
-// element is the algorithm's name in XML.
-func (a *algorithm) element() string { return "Checksum" + a.name }
+// Element is the algorithm's name in XML.
+func (a *Algorithm) Element() string { return "Checksum" + a.Name }
 
-// headerChecksum returns the one checksum among a request's headers, if there is one.
-func headerChecksum(header http.Header) (found *algorithm, value string, _ error) {
-	for _, a := range algorithms {
-		if values := header.Values(a.header); values != nil {
+// InHeader returns the one checksum among a request's headers, if there is one.
+func InHeader(header http.Header) (found *Algorithm, value string, _ error) {
+	for _, a := range All {
+		if values := header.Values(a.Header); values != nil {
 			if found != nil || len(values) > 1 || values[0] == "" {
-				return nil, "", errInvalidRequest.because("a request has at most one x-amz-checksum, which is not empty")
+				return nil, "", refusal.InvalidRequest.Because("a request has at most one x-amz-checksum, which is not empty")
 			}
 			found, value = a, values[0]
 		}
@@ -69,33 +74,34 @@ func headerChecksum(header http.Header) (found *algorithm, value string, _ error
 	return found, value, nil
 }
 
-// storedChecksum returns the checksum kept with an object or a part, if there is one.
-func storedChecksum(attributes object.Attributes) (*algorithm, string) {
-	for _, a := range algorithms {
-		if value, ok := attributes[a.header]; ok {
+// Stored returns the checksum kept with an object or a part, if there is one.
+func Stored(attributes object.Attributes) (*Algorithm, string) {
+	for _, a := range All {
+		if value, ok := attributes[a.Header]; ok {
 			return a, value
 		}
 	}
 	return nil, ""
 }
 
-func checksumType(value string) string {
+// TypeOf says which of the two kinds a checksum is.
+func TypeOf(value string) string {
 	if strings.Contains(value, "-") { // which base64 does not use
-		return composite
+		return Composite
 	}
-	return fullObject
+	return FullObject
 }
 
-// join works out an object's checksum from its parts'. It fails if a part has none, or the kind needs a CRC.
-func (a *algorithm) join(kind string, parts []object.Part) (string, bool) {
-	h := a.new()
+// Join works out an object's checksum from its parts'. It fails if a part has none, or the kind needs a CRC.
+func (a *Algorithm) Join(kind string, parts []object.Part) (string, bool) {
+	h := a.New()
 	var crc uint64
 	for _, part := range parts {
-		sum, err := base64.StdEncoding.DecodeString(part.Attributes[a.header])
-		if err != nil || len(sum) != h.Size() || kind == fullObject && a.polynomial == 0 {
+		sum, err := base64.StdEncoding.DecodeString(part.Attributes[a.Header])
+		if err != nil || len(sum) != h.Size() || kind == FullObject && a.Polynomial == 0 {
 			return "", false
 		}
-		if kind == composite {
+		if kind == Composite {
 			h.Write(sum)
 			continue
 		}
@@ -103,7 +109,7 @@ func (a *algorithm) join(kind string, parts []object.Part) (string, bool) {
 		copy(word[8-len(sum):], sum)
 		crc = a.shift(crc, part.Size, 8*h.Size()) ^ binary.BigEndian.Uint64(word[:])
 	}
-	if kind == composite {
+	if kind == Composite {
 		return base64.StdEncoding.EncodeToString(h.Sum(nil)) + "-" + strconv.Itoa(len(parts)), true
 	}
 	return base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint64(nil, crc)[8-h.Size():]), true
@@ -111,14 +117,14 @@ func (a *algorithm) join(kind string, parts []object.Part) (string, bool) {
 
 // shift multiplies a CRC by x^(8·length) modulo the polynomial. CRCs are linear, so that the CRC of A
 // followed by B is shift(CRC(A), len(B)) xor CRC(B).
-func (a *algorithm) shift(crc uint64, length int64, width int) uint64 {
+func (a *Algorithm) shift(crc uint64, length int64, width int) uint64 {
 	one := uint64(1) << (width - 1) // the top bit holds the coefficient of x^0
 	multiply := func(x, y uint64) (product uint64) {
 		for bit := one; bit != 0; bit >>= 1 {
 			if x&bit != 0 {
 				product ^= y
 			}
-			y = y>>1 ^ (y&1)*a.polynomial
+			y = y>>1 ^ (y&1)*a.Polynomial
 		}
 		return product
 	}

@@ -1,4 +1,5 @@
-package s3
+// Package auth checks the signatures of S3 requests: in a header, in a link, and on the chunks of a body.
+package auth
 
 import (
 	"crypto/hmac"
@@ -13,13 +14,16 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
+// UnsignedPayload is the mode of a body that the signature does not cover.
+const UnsignedPayload = "UNSIGNED-PAYLOAD"
+
 const (
-	sigV4           = "AWS4-HMAC-SHA256"
-	stampLayout     = "20060102T150405Z"
-	unsignedPayload = "UNSIGNED-PAYLOAD"
-	emptySHA256     = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
+	sigV4       = "AWS4-HMAC-SHA256"
+	stampLayout = "20060102T150405Z"
+	emptySHA256 = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
 
 	// maxSkew and maxPresigned are S3's limits on the age of a signature.
 	maxSkew      = 15 * time.Minute
@@ -34,11 +38,11 @@ type claim struct {
 	lifetime                       time.Duration // of a presigned URL; zero otherwise
 }
 
-// signer is who signed a request, and the state that its chunks' signatures continue from.
-type signer struct {
-	key        config.S3Key
-	region     string
-	payload    string // a SHA-256 in hex, or the name of a mode
+// Signer is who signed a request, and the state that its chunks' signatures continue from.
+type Signer struct {
+	Key        config.S3Key
+	Region     string
+	Payload    string // a SHA-256 in hex, or the name of a mode
 	stamp      string
 	scope      string
 	signingKey []byte
@@ -46,7 +50,7 @@ type signer struct {
 }
 
 // check verifies the next signature in the chain, made over the given lines.
-func (s *signer) check(algorithm, signature string, lines ...string) bool {
+func (s *Signer) check(algorithm, signature string, lines ...string) bool {
 	mac := hmac.New(sha256.New, s.signingKey)
 	mac.Write([]byte(algorithm + "\n" + s.stamp + "\n" + s.scope + "\n" + strings.Join(lines, "\n")))
 	if !hmac.Equal(hex.AppendEncode(nil, mac.Sum(nil)), []byte(signature)) {
@@ -56,9 +60,23 @@ func (s *signer) check(algorithm, signature string, lines ...string) bool {
 	return true
 }
 
-type authenticator struct {
-	keys func(id string) (config.S3Key, bool)
-	now  func() time.Time
+// Request is a request whose URL has been parsed.
+type Request struct {
+	*http.Request
+	Query      map[string]string
+	HostBucket string // the bucket, if the host's name gives it
+}
+
+// Verifier checks requests against a gateway's access keys.
+type Verifier struct {
+	Keys func(id string) (config.S3Key, bool)
+	Now  func() time.Time
+	// Lifted are the standard headers, in lower case, that a link may carry as parameters.
+	Lifted []string
+	// A version 2 link is taken to be for Region, and its signature leaves out the parameters in Unsigned.
+	Region   string
+	Unsigned []string
+
 	last atomic.Pointer[derivedKey] // a signing key serves a whole day, and most gateways have one client
 }
 
@@ -67,7 +85,7 @@ type derivedKey struct {
 	key                []byte
 }
 
-func (a *authenticator) signingKey(credential, secret, scope string) []byte {
+func (a *Verifier) signingKey(credential, secret, scope string) []byte {
 	if last := a.last.Load(); last != nil && last.credential == credential && last.secret == secret {
 		return last.key
 	}
@@ -81,65 +99,65 @@ func (a *authenticator) signingKey(credential, secret, scope string) []byte {
 	return key
 }
 
-// verify checks a request's signature, which covers all but its body.
-func (a *authenticator) verify(r *request) (signer, error) {
-	if _, v2 := r.query["AWSAccessKeyId"]; v2 && r.Header.Get("Authorization") == "" {
+// Verify checks a request's signature, which covers all but its body. It removes a link's signature from Query.
+func (a *Verifier) Verify(r *Request) (Signer, error) {
+	if _, v2 := r.Query["AWSAccessKeyId"]; v2 && r.Header.Get("Authorization") == "" {
 		return a.verifyV2Link(r)
 	}
 	c, err := readClaim(r)
 	if err != nil {
-		return signer{}, err
+		return Signer{}, err
 	}
 	id, scope, _ := strings.Cut(c.credential, "/")
 	day, rest, _ := strings.Cut(scope, "/")
 	region, forS3 := strings.CutSuffix(rest, "/s3/aws4_request")
 	signed, err := time.Parse(stampLayout, c.stamp)
 	if err != nil {
-		return signer{}, errAccessDenied.because("the request has no valid x-amz-date or Date")
+		return Signer{}, refusal.AccessDenied.Because("the request has no valid x-amz-date or Date")
 	}
 	if !forS3 || day != c.stamp[:8] {
-		return signer{}, errAuthorization.because("the credential must be KEY/DATE/REGION/s3/aws4_request, with the request's date")
+		return Signer{}, refusal.Authorization.Because("the credential must be KEY/DATE/REGION/s3/aws4_request, with the request's date")
 	}
-	key, ok := a.keys(id)
+	key, ok := a.Keys(id)
 	if !ok || key.Secret == "" {
-		return signer{}, errUnknownKey
+		return Signer{}, refusal.UnknownKey
 	}
 	names := strings.Split(c.headers, ";")
 	if err := checkCovered(r.Header, names); err != nil {
-		return signer{}, err
+		return Signer{}, err
 	}
-	s := signer{
-		key: key, region: region, payload: c.payload, stamp: c.stamp, scope: scope,
+	s := Signer{
+		Key: key, Region: region, Payload: c.payload, stamp: c.stamp, scope: scope,
 		signingKey: a.signingKey(c.credential, key.Secret, scope),
 	}
 	// Most clients sign the path in SigV4's own escaping, and some as they sent it. Both name the same key.
-	if !s.check(sigV4, c.signature, canonicalHash(r, appendEscaped(nil, r.URL.Path, true), names, c)) &&
+	if !s.check(sigV4, c.signature, canonicalHash(r, AppendEscaped(nil, r.URL.Path, true), names, c)) &&
 		!s.check(sigV4, c.signature, canonicalHash(r, []byte(r.URL.EscapedPath()), names, c)) {
-		return signer{}, errSignature
+		return Signer{}, refusal.Signature
 	}
-	switch age := a.now().Sub(signed); {
+	switch age := a.Now().Sub(signed); {
 	case age < -maxSkew, c.lifetime == 0 && age > maxSkew:
-		return signer{}, errSkewed
+		return Signer{}, refusal.Skewed
 	case c.lifetime != 0 && age > c.lifetime:
-		return signer{}, errExpired
+		return Signer{}, refusal.Expired
 	}
-	liftParameters(r)
+	a.liftParameters(r)
 	return s, nil
 }
 
-func readClaim(r *request) (claim, error) {
+func readClaim(r *Request) (claim, error) {
 	authorization := r.Header.Get("Authorization")
-	_, presigned := r.query["X-Amz-Algorithm"]
+	_, presigned := r.Query["X-Amz-Algorithm"]
 	fields, isV4 := strings.CutPrefix(authorization, sigV4+" ")
 	switch {
 	case presigned && authorization != "":
-		return claim{}, errInvalidArgument.because("a request is signed in its URL or in a header, not both")
+		return claim{}, refusal.InvalidArgument.Because("a request is signed in its URL or in a header, not both")
 	case presigned:
 		return readPresignedClaim(r)
 	case authorization == "":
-		return claim{}, errAccessDenied.because("the request is not signed")
+		return claim{}, refusal.AccessDenied.Because("the request is not signed")
 	case !isV4:
-		return claim{}, errInvalidRequest.because("The authorization mechanism you have provided is not supported. Please use AWS4-HMAC-SHA256.")
+		return claim{}, refusal.InvalidRequest.Because("The authorization mechanism you have provided is not supported. Please use AWS4-HMAC-SHA256.")
 	}
 	c := claim{stamp: r.Header.Get("X-Amz-Date"), payload: r.Header.Get("X-Amz-Content-Sha256")}
 	for field := range strings.SplitSeq(fields, ",") {
@@ -159,24 +177,24 @@ func readClaim(r *request) (claim, error) {
 	}
 	if c.payload == "" {
 		if r.ContentLength != 0 {
-			return claim{}, errInvalidRequest.because("a request with a body needs x-amz-content-sha256")
+			return claim{}, refusal.InvalidRequest.Because("a request with a body needs x-amz-content-sha256")
 		}
 		c.payload = emptySHA256
 	}
 	return c, nil
 }
 
-func readPresignedClaim(r *request) (claim, error) {
-	seconds, err := strconv.ParseInt(r.query["X-Amz-Expires"], 10, 32)
+func readPresignedClaim(r *Request) (claim, error) {
+	seconds, err := strconv.ParseInt(r.Query["X-Amz-Expires"], 10, 32)
 	c := claim{
-		credential: r.query["X-Amz-Credential"], headers: r.query["X-Amz-SignedHeaders"],
-		signature: r.query["X-Amz-Signature"], stamp: r.query["X-Amz-Date"],
-		payload: unsignedPayload, lifetime: time.Duration(seconds) * time.Second,
+		credential: r.Query["X-Amz-Credential"], headers: r.Query["X-Amz-SignedHeaders"],
+		signature: r.Query["X-Amz-Signature"], stamp: r.Query["X-Amz-Date"],
+		payload: UnsignedPayload, lifetime: time.Duration(seconds) * time.Second,
 	}
-	if r.query["X-Amz-Algorithm"] != sigV4 || err != nil || c.lifetime <= 0 || c.lifetime > maxPresigned {
-		return claim{}, errPresigned.because("a presigned URL uses %s and lasts from a second to 7 days", sigV4)
+	if r.Query["X-Amz-Algorithm"] != sigV4 || err != nil || c.lifetime <= 0 || c.lifetime > maxPresigned {
+		return claim{}, refusal.Presigned.Because("a presigned URL uses %s and lasts from a second to 7 days", sigV4)
 	}
-	if hash := r.query["X-Amz-Content-Sha256"]; hash != "" {
+	if hash := r.Query["X-Amz-Content-Sha256"]; hash != "" {
 		c.payload = hash
 	} else if hash := r.Header.Get("X-Amz-Content-Sha256"); hash != "" {
 		c.payload = hash
@@ -188,23 +206,23 @@ func readPresignedClaim(r *request) (claim, error) {
 // a presigned PUT could add x-amz-copy-source to it.
 func checkCovered(header http.Header, signed []string) error {
 	if !slices.Contains(signed, "host") {
-		return errAuthorization.because("the Host header must be signed")
+		return refusal.Authorization.Because("the Host header must be signed")
 	}
 	for name := range header {
 		if strings.HasPrefix(name, "X-Amz-") && name != "X-Amz-Content-Sha256" && // the signature covers that anyway
 			!slices.ContainsFunc(signed, func(s string) bool { return strings.EqualFold(s, name) }) {
-			return errAccessDenied.because("the header %s is not signed", name)
+			return refusal.AccessDenied.Because("the header %s is not signed", name)
 		}
 	}
 	return nil
 }
 
 // canonicalHash is the SHA-256, in hex, of SigV4's canonical request.
-func canonicalHash(r *request, path []byte, headers []string, c claim) string {
+func canonicalHash(r *Request, path []byte, headers []string, c claim) string {
 	b := make([]byte, 0, 1024)
 	b = append(append(b, r.Method...), '\n')
 	b = append(append(b, path...), '\n')
-	b = append(appendCanonicalQuery(b, r.query), '\n')
+	b = append(appendCanonicalQuery(b, r.Query), '\n')
 	for _, name := range headers {
 		b = append(append(b, name...), ':')
 		for i, value := range headerValues(r.Request, name) {
@@ -227,8 +245,8 @@ func appendCanonicalQuery(b []byte, query map[string]string) []byte {
 	separator := ""
 	for _, name := range slices.Sorted(maps.Keys(query)) {
 		if name != "X-Amz-Signature" {
-			b = append(appendEscaped(append(b, separator...), name, false), '=')
-			b = appendEscaped(b, query[name], false)
+			b = append(AppendEscaped(append(b, separator...), name, false), '=')
+			b = AppendEscaped(b, query[name], false)
 			separator = "&"
 		}
 	}
@@ -260,8 +278,8 @@ func appendSqueezed(b []byte, value string) []byte {
 	return b
 }
 
-// appendEscaped percent-encodes all but the unreserved characters of RFC 3986.
-func appendEscaped(b []byte, s string, keepSlash bool) []byte {
+// AppendEscaped percent-encodes all but the unreserved characters of RFC 3986.
+func AppendEscaped(b []byte, s string, keepSlash bool) []byte {
 	const digits = "0123456789ABCDEF"
 	for i := range len(s) {
 		switch c := s[i]; {

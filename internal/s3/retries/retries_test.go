@@ -1,4 +1,4 @@
-package s3
+package retries
 
 import (
 	"context"
@@ -16,7 +16,7 @@ import (
 // swampedGateway sheds a share of new requests, and takes a while over the rest.
 type swampedGateway struct {
 	*testing.T
-	*retries
+	*Gate
 	takes                         time.Duration
 	shed                          float64
 	fresh, retried, lost, running atomic.Int32
@@ -24,14 +24,14 @@ type swampedGateway struct {
 
 func withSwampedGateway(t *testing.T, shed float64, test func(*swampedGateway)) {
 	synctest.Test(t, func(t *testing.T) {
-		test(&swampedGateway{T: t, retries: newRetries(), shed: shed, takes: 400 * time.Millisecond})
+		test(&swampedGateway{T: t, Gate: New(), shed: shed, takes: 400 * time.Millisecond})
 	})
 }
 
-func (g *swampedGateway) refused(name int) { g.add(retryName{key: strconv.Itoa(name)}, 1) }
+func (g *swampedGateway) refused(name int) { g.add(Name{Key: strconv.Itoa(name)}, 1) }
 
 func (g *swampedGateway) try(name int, serve func(retried bool) error) error {
-	return g.admit(g.Context(), retryName{key: strconv.Itoa(name)}, true, func(ctx context.Context, _ func()) error { return serve(object.IsRetry(ctx)) })
+	return g.Admit(g.Context(), Name{Key: strconv.Itoa(name)}, true, func(ctx context.Context, _ func()) error { return serve(object.IsRetry(ctx)) })
 }
 
 // fetch tries three times, as the aws cli does.

@@ -1,4 +1,4 @@
-package s3
+package auth
 
 import (
 	"crypto/hmac"
@@ -10,6 +10,9 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"keyroute.example/keyroute/internal/s3/checksum"
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
 // A link is a presigned URL. Its maker moves the request's headers into the query, so that whoever holds
@@ -22,52 +25,49 @@ var signatureParams = []string{
 }
 
 // liftParameters removes the signature from the parameters, and turns those that were headers back into headers.
-func liftParameters(r *request) {
-	for name, value := range r.query {
+func (a *Verifier) liftParameters(r *Request) {
+	for name, value := range r.Query {
 		header, lower := http.CanonicalHeaderKey(name), strings.ToLower(name)
-		switch a := algorithmOfHeader(name); {
+		switch sum := checksum.OfHeader(name); {
 		case slices.Contains(signatureParams, header):
-		case a != nil && value == base64.StdEncoding.EncodeToString(a.new().Sum(nil)):
+		case sum != nil && value == base64.StdEncoding.EncodeToString(sum.New().Sum(nil)):
 			// Version 3 of the JavaScript SDK sums the empty body that it has when it makes the link.
-		case strings.HasPrefix(lower, "x-amz-"), lower == "content-md5", slices.Contains(contentHeaders, lower):
+		case strings.HasPrefix(lower, "x-amz-"), lower == "content-md5", slices.Contains(a.Lifted, lower):
 			r.Header[header] = []string{value}
 		default:
 			continue
 		}
-		delete(r.query, name)
+		delete(r.Query, name)
 	}
 }
 
 // verifyV2Link checks a link with a version 2 signature, which is what version 2 of the JavaScript SDK makes
 // by default, and boto3 for old regions.
-func (a *authenticator) verifyV2Link(r *request) (signer, error) {
-	key, ok := a.keys(r.query["AWSAccessKeyId"])
+func (a *Verifier) verifyV2Link(r *Request) (Signer, error) {
+	key, ok := a.Keys(r.Query["AWSAccessKeyId"])
 	if !ok || key.Secret == "" {
-		return signer{}, errUnknownKey
+		return Signer{}, refusal.UnknownKey
 	}
-	expires, signature := r.query["Expires"], r.query["Signature"]
-	delete(r.query, "Expires")
-	liftParameters(r)
+	expires, signature := r.Query["Expires"], r.Query["Signature"]
+	delete(r.Query, "Expires")
+	a.liftParameters(r)
 	mac := hmac.New(sha1.New, []byte(key.Secret))
-	mac.Write([]byte(v2Text(r, expires)))
+	mac.Write([]byte(a.v2Text(r, expires)))
 	if !hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(signature)) {
-		return signer{}, errSignature
+		return Signer{}, refusal.Signature
 	}
 	seconds, err := strconv.ParseInt(expires, 10, 64)
-	switch left := time.Unix(seconds, 0).Sub(a.now()); {
+	switch left := time.Unix(seconds, 0).Sub(a.Now()); {
 	case err != nil || left > maxPresigned+maxSkew:
-		return signer{}, errPresigned.because("a presigned URL lasts from a second to 7 days")
+		return Signer{}, refusal.Presigned.Because("a presigned URL lasts from a second to 7 days")
 	case left < 0:
-		return signer{}, errExpired
+		return Signer{}, refusal.Expired
 	}
-	return signer{key: key, region: Region, payload: unsignedPayload}, nil
+	return Signer{Key: key, Region: a.Region, Payload: UnsignedPayload}, nil
 }
 
-// v2Unsigned are the parameters that a version 2 signature leaves out. They only shape a listing.
-var v2Unsigned = slices.Concat(listParams, listV2Params, uploadsParams, bucketsParams, partsParams, versionsParams, []string{"list-type", "x-id"})
-
 // v2Text is what a version 2 signature covers.
-func v2Text(r *request, expires string) string {
+func (a *Verifier) v2Text(r *Request, expires string) string {
 	lines := []string{r.Method, r.Header.Get("Content-Md5"), r.Header.Get("Content-Type"), expires}
 	var amz []string
 	for name := range r.Header {
@@ -80,13 +80,13 @@ func v2Text(r *request, expires string) string {
 		lines = append(lines, name+":"+strings.Join(r.Header.Values(name), ","))
 	}
 	resource, separator := r.URL.EscapedPath(), "?"
-	if bucket, virtual := r.virtualHost(); virtual {
-		resource = "/" + bucket + resource
+	if r.HostBucket != "" {
+		resource = "/" + r.HostBucket + resource
 	}
-	for _, name := range slices.Sorted(maps.Keys(r.query)) {
-		if !slices.Contains(v2Unsigned, name) {
+	for _, name := range slices.Sorted(maps.Keys(r.Query)) {
+		if !slices.Contains(a.Unsigned, name) {
 			resource, separator = resource+separator+name, "&"
-			if value := r.query[name]; value != "" {
+			if value := r.Query[name]; value != "" {
 				resource += "=" + value
 			}
 		}

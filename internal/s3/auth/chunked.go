@@ -1,4 +1,4 @@
-package s3
+package auth
 
 import (
 	"bufio"
@@ -9,41 +9,45 @@ import (
 	"io"
 	"strconv"
 	"strings"
+
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
+// The content encoding of a chunked body, and its payload modes.
 const (
-	awsChunked            = "aws-chunked"
-	signedChunks          = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD"
-	signedChunksTrailer   = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER"
-	unsignedChunksTrailer = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
+	AWSChunked            = "aws-chunked"
+	SignedChunks          = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD"
+	SignedChunksTrailer   = "STREAMING-AWS4-HMAC-SHA256-PAYLOAD-TRAILER"
+	UnsignedChunksTrailer = "STREAMING-UNSIGNED-PAYLOAD-TRAILER"
 
 	// maxTrailerLines leaves room for a checksum, a signature and the blank lines that SDKs differ over.
 	maxTrailerLines = 8
 )
 
-var errFraming = errIncomplete.because("the aws-chunked body is cut short or malformed")
+var errFraming = refusal.Incomplete.Because("the aws-chunked body is cut short or malformed")
 
-// chunkReader decodes an aws-chunked body in constant memory. A chunk's bytes are passed on before its
+// ChunkReader decodes an aws-chunked body in constant memory. A chunk's bytes are passed on before its
 // signature is checked, which is safe because nothing commits before io.EOF.
-type chunkReader struct {
+type ChunkReader struct {
 	in         *bufio.Reader // its size bounds a line
-	signer     *signer       // nil if the chunks are unsigned
-	hasTrailer bool
+	signer     *Signer       // nil if the chunks are unsigned
+	HasTrailer bool
 
 	inChunk   bool
 	left      int64
 	hash      hash.Hash
 	signature string
 
-	trailerName, trailerValue string // set by io.EOF
+	TrailerName, TrailerValue string // set by io.EOF
 }
 
-func newChunkReader(in io.Reader, s *signer, hasTrailer bool) *chunkReader {
-	return &chunkReader{in: bufio.NewReader(in), signer: s, hasTrailer: hasTrailer, hash: sha256.New()}
+// NewChunkReader reads chunks that s has signed, or unsigned ones if s is nil.
+func NewChunkReader(in io.Reader, s *Signer, hasTrailer bool) *ChunkReader {
+	return &ChunkReader{in: bufio.NewReader(in), signer: s, HasTrailer: hasTrailer, hash: sha256.New()}
 }
 
 // Read must not be called again after an error.
-func (c *chunkReader) Read(p []byte) (int, error) {
+func (c *ChunkReader) Read(p []byte) (int, error) {
 	if c.left == 0 {
 		if err := c.nextChunk(); err != nil {
 			return 0, framingError(err)
@@ -74,12 +78,12 @@ func framingError(err error) error {
 	return err
 }
 
-func (c *chunkReader) line() (string, error) {
+func (c *ChunkReader) line() (string, error) {
 	line, err := c.in.ReadSlice('\n')
 	return strings.TrimRight(string(line), "\r\n"), err
 }
 
-func (c *chunkReader) nextChunk() error {
+func (c *ChunkReader) nextChunk() error {
 	if c.inChunk {
 		if rest, err := c.line(); err != nil {
 			return err
@@ -103,35 +107,35 @@ func (c *chunkReader) nextChunk() error {
 	return nil
 }
 
-func (c *chunkReader) checkChunk() error {
+func (c *ChunkReader) checkChunk() error {
 	if c.signer == nil {
 		return nil
 	}
 	sum := hex.EncodeToString(c.hash.Sum(nil))
 	c.hash.Reset()
 	if !c.signer.check(sigV4+"-PAYLOAD", c.signature, c.signer.previous, emptySHA256, sum) {
-		return errSignature.because("a chunk does not match its signature")
+		return refusal.Signature.Because("a chunk does not match its signature")
 	}
 	return nil
 }
 
 // readEnd checks the final, empty chunk and all that follows it.
-func (c *chunkReader) readEnd() error {
+func (c *ChunkReader) readEnd() error {
 	if err := c.checkChunk(); err != nil {
 		return err
 	}
 	signature, err := c.readTrailer()
-	if err != nil || c.signer == nil || !c.hasTrailer {
+	if err != nil || c.signer == nil || !c.HasTrailer {
 		return err
 	}
-	sum := sha256.Sum256([]byte(c.trailerName + ":" + c.trailerValue + "\n"))
+	sum := sha256.Sum256([]byte(c.TrailerName + ":" + c.TrailerValue + "\n"))
 	if !c.signer.check(sigV4+"-TRAILER", signature, c.signer.previous, hex.EncodeToString(sum[:])) {
-		return errSignature.because("the trailer does not match its signature")
+		return refusal.Signature.Because("the trailer does not match its signature")
 	}
 	return nil
 }
 
-func (c *chunkReader) readTrailer() (signature string, _ error) {
+func (c *ChunkReader) readTrailer() (signature string, _ error) {
 	for range maxTrailerLines {
 		line, err := c.line()
 		if err != nil && !errors.Is(err, io.EOF) {
@@ -141,12 +145,12 @@ func (c *chunkReader) readTrailer() (signature string, _ error) {
 		name, value = strings.ToLower(name), strings.TrimSpace(value)
 		switch {
 		case line == "":
-		case !c.hasTrailer:
+		case !c.HasTrailer:
 			return "", errFraming
 		case name == "x-amz-trailer-signature":
 			signature = value
-		case c.trailerName == "" && name != "":
-			c.trailerName, c.trailerValue = name, value
+		case c.TrailerName == "" && name != "":
+			c.TrailerName, c.TrailerValue = name, value
 		default:
 			return "", errFraming
 		}

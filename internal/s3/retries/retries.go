@@ -1,4 +1,5 @@
-package s3
+// Package retries decides when a request that overload has refused is served after all.
+package retries
 
 import (
 	"context"
@@ -17,8 +18,8 @@ import (
 )
 
 const (
-	// retryWithin covers clients' first pause after a 503, of which s3cmd's 3 s is the longest.
-	retryWithin = 5 * time.Second
+	// Within covers clients' first pause after a 503, of which s3cmd's 3 s is the longest.
+	Within = 5 * time.Second
 	// refusalsKept is that long of a gateway's refusals at its busiest.
 	refusalsKept = 2048
 	// After mostAttempts refusals a name starts afresh, or new requests for it would pass for retries for ever.
@@ -32,33 +33,26 @@ const (
 	fewRetries = 32
 )
 
-// refusable is the operations that overload may refuse.
-var refusable = map[string]bool{"GetObject": true, "PutObject": true, "CopyObject": true, "UploadPartCopy": true}
-
 var errHeld = fmt.Errorf("%w: the cooperative is still overloaded, and new requests keep coming", object.ErrOverloaded)
 
-// retryName is what a request's retry is known by.
-type retryName struct{ op, bucket, key, bytes, part string }
+// Name is what a request's retry is known by.
+type Name struct{ Op, Bucket, Key, Range, Part string }
 
-func (r *request) retryName() retryName {
-	return retryName{r.op, r.bucket, r.key, r.Header.Get("Range"), r.query["partNumber"]}
-}
-
-// retries makes overload cost a client that slows down one retry, and never its transfer. The aws cli
+// Gate makes overload cost a client that slows down one retry, and never its transfer. The aws cli
 // tries only three times, so with half of all reads refused it would lose one file in eight.
 //
 // A retry is held until the gateway has stopped refusing new requests, and is then not refused again. A backup client
 // runs a fixed number of requests, so holding them soon brings that lull about. A program that keeps adding
 // requests never does, and serving its retries would make every answer late.
-type retries struct {
+type Gate struct {
 	turns     *semaphore.Weighted
 	held      atomic.Int32 // in progress
 	overflows atomic.Int64 // retries beyond maxRetries
 	prompt    budget.Retry
 
 	mu          sync.Mutex
-	recent      *simplelru.LRU[retryName, awaited] // by where a read starts, or by the name of a write
-	began, last time.Time                          // of the latest spell
+	recent      *simplelru.LRU[Name, awaited] // by where a read starts, or by the name of a write
+	began, last time.Time                     // of the latest spell
 	spells      int
 }
 
@@ -68,13 +62,14 @@ type awaited struct {
 	requests, attempts int
 }
 
-func newRetries() *retries {
-	recent, _ := simplelru.NewLRU[retryName, awaited](refusalsKept, nil) // fails only for a size below one
-	return &retries{recent: recent, turns: semaphore.NewWeighted(retryTurns), prompt: budget.Retry{Share: 0.1, PerSecond: 0.2, Burst: 6}}
+// New makes a Gate.
+func New() *Gate {
+	recent, _ := simplelru.NewLRU[Name, awaited](refusalsKept, nil) // fails only for a size below one
+	return &Gate{recent: recent, turns: semaphore.NewWeighted(retryTurns), prompt: budget.Retry{Share: 0.1, PerSecond: 0.2, Burst: 6}}
 }
 
-// admit runs a request, once its turn has come if it is a retry. Retries that read take turns until run calls flowing.
-func (r *retries) admit(ctx context.Context, name retryName, reads bool, run func(ctx context.Context, flowing func()) error) (err error) {
+// Admit runs a request, once its turn has come if it is a retry. Retries that read take turns until run calls flowing.
+func (r *Gate) Admit(ctx context.Context, name Name, reads bool, run func(ctx context.Context, flowing func()) error) (err error) {
 	attempts := r.claim(name)
 	if attempts == 0 {
 		err = run(ctx, func() {})
@@ -90,15 +85,15 @@ func (r *retries) admit(ctx context.Context, name retryName, reads bool, run fun
 }
 
 // pending needs r.mu.
-func (r *retries) pending(name retryName) awaited {
-	if e, _ := r.recent.Peek(name); e.requests > 0 && time.Since(e.at) < retryWithin {
+func (r *Gate) pending(name Name) awaited {
+	if e, _ := r.recent.Peek(name); e.requests > 0 && time.Since(e.at) < Within {
 		return e
 	}
 	return awaited{}
 }
 
 // claim returns how often a request has been refused before.
-func (r *retries) claim(name retryName) (attempts int) {
+func (r *Gate) claim(name Name) (attempts int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	e := r.pending(name)
@@ -109,7 +104,7 @@ func (r *retries) claim(name retryName) (attempts int) {
 	return e.attempts
 }
 
-func (r *retries) add(name retryName, attempts int) {
+func (r *Gate) add(name Name, attempts int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
@@ -125,11 +120,11 @@ func (r *retries) add(name retryName, attempts int) {
 }
 
 // untilLull needs r.mu.
-func (r *retries) untilLull() time.Duration {
+func (r *Gate) untilLull() time.Duration {
 	return min(max(r.last.Sub(r.began), shortestLull), longestLull) - time.Since(r.last)
 }
 
-func (r *retries) retry(ctx context.Context, attempts int, reads bool, run func(context.Context, func()) error) error {
+func (r *Gate) retry(ctx context.Context, attempts int, reads bool, run func(context.Context, func()) error) error {
 	leave := sync.OnceFunc(func() { r.held.Add(-1) })
 	defer leave()
 	if r.held.Add(1) > maxRetries {
@@ -152,7 +147,7 @@ func (r *retries) retry(ctx context.Context, attempts int, reads bool, run func(
 }
 
 // awaitLeave holds a retry, and reports whether it is to be served.
-func (r *retries) awaitLeave(ctx context.Context, attempts int) bool {
+func (r *Gate) awaitLeave(ctx context.Context, attempts int) bool {
 	// A few go at once, as they may only be new requests for something popular.
 	if r.held.Load() <= fewRetries && r.prompt.Spend(time.Now()) {
 		return true
@@ -166,7 +161,7 @@ func (r *retries) awaitLeave(ctx context.Context, attempts int) bool {
 }
 
 // awaitLull reports whether the present spell ended before ctx did.
-func (r *retries) awaitLull(ctx context.Context) bool {
+func (r *Gate) awaitLull(ctx context.Context) bool {
 	latest := func() (int, time.Duration) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
