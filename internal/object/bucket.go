@@ -9,6 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/object/listing"
 	"keyroute.example/keyroute/internal/seal"
 )
 
@@ -24,11 +26,13 @@ type bucket struct {
 	notedAt    atomic.Int64 // in Unix nanoseconds, as that clock counts a sleep
 	// For another member's bucket: its name in the catalog, and what that says of it.
 	sharedAs string
-	share    atomic.Pointer[share]
-	listing  listing
+	share    atomic.Pointer[format.Share]
+	listing  *listing.Bucket
 	// hasUploads is set once this gateway knows of a multipart upload here, which may need expiring.
 	hasUploads atomic.Bool
 }
+
+func (b *bucket) identify(id index.Bucket) { b.id, b.listing = id, b.g.lists.Bucket(id, source{b}) }
 
 func (b *bucket) noteGeneration(generation uint64) {
 	b.generation.Store(generation)
@@ -42,7 +46,7 @@ func (b *bucket) knowsGeneration() bool {
 
 // found is the result of reading one name.
 type found struct {
-	content
+	format.Content
 	bucket *bucket
 	lookup index.Lookup
 	live   bool
@@ -70,7 +74,7 @@ func (b *bucket) readHinted(ctx context.Context, name string, hint func(index.Re
 	if err != nil {
 		return nil, err
 	}
-	f.summary.Name = name
+	f.Summary.Name = name
 	if f.live {
 		return f, nil // only empty buckets are deleted, so this one exists
 	}
@@ -112,16 +116,16 @@ func (b *bucket) fetch(ctx context.Context, name index.Name, hint func(index.Rec
 	if err != nil {
 		return nil, err
 	}
-	c, err := openRecord(keys, lookup.Record)
+	c, err := format.Open(keys, lookup.Record)
 	if errors.Is(err, seal.ErrLaterEra) && lookup.Guest { // either this device is behind, or the guest made the era up
 		if _, err = b.existing(ctx, lookup.Policy); err != nil {
 			return nil, err
 		}
-		c, err = openRecord(keys, lookup.Record)
+		c, err = format.Open(keys, lookup.Record)
 	}
 	switch {
 	case err == nil:
-		f.content, f.live = c, !c.deleted
+		f.Content, f.live = c, !c.Deleted
 	case lookup.Guest:
 		f.void = true
 	default:

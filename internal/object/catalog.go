@@ -14,6 +14,8 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+
+	"keyroute.example/keyroute/internal/object/format"
 )
 
 // catalogName is the bucket that lists a member's buckets. S3 cannot name it.
@@ -24,14 +26,14 @@ var errNewLife = errors.New("the bucket has been made and deleted meanwhile")
 // catalogEntry names the entry for the life of a bucket that has the given floor.
 func catalogEntry(name string, floor uint64) string {
 	if floor == 0 {
-		return kindBucket + name
+		return format.KindBucket + name
 	}
-	return fmt.Sprintf("%s%s/%016x", kindBucket, name, floor)
+	return fmt.Sprintf("%s%s/%016x", format.KindBucket, name, floor)
 }
 
 // Buckets lists the member's own buckets and those accepted from others.
 func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
-	entries, err := g.catalog.under(ctx, kindBucket)
+	entries, err := g.catalog.under(ctx, format.KindBucket)
 	if err != nil {
 		return nil, err
 	}
@@ -39,8 +41,8 @@ func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 	group, checking := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCalls)
 	for i, entry := range entries {
-		name, _, _ := strings.Cut(entry.Name[len(kindBucket):], "/")
-		if buckets[i] = (Bucket{Name: name, Created: entry.time(), Shared: isSharedName(name)}); buckets[i].Shared {
+		name, _, _ := strings.Cut(entry.Name[len(format.KindBucket):], "/")
+		if buckets[i] = (Bucket{Name: name, Created: entry.Time(), Shared: isSharedName(name)}); buckets[i].Shared {
 			continue
 		}
 		group.Go(func() error {
@@ -83,11 +85,11 @@ func (b *bucket) create(ctx context.Context, name string) error {
 	if seen.exists { // the first releases listed a bucket last, and may have been cut off before that
 		listed, err := b.g.catalog.read(ctx, entry)
 		if err == nil && !listed.live {
-			err = b.g.catalog.store(ctx, entry, content{})
+			err = b.g.catalog.store(ctx, entry, format.Content{})
 		}
 		return cmp.Or(err, ErrBucketExists)
 	}
-	if err := b.g.catalog.store(ctx, entry, content{}); err != nil {
+	if err := b.g.catalog.store(ctx, entry, format.Content{}); err != nil {
 		return err
 	}
 	_, err = b.changePolicy(ctx, func(p *policy) error {

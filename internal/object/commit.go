@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
 )
 
 // slot is a version that has been reserved for one name.
@@ -57,26 +58,26 @@ func (s *slot) age() time.Duration {
 
 // commit stores c under the reserved version. generation is the oldest in which c's segments were written or
 // seen in another record.
-func (s *slot) commit(ctx context.Context, c content, generation uint64) (summary, error) {
+func (s *slot) commit(ctx context.Context, c format.Content, generation uint64) (format.Summary, error) {
 	b := s.bucket
-	c.summary.Name = s.name
-	c.summary.Modified = b.g.Now().UnixMilli()
-	record, err := sealRecord(s.policy.keys, s.policy.keyID(), s.Version, c)
+	c.Summary.Name = s.name
+	c.Summary.Modified = b.g.Now().UnixMilli()
+	record, err := format.Seal(s.policy.keys, s.policy.keyID(), s.Version, c)
 	if err != nil {
-		return summary{}, explain(err)
+		return format.Summary{}, explain(err)
 	}
 	_, err = b.g.Index.Put(ctx, b.id, record, generation)
 	if errors.Is(err, index.ErrDenied) { // access ended just now, and a seat that had not yet heard may have the record
-		return summary{}, unsettled(err)
+		return format.Summary{}, unsettled(err)
 	} else if err != nil {
-		return summary{}, explain(err)
+		return format.Summary{}, explain(err)
 	}
-	b.wrote()
-	return c.summary, nil
+	b.listing.Wrote()
+	return c.Summary, nil
 }
 
 // store writes a record that names no blocks.
-func (b *bucket) store(ctx context.Context, name string, c content) error {
+func (b *bucket) store(ctx context.Context, name string, c format.Content) error {
 	s, err := b.reserve(ctx, name)
 	if err == nil {
 		_, err = s.commit(ctx, c, s.Generation)
@@ -85,10 +86,10 @@ func (b *bucket) store(ctx context.Context, name string, c content) error {
 }
 
 // storeNaming writes a record that names blocks which were seen in another, in the given generation.
-func (b *bucket) storeNaming(ctx context.Context, name string, c content, generation uint64) (summary, error) {
+func (b *bucket) storeNaming(ctx context.Context, name string, c format.Content, generation uint64) (format.Summary, error) {
 	s, err := b.reserve(ctx, name)
 	if err != nil {
-		return summary{}, err
+		return format.Summary{}, err
 	}
 	return s.commit(ctx, c, generation)
 }
@@ -96,7 +97,7 @@ func (b *bucket) storeNaming(ctx context.Context, name string, c content, genera
 // erase writes a tombstone even if the name seems absent. An earlier write that failed may lie on one seat, and
 // must not appear after this has been acknowledged.
 func (b *bucket) erase(ctx context.Context, name string) error {
-	return b.store(ctx, name, content{deleted: true})
+	return b.store(ctx, name, format.Content{Deleted: true})
 }
 
 // removeAll erases those of the names that are live. It is for tidying, which can be repeated.

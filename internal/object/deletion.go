@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
 )
 
@@ -25,7 +26,7 @@ func (g *Gateway) DeleteBucket(ctx context.Context, name string) error {
 	}
 	if b.ownKeys == nil {
 		defer g.buckets.Remove(name)
-		return g.catalog.erase(ctx, kindBucket+name)
+		return g.catalog.erase(ctx, format.KindBucket+name)
 	}
 	for {
 		ended, err := b.destroy(ctx)
@@ -116,14 +117,14 @@ func (b *bucket) checkEmpty(ctx context.Context, p *policy) (generation uint64, 
 	var objection error
 	record := index.Record{Entry: index.Entry{Version: p.version}, Floor: p.floor}
 	generation, err = b.g.Index.Contents(ctx, b.id, record, func(lookup index.Lookup) error {
-		c, err := openRecord(b.ownKeys, lookup.Record)
-		switch name := c.summary.Name; {
+		c, err := format.Open(b.ownKeys, lookup.Record)
+		switch name := c.Summary.Name; {
 		case err != nil && !lookup.Guest:
 			return err
 		case err != nil:
-		case strings.HasPrefix(name, kindObject):
+		case strings.HasPrefix(name, format.KindObject):
 			objection = ErrNotEmpty
-		case strings.HasPrefix(name, kindUpload), strings.HasPrefix(name, kindPart):
+		case strings.HasPrefix(name, format.KindUpload), strings.HasPrefix(name, format.KindPart):
 			objection = errHasUploads
 		}
 		return objection
@@ -133,8 +134,8 @@ func (b *bucket) checkEmpty(ctx context.Context, p *policy) (generation uint64, 
 
 // abortUploads ends the multipart uploads of a bucket that holds no object.
 func (b *bucket) abortUploads(ctx context.Context) error {
-	if objects, err := b.first(ctx, kindObject, "", 1); err != nil || len(objects) > 0 {
+	if objects, err := b.first(ctx, format.KindObject, "", 1); err != nil || len(objects) > 0 {
 		return cmp.Or(err, ErrNotEmpty)
 	}
-	return b.expireUploads(ctx, func(summary) bool { return true })
+	return b.expireUploads(ctx, func(format.Summary) bool { return true })
 }

@@ -7,6 +7,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/mesh/budget"
 )
 
@@ -19,7 +20,7 @@ func newGuesses() *budget.Retry { return &budget.Retry{Share: 0.05, PerSecond: 0
 
 // earlyFetch is the first block of a read, fetched while the quorum confirms the version.
 type earlyFetch struct {
-	segments []segment // of the version that was guessed
+	segments []format.Segment // of the version that was guessed
 	piece    piece
 	began    time.Time
 	cancel   func()
@@ -37,14 +38,14 @@ func (g *Gateway) Open(ctx context.Context, bucket, key string, wanted func(Obje
 	}
 	var early *earlyFetch
 	began := time.Now()
-	guess := func(c content) {
+	guess := func(c format.Content) {
 		if !early.isOf(c) {
 			early.abandon(g)
 			early = b.fetchEarly(ctx, key, c, wanted)
 		}
 	}
-	guess(b.listed(kindObject + key))
-	f, err := b.readHinted(ctx, kindObject+key, func(record index.Record) { guess(b.openHint(record)) })
+	guess(b.listing.Listed(format.KindObject + key))
+	f, err := b.readHinted(ctx, format.KindObject+key, func(record index.Record) { guess(b.openHint(record)) })
 	if err == nil && !f.live {
 		err = ErrNoKey
 	}
@@ -52,10 +53,10 @@ func (g *Gateway) Open(ctx context.Context, bucket, key string, wanted func(Obje
 		early.abandon(g)
 		return Object{}, err
 	}
-	if early.isOf(f.content) {
+	if early.isOf(f.Content) {
 		g.guesses.Earn()
 		f.early = early
-		b.guessed(f.summary, early.began.Sub(began) < atOnce)
+		b.listing.Guessed(f.Summary, early.began.Sub(began) < atOnce)
 	} else {
 		early.abandon(g)
 	}
@@ -63,31 +64,31 @@ func (g *Gateway) Open(ctx context.Context, bucket, key string, wanted func(Obje
 }
 
 // openHint returns nothing for a deletion, or for a record that the keys at hand do not open.
-func (b *bucket) openHint(record index.Record) content {
+func (b *bucket) openHint(record index.Record) format.Content {
 	keys := b.ownKeys
 	if p := b.policy.Load(); keys == nil && p != nil {
 		keys = p.keys
 	}
 	if keys != nil && !record.Entry.Deleted {
-		if c, err := openRecord(keys, record); err == nil {
+		if c, err := format.Open(keys, record); err == nil {
 			return c
 		}
 	}
-	return content{}
+	return format.Content{}
 }
 
 // fetchEarly returns nil if the version calls for no bytes, or the gateway has no room for a guess.
-func (b *bucket) fetchEarly(ctx context.Context, key string, c content, wanted func(Object) (offset, length int64)) *earlyFetch {
-	if len(c.detail.Segments) == 0 || b.g.guesses.Left(time.Now()) < 1 {
+func (b *bucket) fetchEarly(ctx context.Context, key string, c format.Content, wanted func(Object) (offset, length int64)) *earlyFetch {
+	if len(c.Detail.Segments) == 0 || b.g.guesses.Left(time.Now()) < 1 {
 		return nil
 	}
-	guess := &found{content: c, bucket: b}
+	guess := &found{Content: c, bucket: b}
 	for p := range guess.pieces(wanted(guess.object(key))) {
 		if !b.g.spare.TryAcquire(1) {
 			break
 		}
 		ctx, cancel := context.WithCancel(ctx)
-		e := &earlyFetch{segments: c.detail.Segments, piece: p, began: time.Now(), cancel: cancel, done: make(chan struct{})}
+		e := &earlyFetch{segments: c.Detail.Segments, piece: p, began: time.Now(), cancel: cancel, done: make(chan struct{})}
 		go func() {
 			defer b.g.spare.Release(1)
 			defer cancel()
@@ -100,8 +101,8 @@ func (b *bucket) fetchEarly(ctx context.Context, key string, c content, wanted f
 }
 
 // isOf reports whether e fetches the bytes of a version: the same blocks, opened with the same keys.
-func (e *earlyFetch) isOf(c content) bool {
-	return e != nil && reflect.DeepEqual(e.segments, c.detail.Segments)
+func (e *earlyFetch) isOf(c format.Content) bool {
+	return e != nil && reflect.DeepEqual(e.segments, c.Detail.Segments)
 }
 
 func (e *earlyFetch) abandon(g *Gateway) {

@@ -3,6 +3,8 @@ package object
 import (
 	"context"
 	"time"
+
+	"keyroute.example/keyroute/internal/object/format"
 )
 
 // sweepsPerExpiry makes the default week an hourly sweep, which a device that is rarely on still reaches.
@@ -28,8 +30,8 @@ func (g *Gateway) Run(ctx context.Context) error {
 			if !b.hasUploads.Swap(false) {
 				continue
 			}
-			err := b.expireUploads(ctx, func(latest summary) bool {
-				if g.Now().Sub(latest.time()) < g.UploadExpiry {
+			err := b.expireUploads(ctx, func(latest format.Summary) bool {
+				if g.Now().Sub(latest.Time()) < g.UploadExpiry {
 					return false
 				}
 				suspects[latest.Name] = latest.Modified
@@ -44,17 +46,17 @@ func (g *Gateway) Run(ctx context.Context) error {
 }
 
 // expireUploads aborts the uploads whose latest record is expired, and removes parts left without an upload.
-func (b *bucket) expireUploads(ctx context.Context, expired func(latest summary) bool) error {
-	parts, err := b.under(ctx, kindPart)
+func (b *bucket) expireUploads(ctx context.Context, expired func(latest format.Summary) bool) error {
+	parts, err := b.under(ctx, format.KindPart)
 	if err != nil {
 		return err
 	}
 	// Uploads are listed afresh after the parts: each part's upload was acknowledged before the part began.
-	uploads, err := b.under(ctx, kindUpload)
+	uploads, err := b.under(ctx, format.KindUpload)
 	if err != nil {
 		return err
 	}
-	latest := map[string]summary{}
+	latest := map[string]format.Summary{}
 	for _, entry := range append(parts, uploads...) {
 		if id, _ := splitName(entry.Name); entry.Modified >= latest[id].Modified {
 			latest[id] = entry
@@ -79,7 +81,7 @@ func (b *bucket) expireUploads(ctx context.Context, expired func(latest summary)
 // dropParts removes the parts of an upload that has ended. What it misses, a sweep finds.
 func (b *bucket) dropParts(ctx context.Context, id string) {
 	b.hasUploads.Store(true)
-	parts, err := b.under(ctx, kindPart+id)
+	parts, err := b.under(ctx, format.KindPart+id)
 	if err == nil {
 		err = b.removeAll(ctx, names(parts)...)
 	}

@@ -13,6 +13,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/listing"
 	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/budget"
 	"keyroute.example/keyroute/mesh/identity"
@@ -51,7 +52,7 @@ type Gateway struct {
 	buckets *lru.Cache[string, *bucket]
 	spare   *semaphore.Weighted
 	players *players
-	lists   listingCache
+	lists   *listing.Shared
 	guesses *budget.Retry
 }
 
@@ -69,7 +70,7 @@ func New(cfg Config) *Gateway {
 	if cfg.Eras == nil {
 		cfg.Eras = seal.OneEra(cfg.Member)
 	}
-	g := &Gateway{Config: cfg, member: seal.NewMember(cfg.Member).WithEras(cfg.Eras), spare: semaphore.NewWeighted(spareBlocks), players: newPlayers(), lists: newListingCache(), guesses: newGuesses()}
+	g := &Gateway{Config: cfg, member: seal.NewMember(cfg.Member).WithEras(cfg.Eras), spare: semaphore.NewWeighted(spareBlocks), players: newPlayers(), lists: listing.NewShared(cfg.Index, cfg.Log), guesses: newGuesses()}
 	g.buckets, _ = lru.New[string, *bucket](openBuckets) // fails only for a size below one
 	g.catalog = g.ownBucket(catalogName)
 	return g
@@ -99,12 +100,9 @@ func (g *Gateway) open(ctx context.Context, name string) (*bucket, error) {
 
 func (g *Gateway) ownBucket(name string) *bucket {
 	salt := g.member.Salt(name)
-	return &bucket{
-		g:       g,
-		id:      index.Bucket{Owner: g.member.Key(), Salt: salt},
-		ownKeys: g.member.Own(salt),
-		always:  name == catalogName,
-	}
+	b := &bucket{g: g, ownKeys: g.member.Own(salt), always: name == catalogName}
+	b.identify(index.Bucket{Owner: g.member.Key(), Salt: salt})
+	return b
 }
 
 // explain gives an error from a lower layer its meaning in S3.

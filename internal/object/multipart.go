@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/object/format"
 )
 
 // A multipart upload and its parts are records in the bucket, so any gateway can carry it on and its
@@ -20,34 +21,29 @@ import (
 
 const uploadIDLength = 2 * len(block.UploadID{})
 
-// completion lets a repeated CompleteUpload answer as the first did.
-type completion struct {
-	_      struct{} `cbor:",toarray"`
-	Parts  [32]byte // hash of the request's list of parts
-	Result summary
+func uploadName(id, key string) string { return format.KindUpload + id + key }
+
+func partName(id string, number int) string {
+	return fmt.Sprintf("%s%s%05d", format.KindPart, id, number)
 }
-
-func uploadName(id, key string) string { return kindUpload + id + key }
-
-func partName(id string, number int) string { return fmt.Sprintf("%s%s%05d", kindPart, id, number) }
 
 // splitName undoes uploadName or partName.
 func splitName(name string) (id, rest string) {
-	name = name[len(kindUpload):]
+	name = name[len(format.KindUpload):]
 	cut := min(len(name), uploadIDLength)
 	return name[:cut], name[cut:]
 }
 
-func (c content) part() Part {
-	_, digits := splitName(c.summary.Name)
+func partOf(c format.Content) Part {
+	_, digits := splitName(c.Summary.Name)
 	number, _ := strconv.Atoi(digits) // zero if malformed, which no request names
-	s := c.summary.public("")
-	return Part{Number: number, Size: s.Size, ETag: s.ETag, Modified: s.Modified, Attributes: c.detail.Attributes}
+	s := public(c.Summary, "")
+	return Part{Number: number, Size: s.Size, ETag: s.ETag, Modified: s.Modified, Attributes: c.Detail.Attributes}
 }
 
-func (c content) upload() Upload {
-	id, key := splitName(c.summary.Name)
-	return Upload{Key: key, ID: id, Started: c.summary.time(), Attributes: c.detail.Attributes}
+func uploadOf(c format.Content) Upload {
+	id, key := splitName(c.Summary.Name)
+	return Upload{Key: key, ID: id, Started: c.Summary.Time(), Attributes: c.Detail.Attributes}
 }
 
 // openUpload checks the form of an upload's id, which doubles as the affinity of its blocks.
@@ -69,7 +65,7 @@ func (g *Gateway) CreateUpload(ctx context.Context, bucket, key string, attribut
 	raw := block.NewUploadID(g.Device)
 	id := hex.EncodeToString(raw[:])
 	b.hasUploads.Store(true)
-	return id, b.store(ctx, uploadName(id, key), content{detail: detail{Attributes: attributes}})
+	return id, b.store(ctx, uploadName(id, key), format.Content{Detail: format.Detail{Attributes: attributes}})
 }
 
 // PutPart stores or replaces one part.
@@ -85,7 +81,7 @@ func (g *Gateway) PutPart(ctx context.Context, bucket, key, id string, number in
 	if err != nil {
 		return Part{}, err
 	}
-	return c.part(), nil
+	return partOf(c), nil
 }
 
 // CopyPart stores a range of another object as a part. It moves the bytes, as the part's ETag is their MD5.
@@ -101,10 +97,10 @@ func (g *Gateway) Uploads(ctx context.Context, bucket, prefix string) ([]Upload,
 	if err != nil {
 		return nil, err
 	}
-	entries, err := b.under(ctx, kindUpload)
+	entries, err := b.under(ctx, format.KindUpload)
 	var uploads []Upload
 	for _, entry := range entries {
-		if u := (content{summary: entry}).upload(); strings.HasPrefix(u.Key, prefix) {
+		if u := uploadOf(format.Content{Summary: entry}); strings.HasPrefix(u.Key, prefix) {
 			uploads = append(uploads, u)
 		}
 	}
@@ -128,7 +124,7 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucket, key, id string, pa
 		wanted = append(wanted, partName(id, part.Number))
 		fmt.Fprintf(request, "%d %q\n", part.Number, part.ETag)
 	}
-	done := completion{Parts: [32]byte(request.Sum(nil))}
+	done := format.Completion{Parts: [32]byte(request.Sum(nil))}
 	records, err := b.readAll(ctx, wanted...)
 	if err != nil {
 		return Summary{}, err
@@ -141,53 +137,53 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucket, key, id string, pa
 			upload = again
 		}
 	}
-	if earlier := upload.detail.Completed; earlier != nil && earlier.Parts == done.Parts {
-		return earlier.Result.public(key), nil
+	if earlier := upload.Detail.Completed; earlier != nil && earlier.Parts == done.Parts {
+		return public(earlier.Result, key), nil
 	}
 	if !upload.live {
 		return Summary{}, ErrNoUpload
 	}
 	var more Attributes
 	if err == nil && finish != nil {
-		more, err = finish(upload.upload(), stored)
+		more, err = finish(uploadOf(upload.Content), stored)
 	}
 	if err != nil {
 		return Summary{}, err
 	}
-	c.detail.Attributes = merged(upload.detail.Attributes, more)
-	if done.Result, err = b.storeNaming(ctx, kindObject+key, c, generation); err != nil {
+	c.Detail.Attributes = merged(upload.Detail.Attributes, more)
+	if done.Result, err = b.storeNaming(ctx, format.KindObject+key, c, generation); err != nil {
 		return Summary{}, err
 	}
-	if err := b.store(ctx, uploadName(id, key), content{deleted: true, detail: detail{Completed: &done}}); err != nil {
+	if err := b.store(ctx, uploadName(id, key), format.Content{Deleted: true, Detail: format.Detail{Completed: &done}}); err != nil {
 		return Summary{}, unsettled(err)
 	}
 	go b.dropParts(context.WithoutCancel(ctx), id)
-	return done.Result.public(key), nil
+	return public(done.Result, key), nil
 }
 
 // join checks the stored parts against the request, and makes one object of them. It also returns the
 // oldest generation in which they were seen.
-func join(wanted []Part, records []*found) (c content, parts []Part, generation uint64, err error) {
+func join(wanted []Part, records []*found) (c format.Content, parts []Part, generation uint64, err error) {
 	if len(records) == 0 || len(records) > MaxParts {
 		return c, nil, 0, ErrInvalidPart
 	}
 	sums := md5.New()
 	generation = records[0].lookup.Generation
 	for i, record := range records {
-		part := record.part()
-		if !record.live || part.ETag != wanted[i].ETag || len(record.detail.Segments) != 1 {
+		part := partOf(record.Content)
+		if !record.live || part.ETag != wanted[i].ETag || len(record.Detail.Segments) != 1 {
 			return c, nil, 0, fmt.Errorf("%w: part %d", ErrInvalidPart, wanted[i].Number)
 		}
 		if part.Size < MinPartSize && i < len(records)-1 {
 			return c, nil, 0, fmt.Errorf("%w: part %d", ErrPartTooSmall, part.Number)
 		}
 		parts = append(parts, part)
-		sums.Write(record.summary.MD5[:])
-		c.summary.Size += part.Size
-		c.detail.Segments = append(c.detail.Segments, record.detail.Segments[0])
+		sums.Write(record.Summary.MD5[:])
+		c.Summary.Size += part.Size
+		c.Detail.Segments = append(c.Detail.Segments, record.Detail.Segments[0])
 		generation = min(generation, record.lookup.Generation)
 	}
-	c.summary.MD5, c.summary.Parts = [16]byte(sums.Sum(nil)), uint16(len(parts))
+	c.Summary.MD5, c.Summary.Parts = [16]byte(sums.Sum(nil)), uint16(len(parts))
 	return c, parts, generation, nil
 }
 
@@ -211,7 +207,7 @@ func (g *Gateway) AbortUpload(ctx context.Context, bucket, key, id string) error
 	return nil
 }
 
-func names(entries []summary) []string {
+func names(entries []format.Summary) []string {
 	result := make([]string, len(entries))
 	for i, entry := range entries {
 		result[i] = entry.Name

@@ -2,9 +2,12 @@ package object
 
 import (
 	"context"
+	"encoding/hex"
 	"io"
+	"strconv"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/object/format"
 )
 
 // Stat finds the current version of an object.
@@ -13,7 +16,7 @@ func (g *Gateway) Stat(ctx context.Context, bucket, key string) (Object, error) 
 	if err != nil {
 		return Object{}, err
 	}
-	f, err := b.read(ctx, kindObject+key)
+	f, err := b.read(ctx, format.KindObject+key)
 	if err != nil {
 		return Object{}, err
 	}
@@ -24,9 +27,9 @@ func (g *Gateway) Stat(ctx context.Context, bucket, key string) (Object, error) 
 }
 
 func (f *found) object(key string) Object {
-	o := Object{Summary: f.summary.public(key), Attributes: f.detail.Attributes, WriteRange: f.writeRange, stored: f}
-	if f.summary.Parts > 0 {
-		for _, s := range f.detail.Segments {
+	o := Object{Summary: public(f.Summary, key), Attributes: f.Detail.Attributes, WriteRange: f.writeRange, stored: f}
+	if f.Summary.Parts > 0 {
+		for _, s := range f.Detail.Segments {
 			o.PartSizes = append(o.PartSizes, s.Size)
 		}
 	}
@@ -39,8 +42,8 @@ func (g *Gateway) Put(ctx context.Context, bucket, key string, attributes Attrib
 	if err != nil {
 		return Summary{}, err
 	}
-	c, err := b.write(ctx, write{name: kindObject + key, refusable: true, attributes: attributes, body: body})
-	return c.summary.public(key), err
+	c, err := b.write(ctx, write{name: format.KindObject + key, refusable: true, attributes: attributes, body: body})
+	return public(c.Summary, key), err
 }
 
 // Copy shares the source's blocks inside a bucket. Between buckets it moves the bytes, as blocks belong
@@ -55,12 +58,12 @@ func (g *Gateway) Copy(ctx context.Context, source Object, bucket, key string, a
 		body, stop := source.body(ctx, 0, source.Size)
 		defer stop()
 		// Its read may be shed. If its write could be too, it might use up a client's attempts.
-		c, err := b.write(ctx, write{name: kindObject + key, attributes: attributes, body: body})
-		return c.summary.public(key), err
+		c, err := b.write(ctx, write{name: format.KindObject + key, attributes: attributes, body: body})
+		return public(c.Summary, key), err
 	}
-	c := content{summary: from.summary, detail: detail{Attributes: attributes, Segments: from.detail.Segments}}
-	s, err := b.storeNaming(ctx, kindObject+key, c, from.lookup.Generation)
-	return s.public(key), err
+	c := format.Content{Summary: from.Summary, Detail: format.Detail{Attributes: attributes, Segments: from.Detail.Segments}}
+	s, err := b.storeNaming(ctx, format.KindObject+key, c, from.lookup.Generation)
+	return public(s, key), err
 }
 
 // Delete removes an object.
@@ -69,7 +72,7 @@ func (g *Gateway) Delete(ctx context.Context, bucket, key string) error {
 	if err != nil {
 		return err
 	}
-	return b.erase(ctx, kindObject+key)
+	return b.erase(ctx, format.KindObject+key)
 }
 
 // body streams a range of the object as the content of a write.
@@ -99,4 +102,12 @@ func (o Object) Locations() (locations []Location) {
 func (o Object) Version() (counter, tie uint64) {
 	v := o.stored.lookup.Record.Entry.Version
 	return v.Counter, v.Tie
+}
+
+func public(s format.Summary, key string) Summary {
+	etag := hex.EncodeToString(s.MD5[:])
+	if s.Parts > 0 {
+		etag += "-" + strconv.Itoa(int(s.Parts))
+	}
+	return Summary{Key: key, Size: s.Size, ETag: etag, Modified: s.Time()}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/object/format"
 )
 
 // Parts lists some of the parts stored so far.
@@ -13,14 +14,14 @@ func (g *Gateway) Parts(ctx context.Context, bucket, key, id string, after, most
 	if err != nil {
 		return Upload{}, nil, err
 	}
-	entries, err := b.first(ctx, kindPart+id, partName(id, after)[len(kindPart+id):], most)
+	entries, err := b.first(ctx, format.KindPart+id, partName(id, after)[len(format.KindPart+id):], most)
 	if err != nil {
 		return Upload{}, nil, err
 	}
 	// The upload is read last, so that parts which were removed with it are never shown as missing.
 	wanted := []string{uploadName(id, key)}
 	for _, entry := range entries {
-		if entry.notes == nil { // stored by an earlier release
+		if entry.Notes == nil { // stored by an earlier release
 			wanted = append(wanted, entry.Name)
 		}
 	}
@@ -34,16 +35,16 @@ func (g *Gateway) Parts(ctx context.Context, bucket, key, id string, after, most
 	}
 	parts := make([]Part, len(entries))
 	for i, entry := range entries {
-		c := content{summary: entry}
-		if entry.notes == nil {
+		c := format.Content{Summary: entry}
+		if entry.Notes == nil {
 			if records[0].live {
-				c = records[0].content
+				c = records[0].Content
 			}
 			records = records[1:]
-		} else if err := codec.Unmarshal(entry.notes, &c.detail.Attributes); err != nil {
+		} else if err := codec.Unmarshal(entry.Notes, &c.Detail.Attributes); err != nil {
 			return Upload{}, nil, explain(fmt.Errorf("malformed part: %w", err))
 		}
-		parts[i] = c.part()
+		parts[i] = partOf(c)
 	}
-	return upload.upload(), parts, nil
+	return uploadOf(upload.Content), parts, nil
 }

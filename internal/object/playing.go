@@ -7,12 +7,13 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/object/format"
 )
 
 const (
 	// Ranges from leastPlayed to mostPlayed bytes are followed. Shorter ones are too little evidence for
 	// fetching a whole block, and longer ones overlap their own blocks' transfers.
-	leastPlayed, mostPlayed = 128 << 10, 4 * plainBlock
+	leastPlayed, mostPlayed = 128 << 10, 4 * format.PlainBlock
 	// An object is being played after playSteps ranges that each went a little further, at most playGap
 	// apart. One such step is often chance. A long run survives one jump.
 	playSteps, playGap = 2, 20 * time.Second
@@ -63,17 +64,17 @@ func (ps *players) next(id block.UploadID) (offset, length int64) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if p, ok := ps.objects.Peek(id); ok && p.steps >= playSteps {
-		return p.end, playAhead * min(p.end-p.start, plainBlock)
+		return p.end, playAhead * min(p.end-p.start, format.PlainBlock)
 	}
 	return 0, 0
 }
 
 // follow notes a range of this version, and returns a function to call once that has been sent.
 func (f *found) follow(offset, length int64) (sent func()) {
-	if length < leastPlayed || length > mostPlayed || length >= f.summary.Size || len(f.detail.Segments) == 0 {
+	if length < leastPlayed || length > mostPlayed || length >= f.Summary.Size || len(f.Detail.Segments) == 0 {
 		return func() {}
 	}
-	g, id := f.bucket.g, f.detail.Segments[0].Upload
+	g, id := f.bucket.g, f.Detail.Segments[0].Upload
 	g.players.note(id, offset, length)
 	return func() {
 		for p := range f.pieces(g.players.next(id)) {

@@ -231,5 +231,13 @@ func (b *bucket) writable(ctx context.Context, version index.Version) (*policy, 
 
 // writes reports whether the policy lets this member write.
 func (b *bucket) writes(p *policy) bool {
-	return p.usable() == nil && b.mayWrite(p, b.g.member.Key())
+	return p.usable() == nil && (b.id.Owner == b.g.member.Key() || index.Allows(p.grants, b.g.member.Key(), true))
+}
+
+// newestKey changes whenever a member loses the right to write, and nobody can know it beforehand.
+func (p *policy) newestKey() seal.KeyID {
+	if p.due != nil {
+		return *p.due
+	}
+	return p.keyID()
 }

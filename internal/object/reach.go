@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/object/format"
 )
 
 const (
@@ -36,16 +37,18 @@ func (f *found) reachable(ctx context.Context, offset, length int64) error {
 // doubtful lists reads of one chunk from each run of a range's blocks whose required hosts all sleep.
 func (f *found) doubtful(offset, length int64) (reads []func() block.Read) {
 	asleep := map[block.Volume]bool{}
-	for _, s := range f.detail.Segments {
+	for _, s := range f.Detail.Segments {
 		from, to := max(offset, 0), min(offset+length, s.Size)
 		offset -= s.Size
-		for seq := from / plainBlock; from < to && seq*plainBlock < to; seq++ {
-			volume, last := s.volume(uint32(seq)), (seq+1)*plainBlock >= to
+		for seq := from / format.PlainBlock; from < to && seq*format.PlainBlock < to; seq++ {
+			volume, last := s.Volume(uint32(seq)), (seq+1)*format.PlainBlock >= to
 			if _, known := asleep[volume]; !known {
 				asleep[volume] = f.bucket.g.Blocks.Asleep(volume)
 			}
-			if asleep[volume] && (last || seq%probeEvery == probeEvery-1 || s.volume(uint32(seq+1)) != volume) {
-				reads = append(reads, func() block.Read { return s.piece(f.bucket.id.Partition(), max(from, seq*plainBlock), 1).read })
+			if asleep[volume] && (last || seq%probeEvery == probeEvery-1 || s.Volume(uint32(seq+1)) != volume) {
+				reads = append(reads, func() block.Read {
+					return pieceOf(s, f.bucket.id.Partition(), max(from, seq*format.PlainBlock), 1).read
+				})
 			}
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"iter"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
 )
 
@@ -25,9 +26,9 @@ type piece struct {
 func (f *found) pieces(offset, length int64) iter.Seq[piece] {
 	return func(yield func(piece) bool) {
 		partition := f.bucket.id.Partition()
-		for _, s := range f.detail.Segments {
+		for _, s := range f.Detail.Segments {
 			for length > 0 && offset < s.Size {
-				p := s.piece(partition, offset, length)
+				p := pieceOf(s, partition, offset, length)
 				if !yield(p) {
 					return
 				}
@@ -38,15 +39,15 @@ func (f *found) pieces(offset, length int64) iter.Seq[piece] {
 	}
 }
 
-func (s segment) piece(partition uint16, offset, length int64) piece {
-	seq := offset / plainBlock
-	size := int(min(s.Size-seq*plainBlock, plainBlock))
-	from := int(offset % plainBlock)
+func pieceOf(s format.Segment, partition uint16, offset, length int64) piece {
+	seq := offset / format.PlainBlock
+	size := int(min(s.Size-seq*format.PlainBlock, format.PlainBlock))
+	from := int(offset % format.PlainBlock)
 	keep := int(min(length, int64(size-from)))
-	p := piece{cipher: seal.NewContent(s.Key), firstChunk: seq * chunksPerBlock, skip: from % seal.PlainChunk, keep: keep}
+	p := piece{cipher: seal.NewContent(s.Key), firstChunk: seq * format.ChunksPerBlock, skip: from % seal.PlainChunk, keep: keep}
 	p.read = block.Read{
 		Block:     block.ID{Partition: partition, Upload: s.Upload, Seq: uint32(seq)},
-		Volume:    s.volume(uint32(seq)),
+		Volume:    s.Volume(uint32(seq)),
 		BlockSize: seal.SealedSize(size),
 		Offset:    from / seal.PlainChunk * seal.SealedChunk,
 	}

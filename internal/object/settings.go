@@ -3,10 +3,9 @@ package object
 import (
 	"context"
 	"strings"
-)
 
-// kindSetting starts the name of a record that holds one of a bucket's settings.
-const kindSetting = "s"
+	"keyroute.example/keyroute/internal/object/format"
+)
 
 // Setting implements Store.
 func (g *Gateway) Setting(ctx context.Context, bucket, name string) (string, error) {
@@ -14,11 +13,11 @@ func (g *Gateway) Setting(ctx context.Context, bucket, name string) (string, err
 	if err != nil {
 		return "", err
 	}
-	f, err := b.read(ctx, kindSetting+name)
+	f, err := b.read(ctx, format.KindSetting+name)
 	if err != nil || !f.live {
 		return "", err
 	}
-	return f.detail.Attributes[name], nil
+	return f.Detail.Attributes[name], nil
 }
 
 // Configure implements Store.
@@ -28,8 +27,8 @@ func (g *Gateway) Configure(ctx context.Context, bucket, name, value string) err
 		return err
 	}
 	if value == "" {
-		return b.erase(ctx, kindSetting+name)
+		return b.erase(ctx, format.KindSetting+name)
 	}
-	_, err = b.write(ctx, write{name: kindSetting + name, attributes: Attributes{name: value}, body: Body{Reader: strings.NewReader("")}})
+	_, err = b.write(ctx, write{name: format.KindSetting + name, attributes: Attributes{name: value}, body: Body{Reader: strings.NewReader("")}})
 	return err
 }

@@ -9,6 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -48,13 +49,6 @@ func (o *Offer) UnmarshalCBOR(data []byte) error {
 	}
 	type keyed Offer
 	return codec.Unmarshal(data, (*keyed)(o))
-}
-
-// share is what a member's catalog says of another member's bucket.
-type share struct {
-	Shared *index.Bucket `cbor:"3,keyasint,omitempty"`
-	Names  *seal.NameKey `cbor:"5,keyasint,omitempty"` // so that a first request need not wait for the policy
-	Link   *seal.Key     `cbor:"6,keyasint,omitempty"`
 }
 
 // Share lets a member read a bucket, or also write to it. With index.Everyone, it lets in whoever is a member
@@ -148,22 +142,23 @@ func (g *Gateway) Accept(ctx context.Context, offer Offer) (string, error) {
 	if !isSharedName(name) {
 		return "", fmt.Errorf("%q is not a bucket name", offer.Name)
 	}
-	earlier, err := g.catalog.read(ctx, kindBucket+name)
+	earlier, err := g.catalog.read(ctx, format.KindBucket+name)
 	if err != nil {
 		return "", err
 	}
-	if earlier.live && (earlier.detail.Shared == nil || *earlier.detail.Shared != offer.Bucket) {
+	if earlier.live && (earlier.Detail.Shared == nil || *earlier.Detail.Shared != offer.Bucket) {
 		return "", ErrBucketExists
 	}
-	s := share{Shared: &offer.Bucket, Link: cmp.Or(offer.Link, earlier.detail.Link)}
-	b := &bucket{g: g, id: offer.Bucket}
+	s := format.Share{Shared: &offer.Bucket, Link: cmp.Or(offer.Link, earlier.Detail.Link)}
+	b := &bucket{g: g}
+	b.identify(offer.Bucket)
 	b.share.Store(new(s))
 	p, err := b.existing(ctx, index.Version{})
 	if err != nil {
 		return "", err
 	}
 	s.Names = new(p.keys.NameKey())
-	if err := g.catalog.store(ctx, kindBucket+name, content{detail: detail{share: s}}); err != nil {
+	if err := g.catalog.store(ctx, format.KindBucket+name, format.Content{Detail: format.Detail{Share: s}}); err != nil {
 		return "", err
 	}
 	b.sharedAs = name
@@ -176,19 +171,19 @@ func (g *Gateway) sharedBucket(ctx context.Context, name string) (*bucket, error
 	if err := b.loadShare(ctx); err != nil {
 		return nil, err
 	}
-	b.id = *b.share.Load().Shared
+	b.identify(*b.share.Load().Shared)
 	return b, nil
 }
 
 func (b *bucket) loadShare(ctx context.Context) error {
-	f, err := b.g.catalog.read(ctx, kindBucket+b.sharedAs)
+	f, err := b.g.catalog.read(ctx, format.KindBucket+b.sharedAs)
 	if err != nil {
 		return err
 	}
-	if !f.live || f.detail.Shared == nil {
+	if !f.live || f.Detail.Shared == nil {
 		return ErrNoBucket
 	}
-	b.share.Store(&f.detail.share)
+	b.share.Store(&f.Detail.Share)
 	return nil
 }
 

@@ -6,6 +6,9 @@ import (
 	"errors"
 	"io"
 	"time"
+
+	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/object/listing"
 )
 
 // Limits, which are S3's.
@@ -13,7 +16,7 @@ const (
 	MaxKey      = 1024
 	MaxParts    = 10000
 	MinPartSize = 5 << 20
-	MaxPutSize  = 5 << 30
+	MaxPutSize  = format.MaxSegment
 )
 
 // Errors with a meaning in S3. Store returns them wrapped, with the cause in the message.
@@ -48,7 +51,7 @@ type Summary struct {
 }
 
 // Attributes are headers kept with an object, by lower-case name: content-type, x-amz-meta-* and so on.
-type Attributes map[string]string
+type Attributes = format.Attributes
 
 // Object is one version of an object.
 type Object struct {
@@ -74,11 +77,7 @@ type Body struct {
 }
 
 // Query selects a page of a listing.
-type Query struct {
-	Prefix, Delimiter string
-	After             string // keys and common prefixes up to and including this one are skipped
-	Max               int
-}
+type Query = listing.Query
 
 // Page is part of a listing, in byte order.
 type Page struct {

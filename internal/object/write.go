@@ -14,13 +14,11 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
 )
 
 const (
-	chunksPerBlock = block.MaxSize / block.ChunkSize
-	plainBlock     = chunksPerBlock * seal.PlainChunk
-
 	// writeAhead keeps the uplink busy while earlier blocks are passed on and fsynced.
 	writeAhead = 6
 	// writeCost is in blocks: one on its way out is held sealed, and again in the message that carries it.
@@ -41,30 +39,30 @@ type write struct {
 }
 
 // write stores the blocks and then the record. Nothing is visible until the whole body has been checked.
-func (b *bucket) write(ctx context.Context, w write) (content, error) {
+func (b *bucket) write(ctx context.Context, w write) (format.Content, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	s := segment{Upload: block.NewUploadID(b.g.Device), Key: seal.NewKey(), Size: w.body.Size}
+	s := format.Segment{Upload: block.NewUploadID(b.g.Device), Key: seal.NewKey(), Size: w.body.Size}
 	u := &writing{bucket: b, write: w, segment: s, abandon: cancel}
 	if err := u.begin(ctx); err != nil {
-		return content{}, err
+		return format.Content{}, err
 	}
 	err := u.storeBlocks(ctx)
 	if err = cmp.Or(u.reserving.Wait(), err); err != nil { // a refusal is why the blocks were cancelled
-		return content{}, err
+		return format.Content{}, err
 	}
 	if current := u.slot.Generation; u.only != nil && u.generation != current && u.generation != current-1 {
 		if err := u.storeAgain(ctx, current); err != nil {
-			return content{}, err
+			return format.Content{}, err
 		}
 	}
 	if u.slot.age() > freshVersion {
 		if err := u.reserve(ctx); err != nil {
-			return content{}, err
+			return format.Content{}, err
 		}
 	}
-	u.content.detail.Segments = []segment{u.segment}
-	u.content.summary, err = u.slot.commit(ctx, u.content, u.generation)
+	u.content.Detail.Segments = []format.Segment{u.segment}
+	u.content.Summary, err = u.slot.commit(ctx, u.content, u.generation)
 	return u.content, err
 }
 
@@ -75,12 +73,12 @@ type writing struct {
 	bucket  *bucket
 	abandon func()
 
-	segment    segment
+	segment    format.Segment
 	blocks     block.Upload // nil for an empty body
 	generation uint64       // that the blocks are stored under
 	only       []byte       // the sealed body, if it is one block
 
-	content   content // set once the body has ended
+	content   format.Content // set once the body has ended
 	reserving errgroup.Group
 	slot      *slot // set once reserving has ended well
 }
@@ -93,7 +91,7 @@ func (u *writing) begin(ctx context.Context) error {
 		return nil
 	}
 	u.open(ctx)
-	if p := b.policy.Load(); u.segment.Size > plainBlock || u.upload != "" || p == nil || !b.writes(p) || !b.knowsGeneration() {
+	if p := b.policy.Load(); u.segment.Size > format.PlainBlock || u.upload != "" || p == nil || !b.writes(p) || !b.knowsGeneration() {
 		if err := u.check(ctx); err != nil {
 			return err
 		}
@@ -147,7 +145,7 @@ func (u *writing) reserve(ctx context.Context) (err error) {
 // storeBlocks reads the body only as fast as its blocks are acknowledged.
 func (u *writing) storeBlocks(ctx context.Context) error {
 	s := &u.segment
-	ahead := newWindow(ctx, u.bucket.g.spare, writeAhead, writeCost, func(run volumeRun) error {
+	ahead := newWindow(ctx, u.bucket.g.spare, writeAhead, writeCost, func(run format.VolumeRun) error {
 		if len(s.Volumes) == 0 || s.Volumes[len(s.Volumes)-1].Volume != run.Volume {
 			s.Volumes = append(s.Volumes, run)
 		}
@@ -156,20 +154,20 @@ func (u *writing) storeBlocks(ctx context.Context) error {
 	defer ahead.close()
 	cipher, sum := seal.NewContent(s.Key), md5.New()
 	body := io.TeeReader(u.body.Reader, sum)
-	for seq, left := uint32(0), s.Size; left > 0; seq, left = seq+1, left-plainBlock {
+	for seq, left := uint32(0), s.Size; left > 0; seq, left = seq+1, left-format.PlainBlock {
 		if err := ahead.reserve(); err != nil {
 			return err
 		}
-		data, err := sealBlock(cipher, seq, body, int(min(left, plainBlock)))
+		data, err := sealBlock(cipher, seq, body, int(min(left, format.PlainBlock)))
 		if err != nil {
 			return fmt.Errorf("reading the body: %w", err)
 		}
-		if s.Size <= plainBlock {
+		if s.Size <= format.PlainBlock {
 			u.only = data
 		}
-		ahead.start(func(ctx context.Context) (volumeRun, error) {
+		ahead.start(func(ctx context.Context) (format.VolumeRun, error) {
 			volume, err := u.blocks.Put(ctx, seq, u.generation, data)
-			return volumeRun{First: seq, Volume: volume}, explain(err)
+			return format.VolumeRun{First: seq, Volume: volume}, explain(err)
 		})
 	}
 	if n, err := io.ReadFull(body, make([]byte, 1)); n > 0 || !errors.Is(err, io.EOF) {
@@ -189,7 +187,7 @@ func (u *writing) endBody(ctx context.Context, md5 [16]byte) (err error) {
 			return err
 		}
 	}
-	u.content = content{summary: summary{Size: u.segment.Size, MD5: md5}, detail: detail{Attributes: merged(u.attributes, more)}}
+	u.content = format.Content{Summary: format.Summary{Size: u.segment.Size, MD5: md5}, Detail: format.Detail{Attributes: merged(u.attributes, more)}}
 	u.reserving.Go(func() error {
 		err := u.reserve(ctx)
 		if err != nil {
@@ -207,13 +205,13 @@ func (u *writing) storeAgain(ctx context.Context, generation uint64) error {
 	u.segment.Upload, u.generation = block.NewUploadID(u.bucket.g.Device), generation
 	u.open(ctx)
 	volume, err := u.blocks.Put(ctx, 0, generation, u.only)
-	u.segment.Volumes = []volumeRun{{Volume: volume}}
+	u.segment.Volumes = []format.VolumeRun{{Volume: volume}}
 	return explain(err)
 }
 
 func sealBlock(cipher seal.Content, seq uint32, body io.Reader, size int) ([]byte, error) {
 	data := make([]byte, seal.SealedSize(size))
-	for i, rest := int64(seq)*chunksPerBlock, data; len(rest) > 0; i++ {
+	for i, rest := int64(seq)*format.ChunksPerBlock, data; len(rest) > 0; i++ {
 		chunk := rest[:min(len(rest), seal.SealedChunk)]
 		if _, err := io.ReadFull(body, chunk[:len(chunk)-seal.Overhead]); errors.Is(err, io.EOF) {
 			return nil, io.ErrUnexpectedEOF

@@ -1,10 +1,11 @@
-package object
+// Package format says what a bucket's records hold, and seals and opens them.
+package format
 
 import (
-	"encoding/hex"
+	"encoding/binary"
 	"errors"
 	"fmt"
-	"strconv"
+	"slices"
 	"strings"
 	"time"
 
@@ -18,16 +19,27 @@ import (
 
 // A record's name starts with its kind, so that one sorted index holds them all apart.
 const (
-	kindBucket = "b" // + bucket name, in the catalog
-	kindObject = "o" // + key
-	kindPart   = "p" // + upload id + part number
-	kindUpload = "u" // + upload id + key
+	KindBucket  = "b" // + bucket name, in the catalog
+	KindObject  = "o" // + key
+	KindPart    = "p" // + upload id + part number
+	KindUpload  = "u" // + upload id + key
+	KindSetting = "s" // + the name of one of the bucket's settings
 )
+
+// How an upload's bytes are cut into blocks.
+const (
+	ChunksPerBlock = block.MaxSize / block.ChunkSize
+	PlainBlock     = ChunksPerBlock * seal.PlainChunk
+	MaxSegment     = 5 << 30
+)
+
+// Attributes are headers, by lower-case name.
+type Attributes map[string]string
 
 var errInconsistent = errors.New("a record contradicts its own name or size")
 
-// summary is the plaintext of index.Entry.Summary.
-type summary struct {
+// Summary is the plaintext of index.Entry.Summary.
+type Summary struct {
 	_        struct{} `cbor:",toarray"`
 	Name     string
 	Size     int64
@@ -35,58 +47,53 @@ type summary struct {
 	Parts    uint16 // zero unless it was a multipart upload
 	Modified int64  // Unix milliseconds, for display only
 
-	// notes follow the array. They repeat what a listing needs of the detail: a part's attributes, or a small object's location.
-	notes []byte
+	// Notes follow the array. They repeat what a listing needs of the detail: a part's attributes, or a small object's location.
+	Notes []byte `cbor:"-"`
 }
 
-func (s summary) encode() []byte { return append(codec.Marshal(s), s.notes...) }
+// Encode returns the plaintext.
+func (s Summary) Encode() []byte { return append(codec.Marshal(s), s.Notes...) }
 
-// decodeSummary reverses encode, and ignores any padding.
-func decodeSummary(plain []byte) (s summary, err error) {
+// DecodeSummary reverses Encode, and ignores any padding.
+func DecodeSummary(plain []byte) (s Summary, err error) {
 	rest, err := codec.UnmarshalFirst(plain, &s)
 	if err == nil && len(rest) > 0 && rest[0] != 0 {
 		var padding []byte
 		padding, err = codec.UnmarshalFirst(rest, new(cbor.RawMessage))
-		s.notes = rest[:len(rest)-len(padding)]
+		s.Notes = rest[:len(rest)-len(padding)]
 	}
 	return s, err
 }
 
-func (s summary) public(key string) Summary {
-	etag := hex.EncodeToString(s.MD5[:])
-	if s.Parts > 0 {
-		etag += "-" + strconv.Itoa(int(s.Parts))
-	}
-	return Summary{Key: key, Size: s.Size, ETag: etag, Modified: s.time()}
-}
+// Time is when the record was written.
+func (s Summary) Time() time.Time { return time.UnixMilli(s.Modified).UTC() }
 
-func (s summary) time() time.Time { return time.UnixMilli(s.Modified).UTC() }
-
-// detail is the plaintext of index.Record.Detail.
-type detail struct {
+// Detail is the plaintext of index.Record.Detail.
+type Detail struct {
 	Attributes Attributes  `cbor:"1,keyasint,omitempty"`
-	Segments   []segment   `cbor:"2,keyasint,omitempty"` // one, or one for each part
-	Completed  *completion `cbor:"4,keyasint,omitempty"` // on the tombstone of a multipart upload
-	share                  // in the catalog
+	Segments   []Segment   `cbor:"2,keyasint,omitempty"` // one, or one for each part
+	Completed  *Completion `cbor:"4,keyasint,omitempty"` // on the tombstone of a multipart upload
+	Share                  // in the catalog
 }
 
-// segment is the bytes of one upload.
-type segment struct {
+// Segment is the bytes of one upload.
+type Segment struct {
 	_       struct{} `cbor:",toarray"`
 	Upload  block.UploadID
 	Key     seal.Key
 	Size    int64
-	Volumes []volumeRun
+	Volumes []VolumeRun
 }
 
-// volumeRun says that blocks from First up to the next run are in one volume.
-type volumeRun struct {
+// VolumeRun says that blocks from First up to the next run are in one volume.
+type VolumeRun struct {
 	_      struct{} `cbor:",toarray"`
 	First  uint32
 	Volume block.Volume
 }
 
-func (s segment) volume(seq uint32) (v block.Volume) {
+// Volume says where a block is.
+func (s Segment) Volume(seq uint32) (v block.Volume) {
 	for _, run := range s.Volumes {
 		if run.First <= seq {
 			v = run.Volume
@@ -95,11 +102,11 @@ func (s segment) volume(seq uint32) (v block.Volume) {
 	return v
 }
 
-// content is a record in the clear.
-type content struct {
-	summary summary
-	detail  detail
-	deleted bool
+// Content is a record in the clear.
+type Content struct {
+	Summary Summary
+	Detail  Detail
+	Deleted bool
 }
 
 // place binds a sealed field to its record, so that a host can move it to no other name or version,
@@ -109,22 +116,23 @@ func place(entry index.Entry, field string) []byte {
 	return codec.Marshal(entry)
 }
 
-func sealRecord(keys *seal.Bucket, id seal.KeyID, version index.Version, c content) (index.Record, error) {
-	entry := index.Entry{Name: keys.Name(c.summary.Name), Version: version, Deleted: c.deleted}
+// Seal makes the record that hosts keep.
+func Seal(keys *seal.Bucket, id seal.KeyID, version index.Version, c Content) (index.Record, error) {
+	entry := index.Entry{Name: keys.Name(c.Summary.Name), Version: version, Deleted: c.Deleted}
 	record := index.Record{Entry: entry}
-	if strings.HasPrefix(c.summary.Name, kindPart) {
-		c.summary.notes = codec.Marshal(c.detail.Attributes)
+	if strings.HasPrefix(c.Summary.Name, KindPart) {
+		c.Summary.Notes = codec.Marshal(c.Detail.Attributes)
 	} else {
-		c.summary.notes = c.location()
+		c.Summary.Notes = c.location()
 	}
 	var err error
-	if record.Entry.Summary, err = keys.Seal(id, place(entry, "summary"), c.summary.encode()); err != nil {
+	if record.Entry.Summary, err = keys.Seal(id, place(entry, "summary"), c.Summary.Encode()); err != nil {
 		return record, err
 	}
-	if record.Detail, err = keys.Seal(id, place(entry, "detail"), codec.Marshal(c.detail)); err != nil {
+	if record.Detail, err = keys.Seal(id, place(entry, "detail"), codec.Marshal(c.Detail)); err != nil {
 		return record, err
 	}
-	for _, s := range c.detail.Segments {
+	for _, s := range c.Detail.Segments {
 		if s.Size > 0 {
 			record.Uploads = append(record.Uploads, s.Upload)
 		}
@@ -132,18 +140,19 @@ func sealRecord(keys *seal.Bucket, id seal.KeyID, version index.Version, c conte
 	return record, nil
 }
 
-func openRecord(keys *seal.Bucket, record index.Record) (content, error) {
-	c := content{deleted: record.Entry.Deleted}
+// Open reverses Seal.
+func Open(keys *seal.Bucket, record index.Record) (Content, error) {
+	c := Content{Deleted: record.Entry.Deleted}
 	var err error
-	if c.summary, err = openSummary(keys, record.Entry); err != nil {
+	if c.Summary, err = OpenSummary(keys, record.Entry); err != nil {
 		return c, err
 	}
-	if err = openField(keys, place(record.Entry, "detail"), record.Detail, &c.detail); err != nil {
+	if err = OpenField(keys, place(record.Entry, "detail"), record.Detail, &c.Detail); err != nil {
 		return c, err
 	}
-	left := c.summary.Size
-	for _, s := range c.detail.Segments {
-		if left -= s.Size; s.Size < 0 || s.Size > MaxPutSize {
+	left := c.Summary.Size
+	for _, s := range c.Detail.Segments {
+		if left -= s.Size; s.Size < 0 || s.Size > MaxSegment {
 			return c, errInconsistent
 		}
 	}
@@ -153,19 +162,21 @@ func openRecord(keys *seal.Bucket, record index.Record) (content, error) {
 	return c, nil
 }
 
-func openSummary(keys *seal.Bucket, entry index.Entry) (summary, error) {
+// OpenSummary opens the part of a record that a listing needs.
+func OpenSummary(keys *seal.Bucket, entry index.Entry) (Summary, error) {
 	plain, err := keys.Open(place(entry, "summary"), entry.Summary)
 	if err != nil {
-		return summary{}, fmt.Errorf("a record does not open: %w", err)
+		return Summary{}, fmt.Errorf("a record does not open: %w", err)
 	}
-	s, err := decodeSummary(plain)
+	s, err := DecodeSummary(plain)
 	if err == nil && (keys.Name(s.Name) != entry.Name || s.Size < 0) {
 		err = errInconsistent
 	}
 	return s, err
 }
 
-func openField(keys *seal.Bucket, place, sealed []byte, into any) error {
+// OpenField opens and decodes a sealed value.
+func OpenField(keys *seal.Bucket, place, sealed []byte, into any) error {
 	plain, err := keys.Open(place, sealed)
 	if err == nil {
 		_, err = codec.UnmarshalFirst(plain, into)
@@ -174,4 +185,40 @@ func openField(keys *seal.Bucket, place, sealed []byte, into any) error {
 		return fmt.Errorf("a record does not open: %w", err)
 	}
 	return nil
+}
+
+// Share is what a member's catalog says of another member's bucket.
+type Share struct {
+	Shared *index.Bucket `cbor:"3,keyasint,omitempty"`
+	Names  *seal.NameKey `cbor:"5,keyasint,omitempty"` // so that a first request need not wait for the policy
+	Link   *seal.Key     `cbor:"6,keyasint,omitempty"`
+}
+
+// Completion lets a repeated CompleteUpload answer as the first did.
+type Completion struct {
+	_      struct{} `cbor:",toarray"`
+	Parts  [32]byte // hash of the request's list of parts
+	Result Summary
+}
+
+const locationSize = len(block.UploadID{}) + len(seal.Key{}) + 2
+
+// location encodes where an object of one block is, and is nil for any other. A larger one gains little from it.
+func (c Content) location() []byte {
+	if len(c.Detail.Segments) != 1 || c.Summary.Size == 0 || c.Summary.Size > PlainBlock {
+		return nil
+	}
+	s := c.Detail.Segments[0]
+	return codec.Marshal(binary.BigEndian.AppendUint16(slices.Concat(s.Upload[:], s.Key[:]), uint16(s.Volume(0))))
+}
+
+// Located reverses location. It returns nothing if the summary has none.
+func Located(s Summary) Content {
+	var raw []byte
+	if codec.Unmarshal(s.Notes, &raw) != nil || len(raw) != locationSize || s.Size <= 0 || s.Size > PlainBlock {
+		return Content{}
+	}
+	only := Segment{Upload: block.UploadID(raw), Key: seal.Key(raw[len(block.UploadID{}):]), Size: s.Size}
+	only.Volumes = []VolumeRun{{Volume: block.Volume(binary.BigEndian.Uint16(raw[locationSize-2:]))}}
+	return Content{Summary: s, Detail: Detail{Segments: []Segment{only}}}
 }

@@ -1,4 +1,4 @@
-package object
+package listing
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/snapshot"
+	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/object/sorted"
 	"keyroute.example/keyroute/internal/seal"
 )
@@ -27,7 +28,7 @@ const (
 // replica is a sorted copy of all a bucket's records. A gateway makes one only for a large bucket with no snapshot
 // that it can use: to make the snapshot, or to list the bucket until a writer does.
 type replica struct {
-	bucket *bucket
+	bucket *Bucket
 	rounds rounds
 	// These are used only inside a round. The index passes each entry once, so they outlive one that fails.
 	cursor   index.Cursor
@@ -49,11 +50,11 @@ type listed struct {
 }
 
 // replicate returns the bucket's replica, which may be empty. The caller has a turn.
-func (b *bucket) replicate() *replica {
+func (b *Bucket) replicate() *replica {
 	byName := func(a, b *listed) bool { return a.Name < b.Name }
 	r := &replica{bucket: b, names: map[index.Name]*listed{}, live: btree.NewG(treeDegree, byName)}
-	for !b.listing.replica.CompareAndSwap(nil, r) {
-		if earlier := b.listing.replica.Load(); earlier != nil {
+	for !b.replica.CompareAndSwap(nil, r) {
+		if earlier := b.replica.Load(); earlier != nil {
 			return earlier
 		}
 	}
@@ -61,21 +62,21 @@ func (b *bucket) replicate() *replica {
 }
 
 // copyInTurn fills a replica in the background, unless another gateway is doing so. If all did at once, none would finish.
-func (b *bucket) copyInTurn() {
-	if !b.listing.copying.CompareAndSwap(false, true) {
+func (b *Bucket) copyInTurn() {
+	if !b.copying.CompareAndSwap(false, true) {
 		return
 	}
 	go func() {
-		defer b.listing.copying.Store(false)
+		defer b.copying.Store(false)
 		ctx, cancel := context.WithTimeout(context.Background(), backgroundLimit)
 		defer cancel()
-		end, err := b.g.Index.TakeTurn(ctx, b.id, false)
+		end, err := b.shared.index.TakeTurn(ctx, b.id, false)
 		if end != nil {
 			defer end()
 			err = b.replicate().follow(ctx)
 		}
 		if err != nil {
-			b.g.Log.Debug("could not read a bucket's records", "error", err)
+			b.shared.log.Debug("could not read a bucket's records", "error", err)
 		}
 	}()
 }
@@ -93,29 +94,28 @@ func (r *replica) follow(ctx context.Context) error {
 // majority, and a concurrent listing must not show them.
 func (r *replica) fetchChanges(ctx context.Context) error {
 	b := r.bucket
-	keys, err := b.keys(ctx, index.Version{})
+	access, err := b.source.Access(ctx, b.last.Load().Policy)
 	if err != nil {
 		return err
 	}
 	var policy index.Version
-	r.cursor, policy, err = b.g.Index.Changes(ctx, b.id, r.cursor, func(entries []index.Entry) error {
+	r.cursor, policy, err = b.shared.index.Changes(ctx, b.id, r.cursor, func(entries []index.Entry) error {
 		for _, entry := range entries {
-			r.open(keys, entry)
+			r.open(access.Keys, entry)
 		}
 		return nil
 	})
 	if err != nil {
-		return explain(err)
+		return err
 	}
 	if err := r.reread(ctx); err != nil {
 		return err
 	}
-	p, err := b.current(ctx, policy)
-	if err != nil {
+	if access, err = b.source.Access(ctx, policy); err != nil {
 		return err
 	}
 	for _, l := range r.news {
-		if l.version.Counter < p.floor { // it ended when the bucket was deleted
+		if l.version.Counter < access.Floor { // it ended when the bucket was deleted
 			l.Entry = sorted.Entry{}
 		}
 	}
@@ -126,15 +126,15 @@ func (r *replica) fetchChanges(ctx context.Context) error {
 
 func (r *replica) open(keys *seal.Bucket, entry index.Entry) {
 	if entry.Name.Guarded() || entry.Version.IsZero() {
-		r.news = append(r.news, listedOf(entry, summary{}, false))
-	} else if s, err := openSummary(keys, entry); err == nil {
+		r.news = append(r.news, listedOf(entry, format.Summary{}, false))
+	} else if s, err := format.OpenSummary(keys, entry); err == nil {
 		r.news = append(r.news, listedOf(entry, s, !entry.Deleted))
 	} else {
 		r.unopened = append(r.unopened, entry.Name)
 	}
 }
 
-func listedOf(entry index.Entry, s summary, live bool) *listed {
+func listedOf(entry index.Entry, s format.Summary, live bool) *listed {
 	l := &listed{hash: entry.Name, version: entry.Version}
 	if live {
 		l.Entry = entryOf(s, false)
@@ -147,12 +147,12 @@ func listedOf(entry index.Entry, s summary, live bool) *listed {
 func (r *replica) reread(ctx context.Context) error {
 	results := make([]*listed, len(r.unopened))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelCalls)
+	group.SetLimit(parallelReads)
 	for i, name := range r.unopened {
 		group.Go(func() error {
-			f, err := r.bucket.fetch(ctx, name, nil)
+			read, err := r.bucket.source.Read(ctx, name)
 			if err == nil {
-				results[i] = listedOf(index.Entry{Name: name, Version: f.lookup.Record.Entry.Version}, f.summary, f.live)
+				results[i] = listedOf(index.Entry{Name: name, Version: read.Version}, read.Summary, read.Live)
 			}
 			return err
 		})
@@ -193,12 +193,12 @@ func (r *replica) apply(changes []*listed) {
 }
 
 // next is a seeker.
-func (r *replica) next(ctx context.Context, from string) (summary, bool, error) {
+func (r *replica) next(ctx context.Context, from string) (format.Summary, bool, error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	e, found, err := frozen{live: r.live}.entry(ctx, from)
 	if !found {
-		return summary{}, false, err
+		return format.Summary{}, false, err
 	}
 	s, err := summaryOf(e)
 	return s, err == nil, err
@@ -264,7 +264,7 @@ func (r *rounds) join(ctx context.Context, work func() error) error {
 	case <-mine.done:
 		return mine.err
 	case <-ctx.Done():
-		return explain(ctx.Err())
+		return ctx.Err()
 	}
 }
 

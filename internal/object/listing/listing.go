@@ -1,14 +1,13 @@
-package object
+package listing
 
 import (
 	"context"
 	"errors"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/object/sorted"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/budget"
@@ -18,52 +17,43 @@ const (
 	// snapshotPatience is how long a listing waits for a snapshot that it can use, before it asks to read all
 	// the bucket's records instead. Seats copy a snapshot, and writers bring one up to date, in less.
 	snapshotPatience = 3 * time.Second
+	// mostAhead bounds the entries that a first fetch is made for.
+	mostAhead = 10_000
 	// lostMemory is how long a gateway avoids snapshots whose pages it could not get.
 	lostMemory = 10 * time.Minute
 )
 
 var snapshotPolls = budget.Backoff{First: 10 * time.Millisecond, Max: time.Second}
 
-// listing is what a gateway remembers in order to list a bucket. None of it grows with the bucket, but for
-// replica, which it has only while the bucket has no snapshot that it can use.
-type listing struct {
-	last      atomic.Pointer[index.Delta]
-	replica   atomic.Pointer[replica]
-	locations locations
-	// Each is set while that work is under way or due.
-	tidying, copying atomic.Bool
+// seeker returns the first live record whose name is from or later. from never goes back.
+type seeker func(ctx context.Context, from string) (s format.Summary, found bool, err error)
 
-	mu         sync.Mutex
-	lostSeries uint64
-	lostAt     time.Time
+// Query selects a page of a listing.
+type Query struct {
+	Prefix, Delimiter string
+	After             string // keys and common prefixes up to and including this one are skipped
+	Max               int
 }
 
-// seeker returns the first live record whose name is from or later. from never goes back.
-type seeker func(ctx context.Context, from string) (s summary, found bool, err error)
+// Page is part of a listing, in byte order.
+type Page struct {
+	Objects   []format.Summary
+	Prefixes  []string
+	Truncated bool
+	Next      string // the After of the following page
+}
 
-// List returns a page that reflects every write acknowledged before the call.
-func (g *Gateway) List(ctx context.Context, name string, query Query) (page Page, err error) {
-	b, err := g.open(ctx, name)
-	if err != nil {
-		return Page{}, err
-	}
-	err = b.walk(ctx, kindObject, query, func(next seeker) (err error) {
-		page, err = pageOf(ctx, next, query)
+// Page answers a query for objects.
+func (b *Bucket) Page(ctx context.Context, q Query) (page Page, err error) {
+	err = b.walk(ctx, format.KindObject, q, func(next seeker) (err error) {
+		page, err = pageOf(ctx, next, q)
 		return err
 	})
-	if err == nil {
-		b.hasUploads.Store(true) // a sweep finds out
-	}
 	return page, err
 }
 
-// under returns all live records whose names have a prefix.
-func (b *bucket) under(ctx context.Context, prefix string) ([]summary, error) {
-	return b.first(ctx, prefix, "", 1<<30)
-}
-
-// first returns the first live records whose names have a prefix, and go on with something later than after.
-func (b *bucket) first(ctx context.Context, prefix, after string, most int) (records []summary, err error) {
+// First returns the first live records whose names have a prefix, and go on with something later than after.
+func (b *Bucket) First(ctx context.Context, prefix, after string, most int) (records []format.Summary, err error) {
 	err = b.walk(ctx, prefix, Query{After: after, Max: most}, func(next seeker) error {
 		records = nil
 		for from := startOf(prefix, Query{After: after}); len(records) < most; {
@@ -75,27 +65,24 @@ func (b *bucket) first(ctx context.Context, prefix, after string, most int) (rec
 		}
 		return nil
 	})
-	if len(records) > 0 && (strings.HasPrefix(prefix, kindUpload) || strings.HasPrefix(prefix, kindPart)) {
-		b.hasUploads.Store(true)
-	}
 	return records, err
 }
 
 // walk gives read the bucket's records, with every write acknowledged before the call. It may start read
 // again. kind and q say what read will ask for.
-func (b *bucket) walk(ctx context.Context, kind string, q Query, read func(seeker) error) error {
-	l, began := &b.listing, time.Now()
+func (b *Bucket) walk(ctx context.Context, kind string, q Query, read func(seeker) error) error {
+	began := time.Now()
 	for polls, losses := 1, 0; ; polls++ {
 		v, err := b.look(ctx, false)
 		if err != nil {
 			return err
 		}
-		if v.writer && (!v.complete() || v.untidy()) {
+		if v.access.Writer && (!v.complete() || v.untidy()) {
 			b.tidyAfter(0)
 		}
 		if v.complete() {
-			l.replica.Store(nil)
-			l.locations.view.Store(v)
+			b.replica.Store(nil)
+			b.locations.view.Store(v)
 			next, err := v.seeker(ctx, kind, q)
 			if err == nil {
 				err = read(next)
@@ -105,21 +92,21 @@ func (b *bucket) walk(ctx context.Context, kind string, q Query, read func(seeke
 			}
 			// The first time, the snapshot may only have been replaced.
 			if losses++; losses > 1 {
-				l.lose(v.Series)
+				b.lose(v.Series)
 			}
 			continue
 		}
-		if r := l.replica.Load(); r != nil {
+		if r := b.replica.Load(); r != nil {
 			if err := r.follow(ctx); err != nil {
 				return err
 			}
 			return read(r.next)
 		}
-		if time.Since(began) >= snapshotPatience || !v.writer && v.needsWriter() {
+		if time.Since(began) >= snapshotPatience || !v.access.Writer && v.needsWriter() {
 			b.copyInTurn()
 		}
 		if !wake.After(ctx, snapshotPolls.After(polls)) {
-			return explain(ctx.Err())
+			return ctx.Err()
 		}
 	}
 }
@@ -128,16 +115,16 @@ func isLoss(err error) bool {
 	return errors.Is(err, index.ErrLost) || errors.Is(err, sorted.ErrDamaged)
 }
 
-func (l *listing) lose(series uint64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.lostSeries, l.lostAt = series, time.Now()
+func (b *Bucket) lose(series uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.lostSeries, b.lostAt = series, time.Now()
 }
 
-func (l *listing) lost(series uint64) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.lostSeries == series && time.Since(l.lostAt) < lostMemory
+func (b *Bucket) lost(series uint64) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.lostSeries == series && time.Since(b.lostAt) < lostMemory
 }
 
 // startOf is the least name that a query can return.
@@ -151,7 +138,7 @@ func startOf(kind string, q Query) string {
 // planOf says which pages a query can do without: those past its prefix, and those inside one common prefix.
 func planOf(kind string, q Query) sorted.Plan {
 	prefix := kind + q.Prefix
-	return sorted.Plan{Entries: min(q.Max, MaxParts), Skips: func(first, limit string) bool {
+	return sorted.Plan{Entries: min(q.Max, mostAhead), Skips: func(first, limit string) bool {
 		if !strings.HasPrefix(first, prefix) {
 			return first > prefix
 		}
@@ -162,15 +149,15 @@ func planOf(kind string, q Query) sorted.Plan {
 
 // pageOf answers a query. It seeks past each common prefix, so its cost follows the page, not the bucket.
 func pageOf(ctx context.Context, next seeker, q Query) (page Page, err error) {
-	for from := startOf(kindObject, q); q.Max > 0; {
+	for from := startOf(format.KindObject, q); q.Max > 0; {
 		s, found, err := next(ctx, from)
-		if err != nil || !found || !strings.HasPrefix(s.Name, kindObject+q.Prefix) {
+		if err != nil || !found || !strings.HasPrefix(s.Name, format.KindObject+q.Prefix) {
 			return page, err
 		}
-		key := s.Name[len(kindObject):]
+		key := s.Name[len(format.KindObject):]
 		group, grouped := commonPrefix(key, q)
 		if from = s.Name + "\x00"; grouped {
-			from = successor(kindObject + group)
+			from = successor(format.KindObject + group)
 		}
 		switch {
 		case grouped && group <= q.After:
@@ -180,7 +167,7 @@ func pageOf(ctx context.Context, next seeker, q Query) (page Page, err error) {
 		case grouped:
 			page.Prefixes, page.Next = append(page.Prefixes, group), group
 		default:
-			page.Objects, page.Next = append(page.Objects, s.public(key)), key
+			page.Objects, page.Next = append(page.Objects, s), key
 		}
 	}
 	return page, nil

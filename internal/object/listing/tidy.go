@@ -1,4 +1,4 @@
-package object
+package listing
 
 import (
 	"context"
@@ -34,8 +34,8 @@ const (
 
 var errTooFarBehind = errors.New("the bucket changed too much while its snapshot was being made")
 
-// wrote notes that this gateway has stored a record.
-func (b *bucket) wrote() {
+// Wrote notes that this gateway has stored a record.
+func (b *Bucket) Wrote() {
 	if rand.N(lookEvery) == 0 {
 		b.tidyAfter(lookAfter)
 	}
@@ -54,8 +54,8 @@ func (v *view) settled() []index.Change {
 }
 
 // tidyAfter runs tidy in the background, unless it is running. So the work outlives the request that caused it.
-func (b *bucket) tidyAfter(delay time.Duration) {
-	if !b.listing.tidying.CompareAndSwap(false, true) {
+func (b *Bucket) tidyAfter(delay time.Duration) {
+	if !b.tidying.CompareAndSwap(false, true) {
 		return
 	}
 	time.AfterFunc(delay, func() {
@@ -63,27 +63,27 @@ func (b *bucket) tidyAfter(delay time.Duration) {
 		defer cancel()
 		began := time.Now()
 		if err := b.tidy(ctx); err != nil {
-			b.g.Log.Debug("could not bring a bucket's snapshot up to date", "error", err)
-			time.AfterFunc(restAfter+time.Since(began), func() { b.listing.tidying.Store(false) })
+			b.shared.log.Debug("could not bring a bucket's snapshot up to date", "error", err)
+			time.AfterFunc(restAfter+time.Since(began), func() { b.tidying.Store(false) })
 		} else {
-			b.listing.tidying.Store(false)
+			b.tidying.Store(false)
 		}
 	})
 }
 
 // tidy makes snapshots until the bucket needs none, unless another gateway has the turn.
-func (b *bucket) tidy(ctx context.Context) error {
+func (b *Bucket) tidy(ctx context.Context) error {
 	var end func()
 	for agreed, polls := time.Now(), 0; ; {
 		v, err := b.look(ctx, end != nil)
 		switch {
 		case err != nil:
 			return err
-		case !v.writer || v.complete() && !v.untidy():
-			b.listing.replica.Store(nil)
+		case !v.access.Writer || v.complete() && !v.untidy():
+			b.replica.Store(nil)
 			return nil
 		case end == nil:
-			if end, err = b.g.Index.TakeTurn(ctx, b.id, true); end == nil {
+			if end, err = b.shared.index.TakeTurn(ctx, b.id, true); end == nil {
 				return err
 			}
 			defer end()
@@ -98,7 +98,7 @@ func (b *bucket) tidy(ctx context.Context) error {
 			err = v.fold(ctx)
 		}
 		if isLoss(err) {
-			b.listing.lose(v.Series)
+			b.lose(v.Series)
 		} else if err != nil {
 			return err
 		}
@@ -117,7 +117,7 @@ func (o *outbox) store(ctx context.Context, pack []byte) error {
 		o.packs = append(o.packs, pack)
 		return nil
 	}
-	return o.bucket.g.Index.Publish(ctx, o.Delta, [][]byte{pack}, nil, nil)
+	return o.bucket.shared.index.Publish(ctx, o.Delta, [][]byte{pack}, nil, nil)
 }
 
 var errNoProgress = errors.New("none of the bucket's changes has settled")
@@ -148,7 +148,7 @@ func (v *view) fold(ctx context.Context) error {
 		return err
 	}
 	head.Sum = v.Snapshot.After(v.pages.Bucket, folded)
-	return v.bucket.g.Index.Publish(ctx, v.Delta, out.packs, &head, marks)
+	return v.bucket.shared.index.Publish(ctx, v.Delta, out.packs, &head, marks)
 }
 
 // rebuild makes a snapshot from all the bucket's records. Meanwhile this gateway's listings use those records.
@@ -182,7 +182,7 @@ func (v *view) rebuild(ctx context.Context) error {
 		if head.Sum = frozen.sum; len(marks) > snapshot.MaxMarks {
 			return errTooFarBehind
 		}
-		if err = b.g.Index.Publish(ctx, now.Delta, out.packs, &head, marks); !errors.Is(err, index.ErrRefused) {
+		if err = b.shared.index.Publish(ctx, now.Delta, out.packs, &head, marks); !errors.Is(err, index.ErrRefused) {
 			break
 		}
 	}

@@ -1,4 +1,4 @@
-package object
+package listing
 
 import (
 	"cmp"
@@ -10,24 +10,19 @@ import (
 	"sort"
 	"strings"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/snapshot"
+	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/object/sorted"
 	"keyroute.example/keyroute/internal/seal"
-	"keyroute.example/keyroute/mesh/budget"
-	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
 	manifestFormat = 1
 	manifestSalt   = 16
-	// A gateway keeps pageBytes of pages and openedEntries entries, for all its buckets together.
-	pageBytes     = 4 << 20
-	openedEntries = 4096
 	// confirmBatch is how many doubtful names are read at once, when a listing comes to the first of them.
 	confirmBatch = 32
 )
@@ -45,91 +40,57 @@ type manifest struct {
 	Newest seal.KeyID `cbor:"6,keyasint,omitzero"`
 }
 
-// listingCache is shared by a gateway's buckets. It saves bytes, and never a quorum.
-type listingCache struct {
-	pages  *sorted.Cache
-	opened *lru.Cache[openedKey, sorted.Entry]
-	// learning is the bytes that listings read unasked may take.
-	learning *budget.Retry
-}
-
-type openedKey struct {
-	bucket  index.BucketID
-	name    index.Name
-	version index.Version
-}
-
-func newListingCache() listingCache {
-	opened, _ := lru.New[openedKey, sorted.Entry](openedEntries) // fails only for a size below one
-	return listingCache{pages: sorted.NewCache(pageBytes), opened: opened, learning: newLearning()}
-}
-
 // view is a bucket as one quorum saw it: a snapshot, and the changes since.
 type view struct {
 	*index.Delta
 	manifest
-	bucket *bucket
-	policy *policy
-	writer bool // this member may write
+	bucket *Bucket
+	access Access
 	sound  bool // the snapshot opens and is to be believed, or the bucket is small and has none
 	set    sorted.Set
 	pages  *sorted.Pages
 }
 
 // look asks the seats how the bucket stands. partial is as for index.Listings.Since.
-func (b *bucket) look(ctx context.Context, partial bool) (*view, error) {
-	fetched := b.prefetchPolicy(ctx)
-	d, err := b.g.Index.Since(ctx, b.id, b.listing.last.Load(), partial)
+func (b *Bucket) look(ctx context.Context, partial bool) (*view, error) {
+	fetched := b.source.Prefetch(ctx)
+	d, err := b.shared.index.Since(ctx, b.id, b.last.Load(), partial)
 	if fetched(); err != nil {
-		return nil, explain(err)
+		return nil, err
 	}
-	if !b.always && d.Policy.IsZero() {
-		return nil, ErrNoBucket
-	}
-	p, err := b.existing(ctx, d.Policy)
+	access, err := b.source.Access(ctx, d.Policy)
 	if err != nil {
 		return nil, err
 	}
-	b.listing.last.Store(d)
-	v := &view{Delta: d, bucket: b, policy: p, writer: b.mayWrite(p, b.g.member.Key()) && b.sealsSafely(p) == nil}
+	b.last.Store(d)
+	v := &view{Delta: d, bucket: b, access: access}
 	v.pages = &sorted.Pages{
-		Bucket: b.id.ID(), Keys: p.keys, KeyID: p.keyID(), Cache: b.g.lists.pages,
+		Bucket: b.id.ID(), Keys: access.Keys, KeyID: access.KeyID, Cache: b.shared.pages,
 		Fetch: func(ctx context.Context, spans []snapshot.Span, accept func([]byte) bool) error {
-			return explain(b.g.Index.Pages(ctx, d, spans, true, accept))
+			return b.shared.index.Pages(ctx, d, spans, true, accept)
 		},
 	}
 	v.sound = d.Standing >= index.Behind && (d.Snapshot.Signed == nil || v.openManifest())
 	return v, nil
 }
 
-func (b *bucket) mayWrite(p *policy, member identity.Key) bool {
-	return member == b.id.Owner || index.Allows(p.grants, member, true)
-}
-
-// newestKey changes whenever a member loses the right to write, and nobody can know it beforehand.
-func (p *policy) newestKey() seal.KeyID {
-	if p.due != nil {
-		return *p.due
-	}
-	return p.keyID()
-}
-
 func (v *view) openManifest() bool {
 	s := v.Snapshot
-	if len(s.Sealed) < manifestSalt || openField(v.policy.keys, manifestPlace(s.Sealed), s.Sealed[manifestSalt:], &v.manifest) != nil {
+	if len(s.Sealed) < manifestSalt || format.OpenField(v.access.Keys, manifestPlace(s.Sealed), s.Sealed[manifestSalt:], &v.manifest) != nil {
 		return false
 	}
 	v.Guests = v.Guests || s.Writer != v.Bucket.Owner
 	var err error
 	v.set, err = sorted.Decode(v.Set, s.Packs)
-	return err == nil && v.Format == manifestFormat && !v.bucket.listing.lost(v.Series) && v.byPresentWriters()
+	return err == nil && v.Format == manifestFormat && !v.bucket.lost(v.Series) && v.byPresentWriters()
 }
 
 // byPresentWriters reports whether all who had a hand in the snapshot may still write. A former guest, or a
 // device that the owner has revoked, could otherwise hide objects for good.
 func (v *view) byPresentWriters() bool {
-	s, p := v.Snapshot, v.policy
-	return v.bucket.mayWrite(p, s.Writer) && (!v.Guests || v.Newest == p.newestKey()) && seal.EraOf(s.Sealed[manifestSalt:]) >= p.keyID().Era()
+	s, a := v.Snapshot, v.access
+	mayWrite := s.Writer == v.Bucket.Owner || index.Allows(a.Grants, s.Writer, true)
+	return mayWrite && (!v.Guests || v.Newest == a.Newest) && seal.EraOf(s.Sealed[manifestSalt:]) >= a.KeyID.Era()
 }
 
 func manifestPlace(salted []byte) []byte {
@@ -138,11 +99,11 @@ func manifestPlace(salted []byte) []byte {
 
 // head seals a set, with the rest of m, as the next snapshot.
 func (v *view) head(m manifest, set sorted.Set) (head snapshot.Head, err error) {
-	m.Format, m.Newest = manifestFormat, v.policy.newestKey()
+	m.Format, m.Newest = manifestFormat, v.access.Newest
 	m.Set, head.Packs = set.Encode()
 	salt := make([]byte, manifestSalt)
 	rand.Read(salt)
-	sealed, err := v.policy.keys.Seal(v.policy.keyID(), manifestPlace(salt), codec.Marshal(m))
+	sealed, err := v.access.Keys.Seal(v.access.KeyID, manifestPlace(salt), codec.Marshal(m))
 	head.Number, head.Sealed = v.Highest+1, append(salt, sealed...)
 	return head, err
 }
@@ -161,16 +122,16 @@ type update struct {
 	certain bool
 }
 
-func entryOf(s summary, deleted bool) sorted.Entry {
+func entryOf(s format.Summary, deleted bool) sorted.Entry {
 	e := sorted.Entry{Name: s.Name}
 	if s.Name = ""; !deleted {
-		e.Value = s.encode()
+		e.Value = s.Encode()
 	}
 	return e
 }
 
-func summaryOf(e sorted.Entry) (s summary, err error) {
-	if s, err = decodeSummary(e.Value); err != nil {
+func summaryOf(e sorted.Entry) (s format.Summary, err error) {
+	if s, err = format.DecodeSummary(e.Value); err != nil {
 		return s, fmt.Errorf("%w: %w", sorted.ErrDamaged, err)
 	}
 	s.Name = e.Name
@@ -183,7 +144,7 @@ func (v *view) open(ctx context.Context, changes []index.Change) ([]*update, err
 		updates []*update
 		wanted  []index.Change
 	)
-	opened, id, unknown := v.bucket.g.lists.opened, v.pages.Bucket, map[index.Name]*update{}
+	opened, id, unknown := v.bucket.shared.opened, v.pages.Bucket, map[index.Name]*update{}
 	for _, c := range changes {
 		u := &update{Change: c, certain: c.Settled}
 		if updates = append(updates, u); c.Was.Name.Guarded() { // it is about the bucket itself
@@ -195,12 +156,12 @@ func (v *view) open(ctx context.Context, changes []index.Change) ([]*update, err
 			wanted, unknown[c.Was.Name] = append(wanted, c), u
 		}
 	}
-	entries, err := v.bucket.g.Index.Entries(ctx, v.Delta, wanted)
+	entries, err := v.bucket.shared.index.Entries(ctx, v.Delta, wanted)
 	if err != nil {
-		return nil, explain(err)
+		return nil, err
 	}
 	for _, entry := range entries {
-		if s, err := openSummary(v.policy.keys, entry); err == nil && unknown[entry.Name] != nil {
+		if s, err := format.OpenSummary(v.access.Keys, entry); err == nil && unknown[entry.Name] != nil {
 			u := unknown[entry.Name]
 			u.Entry, u.certain = entryOf(s, entry.Deleted), u.certain && entry.Version == u.Now
 			opened.Add(openedKey{id, entry.Name, entry.Version}, u.Entry)
@@ -212,7 +173,7 @@ func (v *view) open(ctx context.Context, changes []index.Change) ([]*update, err
 		return nil, err
 	}
 	for _, u := range updates {
-		if u.Now.Counter < v.policy.floor { // it ended when the bucket was deleted
+		if u.Now.Counter < v.access.Floor { // it ended when the bucket was deleted
 			u.Value = nil
 		}
 	}
@@ -223,16 +184,16 @@ func (v *view) open(ctx context.Context, changes []index.Change) ([]*update, err
 // confirm reads the updates' records from a quorum, with their signatures.
 func (v *view) confirm(ctx context.Context, updates []*update) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelCalls)
+	group.SetLimit(parallelReads)
 	for _, u := range updates {
 		group.Go(func() error {
-			f, err := v.bucket.fetch(ctx, u.Was.Name, nil)
+			r, err := v.bucket.source.Read(ctx, u.Was.Name)
 			if err != nil {
 				return err
 			}
-			u.Now, u.Value, u.certain = f.lookup.Record.Entry.Version, nil, true
-			if !f.void && !u.Now.IsZero() {
-				u.Entry = entryOf(f.summary, !f.live)
+			u.Now, u.Value, u.certain = r.Version, nil, true
+			if r.Summary.Name != "" {
+				u.Entry = entryOf(r.Summary, !r.Live)
 			}
 			return nil
 		})
@@ -272,22 +233,22 @@ func (v *view) seeker(ctx context.Context, kind string, q Query) (seeker, error)
 	entries, hidden := v.cover(updates)
 	scan.Cover(entries)
 	doubts := slices.DeleteFunc(updates, func(u *update) bool { return u.certain || !strings.HasPrefix(u.Name, kind+q.Prefix) })
-	return func(ctx context.Context, from string) (summary, bool, error) {
+	return func(ctx context.Context, from string) (format.Summary, bool, error) {
 		for {
 			e, found, err := scan.Next(ctx, from)
 			if err != nil || !found || !strings.HasPrefix(e.Name, kind+q.Prefix) {
-				return summary{}, false, err
+				return format.Summary{}, false, err
 			}
 			doubts = doubts[sort.Search(len(doubts), func(i int) bool { return doubts[i].Name >= e.Name }):]
 			if len(doubts) > 0 && doubts[0].Name == e.Name {
 				if !doubts[0].certain {
 					if err := v.confirm(ctx, doubts[:min(len(doubts), confirmBatch)]); err != nil {
-						return summary{}, false, err
+						return format.Summary{}, false, err
 					}
 				}
 				e.Value = doubts[0].Value
 			}
-			if len(e.Value) > 0 && (len(hidden) == 0 || !hidden[v.policy.keys.Name(e.Name)]) {
+			if len(e.Value) > 0 && (len(hidden) == 0 || !hidden[v.access.Keys.Name(e.Name)]) {
 				s, err := summaryOf(e)
 				return s, err == nil, err
 			}

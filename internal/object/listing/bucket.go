@@ -1,0 +1,101 @@
+// Package listing is a gateway's part in listing buckets. It reads a bucket's snapshot and the changes since, keeps
+// that snapshot up to date, and does without one where it must. Every listing has the writes that were acknowledged
+// before it began.
+package listing
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/object/sorted"
+	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/mesh/budget"
+)
+
+const (
+	// A gateway keeps pageBytes of pages and openedEntries entries, for all its buckets together.
+	pageBytes     = 4 << 20
+	openedEntries = 4096
+	// parallelReads bounds the records that one listing reads at once.
+	parallelReads = 64
+)
+
+// Source gives a listing its bucket's policy and single records.
+type Source interface {
+	// Prefetch starts to fetch the policy if none is at hand.
+	Prefetch(ctx context.Context) (wait func())
+	// Access follows a policy no older than the one that seats have named. It fails if the bucket is absent, or
+	// this member may not read it.
+	Access(ctx context.Context, policy index.Version) (Access, error)
+	// Read reads a record as a GET does.
+	Read(ctx context.Context, name index.Name) (Record, error)
+}
+
+// Access is what a listing needs of a bucket's policy.
+type Access struct {
+	Keys   *seal.Bucket
+	KeyID  seal.KeyID // seals what is written now
+	Newest seal.KeyID // changes whenever a member loses the right to write
+	Floor  uint64     // versions below it ended when the bucket was deleted
+	Grants []index.Grant
+	Writer bool // this member may write now
+}
+
+// Record is a record that a quorum has confirmed. One that is absent or does not count has no name.
+type Record struct {
+	Version index.Version
+	Summary format.Summary
+	Live    bool
+}
+
+// Shared is what a gateway's buckets have in common. Its caches save bytes, and never a quorum.
+type Shared struct {
+	index  index.Index
+	log    *slog.Logger
+	pages  *sorted.Cache
+	opened *lru.Cache[openedKey, sorted.Entry]
+	// learning is the bytes that listings read unasked may take.
+	learning *budget.Retry
+}
+
+type openedKey struct {
+	bucket  index.BucketID
+	name    index.Name
+	version index.Version
+}
+
+// NewShared makes empty caches.
+func NewShared(seats index.Index, log *slog.Logger) *Shared {
+	opened, _ := lru.New[openedKey, sorted.Entry](openedEntries) // fails only for a size below one
+	return &Shared{index: seats, log: log, pages: sorted.NewCache(pageBytes), opened: opened, learning: &budget.Retry{Burst: learnReserve}}
+}
+
+// Bucket is what a gateway remembers in order to list a bucket. None of it grows with the bucket, but for
+// replica, which it has only while the bucket has no snapshot that it can use.
+type Bucket struct {
+	shared *Shared
+	id     index.Bucket
+	source Source
+
+	last      atomic.Pointer[index.Delta]
+	replica   atomic.Pointer[replica]
+	locations locations
+	// Each is set while that work is under way or due.
+	tidying, copying atomic.Bool
+
+	mu         sync.Mutex
+	lostSeries uint64
+	lostAt     time.Time
+}
+
+// Bucket starts with nothing known of a bucket.
+func (s *Shared) Bucket(id index.Bucket, source Source) *Bucket {
+	return &Bucket{shared: s, id: id, source: source}
+}
