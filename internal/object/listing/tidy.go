@@ -93,7 +93,7 @@ func (b *Bucket) tidy(ctx context.Context) error {
 			wake.After(ctx, snapshotPolls.After(polls))
 			continue
 		case !v.sound || len(v.Hidden) > maxHidden:
-			err = v.rebuild(ctx)
+			err = b.rebuild(ctx)
 		default:
 			err = v.fold(ctx)
 		}
@@ -128,7 +128,8 @@ func (v *view) fold(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	updates = slices.DeleteFunc(updates, func(u *update) bool { return !u.certain || u.Now == u.Was.Version })
+	// A version that was written after the view may be under a newer key, and must not be sealed under the view's.
+	updates = slices.DeleteFunc(updates, func(u *update) bool { return !u.certain || u.overtaken || u.Now == u.Was.Version })
 	entries, hidden := v.cover(updates)
 	if len(updates) == 0 && !v.set.Merging() {
 		return errNoProgress
@@ -152,14 +153,17 @@ func (v *view) fold(ctx context.Context) error {
 }
 
 // rebuild makes a snapshot from all the bucket's records. Meanwhile this gateway's listings use those records.
-func (v *view) rebuild(ctx context.Context) error {
-	b := v.bucket
+func (b *Bucket) rebuild(ctx context.Context) error {
 	r := b.replicate()
 	if err := r.follow(ctx); err != nil {
 		return err
 	}
 	frozen := r.freeze()
 	defer r.thaw()
+	v, err := b.look(ctx, false) // for a key no older than any of those records'
+	if err != nil || !v.access.Writer {
+		return err
+	}
 	out := &outbox{view: v}
 	v.pages.Store = out.store
 	set, err := v.pages.Write(ctx, frozen.entry)

@@ -120,6 +120,8 @@ type update struct {
 	sorted.Entry // with no name if the record is absent or void
 	// certain says that the entry is that of Now, and that Now is on a majority.
 	certain bool
+	// overtaken says that Now is no longer the version that the view had.
+	overtaken bool
 }
 
 func entryOf(s format.Summary, deleted bool) sorted.Entry {
@@ -191,6 +193,7 @@ func (v *view) confirm(ctx context.Context, updates []*update) error {
 			if err != nil {
 				return err
 			}
+			u.overtaken = r.Version != u.Now
 			u.Now, u.Value, u.certain = r.Version, nil, true
 			if r.Summary.Name != "" {
 				u.Entry = entryOf(r.Summary, !r.Live)
