@@ -45,8 +45,8 @@ type Client struct {
 	roster    roster.Source
 	endpoint  rpc.Endpoint
 	directory *quorum.Directory
-	records   *lru.Cache[record.Key, record.Item] // verified
-	permits   *lru.Cache[BucketID, record.Permit]
+	records   *lru.Cache[record.Key, record.Item]   // verified
+	permits   *lru.Cache[record.Key, record.Permit] // under the policy's name, or that of the one verdict that it is for
 	tickets   *lru.Cache[Version, wire.Ticket]
 	verdicts  *lru.Cache[closingOf, bool] // whether the bucket was deleted
 }
@@ -60,7 +60,7 @@ var (
 func NewClient(config Config) *Client {
 	c := &Client{endpoint: config.Endpoint, device: config.Endpoint.Self(), member: config.Member, roster: config.Roster, directory: quorum.NewDirectory(config.Endpoint, config.Roster, config.Presence, config.Metrics)}
 	c.records, _ = lru.New[record.Key, record.Item](cachedRecords) // fails only for a size below one
-	c.permits, _ = lru.New[BucketID, record.Permit](cachedPermits)
+	c.permits, _ = lru.New[record.Key, record.Permit](cachedPermits)
 	c.tickets, _ = lru.New[Version, wire.Ticket](keptTickets)
 	c.verdicts, _ = lru.New[closingOf, bool](knownVerdicts)
 	return c

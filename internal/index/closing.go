@@ -4,8 +4,8 @@ package index
 // So the owner's device first writes a policy that is marked as closing, and then looks. A write that the look
 // misses is answered with that mark, and so is every read of it. Neither counts until the closing has a verdict.
 //
-// Only the device that has seen the bucket empty proposes to delete it. If that device stops, whoever else may
-// write proposes to keep the bucket. Paxos, on a record of its own, picks one of the two for good.
+// Only the device that has seen the bucket empty proposes to delete it. If that device stops, whoever else uses
+// the bucket proposes to keep the bucket. Paxos, on a record of its own, picks one of the two for good.
 
 import (
 	"bytes"
@@ -18,7 +18,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/wake"
@@ -34,17 +33,6 @@ const (
 
 // closingWaits spaces the looks at a closing, and the proposals of rival devices.
 var closingWaits = budget.Backoff{First: 50 * time.Millisecond, Max: 500 * time.Millisecond}
-
-// verdict is the Summary of the record under a closing's VerdictName.
-type verdict struct {
-	Deleted bool `cbor:"1,keyasint,omitempty"`
-	Final   bool `cbor:"2,keyasint,omitempty"` // it has been chosen, which those who may only read cannot find out
-}
-
-func verdictOf(r Record) (v verdict) {
-	_ = codec.Unmarshal(r.Entry.Summary, &v) // anything else keeps the bucket
-	return v
-}
 
 // Contents implements Index.
 func (c *Client) Contents(ctx context.Context, bucket Bucket, policy Record, check func(Lookup) error) (uint64, error) {
@@ -90,28 +78,21 @@ func (c *Client) Contents(ctx context.Context, bucket Bucket, policy Record, che
 	}
 }
 
-// Decide implements Index.
+// Decide implements Index. An outcome that an earlier proposal has left is proposed again in place of this one.
 func (c *Client) Decide(ctx context.Context, bucket Bucket, closing Closing, deleted bool, generation uint64) (bool, error) {
-	return c.propose(ctx, bucket, closing, verdict{Deleted: deleted}, generation)
-}
-
-// propose returns the verdict that is chosen. One that an earlier proposal has left is proposed again in place of v.
-func (c *Client) propose(ctx context.Context, bucket Bucket, closing Closing, v verdict, generation uint64) (bool, error) {
 	for wait, began := time.Duration(0), time.Now(); time.Since(began) < quorum.Patience; {
 		reserved, err := c.Reserve(ctx, bucket, closing.VerdictName())
 		if err == nil {
 			if !reserved.Replaces.Entry.Version.IsZero() {
-				v.Deleted = verdictOf(reserved.Replaces).Deleted
+				deleted = reserved.Replaces.Deletes()
 			}
-			// As a tombstone it is no part of the bucket's contents, has room past a full quota, and expires.
-			entry := Entry{Name: closing.VerdictName(), Version: reserved.Version, Deleted: true, Summary: codec.Marshal(v)}
-			_, err = c.Put(ctx, bucket, Record{Entry: entry}, generation)
+			_, err = c.Put(ctx, bucket, closing.Verdict(reserved.Version, deleted), generation)
 		}
 		if err == nil {
-			c.verdicts.Add(closingOf{bucket, closing}, v.Deleted)
+			c.verdicts.Add(closingOf{bucket, closing}, deleted)
 		}
 		if !errors.Is(err, ErrOutranked) {
-			return v.Deleted, err
+			return deleted, err
 		}
 		wait = closingWaits.Next(wait)
 		wake.After(ctx, rand.N(wait))
@@ -135,7 +116,7 @@ func (c *Client) settle(ctx context.Context, bucket Bucket, policy Lookup) (Look
 			return policy, nil
 		}
 		if time.Since(began) >= quorum.Patience {
-			return Lookup{}, fmt.Errorf("%w: the bucket's deletion was cut off, and a member who may write must use it first", ErrNoQuorum)
+			return Lookup{}, fmt.Errorf("%w: the bucket's deletion was cut off, and its outcome is not yet decided", ErrNoQuorum)
 		}
 		decided, err := c.learnVerdict(ctx, bucket, closing, time.Since(began) >= closingGrace)
 		if err == nil && !decided {
@@ -152,25 +133,38 @@ func (c *Client) settle(ctx context.Context, bucket Bucket, policy Lookup) (Look
 	return policy, nil
 }
 
-// learnVerdict reads a final verdict into c.verdicts. If there is none and it is overdue, it has one chosen.
+// learnVerdict puts the verdict into c.verdicts if one has been chosen. If none has and it is overdue, it proposes one.
 func (c *Client) learnVerdict(ctx context.Context, bucket Bucket, closing Closing, overdue bool) (decided bool, err error) {
 	lookup, _, err := c.read(ctx, bucket, closing.VerdictName(), nil)
-	if v := verdictOf(lookup.Record); v.Final {
-		c.verdicts.Add(closingOf{bucket, closing}, v.Deleted)
-		return true, nil
-	}
-	if err != nil || !overdue {
+	if err != nil {
 		return false, err
 	}
-	deleted, err := c.propose(ctx, bucket, closing, verdict{}, lookup.Generation)
-	if err == nil {
-		_, _ = c.propose(ctx, bucket, closing, verdict{Deleted: deleted, Final: true}, lookup.Generation) // it only spares others the wait
+	if c.chosen(ctx, bucket, lookup.Record.Entry) {
+		c.verdicts.Add(closingOf{bucket, closing}, lookup.Record.Deletes())
 		return true, nil
 	}
-	if errors.Is(err, ErrDenied) {
-		err = nil
+	if !overdue {
+		return false, nil
 	}
-	return false, err
+	if _, err = c.Decide(ctx, bucket, closing, false, lookup.Generation); errors.Is(err, ErrDenied) {
+		return false, nil // a guest who may only read has met a verdict to delete, and must ask again whether it is chosen
+	}
+	return err == nil, err
+}
+
+// chosen reports whether a majority holds the verdict with no higher version reserved. Seats that disagree may
+// never make a majority either way, so it does not wait long.
+func (c *Client) chosen(ctx context.Context, bucket Bucket, verdict Entry) bool {
+	if verdict.Version.IsZero() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, closingGrace)
+	defer cancel()
+	_, err := quorum.Round[wire.ChosenRequest, struct{}]{
+		Method: wire.Chosen, Partition: bucket.Partition(), Everyone: true,
+		Body: wire.ChosenRequest{Bucket: bucket, Name: verdict.Name, Version: verdict.Version},
+	}.Run(ctx, c.directory)
+	return err == nil
 }
 
 // isLeftover reports whether an entry lies below its bucket's floor, and so ended when the bucket was deleted.

@@ -157,22 +157,31 @@ func (c *Client) permit(ctx context.Context, bucket Bucket, name Name) (*record.
 	if !admitted || name == PolicyName {
 		return nil, ErrDenied
 	}
-	if !c.permits.Contains(bucket.ID()) {
-		if _, err := c.Get(ctx, bucket, PolicyName); err != nil {
-			return nil, err
+	for _, fetched := range []bool{false, true} {
+		if fetched {
+			if _, _, err := c.read(ctx, bucket, PolicyName, nil); err != nil {
+				return nil, err
+			}
 		}
-	}
-	if permit, ok := c.permits.Get(bucket.ID()); ok {
-		return &permit, nil
+		for _, under := range []Name{name, PolicyName} {
+			if permit, ok := c.permits.Get(record.Key{Bucket: bucket.ID(), Name: under}); ok {
+				return &permit, nil
+			}
+		}
 	}
 	return nil, ErrDenied
 }
 
 // keepPermit saves a guest's first write the round that would fetch the policy again.
 func (c *Client) keepPermit(bucket BucketID, policy record.Signed) {
-	if c.member != nil {
-		if i := slices.IndexFunc(policy.Issued, func(p record.Permit) bool { return p.Covers(c.member.Key()) }); i >= 0 {
-			c.permits.Add(bucket, policy.Issued[i])
+	keep := func(permits []record.Permit, under Name) bool {
+		i := slices.IndexFunc(permits, func(p record.Permit) bool { return c.member != nil && p.Covers(c.member.Key()) })
+		if i >= 0 {
+			c.permits.Add(record.Key{Bucket: bucket, Name: under}, permits[i])
 		}
+		return i >= 0
+	}
+	if closing := policy.Record.Closing; !keep(policy.Issued, PolicyName) && closing != nil {
+		keep(policy.Keepers, closing.VerdictName())
 	}
 }

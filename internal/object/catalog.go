@@ -47,10 +47,13 @@ func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 		}
 		group.Go(func() error {
 			p, _, err := g.ownBucket(name).fetchPolicy(checking)
-			if err == nil && (!p.exists || entry.Name != catalogEntry(name, p.floor)) {
+			if err != nil { // the entry may be of a bucket that was deleted, or never made
+				return fmt.Errorf("bucket %s: %w", name, err)
+			}
+			if !p.exists || entry.Name != catalogEntry(name, p.floor) {
 				buckets[i].Name = ""
 			}
-			return err
+			return nil
 		})
 	}
 	if err := group.Wait(); err != nil {

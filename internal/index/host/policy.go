@@ -22,7 +22,7 @@ const (
 type policy struct {
 	version record.Version
 	floor   uint64
-	closing uint64 // the floor of its closing, or zero
+	closing record.Closing // zero if there is none
 	grants  []record.Grant
 }
 
@@ -34,7 +34,7 @@ func (s *Server) policyOf(tx *store.Tx, id record.BucketID) policy {
 	signed, err := record.Decode(item.Body)
 	p := policy{version: item.Version, floor: signed.Record.Floor, grants: signed.Record.Grants}
 	if signed.Record.Closing != nil {
-		p.closing = signed.Record.Closing.Floor
+		p.closing = *signed.Record.Closing
 	}
 	if err == nil {
 		s.policies.Add(id, p)
@@ -45,7 +45,7 @@ func (s *Server) policyOf(tx *store.Tx, id record.BucketID) policy {
 // admit applies the bucket's policy to the caller, and notes the policy in the reply.
 func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, write bool) error {
 	p, view := r.policyOf(tx, id), r.Roster.Current()
-	r.head.Policy, r.head.Floor = p.version, max(p.floor, p.closing)
+	r.head.Policy, r.head.Floor = p.version, max(p.floor, p.closing.Floor)
 	device, admitted := view.Device(r.from)
 	if admitted && (device.Member == bucket.Owner || view.IsMember(bucket.Owner) && record.Allows(p.grants, device.Member, write)) {
 		return nil

@@ -49,9 +49,10 @@ func (ps *promises) advance(p uint16, epoch uint64) {
 	}
 }
 
-func (ps *promises) reservation(p uint16, key record.Key) record.Version {
+func (ps *promises) reservation(p uint16, epoch uint64, key record.Key) record.Version {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
+	ps.advance(p, epoch)
 	return ps.partitions[p].reserved[key]
 }
 

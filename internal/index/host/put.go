@@ -14,7 +14,7 @@ import (
 type write struct {
 	wire.PutRequest
 	item   record.Item
-	signed record.Signed
+	signed record.Signed // not yet verified at first
 }
 
 // guarded reports whether the record must yield to a higher reservation. A policy that deletes its bucket need
@@ -23,20 +23,23 @@ func (w write) guarded() bool {
 	return w.item.Key.Name.Guarded() && !(w.item.Key.Name == record.PolicyName && w.signed.Record.Entry.Deleted)
 }
 
+// needsGrant reports whether the sender must be allowed to write. A reader may write back, and may keep a bucket.
+func (w write) needsGrant() bool { return w.Holder == nil && !w.signed.Record.Keeps() }
+
 func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutReply, err error) {
 	claimed, err := record.Decode(q.Body)
 	entry := claimed.Record.Entry
 	if err != nil || entry.Version.IsZero() {
 		return reply, refusal(wire.Rejected)
 	}
-	w := write{PutRequest: q, item: record.Item{Key: record.Key{Bucket: q.Bucket.ID(), Name: entry.Name}, Version: entry.Version, Body: q.Body}}
+	w := write{PutRequest: q, signed: claimed, item: record.Item{Key: record.Key{Bucket: q.Bucket.ID(), Name: entry.Name}, Version: entry.Version, Body: q.Body}}
 	account := store.Account(w.item, claimed)
 	var (
 		config seat.Config
 		held   record.Version
 		usage  int64
 	)
-	err = r.view(ctx, q.Bucket, q.Holder == nil, func(tx *store.Tx, _ record.BucketID) error {
+	err = r.view(ctx, q.Bucket, w.needsGrant(), func(tx *store.Tx, _ record.BucketID) error {
 		config, held, usage = tx.State().Config, tx.Get(w.item.Key).Version, tx.Usage(account)
 		return nil
 	})
@@ -116,7 +119,7 @@ func (r *request) store(checked seat.Config, w write, wanted func(*store.Tx) (bo
 		if err := r.enter(tx, tx.State().Writable(r.Self) && tx.State().Config.Epoch == checked.Epoch); err != nil {
 			return err
 		}
-		if err := r.admit(tx, w.Bucket, w.item.Key.Bucket, w.Holder == nil); err != nil {
+		if err := r.admit(tx, w.Bucket, w.item.Key.Bucket, w.needsGrant()); err != nil {
 			return err
 		}
 		if ok, err := wanted(tx); !ok || err != nil {

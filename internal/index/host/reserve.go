@@ -19,7 +19,7 @@ const guestProposals = 32
 
 const rosterPoll = 20 * time.Millisecond
 
-var errTermUsedUp = errors.New("the name has no counter left in this epoch")
+var errNeedsEpoch = errors.New("the request can succeed only in a new epoch")
 
 // reserve is the first round of a write. A write that fails may still lie on one seat and spread later. But
 // its version was reserved on a majority, so each write that begins afterwards is given a higher one.
@@ -36,8 +36,11 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	defer r.copier.Writing(r.partition)()
 	key, version := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}, q.Version
 	// A reservation that is redeemed while this request looks at the store must be seen in one of the two.
-	before := r.promises.reservation(r.partition, key)
-	err = r.view(ctx, q.Bucket, true, func(tx *store.Tx, _ record.BucketID) error {
+	before := r.promises.reservation(r.partition, r.head.Epoch, key)
+	err = r.view(ctx, q.Bucket, !q.Name.IsVerdict(), func(tx *store.Tx, _ record.BucketID) error {
+		if err := r.vetReader(tx, q.Bucket, key, before); err != nil {
+			return err
+		}
 		device, _ := r.Roster.Current().Device(r.from)
 		guest, floor := device.Member != q.Bucket.Owner, r.policyOf(tx, key.Bucket).floor
 		if q.Name == record.PolicyName {
@@ -51,7 +54,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 			case version.Counter == 0 && highest.Tie == version.Tie && !highest.IsZero():
 				version = highest // the request has come twice, or after its own write
 			case !ok:
-				return version, errTermUsedUp
+				return version, errNeedsEpoch // the name has no counter left
 			case version.Counter == 0:
 				version.Counter = next
 			case !record.Reaches(version.Counter, next):
@@ -66,7 +69,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 			return version, nil
 		})
 	})
-	if errors.Is(err, errTermUsedUp) {
+	if errors.Is(err, errNeedsEpoch) {
 		return reply, r.endEpoch(r.partition, r.head.Epoch)
 	}
 	if err != nil {
@@ -79,6 +82,9 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	}
 	// A lower version may have been let in just before the promise. An update waits for its commit.
 	return reply, r.update(func(tx *store.Tx) error {
+		if err := r.vetReader(tx, q.Bucket, key, record.Version{}); err != nil {
+			return err
+		}
 		held := tx.Get(key)
 		reply.Held = wire.GetReply{Version: held.Version, Body: bytes.Clone(held.Body)}
 		return r.enter(tx, tx.State().Readable(r.Self) && tx.State().Config.Epoch == promise.Epoch)
@@ -87,7 +93,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 
 // highest is the highest version of a name that is stored or reserved. tx must be an update's.
 func (r *request) highest(tx *store.Tx, key record.Key) record.Version {
-	return higher(r.promises.reservation(r.partition, key), tx.Get(key).Version)
+	return higher(r.promises.reservation(r.partition, tx.State().Config.Epoch, key), tx.Get(key).Version)
 }
 
 func higher(a, b record.Version) record.Version {

@@ -20,6 +20,17 @@ var (
 // Contents names the first MaxLive live records after a name.
 var Contents = quorum[ContentsRequest, []record.Name](rpc.Method{ID: 46, Name: "index.contents", Access: rpc.Members, ReadOnly: true})
 
+// Chosen is answered only by a seat that holds the verdict and has reserved no higher version. Once a majority has
+// answered, every later proposal has the same outcome.
+var Chosen = quorum[ChosenRequest, struct{}](rpc.Method{ID: 39, Name: "index.chosen", Access: rpc.Members, ReadOnly: true})
+
+// ChosenRequest names one version of a verdict.
+type ChosenRequest struct {
+	Bucket  record.Bucket  `cbor:"1,keyasint,omitzero"`
+	Name    record.Name    `cbor:"2,keyasint,omitzero"`
+	Version record.Version `cbor:"3,keyasint,omitzero"`
+}
+
 // ReserveRequest asks for a version of one name.
 type ReserveRequest struct {
 	Bucket  record.Bucket  `cbor:"1,keyasint,omitzero"`

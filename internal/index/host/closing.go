@@ -1,0 +1,85 @@
+package host
+
+import (
+	"context"
+	"errors"
+
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
+)
+
+var errOldPolicy = errors.New("the seat lacks the policy that the request names")
+
+// contents names a bucket's live records, for a device that wants to delete it. The seat must first have the
+// policy that closes the bucket, so that it mentions that policy with every record that it stores afterwards.
+func (r *request) contents(ctx context.Context, q wire.ContentsRequest) (live []record.Name, err error) {
+	if device, _ := r.Roster.Current().Device(r.from); device.Member != q.Bucket.Owner {
+		return nil, refusal(wire.Denied)
+	}
+	search := func(tx *store.Tx, id record.BucketID) error {
+		p := r.policyOf(tx, id)
+		if p.version.Compare(q.Policy) < 0 {
+			return errOldPolicy
+		}
+		for item := range tx.Items(record.Range{Bucket: id, First: q.After}) {
+			if item.Key.Name == q.After || item.Version.Counter < p.floor {
+				continue
+			}
+			if signed, err := record.Decode(item.Body); err != nil || !signed.Record.Entry.Deleted {
+				if live = append(live, item.Key.Name); len(live) == wire.MaxLive {
+					break
+				}
+			}
+		}
+		return nil
+	}
+	if err = r.view(ctx, q.Bucket, true, search); errors.Is(err, errOldPolicy) {
+		if err = r.refreshPolicy(ctx, q.Bucket.ID()); err == nil {
+			err = r.view(ctx, q.Bucket, true, search)
+		}
+	}
+	if errors.Is(err, errOldPolicy) {
+		err = errUnready
+	}
+	return live, err
+}
+
+// vetReader decides whether a guest who may only read gets a promise for a verdict. Such a guest can only propose to
+// keep the bucket, which is safe if a majority held no verdict to delete it when they promised.
+//
+// If this seat does hold one, the guest must learn it through chosen. A higher reservation prevents that, and its
+// proposer may never return. A new epoch ends all reservations.
+func (r *request) vetReader(tx *store.Tx, bucket record.Bucket, key record.Key, reserved record.Version) error {
+	if !key.Name.IsVerdict() || r.admit(tx, bucket, key.Bucket, true) == nil {
+		return nil
+	}
+	held := tx.Get(key)
+	verdict, _ := record.Decode(held.Body) // there may be none
+	switch {
+	case key.Name != r.policyOf(tx, key.Bucket).closing.VerdictName():
+		return refusal(wire.Denied)
+	case !verdict.Record.Deletes():
+		return nil
+	case reserved.Compare(held.Version) > 0:
+		return errNeedsEpoch
+	}
+	return refusal(wire.Denied)
+}
+
+// chosen does for a verdict that this seat holds what a put would do: it accepts it, unless it is outranked.
+func (r *request) chosen(ctx context.Context, q wire.ChosenRequest) (none struct{}, err error) {
+	if err := r.read(ctx, q.Bucket, func(*store.Tx, record.BucketID) {}); err != nil {
+		return none, err
+	}
+	key := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}
+	return none, r.update(func(tx *store.Tx) error {
+		if err := r.enter(tx, tx.State().Writable(r.Self)); err != nil {
+			return err
+		}
+		if tx.Get(key).Version != q.Version || r.highest(tx, key) != q.Version {
+			return refusal(wire.Rejected)
+		}
+		return nil
+	})
+}
