@@ -202,7 +202,7 @@ func TestRefusedChoiceBindsNobody(t *testing.T) {
 		}
 		s.Net.Remove(l.self.Key)
 		s.drop(func(from identity.Key, call rpc.Call) bool {
-			return call.Method == wire.Seal.Method && from != ranked[0].Key
+			return call.Method == wire.Freeze.Method && from != ranked[0].Key
 		})
 		s.replaced(15*time.Second, l.self)
 	})
@@ -244,7 +244,7 @@ func TestLyingSeatsCannotStallAChange(t *testing.T) {
 			wire.Check.Handle(e, func(context.Context, identity.Key, wire.Claims) (wire.Claims, error) {
 				return wire.Claims{Boot: boot}, nil
 			})
-			for _, step := range []wire.Step{wire.Probe, wire.Seal} {
+			for _, step := range []wire.Step{wire.Probe, wire.Freeze} {
 				step.Handle(e, func(_ context.Context, _ identity.Key, order wire.Order) (wire.Answer, error) {
 					return wire.Answer{Report: seat.Report{Boot: boot, Epoch: old.Epoch, Busy: true, Promised: order.Ballot, Accepted: &packed}}, nil
 				})
@@ -253,7 +253,7 @@ func TestLyingSeatsCannotStallAChange(t *testing.T) {
 				order := wire.Order{News: wire.News{Partition: old.Partition, Epoch: old.Epoch}}
 				for end := time.Now().Add(20 * time.Minute); !ended() && time.Now().Before(end); {
 					for _, h := range seats[2:] {
-						if answer, err := wire.Seal.Call(s.t.Context(), e, rpc.Call{To: h.Key}, order); err == nil {
+						if answer, err := wire.Freeze.Call(s.t.Context(), e, rpc.Call{To: h.Key}, order); err == nil {
 							order.Ballot.Round = max(order.Ballot.Round, answer.Report.Promised.Round+1)
 						}
 					}
@@ -350,7 +350,7 @@ func TestOldDiskRevivesNoForgottenWrite(t *testing.T) {
 		s.replaced(time.Minute, sleeper)
 		s.age(2)
 		s.garbage(true)
-		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Seal.Method })
+		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Freeze.Method })
 		sleeper.Wake()
 		time.Sleep(10 * time.Second)
 		synctest.Wait()

@@ -75,8 +75,8 @@ func (c *Client) unneeded(ctx context.Context, epoch seat.Config, chain seat.Cha
 	if len(garbage) == 0 {
 		return nil, nil
 	}
-	court := c.directory.Court()
-	panel := court.Open(epoch.Partition).Panel
+	judge := c.directory.Jury()
+	panel := judge.Open(epoch.Partition).Panel
 	request := wire.NeededRequest{News: wire.News{Partition: epoch.Partition, Epoch: epoch.Epoch, Chain: chain}, Uploads: garbage}
 	ctx, cancel := context.WithTimeout(ctx, vetoPatience)
 	defer cancel()
@@ -84,11 +84,11 @@ func (c *Client) unneeded(ctx context.Context, epoch seat.Config, chain seat.Cha
 	var group sync.WaitGroup
 	var answered []identity.Key
 	needed := map[[16]byte]bool{}
-	others := slices.DeleteFunc(panel.Hosts[:panel.Homes], func(key identity.Key) bool { return epoch.Has(key) || court.Asleep(key) })
+	others := slices.DeleteFunc(panel.Hosts[:panel.Homes], func(key identity.Key) bool { return epoch.Has(key) || judge.Asleep(key) })
 	// The seats are asked again, for the records that they have set aside.
 	for _, key := range append(epoch.Keys(), others...) {
 		group.Go(func() {
-			named, err := wire.Needed.Call(ctx, court.Endpoint, rpc.Call{To: key, Class: pace.Index}, request)
+			named, err := wire.Needed.Call(ctx, judge.Endpoint, rpc.Call{To: key, Class: pace.Index}, request)
 			mu.Lock()
 			defer mu.Unlock()
 			if err == nil {

@@ -123,7 +123,7 @@ func TestLyingProposerNamesKeysOfItsOwn(t *testing.T) {
 	play(t, indextest.Options{Homes: 5, Laptops: 3}, func(s scene) {
 		s.put("a", "1")
 		l := s.corrupt()
-		sum := l.order(wire.Seal, l.honest, wire.Order{Ballot: seat.Ballot{Round: 1}})[l.honest[0].Key].Report.Sum
+		sum := l.order(wire.Freeze, l.honest, wire.Order{Ballot: seat.Ballot{Round: 1}})[l.honest[0].Key].Report.Sum
 		own := map[string][]identity.Secret{"strangers": {l.self.Secret, s.Member("x"), s.Member("y")}}
 		for _, h := range s.Hosts {
 			if h.Home == l.self.Home {
@@ -169,7 +169,7 @@ func TestLyingProposerCannotUseUpTheBallots(t *testing.T) {
 		s.put("a", "1")
 		l := s.corrupt()
 		for _, round := range []uint64{1, 1 << 20, math.MaxUint64} {
-			l.order(wire.Seal, l.honest, wire.Order{Ballot: seat.Ballot{Round: round, Boot: math.MaxUint64}})
+			l.order(wire.Freeze, l.honest, wire.Order{Ballot: seat.Ballot{Round: round, Boot: math.MaxUint64}})
 		}
 		s.Net.Remove(l.self.Key)
 		s.drop(nil)

@@ -39,7 +39,7 @@ func (s scene) bedtime(owls ...*indextest.Host) (awake []*indextest.Host) {
 }
 
 // park writes in the evening, and returns the hosts that were awake when the partition parked.
-func (s scene) park() (couriers []*indextest.Host) {
+func (s scene) park() (carriers []*indextest.Host) {
 	s.put("a", "by day", [16]byte{1})
 	time.Sleep(time.Minute)
 	late := s.ranked()
@@ -73,30 +73,30 @@ func (s scene) wakeAllBut(sleepers ...*indextest.Host) {
 	}
 }
 
-func TestAnyOneCourierStartsAParkedPartition(t *testing.T) {
+func TestAnyOneCarrierStartsAParkedPartition(t *testing.T) {
 	play(t, large, func(s scene) {
-		couriers := s.park()
+		carriers := s.park()
 		s.within(5*time.Second, "a refusal", func() {
 			if _, err := s.get(s.gw, "a"); err == nil || !strings.Contains(err.Error(), "parked") {
 				s.t.Errorf("at night: %v", err)
 			}
 		})
-		s.wakeAllBut(couriers...)
+		s.wakeAllBut(carriers...)
 		time.Sleep(time.Minute)
 		s.refuses(s.Gateway("owner"), "a") // the wardens have only the day's version
-		couriers[0].Start()
+		carriers[0].Start()
 		time.Sleep(20 * time.Second)
 		s.expect(s.Gateway("owner"), "a", "at night")
 		s.put("a", "next day")
 	})
 }
 
-func TestALyingWardenNeitherEmptiesACourierNorSeatsEmptyHosts(t *testing.T) {
+func TestALyingWardenNeitherEmptiesACarrierNorSeatsEmptyHosts(t *testing.T) {
 	play(t, large, func(s scene) {
-		couriers, p := s.park(), s.Bucket.Partition()
+		carriers, p := s.park(), s.Bucket.Partition()
 		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Check.Method }) // nothing is delivered
 		s.wakeAllBut()
-		wardens, chain := s.Seats(), s.chainOf(couriers[0])
+		wardens, chain := s.Seats(), s.chainOf(carriers[0])
 		parked, liar := chain.Head(seat.Config{}), wardens[0]
 		give := func(step wire.Step, to *indextest.Host, order wire.Order) wire.Answer {
 			order.News = wire.News{Partition: p, Epoch: parked.Epoch, Chain: chain}
@@ -106,9 +106,9 @@ func TestALyingWardenNeitherEmptiesACourierNorSeatsEmptyHosts(t *testing.T) {
 		wire.Survey.Handle(liar.Endpoint, func(_ context.Context, _ identity.Key, q wire.SurveyRequest) (wire.SurveyReply, error) {
 			return wire.SurveyReply{Findings: make([]wire.Finding, len(q.Ranges))}, nil
 		})
-		give(wire.Install, couriers[0], wire.Order{})
-		if sum := couriers[0].Server.Store.Status(p).Sum; !parked.Carries(sum) {
-			s.t.Errorf("the courier holds %+v", sum)
+		give(wire.Install, carriers[0], wire.Order{})
+		if sum := carriers[0].Server.Store.Status(p).Sum; !parked.Carries(sum) {
+			s.t.Errorf("the carrier holds %+v", sum)
 		}
 		next, reports := parked.Next(0, time.Hour), seat.Reports{}
 		for _, h := range wardens[:7] {
@@ -161,7 +161,7 @@ func TestALargeCooperativeHasNoEpochOfFewerThanSix(t *testing.T) {
 				time.Sleep(time.Minute)
 				seats, ranked := s.Seats(), s.ranked()
 				chosen := append(seats[:n-1:n-1], ranked[len(ranked)-1])
-				s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Seal.Method }) // no honest change
+				s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Freeze.Method }) // no honest change
 				s.bedtime(chosen...)
 				next := seats[1].Server.Store.Status(s.Bucket.Partition()).Config.Next(0, time.Hour)
 				if got := s.votes(seats[0], seats[1], next, chosen); got != want {

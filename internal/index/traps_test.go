@@ -119,7 +119,7 @@ func TestOldSeatsThatWakeDoNotAnswer(t *testing.T) {
 	})
 }
 
-func TestSealedSeatsStoreNoWrite(t *testing.T) {
+func TestFrozenSeatsStoreNoWrite(t *testing.T) {
 	play(t, indextest.Options{Homes: 10}, func(s scene) {
 		s.put("a", "old")
 		r, generation := s.next(s.gw, "a", "new")
@@ -142,7 +142,7 @@ func TestSealedSeatsStoreNoWrite(t *testing.T) {
 			s.t.Fatal(err)
 		}
 		if s.Latest().Epoch == epoch {
-			s.t.Fatal("a sealed epoch acknowledged a write")
+			s.t.Fatal("a frozen epoch acknowledged a write")
 		}
 		s.replaced(time.Minute, old...)
 		s.expect(s.gw, "a", "new")

@@ -39,8 +39,8 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestPowerCutWithTwoEmptyDisks",
 	},
 	{
-		"founders ask witnesses", "moves/propose.go",
-		"witnesses = 4", "witnesses = 0",
+		"founders ask further hosts", "moves/propose.go",
+		"extraAsked = 4", "extraAsked = 0",
 		"TestWipedFoundersDoNotFoundAgain",
 	},
 	{
@@ -49,9 +49,9 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestOldSeatsThatWakeDoNotAnswer",
 	},
 	{
-		"a sealed seat stores no write", "seat/state.go",
-		" && !s.Sealed()", "",
-		"TestSealedSeatsStoreNoWrite",
+		"a frozen seat stores no write", "seat/state.go",
+		" && !s.Frozen()", "",
+		"TestFrozenSeatsStoreNoWrite",
 	},
 	{
 		"the proposer merges a quorum", "moves/propose.go",
@@ -140,7 +140,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"seats follow a trail at night", "jury/trail.go",
-		"return tips[0], trail", "return verdict, nil",
+		"return tips[0], trail", "return finding, nil",
 		"TestFewAwakeHomesHandAPartitionRound",
 	},
 	{
@@ -229,14 +229,14 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestCutOffMinorityMovesNoSeat",
 	},
 	{
-		"a courier's records are frozen", "copies/pull.go",
-		"tx.State().Frozen(tx.Sum()) && !pl.kept", "false",
-		"TestALyingWardenNeitherEmptiesACourierNorSeatsEmptyHosts",
+		"a carrier's records are pinned", "copies/pull.go",
+		"tx.State().Pinned(tx.Sum()) && !pl.kept", "false",
+		"TestALyingWardenNeitherEmptiesACarrierNorSeatsEmptyHosts",
 	},
 	{
 		"a warden sees that the next seats hold the parked records", "moves/vet.go",
 		"return false })) > next.Slack()", "return true })) > next.Slack()",
-		"TestALyingWardenNeitherEmptiesACourierNorSeatsEmptyHosts",
+		"TestALyingWardenNeitherEmptiesACarrierNorSeatsEmptyHosts",
 	},
 	{
 		"a seat parks only its own records", "moves/park.go",

@@ -61,7 +61,7 @@ func (u unreliable) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
 		return u.Endpoint.Call(ctx, call)
 	}
 	switch call.Method {
-	case wire.Seal.Method, wire.Install.Method, wire.Accept.Method, wire.Exchange.Method:
+	case wire.Freeze.Method, wire.Install.Method, wire.Accept.Method, wire.Exchange.Method:
 		if u.chance(50) {
 			select {
 			case u.steps <- [2]identity.Key{u.Self(), call.To}:

@@ -139,7 +139,7 @@ func (w *town) describe(p uint16) string {
 			latest = config
 		}
 	}
-	var seats, knowing, couriers int
+	var seats, knowing, carriers int
 	for _, h := range w.Hosts {
 		if st := h.Server.Store.Status(p); !w.asleep[h] {
 			count := func(n *int, yes bool) {
@@ -149,11 +149,11 @@ func (w *town) describe(p uint16) string {
 			}
 			count(&seats, latest.Has(h.Key))
 			count(&knowing, st.Config.Epoch == latest.Epoch)
-			count(&couriers, latest.Carries(st.Sum))
+			count(&carriers, latest.Carries(st.Sum))
 		}
 	}
-	return fmt.Sprintf("partition %d, epoch %d, parked %v: %d of %d seats are awake, %d hosts that know it, and %d couriers",
-		p, latest.Epoch, latest.Parked(), seats, len(latest.Seats), knowing, couriers)
+	return fmt.Sprintf("partition %d, epoch %d, parked %v: %d of %d seats are awake, %d hosts that know it, and %d carriers",
+		p, latest.Epoch, latest.Parked(), seats, len(latest.Seats), knowing, carriers)
 }
 
 // visit fails only if the read does. A write that is refused may or may not take effect.

@@ -68,7 +68,7 @@ func (s *Verifier) Learn(p uint16, chain seat.Chain) error {
 func (s *Verifier) evident(known seat.State, trust seat.Trust, chain seat.Chain) bool {
 	head := chain.Head(trust.Founding)
 	switch {
-	case len(chain) == 0 || s.Court.Open(head.Partition).Vouched(trust.Cooperative, chain):
+	case len(chain) == 0 || s.Jury.Open(head.Partition).Vouched(trust.Cooperative, chain):
 		return true
 	case known.Config.Epoch > 0 || head.Epoch == 1 && trust.Founding.Has(s.Self.Key):
 		if known.Accepted != nil && known.Accepted.Link.Config.Same(head) {
@@ -80,36 +80,36 @@ func (s *Verifier) evident(known seat.State, trust seat.Trust, chain seat.Chain)
 		signers := slices.DeleteFunc(trust.Founding.Keys(), func(founder identity.Key) bool {
 			return !slices.ContainsFunc(chain[0].Votes, func(v seat.Vote) bool { return v.Key == founder })
 		})
-		return s.Court.Open(head.Partition).Most(signers, seat.Founders)
+		return s.Jury.Open(head.Partition).Most(signers, seat.Founders)
 	}
 	return false
 }
 
-// inquire holds a hearing about a chain that does not extend this host's, and follows the verdict.
+// inquire holds a hearing about a chain that does not extend this host's, and follows the finding.
 func (s *Verifier) inquire(ctx context.Context, p uint16, claim seat.Chain) error {
-	known, court := s.Store.Status(p), s.Court
-	h := court.Open(p, claim)
+	known, judge := s.Store.Status(p), s.Jury
+	h := judge.Open(p, claim)
 	if len(known.Chain) > 0 {
 		h.Said[s.Self.Key] = known.Chain
 	}
 	if known.Config.Has(s.Self.Key) {
 		h.Claims = append(h.Claims, known.Chain)
 	}
-	court.Hear(ctx, h, func() bool { return h.Plain() != nil })
+	judge.Hear(ctx, h, func() bool { return h.Plain() != nil })
 	if len(known.Chain) == 0 {
 		delete(h.Said, s.Self.Key) // its own ignorance is no evidence
 	}
-	verdict, trail := court.Judge(ctx, h, known.Chain, h.Homes/2+1)
+	finding, trail := judge.Judge(ctx, h, known.Chain, h.Homes/2+1)
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
-	case verdict.Epoch() > known.Config.Epoch:
-		head := verdict.Head(h.Founding)
+	case finding.Epoch() > known.Config.Epoch:
+		head := finding.Head(h.Founding)
 		s.Log.Debug("epoch believed after a hearing", "partition", p, "epoch", head.Epoch, "from", known.Config.Epoch,
-			"witnesses", len(h.Witnesses(head)), "answers", len(h.Said), "homes", h.Homes, "trail", len(trail))
+			"holders", len(h.Holders(head)), "answers", len(h.Said), "homes", h.Homes, "trail", len(trail))
 		s.lengthenTrail(p, known.Chain, trail)
-		return s.Adopt(p, verdict)
-	case len(verdict) > 0 && verdict.Head(h.Founding).Same(known.Config):
+		return s.Adopt(p, finding)
+	case len(finding) > 0 && finding.Head(h.Founding).Same(known.Config):
 		return s.outrun(h, known.Config, claim.Head(h.Founding))
 	}
 	return nil
@@ -153,7 +153,7 @@ func (s *Verifier) lengthenTrail(p uint16, stored, later seat.Chain) {
 	if later.Epoch() <= stored.Epoch() {
 		return
 	}
-	panel := s.Court.Open(p).Panel
+	panel := s.Jury.Open(p).Panel
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.trails[p] == nil {
@@ -166,7 +166,7 @@ func (s *Verifier) lengthenTrail(p uint16, stored, later seat.Chain) {
 
 func (s *Verifier) trail(_ context.Context, _ identity.Key, p uint16) (seat.Chain, error) {
 	p %= record.Partitions
-	stored, panel := s.Store.Status(p).Chain, s.Court.Open(p).Panel
+	stored, panel := s.Store.Status(p).Chain, s.Jury.Open(p).Panel
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return panel.Lengthen(s.trails[p], stored), nil
@@ -179,9 +179,9 @@ func (s *Verifier) brief(ctx context.Context, stocked bool) {
 	if len(held) == 0 {
 		return
 	}
-	p, court := held[rand.N(len(held))], s.Court
-	st, panel := s.Store.Status(p), court.Open(p).Panel
-	awake := slices.DeleteFunc(panel.Hosts[:panel.Homes], func(key identity.Key) bool { return key == s.Self.Key || court.Asleep(key) })
+	p, judge := held[rand.N(len(held))], s.Jury
+	st, panel := s.Store.Status(p), judge.Open(p).Panel
+	awake := slices.DeleteFunc(panel.Hosts[:panel.Homes], func(key identity.Key) bool { return key == s.Self.Key || judge.Asleep(key) })
 	if len(awake) == 0 || st.Config.Epoch == 0 {
 		return
 	}
@@ -202,7 +202,7 @@ func (s *Verifier) Refresh(ctx context.Context, p uint16) {
 	config, n := s.Store.Status(p).Config, 0
 	var group sync.WaitGroup
 	for _, key := range s.Ranking.Of(p).Hosts {
-		if n < asked && key != s.Self.Key && !config.Has(key) && !s.Court.Asleep(key) {
+		if n < asked && key != s.Self.Key && !config.Has(key) && !s.Jury.Asleep(key) {
 			n++
 			group.Go(func() {
 				later, _ := wire.Exchange.Call(ctx, s.Endpoint, rpc.Call{To: key, Class: pace.Index}, wire.News{Partition: p, Epoch: config.Epoch})

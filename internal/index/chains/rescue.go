@@ -32,10 +32,10 @@ func (s *Verifier) takeRescue(ctx context.Context, p uint16, chain seat.Chain) e
 		!leaps(known.Config.Epoch+seat.RecoveryLeap-1, next.Epoch) || !leaps(known.Config.Generation, next.Generation) {
 		return errBadRescue
 	}
-	court := s.Court
-	h := court.Open(p, chain, known.Chain)
+	judge := s.Jury
+	h := judge.Open(p, chain, known.Chain)
 	h.Said[s.Self.Key] = known.Chain
-	court.Hear(ctx, h, func() bool { return false })
+	judge.Hear(ctx, h, func() bool { return false })
 	answered, seats := h.Answered(), next.Keys()
 	if !h.Most(answered, h.Homes) {
 		return errFewJurors
@@ -87,11 +87,11 @@ func (s *Verifier) stuck(ctx context.Context, h jury.Hearing, epoch seat.Config)
 		})
 	}
 	group.Wait()
-	if epoch.Parked() && !slices.ContainsFunc(h.Witnesses(epoch), func(key identity.Key) bool {
+	if epoch.Parked() && !slices.ContainsFunc(h.Holders(epoch), func(key identity.Key) bool {
 		report, err := s.ReportOf(ctx, key, epoch.Partition)
 		return err != nil || epoch.Carries(report.Sum)
 	}) {
-		return true // every courier is gone
+		return true // every carrier is gone
 	}
 	return epoch.Quorum(voters) == nil
 }

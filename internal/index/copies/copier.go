@@ -77,7 +77,7 @@ func (s *Copier) lane(p uint16) *lane {
 }
 
 // CatchUp merges a seat's records into this host's, in the background. It calls gained if that brought any.
-// A warden takes a courier's records instead.
+// A warden takes a carrier's records instead.
 func (s *Copier) CatchUp(from identity.Key, st store.Status, theirs record.Sum, gained func()) {
 	mode, wanted := Merge, st.Config.Has(from) && (!s.Crowded.Load() || st.Config.Has(s.Self.Key))
 	if st.Config.Parked() {

@@ -99,7 +99,7 @@ func (s *Copier) drop(p uint16) {
 	for _, shelf := range []uint16{p, aside(p)} {
 		for s.Store.Status(shelf).Sum.Count > 0 {
 			err := s.Store.Update(shelf, func(tx *store.Tx) error {
-				if s.inUse(p) || tx.State().Config.Has(s.Self.Key) || tx.State().Frozen(tx.Sum()) {
+				if s.inUse(p) || tx.State().Config.Has(s.Self.Key) || tx.State().Pinned(tx.Sum()) {
 					return local.ErrSuperseded
 				}
 				tx.DropSome()

@@ -57,7 +57,7 @@ func (pl *puller) skips(j *judge, item record.Item) bool {
 	if !j.spent(item) {
 		return false
 	}
-	if pl.mode == Merge && !j.tx.State().Sealed() && j.tx.Get(item.Key).Version.IsZero() {
+	if pl.mode == Merge && !j.tx.State().Frozen() && j.tx.Get(item.Key).Version.IsZero() {
 		return true
 	}
 	pl.swept[pl.source.Partition].Store(0)
@@ -80,7 +80,7 @@ func (s *Copier) keepSweeping(ctx context.Context) {
 
 // maySweep leaves alone a copy that is part of a seat change, or of a parked epoch.
 func (s *Copier) maySweep(state seat.State, sum record.Sum) bool {
-	return state.Writable(s.Self) || !state.Config.Has(s.Self.Key) && !state.Config.Parked() && !state.Frozen(sum)
+	return state.Writable(s.Self) || !state.Config.Has(s.Self.Key) && !state.Config.Parked() && !state.Pinned(sum)
 }
 
 func (s *Copier) sweep(ctx context.Context, p uint16) error {

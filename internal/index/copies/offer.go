@@ -43,7 +43,7 @@ func (seen sightings) second(view roster.View, key identity.Key, item record.Ite
 // a second home. What a seat holds needs none, as catch-up takes its word anyway.
 func (s *Copier) takeOffer(ctx context.Context, from identity.Key, news wire.News) (waiting bool, err error) {
 	p := news.Partition % record.Partitions
-	st, panel := s.Store.Status(p), s.Court.Open(p).Panel
+	st, panel := s.Store.Status(p), s.Jury.Open(p).Panel
 	if st.Config.Epoch != news.Epoch || !st.Writable(s.Self) {
 		return false, local.ErrNotSeat
 	}

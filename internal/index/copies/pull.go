@@ -60,7 +60,7 @@ type puller struct {
 	source wire.Source // the partition, and the epoch that this host must stay in
 	remote wire.Source // what is asked for
 	kept   bool        // from a host that need have no seat
-	asked  bool        // for by the source, so it must neither hold up a seat change nor add to sealed records
+	asked  bool        // for by the source, so it must neither hold up a seat change nor add to frozen records
 	mode   Mode
 	take   func(*store.Tx, record.Item) bool // nil takes every record
 	theirs record.Sum                        // as last reported
@@ -300,10 +300,10 @@ func (pl *puller) apply(ctx context.Context, items []record.Item, lie spread) er
 // write returns the items that are left for the next commit. Adjacent ones get larger commits: they map little,
 // and each commit of a whole copy rewrites much of the table of uploads.
 func (pl *puller) write(tx *store.Tx, items []record.Item, lie spread) ([]record.Item, error) {
-	if tx.State().Config.Epoch != pl.source.Epoch || pl.asked && tx.State().Sealed() {
+	if tx.State().Config.Epoch != pl.source.Epoch || pl.asked && tx.State().Frozen() {
 		return nil, local.ErrSuperseded
 	}
-	if tx.State().Frozen(tx.Sum()) && !pl.kept { // only a rescue may overrule a parked epoch
+	if tx.State().Pinned(tx.Sum()) && !pl.kept { // only a rescue may overrule a parked epoch
 		return nil, errFrozen
 	}
 	if lie != latest {

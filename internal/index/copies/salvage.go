@@ -178,7 +178,7 @@ func (s *Copier) handIn(ctx context.Context, p uint16) (waiting bool, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, local.CopyTimeout)
 	defer cancel()
 	st := s.Store.Status(p)
-	if !st.Config.Salvaging() && !s.Court.Open(p).Has(s.Self.Key) {
+	if !st.Config.Salvaging() && !s.Jury.Open(p).Has(s.Self.Key) {
 		return false, nil
 	}
 	if st.Config.Parked() {

@@ -116,13 +116,13 @@ func (r *request) makeRoom() error {
 	return nil
 }
 
-// endEpoch seals this seat, which has the seats begin a new epoch and so ends all promises. It returns the
+// endEpoch freezes this seat, which has the seats begin a new epoch and so ends all promises. It returns the
 // refusal that makes a request wait for that.
 func (s *Server) endEpoch(p uint16, epoch uint64) error {
 	if s.Store.Status(p).Writable(s.Self) {
 		err := s.Store.Update(p, func(tx *store.Tx) error {
 			if state := tx.State(); state.Config.Epoch == epoch && state.Writable(s.Self) {
-				state, _ = state.Seal(seat.Ballot{Round: 1, Boot: s.Self.Boot})
+				state, _ = state.Freeze(seat.Ballot{Round: 1, Boot: s.Self.Boot})
 				tx.SetState(state)
 			}
 			return nil

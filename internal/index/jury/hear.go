@@ -24,8 +24,8 @@ const (
 	callsAtOnce = 4
 )
 
-// Court holds one node's hearings. It is safe for concurrent use.
-type Court struct {
+// Jury holds one node's hearings. It is safe for concurrent use.
+type Jury struct {
 	Endpoint rpc.Endpoint
 	Ranking  *ranking.Ranking
 	hints    presence.View
@@ -34,23 +34,23 @@ type Court struct {
 	slots chan struct{}
 }
 
-// NewCourt makes a node's Court. hints may be nil.
-func NewCourt(endpoint rpc.Endpoint, ranks *ranking.Ranking, hints presence.View) Court {
-	return Court{Endpoint: endpoint, Ranking: ranks, hints: hints, slots: make(chan struct{}, callsAtOnce)}
+// New makes a node's Jury. hints may be nil.
+func New(endpoint rpc.Endpoint, ranks *ranking.Ranking, hints presence.View) Jury {
+	return Jury{Endpoint: endpoint, Ranking: ranks, hints: hints, slots: make(chan struct{}, callsAtOnce)}
 }
 
 // Asleep reports whether presence says so of the host.
-func (c Court) Asleep(key identity.Key) bool { return c.hints != nil && c.hints.Asleep(key) }
+func (c Jury) Asleep(key identity.Key) bool { return c.hints != nil && c.hints.Asleep(key) }
 
 // Open starts a hearing in which nobody has spoken.
-func (c Court) Open(p uint16, claims ...seat.Chain) Hearing {
+func (c Jury) Open(p uint16, claims ...seat.Chain) Hearing {
 	trust := c.Ranking.Trust(p)
 	return Hearing{Panel: NewPanel(c.Ranking.Of(p)), Founding: trust.Founding, Cooperative: trust.Cooperative, Said: Testimony{}, Claims: claims}
 }
 
 // Hear asks hosts what they hold: the seats of the claims, then one laptop of each ranked home and the seats
 // that those name, then the rest. It reports whether enough was satisfied before they had all had their time.
-func (c Court) Hear(ctx context.Context, h Hearing, enough func() bool) bool {
+func (c Jury) Hear(ctx context.Context, h Hearing, enough func() bool) bool {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type answer struct {

@@ -106,8 +106,8 @@ func (h Hearing) Answered() []identity.Key {
 	return h.who(func(seat.Config) bool { return true })
 }
 
-// Witnesses lists the hosts that hold the epoch.
-func (h Hearing) Witnesses(head seat.Config) []identity.Key { return h.who(head.Same) }
+// Holders lists the hosts that hold the epoch.
+func (h Hearing) Holders(head seat.Config) []identity.Key { return h.who(head.Same) }
 
 func (h Hearing) who(holds func(seat.Config) bool) (keys []identity.Key) {
 	for key, chain := range h.Said {
@@ -141,7 +141,7 @@ func mostSeats(c seat.Config, keys []identity.Key) bool {
 
 // Living reports whether most of the epoch's seats hold it.
 func (h Hearing) Living(head seat.Config) bool {
-	return head.Epoch > 0 && mostSeats(head, h.Witnesses(head))
+	return head.Epoch > 0 && mostSeats(head, h.Holders(head))
 }
 
 // Ended reports whether most of the epoch's own seats have moved on, or signed for a later one. Nobody else
@@ -159,14 +159,14 @@ func (h Hearing) Tips() []seat.Chain {
 
 // Plain returns the one chain that is not known to have ended, if it is backed. Nobody more need then be asked.
 func (h Hearing) Plain() seat.Chain {
-	if tips := h.Tips(); len(tips) == 1 && h.Backed(h.Witnesses(tips[0].Head(h.Founding))) {
+	if tips := h.Tips(); len(tips) == 1 && h.Backed(h.Holders(tips[0].Head(h.Founding))) {
 		return tips[0]
 	}
 	return nil
 }
 
 // Unrivalled reports whether an epoch lives and is held in more homes than may collude, while the seats of every other
-// that is not known to have ended have mostly spoken against it or sleep. Their silence would not change the verdict.
+// that is not known to have ended have mostly spoken against it or sleep. Their silence would not change the finding.
 func (h Hearing) Unrivalled(asleep func(identity.Key) bool) bool {
 	viable := slices.DeleteFunc(h.Tips(), func(tip seat.Chain) bool {
 		head := tip.Head(h.Founding)
@@ -174,22 +174,22 @@ func (h Hearing) Unrivalled(asleep func(identity.Key) bool) bool {
 			_, spoken := h.Said[key]
 			return spoken || asleep(key)
 		})
-		return !mostSeats(head, append(undecided, h.Witnesses(head)...))
+		return !mostSeats(head, append(undecided, h.Holders(head)...))
 	})
 	if len(viable) != 1 {
 		return false
 	}
 	head := viable[0].Head(h.Founding)
-	return h.Living(head) && h.Voices(h.Witnesses(head)) >= Backers
+	return h.Living(head) && h.Voices(h.Holders(head)) >= Backers
 }
 
-// Verdict returns the chain to believe once everyone has had time to speak, or nil.
+// Finding returns the chain to believe once everyone has had time to speak, or nil.
 //
 // Numbers count for nothing. An epoch that lives and is backed comes first, as many hosts may hold one that is
 // over; then the backed chain with the most homes on its side, or the one that nobody disputes. Those two are
 // believed only if least homes have answered, or liars could fool a host that is cut off with them, and it
-// would be their fourth witness.
-func (h Hearing) Verdict(least int) seat.Chain {
+// would be their fourth holder.
+func (h Hearing) Finding(least int) seat.Chain {
 	if plain := h.Plain(); plain != nil {
 		return plain
 	}
@@ -202,7 +202,7 @@ func (h Hearing) Verdict(least int) seat.Chain {
 	for i, tip := range tips {
 		head, side := tip.Head(h.Founding), h.side(tip, slices.Delete(slices.Clone(tips), i, i+1))
 		n := h.Voices(side)
-		if h.Living(head) && h.Backed(h.Witnesses(head)) {
+		if h.Living(head) && h.Backed(h.Holders(head)) {
 			n += h.List.Depth
 		} else if !quorate || !h.Backed(side) {
 			continue
@@ -228,7 +228,7 @@ func (h Hearing) side(tip seat.Chain, rivals []seat.Chain) (keys []identity.Key)
 		head := chain.Head(h.Founding)
 		extends := func(c seat.Chain) bool { return c.Extends(h.Cooperative, head) }
 		if head.Epoch > 0 && (head.Same(tip.Head(h.Founding)) || extends(tip) && !slices.ContainsFunc(rivals, extends)) {
-			keys = append(keys, h.Witnesses(head)...)
+			keys = append(keys, h.Holders(head)...)
 		}
 	}
 	return keys
@@ -239,7 +239,7 @@ func (h Hearing) side(tip seat.Chain, rivals []seat.Chain) (keys []identity.Key)
 func (h Hearing) Ceiling(epoch uint64) uint64 {
 	const unheard = 2 // generations that may have passed since the last that is backed
 	for _, chain := range h.chains() {
-		if head := chain.Head(h.Founding); head.Epoch > 0 && head.Epoch < epoch && h.Backed(h.Witnesses(head)) {
+		if head := chain.Head(h.Founding); head.Epoch > 0 && head.Epoch < epoch && h.Backed(h.Holders(head)) {
 			return head.Recovered().Generation + unheard*seat.RecoveryLeap
 		}
 	}

@@ -51,19 +51,19 @@ func voters(link seat.Link) (keys []identity.Key) {
 // Judge returns the chain to believe after a hearing, or nil. If the testimony favours no living epoch, the latest
 // is believed on a trail that shows it to succeed the known chain and every rival. Judge then returns that too.
 // A node that knows no epoch has nothing to start from, so least homes must have answered.
-func (c Court) Judge(ctx context.Context, h Hearing, known seat.Chain, least int) (verdict, trail seat.Chain) {
-	verdict, tips := h.Verdict(least), h.Tips()
-	if len(tips) == 0 || h.Living(verdict.Head(h.Founding)) || len(known) == 0 && !h.quorate(least) {
-		return verdict, nil
+func (c Jury) Judge(ctx context.Context, h Hearing, known seat.Chain, least int) (finding, trail seat.Chain) {
+	finding, tips := h.Finding(least), h.Tips()
+	if len(tips) == 0 || h.Living(finding.Head(h.Founding)) || len(known) == 0 && !h.quorate(least) {
+		return finding, nil
 	}
 	head := tips[0].Head(h.Founding)
-	// A parked epoch is known to its couriers, and not yet to its seats.
+	// A parked epoch is known to its carriers, and not yet to its seats.
 	if !h.Living(head) && !head.Parked() || head.Epoch <= known.Epoch() {
-		return verdict, nil
+		return finding, nil
 	}
-	for _, key := range slices.DeleteFunc(h.Witnesses(head), func(key identity.Key) bool { return !head.Has(key) && !head.Parked() }) {
+	for _, key := range slices.DeleteFunc(h.Holders(head), func(key identity.Key) bool { return !head.Has(key) && !head.Parked() }) {
 		limited, cancel := context.WithTimeout(ctx, answerPatience)
-		theirs, _ := wire.Trail.Call(limited, c.Endpoint, rpc.Call{To: key, Class: pace.Index}, head.Partition) // the witnesses alone may do
+		theirs, _ := wire.Trail.Call(limited, c.Endpoint, rpc.Call{To: key, Class: pace.Index}, head.Partition) // the holders alone may do
 		cancel()
 		trail = h.leadingTo(head, theirs)
 		unended := func(past seat.Chain) bool { return len(past) > 0 && !h.succeeds(head, trail, past.Head(h.Founding)) }
@@ -71,7 +71,7 @@ func (c Court) Judge(ctx context.Context, h Hearing, known seat.Chain, least int
 			return tips[0], trail
 		}
 	}
-	return verdict, nil
+	return finding, nil
 }
 
 // leadingTo returns the end of an unchecked trail, as far back as its links lead to the head.
@@ -95,10 +95,10 @@ func (h Hearing) succeeds(head seat.Config, trail seat.Chain, past seat.Config) 
 	if head.Epoch <= past.Epoch {
 		return false
 	}
-	if mostSeats(past, h.Witnesses(head)) || trail.Extends(h.Cooperative, past) {
+	if mostSeats(past, h.Holders(head)) || trail.Extends(h.Cooperative, past) {
 		return true
 	}
-	vouchers := h.Witnesses(head)
+	vouchers := h.Holders(head)
 	for _, link := range trail {
 		for _, vote := range link.Votes {
 			if link.Config.Epoch > past.Epoch && link.Signed(h.Cooperative, vote) {

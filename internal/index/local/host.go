@@ -56,7 +56,7 @@ type Host struct {
 	Started time.Time
 	Store   *store.Store
 	Ranking *ranking.Ranking
-	Court   jury.Court
+	Jury    jury.Jury
 	Peers   *Peers
 	Tasks   *Tasks
 	// Crowded is set while the host has all but used up the space that it offers.
@@ -84,7 +84,7 @@ func Open(config Config) (*Host, error) {
 	}
 	h := &Host{Config: config, Self: self, Started: time.Now(), Store: db, Ranking: ranking.New(config.Roster), Tasks: newTasks()}
 	h.awakeSince.Store(&h.Started)
-	h.Court = jury.NewCourt(config.Endpoint, h.Ranking, config.Presence)
+	h.Jury = jury.New(config.Endpoint, h.Ranking, config.Presence)
 	h.Peers = &Peers{presence: config.Presence, health: config.Endpoint.Health(), tasks: h.Tasks, table: map[identity.Key]*peer{}}
 	return h, nil
 }

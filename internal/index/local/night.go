@@ -27,7 +27,7 @@ func (h *Host) WatchScene(changed func()) {
 		c.mu.Lock()
 		c.homes, c.hosts, c.asleep = layout.Of(view).Homes(), len(view.Hosts()), map[identity.Key]bool{}
 		for _, host := range view.Hosts() {
-			if h.Court.Asleep(host.Key) {
+			if h.Jury.Asleep(host.Key) {
 				c.asleep[host.Key] = true
 			}
 		}
@@ -41,7 +41,7 @@ func (h *Host) WatchScene(changed func()) {
 	}
 	h.Presence.Watch(func(key identity.Key, _ bool) {
 		c.mu.Lock()
-		if h.Court.Asleep(key) { // hints may arrive out of order
+		if h.Jury.Asleep(key) { // hints may arrive out of order
 			c.asleep[key] = true
 		} else {
 			delete(c.asleep, key)

@@ -26,7 +26,7 @@ const (
 	lagFactor = 3
 	// leaverPatience is how long a host that said it was leaving may still be waiting to hear that it can.
 	leaverPatience = 5 * time.Second
-	// confirmPoll is how often a wait for a verdict looks for it.
+	// confirmPoll is how often Confirm looks for the result of a ping.
 	confirmPoll = 20 * time.Millisecond
 	// pingGap is the least time between pings of one host, however many hints arrive.
 	pingGap = 2 * time.Second
@@ -241,7 +241,7 @@ func (ps *Peers) judge(p *peer, ended bool) {
 	}
 }
 
-// Confirm waits for the verdict on a host that is said to be asleep, and reports whether it is.
+// Confirm waits for the ping of a host that is said to be asleep, and reports whether it is.
 func (ps *Peers) Confirm(ctx context.Context, key identity.Key) bool {
 	for {
 		if b := ps.Belief(key); b.Silent || !b.Hinted {

@@ -31,7 +31,7 @@ var errPassedOver = errors.New("the proposed seats pass over better-ranked hosts
 // An earlier ballot may have left a choice that was good then and must be proposed again. So a seat that
 // relents gives in, unless it finds a quorum that is bound to no such choice.
 func (s *Mover) vetChoice(ctx context.Context, st store.Status, next seat.Config, relent bool) error {
-	old, panel := st.Config, s.Court.Open(next.Partition).Panel
+	old, panel := st.Config, s.Jury.Open(next.Partition).Panel
 	willing := slices.DeleteFunc(panel.List.Firsts(), func(key identity.Key) bool {
 		b := s.BeliefOf(key)
 		return b.Absent() || b.Leaving
@@ -63,7 +63,7 @@ func (s *Mover) vetChoice(ctx context.Context, st store.Status, next seat.Config
 		return nil
 	}
 	if relent {
-		reports = s.canvass(ctx, wire.Seal, old.Keys(), st) // with no ballot, so it only reports
+		reports = s.canvass(ctx, wire.Freeze, old.Keys(), st) // with no ballot, so it only reports
 		free := slices.DeleteFunc(reports.Voters(old), func(v seat.Voter) bool {
 			bound := reports[v.Seat.Key].Accepted
 			return bound != nil && !fair(bound.Link.Config)

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// maxLag is how many writes a host may lack when the epoch is sealed. Writes wait while it copies them.
+	// maxLag is how many writes a host may lack when the epoch is frozen. Writes wait while it copies them.
 	maxLag = copies.FewWrites
 	// lagRounds is how often a host may copy what arrived during its last copy, before it is left out.
 	lagRounds = 5
@@ -26,7 +26,7 @@ const (
 var errLagging = errors.New("the copies do not keep up with the writes")
 
 // closeGaps moves the bulk of the records while the epoch still serves. It returns the hosts to seat and
-// the seats to seal, leaving out where it can those that are still far behind.
+// the seats to freeze, leaving out where it can those that are still far behind.
 func (pr *proposer) closeGaps(ctx context.Context, planned []seat.Seat) ([]seat.Seat, []identity.Key, error) {
 	old := pr.outlook.Config
 	if old.Parked() { // no write is waiting

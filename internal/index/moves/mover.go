@@ -42,7 +42,7 @@ type Mover struct {
 	lookAtAll atomic.Bool
 	wake      chan struct{} // something may call for a change
 	recheck   chan struct{} // the other seats should hear from this host soon
-	parked    chan struct{} // this host may have become a courier
+	parked    chan struct{} // this host may have become a carrier
 	receipts  *lru.Cache[seat.Holding, identity.Signature]
 	moved     prometheus.Counter
 	epochs    *prometheus.CounterVec
@@ -118,7 +118,7 @@ func (s *Mover) Outrun(own seat.Config) error {
 	defer s.lookAt(own.Partition, nil)
 	ballot := seat.Ballot{Round: 1, Boot: s.Self.Boot}
 	_, err := s.vote(s.Self.Key, wire.Order{News: wire.News{Partition: own.Partition, Epoch: own.Epoch}}, ballot,
-		func(state seat.State, _ record.Sum) (seat.State, bool) { return state.Seal(ballot) })
+		func(state seat.State, _ record.Sum) (seat.State, bool) { return state.Freeze(ballot) })
 	return err
 }
 

@@ -101,12 +101,12 @@ func (o outlook) calledFor(planned []seat.Seat, reports seat.Reports) bool {
 	if len(planned) < min(o.planner.Keep(planned, reports), len(o.Config.Seats)) {
 		generation *= overdueGenerations
 	}
-	return o.planner.Enough(planned) && (o.Sealed() || o.planner.Improves(planned, reports) || o.Config.Due(o.awake, generation))
+	return o.planner.Enough(planned) && (o.Frozen() || o.planner.Improves(planned, reports) || o.Config.Due(o.awake, generation))
 }
 
 // parks reports whether the next epoch should be a parked one.
 func (o outlook) parks(planned []seat.Seat, reports seat.Reports) bool {
-	return o.planner.Parks(planned, reports, o.Sealed())
+	return o.planner.Parks(planned, reports, o.Frozen())
 }
 
 // ahead lists the seats that have a better claim than self to propose: those that stay before those that

@@ -21,17 +21,17 @@ const (
 // pardon reports whether the plan should wait, as it passes over many hosts that presence calls awake, or parks
 // though those are enough. They are then asked again in the next attempt.
 func (pr *proposer) pardon(planned []seat.Seat, parking bool) bool {
-	old, next, court := pr.outlook.Config, seat.Config{Seats: planned}, pr.Court
+	old, next, judge := pr.outlook.Config, seat.Config{Seats: planned}, pr.Jury
 	if pr.Presence == nil {
 		return false
 	}
-	panel := court.Open(old.Partition).Panel
+	panel := judge.Open(old.Partition).Panel
 	asked := panel.List.Firsts()
 	if parking {
 		asked = slices.Clone(panel.List.Hosts)
 	}
 	awake := slices.DeleteFunc(asked, func(key identity.Key) bool {
-		return court.Asleep(key) || pr.BeliefOf(key).Leaving
+		return judge.Asleep(key) || pr.BeliefOf(key).Leaving
 	})
 	if parking && pr.planner.Dwindles(panel.Voices(awake)) ||
 		!parking && panel.PassedOver(next.Keys(), slices.DeleteFunc(next.Keys(), old.Has), awake) <= passOver {

@@ -15,14 +15,14 @@ import (
 )
 
 const (
-	// deliverGap is how often a courier looks for wardens that have woken.
+	// deliverGap is how often a carrier looks for wardens that have woken.
 	deliverGap = 3 * time.Second
 	// deliverTo is how many it calls. The first warden that is awake proposes, and passes the records to the rest.
 	deliverTo = 3
 )
 
 // keepDelivering brings parked partitions to their wardens. A check teaches a warden the epoch, and has it copy
-// the records. It is also how the courier learns that the partition has started again.
+// the records. It is also how the carrier learns that the partition has started again.
 func (s *Mover) keepDelivering(ctx context.Context) {
 	delivered := map[identity.Key]time.Time{} // when each warden last agreed on everything
 	for wake.AfterOr(ctx, local.Jitter(s.deliveryWait()), s.parked) {
@@ -30,7 +30,7 @@ func (s *Mover) keepDelivering(ctx context.Context) {
 		shared := map[identity.Key][]uint16{}
 		for _, p := range s.Store.Partitions(func(state *seat.State) bool { return state.Config.Parked() }) {
 			if st := s.Store.Status(p); st.Config.Carries(st.Sum) {
-				awake := slices.DeleteFunc(st.Config.Keys(), s.Court.Asleep)
+				awake := slices.DeleteFunc(st.Config.Keys(), s.Jury.Asleep)
 				for _, key := range awake[:min(len(awake), deliverTo)] {
 					shared[key] = append(shared[key], p)
 				}

@@ -23,9 +23,9 @@ import (
 const (
 	// probeRounds bounds the search down the ranking for candidates that answer.
 	probeRounds = 4
-	// witnesses is how many more candidates are asked before a partition is founded, in case it has been
+	// extraAsked is how many more candidates are asked before a partition is founded, in case it has been
 	// already and its founders have lost their disks.
-	witnesses = 4
+	extraAsked = 4
 	// lateVotes is how long a decided change waits for the other seats' votes.
 	lateVotes = 60 * time.Millisecond
 )
@@ -92,7 +92,7 @@ func (s *Mover) change(ctx context.Context, p uint16) error {
 		}
 	}
 
-	planned, sealing, err := pr.closeGaps(ctx, planned)
+	planned, freezing, err := pr.closeGaps(ctx, planned)
 	if err != nil {
 		return err
 	}
@@ -105,12 +105,12 @@ func (s *Mover) change(ctx context.Context, p uint16) error {
 	}
 
 	change := seat.NewChange(old, s.Self, pr.reports)
-	bound := pr.avoidable(sealing)
-	err = pr.step(ctx, wire.Seal, sealing, &wire.Order{Ballot: change.Ballot()}, func(from identity.Key, a wire.Answer) bool {
+	bound := pr.avoidable(freezing)
+	err = pr.step(ctx, wire.Freeze, freezing, &wire.Order{Ballot: change.Ballot()}, func(from identity.Key, a wire.Answer) bool {
 		if a.Report.Accepted == nil || !slices.Contains(bound, from) {
 			change.Promise(from, a.Report)
 		}
-		return change.Sealed()
+		return change.Frozen()
 	})
 	if err != nil {
 		if len(bound) > 0 {
@@ -127,7 +127,7 @@ func (s *Mover) change(ctx context.Context, p uint16) error {
 	return pr.decide(ctx, change, change.Propose(value))
 }
 
-// choose brings the sealed records to the planned hosts, and returns the value to propose.
+// choose brings the frozen records to the planned hosts, and returns the value to propose.
 func (pr *proposer) choose(ctx context.Context, sources, planned []seat.Seat, parking bool) (none seat.Proposal, err error) {
 	old := pr.outlook.Config
 	if old.Parked() {
@@ -165,7 +165,7 @@ func (pr *proposer) probe(ctx context.Context) error {
 	for range probeRounds {
 		keys := slices.Concat(old.Keys(), seat.Config{Seats: pr.planned}.Keys())
 		if old.Epoch == 0 {
-			keys = append(keys, pr.spares(witnesses)...)
+			keys = append(keys, pr.spares(extraAsked)...)
 		}
 		keys = slices.DeleteFunc(keys, func(key identity.Key) bool {
 			again := asked[key]
@@ -268,7 +268,7 @@ func (pr *proposer) sound(ctx context.Context, sources []seat.Seat) ([]seat.Seat
 	return sound, nil
 }
 
-// install merges the sealed records into this host's, and returns those of the planned hosts that then
+// install merges the frozen records into this host's, and returns those of the planned hosts that then
 // hold the result.
 func (pr *proposer) install(ctx context.Context, sources, planned []seat.Seat) ([]seat.Seat, error) {
 	old := pr.outlook.Config

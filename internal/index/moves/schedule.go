@@ -69,7 +69,7 @@ type duty struct {
 	epoch     uint64
 	began     time.Time // the epoch, as far as this run has seen it
 	wanted    time.Time // since when a change has been called for
-	sealed    time.Time // when this run first took part in ending the epoch
+	frozen    time.Time // when this run first took part in ending the epoch
 	stall     stall
 	opened    opening
 	pardoned  time.Time // since when plans have waited for silent candidates
@@ -90,7 +90,7 @@ func (s *Mover) duty(p uint16) *duty {
 		s.duties[p] = d
 	}
 	if epoch := s.Store.Status(p).Config.Epoch; epoch != d.epoch {
-		d.sealed, d.stall = time.Time{}, stall{}
+		d.frozen, d.stall = time.Time{}, stall{}
 		d.epoch, d.began, d.wanted, d.retry, d.backoff = epoch, time.Now(), time.Time{}, time.Time{}, 0
 	}
 	return d
@@ -315,7 +315,7 @@ func (s *Mover) tend(ctx context.Context, p uint16, running *atomic.Int32) {
 	})
 }
 
-// askForChange seals the epoch at another seat, with the lowest ballot. That has it propose.
+// askForChange freezes the epoch at another seat, with the lowest ballot. That has it propose.
 func (s *Mover) askForChange(ctx context.Context, old seat.Config) {
 	ctx, cancel := context.WithTimeout(ctx, local.StepTimeout)
 	defer cancel()
@@ -325,7 +325,7 @@ func (s *Mover) askForChange(ctx context.Context, old seat.Config) {
 			continue
 		}
 		// One is enough, and the others go on taking writes until it proposes.
-		if answer, err := s.send(ctx, wire.Seal, key, order); err == nil && !answer.Report.Blank {
+		if answer, err := s.send(ctx, wire.Freeze, key, order); err == nil && !answer.Report.Blank {
 			s.verifier.Hear(old.Partition, answer.Chain)
 			return
 		}

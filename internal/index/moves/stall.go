@@ -42,7 +42,7 @@ func (d *duty) stalled() bool {
 	}
 	d.stall.last = now
 	going := now.Sub(d.stall.since)
-	return going >= stallAfter || !d.sealed.IsZero() && min(going, now.Sub(d.sealed)) >= relentAfter
+	return going >= stallAfter || !d.frozen.IsZero() && min(going, now.Sub(d.frozen)) >= relentAfter
 }
 
 // mayPromise reports whether a proposer gets a new promise now, and if so counts it.
@@ -100,12 +100,12 @@ func (pr *proposer) shun(ctx context.Context) error {
 }
 
 // avoidable lists the seats that accepted a value which then failed, this one included, if the others to be
-// sealed are a quorum. Their promises leave the proposer free to choose again.
-func (pr *proposer) avoidable(sealing []identity.Key) (bound []identity.Key) {
+// frozen are a quorum. Their promises leave the proposer free to choose again.
+func (pr *proposer) avoidable(freezing []identity.Key) (bound []identity.Key) {
 	pr.remember(func(st *stall) { bound = st.bound })
 	old := pr.outlook.Config
 	rest := slices.DeleteFunc(pr.reports.Voters(old), func(v seat.Voter) bool {
-		return slices.Contains(bound, v.Seat.Key) || !slices.Contains(sealing, v.Seat.Key)
+		return slices.Contains(bound, v.Seat.Key) || !slices.Contains(freezing, v.Seat.Key)
 	})
 	if old.Quorum(rest) == nil {
 		return nil

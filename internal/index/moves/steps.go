@@ -31,8 +31,8 @@ func (s *Mover) handleSteps() {
 		return s.copier.Pull(ctx, from, source(order), mode, pace.Index)
 	})
 
-	s.handleStep(wire.Seal, func(_ context.Context, from identity.Key, order wire.Order, _ *wire.Answer) error {
-		_, err := s.vote(from, order, order.Ballot, func(state seat.State, _ record.Sum) (seat.State, bool) { return state.Seal(order.Ballot) })
+	s.handleStep(wire.Freeze, func(_ context.Context, from identity.Key, order wire.Order, _ *wire.Answer) error {
+		_, err := s.vote(from, order, order.Ballot, func(state seat.State, _ record.Sum) (seat.State, bool) { return state.Freeze(order.Ballot) })
 		return err
 	})
 
@@ -89,10 +89,10 @@ func (s *Mover) handleStep(method wire.Step, take func(context.Context, identity
 			d.retry = time.Now().Add(local.Jitter(pacing[awaited].stagger)) // the proposer is getting on: leave it to finish
 		}
 		s.mu.Unlock()
-		if method == wire.Seal || method == wire.Accept {
+		if method == wire.Freeze || method == wire.Accept {
 			s.lookAt(p, func(d *duty) {
-				if d.sealed.IsZero() && d.epoch == order.News.Epoch {
-					d.sealed = time.Now()
+				if d.frozen.IsZero() && d.epoch == order.News.Epoch {
+					d.frozen = time.Now()
 				}
 			})
 		}
@@ -102,7 +102,7 @@ func (s *Mover) handleStep(method wire.Step, take func(context.Context, identity
 			Boot: s.Self.Boot, Epoch: st.Config.Epoch, Blank: st.Blank, Leaving: s.Leaving(), Tireless: s.Tireless(), Busy: busy,
 			Promised: st.Promised, Sum: st.Sum,
 		}
-		if method == wire.Seal {
+		if method == wire.Freeze {
 			answer.Report.Accepted = st.Accepted
 		}
 		if method != wire.Accept {
@@ -133,13 +133,13 @@ func (s *Mover) vote(from identity.Key, order wire.Order, ballot seat.Ballot, st
 }
 
 // highestRound keeps a liar from drawing a promise that no ballot can exceed. It starts beyond what honest
-// proposers reach, and rises by one a millisecond while the epoch is sealed, so any promise is soon passed.
+// proposers reach, and rises by one a millisecond while the epoch is frozen, so any promise is soon passed.
 func (s *Mover) highestRound(p uint16) uint64 {
 	const first = 1 << 20
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if sealed := s.duty(p).sealed; !sealed.IsZero() {
-		return first + uint64(time.Since(sealed).Milliseconds())
+	if frozen := s.duty(p).frozen; !frozen.IsZero() {
+		return first + uint64(time.Since(frozen).Milliseconds())
 	}
 	return first
 }

@@ -41,7 +41,7 @@ func (s *Mover) tellAll(ctx context.Context, to identity.Key) {
 	delete(s.untold, to)
 	s.mu.Unlock()
 	for batch := range slices.Chunk(untold, wire.MaxTold) {
-		// A host that is handing over may be too busy for its pings, so this call outlasts a verdict of silence.
+		// A host that is handing over may be too busy for its pings, so this call goes on even once it counts as silent.
 		limited, cancel := context.WithTimeout(ctx, local.StepTimeout)
 		_, err := wire.Tell.Call(limited, s.Endpoint, rpc.Call{To: to, Class: pace.Index}, batch)
 		cancel()

@@ -23,7 +23,7 @@ const (
 	// vetTimeout bounds the copies that a voter makes before it signs. After an honest install they are tiny,
 	// but names that share a long prefix cost a round trip for each digit, and a host copies from one voter at a time.
 	vetTimeout = 45 * time.Second
-	// relentAfter is how long an epoch stays sealed before its seats ask less of a proposal. A value that
+	// relentAfter is how long an epoch stays frozen before its seats ask less of a proposal. A value that
 	// some seat has accepted must be proposed again, even if a host that it names has since gone for good.
 	relentAfter = 20 * time.Second
 )
@@ -39,9 +39,9 @@ var (
 func (s *Mover) vet(ctx context.Context, st store.Status, proposal seat.Proposal) error {
 	next := proposal.Link.Config
 	s.mu.Lock()
-	sealed := s.duty(next.Partition).sealed
+	frozen := s.duty(next.Partition).frozen
 	s.mu.Unlock()
-	relent := !sealed.IsZero() && time.Since(sealed) >= relentAfter
+	relent := !frozen.IsZero() && time.Since(frozen) >= relentAfter
 	if !s.eligible(st.Config, next, relent) {
 		return errBadSeats
 	}

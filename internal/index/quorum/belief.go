@@ -35,8 +35,8 @@ type belief struct {
 	hearing chan struct{}  // closed when the one that is running ends
 }
 
-// Court asks the hosts through this directory's endpoint.
-func (d *Directory) Court() jury.Court { return d.court }
+// Jury asks the hosts through this directory's endpoint.
+func (d *Directory) Jury() jury.Jury { return d.jury }
 
 // belief needs d.mu.
 func (d *Directory) belief(p uint16) *belief {
@@ -65,7 +65,7 @@ func (d *Directory) learn(p uint16, from identity.Key, chain seat.Chain) {
 		return
 	}
 	extends := len(sure) > 0 && chain.Extends(trust.Cooperative, sure.Head(trust.Founding)) ||
-		d.court.Open(p).Vouched(trust.Cooperative, chain)
+		d.jury.Open(p).Vouched(trust.Cooperative, chain)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	b := d.belief(p)
@@ -99,7 +99,7 @@ func (d *Directory) confirm(ctx context.Context, e *epoch) bool {
 	d.mu.Lock()
 	b := d.belief(e.Partition)
 	if !d.believes(e) && e.Epoch > 0 && d.partitions[e.Partition] == e {
-		h := d.court.Open(e.Partition, b.sure, e.chain)
+		h := d.jury.Open(e.Partition, b.sure, e.chain)
 		if h.Said = b.said; h.Plain() != nil && h.Plain().Head(h.Founding).Same(e.Config) {
 			b.sure, b.weak, b.said = e.chain, time.Time{}, jury.Testimony{}
 		}
@@ -127,15 +127,15 @@ func (d *Directory) confirm(ctx context.Context, e *epoch) bool {
 	return d.believes(e)
 }
 
-// hear starts a hearing unless one is running, and follows its verdict. It needs d.mu.
+// hear starts a hearing unless one is running, and follows its finding. It needs d.mu.
 func (d *Directory) hear(p uint16, claim seat.Chain) <-chan struct{} {
-	b, court := d.belief(p), d.court
+	b, judge := d.belief(p), d.jury
 	if b.hearing != nil {
 		return b.hearing
 	}
 	d.note("hearing")
 	b.hearing = make(chan struct{})
-	h, sure := court.Open(p, claim), b.sure
+	h, sure := judge.Open(p, claim), b.sure
 	if len(sure) > 0 {
 		h.Claims = append(h.Claims, sure)
 	}
@@ -145,8 +145,8 @@ func (d *Directory) hear(p uint16, claim seat.Chain) <-chan struct{} {
 	maps.Copy(h.Said, b.said)
 	clear(b.said)
 	go func() {
-		court.Hear(context.Background(), h, func() bool { return h.Plain() != nil || h.Unrivalled(court.Asleep) })
-		verdict, _ := court.Judge(context.Background(), h, sure, min(max(leastHomes, h.Homes/5), h.Homes))
+		judge.Hear(context.Background(), h, func() bool { return h.Plain() != nil || h.Unrivalled(judge.Asleep) })
+		finding, _ := judge.Judge(context.Background(), h, sure, min(max(leastHomes, h.Homes/5), h.Homes))
 		d.mu.Lock()
 		defer d.mu.Unlock()
 		close(b.hearing)
@@ -154,8 +154,8 @@ func (d *Directory) hear(p uint16, claim seat.Chain) <-chan struct{} {
 		if b.sure.Epoch() != sure.Epoch() {
 			return // it has been overtaken
 		}
-		if len(verdict) > 0 {
-			if b.sure, b.weak = verdict, (time.Time{}); h.Plain() == nil {
+		if len(finding) > 0 {
+			if b.sure, b.weak = finding, (time.Time{}); h.Plain() == nil {
 				b.weak = time.Now()
 			}
 		}

@@ -51,7 +51,7 @@ const (
 type Directory struct {
 	endpoint       rpc.Endpoint
 	ranking        *ranking.Ranking
-	court          jury.Court
+	jury           jury.Jury
 	rounds, events *prometheus.CounterVec
 	repeats        *budget.Retry
 
@@ -81,7 +81,7 @@ func NewDirectory(endpoint rpc.Endpoint, source roster.Source, hints presence.Vi
 	return &Directory{
 		rounds:   counters("rounds_total", "Quorum rounds, by how long they took.", "method", "took"),
 		events:   counters("setbacks_total", "What held rounds up.", "kind"),
-		endpoint: endpoint, ranking: ranks, court: jury.NewCourt(endpoint, ranks, hints), rtt: firstRTT,
+		endpoint: endpoint, ranking: ranks, jury: jury.New(endpoint, ranks, hints), rtt: firstRTT,
 		searches:   rate.NewLimiter(searchesPerSecond, searchBurst),
 		reports:    rate.NewLimiter(reportsPerSecond, reportBurst),
 		partitions: map[uint16]*epoch{}, beliefs: map[uint16]*belief{},
@@ -124,7 +124,7 @@ func (d *Directory) order(e *epoch) (keys []identity.Key, awake int) {
 }
 
 func (d *Directory) doubted(key identity.Key) bool {
-	return d.court.Asleep(key) || d.endpoint.Health().Doubted(key)
+	return d.jury.Asleep(key) || d.endpoint.Health().Doubted(key)
 }
 
 // measure takes the round trip of a typical answer, one that was neither held nor large.

@@ -41,7 +41,7 @@ func (r *run[Q, A]) hopeless() bool {
 func (r *run[Q, A]) sleepers() int {
 	return len(slices.DeleteFunc(r.current.Keys(), func(key identity.Key) bool {
 		c := r.contact(key)
-		return r.has(c) || c.unready || !r.court.Asleep(key)
+		return r.has(c) || c.unready || !r.jury.Asleep(key)
 	}))
 }
 

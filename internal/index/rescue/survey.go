@@ -70,18 +70,18 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 	if len(homes) < 2 {
 		return nil, errors.New("fewer than two homes answer, and the index needs two: check this device's connection, or admit more homes first")
 	}
-	court := jury.NewCourt(endpoint, ranking.New(source), nil)
+	judge := jury.New(endpoint, ranking.New(source), nil)
 	var cases []Case
 	for p := range uint16(record.Partitions) {
-		if c, stuck := examine(court, p, holders[p], answering); stuck {
+		if c, stuck := examine(judge, p, holders[p], answering); stuck {
 			cases = append(cases, c)
 		}
 	}
 	return cases, nil
 }
 
-func examine(court jury.Court, p uint16, holders []holder, answering map[identity.Key]bool) (Case, bool) {
-	h, trust := court.Open(p), court.Ranking.Trust(p)
+func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity.Key]bool) (Case, bool) {
+	h, trust := judge.Open(p), judge.Ranking.Trust(p)
 	var verified seat.Chain
 	for key := range answering {
 		h.Said[key] = nil
@@ -91,7 +91,7 @@ func examine(court jury.Court, p uint16, holders []holder, answering map[identit
 			h.Said[held.Key], verified = chain, chain
 		}
 	}
-	chain := h.Verdict(0)
+	chain := h.Finding(0)
 	if tips := h.Tips(); len(tips) > 0 && !h.Living(chain.Head(trust.Founding)) {
 		chain = tips[0]
 	}

@@ -33,7 +33,7 @@ func (r Reports) Voters(c Config) []Voter {
 	return voters
 }
 
-// Change is one ballot's attempt to end an epoch. Its driver feeds it promises until Sealed. Unless a
+// Change is one ballot's attempt to end an epoch. Its driver feeds it promises until Frozen. Unless a
 // value is Inherited, the driver merges the Sources into its own records, says which hosts hold the
 // result, and calls Propose. It then feeds it votes until Decided.
 type Change struct {
@@ -52,18 +52,18 @@ func NewChange(old Config, self Seat, seen Reports) *Change {
 	return &Change{old: old, link: Link{Ballot: ballot}, promises: Reports{}, accepts: Reports{}}
 }
 
-// Ballot is what to seal with.
+// Ballot is what to freeze with.
 func (c *Change) Ballot() Ballot { return c.link.Ballot }
 
-// Promise takes an answer to the seal.
+// Promise takes an answer to the freeze.
 func (c *Change) Promise(from identity.Key, report Report) {
 	if report.Epoch == c.old.Epoch && report.Promised == c.link.Ballot {
 		c.promises[from] = report
 	}
 }
 
-// Sealed reports whether the epoch can acknowledge no more writes.
-func (c *Change) Sealed() bool { return c.old.Quorum(c.promises.Voters(c.old)) != nil }
+// Frozen reports whether the epoch can acknowledge no more writes.
+func (c *Change) Frozen() bool { return c.old.Quorum(c.promises.Voters(c.old)) != nil }
 
 // Sources lists the seats whose records, merged, include every acknowledged write.
 func (c *Change) Sources() []Seat {

@@ -1,7 +1,7 @@
 // Package seat decides who votes for a partition. It holds the rules alone: no I/O, clock or randomness.
 //
-// An epoch ends by single-decree Paxos among its seats. Phase 1 seals the epoch against writes. The
-// proposer merges the sealed records and copies them to the next seats, and only then, in phase 2,
+// An epoch ends by single-decree Paxos among its seats. Phase 1 freezes the epoch against writes. The
+// proposer merges the frozen records and copies them to the next seats, and only then, in phase 2,
 // proposes those seats. So whoever a Config names already holds every acknowledged write.
 // model/seats.pml checks these rules.
 package seat

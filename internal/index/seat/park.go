@@ -2,7 +2,7 @@ package seat
 
 // A partition is parked by an ordinary change, to an epoch that serves nothing and so cannot change its records.
 // That epoch names their digest. Its seats, the wardens, are many, mostly asleep, and need hold no records: they
-// only vote on the next epoch. Any host whose copy has the digest is a courier, and can give the records to a warden.
+// only vote on the next epoch. Any host whose copy has the digest is a carrier, and can give the records to a warden.
 // So the morning needs any one of the night's hosts, and not most of them. model/parking.pml checks these rules.
 
 import (
@@ -41,9 +41,9 @@ func (c Config) ParkedSum() record.Sum {
 // Carries reports whether the epoch is parked, and a copy with that digest is its records.
 func (c Config) Carries(sum record.Sum) bool { return c.Parked() && c.ParkedSum() == sum }
 
-// Frozen reports whether a copy with that digest must stay as it is. It may be the only one of a parked epoch,
+// Pinned reports whether a copy with that digest must stay as it is. It may be the only one of a parked epoch,
 // from the moment that its host votes for that.
-func (s State) Frozen(sum record.Sum) bool {
+func (s State) Pinned(sum record.Sum) bool {
 	return s.Config.Carries(sum) || s.Accepted != nil && s.Accepted.Link.Config.Carries(sum)
 }
 

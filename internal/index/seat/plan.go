@@ -20,9 +20,9 @@ const (
 	// leastSeats is the fewest in a large cooperative. Its rankings are long, so colluders who stay awake often win
 	// seats at night, and three must never be a majority.
 	leastSeats = 6
-	// couriers is how many awake homes a large cooperative wants to see before it lets a partition go on. One of
+	// carriers is how many awake homes a large cooperative wants to see before it lets a partition go on. One of
 	// those that were awake when it parked must be up before it can start again.
-	couriers = 10
+	carriers = 10
 )
 
 // How many of a partition's ranked homes may hold its seats.
@@ -177,16 +177,16 @@ func (p Planner) adds(planned []Seat) bool {
 }
 
 // Parks reports whether the partition should be parked for the night: so few hosts are left that it would soon
-// stop, with its majority among the latest to rise. An epoch that is sealed and has too few successors parks too.
-func (p Planner) Parks(planned []Seat, reports Reports, sealed bool) bool {
+// stop, with its majority among the latest to rise. An epoch that is frozen and has too few successors parks too.
+func (p Planner) Parks(planned []Seat, reports Reports, frozen bool) bool {
 	if !p.MayPark() || p.Old.Parked() || !p.Old.Enough(len(planned)) {
 		return false
 	}
 	// A host that wakes is a sign of the morning, so only a loss counts.
 	shrinks := len(planned) < len(p.Old.Seats) && !p.adds(planned)
 	late := p.Awake <= parkShare && len(planned) > Floor || p.Awake <= lastShare && len(planned) == Floor
-	return sealed && !p.Enough(planned) || shrinks && late && p.Dwindles(len(planned)) && !p.lasts(planned, reports)
+	return frozen && !p.Enough(planned) || shrinks && late && p.Dwindles(len(planned)) && !p.lasts(planned, reports)
 }
 
 // Dwindles reports whether so many awake homes are too few to carry a partition further into the night.
-func (p Planner) Dwindles(homes int) bool { return homes < min(couriers, p.Size()) }
+func (p Planner) Dwindles(homes int) bool { return homes < min(carriers, p.Size()) }

@@ -63,23 +63,23 @@ func TestALaterBallotInheritsWhatMayHaveBeenDecided(t *testing.T) {
 	report := func(i int) Report {
 		return Report{Boot: 1, Epoch: 1, Promised: states[i].Promised, Accepted: states[i].Accepted}
 	}
-	seal := func(c *Change, seats ...int) {
+	freeze := func(c *Change, seats ...int) {
 		for _, i := range seats {
-			states[i], _ = states[i].Seal(c.Ballot())
+			states[i], _ = states[i].Freeze(c.Ballot())
 			c.Promise(old.Seats[i].Key, report(i))
 		}
 	}
 	first := NewChange(old, old.Seats[0], nil)
-	seal(first, 0, 1)
+	freeze(first, 0, 1)
 	link := first.Propose(Proposal{Link: Link{Config: config(2, 3, 4, 5)}})
 	states[1], _ = states[1].Accept(link)
 
 	second := NewChange(old, old.Seats[2], Reports{old.Seats[1].Key: report(1)})
-	if seal(second, 2); second.Sealed() {
-		t.Fatal("one promise seals")
+	if freeze(second, 2); second.Frozen() {
+		t.Fatal("one promise freezes")
 	}
-	seal(second, 1)
-	if next, ok := second.Inherited(); !second.Sealed() || !ok || !slices.Equal(next.Link.Config.Seats, link.Link.Config.Seats) {
+	freeze(second, 1)
+	if next, ok := second.Inherited(); !second.Frozen() || !ok || !slices.Equal(next.Link.Config.Seats, link.Link.Config.Seats) {
 		t.Fatalf("inherited %+v, %v", next, ok)
 	}
 	if _, ok := states[2].Accept(link); ok {

@@ -31,29 +31,29 @@ type State struct {
 	// Unsure marks a disk that may hold a write which the partition has forgotten and collected. Usually it is
 	// sound, so it counts like any other, but its records are used only when Sound finds too few others.
 	Unsure   bool
-	Promised Ballot // nonzero once sealed
+	Promised Ballot // nonzero once frozen
 	Accepted *Proposal
-	Merged   bool // records have changed since the seal
+	Merged   bool // records have changed since the freeze
 }
 
 // Known reports whether the host has heard of the partition.
 func (s State) Known() bool { return len(s.Config.Seats) > 0 }
 
-// Sealed reports whether the epoch has begun to end.
-func (s State) Sealed() bool { return s.Promised != Ballot{} }
+// Frozen reports whether the epoch has begun to end.
+func (s State) Frozen() bool { return s.Promised != Ballot{} }
 
 // Holds reports whether the host's records belong to the epoch, whether or not it has restarted.
 // Any other copy may hold writes that the partition has since forgotten.
 func (s State) Holds(self Seat) bool { return s.Config.Has(self.Key) && !s.Blank && !s.Config.Parked() }
 
-// Readable reports whether self may answer reads. A seal alone does not stop them: no later epoch exists
-// until a majority has accepted, and what a majority held when sealed is in every merge.
+// Readable reports whether self may answer reads. A freeze alone does not stop them: no later epoch exists
+// until a majority has accepted, and what a majority held when frozen is in every merge.
 func (s State) Readable(self Seat) bool {
 	return slices.Contains(s.Config.Seats, self) && !s.Blank && s.Accepted == nil && !s.Merged
 }
 
 // Writable reports whether self may store a write.
-func (s State) Writable(self Seat) bool { return s.Readable(self) && !s.Sealed() }
+func (s State) Writable(self Seat) bool { return s.Readable(self) && !s.Frozen() }
 
 // Learn moves on to the head of a verified chain, if that is news. runs are the host's runs that its
 // disk remembers, this one last, and sum is the digest of its records.
@@ -82,8 +82,8 @@ func (s State) Learn(runs []Seat, sum record.Sum, founding Config, chain Chain) 
 	return next, true
 }
 
-// Seal is phase 1: it stops writes for good, and promises to accept no lower ballot.
-func (s State) Seal(ballot Ballot) (State, bool) {
+// Freeze is phase 1: it stops writes for good, and promises to accept no lower ballot.
+func (s State) Freeze(ballot Ballot) (State, bool) {
 	if ballot.Round == 0 || ballot.Compare(s.Promised) < 0 {
 		return s, false
 	}
@@ -102,7 +102,7 @@ func (s State) Accept(proposal Proposal) (State, bool) {
 	if next.Parked() && (old.Parked() || next.Generation != old.Generation || slices.ContainsFunc(next.Seats, func(w Seat) bool { return w.Boot != 0 })) {
 		return s, false
 	}
-	s, ok := s.Seal(link.Ballot)
+	s, ok := s.Freeze(link.Ballot)
 	if ok {
 		proposal.Link.Votes = nil
 		s.Accepted = &proposal

@@ -44,7 +44,7 @@ func (t *Tx) Replace(item record.Item) {
 	if old.Version == item.Version {
 		return
 	}
-	if t.state.Sealed() && !t.state.Merged {
+	if t.state.Frozen() && !t.state.Merged {
 		merged := t.state
 		merged.Merged = true
 		t.SetState(merged)

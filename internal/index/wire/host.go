@@ -16,8 +16,8 @@ var (
 	Probe = Step{Method: rpc.Method{ID: 48, Name: "index.probe", ReadOnly: true, MaxRequest: maxChain}}
 	// CopyAhead has the receiver merge the sender's records into its own.
 	CopyAhead = Step{Method: rpc.Method{ID: 49, Name: "index.copy", MaxRequest: maxChain}}
-	// Seal is phase 1.
-	Seal = Step{Method: rpc.Method{ID: 50, Name: "index.seal"}}
+	// Freeze is phase 1.
+	Freeze = Step{Method: rpc.Method{ID: 50, Name: "index.freeze"}}
 	// Install gives the receiver the sender's records, which by now include every acknowledged write.
 	Install = Step{Method: rpc.Method{ID: 51, Name: "index.install"}}
 	// Accept is phase 2.
@@ -56,7 +56,7 @@ const MaxTold = 64
 type Order struct {
 	News     News           `cbor:"1,keyasint,omitempty"`
 	Boot     seat.Boot      `cbor:"2,keyasint,omitempty"`
-	Ballot   seat.Ballot    `cbor:"3,keyasint,omitempty"` // to Seal
+	Ballot   seat.Ballot    `cbor:"3,keyasint,omitempty"` // to Freeze
 	Proposal *seat.Proposal `cbor:"4,keyasint,omitempty"` // to Accept
 }
 

@@ -8,7 +8,7 @@
  * Properties:
  *   agreement   at most one next epoch is decided
  *   durability  the parked digest, and so the morning's epoch, has every acknowledged write
- *   courier     once the parked epoch is decided, some host holds exactly its records
+ *   carrier     once the parked epoch is decided, some host holds exactly its records
  * Each -DNO_... switch removes one rule, and must break a property.
  */
 #define N 3
@@ -29,10 +29,10 @@ Proposer p[3];
 
 #define TWO(bits) ((bits) == 3 || (bits) >= 5)
 #define ACKED (took[0] & took[1] | took[0] & took[2] | took[1] & took[2])
-#ifdef NO_FREEZE
-#define FROZEN(i) false
+#ifdef NO_PIN
+#define PINNED(i) false
 #else
-#define FROZEN(i) (knows[i] -> copy[i] == decided : (i < N -> accepted[i] == copy[i] : false))
+#define PINNED(i) (knows[i] -> copy[i] == decided : (i < N -> accepted[i] == copy[i] : false))
 #endif
 #ifdef NO_MATCH
 #define MATCHES(i, v) true
@@ -47,15 +47,15 @@ Proposer p[3];
 
 inline check() {
 	assert(decided >= ORDINARY || (decided & ACKED) == ACKED); /* durability */
-	assert(decided >= ORDINARY || copy[0] == decided || copy[1] == decided || copy[2] == decided || copy[3] == decided) /* courier */
+	assert(decided >= ORDINARY || copy[0] == decided || copy[1] == decided || copy[2] == decided || copy[3] == decided) /* carrier */
 }
 
 #define WRITE(i, w) :: d_step { i < N && promised[i % N] == 0 && !knows[i] && !(took[i % N] & w) -> took[i] = took[i] | w; copy[i] = copy[i] | w; check() }
 
 /* A seat only merges. A host that knows the parked epoch may be made to mirror anything. */
 #define COPY(i, records) \
-	:: d_step { !FROZEN(i) && !knows[i] && (copy[i] | records) != copy[i] -> copy[i] = copy[i] | records; check() } \
-	:: d_step { !FROZEN(i) && knows[i] && copy[i] != records -> copy[i] = records; check() }
+	:: d_step { !PINNED(i) && !knows[i] && (copy[i] | records) != copy[i] -> copy[i] = copy[i] | records; check() } \
+	:: d_step { !PINNED(i) && knows[i] && copy[i] != records -> copy[i] = records; check() }
 
 #define BALLOT(i, b) \
 	:: d_step { i < N && !knows[i] && p[b].phase == 1 && promised[i % N] <= b && !(p[b].counted & 1 << i) -> \

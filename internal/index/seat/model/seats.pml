@@ -40,7 +40,7 @@
  */
 #define HAS 1        /* the write */
 #define SHOWN 2      /* it has vouched for the write */
-#define MERGED 4     /* its records changed after its seal */
+#define MERGED 4     /* its records changed after its freeze */
 #define RESTARTED 8
 #define OLD 16       /* its disk has gone back */
 #define BLANK 32
@@ -66,7 +66,7 @@ short seat[5];
 #else
 #define READABLE(i) (i < N && LIVE(i) && !ANY(i, MERGED | ACCEPTS))
 #endif
-#ifdef NO_SEAL
+#ifdef NO_FREEZE
 #define WRITABLE(i) READABLE(i)
 #else
 #define WRITABLE(i) (READABLE(i) && !ANY(i, PROMISES))
@@ -78,7 +78,7 @@ short seat[5];
 #endif
 
 #define IDLE 0
-#define SEALING 1
+#define FREEZING 1
 #define ACCEPTING 2
 typedef Proposer {
 	byte phase;
@@ -161,7 +161,7 @@ inline accept(b, i) {
 	SET(i, ACCEPTED(b))
 }
 
-inline sealed(b, i) {
+inline frozen(b, i) {
 	promise(b, i);
 	count(b, i);
 	p[b].found = p[b].found || ANY(i, HAS);
@@ -170,8 +170,8 @@ inline sealed(b, i) {
 
 /* Each order is taken either with its answer lost, or with it counted. */
 #define ORDERS(b, i) \
-	:: d_step { p[b].phase >= SEALING && MAY_TAKE(b, i) && !ANY(i, PROMISED(b)) -> promise(b, i); settle() } \
-	:: d_step { p[b].phase == SEALING && MAY_TAKE(b, i) && COUNTS(b, i) && !QUORUM(b) -> sealed(b, i); settle() } \
+	:: d_step { p[b].phase >= FREEZING && MAY_TAKE(b, i) && !ANY(i, PROMISED(b)) -> promise(b, i); settle() } \
+	:: d_step { p[b].phase == FREEZING && MAY_TAKE(b, i) && COUNTS(b, i) && !QUORUM(b) -> frozen(b, i); settle() } \
 	:: d_step { p[b].phase >= ACCEPTING && MAY_TAKE(b, i) && !ANY(i, ACCEPTED(b)) -> accept(b, i); settle() } \
 	:: d_step { p[b].phase == ACCEPTING && MAY_TAKE(b, i) && COUNTS(b, i) && !QUORUM(b) -> accept(b, i); count(b, i); settle() }
 
@@ -182,7 +182,7 @@ proctype place(byte i) {
 end:	do
 	:: d_step { WRITES > 0 && WRITABLE(i) && !ANY(i, HAS) -> SET(i, HAS); settle() }
 	:: d_step { READABLE(i) && ANY(i, HAS) && !ANY(i, SHOWN) -> SET(i, SHOWN); settle() }
-	/* A sealed seat copies the write from another. Giving it to a seat that answers no reads could only help. */
+	/* A frozen seat copies the write from another. Giving it to a seat that answers no reads could only help. */
 	:: d_step { READABLE(i) && ANY(i, PROMISES) && COUNT(HAS) > 0 && !ANY(i, HAS) -> SET(i, HAS | ON_MERGE); settle() }
 	ORDERS(1, i)
 	ORDERS(2, i)
@@ -198,7 +198,7 @@ end:	do
 proctype proposer(byte b) {
 end:	do
 	:: d_step { p[b].phase == IDLE && b <= BALLOTS && MAY_START -> advance(b) }
-	:: d_step { p[b].phase == SEALING && QUORUM(b) ->
+	:: d_step { p[b].phase == FREEZING && QUORUM(b) ->
 		p[b].value = (INHERITED(b) > 0 -> p[INHERITED(b)].value : b);
 		p[b].found = p[b].found && p[b].value == b;
 		advance(b) }
