@@ -24,10 +24,11 @@ const (
 
 // judge tells spent records from the rest, within one transaction.
 type judge struct {
-	tx     *store.Tx
-	view   roster.View
-	bucket record.BucketID // whose floor is known
-	floor  uint64
+	tx      *store.Tx
+	view    roster.View
+	bucket  record.BucketID // whose floor and closing are known
+	floor   uint64
+	closing *record.Closing
 }
 
 // spent reports whether an item is an old tombstone, an old leftover of a deleted bucket, or the record of an
@@ -42,14 +43,15 @@ func (j *judge) spent(item record.Item) bool {
 		return true
 	case item.Key.Name == record.PolicyName || !config.Forgets(signed.Generation):
 		return false
-	case signed.Record.Entry.Deleted:
-		return true
 	}
 	if j.bucket != item.Key.Bucket {
 		policy, _ := record.Decode(j.tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName}).Body)
-		j.bucket, j.floor = item.Key.Bucket, policy.Record.Floor
+		j.bucket, j.floor, j.closing = item.Key.Bucket, policy.Record.Floor, policy.Record.Closing
 	}
-	return item.Version.Counter < j.floor
+	if j.closing != nil && item.Key.Name == j.closing.VerdictName() {
+		return false // without it, the closing would be decided a second time
+	}
+	return signed.Record.Entry.Deleted || item.Version.Counter < j.floor
 }
 
 // skips reports whether a copy leaves an item out. A seat change needs equal digests, so it takes everything.
