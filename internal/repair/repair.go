@@ -65,8 +65,8 @@ type Service struct {
 	removals     chan struct{} // the roster has changed
 	replans      chan struct{} // it or a verdict has
 	lastHoldings lastHoldings
-	gate         gate
-	urgentGate   gate
+	gate         transfer.Gate
+	urgentGate   transfer.Gate
 	thirds       *thirds
 	refused      *lru.Cache[refusal, *rate.Limiter]
 	shedding     *shedQueue
@@ -92,7 +92,7 @@ func Open(cfg Config) *Service {
 	}
 	s.refused, _ = lru.New[refusal, *rate.Limiter](refusals) // fails only for a size below one
 	s.fetcher, s.thirds = newFetcher(s), newThirds(s)
-	s.gate.width, s.urgentGate.width = gateWidth, urgentWidth
+	s.gate.Width, s.urgentGate.Width = gateWidth, urgentWidth
 	s.meters = newMeters(s)
 	s.court = verdict.Open(verdict.Config{
 		Path: filepath.Join(cfg.Dir, "verdicts.v1"), Wait: time.Duration(cfg.Timers.RepairWait),

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,8 +20,6 @@ const (
 	// gateWidth is how many orders a host sends at once: one fills the line while another is synced.
 	// Third copies are mostly small and for different hosts, so more of them go at once.
 	gateWidth, urgentWidth = 3, 6
-	// gatePatience is how long an order waits for its turn before its blocks are free for another source.
-	gatePatience = time.Second
 	// pushes is how many of an order's blocks are on their way at once.
 	pushes = 8
 	// A host that refused a block is sent one of that writer's each refusalPause, until it takes one. More would
@@ -32,72 +29,16 @@ const (
 
 type refusal struct{ host, writer identity.Key }
 
-// gate lets orders out a few at a time, and none while another's blocks have fewer copies. The pacer
-// sets their speed.
-type gate struct {
-	width int
-
-	mu     sync.Mutex
-	orders []*gatePass // by copies, then by arrival
-}
-
-type gatePass struct {
-	copies   uint8
-	admitted bool
-	admit    chan struct{}
-}
-
-// enter waits for an order's turn, but not for long. The caller leaves in either case.
-func (g *gate) enter(ctx context.Context, copies uint8) (admitted bool, leave func()) {
-	pass := &gatePass{copies: copies, admit: make(chan struct{})}
-	g.change(func() { g.orders = append(g.orders, pass) })
-	ctx, cancel := context.WithTimeout(ctx, gatePatience)
-	defer cancel()
-	select {
-	case <-pass.admit:
-		admitted = true
-	case <-ctx.Done():
-	}
-	return admitted, func() {
-		g.change(func() { g.orders = slices.DeleteFunc(g.orders, func(p *gatePass) bool { return p == pass }) })
-	}
-}
-
-func (g *gate) idle() bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return len(g.orders) == 0
-}
-
-func (g *gate) change(f func()) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	f()
-	slices.SortStableFunc(g.orders, func(a, b *gatePass) int { return int(a.copies) - int(b.copies) })
-	free := g.width
-	for _, p := range g.orders {
-		if p.admitted {
-			free--
-		}
-	}
-	for _, p := range g.orders {
-		if free > 0 && !p.admitted && p.copies == g.orders[0].copies {
-			p.admitted, free = true, free-1
-			close(p.admit)
-		}
-	}
-}
-
 // admit waits for an order's turn, and says how to send it. Third copies go ahead of all repair.
 func (s *Service) admit(ctx context.Context, request sendRequest) (class pace.Class, admitted bool, leave func()) {
 	if request.Urgent == 0 {
-		admitted, leave = s.gate.enter(ctx, request.Copies)
+		admitted, leave = s.gate.Enter(ctx, request.Copies)
 		return pace.Repair, admitted, leave
 	}
 	if s.cfg.Endpoint.Backlog(pace.Copy, 0) > request.Urgent.Duration() {
 		return pace.Copy, false, func() {}
 	}
-	admitted, leave = s.urgentGate.enter(ctx, request.Copies)
+	admitted, leave = s.urgentGate.Enter(ctx, request.Copies)
 	return pace.Copy, admitted, leave
 }
 

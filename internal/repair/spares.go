@@ -26,7 +26,7 @@ func (s *Service) Requires(v block.Volume) bool { return s.outlook().holds(v, s.
 
 // tooBusyToPull keeps the queue of pulls short, and spare copies behind every order for a required one.
 func (s *Service) tooBusyToPull(request transfer.Request) bool {
-	return request.Spare && !s.gate.idle() || s.cfg.Endpoint.Backlog(request.Class(), 0) > pullQueue
+	return request.Spare && !s.gate.Idle() || s.cfg.Endpoint.Backlog(request.Class(), 0) > pullQueue
 }
 
 // adopt stores a block with all the checks that a copy from another host gets.

@@ -1,4 +1,4 @@
-// Package transfer is how two hosts find the blocks that one of them lacks, and how it pulls them.
+// Package transfer is how two hosts find the blocks that one of them lacks, how it pulls them, and whose turn it is.
 package transfer
 
 import (
