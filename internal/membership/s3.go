@@ -150,6 +150,10 @@ func (k Keys) Settings(name string, powerShell bool) error {
 	set("RCLONE_CONFIG_KEYROUTE_ACCESS_KEY_ID", key.ID)
 	set("RCLONE_CONFIG_KEYROUTE_SECRET_ACCESS_KEY", key.Secret)
 	set("RCLONE_CA_CERT", certificate)
+	// With its usual ten tries, rclone spends minutes on each file whose laptops sleep while readable ones wait.
+	// It still goes over the files that failed twice more at the end.
+	set("RCLONE_LOW_LEVEL_RETRIES", "2")
+	set("RCLONE_TRANSFERS", "8")
 	say(k.Out, "# restic init")
 	set("RESTIC_REPOSITORY", "s3:"+endpoint+"/"+cmp.Or(key.Bucket, "restic"))
 	set("RESTIC_CACERT", certificate)

@@ -34,7 +34,7 @@ const (
 var drills = map[string]func(*drill){
 	"loss": (*drill).loss, "household": (*drill).household, "return": (*drill).comeBack, "second": (*drill).second,
 	"naps": (*drill).naps, "scrub": (*drill).scrub, "retire": (*drill).retire, "grow": (*drill).grow, "collect": (*drill).collect,
-	"full": (*drill).full, "crowd": (*drill).crowd, "tight": (*drill).tight, "restore": (*drill).restore,
+	"full": (*drill).full, "crowd": (*drill).crowd, "tight": (*drill).tight, "restore": (*drill).restore, "album": (*drill).album,
 }
 
 // drill remembers its failures. After an error of the lab's own, its steps do nothing.

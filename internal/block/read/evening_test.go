@@ -23,7 +23,6 @@ type evening struct {
 	cold        bool    // every object is as likely as any other
 	asleep      float64 // the share of laptops whose lids close during the run
 	uneven      bool    // uplinks of 5 to 35 Mbit/s
-	loss        float64
 	spares      int // of each small object
 	warm, span  time.Duration
 }
@@ -77,37 +76,53 @@ func (o *outcome) String() string {
 	return fmt.Sprintf("small %v, large %v, bytes %.2f, of hosts %.2f", &o.small, &o.large, o.all, o.hosts)
 }
 
-// build makes the evening's homes: a sixth of the gateways live with hosts, and a symmetric NAT needs a relay to
-// reach three homes in four.
-func (c *town) build(e evening) {
-	scaled := func(n float64) int { return int(math.Round(n * e.scale)) }
+// streets is a workload's homes and lines.
+type streets struct {
+	homes             []float64 // of one laptop, of two, and so on
+	own, hosted       float64   // gateways in homes of their own, and in hosts'
+	cache             int64
+	delay, buffer     [2]float64 // milliseconds, from and to
+	loss              [2]float64
+	symmetric, strict int // NATs in a hundred homes; the second includes the first
+	uneven            bool
+}
+
+func (e evening) streets() streets {
+	return streets{
+		homes: []float64{45, 60, 60, 28, 26}, own: 340, hosted: 60, cache: e.cache, uneven: e.uneven,
+		delay: [2]float64{5, 17}, buffer: [2]float64{50, 250}, loss: [2]float64{0, 0.002}, symmetric: 20, strict: 75,
+	}
+}
+
+// build makes the homes. A symmetric NAT needs a relay to reach a strict one.
+func (c *town) build(e streets, scale float64) {
+	scaled := func(n float64) int { return int(math.Round(n * scale)) }
+	draw := func(span [2]float64) float64 { return span[0] + (span[1]-span[0])*c.random.Float64() }
 	vary := func(h *simnet.Home) {
-		h.Up.Delay = 5*ms + time.Duration(c.random.Int64N(int64(12*ms)))
-		h.Up.Buffer, h.Up.Loss = time.Duration(50+c.random.IntN(200))*ms, e.loss+0.002*c.random.Float64()
+		h.Up.Delay, h.Up.Buffer, h.Up.Loss = time.Duration(draw(e.delay)*1e6), time.Duration(draw(e.buffer)*1e6), draw(e.loss)
 		h.Down = h.Up
-		h.Down.Mbit = 50 + 150*c.random.Float64()
+		h.Down.Mbit = draw([2]float64{50, 200})
 		if e.uneven {
-			h.Up.Mbit = 5 + 30*c.random.Float64()
+			h.Up.Mbit = draw([2]float64{5, 35})
 		}
 	}
-	for laptops, homes := range []float64{45, 60, 60, 28, 26} {
+	for laptops, homes := range e.homes {
 		c.addHomes(scaled(homes), laptops+1, vary)
 	}
-	for range scaled(340) {
+	for range scaled(e.own) {
 		c.gateway(e.cache, vary)
 	}
 	own := len(c.gateways)
-	for range scaled(60) {
+	for range scaled(e.hosted) {
 		c.gatewayIn(c.hosts[c.random.IntN(len(c.hosts))].Home, e.cache)
 	}
-	const symmetric, strict = 20, 75 // in a hundred homes; the second includes the first
 	nat := map[*simnet.Home]int{}
 	for _, n := range c.nodes {
 		nat[n.Home] = c.random.IntN(100)
 	}
 	for i, a := range c.nodes[4:] {
 		for _, b := range c.nodes[4+i:] {
-			if x, y := nat[a.Home], nat[b.Home]; min(x, y) < symmetric && max(x, y) < strict && a.Home != b.Home {
+			if x, y := nat[a.Home], nat[b.Home]; min(x, y) < e.symmetric && max(x, y) < e.strict && a.Home != b.Home {
 				c.relay(a, b, c.gateways[c.random.IntN(own)].Home)
 			}
 		}
@@ -129,7 +144,7 @@ func (c *town) shelf(objects int, median, sigma, least, most, zipf float64, copi
 }
 
 func (c *town) evening(e evening) *outcome {
-	c.build(e)
+	c.build(e.streets(), e.scale)
 	skew := 1.0
 	if e.cold {
 		skew = 0
