@@ -34,8 +34,6 @@ const (
 	StandIn
 )
 
-func (r Role) String() string { return [...]string{"required", "spare", "stand-in"}[r] }
-
 // Slot is one place in a volume's plan.
 type Slot struct {
 	Host roster.Device

@@ -81,8 +81,8 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 			above = slices.DeleteFunc(above, func(host identity.Key) bool { return slices.Index(w.ranking, host) > place })
 		}
 		surplus := place < 0 && w.blocks > 0
-		if s.shedding.set(v, w.summary, surplus); w.blocks > 0 && (len(above) >= placement.Copies || surplus && s.retiring()) {
-			s.shedding.add(v, above)
+		if s.handingOn.set(v, w.summary, surplus); w.blocks > 0 && (len(above) >= placement.Copies || surplus && s.retiring()) {
+			s.handingOn.add(v, above)
 		}
 		if w.unfinished || surplus {
 			s.schedule.retry(v)

@@ -103,7 +103,7 @@ func TestLostHomeIsCopiedOnceAndSpread(t *testing.T) {
 			if n := count(c.sent(), func(p push) bool { return p.from == h.Key }); n > 2*lost/9 {
 				c.Errorf("one home sent %d of %d blocks", n, lost)
 			}
-			if p := h.Progress(); p.FetchBlocks != 0 || p.ShedBlocks != 0 || len(p.Gone) != 1 {
+			if p := h.Progress(); p.FetchBlocks != 0 || p.HandOnBlocks != 0 || len(p.Gone) != 1 {
 				c.Errorf("progress is %+v", p)
 			}
 		}
@@ -175,22 +175,22 @@ func TestLongDeadHostIsPassedOverAtOnce(t *testing.T) {
 	})
 }
 
-func TestVerdictWithoutTheAppointedWitnesses(t *testing.T) {
+func TestVerdictWithoutTheAppointedMonitors(t *testing.T) {
 	withCooperative(t, 20, func(c *cooperative) {
 		blocks, lost := c.store(0, 2), c.ranking(0, 1)[0]
-		var witnesses []identity.Key
+		var monitors []identity.Key
 		watch := func(call rpc.Call) {
 			if call.Method.Name == "repair.beat" {
 				c.mu.Lock()
 				defer c.mu.Unlock()
-				witnesses = append(witnesses, call.To)
+				monitors = append(monitors, call.To)
 			}
 		}
 		lost.before.Store(&watch)
 		time.Sleep(testWait / 4)
 		lost.kill()
 		for _, h := range c.hosts {
-			if slices.Contains(witnesses, h.Key) && !h.has(blocks[0]) {
+			if slices.Contains(monitors, h.Key) && !h.has(blocks[0]) {
 				h.kill()
 			}
 		}
@@ -238,7 +238,7 @@ func TestRestIsQuiet(t *testing.T) {
 		h := c.hosts[0]
 		before, volumes := h.calls.Load(), len(h.stock.volumes())
 		time.Sleep(12 * time.Hour)
-		// Each volume: two comparisons and two challenges. And three beats to seven witnesses.
+		// Each volume: two comparisons and two challenges. And three beats to seven monitors.
 		if calls, limit := int(h.calls.Load()-before), 4*(volumes+1)+3*7; calls > limit || calls < limit/2 {
 			c.Errorf("%d calls in 12 hours for %d volumes, want just under %d", calls, volumes, limit)
 		}

@@ -25,15 +25,15 @@ const (
 
 // Progress is what repair has left to do on one host.
 type Progress struct {
-	FetchBlocks int64          `json:"fetch_blocks"` // that this host lacks and is fetching
-	FetchBytes  int64          `json:"fetch_bytes"`
-	ShedBlocks  int64          `json:"shed_blocks"` // that it holds until others have them
-	ShedBytes   int64          `json:"shed_bytes"`
-	Damaged     int            `json:"damaged"` // blocks here that await a good copy
-	SendRate    float64        `json:"send_bytes_per_s"`
-	ReceiveRate float64        `json:"receive_bytes_per_s"`
-	Gone        []identity.Key `json:"gone"`  // in the whole cooperative
-	Liars       []identity.Key `json:"liars"` // hosts that failed this host's challenges
+	FetchBlocks  int64          `json:"fetch_blocks"` // that this host lacks and is fetching
+	FetchBytes   int64          `json:"fetch_bytes"`
+	HandOnBlocks int64          `json:"hand_on_blocks"` // that it holds until others have them
+	HandOnBytes  int64          `json:"hand_on_bytes"`
+	Damaged      int            `json:"damaged"` // blocks here that await a good copy
+	SendRate     float64        `json:"send_bytes_per_s"`
+	ReceiveRate  float64        `json:"receive_bytes_per_s"`
+	Gone         []identity.Key `json:"gone"`  // in the whole cooperative
+	Liars        []identity.Key `json:"liars"` // hosts that failed this host's challenges
 }
 
 // Progress is cheap: it reads no disk and calls nobody.
@@ -43,10 +43,10 @@ func (s *Service) Progress() Progress {
 		Gone: slices.SortedFunc(maps.Keys(s.court.Gone()), identity.Key.Compare), Liars: s.liars.list(),
 	}
 	p.FetchBlocks, p.FetchBytes = s.fetcher.left()
-	s.shedding.mu.Lock()
-	defer s.shedding.mu.Unlock()
-	for _, held := range s.shedding.surplus {
-		p.ShedBlocks, p.ShedBytes = p.ShedBlocks+int64(held.blocks), p.ShedBytes+held.bytes
+	s.handingOn.mu.Lock()
+	defer s.handingOn.mu.Unlock()
+	for _, held := range s.handingOn.surplus {
+		p.HandOnBlocks, p.HandOnBytes = p.HandOnBlocks+int64(held.blocks), p.HandOnBytes+held.bytes
 	}
 	return p
 }
@@ -58,9 +58,9 @@ func (s *Service) Remaining() (blocks, bytes int64, err error) {
 		if err != nil {
 			return 0, 0, err
 		}
-		s.shedding.mu.Lock()
-		garbage := s.shedding.garbage[info.Volume].has(info.ID, info.Generation)
-		s.shedding.mu.Unlock()
+		s.handingOn.mu.Lock()
+		garbage := s.handingOn.garbage[info.Volume].has(info.ID, info.Generation)
+		s.handingOn.mu.Unlock()
 		if s.stock.isDamaged(info.Ref) {
 			_, _ = s.read(info.Ref) // to be sure
 		}

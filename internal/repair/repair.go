@@ -4,7 +4,7 @@
 // A holder compares digests with the hosts that should share a volume (reconcile.go). One that lacks
 // blocks orders each from one of those that have it (fetch.go, send.go). A new block's third copy is
 // ordered in the same way, at once (third.go), and removed laptops are asked too (salvage.go). Only two places delete:
-// shed.go, on receipts, and collect.go, on the index's word.
+// handon.go, on receipts, and collect.go, on the index's word.
 package repair
 
 import (
@@ -69,7 +69,7 @@ type Service struct {
 	urgentGate   transfer.Gate
 	thirds       *thirds
 	refused      *lru.Cache[refusal, *rate.Limiter]
-	shedding     *shedQueue
+	handingOn    *handOnQueue
 	liars        liars
 	doubts       chan block.Ref
 	rot          rot
@@ -88,7 +88,7 @@ func Open(cfg Config) *Service {
 	}
 	s := &Service{
 		cfg: cfg, self: cfg.Secret.Key(), stock: newStock(cfg.Store, cfg.Log), schedule: newSchedule(),
-		shedding: newShedQueue(), removals: make(chan struct{}, 1), replans: make(chan struct{}, 1), doubts: make(chan block.Ref, maxDoubts),
+		handingOn: newHandOnQueue(), removals: make(chan struct{}, 1), replans: make(chan struct{}, 1), doubts: make(chan block.Ref, maxDoubts),
 	}
 	s.refused, _ = lru.New[refusal, *rate.Limiter](refusals) // fails only for a size below one
 	s.fetcher, s.thirds = newFetcher(s), newThirds(s)
@@ -142,7 +142,7 @@ func Open(cfg Config) *Service {
 // Run works until ctx ends. Failures are logged and tried again, as nobody is there to be told.
 func (s *Service) Run(ctx context.Context) {
 	var work sync.WaitGroup
-	for _, part := range []func(context.Context){s.court.Run, s.reconcile, s.fetcher.run, s.shed, s.scrub, s.collect, s.salvage, s.spares.Run} {
+	for _, part := range []func(context.Context){s.court.Run, s.reconcile, s.fetcher.run, s.handOn, s.scrub, s.collect, s.salvage, s.spares.Run} {
 		work.Go(func() { part(ctx) })
 	}
 	work.Wait()

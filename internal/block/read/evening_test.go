@@ -23,7 +23,7 @@ type evening struct {
 	cold        bool    // every object is as likely as any other
 	asleep      float64 // the share of laptops whose lids close during the run
 	uneven      bool    // uplinks of 5 to 35 Mbit/s
-	spares      int // of each small object
+	spares      int     // of each small object
 	warm, span  time.Duration
 }
 

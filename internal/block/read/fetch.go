@@ -85,7 +85,7 @@ func (r *Reader) call(ctx context.Context, c *plan.Call) {
 		return
 	}
 	now := time.Now()
-	r.note(c, "outcome %d status %d wait %d keepers %d", outcome, offer.Status, offer.Wait, len(offer.Keepers))
+	r.note(c, "outcome %d status %d wait %d lenders %d", outcome, offer.Status, offer.Wait, len(offer.Lenders))
 	if r.planner.Ended(now, c, outcome, offer) {
 		r.cfg.Events.Count("from_" + c.Role())
 		r.fetches[c.Read()].put(int(c.Query.Offset), data)
@@ -122,13 +122,13 @@ func judge(c *plan.Call, body []byte, err error) (outcome plan.Outcome, offer se
 	return plan.Answered, offer, data
 }
 
-// disown has hosts stop naming a keeper that let a read down.
+// disown has hosts stop naming a lender that let a read down.
 func (r *Reader) disown(c *plan.Call) {
 	if len(c.Referrers()) > 0 {
-		r.cfg.Events.Count("keeper_failed")
+		r.cfg.Events.Count("lender_failed")
 	}
 	for _, host := range c.Referrers() {
-		serve.KeepMethod.Notify(r.cfg.Endpoint, host, serve.Notice{Block: c.Query.Ref.ID, Keeper: serve.Keeper{Key: c.To}})
+		serve.KeepMethod.Notify(r.cfg.Endpoint, host, serve.Notice{Block: c.Query.Ref.ID, Lender: serve.Lender{Key: c.To}})
 	}
 }
 

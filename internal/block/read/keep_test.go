@@ -17,13 +17,13 @@ func (c *town) crowdOf(gateways int, cache int64) []*gateway {
 	return c.gateways[len(c.gateways)-gateways:]
 }
 
-func TestAKeeperServesAnyRangeWhileTheHoldersSleep(t *testing.T) {
+func TestALenderServesAnyRangeWhileTheHoldersSleep(t *testing.T) {
 	t.Parallel()
 	village(t, 12, func(c *town) {
 		b, hosts := c.block(block.MaxSize)
 		gateways := c.crowdOf(4, 4e6)
 		c.get(gateways[0], b.part(100_000, 500_000))
-		c.expect(c.count("kept") == 0, "%d keepers of a block with one reader", c.count("kept"))
+		c.expect(c.count("kept") == 0, "%d lenders of a block with one reader", c.count("kept"))
 		c.get(gateways[1], b.part(50_000, 700_000))
 		for _, h := range hosts {
 			c.sleep(h.node, 0)
@@ -37,7 +37,7 @@ func TestAKeeperServesAnyRangeWhileTheHoldersSleep(t *testing.T) {
 	})
 }
 
-func TestAKeeperThatSleepsOrLiesCostsOneReaderALittleTime(t *testing.T) {
+func TestALenderThatSleepsOrLiesCostsOneReaderALittleTime(t *testing.T) {
 	t.Parallel()
 	for _, lies := range []bool{false, true} {
 		village(t, 3, func(c *town) {
@@ -47,8 +47,8 @@ func TestAKeeperThatSleepsOrLiesCostsOneReaderALittleTime(t *testing.T) {
 			liar.blocks.Store(b.Ref, make([]byte, preview))
 			serve.New(liar.Node, liar)
 			for _, h := range hosts {
-				serve.KeepMethod.Notify(liar.Node, h.Key, serve.Notice{Block: b.ID, Keeper: serve.Keeper{Key: liar.Key, Has: serve.AllChunks}})
-				serve.KeepMethod.Notify(liar.Node, h.Key, serve.Notice{Block: b.ID, Keeper: serve.Keeper{Key: identity.Key{1}, Has: serve.AllChunks}})
+				serve.KeepMethod.Notify(liar.Node, h.Key, serve.Notice{Block: b.ID, Lender: serve.Lender{Key: liar.Key, Has: serve.AllChunks}})
+				serve.KeepMethod.Notify(liar.Node, h.Key, serve.Notice{Block: b.ID, Lender: serve.Lender{Key: identity.Key{1}, Has: serve.AllChunks}})
 				c.occupy(h, 600_000)
 			}
 			if !lies {
@@ -58,7 +58,7 @@ func TestAKeeperThatSleepsOrLiesCostsOneReaderALittleTime(t *testing.T) {
 				took := c.get(g, b.whole())
 				c.expect(took < 1500*ms, "%v", took)
 			}
-			c.expect(c.count("keeper_failed") > 0 && c.count("keeper_failed") <= 4, "%d reads were let down", c.count("keeper_failed"))
+			c.expect(c.count("lender_failed") > 0 && c.count("lender_failed") <= 4, "%d reads were let down", c.count("lender_failed"))
 		})
 	}
 }

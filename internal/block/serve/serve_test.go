@@ -51,21 +51,21 @@ func FuzzQuery(f *testing.F) {
 
 func TestWhomAHostNames(t *testing.T) {
 	now, id, tracker := time.Unix(1e9, 0), block.ID{Seq: 1}, newTracker()
-	keeper, other, reader := identity.Key{1}, identity.Key{2}, identity.Key{3}
+	lender, other, reader := identity.Key{1}, identity.Key{2}, identity.Key{3}
 	named := func(to identity.Key, wanted Chunks) bool {
-		return slices.ContainsFunc(tracker.asked(now, id, to, wanted).Keepers, func(k Keeper) bool { return k.Key == keeper })
+		return slices.ContainsFunc(tracker.asked(now, id, to, wanted).Lenders, func(k Lender) bool { return k.Key == lender })
 	}
-	claim := Notice{id, Keeper{keeper, 0b0110}}
+	claim := Notice{id, Lender{lender, 0b0110}}
 	if tracker.noticed(now, other, claim); named(reader, AllChunks) {
 		t.Error("one gateway volunteered another")
 	}
-	if tracker.noticed(now, keeper, claim); !named(reader, 0b0100) || named(reader, 0b1001) || named(keeper, AllChunks) {
-		t.Error("a keeper should be named to others who want chunks that it has")
+	if tracker.noticed(now, lender, claim); !named(reader, 0b0100) || named(reader, 0b1001) || named(lender, AllChunks) {
+		t.Error("a lender should be named to others who want chunks that it has")
 	}
-	if tracker.noticed(now, other, Notice{id, Keeper{Key: keeper}}); named(reader, AllChunks) {
-		t.Error("a keeper that let a reader down is still named")
+	if tracker.noticed(now, other, Notice{id, Lender{Key: lender}}); named(reader, AllChunks) {
+		t.Error("a lender that let a reader down is still named")
 	}
-	tracker.noticed(now, keeper, claim)
+	tracker.noticed(now, lender, claim)
 	if now = now.Add(KeepLease); named(reader, AllChunks) {
 		t.Error("a lease did not end")
 	}

@@ -90,7 +90,7 @@ func (s *Source) offer(from identity.Key, q Query) Offer {
 	o.Status, o.Wait, o.ByteNanos = block.StatusOK, block.ToMillis(wait), uint32(byteTime) //nolint:gosec // a pacer has a least rate
 	o.Overloaded = s.overload.observe(now, from, queue)
 	o.Crowd, o.Behind = o.Crowd && whole > pressedQueue, block.ToMillis(whole-queue)
-	if q.Ask || wait > q.Within.Duration() || q.Behind > 0 && o.Behind > q.Behind || q.Refer && len(o.Keepers) > 0 {
+	if q.Ask || wait > q.Within.Duration() || q.Behind > 0 && o.Behind > q.Behind || q.Refer && len(o.Lenders) > 0 {
 		o.Status = block.StatusBusy
 	}
 	return o

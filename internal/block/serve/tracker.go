@@ -15,10 +15,10 @@ import (
 const (
 	// KeepLease is how long a host believes a gateway's word that it keeps a block.
 	KeepLease = 2 * time.Minute
-	// Referrals is the most keepers that one offer names.
+	// Referrals is the most lenders that one offer names.
 	Referrals = 3
-	// trackedBlocks covers the lease at a host's busiest, and keepersKept a block that fills many uplinks.
-	trackedBlocks, keepersKept = 2048, 16
+	// trackedBlocks covers the lease at a host's busiest, and lendersKept a block that fills many uplinks.
+	trackedBlocks, lendersKept = 2048, 16
 	// A block has a crowd when crowdReaders gateways have asked for it within crowdSpan.
 	crowdReaders, crowdSpan = 6, time.Second
 	// An object is popular when two gateways ask for parts of it within popularSpan.
@@ -34,7 +34,7 @@ type tracker struct {
 
 type interest struct {
 	readers []visit // the latest distinct ones, oldest first
-	keepers []lease // oldest first
+	lenders []lease // oldest first
 }
 
 type visit struct {
@@ -43,7 +43,7 @@ type visit struct {
 }
 
 type lease struct {
-	Keeper
+	Lender
 	until time.Time
 }
 
@@ -78,24 +78,24 @@ func (t *tracker) asked(now time.Time, id block.ID, reader identity.Key, wanted 
 		o.Popular = true
 	}
 	t.uploads.Add(id.Upload, this)
-	for _, n := range rand.Perm(len(i.keepers)) {
-		k := i.keepers[n]
-		if k.Key != reader && k.Has&wanted != 0 && now.Before(k.until) && len(o.Keepers) < Referrals {
-			o.Keepers = append(o.Keepers, k.Keeper)
+	for _, n := range rand.Perm(len(i.lenders)) {
+		k := i.lenders[n]
+		if k.Key != reader && k.Has&wanted != 0 && now.Before(k.until) && len(o.Lenders) < Referrals {
+			o.Lenders = append(o.Lenders, k.Lender)
 		}
 	}
 	return o
 }
 
 func (t *tracker) noticed(now time.Time, from identity.Key, n Notice) {
-	if n.Keeper.Has != 0 && n.Keeper.Key != from {
+	if n.Lender.Has != 0 && n.Lender.Key != from {
 		return
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	i := t.interest(n.Block)
-	i.keepers = slices.DeleteFunc(i.keepers, func(k lease) bool { return k.Key == n.Keeper.Key || now.After(k.until) })
-	if n.Keeper.Has != 0 {
-		i.keepers = append(slices.Delete(i.keepers, 0, max(0, len(i.keepers)+1-keepersKept)), lease{n.Keeper, now.Add(KeepLease)})
+	i.lenders = slices.DeleteFunc(i.lenders, func(k lease) bool { return k.Key == n.Lender.Key || now.After(k.until) })
+	if n.Lender.Has != 0 {
+		i.lenders = append(slices.Delete(i.lenders, 0, max(0, len(i.lenders)+1-lendersKept)), lease{n.Lender, now.Add(KeepLease)})
 	}
 }

@@ -40,13 +40,13 @@ type Offer struct {
 	Overloaded bool         `cbor:"4,keyasint,omitempty"` // many readers have lately found a long queue here
 	Gap        block.Millis `cbor:"5,keyasint,omitempty"` // between this block's latest readers; zero if this is the only one
 	Crowd      bool         `cbor:"6,keyasint,omitempty"` // many want it at once, and there is a queue
-	Keepers    []Keeper     `cbor:"7,keyasint,omitempty"`
+	Lenders    []Lender     `cbor:"7,keyasint,omitempty"`
 	Popular    bool         `cbor:"9,keyasint,omitempty"` // another gateway has just wanted some block of this upload
 	Behind     block.Millis `cbor:"8,keyasint,omitempty"` // the larger replies that these bytes would overtake
 }
 
-// Keeper is a gateway that has part of a block in its cache, and serves it.
-type Keeper struct {
+// Lender is a gateway that has part of a block in its cache, and serves it.
+type Lender struct {
 	Key identity.Key `cbor:"1,keyasint"`
 	Has Chunks       `cbor:"2,keyasint,omitempty"`
 }
@@ -55,7 +55,7 @@ type Keeper struct {
 // only the gateway itself that it keeps something.
 type Notice struct {
 	Block  block.ID `cbor:"1,keyasint"`
-	Keeper Keeper   `cbor:"2,keyasint"`
+	Lender Lender   `cbor:"2,keyasint"`
 }
 
 // Chunks is a set of a block's chunks. Bit 0 is the first.

@@ -1,6 +1,6 @@
 // Package verdict decides which hosts are gone, as opposed to asleep.
 //
-// Each host sends numbered beats to a few witnesses in other homes. A witness counts the time since
+// Each host sends numbered beats to a few monitors in other homes. A monitor counts the time since
 // the last beat, but only while it is awake and can reach most homes. Once three have counted the
 // whole wait since the same beat, their signatures are a verdict, which every host can check and
 // passes on. Any later beat overturns it. A host whose disk does not work stops beating, and signs the
@@ -39,7 +39,7 @@ const (
 	overdueTicks = beatTicks + 2
 	// goneTicks allows for the time between a host's last beat and its going.
 	goneTicks = ticksPerWait + beatTicks
-	// inquireTicks spaces a witness's checks that it has not slept through a beat.
+	// inquireTicks spaces a monitor's checks that it has not slept through a beat.
 	inquireTicks = 8
 
 	// saveEvery bounds the count that a crash loses while nobody is overdue.
@@ -76,7 +76,7 @@ type Court struct {
 	dirty   bool // worth saving at once
 }
 
-// watch is a witness's count of one host's silence.
+// watch is a monitor's count of one host's silence.
 type watch struct {
 	_         struct{} `cbor:",toarray"`
 	Beat      beat
@@ -133,7 +133,7 @@ func (c *Court) Gone() map[identity.Key]bool {
 	return gone
 }
 
-// Missed says that a host did not answer. This host then watches it too, in case its witnesses are dead.
+// Missed says that a host did not answer. This host then watches it too, in case its monitors are dead.
 func (c *Court) Missed(host identity.Key) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -178,7 +178,7 @@ func (c *Court) appoint() {
 	c.knownPlacement = view.Placement()
 	wards := map[identity.Key]bool{}
 	for _, host := range view.Hosts() {
-		wards[host.Key] = slices.Contains(witnessesOf(view, host, Witnesses), c.self)
+		wards[host.Key] = slices.Contains(monitorsOf(view, host, Monitors), c.self)
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -190,7 +190,7 @@ func (c *Court) appoint() {
 			c.watches[host] = &watch{Beat: beat{Host: host}, Appointed: true}
 		}
 	}
-	// A verdict whose witness has left can no longer be checked. The others soon make it again.
+	// A verdict whose monitor has left can no longer be checked. The others soon make it again.
 	before := len(c.ledger)
 	if maps.DeleteFunc(c.ledger, func(_ identity.Key, r record) bool { return !r.valid(view) }); len(c.ledger) < before {
 		c.cfg.Changed()

@@ -37,7 +37,7 @@ func (c *Court) mindSickness(since *time.Time) time.Duration {
 	if old := c.ledger[c.self]; !old.gone() {
 		c.own = newBeat(c.cfg.Secret, cooperative, max(c.own.Number, old.Beat.Number)+1)
 		signature := c.cfg.Secret.Sign(silencePurpose, c.own.statement(cooperative))
-		c.ledger[c.self], c.dirty = record{Beat: c.own, Testimonies: []testimony{{Witness: c.self, Signature: signature}}}, true
+		c.ledger[c.self], c.dirty = record{Beat: c.own, Testimonies: []testimony{{Monitor: c.self, Signature: signature}}}, true
 	}
 	// It is told again and again, as gossip misses a few hosts and this one has no beats to carry the news.
 	c.news = append(c.news, c.ledger[c.self])

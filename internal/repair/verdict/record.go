@@ -13,15 +13,15 @@ const (
 	beatPurpose    = "keyroute repair beat v1"
 	silencePurpose = "keyroute repair silence v1"
 
-	// Witnesses is how many hosts, in other homes, watch each host. Three must agree, so four can be
+	// Monitors is how many hosts, in other homes, watch each host. Three must agree, so four can be
 	// asleep or dead.
-	Witnesses = 7
-	// reserves is how far down the ranking witnesses are recruited when too few of those answer.
+	Monitors = 7
+	// reserves is how far down the ranking monitors are recruited when too few of those answer.
 	reserves = 24
 	// agreement is how many homes make a verdict.
 	agreement = 3
-	// witnessRankings keeps the rankings of witnesses apart from those of the index's partitions.
-	witnessRankings = 1 << 15
+	// monitorRankings keeps the rankings of monitors apart from those of the index's partitions.
+	monitorRankings = 1 << 15
 )
 
 // beat is a host's signed, numbered sign of life. Numbers order signs of life without a clock. Beat
@@ -48,15 +48,15 @@ func (b beat) valid(view roster.View) bool {
 	return host.IsHost() && (b.Number == 0 || b.Host.Verify(beatPurpose, b.statement(view.Cooperative()), b.Signature))
 }
 
-// testimony is a witness's signed word that it has counted the whole wait since some beat.
+// testimony is a monitor's signed word that it has counted the whole wait since some beat.
 type testimony struct {
 	_         struct{} `cbor:",toarray"`
-	Witness   identity.Key
+	Monitor   identity.Key
 	Signature identity.Signature
 }
 
 func (t testimony) valid(view roster.View, b beat) bool {
-	return t.Witness.Verify(silencePurpose, b.statement(view.Cooperative()), t.Signature)
+	return t.Monitor.Verify(silencePurpose, b.statement(view.Cooperative()), t.Signature)
 }
 
 // record is a verdict, or with no testimony the later beat that overturned one.
@@ -74,7 +74,7 @@ func (r record) replaces(old record) bool {
 
 // resigned reports whether the only testimony is the host's own.
 func (r record) resigned() bool {
-	return len(r.Testimonies) == 1 && r.Testimonies[0].Witness == r.Beat.Host
+	return len(r.Testimonies) == 1 && r.Testimonies[0].Monitor == r.Beat.Host
 }
 
 func (r record) valid(view roster.View) bool {
@@ -87,11 +87,11 @@ func (r record) valid(view roster.View) bool {
 	host, _ := view.Device(r.Beat.Host)
 	homes := []roster.HomeID{{}, host.Home}
 	for _, t := range r.Testimonies {
-		witness, _ := view.Device(t.Witness)
-		if slices.Contains(homes, witness.Home) || !t.valid(view, r.Beat) {
+		monitor, _ := view.Device(t.Monitor)
+		if slices.Contains(homes, monitor.Home) || !t.valid(view, r.Beat) {
 			return false
 		}
-		homes = append(homes, witness.Home)
+		homes = append(homes, monitor.Home)
 	}
 	return true
 }
@@ -99,9 +99,9 @@ func (r record) valid(view roster.View) bool {
 // needed is how many homes must testify: two where asking for three would need nearly all of them.
 func needed(view roster.View) int { return min(agreement, max(2, layout.Of(view).Homes()/2)) }
 
-// witnessesOf is the first n hosts that watch a host, in distinct homes other than its own.
-func witnessesOf(view roster.View, host roster.Device, n int) (keys []identity.Key) {
-	for _, d := range layout.Of(view).Partition(witnessRankings|binary.BigEndian.Uint16(host.Key[:]), n+1) {
+// monitorsOf is the first n hosts that watch a host, in distinct homes other than its own.
+func monitorsOf(view roster.View, host roster.Device, n int) (keys []identity.Key) {
+	for _, d := range layout.Of(view).Partition(monitorRankings|binary.BigEndian.Uint16(host.Key[:]), n+1) {
 		if d.Home != host.Home && len(keys) < n {
 			keys = append(keys, d.Key)
 		}

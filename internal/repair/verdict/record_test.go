@@ -28,10 +28,10 @@ func openCourt(t *testing.T, self int) (*Court, roster.View) {
 	}), source.Current()
 }
 
-func testified(view roster.View, b beat, witnesses ...int) record {
+func testified(view roster.View, b beat, monitors ...int) record {
 	r := record{Beat: b}
-	for _, n := range witnesses {
-		r.Testimonies = append(r.Testimonies, testimony{Witness: secret(n).Key(), Signature: secret(n).Sign(silencePurpose, b.statement(view.Cooperative()))})
+	for _, n := range monitors {
+		r.Testimonies = append(r.Testimonies, testimony{Monitor: secret(n).Key(), Signature: secret(n).Sign(silencePurpose, b.statement(view.Cooperative()))})
 	}
 	return r
 }

@@ -66,7 +66,7 @@ func (p *Planner) Ended(now time.Time, c *Call, outcome Outcome, offer serve.Off
 func (p *Planner) offered(c *Call, o serve.Offer) {
 	r, s := c.read, c.to
 	has := o.Status == block.StatusOK || o.Status == block.StatusBusy
-	if !s.keeper {
+	if !s.lender {
 		if s.spare() && !r.Patient && (s.state == unknown || c.received > 0) {
 			sample := 0.0
 			if has {
@@ -75,13 +75,13 @@ func (p *Planner) offered(c *Call, o serve.Offer) {
 			p.spareGauge(r, s).add(p.now, spareMemory, sample)
 		}
 		r.upload.has[s.key], r.hostHeard = has, true
-		for _, k := range o.Keepers[:min(len(o.Keepers), serve.Referrals)] {
-			if keeper := p.addKeeper(r, k); keeper != nil && !slices.Contains(keeper.referrers, s.key) {
-				keeper.referrers = append(keeper.referrers, s.key)
+		for _, k := range o.Lenders[:min(len(o.Lenders), serve.Referrals)] {
+			if lender := p.addLender(r, k); lender != nil && !slices.Contains(lender.referrers, s.key) {
+				lender.referrers = append(lender.referrers, s.key)
 			}
 		}
 	}
-	if gap := o.Gap.Duration(); gap > 0 && !s.keeper {
+	if gap := o.Gap.Duration(); gap > 0 && !s.lender {
 		r.Gap = min(r.Gap, gap)
 	}
 	r.popular = r.popular || o.Popular
@@ -98,7 +98,7 @@ func (p *Planner) offered(c *Call, o serve.Offer) {
 	p.stated(c, o)
 	if o.Status == block.StatusBusy && !c.Query.Ask {
 		s.letdowns += min(s.declines, 1)
-		s.declines, r.declined = s.declines+1, r.declined || len(o.Keepers) == 0
+		s.declines, r.declined = s.declines+1, r.declined || len(o.Lenders) == 0
 	}
 }
 
@@ -108,7 +108,7 @@ func (p *Planner) delivered(c *Call) (useful bool) {
 	r.missing, r.begun, s.served = r.missing&^c.chunks, true, true
 	s.declines, s.letdowns = 0, 0
 	u.served[r.Volume] = p.now
-	if !s.keeper && !s.required() && !s.spare() {
+	if !s.lender && !s.required() && !s.spare() {
 		p.strays.Add(r.Volume, s.key)
 	}
 	for _, other := range slices.Clone(r.calls) {

@@ -37,8 +37,8 @@ func (c *Call) Read() *Read { return c.read }
 // Role says what the peer is to the read.
 func (c *Call) Role() string {
 	switch s := c.to; {
-	case s.keeper:
-		return "keeper"
+	case s.lender:
+		return "lender"
 	case s.required():
 		return "holder"
 	case s.spare():
@@ -47,7 +47,7 @@ func (c *Call) Role() string {
 	return "other_host"
 }
 
-// Referrers is the hosts that named the peer as a keeper.
+// Referrers is the hosts that named the peer as a lender.
 func (c *Call) Referrers() []identity.Key { return c.to.referrers }
 
 func (p *Planner) send(r *Read, s *source, chunks serve.Chunks, q serve.Query) *Call {
@@ -71,7 +71,7 @@ func (p *Planner) ask(r *Read, s *source) *Call {
 
 func (p *Planner) pull(r *Read, s *source, chunks serve.Chunks) {
 	race := slices.ContainsFunc(r.calls, func(c *Call) bool { return c.chunks&chunks != 0 })
-	c := p.send(r, s, chunks, serve.Query{Refer: !s.keeper && !r.hostHeard && (p.loaded() || p.crowded(r)) && !p.way(s.peer).LAN})
+	c := p.send(r, s, chunks, serve.Query{Refer: !s.lender && !r.hostHeard && (p.loaded() || p.crowded(r)) && !p.way(s.peer).LAN})
 	e, queue := c.estimate, p.longestQueue(r, s, c.estimate)
 	c.chunks, c.Race = chunks, race
 	c.Query.Within = block.ToMillis(queue + time.Duration(e.ahead+int(c.Query.Length))*e.byteTime)

@@ -93,8 +93,8 @@ type estimate struct {
 func (p *Planner) estimate(r *Read, s *source) estimate {
 	way := p.way(s.peer)
 	usual := float64(p.usualQueue())
-	if s.keeper {
-		usual = p.keeperQueue.mean(p.now, loadMemory, 0)
+	if s.lender {
+		usual = p.lenderQueue.mean(p.now, loadMemory, 0)
 	}
 	e := estimate{
 		delay: way.Delay, ahead: s.onOrder(r.large),
@@ -145,8 +145,8 @@ func (p *Planner) stated(c *Call, o serve.Offer) {
 	}
 	p.byteTime.add(p.now, lineMemory, float64(min(byteTime, 4*block.UsualByteTime)))
 	all := &p.hostQueue
-	if s.keeper {
-		all = &p.keeperQueue
+	if s.lender {
+		all = &p.lenderQueue
 	}
 	all.add(p.now, loadMemory, float64(min(s.queue, p.OverloadWait))) // one swamped line must not speak for all
 }

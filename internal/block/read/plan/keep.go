@@ -18,11 +18,11 @@ const noGap = 70 * time.Second
 // worthKeeping says how much other gateways would gain if this one kept what it has read, and how often
 // they would read it here.
 func (p *Planner) worthKeeping(r *Read) (keep Keep, gap time.Duration) {
-	hosts, keepers, hostServed, hostQueued := 0, 0, false, false
+	hosts, lenders, hostServed, hostQueued := 0, 0, false, false
 	for _, s := range r.sources {
 		switch {
-		case s.keeper:
-			keepers++
+		case s.lender:
+			lenders++
 		case p.chance(r, s) >= likely && !p.way(s.peer).Doubted:
 			hosts++
 			hostServed, hostQueued = hostServed || s.served, hostQueued || s.served && s.queue > p.CrowdQueue
@@ -33,10 +33,10 @@ func (p *Planner) worthKeeping(r *Read) (keep Keep, gap time.Duration) {
 		gap, others = min(gap, popularGap), true
 	}
 	switch {
-	case hostQueued && others, r.crowd, p.crowded(r), hosts+keepers < 2:
+	case hostQueued && others, r.crowd, p.crowded(r), hosts+lenders < 2:
 		keep = Needed
-	case keepers == 0 && others, keepers > 0 && hostServed && p.loaded():
+	case lenders == 0 && others, lenders > 0 && hostServed && p.loaded():
 		keep = Useful
 	}
-	return keep, gap / 2 * time.Duration(keepers+1) // a host sees about half of the readers, and keepers share them
+	return keep, gap / 2 * time.Duration(lenders+1) // a host sees about half of the readers, and lenders share them
 }

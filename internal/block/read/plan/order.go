@@ -134,7 +134,7 @@ func (p *Planner) divide(r *Read, sources []*source, chunks serve.Chunks) (strip
 	return slices.DeleteFunc(stripes, func(t stripe) bool { return t.chunks == 0 }), finish
 }
 
-// choose divides chunks among a read's sources. While hosts are loaded, it leaves to keepers what they have,
+// choose divides chunks among a read's sources. While hosts are loaded, it leaves to lenders what they have,
 // unless they would be much later.
 func (p *Planner) choose(r *Read, chunks serve.Chunks) []stripe {
 	sources := p.usable(r, chunks)
@@ -143,12 +143,12 @@ func (p *Planner) choose(r *Read, chunks serve.Chunks) []stripe {
 		return stripes
 	}
 	var kept serve.Chunks
-	keepers := slices.DeleteFunc(sources, func(s *source) bool { return !s.keeper && !p.way(s.peer).LAN })
-	for _, s := range keepers {
+	lenders := slices.DeleteFunc(sources, func(s *source) bool { return !s.lender && !p.way(s.peer).LAN })
+	for _, s := range lenders {
 		kept |= s.has & chunks
 	}
-	grace := p.KeeperGrace + time.Duration(kept.Count())*block.ChunkSize*block.UsualByteTime/2
-	if spared, later := p.divide(r, keepers, kept); kept != 0 && later-grace < finish {
+	grace := p.LenderGrace + time.Duration(kept.Count())*block.ChunkSize*block.UsualByteTime/2
+	if spared, later := p.divide(r, lenders, kept); kept != 0 && later-grace < finish {
 		return spared
 	}
 	return stripes

@@ -60,7 +60,7 @@ type Planner struct {
 	uploads *simplelru.LRU[block.UploadID, *upload]
 	strays  *simplelru.LRU[block.Volume, identity.Key] // where a search last found a volume
 
-	hostQueue, keeperQueue gauge
+	hostQueue, lenderQueue gauge
 	byteTime               gauge
 	lateness               [2]gauge                             // on direct paths, and relayed ones
 	spares                 [sizeClasses][placement.Spares]gauge // whether each spare place had the block

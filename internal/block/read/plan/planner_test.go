@@ -37,7 +37,7 @@ const trip = 50 * time.Millisecond
 type script struct {
 	view    roster.View
 	manners map[identity.Key]manner
-	keepers []serve.Keeper
+	lenders []serve.Lender
 }
 
 func (s *script) Roster() roster.View  { return s.view }
@@ -51,7 +51,7 @@ func newScript(random *rand.Rand) *script {
 		if i < 12 {
 			d.Home, d.Capacity, d.Weight = rostertest.Home(i), 1<<30, 1<<30
 		} else {
-			s.keepers = append(s.keepers, serve.Keeper{Key: d.Key, Has: serve.Chunks(random.Uint64())})
+			s.lenders = append(s.lenders, serve.Lender{Key: d.Key, Has: serve.Chunks(random.Uint64())})
 		}
 		devices, s.manners[d.Key] = append(devices, d), manner(random.IntN(int(manners)))
 	}
@@ -65,7 +65,7 @@ func (s *script) answer(c *Call) (after time.Duration, outcome Outcome, o serve.
 	if m == queues {
 		wait += 2 * time.Second
 	}
-	o = serve.Offer{Status: block.StatusOK, Wait: block.ToMillis(wait), ByteNanos: uint32(block.UsualByteTime), Keepers: s.keepers}
+	o = serve.Offer{Status: block.StatusOK, Wait: block.ToMillis(wait), ByteNanos: uint32(block.UsualByteTime), Lenders: s.lenders}
 	switch {
 	case m == sleeps:
 		return 4 * time.Second, Unanswered, serve.Offer{}

@@ -38,7 +38,7 @@ type Read struct {
 	begun     bool // bytes have started to arrive
 	hostHeard bool // so it has had its referrals
 	widened   bool // it has chosen whom to ask first
-	declined  bool // a source had too long a queue, and named no keeper
+	declined  bool // a source had too long a queue, and named no lender
 	popular   bool // a host says that others are reading the same object
 	crowd     bool // or very many this block
 
@@ -61,10 +61,10 @@ const (
 // source is what one read knows of a peer that may have its block.
 type source struct {
 	*peer
-	keeper    bool
+	lender    bool
 	place     int            // of a host, in the volume's plan; placement.Reach if it has none
 	stray     bool           // a host that a search has found this volume on
-	referrers []identity.Key // the hosts that named a keeper
+	referrers []identity.Key // the hosts that named a lender
 	has       serve.Chunks
 
 	state      state
@@ -77,9 +77,9 @@ type source struct {
 	overloaded bool
 }
 
-func (s *source) required() bool { return !s.keeper && s.place < placement.Copies }
+func (s *source) required() bool { return !s.lender && s.place < placement.Copies }
 
-func (s *source) spare() bool { return !s.keeper && placement.RoleAt(s.place) == placement.Spare }
+func (s *source) spare() bool { return !s.lender && placement.RoleAt(s.place) == placement.Spare }
 
 func (r *Read) source(key identity.Key) *source {
 	if i := slices.IndexFunc(r.sources, func(s *source) bool { return s.key == key }); i >= 0 {
@@ -98,13 +98,13 @@ func (p *Planner) addHost(r *Read, host roster.Device, place int) *source {
 	return s
 }
 
-func (p *Planner) addKeeper(r *Read, k serve.Keeper) *source {
+func (p *Planner) addLender(r *Read, k serve.Lender) *source {
 	if device, admitted := r.view.Device(k.Key); !admitted || device.IsHost() {
 		return nil
 	}
 	s := r.source(k.Key)
 	if s == nil {
-		s = &source{peer: getOrAdd(p.peers, k.Key), keeper: true, has: k.Has}
+		s = &source{peer: getOrAdd(p.peers, k.Key), lender: true, has: k.Has}
 		if s.key = k.Key; s.line == nil {
 			s.line = &line{}
 		}
@@ -119,7 +119,7 @@ func (p *Planner) chance(r *Read, s *source) float64 {
 	switch {
 	case s.state == absent:
 		return 0
-	case s.state == present, s.required(), had, s.keeper:
+	case s.state == present, s.required(), had, s.lender:
 		return 1
 	case asked:
 		return 0

@@ -62,7 +62,7 @@ func (p *Planner) seek(r *Read) error {
 	var busy, holderSilent, holderAwake, holderLacks bool
 	for _, s := range r.sources {
 		stalled := slices.ContainsFunc(s.pulls, func(c *Call) bool { return c.stalled(p.now) })
-		expected := !s.keeper && s.state != absent && (s.required() || s.stray || r.upload.has[s.key])
+		expected := !s.lender && s.state != absent && (s.required() || s.stray || r.upload.has[s.key])
 		switch {
 		case s.state == present && !stalled && s.has&r.missing != 0:
 			busy = true
@@ -125,11 +125,11 @@ func (p *Planner) poll(r *Read) {
 	r.polled = p.now
 	idle := slices.DeleteFunc(slices.Clone(r.sources), func(s *source) bool { return s.calls > 0 || s.state != present })
 	slices.SortStableFunc(idle, func(a, b *source) int { return a.calledAt.Compare(b.calledAt) })
-	hosts, keepers := 1, serve.Referrals
+	hosts, lenders := 1, serve.Referrals
 	for _, s := range idle {
 		left := &hosts
-		if s.keeper {
-			left = &keepers
+		if s.lender {
+			left = &lenders
 		}
 		if *left--; *left >= 0 {
 			p.ask(r, s)
@@ -138,11 +138,11 @@ func (p *Planner) poll(r *Read) {
 }
 
 // askFurther goes down the plan until five awake hosts below the required ones have answered. They may have
-// a spare copy, stand in for a host that is gone, or know a keeper. It reports whether it asked any.
+// a spare copy, stand in for a host that is gone, or know a lender. It reports whether it asked any.
 func (p *Planner) askFurther(r *Read) (asked bool) {
 	wanted := placement.Spares
 	for _, s := range r.sources {
-		if !s.keeper && !s.required() && (s.state >= present || p.awaited(s)) {
+		if !s.lender && !s.required() && (s.state >= present || p.awaited(s)) {
 			wanted--
 		}
 	}

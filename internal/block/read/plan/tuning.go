@@ -26,9 +26,9 @@ type Tuning struct {
 	OvertakePrice float64
 	BlindOvertake time.Duration
 
-	// Hosts are loaded while their usual queue is above LoadedQueue. Reads then turn to keepers, and accept
-	// that those are later by up to KeeperGrace.
-	LoadedQueue, KeeperGrace time.Duration
+	// Hosts are loaded while their usual queue is above LoadedQueue. Reads then turn to lenders, and accept
+	// that those are later by up to LenderGrace.
+	LoadedQueue, LenderGrace time.Duration
 
 	// A late pull is also ordered elsewhere if that would be RaceMargin sooner. Each pull earns RaceShare of a race.
 	RaceMargin time.Duration
@@ -67,7 +67,7 @@ var Default = Tuning{
 	LargeRelayPrice: 1, RelayPrice: 2.5,
 	OvertakePrice: 1, BlindOvertake: 150 * time.Millisecond,
 
-	LoadedQueue: 25 * time.Millisecond, KeeperGrace: 250 * time.Millisecond,
+	LoadedQueue: 25 * time.Millisecond, LenderGrace: 250 * time.Millisecond,
 
 	RaceMargin: 150 * time.Millisecond, RaceShare: 0.1,
 	LongSilence: time.Second,

@@ -63,7 +63,7 @@ func (c *Court) handle() {
 }
 
 // testify answers with the latest beat that this host knows, and its testimony if it has counted the
-// whole wait since. Being asked makes it a witness.
+// whole wait since. Being asked makes it a monitor.
 func (c *Court) testify(b beat) (record, error) {
 	view := c.cfg.Roster.Current()
 	if !b.valid(view) {
@@ -88,7 +88,7 @@ func (c *Court) testify(b beat) (record, error) {
 		return record{Beat: w.Beat}, nil
 	}
 	signature := c.cfg.Secret.Sign(silencePurpose, w.Beat.statement(view.Cooperative()))
-	return record{Beat: w.Beat, Testimonies: []testimony{{Witness: c.self, Signature: signature}}}, nil
+	return record{Beat: w.Beat, Testimonies: []testimony{{Monitor: c.self, Signature: signature}}}, nil
 }
 
 func (c *Court) keepBeating(ctx context.Context) {
@@ -113,7 +113,7 @@ func (c *Court) keepBeating(ctx context.Context) {
 	}
 }
 
-// beat reports whether a witness took this host's next beat.
+// beat reports whether a monitor took this host's next beat.
 func (c *Court) beat(ctx context.Context) (heard bool) {
 	view := c.cfg.Roster.Current()
 	self, _ := view.Device(c.self)
@@ -125,12 +125,12 @@ func (c *Court) beat(ctx context.Context) (heard bool) {
 	if judged.gone() {
 		c.learn([]record{{Beat: own}}, true)
 	}
-	witnesses := witnessesOf(view, self, Witnesses)
-	if awake := slices.DeleteFunc(slices.Clone(witnesses), c.cfg.Presence.Asleep); len(awake) > 0 {
-		witnesses = awake
+	monitors := monitorsOf(view, self, Monitors)
+	if awake := slices.DeleteFunc(slices.Clone(monitors), c.cfg.Presence.Asleep); len(awake) > 0 {
+		monitors = awake
 	}
 	synced := false
-	for from, reply := range askAll(ctx, c.cfg.Endpoint, beatMethod, witnesses, own) {
+	for from, reply := range askAll(ctx, c.cfg.Endpoint, beatMethod, monitors, own) {
 		if b := reply.Later; b != nil && b.Host == c.self && b.valid(view) {
 			c.mu.Lock()
 			c.own.Number = max(c.own.Number, b.Number)
@@ -142,10 +142,10 @@ func (c *Court) beat(ctx context.Context) (heard bool) {
 			c.Sync(ctx, from, reply.Ledger)
 		}
 	}
-	return heard || len(witnesses) == 0
+	return heard || len(monitors) == 0
 }
 
-// inquire asks a host and its witnesses for its latest beat, and makes a verdict if it can.
+// inquire asks a host and its monitors for its latest beat, and makes a verdict if it can.
 func (c *Court) inquire(ctx context.Context, key identity.Key) {
 	view := c.cfg.Roster.Current()
 	host, _ := view.Device(key)
@@ -153,11 +153,11 @@ func (c *Court) inquire(ctx context.Context, key identity.Key) {
 	if err != nil {
 		return
 	}
-	witnesses := witnessesOf(view, host, reserves)
-	first := min(Witnesses, len(witnesses))
-	answers := askAll(ctx, c.cfg.Endpoint, testifyMethod, append(slices.Clone(witnesses[:first]), key), own.Beat)
+	monitors := monitorsOf(view, host, reserves)
+	first := min(Monitors, len(monitors))
+	answers := askAll(ctx, c.cfg.Endpoint, testifyMethod, append(slices.Clone(monitors[:first]), key), own.Beat)
 	if _, alive := answers[key]; !alive && len(answers) <= needed(view) {
-		maps.Copy(answers, askAll(ctx, c.cfg.Endpoint, testifyMethod, witnesses[first:], own.Beat))
+		maps.Copy(answers, askAll(ctx, c.cfg.Endpoint, testifyMethod, monitors[first:], own.Beat))
 	}
 	answers[c.self] = own
 	maps.DeleteFunc(answers, func(_ identity.Key, r record) bool { return r.Beat.Host != key || !r.Beat.valid(view) })
@@ -169,10 +169,10 @@ func (c *Court) inquire(ctx context.Context, key identity.Key) {
 	}
 	homes := []roster.HomeID{host.Home}
 	for from, r := range answers {
-		witness, _ := view.Device(from)
-		if r.gone() && r.Testimonies[0].Witness == from && r.Testimonies[0].valid(view, verdict.Beat) &&
-			!slices.Contains(homes, witness.Home) && len(verdict.Testimonies) < agreement {
-			verdict.Testimonies, homes = append(verdict.Testimonies, r.Testimonies[0]), append(homes, witness.Home)
+		monitor, _ := view.Device(from)
+		if r.gone() && r.Testimonies[0].Monitor == from && r.Testimonies[0].valid(view, verdict.Beat) &&
+			!slices.Contains(homes, monitor.Home) && len(verdict.Testimonies) < agreement {
+			verdict.Testimonies, homes = append(verdict.Testimonies, r.Testimonies[0]), append(homes, monitor.Home)
 		}
 	}
 	_, alive := answers[key]

@@ -18,14 +18,14 @@ import (
 const (
 	// receiptLife is how long after asking for receipts a host may act on them.
 	receiptLife = 30 * time.Second
-	// shedders is how many volumes are shed at once, and drops how many blocks of each.
-	shedders, drops = 4, 2
+	// handOnWidth is how many volumes are handed on at once, and drops how many blocks of each.
+	handOnWidth, drops = 4, 2
 	// handedOnMemory is how many copies a host remembers having handed on.
 	handedOnMemory = 2048
 )
 
-// shedQueue is the volumes of which this host may have copies to hand on.
-type shedQueue struct {
+// handOnQueue is the volumes of which this host may have copies to hand on.
+type handOnQueue struct {
 	wake chan struct{}
 
 	mu       sync.Mutex
@@ -36,21 +36,21 @@ type shedQueue struct {
 	handedOn []store.Info
 }
 
-func newShedQueue() *shedQueue {
-	return &shedQueue{
+func newHandOnQueue() *handOnQueue {
+	return &handOnQueue{
 		wake: make(chan struct{}, 1), queued: map[block.Volume][]identity.Key{}, busy: map[block.Volume]bool{},
 		surplus: map[block.Volume]summary{}, garbage: map[block.Volume]garbageSet{},
 	}
 }
 
-func (q *shedQueue) add(v block.Volume, above []identity.Key) {
+func (q *handOnQueue) add(v block.Volume, above []identity.Key) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.queued[v] = above
 	wake.Signal(q.wake)
 }
 
-func (q *shedQueue) take() (block.Volume, []identity.Key, bool) {
+func (q *handOnQueue) take() (block.Volume, []identity.Key, bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for v, above := range q.queued {
@@ -63,14 +63,14 @@ func (q *shedQueue) take() (block.Volume, []identity.Key, bool) {
 	return 0, nil, false
 }
 
-func (q *shedQueue) release(v block.Volume) {
+func (q *handOnQueue) release(v block.Volume) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	delete(q.busy, v)
 }
 
 // set records what is held of a volume, and whether it belongs elsewhere.
-func (q *shedQueue) set(v block.Volume, held summary, surplus bool) {
+func (q *handOnQueue) set(v block.Volume, held summary, surplus bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.surplus[v] = held; !surplus {
@@ -79,7 +79,7 @@ func (q *shedQueue) set(v block.Volume, held summary, surplus bool) {
 	}
 }
 
-func (q *shedQueue) dropped(info store.Info) {
+func (q *handOnQueue) dropped(info store.Info) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.handedOn = append(q.handedOn[max(0, len(q.handedOn)-handedOnMemory+1):], info)
@@ -91,18 +91,18 @@ func (q *shedQueue) dropped(info store.Info) {
 // HandedOn lists the latest copies that this host has deleted because better-ranked hosts have them. A stand-in
 // may have signed for a write, and nothing else shows when it had the block.
 func (s *Service) HandedOn() []store.Info {
-	s.shedding.mu.Lock()
-	defer s.shedding.mu.Unlock()
-	return slices.Clone(s.shedding.handedOn)
+	s.handingOn.mu.Lock()
+	defer s.handingOn.mu.Unlock()
+	return slices.Clone(s.handingOn.handedOn)
 }
 
-func (s *Service) shed(ctx context.Context) {
-	q := s.shedding
-	each(make([]struct{}, shedders), shedders, func(struct{}) {
+func (s *Service) handOn(ctx context.Context) {
+	q := s.handingOn
+	each(make([]struct{}, handOnWidth), handOnWidth, func(struct{}) {
 		for ctx.Err() == nil {
 			if v, above, ok := q.take(); ok {
 				wake.Signal(q.wake) // there may be more
-				s.shedVolume(ctx, v, above)
+				s.handOnVolume(ctx, v, above)
 				q.release(v)
 				continue
 			}
@@ -114,8 +114,8 @@ func (s *Service) shed(ctx context.Context) {
 	})
 }
 
-// shedVolume drops the blocks that three of the hosts above have. Their lists only say which to try.
-func (s *Service) shedVolume(ctx context.Context, v block.Volume, above []identity.Key) {
+// handOnVolume drops the blocks that three of the hosts above have. Their lists only say which to try.
+func (s *Service) handOnVolume(ctx context.Context, v block.Volume, above []identity.Key) {
 	held, err := s.stock.list(v)
 	if err != nil {
 		return
@@ -139,7 +139,7 @@ func (s *Service) shedVolume(ctx context.Context, v block.Volume, above []identi
 		case failures.Load() >= drops: // one of them has gone to sleep, most likely
 		case s.drop(ctx, info.Ref, holders[:placement.Copies]):
 			failures.Store(0)
-			s.shedding.dropped(info)
+			s.handingOn.dropped(info)
 			s.meters.dropped.Add(float64(info.Size))
 		default:
 			failures.Add(1)
@@ -150,10 +150,10 @@ func (s *Service) shedVolume(ctx context.Context, v block.Volume, above []identi
 		unplaced = slices.DeleteFunc(unplaced, func(info store.Info) bool { return s.ageOf(info) != old })
 		if len(unplaced) <= planBlocks || len(unplaced) == len(held) {
 			garbage := s.garbageAmong(ctx, unplaced)
-			s.shedding.mu.Lock()
-			defer s.shedding.mu.Unlock()
-			maps.Copy(garbage, s.shedding.garbage[v])
-			s.shedding.garbage[v] = garbage
+			s.handingOn.mu.Lock()
+			defer s.handingOn.mu.Unlock()
+			maps.Copy(garbage, s.handingOn.garbage[v])
+			s.handingOn.garbage[v] = garbage
 		}
 	}
 }
