@@ -92,7 +92,7 @@ That line is a proposer giving way, and lost ballots were few. Profiles, and a c
 
 Checking after every write was not built: at the peak it would about triple the calls that checks take.
 
-[The figures](../docs/figures/recovery.md#hosts-that-are-short-of-cpu) have the command. `fa5b955` and the code before it ran side by side, swapping cores in the second round.
+[The figures](earlier-figures.md#hosts-that-are-short-of-cpu) have the command. `fa5b955` and the code before it ran side by side, swapping cores in the second round.
 
 | Round | Before: `bedtime`, `storm`, `empty-disk` | Answered | After | Answered |
 |---|---|---|---|---|

@@ -19,7 +19,7 @@ process's resident size, up to the whole file, although the kernel can drop them
 
 ## Filling one bucket
 
-64 gateways wrote 40,000 empty objects in 48 s, against 0.1's 44 s on the same busy cores. [The figures](../docs/figures/host.md#many-gateways-filling-one-bucket)
+64 gateways wrote 40,000 empty objects in 48 s, against 0.1's 44 s on the same busy cores. [The figures](earlier-figures.md#many-gateways-filling-one-bucket)
 have the result. Profiles of the first seat showed three costs, which I changed together:
 
 | Cost | Share of its time | Change |

@@ -36,7 +36,7 @@ Then `e477152` and `3148294` in turn, without the log:
 The same seed gave 68 and 16 before, on two builds: most of the 68 were in one popular partition, and which seats it has by then is chance. Capping old round trips might have
 made slow lines hedge too soon. `deep-buffers --scale 0.3` was 99.59% on time before and 99.75% after, in one run each.
 
-[With 2,500 gateways](../docs/figures/host.md#with-many-gateways) the new build had a third of 0.1's late first bytes for one seed, and more than 0.1 for another, where it also refused 876 requests
+[With 2,500 gateways](earlier-figures.md#with-many-gateways) the new build had a third of 0.1's late first bytes for one seed, and more than 0.1 for another, where it also refused 876 requests
 for want of a quorum against 63. That run left no logs and was not traced. Its lids close five times as fast as the workload's, and a popular partition that loses three seats would look like that.
 
 ## Memory

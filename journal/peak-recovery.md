@@ -44,7 +44,7 @@ All on six machines at full size, unless said.
 | `8d62a4d` | Voters had begun to refuse seats that pass over willing hosts. A proposer that had given up its candidates while all were starting was refused for over 80 s. It now asks them again first. | Refusals in one start fell from 277 and 592 to 19. |
 | `4b8796d`, `a705163` | Every wait in the mesh grows with the neighbours' median lateness, and second copies get dearer. A gateway's repeats to seats have a budget. | After healing, routed hops fell from 50,000 a second to 20,000 and second copies from 14,000 to 4,000. At scale 0.75, 99% answered 7 s after a power cut, against 35 s; but one machine of the slower run lost 22% of its time. No difference in `partitions`. |
 
-[The figures](../docs/figures/recovery.md) have the result.
+[The figures](earlier-figures.md#recovery-under-load) have the result.
 
 ## What the budgets cost
 
