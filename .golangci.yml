@@ -77,6 +77,10 @@ linters:
           deny:
             - { pkg: keyroute.example/keyroute/internal/seal, desc: hosts hold only ciphertext }
             - { pkg: keyroute.example/keyroute/internal/object, desc: hosts hold only ciphertext }
+            - { pkg: keyroute.example/keyroute/internal/era, desc: hosts hold only ciphertext }
+            - { pkg: keyroute.example/keyroute/internal/phrase, desc: hosts hold only ciphertext }
+            - { pkg: keyroute.example/keyroute/internal/s3, desc: hosts hold only ciphertext }
+            - { pkg: keyroute.example/keyroute/internal/gateway, desc: hosts hold only ciphertext }
         index-client:
           files: ["**/internal/index/*.go", "**/internal/index/quorum/**", "!$test"]
           deny:

@@ -3,15 +3,19 @@
 package e2e
 
 import (
+	"go/parser"
+	"go/token"
 	"io/fs"
 	"os"
 	"path"
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
 	"keyroute.example/keyroute/e2e/coop"
+	"keyroute.example/keyroute/internal/config"
 )
 
 // sources reads the repository's files that have an extension, by their paths from its root.
@@ -70,6 +74,69 @@ func TestManualNamesRealTests(t *testing.T) {
 		for _, test := range matches(`\b(Test[A-Z]\w+)`, text) {
 			if strings.HasPrefix(name, "docs/") && !slices.Contains(tests, test) {
 				t.Errorf("%s names %s, which does not exist", name, test)
+			}
+		}
+	}
+}
+
+func TestCodeNamesRealPages(t *testing.T) {
+	root := os.DirFS("..")
+	for name, text := range sources(t, root, ".go") {
+		for _, page := range matches(`\b((?:docs|journal|workloads)/[\w/-]+\.md)`, text) {
+			if _, err := fs.Stat(root, page); err != nil {
+				t.Errorf("%s names %s, which is not there", name, page)
+			}
+		}
+	}
+}
+
+func TestManualListsEveryWorkloadSettingAndJournalEntry(t *testing.T) {
+	root := os.DirFS("..")
+	pages := sources(t, root, ".md")
+	mentions := func(page, text string) {
+		if !strings.Contains(pages[page], text) {
+			t.Errorf("%s does not mention %s", page, text)
+		}
+	}
+	for name := range sources(t, os.DirFS("../workloads"), ".json") {
+		mentions("docs/workloads.md", "`"+strings.TrimSuffix(name, ".json")+"`")
+	}
+	for name := range pages {
+		if entry, ok := strings.CutPrefix(name, "journal/"); ok && entry != "README.md" {
+			mentions("journal/README.md", "("+entry+")")
+		}
+	}
+	for _, settings := range []reflect.Type{reflect.TypeFor[config.Config](), reflect.TypeFor[config.Timers]()} {
+		for field := range settings.Fields() {
+			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "format" {
+				mentions("docs/settings.md", "`"+name+"`")
+			}
+		}
+	}
+}
+
+// The linter holds the code to its own list of layers. This holds it to the manual's.
+func TestManualLayersAreTrue(t *testing.T) {
+	root := os.DirFS("..")
+	_, table, _ := strings.Cut(sources(t, root, ".md")["docs/architecture.md"], "| Layer | Packages |")
+	table, _, _ = strings.Cut(table, "\n\n")
+	rows := strings.Split(table, "\n")
+	rowOf := func(pkg string) int {
+		return slices.IndexFunc(rows, func(row string) bool { return strings.Contains(row, "`"+pkg+"`") })
+	}
+	for name, text := range sources(t, root, ".go") {
+		pkg := matches(`^internal/(\w+)/`, name)
+		if pkg == nil || strings.HasSuffix(name, "_test.go") || strings.HasSuffix(path.Dir(name), "test") {
+			continue
+		}
+		if rowOf(pkg[0]) < 0 {
+			t.Errorf("%s is in no layer", name)
+		}
+		file, err := parser.ParseFile(token.NewFileSet(), name, text, parser.ImportsOnly)
+		coop.Must(t, err)
+		for _, spec := range file.Imports {
+			if imported := matches(`keyroute/internal/(\w+)`, spec.Path.Value); imported != nil && rowOf(imported[0]) < rowOf(pkg[0]) {
+				t.Errorf("%s imports %s, from a higher layer", name, imported[0])
 			}
 		}
 	}

@@ -3,6 +3,9 @@
 Why Keyroute is as it is: one file for each decision, with the problem, the options, their numbers and what failed. An entry
 describes the code of its day. [docs/](../docs) describes today's, and [docs/figures/](../docs/figures) has the current figures.
 
+Some words have changed since: see the [glossary](../docs/architecture.md#glossary). Earlier entries say *seal* for freeze, *courier* for carrier,
+*witness* for monitor, and *keeper* for lender.
+
 A design that lost is not in the product. Where one was built, its entry names the commit that holds it. "The starting design" is
 the plan from which the work began, which is not in the repository. Start with [the baseline](baseline.md).
 
@@ -19,6 +22,8 @@ the plan from which the work began, which is not in the repository. Start with [
 - [What a host costs its donor](host-footprint.md)
 - [Security review](security-review.md)
 - [The witness: an independent check of the promises](witness.md)
+- [Figures of versions 0.1 and 0.2](earlier-figures.md)
+- [One protocol number, and silence between numbers](protocol-number.md)
 
 ## Mesh
 
@@ -29,6 +34,9 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Coordinates that name nodes, and how many trees](mesh-labels.md)
 - [Telling what a NAT does, with no server](mesh-nat-kinds.md)
 - [Port mapping against a real router, and IPv6 in the lab](mesh-port-mapping.md)
+- [Less traffic at rest, and three faults of the trees](mesh-at-rest.md)
+- [A first call in one round trip](mesh-first-calls.md)
+- [A relay paces what it passes on, and then needs few sprayed holes](mesh-relay-queue.md)
 
 ## Transport
 
@@ -36,6 +44,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Large transfers that crawled, stuck or used one uplink, and cold reads that waited](transport-large-transfers.md)
 - [QUIC, or trains on the mesh's own sessions](transport-quic.md)
 - [Throttling repair: a fixed rate, or following delay](transport-repair-throttle.md)
+- [Whose line it is, and how fast](home-line-shares.md)
 
 ## Index
 
@@ -48,6 +57,10 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Standbys are chosen by rank, awake or not](index-standbys.md)
 - [bbolt, with readers held back until the fsync](index-store.md)
 - [Hosts learn of a closed lid by gossip, not by heartbeats](presence-gossip.md)
+- [How many seats a read asks](versions-ask-every-seat.md)
+- [Deleting a bucket atomically](versions-bucket-deletion.md)
+- [A failed write must not replace a later one](versions-reservations.md)
+- [Sharing with everyone, and tombstones that expire](versions-sharing-and-tombstones.md)
 
 ## Volumes and repair
 
@@ -58,6 +71,15 @@ the plan from which the work began, which is not in the repository. Start with [
 - [How a host keeps blocks](volumes-store.md)
 - [One volume for an object, or a volume for each block](volumes-striping.md)
 - [Upload once, or three times](volumes-upload-once.md)
+- [Room for repair, and a way out of a full quota](quota-room-and-way-out.md)
+- [Readers keep what they read, and hosts refer others to them](reader-keepers.md)
+- [What each mechanism of the reader is worth](reader-mechanisms.md)
+- [Pull first, and let the source decline](reader-pull-first.md)
+- [A backup on two volumes](spares-own-volumes.md)
+- [Parity against spare copies](spares-parity.md)
+- [Who decides which blocks get spare copies](spares-ration.md)
+- [Sick disks](volumes-sick-disks.md)
+- [A small PUT](volumes-small-put.md)
 
 ## Objects and S3
 
@@ -66,6 +88,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [When a refusal is certain, and a revocation that needs no disk](access-refusals.md)
 - [What the first use of the whole system found](s3-first-use.md)
 - [The S3 front end: what is written by hand, and what is refused](s3-own-handler.md)
+- [Applications that work on other S3 servers](s3-applications.md)
 
 ## Roster and commands
 
@@ -79,6 +102,9 @@ the plan from which the work began, which is not in the repository. Start with [
 - [A stolen device keeps the member's key](member-key-theft.md)
 - [Why adding a device takes the phrase](roster-phrase.md)
 - [Status: ask the holders, and only when someone looks](status-ask-on-demand.md)
+- [Building the eras](key-eras.md)
+- [Five years of roster in a laptop's memory](roster-five-years.md)
+- [Laptops settle, and colluders gain nothing by waiting](roster-weekly-settlements.md)
 
 ## The lab
 
@@ -88,3 +114,4 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Scaling the film and the big home](lab-scaling.md)
 - [Proving that a release's data still opens](upgrade-test.md)
 - [A second look at the changes after 0.1](second-look.md)
+- [A lab that does not flatter the store](lab-honest-store.md)
