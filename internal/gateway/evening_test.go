@@ -33,6 +33,8 @@ type street struct {
 	roster   *rostertest.Source
 	running  sync.WaitGroup
 	laptops  []*simnet.Device
+	members  []*simnet.Device // that run the gateways
+	hosts    []*host.Host
 	gateways []*object.Gateway
 }
 
@@ -55,12 +57,12 @@ func (s *street) start(ctx context.Context, secret identity.Secret, member *iden
 		Collector: client, Namer: client, Log: log,
 	})
 	fixture.Must(s, err)
+	s.hosts = append(s.hosts, h)
 	s.running.Go(func() { _ = h.Run(ctx) })
 }
 
-// open starts ten homes of one or two laptops, and four gateways of one member. A fifth of the pairs need a relay.
-func (s *street) open(ctx context.Context) {
-	const homes, laptops, gateways = 10, 14, 4
+// open starts homes of one or two laptops, and gateways of one member. Most laptops need a relay to one gateway.
+func (s *street) open(ctx context.Context, homes, laptops, gateways int) {
 	member := fixture.SecretOf("member")
 	var lines []*simnet.Home
 	for range homes + gateways {
@@ -76,7 +78,7 @@ func (s *street) open(ctx context.Context) {
 		}
 		admitted, devices = append(admitted, d), append(devices, s.net.Add(d.Key, lines[line]))
 	}
-	s.roster, s.laptops = rostertest.New(admitted...), devices[:laptops]
+	s.roster, s.laptops, s.members = rostertest.New(admitted...), devices[:laptops], devices[laptops:]
 	s.net.Neighbours, s.net.FirstContact = devices[:4], 50*time.Millisecond
 	for i, laptop := range s.laptops[4:] {
 		s.net.Route(laptop, devices[laptops+i%gateways], mesh.Relayed, lines[homes+(i+1)%gateways])
@@ -91,17 +93,25 @@ func (s *street) open(ctx context.Context) {
 	time.Sleep(10 * time.Second)
 }
 
-func TestAnEveningOnShapedLines(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it simulates whole hosts for a minute")
-	}
+// inStreet runs a test in a street whose member has a bucket called photos.
+func inStreet(t *testing.T, homes, laptops, gateways int, test func(context.Context, *street)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &street{T: t, net: simnet.New(1)}
 		ctx, stop := context.WithCancel(t.Context())
 		t.Cleanup(func() { time.Sleep(time.Minute); s.net.Close() })
 		defer func() { stop(); s.running.Wait() }()
-		s.open(ctx)
+		s.open(ctx, homes, laptops, gateways)
 		fixture.Must(t, s.gateways[0].CreateBucket(ctx, "photos"))
+		test(ctx, s)
+	})
+}
+
+func TestAnEveningOnShapedLines(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it simulates whole hosts for a minute")
+	}
+	inStreet(t, 10, 14, 4, func(ctx context.Context, s *street) {
+		t := s.T
 		for _, i := range []int{4, 9} {
 			time.AfterFunc(time.Duration(i)*time.Second, func() { s.net.Locked(func() { s.laptops[i].Asleep = true }) })
 		}

@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// A scan that goes on fetches growth times as many pages each time, up to maxBatch bytes.
+	// A scan that goes on fetches at most growth times as many pages each time, up to maxBatch bytes.
 	growth   = 4
 	maxBatch = 512 << 10
-	// entriesPerLeaf is on the low side, so that a first fetch is usually enough.
+	// entriesPerLeaf is on the low side, so that a first fetch is often enough.
 	entriesPerLeaf = 36
 )
 
@@ -29,7 +29,8 @@ type Plan struct {
 
 // Scan walks the entries of several runs in order. It holds a few pages of each.
 type Scan struct {
-	cursors []*cursor // youngest first
+	cursors           []*cursor // youngest first
+	planned, returned int       // entries
 }
 
 // Scan starts a walk of runs, which are given oldest first.
@@ -38,7 +39,7 @@ func (ps *Pages) Scan(runs []Run, plan Plan) *Scan {
 	for _, run := range runs {
 		total += run.Count
 	}
-	s := &Scan{}
+	s := &Scan{planned: plan.Entries}
 	for _, run := range slices.Backward(runs) {
 		c := &cursor{pages: ps, skips: plan.Skips, height: run.height}
 		c.known[run.height] = []bounded{{ref: run.root}}
@@ -64,6 +65,9 @@ func (s *Scan) Next(ctx context.Context, from string) (first Entry, found bool, 
 	if len(waiting) > 0 {
 		group, ctx := errgroup.WithContext(ctx)
 		for _, c := range waiting {
+			if left := s.planned - s.returned; s.returned > 0 && left >= 0 { // the rest will take leaves at the rate so far
+				c.batch[0] = min(c.batch[0], 2+c.loaded*left/s.returned)
+			}
 			group.Go(func() error { return c.load(ctx) })
 		}
 		if err := group.Wait(); err != nil {
@@ -75,6 +79,7 @@ func (s *Scan) Next(ctx context.Context, from string) (first Entry, found bool, 
 			first, found = entries[0], true
 		}
 	}
+	s.returned++
 	return first, found, nil
 }
 
@@ -111,6 +116,7 @@ type cursor struct {
 	skips  func(first, limit string) bool
 	height int
 	from   string
+	loaded int // leaves so far
 	// These are in order, and have gaps where pages were skipped.
 	leaves []leaf
 	known  [maxHeight + 1][]bounded // by height
@@ -139,7 +145,7 @@ func (c *cursor) load(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		c.leaves = make([]leaf, len(pages))
+		c.leaves, c.loaded = make([]leaf, len(pages)), c.loaded+len(pages)
 		for i, p := range pages {
 			entries, err := p.entries()
 			if n := len(entries); err != nil || n > 0 && (entries[0].Name < refs[i].First || refs[i].endsBy(entries[n-1].Name)) {
