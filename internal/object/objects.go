@@ -57,7 +57,7 @@ func (g *Gateway) Copy(ctx context.Context, source Object, bucket, key string, a
 	if from.bucket.id != b.id {
 		body, stop := source.body(ctx, 0, source.Size)
 		defer stop()
-		// Its read may be shed. If its write could be too, it might use up a client's attempts.
+		// Its read may be refused. If its write could be too, it might use up a client's attempts.
 		c, err := b.write(ctx, write{name: format.KindObject + key, attributes: attributes, body: body})
 		return public(c.Summary, key), err
 	}

@@ -11,17 +11,17 @@ import (
 )
 
 // handleListings registers the calls that list buckets.
-func (s *Server) handleListings() *listings.Keeper {
-	keeper := listings.New(s.Host, func(tx *store.Tx, bucket record.Bucket, device identity.Key, write bool) bool {
+func (s *Server) handleListings() *listings.Server {
+	lister := listings.New(s.Host, func(tx *store.Tx, bucket record.Bucket, device identity.Key, write bool) bool {
 		return (&request{Server: s, from: device}).admit(tx, bucket, bucket.ID(), write) == nil
 	})
 	serve(s, wire.Since, func(r *request, ctx context.Context, q wire.SinceRequest) (reply wire.SinceReply, err error) {
-		err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) { reply = keeper.Since(tx, id, q) })
+		err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) { reply = lister.Since(tx, id, q) })
 		return reply, err
 	})
 	serve(s, wire.Turn, func(r *request, ctx context.Context, q wire.TurnRequest) (given bool, err error) {
-		err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) { given = keeper.Turn(tx, id, r.from, q) })
+		err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) { given = lister.Turn(tx, id, r.from, q) })
 		return given, err
 	})
-	return keeper
+	return lister
 }

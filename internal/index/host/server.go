@@ -45,7 +45,7 @@ type Server struct {
 	mover      *moves.Mover
 	refusals   *rate.Limiter
 	quotas     *quotas
-	listings   *listings.Keeper
+	listings   *listings.Server
 	promises   promises
 	policies   *lru.Cache[record.BucketID, policy]
 	spareBytes *rate.Limiter

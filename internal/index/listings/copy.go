@@ -32,7 +32,7 @@ const (
 var retries = budget.Backoff{First: time.Second, Max: 5 * time.Minute}
 
 // Run copies the snapshots that this host lacks as a seat, and deletes what it does not need, until ctx ends.
-func (k *Keeper) Run(ctx context.Context) {
+func (k *Server) Run(ctx context.Context) {
 	k.Tasks.Go(func(ctx context.Context) { k.heads.run(ctx, k.copyHeads) })
 	k.Tasks.Go(func(ctx context.Context) { k.missing.run(ctx, k.copyPacks) })
 	sweeps := time.NewTicker(sweepEvery)
@@ -57,7 +57,7 @@ func (k *Keeper) Run(ctx context.Context) {
 }
 
 // fellows are the partition's other seats, in a random order. A host that has no seat has none.
-func (k *Keeper) fellows(p uint16) []identity.Key {
+func (k *Server) fellows(p uint16) []identity.Key {
 	config := k.Store.Status(p).Config
 	if !config.Has(k.Self.Key) {
 		return nil
@@ -68,7 +68,7 @@ func (k *Keeper) fellows(p uint16) []identity.Key {
 }
 
 // ranked lists a partition's snapshots.
-func (k *Keeper) ranked(_ context.Context, _ identity.Key, p uint16) (all []wire.Ranked, err error) {
+func (k *Server) ranked(_ context.Context, _ identity.Key, p uint16) (all []wire.Ranked, err error) {
 	if p >= record.Partitions {
 		return nil, errInvalid
 	}
@@ -83,7 +83,7 @@ func (k *Keeper) ranked(_ context.Context, _ identity.Key, p uint16) (all []wire
 	return all, err
 }
 
-func (k *Keeper) marked(_ context.Context, _ identity.Key, id record.BucketID) (m wire.Marked, err error) {
+func (k *Server) marked(_ context.Context, _ identity.Key, id record.BucketID) (m wire.Marked, err error) {
 	err = k.Store.View(id.Partition(), func(tx *store.Tx) error {
 		m.Signed = tx.Snapshot(id).Signed
 		changes, _ := tx.Changes(id, snapshot.MaxMarks)
@@ -96,7 +96,7 @@ func (k *Keeper) marked(_ context.Context, _ identity.Key, id record.BucketID) (
 }
 
 // copyHeads takes from each other seat the snapshots that outrank this host's, and reports whether it could.
-func (k *Keeper) copyHeads(ctx context.Context, p uint16) bool {
+func (k *Server) copyHeads(ctx context.Context, p uint16) bool {
 	ctx, cancel := context.WithTimeout(ctx, local.StepTimeout)
 	defer cancel()
 	fellows := k.fellows(p)
@@ -146,7 +146,7 @@ func (k *Keeper) copyHeads(ctx context.Context, p uint16) bool {
 	return heard && len(highest) == 0
 }
 
-func (k *Keeper) ranks(ctx context.Context, p uint16) map[record.Bucket]snapshot.Rank {
+func (k *Server) ranks(ctx context.Context, p uint16) map[record.Bucket]snapshot.Rank {
 	ranks := map[record.Bucket]snapshot.Rank{}
 	all, _ := k.ranked(ctx, k.Self.Key, p) // a store that cannot be read takes no snapshot either
 	for _, r := range all {
@@ -156,7 +156,7 @@ func (k *Keeper) ranks(ctx context.Context, p uint16) map[record.Bucket]snapshot
 }
 
 // copyPacks fetches the packs that the partition's snapshots name and this host lacks, and reports whether it could.
-func (k *Keeper) copyPacks(ctx context.Context, p uint16) bool {
+func (k *Server) copyPacks(ctx context.Context, p uint16) bool {
 	type need struct {
 		bucket record.Bucket
 		packs  []snapshot.Hash
@@ -188,7 +188,7 @@ func (k *Keeper) copyPacks(ctx context.Context, p uint16) bool {
 
 // sweep drops the snapshots of buckets that have shrunk, and those that have fallen far behind since this host
 // left their seat. It also deletes the files that no snapshot names.
-func (k *Keeper) sweep() {
+func (k *Server) sweep() {
 	for _, bucket := range k.packs.buckets() {
 		id := bucket.ID()
 		var s snapshot.Snapshot

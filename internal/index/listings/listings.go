@@ -33,8 +33,8 @@ var (
 // Access reports whether a bucket's policy lets a device read, or also write.
 type Access func(tx *store.Tx, bucket record.Bucket, device identity.Key, write bool) bool
 
-// Keeper keeps one host's snapshots.
-type Keeper struct {
+// Server keeps one host's snapshots.
+type Server struct {
 	*local.Host
 	allows Access
 	packs  *packs
@@ -45,8 +45,8 @@ type Keeper struct {
 }
 
 // New registers the handlers of the calls that one seat answers alone.
-func New(h *local.Host, allows Access) *Keeper {
-	k := &Keeper{
+func New(h *local.Host, allows Access) *Server {
+	k := &Server{
 		Host: h, allows: allows, packs: newPacks(filepath.Join(h.Dir, "listings")), heads: newQueue(), missing: newQueue(),
 		published: h.Counter("snapshots_total", "Snapshots of buckets that this host has taken from gateways."),
 		served:    h.Counter("listing_bytes_total", "Bytes of pages and entries that this host has sent to gateways."),
@@ -63,7 +63,7 @@ func New(h *local.Host, allows Access) *Keeper {
 }
 
 // Since describes a bucket by its snapshot and the changes since. The caller has checked that tx is a seat's.
-func (k *Keeper) Since(tx *store.Tx, id record.BucketID, q wire.SinceRequest) wire.SinceReply {
+func (k *Server) Since(tx *store.Tx, id record.BucketID, q wire.SinceRequest) wire.SinceReply {
 	s, all := tx.Snapshot(id), record.Range{Bucket: id}
 	reply := wire.SinceReply{Sum: tx.RangeSum(all), Rank: s.Rank}
 	if s.Rank != q.Have {
@@ -93,7 +93,7 @@ func (k *Keeper) Since(tx *store.Tx, id record.BucketID, q wire.SinceRequest) wi
 }
 
 // drop forgets a snapshot, unless it has been replaced, and looks for another at the other seats.
-func (k *Keeper) drop(id record.BucketID, rank snapshot.Rank) {
+func (k *Server) drop(id record.BucketID, rank snapshot.Rank) {
 	err := k.Store.Update(id.Partition(), func(tx *store.Tx) error {
 		if tx.Snapshot(id).Rank == rank {
 			tx.DropSnapshot(id)
@@ -106,7 +106,7 @@ func (k *Keeper) drop(id record.BucketID, rank snapshot.Rank) {
 }
 
 // asSeat runs read if this host is one of the bucket's seats, and the device has the access.
-func (k *Keeper) asSeat(bucket record.Bucket, device identity.Key, write bool, read func(*store.Tx)) error {
+func (k *Server) asSeat(bucket record.Bucket, device identity.Key, write bool, read func(*store.Tx)) error {
 	if k.Sick.Load() {
 		return local.ErrNotSeat
 	}
@@ -122,7 +122,7 @@ func (k *Keeper) asSeat(bucket record.Bucket, device identity.Key, write bool, r
 	})
 }
 
-func (k *Keeper) entries(_ context.Context, from identity.Key, q wire.EntriesRequest) (entries []record.Entry, err error) {
+func (k *Server) entries(_ context.Context, from identity.Key, q wire.EntriesRequest) (entries []record.Entry, err error) {
 	if len(q.Names) > snapshot.MaxChanges {
 		return nil, errInvalid
 	}
@@ -138,7 +138,7 @@ func (k *Keeper) entries(_ context.Context, from identity.Key, q wire.EntriesReq
 	return entries, err
 }
 
-func (k *Keeper) pages(_ context.Context, from identity.Key, q wire.PagesRequest) ([]byte, error) {
+func (k *Server) pages(_ context.Context, from identity.Key, q wire.PagesRequest) ([]byte, error) {
 	size := uint64(0)
 	for _, span := range q.Spans {
 		size += uint64(span.Length)
@@ -157,7 +157,7 @@ func (k *Keeper) pages(_ context.Context, from identity.Key, q wire.PagesRequest
 	return data, nil
 }
 
-func (k *Keeper) publish(_ context.Context, from identity.Key, q wire.PublishRequest) (bool, error) {
+func (k *Server) publish(_ context.Context, from identity.Key, q wire.PublishRequest) (bool, error) {
 	id, room := q.Bucket.ID(), int64(0)
 	if err := k.asSeat(q.Bucket, from, true, func(tx *store.Tx) { room = k.room(tx, q.Bucket) }); err != nil {
 		return false, err
@@ -175,7 +175,7 @@ func (k *Keeper) publish(_ context.Context, from identity.Key, q wire.PublishReq
 }
 
 // room is the bytes that the packs of a bucket's owner may take, or zero if the bucket is too small to have any.
-func (k *Keeper) room(tx *store.Tx, bucket record.Bucket) int64 {
+func (k *Server) room(tx *store.Tx, bucket record.Bucket) int64 {
 	if tx.RangeSum(record.Range{Bucket: bucket.ID()}).Count < snapshot.MinRecords/2 {
 		return 0
 	}
@@ -183,7 +183,7 @@ func (k *Keeper) room(tx *store.Tx, bucket record.Bucket) int64 {
 }
 
 // take makes a snapshot the bucket's, if it outranks the present one and fits the records.
-func (k *Keeper) take(bucket record.Bucket, offer wire.Marked) (taken bool, err error) {
+func (k *Server) take(bucket record.Bucket, offer wire.Marked) (taken bool, err error) {
 	id := bucket.ID()
 	s, err := snapshot.Verify(id, offer.Signed)
 	if err != nil || len(offer.Marks) > snapshot.MaxMarks {
@@ -211,7 +211,7 @@ func (k *Keeper) take(bucket record.Bucket, offer wire.Marked) (taken bool, err 
 
 // byWriter reports whether whoever signed a snapshot may write to the bucket. A former guest's counts for
 // nothing, whatever its rank.
-func (k *Keeper) byWriter(tx *store.Tx, bucket record.Bucket, s snapshot.Snapshot) bool {
+func (k *Server) byWriter(tx *store.Tx, bucket record.Bucket, s snapshot.Snapshot) bool {
 	device, admitted := k.Roster.Current().Device(s.Device)
 	return s.Writer == bucket.Owner || admitted && device.Member == s.Writer && k.allows(tx, bucket, s.Device, true)
 }

@@ -29,7 +29,7 @@ type turn struct {
 }
 
 // Turn gives, renews or ends a device's turn. The caller has checked that the device may read the bucket.
-func (k *Keeper) Turn(tx *store.Tx, id record.BucketID, from identity.Key, q wire.TurnRequest) bool {
+func (k *Server) Turn(tx *store.Tx, id record.BucketID, from identity.Key, q wire.TurnRequest) bool {
 	if q.Write && !k.allows(tx, q.Bucket, from, true) {
 		return false
 	}
