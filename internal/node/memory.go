@@ -11,23 +11,29 @@ import (
 )
 
 const (
-	// memoryBudget is what the Go runtime may hold on a donated laptop. With the program's own 20 MB and the
+	// hostBudget is what the Go runtime may hold on a donated laptop. With the program's own 20 MB and the
 	// 8 MiB that the index may map, that makes 60 MB.
-	memoryBudget = 30 << 20
+	hostBudget = 30 << 20
+	// gatewayBudget takes its place on a device with an S3 endpoint, which holds a cache and its transfers' blocks.
+	gatewayBudget = 90 << 20
 	// Past the budget, the heap may still hold one byte of garbage for every garbageShare that are in use.
 	// A fixed limit would have the collector run without pause just when the host is busiest.
 	garbageShare = 4
 	leastGarbage = 3 << 20
 )
 
-// SaveMemory makes a device without an S3 endpoint collect garbage early and hand memory back, rather than
-// let its heap double. It affects the whole process, and gives way to GOMEMLIMIT.
+// SaveMemory makes a device collect garbage early and hand memory back, rather than let its heap double.
+// It affects the whole process, and gives way to GOMEMLIMIT.
 func SaveMemory(ctx context.Context, n *Node) error {
-	if n.Gateway != nil || os.Getenv("GOMEMLIMIT") != "" {
+	if os.Getenv("GOMEMLIMIT") != "" {
 		return nil
 	}
+	budget := int64(hostBudget)
+	if n.Gateway != nil {
+		budget = gatewayBudget
+	}
 	for collected := make(chan struct{}, 1); ; {
-		debug.SetMemoryLimit(memoryLimit())
+		debug.SetMemoryLimit(memoryLimit(budget))
 		runtime.AddCleanup(new([32]byte), func(c chan struct{}) { wake.Signal(c) }, collected)
 		select {
 		case <-ctx.Done():
@@ -38,7 +44,7 @@ func SaveMemory(ctx context.Context, n *Node) error {
 }
 
 // memoryLimit is the budget, or what the last collection left with room for some garbage.
-func memoryLimit() int64 {
+func memoryLimit(budget int64) int64 {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
@@ -46,5 +52,5 @@ func memoryLimit() int64 {
 	metrics.Read(samples)
 	value := func(i int) int64 { return int64(samples[i].Value.Uint64()) }
 	live, overhead := value(0), value(1)-value(2)-value(3)-value(4)
-	return max(memoryBudget, overhead+live+max(live/garbageShare, leastGarbage))
+	return max(budget, overhead+live+max(live/garbageShare, leastGarbage))
 }
