@@ -92,8 +92,8 @@ func Laptop(view View, key identity.Key) (Device, bool) {
 type Source interface {
 	// Current is cheap enough to call for every request.
 	Current() View
-	// CaughtUp is false from a start or a sleep until the node has compared its roster with others', or has
-	// tried to for a few seconds. Until then it may admit a device that has been revoked.
+	// CaughtUp is false from a start or a sleep until the node has compared its roster with another home's.
+	// Until then it may admit a device that has been revoked.
 	CaughtUp() bool
 	// Watch adds a function to call, without blocking, after each change.
 	Watch(func(View))

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -72,6 +73,7 @@ type Service struct {
 
 	outgrown *lru.Cache[roster.Hash, struct{}] // this node's latest digests; a peer with one of them has no news
 
+	alone    atomic.Bool // no other home has answered since this laptop started or woke
 	self     self
 	runs     runs
 	warnDisk rate.Sometimes
@@ -299,8 +301,12 @@ func (g *Service) onCompare(_ context.Context, from identity.Key, theirs summary
 
 // catchUp pulls from a peer, and returns how long to leave it alone.
 func (g *Service) catchUp(ctx context.Context, heard news) time.Duration {
-	g.pulling <- struct{}{}
-	defer func() { <-g.pulling }()
+	select {
+	case g.pulling <- struct{}{}:
+		defer func() { <-g.pulling }()
+	case <-ctx.Done():
+		return 0
+	}
 	before := g.Store.State()
 	if g.outgrown.Contains(heard.digest) {
 		return 0 // it is behind, or another neighbour was quicker

@@ -20,6 +20,7 @@ import (
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/rpc/rpctest"
 	"keyroute.example/keyroute/mesh"
+	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
 
@@ -378,4 +379,42 @@ func TestARestartIsNoCopy(t *testing.T) {
 			t.Errorf("step %d", i)
 		}
 	}
+}
+
+// waitsToHear starts a laptop beside two that are as far behind as it is. Only the third neighbour knows of a revocation.
+func waitsToHear(t *testing.T, hinder func(*village)) {
+	synctest.Test(t, func(t *testing.T) {
+		v := emptyVillage(t, 9)
+		informed, _ := v.start("m3-host", v.Charter)
+		v.tell(informed, v.Revoke("m5", "m5-pc"))
+		v.net.Partition([]identity.Key{key("m3-host")}, []identity.Key{key("m1-host"), key("m2-host")})
+		v.start("m1-host", v.Charter)
+		v.start("m2-host", v.Charter)
+		hinder(v)
+		store, _ := v.start("m0-host", v.Charter, "m1-host", "m2-host", "m3-host")
+		for start := time.Now(); !store.CaughtUp(); time.Sleep(time.Millisecond) {
+			if time.Since(start) > 2*time.Minute {
+				t.Fatal("it never catches up")
+			}
+		}
+		v.wantEverywhere(0, "!m5-pc", store)
+	})
+}
+
+func TestLaptopsThatWakeTogetherDoNotVouchForEachOther(t *testing.T) {
+	waitsToHear(t, func(v *village) {
+		v.net.SetDelayFunc(func(from, _ identity.Key) time.Duration {
+			if from == key("m3-host") {
+				return 400 * time.Millisecond
+			}
+			return time.Millisecond
+		})
+	})
+}
+
+func TestALaptopWhoseNetworkReturnsLateIsNotCaughtUpMeanwhile(t *testing.T) {
+	waitsToHear(t, func(v *village) {
+		v.net.Isolate(key("m0-host"))
+		time.AfterFunc(time.Minute, func() { v.net.Rejoin(key("m0-host")) })
+	})
 }

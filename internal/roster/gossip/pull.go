@@ -135,7 +135,7 @@ func (g *Service) onList(_ context.Context, from identity.Key, request listReque
 	}
 	fresh := len(request.Buckets) != buckets*bucketDigestSize
 	if fresh && request.After == (roster.Hash{}) {
-		if g.ShutOut() != nil || !g.Store.CaughtUp() {
+		if g.ShutOut() != nil || !g.Store.CaughtUp() && !g.alone.Load() {
 			return reply, rpc.ErrBusy // a new device takes its member's present era from its first roster
 		}
 		reply.Charter, reply.Anchor = s.Origin()

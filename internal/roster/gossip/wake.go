@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/roster"
@@ -13,57 +14,57 @@ import (
 )
 
 const (
-	// After a start or a sleep, a node asks wakeAsks laptops at a time until wakeAgree of them hold nothing new.
-	wakeAsks, wakeAgree = 4, 2
-	wakeRetry           = 250 * time.Millisecond
-	// wakeLimit ends the wait, as most laptops may be asleep.
+	// After a start or a sleep, a laptop compares its roster with wakeAsks others. The first to answer may be as far
+	// behind as it is, so it then waits wakeGrace for the rest.
+	wakeAsks, wakeGrace = 4, 750 * time.Millisecond
+	// wakeLimit bounds the questions and each pull, so that no peer can hold it up with a roster that never arrives.
 	wakeLimit = 3 * time.Second
+	// wakeRetry is the pause after an attempt that nobody answered.
+	wakeRetry = 250 * time.Millisecond
 )
 
-// keepCaughtUp confirms the store every second. A lapse shows that the node was not running.
+// keepCaughtUp confirms the store every second. A lapse shows that the node was not running. A laptop then tries
+// until another home answers, however long that takes: its network may return long after it has woken.
 func (g *Service) keepCaughtUp(ctx context.Context) {
-	for {
-		now := time.Now()
+	for pause := time.Duration(0); wake.After(ctx, pause); {
+		now := time.Now() // before the check, so that a sleep just after it is not covered
 		if !g.Store.CaughtUp() {
-			g.compareWidely(ctx)
+			g.alone.Store(!g.compareWidely(ctx))
 			now = time.Now()
 		}
-		g.Store.Confirm(now) // the time before the check, so that a sleep just after it is not covered
-		if !wake.After(ctx, time.Second) {
-			return
+		if pause = wakeRetry; !g.alone.Load() {
+			g.Store.Confirm(now)
+			pause = time.Second
 		}
 	}
 }
 
-func (g *Service) compareWidely(ctx context.Context) {
+// compareWidely takes in what laptops of other homes know. It reports false if a laptop must try again. Nothing
+// but a newcomer waits for a member's own device, so that asks once.
+func (g *Service) compareWidely(ctx context.Context) bool {
 	var (
-		asking sync.WaitGroup
-		mu     sync.Mutex
-		agree  = map[identity.Key]bool{}
+		asking    sync.WaitGroup
+		answered  atomic.Bool
+		hosts     = g.someHosts(wakeAsks)
+		_, laptop = roster.Laptop(g.Store.State(), g.Endpoint.Self())
 	)
-	defer asking.Wait()
-	ctx, cancel := context.WithTimeout(ctx, wakeLimit)
-	defer cancel()
-	for _, laptop := roster.Laptop(g.Store.State(), g.Endpoint.Self()); ; {
-		hosts := g.someHosts(wakeAsks)
-		for _, host := range hosts {
-			asking.Go(func() {
-				theirs, _ := g.compare(ctx, host, 0)
-				mu.Lock()
-				defer mu.Unlock()
-				if theirs.Digest == g.Store.State().Digest() {
-					agree[host] = true
-				}
-				if len(agree) >= min(wakeAgree, len(hosts)) {
-					cancel()
-				}
-			})
-		}
-		// Nothing waits for a member's own device to catch up, so it asks once.
-		if laptop && len(hosts) == 0 || !wake.After(ctx, wakeRetry) || !laptop {
-			return
-		}
+	patient, giveUp := context.WithTimeout(ctx, wakeLimit)
+	defer giveUp()
+	for _, host := range hosts {
+		asking.Go(func() {
+			theirs, ok := g.compare(patient, host, 0)
+			if ok && !answered.Swap(true) {
+				time.AfterFunc(wakeGrace, giveUp)
+			}
+			if theirs.Digest != (roster.Hash{}) {
+				pulling, cancel := context.WithTimeout(ctx, wakeLimit)
+				defer cancel()
+				g.catchUp(pulling, news{host, theirs.Digest})
+			}
+		})
 	}
+	asking.Wait()
+	return answered.Load() || !laptop || len(hosts) == 0
 }
 
 // someHosts picks up to n laptops of distinct homes, other than this device's. Neighbours come first.
