@@ -56,8 +56,9 @@ const spent = -1
 type community struct {
 	members map[identity.Key]*Member
 	homes   map[roster.HomeID]Home
-	keeps   map[identity.Key]int          // homes per keeper; only a charter can give one member several
-	heirs   map[identity.Key]identity.Key // the present owners of laptops that were handed over
+	keeps   map[identity.Key]int // homes per keeper; only a charter can give one member several
+	// handed has an entry for each laptop and each keeper who has inherited it (true) or handed it on (false).
+	handed map[agent]bool
 }
 
 // assembly is the community after a chain of settlements, and all else that those decided.
@@ -80,7 +81,7 @@ func foundingAssembly(c *statement.Charter) *assembly {
 	a := &assembly{
 		community: community{
 			members: make(map[identity.Key]*Member, len(c.Members)), homes: make(map[roster.HomeID]Home, len(c.Homes)),
-			keeps: map[identity.Key]int{}, heirs: map[identity.Key]identity.Key{},
+			keeps: map[identity.Key]int{}, handed: map[agent]bool{},
 		},
 		firm: true, chain: map[roster.Hash]position{}, closed: map[roster.Hash]closure{}, removals: map[identity.Key]*removal{},
 		passes: map[identity.Key]int32{}, revoked: map[identity.Key]int32{}, idle: map[identity.Key]position{}, weekly: &statement.Week{},
@@ -96,7 +97,7 @@ func foundingAssembly(c *statement.Charter) *assembly {
 }
 
 func (c community) clone() community {
-	return community{maps.Clone(c.members), maps.Clone(c.homes), maps.Clone(c.keeps), maps.Clone(c.heirs)}
+	return community{maps.Clone(c.members), maps.Clone(c.homes), maps.Clone(c.keeps), maps.Clone(c.handed)}
 }
 
 func (a *assembly) clone() *assembly {
@@ -175,8 +176,19 @@ func (c community) handOver(keeper identity.Key, t *statement.Transfer) {
 	c.keeps[keeper]--
 	c.keeps[t.Heir]++
 	for _, laptop := range t.Laptops {
-		c.heirs[laptop] = t.Heir
+		c.handed[agent{keeper, laptop}], c.handed[agent{t.Heir, laptop}] = false, true
 	}
+}
+
+// heirOf is the last keeper of a home to have inherited a laptop, if any has.
+func (c community) heirOf(laptop identity.Key, id roster.HomeID) (identity.Key, bool) {
+	home := c.homes[id]
+	for _, keeper := range slices.Backward(append(slices.Clip(home.former), home.Keeper)) {
+		if c.handed[agent{keeper, laptop}] {
+			return keeper, true
+		}
+	}
+	return identity.Key{}, false
 }
 
 // removal is the zero removal for a member who was never removed.

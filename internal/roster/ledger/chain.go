@@ -27,8 +27,8 @@ func (p *papers) roleOf(c community, by agent) role {
 		return person
 	}
 	r := nobody
-	heir, handedOver := c.heirs[by.key]
-	if heir == by.member {
+	inherited, handedOver := c.handed[by]
+	if inherited {
 		r = laptop
 	}
 	for _, claim := range p.claimsOf(by.key) {
@@ -136,14 +136,18 @@ func (c *count) add(b *ballotRecord, r role) bool {
 	}
 	first, firstInPerson := c.signed[member] == nobody, r == person && !b.fromVote() && !c.inPerson[member]
 	if first {
-		c.signed[member] = r
-		c.homes += c.a.keeps[member]
-		c.present += c.a.keeps[member] - c.absent[member]
+		c.sign(member, r)
 	}
 	if firstInPerson {
 		c.inPerson[member] = true
 	}
 	return first || firstInPerson
+}
+
+func (c *count) sign(senior identity.Key, r role) {
+	c.signed[senior] = r
+	c.homes += c.a.keeps[senior]
+	c.present += c.a.keeps[senior] - c.absent[senior]
 }
 
 func (c *count) holds() bool {
@@ -178,6 +182,27 @@ type chainer struct {
 	threshold int
 	infirm    map[roster.Hash]bool            // settlements that are ruled out
 	proofs    map[roster.Hash][]*ballotRecord // for each settlement that held, the first ballots that are enough
+}
+
+// findChain is the chain that a node believes, and its proofs. It passes through the node's anchor, so that those who
+// once were the majority keep no power. A chain that misses the anchor counts only if the present majority, as this
+// node knows it, has signed its last settlement too: the node was then shown a branch that the others never took.
+func findChain(c *statement.Charter, p *papers, anchor roster.Hash) (*assembly, map[roster.Hash][]*ballotRecord) {
+	through := func(anchor roster.Hash) (*assembly, map[roster.Hash][]*ballotRecord) {
+		ch := &chainer{papers: p, threshold: c.Threshold, infirm: map[roster.Hash]bool{}, proofs: map[roster.Hash][]*ballotRecord{}}
+		return ch.settled(c, anchor), ch.proofs
+	}
+	own, proofs := through(anchor)
+	for parent := range p.children {
+		if _, onChain := own.chain[parent]; !onChain && parent != (roster.Hash{}) {
+			rival, proofs := through(roster.Hash{})
+			if rival.head != own.head && rival.round >= own.round && p.firmCount(own, rival.head, c.Threshold).holds() {
+				return rival, proofs
+			}
+			break
+		}
+	}
+	return own, proofs
 }
 
 // settled follows the chain from the charter. It must pass through anchor, unless that is zero.

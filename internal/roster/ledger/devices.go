@@ -49,8 +49,10 @@ func (s *State) enrol() {
 			continue
 		}
 		owner := c.member()
-		if heir, ok := s.now.heirs[c.device]; ok && c.host != nil && s.now.homes[c.host.home].Keeper == heir {
-			owner = heir
+		if c.host != nil {
+			if heir, ok := s.now.heirOf(c.device, c.host.home); ok {
+				owner = heir
+			}
 		}
 		revoked := s.shutOut(s.now, agent{owner, c.device})
 		for _, claim := range claims {

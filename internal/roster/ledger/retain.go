@@ -264,7 +264,7 @@ func (v *sieve) siftDevices(signers map[agent]bool) (keeps func(record) bool) {
 		}
 		if claims[c.member()]++; claims[c.member()] > v.DeviceLimit(c.member()) {
 			// History and an heir's laptops must outlast whatever the member claims later.
-			_, handedOver := v.now.heirs[c.device]
+			_, handedOver := v.now.handed[agent{c.member(), c.device}]
 			needed := handedOver || signers[agent{c.member(), c.device}]
 			surplus[c] = !needed || v.firstLike(c) != c
 		}
@@ -276,7 +276,8 @@ func (v *sieve) siftDevices(signers map[agent]bool) (keeps func(record) bool) {
 			return keepsClaim(r)
 		case *revokeRecord:
 			member := r.by.member
-			return speaks(*r.by) && (v.now.heirs[r.device] == member ||
+			_, handedOver := v.now.handed[agent{member, r.device}]
+			return speaks(*r.by) && (handedOver ||
 				slices.ContainsFunc(v.claimsOf(r.device), func(c *claimRecord) bool { return c.member() == member && keepsClaim(c) }))
 		case *termsRecord:
 			d := v.laptops[r.Device] // a second with the same number makes all others moot

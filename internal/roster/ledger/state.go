@@ -72,8 +72,7 @@ func fold(o *origin, records []record, anchor roster.Hash) *State {
 	s.tally = newTally(charter, arrange(o.charted, records), anchor)
 	if s.Known() {
 		s.digest = digestOf(records)
-		// The anchor trails the head by one settlement, since two can be made at once. Older ones are never
-		// replaced, whoever signs: so those who once were the majority keep no power from it.
+		// The anchor trails the head by one settlement, since two can be made at once. See findChain.
 		if s.settled.head != anchor {
 			s.anchor = s.settled.before
 		}

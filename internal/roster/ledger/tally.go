@@ -69,9 +69,9 @@ func (x ousted) voids(voter identity.Key, motion roster.Hash) bool {
 }
 
 func newTally(c *statement.Charter, p *papers, anchor roster.Hash) *tally {
-	ch := &chainer{papers: p, threshold: c.Threshold, infirm: map[roster.Hash]bool{}, proofs: map[roster.Hash][]*ballotRecord{}}
+	settled, proofs := findChain(c, p, anchor)
 	t := &tally{
-		papers: p, threshold: c.Threshold, settled: ch.settled(c, anchor), proofs: ch.proofs,
+		papers: p, threshold: c.Threshold, settled: settled, proofs: proofs,
 		polls: map[roster.Hash]*poll{}, spent: map[spender]int{}, carried: map[roster.Hash]bool{},
 	}
 	for id, m := range p.allMotions() {

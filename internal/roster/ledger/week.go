@@ -20,8 +20,8 @@ const (
 
 // wanting is, for each carried motion, how many more seniors must vote for it before laptops settle it.
 //
-// An admission needs only its t votes, and makes a member with little power. Anything else needs 2t seniors, so t
-// colluders never get a home, a senior or an expulsion settled. Each objection cancels one vote. A senior who has
+// An admission needs only its t votes, and makes a member with little power. Anything else needs 2t seniors or most
+// homes, so t colluders never get a home, a senior or an expulsion settled. Each objection cancels one vote. A senior who has
 // signed a proposal to settle a motion counts as having voted for it.
 func (s *State) wanting() map[roster.Hash]int {
 	backers := map[roster.Hash][]identity.Key{}
@@ -47,6 +47,9 @@ func (s *State) wanting() map[roster.Hash]int {
 		slices.SortFunc(all, identity.Key.Compare)
 		all = slices.DeleteFunc(slices.Compact(all), func(v identity.Key) bool { return s.ousted.voids(v, id) || slices.Contains(p.objectors, v) })
 		wanting[id] = max(0, s.wide()+len(p.objectors)-s.seniors(all))
+		if s.couldSettle(all) {
+			wanting[id] = 0
+		}
 		switch {
 		case s.classOf(m) != admitsMember || wanting[id] == 0:
 		case m.Pass != nil && s.settled.hasPass(m.Pass.Key):
@@ -59,6 +62,18 @@ func (s *State) wanting() map[roster.Hash]int {
 		}
 	}
 	return wanting
+}
+
+// couldSettle reports whether members keep so many homes that they could settle anything by hand. A small
+// cooperative may have no 2t seniors.
+func (s *State) couldSettle(members []identity.Key) bool {
+	c := newCount(s.settled, s.threshold)
+	for _, member := range members {
+		if s.settled.isSenior(member) {
+			c.sign(member, person)
+		}
+	}
+	return c.holds()
 }
 
 // awaitsInvitation stands in Standing.Wanting for an admission that is settled after its invitation is.

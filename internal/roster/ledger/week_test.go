@@ -378,3 +378,16 @@ func TestAnApprovedInvitationAdmitsOnePerson(t *testing.T) {
 		t.Error("invitations should expire, and their admissions settle")
 	}
 }
+
+// Each vote brings a settlement with it, but a week passes between them.
+func TestASmallCooperativeSettlesVotesThatCameWeeksApart(t *testing.T) {
+	w := newWorld(t, 4, 3)
+	m := w.Propose(statement.Motion{Kind: statement.Expel, Subject: key("m3")})
+	for _, voter := range strings.Fields(trio) {
+		w.cast(statement.For, voter, m)
+		w.weeks(1, trio)
+	}
+	if w.weeks(1+ForfeitWeeks, trio); !w.Forfeited(key("m3")) {
+		t.Errorf("the expulsion has %+v", w.Open())
+	}
+}
