@@ -17,6 +17,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/seat"
 )
 
 // Clients fight over the hot keys. The others change so seldom that a lost write or block stays lost until
@@ -26,11 +27,25 @@ const (
 	hotKeys = 3
 )
 
-// access is a read or a write of one key. Every write has a value of its own, but for deletions. Zero is absence.
+// access is a read or a write of one key. Every write has a value of its own, even a deletion. Zero is absence.
 type access struct {
 	key   int
 	write bool
 	value uint64
+	// generation is set for a deletion. For a read of absence, check sets it to one that had not yet ended.
+	generation uint64
+}
+
+// explains reports whether a read may follow the write. A key is absent only before its first write, or once a
+// tombstone is old enough to have expired.
+func (write access) explains(read access) bool {
+	return read.value == write.value || read.value == 0 && write.generation > 0 && seat.Config{Generation: read.generation}.Forgets(write.generation)
+}
+
+// sighting is the generation that a request was told, and when that request began.
+type sighting struct {
+	call       int64
+	generation uint64
 }
 
 // load records what the clients saw.
@@ -42,6 +57,7 @@ type load struct {
 	clock             int64 // orders events within one instant of virtual time
 	values            uint64
 	history           []porcupine.Operation
+	sightings         []sighting
 	uploads           []index.Upload
 	collected         map[[16]byte]int64
 	answered, refused int
@@ -100,23 +116,28 @@ func (l *load) collect(end time.Time) {
 // check fails the test unless each key's history is linearizable.
 func (l *load) check() {
 	model := porcupine.Model{
-		Init: func() any { return uint64(0) },
+		Init: func() any { return access{} },
 		Step: func(state, input, _ any) (bool, any) {
-			a := input.(access)
-			return a.write || a.value == state.(uint64), a.value
+			if a := input.(access); !a.write {
+				return state.(access).explains(a), state
+			}
+			return true, input
 		},
 	}
-	read := map[uint64]bool{}
-	for _, op := range l.history {
-		if a := op.Input.(access); !a.write {
-			read[a.value] = true
-		}
-	}
 	for key := range keys {
+		var reads []access
+		history := slices.DeleteFunc(slices.Clone(l.history), func(op porcupine.Operation) bool { return op.Input.(access).key != key })
+		for i, op := range history {
+			if a := op.Input.(access); !a.write {
+				if a.value == 0 {
+					a.generation = l.generationAfter(op.Return)
+				}
+				history[i].Input, reads = a, append(reads, a)
+			}
+		}
 		// A failed write that nobody saw can always be placed last.
-		history := slices.DeleteFunc(slices.Clone(l.history), func(op porcupine.Operation) bool {
-			a := op.Input.(access)
-			return a.key != key || op.Return == math.MaxInt64 && !read[a.value]
+		history = slices.DeleteFunc(history, func(op porcupine.Operation) bool {
+			return op.Return == math.MaxInt64 && !slices.ContainsFunc(reads, op.Input.(access).explains)
 		})
 		if !porcupine.CheckOperations(model, history) {
 			var text strings.Builder
@@ -126,6 +147,17 @@ func (l *load) check() {
 			l.t.Errorf("key %d is not linearizable:\n%s", key, &text)
 		}
 	}
+}
+
+// generationAfter is the earliest generation that a later request was told, or else the last of all.
+func (l *load) generationAfter(tick int64) uint64 {
+	generation := l.c.Latest().Generation
+	for _, s := range l.sightings {
+		if s.call > tick {
+			generation = min(generation, s.generation)
+		}
+	}
+	return generation
 }
 
 // client is one gateway's sequence of requests.
@@ -199,6 +231,9 @@ func (c *client) get(ctx context.Context, key int) (index.Lookup, error) {
 	c.note(call, err, access{key: key, value: value(lookup.Record.Entry)})
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if err == nil {
+		c.sightings = append(c.sightings, sighting{call, lookup.Generation})
+	}
 	for _, id := range lookup.Record.Uploads {
 		if at := c.collected[id]; at != 0 && at < call {
 			c.t.Errorf("key %d names upload %x, which was collected before the read began", key, id)
@@ -236,12 +271,12 @@ func (c *client) put(ctx context.Context, key int, source *index.Lookup) {
 	c.values++
 	v := c.values
 	r := index.Record{Entry: index.Entry{Name: name(key), Version: lookup.Version, Summary: binary.AppendUvarint(nil, v)}}
-	generation := lookup.Generation
+	generation, write := lookup.Generation, access{key: key, write: true, value: v}
 	switch {
 	case source != nil:
 		r.Uploads, generation = source.Record.Uploads, source.Generation
 	case c.random.IntN(4) == 0:
-		r.Entry.Deleted, r.Entry.Summary, v = true, nil, 0 // its tombstone may expire
+		r.Entry.Deleted, write.generation = true, generation
 	default:
 		upload := index.Upload{Generation: generation}
 		binary.BigEndian.PutUint64(upload.ID[:], v)
@@ -252,5 +287,5 @@ func (c *client) put(ctx context.Context, key int, source *index.Lookup) {
 		time.Sleep(upTo(c.random, 7*time.Second)) // the bytes are slow
 	}
 	_, err = c.gateway.Put(ctx, c.c.Bucket, r, generation)
-	c.note(call, err, access{key: key, write: true, value: v})
+	c.note(call, err, write)
 }

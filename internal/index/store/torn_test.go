@@ -32,6 +32,7 @@ func TestATornNewFileIsSetAside(t *testing.T) {
 func TestAFileThatLostItsEndIsSetAside(t *testing.T) {
 	config := Config{Dir: t.TempDir()}
 	s := open(t, config)
+	all := sample(t, s, 20)
 	for n := range byte(40) {
 		s.Update(1, func(tx *Tx) error {
 			tx.SetState(generation(1))
@@ -55,6 +56,7 @@ func TestAFileThatLostItsEndIsSetAside(t *testing.T) {
 	}
 	s = open(t, config)
 	defer s.Close()
+	expectWholeOrBlank(t, s, all)
 	if _, err := os.Stat(path + damagedSuffix); err != nil || merge(s, item(1, record.Name{1}, 1)) != nil {
 		t.Fatal(err)
 	}
