@@ -114,6 +114,7 @@ func TestSlipsAreExplained(t *testing.T) {
 	early.refuses("the charter that `keyroute found finish` prints", "run")
 
 	refused(t, "pledgee.txt", "found", "finish", filepath.Join(v.laptops[0].dir, "code.txt"), "pledgee.txt")
+	refused(t, "bobs-pledge", "found", "finish", filepath.Join(v.laptops[0].dir, "code.txt"), "bobs-pledge")
 
 	namesake := v.machine("namesake")
 	request := lastCode(namesake.setUp("join", "--name", "BOB", "--s3", "127.0.0.1:0", ann.run("invite")))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 
 	"golang.org/x/term"
@@ -26,18 +27,24 @@ func (c codeArg) text(ctx context.Context, what string) (string, error) {
 	if len(c.Code) == 0 {
 		return ask(ctx, "Paste "+what+", then press Enter on an empty line:", func(string) bool { return false })
 	}
-	var parts []string
-	for _, arg := range c.Code {
-		// A mistyped file among several would otherwise pass for text around the codes, and leave its founder out.
-		isFileName := strings.HasSuffix(arg, ".txt") && !strings.Contains(arg, "\n")
-		if info, err := os.Stat(arg); err == nil && !info.IsDir() || isFileName {
-			if arg, err = readFile(arg); err != nil {
+	// A mistyped file among several would otherwise pass for text around the codes, and leave somebody out.
+	files := isFile(c.Code[0]) || isFile(c.Code[len(c.Code)-1])
+	parts := slices.Clone(c.Code)
+	for i, arg := range parts {
+		named := files && !strings.Contains(arg, "keyroute-") || strings.HasSuffix(arg, ".txt")
+		if isFile(arg) || named && !strings.Contains(arg, "\n") {
+			var err error
+			if parts[i], err = readFile(arg); err != nil {
 				return "", err
 			}
 		}
-		parts = append(parts, arg)
 	}
 	return strings.Join(parts, " "), nil
+}
+
+func isFile(path string) bool {
+	info, err := os.Stat(path)
+	return err == nil && !info.IsDir()
 }
 
 // phraseFlag is embedded by every command that needs the recovery phrase. The phrase is never an

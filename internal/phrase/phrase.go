@@ -60,16 +60,13 @@ func Split(text string) []string {
 // none of the commonest English words, so prose never comes close.
 func In(text string) bool {
 	const enough = Length * 3 / 4
-	listed := func(word string) int {
-		if _, ok := bip39.ReverseWordMap[word]; ok {
-			return 1
-		}
-		return 0
-	}
 	words, found := Split(text), 0
 	for i, word := range words {
-		if found += listed(word); i >= Length {
-			found -= listed(words[i-Length])
+		if listed(word) {
+			found++
+		}
+		if i >= Length && listed(words[i-Length]) {
+			found--
 		}
 		if found >= enough {
 			return true
@@ -78,9 +75,28 @@ func In(text string) bool {
 	return false
 }
 
-// Parse reads a phrase. Its errors name a word by its place, so that none ends up in a log.
+// withoutNotes is the words of text, less any line, or label before a colon, that has a word which no phrase has.
+func withoutNotes(text string) (words []string) {
+	for part := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == '\n' || r == '\r' || r == ':' }) {
+		if line := Split(part); !slices.ContainsFunc(line, func(word string) bool { return !listed(word) }) {
+			words = append(words, line...)
+		}
+	}
+	return words
+}
+
+func listed(word string) bool {
+	_, ok := bip39.ReverseWordMap[word]
+	return ok
+}
+
+// Parse reads a phrase, which may have a title or notes on other lines. Its errors name a word by its place, so
+// that none ends up in a log.
 func Parse(text string) (Phrase, error) {
 	words := Split(text)
+	if alone := withoutNotes(text); len(alone) == Length {
+		words = alone
+	}
 	if len(words) != Length {
 		return Phrase{}, fmt.Errorf("a recovery phrase has %d words, and this has %d: give its words and no others", Length, len(words))
 	}

@@ -43,3 +43,19 @@ func TestKeysNeverChange(t *testing.T) {
 		t.Errorf("%s, %v", got, err)
 	}
 }
+
+func TestAPhraseIsFoundAmongNotes(t *testing.T) {
+	p := Phrase{1, 2, 3}
+	first, rest := strings.Join(p.Words()[:12], " "), strings.Join(p.Words()[12:], " ")
+	for _, text := range []string{
+		"Write this recovery phrase on paper now.\n\n    " + first + "\n    " + rest + "\n\nZoë, März 2027\n",
+		"My Keyroute phrase: " + first + " " + rest,
+	} {
+		if got, err := Parse(text); err != nil || got != p {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+	if _, err := Parse("Keyroute\n" + first + "\n" + rest + "x"); err == nil {
+		t.Error("a misspelt phrase passed")
+	}
+}
