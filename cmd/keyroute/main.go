@@ -9,16 +9,36 @@ import (
 	"path/filepath"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
 	"github.com/alecthomas/kong"
 )
 
-var commands []kong.Option
+// menu is the order in which the help lists the commands.
+var menu = []struct{ title, names string }{
+	{"Set up", "join recover donate found invite ticket connect run service"},
+	{"Store", "settings key bucket device"},
+	{"Decide", "members vouch home expel withdraw object settle leave"},
+	{"On a donated laptop", "host retire"},
+	{"Diagnose", "status doctor peers ping trace rescue version"},
+	{"Try out", "demo provision"},
+}
 
-// register adds a command. Each command's file calls it from init.
+var commands = map[string]func(group string) kong.Option{}
+
+// register adds a command, which must be on the menu. Each command's file calls it from init.
 func register(name, help string, command any) {
-	commands = append(commands, kong.DynamicCommand(name, help, "", command))
+	commands[name] = func(group string) kong.Option { return kong.DynamicCommand(name, help, group, command) }
+}
+
+func commandOptions() (options []kong.Option) {
+	for _, group := range menu {
+		for name := range strings.FieldsSeq(group.names) {
+			options = append(options, commands[name](group.title))
+		}
+	}
+	return options
 }
 
 // dirFlag is embedded by every command that works on a node's directory.
@@ -33,7 +53,7 @@ func main() {
 	// With no home directory, as under some service managers, this is ./keyroute.
 	base, _ := os.UserConfigDir()
 	var root struct{}
-	parser := kong.Must(&root, append(commands,
+	parser := kong.Must(&root, append(commandOptions(),
 		kong.Name("keyroute"),
 		kong.Description("S3 storage on the donated laptops of a cooperative."),
 		kong.Vars{"dir": filepath.Join(base, "keyroute")},

@@ -5,11 +5,12 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"os"
 	"slices"
 	"strconv"
 	"time"
+
+	"github.com/dustin/go-humanize/english"
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
@@ -153,7 +154,7 @@ func (c *pingCmd) Run(ctx context.Context) error {
 			return err
 		}
 		pong := steps[0]
-		if err := c.print(pong, [][]string{append(stepRow(pong), pong.Path, fmt.Sprintf("%d hop(s)", pong.Hops))}); err != nil {
+		if err := c.print(pong, [][]string{append(stepRow(pong), pong.Path, english.Plural(int(pong.Hops), "hop", ""))}); err != nil {
 			return err
 		}
 	}

@@ -41,7 +41,7 @@ type Timers struct {
 	RepairWait   Duration `json:"repair_wait"`     // silence after which a host counts as gone
 	Reconcile    Duration `json:"reconcile"`       // between comparisons of a volume's holders
 	Scrub        Duration `json:"scrub"`           // to read a whole disk once
-	Generation   Duration `json:"generation"`      // between a partition's collection epochs
+	Generation   Duration `json:"generation"`      // between collections of garbage
 	CollectGrace Duration `json:"collect_grace"`   // between finding garbage and deleting it
 	UploadExpiry Duration `json:"upload_expiry"`   // after which an unfinished multipart upload is aborted
 	Settle       Duration `json:"settle,omitzero"` // that a laptop runs between weekly settlements; zero is a week

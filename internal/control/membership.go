@@ -31,6 +31,7 @@ func init() {
 			Ticket: n.Mesh.Ticket(), Port: n.Mesh.Stats().Local.Port(), Links: n.Mesh.Links(),
 		}, nil
 	})
+	handleJSON("GET /v1/roster/spread", func(n *node.Node, r *http.Request) (bool, error) { return n.RosterHasSpread(r.Context()), nil })
 	handlePost("/v1/dial", func(_ context.Context, n *node.Node, endpoints []netip.AddrPort) (bool, error) {
 		n.Mesh.Dial(endpoints...)
 		return true, nil

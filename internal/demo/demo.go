@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/dustin/go-humanize/english"
 	"github.com/gofrs/flock"
 
 	"keyroute.example/keyroute/internal/config"
@@ -72,8 +73,8 @@ func Run(ctx context.Context, c Config) error {
 		return fmt.Errorf("copying this program into %s: %w", dir, err)
 	}
 	nodes := shape.nodes(dir, program)
-	fmt.Fprintf(c.Out, "Starting %d laptops in %d homes and %d gateway(s) in %s\n",
-		shape.Homes*shape.Laptops, shape.Homes, shape.Gateways, dir)
+	fmt.Fprintf(c.Out, "Starting %d laptops in %d homes and %s in %s\n",
+		shape.Homes*shape.Laptops, shape.Homes, english.Plural(shape.Gateways, "gateway", ""), dir)
 
 	ctx = untilLauncherExits(ctx)
 	running := &processes{dir: dir, out: c.Out}

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize/english"
+	"golang.org/x/text/unicode/norm"
+
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/mesh/identity"
@@ -59,7 +62,7 @@ func pick[T any](items []T, typed, what, lister string, label func(T) (name, id 
 	typed = strings.TrimSpace(typed)
 	for _, item := range items {
 		name, id := label(item)
-		if name != "" && strings.EqualFold(name, typed) || len(typed) >= minPrefix && strings.HasPrefix(id, strings.ToLower(typed)) {
+		if name != "" && sameName(name, typed) || len(typed) >= minPrefix && strings.HasPrefix(id, strings.ToLower(typed)) {
 			found, ids = item, append(ids, id[:16])
 		}
 	}
@@ -71,6 +74,11 @@ func pick[T any](items []T, typed, what, lister string, label func(T) (name, id 
 	}
 	return found, fmt.Errorf("%q %w %s: give one of %s", typed, errAmbiguous, what, strings.Join(ids, ", "))
 }
+
+// sameName ignores case, and whether a keyboard sends an accent with its letter or after it.
+func sameName(a, b string) bool { return strings.EqualFold(norm.NFC.String(a), norm.NFC.String(b)) }
+
+func plural(n int, noun string) string { return english.Plural(n, noun, "") }
 
 // FindMember finds a member who is admitted now, by name or by the start of their key.
 func (d *Desk) FindMember(typed string) (ledger.Member, error) { return d.findMember(typed, false) }

@@ -106,6 +106,7 @@ func (d *Desk) Revoke(ctx context.Context, which string, ask AskPhrase) error {
 		return err
 	}
 	say(d.out, "Revoked %s (%s).", device.Name, device.Key.Short())
+	d.awaitSpread(ctx)
 	if device.IsHost() {
 		say(d.out, "If it still works, leave it running for a few days, so that the other laptops can copy from it.")
 		return nil

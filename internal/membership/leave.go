@@ -41,8 +41,8 @@ func (d *Desk) HandOver(ctx context.Context, typed string) error {
 			transfer.Laptops = append(transfer.Laptops, laptop.Key)
 		}
 	}
-	say(d.out, "%s must be among those who vote for this. They then keep the home and its %d laptop(s), and no data moves.",
-		d.memberName(heir.Key), len(transfer.Laptops))
+	say(d.out, "%s must be among those who vote for this. They then keep the home and its %s, and no data moves.",
+		d.memberName(heir.Key), plural(len(transfer.Laptops), "laptop"))
 	return d.vote(ctx, d.state.Propose(statement.Motion{Kind: statement.HandOver, Subject: me, Transfer: transfer}))
 }
 
@@ -63,7 +63,7 @@ func (d *Desk) CloseHome(ctx context.Context, ask AskPhrase) error {
 				"if it no longer works", laptop.Name, laptop.Key.Short())
 		}
 	}
-	say(d.out, "This revokes your %d laptop(s) for ever. Keep each running until `keyroute retire` has said that it is safe to unplug.", len(laptops))
+	say(d.out, "This revokes your %s for ever. Keep each running until `keyroute retire` has said that it is safe to unplug.", plural(len(laptops), "laptop"))
 	if err := d.confirm(); err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (d *Desk) Leave(ctx context.Context, ask AskPhrase) error {
 	case d.othersWhoVote(me) < d.state.Threshold():
 		return fmt.Errorf("every decision takes %d senior members, and without you there would be fewer: admit another home first", d.state.Threshold())
 	}
-	d.sayWhatGoes("Leaving", me)
+	d.sayWhatGoes("Leaving", "your", me)
 	say(d.out, "Copy out first whatever you want to keep. Only the other members can let you back in.")
 	if err := d.confirm(); err != nil {
 		return err
@@ -111,7 +111,8 @@ func (d *Desk) Leave(ctx context.Context, ask AskPhrase) error {
 	if err := d.publish(ctx, statement.Statement{Motion: m}, statement.NewBallot(d.state.Cooperative(), p.Recovery(), me, statement.Ballot{Motion: m.ID()})); err != nil {
 		return err
 	}
-	say(d.out, "You have left. Keep this node running and online for a minute, so that the others hear of it.")
+	say(d.out, "You have left.")
+	d.awaitSpread(ctx)
 	return nil
 }
 

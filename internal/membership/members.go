@@ -36,8 +36,10 @@ func (d *Desk) Members() error {
 		if m.Key == me {
 			standing += " (you)"
 		}
-		if !m.Expelled && len(s.HomesOf(m.Key)) > 0 {
-			home = fmt.Sprintf("%s on %d laptop(s)", given[m.Key], laptops[m.Key])
+		if laptops[m.Key] > 0 {
+			home = fmt.Sprintf("%s on %s", given[m.Key], plural(laptops[m.Key], "laptop"))
+		} else if !m.Expelled && len(s.HomesOf(m.Key)) > 0 {
+			home = "no laptop"
 		}
 		say(table, "%s\t%s\t%s\t%s", m.Name, m.Key.Short(), standing, home)
 	}

@@ -190,3 +190,10 @@ func FuzzCodes(f *testing.F) {
 		}
 	})
 }
+
+func TestANameIsFoundHoweverItsAccentsAreTyped(t *testing.T) {
+	got, err := pick([]string{"Zoe", "Zo\u00eb"}, "zoe\u0308", "member", "", func(name string) (string, string) { return name, strings.Repeat("0", 16) })
+	if err != nil || got != "Zo\u00eb" {
+		t.Errorf("%q, %v", got, err)
+	}
+}

@@ -52,6 +52,15 @@ func (d *Desk) publish(ctx context.Context, statements ...statement.Statement) e
 	return nil
 }
 
+// awaitSpread is for news that must not stay on this device. publish has warned already if the node is stopped.
+func (d *Desk) awaitSpread(ctx context.Context) {
+	var spread bool
+	if node, err := control.Dial(d.dir); err == nil && (node.Get(ctx, "/v1/roster/spread", &spread) != nil || !spread) {
+		say(d.out, "No laptop has confirmed that it has heard of this, and it has no effect until one hears. Keep this node running and "+
+			"online: `keyroute doctor` says whether it reaches the cooperative.")
+	}
+}
+
 func reachOf(ctx context.Context, dir string) (*control.Client, control.Reach, error) {
 	var reach control.Reach
 	if _, err := config.Load(dir); err != nil {

@@ -155,14 +155,14 @@ func (d *Desk) Expel(ctx context.Context, who string) error {
 	if _, err := d.cast(statement.For, motion); err != nil {
 		return err
 	}
-	d.sayWhatGoes("Expelling "+d.memberName(m.Key), m.Key)
+	d.sayWhatGoes("Expelling "+d.memberName(m.Key), "their", m.Key)
 	if err := d.confirm(); err != nil {
 		return err
 	}
 	return d.vote(ctx, motion)
 }
 
-func (d *Desk) sayWhatGoes(what string, member identity.Key) {
+func (d *Desk) sayWhatGoes(what, whose string, member identity.Key) {
 	var own, laptops []string
 	for _, e := range d.state.DevicesOf(member) {
 		if e.IsHost() && !e.Revoked {
@@ -171,14 +171,14 @@ func (d *Desk) sayWhatGoes(what string, member identity.Key) {
 			own = append(own, e.Name)
 		}
 	}
-	say(d.out, "%s shuts out %d own device(s): %s.\nNobody can use their buckets then, guests included. The data is kept for %d weeks "+
-		"after this is settled, and returns if they are readmitted.", what, len(own), cmp.Or(strings.Join(own, ", "), "none"), ledger.ForfeitWeeks)
+	say(d.out, "%s shuts out %s: %s.\nNobody can use %s buckets then, guests included. The data is kept for %d weeks after this is final, "+
+		"and returns with a readmission. After that it is deleted.", what, plural(len(own), "own device"), cmp.Or(strings.Join(own, ", "), "none"), whose, ledger.ForfeitWeeks)
 	if len(laptops) > 0 {
 		say(d.out, "It also removes %d of the cooperative's %d laptops: %s. They hold other members' data, which is copied from them "+
 			"while they keep running. That can take days.", len(laptops), len(d.state.Hosts()), strings.Join(laptops, ", "))
 	}
 	if n := len(slices.DeleteFunc(d.state.Open(), func(o ledger.Standing) bool { return !o.Carried || !slices.Contains(o.Voters, member) })); n > 0 {
-		say(d.out, "%d unsettled decision(s) have their vote, and lapse without it unless another member adds one.", n)
+		say(d.out, "It takes %s vote from %s, which may lapse unless another member adds one.", whose, plural(n, "unsettled decision"))
 	}
 }
 
@@ -256,12 +256,20 @@ func (d *Desk) Settle(ctx context.Context, also, drop []string) error {
 		say(d.out, "There is nothing to settle.")
 		return nil
 	}
+	seniors := 0
 	for _, open := range d.state.Open() {
 		if slices.ContainsFunc(proposals, func(m *statement.Motion) bool { return slices.Contains(m.Keep, open.ID) }) {
 			say(d.out, "Final: %s", d.state.Describe(open.Motion))
+			if open.Motion.Kind == statement.AdmitMember {
+				seniors++
+			}
 		} else if slices.Contains(ids[1], open.ID) {
 			say(d.out, "Void: %s", d.state.Describe(open.Motion))
 		}
+	}
+	if seniors > 0 {
+		say(d.out, "\nSettling by hand makes %s senior. Seniors decide about homes and expulsions, so do this only for people whom you know of. "+
+			"Otherwise leave admissions to the laptops.", plural(seniors, "newcomer"))
 	}
 	if err := d.confirm(); err != nil {
 		return err
@@ -310,7 +318,7 @@ func (d *Desk) vote(ctx context.Context, motions ...*statement.Motion) error {
 		case d.state.InForce(m.ID()):
 			say(d.out, "Carried: %s.", d.state.Describe(m))
 			if o.Wanting > 0 && len(motions) == 1 {
-				say(d.out, "It becomes final once %d more senior member(s) have run `%s` or `keyroute settle`.", o.Wanting, command(o))
+				say(d.out, "To make it final, %s must run `%s` or `keyroute settle`.", plural(o.Wanting, "more senior member"), command(o))
 			}
 		case !kept && m.Kind == statement.Settle && slices.ContainsFunc(motions, func(rival *statement.Motion) bool { return d.state.InForce(rival.ID()) }):
 		case !kept:
@@ -332,7 +340,7 @@ func (d *Desk) vote(ctx context.Context, motions ...*statement.Motion) error {
 // noteNamesakes tells a voter whom a newcomer could be mistaken for. Anyone may choose any name.
 func (d *Desk) noteNamesakes(newcomer statement.Card) {
 	for _, m := range d.state.Members() {
-		if m.Key != newcomer.Key && !m.Expelled && strings.EqualFold(m.Name, newcomer.Name) {
+		if m.Key != newcomer.Key && !m.Expelled && sameName(m.Name, newcomer.Name) {
 			say(d.out, "This newcomer has the same name as %s, and another key. A member who only has a new device "+
 				"needs no votes: they run `keyroute recover`.", d.memberName(m.Key))
 		}

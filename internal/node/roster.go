@@ -15,7 +15,10 @@ import (
 	"keyroute.example/keyroute/internal/wake"
 )
 
-const renewSpread, renewRetry = 100 * time.Millisecond, 5 * time.Minute
+const (
+	renewSpread, renewRetry = 100 * time.Millisecond, 5 * time.Minute
+	spreadWait              = 10 * time.Second
+)
 
 var (
 	errMending = errors.New("this node's roster was damaged, and it serves nothing until it has fetched it from another node")
@@ -35,6 +38,13 @@ func (n *Node) openRoster() (err error) {
 		n.eras, err = era.Open(n.Dir, n.Secret, *n.member, n.Roster)
 	}
 	return err
+}
+
+// RosterHasSpread reports whether a laptop has this node's news, or gets it within a few seconds.
+func (n *Node) RosterHasSpread(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, spreadWait)
+	defer cancel()
+	return n.gossip.Spread(ctx)
 }
 
 func (n *Node) runClerk(ctx context.Context) error {

@@ -246,8 +246,8 @@ func (c *census) tally(blocks []*copies) {
 	if len(blocks) == 0 {
 		return
 	}
-	worstFirst := []*int{&c.Missing, &c.Asleep, &c.Short, &c.Resting, &c.Safe}
-	worst := len(worstFirst) - 1
+	const missing, asleep, short, resting, safe = 0, 1, 2, 3, 4
+	worstFirst, worst := []*int{&c.Missing, &c.Asleep, &c.Short, &c.Resting, &c.Safe}, safe
 	if c.Checked++; c.Checked == 1 {
 		c.FewestHomes = len(blocks[0].homes)
 	}
@@ -260,7 +260,16 @@ func (c *census) tally(blocks []*copies) {
 			}
 		}
 		c.FewestHomes = min(c.FewestHomes, found)
-		worst = min(worst, slices.Index([]bool{found+silent == 0 && !b.spare, found == 0 && !b.spare, found+silent < placement.Copies, found < placement.Copies, true}, true))
+		switch {
+		case found+silent == 0 && !b.spare:
+			worst = missing
+		case found == 0 && !b.spare:
+			worst = min(worst, asleep)
+		case found+silent < placement.Copies:
+			worst = min(worst, short)
+		case found < placement.Copies:
+			worst = min(worst, resting)
+		}
 	}
 	*worstFirst[worst]++
 }

@@ -46,7 +46,7 @@ func checkFiles(dir string) error {
 	if err != nil {
 		return fmt.Errorf("S3 refuses every client: %w", err)
 	} else if len(keys) == 0 {
-		return errors.New("S3 refuses every client, as this device has no S3 key: make one with `keyroute key add NAME`")
+		return errors.New("S3 refuses every client, as this device has no S3 key: make one with `keyroute key add NAME --all-buckets`")
 	}
 	if settings.S3TLS {
 		_, err = s3.LoadCertificate(dir)

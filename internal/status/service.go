@@ -169,10 +169,12 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	r.Repair.noteSick(r.Homes)
 	r.Repair.qualify(r.Awake)
 	r.Repair.note(r.Homes)
-	if s.cfg.Objects != nil && depth != NoData && r.Self.Admitted {
-		r.Data = s.checkData(ctx, state, r.Homes, depth)
-	} else if s.cfg.Objects != nil && r.Self.Admitted {
+	switch {
+	case s.cfg.Objects == nil || !r.Self.Admitted || refused > r.Awake.LaptopsAwake:
+	case depth == NoData:
 		r.S3 = s.tryS3(ctx)
+	default:
+		r.Data = s.checkData(ctx, state, r.Homes, depth)
 	}
 	r.Answers = r.topics()
 	return r, ctx.Err()

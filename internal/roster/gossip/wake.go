@@ -67,6 +67,28 @@ func (g *Service) compareWidely(ctx context.Context) bool {
 	return answered.Load() || !laptop || len(hosts) == 0
 }
 
+// Spread waits until a laptop has all that this node has, or has shut it out, and reports whether one did in time.
+func (g *Service) Spread(ctx context.Context) bool {
+	var (
+		asking sync.WaitGroup
+		heard  atomic.Bool
+	)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for again := true; again; again = wake.After(ctx, wakeRetry) {
+		for _, host := range g.someHosts(wakeAsks) {
+			asking.Go(func() {
+				if theirs, _ := g.compare(ctx, host, 0); theirs.ShutOut || theirs.Digest == g.Store.State().Digest() {
+					heard.Store(true)
+					cancel()
+				}
+			})
+		}
+	}
+	asking.Wait()
+	return heard.Load()
+}
+
 // someHosts picks up to n laptops of distinct homes, other than this device's. Neighbours come first.
 func (g *Service) someHosts(n int) (keys []identity.Key) {
 	s := g.Store.State()

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dustin/go-humanize/english"
+
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
@@ -79,7 +81,7 @@ func (s *State) Describe(m *statement.Motion) string {
 	case statement.Expel:
 		return "expel " + s.Name(m.Subject)
 	case statement.Invite:
-		return fmt.Sprintf("approve %d invitation(s) from %s", len(m.Keep), s.Name(m.Subject))
+		return fmt.Sprintf("approve %s from %s", english.Plural(len(m.Keep), "invitation", ""), s.Name(m.Subject))
 	case statement.Readmit:
 		return "readmit " + s.Name(m.Subject)
 	case statement.Leave:
