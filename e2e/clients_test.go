@@ -296,6 +296,7 @@ func TestLargeFile(t *testing.T) {
 
 // Over TLS clients change payload mode, and each has its own opinion of a self-made certificate.
 func TestClientsOverTLS(t *testing.T) {
+	t.Parallel()
 	coop.Need(t, "aws", "rclone", "restic")
 	c := coop.Start(t)
 	gateway := c.Gateway(0)

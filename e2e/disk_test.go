@@ -18,6 +18,7 @@ import (
 )
 
 func TestAnUnpluggedDiskIsRepairedAroundAndReported(t *testing.T) {
+	t.Parallel()
 	c := coop.Start(t, "--homes", "5", "--laptops-per-home", "1")
 	gateway := c.Gateway(0)
 	b := gateway.CreateBucket("kept")
@@ -59,6 +60,7 @@ func TestAnUnpluggedDiskIsRepairedAroundAndReported(t *testing.T) {
 }
 
 func TestResticHasAWayOutOfAFullQuota(t *testing.T) {
+	t.Parallel()
 	c := coop.Start(t, "--homes", "3", "--laptops-per-home", "1")
 	for _, laptop := range c.Hosts() {
 		laptop.Keyroute("host", "--disk", "400MB")

@@ -63,6 +63,7 @@ func fillWithCopies(t *testing.T, plan provision.Plan, least, most float64) {
 }
 
 func TestALaptopPastItsOfferGivesUpItsSeats(t *testing.T) {
+	t.Parallel()
 	c := coop.Start(t, "--homes", "4")
 	b := c.Gateway(0).CreateBucket("kept")
 	objects := fill(t, b, "before", 12)

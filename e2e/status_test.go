@@ -65,6 +65,7 @@ func copiesOf(t *testing.T, c *coop.Coop) map[*coop.Node][]string {
 }
 
 func TestStatusFollowsTheCopies(t *testing.T) {
+	t.Parallel()
 	c := coop.Start(t)
 	gateway := c.Gateway(0)
 	coop.Must(t, gateway.CreateBucket("mine").Put("photo", coop.Random("photo", 100_000)))
@@ -113,6 +114,7 @@ func TestStatusFollowsTheCopies(t *testing.T) {
 }
 
 func TestDiagnosis(t *testing.T) {
+	t.Parallel()
 	c := coop.Start(t)
 	gateway := c.Gateway(0)
 	longest := 0
@@ -167,6 +169,7 @@ func browser(t *testing.T) context.Context {
 }
 
 func TestBrowser(t *testing.T) {
+	t.Parallel()
 	tab := browser(t)
 	c := coop.Start(t)
 	gateway := c.Gateway(0)

@@ -55,6 +55,7 @@ func holdsAll(t *testing.T, b *coop.Bucket, objects map[string][]byte) {
 // The home goes straight after the last acknowledgement, before third copies need exist, and nothing waits
 // for the cooperative to notice.
 func TestLosingAnyHome(t *testing.T) {
+	t.Parallel()
 	for home := 1; home <= 7; home++ {
 		t.Run(fmt.Sprint("home", home), func(t *testing.T) {
 			c := coop.Start(t)
@@ -80,6 +81,7 @@ func TestLosingAnyHome(t *testing.T) {
 }
 
 func TestOneHomeAwakeRefusesWritesAndRecovers(t *testing.T) {
+	t.Parallel()
 	c := coop.Start(t)
 	b := c.Gateway(0).CreateBucket("night")
 	before := fill(t, b, "before", 6)
@@ -114,6 +116,7 @@ func TestOneHomeAwakeRefusesWritesAndRecovers(t *testing.T) {
 func etag(content []byte) string { return fmt.Sprintf(`"%x"`, md5.Sum(content)) }
 
 func TestGatewaysAgree(t *testing.T) {
+	t.Parallel()
 	c := coop.Start(t, "--gateways", "3")
 	views := []*coop.Bucket{c.Gateway(0).CreateBucket("shared"), c.Gateway(1).Bucket("shared"), c.Gateway(2).Bucket("shared")}
 	lists := func(t *testing.T, b *coop.Bucket, key, want string) {
@@ -161,6 +164,7 @@ func TestGatewaysAgree(t *testing.T) {
 }
 
 func TestHostsHoldNoPlaintext(t *testing.T) {
+	t.Parallel()
 	const bucket, key, value, content = "telltale-bucket", "telltale-name", "telltale-metadata", "telltale-content"
 	c := coop.Start(t)
 	b := c.Gateway(0).CreateBucket(bucket)

@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,8 +22,12 @@ import (
 
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/control"
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/provision"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/logfile"
+	"keyroute.example/keyroute/internal/status"
 )
 
 // shortWeek is how long the laptops of a town run between settlements.
@@ -30,6 +36,11 @@ const shortWeek = 2 * time.Second
 // town starts a cooperative of founders m0, m1 and so on, the first few with a laptop each. It has too many homes
 // for votes to settle themselves.
 func town(t *testing.T, members, homes int, week time.Duration) *village {
+	return townWith(t, members, homes, fmt.Sprintf(`{"settle": %q}`, week))
+}
+
+// townWith takes the laptops' timers, in JSON.
+func townWith(t *testing.T, members, homes int, timers string) *village {
 	t.Parallel()
 	v, out, plan := &village{t: t}, t.TempDir(), provision.Plan{}
 	for i := range members {
@@ -41,7 +52,7 @@ func town(t *testing.T, members, homes int, week time.Duration) *village {
 		if i < homes {
 			plan.Homes = append(plan.Homes, name)
 			plan.Nodes = append(plan.Nodes, provision.Node{Name: name + "-laptop", Member: name, Home: name, CapacityGB: 2,
-				Config: fmt.Appendf(nil, `{"listen": "127.0.0.1:0", "timers": {"settle": %q}}`, week)})
+				Config: fmt.Appendf(nil, `{"listen": "127.0.0.1:0", "timers": %s}`, timers)})
 			v.laptops = append(v.laptops, &machine{village: v, name: name + "-laptop", dir: filepath.Join(out, name+"-laptop")})
 		}
 	}
@@ -98,7 +109,7 @@ func TestLaptopsSettleWhileKeepersDriftAway(t *testing.T) {
 	for _, gone := range slices.Concat(v.people[4:], v.laptops[6:]) {
 		gone.kill()
 	}
-	committee[0].lists(`m8 .* on 0 laptop`)
+	committee[0].lists(`m8 .* no laptop`)
 	// Five of the nine homes are gone now, which would end settling if they all counted.
 	v.laptops[5].kill()
 	v.laptops[4].kill()
@@ -168,7 +179,7 @@ func TestAnExpulsionIsFairAndCanBeUndone(t *testing.T) {
 	voters, seconds, pests := v.people[:3], v.people[3:6], v.people[6:]
 	pest, diary := pests[0], coop.Random("diary", 300_000)
 	pest.store("diary", "monday", diary)
-	voters[0].prints("shuts out 1 own device(s): m6", "expel", "m6")
+	voters[0].prints("shuts out 1 own device: m6", "expel", "m6")
 	voters[0].prints("no votes left", "withdraw", "m6")
 	v.vote(voters, "expel", "m6")
 	pest.isDenied("been expelled")
@@ -224,7 +235,7 @@ func TestKeepersHandOverCloseAndLeave(t *testing.T) {
 	heir.refuses("`keyroute retire` on it first", "home", "close", "--phrase-file", heir.phrase)
 	v.laptops[6].run("host", "--retire")
 	heir.sees("Your home is closed", "home", "close", "--phrase-file", heir.phrase)
-	other.lists(`m7 .* on 0 laptop`)
+	other.lists(`m7 .* no laptop`)
 	other.holds("photos", "beach", photo)
 }
 
@@ -344,4 +355,117 @@ func TestARevocationChangesTheKeysAndThePhraseRecoversEveryEra(t *testing.T) {
 			t.Errorf("%s holds %.18s", m.name, held)
 		}
 	}
+}
+
+// Most of the seats sleep through a revocation. The thief's program ignores it, and writes as soon as they wake.
+func TestARevokedDeviceWritesNothingThroughLaptopsThatSlept(t *testing.T) {
+	v := town(t, 5, 5, time.Hour)
+	stolen, sleepers, awake := v.people[4], v.laptops[:3], v.laptops[3:]
+	member, err := config.MemberSecret(stolen.dir)
+	coop.Must(t, err)
+	owner := stolen.recovered("again")
+	stolen.kill()
+	outdated, err := ledger.Open(stolen.dir)
+	coop.Must(t, err)
+	defer outdated.Close()
+	bucket := index.Bucket{Owner: member.Key()}
+	thief := index.NewClient(index.Config{Endpoint: v.probe(stolen.secret()), Roster: outdated, Member: &member})
+	write := func(ctx context.Context, name index.Name) error {
+		reserved, err := thief.Reserve(ctx, bucket, name)
+		if err == nil {
+			_, err = thief.Put(ctx, bucket, index.Record{Entry: index.Entry{Name: name, Version: reserved.Version}}, reserved.Generation)
+		}
+		return err
+	}
+	before, after := index.Name{0: 1, 15: 1}, index.Name{0: 2, 15: 2}
+	coop.Eventually(t, time.Minute, func() error { return write(t.Context(), before) })
+
+	for _, laptop := range sleepers {
+		laptop.node.Signal(syscall.SIGSTOP)
+	}
+	time.Sleep(ledger.MaxUnconfirmed)
+	owner.run("device", "revoke", "m4", "--phrase-file", owner.phrase)
+	for _, laptop := range awake {
+		coop.Eventually(t, time.Minute, func() error {
+			s, err := ledger.Open(laptop.dir)
+			if err != nil {
+				return err
+			}
+			defer s.Close()
+			if _, admitted := s.State().Device(stolen.secret().Key()); admitted {
+				return errors.New(laptop.name + " has not heard of the revocation")
+			}
+			return nil
+		})
+	}
+	trying, stop := context.WithTimeout(t.Context(), 10*time.Second)
+	defer stop()
+	time.AfterFunc(time.Second, func() { // the thief's calls are waiting in their sockets by then
+		for _, laptop := range sleepers {
+			laptop.node.Signal(syscall.SIGCONT)
+		}
+	})
+	for ; trying.Err() == nil; time.Sleep(10 * time.Millisecond) {
+		if write(trying, after) == nil {
+			t.Fatal("the thief's write was acknowledged")
+		}
+	}
+
+	owner.kill()
+	current, err := ledger.Open(owner.dir)
+	coop.Must(t, err)
+	defer current.Close()
+	reader := index.NewClient(index.Config{Endpoint: v.probe(owner.secret()), Roster: current})
+	for name, want := range map[index.Name]bool{before: true, after: false} {
+		var found index.Lookup
+		coop.Eventually(t, time.Minute, func() (err error) { found, err = reader.Get(t.Context(), bucket, name); return err })
+		if stored := !found.Record.Entry.Version.IsZero(); stored != want {
+			t.Errorf("name %d is stored: %v", name[0], stored)
+		}
+	}
+}
+
+// The weeks and generations are cut to fractions of a second.
+func TestAnExpelledMembersSpaceReturns(t *testing.T) {
+	v := townWith(t, 5, 3, `{"settle": "200ms", "generation": "1s", "collect_grace": "1s", "reconcile": "2s"}`)
+	pest, photo := v.people[4], coop.Random("photo", 100_000)
+	v.people[3].store("photos", "beach", photo)
+	pest.store("films", "long", coop.Random("long", 5_000_000))
+	holding := func(least, most int64) func() error {
+		return func() error {
+			for _, laptop := range v.laptops {
+				var r status.Report
+				node, err := control.Dial(laptop.dir)
+				if err == nil {
+					err = node.Get(t.Context(), "/v1/status?data=none", &r)
+				}
+				if err != nil || r.Self.Disk.Used < least || r.Self.Disk.Used > most {
+					return fmt.Errorf("%s holds %+v: %v", laptop.name, r.Self.Disk, err)
+				}
+			}
+			return nil
+		}
+	}
+	coop.Eventually(t, time.Minute, holding(5_100_000, 6_000_000))
+	for _, voter := range v.people[:3] {
+		voter.prints("52 weeks", "expel", "m4")
+	}
+	coop.Eventually(t, 4*time.Minute, holding(100_000, 200_000))
+	s, err := ledger.Open(v.laptops[0].dir)
+	coop.Must(t, err)
+	defer s.Close()
+	if week := s.State().Week(); week < ledger.ForfeitWeeks {
+		t.Errorf("the data went in week %d", week)
+	}
+	coop.Eventually(t, time.Minute, func() error { return v.people[3].put("photos", "dunes", nil) })
+	v.people[3].holds("photos", "beach", photo)
+}
+
+func TestARevocationThatNoLaptopHasHeardSaysSo(t *testing.T) {
+	v := town(t, 3, 3, time.Hour)
+	owner := v.people[0].recovered("again")
+	for _, laptop := range v.laptops {
+		laptop.kill()
+	}
+	owner.prints("No laptop has confirmed", "device", "revoke", "m0-laptop", "--phrase-file", owner.phrase)
 }

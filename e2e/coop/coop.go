@@ -137,9 +137,14 @@ func Attach(t testing.TB) *Coop {
 	return c
 }
 
+// starting lets one demo start at a time, since two could otherwise pick the same free port.
+var starting sync.Mutex
+
 // Reopen runs the demo's command again, after Stop.
 func (c *Coop) Reopen() {
 	c.t.Helper()
+	starting.Lock()
+	defer starting.Unlock()
 	envFile := filepath.Join(c.Dir, demo.EnvFile)
 	Must(c.t, os.RemoveAll(envFile))
 	c.demo = c.spawn("demo.log", c.argv)
