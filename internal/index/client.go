@@ -116,8 +116,9 @@ func (c *Client) read(ctx context.Context, bucket Bucket, name Name, hint func(R
 	return Lookup{}, 0, fmt.Errorf("%w: the newest version cannot be confirmed: %s", ErrNoQuorum, failure.Error())
 }
 
-// confirm returns the newest record among the answers. What one reader has seen, every later one must: so
-// the record first goes to a majority, whose word on the policy then joins the result.
+// confirm returns the newest record among the answers. Once one reader has seen a record, every later reader must
+// see it too. So if fewer than a majority hold it, it is first written back. The result takes any newer policy or
+// floor that the seats name in their answers to that write.
 func (c *Client) confirm(ctx context.Context, bucket Bucket, r *reading, result *quorum.Result[wire.GetReply]) (record.Signed, error) {
 	version, holders := newest(result.Answers)
 	if version.IsZero() {

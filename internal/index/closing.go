@@ -177,8 +177,9 @@ func (c *Client) isLeftover(ctx context.Context, bucket Bucket, entry Entry, cla
 	return entry.Version.Counter < policy.Record.Floor, err
 }
 
-// tooLate is the error of a write that met its bucket's deletion. Had anyone seen the write, the bucket could
-// have been deleted only after a higher version had replaced it.
+// tooLate returns the error for a write that met its bucket's deletion. A bucket is deleted only when it is empty,
+// so the write can have been visible only if a higher version has since replaced it. If there is none, it had no
+// effect.
 func (c *Client) tooLate(ctx context.Context, bucket Bucket, entry Entry) error {
 	newest, _, err := c.read(ctx, bucket, entry.Name, nil)
 	switch {

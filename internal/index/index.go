@@ -71,7 +71,7 @@ type Reservation struct {
 type Lookup struct {
 	Record     Record  // its Version is zero if the name was never written
 	Guest      bool    // another member than the owner wrote it
-	Leftover   bool    // it ended when its bucket was deleted, and Record is a tombstone with no freeze
+	Leftover   bool    // it ended when its bucket was deleted, and Record is a tombstone with nothing sealed in it
 	Policy     Version // the newest version of the bucket's policy that the quorum held
 	Generation uint64  // what a write that starts from this read puts on its blocks and its commit
 }

@@ -30,7 +30,7 @@ type Listings interface {
 	// it returns the first changes even if there are too many to return all.
 	Since(ctx context.Context, bucket Bucket, last *Delta, partial bool) (*Delta, error)
 	// Entries asks single seats for the entries of some of a delta's changes. Nothing vouches for them but their
-	// freezes. They may be of other versions, and some may be missing.
+	// seals. They may be of other versions, and some may be missing.
 	Entries(ctx context.Context, d *Delta, changes []Change) ([]Entry, error)
 	// Pages fetches parts of packs, from one seat after another until accept takes them. Unless they are
 	// urgent, they give way to all that a client is waiting for.

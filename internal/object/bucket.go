@@ -50,9 +50,9 @@ type found struct {
 	bucket *bucket
 	lookup index.Lookup
 	live   bool
-	// void marks a guest's record that does not open. It counts as a deletion, which the guest could have
-	// made anyway; as an error it would stop every listing, and nobody could overwrite it.
-	// So are a leftover of a deleted bucket, and the verdict on a deletion.
+	// void marks a record that counts as a deletion: a leftover of a deleted bucket, the outcome of a bucket's deletion,
+	// or a guest's record that does not open. The guest could have deleted the name anyway. As an error, such a record
+	// would stop every listing, and nobody could overwrite it.
 	void bool
 	// early is the first block, if Open has begun to fetch it.
 	early *earlyFetch

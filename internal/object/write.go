@@ -83,8 +83,9 @@ type writing struct {
 	slot      *slot // set once reserving has ended well
 }
 
-// begin prepares for the blocks. One may leave on the strength of what earlier requests have learnt. More
-// would be too much to waste on a refusal or an outdated generation, so they wait for a read.
+// begin prepares to send the blocks. An object of one block may be sent at once, relying on the policy and
+// generation that earlier requests have seen. A larger one first reads the index, since a refusal or an outdated
+// generation would waste too much.
 func (u *writing) begin(ctx context.Context) error {
 	b := u.bucket
 	if u.segment.Size == 0 {

@@ -25,8 +25,8 @@ const (
 	copyCost = 1.6
 	// lotSpread, in doublings, lets kinds of equal worth grow together.
 	lotSpread = 0.25
-	// Reads are counted roughly, so a kind must be read noise doublings more or less than its size suggests
-	// before that counts, and half of that is always discounted. Fewer than evidence reads say little.
+	// Counts of reads are rough. They matter only when they differ by noise doublings from what a kind's size suggests,
+	// and half of noise is then taken off the difference. A kind with fewer than evidence reads says little.
 	noise, evidence = 2, 10
 	// Following the reads moves data, so it must save at least this share of the misses.
 	gain = 0.15
@@ -52,8 +52,9 @@ func (k Kind) Cost(level int) float64 { return float64(k%sizeKinds) + copyCost*f
 // Cell is one lot of one kind. It is below Kinds × Lots.
 type Cell uint16
 
-// CellOf is where a block falls. A restore needs all of its blocks, so a volume's uploads share a lot. A popular
-// one is read in parts, and may be too large for the budget, so it is cut up. Upload IDs are random.
+// CellOf returns a block's cell, which decides how many spare copies it gets. A restore needs every block, so the
+// uploads of one volume fall in the same lot. A popular upload is read in parts and may be too large for the budget,
+// so its blocks are spread over the lots, starting from its random ID.
 func CellOf(kind Kind, volume uint16, upload [16]byte, seq uint32) Cell {
 	const stride = 27 // odd, so that a long upload visits every lot in turn
 	lot := uint32(volume)

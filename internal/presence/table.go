@@ -26,8 +26,8 @@ func (n notice) asleep() bool { return n.Turn%2 == 1 }
 // table is the latest turn of every host that has ever slept.
 type table map[tag]uint64
 
-// merge reports whether the notice was news. Every sleep that it takes has a next turn to refute it, so a
-// liar who uses up a host's turns leaves it looking awake, which costs only the hint.
+// merge reports whether the notice was news. It refuses the last possible turn, which would be a sleep that no later
+// turn could refute. So a liar who uses up a host's turns leaves it looking awake, which costs only the hint.
 func (t table) merge(n notice) bool {
 	if n.Turn <= t[n.Host] || n.Turn == math.MaxUint64 {
 		return false

@@ -37,9 +37,9 @@ type condemned struct {
 
 // collector deletes blocks that the index calls garbage at two visits in a row.
 //
-// It keeps no times. It sleeps for a part of the grace period before each visit and takes the groups
-// in turn, so a whole period of being awake lies between two visits to one group. It believes its
-// files only as far as they show that order to have been kept.
+// It reads no clock. It visits the groups in turn and sleeps for a part of the grace period before each, so it is
+// awake for a whole period between two visits to one group. After a restart it trusts its saved lists only if they
+// show that this order was kept.
 type collector struct {
 	*Service
 	visit uint64

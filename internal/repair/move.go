@@ -168,8 +168,9 @@ func (m *move) next(ctx context.Context, source identity.Key) *order {
 	return nil
 }
 
-// claim takes the next blocks that a source has and no sibling has, unless it is still sending some
-// with fewer copies. A source behind a relay is as good as any: avoiding those overloads the rest.
+// claim makes a source's next order, from the blocks that it has. A block that a host in this home has is left to
+// that host. Blocks with more copies wait while the source is still sending some with fewer. A source behind a relay
+// is used like any other, since avoiding those overloads the rest.
 func (m *move) claim(source identity.Key) *order {
 	o, size, copies := &order{source: source}, 0, math.MaxInt
 	for _, other := range m.placed {

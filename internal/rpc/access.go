@@ -16,7 +16,7 @@ func (m Method) RequestLimit() int {
 	return min(m.MaxRequest, MaxMessage)
 }
 
-// AsRemote is what a caller sees when a handler returns err. A handler sheds load by returning ErrBusy
+// AsRemote is what a caller sees when a handler returns err. A handler turns work away by returning ErrBusy
 // and refuses a caller by returning ErrDenied: those two arrive as themselves, but only unwrapped,
 // because one that a handler met in a call of its own says nothing about the handler's node.
 func AsRemote(err error) error {

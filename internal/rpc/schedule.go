@@ -18,9 +18,9 @@ const (
 	largeMessage = 160 << 10
 	// heldByMesh is how much the mesh holds while it opens a session.
 	heldByMesh = 3 * (mesh.MaxPayload - dataHeader)
-	// patience orders messages within a class: what is still to send puts a message this many times its own sending
-	// time further back. At 20 Mbit/s a preview overtakes a block of a megabyte unless that has waited four seconds,
-	// and of equal messages the older always wins.
+	// patience orders the messages of one class. Each is ranked as if it had arrived later, by this many times the time
+	// that its remaining bytes take to send. At 20 Mbit/s a preview overtakes a block of a megabyte unless that has
+	// waited four seconds. Of equal messages the older always wins.
 	patience = 10
 	// copyTurn gives one train in so many to third copies, which live traffic must not starve.
 	copyTurn = 12

@@ -130,8 +130,8 @@ func (d *Detector) Observe(now time.Duration, sightings []Sighting) {
 	}
 }
 
-// Sighted takes one peer's view of this node. While most agree on the port, a NAT that remaps shows in another one
-// that is seen in a test, or by any two peers.
+// Sighted takes one peer's view of this node, to find out whether its NAT remaps. That is so if most peers agree on
+// one port, yet another port is seen in a test or by two different peers.
 func (d *Detector) Sighted(s Sighting) {
 	if !d.agreed || s.Seen.Addr() != d.public.Addr() || s.Seen == d.public {
 		return

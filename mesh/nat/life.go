@@ -9,8 +9,8 @@ const (
 	// BriefLife stands in for it where they are seen not to.
 	BriefLife = 12 * time.Second
 
-	// A NAT is brief once lapses outnumber old holes that worked by briefAfter. It is then never put to
-	// the test, so the verdict is dropped after briefMemory.
+	// A NAT counts as brief once briefAfter more old holes have lapsed than have worked. Old holes are no longer tried
+	// after that, so nothing could correct the finding. It is therefore dropped after briefMemory.
 	briefAfter  = 2
 	briefMemory = time.Hour
 )

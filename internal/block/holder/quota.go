@@ -30,8 +30,9 @@ const (
 // part is how much of its quota a member may upload to this host.
 func (l limits) part(view roster.View) float64 { return l.share * float64(view.Quota()) }
 
-// own takes the place of part on the hosts of a member's own volumes. It lets the member pass its quota by using
-// both kinds of host, so it is zero among few hosts, where a backup has few holders anyway.
+// own is the member's allowance on a host of its own volumes, where it replaces part. A member who fills both these
+// hosts and the others can pass its quota. So the allowance is zero among few hosts, where a backup has few holders
+// anyway.
 func (l limits) own(view roster.View, member identity.Key) float64 {
 	if own := float64(placement.OwnAllowance(view, member, l.self.Key)); own > ownGain*l.part(view) {
 		return own

@@ -115,8 +115,9 @@ func (s *Verifier) inquire(ctx context.Context, p uint16, claim seat.Chain) erro
 	return nil
 }
 
-// outrun ends this seat's epoch, which has won a hearing, if a living rival's number is as high. Hosts
-// never go back in number, so only then can the rival's seats join this branch and hand their records in.
+// outrun starts a new epoch when this seat's branch has won a hearing, but a living rival's epoch number is as high.
+// Hosts never go back to a lower number. So the rival's seats can join this branch, and hand in their records, only
+// once it has passed theirs.
 func (s *Verifier) outrun(h jury.Hearing, own, rival seat.Config) error {
 	if !own.Has(s.Self.Key) || !h.Living(rival) || rival.Epoch-own.Epoch > maxLead {
 		return nil

@@ -14,12 +14,12 @@ import (
 
 var errExcess = errors.New("the records are past their owner's quota, and no second seat has them")
 
-// limit fails if verified items rest on the word of a source that could have made them up, and take more
-// room than a gateway would be given. It never leaves an item out: a copy that succeeds is whole.
+// limit keeps a lying source from filling this host with records that it made up. It fails if such records would
+// take more room than a gateway is given. It never leaves an item out: a copy that succeeds is whole.
 //
-// A host can sign only as its own member or as nobody's, so any other record is taken, and honest seats
-// always take from each other what one of them was passed. So is any record that a second seat has, which
-// covers all but the latest writes. For those, whose other seats may just have gone, each keeper has a credit.
+// A host can sign only as its keeper or as a stranger, so every other record is taken. So is any record that a
+// second seat has. That leaves the keeper's latest writes, whose other seats may just have gone. Each keeper has a
+// small credit for those.
 func (pl *puller) limit(ctx context.Context, items []record.Item) error {
 	config := pl.Store.Status(pl.source.Partition).Config
 	if len(config.Seats) < seat.Floor || config.Seats[0].Boot == 0 && !config.Parked() {

@@ -17,9 +17,12 @@ import (
 // GatherAll copies every host's records, the latest copies first. A host that fails hands its records in when
 // it hears of the rescue.
 //
-// Two kinds of record need a seat of the last epoch, or a second home. One may be a forgotten write, whose blocks
-// have gone, and would replace another; an acknowledged write of that age is in nine homes. The other may be by a
-// thief or a former guest, and is taken from one home only if that gets a seat, or no seat's copy is left.
+// Two kinds of record are doubtful, and are taken only from a seat of the last epoch or when a second home has them
+// too.
+//
+// The first is so old that its blocks may have been collected, and would replace another record. If it had been
+// acknowledged, nine homes would have it by now. The second may have been signed by a thief or a former guest. One
+// home is enough for it only if that home gets a seat, or if no seat's copy is left.
 func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config) {
 	seen, view := sightings{}, s.Roster.Current()
 	hosts := h.Answered()

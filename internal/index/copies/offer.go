@@ -75,8 +75,9 @@ func (s *Copier) takeOffer(ctx context.Context, from identity.Key, news wire.New
 	return len(seen) > 0, err
 }
 
-// welcome reports whether a seat takes an offered record. No write may have come after it, and it must have
-// its blocks, unless it hides nothing in a partition that is salvaging.
+// welcome reports whether a seat takes an offered record. The record must be newer than the one held, and its writer
+// must still be allowed to write. It must also be too young for its blocks to have been collected. A salvaging
+// partition waives that for a name that has no record.
 func welcome(tx *store.Tx, item record.Item, signed record.Signed) bool {
 	config, held := tx.State().Config, tx.Get(item.Key)
 	policy, _ := record.Decode(tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName}).Body)

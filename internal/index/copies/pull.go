@@ -27,7 +27,7 @@ const (
 
 var (
 	errBadReply = errors.New("the reply does not fit the request")
-	errFrozen   = errors.New("the records are those of a parked epoch")
+	errPinned   = errors.New("the records are those of a parked epoch")
 )
 
 // Mode is what a pull does where the two copies differ.
@@ -297,14 +297,14 @@ func (pl *puller) apply(ctx context.Context, items []record.Item, lie spread) er
 	return nil
 }
 
-// write returns the items that are left for the next commit. Adjacent ones get larger commits: they map little,
-// and each commit of a whole copy rewrites much of the table of uploads.
+// write stores as many items as fit one commit, and returns the rest. Adjacent items get larger commits, for two
+// reasons: they touch few pages, and each commit of a whole copy rewrites much of the table of uploads.
 func (pl *puller) write(tx *store.Tx, items []record.Item, lie spread) ([]record.Item, error) {
 	if tx.State().Config.Epoch != pl.source.Epoch || pl.asked && tx.State().Frozen() {
 		return nil, local.ErrSuperseded
 	}
 	if tx.State().Pinned(tx.Sum()) && !pl.kept { // only a rescue may overrule a parked epoch
-		return nil, errFrozen
+		return nil, errPinned
 	}
 	if lie != latest {
 		defer tx.Bulk()

@@ -165,8 +165,9 @@ func (h Hearing) Plain() seat.Chain {
 	return nil
 }
 
-// Unrivalled reports whether an epoch lives and is held in more homes than may collude, while the seats of every other
-// that is not known to have ended have mostly spoken against it or sleep. Their silence would not change the finding.
+// Unrivalled reports whether a hearing can end without waiting for the silent hosts. One living epoch must be held
+// in more homes than may collude. Every rival must be unable to muster most of its seats, even if all those that are
+// awake and have not yet answered should hold it.
 func (h Hearing) Unrivalled(asleep func(identity.Key) bool) bool {
 	viable := slices.DeleteFunc(h.Tips(), func(tip seat.Chain) bool {
 		head := tip.Head(h.Founding)
@@ -185,10 +186,10 @@ func (h Hearing) Unrivalled(asleep func(identity.Key) bool) bool {
 
 // Finding returns the chain to believe once everyone has had time to speak, or nil.
 //
-// Numbers count for nothing. An epoch that lives and is backed comes first, as many hosts may hold one that is
-// over; then the backed chain with the most homes on its side, or the one that nobody disputes. Those two are
-// believed only if least homes have answered, or liars could fool a host that is cut off with them, and it
-// would be their fourth holder.
+// Epoch numbers count for nothing, as a liar can pick any. The choices are, in order: an epoch that is backed and
+// that most of its seats still hold; the backed chain with most homes on its side; a chain that nobody disputes. The
+// last two need answers from least homes. Otherwise three liars could fool a host that is cut off with them, and it
+// would become their fourth holder.
 func (h Hearing) Finding(least int) seat.Chain {
 	if plain := h.Plain(); plain != nil {
 		return plain

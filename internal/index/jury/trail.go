@@ -4,9 +4,9 @@ package jury
 // that knows an earlier epoch. A chain drops that history to stay short, so hosts keep its end apart as a trail:
 // the latest links, each signed by most seats of the one before.
 //
-// If a trail has a link later than the known epoch that four homes vouch for, an honest seat signed it. To lead
-// on from there, liars must have had a majority since that epoch. Those can fool the node anyway, by telling it
-// the true epochs one by one.
+// Suppose that four homes vouch for a link that is later than the known epoch. Then an honest seat signed it, and
+// liars can extend it only if they have had a majority since. The trail is no defence against such liars, but
+// nothing else is: they could lead the node to their epoch one true link at a time.
 
 import (
 	"context"

@@ -64,8 +64,9 @@ func (s *Mover) takeLeave(partitions []uint16) {
 	}
 }
 
-// excuse spares the seats that are leaving an empty partition the first attempt, if the others are enough. A
-// laptop has hundreds of those and seconds to go, and would set the pace of them all.
+// excuse leaves departing seats out of the first attempt to change an empty partition, if the other seats are
+// enough. A laptop whose lid is closing has hundreds of empty seats and only seconds. Every change would wait for
+// it.
 func (pr *proposer) excuse() {
 	old := pr.outlook.Config
 	if pr.retrying() || pr.Sum.Count > 0 || old.Parked() {

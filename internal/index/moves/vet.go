@@ -103,8 +103,9 @@ func (s *Mover) vet(ctx context.Context, st store.Status, proposal seat.Proposal
 	return fmt.Errorf("%w: %v", errUnproven, failure)
 }
 
-// hurried reports whether the proposal ends a generation that this seat voted in moments ago, which would
-// expire the uploads in progress. It asks for no more, as its clock stops while it sleeps.
+// hurried reports whether the proposal ends a generation that this seat voted to begin moments ago. That would
+// expire the uploads in progress. A seat cannot insist on a whole generation, because its clock stops while it
+// sleeps.
 func (s *Mover) hurried(old, next seat.Config) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()

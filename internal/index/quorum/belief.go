@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// waryFor is how long after a chain has failed a hearing no other is followed before its own. Requests
-	// wait for that hearing, so this is how often a lying seat can hold them up.
+	// After a chain has failed a hearing, no other is followed without a hearing for waryFor. Requests wait during the
+	// failed one, so a lying seat can hold them up only once in this time.
 	waryFor = time.Hour
 	// rehearAfter is how long an epoch is used that was believed with little backing, or in spite of a rival.
 	rehearAfter = 30 * time.Second

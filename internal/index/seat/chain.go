@@ -82,8 +82,9 @@ func (c Config) Salvaging() bool {
 	return c.Rescued() && (c.Generation < RecoveryLeap || c.Generation%RecoveryLeap < SalvageGenerations)
 }
 
-// Recovered is the epoch that a recovery makes of this one, still without seats. Its generation says in
-// its high part how many had passed before, and counts in its low part those that pass after.
+// Recovered returns the epoch that a recovery makes of this one, still without seats. Its generation has two parts.
+// The multiple of RecoveryLeap records how many generations had passed before the recovery, and the remainder counts
+// those since.
 func (c Config) Recovered() Config {
 	return Config{Partition: c.Partition, Epoch: c.Epoch + RecoveryLeap, Generation: (Passed(c.Generation) + 1) * RecoveryLeap}
 }

@@ -96,9 +96,10 @@ func (c Config) Live(v Voter) bool { return slices.Contains(c.Seats, v.Seat) && 
 
 // Quorum returns the voters to rely on if they are enough to end the epoch, else nil. Voters are distinct.
 //
-// A majority of live seats is enough: they have forgotten nothing. Once most have restarted, it takes
-// so many disks that every majority shares two of them (4 of 5, 3 of 3). One of the two may then be
-// old or empty. Disks known to be empty can only stand for that one, beside a majority of others.
+// A majority of live seats is enough, as they have forgotten nothing. A seat that has restarted may have an old or
+// empty disk, and one such disk is tolerated. So once most seats have restarted, the quorum must share two disks
+// with every majority (4 of 5, 3 of 3). A disk that is known to be empty is that one disk, and counts only beside a
+// majority of others.
 func (c Config) Quorum(voters []Voter) []Voter {
 	var live, disks []Voter
 	blank := false
@@ -132,8 +133,9 @@ type Disk struct {
 // Sound picks from a quorum's disks those that are not unsure, and reports whether they hold every
 // acknowledged write, given that one disk at most has gone back in time.
 //
-// An unsure disk either is that one, or never served in the epoch. So a write of the epoch is on one of the
-// others. So are the earlier writes, if one of those heard of the epoch in time, or there are two of them.
+// An unsure disk is either the one that went back, or one that never served in the epoch. Either way, each write of
+// this epoch is also on a sound disk. Writes of earlier epochs are there too, if a sound disk heard of this epoch in
+// time or if there are two sound disks.
 func Sound(disks []Disk) (sound []Seat, enough bool) {
 	for _, disk := range disks {
 		if !disk.Unsure {

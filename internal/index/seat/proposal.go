@@ -58,6 +58,7 @@ func (p Proposal) Unproven(cooperative [32]byte, own record.Sum, known func(Seat
 	return keys
 }
 
-// Slack is how many of the epoch's seats a voter may leave unproven. Any majority of them then has, besides
-// those and one liar, an honest seat with the voter's records, which insists on the same in its turn.
+// Slack is how many of a proposed epoch's seats a voter may accept without proof that they hold its records. Take
+// those and one liar from any majority, and an honest seat with the records is still left. It insists on the same at
+// the next change, so the records are never lost.
 func (c Config) Slack() int { return max(c.Majority()-2, 0) }

@@ -13,8 +13,9 @@ import (
 
 // haul is what one pull has brought, in bounded memory.
 //
-// Motions and ballots count only together, so too many are an error. Of too many devices it keeps a random
-// share, each with all its statements so that none arrives without its revocation. Later pulls bring the rest.
+// Motions and ballots mean something only as a whole set, so a pull with too many fails. If there are too many
+// devices, a random share of them is kept, and later pulls bring the rest. Each device is kept with all its
+// statements, so that none arrives without its revocation.
 type haul struct {
 	limit int // bytes, of each of the two
 

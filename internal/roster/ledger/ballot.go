@@ -128,9 +128,12 @@ func (s *State) SettledMember(key identity.Key) Member { return s.settled.member
 // KeepsSettledHome reports whether a member keeps a home after the last settlement, whatever is open.
 func (s *State) KeepsSettledHome(member identity.Key) bool { return s.settled.keeps[member] > 0 }
 
-// Settlements makes final what is carried now, and also, except drop, which it makes void. People hear of
-// motions at different times, so it returns the proposals that others have signed and that do nothing else, if there
-// are any. It leaves out those that rode on a vote: nobody chose them, and they would hold the other decisions up.
+// Settlements returns the proposals that a member signs in order to settle. They make final what is carried now and
+// the motions in also, and make void those in drop.
+//
+// People hear of motions at different times, so their own proposals would differ and split the vote. If others have
+// already signed proposals that do nothing beyond this one, those are returned instead. Proposals that only rode on
+// a vote are left out: nobody chose them, and they would hold up the other decisions.
 func (s *State) Settlements(also, drop []roster.Hash) (proposals []*statement.Motion, _ error) {
 	m := &statement.Motion{Kind: statement.Settle, Parent: s.settled.head, Keep: slices.Clone(also), Drop: slices.Clone(drop)}
 	for _, id := range s.open {

@@ -44,7 +44,7 @@ func (p *papers) roleOf(c community, by agent) role {
 }
 
 // shutOut reports whether a member has revoked a device. A device that has consented to two members is shut
-// out too, so that a stolen one cannot shed its revocation by changing hands.
+// out too, so that a stolen one cannot escape its revocation by changing hands.
 func (p *papers) shutOut(c community, by agent) bool {
 	claims := p.claimsOf(by.key)
 	if len(claims) > 1 && !claims[0].founding() &&

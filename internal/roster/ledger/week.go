@@ -142,8 +142,9 @@ func (s *State) recordDevices(w *statement.Week) {
 	w.Revoked, w.Idle, w.Absent = capped(w.Revoked), capped(w.Idle), capped(w.Absent)
 }
 
-// Heard reports whether a device has any say. An abandoned laptop has, since it returns by signing. So has the
-// laptop of a keeper whose expulsion is open, or t members could take a home from the majority that settles.
+// Heard reports whether a device's ballots are accepted. Besides admitted devices, that holds for an abandoned
+// laptop, which returns by signing. It also holds for a laptop whose keeper's expulsion is still open. Otherwise t
+// members could take a home out of the majority that settles.
 func (s *State) Heard(device identity.Key) bool {
 	d, _ := s.Enrolled(device)
 	return d.Admitted || d.Abandoned || d.IsHost() && !d.Revoked && s.settled.isMember(d.Member) && s.settled.homes[d.Home].Keeper == d.Member

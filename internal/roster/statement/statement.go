@@ -68,8 +68,9 @@ const MaxTerms = 64
 // TermsNumber orders terms. All that come after MaxTerms share a number.
 func TermsNumber(sequence uint64) uint64 { return min(sequence, MaxTerms+1) }
 
-// Terms is what a host gives now, signed by the host. The highest number counts. Two with that number retire
-// the host: any rule for choosing between them would let it sign a long run, each of which beats the last.
+// Terms is what a host gives now, signed by the host. The highest number counts. A host that signs two with that
+// number is retired. If a rule chose between them, the host could flood the roster with terms that each beat the
+// last.
 type Terms struct {
 	_        struct{} `cbor:",toarray"`
 	Device   identity.Key

@@ -33,8 +33,9 @@ const (
 	Silence     = 700 * time.Millisecond
 	seekTrickle = 4 // a second
 	seekBurst   = 48
-	// Each try at a peer raises by seekStep what must be left in the budget for the next, up to SeekReserve.
-	// Those that are gone thus cannot use up the first tries at one that has only moved, nor can strangers.
+	// A search for a peer needs some budget to be left, and each try raises that amount by seekStep, up to SeekReserve.
+	// So repeated searches for peers that are gone, and strangers' searches, leave room for the first search for a peer
+	// that has only moved.
 	seekStep    = 3
 	SeekReserve = seekBurst / 2
 	// seekRefund tries are given back when the peer answers, so the search speeds up as it succeeds.

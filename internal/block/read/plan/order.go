@@ -36,8 +36,9 @@ func (p *Planner) tooBusy(r *Read, s *source, longest time.Duration) bool {
 	return longest < math.MaxInt64 && p.estimate(r, s).wait() > longest
 }
 
-// crowdQueue is the longest queue that a read joins in a crowd. The queue may be other people's and never
-// shorten, so a few readers at a time give in to it. Only a finished read is passed on, so one that has begun goes first.
+// crowdQueue is the longest queue that a read joins in a crowd. The queue may never shorten, so the limit grows as
+// the read waits, and a few readers at a time join it. A read that has begun gets a far higher limit, because only a
+// finished read can be lent to others.
 func (p *Planner) crowdQueue(r *Read) time.Duration {
 	longest := p.CrowdQueue + time.Duration(r.yielding*float64(p.now.Sub(r.began)))
 	if r.begun {
