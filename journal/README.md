@@ -103,6 +103,8 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Why adding a device takes the phrase](roster-phrase.md)
 - [Status: ask the holders, and only when someone looks](status-ask-on-demand.md)
 - [Building the eras](key-eras.md)
+- [Why records still carry the member's signature](dating-records.md)
+- [What a second pass over the roster found](roster-second-pass.md)
 - [Five years of roster in a laptop's memory](roster-five-years.md)
 - [Laptops settle, and colluders gain nothing by waiting](roster-weekly-settlements.md)
 

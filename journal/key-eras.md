@@ -9,7 +9,7 @@
 | **The key id carries its era, and a revocation rotates the policy** | Chosen. It reuses the rule that a key seals nothing until a final policy lists it. |
 
 A thief's likeliest move is to share the bucket with an accomplice, before or after the revocation. So renewing a shared policy by itself would hand over the new keys.
-The revocation shows the grants and asks. Until then the bucket takes no writes, and rewriting its policy exports no key of the new era. A private bucket renews at its next write.
+The revocation shows the grants and asks. Until then the bucket takes no writes, and rewriting its policy exports no key of the new era. A private bucket at first renewed only at its next write.
 
 Three traps, each now a test:
 
@@ -18,4 +18,4 @@ Three traps, each now a test:
 - A recovered device forgets the eras beyond its first roster. On real processes, one run in 14, such a device had a roster and no laptop answered it for 30 s. It had most likely knocked at a revoked device.
   Only a node that is admitted and caught up now gives a first roster, and a device introduces itself to any neighbour that does not know it.
 
-Records are still signed with the member's key. A device's signature would not date them, and seats already demand a majority that admits the writing device.
+Records are [still signed with the member's key](dating-records.md).

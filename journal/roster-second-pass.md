@@ -1,0 +1,41 @@
+# What a second pass over the roster found
+
+Each fault below is now a test that failed first, except the second hand-over, which was found by reading.
+
+## A waking laptop
+
+A laptop promises nothing after a sleep until it is caught up, so that a revoked device cannot write through seats that all slept. The rule was
+"two laptops hold nothing new, or 3 s have passed". On real processes over loopback no thief's write got through. On a virtual network both halves failed:
+
+- Laptops that wake together vouched for each other before an informed one, 400 ms away, had answered.
+- A laptop whose network returned after a minute was caught up after 3 s, having heard from nobody.
+
+Now it asks four homes, waits 750 ms after the first answer for the rest, and pulls from each that differs. With no answer it tries for ever. That costs
+nothing, since a write needs two homes anyway. Such a lone laptop still gives newcomers their first roster, or no cooperative could start.
+
+`keyroute device revoke` also said "Revoked" on a device that reached nobody. It now waits for a laptop to confirm, and says if none does.
+
+## A dead branch
+
+Laptops' weeks end at different times, so every proposed settlement is for a while three signatures short. Three colluders could hold two such back, and show them
+to a node that woke. It then anchored on a branch that the others never took, and stayed in week 3 of 6 after hearing everything.
+
+Dropping the anchor would let a past majority rewrite history. So a chain that misses the anchor counts if it is as long, and its last settlement also holds under the
+node's own electorate. "As long" and not "longer", or two halves that are both stuck would never meet.
+
+## Hand-overs
+
+Heirs were recorded by laptop alone. A hand-over could list other homes' laptops, which threw them out or took their say. A second hand-over of one home also forgot
+what the first heir had revoked. Both go away when the record is for a laptop and a keeper, since only the two keepers who voted can be affected.
+
+## An expulsion that never became final
+
+A test that an expelled member's space returns waited four minutes in vain, in three homes with weeks of 200 ms. Each vote brings a settlement with it, but a weekly
+one fell between the votes, and the laptops then wanted six seniors in a cooperative of five. Real people who vote a week apart would have met the same.
+Laptops now settle what the keepers of most homes have voted for. The blocks then went after 52 weeks, 161 s into the test.
+
+## Pasted text
+
+Saved again in the ways that editors and mail programs save text, invitations (24 variants), requests (23) and `config.json` (44) were all read rightly, or refused with the cause.
+A phrase with any note beside it was refused, even the text that set-up prints around it. Searching for 24 words with a good checksum would accept a wrong phrase once in 256 tries,
+so lines that hold a word of no phrase are dropped instead.
