@@ -88,6 +88,7 @@ type witnessAccessCmd struct {
 	Witness witnessFlags `embed:""`
 
 	Keyroute string        `required:"" type:"existingfile" placeholder:"BINARY" help:"The binary under test."`
+	From     string        `type:"existingfile" placeholder:"BINARY" help:"Found the cooperative with this earlier release, and upgrade it under load."`
 	Length   time.Duration `default:"20s" help:"How long the load goes on before and after each step."`
 	Seed     uint64        `default:"1" help:"Draws the keys, the requests, the grants, the faults and the order of the steps."`
 }
@@ -98,7 +99,7 @@ func (c *witnessAccessCmd) Run(ctx context.Context) error {
 		return err
 	}
 	cfg := witness.Config{Seed: c.Seed, Length: c.Length, HotRate: c.Witness.Hot, Progress: os.Stderr}
-	return c.Witness.conclude(witness.Access(ctx, c.Keyroute, logs, cfg))
+	return c.Witness.conclude(witness.Access(ctx, c.Keyroute, c.From, logs, cfg))
 }
 
 type witnessWatchCmd struct {

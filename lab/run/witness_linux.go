@@ -108,6 +108,8 @@ func (h harms) Do(a witness.Action, device int) error {
 		n.Wake()
 	case witness.Kill:
 		n.Kill()
+	case witness.Stop:
+		n.Stop()
 	case witness.Start:
 		return n.Start()
 	case witness.Wipe:

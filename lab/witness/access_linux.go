@@ -61,16 +61,16 @@ type town struct {
 }
 
 // Access has members share, revoke, expel and recover under load, while hosts are paused and killed. It uses only the
-// commands of docs/members.md, and S3.
-func Access(ctx context.Context, keyroute, logs string, cfg Config) (*Report, error) {
+// commands of docs/members.md, and S3. If from is set, the cooperative is founded and first used with that release.
+func Access(ctx context.Context, keyroute, from, logs string, cfg Config) (*Report, error) {
 	s, err := street.New(ctx, keyroute, logs)
 	if err != nil {
 		return nil, err
 	}
 	defer s.Close()
-	cfg.Epoch = time.Now()
+	cfg.Epoch, cfg.Old, s.Old = time.Now(), from != "", from
 	t := &town{Street: s, run: &run{Config: cfg, scene: "access", clients: map[int]*client.Client{}, written: map[string]bool{}}, shutOut: map[int]time.Duration{}}
-	t.load = &load{run: t.run, hotBuckets: len(owners)}
+	t.load, t.upgraded = &load{run: t.run, hotBuckets: len(owners)}, map[int]bool{}
 	if t.found(ctx); t.failure(ctx) != nil {
 		return nil, t.failure(ctx)
 	}
@@ -175,9 +175,16 @@ func (t *town) found(ctx context.Context) {
 		t.given("device "+device(caller), "", record.Writing)
 		t.connect(ctx, caller, caller%annsOther, device(caller), "")
 	}
+	for caller := range callers {
+		t.gateways, t.local = append(t.gateways, caller), append(t.local, caller)
+	}
+	t.clients[annsKey], t.clients[dansKey] = t.clients[ann], t.clients[dan]
 	for b, owner := range owners {
 		if t.failure(ctx) != nil {
 			return
+		}
+		if b == firstOpen && t.run.Old { // earlier releases cannot share with everyone
+			t.upgrade(ctx, nodes)
 		}
 		name := bucket("hot", b)
 		t.fail(street.Retry(ctx, func() error { return t.clients[owner].CreateBucket(ctx, name) }))
@@ -200,10 +207,32 @@ func (t *town) found(ctx context.Context) {
 		}
 		t.send(ctx, owner, t.load.put(t.load.newKey("hot", b), 1000))
 	}
-	for caller := range callers {
-		t.gateways, t.local = append(t.gateways, caller), append(t.local, caller)
+}
+
+// upgrade fills the buckets that are shared by name, and restarts every node with the program under test, in a random
+// order and under load. So the later steps change keys and grants that an earlier release made.
+func (t *town) upgrade(ctx context.Context, nodes []street.Object) {
+	t.load.hotBuckets = firstOpen
+	going, stop := context.WithCancel(ctx)
+	t.pending.Go(func() { t.load.offer(ctx, t.now(), func(time.Duration) bool { return going.Err() == nil }, "") })
+	pause(ctx, t.Length/2)
+	rng := t.random(upgrade)
+	for _, i := range rng.Perm(len(nodes)) {
+		name, from := nodes[i]["name"].(string), t.now()
+		t.logf("%s is upgraded", name)
+		t.fail(t.Upgrade(name))
+		t.must(ctx, name, "", "peers")
+		t.mu.Lock()
+		for caller, c := range t.clients {
+			t.upgraded[caller] = t.upgraded[caller] || c.Name == name
+		}
+		t.record.Faults = append(t.record.Faults, record.Fault{Do: upgrade, On: []string{name}, Start: from, End: t.now()})
+		t.mu.Unlock()
+		pause(ctx, seconds(rng, 0, 3))
 	}
-	t.clients[annsKey], t.clients[dansKey] = t.clients[ann], t.clients[dan]
+	stop()
+	t.pending.Wait()
+	t.load.hotBuckets = len(owners)
 }
 
 // play takes the five steps in a random order. Meanwhile the load, the faults and the changes of grants and keys go on.

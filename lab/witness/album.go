@@ -17,14 +17,19 @@ const (
 func albumKey(n int) string { return key("hot", 0, "many", n) }
 func film() string          { return key("hot", 0, "film", 0) }
 
-// fillAlbum stores many small objects in one bucket.
+// fillAlbum stores many small objects in one bucket, once in a run.
 func (s *storm) fillAlbum() {
+	if s.hasAlbum {
+		return
+	}
+	s.hasAlbum = true
 	deadline := s.now() + serviceWithin
-	each(s.gateways, len(s.gateways), func(place, g int) {
-		for n := place; n < albumKeys && s.clients[g] != nil; n += len(s.gateways) {
+	each(make([]struct{}, albumKeys), 4*len(s.local), func(n int, _ struct{}) {
+		if g := s.gateways[n%len(s.gateways)]; s.clients[g] != nil {
 			s.insist(s.ctx, deadline, noService, func() record.Op { return s.send(s.ctx, g, s.load.put(albumKey(n), leastSize)) })
 		}
 	})
+	s.together(s.ctx)
 }
 
 // album changes and lists that bucket from every gateway. It also overwrites an object that others are playing, so that

@@ -44,6 +44,11 @@ func (s *storm) bucketRaces() {
 		s.awaitListening(s.ctx, []int{g})
 		s.note(string(do)+"-gateway", []int{g}, from)
 	}
+	s.startRacers(strike)
+}
+
+// startRacers races buckets until the scene's end. Strike may be nil.
+func (s *storm) startRacers(strike striker) {
 	for n := range racers {
 		s.tasks.Go(func() { s.raceBuckets(s.ctx, n, func() bool { return s.now() < s.to }, strike) })
 	}

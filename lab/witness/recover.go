@@ -18,6 +18,8 @@ const (
 	unreadable    = "unreadable"
 	fewCopies     = "few_copies"
 	noSpare       = "no_spare"
+	notParked     = "not_parked"
+	notReported   = "sick_disk_not_reported"
 	plaintext     = "plaintext"
 	spoofed       = "spoof_accepted"
 	notSpread     = "not_spread"
@@ -41,13 +43,16 @@ type Recovery struct {
 	Copies   float64 `json:"two_homes_s"`
 	// Homes counts the live blocks in no home, one, two, and three or more.
 	Homes [4]int `json:"blocks_by_homes"`
+	// Parked counts the partitions with records that were seen parked during the scene.
+	Parked int `json:"parked,omitempty"`
 }
 
 // recover checks that the cooperative mends itself, with every fault undone and nobody's help.
 func (r *run) recover(ctx context.Context) {
 	healed := r.together(ctx)
 	since := func() float64 { return (r.together(ctx) - healed).Round(100 * time.Millisecond).Seconds() }
-	done := Recovery{Scene: r.scene}
+	done := Recovery{Scene: r.scene, Parked: r.parked}
+	r.parked = 0
 	// No request starts meanwhile, since reads would do the seats' work. One that drags on does not put off their deadline.
 	draining, drained := context.WithCancel(ctx)
 	go func() {
@@ -77,14 +82,17 @@ type seat struct {
 	Epoch     uint64
 	Seats     []string
 	Serving   bool
+	Parked    bool
 	Records   int
 	Digest    string
 }
 
 // seats returns every host's views, by partition.
-func (r *run) seats(ctx context.Context) map[int][]seat {
-	views := make([][]seat, len(r.hosts))
-	each(r.hosts, 16, func(i, d int) {
+func (r *run) seats(ctx context.Context) map[int][]seat { return r.seatsOf(ctx, r.hosts) }
+
+func (r *run) seatsOf(ctx context.Context, hosts []int) map[int][]seat {
+	views := make([][]seat, len(hosts))
+	each(hosts, 16, func(i, d int) {
 		if r.Devices[d].Dir != "" && !r.dark[d] {
 			_, _ = r.Devices[d].Control(ctx, http.MethodGet, "/v1/seats", &views[i]) // a silent seat does not agree
 			for j := range views[i] {

@@ -20,7 +20,8 @@ type scene struct {
 	prepare func(*storm)  // comes before the load, if set
 	lengths time.Duration // how many times Config.Length it lasts, if not once
 	expect  record.Expect
-	extra   func(*load) []stream // joins the contended load, if set
+	album   bool // the load also changes and lists a large bucket
+	races   bool // the load also makes and removes buckets
 }
 
 var scenes = []scene{
@@ -28,7 +29,7 @@ var scenes = []scene{
 	{name: "bedtime", play: (*storm).bedtime},
 	{name: "storm", play: (*storm).tempest},
 	{name: "buckets", play: (*storm).bucketRaces},
-	{name: "album", play: (*storm).tempest, prepare: (*storm).fillAlbum, extra: (*load).album},
+	{name: "album", play: (*storm).tempest, album: true},
 	{name: "empty-disk", play: (*storm).emptyDisk},
 	{name: "old-disk", play: (*storm).oldDisk},
 	{name: "full-disk", play: (*storm).fullDisk},
@@ -37,12 +38,15 @@ var scenes = []scene{
 	{name: "dead-disk", play: failingDisk(Break), prepare: (*storm).fitDisk, expect: record.Spared},
 	{name: "read-only-disk", play: failingDisk(ReadOnly), prepare: (*storm).fitDisk, expect: record.Spared},
 	{name: "garbled-disk", play: (*storm).garbledDisk, expect: record.Spared},
+	{name: "flaky-disk", play: (*storm).flakyDisk, prepare: (*storm).fitDisk, album: true, races: true},
+	{name: "tangle", play: (*storm).tangle, album: true, races: true, lengths: 2},
 	{name: "power-cut", play: (*storm).powerCut},
 	{name: "attack", play: (*storm).attack},
 	{name: "one-home", play: (*storm).oneHome},
 	{name: "copies-asleep", play: (*storm).copiesAsleep},
 	{name: "spares", play: (*storm).spares},
 	{name: "night", play: (*storm).night, lengths: 4},
+	{name: "bad-night", play: (*storm).badNight, album: true, races: true, lengths: 4},
 	{name: "dark-home", play: (*storm).darkHome},
 }
 
@@ -95,12 +99,13 @@ func Run(ctx context.Context, cfg Config) (*Report, error) {
 
 func (r *run) play(ctx context.Context, sc scene) {
 	s := &storm{run: r, ctx: ctx, rng: r.random("faults"), taken: map[int][]record.Fault{}}
+	var extra []stream
+	if sc.album {
+		s.fillAlbum()
+		extra = r.load.album()
+	}
 	if sc.prepare != nil {
 		sc.prepare(s)
-	}
-	var extra []stream
-	if sc.extra != nil {
-		extra = sc.extra(r.load)
 	}
 	r.Faults.Shape(true)
 	s.from = r.together(ctx)
@@ -109,6 +114,9 @@ func (r *run) play(ctx context.Context, sc scene) {
 	s.tasks.Go(func() {
 		r.load.offer(ctx, s.from, func(at time.Duration) bool { return at < s.to }, sc.expect, extra...)
 	})
+	if sc.races {
+		s.startRacers(nil)
+	}
 	sc.play(s)
 	s.tasks.Wait()
 }
@@ -186,6 +194,12 @@ func begin(ctx context.Context, cfg Config) (*run, error) {
 
 func (s *storm) tempest() { s.rage(1.5, pauses, kills, cuts) }
 
+// tangle is a storm in which hosts also stop politely and so hand their seats over, and a busy seat's disk goes back in time.
+func (s *storm) tangle() {
+	s.oldDisk()
+	s.rage(3, stops)
+}
+
 // upgrade restarts every device with the program under test, in a random order. Old and new do not talk, so many
 // requests are refused meanwhile.
 func (s *storm) upgrade() {
@@ -204,16 +218,6 @@ func (s *storm) upgrade() {
 		})
 	}
 	s.rage(4, pauses, kills)
-}
-
-// night closes nine lids in ten one by one, and opens them in another order. A third of the sleepers restart as they wake.
-func (s *storm) night() {
-	order := s.rng.Perm(len(s.hosts))[:len(s.hosts)*9/10]
-	for i, place := range order {
-		from, to := s.part(0.55*float64(i)/float64(len(order))), s.part(0.65+0.25*s.rng.Float64())
-		s.during("night", Sleep, pick(s.rng, []Action{Wake, Wake, Restart}), s.take(s.hosts[place:place+1], 1, from, to), from, to)
-	}
-	s.rage(6, pauses)
 }
 
 // bedtime closes 30% of the lids one by one, while some homes change address.

@@ -2,8 +2,11 @@ package witness
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
+
+	"keyroute.example/keyroute/lab/witness/record"
 )
 
 // sickDisk has one busy host's disk first spoil all its blocks, and then go away, while the host keeps running.
@@ -45,6 +48,9 @@ func failingDisk(how Action) func(*storm) {
 		if len(files) > 0 && s.machine() == 0 {
 			s.find(fewCopies, fmt.Sprintf("%d blocks of %v were not copied to a third home, such as %s", len(files), s.names(s.victim), files[0]))
 		}
+		if s.machine() == 0 {
+			s.checkReported()
+		}
 		s.pending.Wait()
 		if how == Stall {
 			s.apply(Unstall, s.victim)
@@ -54,6 +60,43 @@ func failingDisk(how Action) func(*storm) {
 		}
 		s.note(string(how), s.victim, from)
 	}
+}
+
+// checkReported demands that a member's keyroute status names the victim's disk as not working.
+func (s *storm) checkReported() {
+	var status struct {
+		Homes []struct {
+			Laptops []struct{ Name, Fault string }
+		}
+	}
+	_, err := s.Devices[s.local[0]].Control(s.ctx, http.MethodGet, "/v1/status", &status)
+	for _, home := range status.Homes {
+		for _, laptop := range home.Laptops {
+			if laptop.Fault != "" && slices.Contains(s.names(s.victim), laptop.Name) {
+				return
+			}
+		}
+	}
+	s.find(notReported, fmt.Sprintf("the status names no fault of %v (error: %v)", s.names(s.victim), err))
+}
+
+// flakyDisk has a busy seat's disk hang and come back several times in a storm, and then fail for good.
+func (s *storm) flakyDisk() {
+	s.taken[s.victim[0]] = []record.Fault{{Start: s.from, End: s.to}}
+	s.rage(3, pauses, kills, cuts)
+	for at := s.part(0.05); at < s.part(0.6); {
+		to := at + s.between(0.5, 12)
+		s.until(s.ctx, at)
+		s.apply(Stall, s.victim)
+		s.until(s.ctx, to)
+		s.apply(Unstall, s.victim)
+		at = to + s.between(0.5, 4)
+	}
+	s.apply(Break, s.victim)
+	s.until(s.ctx, s.to)
+	s.apply(Refit, s.victim)
+	s.apply(Start, s.victim)
+	s.note("flaky-disk", s.victim, s.from)
 }
 
 // among returns the blocks for which keep accepts the number of homes that have them, without the victim's copy.

@@ -147,6 +147,7 @@ var (
 		{1, midPut("kill-gateway", Kill, Start)},
 	}
 	kills = []harm{{3, onHosts("kill", Kill, Start, 0, 6)}}
+	stops = []harm{{1, onHosts("stop", Stop, Start, 2, 10)}}
 	cuts  = []harm{
 		{0.7, partition("partition", false)},
 		{0.7, partition("one-way-partition", true)},

@@ -45,6 +45,7 @@ const (
 	Freeze   Action = "freeze"    // freeze it, and keep its packets for when it wakes
 	Wake     Action = "wake"      // end either
 	Kill     Action = "kill"      // SIGKILL
+	Stop     Action = "stop"      // SIGTERM
 	Start    Action = "start"     // unless it is running
 	Wipe     Action = "wipe"      // kill it, and leave only its keys, roster and settings
 	Snapshot Action = "snapshot"  // copy its disk as a crash would leave it
@@ -128,6 +129,8 @@ type run struct {
 	blocks     map[string][]string // by key, the files of its version
 	raced      []string            // buckets that came and went
 	upgraded   map[int]bool
+	hasAlbum   bool
+	parked     int // partitions with records that were seen parked in this scene
 	recoveries []Recovery
 	broken     error // the first fault that could not be carried out
 }

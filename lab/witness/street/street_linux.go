@@ -36,12 +36,15 @@ func Address(port int) string { return fmt.Sprint("127.0.0.1:", port) }
 type Street struct {
 	*netem.Namespace
 	Dir string
+	// Old, if it is set before the founding, is an earlier release that the founders run until they are upgraded.
+	Old string
 
 	keyroute, logs string
 	life           context.Context // of the nodes
 	end            context.CancelFunc
 
 	mu      sync.Mutex
+	behind  map[string]bool // nodes that run Old
 	running map[string]*process.Process
 	started []started
 }
@@ -53,7 +56,7 @@ type started struct {
 
 // New returns an empty street, whose nodes end with ctx.
 func New(ctx context.Context, keyroute, logs string) (s *Street, err error) {
-	s = &Street{keyroute: keyroute, logs: logs, running: map[string]*process.Process{}}
+	s = &Street{keyroute: keyroute, logs: logs, behind: map[string]bool{}, running: map[string]*process.Process{}}
 	if s.Namespace, err = netem.NewNamespace(); err != nil {
 		return nil, err
 	}
@@ -77,6 +80,10 @@ func (s *Street) Close() {
 
 // Found provisions a cooperative with a threshold of three, and starts its nodes.
 func (s *Street) Found(ctx context.Context, seed uint64, members []Object, homes []string, nodes []Object) error {
+	s.behind[""] = s.Old != "" // which provisions
+	for _, node := range nodes {
+		s.behind[node["name"].(string)] = s.Old != ""
+	}
 	plan, _ := json.Marshal(Object{"seed": fmt.Sprint(seed), "threshold": 3, "members": members, "homes": homes, "nodes": nodes})
 	err := os.WriteFile(filepath.Join(s.Dir, "plan.json"), plan, 0o600)
 	if err == nil {
@@ -91,7 +98,13 @@ func (s *Street) Found(ctx context.Context, seed uint64, members []Object, homes
 }
 
 func (s *Street) prepare(ctx context.Context, node string, args ...string) *exec.Cmd {
-	cmd := exec.CommandContext(ctx, s.keyroute, args...)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	program := s.keyroute
+	if s.behind[node] {
+		program = s.Old
+	}
+	cmd := exec.CommandContext(ctx, program, args...)
 	cmd.Dir, cmd.Env = s.Dir, []string{"HOME=" + s.Dir, "KEYROUTE_DIR=" + filepath.Join(s.Dir, node), "GOMAXPROCS=1"}
 	return cmd
 }
@@ -167,6 +180,15 @@ func (s *Street) Signal(node string, signal syscall.Signal) {
 	default:
 		p.Signal(signal)
 	}
+}
+
+// Upgrade kills a node, and starts it with the program under test.
+func (s *Street) Upgrade(node string) error {
+	s.Signal(node, syscall.SIGKILL)
+	s.mu.Lock()
+	delete(s.behind, node)
+	s.mu.Unlock()
+	return s.Start(node)
 }
 
 // Crashes describes the nodes that have ended without being killed.
