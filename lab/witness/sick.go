@@ -66,7 +66,10 @@ func failingDisk(how Action) func(*storm) {
 func (s *storm) checkReported() {
 	var status struct {
 		Homes []struct {
-			Laptops []struct{ Name, Fault string }
+			Laptops []struct {
+				Name  string
+				Fault string `json:"disk_fault"`
+			}
 		}
 	}
 	_, err := s.Devices[s.local[0]].Control(s.ctx, http.MethodGet, "/v1/status", &status)

@@ -13,8 +13,7 @@ machines=("$@") peers='' homes='' nodes='' own=()
 hosts=$((3 * ($# - 1)))
 
 for ((i = 0; i < hosts; i++)); do
-	read -r address _ < <(getent ahostsv4 "${machines[1 + i / 3]}")
-	peers+=",\"$address:$((7500 + i))\"" homes+=",\"h$i\""
+	peers+=",\"${machines[1 + i / 3]}:$((7500 + i))\"" homes+=",\"h$i\""
 done
 
 # node NAME PLACE PORT FIELDS SETTINGS
