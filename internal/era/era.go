@@ -5,7 +5,6 @@
 package era
 
 import (
-	"crypto/hpke"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
+	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -54,7 +54,7 @@ func Begin(s *ledger.State, p phrase.Phrase, revoking identity.Key) (statement.S
 		case d.Revoked || d.Key == revoking:
 			e.Revoked++
 		default:
-			e.Wrapped[d.Key], err = wrap(d.Key, next.seed[:])
+			e.Wrapped[d.Key], err = seal.WrapTo(d.Key, wrapPurpose, next.seed[:])
 		}
 		if err != nil {
 			return statement.Statement{}, fmt.Errorf("the key of %s cannot be used, so revoke that device first: %w", d.Name, err)
@@ -63,29 +63,9 @@ func Begin(s *ledger.State, p phrase.Phrase, revoking identity.Key) (statement.S
 	return statement.NewEra(s.Cooperative(), p.Recovery(), member, e), nil
 }
 
-func wrap(to identity.Key, plain []byte) ([]byte, error) {
-	public, err := to.X25519()
-	if err != nil {
-		return nil, err
-	}
-	recipient, err := hpke.NewDHKEMPublicKey(public)
-	if err != nil {
-		return nil, err
-	}
-	return hpke.Seal(recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(wrapPurpose), plain)
-}
-
 // unwrap opens the link that an era holds for a device.
 func unwrap(e *statement.Era, device identity.Secret) (link, error) {
-	private, err := device.X25519()
-	if err != nil {
-		return link{}, err
-	}
-	recipient, err := hpke.NewDHKEMPrivateKey(private)
-	if err != nil {
-		return link{}, err
-	}
-	seed, err := hpke.Open(recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(wrapPurpose), e.Wrapped[device.Key()])
+	seed, err := seal.UnwrapWith(device, wrapPurpose, e.Wrapped[device.Key()])
 	if err != nil || len(seed) != len(link{}.seed) || (link{e.Number, [32]byte(seed)}).secret().Key() != e.Key {
 		return link{}, errors.New("the era holds no key for this device")
 	}

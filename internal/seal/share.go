@@ -128,6 +128,15 @@ func importKeys(plain []byte) (*Bucket, error) {
 }
 
 func wrap(to identity.Key, purpose string, bucket [16]byte, plain []byte) ([]byte, error) {
+	return WrapTo(to, purpose+string(bucket[:]), plain)
+}
+
+func (m Member) unwrap(purpose string, bucket [16]byte, wrapped []byte) ([]byte, error) {
+	return UnwrapWith(m.secret, purpose+string(bucket[:]), wrapped)
+}
+
+// WrapTo encrypts plain with HPKE, so that it opens only with the key's secret and for the same purpose.
+func WrapTo(to identity.Key, purpose string, plain []byte) ([]byte, error) {
 	public, err := to.X25519()
 	if err != nil {
 		return nil, err
@@ -136,11 +145,12 @@ func wrap(to identity.Key, purpose string, bucket [16]byte, plain []byte) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	return hpke.Seal(recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), append([]byte(purpose), bucket[:]...), plain)
+	return hpke.Seal(recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(purpose), plain)
 }
 
-func (m Member) unwrap(purpose string, bucket [16]byte, wrapped []byte) ([]byte, error) {
-	private, err := m.secret.X25519()
+// UnwrapWith reverses WrapTo.
+func UnwrapWith(secret identity.Secret, purpose string, wrapped []byte) ([]byte, error) {
+	private, err := secret.X25519()
 	if err != nil {
 		return nil, err
 	}
@@ -148,7 +158,7 @@ func (m Member) unwrap(purpose string, bucket [16]byte, wrapped []byte) ([]byte,
 	if err != nil {
 		return nil, err
 	}
-	plain, err := hpke.Open(recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), append([]byte(purpose), bucket[:]...), wrapped)
+	plain, err := hpke.Open(recipient, hpke.HKDFSHA256(), hpke.ChaCha20Poly1305(), []byte(purpose), wrapped)
 	if err != nil {
 		return nil, ErrForged
 	}
