@@ -218,6 +218,18 @@ func TestUpgradeOneNodeAtATime(t *testing.T) {
 		again.setUp("recover", "--phrase-file", ann.phrase, "--s3", "127.0.0.1:0", v.laptops[1].run("ticket"))
 		again.start()
 		again.holdsExactly(*album, want)
+
+		// Ann's first device is stolen in the middle of an upload. The release's policy and records are of era 0.
+		want["across"], want["era 1"] = film[:100_000], []byte("under the new key")
+		across := ann.beginUpload(*album, "across", want["across"])
+		again.prints("may read and write album", "device", "revoke", ann.name, "--phrase-file", ann.phrase)
+		ann.kill()
+		_, err = again.s3().CompleteMultipartUpload(ctx, across)
+		coop.Must(t, err)
+		coop.Eventually(t, refusalLimit, func() error { return bob.put(bobs, "era 1", want["era 1"]) })
+		bob.holdsExactly(bobs, want)
+		again.kill()
+		ann.recovered("from-the-phrase").holdsExactly(*album, want)
 	})
 }
 
