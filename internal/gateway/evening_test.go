@@ -74,7 +74,7 @@ func (s *street) open(ctx context.Context, homes, laptops, gateways int) {
 		d, line := roster.Device{Key: fixture.SecretOf(i).Key(), Member: member.Key()}, homes+i-laptops
 		if i < laptops {
 			line = i % homes
-			d.Home, d.Capacity, d.Weight = rostertest.Home(line), 1<<30, 1<<30
+			d.Home, d.Capacity, d.Weight = rostertest.Home(line), 1<<30, 300e9
 		}
 		admitted, devices = append(admitted, d), append(devices, s.net.Add(d.Key, lines[line]))
 	}
