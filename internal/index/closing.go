@@ -78,15 +78,30 @@ func (c *Client) Contents(ctx context.Context, bucket Bucket, policy Record, che
 	}
 }
 
-// Decide implements Index. An outcome that an earlier proposal has left is proposed again in place of this one.
+// Decide implements Index.
 func (c *Client) Decide(ctx context.Context, bucket Bucket, closing Closing, deleted bool, generation uint64) (bool, error) {
+	var consent []byte
+	if deleted {
+		if c.member == nil || c.member.Key() != bucket.Owner {
+			return false, ErrDenied
+		}
+		consent = closing.Consent(*c.member, bucket.ID())
+	}
+	return c.propose(ctx, bucket, closing, consent, generation)
+}
+
+// propose reports whether the verdict that is chosen deletes the bucket. An outcome that an earlier proposal has
+// left is proposed again in place of this one.
+func (c *Client) propose(ctx context.Context, bucket Bucket, closing Closing, consent []byte, generation uint64) (bool, error) {
 	for wait, began := time.Duration(0), time.Now(); time.Since(began) < quorum.Patience; {
-		reserved, err := c.Reserve(ctx, bucket, closing.VerdictName())
+		deleted := len(consent) > 0
+		reserved, err := c.reserve(ctx, wire.ReserveRequest{Bucket: bucket, Name: closing.VerdictName(), Deletes: deleted})
+		if earlier := reserved.Replaces; !earlier.Entry.Version.IsZero() && earlier.Deletes() != deleted {
+			consent = earlier.Entry.Summary // a promise is for one outcome, so the other needs new ones
+			continue
+		}
 		if err == nil {
-			if !reserved.Replaces.Entry.Version.IsZero() {
-				deleted = reserved.Replaces.Deletes()
-			}
-			_, err = c.Put(ctx, bucket, closing.Verdict(reserved.Version, deleted), generation)
+			_, err = c.Put(ctx, bucket, closing.Verdict(reserved.Version, consent), generation)
 		}
 		if err == nil {
 			c.verdicts.Add(closingOf{bucket, closing}, deleted)
@@ -146,8 +161,8 @@ func (c *Client) learnVerdict(ctx context.Context, bucket Bucket, closing Closin
 	if !overdue {
 		return false, nil
 	}
-	if _, err = c.Decide(ctx, bucket, closing, false, lookup.Generation); errors.Is(err, ErrDenied) {
-		return false, nil // a guest who may only read has met a verdict to delete, and must ask again whether it is chosen
+	if _, err = c.propose(ctx, bucket, closing, lookup.Record.Entry.Summary, lookup.Generation); errors.Is(err, ErrDenied) {
+		return false, nil // the seats hold another outcome by now, or guests have used up their attempts
 	}
 	return err == nil, err
 }

@@ -20,8 +20,12 @@ type promised = quorum.Result[wire.ReserveReply]
 
 // Reserve implements Index.
 func (c *Client) Reserve(ctx context.Context, bucket Bucket, name Name) (Reservation, error) {
+	return c.reserve(ctx, wire.ReserveRequest{Bucket: bucket, Name: name})
+}
+
+func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest) (Reservation, error) {
 	version := Version{Tie: rand.Uint64()}
-	result, err := c.promise(ctx, bucket, name, version)
+	result, err := c.promise(ctx, q, version)
 	if err != nil {
 		return Reservation{}, err
 	}
@@ -30,13 +34,13 @@ func (c *Client) Reserve(ctx context.Context, bucket Bucket, name Name) (Reserva
 	}
 	// Seats differ if one has missed a write, or writers race. A majority must promise the same version.
 	if len(ticketOf(result, version).Signatures) < result.Config.Majority() {
-		if result, err = c.promise(ctx, bucket, name, version); err != nil {
+		if result, err = c.promise(ctx, q, version); err != nil {
 			return Reservation{}, err
 		}
 	}
 	reservation := Reservation{Version: version, Policy: result.Policy, Generation: result.Config.Generation}
-	if name.Guarded() {
-		if reservation.Replaces, err = c.replaced(ctx, bucket, name, result); err != nil {
+	if q.Name.Guarded() {
+		if reservation.Replaces, err = c.replaced(ctx, q.Bucket, q.Name, result); err != nil {
 			return Reservation{}, err
 		}
 	}
@@ -44,13 +48,13 @@ func (c *Client) Reserve(ctx context.Context, bucket Bucket, name Name) (Reserva
 	return reservation, nil
 }
 
-func (c *Client) promise(ctx context.Context, bucket Bucket, name Name, version Version) (promised, error) {
-	key := record.Key{Bucket: bucket.ID(), Name: name}
+func (c *Client) promise(ctx context.Context, q wire.ReserveRequest, version Version) (promised, error) {
+	key := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}
+	q.Version = version
 	return quorum.Round[wire.ReserveRequest, wire.ReserveReply]{
-		Method: wire.Reserve, Partition: key.Bucket.Partition(),
-		Body: wire.ReserveRequest{Bucket: bucket, Name: name, Version: version},
+		Method: wire.Reserve, Partition: key.Bucket.Partition(), Body: q,
 		Valid: func(seat identity.Key, epoch uint64, reply wire.ReserveReply) bool {
-			promise := wire.Promise{Epoch: epoch, Device: c.device, Key: key, Version: Version{Counter: reply.Counter, Tie: version.Tie}}
+			promise := wire.Promise{Epoch: epoch, Device: c.device, Key: key, Version: Version{Counter: reply.Counter, Tie: version.Tie}, Deletes: q.Deletes}
 			return (version.Counter == 0 || reply.Counter == version.Counter) && promise.SignedBy(seat, reply.Signature)
 		},
 	}.Run(ctx, c.directory)
@@ -60,7 +64,7 @@ func ticketOf(result promised, version Version) wire.Ticket {
 	t := wire.Ticket{Epoch: result.Config.Epoch, Signatures: map[uint8]identity.Signature{}}
 	for _, a := range result.Answers {
 		if a.Body.Counter == version.Counter {
-			t.Signatures[uint8(slices.Index(result.Config.Keys(), a.Seat))] = a.Body.Signature //nolint:gosec // five seats at most
+			t.Signatures[uint8(slices.Index(result.Config.Keys(), a.Seat))] = a.Body.Signature //nolint:gosec // seat.Wardens at most
 		}
 	}
 	return t
@@ -128,7 +132,7 @@ func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item, guar
 			if guarded {
 				return result, ErrOutranked // the new epoch may have another record than the one that was read
 			}
-			again, err := c.promise(ctx, bucket, item.Key.Name, item.Version)
+			again, err := c.promise(ctx, wire.ReserveRequest{Bucket: bucket, Name: item.Key.Name}, item.Version)
 			if err != nil {
 				return result, err
 			}
@@ -182,6 +186,6 @@ func (c *Client) keepPermit(bucket BucketID, policy record.Signed) {
 		return i >= 0
 	}
 	if closing := policy.Record.Closing; !keep(policy.Issued, PolicyName) && closing != nil {
-		keep(policy.Keepers, closing.VerdictName())
+		keep(policy.Readers, closing.VerdictName())
 	}
 }

@@ -66,12 +66,16 @@ func TestAReaderEndsADeletionThatWasCutOffBeforeItsVerdict(t *testing.T) {
 }
 
 func TestAReaderLearnsOfADeletionThatWasCutOffAfterItsVerdict(t *testing.T) {
-	for name, rival := range map[string]bool{"alone": false, "with a rival that was cut off too": true} {
+	for _, name := range []string{"alone", "with a rival that was cut off too", "in a later epoch"} {
 		t.Run(name, func(t *testing.T) {
 			inStreet(t, func(s street, owner *object.Gateway) {
 				reader, _, shared := s.reader(owner)
 				id, closing := s.cutOffAfterVerdict()
-				if rival {
+				switch name {
+				case "in a later epoch":
+					s.Hosts[0].Start()
+					time.Sleep(time.Minute)
+				case "with a rival that was cut off too":
 					_, err := s.Gateway("owner").Reserve(s.t.Context(), id, closing.VerdictName())
 					want(s.t, err, nil)
 				}

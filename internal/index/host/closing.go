@@ -45,29 +45,24 @@ func (r *request) contents(ctx context.Context, q wire.ContentsRequest) (live []
 	return live, err
 }
 
-// vetReader decides whether a guest who may only read gets a promise for a verdict. Such a guest can only propose to
-// keep the bucket, which is safe if a majority held no verdict to delete it when they promised.
-//
-// If this seat does hold one, the guest must learn it through chosen. A higher reservation prevents that, and its
-// proposer may never return. A new epoch ends all reservations.
-func (r *request) vetReader(tx *store.Tx, bucket record.Bucket, key record.Key, reserved record.Version) error {
-	if !key.Name.IsVerdict() || r.admit(tx, bucket, key.Bucket, true) == nil {
+// vetReader decides whether a guest who may only read gets a promise for a verdict. Such a guest is not trusted to
+// follow Paxos, so a seat promises only for the outcome that it holds, and to keep the bucket if it holds none. Once
+// one outcome is chosen, no majority promises for the other.
+func (r *request) vetReader(tx *store.Tx, q wire.ReserveRequest) error {
+	id := q.Bucket.ID()
+	if !q.Name.IsVerdict() || r.admit(tx, q.Bucket, id, true) == nil {
 		return nil
 	}
-	held := tx.Get(key)
-	verdict, _ := record.Decode(held.Body) // there may be none
-	switch {
-	case key.Name != r.policyOf(tx, key.Bucket).closing.VerdictName():
+	held, _ := record.Decode(tx.Get(record.Key{Bucket: id, Name: q.Name}).Body) // there may be none
+	if q.Name != r.policyOf(tx, id).closing.VerdictName() || q.Deletes != held.Record.Deletes() {
 		return refusal(wire.Denied)
-	case !verdict.Record.Deletes():
-		return nil
-	case reserved.Compare(held.Version) > 0:
-		return errNeedsEpoch
 	}
-	return refusal(wire.Denied)
+	return nil
 }
 
 // chosen does for a verdict that this seat holds what a put would do: it accepts it, unless it is outranked.
+// A verdict of an earlier epoch must be proposed again: a higher one may lie on a host that has lost its seat, and
+// the reservations that would show it have ended.
 func (r *request) chosen(ctx context.Context, q wire.ChosenRequest) (none struct{}, err error) {
 	if err := r.read(ctx, q.Bucket, func(*store.Tx, record.BucketID) {}); err != nil {
 		return none, err
@@ -77,7 +72,7 @@ func (r *request) chosen(ctx context.Context, q wire.ChosenRequest) (none struct
 		if err := r.enter(tx, tx.State().Writable(r.Self)); err != nil {
 			return err
 		}
-		if tx.Get(key).Version != q.Version || r.highest(tx, key) != q.Version {
+		if q.Version.Epoch() != r.head.Epoch || tx.Get(key).Version != q.Version || r.highest(tx, key) != q.Version {
 			return refusal(wire.Rejected)
 		}
 		return nil

@@ -23,8 +23,8 @@ func (w write) guarded() bool {
 	return w.item.Key.Name.Guarded() && !(w.item.Key.Name == record.PolicyName && w.signed.Record.Entry.Deleted)
 }
 
-// needsGrant reports whether the sender must be allowed to write. A reader may write back, and may keep a bucket.
-func (w write) needsGrant() bool { return w.Holder == nil && !w.signed.Record.Keeps() }
+// needsGrant reports whether the sender must be allowed to write. A reader may write back, and may propose a verdict.
+func (w write) needsGrant() bool { return w.Holder == nil && !w.item.Key.Name.IsVerdict() }
 
 func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutReply, err error) {
 	claimed, err := record.Decode(q.Body)
@@ -88,7 +88,7 @@ func (r *request) checkTicket(config seat.Config, w write) error {
 	if w.Ticket.Epoch != config.Epoch {
 		return refusal(wire.Stale)
 	}
-	promise := wire.Promise{Epoch: config.Epoch, Device: r.from, Key: w.item.Key, Version: w.item.Version}
+	promise := wire.Promise{Epoch: config.Epoch, Device: r.from, Key: w.item.Key, Version: w.item.Version, Deletes: w.signed.Record.Deletes()}
 	signers := 0
 	for i, s := range config.Seats {
 		if signature, ok := w.Ticket.Signatures[uint8(i)]; ok && signers < config.Majority() && promise.SignedBy(s.Key, signature) {

@@ -13,13 +13,13 @@ import (
 	"keyroute.example/keyroute/internal/wake"
 )
 
-// guestProposals bounds the attempts at one verdict that guests may make. One who could outrank the owner for
+// guestProposals bounds the attempts at one verdict that guests may make in an epoch. One who could outrank the owner for
 // ever would put off their own revocation.
 const guestProposals = 32
 
 const rosterPoll = 20 * time.Millisecond
 
-var errNeedsEpoch = errors.New("the request can succeed only in a new epoch")
+var errTermUsedUp = errors.New("the name has no counter left in this epoch")
 
 // reserve is the first round of a write. A write that fails may still lie on one seat and spread later. But
 // its version was reserved on a majority, so each write that begins afterwards is given a higher one.
@@ -38,7 +38,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	// A reservation that is redeemed while this request looks at the store must be seen in one of the two.
 	before := r.promises.reservation(r.partition, r.head.Epoch, key)
 	err = r.view(ctx, q.Bucket, !q.Name.IsVerdict(), func(tx *store.Tx, _ record.BucketID) error {
-		if err := r.vetReader(tx, q.Bucket, key, before); err != nil {
+		if err := r.vetReader(tx, q); err != nil {
 			return err
 		}
 		device, _ := r.Roster.Current().Device(r.from)
@@ -49,12 +49,15 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 		known := higher(before, tx.Get(key).Version)
 		return r.promises.raise(r.partition, r.head.Epoch, key, func(reserved record.Version) (record.Version, error) {
 			highest := higher(known, reserved)
+			if q.Name.IsVerdict() && highest.Epoch() < r.head.Epoch {
+				highest = record.Version{} // so that guestProposals counts anew
+			}
 			next, ok := record.NextCounter(highest.Counter, r.head.Epoch, floor)
 			switch {
 			case version.Counter == 0 && highest.Tie == version.Tie && !highest.IsZero():
 				version = highest // the request has come twice, or after its own write
 			case !ok:
-				return version, errNeedsEpoch // the name has no counter left
+				return version, errTermUsedUp
 			case version.Counter == 0:
 				version.Counter = next
 			case !record.Reaches(version.Counter, next):
@@ -69,20 +72,20 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 			return version, nil
 		})
 	})
-	if errors.Is(err, errNeedsEpoch) {
+	if errors.Is(err, errTermUsedUp) {
 		return reply, r.endEpoch(r.partition, r.head.Epoch)
 	}
 	if err != nil {
 		return reply, err
 	}
-	promise := wire.Promise{Epoch: r.head.Epoch, Device: r.from, Key: key, Version: version}
+	promise := wire.Promise{Epoch: r.head.Epoch, Device: r.from, Key: key, Version: version, Deletes: q.Deletes}
 	reply.Counter, reply.Signature = version.Counter, promise.Sign(r.Secret)
 	if !q.Name.Guarded() {
 		return reply, nil
 	}
 	// A lower version may have been let in just before the promise. An update waits for its commit.
 	return reply, r.update(func(tx *store.Tx) error {
-		if err := r.vetReader(tx, q.Bucket, key, record.Version{}); err != nil {
+		if err := r.vetReader(tx, q); err != nil {
 			return err
 		}
 		held := tx.Get(key)

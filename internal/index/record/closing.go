@@ -1,6 +1,13 @@
 package record
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"slices"
+
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const consentPurpose = "keyroute index consent v1"
 
 // Closing marks a policy whose bucket may be about to be deleted. The record under its VerdictName decides.
 type Closing struct {
@@ -21,21 +28,28 @@ func (n Name) Guarded() bool { return [8]byte(n[:8]) == [8]byte{} }
 // IsVerdict reports whether the name is that of a verdict.
 func (n Name) IsVerdict() bool { return n.Guarded() && n != PolicyName }
 
-// Verdict is the record that proposes an outcome. As a tombstone it is no part of the bucket's contents, has room
-// past a full quota, and expires.
-func (c Closing) Verdict(version Version, deleted bool) Record {
-	entry := Entry{Name: c.VerdictName(), Version: version, Deleted: true}
-	if deleted {
-		entry.Summary = []byte{1}
-	}
-	return Record{Entry: entry}
+// Consent is the owner's signature that it has seen the closing bucket empty. Others who propose the deletion copy it.
+func (c Closing) Consent(owner identity.Secret, id BucketID) []byte {
+	name := c.VerdictName()
+	signature := owner.Sign(consentPurpose, slices.Concat(id[:], name[:]))
+	return signature[:]
+}
+
+// Verdict is the record that proposes an outcome: with the owner's consent to delete the bucket, and with none to
+// keep it. As a tombstone it is no part of the bucket's contents, and has room past a full quota.
+func (c Closing) Verdict(version Version, consent []byte) Record {
+	return Record{Entry: Entry{Name: c.VerdictName(), Version: version, Deleted: true, Summary: consent}}
 }
 
 // Deletes reports whether the record is a verdict that its bucket is deleted.
 func (r Record) Deletes() bool { return r.Entry.Name.IsVerdict() && len(r.Entry.Summary) > 0 }
 
-// Keeps reports whether the record is a verdict that its bucket stays, and holds nothing else. It is the only
-// record that a guest who may just read can write.
-func (r Record) Keeps() bool {
-	return r.Entry.Name.IsVerdict() && r.Entry.Deleted && len(r.Entry.Summary)+len(r.Detail)+len(r.Uploads) == 0
+// isTrueVerdict reports whether the record is just what Verdict makes, with a consent that the owner has signed.
+func (s Signed) isTrueVerdict(id BucketID) bool {
+	entry := s.Record.Entry
+	if !entry.Deleted || len(s.Record.Detail)+len(s.Record.Uploads) > 0 {
+		return false
+	}
+	return len(entry.Summary) == 0 || len(entry.Summary) == signatureSize &&
+		s.Owner().Verify(consentPurpose, slices.Concat(id[:], entry.Name[:]), identity.Signature(entry.Summary))
 }

@@ -17,7 +17,7 @@ const (
 	firstFormat   = 0x87 // starts an array of seven
 	recordPurpose = "keyroute index record v1"
 	permitPurpose = "keyroute index permit v1"
-	keepPurpose   = "keyroute index keep permit v1"
+	readerPurpose = "keyroute index reader permit v1"
 	signatureSize = len(identity.Signature{})
 	// maxCounter leaves room above any valid counter for the next writes.
 	maxCounter = 1<<64 - epochUnit
@@ -39,7 +39,7 @@ type fields struct {
 	Permit     *Permit      `cbor:"12,keyasint,omitempty"`
 	Issued     []Permit     `cbor:"13,keyasint,omitempty"`
 	Closing    *Closing     `cbor:"20,keyasint,omitempty"`
-	Keepers    []Permit     `cbor:"21,keyasint,omitempty"`
+	Readers    []Permit     `cbor:"21,keyasint,omitempty"`
 }
 
 // ErrTooLarge is returned for a record over MaxSize, MaxSummary or MaxUploads.
@@ -67,9 +67,9 @@ type Signed struct {
 	Permit     *Permit      // nil if the writer is the owner
 	Issued     []Permit     // in a policy, one for each member who may write
 	Signature  identity.Signature
-	// Keepers, in a closing policy, has a permit for each member who may only read. It is good only for the
-	// verdict that keeps the bucket.
-	Keepers []Permit `cbor:"-"`
+	// Readers, in a closing policy, has a permit for each member who may only read. It is good only for the
+	// closing's verdict.
+	Readers []Permit `cbor:"-"`
 }
 
 // Owner is the member whose bucket a verified record is in.
@@ -90,14 +90,14 @@ func Sign(secret identity.Secret, bucket Bucket, r Record, generation uint64, pe
 			s.Issued = append(s.Issued, Permit{Member: grant.Member, Issuer: s.Writer, Signature: signature})
 		} else if r.Closing != nil {
 			name := r.Closing.VerdictName()
-			signature := secret.Sign(keepPurpose, slices.Concat(id[:], grant.Member[:], name[:]))
-			s.Keepers = append(s.Keepers, Permit{Member: grant.Member, Issuer: s.Writer, Signature: signature})
+			signature := secret.Sign(readerPurpose, slices.Concat(id[:], grant.Member[:], name[:]))
+			s.Readers = append(s.Readers, Permit{Member: grant.Member, Issuer: s.Writer, Signature: signature})
 		}
 	}
 	body := append([]byte{format}, codec.Marshal(fields{
 		Name: r.Entry.Name, Version: r.Entry.Version, Deleted: r.Entry.Deleted, Summary: r.Entry.Summary,
 		Detail: r.Detail, Uploads: r.Uploads, Grants: r.Grants, Floor: r.Floor, Closing: r.Closing,
-		Generation: generation, Salt: s.Salt, Writer: s.Writer, Permit: permit, Issued: s.Issued, Keepers: s.Keepers,
+		Generation: generation, Salt: s.Salt, Writer: s.Writer, Permit: permit, Issued: s.Issued, Readers: s.Readers,
 	})...)
 	signature := secret.Sign(recordPurpose, slices.Concat(id[:], body))
 	item := Item{Key: Key{Bucket: id, Name: r.Entry.Name}, Version: r.Entry.Version, Body: append(body, signature[:]...)}
@@ -121,7 +121,7 @@ func Decode(body []byte) (s Signed, err error) {
 		entry := Entry{Name: f.Name, Version: f.Version, Deleted: f.Deleted, Summary: f.Summary}
 		s = Signed{
 			Record:     Record{Entry: entry, Detail: f.Detail, Uploads: f.Uploads, Grants: f.Grants, Floor: f.Floor, Closing: f.Closing},
-			Generation: f.Generation, Salt: f.Salt, Writer: f.Writer, Permit: f.Permit, Issued: f.Issued, Keepers: f.Keepers,
+			Generation: f.Generation, Salt: f.Salt, Writer: f.Writer, Permit: f.Permit, Issued: f.Issued, Readers: f.Readers,
 			Signature: identity.Signature(body[end:]),
 		}
 	default:
@@ -149,13 +149,15 @@ func Verify(item Item) (Signed, error) {
 	permits := func(p *Permit) bool {
 		terms := slices.Concat(id[:], p.Member[:])
 		return p.Covers(s.Writer) && owns(p.Issuer) && (p.Issuer.Verify(permitPurpose, terms, p.Signature) ||
-			s.Record.Keeps() && p.Issuer.Verify(keepPurpose, append(terms, item.Key.Name[:]...), p.Signature))
+			item.Key.Name.IsVerdict() && p.Issuer.Verify(readerPurpose, append(terms, item.Key.Name[:]...), p.Signature))
 	}
 	switch {
 	case s.Permit == nil && !owns(s.Writer):
 		return s, errors.New("the record's writer is not the bucket's owner")
 	case s.Permit != nil && !permits(s.Permit):
 		return s, errors.New("the record's writer has no permit from the bucket's owner")
+	case item.Key.Name.IsVerdict() && !s.isTrueVerdict(id):
+		return s, errors.New("the record is no verdict, or lacks the owner's consent")
 	case !s.Writer.Verify(recordPurpose, message(id, item.Body), s.Signature):
 		return s, errors.New("the record's signature is forged")
 	}

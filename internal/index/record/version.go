@@ -41,6 +41,9 @@ func (v Version) Writes() uint64 {
 	return v.Counter % (1 << writeBits)
 }
 
+// Epoch is the one in which the version was reserved.
+func (v Version) Epoch() uint64 { return v.Counter / epochUnit }
+
 func term(counter uint64) uint64 { return counter >> writeBits << writeBits }
 
 // NextCounter is the counter that follows last in an epoch, in a bucket with the given floor. It fails if

@@ -20,8 +20,8 @@ var (
 // Contents names the first MaxLive live records after a name.
 var Contents = quorum[ContentsRequest, []record.Name](rpc.Method{ID: 46, Name: "index.contents", Access: rpc.Members, ReadOnly: true})
 
-// Chosen is answered only by a seat that holds the verdict and has reserved no higher version. Once a majority has
-// answered, every later proposal has the same outcome.
+// Chosen is answered only by a seat that holds the verdict, of its own epoch, and has reserved no higher version.
+// Once a majority has answered, every later proposal has the same outcome.
 var Chosen = quorum[ChosenRequest, struct{}](rpc.Method{ID: 39, Name: "index.chosen", Access: rpc.Members, ReadOnly: true})
 
 // ChosenRequest names one version of a verdict.
@@ -36,6 +36,7 @@ type ReserveRequest struct {
 	Bucket  record.Bucket  `cbor:"1,keyasint,omitzero"`
 	Name    record.Name    `cbor:"2,keyasint,omitzero"`
 	Version record.Version `cbor:"3,keyasint,omitzero"` // with a zero counter, the seat chooses one
+	Deletes bool           `cbor:"4,keyasint,omitzero"` // it is for a verdict that the bucket is deleted
 }
 
 // ReserveReply is a seat's promise to reserve only higher versions for the rest of its epoch.
@@ -51,6 +52,7 @@ type Promise struct {
 	Device  identity.Key   `cbor:"2,keyasint"`
 	Key     record.Key     `cbor:"3,keyasint"`
 	Version record.Version `cbor:"4,keyasint"`
+	Deletes bool           `cbor:"5,keyasint,omitzero"`
 }
 
 const promisePurpose = "keyroute index promise v1"
