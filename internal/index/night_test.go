@@ -91,6 +91,22 @@ func TestAnyOneCarrierStartsAParkedPartition(t *testing.T) {
 	})
 }
 
+func TestInASmallerCooperativeEveryLaptopAwakeBecomesACarrier(t *testing.T) {
+	play(t, indextest.Options{Homes: 15, Laptops: 2, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		owls := append([]*indextest.Host{s.Hosts[10], s.Hosts[12], s.Hosts[14], s.Hosts[16]}, s.Hosts[:4]...) // six homes
+		s.bedtime(owls...)
+		s.put("a", "at night")
+		owls[0].Sleep()
+		time.Sleep(time.Minute)
+		for _, h := range owls[1:] {
+			if st := h.Server.Store.Status(s.Bucket.Partition()); !st.Config.Carries(st.Sum) {
+				s.t.Errorf("a laptop of home %d has %+v in %+v", h.Home, st.Sum, st.Config)
+			}
+		}
+	})
+}
+
 func TestALyingWardenNeitherEmptiesACarrierNorSeatsEmptyHosts(t *testing.T) {
 	play(t, large, func(s scene) {
 		carriers, p := s.park(), s.Bucket.Partition()

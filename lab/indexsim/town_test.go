@@ -82,6 +82,21 @@ func TestTownBursts(t *testing.T) {
 	}
 }
 
+// Most partitions of a small cooperative are empty, and a new bucket may fall in any of them. The figure is the share
+// that refuse a first write.
+func TestTownNewBuckets(t *testing.T) {
+	for name, sizes := range map[string][]int{"large": largeTown, "medium": slices.Repeat(smallTown, 2), "small": smallTown} {
+		t.Run(name, func(t *testing.T) {
+			all := townTrials(t, func(t *testing.T, seed uint64) []tally {
+				w := newTown(t, seed, sizes, *townParts, 0)
+				lids := closing(rand.New(rand.NewPCG(seed, 0)), len(w.Hosts), 0.7, 3*time.Minute)
+				return w.play(lids, 190*time.Second, 190*time.Second, true)
+			})
+			t.Logf("%.2f%% of %d empty partitions refuse", refusals(all, always), *townSeeds**townParts)
+		})
+	}
+}
+
 // Two days go by unmeasured, in which hosts learn what they can of their habits.
 func TestTownWeek(t *testing.T) {
 	const unmeasured = 2

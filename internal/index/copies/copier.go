@@ -77,11 +77,11 @@ func (s *Copier) lane(p uint16) *lane {
 }
 
 // CatchUp merges a seat's records into this host's, in the background. It calls gained if that brought any.
-// A warden takes a carrier's records instead.
+// While the partition is parked, it takes a carrier's records instead.
 func (s *Copier) CatchUp(from identity.Key, st store.Status, theirs record.Sum, gained func()) {
 	mode, wanted := Merge, st.Config.Has(from) && (!s.Crowded.Load() || st.Config.Has(s.Self.Key))
 	if st.Config.Parked() {
-		mode, wanted = Mirror, st.Config.Carries(theirs) && st.Config.Has(s.Self.Key)
+		mode, wanted = Mirror, st.Config.Carries(theirs) && (!s.Crowded.Load() || st.Config.Has(s.Self.Key))
 	}
 	if !wanted {
 		return

@@ -195,14 +195,15 @@ func (o outlook) standbys() []identity.Key {
 	return keys
 }
 
-func (s *Mover) check(ctx context.Context, to identity.Key, partitions []uint16) {
+// check reports whether the host already agreed on every epoch and digest.
+func (s *Mover) check(ctx context.Context, to identity.Key, partitions []uint16) (agreed bool) {
 	asked := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, local.CheckEvery)
 	defer cancel()
 	theirs, err := wire.Check.Call(ctx, s.Endpoint, rpc.Call{To: to, Class: pace.Index}, s.claims(partitions))
 	if err != nil {
 		s.followUp(to, partitions...)
-		return
+		return false
 	}
 	s.Peers.Timed(time.Since(asked))
 	s.Peers.Heard(to, theirs.Boot, theirs.Leaving, theirs.Tireless)
@@ -223,6 +224,7 @@ func (s *Mover) check(ctx context.Context, to identity.Key, partitions []uint16)
 	if len(disputed) > 0 {
 		s.Tasks.Go(func(ctx context.Context) { s.agreeOnEpochs(ctx, to, disputed) })
 	}
+	return len(theirs.Claims) == 0
 }
 
 // agreeOnEpochs learns the later epochs that a host claims, and teaches it the rest. Partitions with records go

@@ -5,6 +5,7 @@ package moves
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/index/local"
@@ -17,37 +18,66 @@ import (
 const (
 	// deliverGap is how often a carrier looks for wardens that have woken.
 	deliverGap = 3 * time.Second
-	// deliverTo is how many it calls. The first warden that is awake proposes, and passes the records to the rest.
+	// agreedGap replaces it for a host that has all the records.
+	agreedGap = 2 * local.CheckEvery
+	// deliverTo is how many wardens it calls. The first that is awake proposes, and passes the records to the rest.
 	deliverTo = 3
 )
 
-// keepDelivering brings parked partitions to their wardens. A check teaches a warden the epoch, and has it copy
+// delivery is a carrier's last call to one host.
+type delivery struct {
+	at         time.Time
+	partitions []uint16
+	agreed     atomic.Bool
+}
+
+func (d *delivery) due(partitions []uint16) bool {
+	if d == nil {
+		return true
+	}
+	if d.agreed.Load() && slices.Equal(d.partitions, partitions) {
+		return time.Since(d.at) >= agreedGap
+	}
+	return time.Since(d.at) >= deliverGap
+}
+
+// keepDelivering brings parked partitions to their wardens. A check teaches a host the epoch, and has it copy
 // the records. It is also how the carrier learns that the partition has started again.
 func (s *Mover) keepDelivering(ctx context.Context) {
-	delivered := map[identity.Key]time.Time{} // when each warden last agreed on everything
+	last := map[identity.Key]*delivery{}
 	for wake.AfterOr(ctx, local.Jitter(s.deliveryWait()), s.parked) {
 		s.Paused(ctx)
 		shared := map[identity.Key][]uint16{}
 		for _, p := range s.Store.Partitions(func(state *seat.State) bool { return state.Config.Parked() }) {
 			if st := s.Store.Status(p); st.Config.Carries(st.Sum) {
-				awake := slices.DeleteFunc(st.Config.Keys(), s.Jury.Asleep)
-				for _, key := range awake[:min(len(awake), deliverTo)] {
+				for _, key := range s.recipients(st.Config) {
 					shared[key] = append(shared[key], p)
 				}
 			}
 		}
 		delete(shared, s.Self.Key)
 		for key, partitions := range shared {
-			if time.Since(delivered[key]) >= deliverGap {
-				delivered[key] = time.Now()
+			if last[key].due(partitions) {
+				d := &delivery{at: time.Now(), partitions: partitions}
+				last[key] = d
 				s.Tasks.Go(func(ctx context.Context) {
 					ctx, cancel := context.WithTimeout(ctx, local.StepTimeout)
 					defer cancel()
-					s.check(ctx, key, partitions)
+					d.agreed.Store(s.check(ctx, key, partitions))
 				})
 			}
 		}
 	}
+}
+
+// recipients lists the first wardens that are awake. A smaller cooperative parks with few homes awake, whose seats
+// may all sleep late. So there every laptop that is awake at night becomes a carrier.
+func (s *Mover) recipients(parked seat.Config) []identity.Key {
+	if scene := s.Scene(); !scene.Large() && scene.MayPark() {
+		return slices.DeleteFunc(slices.Clone(s.Ranking.Of(parked.Partition).Hosts), s.Jury.Asleep)
+	}
+	awake := slices.DeleteFunc(parked.Keys(), s.Jury.Asleep)
+	return awake[:min(len(awake), deliverTo)]
 }
 
 // deliveryWait is long while the host carries nothing. It is woken when it learns of a parked epoch.

@@ -183,9 +183,10 @@ func (p Planner) Parks(planned []Seat, reports Reports, frozen bool) bool {
 		return false
 	}
 	// A host that wakes is a sign of the morning, so only a loss counts.
-	shrinks := len(planned) < len(p.Old.Seats) && !p.adds(planned)
+	loses := len(planned) <= len(p.Old.Seats) && p.Old.Epoch > 0 &&
+		slices.ContainsFunc(p.Old.Seats, func(s Seat) bool { return !Config{Seats: planned}.Has(s.Key) })
 	late := p.Awake <= parkShare && len(planned) > Floor || p.Awake <= lastShare && len(planned) == Floor
-	return frozen && !p.Enough(planned) || shrinks && late && p.Dwindles(len(planned)) && !p.lasts(planned, reports)
+	return frozen && !p.Enough(planned) || loses && late && p.Dwindles(len(planned)) && !p.lasts(planned, reports)
 }
 
 // Dwindles reports whether so many awake homes are too few to carry a partition further into the night.

@@ -52,3 +52,20 @@ func TestAParkedEpochServesNothingAndKeepsItsDigest(t *testing.T) {
 		t.Error("parking may begin a generation")
 	}
 }
+
+// Were it to wait for a loss that nobody can replace, the last few seats might all go at once.
+func TestALateLossParksEvenIfAnotherHostCouldTakeTheSeat(t *testing.T) {
+	seats := func(keys ...byte) (all []Seat) {
+		for _, key := range keys {
+			all = append(all, Seat{Key: identity.Key{key}, Boot: 1})
+		}
+		return all
+	}
+	p := Planner{Scene: Scene{Homes: 15, Awake: 0.2}, Old: Config{Epoch: 9, Seats: seats(1, 2, 3, 4, 5, 6)}}
+	if !p.Parks(seats(1, 2, 3, 4, 5, 7), nil, false) {
+		t.Error("it goes on with six homes")
+	}
+	if p.Old.Seats = seats(1, 2, 3, 4, 5); p.Parks(seats(1, 2, 3, 4, 5, 6), nil, false) {
+		t.Error("it parks though a host has woken")
+	}
+}
