@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -69,6 +70,12 @@ func (a *album) tap(onCall func(rpc.Call) bool) {
 }
 
 func noTurns(call rpc.Call) bool { return call.Method.ID != wire.Turn.ID }
+
+func skipIfShort(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it writes thousands of records")
+	}
+}
 
 func inAlbum(t *testing.T, homes int, test func(a *album)) { inAgingAlbum(t, homes, 0, test) }
 
@@ -180,6 +187,7 @@ func (a *album) share(member string, write bool) (*object.Gateway, *meddler, str
 }
 
 func TestWritersKeepASnapshotAndSeatsDeleteItsOldPacks(t *testing.T) {
+	skipIfShort(t)
 	inAlbum(t, 3, func(a *album) {
 		a.fill(a.owner, bucket, 2500)
 		time.Sleep(10 * time.Second)
@@ -215,6 +223,7 @@ func TestASnapshotFollowsTheSeats(t *testing.T) {
 }
 
 func TestABucketWithNoSnapshotIsReadByFewAndGetsOne(t *testing.T) {
+	skipIfShort(t)
 	inAlbum(t, 3, func(a *album) {
 		a.tap(noTurns)
 		a.fill(a.owner, bucket, snapshot.MaxChanges+100)
@@ -241,6 +250,7 @@ func TestABucketWithNoSnapshotIsReadByFewAndGetsOne(t *testing.T) {
 }
 
 func TestASnapshotThatFellBehindCatchesUp(t *testing.T) {
+	skipIfShort(t)
 	inAlbum(t, 3, func(a *album) {
 		a.fill(a.owner, bucket, 200)
 		a.settle()
@@ -566,5 +576,33 @@ func TestARevokedDevicesFalseSnapshotEndsWithItsEra(t *testing.T) {
 		a.owner = object.New(object.Config{Member: a.Member("owner"), Index: a.Gateway("owner"), Eras: ring})
 		a.fill(a.owner, bucket, 1)
 		a.right(a.owner, bucket)
+	})
+}
+
+// lastWord gives every snapshot the highest number.
+type lastWord struct{ index.Index }
+
+func (l lastWord) Publish(ctx context.Context, d *index.Delta, packs [][]byte, head *snapshot.Head, marks []snapshot.Mark) error {
+	if head != nil {
+		head.Number = math.MaxUint64
+	}
+	return l.Index.Publish(ctx, d, packs, head, marks)
+}
+
+func TestARevokedDevicesSnapshotOutranksNothing(t *testing.T) {
+	inAlbum(t, 3, func(a *album) {
+		device := a.Gateway("owner")
+		thief := object.New(object.Config{Member: device.Member, Index: lastWord{device}})
+		a.fill(thief, bucket, 200)
+		a.right(thief, bucket)
+		time.Sleep(20 * time.Second)
+		a.Revoke(device.Key)
+		a.fill(a.owner, bucket, 200)
+		a.settle()
+		d, err := a.Gateway("owner").Since(a.t.Context(), a.Bucket, nil, false)
+		if want(a.t, err, nil); d.Snapshot.Device == device.Key || len(d.Changes) > 100 {
+			a.t.Fatalf("the owner could not replace it: %d changes wait", len(d.Changes))
+		}
+		a.cheap()
 	})
 }

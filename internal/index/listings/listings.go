@@ -165,6 +165,9 @@ func (k *Server) publish(_ context.Context, from identity.Key, q wire.PublishReq
 	if err := k.packs.write(q.Bucket, room, q.Packs...); err != nil || q.Snapshot.Signed == nil {
 		return err == nil, err
 	}
+	if s, err := snapshot.Decode(q.Snapshot.Signed); err != nil || s.Device != from { // or it would outlast the device's revocation
+		return false, errors.Join(err, errDenied)
+	}
 	taken, err := k.take(q.Bucket, q.Snapshot)
 	if taken {
 		k.published.Inc()
@@ -209,9 +212,9 @@ func (k *Server) take(bucket record.Bucket, offer wire.Marked) (taken bool, err 
 	return true, nil
 }
 
-// byWriter reports whether whoever signed a snapshot may write to the bucket. A former guest's counts for
-// nothing, whatever its rank.
+// byWriter reports whether whoever signed a snapshot may write to the bucket. That of a former guest or a revoked
+// device counts for nothing, whatever its rank.
 func (k *Server) byWriter(tx *store.Tx, bucket record.Bucket, s snapshot.Snapshot) bool {
 	device, admitted := k.Roster.Current().Device(s.Device)
-	return s.Writer == bucket.Owner || admitted && device.Member == s.Writer && k.allows(tx, bucket, s.Device, true)
+	return admitted && device.Member == s.Writer && k.allows(tx, bucket, s.Device, true)
 }
