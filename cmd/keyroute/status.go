@@ -154,7 +154,7 @@ func (c *pingCmd) Run(ctx context.Context) error {
 			return err
 		}
 		pong := steps[0]
-		if err := c.print(pong, [][]string{append(stepRow(pong), pong.Path, english.Plural(int(pong.Hops), "hop", ""))}); err != nil {
+		if err := c.print(pong, [][]string{append(stepRow(pong), pong.Path, english.Plural(pong.Hops, "hop", ""))}); err != nil {
 			return err
 		}
 	}

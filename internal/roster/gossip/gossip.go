@@ -248,11 +248,10 @@ func mayRead(s *ledger.State, device identity.Key) bool {
 func (g *Service) compare(ctx context.Context, peer identity.Key, run uint64) (theirs summary, answered bool) {
 	ctx, cancel := context.WithTimeout(ctx, restInterval)
 	defer cancel()
-	s := g.Store.State()
-	mine := summary{Digest: s.Digest(), Run: run}
+	mine := summary{Digest: g.Store.State().Digest(), Run: run} // to hold the state while waiting would keep megabytes alive
 	theirs, err := compareMethod.Call(ctx, g.Endpoint, rpc.Call{To: peer, Class: pace.Control}, mine)
 	if err == nil && theirs.Digest == (roster.Hash{}) && !theirs.ShutOut { // it may not know this device
-		if mine.Statements = g.read(s.Introduction(g.Endpoint.Self())...); len(mine.Statements) > 0 {
+		if mine.Statements = g.read(g.Store.State().Introduction(g.Endpoint.Self())...); len(mine.Statements) > 0 {
 			theirs, err = compareMethod.Call(ctx, g.Endpoint, rpc.Call{To: peer, Class: pace.Control}, mine)
 		}
 	}
@@ -260,7 +259,7 @@ func (g *Service) compare(ctx context.Context, peer identity.Key, run uint64) (t
 		return summary{}, false
 	}
 	g.hear(peer, theirs)
-	if s = g.Store.State(); theirs.Digest != (roster.Hash{}) && theirs.Digest != s.Digest() && !unheard(s, peer) {
+	if s := g.Store.State(); theirs.Digest != (roster.Hash{}) && theirs.Digest != s.Digest() && !unheard(s, peer) {
 		offer(g.differs, news{peer, theirs.Digest})
 	}
 	return theirs, true
@@ -307,14 +306,14 @@ func (g *Service) catchUp(ctx context.Context, heard news) time.Duration {
 	case <-ctx.Done():
 		return 0
 	}
-	before := g.Store.State()
+	before := g.Store.State().Digest()
 	if g.outgrown.Contains(heard.digest) {
 		return 0 // it is behind, or another neighbour was quicker
 	}
-	if err := g.pull(ctx, heard.peer, before); err != nil && ctx.Err() == nil {
+	if err := g.pull(ctx, heard.peer); err != nil && ctx.Err() == nil {
 		g.Log.Debug("could not fetch the roster", "peer", heard.peer.Short(), "error", err)
 	}
-	if g.Store.State() == before {
+	if g.Store.State().Digest() == before {
 		return quietPeriod
 	}
 	return g.changes.Reserve().Delay()

@@ -72,14 +72,16 @@ func call[Request, Reply any](ctx context.Context, p *puller, method rpc.Typed[R
 	return method.Call(ctx, p.endpoint, rpc.Call{To: p.peer, Class: pace.Index}, request)
 }
 
-// pull fetches every statement that s lacks and adds them in one step, since one may count only through another.
-func (g *Service) pull(ctx context.Context, peer identity.Key, s *ledger.State) error {
+// pull fetches every statement that this node lacks and adds them in one step, since one may count only through another.
+func (g *Service) pull(ctx context.Context, peer identity.Key) error {
+	s := g.Store.State()
+	known := s.Known()
 	var (
 		request listRequest
 		first   *listReply
 		p, h    = &puller{endpoint: g.Endpoint, peer: peer}, newHaul(maxPull)
 	)
-	for b := 0; b < buckets && s.Known(); b++ {
+	for b := 0; b < buckets && known; b++ {
 		request.Buckets = append(request.Buckets, bucketDigest(s, b)...)
 	}
 	for more := true; more; {
@@ -93,11 +95,11 @@ func (g *Service) pull(ctx context.Context, peer identity.Key, s *ledger.State) 
 		if more = page.More && len(page.IDs) > 0; more {
 			request.After = page.IDs[len(page.IDs)-1]
 		}
-		if err := p.fetch(ctx, slices.DeleteFunc(page.IDs, s.Has), h); err != nil {
+		if err := p.fetch(ctx, slices.DeleteFunc(page.IDs, g.Store.State().Has), h); err != nil {
 			return err
 		}
 	}
-	if s.Known() {
+	if known {
 		return g.Store.Merge(h.statements())
 	}
 	if first.Charter == nil {

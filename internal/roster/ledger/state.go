@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/statement"
@@ -22,6 +23,18 @@ type origin struct {
 	charter     *statement.Charter // nil until a new node has fetched it
 	charted     []*claimRecord
 	founding    []roster.Device // the hosts among those
+
+	latest atomic.Pointer[assembly] // that a fold has come to
+}
+
+// shared returns an earlier fold's assembly if it is equal to a, as it is unless a settlement is new. Other parts of a
+// node hold on to old states for a while, and would otherwise each keep one alive.
+func (o *origin) shared(a *assembly) *assembly {
+	if last := o.latest.Load(); last != nil && last.head == a.head {
+		return last
+	}
+	o.latest.Store(a)
+	return a
 }
 
 func newOrigin(cooperative roster.Hash, c *statement.Charter) *origin {
@@ -69,7 +82,9 @@ type State struct {
 func fold(o *origin, records []record, anchor roster.Hash) *State {
 	s := &State{origin: o, records: records, anchor: anchor}
 	charter := cmp.Or(o.charter, &statement.Charter{Threshold: statement.DefaultThreshold})
-	s.tally = newTally(charter, arrange(o.charted, records), anchor)
+	p := arrange(o.charted, records)
+	settled, proofs := findChain(charter, p, anchor)
+	s.tally = newTally(charter.Threshold, p, o.shared(settled), proofs)
 	if s.Known() {
 		s.digest = digestOf(records)
 		// The anchor trails the head by one settlement, since two can be made at once. See findChain.

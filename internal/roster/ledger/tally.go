@@ -68,10 +68,9 @@ func (x ousted) voids(voter identity.Key, motion roster.Hash) bool {
 	return len(x[voter]) > 0 && !slices.ContainsFunc(x[voter], func(m *statement.Motion) bool { return slices.Contains(m.Keep, motion) })
 }
 
-func newTally(c *statement.Charter, p *papers, anchor roster.Hash) *tally {
-	settled, proofs := findChain(c, p, anchor)
+func newTally(threshold int, p *papers, settled *assembly, proofs map[roster.Hash][]*ballotRecord) *tally {
 	t := &tally{
-		papers: p, threshold: c.Threshold, settled: settled, proofs: proofs,
+		papers: p, threshold: threshold, settled: settled, proofs: proofs,
 		polls: map[roster.Hash]*poll{}, spent: map[spender]int{}, carried: map[roster.Hash]bool{},
 	}
 	for id, m := range p.allMotions() {
