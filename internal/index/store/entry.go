@@ -1,7 +1,8 @@
 package store
 
 // bbolt has no checksums, so each value ends with one of its table, key and contents. A transaction that meets a
-// wrong one panics, as bbolt does at a bad page, and guard turns both into ErrDamaged.
+// wrong one panics, and guard turns that into ErrDamaged. A bad page could make bbolt skip entries, or use up the
+// process's memory, so each page is checked before bbolt reads it.
 
 import (
 	"bytes"
@@ -58,10 +59,54 @@ func guard(do func() error) (err error) {
 	return do()
 }
 
+func must(err error) {
+	if err != nil {
+		panic(err.Error())
+	}
+}
+
+// cursor is a place in a table, with the last leaf that has been checked for it.
+type cursor struct {
+	*bolt.Cursor
+	file pages.Mapped
+	leaf pages.Leaf
+}
+
+// reach checks the pages that lead to key, and returns a cursor that has yet to go there.
+func (t *Tx) reach(table, key []byte, deleting bool) *cursor {
+	if t.listed != t.tx {
+		if t.file = mapped(t.tx); t.tx.Writable() {
+			t.file.Remember()
+		}
+		must(t.file.Tables(uint64(t.tx.Cursor().Bucket().Root())))
+		t.listed = t.tx
+	}
+	c := &cursor{Cursor: t.tx.Bucket(table).Cursor(), file: t.file}
+	c.check(key, deleting)
+	return c
+}
+
+func (c *cursor) check(key []byte, siblings bool) {
+	if root := uint64(c.Bucket().Root()); root != 0 { // otherwise it lies within the list of tables
+		var err error
+		c.leaf, err = c.file.Path(root, key, siblings)
+		must(err)
+	}
+}
+
+// pass checks the next leaf, if the entry after key is there.
+func (c *cursor) pass(key []byte) {
+	for c.leaf.Next != nil && bytes.Compare(key, c.leaf.Last) >= 0 {
+		c.check(c.leaf.Next, false)
+	}
+}
+
 // seek finds the first entry at or after key. A rotten key would hide its entry or send the search astray, so
 // unless it finds key itself, it checks that the entries on both sides are whole and lie on both sides.
-func (t *Tx) seek(table, key []byte) (c *bolt.Cursor, found, value []byte) {
-	c = t.tx.Bucket(table).Cursor()
+func (t *Tx) seek(table, key []byte) (c *cursor, found, value []byte) {
+	if c = t.reach(table, key, false); !bytes.Equal(key, c.leaf.Last) {
+		c.pass(key)
+	}
 	found, value = c.Seek(key)
 	if found != nil {
 		value = mustUnwrap(table, found, value)
@@ -69,7 +114,7 @@ func (t *Tx) seek(table, key []byte) (c *bolt.Cursor, found, value []byte) {
 	if bytes.Equal(found, key) {
 		return c, found, value
 	}
-	back := t.tx.Bucket(table).Cursor()
+	back := c.Bucket().Cursor()
 	back.Seek(key)
 	before, stored := back.Prev()
 	if before != nil {
@@ -103,7 +148,7 @@ func (t *Tx) scan(table, prefix, from []byte) iter.Seq2[[]byte, []byte] {
 		c, key, value := t.seek(table, slices.Concat(prefix, from))
 		for key != nil && bytes.HasPrefix(key, prefix) && yield(key[len(prefix):], value) {
 			before := key
-			if key, value = t.next(c); key == nil {
+			if key, value = t.next(c, key); key == nil {
 				return
 			}
 			if value = mustUnwrap(table, key, value); bytes.Compare(key, before) <= 0 {
@@ -116,10 +161,11 @@ func (t *Tx) scan(table, prefix, from []byte) iter.Seq2[[]byte, []byte] {
 // set deletes the key if value is nil.
 func (t *Tx) set(table, key, value []byte) {
 	t.dirty = true
+	bucket := t.reach(table, key, value == nil).Bucket()
 	if value == nil {
-		t.err = errors.Join(t.err, t.tx.Bucket(table).Delete(key))
+		t.err = errors.Join(t.err, bucket.Delete(key))
 		return
 	}
 	stored := binary.BigEndian.AppendUint32(slices.Clip(value), checksum(table, key, value))
-	t.err = errors.Join(t.err, t.tx.Bucket(table).Put(key, stored))
+	t.err = errors.Join(t.err, bucket.Put(key, stored))
 }

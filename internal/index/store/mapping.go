@@ -6,6 +6,8 @@ import (
 	"unsafe"
 
 	bolt "go.etcd.io/bbolt"
+
+	"keyroute.example/keyroute/internal/index/store/pages"
 )
 
 // bbolt maps its file, so every page that was ever read would stay in the process's resident memory.
@@ -29,6 +31,12 @@ type mapping struct {
 
 	mu    sync.Mutex
 	floor int64 // the process's mapped bytes without the file's
+}
+
+// mapped is the file's committed pages, until the transaction ends.
+func mapped(tx *bolt.Tx) pages.Mapped {
+	info := tx.DB().Info()
+	return pages.Mapped{Data: unsafe.Slice(*(**byte)(unsafe.Pointer(&info.Data)), tx.Size()), PageSize: uint64(info.PageSize)} //nolint:gosec // it is positive
 }
 
 // touch counts steps in the file.
@@ -63,8 +71,7 @@ func (m *mapping) limit(tx *bolt.Tx, most int64) {
 	defer m.mu.Unlock()
 	now, known := mappedBytes()
 	if m.floor = min(m.floor, now); !known || now-m.floor > most {
-		address := tx.DB().Info().Data
-		unmap(unsafe.Slice(*(**byte)(unsafe.Pointer(&address)), tx.Size()))
+		unmap(mapped(tx).Data)
 		// A commit may have mapped some again already. The program's own share grows only slowly.
 		if now, _ = mappedBytes(); m.floor > 0 {
 			now = min(now, m.floor+faultSize)

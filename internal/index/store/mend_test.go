@@ -2,10 +2,12 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"syscall"
 	"testing"
@@ -22,7 +24,7 @@ import (
 const sampledPartitions = 4
 
 // sample gives each of a few partitions a state and records, in several commits, so that the file has stale pages too.
-func sample(t *testing.T, s *Store, each int) (all [sampledPartitions][]record.Item) {
+func sample(t testing.TB, s *Store, each int) (all [sampledPartitions][]record.Item) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for p := range uint16(sampledPartitions) {
 		for range each {
@@ -148,6 +150,96 @@ func TestRotInARunningStoreIsFoundAndMended(t *testing.T) {
 	}
 	if mended < 20 {
 		t.Errorf("only %d files were mended", mended)
+	}
+}
+
+// A page's header and elements have no checksum. bbolt alone would skip entries, or allocate gigabytes.
+func TestNoBitOfAPagesLayoutHidesAnEntryOrExhaustsMemory(t *testing.T) {
+	config := Config{Dir: t.TempDir(), Boot: 1}
+	s := open(t, config)
+	all := sample(t, s, 60)
+	var layouts []int // the offsets of each live page's header and first two elements
+	s.db.Update(func(tx *bolt.Tx) error {
+		for id := 2; int64(id*os.Getpagesize()) < tx.Size(); id++ {
+			if page, _ := tx.Page(id); page.Type != "free" {
+				layouts = append(layouts, id*os.Getpagesize())
+			}
+		}
+		return errors.New("nothing to commit")
+	})
+	s.Close()
+	path := filepath.Join(config.Dir, FileName)
+	good, _ := os.ReadFile(path)
+	trials := uint64(400)
+	if testing.Short() {
+		trials = 50
+	}
+	for seed := range trials {
+		random := rand.New(rand.NewPCG(seed, 0))
+		at, bit := layouts[random.IntN(len(layouts))]+8+random.IntN(40), random.IntN(8)
+		if seed%4 == 0 { // the count, whose low bits matter most
+			at, bit = at&^(os.Getpagesize()-1)+10, random.IntN(4)
+		}
+		os.WriteFile(path, good, 0o600)
+		s := open(t, config)
+		file, _ := os.OpenFile(path, os.O_RDWR, 0)
+		var was [1]byte
+		file.ReadAt(was[:], int64(at))
+		file.WriteAt([]byte{was[0] ^ 1<<bit}, int64(at))
+		file.Close()
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		if seed%2 == 0 {
+			expectWholeOrBlank(t, s, all)
+		}
+		for p, items := range all { // it rewrites or merges every page
+			s.Update(uint16(p), func(tx *Tx) error {
+				for _, i := range items {
+					tx.Replace(record.Item{Key: i.Key})
+				}
+				return nil
+			})
+		}
+		runtime.ReadMemStats(&after)
+		if s.Close(); after.TotalAlloc-before.TotalAlloc > 64<<20 {
+			t.Fatalf("seed %d: %d MB were allocated", seed, (after.TotalAlloc-before.TotalAlloc)>>20)
+		}
+	}
+}
+
+// The checks of pages rest on how bbolt lays them out, and a false alarm would have every host mend its file.
+func TestPagesThatBboltSplitsAndMergesAreNotTakenForRot(t *testing.T) {
+	s := open(t, Config{Dir: t.TempDir(), Boot: 1})
+	defer s.Close()
+	random := rand.New(rand.NewPCG(1, 0))
+	for commit := range 120 {
+		err := s.Update(0, func(tx *Tx) error {
+			start, growing := random.IntN(20_000), commit%60 < 30
+			for i := range 500 {
+				key, value := binary.BigEndian.AppendUint32(nil, uint32((start+i*(1+commit%3))%20_000)), []byte(nil)
+				if growing {
+					value = make([]byte, 1<<random.IntN(14))
+				}
+				tx.set(marksTable, key, value)
+				tx.lookup(marksTable, key)
+			}
+			return nil
+		})
+		if err != nil {
+			t.Fatalf("commit %d: %v", commit, err)
+		}
+	}
+	if err := s.Scrub(t.Context()); err != nil {
+		t.Error(err)
+	}
+}
+
+func BenchmarkGet(b *testing.B) {
+	s, _ := Open(Config{Dir: b.TempDir(), Boot: 1})
+	defer s.Close()
+	all := sample(b, s, 5000)
+	for i := 0; b.Loop(); i++ {
+		s.View(0, func(tx *Tx) error { tx.Get(all[0][i%len(all[0])].Key); return nil })
 	}
 }
 

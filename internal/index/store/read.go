@@ -9,6 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store/pages"
 )
 
 // Tx is access to one partition. The bodies of the items it returns are valid until it ends.
@@ -20,6 +21,8 @@ type Tx struct {
 	recent []record.Key
 	store  *Store
 
+	listed       *bolt.Tx     // the one in which the list of tables has been checked
+	file         pages.Mapped // as that one sees it
 	written      []record.Key
 	dirty        bool
 	stateChanged bool

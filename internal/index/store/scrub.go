@@ -19,8 +19,8 @@ const (
 	scrubRest = 9
 )
 
-// Scrub reads the whole file, slowly. Lookups check only what they pass, so this finds the rot in the rest, and
-// entries that a bad page has hidden. Damage is mended as when a lookup meets it.
+// Scrub reads the whole file, slowly. Lookups check only what they pass, so this finds the rot in the rest.
+// Damage is mended as when a lookup meets it.
 func (s *Store) Scrub(ctx context.Context) error {
 	step := func(number uint16, read func(*Tx) error) error {
 		began := time.Now()

@@ -5,8 +5,6 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
-
-	bolt "go.etcd.io/bbolt"
 )
 
 // A partition's pages lie all over the file, so a walk over a cold one costs a seek for every seven records,
@@ -52,9 +50,10 @@ func (s *Store) Warming() <-chan struct{} {
 }
 
 // next is a step of a walk.
-func (t *Tx) next(c *bolt.Cursor) (key, value []byte) {
+func (t *Tx) next(c *cursor, after []byte) (key, value []byte) {
 	t.touch(1)
 	defer t.store.waited(time.Now(), &t.store.warmer.walks)
+	c.pass(after)
 	return c.Next()
 }
 

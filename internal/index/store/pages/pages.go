@@ -85,7 +85,7 @@ func latestMeta(file io.ReaderAt) (latest []byte) {
 
 func (w *walker) fault(format string, args ...any) {
 	if w.damage == nil {
-		w.damage = fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
+		w.damage = damaged(format, args...)
 	}
 }
 
