@@ -16,6 +16,9 @@ Gossip lists IDs and then fetches what is missing. It used to send a whole bucke
 **Wrong guess.** I expected 13 MB. Go's `unique` table, used to share keys, cost 1.7 MB of its own, and the map of motions cost 1 MB in each of the two states that are alive during a change.
 Replacing both took a real host from 59 to 56 MB at rest, and from 84 to 75 MB at its peak.
 
+**Old states.** A later heap profile, after five changes in a row, showed three states alive: calls to sleeping hosts held the one that they began with. Gossip now holds only
+a digest, and states share their settled past. The peak fell from 80 MB to between 65 and 69 MB, in three runs.
+
 **What is left.** Every change folds all 65,000 records again, twice if it drops one, and the old state lives meanwhile. That is the peak. Only the third option removes it.
 
 **Damage.** Skipping bad frames and carrying on is tempting, and wrong: one lost motion can drop half the hosts, and repair would act on that. A damaged roster admits nobody until a peer has filled it in.

@@ -23,6 +23,14 @@ to a node that woke. It then anchored on a branch that the others never took, an
 Dropping the anchor would let a past majority rewrite history. So a chain that misses the anchor counts if it is as long, and its last settlement also holds under the
 node's own electorate. "As long" and not "longer", or two halves that are both stuck would never meet.
 
+## A stream of admissions
+
+Laptops sign whatever follows from their roster, and so agree only while it is still. Three colluders who let one admission loose for each hop of gossip kept
+40 homes from ever agreeing. A laptop that has changed its proposal 64 times now also signs a lean one, which gives notice only of what six seniors back.
+With 24 homes that settled in the 71st hop, with an expulsion in it.
+
+Signing the lean one from the start would let it win in ordinary weeks, and starve admissions. Signing others' smaller proposals would let colluders settle empty weeks.
+
 ## Hand-overs
 
 Heirs were recorded by laptop alone. A hand-over could list other homes' laptops, which threw them out or took their say. A second hand-over of one home also forgot

@@ -16,6 +16,9 @@ const (
 	// membersPerHome bounds how many members laptops will ever settle on t votes alone. It is about three times
 	// what a home's disks are meant for, and all that t patient colluders can add to the roster.
 	membersPerHome = 50
+	// A laptop that has had to change its weekly proposal restlessAfter times also signs the lean one, and from
+	// leanOnlyAfter on nothing else. An ordinary week brings a few dozen changes, and t colluders one a second.
+	restlessAfter, leanOnlyAfter = 64, 1024
 )
 
 // wanting is, for each carried motion, how many more seniors must vote for it before laptops settle it.
@@ -23,7 +26,10 @@ const (
 // An admission needs only its t votes, and makes a member with little power. Anything else needs 2t seniors or most
 // homes, so t colluders never get a home, a senior or an expulsion settled. Each objection cancels one vote. A senior who has
 // signed a proposal to settle a motion counts as having voted for it.
-func (s *State) wanting() map[roster.Hash]int {
+func (s *State) wanting() map[roster.Hash]int { return s.wantingOf(false) }
+
+// wantingOf is wanting. If lean, admissions need as many seniors as anything else.
+func (s *State) wantingOf(lean bool) map[roster.Hash]int {
 	backers := map[roster.Hash][]identity.Key{}
 	for _, id := range s.children[s.settled.head] {
 		signed := slices.Collect(maps.Keys(s.firmCount(s.settled, id, s.threshold).inPerson))
@@ -51,7 +57,7 @@ func (s *State) wanting() map[roster.Hash]int {
 			wanting[id] = 0
 		}
 		switch {
-		case s.classOf(m) != admitsMember || wanting[id] == 0:
+		case lean || s.classOf(m) != admitsMember || wanting[id] == 0:
 		case m.Pass != nil && s.settled.hasPass(m.Pass.Key):
 			wanting[id] = max(0, len(p.objectors)-len(all))
 		case m.Pass != nil:
@@ -107,6 +113,20 @@ func (s *State) Weekly(keeper identity.Key) *statement.Motion {
 	s.recordDevices(m.Week)
 	m.Keep, m.Drop, m.Week.Next = capped(m.Keep), capped(m.Drop), capped(m.Week.Next)
 	return m
+}
+
+// lean is a weekly proposal without notice of what 2t seniors have not backed. t colluders can keep laptops from
+// agreeing on the full one with a stream of admissions, but they can change this one only so often.
+func (s *State) lean(full *statement.Motion) *statement.Motion {
+	m, week, wanting := *full, *full.Week, s.wantingOf(true)
+	m.Week, week.Next = &week, nil
+	for _, id := range s.open {
+		if more, voted := wanting[id]; !slices.Contains(s.settled.weekly.Next, id) && (voted && more == 0 || s.overruled(id)) {
+			week.Next = append(week.Next, id)
+		}
+	}
+	week.Next = capped(week.Next)
+	return &m
 }
 
 func capped[T any](list []T) []T { return list[:min(len(list), statement.MaxListed)] }
@@ -181,19 +201,26 @@ func (s *State) Duties(host identity.Secret, weekIsUp bool) (statements []statem
 	if !weekIsUp {
 		return statements
 	}
-	m := s.Weekly(keeper)
-	b := statement.Ballot{Motion: m.ID()}
-	if slices.ContainsFunc(s.ballots[b.Motion], mine) {
-		return statements
-	}
+	var sequence uint16
 	for _, id := range s.children[a.head] {
 		for _, earlier := range s.ballots[id] {
 			if mine(earlier) {
-				b.Sequence = max(b.Sequence, earlier.sequence+1)
+				sequence = max(sequence, earlier.sequence+1)
 			}
 		}
 	}
-	statements = append(statements, statement.Statement{Motion: m})
-	sign(b)
+	proposals := []*statement.Motion{s.Weekly(keeper)}
+	if sequence >= restlessAfter {
+		proposals = append(proposals, s.lean(proposals[0]))
+	}
+	if sequence >= leanOnlyAfter {
+		proposals = proposals[1:]
+	}
+	if slices.ContainsFunc(proposals, func(m *statement.Motion) bool { return !slices.ContainsFunc(s.ballots[m.ID()], mine) }) {
+		for _, m := range proposals { // under one number, since only a laptop's latest proposals are kept
+			statements = append(statements, statement.Statement{Motion: m})
+			sign(statement.Ballot{Motion: m.ID(), Sequence: sequence})
+		}
+	}
 	return statements
 }
