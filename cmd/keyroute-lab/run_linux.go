@@ -12,7 +12,9 @@ import (
 	"strings"
 	"time"
 
+	"keyroute.example/keyroute/lab/attack"
 	"keyroute.example/keyroute/lab/run"
+	"keyroute.example/keyroute/lab/steer"
 	"keyroute.example/keyroute/lab/workload"
 )
 
@@ -39,7 +41,7 @@ type cooperativeFlags struct {
 
 func (f cooperativeFlags) load() (*workload.Workload, run.Options, error) {
 	opts := run.Options{
-		Adjust: workload.Options{Scale: f.Scale, Seed: f.Seed}, Set: f.Set, Env: f.Env, Attacks: run.Attacks(),
+		Adjust: workload.Options{Scale: f.Scale, Seed: f.Seed}, Set: f.Set, Env: f.Env, Attacks: attack.All(),
 		Routers: f.Routers, Settle: f.Settle, Dir: f.Dir, Keep: f.Keep, Logs: f.Logs, Progress: os.Stderr,
 	}
 	var err error
@@ -138,7 +140,7 @@ func (c *upCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return run.Hold(ctx, w, opts, c.Preload, c.Nodes)
+	return steer.Hold(ctx, w, opts, c.Preload, c.Nodes)
 }
 
 type doCmd struct {
@@ -151,11 +153,11 @@ type doCmd struct {
 }
 
 func (c *doCmd) Run(ctx context.Context) error {
-	listing, err := run.ReadListing(c.Nodes)
+	listing, err := steer.ReadListing(c.Nodes)
 	if err != nil {
 		return err
 	}
-	listing, err = listing.Do(ctx, run.Action{Do: c.Action, On: c.On, Mbit: c.Mbit, OneWay: c.OneWay, Binary: c.Binary})
+	listing, err = listing.Do(ctx, steer.Action{Do: c.Action, On: c.On, Mbit: c.Mbit, OneWay: c.OneWay, Binary: c.Binary})
 	if c.Action == "list" {
 		for _, n := range listing.Nodes {
 			fmt.Printf("%-6s %-8s %-5s %-19s %-8s %s\n", n.Name, n.Role, n.Home, n.NAT, n.State, n.Namespace)

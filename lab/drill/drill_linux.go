@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"bufio"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,14 +8,13 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/repair"
+	"keyroute.example/keyroute/lab/metrics"
 	"keyroute.example/keyroute/lab/run"
 	"keyroute.example/keyroute/lab/workload"
 )
@@ -181,15 +179,11 @@ func (d *drill) start(nodes []*run.Node) {
 func (d *drill) metric(series string) (byHome map[int]float64, total float64) {
 	byHome = map[int]float64{}
 	d.get("/metrics", func(n *run.Node, body io.Reader) error {
-		lines := bufio.NewScanner(body)
-		for lines.Scan() {
-			if text, ok := strings.CutPrefix(lines.Text(), series+" "); ok {
-				value, err := strconv.ParseFloat(text, 64)
-				byHome[n.Home], total = byHome[n.Home]+value, total+value
-				return err
-			}
+		text, err := io.ReadAll(body)
+		if value, ok := metrics.Parse(string(text))[series]; ok {
+			byHome[n.Home], total = byHome[n.Home]+value, total+value
 		}
-		return lines.Err()
+		return err
 	})
 	return byHome, total
 }

@@ -15,7 +15,7 @@ import (
 	"keyroute.example/keyroute/lab/workload"
 )
 
-// The steps around a run are not scored, so they try again.
+// Preloading and reading back are not scored, so their requests may be retried.
 const (
 	attempts     = 8
 	firstBackoff = 250 * time.Millisecond // doubling, so about half a minute in all

@@ -202,7 +202,7 @@ func (c call) read(ctx context.Context) error {
 		case refusal.Status == http.StatusNotFound && refusal.Code != "NoSuchBucket":
 			c.Seen = true
 		case refusal.Status == http.StatusRequestedRangeNotSatisfiable && c.Op == workload.Range:
-			// Right if the key has become shorter, which package history checks.
+			// This answer is right if a shorter version has replaced the object. Package history checks that.
 		default:
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"keyroute.example/keyroute/lab/history"
@@ -43,7 +44,7 @@ type Outcome struct {
 func (l *Lab) planAttackers() error {
 	l.attacks = map[int][]int{}
 	for i, f := range l.Plan.Workload.Faults {
-		if Attacks()[f.Do] == nil {
+		if !slices.Contains([]string{workload.KeyFlood, workload.HostileRoot, workload.HostileMember, workload.Spoof}, f.Do) {
 			continue
 		}
 		attack := l.opts.Attacks[f.Do]
@@ -56,7 +57,7 @@ func (l *Lab) planAttackers() error {
 			l.attacks[i] = append(l.attacks[i], len(l.topology.Homes))
 			l.topology.Homes = append(l.topology.Homes, netem.Home{
 				NAT: netem.None, UpMbit: mbit, DownMbit: max(mbit, 1000), AccessRTT: 10 * time.Millisecond,
-				Buffer: 50 * time.Millisecond, MTU: 1500, Ports: []uint16{firstPort},
+				Buffer: 50 * time.Millisecond, MTU: 1500, Ports: []uint16{FirstPort},
 			})
 		}
 	}

@@ -50,7 +50,7 @@ func (l *Lab) settle(ctx context.Context, records []load.Record, o audit.Options
 	for {
 		began := time.Now()
 		var fresh audit.Evidence
-		fresh, gap = l.collect(ctx, l.inState(Awake), records, o)
+		fresh, gap = l.collect(ctx, l.InState(Awake), records, o)
 		own, records = audit.Merge(own, fresh), nil
 		polls, err := shard.Gather(ctx, l.group, poll{own, gap != nil || time.Now().After(until)})
 		if err != nil {
@@ -73,7 +73,7 @@ func (l *Lab) awaitThreeCopies(ctx context.Context, preloaded []load.Record) (au
 	short, until, nextNote := 0, time.Now().Add(cmp.Or(l.opts.Settle, preloadTimeout)), time.Now()
 	own, gap, err := l.settle(ctx, preloaded, audit.Options{}, until, func(all audit.Evidence) bool {
 		if short = audit.Short(l.Plan, all); short == 0 || time.Now().After(nextNote) {
-			l.logf("%d blocks lack three copies", short)
+			l.Logf("%d blocks lack three copies", short)
 			nextNote = time.Now().Add(10 * time.Second)
 		}
 		return short == 0 && audit.StandIns(all) == 0 // one handed on later would look like needless repair
@@ -85,7 +85,7 @@ func (l *Lab) awaitThreeCopies(ctx context.Context, preloaded []load.Record) (au
 		return own, gap
 	case short > 0:
 		l.gaps = append(l.gaps, fmt.Sprintf("%d preloaded blocks lacked three copies at the start", short))
-		l.logf("%s", l.gaps[len(l.gaps)-1])
+		l.Logf("%s", l.gaps[len(l.gaps)-1])
 	}
 	return own, nil
 }
@@ -99,9 +99,9 @@ func (l *Lab) awaitSpares(ctx context.Context) error {
 	until := time.Now().Add(cmp.Or(l.opts.Settle, sparesTimeout))
 	for quiet := 0; quiet < sparesQuiet; {
 		var pending atomic.Int64
-		_ = each(l.inState(Awake), 16, func(n *Node) error {
+		_ = Each(l.InState(Awake), 16, func(n *Node) error {
 			if n.Role == workload.Laptop {
-				m, _ := n.scrape(ctx) // a host that is down fails the collection that follows
+				m, _ := n.Scrape(ctx) // a host that is down fails the collection that follows
 				pending.Add(int64(m["keyroute_spare_pending"]))
 			}
 			return nil
@@ -114,7 +114,7 @@ func (l *Lab) awaitSpares(ctx context.Context) error {
 			quiet = 0
 		}
 		if slices.ContainsFunc(polls, func(p poll) bool { return p.GiveUp }) {
-			l.logf("spare copies are still being made")
+			l.Logf("spare copies are still being made")
 			break
 		}
 	}
@@ -126,10 +126,10 @@ func (l *Lab) withSpares(ctx context.Context, held audit.Evidence) (audit.Eviden
 	if err := l.awaitSpares(ctx); err != nil {
 		return held, err
 	}
-	hosts, err := l.collect(ctx, l.inState(Awake), nil, audit.Options{})
+	hosts, err := l.collect(ctx, l.InState(Awake), nil, audit.Options{})
 	held = audit.Merge(held, hosts)
 	if err == nil && l.group.Size() == 1 {
-		l.logf("%.2f spare bytes for each live one; unreadable with 10/30/50%% asleep: %v", audit.SpareShare(l.Plan, held), audit.UnreadableShares(l.Plan, held))
+		l.Logf("%.2f spare bytes for each live one; unreadable with 10/30/50%% asleep: %v", audit.SpareShare(l.Plan, held), audit.UnreadableShares(l.Plan, held))
 	}
 	return held, err
 }
@@ -154,9 +154,9 @@ func (l *Lab) audit(ctx context.Context, start time.Time, own *part) error {
 		return err
 	}
 	if gap == nil {
-		l.logf("reading the hosts' disks")
+		l.Logf("reading the hosts' disks")
 		var disks audit.Evidence
-		disks, gap = l.collect(ctx, l.inState(Awake), nil, audit.Options{Disks: true})
+		disks, gap = l.collect(ctx, l.InState(Awake), nil, audit.Options{Disks: true})
 		// Seats move on by themselves, and only those of one poll are comparable.
 		for device, host := range disks.Hosts {
 			host.Seats = after.Hosts[device].Seats

@@ -76,7 +76,7 @@ func (f *faults) apply(ctx context.Context, e workload.Event) error {
 	}
 	switch e.Fault.Do {
 	case workload.LidsClose, workload.LidsOpen, workload.Days, workload.GatewayLids:
-		return each(nodes, 1, func(n *Node) error { return f.moveLid(n, e) })
+		return Each(nodes, 1, func(n *Node) error { return f.moveLid(n, e) })
 	case workload.HomeDark:
 		return f.darken(ctx, nodes)
 	case workload.NATReset:
@@ -89,7 +89,7 @@ func (f *faults) apply(ctx context.Context, e workload.Event) error {
 		if e.End {
 			f.heal[e.Index]()
 		} else {
-			f.heal[e.Index] = f.Net.Partition(cutOf(e.Homes, false))
+			f.heal[e.Index] = f.Net.Partition(CutOf(e.Homes, false))
 		}
 	}
 	return nil
@@ -109,7 +109,8 @@ func (f *faults) moveLid(n *Node, e workload.Event) error {
 	return nil
 }
 
-func cutOf(homes []int, oneWay bool) netem.Cut {
+// CutOf parts some homes from the rest.
+func CutOf(homes []int, oneWay bool) netem.Cut {
 	cut := netem.Cut{Inside: map[int]bool{}, OneWay: oneWay}
 	for _, home := range homes {
 		cut.Inside[home] = true
@@ -144,7 +145,7 @@ func (f *faults) darken(ctx context.Context, nodes []*Node) error {
 		}
 		f.dark = append(f.dark, held)
 	}
-	return each(nodes, len(nodes)+1, func(n *Node) error {
+	return Each(nodes, len(nodes)+1, func(n *Node) error {
 		f.watch.sampleProcess(n)
 		n.Kill()
 		return os.RemoveAll(n.Dir)

@@ -4,6 +4,8 @@ import (
 	"io/fs"
 	"path/filepath"
 	"time"
+
+	"keyroute.example/keyroute/lab/metrics"
 )
 
 // diskPeriod spaces the walks through the nodes' directories.
@@ -14,7 +16,7 @@ type footprint struct {
 	Memory, Goroutines, Files, Disk float64
 }
 
-func (h *footprint) add(m metrics) {
+func (h *footprint) add(m metrics.Samples) {
 	h.Memory += m["process_resident_memory_bytes"]
 	h.Goroutines += m["go_goroutines"]
 	h.Files += m["process_open_fds"]

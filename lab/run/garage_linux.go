@@ -63,14 +63,14 @@ func (g garage) provision(context.Context) error {
 	if n := len(g.Plan.Devices); n > garageNodes {
 		return fmt.Errorf("%d devices are more than Garage's %d: use a smaller --scale", n, garageNodes)
 	}
-	return each(g.Nodes, 8, func(n *Node) error {
+	return Each(g.Nodes, 8, func(n *Node) error {
 		var peers []string
 		for _, peer := range n.Peers {
 			peers = append(peers, strconv.Quote(g.peer(peer)))
 		}
 		addr, key, dir := g.PublicAddr(n.Index), g.key(n.Index), g.pristine(n)
 		settings := fmt.Sprintf(garageConfig, filepath.Join(n.Dir, "meta"), filepath.Join(n.Dir, "data"), addr.Port(), addr,
-			g.secret("rpc"), strings.Join(peers, ", "), region, s3Addr, controlAddr, g.secret("admin"))
+			g.secret("rpc"), strings.Join(peers, ", "), Region, S3Addr, ControlAddr, g.secret("admin"))
 		settings = strings.Join(g.opts.Set, "\n") + "\n" + settings // FIELD=VALUE is a line of TOML
 		n.Argv = []string{g.opts.Garage, "-c", filepath.Join(n.Dir, "garage.toml"), "server"}
 		n.Env = []string{"TOKIO_WORKER_THREADS=2", "RUST_LOG=garage=warn", "NO_COLOR=1"}
@@ -84,7 +84,7 @@ func (g garage) provision(context.Context) error {
 }
 
 func (g garage) admin(ctx context.Context, n *Node, call string, request, reply any) error {
-	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	ctx, cancel := context.WithTimeout(ctx, ReadyTimeout)
 	defer cancel()
 	body, err := controlPort{n, g.secret("admin")}.call(ctx, "/v2/"+call, request)
 	if err != nil || reply == nil {

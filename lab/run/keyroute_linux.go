@@ -15,6 +15,7 @@ import (
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/lab/metrics"
 	"keyroute.example/keyroute/lab/workload"
 )
 
@@ -44,7 +45,7 @@ func (k keyroute) provision(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s provision: %w\n%.2000s", k.opts.Keyroute, err, out)
 	}
-	return each(k.Nodes, 8, func(n *Node) error {
+	return Each(k.Nodes, 8, func(n *Node) error {
 		n.Argv, n.Env = []string{k.opts.Keyroute, "run", "--dir", n.Dir}, []string{"GOMAXPROCS=1"}
 		return copyDir(n.Dir, k.pristine(n))
 	})
@@ -100,13 +101,13 @@ func (k keyroute) settings(device int) (object, error) {
 		peers = append(peers, addr.String())
 	}
 	s := object{
-		"listen": fmt.Sprintf(":%d", k.PublicAddr(device).Port()), "peers": peers, "control": controlAddr,
+		"listen": fmt.Sprintf(":%d", k.PublicAddr(device).Port()), "peers": peers, "control": ControlAddr,
 		"port_mapping": k.Plan.Homes[d.Home].PortMapping, // no other home has a router to ask
 		"cache_mb":     int(w.Limits.CacheMB), "clock_offset": config.Duration(d.Skew),
 		"timers": compressed(config.Default().Timers, w.Time.Compression),
 	}
 	if d.Role == workload.Gateway {
-		s["s3"] = s3Addr
+		s["s3"] = S3Addr
 	} else if w.Limits.Spare != nil { // the defaults are the same
 		s["spare"] = *w.Limits.Spare
 	}
@@ -181,4 +182,10 @@ func writeJSON(path string, v any) error {
 		return err
 	}
 	return safefile.Write(path, append(data, '\n'), 0o600)
+}
+
+// Scrape reads a Keyroute node's metrics.
+func (n *Node) Scrape(ctx context.Context) (metrics.Samples, error) {
+	text, err := n.control(ctx, controlTimeout, "/metrics", nil)
+	return metrics.Parse(string(text)), err
 }

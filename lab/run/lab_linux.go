@@ -26,12 +26,12 @@ import (
 
 // Every device has a loopback of its own, so all use the same ports.
 const (
-	s3Addr      = "127.0.0.1:7476"
-	controlAddr = "127.0.0.1:7477"
-	firstPort   = 7000 // of the mesh; each further device of a home takes the next
-	region      = "us-east-1"
-	// readyTimeout is how long a cooperative may take to form.
-	readyTimeout = 4 * time.Minute
+	S3Addr      = "127.0.0.1:7476"
+	ControlAddr = "127.0.0.1:7477"
+	FirstPort   = 7000 // of the mesh; each further device of a home takes the next
+	Region      = "us-east-1"
+	// ReadyTimeout is how long a cooperative may take to form.
+	ReadyTimeout = 4 * time.Minute
 )
 
 // system is the software under test.
@@ -144,7 +144,7 @@ func (l *Lab) planTopology() error {
 		}
 		for place, d := range h.Devices {
 			l.ids[d] = netem.ID{Home: i, Device: place}
-			home.Ports = append(home.Ports, uint16(firstPort+place))
+			home.Ports = append(home.Ports, uint16(FirstPort+place))
 		}
 		home.Machine = slices.Index(dealt, slices.Min(dealt))
 		dealt[home.Machine] += len(h.Devices)
@@ -154,7 +154,7 @@ func (l *Lab) planTopology() error {
 }
 
 func (l *Lab) start(ctx context.Context) (err error) {
-	l.logf("%s on %s: %d laptops and %d gateways in %d homes", l.Plan.Workload.Name, l.system.name(),
+	l.Logf("%s on %s: %d laptops and %d gateways in %d homes", l.Plan.Workload.Name, l.system.name(),
 		len(l.Plan.Laptops), len(l.Plan.Gateways), len(l.Plan.Homes))
 	if l.scratch, err = newScratch(l.opts.Dir, l.opts.Keep); err != nil {
 		return err
@@ -184,7 +184,7 @@ func (l *Lab) start(ctx context.Context) (err error) {
 	}
 	l.load = load.New(load.Config{
 		Plan: l.Plan, Shard: l.opts.Shard, Gateways: gateways, Members: l.opts.Members,
-		AccessKey: l.AccessKey, SecretKey: l.SecretKey, Region: region, Publish: l.publish,
+		AccessKey: l.AccessKey, SecretKey: l.SecretKey, Region: Region, Publish: l.publish,
 	})
 	l.group.Start(l.Net.Epoch(), shard.Handlers{Packets: l.Net.Import, Notice: l.learn})
 	if err := l.system.provision(ctx); err != nil {
@@ -203,11 +203,11 @@ func (l *Lab) start(ctx context.Context) (err error) {
 			}
 		}
 	}
-	l.logf("started %d processes in %s", len(l.Nodes), l.scratch.dir)
+	l.Logf("started %d processes in %s", len(l.Nodes), l.scratch.dir)
 	if err := l.system.assemble(ctx); err != nil {
 		return err
 	}
-	l.logf("all are ready")
+	l.Logf("all are ready")
 	return l.group.Barrier(ctx)
 }
 
@@ -232,7 +232,7 @@ func (l *Lab) Close(failure error) {
 	if l.load != nil {
 		l.load.Close()
 	}
-	_ = each(l.Nodes, 64, func(n *Node) error {
+	_ = Each(l.Nodes, 64, func(n *Node) error {
 		n.Kill()
 		return nil
 	})
@@ -246,9 +246,23 @@ func (l *Lab) Close(failure error) {
 	if l.scratch != nil {
 		l.scratch.remove()
 		if l.opts.Keep {
-			l.logf("kept %s", l.scratch.dir)
+			l.Logf("kept %s", l.scratch.dir)
 		}
 	}
+}
+
+// Scratch is a directory that is removed with the run.
+func (l *Lab) Scratch() string { return l.scratch.dir }
+
+// ID is a device's place in the emulated network.
+func (l *Lab) ID(device int) netem.ID { return l.ids[device] }
+
+// NAT is the kind that a home has in this run.
+func (l *Lab) NAT(home int) netem.NAT { return l.topology.Homes[home].NAT }
+
+// AwaitReady returns once the nodes serve.
+func (l *Lab) AwaitReady(ctx context.Context, nodes []*Node) error {
+	return l.awaitAll(ctx, nodes, l.system.ready)
 }
 
 // PublicAddr is where a device's mesh port would be reached from outside its home.
@@ -259,12 +273,12 @@ func (l *Lab) DeviceSeed(device int) [32]byte { return l.Plan.Secret("device", d
 
 // awaitAll polls until check has passed for each of the nodes.
 func (l *Lab) awaitAll(ctx context.Context, nodes []*Node, check func(context.Context, *Node) error) error {
-	deadline, nextNote := time.Now().Add(readyTimeout), time.Now().Add(10*time.Second)
+	deadline, nextNote := time.Now().Add(ReadyTimeout), time.Now().Add(10*time.Second)
 	for {
 		var mu sync.Mutex
 		var waiting []*Node
 		var last error
-		_ = each(nodes, 16, func(n *Node) error {
+		_ = Each(nodes, 16, func(n *Node) error {
 			if err := check(ctx, n); err != nil {
 				mu.Lock()
 				defer mu.Unlock()
@@ -281,10 +295,10 @@ func (l *Lab) awaitAll(ctx context.Context, nodes []*Node, check func(context.Co
 			}
 		}
 		if time.Now().After(deadline) {
-			return fmt.Errorf("%d nodes are not ready after %v, such as %w\n%s", len(nodes), readyTimeout, last, nodes[len(nodes)-1].logTail())
+			return fmt.Errorf("%d nodes are not ready after %v, such as %w\n%s", len(nodes), ReadyTimeout, last, nodes[len(nodes)-1].logTail())
 		}
 		if time.Now().After(nextNote) {
-			l.logf("waiting for %d nodes, such as %v", len(nodes), last)
+			l.Logf("waiting for %d nodes, such as %v", len(nodes), last)
 			nextNote = nextNote.Add(10 * time.Second)
 		}
 		if err := sleep(ctx, 200*time.Millisecond); err != nil {
@@ -293,29 +307,31 @@ func (l *Lab) awaitAll(ctx context.Context, nodes []*Node, check func(context.Co
 	}
 }
 
-func (l *Lab) logf(format string, args ...any) {
+// Logf writes a line of progress.
+func (l *Lab) Logf(format string, args ...any) {
 	_, _ = fmt.Fprintf(cmp.Or(l.opts.Progress, io.Discard), "%6.1fs  %s\n", time.Since(l.began).Seconds(), fmt.Sprintf(format, args...))
 }
 
-// inState returns this machine's nodes that are in a state.
-func (l *Lab) inState(s State) []*Node {
+// InState returns this machine's nodes that are in a state.
+func (l *Lab) InState(s State) []*Node {
 	return slices.DeleteFunc(slices.Clone(l.Nodes), func(n *Node) bool { return n.State() != s })
 }
 
 // spareProcs leaves room for the load generator beside the router threads, which mostly sleep.
 const spareProcs = 8
 
-// urgently runs f with the lab ahead of the nodes, so that a busy machine delays them and not the network.
-func (l *Lab) urgently(f func() error) error {
+// Urgently runs f with the lab ahead of the nodes, so that a busy machine delays them and not the network.
+func (l *Lab) Urgently(f func() error) error {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(l.Net.Routers() + spareProcs))
 	if err := netem.Urgent(true); err != nil {
-		l.logf("the lab may run late: %v", err)
+		l.Logf("the lab may run late: %v", err)
 	}
 	defer func() { _ = netem.Urgent(false) }()
 	return f()
 }
 
-func each[T any](items []T, limit int, f func(T) error) error {
+// Each calls f for the items, at most limit at a time, and returns the first error.
+func Each[T any](items []T, limit int, f func(T) error) error {
 	var group errgroup.Group
 	group.SetLimit(limit)
 	for _, item := range items {

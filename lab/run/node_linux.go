@@ -61,7 +61,7 @@ func (l *Lab) newNode(device int, ns *netem.Namespace, logs string) *Node {
 
 // DialS3 connects to a gateway's S3 endpoint.
 func (n *Node) DialS3(ctx context.Context) (net.Conn, error) {
-	return n.Namespace.DialContext(ctx, "tcp", s3Addr)
+	return n.Namespace.DialContext(ctx, "tcp", S3Addr)
 }
 
 // State returns the node's state.
@@ -119,7 +119,7 @@ func (n *Node) watch(p *process.Process) {
 	n.lab.mu.Lock()
 	defer n.lab.mu.Unlock()
 	if n.lab.crashes = append(n.lab.crashes, n.Name+" "+crash); len(n.lab.crashes) == 1 {
-		n.lab.logf("%s", n.lab.crashes[0])
+		n.lab.Logf("%s", n.lab.crashes[0])
 	}
 }
 
@@ -212,7 +212,7 @@ type controlPort struct {
 
 // Open returns the body of a successful reply.
 func (c controlPort) Open(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
-	req, err := http.NewRequestWithContext(ctx, method, "http://"+controlAddr+path, bytes.NewReader(body))
+	req, err := http.NewRequestWithContext(ctx, method, "http://"+ControlAddr+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
 	}

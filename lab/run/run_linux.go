@@ -79,10 +79,10 @@ func (l *Lab) play(ctx context.Context) (played, error) {
 		return played{}, err
 	}
 	l.Net.Shape(true)
-	l.logf("shaped: %g s of warm-up, then %g s measured", times.Warmup, times.Duration)
+	l.Logf("shaped: %g s of warm-up, then %g s measured", times.Warmup, times.Duration)
 	watch := l.newWatch(start)
 	faults := l.newFaults(watch)
-	err = l.urgently(func() error {
+	err = l.Urgently(func() error {
 		offered, err := l.offer(ctx, start, watch, faults)
 		own.Records = append(own.Records, offered...)
 		return err
@@ -175,7 +175,7 @@ func (l *Lab) Preload(ctx context.Context) (records []load.Record, held audit.Ev
 	if held, err = l.withSpares(ctx, held); err != nil {
 		return nil, held, err
 	}
-	return records, held, each(l.Nodes, 16, func(n *Node) error {
+	return records, held, Each(l.Nodes, 16, func(n *Node) error {
 		_, err := n.control(ctx, controlTimeout, "/v1/cache/drop", struct{}{})
 		return err
 	})
@@ -195,7 +195,7 @@ func (l *Lab) showing(step string, f func()) {
 		case <-time.After(10 * time.Second):
 		}
 		p := l.load.Progress()
-		l.logf("%s: %d of %d objects, %d failed", step, p.Answered, p.Total, p.Failed)
+		l.Logf("%s: %d of %d objects, %d failed", step, p.Answered, p.Total, p.Failed)
 	}
 }
 
@@ -229,7 +229,7 @@ func (l *Lab) judge(run played) (*report.Report, error) {
 		in.Audit = &verdict
 	}
 	r := report.Build(in)
-	l.logf("checked %d requests", len(in.Records))
+	l.Logf("checked %d requests", len(in.Records))
 	if l.opts.History == "" {
 		return r, nil
 	}

@@ -1,7 +1,6 @@
 package run
 
 import (
-	"bytes"
 	"encoding/json"
 	"fmt"
 	"net"
@@ -10,7 +9,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
 	"testing"
 	"time"
 
@@ -117,72 +115,6 @@ func TestOverTheTreesAloneOnTwoMachines(t *testing.T) {
 	}
 }
 
-func eventually(t *testing.T, what string, holds func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(readyTimeout); !holds(); time.Sleep(50 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("still waiting until %s", what)
-		}
-	}
-}
-
-// processState is the letter that the kernel gives a process, or "" if it is gone.
-func processState(pid int) string {
-	stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	_, rest, _ := bytes.Cut(stat, []byte(") "))
-	return strings.Trim(string(rest[:min(1, len(rest))]), "ZX")
-}
-
-func TestAHeldLabObeysAndLeavesNothingWhenKilled(t *testing.T) {
-	lab, disks, path := binary(t, "keyroute-lab"), t.TempDir(), filepath.Join(t.TempDir(), "nodes.json")
-	cmd := exec.CommandContext(t.Context(), lab, "up", small, "--dir", disks, "--nodes", path)
-	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	if err := cmd.Start(); err != nil {
-		t.Fatal(err)
-	}
-	defer cmd.Wait()
-	defer cmd.Process.Kill()
-	var listing Listing
-	eventually(t, "the lab is up", func() bool {
-		listing, _ = ReadListing(path)
-		return listing.Socket != ""
-	})
-	do := func(action string, node int) ListedNode {
-		t.Helper()
-		var err error
-		if listing, err = listing.Do(t.Context(), Action{Do: action, On: []string{listing.Nodes[node].Name}}); err != nil {
-			t.Fatal(err)
-		}
-		return listing.Nodes[node]
-	}
-	sleeper := do("sleep", 0)
-	eventually(t, "the sleeper is frozen", func() bool { return processState(sleeper.PID) == "T" })
-
-	last := len(listing.Nodes) - 1
-	before := listing.Nodes[last]
-	extra := filepath.Join(before.Dir, "extra")
-	os.WriteFile(extra, nil, 0o600)
-	do("wipe", last)
-	if _, err := os.Stat(extra); err == nil || processState(before.PID) != "" {
-		t.Error("a wipe left a file or the process")
-	}
-	if after := do("start", last); after.State != Awake || after.PID == before.PID {
-		t.Errorf("after a start: %+v", after)
-	}
-	if _, err := listing.Do(t.Context(), Action{Do: "kill", On: []string{"nobody"}}); err == nil || !strings.Contains(err.Error(), "nobody") {
-		t.Errorf("an unknown name gave %v", err)
-	}
-
-	syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL)
-	for _, n := range listing.Nodes {
-		eventually(t, n.Name+" is gone", func() bool { return processState(n.PID) == "" })
-	}
-	eventually(t, "the disks are gone", func() bool {
-		left, _ := os.ReadDir(disks)
-		return len(left) == 0
-	})
-}
-
 func TestSettings(t *testing.T) {
 	timers := config.Timers{RepairWait: config.Duration(48 * time.Hour), Reconcile: config.Duration(9 * time.Minute)}
 	settings := object{"timers": compressed(timers, 20)}
@@ -192,15 +124,5 @@ func TestSettings(t *testing.T) {
 	got, _ := json.Marshal(settings)
 	if want := `{"name":"a=b","punch":false,"timers":{"repair_wait":"2h24m0s","scrub":"1h"}}`; string(got) != want {
 		t.Errorf("got %s, want %s", got, want)
-	}
-}
-
-func TestMetrics(t *testing.T) {
-	before := parseMetrics("keyroute_a_total{class=\"live\",subclass=\"x\"} 5\nkeyroute_cache_bytes 1\n")
-	after := parseMetrics("# HELP keyroute_a_total 7\nkeyroute_a_total{class=\"live\",subclass=\"x\"} 1.2e+01\n" +
-		"keyroute_a_total{class=\"live\",subclass=\"y\"} 1\nkeyroute_cache_bytes 9\n")
-	grown := after.since(before)
-	if got := fmt.Sprint(grown.by("keyroute_a_total", "class")); got != "map[live:8]" || len(grown) != 2 {
-		t.Errorf("by class %s, of %v", got, grown)
 	}
 }

@@ -47,7 +47,7 @@ func (s *scratch) remove() {
 		return
 	}
 	nodes, _ := filepath.Glob(filepath.Join(s.dir, "nodes", "*"))
-	_ = each(nodes, 16, os.RemoveAll) // only for speed
+	_ = Each(nodes, 16, os.RemoveAll) // only for speed
 	_, _ = io.WriteString(s.pipe, "\n")
 	_ = s.janitor.Wait()
 }

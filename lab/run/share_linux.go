@@ -39,7 +39,7 @@ func (l *Lab) shareBuckets(ctx context.Context) error {
 		}
 	}
 	own := make([]json.RawMessage, len(p.Buckets))
-	err := each(shared, 32, func(i int) (err error) {
+	err := Each(shared, 32, func(i int) (err error) {
 		if n := l.byDevice[p.Buckets[i].Creator]; n != nil {
 			own[i], err = n.insist(ctx, "/v1/bucket/share", object{"bucket": p.Buckets[i].Name, "all": true, "write": true})
 		}
@@ -65,7 +65,7 @@ func (l *Lab) shareBuckets(ctx context.Context) error {
 		}
 	}
 	var naming sync.Mutex // the name follows from the bucket, so all guests get the same
-	err = each(due, parallelAccepts, func(a acceptance) error {
+	err = Each(due, parallelAccepts, func(a acceptance) error {
 		b := &p.Buckets[a.bucket]
 		name, err := a.guest.insist(ctx, "/v1/bucket/accept", machines[l.topology.Homes[p.Devices[b.Creator].Home].Machine][a.bucket])
 		if err != nil {
@@ -76,7 +76,7 @@ func (l *Lab) shareBuckets(ctx context.Context) error {
 		return json.Unmarshal(name, &b.GuestName)
 	})
 	if err == nil {
-		l.logf("shared %d buckets with every member", len(shared))
+		l.Logf("shared %d buckets with every member", len(shared))
 	}
 	return err
 }

@@ -105,14 +105,14 @@ func (w *watch) measured() measured {
 	first, last := m.Samples[0].Net, m.Samples[len(m.Samples)-1].Net
 	for _, n := range w.Nodes {
 		a, id := w.accounts[n.Index], w.ids[n.Index]
-		grown := a.atEnd.since(a.atStart)
+		grown := a.atEnd.Since(a.atStart)
 		add(m.Counters, grown)
 		m.PeakCache[n.Index] = a.peakCache
 		m.Usage = append(m.Usage, report.Usage{
 			Device: n.Index, CPUSeconds: a.cpuAtEnd - a.cpuAtStart, PeakRSS: a.peakRSS,
 			WireBytes:     last.Devices[id].UpBytes - first.Devices[id].UpBytes,
-			UplinkByClass: grown.by("keyroute_uplink_bytes_total", "class"),
-			CallsByPath:   grown.by("keyroute_rpc_calls_total", "path"),
+			UplinkByClass: grown.By("keyroute_uplink_bytes_total", "class"),
+			CallsByPath:   grown.By("keyroute_rpc_calls_total", "path"),
 		})
 	}
 	for i := range m.Samples {

@@ -155,7 +155,7 @@ func TestThroughTheKernelsNAT(t *testing.T) {
 			t.Fatal(err)
 		}
 		t.Cleanup(inside.Close)
-		forward := map[netem.NAT]string{netem.Forwarded: fmt.Sprintf("iifname eth0 udp dport %d dnat to 192.168.1.10;", firstPort)}
+		forward := map[netem.NAT]string{netem.Forwarded: fmt.Sprintf("iifname eth0 udp dport %d dnat to 192.168.1.10;", FirstPort)}
 		ports := map[netem.NAT]string{netem.Symmetric: "fully-random"}
 		shell(t, l.Net.Namespace(id), fmt.Sprintf(homeRouter, inside.Path(), forward[kinds[id.Home]], ports[kinds[id.Home]], strings.Join(hidden, ", ")))
 		return inside

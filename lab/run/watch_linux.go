@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"keyroute.example/keyroute/lab/audit"
+	"keyroute.example/keyroute/lab/metrics"
 	"keyroute.example/keyroute/lab/netem"
 	"keyroute.example/keyroute/lab/workload"
 )
@@ -43,7 +44,7 @@ type account struct {
 	cpu, cpuAtStart, cpuAtEnd float64
 	cpuOfPastRuns             float64
 	peakRSS, peakCache        int64
-	latest, atStart, atEnd    metrics
+	latest, atStart, atEnd    metrics.Samples
 }
 
 // watch measures this machine's nodes and network during a run.
@@ -91,7 +92,7 @@ func (w *watch) run(ctx context.Context) {
 		case end:
 			w.update(func(a *account) { a.cpuAtEnd = a.cpu })
 			w.scrapeAll(ctx)
-			for _, n := range w.inState(Awake) {
+			for _, n := range w.InState(Awake) {
 				w.account(n, func(a *account) { a.atEnd = a.latest })
 			}
 			return
@@ -101,7 +102,7 @@ func (w *watch) run(ctx context.Context) {
 
 // finish reads the nodes that were asleep at the end of measurement. Their counters have not moved since.
 func (w *watch) finish(ctx context.Context) {
-	_ = each(w.inState(Awake), 8, func(n *Node) error {
+	_ = Each(w.InState(Awake), 8, func(n *Node) error {
 		w.scrapeOne(ctx, n)
 		return nil
 	})
@@ -144,7 +145,7 @@ func (w *watch) sampleProcess(n *Node) {
 }
 
 func (w *watch) sample(at time.Duration) {
-	s := sample{At: at, Net: w.Net.Stats(), CPU: map[workload.Role]float64{}, Asleep: len(w.inState(Asleep))}
+	s := sample{At: at, Net: w.Net.Stats(), CPU: map[workload.Role]float64{}, Asleep: len(w.InState(Asleep))}
 	for _, n := range w.Nodes {
 		w.sampleProcess(n)
 		w.account(n, func(a *account) {
@@ -169,7 +170,7 @@ func (w *watch) sample(at time.Duration) {
 	if back := 2; at%(2*samplePeriod) == 0 && len(w.samples) > back {
 		r := between(w.samples[len(w.samples)-1-back], s)
 		p := w.load.Progress()
-		w.logf("t=%3.0f  %d answered, %d failed, %d waiting | %d asleep, up %.0f MB/s | cores: nodes %.1f, lab %.1f, machine %.0f%% | late p99 %v",
+		w.Logf("t=%3.0f  %d answered, %d failed, %d waiting | %d asleep, up %.0f MB/s | cores: nodes %.1f, lab %.1f, machine %.0f%% | late p99 %v",
 			at.Seconds(), p.Answered, p.Failed, p.Sent-p.Answered-p.Failed, s.Asleep, r.upBytes/1e6, r.laptopCores+r.gatewayCores, r.labCores, 100*r.busy, r.late.Quantile(0.99))
 	}
 }
@@ -178,7 +179,7 @@ func (w *watch) scrapeOne(ctx context.Context, n *Node) {
 	if !w.audited() || n.State() != Awake {
 		return
 	}
-	if m, err := n.scrape(ctx); err == nil {
+	if m, err := n.Scrape(ctx); err == nil {
 		w.account(n, func(a *account) {
 			a.latest, a.peakCache = m, max(a.peakCache, int64(m["keyroute_cache_bytes"]))
 		})
@@ -186,7 +187,7 @@ func (w *watch) scrapeOne(ctx context.Context, n *Node) {
 }
 
 func (w *watch) scrapeAll(ctx context.Context) {
-	_ = each(w.Nodes, 1+len(w.Nodes)/128, func(n *Node) error {
+	_ = Each(w.Nodes, 1+len(w.Nodes)/128, func(n *Node) error {
 		w.scrapeOne(ctx, n)
 		return nil
 	})
@@ -240,9 +241,9 @@ func (w *watch) recentlySent() map[int]uint64 {
 func (w *watch) rootUsers(ctx context.Context) map[string]int {
 	w.scrapeAll(ctx)
 	users := map[string]int{}
-	for _, n := range w.inState(Awake) {
+	for _, n := range w.InState(Awake) {
 		w.account(n, func(a *account) {
-			for root := range a.latest.by("keyroute_mesh_root_info", "root") {
+			for root := range a.latest.By("keyroute_mesh_root_info", "root") {
 				users[root]++
 			}
 		})
@@ -263,14 +264,14 @@ func (w *watch) profile(ctx context.Context, span time.Duration) {
 			chosen = append(chosen, n)
 		}
 	}
-	_ = each(chosen, 2*profiled, func(n *Node) error {
+	_ = Each(chosen, 2*profiled, func(n *Node) error {
 		for _, kind := range [][2]string{{"cpu", fmt.Sprintf("profile?seconds=%.0f", span.Seconds())}, {"heap", "heap"}, {"goroutine", "goroutine"}} {
 			data, err := n.control(ctx, controlTimeout+span, "/debug/pprof/"+kind[1], nil)
 			if err != nil || n.State() != Awake {
 				break
 			}
 			if err := os.WriteFile(filepath.Join(w.opts.Profile, fmt.Sprintf("%s-%s.%s", n.Role, n.Name, kind[0])), data, 0o600); err != nil {
-				w.logf("%v", err)
+				w.Logf("%v", err)
 			}
 		}
 		return nil

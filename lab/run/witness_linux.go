@@ -39,7 +39,7 @@ func Witness(ctx context.Context, w *workload.Workload, opts Options, from strin
 	length := workload.Seconds(cfg.Length.Seconds())
 	w.Time.Duration = max(w.Time.Duration, length)
 	w.Faults = []workload.Fault{
-		{Do: workload.KeyFlood, Until: length, Over: length / 2, Keys: 2000, Attackers: 4, UpMbit: attackerMbit},
+		{Do: workload.KeyFlood, Until: length, Over: length / 2, Keys: 2000, Attackers: 4, UpMbit: 100},
 		{Do: workload.HostileRoot, Until: length, Behaviour: "drop", GrindKeys: 10_000},
 		{Do: workload.HostileRoot, Until: length, Behaviour: "flap", GrindKeys: 10_000, Period: 5},
 		{Do: workload.Spoof, Until: length, PacketsPerS: 2000},
@@ -73,7 +73,7 @@ func Witness(ctx context.Context, w *workload.Workload, opts Options, from strin
 	if cfg.Epoch, err = l.group.Agree(ctx, 0); err != nil {
 		return nil, err
 	}
-	err = l.urgently(func() (err error) {
+	err = l.Urgently(func() (err error) {
 		report, err = witness.Run(ctx, cfg)
 		return err
 	})
@@ -160,7 +160,7 @@ func (h harms) Partition(devices []int, oneWay bool) func() {
 	for _, d := range devices {
 		homes = append(homes, h.Plan.Devices[d].Home)
 	}
-	return h.Net.Partition(cutOf(homes, oneWay))
+	return h.Net.Partition(CutOf(homes, oneWay))
 }
 
 func (h harms) Shape(on bool) { h.Net.Shape(on) }

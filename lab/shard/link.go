@@ -30,7 +30,7 @@ const (
 	batchEvery = 1500 * time.Microsecond
 	// beatEvery keeps the clock estimates fresh on an idle link.
 	beatEvery = 50 * time.Millisecond
-	// silence is how long a machine may say nothing. It starts to speak once it has made its devices.
+	// silence is how long a machine may send nothing. It is long, as a machine sends nothing while it makes its devices.
 	silence = time.Minute
 	// farewell is how long a leaving machine waits for the others to take its last messages.
 	farewell = 30 * time.Second

@@ -7,7 +7,7 @@ import (
 	"keyroute.example/keyroute/lab/workload"
 )
 
-// Plan expands a workload of ../../workloads, after change, if not nil, has had its way with it.
+// Plan expands a workload of ../../workloads, and first applies change to it unless that is nil.
 func Plan(t testing.TB, name string, o workload.Options, change func(*workload.Workload)) *workload.Plan {
 	t.Helper()
 	w, err := workload.Load("../../workloads/" + name + ".json")

@@ -1,4 +1,4 @@
-package run
+package attack
 
 import (
 	"cmp"
@@ -14,8 +14,10 @@ import (
 
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/lab/history"
 	"keyroute.example/keyroute/lab/hostile"
+	"keyroute.example/keyroute/lab/run"
 	"keyroute.example/keyroute/lab/workload"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/router"
@@ -30,9 +32,12 @@ const (
 	entrenchShare = 0.2
 )
 
-// Attacks are the lab's own, by the fault's "do".
-func Attacks() map[string]Attack {
-	return map[string]Attack{
+// stage has the steps that the attacks share.
+type stage struct{ run.Stage }
+
+// All returns the attacks, by the fault's "do".
+func All() map[string]run.Attack {
+	return map[string]run.Attack{
 		workload.KeyFlood: keyFlood{}, workload.HostileRoot: hostileRoot{}, workload.Spoof: spoof{}, workload.HostileMember: hostileMember{},
 	}
 }
@@ -43,7 +48,8 @@ func (alone) Hosts(workload.Fault) (int, float64) { return 1, attackerMbit }
 
 type hostileRoot struct{ alone }
 
-func (hostileRoot) Run(ctx context.Context, s Stage) (Outcome, error) {
+func (hostileRoot) Run(ctx context.Context, on run.Stage) (run.Outcome, error) {
+	s := stage{on}
 	f := s.Event.Fault
 	conduct := hostile.Conduct{Claim: true, Acknowledge: true}
 	if f.Behaviour == "flap" {
@@ -54,7 +60,8 @@ func (hostileRoot) Run(ctx context.Context, s Stage) (Outcome, error) {
 
 type spoof struct{ alone }
 
-func (spoof) Run(ctx context.Context, s Stage) (Outcome, error) {
+func (spoof) Run(ctx context.Context, on run.Stage) (run.Outcome, error) {
+	s := stage{on}
 	conduct := hostile.Conduct{Spoof: s.Event.Fault.PacketsPerS}
 	return s.attack(ctx, hostile.Config{Conduct: conduct, Secrets: hostile.FloodKeys(s.seed("keys"), 1, nil), Links: hostile.StrangerLinks})
 }
@@ -63,18 +70,19 @@ func (spoof) Run(ctx context.Context, s Stage) (Outcome, error) {
 // public host. The laptop starts again when the fault ends.
 type hostileMember struct{ alone }
 
-func (hostileMember) Run(ctx context.Context, s Stage) (Outcome, error) {
+func (hostileMember) Run(ctx context.Context, on run.Stage) (run.Outcome, error) {
+	s := stage{on}
 	laptops := s.laptops()
 	if len(laptops) == 0 {
-		return Outcome{}, errors.New("no laptop is awake to turn hostile")
+		return run.Outcome{}, errors.New("no laptop is awake to turn hostile")
 	}
-	m, _ := laptops[0].scrape(ctx) // with no roots known, any laptop will do: a later epoch makes it one
-	roots := m.by("keyroute_mesh_root_info", "root")
-	n := laptops[max(0, slices.IndexFunc(laptops, func(n *Node) bool { return roots[s.target(n.Index).Key.String()] > 0 }))]
+	m, _ := laptops[0].Scrape(ctx) // with no roots known, any laptop will do: a later epoch makes it one
+	roots := m.By("keyroute_mesh_root_info", "root")
+	n := laptops[max(0, slices.IndexFunc(laptops, func(n *run.Node) bool { return roots[s.target(n.Index).Key.String()] > 0 }))]
 	n.Kill()
 	store, err := ledger.Open(n.Dir)
 	if err != nil {
-		return Outcome{}, err
+		return run.Outcome{}, err
 	}
 	f := s.Event.Fault
 	member := hostile.Members[f.Behaviour]
@@ -83,26 +91,26 @@ func (hostileMember) Run(ctx context.Context, s Stage) (Outcome, error) {
 		Trust: roster.Trust(store), Links: max(router.DefaultDegree, int(member.Reach*float64(len(s.Lab.Plan.Laptops)))),
 	}
 	cfg.Patience = (entrenchShare * (f.Until - f.At)).Duration()
-	s.Lab.logf("%s has turned hostile", n.Name)
+	s.Lab.Logf("%s has turned hostile", n.Name)
 	outcome, err := s.attack(ctx, cfg)
 	return outcome, errors.Join(err, n.Start())
 }
 
-func (s Stage) seed(parts ...any) [32]byte {
+func (s stage) seed(parts ...any) [32]byte {
 	return s.Lab.Plan.Secret("attack", s.Event.Index, fmt.Sprint(parts...))
 }
 
-func (s Stage) target(device int) hostile.Target {
+func (s stage) target(device int) hostile.Target {
 	return hostile.Target{Key: identity.FromSeed(s.Lab.DeviceSeed(device)).Key(), Endpoint: s.Lab.PublicAddr(device)}
 }
 
-// laptops lists this machine's that are awake.
-func (s Stage) laptops() []*Node {
-	return slices.DeleteFunc(s.Lab.inState(Awake), func(n *Node) bool { return n.Role != workload.Laptop })
+// laptops lists the awake laptops on this machine.
+func (s stage) laptops() []*run.Node {
+	return slices.DeleteFunc(s.Lab.InState(run.Awake), func(n *run.Node) bool { return n.Role != workload.Laptop })
 }
 
 // targets lists every laptop, and those of them with open ports.
-func (s Stage) targets() (all, open []hostile.Target) {
+func (s stage) targets() (all, open []hostile.Target) {
 	p := s.Lab.Plan
 	for _, d := range p.Laptops {
 		if all = append(all, s.target(d)); p.Homes[p.Devices[d].Home].NAT == workload.Forwarded {
@@ -113,7 +121,7 @@ func (s Stage) targets() (all, open []hostile.Target) {
 }
 
 // attack runs one attacker on each of the first hosts until ctx ends.
-func (s Stage) attack(ctx context.Context, configs ...hostile.Config) (Outcome, error) {
+func (s stage) attack(ctx context.Context, configs ...hostile.Config) (run.Outcome, error) {
 	all, open := s.targets()
 	attackers := make([]*hostile.Attacker, len(configs))
 	tasks, ctx := errgroup.WithContext(ctx)
@@ -123,24 +131,24 @@ func (s Stage) attack(ctx context.Context, configs ...hostile.Config) (Outcome, 
 		cfg.Links = min(cfg.Links, len(cfg.Targets))
 		cfg.Entrances = slices.DeleteFunc(slices.Clone(open), own)
 		tasks.Go(func() (err error) {
-			attackers[i], err = s.Hosts[i].drive(ctx, cfg)
+			attackers[i], err = drive(ctx, s.Hosts[i], cfg)
 			return err
 		})
 	}
 	if err := tasks.Wait(); err != nil {
-		return Outcome{}, err
+		return run.Outcome{}, err
 	}
 	figures := hostile.Figures(attackers...)
-	s.Lab.logf("%s is over: %v", s.Event.Fault.Do, figures)
+	s.Lab.Logf("%s is over: %v", s.Event.Fault.Do, figures)
 	if figures["keys_linked"] == 0 {
-		s.Lab.logf("faults[%d]: %s was kept out, so the score shows nothing about it", s.Event.Index, s.Event.Fault.Do)
+		s.Lab.Logf("faults[%d]: %s was kept out, so the score shows nothing about it", s.Event.Index, s.Event.Fault.Do)
 		figures["kept_out"] = 1
 	}
 	return s.outcome(figures), nil
 }
 
-func (s Stage) outcome(figures map[string]float64) Outcome {
-	o := Outcome{Figures: map[string]float64{}}
+func (s stage) outcome(figures map[string]float64) run.Outcome {
+	o := run.Outcome{Figures: map[string]float64{}}
 	for name, value := range figures {
 		o.Figures[s.figure(name)] = value
 	}
@@ -151,15 +159,15 @@ func (s Stage) outcome(figures map[string]float64) Outcome {
 	return o
 }
 
-func (s Stage) figure(name string) string {
+func (s stage) figure(name string) string {
 	return fmt.Sprintf("%s_%d_%s", s.Event.Fault.Do, s.Event.Index, name)
 }
 
 // drive gives an attacker a socket, which exists only inside the host's namespace, and a clock.
-func (h Host) drive(ctx context.Context, cfg hostile.Config) (*hostile.Attacker, error) {
+func drive(ctx context.Context, h run.Host, cfg hostile.Config) (*hostile.Attacker, error) {
 	var conn *udp.Conn
 	err := h.Namespace.Do(func() (err error) {
-		conn, err = udp.Listen(fmt.Sprintf(":%d", firstPort))
+		conn, err = udp.Listen(fmt.Sprintf(":%d", run.FirstPort))
 		return err
 	})
 	if err != nil {
@@ -167,7 +175,7 @@ func (h Host) drive(ctx context.Context, cfg hostile.Config) (*hostile.Attacker,
 	}
 	began := time.Now()
 	now := func() time.Duration { return time.Hour + time.Since(began) }
-	cfg.Public, cfg.Sequence = netip.AddrPortFrom(h.Addr, firstPort), uint64(began.UnixMilli())
+	cfg.Public, cfg.Sequence = netip.AddrPortFrom(h.Addr, run.FirstPort), uint64(began.UnixMilli())
 	cfg.Transmit = func(to netip.AddrPort, packet []byte) { _ = conn.Write(to, packet) } // as good as lost
 	var mu sync.Mutex
 	a, read := hostile.New(now(), cfg), make(chan error)
@@ -178,7 +186,7 @@ func (h Host) drive(ctx context.Context, cfg hostile.Config) (*hostile.Attacker,
 			a.Receive(now(), from, packet)
 		})
 	}()
-	for wait := time.Duration(0); sleep(ctx, wait) == nil; {
+	for wait := time.Duration(0); wake.After(ctx, wait); {
 		mu.Lock()
 		a.Tick(now())
 		wait = a.Deadline() - now()

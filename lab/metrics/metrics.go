@@ -1,27 +1,22 @@
-package run
+// Package metrics reads what a node reports at /metrics.
+package metrics
 
 import (
-	"context"
 	"slices"
 	"strconv"
 	"strings"
 )
 
-// metrics are a node's samples by series, such as `keyroute_rpc_calls_total{path="direct"}`.
-type metrics map[string]float64
+// Samples are a node's values by series, such as `keyroute_rpc_calls_total{path="direct"}`.
+type Samples map[string]float64
 
 var runtimeSeries = []string{
 	"go_memstats_alloc_bytes_total", "go_gc_duration_seconds_count", "go_goroutines", "process_open_fds", "process_resident_memory_bytes",
 }
 
-func (n *Node) scrape(ctx context.Context) (metrics, error) {
-	text, err := n.control(ctx, controlTimeout, "/metrics", nil)
-	return parseMetrics(string(text)), err
-}
-
-// parseMetrics keeps Keyroute's own series, but for histograms' buckets, and a few of the runtime's.
-func parseMetrics(text string) metrics {
-	m := metrics{}
+// Parse keeps Keyroute's own series and a few of the runtime's. It leaves out histograms' buckets.
+func Parse(text string) Samples {
+	m := Samples{}
 	for line := range strings.Lines(text) {
 		at := strings.LastIndexByte(line, ' ')
 		if at < 0 {
@@ -38,8 +33,8 @@ func parseMetrics(text string) metrics {
 	return m
 }
 
-// by sums a metric's series by the value of one label.
-func (m metrics) by(name, label string) map[string]float64 {
+// By sums a metric's series by the value of one label.
+func (m Samples) By(name, label string) map[string]float64 {
 	sums := map[string]float64{}
 	for series, value := range m {
 		if labels, ok := strings.CutPrefix(series, name+"{"); ok {
@@ -51,9 +46,9 @@ func (m metrics) by(name, label string) map[string]float64 {
 	return sums
 }
 
-// since returns how much each counter has grown.
-func (m metrics) since(earlier metrics) metrics {
-	grown := metrics{}
+// Since returns how much each counter has grown.
+func (m Samples) Since(earlier Samples) Samples {
+	grown := Samples{}
 	for series, value := range m {
 		name, _, _ := strings.Cut(series, "{")
 		counts := strings.HasSuffix(name, "_total") || strings.HasSuffix(name, "_count") || strings.HasSuffix(name, "_sum")

@@ -1,4 +1,4 @@
-package run
+package steer
 
 import (
 	"bytes"
@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/lab/run"
 	"keyroute.example/keyroute/lab/workload"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -26,7 +28,7 @@ type Listing struct {
 	Socket    string       `json:"socket"`
 	AccessKey string       `json:"access_key"`
 	SecretKey string       `json:"secret_key"`
-	Region    string       `json:"region"`
+	Region    string       `json:"Region"`
 	Buckets   []string     `json:"buckets"` // that were preloaded
 	Nodes     []ListedNode `json:"nodes"`
 }
@@ -38,7 +40,7 @@ type ListedNode struct {
 	Home      string        `json:"home"`
 	NAT       string        `json:"nat"`
 	Key       identity.Key  `json:"key"`
-	State     State         `json:"state"`
+	State     run.State     `json:"state"`
 	PID       int           `json:"pid"`
 	Dir       string        `json:"dir"`
 	Log       string        `json:"log"`
@@ -62,7 +64,7 @@ type Action struct {
 
 // held is a lab that other programs steer.
 type held struct {
-	*Lab
+	*run.Lab
 	path    string
 	listing Listing
 
@@ -71,15 +73,15 @@ type held struct {
 }
 
 // Hold starts a cooperative on this machine, shapes it, describes it in a file and keeps it open until ctx ends.
-func Hold(ctx context.Context, w *workload.Workload, opts Options, preload bool, path string) error {
+func Hold(ctx context.Context, w *workload.Workload, opts run.Options, preload bool, path string) error {
 	opts.Adjust.NoFaults = true
-	l, ctx, err := Open(ctx, w, opts)
+	l, ctx, err := run.Open(ctx, w, opts)
 	if err != nil {
 		return err
 	}
 	defer l.Close(nil)
 	h := &held{Lab: l, path: path, listing: Listing{
-		Socket: filepath.Join(l.scratch.dir, "lab.sock"), AccessKey: l.AccessKey, SecretKey: l.SecretKey, Region: region,
+		Socket: filepath.Join(l.Scratch(), "lab.sock"), AccessKey: l.AccessKey, SecretKey: l.SecretKey, Region: run.Region,
 	}}
 	if preload {
 		if _, _, err := l.Preload(ctx); err != nil {
@@ -94,14 +96,14 @@ func Hold(ctx context.Context, w *workload.Workload, opts Options, preload bool,
 	if err != nil {
 		return err
 	}
-	server := &http.Server{Handler: h, ReadHeaderTimeout: controlTimeout}
+	server := &http.Server{Handler: h, ReadHeaderTimeout: 10 * time.Second}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	if _, err := h.list(); err != nil {
 		return err
 	}
 	defer func() { _ = os.Remove(path) }()
-	l.logf("up: see %s", path)
-	if err := l.urgently(func() error { return server.Serve(listener) }); ctx.Err() == nil {
+	l.Logf("up: see %s", path)
+	if err := l.Urgently(func() error { return server.Serve(listener) }); ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -114,17 +116,18 @@ func (h *held) list() (Listing, error) {
 	listing, traffic := h.listing, h.Net.Stats().Devices
 	for _, n := range h.Nodes {
 		listed := ListedNode{
-			Name: n.Name, Role: n.Role, Home: h.Plan.Homes[n.Home].Name, NAT: string(h.topology.Homes[n.Home].NAT),
+			Name: n.Name, Role: n.Role, Home: h.Plan.Homes[n.Home].Name, NAT: string(h.NAT(n.Home)),
 			Key: identity.FromSeed(h.DeviceSeed(n.Index)).Key(), State: n.State(), PID: n.PID(), Dir: n.Dir, Log: n.Log, Argv: n.Argv,
-			Namespace: n.Namespace.Path(), Public: h.PublicAddr(n.Index).String(), Control: "http://" + controlAddr,
-			SentBytes: traffic[h.ids[n.Index]].UpBytes,
+			Namespace: n.Namespace.Path(), Public: h.PublicAddr(n.Index).String(), Control: "http://" + run.ControlAddr,
+			SentBytes: traffic[h.ID(n.Index)].UpBytes,
 		}
 		if n.Role == workload.Gateway {
-			listed.S3 = "http://" + s3Addr
+			listed.S3 = "http://" + run.S3Addr
 		}
 		listing.Nodes = append(listing.Nodes, listed)
 	}
-	return listing, writeJSON(h.path, listing)
+	data, _ := json.MarshalIndent(listing, "", " ") // plain data always encodes
+	return listing, safefile.Write(h.path, append(data, '\n'), 0o600)
 }
 
 func (h *held) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -144,7 +147,7 @@ func (h *held) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	_ = json.NewEncoder(w).Encode(listing)
 }
 
-func (h *held) resolve(names []string) (nodes []*Node, homes []int, err error) {
+func (h *held) resolve(names []string) (nodes []*run.Node, homes []int, err error) {
 	for _, name := range names {
 		found := false
 		for _, n := range h.Nodes {
@@ -171,7 +174,7 @@ func (h *held) act(ctx context.Context, a Action) error {
 		return fmt.Errorf("%q needs the names of nodes or homes, or \"all\"", a.Do)
 	}
 	if a.Do == "await" {
-		return h.awaitAll(ctx, nodes, h.system.ready)
+		return h.AwaitReady(ctx, nodes)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -180,27 +183,27 @@ func (h *held) act(ctx context.Context, a Action) error {
 			n.Argv = append([]string{a.Binary}, n.Argv[1:]...)
 		}
 	}
-	simple := map[string]func(*Node){"sleep": (*Node).Sleep, "wake": (*Node).Wake, "stop": (*Node).Stop, "kill": (*Node).Kill}
+	simple := map[string]func(*run.Node){"sleep": (*run.Node).Sleep, "wake": (*run.Node).Wake, "stop": (*run.Node).Stop, "kill": (*run.Node).Kill}
 	switch a.Do {
 	case "list":
 	case "sleep", "wake", "stop", "kill":
-		return each(nodes, 64, func(n *Node) error {
+		return run.Each(nodes, 64, func(n *run.Node) error {
 			simple[a.Do](n)
 			return nil
 		})
 	case "wipe":
-		return each(nodes, 16, (*Node).Wipe)
+		return run.Each(nodes, 16, (*run.Node).Wipe)
 	case "start":
-		return each(nodes, 1, (*Node).Start)
+		return run.Each(nodes, 1, (*run.Node).Start)
 	case "restart":
-		return each(nodes, 16, func(n *Node) error {
+		return run.Each(nodes, 16, func(n *run.Node) error {
 			n.Kill()
 			return n.Start()
 		})
 	case "shape", "unshape":
 		h.Net.Shape(a.Do == "shape")
 	case "partition":
-		h.heals = append(h.heals, h.Net.Partition(cutOf(homes, a.OneWay)))
+		h.heals = append(h.heals, h.Net.Partition(run.CutOf(homes, a.OneWay)))
 	case "heal":
 		for _, heal := range h.heals {
 			heal()
@@ -236,7 +239,7 @@ func (l Listing) Do(ctx context.Context, a Action) (after Listing, err error) {
 	if err != nil {
 		return after, err
 	}
-	client := http.Client{Timeout: readyTimeout + time.Minute, Transport: &http.Transport{
+	client := http.Client{Timeout: run.ReadyTimeout + time.Minute, Transport: &http.Transport{
 		DisableKeepAlives: true,
 		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 			return (&net.Dialer{}).DialContext(ctx, "unix", l.Socket)

@@ -1,4 +1,4 @@
-package run
+package attack
 
 import (
 	"context"
@@ -10,7 +10,9 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/lab/hostile"
+	"keyroute.example/keyroute/lab/run"
 	"keyroute.example/keyroute/lab/workload"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
@@ -28,7 +30,8 @@ type keyFlood struct{}
 
 func (keyFlood) Hosts(f workload.Fault) (int, float64) { return f.Attackers + 1, f.UpMbit }
 
-func (keyFlood) Run(ctx context.Context, s Stage) (Outcome, error) {
+func (keyFlood) Run(ctx context.Context, on run.Stage) (run.Outcome, error) {
+	s := stage{on}
 	f := s.Event.Fault
 	var victims []hostile.Target
 	for _, home := range s.Event.Homes {
@@ -48,7 +51,7 @@ func (keyFlood) Run(ctx context.Context, s Stage) (Outcome, error) {
 	joining.Go(func() { joined, joinErr = s.joinAsStranger(ctx, f.Over.Duration()) })
 	outcome, err := s.attack(ctx, configs...)
 	if joining.Wait(); err != nil || joinErr != nil {
-		return Outcome{}, errors.Join(err, joinErr)
+		return run.Outcome{}, errors.Join(err, joinErr)
 	}
 	figures := map[string]float64{"stranger_join_s": joined}
 	span, homes := time.Since(began).Seconds(), map[int]float64{}
@@ -70,11 +73,11 @@ func (keyFlood) Run(ctx context.Context, s Stage) (Outcome, error) {
 type strain struct{ resident, moves, forStrangers float64 }
 
 // strains reads this machine's laptops, leaving out any that does not answer.
-func (s Stage) strains(ctx context.Context) map[*Node]strain {
+func (s stage) strains(ctx context.Context) map[*run.Node]strain {
 	var mu sync.Mutex
-	all := map[*Node]strain{}
-	_ = each(s.laptops(), 8, func(n *Node) error {
-		m, err := n.scrape(ctx)
+	all := map[*run.Node]strain{}
+	_ = run.Each(s.laptops(), 8, func(n *run.Node) error {
+		m, err := n.Scrape(ctx)
 		if err != nil {
 			return err
 		}
@@ -96,10 +99,10 @@ func (s Stage) strains(ctx context.Context) map[*Node]strain {
 
 // joinAsStranger starts an ordinary node with no roster after a wait, and returns the seconds until it
 // has found and pinged a laptop behind NAT, in a home that is not under siege.
-func (s Stage) joinAsStranger(ctx context.Context, wait time.Duration) (float64, error) {
+func (s stage) joinAsStranger(ctx context.Context, wait time.Duration) (float64, error) {
 	all, open := s.targets()
 	random := s.Lab.Plan.Rand("newcomer")
-	cfg := mesh.Config{Secret: identity.FromSeed(s.seed("newcomer")), Listen: fmt.Sprintf(":%d", firstPort), Punch: true}
+	cfg := mesh.Config{Secret: identity.FromSeed(s.seed("newcomer")), Listen: fmt.Sprintf(":%d", run.FirstPort), Punch: true}
 	for range newcomerPeers {
 		cfg.Peers = append(cfg.Peers, open[random.IntN(len(open))].Endpoint.String())
 	}
@@ -109,7 +112,7 @@ func (s Stage) joinAsStranger(ctx context.Context, wait time.Duration) (float64,
 			to = t
 		}
 	}
-	if sleep(ctx, wait) != nil {
+	if !wake.After(ctx, wait) {
 		return never, nil
 	}
 	var node *mesh.Node

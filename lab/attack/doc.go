@@ -1,0 +1,2 @@
+// Package attack carries out the attack faults of a workload, inside the emulated network of a run.
+package attack
