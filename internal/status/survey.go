@@ -169,6 +169,8 @@ func countAwake(self Self, homes []Home, refused int) Awake {
 	switch {
 	case !self.Mesh.Routed:
 		a.Answer = Answer{Trouble, "Unknown: this device cannot reach the cooperative. `keyroute doctor` says why."}
+	case !self.Admitted && self.Trouble != "":
+		a.Answer = Answer{Trouble, "Unknown: hosts do not answer this device."}
 	case !self.Admitted:
 		a.Answer = Answer{Trouble, "Unknown: this device is not admitted, so hosts do not answer it. A newcomer waits until enough members have run `keyroute vouch`."}
 	case refused > a.LaptopsAwake:

@@ -38,7 +38,7 @@ const (
 	pastDigests = 16
 )
 
-// summary says what a node holds. A reply to a device that is not admitted says why not.
+// summary says what a node holds. To a device that is not admitted, it says why not.
 type summary struct {
 	Digest roster.Hash `cbor:"1,keyasint,omitzero"`
 	// Statements is a stranger's introduction, or in a reply the caller's revocation.
@@ -219,9 +219,9 @@ func (g *Service) anyPeer() (identity.Key, bool) {
 }
 
 func (g *Service) announce() {
-	mine := summary{Digest: g.Store.State().Digest()}
+	s := g.Store.State()
 	for _, link := range g.Network.Links() {
-		compareMethod.Notify(g.Endpoint, link.Key, mine)
+		compareMethod.Notify(g.Endpoint, link.Key, summary{Digest: s.Digest(), ShutOut: shutOut(s, link.Key)})
 	}
 }
 
@@ -284,6 +284,9 @@ func (g *Service) onCompare(_ context.Context, from identity.Key, theirs summary
 	if _, known := s.Owner(from); !known && g.ShutOut() == nil {
 		reply.Refusal = g.answerKnock(s, from, theirs.Statements)
 		s = g.Store.State()
+	}
+	if _, admitted := s.Device(from); admitted && theirs.ShutOut && g.ShutOut() == nil {
+		wake.Signal(g.self.doubt)
 	}
 	if mayRead(s, from) {
 		reply.Digest, reply.Copied = s.Digest(), g.runs.note(from, theirs.Run)

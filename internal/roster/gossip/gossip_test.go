@@ -226,6 +226,9 @@ func (v *village) wantFetched(statements []statement.Statement) {
 }
 
 func TestANewNodeFetchesWhatTwentyMembersHavePadded(t *testing.T) {
+	if testing.Short() {
+		t.Skip("moves megabytes of statements")
+	}
 	synctest.Test(t, func(t *testing.T) {
 		v := emptyVillage(t, 30)
 		var statements []statement.Statement
@@ -416,5 +419,18 @@ func TestALaptopWhoseNetworkReturnsLateIsNotCaughtUpMeanwhile(t *testing.T) {
 	waitsToHear(t, func(v *village) {
 		v.net.Isolate(key("m0-host"))
 		time.AfterFunc(time.Minute, func() { v.net.Rejoin(key("m0-host")) })
+	})
+}
+
+func TestARevokedDeviceIsToldAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := emptyVillage(t, 9)
+		laptop, _ := v.start("m0-host", v.Charter, "m5-pc")
+		v.start("m5-pc", v.Charter, "m0-host")
+		time.Sleep(time.Minute)
+		v.tell(laptop, v.Revoke("m5", "m5-pc"))
+		if time.Sleep(100 * time.Millisecond); !errors.Is(v.services[1].ShutOut(), ErrRevoked) {
+			t.Error("it takes more than two round trips")
+		}
 	})
 }
