@@ -25,9 +25,8 @@ const (
 	copyCost = 1.6
 	// lotSpread, in doublings, lets kinds of equal worth grow together.
 	lotSpread = 0.25
-	// Counts of reads are rough. They matter only when they differ by noise doublings from what a kind's size suggests,
-	// and half of noise is then taken off the difference. A kind with fewer than evidence reads says little.
-	noise, evidence = 2, 10
+	// Fewer than evidence reads say little.
+	evidence = 10
 	// Following the reads moves data, so it must save at least this share of the misses.
 	gain = 0.15
 	// A new ration spends up to aim of the budget, which leaves room for copies that are on their way out. It stands
@@ -181,7 +180,6 @@ func (r Ration) boost(s Stock) [Kinds]int8 {
 		if read >= evidence {
 			doublings = math.Log2(read / expected)
 		}
-		doublings = math.Copysign(max(0, min(2*(math.Abs(doublings)-noise), math.Abs(doublings)-noise/2, math.MaxInt8)), doublings)
 		if math.Abs(doublings-float64(boost[kind])) >= 1 {
 			boost[kind] = int8(math.Round(doublings))
 		}

@@ -65,3 +65,19 @@ func TestOneHugeUploadLeavesTheBudgetToOthers(t *testing.T) {
 		t.Errorf("%v", r.Steps)
 	}
 }
+
+// The store of workloads/busiest-close.json, whose budget is less than one copy of everything.
+func TestAFilmThatIsReadMoreForEachByteOutranksPreviews(t *testing.T) {
+	const preview, film = 150_000, 120_000_000
+	s := stockOf(rand.New(rand.NewPCG(1, 2)), [2]int64{preview, 1500})
+	popular := KindOf(film).Popular()
+	for seq := range uint32(film >> 20) {
+		s.Bytes[CellOf(popular, 0, [16]byte{}, seq)] += 1 << 20
+	}
+	s.Budget += film * 3 / 4
+	r := Ration{}.Next(s, Spares)
+	s.Reads = map[Kind]int64{KindOf(preview): 90, popular: 110}
+	if r = r.Next(s, Spares); r.Steps[popular] < Lots {
+		t.Errorf("%v", r.Steps)
+	}
+}

@@ -129,6 +129,7 @@ func Open(cfg Config) *Service {
 		s.spares.Doubt(ref)
 	})
 	cfg.Store.OnBadRead(s.doubt)
+	cfg.Blocks.OnRead(s.spares.Read)
 	compareMethod.Handle(cfg.Endpoint, s.serveCompare)
 	listMethod.Handle(cfg.Endpoint, s.serveList)
 	sendMethod.Handle(cfg.Endpoint, s.serveSend)

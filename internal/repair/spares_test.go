@@ -102,7 +102,7 @@ func TestSparesFollowReads(t *testing.T) {
 		small, long := c.mixed()
 		film := long[:15]
 		for i := range 2000 {
-			fixture.Must(c, c.ranking(film[0].Volume, 1)[0].shelf.ReadAt(film[i%len(film)].Ref, make([]byte, 100), 0))
+			c.ranking(film[0].Volume, 1)[0].spares.Read(film[i%len(film)].Ref, false)
 			time.Sleep(100 * time.Millisecond)
 		}
 		c.settleSpares()

@@ -34,6 +34,9 @@ func (s *Server) serveReads() {
 // block is bad. Any member can say so of any block, so check before acting.
 func (s *Server) OnDoubt(f func(block.Ref)) { s.onDoubt.Store(&f) }
 
+// OnRead is serve.Source.OnRead.
+func (s *Server) OnRead(f func(ref block.Ref, lent bool)) { s.source.OnRead(f) }
+
 // writeQueue is the uplink's queue. It counts towards overload, as a reader's does.
 func (s *Server) writeQueue(writer identity.Key) (queue time.Duration, overloaded bool) {
 	queue = s.cfg.Endpoint.Backlog(pace.Live, 0)

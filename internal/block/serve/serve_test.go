@@ -53,7 +53,8 @@ func TestWhomAHostNames(t *testing.T) {
 	now, id, tracker := time.Unix(1e9, 0), block.ID{Seq: 1}, newTracker()
 	lender, other, reader := identity.Key{1}, identity.Key{2}, identity.Key{3}
 	named := func(to identity.Key, wanted Chunks) bool {
-		return slices.ContainsFunc(tracker.asked(now, id, to, wanted).Lenders, func(k Lender) bool { return k.Key == lender })
+		offer, _ := tracker.asked(now, id, to, wanted)
+		return slices.ContainsFunc(offer.Lenders, func(k Lender) bool { return k.Key == lender })
 	}
 	claim := Notice{id, Lender{lender, 0b0110}}
 	if tracker.noticed(now, other, claim); named(reader, AllChunks) {

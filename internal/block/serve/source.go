@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
@@ -37,6 +38,7 @@ type Source struct {
 	endpoint rpc.Endpoint
 	tracker  *tracker
 	overload *overload
+	onRead   atomic.Pointer[func(block.Ref, bool)]
 }
 
 // New starts answering on the endpoint.
@@ -49,6 +51,10 @@ func New(e rpc.Endpoint, shelf Shelf) *Source {
 	})
 	return s
 }
+
+// OnRead sets a function to call once for each read that asks here, whoever sends its bytes in the end.
+// lent says whether a gateway has them too.
+func (s *Source) OnRead(f func(ref block.Ref, lent bool)) { s.onRead.Store(&f) }
 
 // Overloaded counts the queue that another kind of caller found, and reports whether the source is overloaded.
 func (s *Source) Overloaded(caller identity.Key, queue time.Duration) bool {
@@ -79,7 +85,10 @@ func (s *Source) answer(_ context.Context, from identity.Key, body []byte) ([]by
 
 func (s *Source) offer(from identity.Key, q Query) Offer {
 	now, offset, length := time.Now(), int(q.Offset), int(q.Length)
-	o := s.tracker.asked(now, q.Ref.ID, from, ChunksOf(offset, length))
+	o, first := s.tracker.asked(now, q.Ref.ID, from, ChunksOf(offset, length))
+	if f := s.onRead.Load(); f != nil && first {
+		(*f)(q.Ref, len(o.Lenders) > 0)
+	}
 	if !s.shelf.Has(q.Ref, offset+length) {
 		o.Status, o.Crowd = block.StatusAbsent, false
 		return o

@@ -23,6 +23,8 @@ const (
 	crowdReaders, crowdSpan = 6, time.Second
 	// An object is popular when two gateways ask for parts of it within popularSpan.
 	popularSpan = 3 * time.Second
+	// Calls from one gateway for one block belong to the same read if they are less than readSpan apart.
+	readSpan = 5 * time.Second
 )
 
 // tracker remembers who has lately wanted each block, and who keeps it. All of it is hints.
@@ -62,11 +64,12 @@ func (t *tracker) interest(id block.ID) *interest {
 	return i
 }
 
-// asked records a reader, and says what it should know of the others.
-func (t *tracker) asked(now time.Time, id block.ID, reader identity.Key, wanted Chunks) (o Offer) {
+// asked records a reader, and says what it should know of the others. first is false for a read's further calls.
+func (t *tracker) asked(now time.Time, id block.ID, reader identity.Key, wanted Chunks) (o Offer, first bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	i, this := t.interest(id), visit{[8]byte(reader[:]), now}
+	first = !slices.ContainsFunc(i.readers, func(v visit) bool { return v.reader == this.reader && now.Sub(v.at) < readSpan })
 	others := slices.DeleteFunc(i.readers, func(v visit) bool { return v.reader == this.reader || now.Sub(v.at) > KeepLease })
 	i.readers = append(slices.Delete(others, 0, max(0, len(others)+1-crowdReaders)), this)
 	if gaps := len(i.readers) - 1; gaps > 0 {
@@ -84,7 +87,7 @@ func (t *tracker) asked(now time.Time, id block.ID, reader identity.Key, wanted 
 			o.Lenders = append(o.Lenders, k.Lender)
 		}
 	}
-	return o
+	return o, first
 }
 
 func (t *tracker) noticed(now time.Time, from identity.Key, n Notice) {

@@ -30,6 +30,8 @@ import (
 // Blocks are spread over shards by volume. A shard is a directory of blocks and a catalogue of them:
 // a log of fixed-size records, which spares start-up and listings a seek for each block. The files
 // are the truth. The catalogue is never synced, and is mended from them whenever the two differ.
+// A record is the block's reference, generation, size, time stored in Unix nanoseconds, the start of
+// its member's key, and a CRC-32 of those, all big-endian.
 const (
 	volumesPerShard = 64
 	shardCount      = layout.Volumes / volumesPerShard

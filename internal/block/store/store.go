@@ -391,8 +391,17 @@ func (s *Store) readAt(ref block.Ref, p []byte, offset int) error {
 
 // Has reports whether the block's file is there and reaches end.
 func (s *Store) Has(ref block.Ref, end int) bool {
+	size, held := s.Size(ref)
+	return held && size >= end
+}
+
+// Size is the length of a block's data, going by its file.
+func (s *Store) Size(ref block.Ref) (size int, held bool) {
 	info, err := attempt(s.health, reading, func() (fs.FileInfo, error) { return os.Stat(s.Path(ref)) })
-	return err == nil && info.Size() >= int64(prefixSize+end)
+	if err != nil {
+		return 0, false
+	}
+	return int(info.Size()) - prefixSize, true
 }
 
 // Delay estimates how long a read would take if it started now.

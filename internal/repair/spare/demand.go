@@ -11,12 +11,12 @@ import (
 const (
 	// Copying a kind of upload takes days, so its reads are remembered for a week. One upload is copied in minutes.
 	kindMemory, uploadMemory = 7 * 24 * time.Hour, 24 * time.Hour
-	// An upload becomes popular once its sponsor has served popularReads blocks of it, and ends being so at a quarter of that.
+	// An upload becomes popular once its reads count for popularReads, and ends being so at a quarter of that.
 	popularReads = 12
 	// maxWatched bounds the uploads whose reads are counted.
 	maxWatched = 4096
-	// A read of a large upload counts as the share of a block that it is, but at least as leastRead.
-	leastRead = 0.25
+	// A large upload has few copies, so its sponsor hears of about twice as many of its reads. Each counts as largeRead.
+	largeRead = 0.5
 )
 
 // demand is how a sponsor's volumes are read. The sponsor's lock guards it.
@@ -35,10 +35,10 @@ type interest struct {
 }
 
 // note counts a read, and reports whether its upload has just become popular, or twice as popular.
-func (d *demand) note(in *survey, upload block.UploadID, offset, length int) (urgent bool) {
+func (d *demand) note(in *survey, upload block.UploadID, blockSize int) (urgent bool) {
 	weight := 1.0
 	if _, large := in.large[upload]; large {
-		weight = max(float64(length)/block.MaxSize, leastRead)
+		weight = largeRead
 		if d.uploads[upload] == nil && len(d.uploads) < maxWatched {
 			d.uploads[upload] = &interest{}
 		}
@@ -48,7 +48,7 @@ func (d *demand) note(in *survey, upload block.UploadID, offset, length int) (ur
 			d.kinds[in.large[upload].Popular()].Add(popularReads, kindMemory)
 		}
 	}
-	kind := in.kindOf(upload, offset+length)
+	kind := in.kindOf(upload, blockSize)
 	if i := d.uploads[upload]; d.popular(upload) {
 		kind = kind.Popular()
 		if reads := i.reads.Value(uploadMemory); reads > i.news {
@@ -74,7 +74,7 @@ func (d *demand) report() map[placement.Kind]int64 {
 	}
 	for upload, i := range d.uploads {
 		n := i.reads.Value(uploadMemory)
-		if i.popular = i.popular && n >= popularReads/4; n < leastRead/2 {
+		if i.popular = i.popular && n >= popularReads/4; n < largeRead/2 {
 			delete(d.uploads, upload)
 		}
 	}

@@ -2,19 +2,16 @@ package spare
 
 import (
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
 )
 
-// Shelf is a host's two stores as readers see them. It also notes what they read.
+// Shelf is a host's two stores as readers see them.
 type Shelf struct {
 	Required, Spares *store.Store
 	Dir              string // on the stores' file system, which the owner's own files share
-
-	sponsor atomic.Pointer[sponsor]
 }
 
 // Has reports whether either store has the block up to end.
@@ -27,9 +24,6 @@ func (s *Shelf) ReadAt(ref block.Ref, p []byte, offset int) error {
 	err := s.Required.ReadAt(ref, p, offset)
 	if errors.Is(err, block.ErrNotHeld) {
 		return s.Spares.ReadAt(ref, p, offset)
-	}
-	if sponsor := s.sponsor.Load(); sponsor != nil && err == nil {
-		sponsor.read(ref, offset, len(p))
 	}
 	return err
 }

@@ -76,7 +76,6 @@ type Service struct {
 // Open starts answering other hosts. Run does everything else.
 func Open(cfg Config) *Service {
 	s := &Service{sponsor: newSponsor(cfg), tally: newTally(cfg), fetcher: newFetcher(cfg)}
-	cfg.Shelf.sponsor.Store(s.sponsor)
 	cfg.Presence.Watch(func(_ identity.Key, asleep bool) {
 		if !asleep {
 			wake.Signal(s.sponsor.wake)
@@ -120,6 +119,9 @@ func (s *Service) Changed(v block.Volume) {
 	s.sponsor.changed(v)
 	wake.Signal(s.fetcher.room.wake)
 }
+
+// Read says that a gateway is reading a block. lent says whether another gateway could serve it.
+func (s *Service) Read(ref block.Ref, lent bool) { s.sponsor.read(ref, lent) }
 
 // Promote turns this host's spare copies of a volume into required ones, so that repair need not send them.
 func (s *Service) Promote(ctx context.Context, v block.Volume) { s.fetcher.promote(ctx, v) }

@@ -87,17 +87,30 @@ func (s *sponsor) changed(v block.Volume) {
 
 func (s *sponsor) replan() { s.update(func() { s.staleAll = true }) }
 
-func (s *sponsor) read(ref block.Ref, offset, length int) {
+func (s *sponsor) read(ref block.Ref, lent bool) {
+	s.mu.Lock()
+	in := s.surveys[ref.Volume]
+	s.mu.Unlock()
+	if in == nil {
+		return
+	}
+	// Lenders keep a much-read small object readable by themselves. Of a large one they have only what has been read.
+	_, large := in.large[ref.ID.Upload]
+	if lent && !large {
+		return
+	}
+	size, held := s.Shelf.Required.Size(ref)
+	if !held {
+		return
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if in := s.surveys[ref.Volume]; in != nil {
-		if s.demand.note(in, ref.ID.Upload, offset, length) {
-			s.stale[ref.Volume] = true
-			wake.Signal(s.hurry)
-		}
-		if s.due() {
-			wake.Signal(s.wake)
-		}
+	if s.demand.note(in, ref.ID.Upload, size) {
+		s.stale[ref.Volume] = true
+		wake.Signal(s.hurry)
+	}
+	if s.due() {
+		wake.Signal(s.wake)
 	}
 }
 
