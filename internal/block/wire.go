@@ -93,7 +93,7 @@ type Duty uint8
 // The duties. Each concerns the hosts in the request's Pass.
 const (
 	MakeThird  Duty = iota // after answering, send a copy to the first. The rest have one, or will.
-	CheckThird             // later, make sure that all have a copy
+	CheckThird             // only compare the volume later, as every holder of a new block does
 	MakeSecond             // before answering, get receipts from two homes, trying them in turn
 )
 

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -30,6 +31,8 @@ const (
 	// loses the order if its queue is longer than that, or if it has not finished in urgentPatience.
 	// The last source gets as much again for each megabyte, and then another host is tried.
 	headStart, urgentPatience = time.Second, 10 * time.Second
+	// After such a stall the other source has the head start for stallMemory.
+	stallMemory = time.Minute
 	// Third copies must keep up with their writer, however fast its line, so their orders are larger and more.
 	urgentOrders, urgentBytes = 3, 2 << 20
 )
@@ -102,11 +105,13 @@ func (f *fetcher) newMove(j *job, changes uint64, wants []*want) *move {
 func (m *move) run(ctx context.Context) {
 	perSource, _ := m.orders()
 	lines, backlog := slices.Repeat(slices.Collect(maps.Keys(m.local)), perSource), len(m.wants) == orderBlocks
+	stalledAt, _ := m.stalls.Get(m.urgedBy)
+	stalled := time.Since(stalledAt) < stallMemory
 	waiting, over := context.WithCancel(ctx)
 	defer over()
 	each(lines, len(lines), func(source identity.Key) {
 		defer over()
-		if m.urgent() && source != m.urgedBy && !backlog {
+		if m.urgent() && (source == m.urgedBy) == stalled && !backlog {
 			wake.After(waiting, headStart)
 		}
 		for o := m.next(ctx, source); o != nil; o = m.next(ctx, source) {
@@ -208,6 +213,9 @@ func (m *move) place(ctx context.Context, o *order) (busy bool) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	reply, err := m.order(ctx, o.source, request)
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		m.stalls.Add(o.source, time.Now())
+	}
 	var missing []*want
 	for i, w := range o.wants {
 		if reply.Sent>>i&1 == 0 || !m.received(w) {

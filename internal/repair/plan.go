@@ -17,7 +17,7 @@ import (
 
 const (
 	// settleTime leaves a new block to its first holders, who see to its third copy.
-	settleTime = checkAfter + 5*time.Second
+	settleTime = 35 * time.Second
 	// A plan covers at most this much of a volume, so that a more urgent one soon gets a turn.
 	planBlocks, planBytes = 2048, 256 << 20
 )

@@ -68,6 +68,7 @@ type Service struct {
 	gate         transfer.Gate
 	urgentGate   transfer.Gate
 	thirds       *thirds
+	stalls       *lru.Cache[identity.Key, time.Time] // when each source last failed to finish an order
 	refused      *lru.Cache[refusal, *rate.Limiter]
 	handingOn    *handOnQueue
 	liars        liars
@@ -91,6 +92,7 @@ func Open(cfg Config) *Service {
 		handingOn: newHandOnQueue(), removals: make(chan struct{}, 1), replans: make(chan struct{}, 1), doubts: make(chan block.Ref, maxDoubts),
 	}
 	s.refused, _ = lru.New[refusal, *rate.Limiter](refusals) // fails only for a size below one
+	s.stalls, _ = lru.New[identity.Key, time.Time](refusals)
 	s.fetcher, s.thirds = newFetcher(s), newThirds(s)
 	s.gate.Width, s.urgentGate.Width = gateWidth, urgentWidth
 	s.meters = newMeters(s)

@@ -22,8 +22,6 @@ import (
 const (
 	// maxOwed bounds memory. A comparison finds whatever is left out.
 	maxOwed = 1 << 14
-	// checkAfter is when the first holder checks on a third copy, which the second should have seen to.
-	checkAfter = 30 * time.Second
 	// standInAfter is how long the third holder may be silent before the next host in the plan takes the copy.
 	// Otherwise the block would spend the night in two homes.
 	standInAfter = 15 * time.Second
@@ -46,8 +44,7 @@ type thirds struct {
 
 	mu      sync.Mutex
 	queues  map[errand][]owed // each has a goroutine
-	all     int
-	missing int // those of all that are more than a check
+	missing int
 }
 
 // errand is what some third copies have in common.
@@ -56,11 +53,9 @@ type errand struct {
 	third, first identity.Key // as in holder.Fresh
 }
 
-func (e errand) isCheck() bool { return e.first.IsZero() }
-
 type owed struct {
 	entry
-	due time.Time
+	since time.Time
 }
 
 func newThirds(s *Service) *thirds {
@@ -83,28 +78,20 @@ func (s *Service) Close() {
 	s.thirds.work.Wait()
 }
 
+// add has every holder of a new block compare its volume later. A writer that resends or gives up can leave the
+// duty with nobody, so that does not depend on what the writer said.
 func (t *thirds) add(b holder.Fresh) {
-	e, o := errand{b.Volume, b.Third, b.First}, owed{entry{ID: b.ID, Generation: b.Generation, Size: uint32(b.Size)}, time.Now()}
-	if e.isCheck() {
-		o.due = o.due.Add(checkAfter)
-	}
+	t.schedule.later(b.Volume, settleTime)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.all >= maxOwed || t.ctx.Err() != nil {
-		t.schedule.later(b.Volume, settleTime)
+	if b.Third.IsZero() || t.missing >= maxOwed || t.ctx.Err() != nil {
 		return
 	}
+	e := errand{b.Volume, b.Third, b.First}
 	queue, running := t.queues[e]
-	t.queues[e] = append(queue, o)
-	if t.count(e, 1); !running {
+	t.queues[e] = append(queue, owed{entry{ID: b.ID, Generation: b.Generation, Size: uint32(b.Size)}, time.Now()})
+	if t.missing++; !running {
 		t.work.Go(func() { t.run(e) })
-	}
-}
-
-// count needs t.mu.
-func (t *thirds) count(e errand, n int) {
-	if t.all += n; !e.isCheck() {
-		t.missing += n
 	}
 }
 
@@ -112,28 +99,25 @@ func (t *thirds) count(e errand, n int) {
 func (t *thirds) next(e errand, done int) []owed {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.count(e, -done)
+	t.missing -= done
 	queue := t.queues[e][done:]
 	if t.queues[e] = queue; len(queue) == 0 {
 		delete(t.queues, e)
 	}
-	n := min(len(queue), 1)
-	for n < min(len(queue), orderBlocks) && !queue[n].due.After(time.Now()) {
-		n++
-	}
+	n := min(len(queue), orderBlocks)
 	return queue[:n:n]
 }
 
 func (t *thirds) run(e errand) {
 	to := []identity.Key{e.third} // and then those that stand in for it
-	for batch := t.next(e, 0); len(batch) > 0 && wake.After(t.ctx, time.Until(batch[0].due)); batch = t.next(e, len(batch)) {
+	for batch := t.next(e, 0); len(batch) > 0 && t.ctx.Err() == nil; batch = t.next(e, len(batch)) {
 		for began, pause := time.Now(), time.Duration(0); ; {
 			err := t.urge(e, to[len(to)-1], batch)
 			if err == nil {
 				break
 			}
-			t.cfg.Log.Debug("a third copy is late", "volume", e.volume, "host", to[len(to)-1].Short(), "check", e.isCheck(), "err", err)
-			if e.isCheck() || time.Since(batch[0].due) > owedLife {
+			t.cfg.Log.Debug("a third copy is late", "volume", e.volume, "host", to[len(to)-1].Short(), "err", err)
+			if time.Since(batch[0].since) > owedLife {
 				t.schedule.later(e.volume, retry.First)
 				break
 			}
@@ -174,7 +158,7 @@ func (t *thirds) urge(e errand, to identity.Key, batch []owed) error {
 	}
 	ctx, cancel := context.WithTimeout(t.ctx, orderPatience)
 	defer cancel()
-	reply, err := urgeMethod.Call(ctx, t.cfg.Endpoint, rpc.Call{To: to, Class: pace.Index, Punch: !e.isCheck()}, request)
+	reply, err := urgeMethod.Call(ctx, t.cfg.Endpoint, rpc.Call{To: to, Class: pace.Index, Punch: true}, request)
 	switch {
 	case err != nil || reply.Done:
 		return err

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/fixture"
 	"keyroute.example/keyroute/internal/block/holder"
+	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -56,4 +58,28 @@ func TestStandInTakesAThirdCopyAndHandsItOn(t *testing.T) {
 			c.Errorf("the stand-in remembers %d of %d blocks", got, len(blocks))
 		}
 	})
+}
+
+// A writer that resends a block can leave each holder believing that the other has the duty.
+func TestEitherHolderMakesAThirdCopyWhateverTheWriterSaid(t *testing.T) {
+	for name, test := range map[string]struct {
+		duty    block.Duty
+		sleeper int
+	}{"each names the other": {block.MakeThird, -1}, "the first sleeps": {block.CheckThird, 0}, "the second sleeps": {block.CheckThird, 1}} {
+		t.Run(name, func(t *testing.T) {
+			withCooperative(t, 6, func(c *cooperative) {
+				time.Sleep(time.Hour) // past the comparisons of a start
+				hosts, b, writer := c.ranking(0, 3), c.newBlock(0), c.net.Add(c.writer.Key(), nil)
+				for i, h := range hosts[:2] {
+					request := block.StoreRequest{Header: b.Header, Pass: []identity.Key{hosts[1-i].Key}, Duty: test.duty}
+					_, err := writer.Call(c.Context(), rpc.Call{To: h.Key, Method: block.PutMethod, Body: block.WithData(request, b.Data)})
+					fixture.Must(c, err)
+				}
+				if test.sleeper >= 0 {
+					hosts[test.sleeper].sleep()
+				}
+				c.await(settleTime+10*time.Second, "a third copy", func() bool { return hosts[2].has(b) })
+			})
+		})
+	}
 }

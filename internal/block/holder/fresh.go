@@ -5,16 +5,16 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// Fresh is a block that has just been written, and a host that should get its third copy.
+// Fresh is a block that has just been written.
 type Fresh struct {
 	block.Header
-	Third identity.Key
-	// First is the holder that passed the block on to this one. It is zero on that holder itself, which only
-	// has to check later that the copy was made.
-	First identity.Key
+	// Third is the host that should get its third copy, and First the other that has it. They are zero unless
+	// that duty falls to this host.
+	Third, First identity.Key
 }
 
-// OnFresh sets a function that sees to third copies. It must not block.
+// OnFresh sets a function that sees to third copies. It is called for every block that a writer waits for,
+// whatever becomes of the call, and must not block.
 func (s *Server) OnFresh(f func(Fresh)) { s.onFresh.Store(&f) }
 
 func (s *Server) fresh(b Fresh) {

@@ -104,18 +104,19 @@ func (s *Server) copy(ctx context.Context, _ identity.Key, request block.StoreRe
 
 // keep stores a block, and takes on the request's duty to its third copy.
 func (s *Server) keep(view roster.View, member identity.Key, request block.StoreRequest, b block.Block) (block.StoreReply, error) {
-	if err := s.store(b, member); err != nil {
+	if err := s.store(request, b, member); err != nil {
 		return block.StoreReply{}, err
 	}
-	if others := s.others(view, request.Pass); request.Duty == block.CheckThird {
-		s.checkLater(b.Header, others)
-	} else if len(others) > 0 {
+	if others := s.others(view, request.Pass); request.Duty != block.CheckThird && len(others) > 0 {
 		s.fresh(Fresh{Header: b.Header, Third: others[0], First: others[len(others)-1]})
 	}
 	return block.StoreReply{Receipts: []block.Receipt{s.sign(request)}}, nil
 }
 
-func (s *Server) store(b block.Block, member identity.Key) error {
+func (s *Server) store(request block.StoreRequest, b block.Block, member identity.Key) error {
+	if request.Total > 0 {
+		defer s.fresh(Fresh{Header: b.Header})
+	}
 	err := s.cfg.Store.PutVerified(b, member)
 	if err != nil && !errors.Is(err, store.ErrSick) {
 		s.cfg.Log.Warn("cannot store a block", "block", b.Ref, "err", err)
@@ -123,14 +124,8 @@ func (s *Server) store(b block.Block, member identity.Key) error {
 	return err
 }
 
-func (s *Server) checkLater(h block.Header, hosts []identity.Key) {
-	for _, to := range hosts {
-		s.fresh(Fresh{Header: h, Third: to})
-	}
-}
-
 // pass stores a block and meanwhile has one more holder store it. If either stalls or fails, as this host's own
-// disk may, the third holder takes its place. The other holder owes the last copy, and this one checks on that later.
+// disk may, the third holder takes its place. The other holder owes the last copy.
 func (s *Server) pass(ctx context.Context, view roster.View, member identity.Key, request block.StoreRequest, b block.Block) (block.StoreReply, error) {
 	self, others := s.cfg.Secret.Key(), s.others(view, request.Pass)
 	rank := func(key identity.Key) int {
@@ -157,14 +152,13 @@ func (s *Server) pass(ctx context.Context, view roster.View, member identity.Key
 	if len(result.Receipts) == 0 {
 		return block.StoreReply{}, result.Err
 	}
-	s.checkLater(b.Header, slices.DeleteFunc(others, result.Has))
 	return block.StoreReply{Receipts: result.Receipts, Failed: result.Failed}, nil
 }
 
 // storeOwn is this host's own attempt in a gathering.
 func (s *Server) storeOwn(request block.StoreRequest, b block.Block, member identity.Key, news func(contact.Delivery)) {
 	d, done := contact.Delivery{To: s.cfg.Secret.Key()}, make(chan error, 1)
-	go func() { done <- s.store(b, member) }()
+	go func() { done <- s.store(request, b, member) }()
 	select {
 	case d.Err = <-done:
 	case <-time.After(contact.DiskPatience):

@@ -155,26 +155,6 @@ func TestUploadCarriesOnWhenAHolderSleeps(t *testing.T) {
 	}
 }
 
-func TestFirstHolderMakesTheThirdCopyIfTheSecondSleeps(t *testing.T) {
-	withBusyLines(t, 3, func(c *blocktest.Cooperative) {
-		time.AfterFunc(9*blocktest.OneWay/2, func() { // just after the second holder has stored the block
-			for _, h := range c.Hosts {
-				if h.Repair.Owed() > 0 {
-					h.Repair.Close()
-				}
-			}
-		})
-		b := c.Put(c.Gateway(), 1000)
-		if c.Copies(b.Ref) != 2 {
-			c.Fatal("the third copy was made too early for this test")
-		}
-		time.Sleep(holderCheck)
-		if n := c.Copies(b.Ref); n != 3 {
-			c.Fatalf("%d copies", n)
-		}
-	})
-}
-
 func TestWriterCopiesItselfWhenHoldersCannotReachEachOther(t *testing.T) {
 	bothWays(t, 3, func(c *blocktest.Cooperative) {
 		for a := range c.Hosts {
