@@ -166,3 +166,26 @@ func TestAReplayedFirstCallEarnsNoBulkDataForOthers(t *testing.T) {
 		t.Errorf("opened at once: %v, want %v", opened, want)
 	}
 }
+
+// A symmetric home would hold a port for each of its laptops and each member that they can reach directly.
+func TestManyCallersKeepAHomeUnder256Ports(t *testing.T) {
+	w := settled(t, Options{Seed: 7, Nodes: 30, NAT: true, Punch: true})
+	for i := range 80 {
+		w.Gateways = append(w.Gateways, w.addMember(w.AddHome(nat.Open+nat.Kind(i%2)), func(*router.Config) {}))
+	}
+	w.Run(20 * time.Second)
+	w.Hosts = slices.DeleteFunc(w.Hosts, func(n *Node) bool { return n.Home.NAT != nat.Symmetric })
+	most := 0
+	for second := range 40 {
+		w.After(time.Duration(second)*time.Second, func() {
+			for _, n := range w.Hosts {
+				most = max(most, n.Home.Ports(w.Now()))
+			}
+		})
+	}
+	if s := summarise(w.pulls(10*time.Second, 40*time.Second)); most > 256 || s.answered < 1 || s.direct < 0.3 || s.p99 > 5 {
+		t.Errorf("a home held %d ports: %+v", most, s)
+	} else {
+		t.Log(most, s)
+	}
+}

@@ -75,6 +75,7 @@ func (co *Courier) Sweep() {
 		}
 	}
 	co.Guests = slices.DeleteFunc(co.Guests, func(p *peers.Peer) bool { return p.Standing.Admitted || co.Peers[p.Key] != p })
+	co.SweepPorts()
 	co.FitLimits()
 }
 

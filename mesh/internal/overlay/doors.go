@@ -110,6 +110,9 @@ func (ov *Overlay) seekDoor() {
 	if full && (crowding(ov.worstDoor()) <= 2*doorMargin || !ov.Standing.Host && !ov.worstDoor().OnHostLine()) {
 		return
 	}
+	if full && !ov.worstDoor().OnHostLine() && !ov.HasPorts(1, peers.ForComfort) {
+		return
+	}
 	ov.askSample(wire.SampleDoors)
 	for draw := range 2 * hostDoorDraws {
 		shelf := locate.Doors

@@ -20,7 +20,7 @@ const (
 	// slow: traffic notices a dead next hop by itself, and of a sleeper's many neighbours one is always about to miss it.
 	// A host's children pass its heartbeats on, and so get them sooner.
 	childKeepalive = 3 * time.Second
-	hostKeepalive  = 7 * time.Second
+	hostKeepalive  = 8 * time.Second
 	leafKeepalive  = 9 * time.Second
 	// A host with under fewLinks cannot count on that.
 	fewLinks = 8

@@ -173,6 +173,9 @@ func (ov *Overlay) SeekLinks() {
 		return
 	}
 	degree := ov.degree(t)
+	if !ov.HasPorts(1, peers.ForBulk) {
+		degree = min(degree, max(t.hosts, leafDegree))
+	}
 	// Links that others ask for count too, so a node seeks only part of what it lacks at a time.
 	for range min((degree-t.hosts+1)/2, maxAttempts) - t.attempts {
 		ov.seekHost()
@@ -224,11 +227,13 @@ func (ov *Overlay) seekHost() {
 		if !ov.candidate(p) || ov.sibling(p) || len(hosts) > 4*ov.Config.Degree && ov.homeLinks(p) > 0 {
 			continue
 		}
-		if p.Locator == nil || ov.linkable(p.Locator) {
+		// Trying a host whose NAT is not known yet may cost a port for nothing.
+		guess := p.Locator == nil || p.Locator.NAT == nat.Unknown
+		if (p.Locator == nil || ov.linkable(p.Locator)) && (!guess || ov.NAT.Kind() != nat.Symmetric) {
 			ov.attempt(p)
 			return
 		}
-		if p.Locator.NAT == nat.Unknown {
+		if guess {
 			ov.Lookup(p)
 		}
 	}

@@ -87,6 +87,7 @@ func (tb *Table) OwnLoad() uint8 {
 // Transmit sends a packet as it is.
 func (tb *Table) Transmit(to netip.AddrPort, class pace.Class, packet []byte) {
 	tb.NAT.Sent(tb.Now, to)
+	tb.notePort(to)
 	tb.Env.Transmit(to, class, packet)
 }
 

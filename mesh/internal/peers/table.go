@@ -4,6 +4,7 @@ package peers
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -44,6 +45,7 @@ type Table struct {
 	WokeAt, HeardAt time.Duration
 	Timers          Timers
 
+	ports  ports
 	queued []*Peer // with frames to flush
 	// A packet is sealed in Inner, and sealed again in Outer if it goes by way of another node.
 	Inner, Outer [wire.MaxPacket]byte
@@ -56,6 +58,7 @@ func New(now time.Duration, cfg Config, env Environment, random *rand.Rand) *Tab
 		View: trust.NewView(cfg.Trust, cfg.Trees), Directory: locate.NewDirectory(random),
 		Peers: map[identity.Key]*Peer{}, ByID: map[wire.ID]*Peer{},
 		Now: now, NextTick: now, WokeAt: now,
+		ports: ports{sentTo: map[netip.AddrPort]time.Duration{}},
 	}
 	tb.Standing, tb.Self.Floor = tb.View.Standing(tb.Key), cfg.Sequence
 	tb.NAT.Recall(cfg.NAT)

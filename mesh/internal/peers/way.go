@@ -40,7 +40,7 @@ func (tb *Table) DirectEndpoint(p *Peer) (addr netip.AddrPort, sure bool) {
 	case tb.SameLine(l):
 		addr = tb.localEndpoint(l, nat.Private)
 		return addr, trusted && addr.IsValid() && addr == p.Addr
-	case l.NAT == nat.Open && tb.Dialable(l.Public):
+	case l.NAT == nat.Open && tb.Dialable(l.Public) && !tb.SparesPort(p, false):
 		return l.Public, trusted
 	}
 	return tb.localEndpoint(l, func(e netip.AddrPort) bool { return e.Addr().Is6() && !nat.Private(e) }), false

@@ -41,7 +41,7 @@ func (ps *Paths) OnKnockRequest(p *peers.Peer, m *wire.Knock) {
 		return
 	}
 	if m.Target.IsValid() {
-		if p.Standing.Host && ps.Dialable(m.Target) && !nat.Private(m.Target) {
+		if p.Standing.Host && ps.Dialable(m.Target) && !nat.Private(m.Target) && ps.HasPorts(1, peers.ForComfort) {
 			ps.Transmit(m.Target, pace.Control, wire.Packet(wire.PacketKnock, &wire.Knock{Nonce: m.Nonce}))
 		}
 		return

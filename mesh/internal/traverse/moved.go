@@ -46,7 +46,7 @@ func (ps *Paths) OnMoved(p *peers.Peer, a *peers.Arrival, seen netip.AddrPort) {
 		return
 	}
 	if !peers.Elsewhere(seen, ps.NAT.Public()) {
-		ps.portChanged(p)
+		ps.PortChanged(p)
 		ps.NAT.Sighted(nat.Sighting{By: a.Addr, Seen: seen})
 		return
 	}
@@ -107,6 +107,7 @@ func (ps *Paths) EndRollCall() {
 func (ps *Paths) selfMoved() {
 	m := &ps.moving
 	m.untold = nil
+	ps.ForgetPorts()
 	for len(ps.holes.kept) > 0 {
 		ps.CloseHole(ps.holes.kept[0])
 	}

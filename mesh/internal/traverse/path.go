@@ -96,7 +96,7 @@ func (ps *Paths) Indirect(p *peers.Peer) peers.Way {
 			return w
 		}
 	}
-	if cold != nil {
+	if cold != nil && (relay == nil || ps.HasPorts(1, peers.ForComfort)) {
 		ps.openDoor(cold)
 	}
 	if relay != nil {
@@ -139,7 +139,7 @@ func (ps *Paths) PathTo(to identity.Key) (kind, best link.Kind, rtt time.Duratio
 	if p.Link != nil && p.Link.Up() {
 		rtt = p.Link.RTT()
 	}
-	if best >= link.Direct && (ps.Now < p.Punch.FailedUntil || ps.Now < p.ShunUntil) {
+	if best >= link.Direct && (ps.Now < p.Punch.FailedUntil || ps.Now < p.ShunUntil || ps.SparesPort(p, true)) {
 		best = link.Relayed
 	}
 	if !p.Ready() {

@@ -17,7 +17,6 @@ type Paths struct {
 	overlay Overlay
 
 	holes  holes
-	ports  ports
 	moving moving
 	knock  uint64 // nonce of the NAT test
 }

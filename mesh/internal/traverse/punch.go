@@ -85,7 +85,7 @@ func (ps *Paths) MayPunch(p *peers.Peer) bool {
 // Punchable reports that the two NATs allow a hole, and that it may be tried now.
 func (ps *Paths) Punchable(p *peers.Peer) bool {
 	l := p.Locator
-	return ps.MayPunch(p) && l != nil && ps.Dialable(l.Public) && !ps.SameLine(l) && nat.Punchable(ps.NAT.Kind(), l.NAT)
+	return ps.MayPunch(p) && !ps.SparesPort(p, false) && l != nil && ps.Dialable(l.Public) && !ps.SameLine(l) && nat.Punchable(ps.NAT.Kind(), l.NAT)
 }
 
 // AppendPunch opens this node's NAT towards a peer and says so, in a packet that goes the long way.
@@ -175,6 +175,9 @@ func (ps *Paths) OnPunch(p *peers.Peer, m *wire.Punch) {
 		ps.NAT.Missed()
 	}
 	urgent := m.Flags&wire.PunchUrgent != 0
+	if ps.SparesPort(p, urgent) {
+		return
+	}
 	if ps.Presumable(m) && ps.Now >= p.ShunUntil && ps.MayPunch(p) {
 		if ps.Presume(p, m.From); urgent || ps.NAT.Remaps() { // the peer's opener is on its way, and must come second
 			ps.Probe(p, m.From)

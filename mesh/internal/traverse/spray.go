@@ -58,7 +58,7 @@ func (ps *Paths) mayOpen() bool {
 	h.spentAt, h.wasted = ps.Now, max(h.wasted-wasteRate*passed, 0)
 	h.spent = max(h.spent-openerRate*passed, 0)
 	if ps.NAT.Kind() == nat.Symmetric {
-		return h.wasted <= wasteBurst && ps.hasPorts()
+		return h.wasted <= wasteBurst && ps.HasPorts(spraySockets, peers.ForBulk)
 	}
 	return h.wasted <= wasteBurst && h.spent <= openerBurst*share
 }
@@ -162,7 +162,8 @@ func (ps *Paths) openSockets(s *peers.Spraying) bool {
 	if !s.Hard || s.Opened || !s.Proved || !s.Vouched() {
 		return false
 	}
-	s.Opened, ps.ports.sprays = true, append(ps.ports.sprays, ps.Now)
+	s.Opened = true
+	ps.NoteSprayed(spraySockets)
 	ps.spendOpeners(s, spraySockets)
 	ps.Config.Sockets.Spray(s.Target, spraySockets, []byte{byte(wire.PacketOpener)})
 	return true
