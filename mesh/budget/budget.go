@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	cellBits = 8
+	cellBits = 10 // a light source that shares a cell with a heavy one is refused with it
 	golden   = 0x9e3779b97f4a7c15
 )
 

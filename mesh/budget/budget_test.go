@@ -24,3 +24,20 @@ func TestLightSourceGetsThroughAFlood(t *testing.T) {
 		}
 	}
 }
+
+// With 256 cells, 50 heavy ones shut out a sixth of the light ones at every hop.
+func TestFewLightSourcesAreTakenForHeavyOnes(t *testing.T) {
+	f, refused := New(10_000, 40_000, 1), 0
+	for tick := range 5000 {
+		now := time.Duration(tick) * 10 * time.Millisecond
+		for i := range 50 {
+			f.Allow(now, uint64((tick+i)%50), 100)
+		}
+		if tick >= 1000 && tick%10 == 0 && !f.Allow(now, uint64(tick), 100) {
+			refused++
+		}
+	}
+	if refused > 400*8/100 {
+		t.Errorf("%d of 400 light sources were refused", refused)
+	}
+}
