@@ -119,6 +119,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer work.Wait()
 	due := time.NewTimer(compareRetry)
 	defer due.Stop()
+	var linked []identity.Key
 	for {
 		select {
 		case <-ctx.Done():
@@ -130,6 +131,14 @@ func (s *Service) Run(ctx context.Context) error {
 				}
 			})
 		case <-due.C:
+			// The mesh reports no loss while this node may be at fault, so every host that has left its links is checked.
+			were := linked
+			linked, _, _ = s.neighbours()
+			for _, key := range were {
+				if !slices.Contains(linked, key) {
+					work.Go(func() { s.followUp(ctx, key) })
+				}
+			}
 			work.Go(func() {
 				if s.compareOnce(ctx) {
 					due.Reset(compareEvery/2 + rand.N(compareEvery))
@@ -159,26 +168,40 @@ func (s *Service) Return() {
 	s.learn([]notice{{Host: s.self, Turn: turn}})
 }
 
+// followUp checks on a former neighbour. Most are awake and may be hard to reach, so it allows a call its full time.
+func (s *Service) followUp(ctx context.Context, key identity.Key) {
+	if _, watching := s.watches(key); watching && !s.answers(ctx, key) {
+		s.confirm(ctx, key)
+	}
+}
+
+// watches reports whether both this node and the other are hosts, and the other is thought awake. It gives that one's turn.
+func (s *Service) watches(key identity.Key) (turn uint64, watching bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	turn = s.turns[tagOf(key)]
+	return turn, s.isHost(key) && s.isHost(s.Endpoint.Self()) && !(notice{Turn: turn}).asleep()
+}
+
+func (s *Service) answers(ctx context.Context, key identity.Key) bool {
+	_, err := probe.Call(ctx, s.Endpoint, rpc.Call{To: key, Class: pace.Control}, struct{}{})
+	return err == nil
+}
+
 // confirm announces a lost neighbour's sleep if it stays silent while another neighbour answers, so that
 // a node that was itself asleep or cut off accuses nobody. It returns false if this node may be at fault.
 func (s *Service) confirm(ctx context.Context, key identity.Key) bool {
-	s.mu.RLock()
-	turn, watching := s.turns[tagOf(key)], s.isHost(key) && s.isHost(s.Endpoint.Self())
-	s.mu.RUnlock()
-	if !watching || (notice{Turn: turn}).asleep() {
+	turn, watching := s.watches(key)
+	if !watching {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, confirmWait)
 	defer cancel()
-	answers := func(key identity.Key) bool {
-		_, err := probe.Call(ctx, s.Endpoint, rpc.Call{To: key, Class: pace.Control}, struct{}{})
-		return err == nil
-	}
 	hosts, _, _ := s.neighbours()
 	hosts = slices.DeleteFunc(hosts, func(h identity.Key) bool { return h == key })
 	connected := make(chan bool, 1)
-	go func() { connected <- len(hosts) > 0 && answers(hosts[0]) }()
-	if answers(key) || !<-connected {
+	go func() { connected <- len(hosts) > 0 && s.answers(ctx, hosts[0]) }()
+	if s.answers(ctx, key) || !<-connected {
 		return false
 	}
 	s.learn([]notice{{Host: tagOf(key), Turn: turn + 1}})

@@ -2,6 +2,7 @@ package presence_test
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -19,7 +20,7 @@ import (
 type node struct {
 	*presence.Service
 	key   identity.Key
-	links []mesh.Link
+	links atomic.Pointer[[]mesh.Link]
 	lost  func(identity.Key)
 
 	notified atomic.Int32
@@ -35,7 +36,7 @@ func (c counting) Notify(to identity.Key, m rpc.Method, body []byte) {
 	c.Endpoint.Notify(to, m, body)
 }
 
-func (n *node) Links() []mesh.Link                 { return n.links }
+func (n *node) Links() []mesh.Link                 { return *n.links.Load() }
 func (n *node) OnLinkLost(lost func(identity.Key)) { n.lost = lost }
 
 // ring runs a test on 30 hosts, each linked to the two before and after it.
@@ -53,8 +54,10 @@ func ring(t *testing.T, test func(*rpctest.Network, []*node)) {
 		}
 		source := rostertest.New(devices...)
 		for i, n := range nodes {
+			var links []mesh.Link
+			n.links.Store(&links)
 			for _, step := range []int{1, 2, len(nodes) - 1, len(nodes) - 2} {
-				n.links = append(n.links, mesh.Link{Key: nodes[(i+step)%len(nodes)].key})
+				links = append(links, mesh.Link{Key: nodes[(i+step)%len(nodes)].key})
 			}
 			endpoint := network.Add(n.key, roster.Gate(source))
 			n.Service = presence.New(presence.Config{Endpoint: counting{endpoint, &n.notified}, Neighbours: n, Roster: source})
@@ -94,6 +97,22 @@ func TestALostLinkAloneAccusesNobody(t *testing.T) {
 		nodes[0].lost(nodes[1].key)
 		time.Sleep(time.Second)
 		expect(t, nodes, nodes[1], false)
+	})
+}
+
+// The mesh reports no lost link in a node's first seconds, or while all its neighbours are quiet.
+func TestASleepThatTheMeshDidNotReportIsFound(t *testing.T) {
+	ring(t, func(network *rpctest.Network, nodes []*node) {
+		time.Sleep(2 * time.Second)
+		sleeper, awake := nodes[0], nodes[15]
+		network.Isolate(sleeper.key)
+		for _, n := range nodes {
+			left := slices.DeleteFunc(slices.Clone(n.Links()), func(l mesh.Link) bool { return l.Key == sleeper.key || l.Key == awake.key })
+			n.links.Store(&left)
+		}
+		time.Sleep(25 * time.Second)
+		expect(t, nodes[1:15], sleeper, true)
+		expect(t, nodes, awake, false)
 	})
 }
 
