@@ -29,7 +29,7 @@ const (
 type peerCache struct {
 	Format    int              `json:"format"`
 	Endpoints []netip.AddrPort `json:"endpoints"`
-	NAT       nat.Verdict      `json:"nat"`
+	NAT       nat.Result       `json:"nat"`
 	Mapped    uint16           `json:"mapped_port,omitempty"` // that the home's router forwarded
 	Uplink    int              `json:"uplink_mbit,omitempty"` // as last measured
 }
@@ -154,7 +154,7 @@ func (n *Node) cache() peerCache {
 	defer n.mu.Unlock()
 	open, others := n.router.Contacts()
 	l := n.router.Status().Locator
-	cache := peerCache{Format: cacheFormat, Endpoints: slices.Concat(open, others), NAT: nat.Verdict{Public: l.Public, Kind: l.NAT, Remaps: l.Traits&wire.TraitRemaps != 0}}
+	cache := peerCache{Format: cacheFormat, Endpoints: slices.Concat(open, others), NAT: nat.Result{Public: l.Public, Kind: l.NAT, Remaps: l.Traits&wire.TraitRemaps != 0}}
 	cache.Uplink = int(math.Round(n.pacer.Rate() * 8e-6))
 	if n.mapping != nil {
 		cache.Mapped = n.mapping.Outside.Port()

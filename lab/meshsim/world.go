@@ -212,7 +212,7 @@ func (n *Node) Start(peers ...netip.AddrPort) {
 func (n *Node) StartWith(cfg router.Config, peers ...netip.AddrPort) {
 	if n.Router != nil {
 		l := n.Router.Status().Locator
-		cfg.NAT = nat.Verdict{Public: l.Public, Kind: l.NAT}
+		cfg.NAT = nat.Result{Public: l.Public, Kind: l.NAT}
 	}
 	if !n.NoSpray {
 		cfg.Sockets = n.Device

@@ -16,7 +16,7 @@ const (
 	// Knocks from two addresses make a port open, because a mapping left by an earlier run may let one in.
 	// It counts as closed again after this many rounds without any.
 	silentRounds = 4
-	// A verdict of open falls when its credit, which is at most maxCredit, has sunk as far below zero.
+	// A result of open falls when its credit, which is at most maxCredit, has sunk as far below zero.
 	maxCredit = 8
 	// So many neighbours that see one port rule out a symmetric NAT, whatever the others see.
 	agreeing = 3
@@ -30,13 +30,13 @@ type Detector struct {
 	varies    bool // neighbours see different ports
 	agreed    bool // at least two neighbours see the same port
 	filter    Kind // the most open behaviour proved so far; Unknown before the first round ends
-	witness   netip.Addr
+	knocker   netip.Addr
 	rounds    int
 	silent    int
 	next      time.Duration
 	sent      sentSet
 	mapped    netip.AddrPort
-	earlier   Verdict
+	earlier   Result
 	deafUntil time.Duration
 	remaps    bool
 	testers   []netip.Addr // of whether it does
@@ -48,16 +48,16 @@ type Detector struct {
 // Sighting is a node's own endpoint as a neighbour outside its home sees it.
 type Sighting struct{ By, Seen netip.AddrPort }
 
-// Verdict is what a run has found out.
-type Verdict struct {
+// Result is what a run has found out.
+type Result struct {
 	Public netip.AddrPort `json:"public"`
 	Kind   Kind           `json:"kind"`
 	Remaps bool           `json:"remaps,omitempty"`
 }
 
-// Recall gives the verdict of the run before. If the public endpoint turns out to be the same, that
-// run's mappings are still there and would let knocks in, so its verdict stands until they lapse.
-func (d *Detector) Recall(v Verdict) { d.earlier = v }
+// Recall gives the result of the run before. If the public endpoint turns out to be the same, that
+// run's mappings are still there and would let knocks in, so its result stands until they lapse.
+func (d *Detector) Recall(v Result) { d.earlier = v }
 
 // SetMapped takes the router's word for an open port. It counts only if neighbours see the same
 // address, which they do not behind a second NAT, and until peers fail to get in by it.
@@ -79,7 +79,7 @@ func (d *Detector) Public() netip.AddrPort {
 	return d.public
 }
 
-// Kind is the verdict so far.
+// Kind is the result so far.
 func (d *Detector) Kind() Kind {
 	switch {
 	case d.public.Addr().IsLoopback() || d.forwarded():
@@ -116,7 +116,7 @@ func (d *Detector) Observe(now time.Duration, sightings []Sighting) {
 			d.filter, d.deafUntil = d.earlier.Kind, now+Memory
 		}
 		d.remaps = d.earlier.Remaps && d.earlier.Public.Addr() == addr
-		d.earlier = Verdict{}
+		d.earlier = Result{}
 	}
 	if total >= 2 {
 		d.varies = 2*votes <= total && votes < agreeing
@@ -184,7 +184,7 @@ func (d *Detector) Round(now time.Duration) bool {
 		return false
 	}
 	if d.filter == Unknown && d.rounds >= 2 || d.filter == Open && d.silent >= silentRounds {
-		d.filter, d.witness = PortRestricted, netip.Addr{}
+		d.filter, d.knocker = PortRestricted, netip.Addr{}
 	}
 	if d.rounds++; d.deafUntil != 0 && now > d.deafUntil {
 		d.rounds, d.deafUntil = 2, 0
@@ -207,10 +207,10 @@ func (d *Detector) Knocked(now time.Duration, from netip.AddrPort) {
 	case d.sent.has(from.Addr(), from.Port()) || d.filter == Open || now < d.deafUntil || !d.public.IsValid():
 	case d.sent.has(from.Addr(), 0):
 		d.filter = AddressRestricted
-	case d.witness.IsValid() && d.witness != from.Addr():
+	case d.knocker.IsValid() && d.knocker != from.Addr():
 		d.filter, d.credit = Open, 0
 	default:
-		d.witness = from.Addr()
+		d.knocker = from.Addr()
 	}
 }
 
@@ -222,9 +222,9 @@ func (d *Detector) Reached() {
 }
 
 // Missed records that a peer took the port for open, and had to come another way. This is what
-// corrects a verdict that rested on the mappings of an earlier run.
+// corrects a result that rested on the mappings of an earlier run.
 func (d *Detector) Missed() {
 	if d.credit -= 2; d.filter == Open && d.credit <= -maxCredit {
-		d.filter, d.witness = PortRestricted, netip.Addr{}
+		d.filter, d.knocker = PortRestricted, netip.Addr{}
 	}
 }

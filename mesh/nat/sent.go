@@ -16,7 +16,7 @@ const (
 )
 
 // sentSet remembers where packets have gone, for between one and two Memory. It errs only by saying
-// yes, which costs a piece of evidence and never gives a wrong verdict.
+// yes, which costs a piece of evidence and never gives a wrong result.
 type sentSet struct {
 	bits    [2][sentBits / 64]uint64
 	rotated time.Duration

@@ -192,7 +192,7 @@ func (ov *Overlay) SeekLinks() {
 		ov.trim()
 	}
 	if t.members > maxMemberLinks && ov.Standing.Host {
-		ov.shed()
+		ov.trimMembers()
 	}
 }
 
@@ -251,8 +251,8 @@ func (ov *Overlay) trim() {
 	}
 }
 
-// shed closes the link of one member that was let in for want of others, and now has enough.
-func (ov *Overlay) shed() {
+// trimMembers closes the link of one member that was let in for want of others, and now has enough.
+func (ov *Overlay) trimMembers() {
 	if p := ov.RandomLink(func(p *peers.Peer) bool {
 		return p.Standing.Admitted && !p.Standing.Host && p.Link.Theirs&(wire.LinkSurplus|wire.LinkParent) == wire.LinkSurplus
 	}); p != nil {

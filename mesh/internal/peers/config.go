@@ -43,7 +43,7 @@ type Config struct {
 	Sockets  Sockets
 	Seed     [32]byte      // secret, and never used twice: session keys come from it
 	Sequence uint64        // of the first locator; best above any of an earlier run
-	NAT      nat.Verdict   // of an earlier run, if any
+	NAT      nat.Result    // of an earlier run, if any
 	Verify   tree.Verifier // nil means identity.Key.Verify
 }
 
