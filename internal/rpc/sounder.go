@@ -12,8 +12,6 @@ import (
 const (
 	// references is how many neighbours are pinged in turn, so that one busy or sleeping does no harm.
 	references = 3
-	// pingEvery gives every second train a ping, for a quarter of a percent of the line.
-	pingEvery = 14 * time.Millisecond
 	// Pings at rest find the base delay while the line is quiet. They start soon and thin out.
 	firstIdlePing = time.Second
 	idlePingEvery = 30 * time.Second
@@ -54,7 +52,7 @@ type ping struct {
 // sound pings a reference, if it is time to, ahead of a train. If there is none, the train's receiver will do if it is fit.
 func (n *Node) sound(now time.Time, receiver identity.Key, fit bool) {
 	s := &n.sounder
-	if now.Sub(s.pinged) < pingEvery {
+	if now.Sub(s.pinged) < n.pacer.ProbeGap(now) {
 		return
 	}
 	n.findReferences(now)

@@ -14,6 +14,8 @@ const (
 	// trainTime is how much of the line one batch of packets takes. Longer trains save wake-ups and
 	// acknowledgements, and add their length to the queue.
 	trainTime = 8 * time.Millisecond
+	// Up to fullTrains siblings each send trains of that length. More would queue too long when theirs coincide.
+	fullTrains = 3
 	// minTrain keeps acknowledgements below 2% of a slow transfer.
 	minTrain = 4 * packet
 	// maxTrain is what one segmented send holds.
@@ -133,11 +135,25 @@ func (p *Pacer) Behind(now time.Time) time.Duration {
 func (p *Pacer) Train(now time.Time, class Class) int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	length := trainTime
+	length := p.trainGap(now)
 	if class >= Repair {
-		length /= 2 // the household waits behind it
+		length = trainTime / 2 // the household waits behind it
 	}
 	return int(min(max(p.rate(now, class)*length.Seconds(), minTrain), maxTrain))
+}
+
+// ProbeGap is the least time between two probes of the queue. It gives every second train a probe, for a quarter of
+// a percent of the line.
+func (p *Pacer) ProbeGap(now time.Time) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.trainGap(now) * 7 / 4
+}
+
+// trainGap is the time from one train of live data to the next. Each train costs several processes a wake-up, so
+// siblings that share the line send fewer trains rather than shorter ones.
+func (p *Pacer) trainGap(now time.Time) time.Duration {
+	return time.Duration(float64(trainTime) * min(p.siblings.crowd(now), fullTrains))
 }
 
 // Mark is the state of the uplink when a probe left.
