@@ -6,7 +6,7 @@ import (
 	"keyroute.example/keyroute/mesh/pace"
 )
 
-// The wire format is described in docs/transport.md.
+// The wire format is described in docs/transport-wire.md.
 
 type kind uint8
 

@@ -278,7 +278,7 @@ func TestSprayingIsBoundedAndReachesNoThirdParty(t *testing.T) {
 		w.transfer(liar, easy, 0)
 		w.beg(liar, easy, liar.Public(), 30*time.Second, func(n uint64) []wire.Voucher { return []wire.Voucher{here(own, n), here(honest, n)} })
 	}
-	if n, passed := openers(easy), w.Now()-began; n < 3000 || float64(n) > 4096+8*passed.Seconds() { // as docs/mesh.md has it
+	if n, passed := openers(easy), w.Now()-began; n < 3000 || float64(n) > 4096+8*passed.Seconds() { // one burst, and then 8 a second
 		t.Errorf("%d openers in %v", n, passed)
 	}
 }
