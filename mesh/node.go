@@ -17,6 +17,7 @@ import (
 	"keyroute.example/keyroute/mesh/pace"
 	"keyroute.example/keyroute/mesh/portmap"
 	"keyroute.example/keyroute/mesh/router"
+	"keyroute.example/keyroute/mesh/stack"
 	"keyroute.example/keyroute/mesh/udp"
 	"keyroute.example/keyroute/mesh/wire"
 )
@@ -231,7 +232,10 @@ func (n *Node) do(call func(now time.Duration)) bool {
 	return ok
 }
 
-func (n *Node) tick() { n.do(n.router.Tick) }
+func (n *Node) tick() {
+	stack.Grow()
+	n.do(n.router.Tick)
+}
 
 func (n *Node) passTrain() { n.do(func(time.Duration) { n.out.passTrain() }) }
 

@@ -90,7 +90,7 @@ type Endpoint interface {
 	Call(ctx context.Context, call Call) ([]byte, error)
 	// Notify sends one unreliable datagram of at most MaxNotify bytes. The handler's reply is discarded.
 	Notify(to identity.Key, method Method, body []byte)
-	// Path says how the peer is reached.
+	// Path says how the peer is reached, as of the last few tens of milliseconds.
 	Path(to identity.Key) mesh.Path
 	// Health says which peers answer. Every call feeds it.
 	Health() *health.Table

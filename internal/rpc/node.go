@@ -16,6 +16,7 @@ import (
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
+	"keyroute.example/keyroute/mesh/stack"
 )
 
 // Config is what a Node needs. Only Network is required; a nil Gate admits everyone.
@@ -54,7 +55,6 @@ type Node struct {
 	admission admission
 	downlink  downlink
 	sounder   sounder
-	workers   workers
 	siblings  siblings
 	retries   *retries
 	queue     []*exchange // those with a message leaving
@@ -89,7 +89,6 @@ func New(c Config) *Node {
 		nextID: rand.Uint64(), //nolint:gosec // it only has to differ from the last life's
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
-	n.workers = workers{next: make(chan func()), done: n.ctx.Done()}
 	n.pumpTimer = n.newTimer(n.pump)
 	n.sounder.timer = n.newTimer(n.soundIdle)
 	n.sounder.timer.Reset(firstIdlePing)
@@ -120,6 +119,7 @@ func (n *Node) register(metrics promauto.Factory) {
 // newTimer makes a stopped timer that runs f under the node's lock.
 func (n *Node) newTimer(f func(now time.Time)) *time.Timer {
 	t := time.AfterFunc(time.Hour, func() {
+		stack.Grow()
 		n.mu.Lock()
 		defer n.mu.Unlock()
 		if !n.closed {
@@ -155,7 +155,15 @@ func (n *Node) Path(to identity.Key) mesh.Path {
 	if to == n.self {
 		return mesh.Path{Kind: mesh.LAN, Best: mesh.LAN, Delay: time.Microsecond}
 	}
-	return n.network.Path(to)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	now := time.Now()
+	p := n.peer(now, to)
+	if now.Sub(p.located) >= pathLife {
+		n.locate(p)
+		p.located = now
+	}
+	return p.path
 }
 
 // Handle implements Endpoint.

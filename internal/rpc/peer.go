@@ -13,6 +13,8 @@ const (
 	peerMemory = 3 * time.Minute
 	// maxPeers is above the size of a large cooperative. Past it, idle peers are forgotten early.
 	maxPeers = 8192
+	// pathLife is how old an answer of Path may be. A busy gateway asks about the same hosts for every waiting read.
+	pathLife = 50 * time.Millisecond
 	// bulkPathWait is how long a large message waits for a punched or relayed path. A routed byte costs
 	// about three uplinks, and punching takes a routed round trip and a direct one.
 	bulkPathWait = 350 * time.Millisecond
@@ -31,6 +33,7 @@ type peer struct {
 	connected time.Time // when a bulk path was last asked for and waited on
 
 	path     mesh.Path
+	located  time.Time // when path was last fetched for Node.Path
 	rtt      roundTrip
 	flow     *pace.Flow // made with the first train on this path
 	latest   *pace.Flow // on any path

@@ -9,6 +9,7 @@ import (
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
+	"keyroute.example/keyroute/mesh/stack"
 )
 
 type jobKey struct {
@@ -129,7 +130,8 @@ func (n *Node) runHandler(j *job, body []byte) {
 	ctx, cancel := context.WithCancel(context.Background())
 	j.cancel, j.running, j.in = cancel, true, nil
 	n.downlink.expect(&j.exchange, false)
-	n.workers.run(func() {
+	go func() {
+		stack.Grow()
 		code, reply := statusDenied, []byte(nil)
 		if j.size <= onePacket || n.gate.Allows(j.peer.key, j.reg.method) { // a long request may outlast its sender's admission
 			code, reply = outcome(j.reg.handle(ctx, j.peer.key, body))
@@ -147,7 +149,7 @@ func (n *Node) runHandler(j *job, body []byte) {
 		}
 		j.ready, j.status, j.reply = true, code, reply
 		n.sendReply(time.Now(), j)
-	})
+	}()
 }
 
 func (n *Node) sendReply(now time.Time, j *job) {
@@ -264,6 +266,7 @@ func (n *Node) onNotify(now time.Time, d mesh.Datagram, p *packet) {
 		return
 	}
 	go func() {
+		stack.Grow()
 		_, _ = reg.handle(n.ctx, d.From, body) // nobody is waiting to hear
 		n.mu.Lock()
 		defer n.mu.Unlock()

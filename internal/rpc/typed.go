@@ -6,6 +6,7 @@ import (
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/stack"
 )
 
 // Typed is a method whose request and reply are encoded structures.
@@ -13,6 +14,7 @@ type Typed[Request, Reply any] struct{ Method }
 
 // Call sends request. It fills in the call's Method and Body.
 func (t Typed[Request, Reply]) Call(ctx context.Context, e Endpoint, call Call, request Request) (Reply, error) {
+	stack.Grow() // most calls have a goroutine of their own
 	var reply Reply
 	call.Method, call.Body = t.Method, codec.Marshal(request)
 	body, err := e.Call(ctx, call)

@@ -16,6 +16,7 @@ import (
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/pace"
+	"keyroute.example/keyroute/mesh/stack"
 )
 
 // tickEvery is how often the planner looks for late pulls when there is no news.
@@ -64,6 +65,7 @@ func (r *Reader) step(now time.Time) {
 }
 
 func (r *Reader) call(ctx context.Context, c *plan.Call) {
+	stack.Grow()
 	call := rpc.Call{To: c.To, Method: serve.PullMethod, Class: pace.Index, Punch: c.Punch, Body: codec.Marshal(c.Query)}
 	if !c.Query.Ask {
 		call.Class = pace.Live

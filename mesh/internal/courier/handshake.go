@@ -300,7 +300,7 @@ func (co *Courier) accept(p *peers.Peer, a *peers.Arrival, read *session.Offer, 
 	o.Back = co.paths.WayBack(p, a)
 	o.Protocol = statedProtocol(read.Frames)
 	frames := co.Introduce(nil)
-	if punch != nil && a.Kind < link.Direct && co.paths.MayPunch(p) && (a.Kind == link.Routed || !co.LacksPort(p, punch.Flags&wire.PunchUrgent != 0)) {
+	if punch != nil && a.Kind < link.Direct && co.paths.MayPunch(p) && !co.LacksPort(p, punch.Flags&wire.PunchUrgent != 0) {
 		if co.paths.Presumable(punch) {
 			o.Back = peers.Way{Kind: link.Direct, Addr: punch.From}
 		} else if reply := co.paths.AnswerPunch(p, punch); reply != nil {

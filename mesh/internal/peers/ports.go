@@ -102,7 +102,7 @@ func (tb *Table) LacksPort(p *Peer, bulk bool) bool {
 	return !held
 }
 
-// SparesPort reports that a peer is to be answered through the relay that it uses, for lack of a port.
+// SparesPort reports that a peer is to be answered the long way, as it came, for lack of a port.
 func (tb *Table) SparesPort(p *Peer, bulk bool) bool {
-	return tb.Now < p.RelayUntil && tb.LacksPort(p, bulk)
+	return p.Heard > p.HeardDirect && tb.Now-p.Heard < nat.HoleLife && tb.LacksPort(p, bulk)
 }
