@@ -60,7 +60,6 @@ type Node struct {
 	queue     []*exchange // those with a message leaving
 	turns     int
 	pumpTimer *time.Timer
-	pumpAt    time.Time // when that fires; zero if it is stopped
 
 	packet  packet // the one being handled
 	scratch []byte
@@ -266,8 +265,5 @@ func (n *Node) receive(d mesh.Datagram) {
 		n.onCallerPacket(now, d, p)
 	default:
 		n.onServerPacket(now, d, p)
-	}
-	if !n.pumpAt.IsZero() && n.pumpAt.Sub(now) <= early {
-		n.pump(now)
 	}
 }

@@ -26,8 +26,6 @@ const (
 	copyTurn = 12
 	// pathPoll is how often a message that waits for a path looks again.
 	pathPoll = 8 * time.Millisecond
-	// early is how long before its time a train may leave if the node is awake anyway. That saves the timer's wake-up.
-	early = 4 * time.Millisecond
 	// lanTrain is the most that one segmented send holds.
 	lanTrain = 56 << 10
 	// trainsPerPass bounds how long the lock is held on a line that is faster than the processor.
@@ -161,7 +159,7 @@ func (n *Node) choose(now time.Time) (c choice) {
 	if first.x == nil {
 		return c
 	}
-	if delay := n.pacer.Delay(now, first.x.class); delay > early || delay > 0 && first.x.class >= pace.Repair {
+	if delay := n.pacer.Delay(now, first.x.class); delay > 0 {
 		c.waitFor(delay)
 		return c
 	}
@@ -185,8 +183,7 @@ func (n *Node) pump(now time.Time) {
 		n.sendNext(now, c.x, c.size)
 		now = time.Now()
 	}
-	if n.pumpAt = (time.Time{}); wait > 0 {
-		n.pumpAt = now.Add(wait)
+	if wait > 0 {
 		n.pumpTimer.Reset(wait)
 	} else {
 		n.pumpTimer.Stop()
