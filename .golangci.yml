@@ -69,7 +69,7 @@ linters:
             - { pkg: keyroute.example/keyroute/internal/rpc, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/health, desc: a higher layer }
         mesh:
-          files: ["**/mesh/**", "!**/lab/**"]
+          files: ["${base-path}/mesh/**"]
           deny:
             - { pkg: keyroute.example/keyroute/internal, desc: the mesh is public and knows nothing of storage }
         ciphertext:
