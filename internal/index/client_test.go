@@ -2,12 +2,14 @@ package index_test
 
 import (
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 func TestAReadIsOneRoundWhicheverTwoSeatsAreSilent(t *testing.T) {
@@ -51,6 +53,34 @@ func TestReadsMakeNoSpareCallsWhileSeatsAreSlow(t *testing.T) {
 		before := s.gw.Endpoint.Calls(wire.Get.Method)
 		if s.expect(s.gw, "k", ""); s.gw.Endpoint.Calls(wire.Get.Method)-before != 3 {
 			s.t.Fatal(s.gw.Endpoint.Calls(wire.Get.Method)-before, "calls")
+		}
+	})
+}
+
+// Calls to further seats, reports of silent ones and searches for new ones would all feed the overload.
+func TestAnOverloadCausesFewFurtherCalls(t *testing.T) {
+	play(t, indextest.Options{Homes: 9, Hints: true}, func(s scene) {
+		s.Net.SetDelay(300 * time.Millisecond)
+		for range 20 {
+			s.expect(s.gw, "k", "")
+		}
+		s.Net.SetDelayFunc(func(from, _ identity.Key) time.Duration {
+			if from == s.gw.Key {
+				return 5 * time.Second
+			}
+			return 0
+		})
+		const reads = 300
+		calls := s.gw.Endpoint.Calls
+		gets, others := calls(wire.Get.Method), calls(wire.Suspect.Method)+calls(wire.Exchange.Method)
+		var group sync.WaitGroup
+		for range reads {
+			group.Go(func() { s.expect(s.gw, "k", "") })
+		}
+		group.Wait()
+		gets, others = calls(wire.Get.Method)-gets, calls(wire.Suspect.Method)+calls(wire.Exchange.Method)-others
+		if gets > reads*7/2 || others > 0 {
+			s.t.Errorf("%d reads of five seats made %d calls, and %d others", reads, gets, others)
 		}
 	})
 }

@@ -103,10 +103,10 @@ func (d *Directory) epoch(p uint16) *epoch {
 // order lists the seats by how soon they are likely to answer, and says how many seem awake.
 func (d *Directory) order(e *epoch) (keys []identity.Key, awake int) {
 	keys = e.Keys()
-	cost := make(map[identity.Key]time.Duration, len(keys))
+	self, cost := d.endpoint.Self(), make(map[identity.Key]time.Duration, len(keys))
 	for _, key := range keys {
 		switch {
-		case key == d.endpoint.Self():
+		case key == self:
 			awake++
 		case d.doubted(key):
 			cost[key] = time.Hour
@@ -116,7 +116,6 @@ func (d *Directory) order(e *epoch) (keys []identity.Key, awake int) {
 		}
 	}
 	// Gateways start from different seats, so that those with no sessions yet share the load.
-	self := d.endpoint.Self()
 	turn := int(self[0]) % len(keys)
 	keys = append(keys[turn:], keys[:turn]...)
 	slices.SortStableFunc(keys, func(a, b identity.Key) int { return cmp.Compare(cost[a], cost[b]) })

@@ -12,21 +12,6 @@ import (
 // may have moved, but a client is better off with a prompt refusal than with the whole of Patience.
 const sleepPatience = 3 * time.Second
 
-// spareCalls is how many seats a round asks at first, beyond those that it needs. Each shortens the wait for the
-// slowest of the majority. A night's further seats are there for bursts of lids, and would only cost calls.
-const spareCalls = 3
-
-// breadth is how many seats a round asks for now.
-func (r *run[Q, A]) breadth(now time.Time) int {
-	if r.Everyone || r.Unanimous || now.Sub(r.began) >= r.late {
-		return len(r.current.Seats)
-	}
-	if r.crowded {
-		return r.need()
-	}
-	return r.need() + spareCalls
-}
-
 // hopeless reports whether a majority sleeps, and the ranking has been asked for a later epoch in vain.
 func (r *run[Q, A]) hopeless() bool {
 	if min(time.Since(r.found), r.idle()) < sleepPatience || len(r.current.Seats)-r.sleepers() >= r.current.Majority() {

@@ -25,13 +25,18 @@ const (
 	searchAfter = 3 * time.Second
 	// writeLinger is how long a write may still take to reach the slower seats, after its round.
 	writeLinger = 3 * time.Second
-	// tick is how often a round that is held up looks for something to try.
+	// tick is how often a round that is held up looks for something to try. It looks less often as it ages.
 	tick = 100 * time.Millisecond
 	// A seat that could not answer is asked again after firstRetry, then at doubling intervals.
 	firstRetry = 50 * time.Millisecond
 	lastRetry  = time.Second
 	// crowdedRTT is a usual round trip that only queues explain. Spare calls would then lengthen them.
 	crowdedRTT = 500 * time.Millisecond
+	// spareCalls is how many seats a round asks at first, beyond those that it needs. Each shortens the wait for the
+	// slowest of the majority. A night's further seats are there for bursts of lids, and would only cost calls.
+	spareCalls = 3
+	// reorderGap is how long a round keeps its order of the seats, which is costly to work out.
+	reorderGap = time.Second
 	// senders is how many of the nearest seats may send small contents. Any three of five include one of them.
 	senders = 3
 	// largeMessage is the size above which the bytes of a request or reply count as progress.
@@ -112,6 +117,9 @@ type run[Q, A any] struct {
 	Round[Q, A]
 	*Directory
 	current      *epoch
+	seats        []identity.Key // of current, the likeliest to answer first
+	awake        int            // how many of them seem to be
+	ordered      time.Time      // when those two were worked out
 	contacts     map[identity.Key]*contact[A]
 	outcomes     chan outcome[A]
 	finished     chan struct{}
@@ -144,7 +152,7 @@ func (round Round[Q, A]) Run(ctx context.Context, d *Directory) (_ Result[A], er
 	defer ticker.Stop()
 	for {
 		if e := d.epoch(r.Partition); e != r.current {
-			r.current, r.heard, r.found = e, false, time.Now()
+			r.current, r.heard, r.found, r.ordered = e, false, time.Now(), time.Time{}
 			for _, c := range r.contacts {
 				c.err, c.unready, c.retry, c.backoff = nil, false, time.Time{}, 0
 			}
@@ -165,7 +173,7 @@ func (round Round[Q, A]) Run(ctx context.Context, d *Directory) (_ Result[A], er
 			return Result[A]{}, r.refusal()
 		}
 		r.ask(ctx)
-		ticker.Reset(tick)
+		ticker.Reset(max(tick, min(time.Since(r.began)/8, lastRetry/2)))
 		select {
 		case o := <-r.outcomes:
 			r.take(o)
@@ -250,14 +258,15 @@ func (r *run[Q, A]) tally() (result Result[A], done bool, err error) {
 // ask makes the calls that are due.
 func (r *run[Q, A]) ask(ctx context.Context) {
 	now := time.Now()
-	order, awake := r.order(r.current)
-	if waited := now.Sub(r.began); awake < r.current.Majority() || !r.heard && waited >= r.silent || waited >= max(searchAfter, 2*r.silent) {
-		if len(r.answers().Answers) < r.current.Majority() {
-			r.search(ctx, r.current)
-		}
+	if now.Sub(r.ordered) >= reorderGap {
+		r.seats, r.awake = r.order(r.current)
+		r.ordered = now
+	}
+	if r.lost(now) {
+		r.search(ctx, r.current)
 	}
 	if r.needsLeader() {
-		if key, ok := r.pickLeader(order, awake); ok {
+		if key, ok := r.pickLeader(r.seats, r.awake); ok {
 			if !r.led.IsZero() {
 				r.note("new lead")
 			}
@@ -265,11 +274,58 @@ func (r *run[Q, A]) ask(ctx context.Context) {
 			r.call(ctx, key, true, false)
 		}
 	}
-	for i, key := range order[:min(len(order), r.breadth(now))] {
-		if c := r.contact(key); !r.has(c) && r.free(c, now) {
-			r.call(ctx, key, r.Everyone, i >= senders)
+	wanted, asked := r.shortfall(now)
+	for i, key := range r.seats {
+		c := r.contact(key)
+		if wanted <= 0 || r.has(c) || !r.free(c, now) {
+			continue
+		}
+		// Under load most calls are late, so those made in their place come out of the budget for repeats.
+		if r.crowded && !r.Everyone && c.asked.IsZero() && asked >= r.need() {
+			if r.repeats.Left(now) < 1 {
+				continue
+			}
+			r.repeats.Spend(now)
+		}
+		wanted, asked = wanted-1, asked+1
+		r.call(ctx, key, r.Everyone, i >= senders)
+	}
+}
+
+// shortfall is how many more calls the round wants, and how many of the seats it has asked. A call that is late no
+// longer counts, and neither does an answer that has not been enough.
+func (r *run[Q, A]) shortfall(now time.Time) (wanted, asked int) {
+	wanted, answers := r.need(), 0
+	if !r.crowded {
+		wanted = max(wanted, min(wanted+spareCalls, r.awake))
+	}
+	for _, key := range r.seats {
+		c := r.contact(key)
+		if r.has(c) {
+			answers++
+		} else if c.calls > 0 && now.Sub(c.asked) < r.late {
+			wanted--
+		}
+		if !c.asked.IsZero() {
+			asked++
 		}
 	}
+	if r.Everyone || answers >= r.need() && now.Sub(r.began) >= r.late {
+		return len(r.seats), asked
+	}
+	return wanted - answers, asked
+}
+
+// lost reports whether the seats may have moved without any of them saying so. Under load silence is no sign of that.
+func (r *run[Q, A]) lost(now time.Time) bool {
+	waited, majority := now.Sub(r.began), r.current.Majority()
+	if r.awake >= majority && (r.heard || waited < r.silent) && waited < max(searchAfter, 2*r.silent) {
+		return false
+	}
+	if r.crowded && len(r.seats)-r.sleepers() >= majority && !slices.ContainsFunc(r.seats, func(key identity.Key) bool { return r.contact(key).unready }) {
+		return false
+	}
+	return len(r.answers().Answers) < majority
 }
 
 // free reports whether a seat may be asked now. Those that are unready are asked one at a time, each in
@@ -339,7 +395,11 @@ func (r *run[Q, A]) call(ctx context.Context, to identity.Key, lead, brief bool)
 	}
 	go func() {
 		asked := time.Now()
-		silence := time.AfterFunc(r.silent+r.Bulk, func() { r.suspect(e, to) })
+		silence := time.AfterFunc(r.silent+r.Bulk, func() {
+			if !r.crowded { // otherwise it is more likely late than gone, and moving its seats would add to the load
+				r.suspect(e, to)
+			}
+		})
 		how := rpc.Call{To: to, Class: pace.Index, Progress: func(sent, received int) {
 			if max(sent, received) > mesh.MaxPayload {
 				silence.Stop()
