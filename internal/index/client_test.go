@@ -79,7 +79,7 @@ func TestAnOverloadCausesFewFurtherCalls(t *testing.T) {
 		}
 		group.Wait()
 		gets, others = calls(wire.Get.Method)-gets, calls(wire.Suspect.Method)+calls(wire.Exchange.Method)-others
-		if gets > reads*7/2 || others > 0 {
+		if gets > 4*reads || others > 0 { // a majority, and a quarter of a call for each answer
 			s.t.Errorf("%d reads of five seats made %d calls, and %d others", reads, gets, others)
 		}
 	})
