@@ -2,11 +2,13 @@ package mesh_test
 
 import (
 	"net"
+	"net/netip"
 	"os"
 	"os/exec"
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/vishvananda/netlink"
 
@@ -87,4 +89,27 @@ func TestTicketNamesTheIPv6AddressInUse(t *testing.T) {
 	if len(endpoints) < 2 || !endpoints[0].Addr().Is4() || endpoints[1].Addr().String()+"/64" != current {
 		t.Error(endpoints)
 	}
+}
+
+func TestANodeFollowsItsLaptopToAnotherNetwork(t *testing.T) {
+	if !atHome(t) {
+		return
+	}
+	node := listen(t, mesh.Config{Secret: identity.Generate(), Listen: ":0"})
+	time.Sleep(time.Second) // it has looked at its interfaces by now
+	lan, err := netlink.LinkByName("lan")
+	must(t, err)
+	old, _ := netlink.ParseAddr(routerAddr + "/24")
+	moved, _ := netlink.ParseAddr("10.7.7.7/24")
+	must(t, netlink.AddrDel(lan, old))
+	must(t, netlink.AddrAdd(lan, moved))
+	ctx, want := patient(t), []netip.AddrPort{netip.AddrPortFrom(netip.MustParseAddr("10.7.7.7"), node.Stats().Local.Port())}
+	for !slices.Equal(node.Ticket().Endpoints, want) {
+		if time.Sleep(100 * time.Millisecond); ctx.Err() != nil {
+			t.Fatalf("the ticket still names %v", node.Ticket().Endpoints)
+		}
+	}
+	visitor := listen(t, mesh.Config{Secret: identity.Generate(), Listen: ":0", Peers: []string{want[0].String()}})
+	_, err = visitor.Ping(ctx, node.Self())
+	must(t, err)
 }
