@@ -40,6 +40,11 @@ func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest) (Reservatio
 	}
 	reservation := Reservation{Version: version, Policy: result.Policy, Generation: result.Config.Generation}
 	if q.Name.Guarded() {
+		// If the seats moved between the rounds, the version outranks nothing that the last epoch left on a former
+		// seat, and a closing's floor would lie below the writes of this one.
+		if version.Epoch() != result.Config.Epoch {
+			return Reservation{}, ErrOutranked
+		}
 		if reservation.Replaces, err = c.replaced(ctx, q.Bucket, q.Name, result); err != nil {
 			return Reservation{}, err
 		}
