@@ -116,4 +116,5 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Scaling the film and the big home](lab-scaling.md)
 - [Proving that a release's data still opens](upgrade-test.md)
 - [A second look at the changes after 0.1](second-look.md)
+- [A second review: eras, the index, the roster and the tests](second-review.md)
 - [A lab that does not flatter the store](lab-honest-store.md)
