@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -32,9 +33,12 @@ func eachRelease(t *testing.T, timers map[string]string, test func(v *village)) 
 	coop.Program(t)
 	coop.Need(t, "git", "tar")
 	t.Parallel()
+	// Parallel subtests would queue behind every other test, and these take longest.
+	var running sync.WaitGroup
+	defer running.Wait()
+	run := func(name string, test func(*testing.T)) { running.Go(func() { t.Run(name, test) }) }
 	for name, commit := range releases {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		run(name, func(t *testing.T) {
 			source := t.TempDir()
 			archive := filepath.Join(source, "source.tar")
 			if out, err := exec.Command("git", "-C", "..", "archive", "-o", archive, commit).CombinedOutput(); err != nil {

@@ -7,11 +7,14 @@ package coop
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -25,8 +28,8 @@ import (
 
 const (
 	// startWait outlasts the demo's own limit, so that its message is the one reported.
-	startWait = 150 * time.Second
-	poll      = 50 * time.Millisecond
+	startWait           = 150 * time.Second
+	firstPoll, lastPoll = 50 * time.Millisecond, 500 * time.Millisecond
 )
 
 var buildDir string
@@ -38,6 +41,10 @@ func Main(m *testing.M) {
 		panic(err)
 	}
 	defer os.RemoveAll(buildDir)
+	// The tests spend half their time waiting. A -parallel on the command line is read later, and wins.
+	if err := flag.Set("test.parallel", strconv.Itoa(runtime.GOMAXPROCS(0)*3/2)); err != nil {
+		panic(err)
+	}
 	m.Run()
 }
 
@@ -74,12 +81,12 @@ func Must(t testing.TB, err error) {
 // Eventually ends the test unless check succeeds within the time.
 func Eventually(t testing.TB, within time.Duration, check func() error) {
 	t.Helper()
-	deadline := time.Now().Add(within)
+	start := time.Now()
 	for err := check(); err != nil; err = check() {
-		if time.Now().After(deadline) {
+		if time.Since(start) > within {
 			t.Fatalf("after %v: %v", within, err)
 		}
-		time.Sleep(poll)
+		time.Sleep(min(max(firstPoll, time.Since(start)/10), lastPoll)) // a check may start a process
 	}
 }
 
