@@ -1,6 +1,7 @@
 package read_test
 
 import (
+	"testing"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
@@ -53,4 +54,23 @@ func (c *town) oddRanges(warm, length time.Duration) *outcome {
 		}
 		return c.gateways[c.random.IntN(len(c.gateways))], span(clip, c.random.IntN((len(clip)-1)*block.MaxSize/size)*size, size)
 	})
+}
+
+func TestPoorLines(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("it simulates many seconds of full lines")
+	}
+	for name, play := range map[string]func(*town) *outcome{
+		"a crowd watches a film": func(c *town) *outcome { return c.poorCrowd(0.5, 15*time.Second, 15*time.Second) },
+		"odd ranges":             func(c *town) *outcome { return c.oddRanges(5*time.Second, 30*time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			withTown(t, 1, func(c *town) {
+				o := play(c)
+				c.expect(o.small.share() > 0.99 && o.large.share() > 0.95, "%v", o)
+			})
+		})
+	}
 }

@@ -37,7 +37,7 @@ func (p *Planner) Ended(now time.Time, c *Call, outcome Outcome, offer serve.Off
 	}
 	p.forget(c)
 	s := c.to
-	s.calledAt, c.read.plannedAt = now, time.Time{}
+	s.calledAt, s.wayAt, c.read.plannedAt = now, time.Time{}, time.Time{}
 	switch {
 	case outcome == Unanswered:
 		s.state = silent

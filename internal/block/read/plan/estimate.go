@@ -63,7 +63,7 @@ type peer struct {
 }
 
 func (p *Planner) way(to *peer) Way {
-	const reuse = 10 * time.Millisecond
+	const reuse = 100 * time.Millisecond // or until a call to it ends
 	if p.now.Sub(to.wayAt) >= reuse {
 		to.cachedWay, to.wayAt = p.world.Way(to.key), p.now
 	}

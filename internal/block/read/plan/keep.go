@@ -1,6 +1,10 @@
 package plan
 
-import "time"
+import (
+	"time"
+
+	"keyroute.example/keyroute/internal/block/serve"
+)
 
 // Keep is what others would gain if the gateway kept the bytes of a read.
 type Keep uint8
@@ -38,5 +42,6 @@ func (p *Planner) worthKeeping(r *Read) (keep Keep, gap time.Duration) {
 	case lenders == 0 && others, lenders > 0 && hostServed && p.loaded():
 		keep = Useful
 	}
-	return keep, gap / 2 * time.Duration(lenders+1) // a host sees about half of the readers, and lenders share them
+	// A host sees about half of the readers. A further copy helps only the few whom the lenders let down.
+	return keep, gap / 2 << (2 * min(lenders, serve.Referrals))
 }

@@ -140,9 +140,7 @@ func (p *Planner) Busy() bool { return len(p.reads) > 0 }
 func (p *Planner) Step(now time.Time) Actions {
 	p.now = now
 	for i, r := range p.reads {
-		// With very many reads, the younger ones are looked at only when they have news, or now and then.
-		const alwaysPlanned, planEvery = 32, 100 * time.Millisecond
-		if !r.ended && (i < alwaysPlanned || now.Sub(r.plannedAt) > planEvery) {
+		if !r.ended && now.Sub(r.plannedAt) >= r.rest(i) {
 			r.plannedAt = now
 			p.plan(r)
 		}
@@ -153,11 +151,24 @@ func (p *Planner) Step(now time.Time) Actions {
 	return out
 }
 
+// rest is how long the i-th oldest read goes unplanned while it has no news. Planning every read at every
+// step would take most of the CPU just when reads pile up.
+func (r *Read) rest(i int) time.Duration {
+	const oldest = 32
+	switch {
+	case i >= oldest || !r.starved.IsZero():
+		return 100 * time.Millisecond
+	case r.waiting: // another read's news may have freed its source
+		return 0
+	}
+	return 20 * time.Millisecond
+}
+
 func (p *Planner) plan(r *Read) {
 	p.raceLate(r)
-	waiting := p.order(r)
+	r.waiting = p.order(r)
 	p.widen(r)
-	if waiting || p.delivering(r) {
+	if r.waiting || p.delivering(r) {
 		r.starved = time.Time{}
 		return
 	}

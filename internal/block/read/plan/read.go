@@ -33,6 +33,7 @@ type Read struct {
 	sources   []*source
 	calls     []*Call // in progress
 	ended     bool
+	waiting   bool      // for a source that is not ready for more
 	plannedAt time.Time // zero if there has been news since
 
 	begun     bool // bytes have started to arrive

@@ -22,9 +22,6 @@ func (p *Planner) widen(r *Read) {
 		return
 	}
 	wanted := p.Width
-	if r.declined {
-		wanted += p.WiderBy
-	}
 	var unasked []*source
 	explored := r.widened
 	r.widened = true
@@ -36,7 +33,7 @@ func (p *Planner) widen(r *Read) {
 		case s.spare() && !r.Patient && !explored && p.spareGauge(r, s).samples(p.now, spareMemory) < 2:
 			explored = true // only asking shows which places have spare copies
 			p.ask(r, s)
-		case chance >= likely && !r.declined && !p.loaded(): // it is there to turn to, and probably idle
+		case chance >= likely && !r.declined: // it is there to turn to
 			wanted--
 		case r.Patient && p.now.Sub(s.peer.calledAt) < freshFor: // an earlier block's call speaks for this one
 			wanted--
@@ -68,7 +65,7 @@ func (p *Planner) seek(r *Read) error {
 			busy = true
 		case expected:
 			holderSilent, holderAwake = true, holderAwake || !p.way(s.peer).Asleep
-			if s.calls == 0 && p.now.Sub(s.calledAt) > p.AskAgain {
+			if s.calls == 0 && p.now.Sub(s.calledAt) > p.AskAgain+min(p.now.Sub(r.starved)/4, p.LongSilence) {
 				p.ask(r, s)
 			}
 		case s.required():
@@ -84,7 +81,7 @@ func (p *Planner) seek(r *Read) error {
 		return nil
 	case busy && p.longestWait(r) < time.Hour:
 		return block.ErrBusy
-	case p.askFurther(r) || awaiting:
+	case p.askFurther(r, holderAwake) || awaiting:
 		return nil
 	case (holderLacks || layout.Of(r.view).Homes() < placement.Copies) && p.searchEveryone(r):
 		return nil
@@ -139,7 +136,10 @@ func (p *Planner) poll(r *Read) {
 
 // askFurther goes down the plan until five awake hosts below the required ones have answered. They may have
 // a spare copy, stand in for a host that is gone, or know a lender. It reports whether it asked any.
-func (p *Planner) askFurther(r *Read) (asked bool) {
+//
+// A holder that is awake and silent may be swamped, and then so are the rest. If every read went on to call
+// all of them, the network would never recover. Calls past the spare hosts are therefore rationed like races.
+func (p *Planner) askFurther(r *Read, holderAwake bool) (asked bool) {
 	wanted := placement.Spares
 	for _, s := range r.sources {
 		if !s.lender && !s.required() && (s.state >= present || p.awaited(s)) {
@@ -151,8 +151,12 @@ func (p *Planner) askFurther(r *Read) (asked bool) {
 	}
 	for place, slot := range placement.Plan(r.view, uint16(r.Volume), nil) {
 		s := p.addHost(r, slot.Host, place)
+		if wanted == 0 || !s.calledAt.IsZero() {
+			continue
+		}
 		switch doubted := p.way(s.peer).Doubted; {
-		case wanted == 0, !s.calledAt.IsZero():
+		case !doubted && holderAwake && slot.Role == placement.StandIn && !p.races.Take(p.now, 1, p.races.Burst/2):
+			return asked
 		case !doubted:
 			p.ask(r, s).Punch, asked, wanted = s.spare(), true, wanted-1
 		case s.spare() && p.chance(r, s) > 0: // the doubt may be wrong
