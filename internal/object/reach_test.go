@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/object"
@@ -28,6 +29,10 @@ func (n *night) Read(ctx context.Context, read block.Read) ([]byte, error) {
 }
 
 func TestADownloadThatCannotFinishIsRefusedBeforeItsFirstByte(t *testing.T) {
+	synctest.Test(t, testADownloadThatCannotFinish)
+}
+
+func testADownloadThatCannotFinish(t *testing.T) {
 	const mib = 1 << 20
 	_, g, _ := pair(t)
 	data := random(1, 18*mib) // three blocks to a volume
@@ -41,6 +46,7 @@ func TestADownloadThatCannotFinishIsRefusedBeforeItsFirstByte(t *testing.T) {
 	if want(t, o.WriteRange(t.Context(), &out, 0, o.Size), object.ErrUnavailable); out.Len() > 0 {
 		t.Fatalf("%d bytes were sent", out.Len())
 	}
+	synctest.Wait() // for the reads that were abandoned
 	blocks = &night{Blocks: blocks.Blocks, asleep: 4}
 	g.Blocks = blocks
 	if want(t, o.WriteRange(t.Context(), &out, 5, 12*mib-5), nil); blocks.reads.Load() != 12 {
