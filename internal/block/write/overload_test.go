@@ -22,7 +22,7 @@ func TestOverloadRefusesNewWrites(t *testing.T) {
 				h.Endpoint.SetBacklog(queue)
 			}
 		}
-		c.Lines = 100 * time.Millisecond // an idle line sends both copies itself, and is not refused
+		c.Lines = 200 * time.Millisecond // an idle line sends both copies itself, and is not refused
 		alone := c.Gateway()
 		fixture.Must(c, admit(alone, 4*block.MaxSize))
 		if alone.Endpoint.Calls(block.AdmitMethod.Method) != 3 {

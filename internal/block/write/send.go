@@ -18,25 +18,25 @@ import (
 const (
 	// slownessWeight counts a holder's delay for more than its work, as later blocks wait behind it.
 	slownessWeight = 2
-	// The member's line is idle while its queue is under idleQueue. A block is then sent to two holders if one
-	// copy takes under twiceWithin. A longer transfer would hold up whatever comes next.
-	idleQueue, twiceWithin = 20 * time.Millisecond, 300 * time.Millisecond
+	// A block is sent to two holders while the member's queue is under shortQueue, which is less than passing it on
+	// adds, and one copy takes under twiceWithin. A longer transfer would hold up whatever comes next.
+	shortQueue, twiceWithin = 150 * time.Millisecond, 300 * time.Millisecond
 	// passPatience is how long a holder that answers pings may take over a second copy. It goes round stalled
 	// hosts itself, and its line may have a long queue, so this only catches a holder that is stuck for good.
 	passPatience = 10 * time.Second
 )
 
-// hasty reports whether to spend the member's line on speed: the object is one small block, and nothing else
+// hasty reports whether to spend the member's line on speed: the object is one small block, and little else
 // wants the line. Under load each block leaves the member once, as the line would otherwise carry half as many.
 func (u *upload) hasty() bool {
 	e := u.writer.cfg.Endpoint
-	return u.small() && e.Backlog(pace.Live, 0) < idleQueue && e.Backlog(pace.Live, int(u.size)) < twiceWithin
+	return u.small() && e.Backlog(pace.Live, 0) < shortQueue && e.Backlog(pace.Live, int(u.size)) < twiceWithin
 }
 
 // ask puts a writer's question to a host. A hasty writer takes the consent of a host that it is connected to for
 // granted, as the host can still refuse the block. To any other host the question is free: it rides in the handshake.
 func (c *Writer) ask(ctx context.Context, host identity.Key, total int64, hasty bool) (queue time.Duration, err error) {
-	if hasty && c.cfg.Endpoint.Path(host).Kind >= mesh.Direct && !c.contacts.Doubted(host) {
+	if hasty && c.cfg.Endpoint.Path(host).Kind >= mesh.Relayed && !c.contacts.Doubted(host) {
 		return 0, nil
 	}
 	reply, err := block.AdmitMethod.Call(ctx, c.cfg.Endpoint, rpc.Call{To: host, Class: pace.Index, Punch: true}, block.AdmitRequest{Total: total})
@@ -86,8 +86,9 @@ func (ch *choice) passed(host identity.Key, size int, took time.Duration) {
 func (u *upload) store(ctx context.Context, ch *choice, b block.Block) error {
 	c := u.writer
 	holders, nonce, width := c.order(ch, b.Size), block.NewNonce(), 1
-	// A relay's line is not idle, and a holder in this home can send the second copy as well as this device can.
-	if u.hasty() && c.contacts.Direct(holders[1]) && c.cfg.Endpoint.Path(holders[0]).Kind != mesh.LAN {
+	// A second copy through a relay costs one other line, as it would from the first holder, and arrives sooner.
+	// A holder in this home can send it as well as this device can.
+	if u.hasty() && c.cfg.Endpoint.Path(holders[0]).Kind != mesh.LAN {
 		width = block.Quorum
 		c.count("sent_twice")
 	}

@@ -24,7 +24,7 @@ const holderCheck, holderRetry, slowCopy, burstOver = 30 * time.Second, 15 * tim
 // withBusyLines runs a test in which every block is sent once, and passed on.
 func withBusyLines(t *testing.T, homes int, test func(*blocktest.Cooperative)) {
 	blocktest.WithCooperative(t, homes, func(c *blocktest.Cooperative) {
-		c.Lines = 100 * time.Millisecond
+		c.Lines = 200 * time.Millisecond
 		test(c)
 	})
 }
@@ -194,8 +194,10 @@ func TestWriterSendsToAHolderThatNeedsNoRelay(t *testing.T) {
 		for range 5 {
 			c.Put(g, 10_000)
 		}
-		if sent := hosts[0].Endpoint.Sent(pace.Live); sent < 50_000 {
-			c.Fatalf("the direct holder passed on only %d bytes", sent)
+		// From an idle line the writer sends the second copy itself.
+		passed, sent := hosts[0].Endpoint.Sent(pace.Live)/50_000, g.Endpoint.Sent(pace.Live)/50_000
+		if c.Lines > 0 && (passed != 1 || sent != 1) || c.Lines == 0 && (passed != 0 || sent != 2) {
+			c.Fatalf("the writer sent %d copies, and the direct holder %d", sent, passed)
 		}
 	})
 }
