@@ -15,11 +15,12 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 )
 
-// Homes of the reference workloads, and of a cooperative of 30 laptops, by their numbers of laptops.
+// Homes of the reference workloads, and of cooperatives of 30 and 60 laptops, by their numbers of laptops.
 var (
 	largeTown = slices.Concat(slices.Repeat([]int{1}, 45), slices.Repeat([]int{2}, 60), slices.Repeat([]int{3}, 60),
 		slices.Repeat([]int{4}, 28), slices.Repeat([]int{5}, 26), []int{13})
-	smallTown = slices.Repeat([]int{1, 2, 3}, 5)
+	smallTown  = slices.Repeat([]int{1, 2, 3}, 5)
+	mediumTown = slices.Repeat(smallTown, 2)
 )
 
 // A town has the reference workloads' round trips. Its presence is as late as that of real processes.

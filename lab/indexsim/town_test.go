@@ -20,7 +20,8 @@ var (
 	townSeeds  = flag.Int("town", 0, "measure nights and bursts in this many towns")
 	townParts  = flag.Int("partitions", 64, "with -town, how many partitions each has")
 	townDays   = flag.Int("days", 7, "with -town, how many days of habits are measured")
-	townDusk   = flag.Duration("dusk", 280*time.Second, "with -town, how long the lids of TestTownMorning take to close")
+	townDusk   = flag.Duration("dusk", 280*time.Second, "with -town, how long the lids of TestTownMorning and TestTownNewBuckets take to close")
+	townMedium = flag.Bool("medium", false, "with -town, TestTownBursts has 60 laptops in 30 homes")
 	townSpeed  = flag.Int("speed", 30, "with -town, how much faster than life the days pass")
 	townTrials = func(t *testing.T, trial func(t *testing.T, seed uint64) []tally) (all []tally) {
 		if *townSeeds == 0 {
@@ -53,9 +54,13 @@ func TestTownMorning(t *testing.T) {
 
 // The figure is the share of partitions that refuse half a minute after the burst.
 func TestTownBursts(t *testing.T) {
+	sizes := largeTown
+	if *townMedium {
+		sizes = mediumTown
+	}
 	for name, script := range map[string]func(*town, *rand.Rand) []lid{
 		"15% of homes in 10 s": func(w *town, random *rand.Rand) (script []lid) {
-			for _, closed := range closing(random, len(largeTown), 0.15, 10*time.Second) {
+			for _, closed := range closing(random, len(sizes), 0.15, 10*time.Second) {
 				for laptop, home := range w.homes() {
 					if home == closed.laptop {
 						script = append(script, lid{at: closed.at, laptop: laptop})
@@ -70,7 +75,7 @@ func TestTownBursts(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			all := townTrials(t, func(t *testing.T, seed uint64) []tally {
-				w := newTown(t, seed, largeTown, *townParts, 0)
+				w := newTown(t, seed, sizes, *townParts, 0)
 				w.play(nil, 30*time.Second, 10*time.Second, true)
 				time.Sleep(20 * time.Second) // for the standbys
 				lids := script(w, rand.New(rand.NewPCG(seed, 0)))
@@ -85,12 +90,12 @@ func TestTownBursts(t *testing.T) {
 // Most partitions of a small cooperative are empty, and a new bucket may fall in any of them. The figure is the share
 // that refuse a first write.
 func TestTownNewBuckets(t *testing.T) {
-	for name, sizes := range map[string][]int{"large": largeTown, "medium": slices.Repeat(smallTown, 2), "small": smallTown} {
+	for name, sizes := range map[string][]int{"large": largeTown, "medium": mediumTown, "small": smallTown} {
 		t.Run(name, func(t *testing.T) {
 			all := townTrials(t, func(t *testing.T, seed uint64) []tally {
 				w := newTown(t, seed, sizes, *townParts, 0)
-				lids := closing(rand.New(rand.NewPCG(seed, 0)), len(w.Hosts), 0.7, 3*time.Minute)
-				return w.play(lids, 190*time.Second, 190*time.Second, true)
+				lids := closing(rand.New(rand.NewPCG(seed, 0)), len(w.Hosts), 0.7, *townDusk)
+				return w.play(lids, *townDusk+10*time.Second, *townDusk+10*time.Second, true)
 			})
 			t.Logf("%.2f%% of %d empty partitions refuse", refusals(all, always), *townSeeds**townParts)
 		})

@@ -58,7 +58,7 @@ func (h *Host) WatchScene(changed func()) {
 
 // scene needs c.mu.
 func (c *census) scene() seat.Scene {
-	return seat.Scene{Homes: c.homes, Awake: 1 - float64(len(c.asleep))/float64(max(c.hosts, 1))}
+	return seat.Scene{Homes: c.homes, Laptops: c.hosts, Awake: 1 - float64(len(c.asleep))/float64(max(c.hosts, 1))}
 }
 
 // Scene is the cooperative as this host sees it.

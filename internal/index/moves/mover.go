@@ -52,6 +52,9 @@ type Mover struct {
 	looks     map[uint16]time.Time             // when the scheduler next needs to look at a partition
 	untold    map[identity.Key][]wire.News     // see tell
 	unsettled map[identity.Key]map[uint16]bool // see followUp
+	// When the next change that could wait may start, and how long changes have lately taken.
+	nextIdle   time.Time
+	changeTook time.Duration
 }
 
 // New makes a Mover, which does nothing before Serve.

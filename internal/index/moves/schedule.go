@@ -39,16 +39,21 @@ const (
 	// settleShare is the part of a generation, 15 minutes of a day, for which a host must stay awake
 	// before it takes back the seat that the ranking gives it.
 	settleShare = 96
+	// fewSeatsFrom is how many laptops leave each with under thirty seats by day.
+	fewSeatsFrom = 256
+	// idleShare: changes of empty partitions that could wait run for one part in this many of a host's time.
+	idleShare = 3
 )
 
 // urgency orders changes. In a small cooperative a host has hundreds of seats, most of them empty, and
-// changing them all at once would hold up the few that someone is waiting for. In a large one it has few, and
+// changing them all at once would hold up the few that someone is waiting for. With fewSeatsFrom laptops it has few, and
 // all count as stocked.
 type urgency int
 
 const (
 	awaited urgency = iota
 	stocked
+	exposed // empty, with several seats asleep: no bucket could be made in it if it stopped
 	empty
 	urgencies
 )
@@ -61,6 +66,7 @@ var pacing = [urgencies]struct {
 }{
 	awaited: {32, 1500 * time.Millisecond},
 	stocked: {16, 3 * time.Second},
+	exposed: {16, 3 * time.Second},
 	empty:   {3, time.Minute},
 }
 
@@ -158,7 +164,7 @@ func (s *Mover) keepSeats(ctx context.Context) {
 		due, next := s.due(now, touched, swept.Add(local.CheckEvery))
 		for u, partitions := range due {
 			var leavers []identity.Key
-			if urgency(u) == empty && len(partitions) > 0 {
+			if urgency(u) >= exposed && len(partitions) > 0 {
 				leavers = s.leavers()
 			}
 			for _, p := range partitions {
@@ -226,11 +232,13 @@ func (s *Mover) due(now time.Time, touched []uint16, limit time.Time) (due [urge
 
 // urgency needs s.mu.
 func (s *Mover) urgency(p uint16, now time.Time) urgency {
-	switch d := s.duties[p]; {
+	switch d, st := s.duties[p], s.Store.Status(p); {
 	case d != nil && now.Sub(d.awaited) < urgentFor:
 		return awaited
-	case s.Store.Status(p).Sum.Count > 0 || s.Scene().Large():
+	case st.Sum.Count > 0 || s.Scene().Laptops >= fewSeatsFrom:
 		return stocked
+	case !st.Config.Parked() && len(st.Config.Seats)-len(slices.DeleteFunc(st.Config.Keys(), s.Jury.Asleep)) > 1:
+		return exposed
 	}
 	return empty
 }
@@ -269,7 +277,7 @@ func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 			d.refreshed = now
 			s.Tasks.Go(func(ctx context.Context) { s.verifier.Refresh(ctx, p) })
 		}
-		if !o.possible && u != empty {
+		if !o.possible && u < exposed {
 			look = now.Add(local.Jitter(stuckGap))
 		} else if !o.possible {
 			look = now.Add(local.Jitter(startGrace))
@@ -285,12 +293,19 @@ func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 			wait = time.Duration(o.turn) * hastyStagger
 		}
 		restarted := o.Config.Epoch > 0 && !slices.Contains(o.Config.Seats, s.Self) && !s.Leaving()
-		if u == empty && (restarted || slices.ContainsFunc(o.Config.Keys(), s.mayBeStarting)) {
+		if u >= exposed && (restarted || slices.ContainsFunc(o.Config.Keys(), s.mayBeStarting)) {
 			wait = max(wait, s.Started.Add(startGrace).Sub(d.wanted))
 		}
 		look = slices.MaxFunc([]time.Time{d.wanted.Add(wait), d.retry}, time.Time.Compare)
+		idle := u == empty && o.healthy()
+		if idle && s.nextIdle.After(look) {
+			look = s.nextIdle
+		}
 		if start = !look.After(now); start {
 			d.busy, look = true, time.Time{}
+			if idle {
+				s.nextIdle = now.Add(idleShare * s.changeTook)
+			}
 		}
 	}
 	if _, asked := s.looks[p]; !asked && !look.IsZero() {
@@ -300,7 +315,7 @@ func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 }
 
 func (s *Mover) tend(ctx context.Context, p uint16, running *atomic.Int32) {
-	epoch := s.Store.Status(p).Config.Epoch
+	epoch, began := s.Store.Status(p).Config.Epoch, time.Now()
 	err := s.change(ctx, p)
 	if err != nil && ctx.Err() == nil {
 		s.Log.Debug("seat change failed", "partition", p, "epoch", epoch, "error", err)
@@ -308,6 +323,7 @@ func (s *Mover) tend(ctx context.Context, p uint16, running *atomic.Int32) {
 	running.Add(-1)
 	s.lookAt(p, func(d *duty) {
 		d.busy = false
+		s.changeTook += (min(time.Since(began), lastRetry) - s.changeTook) / 8
 		if d.epoch == epoch && !errors.Is(err, errAwake) { // that was news, and no setback
 			d.backoff = min(max(2*d.backoff, firstRetry), lastRetry)
 			d.retry = time.Now().Add(local.Jitter(d.backoff))

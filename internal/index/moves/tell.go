@@ -24,7 +24,7 @@ const (
 func (s *Mover) tell(to identity.Key, p uint16, chain seat.Chain) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.urgency(p, time.Now()) != empty {
+	if s.urgency(p, time.Now()) < exposed {
 		s.Tasks.Go(func(ctx context.Context) { s.verifier.Teach(ctx, to, p, chain) })
 		return
 	}

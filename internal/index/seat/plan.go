@@ -62,8 +62,8 @@ func Ideal(homes int) int {
 
 // Scene is a cooperative as one host sees it.
 type Scene struct {
-	Homes int
-	Awake float64 // the share of its laptops
+	Homes, Laptops int
+	Awake          float64 // the share of its laptops
 }
 
 // Large reports whether rankings go past the near homes.
