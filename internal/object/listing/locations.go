@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// A listing is read unasked at the third GET that had to wait for a seat, and again after every learnAgain more.
-	learnAfter, learnAgain = 3, 32
+	// A listing is read unasked at the second GET that had to wait for a seat, and again after every learnAgain more.
+	learnAfter, learnAgain = 2, 32
 	// In a bucket of more than learnMost names, few of them would ever be opened.
 	learnMost = 2048
 	// Those listings may take learnShare of the bytes that GETs have fetched, beyond a reserve that fits the cache.
