@@ -2,28 +2,25 @@ package object
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 // sweepsPerExpiry makes the default week an hourly sweep, which a device that is rarely on still reaches.
 const sweepsPerExpiry = 7 * 24
 
 // Run aborts abandoned multipart uploads until ctx ends. It looks only in buckets where this gateway has
-// started or listed one.
+// started or listed one, and in the member's own that it has listed.
 func (g *Gateway) Run(ctx context.Context) error {
-	ticker := time.NewTicker(max(g.UploadExpiry/sweepsPerExpiry, time.Second))
-	defer ticker.Stop()
+	period := max(g.UploadExpiry/sweepsPerExpiry, time.Second)
 	// An upload must look expired in two sweeps running. A clock that is badly wrong can fail an
 	// upload that has been idle between them, but can lose no object.
 	suspects := map[string]int64{}
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-		}
+	// The waits are random, so that devices which started together, as after a power cut, do not sweep together.
+	for wake.After(ctx, period/2+rand.N(period)) {
 		earlier := suspects
 		suspects = map[string]int64{}
 		for _, b := range g.buckets.Values() {
@@ -43,6 +40,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 			}
 		}
 	}
+	return nil
 }
 
 // expireUploads aborts the uploads whose latest record is expired, and removes parts left without an upload.

@@ -20,7 +20,9 @@ func (g *Gateway) List(ctx context.Context, name string, query Query) (Page, err
 	if err != nil {
 		return Page{}, explainListing(err)
 	}
-	b.hasUploads.Store(true) // a sweep finds out
+	if b.ownKeys != nil { // the owner's sweep finds out, and a crowd of guests would only repeat it
+		b.hasUploads.Store(true)
+	}
 	page := Page{Prefixes: listed.Prefixes, Truncated: listed.Truncated, Next: listed.Next}
 	for _, s := range listed.Objects {
 		page.Objects = append(page.Objects, public(s, s.Name[len(format.KindObject):]))

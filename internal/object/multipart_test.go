@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"context"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/objecttest"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 func TestUploadCarriesOnThroughAnotherGateway(t *testing.T) {
@@ -92,4 +95,50 @@ func namedUploads(hosts *objecttest.Hosts) (n int) {
 		}
 	})
 	return n
+}
+
+// listCounter notes when a gateway lists.
+type listCounter struct {
+	index.Index
+	listed func()
+}
+
+func (l listCounter) Since(ctx context.Context, b index.Bucket, last *index.Delta, partial bool) (*index.Delta, error) {
+	l.listed()
+	return l.Index.Since(ctx, b, last, partial)
+}
+
+func TestOnlyOwnersSweepWhatTheyListedAndNotAllAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const devices = 20
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		hosts, owner, guest := objecttest.NewHosts(), identity.Generate(), identity.Generate()
+		want(t, hosts.Gateway(owner).CreateBucket(ctx, bucket), nil)
+		offer, err := hosts.Gateway(owner).Share(ctx, bucket, guest.Key(), true)
+		want(t, err, nil)
+		shared, err := hosts.Gateway(guest).Accept(ctx, offer)
+		want(t, err, nil)
+
+		var mu sync.Mutex
+		start, sweeps := time.Now(), map[string]map[time.Time]bool{bucket: {}, shared: {}}
+		for range devices {
+			for name, member := range map[string]identity.Secret{bucket: owner, shared: guest} {
+				g := object.New(object.Config{Member: member, UploadExpiry: 7 * 24 * time.Hour, Index: listCounter{hosts.Gateway(member).Index, func() {
+					mu.Lock()
+					defer mu.Unlock()
+					if time.Since(start) > time.Minute {
+						sweeps[name][time.Now()] = true
+					}
+				}}})
+				_, err := g.List(ctx, name, object.Query{Max: 1})
+				want(t, err, nil)
+				go func() { _ = g.Run(ctx) }()
+			}
+		}
+		time.Sleep(3 * time.Hour)
+		if synctest.Wait(); len(sweeps[bucket]) != devices || len(sweeps[shared]) != 0 {
+			t.Fatalf("the owner's devices swept at %d different times, and the guest's at %d", len(sweeps[bucket]), len(sweeps[shared]))
+		}
+	})
 }
