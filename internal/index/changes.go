@@ -202,8 +202,12 @@ func (f *follower) read(ctx context.Context, name Name) error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	entry := lookup.Record.Entry
-	return f.deliver(map[Name]Entry{name: entry}, func(Name) bool { return entry.Version.Compare(f.seen.version(name)) > 0 })
+	entry, seen := lookup.Record.Entry, f.seen.version(name)
+	news := entry.Version.Compare(seen) > 0
+	if entry.Version.IsZero() && !seen.IsZero() { // it was deleted, and the tombstone has expired
+		entry, news = Entry{Name: name, Deleted: true}, true
+	}
+	return f.deliver(map[Name]Entry{name: entry}, func(Name) bool { return news })
 }
 
 // deliver needs f.mu.

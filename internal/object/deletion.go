@@ -18,6 +18,12 @@ var (
 	errKept       = errors.New("another device has ended the attempt")
 )
 
+// objectSeen names an object whose record the seats have. It may yet turn out to have come too late for another
+// device's deletion, so only a read says whether it counts.
+type objectSeen string
+
+func (objectSeen) Error() string { return "the bucket seems to hold an object" }
+
 // DeleteBucket deletes an empty bucket. For another member's bucket it only forgets the name.
 func (g *Gateway) DeleteBucket(ctx context.Context, name string) error {
 	b, err := g.open(ctx, name)
@@ -30,7 +36,11 @@ func (g *Gateway) DeleteBucket(ctx context.Context, name string) error {
 	}
 	for {
 		ended, err := b.destroy(ctx)
-		switch {
+		switch seen, full := errors.AsType[objectSeen](err); {
+		case full:
+			if f, err := b.read(ctx, string(seen)); err != nil || f.live {
+				return cmp.Or(err, ErrNotEmpty)
+			}
 		case errors.Is(err, errKept):
 		case errors.Is(err, errHasUploads):
 			if err := b.abortUploads(ctx); err != nil {
@@ -123,7 +133,7 @@ func (b *bucket) checkEmpty(ctx context.Context, p *policy) (generation uint64, 
 			return err
 		case err != nil:
 		case strings.HasPrefix(name, format.KindObject):
-			objection = ErrNotEmpty
+			objection = objectSeen(name)
 		case strings.HasPrefix(name, format.KindUpload), strings.HasPrefix(name, format.KindPart):
 			objection = errHasUploads
 		}

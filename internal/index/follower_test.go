@@ -1,0 +1,34 @@
+package index_test
+
+import (
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// The follower has missed a deletion and its expiry. A failed write on one seat makes it read the name, and the
+// majority that answers has no record.
+func TestAFollowerDropsANameThatAReadFindsAbsent(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Generation: generation}, func(s scene) {
+		s.put("k", "1")
+		seats := s.Seats()
+		follower, l := s.Gateway("owner"), &listing{}
+		s.follow(follower, l)
+		s.put("k", "")
+		s.age(seat.TombstoneGenerations)
+		s.Await(time.Minute, "expiry", func() bool { return s.Converged() && s.Latest().Records == 0 })
+		s.abandon(seats[0], "k", "failed")
+		s.drop(func(_ identity.Key, call rpc.Call) bool {
+			return call.Method == wire.Survey.Method || call.Method == wire.Put.Method ||
+				call.Method == wire.Compare.Method && call.To == seats[2].Key || call.Method == wire.Get.Method && call.To == seats[0].Key
+		})
+		if s.follow(follower, l); !l.entries[name("k")].Deleted {
+			s.t.Fatalf("the follower still has %q", l.entries[name("k")].Summary)
+		}
+	})
+}
