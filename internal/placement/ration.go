@@ -108,7 +108,7 @@ func (r Ration) Spend(s Stock) (bytes int64) {
 func (r Ration) Next(s Stock, spareHosts int) Ration {
 	next := fill(s, spareHosts, r.Boost)
 	if boost := r.boost(s); boost != r.Boost {
-		if other := fill(s, spareHosts, boost); other.misses(s, boost) < (1-gain)*next.misses(s, boost) {
+		if other := fill(s, spareHosts, boost); other.beats(next, s) {
 			return other
 		}
 	}
@@ -119,13 +119,26 @@ func (r Ration) Next(s Stock, spareHosts int) Ration {
 	return next
 }
 
-// misses is in proportion to the reads that would find every copy asleep, were kinds read as boost says.
-func (r Ration) misses(s Stock, boost [Kinds]int8) (sum float64) {
+// beats reports whether the reads so far show that r would have saved a share gain of the other's misses, even
+// if chance has favoured r.
+func (r Ration) beats(other Ration, s Stock) bool {
+	var bytes, missed, missedByOther [Kinds]float64
 	for cell := range Cell(Kinds * Lots) {
-		kind := Kind(cell / Lots)
-		sum += float64(s.Bytes[cell]) * math.Exp2(float64(boost[kind])-kind.Cost(r.Spares(cell)))
+		kind, held := cell/Lots, float64(s.Bytes[cell])
+		bytes[kind] += held
+		missed[kind] += held * math.Exp2(-copyCost*float64(r.Spares(cell)))
+		missedByOther[kind] += held * math.Exp2(-copyCost*float64(other.Spares(cell)))
 	}
-	return sum
+	var saved, all float64
+	for kind := range Kind(Kinds) {
+		if bytes[kind] <= 0 {
+			continue
+		}
+		reads, share := float64(s.Reads[kind]), (missedByOther[kind]-missed[kind])/bytes[kind]
+		saved += share*reads - math.Abs(share)*2*math.Sqrt(reads+evidence) // two standard deviations
+		all += reads * missedByOther[kind] / bytes[kind]
+	}
+	return saved > gain*all
 }
 
 // fill spends the budget on the copies that cost least.
@@ -170,16 +183,17 @@ func (r Ration) boost(s Stock) [Kinds]int8 {
 	for _, reads := range s.Reads {
 		allReads += float64(reads)
 	}
-	boost := r.Boost
+	boost, ratio := r.Boost, 1.0
 	for kind, n := range uploads {
 		if n <= 0 {
 			continue
 		}
 		expected, read := allReads*n/allUploads, float64(s.Reads[Kind(kind)])
-		doublings := math.Log2((read + evidence) / (expected + evidence))
-		if read >= evidence {
-			doublings = math.Log2(read / expected)
+		// A kind with few reads is taken to be like the one before it.
+		if ratio = (read + evidence) / (expected + evidence/ratio); read >= evidence {
+			ratio = read / expected
 		}
+		doublings := math.Log2(ratio)
 		if math.Abs(doublings-float64(boost[kind])) >= 1 {
 			boost[kind] = int8(math.Round(doublings))
 		}

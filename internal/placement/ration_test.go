@@ -81,3 +81,27 @@ func TestAFilmThatIsReadMoreForEachByteOutranksPreviews(t *testing.T) {
 		t.Errorf("%v", r.Steps)
 	}
 }
+
+// Seldom-read kinds once traded their copies on the first few reads of an evening.
+func TestChanceMovesNoCopies(t *testing.T) {
+	sizes := [][2]int64{{100_000, 300}, {200_000, 300}, {1_500_000, 200}, {3_000_000, 400}, {5_000_000, 100}}
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		s := stockOf(random, sizes...)
+		r := Ration{}.Next(s, Spares)
+		for range 30 {
+			for range 10 { // every upload is as likely as any other
+				n := random.Int64N(1300)
+				for _, kind := range sizes {
+					if n -= kind[1]; n < 0 {
+						s.Reads[KindOf(kind[0])]++
+						break
+					}
+				}
+			}
+			if r.Next(s, Spares) != r {
+				t.Fatalf("seed %d: %v moved copies", seed, s.Reads)
+			}
+		}
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/block/fixture"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 func withSpares(c *cooperative) {
@@ -252,5 +253,43 @@ func TestOverwrittenDataNeitherHasSparesNorPaysForThem(t *testing.T) {
 		if copies, _ := c.spareCopies(old); len(copies) > 0 {
 			c.Errorf("overwritten blocks keep %d spare copies", len(copies))
 		}
+	}, withSpares)
+}
+
+// readers has every host see so many reads a second of a volume that holds nothing, until stop is called.
+func (c *cooperative) readers(rate time.Duration) (stop func()) {
+	ctx, stop := context.WithCancel(c.Context())
+	go func() {
+		for wake.After(ctx, time.Second/rate) {
+			for _, h := range c.hosts {
+				h.spares.Read(block.Ref{Volume: 9999}, false)
+			}
+		}
+	}()
+	time.Sleep(time.Minute)
+	return stop
+}
+
+func TestSparesWaitForReadersUnlessTheyAreWhatIsRead(t *testing.T) {
+	withCooperative(t, 12, func(c *cooperative) {
+		c.settleSpares()
+		defer c.readers(8)()
+		var packs []block.Block
+		for v := range block.Volume(12) {
+			packs = append(packs, c.upload(100+v, 16, 256<<10)...)
+		}
+		film := packs[len(packs)-16:]
+		// Each host may fetch a block's worth in 32 s, and is not held up before its first.
+		time.Sleep(80 * time.Second)
+		if _, bytes := c.spareCopies(packs); bytes == 0 || bytes > 12*2*block.MaxSize {
+			c.Errorf("%d spare bytes were fetched while readers were about", bytes)
+		}
+		for i := range 200 {
+			c.ranking(film[0].Volume, 1)[0].spares.Read(film[i%len(film)].Ref, true)
+		}
+		c.await(20*time.Second, "copies of the film", func() bool {
+			copies, _ := c.spareCopies(film)
+			return len(copies) >= 2*len(film)
+		})
 	}, withSpares)
 }

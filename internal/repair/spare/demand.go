@@ -23,7 +23,6 @@ const (
 type demand struct {
 	kinds   [placement.Kinds]fade.Sum
 	uploads map[block.UploadID]*interest
-	last    time.Time
 	// unreported reads have come since the last report, which counted reported.
 	unreported, reported float64
 }
@@ -56,7 +55,7 @@ func (d *demand) note(in *survey, upload block.UploadID, blockSize int) (urgent 
 		}
 	}
 	d.kinds[kind].Add(weight, kindMemory)
-	d.last, d.unreported = time.Now(), d.unreported+weight
+	d.unreported += weight
 	return urgent
 }
 

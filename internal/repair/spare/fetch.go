@@ -31,6 +31,8 @@ const (
 	turnTime = 20 * time.Second
 	// newSponsorWait gives a host that has just become a sponsor time to learn that it lacks the volume's blocks.
 	newSponsorWait = 20 * time.Second
+	// Each turn begins with a list. So that this is worth its cost, a turn fetches entryWorth for each entry before it rests.
+	entryWorth = 1 << 10
 	// pullPatience ends a pull that has all but stopped behind other traffic.
 	pullPatience = 2 * time.Minute
 )
@@ -39,26 +41,29 @@ const (
 type fetcher struct {
 	Config
 	room                *room
+	bustle              *bustle
 	wake                chan struct{}
 	received, collected prometheus.Counter
 	checkAll            atomic.Bool // every volume that has spare copies here is due
 
-	mu   sync.Mutex
-	jobs map[block.Volume]*job
+	mu        sync.Mutex
+	jobs      map[block.Volume]*job
+	restUntil time.Time // for all but popular uploads
 }
 
 // job is a volume whose spare copies may be out of date.
 type job struct {
 	sponsor     identity.Key // zero if there is none to wait for
 	busy, again bool
+	popular     bool
 	retryAt     time.Time
 	pause       time.Duration
 }
 
-func newFetcher(cfg Config) *fetcher {
+func newFetcher(cfg Config, b *bustle) *fetcher {
 	metrics := promauto.With(cfg.Metrics)
 	f := &fetcher{
-		Config: cfg, wake: make(chan struct{}, 1), jobs: map[block.Volume]*job{},
+		Config: cfg, bustle: b, wake: make(chan struct{}, 1), jobs: map[block.Volume]*job{},
 		received:  metrics.NewCounter(prometheus.CounterOpts{Name: "keyroute_spare_received_bytes_total", Help: "Bytes of spare copies fetched."}),
 		collected: metrics.NewCounter(prometheus.CounterOpts{Name: "keyroute_spare_dropped_bytes_total", Help: "Bytes of spare copies that their sponsors no longer list."}),
 	}
@@ -72,17 +77,17 @@ func newFetcher(cfg Config) *fetcher {
 			if hosts := f.hosts(v); slices.Index(hosts, from) != 0 || slices.Index(hosts, cfg.Endpoint.Self()) < placement.Copies {
 				return struct{}{}, errNotNow
 			}
-			f.add(v)
+			f.addAfter(v, 0, slices.Contains(o.Popular, v))
 		}
 		return struct{}{}, nil
 	})
 	return f
 }
 
-func (f *fetcher) add(v block.Volume) { f.addAfter(v, 0) }
+func (f *fetcher) add(v block.Volume) { f.addAfter(v, 0, false) }
 
 // addAfter makes a volume due, after a wait if its sponsor must be asked.
-func (f *fetcher) addAfter(v block.Volume, wait time.Duration) {
+func (f *fetcher) addAfter(v block.Volume, wait time.Duration, popular bool) {
 	var sponsor identity.Key
 	if hosts := f.hosts(v); slices.Index(hosts, f.Endpoint.Self()) >= placement.Copies && f.Share > 0 {
 		sponsor = hosts[0]
@@ -93,7 +98,7 @@ func (f *fetcher) addAfter(v block.Volume, wait time.Duration) {
 	defer f.mu.Unlock()
 	j := cmp.Or(f.jobs[v], &job{})
 	j.sponsor, j.again, j.retryAt, j.pause = sponsor, true, time.Now().Add(wait), 0
-	f.jobs[v] = j
+	f.jobs[v], j.popular = j, j.popular || popular
 	wake.Signal(f.wake)
 }
 
@@ -144,7 +149,7 @@ func (f *fetcher) addAll() {
 		}
 	}
 	for _, v := range volumes {
-		f.addAfter(v, newSponsorWait)
+		f.addAfter(v, newSponsorWait, false)
 	}
 }
 
@@ -155,8 +160,11 @@ func (f *fetcher) take(limit time.Time) (v block.Volume, next time.Time, ok bool
 	for v, j := range f.jobs {
 		switch {
 		case j.busy || f.Presence.Asleep(j.sponsor):
+		case !j.popular && f.resting():
+			limit = time.Now().Add(min(time.Until(limit), time.Until(f.restUntil), gather)) // readers may leave sooner
 		case !j.retryAt.After(time.Now()):
 			j.busy, j.again = true, false
+			f.earnRest(callBytes)
 			return v, limit, true
 		case j.retryAt.Before(limit):
 			limit = j.retryAt
@@ -165,8 +173,32 @@ func (f *fetcher) take(limit time.Time) (v block.Volume, next time.Time, ok bool
 	return 0, limit, false
 }
 
+// resting and earnRest need f.mu.
+func (f *fetcher) resting() bool { return time.Now().Before(f.restUntil) && f.bustle.rate() > 0 }
+
+func (f *fetcher) earnRest(bytes int) {
+	if !f.resting() {
+		f.restUntil = time.Now()
+	}
+	f.restUntil = f.restUntil.Add(time.Duration(f.bustle.rate() * float64(restTime) * float64(bytes) / block.MaxSize))
+}
+
+// mayPull reports whether a turn at a volume may go on to so many bytes that are not of a popular upload.
+func (f *fetcher) mayPull(bytes int, anyway bool) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if !anyway && f.resting() {
+		return false
+	}
+	f.earnRest(bytes)
+	return true
+}
+
 // errMore ends a turn that got somewhere but did not finish.
 var errMore = errors.New("there is more to fetch")
+
+// errRest ends a turn when what is left can wait for readers.
+var errRest = errors.New("the rest can wait")
 
 func (f *fetcher) release(v block.Volume, err error) {
 	f.mu.Lock()
@@ -176,6 +208,8 @@ func (f *fetcher) release(v block.Volume, err error) {
 	case j.again:
 	case err == nil:
 		delete(f.jobs, v)
+	case errors.Is(err, errRest):
+		j.popular, j.pause = false, 0
 	case errors.Is(err, errMore):
 		j.retryAt, j.pause = time.Now().Add(retry.First), 0
 	default:
@@ -234,6 +268,8 @@ func (f *fetcher) fetch(ctx context.Context, v block.Volume, holders []identity.
 	var (
 		mu      sync.Mutex
 		missing = len(wants)
+		rested  bool
+		pulled  int
 		group   errgroup.Group
 	)
 	all, until := missing, time.Now().Add(turnTime)
@@ -247,9 +283,15 @@ func (f *fetcher) fetch(ctx context.Context, v block.Volume, holders []identity.
 			return request
 		}
 		request = transfer.Request{Volume: v, Spare: true, Wanted: len(wants) > 0 && wants[0].order() < 0}
-		for size := 0; len(wants) > 0 && len(request.IDs) < transfer.MaxBlocks && size < transfer.MaxBytes; wants = wants[1:] {
-			request.IDs, size = append(request.IDs, wants[0].ID), size+int(wants[0].Size)
+		size, rest := 0, wants
+		for ; len(rest) > 0 && len(request.IDs) < transfer.MaxBlocks && size < transfer.MaxBytes; rest = rest[1:] {
+			request.IDs, size = append(request.IDs, rest[0].ID), size+int(rest[0].Size)
 		}
+		if !request.Wanted && !f.mayPull(size, pulled < all*entryWorth) {
+			rested = true
+			return transfer.Request{}
+		}
+		wants, pulled = rest, pulled+size
 		return request
 	}
 	for _, holder := range slices.DeleteFunc(slices.Clone(holders), f.Presence.Asleep) {
@@ -271,6 +313,8 @@ func (f *fetcher) fetch(ctx context.Context, v block.Volume, holders []identity.
 	switch {
 	case missing == 0:
 		return nil
+	case rested && missing < all:
+		return errRest
 	case missing < all || errors.Is(err, rpc.ErrBusy) || f.Repair.Moving():
 		return errMore
 	}

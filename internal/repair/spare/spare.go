@@ -71,11 +71,13 @@ type Service struct {
 	sponsor *sponsor
 	tally   *tally
 	fetcher *fetcher
+	bustle  bustle
 }
 
 // Open starts answering other hosts. Run does everything else.
 func Open(cfg Config) *Service {
-	s := &Service{sponsor: newSponsor(cfg), tally: newTally(cfg), fetcher: newFetcher(cfg)}
+	s := &Service{tally: newTally(cfg)}
+	s.sponsor, s.fetcher = newSponsor(cfg, &s.bustle), newFetcher(cfg, &s.bustle)
 	cfg.Presence.Watch(func(_ identity.Key, asleep bool) {
 		if !asleep {
 			wake.Signal(s.sponsor.wake)
@@ -121,7 +123,10 @@ func (s *Service) Changed(v block.Volume) {
 }
 
 // Read says that a gateway is reading a block. lent says whether another gateway could serve it.
-func (s *Service) Read(ref block.Ref, lent bool) { s.sponsor.read(ref, lent) }
+func (s *Service) Read(ref block.Ref, lent bool) {
+	s.bustle.note()
+	s.sponsor.read(ref, lent)
+}
 
 // Promote turns this host's spare copies of a volume into required ones, so that repair need not send them.
 func (s *Service) Promote(ctx context.Context, v block.Volume) { s.fetcher.promote(ctx, v) }

@@ -3,6 +3,7 @@ package spare
 import (
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -21,8 +22,9 @@ import (
 )
 
 const (
-	// While readers are about, a sponsor leaves busyGap between rounds, and surveyTime more for each of its blocks.
-	busyGap, surveyTime = 15 * time.Second, 4 * time.Millisecond
+	// While readers are about, a sponsor waits for busyGap before a round, for a random part of busySpread more, and
+	// for surveyTime for each of its blocks.
+	busyGap, busySpread, surveyTime = 5 * time.Second, time.Minute, 4 * time.Millisecond
 	// maxEntries keeps a list inside one message. The rest follows when the caller asks again.
 	maxEntries = 100_000
 )
@@ -30,8 +32,9 @@ const (
 // sponsor looks after the spare copies of the volumes whose first holder this host is.
 type sponsor struct {
 	Config
-	wake  chan struct{}
-	hurry chan struct{} // cuts the gap between rounds short
+	bustle *bustle
+	wake   chan struct{}
+	hurry  chan struct{} // cuts the gap between rounds short
 
 	// Only run uses these.
 	told       map[slot]uint64 // the sum that each spare host was last told of
@@ -56,16 +59,22 @@ type slot struct {
 	host   identity.Key
 }
 
-func newSponsor(cfg Config) *sponsor {
+func newSponsor(cfg Config, b *bustle) *sponsor {
 	s := &sponsor{
-		Config: cfg, wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1), told: map[slot]uint64{}, stale: map[block.Volume]bool{}, staleAll: true, recountDue: true,
+		Config: cfg, bustle: b, wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1), told: map[slot]uint64{}, stale: map[block.Volume]bool{}, staleAll: true, recountDue: true,
 		demand: demand{uploads: map[block.UploadID]*interest{}},
 	}
 	listMethod.Handle(cfg.Endpoint, s.serveList)
 	nudgeMethod.Handle(cfg.Endpoint, func(_ context.Context, from identity.Key, _ struct{}) (struct{}, error) {
 		if from == s.tallier(cfg.Endpoint.Self()) {
-			s.update(func() { s.nudged = true })
-			wake.Signal(s.hurry)
+			s.update(func() {
+				s.nudged = true
+				for _, in := range s.surveys {
+					if in.popular {
+						wake.Signal(s.hurry)
+					}
+				}
+			})
 		}
 		return struct{}{}, nil
 	})
@@ -129,7 +138,7 @@ func (s *sponsor) pending() int {
 
 func (s *sponsor) run(ctx context.Context) {
 	routineAt, pause := time.Now().Add(s.Routine), time.Duration(0)
-	for wake.AfterOr(ctx, s.gap(), s.hurry) {
+	for s.awaitRound(ctx) {
 		if !time.Now().Before(routineAt) { // a spare host may have lost its disk, or found room
 			routineAt = time.Now().Add(s.Routine)
 			maps.DeleteFunc(s.told, func(_ slot, sum uint64) bool { return sum != 0 })
@@ -169,18 +178,27 @@ func (s *sponsor) findDeleted(ctx context.Context) {
 	s.replan()
 }
 
-// gap is how long to let changes collect. Spare copies can wait, so it is longer while readers are about.
-func (s *sponsor) gap() time.Duration {
+// awaitRound lets changes collect, and reports whether ctx is still live. Spare copies can wait, so that takes
+// longer while readers are about, and all sponsors do not start at once.
+func (s *sponsor) awaitRound(ctx context.Context) bool {
+	gap := busyGap + rand.N(busySpread)
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.recountDue && !time.Now().Before(s.restUntil) || time.Since(s.demand.last) > busyGap {
-		return gather
-	}
-	gap := busyGap
 	for _, in := range s.surveys {
 		gap += time.Duration(in.blocks) * surveyTime
 	}
-	return gap
+	s.mu.Unlock()
+	for end := time.Now().Add(gap); ; {
+		select {
+		case <-ctx.Done():
+			return false
+		case <-s.hurry:
+			return true
+		case <-time.After(gather):
+			if s.bustle.rate() == 0 || time.Now().After(end) {
+				return true
+			}
+		}
+	}
 }
 
 // report surveys the volumes that have changed, and has the tally count them. It returns false if that is
@@ -268,7 +286,7 @@ func (s *sponsor) offer(ctx context.Context) (done bool) {
 		}
 	}
 	var sleepers []identity.Key
-	offers := map[identity.Key][]block.Volume{}
+	offers := map[identity.Key]offer{}
 	for at, sum := range sums {
 		if sum == s.told[at] {
 			continue
@@ -278,7 +296,11 @@ func (s *sponsor) offer(ctx context.Context) (done bool) {
 			continue
 		}
 		if hosts := s.hosts(at.volume); slices.Index(hosts, s.Endpoint.Self()) == 0 && slices.Index(hosts, at.host) >= placement.Copies {
-			offers[at.host] = append(offers[at.host], at.volume)
+			o := offers[at.host]
+			if o.Volumes = append(o.Volumes, at.volume); surveys[at.volume] != nil && surveys[at.volume].popular {
+				o.Popular = append(o.Popular, at.volume)
+			}
+			offers[at.host] = o
 		} else {
 			delete(s.told, at)
 		}
@@ -288,15 +310,15 @@ func (s *sponsor) offer(ctx context.Context) (done bool) {
 		mu    sync.Mutex
 	)
 	group.SetLimit(calls)
-	for host, volumes := range offers {
+	for host, o := range offers {
 		group.Go(func() error {
-			if _, err := offerMethod.Call(ctx, s.Endpoint, rpc.Call{To: host, Class: pace.Copy, Punch: true}, offer{volumes}); err != nil {
+			if _, err := offerMethod.Call(ctx, s.Endpoint, rpc.Call{To: host, Class: pace.Copy, Punch: true}, o); err != nil {
 				s.Log.Debug("cannot offer spare copies", "host", host.Short(), "err", err)
 				return err
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			for _, v := range volumes {
+			for _, v := range o.Volumes {
 				if at := (slot{v, host}); sums[at] == 0 {
 					delete(s.told, at)
 				} else {

@@ -13,6 +13,7 @@ type survey struct {
 	large   map[block.UploadID]placement.Kind // the uploads of several blocks
 	newest  int64                             // when its last block was stored, in Unix nanoseconds
 	blocks  int
+	popular bool    // it has a much-read upload
 	deleted deleted // it leaves these out
 }
 
@@ -28,7 +29,7 @@ func newSurvey(held []store.Info, popular func(block.UploadID) bool) *survey {
 		if info.ID.Seq > 0 {
 			kind := placement.KindOf(int64(info.ID.Seq)*block.MaxSize + int64(info.Size))
 			if popular(info.ID.Upload) {
-				kind = kind.Popular()
+				kind, s.popular = kind.Popular(), true
 			}
 			s.large[info.ID.Upload] = max(s.large[info.ID.Upload], kind)
 		}

@@ -29,6 +29,7 @@ type allotment struct {
 // offer tells a spare host the volumes of which it should now have other blocks than before.
 type offer struct {
 	Volumes []block.Volume `cbor:"1,keyasint,omitempty"`
+	Popular []block.Volume `cbor:"2,keyasint,omitempty"` // those of them that have a much-read upload
 }
 
 // listRequest asks a sponsor what the caller should have, in the ranges where that differs from what it has.
