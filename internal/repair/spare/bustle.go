@@ -27,11 +27,14 @@ type bustle struct {
 	reads fade.Sum
 }
 
-func (b *bustle) note() {
+func (b *bustle) note(reads float64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.reads.Add(1, bustleMemory)
+	b.reads.Add(reads, bustleMemory)
 }
+
+// woke assumes the worst of a host that has seen no reads because it slept. It has the most to catch up on.
+func (b *bustle) woke() { b.note(max(0, mostBustle-b.rate()) * bustleMemory.Seconds()) }
 
 // rate is in reads a second.
 func (b *bustle) rate() float64 {

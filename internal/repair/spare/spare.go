@@ -78,7 +78,10 @@ type Service struct {
 func Open(cfg Config) *Service {
 	s := &Service{tally: newTally(cfg)}
 	s.sponsor, s.fetcher = newSponsor(cfg, &s.bustle), newFetcher(cfg, &s.bustle)
-	cfg.Presence.Watch(func(_ identity.Key, asleep bool) {
+	cfg.Presence.Watch(func(host identity.Key, asleep bool) {
+		if host == cfg.Endpoint.Self() {
+			s.bustle.woke()
+		}
 		if !asleep {
 			wake.Signal(s.sponsor.wake)
 			wake.Signal(s.tally.wake)
@@ -124,7 +127,7 @@ func (s *Service) Changed(v block.Volume) {
 
 // Read says that a gateway is reading a block. lent says whether another gateway could serve it.
 func (s *Service) Read(ref block.Ref, lent bool) {
-	s.bustle.note()
+	s.bustle.note(1)
 	s.sponsor.read(ref, lent)
 }
 
