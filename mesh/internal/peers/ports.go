@@ -37,6 +37,7 @@ type ports struct {
 	residents int                              // members' devices on the LAN, which the roster does not place
 
 	life, lifeAt time.Duration
+	movedAt      time.Duration
 }
 
 // notePort records a packet that leaves. A NAT of unknown kind may turn out to be symmetric.
@@ -54,7 +55,7 @@ func (tb *Table) NoteSprayed(sockets int) {
 // ForgetPorts follows a change of public address, which ends every mapping.
 func (tb *Table) ForgetPorts() {
 	clear(tb.ports.sentTo)
-	tb.ports.sprayed = nil
+	tb.ports.sprayed, tb.ports.movedAt = nil, tb.Now
 }
 
 // SweepPorts forgets the ports that the NAT has forgotten.
@@ -76,9 +77,10 @@ func (tb *Table) portLife() time.Duration {
 	return longestPortLife
 }
 
-// PortChanged takes the word of a peer with an open port that this node's has changed during their last pause.
+// PortChanged takes the word of a peer with an open port that this node's has changed during their last pause. If the home
+// has moved meanwhile, that says nothing of how long ports last.
 func (tb *Table) PortChanged(p *Peer) {
-	if p.Locator != nil && p.Locator.NAT == nat.Open && p.Pause >= shortestPortLife && p.Pause <= tb.portLife() {
+	if p.Locator != nil && p.Locator.NAT == nat.Open && p.Pause >= shortestPortLife && p.Pause <= min(tb.portLife(), tb.Now-tb.ports.movedAt) {
 		tb.ports.life, tb.ports.lifeAt = p.Pause, tb.Now
 	}
 }

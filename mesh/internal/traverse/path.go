@@ -52,7 +52,9 @@ func (ps *Paths) HeardFrom(p *peers.Peer, a *peers.Arrival) {
 		if p.Standing.Admitted && (peers.Elsewhere(p.Addr, a.Addr) || p.Remapped(a.Addr) || ps.NAT.Kind() == nat.Open && p.Renumbered(a.Addr)) {
 			ps.Queue(p, wire.FrameMoved, &wire.Moved{Seen: a.Addr})
 		}
-		if pause := ps.Now - p.HeardDirect; pause > time.Second {
+		if pause := ps.Now - p.HeardDirect; a.Addr != p.Addr {
+			p.Pause = 0
+		} else if pause > time.Second {
 			p.Pause = pause
 		}
 		p.Addr, p.HeardDirect, p.HoleUntil, p.PresumedAt = a.Addr, ps.Now, ps.Now+p.HoleLife(), 0
