@@ -96,7 +96,8 @@ func (c Jury) Hear(ctx context.Context, h Hearing, enough func() bool) bool {
 	waves := [][]identity.Key{h.Hosts[:h.Homes], h.Hosts[h.Homes:]}
 	tick := time.NewTicker(waveGap)
 	defer tick.Stop()
-	for due := false; !enough(); {
+	for due, news := false, true; !news || !enough(); {
+		news = false
 		queue = slices.DeleteFunc(queue, needless)
 		for len(waves) > 0 && (due || len(awake)+len(queue) == 0) {
 			queue = append(queue, slices.DeleteFunc(slices.Clone(waves[0]), needless)...)
@@ -116,14 +117,14 @@ func (c Jury) Hear(ctx context.Context, h Hearing, enough func() bool) bool {
 			waiting--
 			delete(awake, a.from)
 			if a.err == nil && a.chain.Verify(trust, h.nearest(a.chain)) == nil {
-				h.Said[a.from] = a.chain
+				h.Said[a.from], news = a.chain, true
 				// Only the ranking's word is followed up, or a liar could keep a hearing going for ever.
 				if h.Has(a.from) {
 					ask(a.chain.Head(h.Founding).Keys())
 				}
 			}
 		case <-tick.C:
-			due = true
+			due, news = true, true // presence may have some
 		case <-ctx.Done():
 			return false
 		}

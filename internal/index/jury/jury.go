@@ -8,7 +8,6 @@ package jury
 import (
 	"bytes"
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 
@@ -121,10 +120,17 @@ func (h Hearing) who(holds func(seat.Config) bool) (keys []identity.Key) {
 // chains has one chain for each epoch that was heard of, the latest first.
 func (h Hearing) chains() []seat.Chain {
 	var all []seat.Chain
-	for _, chain := range slices.AppendSeq(slices.Clone(h.Claims), maps.Values(h.Said)) {
-		if !slices.ContainsFunc(all, func(c seat.Chain) bool { return c.Head(h.Founding).Same(chain.Head(h.Founding)) }) {
+	add := func(chain seat.Chain) {
+		epoch := chain.Epoch()
+		if !slices.ContainsFunc(all, func(c seat.Chain) bool { return c.Epoch() == epoch && c.Head(h.Founding).Same(chain.Head(h.Founding)) }) {
 			all = append(all, chain)
 		}
+	}
+	for _, chain := range h.Claims {
+		add(chain)
+	}
+	for _, chain := range h.Said {
+		add(chain)
 	}
 	slices.SortFunc(all, func(a, b seat.Chain) int {
 		if a.Epoch() != b.Epoch() {
@@ -146,15 +152,18 @@ func (h Hearing) Living(head seat.Config) bool {
 
 // Ended reports whether most of the epoch's own seats have moved on, or signed for a later one. Nobody else
 // can make that so.
-func (h Hearing) Ended(head seat.Config) bool {
+func (h Hearing) Ended(head seat.Config) bool { return h.ended(head, h.chains()) }
+
+func (h Hearing) ended(head seat.Config, chains []seat.Chain) bool {
 	return mostSeats(head, h.who(func(theirs seat.Config) bool { return theirs.Epoch > head.Epoch })) ||
-		slices.ContainsFunc(h.chains(), func(c seat.Chain) bool { return c.Extends(h.Cooperative, head) })
+		slices.ContainsFunc(chains, func(c seat.Chain) bool { return c.Extends(h.Cooperative, head) })
 }
 
 // Tips lists the chains whose epochs are not known to have ended, the latest first. Several mean a rescue,
 // a lie, or a host that is far behind.
 func (h Hearing) Tips() []seat.Chain {
-	return slices.DeleteFunc(h.chains(), func(c seat.Chain) bool { return h.Ended(c.Head(h.Founding)) })
+	chains := h.chains()
+	return slices.DeleteFunc(slices.Clone(chains), func(c seat.Chain) bool { return h.ended(c.Head(h.Founding), chains) })
 }
 
 // Plain returns the one chain that is not known to have ended, if it is backed. Nobody more need then be asked.

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/index/copies"
+	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -370,7 +371,7 @@ func (pr *proposer) decide(ctx context.Context, change *seat.Change, value seat.
 		if decided {
 			time.AfterFunc(linger, stop)
 		}
-		return decided && (len(link.Votes) >= len(pr.reports.Voters(old)) || !next.Parked() && len(old.Seats) <= seat.Ideal(pr.planner.Homes))
+		return decided && (len(link.Votes) >= len(pr.reports.Voters(old)) || !next.Parked() && len(pr.reports.Voters(old)) < jury.Signers)
 	})
 	decided, ok := change.Decided()
 	if !ok || errors.Is(err, local.ErrSuperseded) {

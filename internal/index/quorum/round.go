@@ -23,6 +23,8 @@ const (
 	Patience = 10 * time.Second
 	// searchAfter is when a round that some seat has answered wonders all the same whether they have moved.
 	searchAfter = 3 * time.Second
+	// lastSearch is when it does so under load, with just enough of Patience left.
+	lastSearch = 7 * time.Second
 	// writeLinger is how long a write may still take to reach the slower seats, after its round.
 	writeLinger = 3 * time.Second
 	// tick is how often a round that is held up looks for something to try. It looks less often as it ages.
@@ -316,13 +318,13 @@ func (r *run[Q, A]) shortfall(now time.Time) (wanted, asked int) {
 	return wanted - answers, asked
 }
 
-// lost reports whether the seats may have moved without any of them saying so. Under load silence is no sign of that.
+// lost reports whether the seats may have moved without any of them saying so. Under load only a long silence is a sign of that.
 func (r *run[Q, A]) lost(now time.Time) bool {
 	waited, majority := now.Sub(r.began), r.current.Majority()
 	if r.awake >= majority && (r.heard || waited < r.silent) && waited < max(searchAfter, 2*r.silent) {
 		return false
 	}
-	if r.crowded && len(r.seats)-r.sleepers() >= majority && !slices.ContainsFunc(r.seats, func(key identity.Key) bool { return r.contact(key).unready }) {
+	if r.crowded && waited < lastSearch && len(r.seats)-r.sleepers() >= majority && !slices.ContainsFunc(r.seats, func(key identity.Key) bool { return r.contact(key).unready }) {
 		return false
 	}
 	return len(r.answers().Answers) < majority
