@@ -1,9 +1,9 @@
 #!/bin/bash
-# Plays one part of the whole check. Each takes about five minutes on four cores.
+# Plays one part of the whole check. Each takes five to ten minutes on four cores; give parts 4 and 12 eight.
 #
 #   check.sh BIN OUT PART SEED
 #
-# BIN holds keyroute and keyroute-lab, and the earlier releases as keyroute-0.1 and keyroute-0.2. PART is 0 to 11.
+# BIN holds keyroute and keyroute-lab, and the earlier releases as keyroute-0.1 and keyroute-0.2. PART is 0 to 13.
 # An odd seed shortens the timers, so that garbage is collected and copies are repaired during the run.
 set -eu
 bin=$(realpath "$1") out=$2/part$3-seed$4 part=$3 seed=$4 here=$(dirname "$0") timers=()
@@ -28,5 +28,7 @@ case $part in
 9) witness access --hot 100 --length 12s --from "$bin/keyroute-0.1" ;;
 10) witness access --hot 100 --length 12s --from "$bin/keyroute-0.2" ;;
 11) witness growth ;;
+12) town --scenes long-night ;;
+13) town --scale 0.4 --scenes long-night ;;
 *) echo "there is no part $part" >&2 && exit 2 ;;
 esac

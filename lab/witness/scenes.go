@@ -47,6 +47,7 @@ var scenes = []scene{
 	{name: "spares", play: (*storm).spares},
 	{name: "night", play: (*storm).night, lengths: 4},
 	{name: "bad-night", play: (*storm).badNight, album: true, races: true, lengths: 4},
+	{name: "long-night", play: (*storm).longNight, album: true, races: true, lengths: 8},
 	{name: "dark-home", play: (*storm).darkHome},
 }
 

@@ -2,8 +2,10 @@ package witness
 
 import (
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/lab/witness/record"
@@ -45,8 +47,10 @@ func failingDisk(how Action) func(*storm) {
 			files = s.among(files, func(homes int) bool { return homes == 1 || homes == 2 })
 		}
 		s.logf("%d of the blocks of %v lack a third copy after %.1f s", len(files), s.names(s.victim), (s.now() - from).Seconds())
-		if len(files) > 0 && s.machine() == 0 {
-			s.find(fewCopies, fmt.Sprintf("%d blocks of %v were not copied to a third home, such as %s", len(files), s.names(s.victim), files[0]))
+		for _, file := range files[:min(len(files), 4)] {
+			if holders := s.holders(file); s.machine() == 0 {
+				s.find(fewCopies, fmt.Sprintf("%s of %v was not copied to a third home. It is on %v, and %s", file, s.names(s.victim), s.names(holders), s.describe(file)))
+			}
 		}
 		if s.machine() == 0 {
 			s.checkReported()
@@ -60,6 +64,21 @@ func failingDisk(how Action) func(*storm) {
 		}
 		s.note(string(how), s.victim, from)
 	}
+}
+
+// describe says which of this machine's keys has a block in its current version.
+func (s *storm) describe(file string) string {
+	s.mu.Lock()
+	keys := slices.Sorted(maps.Keys(s.written))
+	s.mu.Unlock()
+	var said atomic.Value
+	said.Store("no key that this machine wrote has it")
+	each(keys, 64, func(i int, key string) {
+		if files, _ := s.locate(s.ctx, s.local[i%len(s.local)], key); slices.Contains(files, file) {
+			said.Store("is part of " + key)
+		}
+	})
+	return said.Load().(string)
 }
 
 // checkReported demands that a member's keyroute status names the victim's disk as not working.

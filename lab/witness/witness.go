@@ -217,6 +217,9 @@ func (r *run) insist(ctx context.Context, deadline time.Duration, kind string, t
 func (r *run) find(kind, detail string, evidence ...record.Op) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if len(r.violations) < shown && r.Progress != nil {
+		r.logf("found %s: %s", kind, detail)
+	}
 	r.violations = append(r.violations, judge.Violation{Kind: kind, Detail: r.scene + ": " + detail, Evidence: evidence})
 }
 

@@ -116,6 +116,7 @@ func (c *court) checkAccess(op *record.Op) {
 	}
 	said := fmt.Sprintf("%s %s by %v at %v got %d %s %s", op.Kind, op.Key, op.By, op.Start.Round(time.Millisecond), op.Status, op.Code, op.Error)
 	switch {
+	case verdict == Forbidden && op.Old && op.Kind == record.Delete: // version 0.1 lets a reader delete an absent key; it is void all the same
 	case verdict == Forbidden && (op.Accepted() || op.Absent()):
 		c.find(NoRight, said, op)
 	case verdict == Allowed && op.Denied():

@@ -26,6 +26,7 @@ func TestPlantedViolationsOfAccess(t *testing.T) {
 		return with(o, func(o *record.Op) { o.By = []string{"guest", "device"} })
 	}
 	denied := func(o record.Op) record.Op { return with(guest(failed(o)), func(o *record.Op) { o.Status = 403 }) }
+	old := func(o record.Op) record.Op { return with(guest(o), func(o *record.Op) { o.Old = true }) }
 	buckets := func(entries ...record.Entry) record.Op {
 		return with(guest(op(record.Buckets, 5, 6, 200)), func(o *record.Op) { o.Key, o.Entries = "", entries })
 	}
@@ -43,6 +44,7 @@ func TestPlantedViolationsOfAccess(t *testing.T) {
 		{"either answer after a failed revocation", "", changes{reader, cut(grant(record.Nothing, 2, 3))}, ops{guest(get(1, 5, 6)), denied(get(1, 7, 8))}},
 		{"a revoked device reads for 10 s", "", changes{reader, revoke("device")}, ops{guest(get(1, 20, 22)), denied(get(1, 22, 23))}},
 		{"a failed write from before a revocation shows", "", former, ops{guest(failed(put(2, 2, 6))), get(2, 7, 8)}},
+		{"a reader's deletion through an earlier release does nothing", "", changes{reader}, ops{old(del(5, 6)), get(1, 7, 8)}},
 		{"every bucket is listed", "", changes{reader}, ops{buckets(record.Entry{Key: "b"})}},
 
 		{"a stranger reads", NoRight, nil, ops{guest(get(1, 5, 6))}},
@@ -61,6 +63,8 @@ func TestPlantedViolationsOfAccess(t *testing.T) {
 		{"a reader's failed write shows", RefusedSeen, changes{reader}, ops{guest(failed(put(2, 5, 6))), get(2, 7, 8)}},
 		{"a denied copy shows", RefusedSeen, changes{reader}, ops{denied(copied(1, 5, 6)), ofCopy(get(1, 7, 8))}},
 		{"a denied deletion works", Lost, changes{reader}, ops{denied(del(5, 6)), get(0, 7, 8)}},
+		{"a reader's deletion through an earlier release works", Lost, changes{reader}, ops{old(del(5, 6)), get(0, 7, 8)}},
+		{"a reader writes through an earlier release", NoRight, changes{reader}, ops{old(put(2, 5, 6))}},
 		{"a bucket is not listed", MissingBucket, changes{reader}, ops{buckets()}},
 		{"a 403 in a run with no grants", WrongError, nil, ops{op(record.Get, 5, 6, 403)}},
 	} {
