@@ -206,14 +206,15 @@ func series(parts []measured) []report.Series {
 	for i := 1; i < len(parts[0].Samples); i++ {
 		r, asleep, sum := across(parts, i-1, i), 0, footprint{}
 		for _, part := range parts {
-			h := part.Samples[i].Footprint
-			sum = footprint{sum.Memory + h.Memory, sum.Goroutines + h.Goroutines, sum.Files + h.Files, sum.Disk + h.Disk}
+			sum = sum.plus(part.Samples[i].Footprint)
 			asleep += part.Samples[i].Asleep
 		}
 		for k, v := range map[key]float64{
 			{"Laptops asleep", "laptops"}:          float64(asleep),
 			{"Memory of all nodes", "MB"}:          sum.Memory / 1e6,
 			{"Disks of all nodes", "MB"}:           sum.Disk / 1e6,
+			{"Spare copies", "MB"}:                 sum.Spares / 1e6,
+			{"Index records", "count"}:             sum.Records,
 			{"Goroutines of all nodes", "count"}:   sum.Goroutines,
 			{"Open files of all nodes", "count"}:   sum.Files,
 			{"All uplinks", "MB/s"}:                r.upBytes / 1e6,

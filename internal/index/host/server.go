@@ -7,6 +7,8 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
 	"keyroute.example/keyroute/internal/index/chains"
@@ -70,7 +72,17 @@ func New(config Config) (*Server, error) {
 	s.handleGateways()
 	s.handleUsage()
 	s.listings = s.handleListings()
+	promauto.With(h.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "keyroute_index_records", Help: "Records on this host, with tombstones and the copies of former seats.",
+	}, s.records)
 	return s, nil
+}
+
+func (s *Server) records() (count float64) {
+	for _, p := range s.Store.Stocked() {
+		count += float64(s.Store.Status(p).Sum.Count)
+	}
+	return count
 }
 
 // Run keeps the seats filled until ctx ends, then closes the store.
