@@ -84,3 +84,41 @@ func TestAnOverloadCausesFewFurtherCalls(t *testing.T) {
 		}
 	})
 }
+
+// A much-read bucket's answers can fill a seat's part of its home's line, and then hold up the change of seats.
+func TestReadersSpareASeatWhoseAnswersQueue(t *testing.T) {
+	play(t, indextest.Options{Homes: 5, Delay: 20 * time.Millisecond}, func(s scene) {
+		const reads = 1000
+		calls := func(gap time.Duration) int {
+			before := s.gw.Endpoint.Calls(wire.Get.Method)
+			var group sync.WaitGroup
+			for range reads {
+				group.Go(func() { s.expect(s.gw, "k", "") })
+				time.Sleep(gap)
+			}
+			group.Wait()
+			return s.gw.Endpoint.Calls(wire.Get.Method) - before
+		}
+		s.Hosts[0].Endpoint.SetBacklog(time.Second)
+		if n := calls(20 * time.Millisecond); n < 5*reads {
+			s.t.Errorf("at a usual rate, %d reads of five seats made only %d calls", reads, n)
+		}
+		calls(time.Millisecond) // the seat allows a burst first
+		if n := calls(time.Millisecond); n > reads*41/10 {
+			s.t.Errorf("with one seat of five busy, %d reads made %d calls", reads, n)
+		}
+		for _, h := range s.Hosts {
+			h.Endpoint.SetBacklog(time.Second)
+		}
+		if n := calls(time.Millisecond); n > reads*33/10 {
+			s.t.Errorf("with every seat busy, %d reads made %d calls", reads, n)
+		}
+		for _, h := range s.Hosts {
+			h.Endpoint.SetBacklog(0)
+		}
+		time.Sleep(10 * time.Second)
+		if n := calls(time.Millisecond); n < 5*reads {
+			s.t.Errorf("once the lines were free, %d reads made only %d calls", reads, n)
+		}
+	})
+}

@@ -15,6 +15,7 @@ import (
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
 )
 
 const (
@@ -26,6 +27,9 @@ const (
 	// spareBytesPerSecond bounds the records that a host sends without being the lead. They only save a reader
 	// some waiting, so on a busy seat they must not fill the uplink.
 	spareBytesPerSecond = 64 << 10
+	// A seat is busy if it gets over hotCalls calls a second, as only a much-read bucket's do, and its answers queue for
+	// over busyQueue. Short answers leave regardless of the queue, so they would starve the calls that change seats.
+	hotCalls, busyQueue = 150, 75 * time.Millisecond
 	// maxPage is the most entries that a follower gets in one reply.
 	maxPage = 6000
 	// wholeRangeShare: a follower that lacks one in this many of a range's entries gets them all, if the
@@ -71,6 +75,7 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 			return wire.Reply[A]{Head: wire.Head{Status: wire.Unready}}, nil
 		}
 		r := &request{Server: s, from: from, partition: q.Partition, epoch: q.Epoch, lead: q.Lead, brief: q.Brief}
+		r.head.Busy = !s.calls.Allow() && s.Endpoint.Backlog(pace.Index, 0) > busyQueue
 		for arrived := time.Now(); ; {
 			st := s.Store.Status(q.Partition)
 			r.describe(st.State)

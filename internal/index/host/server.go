@@ -51,6 +51,7 @@ type Server struct {
 	promises   promises
 	policies   *lru.Cache[record.BucketID, policy]
 	spareBytes *rate.Limiter
+	calls      *rate.Limiter // see hotCalls
 }
 
 // New opens the store and registers the handlers.
@@ -63,6 +64,7 @@ func New(config Config) (*Server, error) {
 	s.promises.partitions = map[uint16]epochPromises{}
 	s.policies, _ = lru.New[record.BucketID, policy](cachedPolicies) // fails only for a size below one
 	s.spareBytes = rate.NewLimiter(spareBytesPerSecond, spareBytesPerSecond)
+	s.calls = rate.NewLimiter(hotCalls, hotCalls)
 	s.verifier = chains.New(h, s.copier)
 	s.mover = moves.New(h, s.copier, s.verifier)
 	s.verifier.Found(s.mover)

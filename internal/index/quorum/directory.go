@@ -4,6 +4,8 @@ package quorum
 import (
 	"cmp"
 	"context"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -32,6 +34,8 @@ const (
 	reportGap    = 2 * time.Second
 	// unknownRTT ranks a seat that would need a new session behind those that have one.
 	unknownRTT = time.Second
+	// A seat that says it is busy is asked last for busyFor, or up to twice that, so that gateways return one by one.
+	busyFor = 4 * time.Second
 	// searchWidth is how many candidates are asked at once where the seats have gone. Each is a new session,
 	// so all partitions together get only searchesPerSecond.
 	searchWidth       = 3
@@ -58,6 +62,7 @@ type Directory struct {
 	mu                sync.Mutex
 	partitions        map[uint16]*epoch
 	beliefs           map[uint16]*belief
+	busy              map[identity.Key]time.Time // until when
 	rtt               time.Duration
 	searches, reports *rate.Limiter
 }
@@ -84,7 +89,7 @@ func NewDirectory(endpoint rpc.Endpoint, source roster.Source, hints presence.Vi
 		endpoint: endpoint, ranking: ranks, jury: jury.New(endpoint, ranks, hints), rtt: firstRTT,
 		searches:   rate.NewLimiter(searchesPerSecond, searchBurst),
 		reports:    rate.NewLimiter(reportsPerSecond, reportBurst),
-		partitions: map[uint16]*epoch{}, beliefs: map[uint16]*belief{},
+		partitions: map[uint16]*epoch{}, beliefs: map[uint16]*belief{}, busy: map[identity.Key]time.Time{},
 		repeats: &budget.Retry{Share: repeatShare, PerSecond: repeatsPerSecond, Burst: repeatBurst},
 	}
 }
@@ -100,8 +105,8 @@ func (d *Directory) epoch(p uint16) *epoch {
 	return e
 }
 
-// order lists the seats by how soon they are likely to answer, and says how many seem awake.
-func (d *Directory) order(e *epoch) (keys []identity.Key, awake int) {
+// order lists the seats by how soon they are likely to answer, and says how many seem awake, and how many of those are busy.
+func (d *Directory) order(e *epoch) (keys []identity.Key, awake, busy int) {
 	keys = e.Keys()
 	self, cost := d.endpoint.Self(), make(map[identity.Key]time.Duration, len(keys))
 	for _, key := range keys {
@@ -110,6 +115,9 @@ func (d *Directory) order(e *epoch) (keys []identity.Key, awake int) {
 			awake++
 		case d.doubted(key):
 			cost[key] = time.Hour
+		case d.isBusy(key):
+			cost[key] = time.Minute
+			awake, busy = awake+1, busy+1
 		default:
 			cost[key] = cmp.Or(d.endpoint.Path(key).RTT, unknownRTT)
 			awake++
@@ -119,7 +127,21 @@ func (d *Directory) order(e *epoch) (keys []identity.Key, awake int) {
 	turn := int(self[0]) % len(keys)
 	keys = append(keys[turn:], keys[:turn]...)
 	slices.SortStableFunc(keys, func(a, b identity.Key) int { return cmp.Compare(cost[a], cost[b]) })
-	return keys, awake
+	return keys, awake, busy
+}
+
+func (d *Directory) noteBusy(key identity.Key) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(d.busy, func(_ identity.Key, until time.Time) bool { return now.After(until) })
+	d.busy[key] = now.Add(busyFor + rand.N(busyFor))
+}
+
+func (d *Directory) isBusy(key identity.Key) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return time.Now().Before(d.busy[key])
 }
 
 func (d *Directory) doubted(key identity.Key) bool {

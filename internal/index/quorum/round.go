@@ -121,7 +121,8 @@ type run[Q, A any] struct {
 	current      *epoch
 	seats        []identity.Key // of current, the likeliest to answer first
 	awake        int            // how many of them seem to be
-	ordered      time.Time      // when those two were worked out
+	busy         int            // how many of those have said that they are busy
+	ordered      time.Time      // when those were worked out
 	contacts     map[identity.Key]*contact[A]
 	outcomes     chan outcome[A]
 	finished     chan struct{}
@@ -261,7 +262,7 @@ func (r *run[Q, A]) tally() (result Result[A], done bool, err error) {
 func (r *run[Q, A]) ask(ctx context.Context) {
 	now := time.Now()
 	if now.Sub(r.ordered) >= reorderGap {
-		r.seats, r.awake = r.order(r.current)
+		r.seats, r.awake, r.busy = r.order(r.current)
 		r.ordered = now
 	}
 	if r.lost(now) {
@@ -299,7 +300,7 @@ func (r *run[Q, A]) ask(ctx context.Context) {
 func (r *run[Q, A]) shortfall(now time.Time) (wanted, asked int) {
 	wanted, answers := r.need(), 0
 	if !r.crowded {
-		wanted = max(wanted, min(wanted+spareCalls, r.awake))
+		wanted = max(wanted, min(wanted+spareCalls, r.awake-r.busy))
 	}
 	for _, key := range r.seats {
 		c := r.contact(key)
@@ -421,6 +422,9 @@ func (r *run[Q, A]) call(ctx context.Context, to identity.Key, lead, brief bool)
 		if err == nil {
 			if !bulk && reply.Head.Status == wire.OK {
 				r.measure(time.Since(asked))
+			}
+			if reply.Head.Busy {
+				r.noteBusy(to)
 			}
 			r.learn(e.Partition, to, reply.Head.Chain)
 			if reply.Head.Status == wire.Behind {

@@ -74,6 +74,7 @@ type Head struct {
 	Chain  seat.Chain     `cbor:"3,keyasint,omitzero"` // if Epoch is later than the request's
 	Policy record.Version `cbor:"4,keyasint,omitzero"` // of the bucket
 	Floor  uint64         `cbor:"5,keyasint,omitzero"` // of that policy, or of its closing
+	Busy   bool           `cbor:"6,keyasint,omitzero"` // its answers fill its part of the uplink, so it should be asked last
 }
 
 // Reply has a body if its status is OK.
