@@ -190,6 +190,8 @@ func (p *Planner) ready(r *Read, t stripe) bool {
 	switch {
 	case t.state == unknown && t.calls > 0:
 		return false // its answer is about to say more
+	case r.large && t.overloaded && p.longestWait(r) == p.HotSpotWait && slices.ContainsFunc(r.sources, p.awaited):
+		return false // if the others are overloaded too, the read is refused, and that must come before any bytes
 	case p.now.Sub(t.refusedAt) < p.AskAgain:
 		return false
 	case !r.large:
