@@ -11,8 +11,9 @@ import (
 	"keyroute.example/keyroute/mesh/pace"
 )
 
-// pullQueue is the longest queue on the uplink that a pull may join.
-const pullQueue = time.Second
+// pullQueue is the longest queue on the uplink that a pull may join. Copies of a much-read upload are what
+// will shorten it, so they may join wantedQueue.
+const pullQueue, wantedQueue = time.Second, 5 * time.Second
 
 func (s *Service) openSpares() {
 	s.spares = spare.Open(spare.Config{
@@ -26,7 +27,11 @@ func (s *Service) Requires(v block.Volume) bool { return s.outlook().holds(v, s.
 
 // tooBusyToPull keeps the queue of pulls short, and spare copies behind every order for a required one.
 func (s *Service) tooBusyToPull(request transfer.Request) bool {
-	return request.Spare && !s.gate.Idle() || s.cfg.Endpoint.Backlog(request.Class(), 0) > pullQueue
+	limit := pullQueue
+	if request.Wanted {
+		limit = wantedQueue
+	}
+	return request.Spare && !s.gate.Idle() || s.cfg.Endpoint.Backlog(request.Class(), 0) > limit
 }
 
 // adopt stores a block with all the checks that a copy from another host gets.

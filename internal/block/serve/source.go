@@ -96,6 +96,11 @@ func (s *Source) offer(from identity.Key, q Query) Offer {
 	wait, whole, byteTime := s.line(from, length)
 	queue := wait - time.Duration(length)*byteTime
 	wait += s.shelf.Delay()
+	// Readers of a popular upload would fill this line, and its spare copies would never leave. So those who
+	// could go to a lender are told the wait behind the copies too.
+	if q.Ref.ID.Seq > 0 && len(o.Lenders) > 0 && byteTime != lanByteTime {
+		wait += max(0, s.endpoint.Backlog(pace.Copy, 0)-whole)
+	}
 	o.Status, o.Wait, o.ByteNanos = block.StatusOK, block.ToMillis(wait), uint32(byteTime) //nolint:gosec // a pacer has a least rate
 	o.Overloaded = s.overload.observe(now, from, queue)
 	o.Crowd, o.Behind = o.Crowd && whole > pressedQueue, block.ToMillis(whole-queue)
