@@ -65,6 +65,7 @@ func Open(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, errors.Join(err, held.Close())
 	}
+	spares.Health().Follow(held.Health())
 	shelf := &spare.Shelf{Required: held, Spares: spares, Dir: cfg.Dir}
 	h := &Host{Store: held, Spares: spares, crowded: func() bool {
 		self, admitted := cfg.Roster.Current().Device(cfg.Secret.Key())

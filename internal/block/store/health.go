@@ -61,6 +61,7 @@ type Health struct {
 	pending  map[*operation]bool
 	failures int // writes in a row
 	wrote    bool
+	follows  bool
 	cure     int // proofs that the latest sickness needs
 	passed   int // proofs in a row while sick, or ticks since it ended
 	watchers []func(fault error)
@@ -90,6 +91,23 @@ func (h *Health) Watch(f func(fault error)) {
 	if h.watchers = append(h.watchers, f); h.fault != nil {
 		f(h.fault)
 	}
+}
+
+// Follow makes h take its judgement from another store's on the same disk, and make none of its own.
+func (h *Health) Follow(leader *Health) {
+	h.mu.Lock()
+	h.follows = true
+	h.mu.Unlock()
+	leader.Watch(func(fault error) {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		if fault != nil && h.fault == nil {
+			close(h.fell)
+		} else if fault == nil && h.fault != nil {
+			h.fell = make(chan struct{})
+		}
+		h.fault = fault
+	})
 }
 
 // Doubt asks for a proof, after a failure outside the store.
@@ -224,7 +242,7 @@ func (h *Health) end(op *operation, err error) {
 	delete(h.pending, op)
 	if refusedByDisk(err) && (op.kind == writing || !errors.Is(err, os.ErrNotExist)) {
 		if h.Doubt(); op.kind == writing {
-			if h.failures++; h.failures >= maxFailures {
+			if h.failures++; h.failures >= maxFailures && !h.follows {
 				h.fail(err)
 			}
 		}

@@ -96,3 +96,21 @@ func TestADiskThatPassesProofsButFailsWritesStaysOutForLongerEachTime(t *testing
 		}
 	})
 }
+
+func TestAStoreOnTheSameDiskFallsSickAndRecoversWithIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader, follower, thaw := newHealth(orDiscard(nil)), newHealth(orDiscard(nil)), make(chan struct{})
+		hang := func() error { <-thaw; return nil }
+		follower.Follow(leader)
+		go leader.run(t.Context(), hang)
+		if err := follower.do(listing, hang); !errors.Is(err, ErrSick) {
+			t.Fatal(err)
+		}
+		close(thaw)
+		time.Sleep((firstCure + 1) * tick)
+		for range maxFailures {
+			_ = follower.do(writing, func() error { return &os.PathError{Err: syscall.EIO} })
+		}
+		fixture.Must(t, follower.do(writing, hang))
+	})
+}
