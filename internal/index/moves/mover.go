@@ -52,9 +52,7 @@ type Mover struct {
 	looks     map[uint16]time.Time             // when the scheduler next needs to look at a partition
 	untold    map[identity.Key][]wire.News     // see tell
 	unsettled map[identity.Key]map[uint16]bool // see followUp
-	// When the next change that could wait may start, and how long changes have lately taken.
-	nextIdle   time.Time
-	changeTook time.Duration
+	nextIdle  time.Time                        // see idleGap
 }
 
 // New makes a Mover, which does nothing before Serve.
@@ -132,7 +130,7 @@ func (s *Mover) Woke() {
 	s.Tasks.Go(s.refresh)
 }
 
-// refresh asks after every seat. Where all homes are near, the checks between the seats are enough.
+// refresh asks after every seat that is urgent. Where all homes are near, the checks between the seats are enough.
 func (s *Mover) refresh(ctx context.Context) {
 	if !wake.After(ctx, wakeWait) || !s.Scene().Large() {
 		return
@@ -140,7 +138,9 @@ func (s *Mover) refresh(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(epochsAtOnce)
 	for _, p := range s.Held() {
-		group.Go(func() error { s.verifier.Refresh(ctx, p); return nil })
+		if s.Store.Status(p).Sum.Count > 0 || s.Scene().Laptops >= fewSeatsFrom {
+			group.Go(func() error { s.verifier.Refresh(ctx, p); return nil })
+		}
 	}
 	_ = group.Wait() // none fails
 }

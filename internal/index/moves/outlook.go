@@ -145,9 +145,9 @@ func (o outlook) absent() int {
 func (o outlook) endangered() bool { return o.planner.Large() && o.absent() > 1 }
 
 // healthy reports whether the epoch has enough seats, all live and willing. A change could then only follow the
-// ranking, shrink it after a night, or begin a generation.
+// ranking or the cooperative's size, or begin a generation.
 func (o outlook) healthy() bool {
 	live := slices.DeleteFunc(o.present.Voters(o.Config), func(v seat.Voter) bool { return !o.Config.Live(v) || o.present[v.Seat.Key].Leaving })
 	leaves := slices.ContainsFunc(o.planner.Candidates, func(c seat.Candidate) bool { return c.Leaving && o.Config.Has(c.Key) })
-	return len(live) == len(o.Config.Seats) && len(live) >= len(o.planned) && !leaves && !o.Frozen() && !o.Config.Parked()
+	return len(live) == len(o.Config.Seats) && (len(live) >= len(o.planned) || len(live) >= seat.Founders && !o.planner.Night()) && !leaves && !o.Frozen() && !o.Config.Parked()
 }

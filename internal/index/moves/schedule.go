@@ -41,8 +41,9 @@ const (
 	settleShare = 96
 	// fewSeatsFrom is how many laptops leave each with under thirty seats by day.
 	fewSeatsFrom = 256
-	// idleShare: changes of empty partitions that could wait run for one part in this many of a host's time.
-	idleShare = 3
+	// idleGap spaces the changes of empty partitions that could wait, over the whole cooperative. A new laptop or a
+	// morning calls for a thousand of those.
+	idleGap = 60 * time.Millisecond
 )
 
 // urgency orders changes. In a small cooperative a host has hundreds of seats, most of them empty, and
@@ -304,7 +305,7 @@ func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 		if start = !look.After(now); start {
 			d.busy, look = true, time.Time{}
 			if idle {
-				s.nextIdle = now.Add(idleShare * s.changeTook)
+				s.nextIdle = now.Add(idleGap * time.Duration(o.planner.Laptops))
 			}
 		}
 	}
@@ -315,7 +316,7 @@ func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 }
 
 func (s *Mover) tend(ctx context.Context, p uint16, running *atomic.Int32) {
-	epoch, began := s.Store.Status(p).Config.Epoch, time.Now()
+	epoch := s.Store.Status(p).Config.Epoch
 	err := s.change(ctx, p)
 	if err != nil && ctx.Err() == nil {
 		s.Log.Debug("seat change failed", "partition", p, "epoch", epoch, "error", err)
@@ -323,7 +324,6 @@ func (s *Mover) tend(ctx context.Context, p uint16, running *atomic.Int32) {
 	running.Add(-1)
 	s.lookAt(p, func(d *duty) {
 		d.busy = false
-		s.changeTook += (min(time.Since(began), lastRetry) - s.changeTook) / 8
 		if d.epoch == epoch && !errors.Is(err, errAwake) { // that was news, and no setback
 			d.backoff = min(max(2*d.backoff, firstRetry), lastRetry)
 			d.retry = time.Now().Add(local.Jitter(d.backoff))
