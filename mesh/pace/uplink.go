@@ -142,6 +142,12 @@ func (u *uplink) endEpoch(now time.Time, s sample, span time.Duration) {
 	}
 	u.watchRival(now, span, overflow)
 	idle := s.mark.idle-u.start.mark.idle > span/8 && (!u.held || s.queue < longQueue)
+	if idle && u.line > firstGuess && served > firstGuess/2 && min(s.queue, u.start.queue) > longQueue/2 {
+		// The line is full, though the device sent less than it might. A relay gets no receipts, so this is how it
+		// finds that it has left a faster line.
+		u.line = max(firstGuess, min(u.line, served))
+		u.share = min(u.share, u.line)
+	}
 	if idle || s.mark.changes != u.start.mark.changes {
 		// The device had too little to send, or for too short a time, to learn its share. But
 		// an empty line is all its own.
