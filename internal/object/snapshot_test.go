@@ -606,3 +606,32 @@ func TestARevokedDevicesSnapshotOutranksNothing(t *testing.T) {
 		a.cheap()
 	})
 }
+
+func TestWritersThatLackTheTurnDoNotKeepFetchingTheChanges(t *testing.T) {
+	inAlbum(t, 3, func(a *album) {
+		a.tap(noTurns)
+		a.fill(a.owner, bucket, snapshot.MinRecords)
+		time.Sleep(time.Minute)
+		looks := 0
+		a.tap(func(call rpc.Call) bool {
+			if call.Method.ID == wire.Since.ID {
+				looks++
+			}
+			return true
+		})
+		end, err := a.Gateway("owner").TakeTurn(a.t.Context(), a.Bucket, true)
+		want(a.t, err, nil)
+		for range 8 {
+			a.fill(a.owner, bucket, 40)
+			time.Sleep(time.Second)
+		}
+		if a.tap(nil); looks > len(a.Hosts) {
+			a.t.Errorf("three seats were asked for the changes %d times", looks)
+		}
+		end()
+		a.settle()
+		if a.cheap(); len(a.packs()) == 0 {
+			a.t.Error("the writer never took the turn")
+		}
+	})
+}

@@ -89,6 +89,8 @@ type Bucket struct {
 	locations locations
 	// Each is set while that work is under way or due.
 	tidying, copying atomic.Bool
+	// contested says that another gateway had the turn last time. It belongs to whoever has set tidying.
+	contested bool
 
 	mu         sync.Mutex
 	lostSeries uint64

@@ -71,23 +71,33 @@ func (b *Bucket) tidyAfter(delay time.Duration) {
 	})
 }
 
+// done reports whether this gateway has no snapshot to make. It then drops its replica.
+func (v *view) done() bool {
+	done := !v.access.Writer || v.complete() && !v.untidy()
+	if done {
+		v.bucket.replica.Store(nil)
+	}
+	return done
+}
+
 // tidy makes snapshots until the bucket needs none, unless another gateway has the turn.
 func (b *Bucket) tidy(ctx context.Context) error {
-	var end func()
-	for agreed, polls := time.Now(), 0; ; {
-		v, err := b.look(ctx, end != nil)
-		switch {
-		case err != nil:
+	// While a bucket is being filled its changes are many, so it is cheaper to ask for the turn than to look.
+	if !b.contested {
+		if v, err := b.look(ctx, false); err != nil || v.done() {
 			return err
-		case !v.access.Writer || v.complete() && !v.untidy():
-			b.replica.Store(nil)
-			return nil
-		case end == nil:
-			if end, err = b.shared.index.TakeTurn(ctx, b.id, true); end == nil {
-				return err
-			}
-			defer end()
-			continue // the last holder may have done the work
+		}
+	}
+	end, err := b.shared.index.TakeTurn(ctx, b.id, true)
+	if b.contested = end == nil && err == nil; end == nil {
+		return err
+	}
+	defer end()
+	for agreed, polls := time.Now(), 0; ; {
+		v, err := b.look(ctx, true) // the last holder may have done the work
+		switch {
+		case err != nil || v.done():
+			return err
 		case v.Standing == index.Split && time.Since(agreed) < splitPatience:
 			polls++
 			wake.After(ctx, snapshotPolls.After(polls))
