@@ -89,6 +89,8 @@ the plan from which the work began, which is not in the repository. Start with [
 - [What the first use of the whole system found](s3-first-use.md)
 - [The S3 front end: what is written by hand, and what is refused](s3-own-handler.md)
 - [Applications that work on other S3 servers](s3-applications.md)
+- [A page should cost a page](listings-snapshots.md)
+- [The last round trips of a small GET and PUT](objects-small-latency.md)
 
 ## Roster and commands
 
