@@ -62,6 +62,8 @@ A seat with over 150 calls a second whose answers queue now says so, and gateway
 | **Above 75 ms** | 1.9 s | 0.7 s | 280 KB/s |
 
 25 ms is within the queue that a busy home has anyway, so 75 was taken. The simulation never froze for 20 s, so it does not prove the cause.
+A full-size run of 100 s without this change did not freeze either: 99.877% on time and 99.60% of LISTs, with the busiest seat at 27% of a core. Two misses in three had every copy asleep.
+A LIST took 253 / 707 there. Most need four round trips, one of them for a root page of a few hundred bytes, which the head could carry.
 
 **The seats remain the busiest laptops.** Every read needs four of one partition's seven seats. Asking only those, in turns, would leave 10% of a core, and slow every read.
 Only spreading a bucket over partitions would do more, and that was not built.
