@@ -89,9 +89,13 @@ func (r *request) checkTicket(config seat.Config, w write) error {
 		return refusal(wire.Stale)
 	}
 	promise := wire.Promise{Epoch: config.Epoch, Device: r.from, Key: w.item.Key, Version: w.item.Version, Deletes: w.signed.Record.Deletes()}
-	signers := 0
+	// Signatures are most of what a write costs a seat, and it need not check its own.
+	signers, own := 0, !w.item.Key.Name.Guarded() && r.promises.reservation(r.partition, config.Epoch, w.item.Key) == w.item.Version
+	if own {
+		signers++
+	}
 	for i, s := range config.Seats {
-		if signature, ok := w.Ticket.Signatures[uint8(i)]; ok && signers < config.Majority() && promise.SignedBy(s.Key, signature) {
+		if signature, ok := w.Ticket.Signatures[uint8(i)]; ok && !(own && s.Key == r.Self.Key) && signers < config.Majority() && promise.SignedBy(s.Key, signature) {
 			signers++
 		}
 	}

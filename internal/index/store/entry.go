@@ -75,11 +75,11 @@ type cursor struct {
 // reach checks the pages that lead to key, and returns a cursor that has yet to go there.
 func (t *Tx) reach(table, key []byte, deleting bool) *cursor {
 	if t.listed != t.tx {
-		if t.file = mapped(t.tx); t.tx.Writable() {
-			t.file.Remember()
-		}
+		t.file = mapped(t.tx)
 		must(t.file.Tables(uint64(t.tx.Cursor().Bucket().Root())))
 		t.listed = t.tx
+	} else {
+		t.file.Remember() // a lone lookup is spared the memory
 	}
 	c := &cursor{Cursor: t.tx.Bucket(table).Cursor(), file: t.file}
 	c.check(key, deleting)

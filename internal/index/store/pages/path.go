@@ -6,6 +6,9 @@ import (
 	"sort"
 )
 
+// remembered bounds the pages that a long transaction knows to be whole.
+const remembered = 1024
+
 // Mapped is a file as bbolt has it in memory. The system reads a page from the disk again whenever it has dropped it,
 // so one that was whole at the start may have rotted since.
 type Mapped struct {
@@ -15,7 +18,11 @@ type Mapped struct {
 }
 
 // Remember has each page checked only once, which pays when a transaction passes the same ones many times.
-func (m *Mapped) Remember() { m.checked = map[uint64]node{} }
+func (m *Mapped) Remember() {
+	if m.checked == nil || len(m.checked) >= remembered {
+		m.checked = map[uint64]node{}
+	}
+}
 
 // Leaf is the page at the end of a path. Its slices point into the file.
 type Leaf struct {
