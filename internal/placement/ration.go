@@ -2,7 +2,6 @@ package placement
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 	"math/bits"
 	"slices"
@@ -18,7 +17,7 @@ const (
 	// Lots cuts each kind into equal parts at random, so that a part of a kind can have one copy more.
 	Lots = 64
 	// run is how many consecutive blocks of a popular upload share a lot.
-	run = 8
+	run = 64
 
 	// Each further copy saves about a third as many reads as the one before, if a third of the laptops sleep.
 	// So it is worth as much as a copy of something copyCost doublings larger.
@@ -51,14 +50,15 @@ func (k Kind) Cost(level int) float64 { return float64(k%sizeKinds) + copyCost*f
 // Cell is one lot of one kind. It is below Kinds × Lots.
 type Cell uint16
 
-// CellOf returns a block's cell, which decides how many spare copies it gets. A restore needs every block, so the
-// uploads of one volume fall in the same lot. A popular upload is read in parts and may be too large for the budget,
-// so its blocks are spread over the lots, starting from its random ID.
-func CellOf(kind Kind, volume uint16, upload [16]byte, seq uint32) Cell {
+// CellOf returns a block's cell, which decides how many spare copies it gets.
+// A restore needs all of its blocks, so a volume's uploads share a lot. A popular
+// one is read in parts, and may be too large for the budget, so it is cut up. Its first run stays in the volume's
+// lot, so that becoming popular moves no copies by itself.
+func CellOf(kind Kind, volume uint16, seq uint32) Cell {
 	const stride = 27 // odd, so that a long upload visits every lot in turn
 	lot := uint32(volume)
 	if kind == kind.Popular() {
-		lot = binary.BigEndian.Uint32(upload[4:]) + seq/run*stride
+		lot += seq / run * stride
 	}
 	return Cell(kind)*Lots + Cell(lot%Lots)
 }
@@ -95,6 +95,9 @@ func (r Ration) Spares(c Cell) int {
 	return min((int(r.Steps[c/Lots])+Lots-1-int(c%Lots))/Lots, Spares)
 }
 
+// Favours reports whether a kind is of popular uploads that are read at least four times as often as the average.
+func (r Ration) Favours(k Kind) bool { return k == k.Popular() && r.Boost[k] >= 2 }
+
 // Spend is the bytes of spare copies that a stock has under the ration.
 func (r Ration) Spend(s Stock) (bytes int64) {
 	for cell, held := range s.Bytes {
@@ -106,8 +109,13 @@ func (r Ration) Spend(s Stock) (bytes int64) {
 // Next is the ration to follow r, for a stock whose volumes have so many spare hosts. It never spends more than
 // the budget. Every change moves data, so it is r itself while that is nearly as good.
 func (r Ration) Next(s Stock, spareHosts int) Ration {
-	next := fill(s, spareHosts, r.Boost)
-	if boost := r.boost(s); boost != r.Boost {
+	// The first upload to become popular is the most read. Those that follow must not inherit its boost.
+	boost, kept := r.boost(s), r.Boost
+	for kind := sizeKinds; kind < Kinds; kind++ {
+		kept[kind] = min(kept[kind], max(boost[kind], 0))
+	}
+	next := fill(s, spareHosts, kept)
+	if boost != kept {
 		if other := fill(s, spareHosts, boost); other.beats(next, s) {
 			return other
 		}
@@ -160,7 +168,8 @@ func fill(s Stock, spareHosts int, boost [Kinds]int8) Ration {
 	var closed [Kinds]bool // one huge upload that does not fit must not leave the rest of the budget unspent
 	for _, step := range steps {
 		kind := step.cell / Lots
-		if closed[kind] = closed[kind] || s.Bytes[step.cell] > left; !closed[kind] {
+		twin := (kind + sizeKinds) % Kinds // popular uploads and the rest go together until reads part them
+		if closed[kind] = closed[kind] || closed[twin] && boost[kind] == boost[twin] || s.Bytes[step.cell] > left; !closed[kind] {
 			left -= s.Bytes[step.cell]
 			next.Steps[kind]++
 		}

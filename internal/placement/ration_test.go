@@ -10,7 +10,7 @@ func stockOf(random *rand.Rand, uploads ...[2]int64) Stock {
 	s := Stock{Bytes: map[Cell]int64{}, Reads: map[Kind]int64{}}
 	for _, u := range uploads {
 		for range u[1] {
-			s.Bytes[CellOf(KindOf(u[0]), uint16(random.Uint32()), [16]byte{}, 0)] += u[0]
+			s.Bytes[CellOf(KindOf(u[0]), uint16(random.Uint32()), 0)] += u[0]
 			s.Budget += u[0] * 3 / 4
 		}
 	}
@@ -72,7 +72,7 @@ func TestAFilmThatIsReadMoreForEachByteOutranksPreviews(t *testing.T) {
 	s := stockOf(rand.New(rand.NewPCG(1, 2)), [2]int64{preview, 1500})
 	popular := KindOf(film).Popular()
 	for seq := range uint32(film >> 20) {
-		s.Bytes[CellOf(popular, 0, [16]byte{}, seq)] += 1 << 20
+		s.Bytes[CellOf(popular, 0, seq)] += 1 << 20
 	}
 	s.Budget += film * 3 / 4
 	r := Ration{}.Next(s, Spares)
@@ -102,6 +102,26 @@ func TestChanceMovesNoCopies(t *testing.T) {
 			if r.Next(s, Spares) != r {
 				t.Fatalf("seed %d: %v moved copies", seed, s.Reads)
 			}
+		}
+	}
+}
+
+// In a store that is read evenly, every upload passes the count for being popular sooner or later.
+func TestBecomingPopularMovesNoCopiesByItself(t *testing.T) {
+	const archive = 16_000_000
+	random, kind := rand.New(rand.NewPCG(1, 4)), KindOf(archive)
+	s := Stock{Bytes: map[Cell]int64{}, Reads: map[Kind]int64{kind: 800 * 11}, Budget: 600 * archive}
+	volumes := random.Perm(1 << 14)[:800]
+	for _, v := range volumes {
+		s.Bytes[CellOf(kind, uint16(v), 0)] += archive
+	}
+	r := Ration{}.Next(s, Spares)
+	for _, v := range volumes {
+		from, to := CellOf(kind, uint16(v), 0), CellOf(kind.Popular(), uint16(v), 15)
+		s.Bytes[from], s.Bytes[to] = s.Bytes[from]-archive, s.Bytes[to]+archive
+		s.Reads[kind], s.Reads[kind.Popular()] = s.Reads[kind]-11, s.Reads[kind.Popular()]+13
+		if r.Spares(from) != r.Spares(to) || r.Next(s, Spares) != r {
+			t.Fatalf("copies moved at %v", s.Reads)
 		}
 	}
 }

@@ -170,7 +170,7 @@ func (s *store) backUp(own bool) {
 func (s *store) addSpares(setting float64) (bytes float64) {
 	preview, pack := placement.KindOf(previewSize), placement.KindOf(packSize)
 	cell := func(kind placement.Kind, v int) placement.Cell {
-		return placement.CellOf(kind, uint16(v), [16]byte{}, 0)
+		return placement.CellOf(kind, uint16(v), 0)
 	}
 	stock := placement.Stock{Bytes: map[placement.Cell]int64{}, Budget: int64(setting * stored)}
 	for v, ranking := range s.rankings {

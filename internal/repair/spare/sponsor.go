@@ -70,7 +70,7 @@ func newSponsor(cfg Config, b *bustle) *sponsor {
 			s.update(func() {
 				s.nudged = true
 				for _, in := range s.surveys {
-					if in.popular {
+					if in.has(func(k placement.Kind) bool { return k == k.Popular() }) {
 						wake.Signal(s.hurry)
 					}
 				}
@@ -297,7 +297,7 @@ func (s *sponsor) offer(ctx context.Context) (done bool) {
 		}
 		if hosts := s.hosts(at.volume); slices.Index(hosts, s.Endpoint.Self()) == 0 && slices.Index(hosts, at.host) >= placement.Copies {
 			o := offers[at.host]
-			if o.Volumes = append(o.Volumes, at.volume); surveys[at.volume] != nil && surveys[at.volume].popular {
+			if o.Volumes = append(o.Volumes, at.volume); surveys[at.volume] != nil && surveys[at.volume].has(ration.Favours) {
 				o.Popular = append(o.Popular, at.volume)
 			}
 			offers[at.host] = o
@@ -357,7 +357,8 @@ func (s *sponsor) serveList(_ context.Context, from identity.Key, request listRe
 	reply.Differ = sums.Differ(&request.Sums)
 	for _, info := range held {
 		if reply.Differ.Has(info.ID) {
-			reply.Entries = append(reply.Entries, entry{info.ID, info.Generation, uint32(info.Size), in.kindOf(info.ID.Upload, info.Size)})
+			kind := in.kindOf(info.ID.Upload, info.Size)
+			reply.Entries = append(reply.Entries, entry{info.ID, info.Generation, uint32(info.Size), kind, ration.Favours(kind)})
 		}
 	}
 	for r := transfer.Ranges - 1; len(reply.Entries) > maxEntries; r-- { // whole ranges, or the caller would drop the rest

@@ -13,7 +13,6 @@ type survey struct {
 	large   map[block.UploadID]placement.Kind // the uploads of several blocks
 	newest  int64                             // when its last block was stored, in Unix nanoseconds
 	blocks  int
-	popular bool    // it has a much-read upload
 	deleted deleted // it leaves these out
 }
 
@@ -29,7 +28,7 @@ func newSurvey(held []store.Info, popular func(block.UploadID) bool) *survey {
 		if info.ID.Seq > 0 {
 			kind := placement.KindOf(int64(info.ID.Seq)*block.MaxSize + int64(info.Size))
 			if popular(info.ID.Upload) {
-				kind, s.popular = kind.Popular(), true
+				kind = kind.Popular()
 			}
 			s.large[info.ID.Upload] = max(s.large[info.ID.Upload], kind)
 		}
@@ -52,7 +51,17 @@ func (s *survey) kindOf(upload block.UploadID, size int) placement.Kind {
 }
 
 func (s *survey) cellOf(info store.Info) placement.Cell {
-	return placement.CellOf(s.kindOf(info.ID.Upload, info.Size), uint16(info.Volume), info.ID.Upload, info.ID.Seq)
+	return placement.CellOf(s.kindOf(info.ID.Upload, info.Size), uint16(info.Volume), info.ID.Seq)
+}
+
+// has reports whether the volume has an upload of a kind that matches.
+func (s *survey) has(match func(placement.Kind) bool) bool {
+	for cell := range s.cells {
+		if match(placement.Kind(cell / placement.Lots)) {
+			return true
+		}
+	}
+	return false
 }
 
 // grants reports whether the spare host at a level should have a block. One that came after the survey has not

@@ -48,11 +48,12 @@ type entry struct {
 	Generation uint64         `cbor:"2,keyasint,omitempty"`
 	Size       uint32         `cbor:"3,keyasint,omitempty"`
 	Kind       placement.Kind `cbor:"4,keyasint,omitempty"`
+	Popular    bool           `cbor:"5,keyasint,omitempty"` // the ration favours it for its reads
 }
 
 // order is negative for a popular upload, and otherwise grows with its size.
 func (e entry) order() int {
-	if e.Kind == e.Kind.Popular() {
+	if e.Popular {
 		return -1
 	}
 	return int(e.Kind)
