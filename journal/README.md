@@ -56,6 +56,9 @@ the plan from which the work began, which is not in the repository. Start with [
 - [The simulator is checked by breaking the index](index-simulator.md)
 - [Standbys are chosen by rank, awake or not](index-standbys.md)
 - [bbolt, with readers held back until the fsync](index-store.md)
+- [Parking at night, against late risers declining seats](index-nights.md)
+- [Seven seats, bursts of lids, and empty partitions](index-seven-seats.md)
+- [Earlier figures of the index and of hosting](index-earlier-figures.md)
 - [Hosts learn of a closed lid by gossip, not by heartbeats](presence-gossip.md)
 - [How many seats a read asks](versions-ask-every-seat.md)
 - [Deleting a bucket atomically](versions-bucket-deletion.md)
@@ -99,6 +102,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [What members can make the roster carry](roster-bounds.md)
 - [What real systemd, Wine and Arm found](hosting-real-systems.md)
 - [Handing everything over before a lid closes](hosting-hand-over.md)
+- [Keeping laptops awake, and NetworkManager](hosting-staying-awake.md)
 - [What real processes showed of S3, the roster and status](hosting-on-real-processes.md)
 - [Gossip by digests](roster-gossip.md)
 - [A stolen device keeps the member's key](member-key-theft.md)

@@ -28,4 +28,4 @@ it said 13 where 6 were missing (`TestUploadCarriesOnWhenAHolderSleeps`). Only c
 | The same since its first block | 5 minutes | 48 s | 57 s | 39 s |
 
 I expected the idle time to be the whole cause. But the slowest host sets the estimate, and in the first seconds some host has had very little, while the sum of the rates was
-right at once (13 MB/s, later 13 to 15). So a host now gives no rate for its first 8 s. [Figures](../docs/figures/hosting.md#the-estimate-of-repair-in-keyroute-status) has the result.
+right at once (13 MB/s, later 13 to 15). So a host now gives no rate for its first 8 s. [Figures](index-earlier-figures.md#the-estimate-of-repair-in-keyroute-status) has the result.

@@ -53,3 +53,21 @@ A log before the tree would let thousands of writes share the branch pages, for 
 The first seat reached 68 MB in the fill of 200,000, where `2ce99cc` reached 77. Both its heap and its mapping spike. Mapping 1 GiB from the start, so that bbolt
 never stops to remap, gave 72 MB. A seat that falls far behind the rest holds a 16 KiB stack for each waiting write. Refusing those past 256 made a burst of 600 from
 one gateway fail, as its budget for repeats ran out, so I dropped that.
+
+## Rot, and format 2
+
+Five flipped bits could keep a host from starting, as bbolt has no checksums and follows every pointer that it finds. A failed last fsync left memory and file apart.
+
+| Option | Verdict |
+|---|---|
+| Set a damaged file aside, and start empty | As before. But rot in several hosts then empties them together, and it misses rot that bbolt does not trip over. |
+| Another store, with checksums | Not built. It would bring back the memtable and the replay. |
+| A checksum in each value, and a reader of pages that trusts nothing | Kept (`a0320b8`). It writes a new file from all that is whole, and only partitions whose digest then differs are copied again. Format 1 is upgraded by the same routine. |
+
+That checked pages only at the start. The system reads a page again whenever it has dropped it, so a bit in a page's count could still hide entries while the host ran, and one in a pointer could send
+bbolt round in circles. A test that flips bits in pages' layouts got a wrong answer within its first few tries.
+
+Each page is now checked before bbolt reads it (`797db77`). Pages need no checksum for that: bbolt writes keys and values end to end, so a wrong count, position or length leaves a gap, and a page must begin with the key that its parent
+gives. A lookup went from 3.4 to 9.3 µs on a busy machine. A commit checks each page once. A false alarm would have every host mend its file, so another test splits and merges pages at random.
+
+What is left: a flipped pointer that lands on an older copy of the same page, or on part of the same table, is found only by the daily scrub.

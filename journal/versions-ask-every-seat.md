@@ -16,3 +16,11 @@ So a read asks all seven. The record is most of a reply, so only the nearest thr
 feeding an overload: a host sends at most 64 KiB a second of records for which it is not the lead, and a gateway whose answers take over 500 ms begins with a bare majority.
 
 Not tried: opening direct paths to a bucket's seats, which should help the symmetric gateways.
+
+## Under overload
+
+At 6,000 requests a second on machines that were too few, `7aeadd9` made 9.0 million calls for 720,000 requests, called seats silent 1.24 million times, and never recovered. The bare majority held only until a
+round was late, which under load is most rounds. It then asked every seat, reported each as silent, searched for others, and sorted the seats ten times a second.
+
+Under load a late call is now replaced only from the budget for repeats, and silence is taken for lateness until the round's last seconds (`23de572`). In a test with five seats that answer 5 s late, 300 reads made 1,173 calls and no others, where they
+had made 1,500 and 14. The first version never searched under load, which would have left a gateway on a bad line refusing for good once its seats had moved.

@@ -32,7 +32,25 @@ kept, and the policy that deletes is written only after the verdict has been cho
 - **The catalog has an entry for each life.** With one entry, a late removal hid the next bucket of that name.
 - **A guest may propose only 32 times**, or it could keep the owner from settling the closing, and so from revoking it.
 
-The race above now lost nothing in 644 rounds, and no overwrite outlived its bucket in 20. A deletion takes about ten rounds. What is left: a guest who may only read gets 503 after a deletion that was cut off, until a writer comes.
+The race above now lost nothing in 644 rounds, and no overwrite outlived its bucket in 20. A deletion takes about ten rounds.
 
 The simulator and `TestBucketsAreMadeAndDeletedAtomically` check whole-bucket histories. The first checker let a failed write take effect anywhere within the span of the
 next one, and so accepted the very fault that it was for. The model now remembers when the latest acknowledged write began.
+
+## Guests who may only read
+
+Such a guest could not propose, and so got 503 after a deletion that was cut off, until a writer came.
+
+| Option | Verdict |
+|---|---|
+| Answer whatever is true under both outcomes | Not built. A live record may have been acknowledged before the closing, or may be about to be deleted, and no read can tell. |
+| Let readers propose freely | A lying reader could overturn a deletion, or delete a bucket that was kept. |
+| Readers propose only "keep", and learn "deleted" by asking whether a majority holds it with no higher promise | Built, in `e6f669b`. Unsound: promises end with their epoch, and a higher "keep" came back with a former seat. |
+| A promise names its outcome, and a seat promises a reader only the one that it holds | Kept. "Deleted" carries the owner's signature, and a verdict counts as chosen only in its own epoch. |
+
+The third made the same mistake as the fence: any record may spread at any time.
+
+## ListBuckets
+
+It gives 503 if any one of the member's buckets cannot be reached. Listing that one anyway could show a bucket that was deleted or never made, and leaving it out could make a sync tool think it gone.
+So it still refuses, and now names the bucket.

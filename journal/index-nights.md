@@ -1,0 +1,60 @@
+# Parking at night, against late risers declining seats
+
+**Problem.** Seats followed the last laptops awake, and then slept late with them. In `morning.json` at `a12b2de`, 27% of requests found no quorum with 80% awake again.
+Ten homes whose last two to bed slept late lost 30 to 100% of their buckets for the morning.
+
+No rule serves both ends of the night. The morning's laptops cannot tell whether the night's acknowledged a write, unless one of those is there. So the choice is what to give up.
+
+A model with guessed habits ruled out the small changes. Morning refusals with nobody awake all night were 67% as it was, and the same with seven or nine seats; 58% with
+never fewer than five; 38% if seats stop moving at half awake; and 63% if early risers are preferred, as the last awake still get the seats. Two designs were left, and both were built.
+
+| Design | How | Commit |
+|---|---|---|
+| Declining | Each host notes how many were up before it on seven mornings. If that is usually over 40%, it gives its seats away at night. | `b763012` |
+| **Parking** | The last seats sign an epoch that serves nothing and names the records' digest. Any one host with those records restarts it with a majority of 21 wardens. | `702a6e3` |
+
+Both rank up to 60 homes, so that seats can find the laptops that never sleep.
+
+## Weeks
+
+`go test ./lab/indexsim -run TownWeek -town SEEDS -partitions N -v -timeout 0` runs the real servers and clients on a virtual clock, 30 times as fast as life. Two days go unmeasured, and then
+seven. A quarter of laptops restart each night, and every partition is read and written every quarter of an hour. An hour is *lost* if the index refuses half a point more than three
+sleeping copies would. No run lost an acknowledged write.
+
+Parking is `6fdfa19`, which also has the floor of six seats that `b763012` lacks. 600 laptops: one seed of 32 partitions. 30 laptops: three seeds of 8.
+
+| Laptops | Habits | Refused with 80% awake: parking | declining | Of all requests: parking | declining | Hours lost: parking | declining |
+|---|---|---|---|---|---|---|---|
+| 600 | 5% never sleep | 0 | 0 | 0.1% | 0.0% | 0 | 0 |
+| 600 | all sleep, steady | 0.8% | 0 | 5.3% | 4.1% | 8 | 7 |
+| 600 | all sleep, unsteady | 0.8% | **37%** | 5.3% | 10.1% | 8 | 11 |
+| 30 | two never sleep | 0 | 0 | 1.2% | 0.4% | 0 | 0 |
+| 30 | all sleep, steady | 6.8% | 0 | 6.0% | 4.1% | 9 | 9 |
+| 30 | all sleep, unsteady | 14% | **40%** | 6.6% | 9.3% | 10 | 11 |
+
+Declining is a little better while habits are steady, and is 55 lines. It fails badly when they are not, and on a first night, when no host has a history. Nobody knows the true habits,
+so parking was kept. It did not retire trails or three-seat epochs, as had been hoped: a smaller cooperative still needs both.
+
+## Thirty laptops
+
+The 14% came from three mornings of 21, as a small town's partitions all fail together. So the next runs used 16 seeds of one partition, where the same code refused 4.4%. Traces showed two causes:
+
+- **It parked too late.** Only a loss that nobody could replace counted. Six seats went on with six homes awake, and three then closed within a second. Now any loss counts.
+- **It had too few carriers.** Only the four or five seats kept the records, and all slept late. Now every laptop that is awake takes a copy.
+
+Together (`3d3f1e3`) they gave 1.6%. That is 4 refusals against 11, so it is a small sample.
+
+## Colluders
+
+Deeper rankings let colluders who stay awake reach more partitions. Epochs of at least six seats (`513c3d2`) more than undo that for small groups. This is the share of partitions that they can take at night,
+by arithmetic on 220 homes of equal weight. Before, they needed two of the first 15 homes; now four of the first 60; in both cases more than the honest homes awake there.
+
+| Colluding homes | One laptop in twenty awake: before | now | None awake: before | now |
+|---|---|---|---|---|
+| 3 | 0.6% | 0 | 1.3% | 0 |
+| 4 | 1.2% | 0.03% | 2.4% | 0.5% |
+| 5 | 2.0% | 0.13% | 3.9% | 2.0% |
+| 7 | 3.9% | 0.7% | 7.5% | **9.0%** |
+| 10 | 7.7% | 3.1% | 14% | **28%** |
+
+So the odds did rise for seven or more colluders where no honest laptop stays awake. A floor of eight seats would lower them, but then a partition needs five laptops that never sleep, and not four. It was not built.
