@@ -13,6 +13,8 @@ Each test failed before its fix, unless the row says otherwise.
 | **A PUT was acknowledged in a deleted bucket.** If the seats moved between a reservation's two rounds, a closing kept the old epoch's version, so its floor lay below the new epoch's writes. | `TestAClosingOutranksTheWritesOfItsEpoch` | c762044: a policy or verdict needs a version of the epoch that promised it. |
 | **A bucket read as deleted, and later as kept.** A verdict counted as chosen if no seat had reserved a higher one. A new epoch forgets reservations, and former seats then handed the higher one in. | `TestAVerdictThatWasLearntIsNotReplacedByASleepers` | 255c550: a verdict of an earlier epoch is proposed again. |
 | **A deleted bucket came back after 30 generations**, if the deleting device had died just after its verdict. A verdict is a tombstone, and expired. | `TestAVerdictLastsAsLongAsItsClosing` | 36aee5e: it stays while its closing does. |
+| **DeleteBucket said BucketNotEmpty for a PUT that was refused.** It saw a record that had come too late for another device's deletion. Seed 1049 of the simulator found it, and the witness twice. | `TestAWriteThatWasRefusedDoesNotMakeABucketFull` | af632c7: it reads that object first, which waits for the verdict. |
+| **A listing showed a deleted object.** A gateway's copy of the records had missed the deletion and its expiry, and a failed write hid the absence. Seed 1024 found it. | `TestAFollowerDropsANameThatAReadFindsAbsent` | af632c7: a read that finds nothing removes the name. |
 | **A thief got the keys of a later era.** After two revocations, a planted policy claimed the era between them. `bucket access` rewrote it in that era, and so wrapped those keys to the accomplice. | `TestAPolicyThatClaimsAPastEraBringsOutNoneOfItsKeys` | 71264d1: the claim needs that era's signature. |
 | **A device that slept through a revocation wrote under the stolen key**, as a private bucket was renewed only by its next write. | `TestADeviceThatSleptThroughARevocationWritesNothingUnderTheStolenKey` | 71264d1: the revocation renews it. |
 | A snapshot could take in a record that was written after a change of keys, and seal it under the old key. | Found by reading | e2adaf5 |
@@ -23,8 +25,9 @@ Each test failed before its fix, unless the row says otherwise.
 
 Why the earlier tests missed them:
 
-- The three bucket faults need a deletion that is cut off or delayed, and then an epoch's end or a month. Reservations were designed to end with
+- The first three bucket faults need a deletion that is cut off or delayed, and then an epoch's end or a month. Reservations were designed to end with
   their epoch, and tombstones to expire. Each design was right alone.
+- Reading missed the two that the simulator found, each in one of 400 seeds. After their fix, seeds 1000 to 2599 of `TestSeeds` and 1000 to 1074 of `TestNights` passed.
 - The era tests planted a policy after one revocation, when the only earlier era is the thief's own.
 - The colluders' property test has one roster, which every laptop sees at once. Two of the three roster faults need nodes that know different things.
 
