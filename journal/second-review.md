@@ -71,3 +71,5 @@ Not examined: the mesh, the S3 front end, the read planner, juries and trails, a
 | `TestFewAwakeHomesHandAPartitionRound` runs two and three awake homes among 9, not 15 | It follows the product: 15 homes now park or refuse there, for the morning's sake. |
 | A third copy after the second holder sleeps | Three cases for one. The limit is 45 s, and was 30, because the product now waits 35 s. |
 | Two tests of a deletion that is taken back are gone | No deletion is taken back now. `TestAPausedDeletionLosesNoWrite` and the bucket histories cover the verdict. |
+| The witness demands parking only in a new, slower night (1017a20) | It had seen none in its faster one. That check only shows that parking was tried, and every promise is still judged in both. So after a fast evening, partitions may not have parked. |
+| The witness lets a reader's DELETE through an earlier release succeed | Version 0.1 answers so for an absent key. If such a deletion takes effect, it is still a lost write. |
