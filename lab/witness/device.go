@@ -113,7 +113,7 @@ func (d Device) holds(file string) bool {
 
 // files lists the blocks on the device's disk.
 func (d Device) files() []string {
-	files, _ := fs.Glob(os.DirFS(d.Dir), "blocks/??/*")
+	files, _ := fs.Glob(os.DirFS(d.Dir), "blocks/??/*-*")
 	return files
 }
 

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"net/http"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/lab/witness/record"
@@ -26,36 +25,39 @@ func (s *storm) fitDisk() {
 	s.awaitSeats(s.ctx, s.together(s.ctx)+seatsWithin)
 }
 
-// failingDisk fails one running host's disk, with no other fault. No request may fail, and its blocks must come to
-// be in three other homes while it stays so.
+// failingDisk fails one running host's disk, with no other fault. No request may fail. While the disk stays so, the
+// blocks that it had and the blocks written meanwhile must come to be in three other homes, unless they are garbage.
 func failingDisk(how Action) func(*storm) {
 	return func(s *storm) {
 		s.until(s.ctx, s.part(0.15))
-		var files []string
+		var had []string
 		for _, d := range s.victim {
 			if s.Devices[d].Dir != "" {
-				files = s.Devices[d].files()
+				had = s.Devices[d].files()
 			}
 		}
-		files = slices.Concat(gather(s.ctx, s.run, files)...)
-		files = s.among(files, func(homes int) bool { return homes >= 2 })
+		had = slices.Concat(gather(s.ctx, s.run, had)...)
 		from := s.now()
 		s.apply(how, s.victim)
 		s.until(s.ctx, s.to)
-		// A block that is in no other home has been collected.
-		for deadline := s.to + copiesWithin; len(files) > 0 && s.together(s.ctx) < deadline && pause(s.ctx, 2*time.Second); {
-			files = s.among(files, func(homes int) bool { return homes == 1 || homes == 2 })
+		s.tasks.Wait()
+		s.pending.Wait()
+		files := s.owed(had)
+		owed := len(files)
+		for deadline := s.to + copiesWithin; ; pause(s.ctx, 2*time.Second) {
+			if files = s.short(files); len(files) == 0 || s.together(s.ctx) > deadline || s.ctx.Err() != nil {
+				break
+			}
 		}
-		s.logf("%d of the blocks of %v lack a third copy after %.1f s", len(files), s.names(s.victim), (s.now() - from).Seconds())
-		for _, file := range files[:min(len(files), 4)] {
+		s.logf("%d of %d blocks lack a third copy, %.1f s after the disk of %v failed", len(files), owed, (s.now() - from).Seconds(), s.names(s.victim))
+		for _, file := range files[:min(len(files), shown)] {
 			if holders := s.holders(file); s.machine() == 0 {
-				s.find(fewCopies, fmt.Sprintf("%s of %v was not copied to a third home. It is on %v, and %s", file, s.names(s.victim), s.names(holders), s.describe(file)))
+				s.find(fewCopies, fmt.Sprintf("%s is only on %v, and the disk of %v has failed", file, s.names(holders), s.names(s.victim)))
 			}
 		}
 		if s.machine() == 0 {
 			s.checkReported()
 		}
-		s.pending.Wait()
 		if how == Stall {
 			s.apply(Unstall, s.victim)
 		} else {
@@ -66,19 +68,26 @@ func failingDisk(how Action) func(*storm) {
 	}
 }
 
-// describe says which of this machine's keys has a block in its current version.
-func (s *storm) describe(file string) string {
-	s.mu.Lock()
+// owed returns the blocks of current versions that are among those given, or whose key was written in this scene.
+func (s *storm) owed(had []string) []string {
+	deadline := s.together(s.ctx) + serviceWithin
 	keys := slices.Sorted(maps.Keys(s.written))
-	s.mu.Unlock()
-	var said atomic.Value
-	said.Store("no key that this machine wrote has it")
-	each(keys, 64, func(i int, key string) {
-		if files, _ := s.locate(s.ctx, s.local[i%len(s.local)], key); slices.Contains(files, file) {
-			said.Store("is part of " + key)
+	blocks := make([][]string, len(keys))
+	slices.Sort(had)
+	each(keys, min(64, 8*len(s.local)), func(i int, key string) {
+		var err error
+		for blocks[i], err = s.locate(s.ctx, s.local[i%len(s.local)], key); err != nil; blocks[i], err = s.locate(s.ctx, s.local[0], key) {
+			if s.now() > deadline || !pause(s.ctx, time.Second) {
+				s.find(noService, err.Error())
+				return
+			}
 		}
+		blocks[i] = slices.DeleteFunc(blocks[i], func(file string) bool {
+			_, was := slices.BinarySearch(had, file)
+			return !was && !s.written[key]
+		})
 	})
-	return said.Load().(string)
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(gather(s.ctx, s.run, slices.Concat(blocks...))...))))
 }
 
 // checkReported demands that a member's keyroute status names the victim's disk as not working.
@@ -121,8 +130,8 @@ func (s *storm) flakyDisk() {
 	s.note("flaky-disk", s.victim, s.from)
 }
 
-// among returns the blocks for which keep accepts the number of homes that have them, without the victim's copy.
-func (s *storm) among(files []string, keep func(homes int) bool) []string {
+// short returns those of the blocks that are in fewer than three homes, without the victim's copy.
+func (s *storm) short(files []string) []string {
 	inventory, own := s.inventory(), map[string][]int{}
 	for _, file := range files {
 		own[file] = slices.DeleteFunc(inventory[file], func(d int) bool { return slices.Contains(s.victim, d) })
@@ -133,7 +142,7 @@ func (s *storm) among(files []string, keep func(homes int) bool) []string {
 		for _, part := range held {
 			hosts = append(hosts, part[file]...)
 		}
-		return !keep(s.homesOf(hosts))
+		return s.homesOf(hosts) >= 3
 	})
 }
 
