@@ -81,6 +81,10 @@ the plan from which the work began, which is not in the repository. Start with [
 - [A backup on two volumes](spares-own-volumes.md)
 - [Parity against spare copies](spares-parity.md)
 - [Who decides which blocks get spare copies](spares-ration.md)
+- [Spare copies that follow reads, and only reads](spares-following-reads.md)
+- [Who answers for a third copy](repair-third-copy-duty.md)
+- [Repair: the first figures in full](repair-first-figures.md)
+- [Fewer calls under load](reader-fewer-calls.md)
 - [Sick disks](volumes-sick-disks.md)
 - [A small PUT](volumes-small-put.md)
 

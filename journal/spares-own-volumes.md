@@ -33,3 +33,15 @@ presence's word, a failed call, or 1.5 s.
 the member's total, so own and other volumes together can hold twice the quota. Among 24 hosts or fewer the allowance is off.
 
 Only buckets that are not shared use own volumes. A shared film or album needs many uplinks more than it needs to be whole.
+
+## Later runs
+
+The same drill, beside another on four cores, restored at 88 Mbit/s by day and whole at 58 Mbit/s with 30% asleep.
+
+With half asleep (`drill workloads/restore.json album`), rclone's defaults fetched 118 of 400 photos in 75 s, as each sleeping one held a slot for ten tries.
+With two tries and eight transfers, which `keyroute settings` now sets, it fetched all 393 readable ones in 64 s.
+
+## Left open
+
+Twice the quota: a host would have to ask the member's own volumes' hosts what they hold, and those sleep. Blocks passed off as repair: a host cannot tell one from the last copy of a real block,
+because receipts are not kept. Refusing either would risk a real copy, and both are bounded, so neither was built.
