@@ -170,7 +170,7 @@ func countAwake(self Self, homes []Home, refused int) Awake {
 	case !self.Mesh.Routed:
 		a.Answer = Answer{Trouble, "Unknown: this device cannot reach the cooperative. `keyroute doctor` says why."}
 	case !self.Admitted && self.Trouble != "":
-		a.Answer = Answer{Trouble, "Unknown: hosts do not answer this device."}
+		a.Answer = Answer{Trouble, "Unknown: this device is not admitted, so hosts do not answer it."}
 	case !self.Admitted:
 		a.Answer = Answer{Trouble, "Unknown: this device is not admitted, so hosts do not answer it. A newcomer waits until enough members have run `keyroute vouch`."}
 	case refused > a.LaptopsAwake:
