@@ -27,6 +27,10 @@ func (n *Node) openStatus() error {
 type hostStatus struct{ *host.Host }
 
 func (h hostStatus) Work() status.Work {
+	if fault := h.Store.Health().Fault(); fault != nil {
+		// The rest takes locks that a stalled disk may be holding, and the host would then pass for asleep.
+		return status.Work{DiskFault: status.FaultText(fault)}
+	}
 	p := h.Repair.Progress()
 	return status.Work{
 		Used: h.Store.Usage().Bytes, Spare: h.Spares.Usage().Bytes, ThirdCopies: int64(h.Repair.Owed()),
