@@ -76,10 +76,12 @@ func (m *machine) withMostLaptops() bool {
 // isRefused checks that a machine that is cut off from most laptops neither stores nor answers, not even "no such key".
 func (m *machine) isRefused(bucket, key string, content []byte) {
 	m.t.Helper()
-	if m.put(bucket, key, content) == nil {
+	stored := make(chan error)
+	go func() { stored <- m.put(bucket, key, content) }() // each refusal takes many seconds
+	_, err := m.s3().HeadObject(m.t.Context(), &s3.HeadObjectInput{Bucket: &bucket, Key: aws.String("note")})
+	if <-stored == nil {
 		m.t.Fatalf("%s stored %q without most laptops", m.name, key)
 	}
-	_, err := m.s3().HeadObject(m.t.Context(), &s3.HeadObjectInput{Bucket: &bucket, Key: aws.String("note")})
 	if answer, ok := errors.AsType[*smithyhttp.ResponseError](err); !ok || answer.HTTPStatusCode() != http.StatusServiceUnavailable {
 		m.t.Fatalf("%s answered a HEAD without most laptops: %v", m.name, err)
 	}
