@@ -165,7 +165,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	s.noteProtocols(r.Homes)
 	s.noteLastSeen(ctx, r.Homes, heard)
 	r.Awake, r.Repair = countAwake(r.Self, r.Homes, refused), sumRepair(heard)
-	r.Night = countNight(r.Awake.Laptops, heard)
+	r.Night = countNight(state.Hosts(), heard)
 	r.Repair.noteSick(r.Homes)
 	r.Repair.qualify(r.Awake)
 	r.Repair.note(r.Homes)

@@ -60,6 +60,22 @@ func Ideal(homes int) int {
 	return daySeats
 }
 
+// TirelessHomes is how many of a cooperative's homes need a laptop that never sleeps, for nearly all partitions to
+// serve all night. Each needs a majority of its smallest epoch among its ranked homes. Those are a random sample, so
+// they should have twice that on average.
+func TirelessHomes(homes int) int {
+	need, ranked := Scene{Homes: homes}.lastingMajority(), max(Depth(homes), 1)
+	return min((2*need*homes+ranked-1)/ranked, need+homes-Depth(homes))
+}
+
+// lastingMajority is a majority of the smallest epoch that seats which never sleep may be left with.
+func (s Scene) lastingMajority() int {
+	if s.Large() {
+		return daySeats/2 + 1
+	}
+	return Floor/2 + 1
+}
+
 // Scene is a cooperative as one host sees it.
 type Scene struct {
 	Homes, Laptops int
@@ -152,16 +168,13 @@ func (p Planner) Keep(planned []Seat, reports Reports) int {
 
 // lasts reports whether the seats that never sleep are a majority of the smallest epoch.
 func (p Planner) lasts(planned []Seat, reports Reports) bool {
-	tireless, smallest := 0, Floor
+	tireless := 0
 	for _, s := range planned {
 		if reports[s.Key].Tireless {
 			tireless++
 		}
 	}
-	if p.Large() {
-		smallest = daySeats
-	}
-	return tireless > smallest/2
+	return tireless >= p.lastingMajority()
 }
 
 // Enough reports whether the seats may follow the old epoch.
