@@ -37,6 +37,9 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Less traffic at rest, and three faults of the trees](mesh-at-rest.md)
 - [A first call in one round trip](mesh-first-calls.md)
 - [A relay paces what it passes on, and then needs few sprayed holes](mesh-relay-queue.md)
+- [256 ports for a symmetric home](mesh-ports.md)
+- [Where a node's CPU goes](mesh-wake-ups.md)
+- [The mesh's and the transport's figures at version 0.2](mesh-earlier-figures.md)
 
 ## Transport
 

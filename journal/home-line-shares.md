@@ -28,3 +28,15 @@ Four peers in a row cannot all be that.
 The runs after were longer, and an allowance for jitter was added since. The spread is not used to raise the estimate, as jitter and shapers that allow bursts both flatter it.
 
 Random loss needed no change: `lossy-lines` was 99.95% on time, and all of its 2.7 MB ranges.
+
+## Three seeds
+
+At 906ceda, on idle machines, with the audit and no violation:
+
+| Figure | Seeds 1, 2, 3 |
+|---|---|
+| `big-home`: residents' PUTs | 100% on time in each; p50 395, 385, 367 ms |
+| `big-home`: the worst home | 99.3, 99.4, 100% |
+| `host-backups`: small PUTs and 16 MB ones | 100% in each |
+| `host-backups`: third copy, p99 | 8.2, 4.2, 5.2 s |
+| `lossy-lines`: ranges of 2.7 MB | 100, 99.4, 98.1% |

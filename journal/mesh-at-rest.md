@@ -26,3 +26,23 @@ Members' devices also publish a new label within 3 minutes, not 6 s, while their
 
 One type had 259 methods. Two layers would have left the lower at 3,400 lines. So there are three parts over one shared table, and each lists the few calls that it makes upwards.
 The table is the price: its peers still hold every part's fields.
+
+## Measured again
+
+| Row | Seeds 1, 2, 3 |
+|---|---|
+| No roster, 300 nodes, 30% gone at once: the first second | 99.6, 99.2, 99.5% delivered, and then 100.0% in each of the next 39 |
+| A key flood behind NAT: the slowest of five honest strangers | 7.0 s, never, 7.0 s |
+| The same with 1,024 cells in each budget, in place of 256 | 5.5, 9.5, 9.1 s |
+
+A stranger that shares a cell with a flooding address is refused with it, at every hop. Counting each source in two of 256 cells only cut such refusals from 16% to 10%, so there are simply more cells.
+
+`at-rest --scale 0.4` at 906ceda had a host send 1,536 bytes a second, against 2,500 at a12b2de and a target of half. A third of all bytes were now the index's, and one burst of 20 s, which I did not trace, was a quarter. Its eight gateways sent 1,715 each, against 950,
+because they have become the hosts' doors: two thirds of it was relayed.
+
+## Two faults of elapsed time and of silence
+
+A write whose answer was lost as the lid closed could run twice after waking, when the server had forgotten it. The guard compared the time with the last timer's deadline, but the first timeout after waking may only wait on,
+which moved the deadline. It now counts from when the request left, by both clocks (358a385).
+
+One end-to-end run never heard of a laptop's sleep. The mesh reports no lost link in a node's first five seconds, which is the likely cause, though I did not reproduce it. Presence now checks every host that leaves a node's links.

@@ -35,3 +35,10 @@ The old order with full spraying is the best row, by about one run's noise. It l
 
 A symmetric node counts its peers and recent attempts against its part of 256. It learns how long its NAT keeps a port from peers that see a new one. The target is still missed where
 a home of five laptops holds about 300 for its peers alone. Relaying those would need more doors than there are. Fewer than 64 sockets would need over 2,000 entries in the other end's router for each hole.
+
+## A relay that believed in a fast line
+
+At `--scale 0.5`, seed 1 still lost 91,000 packets in modems and was 91.3% on time. A temporary log of each door's pacer showed estimates of 213 to 340 Mbit/s, left from the unshaped preload, one of them for over 20 s.
+Only the receipts of a device's own transfers lowered an estimate, and a door has few. So it paced nothing and stated a tenth of its load. A laptop that comes home from an office would do the same.
+Now a standing queue behind traffic that is under its allowance lowers the estimate too (6fcece7).
+At `--scale 0.35`, seed 2, one run each, packets lost in modems went from 13,171 to 549, and requests on time from 98.06% to 98.82%.
