@@ -42,7 +42,11 @@ The 14% came from three mornings of 21, as a small town's partitions all fail to
 - **It parked too late.** Only a loss that nobody could replace counted. Six seats went on with six homes awake, and three then closed within a second. Now any loss counts.
 - **It had too few carriers.** Only the four or five seats kept the records, and all slept late. Now every laptop that is awake takes a copy.
 
-Together (`3d3f1e3`) they gave 1.6%. That is 4 refusals against 11, so it is a small sample.
+Together (`3d3f1e3`) they gave 1.6%. That is 4 refusals against 11, so it is a small sample. Steady habits then gave 0.8%.
+
+With two that never sleep, these 16 towns lost three hours a day, where the first three had lost none. In one of them the two were in the same home, which cannot take a write alone.
+That showed that "one in twenty" is true only of some sizes: a partition needs two such homes among those it ranks, or four from 40 homes, where only half are ranked.
+`status` now asks by homes too (`a48f628`): 8 of 30, and 16 of 40 to 120. Those two are arithmetic, and were not simulated.
 
 ## Colluders
 

@@ -30,7 +30,7 @@ A small cooperative's partitions are nearly all empty, and their changes were sl
 | They get a queue of their own | Kept. |
 | From 40 homes all count as stocked | Wrong: 42 laptops have 170 seats each. Growing past 40 homes on four cores failed 3,123 requests. Now it takes 256 laptops. |
 | Changes that could wait take a third of each host's time | Not enough: fifty hosts still fill four cores. |
-| They are bounded at 16 a second over the whole cooperative | Kept. |
+| They are bounded at 16 a second over the whole cooperative | Kept. The same growth failed none of 23,870 requests. |
 | A night's epoch that has lost one of 13 may wait too | Dropped: 11% fewer changes, but 31% more probes. |
 
 The simulator was no judge of the first two, as it has no processor time: at 180 s both gave 0 or 1 of 2,048.
