@@ -24,6 +24,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [The witness: an independent check of the promises](witness.md)
 - [Figures of versions 0.1 and 0.2](earlier-figures.md)
 - [One protocol number, and silence between numbers](protocol-number.md)
+- [Half the manual, and one meaning for each name](manual-and-names.md)
 
 ## Mesh
 
