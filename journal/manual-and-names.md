@@ -11,7 +11,7 @@ verdicts on the page about closing a lid. The page on architecture said that the
 |---|---|---|
 | Figures of earlier code | Keep them, marked as old; delete them; move them | [Moved whole](earlier-figures.md). A marked figure still gets quoted, and later entries compare with them. |
 | Tables of options and metrics | Keep them in the manual; leave them to `--help` and `/metrics` | The second, but for options that change what a run measures. They could not then disagree with the program. |
-| Keeping lists true | Care; tests | Tests, in `e2e/manual_test.go`: links, test names, workloads, settings, this journal's index, and the layers against the real imports. 24 journal entries were not in the index. |
+| Keeping lists true | Care; tests | Tests, in `e2e/manual_test.go`: links, test names, workloads, settings, this journal's index, and the layers against the real imports. 23 journal entries were not in the index. |
 
 Four planted imports each failed the linter, and the three that cross layers also failed the test.
 
@@ -27,5 +27,5 @@ Four planted imports each failed the linter, and the three that cross layers als
 
 The last two clashes were made after the review that listed the first three, which is the reason for a glossary.
 
-**What went wrong.** Renaming *seal* by search also changed two comments in which it did mean encryption. No test reads comments; reading them found it.
+**What went wrong.** Renaming *seal* also changed two comments in which it did mean encryption. No test reads comments; reading them found it.
 **Left:** in the code, *verdict* also names the outcome of a bucket's deletion, and two private types are called `outlook`.
