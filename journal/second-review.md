@@ -27,7 +27,7 @@ Why the earlier tests missed them:
 
 - The first three bucket faults need a deletion that is cut off or delayed, and then an epoch's end or a month. Reservations were designed to end with
   their epoch, and tombstones to expire. Each design was right alone.
-- Reading missed the two that the simulator found, each in one of 400 seeds. After their fix, seeds 1000 to 2599 of `TestSeeds` and 1000 to 1074 of `TestNights` passed.
+- Reading missed the two that the simulator found, each in one of 400 seeds. After their fix, seeds 1000 to 2599 of `TestSeeds`, 1000 to 1074 of `TestNights` and 1000 to 1399 of `TestLiars` passed.
 - The era tests planted a policy after one revocation, when the only earlier era is the thief's own.
 - The colluders' property test has one roster, which every laptop sees at once. Two of the three roster faults need nodes that know different things.
 
@@ -73,3 +73,4 @@ Not examined: the mesh, the S3 front end, the read planner, juries and trails, a
 | Two tests of a deletion that is taken back are gone | No deletion is taken back now. `TestAPausedDeletionLosesNoWrite` and the bucket histories cover the verdict. |
 | The witness demands parking only in a new, slower night (1017a20) | It had seen none in its faster one. That check only shows that parking was tried, and every promise is still judged in both. So after a fast evening, partitions may not have parked. |
 | The witness lets a reader's DELETE through an earlier release succeed | Version 0.1 answers so for an absent key. If such a deletion takes effect, it is still a lost write. |
+| The witness's disk scenes excuse garbage from a third copy (fb4a76d) | Stricter on the whole: they now also cover live blocks that were in fewer than two other homes, and blocks written during the fault. |
