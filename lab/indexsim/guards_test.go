@@ -301,7 +301,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a seat reads the policy before it denies", "host/policy.go",
-		"if !errors.Is(err, refusal(wire.Denied)) {", "if true {",
+		"if !errors.Is(err, refusal(wire.Denied)) {", "if true || !errors.Is(err, refusal(wire.Denied)) {",
 		"TestSeatThatMissedAGrant",
 	},
 	{
