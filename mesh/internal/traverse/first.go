@@ -131,8 +131,8 @@ func (ps *Paths) Delay(to identity.Key) time.Duration {
 	relay, _ := ps.relayFor(p)
 	switch {
 	case !ps.Punchable(p) && relay != nil:
-		// A transfer that meets another at the relay waits for about half of it.
-		load := min(ps.statedLoad(relay), 0.8)
+		// A transfer that meets another at the relay waits for about half of it. A full relay's queue is about nine trips long.
+		load := min(ps.statedLoad(relay), 0.9)
 		return 2*trip + time.Duration(float64(trip)*load/(1-load))
 	case !ps.Punchable(p):
 		return 3 * trip
