@@ -102,6 +102,9 @@ func (s town) grow(ctx context.Context, n, most int) (int, error) {
 		newcomers.Go(func() error { return s.admit(ctx, i, (i-n)/2*founders) })
 	}
 	if err := newcomers.Wait(); err != nil {
+		for i := range n {
+			_ = s.logged(ctx, member(i), "members")
+		}
 		return n, err
 	}
 	for i := range n {
@@ -116,11 +119,19 @@ func (s town) grow(ctx context.Context, n, most int) (int, error) {
 		}
 	}
 	for i := range min(n, max(founders, next/2+1)) {
-		if _, err := s.Command(ctx, member(i), "", "settle"); err != nil {
+		if err := s.logged(ctx, member(i), "settle"); err != nil {
 			return n, err
 		}
 	}
 	return next, nil
+}
+
+// logged runs a command, and keeps what it printed with the nodes' logs.
+func (s town) logged(ctx context.Context, node, command string) error {
+	out, err := s.Command(ctx, node, "", command)
+	path := s.Log("commands")
+	earlier, _ := os.ReadFile(path)
+	return errors.Join(err, os.WriteFile(path, fmt.Appendf(earlier, "%s: keyroute %s\n%s\n", node, command, out), 0o600))
 }
 
 // admit follows docs/members.md for one newcomer with a laptop. The voters are the three members from first on.
