@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"keyroute.example/keyroute/lab/audit"
 	"keyroute.example/keyroute/lab/metrics"
@@ -160,9 +161,14 @@ func (w *watch) sample(at time.Duration) {
 	}
 	if fs, err := procfs.NewDefaultFS(); err == nil {
 		stat, _ := fs.Stat()
-		// The kernel times idleness exactly, but only samples the rest, and misses short bursts.
-		s.All = float64(len(stat.CPU)) * time.Since(w.began).Seconds()
-		s.Busy = s.All - stat.CPUTotal.Idle - stat.CPUTotal.Iowait
+		var allowed unix.CPUSet // a lab that is confined to some cores can be short of CPU on an idle machine
+		_ = unix.SchedGetaffinity(0, &allowed)
+		for core, times := range stat.CPU {
+			if span := time.Since(w.began).Seconds(); allowed.IsSet(int(core)) {
+				// The kernel times idleness exactly, but only samples the rest, and misses short bursts.
+				s.All, s.Busy = s.All+span, s.Busy+span-times.Idle-times.Iowait
+			}
+		}
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
