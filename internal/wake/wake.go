@@ -19,6 +19,9 @@ func After(ctx context.Context, d time.Duration) bool { return AfterOr(ctx, d, n
 
 // AfterOr is After, but also ends on a wake-up in early.
 func AfterOr(ctx context.Context, d time.Duration, early <-chan struct{}) bool {
+	if d <= 0 { // a timer that is already due seems to crash the race detector under synctest
+		return ctx.Err() == nil
+	}
 	timer := time.NewTimer(d)
 	defer timer.Stop()
 	select {
