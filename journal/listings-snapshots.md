@@ -65,5 +65,8 @@ A seat with over 150 calls a second whose answers queue now says so, and gateway
 A full-size run of 100 s without this change did not freeze either: 99.877% on time and 99.60% of LISTs, with the busiest seat at 27% of a core. Two misses in three had every copy asleep.
 A LIST took 253 / 707 there. Most need four round trips, one of them for a root page of a few hundred bytes, which the head could carry.
 
+An attempt to repeat the freeze with 94 processes on four cores collapsed for good at the first lids, and was at first blamed on the mesh. It did the same on lines of 4 and 10 Mbit/s,
+with the processes using exactly four cores, and not with a twentieth of the reads. So it showed only that nodes which are starved of CPU do not recover while the load lasts.
+
 **The seats remain the busiest laptops.** Every read needs four of one partition's seven seats. Asking only those, in turns, would leave 10% of a core, and slow every read.
 Only spreading a bucket over partitions would do more, and that was not built.

@@ -39,6 +39,17 @@ The third copy gained nothing where both holders were direct either (263 / 396 a
 With half the PUTs on the new rule, that run's small PUTs took 283 to 296 / 842 to 858. **The p99 misses its target of 700.** What remains is holders that stall or sleep during the
 transfer, commits that meet a change of seats, and objects of over 400 KB. The lids of that run closed three times as fast as the workload's.
 
+## Staying with one volume
+
+`write/recent.go` had [shown no gain of its own](volumes-small-put.md#first-contacts) between separate runs. So half of 30 gateways went without it in one run, among 120 idle laptops, each with a PUT every 10 s.
+
+| Median PUT, in two random halves of the PUTs | Both holders direct | One relayed |
+|---|---|---|
+| A new volume each time (151 PUTs) | 257, 267 | 376, 339 |
+| **Staying** (115) | 231, 220 | 305, 279 |
+
+It saves about 35 ms, and stays. The gateways in the two rows differ, and so do their lines.
+
 ## Real clients
 
 300 files of 20 KB, twice each, through a gateway behind NAT among 24 laptops. The old and the new lab ran side by side on four cores. New is main with none of the PUT changes above.
