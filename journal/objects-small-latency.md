@@ -36,8 +36,19 @@ The third copy gained nothing where both holders were direct either (263 / 396 a
 
 150 ms is less than passing a block on adds. Below it, a client that keeps a fixed number of PUTs going should therefore finish sooner with two copies, and above it the line carries each block once.
 
-With half the PUTs on the new rule, that run's small PUTs took 283 to 296 / 842 to 858. **The p99 misses its target of 700.** What remains is holders that stall or sleep during the
+With half the PUTs on the new rule, that run's small PUTs took 283 to 296 / 842 to 858. The tail is holders that stall or sleep during the
 transfer, commits that meet a change of seats, and objects of over 400 KB. The lids of that run closed three times as fast as the workload's.
+
+## At full size
+
+| `evening-peak`, one run each | A preview | A small PUT |
+|---|---|---|
+| `4b2991f`, 150 s | 188 / 471 | 289 / 863 |
+| `f63a64e`, 360 s, with all of the above | 148 / 451 | 286 to 297 / 674 to 707 |
+| Target | 150 / 400 | 300 / 700 |
+
+The second has others' changes too, and its lids close more slowly. **The preview's p99 misses.** At small scale its tail was gateways behind symmetric NATs (814 ms, against 468 behind port-restricted ones)
+and previews of over 200 KB. Knowing the location helps neither much.
 
 ## Staying with one volume
 
