@@ -42,6 +42,15 @@ A test that an expelled member's space returns waited four minutes in vain, in t
 one fell between the votes, and the laptops then wanted six seniors in a cooperative of five. Real people who vote a week apart would have met the same.
 Laptops now settle what the keepers of most homes have voted for. The blocks then went after 52 weeks, 161 s into the test.
 
+## A settlement that was undone
+
+The witness's growth from three homes to eleven stalled now and then, with a newcomer who could not vote. My first guess was that a late vote moved the head between two keepers'
+`settle`. Neither 24 runs on real processes nor 600 simulated ones showed that. The rosters of a stalled run did show the cause: all three keepers had signed, the settlement held, and
+they voted on the next newcomer before hearing so. The settlement that rode on those votes had the same parent and a lower hash, and replaced theirs.
+
+Preferring a settlement made by hand in a tie would change how stored rosters fold, and a second ride would still outgrow it. So for ten minutes a node casts its member's vote
+again on whatever has overtaken it, for the same motions and no others.
+
 ## Pasted text
 
 Saved again in the ways that editors and mail programs save text, invitations (24 variants), requests (23) and `config.json` (44) were all read rightly, or refused with the cause.

@@ -41,6 +41,6 @@ func init() {
 		if err := codec.Unmarshal(encoded, &statements); err != nil {
 			return false, err
 		}
-		return true, n.Roster.Add(statements...)
+		return true, n.Publish(statements)
 	})
 }

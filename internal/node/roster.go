@@ -12,11 +12,13 @@ import (
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/clerk"
 	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/wake"
 )
 
 const (
 	renewSpread, renewRetry = 100 * time.Millisecond, 5 * time.Minute
+	voteAgainFor            = 10 * time.Minute
 	spreadWait              = 10 * time.Second
 )
 
@@ -45,6 +47,33 @@ func (n *Node) RosterHasSpread(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, spreadWait)
 	defer cancel()
 	return n.gossip.Spread(ctx)
+}
+
+// Publish adds a member's statements to the roster. A vote to settle names the settlement before it, so another one
+// that is made at about the same time can void the vote. For a while the node therefore casts such a vote again.
+func (n *Node) Publish(statements []statement.Statement) error {
+	was := n.Roster.State()
+	if err := n.Roster.Add(statements...); err != nil {
+		return err
+	}
+	for _, s := range statements {
+		if m := s.Motion; m != nil && m.Kind == statement.Settle && !m.RidesOnVote() {
+			go n.voteAgain(was, m)
+		}
+	}
+	return nil
+}
+
+func (n *Node) voteAgain(was *ledger.State, signed *statement.Motion) {
+	ctx, cancel := context.WithTimeout(n.stopped, voteAgainFor)
+	defer cancel()
+	for wake.After(ctx, time.Second) {
+		if again := n.Roster.State().Again(n.Secret, was, signed); len(again) > 0 {
+			if err := n.Roster.Add(again...); err != nil {
+				n.Log.Warn("could not repeat this member's vote to settle", "error", err)
+			}
+		}
+	}
 }
 
 func (n *Node) runClerk(ctx context.Context) error {

@@ -247,3 +247,24 @@ func (s *State) CastFrom(member, device identity.Key) (motions []Standing) {
 	}
 	return motions
 }
+
+// Again is a member's vote for a settlement, which they cast in the state was, cast again after another settlement
+// has overtaken it. It names only what that one did, and what was final then. It is empty if there is no need.
+func (s *State) Again(device identity.Secret, was *State, signed *statement.Motion) []statement.Statement {
+	if s.settled.head == signed.Parent || s.InForce(signed.ID()) {
+		return nil
+	}
+	m := &statement.Motion{Kind: statement.Settle, Parent: s.settled.head}
+	for _, id := range s.open { // in order
+		if slices.Contains(signed.Drop, id) {
+			m.Drop = append(m.Drop, id)
+		} else if slices.Contains(signed.Keep, id) || s.carried[id] && was.settled.closed[id].final {
+			m.Keep = append(m.Keep, id)
+		}
+	}
+	statements, err := s.Cast(device, statement.For, m)
+	if err != nil || m.Listed() == 0 || s.Has(statements[1].ID()) {
+		return nil
+	}
+	return statements
+}

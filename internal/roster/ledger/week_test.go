@@ -391,3 +391,40 @@ func TestASmallCooperativeSettlesVotesThatCameWeeksApart(t *testing.T) {
 		t.Errorf("the expulsion has %+v", w.Open())
 	}
 }
+
+func TestAVoteToSettleThatWasOvertakenIsCastAgain(t *testing.T) {
+	w := newWorld(t, 7, 7)
+	w.admit("ann", trio)
+	bob := w.admit("bob", trio)
+	was, signed := w.State, w.settlement(nil, nil)
+	w.cast(statement.For, "m0", signed)
+	w.vote(&statement.Motion{Kind: statement.Settle, Keep: []roster.Hash{bob}}, "m3 m4 m5 m6")
+	w.cast(statement.For, "m1 m2 m3", w.settlement(nil, nil))
+	w.admit("cat", trio)
+	w.add(w.Again(secret("m0-pc"), was, signed)...)
+	if !w.SettledMember(key("ann")).Established || w.SettledMember(key("cat")).Established || w.Again(secret("m0-pc"), was, signed) != nil {
+		t.Errorf("open: %+v", w.Open())
+	}
+}
+
+// All three sign a settlement, and vote on the next motion before any has seen it hold. The settlement that rides
+// on those votes wins the tie.
+func TestASettlementThatLosesToALaterVoteIsMadeAgain(t *testing.T) {
+	w := newWorld(t, 3, 3)
+	w.admit("ann", trio)
+	was, signed := w.State, w.settlement(nil, nil)
+	w.cast(statement.For, trio, signed)
+	for i := 0; w.SettledMember(key("ann")).Established; i++ {
+		for _, voter := range strings.Fields(trio) {
+			statements, err := was.Cast(secret(voter+"-pc"), statement.For, w.admission(fmt.Sprint("next", i)))
+			must(t, err)
+			w.add(statements...)
+		}
+	}
+	for _, voter := range strings.Fields(trio) {
+		w.add(w.Again(secret(voter+"-pc"), was, signed)...)
+	}
+	if !w.SettledMember(key("ann")).Established {
+		t.Error("what all three settled is open for good")
+	}
+}
