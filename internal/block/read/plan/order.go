@@ -126,8 +126,6 @@ func (p *Planner) divide(r *Read, sources []*source, chunks serve.Chunks) (strip
 	least := p.LeastStripe
 	if r.large {
 		least *= 3
-	} else if p.loaded() { // stripes add calls and no capacity
-		least = p.PullChunks
 	}
 	for i := range stripes[1:] { // a sliver saves less than its call costs
 		if t, own := &stripes[i+1], &stripes[0]; t.chunks < least && own.has&chunks == chunks {

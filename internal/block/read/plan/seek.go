@@ -22,6 +22,9 @@ func (p *Planner) widen(r *Read) {
 		return
 	}
 	wanted := p.Width
+	if r.declined {
+		wanted += p.WiderBy
+	}
 	var unasked []*source
 	explored := r.widened
 	r.widened = true
