@@ -4,8 +4,8 @@ import "time"
 
 // Tuning is every value that steers reads.
 type Tuning struct {
-	// Width is how many sources a read keeps in view.
-	Width int
+	// Width is how many sources a read keeps in view, and WiderBy how many more once one has declined.
+	Width, WiderBy int
 	// BlindQueue is the longest queue that a pull joins at a source that has not stated its queue.
 	BlindQueue time.Duration
 	// Slack is how much longer than stated a queue may have grown, for each time that the source has declined.
@@ -58,7 +58,7 @@ type Tuning struct {
 
 // Default is the tuning that gateways run with.
 var Default = Tuning{
-	Width:           3,
+	Width: 3, WiderBy: 2,
 	BlindQueue:      80 * time.Millisecond,
 	Slack:           120 * time.Millisecond,
 	LeastStripe:     2,
