@@ -16,9 +16,20 @@ The simulated evening at scale 0.12 and 4.4 times the rate, with about 19,000 re
 | A second lender must be four times as useful, not twice | 86,000 | 202/582 | 98.9% | 34 MB |
 | Instead, no stripes for small reads under load | 80,000 | 201/626 | 97.3% | 37 MB |
 | Both, and no questions unless declined | 56,000 | 210/673 | 98.9% | 15 MB |
-| **And no wider search after a decline** (754eb8a) | 48,000 | 210/650 | 96.9% | 12 MB |
+| And no wider search after a decline (754eb8a) | 48,000 | 210/650 | 96.9% | 12 MB |
+| **Four times as useful, and no questions unless declined** (ab01edb) | 69,000 | 210/630 | 98.4% | 26 MB |
 
-This undoes two verdicts of [reader-mechanisms.md](reader-mechanisms.md), which weighed only time. It costs about 80 ms at p99 under load. At the usual rate a preview went from 98/282 to 98/291.
+I first kept the version with the fewest calls, and was wrong. Those runs had 20 s of warm-up. A test with 8 s then failed, and over repeated runs of it a preview's p99 was:
+
+| With cold caches | p99, ms |
+|---|---|
+| Before | 631-643 |
+| The fewest calls | 781-1,157 |
+| That, but waiting for other answers before joining a long queue (not committed) | 768-885 |
+| That, but with stripes after a decline and the wider search (not committed) | 682-898 |
+| **Stripes and the wider search back** | 666-771 |
+
+Stripes matter under load because smaller replies overtake larger ones.
 
 Two more changes have no figure, as only a collapse shows them:
 
@@ -27,6 +38,8 @@ Two more changes have no figure, as only a collapse shows them:
 
 ## What I did not gain
 
+- **6,000 requests a second.** With enough machines, the version with the fewest calls no longer collapsed (d4b14ed), but was 92.7% on time and 75.5% by bytes. The first 10 s were the worst, at 85%, and the last 40 s were 96 to 98%.
+  Hosts sent 397 MB/s and relays carried 124 MB/s. Large reads were 43% on time, and the worst gateway was behind a symmetric NAT.
 - **Hosts still send 0.6 bytes for each byte read.** Preferring lenders from a queue of 5 ms rather than 25 gave 0.59 against 0.63. About 45% of previews have no lender, and clips take two fifths of the caches.
 - **A 1 MiB range** takes 405 ms in simulation before the index's round trip. Only a tenth have a lender at the usual rate. It needs more copies, and on paper, by the count of misses, a clip's fourth copy is worth about as much as the previews' fifth, which it would replace.
 - **Relays** were 0.15 bytes for each byte at full size, and are the largest part of the distance to 1.32.

@@ -18,7 +18,7 @@ It took three steps, and each was found only by running the one before.
 |---|---|---|
 | A sponsor counted the bytes that it sent. Lenders served most of the film, so it looked unread. | Count each read that asks, whoever serves it. Small objects that have a lender do not count, as lenders keep them readable. | |
 | The ration ignored a factor of four, and discounted the rest by two. On paper the film then ranked just below the previews' first copy. | Take counts as they are. | The film won 1.5 copies within 4 s. But only 22 MB were fetched, and the score was unchanged. |
-| Copies go behind reads, and readers used the holders whenever their queues were short. | A holder that knows a lender states the wait behind its copies too. | Not yet run. |
+| Copies go behind reads, and readers used the holders whenever their queues were short. | A holder that knows a lender states the wait behind its copies too. | 99.84, 99.62 and 99.82% on three seeds, with worst 10 s of 99.2, 98.4 and 99.6% and no copy asleep (d4b14ed). |
 
 I considered sending such copies as live traffic. That would add up to a second for readers who have no lender, so I did not build it.
 
@@ -37,6 +37,14 @@ and being popular changes nothing until the ration favours its kind.
 Copies were sent behind all other traffic, but their calls and first contacts were not. When the tally woke, every sponsor reported and offered in the same
 second. Rounds are now spread over a minute, and a host rests in proportion to the reads that it sees. A fixed rate would have been too slow for the first 30 TB, or
 too fast for a peak. The price: at an evening's peak a host fetches about 70 KB a second, and a new object waits up to a minute longer for its copies.
+
+With that and the index's own changes, `evening-peak` ran its whole length at 99.97% (f63a64e).
+
+In `dark-nights` (d4b14ed) 187 MB were then dropped, against 1.1 GB. The lost home was repaired at 115 s. By day, during the repair, a preview's p99 was 269 ms, against 273 ms in the same nights with no home
+lost. The nights themselves cannot be compared: in both runs the index lost its quorum for seconds, and 3 to 4% of requests were missed.
+
+On nearly full disks (`drill workloads/nearly-full.json tight`), 781 MB of spare copies gave way and none of 196 writes failed. The lost home's 342 MB were in three homes 24 s after the verdict, as spare copies stood
+for most. Without spare copies 243 MB took 40 s. In both runs with spare copies, on four shared cores, some host still had copies pending when the lab stopped waiting, after 80 s and 300 s. I did not find which.
 
 ## A sick disk
 
