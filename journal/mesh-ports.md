@@ -29,7 +29,7 @@ under load, with no spraying at all. Under load, three quarters went to members'
 
 ## What is left
 
-The target is missed. At 906ceda the lab counted 217 to 370 in the small workloads, 708 where the home of 13 laptops was symmetric, and 1,207 and 1,915 at full size. Joining alone takes each laptop about 22 ports, and
+The target is missed. At 906ceda the lab counted 217 to 370 in the small workloads, 708 where the home of 13 laptops was symmetric, and 1,207 and 1,915 at full size. `evening-peak` went from 1,965 to 1,085 (7aeadd9, f63a64e). Joining alone takes each laptop about 22 ports, and
 a host's own calls to other hosts are not limited. The report does not name the home, but 13 laptops that each call 150 reachable nodes would hold that many.
 
 A port counts for three minutes until a pause shows less. In a small lab no peer pauses, so a lone device sprays three holes in three minutes where its NAT would allow six times as many.

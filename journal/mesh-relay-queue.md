@@ -42,3 +42,20 @@ At `--scale 0.5`, seed 1 still lost 91,000 packets in modems and was 91.3% on ti
 Only the receipts of a device's own transfers lowered an estimate, and a door has few. So it paced nothing and stated a tenth of its load. A laptop that comes home from an office would do the same.
 Now a standing queue behind traffic that is under its allowance lowers the estimate too (6fcece7).
 At `--scale 0.35`, seed 2, one run each, packets lost in modems went from 13,171 to 549, and requests on time from 98.06% to 98.82%.
+
+A path's delay also allowed for only half of a full relay's queue, so readers kept choosing sources behind it, and then hedged. It now allows for all of it (a833523).
+
+| `hard-nats --scale 0.5 --duration 40s`, on 8 idle cores | Seeds 1, 2, 3 |
+|---|---|
+| a12b2de | 89.6, 95.3, 88.8% |
+| 358a385, before the ports were counted | 95.1, 98.3, 96.3% |
+| 906ceda, with them | 91.3, 98.6, 98.9% |
+| d4b14ed, with the relay's estimate | 95.8, 99.7, 93.9% |
+| a208214, with the whole delay | 98.4, 98.5, 95.1% |
+
+The few doors are at their capacity here, so a run tips over or does not, and only the gain over a12b2de is beyond that noise.
+
+## What relays cost at full size
+
+`evening-peak` at f63a64e sent 1.49 uplink bytes for each object byte, against a target of 1.32. Live data was 1.23, of which relays passed on 0.16. Copies were 0.13, the index 0.06, control 0.03 and repair 0.03.
+The target needs nearly all relaying to go, and the limit on ports left only 41 sprayed holes in that run. At four times the rate (d4b14ed), relays dropped 1.3 million packets, and the worst gateway was a symmetric one.
