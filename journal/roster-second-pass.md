@@ -51,6 +51,9 @@ they voted on the next newcomer before hearing so. The settlement that rode on t
 Preferring a settlement made by hand in a tie would change how stored rosters fold, and a second ride would still outgrow it. So for ten minutes a node casts its member's vote
 again on whatever has overtaken it, for the same motions and no others.
 
+That exposed an older fault, in 4 of 13 runs. While a rival settlement is the last, a node drops the votes of members whom only the other had made final. It then took every peer
+that still had them for one that was behind, as their digest was one of its own past ones, and never pulled them again. It now assumes that only for 2 s after a change.
+
 ## Pasted text
 
 Saved again in the ways that editors and mail programs save text, invitations (24 variants), requests (23) and `config.json` (44) were all read rightly, or refused with the cause.

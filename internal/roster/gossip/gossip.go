@@ -71,7 +71,8 @@ type Service struct {
 	changes *rate.Limiter // each costs a fold and a write, and one restless member could cause any number
 	knocks  *rate.Limiter // each costs a few signature checks
 
-	outgrown *lru.Cache[roster.Hash, struct{}] // this node's latest digests; a peer with one of them has no news
+	outgrown  *lru.Cache[roster.Hash, struct{}] // this node's latest digests
+	changedAt atomic.Pointer[time.Time]
 
 	alone    atomic.Bool // no other home has answered since this laptop started or woke
 	self     self
@@ -99,7 +100,9 @@ func New(c Config) *Service {
 	c.Store.Confirm(time.Time{})
 	g.outgrown, _ = lru.New[roster.Hash, struct{}](pastDigests) // fails only for a size below one
 	g.outgrown.Add(c.Store.State().Digest(), struct{}{})
+	g.changedAt.Store(new(time.Now()))
 	c.Store.Watch(func(roster.View) {
+		g.changedAt.Store(new(time.Now()))
 		g.outgrown.Add(c.Store.State().Digest(), struct{}{})
 		wake.Signal(g.changed)
 		wake.Signal(g.unsaved)
@@ -310,8 +313,10 @@ func (g *Service) catchUp(ctx context.Context, heard news) time.Duration {
 		return 0
 	}
 	before := g.Store.State().Digest()
-	if g.outgrown.Contains(heard.digest) {
-		return 0 // it is behind, or another neighbour was quicker
+	// A peer with one of this node's past digests is behind, and soon catches up. If it stays there, it has statements
+	// that this node dropped while another settlement was the last, and now needs again.
+	if heard.digest == before || g.outgrown.Contains(heard.digest) && time.Since(*g.changedAt.Load()) < quietPeriod {
+		return 0
 	}
 	if err := g.pull(ctx, heard.peer); err != nil && ctx.Err() == nil {
 		g.Log.Debug("could not fetch the roster", "peer", heard.peer.Short(), "error", err)

@@ -434,3 +434,16 @@ func TestARevokedDeviceIsToldAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestStatementsThatANodeHasDroppedComeBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := emptyVillage(t, 9)
+		peer, _ := v.start("m0-pc", v.Charter, "m1-pc")
+		node, _ := v.start("m1-pc", v.Charter, "m0-pc")
+		v.net.Isolate(key("m1-pc"))
+		v.tell(peer, v.Votes(v.Admission("ann"), trio)...)
+		v.services[1].outgrown.Add(peer.State().Digest(), struct{}{}) // as if it had held the same, and dropped them
+		v.net.Rejoin(key("m1-pc"))
+		v.wantEverywhere(3*restInterval, "ann", node)
+	})
+}
