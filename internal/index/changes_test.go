@@ -39,6 +39,7 @@ func TestChangesTakeOneRound(t *testing.T) {
 }
 
 func TestChangesOfALargeBucket(t *testing.T) {
+	long(t)
 	play(t, indextest.Options{Homes: 3}, func(s scene) {
 		s.fill("k", 6500)
 		l := &listing{}

@@ -87,6 +87,7 @@ func TestAnOverloadCausesFewFurtherCalls(t *testing.T) {
 
 // A much-read bucket's answers can fill a seat's part of its home's line, and then hold up the change of seats.
 func TestReadersSpareASeatWhoseAnswersQueue(t *testing.T) {
+	long(t)
 	play(t, indextest.Options{Homes: 5, Delay: 20 * time.Millisecond}, func(s scene) {
 		const reads = 1000
 		calls := func(gap time.Duration) int {

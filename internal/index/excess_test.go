@@ -100,6 +100,7 @@ func TestALyingSeatCannotPassOnRecordsWithoutLimit(t *testing.T) {
 
 // The one host whose word is doubted is the only source, for records that were stored under a larger quota.
 func TestRecordsPastTheQuotaAreCopiedFromTheirOwnersLaptop(t *testing.T) {
+	long(t)
 	play(t, indextest.Options{Homes: 8}, func(s scene) {
 		seats := s.Seats()
 		keeper := s.Gateway(fmt.Sprint("home ", seats[0].Home))
@@ -124,6 +125,7 @@ func TestRecordsPastTheQuotaAreCopiedFromTheirOwnersLaptop(t *testing.T) {
 }
 
 func TestWritingToTheEmptiestSeatGainsLittle(t *testing.T) {
+	long(t)
 	play(t, indextest.Options{Homes: 6, AllPartitions: true}, func(s scene) {
 		s.Roster.SetQuota(1)
 		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Survey.Method }) // no standbys

@@ -12,6 +12,7 @@ import (
 )
 
 func TestTombstonesExpireAndWhatTheyDeletedStaysDeleted(t *testing.T) {
+	long(t)
 	play(t, indextest.Options{Homes: 7, Hints: true, Generation: generation}, func(s scene) {
 		s.put("kept", "1")
 		s.put("deleted", "1")
@@ -43,6 +44,7 @@ func TestTombstonesExpireAndWhatTheyDeletedStaysDeleted(t *testing.T) {
 }
 
 func TestAGuestsTombstonesStopOnlyTheGuest(t *testing.T) {
+	long(t)
 	play(t, indextest.Options{Homes: 3, Generation: generation}, func(s scene) {
 		s.Roster.SetQuota(1)
 		s.grant(s.friend(true))
@@ -66,6 +68,7 @@ func TestAGuestsTombstonesStopOnlyTheGuest(t *testing.T) {
 }
 
 func TestAForfeitedOwnersRecordsAreDropped(t *testing.T) {
+	long(t)
 	play(t, indextest.Options{Homes: 3, Generation: generation}, func(s scene) {
 		s.put("a", "1", upload.ID)
 		s.Expel("owner")

@@ -16,6 +16,7 @@ import (
 )
 
 func TestStreamOfWritesPutsOffOnlySmallCatchUpsAndNotForEver(t *testing.T) {
+	long(t)
 	play(t, indextest.Options{Homes: 5}, func(s scene) {
 		seats, round := s.Seats(), 0
 		stream := func(length time.Duration) {
@@ -55,6 +56,7 @@ func TestStreamOfWritesPutsOffOnlySmallCatchUpsAndNotForEver(t *testing.T) {
 
 // It counts the process's goroutines, so it does not run in parallel.
 func TestEmptyDiskLearnsItsEpochsAFewAtATime(t *testing.T) {
+	long(t)
 	synctest.Test(t, func(t *testing.T) {
 		c := indextest.New(t, indextest.Options{Homes: 3, Delay: delay, Commit: 100 * time.Millisecond, AllPartitions: true})
 		h := c.Hosts[0]

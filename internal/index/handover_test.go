@@ -34,6 +34,7 @@ func (s scene) handOver(h *indextest.Host, limit time.Duration) {
 }
 
 func TestALeaverOnlyHearsOfItsEmptyPartitions(t *testing.T) {
+	long(t)
 	play(t, indextest.Options{Homes: 7, AllPartitions: true, Hints: true}, func(s scene) {
 		s.put("a", "1")
 		leaver := s.crowd()

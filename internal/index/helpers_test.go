@@ -217,3 +217,11 @@ func (s scene) follow(gw *indextest.Gateway, l *listing) (passed int) {
 	}
 	return passed
 }
+
+// long marks a test that makes thousands of signatures, which the race detector slows tenfold.
+func long(t *testing.T) {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("it takes seconds")
+	}
+}

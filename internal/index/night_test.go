@@ -108,6 +108,7 @@ func TestInASmallerCooperativeEveryLaptopAwakeBecomesACarrier(t *testing.T) {
 }
 
 func TestALyingWardenNeitherEmptiesACarrierNorSeatsEmptyHosts(t *testing.T) {
+	long(t)
 	play(t, large, func(s scene) {
 		carriers, p := s.park(), s.Bucket.Partition()
 		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Check.Method }) // nothing is delivered

@@ -47,6 +47,7 @@ func bucketOf(owner identity.Key, partition uint16) index.Bucket {
 }
 
 func TestRecordQuotaStopsOneOwnerAndNotAnother(t *testing.T) {
+	long(t)
 	play(t, indextest.Options{Homes: 5}, func(s scene) {
 		s.Roster.SetQuota(1) // leaves the least, 16 MiB
 		s.fillQuota("a", false, 15)
@@ -73,6 +74,7 @@ func TestRecordQuotaStopsOneOwnerAndNotAnother(t *testing.T) {
 }
 
 func TestRecordQuotaSparesWriteBacksAndCatchUp(t *testing.T) {
+	long(t)
 	play(t, indextest.Options{Homes: 8}, func(s scene) {
 		for i := range 17 {
 			if err := s.putLarge(s.gw, s.Bucket, fmt.Sprint(i), false); err != nil {
@@ -95,6 +97,7 @@ func TestRecordQuotaSparesWriteBacksAndCatchUp(t *testing.T) {
 
 // Each upload that an overwrite drops leaves a note for two generations.
 func TestOverwritesCannotFillASeatWithNotes(t *testing.T) {
+	long(t)
 	play(t, indextest.Options{Homes: 3}, func(s scene) {
 		s.Roster.SetQuota(1)
 		uploads := make([][16]byte, 10000)
@@ -121,6 +124,7 @@ func TestOverwritesCannotFillASeatWithNotes(t *testing.T) {
 
 // A revocation adds a key for every other grantee.
 func TestAGuestCannotUseUpTheRoomForItsRevocation(t *testing.T) {
+	long(t)
 	play(t, indextest.Options{Homes: 5}, func(s scene) {
 		s.Roster.SetQuota(1)
 		s.grant(s.friend(true))

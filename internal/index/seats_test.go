@@ -95,6 +95,7 @@ func TestEveryoneRestarts(t *testing.T) {
 }
 
 func TestAllPartitionsStartAndRestart(t *testing.T) {
+	long(t)
 	play(t, indextest.Options{Homes: 3, AllPartitions: true, Commit: 10 * time.Millisecond}, func(s scene) {
 		serving := func() bool {
 			return !slices.ContainsFunc(s.Hosts, func(h *indextest.Host) bool {
@@ -170,6 +171,7 @@ func TestFullDiskGivesUpItsSeat(t *testing.T) {
 }
 
 func TestGrowthFromThreeHomesToFifty(t *testing.T) {
+	long(t)
 	play(t, indextest.Options{Homes: 3, Hints: true, Generation: time.Hour}, func(s scene) {
 		for i := range 47 {
 			s.Grow(1)
