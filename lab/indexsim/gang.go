@@ -32,7 +32,8 @@ func hatch(t *testing.T, writer *client) *plot {
 	var best []*indextest.Host
 	for {
 		best = nil
-		for _, key := range ranking.New(c.Roster).Of(p).Hosts[:seat.Founders] {
+		list := ranking.New(c.Roster).Of(p)
+		for _, key := range list.Hosts[:list.Ideal()] {
 			best = append(best, c.Host(key))
 		}
 		if slices.ContainsFunc(founders, func(h *indextest.Host) bool { return !slices.Contains(best, h) }) {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/lab/history"
 )
 
 const (
@@ -88,9 +89,12 @@ func Run(t *testing.T, seed uint64, twist Twist, log *slog.Logger) Stats {
 	for range storms {
 		weather.gateways = nil
 		var running sync.WaitGroup
-		for _, cl := range clients {
-			if liars { // a gateway that has heard nothing yet, and can reach only the liars, may believe them
+		if liars { // a gateway that has heard nothing yet, and can reach only the liars, may believe them
+			for _, cl := range clients {
 				_, _ = cl.get(t.Context(), 0)
+			}
+			for _, d := range buckets.devices {
+				buckets.send(d, time.Minute, history.BucketRequest{Verb: history.HeadBucket})
 			}
 		}
 		end := time.Now().Add(stormLength)
