@@ -40,6 +40,7 @@ Two more changes have no figure, as only a collapse shows them:
 
 - **6,000 requests a second.** With enough machines, the version with the fewest calls no longer collapsed (d4b14ed), but was 92.7% on time and 75.5% by bytes. The first 10 s were the worst, at 85%, and the last 40 s were 96 to 98%.
   Hosts sent 397 MB/s and relays carried 124 MB/s. Large reads were 43% on time, and the worst gateway was behind a symmetric NAT.
+- **4,500 a second** on the same version was 98.7% and 94.8% by bytes. The 2 GB film was 30% on time, mostly with every copy asleep: one copy of it takes its three holders five minutes of idle lines.
 - **Hosts still send 0.6 bytes for each byte read.** Preferring lenders from a queue of 5 ms rather than 25 gave 0.59 against 0.63. About 45% of previews have no lender, and clips take two fifths of the caches.
 - **A 1 MiB range** takes 405 ms in simulation before the index's round trip. Only a tenth have a lender at the usual rate. It needs more copies, and on paper, by the count of misses, a clip's fourth copy is worth about as much as the previews' fifth, which it would replace.
 - **Relays** were 0.15 bytes for each byte at full size, and are the largest part of the distance to 1.32.

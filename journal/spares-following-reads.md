@@ -44,7 +44,7 @@ In `dark-nights` (d4b14ed) 187 MB were then dropped, against 1.1 GB. The lost ho
 lost. The nights themselves cannot be compared: in both runs the index lost its quorum for seconds, and 3 to 4% of requests were missed.
 
 On nearly full disks (`drill workloads/nearly-full.json tight`), 781 MB of spare copies gave way and none of 196 writes failed. The lost home's 342 MB were in three homes 24 s after the verdict, as spare copies stood
-for most. Without spare copies 243 MB took 40 s. In both runs with spare copies, on four shared cores, some host still had copies pending when the lab stopped waiting, after 80 s and 300 s. I did not find which.
+for most. Without spare copies 243 MB took 40 s. That run shared four cores with another, and some host still had spare copies pending when the lab stopped waiting after 80 s. I did not find which.
 
 ## A sick disk
 
