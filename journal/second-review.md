@@ -74,4 +74,4 @@ Not examined: the mesh, the S3 front end, the read planner, juries and trails, a
 | The witness demands parking only in a new, slower night (1017a20) | It had seen none in its faster one. That check only shows that parking was tried, and every promise is still judged in both. So after a fast evening, partitions may not have parked. |
 | The witness lets a reader's DELETE through an earlier release succeed | Version 0.1 answers so for an absent key. If such a deletion takes effect, it is still a lost write. |
 | The witness's disk scenes excuse garbage from a third copy (fb4a76d) | Stricter on the whole: they now also cover live blocks that were in fewer than two other homes, and blocks written during the fault. |
-| `TestLiars` gives the devices that race for a bucket one answer before the faults (39f8c85) | Its other gateways always had that. So no seed covers a gateway that has heard nothing and reaches only lying founders, and such a one may believe them. |
+| `TestLiars` gives the devices that race for a bucket one answer before the faults (39f8c85) | Its other gateways always had that. So no seed covers a gateway that has heard nothing and reaches only lying founders, which the manual lists as a gap. Seed 5178 had failed once, with a run of false NoSuchBucket answers that fits that cause. It did not recur, so the cause is unproven. |
