@@ -186,7 +186,7 @@ func (s *State) Cast(device identity.Secret, stance statement.Stance, motions ..
 			ridden = append(ridden, b.Motion)
 		}
 	}
-	if stance == statement.For && len(ridden) > 0 && s.votesSettle() && s.settled.isSenior(d.Member) {
+	if stance == statement.For && len(ridden) > 0 && s.votesSettle() && s.settled.isSenior(d.Member) && !s.isSettling(d.Member) {
 		slices.SortFunc(ridden, roster.Hash.Compare)
 		settle := &statement.Motion{Kind: statement.Settle, Attempt: 1, Parent: s.settled.head, Keep: ridden}
 		statements = append(statements, statement.Statement{Motion: settle}, statement.NewBallot(s.cooperative, device, d.Member, statement.Ballot{Motion: settle.ID()}))
@@ -236,6 +236,15 @@ func (s *State) votesSettle() bool {
 	return need <= s.threshold
 }
 
+// isSettling reports whether a member has voted by hand for the next settlement. It may hold already on other nodes,
+// and one that rides on a later vote would be its rival.
+func (s *State) isSettling(member identity.Key) bool {
+	return slices.ContainsFunc(s.children[s.settled.head], func(id roster.Hash) bool {
+		m := s.motion(id)
+		return m.Week == nil && !m.RidesOnVote() && s.firmCount(s.settled, id, s.threshold).inPerson[member]
+	})
+}
+
 // CastFrom lists the open motions that have a member's vote only from one device.
 func (s *State) CastFrom(member, device identity.Key) (motions []Standing) {
 	for _, o := range s.Open() {
@@ -249,7 +258,7 @@ func (s *State) CastFrom(member, device identity.Key) (motions []Standing) {
 }
 
 // Again is a member's vote for a settlement, which they cast in the state was, cast again after another settlement
-// has overtaken it. It names only what that one did, and what was final then. It is empty if there is no need.
+// has overtaken it. It names only what that one did, and what was in force then. It is empty if there is no need.
 func (s *State) Again(device identity.Secret, was *State, signed *statement.Motion) []statement.Statement {
 	if s.settled.head == signed.Parent || s.InForce(signed.ID()) {
 		return nil
@@ -258,7 +267,7 @@ func (s *State) Again(device identity.Secret, was *State, signed *statement.Moti
 	for _, id := range s.open { // in order
 		if slices.Contains(signed.Drop, id) {
 			m.Drop = append(m.Drop, id)
-		} else if slices.Contains(signed.Keep, id) || s.carried[id] && was.settled.closed[id].final {
+		} else if slices.Contains(signed.Keep, id) || s.carried[id] && was.InForce(id) {
 			m.Keep = append(m.Keep, id)
 		}
 	}

@@ -250,7 +250,13 @@ func (s *Store) write(next *State, current bool) error {
 		}
 		s.saved = next
 	}
-	if current && s.file.Frames() > len(next.records)*5/4+slackFrames {
+	slack := len(next.records)/4 + slackFrames
+	if len(next.records) < slackFrames {
+		// Commands fold the file, and dropped statements can add up to a chain of settlements that no node follows.
+		// Such rivals arise in small cooperatives, where votes settle themselves, and their files are cheap to write.
+		slack = 1
+	}
+	if current && s.file.Frames() > len(next.records)+slack {
 		_ = s.rewrite(next) // the longer file does as well
 	}
 	return nil

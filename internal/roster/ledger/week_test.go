@@ -428,3 +428,12 @@ func TestASettlementThatLosesToALaterVoteIsMadeAgain(t *testing.T) {
 		t.Error("what all three settled is open for good")
 	}
 }
+
+func TestAVoteBringsNoRivalToItsVotersSettlement(t *testing.T) {
+	w := newWorld(t, 3, 3)
+	w.admit("ann", trio)
+	w.cast(statement.For, "m0", w.settlement(nil, nil))
+	if w.cast(statement.For, trio, w.admission("bob")); w.Round() > 0 {
+		t.Error("the vote settled itself")
+	}
+}
