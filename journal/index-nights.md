@@ -62,3 +62,29 @@ by arithmetic on 220 homes of equal weight. Before, they needed two of the first
 | 10 | 7.7% | 3.1% | 14% | **28%** |
 
 So the odds did rise for seven or more colluders where no honest laptop stays awake. A floor of eight seats would lower them, but then a partition needs five laptops that never sleep, and not four. It was not built.
+
+## On real processes
+
+| Run | Result |
+|---|---|
+| Ten homes whose last two sleep late, at `6fdfa19` | All 40 buckets answer with eight awake. |
+| One day of `whole-days` in 360 s, 42 laptops in 39 homes, at `a48f628` | 707 of 5,598 requests found no quorum. Two laptops stayed awake, which is too few for that size. Refusals ended by the time that nine in ten were up, and there was no violation. |
+| `morning.json` at full size, at `8257dc9`; not valid, as machines reached 98% of their processors | **Missed.** 2.5% found no quorum over the run, and about 5% with 80% awake again. The targets were 2% and 0.1%. |
+
+The morning's refusals began before any lid opened, with 10 to 15% awake, and only four partitions parked. There 3% of the awake laptops close each second. A typical refusal had 7 of 12 seats asleep,
+and in this workload the last to bed sleep to the end.
+
+`TownMorning` refuses nothing in 128 partitions. To find what it lacks, its dusk was run with worse conditions, once each but the fourth row, which ran twice:
+
+| Presence is late by | A fifth of messages are late by up to | Partitions stopped, of 48 |
+|---|---|---|
+| 1.5 s | nothing | 0 |
+| 4 s | nothing | 0 |
+| 1.5 s | 1.5 s | 0 |
+| 4 s | 1.5 s | 2 and 4 |
+| 4 s, and each lid cuts another host off for 5 s | 0.5 s | 8 |
+
+No change had hung in those that were traced. From a lid to the next epoch took about 10 s, in which a quarter of the awake go, and so seven of thirteen seats do in a few partitions of a hundred.
+That the real run failed in the same way is a guess, as it kept no debug logs. The simulated habits close lids far more slowly.
+
+Not tried: seats that ping each other late at night and so need no hint; and parking when lids close too fast, which would save the morning but refuse for a fifth of this run.

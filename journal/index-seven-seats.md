@@ -27,7 +27,7 @@ A small cooperative's partitions are nearly all empty, and their changes were sl
 |---|---|
 | Empty ones move three at a time | 40 real laptops on four cores, 70% closing in 90 s: 5 of 20 buckets could not be made. |
 | Those with two seats asleep count as stocked | 2 of 20. But a hand-over then left two seats with records behind, as they queued among the empty ones. |
-| They get a queue of their own | Kept. |
+| They get a queue of their own | Kept. With the same laptops closing in 180 s, all 20 were made. It was not run again at 90 s. |
 | From 40 homes all count as stocked | Wrong: 42 laptops have 170 seats each. Growing past 40 homes on four cores failed 3,123 requests. Now it takes 256 laptops. |
 | Changes that could wait take a third of each host's time | Not enough: fifty hosts still fill four cores. |
 | They are bounded at 16 a second over the whole cooperative | Kept. The same growth failed none of 23,870 requests. |
