@@ -1,6 +1,6 @@
 # What a second pass over the roster found
 
-Each fault below is now a test that failed first, except the second hand-over, which was found by reading.
+Most of these faults came from a second review, or from tests that failed first.
 
 ## A waking laptop
 
@@ -53,6 +53,10 @@ again on whatever has overtaken it, for the same motions and no others.
 
 That exposed an older fault, in 4 of 13 runs. While a rival settlement is the last, a node drops the votes of members whom only the other had made final. It then took every peer
 that still had them for one that was behind, as their digest was one of its own past ones, and never pulled them again. It now assumes that only for 2 s after a change.
+
+One run in 15 still stalled in the same way, and its rosters were not kept. So the next two changes rest on reasoning. A vote brings no settlement with it while its voter's own
+`settle` is pending. And a small roster's file holds no dropped statements, since commands fold the file and could find a chain in it that no running node followed.
+After that none of 24 runs stalled, which is too few to rule it out. The command was `keyroute-lab witness growth --homes 11 --hot 2 --rate 1 --length 1s`, three at a time on four cores.
 
 ## Pasted text
 
