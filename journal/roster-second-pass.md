@@ -56,7 +56,7 @@ that still had them for one that was behind, as their digest was one of its own 
 
 One run in 15 still stalled in the same way, and its rosters were not kept. So the next two changes rest on reasoning. A vote brings no settlement with it while its voter's own
 `settle` is pending. And a small roster's file holds no dropped statements, since commands fold the file and could find a chain in it that no running node followed.
-After that none of 24 runs stalled, which is too few to rule it out. The command was `keyroute-lab witness growth --homes 11 --hot 2 --rate 1 --length 1s`, three at a time on four cores.
+After that none of 29 runs stalled, which is too few to rule it out. The command was `keyroute-lab witness growth --homes 11 --hot 2 --rate 1 --length 1s`, three at a time on four cores.
 
 ## Pasted text
 
