@@ -45,3 +45,9 @@ With two tries and eight transfers, which `keyroute settings` now sets, it fetch
 
 Twice the quota: a host would have to ask the member's own volumes' hosts what they hold, and those sleep. Blocks passed off as repair: a host cannot tell one from the last copy of a real block,
 because receipts are not kept. Refusing either would risk a real copy, and both are bounded, so neither was built.
+
+## The drills stopped seeing repair
+
+`loss`, `return` and `second` failed with no bytes sent. A drill ran as one member, so its 500 large objects lay on 8 own volumes, and the home that it kills had 1% of the copies, all with spare ones.
+I first guessed that writers were passing over a busy home. Those drills now use shared buckets. `loss` then repaired 563 MB in 30 s, half of it from spare copies in place.
+It used 61% of the uplinks, so it still fails its aim of 70%. On own volumes, the fullest home's 702 MB took 107 s, and the busiest home sent 3.8 times the mean.

@@ -52,6 +52,9 @@ type drill struct {
 // faults. It fails if the cooperative falls short of what the drill expects.
 func Run(ctx context.Context, name string, w *workload.Workload, opts run.Options, out io.Writer) error {
 	opts.Adjust.NoFaults = true
+	// One member's large objects are on a handful of own volumes, which most homes have no part in. A home's loss
+	// needs shared buckets, which are spread over all of them.
+	opts.Members = slices.Contains([]string{"loss", "household", "return", "second"}, name)
 	l, ctx, err := run.Open(ctx, w, opts)
 	if err != nil {
 		return err
