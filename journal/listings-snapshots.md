@@ -37,6 +37,30 @@ Its first run showed one page of 612 KB: a fetch that fell a few names short was
 
 A million records with no snapshot, as an earlier release leaves them, cost one gateway 14 s and then 594 MB of uploads to seven seats, in 264 s.
 
+With real processes on one 8-core VM (`keyroute-lab run workloads/million-objects.json --no-audit`, at `906ceda`), a fresh gateway's first page took 185 ms, and later pages 44 ms at the median.
+Gateways' memory peaked at 36 MB at the median and 56 MB at most. The fill ran at 455 objects a second, against about 1,300 at a12b2de.
+It was bound by the seats' CPU, of which signatures took 24% and page checks 17%. Both have since been trimmed, and not measured again.
+
+### A host at 485 MB
+
+In that run the largest host peaked at 485 MB and the median at 58, where a12b2de stayed at 55. During the fill two of the five seats stood at 95 MB, and the others at 52.
+The lab samples memory only from the warm-up on, so the 485 MB came during the LISTs.
+
+The first guess was a read that kept bbolt's pages mapped. It was wrong. In a store of 300,000 records, lookups, the scrub and ordinary writes mapped at most 16 MB, the program included.
+The fault was in large commits. A seat that misses snapshots gathers a mark for every write, without limit. When it took a newer snapshot, as a LIST prompts it to, it deleted all its marks in one commit.
+A commit maps about 64 KiB for each page that it changes, and could give none up.
+
+| One store with 300,000 marks, peak MB | Mapped before | After | Heap before | After |
+|---|---|---|---|---|
+| Dropping the snapshot | 235 | 14 | 62 | 20 |
+| Changing 2,048 scattered marks | 107 | 14 | 29 | 32 |
+| Changing 20,000 | 262 | 26 | 73 | 74 |
+
+The heap was about 20 MB at rest. Now a snapshot is forgotten at once, and its marks go 4,096 to a commit before the next snapshot is taken.
+Marks that must change together still do, and another goroutine gives up the pages of any commit that large while it runs.
+
+The run took 37 minutes to fill and was not repeated, so this cause fits its figures but is not proved. One limit remains: a snapshot handed over with tens of thousands of marks takes tens of MB of heap for one commit.
+
 ## What went wrong
 
 | Seen | Cause | Change |

@@ -265,6 +265,23 @@ func TestASnapshotThatFellBehindCatchesUp(t *testing.T) {
 	})
 }
 
+func TestASeatThatMissedManySnapshotsTakesTheLatest(t *testing.T) {
+	skipIfShort(t)
+	inAlbum(t, 3, func(a *album) {
+		a.fill(a.owner, bucket, 200)
+		a.settle()
+		a.tap(func(call rpc.Call) bool {
+			return call.Method.ID != wire.Snapshot.ID && (call.Method.ID != wire.Publish.ID || call.To != a.Hosts[0].Key)
+		})
+		a.fill(a.owner, bucket, 2*snapshot.MaxChanges+100) // more than one commit drops
+		a.settle()
+		a.tap(nil)
+		time.Sleep(6 * time.Minute)
+		a.tap(func(call rpc.Call) bool { return call.Method.ID != wire.Since.ID || call.To != a.Hosts[1].Key })
+		a.cheap()
+	})
+}
+
 func TestLostPacksAreMadeAgain(t *testing.T) {
 	inAlbum(t, 3, func(a *album) {
 		a.fill(a.owner, bucket, 300)

@@ -203,8 +203,9 @@ func (k *Server) sweep() {
 		switch {
 		case err != nil:
 		case useless:
-			k.drop(id, s.Rank)
-			_ = os.RemoveAll(k.packs.dirOf(bucket)) // the next sweep tries again
+			if k.drop(id, s.Rank) == nil {
+				_ = os.RemoveAll(k.packs.dirOf(bucket)) // the next sweep tries again
+			}
 		default:
 			k.packs.sweep(bucket, s.Packs)
 		}

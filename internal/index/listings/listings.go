@@ -86,23 +86,26 @@ func (k *Server) Since(tx *store.Tx, id record.BucketID, q wire.SinceRequest) wi
 		reply.Changes = nil
 	}
 	if !reply.More && s.After(id, reply.Changes) != reply.Sum { // the marks are damaged
-		k.Tasks.Go(func(context.Context) { k.drop(id, s.Rank) })
+		k.Tasks.Go(func(context.Context) { _ = k.drop(id, s.Rank) }) // the next listing tries again
 		return wire.SinceReply{Sum: reply.Sum, More: true}
 	}
 	return reply
 }
 
 // drop forgets a snapshot, unless it has been replaced, and looks for another at the other seats.
-func (k *Server) drop(id record.BucketID, rank snapshot.Rank) {
-	err := k.Store.Update(id.Partition(), func(tx *store.Tx) error {
-		if tx.Snapshot(id).Rank == rank {
-			tx.DropSnapshot(id)
+func (k *Server) drop(id record.BucketID, rank snapshot.Rank) error {
+	for done := false; !done; {
+		err := k.Store.Update(id.Partition(), func(tx *store.Tx) error {
+			s := tx.Snapshot(id)
+			done = s.Signed != nil && s.Rank != rank || tx.DropSnapshot(id)
+			return nil
+		})
+		if err != nil {
+			return err
 		}
-		return nil
-	})
-	if err == nil {
-		k.heads.add(id.Partition())
 	}
+	k.heads.add(id.Partition())
+	return nil
 }
 
 // asSeat runs read if this host is one of the bucket's seats, and the device has the access.
@@ -196,16 +199,24 @@ func (k *Server) take(bucket record.Bucket, offer wire.Marked) (taken bool, err 
 		return false, err
 	}
 	var old snapshot.Snapshot
+	var dropping bool
 	err = k.Store.Update(id.Partition(), func(tx *store.Tx) error {
 		old = tx.Snapshot(id)
 		outranks := s.Rank.Compare(old.Rank) > 0 || !k.byWriter(tx, bucket, old)
 		taken = s.Rank == old.Rank || outranks && k.byWriter(tx, bucket, s) && k.room(tx, bucket) > 0 && tx.SetSnapshot(bucket, s, offer.Marks)
+		dropping = tx.Dropping(id)
 		return nil
 	})
-	if err != nil || !taken {
+	if err != nil || !taken && !dropping {
 		return false, err
 	}
 	k.packs.retire(bucket, old.Packs, s.Packs)
+	if dropping {
+		if err := k.drop(id, old.Rank); err != nil {
+			return false, err
+		}
+		return k.take(bucket, offer)
+	}
 	if len(k.packs.lacking(bucket, s.Packs)) > 0 {
 		k.missing.add(id.Partition())
 	}

@@ -3,6 +3,7 @@ package store
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 	"unsafe"
 
 	bolt "go.etcd.io/bbolt"
@@ -17,6 +18,8 @@ const (
 	maxMapped = 4 << 20
 	// maxCommitMapped is the same for a commit, which cannot be interrupted to give any up.
 	maxCommitMapped = 8 << 20
+	// watchEvery is how often the mapping is measured from outside a commit that is far larger.
+	watchEvery = time.Millisecond
 	// faultSize is what Linux maps when one page is read.
 	faultSize = 64 << 10
 	// measureEvery is after how many lookups the mapping is measured. They have added about 1 MiB at most.
@@ -59,8 +62,29 @@ func commitMaps(tx *bolt.Tx) int64 {
 	return stats.GetNodeCount() * faultSize
 }
 
-// makeRoom comes before a commit.
-func (m *mapping) makeRoom(tx *bolt.Tx) { m.limit(tx, maxCommitMapped-commitMaps(tx)) }
+// commit makes room for what the commit will map. An update that cannot be split may need more room than there
+// is, so its pages are given up while it goes on.
+func (m *mapping) commit(tx *bolt.Tx) error {
+	needs := commitMaps(tx)
+	if m.limit(tx, maxCommitMapped-needs); needs > 2*maxCommitMapped {
+		done := make(chan struct{})
+		defer close(done)
+		go m.watch(tx.DB(), done)
+	}
+	return tx.Commit()
+}
+
+// watch uses short transactions of its own, as the commit may have to move the mapping.
+func (m *mapping) watch(db *bolt.DB, done <-chan struct{}) {
+	for {
+		select {
+		case <-done:
+			return
+		case <-time.After(watchEvery):
+			_ = db.View(func(tx *bolt.Tx) error { m.limit(tx, maxMapped); return nil }) // it fails once the file is closed
+		}
+	}
+}
 
 // limit gives the pages up if too many are mapped. The mapping cannot move while a transaction is open.
 func (m *mapping) limit(tx *bolt.Tx, most int64) {

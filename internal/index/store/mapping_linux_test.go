@@ -89,3 +89,28 @@ func TestPagesThatWereReadDoNotStayMapped(t *testing.T) {
 		return nil
 	})
 }
+
+// A snapshot's marks must change in one commit, however many pages they lie on.
+func TestAnUpdateThatCannotBeSplitGivesUpItsPages(t *testing.T) {
+	dir, kb := t.TempDir(), 0
+	s := open(t, Config{Dir: dir})
+	defer s.Close()
+	stock(s)
+	s.Update(1, func(tx *Tx) error {
+		for i := 0; i < records; i += 20 {
+			tx.Replace(record.Item{Key: nth(i).Key})
+		}
+		tx.tx.OnCommit(func() { // the commit lasts until this returns
+			for range 1000 {
+				if kb = residentKB(t, filepath.Join(dir, FileName)); kb<<10 <= maxCommitMapped {
+					return
+				}
+				time.Sleep(10 * time.Millisecond)
+			}
+		})
+		return nil
+	})
+	if kb == 0 || kb<<10 > maxCommitMapped {
+		t.Errorf("%d kB stay mapped", kb)
+	}
+}

@@ -17,8 +17,12 @@ var (
 	marksTable     = []byte("marks1")     // bucket, name -> snapshot.Change
 )
 
-// maxReplaced covers the writes of a few round trips, at the most that a seat can take.
-const maxReplaced = 2048
+const (
+	// maxReplaced covers the writes of a few round trips, at the most that a seat can take.
+	maxReplaced = 2048
+	// dropBatch is how many marks one commit drops. It covers those of any snapshot that listings can still use.
+	dropBatch = 2 * snapshot.MaxChanges
+)
 
 type storedSnapshot struct {
 	Bucket record.Bucket `cbor:"1,keyasint"`
@@ -122,21 +126,34 @@ func (t *Tx) Changes(bucket record.BucketID, most int) (changes []snapshot.Chang
 	return changes, false
 }
 
-// DropSnapshot forgets the bucket's snapshot.
-func (t *Tx) DropSnapshot(bucket record.BucketID) {
+// DropSnapshot forgets the bucket's snapshot at once, and reports whether all its marks have gone too. One that has
+// fallen behind may have a mark for every record, and those take many commits. Meanwhile they mean nothing.
+func (t *Tx) DropSnapshot(bucket record.BucketID) (done bool) {
 	var names [][]byte
+	done = true
 	for name := range t.scan(marksTable, t.key(bucket[:]), nil) {
+		if done = len(names) < dropBatch; !done {
+			break
+		}
 		names = append(names, bytes.Clone(name))
 	}
 	for _, name := range names {
+		t.touch(1)
 		t.set(marksTable, t.key(bucket[:], name), nil)
 	}
 	t.set(snapshotsTable, t.key(bucket[:]), nil)
+	return done
+}
+
+// Dropping reports whether DropSnapshot has left marks behind.
+func (t *Tx) Dropping(bucket record.BucketID) bool {
+	_, marked := t.Changes(bucket, 0)
+	return marked && t.get(snapshotsTable, t.key(bucket[:])) == nil
 }
 
 // SetSnapshot makes s the bucket's snapshot, if it can find the marks that lead from the records to the digest of s.
 // The given marks are a hint. They may be what s adds to the present snapshot, or all that had changed since s a
-// moment ago. A wrong hint changes nothing.
+// moment ago. A wrong hint changes nothing. A right one fails too if it leaves the bucket Dropping.
 func (t *Tx) SetSnapshot(bucket record.Bucket, s snapshot.Snapshot, hint []snapshot.Mark) bool {
 	id, marks := bucket.ID(), map[record.Name]snapshot.Mark{}
 	for _, mark := range hint {
@@ -145,7 +162,9 @@ func (t *Tx) SetSnapshot(bucket record.Bucket, s snapshot.Snapshot, hint []snaps
 	switch present := t.Snapshot(id); {
 	case present.Signed != nil && t.extended(id, present.Sum, marks) == s.Sum:
 	case t.completeFromNothing(id, s.Sum, marks) || t.completeFromLatest(id, s.Sum, marks):
-		t.DropSnapshot(id)
+		if !t.DropSnapshot(id) {
+			return false
+		}
 	default:
 		return false
 	}

@@ -355,7 +355,7 @@ func (s *Store) commit(group []update) ([]error, error) {
 		s.committing = true
 		s.mu.Unlock()
 		start := time.Now()
-		if err = guard(func() error { must(mapped(tx).FreeList()); s.mapping.makeRoom(tx); return tx.Commit() }); time.Since(start) > slowCommit {
+		if err = guard(func() error { must(mapped(tx).FreeList()); return s.mapping.commit(tx) }); time.Since(start) > slowCommit {
 			s.rested = time.Now().Add(min(restShare*time.Since(start), longestRest))
 		}
 		if err == nil && s.config.AfterCommit != nil {

@@ -133,8 +133,8 @@ func (t *Tx) DropSome() {
 		}
 	}
 	for i, key := range keys {
-		if i == 0 || key.Bucket != keys[i-1].Bucket {
-			t.DropSnapshot(key.Bucket)
+		if (i == 0 || key.Bucket != keys[i-1].Bucket) && !t.DropSnapshot(key.Bucket) {
+			break
 		}
 		if t.Replace(record.Item{Key: key}); t.Full() {
 			break
