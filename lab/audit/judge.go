@@ -273,8 +273,8 @@ func (j *judge) checkPreloaded() {
 			j.LateSpares += len(added)
 			if i := slices.IndexFunc(added, func(c placed) bool { return !c.Spare || moved }); i >= 0 {
 				c := added[i]
-				j.violate(NeedlessRepair, "%s: %s took a new copy of block %s at %.1f s, though no holder was lost",
-					j.Plan.Path(key), j.name(c.device), b.ID, c.Stored.Sub(j.Start).Seconds())
+				j.violate(NeedlessRepair, "%s: %s took a new copy of block %s at %.1f s, though no holder was lost (a spare: %t; copies dropped: %d)",
+					j.Plan.Path(key), j.name(c.device), b.ID, c.Stored.Sub(j.Start).Seconds(), c.Spare, len(dropped))
 				break
 			}
 		}

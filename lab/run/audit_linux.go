@@ -70,21 +70,22 @@ func (l *Lab) settle(ctx context.Context, records []load.Record, o audit.Options
 }
 
 func (l *Lab) awaitThreeCopies(ctx context.Context, preloaded []load.Record) (audit.Evidence, error) {
-	short, until, nextNote := 0, time.Now().Add(cmp.Or(l.opts.Settle, preloadTimeout)), time.Now()
+	short, standIns, until, nextNote := 0, 0, time.Now().Add(cmp.Or(l.opts.Settle, preloadTimeout)), time.Now()
 	own, gap, err := l.settle(ctx, preloaded, audit.Options{}, until, func(all audit.Evidence) bool {
-		if short = audit.Short(l.Plan, all); short == 0 || time.Now().After(nextNote) {
-			l.Logf("%d blocks lack three copies", short)
+		short, standIns = audit.Short(l.Plan, all), audit.StandIns(all) // one handed on later would look like needless repair
+		if short+standIns == 0 || time.Now().After(nextNote) {
+			l.Logf("%d blocks lack three copies, and stand-ins hold %d", short, standIns)
 			nextNote = time.Now().Add(10 * time.Second)
 		}
-		return short == 0 && audit.StandIns(all) == 0 // one handed on later would look like needless repair
+		return short+standIns == 0
 	})
 	switch {
 	case err != nil:
 		return own, err
 	case gap != nil:
 		return own, gap
-	case short > 0:
-		l.gaps = append(l.gaps, fmt.Sprintf("%d preloaded blocks lacked three copies at the start", short))
+	case short+standIns > 0:
+		l.gaps = append(l.gaps, fmt.Sprintf("at the start, %d preloaded blocks lacked three copies and stand-ins held %d", short, standIns))
 		l.Logf("%s", l.gaps[len(l.gaps)-1])
 	}
 	return own, nil
