@@ -26,3 +26,9 @@ sweeps by itself, in batches. Copies leave out spent records that the receiver l
 digests, and the host then sweeps again.
 
 A name that is written after its tombstone has gone starts counting afresh. It still outranks any old copy, as the epoch leads the counter.
+
+That hand-back can go on for ever. Hosts looked for spent records every 5 s, whatever the length of a generation. With generations of 1 s and seats that had started over a second apart, each seat change
+brought back what one seat had dropped, before the others had their turn. An expelled member's space then never returned. The first guess was that the weeks had stopped settling, but the debug log showed
+the record count rising and falling every five epochs. Hosts now look at least eight times in a generation, which changes nothing at the default of a day. With a dozen or so copies of
+`TestAnExpelledMembersSpaceReturns` on 8 busy cores, the space stayed in 9 of the 12 runs that got that far before, and in none of 7 after. The other runs (2 and 5) stopped at the first 5 MB write, which
+outlasted its generations under that load and was rightly refused.

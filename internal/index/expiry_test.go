@@ -79,3 +79,22 @@ func TestAForfeitedOwnersRecordsAreDropped(t *testing.T) {
 		s.garbage(true)
 	})
 }
+
+// Each new generation brings back what only some seats have dropped, so all must drop it within one.
+func TestSeatsThatStartedApartDropRecordsWithinOneGeneration(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Generation: time.Second}, func(s scene) {
+		for _, h := range s.Seats() {
+			h.Kill()
+			h.Start()
+			time.Sleep(1700 * time.Millisecond)
+		}
+		s.age(seat.TombstoneGenerations + 1)
+		s.put("a", "1", upload.ID)
+		s.Expel("owner")
+		s.age(3)
+		s.garbage(false)
+		s.Roster.Forfeit(s.Bucket.Owner)
+		s.age(10)
+		s.garbage(true)
+	})
+}

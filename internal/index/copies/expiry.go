@@ -16,8 +16,9 @@ import (
 )
 
 const (
-	// sweepEvery is how soon a host notices a new generation.
-	sweepEvery = 5 * time.Second
+	// A host notices a new generation within sweepEvery, and within a sweepShare of its length. The next one brings
+	// back the records that only some seats have dropped, so all must have had their turn by then.
+	sweepEvery, sweepShare = 5 * time.Second, 8
 	// sweepBatch is how many records one transaction looks at.
 	sweepBatch = 1024
 )
@@ -67,7 +68,7 @@ func (pl *puller) skips(j *judge, item record.Item) bool {
 }
 
 func (s *Copier) keepSweeping(ctx context.Context) {
-	for wake.After(ctx, sweepEvery) {
+	for wake.After(ctx, min(sweepEvery, s.Generation/sweepShare)) {
 		for _, p := range s.Store.Partitions(func(state *seat.State) bool { return state.Config.Forgets(0) }) {
 			st := s.Store.Status(p)
 			if st.Sum.Count == 0 || !s.maySweep(st.State, st.Sum) || s.swept[p].Swap(st.Config.Generation) == st.Config.Generation {
