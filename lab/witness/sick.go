@@ -100,7 +100,7 @@ func (s *storm) checkReported() {
 			}
 		}
 	}
-	_, err := s.Devices[s.local[0]].Control(s.ctx, http.MethodGet, "/v1/status", &status)
+	_, err := s.Devices[s.local[0]].Control(s.ctx, http.MethodGet, "/v1/status?data=none", &status) // the sample of objects may take 40 s
 	for _, home := range status.Homes {
 		for _, laptop := range home.Laptops {
 			if laptop.Fault != "" && slices.Contains(s.names(s.victim), laptop.Name) {
