@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"sync"
 	"testing"
 
 	"keyroute.example/keyroute/internal/block"
@@ -19,12 +20,13 @@ import (
 type ages struct {
 	*objecttest.Hosts
 	t     *testing.T
+	mu    sync.Mutex // for all maps of eras and names, which gateways read in the background
 	eras  map[string]int
 	names map[identity.Key]string
 }
 
 func newAges(t *testing.T) *ages {
-	return &ages{objecttest.NewHosts(), t, map[string]int{}, map[identity.Key]string{}}
+	return &ages{Hosts: objecttest.NewHosts(), t: t, eras: map[string]int{}, names: map[identity.Key]string{}}
 }
 
 func eraSecret(name string, era int) identity.Secret {
@@ -43,6 +45,8 @@ type keyring struct {
 }
 
 func (k keyring) Of(member identity.Key) (int, identity.Key) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	if era := k.roster[k.names[member]]; era > 0 {
 		return era, eraSecret(k.names[member], era).Key()
 	}
@@ -50,14 +54,22 @@ func (k keyring) Of(member identity.Key) (int, identity.Key) {
 }
 
 func (k keyring) Secret(era int) (identity.Secret, error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
 	if era > k.roster[k.name] || k.limit >= 0 && era > k.limit {
 		return identity.Secret{}, errors.New("lacking")
 	}
 	return eraSecret(k.name, era), nil
 }
 
+func (a *ages) change(f func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	f()
+}
+
 func (a *ages) gateway(k keyring) *object.Gateway {
-	a.names[rostertest.Key(k.name)] = k.name
+	a.change(func() { a.names[rostertest.Key(k.name)] = k.name })
 	return a.GatewayWithEras(rostertest.Secret(k.name), k)
 }
 
@@ -66,7 +78,7 @@ func (a *ages) device(name string) *object.Gateway { return a.gateway(keyring{a,
 // revoke begins a member's next era, and returns the device that was stolen, which hears nothing more.
 func (a *ages) revoke(name string) *object.Gateway {
 	thief := a.gateway(keyring{a, name, maps.Clone(a.eras), -1})
-	a.eras[name]++
+	a.change(func() { a.eras[name]++ })
 	return thief
 }
 
@@ -232,7 +244,7 @@ func TestEveryAcknowledgedWriteStaysReadableThroughAnyEras(t *testing.T) {
 			case 1:
 				a.confirm(ann)
 			case 2:
-				maps.Copy(late, a.eras)
+				a.change(func() { maps.Copy(late, a.eras) })
 			case 3:
 				want(t, ann.Unshare(ctx, bucket, rostertest.Key("bob")), nil)
 			case 4:
