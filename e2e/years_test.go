@@ -430,7 +430,10 @@ func TestAnExpelledMembersSpaceReturns(t *testing.T) {
 	v := townWith(t, 5, 3, `{"settle": "200ms", "generation": "1s", "collect_grace": "1s", "reconcile": "2s"}`)
 	pest, photo := v.people[4], coop.Random("photo", 100_000)
 	v.people[3].store("photos", "beach", photo)
-	pest.store("films", "long", coop.Random("long", 5_000_000))
+	pest.store("films", "title", []byte("A long film"))
+	film := coop.Random("long", 5_000_000) // a PUT that outlasts these short generations is rightly refused
+	coop.Eventually(t, time.Minute, func() error { return pest.put("films", "long", film) })
+	pest.holds("films", "long", film)
 	holding := func(least, most int64) func() error {
 		return func() error {
 			for _, laptop := range v.laptops {
