@@ -25,6 +25,8 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Figures of versions 0.1 and 0.2](earlier-figures.md)
 - [One protocol number, and silence between numbers](protocol-number.md)
 - [Half the manual, and one meaning for each name](manual-and-names.md)
+- [Old against new, on one machine](old-against-new-one-machine.md)
+- [The witness meets bucket races, sick disks, nights and upgrades](witness-second-round.md)
 
 ## Mesh
 
