@@ -88,3 +88,31 @@ No change had hung in those that were traced. From a lid to the next epoch took 
 That the real run failed in the same way is a guess, as it kept no debug logs. The simulated habits close lids far more slowly.
 
 Not tried: seats that ping each other late at night and so need no hint; and parking when lids close too fast, which would save the morning but refuse for a fifth of this run.
+
+## Growth to 50 homes on a starved machine: not fixed
+
+`lab/witness/check.sh BIN OUT 11 SEED` promises no failed request. At `b456417` it failed three runs of five, with 540, 1,114 and 6,536 refusals, around 45 to 50 homes.
+The guess was that changes which could wait crowd out requests on busy processors. Two ways to put them off were tried on `58be45c`. Neither was kept.
+
+- **Rest.** After a change of an empty partition, a host waits 40 times as long as it took. Seats that only missed a ping are replaced at that pace too.
+- **Gates.** A healthy epoch takes no new seat until the roster has stood for 10 s, and is not frozen if its probe took over 0.5 s. Looks at empty partitions take a hundredth of a host's time.
+
+Each run had four cores. Four ran at once, beside other tests, with their hosts' files on one disk or in memory. The runs on the disk were stopped early, so their counts, from the gateways' logs, cannot be compared.
+
+| Build | Hosts' files | Seeds | Failed requests | Slowest request |
+|---|---|---|---|---|
+| Unchanged | disk | 202 | 20,862 in 8 minutes, and no recovery | |
+| Rest | disk | 100, 101, 202 | 1,197, 879 and 1,028 in 3.6 minutes | |
+| Gates | disk | 100, 101, 202 | 1,690, 1,198 and 163 in 3 minutes | |
+| Unchanged | memory | 100, 202 | **none** | 3.0 and 2.5 s |
+| Gates | memory | 100, 202 | **none** | 2.9 and 1.7 s |
+
+So the disk is a likelier trigger than the processors. During the failing runs some task waited for it 88% of the time (`/proc/pressure/io`). Its load in the first three failures is unknown, and two passes do not clear a build that passed two of five before.
+
+- In five of the seven failing runs, the first refusal was a write that found seats "being moved": a partition with records was frozen, and its change dragged. A probe writes nothing, so it cannot show a slow disk, while freezing and voting each wait for a commit.
+- **The overload can feed itself.** The unchanged build still refused about 75 requests a second four minutes after the last home joined. It had begun epochs for seats that seemed silent or asleep, though no lid closed, and hearings (`jury.Jury.Hear`) took 24% of the sampled hosts' processor time.
+- Rest made waiting dear. Every waiting partition is assessed again whenever its turn might have come, and `keepSeats` took 22% of the processor time in one sample, against 10% unchanged.
+
+Not tried: putting off a healthy epoch's change while its seats' commits are slow, and bounding the hearings that a host holds at once.
+
+The full-size `night` scene also missed: after 90% of lids closed and reopened within about 100 s, seats agreed in 68 s (limit 60) and service took 125 s (limit 120). Nothing was tried for that.
