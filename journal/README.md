@@ -27,6 +27,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Half the manual, and one meaning for each name](manual-and-names.md)
 - [Old against new, on one machine](old-against-new-one-machine.md)
 - [The witness meets bucket races, sick disks, nights and upgrades](witness-second-round.md)
+- [Old against new at full size, and the bottleneck step by step](old-against-new-full-size.md)
 
 ## Mesh
 
