@@ -32,7 +32,7 @@ had ended in silence. The report did not say whether the copy was a spare, so th
 The same seed with the default wait had no stand-in left at the start, and no violation. Why handing on took over 100 s on idle lines is not known.
 
 **What got worse.** A shared album's LIST takes 175 ms where it took 113, as pages are fetched and no longer held. A host uses a third more CPU and 9 MB more.
-Uplink bytes are level, since spare copies (0.06 in the evening) use what the caches saved. Cold's film is late on every seed, where old was late on one:
+Uplink bytes are about level; 0.03 to 0.06 of the new figure is repair and spare copies. Cold's film is late on every seed, where old was late on one:
 as it becomes popular, its spare copy and its viewers share three uplinks. A run has only one film, so luck is large.
 
 ## The bottleneck, step by step
