@@ -47,6 +47,7 @@ as it becomes popular, its spare copy and its viewers share three uplinks. A run
 | d4b14ed | 4,500/s for 120 s, 19 VMs | 98.7%, 94.8% | The first 30 s are the worst, while connections and keepers are cold | 99.48% and 97.4% over the whole evening at 4481bca |
 | 7aeadd9 | big-album, 150 s | 95.4% | One change of the album's seats froze it for 20 s. It was never reproduced. | Gateways ask a backlogged seat last. 99.88% in 100 s before that, and 99.95% and 99.96% after. |
 | 00e1b29, 8257dc9 | morning, 5 and 9 VMs | Collapsed; 2.5% no quorum. Both invalid. | Changes that lag at dusk leave partitions with sleeping seats | Cheaper hearings. 0.012% at b456417 on 11 VMs, but the machines may be the whole difference. |
+| e703790 | whole-days, 11 VMs | 86.6%; 11% find no quorum, nearly all at night | Most refusals are of epochs whose seats have gone to sleep. Bedtime takes about a minute here, so seats probably cannot follow; the simulator, at the true pace, loses no hour. | **Not solved.** Both mornings are at 100%. |
 | a208214 | 4,000 gateways, 35 VMs | 99.93%; hosts 10.4% and 84 MB, against 8.4% and 61 MB | Not profiled. Each gateway is now a member, so the roster is far larger. | **Not solved** |
 
 **The lesson** is that the new design spends CPU and calls to save round trips. A real host has a core to itself and uses 2% of it. In the lab a hundred share eight, and
