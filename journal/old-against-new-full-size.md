@@ -59,6 +59,14 @@ once those are full the overload feeds itself. a12b2de ran the evening on 7 VMs;
 - That the two missing third copies were an artefact of a slow audit. They were real.
 - That the lab noticed a saturated machine. Under `taskset` it measured all cores, and called starved runs valid (a208214).
 
+## Slow disks, and repair through nights
+
+One run of `drill workloads/full-disks.json full` at 4481bca, with each host's real share on an emulated spinning disk. In the third minute a GET took 175/745 ms, a HEAD 56/677 and a PUT 964/2,080.
+Memory reached 61 MB, which misses the drill's 60. In the window after a lid closed, 41 of 240 reads failed after about 10 s; the seats had moved in 7.8 s. The drill was stopped before its last step, and old was not run.
+
+`dark-nights` on seeds 1 to 3 was repaired at 126, 101 and 125 s, of which the wait is 60. No ideal model was worked out for it. It was 94.2, 99.2 and 99.4% on time, and seed 1 without the loss 98.2%:
+a fifth of the lids close within 3 s, faster than five seats can move.
+
 ## The soak
 
 72a49d7, with figures in [peak.md](../docs/figures/peak.md#an-hours-soak): no violation, 46 writes refused for space. Memory still rose 1% a day and disk 1-9%.
