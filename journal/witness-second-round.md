@@ -50,7 +50,7 @@ Two runs on four cores starve each other. One such run of `access` refused about
 
 ## The check on b456417
 
-All 14 parts ran with seeds 100 and 101, and the scenes at full size in two runs. [The figures](../docs/figures/witness.md) sum them up. No write was lost, and no answer was wrong.
+All 14 parts ran with seeds 100 and 101, and the scenes at full size in two runs. [The figures](../docs/figures/witness.md) have the full-size runs. No write was lost, and no answer was wrong.
 **The check did not pass:**
 
 - **`growth` failed three runs of five**, with 540, 1,114 and 6,536 refusals. Two runs on e703790 passed, one of them on eight cores, and so did one of 0.2.
@@ -88,3 +88,16 @@ Faults cost far more requests than in that round, when `storm` answered 99.1%, `
 | `one-home` | 46.0% | 27.6 s | 28.9 s |
 | `copies-asleep` | 99.8% | 12.2 s | 13.0 s |
 | `night` | 44.4% | 68.3 s | 125.5 s |
+
+## The repeat on 4481bca
+
+The same 28 runs of `check.sh` were repeated on the last product code, and 26 passed. So did `watch`, through eight power losses. No write was lost, and no answer was wrong.
+
+| Failure | What is known |
+|---|---|
+| `growth`, seed 101: 2,095 refusals | As before. |
+| `long-night` on 17 homes, seed 101: nothing parked | It recurs with this seed, so it should be easy to reproduce. The cause is unknown. |
+| At full size, `status` answered without naming the dead disk, or the read-only one. It named the stalled one. | This is the system, which the check's own error had hidden. The cause is unknown, and it is not fixed. With 12 laptops all three are named. |
+
+The full-size runs were still going when this was written, so their records had not been judged. They had passed `upgrade` to `power-cut` and `storm` to `attack` but for that finding,
+with seats agreed within 53 s. The full-size row in the figures is the finished pair of runs on b456417.
