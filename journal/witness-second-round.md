@@ -99,5 +99,5 @@ The same 28 runs of `check.sh` were repeated on the last product code, and 26 pa
 | `long-night` on 17 homes, seed 101: nothing parked | It recurs with this seed, so it should be easy to reproduce. The cause is unknown. |
 | At full size, `status` answered without naming the dead disk, or the read-only one. It named the stalled one. | This is the system, which the check's own error had hidden. The cause is unknown, and it is not fixed. With 12 laptops all three are named. |
 
-The full-size runs were still going when this was written, so their records had not been judged. They had passed `upgrade` to `power-cut` and `storm` to `attack` but for that finding,
-with seats agreed within 53 s. The full-size row in the figures is the finished pair of runs on b456417.
+The two full-size runs made 2,437,692 requests, and the judge found no wrong answer. Besides that finding, `night` missed again: seats agreed after 69 s, of 60.
+Service was back in 98 s, within its limit this time. The figures' shares of requests answered in storms are still those of b456417.
