@@ -27,7 +27,9 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Half the manual, and one meaning for each name](manual-and-names.md)
 - [Old against new, on one machine](old-against-new-one-machine.md)
 - [The witness meets bucket races, sick disks, nights and upgrades](witness-second-round.md)
+- [The witness fills quotas and disks, removes laptops, and measures its machines](witness-third-round.md)
 - [Old against new at full size, and the bottleneck step by step](old-against-new-full-size.md)
+- [Old against new at full size, in strict turns, up to capacity](old-against-new-capacity.md)
 
 ## Mesh
 
@@ -43,6 +45,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [A relay paces what it passes on, and then needs few sprayed holes](mesh-relay-queue.md)
 - [256 ports for a symmetric home](mesh-ports.md)
 - [Where a node's CPU goes](mesh-wake-ups.md)
+- [What a host keeps of 4,000 gateways, and timers that woke it for nothing](mesh-dormant-peers.md)
 - [The mesh's and the transport's figures at version 0.2](mesh-earlier-figures.md)
 
 ## Transport
@@ -64,6 +67,9 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Standbys are chosen by rank, awake or not](index-standbys.md)
 - [bbolt, with readers held back until the fsync](index-store.md)
 - [Parking at night, against late risers declining seats](index-nights.md)
+- [Seat changes that fed an overload](index-overload.md)
+- [Mornings that never ended, and a window for a host's own work](index-mornings.md)
+- [A night that did not park, and reads that failed on slow disks](index-two-false-trails.md)
 - [Seven seats, bursts of lids, and empty partitions](index-seven-seats.md)
 - [Earlier figures of the index and of hosting](index-earlier-figures.md)
 - [Hosts learn of a closed lid by gossip, not by heartbeats](presence-gossip.md)
@@ -71,6 +77,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Deleting a bucket atomically](versions-bucket-deletion.md)
 - [A failed write must not replace a later one](versions-reservations.md)
 - [Sharing with everyone, and tombstones that expire](versions-sharing-and-tombstones.md)
+- [A partition that never ended its epoch](index-bound-seats.md)
 
 ## Volumes and repair
 
@@ -82,6 +89,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [One volume for an object, or a volume for each block](volumes-striping.md)
 - [Upload once, or three times](volumes-upload-once.md)
 - [Room for repair, and a way out of a full quota](quota-room-and-way-out.md)
+- [New blocks passed off as repair, and one quota over two kinds of host](quota-reserve-and-total.md)
 - [Readers keep what they read, and hosts refer others to them](reader-keepers.md)
 - [What each mechanism of the reader is worth](reader-mechanisms.md)
 - [Pull first, and let the source decline](reader-pull-first.md)
@@ -92,7 +100,9 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Who answers for a third copy](repair-third-copy-duty.md)
 - [Repair: the first figures in full](repair-first-figures.md)
 - [Fewer calls under load](reader-fewer-calls.md)
+- [Near capacity: doors, lenders, and the laptops that share a line](reader-doors-and-homes.md)
 - [Sick disks](volumes-sick-disks.md)
+- [What a sick disk made requests wait for](volumes-sick-disk-waits.md)
 - [A small PUT](volumes-small-put.md)
 
 ## Objects and S3
@@ -135,3 +145,5 @@ the plan from which the work began, which is not in the repository. Start with [
 - [A second look at the changes after 0.1](second-look.md)
 - [A second review: eras, the index, the roster and the tests](second-review.md)
 - [A lab that does not flatter the store](lab-honest-store.md)
+- [A soak that can tell live data from garbage](soak-level-live-set.md)
+- [Packets between machines wait until they are due](lab-batches.md)

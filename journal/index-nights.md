@@ -89,7 +89,9 @@ That the real run failed in the same way is a guess, as it kept no debug logs. T
 
 Not tried: seats that ping each other late at night and so need no hint; and parking when lids close too fast, which would save the morning but refuse for a fifth of this run.
 
-## Growth to 50 homes on a starved machine: not fixed
+## Growth to 50 homes on a starved machine: two pacings that failed
+
+[Counting found the causes](index-overload.md) afterwards.
 
 `lab/witness/check.sh BIN OUT 11 SEED` promises no failed request. At `b456417` it failed three runs of five, with 540, 1,114 and 6,536 refusals, around 45 to 50 homes.
 The guess was that changes which could wait crowd out requests on busy processors. Two ways to put them off were tried on `58be45c`. Neither was kept.

@@ -69,8 +69,8 @@ a fifth of the lids close within 3 s, faster than five seats can move.
 
 ## The soak
 
-72a49d7, with figures in [peak.md](../docs/figures/peak.md#an-hours-soak): no violation, 46 writes refused for space. Memory still rose 1% a day and disk 1-9%.
-Deleted keys are drawn evenly and overwrites bring some back, so live data may grow too; that was not separated. A longer run is needed.
+72a49d7, six days in an hour: no violation, 46 writes refused for space. Memory still rose 1% a day and disk 1-9%.
+Deleted keys are drawn evenly and overwrites bring some back, so live data may grow too; that was not separated. Between days 1 and 6, all nodes' memory went from 4,720 to 5,194 MB, records from 48,399 to 82,121, and disks from 3,768 to 5,528 MB. [A later soak](old-against-new-capacity.md#the-soak) separated them.
 
 ## Size of the code
 

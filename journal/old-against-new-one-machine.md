@@ -1,14 +1,14 @@
 # Old against new, on one machine
 
 Single runs on a shared machine could not say whether a workload had got better or worse. So old and new ran alternately, on seeds 1 to 3, on a machine that ran nothing else.
-Every run is here. One of Garage's gave no report. All the others were valid, and none had a violation.
+Every run is here. One of Garage's gave no report, and one of `hard-nats` was invalid. All the others were valid, and none had a violation.
 
 New is on time far more often in the crowds, on hard NATs and in the largest home, and a preview's median wait is halved. It is level on `odd-ranges` and `write-heavy`.
-[Several workloads cost more uplink](#what-got-worse).
+[Several workloads cost more uplink](#what-got-worse), and [`idle-64mb`, `contended` and `four-homes` are worse](#what-got-worse-at-the-freeze). [Many were not compared](#not-compared).
 
 ## Method
 
-Each of the three comparisons had a fresh Linux 6.18 VM with 32 cores of AMD EPYC and 125 GB. The order was old, new, old, new, old, new. The new commit's lab ran both binaries.
+Each comparison had a fresh Linux 6.18 VM with 32 cores of AMD EPYC and 125 GB. The order was old, new, old, new, old, new. The new commit's lab ran both binaries.
 Up to four labs ran side by side, each on cores of its own. The disks were in memory, so fsync cost nothing.
 
 ```sh
@@ -126,3 +126,149 @@ In the other seeds, 541 and 1,161 of about 4,500 requests never finished, and it
 | Uplink in the two poor crowds | 0.86-1.07 | 1.27-1.34 | Not traced. Old delivered only half its bytes on time. |
 | A laptop's memory, against `c04e5f1` | 32-33 MB | 43-44 MB | Not traced. |
 | The machine's CPU time for a set of four labs, against `a12b2de` | 1,893-1,917 s; 1,152-1,280 s | 2,141-2,395 s; 1,471-1,496 s | The sets also took 20-25% longer. This includes the lab, founding and preloading, so it is not a cost per request. |
+
+## At the freeze
+
+Old is `a12b2de` and new is `d4ef32a`, after the changes to lenders, relays' prices, quotas, background pacing and the heap budget. The first eight workloads shared one VM, and the other seven another.
+Each lab had 8 cores, but `poor-crowd` and `hard-nats` had 12, and `idle-64mb` 4. Old runs as one member, which favours it.
+
+All had `--no-audit`, so replies were checked and disks were not. To fit two labs into a turn, they had **`--settle 30s` in place of 60**. Spare copies that were still being made then count in new's uplink.
+Only a summary of each report was kept, so no cause below was traced to single requests. New's first seed of `hard-nats` is **invalid**: it started with 2 preloaded blocks that lacked three copies. The other 89 runs were valid.
+
+| Workload | Measure | Old | New |
+|---|---|---|---|
+| `uneven-lines` | On time | 99.77, 99.98, 99.17 | 100, 100, 100 |
+| | By bytes | 99.18, 99.98, 98.47 | 100, 100, 100 |
+| | Worst 10 s | 99.57, 99.93, 98.78 | 100, 100, 100 |
+| | Worst home | 97.84, 99.28, 92.81 | 100, 100, 100 |
+| | A preview | 325 / 962; 317 / 829; 372 / 1,239 | 115 / 355; 120 / 398; 134 / 414 |
+| | A small PUT | 498 / 2,358; 475 / 1,168; 638 / 2,616 | 333 / 928; 296 / 1,144; 269 / 1,168 |
+| | Uplink | 1.33, 1.27, 1.32 | 1.28, 1.23, 1.22 |
+| | MB in `copy` + `repair` | 17 + 0; 14 + 0; 18 + 0 | 21 + 6; 18 + 11; 19 + 4 |
+| `lossy-lines` | On time | 99.84, 99.79, 99.84 | 99.79, 100, 99.89 |
+| | By bytes | 99.56, 99.13, 99.55 | 99.53, 100, 99.56 |
+| | Worst 10 s | 99.58, 99.22, 99.59 | 99.16, 100, 99.58 |
+| | Worst home | 97.92, 97.73, 97.87 | 97.62, 100, 97.22 |
+| | A preview | 371 / 914; 376 / 951; 380 / 888 | 204 / 736; 196 / 612; 213 / 710 |
+| | A range of 2.7 MB | 1,255 / 3,004; 1,443 / 3,183; 1,211 / 2,388 | 1,060 / 2,949; 1,130 / 2,970; 1,141 / 2,997 |
+| | Uplink | 1.42, 1.43, 1.34 | 1.88, 1.94, 1.84 |
+| | MB in `copy` + `repair` | 26 + 0; 28 + 0; 28 + 0 | 345 + 9; 349 + 7; 282 + 14 |
+| `remapping-nats` | On time | 79.89, 72.85, 71.03 | 100, 100, 100 |
+| | By bytes | 63.53, 49.29, 45.78 | 100, 100, 100 |
+| | Worst 10 s | 72.01, 61.01, 68.09 | 100, 100, 100 |
+| | Worst home | 60.28, 58.7, 55.88 | 100, 100, 100 |
+| | A preview | 802 / 3,145; 908 / 4,364; 905 / 4,558 | 130 / 410; 127 / 369; 130 / 358 |
+| | Uplink | 2.06, 2.00, 2.14 | 1.32, 1.30, 1.28 |
+| | MB in `copy` + `repair` | 29 + 0; 25 + 0; 34 + 0 | 21 + 14; 19 + 12; 21 + 8 |
+| `host-backups` | On time | 98.92, 99.41, 99.66 | 100, 100, 100 |
+| | By bytes | 97.23, 99.59, 99.72 | 100, 100, 100 |
+| | Worst 10 s | 96.81, 98.03, 98.74 | 100, 100, 100 |
+| | Worst home | 83.72, 91.87, 92.11 | 100, 100, 100 |
+| | A preview | 380 / 917; 375 / 880; 352 / 792 | 155 / 566; 155 / 482; 150 / 475 |
+| | A small PUT | 509 / 7,299; 500 / 4,690; 503 / 4,510 | 323 / 1,210; 293 / 1,327; 304 / 898 |
+| | Uplink | 2.06, 2.02, 2.04 | 2.48, 2.21, 2.18 |
+| | MB in `copy` + `repair` | 420 + 0; 366 + 0; 355 + 0 | 554 + 68; 470 + 83; 406 + 46 |
+| `overwrites` | On time | 99.96, 99.68, 99.75 | 100, 100, 99.75 |
+| | By bytes | 99.81, 98.31, 99.39 | 100, 100, 97.73 |
+| | Worst 10 s | 99.78, 99.13, 98.94 | 100, 100, 98.49 |
+| | Worst home | 98.67, 97.22, 97.75 | 100, 100, 97.14 |
+| | A note's PUT | 494 / 1,084; 503 / 1,405; 545 / 1,214 | 298 / 830; 282 / 657; 317 / 590 |
+| | A draft's GET | 1,039 / 3,028; 1,053 / 3,728; 986 / 3,355 | 677 / 2,531; 831 / 3,311; 679 / 4,827 |
+| | Uplink | 1.69, 1.78, 1.70 | 1.79, 1.81, 1.72 |
+| | MB in `copy` + `repair` | 278 + 0; 293 + 0; 295 + 0 | 205 + 85; 243 + 79; 215 + 94 |
+| `own-backup` | On time | 100, 100, 100 | 100, 100, 100 |
+| | A GET during the backup | 200 / 258; 181 / 213; 188 / 309 | 106 / 211; 88 / 136; 109 / 238 |
+| | Uplink | 3.52, 2.80, 2.78 | 2.83, 3.69, 3.24 |
+| | MB in `copy` + `repair` | 211 + 0; 114 + 0; 111 + 0 | 113 + 10; 203 + 32; 113 + 64 |
+| `contended` | On time | 85.46, 86.9, 82.81 | 85.44, 83.43, 83.83 |
+| | By bytes | 84.9, 85.62, 83.29 | 83.5, 82.03, 81.35 |
+| | Worst 10 s | 47.29, 49.12, 44.21 | 48.75, 31.43, 47.99 |
+| | Worst home | 70.81, 69.42, 74.23 | 70.32, 67.65, 73.71 |
+| | An overwrite | 254 / 9,466; 257 / 8,452; 267 / 9,825 | 201 / 10,086; 183 / 10,310; 185 / 10,406 |
+| | A GET | 144 / 9,027; 150 / 9,055; 152 / 9,323 | 127 / 8,937; 116 / 9,039; 126 / 9,142 |
+| | A LIST | 80 / 15,513; 93 / 15,634; 87 / 17,531 | 155 / 8,270; 125 / 8,512; 131 / 9,348 |
+| | Uplink | 2.45, 2.53, 2.44 | 2.77, 3.06, 2.74 |
+| | MB in `copy` + `repair` | 206 + 0; 224 + 0; 214 + 0 | 160 + 64; 186 + 57; 163 + 51 |
+| `four-homes` | On time | 54.29, 54.98, 55.24 | 54.03, 54.32, 54.64 |
+| | Worst 10 s | 52.1, 51.15, 51.92 | 52.58, 50.52, 52.64 |
+| | Worst home | 49.63, 50.49, 49.16 | 52.75, 52.01, 52.45 |
+| | A photo | 562 / 728; 550 / 719; 561 / 715 | 656 / 943; 607 / 928; 617 / 876 |
+| | Uplink | 1.20, 1.20, 1.20 | 1.09, 1.08, 1.09 |
+| | MB in `copy` + `repair` | 35 + 0; 36 + 0; 35 + 0 | 0 + 0; 0 + 0; 0 + 0 |
+| `lids-at-once --scale 0.5 --duration 40s` | On time | 95.8, 96.07, 87.28 | 92.35, 96.34, 92.3 |
+| | By bytes | 95.8, 97.15, 82.78 | 94.98, 99.35, 90.31 |
+| | Worst 10 s | 90.47, 91.48, 73.83 | 84.71, 91.72, 83.95 |
+| | Worst home | 58.67, 68.13, 62.22 | 60, 67.82, 63.01 |
+| | A photo | 330 / 1,581; 340 / 1,076; 358 / 9,864 | 161 / 7,262; 159 / 723; 170 / 8,455 |
+| | An album's LIST | 117 / 650; 106 / 554; 110 / 9,343 | 132 / 3,286; 138 / 381; 136 / 8,561 |
+| | Uplink | 1.59, 1.52, 1.60 | 1.44, 1.39, 1.46 |
+| | MB in `copy` + `repair` | 137 + 0; 137 + 0; 133 + 0 | 41 + 20; 54 + 15; 43 + 17 |
+| `deep-buffers --scale 0.5 --duration 40s` | On time | 99.26, 99.29, 99.53 | 99.85, 99.88, 100 |
+| | By bytes | 98.24, 98.69, 99.24 | 99.58, 99.68, 100 |
+| | Worst 10 s | 97.87, 98.5, 99.22 | 99.53, 99.53, 100 |
+| | Worst home | 90.91, 91.38, 95.52 | 94.64, 94.67, 100 |
+| | A photo | 534 / 1,462; 490 / 1,307; 486 / 1,263 | 269 / 1,170; 236 / 831; 242 / 810 |
+| | A clip's range | 926 / 2,054; 765 / 1,945; 829 / 1,591 | 610 / 5,379; 535 / 1,322; 519 / 1,099 |
+| | An album's LIST | 170 / 577; 170 / 536; 162 / 1,204 | 186 / 710; 189 / 527; 218 / 625 |
+| | Uplink | 1.43, 1.38, 1.37 | 1.36, 1.30, 1.29 |
+| | MB in `copy` + `repair` | 78 + 0; 77 + 0; 70 + 0 | 35 + 13; 37 + 9; 34 + 16 |
+| `crowded-bucket --duration 40s` | On time | 99.63, 99.39, 99.34 | 99.98, 100, 100 |
+| | By bytes | 99.98, 99.39, 99.89 | 99.84, 100, 100 |
+| | Worst 10 s | 98.62, 98.56, 97.44 | 99.91, 100, 100 |
+| | Worst home | 97.79, 97.06, 96.95 | 99.48, 100, 100 |
+| | A preview | 223 / 626; 240 / 589; 230 / 589 | 112 / 320; 119 / 327; 114 / 347 |
+| | A LIST | 75 / 3,244; 75 / 3,190; 88 / 4,054 | 131 / 300; 143 / 258; 122 / 326 |
+| | Uplink | 1.51, 1.45, 1.50 | 1.23, 1.19, 1.25 |
+| | MB in `copy` + `repair` | 80 + 0; 77 + 0; 74 + 0 | 4 + 0; 5 + 0; 6 + 0 |
+| `idle-64mb` | On time | 100, 83.33, 100 | 83.33, 100, 66.67 |
+| | Each GET, in seconds (deadline 10.7) | 9.3, 10.1, 8.6; 9.3, 8.5, 9.3; 9.3, 9.3, 9.6 | 9.2, 11.5, 8.2; 7.1, 10.0, 9.8; 7.1, 7.7, 12.4 |
+| | Each PUT (30) | 28.1, 28.1, 28.4; 32.1, 28.9, 28.1; 28.5, 28.1, 28.3 | 28.4, 28.1, 28.0; 28.5, 28.6, 29.6; 28.2, 27.9, 31.4 |
+| | Uplink | 2.24, 2.27, 2.41 | 4.01, 4.01, 4.42 |
+| | MB in `copy` + `repair` | 209 + 0; 227 + 0; 277 + 0 | 471 + 387; 753 + 134; 979 + 66 |
+| `write-heavy --scale 0.4 --duration 40s` | On time | 99.89, 99.86, 99.89 | 99.94, 99.86, 100 |
+| | By bytes | 99.81, 97.32, 99.63 | 99.65, 99.43, 100 |
+| | Worst 10 s | 99.56, 99.77, 99.56 | 99.76, 99.54, 100 |
+| | Worst home | 96.08, 98.44, 98.36 | 98.86, 95.4, 100 |
+| | A new file | 300 / 2,466; 310 / 2,491; 336 / 2,346 | 179 / 1,574; 184 / 2,535; 220 / 1,677 |
+| | Uplink | 3.35, 3.15, 3.50 | 3.71, 3.39, 3.92 |
+| | MB in `copy` + `repair` | 411 + 0; 399 + 0; 392 + 0 | 442 + 57; 447 + 85; 450 + 85 |
+| `hard-nats --scale 0.5 --duration 40s` | On time | 90.46, 92.52, 87.78 | 98.21, 98.97, 99.67 |
+| | By bytes | 83.55, 84.54, 75.58 | 94.92, 98.48, 99.38 |
+| | Worst 10 s | 69.04, 76.5, 73.41 | 93.72, 96.53, 99.04 |
+| | Worst home | 76.77, 76.79, 71.43 | 87.1, 93.83, 97.03 |
+| | A photo | 538 / 4,513; 530 / 4,401; 646 / 6,063 | 267 / 1,980; 253 / 1,349; 268 / 1,239 |
+| | Uplink | 2.01, 1.99, 2.06 | 1.91, 1.75, 1.72 |
+| | MB in `copy` + `repair` | 94 + 0; 103 + 0; 99 + 0 | 52 + 17; 63 + 21; 58 + 16 |
+| `poor-crowd` | On time | 86.73, 86.19, 86.13 | 99.89, 99.94, 99.91 |
+| | By bytes | 50.97, 48.93, 49.65 | 99.93, 99.97, 99.92 |
+| | Worst 10 s | 81.22, 80.16, 80.64 | 99.72, 99.88, 99.59 |
+| | Worst home | 66.67, 70.83, 70.59 | 97.67, 98.73, 97.53 |
+| | The film's range | 8,871 / 39,303; 15,065 / 42,239; 14,385 / 42,748 | 116 / 1,137; 122 / 1,141; 106 / 1,152 |
+| | Uplink | 0.94, 0.88, 0.92 | 1.35, 1.32, 1.41 |
+| | MB in `copy` + `repair` | 59 + 0; 63 + 0; 55 + 0 | 271 + 4; 278 + 0; 361 + 1 |
+
+### What got worse at the freeze
+
+| Cost | Old | New | What is known |
+|---|---|---|---|
+| `idle-64mb`: late transfers, of 18 | 1 PUT | 2 GETs, 1 PUT | The median GET is level, at 9.3 and 9.2 s, but new's range is 7.1-12.4 against 8.5-10.1. The reports show no cause. The copying in the next row may compete with them. |
+| Its uplink | 2.24-2.41 | 4.01-4.42 | `copy` and `repair` are 858-1,045 MB against 209-277, and `live` is level. Presumably spare copies, of the preload and of what is read and written. |
+| `contended`: refused for too few seats | 2,223; 1,858; 2,618 | 2,856; 3,529; 3,485 | Fewer are late: 1,443-1,587 against 2,153-2,629. So new may refuse some that old answered late. The median on time fell from 85.46 to 83.83, within old's range, and by bytes every seed is lower. Seed 2's worst 10 s is 31%. The reports show no cause. |
+| Its uplink, and a laptop's share of a core | 2.44-2.53; 2.7-2.8% | 2.74-3.06; 3.8-4.3% | `index` is 299-372 MB against 194-213. New asks every seat, which may be why. |
+| `lids-at-once`: refused for too few seats | 90, 65, 307 | 281, 124, 274 | Seed 1 fell by 3.5 points and seed 3 rose by 5, so three seeds do not rank them. The median on time fell from 95.8 to 92.35. The reports show no cause. |
+| `four-homes`: a photo's wait | 550-562 / 715-728 | 607-656 / 876-943 | On time is also 0.3-0.7 points lower on every seed. Every miss of both is `holders_busy`. The reports show no cause. |
+| A shared bucket's median LIST, in `crowded-bucket` | 75-88 | 122-143 | Also slower in `contended`, `lids-at-once` and `deep-buffers`. [At full size](old-against-new-full-size.md) this was put down to fetching pages. In `crowded-bucket` the p99 fell from 3-4 s to 0.3. |
+| Uplink in `lossy-lines` | 1.34-1.43 | 1.84-1.94 | `copy` is 282-349 MB against 26-28. `odd-ranges`, which also reads long ranges through loss, had the same excess. What was copied was not traced. |
+| Uplink in `write-heavy` | 3.15-3.50 | 3.39-3.92 | 57-85 MB of `repair`, and 31-58 MB more of `copy`. The gap has not narrowed. |
+| Uplink in `host-backups`, `overwrites` and `own-backup` | 2.02-2.06; 1.69-1.78; 2.78-3.52 | 2.18-2.48; 1.72-1.81; 2.83-3.69 | New sends 10-94 MB as `repair`, and old none. In `host-backups`, `copy` is also 51-134 MB higher. |
+| Uplink in `poor-crowd` | 0.88-0.94 | 1.32-1.41 | `live` is about 1,000 MB higher and `copy` over 200. Old delivered only half its bytes on time. |
+| Single seeds | | | `overwrites`, seed 3, is 97.73 by bytes against 99.39. A clip's p99 in `deep-buffers`, seed 1, is 5.4 s against 2.1. Each is better on the other two seeds. |
+| The median laptop's peak memory, in every workload | 32-44 MB | 36-48 MB | Not traced. |
+| The machine's CPU time for a set | 1,986-2,104 s; 2,593-2,713 s | 2,443-2,598 s; 3,093-3,250 s | The sets also took 11-14% longer. As above, this is not a cost per request. |
+
+## Not compared
+
+`cold-peak` and the whole `evening-peak` are compared [at full size](old-against-new-full-size.md). `busiest-close`, `odd-ranges`, `big-home` and `flash-crowd` were not run again at the freeze in this way.
+These 27 have had no alternating runs of old and new here, so this page cannot say that they are no worse:
+
+`all-members`, `at-rest`, `attacks`, `big-album`, `ci`, `cold-photos`, `cold-ranges`, `cold-reads`, `dark-home`, `dark-nights`, `direct-read`, `evening-dark-home`, `full-disks`, `homes-asleep`, `hostile-member`, `ipv6-and-mapping`, `key-flood`, `lids-2gb`, `million-objects`, `morning`, `nearly-full`, `overload`, `partitions`, `restore`, `small-dark-home`, `soak`, `whole-days`.

@@ -183,7 +183,7 @@ func (n *Node) enter() (now time.Duration, ok bool) {
 // leave ends a call into the router. Callbacks run after the lock is released, so they may call back.
 func (n *Node) leave(now time.Duration) {
 	n.out.flush()
-	if at := n.router.Deadline(); at < n.armed || n.armed <= now {
+	if at := n.router.Deadline(); at != n.armed || at <= now {
 		n.armed = at
 		n.timer.Reset(at - now)
 	}

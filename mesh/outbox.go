@@ -81,3 +81,5 @@ func (o *outbox) Notify(e router.Event) {
 }
 
 func (o *outbox) Uplink() (rate, load float64) { return o.pacer.Rate(), o.load() }
+
+func (o *outbox) Paces() bool { return o.pacer.Measured() }

@@ -22,6 +22,7 @@ type witnessCmd struct {
 	Faults witnessFaultsCmd `cmd:"" default:"withargs" help:"Play scenes of seeded faults in emulated homes."`
 	Growth witnessGrowthCmd `cmd:"" help:"Grow a cooperative from three homes under load. No request may fail."`
 	Access witnessAccessCmd `cmd:"" help:"Share, revoke, expel and recover under load, while hosts fail."`
+	Story  witnessStoryCmd  `cmd:"" help:"Fill a quota or the disks, expel, retire or rescue under load, while hosts fail."`
 	Watch  witnessWatchCmd  `cmd:"" help:"Offer load through running gateways while you bring about faults, then read everything back."`
 	Judge  witnessJudgeCmd  `cmd:"" help:"Judge a saved record again."`
 }
@@ -100,6 +101,25 @@ func (c *witnessAccessCmd) Run(ctx context.Context) error {
 	}
 	cfg := witness.Config{Seed: c.Seed, Length: c.Length, HotRate: c.Witness.Hot, Progress: os.Stderr}
 	return c.Witness.conclude(witness.Access(ctx, c.Keyroute, c.From, logs, cfg))
+}
+
+type witnessStoryCmd struct {
+	Witness witnessFlags `embed:""`
+
+	Name     string        `arg:"" help:"One of quota, brim, expel, retire and rescue."`
+	Keyroute string        `required:"" type:"existingfile" placeholder:"BINARY" help:"The binary under test."`
+	Rate     float64       `default:"15" help:"Requests a second of the peak-like load."`
+	Length   time.Duration `default:"30s" help:"How long each scene's faults last."`
+	Seed     uint64        `default:"1" help:"Draws the keys, the requests and the faults."`
+}
+
+func (c *witnessStoryCmd) Run(ctx context.Context) error {
+	logs, err := c.Witness.logs()
+	if err != nil {
+		return err
+	}
+	cfg := witness.Config{Seed: c.Seed, Length: c.Length, Rate: c.Rate, HotRate: c.Witness.Hot, Progress: os.Stderr}
+	return c.Witness.conclude(witness.Tell(ctx, c.Keyroute, logs, c.Name, cfg))
 }
 
 type witnessWatchCmd struct {

@@ -19,6 +19,7 @@ var (
 	PutMethod     = rpc.Method{ID: 88, Name: "block.put", Access: rpc.Members, MaxRequest: SmallRequest + MaxSize}
 	CopyMethod    = rpc.Method{ID: 89, Name: "block.copy", Access: rpc.Hosts, MaxRequest: SmallRequest + MaxSize}
 	ConfirmMethod = rpc.Typed[StoreRequest, StoreReply]{Method: rpc.Method{ID: 90, Name: "block.confirm", Access: rpc.Hosts, MaxRequest: SmallRequest}}
+	UsageMethod   = rpc.Typed[UsageRequest, Usage]{Method: rpc.Method{ID: 92, Name: "block.usage", Access: rpc.Hosts, MaxRequest: SmallRequest}}
 	PingMethod    = rpc.Method{ID: 91, Name: "block.ping", Access: rpc.Members, ReadOnly: true, MaxRequest: SmallRequest}
 )
 
@@ -87,6 +88,19 @@ type AdmitReply struct {
 	Overloaded bool   `cbor:"4,keyasint,omitempty"`
 }
 
+// UsageRequest asks a host how its disk is used.
+type UsageRequest struct {
+	Fill   float32      `cbor:"1,keyasint,omitempty"` // the caller's own
+	Member identity.Key `cbor:"2,keyasint"`           // may be zero
+	Live   bool         `cbor:"3,keyasint,omitempty"` // leave out what the member has deleted
+}
+
+// Usage is a host's answer.
+type Usage struct {
+	Fill  float32 `cbor:"1,keyasint,omitempty"` // bytes on its disk, over those at which it refuses new blocks
+	Taken int64   `cbor:"2,keyasint,omitempty"` // by the member
+}
+
 // Duty is what a host must do about a block's other copies, besides storing its own.
 type Duty uint8
 
@@ -105,6 +119,8 @@ type StoreRequest struct {
 	Duty   Duty           `cbor:"4,keyasint,omitempty"`
 	// Total is the bytes of the upload, while its writer waits for this copy. It is zero in third copies and repair.
 	Total int64 `cbor:"5,keyasint,omitempty"`
+	// Doubted is those of Pass that have lately failed the writer. They are tried last, however good their paths.
+	Doubted []identity.Key `cbor:"6,keyasint,omitempty"`
 }
 
 // StoreReply has the answering host's receipt, or for MakeSecond those that it could get.

@@ -1,7 +1,12 @@
 // Package codec is the one encoding of stored and exchanged structures: deterministic, bounded CBOR.
 package codec
 
-import "github.com/fxamacker/cbor/v2"
+import (
+	"bytes"
+	"sync"
+
+	"github.com/fxamacker/cbor/v2"
+)
 
 // These bound any one array or map. The input's length bounds everything else.
 const (
@@ -10,7 +15,7 @@ const (
 )
 
 var (
-	encoder               = must(cbor.CoreDetEncOptions().EncMode())
+	encoder               = must(cbor.CoreDetEncOptions().UserBufferEncMode())
 	decoder, shortDecoder = newDecoder(maxElements), newDecoder(fewElements)
 )
 
@@ -26,7 +31,21 @@ func newDecoder(elements int) cbor.DecMode {
 
 // Marshal encodes v. Equal values give equal bytes, so the result can be hashed or signed. It panics
 // on a type that CBOR cannot express, which no input can cause.
-func Marshal(v any) []byte { return must(encoder.Marshal(v)) }
+func Marshal(v any) []byte {
+	buf := buffers.Get().(*bytes.Buffer)
+	must(0, encoder.MarshalToBuffer(v, buf))
+	if buf.Cap() > pooledBytes {
+		return buf.Bytes()
+	}
+	defer buffers.Put(buf)
+	defer buf.Reset()
+	return bytes.Clone(buf.Bytes())
+}
+
+// pooledBytes bounds a buffer that is used again. The library's own pool would keep the largest for good.
+const pooledBytes = 32 << 10
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // Unmarshal decodes data, which must hold exactly one value.
 func Unmarshal(data []byte, v any) error { return decoder.Unmarshal(data, v) }

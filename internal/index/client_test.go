@@ -1,6 +1,8 @@
 package index_test
 
 import (
+	"context"
+	"errors"
 	"strings"
 	"sync"
 	"testing"
@@ -120,6 +122,26 @@ func TestReadersSpareASeatWhoseAnswersQueue(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		if n := calls(time.Millisecond); n < 5*reads {
 			s.t.Errorf("once the lines were free, %d reads made only %d calls", reads, n)
+		}
+	})
+}
+
+// A group of reads goes on through its list after one has failed. With a bucket's worth of names, their calls would
+// cut the gateway off.
+func TestAnAbandonedReadSendsNothing(t *testing.T) {
+	play(t, indextest.Options{Homes: 6}, func(s scene) {
+		s.put("a", "1")
+		ctx, cancel := context.WithCancel(s.t.Context())
+		cancel()
+		before := s.gw.Endpoint.Calls(wire.Get.Method)
+		for range 100 {
+			if _, err := s.gw.Get(ctx, s.Bucket, name("a")); !errors.Is(err, context.Canceled) {
+				s.t.Fatal(err)
+			}
+		}
+		time.Sleep(time.Second)
+		if calls := s.gw.Endpoint.Calls(wire.Get.Method) - before; calls > 0 {
+			s.t.Errorf("%d calls", calls)
 		}
 	})
 }

@@ -133,7 +133,7 @@ func (c *Client) settle(ctx context.Context, bucket Bucket, policy Lookup) (Look
 		if time.Since(began) >= quorum.Patience {
 			return Lookup{}, fmt.Errorf("%w: the bucket's deletion was cut off, and its outcome is not yet decided", ErrNoQuorum)
 		}
-		decided, err := c.learnVerdict(ctx, bucket, closing, time.Since(began) >= closingGrace)
+		decided, err := c.learnVerdict(ctx, bucket, closing, time.Since(began) >= closingGrace || c.abandoned.Contains(closingOf{bucket, closing}))
 		if err == nil && !decided {
 			wait = closingWaits.Next(wait)
 			wake.After(ctx, wait)

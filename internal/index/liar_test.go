@@ -28,7 +28,7 @@ type liar struct {
 
 func (s scene) corrupt() *liar {
 	seats := s.Seats()
-	l := &liar{scene: s, self: seats[4], honest: seats[:4], news: wire.News{Partition: s.Bucket.Partition()}}
+	l := &liar{scene: s, self: seats[len(seats)-1], honest: seats[:len(seats)-1], news: wire.News{Partition: s.Bucket.Partition()}}
 	l.spares = slices.DeleteFunc(slices.Clone(s.Hosts), func(h *indextest.Host) bool { return slices.Contains(seats, h) })
 	// The honest seats would replace it in a moment; it is given all the time it wants.
 	s.drop(func(_ identity.Key, call rpc.Call) bool {

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
 	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/index/indextest"
@@ -18,7 +19,6 @@ import (
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
-	"keyroute.example/keyroute/mesh/pace"
 )
 
 func TestReadIsOneCallToEachSeat(t *testing.T) {
@@ -250,7 +250,8 @@ func TestWritesDoNotWaitForALaggingSeatDuringAMove(t *testing.T) {
 					if call.Method == wire.Survey.Method && len(call.Body) > 200 {
 						time.Sleep(5 * time.Second) // a large copy
 					}
-					return call.Method == wire.Survey.Method && call.Class == pace.Copy
+					var q wire.SurveyRequest // only the copies of a change name their source's run
+					return call.Method == wire.Survey.Method && codec.Unmarshal(call.Body, &q) == nil && q.Source.Boot == 0
 				})
 				seats[4].Sleep()
 				for i := 0; slices.Contains(s.Seats(), seats[4]); i++ {

@@ -5,10 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/index/copies"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
 )
 
 func TestAFailedCatchUpDoesNotWaitForTheNextCheck(t *testing.T) {
@@ -23,6 +25,19 @@ func TestAFailedCatchUpDoesNotWaitForTheNextCheck(t *testing.T) {
 		})
 		s.Await(20*time.Second, "a first try", func() bool { return tries.Load() > 0 })
 		s.Await(7*time.Second, "the third", s.Converged)
+	})
+}
+
+// After a storm, the third copies of blocks can fill an uplink for a minute.
+func TestASeatThatMissedManyWritesWaitsForNoBackgroundCopy(t *testing.T) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		s.only(s.Seats()[:4]...)
+		for i := range 4 {
+			s.fill(string(rune('a'+i)), copies.FewWrites/2)
+		}
+		time.Sleep(5 * time.Second) // for the writes to give the last seat up
+		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Class >= pace.Copy })
+		s.Await(30*time.Second, "agreement", s.Converged)
 	})
 }
 

@@ -6,13 +6,19 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/copies"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // rot flips a bit wherever the host's file has the bytes, while it runs.
@@ -115,4 +121,66 @@ func TestAnUnusedCopyExpiresUnlessARescueMayNeedIt(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Hundreds of changes at once would hold up the requests to every other partition, and a sick host is in no hurry.
+func TestASickHostsSeatsMoveAFewAtATime(t *testing.T) {
+	play(t, indextest.Options{Homes: 7, Hints: true, Buckets: 160}, func(s scene) {
+		s.crowd()
+		for _, s.Bucket = range s.All[:len(s.All)/2] {
+			s.put("a", "1")
+		}
+		sick, before := s.Hosts[0], s.Count("seat_moves_total")
+		seats := float64(len(sick.Server.Seats()))
+		sick.SetFull(true)
+		sick.Server.SetSick(true)
+		moved := func() float64 { return s.Count("seat_moves_total") - before }
+		if time.Sleep(2 * time.Second); moved() > seats/3 {
+			t.Errorf("%v of its %v seats moved in two seconds", moved(), seats)
+		}
+		s.Await(time.Minute, "all of its seats to move", func() bool { return moved() >= seats })
+
+		// It cannot store the new epochs. If it claimed the old ones, it would be sent the new at every check.
+		var checks atomic.Int32
+		s.drop(func(from identity.Key, call rpc.Call) bool {
+			var sent wire.Claims
+			if from == sick.Key && call.Method.ID == wire.Check.ID && codec.Unmarshal(call.Body, &sent) == nil {
+				if checks.Add(1); len(sent.Claims) > 0 {
+					t.Errorf("it claims %d epochs", len(sent.Claims))
+				}
+			}
+			return false
+		})
+		s.Await(time.Minute, "its checks", func() bool { return checks.Load() >= 10 })
+	})
+}
+
+// The mended seat lacks an old record. Finding it takes many calls, which must come before the freeze.
+func TestARottenSeatAddsUnderASecondToAStreamOfWrites(t *testing.T) {
+	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+		s.Net.SetDelay(40 * time.Millisecond)
+		s.put("old", "old value")
+		s.fill("f", 500)
+		time.Sleep(time.Minute)
+		began := time.Now()
+		s.put("new", "1")
+		usual := time.Since(began)
+		var copiedAhead atomic.Bool
+		s.drop(func(_ identity.Key, call rpc.Call) bool {
+			copiedAhead.CompareAndSwap(false, call.Method.ID == wire.CopyAhead.ID)
+			return false
+		})
+		s.rot(s.Seats()[0], []byte("old value"))
+		var writes sync.WaitGroup
+		for i := range 100 {
+			writes.Go(func() {
+				s.within(usual+time.Second, "a write", func() { s.put(fmt.Sprint("new", i), "1") })
+				s.expect(s.gw, "old", "old value")
+			})
+			time.Sleep(70 * time.Millisecond)
+		}
+		if writes.Wait(); !copiedAhead.Load() {
+			t.Error("nothing was copied before the freeze")
+		}
+	})
 }

@@ -57,7 +57,7 @@ func (c *Client) promise(ctx context.Context, q wire.ReserveRequest, version Ver
 	key := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}
 	q.Version = version
 	return quorum.Round[wire.ReserveRequest, wire.ReserveReply]{
-		Method: wire.Reserve, Partition: key.Bucket.Partition(), Body: q,
+		Method: wire.Reserve, Write: true, Partition: key.Bucket.Partition(), Body: q,
 		Valid: func(seat identity.Key, epoch uint64, reply wire.ReserveReply) bool {
 			promise := wire.Promise{Epoch: epoch, Device: c.device, Key: key, Version: Version{Counter: reply.Counter, Tie: version.Tie}, Deletes: q.Deletes}
 			return (version.Counter == 0 || reply.Counter == version.Counter) && promise.SignedBy(seat, reply.Signature)
@@ -113,11 +113,14 @@ func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation ui
 	c.remember(item)
 	guarded := r.Entry.Name.Guarded() && !(r.Entry.Name == PolicyName && r.Entry.Deleted)
 	result, err := c.send(ctx, bucket, item, guarded)
-	if err != nil {
-		return Version{}, err
+	if err == nil && guarded && slices.ContainsFunc(result.Answers, func(a quorum.Answer[wire.PutReply]) bool { return a.Body.Outranked }) {
+		err = ErrOutranked
 	}
-	if guarded && slices.ContainsFunc(result.Answers, func(a quorum.Answer[wire.PutReply]) bool { return a.Body.Outranked }) {
-		return Version{}, ErrOutranked
+	if err != nil {
+		if r.Closing != nil { // it may be stored all the same, and nobody would then propose its verdict
+			c.abandoned.Add(closingOf{bucket, *r.Closing}, struct{}{})
+		}
+		return Version{}, err
 	}
 	if dead, err := c.isLeftover(ctx, bucket, r.Entry, result.Floor); err != nil {
 		return Version{}, err
@@ -153,7 +156,7 @@ func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item, guar
 
 func (c *Client) store(ctx context.Context, request wire.PutRequest) (quorum.Result[wire.PutReply], error) {
 	return quorum.Round[wire.PutRequest, wire.PutReply]{
-		Method: wire.Put, Partition: request.Bucket.Partition(), Everyone: true, Body: request,
+		Method: wire.Put, Write: true, Partition: request.Bucket.Partition(), Everyone: true, Body: request,
 	}.Run(ctx, c.directory)
 }
 

@@ -316,3 +316,45 @@ func TestABlockSentUnderAnExpiredGenerationIsSentAgain(t *testing.T) {
 		}
 	})
 }
+
+// outranked is an index whose first write of the other bucket's policy is left to instead, and then counts as outranked.
+type outranked struct {
+	index.Index
+	bucket  index.Bucket
+	instead func(put func(context.Context) error)
+}
+
+func (o *outranked) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Version, error) {
+	instead := o.instead
+	if b != o.bucket || instead == nil {
+		return o.Index.Put(ctx, b, r, generation)
+	}
+	o.instead = nil
+	instead(func(ctx context.Context) error { _, err := o.Index.Put(ctx, b, r, generation); return err })
+	return index.Version{}, index.ErrOutranked
+}
+
+// Each creation reaches one seat. The second device then finds the first's, though its own has the higher version.
+func TestADeviceThatFindsTheBucketMadeLeavesNoCreationBehind(t *testing.T) {
+	inStreet(t, func(s street, _ *object.Gateway) {
+		avoid := func(seat int) {
+			s.lost.Store(new(func(call rpc.Call) bool { return call.To == s.Hosts[seat].Key || call.Method == wire.Survey.Method }))
+		}
+		create := func(instead func(func(context.Context) error)) error {
+			g := s.Gateway("owner")
+			keys := seal.NewMember(g.Member)
+			seats := &outranked{g.Client, index.Bucket{Owner: keys.Key(), Salt: keys.Salt("other")}, instead}
+			return object.New(object.Config{Member: g.Member, Index: seats}).CreateBucket(s.t.Context(), "other")
+		}
+		want(s.t, create(func(put func(context.Context) error) {
+			s.cutOff(2, put)
+			avoid(2)
+			want(s.t, create(func(put func(context.Context) error) {
+				s.cutOff(0, put)
+				avoid(0)
+			}), object.ErrBucketExists)
+			s.lost.Store(nil)
+			time.Sleep(time.Minute)
+		}), nil)
+	})
+}

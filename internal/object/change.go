@@ -58,6 +58,7 @@ type change struct {
 	edit    func(*policy) error
 	since   uint64      // the serial of the first policy that was sent with the edit, or zero
 	promote *seal.KeyID // a key that a final policy has listed as due
+	refusal error       // the edit's, in this attempt
 }
 
 // attempt writes the policy at most once.
@@ -75,6 +76,7 @@ func (c *change) attempt(ctx context.Context) (*policy, error) {
 	if !current.exists && (c.promote != nil || slices.Contains(current.edits, c.tag)) {
 		return current, nil // the edit got in, and the bucket has been deleted since
 	}
+	c.refusal = nil
 	next, err := c.renewing(current, c.apply)
 	if err != nil {
 		return nil, err
@@ -98,7 +100,7 @@ func (c *change) attempt(ctx context.Context) (*policy, error) {
 	if next.closing == nil { // a closing counts only with its verdict
 		c.remember(next)
 	}
-	return next, nil
+	return next, c.refusal
 }
 
 // apply returns a copy of p that has the edit. To make an edit twice could undo what was done in between.
@@ -117,7 +119,15 @@ func (c *change) apply(p *policy) (*policy, error) {
 	if c.since > 0 && p.serial >= c.since+rememberedEdits {
 		return nil, errOvertaken
 	}
-	next.serial++
-	next.edits = append(slices.Clone(p.edits[max(0, len(p.edits)+1-rememberedEdits):]), c.tag)
-	return &next, c.edit(&next)
+	edited := next
+	edited.serial++
+	edited.grants = slices.Clone(p.grants)
+	edited.edits = append(slices.Clone(p.edits[max(0, len(p.edits)+1-rememberedEdits):]), c.tag)
+	err := c.edit(&edited)
+	if err != nil && c.since > 0 && p.exists {
+		// An earlier attempt may lie on a few seats, and could yet outrank p. So p is written over it before the edit fails.
+		c.refusal = err
+		return &next, nil
+	}
+	return &edited, err
 }

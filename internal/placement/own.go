@@ -31,12 +31,12 @@ func OwnVolumes(view roster.View, member identity.Key) []uint16 {
 	return volumes
 }
 
-// OwnAllowance is how much of a member's quota falls to a host, if the member keeps it all in its own volumes.
-func OwnAllowance(view roster.View, member, host identity.Key) (bytes int64) {
-	volumes := OwnVolumes(view, member)
+// OwnAllowances is how much of a member's quota falls to each host, if the member keeps it all in its own volumes.
+func OwnAllowances(view roster.View, member identity.Key) map[identity.Key]int64 {
+	volumes, bytes := OwnVolumes(view, member), map[identity.Key]int64{}
 	for _, v := range volumes {
-		if slices.ContainsFunc(Holders(view, v, nil), func(d roster.Device) bool { return d.Key == host }) {
-			bytes += view.Quota() / int64(len(volumes))
+		for _, host := range Holders(view, v, nil) {
+			bytes[host.Key] += view.Quota() / int64(len(volumes))
 		}
 	}
 	return bytes

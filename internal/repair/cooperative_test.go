@@ -225,7 +225,7 @@ func (h *host) startOn(endpoint rpc.Endpoint, collector index.Collector) {
 	}
 	h.shelf = &spare.Shelf{Required: store, Spares: spares, Dir: h.dir}
 	e := line{Endpoint: endpoint, host: h, busy: make(chan struct{}, 1)}
-	blocks := holder.New(holder.Config{Store: store, Endpoint: e, Roster: h.roster, Secret: h.secret})
+	blocks := holder.New(holder.Config{Store: store, Index: &c.unnamed, Endpoint: e, Roster: h.roster, Secret: h.secret})
 	service := Open(Config{
 		Dir: filepath.Join(h.dir, "repair"), Timers: c.timers, Store: store, Shelf: h.shelf, Spare: c.spare, Namer: &c.unnamed, Blocks: blocks, Collector: collector,
 		Endpoint: e, Roster: h.roster, Presence: c, Secret: h.secret,

@@ -102,6 +102,9 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 	// Another host's offer is usually news of a recent write or a new holder, and no sign of loss. An old
 	// block offered to a blank disk is one.
 	wiped := f.schedule.blank.Load() && slices.ContainsFunc(wants, func(w *want) bool { return w.Age == old })
+	if wiped {
+		f.losses.wiped.Store(true)
+	}
 	if (asked && len(held) == 0 && len(wants) > 0 || wiped) && !o.bereaved(j.volume) {
 		f.schedule.blank.Store(false)
 		f.schedule.sweep.Store(true)
@@ -115,7 +118,10 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 	case len(wants) > 0:
 		j.plan = &plan{wants: wants, changes: o.changes, made: time.Now()}
 		return advanced
-	case waiting || len(lists) == 0 && j.pause < retry.Max:
+	case waiting:
+		j.pause = min(j.pause, settleTime/4) // nothing has failed, and the blocks will soon have settled
+		return stuck
+	case len(lists) == 0 && j.pause < retry.Max:
 		return stuck
 	}
 	return finished

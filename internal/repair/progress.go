@@ -32,15 +32,16 @@ type Progress struct {
 	Damaged      int            `json:"damaged"` // blocks here that await a good copy
 	SendRate     float64        `json:"send_bytes_per_s"`
 	ReceiveRate  float64        `json:"receive_bytes_per_s"`
-	Gone         []identity.Key `json:"gone"`  // in the whole cooperative
-	Liars        []identity.Key `json:"liars"` // hosts that failed this host's challenges
+	Gone         []identity.Key `json:"gone"`     // in the whole cooperative
+	Resigned     []identity.Key `json:"resigned"` // those of them whose disks do not work, by their own word
+	Liars        []identity.Key `json:"liars"`    // hosts that failed this host's challenges
 }
 
 // Progress is cheap: it reads no disk and calls nobody.
 func (s *Service) Progress() Progress {
 	p := Progress{
 		Damaged: len(s.stock.damage()), SendRate: s.meters.sent.rate(), ReceiveRate: s.meters.received.rate(),
-		Gone: slices.SortedFunc(maps.Keys(s.court.Gone()), identity.Key.Compare), Liars: s.liars.list(),
+		Gone: slices.SortedFunc(maps.Keys(s.court.Gone()), identity.Key.Compare), Resigned: s.court.Resigned(), Liars: s.liars.list(),
 	}
 	p.FetchBlocks, p.FetchBytes = s.fetcher.left()
 	s.handingOn.mu.Lock()

@@ -103,6 +103,7 @@ func (s *Service) reconcile(ctx context.Context) {
 // census lists the store, and makes due every volume with a reason not to wait for its turn.
 func (r *reconciler) census() {
 	r.recheck()
+	r.saveLosses()
 	o := r.outlook()
 	all, deleted := r.stock.census()
 	known := make(map[block.Volume]censusEntry, len(all))

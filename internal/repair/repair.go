@@ -72,6 +72,7 @@ type Service struct {
 	refused      *lru.Cache[refusal, *rate.Limiter]
 	handingOn    *handOnQueue
 	liars        liars
+	losses       losses
 	doubts       chan block.Ref
 	rot          rot
 	meters       *meters
@@ -96,6 +97,7 @@ func Open(cfg Config) *Service {
 	s.fetcher, s.thirds = newFetcher(s), newThirds(s)
 	s.gate.Width, s.urgentGate.Width = gateWidth, urgentWidth
 	s.meters = newMeters(s)
+	load(s.lossesPath(), &s.losses.file)
 	s.court = verdict.Open(verdict.Config{
 		Path: filepath.Join(cfg.Dir, "verdicts.v1"), Wait: time.Duration(cfg.Timers.RepairWait),
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log, Changed: s.changed,
@@ -125,7 +127,7 @@ func Open(cfg Config) *Service {
 			s.schedule.later(v, settleTime)
 		}
 	})
-	cfg.Blocks.SetGone(s.court.Gone)
+	cfg.Blocks.SetOutlook(s)
 	cfg.Blocks.OnDoubt(func(ref block.Ref) {
 		s.doubt(ref)
 		s.spares.Doubt(ref)

@@ -143,7 +143,7 @@ func (s *Service) pull(ctx context.Context, source identity.Key, request sendReq
 		return sendReply{Busy: true}, nil
 	}
 	for _, b := range blocks {
-		switch err := s.adopt(ctx, b); {
+		switch err := s.cfg.Blocks.Adopt(ctx, source, b); {
 		case err == nil:
 			reply.Sent |= 1 << slices.Index(request.IDs, b.ID)
 			s.schedule.later(b.Volume, retry.First) // the other holders may have missed this laptop

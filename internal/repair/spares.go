@@ -5,10 +5,9 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/repair/spare"
 	"keyroute.example/keyroute/internal/repair/transfer"
-	"keyroute.example/keyroute/mesh/pace"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // pullQueue is the longest queue on the uplink that a pull may join. Copies of a much-read upload are what
@@ -34,16 +33,8 @@ func (s *Service) tooBusyToPull(request transfer.Request) bool {
 	return request.Spare && !s.gate.Idle() || s.cfg.Endpoint.Backlog(request.Class(), 0) > limit
 }
 
-// adopt stores a block with all the checks that a copy from another host gets.
-func (s *Service) adopt(ctx context.Context, b block.Block) error {
-	_, err := s.cfg.Blocks.Push(ctx, s.self, b, pace.Copy)
-	return err
-}
-
 // forSpares is the service as package spare sees it.
 type forSpares struct{ *Service }
-
-func (s forSpares) Gone() placement.Gone { return s.court.Gone() }
 
 func (s forSpares) Moving() bool { return s.fetcher.moving.Load() > 0 }
 
@@ -55,5 +46,5 @@ func (s forSpares) Lacks(v block.Volume) bool {
 
 func (s forSpares) Adopt(ctx context.Context, b block.Block) error {
 	defer s.schedule.later(b.Volume, changeWait) // the other holders may lack it
-	return s.adopt(ctx, b)
+	return s.cfg.Blocks.Adopt(ctx, identity.Key{}, b)
 }

@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -229,15 +230,36 @@ func TestDamagedSpareIsReplaced(t *testing.T) {
 }
 
 // unnamed is an index that names every upload but those stored in it.
-type unnamed struct{ sync.Map }
+type unnamed struct {
+	sync.Map
+	asked atomic.Int32
+}
 
 func (u *unnamed) Named(_ context.Context, _ uint16, uploads [][16]byte) (map[[16]byte]bool, error) {
+	u.asked.Add(1)
 	named := map[[16]byte]bool{}
 	for _, id := range uploads {
 		_, gone := u.Load(block.UploadID(id))
 		named[id] = !gone
 	}
 	return named, nil
+}
+
+func TestHostsThatStartLeaveTheIndexTimeToRecover(t *testing.T) {
+	withCooperative(t, 12, func(c *cooperative) {
+		c.mixed()
+		time.Sleep(time.Minute)
+		for _, h := range c.hosts {
+			h.start()
+		}
+		c.unnamed.asked.Store(0)
+		if time.Sleep(25 * time.Second); c.unnamed.asked.Load() > 0 {
+			c.Errorf("%d questions", c.unnamed.asked.Load())
+		}
+		if c.settleSpares(); c.unnamed.asked.Load() == 0 {
+			c.Error("nobody has asked what was deleted")
+		}
+	}, withSpares)
 }
 
 func TestOverwrittenDataNeitherHasSparesNorPaysForThem(t *testing.T) {

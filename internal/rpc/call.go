@@ -82,7 +82,8 @@ func (n *Node) startCall(c *call) bool {
 	n.nextID++
 	c.id, c.peer, c.class, c.began = n.nextID, n.peer(now, c.To), min(c.Class, pace.Repair), now
 	c.peer.exchanges++
-	c.timer = n.newTimer(func(now time.Time) { n.callTimeout(now, c) })
+	c.peer.called = true
+	c.alarms, c.onDeadline = &n.alarms, func(now time.Time) { n.callTimeout(now, c) }
 	n.calls[c.id] = c
 	n.locate(c.peer)
 	n.downlink.expect(&c.exchange, c.class >= pace.Live && c.Method.ReadOnly)

@@ -195,7 +195,7 @@ func TestAStoppedProcessDoesNotBlameItsPeer(t *testing.T) {
 		time.Sleep(ms)
 		a.mu.Lock()
 		for _, c := range a.calls {
-			c.timer.Reset(time.Hour) // it fires an hour late
+			a.postpone(c, time.Hour) // it fires an hour late
 		}
 		a.mu.Unlock()
 		s.Locked(func() { b.Deaf = false })

@@ -98,4 +98,6 @@ type Endpoint interface {
 	// counting the device's own queue and what siblings and the household take of the line. Small messages
 	// overtake large ones, but a size of zero asks for the time to clear the class's whole queue.
 	Backlog(class pace.Class, size int) time.Duration
+	// SiblingBacklog is how long the line would take to send the live data that the home's other hosts have queued.
+	SiblingBacklog() time.Duration
 }

@@ -30,7 +30,9 @@ type exchange struct {
 	ended    bool
 	stranger bool // the caller is not admitted
 
-	timer      *time.Timer
+	alarms     *alarms
+	place      int // among them, from 1; zero while it has no deadline
+	onDeadline func(now time.Time)
 	wait       time.Duration
 	deadline   time.Time
 	silence    time.Duration
@@ -42,7 +44,7 @@ type exchange struct {
 
 func (x *exchange) arm(now time.Time, wait time.Duration) {
 	x.wait, x.deadline = wait, now.Add(wait)
-	x.timer.Reset(wait)
+	x.alarms.set(now, x)
 }
 
 // ask starts the wait for an answer to what was just sent.
@@ -55,7 +57,7 @@ func (x *exchange) answered() { x.asked, x.unanswered, x.tries, x.held = time.Ti
 
 // expired accounts for a timer that fired, and reports whether it is time to act.
 func (n *Node) expired(now time.Time, x *exchange) bool {
-	if x.ended || now.Before(x.deadline) {
+	if x.ended {
 		return false
 	}
 	x.silence += x.wait
@@ -71,7 +73,7 @@ func (n *Node) expired(now time.Time, x *exchange) bool {
 // end releases what an exchange holds.
 func (n *Node) end(x *exchange) {
 	x.ended = true
-	x.timer.Stop()
+	n.alarms.clear(x)
 	x.peer.exchanges--
 	n.downlink.expect(x, false)
 	n.dequeue(x)

@@ -60,6 +60,7 @@ type Node struct {
 	queue     []*exchange // those with a message leaving
 	turns     int
 	pumpTimer *time.Timer
+	alarms    alarms
 
 	packet  packet // the one being handled
 	scratch []byte
@@ -88,7 +89,7 @@ func New(c Config) *Node {
 		nextID: rand.Uint64(), //nolint:gosec // it only has to differ from the last life's
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
-	n.pumpTimer = n.newTimer(n.pump)
+	n.pumpTimer, n.alarms.timer = n.newTimer(n.pump), n.newTimer(n.alarms.ring)
 	n.sounder.timer = n.newTimer(n.soundIdle)
 	n.sounder.timer.Reset(firstIdlePing)
 	n.register(promauto.With(c.Metrics))
@@ -136,6 +137,7 @@ func (n *Node) Close() error {
 	n.closed = true
 	n.stop()
 	n.pumpTimer.Stop()
+	n.alarms.timer.Stop()
 	n.sounder.timer.Stop()
 	for _, c := range n.calls {
 		n.finishCall(c, mesh.NoPath, nil, ErrClosed)

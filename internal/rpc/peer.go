@@ -11,6 +11,8 @@ import (
 const (
 	// peerMemory is how long what was learned of an idle peer's path is kept.
 	peerMemory = 3 * time.Minute
+	// callerMemory takes its place for one that has only asked for small replies. A host has thousands of those.
+	callerMemory = 20 * time.Second
 	// maxPeers is above the size of a large cooperative. Past it, idle peers are forgotten early.
 	maxPeers = 8192
 	// pathLife is how old an answer of Path may be. A busy gateway asks about the same hosts for every waiting read.
@@ -26,6 +28,7 @@ const (
 type peer struct {
 	key       identity.Key
 	exchanges int
+	called    bool // by this node
 	used      time.Time
 	heard     time.Time
 	reported  time.Time // to the health table, as heard
@@ -47,10 +50,10 @@ type peer struct {
 func (n *Node) peer(now time.Time, key identity.Key) *peer {
 	p := n.peers[key]
 	if p == nil {
-		if full := len(n.peers) >= maxPeers; full || now.Sub(n.swept) > peerMemory {
+		if full := len(n.peers) >= maxPeers; full || now.Sub(n.swept) > callerMemory {
 			n.swept = now
 			for k, old := range n.peers {
-				if old.exchanges == 0 && old.load.jobs == 0 && (full || now.Sub(old.used) > peerMemory) {
+				if old.exchanges == 0 && old.load.jobs == 0 && (full || now.Sub(old.used) > old.memory()) {
 					delete(n.peers, k)
 				}
 			}
@@ -60,6 +63,13 @@ func (n *Node) peer(now time.Time, key identity.Key) *peer {
 	}
 	p.used = now
 	return p
+}
+
+func (p *peer) memory() time.Duration {
+	if !p.called && p.latest == nil {
+		return callerMemory
+	}
+	return peerMemory
 }
 
 // locate asks the mesh for the peer's path. What was measured on another path is dropped.

@@ -46,7 +46,9 @@ func (n *Node) hear(now time.Time, x *exchange) {
 	p := x.peer
 	if now.Sub(p.reported) >= heardGap {
 		p.reported = now
-		n.health.Heard(p.key)
+		if p.called || !n.resident(p.key) { // a host never chooses among the thousands of devices that call it
+			n.health.Heard(p.key)
+		}
 	}
 	p.heard, x.silence = now, 0
 }

@@ -120,7 +120,7 @@ func (n *Node) accept(now time.Time, d mesh.Datagram, p *packet) *job {
 		n.downlink.expect(&j.exchange, p.total > smallMessage)
 	}
 	j.peer.exchanges++
-	j.timer = n.newTimer(func(now time.Time) { n.jobTimeout(now, j) })
+	j.alarms, j.onDeadline = &n.alarms, func(now time.Time) { n.jobTimeout(now, j) }
 	j.arm(now, pollEvery)
 	n.jobs[key] = j
 	return j

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"math"
 	"time"
 
 	"keyroute.example/keyroute/mesh"
@@ -32,16 +33,20 @@ func (n *Node) announce(now time.Time, train int) {
 	}
 	length := min(n.pacer.Time(now, train+n.ahead(now, pace.Copy, 0)), pace.MaxTurn)
 	s.until = now.Add(length)
+	id := uint64(n.ahead(now, pace.Live, 0))<<32 | uint64(length.Microseconds()) //nolint:gosec // both are positive
 	for _, key := range s.keys {
-		n.send(key, urgent, &packet{kind: kindSending, id: uint64(length.Microseconds())}) //nolint:gosec // positive
+		n.send(key, urgent, &packet{kind: kindSending, id: id})
 	}
 }
 
 func (n *Node) onSending(now time.Time, d mesh.Datagram, p *packet) {
 	if d.Via == mesh.LAN && !n.stranger(d.From) {
-		n.pacer.SiblingSends(now, d.From, n.resident(d.From), time.Duration(uint32(p.id))*time.Microsecond) //nolint:gosec // the pacer bounds it
+		n.pacer.SiblingSends(now, d.From, n.resident(d.From), time.Duration(uint32(p.id))*time.Microsecond, int(min(p.id>>32, math.MaxInt32))) //nolint:gosec // the pacer bounds it
 	}
 }
+
+// SiblingBacklog implements Endpoint.
+func (n *Node) SiblingBacklog() time.Duration { return n.pacer.SiblingBacklog(time.Now()) }
 
 // resident reports a member's own device, as opposed to a host.
 func (n *Node) resident(key identity.Key) bool { return n.gate != nil && n.gate(key) == Members }

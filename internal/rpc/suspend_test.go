@@ -35,7 +35,7 @@ func TestAWriteIsNotRepeatedAfterASleep(t *testing.T) {
 				time.Sleep(ms)
 				a.mu.Lock()
 				for _, c := range a.calls {
-					c.timer.Reset(time.Hour)
+					a.postpone(c, time.Hour)
 				}
 				a.mu.Unlock()
 				time.Sleep(time.Hour - time.Minute)
@@ -69,4 +69,10 @@ func TestACallsAgeCountsASuspend(t *testing.T) {
 	if c.mayBeForgotten(sent) || !c.mayBeForgotten(woken) {
 		t.Error("only the call that spans the suspend may have been forgotten")
 	}
+}
+
+// postpone makes a call's deadline come late, as it does in a process that was stopped. The lock must be held.
+func (n *Node) postpone(c *call, by time.Duration) {
+	c.deadline = time.Now().Add(by)
+	n.alarms.set(time.Now(), &c.exchange)
 }

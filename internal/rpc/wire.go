@@ -21,7 +21,7 @@ const (
 	kindNotify
 	kindPing // asks for the time of its arrival
 	kindPong
-	kindSending // to a sibling; the id is for how many microseconds
+	kindSending // to a sibling; the id is the bytes queued, and for how many microseconds
 	kinds
 )
 

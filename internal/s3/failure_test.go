@@ -64,6 +64,39 @@ func TestReadThatFailsMidwayBreaksTheConnection(t *testing.T) {
 	}
 }
 
+// shortStore fails each read after so many bytes.
+type shortStore struct {
+	object.Store
+	sent int64
+}
+
+func (s shortStore) Open(ctx context.Context, bucket, key string, wanted func(object.Object) (int64, int64)) (object.Object, error) {
+	o, err := s.Store.Open(ctx, bucket, key, wanted)
+	whole := o.WriteRange
+	o.WriteRange = func(ctx context.Context, w io.Writer, offset, _ int64) error {
+		return errors.Join(whole(ctx, w, offset, s.sent), block.ErrNoVolume)
+	}
+	return o, err
+}
+
+// A range may begin a few bytes before a block that cannot be read.
+func TestReadThatFailsAfterAFewBytesStillSendsItsStatus(t *testing.T) {
+	f := setup(t)
+	f.Do("PUT", "/box/a", random(1000)).Is(200)
+	for _, sent := range []int64{1, 452, 999} {
+		front := httptest.NewServer(New(Config{Store: shortStore{f.store, sent}, Keys: testKeys}))
+		defer front.Close()
+		client := f.Client
+		client.URL = front.URL
+		response, err := front.Client().Do(client.Request("GET", "/box/a", ""))
+		must(t, err)
+		got, err := io.Copy(io.Discard, response.Body)
+		if response.StatusCode != 200 || got != sent || !errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Errorf("got %d with %d of %d bytes, and then %v", response.StatusCode, got, sent, err)
+		}
+	}
+}
+
 // slowStore takes a while over every call, and then fails with err if that is set.
 type slowStore struct {
 	object.Store

@@ -46,6 +46,9 @@ func (r *request) getObject(ctx context.Context) error {
 	}
 	out := &objectWriter{r: r, object: o, span: s}
 	if err := o.WriteRange(ctx, out, s.offset, s.length); err != nil {
+		if r.answering && out.written < s.length {
+			_ = r.conn.Flush() // or a few bytes and the status line would be lost with the connection
+		}
 		return err
 	}
 	if out.written != s.length {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -34,7 +35,7 @@ const (
 	holdsWait = 10 * time.Second
 	// maxWaiting objects are named. The rest are only counted.
 	maxWaiting = 20
-	// checkWidth calls run at once, which leaves the line to the member's own requests.
+	// checkWidth objects are looked up at once, which leaves the line to the member's own requests.
 	checkWidth = 32
 )
 
@@ -191,29 +192,23 @@ func (c *census) ask(ctx context.Context, blocks []*copies, hostsOf func(volume 
 		}
 	}
 	var mu sync.Mutex
-	var asks errgroup.Group
-	asks.SetLimit(checkWidth)
-	for host, blocks := range questions {
-		asks.Go(func() error {
-			for batch := range slices.Chunk(blocks, maxRefs) {
-				held, err := c.holds(ctx, host.Key, batch)
-				if err != nil {
-					return err
-				}
-				mu.Lock()
-				for i, b := range batch {
-					b.answered = append(b.answered, host.Key)
-					b.spare = b.spare || held[i] == SpareCopy
-					if held[i] == CountedCopy && !slices.Contains(b.homes, host.Home) {
-						b.homes = append(b.homes, host.Home)
-					}
-				}
-				mu.Unlock()
+	askEach(slices.Collect(maps.Keys(questions)), func(host roster.Device) {
+		for batch := range slices.Chunk(questions[host], maxRefs) {
+			held, err := c.holds(ctx, host.Key, batch)
+			if err != nil {
+				return // it counts as asleep
 			}
-			return nil
-		})
-	}
-	_ = asks.Wait() // a host that fails to answer counts as asleep
+			mu.Lock()
+			for i, b := range batch {
+				b.answered = append(b.answered, host.Key)
+				b.spare = b.spare || held[i] == SpareCopy
+				if held[i] == CountedCopy && !slices.Contains(b.homes, host.Home) {
+					b.homes = append(b.homes, host.Home)
+				}
+			}
+			mu.Unlock()
+		}
+	})
 }
 
 func (c *census) holds(ctx context.Context, host identity.Key, blocks []*copies) ([]Copy, error) {

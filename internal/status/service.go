@@ -51,6 +51,7 @@ type Work struct {
 	Tireless     bool     `cbor:"40,keyasint,omitempty"` // it stays awake at night
 	RanADay      bool     `cbor:"41,keyasint,omitempty"` // so it would know
 	DiskFault    string   `cbor:"20,keyasint,omitempty"`
+	Resigned     []uint32 `cbor:"21,keyasint,omitempty"` // tags of those in Gone that signed that their own disks do not work
 }
 
 // tag shortens a key. A collision draws a wrong line.
@@ -160,7 +161,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	}
 	state := s.cfg.Roster()
 	r := Report{Format: reportFormat, Time: s.cfg.Now(), Self: s.Self()}
-	heard, refused := s.survey(ctx, state)
+	heard, refused := s.survey(ctx, state.Hosts())
 	r.Homes = listHomes(state, heard, r.Self.Mesh.Trees)
 	s.noteProtocols(r.Homes)
 	s.noteLastSeen(ctx, r.Homes, heard)

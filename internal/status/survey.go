@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/roster"
@@ -23,10 +22,10 @@ import (
 )
 
 const (
-	// vitalsWait allows a lookup, a handshake and a second route. A host silent for longer counts as asleep.
+	// vitalsWait allows a lookup, a handshake and a second route.
 	vitalsWait = 3 * time.Second
-	// surveyWidth hosts are asked at once: 600 with a third asleep take two waits.
-	surveyWidth = 128
+	// askWidth hosts are asked at once. One that is silent for askTurn gives up its place, though not its chance to answer.
+	askWidth, askTurn = 128, 500 * time.Millisecond
 	// maxNamed is how many laptops a sentence names. The page's table and the JSON have them all.
 	maxNamed = 8
 	// maxClaim caps each number that a host claims, so that their sum cannot overflow.
@@ -39,35 +38,52 @@ type reply struct {
 	ahead time.Duration
 }
 
-// survey returns the replies, and how many hosts refused to answer this device.
-func (s *Service) survey(ctx context.Context, state *ledger.State) (heard map[identity.Key]reply, refused int) {
-	var (
-		mu   sync.Mutex
-		asks errgroup.Group
-	)
-	heard = map[identity.Key]reply{}
-	asks.SetLimit(surveyWidth)
-	for _, host := range state.Hosts() {
-		asks.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, vitalsWait)
-			defer cancel()
-			v, err := vitalsMethod.Call(ctx, s.cfg.Endpoint, rpc.Call{To: host.Key, Class: pace.Index}, struct{}{})
-			mu.Lock()
-			defer mu.Unlock()
-			if errors.Is(err, rpc.ErrDenied) {
-				refused++
-			} else if err == nil {
-				w := &v.Work
-				for _, n := range []*int64{&w.Used, &w.ThirdCopies, &w.RepairBlocks, &w.RepairBytes, &w.RepairRate, &w.MovingBytes, &w.Damaged} {
-					*n = min(max(*n, 0), maxClaim)
-				}
-				heard[host.Key] = reply{v, time.UnixMilli(v.Clock).Sub(s.cfg.Now())}
-			}
-			return nil
+// askEach calls ask for every host, and waits for them all. Sleepers do not hold up the rest.
+func askEach(hosts []roster.Device, ask func(roster.Device)) {
+	var asks sync.WaitGroup
+	places := make(chan struct{}, askWidth)
+	for _, host := range hosts {
+		places <- struct{}{}
+		asks.Go(func() {
+			leave := sync.OnceFunc(func() { <-places })
+			defer leave()
+			defer time.AfterFunc(askTurn, leave).Stop()
+			ask(host)
 		})
 	}
-	_ = asks.Wait() // silence is an answer
+	asks.Wait()
+}
+
+// survey returns the replies, and how many hosts refused to answer this device.
+func (s *Service) survey(ctx context.Context, hosts []roster.Device) (heard map[identity.Key]reply, refused int) {
+	var mu sync.Mutex
+	heard = map[identity.Key]reply{}
+	askEach(hosts, func(host roster.Device) {
+		r, err := s.askVitals(ctx, host.Key)
+		// A first call to a host can be lost on a bad route. It is not called asleep for that while its neighbours hear it.
+		if errors.Is(err, context.DeadlineExceeded) && !s.cfg.Endpoint.Health().Of(host.Key).Asleep {
+			r, err = s.askVitals(ctx, host.Key)
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		if errors.Is(err, rpc.ErrDenied) {
+			refused++
+		} else if err == nil {
+			heard[host.Key] = r
+		}
+	})
 	return heard, refused
+}
+
+func (s *Service) askVitals(ctx context.Context, host identity.Key) (reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, vitalsWait)
+	defer cancel()
+	v, err := vitalsMethod.Call(ctx, s.cfg.Endpoint, rpc.Call{To: host, Class: pace.Index}, struct{}{})
+	w := &v.Work
+	for _, n := range []*int64{&w.Used, &w.ThirdCopies, &w.RepairBlocks, &w.RepairBytes, &w.RepairRate, &w.MovingBytes, &w.Damaged} {
+		*n = min(max(*n, 0), maxClaim)
+	}
+	return reply{v, time.UnixMilli(v.Clock).Sub(s.cfg.Now())}, err
 }
 
 func listHomes(state *ledger.State, heard map[identity.Key]reply, trees []mesh.TreeStats) []Home {
@@ -111,10 +127,13 @@ func listHomes(state *ledger.State, heard map[identity.Key]reply, trees []mesh.T
 
 // judge marks the laptops that others speak ill of. One host's word is never enough.
 func judge(laptops []*Laptop, view roster.View, heard map[identity.Key]reply) {
-	gone, accusers := map[uint32]int{}, map[uint32][]roster.HomeID{}
+	gone, resigned, accusers := map[uint32]int{}, map[uint32]int{}, map[uint32][]roster.HomeID{}
 	for key, r := range heard {
 		for _, lost := range slices.Compact(slices.Sorted(slices.Values(r.Work.Gone))) {
 			gone[lost]++
+		}
+		for _, sick := range slices.Compact(slices.Sorted(slices.Values(r.Work.Resigned))) {
+			resigned[sick]++
 		}
 		host, _ := view.Device(key)
 		for _, liar := range r.Work.Liars[:min(len(r.Work.Liars), maxTags)] {
@@ -125,6 +144,9 @@ func judge(laptops []*Laptop, view roster.View, heard map[identity.Key]reply) {
 	}
 	for _, laptop := range laptops {
 		laptop.Gone = !laptop.Awake && 2*gone[tag(laptop.Key)] > len(heard)
+		if !laptop.Awake && 2*resigned[tag(laptop.Key)] > len(heard) {
+			laptop.Fault = "it said so before it fell silent"
+		}
 		laptop.Doubted = len(accusers[tag(laptop.Key)]) >= 2
 	}
 }

@@ -209,9 +209,9 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestLyingProposerCannotHurryGenerations",
 	},
 	{
-		"a refused choice is not proposed again", "moves/stall.go",
-		"{ bound = st.bound }", "{}",
-		"TestRefusedChoiceBindsNobody",
+		"a refused choice is not proposed again", "moves/propose.go",
+		"return change.Free()", "return change.Frozen()",
+		"TestAChangeEndsWhateverEarlierBallotsHaveLeft",
 	},
 	{
 		"two branches become one", "moves/mover.go",
@@ -255,7 +255,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a hint is confirmed by a ping", "moves/propose.go",
-		"old.Has(key) && !s.Peers.Confirm(ctx, key)", "key.IsZero()",
+		"old.Has(key) && !pr.Peers.Confirm(ctx, key)", "key.IsZero()",
 		"TestHintAloneMovesNoSeat",
 	},
 	{

@@ -35,6 +35,7 @@ type town struct {
 	t      *testing.T
 	users  []*user
 	asleep map[*indextest.Host]bool
+	jam    *jam
 	trace  bool // explain each refusal by day
 }
 
@@ -61,11 +62,12 @@ type tally struct {
 }
 
 func newTown(t *testing.T, seed uint64, sizes []int, partitions int, generation time.Duration) *town {
+	mesh := newJam()
 	c := indextest.New(t, indextest.Options{
 		Seed: seed, Sizes: sizes, Buckets: partitions, Delay: townDelay, Commit: 5 * time.Millisecond,
-		Hints: true, HintDelay: townHintDelay, Generation: generation,
+		Hints: true, HintDelay: townHintDelay, Generation: generation, Wrap: mesh.wrap,
 	})
-	w := &town{Cooperative: c, t: t, asleep: map[*indextest.Host]bool{}}
+	w := &town{Cooperative: c, t: t, jam: mesh, asleep: map[*indextest.Host]bool{}}
 	for _, bucket := range c.All {
 		w.users = append(w.users, &user{Gateway: c.Gateway("owner"), bucket: bucket})
 	}
@@ -119,6 +121,7 @@ func (w *town) play(script []lid, length, gap time.Duration, write bool) []tally
 
 func (w *town) move(step lid) {
 	h := w.Hosts[step.laptop]
+	w.jam.setAway(h.Key, !step.open)
 	switch {
 	case !step.open:
 		w.asleep[h] = true
@@ -132,14 +135,19 @@ func (w *town) move(step lid) {
 	delete(w.asleep, h)
 }
 
-// describe says how a partition's latest epoch stands.
-func (w *town) describe(p uint16) string {
-	var latest seat.Config
+// latest is the latest epoch of a partition that any host knows.
+func (w *town) latest(p uint16) (latest seat.Config) {
 	for _, h := range w.Hosts {
 		if config := h.Server.Store.Status(p).Config; config.Epoch > latest.Epoch {
 			latest = config
 		}
 	}
+	return latest
+}
+
+// describe says how that epoch stands.
+func (w *town) describe(p uint16) string {
+	latest := w.latest(p)
 	var seats, knowing, carriers int
 	for _, h := range w.Hosts {
 		if st := h.Server.Store.Status(p); !w.asleep[h] {

@@ -135,3 +135,15 @@ func (k *keyspace) bind(q workload.Request, bucket int) (key int, size int64) {
 	size, _ = p.WriteSize(k.versions[key])
 	return key, size
 }
+
+// Live returns the number and size of the objects that exist, going by the writes that were acknowledged.
+func (g *Generator) Live() (keys int, bytes int64) {
+	g.keys.mu.Lock()
+	defer g.keys.mu.Unlock()
+	for _, version := range g.keys.versions {
+		if size, stored := g.plan.WriteSize(version); stored {
+			keys, bytes = keys+1, bytes+size
+		}
+	}
+	return keys, bytes
+}

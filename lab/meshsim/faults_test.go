@@ -1,6 +1,7 @@
 package meshsim
 
 import (
+	"maps"
 	"net/netip"
 	"slices"
 	"testing"
@@ -418,15 +419,23 @@ func TestFewHostsCarryManyMembers(t *testing.T) {
 	wantDelivered(t, "from members", probe(w, 400, w.Gateways, w.Hosts, 2*time.Second), 1)
 }
 
-func TestHostsSpreadOverTheDoors(t *testing.T) {
+// A symmetric node relays most of its data, and counts three times. Other members' devices relay little.
+func TestThoseWhoRelayMostSpreadOverTheDoors(t *testing.T) {
 	w := settled(t, Options{Seed: 20, Nodes: 100, Gateways: 60, NAT: true, Punch: true})
 	clients, total := map[identity.Key]int{}, 0
-	for _, n := range w.Hosts {
+	for _, n := range w.Nodes() {
+		weight := 1
+		if n.Home.NAT == nat.Symmetric {
+			weight = 3
+		} else if !w.Roster.Standing(n.Key).Host {
+			continue
+		}
 		for _, door := range n.Router.Status().Locator.Doors {
-			clients[door.Key]++
-			total++
+			clients[door.Key] += weight
+			total += weight
 		}
 	}
+	t.Log(slices.Sorted(maps.Values(clients)))
 	for key, count := range clients {
 		if w.Roster.Standing(key).Host && 100*count > total || len(clients) < 8 || 2*count*len(clients) > 3*total {
 			t.Errorf("one of %d doors has %d of %d places; host: %v", len(clients), count, total, w.Roster.Standing(key).Host)

@@ -256,6 +256,9 @@ func (n *Node) Notify(e router.Event) {
 // Uplink implements router.Environment.
 func (n *Node) Uplink() (rate, load float64) { return Uplink, n.Load }
 
+// Paces implements router.Env.
+func (n *Node) Paces() bool { return false }
+
 // Roots lists the hosts that are the root of some tree in their own eyes.
 func (w *World) Roots() (roots []*Node) {
 	for _, n := range w.Hosts {

@@ -11,7 +11,8 @@ import (
 type Samples map[string]float64
 
 var runtimeSeries = []string{
-	"go_memstats_alloc_bytes_total", "go_gc_duration_seconds_count", "go_goroutines", "process_open_fds", "process_resident_memory_bytes",
+	"go_memstats_alloc_bytes_total", "go_gc_duration_seconds_count", "go_goroutines", "go_gc_heap_live_bytes",
+	"process_open_fds", "process_resident_memory_bytes",
 }
 
 // Parse keeps Keyroute's own series and a few of the runtime's. It leaves out histograms' buckets.

@@ -69,9 +69,9 @@ type Config struct {
 	// Machine is this process's number. Only homes with the same number get
 	// devices here, and packets for the rest are passed to Export.
 	Machine int
-	// Export receives whole frames for another machine's Import. It is called
-	// on router threads, so it must not block, and it must copy the frames.
-	Export func(machine int, frames []byte)
+	// Export receives whole frames for another machine's Import, and the time left until they are due.
+	// It is called on router threads, so it must not block, and it must copy the frames.
+	Export func(machine int, frames []byte, due time.Duration)
 }
 
 // ID names a device by its home's index and its index in that home.

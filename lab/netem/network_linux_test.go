@@ -53,7 +53,7 @@ func TestUDPBatchesThroughTheKernel(t *testing.T) {
 		var nets [2]*Network
 		ready := make(chan struct{})
 		for i := range nets {
-			nets[i] = start(t, Config{Homes: homes, Machine: i, Export: func(to int, frames []byte) {
+			nets[i] = start(t, Config{Homes: homes, Machine: i, Export: func(to int, frames []byte, _ time.Duration) {
 				<-ready
 				if err := nets[to].Import(frames, nets[i].Epoch().Sub(nets[to].Epoch())); err != nil {
 					t.Error(err)

@@ -20,7 +20,7 @@ type thread struct {
 
 	mu sync.Mutex // held for each tick's work
 	*router
-	exports       map[int][]byte // by machine
+	exported      []byte // reused for each train
 	reads, writes int64
 	tid           int
 
@@ -33,14 +33,14 @@ func newThread(n *Network) (*thread, error) {
 	if err != nil {
 		return nil, err
 	}
-	t := &thread{net: n, epoll: epoll, router: newRouter(&n.cfg), exports: map[int][]byte{}}
+	t := &thread{net: n, epoll: epoll, router: newRouter(&n.cfg)}
 	t.forward = func(tr *train) {
 		if owner := n.owner[tr.home]; owner != nil {
 			owner.post(tr)
 			return
 		}
-		machine := n.cfg.Homes[tr.home].Machine
-		t.exports[machine] = tr.export(t.exports[machine])
+		t.exported = tr.export(t.exported[:0])
+		n.cfg.Export(n.cfg.Homes[tr.home].Machine, t.exported, tr.due-n.now())
 		tr.free()
 	}
 	t.deliver = func(id ID, frame []byte) bool {
@@ -85,12 +85,6 @@ func (t *thread) run() {
 		}
 		t.advance(t.net.now())
 		t.poll(events, buf)
-		for machine, frames := range t.exports {
-			if len(frames) > 0 {
-				t.cfg.Export(machine, frames)
-				t.exports[machine] = frames[:0]
-			}
-		}
 		t.mu.Unlock()
 
 		if wait := next - t.net.now(); wait > 0 {

@@ -86,6 +86,7 @@ type Report struct {
 	Slowest  []load.Readable `json:"slowest"`
 
 	Uplink      Uplink                 `json:"uplink"`
+	Lines       []Line                 `json:"lines"`
 	Calls       map[string]float64     `json:"calls_by_path"`
 	RoutedShare float64                `json:"routed_share"`
 	Roles       map[workload.Role]Role `json:"roles"`
@@ -96,6 +97,7 @@ type Report struct {
 	Settings     []string           `json:"settings,omitempty"`
 	Observations int                `json:"observations_checked"`
 	Audit        *audit.Result      `json:"audit,omitempty"`
+	Days         []Daily            `json:"days,omitempty"`
 	Series       []Series           `json:"series"`
 }
 
@@ -114,7 +116,9 @@ func Build(in Input) *Report {
 	requests := judge(in)
 	r.score(p, requests)
 	r.addUsage(in, requests)
+	r.Lines = lines(in, from(requests, 0))
 	r.Series = append(timeline(p, requests), in.Series...)
+	r.Days = daily(w, in.Series)
 
 	violations := slices.Concat(in.History.Violations, in.Violations)
 	if in.Audit != nil {

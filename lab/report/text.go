@@ -65,6 +65,9 @@ func (r *Report) facts() (lines [][2]string) {
 		add(string(name)+"s", "%.2f cores; each %s of a core (most %s), %.0f MB (most %.0f); sent %.1f MB",
 			role.Cores, percent(role.MeanCPU), percent(role.MaxCPU), role.MedianRSSMB, role.MaxRSSMB, float64(role.UplinkBytes)/1e6)
 	}
+	for _, d := range r.Days {
+		add("each day", "%s", d)
+	}
 	add("history", "%d observations checked", r.Observations)
 	if r.Audit != nil {
 		add("audit", "%s", r.Audit)

@@ -15,6 +15,7 @@ type Usage struct {
 	CPUSeconds    float64
 	PeakRSS       int64
 	WireBytes     int64              // sent up its home's line, headers included, as the emulator counts
+	RelayedBytes  float64            // passed on for others
 	UplinkByClass map[string]float64 // as the device counts
 	CallsByPath   map[string]float64
 }

@@ -173,12 +173,18 @@ func (n *Node) end(signal syscall.Signal) {
 }
 
 // Wipe kills the node and leaves it only what it was provisioned with, as if its disk were new.
-func (n *Node) Wipe() error {
+func (n *Node) Wipe() error { return n.restore(n.lab.pristine(n)) }
+
+// restore kills the node, and replaces its files by those of a directory.
+func (n *Node) restore(from string) error {
 	n.Kill()
-	if err := os.RemoveAll(n.Dir); err != nil {
-		return err
+	entries, _ := os.ReadDir(n.Dir) // the directory itself may be a mount point, or gone
+	for _, entry := range entries {
+		if err := os.RemoveAll(filepath.Join(n.Dir, entry.Name())); err != nil {
+			return err
+		}
 	}
-	return copyDir(n.Dir, n.lab.pristine(n))
+	return copyDir(n.Dir, from)
 }
 
 // pristine is where a node's provisioned files are kept.

@@ -111,6 +111,7 @@ func (w *watch) measured() measured {
 		m.Usage = append(m.Usage, report.Usage{
 			Device: n.Index, CPUSeconds: a.cpuAtEnd - a.cpuAtStart, PeakRSS: a.peakRSS,
 			WireBytes:     last.Devices[id].UpBytes - first.Devices[id].UpBytes,
+			RelayedBytes:  grown["keyroute_mesh_relayed_bytes_total"],
 			UplinkByClass: grown.By("keyroute_uplink_bytes_total", "class"),
 			CallsByPath:   grown.By("keyroute_rpc_calls_total", "path"),
 		})
@@ -206,17 +207,11 @@ func series(parts []measured) []report.Series {
 	for i := 1; i < len(parts[0].Samples); i++ {
 		r, asleep, sum := across(parts, i-1, i), 0, footprint{}
 		for _, part := range parts {
-			sum = sum.plus(part.Samples[i].Footprint)
+			add(sum, part.Samples[i].Footprint)
 			asleep += part.Samples[i].Asleep
 		}
-		for k, v := range map[key]float64{
+		values := map[key]float64{
 			{"Laptops asleep", "laptops"}:          float64(asleep),
-			{"Memory of all nodes", "MB"}:          sum.Memory / 1e6,
-			{"Disks of all nodes", "MB"}:           sum.Disk / 1e6,
-			{"Spare copies", "MB"}:                 sum.Spares / 1e6,
-			{"Index records", "count"}:             sum.Records,
-			{"Goroutines of all nodes", "count"}:   sum.Goroutines,
-			{"Open files of all nodes", "count"}:   sum.Files,
 			{"All uplinks", "MB/s"}:                r.upBytes / 1e6,
 			{"Uplink queue, p99", "ms"}:            milliseconds(r.queued.Quantile(0.99)),
 			{"CPU of laptops", "cores"}:            r.laptopCores,
@@ -224,7 +219,12 @@ func series(parts []measured) []report.Series {
 			{"CPU of the lab", "cores"}:            r.labCores,
 			{"Busiest machine", "%"}:               100 * r.busy,
 			{"Lateness of the routers, p99", "ms"}: milliseconds(r.late.Quantile(0.99)),
-		} {
+		}
+		for label, v := range sum {
+			name, unit, _ := strings.Cut(label, ", ")
+			values[key{name, unit}] = v
+		}
+		for k, v := range values {
 			points[k] = append(points[k], report.Point{T: parts[0].Samples[i].At.Seconds(), V: v})
 		}
 	}

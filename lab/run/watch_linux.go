@@ -23,6 +23,8 @@ const (
 	samplePeriod = 5 * time.Second
 	// scrapeRound is how often each node's metrics are read, which costs it about a millisecond.
 	scrapeRound = 20 * time.Second
+	// heldPeriod is how often a long run logs its footprint.
+	heldPeriod = 5 * time.Minute
 	// busiestOver is the span by which the pick "busiest" goes.
 	busiestOver = 30 * time.Second
 	// profiled is how many nodes of each role are profiled. One alone is too idle to give enough samples.
@@ -56,7 +58,7 @@ type watch struct {
 	mu       sync.Mutex
 	samples  []sample
 	accounts map[int]*account
-	disk     atomic.Int64
+	disk     atomic.Pointer[footprint]
 	// newCopies has every copy that a host was seen to take under load. A stand-in hands its copy on and
 	// drops it, so the audit at the end would miss when a block first had three.
 	newCopies audit.Evidence
@@ -146,15 +148,21 @@ func (w *watch) sampleProcess(n *Node) {
 }
 
 func (w *watch) sample(at time.Duration) {
-	s := sample{At: at, Net: w.Net.Stats(), CPU: map[workload.Role]float64{}, Asleep: len(w.InState(Asleep))}
+	s := sample{At: at, Net: w.Net.Stats(), CPU: map[workload.Role]float64{}, Asleep: len(w.InState(Asleep)), Footprint: w.diskUse(at)}
 	for _, n := range w.Nodes {
 		w.sampleProcess(n)
 		w.account(n, func(a *account) {
 			s.CPU[n.Role] += a.cpu
-			s.Footprint.add(a.latest)
+			s.Footprint.addNode(n.Role, a.latest)
 		})
 	}
-	s.Footprint.Disk = w.diskUse(at)
+	if w.group.Index() == 0 { // every machine knows of every write
+		keys, bytes := w.load.Live()
+		s.Footprint["Live keys, count"], s.Footprint["Live data, MB"] = float64(keys), float64(bytes)/1e6
+	}
+	if at > 0 && at%heldPeriod == 0 {
+		w.Logf("held: %v", s.Footprint)
+	}
 	if self, err := procfs.Self(); err == nil {
 		stat, _ := self.Stat()
 		s.LabCPU = stat.CPUTime()

@@ -120,8 +120,7 @@ func (h harms) Do(a witness.Action, device int) error {
 		time.Sleep(200 * time.Millisecond) // for writes that are already in the kernel
 		return errors.Join(os.RemoveAll(snapshot), copyDir(snapshot, n.Dir))
 	case witness.RollBack:
-		n.Kill()
-		return errors.Join(os.RemoveAll(n.Dir), copyDir(n.Dir, snapshot))
+		return n.restore(snapshot)
 	case witness.Fill:
 		return n.fill()
 	case witness.Free:
@@ -145,6 +144,9 @@ func (h harms) Do(a witness.Action, device int) error {
 	case witness.Garble:
 		return garble(n.Dir, uint64(h.Plan.Workload.Seed))
 	case witness.FitDisk:
+		if _, fitted := h.disks.Load(device); fitted {
+			return h.Do(witness.Restart, device)
+		}
 		disk, err := fitDisk(n)
 		h.disks.Store(device, disk)
 		return err

@@ -193,9 +193,9 @@ func (g *Group) receive(p *peer, m message, h Handlers) error {
 	return nil
 }
 
-// SendPackets queues frames for a machine. It never blocks.
-func (g *Group) SendPackets(to int, frames []byte) {
-	if !g.peers[to].packets.send(kindPackets, frames) {
+// SendPackets queues frames for a machine, where they are needed once due has passed. It never blocks.
+func (g *Group) SendPackets(to int, frames []byte, due time.Duration) {
+	if !g.peers[to].packets.send(kindPackets, frames, due-transit) {
 		g.fail(fmt.Errorf("the link to shard %d cannot keep up with the packets", to))
 	}
 }
@@ -205,7 +205,7 @@ func (g *Group) Notify(message []byte) { g.broadcast(kindNotice, message) }
 
 func (g *Group) broadcast(kind byte, body []byte) {
 	for i, p := range g.peers {
-		if p != nil && !p.control.send(kind, body) {
+		if p != nil && !p.control.send(kind, body, 0) {
 			g.fail(fmt.Errorf("too much is waiting for shard %d", i))
 		}
 	}

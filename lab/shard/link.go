@@ -26,8 +26,9 @@ const (
 	magic = "keyroute-lab shard 1"
 	// maxQueued bounds a message and a link's backlog. A full run's records are about a tenth of it.
 	maxQueued = 1 << 30
-	// batchEvery trades delay for fewer, larger writes. Emulated delays start at 10 ms, and absorb it.
-	batchEvery = 1500 * time.Microsecond
+	// transit is how long a packet may take to another machine. Until then it waits for others, as a
+	// write costs far more than its bytes, and each machine writes to every other.
+	transit = 10 * time.Millisecond
 	// beatEvery keeps the clock estimates fresh on an idle link.
 	beatEvery = 50 * time.Millisecond
 	// silence is how long a machine may send nothing. It is long, as a machine sends nothing while it makes its devices.
@@ -70,29 +71,31 @@ func exchange(conn net.Conn, own hello) (hello, error) {
 // link is one TCP connection, whose writer sends all that has queued in one call.
 type link struct {
 	conn    net.Conn
-	wake    chan struct{}
+	timer   *time.Timer // fires at writeAt
 	leaving atomic.Bool
 
-	mu     sync.Mutex
-	queued []byte
+	mu      sync.Mutex
+	queued  []byte
+	writeAt time.Time
 }
 
-func newLink(conn net.Conn) *link { return &link{conn: conn, wake: make(chan struct{}, 1)} }
+func newLink(conn net.Conn) *link { return &link{conn: conn, timer: time.NewTimer(0)} }
 
 func appendMessage(to []byte, kind byte, body []byte) []byte {
 	return append(be.AppendUint32(append(to, kind), uint32(len(body))), body...)
 }
 
-func (l *link) send(kind byte, body []byte) bool {
+// send queues a message, to be written within the given time.
+func (l *link) send(kind byte, body []byte, within time.Duration) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.queued)+len(body) > maxQueued {
 		return false
 	}
 	l.queued = appendMessage(l.queued, kind, body)
-	select {
-	case l.wake <- struct{}{}:
-	default:
+	if at := time.Now().Add(within); at.Before(l.writeAt) {
+		l.writeAt = at
+		l.timer.Reset(within)
 	}
 	return true
 }
@@ -102,7 +105,7 @@ func (l *link) leave(failure error) {
 	if failure != nil {
 		reason = []byte("failed: " + failure.Error())
 	}
-	l.send(kindLeave, reason)
+	l.send(kindLeave, reason, 0)
 	l.leaving.Store(true)
 	_ = l.conn.SetDeadline(time.Now().Add(farewell))
 }
@@ -110,23 +113,19 @@ func (l *link) leave(failure error) {
 // writeLoop ends after the write that follows leave, or at an error, which the reader reports.
 func (l *link) writeLoop(header func() (now, least time.Duration)) {
 	defer func() { _ = l.conn.(*net.TCPConn).CloseWrite() }()
-	beat := time.NewTicker(beatEvery)
-	defer beat.Stop()
+	defer l.timer.Stop()
 	var batch []byte
 	for {
+		<-l.timer.C
 		last := l.leaving.Load()
 		l.mu.Lock()
-		batch, l.queued = l.queued, batch[:0]
+		batch, l.queued, l.writeAt = l.queued, batch[:0], time.Now().Add(beatEvery)
+		l.timer.Reset(beatEvery)
 		l.mu.Unlock()
 		now, least := header()
 		stamp := appendMessage(nil, kindClock, be.AppendUint64(be.AppendUint64(nil, uint64(now)), uint64(least)))
 		if _, err := (&net.Buffers{stamp, batch}).WriteTo(l.conn); err != nil || last {
 			return
-		}
-		time.Sleep(batchEvery)
-		select {
-		case <-l.wake:
-		case <-beat.C:
 		}
 	}
 }

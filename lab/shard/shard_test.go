@@ -52,7 +52,7 @@ func TestMachinesGatherAndAgreeOnATime(t *testing.T) {
 		Notice:  func(m []byte) error { notices <- string(m); return nil },
 	}
 	errs := each(t, 3, h, func(ctx context.Context, g *Group) (err error) {
-		g.SendPackets((g.Index()+1)%3, []byte("frame"))
+		g.SendPackets((g.Index()+1)%3, []byte("frame"), 0)
 		g.Notify([]byte("saved"))
 		for round := range 20 {
 			all, err := Gather(ctx, g, round*g.Index())

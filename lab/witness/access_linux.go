@@ -391,13 +391,9 @@ func (t *town) command(ctx context.Context, node string, args ...string) func() 
 
 // phrase returns the flag that gives a member's recovery phrase.
 func (t *town) phrase(member int) string {
-	var phrases map[string]string
-	data, err := os.ReadFile(filepath.Join(t.Dir, "phrases.json"))
+	flag, err := t.Phrase(keepers[member])
 	t.fail(err)
-	t.fail(json.Unmarshal(data, &phrases))
-	path := filepath.Join(t.Dir, keepers[member]+".phrase")
-	t.fail(os.WriteFile(path, []byte(phrases[keepers[member]]), 0o600))
-	return "--phrase-file=" + path
+	return flag
 }
 
 func (t *town) revoke(ctx context.Context) {

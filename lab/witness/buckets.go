@@ -54,6 +54,41 @@ func (s *storm) startRacers(strike striker) {
 	}
 }
 
+// cycleBuckets makes, uses and removes one bucket after another until the scene's end. Only SlowDown may refuse that.
+func (s *storm) cycleBuckets() {
+	for n := range racers {
+		s.tasks.Go(func() {
+			for rng := s.random(fmt.Sprint("cycle", s.machine(), n)); s.now() < s.to && s.ctx.Err() == nil; {
+				name := s.newRaced()
+				put := s.load.put(racedKey(name, 0), size(rng, 2000, 1.5))
+				put.Expect = record.Racing
+				ops := []record.Op{racing(record.MakeBucket, name), racing(record.HeadBucket, name), put, racing(record.Delete, put.Key), racing(record.RemoveBucket, name)}
+				for _, op := range append(ops, s.sometimesListed(rng, name)...) {
+					if op = s.send(s.ctx, pick(rng, s.local), op); !op.Answered() && op.Code != "SlowDown" {
+						s.find(judge.NotServed, fmt.Sprintf("%s %s got %d %s", op.Kind, op.Key, op.Status, op.Error), op)
+					}
+				}
+			}
+		})
+	}
+}
+
+// newRaced names a bucket that will come and go.
+func (r *run) newRaced() string {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.raced = append(r.raced, bucket(fmt.Sprintf("race%d-", r.machine()), len(r.raced)))
+	return r.raced[len(r.raced)-1]
+}
+
+// sometimesListed returns a ListBuckets, or nothing. That reads every bucket's policy, and there is a bucket for each gateway.
+func (r *run) sometimesListed(rng *rand.Rand, name string) []record.Op {
+	if rng.IntN(len(r.gateways)) >= 2 {
+		return nil
+	}
+	return []record.Op{racing(record.Buckets, name)}
+}
+
 func racedKey(name string, n int) string { return fmt.Sprintf("%s/%d", name, n) }
 
 func racing(kind record.Kind, key string) record.Op {
@@ -73,10 +108,7 @@ func survey(name string) []record.Op {
 func (r *run) raceBuckets(ctx context.Context, racer int, more func() bool, strike striker) {
 	rng := r.random(fmt.Sprint("racer", r.machine(), racer))
 	for more() && ctx.Err() == nil {
-		r.mu.Lock()
-		name := bucket(fmt.Sprintf("race%d-", r.machine()), len(r.raced))
-		r.raced = append(r.raced, name)
-		r.mu.Unlock()
+		name := r.newRaced()
 		for round := 0; round < roundsEach && more(); round++ {
 			if !r.race(ctx, rng, name, strike) {
 				pause(ctx, time.Second)
@@ -119,10 +151,6 @@ func (r *run) race(ctx context.Context, rng *rand.Rand, name string, strike stri
 	}
 	rivals = slices.DeleteFunc(rivals, func(record.Op) bool { return rng.IntN(2) == 0 })
 	together(slices.Concat([]record.Op{racing(record.RemoveBucket, name)}, puts[:1+rng.IntN(len(puts))], rivals), 0.4*rng.Float64(), strike)
-	looks := survey(name)
-	if rng.IntN(len(r.gateways)) < 2 { // it reads every bucket's policy, and there is a bucket for each gateway
-		looks = append(looks, racing(record.Buckets, name))
-	}
-	together(looks, 0, nil)
+	together(append(survey(name), r.sometimesListed(rng, name)...), 0, nil)
 	return true
 }

@@ -3,7 +3,7 @@
 #
 #   check.sh BIN OUT PART SEED
 #
-# BIN holds keyroute and keyroute-lab, and the earlier releases as keyroute-0.1 and keyroute-0.2. PART is 0 to 13.
+# BIN holds keyroute and keyroute-lab, and the earlier releases as keyroute-0.1 and keyroute-0.2. PART is 0 to 19.
 # An odd seed shortens the timers, so that garbage is collected and copies are repaired during the run.
 set -eu
 bin=$(realpath "$1") out=$2/part$3-seed$4 part=$3 seed=$4 here=$(dirname "$0") timers=()
@@ -30,5 +30,11 @@ case $part in
 11) witness growth ;;
 12) town --scenes long-night ;;
 13) town --scale 0.4 --scenes long-night ;;
+14) small --scenes sound-disk,stalled-buckets,dead-buckets ;;
+15) witness story quota ;;
+16) witness story brim ;;
+17) witness story expel ;;
+18) witness story retire ;;
+19) witness story rescue ;;
 *) echo "there is no part $part" >&2 && exit 2 ;;
 esac

@@ -7,10 +7,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -77,7 +79,7 @@ func (r *run) awaitListening(ctx context.Context, devices []int) {
 }
 
 func (r *run) dropCaches(ctx context.Context) {
-	each(r.local, 16, func(_, g int) {
+	each(slices.AppendSeq(slices.Clone(r.local), maps.Values(r.owners)), 16, func(_, g int) {
 		if _, err := r.Devices[g].Control(ctx, http.MethodPost, "/v1/cache/drop", nil); err != nil {
 			r.find(noService, err.Error())
 		}
@@ -93,7 +95,7 @@ func (r *run) locate(ctx context.Context, gateway int, key string) (files []stri
 			Volume int
 		}
 	}
-	status, err := r.Devices[gateway].Control(ctx, http.MethodGet, "/v1/locate?"+url.Values{"bucket": {bucket}, "key": {name}}.Encode(), &reply)
+	status, err := r.Devices[r.through(gateway, key)].Control(ctx, http.MethodGet, "/v1/locate?"+url.Values{"bucket": {bucket}, "key": {name}}.Encode(), &reply)
 	if status == http.StatusNotFound {
 		return nil, nil
 	}

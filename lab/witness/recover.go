@@ -23,6 +23,7 @@ const (
 	plaintext     = "plaintext"
 	spoofed       = "spoof_accepted"
 	notSpread     = "not_spread"
+	wrongRoom     = "wrong_room"
 	crashed       = "crash"
 )
 
@@ -45,6 +46,9 @@ type Recovery struct {
 	Homes [4]int `json:"blocks_by_homes"`
 	// Parked counts the partitions with records that were seen parked during the scene.
 	Parked int `json:"parked,omitempty"`
+	// Loaded has each machine's strain during the faults, and Mending from their end until service was back.
+	Loaded  []Strain `json:"strain_during_faults"`
+	Mending []Strain `json:"strain_until_service"`
 }
 
 // recover checks that the cooperative mends itself, with every fault undone and nobody's help.
@@ -53,6 +57,7 @@ func (r *run) recover(ctx context.Context) {
 	since := func() float64 { return (r.together(ctx) - healed).Round(100 * time.Millisecond).Seconds() }
 	done := Recovery{Scene: r.scene, Parked: r.parked}
 	r.parked = 0
+	loaded := r.strain()
 	// No request starts meanwhile, since reads would do the seats' work. One that drags on does not put off their deadline.
 	draining, drained := context.WithCancel(ctx)
 	go func() {
@@ -67,6 +72,7 @@ func (r *run) recover(ctx context.Context) {
 	<-draining.Done()
 	r.awaitService(ctx, healed+serviceWithin)
 	done.Service = since()
+	done.Loaded, done.Mending = gather(ctx, r, loaded), gather(ctx, r, r.strain())
 	r.readBack(ctx, false)
 	done.ReadBack = since()
 	done.Homes = r.awaitCopies(ctx)

@@ -166,11 +166,13 @@ func (r *Report) Print(w io.Writer) error {
 	if len(r.Access) > 0 {
 		printf("%d changes of rights; {sent answered slowest}: %v\n", len(r.Record.Changes), r.Access)
 	} else {
-		printf("%-15s %7s %8s %7s %7s %7s %7s  %s\n", "scene", "sent", "answered", "slowest", "seats", "service", "copies", "blocks in 0, 1, 2, 3 homes")
+		printf("%-15s %7s %8s %7s %7s %7s %7s  %-16s  %-16s  %s\n", "scene", "sent", "answered", "slowest", "seats", "service", "copies",
+			" cpu disk  write", " and in recovery", "blocks in 0, 1, 2, 3 homes")
 	}
 	for _, s := range r.Recoveries {
 		t := r.Scenes[s.Scene]
-		printf("%-15s %7d %8d %6.1fs %6.1fs %6.1fs %6.1fs  %v\n", s.Scene, t.Sent, t.Answered, t.Slowest.Seconds(), s.Seats, s.Service, s.Copies, s.Homes)
+		printf("%-15s %7d %8d %6.1fs %6.1fs %6.1fs %6.1fs  %s  %s  %v\n", s.Scene, t.Sent, t.Answered, t.Slowest.Seconds(), s.Seats, s.Service, s.Copies,
+			busiestOf(s.Loaded), busiestOf(s.Mending), s.Homes)
 	}
 	errs := slices.SortedFunc(maps.Keys(r.Errors), func(a, b string) int { return r.Errors[b] - r.Errors[a] })
 	for _, e := range errs[:min(10, len(errs))] {

@@ -22,6 +22,7 @@ type scene struct {
 	expect  record.Expect
 	album   bool // the load also changes and lists a large bucket
 	races   bool // the load also makes and removes buckets
+	cycles  bool // the same with no rivals, and none of that may fail
 }
 
 var scenes = []scene{
@@ -38,6 +39,9 @@ var scenes = []scene{
 	{name: "dead-disk", play: failingDisk(Break), prepare: (*storm).fitDisk, expect: record.Spared},
 	{name: "read-only-disk", play: failingDisk(ReadOnly), prepare: (*storm).fitDisk, expect: record.Spared},
 	{name: "garbled-disk", play: (*storm).garbledDisk, expect: record.Spared},
+	{name: "sound-disk", play: (*storm).soundDisk, prepare: (*storm).fitDisk, expect: record.Spared, cycles: true},
+	{name: "stalled-buckets", play: failingDisk(Stall), prepare: (*storm).fitDisk, expect: record.Spared, cycles: true},
+	{name: "dead-buckets", play: failingDisk(Break), prepare: (*storm).fitDisk, expect: record.Spared, cycles: true},
 	{name: "flaky-disk", play: (*storm).flakyDisk, prepare: (*storm).fitDisk, album: true, races: true},
 	{name: "tangle", play: (*storm).tangle, album: true, races: true, lengths: 2},
 	{name: "power-cut", play: (*storm).powerCut},
@@ -109,6 +113,7 @@ func (r *run) play(ctx context.Context, sc scene) {
 		sc.prepare(s)
 	}
 	r.Faults.Shape(true)
+	r.meter = readMeter()
 	s.from = r.together(ctx)
 	s.to = s.from + r.Length*max(1, sc.lengths)
 	r.logf("begins")
@@ -117,6 +122,9 @@ func (r *run) play(ctx context.Context, sc scene) {
 	})
 	if sc.races {
 		s.startRacers(nil)
+	}
+	if sc.cycles {
+		s.cycleBuckets()
 	}
 	sc.play(s)
 	s.tasks.Wait()
@@ -129,7 +137,7 @@ func Watch(ctx context.Context, cfg Config, flawless bool, meanwhile func(contex
 	if err != nil {
 		return nil, err
 	}
-	r.scene = "watch"
+	r.scene, r.meter = "watch", readMeter()
 	r.logf("begins")
 	var expect record.Expect
 	if flawless {

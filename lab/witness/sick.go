@@ -25,6 +25,9 @@ func (s *storm) fitDisk() {
 	s.awaitSeats(s.ctx, s.together(s.ctx)+seatsWithin)
 }
 
+// soundDisk has no fault. Its waits are those to compare a failing disk's with.
+func (s *storm) soundDisk() { s.until(s.ctx, s.to) }
+
 // failingDisk fails one running host's disk, with no other fault. No request may fail. While the disk stays so, the
 // blocks that it had and the blocks written meanwhile must come to be in three other homes, unless they are garbage.
 func failingDisk(how Action) func(*storm) {
@@ -42,22 +45,11 @@ func failingDisk(how Action) func(*storm) {
 		s.until(s.ctx, s.to)
 		s.tasks.Wait()
 		s.pending.Wait()
-		files := s.owed(had)
-		owed := len(files)
-		for deadline := s.to + copiesWithin; ; pause(s.ctx, 2*time.Second) {
-			if files = s.short(files); len(files) == 0 || s.together(s.ctx) > deadline || s.ctx.Err() != nil {
-				break
-			}
-		}
-		s.logf("%d of %d blocks lack a third copy, %.1f s after the disk of %v failed", len(files), owed, (s.now() - from).Seconds(), s.names(s.victim))
-		for _, file := range files[:min(len(files), shown)] {
-			if holders := s.holders(file); s.machine() == 0 {
-				s.find(fewCopies, fmt.Sprintf("%s is only on %v, and the disk of %v has failed", file, s.names(holders), s.names(s.victim)))
-			}
-		}
+		s.demandThree(s.owed(had), s.to+copiesWithin, from)
 		if s.machine() == 0 {
 			s.checkReported()
 		}
+		s.together(s.ctx) // or the victim's machine would mend the disk while the first is still asking about it
 		if how == Stall {
 			s.apply(Unstall, s.victim)
 		} else {
@@ -65,6 +57,22 @@ func failingDisk(how Action) func(*storm) {
 			s.apply(Start, s.victim)
 		}
 		s.note(string(how), s.victim, from)
+	}
+}
+
+// demandThree waits for blocks to be in three homes without the victims, whose fault began at a time.
+func (s *storm) demandThree(files []string, deadline, from time.Duration) {
+	owed := len(files)
+	for ; ; pause(s.ctx, 2*time.Second) {
+		if files = s.short(files); len(files) == 0 || s.together(s.ctx) > deadline || s.ctx.Err() != nil {
+			break
+		}
+	}
+	s.logf("%d of %d blocks lack a third copy, %.1f s after the fault of %v", len(files), owed, (s.now() - from).Seconds(), s.names(s.victim))
+	for _, file := range files[:min(len(files), shown)] {
+		if holders := s.holders(file); s.machine() == 0 {
+			s.find(fewCopies, fmt.Sprintf("%s is only on %v, and %v do not count", file, s.names(holders), s.names(s.victim)))
+		}
 	}
 }
 

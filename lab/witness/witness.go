@@ -14,6 +14,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"strings"
 	"sync"
 	"time"
 
@@ -121,6 +122,8 @@ type run struct {
 	scene           string
 	dark            map[int]bool
 	pending         sync.WaitGroup // requests in flight
+	meter           meter
+	owners          map[string]int // by bucket, the one gateway that can use it, if it is another member's
 
 	mu         sync.Mutex
 	record     record.Record
@@ -185,8 +188,18 @@ func (r *run) client(gateway int) *client.Client {
 	return r.clients[gateway]
 }
 
+// through returns the gateway, unless the key is another member's.
+func (r *run) through(gateway int, key string) int {
+	name, _, _ := strings.Cut(key, "/")
+	if owner, other := r.owners[name]; other {
+		return owner
+	}
+	return gateway
+}
+
 // send makes one request through one of this machine's gateways, and records it.
 func (r *run) send(ctx context.Context, gateway int, op record.Op) record.Op {
+	gateway = r.through(gateway, op.Key)
 	r.mu.Lock()
 	op.Scene, op.Old = r.scene, r.Old && !r.upgraded[gateway]
 	r.mu.Unlock()

@@ -28,6 +28,7 @@ type siblings struct {
 type turn struct {
 	until    time.Time
 	resident bool
+	queued   int // bytes of live data
 }
 
 // SetResident says whether this device sends for someone who lives in the home, rather than as a host.
@@ -37,9 +38,9 @@ func (p *Pacer) SetResident(resident bool) {
 	p.siblings.resident = resident
 }
 
-// SiblingSends records that another device on the same line will be sending for so long. Until then
-// this one takes only its part of the home's rate, and its repair waits.
-func (p *Pacer) SiblingSends(now time.Time, key identity.Key, resident bool, length time.Duration) {
+// SiblingSends records that another device on the same line will be sending for so long, and has so many
+// bytes of live data queued. Until then this one takes only its part of the home's rate, and its repair waits.
+func (p *Pacer) SiblingSends(now time.Time, key identity.Key, resident bool, length time.Duration, queued int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	s, end := &p.siblings, now.Add(min(length, MaxTurn))
@@ -49,9 +50,22 @@ func (p *Pacer) SiblingSends(now time.Time, key identity.Key, resident bool, len
 	if _, known := s.turns[key]; !known {
 		s.changes++
 	}
-	if s.turns[key] = (turn{end, resident}); end.After(s.last) {
+	if s.turns[key] = (turn{end, resident, queued}); end.After(s.last) {
 		s.last = end
 	}
+}
+
+// SiblingBacklog is how long the whole line would take to send what the home's other hosts have queued.
+func (p *Pacer) SiblingBacklog(now time.Time) time.Duration {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	queued := 0.0
+	for _, t := range p.siblings.turns {
+		if !t.resident && t.until.After(now) {
+			queued += float64(t.queued)
+		}
+	}
+	return time.Duration(queued * WireShare / p.uplink.line * float64(time.Second))
 }
 
 // crowd is the number that divides the home's rate into this device's part, if it sends.

@@ -31,3 +31,6 @@ func (r *Router) SendDirect(to identity.Key, t wire.FrameType, m wire.Message) {
 	r.table.Queue(r.table.Peers[to], t, m)
 	r.table.Flush()
 }
+
+// InTable reports whether a peer is known, and not dormant.
+func (r *Router) InTable(key identity.Key) bool { return r.table.Peers[key] != nil }

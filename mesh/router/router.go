@@ -43,7 +43,7 @@ func New(now time.Duration, cfg Config, env Environment) (*Router, error) {
 	r.paths = traverse.New(r.table)
 	r.overlay = overlay.New(r.table, r.paths, source)
 	r.courier = courier.New(r.table, r.paths, r.overlay, local)
-	r.table.Forget = r.courier.Forget
+	r.table.Forget, r.table.Rouse = r.courier.Forget, r.courier.Rouse
 	r.paths.Join(r.courier, r.overlay)
 	r.overlay.Join(r.courier)
 	r.overlay.CountSiblings()
@@ -53,12 +53,7 @@ func New(now time.Duration, cfg Config, env Environment) (*Router, error) {
 }
 
 // Deadline is when Tick must next be called. Any other call may bring it forward.
-func (r *Router) Deadline() time.Duration {
-	if len(r.table.Timers) > 0 {
-		return min(r.table.Timers[0].At, r.table.NextTick)
-	}
-	return r.table.NextTick
-}
+func (r *Router) Deadline() time.Duration { return r.table.NextWake() }
 
 // Tick does whatever is due.
 func (r *Router) Tick(now time.Duration) {
@@ -76,6 +71,7 @@ func (r *Router) Tick(now time.Duration) {
 		r.overlay.TendTrees()
 		r.paths.TendNAT()
 		r.paths.TendHoles()
+		r.paths.RenewHoles()
 		r.table.TendLine()
 		r.overlay.TendShedding()
 		r.overlay.TendContacts()

@@ -29,6 +29,7 @@ type sent struct {
 }
 
 type benchNode struct {
+	paces bool
 	*Router
 	bench *bench
 	addr  netip.AddrPort
@@ -47,6 +48,7 @@ func (n *benchNode) Deliver(d Datagram) { n.got = append(n.got, d) }
 func (n *benchNode) Notify(Event) {}
 
 func (n *benchNode) Uplink() (rate, load float64) { return 2.5e6, 0 }
+func (n *benchNode) Paces() bool                  { return n.paces }
 
 func newBench(t testing.TB, punch bool) (b *bench, left, middle, right *benchNode) {
 	b = &bench{now: time.Hour}

@@ -42,6 +42,10 @@ func TestSheddingNeedsAStandingQueueAndSparesSmallCalls(t *testing.T) {
 	if bulk, _ := ticks(4, 0, 0); bulk > 0 {
 		t.Errorf("%d packets shed after the queue has gone", bulk)
 	}
+	n.paces = true
+	if bulk, _ := ticks(20, full, full); bulk > 0 {
+		t.Errorf("%d packets shed by a node that paces them", bulk)
+	}
 }
 
 func TestABacklogInTheSocketIsShedAndOnePauseIsNot(t *testing.T) {

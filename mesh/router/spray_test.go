@@ -2,8 +2,10 @@ package router_test
 
 import (
 	"cmp"
+	"fmt"
 	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -118,26 +120,36 @@ func TestANodeThatWillNotSprayStaysRelayed(t *testing.T) {
 	}
 }
 
+// One attempt in twenty misses by chance, so it takes several hundred to tell that from one in ten.
 func TestMostAttemptsHitAndCostLittle(t *testing.T) {
-	w := newHomes(t, 6)
-	var attempts, holes, sprayed uint64
-	easy := w.behind(nat.PortRestricted)
-	for range 8 {
-		for _, hard := range w.behind(nat.Symmetric) {
-			w.transfer(hard, easy[attempts%uint64(len(easy))], 100)
-			attempts++
+	t.Parallel()
+	var attempts, holes, sprayed atomic.Uint64
+	t.Cleanup(func() {
+		attempts, holes, sprayed := attempts.Load(), holes.Load(), sprayed.Load()
+		if t.Logf("%d holes in %d attempts, for %d ports tried", holes, attempts, sprayed); 10*holes < 9*attempts || sprayed > 1600*attempts {
+			t.Fail()
 		}
-		w.Run(25 * time.Second) // for ports to come free
-		w.chat(4 * time.Second)
-	}
-	for _, n := range easy {
-		sprayed += openers(n)
-	}
-	for _, hard := range w.behind(nat.Symmetric) {
-		holes += hard.Router.Status().Holes
-	}
-	if t.Logf("%d holes in %d attempts, for %d ports tried", holes, attempts, sprayed); 10*holes < 9*attempts || sprayed > 1600*attempts {
-		t.Fail()
+	})
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed+1), func(t *testing.T) {
+			w := newHomes(t, seed+1)
+			easy, made := w.behind(nat.PortRestricted), 0
+			for range 8 {
+				for _, hard := range w.behind(nat.Symmetric) {
+					w.transfer(hard, easy[made%len(easy)], 100)
+					made++
+				}
+				w.Run(25 * time.Second) // for ports to come free
+				w.chat(4 * time.Second)
+			}
+			attempts.Add(uint64(made))
+			for _, n := range easy {
+				sprayed.Add(openers(n))
+			}
+			for _, hard := range w.behind(nat.Symmetric) {
+				holes.Add(hard.Router.Status().Holes)
+			}
+		})
 	}
 }
 

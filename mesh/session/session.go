@@ -46,6 +46,30 @@ func newSession(local, remote uint32, send, receive *noise.CipherState) (*Sessio
 // Rest frees the expanded keys, which are most of a session's memory, until the next packet.
 func (s *Session) Rest() { s.send, s.receive = nil, nil }
 
+// Folded is a session without its expanded keys and its replay window.
+type Folded struct {
+	Local, Remote       uint32
+	sendKey, receiveKey [32]byte
+	sent, newest        uint32
+}
+
+// Fold ends the use of s: two copies of a session would seal with the same nonces.
+func (s *Session) Fold() Folded {
+	f := Folded{s.Local, s.Remote, s.sendKey, s.receiveKey, s.sent, s.newest}
+	s.sent = math.MaxUint32
+	return f
+}
+
+// Unfold goes on with the session, and may be called once. Every packet up to the newest then counts as seen.
+func (f *Folded) Unfold() *Session {
+	s := &Session{Local: f.Local, Remote: f.Remote, sendKey: f.sendKey, receiveKey: f.receiveKey, sent: f.sent, newest: f.newest}
+	for i := range s.seen {
+		s.seen[i] = math.MaxUint64
+	}
+	s.seen[s.newest/64%windowWords] >>= 63 - s.newest%64
+	return s
+}
+
 func (s *Session) expand() (err error) {
 	if s.receive != nil {
 		return nil

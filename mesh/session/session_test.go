@@ -141,3 +141,41 @@ func TestARestForgetsNoKeyAndNoPacket(t *testing.T) {
 		t.Error(err)
 	}
 }
+
+func TestAFoldedSessionAcceptsNoPacketTwiceAndReusesNoNonce(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		a, b := pair(t)
+		var old [][]byte
+		for range rapid.IntRange(0, 1100).Draw(t, "packets") {
+			old = append(old, seal(a, "old"))
+			if _, err := b.Open(bytes.Clone(old[len(old)-1])); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if _, err := a.Open(seal(b, "before")); err != nil {
+			t.Fatal(err)
+		}
+		folded := b.Fold()
+		if seal(b, "stale") != nil {
+			t.Fatal("a session still seals after it was folded")
+		}
+		b = folded.Unfold()
+		var fresh [][]byte
+		for range 130 {
+			fresh = append(fresh, seal(a, "new"))
+		}
+		for _, packet := range rapid.Permutation(fresh).Draw(t, "order") {
+			if _, err := b.Open(packet); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for _, packet := range old {
+			if _, err := b.Open(packet); !errors.Is(err, ErrReplay) {
+				t.Fatal("an old packet is not taken for a replay:", err)
+			}
+		}
+		if _, err := a.Open(seal(b, "after")); err != nil {
+			t.Fatal(err)
+		}
+	})
+}

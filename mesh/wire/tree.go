@@ -118,7 +118,7 @@ type Keepalive struct {
 	Echo     uint32         // the last Stamp received; zero if none
 	Held     uint16         // since that was received
 	Next     uint16         // until the next keepalive, at most
-	Clients  uint8          // hosts that use the sender as a door
+	Clients  uint8          // of the sender as a door; a symmetric node counts as several
 	Observed netip.AddrPort // the receiver, as the sender sees it
 	Beats    []Beat
 }

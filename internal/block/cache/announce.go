@@ -51,7 +51,7 @@ func (c *Cache) announce(now time.Time, e *entry, renew bool) {
 
 func (c *Cache) tell(e *entry, hosts []identity.Key, has serve.Chunks) {
 	for _, host := range hosts {
-		serve.KeepMethod.Notify(c.endpoint, host, serve.Notice{Block: e.ref.ID, Lender: serve.Lender{Key: c.endpoint.Self(), Has: has}})
+		serve.KeepMethod.Notify(c.endpoint, host, serve.Notice{Block: e.ref.ID, Lender: serve.Lender{Key: c.endpoint.Self(), Has: has, Cost: c.cost}})
 	}
 }
 

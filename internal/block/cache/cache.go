@@ -54,6 +54,7 @@ type Cache struct {
 	mu      sync.Mutex
 	bytes   int64
 	entries map[block.ID]*entry
+	cost    serve.Cost
 	review  *time.Timer // nil while no entry is shared
 }
 
@@ -83,6 +84,13 @@ func New(e rpc.Endpoint, source roster.Source, limit int64) *Cache {
 // KeepPrivate has the cache keep nothing for other gateways, as on a metered line. Call it before any other method.
 func (c *Cache) KeepPrivate() { c.barred = Shared | Scarce }
 
+// SetCost sets what hosts are told of this gateway's line.
+func (c *Cache) SetCost(cost serve.Cost) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.cost = cost
+}
+
 // Size is the bytes in use.
 func (c *Cache) Size() int64 {
 	c.mu.Lock()
@@ -101,7 +109,10 @@ func (c *Cache) Get(id block.ID, offset, length int, use Use) []byte {
 	if e == nil || offset < e.offset || offset+length > e.end() {
 		return nil
 	}
-	e.touch(time.Now(), use&^c.barred)
+	// A gateway's own reads do not keep a block lent, or every cache would hold the same few favourites.
+	if !e.shared || use != 0 {
+		e.touch(time.Now(), use&^c.barred)
+	}
 	return e.data[offset-e.offset:][:length:length]
 }
 
@@ -234,7 +245,7 @@ func (c *Cache) evict(e *entry) {
 // shelf is the cache as other gateways read it.
 type shelf struct{ *Cache }
 
-func (s shelf) Has(ref block.Ref, end int) bool { return s.Get(ref.ID, end-1, 1, 0) != nil }
+func (s shelf) Has(ref block.Ref, end int) bool { return s.Get(ref.ID, end-1, 1, Shared) != nil }
 
 func (s shelf) ReadAt(ref block.Ref, p []byte, offset int) error {
 	data := s.Get(ref.ID, offset, len(p), 0)

@@ -70,3 +70,22 @@ func TestWhatMakesRoom(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyOthersReadsKeepABlockLent(t *testing.T) {
+	const size = 1000
+	for _, byOthers := range []bool{false, true} {
+		withCache(t, size+entryOverhead, func(t *testing.T, c *Cache) {
+			c.Add(block.Read{}, make([]byte, size), Shared, time.Second)
+			for range 30 {
+				if time.Sleep(time.Second); byOthers {
+					shelf{c}.Has(block.Ref{}, size)
+				} else {
+					c.Get(block.ID{}, 0, size, 0)
+				}
+			}
+			if c.Add(block.Read{Block: block.ID{Seq: 1}}, make([]byte, size), Shared, 5*time.Second) == byOthers {
+				t.Errorf("read by others: %t, but the wrong block stayed", byOthers)
+			}
+		})
+	}
+}

@@ -75,9 +75,14 @@ func (c *Book) with(host identity.Key, f func(*note)) {
 	f(n)
 }
 
-// Refused records why a host takes no blocks, or with nil that it does.
+// Refused records why a host takes no blocks, or with nil that it does. That does not excuse a lag, as a host consents
+// to blocks until it finds out that its disk has stalled.
 func (c *Book) Refused(host identity.Key, why error) {
-	c.with(host, func(n *note) { n.refusal, n.until = why, time.Now().Add(refusalMemory) })
+	c.with(host, func(n *note) {
+		if why != nil || !errors.Is(n.refusal, errLagged) {
+			n.refusal, n.until = why, time.Now().Add(refusalMemory)
+		}
+	})
 }
 
 // Lagged records that a host did not store a block in time, unless a reason is known.

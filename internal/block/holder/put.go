@@ -45,11 +45,8 @@ func storeHandler(handle func(context.Context, identity.Key, block.StoreRequest,
 			return nil, errors.New("too many holders")
 		}
 		b := block.Block{Header: request.Header, Data: data}
-		if err := b.Verify(); err != nil {
+		if err := verify(b); err != nil {
 			return nil, err
-		}
-		if b.ID.Upload != b.ID.Upload.For(b.Writer) {
-			return nil, errors.New("the block's name is not its writer's")
 		}
 		reply, err := handle(ctx, from, request, b)
 		if reply.Status, err = block.StatusOf(err); err != nil {
@@ -57,6 +54,13 @@ func storeHandler(handle func(context.Context, identity.Key, block.StoreRequest,
 		}
 		return codec.Marshal(reply), nil
 	}
+}
+
+func verify(b block.Block) error {
+	if b.ID.Upload != b.ID.Upload.For(b.Writer) {
+		return errors.New("the block's name is not its writer's")
+	}
+	return b.Verify()
 }
 
 // others keeps the hosts that are in distinct homes other than this one.
@@ -79,7 +83,11 @@ func (s *Server) put(ctx context.Context, from identity.Key, request block.Store
 		return block.StoreReply{}, errors.New("only a block's writer, a member's own device, may put it")
 	}
 	request.Total = max(request.Total, int64(b.Size), 1)
-	if err := s.accepts(ctx, view, member, request.Total, max(b.Size, 1)); err != nil && !s.cfg.Store.Has(b.Ref, b.Size) {
+	err := s.seconded(ctx, view, member, b.Header, request.Total)
+	if err == nil {
+		err = s.accepts(ctx, view, member, request.Total, max(b.Size, 1))
+	}
+	if err != nil && !s.cfg.Store.Has(b.Ref, b.Size) {
 		return block.StoreReply{}, err
 	}
 	if request.Duty != block.MakeSecond {
@@ -90,21 +98,35 @@ func (s *Server) put(ctx context.Context, from identity.Key, request block.Store
 }
 
 // copy stores a block that another host passes on. Its writer need not be a member any longer.
-func (s *Server) copy(ctx context.Context, _ identity.Key, request block.StoreRequest, b block.Block) (block.StoreReply, error) {
+func (s *Server) copy(ctx context.Context, from identity.Key, request block.StoreRequest, b block.Block) (block.StoreReply, error) {
 	view := s.cfg.Roster.Current()
 	member, ok := view.Owner(b.Writer)
 	if _, laptop := roster.Laptop(view, b.Writer); !ok || laptop {
 		return block.StoreReply{}, errors.New("the block's writer was never a member's own device")
 	}
-	if err := s.acceptsCopy(ctx, view, member, b.Size, request.Total > 0); err != nil && !s.cfg.Store.Has(b.Ref, 0) {
+	account, err := member, s.acceptsCopy(ctx, view, member, b.Size, request.Total > 0)
+	if err == nil {
+		account, err = s.guardReserve(ctx, view, member, from, request)
+	}
+	if err != nil && !s.cfg.Store.Has(b.Ref, 0) {
 		return block.StoreReply{}, err
 	}
-	return s.keep(view, member, request, b)
+	return s.keep(view, account, request, b)
+}
+
+// Adopt stores a block that this host has fetched itself, with all the checks of a copy that source had sent.
+// source is zero if it is not known.
+func (s *Server) Adopt(ctx context.Context, source identity.Key, b block.Block) error {
+	err := verify(b)
+	if err == nil {
+		_, err = s.copy(ctx, source, block.StoreRequest{Header: b.Header}, b)
+	}
+	return err
 }
 
 // keep stores a block, and takes on the request's duty to its third copy.
-func (s *Server) keep(view roster.View, member identity.Key, request block.StoreRequest, b block.Block) (block.StoreReply, error) {
-	if err := s.store(request, b, member); err != nil {
+func (s *Server) keep(view roster.View, account identity.Key, request block.StoreRequest, b block.Block) (block.StoreReply, error) {
+	if err := s.store(request, b, account); err != nil {
 		return block.StoreReply{}, err
 	}
 	if others := s.others(view, request.Pass); request.Duty != block.CheckThird && len(others) > 0 {
@@ -129,7 +151,7 @@ func (s *Server) store(request block.StoreRequest, b block.Block, member identit
 func (s *Server) pass(ctx context.Context, view roster.View, member identity.Key, request block.StoreRequest, b block.Block) (block.StoreReply, error) {
 	self, others := s.cfg.Secret.Key(), s.others(view, request.Pass)
 	rank := func(key identity.Key) int {
-		return 2*boolInt(s.contacts.Doubted(key)) + boolInt(!s.contacts.Direct(key))
+		return 2*boolInt(s.contacts.Doubted(key) || slices.Contains(request.Doubted, key)) + boolInt(!s.contacts.Direct(key))
 	}
 	slices.SortStableFunc(others, func(x, y identity.Key) int { return rank(x) - rank(y) })
 	holders, usual := append([]identity.Key{self}, others...), time.Duration(b.Size)*block.UsualByteTime

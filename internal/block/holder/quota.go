@@ -30,11 +30,10 @@ const (
 // part is how much of its quota a member may upload to this host.
 func (l limits) part(view roster.View) float64 { return l.share * float64(view.Quota()) }
 
-// own is the member's allowance on a host of its own volumes, where it replaces part. A member who fills both these
-// hosts and the others can pass its quota. So the allowance is zero among few hosts, where a backup has few holders
-// anyway.
+// own is the member's allowance on a host of its own volumes, where it replaces part. It is zero among few
+// hosts, where a backup has few holders anyway.
 func (l limits) own(view roster.View, member identity.Key) float64 {
-	if own := float64(placement.OwnAllowance(view, member, l.self.Key)); own > ownGain*l.part(view) {
+	if own := float64(placement.OwnAllowances(view, member)[l.self.Key]); own > ownGain*l.part(view) {
 		return own
 	}
 	return 0
@@ -42,6 +41,21 @@ func (l limits) own(view roster.View, member identity.Key) float64 {
 
 func (l limits) overdraft(view roster.View) float64 {
 	return min(float64(view.Quota())-l.part(view), float64(l.self.Capacity/overdraftShare))
+}
+
+// forgiven is the most of a member's deleted bytes that do not count. Without a bound, a member who writes and
+// deletes could fill the disks with garbage.
+func (l limits) forgiven(part float64) float64 {
+	return max(part, float64(l.self.Capacity/garbageShare))
+}
+
+// writeLine is the fill at which a host refuses an upload of a size. A lock gets a little more, so that a backup
+// can be restored from a full cooperative.
+func writeLine(total int64) float64 {
+	if total <= lockSize {
+		return 1 + 1.0/overdraftShare
+	}
+	return 1
 }
 
 // copies is how much of a member this host takes through copies. It allows for the member's largest quota,
@@ -62,10 +76,7 @@ func (s *Server) room(l limits, member identity.Key, size int, fresh bool) (take
 		return 0, store.ErrSick
 	}
 	space := s.cfg.Store.Room(member)
-	if size <= lockSize { // so that a backup can be restored from a full cooperative
-		l.writes += l.writes / overdraftShare
-	}
-	if need := store.Footprint(size); fresh && (space.Free < need || float64(space.Used+need) > l.writes) {
+	if need := store.Footprint(size); fresh && (space.Free < need || float64(space.Used+need) > l.writes*writeLine(int64(size))) {
 		return 0, block.ErrFull
 	}
 	return float64(space.Taken), nil
@@ -81,20 +92,25 @@ func (s *Server) accepts(ctx context.Context, view roster.View, member identity.
 	if err != nil {
 		return err
 	}
-	part := l.part(view)
-	if taken+float64(size) >= part {
+	part, least, coming := l.part(view), 0.0, float64(size)
+	if size == 0 {
+		coming = float64(max(total, 0))
+	}
+	if taken+coming >= part/pollSteps/2 {
 		part = max(part, l.own(view, member))
+		if since, over := s.pastTotal(ctx, view, member, taken, coming, part); over {
+			least = part + since // as if its part here had run out just then
+		}
 	}
 	limit := part + l.overdraft(view) - float64(size)
 	if size == 0 || total <= block.MaxSize {
 		limit = min(limit, part)
 	}
-	if taken < limit {
-		return nil
+	live := taken
+	if taken >= limit {
+		live -= min(s.released.of(ctx, member, taken-limit), l.forgiven(part))
 	}
-	// Forgiving without bound would let a member who writes and deletes fill the disks with garbage.
-	live := taken - min(s.released.of(ctx, member, taken-limit), max(part, float64(l.self.Capacity/garbageShare)))
-	if live < limit || s.grace.allows(member, total, size, part, live-l.overdraft(view)) {
+	if live = max(live, least); live < limit || s.grace.allows(member, total, size, part, live-l.overdraft(view)) {
 		return nil
 	}
 	return block.ErrQuota

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -25,6 +26,8 @@ type limits struct {
 	share   float64 // of a member's blocks, that this host must be ready to take
 	writes  float64 // bytes on the disk at which new blocks are refused, so that the rest is left for repair
 	average int64   // of the hosts' weights
+	homes   int     // that are not gone
+	gone    placement.Gone
 }
 
 func limitsOf(view roster.View, self roster.Device, gone map[identity.Key]bool) limits {
@@ -34,20 +37,40 @@ func limitsOf(view roster.View, self roster.Device, gone map[identity.Key]bool) 
 		hosts = slices.DeleteFunc(slices.Clone(hosts), func(host roster.Device) bool { return gone[host.Key] && host.Key != self.Key })
 		l.share = max(l.share, layout.New(hosts).Share(self.Weight))
 	}
+	l.homes, l.gone, l.writes = len(roster.HomeWeights(hosts)), gone, writable(hosts, self)
+	return l
+}
+
+// writable is the bytes on a host's disk at which writes must stop, for the largest home to be repaired.
+func writable(hosts []roster.Device, self roster.Device) float64 {
+	if self.Weight == 0 {
+		return 0
+	}
 	homes, space, home := roster.HomeWeights(hosts), float64(roster.Space(hosts)), int64(0)
 	if len(homes) > layout.Copies {
 		// Rankings give a light home more than its weight's share, so it is the first to fill up in a repair.
 		space = min(space, float64(homes[0])/expectedShare(homes[:len(homes)-1], homes[0]))
 	}
-	if self.Weight > 0 {
-		for _, host := range hosts {
-			if host.Home == self.Home {
-				home += host.Weight
-			}
+	for _, host := range hosts {
+		if host.Home == self.Home {
+			home += host.Weight
 		}
-		l.writes = writableShare * min(space*expectedShare(homes, home)*float64(self.Weight)/float64(home), float64(self.Capacity))
 	}
-	return l
+	return writableShare * min(space*expectedShare(homes, home)*float64(self.Weight)/float64(home), float64(self.Capacity))
+}
+
+// writableBefore is writable as it was before some homes were lost. A loss can raise the limit, as when four homes
+// become three, and writes must not get to that room before repair has.
+func writableBefore(view roster.View, self roster.Device, lost []roster.Device) float64 {
+	hosts := slices.Clone(view.Hosts())
+	for _, host := range lost {
+		if !slices.ContainsFunc(view.Hosts(), func(d roster.Device) bool { return d.Home == host.Home }) {
+			host.Retiring = false
+			hosts = append(hosts, host)
+		}
+	}
+	roster.Weigh(hosts)
+	return writable(hosts, hosts[slices.IndexFunc(hosts, func(host roster.Device) bool { return host.Key == self.Key })])
 }
 
 // expectedShare is the part of all blocks that rankings give to a home of some weight. layout.Share errs upwards
@@ -77,17 +100,41 @@ func expectedShare(homes []int64, weight int64) float64 {
 // limitsCache saves a pass over the roster for each block.
 type limitsCache struct {
 	mu        sync.Mutex
-	gone      func() map[identity.Key]bool
+	outlook   Outlook
 	placement roster.Hash
 	at        time.Time
 	limits    limits
 }
 
-// SetGone sets how to learn which hosts are gone for good, so that their copies fall to the others.
-func (s *Server) SetGone(f func() map[identity.Key]bool) {
+// Outlook is what repair knows of other hosts.
+type Outlook interface {
+	// Gone is the hosts that are gone for good, so that their copies fall to the others.
+	Gone() placement.Gone
+	// Lost lists the laptops that were lost, or whose disks were, so lately that repair may not be over.
+	Lost() []roster.Device
+	// Lacking is the bytes that this host has yet to fetch.
+	Lacking() int64
+}
+
+// SetOutlook sets whom to ask. Until then no host counts as lost.
+func (s *Server) SetOutlook(o Outlook) {
 	s.cached.mu.Lock()
 	defer s.cached.mu.Unlock()
-	s.cached.gone = f
+	s.cached.outlook = o
+}
+
+// homesLost counts the homes, but for one, that have lately lost a laptop.
+func (s *Server) homesLost(except roster.HomeID) int {
+	s.cached.mu.Lock()
+	o := s.cached.outlook
+	s.cached.mu.Unlock()
+	homes := map[roster.HomeID]bool{except: true}
+	if o != nil {
+		for _, host := range o.Lost() {
+			homes[host.Home] = true
+		}
+	}
+	return len(homes) - 1
 }
 
 // limits has a zero weight if this host takes no new blocks.
@@ -97,11 +144,16 @@ func (s *Server) limits(view roster.View) limits {
 	defer c.mu.Unlock()
 	if c.placement != view.Placement() || time.Since(c.at) > limitsLife {
 		var gone map[identity.Key]bool
-		if c.gone != nil {
-			gone = c.gone()
+		if c.outlook != nil {
+			gone = c.outlook.Gone()
 		}
 		self, _ := view.Device(s.cfg.Secret.Key())
 		c.limits, c.placement, c.at = limitsOf(view, self, gone), view.Placement(), time.Now()
+		if c.outlook != nil && self.Weight > 0 && c.outlook.Lacking() > self.Capacity/overdraftShare {
+			if lost := c.outlook.Lost(); len(lost) > 0 {
+				c.limits.writes = min(c.limits.writes, writableBefore(view, self, lost))
+			}
+		}
 	}
 	return c.limits
 }

@@ -41,13 +41,15 @@ type Server struct {
 	cached   limitsCache
 	released *released
 	grace    *grace
+	totals   *totals
+	disks    disks
 }
 
 // New starts serving on the endpoint.
 func New(cfg Config) *Server {
 	cfg.Log = orDiscard(cfg.Log)
 	s := &Server{cfg: cfg, contacts: contact.New(cfg.Endpoint, cfg.Log)}
-	s.released, s.grace = newReleased(cfg.Store, cfg.Index), newGrace()
+	s.released, s.grace, s.totals, s.disks.known = newReleased(cfg.Store, cfg.Index), newGrace(), newTotals(), map[identity.Key]disk{}
 	e := cfg.Endpoint
 	s.serveReads()
 	e.Handle(block.PutMethod, storeHandler(s.put))
@@ -55,6 +57,7 @@ func New(cfg Config) *Server {
 	e.Handle(block.PingMethod, func(context.Context, identity.Key, []byte) ([]byte, error) { return nil, nil })
 	block.AdmitMethod.Handle(e, s.admit)
 	block.ConfirmMethod.Handle(e, s.confirm)
+	block.UsageMethod.Handle(e, s.serveUsage)
 	return s
 }
 

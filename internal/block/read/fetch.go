@@ -156,8 +156,8 @@ func (r *Reader) finish(f *fetch) {
 		r.cfg.Events.Count(event)
 	}
 	if f.Err == nil && r.cache.Fits(f.Length) {
-		// A gateway in a host's home shares that host's uplink, so serving from there spares nothing.
-		if f.Keep == plan.Needed || f.Keep == plan.Useful && !r.world.inHostHome() {
+		if f.Keep != plan.Unwanted {
+			r.cache.SetCost(r.world.Cost())
 			f.use |= cache.Shared
 		}
 		if f.Keep == plan.Needed {

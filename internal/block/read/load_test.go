@@ -84,3 +84,22 @@ func TestAScaledEvening(t *testing.T) {
 		})
 	})
 }
+
+func TestASmallReadLeavesAHomesLineToItsOtherLaptop(t *testing.T) {
+	t.Parallel()
+	withTown(t, 1, func(c *town) {
+		c.addHomes(3, 2)
+		time.Sleep(5 * time.Second)
+		b, holders := c.block(preview)
+		quiet := holders[0]
+		for _, h := range c.hosts {
+			if h != quiet && h.Home == quiet.Home {
+				c.occupy(h, block.MaxSize)
+				c.occupy(h, block.MaxSize)
+			}
+		}
+		before := c.sent(quiet)
+		took := c.get(c.gateway(0), b.whole())
+		c.expect(c.sent(quiet)-before < block.ChunkSize && took < 400*ms, "it sent %d bytes, and the read took %v", c.sent(quiet)-before, took)
+	})
+}

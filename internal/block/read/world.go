@@ -1,10 +1,10 @@
 package read
 
 import (
-	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/block/read/plan"
+	"keyroute.example/keyroute/internal/block/serve"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh"
@@ -19,7 +19,7 @@ type world struct {
 	endpoint rpc.Endpoint
 	roster   roster.Source
 
-	hostHome bool
+	cost     serve.Cost
 	lookedAt time.Time
 }
 
@@ -40,16 +40,35 @@ func (w *world) Way(to identity.Key) plan.Way {
 	}
 	return plan.Way{
 		Delay: path.Delay, LAN: path.Kind == mesh.LAN,
-		Relays:  relays,
+		Relays: relays, RelayLoad: path.Load,
 		Doubted: health.Doubted(time.Now()), Asleep: health.Asleep,
 	}
 }
 
-// inHostHome reports whether this gateway shares its line with a host.
-func (w *world) inHostHome() bool {
-	if time.Since(w.lookedAt) > homeMemory {
-		w.lookedAt = time.Now()
-		w.hostHome = slices.ContainsFunc(w.Roster().Hosts(), func(host roster.Device) bool { return w.endpoint.Path(host.Key).Kind == mesh.LAN })
+// Cost judges this gateway's line by how it reaches the hosts. Other members' homes are much like theirs.
+func (w *world) Cost() serve.Cost {
+	if time.Since(w.lookedAt) <= homeMemory {
+		return w.cost
 	}
-	return w.hostHome
+	lan, known, relayed := false, 0, 0
+	for _, host := range w.Roster().Hosts() {
+		path := w.endpoint.Path(host.Key)
+		if lan = lan || path.Kind == mesh.LAN; path.Best != mesh.NoPath {
+			known++
+		}
+		if path.Best == mesh.Relayed {
+			relayed++
+		}
+	}
+	switch w.lookedAt = time.Now(); {
+	case lan:
+		w.cost = serve.HostLine
+	case 3*relayed > 2*known:
+		w.cost = serve.RelayedLine
+	case 20*relayed <= known: // a few holes fail behind any NAT
+		w.cost = serve.DoorLine
+	default:
+		w.cost = serve.IdleLine
+	}
+	return w.cost
 }

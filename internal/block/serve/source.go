@@ -19,6 +19,9 @@ import (
 const (
 	// pressedQueue is the queue from which many readers of one block are a crowd.
 	pressedQueue = 150 * time.Millisecond
+	// A home's laptops divide its line evenly, so a reply from an idle one delays all that the others have queued.
+	// Mostly that is large reads, which have nowhere else to go, so it counts double.
+	siblingWeight = 2
 	// lanByteTime is a byte's time inside a home, where nothing is paced: a modest Wi-Fi.
 	lanByteTime = 50 * time.Nanosecond
 )
@@ -85,11 +88,12 @@ func (s *Source) answer(_ context.Context, from identity.Key, body []byte) ([]by
 
 func (s *Source) offer(from identity.Key, q Query) Offer {
 	now, offset, length := time.Now(), int(q.Offset), int(q.Length)
-	o, first := s.tracker.asked(now, q.Ref.ID, from, ChunksOf(offset, length))
+	held := s.shelf.Has(q.Ref, offset+length)
+	o, first := s.tracker.asked(now, q.Ref.ID, from, ChunksOf(offset, length), held)
 	if f := s.onRead.Load(); f != nil && first {
 		(*f)(q.Ref, len(o.Lenders) > 0)
 	}
-	if !s.shelf.Has(q.Ref, offset+length) {
+	if !held {
 		o.Status, o.Crowd = block.StatusAbsent, false
 		return o
 	}
@@ -104,6 +108,9 @@ func (s *Source) offer(from identity.Key, q Query) Offer {
 	o.Status, o.Wait, o.ByteNanos = block.StatusOK, block.ToMillis(wait), uint32(byteTime) //nolint:gosec // a pacer has a least rate
 	o.Overloaded = s.overload.observe(now, from, queue)
 	o.Crowd, o.Behind = o.Crowd && whole > pressedQueue, block.ToMillis(whole-queue)
+	if byteTime != lanByteTime {
+		o.Behind = block.ToMillis(whole - queue + siblingWeight*s.endpoint.SiblingBacklog())
+	}
 	if q.Ask || wait > q.Within.Duration() || q.Behind > 0 && o.Behind > q.Behind || q.Refer && len(o.Lenders) > 0 {
 		o.Status = block.StatusBusy
 	}

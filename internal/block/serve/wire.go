@@ -41,15 +41,28 @@ type Offer struct {
 	Gap        block.Millis `cbor:"5,keyasint,omitempty"` // between this block's latest readers; zero if this is the only one
 	Crowd      bool         `cbor:"6,keyasint,omitempty"` // many want it at once, and there is a queue
 	Lenders    []Lender     `cbor:"7,keyasint,omitempty"`
-	Popular    bool         `cbor:"9,keyasint,omitempty"` // another gateway has just wanted some block of this upload
-	Behind     block.Millis `cbor:"8,keyasint,omitempty"` // the larger replies that these bytes would overtake
+	Short      bool         `cbor:"10,keyasint,omitempty"` // the block is read too often for the lenders that it has
+	Popular    bool         `cbor:"9,keyasint,omitempty"`  // another gateway has just wanted some block of this upload
+	Behind     block.Millis `cbor:"8,keyasint,omitempty"`  // the larger replies that these bytes would overtake, here or on laptops of the same home
 }
 
 // Lender is a gateway that has part of a block in its cache, and serves it.
 type Lender struct {
-	Key identity.Key `cbor:"1,keyasint"`
-	Has Chunks       `cbor:"2,keyasint,omitempty"`
+	Key  identity.Key `cbor:"1,keyasint"`
+	Has  Chunks       `cbor:"2,keyasint,omitempty"`
+	Cost Cost         `cbor:"3,keyasint,omitempty"`
 }
+
+// Cost is what the bytes that a lender sends take from others.
+type Cost uint8
+
+// From least to most.
+const (
+	IdleLine    Cost = iota
+	DoorLine         // every NAT can reach it, so its uplink is needed as a relay
+	RelayedLine      // it needs a relay for most readers
+	HostLine         // it shares a host's uplink
+)
 
 // Notice tells a host what a gateway keeps of a block. Anyone may say that a gateway keeps nothing, but
 // only the gateway itself that it keeps something.

@@ -101,7 +101,7 @@ func (u *upload) store(ctx context.Context, ch *choice, b block.Block) error {
 			case width == 1:
 				request.Duty, patience = block.MakeSecond, passPatience
 				request.Pass = slices.DeleteFunc(slices.Clone(holders), func(k identity.Key) bool { return k == to || soFar.Has(k) })
-				slices.SortStableFunc(request.Pass, func(x, y identity.Key) int { return boolInt(c.contacts.Doubted(x)) - boolInt(c.contacts.Doubted(y)) })
+				request.Doubted = slices.DeleteFunc(slices.Clone(request.Pass), func(k identity.Key) bool { return !c.contacts.Doubted(k) })
 			case len(soFar.Started) == 1:
 				request.Duty, request.Pass = block.CheckThird, holders[block.Quorum:]
 			}

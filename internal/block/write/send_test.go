@@ -13,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/blocktest"
 	"keyroute.example/keyroute/internal/block/fixture"
+	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/pace"
 )
 
@@ -150,4 +151,33 @@ func TestAFullCooperativeStillTakesALock(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Every home holds every volume, so the writer cannot leave. The stalled host has the only direct paths from the others.
+func TestAStalledDiskAddsUnderASecondToAWholeUpload(t *testing.T) {
+	const blocks = 12
+	for victim := range 3 {
+		var took [2]time.Duration
+		for stalls := range took {
+			withBusyLines(t, 3, func(c *blocktest.Cooperative) {
+				g, hosts := c.Gateway(), c.Holders(0)
+				sick, others := hosts[victim], slices.Concat(hosts[:victim], hosts[victim+1:])
+				relayed := mesh.Path{Kind: mesh.Relayed, Best: mesh.Relayed, RTT: 2 * blocktest.OneWay}
+				others[0].Endpoint.SetPath(others[1].Key, relayed)
+				others[1].Endpoint.SetPath(others[0].Key, relayed)
+				go sick.Store.WatchDisk(c.Context())
+				id, start := c.NewID().For(g.Key), time.Now()
+				upload := g.NewUpload(c.Context(), 7, id, id, blocks*block.MaxSize)
+				for seq := range uint32(blocks) {
+					sick.Stalled.Store(stalls == 1 && seq >= 2)
+					_, err := upload.Put(c.Context(), seq, 1, fixture.RandomBytes(int(seq), 1000))
+					fixture.Must(c, err)
+				}
+				took[stalls] = time.Since(start)
+			})
+		}
+		if took[1]-took[0] >= time.Second {
+			t.Errorf("holder %d: the upload took %v, and %v with a sound disk", victim, took[1], took[0])
+		}
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"keyroute.example/keyroute/internal/index/copies"
@@ -18,8 +19,12 @@ import (
 	"keyroute.example/keyroute/mesh/pace"
 )
 
-// tellsAtOnce is how many of one host's batches are heard at once, as each epoch in them takes a goroutine.
-const tellsAtOnce = 2
+const (
+	// tellsAtOnce is how many of one host's batches are heard at once, as each epoch in them takes a goroutine.
+	tellsAtOnce = 2
+	// consideredAtOnce is enough hearings to use all the calls that a jury allows.
+	consideredAtOnce = 8
+)
 
 // Seats is what a Verifier needs of the code that changes seats.
 type Seats interface {
@@ -32,9 +37,10 @@ type Seats interface {
 // Verifier is safe for concurrent use.
 type Verifier struct {
 	*local.Host
-	copier   *copies.Copier
-	seats    Seats
-	hearings singleflight.Group
+	copier      *copies.Copier
+	seats       Seats
+	hearings    singleflight.Group
+	considering *semaphore.Weighted
 
 	mu      sync.Mutex
 	trails  [record.Partitions]seat.Chain  // see package jury
@@ -43,7 +49,7 @@ type Verifier struct {
 
 // New makes a Verifier, which does nothing before Found.
 func New(h *local.Host, copier *copies.Copier) *Verifier {
-	return &Verifier{Host: h, copier: copier, telling: map[identity.Key]chan struct{}{}}
+	return &Verifier{Host: h, copier: copier, considering: semaphore.NewWeighted(consideredAtOnce), telling: map[identity.Key]chan struct{}{}}
 }
 
 // Found notes the partitions whose epoch 0 names this host, unless it knows a later one.

@@ -31,7 +31,7 @@ type Copier struct {
 	*local.Host
 	epochs  Epochs
 	bulk    chan struct{}    // a slot for each background copy
-	mending chan struct{}    // and for each seat that fetches a few writes
+	mending chan struct{}    // and for each seat that fetches writes that it missed
 	storing chan struct{}    // held to commit a large batch
 	credits quota.Allowances // by a source's keeper; see limit
 	copied  prometheus.Counter
@@ -95,7 +95,7 @@ func (s *Copier) CatchUp(from identity.Key, st store.Status, theirs record.Sum, 
 	}
 	l.sources[from] = true
 	class, slots := pace.Copy, s.bulk
-	if mode == Mirror || st.Holds(s.Self) && theirs.Ahead(st.Sum) <= FewWrites { // a seat's few missed writes wait for no copy
+	if mode == Mirror || st.Holds(s.Self) { // a seat's missed writes wait for no copy
 		class, slots = pace.Live, s.mending
 	}
 	s.Tasks.Go(func(ctx context.Context) {

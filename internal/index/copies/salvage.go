@@ -28,6 +28,9 @@ const (
 	vetoPatience = 1500 * time.Millisecond
 	// offerAgain is how soon an offer is repeated that waits for a second home, which may be asleep.
 	offerAgain = 5 * time.Minute
+	// offerRest is how many times as long as each offer a host rests. In the morning every host has dozens to make, and
+	// nearly all bring nothing.
+	offerRest = 9
 )
 
 // aside is the number under which the store keeps the records that were set aside from a partition.
@@ -161,13 +164,17 @@ func (s *Copier) Run(ctx context.Context) {
 		owed := slices.Collect(maps.Keys(s.owed))
 		clear(s.owed)
 		s.mu.Unlock()
+		var rest time.Duration
 		for _, p := range owed {
+			wake.After(ctx, rest)
+			began := time.Now()
 			if waits, err := s.handIn(ctx, p); err != nil {
 				s.Log.Debug("records not handed in", "partition", p, "error", err)
 				s.Owe(p)
 			} else if waits {
 				waiting[p] = time.Now()
 			}
+			rest = min(offerRest*time.Since(began), local.CheckEvery)
 		}
 	}
 }

@@ -108,7 +108,7 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 }
 
 func (r *request) describe(state seat.State) {
-	r.head.Epoch, r.head.Chain = state.Config.Epoch, local.Newer(state, r.epoch)
+	r.head.Epoch, r.head.Chain, r.head.Frozen = state.Config.Epoch, local.Newer(state, r.epoch), state.Frozen()
 }
 
 // enter starts a transaction's work as a seat.

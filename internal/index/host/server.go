@@ -76,13 +76,18 @@ func New(config Config) (*Server, error) {
 	s.listings = s.handleListings()
 	promauto.With(h.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "keyroute_index_records", Help: "Records on this host, with tombstones and the copies of former seats.",
-	}, s.records)
+	}, func() float64 { return s.records(false) })
+	promauto.With(h.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "keyroute_index_former_records", Help: "Records on this host of partitions in which it has no seat.",
+	}, func() float64 { return s.records(true) })
 	return s, nil
 }
 
-func (s *Server) records() (count float64) {
+func (s *Server) records(onlyFormer bool) (count float64) {
 	for _, p := range s.Store.Stocked() {
-		count += float64(s.Store.Status(p).Sum.Count)
+		if status := s.Store.Status(p); !onlyFormer || !status.Config.Has(s.Self.Key) {
+			count += float64(status.Sum.Count)
+		}
 	}
 	return count
 }

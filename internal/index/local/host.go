@@ -59,6 +59,7 @@ type Host struct {
 	Jury    jury.Jury
 	Peers   *Peers
 	Tasks   *Tasks
+	Window  Window
 	// Crowded is set while the host has all but used up the space that it offers.
 	Crowded atomic.Bool
 	// Sick is set while the laptop finds that its disk does not work.
@@ -84,8 +85,10 @@ func Open(config Config) (*Host, error) {
 	}
 	h := &Host{Config: config, Self: self, Started: time.Now(), Store: db, Ranking: ranking.New(config.Roster), Tasks: newTasks()}
 	h.awakeSince.Store(&h.Started)
-	h.Jury = jury.New(config.Endpoint, h.Ranking, config.Presence)
-	h.Peers = &Peers{presence: config.Presence, health: config.Endpoint.Health(), tasks: h.Tasks, table: map[identity.Key]*peer{}}
+	h.Window.restart()
+	h.Endpoint = metered{config.Endpoint, h}
+	h.Jury = jury.New(h.Endpoint, h.Ranking, config.Presence)
+	h.Peers = &Peers{presence: config.Presence, health: config.Endpoint.Health(), tasks: h.Tasks, window: &h.Window, table: map[identity.Key]*peer{}}
 	return h, nil
 }
 
@@ -115,9 +118,17 @@ func (h *Host) LeaveFor(d time.Duration) {
 
 // Leaving reports whether the host would rather hold no seat.
 func (h *Host) Leaving() bool {
-	until := h.leaveUntil.Load()
-	return until != nil && time.Now().Before(*until) || h.Store.Failure() != nil || h.Crowded.Load() || h.Sick.Load() || h.Removed()
+	return h.LeavingSoon() || h.Ailing() || h.Crowded.Load() || h.Removed()
 }
+
+// LeavingSoon reports whether the host is handing its seats over before it goes.
+func (h *Host) LeavingSoon() bool {
+	until := h.leaveUntil.Load()
+	return until != nil && time.Now().Before(*until)
+}
+
+// Ailing reports whether the host can store nothing just now.
+func (h *Host) Ailing() bool { return h.Sick.Load() || h.Store.Failure() != nil }
 
 // Removed reports whether this laptop has been taken off the roster. It then still answers, so that the other
 // seats can end its epochs, but nobody takes its calls.
@@ -134,7 +145,7 @@ func (h *Host) Removed() bool {
 // BeliefOf is what this host believes of a host, which may be itself.
 func (h *Host) BeliefOf(key identity.Key) Belief {
 	if key == h.Self.Key {
-		return Belief{Boot: h.Self.Boot, Leaving: h.Leaving(), Tireless: h.Tireless()}
+		return Belief{Boot: h.Self.Boot, Leaving: h.Leaving(), Soon: h.LeavingSoon(), Tireless: h.Tireless()}
 	}
 	return h.Peers.Belief(key)
 }

@@ -12,15 +12,17 @@ import (
 
 // census counts the hosts that presence calls asleep.
 type census struct {
-	mu     sync.Mutex
-	homes  int
-	hosts  int
-	asleep map[identity.Key]bool
-	phase  int
+	mu        sync.Mutex
+	homes     int
+	hosts     int
+	asleep    map[identity.Key]bool
+	phase     int
+	placement roster.Hash
 }
 
-// WatchScene keeps Scene up to date, and calls changed when the night enters another phase or the roster changes.
-func (h *Host) WatchScene(changed func()) {
+// WatchScene keeps Scene up to date. It calls changed when the night enters another phase, and enrolled when the
+// roster's hosts change.
+func (h *Host) WatchScene(changed, enrolled func()) {
 	c := &h.census
 	recount := func(roster.View) {
 		view := h.Roster.Current()
@@ -31,8 +33,12 @@ func (h *Host) WatchScene(changed func()) {
 				c.asleep[host.Key] = true
 			}
 		}
+		was := c.placement
+		c.placement = view.Placement()
 		c.mu.Unlock()
-		changed()
+		if was != view.Placement() {
+			enrolled()
+		}
 	}
 	recount(nil)
 	h.Roster.Watch(recount)
@@ -72,6 +78,7 @@ func (h *Host) Scene() seat.Scene {
 func (h *Host) Woke() {
 	now := time.Now()
 	h.awakeSince.Store(&now)
+	h.Window.restart()
 	h.Peers.pardonAll()
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/health"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
@@ -38,6 +39,7 @@ var errSilent = errors.New("the host has gone silent")
 type Belief struct {
 	Boot     seat.Boot // zero if never heard
 	Leaving  bool
+	Soon     bool // it is leaving within seconds
 	Tireless bool
 	Hinted   bool      // said to be asleep, and not heard since
 	Silent   bool      // it missed a ping
@@ -68,6 +70,7 @@ type Peers struct {
 	presence presence.View
 	health   *health.Table
 	tasks    *Tasks
+	window   *Window
 	ping     func(context.Context, identity.Key)
 	seated   func(identity.Key) bool // beside this host, in some partition
 	changed  func(identity.Key)
@@ -140,7 +143,7 @@ func (ps *Peers) hint(key identity.Key, asleep bool) {
 		ps.mu.Unlock()
 		return
 	}
-	p.Hinted, p.Steady = asleep, time.Time{}
+	p.Hinted, p.Steady, p.Tireless = asleep, time.Time{}, p.Tireless && asleep // one that wakes must say so anew
 	ps.judge(p, false)
 	ps.mu.Unlock()
 	switch {
@@ -185,13 +188,24 @@ func (ps *Peers) Heard(key identity.Key, boot seat.Boot, leaving, tireless bool)
 	was := p.Belief
 	p.heard = time.Now()
 	p.revive()
-	p.Belief = Belief{Boot: boot, Leaving: leaving, Tireless: tireless, Steady: was.Steady}
+	p.Belief = Belief{Boot: boot, Leaving: leaving, Soon: leaving && was.Soon, Tireless: tireless, Steady: was.Steady}
 	if leaving {
 		p.Steady = time.Time{}
 	} else if p.Steady.IsZero() {
 		p.Steady = p.heard
 	}
 	if p.Belief != was {
+		ps.changed(key)
+	}
+}
+
+// Claimed notes a host's account of itself.
+func (ps *Peers) Claimed(key identity.Key, c wire.Claims) {
+	ps.Heard(key, c.Boot, c.Leaving, c.Tireless)
+	p := ps.lock(key)
+	defer ps.mu.Unlock()
+	if p.Soon != c.Soon {
+		p.Soon = c.Soon
 		ps.changed(key)
 	}
 }
@@ -203,28 +217,40 @@ func (ps *Peers) Doubt(key identity.Key) {
 	if p.pinging || time.Since(p.pinged) < pingGap && (p.Silent || !p.Hinted) {
 		return
 	}
+	p.short, p.long = ps.Patience(true), ps.Patience(false)
+	p.pinging, p.pinged = true, time.Now()
+	if !p.Silent {
+		ps.tasks.Go(func(ctx context.Context) { ps.sound(ctx, p) })
+		return
+	}
+	// No seat is lost while the ping of a silent host waits.
+	ps.tasks.Go(func(ctx context.Context) { ps.window.Errand(ctx, func() { ps.sound(ctx, p) }) })
+}
+
+// sound sends the ping that Doubt has decided on.
+func (ps *Peers) sound(ctx context.Context, p *peer) {
+	ps.mu.Lock()
 	short, long := ps.Patience(true), ps.Patience(false)
-	p.pinging, p.pinged, p.short, p.long = true, time.Now(), short, long
+	p.pinged, p.short, p.long = time.Now(), short, long
 	wait := long // twice over, so that a host that is only late is still heard
 	if p.Hinted {
 		wait = short
 	}
+	ps.mu.Unlock()
 	judge := func() {
 		ps.mu.Lock()
 		defer ps.mu.Unlock()
 		ps.judge(p, false)
 	}
-	ps.tasks.Go(func(ctx context.Context) {
-		defer time.AfterFunc(short, judge).Stop()
-		defer time.AfterFunc(long, judge).Stop()
-		ctx, cancel := context.WithTimeout(ctx, 2*wait)
-		defer cancel()
-		ps.ping(ctx, key)
-		ps.mu.Lock()
-		defer ps.mu.Unlock()
-		ps.judge(p, ctx.Err() == nil)
-		p.pinging = false
-	})
+	defer time.AfterFunc(short, judge).Stop()
+	defer time.AfterFunc(long, judge).Stop()
+	ctx, cancel := context.WithTimeout(ctx, 2*wait)
+	defer cancel()
+	ps.ping(ctx, p.key)
+	ps.mu.Lock()
+	defer ps.mu.Unlock()
+	ps.judge(p, ctx.Err() == nil)
+	p.pinging = false
 }
 
 // judge declares the peer silent if its ping has failed or is overdue. It needs ps.mu.

@@ -39,7 +39,7 @@ const (
 
 func (s *Mover) handleChecks() {
 	wire.Check.Handle(s.Endpoint, func(_ context.Context, from identity.Key, theirs wire.Claims) (wire.Claims, error) {
-		s.Peers.Heard(from, theirs.Boot, theirs.Leaving, theirs.Tireless)
+		s.Peers.Claimed(from, theirs)
 		ours := s.claims(nil)
 		for _, claim := range theirs.Claims {
 			p := claim.News.Partition
@@ -73,7 +73,10 @@ func (s *Mover) handleChecks() {
 }
 
 func (s *Mover) claims(partitions []uint16) wire.Claims {
-	claims := wire.Claims{Boot: s.Self.Boot, Leaving: s.Leaving(), Tireless: s.Tireless()}
+	claims := wire.Claims{Boot: s.Self.Boot, Leaving: s.Leaving(), Soon: s.LeavingSoon(), Tireless: s.Tireless()}
+	if s.Ailing() {
+		return claims // or it would be sent every later epoch at every check, and store none
+	}
 	for _, p := range partitions {
 		st := s.Store.Status(p)
 		claims.Claims = append(claims.Claims, wire.Claim{News: wire.News{Partition: p, Epoch: st.Config.Epoch}, Sum: st.Sum})
@@ -85,7 +88,13 @@ func (s *Mover) ping(ctx context.Context, to identity.Key) { s.check(ctx, to, ni
 
 // keepChecking starts with every partition, which tells the other seats that this host has restarted.
 func (s *Mover) keepChecking(ctx context.Context) {
+	if s.refreshing.Load() > 0 {
+		s.Tasks.Go(s.checkFirstSeats)
+	}
 	for due := s.Held(); ; due = slices.DeleteFunc(s.Held(), s.checkNotDue) {
+		for s.refreshing.Load() > 0 && !s.Leaving() && wake.After(ctx, tellGap) {
+		}
+		due = slices.DeleteFunc(due, func(p uint16) bool { return !s.holds(p) })
 		s.Tasks.Go(func(ctx context.Context) { s.checkPartitions(ctx, due) })
 		if !wake.After(ctx, recheckGap) || !wake.AfterOr(ctx, local.Jitter(local.CheckEvery), s.recheck) {
 			return
@@ -93,6 +102,19 @@ func (s *Mover) keepChecking(ctx context.Context) {
 		s.Paused(ctx)
 		s.retryDisk()
 	}
+}
+
+// checkFirstSeats tells one seat of each partition with records, without waiting for refresh. After a power cut the
+// first seat then knows at once that all have restarted, and that the change falls to it.
+func (s *Mover) checkFirstSeats(ctx context.Context) {
+	shared := map[identity.Key][]uint16{}
+	for _, p := range s.Held() {
+		st := s.Store.Status(p)
+		if others := slices.DeleteFunc(st.Config.Keys(), func(key identity.Key) bool { return key == s.Self.Key }); st.Sum.Count > 0 && len(others) > 0 {
+			shared[others[0]] = append(shared[others[0]], p)
+		}
+	}
+	s.checkEach(ctx, shared)
 }
 
 // restsEmpty spares most partitions of a small cooperative the cost of assess.
@@ -165,6 +187,12 @@ func (s *Mover) checkPartitions(ctx context.Context, partitions []uint16) {
 		}
 	}
 	delete(shared, s.Self.Key)
+	s.checkEach(ctx, shared)
+}
+
+func (s *Mover) checkEach(ctx context.Context, shared map[identity.Key][]uint16) {
+	ctx, cancel := context.WithTimeout(ctx, local.CheckOverdue)
+	defer cancel()
 	var group sync.WaitGroup
 	for key, partitions := range shared {
 		if b := s.Peers.Belief(key); b.Hinted {
@@ -174,12 +202,20 @@ func (s *Mover) checkPartitions(ctx context.Context, partitions []uint16) {
 			continue
 		}
 		group.Go(func() {
-			defer time.AfterFunc(s.Peers.Patience(true)*2, func() { s.Peers.Doubt(key) }).Stop()
-			s.check(ctx, key, partitions)
+			s.Window.Errand(ctx, func() {
+				// A host that was away mostly learns from its first few calls that it has lost its seats.
+				if len(partitions) > 0 && !slices.ContainsFunc(partitions, s.holds) {
+					return
+				}
+				defer time.AfterFunc(s.Peers.Patience(true)*2, func() { s.Peers.Doubt(key) }).Stop()
+				s.check(ctx, key, partitions)
+			})
 		})
 	}
 	group.Wait()
 }
+
+func (s *Mover) holds(p uint16) bool { return s.Store.Status(p).Config.Has(s.Self.Key) }
 
 // standbys goes further down the ranking only if they all sleep.
 func (o outlook) standbys() []identity.Key {
@@ -206,7 +242,7 @@ func (s *Mover) check(ctx context.Context, to identity.Key, partitions []uint16)
 		return false
 	}
 	s.Peers.Timed(time.Since(asked))
-	s.Peers.Heard(to, theirs.Boot, theirs.Leaving, theirs.Tireless)
+	s.Peers.Claimed(to, theirs)
 	var disputed []wire.Claim
 	for _, claim := range theirs.Claims {
 		p := claim.News.Partition

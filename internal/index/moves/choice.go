@@ -6,6 +6,7 @@ package moves
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -21,6 +22,10 @@ import (
 // passOver is how many willing homes a choice of seats may leave out. No two hosts see quite the same ones
 // awake, and colluders may look willing to the voters while they fail the proposer.
 const passOver = 3
+
+// canvassPatience is how many times its usual patience a voter waits to find seats that are bound to no value. A proposer
+// waits as long, so that it finds those that the voters do.
+const canvassPatience = 2
 
 var errPassedOver = errors.New("the proposed seats pass over better-ranked hosts that are ready")
 
@@ -75,9 +80,23 @@ func (s *Mover) vetChoice(ctx context.Context, st store.Status, next seat.Config
 	return errPassedOver
 }
 
+// inherit picks among values that earlier ballots have left. Voters refuse a stale one for as long as they see a quorum
+// that is not bound to it, so it prefers one that this host would vote for afresh. They may disagree, hence the shuffle.
+func (pr *proposer) inherit(ctx context.Context, values []seat.Proposal) seat.Proposal {
+	rand.Shuffle(len(values), func(i, j int) { values[i], values[j] = values[j], values[i] })
+	st := pr.Store.Status(pr.outlook.Config.Partition)
+	st.Accepted = nil
+	for _, value := range values[1:] {
+		if pr.vetChoice(ctx, st, value.Link.Config, false) == nil {
+			return value
+		}
+	}
+	return values[0]
+}
+
 // canvass returns the reports of those hosts that answer promptly.
 func (s *Mover) canvass(ctx context.Context, step wire.Step, hosts []identity.Key, st store.Status) seat.Reports {
-	ctx, cancel := context.WithTimeout(ctx, 2*s.Peers.Patience(true))
+	ctx, cancel := context.WithTimeout(ctx, canvassPatience*s.Peers.Patience(true))
 	defer cancel()
 	order := wire.Order{News: wire.News{Partition: st.Config.Partition, Epoch: st.Config.Epoch}}
 	var mu sync.Mutex

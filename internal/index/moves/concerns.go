@@ -49,6 +49,13 @@ func (cs *concerns) settle(p uint16, o outlook) {
 	}
 }
 
+// narrow leaves only the seats, for a partition whose change is called for already and can wait.
+func (cs *concerns) narrow(p uint16) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.of[p].others, cs.of[p].anyone = nil, false
+}
+
 // touch notes news of a host, and reports whether any partition needs a look that did not before.
 func (cs *concerns) touch(key identity.Key) (look bool) {
 	cs.mu.Lock()

@@ -38,20 +38,23 @@ type Mover struct {
 	copier   *copies.Copier
 	verifier *chains.Verifier
 
-	concerns  concerns
-	lookAtAll atomic.Bool
-	wake      chan struct{} // something may call for a change
-	recheck   chan struct{} // the other seats should hear from this host soon
-	parked    chan struct{} // this host may have become a carrier
-	receipts  *lru.Cache[seat.Holding, identity.Signature]
-	moved     prometheus.Counter
-	epochs    *prometheus.CounterVec
+	concerns   concerns
+	lookAtAll  atomic.Bool
+	refreshing atomic.Int32  // see refresh
+	enrolled   atomic.Bool   // the roster's hosts have changed since the last sweep
+	wake       chan struct{} // something may call for a change
+	recheck    chan struct{} // the other seats should hear from this host soon
+	parked     chan struct{} // this host may have become a carrier
+	receipts   *lru.Cache[seat.Holding, identity.Signature]
+	moved      prometheus.Counter
+	epochs     *prometheus.CounterVec
 
 	mu        sync.Mutex
 	duties    map[uint16]*duty
 	looks     map[uint16]time.Time             // when the scheduler next needs to look at a partition
 	untold    map[identity.Key][]wire.News     // see tell
 	unsettled map[identity.Key]map[uint16]bool // see followUp
+	idle      map[uint16]bool                  // partitions that wait only for nextIdle
 	nextIdle  time.Time                        // see idleGap
 }
 
@@ -59,7 +62,7 @@ type Mover struct {
 func New(h *local.Host, copier *copies.Copier, verifier *chains.Verifier) *Mover {
 	s := &Mover{
 		Host: h, copier: copier, verifier: verifier, wake: make(chan struct{}, 1), recheck: make(chan struct{}, 1), parked: make(chan struct{}, 1),
-		duties: map[uint16]*duty{}, looks: map[uint16]time.Time{},
+		duties: map[uint16]*duty{}, looks: map[uint16]time.Time{}, idle: map[uint16]bool{},
 		untold: map[identity.Key][]wire.News{}, unsettled: map[identity.Key]map[uint16]bool{},
 		moved: h.Counter("seat_moves_total", "Seats that this host has moved from one host to another."),
 		epochs: promauto.With(h.Metrics).NewCounterVec(prometheus.CounterOpts{
@@ -73,16 +76,16 @@ func New(h *local.Host, copier *copies.Copier, verifier *chains.Verifier) *Mover
 // Serve registers the handlers, and starts to follow presence and the roster.
 func (s *Mover) Serve() {
 	s.Peers.Watch(s.ping, s.concerns.seated, s.pokeAbout)
-	s.WatchScene(s.poke)
+	s.WatchScene(s.poke, s.enrol)
 	s.handleSteps()
 	s.handleChecks()
 }
 
 // Run keeps the seats filled until ctx ends.
 func (s *Mover) Run(ctx context.Context) {
+	s.refresh()
 	s.Tasks.Go(s.keepChecking)
 	s.Tasks.Go(s.keepDelivering)
-	s.Tasks.Go(s.refresh)
 	s.keepSeats(ctx)
 }
 
@@ -126,15 +129,26 @@ func (s *Mover) Outrun(own seat.Config) error {
 // Woke has a host that has slept find out what became of its seats.
 func (s *Mover) Woke() {
 	s.Host.Woke()
+	s.refresh()
 	s.Reconsider()
-	s.Tasks.Go(s.refresh)
 }
 
-// refresh asks after every seat that is urgent. Where all homes are near, the checks between the seats are enough.
-func (s *Mover) refresh(ctx context.Context) {
-	if !wake.After(ctx, wakeWait) || !s.Scene().Large() {
+// refresh asks after every seat that is urgent. Most have long moved on, so the checks wait: they would open a session
+// to each former seat. Where all homes are near, the checks are enough.
+func (s *Mover) refresh() {
+	if !s.Scene().Large() {
 		return
 	}
+	s.refreshing.Add(1)
+	s.Tasks.Go(func(ctx context.Context) {
+		defer s.refreshing.Add(-1)
+		if wake.After(ctx, wakeWait) {
+			s.refreshAll(ctx)
+		}
+	})
+}
+
+func (s *Mover) refreshAll(ctx context.Context) {
 	var group errgroup.Group
 	group.SetLimit(epochsAtOnce)
 	for _, p := range s.Held() {

@@ -40,7 +40,7 @@ func (s *Mover) assess(p uint16) outlook {
 		}
 	}
 	o.planned = o.planner.Plan(o.present)
-	o.able = config.Has(s.Self.Key) && o.Source(s.Self, o.Sum) && !s.Removed() && !s.Sick.Load() && s.Store.Failure() == nil
+	o.able = config.Has(s.Self.Key) && o.Source(s.Self, o.Sum) && !s.Removed() && !s.Ailing()
 	o.wanted = o.calledFor(o.planned, o.present)
 	o.possible = config.Quorum(o.present.Voters(config)) != nil
 	o.turn = len(ahead(config, o.present, s.Self.Key))
@@ -55,6 +55,7 @@ func (s *Mover) findCandidates(o *outlook) {
 	add := func(c seat.Candidate, ideal bool) {
 		b := s.BeliefOf(c.Key)
 		c.Settled = ideal && !b.Steady.IsZero() && time.Since(b.Steady) >= s.Generation/settleShare
+		c.Dozed = b.Tireless && b.Absent()
 		planner.Candidates = append(planner.Candidates, c)
 		if !b.Absent() {
 			o.present[c.Key] = b.Report()
@@ -141,13 +142,41 @@ func (o outlook) absent() int {
 	return len(o.Config.Seats) - len(o.present.Voters(o.Config))
 }
 
+// stopped reports whether every seat that is awake has restarted.
+func (o outlook) stopped() bool {
+	return !slices.ContainsFunc(o.present.Voters(o.Config), o.Config.Live)
+}
+
 // endangered reports whether a large cooperative's epoch has lost several seats, and may soon lose more.
 func (o outlook) endangered() bool { return o.planner.Large() && o.absent() > 1 }
 
-// healthy reports whether the epoch has enough seats, all live and willing. A change could then only follow the
-// ranking or the cooperative's size, or begin a generation.
-func (o outlook) healthy() bool {
-	live := slices.DeleteFunc(o.present.Voters(o.Config), func(v seat.Voter) bool { return !o.Config.Live(v) || o.present[v.Seat.Key].Leaving })
-	leaves := slices.ContainsFunc(o.planner.Candidates, func(c seat.Candidate) bool { return c.Leaving && o.Config.Has(c.Key) })
-	return len(live) == len(o.Config.Seats) && (len(live) >= len(o.planned) || len(live) >= seat.Founders && !o.planner.Night()) && !leaves && !o.Frozen() && !o.Config.Parked()
+// need is how much an epoch needs the change that is called for.
+type need int
+
+const (
+	optional need = iota // it would only follow the ranking or the cooperative's size, or begin a generation
+	relief               // one seat's disk is sick or full
+	pressing             // the epoch is short of seats or has begun to end, or a seat has gone or is about to
+)
+
+// need counts a silent seat of an empty partition as slow, unless presence has lost it too. Moving a slow host's
+// hundreds of seats at once would make it slower.
+func (s *Mover) need(o outlook, u urgency) need {
+	seats := len(o.Config.Seats)
+	leaves := o.planner.Removed || slices.ContainsFunc(o.planner.Candidates, func(c seat.Candidate) bool { return c.Leaving && o.Config.Has(c.Key) })
+	if short := seats < len(o.planned) && (seats < seat.Founders || o.planner.Night()); short || leaves || o.Frozen() || o.Config.Parked() {
+		return pressing
+	}
+	n := optional
+	for _, held := range o.Config.Seats {
+		report, present := o.present[held.Key]
+		slow := u == empty && s.Presence != nil && !s.Jury.Asleep(held.Key)
+		if present && report.Boot != held.Boot || !present && !slow || report.Leaving && n == relief || s.goesSoon(held.Key) {
+			return pressing
+		}
+		if report.Leaving {
+			n = relief
+		}
+	}
+	return n
 }

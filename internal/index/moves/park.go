@@ -29,11 +29,15 @@ type delivery struct {
 	at         time.Time
 	partitions []uint16
 	agreed     atomic.Bool
+	ended      atomic.Bool
 }
 
 func (d *delivery) due(partitions []uint16) bool {
 	if d == nil {
 		return true
+	}
+	if !d.ended.Load() {
+		return false
 	}
 	if d.agreed.Load() && slices.Equal(d.partitions, partitions) {
 		return time.Since(d.at) >= agreedGap
@@ -61,9 +65,12 @@ func (s *Mover) keepDelivering(ctx context.Context) {
 				d := &delivery{at: time.Now(), partitions: partitions}
 				last[key] = d
 				s.Tasks.Go(func(ctx context.Context) {
-					ctx, cancel := context.WithTimeout(ctx, local.StepTimeout)
-					defer cancel()
-					d.agreed.Store(s.check(ctx, key, partitions))
+					defer d.ended.Store(true)
+					s.Window.Errand(ctx, func() {
+						ctx, cancel := context.WithTimeout(ctx, local.StepTimeout)
+						defer cancel()
+						d.agreed.Store(s.check(ctx, key, partitions))
+					})
 				})
 			}
 		}

@@ -39,6 +39,9 @@ const (
 	// settleShare is the part of a generation, 15 minutes of a day, for which a host must stay awake
 	// before it takes back the seat that the ranking gives it.
 	settleShare = 96
+	// An optional change looks every sluggishGap whether the disk has recovered. It goes ahead anyway after a part of a
+	// generation, two hours of a day.
+	sluggishGap, sluggishShare = 2 * time.Second, 12
 	// fewSeatsFrom is how many laptops leave each with under thirty seats by day.
 	fewSeatsFrom = 256
 	// idleGap spaces the changes of empty partitions that could wait, over the whole cooperative. A new laptop or a
@@ -116,6 +119,14 @@ func (s *Mover) poke() {
 	wake.Signal(s.wake)
 }
 
+// enrol follows a change in the roster's hosts. Those come in bursts, so empty partitions wait for the next sweep.
+func (s *Mover) enrol() {
+	s.enrolled.Store(true)
+	for _, p := range s.Store.Stocked() {
+		s.lookAt(p, nil)
+	}
+}
+
 // lookAt has it look at one, after an update of its duty, which may be nil.
 func (s *Mover) lookAt(p uint16, update func(*duty)) {
 	s.mu.Lock()
@@ -155,12 +166,11 @@ func (s *Mover) keepSeats(ctx context.Context) {
 		now, touched := time.Now(), s.concerns.take()
 		all, sweep := s.lookAtAll.Swap(false), now.Sub(swept) >= local.CheckEvery
 		if sweep {
+			all = s.enrolled.Swap(false) || all || sweeps%emptySlowdown == 0
 			swept, sweeps = now, sweeps+1
 		}
 		if all || sweep {
-			touched = append(touched, slices.DeleteFunc(s.Held(), func(p uint16) bool {
-				return !all && sweeps%emptySlowdown != 0 && s.Store.Status(p).Sum.Count == 0
-			})...)
+			touched = append(touched, slices.DeleteFunc(s.Held(), func(p uint16) bool { return !all && s.Store.Status(p).Sum.Count == 0 })...)
 		}
 		due, next := s.due(now, touched, swept.Add(local.CheckEvery))
 		for u, partitions := range due {
@@ -170,7 +180,7 @@ func (s *Mover) keepSeats(ctx context.Context) {
 			}
 			for _, p := range partitions {
 				// The end of a running change wakes this loop.
-				if n := int(running[u].Load()); n >= pacing[u].atOnce {
+				if n := int(running[u].Load()); n >= min(pacing[u].atOnce, s.Window.Size()) {
 					if len(leavers) == 0 || n >= handoverAtOnce {
 						break
 					} else if !slices.ContainsFunc(leavers, s.Store.Status(p).Config.Has) {
@@ -179,7 +189,7 @@ func (s *Mover) keepSeats(ctx context.Context) {
 				}
 				if look, start := s.schedule(p, urgency(u)); start {
 					running[u].Add(1)
-					s.Tasks.Go(func(ctx context.Context) { s.tend(ctx, p, &running[u]) })
+					s.Tasks.Go(func(ctx context.Context) { s.tend(ctx, p, urgency(u), &running[u]) })
 				} else if !look.IsZero() && look.Before(next) {
 					next = look
 				}
@@ -196,13 +206,11 @@ func (s *Mover) mayBeStarting(key identity.Key) bool {
 	return b.Absent() && !b.Leaving
 }
 
-// leavers lists the hosts that are handing their seats over.
+func (s *Mover) goesSoon(key identity.Key) bool { return s.BeliefOf(key).Soon }
+
+// leavers lists the hosts that have only seconds to hand their seats over.
 func (s *Mover) leavers() []identity.Key {
-	keys := s.Peers.Leavers()
-	if s.Leaving() {
-		keys = append(keys, s.Self.Key)
-	}
-	return keys
+	return slices.DeleteFunc(append(s.Peers.Leavers(), s.Self.Key), func(key identity.Key) bool { return !s.BeliefOf(key).Soon })
 }
 
 // due lists the held partitions that need a look now, which the touched ones do. It also returns when the
@@ -212,6 +220,15 @@ func (s *Mover) due(now time.Time, touched []uint16, limit time.Time) (due [urge
 	defer s.mu.Unlock()
 	for _, p := range touched {
 		s.looks[p] = now
+	}
+	for p := range s.idle { // any one of them
+		if s.nextIdle.After(now) {
+			limit = slices.MinFunc([]time.Time{limit, s.nextIdle}, time.Time.Compare)
+		} else {
+			delete(s.idle, p)
+			s.looks[p], limit = now, now
+		}
+		break
 	}
 	for p, look := range s.looks {
 		if look.After(now) {
@@ -248,6 +265,7 @@ func (s *Mover) urgency(p uint16, now time.Time) urgency {
 func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 	s.mu.Lock()
 	delete(s.looks, p)
+	delete(s.idle, p)
 	s.mu.Unlock()
 	s.concerns.open(p)
 	o := s.assess(p)
@@ -261,6 +279,9 @@ func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	d, now := s.duty(p), time.Now()
+	if o.possible && u >= exposed {
+		d.refreshed = time.Time{}
+	}
 	switch {
 	case d.busy:
 	case o.Blank && slices.Contains(o.Config.Seats, s.Self) && s.Store.Failure() == nil:
@@ -274,14 +295,8 @@ func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 		if o.Config.Parked() { // it is looked at when a warden wakes, or the records come
 			break
 		}
-		if !o.possible && o.planner.Large() && now.Sub(d.refreshed) >= stuckGap/2 {
-			d.refreshed = now
-			s.Tasks.Go(func(ctx context.Context) { s.verifier.Refresh(ctx, p) })
-		}
-		if !o.possible && u < exposed {
-			look = now.Add(local.Jitter(stuckGap))
-		} else if !o.possible {
-			look = now.Add(local.Jitter(startGrace))
+		if !o.possible {
+			look = s.askAfter(o, u, d)
 		} else if left := o.Config.Left(o.awake, s.Generation); left > 0 {
 			look = now.Add(left)
 		}
@@ -290,17 +305,41 @@ func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 			d.wanted = now
 		}
 		wait := time.Duration(o.turn) * pacing[u].stagger
-		if o.endangered() {
+		if o.endangered() && u < exposed {
 			wait = time.Duration(o.turn) * hastyStagger
+		} else if u == empty && o.stopped() { // the seats ahead may have lost their disks, and then never propose
+			wait = time.Duration(o.turn) * startGrace
 		}
 		restarted := o.Config.Epoch > 0 && !slices.Contains(o.Config.Seats, s.Self) && !s.Leaving()
-		if u >= exposed && (restarted || slices.ContainsFunc(o.Config.Keys(), s.mayBeStarting)) {
+		if u >= exposed && (restarted || slices.ContainsFunc(o.Config.Keys(), s.mayBeStarting)) && !slices.ContainsFunc(o.Config.Keys(), s.goesSoon) {
 			wait = max(wait, s.Started.Add(startGrace).Sub(d.wanted))
 		}
-		look = slices.MaxFunc([]time.Time{d.wanted.Add(wait), d.retry}, time.Time.Compare)
-		idle := u == empty && o.healthy()
-		if idle && s.nextIdle.After(look) {
-			look = s.nextIdle
+		retry := d.retry
+		if d.backoff > 0 { // the seats take their turns again, or all would probe beside a slow proposer
+			retry = retry.Add(time.Duration(o.turn) * hastyStagger)
+		}
+		look = later(d.wanted.Add(wait), retry)
+		need := s.need(o, u)
+		// All of a night's epochs could shrink at the same moment, which is when the morning's load is highest.
+		shrinks := need == optional && o.planner.Large() && len(o.planned) < len(o.Config.Seats)
+		idle := u == empty && need != pressing || u == stocked && (need == relief || shrinks)
+		if need == optional && u < exposed && len(o.planned) == len(o.Config.Seats) && !o.Config.Due(o.awake, s.Generation) {
+			// Hosts settle one by one after a morning or an admission, and one change can seat them all.
+			look = later(look, d.began.Add(s.Generation/settleShare))
+		}
+		if need == optional && s.sparesDisk(d) {
+			if idle {
+				s.nextIdle = later(s.nextIdle, now.Add(sluggishGap))
+			} else {
+				look = later(look, now.Add(sluggishGap))
+			}
+		}
+		if idle && s.nextIdle.After(look) && s.nextIdle.After(now) {
+			if look = s.nextIdle; u == empty { // there may be hundreds, of which one is looked at then
+				s.concerns.narrow(p)
+				s.idle[p] = true
+				return look, false
+			}
 		}
 		if start = !look.After(now); start {
 			d.busy, look = true, time.Time{}
@@ -315,9 +354,33 @@ func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 	return look, start
 }
 
-func (s *Mover) tend(ctx context.Context, p uint16, running *atomic.Int32) {
+func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
+
+// sparesDisk reports whether an optional change should wait for the disk. Writes are held up from the freeze to the
+// next epoch, which is five commits in a row, each behind the one in progress. It needs s.mu.
+func (s *Mover) sparesDisk(d *duty) bool {
+	return s.Store.Sluggish() && time.Since(d.wanted) < s.Generation/sluggishShare
+}
+
+// askAfter asks the ranking whether a partition without a quorum has moved on, and says when to look again. An unused
+// partition waits first: a host that is cut off for a moment has hundreds. It needs s.mu.
+func (s *Mover) askAfter(o outlook, u urgency, d *duty) (look time.Time) {
+	gap, now := stuckGap, time.Now()
+	if u >= exposed {
+		if gap = startGrace; d.refreshed.IsZero() {
+			d.refreshed = now
+		}
+	}
+	if o.planner.Large() && now.Sub(d.refreshed) >= gap/2 {
+		d.refreshed = now
+		s.Tasks.Go(func(ctx context.Context) { s.verifier.Refresh(ctx, o.Config.Partition) })
+	}
+	return now.Add(local.Jitter(gap))
+}
+
+func (s *Mover) tend(ctx context.Context, p uint16, u urgency, running *atomic.Int32) {
 	epoch := s.Store.Status(p).Config.Epoch
-	err := s.change(ctx, p)
+	err := s.change(ctx, p, u)
 	if err != nil && ctx.Err() == nil {
 		s.Log.Debug("seat change failed", "partition", p, "epoch", epoch, "error", err)
 	}

@@ -28,7 +28,6 @@ const (
 type stall struct {
 	since, last time.Time
 	tried       time.Time      // by this host
-	bound       []identity.Key // seats that had accepted a value
 	failed      []identity.Key // hosts that did not take the records
 	promises    int
 	promised    map[identity.Key]time.Time // last, by proposer
@@ -43,6 +42,13 @@ func (d *duty) stalled() bool {
 	d.stall.last = now
 	going := now.Sub(d.stall.since)
 	return going >= stallAfter || !d.frozen.IsZero() && min(going, now.Sub(d.frozen)) >= relentAfter
+}
+
+// stalls notes this attempt, and reports whether the change has stalled.
+func (pr *proposer) stalls() bool {
+	pr.mu.Lock()
+	defer pr.mu.Unlock()
+	return pr.duty(pr.outlook.Config.Partition).stalled()
 }
 
 // mayPromise reports whether a proposer gets a new promise now, and if so counts it.
@@ -71,7 +77,7 @@ func (pr *proposer) shun(ctx context.Context) error {
 	old := pr.outlook.Config
 	pr.mu.Lock()
 	d := pr.duty(old.Partition)
-	stalled, bound, failed := d.stalled(), d.stall.bound, d.stall.failed
+	stalled, failed := d.stalled(), d.stall.failed
 	early := d.stall.promises >= duelAfter && time.Since(d.stall.tried) < promiseGap+promiseLease
 	if !early {
 		d.stall.tried = time.Now()
@@ -86,8 +92,8 @@ func (pr *proposer) shun(ctx context.Context) error {
 	pr.stalled = true
 	suspects := old.Keys()
 	rand.Shuffle(len(suspects), func(i, j int) { suspects[i], suspects[j] = suspects[j], suspects[i] })
-	if named := slices.Concat(bound, failed); rand.N(2) == 0 {
-		suspects = named
+	if rand.N(2) == 0 { // nobody may be lying, and voters refuse a choice that leaves out many good hosts
+		suspects = failed
 	}
 	for _, key := range suspects {
 		rest := slices.DeleteFunc(pr.reports.Voters(old), func(v seat.Voter) bool { return v.Seat.Key == key })
@@ -96,21 +102,7 @@ func (pr *proposer) shun(ctx context.Context) error {
 			pr.shunned = append(pr.shunned, key)
 		}
 	}
-	return pr.probe(ctx) // for hosts to take their place
-}
-
-// avoidable lists the seats that accepted a value which then failed, this one included, if the others to be
-// frozen are a quorum. Their promises leave the proposer free to choose again.
-func (pr *proposer) avoidable(freezing []identity.Key) (bound []identity.Key) {
-	pr.remember(func(st *stall) { bound = st.bound })
-	old := pr.outlook.Config
-	rest := slices.DeleteFunc(pr.reports.Voters(old), func(v seat.Voter) bool {
-		return slices.Contains(bound, v.Seat.Key) || !slices.Contains(freezing, v.Seat.Key)
-	})
-	if old.Quorum(rest) == nil {
-		return nil
-	}
-	return bound
+	return pr.probeAgain(ctx)
 }
 
 // remember notes what the next attempt may do without.

@@ -63,6 +63,7 @@ type Directory struct {
 	partitions        map[uint16]*epoch
 	beliefs           map[uint16]*belief
 	busy              map[identity.Key]time.Time // until when
+	dozed             map[identity.Key]time.Time // when presence said so
 	rtt               time.Duration
 	searches, reports *rate.Limiter
 }
@@ -83,15 +84,19 @@ func NewDirectory(endpoint rpc.Endpoint, source roster.Source, hints presence.Vi
 		return promauto.With(metrics).NewCounterVec(prometheus.CounterOpts{Name: "keyroute_index_" + name, Help: help}, labels)
 	}
 	ranks := ranking.New(source)
-	return &Directory{
+	d := &Directory{
 		rounds:   counters("rounds_total", "Quorum rounds, by how long they took.", "method", "took"),
 		events:   counters("setbacks_total", "What held rounds up.", "kind"),
 		endpoint: endpoint, ranking: ranks, jury: jury.New(endpoint, ranks, hints), rtt: firstRTT,
 		searches:   rate.NewLimiter(searchesPerSecond, searchBurst),
 		reports:    rate.NewLimiter(reportsPerSecond, reportBurst),
-		partitions: map[uint16]*epoch{}, beliefs: map[uint16]*belief{}, busy: map[identity.Key]time.Time{},
+		partitions: map[uint16]*epoch{}, beliefs: map[uint16]*belief{}, busy: map[identity.Key]time.Time{}, dozed: map[identity.Key]time.Time{},
 		repeats: &budget.Retry{Share: repeatShare, PerSecond: repeatsPerSecond, Burst: repeatBurst},
 	}
+	if hints != nil {
+		hints.Watch(d.noteHint)
+	}
+	return d
 }
 
 func (d *Directory) epoch(p uint16) *epoch {

@@ -12,14 +12,24 @@ import (
 // may have moved, but a client is better off with a prompt refusal than with the whole of Patience.
 const sleepPatience = 3 * time.Second
 
-// hopeless reports whether a majority sleeps, and the ranking has been asked for a later epoch in vain.
+// hopeless reports whether a majority sleeps, and the ranking has been asked for a later epoch in vain. A seat that
+// had only just fallen silent when the round began may be restarting or briefly cut off, and is waited for.
 func (r *run[Q, A]) hopeless() bool {
 	if min(time.Since(r.found), r.idle()) < sleepPatience || len(r.current.Seats)-r.sleepers() >= r.current.Majority() {
 		return false
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return r.current.searchFrom > searchWidth && r.current.searched.After(r.found.Add(-Patience))
+	fresh := slices.DeleteFunc(r.current.Keys(), func(key identity.Key) bool { return r.began.Sub(r.dozed[key]) >= Patience })
+	return len(r.current.Seats)-r.sleepers()+len(fresh) < r.current.Majority() && r.current.searchFrom > searchWidth && r.current.searched.After(r.found.Add(-Patience))
+}
+
+func (d *Directory) noteHint(key identity.Key, asleep bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if delete(d.dozed, key); asleep {
+		d.dozed[key] = time.Now()
+	}
 }
 
 // sleepers counts the seats that are said to sleep and have not answered.

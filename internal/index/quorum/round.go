@@ -21,6 +21,8 @@ import (
 const (
 	// Patience is how long a round lasts while no bytes move. It outlasts a seat change and a brief flap.
 	Patience = 10 * time.Second
+	// changePatience replaces it for a write, once most seats have said that the next epoch is under way. On slow disks that takes long.
+	changePatience = 2 * Patience
 	// searchAfter is when a round that some seat has answered wonders all the same whether they have moved.
 	searchAfter = 3 * time.Second
 	// lastSearch is when it does so under load, with just enough of Patience left.
@@ -66,6 +68,7 @@ type Round[Q, A any] struct {
 	Partition uint16
 	Body      Q
 	Everyone  bool // every seat is a lead, and the slower ones get the request even after the round
+	Write     bool // it is held up for the whole of a seat change, and so waits longer for one
 	Unanimous bool // every seat must answer
 	// Bulk marks a round whose lead is expected to send much. Spread chooses that lead, and it is replaced
 	// after this long without a byte. In other rounds the nearest seat leads.
@@ -102,6 +105,7 @@ type contact[A any] struct {
 	asked   time.Time
 	reply   *wire.Reply[A]
 	lead    bool // the reply is a lead's
+	frozen  bool // it has said that an epoch was ending
 	unready bool // it has said that it does not serve the current epoch
 	err     error
 	retry   time.Time
@@ -126,7 +130,8 @@ type run[Q, A any] struct {
 	contacts     map[identity.Key]*contact[A]
 	outcomes     chan outcome[A]
 	finished     chan struct{}
-	began, found time.Time       // the round, and its knowledge of the current epoch
+	began, found time.Time // the round, and its knowledge of the current epoch
+	patience     time.Duration
 	late, silent time.Duration   // after which a lead is replaced, and a seat suspected
 	crowded      bool            // seats have lately been slow to answer
 	heard        bool            // from any seat
@@ -138,9 +143,12 @@ type run[Q, A any] struct {
 
 // Run asks until a majority has answered or refused, following the seats if they have moved.
 func (round Round[Q, A]) Run(ctx context.Context, d *Directory) (_ Result[A], err error) {
+	if ctx.Err() != nil { // its calls would outlive it, and cost its caller no time
+		return Result[A]{}, ctx.Err()
+	}
 	r := &run[Q, A]{
 		Round: round, Directory: d, contacts: map[identity.Key]*contact[A]{},
-		outcomes: make(chan outcome[A]), finished: make(chan struct{}), began: time.Now(),
+		outcomes: make(chan outcome[A]), finished: make(chan struct{}), began: time.Now(), patience: Patience,
 	}
 	defer close(r.finished)
 	defer func() { d.count(r.Method.Name, time.Since(r.began), err) }()
@@ -172,7 +180,7 @@ func (round Round[Q, A]) Run(ctx context.Context, d *Directory) (_ Result[A], er
 			}
 			continue
 		}
-		if r.idle() >= Patience || r.hopeless() {
+		if r.idle() >= r.patience || r.hopeless() {
 			return Result[A]{}, r.refusal()
 		}
 		r.ask(ctx)
@@ -438,6 +446,10 @@ func (r *run[Q, A]) call(ctx context.Context, to identity.Key, lead, brief bool)
 	}()
 }
 
+func (r *run[Q, A]) mostlyFrozen() bool {
+	return len(slices.DeleteFunc(r.current.Keys(), func(key identity.Key) bool { return !r.contact(key).frozen })) >= r.current.Majority()
+}
+
 func (r *run[Q, A]) take(o outcome[A]) {
 	c := r.contact(o.from)
 	c.calls--
@@ -445,6 +457,9 @@ func (r *run[Q, A]) take(o outcome[A]) {
 	latest := r.epoch(r.Partition).Epoch
 	if o.err == nil {
 		c.unready = o.reply.Head.Status == wire.Unready && o.reply.Head.Epoch == latest
+		if c.frozen = c.frozen || o.reply.Head.Frozen; c.frozen && r.Write && r.mostlyFrozen() {
+			r.patience = changePatience
+		}
 	}
 	if o.err == nil && o.reply.Head.Status == wire.OK && o.reply.Head.Epoch == latest && (r.Valid == nil || r.Valid(o.from, latest, o.reply.Body)) {
 		if o.lead || !r.has(c) || c.reply.Head.Epoch != latest {

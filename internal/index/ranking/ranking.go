@@ -13,8 +13,9 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// keptLists bounds the lists that are remembered. One takes 7 KB in a large cooperative.
-const keptLists = 128
+// keptHosts bounds the lists that are remembered, by their total length: 700 KB of keys. That is 128 lists in a large
+// cooperative. In a small one, whose hosts each have hundreds of seats, it is all of them.
+const keptHosts = 128 * 170
 
 // Ranking is safe for concurrent use.
 type Ranking struct {
@@ -25,7 +26,7 @@ type Ranking struct {
 
 // New makes a Ranking. The roster may still be empty.
 func New(source roster.Source) *Ranking {
-	lists, _ := lru.New[uint16, *List](keptLists) // only a size of zero fails
+	lists, _ := lru.New[uint16, *List](1) // only a size of zero fails
 	return &Ranking{roster: source, lists: lists}
 }
 
@@ -99,6 +100,7 @@ func (r *Ranking) Of(partition uint16) *List {
 		add(rank, firsts[rank].Key)
 		add(rank, siblings[rank]...)
 	}
+	r.lists.Resize(1 + keptHosts/max(l.Depth*len(view.Hosts())/max(homes, 1), 1))
 	r.lists.Add(partition, l)
 	return l
 }

@@ -1,6 +1,8 @@
 package seat
 
 import (
+	"slices"
+
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -33,9 +35,9 @@ func (r Reports) Voters(c Config) []Voter {
 	return voters
 }
 
-// Change is one ballot's attempt to end an epoch. Its driver feeds it promises until Frozen. Unless a
-// value is Inherited, the driver merges the Sources into its own records, says which hosts hold the
-// result, and calls Propose. It then feeds it votes until Decided.
+// Change is one ballot's attempt to end an epoch. Its driver feeds it promises until Frozen, and if it can until
+// Free. If it is Free, the driver merges the Sources into its own records and says which hosts hold the result.
+// Otherwise it takes an Inheritable value. It calls Propose, and then feeds it votes until Decided.
 type Change struct {
 	old      Config
 	link     Link
@@ -65,10 +67,21 @@ func (c *Change) Promise(from identity.Key, report Report) {
 // Frozen reports whether the epoch can acknowledge no more writes.
 func (c *Change) Frozen() bool { return c.old.Quorum(c.promises.Voters(c.old)) != nil }
 
-// Sources lists the seats whose records, merged, include every acknowledged write.
+// Free reports whether a quorum has accepted no value, so that this ballot may choose its own.
+func (c *Change) Free() bool { return c.quorum(Ballot{}) != nil }
+
+// quorum returns a quorum of the seats that have promised and have accepted nothing after the ballot, or nil.
+func (c *Change) quorum(last Ballot) []Voter {
+	return c.old.Quorum(slices.DeleteFunc(c.promises.Voters(c.old), func(v Voter) bool {
+		accepted := c.promises[v.Seat.Key].Accepted
+		return accepted != nil && accepted.Link.Ballot.Compare(last) > 0
+	}))
+}
+
+// Sources lists, for a ballot that is Free, the seats whose records, merged, include every acknowledged write.
 func (c *Change) Sources() []Seat {
 	var sources []Seat
-	for _, v := range c.old.Quorum(c.promises.Voters(c.old)) {
+	for _, v := range c.quorum(Ballot{}) {
 		if !v.Blank {
 			sources = append(sources, v.Seat)
 		}
@@ -76,15 +89,18 @@ func (c *Change) Sources() []Seat {
 	return sources
 }
 
-// Inherited returns what an earlier ballot may have decided, which this one must propose.
-func (c *Change) Inherited() (Proposal, bool) {
-	var best Proposal
-	for _, report := range c.promises {
-		if report.Accepted != nil && report.Accepted.Link.Ballot.Compare(best.Link.Ballot) > 0 {
-			best = *report.Accepted
+// Inheritable lists the values of which a ballot that is not Free must propose one. Each is the latest that some
+// quorum has accepted. So if a value may have been decided, it is the only one.
+func (c *Change) Inheritable() []Proposal {
+	var values []Proposal
+	for _, v := range c.promises.Voters(c.old) {
+		value := c.promises[v.Seat.Key].Accepted
+		if value != nil && c.quorum(value.Link.Ballot) != nil &&
+			!slices.ContainsFunc(values, func(p Proposal) bool { return p.Link.Config.Same(value.Link.Config) }) {
+			values = append(values, *value)
 		}
 	}
-	return best, best.Link.Ballot != Ballot{}
+	return values
 }
 
 // Propose fixes the value, and returns what to ask the seats to accept.
@@ -100,12 +116,6 @@ func (c *Change) Vote(vote Vote, report Report) {
 		c.accepts[vote.Key] = report
 		c.link.Votes = append(c.link.Votes, vote)
 	}
-}
-
-// Bound reports whether the seat is known to have accepted a value, in this ballot or an earlier one.
-func (c *Change) Bound(key identity.Key) bool {
-	_, voted := c.accepts[key]
-	return voted || c.promises[key].Accepted != nil
 }
 
 // Decided returns the next epoch once it is certain.

@@ -106,6 +106,7 @@ type Candidate struct {
 	Home    int  // equal for the laptops of one home
 	Leaving bool // by the roster
 	Settled bool // the ranking gives it a seat, and it has been awake for long enough to take it back
+	Dozed   bool // it last said that it never sleeps, and is away
 }
 
 // Planner chooses what should follow an epoch.
@@ -166,15 +167,21 @@ func (p Planner) Keep(planned []Seat, reports Reports) int {
 	return Founders
 }
 
-// lasts reports whether the seats that never sleep are a majority of the smallest epoch.
+// lasts reports whether the seats that never sleep are a majority of the smallest epoch. A laptop that was left on
+// for one night says the same of itself. So on a night when most that said so have gone to sleep, none is believed.
 func (p Planner) lasts(planned []Seat, reports Reports) bool {
-	tireless := 0
+	tireless, dozed := 0, 0
+	for _, c := range p.Candidates {
+		if c.Dozed {
+			dozed++
+		}
+	}
 	for _, s := range planned {
 		if reports[s.Key].Tireless {
 			tireless++
 		}
 	}
-	return tireless >= p.lastingMajority()
+	return tireless >= max(p.lastingMajority(), dozed)
 }
 
 // Enough reports whether the seats may follow the old epoch.

@@ -79,11 +79,47 @@ func TestALaterBallotInheritsWhatMayHaveBeenDecided(t *testing.T) {
 		t.Fatal("one promise freezes")
 	}
 	freeze(second, 1)
-	if next, ok := second.Inherited(); !second.Frozen() || !ok || !slices.Equal(next.Link.Config.Seats, link.Link.Config.Seats) {
-		t.Fatalf("inherited %+v, %v", next, ok)
+	if next := second.Inheritable(); !second.Frozen() || second.Free() || len(next) != 1 || !slices.Equal(next[0].Link.Config.Seats, link.Link.Config.Seats) {
+		t.Fatalf("inherited %+v", next)
 	}
 	if _, ok := states[2].Accept(link); ok {
 		t.Fatal("accepted a ballot below its promise")
+	}
+}
+
+// Ballots get promises and votes from random seats, and propose any value that they may.
+func TestNoTwoBallotsDecideDifferently(t *testing.T) {
+	choices := 0
+	for seed := range uint64(3000) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		old := config(1, 0, 1, 2, 3, 4)
+		states := slices.Repeat([]State{{Config: old}}, len(old.Seats))
+		var decided *Config
+		for round := range 8 {
+			c := NewChange(old, old.Seats[0], Reports{{}: {Promised: Ballot{Round: uint64(round)}}})
+			for _, i := range rng.Perm(5)[:3+rng.IntN(3)] {
+				states[i], _ = states[i].Freeze(c.Ballot())
+				c.Promise(old.Seats[i].Key, Report{Boot: 1, Epoch: 1, Promised: states[i].Promised, Accepted: states[i].Accepted})
+			}
+			value := Proposal{Link: Link{Config: config(2, 0, 1, 2+round)}}
+			if values := c.Inheritable(); !c.Free() {
+				value, choices = values[rng.IntN(len(values))], choices+len(values)-1
+			}
+			value = c.Propose(value)
+			for _, i := range rng.Perm(5)[:rng.IntN(4)] {
+				states[i], _ = states[i].Accept(value)
+				c.Vote(Vote{Key: old.Seats[i].Key}, Report{Boot: 1})
+			}
+			link, ok := c.Decided()
+			if decided != nil && !decided.Same(link.Config) {
+				t.Fatalf("seed %d: round %d proposes another value than was decided", seed, round)
+			} else if ok {
+				decided = &link.Config
+			}
+		}
+	}
+	if choices == 0 {
+		t.Fatal("no ballot had a choice")
 	}
 }
 

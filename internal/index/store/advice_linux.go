@@ -5,6 +5,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,8 +19,12 @@ func mappedBytes() (_ int64, known bool) {
 	if err != nil {
 		return 0, false
 	}
-	n, _ := unix.Pread(int(file.Fd()), text[:], 0)
-	fields := bytes.Fields(text[:max(n, 0)])
+	// This read cannot block, and an ordinary system call would wake the runtime's monitor thread.
+	n, _, errno := unix.RawSyscall6(unix.SYS_PREAD64, file.Fd(), uintptr(unsafe.Pointer(&text)), uintptr(len(text)), 0, 0, 0) //nolint:gosec // the kernel's layout
+	if errno != 0 {
+		return 0, false
+	}
+	fields := bytes.Fields(text[:n])
 	if len(fields) < 3 {
 		return 0, false
 	}

@@ -15,6 +15,13 @@ func (s *Store) Failure() error {
 	return cmp.Or(s.refusal(), s.failure)
 }
 
+// Sluggish reports whether a recent commit was so slow that a change of seats would hold up writes for seconds.
+func (s *Store) Sluggish() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return time.Since(s.dragged) < sluggishFor
+}
+
 // Ailing is signalled when the store begins to fail, and when it works again.
 func (s *Store) Ailing() <-chan struct{} { return s.ailing }
 
@@ -43,8 +50,13 @@ func (s *Store) watchCommit() (ended func()) {
 	stalled := s.stalled
 	s.mu.Unlock()
 	overdue := time.AfterFunc(stallAfter, func() { close(stalled); wake.Signal(s.ailing) })
+	dragging := time.AfterFunc(sluggishCommit, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.dragged = time.Now()
+	})
 	return func() {
-		if !overdue.Stop() {
+		if dragging.Stop(); !overdue.Stop() {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			s.stalled = make(chan struct{})

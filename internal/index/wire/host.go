@@ -79,6 +79,7 @@ type Claims struct {
 	Leaving  bool      `cbor:"2,keyasint,omitempty"`
 	Claims   []Claim   `cbor:"3,keyasint,omitempty"`
 	Tireless bool      `cbor:"4,keyasint,omitempty"`
+	Soon     bool      `cbor:"5,keyasint,omitempty"` // it is leaving within seconds, as when its lid closes
 }
 
 // Source is the copy that a host wants to read. The call fails unless the receiver holds a seat in the epoch.

@@ -2,6 +2,7 @@ package spare
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 const (
@@ -52,6 +54,10 @@ func (c Config) recount(ctx context.Context, before deleted) (now deleted, uploa
 		if ask {
 			byPartition[id.Partition] = append(byPartition[id.Partition], id.Upload)
 		}
+	}
+	// After a power cut every host would ask every partition, just as those are trying to start again.
+	if before == nil && len(byPartition) > 0 {
+		wake.After(ctx, busySpread/2+rand.N(busySpread))
 	}
 	var (
 		group errgroup.Group

@@ -133,6 +133,19 @@ func (c *Court) Gone() map[identity.Key]bool {
 	return gone
 }
 
+// Resigned lists the hosts that signed the verdict on themselves, because their disks do not work.
+func (c *Court) Resigned() (hosts []identity.Key) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for host, r := range c.ledger {
+		if r.resigned() {
+			hosts = append(hosts, host)
+		}
+	}
+	slices.SortFunc(hosts, identity.Key.Compare)
+	return hosts
+}
+
 // Missed says that a host did not answer. This host then watches it too, in case its monitors are dead.
 func (c *Court) Missed(host identity.Key) {
 	c.mu.Lock()

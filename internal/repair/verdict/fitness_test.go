@@ -76,6 +76,9 @@ func TestAHostWithASickDiskIsGoneUntilItRecovers(t *testing.T) {
 			if time.Sleep(step.after); judges(courts) != step.judges {
 				t.Fatalf("%+v: %d hosts judge it gone", step, judges(courts))
 			}
+			if resigned := courts[1].Resigned(); len(resigned) != min(step.judges, 1) {
+				t.Fatalf("%+v: %v have resigned", step, resigned)
+			}
 		}
 	})
 }
@@ -95,8 +98,8 @@ func TestALaptopThatOnlyStirsIsJudgedGone(t *testing.T) {
 			net.Resume(stirrer.self)
 			stirrer.Woke()
 		}
-		if n := judges(courts); n != 5 {
-			t.Fatalf("%d hosts judge it gone", n)
+		if n := judges(courts); n != 5 || len(courts[1].Resigned()) > 0 {
+			t.Fatalf("%d hosts judge it gone, and %v have resigned", n, courts[1].Resigned())
 		}
 		if time.Sleep(2 * longestStir); judges(courts) != 0 {
 			t.Fatal("it stayed gone after its lid was opened")

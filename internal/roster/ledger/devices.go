@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"keyroute.example/keyroute/internal/roster"
@@ -27,10 +28,13 @@ type Enrolled struct {
 // enrolment is all that is kept of a member's own device, of which there are many.
 type enrolment struct {
 	claim             *claimRecord
+	prefix            uint32 // of its key, so that a search reads only the claim that it finds
 	revoked, admitted bool
 }
 
 func (e enrolment) device() identity.Key { return e.claim.device }
+
+func prefixOf(key identity.Key) uint32 { return binary.BigEndian.Uint32(key[:]) }
 
 func (e enrolment) enrolled() Enrolled {
 	return Enrolled{Device: roster.Device{Key: e.claim.device, Member: e.claim.member()}, Name: e.claim.name, Revoked: e.revoked, Admitted: e.admitted}
@@ -61,7 +65,7 @@ func (s *State) enrol() {
 			}
 		}
 		if c.host == nil {
-			s.own = append(s.own, enrolment{c, revoked, !revoked && s.now.isMember(owner)})
+			s.own = append(s.own, enrolment{c, prefixOf(c.device), revoked, !revoked && s.now.isMember(owner)})
 			continue
 		}
 		home := s.now.homes[c.host.home]
@@ -163,8 +167,14 @@ func (s *State) Enrolled(key identity.Key) (Enrolled, bool) {
 	if d := s.laptops[key]; d != nil {
 		return *d, true
 	}
-	if own := withKey(s.own, enrolment.device, key); len(own) > 0 {
-		return own[0].enrolled(), true
+	i, found := slices.BinarySearchFunc(s.own, prefixOf(key), func(e enrolment, prefix uint32) int {
+		if e.prefix != prefix {
+			return cmp.Compare(e.prefix, prefix)
+		}
+		return e.device().Compare(key)
+	})
+	if found {
+		return s.own[i].enrolled(), true
 	}
 	return Enrolled{}, false
 }

@@ -196,6 +196,9 @@ func (e *Endpoint) Backlog(_ pace.Class, size int) time.Duration {
 	return e.backlog + time.Duration(size)*400*time.Nanosecond
 }
 
+// SiblingBacklog implements rpc.Endpoint.
+func (e *Endpoint) SiblingBacklog() time.Duration { return 0 }
+
 // SetBacklog sets the queue that Backlog reports.
 func (e *Endpoint) SetBacklog(d time.Duration) {
 	e.mu.Lock()

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -52,7 +51,7 @@ func Run(ctx context.Context, keyroute, logs string, homes int, cfg witness.Conf
 		}
 		for i := founders; i < homes && err == nil; i++ {
 			var d witness.Device
-			d, err = s.ready(ctx, laptop(i), true)
+			d, err = witness.Ready(ctx, s.Street, laptop(i), true)
 			added = append(added, d)
 		}
 		if err == nil {
@@ -84,7 +83,7 @@ func (s town) found(ctx context.Context, cfg witness.Config) (devices []witness.
 	}
 	for _, node := range nodes {
 		if host := node["home"] != nil; host || node["s3_keys"] != nil {
-			d, err := s.ready(ctx, node["name"].(string), host)
+			d, err := witness.Ready(ctx, s.Street, node["name"].(string), host)
 			if err != nil {
 				return nil, err
 			}
@@ -170,20 +169,4 @@ func (s town) admit(ctx context.Context, i, first int) (err error) {
 	}
 	do(member(i), offer, "device", "add", "--phrase-file", words)
 	return err
-}
-
-func (s town) ready(ctx context.Context, node string, host bool) (witness.Device, error) {
-	d := witness.Device{Name: node, Home: node, Host: host, Dir: filepath.Join(s.Dir, node), Log: s.Log(node), Dial: s.DialContext}
-	var status struct {
-		Self struct{ Mesh struct{ Key string } }
-	}
-	err := street.Retry(ctx, func() error {
-		_, err := d.Control(ctx, http.MethodGet, "/v1/ready", nil)
-		if err == nil && host {
-			_, err = d.Control(ctx, http.MethodGet, "/v1/status", &status)
-		}
-		return err
-	})
-	d.Key = status.Self.Mesh.Key
-	return d, err
 }

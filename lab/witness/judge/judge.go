@@ -220,6 +220,7 @@ func (c *court) checkReply(op *record.Op) {
 	case op.Accepted(), op.Status == 503, op.Absent() && (op.Kind == record.Copy || !op.Kind.Writes() && op.Kind != record.List):
 	case op.Expect == record.Racing && op.Answered(): // checkBuckets weighs it
 	case op.Denied() && len(op.By) > 0: // checkAccess weighs it
+	case op.Status == 507 && op.Expect == record.Filling:
 	case op.Status == 507 && c.during(op, func(f record.Fault) bool { return f.Do == record.FullDisk }):
 	// A server that refuses a long body may close the connection before the client has read why.
 	case op.Status == 0 && (op.Sent.Size > 0 || disturbed()):

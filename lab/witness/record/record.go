@@ -42,6 +42,7 @@ const (
 	Served  Expect = "served"  // nothing is wrong, so it must succeed
 	Refused Expect = "refused" // it cannot be done safely, so it must get 503 within Op.Within
 	Spared  Expect = "spared"  // the fault is one that no request may feel, so it must succeed or get SlowDown
+	Filling Expect = "filling" // it uses up room, so it may get 507
 	Racing  Expect = "racing"  // its bucket comes and goes, so a 404 or a 409 about the bucket is an answer
 )
 

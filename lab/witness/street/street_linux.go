@@ -38,6 +38,8 @@ type Street struct {
 	Dir string
 	// Old, if it is set before the founding, is an earlier release that the founders run until they are upgraded.
 	Old string
+	// QuotaGB, if it is set before the founding, is each member's quota.
+	QuotaGB float64
 
 	keyroute, logs string
 	life           context.Context // of the nodes
@@ -84,7 +86,7 @@ func (s *Street) Found(ctx context.Context, seed uint64, members []Object, homes
 	for _, node := range nodes {
 		s.behind[node["name"].(string)] = s.Old != ""
 	}
-	plan, _ := json.Marshal(Object{"seed": fmt.Sprint(seed), "threshold": 3, "members": members, "homes": homes, "nodes": nodes})
+	plan, _ := json.Marshal(Object{"seed": fmt.Sprint(seed), "threshold": 3, "quota_gb": s.QuotaGB, "members": members, "homes": homes, "nodes": nodes})
 	err := os.WriteFile(filepath.Join(s.Dir, "plan.json"), plan, 0o600)
 	if err == nil {
 		_, err = s.Once(ctx, "", "", "provision", "plan.json", "--out", ".")
@@ -140,6 +142,20 @@ func Retry(ctx context.Context, try func() error) error {
 			return err
 		}
 	}
+}
+
+// Phrase returns the flag that gives a founder's recovery phrase.
+func (s *Street) Phrase(member string) (string, error) {
+	var phrases map[string]string
+	data, err := os.ReadFile(filepath.Join(s.Dir, "phrases.json"))
+	if err == nil {
+		err = json.Unmarshal(data, &phrases)
+	}
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(s.Dir, member+".phrase")
+	return "--phrase-file=" + path, os.WriteFile(path, []byte(phrases[member]), 0o600)
 }
 
 // Log is the file that a node logs to.

@@ -176,7 +176,7 @@ func statedProtocol(frames []byte) wire.Protocol {
 
 // ProtocolOf is the number that a peer has stated, or zero if there is no session with it.
 func (co *Courier) ProtocolOf(of identity.Key) wire.Protocol {
-	if p := co.Peers[of]; p != nil && p.Ready() {
+	if p := co.Known(of); p != nil && p.Ready() {
 		return p.Protocol
 	}
 	return 0
@@ -373,7 +373,14 @@ func (co *Courier) expireOffers(p *peers.Peer, life time.Duration) {
 func (co *Courier) dropOffer(p *peers.Peer) {
 	co.retire(p, p.Offers[0].Session)
 	delete(co.byInit, p.Offers[0].ID)
-	p.Offers = p.Offers[1:]
+	p.Offers = slices.Delete(p.Offers, 0, 1)
+}
+
+// confirm ends an offer in whose session a packet has come. Further copies of its Init need no answer.
+func (co *Courier) confirm(p *peers.Peer, offer int) {
+	delete(co.byInit, p.Confirmed)
+	p.Confirmed = p.Offers[offer].ID
+	p.Offers = slices.Delete(p.Offers, offer, offer+1)
 }
 
 func (co *Courier) onResponse(a *peers.Arrival, packet []byte) {

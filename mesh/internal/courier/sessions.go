@@ -44,14 +44,14 @@ func (co *Courier) retire(p *peers.Peer, s *session.Session) {
 
 func (co *Courier) newIndex(p *peers.Peer) uint32 {
 	for {
-		if index := co.Random.Uint32(); co.byIndex[index] == nil {
+		if index := co.Random.Uint32(); co.peerAt(index) == nil {
 			co.byIndex[index] = p
 			return index
 		}
 	}
 }
 
-// Sweep forgets old handshakes and idle peers.
+// Sweep forgets old handshakes and idle peers, and lets those between calls rest.
 func (co *Courier) Sweep() {
 	for _, p := range co.Peers {
 		co.expireOffers(p, OfferLife)
@@ -63,7 +63,7 @@ func (co *Courier) Sweep() {
 			co.retire(p, p.Previous)
 			p.Previous = nil
 		}
-		if p.Current != nil && co.Now-p.Used > peers.RestAfter {
+		if p.Current != nil && p.Link == nil && co.Now-p.Used > peers.RestAfter {
 			p.Current.Rest()
 		}
 		life := peers.IdleLife
@@ -72,6 +72,13 @@ func (co *Courier) Sweep() {
 		}
 		if p.Link == nil && co.Now-p.Used > life {
 			co.Forget(p)
+		} else if co.mayRest(p) {
+			co.rest(p)
+		}
+	}
+	for id, d := range co.dormant {
+		if co.Now-d.used > peers.IdleLife {
+			co.forgetDormant(id, d)
 		}
 	}
 	co.Guests = slices.DeleteFunc(co.Guests, func(p *peers.Peer) bool { return p.Standing.Admitted || co.Peers[p.Key] != p })
@@ -94,7 +101,7 @@ func (co *Courier) RunTimers() {
 }
 
 // Sessions counts the open sessions.
-func (co *Courier) Sessions() int { return len(co.byRemote) }
+func (co *Courier) Sessions() int { return len(co.byRemote) + len(co.dormant) }
 
 // Rekey starts a new handshake if the session is old.
 func (co *Courier) Rekey(p *peers.Peer) {

@@ -13,8 +13,14 @@ import (
 )
 
 const (
-	// A host trades a door for one that serves doorMargin fewer hosts, and an eighth fewer besides.
+	// A node trades a door for one that has doorMargin fewer clients, and an eighth fewer besides.
 	doorMargin = 3
+	// A node behind a symmetric NAT relays most of its data, and so counts as several clients.
+	symmetricClients = 3
+	// A node whose doors have at most fewClients each looks for no better ones.
+	fewClients = 16
+	// A member's device compares doors only for compareFor after it wakes. From then on hosts make way for it.
+	compareFor = time.Minute
 	// formerDoorLife is how long the link to a traded door is kept for those who hold the old locator.
 	formerDoorLife = 10 * time.Minute
 	// hostDoorDraws is how many hosts' locators are looked at for one with an open port.
@@ -82,14 +88,22 @@ func (ov *Overlay) chooseDoors() {
 	}
 }
 
-// clients counts the hosts that name this node as a door.
-func (ov *Overlay) clients() (n uint8) {
+// clients counts the hosts and symmetric nodes that name this member's device as a door.
+func (ov *Overlay) clients() uint8 {
+	if ov.Standing.Host {
+		return 0
+	}
+	n := 0
 	for _, p := range ov.Links {
-		if !ov.Standing.Host && p.Standing.Host && p.Link.Theirs&wire.LinkParent != 0 && n < math.MaxUint8 {
+		switch {
+		case p.Link.Theirs&wire.LinkParent == 0:
+		case p.Locator != nil && p.Locator.NAT == nat.Symmetric:
+			n += symmetricClients
+		case p.Standing.Host:
 			n++
 		}
 	}
-	return n
+	return uint8(min(n, math.MaxUint8))
 }
 
 // seekDoor tries one more node with an open port. The first doors that a node hears of are the ones
@@ -107,7 +121,8 @@ func (ov *Overlay) seekDoor() {
 		spare.LinkAfter = ov.Now + linkBackoff
 	}
 	full := len(s.Doors) == wire.MaxDoors
-	if full && (crowding(ov.worstDoor()) <= 2*doorMargin || !ov.Standing.Host && !ov.worstDoor().OnHostLine()) {
+	compares := ov.Standing.Host || ov.NAT.Kind() == nat.Symmetric && ov.Now-ov.WokeAt < compareFor
+	if full && (crowding(ov.worstDoor()) <= fewClients || !compares && !ov.worstDoor().OnHostLine()) {
 		return
 	}
 	if full && !ov.worstDoor().OnHostLine() && !ov.HasPorts(1, peers.ForComfort) {

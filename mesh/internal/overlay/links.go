@@ -243,7 +243,7 @@ func (ov *Overlay) linkable(l *wire.Locator) bool {
 
 // TendShedding measures the queue on the line while the node passes bulk data on.
 func (ov *Overlay) TendShedding() {
-	if !ov.Line.Shedding.Tick() {
+	if !ov.Line.Shedding.Tick(ov.Env.Paces()) {
 		return
 	}
 	for range queueProbes {

@@ -50,17 +50,18 @@ func (ov *Overlay) Lookup(p *peers.Peer) {
 		after = p.Locator.Seq
 	}
 	if ov.Limits.Seeks.Left(ov.Clock()) < peers.SeekReserve && p.Locator != nil {
-		ov.askTrees(p.ID, after, 1)
+		ov.askTrees(p.ID, after, ov.anyTree(), 1)
 	} else {
 		ov.Ask(p.ID, after)
 	}
 }
 
 // Ask looks for a locator newer than a sequence number.
-func (ov *Overlay) Ask(id wire.ID, after uint64) { ov.askTrees(id, after, lookupTrees) }
+func (ov *Overlay) Ask(id wire.ID, after uint64) { ov.askTrees(id, after, ov.anyTree(), lookupTrees) }
 
-func (ov *Overlay) askTrees(id wire.ID, after uint64, trees int) {
-	first := ov.Random.IntN(ov.Config.Trees)
+func (ov *Overlay) anyTree() int { return ov.Random.IntN(ov.Config.Trees) }
+
+func (ov *Overlay) askTrees(id wire.ID, after uint64, first, trees int) {
 	for i := 0; i < ov.Config.Trees && trees > 0; i++ {
 		t := (first + i) % ov.Config.Trees
 		if parent := ov.parent(t); parent != nil {
@@ -290,13 +291,14 @@ func (ov *Overlay) Warm() {
 	if !ov.Config.Punch || !ov.Standing.Admitted || ov.Starved() || ov.Limits.Doubts.Left(ov.Clock()) < peers.DoubtBurst/2 || ov.Now < w.resume || ov.TreesJoined() == 0 {
 		return
 	}
+	tree := ov.anyTree() // the same for all, so that they share a packet
 	for asked := 0; asked < warmBatch && w.next < len(hosts); w.next++ {
 		id := wire.IDOf(hosts[(w.next+int(ov.ID>>48))%len(hosts)])
 		if l := ov.LocatorOf(id); l == nil {
-			ov.askTrees(id, 0, 1)
+			ov.askTrees(id, 0, tree, 1)
 			asked++
 		} else if id != ov.ID && ov.unsettled(l) {
-			ov.askTrees(id, l.Seq, 1)
+			ov.askTrees(id, l.Seq, tree, 1)
 			asked++
 		}
 	}

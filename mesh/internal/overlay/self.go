@@ -93,7 +93,7 @@ func (ov *Overlay) TendSelf() {
 	s.Routed = ov.TreesJoined() > 0 && ov.RandomLink(func(*peers.Peer) bool { return true }) != nil &&
 		(s.Routed || ov.Now-ov.Forest.Rerooted() > settleTime)
 	l := s.Locator
-	if s.Dirty || s.Moved != 0 || l.NAT != ov.NAT.Kind() || l.Public != ov.NAT.Public() ||
+	if s.Dirty || l.NAT != ov.NAT.Kind() || l.Public != ov.NAT.Public() ||
 		l.MTU != ov.Line.Prober.Limit() || l.Traits != ov.traits() {
 		s.Dirty = false
 		ov.RefreshSelf()

@@ -48,7 +48,7 @@ func (ov *Overlay) TendTrees() {
 	for t := range ov.Config.Trees {
 		if changed.Has(t) {
 			ov.Counters.CoordinateChanges++
-			ov.Self.Moved |= 1 << t
+			ov.Self.Moved, ov.Self.Dirty = ov.Self.Moved|1<<t, true
 		}
 	}
 	// A new root changes the path that every neighbour holds. Telling them a few at a time keeps a

@@ -57,6 +57,8 @@ type Environment interface {
 	Notify(Event)
 	// Uplink gives the line's rate in bytes a second, and the share of it in use.
 	Uplink() (rate, load float64)
+	// Paces reports whether the bulk data that this node passes on waits its turn for the line.
+	Paces() bool
 }
 
 // Datagram is a payload from a peer that has proved its key.

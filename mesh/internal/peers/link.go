@@ -41,7 +41,7 @@ type Link struct {
 	Unsent       wire.Trees     // changed paths that it has not been told
 	Unacked      []Unacked
 	Number       uint16
-	Clients      uint8         // hosts that use it as a door
+	Clients      uint8         // of it as a door
 	Invited      bool          // a person has asked for it, so the peer should make room
 	AsDoor       bool          // this node sought it as one
 	Weighed      bool          // against the doors in use
@@ -61,7 +61,7 @@ type SelfLocator struct {
 	Siblings      []identity.Key // the hosts on this node's line
 	HostLineUntil time.Duration  // one of them has lately been heard on the LAN
 
-	Dirty     bool       // links have changed
+	Dirty     bool       // links or paths have changed
 	Sighted   bool       // a neighbour's view of this node may have
 	AmongNATs bool       // some neighbour is behind a NAT
 	Moved     wire.Trees // since the last publication

@@ -86,8 +86,13 @@ type path struct {
 	SuspectedAt time.Duration
 	Suspicions  int
 	SpreadUntil time.Duration // the next small packet before then also goes a second way
-	rtt, rttAt  time.Duration
-	Least       time.Duration // round trip, by any way
+	Trip
+}
+
+// Trip is what is known of the round trip to a peer.
+type Trip struct {
+	rtt, rttAt time.Duration
+	Least      time.Duration // by any way
 }
 
 // Check is an end-to-end acknowledgement that is awaited.
@@ -109,14 +114,14 @@ func (c *Check) Keep(now time.Duration, class pace.Class, packet []byte) {
 }
 
 // SampleRTT takes a measured round trip.
-func (p *path) SampleRTT(now, sample time.Duration) {
+func (p *Trip) SampleRTT(now, sample time.Duration) {
 	was := cmp.Or(p.RoundTrip(now), sample)
 	p.rtt, p.rttAt = was+(sample-was)/4, now
 	p.Least = min(cmp.Or(p.Least+p.Least/16, sample), sample) // it creeps up, in case the route has changed
 }
 
 // RoundTrip is the smoothed round trip, or zero if none has been measured.
-func (p *path) RoundTrip(now time.Duration) time.Duration {
+func (p *Trip) RoundTrip(now time.Duration) time.Duration {
 	if now-p.rttAt > rttLife {
 		return min(p.rtt, usualRTT)
 	}
@@ -124,7 +129,7 @@ func (p *path) RoundTrip(now time.Duration) time.Duration {
 }
 
 // Patience is how long an end-to-end answer may take.
-func (p *path) Patience() time.Duration { return min(max(minWait, 3*p.rtt), 2*time.Second) }
+func (p *Trip) Patience() time.Duration { return min(max(minWait, 3*p.rtt), 2*time.Second) }
 
 // TrustDirect ends any doubt about the direct path.
 func (p *path) TrustDirect() { p.ShunUntil, p.DoubtUntil = 0, 0 }

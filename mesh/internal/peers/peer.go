@@ -82,10 +82,11 @@ const (
 	PunchTime = time.Second
 	// HeldLife is how long a packet is worth holding or repeating.
 	HeldLife = 3 * time.Second
-	// An idle session costs 2 KB and no traffic, while a new one costs a handshake.
+	// An idle session costs 2 KB at most and no traffic, while a new one costs a handshake.
 	IdleLife = 30 * time.Minute
 	// RestAfter is when an idle session gives up its expanded keys, which take a microsecond to make again.
-	RestAfter = 15 * time.Second
+	// A link keeps them.
+	RestAfter = 3 * time.Second
 	// SessionLife is how long one pair of keys is used before the next send replaces it.
 	SessionLife = 2 * time.Hour
 	maxGuests   = 512
@@ -126,6 +127,7 @@ type Peer struct {
 	LinkAfter     time.Duration // no link before this, since one was refused or failed
 	ExpelledUntil time.Duration // nor one that it asks for
 	WakeAt        time.Duration // its earliest timer; zero if none
+	RenewAt       time.Duration // see Renew
 }
 
 // SessionAt finds a session by index, with its place among the offers or -1.

@@ -8,7 +8,8 @@ import (
 
 // Bulk data that a node passes on is paced by its senders, and when there are too many of them it
 // fills this node's line, whose queue then delays and drops everyone's small calls. So while the
-// queue stands, the node drops a share of the bulk data itself.
+// queue stands, the node drops a share of the bulk data itself. A node that paces what it passes on does so only when
+// its processor is behind: the queue that it measures includes its neighbours', and at a peak all of them have one.
 const (
 	// standingQueue is above what the pacer keeps, and below the smallest usual buffer.
 	standingQueue = 35 * time.Millisecond
@@ -68,7 +69,7 @@ func (tb *Table) Sheds(class pace.Class, size int) bool {
 }
 
 // Tick moves the share to drop, and reports whether the queue is worth measuring again.
-func (s *Shedding) Tick() bool {
+func (s *Shedding) Tick(paced bool) bool {
 	behind := s.late && !s.prompt
 	s.late, s.prompt, s.strain = false, false, s.strain*strainFade
 	if s.offered < gaugeAfter {
@@ -81,7 +82,7 @@ func (s *Shedding) Tick() bool {
 	if s.samples >= 2 {
 		s.strain = max(s.strain, min(float64(s.queue)/float64(fullQueue), 1))
 	}
-	if s.queue > standingQueue || behind {
+	if s.queue > standingQueue && !paced || behind {
 		s.pressure = min(s.pressure+shedStep, shedGrace+maxShed)
 	} else {
 		s.pressure = max(s.pressure-shedStep, 0)

@@ -39,14 +39,17 @@ type Table struct {
 	Directory *locate.Directory
 	// Forget ends everything that concerns a peer, and takes it out of the table.
 	Forget func(*Peer)
+	// Rouse puts a dormant peer back in the table. Peers and ByID lack those.
+	Rouse func(identity.Key)
 
 	Now, NextTick   time.Duration
 	Lag             time.Duration // how late ticks and packets have lately been
 	WokeAt, HeardAt time.Duration
 	Timers          Timers
 
-	ports  ports
-	queued []*Peer // with frames to flush
+	renewals Timers
+	ports    ports
+	queued   []*Peer // with frames to flush
 	// A packet is sealed in Inner, and sealed again in Outer if it goes by way of another node.
 	Inner, Outer [wire.MaxPacket]byte
 }
@@ -90,9 +93,18 @@ func (tb *Table) LocatorOf(id wire.ID) *wire.Locator {
 	return l
 }
 
+// Known finds a peer, even a dormant one, or returns nil.
+func (tb *Table) Known(key identity.Key) *Peer {
+	if p := tb.Peers[key]; p != nil {
+		return p
+	}
+	tb.Rouse(key)
+	return tb.Peers[key]
+}
+
 // PeerFor finds or makes a peer. It returns nil if there is no room.
 func (tb *Table) PeerFor(key identity.Key) *Peer {
-	if p := tb.Peers[key]; p != nil {
+	if p := tb.Known(key); p != nil {
 		return p
 	}
 	p := &Peer{Key: key, ID: wire.IDOf(key), Standing: tb.View.Standing(key), Used: tb.Now}

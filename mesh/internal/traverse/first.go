@@ -37,17 +37,28 @@ const (
 	Forgotten = peers.IdleLife / 2
 )
 
+// RenewHoles renews those that are due. That can wait for a tick, so it costs no wake-ups of its own.
+func (ps *Paths) RenewHoles() {
+	for p := ps.NextRenewal(); p != nil; p = ps.NextRenewal() {
+		ps.keepHole(p)
+	}
+}
+
 // keepHole renews a hole that this node has lately used. Only members' devices do: hosts call each other too seldom.
 func (ps *Paths) keepHole(p *peers.Peer) {
 	idle := ps.Now - p.SentAt
 	if ps.Standing.Host || ps.Config.Metered || idle > keepLife || ps.Now >= p.HoleUntil || p.Link != nil || p.Hole.IsValid() ||
-		p.Locator == nil || p.Locator.NAT == nat.Open || nat.Private(p.Addr) || !ps.Due(p, p.HoleUntil-keepAhead) {
+		p.Locator == nil || p.Locator.NAT == nat.Open || nat.Private(p.Addr) {
+		return
+	}
+	if at := p.HoleUntil - keepAhead; ps.Now < at {
+		ps.Renew(p, at)
 		return
 	}
 	// The longer a hole has gone unused, the more must be left for the others.
 	if ps.Limits.Keeps.Take(ps.Clock(), 1, peers.KeepBurst*float64(idle)/float64(keepLife)) {
 		ps.Probe(p, p.Addr)
-		ps.Wake(p, ps.Now+keepAhead/2)
+		ps.Renew(p, ps.Now+keepAhead/2)
 	}
 }
 
@@ -55,7 +66,7 @@ func (ps *Paths) keepHole(p *peers.Peer) {
 func (ps *Paths) NoteCall(p *peers.Peer) {
 	if !ps.Standing.Host && ps.Now-p.SentAt > peers.CallPause {
 		ps.Limits.Keeps.Earn()
-		ps.Wake(p, ps.Now+nat.BriefLife-keepAhead)
+		ps.Renew(p, ps.Now+nat.BriefLife-keepAhead)
 	}
 	p.Used, p.SentAt = ps.Now, ps.Now
 }

@@ -132,7 +132,7 @@ func (ps *Paths) Spread(p *peers.Peer, used peers.Way, class pace.Class, packet 
 
 // PathTo says how a datagram would travel now, what Connect should reach, and the round trip if known.
 func (ps *Paths) PathTo(to identity.Key) (kind, best link.Kind, rtt time.Duration) {
-	p := ps.Peers[to]
+	p := ps.Known(to)
 	if p == nil {
 		l, _ := ps.Directory.Get(wire.IDOf(to))
 		return link.None, ps.bestFor(l), 0
@@ -278,6 +278,5 @@ func (ps *Paths) TendPath(p *peers.Peer) {
 		p.OwedAt = 0
 	}
 	ps.retryPunch(p)
-	ps.keepHole(p)
 	ps.tendSpray(p)
 }

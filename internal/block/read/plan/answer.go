@@ -84,6 +84,7 @@ func (p *Planner) offered(c *Call, o serve.Offer) {
 	if gap := o.Gap.Duration(); gap > 0 && !s.lender {
 		r.Gap = min(r.Gap, gap)
 	}
+	r.supplied = r.supplied || len(o.Lenders) > 0 && !o.Short
 	r.popular = r.popular || o.Popular
 	if o.Crowd {
 		if r.crowd = true; r.large {

@@ -76,7 +76,7 @@ func (p *Planner) pull(r *Read, s *source, chunks serve.Chunks) {
 	c.chunks, c.Race = chunks, race
 	c.Query.Within = block.ToMillis(queue + time.Duration(e.ahead+int(c.Query.Length))*e.byteTime)
 	if !r.large && s.state != present {
-		c.Query.Behind = block.ToMillis(p.BlindOvertake)
+		c.Query.Behind = block.ToMillis(max(p.BlindOvertake, 2*p.usualQueue()))
 	}
 	c.firstBy = p.now.Add(e.delay + e.wait() - e.queue + queue)
 	s.pulls = append(s.pulls, c)

@@ -22,26 +22,28 @@ const noGap = 70 * time.Second
 // worthKeeping says how much other gateways would gain if this one kept what it has read, and how often
 // they would read it here.
 func (p *Planner) worthKeeping(r *Read) (keep Keep, gap time.Duration) {
-	hosts, lenders, hostServed, hostQueued := 0, 0, false, false
+	hosts, lenders, cheapest := 0, 0, serve.HostLine
 	for _, s := range r.sources {
 		switch {
 		case s.lender:
-			lenders++
+			lenders, cheapest = lenders+1, min(cheapest, s.cost)
 		case p.chance(r, s) >= likely && !p.way(s.peer).Doubted:
 			hosts++
-			hostServed, hostQueued = hostServed || s.served, hostQueued || s.served && s.queue > p.CrowdQueue
 		}
 	}
-	gap, others := r.Gap, r.Gap < noGap
-	if hostQueued && r.popular {
-		gap, others = min(gap, popularGap), true
+	// A host sees about half of the readers, and each further lender would serve fewer of them.
+	gap = r.Gap / 2 << (2 * min(lenders, serve.Referrals))
+	switch own := p.world.Cost(); {
+	case r.crowd && !r.supplied, p.crowded(r), hosts+lenders < 2:
+		return Needed, gap
+	case own == serve.HostLine: // serving from there would spare no host's uplink
+	case lenders == 0 && r.Gap < noGap:
+		return Useful, gap
+	case lenders == 0 || !p.loaded():
+	case own < cheapest: // it would take over from the others
+		return Useful, r.Gap
+	case own == cheapest && !r.supplied:
+		return Useful, time.Duration(lenders) * r.Gap
 	}
-	switch {
-	case hostQueued && others, r.crowd, p.crowded(r), hosts+lenders < 2:
-		keep = Needed
-	case lenders == 0 && others, lenders > 0 && hostServed && p.loaded():
-		keep = Useful
-	}
-	// A host sees about half of the readers. A further copy helps only the few whom the lenders let down.
-	return keep, gap / 2 << (2 * min(lenders, serve.Referrals))
+	return Unwanted, gap
 }

@@ -81,12 +81,17 @@ func (p *Planner) priced(r *Read, s *source) stripe {
 	if r.large {
 		relayPrice = p.LargeRelayPrice
 	}
+	way := p.way(s.peer)
+	if way.Relays == 1 {
+		load := min(way.RelayLoad, 0.9)
+		relayPrice *= max(load*load/(1.3-load), 1-float64(p.usualQueue())/float64(p.ScarceQueue))
+	}
 	t := stripe{source: s, estimate: p.estimate(r, s)}
 	t.finish, t.perChunk = t.estimate.finish(0), block.ChunkSize*t.perByte()
 	if !r.large {
 		t.finish += time.Duration(p.OvertakePrice * float64(t.behind))
 	}
-	price := time.Duration(relayPrice * float64(p.way(s.peer).Relays) * float64(t.byteTime))
+	price := time.Duration(relayPrice * float64(way.Relays) * float64(t.byteTime))
 	t.finish, t.perChunk = t.finish+lateBytes*price, t.perChunk+block.ChunkSize*price
 	if s.state == unknown && s.calls > 0 { // its answer is awaited, and the later it is the worse it looks
 		t.finish += p.now.Sub(s.calledAt) / 2

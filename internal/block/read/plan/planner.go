@@ -27,15 +27,18 @@ import (
 type World interface {
 	Roster() roster.View
 	Way(to identity.Key) Way
+	// Cost is that of this gateway as a lender.
+	Cost() serve.Cost
 }
 
 // Way is how a peer is reached.
 type Way struct {
-	Delay   time.Duration // from sending a pull until bytes arrive, if the source is idle
-	LAN     bool
-	Relays  int  // how many other homes' uplinks bulk data crosses
-	Doubted bool // it is unlikely to answer
-	Asleep  bool // says presence
+	Delay     time.Duration // from sending a pull until bytes arrive, if the source is idle
+	LAN       bool
+	Relays    int     // how many other homes' uplinks bulk data crosses
+	RelayLoad float64 // the share of the relay's uplink that is in use
+	Doubted   bool    // it is unlikely to answer
+	Asleep    bool    // says presence
 }
 
 // Actions is what the owner must do after a Step.

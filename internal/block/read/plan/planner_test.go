@@ -41,6 +41,7 @@ type script struct {
 }
 
 func (s *script) Roster() roster.View  { return s.view }
+func (s *script) Cost() serve.Cost     { return serve.IdleLine }
 func (s *script) Way(identity.Key) Way { return Way{Delay: trip} }
 
 func newScript(random *rand.Rand) *script {

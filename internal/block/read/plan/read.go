@@ -40,6 +40,7 @@ type Read struct {
 	hostHeard bool // so it has had its referrals
 	widened   bool // it has chosen whom to ask first
 	declined  bool // a source had too long a queue, and named no lender
+	supplied  bool // a host says that the block has lenders enough
 	popular   bool // a host says that others are reading the same object
 	crowd     bool // or very many this block
 
@@ -67,6 +68,7 @@ type source struct {
 	stray     bool           // a host that a search has found this volume on
 	referrers []identity.Key // the hosts that named a lender
 	has       serve.Chunks
+	cost      serve.Cost // of a lender
 
 	state      state
 	calls      int       // in progress
@@ -105,7 +107,7 @@ func (p *Planner) addLender(r *Read, k serve.Lender) *source {
 	}
 	s := r.source(k.Key)
 	if s == nil {
-		s = &source{peer: getOrAdd(p.peers, k.Key), lender: true, has: k.Has}
+		s = &source{peer: getOrAdd(p.peers, k.Key), lender: true, has: k.Has, cost: k.Cost}
 		if s.key = k.Key; s.line == nil {
 			s.line = &line{}
 		}

@@ -18,11 +18,14 @@ type Tuning struct {
 	// busy, yet leaves the rest to whichever source turns out faster.
 	Depth time.Duration
 	// RelayPrice is the share of a relayed byte's time that is added for the second uplink that it spends.
-	// It is less for a large read, which has fewer sources.
+	// It is less for a large read, which has fewer sources. As hosts' usual queue grows to ScarceQueue, the price
+	// falls for a relay with room: it is then better to spend its line than to leave a host's idle. It doubles for a full one.
 	RelayPrice, LargeRelayPrice float64
+	ScarceQueue                 time.Duration
 
 	// Small reads overtake large ones, which have fewer sources to choose from. OvertakePrice is the share of the
-	// overtaken queue that a read counts as its own, and BlindOvertake the most that it overtakes unasked.
+	// overtaken queue that a read counts as its own, and BlindOvertake the most that it overtakes unasked,
+	// unless hosts' usual queue is over half of that.
 	OvertakePrice float64
 	BlindOvertake time.Duration
 
@@ -64,10 +67,10 @@ var Default = Tuning{
 	LeastStripe:     2,
 	PullChunks:      24,
 	Depth:           200 * time.Millisecond,
-	LargeRelayPrice: 1, RelayPrice: 2.5,
-	OvertakePrice: 1, BlindOvertake: 150 * time.Millisecond,
+	LargeRelayPrice: 1, RelayPrice: 2.5, ScarceQueue: 150 * time.Millisecond,
+	OvertakePrice: 1, BlindOvertake: 120 * time.Millisecond,
 
-	LoadedQueue: 25 * time.Millisecond, LenderGrace: 250 * time.Millisecond,
+	LoadedQueue: 25 * time.Millisecond, LenderGrace: 500 * time.Millisecond,
 
 	RaceMargin: 150 * time.Millisecond, RaceShare: 0.1,
 	LongSilence: time.Second,
@@ -105,8 +108,6 @@ const (
 	// Each letdown doubles what a read holds against a source. A second decline is one, and a lost race or a
 	// refusal heavyLetdown.
 	heavyLetdown = 3
-	// popularGap is the time between readers that is assumed for any block of a popular object.
-	popularGap = 4 * time.Second
 )
 
 // The chance that a source has a block decides whether it is pulled from unasked, or asked at all.

@@ -1,0 +1,232 @@
+package read_test
+
+import (
+	"encoding/binary"
+	"errors"
+	"flag"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/fixture"
+	"keyroute.example/keyroute/internal/block/read"
+	"keyroute.example/keyroute/internal/block/serve"
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/nat"
+)
+
+var citySeeds = flag.Uint64("city", 0, "measure capacity in the model of a city, on so many seeds")
+
+// TestCity measures the reads of evening-peak and cold-peak at 0.4 of their size, with 22% of the laptops asleep.
+func TestCity(t *testing.T) {
+	if *citySeeds == 0 {
+		t.Skip("a measurement, which needs -city")
+	}
+	for _, e := range []evening{
+		{rate: 1, cache: 4 << 20, span: 50 * time.Second},
+		{rate: 4.07, cache: 4 << 20, span: 25 * time.Second},
+		{rate: 2.3, cold: true, span: 25 * time.Second},
+	} {
+		e.scale, e.asleep, e.warm = 0.4, 0.22, 12*time.Second
+		for seed := uint64(1); seed <= *citySeeds; seed++ {
+			t.Run(fmt.Sprintf("rate=%g,cold=%t,seed=%d", e.rate, e.cold, seed), func(t *testing.T) {
+				t.Parallel()
+				synctest.Test(t, func(t *testing.T) { newCityRun(t, e, seed).measure() })
+			})
+		}
+	}
+}
+
+type cityRun struct {
+	*testing.T
+	evening
+	city            *city
+	random          *rand.Rand
+	roster          *rostertest.Source
+	nats            []nat.Kind // left to deal
+	homes           []*uplink
+	hostHomes       int
+	hosts, gateways []*device
+	readers         []*read.Reader
+	uploads         uint32
+}
+
+func (r *cityRun) scaled(n float64) int { return int(math.Round(n * r.scale)) }
+
+func (r *cityRun) addHome(share float64) *uplink {
+	if len(r.nats) == 0 {
+		for kind, n := range []int{nat.Open: 3, nat.AddressRestricted: 2, nat.PortRestricted: 11, nat.Symmetric: 4} {
+			r.nats = append(r.nats, slices.Repeat([]nat.Kind{nat.Kind(kind)}, n)...)
+		}
+		r.random.Shuffle(len(r.nats), func(i, j int) { r.nats[i], r.nats[j] = r.nats[j], r.nats[i] })
+	}
+	u := &uplink{city: r.city, nat: r.nats[0], rate: 2.5e6 * share, trip: time.Duration(10e6 + 25e6*r.random.Float64())}
+	r.nats, r.homes = r.nats[1:], append(r.homes, u)
+	return u
+}
+
+func (u *uplink) addDevice() *device {
+	d := &device{uplink: u, key: fixture.SecretOf("d", len(u.byKey)).Key(), handlers: map[uint8]rpc.Handler{}}
+	u.byKey[d.key], u.devices = d, append(u.devices, d)
+	return d
+}
+
+func newCityRun(t *testing.T, e evening, seed uint64) *cityRun {
+	r := &cityRun{T: t, evening: e, random: rand.New(rand.NewPCG(seed, 1)), roster: rostertest.New()}
+	r.city = &city{random: rand.New(rand.NewPCG(seed, 2)), byKey: map[identity.Key]*device{}, talked: map[[2]*device]time.Time{}}
+	var devices []roster.Device
+	streets := e.streets()
+	for laptops, homes := range streets.homes {
+		for range r.scaled(homes) {
+			u := r.addHome(0.87 - 0.02*e.rate)
+			for range laptops + 1 {
+				d := u.addDevice()
+				d.blocks, r.hosts = map[block.Ref]int{}, append(r.hosts, d)
+				serve.New(d, d)
+				devices = append(devices, roster.Device{Key: d.key, Member: d.key, Home: rostertest.Home(len(r.homes)), Capacity: 1 << 30, Weight: 1 << 30})
+			}
+		}
+	}
+	r.hostHomes = len(r.homes)
+	members := map[nat.Kind][]*uplink{}
+	for i := range r.scaled(streets.own + streets.hosted) {
+		u := r.homes[r.random.IntN(r.hostHomes)]
+		if i >= r.scaled(streets.hosted) {
+			u = r.addHome(0.92)
+			members[u.nat] = append(members[u.nat], u)
+		}
+		d := u.addDevice()
+		r.gateways, devices = append(r.gateways, d), append(devices, roster.Device{Key: d.key, Member: d.key})
+	}
+	for _, d := range slices.Concat(r.hosts, r.gateways) {
+		for _, kind := range []nat.Kind{nat.Open, nat.Open, nat.AddressRestricted} {
+			d.doors = append(d.doors, members[kind][r.random.IntN(len(members[kind]))])
+		}
+	}
+	r.roster.Set(devices...)
+	for _, g := range r.gateways {
+		r.readers = append(r.readers, read.New(read.Config{Endpoint: g, Roster: r.roster, CacheBytes: e.cache, Events: func(string) {}}))
+	}
+	return r
+}
+
+// shelf stores objects of log-normal sizes, and returns a function that picks the blocks of one by a Zipf law.
+func (r *cityRun) shelf(objects, median, sigma, least, most, zipf, copies float64) func() []block.Read {
+	all, weights, sum := make([][]block.Read, r.scaled(objects)), []float64{}, 0.0
+	if r.cold {
+		zipf = 0
+	}
+	for rank := range all {
+		sum, r.uploads = sum+math.Pow(float64(rank+1), -zipf), r.uploads+1
+		weights = append(weights, sum)
+		ref := block.Ref{Volume: block.Volume(r.random.IntN(layout.Volumes))}
+		binary.BigEndian.PutUint32(ref.ID.Upload[:], r.uploads)
+		holders := placement.Ranking(r.roster.Current(), uint16(ref.Volume), nil, int(copies+r.random.Float64()))
+		for left := int(min(max(median*math.Exp(sigma*r.random.NormFloat64()), least), most)); left > 0; left -= block.MaxSize {
+			size := min(left, block.MaxSize)
+			for _, h := range holders {
+				r.city.byKey[h.Key].blocks[ref] = size
+			}
+			all[rank] = append(all[rank], block.Read{
+				Block: ref.ID, Volume: ref.Volume, BlockSize: size, Length: size, Verify: func(int, []byte) error { return nil },
+			})
+			ref.ID.Seq++
+		}
+	}
+	return func() []block.Read { return all[sort.SearchFloat64s(weights, r.random.Float64()*sum)] }
+}
+
+// get scores one request, unless all its holders sleep.
+func (r *cityRun) get(reader *read.Reader, reads []block.Read, scores ...*score) {
+	start, size, errs := time.Now(), 0, make(chan error, len(reads))
+	for i, one := range reads {
+		one.Patient, size = i > 0, size+one.Length
+		go func() { _, err := reader.Read(r.Context(), one); errs <- err }()
+		time.Sleep(time.Microsecond)
+	}
+	var err error
+	for range reads {
+		err = errors.Join(err, <-errs)
+	}
+	for _, s := range scores {
+		if !errors.Is(err, block.ErrAsleep) {
+			s.add(size, time.Since(start), err)
+		}
+	}
+}
+
+// totals is the bytes that all lines, relays and hosts' lines have sent, and the calls.
+func (r *cityRun) totals() (sums [4]float64) {
+	r.city.mu.Lock()
+	defer r.city.mu.Unlock()
+	for i, u := range r.homes {
+		if sums[0], sums[1] = sums[0]+float64(u.sent), sums[1]+float64(u.relayed); i < r.hostHomes {
+			sums[2] += float64(u.sent)
+		}
+	}
+	sums[3] = float64(r.city.calls)
+	return sums
+}
+
+func (r *cityRun) measure() {
+	copies := 5.0 // of a small object, as the lab's audits found
+	if r.cold {
+		copies = 6.7
+	}
+	previews, files := r.shelf(15000, 140e3, 0.4, 100e3, 600e3, 0.8, copies), r.shelf(6000, 120e3, 0.5, 100e3, 1e6, 0, copies)
+	originals, clips, packs := r.shelf(350, 2.5e6, 0.5, 5e5, 12e6, 0.6, 3), r.shelf(40, 20e6, 0.5, 5e6, 60e6, 0.7, 3), r.shelf(400, 16e6, 0, 16e6, 16e6, 0, 3)
+	oneBlock := func(object []block.Read) []block.Read { return object[r.random.IntN(len(object)-1):][:1] }
+	for _, i := range r.random.Perm(len(r.hosts))[:int(r.asleep*float64(len(r.hosts)))] {
+		r.hosts[i].asleep = true
+		for _, g := range r.gateways {
+			g.health.Hint(r.hosts[i].key, true)
+		}
+	}
+	const rps = 700 + 40 + 6 + 16 + 7
+	var wg sync.WaitGroup
+	offer := func(span time.Duration) (all, preview, clip *score) {
+		all, preview, clip = &score{}, &score{}, &score{}
+		for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(time.Duration(r.random.ExpFloat64() / (rps * r.scale * r.rate) * 1e9)) {
+			reader, scores := r.readers[r.random.IntN(len(r.readers))], []*score{all}
+			var reads []block.Read
+			switch n := r.random.IntN(rps); {
+			case n < 700:
+				reads, scores = previews(), append(scores, preview)
+			case n < 740:
+				reads = files()
+			case n < 746:
+				reads = originals()
+			case n < 762:
+				reads, scores = oneBlock(clips()), append(scores, clip)
+			default:
+				reads = oneBlock(packs())
+			}
+			wg.Go(func() { r.get(reader, reads, scores...) })
+		}
+		return all, preview, clip
+	}
+	offer(r.warm)
+	before := r.totals()
+	all, preview, clip := offer(r.span)
+	after := r.totals()
+	wg.Wait()
+	perByte := func(i int) float64 { return (after[i] - before[i]) / float64(all.bytes) }
+	r.Logf("%.2f%% on time, %.1f%% by bytes; previews %v; clips %v; payload %.2f, relayed %.2f, from hosts %.2f; %.1f calls a read",
+		100*all.share(), 100*float64(all.bytesOnTime)/float64(all.bytes), preview, clip, perByte(0), perByte(1), perByte(2), (after[3]-before[3])/float64(all.requests))
+	for _, reader := range r.readers {
+		reader.DropCache()
+	}
+	time.Sleep(time.Minute)
+}

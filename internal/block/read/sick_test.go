@@ -1,0 +1,45 @@
+package read_test
+
+import (
+	"sync"
+	"testing"
+	"time"
+)
+
+// Each read is made twice, in towns that differ only in that one host's disk stalls after three seconds.
+func TestAStalledDiskAddsUnderASecondToEachOfManyReads(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("it takes several seconds")
+	}
+	for _, load := range []struct {
+		size, reads int
+		gap         time.Duration
+	}{{20_000, 300, 30 * ms}, {300_000, 100, 100 * ms}, {1_000_000, 30, 400 * ms}, {8_000_000, 3, 2500 * ms}} {
+		for seed := range uint64(3) {
+			var took [2][]time.Duration
+			for stalls := range took {
+				took[stalls] = make([]time.Duration, load.reads)
+				withTown(t, seed, func(c *town) {
+					c.addHomes(5, 1)
+					gateways := []*gateway{c.gateway(0), c.gateway(0)}
+					time.AfterFunc(3*time.Second, func() { c.hosts[0].stuck.Store(stalls == 1) })
+					var reads sync.WaitGroup
+					for i := range load.reads {
+						object := c.store(load.size, 3)
+						reads.Go(func() { took[stalls][i] = c.get(gateways[i%2], all(object)...) })
+						time.Sleep(load.gap)
+					}
+					reads.Wait()
+				})
+			}
+			var worst time.Duration
+			for i := range load.reads {
+				worst = max(worst, took[1][i]-took[0][i])
+			}
+			if worst >= time.Second {
+				t.Errorf("%+v, seed %d: a read took %v longer", load, seed, worst)
+			}
+		}
+	}
+}
