@@ -17,7 +17,6 @@ import (
 	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
-	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
@@ -143,42 +142,6 @@ func classOf(size int) pace.Class {
 		return pace.Index
 	}
 	return pace.Live
-}
-
-// TakeTurn implements Listings.
-func (c *Client) TakeTurn(ctx context.Context, bucket Bucket, write bool) (end func(), err error) {
-	ask := func(ctx context.Context, end bool) (bool, error) {
-		given := func(answers []quorum.Answer[bool]) (n int) {
-			for _, a := range answers {
-				if a.Body {
-					n++
-				}
-			}
-			return n
-		}
-		result, err := quorum.Round[wire.TurnRequest, bool]{
-			Method: wire.Turn, Partition: bucket.Partition(), Everyone: true, Body: wire.TurnRequest{Bucket: bucket, Write: write, End: end},
-			Enough: unlessStraggling(func(answers []quorum.Answer[bool], majority int) bool {
-				return given(answers) >= majority || len(answers)-given(answers) >= majority
-			}),
-		}.Run(ctx, c.directory)
-		return err == nil && given(result.Answers) >= result.Config.Majority(), err
-	}
-	// A turn that is not given back, or not renewed, lapses by itself.
-	giveBack := func() { _, _ = ask(ctx, true) }
-	if taken, err := ask(ctx, false); err != nil {
-		return nil, err
-	} else if !taken {
-		giveBack() // a minority may have given it
-		return nil, nil
-	}
-	renewing, stop := context.WithCancel(ctx)
-	go func() {
-		for wake.After(renewing, snapshot.TurnLife/3) {
-			_, _ = ask(renewing, false)
-		}
-	}()
-	return func() { stop(); giveBack() }, nil
 }
 
 // Publish implements Listings.

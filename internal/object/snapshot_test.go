@@ -40,6 +40,16 @@ type album struct {
 	received map[identity.Key]int
 	copiers  map[identity.Key]bool    // that have read all the bucket's records
 	onCall   func(rpc.Call) (ok bool) // may drop a call
+	through  relayer
+}
+
+// relayer makes a call in place of an endpoint.
+type relayer func(context.Context, rpc.Endpoint, rpc.Call) ([]byte, error)
+
+func (a *album) relay(through relayer) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.through = through
 }
 
 type tapped struct {
@@ -49,12 +59,15 @@ type tapped struct {
 
 func (t tapped) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
 	t.mu.Lock()
-	dropped := t.onCall != nil && !t.onCall(call)
+	dropped, through := t.onCall != nil && !t.onCall(call), t.through
 	t.mu.Unlock()
 	if dropped {
 		return nil, rpc.ErrUnreachable
 	}
-	reply, err := t.Endpoint.Call(ctx, call)
+	if through == nil {
+		through = func(ctx context.Context, e rpc.Endpoint, call rpc.Call) ([]byte, error) { return e.Call(ctx, call) }
+	}
+	reply, err := through(ctx, t.Endpoint, call)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if t.received[t.Self()] += len(reply); call.Method.ID == wire.Compare.ID {
@@ -233,7 +246,10 @@ func TestABucketWithNoSnapshotIsReadByFewAndGetsOne(t *testing.T) {
 		if a.right(reader, name); len(a.packs()) > 0 {
 			a.t.Fatal("a read-only guest wrote a snapshot")
 		}
+		time.Sleep(time.Minute) // the reader's slowest calls end
+		a.mu.Lock()
 		clear(a.copiers)
+		a.mu.Unlock()
 		var listers sync.WaitGroup
 		for range 20 {
 			g, _ := a.gateway("owner")

@@ -19,9 +19,9 @@ func (s *Server) handleListings() *listings.Server {
 		err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) { reply = lister.Since(tx, id, q) })
 		return reply, err
 	})
-	serve(s, wire.Turn, func(r *request, ctx context.Context, q wire.TurnRequest) (given bool, err error) {
-		err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) { given = lister.Turn(tx, id, r.from, q) })
-		return given, err
+	serve(s, wire.Turn, func(r *request, ctx context.Context, q wire.TurnRequest) (holder identity.Key, err error) {
+		err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) { holder = lister.Turn(tx, id, r.from, q) })
+		return holder, err
 	})
 	return lister
 }

@@ -28,13 +28,14 @@ type turn struct {
 	until  time.Time
 }
 
-// Turn gives, renews or ends a device's turn. The caller has checked that the device may read the bucket.
-func (k *Server) Turn(tx *store.Tx, id record.BucketID, from identity.Key, q wire.TurnRequest) bool {
+// Turn gives, renews or ends a device's turn, and returns who has it, or nobody if the device may not have it.
+// The caller has checked that the device may read the bucket.
+func (k *Server) Turn(tx *store.Tx, id record.BucketID, from identity.Key, q wire.TurnRequest) identity.Key {
 	if q.Write && !k.allows(tx, q.Bucket, from, true) {
-		return false
+		return identity.Key{}
 	}
 	if k.room(tx, q.Bucket) == 0 {
-		return true // the work is small, and so only large buckets take memory here
+		return from // the work is small, and so only large buckets take memory here
 	}
 	t, key, now := &k.turns, turnKey{id, q.Write}, time.Now()
 	t.mu.Lock()
@@ -42,7 +43,7 @@ func (k *Server) Turn(tx *store.Tx, id record.BucketID, from identity.Key, q wir
 	maps.DeleteFunc(t.held, func(_ turnKey, held turn) bool { return now.After(held.until) })
 	switch held, taken := t.held[key]; {
 	case taken && held.device != from:
-		return false
+		return held.device
 	case q.End:
 		delete(t.held, key)
 	case t.held == nil:
@@ -50,5 +51,5 @@ func (k *Server) Turn(tx *store.Tx, id record.BucketID, from identity.Key, q wir
 	default:
 		t.held[key] = turn{from, now.Add(snapshot.TurnLife)}
 	}
-	return true
+	return from
 }

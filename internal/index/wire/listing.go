@@ -4,13 +4,14 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // The calls with which gateways list a bucket. A quorum answers the first two, and any one seat the others.
 var (
 	Since = quorum[SinceRequest, SinceReply](rpc.Method{ID: 72, Name: "index.since", Access: rpc.Members, ReadOnly: true})
-	// Turn reports whether the seat gives the caller the turn.
-	Turn = quorum[TurnRequest, bool](rpc.Method{ID: 73, Name: "index.turn", Access: rpc.Members, ReadOnly: true})
+	// Turn returns the device to which the seat has given the turn.
+	Turn = quorum[TurnRequest, identity.Key](rpc.Method{ID: 73, Name: "index.turn", Access: rpc.Members, ReadOnly: true})
 	// Entries leaves out the names that the seat has no record of.
 	Entries = rpc.Typed[EntriesRequest, []record.Entry]{Method: rpc.Method{ID: 74, Name: "index.entries", Access: rpc.Members, ReadOnly: true}}
 	// Pages returns the spans one after another, or nothing if the seat lacks one.

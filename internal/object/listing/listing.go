@@ -3,6 +3,7 @@ package listing
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -24,6 +25,12 @@ const (
 )
 
 var snapshotPolls = budget.Backoff{First: 10 * time.Millisecond, Max: time.Second}
+
+// pause waits before another look at the seats. The time is partly random, or gateways that began together would stay in step.
+func pause(ctx context.Context, polls int) bool {
+	most := snapshotPolls.After(polls)
+	return wake.After(ctx, most-rand.N(most/2))
+}
 
 // seeker returns the first live record whose name is from or later. from never goes back.
 type seeker func(ctx context.Context, from string) (s format.Summary, found bool, err error)
@@ -105,7 +112,7 @@ func (b *Bucket) walk(ctx context.Context, kind string, q Query, read func(seeke
 		if time.Since(began) >= snapshotPatience || !v.access.Writer && v.needsWriter() {
 			b.copyInTurn()
 		}
-		if !wake.After(ctx, snapshotPolls.After(polls)) {
+		if !pause(ctx, polls) {
 			return ctx.Err()
 		}
 	}

@@ -10,7 +10,6 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/snapshot"
-	"keyroute.example/keyroute/internal/wake"
 )
 
 // Hosts cannot sort what they cannot read, so the gateways that may write to a bucket keep its snapshot, one at a time.
@@ -100,7 +99,7 @@ func (b *Bucket) tidy(ctx context.Context) error {
 			return err
 		case v.Standing == index.Split && time.Since(agreed) < splitPatience:
 			polls++
-			wake.After(ctx, snapshotPolls.After(polls))
+			pause(ctx, polls)
 			continue
 		case !v.sound || len(v.Hidden) > maxHidden:
 			err = b.rebuild(ctx)
