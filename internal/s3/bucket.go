@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"net/http"
 	"net/netip"
 	"regexp"
 	"slices"
@@ -66,12 +67,12 @@ func (r *request) createBucket(ctx context.Context) error {
 	if err == nil {
 		r.w.Header().Set("Location", "/"+r.bucket)
 	}
-	return err
+	return r.bare(http.StatusOK, err)
 }
 
 func (r *request) headBucket(ctx context.Context) error {
 	r.w.Header().Set("X-Amz-Bucket-Region", r.signer.Region)
-	return r.store.StatBucket(ctx, r.bucket)
+	return r.bare(http.StatusOK, r.store.StatBucket(ctx, r.bucket))
 }
 
 func (r *request) deleteBucket(ctx context.Context) error {

@@ -52,7 +52,7 @@ type progressWriter struct {
 
 func (w progressWriter) Write(p []byte) (int, error) {
 	w.r.flowing()
-	defer w.r.overdue.Reset(answerWithin)
+	defer w.r.overdue.moved()
 	return w.to.Write(p)
 }
 

@@ -85,7 +85,7 @@ func (r *request) putCORS(ctx context.Context) error {
 	if err != nil || len(text) > maxCORSBytes {
 		return refusal.TooLarge.Because("a bucket's CORS rules are at most 64 KiB")
 	}
-	return r.store.Configure(ctx, r.bucket, corsSetting, string(text))
+	return r.bare(http.StatusOK, r.store.Configure(ctx, r.bucket, corsSetting, string(text)))
 }
 
 func (r *request) deleteCORS(ctx context.Context) error {
@@ -127,7 +127,7 @@ func (r *request) preflight(ctx context.Context) error {
 	if errors.Is(err, errNoCORS) || errors.Is(err, object.ErrNoBucket) || errors.Is(err, object.ErrDenied) {
 		return errCORS
 	}
-	return err
+	return r.bare(http.StatusOK, err)
 }
 
 // allowOrigin sets the headers of the first rule that allows the request.

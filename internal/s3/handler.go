@@ -32,9 +32,6 @@ const (
 	maxUnsigned = 8
 	// queueWait is how long one more request waits for a place before it is told to slow down.
 	queueWait = 5 * time.Second
-	// answerWithin runs from a request's last byte to its answer's first. The aws cli gives up after 60 s,
-	// and can then exit 0 with nothing stored, so it must hear a refusal before that.
-	answerWithin = 45 * time.Second
 	// clientIdle is how long a client may neither send nor take a byte while it holds a place.
 	clientIdle = 2 * time.Minute
 	// drainWait bounds the reading of a refused body. Many clients read no answer until they have sent it
@@ -43,6 +40,9 @@ const (
 )
 
 const requestID = "X-Amz-Request-Id"
+
+// errUnanswered keeps net/http from answering 200 for an operation that said nothing.
+var errUnanswered = errors.New("the operation ended without an answer")
 
 // refusable is the operations that overload may refuse.
 var refusable = map[string]bool{"GetObject": true, "PutObject": true, "CopyObject": true, "UploadPartCopy": true}
@@ -102,7 +102,7 @@ func New(c Config) http.Handler {
 // request is one S3 call and its answer.
 type request struct {
 	*http.Request
-	w     http.ResponseWriter
+	w     *answer
 	conn  *http.ResponseController
 	store object.Store
 
@@ -111,8 +111,8 @@ type request struct {
 	query       map[string]string
 	signer      auth.Signer
 
-	// overdue cancels the request's context when it fires. It is stopped while bytes flow.
-	overdue *time.Timer
+	// overdue cancels the request's context.
+	overdue *overdue
 	// flowing is called when the bytes of a read have begun to come.
 	flowing func()
 	// body is nil until an operation asks for it.
@@ -125,12 +125,20 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 	start := time.Now()
 	ctx, cancel := context.WithCancelCause(hr.Context())
 	defer cancel(nil)
-	r := &request{Request: hr, w: w, conn: http.NewResponseController(w), store: h.store, op: "Unknown", flowing: func() {}}
+	r := &request{Request: hr, conn: http.NewResponseController(w), store: h.store, op: "Unknown", flowing: func() {}}
 	w.Header().Set(requestID, strconv.FormatUint(rand.Uint64(), 16))
-	r.overdue = time.AfterFunc(answerWithin, func() { cancel(refusal.Overdue) })
-	defer r.overdue.Stop()
+	r.w = newAnswer(w, hr, func() { cancel(refusal.ClientGone) })
+	defer r.w.end()
+	r.overdue = newOverdue(func() { cancel(refusal.Overdue) })
+	defer r.overdue.pause()
+	if hr.ContentLength != 0 { // net/http itself reads a body that the operation does not, and sets no deadline
+		_ = r.conn.SetReadDeadline(start.Add(clientIdle))
+	}
 
 	err := h.serve(ctx, r)
+	if err == nil && !r.w.given() {
+		err = errUnanswered
+	}
 	code := "OK"
 	if err != nil {
 		failure := refusal.Of(ctx, err)
@@ -192,7 +200,7 @@ func (h *handler) run(ctx context.Context, r *request, op *operation) error {
 		return err
 	}
 	defer func() { <-h.places }()
-	if r.ContentLength == 0 && r.expectsContinue() {
+	if r.ContentLength == 0 && expectsContinue(r.Request) {
 		// net/http skips this for an empty body, and botocore then misreads the connection's next answer.
 		r.w.WriteHeader(http.StatusContinue)
 	}
@@ -238,7 +246,7 @@ func (r *request) permit(bucket string, write bool) error {
 	return nil
 }
 
-func (r *request) expectsContinue() bool {
+func expectsContinue(r *http.Request) bool {
 	return strings.EqualFold(r.Header.Get("Expect"), "100-continue")
 }
 
@@ -251,7 +259,7 @@ func (r *request) refuseAndDrain(e *refusal.Error) {
 	switch {
 	case r.ContentLength == 0, r.body != nil && r.body.ended.Load():
 		r.refuse(e)
-	case r.expectsContinue() && (r.body == nil || !r.body.begun.Load()):
+	case expectsContinue(r.Request) && (r.body == nil || !r.body.begun.Load()):
 		// Reading first would invite the body. It may be coming all the same: clients wait a second for leave.
 		r.refuse(e)
 		_ = r.conn.Flush()

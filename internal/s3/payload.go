@@ -9,6 +9,7 @@ import (
 	"errors"
 	"hash"
 	"io"
+	"net/http"
 	"os"
 	"strconv"
 	"strings"
@@ -21,22 +22,31 @@ import (
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
+// unseenTail is more than a client's kernel holds of a body. The client waits for its answer from when it has handed that over.
+const unseenTail = 8 << 20
+
 // clientBody is the body as it comes off the connection.
 type clientBody struct {
 	r            *request
 	begun, ended atomic.Bool
+	read         int64
 }
 
 func (b *clientBody) Read(p []byte) (int, error) {
 	if b.ended.Load() {
 		return 0, io.EOF
 	}
-	b.begun.Store(true)
+	if !b.begun.Swap(true) && expectsContinue(b.r.Request) {
+		b.r.w.invite()
+	}
 	// While the client is awaited, time runs against it; between reads and after the last, against the store.
-	b.r.overdue.Stop()
+	b.r.overdue.pause()
+	b.r.w.awaitBody(true, false)
 	_ = b.r.conn.SetReadDeadline(time.Now().Add(clientIdle))
 	n, err := b.r.Body.Read(p)
-	b.r.overdue.Reset(answerWithin)
+	b.read += int64(n)
+	b.r.w.awaitBody(false, b.r.ContentLength-b.read > unseenTail)
+	b.r.overdue.resume()
 	switch {
 	case err == nil:
 		return n, nil
@@ -226,4 +236,5 @@ func (r *request) acknowledge(p *payload, etag string) {
 	if p.algorithm != nil {
 		r.w.Header().Set(p.algorithm.Header, p.wantChecksum)
 	}
+	r.w.WriteHeader(http.StatusOK)
 }

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/s3/checksum"
@@ -47,6 +46,7 @@ func (r *request) getObject(ctx context.Context) error {
 	out := &objectWriter{r: r, object: o, span: s}
 	if err := o.WriteRange(ctx, out, s.offset, s.length); err != nil {
 		if r.answering && out.written < s.length {
+			_, _ = r.w.Write(nil)
 			_ = r.conn.Flush() // or a few bytes and the status line would be lost with the connection
 		}
 		return err
@@ -83,10 +83,13 @@ func (w *objectWriter) Write(p []byte) (int, error) {
 		w.r.flowing()
 		w.r.writeHead(w.object, w.span)
 	}
-	w.r.overdue.Stop()
-	defer w.r.overdue.Reset(answerWithin)
-	_ = w.r.conn.SetWriteDeadline(time.Now().Add(clientIdle))
-	n, err := w.r.w.Write(p)
+	w.r.overdue.pause()
+	defer w.r.overdue.resume()
+	keep := 0
+	if w.written+int64(len(p)) < w.span.length {
+		keep = signsKept
+	}
+	n, err := w.r.w.writeKeeping(p, keep)
 	w.written += int64(n)
 	if err != nil && !errors.Is(err, http.ErrContentLength) {
 		err = refusal.ClientGone

@@ -30,6 +30,8 @@ const (
 	// receiveBuffer keeps the kernel from taking in megabytes on each connection. A client's time-out starts
 	// when its last byte is taken, and all that is buffered then has yet to cross the home's line.
 	receiveBuffer = 256 << 10
+	// sendBuffer lets a slow reader's progress be seen: the kernel takes more only once a third of it is free.
+	sendBuffer = 256 << 10
 )
 
 // Serve serves a handler from New until ctx ends, and closes the listener. tlsConfig may be nil.
@@ -40,6 +42,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tls
 		ReadHeaderTimeout: headWait,
 		IdleTimeout:       keepIdle,
 		ConnState:         (&connections{place: map[net.Conn]*list.Element{}}).track,
+		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
 	listener = netutil.LimitListener(smallBuffers{listener}, maxConnections)
@@ -66,7 +69,7 @@ type smallBuffers struct{ net.Listener }
 func (l smallBuffers) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if tcp, ok := conn.(*net.TCPConn); ok {
-		_ = tcp.SetReadBuffer(receiveBuffer) // without it the connection still works
+		_, _ = tcp.SetReadBuffer(receiveBuffer), tcp.SetWriteBuffer(sendBuffer) // without them the connection still works
 	}
 	return conn, err
 }

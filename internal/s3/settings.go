@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/xml"
+	"net/http"
 
 	"keyroute.example/keyroute/internal/s3/auth"
 	"keyroute.example/keyroute/internal/s3/refusal"
@@ -75,5 +76,5 @@ func (r *request) putACL(ctx context.Context) error {
 	case len(policy.Grants) != 1 || policy.Grants[0].ID != ownerID || policy.Grants[0].Permission != "FULL_CONTROL":
 		return refusal.NotImplemented.Because("the only ACL is private; `keyroute bucket share` gives other members access")
 	}
-	return r.statTarget(ctx)
+	return r.bare(http.StatusOK, r.statTarget(ctx))
 }

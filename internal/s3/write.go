@@ -39,9 +39,12 @@ func (r *request) deleteObject(ctx context.Context) error {
 	return r.noContent(r.store.Delete(ctx, r.bucket, r.key))
 }
 
-func (r *request) noContent(err error) error {
+func (r *request) noContent(err error) error { return r.bare(http.StatusNoContent, err) }
+
+// bare answers with a status and no body, unless there is an error.
+func (r *request) bare(status int, err error) error {
 	if err == nil {
-		r.w.WriteHeader(http.StatusNoContent)
+		r.w.WriteHeader(status)
 	}
 	return err
 }
@@ -93,6 +96,7 @@ func (r *request) deleteObjects(ctx context.Context) error {
 			if err := ctx.Err(); err != nil {
 				return err
 			}
+			defer r.overdue.moved()
 			return r.store.Delete(ctx, r.bucket, o.Key)
 		})
 	}

@@ -114,7 +114,6 @@ func (r *request) send(status int, d *document) {
 	header.Set("Content-Length", strconv.Itoa(len(d.buf)))
 	confine(header)
 	r.w.WriteHeader(status)
-	_ = r.conn.SetWriteDeadline(time.Now().Add(clientIdle))
 	_, _ = r.w.Write(d.buf) // a failure breaks the connection, and there is no one left to tell
 	documents.Put(d)
 }

@@ -1,0 +1,181 @@
+package s3
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+const (
+	// signGap is the longest that a waiting client hears nothing. The aws cli gives up after 60 s of silence,
+	// and can then exit 0 with nothing stored.
+	signGap = 22 * time.Second
+	// holdWithin is how soon a client that expects leave to send its body is told to wait. It would start after a second.
+	holdWithin = 400 * time.Millisecond
+	// signsKept is how many bytes of an unfinished answer are kept back, to be sent one at a time while the rest is awaited.
+	signsKept = 256
+	// writePiece is how much a client must take in each clientIdle.
+	writePiece = 128 << 10
+
+	// An interim answer that is not yet complete keeps a client waiting. Whole ones would set its body off,
+	// and some clients take no more than five.
+	interimStart, interimFiller, interimEnd = "HTTP/1.1 100 Continue\r\nX-Keyroute-Wait: .", ".", "\r\n\r\n"
+)
+
+// connKey finds a request's net.Conn in its context.
+type connKey struct{}
+
+// answer is a ResponseWriter that gives a waiting client signs of life, and drops a client that takes nothing.
+type answer struct {
+	http.ResponseWriter
+	control *http.ResponseController
+	raw     net.Conn // nil if the client can take no interim answer
+	gone    func()   // called if a sign cannot be sent
+
+	mu      sync.Mutex
+	timer   *time.Timer
+	interim bool // one is unfinished
+	begun   bool // the status has been written
+	ended   bool
+	sending bool // the gateway is waiting for the client's body
+	kept    []byte
+}
+
+func newAnswer(w http.ResponseWriter, r *http.Request, gone func()) *answer {
+	a := &answer{ResponseWriter: w, control: http.NewResponseController(w), gone: gone}
+	if r.ProtoMajor == 1 && r.ProtoMinor > 0 {
+		a.raw, _ = r.Context().Value(connKey{}).(net.Conn)
+	}
+	first := signGap
+	if r.ContentLength != 0 && expectsContinue(r) {
+		first = holdWithin
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.timer = time.AfterFunc(first, a.sign)
+	return a
+}
+
+// Unwrap is for http.ResponseController.
+func (a *answer) Unwrap() http.ResponseWriter { return a.ResponseWriter }
+
+func (a *answer) sign() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.ended {
+		return
+	}
+	a.timer.Reset(signGap)
+	switch {
+	case len(a.kept) > 0:
+		_, err := a.write(a.kept[:1])
+		if a.kept = a.kept[1:]; err != nil || a.control.Flush() != nil {
+			a.gone()
+		}
+	case a.begun, a.raw == nil:
+	case a.sending: // it may have stopped to read the interim answer
+		a.endInterim()
+	case a.interim:
+		a.writeRaw(interimFiller)
+	default:
+		a.interim = true
+		a.writeRaw(interimStart)
+	}
+}
+
+// writeRaw needs a.mu, as do endInterim and write.
+func (a *answer) writeRaw(text string) {
+	a.allowWrite()
+	if _, err := io.WriteString(a.raw, text); err != nil {
+		a.gone()
+	}
+}
+
+func (a *answer) endInterim() {
+	if a.interim {
+		a.interim = false
+		a.writeRaw(interimEnd)
+	}
+}
+
+func (a *answer) allowWrite() { _ = a.control.SetWriteDeadline(time.Now().Add(clientIdle)) }
+
+// invite lets a client that has been told to wait send its body.
+func (a *answer) invite() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.endInterim()
+	a.allowWrite()
+	a.sending = true
+	a.timer.Reset(signGap)
+}
+
+// awaitBody says whether it is the gateway that waits for the client. A client with more to send than its
+// kernel can hold sees its bytes go, and needs no other sign.
+func (a *answer) awaitBody(waiting, muchLeft bool) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.sending = waiting; muchLeft && !a.interim {
+		a.timer.Reset(signGap)
+	}
+}
+
+func (a *answer) WriteHeader(status int) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.endInterim()
+	a.allowWrite()
+	a.begun = status >= http.StatusOK
+	a.ResponseWriter.WriteHeader(status)
+}
+
+// Write sends what was kept back, and then p.
+func (a *answer) Write(p []byte) (int, error) { return a.writeKeeping(p, 0) }
+
+// writeKeeping is Write, but keeps the last bytes of p back.
+func (a *answer) writeKeeping(p []byte, keep int) (int, error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.timer.Stop()
+	defer a.timer.Reset(signGap)
+	a.endInterim()
+	a.begun = true
+	kept, now := a.kept, max(len(p)-keep, 0)
+	a.kept = nil
+	if _, err := a.write(kept); err != nil {
+		return 0, err
+	}
+	if n, err := a.write(p[:now]); err != nil {
+		return n, err
+	}
+	a.kept = append(kept[:0], p[now:]...)
+	return len(p), nil
+}
+
+func (a *answer) write(p []byte) (written int, err error) {
+	for written < len(p) && err == nil {
+		var n int
+		a.allowWrite()
+		n, err = a.ResponseWriter.Write(p[written:min(len(p), written+writePiece)])
+		written += n
+	}
+	return written, err
+}
+
+// given reports whether the status has been written.
+func (a *answer) given() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.begun
+}
+
+// end hands the connection back to net/http.
+func (a *answer) end() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.ended = true
+	a.timer.Stop()
+	a.allowWrite()
+}

@@ -1,0 +1,185 @@
+package s3
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyroute.example/keyroute/internal/object"
+)
+
+// pipes is a listener on the virtual clock.
+type pipes struct {
+	*testing.T
+	conns  chan net.Conn
+	closed chan struct{}
+}
+
+func (p *pipes) Accept() (net.Conn, error) {
+	select {
+	case c := <-p.conns:
+		return c, nil
+	case <-p.closed:
+		return nil, net.ErrClosed
+	}
+}
+
+func (p *pipes) Close() error   { close(p.closed); return nil }
+func (p *pipes) Addr() net.Addr { return &net.TCPAddr{} }
+
+func withPipes(t *testing.T, store object.Store, test func(*pipes)) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &pipes{T: t, conns: make(chan net.Conn), closed: make(chan struct{})}
+		ctx, stop := context.WithCancel(t.Context())
+		var server sync.WaitGroup
+		server.Go(func() { _ = Serve(ctx, p, New(Config{Store: store, Keys: testKeys}), nil) })
+		defer server.Wait()
+		defer time.Sleep(time.Hour)
+		defer stop()
+		test(p)
+	})
+}
+
+// impatient is a connection that gives up as the aws cli does, after a minute in which it could not read or write.
+type impatient struct{ net.Conn }
+
+func (c impatient) Read(p []byte) (int, error) {
+	_ = c.SetReadDeadline(time.Now().Add(time.Minute))
+	return c.Conn.Read(p)
+}
+
+func (c impatient) Write(p []byte) (int, error) {
+	_ = c.SetWriteDeadline(time.Now().Add(time.Minute))
+	return c.Conn.Write(p)
+}
+
+// ask sends a request's head on a new connection.
+func (p *pipes) ask(method, target, body string, headers ...string) net.Conn {
+	r := httptest.NewRequest(method, "http://localhost"+target, strings.NewReader(body))
+	for i := 0; i < len(headers); i += 2 {
+		r.Header.Set(headers[i], headers[i+1])
+	}
+	sign(p, r, fullKey, time.Now())
+	var head strings.Builder
+	fmt.Fprintf(&head, "%s %s HTTP/1.1\r\nHost: localhost\r\n", method, target)
+	r.Header.Set("Content-Length", fmt.Sprint(len(body)))
+	_ = r.Header.Write(&head)
+	client, server := net.Pipe()
+	p.conns <- server
+	_, _ = io.WriteString(client, head.String()+"\r\n")
+	return client
+}
+
+// final reads past interim answers, of which some clients take only five.
+func final(from *bufio.Reader) (*http.Response, error) {
+	for range 6 {
+		if response, err := http.ReadResponse(from, nil); err != nil || response.StatusCode != http.StatusContinue {
+			return response, err
+		}
+	}
+	return nil, http.ErrLineTooLong
+}
+
+func wholeAnswer(conn net.Conn) (status int, body string, err error) {
+	defer conn.Close()
+	response, err := final(bufio.NewReader(impatient{conn}))
+	if err != nil {
+		return 0, "", err
+	}
+	data, err := io.ReadAll(response.Body)
+	return response.StatusCode, string(data), err
+}
+
+func TestAClientWhoseKernelHoldsTheBodyHearsSomethingEveryMinute(t *testing.T) {
+	withPipes(t, slowStore{takes: 30 * time.Second}, func(p *pipes) {
+		body := strings.Repeat("x", 100)
+		conn := p.ask("PUT", "/box/a", body)
+		go func() {
+			for i := range body {
+				_, _ = io.WriteString(conn, body[i:i+1])
+			}
+		}()
+		status, _, err := wholeAnswer(conn)
+		must(p, err)
+		equal(p, "status", status, 200)
+	})
+}
+
+// stubStore has one object, which write produces.
+type stubStore struct {
+	object.Store
+	size  int64
+	write func(context.Context, io.Writer) error
+}
+
+func (s stubStore) Open(context.Context, string, string, func(object.Object) (int64, int64)) (object.Object, error) {
+	return object.Object{
+		Summary:    object.Summary{Size: s.size},
+		WriteRange: func(ctx context.Context, w io.Writer, _, _ int64) error { return s.write(ctx, w) },
+	}, nil
+}
+
+func holding(content string) stubStore {
+	return stubStore{size: int64(len(content)), write: func(_ context.Context, w io.Writer) error {
+		_, err := io.WriteString(w, content)
+		return err
+	}}
+}
+
+func TestASteadySlowReaderIsNotDropped(t *testing.T) {
+	content := random(2 << 20)
+	withPipes(t, holding(content), func(p *pipes) {
+		conn := p.ask("GET", "/box/a", "")
+		defer conn.Close()
+		response, err := final(bufio.NewReader(conn))
+		must(p, err)
+		var got strings.Builder
+		for ; err == nil; time.Sleep(time.Second) {
+			_, err = io.CopyN(&got, response.Body, 8000)
+		}
+		equal(p, fmt.Sprintf("whole after %d bytes and %v", got.Len(), err), got.String() == content, true)
+	})
+}
+
+func TestARequestWhoseUnwantedBodyNeverComesIsDropped(t *testing.T) {
+	withPipes(t, holding(random(100_000)), func(p *pipes) {
+		for _, method := range []string{"GET", "HEAD"} {
+			conn := p.ask(method, "/box/a", "never sent")
+			_ = conn.SetReadDeadline(time.Now().Add(clientIdle + time.Second))
+			if _, err := io.Copy(io.Discard, conn); err != nil {
+				p.Errorf("%s: %v", method, err)
+			}
+			conn.Close()
+		}
+	})
+}
+
+func (s slowStore) Delete(ctx context.Context, _, _ string) error { return s.wait(ctx) }
+
+func TestABatchDeleteThatMakesProgressIsNotRefused(t *testing.T) {
+	batch := "<Delete>" + strings.Repeat("<Object><Key>a</Key></Object>", maxBatch) + "</Delete>"
+	for takes, want := range map[time.Duration]int{10 * time.Second: 200, time.Hour: 503} {
+		withPipes(t, slowStore{takes: takes}, func(p *pipes) {
+			conn := p.ask("POST", "/box?delete", batch)
+			_, _ = io.WriteString(conn, batch)
+			status, _, err := wholeAnswer(conn)
+			must(p, err)
+			equal(p, "status", status, want)
+		})
+	}
+}
+
+func TestAnOperationThatSaysNothingIsNoSuccess(t *testing.T) {
+	defer func(all []operation) { operations = all }(operations)
+	operations = []operation{{name: "Mute", method: "PUT", level: onObject, run: func(*request, context.Context) error { return nil }}}
+	equal(t, "status", record(New(Config{Keys: testKeys}), signedPut(t, "x")).Code, 500)
+}
