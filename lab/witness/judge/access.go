@@ -70,6 +70,13 @@ func (r Rights) between(by []string, bucket string, from, to time.Duration) (lea
 	return least, most
 }
 
+// mayRead reports whether the caller may have had the right to read the request's key.
+func (r Rights) mayRead(op *record.Op) bool {
+	read := *op
+	read.Kind = record.Get
+	return r.Weigh(&read) != Forbidden
+}
+
 // Weigh says whether a request was allowed, from its start to its end.
 func (r Rights) Weigh(op *record.Op) Verdict {
 	verdict, by := Allowed, op.By
@@ -116,7 +123,7 @@ func (c *court) checkAccess(op *record.Op) {
 	}
 	said := fmt.Sprintf("%s %s by %v at %v got %d %s %s", op.Kind, op.Key, op.By, op.Start.Round(time.Millisecond), op.Status, op.Code, op.Error)
 	switch {
-	case verdict == Forbidden && op.Old && op.Kind == record.Delete: // version 0.1 lets a reader delete an absent key; it is void all the same
+	case verdict == Forbidden && op.Old && op.Kind == record.Delete && c.rights.mayRead(op): // version 0.1 lets a reader delete an absent key; it is void all the same
 	case verdict == Forbidden && (op.Accepted() || op.Absent()):
 		c.find(NoRight, said, op)
 	case verdict == Allowed && op.Denied():
