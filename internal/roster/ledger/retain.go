@@ -54,6 +54,7 @@ type tab struct {
 	who    identity.Key
 	motion roster.Hash
 	class  class
+	kind   statement.Kind
 }
 
 // charge counts against a bound, and reports whether there was any room left.
@@ -191,15 +192,15 @@ func (v *sieve) siftPolls() {
 				v.keep(b)
 			}
 		}
-		if !decisive[id] && v.mayHaveHeld(id) {
+		if v.mayHaveHeld(id) {
 			v.keepEvidence(id)
 		}
 	}
 }
 
 func (v *sieve) keepEvidence(id roster.Hash) {
-	ballots := v.evidence(id)
-	if len(ballots) == v.threshold && v.charge(tab{what: "evidence", who: ballots[0].member()}, v.motion(id).Weight(), maxIdleAdmissions) {
+	m, ballots := v.motion(id), v.evidence(id)
+	if len(ballots) == v.threshold && (v.InForce(id) || v.charge(tab{what: "evidence", who: ballots[0].member(), kind: m.Kind}, m.Weight(), maxIdleAdmissions)) {
 		for _, b := range ballots {
 			v.keep(b)
 		}

@@ -67,7 +67,7 @@ type State struct {
 	digest  roster.Hash
 	anchor  roster.Hash
 
-	lapsed         map[identity.Key]int32 // see addLapsed
+	goneSince      map[identity.Key]int32 // see dateRemovals
 	own            []enrolment            // in key order
 	laptops        map[identity.Key]*Enrolled
 	exposed        map[identity.Key]bool // members with a revoked device
@@ -93,6 +93,7 @@ func fold(o *origin, records []record, anchor roster.Hash) *State {
 		}
 	}
 	lapsedHomes := s.addLapsed()
+	s.dateRemovals()
 	s.enrol()
 	s.listHosts(lapsedHomes)
 	s.gateways = sync.OnceValue(s.listGateways)
@@ -119,74 +120,6 @@ func digestOf(records []record) roster.Hash {
 		h.Write(r.head().id[:])
 	}
 	return roster.Hash(h.Sum(nil))
-}
-
-// mayHaveHeld reports whether an admission that is not in force may once have been. Its devices may then
-// have stored blocks, and one may have been revoked, so the roster must not forget them.
-func (t *tally) mayHaveHeld(id roster.Hash) bool {
-	m := t.motion(id)
-	if m.Kind != statement.AdmitMember && m.Kind != statement.AdmitHome && m.Kind != statement.Invite {
-		return false
-	}
-	if _, closed := t.settled.closed[id]; closed || m.Pass != nil {
-		return true
-	}
-	return len(t.evidence(id)) >= t.threshold
-}
-
-// evidence is ballots on a motion from up to t established members, the first a senior's, whether or not
-// they still count.
-func (t *tally) evidence(id roster.Hash) (ballots []*ballotRecord) {
-	for _, b := range slices.Concat(t.ballots[id], t.ballots[id]) {
-		m := t.settled.member(b.member())
-		if len(ballots) < t.threshold && (m.Senior || m.Established && len(ballots) > 0) && t.roleOf(t.settled.community, *b.by) == person &&
-			!slices.ContainsFunc(ballots, func(other *ballotRecord) bool { return other.member() == m.Key }) {
-			ballots = append(ballots, b)
-		}
-	}
-	return ballots
-}
-
-// addLapsed lists as not admitted those whose admission was dropped or has lost its votes. It notes the week
-// of the last drop, which is in the future while an admission is open. It returns the homes of that kind.
-func (s *State) addLapsed() (homes map[roster.HomeID]bool) {
-	s.lapsed, homes = map[identity.Key]int32{}, map[roster.HomeID]bool{}
-	for id, m := range s.allMotions() {
-		closure, closed := s.settled.closed[id]
-		if closure.final || s.carried[id] || m.Kind == statement.Invite || !s.mayHaveHeld(id) {
-			continue
-		}
-		if m.Kind == statement.AdmitHome {
-			homes[statement.HomeOf(m.Subject)] = true
-			continue
-		}
-		week, lapsed := s.lapsed[m.About()]
-		if !lapsed && s.now.members[m.About()] != nil {
-			continue
-		}
-		if len(s.lapsed) == 0 {
-			s.now = s.now.clone()
-		}
-		if !lapsed {
-			s.now.members[m.About()] = &Member{Card: m.Request.Card, Round: s.Round() + 1, Expelled: true, Lapsed: true}
-		}
-		if !closed {
-			closure.week = s.settled.week
-		}
-		s.lapsed[m.About()] = max(week, closure.week)
-	}
-	return homes
-}
-
-// weeksGone counts the weekly settlements since a member's removal became final.
-func (s *State) weeksGone(member identity.Key) int32 {
-	if week, ok := s.lapsed[member]; ok {
-		return s.settled.week - week
-	}
-	if s.settled.member(member).Expelled && !s.IsMember(member) {
-		return s.settled.week - s.settled.removal(member).week
-	}
-	return 0
 }
 
 // Cooperative implements View.

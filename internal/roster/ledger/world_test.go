@@ -3,6 +3,7 @@ package ledger
 import (
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 
 	"keyroute.example/keyroute/internal/codec"
@@ -52,6 +53,9 @@ func newWorld(t failer, members, homes int) *world {
 	}
 	return &world{failer: t, charter: c, State: fold(newOrigin(c.Hash(), c), nil, roster.Hash{})}
 }
+
+// branch is a copy of w for a subtest.
+func (w *world) branch(t failer) *world { return &world{t, w.charter, slices.Clone(w.all), w.State} }
 
 func (w *world) add(statements ...statement.Statement) {
 	w.Helper()
