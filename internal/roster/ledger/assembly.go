@@ -152,7 +152,7 @@ func (c community) apply(id roster.Hash, m *statement.Motion, round int) bool {
 	case m.Kind == statement.AdmitHome && c.keeps[m.Subject] == 0:
 		home := statement.HomeOf(m.Subject)
 		if _, handedOver := c.homes[home]; handedOver {
-			home = roster.HomeID(id[:len(home)])
+			home = laterHome(id)
 		}
 		c.homes[home] = Home{ID: home, Keeper: m.Subject, Round: round}
 		c.keeps[m.Subject]++
@@ -164,6 +164,11 @@ func (c community) apply(id roster.Hash, m *statement.Motion, round int) bool {
 		})
 	}
 	return true
+}
+
+// laterHome names the home that a motion admits for a member who has handed their first one over.
+func laterHome(admission roster.Hash) roster.HomeID {
+	return roster.HomeID(admission[:len(roster.HomeID{})])
 }
 
 func (c community) handOver(keeper identity.Key, t *statement.Transfer) {

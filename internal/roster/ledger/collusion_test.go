@@ -47,13 +47,6 @@ func TestColludersCannotSplitTheChainForGood(t *testing.T) {
 }
 
 func TestAHandOverTouchesOnlyItsOwnHomesLaptops(t *testing.T) {
-	handOver := func(keeper, heir, laptops string) *statement.Motion {
-		transfer := &statement.Transfer{Heir: key(heir), Home: statement.HomeOf(key(keeper))}
-		for _, name := range strings.Fields(laptops) {
-			transfer.Laptops = append(transfer.Laptops, key(name))
-		}
-		return &statement.Motion{Kind: statement.HandOver, Subject: key(keeper), Transfer: transfer}
-	}
 	t.Run("while it is open", func(t *testing.T) {
 		w := newWorld(t, 12, 9)
 		w.add(w.claim("m8", "kept", "m8"), w.claim("m8", "stolen", "m8"))

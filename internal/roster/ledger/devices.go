@@ -128,11 +128,11 @@ func (s *State) applyTerms() {
 }
 
 // listHosts sorts the laptops into the admitted and the removed.
-func (s *State) listHosts(lapsedHomes map[roster.HomeID]bool) {
+func (s *State) listHosts() {
+	tenures := s.tenures()
 	for _, d := range s.laptops {
 		home := s.now.homes[d.Home]
-		hadHome := home.Keeper == d.Member || slices.Contains(home.former, d.Member) ||
-			d.Home == statement.HomeOf(d.Member) && lapsedHomes[d.Home] || s.claimsOf(d.Key)[0].founding()
+		hadHome := home.Keeper == d.Member || slices.Contains(home.former, d.Member) || tenures[tenure{d.Member, d.Home}] || s.claimsOf(d.Key)[0].founding()
 		if d.Admitted {
 			s.hosts = append(s.hosts, d.Device)
 		} else if hadHome && !s.longGone(d) {

@@ -14,7 +14,7 @@ import (
 // mayHaveHeld reports whether a motion that lets somebody in may be or have been in force.
 func (t *tally) mayHaveHeld(id roster.Hash) bool {
 	m := t.motion(id)
-	if !slices.Contains([]statement.Kind{statement.AdmitMember, statement.AdmitHome, statement.Invite, statement.Readmit}, m.Kind) {
+	if m.Kind == statement.Expel || m.Kind == statement.Leave || m.Kind == statement.Settle {
 		return false
 	}
 	if _, closed := t.settled.closed[id]; closed || m.Pass != nil {
@@ -36,23 +36,38 @@ func (t *tally) evidence(id roster.Hash) (ballots []*ballotRecord) {
 	return ballots
 }
 
-// addLapsed lists as not admitted those whose admission was dropped or has lost its votes. It returns the homes
-// of that kind.
-func (s *State) addLapsed() (homes map[roster.HomeID]bool) {
-	homes = map[roster.HomeID]bool{}
+// addLapsed lists as not admitted those whose admission was dropped or has lost its votes.
+func (s *State) addLapsed() {
 	cloned := false
 	for id, m := range s.allMotions() {
+		if m.Kind != statement.AdmitMember || s.WasMember(m.About()) || !s.mayHaveHeld(id) {
+			continue
+		}
+		if !cloned {
+			s.now, cloned = s.now.clone(), true
+		}
+		s.now.members[m.About()] = &Member{Card: m.Request.Card, Round: s.Round() + 1, Expelled: true, Lapsed: true}
+	}
+}
+
+// tenure is a member's keeping of a home.
+type tenure struct {
+	keeper identity.Key
+	home   roster.HomeID
+}
+
+// tenures is all that a motion may ever have begun, whether or not it has any effect now.
+func (t *tally) tenures() map[tenure]bool {
+	all := map[tenure]bool{}
+	for id, m := range t.allMotions() {
 		switch {
-		case m.Kind == statement.AdmitHome && !s.InForce(id) && s.mayHaveHeld(id):
-			homes[statement.HomeOf(m.Subject)] = true
-		case m.Kind == statement.AdmitMember && s.now.members[m.About()] == nil && s.mayHaveHeld(id):
-			if !cloned {
-				s.now, cloned = s.now.clone(), true
-			}
-			s.now.members[m.About()] = &Member{Card: m.Request.Card, Round: s.Round() + 1, Expelled: true, Lapsed: true}
+		case m.Kind == statement.AdmitHome && t.mayHaveHeld(id):
+			all[tenure{m.Subject, statement.HomeOf(m.Subject)}], all[tenure{m.Subject, laterHome(id)}] = true, true
+		case m.Kind == statement.HandOver && t.mayHaveHeld(id):
+			all[tenure{m.Transfer.Heir, m.Transfer.Home}] = true
 		}
 	}
-	return homes
+	return all
 }
 
 // dateRemovals notes, for each member who is out after the last settlement, the week of the latest settlement that put

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"strings"
 	"testing"
 
 	"keyroute.example/keyroute/internal/roster"
@@ -57,5 +58,88 @@ func TestTooFewVotesToReadmitPutNoForfeitureOff(t *testing.T) {
 	w.cast(statement.For, "m0 m1", w.Propose(statement.Motion{Kind: statement.Readmit, Subject: key("m11")}))
 	if w.weeks(ForfeitWeeks, nine); !w.Forfeited(key("m11")) {
 		t.Error("two members keep a former member's data for ever")
+	}
+}
+
+func handOver(keeper, heir, laptops string) *statement.Motion {
+	transfer := &statement.Transfer{Heir: key(heir), Home: statement.HomeOf(key(keeper))}
+	for _, name := range strings.Fields(laptops) {
+		transfer.Laptops = append(transfer.Laptops, key(name))
+	}
+	return &statement.Motion{Kind: statement.HandOver, Subject: key(keeper), Transfer: transfer}
+}
+
+// donate has a member claim a laptop for the home that they keep now.
+func (w *world) donate(member, laptop string) {
+	w.Helper()
+	offer := statement.NewOffer(w.cooperative, secret(laptop), key(member), laptop, 300*gb)
+	w.add(statement.NewClaim(w.cooperative, recovery(member), offer, w.HomesOf(key(member))[0]))
+}
+
+func TestALaptopThatWasAdmittedCanBeCopiedFromWhateverLapses(t *testing.T) {
+	const six = "m3 m4 m5 m6 m7 m8"
+	homeOf := func(name string) *statement.Motion {
+		return &statement.Motion{Kind: statement.AdmitHome, Subject: key(name)}
+	}
+	// Each case gives a member a home, and returns the motion that it hangs on, which has the votes of m0, m1 and m2.
+	cases := map[string]func(w *world) (string, *statement.Motion){
+		"its keeper's admission": func(w *world) (string, *statement.Motion) {
+			w.cast(statement.For, trio, w.admission("ann"))
+			w.cast(statement.For, "m3 m4 m5", homeOf("ann"))
+			return "ann", w.admission("ann")
+		},
+		"its keeper's invitation": func(w *world) (string, *statement.Motion) {
+			invite := &statement.Motion{Kind: statement.Invite, Keep: []roster.Hash{roster.Hash(key("code"))}}
+			w.cast(statement.For, trio, invite)
+			w.add(statement.Statement{Motion: statement.NewAdmission(w.cooperative, w.admission("ann").Request, secret("code"))})
+			w.cast(statement.For, "m3 m4 m5", homeOf("ann"))
+			return "ann", invite
+		},
+		"its keeper's readmission": func(w *world) (string, *statement.Motion) {
+			w.expel("m8", "m3 m4 m5 m6 m7 m9")
+			w.weeks(2+removedWeeks, nine)
+			m := w.Propose(statement.Motion{Kind: statement.Readmit, Subject: key("m8")})
+			w.cast(statement.For, trio, m)
+			return "m8", m
+		},
+		"its home's hand-over": func(w *world) (string, *statement.Motion) {
+			m := handOver("m0", "ann", "m0-host")
+			w.admit("ann", trio)
+			w.weeks(2, nine)
+			w.vote(m, trio+" ann")
+			return "ann", m
+		},
+		"a former keeper's second home": func(w *world) (string, *statement.Motion) {
+			w.cast(statement.For, six+" m10", handOver("m8", "m10", "m8-host"))
+			w.weeks(2, nine)
+			w.cast(statement.For, trio, homeOf("m8"))
+			return "m8", homeOf("m8")
+		},
+	}
+	lapses := map[string]func(w *world, m *statement.Motion){
+		"is voided":    func(w *world, _ *statement.Motion) { w.add(w.revoke("m0", "m0-pc")) },
+		"is withdrawn": func(w *world, m *statement.Motion) { w.cast(statement.Withdrawn, trio, m) },
+		"is dropped": func(w *world, m *statement.Motion) {
+			w.vote(&statement.Motion{Kind: statement.Settle, Parent: w.settled.head, Drop: []roster.Hash{m.ID()}}, majority)
+		},
+	}
+	for name, giveHome := range cases {
+		for how, lapse := range lapses {
+			t.Run(name+" "+how, func(t *testing.T) {
+				w := newWorld(t, 12, 9)
+				keeper, m := giveHome(w)
+				w.donate(keeper, "donated")
+				w.want("donated")
+				lapse(w, m)
+				for week := range 4 {
+					w.want("!donated")
+					if _, listed := roster.Laptop(w, key("donated")); !listed {
+						t.Fatalf("after %d weeks it is neither admitted nor among the removed", week)
+					}
+					w.weeks(1, nine)
+				}
+				w.wantSameForSleepers()
+			})
+		}
 	}
 }

@@ -200,7 +200,7 @@ func (v *sieve) siftPolls() {
 
 func (v *sieve) keepEvidence(id roster.Hash) {
 	m, ballots := v.motion(id), v.evidence(id)
-	if len(ballots) == v.threshold && (v.InForce(id) || v.charge(tab{what: "evidence", who: ballots[0].member(), kind: m.Kind}, m.Weight(), maxIdleAdmissions)) {
+	if len(ballots) == v.threshold && (v.InForce(id) || v.charge(tab{what: "evidence", who: ballots[0].member(), kind: m.Kind}, max(1, m.Listed()), maxIdleAdmissions)) {
 		for _, b := range ballots {
 			v.keep(b)
 		}

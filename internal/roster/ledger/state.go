@@ -92,10 +92,10 @@ func fold(o *origin, records []record, anchor roster.Hash) *State {
 			s.anchor = s.settled.before
 		}
 	}
-	lapsedHomes := s.addLapsed()
+	s.addLapsed()
 	s.dateRemovals()
 	s.enrol()
-	s.listHosts(lapsedHomes)
+	s.listHosts()
 	s.gateways = sync.OnceValue(s.listGateways)
 	digest := sha256.New()
 	for _, d := range s.hosts {
