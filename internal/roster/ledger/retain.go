@@ -238,9 +238,13 @@ func (v *sieve) siftInvited() {
 		}
 	}
 	for id, m := range v.allMotions() {
-		if pass := m.Pass; pass != nil {
-			_, closed := v.settled.closed[id]
-			v.keptMotions[id] = closed || v.carried[id] || approved[pass.Key] && v.charge(tab{what: "pass", who: pass.Key}, 1, 2)
+		if _, closed := v.settled.closed[id]; closed && m.Pass != nil {
+			v.keptMotions[id] = true
+		}
+	}
+	for _, id := range v.holders {
+		if pass := v.motion(id).Pass.Key; v.carried[id] || approved[pass] && v.charge(tab{what: "pass", who: pass}, 1, 2) {
+			v.keptMotions[id] = true
 		}
 	}
 }

@@ -59,6 +59,7 @@ type tally struct {
 	spent   map[spender]int
 	carried map[roster.Hash]bool // open motions in force
 	ousted  ousted
+	holders []roster.Hash // see passHolders
 }
 
 // ousted maps each member whom an open expulsion removes to the motions that do it.
@@ -208,18 +209,20 @@ func (t *tally) decideOpen() {
 	}
 	t.now = t.now.clone()
 	t.oust()
-	invited := map[identity.Key]bool{} // true for an open invitation, and false once any is used
+	t.holders = t.passHolders()
+	invited := map[identity.Key]bool{}
 	for _, kind := range applyOrder {
+		if kind == statement.AdmitMember {
+			t.redeem(invited)
+		}
 		for _, id := range t.open {
 			m := t.motion(id)
 			switch {
 			case m.Kind != kind:
 				continue
-			case kind == statement.Expel:
+			case kind == statement.Expel, t.carried[id]:
 			case kind == statement.Leave:
 				t.carried[id] = t.farewell(id) != nil
-			case m.Pass != nil && !t.overruled(id) && t.mayUse(m.Pass.Key, invited):
-				t.carried[id], invited[m.Pass.Key] = true, false
 			default:
 				t.carried[id] = t.passes(id, t.ousted)
 			}
@@ -234,15 +237,6 @@ func (t *tally) decideOpen() {
 			}
 		}
 	}
-}
-
-func (t *tally) mayUse(pass identity.Key, invited map[identity.Key]bool) bool {
-	open, listed := invited[pass]
-	week, settled := t.settled.passes[pass]
-	if settled {
-		return (open || !listed) && week != spent && t.settled.week <= week+2*passWeeks
-	}
-	return open
 }
 
 // farewell is the ballot with which a member's recovery key agrees to their leaving, if there is one.
