@@ -16,7 +16,7 @@ const (
 	MaxKey      = 1024
 	MaxParts    = 10000
 	MinPartSize = 5 << 20
-	MaxPutSize  = format.MaxSegment
+	MaxPutSize  = 5 << 30
 )
 
 // Errors with a meaning in S3. Store returns them wrapped, with the cause in the message.

@@ -30,8 +30,10 @@ const (
 const (
 	ChunksPerBlock = block.MaxSize / block.ChunkSize
 	PlainBlock     = ChunksPerBlock * seal.PlainChunk
-	MaxSegment     = 5 << 30
 )
+
+// MaxObject is the most that a multipart upload can make. A copy of one to another bucket is a single segment.
+const MaxObject = 10000 * (5 << 30)
 
 // Attributes are headers, by lower-case name.
 type Attributes map[string]string
@@ -125,7 +127,10 @@ func Seal(keys *seal.Bucket, id seal.KeyID, version index.Version, c Content) (i
 	} else {
 		c.Summary.Notes = c.location()
 	}
-	var err error
+	err := c.check()
+	if err != nil {
+		return record, err
+	}
 	if record.Entry.Summary, err = keys.Seal(id, place(entry, "summary"), c.Summary.Encode()); err != nil {
 		return record, err
 	}
@@ -150,16 +155,22 @@ func Open(keys *seal.Bucket, record index.Record) (Content, error) {
 	if err = OpenField(keys, place(record.Entry, "detail"), record.Detail, &c.Detail); err != nil {
 		return c, err
 	}
+	return c, c.check()
+}
+
+// check is what both Seal and Open demand, so that no record is written which cannot be read.
+func (c Content) check() error {
 	left := c.Summary.Size
 	for _, s := range c.Detail.Segments {
-		if left -= s.Size; s.Size < 0 || s.Size > MaxSegment {
-			return c, errInconsistent
+		if s.Size < 0 || s.Size > left {
+			return errInconsistent
 		}
+		left -= s.Size
 	}
-	if left != 0 {
-		return c, errInconsistent
+	if left != 0 || c.Summary.Size > MaxObject {
+		return errInconsistent
 	}
-	return c, nil
+	return nil
 }
 
 // OpenSummary opens the part of a record that a listing needs.
