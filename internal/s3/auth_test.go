@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
@@ -92,4 +93,29 @@ func TestTLSAndEveryChecksum(t *testing.T) {
 			equal(t, "checksum of a range", a.Header.Get("X-Amz-Checksum-"+name), "")
 		}
 	}
+}
+
+// boto3 signs a tab as a space, and the Go SDK as it is.
+func TestATabInAHeaderMayBeSignedEitherWay(t *testing.T) {
+	f := setup(t)
+	for _, signed := range []string{"a b", "a \tb"} {
+		r := f.Request("PUT", "/box/a", "content", "X-Amz-Meta-Title", signed)
+		r.Header.Set("X-Amz-Meta-Title", "a \tb")
+		f.Send(r).Is(200)
+	}
+}
+
+// Version 2 of the JavaScript SDK names the header among those that are signed, and puts it in the query.
+func TestALinkMaySignAHeaderThatItCarriesAsAParameter(t *testing.T) {
+	f := setup(t)
+	r, err := http.NewRequest("PUT", f.URL+"/box/a?X-Amz-Expires=60&x-amz-acl=private", nil)
+	must(t, err)
+	r.Header.Set("X-Amz-Acl", "private")
+	link, _, err := v4.NewSigner().PresignHTTP(t.Context(), aws.Credentials{AccessKeyID: fullKey.ID, SecretAccessKey: fullKey.Secret}, r,
+		"UNSIGNED-PAYLOAD", "s3", Region, time.Now(), func(o *v4.SignerOptions) { o.DisableHeaderHoisting = true })
+	must(t, err)
+	equal(t, "the header is signed", strings.Contains(link, "host%3Bx-amz-acl"), true)
+	f.Use("PUT", link, "content").Is(200)
+	f.Use("PUT", strings.Replace(link, "=private", "=public-read", 1), "other").Is(403)
+	f.Holds("/box/a", "content")
 }

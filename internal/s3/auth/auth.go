@@ -130,9 +130,7 @@ func (a *Verifier) Verify(r *Request) (Signer, error) {
 		Key: key, Region: region, Payload: c.payload, stamp: c.stamp, scope: scope,
 		signingKey: a.signingKey(c.credential, key.Secret, scope),
 	}
-	// Most clients sign the path in SigV4's own escaping, and some as they sent it. Both name the same key.
-	if !s.check(sigV4, c.signature, canonicalHash(r, AppendEscaped(nil, r.URL.Path, true), names, c)) &&
-		!s.check(sigV4, c.signature, canonicalHash(r, []byte(r.URL.EscapedPath()), names, c)) {
+	if !slices.ContainsFunc(spellings, func(as spelling) bool { return s.check(sigV4, c.signature, canonicalHash(r, as, names, c)) }) {
 		return Signer{}, refusal.Signature
 	}
 	switch age := a.Now().Sub(signed); {
@@ -217,17 +215,32 @@ func checkCovered(header http.Header, signed []string) error {
 	return nil
 }
 
+// spelling is one of the ways in which clients write the same request when they sign it.
+type spelling struct {
+	pathAsSent bool // and not in SigV4's own escaping
+	tabsAsSent bool // and not as spaces
+}
+
+var spellings = []spelling{{}, {pathAsSent: true}, {tabsAsSent: true}, {pathAsSent: true, tabsAsSent: true}}
+
 // canonicalHash is the SHA-256, in hex, of SigV4's canonical request.
-func canonicalHash(r *Request, path []byte, headers []string, c claim) string {
+func canonicalHash(r *Request, as spelling, headers []string, c claim) string {
+	path := AppendEscaped(nil, r.URL.Path, true)
+	if as.pathAsSent {
+		path = []byte(r.URL.EscapedPath())
+	}
 	b := make([]byte, 0, 1024)
 	b = append(append(b, r.Method...), '\n')
 	b = append(append(b, path...), '\n')
 	b = append(appendCanonicalQuery(b, r.Query), '\n')
 	for _, name := range headers {
 		b = append(append(b, name...), ':')
-		for i, value := range headerValues(r.Request, name) {
+		for i, value := range headerValues(r, name) {
 			if i > 0 {
 				b = append(b, ',')
+			}
+			if !as.tabsAsSent {
+				value = strings.ReplaceAll(value, "\t", " ")
 			}
 			b = appendSqueezed(b, value)
 		}
@@ -253,8 +266,9 @@ func appendCanonicalQuery(b []byte, query map[string]string) []byte {
 	return b
 }
 
-// headerValues also finds the headers that net/http moves out of the map.
-func headerValues(r *http.Request, name string) []string {
+// headerValues also finds the headers that net/http moves out of the map, and those that a link signs as headers but
+// carries as parameters.
+func headerValues(r *Request, name string) []string {
 	switch values := r.Header.Values(name); {
 	case values != nil:
 		return values
@@ -264,6 +278,9 @@ func headerValues(r *http.Request, name string) []string {
 		return r.TransferEncoding
 	case name == "content-length":
 		return []string{strconv.FormatInt(r.ContentLength, 10)}
+	}
+	if value, carried := r.Query[name]; carried {
+		return []string{value}
 	}
 	return nil
 }

@@ -58,8 +58,10 @@ func (a *Verifier) verifyV2Link(r *Request) (Signer, error) {
 	}
 	seconds, err := strconv.ParseInt(expires, 10, 64)
 	switch left := time.Unix(seconds, 0).Sub(a.Now()); {
-	case err != nil || left > maxPresigned+maxSkew:
-		return Signer{}, refusal.Presigned.Because("a presigned URL lasts from a second to 7 days")
+	case err != nil:
+		return Signer{}, refusal.Presigned.Because("Expires must be a time in seconds")
+	case left > maxPresigned+maxSkew: // such a link does not say when it was made
+		return Signer{}, refusal.Presigned.Because("a presigned URL lasts at most 7 days. This one will work in the 7 days before it expires, unless its key is removed")
 	case left < 0:
 		return Signer{}, refusal.Expired
 	}
