@@ -31,6 +31,15 @@ func catalogEntry(name string, floor uint64) string {
 	return fmt.Sprintf("%s%s/%016x", format.KindBucket, name, floor)
 }
 
+// UncheckedBucket is why Buckets failed. Its text may be logged, and so leaves the name out.
+type UncheckedBucket struct {
+	Name  string
+	cause error
+}
+
+func (e *UncheckedBucket) Error() string { return "one of the buckets: " + e.cause.Error() }
+func (e *UncheckedBucket) Unwrap() error { return e.cause }
+
 // Buckets lists the member's own buckets and those accepted from others.
 func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 	entries, err := g.catalog.under(ctx, format.KindBucket)
@@ -48,7 +57,7 @@ func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 		group.Go(func() error {
 			p, _, err := g.ownBucket(name).fetchPolicy(checking)
 			if err != nil { // the entry may be of a bucket that was deleted, or never made
-				return fmt.Errorf("bucket %s: %w", name, err)
+				return &UncheckedBucket{Name: name, cause: err}
 			}
 			if !p.exists || entry.Name != catalogEntry(name, p.floor) {
 				buckets[i].Name = ""

@@ -2,6 +2,7 @@ package s3
 
 import (
 	"context"
+	"encoding/xml"
 	"errors"
 	"math"
 	"net/http"
@@ -29,6 +30,9 @@ func (r *request) listBuckets(ctx context.Context) error {
 		return err
 	}
 	buckets, err := r.store.Buckets(ctx)
+	if unchecked, ok := errors.AsType[*object.UncheckedBucket](err); ok && r.permit(unchecked.Name, false) == nil {
+		r.bucket = unchecked.Name // for the answer alone
+	}
 	if err != nil {
 		return err
 	}
@@ -57,7 +61,7 @@ func (r *request) createBucket(ctx context.Context) error {
 	if _, err := netip.ParseAddr(r.bucket); err == nil || !bucketName.MatchString(r.bucket) || reservedName.MatchString(r.bucket) {
 		return refusal.BucketName
 	}
-	if _, err := r.readDocument(true); err != nil { // it names a region, and any will do
+	if err := r.checkConfiguration(); err != nil {
 		return err
 	}
 	err := r.store.CreateBucket(ctx, r.bucket)
@@ -68,6 +72,30 @@ func (r *request) createBucket(ctx context.Context) error {
 		r.w.Header().Set("Location", "/"+r.bucket)
 	}
 	return r.bare(http.StatusOK, err)
+}
+
+// checkConfiguration reads the body of a CreateBucket. It may name a region, and any will do.
+func (r *request) checkConfiguration() error {
+	body, err := r.readDocument(true)
+	if err != nil || len(body) == 0 {
+		return err
+	}
+	var configuration struct {
+		XMLName            xml.Name `xml:"CreateBucketConfiguration"`
+		LocationConstraint string
+		Others             []struct {
+			Content string `xml:",innerxml"`
+		} `xml:",any"`
+	}
+	if xml.Unmarshal(body, &configuration) != nil {
+		return refusal.MalformedXML.Because("the body is not a CreateBucketConfiguration. " + pathStyleHint)
+	}
+	for _, other := range configuration.Others {
+		if strings.TrimSpace(other.Content) != "" {
+			return refusal.NotImplemented.Because("a bucket's configuration can name only its region")
+		}
+	}
+	return nil
 }
 
 func (r *request) headBucket(ctx context.Context) error {

@@ -14,34 +14,37 @@ import (
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
+// place names an object.
+type place struct{ bucket, key string }
+
 // copySource finds the version to copy, which the signing key must be allowed to read.
-func (r *request) copySource(ctx context.Context) (source object.Object, sameName bool, _ error) {
+func (r *request) copySource(ctx context.Context) (source object.Object, from place, _ error) {
 	escaped, version, _ := strings.Cut(r.Header.Get("X-Amz-Copy-Source"), "?versionId=")
 	if err := checkVersion(version); err != nil {
-		return source, false, err
+		return source, from, err
 	}
 	path, err := url.QueryUnescape(escaped) // as on S3, a plus is a space
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	if err != nil || bucket == "" || key == "" || len(key) > object.MaxKey {
-		return source, false, refusal.InvalidArgument.Because("x-amz-copy-source must be BUCKET/KEY, percent-encoded")
+		return source, from, refusal.InvalidArgument.Because("x-amz-copy-source must be BUCKET/KEY, percent-encoded")
 	}
-	if r.ContentLength > 0 {
-		return source, false, refusal.InvalidRequest.Because("a copy has no body")
+	if err := r.expectNoBody(); err != nil {
+		return source, from, err
 	}
 	if err := r.permit(bucket, false); err != nil {
-		return source, false, err
+		return source, from, err
 	}
 	if source, err = r.store.Stat(ctx, bucket, key); err != nil {
-		return source, false, err
+		return source, from, err
 	}
 	if evaluate(r.Header, "X-Amz-Copy-Source-", source.Summary) != http.StatusOK {
-		return source, false, refusal.Precondition
+		return source, from, refusal.Precondition
 	}
 	writeRange := source.WriteRange
 	source.WriteRange = func(ctx context.Context, w io.Writer, offset, length int64) error {
 		return writeRange(ctx, progressWriter{w, r}, offset, length)
 	}
-	return source, bucket == r.bucket && key == r.key, nil
+	return source, place{bucket, key}, nil
 }
 
 // progressWriter keeps a request from becoming overdue while its bytes move.
@@ -60,16 +63,21 @@ func (r *request) copyObject(ctx context.Context) error {
 	if r.Header.Get("X-Amz-Copy-Source-Range") != "" {
 		return refusal.InvalidArgument.Because("only a part can be copied from a range")
 	}
-	source, sameName, err := r.copySource(ctx)
+	source, from, err := r.copySource(ctx)
 	if err != nil {
 		return err
 	}
-	attributes, err := r.copyAttributes(source, sameName)
+	attributes, err := r.copyAttributes(source, from == place{r.bucket, r.key})
 	if err != nil {
 		return err
+	}
+	wanted := checksum.Named(r.Header.Get(algorithmAttribute))
+	// A checksum of parts is not one of the bytes, and says nothing in another bucket, where the copy has no parts.
+	if kept, sum := checksum.Stored(attributes); checksum.TypeOf(sum) == checksum.Composite && (wanted != nil || from.bucket != r.bucket) {
+		delete(attributes, kept.Header)
 	}
 	return r.answerPatiently(ctx, func() (*document, error) {
-		if err := resum(ctx, source, attributes, checksum.Named(r.Header.Get(algorithmAttribute))); err != nil {
+		if err := resum(ctx, source, attributes, wanted); err != nil {
 			return nil, err
 		}
 		stored, err := r.store.Copy(ctx, source, r.bucket, r.key, attributes)

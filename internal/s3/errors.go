@@ -17,7 +17,11 @@ func (e reportedError) Unwrap() error { return e.error }
 func (r *request) errorDocument(e *refusal.Error) *document {
 	d := newBareDocument("Error")
 	d.text("Code", e.Code)
-	d.text("Message", e.Message)
+	if r.op == "ListBuckets" && r.bucket != "" { // most clients show only the message
+		d.text("Message", e.Message+" (bucket "+r.bucket+")")
+	} else {
+		d.text("Message", e.Message)
+	}
 	// A name with control characters would make the XML, and so the code, unreadable.
 	for _, subject := range [][2]string{{"BucketName", r.bucket}, {"Key", r.key}} {
 		if name := subject[1]; name != "" && utf8.ValidString(name) && !strings.ContainsFunc(name, unicode.IsControl) {

@@ -32,6 +32,9 @@ func (r *request) createUpload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := r.expectNoBody(); err != nil {
+		return err
+	}
 	if name := r.Header.Get(algorithmAttribute); name != "" {
 		a := checksum.Named(name)
 		if a == nil {

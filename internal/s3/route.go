@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/s3/checksum"
@@ -35,6 +36,12 @@ type operation struct {
 
 func (op *operation) writes() bool {
 	return op.method != http.MethodGet && op.method != http.MethodHead
+}
+
+// makesKey reports whether the operation can bring a key into a listing. Others take any bytes, so that whatever is
+// stored can be read and deleted.
+func (op *operation) makesKey() bool {
+	return op.name == "PutObject" || op.name == "CopyObject" || op.name == "CreateMultipartUpload"
 }
 
 var (
@@ -109,6 +116,9 @@ func (op *operation) matches(r *request, at level, copies bool) bool {
 	return true
 }
 
+// pathStyleHint is for a client that has put the bucket in the host's name, so that its key is taken for a bucket.
+const pathStyleHint = "An object's URL is ENDPOINT/BUCKET/KEY: set the client to path style"
+
 func route(r *request) (*operation, error) {
 	at := onService
 	if r.key != "" {
@@ -116,11 +126,17 @@ func route(r *request) (*operation, error) {
 	} else if r.bucket != "" {
 		at = onBucket
 	}
+	if at != onObject && slices.ContainsFunc(operations, func(op operation) bool { return op.level == onObject && op.name == r.query["x-id"] }) {
+		return nil, refusal.InvalidRequest.Because("the URL names no object. " + pathStyleHint)
+	}
 	_, copies := r.Header["X-Amz-Copy-Source"]
 	for i := range operations {
 		if op := &operations[i]; op.matches(r, at, copies) {
 			if err := checkVersion(r.query["versionId"]); err != nil {
 				return nil, err
+			}
+			if op.makesKey() && !utf8.ValidString(r.key) {
+				return nil, refusal.InvalidURI.Because("a key must be UTF-8")
 			}
 			return op, checkHeaders(r.Header, op)
 		}

@@ -136,6 +136,18 @@ func (r *request) readDocument(withChecksum bool) ([]byte, error) {
 	return data, p.checkMD5Of(data)
 }
 
+// expectNoBody refuses a write whose body would not be stored.
+func (r *request) expectNoBody() error {
+	if r.ContentLength == 0 {
+		return nil
+	}
+	data, err := r.readDocument(false)
+	if len(data) > 0 {
+		return refusal.InvalidRequest.Because("this operation takes no body")
+	}
+	return err
+}
+
 func (r *request) decodeDocument(into any, withChecksum bool) error {
 	data, err := r.readDocument(withChecksum)
 	if err != nil {

@@ -98,7 +98,7 @@ func (a *Algorithm) Join(kind string, parts []object.Part) (string, bool) {
 	var crc uint64
 	for _, part := range parts {
 		sum, err := base64.StdEncoding.DecodeString(part.Attributes[a.Header])
-		if err != nil || len(sum) != h.Size() || kind == FullObject && a.Polynomial == 0 {
+		if err != nil || len(sum) != h.Size() || kind != Composite && a.Polynomial == 0 {
 			return "", false
 		}
 		if kind == Composite {

@@ -46,7 +46,7 @@ func buckets(t *testing.T, f *Client) {
 func keysAreOpaque(t *testing.T, f *Client) {
 	keys := []string{
 		"a", "a/", "a//b", "a/../b", "a/./b", "/a", ".", "..", "a b", "a+b", "a%2Fb", "a?b#c", "a;b=c&d", `<a href="b">`,
-		"tab\tline\nreturn\r", "\x00\x01", "\xff\xfe", "é", "e\u0301", "😀", `a\b`, " ", strings.Repeat("k", 1024),
+		"tab\tline\nreturn\r", "\x00\x01", "é", "e\u0301", "😀", `a\b`, " ", strings.Repeat("k", 1024),
 	}
 	client, bucket := f.SDK(), aws.String("box")
 	for _, key := range keys {
