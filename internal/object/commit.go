@@ -47,8 +47,10 @@ func (b *bucket) reserveOnce(ctx context.Context, name string) (*slot, error) {
 		return nil, explain(err)
 	}
 	b.noteGeneration(s.Generation)
-	s.policy, err = b.writable(ctx, s.Policy)
-	return s, err
+	if s.policy, err = b.writable(ctx, s.Policy); err != nil {
+		return nil, err
+	}
+	return s, stillAwaited(ctx)
 }
 
 // age is how long ago the version was asked for, by whichever clock says more.

@@ -157,7 +157,7 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucket, key, id string, pa
 	if err := b.store(ctx, uploadName(id, key), format.Content{Deleted: true, Detail: format.Detail{Completed: &done}}); err != nil {
 		return Summary{}, unsettled(err)
 	}
-	go b.dropParts(context.WithoutCancel(ctx), id)
+	go b.dropParts(detached(ctx), id)
 	return public(done.Result, key), nil
 }
 
@@ -203,7 +203,7 @@ func (g *Gateway) AbortUpload(ctx context.Context, bucket, key, id string) error
 	if err := b.erase(ctx, uploadName(id, key)); err != nil {
 		return err
 	}
-	go b.dropParts(context.WithoutCancel(ctx), id)
+	go b.dropParts(detached(ctx), id)
 	return nil
 }
 

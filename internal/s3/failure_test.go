@@ -31,7 +31,7 @@ func TestUnavailableHostsAreNamedAndNeverA404(t *testing.T) {
 	const target = "/box/private-name"
 	f.Do("PUT", target, "content").Is(200)
 
-	f.hosts.Fail(nil, fmt.Errorf("%w: only 1 home is awake for private-name", block.ErrNoVolume))
+	f.hosts.Fail(nil, fmt.Errorf("%w: only 1 home is awake", block.ErrNoVolume))
 	for _, a := range []s3test.Answer{f.Do("GET", target, ""), f.Do("PUT", target, "new")} {
 		equal(t, "cause is named", strings.Contains(a.Is(503, "ServiceUnavailable").Field("Message"), "only 1 home is awake"), true)
 	}

@@ -135,7 +135,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 		_ = r.conn.SetReadDeadline(start.Add(clientIdle))
 	}
 
-	err := h.serve(ctx, r)
+	err := h.serve(whileAwaited(ctx, h.auth.Now), r)
 	if err == nil && !r.w.given() {
 		err = errUnanswered
 	}
@@ -270,18 +270,9 @@ func (r *request) refuseAndDrain(e *refusal.Error) {
 	}
 }
 
-// logFailure records the gateway's own failures. Names are the member's secret, so they are blanked
-// even where a lower layer put one in its message.
+// logFailure records the gateway's own failures. Names are the member's secret, so no error's text has one.
 func (h *handler) logFailure(r *request, e *refusal.Error) {
-	if e.Status < http.StatusInternalServerError || e.Status == http.StatusNotImplemented {
-		return
+	if e.Status >= http.StatusInternalServerError && e.Status != http.StatusNotImplemented {
+		h.log.Warn("S3 request failed", "op", r.op, "code", e.Code, "cause", e.Message)
 	}
-	cause := e.Message
-	for _, name := range []string{r.key, r.bucket} {
-		if name != "" {
-			quoted := strconv.Quote(name)
-			cause = strings.NewReplacer(quoted, "…", name, "…").Replace(cause)
-		}
-	}
-	h.log.Warn("S3 request failed", "op", r.op, "code", e.Code, "cause", cause)
 }

@@ -45,7 +45,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tls
 		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
-	listener = netutil.LimitListener(smallBuffers{listener}, maxConnections)
+	listener = netutil.LimitListener(watchLines(ctx, smallBuffers{listener}), maxConnections)
 	if tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
 	}

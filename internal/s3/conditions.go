@@ -1,0 +1,55 @@
+package s3
+
+import (
+	"net/http"
+	"net/mail"
+	"strings"
+	"time"
+
+	"keyroute.example/keyroute/internal/object"
+)
+
+// evaluate applies the conditional headers with a prefix, in the order of RFC 9110, and returns the status
+// that they call for.
+func evaluate(header http.Header, prefix string, o object.Summary) int {
+	changedSince := func(name string) (changed, asked bool) {
+		value := header.Get(prefix + name)
+		if value == "" {
+			return false, false
+		}
+		since, err := parseDate(value)
+		return o.Modified.Unix() > since.Unix(), err == nil
+	}
+	if tags := header.Get(prefix + "If-Match"); tags != "" {
+		if !matchesETag(tags, o.ETag) {
+			return http.StatusPreconditionFailed
+		}
+	} else if changed, asked := changedSince("If-Unmodified-Since"); asked && changed {
+		return http.StatusPreconditionFailed
+	}
+	if tags := header.Get(prefix + "If-None-Match"); tags != "" {
+		if matchesETag(strings.ReplaceAll(tags, `W/"`, `"`), o.ETag) {
+			return http.StatusNotModified
+		}
+	} else if changed, asked := changedSince("If-Modified-Since"); asked && !changed {
+		return http.StatusNotModified
+	}
+	return http.StatusOK
+}
+
+func matchesETag(list, etag string) bool {
+	for tag := range strings.SplitSeq(list, ",") {
+		if tag = strings.TrimSpace(tag); tag == "*" || strings.Trim(tag, `"`) == etag {
+			return true
+		}
+	}
+	return false
+}
+
+// parseDate also reads the forms of RFC 5322, as Java's formatter writes a day with one digit.
+func parseDate(value string) (time.Time, error) {
+	if t, err := http.ParseTime(value); err == nil {
+		return t, nil
+	}
+	return mail.ParseDate(value)
+}
