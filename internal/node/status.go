@@ -37,6 +37,7 @@ func (h hostStatus) Work() status.Work {
 		RepairBlocks: p.FetchBlocks, RepairBytes: p.FetchBytes, RepairRate: int64(p.ReceiveRate),
 		MovingBytes: p.HandOnBytes, Damaged: int64(p.Damaged), Gone: status.Tags(p.Gone), Liars: status.Tags(p.Liars), Resigned: status.Tags(p.Resigned),
 		DiskFault: status.FaultText(h.DiskFault()), Tireless: h.Index.Tireless(), RanADay: h.Index.RanADay(),
+		Stranded: int64(h.Index.Stranded()),
 	}
 }
 

@@ -132,6 +132,7 @@ type Repair struct {
 	Moving      int64 `json:"bytes_moving"` // to new holders, after homes joined or retired
 	Damaged     int64 `json:"damaged_blocks"`
 	ThirdCopies int64 `json:"third_copies_owed"`
+	Stranded    int64 `json:"partitions_on_removed_laptops"` // the most that one host knows of
 }
 
 // Home is a host home.

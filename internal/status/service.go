@@ -47,6 +47,7 @@ type Work struct {
 	Damaged      int64    `cbor:"7,keyasint,omitempty"`  // blocks
 	Gone         []uint32 `cbor:"8,keyasint,omitempty"`  // tags of the hosts that it judges lost
 	Liars        []uint32 `cbor:"9,keyasint,omitempty"`  // and of those that failed its challenges
+	Stranded     int64    `cbor:"50,keyasint,omitempty"` // partitions of the index that rest on removed laptops
 	Spare        int64    `cbor:"30,keyasint,omitempty"` // bytes of spare copies, beside Used
 	Tireless     bool     `cbor:"40,keyasint,omitempty"` // it stays awake at night
 	RanADay      bool     `cbor:"41,keyasint,omitempty"` // so it would know

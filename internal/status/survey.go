@@ -215,6 +215,7 @@ func sumRepair(heard map[identity.Key]reply) (r Repair) {
 		w := host.Work
 		r.Blocks, r.Bytes, r.Rate = r.Blocks+w.RepairBlocks, r.Bytes+w.RepairBytes, r.Rate+w.RepairRate
 		r.ThirdCopies, r.Moving, r.Damaged = r.ThirdCopies+w.ThirdCopies, r.Moving+w.MovingBytes, r.Damaged+w.Damaged
+		r.Stranded = max(r.Stranded, w.Stranded)
 		if w.RepairRate > 0 {
 			r.Seconds = max(r.Seconds, (w.RepairBytes+w.RepairRate-1)/w.RepairRate)
 		} else if w.RepairBytes > 0 {
@@ -232,6 +233,8 @@ func sumRepair(heard map[identity.Key]reply) (r Repair) {
 		if stalled > 0 {
 			r.Text += fmt.Sprintf(" That leaves out %s with too little progress lately.", plural(stalled, "laptop"))
 		}
+	case r.Stranded > 0:
+		r.Answer = Answer{Notice, fmt.Sprintf("The index has yet to move %s off removed laptops. Leave those running.", plural(r.Stranded, "partition"))}
 	case r.ThirdCopies > 0:
 		r.Answer = Answer{Good, fmt.Sprintf("Nothing to repair. Awaiting a third copy: %s.", plural(r.ThirdCopies, "new block"))}
 	default:

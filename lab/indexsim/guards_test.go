@@ -204,6 +204,21 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestLyingSeatsCannotStallAChange",
 	},
 	{
+		"a write needs two admitted seats", "quorum/round.go",
+		" && !r.restsOnRemoved(result.Answers)", "",
+		"TestAWriteNeedsTwoAdmittedSeats",
+	},
+	{
+		"a steward drops what the partition forgot", "moves/propose.go",
+		"from, copies.Mirror, pace.Index)", "from, copies.Merge, pace.Index)",
+		"TestAStewardRevivesNoForgottenWrite",
+	},
+	{
+		"only a stranded epoch has stewards", "ranking/ranking.go",
+		"r.Stranded(c) && ", "",
+		"TestOnlyAStrandedEpochTakesOrdersFromAHostWithoutASeat",
+	},
+	{
 		"a generation is not hurried", "moves/vet.go",
 		"if s.hurried(st.Config, next) {", "if false {",
 		"TestLyingProposerCannotHurryGenerations",

@@ -62,7 +62,8 @@ func (s *Copier) asSource(source wire.Source, read func(*store.Tx)) error {
 		return local.ErrNotSeat
 	}
 	return s.Store.View(source.Partition, func(tx *store.Tx) error {
-		if tx.State().Config.Epoch != source.Epoch || !tx.State().Source(s.Self, tx.Sum()) {
+		holds := tx.State().Source(s.Self, tx.Sum()) || source.Boot != 0 && s.Leads(tx.State(), tx.Sum())
+		if tx.State().Config.Epoch != source.Epoch || !holds {
 			return local.ErrNotSeat
 		}
 		read(tx)

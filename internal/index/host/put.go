@@ -117,6 +117,9 @@ func (r *request) writeBack(ctx context.Context, config seat.Config, w write) er
 
 // store merges a record that was checked in the given epoch, if wanted agrees.
 func (r *request) store(checked seat.Config, w write, wanted func(*store.Tx) (bool, error)) error {
+	if r.Ranking.Stranded(checked) { // the gateway may not have heard of the removals
+		return errUnready
+	}
 	defer r.copier.Writing(r.partition)()
 	merged := false
 	err := r.update(func(tx *store.Tx) error {

@@ -123,6 +123,9 @@ func (s *Server) keepScrubbing(ctx context.Context) {
 // nowhere to go.
 func (s *Server) Handover(ctx context.Context) error { return s.mover.Handover(ctx) }
 
+// Stranded counts the partitions that this host knows to rest on removed laptops.
+func (s *Server) Stranded() int { return s.mover.Stranded() }
+
 // Woke tells the host that its laptop has just come out of a sleep.
 func (s *Server) Woke() { s.mover.Woke() }
 

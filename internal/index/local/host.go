@@ -15,6 +15,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/ranking"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/presence"
@@ -140,6 +141,13 @@ func (h *Host) Removed() bool {
 	}
 	_, known := roster.Laptop(view, h.Self.Key)
 	return known
+}
+
+// Leads reports whether this host may propose, and so pass its copy to the next seats. A steward's copy is of no epoch,
+// so only a host that has the steward's order may read it.
+func (h *Host) Leads(state seat.State, sum record.Sum) bool {
+	steward := !state.Config.Has(h.Self.Key) && !state.Config.Parked() && !state.Blank
+	return (state.Source(h.Self, sum) || steward) && h.Ranking.MayPropose(state.Config, h.Self.Key)
 }
 
 // BeliefOf is what this host believes of a host, which may be itself.

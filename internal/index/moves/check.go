@@ -66,10 +66,10 @@ func (s *Mover) handleChecks() {
 	wire.Suspect.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, suspect identity.Key) (struct{}, error) {
 		if _, ok := roster.Laptop(s.Roster.Current(), suspect); ok && suspect != s.Self.Key {
 			s.Peers.Doubt(suspect)
+			s.visitSoon(suspect)
 		}
 		return struct{}{}, nil
 	})
-
 }
 
 func (s *Mover) claims(partitions []uint16) wire.Claims {

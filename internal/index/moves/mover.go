@@ -19,6 +19,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -39,6 +40,7 @@ type Mover struct {
 	verifier *chains.Verifier
 
 	concerns   concerns
+	visits     visits
 	lookAtAll  atomic.Bool
 	refreshing atomic.Int32  // see refresh
 	enrolled   atomic.Bool   // the roster's hosts have changed since the last sweep
@@ -79,11 +81,14 @@ func (s *Mover) Serve() {
 	s.WatchScene(s.poke, s.enrol)
 	s.handleSteps()
 	s.handleChecks()
+	s.handleStranded()
 }
 
 // Run keeps the seats filled until ctx ends.
 func (s *Mover) Run(ctx context.Context) {
 	s.refresh()
+	s.Roster.Watch(func(roster.View) { s.followRemovals(false) })
+	s.followRemovals(false)
 	s.Tasks.Go(s.keepChecking)
 	s.Tasks.Go(s.keepDelivering)
 	s.keepSeats(ctx)
@@ -129,6 +134,7 @@ func (s *Mover) Outrun(own seat.Config) error {
 // Woke has a host that has slept find out what became of its seats.
 func (s *Mover) Woke() {
 	s.Host.Woke()
+	s.followRemovals(true)
 	s.refresh()
 	s.Reconsider()
 }

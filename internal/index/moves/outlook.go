@@ -21,7 +21,7 @@ type outlook struct {
 	able       bool // this host may propose
 	wanted     bool // a change is called for
 	possible   bool // enough seats seem awake for one
-	turn       int  // how many seats should try before this one
+	turn       int  // how many hosts should try before this one
 }
 
 // assess sends nothing.
@@ -29,9 +29,10 @@ func (s *Mover) assess(p uint16) outlook {
 	o := outlook{Status: s.Store.Status(p), generation: s.Generation, present: seat.Reports{}}
 	s.mu.Lock()
 	o.awake = time.Since(s.duty(p).began)
+	steward := s.stewards(p)
 	s.mu.Unlock()
 	config := o.Config
-	o.planner = seat.Planner{Scene: s.Scene(), Old: config}
+	o.planner = seat.Planner{Scene: s.Scene(), Old: config, Stranded: s.Ranking.Stranded(config)}
 	s.findCandidates(&o)
 	for _, held := range config.Seats {
 		if report, ok := o.present[held.Key]; ok && report.Boot == 0 {
@@ -40,10 +41,10 @@ func (s *Mover) assess(p uint16) outlook {
 		}
 	}
 	o.planned = o.planner.Plan(o.present)
-	o.able = config.Has(s.Self.Key) && o.Source(s.Self, o.Sum) && !s.Removed() && !s.Ailing()
+	o.able = (config.Has(s.Self.Key) || steward) && s.Leads(o.State, o.Sum) && !s.Removed() && !s.Ailing()
 	o.wanted = o.calledFor(o.planned, o.present)
 	o.possible = config.Quorum(o.present.Voters(config)) != nil
-	o.turn = len(ahead(config, o.present, s.Self.Key))
+	o.turn = len(s.ahead(o, o.present))
 	return o
 }
 
@@ -110,9 +111,10 @@ func (o outlook) parks(planned []seat.Seat, reports seat.Reports) bool {
 	return o.planner.Parks(planned, reports, o.Frozen())
 }
 
-// ahead lists the seats that have a better claim than self to propose: those that stay before those that
-// leave, then the live before the restarted, then by their order.
-func ahead(config seat.Config, reports seat.Reports, self identity.Key) []identity.Key {
+// ahead lists the hosts that have a better claim than this one to propose: seats that stay before those that
+// leave, then the live before the restarted, then by their order. Stewards come last, by rank.
+func (s *Mover) ahead(o outlook, reports seat.Reports) []identity.Key {
+	config := o.Config
 	voters := reports.Voters(config)
 	handicap := func(v seat.Voter) int {
 		switch {
@@ -126,10 +128,19 @@ func ahead(config seat.Config, reports seat.Reports, self identity.Key) []identi
 	slices.SortStableFunc(voters, func(a, b seat.Voter) int { return handicap(a) - handicap(b) })
 	var keys []identity.Key
 	for _, v := range voters {
-		if v.Seat.Key == self {
-			break
+		if v.Seat.Key == s.Self.Key {
+			return keys
 		}
-		keys = append(keys, v.Seat.Key)
+		if !o.planner.Removed || s.Ranking.Admitted(v.Seat.Key) {
+			keys = append(keys, v.Seat.Key)
+		}
+	}
+	if o.planner.Stranded {
+		stewards := o.spares(len(o.planner.Candidates))
+		if i := slices.Index(stewards, s.Self.Key); i >= 0 {
+			stewards = stewards[:i]
+		}
+		keys = append(keys, stewards...)
 	}
 	return keys
 }

@@ -57,7 +57,7 @@ type urgency int
 const (
 	awaited urgency = iota
 	stocked
-	exposed // empty, with several seats asleep: no bucket could be made in it if it stopped
+	exposed // empty, with several seats asleep or removed: no bucket could be made in it if it stopped
 	empty
 	urgencies
 )
@@ -90,6 +90,8 @@ type duty struct {
 	checked   time.Time // when another seat last compared notes
 	refreshed time.Time // when the ranking was last asked for a later epoch
 	announce  bool      // the next check is due whoever leads
+	steward   bool      // a removed laptop has said that the epoch is stranded
+	stocked   bool      // and that it has records
 }
 
 // duty needs s.mu.
@@ -100,7 +102,7 @@ func (s *Mover) duty(p uint16) *duty {
 		s.duties[p] = d
 	}
 	if epoch := s.Store.Status(p).Config.Epoch; epoch != d.epoch {
-		d.frozen, d.stall = time.Time{}, stall{}
+		d.frozen, d.stall, d.steward, d.stocked = time.Time{}, stall{}, false, false
 		d.epoch, d.began, d.wanted, d.retry, d.backoff = epoch, time.Now(), time.Time{}, time.Time{}, 0
 	}
 	return d
@@ -237,7 +239,7 @@ func (s *Mover) due(now time.Time, touched []uint16, limit time.Time) (due [urge
 			}
 			continue
 		}
-		if s.Store.Status(p).Config.Has(s.Self.Key) {
+		if s.holds(p) || s.stewards(p) {
 			u := s.urgency(p, now)
 			due[u] = append(due[u], p)
 		} else {
@@ -253,9 +255,9 @@ func (s *Mover) urgency(p uint16, now time.Time) urgency {
 	switch d, st := s.duties[p], s.Store.Status(p); {
 	case d != nil && now.Sub(d.awaited) < urgentFor:
 		return awaited
-	case st.Sum.Count > 0 || s.Scene().Laptops >= fewSeatsFrom:
+	case st.Sum.Count > 0 || d != nil && d.stocked || s.Scene().Laptops >= fewSeatsFrom:
 		return stocked
-	case !st.Config.Parked() && len(st.Config.Seats)-len(slices.DeleteFunc(st.Config.Keys(), s.Jury.Asleep)) > 1:
+	case d != nil && d.steward, !st.Config.Parked() && len(st.Config.Seats)-len(slices.DeleteFunc(st.Config.Keys(), s.Jury.Asleep)) > 1:
 		return exposed
 	}
 	return empty
@@ -310,7 +312,7 @@ func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 		} else if u == empty && o.stopped() { // the seats ahead may have lost their disks, and then never propose
 			wait = time.Duration(o.turn) * startGrace
 		}
-		restarted := o.Config.Epoch > 0 && !slices.Contains(o.Config.Seats, s.Self) && !s.Leaving()
+		restarted := o.Config.Epoch > 0 && o.Config.Has(s.Self.Key) && !slices.Contains(o.Config.Seats, s.Self) && !s.Leaving()
 		if u >= exposed && (restarted || slices.ContainsFunc(o.Config.Keys(), s.mayBeStarting)) && !slices.ContainsFunc(o.Config.Keys(), s.goesSoon) {
 			wait = max(wait, s.Started.Add(startGrace).Sub(d.wanted))
 		}

@@ -65,7 +65,7 @@ func source(order wire.Order) wire.Source {
 	return wire.Source{Partition: order.News.Partition, Epoch: order.News.Epoch, Boot: order.Boot}
 }
 
-// handleStep takes the step if the order comes from a seat of the latest epoch known here, and reports.
+// handleStep takes the step if the order comes from a seat or steward of the latest epoch known here, and reports.
 func (s *Mover) handleStep(method wire.Step, take func(context.Context, identity.Key, wire.Order, *wire.Answer) error) {
 	method.Handle(s.Endpoint, func(ctx context.Context, from identity.Key, order wire.Order) (wire.Answer, error) {
 		var answer wire.Answer
@@ -74,7 +74,7 @@ func (s *Mover) handleStep(method wire.Step, take func(context.Context, identity
 			return answer, err
 		}
 		if config := s.Store.Status(p).Config; config.Epoch == order.News.Epoch {
-			if !config.Has(from) || !order.News.Chain.Head(config).Same(config) {
+			if !s.Ranking.MayPropose(config, from) || !order.News.Chain.Head(config).Same(config) {
 				return answer, local.ErrNotSeat
 			}
 			s.copier.InUse(p)

@@ -76,6 +76,7 @@ type epoch struct {
 
 	reported, searched time.Time
 	searchFrom         int
+	summoned           map[identity.Key]time.Time // by removed seat
 }
 
 // NewDirectory starts from the founding epochs. hints and metrics may be nil.
@@ -179,10 +180,7 @@ func (d *Directory) suspect(e *epoch, key identity.Key) {
 	}
 	d.mu.Unlock()
 	if report {
-		others := slices.DeleteFunc(e.Keys(), d.doubted)
-		for _, other := range others[:min(len(others), 2)] {
-			wire.Suspect.Notify(d.endpoint, other, key)
-		}
+		d.report(e.Keys(), key)
 	}
 }
 

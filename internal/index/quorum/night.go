@@ -52,6 +52,8 @@ func (r *run[Q, A]) refusal() error {
 	switch asleep := r.sleepers(); {
 	case r.current.Parked():
 		cause = "it was parked for the night, and starts again when about three laptops in five are awake"
+	case r.ranking.Stranded(r.current.Config) && answers+unready > 0, answers >= r.need() && r.restsOnRemoved(r.answers().Answers):
+		cause = "it is still on removed laptops, which must keep running until enough admitted homes are awake to take it over"
 	case answers >= r.need():
 		cause = "enough seats answer, but none has sent the contents in time"
 	case seats-asleep < r.need():

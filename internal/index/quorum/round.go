@@ -254,7 +254,7 @@ func (r *run[Q, A]) answers() Result[A] {
 
 func (r *run[Q, A]) tally() (result Result[A], done bool, err error) {
 	result = r.answers()
-	if len(result.Answers) >= r.need() && (r.Enough == nil || r.Enough(result.Answers)) {
+	if len(result.Answers) >= r.need() && !r.restsOnRemoved(result.Answers) && (r.Enough == nil || r.Enough(result.Answers)) {
 		return result, true, nil
 	}
 	refused := 0
@@ -272,6 +272,9 @@ func (r *run[Q, A]) ask(ctx context.Context) {
 	if now.Sub(r.ordered) >= reorderGap {
 		r.seats, r.awake, r.busy = r.order(r.current)
 		r.ordered = now
+	}
+	if r.Write {
+		r.renewRemoved(now)
 	}
 	if r.lost(now) {
 		r.search(ctx, r.current)
@@ -435,6 +438,9 @@ func (r *run[Q, A]) call(ctx context.Context, to identity.Key, lead, brief bool)
 				r.noteBusy(to)
 			}
 			r.learn(e.Partition, to, reply.Head.Chain)
+			if reply.Head.Epoch == e.Epoch {
+				r.summon(e, to)
+			}
 			if reply.Head.Status == wire.Behind {
 				r.exchange(ctx, to, wire.News{Partition: e.Partition, Epoch: e.Epoch, Chain: e.chain})
 			}

@@ -53,6 +53,23 @@ func (r *Ranking) Trust(partition uint16) seat.Trust {
 	}
 }
 
+// Admitted reports whether a host is on the roster now.
+func (r *Ranking) Admitted(key identity.Key) bool {
+	host, _ := r.roster.Current().Device(key)
+	return host.IsHost()
+}
+
+// Stranded reports whether an epoch cannot do without laptops that have been removed. It takes no more writes.
+func (r *Ranking) Stranded(c seat.Config) bool {
+	removed := slices.DeleteFunc(c.Keys(), r.Admitted)
+	return len(removed) > 0 && len(c.Seats)-len(removed) < c.Majority()
+}
+
+// MayPropose reports whether a host may try to end an epoch: as a seat, or as the steward of a stranded one.
+func (r *Ranking) MayPropose(c seat.Config, key identity.Key) bool {
+	return c.Has(key) || r.Stranded(c) && r.Of(c.Partition).Has(key)
+}
+
 // List is who may hold one partition's seats. It is shared, and must not be changed.
 type List struct {
 	// Hosts come best first: one laptop of each near home, then their siblings, then the far homes' laptops.

@@ -115,8 +115,8 @@ type Planner struct {
 	Old Config
 	// Candidates come best first, and include the admitted holders of the old seats.
 	Candidates []Candidate
-	// Removed is set if the holder of an old seat has been taken off the roster.
-	Removed bool
+	// Removed is set if the holder of an old seat has been taken off the roster, and Stranded if the rest are no majority.
+	Removed, Stranded bool
 }
 
 // Size is how many seats the next epoch should have.
@@ -189,7 +189,7 @@ func (p Planner) Enough(seats []Seat) bool { return p.Old.Enough(len(seats)) && 
 
 // Improves reports whether the planned seats are worth an epoch.
 func (p Planner) Improves(planned []Seat, reports Reports) bool {
-	return p.adds(planned) || len(planned) < len(p.Old.Seats) && (len(planned) >= p.Keep(planned, reports) || p.Removed && len(planned) >= Floor)
+	return p.Stranded || p.adds(planned) || len(planned) < len(p.Old.Seats) && (len(planned) >= p.Keep(planned, reports) || p.Removed && len(planned) >= Floor)
 }
 
 func (p Planner) adds(planned []Seat) bool {
@@ -198,8 +198,9 @@ func (p Planner) adds(planned []Seat) bool {
 
 // Parks reports whether the partition should be parked for the night: so few hosts are left that it would soon
 // stop, with its majority among the latest to rise. An epoch that is frozen and has too few successors parks too.
+// Removed seats cannot merge their records, so they would not agree on a digest.
 func (p Planner) Parks(planned []Seat, reports Reports, frozen bool) bool {
-	if !p.MayPark() || p.Old.Parked() || !p.Old.Enough(len(planned)) {
+	if !p.MayPark() || p.Old.Parked() || p.Stranded || !p.Old.Enough(len(planned)) {
 		return false
 	}
 	// A host that wakes is a sign of the morning, so only a loss counts.

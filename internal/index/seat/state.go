@@ -110,5 +110,8 @@ func (s State) Accept(proposal Proposal) (State, bool) {
 	return s, ok
 }
 
-// Enough reports whether so many seats may follow the epoch: a write must reach two homes.
-func (c Config) Enough(seats int) bool { return seats >= min(2, len(c.Seats)) }
+// WriteHomes is how many admitted homes a write must reach.
+const WriteHomes = 2
+
+// Enough reports whether so many seats may follow the epoch.
+func (c Config) Enough(seats int) bool { return seats >= min(WriteHomes, len(c.Seats)) }

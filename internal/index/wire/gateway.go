@@ -22,7 +22,7 @@ var (
 	Exchange = rpc.Typed[News, seat.Chain]{Method: rpc.Method{
 		ID: 36, Name: "index.exchange", Access: rpc.Members, ReadOnly: true, MaxRequest: maxChain,
 	}}
-	// Suspect tells a seat that another has stopped answering.
+	// Suspect tells a host that a seat has stopped answering, or that a removed one is still needed.
 	Suspect = rpc.Typed[identity.Key, struct{}]{Method: rpc.Method{ID: 37, Name: "index.suspect", Access: rpc.Members, ReadOnly: true}}
 	// Inventory lists what a host has of each partition, to plan a rescue.
 	Inventory = rpc.Typed[struct{}, []Holding]{Method: rpc.Method{ID: 38, Name: "index.inventory", Access: rpc.Members}}

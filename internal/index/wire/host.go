@@ -45,6 +45,8 @@ var (
 	Standing = rpc.Typed[Source, Disk]{Method: rpc.Method{ID: 60, Name: "index.standing", ReadOnly: true}}
 	// Tell brings up to MaxTold new epochs.
 	Tell = rpc.Typed[[]News, struct{}]{Method: rpc.Method{ID: 70, Name: "index.tell", ReadOnly: true, MaxRequest: 128 << 10}}
+	// Stranded lists what a removed laptop has to hand over: its seats in stranded epochs, and the parked records that it carries.
+	Stranded = rpc.Typed[struct{}, Claims]{Method: rpc.Method{ID: 69, Name: "index.stranded", ReadOnly: true}}
 	// Usage returns the bytes that an owner's records take on a host.
 	Usage = rpc.Typed[identity.Key, int64]{Method: rpc.Method{ID: 63, Name: "index.usage", ReadOnly: true}}
 )
