@@ -63,10 +63,13 @@ func (p *papers) revocation(c community, by agent) *revokeRecord {
 	return nil
 }
 
-// void reports whether a ballot may be a thief's, or is for a settlement that rode on a vote since taken back.
-func (p *papers) void(a *assembly, b *ballotRecord) bool {
+// void reports whether a ballot may be a thief's, or is idle.
+func (p *papers) void(a *assembly, b *ballotRecord) bool { return p.stolen(a, b) || p.idle(a, b) }
+
+// idle reports whether a ballot names no motion, or a settlement that rode on a vote since taken back.
+func (p *papers) idle(a *assembly, b *ballotRecord) bool {
 	m := p.motion(*b.motion)
-	return p.stolen(a, b) || m.RidesOnVote() && p.roleOf(a.community, *b.by) == person &&
+	return m == nil || m.RidesOnVote() && p.roleOf(a.community, *b.by) == person &&
 		slices.ContainsFunc(m.Keep, func(id roster.Hash) bool { return p.tookBack(a, b.member(), id) })
 }
 

@@ -33,7 +33,7 @@ func anything(t *rapid.T, w *world, signers []string) []statement.Statement {
 		}
 		return ids
 	}
-	switch rapid.IntRange(0, 13).Draw(t, "kind") {
+	switch rapid.IntRange(0, 14).Draw(t, "kind") {
 	case 0:
 		return w.votes(w.admission(anyone), voters)
 	case 1:
@@ -68,6 +68,9 @@ func anything(t *rapid.T, w *world, signers []string) []statement.Statement {
 		return []statement.Statement{{Motion: statement.NewAdmission(w.cooperative, w.admission(anyone).Request, secret(device))}}
 	case 12:
 		return w.votes(w.Weekly(key(signer)), strings.ReplaceAll(voters+" ", " ", "-host "))
+	case 13:
+		b := statement.Ballot{Motion: rapid.SampledFrom([]roster.Hash{{}, {1}, w.settled.head, w.settled.before}).Draw(t, "named")}
+		return []statement.Statement{statement.NewBallot(w.cooperative, secret(signer+rapid.SampledFrom([]string{"-pc", "-host"}).Draw(t, "role")), key(signer), b)}
 	default:
 		return []statement.Statement{statement.NewTerms(w.cooperative, secret(device), rapid.SampledFrom([]uint64{0, 1, 2, 65, 99}).Draw(t, "sequence"), gb, rapid.Bool().Draw(t, "retiring"))}
 	}
