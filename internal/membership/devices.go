@@ -102,7 +102,7 @@ func (d *Desk) Revoke(ctx context.Context, which string, ask AskPhrase) error {
 		}
 		statements, voted = append(statements, next), d.state.CastFrom(me, device.Key)
 	}
-	if err := d.publish(ctx, statements...); err != nil {
+	if err := d.publishUpholding(ctx, statements...); err != nil {
 		return err
 	}
 	say(d.out, "Revoked %s (%s).", device.Name, device.Key.Short())
@@ -117,10 +117,23 @@ func (d *Desk) Revoke(ctx context.Context, which string, ask AskPhrase) error {
 		say(d.out, "\nThese unsettled votes of yours no longer count. Cast again those that you meant:")
 	}
 	for _, o := range voted {
-		say(d.out, "  %s    # to %s", command(o), d.state.Describe(o.Motion))
+		lapsed := ""
+		if o.Carried && !d.state.InForce(o.ID) {
+			lapsed = ", which is NO LONGER IN FORCE"
+		}
+		say(d.out, "  %s    # to %s%s", command(o), d.state.Describe(o.Motion), lapsed)
 	}
 	d.confirmSharing(ctx)
 	return nil
+}
+
+// publishUpholding is publish for revocations and new keys, which must not undo a settlement.
+func (d *Desk) publishUpholding(ctx context.Context, change ...statement.Statement) error {
+	statements, err := d.state.Upholding(d.self, change...)
+	if err != nil {
+		return err
+	}
+	return d.publish(ctx, statements...)
 }
 
 // Devices prints the devices of this device's member.

@@ -75,7 +75,7 @@ func (d *Desk) CloseHome(ctx context.Context, ask AskPhrase) error {
 	for _, laptop := range laptops {
 		statements = append(statements, statement.NewRevoke(d.state.Cooperative(), p.Recovery(), me, laptop.Key))
 	}
-	if err := d.publish(ctx, statements...); err != nil {
+	if err := d.publishUpholding(ctx, statements...); err != nil {
 		return err
 	}
 	say(d.out, "Your home is closed. You remain a member, and `keyroute device add` would open it again.")

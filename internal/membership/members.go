@@ -81,6 +81,9 @@ func (d *Desk) listMotions(table io.Writer) {
 			settling++
 		}
 	}
+	if !d.state.Final() {
+		say(table, "\nWhat was last settled is in effect. It is final once laptops in two homes have seen it, which takes seconds if they are awake.")
+	}
 	if settling > 0 {
 		say(table, "\nIn effect, and final within about three weeks: %d. To stop one, a senior member runs `keyroute object MOTION`.", settling)
 	}

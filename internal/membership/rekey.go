@@ -30,7 +30,7 @@ func (d *Desk) Rekey(ctx context.Context, ask AskPhrase) error {
 	}
 	next, err := era.Begin(d.state, p, identity.Key{})
 	if err == nil {
-		err = d.publish(ctx, next)
+		err = d.publishUpholding(ctx, next)
 	}
 	if err != nil {
 		return err

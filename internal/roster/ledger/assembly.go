@@ -66,7 +66,7 @@ type assembly struct {
 	community
 	position
 	head, before roster.Hash // the last settlement and the one before it, or zero
-	firm         bool        // head also holds without devices that have been revoked since
+	firm         bool        // head has a witness, or also holds without devices that have been revoked since
 
 	chain    map[roster.Hash]position
 	closed   map[roster.Hash]closure

@@ -179,7 +179,8 @@ func (c *count) progress() (have, need int) {
 	return need - max(0, c.needPresent-c.present, c.needHomes-c.homes), need
 }
 
-// chainer finds the longest chain of settlements. Of two as long, the one with the lower hash counts.
+// chainer finds the longest chain of settlements. Of two as long, the one whose last has more witnesses counts, and
+// then the one with the lower hash.
 type chainer struct {
 	*papers
 	threshold int
@@ -210,8 +211,8 @@ func findChain(c *statement.Charter, p *papers, anchor roster.Hash) (*assembly, 
 
 // settled follows the chain from the charter. It must pass through anchor, unless that is zero.
 //
-// A revocation carries no date, so it cannot undo history. It counts against the last settlement, and against
-// all after the week that records it.
+// A revocation carries no date, so it cannot undo history. It counts against the last settlement unless a
+// laptop has witnessed that, and against all after the week that records it.
 func (ch *chainer) settled(c *statement.Charter, anchor roster.Hash) *assembly {
 	var path []roster.Hash
 	for id := anchor; ch.motion(id) != nil && ch.motion(id).Kind == statement.Settle; id = ch.motion(id).Parent {
@@ -244,7 +245,8 @@ func (ch *chainer) follow(a *assembly, path []roster.Hash) *assembly {
 		for _, id := range next {
 			fork := a.clone()
 			ch.extend(fork, id, false)
-			if fork = ch.follow(fork, nil); best == nil || fork.round > best.round {
+			if fork = ch.follow(fork, nil); best == nil || fork.round > best.round ||
+				fork.round == best.round && ch.seenBy(fork) > ch.seenBy(best) {
 				best = fork
 			}
 		}
@@ -253,9 +255,13 @@ func (ch *chainer) follow(a *assembly, path []roster.Hash) *assembly {
 }
 
 func (ch *chainer) extend(a *assembly, id roster.Hash, anchored bool) {
-	a.firm = anchored || ch.firmCount(a, id, ch.threshold).holds()
+	firm := anchored || ch.firmCount(a, id, ch.threshold).holds()
+	butForThieves := !firm && ch.countBut(a, id, ch.threshold, ch.idle).holds()
 	a.settle(id, ch.papers)
+	a.firm = firm || butForThieves && ch.seenBy(a) > 0
 }
+
+func (ch *chainer) seenBy(a *assembly) int { return len(ch.witnesses(a, a.head, ch.threshold)) }
 
 // prove reports whether a settlement holds after a, whatever has been revoked since.
 func (ch *chainer) prove(a *assembly, id roster.Hash) bool {
@@ -277,9 +283,13 @@ func (ch *chainer) prove(a *assembly, id roster.Hash) bool {
 
 // firmCount counts the ballots for a settlement that no thief can have signed.
 func (p *papers) firmCount(a *assembly, id roster.Hash, threshold int) *count {
+	return p.countBut(a, id, threshold, p.void)
+}
+
+func (p *papers) countBut(a *assembly, id roster.Hash, threshold int, void func(*assembly, *ballotRecord) bool) *count {
 	c := newCount(a, threshold)
 	for _, b := range p.ballots[id] {
-		if !p.void(a, b) {
+		if !void(a, b) {
 			c.add(b, p.roleOf(a.community, *b.by))
 		}
 	}

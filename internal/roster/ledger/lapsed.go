@@ -29,7 +29,7 @@ func (t *tally) evidence(id roster.Hash) (ballots []*ballotRecord) {
 	for _, b := range slices.Concat(t.ballots[id], t.ballots[id]) {
 		m := t.settled.member(b.member())
 		if len(ballots) < t.threshold && (m.Senior || m.Established && len(ballots) > 0) && t.roleOf(t.settled.community, *b.by) == person &&
-			!slices.ContainsFunc(ballots, func(other *ballotRecord) bool { return other.member() == m.Key }) {
+			!hasBallotOf(ballots, m.Key) {
 			ballots = append(ballots, b)
 		}
 	}

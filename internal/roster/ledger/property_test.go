@@ -69,7 +69,7 @@ func anything(t *rapid.T, w *world, signers []string) []statement.Statement {
 	case 12:
 		return w.votes(w.Weekly(key(signer)), strings.ReplaceAll(voters+" ", " ", "-host "))
 	case 13:
-		b := statement.Ballot{Motion: rapid.SampledFrom([]roster.Hash{{}, {1}, w.settled.head, w.settled.before}).Draw(t, "named")}
+		b := statement.Ballot{Motion: rapid.SampledFrom([]roster.Hash{{}, {1}, w.settled.head, w.settled.before}).Draw(t, "named"), Seen: rapid.Bool().Draw(t, "seen")}
 		return []statement.Statement{statement.NewBallot(w.cooperative, secret(signer+rapid.SampledFrom([]string{"-pc", "-host"}).Draw(t, "role")), key(signer), b)}
 	default:
 		return []statement.Statement{statement.NewTerms(w.cooperative, secret(device), rapid.SampledFrom([]uint64{0, 1, 2, 65, 99}).Draw(t, "sequence"), gb, rapid.Bool().Draw(t, "retiring"))}

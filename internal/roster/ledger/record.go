@@ -35,6 +35,7 @@ type ballotRecord struct {
 	motion   *roster.Hash
 	sequence uint16
 	stance   statement.Stance
+	seen     bool
 }
 
 func (b *ballotRecord) member() identity.Key { return b.by.member }
@@ -126,7 +127,7 @@ func (in intake) newRecord(id roster.Hash, s statement.Statement) (r record) {
 		a, _ := s.Signed.Act() // it was checked on arrival
 		by := share(in.agents, agent{a.Member, a.Signer})
 		if b := a.Ballot; b != nil && a.Signer != a.Member {
-			r = &ballotRecord{by: by, motion: share(in.motions, b.Motion), sequence: b.Sequence, stance: b.Stance}
+			r = &ballotRecord{by: by, motion: share(in.motions, b.Motion), sequence: b.Sequence, stance: b.Stance, seen: b.Seen}
 		} else if e := a.Era; e != nil {
 			r = &eraRecord{by: by, key: e.Key, number: int32(e.Number), revoked: int32(e.Revoked)}
 		}

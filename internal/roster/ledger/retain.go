@@ -96,7 +96,7 @@ func (s *State) retained() []record {
 }
 
 // siftChain keeps just enough ballots to prove each settlement, and the motions that it closed. It also keeps
-// spare ones for the last, and the latest of each laptop. It returns the signers of the proofs.
+// spare ones and witnesses for the last, and the latest of each laptop. It returns the signers of the proofs.
 func (v *sieve) siftChain() (signers map[agent]bool) {
 	signers = map[agent]bool{}
 	for id, proof := range v.proofs {
@@ -121,6 +121,10 @@ func (v *sieve) siftChain() (signers map[agent]bool) {
 				v.keep(b)
 			}
 		}
+	}
+	for _, b := range v.witnesses(a, a.head, v.threshold) {
+		v.keep(b)
+		signers[*b.by] = true
 	}
 	for _, b := range v.ballots[a.head] {
 		r := v.roleOf(a.community, *b.by)

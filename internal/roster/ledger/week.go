@@ -170,7 +170,7 @@ func (s *State) Heard(device identity.Key) bool {
 	return d.Admitted || d.Abandoned || d.IsHost() && !d.Revoked && s.settled.isMember(d.Member) && s.settled.homes[d.Home].Keeper == d.Member
 }
 
-// Duties is what a laptop should sign now. It signs the last settlement, which shows that it takes part, and each
+// Duties is what a laptop should sign now. It witnesses the last settlement, which also shows that it takes part, and each
 // expulsion that it sees in force. If a week has passed since the last weekly settlement, it proposes the next.
 func (s *State) Duties(host identity.Secret, weekIsUp bool) (statements []statement.Statement) {
 	self, a := host.Key(), s.settled
@@ -186,8 +186,8 @@ func (s *State) Duties(host identity.Secret, weekIsUp bool) (statements []statem
 		statements = append(statements, statement.NewBallot(s.cooperative, host, keeper, b))
 	}
 	mine := func(b *ballotRecord) bool { return *b.by == agent{keeper, self} }
-	if a.round > 0 && !slices.ContainsFunc(s.ballots[a.head], func(b *ballotRecord) bool { return b.signer() == self }) {
-		sign(statement.Ballot{Motion: a.head})
+	if a.round > 0 && (s.lacksWitness(keeper) || !slices.ContainsFunc(s.ballots[a.head], func(b *ballotRecord) bool { return b.signer() == self })) {
+		sign(statement.Ballot{Motion: a.head, Seen: true})
 	}
 	if a.keeps[keeper] == 0 {
 		return statements
