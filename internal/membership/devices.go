@@ -113,18 +113,26 @@ func (d *Desk) Revoke(ctx context.Context, which string, ask AskPhrase) error {
 	}
 	say(d.out, "Your keys have changed, so it cannot read what is written from now on. With a donated laptop's help it could still read "+
 		"what was there before.")
-	if len(voted) > 0 {
-		say(d.out, "\nThese unsettled votes of yours no longer count. Cast again those that you meant:")
-	}
+	d.sayWhichVotesEnded(me, voted)
+	d.confirmSharing(ctx)
+	return nil
+}
+
+// sayWhichVotesEnded lists the motions among voted on which this member's vote no longer counts.
+func (d *Desk) sayWhichVotesEnded(me identity.Key, voted []ledger.Standing) {
+	open := d.openByID()
+	heading := "\nThese unsettled votes of yours no longer count. Cast again those that you meant:\n"
 	for _, o := range voted {
+		if slices.Contains(open[o.ID].Voters, me) {
+			continue
+		}
 		lapsed := ""
 		if o.Carried && !d.state.InForce(o.ID) {
 			lapsed = ", which is NO LONGER IN FORCE"
 		}
-		say(d.out, "  %s    # to %s%s", command(o), d.state.Describe(o.Motion), lapsed)
+		say(d.out, "%s  %s    # to %s%s", heading, command(o), d.state.Describe(o.Motion), lapsed)
+		heading = ""
 	}
-	d.confirmSharing(ctx)
-	return nil
 }
 
 // publishUpholding is publish for revocations and new keys, which must not undo a settlement.

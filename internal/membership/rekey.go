@@ -3,12 +3,14 @@ package membership
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/era"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -29,13 +31,21 @@ func (d *Desk) Rekey(ctx context.Context, ask AskPhrase) error {
 		return err
 	}
 	next, err := era.Begin(d.state, p, identity.Key{})
+	voted := d.state.CastFrom(me, identity.Key{})
 	if err == nil {
-		err = d.publishUpholding(ctx, next)
+		err = d.publishUpholding(ctx, append(d.state.Recast(d.self), next)...)
 	}
 	if err != nil {
 		return err
 	}
 	say(d.out, "Your keys have changed. All your devices that are not revoked get the new ones, and the phrase stays the same.")
+	d.sayWhichVotesEnded(me, voted)
+	if kept := slices.DeleteFunc(voted, func(o ledger.Standing) bool { return !o.Carried }); len(kept) > 0 && d.state.RevokedOwn(me) > 0 {
+		say(d.out, "\nYour votes from before the upgrade for these decisions still count. Take back any that a revoked device cast:")
+		for _, o := range kept {
+			say(d.out, "  keyroute withdraw %s    # to %s", o.ID.Short(), d.state.Describe(o.Motion))
+		}
+	}
 	d.confirmSharing(ctx)
 	return nil
 }

@@ -74,6 +74,7 @@ type assembly struct {
 	passes   map[identity.Key]int32    // approved invitations, and the week that settled each
 	revoked  map[identity.Key]int32    // from Week.Revoked, with the week
 	idle     map[identity.Key]position // from Week.Idle
+	oldVotes []roster.Hash             // from Week.Votes
 	weekly   *statement.Week           // the latest
 }
 
@@ -212,6 +213,9 @@ func (a *assembly) settle(id roster.Hash, p *papers) {
 	a.round, a.before, a.head = a.round+1, a.head, id
 	if w := s.Week; w != nil {
 		a.week, a.weekly = a.week+1, w
+		if a.week == doubtWeek {
+			a.oldVotes = w.Votes
+		}
 		for _, device := range w.Revoked {
 			a.revoked[device] = a.week
 		}

@@ -46,12 +46,13 @@ func (p *papers) roleOf(c community, by agent) role {
 // shutOut reports whether a member has revoked a device. A device that has consented to two members is shut
 // out too, so that a stolen one cannot escape its revocation by changing hands.
 func (p *papers) shutOut(c community, by agent) bool {
-	claims := p.claimsOf(by.key)
-	if len(claims) > 1 && !claims[0].founding() &&
-		slices.ContainsFunc(claims, func(other *claimRecord) bool { return other.member() != claims[0].member() }) {
-		return true
-	}
-	return p.revocation(c, by) != nil
+	return p.claimedTwice(by.key) || p.revocation(c, by) != nil
+}
+
+func (p *papers) claimedTwice(device identity.Key) bool {
+	claims := p.claimsOf(device)
+	return len(claims) > 1 && !claims[0].founding() &&
+		slices.ContainsFunc(claims, func(other *claimRecord) bool { return other.member() != claims[0].member() })
 }
 
 func (p *papers) revocation(c community, by agent) *revokeRecord {
@@ -83,16 +84,12 @@ func (p *papers) tookBack(a *assembly, member identity.Key, motion roster.Hash) 
 	return last != nil && last.stance != statement.For
 }
 
-// stolen reports whether a thief may have signed a ballot. A Vote names no device, so all of a member's go
-// together: when they begin a new era, or two weeks after the cooperative was upgraded if they had revoked a
-// device before.
+// stolen reports whether a thief may have signed a ballot.
 func (p *papers) stolen(a *assembly, b *ballotRecord) bool {
-	if !b.fromVote() {
-		return p.shutOut(a.community, *b.by)
+	if b.fromVote() {
+		return p.voteStolen(a, b)
 	}
-	recovery := agent{b.member(), a.member(b.member()).Recovery}
-	return slices.ContainsFunc(withKey(p.eras, eraMember, b.member()), func(e *eraRecord) bool { return *e.by == recovery }) ||
-		a.week >= 2 && slices.ContainsFunc(p.revokes, func(r *revokeRecord) bool { return *r.by == recovery })
+	return p.shutOut(a.community, *b.by)
 }
 
 // count is the running tally of one proposed settlement. It holds with t seniors, among them the keepers of

@@ -155,11 +155,13 @@ type papers struct {
 	claims   []*claimRecord  // by device
 	revokes  []*revokeRecord // by device
 	terms    []*termsRecord
-	eras     []*eraRecord // by member
+	eras     []*eraRecord   // by member
+	robbed   map[agent]bool // see findRobbed
 }
 
 func arrange(founding []*claimRecord, records []record) *papers {
 	p := &papers{children: map[roster.Hash][]roster.Hash{}, ballots: map[roster.Hash][]*ballotRecord{}, claims: slices.Clone(founding)}
+	hasVotes := false
 	for _, r := range records {
 		switch r := r.(type) {
 		case *motionRecord:
@@ -169,6 +171,7 @@ func arrange(founding []*claimRecord, records []record) *papers {
 			}
 		case *ballotRecord:
 			p.ballots[*r.motion] = append(p.ballots[*r.motion], r)
+			hasVotes = hasVotes || r.fromVote()
 		case *claimRecord:
 			p.claims = append(p.claims, r)
 		case *revokeRecord:
@@ -182,6 +185,9 @@ func arrange(founding []*claimRecord, records []record) *papers {
 	sortBy(p.claims, claimDevice)
 	sortBy(p.revokes, revokeDevice)
 	sortBy(p.eras, eraMember)
+	if hasVotes {
+		p.findRobbed()
+	}
 	return p
 }
 

@@ -95,7 +95,7 @@ func (a *assembly) hasPass(key identity.Key) bool {
 // gives notice of what is ready now. It keeps nothing to which the laptop's keeper objects.
 func (s *State) Weekly(keeper identity.Key) *statement.Motion {
 	a, wanting := s.settled, s.wanting()
-	m := &statement.Motion{Kind: statement.Settle, Parent: a.head, Week: &statement.Week{}}
+	m := &statement.Motion{Kind: statement.Settle, Parent: a.head, Week: &statement.Week{Votes: s.recordVotes()}}
 	for _, id := range s.open {
 		noticed, objectors := slices.Contains(a.weekly.Next, id), s.polls[id].objectors
 		ready := s.carried[id] && wanting[id] == 0
@@ -119,7 +119,7 @@ func (s *State) Weekly(keeper identity.Key) *statement.Motion {
 // agreeing on the full one with a stream of admissions, but they can change this one only so often.
 func (s *State) lean(full *statement.Motion) *statement.Motion {
 	m, week, wanting := *full, *full.Week, s.wantingOf(true)
-	m.Week, week.Next = &week, nil
+	m.Week, week.Next, week.Votes = &week, nil, nil
 	for _, id := range s.open {
 		if more, voted := wanting[id]; !slices.Contains(s.settled.weekly.Next, id) && (voted && more == 0 || s.overruled(id)) {
 			week.Next = append(week.Next, id)

@@ -54,6 +54,7 @@ type Week struct {
 	Absent  []roster.HomeID `cbor:"2,keyasint,omitempty"` // every home that has no laptop taking part
 	Idle    []identity.Key  `cbor:"3,keyasint,omitempty"` // laptops that now count as abandoned
 	Revoked []identity.Key  `cbor:"4,keyasint,omitempty"` // devices that sign no further settlement
+	Votes   []roster.Hash   `cbor:"5,keyasint,omitempty"` // in the second week, the Votes that outlast an old revocation
 }
 
 // Pass is an approved invitation's signature on a newcomer's card.
@@ -103,7 +104,7 @@ func (m *Motion) Weight() int {
 func (m *Motion) Listed() int {
 	n := len(m.Keep) + len(m.Drop)
 	if w := m.Week; w != nil {
-		n += len(w.Next) + len(w.Absent) + len(w.Idle) + len(w.Revoked)
+		n += len(w.Next) + len(w.Absent) + len(w.Idle) + len(w.Revoked) + len(w.Votes)
 	}
 	if m.Transfer != nil {
 		n += len(m.Transfer.Laptops)
@@ -131,7 +132,7 @@ func (m *Motion) valid(cooperative roster.Hash) bool {
 		return len(m.Keep) <= MaxListed
 	case Settle:
 		w := m.Week
-		return max(len(m.Keep), len(m.Drop)) <= MaxListed && (w == nil || max(len(w.Next), len(w.Absent), len(w.Idle), len(w.Revoked)) <= MaxListed)
+		return max(len(m.Keep), len(m.Drop)) <= MaxListed && (w == nil || max(len(w.Next), len(w.Absent), len(w.Idle), len(w.Revoked), len(w.Votes)) <= MaxListed)
 	}
 	return false
 }
