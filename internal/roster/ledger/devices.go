@@ -44,6 +44,7 @@ func (e enrolment) enrolled() Enrolled {
 func (s *State) enrol() {
 	s.laptops, s.exposed = map[identity.Key]*Enrolled{}, map[identity.Key]bool{}
 	s.own = make([]enrolment, 0, len(s.claims))
+	s.parties = s.findParties()
 	seen := s.lastSeen()
 	for rest := s.claims; len(rest) > 0; {
 		claims := withKey(rest, claimDevice, rest[0].device)
@@ -59,6 +60,10 @@ func (s *State) enrol() {
 			}
 		}
 		revoked := s.shutOut(s.now, agent{owner, c.device})
+		if c.host != nil && !revoked {
+			_, recorded := s.settled.revoked[c.device]
+			revoked = recorded || s.revocationOf(roster.Device{Key: c.device, Member: owner, Home: c.host.home}) != nil
+		}
 		for _, claim := range claims {
 			if revoked && (claim == c || !c.founding()) {
 				s.exposed[claim.member()] = true

@@ -39,8 +39,8 @@ func (s *State) BucketDigest(b int) roster.Hash { return digestOf(s.bucket(b)) }
 
 // Revocation is the ID of the statement that revokes a device, if there is one.
 func (s *State) Revocation(device identity.Key) (roster.Hash, bool) {
-	owner, _ := s.Owner(device)
-	if r := s.revocation(s.now, agent{owner, device}); r != nil {
+	d, _ := s.Enrolled(device)
+	if r := s.revocationOf(d.Device); r != nil {
 		return r.id, true
 	}
 	return roster.Hash{}, false

@@ -184,6 +184,9 @@ func (v *sieve) siftPolls() {
 	}
 	for id, m := range v.allMotions() {
 		p := polls[id]
+		if (p != nil || v.handingOver(id, m)) && v.mayHaveHeld(id) {
+			v.keepEvidence(id)
+		}
 		if p == nil {
 			continue
 		}
@@ -196,15 +199,15 @@ func (v *sieve) siftPolls() {
 				v.keep(b)
 			}
 		}
-		if v.mayHaveHeld(id) {
-			v.keepEvidence(id)
-		}
 	}
 }
 
 func (v *sieve) keepEvidence(id roster.Hash) {
 	m, ballots := v.motion(id), v.evidence(id)
 	if len(ballots) == v.threshold && (v.InForce(id) || v.charge(tab{what: "evidence", who: ballots[0].member(), kind: m.Kind}, max(1, m.Listed()), maxIdleAdmissions)) {
+		if m.Kind == statement.HandOver {
+			ballots = append(ballots, v.consent(id)...)
+		}
 		for _, b := range ballots {
 			v.keep(b)
 		}
@@ -284,6 +287,9 @@ func (v *sieve) siftDevices(signers map[agent]bool) (keeps func(record) bool) {
 		case *claimRecord:
 			return keepsClaim(r)
 		case *revokeRecord:
+			if d := v.laptops[r.device]; d != nil && v.revocationOf(d.Device) == r {
+				return true
+			}
 			member := r.by.member
 			_, handedOver := v.now.handed[agent{member, r.device}]
 			return speaks(*r.by) && (handedOver ||

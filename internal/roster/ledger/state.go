@@ -68,7 +68,8 @@ type State struct {
 	anchor  roster.Hash
 
 	goneSince      map[identity.Key]int32 // see dateRemovals
-	own            []enrolment            // in key order
+	parties        map[party]bool
+	own            []enrolment // in key order
 	laptops        map[identity.Key]*Enrolled
 	exposed        map[identity.Key]bool // members with a revoked device
 	hosts, removed []roster.Device
