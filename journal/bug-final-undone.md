@@ -11,7 +11,8 @@ The member was back, read a later object and deleted it, and nobody was told.
 - A laptop signs that it has *seen* the last settlement hold. It does not if it already knew of a revocation that spoils it, so that ballot dates the settlement.
   With one witness that is not itself revoked, revoked devices' signatures on that settlement still count. The majority that it needs is unchanged.
 - Of two rival settlements, the one with more witnesses counts, up to *t*. A vote that arrives days late could otherwise replace what all had seen.
-- `device revoke`, `device rekey` and `home close` sign the last settlement from this device if they would otherwise undo it.
+- `device revoke`, `device rekey` and `home close` sign and witness the last settlement from this device if they would otherwise undo it.
+  At first they only signed. The random histories then undid a settlement by revoking its witnesses one after another.
 - `members` says so while the last settlement has fewer than two witnesses. `device revoke` marks the unsettled decisions that have lapsed.
 
 Earlier releases' countersignatures are not taken for witnesses. That would revive a settlement that 0.3 had already dropped, perhaps in place of a later one.

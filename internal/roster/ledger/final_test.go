@@ -98,6 +98,17 @@ func TestALateRivalReplacesNoSettlementThatLaptopsSaw(t *testing.T) {
 	w.wantSameForSleepers()
 }
 
+func TestASettlementOutlastsAllItsWitnesses(t *testing.T) {
+	w := newWorld(t, 4, 3)
+	w.cast(statement.For, trio, w.Propose(statement.Motion{Kind: statement.Expel, Subject: key("m3")}))
+	w.work(trio, false)
+	w.add(w.revoke("m2", "m2-pc"), w.revoke("m2", "m2-host"), w.revoke("m1", "m1-host"))
+	statements, err := w.Upholding(secret("m0-pc"), w.revoke("m0", "m0-host"))
+	must(t, err)
+	w.add(statements...)
+	w.want("!m3 !m0-host")
+}
+
 func TestARevocationUpholdsASettlementThatNoLaptopHasSeen(t *testing.T) {
 	w := newWorld(t, 4, 3)
 	w.cast(statement.For, trio, w.Propose(statement.Motion{Kind: statement.Expel, Subject: key("m3")}))

@@ -28,7 +28,7 @@ func listing(s *State) string {
 	return strings.Join(append(lines, fmt.Sprint("round ", s.Round()), fmt.Sprint("placement ", s.Placement())), "\n") + "\n"
 }
 
-// The files were written by the two releases, after random admissions, expulsions, revocations and settlements.
+// The files were written by the releases, after random admissions, expulsions, revocations and settlements.
 func TestReleasedRostersOpenWhole(t *testing.T) {
 	dirs, _ := filepath.Glob("testdata/released/*")
 	if len(dirs) == 0 {

@@ -11,12 +11,12 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// witnesses is the ballots of up to t homes whose laptops, not revoked since, saw a settlement hold.
+// witnesses is the ballots of up to t homes in which a device, not revoked since, saw a settlement hold.
 func (p *papers) witnesses(a *assembly, id roster.Hash, threshold int) (ballots []*ballotRecord) {
 	for _, b := range p.ballots[id] {
 		_, revoked := a.revoked[b.signer()]
 		if b.seen && len(ballots) < threshold && !revoked && a.isMember(b.member()) && a.keeps[b.member()] > 0 &&
-			p.roleOf(a.community, *b.by) == laptop && !p.stolen(a, b) && !hasBallotOf(ballots, b.member()) {
+			p.roleOf(a.community, *b.by) != nobody && !p.stolen(a, b) && !hasBallotOf(ballots, b.member()) {
 			ballots = append(ballots, b)
 		}
 	}
@@ -40,12 +40,12 @@ func (s *State) Final() bool {
 }
 
 // Upholding returns statements that revoke a member's devices or change their keys. If those would undo the last
-// settlement, as they can until a laptop has seen it, it adds the signature of the device that makes the change.
+// settlement, as they can if they leave it no witness, the device that makes the change signs and witnesses it.
 func (s *State) Upholding(device identity.Secret, change ...statement.Statement) ([]statement.Statement, error) {
 	fresh, err := s.unseen(change)
 	if err != nil || s.Round() == 0 || s.with(fresh).settled.head == s.settled.head {
 		return change, err
 	}
 	member, _ := s.Owner(device.Key())
-	return append(slices.Clip(change), statement.NewBallot(s.cooperative, device, member, statement.Ballot{Motion: s.settled.head})), nil
+	return append(slices.Clip(change), statement.NewBallot(s.cooperative, device, member, statement.Ballot{Motion: s.settled.head, Seen: true})), nil
 }

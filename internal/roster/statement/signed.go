@@ -45,7 +45,7 @@ type Ballot struct {
 	Motion   roster.Hash `cbor:"1,keyasint"`
 	Stance   Stance      `cbor:"2,keyasint,omitempty"`
 	Sequence uint16      `cbor:"3,keyasint,omitempty"` // the highest is the signer's last word
-	Seen     bool        `cbor:"4,keyasint,omitempty"` // a laptop's word that the settlement held when it signed
+	Seen     bool        `cbor:"4,keyasint,omitempty"` // its signer's word that the settlement held when it signed
 }
 
 // Era begins a new era of a member's keys. It is signed with the recovery key.
