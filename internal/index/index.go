@@ -26,9 +26,9 @@ var (
 	ErrQuota    = quorum.ErrQuota
 )
 
-// Errors of writes that race with a change of the bucket's policy.
+// Errors of writes that race with another device's.
 var (
-	// ErrOutranked means that a policy must be reserved again. The one that was sent may or may not take effect.
+	// ErrOutranked means that a guarded name must be reserved again. The one that was sent may or may not take effect.
 	ErrOutranked = errors.New("another device is changing the bucket")
 	// ErrDeleted means that a write had no effect, as its bucket was deleted first.
 	ErrDeleted = errors.New("the bucket was deleted during the write")
@@ -74,6 +74,7 @@ type Lookup struct {
 	Leftover   bool    // it ended when its bucket was deleted, and Record is a tombstone with nothing sealed in it
 	Policy     Version // the newest version of the bucket's policy that the quorum held
 	Generation uint64  // what a write that starts from this read puts on its blocks and its commit
+	Age        uint64  // how many generations have begun since the one that the record was written under
 }
 
 // Next is a version above the one that was read. Unlike a Reservation, it may lose to a write that failed earlier.
@@ -106,7 +107,7 @@ type Index interface {
 	Decide(ctx context.Context, bucket Bucket, closing Closing, deleted bool, generation uint64) (bool, error)
 	// Put signs the record and stores it on a majority. generation is that of the Lookup made before its
 	// uploads were written, or of the oldest one in which they were seen named by another record.
-	// If Put of a policy succeeds, every later policy was made from that one or from a successor of it.
+	// If Put under a guarded name succeeds, every later Reservation replaces that record or a successor of it.
 	Put(ctx context.Context, bucket Bucket, record Record, generation uint64) (policy Version, err error)
 	// Changes passes apply every entry, tombstones included, that the cursor has not seen, in batches, one
 	// call at a time. Once it returns, a follower that keeps the highest version of each name has every

@@ -30,6 +30,7 @@ type bucket struct {
 	listing  *listing.Bucket
 	// hasUploads is set once this gateway knows of a multipart upload here, which may need expiring.
 	hasUploads atomic.Bool
+	idle       map[string]idleUpload // by id, as of the last sweep, which alone uses it
 }
 
 func (b *bucket) identify(id index.Bucket) { b.id, b.listing = id, b.g.lists.Bucket(id, source{b}) }
@@ -57,6 +58,8 @@ type found struct {
 	// early is the first block, if Open has begun to fetch it.
 	early *earlyFetch
 }
+
+func (f *found) version() index.Version { return f.lookup.Record.Entry.Version }
 
 // read is a linearizable read of one name. It fails with ErrNoBucket rather than report an absent
 // name in an absent bucket.
@@ -112,26 +115,37 @@ func (b *bucket) fetch(ctx context.Context, name index.Name, hint func(index.Rec
 	if f.void = lookup.Leftover || name.Guarded(); f.void || lookup.Record.Entry.Version.IsZero() {
 		return f, nil
 	}
-	keys, err := b.keys(ctx, lookup.Policy)
+	var c format.Content
+	f.void, err = b.unseal(ctx, lookup, func(keys *seal.Bucket) (err error) {
+		c, err = format.Open(keys, lookup.Record)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	c, err := format.Open(keys, lookup.Record)
-	if errors.Is(err, seal.ErrLaterEra) && lookup.Guest { // either this device is behind, or the guest made the era up
-		if _, err = b.existing(ctx, lookup.Policy); err != nil {
-			return nil, err
-		}
-		c, err = format.Open(keys, lookup.Record)
-	}
-	switch {
-	case err == nil:
+	if !f.void {
 		f.Content, f.live = c, !c.Deleted
-	case lookup.Guest:
-		f.void = true
-	default:
-		return nil, explain(err)
 	}
 	return f, nil
+}
+
+// unseal runs open with the keys for a record. It reports whether the record is a guest's that does not open.
+func (b *bucket) unseal(ctx context.Context, lookup index.Lookup, open func(*seal.Bucket) error) (void bool, err error) {
+	keys, err := b.keys(ctx, lookup.Policy)
+	if err != nil {
+		return false, err
+	}
+	err = open(keys)
+	if errors.Is(err, seal.ErrLaterEra) && lookup.Guest { // either this device is behind, or the guest made the era up
+		if _, err = b.existing(ctx, lookup.Policy); err != nil {
+			return false, err
+		}
+		err = open(keys)
+	}
+	if err != nil && lookup.Guest {
+		return true, nil
+	}
+	return false, explain(err)
 }
 
 // readAll reads several names at once.

@@ -41,6 +41,8 @@ func (b *bucket) changePolicy(ctx context.Context, edit func(*policy) error) (*p
 			if wait = yielding.Next(wait); !wake.After(ctx, rand.N(wait)) {
 				return nil, explain(ctx.Err())
 			}
+		case err != nil && c.since > 0:
+			return nil, neverDenied(err)
 		case err != nil:
 			return nil, err
 		case p.due == nil || !p.exists || p.closing != nil:

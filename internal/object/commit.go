@@ -2,7 +2,7 @@ package object
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,6 +23,18 @@ type slot struct {
 
 // reserve is the first round of a write. It fails if the bucket is absent, or this member may not write there.
 func (b *bucket) reserve(ctx context.Context, name string) (*slot, error) {
+	hash, err := b.hash(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	s, err := b.reserveHashed(ctx, hash)
+	if err == nil {
+		s.name = name
+	}
+	return s, err
+}
+
+func (b *bucket) reserveHashed(ctx context.Context, name index.Name) (*slot, error) {
 	s, err := b.reserveOnce(ctx, name)
 	if err == nil && b.ownKeys != nil && b.wantsRenewal(s.policy) {
 		if _, err = b.changePolicy(ctx, (*policy).usable); err == nil {
@@ -35,14 +47,10 @@ func (b *bucket) reserve(ctx context.Context, name string) (*slot, error) {
 	return s, err
 }
 
-func (b *bucket) reserveOnce(ctx context.Context, name string) (*slot, error) {
-	s := &slot{bucket: b, name: name, monotonic: time.Now(), wall: b.g.Now().Round(0)}
-	hash, err := b.hash(ctx, name)
-	if err != nil {
-		return nil, err
-	}
+func (b *bucket) reserveOnce(ctx context.Context, name index.Name) (_ *slot, err error) {
+	s := &slot{bucket: b, monotonic: time.Now(), wall: b.g.Now().Round(0)}
 	fetched := b.prefetchPolicy(ctx)
-	s.Reservation, err = b.g.Index.Reserve(ctx, b.id, hash)
+	s.Reservation, err = b.g.Index.Reserve(ctx, b.id, name)
 	if fetched(); err != nil {
 		return nil, explain(err)
 	}
@@ -61,21 +69,41 @@ func (s *slot) age() time.Duration {
 // commit stores c under the reserved version. generation is the oldest in which c's segments were written or
 // seen in another record.
 func (s *slot) commit(ctx context.Context, c format.Content, generation uint64) (format.Summary, error) {
+	c = s.stamp(c)
+	return c.Summary, s.put(ctx, s.Version, c, generation)
+}
+
+func (s *slot) stamp(c format.Content) format.Content {
+	c.Summary.Name, c.Summary.Modified = s.name, s.bucket.g.Now().UnixMilli()
+	return c
+}
+
+// put stores c under any version that no other record has.
+func (s *slot) put(ctx context.Context, version index.Version, c format.Content, generation uint64) error {
 	b := s.bucket
-	c.Summary.Name = s.name
-	c.Summary.Modified = b.g.Now().UnixMilli()
-	record, err := format.Seal(s.policy.keys, s.policy.keyID(), s.Version, c)
+	record, err := format.Seal(s.policy.keys, s.policy.keyID(), version, c)
 	if err != nil {
-		return format.Summary{}, explain(err)
+		return explain(err)
 	}
-	_, err = b.g.Index.Put(ctx, b.id, record, generation)
-	if errors.Is(err, index.ErrDenied) { // access ended just now, and a seat that had not yet heard may have the record
-		return format.Summary{}, unsettled(err)
-	} else if err != nil {
-		return format.Summary{}, explain(err)
+	if _, err = b.g.Index.Put(ctx, b.id, record, generation); err != nil {
+		return neverDenied(explain(err))
 	}
 	b.listing.Wrote()
-	return c.Summary, nil
+	return nil
+}
+
+// amend stores c, which has source's content, in source's place. Its version lies just above that of the write which
+// stored the content, so that it undoes no other.
+func (s *slot) amend(ctx context.Context, source *found, c format.Content) (format.Summary, error) {
+	c = s.stamp(c)
+	if c.Detail.Origin = source.Detail.Origin; c.Detail.Origin.IsZero() {
+		c.Detail.Origin = source.version()
+	}
+	version, ok := c.Detail.Origin.Amended(s.Version)
+	if !ok || version.Compare(source.version()) <= 0 {
+		return format.Summary{}, fmt.Errorf("%w: the object has changed meanwhile, or its metadata too often today", ErrUnavailable)
+	}
+	return c.Summary, s.put(ctx, version, c, source.lookup.Generation)
 }
 
 // store writes a record that names no blocks.
@@ -85,15 +113,6 @@ func (b *bucket) store(ctx context.Context, name string, c format.Content) error
 		_, err = s.commit(ctx, c, s.Generation)
 	}
 	return err
-}
-
-// storeNaming writes a record that names blocks which were seen in another, in the given generation.
-func (b *bucket) storeNaming(ctx context.Context, name string, c format.Content, generation uint64) (format.Summary, error) {
-	s, err := b.reserve(ctx, name)
-	if err != nil {
-		return format.Summary{}, err
-	}
-	return s.commit(ctx, c, generation)
 }
 
 // erase writes a tombstone even if the name seems absent. An earlier write that failed may lie on one seat, and

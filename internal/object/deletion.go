@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
@@ -42,10 +44,6 @@ func (g *Gateway) DeleteBucket(ctx context.Context, name string) error {
 				return cmp.Or(err, ErrNotEmpty)
 			}
 		case errors.Is(err, errKept):
-		case errors.Is(err, errHasUploads):
-			if err := b.abortUploads(ctx); err != nil {
-				return err
-			}
 		case err != nil:
 			return err
 		default:
@@ -66,7 +64,7 @@ func (b *bucket) destroy(ctx context.Context) (ended uint64, err error) {
 	if !p.exists {
 		return 0, cmp.Or(b.bury(ctx, p), ErrNoBucket)
 	}
-	if _, err := b.checkEmpty(ctx, p); err != nil { // a closing would hold up the users of a full bucket
+	if err := b.seemsEmpty(ctx, p); err != nil { // a closing would hold up the users of a full bucket
 		return 0, err
 	}
 	p, err = b.changePolicy(ctx, func(p *policy) error {
@@ -76,18 +74,25 @@ func (b *bucket) destroy(ctx context.Context) (ended uint64, err error) {
 	if err != nil || p.closing == nil || !p.exists {
 		return 0, cmp.Or(err, errKept)
 	}
-	generation, objection := b.checkEmpty(ctx, p)
+	unfinished := map[string]index.Version{}
+	generation, objection := b.checkEmpty(ctx, p, func(name string, lookup index.Lookup) error {
+		unfinished[name] = lookup.Next()
+		return nil
+	})
 	deleted, err := b.g.Index.Decide(ctx, b.id, *p.closing, objection == nil, cmp.Or(generation, b.generation.Load()))
 	if err != nil {
-		return 0, explain(err)
+		return 0, neverDenied(explain(err))
 	}
 	if !deleted {
 		_, _ = b.changePolicy(ctx, (*policy).usable) // without the mark, others need not look for the verdict
 		return 0, cmp.Or(objection, errKept)
 	}
+	if len(unfinished) > 0 && b.sealsSafely(p) == nil {
+		go b.release(detached(ctx), p, unfinished)
+	}
 	gone := *p
 	gone.end()
-	return p.floor, b.bury(ctx, &gone)
+	return p.floor, neverDenied(b.bury(ctx, &gone))
 }
 
 // end works into a closing policy the verdict that its bucket is deleted. Every device must arrive at the
@@ -121,9 +126,21 @@ func (b *bucket) bury(ctx context.Context, p *policy) error {
 	return explain(err)
 }
 
-// checkEmpty fails if the bucket holds objects or uploads. Settings, and guests' records that do not open, end
-// with the bucket.
-func (b *bucket) checkEmpty(ctx context.Context, p *policy) (generation uint64, err error) {
+// seemsEmpty is checkEmpty for a bucket that is not closing. It lists the objects rather than read thousands of parts.
+func (b *bucket) seemsEmpty(ctx context.Context, p *policy) error {
+	_, err := b.checkEmpty(ctx, p, func(string, index.Lookup) error { return errHasUploads })
+	if !errors.Is(err, errHasUploads) {
+		return err
+	}
+	if objects, err := b.first(ctx, format.KindObject, "", 1); err != nil || len(objects) > 0 {
+		return cmp.Or(err, ErrNotEmpty)
+	}
+	return nil
+}
+
+// checkEmpty fails if the bucket holds objects, and passes unfinished the records of uploads and parts. Those end with
+// the bucket, as do settings and guests' records that do not open.
+func (b *bucket) checkEmpty(ctx context.Context, p *policy, unfinished func(name string, lookup index.Lookup) error) (generation uint64, err error) {
 	var objection error
 	record := index.Record{Entry: index.Entry{Version: p.version}, Floor: p.floor}
 	generation, err = b.g.Index.Contents(ctx, b.id, record, func(lookup index.Lookup) error {
@@ -135,17 +152,23 @@ func (b *bucket) checkEmpty(ctx context.Context, p *policy) (generation uint64, 
 		case strings.HasPrefix(name, format.KindObject):
 			objection = objectSeen(name)
 		case strings.HasPrefix(name, format.KindUpload), strings.HasPrefix(name, format.KindPart):
-			objection = errHasUploads
+			objection = unfinished(name, lookup)
 		}
 		return objection
 	})
 	return generation, cmp.Or(objection, explain(err))
 }
 
-// abortUploads ends the multipart uploads of a bucket that holds no object.
-func (b *bucket) abortUploads(ctx context.Context) error {
-	if objects, err := b.first(ctx, format.KindObject, "", 1); err != nil || len(objects) > 0 {
-		return cmp.Or(err, ErrNotEmpty)
+// release frees the blocks of a deleted bucket's uploads, which seats would keep as long as they do its other leftovers.
+// The tombstones' versions lie below the new floor, so they touch nothing in the bucket's next life.
+func (b *bucket) release(ctx context.Context, closed *policy, versions map[string]index.Version) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelCalls)
+	for name, version := range versions {
+		s := &slot{bucket: b, name: name, policy: closed}
+		group.Go(func() error { return s.put(ctx, version, s.stamp(format.Content{Deleted: true}), b.generation.Load()) })
 	}
-	return b.expireUploads(ctx, func(format.Summary) bool { return true })
+	if err := group.Wait(); err != nil {
+		b.g.Log.Debug("could not free the parts in a deleted bucket", "error", err)
+	}
 }

@@ -2,9 +2,13 @@ package object
 
 import (
 	"context"
+	"crypto/sha256"
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/wake"
 )
@@ -16,25 +20,13 @@ const sweepsPerExpiry = 7 * 24
 // started or listed one, and in the member's own that it has listed.
 func (g *Gateway) Run(ctx context.Context) error {
 	period := max(g.UploadExpiry/sweepsPerExpiry, time.Second)
-	// An upload must look expired in two sweeps running. A clock that is badly wrong can fail an
-	// upload that has been idle between them, but can lose no object.
-	suspects := map[string]int64{}
 	// The waits are random, so that devices which started together, as after a power cut, do not sweep together.
 	for wake.After(ctx, period/2+rand.N(period)) {
-		earlier := suspects
-		suspects = map[string]int64{}
 		for _, b := range g.buckets.Values() {
 			if !b.hasUploads.Swap(false) {
 				continue
 			}
-			err := b.expireUploads(ctx, func(latest format.Summary) bool {
-				if g.Now().Sub(latest.Time()) < g.UploadExpiry {
-					return false
-				}
-				suspects[latest.Name] = latest.Modified
-				return earlier[latest.Name] == latest.Modified
-			})
-			if err != nil {
+			if err := b.expireUploads(ctx); err != nil {
 				b.hasUploads.Store(true)
 				g.Log.Debug("could not expire uploads", "error", err)
 			}
@@ -43,8 +35,14 @@ func (g *Gateway) Run(ctx context.Context) error {
 	return nil
 }
 
-// expireUploads aborts the uploads whose latest record is expired, and removes parts left without an upload.
-func (b *bucket) expireUploads(ctx context.Context, expired func(latest format.Summary) bool) error {
+// idleUpload is an upload as sweeps have seen it since some time.
+type idleUpload struct {
+	digest [32]byte // of its records' summaries
+	since  time.Time
+}
+
+// expireUploads aborts the uploads that have expired, and removes parts left without an upload.
+func (b *bucket) expireUploads(ctx context.Context) error {
 	parts, err := b.under(ctx, format.KindPart)
 	if err != nil {
 		return err
@@ -54,26 +52,57 @@ func (b *bucket) expireUploads(ctx context.Context, expired func(latest format.S
 	if err != nil {
 		return err
 	}
-	latest := map[string]format.Summary{}
-	for _, entry := range append(parts, uploads...) {
-		if id, _ := splitName(entry.Name); entry.Modified >= latest[id].Modified {
-			latest[id] = entry
-		}
-	}
-	var doomed []string
-	alive := map[string]bool{}
+	records := map[string][]format.Summary{} // each upload's own first
 	for _, entry := range uploads {
 		id, _ := splitName(entry.Name)
-		if alive[id] = !expired(latest[id]); !alive[id] {
-			doomed = append(doomed, entry.Name)
-		}
+		records[id] = append(records[id], entry)
 	}
+	var orphans []string
 	for _, entry := range parts {
-		if id, _ := splitName(entry.Name); !alive[id] {
-			doomed = append(doomed, entry.Name)
+		if id, _ := splitName(entry.Name); records[id] != nil {
+			records[id] = append(records[id], entry)
+		} else {
+			orphans = append(orphans, entry.Name)
 		}
 	}
-	return b.removeAll(ctx, doomed...)
+	earlier := b.idle
+	b.idle, err = map[string]idleUpload{}, b.removeAll(ctx, orphans...)
+	for id, entries := range records {
+		digest := sha256.Sum256(codec.Marshal(entries))
+		if b.idle[id] = earlier[id]; earlier[id].digest != digest {
+			b.idle[id] = idleUpload{digest, time.Now()}
+			continue
+		}
+		expired, failure := b.expired(ctx, entries, b.idle[id].since)
+		if expired {
+			failure = b.abort(ctx, entries[0].Name)
+		}
+		if !errors.Is(failure, ErrNoUpload) {
+			err = errors.Join(err, failure)
+		}
+	}
+	return err
+}
+
+// expired reports whether an upload has had no part for UploadExpiry. Either this gateway has watched it for that long,
+// or enough of the index's generations have passed. The writers' clocks may be wrong, so they can only put it off.
+func (b *bucket) expired(ctx context.Context, records []format.Summary, watched time.Time) (bool, error) {
+	g := b.g
+	if time.Since(watched) >= g.UploadExpiry {
+		return true, nil
+	}
+	if slices.ContainsFunc(records, func(s format.Summary) bool { return g.Now().Sub(s.Time()) < g.UploadExpiry }) {
+		return false, nil
+	}
+	// A record may have been committed at the end of the generation after its own, and this one may have just begun.
+	needed := uint64((g.UploadExpiry+g.Generation-1)/g.Generation) + 2
+	for batch := range slices.Chunk(names(records), parallelCalls) {
+		read, err := b.readAll(ctx, batch...)
+		if err != nil || slices.ContainsFunc(read, func(f *found) bool { return f.lookup.Age < needed }) {
+			return false, err
+		}
+	}
+	return true, nil
 }
 
 // dropParts removes the parts of an upload that has ended. What it misses, a sweep finds.

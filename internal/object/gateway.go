@@ -130,3 +130,12 @@ func explain(err error) error {
 func unsettled(err error) error {
 	return fmt.Errorf("%w: the write may have taken effect: %s", ErrUnavailable, err.Error())
 }
+
+// neverDenied is for the failure of a write that has been sent. If access ended just then, a seat that had not yet heard
+// may have the record.
+func neverDenied(err error) error {
+	if errors.Is(err, ErrDenied) {
+		return unsettled(err)
+	}
+	return err
+}

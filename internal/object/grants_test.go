@@ -233,8 +233,8 @@ func TestAWriteThatMayHaveTakenEffectIsNotCalledDenied(t *testing.T) {
 		}
 	}
 	seats, afterWrite := guest.Index, func() error { return index.ErrDenied } // one seat stored it, and most refused
-	guest.Index = hooked{seats, func(_ *index.Record, done bool) error {
-		if done {
+	guest.Index = hooked{seats, func(r *index.Record, done bool) error {
+		if done && !r.Entry.Name.Guarded() {
 			return afterWrite()
 		}
 		return nil

@@ -76,5 +76,5 @@ func (b source) Read(ctx context.Context, name index.Name) (listing.Record, erro
 	if err != nil {
 		return listing.Record{}, err
 	}
-	return listing.Record{Version: f.lookup.Record.Entry.Version, Summary: f.Summary, Live: f.live}, nil
+	return listing.Record{Version: f.version(), Summary: f.Summary, Live: f.live}, nil
 }

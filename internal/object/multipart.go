@@ -110,7 +110,7 @@ func (g *Gateway) Uploads(ctx context.Context, bucket, prefix string) ([]Upload,
 	return uploads, err
 }
 
-// CompleteUpload commits the object, which takes over the parts' blocks, and then ends the upload.
+// CompleteUpload makes an object that takes over the parts' blocks, unless the upload ends in another way first.
 func (g *Gateway) CompleteUpload(ctx context.Context, bucket, key, id string, parts []Part, finish func(Upload, []Part) (Attributes, error)) (Summary, error) {
 	b, _, err := g.openUpload(ctx, bucket, id)
 	if err != nil {
@@ -124,67 +124,65 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucket, key, id string, pa
 		wanted = append(wanted, partName(id, part.Number))
 		fmt.Fprintf(request, "%d %q\n", part.Number, part.ETag)
 	}
-	done := format.Completion{Parts: [32]byte(request.Sum(nil))}
+	asked := [32]byte(request.Sum(nil))
 	records, err := b.readAll(ctx, wanted...)
 	if err != nil {
 		return Summary{}, err
 	}
 	upload := records[0]
-	c, stored, generation, err := join(parts, records[1:])
+	made, err := join(parts, records[1:])
 	if errors.Is(err, ErrInvalidPart) && upload.live {
 		// An earlier attempt at this call may have finished and removed the parts since.
-		if again, err := b.read(ctx, uploadName(id, key)); err == nil {
-			upload = again
+		again, err := b.read(ctx, uploadName(id, key))
+		if err != nil {
+			return Summary{}, err
 		}
+		upload = again
 	}
-	if earlier := upload.Detail.Completed; earlier != nil && earlier.Parts == done.Parts {
-		return public(earlier.Result, key), nil
-	}
+	var done *format.Completion
 	if !upload.live {
-		return Summary{}, ErrNoUpload
+		done, err = upload.completion(ctx)
+	} else if err == nil {
+		done, err = upload.complete(ctx, asked, made, finish)
 	}
-	var more Attributes
-	if err == nil && finish != nil {
-		more, err = finish(uploadOf(upload.Content), stored)
+	if err == nil && (done == nil || done.Parts != asked) {
+		err = ErrNoUpload
 	}
 	if err != nil {
 		return Summary{}, err
 	}
-	c.Detail.Attributes = merged(upload.Detail.Attributes, more)
-	if done.Result, err = b.storeNaming(ctx, format.KindObject+key, c, generation); err != nil {
-		return Summary{}, err
-	}
-	if err := b.store(ctx, uploadName(id, key), format.Content{Deleted: true, Detail: format.Detail{Completed: &done}}); err != nil {
-		return Summary{}, unsettled(err)
-	}
-	go b.dropParts(detached(ctx), id)
 	return public(done.Result, key), nil
 }
 
-// join checks the stored parts against the request, and makes one object of them. It also returns the
-// oldest generation in which they were seen.
-func join(wanted []Part, records []*found) (c format.Content, parts []Part, generation uint64, err error) {
+// joined is an object that is made of parts.
+type joined struct {
+	format.Content
+	parts      []Part
+	generation uint64 // the oldest in which they were seen
+}
+
+// join checks the stored parts against the request, and makes one object of them.
+func join(wanted []Part, records []*found) (*joined, error) {
 	if len(records) == 0 || len(records) > MaxParts {
-		return c, nil, 0, ErrInvalidPart
+		return nil, ErrInvalidPart
 	}
-	sums := md5.New()
-	generation = records[0].lookup.Generation
+	j, sums := &joined{generation: records[0].lookup.Generation}, md5.New()
 	for i, record := range records {
 		part := partOf(record.Content)
 		if !record.live || part.ETag != wanted[i].ETag || len(record.Detail.Segments) != 1 {
-			return c, nil, 0, fmt.Errorf("%w: part %d", ErrInvalidPart, wanted[i].Number)
+			return nil, fmt.Errorf("%w: part %d", ErrInvalidPart, wanted[i].Number)
 		}
 		if part.Size < MinPartSize && i < len(records)-1 {
-			return c, nil, 0, fmt.Errorf("%w: part %d", ErrPartTooSmall, part.Number)
+			return nil, fmt.Errorf("%w: part %d", ErrPartTooSmall, part.Number)
 		}
-		parts = append(parts, part)
+		j.parts = append(j.parts, part)
 		sums.Write(record.Summary.MD5[:])
-		c.Summary.Size += part.Size
-		c.Detail.Segments = append(c.Detail.Segments, record.Detail.Segments[0])
-		generation = min(generation, record.lookup.Generation)
+		j.Summary.Size += part.Size
+		j.Detail.Segments = append(j.Detail.Segments, record.Detail.Segments[0])
+		j.generation = min(j.generation, record.lookup.Generation)
 	}
-	c.Summary.MD5, c.Summary.Parts = [16]byte(sums.Sum(nil)), uint16(len(parts))
-	return c, parts, generation, nil
+	j.Summary.MD5, j.Summary.Parts = [16]byte(sums.Sum(nil)), uint16(len(j.parts))
+	return j, nil
 }
 
 // AbortUpload ends an upload and frees its parts.
@@ -193,18 +191,7 @@ func (g *Gateway) AbortUpload(ctx context.Context, bucket, key, id string) error
 	if err != nil {
 		return err
 	}
-	upload, err := b.read(ctx, uploadName(id, key))
-	if err != nil {
-		return err
-	}
-	if !upload.live {
-		return ErrNoUpload
-	}
-	if err := b.erase(ctx, uploadName(id, key)); err != nil {
-		return err
-	}
-	go b.dropParts(detached(ctx), id)
-	return nil
+	return b.abort(ctx, uploadName(id, key))
 }
 
 func names(entries []format.Summary) []string {

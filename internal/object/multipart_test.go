@@ -142,3 +142,45 @@ func TestOnlyOwnersSweepWhatTheyListedAndNotAllAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestAWrongClockAbortsNoUpload(t *testing.T) {
+	const week = 7 * 24 * time.Hour
+	for _, wrong := range []string{"uploader", "sweeper"} {
+		synctest.Test(t, func(t *testing.T) {
+			_, uploader, sweeper := pair(t)
+			if wrong == "uploader" {
+				uploader.Now = func() time.Time { return time.Now().Add(-2 * week) }
+			} else {
+				sweeper.Now = func() time.Time { return time.Now().Add(2 * week) }
+			}
+			u := startUpload(t, uploader, "one")
+			want(t, u.listed(sweeper), nil)
+			sweeper.UploadExpiry = week
+			go sweeper.Run(t.Context())
+			time.Sleep(week - time.Hour)
+			want(t, u.listed(uploader), nil)
+			time.Sleep(6 * time.Hour)
+			want(t, u.listed(uploader), object.ErrNoUpload)
+		})
+	}
+}
+
+func TestUploadsExpireThoughNoGatewayRunsForLong(t *testing.T) {
+	const generation, expiry = time.Minute, 5 * time.Minute
+	inAgingAlbum(t, 3, generation, func(a *album) {
+		u := startUpload(a.t, a.owner, "")
+		visit := func() error {
+			ctx, stop := context.WithTimeout(a.t.Context(), time.Minute)
+			defer stop()
+			g, _ := a.gateway("owner")
+			g.Generation, g.UploadExpiry, g.Now = generation, expiry, func() time.Time { return time.Now().Add(time.Hour) }
+			want(a.t, u.listed(g), nil)
+			want(a.t, g.Run(ctx), nil)
+			return u.listed(a.owner)
+		}
+		time.Sleep(expiry - 2*time.Minute)
+		want(a.t, visit(), nil)
+		time.Sleep(expiry)
+		want(a.t, visit(), object.ErrNoUpload)
+	})
+}

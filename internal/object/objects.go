@@ -62,8 +62,17 @@ func (g *Gateway) Copy(ctx context.Context, source Object, bucket, key string, a
 		return public(c.Summary, key), err
 	}
 	c := format.Content{Summary: from.Summary, Detail: format.Detail{Attributes: attributes, Segments: from.Detail.Segments}}
-	s, err := b.storeNaming(ctx, format.KindObject+key, c, from.lookup.Generation)
-	return public(s, key), err
+	s, err := b.reserve(ctx, format.KindObject+key)
+	if err != nil {
+		return Summary{}, err
+	}
+	var stored format.Summary
+	if s.name == from.Summary.Name {
+		stored, err = s.amend(ctx, from, c)
+	} else {
+		stored, err = s.commit(ctx, c, from.lookup.Generation)
+	}
+	return public(stored, key), err
 }
 
 // Delete removes an object.
@@ -100,7 +109,7 @@ func (o Object) Locations() (locations []Location) {
 
 // Version is the counter and tie-break of an object that Stat returned.
 func (o Object) Version() (counter, tie uint64) {
-	v := o.stored.lookup.Record.Entry.Version
+	v := o.stored.version()
 	return v.Counter, v.Tie
 }
 

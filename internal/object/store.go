@@ -14,9 +14,9 @@ import (
 // Limits, which are S3's.
 const (
 	MaxKey      = 1024
-	MaxParts    = 10000
+	MaxParts    = format.MaxParts
 	MinPartSize = 5 << 20
-	MaxPutSize  = 5 << 30
+	MaxPutSize  = format.MaxPartSize
 )
 
 // Errors with a meaning in S3. Store returns them wrapped, with the cause in the message.
@@ -121,7 +121,8 @@ type Store interface {
 	// or a length of zero. It is called with versions that may not be current, whose bytes are fetched meanwhile.
 	Open(ctx context.Context, bucket, key string, wanted func(Object) (offset, length int64)) (Object, error)
 	Put(ctx context.Context, bucket, key string, attributes Attributes, body Body) (Summary, error)
-	// Copy stores a version that Stat returned under another name, or the same one.
+	// Copy stores a version that Stat returned under another name, or the same one. Under the same one, it replaces
+	// no write that outranks that version.
 	Copy(ctx context.Context, source Object, bucket, key string, attributes Attributes) (Summary, error)
 	// Delete succeeds if the key is absent.
 	Delete(ctx context.Context, bucket, key string) error
@@ -137,5 +138,6 @@ type Store interface {
 	// CompleteUpload joins the parts named by Number and ETag. finish, if set, sees the stored parts before
 	// the commit, as Body.Finish does. Repeating a successful call returns the same result and writes nothing.
 	CompleteUpload(ctx context.Context, bucket, key, id string, parts []Part, finish func(Upload, []Part) (Attributes, error)) (Summary, error)
+	// AbortUpload ends an upload. It and CompleteUpload never both succeed.
 	AbortUpload(ctx context.Context, bucket, key, id string) error
 }

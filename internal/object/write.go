@@ -117,10 +117,7 @@ func (u *writing) open(ctx context.Context) {
 func (u *writing) check(ctx context.Context) error {
 	b := u.bucket
 	if u.upload != "" {
-		f, err := b.read(ctx, u.upload)
-		if err == nil && !f.live {
-			err = ErrNoUpload
-		}
+		f, err := b.stillOpen(ctx, u.upload)
 		if err == nil {
 			_, err = b.writable(ctx, f.lookup.Policy)
 		}

@@ -63,7 +63,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 			case !record.Reaches(version.Counter, next):
 				return version, refusal(wire.Rejected)
 			}
-			if guest && (q.Name == record.PolicyName || q.Name.Guarded() && version.Writes() > guestProposals) {
+			if guest && (q.Name == record.PolicyName || q.Name.IsVerdict() && version.Writes() > guestProposals) {
 				return version, refusal(wire.Denied)
 			}
 			if version.Compare(highest) <= 0 {

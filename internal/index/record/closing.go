@@ -21,12 +21,22 @@ func (c Closing) VerdictName() (name Name) {
 	return name
 }
 
-// Guarded reports whether the name is that of a policy or of a verdict. Seats refuse such a record once they
+// endingMark follows seven zero bytes in the name of an ending, where a policy and a verdict have an eighth.
+const endingMark = 1
+
+// Ending is the name under which devices agree on how the multipart upload with the name n ends.
+func (n Name) Ending() (name Name) {
+	name[7] = endingMark
+	copy(name[8:], n[:8])
+	return name
+}
+
+// Guarded reports whether the name is that of a policy, a verdict or an ending. Seats refuse such a record once they
 // have reserved a higher version, so that its writers can agree on one value.
-func (n Name) Guarded() bool { return [8]byte(n[:8]) == [8]byte{} }
+func (n Name) Guarded() bool { return binary.BigEndian.Uint64(n[:8]) <= endingMark }
 
 // IsVerdict reports whether the name is that of a verdict.
-func (n Name) IsVerdict() bool { return n.Guarded() && n != PolicyName }
+func (n Name) IsVerdict() bool { return [8]byte(n[:8]) == [8]byte{} && n != PolicyName }
 
 // Consent is the owner's signature that it has seen the closing bucket empty. Others who propose the deletion copy it.
 func (c Closing) Consent(owner identity.Secret, id BucketID) []byte {

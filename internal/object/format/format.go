@@ -32,8 +32,12 @@ const (
 	PlainBlock     = ChunksPerBlock * seal.PlainChunk
 )
 
-// MaxObject is the most that a multipart upload can make. A copy of one to another bucket is a single segment.
-const MaxObject = 10000 * (5 << 30)
+// S3's limits on a multipart upload. A copy of one to another bucket is a single segment.
+const (
+	MaxParts    = 10000
+	MaxPartSize = 5 << 30
+	MaxObject   = MaxParts * MaxPartSize
+)
 
 // Attributes are headers, by lower-case name.
 type Attributes map[string]string
@@ -76,6 +80,8 @@ type Detail struct {
 	Segments   []Segment   `cbor:"2,keyasint,omitempty"` // one, or one for each part
 	Completed  *Completion `cbor:"4,keyasint,omitempty"` // on the tombstone of a multipart upload
 	Share                  // in the catalog
+	// Origin is the version of the write that stored the content, if this record only repeats it under the same name.
+	Origin index.Version `cbor:"7,keyasint,omitzero"`
 }
 
 // Segment is the bytes of one upload.

@@ -127,7 +127,7 @@ func (s seats) Reserve(_ context.Context, bucket index.Bucket, name index.Name) 
 	key := record.Key{Bucket: bucket.ID(), Name: name}
 	counter, _ := record.NextCounter(max(s.reserved[key].Counter, s.records[bucket][name].Entry.Version.Counter), 1, policy.Floor)
 	s.reserved[key] = index.Version{Counter: counter, Tie: rand.Uint64()}
-	return index.Reservation{Version: s.reserved[key], Policy: policy.Entry.Version, Generation: 1, Replaces: s.settled(bucket)}, err
+	return index.Reservation{Version: s.reserved[key], Policy: policy.Entry.Version, Generation: 1, Replaces: s.current(bucket, name)}, err
 }
 
 func (s seats) Contents(_ context.Context, bucket index.Bucket, policy index.Record, check func(index.Lookup) error) (uint64, error) {
@@ -157,7 +157,7 @@ func (s seats) Put(_ context.Context, bucket index.Bucket, r index.Record, _ uin
 	policy, err := s.admit(bucket, true)
 	switch {
 	case err != nil:
-	case name == index.PolicyName && !r.Entry.Deleted && s.reserved[record.Key{Bucket: bucket.ID()}] != version:
+	case name.Guarded() && (name != index.PolicyName || !r.Entry.Deleted) && s.reserved[record.Key{Bucket: bucket.ID(), Name: name}] != version:
 		err = index.ErrOutranked
 	case name != index.PolicyName && !r.Entry.Deleted && version.Counter < s.settled(bucket).Floor:
 		err = index.ErrDeleted

@@ -1,0 +1,33 @@
+package record
+
+// A write that repeats another's content must lose to every write that outranks the other, even one that is still on
+// its way. So its version lies just above the other's. Versions are read as numbers of 128 bits here. Ties are random,
+// so the chance that a rival with the same counter lies in between is the distance over 2^64.
+
+import (
+	"math/bits"
+	"math/rand/v2"
+)
+
+// From its high bits to its low ones, the distance holds the epochs that have passed, the reservations that have been
+// made in the last of them, and random bits that keep two racing writers apart.
+const (
+	turnBits   = 16
+	randomBits = 32
+)
+
+// Beside returns a version above v, and below any that Amended gives for v.
+func (v Version) Beside() Version { return v.plus(0) }
+
+// Amended returns a version just above v for a write that has since been given the reserved one. It is higher for
+// each later reservation, so an amendment that failed stays below the next. It fails if the epoch has no turn left.
+func (v Version) Amended(reserved Version) (amended Version, ok bool) {
+	turn := (reserved.Writes() - v.Writes()) % (1 << (writeBits - 1)) // see NextCounter
+	return v.plus((reserved.Epoch()-v.Epoch())<<turnBits + turn), turn < 1<<turnBits && reserved.Counter > v.Counter
+}
+
+func (v Version) plus(steps uint64) Version {
+	high, low := bits.Mul64(steps, 1<<randomBits)
+	tie, carry := bits.Add64(v.Tie, low+1+rand.Uint64N(1<<randomBits-1), 0)
+	return Version{Counter: v.Counter + high + carry, Tie: tie}
+}

@@ -1,0 +1,33 @@
+package record
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+)
+
+func TestAmendmentsRiseWithTheirReservationsAndStayBelowTheNextWrite(t *testing.T) {
+	for _, counter := range []uint64{3, 7*epochUnit + 1, 7*epochUnit + 1<<writeBits + 1<<(writeBits-1) + 5} {
+		for _, tie := range []uint64{0, rand.Uint64(), math.MaxUint64} {
+			origin := Version{Counter: counter, Tie: tie}
+			last, next := origin.Beside(), Version{Counter: counter + 1, Tie: 1 << 60}
+			if last.Compare(origin) <= 0 {
+				t.Fatalf("%v is beside %v", last, origin)
+			}
+			for _, later := range []uint64{0, 1, 2, 1000} {
+				reserved := origin // promises end with their epoch
+				for range 100 {
+					reserved.Counter, _ = NextCounter(reserved.Counter, origin.Epoch()+later, 0)
+					amended, ok := origin.Amended(reserved)
+					if !ok || amended.Compare(last) <= 0 || amended.Compare(next) >= 0 {
+						t.Fatalf("%v, reserved again as %v, gives %v, %v after %v", origin, reserved, amended, ok, last)
+					}
+					last = amended
+				}
+			}
+			if amended, ok := origin.Amended(Version{Counter: counter + 1<<turnBits}); ok {
+				t.Fatalf("%v has more turns than fit: %v", origin, amended)
+			}
+		}
+	}
+}

@@ -1,0 +1,92 @@
+package object_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/object"
+)
+
+// label copies the object "k" onto itself with other metadata, as rclone and s3fs do to set a time or a mode.
+func label(g *object.Gateway, value string, meanwhile func()) func(context.Context) error {
+	return func(ctx context.Context) error {
+		source, err := g.Stat(ctx, bucket, "k")
+		if meanwhile(); err == nil {
+			_, err = g.Copy(ctx, source, bucket, "k", object.Attributes{"label": value})
+		}
+		return err
+	}
+}
+
+func labelled(t *testing.T, g *object.Gateway, wanted string) {
+	t.Helper()
+	if o, err := g.Stat(t.Context(), bucket, "k"); err != nil || o.Attributes["label"] != wanted {
+		t.Fatalf("the object has %v, %v; want the label %q", o.Attributes, err, wanted)
+	}
+}
+
+func putLabelled(t *testing.T, g *object.Gateway, value string) {
+	t.Helper()
+	_, err := g.Put(t.Context(), bucket, "k", object.Attributes{"label": value}, body(nil))
+	want(t, err, nil)
+}
+
+func TestAChangeOfMetadataUndoesNoWrite(t *testing.T) {
+	for _, deletes := range []bool{false, true} {
+		for _, reservesFirst := range []bool{false, true} {
+			t.Run(fmt.Sprint("deletes ", deletes, ", reserves first ", reservesFirst), func(t *testing.T) {
+				inStreet(t, func(s street, owner *object.Gateway) {
+					ctx := s.t.Context()
+					putLabelled(s.t, owner, "old")
+					want(s.t, label(owner, "old again", func() {})(ctx), nil)
+					rival, m := s.gateway("owner")
+					write := func() { putLabelled(s.t, rival, "new") }
+					if deletes {
+						write = func() { want(s.t, rival.Delete(ctx, bucket, "k"), nil) }
+					}
+					if reservesFirst { // and commits only after the whole copy
+						m.onPut = func(*index.Record) { want(s.t, label(owner, "copy", func() {})(ctx), nil) }
+						write()
+					} else {
+						want(s.t, label(owner, "copy", write)(ctx), nil)
+					}
+					if deletes {
+						s.has(owner, bucket, "k", object.ErrNoKey)
+						s.lists(owner, bucket)
+					} else {
+						labelled(s.t, owner, "new")
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestAFailedChangeOfMetadataDoesNotReplaceALaterOne(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		putLabelled(s.t, owner, "first")
+		for i := range 8 {
+			s.cutOff(i%3, label(owner, "failed", func() {}))
+			s.without(i%3, func() { want(s.t, label(owner, fmt.Sprint(i), func() {})(s.t.Context()), nil) })
+			labelled(s.t, owner, fmt.Sprint(i))
+		}
+		s.Await(time.Minute, "the seats agree", s.Converged)
+		s.lists(owner, bucket, "k")
+	})
+}
+
+func TestAFailedWriteDoesNotReplaceALaterChangeOfMetadata(t *testing.T) {
+	if knownbug.Open(t, "failed-write-after-copy", `want the label "later"`) {
+		return
+	}
+	inStreet(t, func(s street, owner *object.Gateway) {
+		putLabelled(s.t, owner, "first")
+		s.cutOff(0, emptyPut(owner, bucket, "k"))
+		s.without(0, func() { want(s.t, label(owner, "later", func() {})(s.t.Context()), nil) })
+		labelled(s.t, owner, "later")
+	})
+}
