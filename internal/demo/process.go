@@ -19,7 +19,6 @@ import (
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
-	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/internal/wake"
 )
@@ -207,7 +206,7 @@ func askToStop(ctx context.Context, dir string) {
 		return
 	}
 	_ = client.Stop(ctx) // it may be on its way out already
-	lock := flock.New(filepath.Join(dir, node.LockFile), flock.SetFlag(os.O_RDONLY))
+	lock := flock.New(filepath.Join(dir, config.LockFile), flock.SetFlag(os.O_RDONLY))
 	defer lock.Close()
 	_, _ = lock.TryLockContext(ctx, readyPoll) // there is no more to do if it will not
 }

@@ -35,17 +35,27 @@ func Open(dir string, out io.Writer) (*Desk, error) {
 	if err != nil {
 		return nil, err
 	}
-	store, err := ledger.Open(dir)
-	if err != nil {
+	d := &Desk{dir: dir, out: out, self: self}
+	if err := d.refresh(); err != nil {
 		return nil, err
 	}
-	defer store.Close()
-	if !store.State().Known() {
+	if !d.state.Known() {
 		return nil, errors.New("this device is not admitted yet, or has reached nobody. Leave `keyroute run` running, and " +
 			"check that the members have run `keyroute vouch` (for a donated laptop, `keyroute device add`) with the code in " +
 			codeFile + ". If they have, swap tickets with one: see `keyroute connect --help`")
 	}
-	return &Desk{dir: dir, out: out, self: self, state: store.State()}, nil
+	return d, nil
+}
+
+// refresh reads the roster again.
+func (d *Desk) refresh() error {
+	store, err := ledger.Open(d.dir)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	d.state = store.State()
+	return nil
 }
 
 func (d *Desk) memberName(key identity.Key) string { return d.state.Name(key) }

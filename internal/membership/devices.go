@@ -187,22 +187,9 @@ func (d *Desk) Host(ctx context.Context, change Change) error {
 		return fmt.Errorf("%s is not an admitted host: run this on the donated laptop, or name its directory with --dir", d.dir)
 	}
 	host := was
-	c, err := config.Load(d.dir)
+	c, err := d.changeSettings(change)
 	if err != nil {
 		return err
-	}
-	if change.UplinkMbit != nil {
-		c.UplinkMbit = *change.UplinkMbit
-		if err := config.Save(d.dir, c); err != nil {
-			return err
-		}
-		say(d.out, "The uplink limit applies from the node's next start.")
-	}
-	if change.StayAwake != nil {
-		c.Sleep = map[bool]string{true: config.SleepNever, false: config.SleepLid}[*change.StayAwake]
-		if err := config.Save(d.dir, c); err != nil {
-			return err
-		}
 	}
 	if change.Capacity != nil {
 		host.Capacity = int64(*change.Capacity)
@@ -231,4 +218,22 @@ func (d *Desk) Host(ctx context.Context, change Change) error {
 		say(d.out, "It is retiring: it takes nothing new. Leave it running until `keyroute retire` says that it is safe to unplug.")
 	}
 	return nil
+}
+
+func (d *Desk) changeSettings(change Change) (config.Config, error) {
+	if change.UplinkMbit == nil && change.StayAwake == nil {
+		return config.Load(d.dir)
+	}
+	c, err := config.Change(d.dir, func(c *config.Config) {
+		if change.UplinkMbit != nil {
+			c.UplinkMbit = *change.UplinkMbit
+		}
+		if change.StayAwake != nil {
+			c.Sleep = map[bool]string{true: config.SleepNever, false: config.SleepLid}[*change.StayAwake]
+		}
+	})
+	if err == nil && change.UplinkMbit != nil {
+		say(d.out, "The uplink limit applies from the node's next start.")
+	}
+	return c, err
 }

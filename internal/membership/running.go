@@ -18,38 +18,59 @@ import (
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/s3"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 const (
 	// connectWait leaves the other person time to paste this node's ticket.
 	connectWait = 2 * time.Minute
 	connectPoll = 250 * time.Millisecond
+	// startWait allows for a host that converts its index.
+	startWait, startPoll = 10 * time.Minute, 50 * time.Millisecond
 )
 
-// publish hands statements to the running node, which alone may write its roster then. With no node
-// running it stores them for the next start.
+// publish hands statements to the running node, which alone may write its roster then. With no node running it stores
+// them for the next start. A node that is starting or stopping has the roster and does not answer, so publish waits.
 func (d *Desk) publish(ctx context.Context, statements ...statement.Statement) error {
+	waiting, cancel := context.WithTimeout(ctx, startWait)
+	defer cancel()
+	for tries := 1; ; tries++ {
+		err := d.tryPublish(ctx, statements)
+		if !errors.Is(err, config.ErrRunning) {
+			return err
+		}
+		if tries == int(time.Second/startPoll) {
+			say(d.out, "Waiting for this device's node, which is starting or stopping.")
+		}
+		if !wake.After(waiting, startPoll) {
+			return errors.New("nothing was done, as this device's node runs but does not answer: restart it, or stop it, and try again")
+		}
+	}
+}
+
+func (d *Desk) tryPublish(ctx context.Context, statements []statement.Statement) error {
 	node, err := control.Dial(d.dir)
 	if err == nil {
 		err = node.Post(ctx, "/v1/roster/add", codec.Marshal(statements), nil)
 	}
-	stopped := errors.Is(err, control.ErrNotRunning)
-	if err != nil && !stopped {
+	if errors.Is(err, control.ErrNotRunning) {
+		if err = config.EditStopped(d.dir, func() error { return addToFile(d.dir, statements) }); err == nil {
+			say(d.out, "This device's node is not running, so nobody else hears of this until you start `keyroute run`.")
+		}
+	}
+	if err != nil {
 		return err
 	}
-	store, err := ledger.Open(d.dir)
+	return d.refresh()
+}
+
+func addToFile(dir string, statements []statement.Statement) error {
+	store, err := ledger.Open(dir)
 	if err != nil {
 		return err
 	}
 	defer store.Close()
-	if stopped {
-		if err := store.Add(statements...); err != nil {
-			return err
-		}
-		say(d.out, "This device's node is not running, so nobody else hears of this until you start `keyroute run`.")
-	}
-	d.state = store.State()
-	return nil
+	return store.Add(statements...)
 }
 
 // awaitSpread is for news that must not stay on this device. publish has warned already if the node is stopped.

@@ -34,6 +34,23 @@ func (k Keys) load() ([]config.S3Key, error) {
 	return config.S3Keys(k.Dir)
 }
 
+// edit changes the keys under the directory's lock, so that no other command's change is undone.
+func (k Keys) edit(change func([]config.S3Key) ([]config.S3Key, error)) error {
+	if _, err := k.load(); err != nil {
+		return err
+	}
+	return config.Edit(k.Dir, func() error {
+		keys, err := config.S3Keys(k.Dir)
+		if err == nil {
+			keys, err = change(keys)
+		}
+		if err != nil {
+			return err
+		}
+		return config.SaveS3Keys(k.Dir, keys)
+	})
+}
+
 func findKey(keys []config.S3Key, name string) (int, error) {
 	i := slices.IndexFunc(keys, func(key config.S3Key) bool { return key.Label == name || key.ID == name })
 	if i < 0 {
@@ -44,22 +61,21 @@ func findKey(keys []config.S3Key, name string) (int, error) {
 
 // Add makes a key for one application. An empty bucket means all of the member's.
 func (k Keys) Add(label, bucket string, readOnly bool) error {
-	keys, err := k.load()
-	if err != nil {
-		return err
-	}
 	if err := statement.CheckName(label); err != nil {
 		return err
 	}
 	if bucket != "" && !bucketName.MatchString(bucket) {
 		return fmt.Errorf("%q is not a bucket's name: use 3 to 63 lower-case letters, digits, dots and hyphens", bucket)
 	}
-	if _, err := findKey(keys, label); err == nil {
-		return fmt.Errorf("there is an S3 key %q already: choose another name, or remove it with `keyroute key remove`", label)
-	}
 	key := config.NewS3Key(label)
 	key.Bucket, key.ReadOnly = bucket, readOnly
-	if err := config.SaveS3Keys(k.Dir, append(keys, key)); err != nil {
+	err := k.edit(func(keys []config.S3Key) ([]config.S3Key, error) {
+		if _, err := findKey(keys, label); err == nil {
+			return nil, fmt.Errorf("there is an S3 key %q already: choose another name, or remove it with `keyroute key remove`", label)
+		}
+		return append(keys, key), nil
+	})
+	if err != nil {
 		return err
 	}
 	say(k.Out, "Made a key that %s, through this device only.\n\n  Access key: %s\n  Secret key: %s\n\n"+
@@ -69,15 +85,14 @@ func (k Keys) Add(label, bucket string, readOnly bool) error {
 
 // Remove ends a key.
 func (k Keys) Remove(name string) error {
-	keys, err := k.load()
+	err := k.edit(func(keys []config.S3Key) ([]config.S3Key, error) {
+		i, err := findKey(keys, name)
+		if err != nil {
+			return nil, err
+		}
+		return slices.Delete(keys, i, i+1), nil
+	})
 	if err != nil {
-		return err
-	}
-	i, err := findKey(keys, name)
-	if err != nil {
-		return err
-	}
-	if err := config.SaveS3Keys(k.Dir, slices.Delete(keys, i, i+1)); err != nil {
 		return err
 	}
 	say(k.Out, "Removed %s.", name)

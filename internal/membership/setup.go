@@ -85,7 +85,7 @@ func (s Setup) write(l layout) error {
 			return err
 		}
 	} else if l.cooperative != (roster.Hash{}) {
-		if _, err := ledger.Create(s.Dir, l.cooperative, nil); err != nil {
+		if err := s.startRoster(l.cooperative, nil); err != nil {
 			return err
 		}
 	}
@@ -109,16 +109,12 @@ func (s Setup) writeOwn(l layout) error {
 	if err := config.SaveS3Keys(s.Dir, []config.S3Key{config.NewS3Key(defaultKey)}); err != nil || l.cooperative == (roster.Hash{}) {
 		return err
 	}
-	store, err := ledger.Create(s.Dir, l.cooperative, nil)
-	if err != nil {
-		return err
-	}
 	offer := statement.NewOffer(l.cooperative, l.device, l.phrase.Member().Key(), s.Device, 0)
 	statements := []statement.Statement{statement.NewClaim(l.cooperative, l.phrase.Recovery(), offer, roster.HomeID{})}
 	if l.admission != nil {
 		statements = append(statements, statement.Statement{Motion: l.admission})
 	}
-	return store.Add(statements...)
+	return s.startRoster(l.cooperative, nil, statements...)
 }
 
 func (s Setup) showPhrase(p phrase.Phrase) {
@@ -184,19 +180,36 @@ func (s Setup) Join(text, name string) error {
 }
 
 func (s Setup) attach(cooperative roster.Hash, charter *statement.Charter, peers []string) error {
-	c, err := config.Load(s.Dir)
+	if _, err := config.Load(s.Dir); err != nil {
+		return err
+	}
+	err := config.EditStopped(s.Dir, func() error { return s.startRoster(cooperative, charter) })
+	if errors.Is(err, config.ErrRunning) {
+		err = s.startRoster(cooperative, nil) // it has one, so this only checks whose it is
+	}
 	if err != nil {
 		return err
 	}
-	if _, err := ledger.Create(s.Dir, cooperative, charter); err != nil {
+	_, err = config.Change(s.Dir, func(c *config.Config) {
+		for _, peer := range peers {
+			if !slices.Contains(c.Peers, peer) {
+				c.Peers = append(c.Peers, peer)
+			}
+		}
+	})
+	return err
+}
+
+func (s Setup) startRoster(cooperative roster.Hash, charter *statement.Charter, statements ...statement.Statement) error {
+	store, err := ledger.Create(s.Dir, cooperative, charter)
+	if err != nil {
 		return err
 	}
-	for _, peer := range peers {
-		if !slices.Contains(c.Peers, peer) {
-			c.Peers = append(c.Peers, peer)
-		}
+	defer store.Close()
+	if len(statements) == 0 {
+		return nil
 	}
-	return config.Save(s.Dir, c)
+	return store.Add(statements...)
 }
 
 // Recover makes this a further device of the member whose phrase it is. No other device of theirs is needed.

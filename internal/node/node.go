@@ -7,11 +7,9 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
-	"github.com/gofrs/flock"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
@@ -29,9 +27,6 @@ import (
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
 )
-
-// LockFile is locked by the process that runs in a directory.
-const LockFile = "lock"
 
 // Node is one device.
 type Node struct {
@@ -132,13 +127,11 @@ func (n *Node) load() (err error) {
 	if n.Config, err = config.Load(n.Dir); err != nil {
 		return err
 	}
-	lock := flock.New(filepath.Join(n.Dir, LockFile))
-	if locked, err := lock.TryLock(); err != nil {
+	release, err := config.Occupy(n.Dir)
+	if err != nil {
 		return err
-	} else if !locked {
-		return fmt.Errorf("a node is already running in %s", n.Dir)
 	}
-	n.closers = append(n.closers, lock.Close)
+	n.closers = append(n.closers, release)
 	if n.Secret, err = config.DeviceSecret(n.Dir); err != nil {
 		return err
 	}

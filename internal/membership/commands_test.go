@@ -1,0 +1,120 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/phrase"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/internal/roster/statement"
+)
+
+// office is the directory of one device of a cooperative, whose node is stopped.
+type office struct {
+	*rostertest.Signer
+	t   *testing.T
+	dir string
+	out strings.Builder
+}
+
+func newOffice(t *testing.T, members, homes int, device string) *office {
+	o := &office{Signer: rostertest.NewSigner(members, homes), t: t, dir: t.TempDir()}
+	must(t, errors.Join(config.Save(o.dir, config.Default()), config.SaveDeviceSecret(o.dir, rostertest.Secret(device))))
+	if member, own := strings.CutSuffix(device, "-pc"); own {
+		must(t, config.SaveMemberSecret(o.dir, rostertest.Secret(member)))
+	}
+	store, err := ledger.Create(o.dir, o.Cooperative, o.Charter)
+	must(t, err)
+	store.Close()
+	return o
+}
+
+// hear adds news to the roster.
+func (o *office) hear(statements ...statement.Statement) {
+	o.t.Helper()
+	store, err := ledger.Open(o.dir)
+	must(o.t, err)
+	defer store.Close()
+	must(o.t, store.Add(statements...))
+}
+
+func (o *office) desk() *Desk {
+	o.t.Helper()
+	d, err := Open(o.dir, &o.out)
+	must(o.t, err)
+	return d
+}
+
+func (o *office) revoked(device string) bool {
+	d, _ := o.desk().state.Enrolled(rostertest.Key(device))
+	return d.Revoked
+}
+
+func phraseOf(member string) AskPhrase {
+	return func() (phrase.Phrase, error) { return rostertest.Phrase(member), nil }
+}
+
+// The node has read its roster, and does not answer commands yet.
+func TestARevocationIsNotWrittenUnderANodeThatIsStarting(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := newOffice(t, 3, 3, "m0-pc")
+		o.hear(o.Claim("m0", "phone", ""))
+		release, err := config.Occupy(o.dir)
+		must(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := o.desk().Revoke(ctx, "phone", phraseOf("m0")); err == nil || o.revoked("phone") {
+			t.Fatalf("the command wrote the file that the node will overwrite, and said: %v", err)
+		}
+		time.AfterFunc(time.Second, func() { release() }) // it fails to start
+		if must(t, o.desk().Revoke(t.Context(), "phone", phraseOf("m0"))); !o.revoked("phone") {
+			t.Error("the revocation is lost")
+		}
+	})
+}
+
+func TestCommandsAtOnceAllTakeEffect(t *testing.T) {
+	const n = 12
+	o := newOffice(t, 3, 3, "m0-pc")
+	keys := Keys{Dir: o.dir, Out: io.Discard}
+	for i := range n {
+		must(t, keys.Add(fmt.Sprint("old", i), "", false))
+		o.hear(o.Claim("m0", fmt.Sprint("laptop", i), "m0"))
+	}
+	var all sync.WaitGroup
+	for i := range n {
+		desk := o.desk()
+		desk.out = io.Discard
+		for _, command := range []func() error{
+			func() error { return keys.Remove(fmt.Sprint("old", i)) },
+			func() error { return keys.Add(fmt.Sprint("new", i), "", false) },
+			func() error { return desk.Revoke(t.Context(), fmt.Sprint("laptop", i), phraseOf("m0")) },
+		} {
+			all.Go(func() {
+				if err := command(); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+	all.Wait()
+	left, err := config.S3Keys(o.dir)
+	must(t, err)
+	for i := range n {
+		if _, err := findKey(left, fmt.Sprint("new", i)); err != nil || len(left) != n {
+			t.Fatalf("%d keys are left, want the %d new ones: %v", len(left), n, err)
+		}
+		if !o.revoked(fmt.Sprint("laptop", i)) {
+			t.Fatalf("laptop%d is not revoked", i)
+		}
+	}
+}
