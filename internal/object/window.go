@@ -56,6 +56,10 @@ func (w *window[T]) finish() error {
 		if err := w.deliverOldest(); err != nil {
 			return err
 		}
+		if w.borrowed > 0 { // the next request can use it
+			w.borrowed--
+			w.spare.Release(w.cost)
+		}
 	}
 	return nil
 }

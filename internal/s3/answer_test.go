@@ -14,6 +14,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -182,4 +183,78 @@ func TestAnOperationThatSaysNothingIsNoSuccess(t *testing.T) {
 	defer func(all []operation) { operations = all }(operations)
 	operations = []operation{{name: "Mute", method: "PUT", level: onObject, run: func(*request, context.Context) error { return nil }}}
 	equal(t, "status", record(New(Config{Keys: testKeys}), signedPut(t, "x")).Code, 500)
+}
+
+// takingStore takes 50 s of the line for each block, and only then reads on.
+type takingStore struct{ object.Store }
+
+func (takingStore) Put(ctx context.Context, _, _ string, _ object.Attributes, body object.Body) (object.Summary, error) {
+	for range body.Size >> 20 {
+		if _, err := io.CopyN(io.Discard, body.Reader, 1<<20); err != nil {
+			return object.Summary{}, err
+		}
+		turn, err := flow.Take(ctx, 1<<20)
+		if err != nil {
+			return object.Summary{}, err
+		}
+		for range 50 {
+			time.Sleep(time.Second)
+			turn.Moved()
+		}
+		turn.End(true)
+	}
+	return object.Summary{}, nil
+}
+
+// The aws cli sends its body once it has leave, or has heard nothing for a second.
+func TestAClientIsHeldUntilItsBodyCanMove(t *testing.T) {
+	body := strings.Repeat("x", 2<<20)
+	withPipes(t, takingStore{}, func(p *pipes) {
+		var clients sync.WaitGroup
+		for range 10 {
+			clients.Go(func() {
+				conn := p.ask("PUT", "/box/a", body, "Expect", "100-continue")
+				defer conn.Close()
+				from, asked := bufio.NewReader(impatient{conn}), time.Now()
+				_, err := from.Peek(1)
+				if err != nil || time.Since(asked) >= time.Second {
+					p.Errorf("heard after %v: %v", time.Since(asked), err)
+				}
+				response, err := http.ReadResponse(from, nil)
+				if err == nil && response.StatusCode == http.StatusContinue {
+					clients.Go(func() {
+						if _, err := io.WriteString(impatient{conn}, body); err != nil {
+							p.Errorf("sending: %v", err)
+						}
+					})
+					response, err = final(from)
+				}
+				if err != nil || response.StatusCode != 200 {
+					p.Errorf("%v, %v", response, err)
+				}
+			})
+		}
+		clients.Wait()
+	})
+}
+
+func TestADownloadThatMovesSlowlyKeepsItsClient(t *testing.T) {
+	content := random(3000)
+	store := stubStore{size: 3000, write: func(ctx context.Context, w io.Writer) error {
+		for at := 0; at < len(content); at += 1000 {
+			for range 10 {
+				time.Sleep(30 * time.Second)
+				flow.Of(ctx).Moved()
+			}
+			if _, err := io.WriteString(w, content[at:at+1000]); err != nil || ctx.Err() != nil {
+				return io.ErrClosedPipe
+			}
+		}
+		return nil
+	}}
+	withPipes(t, store, func(p *pipes) {
+		_, got, err := wholeAnswer(p.ask("GET", "/box/a", ""))
+		must(p, err)
+		equal(p, "whole", got == content, true)
+	})
 }

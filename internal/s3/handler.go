@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/s3/auth"
 	"keyroute.example/keyroute/internal/s3/refusal"
@@ -62,10 +63,12 @@ type handler struct {
 	auth      *auth.Verifier
 	shutOut   func() error
 	log       *slog.Logger
+	line      *flow.Line
 	places    chan struct{}
+	reserve   chan struct{} // so that a program which fills the places does not shut out the others
 	strangers chan struct{}
 	requests  *prometheus.CounterVec
-	retries   *retries.Gate
+	retries   *retries.Programs
 	seconds   *prometheus.HistogramVec
 }
 
@@ -86,8 +89,10 @@ func New(c Config) http.Handler {
 		auth:      &auth.Verifier{Keys: c.Keys, Now: c.Now, Lifted: contentHeaders, Region: Region, Unsigned: v2Unsigned},
 		shutOut:   c.ShutOut,
 		log:       c.Log,
-		retries:   retries.New(),
+		retries:   retries.NewPrograms(),
+		line:      flow.NewLine(),
 		places:    make(chan struct{}, maxRequests),
+		reserve:   make(chan struct{}, retries.Modest),
 		strangers: make(chan struct{}, maxUnsigned),
 		requests: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "keyroute_s3_requests_total", Help: "S3 requests, by operation and result.",
@@ -113,6 +118,8 @@ type request struct {
 
 	// overdue cancels the request's context.
 	overdue *overdue
+	// awaitInvitation waits until the gateway's line has room for the body.
+	awaitInvitation func() error
 	// flowing is called when the bytes of a read have begun to come.
 	flowing func()
 	// body is nil until an operation asks for it.
@@ -131,6 +138,9 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 	defer r.w.end()
 	r.overdue = newOverdue(func() { cancel(refusal.Overdue) })
 	defer r.overdue.pause()
+	ctx, place := h.line.Join(ctx, r.overdue.moved)
+	defer place.Leave()
+	r.awaitInvitation = func() error { return place.AwaitInvitation(ctx) }
 	if hr.ContentLength != 0 { // net/http itself reads a body that the operation does not, and sets no deadline
 		_ = r.conn.SetReadDeadline(start.Add(clientIdle))
 	}
@@ -185,21 +195,31 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 	if err = r.permit(r.bucket, op.writes()); err != nil {
 		return err
 	}
+	gate := h.retries.Of(r.signer.Key.ID, r.Header)
 	if !refusable[op.name] {
-		return h.run(ctx, r, op)
+		return h.run(ctx, r, op, gate)
 	}
 	name := retries.Name{Op: r.op, Bucket: r.bucket, Key: r.key, Range: r.Header.Get("Range"), Part: r.query["partNumber"]}
-	return h.retries.Admit(ctx, name, op.name != "PutObject", func(ctx context.Context, flowing func()) error {
-		r.flowing = flowing
-		return h.run(ctx, r, op)
+	return gate.Admit(ctx, name, op.name != "PutObject", func(ctx context.Context, flowing func()) error {
+		if r.flowing = flowing; object.IsRetry(ctx) {
+			r.overdue.moved() // it has been held, and only now begins
+		}
+		err := h.run(ctx, r, op, gate)
+		if err != nil && (r.answering || r.body != nil && r.body.begun.Load()) {
+			return retries.Begun{Err: err}
+		}
+		return err
 	})
 }
 
-func (h *handler) run(ctx context.Context, r *request, op *operation) error {
-	if err := h.enter(ctx); err != nil {
+func (h *handler) run(ctx context.Context, r *request, op *operation, gate *retries.Gate) error {
+	modest, leave := gate.Enter()
+	defer leave()
+	places, err := h.enter(ctx, modest)
+	if err != nil {
 		return err
 	}
-	defer func() { <-h.places }()
+	defer func() { <-places }()
 	if r.ContentLength == 0 && expectsContinue(r.Request) {
 		// net/http skips this for an empty body, and botocore then misreads the connection's next answer.
 		r.w.WriteHeader(http.StatusContinue)
@@ -219,19 +239,26 @@ func (h *handler) unsigned(ctx context.Context, work func(context.Context) error
 	}
 }
 
-func (h *handler) enter(ctx context.Context) error {
+// enter takes a place, and returns where from. Only a modest program may use the reserve.
+func (h *handler) enter(ctx context.Context, modest bool) (chan struct{}, error) {
 	select {
 	case h.places <- struct{}{}:
-		return nil
+		return h.places, nil
 	default:
+	}
+	var reserve chan struct{}
+	if modest {
+		reserve = h.reserve
 	}
 	select {
 	case h.places <- struct{}{}:
-		return nil
+		return h.places, nil
+	case reserve <- struct{}{}:
+		return reserve, nil
 	case <-ctx.Done():
-		return ctx.Err()
+		return nil, ctx.Err()
 	case <-time.After(queueWait):
-		return refusal.SlowDown.Because("this gateway already has %d requests in progress", maxRequests)
+		return nil, refusal.SlowDown.Because("this gateway already has %d requests in progress", maxRequests)
 	}
 }
 

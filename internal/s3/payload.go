@@ -25,6 +25,9 @@ import (
 // unseenTail is more than a client's kernel holds of a body. The client waits for its answer from when it has handed that over.
 const unseenTail = 8 << 20
 
+// freeBody is the largest body that is invited at once. The gateway takes it whole, so its client is never left sending.
+const freeBody = 1 << 20
+
 // clientBody is the body as it comes off the connection.
 type clientBody struct {
 	r            *request
@@ -36,9 +39,15 @@ func (b *clientBody) Read(p []byte) (int, error) {
 	if b.ended.Load() {
 		return 0, io.EOF
 	}
-	if !b.begun.Swap(true) && expectsContinue(b.r.Request) {
+	if !b.begun.Load() && expectsContinue(b.r.Request) {
+		if b.r.ContentLength < 0 || b.r.ContentLength > freeBody {
+			if err := b.r.awaitInvitation(); err != nil {
+				return 0, err
+			}
+		}
 		b.r.w.invite()
 	}
+	b.begun.Store(true)
 	// While the client is awaited, time runs against it; between reads and after the last, against the store.
 	b.r.overdue.pause()
 	b.r.w.awaitBody(true, false)

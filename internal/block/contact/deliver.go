@@ -42,7 +42,11 @@ func (c *Book) Deliver(ctx context.Context, call rpc.Call, request block.StoreRe
 	peers, started := c.endpoint.Health(), time.Now()
 	call.Body, call.Tail, call.Punch = codec.Marshal(request), data, true
 	var arrived atomic.Pointer[time.Time]
-	call.Progress = func(sent, _ int) {
+	progress := call.Progress
+	call.Progress = func(sent, received int) {
+		if progress != nil {
+			progress(sent, received)
+		}
 		if peers.Heard(call.To); sent >= call.Size() {
 			arrived.CompareAndSwap(nil, new(time.Now()))
 		}

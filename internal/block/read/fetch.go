@@ -14,6 +14,7 @@ import (
 	"keyroute.example/keyroute/internal/block/read/plan"
 	"keyroute.example/keyroute/internal/block/serve"
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/pace"
 	"keyroute.example/keyroute/mesh/stack"
@@ -22,12 +23,16 @@ import (
 // tickEvery is how often the planner looks for late pulls when there is no news.
 const tickEvery = 25 * time.Millisecond
 
+// tellEvery spaces the news of a fetch's progress.
+const tellEvery = time.Second
+
 // fetch is a planned read and the bytes that it has brought.
 type fetch struct {
 	*plan.Read
 	use     cache.Use
 	began   time.Time
-	waiters int
+	waiters []*flow.Request // nil for one that is no request
+	toldAt  time.Time
 	data    []byte
 	done    chan struct{}
 	trace   strings.Builder
@@ -73,6 +78,9 @@ func (r *Reader) call(ctx context.Context, c *plan.Call) {
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			r.planner.Progress(time.Now(), c, received)
+			if received > block.SmallRequest {
+				r.moved(r.fetches[c.Read()])
+			}
 		}
 	}
 	body, err := r.cfg.Endpoint.Call(ctx, call)
@@ -90,6 +98,7 @@ func (r *Reader) call(ctx context.Context, c *plan.Call) {
 	r.note(c, "outcome %d status %d wait %d lenders %d", outcome, offer.Status, offer.Wait, len(offer.Lenders))
 	if r.planner.Ended(now, c, outcome, offer) {
 		r.cfg.Events.Count("from_" + c.Role())
+		r.moved(r.fetches[c.Read()])
 		r.fetches[c.Read()].put(int(c.Query.Offset), data)
 	}
 	switch {
@@ -104,6 +113,21 @@ func (r *Reader) call(ctx context.Context, c *plan.Call) {
 		r.cfg.Events.Count("declined")
 	}
 	r.step(now)
+}
+
+// moved reports a fetch's progress to those who wait for it, or for a later one, which may be queued behind it. It needs r.mu.
+func (r *Reader) moved(f *fetch) {
+	if f == nil || time.Since(f.toldAt) < tellEvery {
+		return
+	}
+	f.toldAt = time.Now()
+	for _, other := range r.fetches {
+		if !other.began.Before(f.began) {
+			for _, request := range other.waiters {
+				request.Moved()
+			}
+		}
+	}
 }
 
 // judge decodes a reply, and authenticates its bytes.
@@ -168,7 +192,7 @@ func (r *Reader) finish(f *fetch) {
 		}
 	}
 	took := time.Since(f.began)
-	if f.waiters > 0 && (f.Err != nil || took > block.SlowTransfer+time.Duration(f.Length)*block.UsualByteTime) {
+	if len(f.waiters) > 0 && (f.Err != nil || took > block.SlowTransfer+time.Duration(f.Length)*block.UsualByteTime) {
 		r.cfg.Log.Debug("slow read", "block", block.Ref{ID: f.Block, Volume: f.Volume}, "bytes", f.Length, "took", took, "err", f.Err, "steps", f.trace.String())
 	}
 	close(f.done)

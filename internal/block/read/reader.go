@@ -16,6 +16,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/cache"
 	"keyroute.example/keyroute/internal/block/read/plan"
+	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
@@ -124,11 +125,11 @@ func (r *Reader) read(ctx context.Context, read block.Read, use cache.Use) ([]by
 			}
 			r.cache.Remove(read.Block)
 		}
-		f, own := r.join(read, use)
+		f, own := r.join(read, use, flow.Of(ctx))
 		select {
 		case <-f.done:
 		case <-ctx.Done():
-			r.leave(f)
+			r.leave(f, flow.Of(ctx))
 			return nil, ctx.Err()
 		}
 		if f.Err != nil && (own || f.Patient == read.Patient && f.Retried == read.Retried) {
@@ -156,25 +157,26 @@ func (r *Reader) covering(read block.Read) *fetch {
 }
 
 // join returns a fetch that will bring a read's bytes, and whether it was started for this read.
-func (r *Reader) join(read block.Read, use cache.Use) (f *fetch, own bool) {
+func (r *Reader) join(read block.Read, use cache.Use, waiter *flow.Request) (f *fetch, own bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if f = r.covering(read); f != nil {
-		f.waiters++
+		f.waiters = append(f.waiters, waiter)
 		return f, false
 	}
 	now := time.Now()
-	f = &fetch{Read: r.planner.Start(now, read), use: use, began: now, waiters: 1, done: make(chan struct{})}
+	f = &fetch{Read: r.planner.Start(now, read), use: use, began: now, waiters: []*flow.Request{waiter}, done: make(chan struct{})}
 	r.fetches[f.Read], r.byBlock[read.Block] = f, append(r.byBlock[read.Block], f)
 	r.step(now)
 	return f, true
 }
 
 // leave ends a fetch once nobody waits for it.
-func (r *Reader) leave(f *fetch) {
+func (r *Reader) leave(f *fetch, waiter *flow.Request) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if f.waiters--; f.waiters == 0 {
+	i := slices.Index(f.waiters, waiter)
+	if f.waiters = slices.Delete(f.waiters, i, i+1); len(f.waiters) == 0 {
 		now := time.Now()
 		r.planner.Abandon(now, f.Read)
 		r.step(now)

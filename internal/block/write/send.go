@@ -3,7 +3,9 @@ package write
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
@@ -83,7 +85,7 @@ func (ch *choice) passed(host identity.Key, size int, took time.Duration) {
 
 // store gets a block into two homes of one volume. It sends the block to one holder, which passes it on, or in
 // haste to two. It turns to another if one stalls, refuses or cannot pass it on.
-func (u *upload) store(ctx context.Context, ch *choice, b block.Block) error {
+func (u *upload) store(ctx context.Context, ch *choice, b block.Block, s *sending) error {
 	c := u.writer
 	holders, nonce, width := c.order(ch, b.Size), block.NewNonce(), 1
 	// A second copy through a relay costs one other line, as it would from the first holder, and arrives sooner.
@@ -92,12 +94,14 @@ func (u *upload) store(ctx context.Context, ch *choice, b block.Block) error {
 		width = block.Quorum
 		c.count("sent_twice")
 	}
+	var busy, unpassed atomic.Bool
 	result := contact.Gathering{
 		Hosts: holders, Width: width,
 		Start: func(ctx context.Context, to identity.Key, soFar *contact.Gathered, news func(contact.Delivery)) {
 			request := block.StoreRequest{Header: b.Header, Nonce: nonce, Pass: soFar.Neediest(holders, to), Total: u.size}
 			patience := contact.DiskPatience
 			switch {
+			case unpassed.Load(): // the holders' lines may be slower than this one, so it carries the copies itself
 			case width == 1:
 				request.Duty, patience = block.MakeSecond, passPatience
 				request.Pass = slices.DeleteFunc(slices.Clone(holders), func(k identity.Key) bool { return k == to || soFar.Has(k) })
@@ -108,9 +112,20 @@ func (u *upload) store(ctx context.Context, ch *choice, b block.Block) error {
 			if len(soFar.Started) >= width {
 				c.count("resend")
 			}
-			c.contacts.Deliver(ctx, rpc.Call{To: to, Method: block.PutMethod, Class: pace.Live}, request, b.Data, patience, news)
+			call := rpc.Call{To: to, Method: block.PutMethod, Class: pace.Live, Progress: s.progress()}
+			c.contacts.Deliver(ctx, call, request, b.Data, patience, func(d contact.Delivery) {
+				if errors.Is(d.Err, rpc.ErrBusy) {
+					busy.Store(true)
+				} else if d.Alive && request.Duty == block.MakeSecond {
+					unpassed.Store(true)
+				}
+				news(d)
+			})
 		},
 	}.Run(ctx)
+	if result.Err != nil && ctx.Err() == nil && busy.Load() {
+		return errHoldersBusy
+	}
 	for _, host := range result.Failed {
 		c.contacts.Lagged(host)
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/roster"
 )
@@ -145,6 +146,20 @@ func (u *upload) Put(ctx context.Context, seq uint32, generation uint64, data []
 		return 0, fmt.Errorf("a block holds at most %d bytes", block.MaxSize)
 	}
 	id := block.ID{Partition: u.partition, Upload: u.id, Seq: seq}
+	if _, err := u.volume(ctx); err != nil { // an outage is told at once, and not turn by turn
+		return 0, err
+	}
+	turn, err := flow.Take(ctx, len(data))
+	if err != nil {
+		return 0, err
+	}
+	volume, err := u.place(ctx, id, generation, data, &sending{Turn: turn, size: len(data)})
+	turn.End(err == nil)
+	return volume, err
+}
+
+// place tries volumes until one stores a block.
+func (u *upload) place(ctx context.Context, id block.ID, generation uint64, data []byte, s *sending) (block.Volume, error) {
 	var failure error
 	for range maxVolumeTries {
 		ch, err := u.volume(ctx)
@@ -152,7 +167,7 @@ func (u *upload) Put(ctx context.Context, seq uint32, generation uint64, data []
 			return 0, err
 		}
 		b := block.Sign(u.writer.cfg.Secret, block.Ref{ID: id, Volume: ch.volume}, generation, data)
-		if failure = u.store(ctx, ch, b); failure == nil || ctx.Err() != nil {
+		if failure = u.storePatiently(ctx, ch, b, s); failure == nil || ctx.Err() != nil || errors.Is(failure, block.ErrBusy) {
 			return ch.volume, failure
 		}
 		u.writer.count("volume_failed")

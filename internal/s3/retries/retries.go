@@ -18,6 +18,8 @@ import (
 )
 
 const (
+	// Modest is the most requests that a program can run at once and be sure to lose none.
+	Modest = 128
 	// Within covers clients' first pause after a 503, of which s3cmd's 3 s is the longest.
 	Within = 5 * time.Second
 	// refusalsKept is that long of a gateway's refusals at its busiest.
@@ -26,9 +28,9 @@ const (
 	mostAttempts = 3
 	// A spell of refusals ends with a lull as long as itself, within these limits.
 	shortestLull, longestLull = time.Second, 5 * time.Second
-	// A gateway takes on maxRetries retries at once, more than even a tuned client runs. They wait in the
+	// A gate takes on maxRetries retries at once, more than even a tuned client runs. They wait in the
 	// gateway, where they delay nobody else, for at most retryPatience. Only retryTurns of them read at a time.
-	maxRetries, retryPatience, retryTurns = 128, 30 * time.Second, 4
+	maxRetries, retryPatience, retryTurns = Modest, 30 * time.Second, 4
 	// fewRetries is how many may be in progress for a first retry to be served without a lull.
 	fewRetries = 32
 )
@@ -41,14 +43,16 @@ type Name struct{ Op, Bucket, Key, Range, Part string }
 // Gate makes overload cost a client that slows down one retry, and never its transfer. The aws cli
 // tries only three times, so with half of all reads refused it would lose one file in eight.
 //
-// A retry is held until the gateway has stopped refusing new requests, and is then not refused again. A backup client
+// A retry is held until the gateway has stopped refusing the program's new requests, and is then not refused again. A backup client
 // runs a fixed number of requests, so holding them soon brings that lull about. A program that keeps adding
 // requests never does, and serving its retries would make every answer late.
 type Gate struct {
 	turns     *semaphore.Weighted
+	entered   atomic.Int32
 	held      atomic.Int32 // in progress
 	overflows atomic.Int64 // retries beyond maxRetries
 	prompt    budget.Retry
+	allowance allowance
 
 	mu          sync.Mutex
 	recent      *simplelru.LRU[Name, awaited] // by where a read starts, or by the name of a write
@@ -68,12 +72,28 @@ func New() *Gate {
 	return &Gate{recent: recent, turns: semaphore.NewWeighted(retryTurns), prompt: budget.Retry{Share: 0.1, PerSecond: 0.2, Burst: 6}}
 }
 
+// Enter counts a request of any kind until leave is called, and reports whether the program is within Modest.
+func (r *Gate) Enter() (modest bool, leave func()) {
+	return r.entered.Add(1) <= Modest, func() { r.entered.Add(-1) }
+}
+
+// Begun wraps the failure of a request that cannot be run again, as it has begun its answer or its body.
+type Begun struct{ Err error }
+
+func (b Begun) Error() string { return b.Err.Error() }
+func (b Begun) Unwrap() error { return b.Err }
+
 // Admit runs a request, once its turn has come if it is a retry. Retries that read take turns until run calls flowing.
 func (r *Gate) Admit(ctx context.Context, name Name, reads bool, run func(ctx context.Context, flowing func()) error) (err error) {
 	attempts := r.claim(name)
 	if attempts == 0 {
 		err = run(ctx, func() {})
+		if errors.Is(err, object.ErrOverloaded) && !errors.As(err, new(Begun)) && !r.allowance.spend(ctx) {
+			r.refusing() // the program could not try again, so the gate makes its last attempt for it
+			err = r.retry(ctx, mostAttempts-1, reads, run)
+		}
 	} else {
+		defer r.allowance.begin()()
 		err = r.retry(ctx, attempts, reads, run)
 	}
 	if errors.Is(err, object.ErrOverloaded) || attempts > 0 && err != nil { // a retry that ran out of time keeps its standing
@@ -105,18 +125,25 @@ func (r *Gate) claim(name Name) (attempts int) {
 }
 
 func (r *Gate) add(name Name, attempts int) {
+	if attempts == 1 {
+		r.refusing()
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if attempts < mostAttempts {
+		r.recent.Add(name, awaited{at: time.Now(), requests: r.pending(name).requests + 1, attempts: attempts})
+	}
+}
+
+// refusing begins or prolongs a spell.
+func (r *Gate) refusing() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
-	if attempts < mostAttempts {
-		r.recent.Add(name, awaited{at: now, requests: r.pending(name).requests + 1, attempts: attempts})
+	if r.untilLull() <= 0 {
+		r.began, r.spells = now, r.spells+1
 	}
-	if attempts == 1 {
-		if r.untilLull() <= 0 {
-			r.began, r.spells = now, r.spells+1
-		}
-		r.last = now
-	}
+	r.last = now
 }
 
 // untilLull needs r.mu.

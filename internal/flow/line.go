@@ -1,0 +1,152 @@
+package flow
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// largest is a whole block, with room for its seals.
+	largest = 1<<20 + 4<<10
+	// The bytes on their way are what the line and the hosts finish in turnTime, within these limits. Two blocks
+	// keep the line busy while one is passed on.
+	leastLimit, firstLimit, mostLimit = 2 * largest, 6 * largest, 32 * largest
+	turnTime                          = 3 * time.Second
+	// A line that has been idle for limitMemory may be another by now.
+	limitMemory = time.Minute
+	// Blocks of up to brief bytes may exceed the limit by one whole block, so that a backup does not delay a small save.
+	brief = 256 << 10
+	// One request is invited for each perInvited of the limit.
+	leastInvited, perInvited = 2, 3 * largest
+	// tellEvery spaces the news of a moving block.
+	tellEvery = time.Second
+)
+
+// Line bounds what a gateway sends at once. Without it all requests would share the uplink, and be late together.
+//
+// Every other turn goes to the oldest request, so that some always finish. The rest go round, so that none stands still.
+type Line struct {
+	mu               sync.Mutex
+	limit, bytes     int // on their way
+	sending, waiting []*Turn
+	outside, invited []*Request
+	count            uint64
+	round            bool
+	usedAt           time.Time
+}
+
+// NewLine makes an idle line.
+func NewLine() *Line { return &Line{limit: firstLimit} }
+
+// Turn is leave to send one block. A nil Turn does nothing.
+type Turn struct {
+	request       *Request
+	size          int
+	granted       chan struct{}
+	began, toldAt time.Time
+}
+
+// Take waits for a turn, which must End.
+func Take(ctx context.Context, size int) (*Turn, error) {
+	r := Of(ctx)
+	if r == nil {
+		return nil, nil //nolint:nilnil // a nil Turn is valid
+	}
+	l, t := r.line, &Turn{request: r, size: size, granted: make(chan struct{})}
+	l.mu.Lock()
+	if len(l.sending) == 0 && time.Since(l.usedAt) > limitMemory {
+		l.limit = firstLimit
+	}
+	r.changeTurns(1)
+	if size <= brief && l.bytes+size <= l.limit+largest {
+		l.start(t)
+	} else {
+		l.waiting = append(l.waiting, t)
+		l.grant()
+	}
+	l.mu.Unlock()
+	select {
+	case <-t.granted:
+		return t, nil
+	case <-ctx.Done():
+		t.End(false)
+		return nil, ctx.Err()
+	}
+}
+
+// grant needs l.mu, as does start.
+func (l *Line) grant() {
+	for len(l.waiting) > 0 {
+		t := slices.MinFunc(l.waiting, func(a, b *Turn) int {
+			if l.round {
+				return cmp.Compare(a.request.served, b.request.served)
+			}
+			return cmp.Compare(a.request.number, b.request.number)
+		})
+		if l.bytes > 0 && l.bytes+t.size > l.limit {
+			return
+		}
+		l.waiting, l.round = without(l.waiting, t), !l.round
+		l.start(t)
+	}
+}
+
+func (l *Line) start(t *Turn) {
+	l.count++
+	t.request.served, t.began = l.count, time.Now()
+	l.sending, l.bytes = append(l.sending, t), l.bytes+t.size
+	close(t.granted)
+}
+
+// Moved records that the block is making progress. So then is all that is behind it, but no earlier block, which may be stuck.
+func (t *Turn) Moved() {
+	if t == nil {
+		return
+	}
+	l := t.request.line
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if time.Since(t.toldAt) >= tellEvery {
+		t.tell()
+	}
+}
+
+// tell needs l.mu.
+func (t *Turn) tell() {
+	l := t.request.line
+	if i := slices.Index(l.sending, t); i >= 0 {
+		t.toldAt = time.Now()
+		for _, behind := range slices.Concat(l.sending[i:], l.waiting) {
+			behind.request.moved()
+		}
+		l.movedOutside()
+	}
+}
+
+// End gives the turn back, and says whether the block was stored.
+func (t *Turn) End(stored bool) {
+	if t == nil {
+		return
+	}
+	l := t.request.line
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if stored {
+		t.tell()
+		if time.Since(t.began) > turnTime {
+			l.limit = max(l.limit-t.size, leastLimit)
+		} else if len(l.waiting)+len(l.outside) > 0 {
+			l.limit = min(l.limit+t.size/2, mostLimit)
+		}
+	}
+	if !t.began.IsZero() {
+		l.bytes -= t.size
+	}
+	l.sending, l.waiting, l.usedAt = without(l.sending, t), without(l.waiting, t), time.Now()
+	t.request.changeTurns(-1)
+	l.grant()
+	l.invite()
+}

@@ -1,0 +1,146 @@
+package flow
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// wire carries blocks one at a time, in order.
+type wire struct {
+	*Line
+	perBlock time.Duration
+	busy     chan struct{}
+}
+
+func newWire(perBlock time.Duration) *wire { return &wire{NewLine(), perBlock, make(chan struct{}, 1)} }
+
+func (w *wire) send(ctx context.Context) {
+	turn, _ := Take(ctx, largest)
+	w.busy <- struct{}{}
+	for range 8 {
+		time.Sleep(w.perBlock / 8)
+		turn.Moved()
+	}
+	<-w.busy
+	turn.End(true)
+}
+
+// gaps finds the longest time between events.
+type gaps struct {
+	sync.Mutex
+	last    time.Time
+	longest time.Duration
+}
+
+func (g *gaps) mark() {
+	g.Lock()
+	defer g.Unlock()
+	if !g.last.IsZero() {
+		g.longest = max(g.longest, time.Since(g.last))
+	}
+	g.last = time.Now()
+}
+
+func TestInvitedBodiesKeepMovingWhileTheRestWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWire(9 * time.Second)
+		var requests sync.WaitGroup
+		for range 128 {
+			requests.Go(func() {
+				var news, blocks gaps
+				news.mark()
+				ctx, r := w.Join(t.Context(), news.mark)
+				defer r.Leave()
+				_ = r.AwaitInvitation(ctx)
+				blocks.mark()
+				for range 8 {
+					w.send(ctx)
+					blocks.mark()
+				}
+				if news.longest > 2*time.Second || blocks.longest > 2*w.perBlock {
+					t.Errorf("no news for %v, and no block for %v", news.longest, blocks.longest)
+				}
+			})
+		}
+		requests.Wait()
+	})
+}
+
+func TestTheOldestRequestGoesFirstAndNoneStandsStill(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const requests, blocks = 5, 40
+		w, start := newWire(9*time.Second), time.Now()
+		var all sync.WaitGroup
+		for i := range requests {
+			ctx, _ := w.Join(t.Context(), func() {})
+			all.Go(func() {
+				var sent gaps
+				var window sync.WaitGroup
+				sent.mark()
+				for range blocks {
+					window.Go(func() { w.send(ctx); sent.mark() })
+				}
+				window.Wait()
+				if took := time.Since(start); i == 0 && took > (2*blocks+8)*w.perBlock || sent.longest > (2*requests+8)*w.perBlock {
+					t.Errorf("request %d took %v, and stood still for %v", i, took, sent.longest)
+				}
+			})
+		}
+		all.Wait()
+	})
+}
+
+func TestAStuckBlockIsNotExcusedByLaterOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWire(time.Second)
+		var news atomic.Int32
+		stuck, _ := w.Join(t.Context(), func() { news.Add(1) })
+		turn, _ := Take(stuck, largest)
+		defer turn.End(false)
+		other, _ := w.Join(t.Context(), func() {})
+		for range 10 {
+			w.send(other)
+		}
+		if news.Load() > 0 {
+			t.Error("the stuck request was said to move")
+		}
+	})
+}
+
+func TestClientsThatStallOnceInvitedHoldNoPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, start := NewLine(), time.Now()
+		for range 10*leastInvited + 1 {
+			ctx, r := l.Join(t.Context(), func() {})
+			defer r.Leave()
+			_ = r.AwaitInvitation(ctx)
+		}
+		if took := time.Since(start); took != 10*inviteLease {
+			t.Errorf("the last was invited after %v", took)
+		}
+	})
+}
+
+func TestTheLimitFollowsTheLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWire(0)
+		ctx, _ := w.Join(t.Context(), func() {})
+		for _, step := range []struct {
+			perBlock time.Duration
+			want     int
+		}{{8 * time.Millisecond, mostLimit}, {8 * time.Second, leastLimit}} {
+			w.perBlock = step.perBlock
+			var blocks sync.WaitGroup
+			for range 200 {
+				blocks.Go(func() { w.send(ctx) })
+			}
+			if blocks.Wait(); w.limit != step.want || w.bytes != 0 {
+				t.Errorf("at %v a block the limit is %d, and %d bytes are left", w.perBlock, w.limit, w.bytes)
+			}
+		}
+	})
+}

@@ -1,0 +1,120 @@
+// Package flow shares a gateway's uplink among its requests, and tells a request that is slow from one that is stuck.
+// A request travels in a context. Work that has none takes no turns.
+package flow
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+// inviteLease is how long an invited request keeps its place while it has no block to send. Its client may have stalled.
+const inviteLease = time.Second
+
+type requestKey struct{}
+
+// Request is one request's standing on a line.
+type Request struct {
+	line    *Line
+	moved   func()
+	number  uint64 // in order of arrival
+	served  uint64 // when it arrived or last had a turn, in the same order
+	turns   int    // waiting or on their way
+	welcome chan struct{}
+	lease   *time.Timer // nil unless it was invited
+	left    bool
+}
+
+// Join adds a request, which must Leave. moved is called when it makes progress, or waits behind work that does.
+func (l *Line) Join(ctx context.Context, moved func()) (context.Context, *Request) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.count++
+	r := &Request{line: l, moved: moved, number: l.count, served: l.count}
+	return context.WithValue(ctx, requestKey{}, r), r
+}
+
+// Of returns the request that a context carries, or nil.
+func Of(ctx context.Context) *Request {
+	r, _ := ctx.Value(requestKey{}).(*Request)
+	return r
+}
+
+// Moved records progress that the line does not see. r may be nil.
+func (r *Request) Moved() {
+	if r != nil {
+		r.moved()
+	}
+}
+
+// Leave gives up the request's place.
+func (r *Request) Leave() {
+	l := r.line
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r.left = true; r.lease != nil {
+		r.lease.Stop()
+	}
+	l.outside, l.invited = without(l.outside, r), without(l.invited, r)
+	l.invite()
+}
+
+// AwaitInvitation waits, in order of asking, until the line can carry the request's body at a steady pace. It is for a
+// client that will wait for leave to send, but gives up if it is kept waiting afterwards.
+func (r *Request) AwaitInvitation(ctx context.Context) error {
+	l := r.line
+	l.mu.Lock()
+	r.welcome = make(chan struct{})
+	l.outside = append(l.outside, r)
+	l.invite()
+	l.mu.Unlock()
+	select {
+	case <-r.welcome:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// invite needs l.mu.
+func (l *Line) invite() {
+	for len(l.outside) > 0 && len(l.invited) < max(leastInvited, l.limit/perInvited) {
+		r := l.outside[0]
+		l.outside, l.invited = l.outside[1:], append(l.invited, r)
+		r.lease = time.AfterFunc(inviteLease, r.lapse)
+		close(r.welcome)
+	}
+}
+
+func (r *Request) lapse() {
+	l := r.line
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if r.turns == 0 && !r.left {
+		l.invited = without(l.invited, r)
+		l.movedOutside()
+		l.invite()
+	}
+}
+
+// changeTurns needs l.mu. An invited request holds a place while it has blocks to send.
+func (r *Request) changeTurns(by int) {
+	l := r.line
+	switch r.turns += by; {
+	case r.lease == nil || r.left:
+	case r.turns == 0:
+		r.lease.Reset(inviteLease)
+	case !slices.Contains(l.invited, r):
+		l.invited = append(l.invited, r)
+	}
+}
+
+func (l *Line) movedOutside() {
+	for _, r := range l.outside {
+		r.moved()
+	}
+}
+
+func without[T comparable](list []T, item T) []T {
+	return slices.DeleteFunc(list, func(other T) bool { return other == item })
+}

@@ -1,0 +1,117 @@
+package s3
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/retries"
+)
+
+// shedding refuses every read that is not a retry.
+var shedding = stubStore{size: 1, write: func(ctx context.Context, w io.Writer) error {
+	if time.Sleep(100 * time.Millisecond); !object.IsRetry(ctx) {
+		return object.ErrOverloaded
+	}
+	_, err := w.Write([]byte{0})
+	return err
+}}
+
+// program tries three times. With an allowance it pays for retries as an AWS SDK does.
+type program struct {
+	*testing.T
+	handler   http.Handler
+	agent     string
+	allowance *atomic.Int32
+}
+
+func (p program) get(key string) (served bool) {
+	for attempt := 1; attempt <= 3; attempt++ {
+		r := httptest.NewRequest("GET", "http://localhost/box/"+key, nil)
+		r.Header.Set("User-Agent", p.agent)
+		if p.allowance != nil {
+			r.Header.Set("Amz-Sdk-Request", fmt.Sprintf("attempt=%d; max=3", attempt))
+		}
+		sign(p, r, fullKey, time.Now())
+		served = record(p.handler, r).Code == 200
+		switch {
+		case p.allowance == nil:
+		case served && attempt > 1:
+			p.allowance.Add(1)
+		case !served && attempt < 3 && p.allowance.Add(-1) < 0:
+			p.allowance.Add(1)
+			return false
+		}
+		if served {
+			return true
+		}
+		time.Sleep(500 * time.Millisecond)
+	}
+	return false
+}
+
+// restore returns how many files it lost.
+func (p program) restore() int32 {
+	var lost atomic.Int32
+	var workers sync.WaitGroup
+	for worker := range retries.Modest {
+		workers.Go(func() {
+			for file := range 4 {
+				if !p.get(fmt.Sprint(worker, "/", file)) {
+					lost.Add(1)
+				}
+			}
+		})
+	}
+	workers.Wait()
+	return lost.Load()
+}
+
+func TestARestoreStaysWithinItsAllowanceOfRetries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cli := program{t, New(Config{Store: shedding, Keys: testKeys}), "aws-cli", new(atomic.Int32)}
+		cli.allowance.Store(100)
+		equal(t, "files lost", cli.restore(), 0)
+	})
+}
+
+func TestARestoreLosesNothingBesideAProgramThatKeepsAddingRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := New(Config{Store: shedding, Keys: testKeys})
+		ctx, stop := context.WithCancel(t.Context())
+		var crowd sync.WaitGroup
+		crowd.Go(func() {
+			for i := 0; ctx.Err() == nil; i++ {
+				crowd.Go(func() { program{t, handler, "gallery", nil}.get(fmt.Sprint("other", i)) })
+				time.Sleep(50 * time.Millisecond)
+			}
+		})
+		time.Sleep(20 * time.Second)
+		equal(t, "files lost", program{t, handler, "backup", nil}.restore(), 0)
+		stop()
+		crowd.Wait()
+	})
+}
+
+func TestAProgramThatFillsThePlacesShutsOutNoOther(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		handler := New(Config{Store: slowStore{takes: 30 * time.Second}, Keys: testKeys})
+		var all sync.WaitGroup
+		for range maxRequests {
+			all.Go(func() { record(handler, signedPut(t, "x", "User-Agent", "gallery")) })
+		}
+		synctest.Wait()
+		for range retries.Modest {
+			all.Go(func() { equal(t, "status", record(handler, signedPut(t, "x", "User-Agent", "backup")).Code, 200) })
+		}
+		all.Wait()
+	})
+}

@@ -1,0 +1,51 @@
+package retries
+
+import (
+	"net/http"
+	"regexp"
+	"strings"
+	"sync"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+)
+
+// programsKept is more programs than use one gateway at a time.
+const programsKept = 32
+
+// features is the part of an SDK's User-Agent that differs between its requests.
+var features = regexp.MustCompile(` m/\S*`)
+
+// Programs has a Gate for each program, so that one which keeps adding requests does not cost another its retries.
+type Programs struct {
+	mu    sync.Mutex
+	gates *simplelru.LRU[program, *Gate]
+}
+
+type program struct {
+	key, agent string
+	rationed   bool
+}
+
+// NewPrograms makes an empty set.
+func NewPrograms() *Programs {
+	gates, _ := simplelru.NewLRU[program, *Gate](programsKept, nil) // fails only for a size below one
+	return &Programs{gates: gates}
+}
+
+// Of returns the Gate of the program that sent a request. Programs are told apart by access key and User-Agent.
+func (p *Programs) Of(key string, header http.Header) *Gate {
+	sdk := header.Get("Amz-Sdk-Request")
+	name := program{key, features.ReplaceAllString(header.Get("User-Agent"), ""), sdk != ""}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	g, ok := p.gates.Get(name)
+	if !ok {
+		g = New()
+		g.allowance.rationed = name.rationed
+		p.gates.Add(name, g)
+	}
+	if strings.Contains(sdk, "attempt=2") {
+		g.allowance.sawRetry()
+	}
+	return g
+}
