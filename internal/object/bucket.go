@@ -81,10 +81,7 @@ func (b *bucket) readHinted(ctx context.Context, name string, hint func(index.Re
 	if f.live {
 		return f, nil // only empty buckets are deleted, so this one exists
 	}
-	if !b.always && f.lookup.Policy == (index.Version{}) {
-		return nil, ErrNoBucket
-	}
-	_, err = b.existing(ctx, f.lookup.Policy)
+	_, err = b.named(ctx, f.lookup.Policy)
 	return f, err
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 )
 
@@ -40,8 +41,10 @@ type UncheckedBucket struct {
 func (e *UncheckedBucket) Error() string { return "one of the buckets: " + e.cause.Error() }
 func (e *UncheckedBucket) Unwrap() error { return e.cause }
 
-// Buckets lists the member's own buckets and those accepted from others.
-func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
+// Buckets lists the member's own buckets, and those accepted from others that the member may still read.
+func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) { return g.listBuckets(ctx, true) }
+
+func (g *Gateway) listBuckets(ctx context.Context, shared bool) ([]Bucket, error) {
 	entries, err := g.catalog.under(ctx, format.KindBucket)
 	if err != nil {
 		return nil, err
@@ -51,16 +54,15 @@ func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 	group.SetLimit(parallelCalls)
 	for i, entry := range entries {
 		name, _, _ := strings.Cut(entry.Name[len(format.KindBucket):], "/")
-		if buckets[i] = (Bucket{Name: name, Created: entry.Time(), Shared: isSharedName(name)}); buckets[i].Shared {
+		if isSharedName(name) && !shared {
 			continue
 		}
 		group.Go(func() error {
-			p, _, err := g.ownBucket(name).fetchPolicy(checking)
-			if err != nil { // the entry may be of a bucket that was deleted, or never made
+			present, err := g.isPresent(checking, name, entry.Name)
+			if err != nil {
 				return &UncheckedBucket{Name: name, cause: err}
-			}
-			if !p.exists || entry.Name != catalogEntry(name, p.floor) {
-				buckets[i].Name = ""
+			} else if present {
+				buckets[i] = Bucket{Name: name, Created: entry.Time(), Shared: isSharedName(name)}
 			}
 			return nil
 		})
@@ -73,9 +75,28 @@ func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 	return buckets, nil
 }
 
+// isPresent checks an entry, which may be of a bucket that was deleted or never made, or that is no longer shared.
+func (g *Gateway) isPresent(ctx context.Context, name, entry string) (bool, error) {
+	if !isSharedName(name) {
+		lookup, err := g.Index.Get(ctx, g.ownBucket(name).id, index.PolicyName)
+		policy := lookup.Record // its detail may be spoilt, which must not hide the other buckets
+		return !policy.Entry.Version.IsZero() && !policy.Entry.Deleted && entry == catalogEntry(name, policy.Floor), explain(err)
+	}
+	switch err := g.StatBucket(ctx, name); {
+	case errors.Is(err, ErrDenied), errors.Is(err, ErrNoBucket):
+		return false, nil
+	case errors.Is(err, index.ErrNoQuorum), ctx.Err() != nil:
+		return false, err
+	}
+	return true, nil // whatever else its owner has done to it
+}
+
 // CreateBucket lists the bucket, and then writes the policy that makes it exist.
 func (g *Gateway) CreateBucket(ctx context.Context, name string) error {
 	if isSharedName(name) {
+		if err := g.StatBucket(ctx, name); !errors.Is(err, ErrNoBucket) && !errors.Is(err, ErrDenied) {
+			return cmp.Or(err, ErrBucketExists) // which is what rclone expects before it writes
+		}
 		return fmt.Errorf("%w: names of this form are kept for buckets that others share with you", ErrDenied)
 	}
 	b, err := g.open(ctx, name)

@@ -21,7 +21,10 @@ const rememberedEdits = 16
 // that the other needs.
 var yielding = budget.Backoff{First: 200 * time.Millisecond, Max: 4 * time.Second}
 
-var errOvertaken = fmt.Errorf("%w: other devices changed this bucket meanwhile; see `keyroute bucket access`", ErrUnavailable)
+var (
+	errOvertaken = fmt.Errorf("%w: other devices changed this bucket meanwhile; see `keyroute bucket access`", ErrUnavailable)
+	errNotOwner  = fmt.Errorf("%w: only the bucket's owner can do this", ErrDenied)
+)
 
 // changePolicy lets the owner edit the policy, and returns one that is final: every later policy descends from
 // it, whatever the owner's other devices are doing or have left half done. edit may be run several times, but
@@ -31,7 +34,7 @@ var errOvertaken = fmt.Errorf("%w: other devices changed this bucket meanwhile; 
 // Even an edit that changes nothing is written, as an earlier change that failed could otherwise still appear.
 func (b *bucket) changePolicy(ctx context.Context, edit func(*policy) error) (*policy, error) {
 	if b.ownKeys == nil {
-		return nil, fmt.Errorf("%w: only the bucket's owner can do this", ErrDenied)
+		return nil, errNotOwner
 	}
 	c := change{bucket: b, tag: rand.Uint64(), edit: edit}
 	for wait := time.Duration(0); ; {

@@ -26,15 +26,14 @@ type objectSeen string
 
 func (objectSeen) Error() string { return "the bucket seems to hold an object" }
 
-// DeleteBucket deletes an empty bucket. For another member's bucket it only forgets the name.
+// DeleteBucket deletes an empty bucket.
 func (g *Gateway) DeleteBucket(ctx context.Context, name string) error {
 	b, err := g.open(ctx, name)
 	if err != nil {
 		return err
 	}
 	if b.ownKeys == nil {
-		defer g.buckets.Remove(name)
-		return g.catalog.erase(ctx, format.KindBucket+name)
+		return errNotOwner
 	}
 	for {
 		ended, err := b.destroy(ctx)

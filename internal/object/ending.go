@@ -171,7 +171,7 @@ func (e *ending) carryOut(ctx context.Context) (*format.Completion, error) {
 	if err := b.store(ctx, name, format.Content{Deleted: true, Detail: format.Detail{Completed: e.Completed}}); err != nil {
 		return nil, unsettled(err)
 	}
-	go b.dropParts(ctx, uploadOf(e.upload.Content).ID)
+	b.dropParts(ctx, uploadOf(e.upload.Content).ID)
 	return e.Completed, nil
 }
 
@@ -231,7 +231,7 @@ func (e *ending) giveUp(ctx context.Context) (*format.Completion, error) {
 	if err != nil {
 		return nil, err
 	}
-	go b.dropParts(ctx, uploadOf(e.upload.Content).ID)
+	b.dropParts(ctx, uploadOf(e.upload.Content).ID)
 	ended, err := b.read(ctx, name)
 	if err != nil {
 		return nil, err

@@ -212,11 +212,8 @@ type Sharing struct {
 //
 // A write would renew its bucket too. But a device or a guest that has not heard of the revocation may write first.
 func (g *Gateway) Unconfirmed(ctx context.Context) (list []Sharing, err error) {
-	buckets, err := g.Buckets(ctx)
+	buckets, err := g.listBuckets(ctx, false)
 	for _, listed := range buckets {
-		if listed.Shared {
-			continue
-		}
 		b := g.ownBucket(listed.Name)
 		p, _, failure := b.fetchPolicy(ctx)
 		if failure == nil && p.exists {

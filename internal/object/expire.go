@@ -13,15 +13,22 @@ import (
 	"keyroute.example/keyroute/internal/wake"
 )
 
-// sweepsPerExpiry makes the default week an hourly sweep, which a device that is rarely on still reaches.
-const sweepsPerExpiry = 7 * 24
+const (
+	// sweepsPerExpiry makes the default week an hourly sweep, which a device that is rarely on still reaches.
+	sweepsPerExpiry = 7 * 24
+	// sweepGap spaces the sweeps that writes with no room call early.
+	sweepGap = 15 * time.Second
+	// dropWait is enough for about a thousand parts.
+	dropWait = 5 * time.Second
+)
 
 // Run aborts abandoned multipart uploads until ctx ends. It looks only in buckets where this gateway has
-// started or listed one, and in the member's own that it has listed.
+// started or listed one, or deleted an object, and in the member's own that it has listed.
+// A write that finds no room calls it early.
 func (g *Gateway) Run(ctx context.Context) error {
 	period := max(g.UploadExpiry/sweepsPerExpiry, time.Second)
 	// The waits are random, so that devices which started together, as after a power cut, do not sweep together.
-	for wake.After(ctx, period/2+rand.N(period)) {
+	for wake.AfterOr(ctx, period/2+rand.N(period), g.crowded) {
 		for _, b := range g.buckets.Values() {
 			if !b.hasUploads.Swap(false) {
 				continue
@@ -31,6 +38,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 				g.Log.Debug("could not expire uploads", "error", err)
 			}
 		}
+		wake.After(ctx, min(sweepGap, period/2))
 	}
 	return nil
 }
@@ -105,14 +113,20 @@ func (b *bucket) expired(ctx context.Context, records []format.Summary, watched 
 	return true, nil
 }
 
-// dropParts removes the parts of an upload that has ended. What it misses, a sweep finds.
+// dropParts removes the parts of an upload that has ended. It waits for that a while, as the node may be stopped as soon
+// as its client has an answer. What it misses, a sweep finds.
 func (b *bucket) dropParts(ctx context.Context, id string) {
 	b.hasUploads.Store(true)
-	parts, err := b.under(ctx, format.KindPart+id)
-	if err == nil {
-		err = b.removeAll(ctx, names(parts)...)
-	}
-	if err != nil {
-		b.g.Log.Debug("could not remove the parts of a finished upload", "error", err)
-	}
+	dropped := make(chan struct{})
+	go func() {
+		defer close(dropped)
+		parts, err := b.under(ctx, format.KindPart+id)
+		if err == nil {
+			err = b.removeAll(ctx, names(parts)...)
+		}
+		if err != nil {
+			b.g.Log.Debug("could not remove the parts of a finished upload", "error", err)
+		}
+	}()
+	wake.AfterOr(ctx, dropWait, dropped)
 }

@@ -54,6 +54,7 @@ type Gateway struct {
 	players *players
 	lists   *listing.Shared
 	guesses *budget.Retry
+	crowded chan struct{} // wakes Run
 }
 
 var _ Store = (*Gateway)(nil)
@@ -72,7 +73,7 @@ func New(cfg Config) *Gateway {
 	}
 	g := &Gateway{Config: cfg, member: seal.NewMember(cfg.Member).WithEras(cfg.Eras), spare: semaphore.NewWeighted(spareBlocks), players: newPlayers(), lists: listing.NewShared(cfg.Index, cfg.Log), guesses: newGuesses()}
 	g.buckets, _ = lru.New[string, *bucket](openBuckets) // fails only for a size below one
-	g.catalog = g.ownBucket(catalogName)
+	g.catalog, g.crowded = g.ownBucket(catalogName), make(chan struct{}, 1)
 	return g
 }
 

@@ -58,10 +58,7 @@ type source struct{ *bucket }
 func (b source) Prefetch(ctx context.Context) (wait func()) { return b.prefetchPolicy(ctx) }
 
 func (b source) Access(ctx context.Context, version index.Version) (listing.Access, error) {
-	if !b.always && version.IsZero() {
-		return listing.Access{}, ErrNoBucket
-	}
-	p, err := b.existing(ctx, version)
+	p, err := b.named(ctx, version)
 	if err != nil {
 		return listing.Access{}, err
 	}

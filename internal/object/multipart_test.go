@@ -5,10 +5,12 @@ import (
 	"context"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/objecttest"
@@ -182,5 +184,44 @@ func TestUploadsExpireThoughNoGatewayRunsForLong(t *testing.T) {
 		want(a.t, visit(), nil)
 		time.Sleep(expiry)
 		want(a.t, visit(), object.ErrNoUpload)
+	})
+}
+
+func TestPartsAreDroppedBeforeTheAnswerOrWhenRoomRunsOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hosts, a, restarted := pair(t)
+		var stopped atomic.Bool
+		a.Index = hooked{a.Index, func(*index.Record, bool) error {
+			if time.Sleep(100 * time.Millisecond); stopped.Load() {
+				return index.ErrNoQuorum
+			}
+			return nil
+		}}
+		keeps := func(uploads int) {
+			t.Helper()
+			if time.Sleep(time.Minute); namedUploads(hosts) != uploads {
+				t.Fatalf("records keep %d uploads alive, want %d", namedUploads(hosts), uploads)
+			}
+		}
+		want(t, startUpload(t, a, "one").complete(a, 0), nil)
+		stopped.Store(true)
+		want(t, restarted.Delete(t.Context(), bucket, "k"), nil)
+		keeps(0)
+
+		stopped.Store(false)
+		u := startUpload(t, a, "one")
+		a.Index = hooked{a.Index, func(r *index.Record, done bool) error {
+			if done && r.Entry.Deleted && !r.Entry.Name.Guarded() { // the upload's tombstone
+				stopped.Store(true)
+			}
+			return nil
+		}}
+		want(t, u.abort(a), nil)
+		restarted.UploadExpiry = 7 * 24 * time.Hour
+		go restarted.Run(t.Context())
+		keeps(1)
+		hosts.Fail(nil, block.ErrQuota)
+		want(t, put(t, restarted, bucket, "k", []byte("x")), object.ErrNoSpace)
+		keeps(0)
 	})
 }

@@ -81,6 +81,7 @@ func (g *Gateway) Delete(ctx context.Context, bucket, key string) error {
 	if err != nil {
 		return err
 	}
+	b.hasUploads.Store(true) // the object's parts may have been left behind, and would keep its blocks
 	return b.erase(ctx, format.KindObject+key)
 }
 

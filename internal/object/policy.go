@@ -89,6 +89,15 @@ func (b *bucket) existing(ctx context.Context, version index.Version) (*policy, 
 	return p, err
 }
 
+// named is existing for the version that a quorum has just named. If that is none, a policy in memory is of a bucket
+// whose records the seats have dropped.
+func (b *bucket) named(ctx context.Context, version index.Version) (*policy, error) {
+	if !b.always && version.IsZero() {
+		return nil, ErrNoBucket
+	}
+	return b.existing(ctx, version)
+}
+
 func (p *policy) usable() error {
 	switch {
 	case !p.exists:
@@ -161,10 +170,13 @@ func (b *bucket) decodePolicy(record index.Record) (*policy, error) {
 	}
 	var d policyDetail
 	signature, err := codec.UnmarshalFirst(record.Detail, &d)
-	if err != nil {
+	switch era, _ := b.g.Eras.Of(b.id.Owner); {
+	case err == nil && d.Format == policyFormat:
+	case era > 0 && b.ownKeys != nil: // a revoked device's work, which the owner's next change replaces as it does any other
+		d, signature, err = policyDetail{}, nil, nil
+	case err != nil:
 		return nil, fmt.Errorf("malformed bucket policy: %w", err)
-	}
-	if d.Format != policyFormat {
+	default:
 		return nil, fmt.Errorf("the bucket's policy has format %d, which needs a newer keyroute", d.Format)
 	}
 	p.exists, p.keyIDs, p.due, p.edits = !record.Entry.Deleted, d.KeyIDs, d.Due, d.Edits
@@ -220,9 +232,9 @@ func (b *bucket) shareKeys(d *policyDetail, members map[identity.Key]identity.Ke
 	return err
 }
 
-// writable is existing for a bucket that this member must be allowed to write.
+// writable is named for a bucket that this member must be allowed to write.
 func (b *bucket) writable(ctx context.Context, version index.Version) (*policy, error) {
-	p, err := b.existing(ctx, version)
+	p, err := b.named(ctx, version)
 	if err == nil && !b.writes(p) {
 		return nil, explain(index.ErrDenied)
 	}

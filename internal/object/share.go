@@ -24,7 +24,8 @@ const (
 )
 
 // sharedName matches the names of other members' buckets. Such a name ends in part of the bucket's id
-// and can never be a member's own, so a gateway may remember what it means.
+// and can never be a member's own, and its entry in the catalog is never removed, so a gateway
+// may remember what it means.
 var sharedName = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]*-shared-[0-9a-f]{8}$`)
 
 func isSharedName(name string) bool { return sharedName.MatchString(name) }

@@ -45,6 +45,6 @@ func TestShareToReadThenWriteThenRevoke(t *testing.T) {
 	if page, err := stayer.List(ctx, name, object.Query{Max: 10}); err != nil || len(page.Objects) != 3 {
 		t.Fatalf("%v, %v", page, err)
 	}
-	want(t, stayer.DeleteBucket(ctx, name), nil)
+	want(t, stayer.DeleteBucket(ctx, name), object.ErrDenied)
 	holds(t, owner, bucket, "new", []byte("3"))
 }

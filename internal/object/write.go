@@ -16,6 +16,7 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 const (
@@ -39,15 +40,21 @@ type write struct {
 }
 
 // write stores the blocks and then the record. Nothing is visible until the whole body has been checked.
-func (b *bucket) write(ctx context.Context, w write) (format.Content, error) {
+func (b *bucket) write(ctx context.Context, w write) (_ format.Content, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer func() {
+		if errors.Is(err, ErrNoSpace) { // parts that were left behind may be taking the room
+			b.hasUploads.Store(true)
+			wake.Signal(b.g.crowded)
+		}
+	}()
 	s := format.Segment{Upload: block.NewUploadID(b.g.Device), Key: seal.NewKey(), Size: w.body.Size}
 	u := &writing{bucket: b, write: w, segment: s, abandon: cancel}
 	if err := u.begin(ctx); err != nil {
 		return format.Content{}, err
 	}
-	err := u.storeBlocks(ctx)
+	err = u.storeBlocks(ctx)
 	if err = cmp.Or(u.reserving.Wait(), err); err != nil { // a refusal is why the blocks were cancelled
 		return format.Content{}, err
 	}

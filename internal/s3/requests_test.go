@@ -1,9 +1,11 @@
 package s3
 
 import (
+	"fmt"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
@@ -93,4 +95,21 @@ func TestAFailedListBucketsNamesTheBucketOnlyToKeysThatMaySeeIt(t *testing.T) {
 	equal(t, "the log is told", strings.Contains(a.log.text.String(), "divorce"), false)
 	err := a.gateway.RenewShared(t.Context())
 	equal(t, "background work is told", err == nil || strings.Contains(err.Error(), "divorce"), false)
+}
+
+func TestABatchDeleteGets403OnlyIfItHadNoEffect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		owner, guest, shared := ownerAndGuest(t)
+		batch := "<Delete>"
+		for i := range 3 * batchWidth {
+			owner.expect(200, "PUT", fmt.Sprint("/box/", i), "")
+			batch += fmt.Sprint("<Object><Key>", i, "</Key></Object>")
+		}
+		guest.beforeReserve = func() { time.Sleep(time.Second) }
+		time.AfterFunc(1500*time.Millisecond, func() { _ = owner.gateway.Unshare(t.Context(), "box", guest.gateway.Member.Key()) })
+		guest.expect(503, "POST", "/"+shared+"?delete", batch+"</Delete>")
+		guest.expect(403, "POST", "/"+shared+"?delete", batch+"</Delete>")
+		equal(t, "keys left", field(owner.expect(200, "GET", "/box?list-type=2", ""), "KeyCount"), fmt.Sprint(2*batchWidth))
+		time.Sleep(time.Minute)
+	})
 }

@@ -3,7 +3,9 @@ package s3
 import (
 	"context"
 	"encoding/xml"
+	"errors"
 	"net/http"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -89,18 +91,7 @@ func (r *request) deleteObjects(ctx context.Context) error {
 	if err := batch.check(); err != nil {
 		return err
 	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(batchWidth)
-	for _, o := range batch.Objects {
-		group.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
-			}
-			defer r.overdue.moved()
-			return r.store.Delete(ctx, r.bucket, o.Key)
-		})
-	}
-	if err := group.Wait(); err != nil {
+	if err := r.deleteAll(ctx, batch); err != nil {
 		return err
 	}
 	d := newDocument("DeleteResult")
@@ -112,4 +103,32 @@ func (r *request) deleteObjects(ctx context.Context) error {
 		}
 	}
 	return r.ok(d)
+}
+
+// deleteAll starts no delete once one has failed. It lets those under way end, to learn whether they had an effect.
+func (r *request) deleteAll(ctx context.Context, batch deleteBatch) error {
+	var group errgroup.Group
+	var failed, effect atomic.Bool
+	group.SetLimit(batchWidth)
+	for _, o := range batch.Objects {
+		group.Go(func() error {
+			if failed.Load() {
+				return nil
+			}
+			defer r.overdue.moved()
+			err := r.store.Delete(ctx, r.bucket, o.Key)
+			if err != nil {
+				failed.Store(true)
+			}
+			if !errors.Is(err, object.ErrDenied) {
+				effect.Store(true)
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	if errors.Is(err, object.ErrDenied) && effect.Load() {
+		return refusal.Overdue.Because("access ended during the batch, and some of its keys may have been deleted")
+	}
+	return err
 }

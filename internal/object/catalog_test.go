@@ -1,0 +1,97 @@
+package object_test
+
+import (
+	"slices"
+	"testing"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/roster/rostertest"
+)
+
+func hasBuckets(t *testing.T, g *object.Gateway, wanted ...string) {
+	t.Helper()
+	buckets, err := g.Buckets(t.Context())
+	if err != nil || !slices.EqualFunc(buckets, wanted, func(b object.Bucket, name string) bool { return b.Name == name }) {
+		t.Fatalf("the buckets are %v, %v; want %q", buckets, err, wanted)
+	}
+}
+
+func TestAGuestsDevicesAgreeOnWhetherASharedBucketExists(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		ctx, friend := s.t.Context(), s.Member("friend").Key()
+		laptop, _, shared := s.guest(owner)
+		phone, _ := s.gateway("friend")
+		agree := func(stat error, listed ...string) {
+			s.t.Helper()
+			for _, g := range []*object.Gateway{laptop, phone} {
+				want(s.t, g.StatBucket(ctx, shared), stat)
+				hasBuckets(s.t, g, listed...)
+			}
+		}
+		agree(nil, shared)
+		deleted := laptop.DeleteBucket(ctx, shared)
+		agree(nil, shared)
+		want(s.t, deleted, object.ErrDenied)
+
+		want(s.t, owner.Unshare(ctx, bucket, friend), nil)
+		agree(object.ErrDenied)
+		_, err := owner.Share(ctx, bucket, friend, false)
+		want(s.t, err, nil)
+		agree(nil, shared)
+		want(s.t, owner.DeleteBucket(ctx, bucket), nil)
+		agree(object.ErrDenied)
+	})
+}
+
+// rclone makes a bucket before it writes one file there.
+func TestAGuestWhoMakesASharedBucketIsToldThatItExists(t *testing.T) {
+	a := newAges(t)
+	ann, bob := a.device("ann"), a.device("bob")
+	want(t, ann.CreateBucket(t.Context(), bucket), nil)
+	shared, _ := a.share(ann, bob, rostertest.Key("bob"))
+	want(t, bob.CreateBucket(t.Context(), shared), object.ErrBucketExists)
+	want(t, bob.CreateBucket(t.Context(), "photos-shared-00000000"), object.ErrDenied)
+}
+
+// The seats drop all of a former member's records, who is then admitted again.
+func TestNoWriteGoesIntoABucketThatOnlyTheGatewayRemembers(t *testing.T) {
+	hosts, a, b := pair(t)
+	want(t, put(t, a, bucket, "k", []byte("x")), nil)
+	hosts.Tamper(func(held records, _ blocks) { clear(held) })
+	want(t, put(t, a, bucket, "k", []byte("y")), object.ErrNoBucket)
+	want(t, a.Delete(t.Context(), bucket, "k"), object.ErrNoBucket)
+	_, err := a.CreateUpload(t.Context(), bucket, "k", nil)
+	want(t, err, object.ErrNoBucket)
+	want(t, b.CreateBucket(t.Context(), bucket), nil)
+	want(t, put(t, a, bucket, "k", []byte("z")), nil)
+	holds(t, b, bucket, "k", []byte("z"))
+}
+
+func TestAPolicyThatAThiefMadeUnreadableIsReplacedAfterTheRevocation(t *testing.T) {
+	for _, detail := range [][]byte{codec.Marshal(map[int]int{1: 99}), {0xff}} {
+		a := newAges(t)
+		ann, bob := a.device("ann"), a.device("bob")
+		want(t, ann.CreateBucket(t.Context(), bucket), nil)
+		want(t, ann.CreateBucket(t.Context(), "other"), nil)
+		want(t, put(t, ann, bucket, "kept", []byte("1")), nil)
+		shared, id := a.share(ann, bob, rostertest.Key("bob"))
+		a.Tamper(func(held records, _ blocks) {
+			spoilt := held[id][index.PolicyName]
+			spoilt.Detail = detail
+			spoilt.Entry.Version.Counter++
+			held[id][index.PolicyName] = spoilt
+		})
+		hasBuckets(t, ann, "other", bucket)
+		hasBuckets(t, bob, shared)
+
+		thief := a.revoke("ann")
+		recovered := a.device("ann")
+		a.confirm(recovered)
+		want(t, put(t, recovered, bucket, "later", []byte("2")), nil)
+		holds(t, recovered, bucket, "kept", []byte("1"))
+		holds(t, bob, shared, "later", []byte("2"))
+		cannotRead(t, thief, bucket, "later")
+	}
+}
