@@ -17,7 +17,7 @@ const (
 	turnTime                          = 3 * time.Second
 	// A line that has been idle for limitMemory may be another by now.
 	limitMemory = time.Minute
-	// Blocks of up to brief bytes may exceed the limit by one whole block, so that a backup does not delay a small save.
+	// Blocks of up to brief bytes have one whole block of room of their own, so that a backup does not delay a small save.
 	brief = 256 << 10
 	// One request is invited for each perInvited of the limit.
 	leastInvited, perInvited = 2, 3 * largest
@@ -31,6 +31,7 @@ const (
 type Line struct {
 	mu               sync.Mutex
 	limit, bytes     int // on their way
+	briefBytes       int // on their way besides
 	sending, waiting []*Turn
 	outside, invited []*Request
 	count            uint64
@@ -45,6 +46,7 @@ func NewLine() *Line { return &Line{limit: firstLimit} }
 type Turn struct {
 	request       *Request
 	size          int
+	pool          *int // that counts its bytes, once it is granted
 	granted       chan struct{}
 	began, toldAt time.Time
 }
@@ -61,8 +63,8 @@ func Take(ctx context.Context, size int) (*Turn, error) {
 		l.limit = firstLimit
 	}
 	r.changeTurns(1)
-	if size <= brief && l.bytes+size <= l.limit+largest {
-		l.start(t)
+	if size <= brief && l.briefBytes+size <= largest {
+		l.start(t, &l.briefBytes)
 	} else {
 		l.waiting = append(l.waiting, t)
 		l.grant()
@@ -90,15 +92,27 @@ func (l *Line) grant() {
 			return
 		}
 		l.waiting, l.round = without(l.waiting, t), !l.round
-		l.start(t)
+		l.start(t, &l.bytes)
 	}
 }
 
-func (l *Line) start(t *Turn) {
+func (l *Line) start(t *Turn, pool *int) {
 	l.count++
 	t.request.served, t.began = l.count, time.Now()
-	l.sending, l.bytes = append(l.sending, t), l.bytes+t.size
+	l.sending, t.pool = append(l.sending, t), pool
+	*pool += t.size
 	close(t.granted)
+}
+
+// Resend puts the block behind all that are on their way, as its next copy will be.
+func (t *Turn) Resend() {
+	if t == nil {
+		return
+	}
+	l := t.request.line
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.sending = append(without(l.sending, t), t)
 }
 
 // Moved records that the block is making progress. So then is all that is behind it, but no earlier block, which may be stuck.
@@ -142,8 +156,8 @@ func (t *Turn) End(stored bool) {
 			l.limit = min(l.limit+t.size/2, mostLimit)
 		}
 	}
-	if !t.began.IsZero() {
-		l.bytes -= t.size
+	if t.pool != nil {
+		*t.pool -= t.size
 	}
 	l.sending, l.waiting, l.usedAt = without(l.sending, t), without(l.waiting, t), time.Now()
 	t.request.changeTurns(-1)

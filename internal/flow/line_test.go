@@ -144,3 +144,43 @@ func TestTheLimitFollowsTheLine(t *testing.T) {
 		}
 	})
 }
+
+func TestAStreamOfSmallBlocksDoesNotStarveALargeOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := NewLine()
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer stop()
+		var workers sync.WaitGroup
+		for i := range 128 {
+			workers.Go(func() {
+				time.Sleep(time.Duration(i) * time.Millisecond)
+				for ctx.Err() == nil {
+					small, _ := l.Join(ctx, func() {})
+					turn, _ := Take(small, 100_000)
+					time.Sleep(time.Second)
+					turn.End(false)
+				}
+			})
+		}
+		time.Sleep(5 * time.Second)
+		large, _ := l.Join(ctx, func() {})
+		turn, err := Take(large, largest)
+		if turn.End(false); err != nil {
+			t.Error(err)
+		}
+		stop()
+		workers.Wait()
+	})
+}
+
+func TestABlockThatIsSentAgainIsBehindTheOthers(t *testing.T) {
+	l, news := NewLine(), 0
+	ctx, _ := l.Join(t.Context(), func() { news++ })
+	again, _ := Take(ctx, largest)
+	ctx, _ = l.Join(t.Context(), func() {})
+	other, _ := Take(ctx, largest)
+	again.Resend()
+	if other.Moved(); news != 1 {
+		t.Errorf("it was told of progress %d times", news)
+	}
+}

@@ -124,6 +124,10 @@ func TestARestoreThatFillsANarrowLineLosesNoFile(t *testing.T) {
 	})
 }
 
-func TestTenBackupsToHostsOnNarrowLinesLoseNoFile(t *testing.T) {
-	withBackup(t, 10, 3, 1, 20, func(b backup) { b.run(http.MethodPut, http.Header{}) })
+func TestTenBackupsAndRestoresWithHostsOnNarrowLinesLoseNoFile(t *testing.T) {
+	withBackup(t, 10, 4, 1, 20, func(b backup) {
+		if b.run(http.MethodPut, http.Header{}); !b.Failed() {
+			b.run(http.MethodGet, http.Header{})
+		}
+	})
 }

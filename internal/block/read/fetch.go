@@ -64,6 +64,11 @@ func (r *Reader) step(now time.Time) {
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			r.tick = nil
+			for _, f := range r.fetches {
+				if f.Queued(time.Now()) {
+					r.moved(f)
+				}
+			}
 			r.step(time.Now())
 		})
 	}

@@ -111,7 +111,7 @@ func (s *Source) offer(from identity.Key, q Query) Offer {
 	if byteTime != lanByteTime {
 		o.Behind = block.ToMillis(whole - queue + siblingWeight*s.endpoint.SiblingBacklog())
 	}
-	if q.Ask || wait > q.Within.Duration() || q.Behind > 0 && o.Behind > q.Behind || q.Refer && len(o.Lenders) > 0 {
+	if q.Ask || o.Wait > q.Within || q.Behind > 0 && o.Behind > q.Behind || q.Refer && len(o.Lenders) > 0 {
 		o.Status = block.StatusBusy
 	}
 	return o

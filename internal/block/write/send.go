@@ -112,7 +112,7 @@ func (u *upload) store(ctx context.Context, ch *choice, b block.Block, s *sendin
 			if len(soFar.Started) >= width {
 				c.count("resend")
 			}
-			call := rpc.Call{To: to, Method: block.PutMethod, Class: pace.Live, Progress: s.progress()}
+			call := rpc.Call{To: to, Method: block.PutMethod, Class: pace.Live, Progress: s.attempt()}
 			c.contacts.Deliver(ctx, call, request, b.Data, patience, func(d contact.Delivery) {
 				if errors.Is(d.Err, rpc.ErrBusy) {
 					busy.Store(true)

@@ -30,8 +30,9 @@ type sending struct {
 	sent atomic.Int64 // in all attempts
 }
 
-// progress follows one attempt. Bytes beyond a copy for each holder are no progress: the block is being sent in vain.
-func (s *sending) progress() func(sent, received int) {
+// attempt returns what follows the progress of one. Bytes beyond a copy for each holder are no progress: the block is being sent in vain.
+func (s *sending) attempt() func(sent, received int) {
+	s.Resend()
 	before := 0
 	return func(sent, _ int) {
 		if sent > before && s.sent.Add(int64(sent-before))-int64(sent-before) < int64(layout.Copies*s.size) {

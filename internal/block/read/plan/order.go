@@ -199,8 +199,8 @@ func (p *Planner) ready(r *Read, t stripe) bool {
 		return false
 	case !r.large:
 		return time.Duration(t.ahead)*t.perByte() < t.delay+p.LongSilence
-	case !r.Patient && !slices.ContainsFunc(t.pulls, func(c *Call) bool { return c.read != r }):
+	case !r.Patient && t.estimate.queue < longQueue && !slices.ContainsFunc(t.pulls, func(c *Call) bool { return c.read != r }):
 		return true // a lone read would pay the queue again for each pull that it held back
 	}
-	return time.Duration(t.ahead)*t.perByte() < t.delay+t.estimate.queue+p.Depth
+	return time.Duration(t.ahead)*t.perByte() < t.delay+min(t.estimate.queue, longQueue)+p.Depth
 }

@@ -15,7 +15,21 @@ func (c *Call) quiet(now time.Time) time.Duration {
 	case !c.alive:
 		due = c.sent.Add(c.estimate.delay*3/2 + c.estimate.queue/4)
 	}
-	return min(now.Sub(due), now.Sub(c.to.byteAt))
+	return min(now.Sub(due), now.Sub(c.to.byteAt)) - c.grace()
+}
+
+// grace is how much later than its word a source with a long queue may be: smaller replies overtake for as long as a
+// pull waits. If the source has gone meanwhile, the call fails.
+func (c *Call) grace() time.Duration {
+	if wait := c.firstBy.Sub(c.sent); c.alive && wait > longQueue {
+		return 2 * wait
+	}
+	return 0
+}
+
+// Queued reports whether a read has a place in a long queue, and its turn is not overdue.
+func (r *Read) Queued(now time.Time) bool {
+	return slices.ContainsFunc(r.calls, func(c *Call) bool { return !c.Query.Ask && c.grace() > 0 && now.Before(c.firstBy.Add(c.grace())) })
 }
 
 // stalled reports whether a pull's source has been quiet for longer than a lost packet explains.

@@ -101,6 +101,8 @@ const (
 const (
 	// lostPacket is how long a silence one lost packet explains, beyond half a round trip.
 	lostPacket = 100 * time.Millisecond
+	// longQueue is more than a usual line ever has. Ordering more behind it would only lengthen it.
+	longQueue = 3 * time.Second
 	// judgeAfter is how long bytes must have been arriving before their pace means anything.
 	judgeAfter = 150 * time.Millisecond
 	// lateBytes is added to a pull's size to share out its lateness, as part of that does not depend on size.
