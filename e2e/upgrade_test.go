@@ -26,7 +26,7 @@ import (
 )
 
 // releases are the commits whose data every later version must open. CHANGELOG.md has the same list.
-var releases = map[string]string{"0.1": "8073cfd", "0.2": "a12b2de"}
+var releases = map[string]string{"0.1": "8073cfd", "0.2": "a12b2de", "0.3": "cabdba9"}
 
 // eachRelease runs a test on a village that a released program has founded.
 func eachRelease(t *testing.T, timers map[string]string, test func(v *village)) {

@@ -136,6 +136,17 @@ func (m *machine) sees(want string, args ...string) {
 	})
 }
 
+// stopsSeeing repeats a command until its output lacks gone.
+func (m *machine) stopsSeeing(within time.Duration, gone string, args ...string) {
+	m.t.Helper()
+	coop.Eventually(m.t, within, func() error {
+		if out := m.run(args...); strings.Contains(out, gone) {
+			return fmt.Errorf("%s printed %q, want no %q", m.name, out, gone)
+		}
+		return nil
+	})
+}
+
 func (m *machine) refuses(want string, args ...string) {
 	m.t.Helper()
 	refused(m.t, want, append(args, "--dir", m.dir)...)
@@ -207,6 +218,24 @@ func (m *machine) kill() {
 	m.running = slices.DeleteFunc(m.running, func(other *machine) bool { return other == m })
 }
 
+// endpoint is the UDP address at which a running node listens.
+func (m *machine) endpoint() string {
+	m.t.Helper()
+	var reach control.Reach
+	client, err := control.Dial(m.dir)
+	coop.Must(m.t, err)
+	coop.Must(m.t, client.Get(m.t.Context(), "/v1/reach", &reach))
+	return reach.Ticket.Endpoints[0].String()
+}
+
+// restart keeps the node's port, as a real one does.
+func (m *machine) restart() {
+	m.t.Helper()
+	m.set(map[string]any{"listen": m.endpoint()})
+	m.kill()
+	m.start()
+}
+
 func (m *machine) swapTickets(other *machine) {
 	m.t.Helper()
 	theirs := other.command("connect", mailed(m.run("ticket")))
@@ -261,11 +290,7 @@ func (m *machine) holds(bucket, key string, want []byte) {
 // probe joins the village's mesh from the test itself, and pings every running node by its address.
 func (v *village) probe(secret identity.Secret) rpc.Endpoint {
 	v.t.Helper()
-	var reach control.Reach
-	client, err := control.Dial(v.laptops[0].dir)
-	coop.Must(v.t, err)
-	coop.Must(v.t, client.Get(v.t.Context(), "/v1/reach", &reach))
-	node, err := mesh.Listen(mesh.Config{Secret: secret, Protocol: rpc.Protocol, Listen: "127.0.0.1:0", Peers: []string{reach.Ticket.Endpoints[0].String()}})
+	node, err := mesh.Listen(mesh.Config{Secret: secret, Protocol: rpc.Protocol, Listen: "127.0.0.1:0", Peers: []string{v.laptops[0].endpoint()}})
 	coop.Must(v.t, err)
 	endpoint := rpc.New(rpc.Config{Network: node, Gate: func(identity.Key) rpc.Access { return rpc.Hosts }})
 	v.t.Cleanup(func() {

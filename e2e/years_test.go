@@ -36,11 +36,6 @@ const shortWeek = 2 * time.Second
 // town starts a cooperative of founders m0, m1 and so on, the first few with a laptop each. It has too many homes
 // for votes to settle themselves.
 func town(t *testing.T, members, homes int, week time.Duration) *village {
-	return townWith(t, members, homes, fmt.Sprintf(`{"settle": %q}`, week))
-}
-
-// townWith takes the laptops' timers, in JSON.
-func townWith(t *testing.T, members, homes int, timers string) *village {
 	t.Parallel()
 	v, out, plan := &village{t: t}, t.TempDir(), provision.Plan{}
 	for i := range members {
@@ -52,7 +47,7 @@ func townWith(t *testing.T, members, homes int, timers string) *village {
 		if i < homes {
 			plan.Homes = append(plan.Homes, name)
 			plan.Nodes = append(plan.Nodes, provision.Node{Name: name + "-laptop", Member: name, Home: name, CapacityGB: 2,
-				Config: fmt.Appendf(nil, `{"listen": "127.0.0.1:0", "timers": %s}`, timers)})
+				Config: fmt.Appendf(nil, `{"listen": "127.0.0.1:0", "timers": {"settle": %q}}`, week)})
 			v.laptops = append(v.laptops, &machine{village: v, name: name + "-laptop", dir: filepath.Join(out, name+"-laptop")})
 		}
 	}
@@ -180,7 +175,13 @@ func TestAnExpulsionIsFairAndCanBeUndone(t *testing.T) {
 	pest, diary := pests[0], coop.Random("diary", 300_000)
 	pest.store("diary", "monday", diary)
 	voters[0].prints("shuts out 1 own device: m6", "expel", "m6")
+	for _, m := range voters[1:] {
+		m.sees("1 of 3", "members")
+	}
 	voters[0].prints("no votes left", "withdraw", "m6")
+	for _, m := range voters[1:] { // or the wait for the next vote could match this one
+		m.stopsSeeing(time.Minute, "expel m6", "members")
+	}
 	v.vote(voters, "expel", "m6")
 	pest.isDenied("been expelled")
 
@@ -249,12 +250,7 @@ func TestARevokedDeviceIsToldAndHasNoVote(t *testing.T) {
 	again.prints("keyroute expel", "device", "revoke", "m6", "--phrase-file", stolen.phrase)
 	stolen.isDenied("has been revoked")
 	stolen.refuses("has been revoked", "expel", "m4")
-	coop.Eventually(t, refusalLimit, func() error {
-		if out := v.people[0].run("members"); strings.Contains(out, "expel m") {
-			return errors.New(out)
-		}
-		return nil
-	})
+	v.people[0].stopsSeeing(refusalLimit, "expel m", "members")
 }
 
 func TestACopiedDirectoryIsNamed(t *testing.T) {
@@ -427,13 +423,10 @@ func TestARevokedDeviceWritesNothingThroughLaptopsThatSlept(t *testing.T) {
 
 // The weeks and generations are cut to fractions of a second.
 func TestAnExpelledMembersSpaceReturns(t *testing.T) {
-	v := townWith(t, 5, 3, `{"settle": "200ms", "generation": "1s", "collect_grace": "1s", "reconcile": "2s"}`)
+	v := town(t, 5, 3, time.Hour)
 	pest, photo := v.people[4], coop.Random("photo", 100_000)
 	v.people[3].store("photos", "beach", photo)
-	pest.store("films", "title", []byte("A long film"))
-	film := coop.Random("long", 5_000_000) // a PUT that outlasts these short generations is rightly refused
-	coop.Eventually(t, time.Minute, func() error { return pest.put("films", "long", film) })
-	pest.holds("films", "long", film)
+	pest.store("films", "long", coop.Random("long", 5_000_000))
 	holding := func(least, most int64) func() error {
 		return func() error {
 			for _, laptop := range v.laptops {
@@ -448,6 +441,13 @@ func TestAnExpelledMembersSpaceReturns(t *testing.T) {
 			}
 			return nil
 		}
+	}
+	coop.Eventually(t, time.Minute, holding(5_100_000, 6_000_000))
+
+	// Only now is time sped up: a PUT that outlasts two generations is rightly refused, and leaves blocks behind.
+	for _, laptop := range v.laptops {
+		laptop.set(map[string]any{"timers": map[string]string{"settle": "200ms", "generation": "1s", "collect_grace": "1s", "reconcile": "2s"}})
+		laptop.restart()
 	}
 	coop.Eventually(t, time.Minute, holding(5_100_000, 6_000_000))
 	for _, voter := range v.people[:3] {
