@@ -48,28 +48,29 @@ type Host struct {
 	Index  *indexhost.Server
 	Repair *repair.Service
 
-	crowded func() bool
+	crowded   func() bool
+	indexSize *indexSize
 }
 
 // Open opens the stores and starts answering calls. Run closes them again.
 func Open(cfg Config) (*Host, error) {
 	self, _ := cfg.Roster.Current().Device(cfg.Secret.Key())
-	beside := indexSize(filepath.Join(cfg.Dir, "index"))
+	beside := newIndexSize(filepath.Join(cfg.Dir, "index"))
 	held, err := store.Open(store.Config{
-		Dir: filepath.Join(cfg.Dir, "blocks"), Capacity: usable(self), Beside: beside, Log: cfg.Log,
+		Dir: filepath.Join(cfg.Dir, "blocks"), Disks: filepath.Join(cfg.Dir, "disks"), Capacity: usable(self), Beside: beside.bytes.Load, Log: cfg.Log,
 	})
 	if err != nil {
 		return nil, err
 	}
-	spares, err := store.Open(store.Config{Dir: filepath.Join(cfg.Dir, "spares"), Capacity: math.MaxInt64, Log: cfg.Log}) // repair bounds it
+	spares, err := store.Open(store.Config{Dir: filepath.Join(cfg.Dir, "spares"), Capacity: math.MaxInt64, Expendable: true, Log: cfg.Log}) // repair bounds it
 	if err != nil {
 		return nil, errors.Join(err, held.Close())
 	}
 	spares.Health().Follow(held.Health())
 	shelf := &spare.Shelf{Required: held, Spares: spares, Dir: cfg.Dir}
-	h := &Host{Store: held, Spares: spares, crowded: func() bool {
+	h := &Host{Store: held, Spares: spares, indexSize: beside, crowded: func() bool {
 		self, admitted := cfg.Roster.Current().Device(cfg.Secret.Key())
-		return admitted && held.Usage().Bytes+beside() > (usable(self)+self.Capacity)/2
+		return admitted && held.Usage().Bytes+beside.bytes.Load() > (usable(self)+self.Capacity)/2
 	}}
 	h.Index, err = indexhost.New(indexhost.Config{
 		Dir: filepath.Join(cfg.Dir, "index"), Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret,
@@ -100,6 +101,7 @@ func (h *Host) Run(ctx context.Context) error {
 	var repairing sync.WaitGroup
 	repairing.Go(func() { h.Repair.Run(ctx) })
 	repairing.Go(func() { h.watchSpace(ctx) })
+	go h.indexSize.watch(ctx) // not waited for, as it may hang with the disk
 	repairing.Go(func() { wake.OnResume(ctx, h.Index.Woke) })
 	repairing.Go(func() { h.watchDisk(ctx) })
 	err := h.Index.Run(ctx)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/index/store"
@@ -18,6 +19,9 @@ const headroomShare = 100
 // spaceGap is how often a host looks at that. No home line brings half of the headroom so soon.
 const spaceGap = 10 * time.Second
 
+// measureGap is how often the index file is measured.
+const measureGap = time.Second
+
 // watchSpace tells the index when it must stop growing.
 func (h *Host) watchSpace(ctx context.Context) {
 	for wake.After(ctx, spaceGap) {
@@ -28,14 +32,27 @@ func (h *Host) watchSpace(ctx context.Context) {
 // usable is what the blocks and the index file may take together before blocks are refused.
 func usable(host roster.Device) int64 { return host.Capacity - host.Capacity/headroomShare }
 
-// indexSize returns a function that measures the index file in dir.
-func indexSize(dir string) func() int64 {
-	path := filepath.Join(dir, store.FileName)
-	return func() int64 {
-		info, err := os.Stat(path)
-		if err != nil {
-			return 0
-		}
-		return info.Size()
+// indexSize is the size of the index file. It is measured in the background, because the block store reads it
+// under a lock that every call needs, and a disk can hang.
+type indexSize struct {
+	path  string
+	bytes atomic.Int64
+}
+
+func newIndexSize(dir string) *indexSize {
+	size := &indexSize{path: filepath.Join(dir, store.FileName)}
+	size.measure()
+	return size
+}
+
+func (s *indexSize) measure() {
+	if info, err := os.Stat(s.path); err == nil {
+		s.bytes.Store(info.Size())
+	}
+}
+
+func (s *indexSize) watch(ctx context.Context) {
+	for wake.After(ctx, measureGap) {
+		s.measure()
 	}
 }

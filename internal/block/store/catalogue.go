@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
-	"fmt"
 	"hash/crc32"
 	"io"
 	"io/fs"
@@ -14,7 +13,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -53,10 +51,18 @@ const (
 type shard struct {
 	sync.RWMutex             // shared to change a block, exclusive to compare files and catalogue
 	appending    sync.Mutex  // orders records
-	exists       atomic.Bool // it has a directory
+	exists       atomic.Bool // it had a directory when the store last looked
 	durable      atomic.Bool // which has been synced since the store was opened
 	stale        atomic.Bool // the catalogue counts blocks that have been deleted or replaced
 	warmed       time.Time   // guarded by Store.warming
+	counted      tally       // its part of the store's usage; guarded by Store.mu
+	unlisted     int         // files that survey could not verify; guarded by Store.mu
+}
+
+// tally is what some blocks add to usage.
+type tally struct {
+	blocks int64
+	bytes  map[account]int64
 }
 
 // account is enough of a member's key to tell members apart.
@@ -97,6 +103,10 @@ func (s *Store) List(v block.Volume) ([]Info, error) {
 // and no lock while the caller runs. After an error it goes on with the next shard, unless the store is closed or sick.
 func (s *Store) All() iter.Seq2[Info, error] {
 	return func(yield func(Info, error) bool) {
+		if _, err := attempt(s.health, listing, func() ([]string, error) { <-s.loaded; return s.look() }); err != nil {
+			yield(Info{}, err)
+			return
+		}
 		for n := range shardCount {
 			held, err := s.listing(n)
 			if err != nil && (!yield(Info{}, err) || errors.Is(err, fs.ErrClosed) || errors.Is(err, ErrSick)) {
@@ -111,6 +121,16 @@ func (s *Store) All() iter.Seq2[Info, error] {
 	}
 }
 
+// Unlisted counts the blocks' files that the latest listings left out, because they are damaged or cannot be read.
+func (s *Store) Unlisted() (files int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for n := range s.shards {
+		files += s.shards[n].unlisted
+	}
+	return files
+}
+
 func (s *Store) listing(n int) ([]Info, error) {
 	return attempt(s.health, listing, func() ([]Info, error) {
 		<-s.loaded
@@ -119,19 +139,17 @@ func (s *Store) listing(n int) ([]Info, error) {
 }
 
 // load adds up the catalogues, and then looks for what they missed.
-func (s *Store) load(entries []fs.DirEntry) {
+func (s *Store) load() {
 	defer close(s.swept)
-	for _, entry := range entries {
-		n, err := strconv.ParseUint(entry.Name(), 16, 8)
-		if err != nil || filepath.Base(s.shardDir(int(n))) != entry.Name() {
-			continue
+	if _, err := s.look(); err != nil {
+		s.log.Warn("cannot list blocks", "err", err)
+	}
+	for n := range shardCount {
+		if shard := &s.shards[n]; shard.exists.Load() {
+			records, _ := s.readCatalogue(n)
+			s.recount(n, records, 0)
+			shard.stale.Store(false)
 		}
-		s.shards[n].exists.Store(true)
-		records, _, err := s.readCatalogue(int(n))
-		if err != nil {
-			s.log.Warn("cannot read a block catalogue", "err", err)
-		}
-		s.count(1, records...)
 	}
 	close(s.loaded)
 	for n := range shardCount {
@@ -180,17 +198,34 @@ func (s *Store) settled() bool {
 	return true
 }
 
-// count adds blocks to usage, or with a sign of -1 takes them off.
-func (s *Store) count(sign int64, blocks ...Info) {
+// count adds blocks of a shard to usage. It needs s.mu.
+func (s *Store) count(n int, blocks ...Info) {
+	counted := &s.shards[n].counted
+	if counted.bytes == nil {
+		counted.bytes = map[account]int64{}
+	}
+	for _, b := range blocks {
+		size := Footprint(b.Size)
+		s.blocks, counted.blocks, s.used = s.blocks+1, counted.blocks+1, s.used+size
+		s.members[b.account] += size
+		counted.bytes[b.account] += size
+	}
+}
+
+// recount replaces a shard's part of usage, whatever has become of the records that once added to it.
+func (s *Store) recount(n int, held []Info, unlisted int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, b := range blocks {
-		s.blocks += sign
-		s.used += sign * Footprint(b.Size)
-		if s.members[b.account] += sign * Footprint(b.Size); s.members[b.account] == 0 {
-			delete(s.members, b.account)
+	shard := &s.shards[n]
+	s.blocks -= shard.counted.blocks
+	for member, size := range shard.counted.bytes {
+		s.used -= size
+		if s.members[member] -= size; s.members[member] == 0 {
+			delete(s.members, member)
 		}
 	}
+	shard.counted, shard.unlisted = tally{}, unlisted
+	s.count(n, held...)
 }
 
 // catalogue records a block that is durable.
@@ -206,7 +241,9 @@ func (s *Store) catalogue(n int, info Info) error {
 		_, err = f.WriteAt(info.appendRecord(nil), end-end%int64(recordSize)) // over any torn record
 	}
 	if err = cmp.Or(err, f.Close()); err == nil {
-		s.count(1, info)
+		s.mu.Lock()
+		s.count(n, info)
+		s.mu.Unlock()
 		s.changed(info.Volume)
 	}
 	return err
@@ -248,20 +285,17 @@ func (s *Store) warm(n int) {
 // survey lists a shard, and makes its catalogue and the store's usage agree with its files.
 func (s *Store) survey(n int) ([]Info, error) {
 	shard := &s.shards[n]
-	if !shard.exists.Load() {
+	if !shard.exists.Load() && !shard.stale.Load() {
 		return nil, nil
 	}
 	shard.Lock()
 	defer shard.Unlock()
 	defer shard.stale.Store(false) // last, so that nobody reads usage before it is right
-	records, clean, err := s.readCatalogue(n)
-	if err != nil {
-		return nil, err
-	}
 	files, err := s.files(n)
 	if err != nil {
 		return nil, err
 	}
+	records, clean := s.readCatalogue(n)
 	held := make([]Info, 0, len(files))
 	for _, record := range slices.Backward(records) { // the latest record of a block counts
 		if files[record.Ref] {
@@ -270,11 +304,16 @@ func (s *Store) survey(n int) ([]Info, error) {
 		}
 	}
 	clean = clean && len(held) == len(records)
+	unlisted := 0
 	for ref := range files {
-		if info, ok := s.adopt(ref); ok {
+		if info, err := s.adopt(ref); err == nil {
 			held, clean = append(held, info), false
+		} else if !errors.Is(err, block.ErrNotHeld) {
+			s.log.Warn("ignoring an uncatalogued block", "err", err)
+			unlisted++
 		}
 	}
+	s.recount(n, held, unlisted)
 	slices.SortFunc(held, func(a, b Info) int {
 		return cmp.Or(cmp.Compare(a.Volume, b.Volume), cmp.Compare(a.ID.Partition, b.ID.Partition),
 			bytes.Compare(a.ID.Upload[:], b.ID.Upload[:]), cmp.Compare(a.ID.Seq, b.ID.Seq))
@@ -289,37 +328,33 @@ func (s *Store) survey(n int) ([]Info, error) {
 	if err := safefile.Write(s.cataloguePath(n), fresh, 0o600); err != nil {
 		// The listing is still right, and a full disk needs it to collect garbage.
 		s.log.Warn("cannot rewrite a block catalogue", "err", err)
-		return held, nil
 	}
-	s.count(1, held...)
-	s.count(-1, records...)
 	return held, nil
 }
 
-// adopt checks a file that has no record. One that is too short was torn by a power cut before anyone
-// had a receipt for it, and is removed. One that is damaged in another way may be the last copy of its
-// good chunks, so it stays, unlisted, until a good copy replaces it.
-func (s *Store) adopt(ref block.Ref) (Info, bool) {
-	b, member, err := s.get(ref)
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		err = errors.Join(err, os.Remove(s.Path(ref)))
+// adopt checks a file that has no record. One that is damaged may be the last copy of its good chunks, so it
+// stays, unlisted, until a good copy replaces it. One without a whole chunk, as a power cut leaves, is removed.
+func (s *Store) adopt(ref block.Ref) (Info, error) {
+	stat, err := os.Stat(s.Path(ref))
+	if err != nil {
+		return Info{}, err
 	}
-	stat, statErr := os.Stat(s.Path(ref))
-	if err = cmp.Or(err, statErr); err == nil {
+	b, member, err := s.get(ref)
+	if (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)) && stat.Size() < int64(prefixSize+block.ChunkSize) {
+		return Info{}, cmp.Or(os.Remove(s.Path(ref)), block.ErrNotHeld)
+	}
+	if err == nil {
 		err = s.flush(ref)
 	}
-	if err != nil {
-		s.log.Warn("ignoring an uncatalogued block", "err", err)
-		return Info{}, false
-	}
-	return Info{Ref: ref, Generation: b.Generation, Size: b.Size, Stored: stat.ModTime(), account: accountOf(member)}, true
+	return Info{Ref: ref, Generation: b.Generation, Size: b.Size, Stored: stat.ModTime(), account: accountOf(member)}, err
 }
 
 // files is the set of blocks that have a file in a shard. It ignores any other name.
 func (s *Store) files(n int) (map[block.Ref]bool, error) {
 	dir, err := os.Open(s.shardDir(n))
 	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		_, err = s.look() // the shard is empty only if the disk is there
+		return nil, err
 	} else if err != nil {
 		return nil, err
 	}
@@ -344,11 +379,13 @@ func parseRef(name string) (block.Ref, bool) {
 	return ref, ref.Volume < layout.Volumes && ref.String() == name
 }
 
-// readCatalogue returns a shard's good records, and whether there was nothing else.
-func (s *Store) readCatalogue(n int) (records []Info, clean bool, err error) {
+// readCatalogue returns a shard's good records, and whether there was nothing else. A catalogue is only a cache,
+// so what cannot be read of it counts as damaged records.
+func (s *Store) readCatalogue(n int) (records []Info, clean bool) {
 	raw, err := os.ReadFile(s.cataloguePath(n))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, false, fmt.Errorf("read catalogue: %w", err)
+	unread := err != nil && !errors.Is(err, fs.ErrNotExist)
+	if unread {
+		s.log.Warn("cannot read a block catalogue", "err", err)
 	}
 	records = make([]Info, 0, len(raw)/recordSize)
 	for record := range slices.Chunk(raw, recordSize) {
@@ -356,7 +393,7 @@ func (s *Store) readCatalogue(n int) (records []Info, clean bool, err error) {
 			records = append(records, info)
 		}
 	}
-	return records, len(records)*recordSize == len(raw), nil
+	return records, !unread && len(records)*recordSize == len(raw)
 }
 
 func (i Info) appendRecord(out []byte) []byte {

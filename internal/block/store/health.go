@@ -299,11 +299,10 @@ func (s *Store) Health() *Health { return s.health }
 // WatchDisk has the disk prove, again and again until ctx ends, that it works.
 func (s *Store) WatchDisk(ctx context.Context) { s.health.run(ctx, s.prove) }
 
-// prove creates, syncs, reads and deletes a file. It makes no directory, so that the empty mount point of an
-// unplugged disk does not pass for the disk.
+// prove creates, syncs, reads and deletes a file.
 func (s *Store) prove() error {
-	if s.unread != nil {
-		return s.unread
+	if err := s.restoreScratch(); err != nil {
+		return err
 	}
 	f, err := os.CreateTemp(s.scratch(), "proof")
 	if err != nil {

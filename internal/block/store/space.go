@@ -59,7 +59,7 @@ func (s *Store) Uploads(member identity.Key) map[uint16]map[block.UploadID]Uploa
 			if !s.shards[n].exists.Load() {
 				continue
 			}
-			records, _, _ := s.readCatalogue(n)
+			records, _ := s.readCatalogue(n)
 			for _, r := range records {
 				if r.account != accountOf(member) {
 					continue

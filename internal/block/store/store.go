@@ -41,6 +41,10 @@ const roomPatience = 100 * time.Millisecond
 type Config struct {
 	Dir      string // belongs to the store alone
 	Capacity int64  // bytes that blocks may take on disk
+	// Disks, if set, is a directory outside Dir, in which the store notes each disk that has held its blocks.
+	Disks string
+	// Expendable means that Dir may be deleted at any time, and is then simply made again.
+	Expendable bool
 	// Beside, if set, is how much of Capacity other files take now. It must be quick.
 	Beside func() int64
 	// Sync, if set, takes the place of (*os.File).Sync, so that a test can have a disk stall or fail.
@@ -56,7 +60,7 @@ type Store struct {
 	beside func() int64
 	sync   func(*os.File) error
 	health *Health
-	unread error // why the directory could not be listed at the start
+	disk   disk
 	onBad  atomic.Pointer[func(block.Ref)]
 	shards [shardCount]shard
 	names  [64]chan struct{} // by a hash of the Ref: one change to a block at a time
@@ -88,7 +92,7 @@ type Usage struct {
 // Open opens or creates a store. It serves reads at once, while it adds up what it holds.
 func Open(cfg Config) (*Store, error) {
 	s := &Store{
-		dir: cfg.Dir, log: orDiscard(cfg.Log), capacity: cfg.Capacity, beside: cfg.Beside, members: map[account]int64{},
+		dir: cfg.Dir, log: orDiscard(cfg.Log), capacity: cfg.Capacity, beside: cfg.Beside, members: map[account]int64{}, disk: disk{notes: cfg.Disks, expendable: cfg.Expendable},
 		loaded: make(chan struct{}), swept: make(chan struct{}), warming: make(chan struct{}, 1),
 	}
 	for i := range s.names {
@@ -99,16 +103,11 @@ func Open(cfg Config) (*Store, error) {
 		s.sync = (*os.File).Sync
 	}
 	// A disk that takes no writes still has blocks to serve, and the proofs will report it.
-	if err := cmp.Or(os.RemoveAll(s.scratch()), os.MkdirAll(s.scratch(), 0o700)); err != nil {
+	if err := s.clearScratch(); err != nil {
 		s.log.Warn("cannot prepare the block store for writing", "err", err)
 	}
-	entries, err := os.ReadDir(s.dir)
-	if err != nil {
-		s.unread = fmt.Errorf("%w; restart the node once that is put right", err)
-		s.health.Condemn(s.unread)
-	}
 	s.running, s.stop = context.WithCancel(context.Background())
-	go s.load(entries)
+	go s.load()
 	return s, nil
 }
 
@@ -138,8 +137,6 @@ func (s *Store) Usage() Usage {
 func (s *Store) Path(ref block.Ref) string {
 	return filepath.Join(s.shardDir(shardOf(ref.Volume)), ref.String())
 }
-
-func (s *Store) scratch() string { return filepath.Join(s.dir, "incoming") }
 
 // lock excludes other changes to a block, and any comparison of its shard with the catalogue.
 func (s *Store) lock(ref block.Ref) (unlock func()) {
@@ -250,14 +247,18 @@ func (s *Store) prepare(n int) error {
 	if _, err := os.Stat(s.shardDir(n)); err == nil && shard.durable.Load() {
 		return nil
 	}
-	if _, err := os.Stat(s.scratch()); err != nil {
-		return err // the disk is gone, and blocks must not go to whichever one holds its mount point
+	// Blocks must not go to whichever disk holds the mount point of one that is gone.
+	if _, err := s.look(); err != nil {
+		return err
 	}
 	err := cmp.Or(
 		os.MkdirAll(s.shardDir(n), 0o700),
 		safefile.SyncDir(s.dir), safefile.SyncDir(filepath.Dir(s.dir)),
 	)
-	shard.exists.Store(true)
+	if err == nil {
+		shard.exists.Store(true)
+		_, err = s.look() // which marks the disk, if this is its first shard
+	}
 	shard.durable.Store(err == nil)
 	return err
 }
@@ -447,8 +448,7 @@ func (s *Store) DeleteIf(ref block.Ref, ok func(block.Header) bool) (deleted boo
 
 func (s *Store) remove(ref block.Ref) error {
 	defer s.changed(ref.Volume)
-	shard := &s.shards[shardOf(ref.Volume)]
-	shard.stale.Store(shard.exists.Load())
+	s.shards[shardOf(ref.Volume)].stale.Store(true)
 	if err := safefile.Remove(s.Path(ref)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}

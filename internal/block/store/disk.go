@@ -1,0 +1,139 @@
+package store
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"keyroute.example/keyroute/internal/safefile"
+)
+
+// The store's directory may be a mount point, with a disk that comes and goes. An empty one must never pass for a
+// disk without blocks. So a disk that holds blocks has a mark, an empty file with a random name, and the store
+// keeps a note of the same name elsewhere.
+const (
+	scratchName = "incoming"
+	markPrefix  = "disk-"
+)
+
+var errUnplugged = errors.New("it is empty, as if its disk were unplugged")
+
+type disk struct {
+	notes      string // a directory, or empty if no notes are kept
+	expendable bool
+	prepared   atomic.Bool // the directory has held something of the store's since it was opened
+	marking    sync.Mutex
+	noted      string // the mark that is known to have a note
+}
+
+func (s *Store) scratch() string { return filepath.Join(s.dir, scratchName) }
+
+// clearScratch removes what was being written when the store last stopped. The directory stays, because a full
+// disk would not give it back.
+func (s *Store) clearScratch() error {
+	if err := os.MkdirAll(s.scratch(), 0o700); err != nil {
+		return err
+	}
+	s.disk.prepared.Store(true)
+	leftovers, err := os.ReadDir(s.scratch())
+	for _, f := range leftovers {
+		err = errors.Join(err, os.RemoveAll(filepath.Join(s.scratch(), f.Name())))
+	}
+	return err
+}
+
+// restoreScratch makes the directory for new files, if that failed at the start or it has been lost since.
+// It makes nothing in the mount point of a disk that has gone.
+func (s *Store) restoreScratch() error {
+	if _, err := s.look(); err != nil && s.disk.prepared.Load() {
+		return err
+	}
+	return os.MkdirAll(s.scratch(), 0o700)
+}
+
+// look reads the store's directory, and returns its marks. It fails unless the disk is there.
+func (s *Store) look() (marks []string, err error) {
+	s.disk.marking.Lock() // so that an older sight never replaces a newer one
+	defer s.disk.marking.Unlock()
+	if s.disk.expendable {
+		_ = os.MkdirAll(s.scratch(), 0o700) // a disk that takes no writes may still be read
+	}
+	entries, err := os.ReadDir(s.dir)
+	if err != nil {
+		return nil, err
+	}
+	var found [shardCount]bool
+	scratch := false
+	for _, entry := range entries {
+		name := entry.Name()
+		if n, err := strconv.ParseUint(name, 16, 8); err == nil && filepath.Base(s.shardDir(int(n))) == name {
+			found[n] = true
+		} else if strings.HasPrefix(name, markPrefix) {
+			marks = append(marks, name)
+		}
+		scratch = scratch || name == scratchName
+	}
+	holds := slices.Contains(found[:], true)
+	if !holds && !scratch && marks == nil {
+		return nil, &fs.PathError{Op: "read", Path: s.dir, Err: errUnplugged}
+	}
+	s.disk.prepared.Store(true)
+	for n := range s.shards {
+		if s.shards[n].exists.Swap(found[n]) != found[n] {
+			s.shards[n].stale.Store(true)
+		}
+	}
+	if holds && s.disk.notes != "" && !slices.Contains(marks, s.disk.noted) {
+		marks = s.mark(marks)
+	}
+	return marks, nil
+}
+
+// mark gives the disk a mark if it has none, and notes it. If it cannot, the next look tries again.
+func (s *Store) mark(marks []string) []string {
+	if marks == nil {
+		name := markPrefix + rand.Text()
+		if err := safefile.Write(filepath.Join(s.dir, name), nil, 0o600); err != nil {
+			s.log.Warn("cannot mark the disk", "err", err)
+			return nil
+		}
+		marks = []string{name}
+	}
+	note := filepath.Join(s.disk.notes, marks[0])
+	if err := cmp.Or(os.MkdirAll(s.disk.notes, 0o700), safefile.Write(note, nil, 0o600), safefile.SyncDir(filepath.Dir(s.disk.notes))); err != nil {
+		s.log.Warn("cannot note the disk", "err", err)
+	} else {
+		s.disk.noted = marks[0]
+	}
+	return marks
+}
+
+// InSight fails if blocks may be on a disk that the store cannot see now.
+func (s *Store) InSight() error {
+	return s.health.do(listing, func() error {
+		marks, err := s.look()
+		if err != nil || s.disk.notes == "" {
+			return err
+		}
+		notes, err := os.ReadDir(s.disk.notes)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		for _, note := range notes {
+			if name := note.Name(); strings.HasPrefix(name, markPrefix) && !slices.Contains(marks, name) {
+				return fmt.Errorf("a disk that held blocks is no longer at %s. Put it back, or if it is gone for good, delete %s",
+					s.dir, filepath.Join(s.disk.notes, name))
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,86 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/fixture"
+)
+
+func TestWhatIsLostFromTheDiskNoLongerCounts(t *testing.T) {
+	for name, c := range map[string]struct {
+		lose func(*Store) string
+		left int64
+	}{
+		"a folder":    {func(s *Store) string { return s.shardDir(0) }, 0},
+		"a catalogue": {func(s *Store) string { return s.cataloguePath(0) }, 1},
+	} {
+		s, b := openStore(t, t.TempDir(), Footprint(100)), fixture.TestBlock(0, 100)
+		fixture.Must(t, s.Put(b, fixture.Alice.Key()))
+		fixture.Must(t, os.RemoveAll(c.lose(s)))
+		refsOf(t, s)
+		if taken := s.Room(fixture.Alice.Key()).Taken; s.Usage().Blocks != c.left || taken != c.left*Footprint(100) {
+			t.Errorf("without %s: %+v, and the member is charged %d", name, s.Usage(), taken)
+		}
+		fixture.Must(t, s.Put(b, fixture.Alice.Key()))
+	}
+}
+
+func TestRebuildingACatalogueKeepsTheGoodChunksOfAShortFile(t *testing.T) {
+	s, b := openStore(t, t.TempDir(), 1<<30), fixture.TestBlock(0, 3*block.ChunkSize)
+	fixture.Must(t, s.Put(b, fixture.Alice.Key()))
+	fixture.Must(t, os.Truncate(s.Path(b.Ref), int64(prefixSize+2*block.ChunkSize)))
+	fixture.Must(t, os.Remove(s.cataloguePath(0)))
+	if refs := refsOf(t, s); len(refs) > 0 || s.Unlisted() != 1 || !s.Has(b.Ref, 2*block.ChunkSize) {
+		t.Errorf("lists %v and leaves out %d; the file is kept: %v", refs, s.Unlisted(), s.Has(b.Ref, 0))
+	}
+}
+
+// A file in its place stands for a disk too full to make the directory.
+func TestAStoreThatCouldNotPrepareItsDiskRecovers(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "blocks")
+	fixture.Must(t, os.WriteFile(dir, nil, 0o600))
+	s, b := openStore(t, dir, 1<<30), fixture.TestBlock(0, 100)
+	if <-s.swept; s.prove() == nil {
+		t.Fatal("it passes its proof with no directory")
+	}
+	fixture.Must(t, os.Remove(dir))
+	fixture.Must(t, s.prove())
+	fixture.Must(t, s.Put(b, fixture.Alice.Key()))
+	fixture.Must(t, os.Remove(s.scratch()))
+	fixture.Must(t, s.prove())
+	fixture.Must(t, s.Put(fixture.TestBlock(1, 100), fixture.Alice.Key()))
+}
+
+func TestADiskFromBeforeMarksGetsOne(t *testing.T) {
+	dir, notes := filepath.Join(t.TempDir(), "blocks"), t.TempDir()
+	fixture.Must(t, openStore(t, dir, 1<<30).Put(fixture.TestBlock(0, 100), fixture.Alice.Key()))
+	inSight := func() error {
+		s, err := Open(Config{Dir: dir, Disks: notes})
+		fixture.Must(t, err)
+		defer s.Close()
+		return s.InSight()
+	}
+	fixture.Must(t, inSight())
+	if fixture.Must(t, os.Rename(dir, dir+".away")); inSight() == nil {
+		t.Error("an empty directory passes for the disk")
+	}
+	fixture.Must(t, os.RemoveAll(dir))
+	fixture.Must(t, os.Rename(dir+".away", dir))
+	fixture.Must(t, inSight())
+}
+
+func TestAnExpendableStoreOutlivesItsDirectory(t *testing.T) {
+	s, err := Open(Config{Dir: filepath.Join(t.TempDir(), "spares"), Capacity: Footprint(100), Expendable: true})
+	fixture.Must(t, err)
+	defer s.Close()
+	for n := range 2 {
+		fixture.Must(t, s.Put(fixture.TestBlock(n, 100), fixture.Alice.Key()))
+		fixture.Must(t, os.RemoveAll(s.dir))
+		if refs := refsOf(t, s); len(refs) > 0 || s.Usage().Blocks > 0 {
+			t.Fatalf("lists %v, and counts %+v", refs, s.Usage())
+		}
+	}
+}
