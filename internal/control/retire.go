@@ -23,6 +23,7 @@ type Retirement struct {
 	Bytes       int64  `json:"bytes"`
 	Damaged     int    `json:"damaged"`         // blocks that this host cannot pass on
 	Seats       string `json:"seats,omitempty"` // why index seats are still here, once no block is
+	Disk        string `json:"disk,omitempty"`  // why the blocks cannot be counted
 	Safe        bool   `json:"safe"`
 }
 
@@ -43,9 +44,13 @@ func retirement(n *node.Node, request *http.Request) (r Retirement, err error) {
 	}
 	self, _ := view.Device(n.Secret.Key())
 	others := slices.DeleteFunc(slices.Clone(view.Hosts()), func(d roster.Device) bool { return d.Key == self.Key })
-	r = Retirement{Retiring: self.Retiring, TooFewHomes: layout.New(others).Homes() < layout.Copies, Damaged: h.Repair.Progress().Damaged}
-	if r.Blocks, r.Bytes, err = h.Repair.Remaining(); err != nil || !r.Retiring || r.Blocks > 0 {
-		return r, err
+	r = Retirement{Retiring: self.Retiring, TooFewHomes: layout.New(others).Homes() < layout.Copies}
+	if r.Blocks, r.Bytes, err = h.Repair.Remaining(); err != nil {
+		r.Disk = err.Error()
+		return r, nil
+	}
+	if r.Damaged = h.Repair.Progress().Damaged + h.Store.Unlisted(); !r.Retiring || r.Blocks > 0 {
+		return r, nil
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), seatPatience)
 	defer cancel()

@@ -45,6 +45,8 @@ func (d *Desk) Retire(ctx context.Context) error {
 			return fmt.Errorf("not safe to unplug yet: %w", err)
 		case !r.Retiring:
 			return errors.New("the retirement has been called off")
+		case r.Disk != "":
+			return fmt.Errorf("this laptop cannot hand on its blocks, so keep it and its disk: %s", r.Disk)
 		case r.Safe || time.Since(reported) < retireReport:
 			continue
 		case r.Blocks > 0:

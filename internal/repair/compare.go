@@ -29,6 +29,7 @@ type walk struct {
 	next       int // in ranking
 	counted    int
 	answered   []identity.Key
+	complete   []identity.Key // this host, and those that have all of its blocks
 	unfinished bool
 }
 
@@ -44,7 +45,7 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 	o, have := s.outlook(), s.stock.summarise(volumes)
 	walks := make(map[block.Volume]*walk, len(volumes))
 	for _, v := range volumes {
-		walks[v] = &walk{summary: have[v], ranking: o.ranking(v, placement.Reach)}
+		walks[v] = &walk{summary: have[v], ranking: o.ranking(v, placement.Reach), complete: []identity.Key{s.self}}
 	}
 	var mu sync.Mutex
 	for ctx.Err() == nil {
@@ -84,7 +85,8 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 		if s.handingOn.set(v, w.summary, surplus); w.blocks > 0 && (len(above) >= placement.Copies || surplus && s.retiring()) {
 			s.handingOn.add(v, above)
 		}
-		if w.unfinished || surplus {
+		s.stock.noteBlocks(v, w.blocks)
+		if inDoubt := s.short.compared(v, w, o); w.unfinished || surplus || inDoubt {
 			s.schedule.retry(v)
 		} else {
 			s.schedule.done(v)
@@ -103,6 +105,9 @@ func (s *Service) step(w *walk, v block.Volume, host identity.Key, reply compare
 		w.unfinished = w.unfinished || w.blocks > 0 || !s.cfg.Presence.Asleep(host)
 	default:
 		w.answered = append(w.answered, host)
+		if reply.Sums[i] == w.sum || slices.Contains(reply.Supplied, v) {
+			w.complete = append(w.complete, host)
+		}
 		if reply.Sums[i] == w.sum {
 			return
 		}
@@ -149,6 +154,9 @@ func (s *Service) serveCompare(ctx context.Context, from identity.Key, request c
 	have := s.stock.summarise(volumes)
 	for _, d := range request.Digests {
 		sum := have[d.Volume].sum
+		if d.Sum != sum && s.fetcher.wasSupplied(d) {
+			reply.Supplied = append(reply.Supplied, d.Volume)
+		}
 		if reply.Sums = append(reply.Sums, sum); d.Sum != sum && d.Sum != 0 && !full {
 			s.fetcher.add(d.Volume, from, request.Liars, false)
 		}
@@ -173,7 +181,7 @@ func (s *Service) serveList(_ context.Context, _ identity.Key, request listReque
 	reply.Differ = sums.Differ(&request.Sums)
 	slices.SortStableFunc(held, func(a, b store.Info) int { return transfer.RangeOf(a.ID) - transfer.RangeOf(b.ID) })
 	for _, info := range held {
-		if reply.Differ.Has(info.ID) && len(reply.Entries) < maxEntries {
+		if reply.Sum += transfer.Hash(info); reply.Differ.Has(info.ID) && len(reply.Entries) < maxEntries {
 			reply.Entries = append(reply.Entries, entry{ID: info.ID, Generation: info.Generation, Size: uint32(info.Size), Age: s.ageOf(info)})
 		}
 	}
@@ -183,6 +191,7 @@ func (s *Service) serveList(_ context.Context, _ identity.Key, request listReque
 // listing is how another host's blocks of a volume differ from a list of this host's.
 type listing struct {
 	full    bool
+	sum     uint64
 	differ  transfer.RangeSet
 	entries map[block.ID]entry
 }
@@ -202,7 +211,7 @@ func (s *Service) askLists(ctx context.Context, hosts []identity.Key, v block.Vo
 		if err != nil {
 			return
 		}
-		l := listing{full: reply.Full, differ: reply.Differ, entries: make(map[block.ID]entry, len(reply.Entries))}
+		l := listing{full: reply.Full, sum: reply.Sum, differ: reply.Differ, entries: make(map[block.ID]entry, len(reply.Entries))}
 		for _, e := range reply.Entries {
 			if e.Size <= block.MaxSize {
 				l.entries[e.ID] = e

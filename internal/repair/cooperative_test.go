@@ -219,7 +219,7 @@ func (h *host) startOn(endpoint rpc.Endpoint, collector index.Collector) {
 	if err != nil {
 		c.Fatal(err)
 	}
-	store, err := store.Open(store.Config{Dir: filepath.Join(h.dir, "blocks"), Capacity: h.Capacity})
+	store, err := store.Open(store.Config{Dir: filepath.Join(h.dir, "blocks"), Disks: filepath.Join(h.dir, "disks"), Capacity: h.Capacity})
 	if err != nil {
 		c.Fatal(err)
 	}

@@ -24,7 +24,7 @@ const (
 )
 
 // job is a volume of which this host may lack blocks. The fetcher's lock guards it, but for the last
-// two fields, which belong to the worker that has it.
+// three fields, which belong to the worker that has it.
 type job struct {
 	volume   block.Volume
 	offerers []identity.Key
@@ -38,6 +38,7 @@ type job struct {
 
 	pause   time.Duration
 	garbage garbageSet // not to be fetched, for that or for its writer's quota
+	refused bool       // some of it is for a quota
 }
 
 // fetcher brings this host the blocks that it should have. The receiver chooses who sends each block,
@@ -49,10 +50,32 @@ type fetcher struct {
 
 	mu   sync.Mutex
 	jobs map[block.Volume]*job
+	// supplied has, from each volume's latest plan, the digests of the hosts that had no live block that this one lacks.
+	supplied map[block.Volume][]uint64
+}
+
+// wasSupplied reports whether this host has all that it needs of the blocks that a digest stands for.
+func (f *fetcher) wasSupplied(d digest) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Contains(f.supplied[d.Volume], d.Sum)
+}
+
+// salvaging reports whether a removed laptop may have something that this host has yet to fetch.
+func (f *fetcher) salvaging(o outlook) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, j := range f.jobs {
+		if slices.ContainsFunc(j.offerers, o.removed) && (j.again || j.busy) {
+			return true
+		}
+	}
+	return false
 }
 
 func newFetcher(s *Service) *fetcher {
-	return &fetcher{Service: s, plannable: make(chan struct{}, 1), movable: make(chan struct{}, 1), jobs: map[block.Volume]*job{}}
+	return &fetcher{Service: s, plannable: make(chan struct{}, 1), movable: make(chan struct{}, 1), jobs: map[block.Volume]*job{},
+		supplied: map[block.Volume][]uint64{}}
 }
 
 // add says that a host has blocks of a volume that this one may lack.

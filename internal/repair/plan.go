@@ -68,6 +68,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 	wants, full := lacking(held, lists), f.stock.full()
 	var left summary
 	waiting := false
+	supplied := j.supplied(lists, wants)
 	wants = slices.DeleteFunc(wants, func(w *want) bool {
 		above := 0
 		for _, host := range ranking[:place] {
@@ -113,7 +114,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	j.left = left
+	j.left, f.supplied[j.volume] = left, supplied
 	switch {
 	case len(wants) > 0:
 		j.plan = &plan{wants: wants, changes: o.changes, made: time.Now()}
@@ -125,6 +126,18 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 		return stuck
 	}
 	return finished
+}
+
+// supplied is the digests of the lists that have nothing but garbage among the blocks that this host lacks.
+func (j *job) supplied(lists map[identity.Key]listing, lacked []*want) (sums []uint64) {
+	for host, l := range lists {
+		if !slices.ContainsFunc(lacked, func(w *want) bool {
+			return slices.Contains(w.sources, host) && (j.refused || !j.garbage.has(w.ID, w.Generation))
+		}) {
+			sums = append(sums, l.sum)
+		}
+	}
+	return sums
 }
 
 // lacking is every block that a list has and held lacks, or has only with an earlier generation.

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/fade"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -35,6 +37,7 @@ type Progress struct {
 	Gone         []identity.Key `json:"gone"`     // in the whole cooperative
 	Resigned     []identity.Key `json:"resigned"` // those of them whose disks do not work, by their own word
 	Liars        []identity.Key `json:"liars"`    // hosts that failed this host's challenges
+	Short        Shortfall      `json:"short"`
 }
 
 // Progress is cheap: it reads no disk and calls nobody.
@@ -42,6 +45,7 @@ func (s *Service) Progress() Progress {
 	p := Progress{
 		Damaged: len(s.stock.damage()), SendRate: s.meters.sent.rate(), ReceiveRate: s.meters.received.rate(),
 		Gone: slices.SortedFunc(maps.Keys(s.court.Gone()), identity.Key.Compare), Resigned: s.court.Resigned(), Liars: s.liars.list(),
+		Short: s.shortfall(),
 	}
 	p.FetchBlocks, p.FetchBytes = s.fetcher.left()
 	s.handingOn.mu.Lock()
@@ -52,9 +56,16 @@ func (s *Service) Progress() Progress {
 	return p
 }
 
+// Damaged reports whether this host's copy of a block is known to be damaged.
+func (s *Service) Damaged(ref block.Ref) bool { return s.stock.isDamaged(ref) }
+
 // Remaining counts the blocks on the disk that anyone may still need from it: all but those that are
-// garbage or damaged. Any other leaves the disk only once three other hosts have it.
+// garbage or damaged. Any other leaves the disk only once three other hosts have it. It fails unless the
+// disk works, and is the only one that has held blocks.
 func (s *Service) Remaining() (blocks, bytes int64, err error) {
+	if err := s.trustDisk(); err != nil {
+		return 0, 0, err
+	}
 	for info, err := range s.cfg.Store.All() {
 		if err != nil {
 			return 0, 0, err
@@ -69,7 +80,15 @@ func (s *Service) Remaining() (blocks, bytes int64, err error) {
 			blocks, bytes = blocks+1, bytes+int64(info.Size)
 		}
 	}
-	return blocks, bytes, nil
+	return blocks, bytes, s.trustDisk() // it may have been unplugged meanwhile
+}
+
+func (s *Service) trustDisk() error {
+	if fault := s.cfg.Store.Health().Fault(); fault != nil {
+		return fmt.Errorf("its disk does not work (%w). Check the disk and its cable. If that does not help, revoke this laptop, "+
+			"and leave it running until `keyroute status` shows nothing to repair", fault)
+	}
+	return s.cfg.Store.InSight()
 }
 
 func (s *Service) retiring() bool {

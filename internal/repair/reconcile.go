@@ -85,6 +85,7 @@ func (s *Service) reconcile(ctx context.Context) {
 		}
 		due, next := s.schedule.take(routineAt)
 		s.compare(ctx, due, false)
+		s.saveShortfall()
 
 		idleFrom := time.Now().Round(0)
 		timer.Reset(max(time.Until(next), time.Millisecond))
@@ -128,6 +129,10 @@ func (r *reconciler) census() {
 			r.schedule.soon(v)
 		}
 	}
+	for _, v := range r.short.review(o, r.known, known) {
+		r.schedule.soon(v)
+	}
+	r.saveShortfall()
 	r.known, r.changes, r.censusAt = known, o.changes, time.Now()
 }
 

@@ -73,8 +73,10 @@ type Service struct {
 	handingOn    *handOnQueue
 	liars        liars
 	losses       losses
+	short        shortfall
 	doubts       chan block.Ref
 	rot          rot
+	damageNews   chan struct{}
 	meters       *meters
 	rosters      atomic.Uint64 // counts changes of the roster
 	changes      atomic.Uint64 // and those together with changes of verdict
@@ -91,6 +93,7 @@ func Open(cfg Config) *Service {
 	s := &Service{
 		cfg: cfg, self: cfg.Secret.Key(), stock: newStock(cfg.Store, cfg.Log), schedule: newSchedule(),
 		handingOn: newHandOnQueue(), removals: make(chan struct{}, 1), replans: make(chan struct{}, 1), doubts: make(chan block.Ref, maxDoubts),
+		damageNews: make(chan struct{}, 1),
 	}
 	s.refused, _ = lru.New[refusal, *rate.Limiter](refusals) // fails only for a size below one
 	s.stalls, _ = lru.New[identity.Key, time.Time](refusals)
@@ -98,6 +101,8 @@ func Open(cfg Config) *Service {
 	s.gate.Width, s.urgentGate.Width = gateWidth, urgentWidth
 	s.meters = newMeters(s)
 	load(s.lossesPath(), &s.losses.file)
+	load(s.shortPath(), &s.short.file)
+	s.loadDamage()
 	s.court = verdict.Open(verdict.Config{
 		Path: filepath.Join(cfg.Dir, "verdicts.v1"), Wait: time.Duration(cfg.Timers.RepairWait),
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log, Changed: s.changed,
@@ -147,7 +152,7 @@ func Open(cfg Config) *Service {
 // Run works until ctx ends. Failures are logged and tried again, as nobody is there to be told.
 func (s *Service) Run(ctx context.Context) {
 	var work sync.WaitGroup
-	for _, part := range []func(context.Context){s.court.Run, s.reconcile, s.fetcher.run, s.handOn, s.scrub, s.collect, s.salvage, s.spares.Run} {
+	for _, part := range []func(context.Context){s.court.Run, s.reconcile, s.fetcher.run, s.handOn, s.scrub, s.keepDamage, s.collect, s.salvage, s.spares.Run} {
 		work.Go(func() { part(ctx) })
 	}
 	work.Wait()

@@ -216,6 +216,15 @@ func TestAKeepersBlocksAreRepairedFromTheirOwnLaptopOnFullDisks(t *testing.T) {
 			c.awaitThreeHomes(blocks)
 		})
 	})
+	t.Run("one home is lost, with the only other copies of a night's backup", func(t *testing.T) {
+		withSmallTown(t, 4, func(c town) {
+			c.fillUp([]int{2, 3})
+			c.lose(c.hosts[1])
+			blocks := only(c, 20)
+			c.hosts[0].start()
+			c.awaitThreeHomes(blocks)
+		})
+	})
 	t.Run("it is the one to send", func(t *testing.T) {
 		withSmallTown(t, 4, func(c town) {
 			c.fillUp([]int{1, 2, 3})

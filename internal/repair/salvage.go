@@ -70,10 +70,12 @@ func (s *Service) salvage(ctx context.Context) {
 		}
 		rosters = o.rosters
 		var mu sync.Mutex
+		answers := map[identity.Key]bool{}
 		each(due, salvageCalls, func(laptop identity.Key) {
 			answered := s.salvageFrom(ctx, o, laptop)
 			mu.Lock()
 			defer mu.Unlock()
+			answers[laptop] = answered
 			if file.Missed[laptop]++; answered {
 				delete(file.Missed, laptop)
 			}
@@ -83,7 +85,7 @@ func (s *Service) salvage(ctx context.Context) {
 			}
 			turns[laptop] = turn{time.Now().Add(pause), pause}
 		})
-		if len(due) > 0 {
+		if s.short.called(o, answers); len(due) > 0 {
 			s.save(path, file)
 		}
 		for _, t := range turns {
@@ -146,6 +148,7 @@ func (s *Service) pull(ctx context.Context, source identity.Key, request sendReq
 		switch err := s.cfg.Blocks.Adopt(ctx, source, b); {
 		case err == nil:
 			reply.Sent |= 1 << slices.Index(request.IDs, b.ID)
+			s.short.doubt(b.Volume)
 			s.schedule.later(b.Volume, retry.First) // the other holders may have missed this laptop
 		case errors.Is(err, block.ErrFull):
 			reply.Refused = true

@@ -94,8 +94,11 @@ func (s *Service) read(ref block.Ref) (block.Block, error) {
 		return b, err // which says nothing of the block
 	}
 	damaged := err != nil && !errors.Is(err, block.ErrNotHeld)
+	if !s.stock.setDamaged(ref, damaged) {
+		return b, err
+	}
+	defer wake.Signal(s.damageNews)
 	switch {
-	case !s.stock.setDamaged(ref, damaged):
 	case damaged:
 		s.cfg.Log.Warn("found a damaged block", "err", err)
 		s.meters.damaged.Inc()
@@ -108,6 +111,35 @@ func (s *Service) read(ref block.Ref) (block.Block, error) {
 		s.cfg.Log.Info("a damaged block is good again", "block", ref)
 	}
 	return b, err
+}
+
+// damageFile keeps what has been found through a restart. Otherwise a rotten copy would count as good again.
+type damageFile struct {
+	Blocks []block.Ref `cbor:"1,keyasint,omitempty"`
+}
+
+func (s *Service) damagePath() string { return filepath.Join(s.cfg.Dir, "damaged.v1") }
+
+func (s *Service) loadDamage() {
+	var file damageFile
+	load(s.damagePath(), &file)
+	for _, ref := range file.Blocks {
+		s.stock.setDamaged(ref, true)
+		s.rot.note(ref)
+		s.fetcher.add(ref.Volume, s.self, nil, false)
+	}
+}
+
+// keepDamage saves each change of the damaged blocks. Nobody who reads a block waits for that.
+func (s *Service) keepDamage(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.damageNews:
+			s.save(s.damagePath(), damageFile{s.stock.damage()})
+		}
+	}
 }
 
 // recheck reads some of the damaged blocks again, in case the failure was a passing one of the disk's.

@@ -31,6 +31,7 @@ type stock struct {
 	damaged   map[block.Ref]bool
 	deleted   map[block.Volume]int // on purpose, since the last census
 	held      []block.Volume       // at the last census, in order
+	blocks    map[block.Volume]int // at the last census or comparison
 	refusedAt time.Time
 	excess    map[block.Volume]time.Time // when a block was last refused for its writer's quota
 }
@@ -43,7 +44,8 @@ type summary struct {
 }
 
 func newStock(store *store.Store, log *slog.Logger) *stock {
-	return &stock{store: store, log: log, damaged: map[block.Ref]bool{}, deleted: map[block.Volume]int{}, excess: map[block.Volume]time.Time{}}
+	return &stock{store: store, log: log, damaged: map[block.Ref]bool{}, deleted: map[block.Volume]int{},
+		blocks: map[block.Volume]int{}, excess: map[block.Volume]time.Time{}}
 }
 
 func (m summary) with(info store.Info) summary {
@@ -92,6 +94,10 @@ func (k *stock) census() (all map[block.Volume]summary, deleted map[block.Volume
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.held = slices.Sorted(maps.Keys(all))
+	clear(k.blocks)
+	for v, held := range all {
+		k.blocks[v] = held.blocks
+	}
 	deleted, k.deleted = k.deleted, map[block.Volume]int{}
 	return all, deleted
 }
@@ -101,6 +107,21 @@ func (k *stock) volumes() []block.Volume {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.held
+}
+
+func (k *stock) noteBlocks(v block.Volume, n int) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if delete(k.blocks, v); n > 0 {
+		k.blocks[v] = n
+	}
+}
+
+// blocksOf is how many blocks a volume had when it was last listed, and at least one.
+func (k *stock) blocksOf(v block.Volume) int {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return max(k.blocks[v], 1)
 }
 
 func (k *stock) noteDeleted(ref block.Ref) {

@@ -42,6 +42,8 @@ type compareReply struct {
 	Verdicts uint64   `cbor:"1,keyasint,omitempty"`
 	Full     bool     `cbor:"2,keyasint,omitempty"`
 	Sums     []uint64 `cbor:"3,keyasint,omitempty"` // one for each digest, or none if the rosters differ
+	// Supplied is the volumes that differ, although this host has every block of the caller's that is not garbage.
+	Supplied []block.Volume `cbor:"4,keyasint,omitempty"`
 }
 
 // listRequest asks for a volume's blocks in the ranges whose sums differ from the caller's.
@@ -54,6 +56,7 @@ type listReply struct {
 	Full    bool              `cbor:"1,keyasint,omitempty"`
 	Differ  transfer.RangeSet `cbor:"2,keyasint,omitempty"` // all of such a range is in Entries
 	Entries []entry           `cbor:"3,keyasint,omitempty"`
+	Sum     uint64            `cbor:"4,keyasint,omitempty"` // of the whole volume, as in a digest
 }
 
 // entry describes a held block.

@@ -23,16 +23,20 @@ func (s *Server) serveReads() {
 	e := s.cfg.Endpoint
 	s.source = serve.New(e, cmp.Or[serve.Shelf](s.cfg.Shelf, s.cfg.Store))
 	serve.DoubtMethod.Handle(e, func(_ context.Context, _ identity.Key, ref block.Ref) (struct{}, error) {
-		if f := s.onDoubt.Load(); f != nil {
-			(*f)(ref)
-		}
+		s.doubt(ref)
 		return struct{}{}, nil
 	})
 }
 
-// OnDoubt sets a function to call, without blocking, when a reader says that this host's copy of a
+// OnDoubt sets a function to call, without blocking, when a reader says, or a confirmation finds, that this host's copy of a
 // block is bad. Any member can say so of any block, so check before acting.
 func (s *Server) OnDoubt(f func(block.Ref)) { s.onDoubt.Store(&f) }
+
+func (s *Server) doubt(ref block.Ref) {
+	if f := s.onDoubt.Load(); f != nil {
+		(*f)(ref)
+	}
+}
 
 // OnRead is serve.Source.OnRead.
 func (s *Server) OnRead(f func(ref block.Ref, lent bool)) { s.source.OnRead(f) }

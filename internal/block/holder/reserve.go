@@ -97,11 +97,11 @@ func (s *Server) guardReserve(ctx context.Context, view roster.View, member, fro
 // repairs decides on a copy that could not pass as a write, and that may have come from its writer's own laptop.
 func (s *Server) repairs(ctx context.Context, view roster.View, member identity.Key, h block.Header) (account identity.Key, err error) {
 	l, own := s.limits(view), homeOf(view, member)
-	// After two losses a member's own laptop may have the last copy of much, and the reserve was kept for only one.
-	if own == (roster.HomeID{}) || s.homesLost(own) >= 2 {
+	// After a loss a member's own laptop may have the last copy of much: all that was written while only it and the lost one were awake.
+	if own == (roster.HomeID{}) || s.lostElsewhere(own) {
 		return member, nil
 	}
-	// Otherwise only a block that never had its third copy can be down to that one.
+	// Otherwise it takes rot for a block to be down to that one.
 	allowance := l.self.Capacity / overdraftShare
 	for place, host := range placement.Ranking(view, uint16(h.Volume), l.gone, placement.Copies+placement.Spares) {
 		if host.Home == own || host.Key == l.self.Key {

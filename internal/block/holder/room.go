@@ -123,18 +123,12 @@ func (s *Server) SetOutlook(o Outlook) {
 	s.cached.outlook = o
 }
 
-// homesLost counts the homes, but for one, that have lately lost a laptop.
-func (s *Server) homesLost(except roster.HomeID) int {
+// lostElsewhere reports whether another home than this one has lately lost a laptop.
+func (s *Server) lostElsewhere(home roster.HomeID) bool {
 	s.cached.mu.Lock()
 	o := s.cached.outlook
 	s.cached.mu.Unlock()
-	homes := map[roster.HomeID]bool{except: true}
-	if o != nil {
-		for _, host := range o.Lost() {
-			homes[host.Home] = true
-		}
-	}
-	return len(homes) - 1
+	return o != nil && slices.ContainsFunc(o.Lost(), func(host roster.Device) bool { return host.Home != home })
 }
 
 // limits has a zero weight if this host takes no new blocks.

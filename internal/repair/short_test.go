@@ -1,0 +1,85 @@
+package repair
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+)
+
+// quiet reports whether every one of some hosts says that nothing is left to repair.
+func quiet(hosts ...*host) bool {
+	return !slices.ContainsFunc(hosts, func(h *host) bool {
+		p := h.Progress()
+		return p.FetchBlocks > 0 || p.Short.Blocks > 0 || p.Short.Checking || len(p.Short.Unasked) > 0
+	})
+}
+
+// neverQuietWhileShort watches the hosts until they are quiet, and reports whether they became so.
+func (c *cooperative) neverQuietWhileShort(wait time.Duration, blocks []block.Block, admitted, awake []*host) bool {
+	c.Helper()
+	for end := time.Now().Add(wait); time.Now().Before(end); time.Sleep(500 * time.Millisecond) {
+		if !quiet(awake...) {
+			continue
+		}
+		for _, b := range blocks {
+			if copies := count(admitted, func(h *host) bool { return h.has(b) }); copies < 3 {
+				c.Fatalf("nothing is left to repair, they say, and a block has %d copies", copies)
+			}
+		}
+		return true
+	}
+	return false
+}
+
+func TestACopyThatWaitsForASleeperIsReported(t *testing.T) {
+	withCooperative(t, 6, func(c *cooperative) {
+		r := c.ranking(0, 6)
+		blocks, sleeper := c.store(0, 5), r[3]
+		time.Sleep(time.Hour)
+		if sleeper.sleep(); !quiet(r...) {
+			c.Fatal("a sleep alone leaves something to repair")
+		}
+		c.roster.Remove(r[0].Key)
+		awake := slices.Concat(r[1:3], r[4:])
+		c.neverQuietWhileShort(5*time.Minute, blocks, r[1:], awake)
+		r[1].start()
+		r[2].start()
+		c.neverQuietWhileShort(5*time.Minute, blocks, r[1:], awake)
+		if sleeper.wake(); !c.neverQuietWhileShort(5*time.Minute, blocks, r[1:], r[1:]) {
+			c.Fatal("the repair is never reported as done")
+		}
+		r[2].sleep()
+		r[1].start()
+		if time.Sleep(time.Minute); !quiet(r[1]) {
+			c.Errorf("a later night brings the doubt back: %+v", r[1].Progress().Short)
+		}
+	})
+}
+
+func TestBlocksThatOnlyRemovedLaptopsHaveAreReported(t *testing.T) {
+	withCooperative(t, 7, func(c *cooperative) {
+		r := c.ranking(0, 7)
+		blocks := c.store(0, 5)
+		time.Sleep(time.Hour)
+		r[4].sleep()
+		c.roster.Remove(r[0].Key, r[1].Key, r[2].Key)
+		c.neverQuietWhileShort(5*time.Minute, blocks, r[3:], slices.Concat(r[3:4], r[5:]))
+		if r[4].wake(); !c.neverQuietWhileShort(15*time.Minute, blocks, r[3:], r[3:]) {
+			c.Fatal("the repair is never reported as done")
+		}
+	})
+}
+
+func TestCopiesThatNoHomeCanTakeAreReported(t *testing.T) {
+	withCooperative(t, 3, func(c *cooperative) {
+		c.store(0, 5)
+		time.Sleep(time.Hour)
+		c.roster.Remove(c.hosts[0].Key)
+		time.Sleep(time.Hour)
+		if short := c.hosts[1].Progress().Short; short.Blocks != 5 {
+			c.Errorf("five blocks are in two homes: %+v", short)
+		}
+	})
+}
