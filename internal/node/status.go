@@ -2,6 +2,7 @@ package node
 
 import (
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/host"
 	"keyroute.example/keyroute/internal/status"
 )
@@ -38,16 +39,24 @@ func (h hostStatus) Work() status.Work {
 		MovingBytes: p.HandOnBytes, Damaged: int64(p.Damaged), Gone: status.Tags(p.Gone), Liars: status.Tags(p.Liars), Resigned: status.Tags(p.Resigned),
 		DiskFault: status.FaultText(h.DiskFault()), Tireless: h.Index.Tireless(), RanADay: h.Index.RanADay(),
 		Stranded: int64(h.Index.Stranded()),
+		Short:    p.Short.Blocks, Checking: p.Short.Checking, Placement: p.Short.Placement, Unasked: status.Tags(p.Short.Unasked), Volumes: p.Short.Volumes,
 	}
 }
 
 func (h hostStatus) Holds(ref block.Ref) status.Copy {
-	if h.Store.Health().Fault() != nil {
-		return status.NoCopy
-	} else if _, err := h.Store.Header(ref); err == nil {
+	switch {
+	case h.Store.Health().Fault() != nil:
+		return status.UnseenCopy
+	case whole(h.Store, ref) && !h.Repair.Damaged(ref):
 		return status.CountedCopy
-	} else if _, err := h.Spares.Header(ref); err == nil {
+	case whole(h.Spares, ref):
 		return status.SpareCopy
 	}
 	return status.NoCopy
+}
+
+// whole reports whether a block's file has a good header and its full length.
+func whole(s *store.Store, ref block.Ref) bool {
+	h, err := s.Header(ref)
+	return err == nil && s.Has(ref, h.Size)
 }

@@ -30,6 +30,7 @@ const (
 	// sampleWait bounds a sampling report. A full one takes as long as it takes.
 	sampleWait = 40 * time.Second
 	// searchDepth hosts are asked for a block that a holder lacks, as happens after homes have joined.
+	// All the rest are asked before it is called short of a copy.
 	searchDepth = 24
 	// holdsWait allows a spinning disk to seek maxRefs times.
 	holdsWait = 10 * time.Second
@@ -45,7 +46,8 @@ type objectName struct{ bucket, key string }
 type copies struct {
 	ref      block.Ref
 	homes    []roster.HomeID // that confirmed it
-	spare    bool            // a host that is awake has a spare copy
+	spare    bool            // a laptop that is awake has a copy that does not count
+	unseen   bool            // one could not look
 	answered []identity.Key
 }
 
@@ -55,11 +57,12 @@ type census struct {
 	Data
 	view    roster.View
 	laptops map[identity.Key]Laptop
-	blocks  int // to look for in each object; zero means all
+	removed map[identity.Key]reply // those that still run
+	blocks  int                    // to look for in each object; zero means all
 }
 
-func (s *Service) checkData(ctx context.Context, view roster.View, homes []Home, depth Depth) *Data {
-	c := &census{Service: s, view: view, laptops: map[identity.Key]Laptop{}, Data: Data{Quota: view.Quota()}}
+func (s *Service) checkData(ctx context.Context, view roster.View, homes []Home, removed map[identity.Key]reply, depth Depth) *Data {
+	c := &census{Service: s, view: view, laptops: map[identity.Key]Laptop{}, removed: removed, Data: Data{Quota: view.Quota()}}
 	for _, home := range homes {
 		for _, laptop := range home.Laptops {
 			c.laptops[laptop.Key] = laptop
@@ -148,13 +151,7 @@ func (c *census) check(ctx context.Context, names []objectName) error {
 	if err := stats.Wait(); err != nil {
 		return err
 	}
-	all := slices.Concat(objects...)
-	c.ask(ctx, all, func(v uint16) []roster.Device { return placement.Holders(c.view, v, nil) })
-	all = slices.DeleteFunc(all, func(b *copies) bool { return len(b.homes) >= placement.Copies })
-	c.ask(ctx, all, func(v uint16) []roster.Device {
-		hosts := placement.Search(c.view, v)
-		return hosts[:min(len(hosts), searchDepth)]
-	})
+	c.find(ctx, slices.Concat(objects...))
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
@@ -165,6 +162,18 @@ func (c *census) check(ctx context.Context, names []objectName) error {
 		}
 	}
 	return nil
+}
+
+// find asks ever more laptops for the blocks that are not accounted for.
+func (c *census) find(ctx context.Context, blocks []*copies) {
+	c.ask(ctx, blocks, func(v uint16) []roster.Device { return placement.Holders(c.view, v, nil) })
+	blocks = slices.DeleteFunc(slices.Clone(blocks), func(b *copies) bool { return len(b.homes) >= placement.Copies })
+	c.ask(ctx, blocks, func(v uint16) []roster.Device {
+		hosts := placement.Search(c.view, v)
+		return hosts[:min(len(hosts), searchDepth)]
+	})
+	blocks = slices.DeleteFunc(blocks, func(b *copies) bool { return len(b.homes)+c.silent(b) >= placement.Copies })
+	c.ask(ctx, blocks, func(v uint16) []roster.Device { return placement.Search(c.view, v) })
 }
 
 func (c *census) choose(locations []object.Location) (chosen []*copies) {
@@ -186,7 +195,8 @@ func (c *census) ask(ctx context.Context, blocks []*copies, hostsOf func(volume 
 			ranked[b.ref.Volume] = hostsOf(uint16(b.ref.Volume))
 		}
 		for _, host := range ranked[b.ref.Volume] {
-			if laptop := c.laptops[host.Key]; laptop.Awake && !laptop.Doubted && !slices.Contains(b.answered, host.Key) {
+			_, runs := c.removed[host.Key]
+			if laptop := c.laptops[host.Key]; (runs || laptop.Awake && !laptop.Doubted) && !slices.Contains(b.answered, host.Key) {
 				questions[host] = append(questions[host], b)
 			}
 		}
@@ -201,8 +211,10 @@ func (c *census) ask(ctx context.Context, blocks []*copies, hostsOf func(volume 
 			mu.Lock()
 			for i, b := range batch {
 				b.answered = append(b.answered, host.Key)
-				b.spare = b.spare || held[i] == SpareCopy
-				if held[i] == CountedCopy && !slices.Contains(b.homes, host.Home) {
+				_, removed := c.removed[host.Key]
+				b.spare = b.spare || held[i] == SpareCopy || held[i] == CountedCopy && removed
+				b.unseen = b.unseen || held[i] == UnseenCopy
+				if held[i] == CountedCopy && !removed && !slices.Contains(b.homes, host.Home) {
 					b.homes = append(b.homes, host.Home)
 				}
 			}
@@ -228,12 +240,38 @@ func (c *census) holds(ctx context.Context, host identity.Key, blocks []*copies)
 // awaited names the holders of an object's first block that no host has shown.
 func (c *census) awaited(blocks []*copies) (laptops []string) {
 	b := blocks[slices.IndexFunc(blocks, func(b *copies) bool { return len(b.homes) == 0 && !b.spare })]
-	for _, holder := range placement.Holders(c.view, uint16(b.ref.Volume), nil) {
-		if laptop := c.laptops[holder.Key]; !laptop.Gone && !slices.Contains(b.answered, holder.Key) {
-			laptops = append(laptops, laptop.seen(c.cfg.Now()))
+	for _, hosts := range [][]roster.Device{placement.Holders(c.view, uint16(b.ref.Volume), nil), c.view.Hosts()} {
+		for _, host := range hosts {
+			if laptop := c.laptops[host.Key]; !laptop.Gone && !slices.Contains(b.answered, host.Key) && len(laptops) < maxNamed {
+				laptops = append(laptops, laptop.seen(c.cfg.Now()))
+			}
+		}
+		if len(laptops) > 0 { // otherwise it may be on any sleeper, as a stand-in or a former holder
+			break
 		}
 	}
 	return laptops
+}
+
+// silent counts a block's holders that may well have it, but have not said so.
+func (c *census) silent(b *copies) (holders int) {
+	for _, holder := range placement.Holders(c.view, uint16(b.ref.Volume), nil) {
+		if laptop := c.laptops[holder.Key]; !laptop.Gone && !laptop.Doubted &&
+			!slices.Contains(b.answered, holder.Key) && !slices.Contains(b.homes, holder.Home) {
+			holders++
+		}
+	}
+	return holders
+}
+
+// lookedEverywhere reports whether every laptop that is not gone has looked for a block.
+func (c *census) lookedEverywhere(b *copies) bool {
+	for key, laptop := range c.laptops {
+		if !laptop.Gone && !laptop.Doubted && !slices.Contains(b.answered, key) {
+			return false
+		}
+	}
+	return !b.unseen
 }
 
 // tally counts an object by its worst block.
@@ -247,16 +285,10 @@ func (c *census) tally(blocks []*copies) {
 		c.FewestHomes = len(blocks[0].homes)
 	}
 	for _, b := range blocks {
-		found, silent := len(b.homes), 0
-		for _, holder := range placement.Holders(c.view, uint16(b.ref.Volume), nil) {
-			if laptop := c.laptops[holder.Key]; !laptop.Gone && !laptop.Doubted &&
-				!slices.Contains(b.answered, holder.Key) && !slices.Contains(b.homes, holder.Home) {
-				silent++
-			}
-		}
+		found, silent := len(b.homes), c.silent(b)
 		c.FewestHomes = min(c.FewestHomes, found)
 		switch {
-		case found+silent == 0 && !b.spare:
+		case found+silent == 0 && !b.spare && c.lookedEverywhere(b):
 			worst = missing
 		case found == 0 && !b.spare:
 			worst = min(worst, asleep)

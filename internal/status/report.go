@@ -99,7 +99,7 @@ type Data struct {
 	Resting int `json:"some_holders_asleep"` // readable, with three homes if the silent ones still hold it
 	Short   int `json:"short_of_copies"`     // readable, but an awake holder lacks it
 	Asleep  int `json:"all_holders_asleep"`
-	Missing int `json:"missing"` // every holder has answered or is gone, and none has it
+	Missing int `json:"missing"` // every laptop has answered or is gone, and none has it
 	// FewestHomes is the least number of homes that confirmed a checked block.
 	FewestHomes int  `json:"fewest_homes"`
 	counted     bool // every bucket could be listed
@@ -131,6 +131,7 @@ type Repair struct {
 	Seconds     int64 `json:"seconds_left"` // until the slowest host is done; zero if unknown
 	Moving      int64 `json:"bytes_moving"` // to new holders, after homes joined or retired
 	Damaged     int64 `json:"damaged_blocks"`
+	Unconfirmed int64 `json:"unconfirmed_blocks"` // that may lack a copy, counted once for each host that has them
 	ThirdCopies int64 `json:"third_copies_owed"`
 	Stranded    int64 `json:"partitions_on_removed_laptops"` // the most that one host knows of
 }

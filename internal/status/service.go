@@ -9,6 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh"
@@ -53,6 +54,14 @@ type Work struct {
 	RanADay      bool     `cbor:"41,keyasint,omitempty"` // so it would know
 	DiskFault    string   `cbor:"20,keyasint,omitempty"`
 	Resigned     []uint32 `cbor:"21,keyasint,omitempty"` // tags of those in Gone that signed that their own disks do not work
+
+	// These are as in repair.Shortfall.
+	Short     int64       `cbor:"10,keyasint,omitempty"`
+	Checking  bool        `cbor:"11,keyasint,omitempty"`
+	Placement roster.Hash `cbor:"12,keyasint"`
+	Unasked   []uint32    `cbor:"13,keyasint,omitempty"` // tags
+	// Volumes is those of which a removed laptop has blocks. Others do not say.
+	Volumes []block.Volume `cbor:"14,keyasint,omitempty"`
 }
 
 // tag shortens a key. A collision draws a wrong line.
@@ -79,6 +88,7 @@ const (
 	NoCopy      Copy = iota
 	CountedCopy      // one of the three
 	SpareCopy        // it can be read, but counts towards no promise
+	UnseenCopy       // its disk does not work, so it cannot tell
 )
 
 // Mesh is the part of the mesh that a report describes.
@@ -162,12 +172,16 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	}
 	state := s.cfg.Roster()
 	r := Report{Format: reportFormat, Time: s.cfg.Now(), Self: s.Self()}
+	asked := make(chan map[identity.Key]reply, 1)
+	go func() { asked <- s.askRemoved(ctx, state) }()
 	heard, refused := s.survey(ctx, state.Hosts())
+	removed := <-asked
 	r.Homes = listHomes(state, heard, r.Self.Mesh.Trees)
 	s.noteProtocols(r.Homes)
 	s.noteLastSeen(ctx, r.Homes, heard)
 	r.Awake, r.Repair = countAwake(r.Self, r.Homes, refused), sumRepair(heard)
 	r.Night = countNight(state.Hosts(), heard)
+	r.Repair.noteShort(state, r.Homes, heard, removed)
 	r.Repair.noteSick(r.Homes)
 	r.Repair.qualify(r.Awake)
 	r.Repair.note(r.Homes)
@@ -176,7 +190,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	case depth == NoData:
 		r.S3 = s.tryS3(ctx)
 	default:
-		r.Data = s.checkData(ctx, state, r.Homes, depth)
+		r.Data = s.checkData(ctx, state, r.Homes, removed, depth)
 	}
 	r.Answers = r.topics()
 	return r, ctx.Err()

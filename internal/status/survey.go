@@ -80,7 +80,7 @@ func (s *Service) askVitals(ctx context.Context, host identity.Key) (reply, erro
 	defer cancel()
 	v, err := vitalsMethod.Call(ctx, s.cfg.Endpoint, rpc.Call{To: host, Class: pace.Index}, struct{}{})
 	w := &v.Work
-	for _, n := range []*int64{&w.Used, &w.ThirdCopies, &w.RepairBlocks, &w.RepairBytes, &w.RepairRate, &w.MovingBytes, &w.Damaged} {
+	for _, n := range []*int64{&w.Used, &w.ThirdCopies, &w.RepairBlocks, &w.RepairBytes, &w.RepairRate, &w.MovingBytes, &w.Damaged, &w.Short} {
 		*n = min(max(*n, 0), maxClaim)
 	}
 	return reply{v, time.UnixMilli(v.Clock).Sub(s.cfg.Now())}, err

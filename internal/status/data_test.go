@@ -1,0 +1,78 @@
+package status
+
+import (
+	"crypto/sha256"
+	"slices"
+	"testing"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/internal/rpc/rpctest"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// shelf is a host that has every block, or none.
+type shelf Copy
+
+func (shelf) Work() Work             { return Work{} }
+func (s shelf) Holds(block.Ref) Copy { return Copy(s) }
+
+// search has a census look for one block in each of many volumes, among laptops in homes of their own.
+func search(t *testing.T, homes int, removed []int, has func(i int) (c Copy, awake bool)) Data {
+	net := rpctest.New()
+	defer net.Close()
+	var hosts []roster.Device
+	for i := range homes {
+		hosts = append(hosts, roster.Device{Key: sha256.Sum256([]byte{byte(i)}), Home: rostertest.Home(i), Capacity: 1 << 30})
+	}
+	source := rostertest.New(hosts...)
+	c := &census{Service: &Service{cfg: Config{Endpoint: net.Add(identity.Key{1}, nil)}}, laptops: map[identity.Key]Laptop{}, removed: map[identity.Key]reply{}}
+	for i, host := range hosts {
+		held, awake := has(i)
+		New(Config{Endpoint: net.Add(host.Key, nil), Host: func() Host { return shelf(held) }})
+		if slices.Contains(removed, i) {
+			source.Remove(host.Key)
+			c.removed[host.Key] = reply{}
+		} else {
+			c.laptops[host.Key] = Laptop{Awake: awake}
+		}
+	}
+	c.view = source.Current()
+	var all []*copies
+	for v := range block.Volume(sampleObjects) {
+		all = append(all, &copies{ref: block.Ref{Volume: v}})
+	}
+	c.find(t.Context(), all)
+	for _, b := range all {
+		c.tally([]*copies{b})
+	}
+	return c.Data
+}
+
+// The first three homes hold everything, and repair, which takes days on home lines, has only begun.
+func TestNothingIsCalledLostUntilEveryLaptopHasLooked(t *testing.T) {
+	founders := func(held Copy, awake bool) func(int) (Copy, bool) {
+		return func(i int) (Copy, bool) {
+			if i < 3 {
+				return held, awake
+			}
+			return NoCopy, true
+		}
+	}
+	if d := search(t, 50, nil, founders(CountedCopy, true)); d.Safe != sampleObjects {
+		t.Errorf("after growth: %+v", d)
+	}
+	if d := search(t, 50, nil, founders(CountedCopy, false)); d.Asleep != sampleObjects {
+		t.Errorf("while the former holders sleep: %+v", d)
+	}
+	if d := search(t, 50, []int{0, 1, 2}, founders(CountedCopy, true)); d.Short != sampleObjects {
+		t.Errorf("on removed laptops: %+v", d)
+	}
+	if d := search(t, 50, nil, founders(UnseenCopy, true)); d.Asleep != sampleObjects {
+		t.Errorf("on disks that do not work: %+v", d)
+	}
+	if d := search(t, 50, nil, founders(NoCopy, true)); d.Missing != sampleObjects {
+		t.Errorf("when it is lost: %+v", d)
+	}
+}

@@ -1,0 +1,92 @@
+package status
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// askRemoved returns the replies of the removed laptops that still run. Most never will again, so each gets one call.
+func (s *Service) askRemoved(ctx context.Context, view roster.View) map[identity.Key]reply {
+	var mu sync.Mutex
+	running := map[identity.Key]reply{}
+	askEach(view.Removed(), func(laptop roster.Device) {
+		if r, err := s.askVitals(ctx, laptop.Key); err == nil {
+			mu.Lock()
+			defer mu.Unlock()
+			running[laptop.Key] = r
+		}
+	})
+	return running
+}
+
+// noteShort keeps the answer from being "nothing to repair" while a block may lack a copy that nobody is fetching.
+// Keepers wipe removed laptops on that answer.
+func (r *Repair) noteShort(view roster.View, homes []Home, heard, removed map[identity.Key]reply) {
+	checking := false
+	for _, host := range heard {
+		w := host.Work
+		r.Unconfirmed += w.Short
+		checking = checking || w.Checking || w.DiskFault == "" && len(view.Removed()) > 0 && w.Placement != view.Placement()
+		for laptop := range removed {
+			checking = checking || slices.Contains(w.Unasked, tag(laptop))
+		}
+	}
+	if r.Level != Good {
+		return
+	}
+	switch {
+	case r.Unconfirmed > 0:
+		r.Answer = Answer{Notice, fmt.Sprintf("Not yet confirmed in three homes: up to %s.", plural(r.Unconfirmed, "block"))}
+	case checking:
+		r.Answer = Answer{Notice, "The laptops are still checking what was on those that are removed or lost."}
+	case unwatched(view, homes, heard, removed):
+		r.Answer = Answer{Notice, "Unknown: a removed laptop has blocks whose new holders do not answer."}
+	default:
+		return
+	}
+	if silent := names(homes, func(l Laptop) bool { return !l.Awake && !l.Gone }); silent != "" {
+		r.Text += " This may wait for " + silent + "."
+	} else if working := slices.DeleteFunc(slices.Clone(homes), Home.lost); len(working) < layout.Copies {
+		r.Level, r.Text = Trouble, r.Text+" Fewer than three homes have a laptop that works: add one."
+	} else if r.Unconfirmed > 0 {
+		r.Text += " If this lasts, the disks may be too full."
+	}
+	if len(removed) > 0 {
+		r.Text += " Leave removed laptops running."
+	}
+}
+
+func (h Home) lost() bool {
+	return !slices.ContainsFunc(h.Laptops, func(l Laptop) bool { return !l.Gone && l.Fault == "" })
+}
+
+// unwatched reports whether a removed laptop has a volume for which no holder can speak.
+func unwatched(view roster.View, homes []Home, heard, removed map[identity.Key]reply) bool {
+	gone := placement.Gone{}
+	for _, home := range homes {
+		for _, laptop := range home.Laptops {
+			if laptop.Gone {
+				gone[laptop.Key] = true
+			}
+		}
+	}
+	speaks := func(host roster.Device) bool {
+		r, awake := heard[host.Key]
+		return awake && r.Work.DiskFault == ""
+	}
+	for _, laptop := range removed {
+		for _, v := range laptop.Work.Volumes[:min(len(laptop.Work.Volumes), layout.Volumes)] {
+			if v < layout.Volumes && !slices.ContainsFunc(placement.Holders(view, uint16(v), gone), speaks) {
+				return true
+			}
+		}
+	}
+	return false
+}

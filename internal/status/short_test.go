@@ -1,0 +1,62 @@
+package status
+
+import (
+	"testing"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+func TestNothingToRepairNeedsEveryCopyAccountedFor(t *testing.T) {
+	hosts := manyHosts(9)
+	for i := range hosts {
+		hosts[i].Home, hosts[i].Capacity = rostertest.Home(i), 1<<30
+	}
+	source, gone := rostertest.New(hosts...), hosts[0].Key
+	source.Remove(gone)
+	view := source.Current()
+	holders := placement.Holders(view, 0, nil)
+	for name, c := range map[string]struct {
+		work     func(*Work)
+		sleepers int // among the holders of the removed laptop's volume
+		off      bool
+		level    Level
+		text     string
+	}{
+		"all is copied":         {level: Good, text: "Nothing to repair"},
+		"a holder sleeps after": {sleepers: 2, level: Good, text: "Nothing to repair"},
+		"a copy waits":          {work: func(w *Work) { w.Short = 1 }, sleepers: 1, level: Notice, text: "This may wait for"},
+		"no census yet":         {work: func(w *Work) { w.Checking = true }, level: Notice, text: "still checking"},
+		"an older roster":       {work: func(w *Work) { w.Placement[0]++ }, level: Notice, text: "still checking"},
+		"it has not been asked": {work: func(w *Work) { w.Unasked = Tags([]identity.Key{gone}) }, level: Notice, text: "Leave removed laptops running"},
+		"it was switched off":   {work: func(w *Work) { w.Unasked = Tags([]identity.Key{gone}) }, off: true, level: Good, text: "Nothing to repair"},
+		"all new holders sleep": {sleepers: 3, level: Notice, text: "Unknown"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			heard, removed := map[identity.Key]reply{}, map[identity.Key]reply{gone: {vitals: vitals{Work: Work{Volumes: []block.Volume{0}}}}}
+			for _, host := range view.Hosts() {
+				w := Work{Placement: view.Placement()}
+				if c.work != nil {
+					c.work(&w)
+				}
+				heard[host.Key] = reply{vitals: vitals{Work: w}}
+			}
+			for _, host := range holders[:c.sleepers] {
+				delete(heard, host.Key)
+			}
+			if c.off {
+				clear(removed)
+			}
+			var homes []Home
+			for _, host := range view.Hosts() {
+				_, awake := heard[host.Key]
+				homes = append(homes, Home{Laptops: []Laptop{{Key: host.Key, Name: "laptop", Awake: awake}}})
+			}
+			r := sumRepair(heard)
+			r.noteShort(view, homes, heard, removed)
+			says(t, r.Answer, c.level, c.text)
+		})
+	}
+}
