@@ -1,6 +1,7 @@
 package drill
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -52,9 +53,18 @@ type drill struct {
 // faults. It fails if the cooperative falls short of what the drill expects.
 func Run(ctx context.Context, name string, w *workload.Workload, opts run.Options, out io.Writer) error {
 	opts.Adjust.NoFaults = true
-	// One member's large objects are on a handful of own volumes, which most homes have no part in. A home's loss
-	// needs shared buckets, which are spread over all of them.
-	opts.Members = slices.Contains([]string{"loss", "household", "return", "second"}, name)
+	if opts.Members = false; !slices.Contains([]string{"loss", "household", "return", "second"}, name) {
+		return play(ctx, name, w, opts, out)
+	}
+	// Shared buckets are spread over all homes, and one member's backups lie on a few. Repair differs between them.
+	_, _ = fmt.Fprintln(out, "With private backups:")
+	private := play(ctx, name, w, opts, out)
+	_, _ = fmt.Fprintln(out, "With shared buckets:")
+	opts.Members = true
+	return errors.Join(private, play(ctx, name, w, opts, out))
+}
+
+func play(ctx context.Context, name string, w *workload.Workload, opts run.Options, out io.Writer) error {
 	l, ctx, err := run.Open(ctx, w, opts)
 	if err != nil {
 		return err
@@ -131,6 +141,16 @@ func (d *drill) home(home int) []*run.Node {
 
 // lastHome is the last of the workload's host homes.
 func (d *drill) lastHome() int { return d.laptops[len(d.laptops)-1].Home }
+
+// fullest is the home that held the most at the start, or with a rank of 1 the next.
+func (d *drill) fullest(rank int) int {
+	homes := make([]int, d.lastHome()+1)
+	for i := range homes {
+		homes[i] = i
+	}
+	slices.SortStableFunc(homes, func(a, b int) int { return cmp.Compare(d.before.bytes(d.home(b)), d.before.bytes(d.home(a))) })
+	return homes[rank]
+}
 
 // get reads a path of every awake laptop's control API. Calls of read do not overlap.
 func (d *drill) get(path string, read func(*run.Node, io.Reader) error) {

@@ -43,7 +43,7 @@ func (d *drill) household() {
 	}
 	defer listener.Close()
 	go serve(listener, &arrived)
-	from := d.home(d.lastHome() - 1)[0]
+	from := d.home(d.fullest(1))[0]
 	dial := func() (net.Conn, error) { return from.Namespace.DialContext(d.ctx, "tcp", address.String()) }
 	repairing := func(measure func()) (mbit float64) {
 		before, _ := d.metric(repairUplink)
@@ -54,7 +54,7 @@ func (d *drill) household() {
 	}
 
 	idle, alone := d.roundTrips(dial), d.upload(dial, &arrived)
-	d.darken(d.lastHome())
+	d.darken(d.fullest(0))
 	earlier, _ := d.metric(sentMetric)
 	d.await("the home sends", func() bool { sent, _ := d.metric(sentMetric); return sent[from.Home] > earlier[from.Home] })
 	var (

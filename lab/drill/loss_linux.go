@@ -31,13 +31,13 @@ func (d *drill) awaitVerdict(hosts int) {
 	d.say("verdict after %v; the wait is %v", took, time.Duration(d.timers.RepairWait))
 }
 
-// loss kills the last home.
+// loss kills the fullest home.
 func (d *drill) loss() {
-	lost := d.darken(d.lastHome())
+	lost := d.darken(d.fullest(0))
 	d.say("lost %.0f MB, %.1f%% of all copies", lost/1e6, 100*lost/d.before.bytes(d.laptops))
 	earlier, before := d.metric(sentMetric)
 	_, wireBefore := d.metric(repairUplink)
-	d.awaitVerdict(len(d.home(d.lastHome())))
+	d.awaitVerdict(len(d.home(d.fullest(0))))
 
 	// A home's line is in use from the first poll that sees it send to the last.
 	type use struct {
@@ -80,20 +80,20 @@ func (d *drill) loss() {
 
 func up(stats netem.Stats, home int) int64 { return stats.Home(home).UpBytes }
 
-// partly kills the last home, and returns once a part of it has been copied.
+// partly kills the fullest home, and returns once a part of it has been copied.
 func (d *drill) partly() (lost float64) {
-	lost = d.darken(d.lastHome())
+	lost = d.darken(d.fullest(0))
 	before := d.sent()
-	d.awaitVerdict(len(d.home(d.lastHome())))
+	d.awaitVerdict(len(d.home(d.fullest(0))))
 	d.await("some repair", func() bool { return d.sent()-before > lost/8 })
 	return lost
 }
 
-// comeBack starts the last home again in the middle of its repair.
+// comeBack starts the fullest home again in the middle of its repair.
 func (d *drill) comeBack() {
 	before := d.sent()
 	lost := d.partly()
-	d.start(d.home(d.lastHome()))
+	d.start(d.home(d.fullest(0)))
 	d.say("back to exactly three copies %v after the return", d.awaitExactlyThree())
 	moved := 0
 	for name, copies := range d.census() {
@@ -104,10 +104,10 @@ func (d *drill) comeBack() {
 	d.expect(moved == 0, "%.0f%% of the home had been copied; %d blocks have ended up elsewhere", 100*(d.sent()-before)/lost, moved)
 }
 
-// second kills another home in the middle of the last one's repair.
+// second kills another home in the middle of the first one's repair.
 func (d *drill) second() {
 	d.partly()
-	d.darken(d.lastHome() - 1)
+	d.darken(d.fullest(1))
 	fewest, _ := d.copies()
 	d.expect(fewest > 0, "fewest homes after the second loss: %d", fewest)
 	d.say("three homes again after %v", d.await("three homes", d.inThreeHomes))
