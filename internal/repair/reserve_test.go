@@ -353,3 +353,30 @@ func TestOwnVolumesAndOthersShareOneQuota(t *testing.T) {
 		})
 	}
 }
+
+// The deleted backup awaits collection, and with it the member is past the bound on copies.
+func TestAReplacedBackupIsRepaired(t *testing.T) {
+	withSmallTown(t, 4, func(c town) {
+		backup := func() (blocks []block.Block) {
+			for i := range diskBlocks * 39 / 100 {
+				hosts := slices.Delete(slices.Clone(c.hosts), i%4, i%4+1)
+				blocks = append(blocks, c.write(1, c.volume(hosts), hosts...))
+			}
+			return blocks
+		}
+		for _, b := range backup() {
+			c.unnamed.Store(b.ID.Upload, true)
+		}
+		live := backup()
+		c.pushTime = time.Second
+		c.lose(c.hosts[0])
+		c.awaitThreeHomes(live)
+		for _, h := range c.hosts[1:] {
+			h.stock.mu.Lock()
+			if len(h.stock.excess) > 0 {
+				c.Errorf("a host refused blocks of %d volumes for their writer's quota", len(h.stock.excess))
+			}
+			h.stock.mu.Unlock()
+		}
+	})
+}

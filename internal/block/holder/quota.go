@@ -125,7 +125,7 @@ func (s *Server) acceptsCopy(ctx context.Context, view roster.View, member ident
 		return err
 	}
 	limit := l.copies(view, member) + l.own(view, member)
-	if taken < limit || taken < l.writes && taken-s.released.of(ctx, member, taken-limit) < limit {
+	if taken < limit || taken < l.repaired && taken-s.released.of(ctx, member, taken-limit) < limit {
 		return nil
 	}
 	return fmt.Errorf("%w: the block's writer is past its quota", block.ErrFull)

@@ -22,12 +22,13 @@ const (
 
 // limits is what a host's disk may be used for, under one roster and one set of verdicts.
 type limits struct {
-	self    roster.Device
-	share   float64 // of a member's blocks, that this host must be ready to take
-	writes  float64 // bytes on the disk at which new blocks are refused, so that the rest is left for repair
-	average int64   // of the hosts' weights
-	homes   int     // that are not gone
-	gone    placement.Gone
+	self     roster.Device
+	share    float64 // of a member's blocks, that this host must be ready to take
+	writes   float64 // bytes on the disk at which new blocks are refused, so that the rest is left for repair
+	repaired float64 // what writes will be once a loss has been repaired
+	average  int64   // of the hosts' weights
+	homes    int     // that are not gone
+	gone     placement.Gone
 }
 
 func limitsOf(view roster.View, self roster.Device, gone map[identity.Key]bool) limits {
@@ -38,6 +39,7 @@ func limitsOf(view roster.View, self roster.Device, gone map[identity.Key]bool) 
 		l.share = max(l.share, layout.New(hosts).Share(self.Weight))
 	}
 	l.homes, l.gone, l.writes = len(roster.HomeWeights(hosts)), gone, writable(hosts, self)
+	l.repaired = l.writes
 	return l
 }
 
