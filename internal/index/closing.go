@@ -29,6 +29,8 @@ const (
 	closingGrace = 2 * time.Second
 	// knownVerdicts covers the closings that stay in their policies until the owner returns.
 	knownVerdicts = 64
+	// parallelLooks is how many records are read at once. A bucket that is deleted may hold thousands of parts.
+	parallelLooks = 64
 )
 
 // closingWaits spaces the looks at a closing, and the proposals of rival devices.
@@ -52,23 +54,9 @@ func (c *Client) Contents(ctx context.Context, bucket Bucket, policy Record, che
 		names = slices.Compact(names)
 		more := len(names) >= wire.MaxLive
 		names = names[:min(len(names), wire.MaxLive)] // as far as every answer reaches
-		// A seat may have missed a tombstone, or hold a write that was never acknowledged. A read tells.
-		lookups := make([]Lookup, len(names))
-		reads, reading := errgroup.WithContext(ctx)
-		for i, name := range names {
-			reads.Go(func() (err error) {
-				lookups[i], _, err = c.read(reading, bucket, name, nil)
-				return err
-			})
-		}
-		if err := reads.Wait(); err != nil {
-			return 0, err
-		}
-		for _, lookup := range lookups {
-			if entry := lookup.Record.Entry; !entry.Version.IsZero() && !entry.Deleted && entry.Version.Counter >= policy.Floor {
-				if err := check(lookup); err != nil {
-					return 0, err
-				}
+		for batch := range slices.Chunk(names, parallelLooks) {
+			if err := c.checkLive(ctx, bucket, policy, batch, check); err != nil {
+				return 0, err
 			}
 		}
 		if !more {
@@ -76,6 +64,31 @@ func (c *Client) Contents(ctx context.Context, bucket Bucket, policy Record, che
 		}
 		request.After = names[len(names)-1]
 	}
+}
+
+// checkLive passes check those of the names that are live. A seat that named one may have missed its tombstone, or hold a
+// write that is not yet acknowledged, so a read decides. That hears only seats which have the policy: any other may
+// still be storing the write, and will answer it without the closing's mark.
+func (c *Client) checkLive(ctx context.Context, bucket Bucket, policy Record, names []Name, check func(Lookup) error) error {
+	lookups := make([]Lookup, len(names))
+	reads, ctx := errgroup.WithContext(ctx)
+	for i, name := range names {
+		reads.Go(func() (err error) {
+			lookups[i], _, err = c.readUnder(ctx, bucket, name, policy.Entry.Version, nil)
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return err
+	}
+	for _, lookup := range lookups {
+		if entry := lookup.Record.Entry; !entry.Version.IsZero() && !entry.Deleted && entry.Version.Counter >= policy.Floor {
+			if err := check(lookup); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // Decide implements Index.

@@ -7,7 +7,9 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/rpc"
 )
 
 // The deleting device dies between its verdict and the policy that writes it down. Nobody uses the bucket
@@ -65,5 +67,37 @@ func TestAWriteThatWasRefusedDoesNotMakeABucketFull(t *testing.T) {
 		want(s.t, first.DeleteBucket(s.t.Context(), bucket), nil)
 		want(s.t, <-written, object.ErrNoBucket)
 		want(s.t, <-refused, object.ErrNoBucket)
+	})
+}
+
+// One seat has a write before the closing. Another is still syncing it, and the third never gets it. The deleting device
+// hears of the write from the first, and its read of the record is answered by the other two.
+func TestADeletionDoesNotMissAWriteThatASeatIsStillSyncing(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		quick, deaf, slow := s.Hosts[0], s.Hosts[1], s.Hosts[2]
+		seats := s.Gateway("owner")
+		reserved, closing, written := make(chan struct{}), make(chan struct{}), make(chan error, 1)
+		writer := object.New(object.Config{Member: seats.Member, Index: &meddler{Index: seats, onPut: func(*index.Record) {
+			close(reserved)
+			<-closing
+		}}})
+		go func() { written <- put(s.t, writer, bucket, "k", nil) }()
+		<-reserved
+		deleter, d := s.gateway("owner")
+		d.onPut = func(*index.Record) {
+			d.onPut = nil
+			slow.SetCommit(1500 * time.Millisecond)
+			s.Net.Cut(seats.Key, deaf.Key)
+			s.lost.Store(new(func(call rpc.Call) bool {
+				return call.Method == wire.Survey.Method || call.Method == wire.Get.Method && call.To == quick.Key
+			}))
+			close(closing)
+			time.Sleep(2 * oneWay)
+		}
+		deleted := deleter.DeleteBucket(s.t.Context(), bucket)
+		s.lost.Store(nil)
+		want(s.t, <-written, nil)
+		want(s.t, deleted, object.ErrNotEmpty)
+		s.has(owner, bucket, "k", nil)
 	})
 }

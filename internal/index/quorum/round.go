@@ -79,6 +79,8 @@ type Round[Q, A any] struct {
 	Enough func([]Answer[A]) bool
 	// Valid, if set, checks each answer. One that fails counts as none.
 	Valid func(seat identity.Key, epoch uint64, answer A) bool
+	// Policy is the oldest version of the bucket's policy that a seat must have, for its answer to count.
+	Policy record.Version
 	// Early, if set, sees each answer as it arrives, before any quorum has confirmed it.
 	Early func(A)
 }
@@ -467,7 +469,8 @@ func (r *run[Q, A]) take(o outcome[A]) {
 			r.patience = changePatience
 		}
 	}
-	if o.err == nil && o.reply.Head.Status == wire.OK && o.reply.Head.Epoch == latest && (r.Valid == nil || r.Valid(o.from, latest, o.reply.Body)) {
+	if o.err == nil && o.reply.Head.Status == wire.OK && o.reply.Head.Epoch == latest && o.reply.Head.Policy.Compare(r.Policy) >= 0 &&
+		(r.Valid == nil || r.Valid(o.from, latest, o.reply.Body)) {
 		if o.lead || !r.has(c) || c.reply.Head.Epoch != latest {
 			c.reply, c.lead = &o.reply, o.lead
 		}

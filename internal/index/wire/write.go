@@ -87,7 +87,7 @@ type PutReply struct {
 }
 
 // MaxLive bounds the reply to Contents.
-const MaxLive = 16
+const MaxLive = 256
 
 // ContentsRequest asks whether a bucket is empty.
 type ContentsRequest struct {
