@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/fence"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -96,6 +97,7 @@ func TestRescueOfSleepersLosesNothing(t *testing.T) {
 			s.t.Fatal("hosts took a rescue that passes others over")
 		}
 		gang.Claim(s.t.Context(), gang.Rescue(ranked[3:8]...))
+		time.Sleep(fence.Wait)
 		s.unharmed()
 		s.expect(s.gw, "late", "")
 		for _, h := range ranked[:3] {

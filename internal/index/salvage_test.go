@@ -138,3 +138,72 @@ func TestSeatsStillChangeWhenNoHostHasRoom(t *testing.T) {
 		s.expect(s.gw, "b", "1")
 	})
 }
+
+// All who were up late are missing in the morning, so the members rescue the partition. Then its carriers come back.
+func TestCarriersThatReturnAfterARescueBringTheirWritesBack(t *testing.T) {
+	long(t)
+	play(t, large, func(s scene) {
+		carriers := s.park()
+		late := s.ranked()
+		late = late[len(late)-20:]
+		for _, h := range late {
+			h.Kill()
+		}
+		for _, h := range s.Hosts {
+			if !slices.Contains(late, h) {
+				h.Wake()
+			}
+		}
+		time.Sleep(time.Minute)
+		s.refuses(s.gw, "a")
+		plan, _ := s.plan(3)
+		ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
+		defer cancel()
+		if err := plan.Apply(ctx, s.gw.Endpoint, s.Roster); err != nil {
+			s.t.Fatal(err)
+		}
+		time.Sleep(time.Minute)
+		s.expect(s.Gateway("owner"), "a", "by day")
+
+		each(carriers, (*indextest.Host).Start)
+		time.Sleep(5 * time.Minute)
+		s.expect(s.Gateway("owner"), "a", "at night")
+	})
+}
+
+// Three seats acknowledge writes and go dark. They are taken off the roster, and then some come back.
+func TestRemovedLaptopsBringTheirWritesBack(t *testing.T) {
+	for _, when := range []string{"before", "after"} {
+		t.Run("they are back "+when+" the rescue", func(t *testing.T) {
+			play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				time.Sleep(time.Minute)
+				seats := s.Seats()
+				gone := seats[:3]
+				s.only(gone...)
+				s.put("a", "2")
+				s.put("b", "1")
+				each(gone, (*indextest.Host).Kill)
+				s.drop(nil)
+				plan, _ := s.plan(0)
+				s.signers(plan)
+				s.Revoke(s.Gateway("owner").Key) // so that two homes must show the records
+				after := s.Gateway("owner")
+				s.Roster.Remove(keysOf(gone)...)
+				if when == "before" {
+					gone[0].Start() // with too few others to end the epoch
+				}
+				if err := plan.Apply(s.t.Context(), s.gw.Endpoint, s.Roster); err != nil {
+					s.t.Fatal(err)
+				}
+				if when == "after" {
+					s.expect(after, "a", "1")
+					each(gone[:2], (*indextest.Host).Start)
+					time.Sleep(time.Minute)
+				}
+				s.expect(after, "a", "2")
+				s.expect(after, "b", "1")
+			})
+		})
+	}
+}

@@ -99,6 +99,36 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestRescueNeedsMostHomes",
 	},
 	{
+		"a seat that may have missed a rescue serves nothing", "host/serve.go",
+		"!r.fence.Admits(tx.State().Config)", "false",
+		"TestSeatsThatWereGivenUpServeNothing",
+	},
+	{
+		"a seat doubts after it has been out of touch", "fence/fence.go",
+		"if age(f.touch) < lapse {", "if true {",
+		"TestSeatsThatWereGivenUpServeNothing",
+	},
+	{
+		"a rescue waits until the seats that it gave up must doubt", "fence/review.go",
+		"now.Sub(r.quiet) >= Wait", "true",
+		"TestARescueOutwaitsANap",
+	},
+	{
+		"a rescue that few hosts took is abandoned", "chains/abandon.go",
+		"unstarted(&was) && was.Config.Same(rescue)", "unstarted(&was) && false",
+		"TestSeatsThatReturnDuringARescueLeaveOnePartition",
+	},
+	{
+		"a rescue begins only once most homes hold it", "chains/abandon.go",
+		"!unstarted(&state) || s.fence.Backed(state.Config)", "true",
+		"TestSeatsThatReturnDuringARescueLeaveOnePartition",
+	},
+	{
+		"removed laptops hand in what a rescue left out", "copies/salvage.go",
+		"s.Tasks.Go(s.keepRecalling)", "",
+		"TestRemovedLaptopsBringTheirWritesBack",
+	},
+	{
 		"a rescued partition waits before it is collected", "garbage.go",
 		"if result.Config.Salvaging() {", "if false {",
 		"TestRescuedPartitionIsCollectedAgain",

@@ -23,7 +23,7 @@ var (
 )
 
 // takeRescue follows a rescue that members have asked for, once this host has seen for itself that the partition
-// is stuck and that the seats are the ranking's. A host that is named first copies what every other has.
+// is stuck and that the seats are the ranking's, or that enough of them have seen so. A host that is named first copies what every other has.
 func (s *Verifier) takeRescue(ctx context.Context, p uint16, chain seat.Chain) error {
 	link, view, known := chain[len(chain)-1], s.Roster.Current(), s.Store.Status(p)
 	next := link.Config
@@ -41,12 +41,16 @@ func (s *Verifier) takeRescue(ctx context.Context, p uint16, chain seat.Chain) e
 		return errFewJurors
 	}
 	// One host may have woken since the members signed.
-	if h.Count(seats, h.Homes) < max(len(seats), min(seat.Founders, h.Count(answered, h.Homes)-1)) || h.PassedOver(seats, seats, answered) > 1 {
+	settled := taken(h, next)
+	if !settled && (h.Count(seats, h.Homes) < max(len(seats), min(seat.Founders, h.Count(answered, h.Homes)-1)) || h.PassedOver(seats, seats, answered) > 1) {
 		return errOtherSeats
 	}
+	var givenUp []identity.Key
 	for _, tip := range h.Tips() {
-		if head := tip.Head(h.Founding); head.Epoch < next.Epoch && !s.stuck(ctx, h, head) {
-			return errNotStuck
+		if head := tip.Head(h.Founding); head.Epoch < next.Epoch {
+			if givenUp = append(givenUp, head.Keys()...); !settled && !s.stuck(ctx, h, head) {
+				return errNotStuck
+			}
 		}
 	}
 	if next.Generation > h.Ceiling(next.Epoch) {
@@ -59,6 +63,7 @@ func (s *Verifier) takeRescue(ctx context.Context, p uint16, chain seat.Chain) e
 		return errors.Join(local.ErrSuperseded, ctx.Err())
 	}
 	s.Log.Debug("partition rescued", "partition", p, "records", s.Store.Status(p).Sum.Count)
+	s.fence.GiveUp(p, givenUp)
 	return s.Adopt(p, chain)
 }
 

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"keyroute.example/keyroute/internal/index/copies"
+	"keyroute.example/keyroute/internal/index/fence"
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -38,6 +39,7 @@ type Seats interface {
 type Verifier struct {
 	*local.Host
 	copier      *copies.Copier
+	fence       *fence.Fence
 	seats       Seats
 	hearings    singleflight.Group
 	considering *semaphore.Weighted
@@ -48,8 +50,8 @@ type Verifier struct {
 }
 
 // New makes a Verifier, which does nothing before Found.
-func New(h *local.Host, copier *copies.Copier) *Verifier {
-	return &Verifier{Host: h, copier: copier, considering: semaphore.NewWeighted(consideredAtOnce), telling: map[identity.Key]chan struct{}{}}
+func New(h *local.Host, copier *copies.Copier, fence *fence.Fence) *Verifier {
+	return &Verifier{Host: h, copier: copier, fence: fence, considering: semaphore.NewWeighted(consideredAtOnce), telling: map[identity.Key]chan struct{}{}}
 }
 
 // Found notes the partitions whose epoch 0 names this host, unless it knows a later one.
@@ -90,6 +92,11 @@ func (s *Verifier) Serve() {
 
 // Run keeps the ranked hosts informed until ctx ends.
 func (s *Verifier) Run(ctx context.Context) {
+	s.Tasks.Go(func(ctx context.Context) {
+		for held := []uint16(nil); wake.After(ctx, local.Jitter(local.CheckEvery)); held = s.reviewRescues(ctx, held) {
+			s.Paused(ctx)
+		}
+	})
 	for wake.After(ctx, local.Jitter(local.CheckEvery)) {
 		s.Paused(ctx)
 		s.brief(ctx, true)

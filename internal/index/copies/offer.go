@@ -10,6 +10,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
+	"slices"
 
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
@@ -26,8 +27,8 @@ type sightings map[[sha256.Size]byte]roster.HomeID
 
 // second notes that the host shows the record, and reports whether another home has.
 func (seen sightings) second(view roster.View, key identity.Key, item record.Item) bool {
-	host, admitted := view.Device(key)
-	if !admitted {
+	host, known := roster.Laptop(view, key)
+	if !known {
 		return false
 	}
 	hash := sha256.Sum256(item.Body)
@@ -42,6 +43,11 @@ func (seen sightings) second(view roster.View, key identity.Key, item record.Ite
 // takeOffer copies from a host the records that this seat may still take, and reports whether some wait for
 // a second home. What a seat holds needs none, as catch-up takes its word anyway.
 func (s *Copier) takeOffer(ctx context.Context, from identity.Key, news wire.News) (waiting bool, err error) {
+	return s.takeFrom(ctx, from, news, nil)
+}
+
+// takeFrom is takeOffer, and looks for a second home among the others too, beside the ranked hosts.
+func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News, others []identity.Key) (waiting bool, err error) {
 	p := news.Partition % record.Partitions
 	st, panel := s.Store.Status(p), s.Jury.Open(p).Panel
 	if st.Config.Epoch != news.Epoch || !st.Writable(s.Self) {
@@ -67,8 +73,9 @@ func (s *Copier) takeOffer(ctx context.Context, from identity.Key, news wire.New
 		})
 	}
 	err = copyFrom(from)
-	for _, i := range rand.Perm(len(panel.Hosts)) {
-		if key := panel.Hosts[i]; len(seen) > 0 && key != from && !s.BeliefOf(key).Hinted {
+	rand.Shuffle(len(panel.Hosts), func(i, j int) { panel.Hosts[i], panel.Hosts[j] = panel.Hosts[j], panel.Hosts[i] })
+	for i, key := range slices.Concat(others, panel.Hosts) {
+		if len(seen) > 0 && key != from && (i < len(others) || !s.BeliefOf(key).Hinted) {
 			_ = copyFrom(key) // another may have them
 		}
 	}
@@ -82,7 +89,7 @@ func welcome(tx *store.Tx, item record.Item, signed record.Signed) bool {
 	config, held := tx.State().Config, tx.Get(item.Key)
 	policy, _ := record.Decode(tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName}).Body)
 	next, _ := record.NextCounter(held.Version.Counter, config.Epoch, policy.Record.Floor)
-	if item.Version.Counter <= held.Version.Counter || !record.Reaches(item.Version.Counter, next) ||
+	if item.Version.Compare(held.Version) <= 0 || !record.Reaches(item.Version.Counter, next) ||
 		!config.Intact(signed.Generation) && (!config.Salvaging() || !held.Version.IsZero()) {
 		return false
 	}

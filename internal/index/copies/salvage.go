@@ -151,6 +151,7 @@ func (s *Copier) Run(ctx context.Context) {
 		}
 	}
 	s.Tasks.Go(s.keepExpiring)
+	s.Tasks.Go(s.keepRecalling)
 	waiting := map[uint16]time.Time{}
 	for wake.After(ctx, local.Jitter(local.CheckEvery)) {
 		s.Paused(ctx)

@@ -52,7 +52,9 @@ func (ps *promises) advance(p uint16, epoch uint64) {
 func (ps *promises) reservation(p uint16, epoch uint64, key record.Key) record.Version {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	ps.advance(p, epoch)
+	if ps.partitions[p].epoch < epoch {
+		return record.Version{}
+	}
 	return ps.partitions[p].reserved[key]
 }
 

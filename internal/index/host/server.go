@@ -1,5 +1,5 @@
 // Package host is a laptop's part of the index. It answers gateways as a seat, and runs the host's other jobs:
-// packages moves, copies and chains.
+// packages moves, copies, chains and fence.
 package host
 
 import (
@@ -13,6 +13,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index/chains"
 	"keyroute.example/keyroute/internal/index/copies"
+	"keyroute.example/keyroute/internal/index/fence"
 	"keyroute.example/keyroute/internal/index/listings"
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/moves"
@@ -43,6 +44,7 @@ type SeatStatus struct {
 type Server struct {
 	*local.Host
 	copier     *copies.Copier
+	fence      *fence.Fence
 	verifier   *chains.Verifier
 	mover      *moves.Mover
 	refusals   *rate.Limiter
@@ -65,12 +67,14 @@ func New(config Config) (*Server, error) {
 	s.policies, _ = lru.New[record.BucketID, policy](cachedPolicies) // fails only for a size below one
 	s.spareBytes = rate.NewLimiter(spareBytesPerSecond, spareBytesPerSecond)
 	s.calls = rate.NewLimiter(hotCalls, hotCalls)
-	s.verifier = chains.New(h, s.copier)
+	s.fence = fence.New(h)
+	s.verifier = chains.New(h, s.copier, s.fence)
 	s.mover = moves.New(h, s.copier, s.verifier)
 	s.verifier.Found(s.mover)
 	s.mover.Serve()
 	s.copier.Serve(s.verifier)
 	s.verifier.Serve()
+	s.fence.Serve(s.verifier, s.mover.LookAt)
 	s.handleGateways()
 	s.handleUsage()
 	s.listings = s.handleListings()
@@ -98,6 +102,7 @@ func (s *Server) Run(ctx context.Context) error {
 	s.Tasks.Go(s.copier.Run)
 	s.Tasks.Go(s.listings.Run)
 	s.Tasks.Go(s.verifier.Run)
+	s.Tasks.Go(s.fence.Run)
 	s.Tasks.Go(s.keepScrubbing)
 	for ctx.Err() == nil {
 		select {
@@ -127,7 +132,10 @@ func (s *Server) Handover(ctx context.Context) error { return s.mover.Handover(c
 func (s *Server) Stranded() int { return s.mover.Stranded() }
 
 // Woke tells the host that its laptop has just come out of a sleep.
-func (s *Server) Woke() { s.mover.Woke() }
+func (s *Server) Woke() {
+	s.mover.Woke()
+	s.fence.Woke()
+}
 
 // SetCrowded says whether the host has all but used up the space that it offers. It then gives up its seats
 // where others can take them, stops being a standby, and takes from gateways no record that needs more room.
@@ -151,7 +159,7 @@ func (s *Server) Seats() []SeatStatus {
 	for _, p := range s.Held() {
 		if st := s.Store.Status(p); st.Config.Has(s.Self.Key) {
 			seats = append(seats, SeatStatus{
-				Partition: p, Epoch: st.Config.Epoch, Seats: st.Config.Keys(), Serving: st.Writable(s.Self), Parked: st.Config.Parked(),
+				Partition: p, Epoch: st.Config.Epoch, Seats: st.Config.Keys(), Serving: st.Writable(s.Self) && s.fence.Admits(st.Config), Parked: st.Config.Parked(),
 				Generation: st.Config.Generation, Records: st.Sum.Count, Digest: st.Sum.String(),
 			})
 		}

@@ -48,6 +48,9 @@ func (c *Cooperative) Turn(hosts ...*Host) *Gang {
 			return all
 		})
 		wire.Exchange.Handle(e, func(context.Context, identity.Key, wire.News) (seat.Chain, error) { return g.Chain(), nil })
+		wire.Muster.Handle(e, func(_ context.Context, _ identity.Key, q wire.MusterRequest) (wire.Roll, error) {
+			return wire.Roll{Rescues: q.Rescues}, nil
+		})
 		wire.Trail.Handle(e, func(context.Context, identity.Key, uint16) (seat.Chain, error) { return g.Chain(), nil })
 		wire.Survey.Handle(e, func(_ context.Context, _ identity.Key, q wire.SurveyRequest) (wire.SurveyReply, error) {
 			return wire.SurveyReply{Findings: make([]wire.Finding, len(q.Ranges))}, nil

@@ -42,6 +42,7 @@ func (s *Mover) assess(p uint16) outlook {
 	}
 	o.planned = o.planner.Plan(o.present)
 	o.able = (config.Has(s.Self.Key) || steward) && s.Leads(o.State, o.Sum) && !s.Removed() && !s.Ailing()
+	o.able = o.able && s.verifier.MayEnd(o.State)
 	o.wanted = o.calledFor(o.planned, o.present)
 	o.possible = config.Quorum(o.present.Voters(config)) != nil
 	o.turn = len(s.ahead(o, o.present))

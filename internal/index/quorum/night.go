@@ -59,7 +59,7 @@ func (r *run[Q, A]) refusal() error {
 	case seats-asleep < r.need():
 		cause = fmt.Sprintf("%d of its %d seats are asleep, and %d must answer", asleep, seats, r.need())
 	case answers+unready >= r.need():
-		cause = fmt.Sprintf("%d of its %d seats are being moved, have restarted or have a failing disk", unready, seats)
+		cause = fmt.Sprintf("%d of its %d seats are being moved, have restarted or have a failing disk, or have woken and wait for half the homes", unready, seats)
 	default:
 		cause = fmt.Sprintf("%d of its %d seats answer, and %d must", answers, seats, r.need())
 	}

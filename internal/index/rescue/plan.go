@@ -8,10 +8,12 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"keyroute.example/keyroute/internal/index/fence"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -101,7 +103,7 @@ func (p Plan) Signers(view roster.View) int {
 }
 
 // Apply gives a fully signed plan to the hosts that it names, which check it, gather the records and fill the
-// seats by themselves. It then tells the other hosts.
+// seats by themselves. It then tells the other hosts, and waits for the new seats to serve.
 func (p Plan) Apply(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) error {
 	view := source.Current()
 	if n := p.Signers(view); n < view.Threshold() {
@@ -151,7 +153,36 @@ func (p Plan) Apply(ctx context.Context, endpoint rpc.Endpoint, source roster.So
 			return nil
 		})
 	}
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	p.awaitService(ctx, endpoint)
+	return nil
+}
+
+// awaitService returns once the named hosts that answer have waited out the seats that were given up. They need no
+// help with that, so it may also give up.
+func (p Plan) awaitService(ctx context.Context, endpoint rpc.Endpoint) {
+	ctx, cancel := context.WithTimeout(ctx, 2*fence.Wait)
+	defer cancel()
+	named := map[identity.Key][]seat.Config{}
+	for _, link := range p.Links {
+		for _, key := range link.Config.Keys() {
+			named[key] = append(named[key], link.Config)
+		}
+	}
+	var group sync.WaitGroup
+	for key, rescues := range named {
+		group.Go(func() {
+			for wake.After(ctx, time.Second) {
+				roll, err := wire.Muster.Call(ctx, endpoint, rpc.Call{To: key, Class: pace.Index}, wire.MusterRequest{})
+				if err != nil || !slices.ContainsFunc(rescues, func(c seat.Config) bool { return !roll.Sure.Has(c.Partition) }) {
+					return
+				}
+			}
+		})
+	}
+	group.Wait()
 }
 
 // Describe says what a rescue of the cases may lose. name labels a host.

@@ -40,11 +40,13 @@ type Case struct {
 type holder struct {
 	roster.Device
 	wire.Holding
+	admitted bool
 }
 
-// Survey asks every host what it holds, and returns the partitions that cannot serve or change epoch.
+// Survey asks every laptop, even a removed one, what it holds, and returns the partitions that cannot serve or change epoch.
 func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([]Case, error) {
-	hosts := source.Current().Hosts()
+	view := source.Current()
+	hosts := slices.Concat(view.Hosts(), view.Removed())
 	inventories, awake := make([][]wire.Holding, len(hosts)), make([]bool, len(hosts))
 	var group errgroup.Group
 	group.SetLimit(parallelCalls)
@@ -60,11 +62,12 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 	}
 	holders, answering, homes := map[uint16][]holder{}, map[identity.Key]bool{}, map[roster.HomeID]bool{}
 	for i, host := range hosts {
-		if awake[i] {
-			answering[host.Key], homes[host.Home] = true, true
+		_, admitted := view.Device(host.Key)
+		if answering[host.Key] = awake[i]; awake[i] && admitted {
+			homes[host.Home] = true
 		}
 		for _, holding := range inventories[i] {
-			holders[holding.News.Partition] = append(holders[holding.News.Partition], holder{host, holding})
+			holders[holding.News.Partition] = append(holders[holding.News.Partition], holder{host, holding, admitted})
 		}
 	}
 	if len(homes) < 2 {
@@ -83,12 +86,21 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity.Key]bool) (Case, bool) {
 	h, trust := judge.Open(p), judge.Ranking.Trust(p)
 	var verified seat.Chain
-	for key := range answering {
-		h.Said[key] = nil
+	for key, awake := range answering {
+		if awake && h.Has(key) {
+			h.Said[key] = nil
+		}
 	}
-	for _, held := range holders {
-		if chain := held.News.Chain; chain.Verify(trust, verified) == nil {
-			h.Said[held.Key], verified = chain, chain
+	// A removed laptop may have signed chains of its own. As in a hearing, it speaks only if the others name it as a seat.
+	named := map[identity.Key]bool{}
+	for _, held := range holders { // the admitted come first
+		chain := held.News.Chain
+		if !held.admitted && !named[held.Key] && !trust.Founding.Has(held.Key) || chain.Verify(trust, verified) != nil {
+			continue
+		}
+		h.Said[held.Key], verified = chain, chain
+		for _, key := range chain.Head(trust.Founding).Keys() {
+			named[key] = named[key] || held.admitted
 		}
 	}
 	chain := h.Finding(0)
@@ -120,7 +132,7 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 			c.Records = max(c.Records, held.Sum.Count)
 			c.Current = c.Current || held.News.Epoch == last.Epoch && !held.Blank
 		}
-		if held.Sum.Count > 0 && !h.Has(held.Key) {
+		if held.Sum.Count > 0 && held.admitted && !h.Has(held.Key) {
 			c.Others = append(c.Others, held.Key)
 		}
 	}

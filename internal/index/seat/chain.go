@@ -75,6 +75,9 @@ func (l Link) Recovery() bool { return l.Ballot == Ballot{} }
 // else reaches such numbers, and no later link can hide it.
 func (c Config) Rescued() bool { return c.Epoch >= RecoveryLeap }
 
+// Rescues counts the recoveries that came before the epoch.
+func (c Config) Rescues() uint64 { return c.Epoch / RecoveryLeap }
+
 // Salvaging reports whether the partition may lack acknowledged writes that lost seats can yet bring back.
 // It then takes such records, and collects nothing. That never ends after a recovery that left
 // the generation as it was, as nothing says how long ago that was.

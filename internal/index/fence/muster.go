@@ -1,0 +1,150 @@
+package fence
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/budget"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+const (
+	// A host asks waveSize others at once, and so many more after each waveGap without their answers.
+	waveSize, waveGap = 4, 300 * time.Millisecond
+	// askSleepers is how often it asks one that is said to sleep, which may be slander.
+	askSleepers = 30 * time.Second
+	// taughtAtOnce is how many epochs are settled with one host at once.
+	taughtAtOnce = 16
+)
+
+// askAgain ends well within answerLife, so that the answers of all who are awake count at one time.
+var askAgain = budget.Backoff{First: waveGap, Max: answerLife / 2}
+
+var errAiling = errors.New("a host that cannot store a rescue does not know whether it holds the latest")
+
+// peer is this host's dealings with another. Fence.mu guards it.
+type peer struct {
+	roll              wire.Roll
+	answered, asked   time.Time // when roll, and the latest call, were asked for
+	pause             time.Duration
+	calling, teaching bool
+}
+
+// Serve registers the handler. backed is called when a partition's rescue has become so.
+func (f *Fence) Serve(epochs Epochs, backed func(p uint16)) {
+	f.epochs, f.backed = epochs, backed
+	wire.Muster.Handle(f.Endpoint, func(_ context.Context, from identity.Key, q wire.MusterRequest) (roll wire.Roll, _ error) {
+		switch {
+		case q.Ping:
+			return roll, nil
+		case f.Ailing():
+			return roll, errAiling
+		}
+		caller, _ := f.Roster.Current().Device(from)
+		told := caller.IsHost() && f.Removed() // a removed laptop can hold no hearing, so it takes a host's word
+		roll.Rescues = f.Rescues()
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.checkTouch()
+		for p := range uint16(record.Partitions) {
+			if told && q.Rescues[p] > roll.Rescues[p] {
+				f.sure.Remove(p)
+			}
+			if f.sure.Has(p) && f.known[p] == roll.Rescues[p] {
+				roll.Sure.Add(p)
+			}
+		}
+		return roll, nil
+	})
+}
+
+// ask calls those of the hosts that are due, the first ones first. With all, it spares neither calls nor sleepers.
+// It reports whether some had to wait for the next wave. It needs f.mu.
+func (f *Fence) ask(keys []identity.Key, all bool) (more bool) {
+	room := waveSize
+	for _, peer := range f.peers {
+		if peer.calling && time.Since(peer.asked) < waveGap {
+			room--
+		}
+	}
+	for _, sleepers := range []bool{false, true} {
+		for _, key := range keys {
+			if f.peers[key] == nil {
+				f.peers[key] = &peer{}
+			}
+			peer := f.peers[key]
+			pause := peer.pause
+			if sleepers && !all {
+				pause = askSleepers
+			}
+			switch {
+			case f.Jury.Asleep(key) != sleepers || peer.calling:
+			case age(peer.asked) < pause:
+				more = more || pause-age(peer.asked) < quietGap/2
+			case room <= 0 && !all:
+				more = true
+			default:
+				if age(peer.asked) >= lapse {
+					peer.pause = 0
+				}
+				room, peer.calling, peer.asked, peer.pause = room-1, true, time.Now(), askAgain.Next(peer.pause)
+				f.Tasks.Go(func(ctx context.Context) { f.muster(ctx, key, peer) })
+			}
+		}
+	}
+	return more
+}
+
+func (f *Fence) muster(ctx context.Context, key identity.Key, peer *peer) {
+	limited, cancel := context.WithTimeout(ctx, answerLife)
+	defer cancel()
+	roll, err := wire.Muster.Call(limited, f.Endpoint, rpc.Call{To: key, Class: pace.Index}, wire.MusterRequest{Rescues: f.Rescues()})
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if peer.calling = false; err != nil {
+		return
+	}
+	peer.roll, peer.answered = roll, peer.asked
+	wake.Signal(f.wake)
+	if !peer.teaching {
+		peer.teaching = true
+		f.Tasks.Go(func(ctx context.Context) {
+			f.agree(ctx, key, roll.Rescues)
+			f.mu.Lock()
+			defer f.mu.Unlock()
+			peer.teaching = false
+		})
+	}
+}
+
+// agree teaches a host the rescues of this one's seats, and learns those that it has missed itself.
+func (f *Fence) agree(ctx context.Context, with identity.Key, theirs wire.Rescues) {
+	ctx, cancel := context.WithTimeout(ctx, local.CopyTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(taughtAtOnce)
+	_, admitted := f.Roster.Current().Device(with)
+	for _, stocked := range []bool{true, false} {
+		for p := range uint16(record.Partitions) {
+			st := f.Store.Status(p)
+			ours, seated := st.Config.Rescues(), st.Config.Has(f.Self.Key)
+			if !admitted || stocked != (st.Sum.Count > 0) || theirs[p] == ours || ctx.Err() != nil {
+				continue
+			}
+			if theirs[p] > ours && (seated || stocked) || theirs[p] < ours && seated && slices.Contains(f.concerned(st.Config), with) {
+				group.Go(func() error { f.epochs.Teach(ctx, with, p, st.Chain); return nil })
+			}
+		}
+	}
+	_ = group.Wait() // none fails
+}

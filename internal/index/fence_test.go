@@ -1,0 +1,176 @@
+package index_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+func keysOf(hosts []*indextest.Host, more ...identity.Key) []identity.Key {
+	for _, h := range hosts {
+		more = append(more, h.Key)
+	}
+	return more
+}
+
+func (s scene) besides(hosts []*indextest.Host) []*indextest.Host {
+	return slices.DeleteFunc(slices.Clone(s.Hosts), func(h *indextest.Host) bool { return slices.Contains(hosts, h) })
+}
+
+func each(hosts []*indextest.Host, do func(*indextest.Host)) {
+	for _, h := range hosts {
+		do(h)
+	}
+}
+
+// servesNothing fails if the gateway gets an answer to a read, or a version to write.
+func (s scene) servesNothing(gw *indextest.Gateway) {
+	s.t.Helper()
+	s.refuses(gw, "a")
+	if _, err := gw.Reserve(s.t.Context(), s.Bucket, name("a")); err == nil {
+		s.t.Fatal("the seats that were given up let a write begin")
+	}
+}
+
+// The seats that a rescue gave up come back with a gateway, and can reach nobody else.
+func TestSeatsThatWereGivenUpServeNothing(t *testing.T) {
+	for how, absence := range map[string]struct{ leave, comeBack func(*indextest.Host) }{
+		"asleep":  {(*indextest.Host).Sleep, (*indextest.Host).Wake},
+		"off":     {(*indextest.Host).Kill, (*indextest.Host).Start},
+		"cut off": {func(*indextest.Host) {}, func(*indextest.Host) {}},
+	} {
+		t.Run(how, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				time.Sleep(time.Minute)
+				gone, abroad := s.Seats()[:3], s.Gateway("owner")
+				s.expect(abroad, "a", "1")
+				if how == "off" { // restarted seats go on by themselves only if they are all there are
+					rest := s.besides(gone)
+					for _, h := range rest {
+						h.Sleep()
+						time.Sleep(30 * time.Second)
+					}
+					s.expect(abroad, "a", "1")
+					each(gone, absence.leave)
+					each(rest, (*indextest.Host).Wake)
+					time.Sleep(5 * time.Second)
+				}
+				each(gone, absence.leave)
+				rest := keysOf(s.besides(gone), s.gw.Key)
+				for _, key := range keysOf(gone, abroad.Key) {
+					s.Net.Isolate(key)
+				}
+				s.rescue()
+				s.put("a", "2")
+
+				s.Net.Heal()
+				s.Net.Partition(rest, keysOf(gone, abroad.Key))
+				each(gone, absence.comeBack)
+				for range 3 {
+					s.servesNothing(abroad)
+					time.Sleep(time.Minute)
+				}
+				s.Net.Heal()
+				time.Sleep(time.Minute)
+				s.expect(abroad, "a", "2")
+			})
+		})
+	}
+}
+
+// The seats come back the moment that the rescue serves, however soon that is.
+func TestARescueOutwaitsANap(t *testing.T) {
+	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		gone, abroad := s.Seats()[:3], s.Gateway("owner")
+		s.expect(abroad, "a", "1")
+		each(gone, (*indextest.Host).Sleep)
+		plan, _ := s.plan(3)
+		each(gone, (*indextest.Host).Wake)
+		time.Sleep(time.Minute)
+
+		s.Net.Partition(keysOf(s.besides(gone), s.gw.Key), keysOf(gone, abroad.Key))
+		each(gone, (*indextest.Host).Sleep)
+		for _, key := range plan.Links[0].Config.Keys() {
+			go wire.Exchange.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: key}, wire.News{Partition: s.Bucket.Partition(), Chain: plan.Links})
+		}
+		s.Await(time.Minute, "the rescue", func() bool { return s.Latest().Epoch > seat.RecoveryLeap && s.Converged() })
+		s.put("a", "2")
+		each(gone, (*indextest.Host).Wake)
+		s.servesNothing(abroad)
+	})
+}
+
+// The seats return, by day, at some moment of a rescue. Whichever branch wins, every seat and gateway must end on it.
+func TestSeatsThatReturnDuringARescueLeaveOnePartition(t *testing.T) {
+	for _, c := range []struct{ homes, lost, takers int }{{7, 3, 1}, {7, 3, 2}, {7, 3, 3}, {7, 3, 4}, {12, 3, 2}, {12, 3, 5}, {42, 4, 3}, {42, 4, 5}} {
+		t.Run(fmt.Sprintf("%d homes, %d have taken it", c.homes, c.takers), func(t *testing.T) {
+			if c.homes > seat.NearHomes {
+				long(t)
+			}
+			play(t, indextest.Options{Homes: c.homes, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				time.Sleep(time.Minute)
+				gone, abroad := s.Seats()[:c.lost], s.Gateway("owner")
+				s.expect(abroad, "a", "1")
+				each(gone, (*indextest.Host).Sleep)
+				time.Sleep(time.Minute)
+				plan, _ := s.plan(3)
+				takers := plan.Links[0].Config.Keys()[:c.takers]
+				// The takers may hold their hearings, but tell nobody.
+				s.drop(func(from identity.Key, call rpc.Call) bool {
+					return from != s.gw.Key && len(call.Body) > 100 && slices.Contains(takers, from) && call.Method != wire.SurveyKept.Method && call.Method != wire.FetchKept.Method
+				})
+				for _, key := range takers {
+					wire.Exchange.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: key}, wire.News{Partition: s.Bucket.Partition(), Chain: plan.Links})
+					if !s.Host(key).Server.Store.Status(s.Bucket.Partition()).Config.Rescued() {
+						s.t.Fatal("a host refused the plan")
+					}
+				}
+				each(gone, (*indextest.Host).Wake)
+				s.drop(nil)
+
+				time.Sleep(3 * time.Minute)
+				latest := s.Latest()
+				for _, h := range s.Hosts {
+					if st, seated := h.Seat(); seated && st.Epoch/seat.RecoveryLeap != latest.Epoch/seat.RecoveryLeap || !s.Converged() {
+						s.t.Fatalf("one seat has %+v, and another %+v", st, latest)
+					}
+				}
+				s.put("a", "2")
+				s.expect(abroad, "a", "2")
+				s.expect(s.Gateway("owner"), "a", "2")
+			})
+		})
+	}
+}
+
+// Nights must still work: those who never left need ask nobody, and one of them can vouch for a laptop that wakes.
+func TestASeatThatStayedAwakeVouchesForOneThatWakes(t *testing.T) {
+	play(t, indextest.Options{Homes: 9, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		late := s.Seats()[:3]
+		for _, h := range s.besides(late) {
+			h.Sleep()
+			time.Sleep(30 * time.Second)
+		}
+		late[0].Sleep()
+		time.Sleep(time.Hour)
+		s.put("a", "2")
+		late[0].Wake()
+		time.Sleep(10 * time.Second)
+		late[1].Sleep()
+		time.Sleep(time.Hour)
+		s.put("a", "3")
+	})
+}

@@ -1,0 +1,36 @@
+package wire
+
+import (
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/rpc"
+)
+
+// Muster tells a host of the rescues that the caller holds, and returns that host's. See package fence.
+var Muster = rpc.Typed[MusterRequest, Roll]{Method: rpc.Method{ID: 64, Name: "index.muster", Access: rpc.Members, ReadOnly: true, MaxRequest: 32 << 10}}
+
+// Rescues counts the rescues that lie behind a host's epoch of each partition. It leaves out those that have none.
+type Rescues map[uint16]uint64
+
+// MusterRequest may be only a sign of life.
+type MusterRequest struct {
+	Ping    bool    `cbor:"1,keyasint,omitzero"` // the reply may be empty
+	Rescues Rescues `cbor:"2,keyasint,omitempty"`
+}
+
+// Roll is what a host knows of rescues.
+type Roll struct {
+	Rescues Rescues      `cbor:"1,keyasint,omitempty"`
+	Sure    PartitionSet `cbor:"2,keyasint,omitzero"` // those in which it cannot have missed a later one
+}
+
+// PartitionSet has a bit for each partition.
+type PartitionSet [record.Partitions / 8]byte
+
+// Add adds a partition.
+func (s *PartitionSet) Add(p uint16) { s[p/8] |= 1 << (p % 8) }
+
+// Remove removes a partition.
+func (s *PartitionSet) Remove(p uint16) { s[p/8] &^= 1 << (p % 8) }
+
+// Has reports whether a partition was added.
+func (s *PartitionSet) Has(p uint16) bool { return s[p/8]&(1<<(p%8)) != 0 }
