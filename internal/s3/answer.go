@@ -39,7 +39,7 @@ type answer struct {
 	interim bool // one is unfinished
 	begun   bool // the status has been written
 	ended   bool
-	sending bool // the gateway is waiting for the client's body
+	awaited time.Time // since when the gateway has waited for the client's body, if it does
 	kept    []byte
 }
 
@@ -75,7 +75,7 @@ func (a *answer) sign() {
 			a.gone()
 		}
 	case a.begun, a.raw == nil:
-	case a.sending: // it may have stopped to read the interim answer
+	case !a.awaited.IsZero() && time.Since(a.awaited) > signGap/2: // it may have stopped to read the interim answer
 		a.endInterim()
 	case a.interim:
 		a.writeRaw(interimFiller)
@@ -108,7 +108,6 @@ func (a *answer) invite() {
 	defer a.mu.Unlock()
 	a.endInterim()
 	a.allowWrite()
-	a.sending = true
 	a.timer.Reset(signGap)
 }
 
@@ -117,7 +116,10 @@ func (a *answer) invite() {
 func (a *answer) awaitBody(waiting, muchLeft bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.sending = waiting; muchLeft && !a.interim {
+	a.awaited = time.Time{}
+	if waiting {
+		a.awaited = time.Now()
+	} else if muchLeft && !a.interim {
 		a.timer.Reset(signGap)
 	}
 }

@@ -185,10 +185,13 @@ func TestAnOperationThatSaysNothingIsNoSuccess(t *testing.T) {
 	equal(t, "status", record(New(Config{Keys: testKeys}), signedPut(t, "x")).Code, 500)
 }
 
-// takingStore takes 50 s of the line for each block, and only then reads on.
-type takingStore struct{ object.Store }
+// takingStore takes so many seconds of the line for each block, and only then reads on.
+type takingStore struct {
+	object.Store
+	seconds int
+}
 
-func (takingStore) Put(ctx context.Context, _, _ string, _ object.Attributes, body object.Body) (object.Summary, error) {
+func (s takingStore) Put(ctx context.Context, _, _ string, _ object.Attributes, body object.Body) (object.Summary, error) {
 	for range body.Size >> 20 {
 		if _, err := io.CopyN(io.Discard, body.Reader, 1<<20); err != nil {
 			return object.Summary{}, err
@@ -197,8 +200,11 @@ func (takingStore) Put(ctx context.Context, _, _ string, _ object.Attributes, bo
 		if err != nil {
 			return object.Summary{}, err
 		}
-		for range 50 {
-			time.Sleep(time.Second)
+		for range s.seconds {
+			if time.Sleep(time.Second); ctx.Err() != nil {
+				turn.End(false)
+				return object.Summary{}, ctx.Err()
+			}
 			turn.Moved()
 		}
 		turn.End(true)
@@ -209,7 +215,7 @@ func (takingStore) Put(ctx context.Context, _, _ string, _ object.Attributes, bo
 // The aws cli sends its body once it has leave, or has heard nothing for a second.
 func TestAClientIsHeldUntilItsBodyCanMove(t *testing.T) {
 	body := strings.Repeat("x", 2<<20)
-	withPipes(t, takingStore{}, func(p *pipes) {
+	withPipes(t, takingStore{seconds: 50}, func(p *pipes) {
 		var clients sync.WaitGroup
 		for range 10 {
 			clients.Go(func() {
@@ -257,4 +263,30 @@ func TestADownloadThatMovesSlowlyKeepsItsClient(t *testing.T) {
 		must(p, err)
 		equal(p, "whole", got == content, true)
 	})
+}
+
+// The aws cli reports nothing if it cannot send for a minute. So a body is either taken, or refused in time.
+func TestAnInvitedClientIsNeverLeftSending(t *testing.T) {
+	for size, want := range map[int]int{8 << 20: 200, 30 << 20: 503} {
+		withPipes(t, takingStore{seconds: 200}, func(p *pipes) {
+			body := strings.Repeat("x", size)
+			conn := p.ask("PUT", "/box/a", body, "Expect", "100-continue", "User-Agent", "aws-cli/2")
+			defer conn.Close()
+			from := bufio.NewReader(impatient{conn})
+			_, err := http.ReadResponse(from, nil)
+			must(p, err)
+			go func() {
+				const freed = 1_400_000 // before the client's kernel takes more
+				for rest := body; len(rest) > 0; rest = rest[min(freed, len(rest)):] {
+					if _, err := io.WriteString(impatient{conn}, rest[:min(freed, len(rest))]); err != nil {
+						p.Errorf("with %d bytes left to send: %v", len(rest), err)
+						return
+					}
+				}
+			}()
+			response, err := final(from)
+			must(p, err)
+			equal(p, "status", response.StatusCode, want)
+		})
+	}
 }

@@ -116,7 +116,8 @@ type request struct {
 	query       map[string]string
 	signer      auth.Signer
 
-	// overdue cancels the request's context.
+	// cancel ends the request with a refusal, as overdue does.
+	cancel  context.CancelCauseFunc
 	overdue *overdue
 	// awaitInvitation waits until the gateway's line has room for the body.
 	awaitInvitation func() error
@@ -132,7 +133,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 	start := time.Now()
 	ctx, cancel := context.WithCancelCause(hr.Context())
 	defer cancel(nil)
-	r := &request{Request: hr, conn: http.NewResponseController(w), store: h.store, op: "Unknown", flowing: func() {}}
+	r := &request{Request: hr, conn: http.NewResponseController(w), store: h.store, op: "Unknown", cancel: cancel, flowing: func() {}}
 	w.Header().Set(requestID, strconv.FormatUint(rand.Uint64(), 16))
 	r.w = newAnswer(w, hr, func() { cancel(refusal.ClientGone) })
 	defer r.w.end()
@@ -146,6 +147,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 	}
 
 	err := h.serve(whileAwaited(ctx, h.auth.Now), r)
+	r.body.stop()
 	if err == nil && !r.w.given() {
 		err = errUnanswered
 	}

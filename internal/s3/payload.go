@@ -10,66 +10,14 @@ import (
 	"hash"
 	"io"
 	"net/http"
-	"os"
 	"strconv"
 	"strings"
-	"sync/atomic"
-	"time"
 
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/s3/auth"
 	"keyroute.example/keyroute/internal/s3/checksum"
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
-
-// unseenTail is more than a client's kernel holds of a body. The client waits for its answer from when it has handed that over.
-const unseenTail = 8 << 20
-
-// freeBody is the largest body that is invited at once. The gateway takes it whole, so its client is never left sending.
-const freeBody = 1 << 20
-
-// clientBody is the body as it comes off the connection.
-type clientBody struct {
-	r            *request
-	begun, ended atomic.Bool
-	read         int64
-}
-
-func (b *clientBody) Read(p []byte) (int, error) {
-	if b.ended.Load() {
-		return 0, io.EOF
-	}
-	if !b.begun.Load() && expectsContinue(b.r.Request) {
-		if b.r.ContentLength < 0 || b.r.ContentLength > freeBody {
-			if err := b.r.awaitInvitation(); err != nil {
-				return 0, err
-			}
-		}
-		b.r.w.invite()
-	}
-	b.begun.Store(true)
-	// While the client is awaited, time runs against it; between reads and after the last, against the store.
-	b.r.overdue.pause()
-	b.r.w.awaitBody(true, false)
-	_ = b.r.conn.SetReadDeadline(time.Now().Add(clientIdle))
-	n, err := b.r.Body.Read(p)
-	b.read += int64(n)
-	b.r.w.awaitBody(false, b.r.ContentLength-b.read > unseenTail)
-	b.r.overdue.resume()
-	switch {
-	case err == nil:
-		return n, nil
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		err = refusal.BodyTimeout
-	case errors.Is(err, io.EOF):
-		// From here net/http watches the connection, and would take a deadline for the client's leaving.
-		_ = b.r.conn.SetReadDeadline(time.Time{})
-	default:
-		err = refusal.Incomplete
-	}
-	b.ended.Store(true)
-	return n, err
-}
 
 // payload is a body's content. It returns io.EOF only after its length, signatures and checksums have all
 // been found right, and the store commits only after io.EOF.

@@ -86,7 +86,8 @@ func Of(ctx context.Context, err error) *Error {
 	if refusal, ok := errors.AsType[*Error](err); ok {
 		return refusal
 	}
-	overdue := errors.Is(context.Cause(ctx), Overdue)
+	cause, _ := errors.AsType[*Error](context.Cause(ctx))
+	overdue := cause != nil && cause.Code == Overdue.Code
 	if ctx.Err() != nil && !overdue {
 		return ClientGone
 	}
@@ -95,7 +96,9 @@ func Of(ctx context.Context, err error) *Error {
 			return &Error{known.status, known.code, err.Error()}
 		}
 	}
-	if overdue || errors.Is(err, context.DeadlineExceeded) {
+	if overdue {
+		return cause
+	} else if errors.Is(err, context.DeadlineExceeded) {
 		return Overdue
 	}
 	return &Error{http.StatusInternalServerError, "InternalError", err.Error()}

@@ -1,0 +1,136 @@
+package s3
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keyroute.example/keyroute/internal/s3/refusal"
+)
+
+const (
+	// unseenTail is more than a client's kernel holds of a body. The client waits for its answer from when it has handed that over.
+	unseenTail = 8 << 20
+	// freeBody is the largest body that is invited at once. The gateway takes it whole, so its client is never left sending.
+	freeBody = 1 << 20
+	// An invited client reads no sign while it sends, and its kernel takes more only once sip bytes have gone. If the
+	// store takes less in sipGap, the gateway keeps up to mostAhead for it: a whole part, by clients' defaults.
+	sip, sipGap, mostAhead = 2 << 20, 45 * time.Second, 8 << 20
+)
+
+var errTooSlow = refusal.Overdue.Because("the line is too slow for a body of this size: use smaller parts, or run fewer programs at once")
+
+// clientBody is the body as it comes off the connection.
+type clientBody struct {
+	r                     *request
+	begun, ended, stopped atomic.Bool
+
+	mu           sync.Mutex
+	read, sipped int64 // off the connection: in all, and when the timer was set
+	sippedAt     time.Time
+	ahead        bytes.Buffer
+	err          error
+	timer        *time.Timer // nil unless the client was invited
+}
+
+func (b *clientBody) Read(p []byte) (int, error) {
+	if !b.begun.Load() && expectsContinue(b.r.Request) {
+		if err := b.invite(); err != nil {
+			return 0, err
+		}
+	}
+	b.begun.Store(true)
+	// While the client is awaited, time runs against it; between reads and after the last, against the store.
+	b.r.overdue.pause()
+	defer b.r.overdue.resume()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.ahead.Len() > 0 {
+		return b.ahead.Read(p)
+	}
+	return b.take(p)
+}
+
+func (b *clientBody) invite() error {
+	if b.r.ContentLength < 0 || b.r.ContentLength > freeBody {
+		if err := b.r.awaitInvitation(); err != nil {
+			return err
+		}
+		b.mu.Lock()
+		b.sippedAt, b.timer = time.Now(), time.AfterFunc(sipGap, b.readAhead)
+		b.mu.Unlock()
+	}
+	b.r.w.invite()
+	return nil
+}
+
+// take reads from the connection. It needs b.mu.
+func (b *clientBody) take(p []byte) (int, error) {
+	if b.err != nil {
+		return 0, b.err
+	}
+	b.r.w.awaitBody(true, false)
+	_ = b.r.conn.SetReadDeadline(time.Now().Add(clientIdle))
+	n, err := b.r.Body.Read(p)
+	b.read += int64(n)
+	b.r.w.awaitBody(false, b.r.ContentLength-b.read > unseenTail)
+	if b.timer != nil && b.read-b.sipped >= sip {
+		b.sipped, b.sippedAt = b.read, time.Now()
+		b.timer.Reset(sipGap)
+	}
+	switch {
+	case err == nil:
+		return n, nil
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		err = refusal.BodyTimeout
+	case errors.Is(err, io.EOF):
+		// From here net/http watches the connection, and would take a deadline for the client's leaving.
+		_ = b.r.conn.SetReadDeadline(time.Time{})
+	default:
+		err = refusal.Incomplete
+	}
+	b.err = err
+	b.ended.Store(true)
+	return n, err
+}
+
+// readAhead keeps a client sending. Once it cannot, the aws cli is refused, as it would report no time-out.
+func (b *clientBody) readAhead() {
+	if !b.mu.TryLock() { // it is the client that is awaited
+		time.AfterFunc(time.Second, b.readAhead)
+		return
+	}
+	defer b.mu.Unlock()
+	for piece := make([]byte, 64<<10); time.Since(b.sippedAt) >= sipGap && b.err == nil && !b.stopped.Load(); {
+		if b.ahead.Len() > mostAhead {
+			if strings.HasPrefix(b.r.UserAgent(), "aws-cli/") {
+				b.r.cancel(errTooSlow)
+			}
+			b.timer.Reset(sipGap)
+			return
+		}
+		n, _ := b.take(piece) // an error is kept for Read
+		b.ahead.Write(piece[:n])
+	}
+}
+
+// stop ends the reading ahead, and returns once the connection is free. b may be nil.
+func (b *clientBody) stop() {
+	if b == nil {
+		return
+	}
+	b.stopped.Store(true)
+	if !b.mu.TryLock() {
+		_ = b.r.conn.SetReadDeadline(time.Now().Add(drainWait))
+		b.mu.Lock()
+	}
+	defer b.mu.Unlock()
+	if b.timer != nil {
+		b.timer.Stop()
+	}
+}
