@@ -61,7 +61,8 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 	hosts := slices.Concat(ranking[:min(len(ranking), max(place, placement.Copies))], offerers)
 	slices.SortFunc(hosts, identity.Key.Compare)
 	hosts = slices.DeleteFunc(slices.Compact(hosts), func(host identity.Key) bool {
-		return host == f.self || slices.Contains(liars, host) || f.cfg.Presence.Asleep(host) && !slices.Contains(offerers, host)
+		// Another host's accusation only stops a host from counting. What it sends is verified anyway.
+		return host == f.self || f.liars.has(host) || f.cfg.Presence.Asleep(host) && !slices.Contains(offerers, host)
 	})
 	lists := f.askLists(ctx, hosts, j.volume, held, len(held) == 0)
 

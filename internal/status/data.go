@@ -40,7 +40,24 @@ const (
 	checkWidth = 32
 )
 
-type objectName struct{ bucket, key string }
+type objectName struct {
+	bucket, key string
+	shared      bool // by another member
+}
+
+// reservoir is an even sample of the names that it is given.
+type reservoir struct {
+	names []objectName
+	seen  int64
+}
+
+func (r *reservoir) add(name objectName) {
+	if r.seen++; len(r.names) < sampleObjects {
+		r.names = append(r.names, name)
+	} else if i := rand.N(r.seen); i < sampleObjects {
+		r.names[i] = name
+	}
+}
 
 // copies is what is known of one block.
 type copies struct {
@@ -68,7 +85,10 @@ func (s *Service) checkData(ctx context.Context, view roster.View, homes []Home,
 			c.laptops[laptop.Key] = laptop
 		}
 	}
-	var batch []objectName
+	var (
+		batch       []objectName
+		own, shared reservoir // apart, or a large library would hide the loss of the member's own few
+	)
 	take := func(name objectName) (err error) {
 		if batch = append(batch, name); len(batch) == sampleObjects {
 			err, batch = c.check(ctx, batch), nil
@@ -80,19 +100,18 @@ func (s *Service) checkData(ctx context.Context, view roster.View, homes []Home,
 		ctx, cancel = context.WithTimeout(ctx, sampleWait)
 		defer cancel()
 		c.blocks = sampleBlocks
-		var seen int64
-		take = func(name objectName) error { // reservoir sampling
-			if seen++; len(batch) < sampleObjects {
-				batch = append(batch, name)
-			} else if i := rand.N(seen); i < sampleObjects {
-				batch[i] = name
+		take = func(name objectName) error {
+			if name.shared {
+				shared.add(name)
+			} else {
+				own.add(name)
 			}
 			return nil
 		}
 	}
 	err := c.walk(ctx, take)
 	if c.counted = err == nil; c.counted {
-		err = c.check(ctx, batch)
+		err = c.check(ctx, slices.Concat(batch, own.names, shared.names))
 	}
 	c.Answer = c.verdict(err)
 	return &c.Data
@@ -119,7 +138,7 @@ func (c *census) walk(ctx context.Context, visit func(objectName) error) error {
 				if !b.Shared {
 					c.Used += charge(o.Size)
 				}
-				if err := visit(objectName{b.Name, o.Key}); err != nil {
+				if err := visit(objectName{b.Name, o.Key, b.Shared}); err != nil {
 					return err
 				}
 			}

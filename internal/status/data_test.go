@@ -1,11 +1,14 @@
 package status
 
 import (
+	"context"
 	"crypto/sha256"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/internal/rpc/rpctest"
@@ -74,5 +77,34 @@ func TestNothingIsCalledLostUntilEveryLaptopHasLooked(t *testing.T) {
 	}
 	if d := search(t, 50, nil, founders(NoCopy, true)); d.Missing != sampleObjects {
 		t.Errorf("when it is lost: %+v", d)
+	}
+}
+
+// library is a member's three objects, beside another member's 6,000.
+type library struct {
+	object.Store
+	ownSeen atomic.Int64
+}
+
+func (*library) Buckets(context.Context) ([]object.Bucket, error) {
+	return []object.Bucket{{Name: "theirs", Shared: true}, {Name: "mine"}}, nil
+}
+
+func (*library) List(_ context.Context, bucket string, _ object.Query) (object.Page, error) {
+	return object.Page{Objects: slices.Repeat([]object.Summary{{Size: 1}}, map[string]int{"mine": 3, "theirs": 6000}[bucket])}, nil
+}
+
+func (l *library) Stat(_ context.Context, bucket, _ string) (object.Object, error) {
+	if bucket == "mine" {
+		l.ownSeen.Add(1)
+	}
+	return object.Object{}, object.ErrNoKey
+}
+
+func TestASharedLibraryDoesNotCrowdAMembersOwnObjectsOutOfTheSample(t *testing.T) {
+	objects := &library{}
+	(&Service{cfg: Config{Objects: objects}}).checkData(t.Context(), rostertest.New().Current(), nil, nil, Sample)
+	if n := objects.ownSeen.Load(); n != 3 {
+		t.Errorf("%d of the member's 3 objects were checked", n)
 	}
 }

@@ -1,0 +1,66 @@
+package repair
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/fixture"
+	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// A member signs other bytes under one name for each holder. Every holder keeps just what it was given.
+func TestAWriterCannotMakeHonestHostsLiars(t *testing.T) {
+	if knownbug.Open(t, "false-liars", `other hosts liars|cannot hand on`) {
+		return
+	}
+	withCooperative(t, 6, func(c *cooperative) {
+		writer := c.net.Add(c.writer.Key(), nil)
+		for v := range block.Volume(30) {
+			ref := c.newBlock(v).Ref
+			for i, h := range c.ranking(ref.Volume, 3) {
+				b := block.Sign(c.writer, ref, 1, []byte{byte(i)})
+				request := block.StoreRequest{Header: b.Header, Duty: block.CheckThird}
+				_, err := writer.Call(c.Context(), rpc.Call{To: h.Key, Method: block.PutMethod, Body: block.WithData(request, b.Data)})
+				fixture.Must(c, err)
+			}
+		}
+		time.Sleep(13 * time.Hour) // one routine comparison of each volume
+		for i, h := range c.hosts {
+			if n := len(h.Progress().Liars); n > 0 {
+				c.Errorf("host %d calls %d of the 5 other hosts liars", i, n)
+			}
+		}
+		leaver := c.hosts[0]
+		leaver.Retiring = true
+		c.publish()
+		time.Sleep(time.Hour)
+		if left, _, _ := leaver.Remaining(); left > 0 {
+			c.Errorf("an hour after it began to retire, a host cannot hand on %d blocks", left)
+		}
+	})
+}
+
+// A host that has no part in a volume tells its next holder, once, that the two that have its blocks are liars.
+func TestOneHostsWordCannotStopARepair(t *testing.T) {
+	withCooperative(t, 8, func(c *cooperative) {
+		blocks, r := c.store(0, 5), c.ranking(0, 8)
+		slanderer, next := r[7], r[3]
+		// It keeps the job open by listing a block that it never sends.
+		listMethod.Handle(slanderer.endpoint, func(_ context.Context, _ identity.Key, _ listRequest) (listReply, error) {
+			return listReply{Differ: 1<<64 - 1, Entries: []entry{{Generation: 1, Size: 1, Age: settled}}}, nil
+		})
+		_, err := compareMethod.Call(c.Context(), slanderer.endpoint, rpc.Call{To: next.Key}, compareRequest{
+			Placement: c.roster.Current().Placement(), Liars: keysOf(r[:3]), Digests: []digest{{Volume: 0, Sum: 1}},
+		})
+		fixture.Must(c, err)
+		r[0].kill()
+		time.Sleep(verdictTime + 26*time.Hour)
+		if short := count(blocks, func(b block.Block) bool { return c.homes(b) < 3 }); short > 0 {
+			c.Errorf("a day after the verdict, %d of %d blocks are still in two homes", short, len(blocks))
+		}
+	})
+}
