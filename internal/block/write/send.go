@@ -102,6 +102,7 @@ func (u *upload) store(ctx context.Context, ch *choice, b block.Block, s *sendin
 			patience := contact.DiskPatience
 			switch {
 			case unpassed.Load(): // the holders' lines may be slower than this one, so it carries the copies itself
+				request.Duty = block.CheckThird
 			case width == 1:
 				request.Duty, patience = block.MakeSecond, passPatience
 				request.Pass = slices.DeleteFunc(slices.Clone(holders), func(k identity.Key) bool { return k == to || soFar.Has(k) })

@@ -10,7 +10,9 @@ import (
 	"keyroute.example/keyroute/internal/block/blocktest"
 	"keyroute.example/keyroute/internal/block/fixture"
 	"keyroute.example/keyroute/internal/block/write"
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/pace"
 )
 
 // crowded reaches hosts that are too full of others' calls to take a block, until a time.
@@ -39,4 +41,36 @@ func TestABlockWaitsForBusyHolders(t *testing.T) {
 			time.Sleep(2 * holderCheck)
 		})
 	}
+}
+
+// unpassing reaches hosts whose lines are too slow to pass a block on.
+type unpassing struct{ rpc.Endpoint }
+
+func (e unpassing) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
+	var request block.StoreRequest
+	if call.Method.ID != block.PutMethod.ID || codec.Unmarshal(call.Body, &request) != nil || request.Duty != block.MakeSecond {
+		return e.Endpoint.Call(ctx, call)
+	}
+	request.Duty = block.CheckThird
+	call.Body = codec.Marshal(request)
+	_, _ = e.Endpoint.Call(ctx, call)
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestAWriterCarriesTheCopiesThatHoldersAreSlowToPassOn(t *testing.T) {
+	withBusyLines(t, 3, func(c *blocktest.Cooperative) {
+		secret := fixture.SecretOf("gateway", len(c.Devices))
+		g := c.Gateway()
+		g.Writer = write.New(write.Config{Endpoint: unpassing{g.Endpoint}, Roster: c.Roster, Secret: secret})
+		b := c.Put(g, 100_000)
+		if time.Sleep(2 * holderCheck); c.Copies(b.Ref) != 3 || c.HostBytes() > 10_000 {
+			c.Errorf("%d copies, and the hosts sent %d bytes", c.Copies(b.Ref), c.HostBytes())
+		}
+		for _, h := range c.Hosts {
+			if sent := h.Endpoint.Sent(pace.Copy); sent > 10_000 {
+				c.Errorf("a host sent %d bytes of needless copies", sent)
+			}
+		}
+	})
 }

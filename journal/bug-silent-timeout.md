@@ -1,0 +1,28 @@
+# `aws s3 sync` exited with 0, and files were not stored
+
+**Found** by a model tester of the clients. Four default syncs on a 20 Mbit/s line printed nothing, and 27 of 100 files were missing.
+
+**Cause.** The aws cli gives up after 60 s of silence, and version 2.36 loses that error. Its 60 s start when its kernel takes the last byte, up to 4 MiB before
+the gateway reads it, and all uploads shared the line. Against a mock it also exited with 0 when it could not send for its time-out, and when the connection was closed.
+
+**Fix.** The client is never left without a sign for a minute, whatever the line's speed.
+
+| The client is | What it gets |
+|---|---|
+| Waiting for leave to send | A `100 Continue` that begins within 0.4 s, grows by a byte every 22 s, and ends when the [line has room](bug-wide-backup.md) |
+| Sending | The gateway takes 2 MiB every 45 s, up to 8 MiB ahead of the line. Past that the aws cli gets 503, which it reports. |
+| Waiting for the answer | Another such interim answer |
+| Downloading | One of 256 bytes that were kept back |
+
+Every operation also writes its own status. One that returns without doing so gets 500, where net/http would have sent an empty 200. None was found to do that on a failure.
+
+**Tests.** `TestAClientWhoseKernelHoldsTheBodyHearsSomethingEveryMinute`, `TestAClientIsHeldUntilItsBodyCanMove`, `TestAnInvitedClientIsNeverLeftSending`,
+`TestADownloadThatMovesSlowlyKeepsItsClient`, `TestAnOperationThatSaysNothingIsNoSuccess`. The tester's script stored 100 of 100 files, each at its first try.
+So did the aws cli with two files of 24 MiB at 1 Mbit/s, and two of 7.9 MiB at 0.4 Mbit/s.
+
+**Cost.** Up to 10 MiB of memory for each invited upload on a slow line. A refusal that takes over 0.4 s now comes after the body was invited.
+
+**Rejected.** Whole `100 Continue` answers: the first sets the body off, and Go before 1.23 takes only five (from memory). A first form ended the interim answer whenever
+a sign coincided with a read, and so sent too many; the race detector's timing showed it.
+
+**Not fixable here.** A gateway that is paused, or crashes, through all three tries can send no sign. The manual says to sync again then.
