@@ -74,7 +74,7 @@ func TestSecretsArePrivateAndNeverReplaced(t *testing.T) {
 	if got, err := MemberSecret(dir); err != nil || got.Key() != secret.Key() {
 		t.Error(got, err)
 	}
-	path := filepath.Join(dir, memberFile)
+	path := filepath.Join(dir, MemberFile)
 	if info, _ := os.Stat(path); runtime.GOOS != "windows" && info.Mode().Perm() != 0o600 {
 		t.Error(info.Mode())
 	}
@@ -95,7 +95,7 @@ func TestS3KeysCountFromTheNextLookup(t *testing.T) {
 			t.Errorf("only %s should open", keys[0].Label)
 		}
 	}
-	must(t, os.WriteFile(filepath.Join(dir, s3KeysFile), []byte("{"), 0o600))
+	must(t, os.WriteFile(filepath.Join(dir, S3KeysFile), []byte("{"), 0o600))
 	if has(second) || reported == nil {
 		t.Error("a broken file must refuse, and say why")
 	}

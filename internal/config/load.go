@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	format     = 1
-	configFile = "config.json"
+	format = 1
+	// File holds a node's settings.
+	File = "config.json"
 
 	setUpAdvice = "run `keyroute join` with an invitation, or name the node's directory with --dir"
 )
@@ -44,7 +45,7 @@ func Default() Config {
 
 // Load reads and checks a node's settings. The error wraps fs.ErrNotExist if dir holds no node.
 func Load(dir string) (Config, error) {
-	path := filepath.Join(dir, configFile)
+	path := filepath.Join(dir, File)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return Config{}, missing(dir + " holds no Keyroute node: " + setUpAdvice)
@@ -56,6 +57,13 @@ func Load(dir string) (Config, error) {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return c, nil
+}
+
+// IsOurs reports whether dir holds settings as Save writes them. Load also takes much that is another program's, such as {}.
+func IsOurs(dir string) bool {
+	var c Config
+	data, err := os.ReadFile(filepath.Join(dir, File))
+	return err == nil && DecodeJSON(data, &c) == nil && c.Format == format && c.Listen != ""
 }
 
 // Parse lays the fields of a JSON object over base, and checks the result.
@@ -71,7 +79,7 @@ func Save(dir string, c Config) error {
 	if err := c.Validate(); err != nil {
 		return err
 	}
-	return writeJSON(dir, configFile, c)
+	return writeJSON(dir, File, c)
 }
 
 // Validate names every setting that a node cannot run with.

@@ -11,7 +11,8 @@ import (
 	"sync"
 )
 
-const s3KeysFile = "s3-keys.json"
+// S3KeysFile holds the credentials that a gateway accepts.
+const S3KeysFile = "s3-keys.json"
 
 type s3KeyList struct {
 	Format int     `json:"format"`
@@ -25,7 +26,7 @@ func NewS3Key(label string) S3Key {
 
 // S3Keys reads the credentials that this device's gateway accepts. With no file there are none.
 func S3Keys(dir string) ([]S3Key, error) {
-	path := filepath.Join(dir, s3KeysFile)
+	path := filepath.Join(dir, S3KeysFile)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -48,7 +49,7 @@ func SaveS3Keys(dir string, keys []S3Key) error {
 	if err := list.validate(); err != nil {
 		return err
 	}
-	return writeJSON(dir, s3KeysFile, list)
+	return writeJSON(dir, S3KeysFile, list)
 }
 
 func (l s3KeyList) validate() error {
@@ -70,7 +71,7 @@ func (l s3KeyList) validate() error {
 // broke it may have been meant to remove one; report, if set, is told why.
 func S3KeyLookup(dir string, report func(error)) func(id string) (S3Key, bool) {
 	var (
-		path = filepath.Join(dir, s3KeysFile)
+		path = filepath.Join(dir, S3KeysFile)
 		mu   sync.Mutex
 		read fs.FileInfo
 		keys []S3Key

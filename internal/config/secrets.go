@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	deviceFile   = "device.key"
-	memberFile   = "member.key"
+	deviceFile = "device.key"
+	// MemberFile holds the member's key, on their own devices.
+	MemberFile   = "member.key"
 	secretPrefix = "keyroute-secret-1:"
 )
 
@@ -26,14 +27,14 @@ func DeviceSecret(dir string) (identity.Secret, error) {
 // MemberSecret reads the key of the member who owns this device. The error wraps fs.ErrNotExist
 // on a donated laptop, which never holds one.
 func MemberSecret(dir string) (identity.Secret, error) {
-	return readSecret(dir, memberFile, "holds no member's key: do this on one of your own devices, not on a donated laptop")
+	return readSecret(dir, MemberFile, "holds no member's key: do this on one of your own devices, not on a donated laptop")
 }
 
 // SaveDeviceSecret stores the device's key. It refuses to replace a different one.
 func SaveDeviceSecret(dir string, s identity.Secret) error { return writeSecret(dir, deviceFile, s) }
 
 // SaveMemberSecret stores the member's key. It refuses to replace a different one.
-func SaveMemberSecret(dir string, s identity.Secret) error { return writeSecret(dir, memberFile, s) }
+func SaveMemberSecret(dir string, s identity.Secret) error { return writeSecret(dir, MemberFile, s) }
 
 func readSecret(dir, name, advice string) (identity.Secret, error) {
 	path := filepath.Join(dir, name)

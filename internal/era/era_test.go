@@ -100,7 +100,7 @@ func TestADamagedFileIsNeverTakenForAKey(t *testing.T) {
 	h.must(h.store.Add(h.revocation("phone")...))
 	h.must(h.store.Add(h.revocation("tablet")...))
 	h.holds("m0-pc", 2)
-	path := filepath.Join(h.dir("m0-pc"), fileName)
+	path := filepath.Join(h.dir("m0-pc"), FileName)
 	good, err := os.ReadFile(path)
 	h.must(err)
 	for _, bad := range []string{"", string(good[:40]), strings.Replace(string(good), ":2:", ":3:", 1), strings.Replace(string(good), ":2:", ":1:", 1),

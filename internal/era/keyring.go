@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	fileName = "era.key"
+	// FileName holds the latest era that a device has.
+	FileName = "era.key"
 	// The public key is stored too, so that a flipped digit cannot pass for another secret.
 	fileForm = "keyroute-era-1:%d:%x:%x\n"
 )
@@ -32,12 +33,12 @@ func Entrust(dir string, p phrase.Phrase) error { return save(dir, lastLink(p)) 
 
 func save(dir string, l link) error {
 	key := l.secret().Key()
-	return safefile.Write(filepath.Join(dir, fileName), fmt.Appendf(nil, fileForm, l.number, l.seed, key[:]), 0o600)
+	return safefile.Write(filepath.Join(dir, FileName), fmt.Appendf(nil, fileForm, l.number, l.seed, key[:]), 0o600)
 }
 
 // load gives era 0 for a file that is missing or damaged. The roster or the phrase then replaces it.
 func load(dir string) (link, error) {
-	data, err := os.ReadFile(filepath.Join(dir, fileName))
+	data, err := os.ReadFile(filepath.Join(dir, FileName))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return link{}, err
 	}

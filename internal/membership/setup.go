@@ -59,13 +59,8 @@ func (s Setup) begin(p *phrase.Phrase, inv Invitation) (layout, error) {
 		l.config.Listen, l.config.S3 = ownListen, cmp.Or(s.S3, ownS3)
 	}
 	l.config.Listen = cmp.Or(s.Listen, l.config.Listen)
-	if s.isSetUp() {
-		advice := ""
-		if _, err := os.Stat(filepath.Join(s.Dir, codeFile)); err == nil {
-			advice = fmt.Sprintf(" (the code that it printed is in %s)", codeFile)
-		}
-		return l, fmt.Errorf("%s already holds a node, and is left alone%s: for a second node on this machine, "+
-			"choose another directory with --dir", s.Dir, advice)
+	if err := s.checkFree(); err != nil {
+		return l, err
 	}
 	return l, errors.Join(statement.CheckName(s.Device), l.config.Validate())
 }
@@ -75,8 +70,23 @@ func (s Setup) isSetUp() bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-// write saves the device's key last: until then, the command can simply be run again.
 func (s Setup) write(l layout) error {
+	if err := errors.Join(l.config.Validate(), os.MkdirAll(s.Dir, 0o700)); err != nil {
+		return err
+	}
+	return config.EditStopped(s.Dir, func() error {
+		if err := s.checkFree(); err != nil { // another command may have been quicker
+			return err
+		}
+		return s.writeFiles(l)
+	})
+}
+
+// writeFiles saves the device's key last: until then, the command can simply be run again.
+func (s Setup) writeFiles(l layout) error {
+	if err := s.setAside(); err != nil {
+		return err
+	}
 	if err := config.Save(s.Dir, l.config); err != nil {
 		return err
 	}

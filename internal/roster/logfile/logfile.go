@@ -26,8 +26,8 @@ import (
 const (
 	// Name is the roster's file in a node's directory.
 	Name = "roster.cbor"
-	// nameFile repeats the cooperative's hash, which is all that a node needs to fetch a lost roster again.
-	nameFile = "cooperative"
+	// CooperativeFile repeats the cooperative's hash, which is all that a node needs to fetch a lost roster again.
+	CooperativeFile = "cooperative"
 
 	magic      = "keyroute roster 2\n"
 	headSize   = len(magic) + 8 + len(roster.Hash{}) + 4
@@ -214,7 +214,7 @@ func loadWhole(r io.Reader, take Taker) (c Head, err error) {
 
 // CooperativeOf finds the name of the cooperative whose roster in dir is damaged or missing.
 func CooperativeOf(dir string) (roster.Hash, bool) {
-	text, _ := os.ReadFile(filepath.Join(dir, nameFile)) // whatever the error, it has no name to give
+	text, _ := os.ReadFile(filepath.Join(dir, CooperativeFile)) // whatever the error, it has no name to give
 	if name, err := hex.AppendDecode(nil, bytes.TrimSpace(text)); err == nil && len(name) == len(roster.Hash{}) {
 		return roster.Hash(name), true
 	}
@@ -304,8 +304,8 @@ func (f *File) Extend(anchor roster.Hash, statements Statements) (err error) {
 // Rewrite replaces the file with one that holds just these statements.
 func (f *File) Rewrite(h Head, statements Statements) error {
 	dir := filepath.Dir(f.path)
-	if name, _ := os.ReadFile(filepath.Join(dir, nameFile)); string(name) != h.Cooperative.String()+"\n" {
-		if err := safefile.Write(filepath.Join(dir, nameFile), []byte(h.Cooperative.String()+"\n"), 0o600); err != nil {
+	if name, _ := os.ReadFile(filepath.Join(dir, CooperativeFile)); string(name) != h.Cooperative.String()+"\n" {
+		if err := safefile.Write(filepath.Join(dir, CooperativeFile), []byte(h.Cooperative.String()+"\n"), 0o600); err != nil {
 			return err
 		}
 	}

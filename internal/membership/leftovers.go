@@ -1,0 +1,65 @@
+package membership
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/era"
+	"keyroute.example/keyroute/internal/roster/logfile"
+	"keyroute.example/keyroute/internal/safefile"
+)
+
+// leftovers lists the files that set-up writes between the settings and the device's key, of those that are there.
+func (s Setup) leftovers() []string {
+	names := []string{config.MemberFile, era.FileName, config.S3KeysFile, logfile.Name, logfile.CooperativeFile, codeFile}
+	return slices.DeleteFunc(names, func(name string) bool { return !s.has(name) })
+}
+
+func (s Setup) has(name string) bool {
+	_, err := os.Lstat(filepath.Join(s.Dir, name))
+	return err == nil
+}
+
+// checkFree refuses a directory that holds a node, or another program's file under a name that set-up needs.
+// Set-up writes the settings first, so beside those all such files are its own.
+func (s Setup) checkFree() error {
+	if s.isSetUp() {
+		advice := ""
+		if s.has(codeFile) {
+			advice = fmt.Sprintf(" (the code that it printed is in %s)", codeFile)
+		}
+		return fmt.Errorf("%s already holds a node, and is left alone%s: for a second node on this machine, "+
+			"choose another directory with --dir", s.Dir, advice)
+	}
+	taken := s.leftovers()
+	if s.has(config.File) {
+		taken = []string{config.File}
+	}
+	if len(taken) == 0 || config.IsOurs(s.Dir) {
+		return nil
+	}
+	return fmt.Errorf("%s holds a %s that may be another program's, and is left alone: choose another directory with --dir", s.Dir, taken[0])
+}
+
+// setAside moves what an earlier set-up left into a folder. It deletes nothing: a node that has lost only its
+// device's key looks the same, and its member's key may be the last copy.
+func (s Setup) setAside() error {
+	names := s.leftovers()
+	if len(names) == 0 {
+		return nil
+	}
+	aside, err := os.MkdirTemp(s.Dir, "unfinished-")
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := safefile.Rename(filepath.Join(s.Dir, name), filepath.Join(aside, name)); err != nil {
+			return err
+		}
+	}
+	say(s.Private, "This directory held files of an earlier set-up, but no device's key. They are now in %s.\n", aside)
+	return safefile.SyncDir(aside)
+}

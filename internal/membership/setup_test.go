@@ -1,0 +1,60 @@
+package membership
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/paste"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/rostertest"
+)
+
+func setUpCommands() map[string]func(Setup) error {
+	inv := Invitation{Cooperative: roster.Hash{1}, Member: rostertest.Key("keeper")}
+	code := paste.Encode(paste.Invitation, inv)
+	return map[string]func(Setup) error{
+		"found":   func(s Setup) error { return s.Found("Ann") },
+		"join":    func(s Setup) error { return s.Join(code, "Ann") },
+		"recover": func(s Setup) error { return s.Recover(inv, rostertest.Phrase("Ann")) },
+		"donate":  func(s Setup) error { return s.Donate(code, Gift{Capacity: 1e9}) },
+	}
+}
+
+func TestSetUpLeavesAnotherProgramsFilesAlone(t *testing.T) {
+	for command, setUp := range setUpCommands() {
+		for _, file := range [][2]string{{"config.json", `{"my": "settings"}`}, {"config.json", `{"name": "app"}`}, {"code.txt", "1234"}, {"s3-keys.json", "[]"}} {
+			s := newSetup(t)
+			path := filepath.Join(s.Dir, file[0])
+			must(t, os.WriteFile(path, []byte(file[1]), 0o600))
+			wantError(t, setUp(s), "left alone")
+			left, _ := os.ReadDir(s.Dir)
+			if got, _ := os.ReadFile(path); string(got) != file[1] || len(left) != 1 {
+				t.Errorf("%s changed the directory that held %s", command, file)
+			}
+		}
+	}
+}
+
+func TestAnInterruptedSetUpCanBeRunAgain(t *testing.T) {
+	for first, interrupted := range setUpCommands() {
+		for second, again := range setUpCommands() {
+			s := newSetup(t)
+			must(t, interrupted(s))
+			must(t, os.Remove(filepath.Join(s.Dir, "device.key"))) // which is written last
+			old, _ := os.ReadFile(filepath.Join(s.Dir, "member.key"))
+			if err := again(s); err != nil {
+				t.Errorf("%s after %s: %v", second, first, err)
+				continue
+			}
+			if _, err := config.MemberSecret(s.Dir); (err == nil) == (second == "donate") {
+				t.Errorf("%s after %s: a member's key: %v", second, first, err)
+			}
+			aside, _ := filepath.Glob(filepath.Join(s.Dir, "unfinished-*", "member.key"))
+			if kept, _ := os.ReadFile(append(aside, "")[0]); string(kept) != string(old) {
+				t.Errorf("%s after %s: the earlier key is gone", second, first)
+			}
+		}
+	}
+}
