@@ -39,18 +39,18 @@ type Config struct {
 
 // The bounds of the settings.
 const (
-	maxDegree   = 96      // as many links to hosts as a node has room for
-	leastUplink = 200_000 // bits a second: the least that the pacer keeps to
+	MaxDegree   = 96      // as many links to hosts as a node has room for
+	LeastUplink = 200_000 // bits a second: the least that the pacer keeps to
 )
 
 func (c Config) check() error {
 	switch {
 	case c.Secret.IsZero():
 		return errors.New("a node needs a Secret: make one with identity.Generate")
-	case c.Degree < 0 || c.Degree > maxDegree:
-		return fmt.Errorf("the Degree is %d, and must be from 1 to %d, or 0 for the default", c.Degree, maxDegree)
-	case c.UplinkLimit != 0 && c.UplinkLimit < leastUplink:
-		return fmt.Errorf("the uplink's limit is %d bits a second, and must be at least %d, or 0 for none", c.UplinkLimit, leastUplink)
+	case c.Degree < 0 || c.Degree > MaxDegree:
+		return fmt.Errorf("the Degree is %d, and must be from 1 to %d, or 0 for the default", c.Degree, MaxDegree)
+	case c.UplinkLimit != 0 && c.UplinkLimit < LeastUplink:
+		return fmt.Errorf("the uplink's limit is %d bits a second, and must be at least %d, or 0 for none", c.UplinkLimit, LeastUplink)
 	}
 	for _, peer := range c.Peers {
 		if _, _, err := splitPeer(peer); err != nil {

@@ -109,3 +109,14 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestSettingsThatTheMeshRefusesAreNotSaved(t *testing.T) {
+	for _, setting := range []string{`"uplink_mbit": 0.1`, `"uplink_mbit": 1e-9`, `"uplink_mbit": 1e300`, `"degree": 97`, `"cache_mb": 9000000000000`} {
+		name, _, _ := strings.Cut(setting, ":")
+		if _, err := Parse(Default(), []byte("{"+setting+"}")); err == nil || !strings.Contains(err.Error(), name) {
+			t.Errorf("%s: %v", setting, err)
+		}
+	}
+	_, err := Parse(Default(), []byte(`{"uplink_mbit": 0.2, "degree": 96}`))
+	must(t, err)
+}

@@ -11,12 +11,17 @@ import (
 	"slices"
 	"strconv"
 	"time"
+
+	"keyroute.example/keyroute/mesh"
 )
 
 const (
 	format = 1
 	// File holds a node's settings.
 	File = "config.json"
+
+	// Far more than any machine has, and far from overflow.
+	maxUplinkMbit, maxCacheMB = 1_000_000_000, 1_000_000_000
 
 	setUpAdvice = "run `keyroute join` with an invitation, or name the node's directory with --dir"
 )
@@ -107,11 +112,12 @@ func (c Config) Validate() error {
 	_, _, ok = splitAddress(c.S3)
 	check(c.S3 == "" || isLoopback(c.S3) || ok && c.S3TLS, "s3", c.S3,
 		`on this device alone, such as "127.0.0.1:7476", unless "s3_tls" is true, since plain S3 is not encrypted`)
-	check(c.Degree >= 0, "degree", c.Degree, "zero or more")
-	check(c.UplinkMbit >= 0, "uplink_mbit", c.UplinkMbit, "zero or more")
+	check(c.Degree >= 0 && c.Degree <= mesh.MaxDegree, "degree", c.Degree, fmt.Sprint("from 0 to ", mesh.MaxDegree))
+	check(c.UplinkMbit == 0 || c.UplinkMbit*1e6 >= mesh.LeastUplink && c.UplinkMbit <= maxUplinkMbit, "uplink_mbit", c.UplinkMbit,
+		fmt.Sprintf("from %g to %d, or 0 for no limit", mesh.LeastUplink/1e6, maxUplinkMbit))
 	check(c.Spare >= 0, "spare", c.Spare, "zero or more")
 	check(c.Timers.Settle >= 0, "settle", time.Duration(c.Timers.Settle), "zero or more")
-	check(c.CacheMB >= 0, "cache_mb", c.CacheMB, "zero or more")
+	check(c.CacheMB >= 0 && c.CacheMB <= maxCacheMB, "cache_mb", c.CacheMB, fmt.Sprint("from 0 to ", maxCacheMB))
 	for _, timer := range []struct {
 		name  string
 		value Duration

@@ -1,0 +1,13 @@
+# `host --uplink 0.1` was accepted, and the node never started again
+
+**Found by** a model tester of the commands, on real processes.
+
+**How it showed.** The command confirmed the limit. The next start exited with the mesh's "must be at least 200000", and `doctor` called the files good. A `degree` over 96 did the same.
+
+**Cause.** The check of the settings lacked the mesh's bounds.
+
+**Fix.** It takes them from the mesh, and bounds the numbers that could overflow. No command saves such a setting, and one written by hand is named at start and by `doctor`.
+
+**Test.** `TestSettingsThatTheMeshRefusesAreNotSaved` in `internal/config`.
+
+**Cost.** `keyroute host` refuses a file that holds such a setting already, so that is mended by editing `config.json`. The message names the file and the setting.
