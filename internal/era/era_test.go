@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/objecttest"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/internal/roster/statement"
@@ -120,5 +122,35 @@ func TestRevocationsThatCrossAreNoticed(t *testing.T) {
 	h.must(errors.Join(err, h.store.Add(next)))
 	if h.holds("m0-pc", 2); h.store.State().EraLeaked(rostertest.Key("m0")) {
 		t.Error("a further era did not end it")
+	}
+}
+
+// The desktop was off while the tablet was revoked. Its owner then revokes the phone from it, before its node has run.
+func TestNothingIsSealedInAnEraThatARevokedDeviceHolds(t *testing.T) {
+	h := newHousehold(t, "phone", "tablet")
+	fromTheDesktop := h.revocation("phone")
+	h.must(h.store.Add(h.revocation("tablet")...))
+	hosts, member, ctx := objecttest.NewHosts(), rostertest.Secret("m0"), t.Context()
+	gateway := func(device string) *object.Gateway {
+		k, err := Open(h.dir(device), rostertest.Secret(device), member, h.store)
+		h.must(err)
+		h.must(k.Update())
+		return hosts.GatewayWithEras(member, k)
+	}
+	desktop, phone := gateway("m0-pc"), gateway("phone")
+	h.must(desktop.CreateBucket(ctx, "diary"))
+	put := func() error {
+		_, err := desktop.Put(ctx, "diary", "later", nil, object.Body{Reader: strings.NewReader("secret"), Size: 6})
+		return err
+	}
+	h.must(h.store.Add(fromTheDesktop...))
+	if err := put(); !errors.Is(err, object.ErrUnavailable) {
+		t.Errorf("a write with the keys that the phone holds: %v", err)
+	}
+	rekey, err := Begin(h.store.State(), rostertest.Phrase("m0"), identity.Key{})
+	h.must(errors.Join(err, h.store.Add(rekey)))
+	h.must(put())
+	if _, err := phone.Stat(ctx, "diary", "later"); err == nil {
+		t.Error("the revoked phone opens what was written after its revocation")
 	}
 }

@@ -78,6 +78,14 @@ func Open(dir string, device, member identity.Secret, store *ledger.Store) (*Key
 // Of is a member's present era, and the public key to wrap shared keys to.
 func (k *Keyring) Of(member identity.Key) (int, identity.Key) { return k.store.State().Era(member) }
 
+// Leaked reports whether a revoked device was given a member's present era. Every device holds era 0, and
+// `keyroute status` asks a member who revoked one before there were eras to begin the first.
+func (k *Keyring) Leaked(member identity.Key) bool {
+	s := k.store.State()
+	present, _ := s.Era(member)
+	return present > 0 && s.EraLeaked(member)
+}
+
 // Secret returns the secret of one of this member's eras, or ErrLacking. Era 0 has the member's own.
 func (k *Keyring) Secret(number int) (identity.Secret, error) {
 	if number == 0 {

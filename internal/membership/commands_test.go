@@ -118,3 +118,15 @@ func TestCommandsAtOnceAllTakeEffect(t *testing.T) {
 		}
 	}
 }
+
+func TestRevocationsThatCrossLeaveNoRevokedDeviceWithTheKeys(t *testing.T) {
+	o := newOffice(t, 3, 3, "m0-pc")
+	o.hear(o.Claim("m0", "phone", ""), o.Claim("m0", "tablet", ""))
+	must(t, o.desk().Revoke(t.Context(), "phone", func() (phrase.Phrase, error) {
+		must(t, o.desk().Revoke(t.Context(), "tablet", phraseOf("m0"))) // while the phrase is typed
+		return rostertest.Phrase("m0"), nil
+	}))
+	if !o.revoked("phone") || !o.revoked("tablet") || o.desk().state.EraLeaked(rostertest.Key("m0")) {
+		t.Error(o.out.String())
+	}
+}

@@ -107,9 +107,18 @@ func (d *Desk) Revoke(ctx context.Context, which string, ask AskPhrase) error {
 	}
 	say(d.out, "Revoked %s (%s).", device.Name, device.Key.Short())
 	d.awaitSpread(ctx)
+	if err := d.refresh(); err != nil {
+		return err
+	}
+	if now, _ := d.state.Enrolled(device.Key); !now.Revoked {
+		return fmt.Errorf("the revocation has no effect after all, as %s belongs to %s now: ask them to revoke it", device.Name, d.memberName(now.Member))
+	}
 	if device.IsHost() {
 		say(d.out, "If it still works, leave it running for a few days, so that the other laptops can copy from it.")
 		return nil
+	}
+	if err := d.outrunLeaks(ctx, p); err != nil {
+		return err
 	}
 	say(d.out, "Your keys have changed, so it cannot read what is written from now on. With a donated laptop's help it could still read "+
 		"what was there before.")

@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/era"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -38,6 +39,10 @@ func (d *Desk) Rekey(ctx context.Context, ask AskPhrase) error {
 	if err != nil {
 		return err
 	}
+	d.awaitSpread(ctx)
+	if err := d.outrunLeaks(ctx, p); err != nil {
+		return err
+	}
 	say(d.out, "Your keys have changed. All your devices that are not revoked get the new ones, and the phrase stays the same.")
 	d.sayWhichVotesEnded(me, voted)
 	if kept := slices.DeleteFunc(voted, func(o ledger.Standing) bool { return !o.Carried }); len(kept) > 0 && d.state.RevokedOwn(me) > 0 {
@@ -48,6 +53,25 @@ func (d *Desk) Rekey(ctx context.Context, ask AskPhrase) error {
 	}
 	d.confirmSharing(ctx)
 	return nil
+}
+
+// outrunLeaks begins eras until no revoked device holds the present one. The roster from which the last was begun may
+// have lacked a revocation that another command made.
+func (d *Desk) outrunLeaks(ctx context.Context, p phrase.Phrase) error {
+	for {
+		if err := d.refresh(); err != nil || !d.state.EraLeaked(p.Member().Key()) {
+			return err
+		}
+		was, _ := d.state.Era(p.Member().Key())
+		next, err := era.Begin(d.state, p, identity.Key{})
+		if err == nil {
+			err = d.publish(ctx, next)
+		}
+		if now, _ := d.state.Era(p.Member().Key()); err != nil || now == was {
+			return errors.Join(err, errors.New("a revoked device still has your present keys: run `keyroute device rekey`"))
+		}
+		d.awaitSpread(ctx)
+	}
 }
 
 // confirmSharing passes the new keys on to the guests of this member's buckets. It shows them first, since a thief

@@ -24,6 +24,8 @@ var (
 	errBehind      = fmt.Errorf("%w: somebody's keys have just changed, and this device has not heard of it yet", ErrUnavailable)
 	errUnconfirmed = fmt.Errorf("%w: the owner's keys have changed, and they have not confirmed whom this bucket is shared with. "+
 		"`keyroute device rekey` does that", ErrUnavailable)
+	errLeaked = fmt.Errorf("%w: a revoked device of yours, or of the bucket's owner, holds the present keys. "+
+		"`keyroute device rekey` changes them", ErrUnavailable)
 )
 
 // policyEras is what a policy says about eras.
@@ -107,6 +109,8 @@ func (b *bucket) sealsSafely(p *policy) error {
 	switch era, trusted := b.trusts(p); {
 	case p.era > era:
 		return errBehind
+	case b.g.Eras.Leaked(b.id.Owner), b.g.Eras.Leaked(b.g.member.Key()):
+		return errLeaked
 	case !trusted || p.keyID().Era() < era:
 		return errUnconfirmed
 	}

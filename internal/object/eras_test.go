@@ -53,6 +53,8 @@ func (k keyring) Of(member identity.Key) (int, identity.Key) {
 	return 0, member
 }
 
+func (keyring) Leaked(identity.Key) bool { return false }
+
 func (k keyring) Secret(era int) (identity.Secret, error) {
 	k.mu.Lock()
 	defer k.mu.Unlock()

@@ -19,6 +19,8 @@ type Eras interface {
 	Of(member identity.Key) (era int, key identity.Key)
 	// Secret is the secret of one of this member's eras. It fails if the device does not hold it.
 	Secret(era int) (identity.Secret, error)
+	// Leaked reports whether a member's revocations have crossed, so that a revoked device was given their present era.
+	Leaked(member identity.Key) bool
 }
 
 // OneEra is the Eras of a member in a cooperative where nobody's keys change.
@@ -26,6 +28,9 @@ type OneEra identity.Secret
 
 // Of implements Eras.
 func (OneEra) Of(member identity.Key) (int, identity.Key) { return 0, member }
+
+// Leaked implements Eras.
+func (OneEra) Leaked(identity.Key) bool { return false }
 
 // Secret implements Eras.
 func (o OneEra) Secret(era int) (identity.Secret, error) {

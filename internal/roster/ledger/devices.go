@@ -43,6 +43,7 @@ func (e enrolment) enrolled() Enrolled {
 // enrol decides whose each claimed device is, and whether it is admitted.
 func (s *State) enrol() {
 	s.laptops, s.exposed = map[identity.Key]*Enrolled{}, map[identity.Key]bool{}
+	s.revokedOwn = map[identity.Key]int{}
 	s.own = make([]enrolment, 0, len(s.claims))
 	s.parties = s.findParties()
 	seen := s.lastSeen()
@@ -70,6 +71,9 @@ func (s *State) enrol() {
 			}
 		}
 		if c.host == nil {
+			if revoked {
+				s.revokedOwn[owner]++
+			}
 			s.own = append(s.own, enrolment{c, prefixOf(c.device), revoked, !revoked && s.now.isMember(owner)})
 			continue
 		}

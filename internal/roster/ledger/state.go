@@ -72,6 +72,7 @@ type State struct {
 	own            []enrolment // in key order
 	laptops        map[identity.Key]*Enrolled
 	exposed        map[identity.Key]bool // members with a revoked device
+	revokedOwn     map[identity.Key]int
 	hosts, removed []roster.Device
 	gateways       func() []roster.Device // computed on first use, which on a host never comes
 	placement      roster.Hash
@@ -206,14 +207,7 @@ func (s *State) latestEras(member identity.Key) (latest []*eraRecord) {
 }
 
 // RevokedOwn counts a member's own devices that are shut out.
-func (s *State) RevokedOwn(member identity.Key) (n int) {
-	for _, e := range s.own {
-		if e.revoked && e.claim.member() == member {
-			n++
-		}
-	}
-	return n
-}
+func (s *State) RevokedOwn(member identity.Key) int { return s.revokedOwn[member] }
 
 // EraLeaked reports whether a device that is shut out may hold the keys of a member's present era.
 func (s *State) EraLeaked(member identity.Key) bool {
