@@ -26,6 +26,8 @@ var (
 		"`keyroute device rekey` does that", ErrUnavailable)
 	errLeaked = fmt.Errorf("%w: a revoked device of yours, or of the bucket's owner, holds the present keys. "+
 		"`keyroute device rekey` changes them", ErrUnavailable)
+	errGuestMovedOn = fmt.Errorf("%w: a guest of this bucket has revoked a device that holds its keys. "+
+		"They change when a device of its owner's next runs", ErrUnavailable)
 )
 
 // policyEras is what a policy says about eras.
@@ -113,6 +115,8 @@ func (b *bucket) sealsSafely(p *policy) error {
 		return errLeaked
 	case !trusted || p.keyID().Era() < era:
 		return errUnconfirmed
+	case b.granteeMovedOn(p):
+		return errGuestMovedOn
 	}
 	return nil
 }

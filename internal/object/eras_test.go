@@ -290,3 +290,15 @@ func TestABucketIsDeletedAndMadeAgainInAnyEra(t *testing.T) {
 		holds(t, bob, shared, "new", []byte{1})
 	}
 }
+
+func TestAGuestsRevokedDeviceReadsNothingLaterWhileTheOwnerIsAway(t *testing.T) {
+	a := newAges(t)
+	ann, bob := a.device("ann"), a.device("bob")
+	want(t, ann.CreateBucket(t.Context(), bucket), nil)
+	shared, _ := a.share(ann, bob, rostertest.Key("bob"))
+	thief := a.revoke("bob")
+	want(t, put(t, bob, shared, "later", []byte{1}), object.ErrUnavailable)
+	want(t, ann.RenewShared(t.Context()), nil)
+	want(t, put(t, bob, shared, "later", []byte{1}), nil)
+	cannotRead(t, thief, shared, "later")
+}
