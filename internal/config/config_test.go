@@ -88,7 +88,7 @@ func TestS3KeysCountFromTheNextLookup(t *testing.T) {
 	var reported error
 	dir, first, second := t.TempDir(), NewS3Key("a"), NewS3Key("b")
 	lookup := S3KeyLookup(dir, func(err error) { reported = err })
-	has := func(k S3Key) bool { got, ok := lookup(k.ID); return ok && got == k }
+	has := func(k S3Key) bool { got, err := lookup(k.ID); return err == nil && got == k }
 	for _, keys := range [][2]S3Key{{first, second}, {second, first}} {
 		must(t, SaveS3Keys(dir, keys[:1]))
 		if !has(keys[0]) || has(keys[1]) {

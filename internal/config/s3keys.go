@@ -66,33 +66,44 @@ func (l s3KeyList) validate() error {
 	return nil
 }
 
+// ErrNoKey means that a gateway accepts no key with that ID.
+var ErrNoKey = errors.New("no such S3 key")
+
 // S3KeyLookup finds credentials by ID. A key that is added or removed counts from the next request,
-// at the cost of one stat each. While the file is unreadable every key is refused, since the edit that
-// broke it may have been meant to remove one; report, if set, is told why.
-func S3KeyLookup(dir string, report func(error)) func(id string) (S3Key, bool) {
+// at the cost of one stat each. While the file is malformed every key is refused, since the edit that
+// broke it may have been meant to remove one. Any error but ErrNoKey means that the file could not be read,
+// and the next lookup tries again. Report, if set, is told why, once for each spell.
+func S3KeyLookup(dir string, report func(error)) func(id string) (S3Key, error) {
 	var (
-		path = filepath.Join(dir, S3KeysFile)
-		mu   sync.Mutex
-		read fs.FileInfo
-		keys []S3Key
+		path    = filepath.Join(dir, S3KeysFile)
+		mu      sync.Mutex
+		read    fs.FileInfo
+		keys    []S3Key
+		failing bool
 	)
-	return func(id string) (S3Key, bool) {
+	return func(id string) (S3Key, error) {
 		info, err := os.Stat(path)
-		if err != nil {
-			return S3Key{}, false
+		if errors.Is(err, fs.ErrNotExist) {
+			return S3Key{}, ErrNoKey
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if read == nil || !os.SameFile(read, info) || !read.ModTime().Equal(info.ModTime()) || read.Size() != info.Size() {
+		if err == nil && (read == nil || !os.SameFile(read, info) || !read.ModTime().Equal(info.ModTime()) || read.Size() != info.Size()) {
 			read = info
-			if keys, err = S3Keys(dir); err != nil && report != nil {
-				report(err)
-			}
+			keys, err = S3Keys(dir)
+		}
+		_, unread := errors.AsType[*fs.PathError](err)
+		if err != nil && !(unread && failing) && report != nil {
+			report(err)
+		}
+		if failing = unread; unread {
+			read = nil
+			return S3Key{}, err
 		}
 		i := slices.IndexFunc(keys, func(k S3Key) bool { return k.ID == id })
 		if i < 0 {
-			return S3Key{}, false
+			return S3Key{}, ErrNoKey
 		}
-		return keys[i], true
+		return keys[i], nil
 	}
 }

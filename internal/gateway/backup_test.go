@@ -76,7 +76,7 @@ func (b backup) run(method string, header http.Header) {
 	key := config.S3Key{ID: "id", Secret: "secret"}
 	var requests sync.WaitGroup
 	for i, g := range b.gateways {
-		handler := s3.New(s3.Config{Store: g, Keys: func(string) (config.S3Key, bool) { return key, true }})
+		handler := s3.New(s3.Config{Store: g, Keys: func(string) (config.S3Key, error) { return key, nil }})
 		try := func(file int) *httptest.ResponseRecorder {
 			var body []byte
 			if method == http.MethodPut {

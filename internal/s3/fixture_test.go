@@ -32,9 +32,12 @@ var (
 	limitedKey = config.S3Key{ID: "limited", Secret: "secret-3", Bucket: "own"}
 )
 
-func testKeys(id string) (config.S3Key, bool) {
+func testKeys(id string) (config.S3Key, error) {
 	key, ok := map[string]config.S3Key{"full": fullKey, "reader": readKey, "limited": limitedKey}[id]
-	return key, ok
+	if !ok {
+		return key, config.ErrNoKey
+	}
+	return key, nil
 }
 
 // fixture is a served gateway with the bucket "box".

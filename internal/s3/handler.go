@@ -51,9 +51,9 @@ var refusable = map[string]bool{"GetObject": true, "PutObject": true, "CopyObjec
 // Config configures a handler.
 type Config struct {
 	Store   object.Store
-	Keys    func(id string) (config.S3Key, bool) // asked on every request, so a removed key stops at once
-	Now     func() time.Time                     // the wall clock that signatures are dated by; nil means time.Now
-	ShutOut func() error                         // if it gives an error, every signed request is denied with its text; may be nil
+	Keys    func(id string) (config.S3Key, error) // asked on every request, so a removed key stops at once
+	Now     func() time.Time                      // the wall clock that signatures are dated by; nil means time.Now
+	ShutOut func() error                          // if it gives an error, every signed request is denied with its text; may be nil
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 }

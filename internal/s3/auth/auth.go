@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -69,7 +70,7 @@ type Request struct {
 
 // Verifier checks requests against a gateway's access keys.
 type Verifier struct {
-	Keys func(id string) (config.S3Key, bool)
+	Keys func(id string) (config.S3Key, error)
 	Now  func() time.Time
 	// Lifted are the standard headers, in lower case, that a link may carry as parameters.
 	Lifted []string
@@ -99,6 +100,18 @@ func (a *Verifier) signingKey(credential, secret, scope string) []byte {
 	return key
 }
 
+// key tells a key that is unknown from one that could not be looked up, since clients do not retry a 403.
+func (a *Verifier) key(id string) (config.S3Key, error) {
+	key, err := a.Keys(id)
+	switch {
+	case err != nil && !errors.Is(err, config.ErrNoKey):
+		return key, refusal.New(http.StatusServiceUnavailable, "ServiceUnavailable", "this gateway cannot read its access keys just now")
+	case err != nil || key.Secret == "":
+		return key, refusal.UnknownKey
+	}
+	return key, nil
+}
+
 // Verify checks a request's signature, which covers all but its body. It removes a link's signature from Query.
 func (a *Verifier) Verify(r *Request) (Signer, error) {
 	if _, v2 := r.Query["AWSAccessKeyId"]; v2 && r.Header.Get("Authorization") == "" {
@@ -118,9 +131,9 @@ func (a *Verifier) Verify(r *Request) (Signer, error) {
 	if !forS3 || day != c.stamp[:8] {
 		return Signer{}, refusal.Authorization.Because("the credential must be KEY/DATE/REGION/s3/aws4_request, with the request's date")
 	}
-	key, ok := a.Keys(id)
-	if !ok || key.Secret == "" {
-		return Signer{}, refusal.UnknownKey
+	key, err := a.key(id)
+	if err != nil {
+		return Signer{}, err
 	}
 	names := strings.Split(c.headers, ";")
 	if err := checkCovered(r.Header, names); err != nil {

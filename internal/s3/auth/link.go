@@ -44,9 +44,9 @@ func (a *Verifier) liftParameters(r *Request) {
 // verifyV2Link checks a link with a version 2 signature, which is what version 2 of the JavaScript SDK makes
 // by default, and boto3 for old regions.
 func (a *Verifier) verifyV2Link(r *Request) (Signer, error) {
-	key, ok := a.Keys(r.Query["AWSAccessKeyId"])
-	if !ok || key.Secret == "" {
-		return Signer{}, refusal.UnknownKey
+	key, err := a.key(r.Query["AWSAccessKeyId"])
+	if err != nil {
+		return Signer{}, err
 	}
 	expires, signature := r.Query["Expires"], r.Query["Signature"]
 	delete(r.Query, "Expires")
