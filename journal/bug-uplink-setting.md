@@ -10,4 +10,4 @@
 
 **Test.** `TestSettingsThatTheMeshRefusesAreNotSaved` in `internal/config`.
 
-**Cost.** `keyroute host` refuses a file that holds such a setting already, so that is mended by editing `config.json`. The message names the file and the setting.
+**Cost.** None. `keyroute host --uplink` still mends a limit that 0.3 had saved.

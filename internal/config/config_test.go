@@ -120,3 +120,14 @@ func TestSettingsThatTheMeshRefusesAreNotSaved(t *testing.T) {
 	_, err := Parse(Default(), []byte(`{"uplink_mbit": 0.2, "degree": 96}`))
 	must(t, err)
 }
+
+func TestAChangeCanMendASettingButNotSpoilOne(t *testing.T) {
+	dir := t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, File), []byte(`{"uplink_mbit": 0.1}`), 0o600))
+	_, err := Change(dir, func(c *Config) { c.UplinkMbit = 1 })
+	must(t, err)
+	_, refused := Change(dir, func(c *Config) { c.UplinkMbit = 0.1 })
+	if c, err := Load(dir); refused == nil || err != nil || c.UplinkMbit != 1 {
+		t.Errorf("%v; then %v, %v", refused, c.UplinkMbit, err)
+	}
+}

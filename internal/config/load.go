@@ -49,7 +49,10 @@ func Default() Config {
 }
 
 // Load reads and checks a node's settings. The error wraps fs.ErrNotExist if dir holds no node.
-func Load(dir string) (Config, error) {
+func Load(dir string) (Config, error) { return load(dir, func(*Config) {}) }
+
+// load checks the settings only after edit, which can thus mend them.
+func load(dir string, edit func(*Config)) (Config, error) {
 	path := filepath.Join(dir, File)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -57,7 +60,11 @@ func Load(dir string) (Config, error) {
 	} else if err != nil {
 		return Config{}, err
 	}
-	c, err := Parse(Default(), data)
+	c := Default()
+	if err = DecodeJSON(data, &c); err == nil {
+		edit(&c)
+		err = c.Validate()
+	}
 	if err != nil {
 		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}

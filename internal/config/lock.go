@@ -74,14 +74,13 @@ func occupy(dir string) (release func() error, _ error) {
 
 // Change edits a node's settings, and returns the result.
 func Change(dir string, edit func(*Config)) (c Config, err error) {
-	if _, err := Load(dir); err != nil { // leave no lock file where there is no node
+	if _, err := load(dir, edit); err != nil { // leave no lock file where there is no node
 		return c, err
 	}
 	err = Edit(dir, func() (err error) {
-		if c, err = Load(dir); err != nil {
+		if c, err = load(dir, edit); err != nil {
 			return err
 		}
-		edit(&c)
 		return Save(dir, c)
 	})
 	return c, err
