@@ -45,6 +45,17 @@ type progress struct {
 	Format int           `json:"format"`
 	Week   int           `json:"week"`
 	Ran    time.Duration `json:"ran_ns"`
+	Since  string        `json:"since,omitempty"` // the settlement's ID; a file without it goes by Week
+}
+
+// follow starts the count again after any weekly settlement that is new, even one that replaces another. If the last
+// is only taken back, the week before it is already up, but waiting is harmless.
+func (p *progress) follow(s *ledger.State) {
+	since := s.LastWeekly().String()
+	if s.Week() != p.Week || p.Since != "" && p.Since != since {
+		p.Ran = 0
+	}
+	p.Format, p.Week, p.Since = 1, s.Week(), since
 }
 
 // Run signs what the roster asks of this laptop until ctx ends. On any other device it signs nothing.
@@ -74,10 +85,7 @@ func Run(ctx context.Context, c Config) error {
 		if !s.Known() || !c.Store.CaughtUp() {
 			continue
 		}
-		if s.Week() > p.Week {
-			p.Ran = 0
-		}
-		p.Format, p.Week = 1, max(p.Week, s.Week())
+		p.follow(s)
 		var err error
 		if ticks >= savedEvery {
 			data, _ := json.Marshal(p) // numbers always encode

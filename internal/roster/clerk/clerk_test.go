@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -11,6 +12,7 @@ import (
 
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh"
 )
 
@@ -55,5 +57,45 @@ func TestAWeekIsTimeSpentRunningAndInTouch(t *testing.T) {
 		run(week/4, 1)
 		run(week/2, 1)
 		run(week/2+time.Hour, 2)
+	})
+}
+
+// Members' votes, cast just before the first weekly settlement was heard of, bring a settlement that replaces it.
+func TestKeepersHaveAWeekToObjectAfterASettlementIsReplaced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const week = 4 * time.Hour
+		signer := rostertest.NewSigner(6, 3)
+		store, err := ledger.Create(t.TempDir(), signer.Cooperative, signer.Charter)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer store.Close()
+		add := func(statements ...[]statement.Statement) {
+			if err := store.Add(slices.Concat(statements...)...); err != nil {
+				t.Fatal(err)
+			}
+		}
+		ctx, cancel := context.WithCancel(t.Context())
+		defer synctest.Wait()
+		defer cancel()
+		for i := range 3 {
+			secret := rostertest.Secret(fmt.Sprintf("m%d-host", i))
+			go Run(ctx, Config{Dir: t.TempDir(), Week: week, Secret: secret, Store: store, Network: &line{}, Log: slog.New(slog.DiscardHandler)})
+		}
+		time.Sleep(week + time.Minute)
+		first := &statement.Motion{Kind: statement.Settle}
+		add(signer.Votes(first, "m0 m1 m2"), signer.Votes(&statement.Motion{Kind: statement.Settle, Parent: first.ID()}, "m0 m1 m2"))
+		if store.State().Week() != 0 {
+			t.Fatal("the longer chain did not replace the weekly settlement")
+		}
+		time.Sleep(week - 5*time.Minute)
+		add(signer.Votes(signer.Admission("ann"), "m3 m4 m5"))
+		established := func() bool { return store.State().SettledMember(rostertest.Key("ann")).Established }
+		if time.Sleep(week - 5*time.Minute); established() {
+			t.Error("a motion was given notice of, and made final, within a week of its votes")
+		}
+		if time.Sleep(2 * week); !established() {
+			t.Error("it was never made final")
+		}
 	})
 }

@@ -75,7 +75,8 @@ type assembly struct {
 	revoked  map[identity.Key]int32    // from Week.Revoked, with the week
 	idle     map[identity.Key]position // from Week.Idle
 	oldVotes []roster.Hash             // from Week.Votes
-	weekly   *statement.Week           // the latest
+	weeklyID roster.Hash
+	weekly   *statement.Week // the latest
 }
 
 func foundingAssembly(c *statement.Charter) *assembly {
@@ -212,7 +213,7 @@ func (a *assembly) settle(id roster.Hash, p *papers) {
 	s := p.motion(id)
 	a.round, a.before, a.head = a.round+1, a.head, id
 	if w := s.Week; w != nil {
-		a.week, a.weekly = a.week+1, w
+		a.week, a.weekly, a.weeklyID = a.week+1, w, id
 		if a.week == doubtWeek {
 			a.oldVotes = w.Votes
 		}

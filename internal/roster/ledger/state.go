@@ -224,6 +224,9 @@ func (s *State) Round() int { return int(s.settled.round) }
 // Week counts the laptops' weekly settlements so far.
 func (s *State) Week() int { return int(s.settled.week) }
 
+// LastWeekly names the latest weekly settlement, and is zero before the first.
+func (s *State) LastWeekly() roster.Hash { return s.settled.weeklyID }
+
 // Member finds a member, admitted now or not.
 func (s *State) Member(key identity.Key) (Member, bool) { return s.now.member(key), s.WasMember(key) }
 
