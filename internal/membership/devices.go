@@ -67,10 +67,29 @@ func (d *Desk) AddLaptop(ctx context.Context, text string, ask AskPhrase) error 
 	if err != nil {
 		return err
 	}
-	if err := d.publish(ctx, statement.NewClaim(d.state.Cooperative(), p.Recovery(), offer, homes[0])); err != nil {
+	// A hand-over names its laptops, so one that is pending is taken back in the same step, and proposed anew.
+	if err := d.refresh(); err != nil {
+		return err
+	}
+	if !slices.Contains(d.state.HomesOf(me), homes[0]) {
+		return errors.New("your home has just been handed over: donate the laptop again, with its new keeper's `keyroute invite`")
+	}
+	pending, statements := d.pendingHandOvers(me), []statement.Statement(nil)
+	if len(pending) > 0 {
+		if statements, err = d.cast(statement.Withdrawn, pending...); err != nil {
+			return err
+		}
+	}
+	if err := d.publish(ctx, append(statements, statement.NewClaim(d.state.Cooperative(), p.Recovery(), offer, homes[0]))...); err != nil {
 		return err
 	}
 	say(d.out, "Added %s (%s), which gives %s, to your home.", offer.Name, offer.Device.Short(), Size(offer.Capacity))
+	for _, m := range pending {
+		say(d.out, "\nThe hand-over that you proposed does not name it. This one takes its place, and any who had voted must vote again.")
+		if err := d.proposeHandOver(ctx, me, m.Transfer.Heir, m.Transfer.Home); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

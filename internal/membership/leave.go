@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
@@ -35,15 +36,43 @@ func (d *Desk) HandOver(ctx context.Context, typed string) error {
 	case !heir.Established:
 		return fmt.Errorf("%s can take a home over once their own admission is settled", d.memberName(heir.Key))
 	}
-	transfer := &statement.Transfer{Heir: heir.Key, Home: homes[0]}
+	return d.proposeHandOver(ctx, me, heir.Key, homes[0])
+}
+
+func (d *Desk) proposeHandOver(ctx context.Context, me, heir identity.Key, home roster.HomeID) error {
+	transfer := &statement.Transfer{Heir: heir, Home: home}
 	for _, laptop := range d.laptopsOf(me) {
 		if laptop.Home == transfer.Home {
 			transfer.Laptops = append(transfer.Laptops, laptop.Key)
 		}
 	}
 	say(d.out, "%s must be among those who vote for this. They then keep the home and its %s, and no data moves.",
-		d.memberName(heir.Key), plural(len(transfer.Laptops), "laptop"))
+		d.memberName(heir), plural(len(transfer.Laptops), "laptop"))
 	return d.vote(ctx, d.state.Propose(statement.Motion{Kind: statement.HandOver, Subject: me, Transfer: transfer}))
+}
+
+// pendingHandOvers lists the hand-overs of a keeper's home that have their vote, and lack others'.
+func (d *Desk) pendingHandOvers(keeper identity.Key) (motions []*statement.Motion) {
+	for _, o := range d.state.Open() {
+		if m := o.Motion; m.Kind == statement.HandOver && m.Subject == keeper && !o.Carried && slices.Contains(o.Voters, keeper) {
+			motions = append(motions, m)
+		}
+	}
+	return motions
+}
+
+// checkHandOver refuses a motion that would put out a laptop which has joined the home since it was proposed.
+func (d *Desk) checkHandOver(m *statement.Motion) error {
+	if m.Kind != statement.HandOver || d.state.InForce(m.ID()) {
+		return nil
+	}
+	for _, laptop := range d.laptopsOf(m.Subject) {
+		if laptop.Home == m.Transfer.Home && !slices.Contains(m.Transfer.Laptops, laptop.Key) {
+			return fmt.Errorf("that hand-over leaves out %s, which the home has now: vote for a later one from `keyroute members`, "+
+				"or ask %s to run `keyroute home handover` again", laptop.Name, d.memberName(m.Subject))
+		}
+	}
+	return nil
 }
 
 // CloseHome revokes all of this member's laptops. A home with none takes no part in anything.

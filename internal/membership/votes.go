@@ -75,6 +75,9 @@ func (d *Desk) vouchByName(ctx context.Context, text string) error {
 		if m.Kind == statement.Expel || m.Kind == statement.Settle || m.Kind == statement.Leave {
 			return fmt.Errorf("that motion is to %s: if you agree, use `keyroute expel` or `keyroute settle`", d.state.Describe(m))
 		}
+		if err := d.checkHandOver(m); err != nil {
+			return err
+		}
 	}
 	return d.vote(ctx, motions...)
 }

@@ -1,0 +1,41 @@
+package membership
+
+import (
+	"slices"
+	"testing"
+
+	"keyroute.example/keyroute/internal/paste"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/internal/roster/statement"
+)
+
+// proposedHandOver is the hand-over that has m0's vote.
+func (o *office) proposedHandOver() ledger.Standing {
+	o.t.Helper()
+	for _, open := range o.desk().state.Open() {
+		if open.Motion.Kind == statement.HandOver && slices.Contains(open.Voters, rostertest.Key("m0")) {
+			return open
+		}
+	}
+	o.t.Fatal("there is none")
+	return ledger.Standing{}
+}
+
+func TestALaptopAddedDuringAHandOverGoesWithTheHome(t *testing.T) {
+	o, ctx := newOffice(t, 8, 7, "m0-pc"), t.Context()
+	must(t, o.desk().HandOver(ctx, "m7"))
+	first := o.proposedHandOver()
+	o.hear(o.Votes(first.Motion, "m1")...)
+	offer := statement.NewOffer(o.Cooperative, rostertest.Secret("new"), rostertest.Key("m0"), "new", 1e9)
+	must(t, o.desk().AddLaptop(ctx, paste.Encode(paste.Offer, offer), phraseOf("m0")))
+	wantError(t, o.desk().Vouch(ctx, first.ID.Short()), "leaves out new")
+	o.hear(o.Votes(first.Motion, "m2 m7")...)
+	if _, admitted := o.desk().state.Device(rostertest.Key("new")); !admitted {
+		t.Fatal("the hand-over has put the new laptop out")
+	}
+	o.hear(o.Votes(o.proposedHandOver().Motion, "m1 m7")...)
+	if d, _ := o.desk().state.Device(rostertest.Key("new")); d.Member != rostertest.Key("m7") {
+		t.Errorf("the heir does not keep it: %+v", d)
+	}
+}
