@@ -126,6 +126,9 @@ func (d *Desk) Leave(ctx context.Context, ask AskPhrase) error {
 		return errors.New("the hand-over of your home is not settled yet, and would lapse without your vote: see `keyroute members`")
 	case d.othersWhoVote(me) < d.state.Threshold():
 		return fmt.Errorf("every decision takes %d senior members, and without you there would be fewer: admit another home first", d.state.Threshold())
+	case d.state.SettlesWithout(identity.Key{}) && !d.state.SettlesWithout(me):
+		return errors.New("without you, too few would be left to settle anything, as the homes of others who have gone still count: " +
+			"first run `keyroute settle`, and have the other keepers run it")
 	}
 	d.sayWhatGoes("Leaving", "your", me)
 	say(d.out, "Copy out first whatever you want to keep. Only the other members can let you back in.")

@@ -39,3 +39,30 @@ func TestALaptopAddedDuringAHandOverGoesWithTheHome(t *testing.T) {
 		t.Errorf("the heir does not keep it: %+v", d)
 	}
 }
+
+// Six homes settle with four. Until a departure is settled, its home still counts.
+func TestKeepersCannotLeaveTooFewToSettle(t *testing.T) {
+	o := newOffice(t, 6, 6, "m5-pc")
+	for _, name := range []string{"m3", "m4"} {
+		m := &statement.Motion{Kind: statement.Leave, Subject: rostertest.Key(name)}
+		o.hear(o.Revoke(name, name+"-host"), statement.Statement{Motion: m},
+			statement.NewBallot(o.Cooperative, rostertest.Phrase(name).Recovery(), m.Subject, statement.Ballot{Motion: m.ID()}))
+	}
+	o.hear(o.Revoke("m5", "m5-host"))
+	wantError(t, o.desk().Leave(t.Context(), phraseOf("m5")), "keyroute settle")
+	settle := func(voters string) {
+		t.Helper()
+		round := o.desk().state.Round()
+		proposals, err := o.desk().state.Settlements(nil, nil)
+		must(t, err)
+		if len(proposals) > 0 {
+			o.hear(o.Votes(proposals[0], voters)...)
+		}
+		if o.desk().state.Round() == round {
+			t.Fatalf("%s cannot settle", voters)
+		}
+	}
+	settle("m0 m1 m2 m5")
+	must(t, o.desk().Leave(t.Context(), phraseOf("m5")))
+	settle("m0 m1 m2")
+}

@@ -82,6 +82,19 @@ func (s *State) couldSettle(members []identity.Key) bool {
 	return c.holds()
 }
 
+// SettlesWithout reports whether the members could still settle in person if one of them went. Those who are already
+// out cannot sign, but their homes count until that is settled.
+func (s *State) SettlesWithout(leaver identity.Key) bool {
+	c := newCount(s.settled, s.threshold)
+	for member := range s.settled.members {
+		if member != leaver && s.IsMember(member) && s.settled.isSenior(member) {
+			c.sign(member, person)
+			c.inPerson[member] = true
+		}
+	}
+	return c.holds()
+}
+
 // awaitsInvitation stands in Standing.Wanting for an admission that is settled after its invitation is.
 const awaitsInvitation = -1
 
