@@ -73,7 +73,7 @@ func (s *State) Introduction(device identity.Key) []roster.Hash {
 var (
 	ErrNotYet       = errors.New("its member is not admitted yet")
 	ErrInviteUsed   = errors.New("its invitation has been used already, or has expired")
-	ErrManyDevices  = errors.New("its member has added as many devices as a member may")
+	ErrManyDevices  = errors.New("its member has as many devices as a member may, and must revoke some")
 	errIntroduction = errors.New("that is no introduction")
 )
 
@@ -84,10 +84,7 @@ func (s *State) Vet(device identity.Key, claim *statement.Claim, admission *stat
 	}
 	by := agent{claim.Offer.Member, claim.Recovery}
 	if s.IsMember(by.member) && s.now.speaksFor(by) {
-		if len(s.DevicesOf(by.member)) >= s.DeviceLimit(by.member) {
-			return ErrManyDevices
-		}
-		return nil
+		return s.RoomForDevice(by.member)
 	}
 	if admission == nil || admission.Pass == nil || admission.Request == nil || s.WasMember(by.member) ||
 		by != (agent{admission.Request.Card.Key, admission.Request.Card.Recovery}) {

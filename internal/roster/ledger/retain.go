@@ -14,6 +14,8 @@ import (
 const (
 	// maxJuniorDevices replaces statement.MaxDevices for members who are not seniors, as t colluders can invent those.
 	maxJuniorDevices = 32
+	// maxRevokedDevices is how many devices a member can add beyond their limit, by revoking others.
+	maxRevokedDevices = 256
 	// maxIdleVotes bounds a member's ballots for each class of motion that have decided nothing. It is
 	// above the allowance, so the proof that one was overdrawn is never dropped.
 	maxIdleVotes, maxIdleAdmissions = 24, 2 * statement.MaxAdmissions
@@ -31,12 +33,22 @@ const (
 	laptopProposals = 3
 )
 
-// DeviceLimit is how many devices a member can ever claim.
-func (s *State) DeviceLimit(member identity.Key) int {
+// deviceLimit is how many devices a member can have that are not revoked.
+func (s *State) deviceLimit(member identity.Key) int {
 	if s.settled.member(member).Senior {
 		return statement.MaxDevices
 	}
 	return maxJuniorDevices
+}
+
+// RoomForDevice says why a member can claim no further device, if so.
+func (s *State) RoomForDevice(member identity.Key) error {
+	devices := s.DevicesOf(member)
+	ever, live := len(devices), len(slices.DeleteFunc(devices, func(d Enrolled) bool { return d.Revoked }))
+	if live >= s.deviceLimit(member) || ever >= s.deviceLimit(member)+maxRevokedDevices {
+		return ErrManyDevices
+	}
+	return nil
 }
 
 // sieve picks the records that are worth keeping and passing on. A statement that arrives ahead of the
@@ -268,13 +280,18 @@ func (v *sieve) siftDevices(signers map[agent]bool) (keeps func(record) bool) {
 	}
 	speaks := func(by agent) bool { return v.now.speaksFor(by) || rivals[by] }
 
-	claims, surplus := map[identity.Key]int{}, map[*claimRecord]bool{}
+	surplus := map[*claimRecord]bool{}
 	for _, r := range v.records {
 		c, ok := r.(*claimRecord)
 		if !ok || !speaks(*c.by) {
 			continue
 		}
-		if claims[c.member()]++; claims[c.member()] > v.DeviceLimit(c.member()) {
+		// Revoked devices are counted apart, so that no later claim crowds one out.
+		count, limit := tab{what: "devices", who: c.member()}, v.deviceLimit(c.member())
+		if d, _ := v.Enrolled(c.device); d.Revoked {
+			count.what, limit = "revoked devices", limit+maxRevokedDevices
+		}
+		if !v.charge(count, 1, limit) {
 			// History and an heir's laptops must outlast whatever the member claims later.
 			_, handedOver := v.now.handed[agent{c.member(), c.device}]
 			needed := handedOver || signers[agent{c.member(), c.device}]

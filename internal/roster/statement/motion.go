@@ -10,7 +10,7 @@ const (
 	MaxListed = 2048
 	// MaxAdmissions is how many unsettled newcomers and invitations one member may vote for.
 	MaxAdmissions = 256
-	// MaxDevices is how many devices a senior can ever claim, revoked ones included.
+	// MaxDevices is how many devices a senior can have that are not revoked.
 	MaxDevices = 256
 )
 
