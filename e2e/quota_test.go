@@ -155,7 +155,8 @@ func TestALaptopPastItsOfferGivesUpItsSeats(t *testing.T) {
 }
 
 func TestALaptopChangesItsOfferOnlySoOften(t *testing.T) {
-	laptop := charter(t).laptops[0]
+	laptop := town(t, 4, 4, time.Hour).laptops[0] // it can retire only if three homes are left
+	laptop.kill()
 	for n := range statement.MaxTerms {
 		laptop.run("host", "--disk", fmt.Sprint(3+n, "GB"))
 	}

@@ -214,6 +214,9 @@ func (d *Desk) Host(ctx context.Context, change Change) error {
 	if !was.Admitted || !was.IsHost() {
 		return fmt.Errorf("%s is not an admitted host: run this on the donated laptop, or name its directory with --dir", d.dir)
 	}
+	if change.Retiring != nil && *change.Retiring && !was.Retiring && !d.hasThreeHomesWithout(was.Key) {
+		return errTooFewHomes
+	}
 	host := was
 	c, err := d.changeSettings(change)
 	if err != nil {

@@ -4,10 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/control"
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
@@ -16,6 +20,13 @@ const (
 	// retireReport spaces the lines of progress.
 	retireReport = 30 * time.Second
 )
+
+var errTooFewHomes = errors.New("every block needs three homes, and without this laptop there would be fewer: add a laptop or a home first")
+
+func (d *Desk) hasThreeHomesWithout(laptop identity.Key) bool {
+	others := slices.DeleteFunc(slices.Clone(d.state.Hosts()), func(host roster.Device) bool { return host.Key == laptop })
+	return layout.New(others).Homes() >= layout.Copies
+}
 
 // Retire makes this laptop hand on all that it holds, and returns once it is safe to unplug. The
 // running node does the work, so it goes on if Retire is interrupted.
@@ -27,9 +38,6 @@ func (d *Desk) Retire(ctx context.Context) error {
 	var r control.Retirement
 	if err := node.Get(ctx, "/v1/retirement", &r); err != nil {
 		return err
-	}
-	if r.TooFewHomes {
-		return errors.New("every block needs three homes, and without this laptop there would be fewer: add a laptop or a home first")
 	}
 	if err := d.Host(ctx, Change{Retiring: new(true)}); err != nil {
 		return err
@@ -47,6 +55,11 @@ func (d *Desk) Retire(ctx context.Context) error {
 			return errors.New("the retirement has been called off")
 		case r.Disk != "":
 			return fmt.Errorf("this laptop cannot hand on its blocks, so keep it and its disk: %s", r.Disk)
+		case r.TooFewHomes && !r.Safe: // another laptop has gone since, perhaps at the same moment
+			if err := d.refresh(); err != nil {
+				return err
+			}
+			return errors.Join(fmt.Errorf("the retirement is off: %w", errTooFewHomes), d.Host(ctx, Change{Retiring: new(false)}))
 		case r.Safe || time.Since(reported) < retireReport:
 			continue
 		case r.Blocks > 0:

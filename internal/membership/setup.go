@@ -41,8 +41,8 @@ type Setup struct {
 	Private io.Writer
 }
 
-// layout is what a new directory is to hold.
-type layout struct {
+// contents is what a new directory is to hold.
+type contents struct {
 	config      config.Config
 	device      identity.Secret
 	phrase      *phrase.Phrase // nil on a donated laptop
@@ -52,8 +52,8 @@ type layout struct {
 	admission   *statement.Motion // by an approved invitation
 }
 
-func (s Setup) begin(p *phrase.Phrase, inv Invitation) (layout, error) {
-	l := layout{config: config.Default(), device: identity.Generate(), phrase: p, cooperative: inv.Cooperative}
+func (s Setup) begin(p *phrase.Phrase, inv Invitation) (contents, error) {
+	l := contents{config: config.Default(), device: identity.Generate(), phrase: p, cooperative: inv.Cooperative}
 	l.config.Name, l.config.Peers = s.Device, inv.peers()
 	if p != nil {
 		l.config.Listen, l.config.S3 = ownListen, cmp.Or(s.S3, ownS3)
@@ -70,7 +70,7 @@ func (s Setup) isSetUp() bool {
 	return !errors.Is(err, fs.ErrNotExist)
 }
 
-func (s Setup) write(l layout) error {
+func (s Setup) write(l contents) error {
 	if err := errors.Join(l.config.Validate(), os.MkdirAll(s.Dir, 0o700)); err != nil {
 		return err
 	}
@@ -83,7 +83,7 @@ func (s Setup) write(l layout) error {
 }
 
 // writeFiles saves the device's key last: until then, the command can simply be run again.
-func (s Setup) writeFiles(l layout) error {
+func (s Setup) writeFiles(l contents) error {
 	if err := s.setAside(); err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (s Setup) writeFiles(l layout) error {
 	return config.SaveDeviceSecret(s.Dir, l.device)
 }
 
-func (s Setup) writeOwn(l layout) error {
+func (s Setup) writeOwn(l contents) error {
 	if err := config.SaveMemberSecret(s.Dir, l.phrase.Member()); err != nil {
 		return err
 	}
