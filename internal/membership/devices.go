@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/era"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/phrase"
+	"keyroute.example/keyroute/internal/roster/clerk"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
@@ -233,7 +234,8 @@ func (d *Desk) Host(ctx context.Context, change Change) error {
 			return fmt.Errorf("a laptop can change what it gives %d times, as each change moves blocks, and this one has: "+
 				"run `keyroute retire`, then `keyroute donate` with a new --dir", statement.MaxTerms)
 		}
-		if err := d.publish(ctx, statement.NewTerms(d.state.Cooperative(), d.self, host.Sequence+1, host.Capacity, host.Retiring)); err != nil {
+		terms, wish := statement.NewTerms(d.state.Cooperative(), d.self, host.Sequence+1, host.Capacity, host.Retiring), clerk.Wish{Capacity: host.Capacity, Retiring: host.Retiring}
+		if err := wish.Sign(d.dir, func() error { return d.publish(ctx, terms) }); err != nil {
 			return err
 		}
 	}

@@ -69,7 +69,9 @@ func Run(ctx context.Context, c Config) error {
 	}
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
+	var terms insister
 	for ticks := 0; ; {
+		ran := time.Duration(0)
 		select {
 		case <-ctx.Done():
 			return nil
@@ -77,9 +79,12 @@ func Run(ctx context.Context, c Config) error {
 			wake.After(ctx, pause)
 		case <-ticker.C:
 			if c.inTouch() {
-				p.Ran += tick
+				p.Ran, ran = p.Ran+tick, tick
 				ticks++
 			}
+		}
+		if err := terms.check(c, ran); err != nil {
+			c.Log.Warn("could not record what this laptop gives", "error", err)
 		}
 		s := c.Store.State()
 		if !s.Known() || !c.Store.CaughtUp() {
