@@ -4,8 +4,8 @@
 
 **Cause.** The 45 s ran from the end of the request's body.
 
-**Fix.** Each delete that ends is progress, and the client gets [signs of life](bug-silent-timeout.md) meanwhile.
+**Fix.** Each delete that ends is progress, and the client gets [signs of life](bug-silent-timeout.md) meanwhile. The other requests that make many index calls now count theirs too: ListBuckets, ListParts and DeleteBucket.
 
-**Test.** `TestABatchDeleteThatMakesProgressIsNotRefused`, which also checks that a stuck batch still gets 503.
+**Test.** `TestABatchDeleteThatMakesProgressIsNotRefused`, which also checks that a stuck batch still gets 503, and `TestListingManyBucketsIsProgress`.
 
 **Cost.** None.

@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/object/listing"
@@ -148,8 +146,7 @@ func (b *bucket) unseal(ctx context.Context, lookup index.Lookup, open func(*sea
 // readAll reads several names at once.
 func (b *bucket) readAll(ctx context.Context, names ...string) ([]*found, error) {
 	results := make([]*found, len(names))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelCalls)
+	group, ctx := newCalls(ctx)
 	for i, name := range names {
 		group.Go(func() (err error) {
 			results[i], err = b.read(ctx, name)

@@ -13,8 +13,6 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 )
@@ -50,8 +48,7 @@ func (g *Gateway) listBuckets(ctx context.Context, shared bool) ([]Bucket, error
 		return nil, err
 	}
 	buckets := make([]Bucket, len(entries))
-	group, checking := errgroup.WithContext(ctx)
-	group.SetLimit(parallelCalls)
+	group, checking := newCalls(ctx)
 	for i, entry := range entries {
 		name, _, _ := strings.Cut(entry.Name[len(format.KindBucket):], "/")
 		if isSharedName(name) && !shared {

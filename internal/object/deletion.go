@@ -8,8 +8,6 @@ import (
 	"math/rand/v2"
 	"strings"
 
-	"golang.org/x/sync/errgroup"
-
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
@@ -161,8 +159,7 @@ func (b *bucket) checkEmpty(ctx context.Context, p *policy, unfinished func(name
 // release frees the blocks of a deleted bucket's uploads, which seats would keep as long as they do its other leftovers.
 // The tombstones' versions lie below the new floor, so they touch nothing in the bucket's next life.
 func (b *bucket) release(ctx context.Context, closed *policy, versions map[string]index.Version) {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelCalls)
+	group, ctx := newCalls(ctx)
 	for name, version := range versions {
 		s := &slot{bucket: b, name: name, policy: closed}
 		group.Go(func() error { return s.put(ctx, version, s.stamp(format.Content{Deleted: true}), b.generation.Load()) })

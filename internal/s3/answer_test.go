@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/flow"
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -289,4 +291,25 @@ func TestAnInvitedClientIsNeverLeftSending(t *testing.T) {
 			equal(p, "status", response.StatusCode, want)
 		})
 	}
+}
+
+func TestListingManyBucketsIsProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, _ := twoDesks(t)
+		for i := range 200 {
+			d.expect(200, "PUT", fmt.Sprint("/box", i), "")
+		}
+		d.beforeGet = func(index.Bucket) error { time.Sleep(20 * time.Second); return nil }
+		d.gateway.Index = hasty{d}
+		d.expect(200, "GET", "/", "")
+		time.Sleep(time.Hour)
+	})
+}
+
+// hasty fails a read whose request has ended meanwhile, as the real index does.
+type hasty struct{ index.Index }
+
+func (h hasty) Get(ctx context.Context, b index.Bucket, name index.Name) (index.Lookup, error) {
+	lookup, err := h.Index.Get(ctx, b, name)
+	return lookup, cmp.Or(err, ctx.Err())
 }
