@@ -69,8 +69,8 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestLyingProposerNamesEmptyHosts",
 	},
 	{
-		"a voter sees that the next seats are candidates", "moves/vet.go",
-		"if !s.eligible(st.Config, next, relent) {", "if false {",
+		"a voter sees that the next seats are candidates", "moves/choice.go",
+		"case slices.ContainsFunc(next.Keys(), c.stranger), !c.eligible(next, relent) && !forced():", "case false:",
 		"TestLyingProposerNamesKeysOfItsOwn",
 	},
 	{
@@ -225,7 +225,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a voter sees that no better host is passed over", "moves/choice.go",
-		"	return errPassedOver", "	return nil",
+		"return nil, errPassedOver", "return forced, nil",
 		"TestLyingProposerCannotPickItsFriends",
 	},
 	{
@@ -255,7 +255,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a refused choice is not proposed again", "moves/propose.go",
-		"return change.Free()", "return change.Frozen()",
+		"return change.Free() && (brisk || len(awaited) == 0)", "return change.Frozen() || brisk",
 		"TestAChangeEndsWhateverEarlierBallotsHaveLeft",
 	},
 	{
@@ -290,7 +290,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a large cooperative's epoch has six seats", "moves/choice.go",
-		"!s.Scene().Allows(len(c.Seats))", "false",
+		"!(seat.Scene{Homes: list.Homes}).Allows(len(seats))", "false",
 		"TestALargeCooperativeHasNoEpochOfFewerThanSix",
 	},
 	{

@@ -10,10 +10,13 @@ import (
 	"slices"
 	"sync"
 
+	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -29,55 +32,118 @@ const canvassPatience = 2
 
 var errPassedOver = errors.New("the proposed seats pass over better-ranked hosts that are ready")
 
-// vetChoice refuses seats that pass over hosts which are awake and willing, or that are so few
-// that two make a majority though more are ready. It sends nothing if
-// this host's beliefs agree with the choice, as they mostly do.
-//
-// An earlier ballot may have left a choice that was good then and must be proposed again. So a seat that
-// relents gives in, unless it finds a quorum that is bound to no such choice.
-func (s *Mover) vetChoice(ctx context.Context, st store.Status, next seat.Config, relent bool) error {
-	old, panel := st.Config, s.Jury.Open(next.Partition).Panel
-	willing := slices.DeleteFunc(panel.List.Firsts(), func(key identity.Key) bool {
+// choice judges proposed seats by one view of the roster.
+type choice struct {
+	*Mover
+	st             store.Status
+	view           roster.View
+	panel          jury.Panel
+	willing, ready []identity.Key // the best laptop of each home that could take a seat, and those that would not lag
+}
+
+func (s *Mover) choice(st store.Status, view roster.View, list *ranking.List) *choice {
+	willing := slices.DeleteFunc(list.Firsts(), func(key identity.Key) bool {
 		b := s.BeliefOf(key)
 		return b.Absent() || b.Leaving
 	})
-	ready := willing
-	fair := func(c seat.Config) bool {
-		if c.Parked() {
-			return s.fairParking(st, c)
-		}
-		if !s.Scene().Allows(len(c.Seats)) {
-			return false
-		}
-		// A host that lags is no excuse for a worse newcomer, but writes cannot wait for it to fill a seat.
-		return panel.PassedOver(c.Keys(), slices.DeleteFunc(c.Keys(), old.Has), willing) <= passOver &&
-			(len(c.Seats) >= panel.List.Ideal()-1 || panel.Voices(slices.Concat(c.Keys(), ready))-len(c.Seats) <= passOver)
+	return &choice{Mover: s, st: st, view: view, panel: jury.NewPanel(list), willing: willing, ready: willing}
+}
+
+// vetChoice refuses seats that are no candidates, that pass over hosts which are awake and willing, or that are so
+// few that two make a majority though more are ready. It sends nothing if this host's beliefs agree with the choice,
+// as they mostly do. The roster may have changed since the proposer planned, so any recent one will do.
+//
+// An earlier ballot may have left a choice that was good then and must be proposed again. So a seat that relents
+// gives in if it is forced to.
+func (s *Mover) vetChoice(ctx context.Context, st store.Status, next seat.Config, relent bool) (forced func() bool, _ error) {
+	c := s.choice(st, s.Roster.Current(), s.Ranking.Of(next.Partition))
+	forced = sync.OnceValue(func() bool { return relent && c.forced(ctx) })
+	good := func(c *choice) bool { return c.eligible(next, relent) && c.fair(next) }
+	if good(c) || slices.ContainsFunc(s.rosters.Former(), func(view roster.View) bool {
+		return good(s.choice(st, view, ranking.ListOf(view, next.Partition)))
+	}) {
+		return forced, nil
 	}
-	if fair(next) || st.Accepted != nil && st.Accepted.Link.Config.Same(next) {
-		return nil
+	if !c.fair(next) {
+		c.verify(ctx, next)
 	}
-	asked := slices.DeleteFunc(slices.Clone(willing), next.Has)
-	asked = asked[:min(len(asked), seat.NearHomes)]
-	reports := s.canvass(ctx, wire.Probe, asked, st)
-	willing = slices.DeleteFunc(willing, func(key identity.Key) bool {
+	switch {
+	case slices.ContainsFunc(next.Keys(), c.stranger), !c.eligible(next, relent) && !forced():
+		return nil, errBadSeats
+	case !c.fair(next) && !forced():
+		return nil, errPassedOver
+	}
+	return forced, nil
+}
+
+// stranger reports whether the roster has never had the key.
+func (c *choice) stranger(key identity.Key) bool {
+	_, owned := c.view.Owner(key)
+	_, laptop := roster.Laptop(c.view, key)
+	return !owned && !laptop
+}
+
+// eligible reports whether each next seat is an admitted host in a home of its own, and either has a seat or
+// is a candidate. A seat that relents allows for a roster that has changed since the value was first proposed.
+func (c *choice) eligible(next seat.Config, relent bool) bool {
+	homes, departed := map[roster.HomeID]bool{}, 0
+	return !slices.ContainsFunc(next.Keys(), func(key identity.Key) bool {
+		host, _ := c.view.Device(key)
+		if !host.IsHost() {
+			departed++
+			return !relent || c.stranger(key) || departed > next.Slack()
+		}
+		shared := homes[host.Home]
+		homes[host.Home] = true
+		return shared || !relent && !c.st.Config.Has(key) && !c.panel.Has(key)
+	})
+}
+
+func (c *choice) fair(next seat.Config) bool {
+	if next.Parked() {
+		return c.fairParking(c.st, next)
+	}
+	list, seats := c.panel.List, next.Keys()
+	if !(seat.Scene{Homes: list.Homes}).Allows(len(seats)) {
+		return false
+	}
+	// A host that lags is no excuse for a worse newcomer, but writes cannot wait for it to fill a seat.
+	return c.panel.PassedOver(seats, slices.DeleteFunc(next.Keys(), c.st.Config.Has), c.willing) <= passOver &&
+		(len(seats) >= list.Ideal()-1 || c.panel.Voices(slices.Concat(seats, c.ready))-len(seats) <= passOver)
+}
+
+// verify asks the hosts that the seats leave out whether they are as willing and ready as they seem.
+func (c *choice) verify(ctx context.Context, next seat.Config) {
+	asked := slices.DeleteFunc(slices.Clone(c.willing), next.Has)
+	reports := c.canvass(ctx, wire.Probe, asked[:min(len(asked), seat.NearHomes)], c.st)
+	c.willing = slices.DeleteFunc(c.willing, func(key identity.Key) bool {
 		report, ok := reports[key]
 		return !next.Has(key) && (!ok || report.Leaving)
 	})
-	ready = slices.DeleteFunc(slices.Clone(willing), func(key identity.Key) bool { return st.Sum.Ahead(reports[key].Sum) > maxLag })
-	if fair(next) {
-		return nil
-	}
-	if relent {
-		reports = s.canvass(ctx, wire.Freeze, old.Keys(), st) // with no ballot, so it only reports
-		free := slices.DeleteFunc(reports.Voters(old), func(v seat.Voter) bool {
-			bound := reports[v.Seat.Key].Accepted
-			return bound != nil && !fair(bound.Link.Config)
-		})
-		if old.Quorum(free) == nil {
-			return nil
-		}
-	}
-	return errPassedOver
+	c.ready = slices.DeleteFunc(slices.Clone(c.willing), func(key identity.Key) bool { return farBehind(c.st.Config, reports[key].Sum, c.st.Sum) })
+}
+
+// forced reports whether every quorum has a seat that is bound to a value which would be refused today. Paxos must
+// then propose such a value for ever. The way out is to finish that change, and to change again.
+func (c *choice) forced(ctx context.Context) bool {
+	old := c.st.Config
+	reports := c.canvass(ctx, wire.Freeze, old.Keys(), c.st) // with no ballot, so it only reports
+	free := slices.DeleteFunc(reports.Voters(old), func(v seat.Voter) bool {
+		bound := reports[v.Seat.Key].Accepted
+		return bound != nil && !(c.eligible(bound.Link.Config, true) && c.fair(bound.Link.Config) && c.viable(bound.Link.Config))
+	})
+	return old.Quorum(free) == nil
+}
+
+// viable reports whether most of the seats could still take this host's records.
+func (s *Mover) viable(next seat.Config) bool {
+	return next.Parked() || len(slices.DeleteFunc(next.Keys(), s.unable)) >= next.Majority()
+}
+
+// unable reports whether a host cannot be expected to copy records.
+func (s *Mover) unable(key identity.Key) bool {
+	b := s.BeliefOf(key)
+	return b.Silent || b.Leaving || !s.Ranking.Admitted(key)
 }
 
 // inherit picks among values that earlier ballots have left. Voters refuse a stale one for as long as they see a quorum
@@ -85,9 +151,8 @@ func (s *Mover) vetChoice(ctx context.Context, st store.Status, next seat.Config
 func (pr *proposer) inherit(ctx context.Context, values []seat.Proposal) seat.Proposal {
 	rand.Shuffle(len(values), func(i, j int) { values[i], values[j] = values[j], values[i] })
 	st := pr.Store.Status(pr.outlook.Config.Partition)
-	st.Accepted = nil
 	for _, value := range values[1:] {
-		if pr.vetChoice(ctx, st, value.Link.Config, false) == nil {
+		if _, err := pr.vetChoice(ctx, st, value.Link.Config, false); err == nil && pr.viable(value.Link.Config) {
 			return value
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"keyroute.example/keyroute/internal/index/chains"
 	"keyroute.example/keyroute/internal/index/copies"
 	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -39,6 +40,7 @@ type Mover struct {
 	copier   *copies.Copier
 	verifier *chains.Verifier
 
+	rosters    *ranking.Recent
 	concerns   concerns
 	visits     visits
 	lookAtAll  atomic.Bool
@@ -64,7 +66,8 @@ type Mover struct {
 func New(h *local.Host, copier *copies.Copier, verifier *chains.Verifier) *Mover {
 	s := &Mover{
 		Host: h, copier: copier, verifier: verifier, wake: make(chan struct{}, 1), recheck: make(chan struct{}, 1), parked: make(chan struct{}, 1),
-		duties: map[uint16]*duty{}, looks: map[uint16]time.Time{}, idle: map[uint16]bool{},
+		rosters: ranking.NewRecent(h.Roster),
+		duties:  map[uint16]*duty{}, looks: map[uint16]time.Time{}, idle: map[uint16]bool{},
 		untold: map[identity.Key][]wire.News{}, unsettled: map[identity.Key]map[uint16]bool{},
 		moved: h.Counter("seat_moves_total", "Seats that this host has moved from one host to another."),
 		epochs: promauto.With(h.Metrics).NewCounterVec(prometheus.CounterOpts{

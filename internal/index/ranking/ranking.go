@@ -90,6 +90,14 @@ func (r *Ranking) Of(partition uint16) *List {
 	if l, ok := r.lists.Get(partition); ok && l.placement == view.Placement() {
 		return l
 	}
+	l := ListOf(view, partition)
+	r.lists.Resize(1 + keptHosts/max(l.Depth*len(view.Hosts())/max(l.Homes, 1), 1))
+	r.lists.Add(partition, l)
+	return l
+}
+
+// ListOf is Of for any view, and is not remembered.
+func ListOf(view roster.View, partition uint16) *List {
 	homes := layout.Of(view).Homes()
 	firsts := layout.Of(view).Partition(partition, seat.Depth(homes))
 	l := &List{Depth: len(firsts), Homes: homes, placement: view.Placement()}
@@ -117,8 +125,6 @@ func (r *Ranking) Of(partition uint16) *List {
 		add(rank, firsts[rank].Key)
 		add(rank, siblings[rank]...)
 	}
-	r.lists.Resize(1 + keptHosts/max(l.Depth*len(view.Hosts())/max(homes, 1), 1))
-	r.lists.Add(partition, l)
 	return l
 }
 

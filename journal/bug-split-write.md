@@ -1,0 +1,18 @@
+# A change of seats held writes up for too long
+
+**Found by** a model tester of CI: `TestGrowthFromThreeHomesToFifty` failed in 6 of 301 runs.
+
+**How it showed.** A write and a read took over 2 s while homes joined.
+
+**Causes.**
+
+1. A freeze cut a write in two. The proposer searched every seat that lacked the write, at three round trips each. If only a seat beyond the first quorum had it,
+   it surfaced in the vote, where each seat had each other copy it.
+2. The fortieth home joined while five seats were being voted for. The voters judged by the new roster a plan that was made under the old, and refused.
+
+**Fix.** The proposer waits 60 ms for the remaining promises, and skips a seat whose digest it has had itself (`moves/propose.go`). A voter accepts a choice that is good by any
+roster of the last 5 s (`ranking/recent.go`). To have the proposer plan again would only narrow that race, as the roster can change while the proposal travels.
+
+**Tests.** `TestAWriteThatAFreezeCutsInTwoIsCopiedOnce` and `TestSeatsVoteForAChoiceThatTheRosterHasOnlyJustOutdated`. The growth test then passed 150 runs of 150.
+
+**Cost.** A freeze takes up to 60 ms longer when a seat is slow. A laptop can be given a seat for 5 s after its revocation, and loses it in the next change.
