@@ -29,6 +29,7 @@ import (
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
+	"keyroute.example/keyroute/internal/index/lineage"
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/lab/process"
@@ -213,7 +214,13 @@ func (m *machine) start() {
 	m.sees("keyroute-invitation", "ticket")
 }
 
+// kill cuts the machine's power, as far as its node can tell.
 func (m *machine) kill() {
+	m.crash()
+	coop.Must(m.t, lineage.Erase(lineage.Memory(), filepath.Join(m.dir, "index")))
+}
+
+func (m *machine) crash() {
 	m.node.End(syscall.SIGKILL)
 	m.running = slices.DeleteFunc(m.running, func(other *machine) bool { return other == m })
 }

@@ -17,6 +17,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/index"
 	indexhost "keyroute.example/keyroute/internal/index/host"
+	"keyroute.example/keyroute/internal/index/lineage"
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/repair"
 	"keyroute.example/keyroute/internal/repair/spare"
@@ -73,7 +74,7 @@ func Open(cfg Config) (*Host, error) {
 		return admitted && held.Usage().Bytes+beside.bytes.Load() > (usable(self)+self.Capacity)/2
 	}}
 	h.Index, err = indexhost.New(indexhost.Config{
-		Dir: filepath.Join(cfg.Dir, "index"), Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret,
+		Dir: filepath.Join(cfg.Dir, "index"), Memory: lineage.Memory(), Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret,
 		Generation: time.Duration(cfg.Settings.Timers.Generation), Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	if err != nil {
@@ -88,6 +89,7 @@ func Open(cfg Config) (*Host, error) {
 		Collector: cfg.Collector, Namer: cfg.Namer,
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
+	h.Index.FollowVerdicts(h.Repair.Gone)
 	cfg.Roster.Watch(func(view roster.View) {
 		self, _ := view.Device(cfg.Secret.Key())
 		held.SetCapacity(usable(self))

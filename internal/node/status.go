@@ -32,14 +32,14 @@ func (h hostStatus) Work() status.Work {
 		// The rest takes locks that a stalled disk may be holding, and the host would then pass for asleep.
 		return status.Work{DiskFault: status.FaultText(fault)}
 	}
-	p := h.Repair.Progress()
+	p, halts := h.Repair.Progress(), h.Index.Halts()
 	return status.Work{
 		Used: h.Store.Usage().Bytes, Spare: h.Spares.Usage().Bytes, ThirdCopies: int64(h.Repair.Owed()),
 		RepairBlocks: p.FetchBlocks, RepairBytes: p.FetchBytes, RepairRate: int64(p.ReceiveRate),
 		MovingBytes: p.HandOnBytes, Damaged: int64(p.Damaged), Gone: status.Tags(p.Gone), Liars: status.Tags(p.Liars), Resigned: status.Tags(p.Resigned),
 		DiskFault: status.FaultText(h.DiskFault()), Tireless: h.Index.Tireless(), RanADay: h.Index.RanADay(),
-		Stranded: int64(h.Index.Stranded()),
-		Short:    p.Short.Blocks, Checking: p.Short.Checking, Placement: p.Short.Placement, Unasked: status.Tags(p.Short.Unasked), Volumes: p.Short.Volumes,
+		Stranded: int64(h.Index.Stranded()), Hopeless: int64(halts.Hopeless), Awaited: status.Tags(halts.Awaited),
+		Short: p.Short.Blocks, Checking: p.Short.Checking, Placement: p.Short.Placement, Unasked: status.Tags(p.Short.Unasked), Volumes: p.Short.Volumes,
 	}
 }
 

@@ -49,6 +49,8 @@ type Work struct {
 	Gone         []uint32 `cbor:"8,keyasint,omitempty"`  // tags of the hosts that it judges lost
 	Liars        []uint32 `cbor:"9,keyasint,omitempty"`  // and of those that failed its challenges
 	Stranded     int64    `cbor:"50,keyasint,omitempty"` // partitions of the index that rest on removed laptops
+	Hopeless     int64    `cbor:"51,keyasint,omitempty"` // and that have lost most of their seats for good
+	Awaited      []uint32 `cbor:"52,keyasint,omitempty"` // tags of the silent hosts without which partitions cannot restart
 	Spare        int64    `cbor:"30,keyasint,omitempty"` // bytes of spare copies, beside Used
 	Tireless     bool     `cbor:"40,keyasint,omitempty"` // it stays awake at night
 	RanADay      bool     `cbor:"41,keyasint,omitempty"` // so it would know
@@ -185,6 +187,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	r.Repair.noteSick(r.Homes)
 	r.Repair.qualify(r.Awake)
 	r.Repair.note(r.Homes)
+	r.Repair.noteHalts(r.Homes, heard)
 	switch {
 	case s.cfg.Objects == nil || !r.Self.Admitted || refused > r.Awake.LaptopsAwake:
 	case depth == NoData:

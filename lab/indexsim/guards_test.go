@@ -39,6 +39,16 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestPowerCutWithTwoEmptyDisks",
 	},
 	{
+		"an old disk is no heir", "lineage/lineage.go",
+		" && commit <= found.Commit", " && commit > 0",
+		"TestAnOldDiskIsNoHeir",
+	},
+	{
+		"only lost seats are done without", "seat/roll.go",
+		" || len(r.Awaited(voters)) > 0", "",
+		"TestALostSeatExcusesNoOther",
+	},
+	{
 		"founders ask further hosts", "moves/propose.go",
 		"extraAsked = 4", "extraAsked = 0",
 		"TestWipedFoundersDoNotFoundAgain",
@@ -255,7 +265,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a refused choice is not proposed again", "moves/propose.go",
-		"return change.Free() && (brisk || len(awaited) == 0)", "return change.Frozen() || brisk",
+		"return change.Free() && (brisk || len(awaited) == 0)", "return change.Frozen() || brisk && false",
 		"TestAChangeEndsWhateverEarlierBallotsHaveLeft",
 	},
 	{

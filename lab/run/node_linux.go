@@ -17,6 +17,7 @@ import (
 	"sync"
 	"syscall"
 
+	"keyroute.example/keyroute/internal/index/lineage"
 	"keyroute.example/keyroute/lab/netem"
 	"keyroute.example/keyroute/lab/process"
 	"keyroute.example/keyroute/lab/workload"
@@ -150,10 +151,11 @@ func (n *Node) thaw() {
 	}
 }
 
-// Kill ends the process at once. Nothing tells its peers.
+// Kill ends the process at once, as a power cut would. Nothing tells its peers.
 func (n *Node) Kill() {
 	n.lab.Net.SetLid(n.lab.ids[n.Index], true)
 	n.end(syscall.SIGKILL)
+	_ = lineage.Erase(lineage.Memory(), filepath.Join(n.Dir, "index")) // then it is only a crash
 }
 
 // Stop asks the process to end, and kills it if it has not in ten seconds.

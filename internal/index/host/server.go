@@ -131,6 +131,9 @@ func (s *Server) Handover(ctx context.Context) error { return s.mover.Handover(c
 // Stranded counts the partitions that this host knows to rest on removed laptops.
 func (s *Server) Stranded() int { return s.mover.Stranded() }
 
+// Halts says why partitions cannot go on.
+func (s *Server) Halts() moves.Halts { return s.mover.Halts() }
+
 // Woke tells the host that its laptop has just come out of a sleep.
 func (s *Server) Woke() {
 	s.mover.Woke()

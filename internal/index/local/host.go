@@ -36,6 +36,7 @@ const (
 // Config configures the index on a node.
 type Config struct {
 	Dir        string // a Server's own directory
+	Memory     string // see package lineage; may be empty
 	Endpoint   rpc.Endpoint
 	Roster     roster.Source
 	Presence   presence.View // nil means no hints
@@ -69,6 +70,7 @@ type Host struct {
 	StaysAwake atomic.Bool
 
 	leaveUntil, awakeSince atomic.Pointer[time.Time]
+	gone                   atomic.Pointer[func() map[identity.Key]bool]
 	census                 census
 }
 
@@ -80,7 +82,9 @@ func Open(config Config) (*Host, error) {
 		config.Paused = func(context.Context) {}
 	}
 	self := seat.Seat{Key: config.Secret.Key(), Boot: seat.Boot(rand.Uint64() | 1)}
-	db, err := store.Open(store.Config{Dir: config.Dir, Boot: self.Boot, Log: config.Log, BeforeCommit: config.BeforeCommit, AfterCommit: config.AfterCommit})
+	db, err := store.Open(store.Config{
+		Dir: config.Dir, Memory: config.Memory, Boot: self.Boot, Log: config.Log, BeforeCommit: config.BeforeCommit, AfterCommit: config.AfterCommit,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +157,7 @@ func (h *Host) Leads(state seat.State, sum record.Sum) bool {
 // BeliefOf is what this host believes of a host, which may be itself.
 func (h *Host) BeliefOf(key identity.Key) Belief {
 	if key == h.Self.Key {
-		return Belief{Boot: h.Self.Boot, Leaving: h.Leaving(), Soon: h.LeavingSoon(), Tireless: h.Tireless()}
+		return Belief{Boot: h.Self.Boot, Earlier: h.Store.Lineage(), Leaving: h.Leaving(), Soon: h.LeavingSoon(), Tireless: h.Tireless()}
 	}
 	return h.Peers.Belief(key)
 }

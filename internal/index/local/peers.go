@@ -29,6 +29,8 @@ const (
 	leaverPatience = 5 * time.Second
 	// confirmPoll is how often Confirm looks for the result of a ping.
 	confirmPoll = 20 * time.Millisecond
+	// lostAfter is how long a laptop that is given up must also have been silent. After a power cut it may only be starting.
+	lostAfter = 20 * time.Second
 	// pingGap is the least time between pings of one host, however many hints arrive.
 	pingGap = 2 * time.Second
 )
@@ -38,6 +40,7 @@ var errSilent = errors.New("the host has gone silent")
 // Belief is what this host last heard of another. It guides changes, and safety never depends on it.
 type Belief struct {
 	Boot     seat.Boot // zero if never heard
+	Earlier  seat.Lineage
 	Leaving  bool
 	Soon     bool // it is leaving within seconds
 	Tireless bool
@@ -48,7 +51,7 @@ type Belief struct {
 
 // Report is what the host would report.
 func (b Belief) Report() seat.Report {
-	return seat.Report{Boot: b.Boot, Leaving: b.Leaving, Tireless: b.Tireless}
+	return seat.Report{Boot: b.Boot, Earlier: b.Earlier, Leaving: b.Leaving, Tireless: b.Tireless}
 }
 
 // Absent reports whether the host seems to be away.
@@ -58,6 +61,7 @@ type peer struct {
 	Belief
 	key           identity.Key
 	heard, pinged time.Time
+	silenced      time.Time
 	short, long   time.Duration // what the ping may take, with and without a hint
 	pinging       bool
 	calls         context.Context // ends when the peer falls silent
@@ -124,6 +128,12 @@ func (ps *Peers) Belief(key identity.Key) Belief {
 	return p.Belief
 }
 
+func (ps *Peers) longSilent(key identity.Key) bool {
+	p := ps.lock(key)
+	defer ps.mu.Unlock()
+	return p.Silent && time.Since(p.silenced) >= lostAfter
+}
+
 // Leavers lists the hosts that have lately said that they are leaving. One may be too busy with that to answer pings.
 func (ps *Peers) Leavers() (keys []identity.Key) {
 	ps.mu.Lock()
@@ -182,14 +192,14 @@ func (p *peer) revive() {
 }
 
 // Heard notes a message from the host.
-func (ps *Peers) Heard(key identity.Key, boot seat.Boot, leaving, tireless bool) {
+func (ps *Peers) Heard(key identity.Key, r seat.Report) {
 	p := ps.lock(key)
 	defer ps.mu.Unlock()
 	was := p.Belief
 	p.heard = time.Now()
 	p.revive()
-	p.Belief = Belief{Boot: boot, Leaving: leaving, Soon: leaving && was.Soon, Tireless: tireless, Steady: was.Steady}
-	if leaving {
+	p.Belief = Belief{Boot: r.Boot, Earlier: r.Earlier, Leaving: r.Leaving, Soon: r.Leaving && was.Soon, Tireless: r.Tireless, Steady: was.Steady}
+	if r.Leaving {
 		p.Steady = time.Time{}
 	} else if p.Steady.IsZero() {
 		p.Steady = p.heard
@@ -201,7 +211,7 @@ func (ps *Peers) Heard(key identity.Key, boot seat.Boot, leaving, tireless bool)
 
 // Claimed notes a host's account of itself.
 func (ps *Peers) Claimed(key identity.Key, c wire.Claims) {
-	ps.Heard(key, c.Boot, c.Leaving, c.Tireless)
+	ps.Heard(key, seat.Report{Boot: c.Boot, Earlier: c.Earlier, Leaving: c.Leaving, Tireless: c.Tireless})
 	p := ps.lock(key)
 	defer ps.mu.Unlock()
 	if p.Soon != c.Soon {
@@ -260,7 +270,7 @@ func (ps *Peers) judge(p *peer, ended bool) {
 	// A busy host may be slow with the ping while its other calls show that it is there.
 	busy := !ended && ps.health.Of(p.key).Heard.After(p.pinged)
 	if p.pinging && overdue && !busy && !p.Silent && p.heard.Before(p.pinged) {
-		p.Silent, p.Steady = true, time.Time{}
+		p.Silent, p.silenced, p.Steady = true, time.Now(), time.Time{}
 		p.abandon()
 		ps.health.Missed(p.key)
 		ps.changed(p.key)

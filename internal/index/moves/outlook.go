@@ -14,6 +14,7 @@ import (
 type outlook struct {
 	store.Status
 	planner    seat.Planner
+	roll       seat.Roll
 	awake      time.Duration // into the epoch
 	generation time.Duration
 	present    seat.Reports // what the candidates and the seats would report
@@ -44,7 +45,8 @@ func (s *Mover) assess(p uint16) outlook {
 	o.able = (config.Has(s.Self.Key) || steward) && s.Leads(o.State, o.Sum) && !s.Removed() && !s.Ailing()
 	o.able = o.able && s.verifier.MayEnd(o.State)
 	o.wanted = o.calledFor(o.planned, o.present)
-	o.possible = config.Quorum(o.present.Voters(config)) != nil
+	o.roll = s.Roll(config)
+	o.possible = o.roll.Quorum(o.present.Voters(config)) != nil
 	o.turn = len(s.ahead(o, o.present))
 	return o
 }
@@ -86,7 +88,7 @@ func (s *Mover) findCandidates(o *outlook) {
 		planner.Removed = true
 		if _, answers := roster.Laptop(view, key); answers {
 			if b := s.BeliefOf(key); !b.Absent() {
-				o.present[key] = seat.Report{Boot: b.Boot, Leaving: true}
+				o.present[key] = seat.Report{Boot: b.Boot, Earlier: b.Earlier, Leaving: true}
 			}
 		}
 	}

@@ -97,7 +97,7 @@ func (pr *proposer) shun(ctx context.Context) error {
 	}
 	for _, key := range suspects {
 		rest := slices.DeleteFunc(pr.reports.Voters(old), func(v seat.Voter) bool { return v.Seat.Key == key })
-		if key != pr.Self.Key && old.Quorum(rest) != nil {
+		if key != pr.Self.Key && pr.roll.Quorum(rest) != nil {
 			delete(pr.reports, key)
 			pr.shunned = append(pr.shunned, key)
 		}

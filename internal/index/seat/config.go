@@ -17,8 +17,21 @@ import (
 // Boot is a random, nonzero number that a host draws each time it starts.
 type Boot uint64
 
-// Seat is one run of one host. A host that restarts cannot tell whether its disk is current, so it is
-// no longer the same seat.
+// Lineage lists earlier runs of a host, the latest first, of which its disk is shown to have lost nothing.
+type Lineage [4]Boot
+
+// After is the lineage of the run that follows boot, whose own is l.
+func (l Lineage) After(boot Boot) Lineage {
+	copy(l[1:], l[:])
+	l[0] = boot
+	return l
+}
+
+// Has reports whether the run is listed.
+func (l Lineage) Has(boot Boot) bool { return boot != 0 && slices.Contains(l[:], boot) }
+
+// Seat is one run of one host. A host that restarts has forgotten its reservations, and its disk may be an old one,
+// so it is no longer the same seat.
 type Seat struct {
 	_    struct{} `cbor:",toarray"`
 	Key  identity.Key
@@ -89,6 +102,7 @@ func (c Config) Next(awake, length time.Duration) Config {
 type Voter struct {
 	Seat  Seat
 	Blank bool // it knows that its disk has lost the epoch
+	Heir  bool // the run that the epoch names is in its Lineage
 }
 
 // Live reports whether the voter is still the run that the epoch names, and has forgotten nothing.
@@ -96,7 +110,7 @@ func (c Config) Live(v Voter) bool { return slices.Contains(c.Seats, v.Seat) && 
 
 // Quorum returns the voters to rely on if they are enough to end the epoch, else nil. Voters are distinct.
 //
-// A majority of live seats is enough, as they have forgotten nothing. A seat that has restarted may have an old or
+// A majority of live seats and heirs is enough, as they have forgotten nothing. Any other may have an old or
 // empty disk, and one such disk is tolerated. So once most seats have restarted, the quorum must share two disks
 // with every majority (4 of 5, 3 of 3). A disk that is known to be empty is that one disk, and counts only beside a
 // majority of others.
@@ -109,7 +123,7 @@ func (c Config) Quorum(voters []Voter) []Voter {
 		}
 		blank = blank || v.Blank
 		disks = append(disks, v)
-		if c.Live(v) {
+		if c.Live(v) || v.Heir && !v.Blank {
 			live = append(live, v)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	bolterrors "go.etcd.io/bbolt/errors"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/lineage"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store/pages"
@@ -81,6 +82,17 @@ func (s *Store) start() error {
 		return fmt.Errorf("open %s: %w", s.path(), err)
 	}
 	return errors.Join(safefile.SyncDir(s.config.Dir), safefile.SyncDir(filepath.Dir(s.config.Dir)))
+}
+
+// beginNote follows the first attempt to open the file. A file that had to be mended has no past to show.
+func (s *Store) beginNote() {
+	found, now := lineage.Position{}, lineage.Position{Boot: s.config.Boot, Commit: uint64(s.durable)} //nolint:gosec // it counts up from zero
+	if runs := len(s.boots); runs > 1 && !s.rewritten {
+		found = lineage.Position{Boot: s.boots[runs-2], Commit: now.Commit - 1}
+	}
+	if s.note, s.earlier = lineage.Begin(s.config.Memory, s.config.Dir, found, now); s.db == nil {
+		s.note.Withdraw()
+	}
 }
 
 // inspect looks for damage before bbolt can trip over it.

@@ -42,6 +42,8 @@ type mender struct {
 
 // mend replaces the file, which must be closed. A running store passes what it knows each partition to have been.
 func (s *Store) mend(cause error, known map[uint16]*Tx) error {
+	s.rewritten = true
+	s.note.Withdraw() // the new file counts its commits anew
 	fresh := s.path() + newSuffix
 	if err := os.RemoveAll(fresh); err != nil {
 		return err

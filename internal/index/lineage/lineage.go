@@ -1,0 +1,120 @@
+// Package lineage lets a node that restarts show that its index file has not gone back in time.
+//
+// Nothing on a disk can show that, as it would go back with the rest. So each run keeps a note of its last commit in
+// the system's memory, which outlasts the process and is in no backup. A reboot erases the note, and then nothing is shown.
+package lineage
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"os"
+	"path/filepath"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/seat"
+)
+
+// A note is the number of the last commit, in commitSize bytes, and then a header.
+const commitSize = 8
+
+type header struct {
+	_       struct{} `cbor:",toarray"`
+	Dir     string
+	Boot    seat.Boot
+	Earlier seat.Lineage
+}
+
+// Position is how far a file has got.
+type Position struct {
+	Boot   seat.Boot // of the last run that used it
+	Commit uint64
+}
+
+// Note is one run's. A nil Note keeps nothing. It is not safe for concurrent use.
+type Note struct{ file *os.File }
+
+// Begin starts the note of the run that has just taken the file in dir from one position to the next, and holds its
+// lock. It returns the earlier runs of which the file is shown to have lost nothing. memory may be empty.
+func Begin(memory, dir string, found, now Position) (*Note, seat.Lineage) {
+	dir, err := filepath.Abs(dir)
+	if memory == "" || err != nil {
+		return nil, seat.Lineage{}
+	}
+	prune(memory)
+	next := header{Dir: dir, Boot: now.Boot}
+	if last, commit, ok := read(path(memory, dir)); ok && last.Boot == found.Boot && commit <= found.Commit {
+		next.Earlier = last.Earlier.After(last.Boot)
+	}
+	if Erase(memory, dir) != nil { // it would vouch for the file as it is now, whatever this run adds
+		return nil, seat.Lineage{}
+	}
+	file, err := os.OpenFile(path(memory, dir), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return nil, next.Earlier
+	}
+	n := &Note{file}
+	if _, err := file.Write(append(binary.BigEndian.AppendUint64(nil, now.Commit), codec.Marshal(next)...)); err != nil {
+		n.Withdraw()
+	}
+	return n, next.Earlier
+}
+
+// Commit must be called before anyone hears of a commit.
+func (n *Note) Commit(number uint64) {
+	if n != nil && n.file != nil {
+		if _, err := n.file.WriteAt(binary.BigEndian.AppendUint64(nil, number), 0); err != nil {
+			n.Withdraw()
+		}
+	}
+}
+
+// Withdraw leaves the next run nothing to show.
+func (n *Note) Withdraw() {
+	if n != nil && n.file != nil {
+		_, _ = n.file.Truncate(0), os.Remove(n.file.Name()) // either will do
+		n.Close()
+	}
+}
+
+// Close leaves the note for the next run.
+func (n *Note) Close() {
+	if n != nil && n.file != nil {
+		_ = n.file.Close() // there is no disk behind it
+		n.file = nil
+	}
+}
+
+// Erase does to a directory's note what a reboot would.
+func Erase(memory, dir string) error {
+	if err := os.Remove(path(memory, dir)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func path(memory, dir string) string {
+	name := sha256.Sum256([]byte(dir))
+	return filepath.Join(memory, hex.EncodeToString(name[:16]))
+}
+
+func read(path string) (h header, commit uint64, ok bool) {
+	data, err := os.ReadFile(path)
+	if err != nil || len(data) < commitSize || codec.Unmarshal(data[commitSize:], &h) != nil {
+		return header{}, 0, false
+	}
+	return h, binary.BigEndian.Uint64(data), true
+}
+
+// prune removes the notes of directories that are gone.
+func prune(memory string) {
+	notes, _ := os.ReadDir(memory) // then none is pruned
+	for _, note := range notes {
+		if h, _, ok := read(filepath.Join(memory, note.Name())); ok {
+			if _, err := os.Stat(h.Dir); errors.Is(err, os.ErrNotExist) {
+				_ = Erase(memory, h.Dir)
+			}
+		}
+	}
+}

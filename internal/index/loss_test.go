@@ -1,0 +1,165 @@
+package index_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// downToThree switches laptops off until three hold the seats, and writes a value that one of those misses.
+func (s scene) downToThree() (seats []*indextest.Host) {
+	s.put("a", "old")
+	for _, h := range s.ranked()[3:] {
+		h.Kill()
+		time.Sleep(15 * time.Second)
+	}
+	if seats = s.Seats(); len(seats) != 3 {
+		s.t.Fatal(len(seats), "seats")
+	}
+	s.only(seats[:2]...)
+	s.put("a", "new")
+	return seats
+}
+
+func TestTwoSeatsOfThreeGoOnAfterTheirNodesRestart(t *testing.T) {
+	for _, homes := range []int{3, 4, 7} {
+		t.Run(fmt.Sprint(homes, " homes"), func(t *testing.T) {
+			play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {
+				seats := s.downToThree()
+				seats[0].Kill()
+				for range 2 { // the second time before the seats have moved
+					for _, h := range seats[1:] {
+						h.Crash()
+						h.Resume()
+					}
+				}
+				for _, h := range s.except(seats...) {
+					h.Start()
+				}
+				s.drop(nil)
+				s.expect(s.gw, "a", "new")
+				s.put("b", "1")
+			})
+		})
+	}
+}
+
+// No reboot comes between the copy of the disk and its return.
+func TestAnOldDiskIsNoHeir(t *testing.T) {
+	for name, restarts := range map[string]bool{"of the same run": false, "of the run before": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3}, func(s scene) {
+				seats, oldDisk := s.forgetful()
+				seats[1].Sleep()
+				if seats[2].Sleep(); restarts {
+					seats[0].Crash()
+					seats[0].Resume()
+				}
+				seats[0].Restore(oldDisk)
+				for range 2 { // nor is the run after it
+					seats[0].Resume()
+					seats[2].Wake()
+					s.drop(nil)
+					time.Sleep(time.Minute)
+					s.refuses(s.gw, "a")
+					seats[0].Crash()
+				}
+				seats[0].Resume()
+				seats[1].Wake()
+				s.expect(s.gw, "a", "new")
+			})
+		})
+	}
+}
+
+func TestAPowerCutThatOneSeatOfThreeDoesNotSurviveEndsWhenThatIsGivenUp(t *testing.T) {
+	for name, giveUp := range map[string]func(scene, *indextest.Host){
+		"revoked": func(s scene, lost *indextest.Host) { s.Dismiss(lost) },
+		"judged gone": func(s scene, lost *indextest.Host) {
+			for _, h := range s.except(lost) {
+				h.Server.FollowVerdicts(func() map[identity.Key]bool { return map[identity.Key]bool{lost.Key: true} })
+			}
+		},
+	} {
+		for _, homes := range []int{3, 7} {
+			t.Run(fmt.Sprint(name, " among ", homes), func(t *testing.T) {
+				play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {
+					seats := s.downToThree()
+					seats[0].Kill()
+					for _, h := range s.except(seats[0]) {
+						h.Start()
+					}
+					s.drop(nil)
+					time.Sleep(5 * time.Minute)
+					s.refuses(s.gw, "a") // it may be asleep, with a write that an old disk has lost
+					if halts := seats[1].Server.Halts(); !slices.Equal(halts.Awaited, []identity.Key{seats[0].Key}) || halts.Hopeless > 0 {
+						t.Errorf("%+v", halts)
+					}
+					giveUp(s, seats[0])
+					s.replaced(30*time.Second, seats[0])
+					s.expect(s.gw, "a", "new")
+					s.put("b", "1")
+				})
+			})
+		}
+	}
+}
+
+func TestAPowerCutThatOneSeatOfThreeDoesNotSurviveEndsUnaided(t *testing.T) {
+	if knownbug.Open(t, "one-home-stops-all", "seat move: not within") {
+		return
+	}
+	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
+		lost := s.downToThree()[0]
+		lost.Kill()
+		for _, h := range s.except(lost) {
+			h.Start()
+		}
+		s.drop(nil)
+		s.replaced(2*time.Minute, lost)
+		s.expect(s.gw, "a", "new")
+	})
+}
+
+func TestALostSeatExcusesNoOther(t *testing.T) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		seats, oldDisk := s.forgetful()
+		for _, h := range seats {
+			h.Kill()
+		}
+		s.Dismiss(seats[2])
+		s.drop(nil)
+		seats[0].Restore(oldDisk)
+		for _, i := range []int{0, 3, 4} {
+			seats[i].Start()
+		}
+		time.Sleep(5 * time.Minute)
+		s.refuses(s.gw, "a")
+		seats[1].Start()
+		s.expect(s.gw, "a", "new")
+	})
+}
+
+func TestAnEmptyDiskAndALostSeatOfThreeTakeARescue(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		seats, _ := s.forgetful()
+		seats[0].Kill()
+		s.Dismiss(seats[0])
+		seats[1].Restore(nil)
+		seats[1].Start()
+		s.drop(nil)
+		time.Sleep(5 * time.Minute)
+		s.refuses(s.gw, "a")
+		seats[1].Kill()
+		s.Dismiss(seats[1])
+		time.Sleep(time.Minute)
+		if halts := seats[2].Server.Halts(); halts.Hopeless != 1 {
+			t.Errorf("%+v", halts)
+		}
+	})
+}
