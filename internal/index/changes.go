@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/index/wire"
 )
 
@@ -89,12 +91,16 @@ func (f *follower) compare(ctx context.Context, span record.Range) error {
 		return err
 	}
 
+	offered, err := f.offered(ctx, span, result)
+	if err != nil {
+		return err
+	}
+
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if result.Policy.Compare(f.policy) > 0 {
 		f.policy = result.Policy
 	}
-	offered := f.offered(span, result.Answers)
 	hoped := slices.Clone(ours)
 	for name, entry := range offered {
 		hoped[span.Branch(name)] = hoped[span.Branch(name)].Add(f.seen.change(name, entry.Version))
@@ -152,18 +158,35 @@ func (f *follower) compare(ctx context.Context, span record.Range) error {
 // leafLimit is the size up to which a range that a seat shares with the follower is settled name by name.
 const leafLimit = 64
 
-// offered collects the leads' entries that are new to the follower.
-func (f *follower) offered(span record.Range, answers []comparison) map[Name]Entry {
-	offered := map[Name]Entry{}
-	for _, a := range answers {
-		for _, entry := range a.Body.Entries {
-			if span.Contains(entry.Name) && entry.Version.Compare(f.seen.version(entry.Name)) > 0 &&
-				entry.Version.Compare(offered[entry.Name].Version) > 0 {
-				offered[entry.Name] = entry
+// offered collects the leads' entries that are new to the follower, and on a majority. Mostly the other seats have
+// vouched for the very same entries, and need not be asked again.
+func (f *follower) offered(ctx context.Context, span record.Range, result quorum.Result[wire.CompareReply]) (map[Name]Entry, error) {
+	vouchers := map[snapshot.Hash]int{}
+	for _, a := range result.Answers {
+		counted := map[snapshot.Hash]bool{}
+		for _, hash := range a.Body.Vouches {
+			if !counted[hash] {
+				counted[hash] = true
+				vouchers[hash]++
 			}
 		}
 	}
-	return offered
+	offered, doubted := map[Name]Entry{}, map[Name]bool{}
+	for _, a := range result.Answers {
+		hashes := snapshot.Vouch(a.Body.Entries)
+		f.mu.Lock()
+		for i, entry := range a.Body.Entries {
+			if span.Contains(entry.Name) && entry.Version.Compare(f.seen.version(entry.Name)) > 0 &&
+				entry.Version.Compare(offered[entry.Name].Version) > 0 {
+				offered[entry.Name], doubted[entry.Name] = entry, vouchers[hashes[min(i, len(hashes)-1)]] < result.Config.Majority()
+			}
+		}
+		f.mu.Unlock()
+	}
+	maps.DeleteFunc(doubted, func(_ Name, doubt bool) bool { return !doubt })
+	agreed, err := f.attest(ctx, f.bucket, slices.Collect(maps.Keys(doubted)))
+	maps.DeleteFunc(offered, func(name Name, entry Entry) bool { return doubted[name] && !agreed.has(entry) })
+	return offered, err
 }
 
 // settleNames delivers the newest version of each name if a majority holds it, and otherwise reads it.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -18,6 +19,9 @@ import (
 // stragglerWait is how long a round waits for more seats, if the first majority has not settled the question.
 const stragglerWait = 150 * time.Millisecond
 
+// maxLead is more snapshots than an honest seat misses, and too few for a liar to use the numbers up.
+const maxLead = 1 << 20
+
 // The ways in which work on a snapshot fails.
 var (
 	ErrLost    = errors.New("the seats do not have the pages of the bucket's snapshot")
@@ -29,8 +33,8 @@ type Listings interface {
 	// Since asks a majority how the bucket stands. last is an earlier result or nil, and saves bytes. With partial,
 	// it returns the first changes even if there are too many to return all.
 	Since(ctx context.Context, bucket Bucket, last *Delta, partial bool) (*Delta, error)
-	// Entries asks single seats for the entries of some of a delta's changes. Nothing vouches for them but their
-	// seals. They may be of other versions, and some may be missing.
+	// Entries asks single seats for the entries of some of a delta's changes. It returns only those that are on a
+	// majority, which may be of other versions.
 	Entries(ctx context.Context, d *Delta, changes []Change) ([]Entry, error)
 	// Pages fetches parts of packs, from one seat after another until accept takes them. Unless they are
 	// urgent, they give way to all that a client is waiting for.
@@ -64,7 +68,7 @@ type Delta struct {
 	Standing Standing
 	Snapshot snapshot.Snapshot // whose signature has been checked; zero for a small bucket
 	Changes  []Change          // in the order of their names
-	Highest  uint64            // the highest number of a snapshot at any seat that answered
+	Highest  uint64            // the number that the next snapshot must pass
 
 	seats    []identity.Key // those that answered first
 	majority int
@@ -97,24 +101,34 @@ func (c *Client) Since(ctx context.Context, bucket Bucket, last *Delta, partial 
 	// Every seat is asked at once. The replies take several packets, and so are slow from a seat whose line is full.
 	result, err := quorum.Round[wire.SinceRequest, wire.SinceReply]{
 		Method: wire.Since, Partition: s.bucket.Partition(), Everyone: true,
-		Body: wire.SinceRequest{Bucket: bucket, Have: s.known.snapshot.Rank, HaveSum: s.known.sum, Partial: partial},
+		Body: wire.SinceRequest{Bucket: bucket, Have: s.known.snapshot.Rank, HaveChanges: snapshot.HashChanges(s.known.changes), Partial: partial},
 		Enough: unlessStraggling(func(answers []quorum.Answer[wire.SinceReply], majority int) bool {
-			return s.agreed(answers, majority) != nil
+			accounts := slices.Collect(maps.Values(s.agreed(answers, majority)))
+			return accounts != nil && !slices.ContainsFunc(accounts, func(a *account) bool { return a.more != accounts[0].more })
 		}),
 	}.Run(ctx, c.directory)
 	if err != nil {
 		return nil, err
 	}
 	d := &Delta{Bucket: bucket, Policy: result.Policy, majority: result.Config.Majority(), account: s.known}
+	var numbers []uint64
 	for _, a := range result.Answers {
-		d.seats = append(d.seats, a.Seat)
+		d.seats, numbers = append(d.seats, a.Seat), append(numbers, 0)
 		if own := s.accountOf(a); own != nil && own.snapshot.Signed != nil {
+			numbers[len(numbers)-1] = own.snapshot.Number
 			// If the seats are split, the next call names the highest snapshot, and those that lack it then copy it.
 			if d.Standing == Unlisted || own.snapshot.Number > d.Highest {
 				d.account = account{snapshot: own.snapshot, sum: own.snapshot.Sum}
 			}
 			d.Standing, d.Highest = Split, max(d.Highest, own.snapshot.Number)
 		}
+	}
+	slices.Sort(numbers)
+	// Any seat can sign a head, so a minority's number counts only up to maxLead above the rest.
+	if reached := numbers[max(len(numbers)-d.majority, 0)]; reached >= snapshot.LastNumber {
+		d.Highest = 0
+	} else {
+		d.Highest = min(d.Highest, reached+maxLead)
 	}
 	rand.Shuffle(len(d.seats), func(i, j int) { d.seats[i], d.seats[j] = d.seats[j], d.seats[i] })
 	for _, key := range result.Config.Keys() {
@@ -156,8 +170,8 @@ func (s *survey) accountOf(answer quorum.Answer[wire.SinceReply]) *account {
 	}
 	a := &account{sum: reply.Sum, changes: reply.Changes, more: reply.More}
 	switch i := slices.IndexFunc(s.verified, func(v snapshot.Snapshot) bool { return v.Rank == reply.Rank }); {
-	case reply.Rank == s.known.snapshot.Rank && reply.Sum == s.known.sum:
-		a = &s.known
+	case reply.Same:
+		a.snapshot, a.changes = s.known.snapshot, s.known.changes
 	case reply.Rank == s.known.snapshot.Rank:
 		a.snapshot = s.known.snapshot
 	case i >= 0:
@@ -178,28 +192,23 @@ func (s *survey) accountOf(answer quorum.Answer[wire.SinceReply]) *account {
 	return a
 }
 
-// agreed returns accounts of a majority that all start from one snapshot, the highest for which there are such. Seats
-// with the same digest have the same records, so one that lacks the snapshot is given another's account.
+// agreed returns the accounts of a majority that start from one snapshot. Each is its seat's own: another's with the
+// same digest need not tell of the same changes. Those that list all their changes are preferred.
 func (s *survey) agreed(answers []quorum.Answer[wire.SinceReply], majority int) map[identity.Key]*account {
-	var given []*account
-	for _, answer := range answers {
-		if a := s.accountOf(answer); a != nil {
-			given = append(given, a)
-		}
-	}
-	slices.SortFunc(given, func(a, b *account) int { return b.snapshot.Rank.Compare(a.snapshot.Rank) })
-	for _, candidate := range given {
-		accounts := map[identity.Key]*account{}
+	for _, partial := range []bool{false, true} {
+		byRank := map[snapshot.Rank]map[identity.Key]*account{}
 		for _, answer := range answers {
-			own := s.accountOf(answer)
-			if i := slices.IndexFunc(given, func(a *account) bool {
-				return a.snapshot.Rank == candidate.snapshot.Rank && (a == own || !a.more && a.sum == answer.Body.Sum)
-			}); i >= 0 {
-				accounts[answer.Seat] = given[i]
+			if a := s.accountOf(answer); a != nil && (partial || !a.more) {
+				if byRank[a.snapshot.Rank] == nil {
+					byRank[a.snapshot.Rank] = map[identity.Key]*account{}
+				}
+				byRank[a.snapshot.Rank][answer.Seat] = a
 			}
 		}
-		if len(accounts) >= majority {
-			return accounts
+		for _, accounts := range byRank {
+			if len(accounts) >= majority {
+				return accounts
+			}
 		}
 	}
 	return nil
@@ -232,9 +241,9 @@ func (d *Delta) settle(accounts map[identity.Key]*account) {
 		if compareNames(name, end) > 0 || len(accounts)-len(listed) >= d.majority {
 			continue
 		}
-		holders, live := map[snapshot.Change][]identity.Key{}, false
+		holders, live, newer := map[snapshot.Change][]identity.Key{}, false, false
 		for key, c := range listed {
-			live = live || c.Was.Live
+			live, newer = live || c.Was.Live, newer || c.Now.Compare(c.Was.Version) >= 0
 			c.Was.Live = false
 			holders[c] = append(holders[c], key)
 		}
@@ -244,7 +253,7 @@ func (d *Delta) settle(accounts map[identity.Key]*account) {
 				best = Change{Change: c, Settled: settled, holders: keys}
 			}
 		}
-		if !best.Settled && len(listed) < len(accounts) && best.Now.Compare(best.Was.Version) < 0 {
+		if !best.Settled && len(listed) < len(accounts) && !newer {
 			continue // some seats have missed a write that the snapshot has
 		}
 		best.Was.Live = live

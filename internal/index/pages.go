@@ -38,6 +38,7 @@ const (
 // Entries implements Listings.
 func (c *Client) Entries(ctx context.Context, d *Delta, changes []Change) (entries []Entry, err error) {
 	id, bySeat := d.Bucket.ID(), map[int][]Name{}
+	var asked []Name
 	for _, change := range changes {
 		if item, ok := c.records.Peek(record.Key{Bucket: id, Name: change.Was.Name}); ok && item.Version == change.Now {
 			if signed, err := record.Decode(item.Body); err == nil {
@@ -46,10 +47,18 @@ func (c *Client) Entries(ctx context.Context, d *Delta, changes []Change) (entri
 			}
 		}
 		i := max(0, slices.IndexFunc(d.seats, func(key identity.Key) bool { return slices.Contains(change.holders, key) }))
-		bySeat[i] = append(bySeat[i], change.Was.Name)
+		bySeat[i], asked = append(bySeat[i], change.Was.Name), append(asked, change.Was.Name)
 	}
-	var mu sync.Mutex
+	var (
+		mu       sync.Mutex
+		received []Entry
+		agreed   attested
+	)
 	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
+		agreed, err = c.attest(ctx, d.Bucket, asked)
+		return err
+	})
 	for i, all := range bySeat {
 		for names := range slices.Chunk(all, snapshot.MaxChanges) {
 			group.Go(func() error {
@@ -57,7 +66,7 @@ func (c *Client) Entries(ctx context.Context, d *Delta, changes []Change) (entri
 				_, err := askInTurn(ctx, c, wire.Entries, seats, classOf(len(names)*entrySize), request, func(sent []Entry) bool {
 					mu.Lock()
 					defer mu.Unlock()
-					entries = append(entries, sent...)
+					received = append(received, sent...)
 					return true
 				})
 				return err
@@ -65,7 +74,7 @@ func (c *Client) Entries(ctx context.Context, d *Delta, changes []Change) (entri
 		}
 	}
 	err = group.Wait()
-	return entries, err
+	return append(entries, slices.DeleteFunc(received, func(entry Entry) bool { return !agreed.has(entry) })...), err
 }
 
 // Pages implements Listings.

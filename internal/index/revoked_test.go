@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/record"
 )
@@ -147,6 +148,32 @@ func TestARescueKeepsTheLastCopyOfARevokedDevicesRecords(t *testing.T) {
 			}
 		}
 		s.rescue()
+		s.expect(s.gw, "a", "1")
+	})
+}
+
+// The thief has the member's key, and that of the member's donated laptop. Every seat is honest, and the laptop holds none.
+func TestARevokedDeviceWritesNothingThroughItsMembersLaptop(t *testing.T) {
+	play(t, indextest.Options{Homes: 8}, func(s scene) {
+		s.put("a", "1")
+		stolen, laptop := s.gw, s.Gateway("owner")
+		s.replaceGateway()
+		view := s.Roster.Current()
+		devices := slices.Concat(view.Hosts(), view.Gateways())
+		for i, d := range devices {
+			if d.Key == laptop.Key {
+				devices[i].Home = view.Hosts()[0].Home // it is retiring, so it is given no seat
+			}
+		}
+		s.Roster.Set(devices...)
+		if d, _ := s.Roster.Current().Device(laptop.Key); !d.IsHost() {
+			s.t.Fatal("the laptop is no host")
+		}
+		thief := index.NewClient(index.Config{Endpoint: laptop.Endpoint, Roster: s.Roster, Member: &stolen.Member})
+		if reserved, err := thief.Reserve(s.t.Context(), s.Bucket, name("a")); err == nil {
+			entry := index.Entry{Name: name("a"), Version: reserved.Version, Deleted: true}
+			_, _ = thief.Put(s.t.Context(), s.Bucket, index.Record{Entry: entry}, reserved.Generation) // the read below decides
+		}
 		s.expect(s.gw, "a", "1")
 	})
 }

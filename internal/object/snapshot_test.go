@@ -281,6 +281,27 @@ func TestASnapshotThatFellBehindCatchesUp(t *testing.T) {
 	})
 }
 
+// Packs may take twice the bytes of the owner's live records. Once most of those are deleted, the old packs alone are
+// too large, so no pack fits beside them.
+func TestASnapshotThatMissedAMassDeletionCatchesUp(t *testing.T) {
+	skipIfShort(t)
+	inAlbum(t, 3, func(a *album) {
+		a.fill(a.owner, bucket, 4000)
+		a.settle()
+		a.tap(noTurns)
+		a.remove(a.sorted()[100:])
+		time.Sleep(time.Minute)
+		a.tap(nil)
+		for range 3 {
+			a.settle()
+			time.Sleep(time.Hour)
+		}
+		if d, err := a.Gateway("owner").Since(a.t.Context(), a.Bucket, nil, true); err != nil || d.Standing != index.Complete {
+			a.t.Fatalf("three hours later the snapshot is still too far behind to list from (error %v)", err)
+		}
+	})
+}
+
 func TestASeatThatMissedManySnapshotsTakesTheLatest(t *testing.T) {
 	skipIfShort(t)
 	inAlbum(t, 3, func(a *album) {

@@ -5,6 +5,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index/listings"
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/mesh/identity"
@@ -22,6 +23,10 @@ func (s *Server) handleListings() *listings.Server {
 	serve(s, wire.Turn, func(r *request, ctx context.Context, q wire.TurnRequest) (holder identity.Key, err error) {
 		err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) { holder = lister.Turn(tx, id, r.from, q) })
 		return holder, err
+	})
+	serve(s, wire.Fingerprints, func(r *request, ctx context.Context, q wire.EntriesRequest) (prints []snapshot.Hash, err error) {
+		err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) { prints = listings.Fingerprints(tx, id, q.Names) })
+		return prints, err
 	})
 	return lister
 }

@@ -47,7 +47,8 @@ func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, 
 	p, view := r.policyOf(tx, id), r.Roster.Current()
 	r.head.Policy, r.head.Floor = p.version, max(p.floor, p.closing.Floor)
 	device, admitted := view.Device(r.from)
-	if admitted && (device.Member == bucket.Owner || view.IsMember(bucket.Owner) && record.Allows(p.grants, device.Member, write)) {
+	// A donated laptop has none of its keeper's rights, or the thief of a revoked device could use the member's key there.
+	if admitted && !device.IsHost() && (device.Member == bucket.Owner || view.IsMember(bucket.Owner) && record.Allows(p.grants, device.Member, write)) {
 		return nil
 	}
 	return refusal(wire.Denied)

@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
@@ -144,8 +145,9 @@ func (r *request) compare(ctx context.Context, q wire.CompareRequest) (reply wir
 			return
 		}
 		reply.Outline = copies.Outline(tx, span, reply.Sum)
-		if r.lead {
-			reply.Entries = guessMissing(tx, span, reply.Sum, q.Sum)
+		entries := guessMissing(tx, span, reply.Sum, q.Sum)
+		if reply.Vouches = snapshot.Vouch(entries); r.lead {
+			reply.Entries = entries
 		}
 	})
 	return reply, err

@@ -74,7 +74,7 @@ func (k *Server) ranked(_ context.Context, _ identity.Key, p uint16) (all []wire
 	}
 	err = k.Store.View(p, func(tx *store.Tx) error {
 		for bucket, s := range tx.Snapshots() {
-			if k.byWriter(tx, bucket, s) {
+			if k.byWriter(tx, bucket, s) && s.Number < snapshot.LastNumber {
 				all = append(all, wire.Ranked{Bucket: bucket, Rank: s.Rank})
 			}
 		}

@@ -64,12 +64,18 @@ func New(h *local.Host, allows Access) *Server {
 
 // Since describes a bucket by its snapshot and the changes since. The caller has checked that tx is a seat's.
 func (k *Server) Since(tx *store.Tx, id record.BucketID, q wire.SinceRequest) wire.SinceReply {
+	reply := k.account(tx, id, q)
+	if reply.Same = !reply.More && reply.Rank == q.Have && snapshot.HashChanges(reply.Changes) == q.HaveChanges; reply.Same {
+		reply.Changes = nil
+	}
+	return reply
+}
+
+func (k *Server) account(tx *store.Tx, id record.BucketID, q wire.SinceRequest) wire.SinceReply {
 	s, all := tx.Snapshot(id), record.Range{Bucket: id}
 	reply := wire.SinceReply{Sum: tx.RangeSum(all), Rank: s.Rank}
 	if s.Rank != q.Have {
 		reply.Signed = s.Signed
-	} else if reply.Sum == q.HaveSum {
-		return reply
 	}
 	if s.Rank.Compare(q.Have) < 0 {
 		k.heads.add(id.Partition())
@@ -141,6 +147,17 @@ func (k *Server) entries(_ context.Context, from identity.Key, q wire.EntriesReq
 	return entries, err
 }
 
+// Fingerprints lets a gateway check the entries that one seat has sent. The caller has checked that tx is a seat's.
+func Fingerprints(tx *store.Tx, id record.BucketID, names []record.Name) []snapshot.Hash {
+	prints := make([]snapshot.Hash, min(len(names), snapshot.MaxChanges))
+	for i := range prints {
+		if signed, err := record.Decode(tx.Get(record.Key{Bucket: id, Name: names[i]}).Body); err == nil {
+			prints[i] = snapshot.Fingerprint(signed.Record.Entry)
+		}
+	}
+	return prints
+}
+
 func (k *Server) pages(_ context.Context, from identity.Key, q wire.PagesRequest) ([]byte, error) {
 	size := uint64(0)
 	for _, span := range q.Spans {
@@ -165,7 +182,11 @@ func (k *Server) publish(_ context.Context, from identity.Key, q wire.PublishReq
 	if err := k.asSeat(q.Bucket, from, true, func(tx *store.Tx) { room = k.room(tx, q.Bucket) }); err != nil {
 		return false, err
 	}
-	if err := k.packs.write(q.Bucket, room, q.Packs...); err != nil || q.Snapshot.Signed == nil {
+	err := k.packs.write(q.Bucket, room, q.Packs...)
+	if errors.Is(err, errNoRoom) {
+		k.dropStale(q.Bucket.Owner)
+	}
+	if err != nil || q.Snapshot.Signed == nil {
 		return err == nil, err
 	}
 	if s, err := snapshot.Decode(q.Snapshot.Signed); err != nil || s.Device != from { // or it would outlast the device's revocation
@@ -178,6 +199,27 @@ func (k *Server) publish(_ context.Context, from identity.Key, q wire.PublishReq
 		k.heads.add(id.Partition())
 	}
 	return taken, err
+}
+
+// dropStale gives up an owner's snapshots that are too far behind to list from. After a mass deletion their packs
+// alone exceed the room, so they could never catch up, and would keep out those that are made afresh.
+func (k *Server) dropStale(owner identity.Key) {
+	for _, bucket := range k.packs.buckets() {
+		if bucket.Owner != owner {
+			continue
+		}
+		var s snapshot.Snapshot
+		var behind bool
+		id := bucket.ID()
+		err := k.Store.View(id.Partition(), func(tx *store.Tx) error {
+			s = tx.Snapshot(id)
+			_, behind = tx.Changes(id, snapshot.MaxChanges)
+			return nil
+		})
+		if err == nil && behind && k.drop(id, s.Rank) == nil {
+			k.packs.retire(bucket, s.Packs, nil)
+		}
+	}
 }
 
 // room is the bytes that the packs of a bucket's owner may take, or zero if the bucket is too small to have any.
@@ -202,7 +244,7 @@ func (k *Server) take(bucket record.Bucket, offer wire.Marked) (taken bool, err 
 	var dropping bool
 	err = k.Store.Update(id.Partition(), func(tx *store.Tx) error {
 		old = tx.Snapshot(id)
-		outranks := s.Rank.Compare(old.Rank) > 0 || !k.byWriter(tx, bucket, old)
+		outranks := s.Rank.Replaces(old.Rank) || !k.byWriter(tx, bucket, old)
 		taken = s.Rank == old.Rank || outranks && k.byWriter(tx, bucket, s) && k.room(tx, bucket) > 0 && tx.SetSnapshot(bucket, s, offer.Marks)
 		dropping = tx.Dropping(id)
 		return nil

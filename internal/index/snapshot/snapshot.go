@@ -31,6 +31,8 @@ const (
 	MaxHead = 256 << 10
 	// MaxPack is the largest pack.
 	MaxPack = 2 << 20
+	// LastNumber ends the numbers of snapshots. Any snapshot replaces one that has reached it.
+	LastNumber = 1 << 62
 	// TurnLife is how long a turn lasts unless it is renewed.
 	TurnLife = 4 * time.Second
 )
@@ -47,6 +49,25 @@ type Hash [16]byte
 func HashOf(data []byte) Hash {
 	sum := sha256.Sum256(data)
 	return Hash(sum[:len(Hash{})])
+}
+
+// Fingerprint covers all that a listing takes from a record.
+func Fingerprint(entry record.Entry) Hash { return HashOf(codec.Marshal(entry)) }
+
+// fewEntries is how many fingerprints still make a small answer.
+const fewEntries = 256
+
+// Vouch returns the fingerprint of each entry or, if they are many, one hash of them all in any order.
+func Vouch(entries []record.Entry) []Hash {
+	prints := make([]Hash, len(entries))
+	for i, entry := range entries {
+		prints[i] = Fingerprint(entry)
+	}
+	if len(prints) <= fewEntries {
+		return prints
+	}
+	slices.SortFunc(prints, func(a, b Hash) int { return bytes.Compare(a[:], b[:]) })
+	return []Hash{HashOf(codec.Marshal(prints))}
 }
 
 // Head describes a snapshot.
@@ -70,6 +91,11 @@ type Rank struct {
 // Compare orders ranks.
 func (r Rank) Compare(other Rank) int {
 	return cmp.Or(cmp.Compare(r.Number, other.Number), bytes.Compare(r.Hash[:], other.Hash[:]))
+}
+
+// Replaces reports whether a seat that holds the other snapshot should take this one.
+func (r Rank) Replaces(held Rank) bool {
+	return r.Compare(held) > 0 || held.Number >= LastNumber && r.Number < LastNumber
 }
 
 // Snapshot is a decoded head. The zero value is that of a bucket with no snapshot, and holds no versions.
@@ -126,6 +152,14 @@ type Change struct {
 	_   struct{} `cbor:",toarray"`
 	Was Mark
 	Now record.Version // zero if the seat has no record
+}
+
+// HashChanges stands for a list of changes, which their digest cannot: other lists add up to the same.
+func HashChanges(changes []Change) Hash {
+	if len(changes) == 0 {
+		return Hash{}
+	}
+	return HashOf(codec.Marshal(changes))
 }
 
 // After is the digest of the snapshot's versions with the changes made.

@@ -4,6 +4,7 @@ package wire
 import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -116,6 +117,8 @@ type CompareReply struct {
 	Sum     record.Sum     `cbor:"1,keyasint,omitzero"`
 	Outline Outline        `cbor:"2,keyasint,omitzero"`
 	Entries []record.Entry `cbor:"3,keyasint,omitzero"` // the lead's guess at what the follower lacks
+	// Vouches is snapshot.Vouch of the entries that the seat has sent, or would send as the lead.
+	Vouches []snapshot.Hash `cbor:"4,keyasint,omitempty"`
 }
 
 // Upload is a group of blocks that a holder asks about.

@@ -7,11 +7,13 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// The calls with which gateways list a bucket. A quorum answers the first two, and any one seat the others.
+// The calls with which gateways list a bucket. A quorum answers the first three, and any one seat the others.
 var (
 	Since = quorum[SinceRequest, SinceReply](rpc.Method{ID: 72, Name: "index.since", Access: rpc.Members, ReadOnly: true})
 	// Turn returns the device to which the seat has given the turn.
 	Turn = quorum[TurnRequest, identity.Key](rpc.Method{ID: 73, Name: "index.turn", Access: rpc.Members, ReadOnly: true})
+	// Fingerprints has that of each name's entry, or zero if the seat has no record of it.
+	Fingerprints = quorum[EntriesRequest, []snapshot.Hash](rpc.Method{ID: 71, Name: "index.fingerprints", Access: rpc.Members, ReadOnly: true})
 	// Entries leaves out the names that the seat has no record of.
 	Entries = rpc.Typed[EntriesRequest, []record.Entry]{Method: rpc.Method{ID: 74, Name: "index.entries", Access: rpc.Members, ReadOnly: true}}
 	// Pages returns the spans one after another, or nothing if the seat lacks one.
@@ -31,9 +33,9 @@ var (
 // SinceRequest asks for a seat's snapshot of a bucket, and for what has changed since.
 type SinceRequest struct {
 	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
-	// The caller has this snapshot, and the changes that lead from it to this digest.
-	Have    snapshot.Rank `cbor:"2,keyasint,omitzero"`
-	HaveSum record.Sum    `cbor:"3,keyasint,omitzero"`
+	// The caller has this snapshot, and the changes since with this hash.
+	Have        snapshot.Rank `cbor:"2,keyasint,omitzero"`
+	HaveChanges snapshot.Hash `cbor:"5,keyasint,omitzero"`
 	// Partial asks for the first changes if there are too many to send them all.
 	Partial bool `cbor:"4,keyasint,omitzero"`
 }
@@ -45,6 +47,7 @@ type SinceReply struct {
 	Signed  []byte            `cbor:"3,keyasint,omitempty"`
 	Changes []snapshot.Change `cbor:"4,keyasint,omitempty"` // in the order of their names
 	More    bool              `cbor:"5,keyasint,omitzero"`  // there are more than snapshot.MaxChanges
+	Same    bool              `cbor:"6,keyasint,omitzero"`  // the caller has the snapshot and the changes
 }
 
 // TurnRequest takes, renews or ends a turn. A bucket has one for writing its snapshot, and one for reading
