@@ -228,7 +228,7 @@ func TestUpgradeOneNodeAtATime(t *testing.T) {
 		// Ann's first device is stolen in the middle of an upload. The release's policy and records are of era 0.
 		want["across"], want["era 1"] = film[:100_000], []byte("under the new key")
 		across := ann.beginUpload(*album, "across", want["across"])
-		again.prints("may read and write album", "device", "revoke", ann.name, "--phrase-file", ann.phrase)
+		again.prints("may read and write album", "device", "revoke", "--yes", ann.name, "--phrase-file", ann.phrase)
 		ann.kill()
 		_, err = again.s3().CompleteMultipartUpload(ctx, across)
 		coop.Must(t, err)

@@ -319,7 +319,7 @@ func TestARevocationChangesTheKeysAndThePhraseRecoversEveryEra(t *testing.T) {
 	for era := 1; era <= 2; era++ {
 		next, key := ann.recovered(fmt.Sprint("ann", era)), fmt.Sprint("era ", era)
 		coop.Eventually(t, time.Minute, func() error { _, err := next.s3().ListBuckets(t.Context(), nil); return err })
-		next.prints("may read and write shared", "device", "revoke", ann.name, "--phrase-file", ann.phrase)
+		next.prints("may read and write shared", "device", "revoke", "--yes", ann.name, "--phrase-file", ann.phrase)
 		ann.isDenied("has been revoked")
 		ann.kill()
 		ann, contents[key] = next, coop.Random(key, 100_000)

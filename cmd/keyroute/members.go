@@ -39,8 +39,12 @@ type gravely struct {
 
 func (g gravely) atDesk(ctx context.Context, act func(*membership.Desk) error) error {
 	return g.dirFlag.atDesk(func(d *membership.Desk) error {
-		if !g.Yes && term.IsTerminal(int(os.Stdin.Fd())) {
+		switch {
+		case g.Yes:
+		case term.IsTerminal(int(os.Stdin.Fd())):
 			d.Confirm = func() error { return confirm(ctx) }
+		default:
+			d.Unattended = true
 		}
 		return act(d)
 	})

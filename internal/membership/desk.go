@@ -22,6 +22,8 @@ const minPrefix = 6
 type Desk struct {
 	// Confirm asks whether to go on with what was just described, and fails if not. Nil goes on.
 	Confirm func() error
+	// Unattended says that nobody can be asked, and that --yes was not given. What the command itself named goes ahead.
+	Unattended bool
 
 	dir   string
 	out   io.Writer

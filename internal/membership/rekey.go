@@ -105,6 +105,9 @@ func (d *Desk) tryConfirmSharing(ctx context.Context) error {
 			}
 		}
 	}
+	if d.Unattended {
+		return errors.New("there is no terminal to ask on (--yes says that the list is right)")
+	}
 	if err := d.confirm(); err != nil {
 		return err
 	}
