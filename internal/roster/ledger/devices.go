@@ -90,6 +90,7 @@ func (s *State) enrol() {
 		s.laptops[c.device] = d
 	}
 	s.applyTerms()
+	s.findRaised()
 }
 
 // leadingClaim picks among a device's claims: the charter's, or else that of the member who has been here longest.

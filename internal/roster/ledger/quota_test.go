@@ -3,6 +3,8 @@ package ledger
 import (
 	"fmt"
 	"testing"
+
+	"keyroute.example/keyroute/internal/roster/statement"
 )
 
 func TestPeakQuotaCoversEveryQuotaSinceAMemberJoined(t *testing.T) {
@@ -24,5 +26,20 @@ func TestPeakQuotaCoversEveryQuotaSinceAMemberJoined(t *testing.T) {
 	}
 	if late, early := w.PeakQuota(key("new199")), w.PeakQuota(key("m0")); late > 2*w.Quota() || early > seen["m0"]*5/4 {
 		t.Errorf("the quota is %d; the last member's peak is %d and a founder's %d", w.Quota(), late, early)
+	}
+}
+
+func TestPeakQuotaOutlastsLowerOffers(t *testing.T) {
+	for _, offers := range [][]int64{{100}, {900, 600, 100}} {
+		w, peak := newWorld(t, 4, 3), int64(0)
+		for i, offer := range offers {
+			peak = max(peak, w.Quota())
+			for _, laptop := range []string{"m0-host", "m1-host", "m2-host"} {
+				w.add(statement.NewTerms(w.cooperative, secret(laptop), uint64(i+1), offer*gb, false))
+			}
+		}
+		if got := w.newNode().PeakQuota(key("m3")); got != peak {
+			t.Errorf("after offers of %v the peak is %d, and the quota has been %d", offers, got, peak)
+		}
 	}
 }

@@ -269,7 +269,7 @@ func (v *sieve) siftInvited() {
 }
 
 // siftDevices keeps the claims and revocations of everyone who is or may have been admitted, and each laptop's
-// latest terms.
+// latest and largest terms.
 func (v *sieve) siftDevices(signers map[agent]bool) (keeps func(record) bool) {
 	// Two requests can give one member different recovery keys, and either admission may be the one that lasts.
 	rivals := map[agent]bool{}
@@ -312,6 +312,9 @@ func (v *sieve) siftDevices(signers map[agent]bool) (keeps func(record) bool) {
 			return speaks(*r.by) && (handedOver ||
 				slices.ContainsFunc(v.claimsOf(r.device), func(c *claimRecord) bool { return c.member() == member && keepsClaim(c) }))
 		case *termsRecord:
+			if v.raised[r.Device] == r {
+				return true
+			}
 			d := v.laptops[r.Device] // a second with the same number makes all others moot
 			return d != nil && r.Sequence > 0 && statement.TermsNumber(d.Sequence) == statement.TermsNumber(r.Sequence) && v.charge(tab{what: "terms", who: r.Device}, 1, 2)
 		}

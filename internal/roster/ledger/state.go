@@ -73,6 +73,7 @@ type State struct {
 	laptops        map[identity.Key]*Enrolled
 	exposed        map[identity.Key]bool // members with a revoked device
 	revokedOwn     map[identity.Key]int
+	raised         map[identity.Key]*termsRecord // see findRaised
 	hosts, removed []roster.Device
 	gateways       func() []roster.Device // computed on first use, which on a host never comes
 	placement      roster.Hash

@@ -297,8 +297,8 @@ func TestHostsSetTheirOwnTermsWithinTheCap(t *testing.T) {
 	if d := terms("m1-pc", 1, 100*gb, false); d.IsHost() || d.Capacity != 0 {
 		t.Errorf("a device made itself a host: %+v", d)
 	}
-	if w.Placement() == placement || len(w.records) != 1 {
-		t.Errorf("the placement must change, and of %d statements one should stay", len(w.records))
+	if w.Placement() == placement || len(w.records) != 2 {
+		t.Errorf("the placement must change, and of %d statements the latest and the largest should stay", len(w.records))
 	}
 }
 
