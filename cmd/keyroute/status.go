@@ -48,7 +48,9 @@ func (f reportFlags) print(value any, rows [][]string) error {
 }
 
 func fetchReport(ctx context.Context, client *control.Client, depth status.Depth) (r status.Report, err error) {
-	err = client.Get(ctx, "/v1/status?data="+string(depth), &r)
+	if _, err = client.Self(ctx); err == nil {
+		err = client.Get(ctx, "/v1/status?data="+string(depth), &r)
+	}
 	return r, err
 }
 
@@ -111,8 +113,8 @@ func (c *peersCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var self status.Self
-	if err := client.Get(ctx, "/v1/self", &self); err != nil {
+	self, err := client.Self(ctx)
+	if err != nil {
 		return err
 	}
 	return c.print(self.Peers, self.PeerRows())

@@ -13,10 +13,19 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"time"
+
+	"keyroute.example/keyroute/internal/status"
 )
 
 // ErrNotRunning means that no node answers for a directory.
 var ErrNotRunning = errors.New("the node is not running; start it with `keyroute run`")
+
+// frozenAfter is how long a node may take over a question that needs no other node.
+const frozenAfter = 20 * time.Second
+
+var errFrozen = fmt.Errorf("the node runs, but has not answered in %v. If it was suspended, as by Ctrl-Z, resume it. "+
+	"Otherwise check its disk, and restart it", frozenAfter)
 
 // Error is a node's refusal.
 type Error struct {
@@ -49,6 +58,16 @@ func Dial(dir string) (*Client, error) {
 
 // Ready returns nil once the node has found the mesh.
 func (c *Client) Ready(ctx context.Context) error { return c.Get(ctx, "/v1/ready", nil) }
+
+// Self asks what a node knows of itself, which takes it no time. So it also tells a frozen node from a slow one.
+func (c *Client) Self(ctx context.Context) (self status.Self, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, frozenAfter, errFrozen)
+	defer cancel()
+	if err = c.Get(ctx, "/v1/self", &self); errors.Is(context.Cause(ctx), errFrozen) && err != nil {
+		err = errFrozen
+	}
+	return self, err
+}
 
 // Stop asks the node to end, as an interrupt would.
 func (c *Client) Stop(ctx context.Context) error { return c.Post(ctx, "/v1/stop", nil, nil) }

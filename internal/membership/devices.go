@@ -8,6 +8,7 @@ import (
 	"text/tabwriter"
 
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/era"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/phrase"
@@ -244,6 +245,9 @@ func (d *Desk) Host(ctx context.Context, change Change) error {
 		uplink = fmt.Sprintf("up to %g Mbit/s", c.UplinkMbit)
 	}
 	say(d.out, "%s gives %s and %s.", host.Name, Size(host.Capacity), uplink)
+	if held := d.held(ctx); held > host.Capacity {
+		say(d.out, "It holds %s now, so it takes nothing new. It deletes nothing to fit: it gets down to that size only as other laptops take its blocks over.", Size(held))
+	}
 	if c.Sleep == config.SleepNever {
 		say(d.out, "On mains it stays awake with its lid shut, if the system allows that: the node's log says. Keep its vents free.")
 	}
@@ -269,4 +273,17 @@ func (d *Desk) changeSettings(change Change) (config.Config, error) {
 		say(d.out, "The uplink limit applies from the node's next start.")
 	}
 	return c, err
+}
+
+// held is the bytes of blocks on this laptop, or zero if its node does not say.
+func (d *Desk) held(ctx context.Context) int64 {
+	node, err := control.Dial(d.dir)
+	if err != nil {
+		return 0
+	}
+	self, err := node.Self(ctx)
+	if err != nil || self.Disk == nil {
+		return 0
+	}
+	return self.Disk.Used
 }
