@@ -234,7 +234,7 @@ func TestKeepersHandOverCloseAndLeave(t *testing.T) {
 	keeper.isDenied("has left")
 
 	heir.refuses("`keyroute retire` on it first", "home", "close", "--phrase-file", heir.phrase)
-	v.laptops[6].run("host", "--retire")
+	v.laptops[6].prints("It is safe to unplug", "retire")
 	heir.sees("Your home is closed", "home", "close", "--phrase-file", heir.phrase)
 	other.lists(`m7 .* no laptop`)
 	other.holds("photos", "beach", photo)

@@ -87,12 +87,12 @@ func (d *Desk) CloseHome(ctx context.Context, ask AskPhrase) error {
 		return nil
 	}
 	for _, laptop := range laptops {
-		if !laptop.Retiring && !laptop.Abandoned {
-			return fmt.Errorf("%s still holds other members' data: run `keyroute retire` on it first, or `keyroute device revoke %s` "+
-				"if it no longer works", laptop.Name, laptop.Key.Short())
+		if !laptop.Drained && !laptop.Abandoned {
+			return fmt.Errorf("%s may still hold other members' data: run `keyroute retire` on it first, until that says that it is safe to unplug, "+
+				"or `keyroute device revoke %s` if it no longer works", laptop.Name, laptop.Key.Short())
 		}
 	}
-	say(d.out, "This revokes your %s for ever. Keep each running until `keyroute retire` has said that it is safe to unplug.", plural(len(laptops), "laptop"))
+	say(d.out, "This revokes your %s for ever.", plural(len(laptops), "laptop"))
 	if err := d.confirm(); err != nil {
 		return err
 	}

@@ -66,3 +66,22 @@ func TestKeepersCannotLeaveTooFewToSettle(t *testing.T) {
 	must(t, o.desk().Leave(t.Context(), phraseOf("m5")))
 	settle("m0 m1 m2")
 }
+
+func TestAHomeClosesOnlyOnceItsLaptopsHaveHandedAllOn(t *testing.T) {
+	o, laptop := newOffice(t, 4, 4, "m0-pc"), rostertest.Secret("m0-host")
+	terms := func(sequence uint64, retiring bool) {
+		o.hear(statement.NewTerms(o.Cooperative, laptop, sequence, 300e9, retiring))
+	}
+	closing := func() error { return o.desk().CloseHome(t.Context(), phraseOf("m0")) }
+	terms(1, true)
+	wantError(t, closing(), "keyroute retire")
+	o.hear(statement.NewDrained(o.Cooperative, laptop, 1))
+	terms(2, false) // it takes blocks again
+	terms(3, true)
+	o.hear(statement.NewDrained(o.Cooperative, laptop, 1))
+	wantError(t, closing(), "keyroute retire")
+	o.hear(statement.NewDrained(o.Cooperative, laptop, 3))
+	if must(t, closing()); !o.revoked("m0-host") {
+		t.Error("the laptop is not revoked")
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -72,6 +73,20 @@ func (d *Desk) Retire(ctx context.Context) error {
 	if r.Damaged > 0 {
 		say(d.out, "Damaged blocks that it could not hand on: %d. Their other holders replace them, if they have good copies.", r.Damaged)
 	}
+	d.announceDrained(ctx)
 	say(d.out, "It is safe to unplug this laptop. Afterwards, run `keyroute device revoke %s` on a device of your own.", d.self.Key().Short())
 	return nil
+}
+
+// announceDrained lets the keeper close the home. The laptop is safe to unplug whether or not that news gets out.
+func (d *Desk) announceDrained(ctx context.Context) {
+	err := d.refresh()
+	if self, _ := d.state.Enrolled(d.self.Key()); err == nil {
+		err = d.publish(ctx, statement.NewDrained(d.state.Cooperative(), d.self, self.Sequence))
+	}
+	if err != nil {
+		say(d.out, "Could not tell its keeper that it has finished, so `keyroute home close` will refuse: %v", err)
+		return
+	}
+	d.awaitSpread(ctx)
 }

@@ -23,6 +23,7 @@ type Enrolled struct {
 	Revoked   bool
 	Abandoned bool // a laptop that has signed no settlement for weeks; it is admitted again when it does
 	Admitted  bool
+	Drained   bool // a retiring laptop that has said that it is safe to unplug
 }
 
 // enrolment is all that is kept of a member's own device, of which there are many.
@@ -135,6 +136,16 @@ func (s *State) applyTerms() {
 			d.Capacity, d.Retiring = terms[0].Capacity, terms[0].Retiring
 		}
 	}
+	for _, r := range s.drained {
+		if s.endsRetirement(r) {
+			s.laptops[r.laptop].Drained = true
+		}
+	}
+}
+
+func (s *State) endsRetirement(r *drainedRecord) bool {
+	d := s.laptops[r.laptop]
+	return d != nil && d.Retiring && statement.TermsNumber(d.Sequence) == statement.TermsNumber(r.sequence)
 }
 
 // listHosts sorts the laptops into the admitted and the removed.

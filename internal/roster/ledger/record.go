@@ -77,6 +77,12 @@ type termsRecord struct {
 	statement.Terms
 }
 
+type drainedRecord struct {
+	header
+	laptop   identity.Key
+	sequence uint64
+}
+
 type eraRecord struct {
 	header
 	by              *agent
@@ -130,6 +136,8 @@ func (in intake) newRecord(id roster.Hash, s statement.Statement) (r record) {
 			r = &ballotRecord{by: by, motion: share(in.motions, b.Motion), sequence: b.Sequence, stance: b.Stance, seen: b.Seen}
 		} else if e := a.Era; e != nil {
 			r = &eraRecord{by: by, key: e.Key, number: int32(e.Number), revoked: int32(e.Revoked)}
+		} else if a.Drained != 0 {
+			r = &drainedRecord{laptop: a.Signer, sequence: a.Drained}
 		}
 	}
 	if r != nil {
@@ -155,6 +163,7 @@ type papers struct {
 	claims   []*claimRecord  // by device
 	revokes  []*revokeRecord // by device
 	terms    []*termsRecord
+	drained  []*drainedRecord
 	eras     []*eraRecord   // by member
 	robbed   map[agent]bool // see findRobbed
 }
@@ -178,6 +187,8 @@ func arrange(founding []*claimRecord, records []record) *papers {
 			p.revokes = append(p.revokes, r)
 		case *termsRecord:
 			p.terms = append(p.terms, r)
+		case *drainedRecord:
+			p.drained = append(p.drained, r)
 		case *eraRecord:
 			p.eras = append(p.eras, r)
 		}

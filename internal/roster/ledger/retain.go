@@ -311,6 +311,8 @@ func (v *sieve) siftDevices(signers map[agent]bool) (keeps func(record) bool) {
 			_, handedOver := v.now.handed[agent{member, r.device}]
 			return speaks(*r.by) && (handedOver ||
 				slices.ContainsFunc(v.claimsOf(r.device), func(c *claimRecord) bool { return c.member() == member && keepsClaim(c) }))
+		case *drainedRecord:
+			return v.endsRetirement(r) && v.charge(tab{what: "drained", who: r.laptop}, 1, 1)
 		case *termsRecord:
 			if v.raised[r.Device] == r {
 				return true

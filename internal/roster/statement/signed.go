@@ -21,12 +21,14 @@ type Signed struct {
 	Sig  identity.Signature `cbor:"2,keyasint"`
 }
 
-// Act is the body of a Signed. One of Ballot and Era is set.
+// Act is the body of a Signed. One of Ballot, Era and Drained is set.
 type Act struct {
 	Signer identity.Key `cbor:"1,keyasint"`
 	Member identity.Key `cbor:"2,keyasint"` // for whom the signer acts
 	Ballot *Ballot      `cbor:"3,keyasint,omitempty"`
 	Era    *Era         `cbor:"4,keyasint,omitempty"`
+	// Drained is the sequence number of the terms by which the signer, a laptop, has retired and handed all on.
+	Drained uint64 `cbor:"5,keyasint,omitempty"`
 }
 
 // Stance is what a ballot says of its motion.
@@ -68,6 +70,11 @@ func NewEra(cooperative roster.Hash, recovery identity.Secret, member identity.K
 	return newSigned(cooperative, recovery, Act{Member: member, Era: &e})
 }
 
+// NewDrained signs that a laptop is safe to unplug.
+func NewDrained(cooperative roster.Hash, laptop identity.Secret, sequence uint64) Statement {
+	return newSigned(cooperative, laptop, Act{Drained: sequence})
+}
+
 func newSigned(cooperative roster.Hash, signer identity.Secret, a Act) Statement {
 	a.Signer = signer.Key()
 	body := codec.Marshal(a)
@@ -87,6 +94,8 @@ func (s *Signed) valid(cooperative roster.Hash) bool {
 	case err != nil, len(s.Body) > maxEraBody:
 		return false
 	case a.Ballot != nil && (a.Era != nil || a.Ballot.Stance > Against || len(s.Body) > maxBallotBody):
+		return false
+	case a.Drained != 0 && len(s.Body) > maxBallotBody:
 		return false
 	case a.Era != nil && (a.Era.Number < 1 || a.Era.Number > MaxEra):
 		return false
