@@ -65,6 +65,7 @@ type Reservation struct {
 	Policy     Version // as in a Lookup
 	Generation uint64  // likewise
 	Replaces   Record  // for a guarded name: the current record, as Get would return it
+	Held       []Entry // for any other: what each seat holds, on its word alone
 }
 
 // Lookup is the result of a quorum read.

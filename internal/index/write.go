@@ -39,6 +39,11 @@ func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest) (Reservatio
 		}
 	}
 	reservation := Reservation{Version: version, Policy: result.Policy, Generation: result.Config.Generation}
+	for _, a := range result.Answers {
+		if a.Body.Entry.Name == q.Name && !a.Body.Entry.Version.IsZero() {
+			reservation.Held = append(reservation.Held, a.Body.Entry)
+		}
+	}
 	if q.Name.Guarded() {
 		// If the seats moved between the rounds, the version outranks nothing that the last epoch left on a former
 		// seat, and a closing's floor would lie below the writes of this one.

@@ -90,3 +90,17 @@ func TestAFailedWriteDoesNotReplaceALaterChangeOfMetadata(t *testing.T) {
 		labelled(s.t, owner, "later")
 	})
 }
+
+func TestSeatsTellAWriterTheTimeOfWhatItReplaces(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		first, err := owner.Put(s.t.Context(), bucket, "k", nil, body(nil))
+		want(s.t, err, nil)
+		slow, _ := s.gateway("owner")
+		slow.Now = func() time.Time { return time.Now().Add(-time.Hour) }
+		s.put(slow, bucket, "k")
+		if o, err := owner.Stat(s.t.Context(), bucket, "k"); err != nil || !o.Earlier.Equal(first.Modified) {
+			s.t.Fatalf("the earlier time is %v, %v; want %v", o.Earlier, err, first.Modified)
+		}
+		s.lists(owner, bucket, "k")
+	})
+}

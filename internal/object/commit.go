@@ -3,6 +3,7 @@ package object
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -81,6 +82,9 @@ func (s *slot) stamp(c format.Content) format.Content {
 // put stores c under any version that no other record has.
 func (s *slot) put(ctx context.Context, version index.Version, c format.Content, generation uint64) error {
 	b := s.bucket
+	if c.Summary.Earlier = s.latestStamp(); c.Summary.Earlier/1000 <= c.Summary.Modified/1000 {
+		c.Summary.Earlier = 0
+	}
 	record, err := format.Seal(s.policy.keys, s.policy.keyID(), version, c)
 	if err != nil {
 		return explain(err)
@@ -90,6 +94,18 @@ func (s *slot) put(ctx context.Context, version index.Version, c format.Content,
 	}
 	b.listing.Wrote()
 	return nil
+}
+
+// latestStamp is the latest time that a client can have been shown for the object so far.
+func (s *slot) latestStamp() (latest int64) {
+	for _, entry := range s.Held {
+		if held, err := format.OpenSummary(s.policy.keys, entry); err == nil && strings.HasPrefix(held.Name, format.KindObject) {
+			if latest = max(latest, held.Earlier); !entry.Deleted {
+				latest = max(latest, held.Modified)
+			}
+		}
+	}
+	return latest
 }
 
 // amend stores c, which has source's content, in source's place. Its version lies just above that of the write which

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"io"
 	"strconv"
+	"time"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/object/format"
@@ -28,6 +29,9 @@ func (g *Gateway) Stat(ctx context.Context, bucket, key string) (Object, error) 
 
 func (f *found) object(key string) Object {
 	o := Object{Summary: public(f.Summary, key), Attributes: f.Detail.Attributes, WriteRange: f.writeRange, stored: f}
+	if f.Summary.Earlier != 0 {
+		o.Earlier = time.UnixMilli(f.Summary.Earlier).UTC()
+	}
 	if f.Summary.Parts > 0 {
 		for _, s := range f.Detail.Segments {
 			o.PartSizes = append(o.PartSizes, s.Size)

@@ -58,6 +58,8 @@ type Object struct {
 	Summary
 	Attributes Attributes
 	PartSizes  []int64 // nil unless it was a multipart upload
+	// Earlier is the latest Modified of the versions before this one. It is zero unless that is later than this one's.
+	Earlier time.Time
 	// WriteRange streams length bytes of this version from offset. It writes only authenticated bytes,
 	// and nothing at all if the first block cannot be had.
 	WriteRange func(ctx context.Context, w io.Writer, offset, length int64) error

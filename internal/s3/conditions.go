@@ -11,14 +11,15 @@ import (
 
 // evaluate applies the conditional headers with a prefix, in the order of RFC 9110, and returns the status
 // that they call for.
-func evaluate(header http.Header, prefix string, o object.Summary) int {
+func evaluate(header http.Header, prefix string, o object.Object) int {
 	changedSince := func(name string) (changed, asked bool) {
 		value := header.Get(prefix + name)
 		if value == "" {
 			return false, false
 		}
 		since, err := parseDate(value)
-		return o.Modified.Unix() > since.Unix(), err == nil
+		// A client can hold a later date than this version's, if an earlier version came through a faster clock.
+		return since.Unix() != o.Modified.Unix() && since.Unix() <= max(o.Modified.Unix(), o.Earlier.Unix()), err == nil
 	}
 	if tags := header.Get(prefix + "If-Match"); tags != "" {
 		if !matchesETag(tags, o.ETag) {

@@ -37,7 +37,7 @@ func (r *request) copySource(ctx context.Context) (source object.Object, from pl
 	if source, err = r.store.Stat(ctx, bucket, key); err != nil {
 		return source, from, err
 	}
-	if evaluate(r.Header, "X-Amz-Copy-Source-", source.Summary) != http.StatusOK {
+	if evaluate(r.Header, "X-Amz-Copy-Source-", source) != http.StatusOK {
 		return source, from, refusal.Precondition
 	}
 	writeRange := source.WriteRange

@@ -25,7 +25,7 @@ func (r *request) getObject(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	switch evaluate(r.Header, "", o.Summary) {
+	switch evaluate(r.Header, "", o) {
 	case http.StatusPreconditionFailed:
 		return refusal.Precondition
 	case http.StatusNotModified:
@@ -60,7 +60,7 @@ func (r *request) getObject(ctx context.Context) error {
 // wanted is the range that the request would be sent, if this version were the current one.
 func (r *request) wanted(o object.Object) (offset, length int64) {
 	s, err := r.chooseSpan(o)
-	if err != nil || r.Method == http.MethodHead || evaluate(r.Header, "", o.Summary) != http.StatusOK {
+	if err != nil || r.Method == http.MethodHead || evaluate(r.Header, "", o) != http.StatusOK {
 		return 0, 0
 	}
 	return s.offset, s.length

@@ -46,7 +46,11 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 		if q.Name == record.PolicyName {
 			floor = 0
 		}
-		known := higher(before, tx.Get(key).Version)
+		held := tx.Get(key)
+		if stored, err := record.Decode(held.Body); err == nil && !q.Name.Guarded() {
+			reply.Entry = stored.Record.Entry
+		}
+		known := higher(before, held.Version)
 		return r.promises.raise(r.partition, r.head.Epoch, key, func(reserved record.Version) (record.Version, error) {
 			highest := higher(known, reserved)
 			if q.Name.IsVerdict() && highest.Epoch() < r.head.Epoch {

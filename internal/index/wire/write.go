@@ -44,6 +44,7 @@ type ReserveReply struct {
 	Counter   uint64             `cbor:"1,keyasint,omitzero"`
 	Signature identity.Signature `cbor:"2,keyasint,omitzero"` // of the Promise
 	Held      GetReply           `cbor:"3,keyasint,omitzero"` // for a guarded name: what the seat held once it had promised
+	Entry     record.Entry       `cbor:"4,keyasint,omitzero"` // for any other: that of the record which it holds
 }
 
 // Promise is what a seat signs when it reserves a version. It also says that the device may write there.

@@ -51,22 +51,42 @@ type Summary struct {
 	Size     int64
 	MD5      [16]byte
 	Parts    uint16 // zero unless it was a multipart upload
-	Modified int64  // Unix milliseconds, for display only
+	Modified int64  // Unix milliseconds, by the writer's clock
 
 	// Notes follow the array. They repeat what a listing needs of the detail: a part's attributes, or a small object's location.
 	Notes []byte `cbor:"-"`
+	// Earlier follows the notes. It is the latest Modified of the versions that this one has replaced, if some clock was
+	// so wrong that it lies in a later second than this one's.
+	Earlier int64 `cbor:"-"`
 }
 
+// noNotes is CBOR's null.
+const noNotes = 0xf6
+
 // Encode returns the plaintext.
-func (s Summary) Encode() []byte { return append(codec.Marshal(s), s.Notes...) }
+func (s Summary) Encode() []byte {
+	plain := append(codec.Marshal(s), s.Notes...)
+	if s.Earlier == 0 {
+		return plain
+	}
+	if len(s.Notes) == 0 {
+		plain = append(plain, noNotes)
+	}
+	return append(plain, codec.Marshal(s.Earlier)...)
+}
 
 // DecodeSummary reverses Encode, and ignores any padding.
 func DecodeSummary(plain []byte) (s Summary, err error) {
-	rest, err := codec.UnmarshalFirst(plain, &s)
-	if err == nil && len(rest) > 0 && rest[0] != 0 {
-		var padding []byte
-		padding, err = codec.UnmarshalFirst(rest, new(cbor.RawMessage))
-		s.Notes = rest[:len(rest)-len(padding)]
+	notes, err := codec.UnmarshalFirst(plain, &s)
+	if err != nil || len(notes) == 0 || notes[0] == 0 {
+		return s, err
+	}
+	rest, err := codec.UnmarshalFirst(notes, new(cbor.RawMessage))
+	if notes[0] != noNotes {
+		s.Notes = notes[:len(notes)-len(rest)]
+	}
+	if err == nil && len(rest) > 0 {
+		_, err = codec.UnmarshalFirst(rest, &s.Earlier) // padding reads as zero
 	}
 	return s, err
 }

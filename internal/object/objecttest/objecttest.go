@@ -127,7 +127,8 @@ func (s seats) Reserve(_ context.Context, bucket index.Bucket, name index.Name) 
 	key := record.Key{Bucket: bucket.ID(), Name: name}
 	counter, _ := record.NextCounter(max(s.reserved[key].Counter, s.records[bucket][name].Entry.Version.Counter), 1, policy.Floor)
 	s.reserved[key] = index.Version{Counter: counter, Tie: rand.Uint64()}
-	return index.Reservation{Version: s.reserved[key], Policy: policy.Entry.Version, Generation: 1, Replaces: s.current(bucket, name)}, err
+	held := s.current(bucket, name)
+	return index.Reservation{Version: s.reserved[key], Policy: policy.Entry.Version, Generation: 1, Replaces: held, Held: []index.Entry{held.Entry}}, err
 }
 
 func (s seats) Contents(_ context.Context, bucket index.Bucket, policy index.Record, check func(index.Lookup) error) (uint64, error) {
