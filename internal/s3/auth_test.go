@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -118,4 +119,19 @@ func TestALinkMaySignAHeaderThatItCarriesAsAParameter(t *testing.T) {
 	f.Use("PUT", link, "content").Is(200)
 	f.Use("PUT", strings.Replace(link, "=private", "=public-read", 1), "other").Is(403)
 	f.Holds("/box/a", "content")
+}
+
+func TestAClientOnTheSameMachineMaySignByItsUncorrectedClock(t *testing.T) {
+	a, _ := twoDesks(t)
+	a.ahead.Store(int64(time.Hour))
+	for _, c := range []struct {
+		from   string
+		ahead  time.Duration
+		status int
+	}{{"127.0.0.1:1", 0, 200}, {"[::1]:1", 0, 200}, {"127.0.0.1:1", time.Hour, 200}, {"127.0.0.1:1", 30 * time.Minute, 403}, {"192.0.2.1:1", 0, 403}} {
+		r := httptest.NewRequest("HEAD", "http://localhost/box", nil)
+		r.RemoteAddr = c.from
+		sign(t, r, fullKey, time.Now().Add(c.ahead))
+		equal(t, c.from+" "+c.ahead.String(), record(a.handler, r).Code, c.status)
+	}
 }
