@@ -95,3 +95,18 @@ func TestAPolicyThatAThiefMadeUnreadableIsReplacedAfterTheRevocation(t *testing.
 		cannotRead(t, thief, bucket, "later")
 	}
 }
+
+func TestAGuestWhoMayReadByNameDoesNotWriteWithEveryone(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		ctx := s.t.Context()
+		s.put(owner, bucket, "a")
+		guest, _, shared := s.guest(owner)
+		_, err := owner.Share(ctx, bucket, index.Everyone, true)
+		want(s.t, err, nil)
+		_, err = owner.Share(ctx, bucket, s.Member("friend").Key(), false)
+		want(s.t, err, nil)
+		want(s.t, put(s.t, guest, shared, "b", nil), object.ErrDenied)
+		want(s.t, guest.Delete(ctx, shared, "a"), object.ErrDenied)
+		s.lists(guest, shared, "a")
+	})
+}

@@ -78,7 +78,7 @@ func (p *policy) grant(grant index.Grant) error {
 	if slices.Contains(p.grants, grant) {
 		return nil
 	}
-	if slices.Contains(p.grants, index.Grant{Member: grant.Member, Write: true}) {
+	if !grant.Write && index.Allows(p.grants, grant.Member, true) {
 		p.rotate() // the key of a record then shows whether the member could still write
 	}
 	if grant.Member == index.Everyone && p.link == nil {

@@ -57,9 +57,14 @@ type Grant struct {
 // Everyone, as the member of a grant or a permit, stands for all members. It is no valid key.
 var Everyone identity.Key
 
-// Allows reports whether the grants let a member read, or write.
+// Allows reports whether the grants let a member read, or write. A grant by name takes the place of one to everyone.
 func Allows(grants []Grant, member identity.Key, write bool) bool {
-	return slices.ContainsFunc(grants, func(g Grant) bool { return (g.Member == member || g.Member == Everyone) && (g.Write || !write) })
+	for _, to := range []identity.Key{member, Everyone} {
+		if i := slices.IndexFunc(grants, func(g Grant) bool { return g.Member == to }); i >= 0 {
+			return grants[i].Write || !write
+		}
+	}
+	return false
 }
 
 // Entry is the part of a record that a listing needs.
