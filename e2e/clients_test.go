@@ -24,7 +24,9 @@ import (
 
 var (
 	largeBytes = flag.Int64("large", 200_000_000, "size in bytes of the file in TestLargeFile")
-	attach     = flag.Bool("attach", false, "run TestClients and BenchmarkClients on the gateway that the AWS_ variables name")
+	// attach runs the real clients against any gateway. It is off because a test must bring its own. Use it to try a
+	// running cooperative (journal/s3-applications.md).
+	attach = flag.Bool("attach", false, "run TestClients and BenchmarkClients on the gateway that the AWS_ variables name")
 )
 
 func startOrAttach(t testing.TB) *coop.Coop {

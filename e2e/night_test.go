@@ -18,6 +18,8 @@ import (
 	"keyroute.example/keyroute/e2e/coop"
 )
 
+// This test shows whether three homes serve a night on real processes. It is off because it takes five minutes.
+// Run it after a change to parking or seats (journal/index-nights.md).
 var nightProgram = flag.String("night", "", "the keyroute program with which to run TestThreeHomesCarryTheNight, which takes five minutes")
 
 // Seven of ten homes fall asleep one by one. Then each sleeper in turn wakes, and relieves the home that has been awake for longest.

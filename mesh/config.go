@@ -15,7 +15,8 @@ import (
 	"keyroute.example/keyroute/mesh/portmap"
 )
 
-// Config describes a node. Only Secret is required.
+// Config describes a node. Only Secret is required, so each switch is off unless the caller turns it on. The
+// product's defaults, with what each gains and when to change it, are in internal/config/config.go.
 type Config struct {
 	Secret       identity.Secret
 	Listen       string   // UDP "host:port"; empty means any port on every interface

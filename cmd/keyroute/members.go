@@ -188,10 +188,11 @@ func (c *deviceRevokeCmd) Run(ctx context.Context) error {
 
 type hostCmd struct {
 	dirFlag
-	Disk      *membership.Size `help:"The disk space to give, such as 300GB." placeholder:"SIZE"`
-	Uplink    *float64         `help:"The most of the uplink to use, in Mbit/s. 0 is whatever the household leaves free." placeholder:"MBIT"`
-	Retire    *bool            `negatable:"" help:"Take nothing new, and hand on what it holds."`
-	StayAwake *bool            `negatable:"" help:"On mains, keep running with the lid shut, where the system allows."`
+	Disk   *membership.Size `help:"The disk space to give, such as 300GB." placeholder:"SIZE"`
+	Uplink *float64         `help:"The most of the uplink to use, in Mbit/s. 0 is whatever the household leaves free." placeholder:"MBIT"`
+	Retire *bool            `negatable:"" help:"Take nothing new, and hand on what it holds."`
+	// StayAwake sets config.SleepNever, which says what it gains, why it is off and when to turn it on.
+	StayAwake *bool `negatable:"" help:"On mains, keep running with the lid shut, where the system allows."`
 }
 
 func (c *hostCmd) Run(ctx context.Context) error {

@@ -8,32 +8,48 @@ import (
 
 // Config is config.json, which people may edit.
 type Config struct {
-	Format       int      `json:"format"`
-	Name         string   `json:"name"`
-	Listen       string   `json:"listen"`             // the mesh's UDP address
-	Peers        []string `json:"peers"`              // "host:port" of peers to try besides the cached ones
-	Degree       int      `json:"degree"`             // standing links to keep; zero means the default
-	Punch        bool     `json:"punch"`              // open direct paths
-	NoSpray      bool     `json:"no_spray,omitempty"` // but none by trying many ports
-	Metered      bool     `json:"metered,omitempty"`  // spare the line: relay and cache nothing for others
-	PortMapping  bool     `json:"port_mapping"`       // ask the router for an open port
-	LANDiscovery bool     `json:"lan_discovery"`      // look for peers on the local network
-	UplinkMbit   float64  `json:"uplink_mbit"`        // most of the uplink to use; zero follows the line
-	Sleep        string   `json:"sleep,omitempty"`    // when a host on mains may sleep; empty is SleepLid
-	CacheMB      int      `json:"cache_mb"`
-	Spare        float64  `json:"spare"`        // bytes of spare copies for each byte of data; zero for none
-	ClockOffset  Duration `json:"clock_offset"` // added to a wall clock that is known to be wrong
-	Control      string   `json:"control"`      // loopback address of the status page and control API
-	S3           string   `json:"s3"`           // loopback address of the S3 endpoint; empty for none
-	S3TLS        bool     `json:"s3_tls"`
-	Timers       Timers   `json:"timers"`
+	Format int      `json:"format"`
+	Name   string   `json:"name"`
+	Listen string   `json:"listen"` // the mesh's UDP address
+	Peers  []string `json:"peers"`  // "host:port" of peers to try besides the cached ones
+	Degree int      `json:"degree"` // standing links to keep; zero means the default
+	Punch  bool     `json:"punch"`  // open direct paths
+	// NoSpray opens no direct path by trying many ports. That spares each home about 54 packets a second among hard
+	// NATs, and 2% of the processor time at evening peak. It is off because such homes then need relays. Turn it on if
+	// a firewall takes the tries for a scan. See journal/mesh-earlier-figures.md and journal/mesh-hard-nats.md.
+	NoSpray bool `json:"no_spray,omitempty"`
+	// Metered relays and caches nothing for others. The bytes that this saves were not measured. It is off because
+	// others' calls go through such relays (journal/mesh-doors.md). Turn it on if the line has a data cap.
+	Metered      bool `json:"metered,omitempty"`
+	PortMapping  bool `json:"port_mapping"`  // ask the router for an open port
+	LANDiscovery bool `json:"lan_discovery"` // look for peers on the local network
+	// UplinkMbit is the most of the uplink to use, which leaves the rest to the household; that gain was not measured.
+	// It is zero, for no limit, because the pacer follows the line and gives way by itself (journal/transport-pacer.md).
+	// Set it if the household notices the node all the same.
+	UplinkMbit float64 `json:"uplink_mbit"`
+	Sleep      string  `json:"sleep,omitempty"` // when a host on mains may sleep; empty is SleepLid
+	CacheMB    int     `json:"cache_mb"`
+	Spare      float64 `json:"spare"` // bytes of spare copies for each byte of data; zero for none
+	// ClockOffset is added to the wall clock, which puts the dates of objects right. It is zero because most clocks are
+	// right, and no order of writes rests on one (journal/versions-reservations.md). Set it if the system's cannot be corrected.
+	ClockOffset Duration `json:"clock_offset"`
+	Control     string   `json:"control"` // loopback address of the status page and control API
+	S3          string   `json:"s3"`      // loopback address of the S3 endpoint; empty for none
+	// S3TLS serves S3 over HTTPS, so that nobody can listen in, or pose as the node while it is stopped
+	// (journal/security-review.md). Its cost was not measured. It is off because each client must be given the
+	// certificate. Turn it on if others use this device; an address other than loopback needs it.
+	S3TLS  bool   `json:"s3_tls"`
+	Timers Timers `json:"timers"`
 }
 
 // The values of Sleep.
 const (
-	SleepIdle  = "idle"  // whenever the system likes
-	SleepLid   = "lid"   // when its lid closes, or its user says so
-	SleepNever = "never" // only when its user says so
+	SleepIdle = "idle" // whenever the system likes
+	SleepLid  = "lid"  // when its lid closes, or its user says so
+	// SleepNever sleeps only when its user says so. With one such laptop in twenty, the simulated index lost no hour
+	// of the day, and with none eight (journal/hosting-staying-awake.md). It is not the default because a laptop would
+	// run on in a bag. Choose it for a laptop that stays on a shelf.
+	SleepNever = "never"
 )
 
 // Timers are the slow timers. All count time that the node spends awake.

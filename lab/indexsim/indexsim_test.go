@@ -13,6 +13,7 @@ import (
 var (
 	seeds = flag.Uint64("seeds", 24, "how many seeds to run")
 	first = flag.Uint64("first", 1, "the first seed")
+	// trace is off because it prints so much. Turn it on to study a seed (journal/index-simulator.md).
 	trace = flag.Bool("trace", false, "log every fault and seat change, even of a seed that passes")
 )
 

@@ -29,6 +29,8 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
+// This gives the index's figures at full size. It is off because it takes minutes. Run it after a change to the
+// index's traffic (journal/index-earlier-figures.md).
 var scale = flag.Bool("scale", false, "measure the index at full size")
 
 const (

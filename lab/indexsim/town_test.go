@@ -17,6 +17,8 @@ import (
 )
 
 var (
+	// Towns give the hours that nights cost. They are off because they take minutes. Run them after a change to parking or
+	// seats (journal/index-nights.md). The flags below only shape them.
 	townSeeds  = flag.Int("town", 0, "measure nights and bursts in this many towns")
 	townParts  = flag.Int("partitions", 64, "with -town, how many partitions each has")
 	townDays   = flag.Int("days", 7, "with -town, how many days of habits are measured")

@@ -27,6 +27,8 @@ import (
 	"keyroute.example/keyroute/mesh/nat"
 )
 
+// The city measures the reader's capacity without a cluster. It is off because it is a slow measurement, and no check.
+// Run it after a change to the reader's plans (journal/reader-doors-and-homes.md).
 var citySeeds = flag.Uint64("city", 0, "measure capacity in the model of a city, on so many seeds")
 
 // TestCity measures the reads of evening-peak and cold-peak at 0.4 of their size, with 22% of the laptops asleep.

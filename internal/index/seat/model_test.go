@@ -9,6 +9,8 @@ import (
 	"testing"
 )
 
+// The larger searches have caught a rule that the small ones passed (journal/index-seat-change.md). They are off for
+// their time and memory. Run them after any change to seats, quorums or rescues.
 var everyModel = flag.Bool("model", false, "run every search of the spin model, which takes minutes and 8 GB")
 
 func TestModel(t *testing.T) {

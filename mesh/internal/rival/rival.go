@@ -7,6 +7,8 @@ import (
 )
 
 // LowestKey is a trust.Source without hosts, under which the lowest key takes every root whenever it appears.
+// It gains nothing, and is off outside the lab: under a hostile root it delivered 72% of packets, where the mesh
+// delivers all (journal/mesh-earlier-figures.md). Use it only as the control of such a measurement.
 type LowestKey struct{}
 
 // Standing implements trust.Source.
