@@ -112,8 +112,6 @@ func (s *Copier) CatchUp(from identity.Key, st store.Status, theirs record.Sum, 
 				return
 			}
 		}
-		ctx, cancel := context.WithTimeout(ctx, local.CopyTimeout)
-		defer cancel()
 		before := s.Store.Status(p).Sum
 		if err := s.Pull(ctx, from, wire.Source{Partition: p, Epoch: st.Config.Epoch}, mode, class); err != nil {
 			s.Log.Debug("catch-up failed", "partition", p, "error", err)

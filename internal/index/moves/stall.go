@@ -28,7 +28,7 @@ const (
 type stall struct {
 	since, last time.Time
 	tried       time.Time      // by this host
-	failed      []identity.Key // hosts that did not take the records
+	failed      []identity.Key // hosts that did not take or give the records
 	promises    int
 	promised    map[identity.Key]time.Time // last, by proposer
 }
@@ -96,20 +96,27 @@ func (pr *proposer) shun(ctx context.Context) error {
 		suspects = failed
 	}
 	for _, key := range suspects {
-		rest := slices.DeleteFunc(pr.reports.Voters(old), func(v seat.Voter) bool { return v.Seat.Key == key })
-		if key != pr.Self.Key && pr.roll.Quorum(rest) != nil {
-			delete(pr.reports, key)
-			pr.shunned = append(pr.shunned, key)
-		}
+		pr.doWithout(key)
 	}
 	return pr.probeAgain(ctx)
 }
 
-// remember notes what the next attempt may do without.
-func (pr *proposer) remember(note func(*stall)) {
+// doWithout leaves a host out of this attempt, and reports whether it could: the other seats must be a quorum.
+func (pr *proposer) doWithout(key identity.Key) bool {
+	rest := slices.DeleteFunc(pr.reports.Voters(pr.outlook.Config), func(v seat.Voter) bool { return v.Seat.Key == key })
+	if key == pr.Self.Key || pr.roll.Quorum(rest) == nil {
+		return false
+	}
+	delete(pr.reports, key)
+	pr.shunned = append(pr.shunned, key)
+	return true
+}
+
+// blame notes a host that failed a copy, which a stalled change may do without.
+func (pr *proposer) blame(key identity.Key) {
 	pr.mu.Lock()
 	defer pr.mu.Unlock()
 	if d := pr.duty(pr.outlook.Config.Partition); d.epoch == pr.outlook.Config.Epoch {
-		note(&d.stall)
+		d.stall.failed = append(d.stall.failed[max(len(d.stall.failed)-passOver+1, 0):], key)
 	}
 }
