@@ -179,6 +179,11 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestAForgedTrailIsNotBelieved",
 	},
 	{
+		"a gateway that knows no epoch needs a trail that four homes signed", "jury/trail.go",
+		"!adrift || ", "true || ",
+		"TestTwoFoundersWhoAloneAreAwakeMisleadNoNewDevice",
+	},
+	{
 		"seats follow a trail at night", "jury/trail.go",
 		"return tips[0], trail", "return finding, nil",
 		"TestFewAwakeHomesHandAPartitionRound",

@@ -98,6 +98,8 @@ type Hearing struct {
 	Cooperative [32]byte
 	Said        Testimony
 	Claims      []seat.Chain // other verified chains, which nobody need hold
+	// Deserted says that a fuller hearing cannot be had before the morning. Judge then lets a trail make up for that.
+	Deserted bool
 }
 
 // Answered lists the hosts that have spoken.

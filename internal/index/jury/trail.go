@@ -50,10 +50,12 @@ func voters(link seat.Link) (keys []identity.Key) {
 
 // Judge returns the chain to believe after a hearing, or nil. If the testimony favours no living epoch, the latest
 // is believed on a trail that shows it to succeed the known chain and every rival. Judge then returns that too.
-// A node that knows no epoch has nothing to start from, so least homes must have answered.
+// A node that knows no epoch has nothing to start from, so least homes must have answered. If the ranking is
+// deserted, it is enough that four homes have signed the trail or hold its head.
 func (c Jury) Judge(ctx context.Context, h Hearing, known seat.Chain, least int) (finding, trail seat.Chain) {
 	finding, tips := h.Finding(least), h.Tips()
-	if len(tips) == 0 || h.Living(finding.Head(h.Founding)) || len(known) == 0 && !h.quorate(least) {
+	adrift := len(known) == 0 && !h.quorate(least)
+	if len(tips) == 0 || h.Living(finding.Head(h.Founding)) || adrift && !h.Deserted {
 		return finding, nil
 	}
 	head := tips[0].Head(h.Founding)
@@ -67,7 +69,7 @@ func (c Jury) Judge(ctx context.Context, h Hearing, known seat.Chain, least int)
 		cancel()
 		trail = h.leadingTo(head, theirs)
 		unended := func(past seat.Chain) bool { return len(past) > 0 && !h.succeeds(head, trail, past.Head(h.Founding)) }
-		if !unended(known) && !slices.ContainsFunc(tips[1:], unended) {
+		if (!adrift || h.succeeds(head, trail, seat.Config{})) && !unended(known) && !slices.ContainsFunc(tips[1:], unended) {
 			return tips[0], trail
 		}
 	}

@@ -10,6 +10,9 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
+// steadfastAfter is a time awake that spans three nights.
+const steadfastAfter = 68 * time.Hour
+
 // census counts the hosts that presence calls asleep.
 type census struct {
 	mu        sync.Mutex
@@ -82,11 +85,20 @@ func (h *Host) Woke() {
 	h.Peers.pardonAll()
 }
 
-// Tireless reports whether this laptop can be expected to stay awake tonight: it was told to, or has been awake for
+// Stamina says whether this laptop can be expected to stay awake tonight: it was told to, or has been awake for
 // 20 hours of a day, which none is that sleeps at night.
-func (h *Host) Tireless() bool {
-	return h.StaysAwake.Load() || time.Since(*h.awakeSince.Load()) >= h.Generation*5/6
+func (h *Host) Stamina() seat.Stamina {
+	switch awake := time.Since(*h.awakeSince.Load()); {
+	case h.StaysAwake.Load() || awake >= steadfastAfter:
+		return seat.Steadfast
+	case awake >= h.Generation*5/6:
+		return seat.Tireless
+	}
+	return seat.Sleepy
 }
+
+// Tireless reports whether it can.
+func (h *Host) Tireless() bool { return h.Stamina() > seat.Sleepy }
 
 // RanADay reports whether this run began at least a day ago, counting its sleeps.
 func (h *Host) RanADay() bool { return time.Now().Round(0).Sub(h.Started) >= h.Generation }

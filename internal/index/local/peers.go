@@ -39,19 +39,19 @@ var errSilent = errors.New("the host has gone silent")
 
 // Belief is what this host last heard of another. It guides changes, and safety never depends on it.
 type Belief struct {
-	Boot     seat.Boot // zero if never heard
-	Earlier  seat.Lineage
-	Leaving  bool
-	Soon     bool // it is leaving within seconds
-	Tireless bool
-	Hinted   bool      // said to be asleep, and not heard since
-	Silent   bool      // it missed a ping
-	Steady   time.Time // since when it has been awake and willing; zero if it is not
+	Boot    seat.Boot // zero if never heard
+	Earlier seat.Lineage
+	Leaving bool
+	Soon    bool // it is leaving within seconds
+	Stamina seat.Stamina
+	Hinted  bool      // said to be asleep, and not heard since
+	Silent  bool      // it missed a ping
+	Steady  time.Time // since when it has been awake and willing; zero if it is not
 }
 
 // Report is what the host would report.
 func (b Belief) Report() seat.Report {
-	return seat.Report{Boot: b.Boot, Earlier: b.Earlier, Leaving: b.Leaving, Tireless: b.Tireless}
+	return seat.Report{Boot: b.Boot, Earlier: b.Earlier, Leaving: b.Leaving, Stamina: b.Stamina}
 }
 
 // Absent reports whether the host seems to be away.
@@ -153,7 +153,9 @@ func (ps *Peers) hint(key identity.Key, asleep bool) {
 		ps.mu.Unlock()
 		return
 	}
-	p.Hinted, p.Steady, p.Tireless = asleep, time.Time{}, p.Tireless && asleep // one that wakes must say so anew
+	if p.Hinted, p.Steady = asleep, (time.Time{}); !asleep {
+		p.Stamina = seat.Sleepy // one that wakes must say anew that it is not
+	}
 	ps.judge(p, false)
 	ps.mu.Unlock()
 	switch {
@@ -198,7 +200,7 @@ func (ps *Peers) Heard(key identity.Key, r seat.Report) {
 	was := p.Belief
 	p.heard = time.Now()
 	p.revive()
-	p.Belief = Belief{Boot: r.Boot, Earlier: r.Earlier, Leaving: r.Leaving, Soon: r.Leaving && was.Soon, Tireless: r.Tireless, Steady: was.Steady}
+	p.Belief = Belief{Boot: r.Boot, Earlier: r.Earlier, Leaving: r.Leaving, Soon: r.Leaving && was.Soon, Stamina: r.Stamina, Steady: was.Steady}
 	if r.Leaving {
 		p.Steady = time.Time{}
 	} else if p.Steady.IsZero() {
@@ -211,7 +213,7 @@ func (ps *Peers) Heard(key identity.Key, r seat.Report) {
 
 // Claimed notes a host's account of itself.
 func (ps *Peers) Claimed(key identity.Key, c wire.Claims) {
-	ps.Heard(key, seat.Report{Boot: c.Boot, Earlier: c.Earlier, Leaving: c.Leaving, Tireless: c.Tireless})
+	ps.Heard(key, seat.Report{Boot: c.Boot, Earlier: c.Earlier, Leaving: c.Leaving, Stamina: c.Stamina})
 	p := ps.lock(key)
 	defer ps.mu.Unlock()
 	if p.Soon != c.Soon {

@@ -73,7 +73,7 @@ func (s *Mover) handleChecks() {
 }
 
 func (s *Mover) claims(partitions []uint16) wire.Claims {
-	claims := wire.Claims{Boot: s.Self.Boot, Earlier: s.Store.Lineage(), Leaving: s.Leaving(), Soon: s.LeavingSoon(), Tireless: s.Tireless()}
+	claims := wire.Claims{Boot: s.Self.Boot, Earlier: s.Store.Lineage(), Leaving: s.Leaving(), Soon: s.LeavingSoon(), Stamina: s.Stamina()}
 	if s.Ailing() {
 		return claims // or it would be sent every later epoch at every check, and store none
 	}
@@ -167,7 +167,7 @@ func (s *Mover) retryDisk() {
 }
 
 // checkPartitions compares notes with the partitions' seats and standbys, and with any host that the
-// ranking would rather see in a seat.
+// ranking would rather see in a seat, or that may have more stamina than its home's seat.
 func (s *Mover) checkPartitions(ctx context.Context, partitions []uint16) {
 	shared := map[identity.Key][]uint16{}
 	for _, p := range partitions {
@@ -181,7 +181,7 @@ func (s *Mover) checkPartitions(ctx context.Context, partitions []uint16) {
 		}
 		ideal := s.Ranking.Of(p).Ideal()
 		for i, c := range o.planner.Candidates {
-			if o.turn == 0 && (i < ideal || len(o.Config.Seats) < ideal) && shared[c.Key] == nil {
+			if o.turn == 0 && (i < ideal || len(o.Config.Seats) < ideal || o.Sum.Count > 0 && o.seated(c.Home)) && shared[c.Key] == nil {
 				shared[c.Key] = nil
 			}
 		}
@@ -216,6 +216,10 @@ func (s *Mover) checkEach(ctx context.Context, shared map[identity.Key][]uint16)
 }
 
 func (s *Mover) holds(p uint16) bool { return s.Store.Status(p).Config.Has(s.Self.Key) }
+
+func (o outlook) seated(home int) bool {
+	return !o.Config.Parked() && slices.ContainsFunc(o.planner.Candidates, func(c seat.Candidate) bool { return c.Home == home && o.Config.Has(c.Key) })
+}
 
 // standbys goes further down the ranking only if they all sleep.
 func (o outlook) standbys() []identity.Key {

@@ -59,7 +59,7 @@ func (s *Mover) findCandidates(o *outlook) {
 	add := func(c seat.Candidate, ideal bool) {
 		b := s.BeliefOf(c.Key)
 		c.Settled = ideal && !b.Steady.IsZero() && time.Since(b.Steady) >= s.Generation/settleShare
-		c.Dozed = b.Tireless && b.Absent()
+		c.Dozed = b.Stamina == seat.Tireless && b.Absent()
 		planner.Candidates = append(planner.Candidates, c)
 		if !b.Absent() {
 			o.present[c.Key] = b.Report()
@@ -69,7 +69,7 @@ func (s *Mover) findCandidates(o *outlook) {
 		}
 	}
 	for i, key := range list.Hosts {
-		if len(homes) < seat.NearHomes || o.Config.Has(key) {
+		if len(homes) < seat.NearHomes || o.Config.Has(key) || homes[int(list.Ranks[i])] {
 			add(seat.Candidate{Key: key, Home: int(list.Ranks[i])}, i < list.Ideal())
 		}
 	}

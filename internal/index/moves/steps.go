@@ -99,7 +99,7 @@ func (s *Mover) handleStep(method wire.Step, take func(context.Context, identity
 		st := s.Store.Status(p)
 		answer.Chain = local.Newer(st.State, order.News.Epoch)
 		answer.Report = seat.Report{
-			Boot: s.Self.Boot, Epoch: st.Config.Epoch, Blank: st.Blank, Leaving: s.Leaving(), Tireless: s.Tireless(), Busy: busy,
+			Boot: s.Self.Boot, Epoch: st.Config.Epoch, Blank: st.Blank, Leaving: s.Leaving(), Stamina: s.Stamina(), Busy: busy,
 			Promised: st.Promised, Sum: st.Sum, Earlier: s.Store.Lineage(),
 		}
 		if method == wire.Freeze {

@@ -37,7 +37,8 @@ const (
 	// A seat that says it is busy is asked last for busyFor, or up to twice that, so that gateways return one by one.
 	busyFor = 4 * time.Second
 	// searchWidth is how many candidates are asked at once where the seats have gone. Each is a new session,
-	// so all partitions together get only searchesPerSecond.
+	// so all partitions together get only searchesPerSecond, beyond the first search after each epoch. A device that
+	// has just started may need that one for every bucket.
 	searchWidth       = 3
 	searchGap         = 500 * time.Millisecond
 	searchesPerSecond = 0.5
@@ -188,7 +189,7 @@ func (d *Directory) suspect(e *epoch, key identity.Key) {
 func (d *Directory) search(ctx context.Context, e *epoch) {
 	d.mu.Lock()
 	due, from := time.Since(e.searched) >= searchGap*time.Duration(1+min(e.searchFrom/searchWidth/2, 4)), e.searchFrom
-	if due = due && d.searches.Allow(); due {
+	if due = due && (from == 0 || d.searches.Allow()); due {
 		e.searched, e.searchFrom = time.Now(), from+searchWidth
 		if e.Epoch > 0 && !d.believes(e) {
 			d.hear(e.Partition, e.chain) // it may be a lie, whose seats need not answer

@@ -13,14 +13,14 @@ import (
 const sleepPatience = 3 * time.Second
 
 // hopeless reports whether a majority sleeps, and the ranking has been asked for a later epoch in vain. A seat that
-// had only just fallen silent when the round began may be restarting or briefly cut off, and is waited for.
+// has only just fallen silent may be restarting or briefly cut off, and is waited for.
 func (r *run[Q, A]) hopeless() bool {
 	if min(time.Since(r.found), r.idle()) < sleepPatience || len(r.current.Seats)-r.sleepers() >= r.current.Majority() {
 		return false
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	fresh := slices.DeleteFunc(r.current.Keys(), func(key identity.Key) bool { return r.began.Sub(r.dozed[key]) >= Patience })
+	fresh := slices.DeleteFunc(r.current.Keys(), func(key identity.Key) bool { return time.Since(r.dozed[key]) >= Patience })
 	return len(r.current.Seats)-r.sleepers()+len(fresh) < r.current.Majority() && r.current.searchFrom > searchWidth && r.current.searched.After(r.found.Add(-Patience))
 }
 

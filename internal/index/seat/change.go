@@ -17,8 +17,8 @@ type Report struct {
 	Promised Ballot             `cbor:"6,keyasint,omitempty"`
 	Accepted *Proposal          `cbor:"7,keyasint,omitempty"`
 	Sum      record.Sum         `cbor:"8,keyasint,omitempty"`
-	Receipt  identity.Signature `cbor:"9,keyasint,omitempty"`  // of Sum
-	Tireless bool               `cbor:"10,keyasint,omitempty"` // it expects to stay awake through the night
+	Receipt  identity.Signature `cbor:"9,keyasint,omitempty"` // of Sum
+	Stamina  Stamina            `cbor:"10,keyasint,omitempty"`
 	Earlier  Lineage            `cbor:"11,keyasint,omitzero"`
 }
 

@@ -100,13 +100,23 @@ func (s Scene) Phase() int {
 	return phase
 }
 
+// Stamina is how sure a laptop is that it will stay awake through the night.
+type Stamina uint8
+
+// The grades.
+const (
+	Sleepy    Stamina = iota
+	Tireless          // it stayed up last night
+	Steadfast         // it is held awake, or has stayed up for several nights
+)
+
 // Candidate is a host that could take a seat.
 type Candidate struct {
 	Key     identity.Key
 	Home    int  // equal for the laptops of one home
 	Leaving bool // by the roster
 	Settled bool // the ranking gives it a seat, and it has been awake for long enough to take it back
-	Dozed   bool // it last said that it never sleeps, and is away
+	Dozed   bool // it last said that it was Tireless, and is away
 }
 
 // Planner chooses what should follow an epoch.
@@ -133,7 +143,7 @@ func (p Planner) Size() int {
 }
 
 // Plan picks the next seats from the candidates that reported. Seats stay where they are unless a settled host
-// outranks them.
+// outranks them. A home's seat goes to the laptop that is likeliest to last the night.
 func (p Planner) Plan(reports Reports) []Seat {
 	var seats []Seat
 	homes := map[int]bool{}
@@ -142,7 +152,7 @@ func (p Planner) Plan(reports Reports) []Seat {
 			report, ok := reports[c.Key]
 			if ok && len(seats) < limit && !homes[c.Home] && fits(c, c.Leaving || report.Leaving) {
 				homes[c.Home] = true
-				seats = append(seats, Seat{Key: c.Key, Boot: report.Boot})
+				seats = append(seats, p.hardiest(c, reports))
 			}
 		}
 	}
@@ -153,6 +163,16 @@ func (p Planner) Plan(reports Reports) []Seat {
 		fill(leastSeats, func(Candidate, bool) bool { return true })
 	}
 	return seats
+}
+
+// hardiest seats a candidate, or a willing laptop of its home that has more stamina.
+func (p Planner) hardiest(best Candidate, reports Reports) Seat {
+	for _, c := range p.Candidates {
+		if c.Home == best.Home && !c.Leaving && !reports[c.Key].Leaving && reports[c.Key].Stamina > reports[best.Key].Stamina {
+			best = c
+		}
+	}
+	return Seat{Key: best.Key, Boot: reports[best.Key].Boot}
 }
 
 // Keep is the size below which a sleeper keeps its seat, so that it counts again the moment it wakes. The last
@@ -167,21 +187,24 @@ func (p Planner) Keep(planned []Seat, reports Reports) int {
 	return Founders
 }
 
-// lasts reports whether the seats that never sleep are a majority of the smallest epoch. A laptop that was left on
-// for one night says the same of itself. So on a night when most that said so have gone to sleep, none is believed.
+// lasts reports whether the seats that never sleep are a majority of the smallest epoch. A Tireless laptop may
+// have been left on just once. So on a night when most of those have gone to sleep, only the Steadfast are believed.
 func (p Planner) lasts(planned []Seat, reports Reports) bool {
-	tireless, dozed := 0, 0
+	steadfast, tireless, dozed := 0, 0, 0
 	for _, c := range p.Candidates {
 		if c.Dozed {
 			dozed++
 		}
 	}
 	for _, s := range planned {
-		if reports[s.Key].Tireless {
+		switch reports[s.Key].Stamina {
+		case Steadfast:
+			steadfast++
+		case Tireless:
 			tireless++
 		}
 	}
-	return tireless >= max(p.lastingMajority(), dozed)
+	return steadfast >= p.lastingMajority() || steadfast+tireless >= max(p.lastingMajority(), dozed)
 }
 
 // Enough reports whether the seats may follow the old epoch.

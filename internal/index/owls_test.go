@@ -1,0 +1,158 @@
+package index_test
+
+// Buckets answer all night if enough homes have a laptop that never sleeps.
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/knownbug"
+)
+
+func holdAwake(hosts ...*indextest.Host) {
+	for _, h := range hosts {
+		h.Server.StaysAwake.Store(true)
+	}
+	time.Sleep(time.Minute)
+}
+
+func (s scene) servesAtNight() {
+	s.t.Helper()
+	time.Sleep(time.Minute)
+	s.expect(s.gw, "a", "1")
+	s.put("b", "1")
+}
+
+func TestLaptopsThatSleepAfterAllDoNotOutvoteThoseHeldAwake(t *testing.T) {
+	for name, c := range map[string]struct {
+		generation time.Duration
+		held       int
+	}{"held awake on other nights": {held: 15}, "left on for a day": {generation: time.Minute, held: 3}} {
+		t.Run(name, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 15, Hints: true, Generation: c.generation}, func(s scene) {
+				s.put("a", "1")
+				ranked := s.ranked()
+				holdAwake(ranked[15-c.held:]...)
+				s.bedtime(ranked[12:]...)
+				s.servesAtNight()
+			})
+		})
+	}
+}
+
+// The laptop that the ranking prefers in one of the two homes is the last to bed, and hands nothing over.
+func TestAHomesSeatGoesToItsLaptopThatNeverSleeps(t *testing.T) {
+	for _, homes := range []int{3, 4, 10, 15} {
+		t.Run(fmt.Sprint(homes, " homes"), func(t *testing.T) {
+			play(t, indextest.Options{Homes: homes, Laptops: 2, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				ranked := s.ranked()
+				late, owls := ranked[homes-1], []*indextest.Host{ranked[0], ranked[2*homes-1]}
+				holdAwake(owls...)
+				for _, h := range append(s.except(owls[0], owls[1], late), late) {
+					h.Sleep()
+					time.Sleep(9 * time.Second)
+				}
+				s.servesAtNight()
+			})
+		})
+	}
+}
+
+func TestADeviceThatStartsAtNightFindsTwoHomesOfFifteen(t *testing.T) {
+	for _, first := range []int{0, 6, 13} {
+		t.Run(fmt.Sprint("from rank ", first), func(t *testing.T) {
+			play(t, indextest.Options{Homes: 15, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				owls := s.ranked()[first : first+2]
+				holdAwake(owls...)
+				s.bedtime(owls...)
+				s.gw = s.Gateway("owner")
+				s.servesAtNight()
+			})
+		})
+	}
+}
+
+// Two of three founders can sign any chain, but no honest home's vote leads to theirs.
+func TestTwoFoundersWhoAloneAreAwakeMisleadNoNewDevice(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true, Generation: generation}, func(s scene) {
+		founders := slices.Clone(s.Hosts[:2])
+		s.put("a", "1")
+		s.Grow(12)
+		s.Await(generation, "growth", func() bool { return slices.Equal(s.Seats(), s.ranked()[:5]) && s.Converged() })
+		gang := s.Turn(founders...)
+		s.replaced(time.Minute, founders...)
+		for _, h := range s.except(founders...) {
+			h.Kill()
+		}
+		gang.Claim(s.t.Context(), gang.Sign(nil, 1000, founders...))
+		time.Sleep(time.Minute)
+		s.refuses(s.Gateway("owner"), "a")
+	})
+}
+
+func TestANewDeviceFindsEveryBucketThoughTheFoundersAreGone(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Buckets: 40, Hints: true}, func(s scene) {
+		founders := slices.Clone(s.Hosts)
+		s.Grow(3)
+		s.Dismiss(founders...)
+		s.Await(2*time.Minute, "the move", func() bool { return len(s.Hosts[3].Server.Seats()) == len(s.All) })
+		s.switchOff(time.Minute, founders...)
+		fresh := s.Gateway("owner")
+		var reads sync.WaitGroup
+		for _, bucket := range s.All {
+			reads.Go(func() {
+				if _, err := fresh.Get(s.t.Context(), bucket, index.PolicyName); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+		reads.Wait()
+	})
+}
+
+// The generation is the time between searches for garbage. A laptop that has been awake for one is no night owl.
+func TestAShortGenerationDoesNotStopParking(t *testing.T) {
+	play(t, indextest.Options{Homes: 17, Hints: true, Generation: 30 * time.Second}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		for _, h := range s.Hosts[2:] {
+			if h.Sleep(); s.Latest().Parked {
+				return
+			}
+			time.Sleep(20 * time.Second)
+		}
+		if !s.Latest().Parked {
+			t.Errorf("not parked: %+v", s.Latest())
+		}
+	})
+}
+
+func TestAReadWaitsForSleepersOnlyUntilTheyHaveBeenGoneForTenSeconds(t *testing.T) {
+	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		for _, h := range s.Seats()[:3] {
+			h.Sleep()
+		}
+		time.Sleep(9 * time.Second)
+		s.within(4*time.Second, "a refusal", func() { s.refuses(s.gw, "a") })
+	})
+}
+
+func TestARefusalTakesThreeSecondsJustAfterTheLidsClose(t *testing.T) {
+	if knownbug.Open(t, "slow-refusal", "a refusal took") {
+		return
+	}
+	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+		for _, h := range s.Seats()[:3] {
+			h.Sleep()
+		}
+		s.within(4*time.Second, "a refusal", func() { s.refuses(s.gw, "a") })
+	})
+}
