@@ -98,6 +98,9 @@ type Index interface {
 	// signed record that is newer than the last: first one that it remembers, then those that seats send. A
 	// hint may be outdated, or of a write that never takes effect. hint must not block.
 	GetHinted(ctx context.Context, bucket Bucket, name Name, hint func(Record)) (Lookup, error)
+	// Surface returns the newest version that any seat holds, and so needs them all. A failed write that lies on a few
+	// takes effect now, and not later.
+	Surface(ctx context.Context, bucket Bucket, name Name) (Version, error)
 	// Reserve is the first round of a write. It fails with ErrDenied if this device may not write there.
 	Reserve(ctx context.Context, bucket Bucket, name Name) (Reservation, error)
 	// Contents passes check each live record of a bucket, and fails with the first error from it. If the policy

@@ -7,15 +7,19 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/rpc"
 )
 
-// label copies the object "k" onto itself with other metadata, as rclone and s3fs do to set a time or a mode.
-func label(g *object.Gateway, value string, meanwhile func()) func(context.Context) error {
+// label copies the object "k" onto itself with other metadata, as rclone and s3fs do to set a time or a mode. With
+// settled it looks for no other write, as on a second attempt.
+func label(g *object.Gateway, value string, settled bool, meanwhile func()) func(context.Context) error {
 	return func(ctx context.Context) error {
 		source, err := g.Stat(ctx, bucket, "k")
 		if meanwhile(); err == nil {
+			source.Settled = settled
 			_, err = g.Copy(ctx, source, bucket, "k", object.Attributes{"label": value})
 		}
 		return err
@@ -42,17 +46,17 @@ func TestAChangeOfMetadataUndoesNoWrite(t *testing.T) {
 				inStreet(t, func(s street, owner *object.Gateway) {
 					ctx := s.t.Context()
 					putLabelled(s.t, owner, "old")
-					want(s.t, label(owner, "old again", func() {})(ctx), nil)
+					want(s.t, label(owner, "old again", false, func() {})(ctx), nil)
 					rival, m := s.gateway("owner")
 					write := func() { putLabelled(s.t, rival, "new") }
 					if deletes {
 						write = func() { want(s.t, rival.Delete(ctx, bucket, "k"), nil) }
 					}
 					if reservesFirst { // and commits only after the whole copy
-						m.onPut = func(*index.Record) { want(s.t, label(owner, "copy", func() {})(ctx), nil) }
+						m.onPut = func(*index.Record) { want(s.t, label(owner, "copy", false, func() {})(ctx), nil) }
 						write()
 					} else {
-						want(s.t, label(owner, "copy", write)(ctx), nil)
+						want(s.t, label(owner, "copy", true, write)(ctx), nil)
 					}
 					if deletes {
 						s.has(owner, bucket, "k", object.ErrNoKey)
@@ -70,8 +74,8 @@ func TestAFailedChangeOfMetadataDoesNotReplaceALaterOne(t *testing.T) {
 	inStreet(t, func(s street, owner *object.Gateway) {
 		putLabelled(s.t, owner, "first")
 		for i := range 8 {
-			s.cutOff(i%3, label(owner, "failed", func() {}))
-			s.without(i%3, func() { want(s.t, label(owner, fmt.Sprint(i), func() {})(s.t.Context()), nil) })
+			s.cutOff(i%3, label(owner, "failed", true, func() {}))
+			s.without(i%3, func() { want(s.t, label(owner, fmt.Sprint(i), true, func() {})(s.t.Context()), nil) })
 			labelled(s.t, owner, fmt.Sprint(i))
 		}
 		s.Await(time.Minute, "the seats agree", s.Converged)
@@ -79,14 +83,46 @@ func TestAFailedChangeOfMetadataDoesNotReplaceALaterOne(t *testing.T) {
 	})
 }
 
-func TestAFailedWriteDoesNotReplaceALaterChangeOfMetadata(t *testing.T) {
+func TestAWriteThatFailedOnOneSeatTakesEffectBeforeAChangeOfMetadata(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		ctx := s.t.Context()
+		putLabelled(s.t, owner, "first")
+		s.without(0, func() { // no other write is in doubt, so no seat is waited for
+			for range 3 {
+				want(s.t, label(owner, "again", false, func() {})(ctx), nil)
+			}
+		})
+		s.cutOff(0, emptyPut(owner, bucket, "k"))
+		s.lost.Store(new(func(call rpc.Call) bool { return call.To == s.Hosts[0].Key || call.Method == wire.Survey.Method }))
+		want(s.t, label(owner, "later", false, func() {})(ctx), object.ErrUnavailable)
+		want(s.t, label(owner, "later", false, func() {
+			s.lost.Store(new(func(call rpc.Call) bool { return call.Method == wire.Survey.Method }))
+		})(ctx), object.ErrChanged)
+		s.without(0, func() { want(s.t, label(owner, "later", true, func() {})(ctx), nil) })
+		labelled(s.t, owner, "later")
+	})
+}
+
+// The record of a PUT is still in the network when its client gives up.
+func TestAWriteThatIsHeldUpDoesNotReplaceALaterChangeOfMetadata(t *testing.T) {
 	if knownbug.Open(t, "failed-write-after-copy", `want the label "later"`) {
 		return
 	}
 	inStreet(t, func(s street, owner *object.Gateway) {
 		putLabelled(s.t, owner, "first")
-		s.cutOff(0, emptyPut(owner, bucket, "k"))
-		s.without(0, func() { want(s.t, label(owner, "later", func() {})(s.t.Context()), nil) })
+		time.Sleep(time.Minute)
+		s.lost.Store(new(func(call rpc.Call) bool {
+			if call.Method == wire.Put.Method {
+				time.Sleep(2 * time.Second)
+			}
+			return false
+		}))
+		ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
+		defer cancel()
+		want(s.t, emptyPut(owner, bucket, "k")(ctx), context.DeadlineExceeded)
+		s.lost.Store(nil)
+		want(s.t, label(owner, "later", false, func() {})(s.t.Context()), nil)
+		time.Sleep(time.Minute)
 		labelled(s.t, owner, "later")
 	})
 }

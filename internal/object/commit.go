@@ -2,7 +2,6 @@ package object
 
 import (
 	"context"
-	"fmt"
 	"strings"
 	"time"
 
@@ -106,20 +105,6 @@ func (s *slot) latestStamp() (latest int64) {
 		}
 	}
 	return latest
-}
-
-// amend stores c, which has source's content, in source's place. Its version lies just above that of the write which
-// stored the content, so that it undoes no other.
-func (s *slot) amend(ctx context.Context, source *found, c format.Content) (format.Summary, error) {
-	c = s.stamp(c)
-	if c.Detail.Origin = source.Detail.Origin; c.Detail.Origin.IsZero() {
-		c.Detail.Origin = source.version()
-	}
-	version, ok := c.Detail.Origin.Amended(s.Version)
-	if !ok || version.Compare(source.version()) <= 0 {
-		return format.Summary{}, fmt.Errorf("%w: the object has changed meanwhile, or its metadata too often today", ErrUnavailable)
-	}
-	return c.Summary, s.put(ctx, version, c, source.lookup.Generation)
 }
 
 // store writes a record that names no blocks.

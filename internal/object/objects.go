@@ -72,7 +72,7 @@ func (g *Gateway) Copy(ctx context.Context, source Object, bucket, key string, a
 	}
 	var stored format.Summary
 	if s.name == from.Summary.Name {
-		stored, err = s.amend(ctx, from, c)
+		stored, err = s.amend(ctx, source, c)
 	} else {
 		stored, err = s.commit(ctx, c, from.lookup.Generation)
 	}

@@ -25,6 +25,7 @@ var (
 	ErrBucketExists = errors.New("you already have a bucket of this name")
 	ErrNotEmpty     = errors.New("the bucket is not empty")
 	ErrNoKey        = errors.New("the key does not exist")
+	ErrChanged      = errors.New("the object has changed since it was read")
 	ErrNoUpload     = errors.New("the upload does not exist")
 	ErrInvalidPart  = errors.New("a part is missing or has another ETag")
 	ErrPartOrder    = errors.New("the parts are not in ascending order")
@@ -60,6 +61,8 @@ type Object struct {
 	PartSizes  []int64 // nil unless it was a multipart upload
 	// Earlier is the latest Modified of the versions before this one. It is zero unless that is later than this one's.
 	Earlier time.Time
+	// Settled is for the caller to set, on the source that it reads after Copy has failed with ErrChanged.
+	Settled bool
 	// WriteRange streams length bytes of this version from offset. It writes only authenticated bytes,
 	// and nothing at all if the first block cannot be had.
 	WriteRange func(ctx context.Context, w io.Writer, offset, length int64) error
@@ -124,7 +127,7 @@ type Store interface {
 	Open(ctx context.Context, bucket, key string, wanted func(Object) (offset, length int64)) (Object, error)
 	Put(ctx context.Context, bucket, key string, attributes Attributes, body Body) (Summary, error)
 	// Copy stores a version that Stat returned under another name, or the same one. Under the same one, it replaces
-	// no write that outranks that version.
+	// no write that outranks that version, and may fail with ErrChanged unless the source is Settled.
 	Copy(ctx context.Context, source Object, bucket, key string, attributes Attributes) (Summary, error)
 	// Delete succeeds if the key is absent.
 	Delete(ctx context.Context, bucket, key string) error

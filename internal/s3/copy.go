@@ -3,6 +3,7 @@ package s3
 import (
 	"context"
 	"encoding/base64"
+	"errors"
 	"io"
 	"maps"
 	"net/http"
@@ -63,20 +64,38 @@ func (r *request) copyObject(ctx context.Context) error {
 	if r.Header.Get("X-Amz-Copy-Source-Range") != "" {
 		return refusal.InvalidArgument.Because("only a part can be copied from a range")
 	}
-	source, from, err := r.copySource(ctx)
+	work, err := r.planCopy(ctx, false)
 	if err != nil {
 		return err
 	}
+	return r.answerPatiently(ctx, func() (*document, error) {
+		d, err := work()
+		if errors.Is(err, object.ErrChanged) {
+			if work, err = r.planCopy(ctx, true); err == nil {
+				return work()
+			}
+		}
+		return d, err
+	})
+}
+
+// planCopy reads the source, and returns the work that may take long.
+func (r *request) planCopy(ctx context.Context, settled bool) (work func() (*document, error), _ error) {
+	source, from, err := r.copySource(ctx)
+	if err != nil {
+		return nil, err
+	}
+	source.Settled = settled
 	attributes, err := r.copyAttributes(source, from == place{r.bucket, r.key})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	wanted := checksum.Named(r.Header.Get(algorithmAttribute))
 	// A checksum of parts is not one of the bytes, and says nothing in another bucket, where the copy has no parts.
 	if kept, sum := checksum.Stored(attributes); checksum.TypeOf(sum) == checksum.Composite && (wanted != nil || from.bucket != r.bucket) {
 		delete(attributes, kept.Header)
 	}
-	return r.answerPatiently(ctx, func() (*document, error) {
+	return func() (*document, error) {
 		if err := resum(ctx, source, attributes, wanted); err != nil {
 			return nil, err
 		}
@@ -89,7 +108,7 @@ func (r *request) copyObject(ctx context.Context) error {
 		d.etag(stored.ETag)
 		d.checksum(attributes)
 		return d, nil
-	})
+	}, nil
 }
 
 // resum gives a copy the checksum that was asked for in place of its source's, which takes a read of the source.

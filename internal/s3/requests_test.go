@@ -1,9 +1,11 @@
 package s3
 
 import (
+	"crypto/md5"
 	"fmt"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -112,4 +114,21 @@ func TestABatchDeleteGets403OnlyIfItHadNoEffect(t *testing.T) {
 		equal(t, "keys left", field(owner.expect(200, "GET", "/box?list-type=2", ""), "KeyCount"), fmt.Sprint(2*batchWidth))
 		time.Sleep(time.Minute)
 	})
+}
+
+func TestACopyOntoItselfStartsAgainFromAWriteThatCameBetween(t *testing.T) {
+	a, b := twoDesks(t)
+	for _, c := range []struct {
+		method, body, condition string
+		copied, got             int
+	}{{"PUT", "new", "", 200, 200}, {"PUT", "new", fmt.Sprintf("%x", md5.Sum([]byte("old"))), 412, 200}, {"DELETE", "", "", 404, 404}} {
+		b.expect(200, "PUT", "/box/k", "old")
+		a.beforeReserve = sync.OnceFunc(func() { b.do(c.method, "/box/k", c.body) })
+		a.expect(c.copied, "PUT", "/box/k", "", "X-Amz-Copy-Source", "box/k", "X-Amz-Metadata-Directive", "REPLACE",
+			"Content-Language", "eo", "X-Amz-Copy-Source-If-Match", c.condition)
+		if w := b.expect(c.got, "GET", "/box/k", ""); c.got == 200 {
+			equal(t, "content", w.Body.String(), "new")
+			equal(t, "has the copy's metadata", w.Header().Get("Content-Language") == "eo", c.copied == 200)
+		}
+	}
 }

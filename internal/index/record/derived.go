@@ -31,3 +31,9 @@ func (v Version) plus(steps uint64) Version {
 	tie, carry := bits.Add64(v.Tie, low+1+rand.Uint64N(1<<randomBits-1), 0)
 	return Version{Counter: v.Counter + high + carry, Tie: tie}
 }
+
+// Follows reports whether v is the first that its epoch has reserved since the given counter.
+func (v Version) Follows(counter uint64) bool {
+	next, _ := NextCounter(counter, v.Epoch(), 0)
+	return v.Counter == next
+}

@@ -102,6 +102,8 @@ type Detail struct {
 	Share                  // in the catalog
 	// Origin is the version of the write that stored the content, if this record only repeats it under the same name.
 	Origin index.Version `cbor:"7,keyasint,omitzero"`
+	// Reserved is the counter of the reservation that such a record's version was worked out from.
+	Reserved uint64 `cbor:"8,keyasint,omitzero"`
 }
 
 // Segment is the bytes of one upload.

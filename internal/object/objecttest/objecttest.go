@@ -120,6 +120,11 @@ func (s seats) Get(_ context.Context, bucket index.Bucket, name index.Name) (ind
 	return index.Lookup{Record: s.current(bucket, name), Policy: policy.Entry.Version, Generation: 1}, err
 }
 
+func (s seats) Surface(ctx context.Context, bucket index.Bucket, name index.Name) (index.Version, error) {
+	lookup, err := s.Get(ctx, bucket, name)
+	return lookup.Record.Entry.Version, err
+}
+
 func (s seats) Reserve(_ context.Context, bucket index.Bucket, name index.Name) (index.Reservation, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
