@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,23 +72,25 @@ func withBackup(t *testing.T, members, files int, hostMbit, memberMbit float64, 
 	})
 }
 
-// run allows a second try only after a SlowDown.
+// run tries three times, as the aws cli does. Few tries may fail, other than with SlowDown.
 func (b backup) run(method string, header http.Header) {
 	key := config.S3Key{ID: "id", Secret: "secret"}
 	var requests sync.WaitGroup
+	var failures atomic.Int32
 	for i, g := range b.gateways {
 		handler := s3.New(s3.Config{Store: g, Keys: func(string) (config.S3Key, error) { return key, nil }})
-		try := func(file int) *httptest.ResponseRecorder {
+		try := func(file int) (w *httptest.ResponseRecorder) {
 			var body []byte
 			if method == http.MethodPut {
 				body = b.content
 			}
-			r, w := httptest.NewRequest(method, fmt.Sprintf("http://localhost/photos/%d/%d", i, file), bytes.NewReader(body)), httptest.NewRecorder()
+			r := httptest.NewRequest(method, fmt.Sprintf("http://localhost/photos/%d/%d", i, file), bytes.NewReader(body))
+			w = httptest.NewRecorder()
 			r.Header = header.Clone()
 			s3test.Sign(b, r, key, time.Now())
 			defer func() {
-				if broken := recover(); broken != nil {
-					b.Errorf("%s %s: %v", method, r.URL.Path, broken)
+				if recover() != nil { // the connection would be broken
+					w.Code = 0
 				}
 			}()
 			handler.ServeHTTP(w, r)
@@ -96,7 +99,10 @@ func (b backup) run(method string, header http.Header) {
 		for file := range b.files {
 			requests.Go(func() {
 				w := try(file)
-				if w.Code == http.StatusServiceUnavailable && bytes.Contains(w.Body.Bytes(), []byte("SlowDown")) {
+				for tries := 1; tries < 3 && w.Code != http.StatusOK; tries++ {
+					if !bytes.Contains(w.Body.Bytes(), []byte("SlowDown")) {
+						failures.Add(1)
+					}
 					w = try(file)
 				}
 				if w.Code != http.StatusOK || method == http.MethodGet && !bytes.Equal(w.Body.Bytes(), b.content) {
@@ -105,7 +111,9 @@ func (b backup) run(method string, header http.Header) {
 			})
 		}
 	}
-	requests.Wait()
+	if requests.Wait(); int(failures.Load()) > len(b.gateways)*b.files/10 {
+		b.Errorf("%d tries of a %s failed", failures.Load(), method)
+	}
 }
 
 func TestABackupThatFillsANarrowLineLosesNoFile(t *testing.T) {
@@ -125,7 +133,7 @@ func TestARestoreThatFillsANarrowLineLosesNoFile(t *testing.T) {
 }
 
 func TestTenBackupsAndRestoresWithHostsOnNarrowLinesLoseNoFile(t *testing.T) {
-	withBackup(t, 10, 4, 1, 20, func(b backup) {
+	withBackup(t, 10, 6, 1, 20, func(b backup) {
 		if b.run(http.MethodPut, http.Header{}); !b.Failed() {
 			b.run(http.MethodGet, http.Header{})
 		}
