@@ -65,7 +65,7 @@ func Open(cfg Config) (*Gateway, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; choose another \"s3\" address in config.json", err)
 	}
-	g.URL += listener.Addr().String()
+	g.URL += endpointOf(listener.Addr())
 	g.Blocks = newBlocks(cfg)
 	g.Objects = object.New(object.Config{
 		Member: cfg.Member, Eras: cfg.Eras, Device: cfg.Secret.Key(), Index: cfg.Index, Blocks: g.Blocks,
@@ -76,6 +76,14 @@ func Open(cfg Config) (*Gateway, error) {
 	handler := s3.New(s3.Config{Store: g.Objects, Keys: keys, ShutOut: cfg.ShutOut, Now: cfg.Now, Log: cfg.Log, Metrics: cfg.Metrics})
 	g.serve = func(ctx context.Context) error { return s3.Serve(ctx, listener, handler, secure) }
 	return g, nil
+}
+
+// endpointOf is where this device's own clients reach a listener.
+func endpointOf(listening net.Addr) string {
+	if tcp, ok := listening.(*net.TCPAddr); ok && tcp.IP.IsUnspecified() {
+		return fmt.Sprint("127.0.0.1:", tcp.Port)
+	}
+	return listening.String()
 }
 
 // Run serves until ctx ends.
