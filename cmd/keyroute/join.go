@@ -3,9 +3,11 @@ package main
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"os"
 
 	"keyroute.example/keyroute/internal/membership"
+	"keyroute.example/keyroute/internal/node"
 )
 
 func init() {
@@ -111,7 +113,15 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.setup(c.S3).Recover(ticket, p)
+	setup := c.setup(c.S3)
+	if err := setup.Recover(ticket, p); err != nil {
+		return err
+	}
+	if err := node.Introduce(ctx, setup.Dir); err != nil {
+		fmt.Fprintf(setup.Out, "\nIt has not reached the cooperative yet: %v.\nStart `keyroute run` soon. Until it does reach it, "+
+			"this device holds all your future keys too, and revoking it would not hide later writes from a thief.\n", err)
+	}
+	return nil
 }
 
 type inviteCmd struct {

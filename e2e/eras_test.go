@@ -1,0 +1,42 @@
+//go:build unix
+
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/e2e/coop"
+	"keyroute.example/keyroute/internal/era"
+)
+
+// The commands of these tests have no terminal, as over `ssh HOST COMMAND` or with the phrase piped in.
+func TestGuestsGetNoNewKeysUnasked(t *testing.T) {
+	v := town(t, 4, 3, time.Hour)
+	owner := v.people[0]
+	owner.store("diary", "before", []byte("before"))
+	owner.run("bucket", "share", "diary", "m3")
+	owner.prints("there is no terminal", "device", "rekey", "--phrase-file", owner.phrase)
+	if owner.put("diary", "after", nil) == nil {
+		t.Error("the bucket has keys that its guest was given")
+	}
+	owner.prints("may read diary", "device", "rekey", "--yes", "--phrase-file", owner.phrase)
+	coop.Eventually(t, time.Minute, func() error { return owner.put("diary", "after", nil) })
+}
+
+// The device is set up from the phrase, and stolen before its node has ever run.
+func TestARecoveredDeviceHoldsNoLaterEraAndCanBeRevoked(t *testing.T) {
+	v := town(t, 3, 3, time.Hour)
+	owner, stolen := v.people[0], v.machine("stolen")
+	owner.store("diary", "before", nil) // the laptops are in touch
+	stolen.setUp("recover", "--phrase-file", owner.phrase, "--s3", "127.0.0.1:0", v.laptops[0].run("ticket"))
+	held, err := os.ReadFile(filepath.Join(stolen.dir, era.FileName))
+	coop.Must(t, err)
+	if number := strings.Split(string(held), ":")[1]; number != "0" {
+		t.Fatalf("in era 0, the device holds every era up to %s", number)
+	}
+	owner.sees("Revoked stolen", "device", "revoke", "--yes", "stolen", "--phrase-file", owner.phrase)
+}

@@ -1,0 +1,83 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/era"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/logfile"
+	"keyroute.example/keyroute/internal/wake"
+)
+
+const introduceWait, introducePoll = 15 * time.Second, 20 * time.Millisecond
+
+// Introduce shows a device that has just been set up from the phrase to its peers, so that it can be revoked, and makes
+// it forget the eras after the present one. It changes no other file, and asks nothing of the router or the local network.
+func Introduce(ctx context.Context, dir string) (err error) {
+	scratch, err := os.MkdirTemp(dir, ".introduce-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(scratch)
+	n := &Node{Dir: scratch, Log: slog.New(slog.DiscardHandler), Metrics: prometheus.NewRegistry()}
+	defer n.Close()
+	if err := n.standInFor(dir); err != nil {
+		return err
+	}
+	if err := n.connect(); err != nil {
+		return err
+	}
+	var running sync.WaitGroup
+	defer running.Wait()
+	ctx, cancel := context.WithTimeout(ctx, introduceWait)
+	defer cancel()
+	running.Go(func() { _ = n.gossip.Run(ctx) }) // it ends with ctx
+	for !n.Roster.State().Known() {
+		if err := n.gossip.Refusal(); err != nil {
+			return err
+		}
+		if !wake.After(ctx, introducePoll) {
+			return errors.New("no node of the ticket answered, or none knows this phrase's member")
+		}
+	}
+	return config.EditStopped(dir, n.eras.Update)
+}
+
+// standInFor loads the keys of another directory, and a copy of its roster.
+func (n *Node) standInFor(dir string) (err error) {
+	if n.Config, err = config.Load(dir); err != nil {
+		return err
+	}
+	host, _, _ := net.SplitHostPort(n.Config.Listen) // Load has checked it
+	n.Config.Listen, n.Config.PortMapping, n.Config.LANDiscovery, n.Config.NoSpray = net.JoinHostPort(host, "0"), false, false, true
+	if n.Secret, err = config.DeviceSecret(dir); err != nil {
+		return err
+	}
+	member, err := config.MemberSecret(dir)
+	if err != nil {
+		return err
+	}
+	file, err := os.ReadFile(filepath.Join(dir, logfile.Name))
+	if err == nil {
+		err = os.WriteFile(filepath.Join(n.Dir, logfile.Name), file, 0o600)
+	}
+	if err != nil {
+		return err
+	}
+	if n.Roster, err = ledger.Open(n.Dir); err != nil {
+		return err
+	}
+	n.closers = append(n.closers, func() error { n.Roster.Close(); return nil })
+	n.eras, err = era.Open(dir, n.Secret, member, n.Roster)
+	return err
+}
