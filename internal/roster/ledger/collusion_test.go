@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -102,5 +103,23 @@ func TestAPastMajorityCannotReplaceHistory(t *testing.T) {
 	head := w.settled.head
 	if w.add(forged.all...); w.settled.head != head || len(w.Hosts()) != 7 {
 		t.Errorf("the founders' longer chain left %d hosts", len(w.Hosts()))
+	}
+}
+
+// Every laptop runs, and nobody but the six is ever at a keyboard.
+func TestSixSeniorsCannotRemoveMostHomes(t *testing.T) {
+	if knownbug.Open(t, "six-seniors", `of 20 homes are left`) {
+		return
+	}
+	w, all := newWorld(t, 20, 20), []string(nil)
+	for i := range 20 {
+		all = append(all, fmt.Sprint("m", i))
+	}
+	for _, keeper := range all[6:] {
+		w.vote(w.Propose(statement.Motion{Kind: statement.Expel, Subject: key(keeper)}), trio+" m3 m4 m5")
+		w.weeks(2, strings.Join(all, " "))
+	}
+	if len(w.Hosts()) <= 10 {
+		t.Errorf("by week %d, %d of 20 homes are left", w.Week(), len(w.Hosts()))
 	}
 }
