@@ -13,7 +13,8 @@ And a pull that smaller ones overtook was taken for a sleeping host. A gateway n
 **Tests.** `TestABackupThatFillsANarrowLineLosesNoFile`, `TestARestoreThatFillsANarrowLineLosesNoFile`, `TestTenBackupsAndRestoresWithHostsOnNarrowLinesLoseNoFile`, and those of `flow`.
 The tester's script stored 400 of 400 files at the first try, sending 445 MB for 419. The aws cli with 128 requests stored 64 of 64 files of 9 MiB.
 With 128 requests at 2 Mbit/s each way, aws and rclone stored and restored 128 of 128 files; rclone, whose five minutes no sign extends, tried many again.
-All three clients stored and restored 70 MiB at 1 Mbit/s each way. Those runs had 503s only at instants shared by all their gateways, when the overloaded test machine seems to have stood still.
+All three clients stored and restored 70 MiB at 1 Mbit/s each way. Those runs had 503s only at instants shared by all their gateways, while the test machine had stalled for want of memory.
+Ten members with a mix of them each stored and restored 12 MiB at once, with hosts at 1 Mbit/s.
 
 **Cost.** On a full line a request may wait for many minutes. If every disk stalls, the 45 s begin when the block's last copy has left.
 

@@ -44,10 +44,11 @@ type Read struct {
 	popular   bool // a host says that others are reading the same object
 	crowd     bool // or very many this block
 
-	starved time.Time // since when it has had no source
-	polled  time.Time
-	search  []roster.Device // the hosts that a search of everyone has yet to ask
-	wave    int             // zero until that begins
+	starved  time.Time // since when it has had no source
+	polled   time.Time
+	search   []roster.Device // the hosts that a search of everyone has yet to ask
+	recalled bool            // it has asked the volume's former holders
+	wave     int             // zero until that begins
 }
 
 // state is a source's last word on a read's block.

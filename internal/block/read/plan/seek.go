@@ -88,6 +88,8 @@ func (p *Planner) seek(r *Read) error {
 		return nil
 	case (holderLacks || layout.Of(r.view).Homes() < placement.Copies) && p.searchEveryone(r):
 		return nil
+	case holderSilent && p.askFormer(r, holderAwake):
+		return nil
 	}
 	// Time in which the volume served other blocks does not count.
 	starved := min(p.now.Sub(r.starved), p.now.Sub(r.upload.served[r.Volume]))
@@ -167,6 +169,23 @@ func (p *Planner) askFurther(r *Read, holderAwake bool) (asked bool) {
 		}
 	}
 	return asked
+}
+
+// askFormer asks the awake laptops that may have held the volume before its silent holders did. It reports whether it asked any.
+// Holders that seem awake may only be swamped, so they are first given half of the read's time.
+func (p *Planner) askFormer(r *Read, holderAwake bool) bool {
+	if r.recalled || holderAwake && p.now.Sub(r.starved) < p.GiveUpAwake/2 {
+		return false
+	}
+	r.recalled = true
+	asked := 0
+	for _, host := range placement.Former(r.view, uint16(r.Volume)) {
+		if s := p.addHost(r, host, placement.Reach); asked < placement.Reach && s.calledAt.IsZero() && !p.way(s.peer).Doubted {
+			p.ask(r, s).Punch = false
+			asked++
+		}
+	}
+	return asked > 0
 }
 
 // searchEveryone asks the next wave of all hosts, and reports whether there were any. It is for when a

@@ -1,0 +1,15 @@
+# A read got "every laptop is asleep" while all three copies were awake
+
+**Found** by a model tester of the core. Three homes each added a laptop, whose lid closed before it had copied its share. 4 of 49 objects got 503.
+
+**Cause.** A plan has one laptop for each home. A reader looked beyond it only when a required holder answered that it lacked the block, and sleepers do not answer.
+Retiring and removed laptops were missed in the same way, and so were old homes after much growth.
+
+**Fix.** Before a read gives up, it asks up to 24 awake laptops that probably held the volume earlier: all those of the eight best homes, and of each home that
+fewer than three homes as old as itself outrank. If the holders seem awake, and so may be swamped, it waits 6 s first.
+
+**Test.** `TestFormerHoldersServeWhileTheNewOnesSleep`. The tester's script read 64 of 64 objects.
+
+**Cost.** Those calls, for a read that is about to fail. Asking every laptop would be complete, but each failed read at night would call the whole cooperative.
+
+**Limit.** A former holder is still missed if changes of weight alone have pushed its home below the eighth place, or if over 24 awake laptops are likelier.
