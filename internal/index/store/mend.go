@@ -61,8 +61,9 @@ func (s *Store) mend(cause error, known map[uint16]*Tx) error {
 	if errors.Is(cause, ErrDamaged) {
 		s.config.Log.Warn("the index file was damaged, and has been mended; what it lost will be copied from the other seats",
 			"partitions_to_copy", lost, "kept_as", s.path()+damagedSuffix, "error", cause)
-		if err := safefile.Rename(s.path(), s.path()+damagedSuffix); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return err
+		// A link and not a rename, so that there is an index file whenever the power fails.
+		if err := errors.Join(safefile.Remove(s.path()+damagedSuffix), os.Link(s.path(), s.path()+damagedSuffix)); err != nil {
+			s.config.Log.Warn("the damaged index file cannot be kept", "error", err)
 		}
 	}
 	return errors.Join(safefile.Rename(fresh, s.path()), safefile.SyncDir(s.config.Dir))
