@@ -19,11 +19,13 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
 	indexhost "keyroute.example/keyroute/internal/index/host"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/provision"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
+	"keyroute.example/keyroute/internal/status"
 	"keyroute.example/keyroute/mesh/pace"
 )
 
@@ -164,4 +166,20 @@ func TestALaptopChangesItsOfferOnlySoOften(t *testing.T) {
 	laptop.prints("gives 66 GB", "host")
 	laptop.prints("It is retiring", "host", "--retire")
 	laptop.refuses("64 times", "host", "--no-retire")
+}
+
+func TestStatusChargesAGuestsUploadsToTheGuest(t *testing.T) {
+	if knownbug.Slow(t); knownbug.Open(t, "guest-quota", `is told that she uses`) {
+		return
+	}
+	v := town(t, 3, 3, time.Hour)
+	ann, bea := v.people[0], v.people[1]
+	ann.store("album", "cover", nil)
+	words := strings.Fields(bea.run("bucket", "accept", ann.run("bucket", "share", "album", "m1", "--write")))
+	coop.Eventually(t, time.Minute, func() error { return bea.put(words[len(words)-1], "film", coop.Random("film", 2_000_000)) })
+	var r status.Report
+	coop.Must(t, json.Unmarshal([]byte(bea.run("status", "--json")), &r))
+	if r.Data.Used < 2_000_000 {
+		t.Errorf("the guest is told that she uses %d bytes", r.Data.Used)
+	}
 }

@@ -13,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/block/write"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/provision"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
@@ -378,5 +379,21 @@ func TestAReplacedBackupIsRepaired(t *testing.T) {
 			}
 			h.stock.mu.Unlock()
 		}
+	})
+}
+
+// One member's laptop passes on the other's new blocks.
+func TestTwoMembersTogetherLeaveRoomForRepair(t *testing.T) {
+	if knownbug.Open(t, "repair-room", `a full host took`) {
+		return
+	}
+	withSmallTown(t, 4, func(c town) {
+		c.fillUp([]int{2, 3})
+		var junk []block.Block
+		for range diskBlocks / 3 {
+			junk = append(junk, c.write(0, c.volume(c.hosts[1:])))
+			_, _ = c.hosts[1].cfg.Blocks.Push(c.Context(), c.hosts[2].Key, junk[len(junk)-1], pace.Repair)
+		}
+		c.wantFew(junk, c.hosts[2])
 	})
 }

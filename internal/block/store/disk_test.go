@@ -3,10 +3,13 @@ package store
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/fixture"
+	"keyroute.example/keyroute/internal/knownbug"
 )
 
 func TestWhatIsLostFromTheDiskNoLongerCounts(t *testing.T) {
@@ -82,5 +85,34 @@ func TestAnExpendableStoreOutlivesItsDirectory(t *testing.T) {
 		if refs := refsOf(t, s); len(refs) > 0 || s.Usage().Blocks > 0 {
 			t.Fatalf("lists %v, and counts %+v", refs, s.Usage())
 		}
+	}
+}
+
+// After a failed fsync the kernel calls the pages clean, so the next one writes nothing unless they have been written again.
+func TestAFileWhoseSyncFailedIsNotVouchedFor(t *testing.T) {
+	if knownbug.Open(t, "second-fsync", `it vouches for bytes`) {
+		return
+	}
+	failing, longAgo := false, time.Unix(1e9, 0)
+	s, err := Open(Config{Dir: t.TempDir(), Capacity: 1 << 20, Sync: func(f *os.File) error {
+		if failing {
+			return &os.PathError{Op: "sync", Err: syscall.EIO}
+		}
+		return nil
+	}})
+	fixture.Must(t, err)
+	defer s.Close()
+	<-s.swept
+	b := fixture.TestBlock(0, 100)
+	fixture.Must(t, s.Put(b, fixture.Alice.Key()))
+	fixture.Must(t, os.Truncate(s.cataloguePath(0), 0)) // as if its writer had been killed before the sync
+	fixture.Must(t, os.Chtimes(s.Path(b.Ref), longAgo, longAgo))
+	if failing = true; s.Confirm(b.Header) == nil {
+		t.Fatal("the failure went unnoticed")
+	}
+	failing = false
+	err = s.Confirm(b.Header)
+	if info, _ := os.Stat(s.Path(b.Ref)); err == nil && info.ModTime().Equal(longAgo) {
+		t.Error("it vouches for bytes that may never have reached the disk")
 	}
 }
