@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/copies"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -118,4 +120,45 @@ func TestForgottenWriteDoesNotReturnWithItsSeat(t *testing.T) {
 		s.expect(s.gw, "a", "kept")
 		s.expect(s.gw, "b", "")
 	})
+}
+
+func TestAHostThatCannotWriteHoldsNoCollectionUp(t *testing.T) {
+	play(t, indextest.Options{Homes: 6, Hints: true, Generation: generation}, func(s scene) {
+		s.put("a", "1", upload.ID)
+		time.Sleep(time.Minute)
+		full := s.Seats()[4]
+		full.SetFull(true)
+		s.put("a", "")
+		s.replaced(time.Minute, full)
+		s.age(3)
+		s.garbage(true)
+	})
+}
+
+// The host still has the record, and the seats no longer have the tombstone that would replace it.
+func TestAHostThatOutsleptATombstoneHoldsCollectionUpOnlyForAWhile(t *testing.T) {
+	long(t)
+	for role, rank := range map[string]int{"seat": 0, "standby": 5} {
+		t.Run(role, func(t *testing.T) {
+			const generation = 2 * time.Minute
+			play(t, indextest.Options{Homes: 6, Hints: true, Generation: generation}, func(s scene) {
+				s.put("a", "1", upload.ID)
+				s.put("b", "1")
+				time.Sleep(time.Minute)
+				away := s.ranked()[rank]
+				away.Kill()
+				s.put("a", "")
+				s.age(seat.TombstoneGenerations + 2)
+				s.garbage(true)
+				away.Start()
+				s.age(2)
+				s.garbage(false)
+				s.age(copies.KeptGenerations - 5)
+				s.garbage(false) // liars may have hidden the record
+				s.age(7)
+				s.garbage(true)
+				s.expect(s.gw, "b", "1")
+			})
+		})
+	}
 }

@@ -217,3 +217,25 @@ func TestRescueRevivesNoForgottenWrite(t *testing.T) {
 		})
 	}
 }
+
+// After a power cut three seats need every vote, and one of them cannot store its own.
+func TestASeatThatCannotWriteCanBeRescued(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		each(s.Hosts, (*indextest.Host).Kill)
+		s.Hosts[0].Start()
+		s.Hosts[0].SetFull(true)
+		each(s.Hosts[1:], (*indextest.Host).Start)
+		time.Sleep(time.Minute)
+		s.refuses(s.gw, "a")
+		plan, text := s.plan(3)
+		if !strings.Contains(text, s.Hosts[0].Key.Short()) {
+			s.t.Fatal(text)
+		}
+		if err := plan.Apply(s.t.Context(), s.gw.Endpoint, s.Roster); err != nil {
+			s.t.Fatal(err)
+		}
+		s.expect(s.gw, "a", "1")
+		s.put("a", "2")
+	})
+}

@@ -24,19 +24,9 @@ func (c *Client) Reserve(ctx context.Context, bucket Bucket, name Name) (Reserva
 }
 
 func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest) (Reservation, error) {
-	version := Version{Tie: rand.Uint64()}
-	result, err := c.promise(ctx, q, version)
+	version, result, err := c.agree(ctx, q)
 	if err != nil {
 		return Reservation{}, err
-	}
-	for _, a := range result.Answers {
-		version.Counter = max(version.Counter, a.Body.Counter)
-	}
-	// Seats differ if one has missed a write, or writers race. A majority must promise the same version.
-	if len(ticketOf(result, version).Signatures) < result.Config.Majority() {
-		if result, err = c.promise(ctx, q, version); err != nil {
-			return Reservation{}, err
-		}
 	}
 	reservation := Reservation{Version: version, Policy: result.Policy, Generation: result.Config.Generation}
 	for _, a := range result.Answers {
@@ -58,14 +48,44 @@ func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest) (Reservatio
 	return reservation, nil
 }
 
-func (c *Client) promise(ctx context.Context, q wire.ReserveRequest, version Version) (promised, error) {
+// agree has a majority promise one version. Seats differ if one has missed a write, or writers race, and are then
+// asked for the highest. If most find that out of reach, the seats that named it count as silent in another try.
+func (c *Client) agree(ctx context.Context, q wire.ReserveRequest) (version Version, result promised, err error) {
+	for ignored := []identity.Key(nil); ; {
+		version = Version{Tie: rand.Uint64()}
+		if result, err = c.promise(ctx, q, version, ignored...); err != nil {
+			return version, result, err
+		}
+		for _, a := range result.Answers {
+			version.Counter = max(version.Counter, a.Body.Counter)
+		}
+		if len(ticketOf(result, version).Signatures) >= result.Config.Majority() {
+			return version, result, nil
+		}
+		first := result
+		if result, err = c.promise(ctx, q, version, ignored...); !errors.Is(err, quorum.ErrRejected) {
+			return version, result, err
+		}
+		for _, a := range first.Answers {
+			if a.Body.Counter == version.Counter {
+				ignored = append(ignored, a.Seat)
+			}
+		}
+		if len(first.Config.Seats)-len(ignored) < first.Config.Majority() {
+			return version, result, err
+		}
+	}
+}
+
+func (c *Client) promise(ctx context.Context, q wire.ReserveRequest, version Version, ignored ...identity.Key) (promised, error) {
 	key := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}
 	q.Version = version
 	return quorum.Round[wire.ReserveRequest, wire.ReserveReply]{
 		Method: wire.Reserve, Write: true, Partition: key.Bucket.Partition(), Body: q,
 		Valid: func(seat identity.Key, epoch uint64, reply wire.ReserveReply) bool {
 			promise := wire.Promise{Epoch: epoch, Device: c.device, Key: key, Version: Version{Counter: reply.Counter, Tie: version.Tie}, Deletes: q.Deletes}
-			return (version.Counter == 0 || reply.Counter == version.Counter) && promise.SignedBy(seat, reply.Signature)
+			return !slices.Contains(ignored, seat) && (&reading{key: key}).shows(reply.Held) &&
+				(version.Counter == 0 || reply.Counter == version.Counter) && promise.SignedBy(seat, reply.Signature)
 		},
 	}.Run(ctx, c.directory)
 }
@@ -118,7 +138,7 @@ func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation ui
 	c.remember(item)
 	guarded := r.Entry.Name.Guarded() && !(r.Entry.Name == PolicyName && r.Entry.Deleted)
 	result, err := c.send(ctx, bucket, item, guarded)
-	if err == nil && guarded && slices.ContainsFunc(result.Answers, func(a quorum.Answer[wire.PutReply]) bool { return a.Body.Outranked }) {
+	if err == nil && guarded && accepted(result.Answers) < result.Config.Majority() {
 		err = ErrOutranked
 	}
 	if err != nil {
@@ -162,7 +182,15 @@ func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item, guar
 func (c *Client) store(ctx context.Context, request wire.PutRequest) (quorum.Result[wire.PutReply], error) {
 	return quorum.Round[wire.PutRequest, wire.PutReply]{
 		Method: wire.Put, Write: true, Partition: request.Bucket.Partition(), Everyone: true, Body: request,
+		Enough: unlessStraggling(func(answers []quorum.Answer[wire.PutReply], majority int) bool {
+			return accepted(answers) >= majority || len(answers)-accepted(answers) >= majority
+		}),
 	}.Run(ctx, c.directory)
+}
+
+// accepted counts the seats at which no higher reservation stood in a guarded record's way. A majority chooses it.
+func accepted(answers []quorum.Answer[wire.PutReply]) int {
+	return len(slices.DeleteFunc(slices.Clone(answers), func(a quorum.Answer[wire.PutReply]) bool { return a.Body.Outranked }))
 }
 
 // permit returns what this device must attach to a record, which is nothing in its own member's buckets.

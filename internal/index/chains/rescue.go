@@ -9,7 +9,10 @@ import (
 	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
 )
 
 // maxLeaps bounds how far one rescue moves the numbers on, so that signers cannot use them up.
@@ -69,7 +72,7 @@ func (s *Verifier) takeRescue(ctx context.Context, p uint16, chain seat.Chain) e
 
 func leaps(from, to uint64) bool { return to > from && to-from <= maxLeaps*seat.RecoveryLeap }
 
-// stuck reports whether too few of an epoch's seats answer to end it.
+// stuck reports whether too few of an epoch's seats can vote to end it.
 func (s *Verifier) stuck(ctx context.Context, h jury.Hearing, epoch seat.Config) bool {
 	if epoch.Epoch == 0 && slices.ContainsFunc(h.Answered(), func(key identity.Key) bool { return h.Said[key].Epoch() > 0 }) {
 		return true // it has served its turn
@@ -84,6 +87,10 @@ func (s *Verifier) stuck(ctx context.Context, h jury.Hearing, epoch seat.Config)
 		group.Go(func() {
 			voter := seat.Voter{Seat: held} // one that has just answered counts as live
 			if report, err := s.ReportOf(ctx, held.Key, epoch.Partition); err == nil {
+				if report.Leaving && s.ails(ctx, held.Key) {
+					return
+				}
+				voter.Heir = report.Earlier.Has(held.Boot)
 				voter.Seat.Boot, voter.Blank = report.Boot, report.Blank || report.Epoch+1 < epoch.Epoch && !epoch.Parked()
 			}
 			mu.Lock()
@@ -99,4 +106,11 @@ func (s *Verifier) stuck(ctx context.Context, h jury.Hearing, epoch seat.Config)
 		return true // every carrier is gone
 	}
 	return epoch.Quorum(voters) == nil
+}
+
+func (s *Verifier) ails(ctx context.Context, key identity.Key) bool {
+	ctx, cancel := context.WithTimeout(ctx, local.StepTimeout)
+	defer cancel()
+	roll, err := wire.Muster.Call(ctx, s.Endpoint, rpc.Call{To: key, Class: pace.Index}, wire.MusterRequest{})
+	return err == nil && roll.Ailing
 }

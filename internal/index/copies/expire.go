@@ -39,6 +39,7 @@ func (s *Copier) inUse(p uint16) bool {
 func (s *Copier) keepExpiring(ctx context.Context) {
 	for wake.After(ctx, s.Generation/idleSteps) {
 		s.Paused(ctx)
+		s.endDisputes(ctx)
 		for _, p := range s.countIdle() {
 			if s.servesWithout(ctx, p) {
 				s.drop(p)

@@ -33,6 +33,9 @@ const (
 	offerRest = 9
 )
 
+// errCannotCatchUp makes a host count as a sleeper does. Its stale copy would hold every collection up, that of its own disk too.
+var errCannotCatchUp = errors.New("this host cannot store the records that would tell")
+
 // aside is the number under which the store keeps the records that were set aside from a partition.
 func aside(p uint16) uint16 { return p + record.Partitions }
 
@@ -249,10 +252,16 @@ func (s *Copier) needed(ctx context.Context, _ identity.Key, q wire.NeededReques
 		}
 	})
 	<-ctx.Done()
-	if err := s.tidyAside(p); err != nil {
-		return named, nil
+	if s.tidyAside(p) == nil {
+		named, err = s.named(p, named)
 	}
-	return s.named(p, named)
+	if len(named) > 0 && s.Ailing() {
+		return nil, errCannotCatchUp
+	}
+	if len(named) > 0 {
+		s.disputed[p].Store(true)
+	}
+	return named, err
 }
 
 func (s *Copier) named(p uint16, uploads [][16]byte) (named [][16]byte, err error) {

@@ -2,7 +2,6 @@ package fence
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -30,8 +29,6 @@ const (
 // askAgain ends well within answerLife, so that the answers of all who are awake count at one time.
 var askAgain = budget.Backoff{First: waveGap, Max: answerLife / 2}
 
-var errAiling = errors.New("a host that cannot store a rescue does not know whether it holds the latest")
-
 // peer is this host's dealings with another. Fence.mu guards it.
 type peer struct {
 	roll              wire.Roll
@@ -44,14 +41,13 @@ type peer struct {
 func (f *Fence) Serve(epochs Epochs, backed func(p uint16)) {
 	f.epochs, f.backed = epochs, backed
 	wire.Muster.Handle(f.Endpoint, func(_ context.Context, from identity.Key, q wire.MusterRequest) (roll wire.Roll, _ error) {
-		switch {
-		case q.Ping:
+		if q.Ping {
 			return roll, nil
-		case f.Ailing():
-			return roll, errAiling
 		}
+		// A removed laptop can hold no hearing, and an ailing one cannot store the finding. So they take a host's word.
 		caller, _ := f.Roster.Current().Device(from)
-		told := caller.IsHost() && f.Removed() // a removed laptop can hold no hearing, so it takes a host's word
+		ailing := f.Ailing()
+		told := caller.IsHost() && (ailing || f.Removed())
 		roll.Rescues = f.Rescues()
 		f.mu.Lock()
 		defer f.mu.Unlock()
@@ -59,10 +55,14 @@ func (f *Fence) Serve(epochs Epochs, backed func(p uint16)) {
 		for p := range uint16(record.Partitions) {
 			if told && q.Rescues[p] > roll.Rescues[p] {
 				f.sure.Remove(p)
+				f.doubt()
 			}
 			if f.sure.Has(p) && f.known[p] == roll.Rescues[p] {
 				roll.Sure.Add(p)
 			}
+		}
+		if ailing {
+			return wire.Roll{Ailing: true}, nil
 		}
 		return roll, nil
 	})
@@ -111,7 +111,7 @@ func (f *Fence) muster(ctx context.Context, key identity.Key, peer *peer) {
 	roll, err := wire.Muster.Call(limited, f.Endpoint, rpc.Call{To: key, Class: pace.Index}, wire.MusterRequest{Rescues: f.Rescues()})
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if peer.calling = false; err != nil {
+	if peer.calling = false; err != nil || roll.Ailing {
 		return
 	}
 	peer.roll, peer.answered = roll, peer.asked

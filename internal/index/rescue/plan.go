@@ -206,9 +206,9 @@ func Describe(cases []Case, name func(identity.Key) string) string {
 		}
 	}
 	fmt.Fprintf(&b, "%d of the index's %d partitions cannot serve. Their buckets refuse all requests.\n", len(cases), record.Partitions)
-	fmt.Fprintf(&b, "They are waiting for these laptops, which are silent or have lost their disks:\n  %s\n\n",
+	fmt.Fprintf(&b, "They are waiting for these laptops, which are silent, or whose disks are lost, full or failing:\n  %s\n\n",
 		strings.Join(slices.Sorted(maps.Keys(missing)), ", "))
-	fmt.Fprintf(&b, "If those only sleep, wake them: nothing is lost that way.\nA rescue keeps about %d records, and may lose this for good:\n", records)
+	fmt.Fprintf(&b, "If those only sleep, wake them, and if their disks are full, free some space: nothing is lost that way.\nA rescue keeps about %d records, and may lose this for good:\n", records)
 	for _, group := range []struct {
 		partitions []string
 		loss       string

@@ -31,7 +31,7 @@ type Case struct {
 	Next    seat.Config    // on the best-ranked hosts that answer
 	Others  []identity.Key // the rest that should hear of it
 	Unheard bool           // most of its ranking is silent, so no host would agree
-	Missing []identity.Key // its seats that do not answer, or have lost their disks
+	Missing []identity.Key // its seats that do not answer, cannot write, or have lost their disks
 	Records uint64         // in the fullest copy that is left
 	Current bool           // that copy is of the last epoch, not one from an earlier time
 }
@@ -53,7 +53,11 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 	for i, host := range hosts {
 		group.Go(func() error {
 			inventory, err := wire.Inventory.Call(ctx, endpoint, rpc.Call{To: host.Key, Class: pace.Live}, struct{}{})
-			inventories[i], awake[i] = inventory, err == nil
+			if inventories[i] = inventory; err == nil {
+				// One that can store nothing gives its copy, but can neither vote nor take a seat.
+				roll, err := wire.Muster.Call(ctx, endpoint, rpc.Call{To: host.Key, Class: pace.Live}, wire.MusterRequest{})
+				awake[i] = err == nil && !roll.Ailing
+			}
 			return ctx.Err()
 		})
 	}
@@ -111,10 +115,11 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 	c := Case{Next: last.Recovered()}
 	c.Next.Generation = min(c.Next.Generation, h.Ceiling(c.Next.Epoch))
 	var voters []seat.Voter
-	for _, key := range last.Keys() {
+	for _, held := range last.Seats {
+		key := held.Key
 		voter := seat.Voter{Seat: seat.Seat{Key: key, Boot: 1}, Blank: last.Epoch > 0 && !last.Parked()}
 		if i := slices.IndexFunc(holders, func(h holder) bool { return h.Key == key }); i >= 0 && holders[i].News.Epoch+1 >= last.Epoch {
-			voter = seat.Voter{Seat: seat.Seat{Key: key, Boot: holders[i].Boot}, Blank: holders[i].Blank}
+			voter = seat.Voter{Seat: seat.Seat{Key: key, Boot: holders[i].Boot}, Blank: holders[i].Blank, Heir: holders[i].Earlier.Has(held.Boot)}
 		}
 		if answering[key] {
 			voters = append(voters, voter)

@@ -136,8 +136,9 @@ type News struct {
 
 // Holding is what one host has of one partition.
 type Holding struct {
-	News  News       `cbor:"1,keyasint,omitzero"`
-	Boot  seat.Boot  `cbor:"2,keyasint,omitzero"`
-	Blank bool       `cbor:"3,keyasint,omitzero"`
-	Sum   record.Sum `cbor:"4,keyasint,omitzero"`
+	News    News         `cbor:"1,keyasint,omitzero"`
+	Boot    seat.Boot    `cbor:"2,keyasint,omitzero"`
+	Blank   bool         `cbor:"3,keyasint,omitzero"`
+	Sum     record.Sum   `cbor:"4,keyasint,omitzero"`
+	Earlier seat.Lineage `cbor:"5,keyasint,omitzero"`
 }
