@@ -147,3 +147,127 @@ the plan from which the work began, which is not in the repository. Start with [
 - [A lab that does not flatter the store](lab-honest-store.md)
 - [A soak that can tell live data from garbage](soak-level-live-set.md)
 - [Packets between machines wait until they are due](lab-batches.md)
+
+## Bugs
+
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. [The README](../README.md#known-issues) lists those that are open.
+
+- [`abandoned-request`](bug-abandoned-request.md): A gateway woke, and committed what its client had given up on
+- [`abort-and-complete`](bug-abort-and-complete.md): An Abort and a Complete both succeeded
+- [`after-rescue`](bug-after-rescue.md): Seats that a rescue gave up served old answers, and acknowledged writes that were then lost
+- [`awake-copies-not-asked`](bug-awake-copies-not-asked.md): A read got "every laptop is asleep" while all three copies were awake
+- [`batch-delete`](bug-batch-delete.md): A batch delete got 503 while it made progress, on every try
+- [`big-copy`](bug-big-copy.md): A copy of over 5 GiB to another bucket could never be read
+- [`bound-seats`](bug-bound-seats.md): A partition never ended its epoch
+- [`busy-hosts`](bug-busy-hosts.md): Ten backups at once lost files, and were told that the homes were out of reach
+- [`clock-offset`](bug-clock-offset.md): Correcting a clock shut out the device's own S3 clients
+- [`close-before-retired`](bug-close-before-retired.md): `home close` took an unfinished retirement
+- [`conditional-get`](bug-conditional-get.md): A conditional GET missed a write through a slow clock
+- [`config-overwritten`](bug-config-overwritten.md): Set-up replaced another program's `config.json`
+- [`copy-checksum`](bug-copy-checksum.md): A copy got a checksum that was not of its bytes
+- [`create-race`](bug-create-race.md): Devices that raced to make a bucket were all told that it existed
+- [`crowded-gateway`](bug-crowded-gateway.md): A backup lost files beside a program that kept adding requests
+- [`dead-share`](bug-dead-share.md): A guest's ListBuckets named a bucket that its owner had deleted
+- [`delete-bucket-loses-put`](bug-delete-bucket-loses-put.md): A PUT and a DeleteBucket both succeeded, and the object was gone
+- [`device-limit`](bug-device-limit.md): After 32 devices, revoked ones too, the phrase set up no more
+- [`doctor-hangs`](bug-doctor-hangs.md): `doctor` never ended if the node was frozen
+- [`expulsion-test`](bug-expulsion-test.md): A test's wait could match a vote that had been withdrawn
+- [`failed-write-after-copy`](bug-failed-write-after-copy.md): A write that failed can take effect after a later change of metadata
+- [`false-liars`](bug-false-liars.md): One host's word, or one member's blocks, stop repair
+- [`fast-clock-aborts-uploads`](bug-fast-clock-aborts-uploads.md): One wrong clock aborted others' uploads
+- [`final-undone`](bug-final-undone.md): Revoking a lost phone undid an expulsion that was final
+- [`forfeited-put`](bug-forfeited-put.md): PUTs were acknowledged into a bucket that no longer existed
+- [`forgotten-share`](bug-forgotten-share.md): A guest's devices disagreed on whether a shared bucket existed
+- [`founders-retired`](bug-founders-retired.md): Once the founding laptops were replaced, a device that started got 503
+- [`full-at-start`](bug-full-at-start.md): A host that started on a full disk stayed broken
+- [`fuzz-deadline`](bug-fuzz-deadline.md): Go reported the end of a fuzzer's time as a failure
+- [`guest-bucket`](bug-guest-bucket.md): A guest could not upload one file with rclone, and `rmdir` dropped a full shared bucket
+- [`guest-crash`](bug-guest-crash.md): A guest's upload record crashed the owner's node
+- [`guest-quota`](bug-guest-quota.md): `status` charges a guest's uploads to the owner, and hosts charge the guest
+- [`guests-thief`](bug-guests-thief.md): A guest's revoked device read on until the bucket's owner ran
+- [`hand-over-revocation`](bug-hand-over-revocation.md): A hand-over readmitted revoked laptops
+- [`handover-drops-laptop`](bug-handover-drops-laptop.md): A laptop that was added during a hand-over was removed without a word
+- [`host-retire-unchecked`](bug-host-retire-unchecked.md): `host --retire` retired the last laptop of a third home
+- [`ignored-date`](bug-ignored-date.md): A condition whose day had one digit was ignored
+- [`interim-answer`](bug-interim-answer.md): The lab's client took an interim answer for the answer
+- [`invitation-twice`](bug-invitation-twice.md): Vouching for an invitation's second user shut the first out
+- [`keepers-leave`](bug-keepers-leave.md): When three of six keepers left, nobody could settle again
+- [`key-race`](bug-key-race.md): A removed S3 key went on working if another `key` command ran beside it
+- [`keys-stay-refused`](bug-keys-stay-refused.md): After one failed read of `s3-keys.json`, every request got 403
+- [`lapsed-keepers`](bug-lapsed-keepers.md): Laptops whose keepers' admissions lapsed vanished, with other members' only copies
+- [`laptop-writes`](bug-laptop-writes.md): A revoked device wrote through its member's donated laptop
+- [`last-copy-refused`](bug-last-copy-refused.md): Repair refused the last copy of a keeper's blocks
+- [`late-carriers`](bug-late-carriers.md): Carriers that returned after a rescue did not hand in their writes
+- [`late-mount`](bug-late-mount.md): A disk that was mounted after the start was never listed
+- [`latin-name`](bug-latin-name.md): A name that is not UTF-8 spoilt its folder's listing
+- [`less-disk-stops-repair`](bug-less-disk-stops-repair.md): Once keepers lowered their offers, older data was refused repair
+- [`listing-one-seat`](bug-listing-one-seat.md): One seat of five made a listing show an empty bucket
+- [`listing-reader`](bug-listing-reader.md): A read-only guest with a seat removed keys from listings for good
+- [`listing-turns`](bug-listing-turns.md): Gateways asked for a listing's turn in step, and none got it
+- [`lost-folder`](bug-lost-folder.md): A laptop that lost a folder of blocks refused their repair
+- [`mend-rename`](bug-mend-rename.md): A power cut between two renames discarded a mended index
+- [`names-in-log`](bug-names-in-log.md): A failed ListBuckets logged a bucket's name
+- [`night-newcomer`](bug-night-newcomer.md): A device that started at night read nothing
+- [`night-wrong-laptop`](bug-night-wrong-laptop.md): A home's seat stayed on its laptop that sleeps
+- [`no-status-line`](bug-no-status-line.md): A read that failed after a few bytes had no status line
+- [`old-link`](bug-old-link.md): A version 2 link for 30 days is refused at first, and works from day 23
+- [`old-partition`](bug-old-partition.md): Seats of an old partition were not replaced
+- [`old-votes`](bug-old-votes.md): After an upgrade, expelled members returned and admitted ones were shut out
+- [`one-home-stops-all`](bug-one-home-stops-all.md): With three seats, one lost home and a restart stopped every bucket
+- [`over-its-offer`](bug-over-its-offer.md): A laptop stayed over a lowered offer, and `doctor` called that good
+- [`owls-outvoted`](bug-owls-outvoted.md): Buckets parked for the night, though enough homes never slept
+- [`parts-keep-quota`](bug-parts-keep-quota.md): A node that stopped right after an upload left its parts taking quota
+- [`planted-faults`](bug-planted-faults.md): The test of planted faults needed a second of real time
+- [`preview-test`](bug-preview-test.md): A test counted the tail of a download as a preview's bytes
+- [`put-makes-bucket`](bug-put-makes-bucket.md): An object's PUT made a bucket, and its bytes were dropped
+- [`reader-writes`](bug-reader-writes.md): A guest who "may read" wrote and deleted
+- [`readmitted-member`](bug-readmitted-member.md): One lapsed vote deleted every bucket of a readmitted member
+- [`refused-but-done`](bug-refused-but-done.md): A batch delete or a CreateBucket got 403, and took effect
+- [`refused-delete-aborts-uploads`](bug-refused-delete-aborts-uploads.md): A DeleteBucket that was refused had destroyed the uploads
+- [`removed-seats`](bug-removed-seats.md): The index stayed on removed laptops that held every seat
+- [`repair-room`](bug-repair-room.md): Altered programs can take the room that is kept for repair
+- [`rescue-race`](bug-rescue-race.md): Seats that returned during a rescue left two branches
+- [`restored-host-retires`](bug-restored-host-retires.md): `host --disk` on a restored laptop retired it
+- [`retire-stalls`](bug-retire-stalls.md): A rotten copy elsewhere, or its own sick disk, stopped `retire` without a word
+- [`retire-unplugged`](bug-retire-unplugged.md): `retire` said "safe to unplug" of blocks that it could not see
+- [`retry-quota`](bug-retry-quota.md): Held retries used up the aws cli's allowance, and a restore missed files
+- [`revoke-unasked`](bug-revoke-unasked.md): With no terminal, `device revoke` gave a thief's guest the new keys unasked
+- [`revoke-while-starting`](bug-revoke-while-starting.md): A revocation made while the node started was erased
+- [`revoked-midway`](bug-revoked-midway.md): A revocation during a change of seats froze partitions for good
+- [`revoked-return-after-rescue`](bug-revoked-return-after-rescue.md): Laptops that were revoked before a rescue never handed in their writes
+- [`rewrite-stops-repair`](bug-rewrite-stops-repair.md): After a member replaced a backup, repair of a lost home stopped short
+- [`rot-forgotten`](bug-rot-forgotten.md): A restart forgot the rot that had been found
+- [`s3fs-complete`](bug-s3fs-complete.md): `cp` into an s3fs mount exited with 0, and the file was not stored
+- [`self-copy`](bug-self-copy.md): Changing an object's metadata undid a racing PUT or DELETE
+- [`settlement-replaced`](bug-settlement-replaced.md): Replacing the last settlement un-admitted a member, or skipped the week for objections
+- [`setup-rerun`](bug-setup-rerun.md): An interrupted set-up could not be run again
+- [`short-generation`](bug-short-generation.md): A short generation switched parking off
+- [`sick-disk-wait`](bug-sick-disk-wait.md): One sick disk holds requests up
+- [`signed-link-header`](bug-signed-link-header.md): An upload link that signed a header and carried it in its query got 403
+- [`silent-timeout`](bug-silent-timeout.md): `aws s3 sync` exited with 0, and files were not stored
+- [`slow-reader`](bug-slow-reader.md): A steady reader at 64 kbit/s was cut off as stalled
+- [`slow-refusal`](bug-slow-refusal.md): A bucket whose seats slept took 10 s to refuse
+- [`small-fourth-home`](bug-small-fourth-home.md): A fourth, smaller home stops every write
+- [`snapshot-ends`](bug-snapshot-ends.md): A bucket's snapshots stopped after a mass deletion, or by one seat's number
+- [`space-test`](bug-space-test.md): The test of an expelled member's space raced its own set-up
+- [`split-write`](bug-split-write.md): A change of seats held writes up for too long
+- [`spoilt-policy`](bug-spoilt-policy.md): One spoilt policy ended its bucket, and failed ListBuckets and `rekey`
+- [`stale-revocation`](bug-stale-revocation.md): Crossing revocations left later writes readable
+- [`stalled-body-kept`](bug-stalled-body-kept.md): Requests whose body never came were never dropped
+- [`status-misses-disk`](bug-status-misses-disk.md): `status` did not name a sick disk
+- [`status-no-repair`](bug-status-no-repair.md): `status` said "Nothing to repair" while blocks lacked a copy
+- [`status-samples-others`](bug-status-samples-others.md): A shared library hid the loss of a member's own objects from `status`
+- [`status-says-lost`](bug-status-says-lost.md): `status` called safe objects lost
+- [`status-says-safe`](bug-status-says-safe.md): `status` confirmed copies that were known to be damaged
+- [`stolen-before-contact`](bug-stolen-before-contact.md): A device that was stolen just after `recover` held every era
+- [`tab-in-header`](bug-tab-in-header.md): A tab in metadata got SignatureDoesNotMatch
+- [`tls-settings`](bug-tls-settings.md): With S3 on all addresses, `keyroute settings` printed an endpoint that no client accepted
+- [`two-retire-at-once`](bug-two-retire-at-once.md): Two laptops retired at once, and new objects got two copies
+- [`udp-close`](bug-udp-close.md): A second Close returned before the port was free
+- [`unreadable-catalogue`](bug-unreadable-catalogue.md): One unreadable catalogue hid 64 volumes from repair
+- [`uplink-setting`](bug-uplink-setting.md): `host --uplink 0.1` was accepted, and the node never started again
+- [`warden-guard`](bug-warden-guard.md): The attack in a guard's test did not always land
+- [`wide-backup`](bug-wide-backup.md): Transfers that filled a line got 503 after 45 s, on every try
+- [`young-block-waits`](bug-young-block-waits.md): A third copy came after 95 s
+- [`zero-ballot`](bug-zero-ballot.md): One ballot ended every node that heard it
+- [Repeats of the tests that failed by chance](ci-repeats.md)

@@ -1,0 +1,10 @@
+# The lab's client took an interim answer for the answer
+
+**Found by** `TestFaultsUnderLoad` on two cores, as wrong bytes, soon after the gateway began to send [signs of life](bug-silent-timeout.md).
+
+**Cause.** The load generator reads replies from the socket itself. It took `100 Continue` for the end of a request that had waited 22 s, and every later reply on that connection for the next request's.
+HTTP/1.1 requires a client to skip interim answers. The witness, and the real clients that were tried, do.
+
+**Fix.** So does the generator. No limit of the test changed. A hand-written client with the same mistake would be misled in the same way, which the changelog says.
+
+**Test.** `TestAnInterimAnswerIsNotTakenForTheAnswer`, which fails without the fix.
