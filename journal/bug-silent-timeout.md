@@ -24,5 +24,6 @@ So did the aws cli with two files of 24 MiB at 1 Mbit/s, and two of 7.9 MiB at 0
 
 **Rejected.** Whole `100 Continue` answers: the first sets the body off, and Go before 1.23 takes only five (from memory). A first form ended the interim answer whenever
 a sign coincided with a read, and so sent too many; the race detector's timing showed it.
+It also sent the interim answer to every client, and s3cmd took that for an error. Clients with no `User-Agent` get none. curl, rclone and restic take it.
 
 **Not fixable here.** A gateway that is paused, or crashes, through all three tries can send no sign. The manual says to sync again then.

@@ -117,7 +117,7 @@ func (b backup) run(method string, header http.Header) {
 }
 
 func TestABackupThatFillsANarrowLineLosesNoFile(t *testing.T) {
-	for _, header := range []http.Header{{}, {"Expect": {"100-continue"}}} {
+	for _, header := range []http.Header{{}, {"Expect": {"100-continue"}, "User-Agent": {"backup"}}} {
 		withBackup(t, 1, 10, 20, 1, func(b backup) { b.run(http.MethodPut, header) })
 	}
 }

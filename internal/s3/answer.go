@@ -43,9 +43,15 @@ type answer struct {
 	kept    []byte
 }
 
+// takesInterim reports whether a client can be kept waiting. s3cmd, which gives no name, takes an interim answer
+// that is late or unasked for as the final one.
+func takesInterim(r *http.Request) bool {
+	return r.ProtoMajor == 1 && r.ProtoMinor > 0 && r.UserAgent() != ""
+}
+
 func newAnswer(w http.ResponseWriter, r *http.Request, gone func()) *answer {
 	a := &answer{ResponseWriter: w, control: http.NewResponseController(w), gone: gone}
-	if r.ProtoMajor == 1 && r.ProtoMinor > 0 {
+	if takesInterim(r) {
 		a.raw, _ = r.Context().Value(connKey{}).(net.Conn)
 	}
 	first := signGap

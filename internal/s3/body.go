@@ -57,7 +57,7 @@ func (b *clientBody) Read(p []byte) (int, error) {
 }
 
 func (b *clientBody) invite() error {
-	if b.r.ContentLength < 0 || b.r.ContentLength > freeBody {
+	if takesInterim(b.r.Request) && (b.r.ContentLength < 0 || b.r.ContentLength > freeBody) {
 		if err := b.r.awaitInvitation(); err != nil {
 			return err
 		}
