@@ -34,10 +34,13 @@ const (
 	noticesPerPacket = 40
 )
 
+// patience ends a call that a neighbour takes and does not answer.
+const patience = 15 * time.Second
+
 var (
 	spread  = rpc.Typed[[]notice, struct{}]{Method: rpc.Method{ID: 16, Name: "presence.spread", Access: rpc.Hosts, ReadOnly: true}}
-	compare = rpc.Typed[uint64, []notice]{Method: rpc.Method{ID: 17, Name: "presence.compare", Access: rpc.Members, ReadOnly: true}}
-	probe   = rpc.Typed[struct{}, struct{}]{Method: rpc.Method{ID: 18, Name: "presence.probe", Access: rpc.Members, ReadOnly: true}}
+	compare = rpc.Typed[uint64, []notice]{Method: rpc.Method{ID: 17, Name: "presence.compare", Access: rpc.Members, ReadOnly: true, MaxReply: 1 << 20, Patience: patience}}
+	probe   = rpc.Typed[struct{}, struct{}]{Method: rpc.Method{ID: 18, Name: "presence.probe", Access: rpc.Members, ReadOnly: true, MaxReply: 64, Patience: patience}}
 )
 
 // Neighbours is the part of the mesh that presence uses.

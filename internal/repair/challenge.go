@@ -77,7 +77,7 @@ func proofOf(nonce [32]byte, data []byte) proof {
 func (s *Service) prove(ctx context.Context, host identity.Key, b block.Block) trial {
 	request := proveRequest{Ref: b.Ref}
 	rand.Read(request.Nonce[:])
-	answer, err := proveMethod.Call(ctx, s.cfg.Endpoint, rpc.Call{To: host, Class: pace.Copy}, request)
+	answer, err := ask(ctx, s, proveMethod, rpc.Call{To: host, Class: pace.Copy}, request)
 	switch {
 	case err == nil && answer == proofOf(request.Nonce, b.Data):
 		return proved

@@ -125,7 +125,7 @@ func (s *Service) step(w *walk, v block.Volume, host identity.Key, reply compare
 // askCompare returns a reply with no sums unless the host answered under the same roster.
 func (s *Service) askCompare(ctx context.Context, o outlook, host identity.Key, digests []digest) compareReply {
 	request := compareRequest{Placement: o.view.Placement(), Verdicts: s.court.Digest(), Liars: s.liars.list(), Digests: digests}
-	reply, err := compareMethod.Call(ctx, s.cfg.Endpoint, rpc.Call{To: host, Class: pace.Copy}, request)
+	reply, err := ask(ctx, s, compareMethod, rpc.Call{To: host, Class: pace.Copy}, request)
 	if err != nil {
 		s.court.Missed(host)
 		return compareReply{}
@@ -207,7 +207,7 @@ func (s *Service) askLists(ctx context.Context, hosts []identity.Key, v block.Vo
 	var mu sync.Mutex
 	all, request := map[identity.Key]listing{}, listRequest{Volume: v, Sums: transfer.SumsOf(held)}
 	each(hosts, len(hosts), func(host identity.Key) {
-		reply, err := listMethod.Call(ctx, s.cfg.Endpoint, rpc.Call{To: host, Class: pace.Copy, Punch: punch}, request)
+		reply, err := ask(ctx, s, listMethod, rpc.Call{To: host, Class: pace.Copy, Punch: punch}, request)
 		if err != nil {
 			return
 		}

@@ -215,6 +215,9 @@ func (m *move) place(ctx context.Context, o *order) (busy bool) {
 	reply, err := m.order(ctx, o.source, request)
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		m.stalls.Add(o.source, time.Now())
+		if !m.urgent() && !slices.ContainsFunc(o.wants, m.stored) {
+			m.noteMute(mute{o.source, sendMethod.ID}, patience)
+		}
 	}
 	var missing []*want
 	for i, w := range o.wants {
@@ -253,7 +256,15 @@ func (s *Service) order(ctx context.Context, source identity.Key, request sendRe
 	if s.outlook().removed(source) {
 		return s.pull(ctx, source, request)
 	}
-	return sendMethod.Call(ctx, s.cfg.Endpoint, rpc.Call{To: source, Class: pace.Copy, Punch: true}, request)
+	how := rpc.Call{To: source, Class: pace.Copy, Punch: true}
+	if request.Urgent > 0 { // third copies go ahead of the repair that a source may have stalled
+		return sendMethod.Call(ctx, s.cfg.Endpoint, how, request)
+	}
+	return ask(ctx, s, sendMethod, how, request)
+}
+
+func (m *move) stored(w *want) bool {
+	return !w.mending && m.cfg.Store.Has(block.Ref{ID: w.ID, Volume: m.job.volume}, 0)
 }
 
 // received checks a source's word that a block has arrived.

@@ -69,6 +69,7 @@ type Service struct {
 	urgentGate   transfer.Gate
 	thirds       *thirds
 	stalls       *lru.Cache[identity.Key, time.Time] // when each source last failed to finish an order
+	mutes        *lru.Cache[mute, time.Time]         // until when
 	refused      *lru.Cache[refusal, *rate.Limiter]
 	handingOn    *handOnQueue
 	liars        liars
@@ -96,6 +97,7 @@ func Open(cfg Config) *Service {
 		damageNews: make(chan struct{}, 1),
 	}
 	s.refused, _ = lru.New[refusal, *rate.Limiter](refusals) // fails only for a size below one
+	s.mutes, _ = lru.New[mute, time.Time](maxMutes)
 	s.stalls, _ = lru.New[identity.Key, time.Time](refusals)
 	s.fetcher, s.thirds = newFetcher(s), newThirds(s)
 	s.gate.Width, s.urgentGate.Width = gateWidth, urgentWidth

@@ -99,7 +99,7 @@ func (s *Service) salvage(ctx context.Context) {
 
 // salvageFrom makes jobs of the volumes in which a removed laptop may have something for this host.
 func (s *Service) salvageFrom(ctx context.Context, o outlook, laptop identity.Key) (answered bool) {
-	theirs, err := holdingsMethod.Call(ctx, s.cfg.Endpoint, rpc.Call{To: laptop, Class: pace.Copy}, struct{}{})
+	theirs, err := ask(ctx, s, holdingsMethod, rpc.Call{To: laptop, Class: pace.Copy}, struct{}{})
 	if err != nil || len(theirs.Digests) > layout.Volumes {
 		return false
 	}

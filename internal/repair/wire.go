@@ -10,12 +10,12 @@ import (
 
 // The calls, for hosts only. Package verdict has 112 to 119, transfer 124, and spare 128 to 131.
 var (
-	compareMethod  = rpc.Typed[compareRequest, compareReply]{Method: rpc.Method{ID: 120, Name: "repair.compare", MaxRequest: 512 << 10}}
-	listMethod     = rpc.Typed[listRequest, listReply]{Method: rpc.Method{ID: 121, Name: "repair.list", MaxRequest: 4 << 10}}
-	sendMethod     = rpc.Typed[sendRequest, sendReply]{Method: rpc.Method{ID: 122, Name: "repair.send", MaxRequest: 4 << 10}}
-	proveMethod    = rpc.Typed[proveRequest, proof]{Method: rpc.Method{ID: 123, Name: "repair.prove", MaxRequest: 256}}
-	urgeMethod     = rpc.Typed[urgeRequest, urgeReply]{Method: rpc.Method{ID: 126, Name: "repair.urge", MaxRequest: 4 << 10}}
-	holdingsMethod = rpc.Typed[struct{}, holdings]{Method: rpc.Method{ID: 125, Name: "repair.holdings", MaxRequest: 64}}
+	compareMethod  = rpc.Typed[compareRequest, compareReply]{Method: rpc.Method{ID: 120, Name: "repair.compare", MaxRequest: 512 << 10, MaxReply: 256 << 10, Patience: answerPatience}}
+	listMethod     = rpc.Typed[listRequest, listReply]{Method: rpc.Method{ID: 121, Name: "repair.list", MaxRequest: 4 << 10, Patience: answerPatience}}
+	sendMethod     = rpc.Typed[sendRequest, sendReply]{Method: rpc.Method{ID: 122, Name: "repair.send", MaxRequest: 4 << 10, MaxReply: 256}}
+	proveMethod    = rpc.Typed[proveRequest, proof]{Method: rpc.Method{ID: 123, Name: "repair.prove", MaxRequest: 256, MaxReply: 256, Patience: answerPatience}}
+	urgeMethod     = rpc.Typed[urgeRequest, urgeReply]{Method: rpc.Method{ID: 126, Name: "repair.urge", MaxRequest: 4 << 10, MaxReply: 256}}
+	holdingsMethod = rpc.Typed[struct{}, holdings]{Method: rpc.Method{ID: 125, Name: "repair.holdings", MaxRequest: 64, MaxReply: 256 << 10}}
 )
 
 // digest stands for what a host has of a volume. Its Sum is zero if that is nothing.

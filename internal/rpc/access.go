@@ -16,6 +16,14 @@ func (m Method) RequestLimit() int {
 	return min(m.MaxRequest, MaxMessage)
 }
 
+// ReplyLimit is the size of the largest reply that the method's caller accepts.
+func (m Method) ReplyLimit() int {
+	if m.MaxReply <= 0 {
+		return MaxMessage
+	}
+	return min(m.MaxReply, MaxMessage)
+}
+
 // AsRemote is what a caller sees when a handler returns err. A handler turns work away by returning ErrBusy
 // and refuses a caller by returning ErrDenied: those two arrive as themselves, but only unwrapped,
 // because one that a handler met in a call of its own says nothing about the handler's node.

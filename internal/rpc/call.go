@@ -31,6 +31,7 @@ type call struct {
 	via       mesh.PathKind // the path that the first took
 	restarts  int
 	status    status
+	stall     stall
 
 	wake           chan struct{} // the call has ended or made progress
 	sent, received int
@@ -48,7 +49,7 @@ func (n *Node) Call(ctx context.Context, request Call) ([]byte, error) {
 	case request.To == n.self:
 		return n.callSelf(ctx, request)
 	}
-	c := &call{Call: request, wake: make(chan struct{}, 1)}
+	c := &call{Call: request, stall: stall{limit: request.Patience(ctx)}, wake: make(chan struct{}, 1)}
 	if !n.startCall(c) {
 		return nil, ErrClosed
 	}
@@ -81,6 +82,7 @@ func (n *Node) startCall(c *call) bool {
 	now := time.Now()
 	n.nextID++
 	c.id, c.peer, c.class, c.began = n.nextID, n.peer(now, c.To), min(c.Class, pace.Repair), now
+	c.stall.looked = now
 	c.peer.exchanges++
 	c.peer.called = true
 	c.alarms, c.onDeadline = &n.alarms, func(now time.Time) { n.callTimeout(now, c) }
@@ -135,6 +137,8 @@ func (n *Node) callTimeout(now time.Time, c *call) {
 		// The request has been sent all the same. If the peer has upgraded since, that renews the session.
 		n.health.Speaks(c.To, theirs)
 		n.cancelCall(c, &ProtocolError{theirs})
+	case !c.ended && c.silence < silenceLimit && c.stalled(now):
+		n.cancelCall(c, ErrStalled)
 	case !act:
 	case c.silence >= silenceLimit:
 		n.health.Missed(c.To)
@@ -218,6 +222,9 @@ func (n *Node) onServerPacket(now time.Time, d mesh.Datagram, p *packet) {
 	default:
 		n.onUnknown(now, c, p)
 	}
+	if !c.ended && c.stalled(now) { // a server that talks on keeps the call's timer from firing
+		n.cancelCall(c, ErrStalled)
+	}
 	if sending {
 		n.pump(now)
 	}
@@ -225,6 +232,10 @@ func (n *Node) onServerPacket(now time.Time, d mesh.Datagram, p *packet) {
 
 func (n *Node) onReply(now time.Time, c *call, d mesh.Datagram, p *packet) {
 	via := d.Via
+	if p.total > c.Method.ReplyLimit() && (p.status() == statusOK || !p.whole()) {
+		n.cancelCall(c, ErrLongReply)
+		return
+	}
 	if p.whole() && p.flags&flagAck == 0 {
 		n.hear(now, &c.exchange)
 		if i := int(p.train) - 1; i >= 0 && i < len(c.copies) && c.class <= pace.Index && c.Method.ReadOnly {

@@ -4,6 +4,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"keyroute.example/keyroute/internal/health"
@@ -18,15 +19,18 @@ const MaxMessage = 8 << 20
 // MaxNotify is the largest body of a notification.
 const MaxNotify = 900
 
-// Errors that a call can end with. After ErrUnreachable or a context's error, the handler may or may
-// not have run.
+// Errors that a call can end with. After ErrUnreachable, ErrLongReply or a context's error, the handler may
+// or may not have run.
 var (
 	ErrUnreachable = errors.New("peer does not answer")
 	ErrDenied      = errors.New("not admitted")
 	ErrBusy        = errors.New("peer is overloaded")
 	ErrTooLarge    = errors.New("message is larger than the method allows")
+	ErrLongReply   = errors.New("reply is larger than the method allows")
 	ErrNoMethod    = errors.New("peer does not serve this method")
 	ErrClosed      = errors.New("endpoint is closed")
+	// ErrStalled is the ErrUnreachable of a peer that is heard from, but gets no further with the call.
+	ErrStalled = fmt.Errorf("%w: the call has stalled", ErrUnreachable)
 )
 
 // RemoteError is an error that the peer's handler returned. Outcomes that a caller acts on belong
@@ -58,6 +62,9 @@ type Method struct {
 	Access     Access
 	ReadOnly   bool // harmless if replayed, so it may ride in a first handshake message
 	MaxRequest int  // zero means 64 KiB
+	MaxReply   int  // zero means MaxMessage
+	// Patience is how long a call may make no progress. With zero, a caller's deadline decides, or else the call's class.
+	Patience time.Duration
 }
 
 // Call is one request.
@@ -85,7 +92,7 @@ type Endpoint interface {
 	Self() identity.Key
 	// Handle registers the handler of a method.
 	Handle(Method, Handler)
-	// Call retransmits until the reply is whole, ctx ends or the peer has been silent for a few seconds.
+	// Call retransmits until the reply is whole, ctx ends, the peer has been silent for a few seconds or the call stalls.
 	// Ending ctx stops the transfer at both ends. A large message waits briefly for a bulk path.
 	Call(ctx context.Context, call Call) ([]byte, error)
 	// Notify sends one unreliable datagram of at most MaxNotify bytes. The handler's reply is discarded.

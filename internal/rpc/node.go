@@ -211,6 +211,8 @@ func (n *Node) callSelf(ctx context.Context, c Call) ([]byte, error) {
 	}()
 	select {
 	case <-done:
+	case <-c.Expiry(ctx):
+		return nil, ErrStalled
 	case <-ctx.Done():
 	}
 	switch {

@@ -1,6 +1,8 @@
 package spare
 
 import (
+	"time"
+
 	"errors"
 
 	"keyroute.example/keyroute/internal/block"
@@ -13,7 +15,7 @@ import (
 var (
 	reportMethod = rpc.Typed[placement.Stock, allotment]{Method: rpc.Method{ID: 128, Name: "spare.report"}}
 	nudgeMethod  = rpc.Typed[struct{}, struct{}]{Method: rpc.Method{ID: 129, Name: "spare.nudge", MaxRequest: 64}}
-	offerMethod  = rpc.Typed[offer, struct{}]{Method: rpc.Method{ID: 130, Name: "spare.offer", MaxRequest: 128 << 10}}
+	offerMethod  = rpc.Typed[offer, struct{}]{Method: rpc.Method{ID: 130, Name: "spare.offer", MaxRequest: 128 << 10, MaxReply: 64, Patience: time.Minute}}
 	listMethod   = rpc.Typed[listRequest, listReply]{Method: rpc.Method{ID: 131, Name: "spare.list", ReadOnly: true, MaxRequest: 4 << 10}}
 )
 

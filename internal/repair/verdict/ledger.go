@@ -26,7 +26,7 @@ const (
 
 var (
 	spreadMethod = rpc.Typed[[]record, struct{}]{Method: rpc.Method{ID: 115, Name: "repair.spread", ReadOnly: true, MaxRequest: 1 << 20}}
-	ledgerMethod = rpc.Typed[struct{}, []record]{Method: rpc.Method{ID: 116, Name: "repair.ledger", MaxRequest: 256}}
+	ledgerMethod = rpc.Typed[struct{}, []record]{Method: rpc.Method{ID: 116, Name: "repair.ledger", MaxRequest: 256, Patience: patience}}
 )
 
 func (c *Court) handleLedger() {

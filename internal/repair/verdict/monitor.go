@@ -25,12 +25,14 @@ const (
 	rollCallLead = 10
 	// rollCallSpare more homes are asked than could settle it, so that one sleeper costs no timeout.
 	rollCallSpare = 3
+	// patience ends a call that a host takes and does not answer. A round of questions waits for all of them.
+	patience = 15 * time.Second
 )
 
 var (
-	beatMethod    = rpc.Typed[beat, beatReply]{Method: rpc.Method{ID: 112, Name: "repair.beat", ReadOnly: true, MaxRequest: 256}}
-	testifyMethod = rpc.Typed[beat, record]{Method: rpc.Method{ID: 113, Name: "repair.testify", ReadOnly: true, MaxRequest: 256}}
-	rollMethod    = rpc.Typed[struct{}, struct{}]{Method: rpc.Method{ID: 114, Name: "repair.roll", ReadOnly: true, MaxRequest: 256}}
+	beatMethod    = rpc.Typed[beat, beatReply]{Method: rpc.Method{ID: 112, Name: "repair.beat", ReadOnly: true, MaxRequest: 256, MaxReply: 1 << 10, Patience: patience}}
+	testifyMethod = rpc.Typed[beat, record]{Method: rpc.Method{ID: 113, Name: "repair.testify", ReadOnly: true, MaxRequest: 256, MaxReply: 1 << 10, Patience: patience}}
+	rollMethod    = rpc.Typed[struct{}, struct{}]{Method: rpc.Method{ID: 114, Name: "repair.roll", ReadOnly: true, MaxRequest: 256, MaxReply: 1 << 10, Patience: patience}}
 
 	errBadBeat = errors.New("that is no host's beat")
 	errUnfit   = errors.New("this host has only just woken, or its disk does not work")

@@ -70,6 +70,7 @@ func (e *Endpoint) Call(parent context.Context, call rpc.Call) ([]byte, error) {
 		replies = make(chan result, 1)
 		arrived = make(chan struct{}, 1)
 		silence <-chan time.Time
+		expiry  = call.Expiry(ctx)
 	)
 	for ctx.Err() == nil && e.ctx.Err() == nil {
 		out, back := e.net.link(e.key, call.To), e.net.link(call.To, e.key)
@@ -81,6 +82,9 @@ func (e *Endpoint) Call(parent context.Context, call rpc.Call) ([]byte, error) {
 		alive := server != nil && server.ctx.Err() == nil && back.peer == e
 		if reply != nil && alive {
 			e.health.Heard(call.To)
+			if len(reply.body) > call.Method.ReplyLimit() {
+				return nil, rpc.ErrLongReply
+			}
 			if call.Progress != nil && reply.err == nil {
 				call.Progress(call.Size(), len(reply.body))
 			}
@@ -102,6 +106,11 @@ func (e *Endpoint) Call(parent context.Context, call rpc.Call) ([]byte, error) {
 		case <-silence:
 			e.health.Missed(call.To)
 			return nil, rpc.ErrUnreachable
+		case <-expiry:
+			if !out.frozen {
+				return nil, rpc.ErrStalled
+			}
+			expiry = call.Expiry(ctx)
 		case <-out.changed[0]:
 		case <-out.changed[1]:
 		case <-ctx.Done():
