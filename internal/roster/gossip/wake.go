@@ -67,7 +67,8 @@ func (g *Service) compareWidely(ctx context.Context) bool {
 	return answered.Load() || !laptop || len(hosts) == 0
 }
 
-// Spread waits until a laptop has all that this node has, or has shut it out, and reports whether one did in time.
+// Spread waits until a laptop has all that this node has, or all its member's revocations if it has shut this device out.
+// It reports whether one did in time.
 func (g *Service) Spread(ctx context.Context) bool {
 	var (
 		asking sync.WaitGroup
@@ -78,7 +79,7 @@ func (g *Service) Spread(ctx context.Context) bool {
 	for again := true; again; again = wake.After(ctx, wakeRetry) {
 		for _, host := range g.someHosts(wakeAsks) {
 			asking.Go(func() {
-				if theirs, _ := g.compare(ctx, host, 0); theirs.ShutOut || theirs.Digest == g.Store.State().Digest() {
+				if theirs, _ := g.compare(ctx, host, 0); g.informed(ctx, host, theirs) {
 					heard.Store(true)
 					cancel()
 				}
