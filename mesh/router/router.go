@@ -90,6 +90,7 @@ func (r *Router) Tick(now time.Duration) {
 
 // begin starts every call from outside.
 func (r *Router) begin(now time.Duration) {
+	r.table.EvictGuests()
 	last := r.table.Now
 	if r.table.Now = max(r.table.Now, now); r.table.Now <= max(last, r.table.NextTick)+peers.SleepGap {
 		return

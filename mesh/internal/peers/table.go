@@ -102,7 +102,7 @@ func (tb *Table) Known(key identity.Key) *Peer {
 	return tb.Peers[key]
 }
 
-// PeerFor finds or makes a peer. It returns nil if there is no room.
+// PeerFor finds or makes a peer. It returns nil if there is no room, and forgets nobody to make any.
 func (tb *Table) PeerFor(key identity.Key) *Peer {
 	if p := tb.Known(key); p != nil {
 		return p
@@ -112,7 +112,6 @@ func (tb *Table) PeerFor(key identity.Key) *Peer {
 		return nil
 	}
 	if !p.Standing.Admitted {
-		tb.evictGuest()
 		tb.Guests = append(tb.Guests, p)
 	}
 	p.Locator, _ = tb.Directory.Get(p.ID)
@@ -120,10 +119,11 @@ func (tb *Table) PeerFor(key identity.Key) *Peer {
 	return p
 }
 
-// evictGuest makes room for one more stranger, at the cost of the longest idle of the oldest few.
-func (tb *Table) evictGuest() {
+// EvictGuests forgets the strangers that are too many, each time the longest idle of the oldest few.
+// It is for the start of a call into the router, when no part holds a peer.
+func (tb *Table) EvictGuests() {
 	const candidates = 8
-	for len(tb.Guests) >= maxGuests {
+	for len(tb.Guests) > maxGuests {
 		victim := 0
 		for i, p := range tb.Guests[:candidates] {
 			if p.Used < tb.Guests[victim].Used {
