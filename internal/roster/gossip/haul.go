@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -42,7 +43,7 @@ func (h *haul) add(statements [][]byte) error {
 			return errMalformed
 		}
 		if s.Device() == (identity.Key{}) {
-			if h.decisionBytes += len(encoded); h.decisionBytes > h.limit {
+			if h.decisionBytes += weight(s, encoded); h.decisionBytes > h.limit {
 				return errors.New("the roster has more motions and ballots than a node will fetch")
 			}
 			h.decisions = append(h.decisions, encoded)
@@ -54,6 +55,15 @@ func (h *haul) add(statements [][]byte) error {
 		}
 	}
 	return nil
+}
+
+// weight is what a decision counts for. A motion needs no signature, so it can be a few bytes that fold to far more.
+func weight(s statement.Statement, encoded []byte) int {
+	const leastMotion = 256
+	if s.Motion != nil {
+		return max(len(encoded), leastMotion, s.Motion.Listed()*len(roster.Hash{}))
+	}
+	return max(len(encoded), len(identity.Signature{}))
 }
 
 func (h *haul) halve() {

@@ -25,6 +25,9 @@ const (
 	// maxPull is the most that one pull brings of motions and ballots, and again of devices: several times
 	// the roster of five years. maxCalls ends a pull from a peer that never does.
 	maxPull, maxCalls = 32 << 20, 4096
+	maxStrangersPull  = maxPull / 8
+	// A pull may take pullTime, and slowestByte for each byte that it has brought.
+	pullTime, slowestByte = time.Minute, time.Second / 2048
 )
 
 // listRequest asks for the IDs in the buckets that differ. A bucket is the IDs with one first byte.
@@ -50,36 +53,49 @@ type fetchReply struct {
 }
 
 var (
-	listMethod  = rpc.Typed[listRequest, listReply]{Method: rpc.Method{ID: 2, Name: "roster.list", Access: rpc.Anyone, MaxRequest: 4 << 10}}
-	fetchMethod = rpc.Typed[fetchRequest, fetchReply]{Method: rpc.Method{ID: 3, Name: "roster.fetch", Access: rpc.Anyone, MaxRequest: 40 << 10}}
+	listMethod  = rpc.Typed[listRequest, listReply]{Method: rpc.Method{ID: 2, Name: "roster.list", Access: rpc.Anyone, MaxRequest: 4 << 10, MaxReply: 4 << 20}}
+	fetchMethod = rpc.Typed[fetchRequest, fetchReply]{Method: rpc.Method{ID: 3, Name: "roster.fetch", Access: rpc.Anyone, MaxRequest: 40 << 10, MaxReply: 1 << 20}}
 
 	errMalformed = errors.New("malformed roster")
+	errSlow      = errors.New("the roster comes too slowly")
 )
 
 // puller is one pull from one peer.
 type puller struct {
 	endpoint rpc.Endpoint
 	peer     identity.Key
+	place    place
+	limit    int // of its haul
 	calls    int
+	spent    time.Duration // in calls, less what their bytes have earned
 }
 
 func call[Request, Reply any](ctx context.Context, p *puller, method rpc.Typed[Request, Reply], request Request) (reply Reply, err error) {
 	if p.calls++; p.calls > maxCalls {
 		return reply, errMalformed
 	}
+	if p.spent > pullTime {
+		return reply, errSlow
+	}
+	if p.calls > shortCalls {
+		if err := p.place.await(ctx); err != nil {
+			return reply, err
+		}
+	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
+	defer func(began time.Time) { p.spent += time.Since(began) }(time.Now())
 	return method.Call(ctx, p.endpoint, rpc.Call{To: p.peer, Class: pace.Index}, request)
 }
 
 // pull fetches every statement that this node lacks and adds them in one step, since one may count only through another.
-func (g *Service) pull(ctx context.Context, peer identity.Key) error {
+func (g *Service) pull(ctx context.Context, p *puller) error {
 	s := g.Store.State()
 	known := s.Known()
 	var (
 		request listRequest
 		first   *listReply
-		p, h    = &puller{endpoint: g.Endpoint, peer: peer}, newHaul(maxPull)
+		h       = newHaul(p.limit)
 	)
 	for b := 0; b < buckets && known; b++ {
 		request.Buckets = append(request.Buckets, bucketDigest(s, b)...)
@@ -89,7 +105,10 @@ func (g *Service) pull(ctx context.Context, peer identity.Key) error {
 		if err != nil {
 			return err
 		}
-		if first == nil {
+		if p.earn(len(page.IDs) * len(roster.Hash{})); !known && first == nil {
+			if page.Charter == nil || page.Charter.Hash() != s.Cooperative() {
+				return errors.New("the peer did not send this cooperative's charter")
+			}
 			first = &listReply{Charter: page.Charter, Anchor: page.Anchor}
 		}
 		if more = page.More && len(page.IDs) > 0; more {
@@ -101,9 +120,6 @@ func (g *Service) pull(ctx context.Context, peer identity.Key) error {
 	}
 	if known {
 		return g.Store.Merge(h.statements())
-	}
-	if first.Charter == nil {
-		return errors.New("the peer sent no charter")
 	}
 	return g.Store.Adopt(first.Charter, first.Anchor, h.statements())
 }
@@ -120,10 +136,16 @@ func (p *puller) fetch(ctx context.Context, ids []roster.Hash, h *haul) error {
 		if err := h.add(page.Statements); err != nil {
 			return err
 		}
+		for _, one := range page.Statements {
+			p.earn(len(one))
+		}
 		ids = ids[page.Done:]
 	}
 	return nil
 }
+
+// earn credits the bytes of a reply. A pull saves up nothing, so it cannot start fast and then stall.
+func (p *puller) earn(bytes int) { p.spent = max(0, p.spent-time.Duration(bytes)*slowestByte) }
 
 func bucketDigest(s *ledger.State, b int) []byte {
 	digest := s.BucketDigest(b)
