@@ -100,7 +100,7 @@ func (c *Book) Store(ctx context.Context, call rpc.Call, request block.StoreRequ
 	body, err := c.endpoint.Call(ctx, call)
 	var reply block.StoreReply
 	if err == nil {
-		err = codec.Unmarshal(body, &reply)
+		err = codec.UnmarshalReceived(body, &reply)
 	}
 	if d.Err = err; err != nil {
 		return d

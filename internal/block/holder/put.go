@@ -37,7 +37,7 @@ func (s *Server) admit(ctx context.Context, from identity.Key, request block.Adm
 func storeHandler(handle func(context.Context, identity.Key, block.StoreRequest, block.Block) (block.StoreReply, error)) rpc.Handler {
 	return func(ctx context.Context, from identity.Key, body []byte) ([]byte, error) {
 		var request block.StoreRequest
-		data, err := codec.UnmarshalFirst(body, &request)
+		data, err := codec.UnmarshalReceivedFirst(body, &request)
 		if err != nil {
 			return nil, fmt.Errorf("malformed block: %w", err)
 		}

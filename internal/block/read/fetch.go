@@ -138,7 +138,7 @@ func (r *Reader) moved(f *fetch) {
 // judge decodes a reply, and authenticates its bytes.
 func judge(c *plan.Call, body []byte, err error) (outcome plan.Outcome, offer serve.Offer, data []byte) {
 	if err == nil {
-		data, err = codec.UnmarshalFirst(body, &offer)
+		data, err = codec.UnmarshalReceivedFirst(body, &offer)
 	}
 	switch {
 	case errors.Is(err, rpc.ErrBusy):
