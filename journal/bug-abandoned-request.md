@@ -13,7 +13,8 @@ A sleeping machine does not hear the connection close, and its 45 s timer stands
 | The machine slept since the request's head | the wall clock gaining over a second on elapsed time |
 | It is on another machine, and this one was paused since, or woke under 2 s before | a beat each second. The request may have lain unread in the kernel. |
 
-A version that passed the check stays safe however late it is used.
+A version that passed the check stays safe for as long as a later deletion's tombstone is kept. Seats refused an older record only if it named blocks or was a tombstone,
+so an empty object could come back. They refuse that too (`TestAnEmptyObjectThatSleptForAMonthDoesNotComeBack`).
 
 **Test.** `TestARequestThatSpansASleepReplacesNoLaterWrite`, `TestADeleteBucketThatSpansASleepLeavesTheBucket`,
 `TestAClientThatHungUpIsNoticedBeforeNetHTTPHasHadItsTurn` and `TestARequestFromAnotherMachineIsRefusedJustAfterAPause`. No real suspend was run.

@@ -6,7 +6,7 @@
 
 **Fix.** None is possible while version 2 links work: no gateway can tell the two apart. The refusal and the manual say that the link will work in its last 7 days, unless its key is removed.
 
-**Test.** None. The bug is open.
+**Test.** `TestAVersion2LinkDoesNotWorkWeeksAfterItWasMade` shows the bug, which is open.
 
 **Cost.** None.
 

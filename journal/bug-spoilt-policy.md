@@ -11,4 +11,4 @@ it has no keys and no proof, so `device rekey` shows its grants and replaces it.
 
 **Cost.** The list of earlier keys is lost with the policy. The owner still opens every record, but guests open only those under the bucket's first key and the new ones.
 
-**Not done.** A policy that decodes but claims a later era than the owner's still stops its own bucket, as a device cannot tell that from being behind. A spoilt floor was not tested. The bug stays open for these.
+**Not done.** A policy that decodes but claims a later era than the owner's still stops its own bucket, as a device cannot tell that from being behind. A spoilt floor was not tested. The bug stays open for these: see `TestAPolicyThatClaimsAFutureEraIsReplacedAfterTheRevocation`.

@@ -145,6 +145,12 @@ func (s scene) fill(prefix string, n int) {
 			key := fmt.Sprint(prefix, i)
 			entry := index.Entry{Name: name(key), Version: index.Lookup{}.Next(), Summary: []byte(key)}
 			_, err := s.gw.Put(s.t.Context(), s.Bucket, index.Record{Entry: entry}, 1)
+			if errors.Is(err, index.ErrExpired) { // the partition is old
+				var now index.Lookup
+				if now, err = s.gw.Get(s.t.Context(), s.Bucket, entry.Name); err == nil {
+					_, err = s.gw.Put(s.t.Context(), s.Bucket, index.Record{Entry: entry}, now.Generation)
+				}
+			}
 			errs <- err
 		}()
 	}

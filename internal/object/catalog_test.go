@@ -6,6 +6,7 @@ import (
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/roster/rostertest"
 )
@@ -109,4 +110,24 @@ func TestAGuestWhoMayReadByNameDoesNotWriteWithEveryone(t *testing.T) {
 		want(s.t, guest.Delete(ctx, shared, "a"), object.ErrDenied)
 		s.lists(guest, shared, "a")
 	})
+}
+
+func TestAPolicyThatClaimsAFutureEraIsReplacedAfterTheRevocation(t *testing.T) {
+	if knownbug.Open(t, "spoilt-policy", `got error unavailable`) {
+		return
+	}
+	a := newAges(t)
+	ann := a.device("ann")
+	want(t, ann.CreateBucket(t.Context(), bucket), nil)
+	_, id := a.share(ann, a.device("bob"), rostertest.Key("bob"))
+	a.Tamper(func(held records, _ blocks) {
+		spoilt := held[id][index.PolicyName]
+		spoilt.Detail = codec.Marshal(map[int]int{1: 1, 10: 999})
+		spoilt.Entry.Version.Counter++
+		held[id][index.PolicyName] = spoilt
+	})
+	a.revoke("ann")
+	recovered := a.device("ann")
+	a.confirm(recovered)
+	want(t, put(t, recovered, bucket, "later", nil), nil)
 }

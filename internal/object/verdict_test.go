@@ -101,3 +101,19 @@ func TestADeletionDoesNotMissAWriteThatASeatIsStillSyncing(t *testing.T) {
 		s.has(owner, bucket, "k", nil)
 	})
 }
+
+// It has no blocks that could have expired, and the tombstone of a later deletion has been dropped by the time it lands.
+func TestAnEmptyObjectThatSleptForAMonthDoesNotComeBack(t *testing.T) {
+	inAgingAlbum(t, 3, time.Minute, func(a *album) {
+		sleeper, m := a.gateway("owner")
+		m.onPut = func(*index.Record) {
+			m.onPut = nil
+			want(a.t, a.owner.Delete(a.t.Context(), bucket, "k"), nil)
+			time.Sleep((seat.TombstoneGenerations + 10) * time.Minute)
+		}
+		late := put(a.t, sleeper, bucket, "k", nil)
+		_, err := a.owner.Stat(a.t.Context(), bucket, "k")
+		want(a.t, err, object.ErrNoKey)
+		want(a.t, late, object.ErrUnavailable)
+	})
+}

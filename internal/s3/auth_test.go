@@ -1,10 +1,15 @@
 package s3
 
 import (
+	"crypto/hmac"
+	"crypto/sha1"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/base64"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +22,7 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/s3/s3test"
 )
 
@@ -134,4 +140,19 @@ func TestAClientOnTheSameMachineMaySignByItsUncorrectedClock(t *testing.T) {
 		sign(t, r, fullKey, time.Now().Add(c.ahead))
 		equal(t, c.from+" "+c.ahead.String(), record(a.handler, r).Code, c.status)
 	}
+}
+
+func TestAVersion2LinkDoesNotWorkWeeksAfterItWasMade(t *testing.T) {
+	if knownbug.Open(t, "old-link", `after 24 days: got 200`) {
+		return
+	}
+	const day = 24 * time.Hour
+	a, _ := twoDesks(t)
+	a.expect(200, "PUT", "/box/k", "secret")
+	expires, mac := time.Now().Add(30*day).Unix(), hmac.New(sha1.New, []byte(fullKey.Secret))
+	fmt.Fprintf(mac, "GET\n\n\n%d\n/box/k", expires)
+	link := fmt.Sprintf("http://localhost/box/k?AWSAccessKeyId=%s&Expires=%d&Signature=%s", fullKey.ID, expires,
+		url.QueryEscape(base64.StdEncoding.EncodeToString(mac.Sum(nil))))
+	a.ahead.Store(int64(24 * day))
+	equal(t, "after 24 days", record(a.handler, httptest.NewRequest("GET", link, nil)).Code, 403)
 }

@@ -67,6 +67,8 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 			return false, nil
 		case (len(w.signed.Record.Uploads) > 0 || entry.Deleted) && config.Expired(w.signed.Generation):
 			return false, refusal(wire.Expired)
+		case entry.Name != record.PolicyName && config.Forgets(w.signed.Generation): // a later deletion may have been forgotten
+			return false, refusal(wire.Expired)
 		case w.signed.Generation > config.Generation || !record.Reaches(entry.Version.Counter, next):
 			return false, refusal(wire.Rejected)
 		case !r.fits(tx, w.item, w.signed, elsewhere):
