@@ -17,6 +17,9 @@ Gateways counted its answers like any other.
 
 Removed laptops still call nobody. Letting them propose would have been less code, but would give an expelled member's program a way in.
 
+The simulator then got a twist that revokes laptops in a storm (`TestChurn`), and 9 of its 150 seeds stayed stuck. In the four that were read, a removed seat had missed its epoch, and could hold no hearing to learn it.
+Such a laptop now takes a proposer's word for a signed chain that gives it a seat.
+
 **Tests.** `internal/index/stranded_test.go`, and three new entries in `TestGuards`. The script with the expelled homes passes. The one with the swapped laptops timed out
 with this fix alone, waiting for `status`; see [revoked-midway](bug-revoked-midway.md).
 

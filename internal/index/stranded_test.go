@@ -180,6 +180,27 @@ func TestAParkedPartitionLeavesRemovedCarriers(t *testing.T) {
 	})
 }
 
+// After a power cut three seats need all their disks, and one of them knows no epoch.
+func TestARemovedSeatWithAnEmptyDiskStillVotes(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		removed := slices.Clone(s.Hosts)
+		for _, h := range removed { // so that the founders' votes alone prove nothing
+			before := s.Latest().Epoch
+			h.Start()
+			s.Await(time.Minute, "a new epoch", func() bool { return s.Latest().Epoch > before && s.Converged() })
+		}
+		s.Dismiss(removed...)
+		removed[0].Restore(nil)
+		for _, h := range removed {
+			h.Start()
+		}
+		s.Grow(3)
+		s.switchOff(time.Minute, removed...)
+		s.expect(s.gw, "a", "1")
+	})
+}
+
 func TestAStewardRevivesNoForgottenWrite(t *testing.T) {
 	play(t, indextest.Options{Homes: 7, Hints: true, Generation: generation}, func(s scene) {
 		s.put("a", "1")

@@ -23,9 +23,11 @@ func TestLiars(t *testing.T) { runSeeds(t, Liars) }
 
 func TestNights(t *testing.T) { runSeeds(t, Nights) }
 
+func TestChurn(t *testing.T) { runSeeds(t, Churn) }
+
 func runSeeds(t *testing.T, twist Twist) {
 	count := *seeds
-	if twist == Nights {
+	if twist == Nights || twist == Churn {
 		count = (count + 3) / 4 // each has several times as many hosts
 	}
 	var mu sync.Mutex

@@ -22,10 +22,12 @@ type weather struct {
 	gateways []identity.Key
 	counts   map[string]int
 
-	kinds  []int
-	undo   []pending
-	victim *indextest.Host // whose disk may go back in time during this storm
-	disks  [][]byte        // its earlier states, the empty one first
+	faults    []fault
+	dismissed []*indextest.Host
+	kinds     []int
+	undo      []pending
+	victim    *indextest.Host // whose disk may go back in time during this storm
+	disks     [][]byte        // its earlier states, the empty one first
 }
 
 type pending struct {
@@ -40,7 +42,7 @@ func (w *weather) storm(end time.Time) {
 	w.victim, w.disks = w.host(), [][]byte{nil}
 	gap := pick(w.random, []time.Duration{2 * time.Second, 8 * time.Second, 20 * time.Second})
 	// Storms that leave out some kinds of fault get further into the others.
-	w.kinds = w.random.Perm(len(faults))[:1+w.random.IntN(len(faults))]
+	w.kinds = w.random.Perm(len(w.faults))[:1+w.random.IntN(len(w.faults))]
 	for next := time.Now(); time.Now().Before(end); {
 		select {
 		case ends := <-w.network.steps:
@@ -109,7 +111,7 @@ func (w *weather) host() *indextest.Host {
 }
 
 func (w *weather) strike(h *indextest.Host) {
-	fault := faults[pick(w.random, w.kinds)]
+	fault := w.faults[pick(w.random, w.kinds)]
 	w.counts[fault.name]++
 	if w.log != nil {
 		w.log.Info("fault", "kind", fault.name, "host", h.Key.Short(), "victim", w.victim.Key.Short())
@@ -145,10 +147,12 @@ func (w *weather) rollBack() {
 	w.victim.Restore(w.disks[max(w.random.IntN(len(w.disks)), len(w.disks)-1-w.random.IntN(len(w.disks)))])
 }
 
-var faults = []struct {
+type fault struct {
 	name string
 	do   func(*weather, *indextest.Host) (undo func())
-}{
+}
+
+var faults = []fault{
 	{"kill", func(_ *weather, h *indextest.Host) func() { h.Kill(); return restart(h) }},
 	{"sleep", func(_ *weather, h *indextest.Host) func() { h.Sleep(); return h.Wake }},
 	{"full disk", func(_ *weather, h *indextest.Host) func() {

@@ -70,6 +70,9 @@ func (s *Mover) handleStep(method wire.Step, take func(context.Context, identity
 	method.Handle(s.Endpoint, func(ctx context.Context, from identity.Key, order wire.Order) (wire.Answer, error) {
 		var answer wire.Answer
 		p := order.News.Partition
+		if err := s.takeWord(from, order.News); err != nil {
+			return answer, err
+		}
 		if err := s.verifier.Consider(ctx, p, order.News.Chain); err != nil {
 			return answer, err
 		}

@@ -174,6 +174,22 @@ func (s *Mover) takeOn(ctx context.Context, laptop identity.Key, claim wire.Clai
 	}
 }
 
+// takeWord has a removed laptop believe a proposer's chain that gives it a seat. It may have missed that epoch, can hold
+// no hearing, and may be needed for a quorum. It has no rank, so its belief sways nobody. But it keeps to a stranded
+// epoch whose records it holds, which a forged chain would leave without a quorum.
+func (s *Mover) takeWord(from identity.Key, news wire.News) error {
+	if len(news.Chain) == 0 || news.Partition >= record.Partitions || !s.Removed() {
+		return nil
+	}
+	known, link := s.Store.Status(news.Partition), news.Chain[len(news.Chain)-1]
+	needed := known.Config.Epoch > 0 && known.Holds(s.Self) && s.Ranking.Stranded(known.Config)
+	if needed || link.Config.Epoch <= known.Config.Epoch || link.Recovery() || !link.Config.Has(s.Self.Key) ||
+		news.Chain.Verify(s.Ranking.Trust(news.Partition), known.Chain) != nil || !s.Ranking.MayPropose(link.Config, from) {
+		return nil
+	}
+	return s.verifier.Adopt(news.Partition, news.Chain)
+}
+
 // tends reports whether this host is a seat or a steward of the partition.
 func (s *Mover) tends(p uint16) bool {
 	s.mu.Lock()
