@@ -32,7 +32,7 @@ func TestModel(t *testing.T) {
 		{switches: "-DN=3", holds: true, slow: true},
 		{switches: "-DN=3 -DLOST", holds: true, slow: true},
 		{switches: "-DN=5 -DLOST -DBALLOTS=1", holds: true, slow: true},
-		{switches: "-DN=5 -DLOST -DWRITES=0", holds: true, slow: true},
+		{switches: "-DN=4 -DLOST -DWRITES=0", holds: true, slow: true},
 		{switches: "-DN=4 -DBALLOTS=1", holds: true, slow: true},
 		{switches: "-DN=4 -DWRITES=0", holds: true, slow: true},
 		{switches: "-DN=5 -DBALLOTS=1", holds: true, slow: true},

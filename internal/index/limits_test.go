@@ -1,0 +1,67 @@
+package index_test
+
+// Faults beyond what a quorum allows for.
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/knownbug"
+)
+
+// Three seats of five say that the bucket is empty.
+func TestAMajorityOfSeatsHidesNoWrite(t *testing.T) {
+	if knownbug.Open(t, "most-seats", "an acknowledged write reads as") {
+		return
+	}
+	play(t, indextest.Options{Homes: 12}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		seats := s.Seats()
+		chain, gang := s.chainOf(seats[0]), s.Turn(seats[:3]...)
+		gang.Claim(s.t.Context(), gang.Sign(chain, chain.Epoch()+1, gang.Hosts...))
+		if got, err := s.get(s.Gateway("owner"), "a"); err == nil && got != "1" {
+			s.t.Fatalf("an acknowledged write reads as %q", got)
+		}
+	})
+}
+
+func TestTwoOldDisksGiveNoOldAnswer(t *testing.T) {
+	if knownbug.Open(t, "several-old-disks", "an acknowledged write reads as") {
+		return
+	}
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		s.put("a", "old")
+		seats := s.Seats()
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		disks := [][]byte{seats[0].Disk(), seats[1].Disk()}
+		s.only(seats[:2]...)
+		s.put("a", "new")
+		for i, disk := range disks {
+			seats[i].Restore(disk)
+		}
+		seats[0].Start()
+		seats[1].Start()
+		s.drop(nil)
+		if got, err := s.get(s.gw, "a"); err == nil && got != "new" {
+			s.t.Fatalf("an acknowledged write reads as %q", got)
+		}
+	})
+}
+
+func TestABucketAnswersThoughMostOfItsSeatsSleepAtOnce(t *testing.T) {
+	if knownbug.Open(t, "lids-at-once", "seats are asleep") {
+		return
+	}
+	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		for _, h := range s.Seats()[:3] {
+			h.Sleep()
+		}
+		time.Sleep(2 * time.Minute)
+		s.expect(s.gw, "a", "1")
+	})
+}
