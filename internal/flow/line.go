@@ -36,6 +36,7 @@ type Line struct {
 	outside, invited []*Request
 	count            uint64
 	round            bool
+	failing          bool // a block has failed, and none has been stored since
 	usedAt           time.Time
 }
 
@@ -148,6 +149,9 @@ func (t *Turn) End(stored bool) {
 	l := t.request.line
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if t.pool != nil {
+		l.failing = !stored
+	}
 	if stored {
 		t.tell()
 		if time.Since(t.began) > turnTime {

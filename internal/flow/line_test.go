@@ -184,3 +184,54 @@ func TestABlockThatIsSentAgainIsBehindTheOthers(t *testing.T) {
 		t.Errorf("it was told of progress %d times", news)
 	}
 }
+
+func TestLongBodiesDoNotShutShortOnesOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWire(2 * time.Second)
+		var requests sync.WaitGroup
+		put := func(blocks int64) {
+			ctx, r := w.Join(t.Context(), func() {})
+			defer r.Leave()
+			r.Expect(blocks << 20)
+			_ = r.AwaitInvitation(ctx)
+			for range blocks {
+				w.send(ctx)
+			}
+		}
+		for range 4 {
+			requests.Go(func() { put(200) })
+		}
+		time.Sleep(10 * time.Second)
+		start := time.Now()
+		put(2)
+		if took := time.Since(start); took > 30*time.Second {
+			t.Errorf("2 MiB took %v", took)
+		}
+		requests.Wait()
+	})
+}
+
+func TestRequestsThatFailInAnOutageAreNoProgressForThoseBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const failsAfter = 6 * time.Second
+		l, start := NewLine(), time.Now()
+		var requests sync.WaitGroup
+		for range 30 {
+			requests.Go(func() {
+				var told atomic.Int64
+				ctx, r := l.Join(t.Context(), func() { told.Store(int64(time.Since(start))) })
+				defer r.Leave()
+				_ = r.AwaitInvitation(ctx)
+				if last := time.Duration(told.Load()); last > failsAfter {
+					t.Errorf("a request heard of progress after %v", last)
+				}
+				turn, _ := Take(ctx, largest)
+				time.Sleep(time.Second)
+				turn.Moved()
+				time.Sleep(failsAfter - time.Second)
+				turn.End(false)
+			})
+		}
+		requests.Wait()
+	})
+}

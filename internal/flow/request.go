@@ -8,8 +8,12 @@ import (
 	"time"
 )
 
-// inviteLease is how long an invited request keeps its place while it has no block to send. Its client may have stalled.
-const inviteLease = time.Second
+const (
+	// inviteLease is how long an invited request keeps its place while it has no block to send. Its client may have stalled.
+	inviteLease = time.Second
+	// longBody is more than a part or a pack of the usual clients.
+	longBody = 32 << 20
+)
 
 type requestKey struct{}
 
@@ -23,6 +27,7 @@ type Request struct {
 	welcome chan struct{}
 	lease   *time.Timer // nil unless it was invited
 	left    bool
+	long    bool // its body may hold a place for minutes
 }
 
 // Join adds a request, which must Leave. moved is called when it makes progress, or waits behind work that does.
@@ -46,6 +51,9 @@ func (r *Request) Moved() {
 		r.moved()
 	}
 }
+
+// Expect gives the length of the request's body, before it awaits an invitation.
+func (r *Request) Expect(bytes int64) { r.long = bytes > longBody }
 
 // Leave gives up the request's place.
 func (r *Request) Leave() {
@@ -76,11 +84,19 @@ func (r *Request) AwaitInvitation(ctx context.Context) error {
 	}
 }
 
-// invite needs l.mu.
+// invite needs l.mu. While long bodies hold every place, a short one has one more.
 func (l *Line) invite() {
-	for len(l.outside) > 0 && len(l.invited) < max(leastInvited, l.limit/perInvited) {
-		r := l.outside[0]
-		l.outside, l.invited = l.outside[1:], append(l.invited, r)
+	for len(l.outside) > 0 {
+		next, short := 0, func(r *Request) bool { return !r.long }
+		if len(l.invited) >= max(leastInvited, l.limit/perInvited) {
+			if slices.ContainsFunc(l.invited, short) {
+				return
+			} else if next = slices.IndexFunc(l.outside, short); next < 0 {
+				return
+			}
+		}
+		r := l.outside[next]
+		l.outside, l.invited = slices.Delete(l.outside, next, next+1), append(l.invited, r)
 		r.lease = time.AfterFunc(inviteLease, r.lapse)
 		close(r.welcome)
 	}
@@ -109,7 +125,11 @@ func (r *Request) changeTurns(by int) {
 	}
 }
 
+// movedOutside needs l.mu. In an outage each invited request sends some bytes and fails, which is no progress for the rest.
 func (l *Line) movedOutside() {
+	if l.failing {
+		return
+	}
 	for _, r := range l.outside {
 		r.moved()
 	}
