@@ -5,6 +5,6 @@
 **Cause.** The load generator reads replies from the socket itself. It took `100 Continue` for the end of a request that had waited 22 s, and every later reply on that connection for the next request's.
 HTTP/1.1 requires a client to skip interim answers. The witness, and the real clients that were tried, do.
 
-**Fix.** So does the generator. No limit of the test changed. A hand-written client with the same mistake would be misled in the same way, which the changelog says.
+**Fix.** So does the generator. No limit of the test changed. Hand-written clients can make the same mistake, so the gateway sends an interim answer [only to those known to skip it](bug-s3cmd-interim.md).
 
 **Test.** `TestAnInterimAnswerIsNotTakenForTheAnswer`, which fails without the fix.

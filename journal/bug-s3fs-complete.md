@@ -4,9 +4,9 @@
 
 **Cause.** A Complete or a copy that takes over 20 s is answered with 200 and spaces, and a failure follows as an `Error` element, as on S3. s3fs reads only the status.
 
-**Fix.** After the `Error` the connection is closed without the answer's last chunk. Every client then sees a failure, and those that retry do so. A batch delete never sends its status early.
+**Fix.** After the `Error` the connection is closed without the answer's last chunk. The client then sees a failure, and retries. Amazon's SDKs are [excepted](bug-aws-silent-copy.md). A batch delete never sends its status early.
 
-**Test.** `TestASlowRequestThatFailsDoesNotEndAsAWholeAnswer`.
+**Test.** `TestASlowRequestThatFailsEndsAsAWholeAnswerOnlyForAnSDK`.
 
 **Cost.** Most clients report such a failure as a broken connection, and not by its cause. A retry that fails within 20 s has its own status.
 

@@ -4,6 +4,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 )
@@ -43,10 +44,15 @@ type answer struct {
 	kept    []byte
 }
 
-// takesInterim reports whether a client can be kept waiting. s3cmd, which gives no name, takes an interim answer
-// that is late or unasked for as the final one.
+// takesInterim reports whether a client can be kept waiting. Simple ones take an interim answer that they did not ask
+// for as the final one. s3cmd, which gives no name, does so even with one that is late.
 func takesInterim(r *http.Request) bool {
-	return r.ProtoMajor == 1 && r.ProtoMinor > 0 && r.UserAgent() != ""
+	return r.ProtoMajor == 1 && r.ProtoMinor > 0 && (expectsContinue(r) && r.UserAgent() != "" || fromSDK(r))
+}
+
+// fromSDK reports whether one of Amazon's SDKs sent the request. Older versions of boto3 and the aws cli give only their names.
+func fromSDK(r *http.Request) bool {
+	return r.Header.Get("Amz-Sdk-Request") != "" || strings.Contains(r.UserAgent(), "Botocore/") || strings.HasPrefix(r.UserAgent(), "aws-cli/")
 }
 
 func newAnswer(w http.ResponseWriter, r *http.Request, gone func()) *answer {

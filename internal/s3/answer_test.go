@@ -69,6 +69,7 @@ func (c impatient) Write(p []byte) (int, error) {
 func (p *pipes) ask(method, target, body string, headers ...string) net.Conn {
 	r := httptest.NewRequest(method, "http://localhost"+target, strings.NewReader(body))
 	r.Header.Set("User-Agent", "test")
+	r.Header.Set("Amz-Sdk-Request", "attempt=1")
 	for i := 0; i < len(headers); i += 2 {
 		r.Header.Set(headers[i], headers[i+1])
 	}
@@ -318,7 +319,18 @@ func (h hasty) Get(ctx context.Context, b index.Bucket, name index.Name) (index.
 // s3cmd sends no User-Agent, and takes an interim answer that it did not ask for as the final one.
 func TestANamelessClientGetsNoInterimAnswerUnasked(t *testing.T) {
 	withPipes(t, slowStore{takes: 40 * time.Second}, func(p *pipes) {
-		conn := p.ask("PUT", "/box/a", "x", "User-Agent", "")
+		conn := p.ask("PUT", "/box/a", "x", "User-Agent", "", "Amz-Sdk-Request", "")
+		defer conn.Close()
+		_, _ = io.WriteString(conn, "x")
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		must(p, err)
+		equal(p, "status", response.StatusCode, 200)
+	})
+}
+
+func TestAClientThatIsNoSDKGetsNoInterimAnswerUnasked(t *testing.T) {
+	withPipes(t, slowStore{takes: 40 * time.Second}, func(p *pipes) {
+		conn := p.ask("PUT", "/box/a", "x", "User-Agent", "backup.sh", "Amz-Sdk-Request", "")
 		defer conn.Close()
 		_, _ = io.WriteString(conn, "x")
 		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
@@ -331,7 +343,7 @@ func TestANamelessClientGetsNoInterimAnswerUnasked(t *testing.T) {
 func TestANamelessClientIsInvitedAtOnce(t *testing.T) {
 	withPipes(t, takingStore{seconds: 50}, func(p *pipes) {
 		for range 10 {
-			conn := p.ask("PUT", "/box/a", strings.Repeat("x", 2<<20), "Expect", "100-continue", "User-Agent", "")
+			conn := p.ask("PUT", "/box/a", strings.Repeat("x", 2<<20), "Expect", "100-continue", "User-Agent", "", "Amz-Sdk-Request", "")
 			defer conn.Close()
 			_ = conn.SetReadDeadline(time.Now().Add(time.Second / 2))
 			_, err := http.ReadResponse(bufio.NewReader(conn), nil)

@@ -15,7 +15,7 @@ const keepAliveGap = 20 * time.Second
 
 // answerPatiently runs work that may take minutes, such as copying gigabytes over a home's line or joining
 // 10,000 parts. As on S3, a slow one is answered with 200 and spaces, and then its result or an Error element.
-// An Error is left without the answer's end, so that no client can take it for a success.
+// A client that may not look for an Error is left without the answer's end, so that it cannot take that for a success.
 func (r *request) answerPatiently(ctx context.Context, work func() (*document, error)) error {
 	var d *document
 	done := make(chan error, 1)
@@ -61,10 +61,12 @@ func (r *request) endPatientAnswer(ctx context.Context, d *document, failure err
 	if failure == nil {
 		return nil
 	}
-	// s3fs reads no further than the status, and would report the object as stored.
-	_ = r.conn.Flush()
-	if conn, _, err := r.conn.Hijack(); err == nil {
-		_ = conn.Close()
+	// Amazon's SDKs read the Error, and the aws cli would take a broken answer for a success. s3fs reads only the status.
+	if !fromSDK(r.Request) {
+		_ = r.conn.Flush()
+		if conn, _, err := r.conn.Hijack(); err == nil {
+			_ = conn.Close()
+		}
 	}
 	return reportedError{failure}
 }

@@ -31,9 +31,9 @@ func (l *onePipe) Accept() (net.Conn, error) {
 	return nil, net.ErrClosed
 }
 
-func TestASlowRequestThatFailsDoesNotEndAsAWholeAnswer(t *testing.T) {
+func TestASlowRequestThatFailsEndsAsAWholeAnswerOnlyForAnSDK(t *testing.T) {
 	for _, failure := range []error{nil, object.ErrUnavailable, object.ErrInvalidPart} {
-		for _, request := range []string{"copy", "Complete"} {
+		for _, request := range []string{"copy", "Complete", "an SDK's Complete"} {
 			synctest.Test(t, func(t *testing.T) {
 				client, server := net.Pipe()
 				defer client.Close()
@@ -49,6 +49,10 @@ func TestASlowRequestThatFailsDoesNotEndAsAWholeAnswer(t *testing.T) {
 					r.Header.Set("X-Amz-Copy-Source", "other/a")
 				}
 				must(t, err)
+				sdk := request == "an SDK's Complete"
+				if sdk {
+					r.Header.Set("Amz-Sdk-Request", "attempt=1")
+				}
 				sign(t, r, fullKey, time.Now())
 				must(t, r.Write(client))
 				response, err := http.ReadResponse(bufio.NewReader(client), r)
@@ -56,7 +60,7 @@ func TestASlowRequestThatFailsDoesNotEndAsAWholeAnswer(t *testing.T) {
 				body, err := io.ReadAll(response.Body)
 				equal(t, "status", response.StatusCode, 200)
 				equal(t, request+" names its error", strings.Contains(string(body), "</Error>"), failure != nil)
-				equal(t, request+" is cut off", errors.Is(err, io.ErrUnexpectedEOF), failure != nil)
+				equal(t, request+" is cut off", errors.Is(err, io.ErrUnexpectedEOF), failure != nil && !sdk)
 			})
 		}
 	}
