@@ -27,6 +27,9 @@ func (s *slot) amend(ctx context.Context, source Object, c format.Content) (form
 		c.Detail.Origin = from.version()
 	}
 	version, ok := c.Detail.Origin.Amended(s.Version)
+	if source.Kept && from.version().HasRoomBeside(c.Detail.Origin) { // it repeats the metadata too, so it must lose to any other
+		version, ok = from.version().Beside(), true
+	}
 	if !ok || version.Compare(from.version()) <= 0 {
 		return format.Summary{}, fmt.Errorf("%w: the object has changed meanwhile, or its metadata too often today", ErrUnavailable)
 	}

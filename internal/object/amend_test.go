@@ -70,6 +70,28 @@ func TestAChangeOfMetadataUndoesNoWrite(t *testing.T) {
 	}
 }
 
+func TestACopyThatKeepsTheMetadataUndoesNoChangeOfIt(t *testing.T) {
+	_, a, b := pair(t)
+	putLabelled(t, a, "first")
+	keep := func(meanwhile func()) {
+		source, err := a.Stat(t.Context(), bucket, "k")
+		want(t, err, nil)
+		meanwhile()
+		source.Kept, source.Settled = true, true
+		_, err = a.Copy(t.Context(), source, bucket, "k", source.Attributes)
+		want(t, err, nil)
+	}
+	for i := range 20 {
+		keep(func() { want(t, label(b, fmt.Sprint(i), false, func() {})(t.Context()), nil) })
+		labelled(t, a, fmt.Sprint(i))
+	}
+	for range 300 { // more than there is room for
+		keep(func() {})
+	}
+	want(t, label(b, "last", false, func() {})(t.Context()), nil)
+	labelled(t, a, "last")
+}
+
 func TestAFailedChangeOfMetadataDoesNotReplaceALaterOne(t *testing.T) {
 	inStreet(t, func(s street, owner *object.Gateway) {
 		putLabelled(s.t, owner, "first")

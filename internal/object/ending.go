@@ -1,14 +1,15 @@
 package object
 
 // An upload ends once, however many gateways complete or abort it at the same time. They first agree on an ending, by
-// Paxos on a record of its own. Whoever learns the ending then carries it out: the object is stored, if there is to be
-// one, and only then is the upload's record deleted. So a gateway may stop at any step, and the next that has business
-// with the upload does the rest. The ending fixes the object's version, so to do that late replaces no later write.
+// Paxos on a record of its own: either it is aborted, or it is completed from one list of parts. A Complete with that
+// list then stores the object, and only then deletes the upload's record. If it stops half way, the upload stays open for
+// a repeat. Nobody else stores the object, as that would replace what has been written since.
 
 import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"time"
 
@@ -18,17 +19,16 @@ import (
 	"keyroute.example/keyroute/internal/wake"
 )
 
-// ending is one gateway's attempt to end an upload.
-type ending struct {
-	format.Ending // what it proposes, and then what was agreed
-	upload        *found
-	// If it proposes an object:
-	slot *slot
-	made *joined
-}
+// completeGrace is how long others wait for a Complete whose ending has been chosen.
+const completeGrace = 5 * time.Second
 
-// complete ends a live upload, and returns the completion that was agreed on, if any.
-func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined, finish func(Upload, []Part) (Attributes, error)) (*format.Completion, error) {
+var (
+	errCompleting = fmt.Errorf("%w: a request to complete the upload has not finished: send the same one again, or abort the upload", ErrUnavailable)
+	errGivenUp    = fmt.Errorf("%w: the upload is gone, but a request to complete it had begun, and may yet store the object", ErrUnavailable)
+)
+
+// complete ends a live upload, and returns its completion if it gets one.
+func (upload *found) complete(ctx context.Context, s *slot, asked [32]byte, made *joined, finish func(Upload, []Part) (Attributes, error)) (*format.Completion, error) {
 	about := uploadOf(upload.Content)
 	var more Attributes
 	if finish != nil {
@@ -37,20 +37,19 @@ func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined,
 			return nil, err
 		}
 	}
-	s, err := upload.bucket.reserve(ctx, format.KindObject+about.Key)
+	chosen, err := upload.agree(ctx, format.Ending{Parts: asked})
 	if err != nil {
 		return nil, err
 	}
-	if upload.version().Counter < s.policy.floor { // the bucket has been deleted and made again
-		return nil, ErrNoUpload
+	if chosen.Parts != asked {
+		return upload.await(ctx, chosen)
 	}
-	made.Content = s.stamp(made.Content)
-	e := &ending{upload: upload, slot: s, made: made}
-	e.Completed, e.Version, e.Attributes = &format.Completion{Parts: asked, Result: made.Summary}, s.Version, merged(about.Attributes, more)
-	for _, part := range made.parts {
-		e.Parts = append(e.Parts, uint16(part.Number))
+	made.Detail.Attributes = merged(about.Attributes, more)
+	done := &format.Completion{Parts: asked}
+	if done.Result, err = s.commit(ctx, made.Content, made.generation); err != nil {
+		return nil, err
 	}
-	return e.run(ctx)
+	return done, upload.close(ctx, done)
 }
 
 // abort fails with ErrNoUpload if the upload has ended, or ends in another way.
@@ -59,34 +58,44 @@ func (b *bucket) abort(ctx context.Context, name string) error {
 	if err != nil || !upload.live {
 		return cmp.Or(err, ErrNoUpload)
 	}
-	e := &ending{upload: upload}
-	if _, err = e.run(ctx); err == nil && e.Completed != nil {
+	chosen, err := upload.agree(ctx, format.Ending{})
+	if err != nil {
+		return err
+	}
+	switch _, err = upload.await(ctx, chosen); {
+	case errors.Is(err, errCompleting):
+		return cmp.Or(neverDenied(upload.giveUp(ctx)), errGivenUp)
+	case err == nil && chosen != format.Ending{}:
 		return ErrNoUpload
 	}
 	return err
 }
 
-// stillOpen returns the record of an upload that may take a part. If somebody has begun to end it, it does the rest.
+// stillOpen returns the record of an upload that may take a part, which it may not once an ending has been proposed.
 func (b *bucket) stillOpen(ctx context.Context, name string) (*found, error) {
 	hash, err := b.hash(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	var proposed index.Lookup
+	var proposed *format.Ending
 	looked := make(chan error, 1)
 	go func() {
 		var err error
-		proposed, err = b.g.Index.Get(ctx, b.id, hash.Ending())
-		looked <- explain(err)
+		proposed, err = b.readEnding(ctx, hash.Ending())
+		looked <- err
 	}()
 	upload, err := b.read(ctx, name)
 	if err = cmp.Or(err, <-looked); err != nil || !upload.live {
 		return nil, cmp.Or(err, ErrNoUpload)
 	}
-	if !proposed.Record.Entry.Version.IsZero() { // most seats have it now, so it is taken up in place of the abort
-		return nil, cmp.Or(b.abort(ctx, name), ErrNoUpload)
+	if proposed == nil {
+		return upload, nil
 	}
-	return upload, nil
+	chosen, err := upload.agree(ctx, *proposed)
+	if err == nil {
+		_, err = upload.await(ctx, chosen)
+	}
+	return nil, cmp.Or(err, ErrNoUpload)
 }
 
 // completion returns how an upload that is not live was completed, if it was in its bucket's present life.
@@ -98,143 +107,109 @@ func (upload *found) completion(ctx context.Context) (*format.Completion, error)
 	return upload.Detail.Completed, nil
 }
 
-// run returns once the upload is no longer live, with its completion if the object has been stored.
-func (e *ending) run(ctx context.Context) (*format.Completion, error) {
-	sent, err := false, index.ErrOutranked
-	for wait := time.Duration(0); errors.Is(err, index.ErrOutranked) && wake.After(ctx, rand.N(wait+1)); wait = yielding.Next(wait) {
-		err = e.propose(ctx, &sent)
+// agree proposes an ending, and returns the one that is chosen. One that an earlier ballot has left takes its place.
+func (upload *found) agree(ctx context.Context, ending format.Ending) (format.Ending, error) {
+	b, name, sent := upload.bucket, upload.lookup.Record.Entry.Name.Ending(), false
+	vote := func() error {
+		ballot, err := b.reserveHashed(ctx, name)
+		if err != nil {
+			return err
+		}
+		if upload.version().Counter < ballot.policy.floor { // the bucket has been deleted and made again
+			return ErrNoUpload
+		}
+		if !ballot.Replaces.Entry.Version.IsZero() {
+			// A read says who wrote it. If that finds a later ballot's, it is as safe to take up.
+			earlier, err := b.readEnding(ctx, name)
+			if err != nil {
+				return err
+			}
+			ending = *cmp.Or(earlier, &ending)
+		}
+		record, err := format.SealEnding(ballot.policy.keys, ballot.policy.keyID(), name, ballot.Version, ending)
+		if err == nil {
+			sent = true
+			_, err = b.g.Index.Put(ctx, b.id, record, ballot.Generation)
+		}
+		return explain(err)
 	}
-	if errors.Is(err, index.ErrOutranked) {
-		err = explain(ctx.Err())
+	for wait := time.Duration(0); ; {
+		switch err := vote(); {
+		case errors.Is(err, index.ErrOutranked):
+			if wait = yielding.Next(wait); !wake.After(ctx, rand.N(wait)) {
+				return ending, explain(ctx.Err())
+			}
+		case sent:
+			return ending, neverDenied(err)
+		default:
+			return ending, err
+		}
 	}
-	if err != nil && sent {
-		return nil, neverDenied(err)
-	} else if err != nil {
-		return nil, err
+}
+
+// readEnding returns nil if none has been proposed. A guest's that does not open aborts, as the guest could have anyway.
+func (b *bucket) readEnding(ctx context.Context, name index.Name) (*format.Ending, error) {
+	lookup, err := b.g.Index.Get(ctx, b.id, name)
+	if err != nil || lookup.Record.Entry.Version.IsZero() {
+		return nil, explain(err)
 	}
-	var done *format.Completion
-	finished := make(chan error, 1)
-	go func() { // even if the client leaves, or the upload would seem unfinished for days
-		var err error
-		done, err = e.carryOut(detached(ctx))
-		finished <- err
+	ending := new(format.Ending)
+	void, err := b.unseal(ctx, lookup, func(keys *seal.Bucket) (err error) {
+		*ending, err = format.OpenEnding(keys, lookup.Record)
+		return err
+	})
+	if void {
+		*ending = format.Ending{}
+	}
+	return ending, err
+}
+
+// await carries an abort out, or waits for another request to complete the upload.
+func (upload *found) await(ctx context.Context, chosen format.Ending) (*format.Completion, error) {
+	if chosen == (format.Ending{}) {
+		return nil, upload.close(ctx, nil)
+	}
+	for wait, began := time.Duration(0), time.Now(); time.Since(began) < completeGrace; {
+		now, err := upload.bucket.read(ctx, upload.Summary.Name)
+		if err != nil {
+			return nil, neverDenied(err)
+		} else if !now.live {
+			return now.completion(ctx)
+		}
+		wait = min(yielding.Next(wait), time.Second)
+		wake.After(ctx, wait)
+	}
+	return nil, errCompleting
+}
+
+// close deletes the upload's record, and then its parts. It goes on if the client leaves.
+func (upload *found) close(ctx context.Context, done *format.Completion) error {
+	closed := make(chan error, 1)
+	go func() {
+		ctx, b := detached(ctx), upload.bucket
+		if err := b.store(ctx, upload.Summary.Name, format.Content{Deleted: true, Detail: format.Detail{Completed: done}}); err != nil {
+			closed <- unsettled(err)
+			return
+		}
+		b.dropParts(ctx, uploadOf(upload.Content).ID)
+		closed <- nil
 	}()
 	select {
-	case err := <-finished:
-		return done, neverDenied(err)
-	case <-ctx.Done():
-		return nil, explain(ctx.Err())
-	}
-}
-
-// propose is one ballot. An ending that an earlier one has left is proposed again in place of e's own.
-func (e *ending) propose(ctx context.Context, sent *bool) error {
-	b, name := e.upload.bucket, e.upload.lookup.Record.Entry.Name.Ending()
-	ballot, err := b.reserveHashed(ctx, name)
-	if err != nil {
+	case err := <-closed:
 		return err
+	case <-ctx.Done():
+		return explain(ctx.Err())
 	}
-	if !ballot.Replaces.Entry.Version.IsZero() {
-		// A read says who wrote it. If that finds a later ballot's, it is as safe to take up.
-		earlier, err := b.g.Index.Get(ctx, b.id, name)
-		if err != nil {
-			return explain(err)
-		}
-		void, err := b.unseal(ctx, earlier, func(keys *seal.Bucket) (err error) {
-			e.Ending, err = format.OpenEnding(keys, earlier.Record)
-			return err
-		})
-		if err != nil {
-			return err
-		} else if void { // the guest could have aborted the upload anyway
-			e.Ending = format.Ending{}
-		}
-	}
-	record, err := format.SealEnding(ballot.policy.keys, ballot.policy.keyID(), name, ballot.Version, e.Ending)
+}
+
+// giveUp deletes an upload whose Complete seems to have stopped. If it has not, its tombstone outranks this one.
+func (upload *found) giveUp(ctx context.Context) error {
+	s, err := upload.bucket.reserve(ctx, upload.Summary.Name)
 	if err == nil {
-		*sent = true
-		_, err = b.g.Index.Put(ctx, b.id, record, ballot.Generation)
+		err = s.put(ctx, upload.version().Beside(), s.stamp(format.Content{Deleted: true}), s.Generation)
 	}
-	return explain(err)
-}
-
-func (e *ending) carryOut(ctx context.Context) (*format.Completion, error) {
-	b, name := e.upload.bucket, e.upload.Summary.Name
-	if e.Completed != nil {
-		err := e.storeObject(ctx)
-		if errors.Is(err, ErrInvalidPart) || errors.Is(err, ErrNoSpace) && e.made == nil {
-			return e.giveUp(ctx)
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	if err := b.store(ctx, name, format.Content{Deleted: true, Detail: format.Detail{Completed: e.Completed}}); err != nil {
-		return nil, unsettled(err)
-	}
-	b.dropParts(ctx, uploadOf(e.upload.Content).ID)
-	return e.Completed, nil
-}
-
-// storeObject fails with ErrInvalidPart if the parts are no longer those that were agreed on.
-func (e *ending) storeObject(ctx context.Context) (err error) {
-	b, about := e.upload.bucket, uploadOf(e.upload.Content)
-	name, s, made := format.KindObject+about.Key, e.slot, e.made
-	if made == nil || made.Summary.MD5 != e.Completed.Result.MD5 {
-		stored, err := b.read(ctx, name)
-		if err != nil || stored.version().Compare(e.Version) >= 0 {
-			return err
-		}
-		if made, err = e.joinAgain(ctx, about.ID); err != nil {
-			return err
-		}
-	}
-	c, version := made.Content, e.Version
-	c.Summary.Name, c.Summary.Modified, c.Detail.Attributes = name, e.Completed.Result.Modified, e.Attributes
-	if s == nil || s.Version != version { // the proposer may be using the version itself
-		version, c.Detail.Origin = version.Beside(), version
-		if s, err = b.reserve(ctx, name); err != nil {
-			return err
-		}
-	}
-	return s.put(ctx, version, c, made.generation)
-}
-
-func (e *ending) joinAgain(ctx context.Context, id string) (*joined, error) {
-	wanted := make([]string, len(e.Parts))
-	for i, number := range e.Parts {
-		wanted[i] = partName(id, int(number))
-	}
-	records, err := e.upload.bucket.readAll(ctx, wanted...)
-	if err != nil {
-		return nil, err
-	}
-	parts := make([]Part, len(records))
-	for i, record := range records {
-		parts[i] = partOf(record.Content)
-	}
-	made, err := join(parts, records)
-	if err != nil || made.Summary.MD5 != e.Completed.Result.MD5 {
-		return nil, ErrInvalidPart
-	}
-	return made, nil
-}
-
-// giveUp ends an upload whose object this gateway cannot store. Most likely another has, and has removed the parts.
-// Otherwise a part was replaced during a Complete that then failed, or there is no room and the upload is being aborted.
-// The tombstone loses to that of any gateway which does store the object.
-func (e *ending) giveUp(ctx context.Context) (*format.Completion, error) {
-	b, name := e.upload.bucket, e.upload.Summary.Name
-	s, err := b.reserve(ctx, name)
 	if err == nil {
-		err = s.put(ctx, e.upload.version().Beside(), s.stamp(format.Content{Deleted: true}), s.Generation)
+		upload.bucket.dropParts(detached(ctx), uploadOf(upload.Content).ID)
 	}
-	if err != nil {
-		return nil, err
-	}
-	b.dropParts(ctx, uploadOf(e.upload.Content).ID)
-	ended, err := b.read(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	return ended.completion(ctx)
+	return err
 }

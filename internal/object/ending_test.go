@@ -60,13 +60,13 @@ func interrupted(t *testing.T, test func(t *testing.T, hosts *objecttest.Hosts, 
 			want(t, other.CreateBucket(t.Context(), bucket), nil)
 			t.Log("step", step)
 			test(t, hosts, other, func(do func() error) *object.Gateway {
-				var mu sync.Mutex
 				var failure error
+				turn := make(chan struct{}, 1) // a mutex would stop the virtual clock
 				g, calls := hosts.Gateway(member), 0
 				want(t, g.StatBucket(t.Context(), bucket), nil)
 				g.Index = hooked{g.Index, func(*index.Record, bool) error {
-					mu.Lock()
-					defer mu.Unlock()
+					turn <- struct{}{}
+					defer func() { <-turn }()
 					if calls++; calls == step+1 {
 						reached, failure = true, do()
 					}
@@ -74,12 +74,19 @@ func interrupted(t *testing.T, test func(t *testing.T, hosts *objecttest.Hosts, 
 				}}
 				return g
 			})
-			synctest.Wait()
+			time.Sleep(2 * time.Minute) // for work in the background
 		})
 	}
 }
 
 func TestAnUploadEndsOnce(t *testing.T) {
+	for _, stall := range []time.Duration{time.Second, time.Minute} {
+		t.Run(stall.String(), func(t *testing.T) { endsOnce(t, stall) })
+	}
+}
+
+// endsOnce stalls the first request at each step while the second runs.
+func endsOnce(t *testing.T, stall time.Duration) {
 	const aborts = 2
 	for first := range 3 {
 		for second := range 3 {
@@ -95,9 +102,13 @@ func TestAnUploadEndsOnce(t *testing.T) {
 						return u.complete(g, how)
 					}
 					var secondErr error
-					rival := sync.OnceFunc(func() { secondErr = end(other, second) })
-					firstErr := end(at(func() error { rival(); return nil }), first)
+					var racing sync.WaitGroup
+					rival := sync.OnceFunc(func() { racing.Go(func() { secondErr = end(other, second) }) })
+					firstErr := end(at(func() error { rival(); time.Sleep(stall); return nil }), first)
 					rival()
+					if racing.Wait(); stall > time.Second && errors.Is(secondErr, object.ErrUnavailable) { // it could not wait so long
+						secondErr = end(other, second)
+					}
 					winner := first
 					switch {
 					case first == second && first != aborts:
@@ -114,7 +125,7 @@ func TestAnUploadEndsOnce(t *testing.T) {
 					if want(t, u.listed(other), object.ErrNoUpload); winner != aborts {
 						want(t, u.complete(other, winner), nil)
 					}
-					if synctest.Wait(); namedUploads(hosts) != 1 {
+					if time.Sleep(2 * stall); namedUploads(hosts) != 1 {
 						t.Fatalf("records keep %d uploads alive", namedUploads(hosts))
 					}
 				})
@@ -123,53 +134,60 @@ func TestAnUploadEndsOnce(t *testing.T) {
 	}
 }
 
-func TestACompleteThatWasCutOffIsFinishedByWhoeverComesNext(t *testing.T) {
-	for _, next := range []string{"Complete", "Abort", "part", "sweep"} {
-		t.Run(next, func(t *testing.T) {
-			interrupted(t, func(t *testing.T, hosts *objecttest.Hosts, other *object.Gateway, at func(func() error) *object.Gateway) {
+func TestACompleteThatWasCutOffStoresItsObjectWhenItIsRepeated(t *testing.T) {
+	for _, between := range []string{"nothing", "a deletion", "a PUT", "other requests"} {
+		t.Run(between, func(t *testing.T) {
+			interrupted(t, func(t *testing.T, _ *objecttest.Hosts, other *object.Gateway, at func(func() error) *object.Gateway) {
 				want(t, put(t, other, bucket, "k", []byte("old")), nil)
-				u := startUpload(t, other, "one")
-				if u.complete(at(func() error { return index.ErrNoQuorum }), 0) == nil {
+				u := startUpload(t, other, "one", "two")
+				if u.complete(at(func() error { return index.ErrNoQuorum }), 0); u.listed(other) != nil {
+					holds(t, other, bucket, "k", []byte("one"))
 					return
 				}
-				completed := true
-				switch next {
-				case "Complete":
-					want(t, u.complete(other, 0), nil)
-				case "Abort":
-					completed = u.abort(other) != nil
-				case "part":
-					if _, err := other.PutPart(t.Context(), bucket, "k", u.id, 1, body([]byte("other"))); err == nil {
-						completed = false
-						want(t, u.abort(other), nil)
+				switch between {
+				case "a deletion":
+					want(t, other.Delete(t.Context(), bucket, "k"), nil)
+				case "a PUT":
+					want(t, put(t, other, bucket, "k", []byte("between")), nil)
+				case "other requests":
+					if _, err := other.PutPart(t.Context(), bucket, "k", u.id, 3, body(nil)); err != nil { // its ending stands
+						want(t, u.complete(other, 1), object.ErrUnavailable)
 					}
-				case "sweep":
-					other.UploadExpiry = time.Hour
-					go other.Run(t.Context())
-					time.Sleep(2 * time.Hour)
-					completed = u.complete(other, 0) == nil
 				}
-				if want(t, u.listed(other), object.ErrNoUpload); !completed {
-					holds(t, other, bucket, "k", []byte("old"))
-					return
-				}
+				want(t, u.complete(other, 0), nil)
 				holds(t, other, bucket, "k", []byte("one"))
 				labelled(t, other, "upload")
-				want(t, u.complete(other, 0), nil)
+				want(t, u.listed(other), object.ErrNoUpload)
 			})
 		})
 	}
 }
 
-func TestACompleteThatFailedReplacesNoLaterWriteWhenOthersFinishIt(t *testing.T) {
-	interrupted(t, func(t *testing.T, _ *objecttest.Hosts, other *object.Gateway, at func(func() error) *object.Gateway) {
-		u := startUpload(t, other, "one")
-		_ = u.complete(at(func() error { return index.ErrNoQuorum }), 0)
-		want(t, put(t, other, bucket, "k", []byte("later")), nil)
-		_ = u.abort(other)
-		want(t, u.listed(other), object.ErrNoUpload)
-		holds(t, other, bucket, "k", []byte("later"))
-	})
+func TestAnUploadWhoseCompleteWasCutOffEndsWithoutReplacingALaterWrite(t *testing.T) {
+	for _, later := range []string{"PUT", "change of metadata"} {
+		for _, end := range []string{"Abort", "sweep"} {
+			t.Run(later+" and "+end, func(t *testing.T) {
+				interrupted(t, func(t *testing.T, _ *objecttest.Hosts, other *object.Gateway, at func(func() error) *object.Gateway) {
+					putLabelled(t, other, "old")
+					u := startUpload(t, other, "one")
+					if _ = u.complete(at(func() error { return index.ErrNoQuorum }), 0); later == "PUT" {
+						putLabelled(t, other, "later")
+					} else {
+						want(t, label(other, "later", false, func() {})(t.Context()), nil)
+					}
+					if end == "Abort" {
+						_ = u.abort(other)
+					} else {
+						other.UploadExpiry = time.Hour
+						go other.Run(t.Context())
+						time.Sleep(2 * time.Hour)
+					}
+					want(t, u.listed(other), object.ErrNoUpload)
+					labelled(t, other, "later")
+				})
+			})
+		}
+	}
 }
 
 func TestAnUploadWhoseObjectHasNoRoomCanStillBeEnded(t *testing.T) {
@@ -184,6 +202,7 @@ func TestAnUploadWhoseObjectHasNoRoomCanStillBeEnded(t *testing.T) {
 		}}
 		want(t, u.complete(b, 0), object.ErrNoSpace)
 		want(t, u.listed(a), nil)
+		want(t, u.abort(b), object.ErrUnavailable) // it cannot tell that the Complete has stopped
 		want(t, u.abort(b), object.ErrNoUpload)
 		if synctest.Wait(); namedUploads(hosts) != 0 {
 			t.Fatal("its part is kept")

@@ -85,7 +85,7 @@ func (b *bucket) expireUploads(ctx context.Context) error {
 		if expired {
 			failure = b.abort(ctx, entries[0].Name)
 		}
-		if !errors.Is(failure, ErrNoUpload) {
+		if !errors.Is(failure, ErrNoUpload) && !errors.Is(failure, errGivenUp) {
 			err = errors.Join(err, failure)
 		}
 	}

@@ -125,6 +125,11 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucket, key, id string, pa
 		fmt.Fprintf(request, "%d %q\n", part.Number, part.ETag)
 	}
 	asked := [32]byte(request.Sum(nil))
+	// The version comes first. If the upload is live after that, it outranks no write that followed another Complete.
+	s, err := b.reserve(ctx, format.KindObject+key)
+	if err != nil {
+		return Summary{}, err
+	}
 	records, err := b.readAll(ctx, wanted...)
 	if err != nil {
 		return Summary{}, err
@@ -143,7 +148,7 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucket, key, id string, pa
 	if !upload.live {
 		done, err = upload.completion(ctx)
 	} else if err == nil {
-		done, err = upload.complete(ctx, asked, made, finish)
+		done, err = upload.complete(ctx, s, asked, made, finish)
 	}
 	if err == nil && (done == nil || done.Parts != asked) {
 		err = ErrNoUpload

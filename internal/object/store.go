@@ -63,6 +63,8 @@ type Object struct {
 	Earlier time.Time
 	// Settled is for the caller to set, on the source that it reads after Copy has failed with ErrChanged.
 	Settled bool
+	// Kept is for the caller to set, if a Copy's attributes are made from this version's.
+	Kept bool
 	// WriteRange streams length bytes of this version from offset. It writes only authenticated bytes,
 	// and nothing at all if the first block cannot be had.
 	WriteRange func(ctx context.Context, w io.Writer, offset, length int64) error

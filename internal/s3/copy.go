@@ -85,7 +85,7 @@ func (r *request) planCopy(ctx context.Context, settled bool) (work func() (*doc
 	if err != nil {
 		return nil, err
 	}
-	source.Settled = settled
+	source.Settled, source.Kept = settled, r.Header.Get("X-Amz-Metadata-Directive") != "REPLACE"
 	attributes, err := r.copyAttributes(source, from == place{r.bucket, r.key})
 	if err != nil {
 		return nil, err

@@ -10,25 +10,32 @@ import (
 )
 
 // From its high bits to its low ones, the distance holds the epochs that have passed, the reservations that have been
-// made in the last of them, and random bits that keep two racing writers apart.
+// made in the last of them, and bits that keep two racing writers apart. Amended draws half of their range, and leaves
+// the rest to Beside.
 const (
 	turnBits   = 16
 	randomBits = 32
+	besideBits = 26
 )
 
-// Beside returns a version above v, and below any that Amended gives for v.
-func (v Version) Beside() Version { return v.plus(0) }
+// Beside returns a version that is only just above v.
+func (v Version) Beside() Version { return v.plus(0, besideBits) }
+
+// HasRoomBeside reports whether Beside stays below each later amendment of the origin that v was worked out from.
+func (v Version) HasRoomBeside(origin Version) bool {
+	return (v.Tie-origin.Tie)%(1<<randomBits) < 1<<randomBits-1<<besideBits
+}
 
 // Amended returns a version just above v for a write that has since been given the reserved one. It is higher for
 // each later reservation, so an amendment that failed stays below the next. It fails if the epoch has no turn left.
 func (v Version) Amended(reserved Version) (amended Version, ok bool) {
 	turn := (reserved.Writes() - v.Writes()) % (1 << (writeBits - 1)) // see NextCounter
-	return v.plus((reserved.Epoch()-v.Epoch())<<turnBits + turn), turn < 1<<turnBits && reserved.Counter > v.Counter
+	return v.plus((reserved.Epoch()-v.Epoch())<<turnBits+turn, randomBits-1), turn < 1<<turnBits && reserved.Counter > v.Counter
 }
 
-func (v Version) plus(steps uint64) Version {
+func (v Version) plus(steps uint64, random int) Version {
 	high, low := bits.Mul64(steps, 1<<randomBits)
-	tie, carry := bits.Add64(v.Tie, low+1+rand.Uint64N(1<<randomBits-1), 0)
+	tie, carry := bits.Add64(v.Tie, low+1+rand.Uint64N(1<<random-1), 0)
 	return Version{Counter: v.Counter + high + carry, Tie: tie}
 }
 

@@ -6,13 +6,9 @@ import (
 	"keyroute.example/keyroute/internal/seal"
 )
 
-// Ending says how a multipart upload ends. The zero value aborts it. Any other has all that another gateway needs to
-// make the object from the parts.
+// Ending says how a multipart upload ends. The zero value aborts it.
 type Ending struct {
-	Completed  *Completion   `cbor:"1,keyasint,omitempty"`
-	Version    index.Version `cbor:"2,keyasint,omitzero"` // that was reserved for the object
-	Parts      []uint16      `cbor:"3,keyasint,omitempty"`
-	Attributes Attributes    `cbor:"4,keyasint,omitempty"`
+	Parts [32]byte `cbor:"1,keyasint,omitzero"` // as in the Completion that it may have
 }
 
 // SealEnding makes the record that proposes an ending. As a tombstone it is no part of the bucket's contents.
@@ -24,8 +20,6 @@ func SealEnding(keys *seal.Bucket, id seal.KeyID, name index.Name, version index
 
 // OpenEnding reverses SealEnding.
 func OpenEnding(keys *seal.Bucket, record index.Record) (e Ending, err error) {
-	if err = OpenField(keys, place(record.Entry, "ending"), record.Detail, &e); err == nil && len(e.Parts) > MaxParts {
-		err = errInconsistent
-	}
+	err = OpenField(keys, place(record.Entry, "ending"), record.Detail, &e)
 	return e, err
 }
