@@ -52,6 +52,7 @@ type Datagram struct {
 	Early   bool   // it came inside a first handshake message, so it may be a replay
 	Opened  bool   // of an Early one: an answer of any size may follow. Otherwise one of three times its size may.
 	Via     PathKind
+	Source  uint64    // of a stranger, whose keys are free: who controls the address that it came from
 	Arrived time.Time // when it reached the device, which is earlier than now if the process is short of CPU
 }
 

@@ -21,6 +21,7 @@ type jobKey struct {
 type job struct {
 	exchange
 	reg     *registration
+	source  uint64 // see mesh.Datagram
 	began   time.Time
 	size    int                // of the request
 	copy    uint16             // which copy of a request of one packet started the job
@@ -95,7 +96,7 @@ func (n *Node) accept(now time.Time, d mesh.Datagram, p *packet) *job {
 		}
 		return nil
 	}
-	j := &job{reg: reg, began: now, size: p.total}
+	j := &job{reg: reg, source: d.Source, began: now, size: p.total}
 	if refusal == statusOK {
 		j.class = p.class()
 		if !n.admit(now, j, d.From) {
@@ -261,7 +262,7 @@ func (n *Node) onNotify(now time.Time, d mesh.Datagram, p *packet) {
 	if refusal != statusOK || d.Early && !reg.method.ReadOnly {
 		return
 	}
-	j, body := &job{size: len(p.data)}, bytes.Clone(p.data)
+	j, body := &job{source: d.Source, size: len(p.data)}, bytes.Clone(p.data)
 	if !n.admit(now, j, d.From) {
 		return
 	}

@@ -333,7 +333,7 @@ func (co *Courier) accept(p *peers.Peer, a *peers.Arrival, read *session.Offer, 
 		co.paths.OnRelay(p, wire.FrameRelay, ridden) // a replay is passed on too, and its receiver drops it
 	}
 	if early != nil {
-		co.Env.Deliver(peers.Datagram{From: p.Key, Payload: early, Early: true, Opened: atOnce, Via: a.Kind, Hops: a.Hops})
+		co.Env.Deliver(peers.Datagram{From: p.Key, Payload: early, Early: true, Opened: atOnce, Via: a.Kind, Hops: a.Hops, Source: co.StrangerAt(p, a)})
 	}
 }
 

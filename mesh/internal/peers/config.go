@@ -69,6 +69,7 @@ type Datagram struct {
 	Opened  bool // of an Early one: the session is in use all the same, so an answer of any size may follow
 	Via     link.Kind
 	Hops    int
+	Source  uint64 // see Table.StrangerAt
 }
 
 // EventKind is a kind of event.

@@ -137,6 +137,14 @@ func (tb *Table) SourceAt(a *Arrival) uint64 {
 	return tb.SourceOf(a.Via)
 }
 
+// StrangerAt is SourceAt for a packet from a stranger, and zero for one from an admitted peer.
+func (tb *Table) StrangerAt(p *Peer, a *Arrival) uint64 {
+	if p.Standing.Admitted {
+		return 0
+	}
+	return tb.SourceAt(a)
+}
+
 // Spend draws on the strangers' budget for a packet.
 func (tb *Table) Spend(source uint64, size int) bool {
 	size += IPOverhead
