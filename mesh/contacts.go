@@ -14,6 +14,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"keyroute.example/keyroute/mesh/nat"
 	"keyroute.example/keyroute/mesh/wire"
 )
@@ -72,6 +74,7 @@ type surroundings struct {
 func (n *Node) keepInTouch(ctx context.Context) {
 	var saved peerCache
 	var was surroundings
+	warn := rate.Sometimes{Interval: time.Hour}
 	for {
 		peers, local := n.resolvePeers(ctx), localEndpoints(n.conn.LocalAddr())
 		n.do(func(now time.Duration) {
@@ -94,9 +97,10 @@ func (n *Node) keepInTouch(ctx context.Context) {
 			return
 		}
 		if cache := n.cache(); cache.NAT != saved.NAT || cache.Uplink != saved.Uplink || cache.Mapped != saved.Mapped || !slices.Equal(cache.Endpoints, saved.Endpoints) {
-			saved = cache
-			if err := n.saveCache(cache); err != nil {
-				n.cfg.Log.Warn("cannot save the peer cache", "error", err)
+			if err := n.saveCache(cache); err == nil {
+				saved = cache
+			} else {
+				warn.Do(func() { n.cfg.Log.Warn("cannot save the peer cache", "error", err) })
 			}
 		}
 	}
@@ -189,9 +193,14 @@ func (n *Node) saveCache(cache peerCache) error {
 	if err != nil {
 		return err
 	}
-	// It is only a cache, so it is replaced whole but not synced.
+	// It may be the only record of where the mesh is, so the new file is on disk before it replaces the old.
 	path := filepath.Join(n.cfg.StateDir, cacheFile)
-	if err := os.WriteFile(path+".new", data, 0o600); err != nil {
+	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600) //nolint:gosec // the node's own directory
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(data)
+	if err = errors.Join(err, f.Sync(), f.Close()); err != nil {
 		return err
 	}
 	return os.Rename(path+".new", path)
