@@ -42,7 +42,7 @@ type Config struct {
 	// Sockets, if not nil, lets the node spray holes, at either end.
 	Sockets  Sockets
 	Seed     [32]byte      // secret, and never used twice: session keys come from it
-	Sequence uint64        // of the first locator; best above any of an earlier run
+	Sequence uint64        // the wall clock in milliseconds, which puts locators and claims above those of an earlier run
 	NAT      nat.Result    // of an earlier run, if any
 	Verify   tree.Verifier // nil means identity.Key.Verify
 }
