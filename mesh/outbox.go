@@ -34,9 +34,22 @@ type outbox struct {
 	events    []router.Event
 }
 
+var _ router.Unfragmenting = (*outbox)(nil)
+
 func (o *outbox) Transmit(to netip.AddrPort, class pace.Class, packet []byte) {
 	if !o.receiving || !o.holds(to, class, packet) {
 		o.add(to, class, packet)
+	}
+}
+
+func (o *outbox) TransmitWhole(to netip.AddrPort, packet []byte) {
+	o.flush()
+	write := o.conn.WriteWhole
+	if hole := o.holes[to]; hole != nil {
+		write = hole.WriteWhole
+	}
+	if write(to, packet) == nil && !nat.Private(to) {
+		o.pacer.Charge(o.now, pace.Control, len(packet)+headerSize(to))
 	}
 }
 

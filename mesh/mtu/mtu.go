@@ -10,11 +10,11 @@ import (
 	"keyroute.example/keyroute/mesh/wire"
 )
 
-// Least is the UDP payload that any line must carry.
-const Least = 548
+// The UDP payloads that any line must carry, and any IPv6 path.
+const Least, LeastIPv6 = 548, 1232
 
 // sizes are UDP payloads that fit lines of 1,492, 1,420, 1,280 and 576 bytes.
-var sizes = []int{wire.MaxPacket, 1372, 1232, Least}
+var sizes = []int{wire.MaxPacket, 1372, LeastIPv6, Least}
 
 const (
 	// A test asks a new neighbour in each round, since the narrow line may be the neighbour's.

@@ -8,6 +8,8 @@ type (
 	Config = peers.Config
 	// Environment is what a router acts on. Its methods must not call the router.
 	Environment = peers.Environment
+	// Unfragmenting is an Environment that can keep a probe in one piece.
+	Unfragmenting = peers.Unfragmenting
 	// Sockets lets a router behind a symmetric NAT open mappings from further sockets.
 	Sockets = peers.Sockets
 	// SendOptions describes a batch of datagrams.

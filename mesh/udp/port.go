@@ -55,6 +55,11 @@ func (p *Port) Write(to netip.AddrPort, packets ...[]byte) error {
 	return err
 }
 
+// WriteWhole is as Conn.WriteWhole.
+func (p *Port) WriteWhole(to netip.AddrPort, packet []byte) error {
+	return p.socket().WriteWhole(to, packet)
+}
+
 // wrote ends a socket that a write has shown to be broken, which makes its reader replace it.
 func (p *Port) wrote(conn *Conn, err error) {
 	if errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ENOTCONN) {

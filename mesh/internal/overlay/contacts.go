@@ -218,6 +218,7 @@ func (ov *Overlay) OnHello(from netip.AddrPort, t wire.PacketType, m *wire.Hello
 func (ov *Overlay) Unsettle() {
 	ov.WokeAt, ov.NextTick = ov.Now, ov.Now
 	ov.contacts.hurry()
+	ov.Line.Prober.Restart()
 	for _, p := range ov.Links {
 		p.Link.Stall()
 	}

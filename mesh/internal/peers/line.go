@@ -1,12 +1,10 @@
 package peers
 
 import (
-	"math"
 	"net/netip"
 	"time"
 
 	"keyroute.example/keyroute/mesh/mtu"
-	"keyroute.example/keyroute/mesh/nat"
 	"keyroute.example/keyroute/mesh/pace"
 	"keyroute.example/keyroute/mesh/session"
 	"keyroute.example/keyroute/mesh/wire"
@@ -25,18 +23,9 @@ type Line struct {
 	loadAt   time.Duration
 }
 
-// TransmitTo sends a packet straight to a peer, in parts if its line or this node's is too narrow.
+// TransmitTo sends a packet straight to a peer, in parts if the way is too narrow.
 func (tb *Table) TransmitTo(p *Peer, to netip.AddrPort, class pace.Class, packet []byte) {
-	limit := math.MaxInt
-	if mine := tb.Line.Prober.Limit(); mine != 0 {
-		limit = min(limit, int(mine))
-	}
-	if p.Locator != nil && p.Locator.MTU != 0 {
-		limit = min(limit, max(int(p.Locator.MTU), mtu.Least))
-	}
-	if to.Addr().Is6() {
-		limit -= 20 // its header is that much longer than the one which the probes may have had
-	}
+	limit := tb.limit(p, to, len(packet))
 	if limit >= len(packet) {
 		tb.Transmit(to, class, packet)
 		return
@@ -59,21 +48,6 @@ func (tb *Table) Whole(from netip.AddrPort, packet []byte) []byte {
 	return packet
 }
 
-// TendLine sends padded probes to a neighbour outside the home.
-func (tb *Table) TendLine() {
-	p := tb.RandomLink(func(p *Peer) bool { return p.Standing.Admitted && !nat.Private(p.Addr) })
-	if p == nil {
-		return
-	}
-	for _, size := range tb.Line.Prober.Due(tb.Now) {
-		packet := wire.AppendFrame(session.Begin(tb.Outer[:]), wire.FrameSize, new(wire.Size(size)))
-		padding := tb.Outer[len(packet) : size-session.TagSize]
-		clear(padding)
-		padding[0] = byte(wire.FramePadding)
-		tb.Transmit(p.Addr, pace.Control, p.Current.Seal(tb.Outer[:size-session.TagSize]))
-	}
-}
-
 // OwnLoad is the load that this node states as a relay. The line's rate is measured only by the node's own transfers,
 // so the queue counts too.
 func (tb *Table) OwnLoad() uint8 {
@@ -86,9 +60,13 @@ func (tb *Table) OwnLoad() uint8 {
 
 // Transmit sends a packet as it is.
 func (tb *Table) Transmit(to netip.AddrPort, class pace.Class, packet []byte) {
+	tb.noteSent(to)
+	tb.Env.Transmit(to, class, packet)
+}
+
+func (tb *Table) noteSent(to netip.AddrPort) {
 	tb.NAT.Sent(tb.Now, to)
 	tb.notePort(to)
-	tb.Env.Transmit(to, class, packet)
 }
 
 // Queue adds a frame to those that go straight to a neighbour at the end of this call, and returns

@@ -61,6 +61,7 @@ type path struct {
 	DoubtUntil  time.Duration // when to probe again; zero unless the direct path is in doubt
 	ProbedAt    time.Duration
 	DoubtedAt   time.Duration
+	width       *width // nil until it is sent a probe
 
 	Relay       *Peer
 	RelayUntil  time.Duration

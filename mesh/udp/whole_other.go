@@ -1,0 +1,5 @@
+//go:build !linux && !darwin && !windows
+
+package udp
+
+func forbidFragments(uintptr, int) {}
