@@ -22,7 +22,7 @@ type message struct {
 	peer    unix.RawSockaddrInet6 // or the shorter RawSockaddrInet4
 	control struct {
 		unix.Cmsghdr
-		data [64]byte // with room for further messages
+		data [160]byte // with room for further messages
 	}
 
 	trap  uintptr
@@ -59,20 +59,31 @@ func (m *message) receive(socket syscall.RawConn, buf []byte) (from netip.AddrPo
 }
 
 // send sends data, in packets of the given size if that is less. The address must have no zone.
-func (m *message) send(socket syscall.RawConn, to netip.AddrPort, data []byte, size int) error {
+func (m *message) send(socket syscall.RawConn, to netip.AddrPort, from source, data []byte, size int) error {
 	m.setData(data)
 	m.setPeer(to)
 	if m.header.SetControllen(0); size < len(data) {
-		m.control.Level, m.control.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
-		m.control.SetLen(unix.CmsgLen(2))
-		binary.NativeEndian.PutUint16(m.control.data[:], uint16(size)) //nolint:gosec // at most maxTrain
-		m.header.SetControllen(unix.CmsgLen(2))
+		*(*uint16)(m.addControl(unix.IPPROTO_UDP, unix.UDP_SEGMENT, 2)) = uint16(size) //nolint:gosec // at most maxTrain
 	}
+	m.setSource(from)
 	err := socket.Write(m.try)
+	if err == nil && m.errno != 0 && m.errno != unix.EMSGSIZE && from != (source{}) { // the address may be gone
+		return m.send(socket, to, source{}, data, size)
+	}
 	if m.setData(nil); err == nil && m.errno != 0 {
 		err = os.NewSyscallError("sendmsg", m.errno)
 	}
 	return err
+}
+
+// addControl appends a control message, and returns the place for its data.
+func (m *message) addControl(level, kind int32, size int) unsafe.Pointer {
+	used := int(m.header.Controllen)                                        //nolint:gosec // small
+	header := (*unix.Cmsghdr)(unsafe.Add(unsafe.Pointer(&m.control), used)) //nolint:gosec // the kernel's layout
+	header.Level, header.Type = level, kind
+	header.SetLen(unix.CmsgLen(size))
+	m.header.SetControllen(used + unix.CmsgSpace(size))
+	return unsafe.Add(unsafe.Pointer(header), unix.CmsgLen(0)) //nolint:gosec // the kernel's layout
 }
 
 func (m *message) setData(data []byte) {

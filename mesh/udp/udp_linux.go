@@ -33,6 +33,7 @@ const yieldEvery = 64
 type batching struct {
 	raw     syscall.RawConn
 	segment atomic.Bool // the kernel and the interface can split a train (UDP_SEGMENT)
+	sources sources
 }
 
 // train is the scratch space of one send.
@@ -52,6 +53,10 @@ func (c *Conn) enableBatching() {
 	_ = c.raw.Control(func(fd uintptr) {
 		_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_UDP, unix.UDP_GRO, 1)
 		_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_TIMESTAMP, 1)
+		if c.LocalAddr().Addr().IsUnspecified() {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_PKTINFO, 1)
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_IPV6, unix.IPV6_RECVPKTINFO, 1)
+		}
 		_, err := unix.GetsockoptInt(int(fd), unix.IPPROTO_UDP, unix.UDP_SEGMENT)
 		c.segment.Store(err == nil)
 	})
@@ -65,7 +70,8 @@ func (c *Conn) read(handle Handler) error {
 		if err != nil {
 			return err
 		}
-		size, arrived := parseControl(control, len(rest))
+		size, arrived, local := parseControl(control, len(rest))
+		c.sources.note(from, local, arrived)
 		for len(rest) > 0 {
 			end := min(size, len(rest))
 			handle(from, rest[:end:end], arrived)
@@ -77,8 +83,8 @@ func (c *Conn) read(handle Handler) error {
 	}
 }
 
-// parseControl returns the size of each packet in a read of n bytes, and when they arrived.
-func parseControl(control []byte, n int) (size int, arrived time.Time) {
+// parseControl returns the size of each packet in a read of n bytes, and when and where they arrived.
+func parseControl(control []byte, n int) (size int, arrived time.Time, local source) {
 	size, arrived = n, time.Now()
 	for len(control) >= unix.CmsgLen(0) {
 		header, data, rest, err := unix.ParseOneSocketControlMessage(control)
@@ -91,22 +97,26 @@ func parseControl(control []byte, n int) (size int, arrived time.Time) {
 			if waited := time.Duration(arrived.UnixNano() - stamp.Nano()); waited > 0 && waited < longestWait {
 				arrived = arrived.Add(-waited)
 			}
+		default:
+			if s, ok := parseSource(header, data); ok {
+				local = s
+			}
 		}
 	}
-	return size, arrived
+	return size, arrived, local
 }
 
 func (c *Conn) write(to netip.AddrPort, packets [][]byte) error {
 	if !to.IsValid() || to.Addr().Zone() != "" {
 		return c.writeEach(to, packets)
 	}
-	t := trains.Get().(*train)
+	t, from := trains.Get().(*train), c.sources.of(to)
 	defer trains.Put(t)
 	for len(packets) > 0 {
 		n := trainLength(packets)
-		if n == 1 || !c.segment.Load() || c.writeTrain(t, to, packets[:n]) != nil {
+		if n == 1 || !c.segment.Load() || c.writeTrain(t, to, from, packets[:n]) != nil {
 			for _, p := range packets[:n] {
-				if err := t.send(c.raw, to, p, len(p)); err != nil {
+				if err := t.send(c.raw, to, from, p, len(p)); err != nil {
 					return err
 				}
 			}
@@ -129,12 +139,12 @@ func trainLength(packets [][]byte) int {
 
 // writeTrain fails on a path whose MTU is below the packets' size, where single packets are fragmented
 // instead, and for good on an interface without checksum offload.
-func (c *Conn) writeTrain(t *train, to netip.AddrPort, packets [][]byte) error {
+func (c *Conn) writeTrain(t *train, to netip.AddrPort, from source, packets [][]byte) error {
 	t.packets = t.packets[:0]
 	for _, p := range packets {
 		t.packets = append(t.packets, p...)
 	}
-	err := t.send(c.raw, to, t.packets, len(packets[0]))
+	err := t.send(c.raw, to, from, t.packets, len(packets[0]))
 	if errors.Is(err, unix.EIO) {
 		c.segment.Store(false)
 	}
