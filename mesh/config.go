@@ -122,5 +122,5 @@ type Hop struct {
 type Ticket struct {
 	Key       identity.Key     `json:"key"`
 	Endpoints []netip.AddrPort `json:"endpoints"` // this node's own
-	Peers     []netip.AddrPort `json:"peers"`     // others that anyone can reach
+	Peers     []netip.AddrPort `json:"peers"`     // others that anyone can reach, or may be able to
 }

@@ -25,7 +25,7 @@ const (
 	cacheFormat = 1
 	// touchInterval is how often interfaces, peers' names and the cache are brought up to date.
 	touchInterval = 10 * time.Second
-	ticketPeers   = 6
+	ticketPeers   = 10
 )
 
 type peerCache struct {
@@ -51,8 +51,8 @@ func (n *Node) Ticket() Ticket {
 			t.Endpoints = append(t.Endpoints, e)
 		}
 	}
-	open, _ := n.router.Contacts()
-	t.Peers = open[:min(len(open), ticketPeers)]
+	ways := n.router.WaysIn()
+	t.Peers = ways[:min(len(ways), ticketPeers)]
 	return t
 }
 

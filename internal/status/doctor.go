@@ -78,7 +78,7 @@ func nat(self Self) Answer {
 		return Answer{Good, fmt.Sprintf("Anyone can reach this device at %s, so it also helps others to meet.", seen)}
 	case "address-restricted", "port-restricted":
 		return Answer{Good, fmt.Sprintf("The router is %s, and peers see %s. Direct paths open by themselves to most homes. "+
-			"Forwarding UDP port %d to this device would open the rest.", self.Mesh.NAT, seen, port)}
+			"Forwarding UDP port %d to this device would open the rest. If that is done already, it may not show here among few homes.", self.Mesh.NAT, seen, port)}
 	case "symmetric":
 		return Answer{Notice, fmt.Sprintf("The router picks a new port for each peer, so many transfers go through a relay, which is slower. "+
 			"Turn on UPnP, NAT-PMP or PCP in the router, or forward UDP port %d to this device.", port)}

@@ -111,6 +111,9 @@ func (r *Router) Greet(now time.Duration, endpoint netip.AddrPort) {
 	r.overlay.Greet(endpoint)
 }
 
+// WaysIn lists the endpoints through which a newcomer may join, likeliest first.
+func (r *Router) WaysIn() []netip.AddrPort { return r.overlay.WaysIn() }
+
 // Contacts lists the endpoints worth keeping for the next start: those with open ports, and the rest.
 func (r *Router) Contacts() (open, others []netip.AddrPort) {
 	return r.overlay.KnownContacts()

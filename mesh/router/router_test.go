@@ -223,3 +223,25 @@ func BenchmarkBulkPacket(b *testing.B) {
 		middle.got = middle.got[:0]
 	}
 }
+
+// Among three homes a port that is forwarded by hand never shows as open, as no two strangers knock.
+func TestAnInvitationNamesThePeerThatThisNodeJoinedThrough(t *testing.T) {
+	b, dead := &bench{now: time.Hour}, netip.MustParseAddrPort("198.18.0.9:7400")
+	for i := range byte(2) {
+		n := &benchNode{bench: b, addr: netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, 0, 1 + i}), 7400)}
+		var err error
+		if n.Router, err = New(b.now, Config{Secret: identity.FromSeed([32]byte{i}), Seed: [32]byte{i}}, n); err != nil {
+			t.Fatal(err)
+		}
+		b.nodes = append(b.nodes, n)
+	}
+	forwarded, member := b.nodes[0], b.nodes[1]
+	member.AddContacts(true, dead, forwarded.addr)
+	b.run(time.Minute)
+	if open, _ := member.Contacts(); len(open) > 0 {
+		t.Fatalf("%v are known to be open", open)
+	}
+	if ways := member.WaysIn(); len(ways) == 0 || ways[0] != forwarded.addr {
+		t.Errorf("it names %v", ways)
+	}
+}

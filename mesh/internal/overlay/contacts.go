@@ -120,6 +120,25 @@ func (ov *Overlay) KnownContacts() (open, others []netip.AddrPort) {
 	return open, others
 }
 
+// WaysIn lists the endpoints through which a newcomer may join, likeliest first. A port that was forwarded by hand
+// often does not show as open, so the peers that this node was told to join through are among them, and all other
+// neighbours too if none is known to be open.
+func (ov *Overlay) WaysIn() (ways []netip.AddrPort) {
+	add := func(wanted func(*contact) bool) {
+		for _, k := range ov.contacts.list {
+			if wanted(k) && !slices.Contains(ways, k.addr) {
+				ways = append(ways, k.addr)
+			}
+		}
+	}
+	add(func(k *contact) bool { return k.open && !k.missing })
+	sure := len(ways) > 0
+	add(func(k *contact) bool { return k.pinned && !k.missing && !nat.Private(k.addr) })
+	add(func(k *contact) bool { return k.open })
+	add(func(k *contact) bool { return !sure && (k.pinned || !k.missing) && !nat.Private(k.addr) })
+	return ways
+}
+
 func (ov *Overlay) hello(k *contact) {
 	if k.nonce == 0 {
 		k.nonce = ov.Random.Uint64()
