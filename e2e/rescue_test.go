@@ -38,36 +38,24 @@ func (m *machine) stocked() (seats []indexhost.SeatStatus) {
 	return slices.DeleteFunc(seats, func(s indexhost.SeatStatus) bool { return s.Records == 0 })
 }
 
-// Of three homes, one is gone for good. The others' nodes crash, or their power fails.
-func TestTwoHomesOfThreeGoOnAfterRestarts(t *testing.T) {
-	for name, reboot := range map[string]bool{"crash": false, "power cut": true} {
-		t.Run(name, func(t *testing.T) {
-			if !reboot && lineage.Memory() == "" {
-				t.Skip("here a node cannot tell a crash from a power cut")
-			}
-			v := found(t)
-			ann, cat := v.people[0], v.people[2]
-			ann.store("photos", "a", []byte("kept"))
-			ann.sees("1 confirmed in three homes", "status")
-			v.laptops[2].kill()
-			for _, laptop := range v.laptops[:2] {
-				if laptop.crash(); reboot {
-					laptop.kill()
-				}
-				laptop.start()
-			}
-			v.laptops[0].swapTickets(v.laptops[1])
-			for _, person := range v.people {
-				person.swapTickets(v.laptops[0])
-			}
-			if reboot {
-				ann.sees("wait for: cat-laptop", "status")
-				cat.run("device", "revoke", "cat-laptop", "--yes", "--phrase-file", cat.phrase)
-			}
-			coop.Eventually(t, 2*time.Minute, func() error { return ann.put("photos", "b", nil) })
-			ann.holdsExactly("photos", map[string][]byte{"a": []byte("kept"), "b": nil})
-		})
+// Of three homes, one is gone for good, and the others' nodes crash.
+func TestTwoHomesOfThreeGoOnAfterCrashes(t *testing.T) {
+	if lineage.Memory() == "" {
+		t.Skip("here a node cannot tell a crash from a power cut")
 	}
+	v := found(t)
+	ann := v.people[0]
+	ann.store("photos", "a", []byte("kept"))
+	ann.sees("1 confirmed in three homes", "status")
+	v.laptops[2].kill()
+	for _, laptop := range v.laptops[:2] {
+		laptop.crash()
+		laptop.start()
+	}
+	v.laptops[0].swapTickets(v.laptops[1])
+	ann.swapTickets(v.laptops[0])
+	coop.Eventually(t, 2*time.Minute, func() error { return ann.put("photos", "b", nil) })
+	ann.holdsExactly("photos", map[string][]byte{"a": []byte("kept"), "b": nil})
 }
 
 // Of three homes, one is gone for good and the others reboot. Neither can show that its disk is current.

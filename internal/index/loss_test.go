@@ -77,7 +77,8 @@ func TestAnOldDiskIsNoHeir(t *testing.T) {
 	}
 }
 
-func TestAPowerCutThatOneSeatOfThreeDoesNotSurviveEndsWhenThatIsGivenUp(t *testing.T) {
+// The seat that is away has the write. Of the two that are there, one missed it, and the other has an old disk.
+func TestASeatThatIsGivenUpLetsNoOldDiskUndoAWrite(t *testing.T) {
 	for name, giveUp := range map[string]func(scene, *indextest.Host){
 		"revoked": func(s scene, lost *indextest.Host) { s.Dismiss(lost) },
 		"judged gone": func(s scene, lost *indextest.Host) {
@@ -86,27 +87,29 @@ func TestAPowerCutThatOneSeatOfThreeDoesNotSurviveEndsWhenThatIsGivenUp(t *testi
 			}
 		},
 	} {
-		for _, homes := range []int{3, 7} {
-			t.Run(fmt.Sprint(name, " among ", homes), func(t *testing.T) {
-				play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {
-					seats := s.downToThree()
-					seats[0].Kill()
-					for _, h := range s.except(seats[0]) {
-						h.Start()
-					}
-					s.drop(nil)
-					time.Sleep(5 * time.Minute)
-					s.refuses(s.gw, "a") // it may be asleep, with a write that an old disk has lost
-					if halts := seats[1].Server.Halts(); !slices.Equal(halts.Awaited, []identity.Key{seats[0].Key}) || halts.Hopeless > 0 {
-						t.Errorf("%+v", halts)
-					}
-					giveUp(s, seats[0])
-					s.replaced(30*time.Second, seats[0])
-					s.expect(s.gw, "a", "new")
-					s.put("b", "1")
-				})
+		t.Run(name, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+				seats, oldDisk := s.forgetful()
+				away := seats[1]
+				away.Kill()
+				seats[0].Restore(oldDisk)
+				seats[0].Start()
+				s.drop(nil)
+				time.Sleep(time.Minute)
+				if halts := seats[2].Server.Halts(); !slices.Equal(halts.Awaited, []identity.Key{away.Key}) || halts.Hopeless > 0 {
+					t.Errorf("%+v", halts)
+				}
+				giveUp(s, away)
+				time.Sleep(5 * time.Minute)
+				s.refuses(s.gw, "a")
+				if halts := seats[2].Server.Halts(); halts.Hopeless != 1 {
+					t.Errorf("%+v", halts)
+				}
+				away.Start()
+				s.Await(time.Minute, "a new epoch", s.Converged)
+				s.expect(s.gw, "a", "new")
 			})
-		}
+		})
 	}
 }
 
@@ -126,40 +129,22 @@ func TestAPowerCutThatOneSeatOfThreeDoesNotSurviveEndsUnaided(t *testing.T) {
 	})
 }
 
-func TestALostSeatExcusesNoOther(t *testing.T) {
-	play(t, indextest.Options{Homes: 5}, func(s scene) {
-		seats, oldDisk := s.forgetful()
-		for _, h := range seats {
-			h.Kill()
-		}
-		s.Dismiss(seats[2])
-		s.drop(nil)
-		seats[0].Restore(oldDisk)
-		for _, i := range []int{0, 3, 4} {
-			seats[i].Start()
-		}
-		time.Sleep(5 * time.Minute)
-		s.refuses(s.gw, "a")
-		seats[1].Start()
-		s.expect(s.gw, "a", "new")
-	})
-}
-
-func TestAnEmptyDiskAndALostSeatOfThreeTakeARescue(t *testing.T) {
-	play(t, indextest.Options{Homes: 3}, func(s scene) {
-		seats, _ := s.forgetful()
-		seats[0].Kill()
-		s.Dismiss(seats[0])
-		seats[1].Restore(nil)
-		seats[1].Start()
-		s.drop(nil)
-		time.Sleep(5 * time.Minute)
-		s.refuses(s.gw, "a")
-		seats[1].Kill()
-		s.Dismiss(seats[1])
+// The seats move while one of three homes sleeps, and then another is lost.
+func TestTwoSeatsOutlastTheLossOfOne(t *testing.T) {
+	if knownbug.Open(t, "two-seats", "1 of its 2 seats") {
+		return
+	}
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		seats := s.Seats()
+		seats[0].Sleep()
+		seats[1].Crash()
+		seats[1].Resume()
 		time.Sleep(time.Minute)
-		if halts := seats[2].Server.Halts(); halts.Hopeless != 1 {
-			t.Errorf("%+v", halts)
-		}
+		s.expect(s.gw, "a", "1")
+		seats[2].Kill()
+		seats[0].Wake()
+		time.Sleep(2 * time.Minute)
+		s.expect(s.gw, "a", "1")
 	})
 }

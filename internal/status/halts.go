@@ -15,9 +15,9 @@ func (r *Repair) noteHalts(homes []Home, heard map[identity.Key]reply) {
 	}
 	if laptops := names(homes, func(l Laptop) bool { return !l.Awake && slices.Contains(awaited, tag(l.Key)) }); laptops != "" {
 		r.Level, r.Text = Trouble, r.Text+" Since other laptops restarted, some buckets wait for: "+laptops+
-			". If one is gone for good, its keeper runs `keyroute device revoke`, or members run `keyroute rescue`."
+			". If one is gone for good, run `keyroute rescue`."
 	}
 	if hopeless {
-		r.Level, r.Text = Trouble, r.Text+" Some buckets have lost most of the laptops that keep their index: run `keyroute rescue`."
+		r.Level, r.Text = Trouble, r.Text+" Some buckets wait for laptops that were removed or given up. If those will not run again, run `keyroute rescue`."
 	}
 }

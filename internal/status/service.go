@@ -49,7 +49,7 @@ type Work struct {
 	Gone         []uint32 `cbor:"8,keyasint,omitempty"`  // tags of the hosts that it judges lost
 	Liars        []uint32 `cbor:"9,keyasint,omitempty"`  // and of those that failed its challenges
 	Stranded     int64    `cbor:"50,keyasint,omitempty"` // partitions of the index that rest on removed laptops
-	Hopeless     int64    `cbor:"51,keyasint,omitempty"` // and that have lost most of their seats for good
+	Hopeless     int64    `cbor:"51,keyasint,omitempty"` // and that have no quorum without laptops that are lost
 	Awaited      []uint32 `cbor:"52,keyasint,omitempty"` // tags of the silent hosts without which partitions cannot restart
 	Spare        int64    `cbor:"30,keyasint,omitempty"` // bytes of spare copies, beside Used
 	Tireless     bool     `cbor:"40,keyasint,omitempty"` // it stays awake at night

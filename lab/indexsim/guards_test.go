@@ -44,11 +44,6 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestAnOldDiskIsNoHeir",
 	},
 	{
-		"only lost seats are done without", "seat/roll.go",
-		" || len(r.Awaited(voters)) > 0", "",
-		"TestALostSeatExcusesNoOther",
-	},
-	{
 		"founders ask further hosts", "moves/propose.go",
 		"extraAsked = 4", "extraAsked = 0",
 		"TestWipedFoundersDoNotFoundAgain",

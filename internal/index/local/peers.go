@@ -29,8 +29,6 @@ const (
 	leaverPatience = 5 * time.Second
 	// confirmPoll is how often Confirm looks for the result of a ping.
 	confirmPoll = 20 * time.Millisecond
-	// lostAfter is how long a laptop that is given up must also have been silent. After a power cut it may only be starting.
-	lostAfter = 20 * time.Second
 	// pingGap is the least time between pings of one host, however many hints arrive.
 	pingGap = 2 * time.Second
 )
@@ -61,7 +59,6 @@ type peer struct {
 	Belief
 	key           identity.Key
 	heard, pinged time.Time
-	silenced      time.Time
 	short, long   time.Duration // what the ping may take, with and without a hint
 	pinging       bool
 	calls         context.Context // ends when the peer falls silent
@@ -126,12 +123,6 @@ func (ps *Peers) Belief(key identity.Key) Belief {
 	p := ps.lock(key)
 	defer ps.mu.Unlock()
 	return p.Belief
-}
-
-func (ps *Peers) longSilent(key identity.Key) bool {
-	p := ps.lock(key)
-	defer ps.mu.Unlock()
-	return p.Silent && time.Since(p.silenced) >= lostAfter
 }
 
 // Leavers lists the hosts that have lately said that they are leaving. One may be too busy with that to answer pings.
@@ -272,7 +263,7 @@ func (ps *Peers) judge(p *peer, ended bool) {
 	// A busy host may be slow with the ping while its other calls show that it is there.
 	busy := !ended && ps.health.Of(p.key).Heard.After(p.pinged)
 	if p.pinging && overdue && !busy && !p.Silent && p.heard.Before(p.pinged) {
-		p.Silent, p.silenced, p.Steady = true, time.Now(), time.Time{}
+		p.Silent, p.Steady = true, time.Time{}
 		p.abandon()
 		ps.health.Missed(p.key)
 		ps.changed(p.key)

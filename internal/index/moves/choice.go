@@ -132,7 +132,7 @@ func (c *choice) forced(ctx context.Context) bool {
 		bound := reports[v.Seat.Key].Accepted
 		return bound != nil && !(c.eligible(bound.Link.Config, true) && c.fair(bound.Link.Config) && c.viable(bound.Link.Config))
 	})
-	return c.Roll(old).Quorum(free) == nil
+	return old.Quorum(free) == nil
 }
 
 // viable reports whether most of the seats could still take this host's records.

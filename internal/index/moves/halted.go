@@ -9,8 +9,7 @@ import (
 
 // Halts says why partitions with records cannot go on, where more is needed than that sleepers wake.
 type Halts struct {
-	// Awaited are the silent laptops whose disks a quorum needs, as the other seats have restarted. It can do without
-	// one that is removed or judged gone.
+	// Awaited are the silent laptops whose disks a quorum needs, as the other seats have restarted.
 	Awaited []identity.Key
 	// Hopeless counts the partitions that would have no quorum even if every seat that is not lost were awake.
 	Hopeless int
@@ -27,11 +26,16 @@ func (s *Mover) Halts() (h Halts) {
 			continue
 		}
 		voters := o.present.Voters(o.Config)
-		awaited := o.roll.Awaited(voters)
+		hoped, awaited := slices.Clone(voters), []identity.Key{}
+		for _, held := range o.Config.Seats {
+			if _, present := o.present[held.Key]; !present && !s.Lost(held.Key) {
+				hoped, awaited = append(hoped, seat.Voter{Seat: held}), append(awaited, held.Key)
+			}
+		}
 		switch {
-		case len(voters)+len(awaited) < o.Config.Majority():
+		case o.Config.Quorum(hoped) == nil:
 			h.Hopeless++
-		case seat.Roll{Config: o.Config, Lost: o.Config.Keys()}.Quorum(voters) != nil:
+		case len(voters) >= o.Config.Majority():
 			h.Awaited = append(h.Awaited, awaited...)
 		}
 	}

@@ -73,7 +73,7 @@ func (pr *proposer) excuse() {
 		return
 	}
 	staying := slices.DeleteFunc(pr.present.Voters(old), func(v seat.Voter) bool { return !slices.Contains(pr.planned, v.Seat) })
-	if len(staying) >= seat.Floor && pr.roll.Quorum(staying) != nil {
+	if len(staying) >= seat.Floor && old.Quorum(staying) != nil {
 		pr.excused = slices.DeleteFunc(pr.Peers.Leavers(), func(key identity.Key) bool {
 			return !old.Has(key) || seat.Config{Seats: pr.planned}.Has(key)
 		})

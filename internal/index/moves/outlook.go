@@ -14,7 +14,6 @@ import (
 type outlook struct {
 	store.Status
 	planner    seat.Planner
-	roll       seat.Roll
 	awake      time.Duration // into the epoch
 	generation time.Duration
 	present    seat.Reports // what the candidates and the seats would report
@@ -45,8 +44,7 @@ func (s *Mover) assess(p uint16) outlook {
 	o.able = (config.Has(s.Self.Key) || steward) && s.Leads(o.State, o.Sum) && !s.Removed() && !s.Ailing()
 	o.able = o.able && s.verifier.MayEnd(o.State)
 	o.wanted = o.calledFor(o.planned, o.present)
-	o.roll = s.Roll(config)
-	o.possible = o.roll.Quorum(o.present.Voters(config)) != nil
+	o.possible = config.Quorum(o.present.Voters(config)) != nil
 	o.turn = len(s.ahead(o, o.present))
 	return o
 }

@@ -104,7 +104,7 @@ func (pr *proposer) shun(ctx context.Context) error {
 // doWithout leaves a host out of this attempt, and reports whether it could: the other seats must be a quorum.
 func (pr *proposer) doWithout(key identity.Key) bool {
 	rest := slices.DeleteFunc(pr.reports.Voters(pr.outlook.Config), func(v seat.Voter) bool { return v.Seat.Key == key })
-	if key == pr.Self.Key || pr.roll.Quorum(rest) == nil {
+	if key == pr.Self.Key || pr.outlook.Config.Quorum(rest) == nil {
 		return false
 	}
 	delete(pr.reports, key)

@@ -53,7 +53,7 @@ func (r *run[Q, A]) refusal() error {
 	case r.current.Parked():
 		cause = "it was parked for the night, and starts again when about three laptops in five are awake"
 	case r.ranking.Stranded(r.current.Config) && answers+unready > 0, answers >= r.need() && r.restsOnRemoved(r.answers().Answers):
-		cause = "it is still on removed laptops, which must keep running until enough admitted homes are awake to take it over"
+		cause = "it is still on removed laptops: enough admitted homes must be awake while those run, or else it needs a rescue"
 	case answers >= r.need():
 		cause = "enough seats answer, but none has sent the contents in time"
 	case seats-asleep < r.need():

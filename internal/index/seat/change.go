@@ -40,14 +40,14 @@ func (r Reports) Voters(c Config) []Voter {
 // Free. If it is Free, the driver merges the Sources into its own records and says which hosts hold the result.
 // Otherwise it takes an Inheritable value. It calls Propose, and then feeds it votes until Decided.
 type Change struct {
-	old      Roll
+	old      Config
 	link     Link
 	promises Reports
 	accepts  Reports
 }
 
 // NewChange picks a ballot above all that have been reported.
-func NewChange(old Roll, self Seat, seen Reports) *Change {
+func NewChange(old Config, self Seat, seen Reports) *Change {
 	ballot := Ballot{Round: 1, Boot: self.Boot}
 	for _, report := range seen {
 		ballot.Round = max(ballot.Round, report.Promised.Round+1)
@@ -66,14 +66,14 @@ func (c *Change) Promise(from identity.Key, report Report) {
 }
 
 // Frozen reports whether the epoch can acknowledge no more writes.
-func (c *Change) Frozen() bool { return c.old.Quorum(c.promises.Voters(c.old.Config)) != nil }
+func (c *Change) Frozen() bool { return c.old.Quorum(c.promises.Voters(c.old)) != nil }
 
 // Free reports whether a quorum has accepted no value, so that this ballot may choose its own.
 func (c *Change) Free() bool { return c.quorum(Ballot{}) != nil }
 
 // quorum returns a quorum of the seats that have promised and have accepted nothing after the ballot, or nil.
 func (c *Change) quorum(last Ballot) []Voter {
-	return c.old.Quorum(slices.DeleteFunc(c.promises.Voters(c.old.Config), func(v Voter) bool {
+	return c.old.Quorum(slices.DeleteFunc(c.promises.Voters(c.old), func(v Voter) bool {
 		accepted := c.promises[v.Seat.Key].Accepted
 		return accepted != nil && accepted.Link.Ballot.Compare(last) > 0
 	}))
@@ -94,7 +94,7 @@ func (c *Change) Sources() []Seat {
 // quorum has accepted. So if a value may have been decided, it is the only one.
 func (c *Change) Inheritable() []Proposal {
 	var values []Proposal
-	for _, v := range c.promises.Voters(c.old.Config) {
+	for _, v := range c.promises.Voters(c.old) {
 		value := c.promises[v.Seat.Key].Accepted
 		if value != nil && c.quorum(value.Link.Ballot) != nil &&
 			!slices.ContainsFunc(values, func(p Proposal) bool { return p.Link.Config.Same(value.Link.Config) }) {
@@ -121,5 +121,5 @@ func (c *Change) Vote(vote Vote, report Report) {
 
 // Decided returns the next epoch once it is certain.
 func (c *Change) Decided() (Link, bool) {
-	return c.link, c.old.Quorum(c.accepts.Voters(c.old.Config)) != nil
+	return c.link, c.old.Quorum(c.accepts.Voters(c.old)) != nil
 }

@@ -69,12 +69,12 @@ func TestALaterBallotInheritsWhatMayHaveBeenDecided(t *testing.T) {
 			c.Promise(old.Seats[i].Key, report(i))
 		}
 	}
-	first := NewChange(Roll{Config: old}, old.Seats[0], nil)
+	first := NewChange(old, old.Seats[0], nil)
 	freeze(first, 0, 1)
 	link := first.Propose(Proposal{Link: Link{Config: config(2, 3, 4, 5)}})
 	states[1], _ = states[1].Accept(link)
 
-	second := NewChange(Roll{Config: old}, old.Seats[2], Reports{old.Seats[1].Key: report(1)})
+	second := NewChange(old, old.Seats[2], Reports{old.Seats[1].Key: report(1)})
 	if freeze(second, 2); second.Frozen() {
 		t.Fatal("one promise freezes")
 	}
@@ -96,7 +96,7 @@ func TestNoTwoBallotsDecideDifferently(t *testing.T) {
 		states := slices.Repeat([]State{{Config: old}}, len(old.Seats))
 		var decided *Config
 		for round := range 8 {
-			c := NewChange(Roll{Config: old}, old.Seats[0], Reports{{}: {Promised: Ballot{Round: uint64(round)}}})
+			c := NewChange(old, old.Seats[0], Reports{{}: {Promised: Ballot{Round: uint64(round)}}})
 			for _, i := range rng.Perm(5)[:3+rng.IntN(3)] {
 				states[i], _ = states[i].Freeze(c.Ballot())
 				c.Promise(old.Seats[i].Key, Report{Boot: 1, Epoch: 1, Promised: states[i].Promised, Accepted: states[i].Accepted})

@@ -15,7 +15,6 @@
  *   freshness   once it is decided, no majority of the old epoch answers reads
  *   -DPOWER_CUT asserts that no epoch is ever decided after every seat has restarted and a disk has gone
  *               bad. Spin must refute that, or a power cut would be a deadlock.
- *   -DLOST    lets a bare majority of disks end the epoch, as when the other seats are given up. No disk is then old.
  * Each -DNO_... switch removes one rule, and must break a property.
  * Five seats are searched in two halves: -DBALLOTS=1, and -DWRITES=0. For larger epochs, TestQuorumsOverlap checks
  * the overlaps that these searches rest on.
@@ -98,12 +97,7 @@ byte decided;
 #else
 #define KEPT(b) (COUNT(COUNTED(b)) - p[b].usedBlank >= MAJORITY)
 #endif
-#ifdef LOST
-#define BARE(b) (COUNT(COUNTED(b)) >= MAJORITY && !p[b].usedBlank)
-#else
-#define BARE(b) false
-#endif
-#define QUORUM(b) (p[b].live >= MAJORITY || COUNT(COUNTED(b)) >= DISKS && KEPT(b) || BARE(b))
+#define QUORUM(b) (p[b].live >= MAJORITY || COUNT(COUNTED(b)) >= DISKS && KEPT(b))
 #ifdef NO_ONE_BLANK
 #define COUNTS(b, i) (!ANY(i, COUNTED(b)))
 #else
@@ -182,11 +176,7 @@ inline frozen(b, i) {
 	:: d_step { p[b].phase >= ACCEPTING && MAY_TAKE(b, i) && !ANY(i, ACCEPTED(b)) -> accept(b, i); settle() } \
 	:: d_step { p[b].phase == ACCEPTING && MAY_TAKE(b, i) && COUNTS(b, i) && !QUORUM(b) -> accept(b, i); count(b, i); settle() }
 
-#ifdef LOST
-#define MAY_AGE(i) false
-#else
 #define MAY_AGE(i) (ANY(i, RESTARTED) && COUNT(BLANK) == 0 && COUNT(OLD) == ANY(i, OLD))
-#endif
 
 /* One process for each place in the sorted list. */
 proctype place(byte i) {
