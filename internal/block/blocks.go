@@ -86,6 +86,8 @@ type Upload interface {
 	// Admit returns ErrBusy if the holders are overloaded and the upload had better not begin.
 	// Put works whether or not it was called.
 	Admit(ctx context.Context) error
+	// Reachable asks anew whether any two homes would take a byte. It may run beside Put.
+	Reachable(ctx context.Context) error
 	// Put returns once the block is fsynced in two homes. It changes volume if it must. Several calls may
 	// run at once. data must never change afterwards, as an attempt that lost may still be sending it.
 	Put(ctx context.Context, seq uint32, generation uint64, data []byte) (Volume, error)

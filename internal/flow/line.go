@@ -36,8 +36,11 @@ type Line struct {
 	outside, invited []*Request
 	count            uint64
 	round            bool
-	failing          bool // a block has failed, and none has been stored since
-	usedAt           time.Time
+	usedAt, askedAt  time.Time
+	lastStored       uint64 // the count at that time
+	// futile is set if a request has failed, and no block was stored since it began to send. Bytes that move
+	// may then be as vain as its own, so they are no progress for the queues.
+	futile bool
 }
 
 // NewLine makes an idle line.
@@ -61,7 +64,7 @@ func Take(ctx context.Context, size int) (*Turn, error) {
 	l, t := r.line, &Turn{request: r, size: size, granted: make(chan struct{})}
 	l.mu.Lock()
 	if len(l.sending) == 0 && time.Since(l.usedAt) > limitMemory {
-		l.limit = firstLimit
+		l.limit, l.futile = firstLimit, false
 	}
 	r.changeTurns(1)
 	if size <= brief && l.briefBytes+size <= largest {
@@ -71,13 +74,11 @@ func Take(ctx context.Context, size int) (*Turn, error) {
 		l.grant()
 	}
 	l.mu.Unlock()
-	select {
-	case <-t.granted:
-		return t, nil
-	case <-ctx.Done():
+	if err := r.await(ctx, t.granted); err != nil {
 		t.End(false)
-		return nil, ctx.Err()
+		return nil, err
 	}
+	return t, nil
 }
 
 // grant needs l.mu, as does start.
@@ -100,6 +101,7 @@ func (l *Line) grant() {
 func (l *Line) start(t *Turn, pool *int) {
 	l.count++
 	t.request.served, t.began = l.count, time.Now()
+	t.request.firstSent = cmp.Or(t.request.firstSent, l.count)
 	l.sending, t.pool = append(l.sending, t), pool
 	*pool += t.size
 	close(t.granted)
@@ -134,10 +136,27 @@ func (t *Turn) tell() {
 	l := t.request.line
 	if i := slices.Index(l.sending, t); i >= 0 {
 		t.toldAt = time.Now()
-		for _, behind := range slices.Concat(l.sending[i:], l.waiting) {
+		for _, behind := range l.sending[i:] {
 			behind.request.moved()
 		}
-		l.movedOutside()
+		l.progress(l.queued())
+	}
+}
+
+// queued lists the requests that wait for a turn or an invitation. It needs l.mu, as does progress.
+func (l *Line) queued() []*Request {
+	all := slices.Clone(l.outside)
+	for _, t := range l.waiting {
+		all = append(all, t.request)
+	}
+	return all
+}
+
+func (l *Line) progress(queued []*Request) {
+	if !l.futile {
+		for _, r := range queued {
+			r.moved()
+		}
 	}
 }
 
@@ -149,10 +168,8 @@ func (t *Turn) End(stored bool) {
 	l := t.request.line
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if t.pool != nil {
-		l.failing = !stored
-	}
 	if stored {
+		l.lastStored, l.futile = l.count, false
 		t.tell()
 		if time.Since(t.began) > turnTime {
 			l.limit = max(l.limit-t.size, leastLimit)

@@ -219,7 +219,7 @@ func TestRequestsThatFailInAnOutageAreNoProgressForThoseBehind(t *testing.T) {
 		for range 30 {
 			requests.Go(func() {
 				var told atomic.Int64
-				ctx, r := l.Join(t.Context(), func() { told.Store(int64(time.Since(start))) })
+				ctx, r := l.writer(t.Context(), func() { told.Store(int64(time.Since(start))) }, nil)
 				defer r.Leave()
 				_ = r.AwaitInvitation(ctx)
 				if last := time.Duration(told.Load()); last > failsAfter {
@@ -230,6 +230,7 @@ func TestRequestsThatFailInAnOutageAreNoProgressForThoseBehind(t *testing.T) {
 				turn.Moved()
 				time.Sleep(failsAfter - time.Second)
 				turn.End(false)
+				r.Failed()
 			})
 		}
 		requests.Wait()

@@ -28,6 +28,11 @@ type Request struct {
 	lease   *time.Timer // nil unless it was invited
 	left    bool
 	long    bool // its body may hold a place for minutes
+
+	firstSent uint64   // when it first had a turn, in the same order
+	checks    []func() // each starts one, and needs l.mu
+	refusal   error    // from a check; set before refused is closed
+	refused   chan struct{}
 }
 
 // Join adds a request, which must Leave. moved is called when it makes progress, or waits behind work that does.
@@ -35,7 +40,7 @@ func (l *Line) Join(ctx context.Context, moved func()) (context.Context, *Reques
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.count++
-	r := &Request{line: l, moved: moved, number: l.count, served: l.count}
+	r := &Request{line: l, moved: moved, number: l.count, served: l.count, refused: make(chan struct{})}
 	return context.WithValue(ctx, requestKey{}, r), r
 }
 
@@ -76,12 +81,7 @@ func (r *Request) AwaitInvitation(ctx context.Context) error {
 	l.outside = append(l.outside, r)
 	l.invite()
 	l.mu.Unlock()
-	select {
-	case <-r.welcome:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return r.await(ctx, r.welcome)
 }
 
 // invite needs l.mu. While long bodies hold every place, a short one has one more.
@@ -108,7 +108,7 @@ func (r *Request) lapse() {
 	defer l.mu.Unlock()
 	if r.turns == 0 && !r.left {
 		l.invited = without(l.invited, r)
-		l.movedOutside()
+		l.progress(l.outside)
 		l.invite()
 	}
 }
@@ -122,16 +122,6 @@ func (r *Request) changeTurns(by int) {
 		r.lease.Reset(inviteLease)
 	case !slices.Contains(l.invited, r):
 		l.invited = append(l.invited, r)
-	}
-}
-
-// movedOutside needs l.mu. In an outage each invited request sends some bytes and fails, which is no progress for the rest.
-func (l *Line) movedOutside() {
-	if l.failing {
-		return
-	}
-	for _, r := range l.outside {
-		r.moved()
 	}
 }
 

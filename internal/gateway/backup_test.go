@@ -33,6 +33,7 @@ type backup struct {
 	gateways []*object.Gateway
 	files    int
 	content  []byte
+	network  *simnet.Network
 }
 
 // withBackup gives three homes' hosts and each member a line of so many Mbit/s. A host's downlink is wide.
@@ -40,6 +41,7 @@ func withBackup(t *testing.T, members, files int, hostMbit, memberMbit float64, 
 	synctest.Test(t, func(t *testing.T) {
 		const hosts = 3
 		b, network, everyone := backup{T: t, files: files, content: fixture.RandomBytes(1, 1_100_000)}, simnet.New(1), rostertest.New()
+		b.network = network
 		t.Cleanup(func() { time.Sleep(time.Minute); network.Close() })
 		var admitted []roster.Device
 		for i := range hosts + members {
@@ -72,30 +74,35 @@ func withBackup(t *testing.T, members, files int, hostMbit, memberMbit float64, 
 	})
 }
 
+// client returns a way to send one request for a file through a gateway.
+func (b backup) client(i int, method string, header http.Header) func(file int) *httptest.ResponseRecorder {
+	key := config.S3Key{ID: "id", Secret: "secret"}
+	handler := s3.New(s3.Config{Store: b.gateways[i], Keys: func(string) (config.S3Key, error) { return key, nil }})
+	return func(file int) (w *httptest.ResponseRecorder) {
+		var body []byte
+		if method == http.MethodPut {
+			body = b.content
+		}
+		r := httptest.NewRequest(method, fmt.Sprintf("http://localhost/photos/%d/%d", i, file), bytes.NewReader(body))
+		w = httptest.NewRecorder()
+		r.Header = header.Clone()
+		s3test.Sign(b, r, key, time.Now())
+		defer func() {
+			if recover() != nil { // the connection would be broken
+				w.Code = 0
+			}
+		}()
+		handler.ServeHTTP(w, r)
+		return w
+	}
+}
+
 // run tries three times, as the aws cli does. Few tries may fail, other than with SlowDown.
 func (b backup) run(method string, header http.Header) {
-	key := config.S3Key{ID: "id", Secret: "secret"}
 	var requests sync.WaitGroup
 	var failures atomic.Int32
-	for i, g := range b.gateways {
-		handler := s3.New(s3.Config{Store: g, Keys: func(string) (config.S3Key, error) { return key, nil }})
-		try := func(file int) (w *httptest.ResponseRecorder) {
-			var body []byte
-			if method == http.MethodPut {
-				body = b.content
-			}
-			r := httptest.NewRequest(method, fmt.Sprintf("http://localhost/photos/%d/%d", i, file), bytes.NewReader(body))
-			w = httptest.NewRecorder()
-			r.Header = header.Clone()
-			s3test.Sign(b, r, key, time.Now())
-			defer func() {
-				if recover() != nil { // the connection would be broken
-					w.Code = 0
-				}
-			}()
-			handler.ServeHTTP(w, r)
-			return w
-		}
+	for i := range b.gateways {
+		try := b.client(i, method, header)
 		for file := range b.files {
 			requests.Go(func() {
 				w := try(file)
@@ -116,8 +123,11 @@ func (b backup) run(method string, header http.Header) {
 	}
 }
 
+// waysToSend has a client that sends its body at once, and one that waits to be invited.
+var waysToSend = []http.Header{{}, {"Expect": {"100-continue"}, "User-Agent": {"backup"}}}
+
 func TestABackupThatFillsANarrowLineLosesNoFile(t *testing.T) {
-	for _, header := range []http.Header{{}, {"Expect": {"100-continue"}, "User-Agent": {"backup"}}} {
+	for _, header := range waysToSend {
 		withBackup(t, 1, 10, 20, 1, func(b backup) { b.run(http.MethodPut, header) })
 	}
 }

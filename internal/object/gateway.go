@@ -121,7 +121,7 @@ func explain(err error) error {
 			return fmt.Errorf("%w: %w", meaning.kind, err)
 		}
 	}
-	if err == nil || errors.Is(err, context.Canceled) {
+	if err == nil || errors.Is(err, context.Canceled) || errors.Is(err, ErrUnavailable) {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrUnavailable, err)

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
@@ -99,6 +100,7 @@ func (u *writing) begin(ctx context.Context) error {
 		return nil
 	}
 	u.open(ctx)
+	u.declareNeeds(ctx)
 	if p := b.policy.Load(); u.segment.Size > format.PlainBlock || u.upload != "" || p == nil || !b.writes(p) || !b.knowsGeneration() {
 		if err := u.check(ctx); err != nil {
 			return err
@@ -118,6 +120,18 @@ func (u *writing) open(ctx context.Context) {
 		start = b.g.Blocks.NewPrivateUpload
 	}
 	u.blocks = start(ctx, b.id.Partition(), s.Upload, cmp.Or(u.affinity, s.Upload), s.Size)
+}
+
+// declareNeeds lets the write learn of an outage while it is queued.
+func (u *writing) declareNeeds(ctx context.Context) {
+	blocks := u.blocks
+	flow.Needs(ctx, func(ctx context.Context) error { return explain(blocks.Reachable(ctx)) })
+	flow.Needs(ctx, func(ctx context.Context) error {
+		if err := u.check(ctx); errors.Is(err, ErrUnavailable) {
+			return err
+		}
+		return nil // any other refusal is for the commit to make
+	})
 }
 
 // check refuses early what the commit would refuse, and learns the generation.

@@ -157,6 +157,9 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 		failure := refusal.Of(ctx, err)
 		code = failure.Code
 		h.logFailure(r, failure)
+		if failure.Status >= http.StatusServiceUnavailable && code != refusal.SlowDown.Code {
+			place.Failed()
+		}
 		if !r.answering {
 			r.refuseAndDrain(failure)
 			err = nil

@@ -91,6 +91,16 @@ func (c *Writer) newUpload(ctx context.Context, partition uint16, id, affinity b
 	return u
 }
 
+// Reachable implements Upload.
+func (u *upload) Reachable(ctx context.Context) error {
+	p := u.placement
+	p.mu.Lock()
+	current := p.current
+	p.mu.Unlock()
+	_, err := u.writer.choose(ctx, &site{affinity: p.affinity}, current, 1, false)
+	return err
+}
+
 // small reports whether the upload is a whole object of one block.
 func (u *upload) small() bool {
 	return u.id == u.placement.affinity && u.size >= 0 && u.size <= block.MaxSize

@@ -207,6 +207,8 @@ func (h holders) NewPrivateUpload(ctx context.Context, partition uint16, id, aff
 
 func (upload) Admit(context.Context) error { return nil }
 
+func (upload) Reachable(context.Context) error { return nil }
+
 // Put changes volume every third block, as a real upload does when holders sleep.
 func (u upload) Put(_ context.Context, seq uint32, _ uint64, data []byte) (block.Volume, error) {
 	u.mu.Lock()
