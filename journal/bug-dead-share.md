@@ -4,8 +4,10 @@
 
 **Cause.** ListBuckets checked only the member's own buckets against their policies.
 
-**Fix.** It checks shared ones too, and leaves out those that the member may not read. The entry stays, as access can return.
+**Fix.** A seat that refuses says whether the bucket is deleted. ListBuckets checks shared buckets too, and leaves out those that are.
 
 **Test.** `TestAGuestsDevicesAgreeOnWhetherASharedBucketExists`.
 
 **Cost.** ListBuckets takes a read for each shared bucket, and gets 503 while one is out of reach. Renewing keys looks only at the member's own.
+
+**Tried and failed.** At first every bucket that the seats refused was left out. A checker of the promises called that an omission, and a program that mirrors all buckets could delete its copy.

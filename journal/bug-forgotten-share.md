@@ -4,10 +4,12 @@
 
 **Cause.** A gateway remembers what a shared name means, and never read the catalog again.
 
-**Fix.** The entry is never removed, so what gateways remember stays true. A guest's DeleteBucket gets 403, as on S3. The bucket exists for a guest just while the owner's policy lets them read it.
+**Fix.** While a guest may read the bucket, their DeleteBucket gets 403, as on S3. Once access has ended it forgets the name.
+A gateway reads the entry again when the seats refuse it, and whenever the policy changes, which it must before access can return.
 
 **Test.** `TestAGuestsDevicesAgreeOnWhetherASharedBucketExists`.
 
-**Cost.** A guest cannot drop a bucket from their list. Its owner must unshare it.
+**Cost.** A guest cannot drop a bucket from their list until its owner has unshared it. Each change of policy costs a guest's gateway a read of the catalog.
+A grant that returns during the DeleteBucket itself can go unnoticed until the next change.
 
 **Not done.** To read the catalog beside every request would double a guest's reads of the index, and make each depend on a second partition being awake.

@@ -4,7 +4,7 @@
 
 **Cause.** CreateBucket refused every shared name without looking. DeleteBucket erased the catalog's entry with no check.
 
-**Fix.** CreateBucket of a shared bucket that the member can read answers that it exists. DeleteBucket gets 403: see [forgotten-share](bug-forgotten-share.md).
+**Fix.** CreateBucket of a shared bucket that the member can read answers that it exists. DeleteBucket gets 403 while they can: see [forgotten-share](bug-forgotten-share.md).
 
 **Test.** `TestAGuestWhoMakesASharedBucketIsToldThatItExists` and `TestAGuestsDevicesAgreeOnWhetherASharedBucketExists`.
 

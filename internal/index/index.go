@@ -22,6 +22,7 @@ const (
 var (
 	ErrNoQuorum = quorum.ErrNoQuorum
 	ErrDenied   = quorum.ErrDenied
+	ErrGone     = quorum.ErrGone // a kind of ErrDenied
 	ErrExpired  = quorum.ErrExpired
 	ErrQuota    = quorum.ErrQuota
 )

@@ -25,6 +25,7 @@ type bucket struct {
 	// For another member's bucket: its name in the catalog, and what that says of it.
 	sharedAs string
 	share    atomic.Pointer[format.Share]
+	refused  atomic.Bool // the seats have refused this member since share was last read
 	listing  *listing.Bucket
 	// hasUploads is set once this gateway knows of a multipart upload here, which may need expiring.
 	hasUploads atomic.Bool

@@ -39,7 +39,7 @@ type UncheckedBucket struct {
 func (e *UncheckedBucket) Error() string { return "one of the buckets: " + e.cause.Error() }
 func (e *UncheckedBucket) Unwrap() error { return e.cause }
 
-// Buckets lists the member's own buckets, and those accepted from others that the member may still read.
+// Buckets lists the member's own buckets, and those accepted from others.
 func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) { return g.listBuckets(ctx, true) }
 
 func (g *Gateway) listBuckets(ctx context.Context, shared bool) ([]Bucket, error) {
@@ -72,7 +72,7 @@ func (g *Gateway) listBuckets(ctx context.Context, shared bool) ([]Bucket, error
 	return buckets, nil
 }
 
-// isPresent checks an entry, which may be of a bucket that was deleted or never made, or that is no longer shared.
+// isPresent checks an entry, which may be of a bucket that was deleted or never made.
 func (g *Gateway) isPresent(ctx context.Context, name, entry string) (bool, error) {
 	if !isSharedName(name) {
 		lookup, err := g.Index.Get(ctx, g.ownBucket(name).id, index.PolicyName)
@@ -80,12 +80,12 @@ func (g *Gateway) isPresent(ctx context.Context, name, entry string) (bool, erro
 		return !policy.Entry.Version.IsZero() && !policy.Entry.Deleted && entry == catalogEntry(name, policy.Floor), explain(err)
 	}
 	switch err := g.StatBucket(ctx, name); {
-	case errors.Is(err, ErrDenied), errors.Is(err, ErrNoBucket):
+	case errors.Is(err, index.ErrGone), errors.Is(err, ErrNoBucket):
 		return false, nil
 	case errors.Is(err, index.ErrNoQuorum), ctx.Err() != nil:
 		return false, err
 	}
-	return true, nil // whatever else its owner has done to it
+	return true, nil // even if access has ended: a program that mirrors all buckets would delete its copy of one that is missing
 }
 
 // CreateBucket lists the bucket, and then writes the policy that makes it exist.

@@ -24,14 +24,14 @@ type objectSeen string
 
 func (objectSeen) Error() string { return "the bucket seems to hold an object" }
 
-// DeleteBucket deletes an empty bucket.
+// DeleteBucket deletes an empty bucket. For another member's bucket, see forget.
 func (g *Gateway) DeleteBucket(ctx context.Context, name string) error {
 	b, err := g.open(ctx, name)
 	if err != nil {
 		return err
 	}
 	if b.ownKeys == nil {
-		return errNotOwner
+		return g.forget(ctx, name)
 	}
 	for {
 		ended, err := b.destroy(ctx)

@@ -2,6 +2,7 @@ package object
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -136,15 +137,21 @@ func (b *bucket) current(ctx context.Context, version index.Version) (*policy, e
 
 func (b *bucket) fetchPolicy(ctx context.Context) (*policy, index.Lookup, error) {
 	lookup, err := b.g.Index.Get(ctx, b.id, index.PolicyName)
+	if errors.Is(err, index.ErrDenied) && b.sharedAs != "" {
+		if b.refused.Store(true); errors.Is(b.loadShare(ctx), ErrNoBucket) {
+			return nil, lookup, ErrNoBucket
+		}
+	}
 	if err != nil {
 		return nil, lookup, explain(err)
 	}
 	b.noteGeneration(lookup.Generation)
 	p, err := b.decodePolicy(lookup.Record)
-	if err == nil && p.keys == nil && p.link != nil && b.sharedAs != "" { // another device may have accepted a new code
+	if err == nil && b.shareMayHaveChanged(p) {
 		if err = b.loadShare(ctx); err != nil {
 			return nil, lookup, err
 		}
+		b.refused.Store(false)
 		p, err = b.decodePolicy(lookup.Record)
 	}
 	if err != nil {
@@ -152,6 +159,12 @@ func (b *bucket) fetchPolicy(ctx context.Context) (*policy, index.Lookup, error)
 	}
 	b.remember(p)
 	return p, lookup, nil
+}
+
+// shareMayHaveChanged reports whether another device may have accepted a new code, or forgotten the bucket.
+func (b *bucket) shareMayHaveChanged(p *policy) bool {
+	known := b.policy.Load()
+	return b.sharedAs != "" && (p.keys == nil && p.link != nil || b.refused.Load() || known != nil && known.version != p.version)
 }
 
 func (b *bucket) remember(p *policy) {

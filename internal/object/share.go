@@ -3,6 +3,7 @@ package object
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -24,8 +25,7 @@ const (
 )
 
 // sharedName matches the names of other members' buckets. Such a name ends in part of the bucket's id
-// and can never be a member's own, and its entry in the catalog is never removed, so a gateway
-// may remember what it means.
+// and can never be a member's own, so a gateway may remember what it means.
 var sharedName = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]*-shared-[0-9a-f]{8}$`)
 
 func isSharedName(name string) bool { return sharedName.MatchString(name) }
@@ -165,6 +165,16 @@ func (g *Gateway) Accept(ctx context.Context, offer Offer) (string, error) {
 	b.sharedAs = name
 	g.buckets.ContainsOrAdd(name, b)
 	return name, nil
+}
+
+// forget takes another member's bucket off this member's list, once access to it has ended. To get in again takes a new
+// policy, at which the member's other gateways look at the list again.
+func (g *Gateway) forget(ctx context.Context, name string) error {
+	if err := g.StatBucket(ctx, name); !errors.Is(err, ErrDenied) {
+		return cmp.Or(err, errNotOwner)
+	}
+	defer g.buckets.Remove(name)
+	return g.catalog.erase(ctx, format.KindBucket+name)
 }
 
 func (g *Gateway) sharedBucket(ctx context.Context, name string) (*bucket, error) {

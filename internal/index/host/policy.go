@@ -22,6 +22,7 @@ const (
 type policy struct {
 	version record.Version
 	floor   uint64
+	deleted bool
 	closing record.Closing // zero if there is none
 	grants  []record.Grant
 }
@@ -32,7 +33,7 @@ func (s *Server) policyOf(tx *store.Tx, id record.BucketID) policy {
 		return p
 	}
 	signed, err := record.Decode(item.Body)
-	p := policy{version: item.Version, floor: signed.Record.Floor, grants: signed.Record.Grants}
+	p := policy{version: item.Version, floor: signed.Record.Floor, deleted: signed.Record.Entry.Deleted, grants: signed.Record.Grants}
 	if signed.Record.Closing != nil {
 		p.closing = *signed.Record.Closing
 	}
@@ -45,7 +46,7 @@ func (s *Server) policyOf(tx *store.Tx, id record.BucketID) policy {
 // admit applies the bucket's policy to the caller, and notes the policy in the reply.
 func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, write bool) error {
 	p, view := r.policyOf(tx, id), r.Roster.Current()
-	r.head.Policy, r.head.Floor = p.version, max(p.floor, p.closing.Floor)
+	r.head.Policy, r.head.Floor, r.head.Gone = p.version, max(p.floor, p.closing.Floor), p.deleted
 	device, admitted := view.Device(r.from)
 	// A donated laptop has none of its keeper's rights, or the thief of a revoked device could use the member's key there.
 	if admitted && !device.IsHost() && (device.Member == bucket.Owner || view.IsMember(bucket.Owner) && record.Allows(p.grants, device.Member, write)) {

@@ -51,6 +51,7 @@ const (
 var (
 	ErrNoQuorum = errors.New("too few of the homes that keep this bucket's index are reachable")
 	ErrDenied   = errors.New("the bucket's owner has not granted this access")
+	ErrGone     = fmt.Errorf("%w, and has deleted the bucket", ErrDenied)
 	ErrExpired  = errors.New("the write took so long that its blocks may have been collected")
 	ErrQuota    = errors.New("the bucket's owner has as many objects as the index allows one member")
 	ErrRejected = errors.New("the index rejected the request as invalid")
@@ -484,7 +485,9 @@ func (r *run[Q, A]) take(o outcome[A]) {
 		return
 	}
 	r.note("no answer")
-	c.err = refusals[o.reply.Head.Status]
+	if c.err = refusals[o.reply.Head.Status]; o.reply.Head.Status == wire.Denied && o.reply.Head.Gone {
+		c.err = ErrGone
+	}
 	if errors.Is(o.err, rpc.ErrDenied) {
 		c.err = fmt.Errorf("%w: this device is %w", ErrDenied, o.err)
 	}

@@ -77,6 +77,7 @@ type Head struct {
 	Floor  uint64         `cbor:"5,keyasint,omitzero"` // of that policy, or of its closing
 	Busy   bool           `cbor:"6,keyasint,omitzero"` // its answers fill its part of the uplink, so it should be asked last
 	Frozen bool           `cbor:"7,keyasint,omitzero"` // the next epoch is under way
+	Gone   bool           `cbor:"8,keyasint,omitzero"` // that policy says that the bucket is deleted
 }
 
 // Reply has a body if its status is OK.
