@@ -5,7 +5,10 @@
 **Cause.** A home's line invites two requests at a time, and each kept its place for its whole body.
 
 **Fix.** While every place is held by a body of over 32 MiB, the first shorter one is invited too.
+That alone left a third long one waiting for the first to end, so one more of any length is invited every 10 s, while the line stores 200 KiB a second for each.
 
-**Test.** `TestLongBodiesDoNotShutShortOnesOut`.
+**Tests.** `TestLongBodiesDoNotShutShortOnesOut`, `TestMoreLongBodiesAreInvitedOnlyWhileAllKeepMoving`.
 
-**Cost.** The long bodies share the line with one more. A third long one still waits its turn.
+**Cost.** The long bodies share the line with more. Under about 5 Mbit/s a third long one still waits its turn, as does a thirteenth at 20.
+
+**Rejected.** Counting a place only for a body's first 8 MiB: all would be invited in the end, and each would stand still for longer than its client bears.

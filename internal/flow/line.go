@@ -38,6 +38,8 @@ type Line struct {
 	round            bool
 	usedAt, askedAt  time.Time
 	lastStored       uint64 // the count at that time
+	paceSince        time.Time
+	paceBytes        int // stored since
 	// futile is set if a request has failed, and no block was stored since it began to send. Bytes that move
 	// may then be as vain as its own, so they are no progress for the queues.
 	futile bool
@@ -171,6 +173,7 @@ func (t *Turn) End(stored bool) {
 	if stored {
 		l.lastStored, l.futile = l.count, false
 		t.tell()
+		l.measure(t.size)
 		if time.Since(t.began) > turnTime {
 			l.limit = max(l.limit-t.size, leastLimit)
 		} else if len(l.waiting)+len(l.outside) > 0 {

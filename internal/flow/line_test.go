@@ -236,3 +236,41 @@ func TestRequestsThatFailInAnOutageAreNoProgressForThoseBehind(t *testing.T) {
 		requests.Wait()
 	})
 }
+
+// rclone sends four long bodies at once, and gives up on one after five minutes.
+func TestMoreLongBodiesAreInvitedOnlyWhileAllKeepMoving(t *testing.T) {
+	for perBlock, invitedWithin := range map[time.Duration]time.Duration{400 * time.Millisecond: time.Minute, 9 * time.Second: 24 * time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			w, start := newWire(perBlock), time.Now()
+			var requests sync.WaitGroup
+			var invited atomic.Int32
+			for range 20 {
+				requests.Go(func() {
+					const blocks, ahead = 180, 6
+					ctx, r := w.Join(t.Context(), func() {})
+					defer r.Leave()
+					r.Expect(blocks << 20)
+					_ = r.AwaitInvitation(ctx)
+					if n, took := invited.Add(1), time.Since(start); n <= 4 && took > invitedWithin {
+						t.Errorf("at %v a block, body %d was invited after %v", perBlock, n, took)
+					}
+					var sent gaps
+					sent.mark()
+					var window sync.WaitGroup
+					for range ahead {
+						window.Go(func() {
+							for range blocks / ahead {
+								w.send(ctx)
+								sent.mark()
+							}
+						})
+					}
+					if window.Wait(); sent.longest > max(22*time.Second, (ahead+4)*perBlock) {
+						t.Errorf("at %v a block, a body stood still for %v", perBlock, sent.longest)
+					}
+				})
+			}
+			requests.Wait()
+		})
+	}
+}

@@ -13,6 +13,9 @@ const (
 	inviteLease = time.Second
 	// longBody is more than a part or a pack of the usual clients.
 	longBody = 32 << 20
+	// One more request is invited after each paceSpan in which the line stored steadyPace bytes a second for it and
+	// for each of the others. Half of the turns go round, so each then has a block about every 10 s.
+	paceSpan, steadyPace = 10 * time.Second, 200 << 10
 )
 
 type requestKey struct{}
@@ -95,11 +98,29 @@ func (l *Line) invite() {
 				return
 			}
 		}
-		r := l.outside[next]
-		l.outside, l.invited = slices.Delete(l.outside, next, next+1), append(l.invited, r)
-		r.lease = time.AfterFunc(inviteLease, r.lapse)
-		close(r.welcome)
+		l.admit(next)
 	}
+}
+
+// admit invites one of those outside. It needs l.mu, as does measure.
+func (l *Line) admit(i int) {
+	r := l.outside[i]
+	l.outside, l.invited = slices.Delete(l.outside, i, i+1), append(l.invited, r)
+	r.lease = time.AfterFunc(inviteLease, r.lapse)
+	close(r.welcome)
+}
+
+// measure counts a stored block, so that long bodies do not keep others out of a line that could carry them too.
+func (l *Line) measure(size int) {
+	l.paceBytes += size
+	span := time.Since(l.paceSince)
+	if span < paceSpan {
+		return
+	}
+	if len(l.outside) > 0 && float64(l.paceBytes)/span.Seconds() >= float64((len(l.invited)+1)*steadyPace) {
+		l.admit(0)
+	}
+	l.paceBytes, l.paceSince = 0, time.Now()
 }
 
 func (r *Request) lapse() {
