@@ -13,8 +13,8 @@
 
 **What lost.** Calling a store sick until its marked disk returns. A laptop with a replaced disk must refill unaided, and an empty mount point looks the same.
 
-**Cost.** Two empty files. After a disk was really replaced, its keeper deletes one of them before the laptop can retire. A disk from 0.3 gets its mark when this
-version first sees it, so one that is unplugged from before the upgrade is not missed.
+**Cost.** Two empty files. After a disk was really replaced, its keeper deletes one of them before the laptop can retire.
+A tester then found [a way round it](bug-upgraded-unplugged.md), through an upgrade.
 
 **Tests.** `TestNothingIsSafeToUnplugWhileItsBlocksAreOutOfSight`, `TestNothingIsSafeToUnplugAfterAStartWithoutItsDisk` and `TestADiskFromBeforeMarksGetsOne`.
 The first two fail without the fix, and the reviewer's script passes with it.

@@ -58,7 +58,8 @@ func Open(cfg Config) (*Host, error) {
 	self, _ := cfg.Roster.Current().Device(cfg.Secret.Key())
 	beside := newIndexSize(filepath.Join(cfg.Dir, "index"))
 	held, err := store.Open(store.Config{
-		Dir: filepath.Join(cfg.Dir, "blocks"), Disks: filepath.Join(cfg.Dir, "disks"), Capacity: usable(self), Beside: beside.bytes.Load, Log: cfg.Log,
+		Dir: filepath.Join(cfg.Dir, "blocks"), Disks: filepath.Join(cfg.Dir, "disks"), RanBefore: beside.bytes.Load() > 0,
+		Capacity: usable(self), Beside: beside.bytes.Load, Log: cfg.Log,
 	})
 	if err != nil {
 		return nil, err

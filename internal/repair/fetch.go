@@ -178,6 +178,11 @@ func (f *fetcher) forgetRemoved(j *job) {
 	o := f.outlook()
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	for _, offerer := range j.offerers {
+		if o.removed(offerer) {
+			f.askAgain(offerer)
+		}
+	}
 	j.offerers = slices.DeleteFunc(slices.Clone(j.offerers), o.removed)
 }
 

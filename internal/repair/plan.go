@@ -66,10 +66,16 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 	})
 	lists := f.askLists(ctx, hosts, j.volume, held, len(held) == 0)
 
+	for _, offerer := range offerers {
+		if _, listed := lists[offerer]; !listed && o.removed(offerer) {
+			f.askAgain(offerer)
+		}
+	}
 	wants, full := lacking(held, lists), f.stock.full()
 	var left summary
 	waiting := false
 	supplied := j.supplied(lists, wants)
+	var due []*want // here, whether or not there is room
 	wants = slices.DeleteFunc(wants, func(w *want) bool {
 		above := 0
 		for _, host := range ranking[:place] {
@@ -78,6 +84,9 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 			}
 		}
 		w.mending = f.stock.isDamaged(block.Ref{ID: w.ID, Volume: j.volume})
+		if above < placement.Copies && !j.garbage.has(w.ID, w.Generation) {
+			due = append(due, w)
+		}
 		if !w.mending && (above >= placement.Copies || full) || j.garbage.has(w.ID, w.Generation) {
 			return true
 		}
@@ -86,6 +95,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 		waiting = waiting || young
 		return young
 	})
+	f.short.planned(j.volume, o, lists, due)
 	for _, w := range wants {
 		// A removed laptop may have been removed for misbehaving, so it is the last resort.
 		if admitted := slices.DeleteFunc(slices.Clone(w.sources), o.removed); len(admitted) > 0 {

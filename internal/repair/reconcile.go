@@ -129,7 +129,7 @@ func (r *reconciler) census() {
 			r.schedule.soon(v)
 		}
 	}
-	for _, v := range r.short.review(o, r.known, known) {
+	for _, v := range r.short.review(o, known) {
 		r.schedule.soon(v)
 	}
 	r.saveShortfall()

@@ -64,18 +64,22 @@ func (s *Service) salvage(ctx context.Context) {
 			if o.rosters != rosters && missed == 0 { // other volumes may belong here now
 				delete(turns, laptop.Key)
 			}
+			if t := turns[laptop.Key]; missed == 0 && !s.short.wasAsked(laptop.Key) && time.Until(t.at) > holdingsLife {
+				turns[laptop.Key] = turn{at: time.Now().Add(holdingsLife)}
+			}
+			if missed >= giveUpCalls {
+				s.short.settled(laptop.Key, func(block.Volume) bool { return true })
+			}
 			if missed < giveUpCalls && !o.removed(s.self) && !turns[laptop.Key].at.After(time.Now()) {
 				due = append(due, laptop.Key)
 			}
 		}
 		rosters = o.rosters
 		var mu sync.Mutex
-		answers := map[identity.Key]bool{}
 		each(due, salvageCalls, func(laptop identity.Key) {
 			answered := s.salvageFrom(ctx, o, laptop)
 			mu.Lock()
 			defer mu.Unlock()
-			answers[laptop] = answered
 			if file.Missed[laptop]++; answered {
 				delete(file.Missed, laptop)
 			}
@@ -85,7 +89,7 @@ func (s *Service) salvage(ctx context.Context) {
 			}
 			turns[laptop] = turn{time.Now().Add(pause), pause}
 		})
-		if s.short.called(o, answers); len(due) > 0 {
+		if s.short.calledAll(o); len(due) > 0 {
 			s.save(path, file)
 		}
 		for _, t := range turns {
@@ -101,6 +105,7 @@ func (s *Service) salvage(ctx context.Context) {
 func (s *Service) salvageFrom(ctx context.Context, o outlook, laptop identity.Key) (answered bool) {
 	theirs, err := ask(ctx, s, holdingsMethod, rpc.Call{To: laptop, Class: pace.Copy}, struct{}{})
 	if err != nil || len(theirs.Digests) > layout.Volumes {
+		s.short.called(laptop, false)
 		return false
 	}
 	// The next two hosts look as well, in case a required one is full.
@@ -112,11 +117,18 @@ func (s *Service) salvageFrom(ctx context.Context, o outlook, laptop identity.Ke
 		volumes[i] = d.Volume
 	}
 	mine := s.stock.summarise(volumes)
+	differ := map[block.Volume]bool{}
 	for _, d := range digests {
-		if d.Sum != mine[d.Volume].sum {
-			s.fetcher.add(d.Volume, laptop, nil, false)
+		differ[d.Volume] = d.Sum != mine[d.Volume].sum
+	}
+	s.short.settled(laptop, func(v block.Volume) bool { return !differ[v] })
+	// The jobs come first, so that the laptop never counts as asked with nothing under way.
+	for v, differs := range differ {
+		if differs {
+			s.fetcher.add(v, laptop, nil, false)
 		}
 	}
+	s.short.called(laptop, true)
 	return true
 }
 

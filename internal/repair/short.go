@@ -9,6 +9,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -29,6 +30,8 @@ type shortFile struct {
 	Lost []identity.Key `cbor:"1,keyasint,omitempty"`
 	// Doubts has, for each volume in doubt, the hosts that have had all of this host's blocks since the doubt arose.
 	Doubts map[block.Volume][]identity.Key `cbor:"2,keyasint,omitempty"`
+	// Only has, for each volume, the removed laptops that were last seen with blocks which no other host has.
+	Only map[block.Volume][]identity.Key `cbor:"3,keyasint,omitempty"`
 }
 
 func (s *Service) shortPath() string { return filepath.Join(s.cfg.Dir, "short.v1") }
@@ -50,9 +53,9 @@ func (f *shortfall) set(v block.Volume, have []identity.Key) {
 	}
 }
 
-// review takes a census and the one before it. It doubts the volumes that a newly lost laptop may have held, and
-// returns all that have come into doubt.
-func (f *shortfall) review(o outlook, last, now map[block.Volume]censusEntry) (doubted []block.Volume) {
+// review takes a census. If a laptop is newly lost it doubts every volume, and returns them: no ranking shows what
+// a laptop held as a stand-in, or had yet to hand on.
+func (f *shortfall) review(o outlook, held map[block.Volume]censusEntry) (doubted []block.Volume) {
 	lost := slices.Collect(maps.Keys(o.gone))
 	for _, laptop := range o.view.Removed() {
 		lost = append(lost, laptop.Key)
@@ -60,10 +63,8 @@ func (f *shortfall) review(o outlook, last, now map[block.Volume]censusEntry) (d
 	slices.SortFunc(lost, identity.Key.Compare)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	news := slices.DeleteFunc(slices.Clone(lost), func(key identity.Key) bool { return slices.Contains(f.file.Lost, key) })
-	isNew := func(key identity.Key) bool { return slices.Contains(news, key) }
-	for v := range now {
-		if e, had := last[v]; len(news) > 0 && (!had || slices.ContainsFunc(e.hosts[:], isNew)) {
+	if slices.ContainsFunc(lost, func(key identity.Key) bool { return !slices.Contains(f.file.Lost, key) }) {
+		for v := range held {
 			f.set(v, nil)
 			doubted = append(doubted, v)
 		}
@@ -90,20 +91,80 @@ func (f *shortfall) compared(v block.Volume, w *walk, o outlook) (inDoubt bool) 
 	return false
 }
 
-// called takes a round of calls to removed laptops, and whether each answered.
-func (f *shortfall) called(o outlook, answered map[identity.Key]bool) {
+// planned takes the lists that a volume's plan was made from, and the blocks that this host is to fetch.
+func (f *shortfall) planned(v block.Volume, o outlook, lists map[identity.Key]listing, wants []*want) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.salvaged = o.rosters; f.asked == nil {
+	only := slices.DeleteFunc(slices.Clone(f.file.Only[v]), func(laptop identity.Key) bool {
+		_, listed := lists[laptop]
+		return listed || !o.removed(laptop)
+	})
+	for _, w := range wants {
+		if !slices.ContainsFunc(w.sources, func(source identity.Key) bool { return !o.removed(source) }) {
+			only = append(only, w.sources...)
+		}
+	}
+	slices.SortFunc(only, identity.Key.Compare)
+	f.setOnly(v, slices.Compact(only))
+}
+
+// setOnly needs f.mu.
+func (f *shortfall) setOnly(v block.Volume, laptops []identity.Key) {
+	f.unsaved = f.unsaved || !slices.Equal(f.file.Only[v], laptops)
+	if f.file.Only == nil {
+		f.file.Only = map[block.Volume][]identity.Key{}
+	}
+	if f.file.Only[v] = laptops; len(laptops) == 0 {
+		delete(f.file.Only, v)
+	}
+}
+
+// settled takes a removed laptop's word that it has nothing more of some volumes for this host.
+func (f *shortfall) settled(laptop identity.Key, of func(block.Volume) bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for v, laptops := range f.file.Only {
+		if of(v) {
+			f.setOnly(v, slices.DeleteFunc(slices.Clone(laptops), func(key identity.Key) bool { return key == laptop }))
+		}
+	}
+}
+
+// askAgain takes a removed laptop that fell silent before a job was done with it.
+func (s *Service) askAgain(laptop identity.Key) {
+	s.short.mu.Lock()
+	defer s.short.mu.Unlock()
+	delete(s.short.asked, laptop)
+	wake.Signal(s.removals)
+}
+
+func (f *shortfall) wasAsked(laptop identity.Key) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.asked[laptop]
+}
+
+// called takes a call to a removed laptop.
+func (f *shortfall) called(laptop identity.Key, answered bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.asked == nil {
 		f.asked = map[identity.Key]bool{}
 	}
-	maps.Copy(f.asked, answered)
+	f.asked[laptop] = answered
+}
+
+// calledAll ends a round of such calls.
+func (f *shortfall) calledAll(o outlook) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.salvaged = o.rosters
 }
 
 func (s *Service) saveShortfall() {
 	f := &s.short
 	f.mu.Lock()
-	file, unsaved := shortFile{Lost: f.file.Lost, Doubts: maps.Clone(f.file.Doubts)}, f.unsaved
+	file, unsaved := shortFile{Lost: f.file.Lost, Doubts: maps.Clone(f.file.Doubts), Only: maps.Clone(f.file.Only)}, f.unsaved
 	f.unsaved = false
 	f.mu.Unlock()
 	if unsaved {
@@ -115,6 +176,8 @@ func (s *Service) saveShortfall() {
 type Shortfall struct {
 	// Blocks are this host's in volumes that have lost a holder or found too few, and are not yet confirmed in three homes.
 	Blocks int64 `json:"blocks"`
+	// OnRemoved counts the volumes in which it has seen a block that only removed laptops have, and has yet to get it.
+	OnRemoved int `json:"volumes_on_removed"`
 	// Checking means that it has yet to look at what a lost laptop held.
 	Checking bool `json:"checking"`
 	// Placement is that of the roster which it has looked at.
@@ -136,6 +199,7 @@ func (s *Service) shortfall() Shortfall {
 	for v := range f.file.Doubts {
 		report.Blocks += int64(s.stock.blocksOf(v))
 	}
+	report.OnRemoved = len(f.file.Only)
 	removed := o.view.Removed()
 	for _, laptop := range removed {
 		if !f.asked[laptop.Key] || f.salvaged != o.rosters {

@@ -2,17 +2,20 @@ package repair
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/pace"
 )
 
 // quiet reports whether every one of some hosts says that nothing is left to repair.
 func quiet(hosts ...*host) bool {
 	return !slices.ContainsFunc(hosts, func(h *host) bool {
 		p := h.Progress()
-		return p.FetchBlocks > 0 || p.Short.Blocks > 0 || p.Short.Checking || len(p.Short.Unasked) > 0
+		return p.FetchBlocks > 0 || p.Short.Blocks > 0 || p.Short.OnRemoved > 0 || p.Short.Checking || len(p.Short.Unasked) > 0
 	})
 }
 
@@ -80,6 +83,48 @@ func TestCopiesThatNoHomeCanTakeAreReported(t *testing.T) {
 		time.Sleep(time.Hour)
 		if short := c.hosts[1].Progress().Short; short.Blocks != 5 {
 			c.Errorf("five blocks are in two homes: %+v", short)
+		}
+	})
+}
+
+// A retiring laptop is in no ranking, so nothing shows which volumes it held.
+func TestALaptopThatIsRevokedWhileRetiringLeavesADoubt(t *testing.T) {
+	withCooperative(t, 6, func(c *cooperative) {
+		r := c.ranking(0, 6)
+		blocks := c.store(0, 5)
+		time.Sleep(time.Hour)
+		r[3].sleep()
+		r[0].Retiring = true
+		c.publish()
+		time.Sleep(time.Minute)
+		c.roster.Remove(r[0].Key)
+		c.neverQuietWhileShort(5*time.Minute, blocks, r[1:], slices.Concat(r[1:3], r[4:]))
+	})
+}
+
+// The removed laptops doze off as soon as a host has seen their lists.
+func TestBlocksOnRemovedLaptopsThatNapAreReportedAndFetched(t *testing.T) {
+	withCooperative(t, 7, func(c *cooperative) {
+		r := c.ranking(0, 7)
+		blocks := c.store(0, 5)
+		time.Sleep(time.Hour)
+		doze := sync.OnceFunc(func() { each(r[:3], 1, (*host).sleep) })
+		for _, h := range r[3:] {
+			h.before.Store(new(func(call rpc.Call) {
+				if call.Class == pace.Repair {
+					doze()
+				}
+			}))
+		}
+		c.roster.Remove(keysOf(r[:3])...)
+		time.Sleep(10 * time.Minute)
+		each(r[3:], 1, (*host).start)
+		time.Sleep(time.Minute)
+		if count(r[3:], func(h *host) bool { return h.Progress().Short.OnRemoved > 0 }) == 0 {
+			c.Errorf("while they sleep, nobody reports the blocks that only they have; those are in %d homes", c.homes(blocks[0]))
+		}
+		if each(r[:3], 1, (*host).wake); !c.neverQuietWhileShort(30*time.Minute, blocks, r[3:], r[3:]) {
+			c.Error("the repair is never reported as done")
 		}
 	})
 }

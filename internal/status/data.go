@@ -72,15 +72,17 @@ type copies struct {
 type census struct {
 	*Service
 	Data
-	view    roster.View
-	laptops map[identity.Key]Laptop
-	removed map[identity.Key]reply // those that still run
-	blocks  int                    // to look for in each object; zero means all
+	view      roster.View
+	laptops   map[identity.Key]Laptop
+	removed   map[identity.Key]reply // those that still run
+	unfetched bool                   // some removed laptop has blocks that no other has
+	blocks    int                    // to look for in each object; zero means all
 }
 
-func (s *Service) checkData(ctx context.Context, view roster.View, homes []Home, removed map[identity.Key]reply, depth Depth) *Data {
+func (s *Service) checkData(ctx context.Context, view roster.View, r Report, removed map[identity.Key]reply, depth Depth) *Data {
 	c := &census{Service: s, view: view, laptops: map[identity.Key]Laptop{}, removed: removed, Data: Data{Quota: view.Quota()}}
-	for _, home := range homes {
+	c.unfetched = r.Repair.OnRemoved
+	for _, home := range r.Homes {
 		for _, laptop := range home.Laptops {
 			c.laptops[laptop.Key] = laptop
 		}
@@ -290,7 +292,7 @@ func (c *census) lookedEverywhere(b *copies) bool {
 			return false
 		}
 	}
-	return !b.unseen
+	return !b.unseen && !c.unfetched
 }
 
 // tally counts an object by its worst block.

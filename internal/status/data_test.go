@@ -103,7 +103,7 @@ func (l *library) Stat(_ context.Context, bucket, _ string) (object.Object, erro
 
 func TestASharedLibraryDoesNotCrowdAMembersOwnObjectsOutOfTheSample(t *testing.T) {
 	objects := &library{}
-	(&Service{cfg: Config{Objects: objects}}).checkData(t.Context(), rostertest.New().Current(), nil, nil, Sample)
+	(&Service{cfg: Config{Objects: objects}}).checkData(t.Context(), rostertest.New().Current(), Report{}, nil, Sample)
 	if n := objects.ownSeen.Load(); n != 3 {
 		t.Errorf("%d of the member's 3 objects were checked", n)
 	}

@@ -131,7 +131,8 @@ type Repair struct {
 	Seconds     int64 `json:"seconds_left"` // until the slowest host is done; zero if unknown
 	Moving      int64 `json:"bytes_moving"` // to new holders, after homes joined or retired
 	Damaged     int64 `json:"damaged_blocks"`
-	Unconfirmed int64 `json:"unconfirmed_blocks"` // that may lack a copy, counted once for each host that has them
+	Unconfirmed int64 `json:"unconfirmed_blocks"`      // that may lack a copy, counted once for each host that has them
+	OnRemoved   bool  `json:"only_on_removed_laptops"` // some blocks are
 	ThirdCopies int64 `json:"third_copies_owed"`
 	Stranded    int64 `json:"partitions_on_removed_laptops"` // the most that one host knows of
 }

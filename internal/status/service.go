@@ -62,6 +62,7 @@ type Work struct {
 	Checking  bool        `cbor:"11,keyasint,omitempty"`
 	Placement roster.Hash `cbor:"12,keyasint"`
 	Unasked   []uint32    `cbor:"13,keyasint,omitempty"` // tags
+	OnRemoved int64       `cbor:"15,keyasint,omitempty"`
 	// Volumes is those of which a removed laptop has blocks. Others do not say.
 	Volumes []block.Volume `cbor:"14,keyasint,omitempty"`
 }
@@ -193,7 +194,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	case depth == NoData:
 		r.S3 = s.tryS3(ctx)
 	default:
-		r.Data = s.checkData(ctx, state, r.Homes, removed, depth)
+		r.Data = s.checkData(ctx, state, r, removed, depth)
 	}
 	r.Answers = r.topics()
 	return r, ctx.Err()

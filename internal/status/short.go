@@ -32,7 +32,7 @@ func (r *Repair) noteShort(view roster.View, homes []Home, heard, removed map[id
 	checking := false
 	for _, host := range heard {
 		w := host.Work
-		r.Unconfirmed += w.Short
+		r.Unconfirmed, r.OnRemoved = r.Unconfirmed+w.Short, r.OnRemoved || w.OnRemoved > 0
 		checking = checking || w.Checking || w.DiskFault == "" && len(view.Removed()) > 0 && w.Placement != view.Placement()
 		for laptop := range removed {
 			checking = checking || slices.Contains(w.Unasked, tag(laptop))
@@ -42,6 +42,9 @@ func (r *Repair) noteShort(view roster.View, homes []Home, heard, removed map[id
 		return
 	}
 	switch {
+	case r.OnRemoved:
+		r.Answer = Answer{Trouble, "Some blocks are only on removed laptops. Wake those, and leave them running."}
+		return
 	case r.Unconfirmed > 0:
 		r.Answer = Answer{Notice, fmt.Sprintf("Not yet confirmed in three homes: up to %s.", plural(r.Unconfirmed, "block"))}
 	case checking:

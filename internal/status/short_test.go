@@ -25,14 +25,15 @@ func TestNothingToRepairNeedsEveryCopyAccountedFor(t *testing.T) {
 		level    Level
 		text     string
 	}{
-		"all is copied":         {level: Good, text: "Nothing to repair"},
-		"a holder sleeps after": {sleepers: 2, level: Good, text: "Nothing to repair"},
-		"a copy waits":          {work: func(w *Work) { w.Short = 1 }, sleepers: 1, level: Notice, text: "This may wait for"},
-		"no census yet":         {work: func(w *Work) { w.Checking = true }, level: Notice, text: "still checking"},
-		"an older roster":       {work: func(w *Work) { w.Placement[0]++ }, level: Notice, text: "still checking"},
-		"it has not been asked": {work: func(w *Work) { w.Unasked = Tags([]identity.Key{gone}) }, level: Notice, text: "Leave removed laptops running"},
-		"it was switched off":   {work: func(w *Work) { w.Unasked = Tags([]identity.Key{gone}) }, off: true, level: Good, text: "Nothing to repair"},
-		"all new holders sleep": {sleepers: 3, level: Notice, text: "Unknown"},
+		"all is copied":            {level: Good, text: "Nothing to repair"},
+		"a holder sleeps after":    {sleepers: 2, level: Good, text: "Nothing to repair"},
+		"a copy waits":             {work: func(w *Work) { w.Short = 1 }, sleepers: 1, level: Notice, text: "This may wait for"},
+		"no census yet":            {work: func(w *Work) { w.Checking = true }, level: Notice, text: "still checking"},
+		"an older roster":          {work: func(w *Work) { w.Placement[0]++ }, level: Notice, text: "still checking"},
+		"it has not been asked":    {work: func(w *Work) { w.Unasked = Tags([]identity.Key{gone}) }, level: Notice, text: "Leave removed laptops running"},
+		"it was switched off":      {work: func(w *Work) { w.Unasked = Tags([]identity.Key{gone}) }, off: true, level: Good, text: "Nothing to repair"},
+		"it naps with last copies": {work: func(w *Work) { w.OnRemoved = 1 }, off: true, level: Trouble, text: "only on removed laptops"},
+		"all new holders sleep":    {sleepers: 3, level: Notice, text: "Unknown"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			heard, removed := map[identity.Key]reply{}, map[identity.Key]reply{gone: {vitals: vitals{Work: Work{Volumes: []block.Volume{0}}}}}

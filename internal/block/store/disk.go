@@ -23,6 +23,8 @@ import (
 const (
 	scratchName = "incoming"
 	markPrefix  = "disk-"
+	// firstMark is for a disk that got its blocks before there were marks. It can be noted without being seen.
+	firstMark = markPrefix + "first"
 )
 
 var errUnplugged = errors.New("it is empty, as if its disk were unplugged")
@@ -61,7 +63,10 @@ func (s *Store) restoreScratch() error {
 }
 
 // look reads the store's directory, and returns its marks. It fails unless the disk is there.
-func (s *Store) look() (marks []string, err error) {
+func (s *Store) look() (marks []string, err error) { return s.lookTo(false) }
+
+// lookTo is look. Before a write, it also marks a disk that has no blocks yet.
+func (s *Store) lookTo(write bool) (marks []string, err error) {
 	s.disk.marking.Lock() // so that an older sight never replaces a newer one
 	defer s.disk.marking.Unlock()
 	if s.disk.expendable {
@@ -92,29 +97,47 @@ func (s *Store) look() (marks []string, err error) {
 			s.shards[n].stale.Store(true)
 		}
 	}
-	if holds && s.disk.notes != "" && !slices.Contains(marks, s.disk.noted) {
-		marks = s.mark(marks)
+	switch {
+	case s.disk.notes == "" || slices.Contains(marks, s.disk.noted):
+	case holds:
+		marks = s.mark(marks, firstMark)
+	case write:
+		marks = s.mark(marks, markPrefix+rand.Text())
 	}
 	return marks, nil
 }
 
-// mark gives the disk a mark if it has none, and notes it. If it cannot, the next look tries again.
-func (s *Store) mark(marks []string) []string {
+// mark gives the disk a mark of this name if it has none, and notes it. If it cannot, the next look tries again.
+func (s *Store) mark(marks []string, name string) []string {
 	if marks == nil {
-		name := markPrefix + rand.Text()
 		if err := safefile.Write(filepath.Join(s.dir, name), nil, 0o600); err != nil {
 			s.log.Warn("cannot mark the disk", "err", err)
 			return nil
 		}
 		marks = []string{name}
 	}
-	note := filepath.Join(s.disk.notes, marks[0])
-	if err := cmp.Or(os.MkdirAll(s.disk.notes, 0o700), safefile.Write(note, nil, 0o600), safefile.SyncDir(filepath.Dir(s.disk.notes))); err != nil {
-		s.log.Warn("cannot note the disk", "err", err)
-	} else {
+	if s.note(marks[0]) {
 		s.disk.noted = marks[0]
 	}
 	return marks
+}
+
+func (s *Store) note(mark string) bool {
+	notes := s.disk.notes
+	err := cmp.Or(os.MkdirAll(notes, 0o700), safefile.Write(filepath.Join(notes, mark), nil, 0o600), safefile.SyncDir(filepath.Dir(notes)))
+	if err != nil {
+		s.log.Warn("cannot note the disk", "err", err)
+	}
+	return err == nil
+}
+
+// noteAbsence is for a store that has run before. If it has no notes yet and its disk is not there, that disk is missed all the same.
+func (s *Store) noteAbsence() {
+	if _, err := os.Stat(s.disk.notes); errors.Is(err, fs.ErrNotExist) {
+		if _, err := s.look(); err != nil {
+			s.note(firstMark)
+		}
+	}
 }
 
 // InSight fails if blocks may be on a disk that the store cannot see now.

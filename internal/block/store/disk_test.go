@@ -116,3 +116,20 @@ func TestAFileWhoseSyncFailedIsNotVouchedFor(t *testing.T) {
 		t.Error("it vouches for bytes that may never have reached the disk")
 	}
 }
+
+func TestADiskThatIsAbsentWhenMarksBeginIsMissed(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "blocks")
+	old := openStore(t, dir, 1<<30)
+	fixture.Must(t, old.Put(fixture.TestBlock(0, 100), fixture.Alice.Key()))
+	fixture.Must(t, old.Close())
+	fixture.Must(t, os.Rename(dir, dir+".away"))
+	s, err := Open(Config{Dir: dir, Disks: filepath.Join(t.TempDir(), "disks"), RanBefore: true})
+	fixture.Must(t, err)
+	defer s.Close()
+	if s.InSight() == nil {
+		t.Error("an empty directory passes for the disk")
+	}
+	fixture.Must(t, os.RemoveAll(dir))
+	fixture.Must(t, os.Rename(dir+".away", dir))
+	fixture.Must(t, s.InSight())
+}

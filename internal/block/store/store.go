@@ -43,6 +43,8 @@ type Config struct {
 	Capacity int64  // bytes that blocks may take on disk
 	// Disks, if set, is a directory outside Dir, in which the store notes each disk that has held its blocks.
 	Disks string
+	// RanBefore means that a store has been opened here before, so that an empty Dir is a disk that has gone.
+	RanBefore bool
 	// Expendable means that Dir may be deleted at any time, and is then simply made again.
 	Expendable bool
 	// Beside, if set, is how much of Capacity other files take now. It must be quick.
@@ -101,6 +103,9 @@ func Open(cfg Config) (*Store, error) {
 	s.health, s.sync = newHealth(s.log), cfg.Sync
 	if s.sync == nil {
 		s.sync = (*os.File).Sync
+	}
+	if cfg.RanBefore {
+		s.noteAbsence()
 	}
 	// A disk that takes no writes still has blocks to serve, and the proofs will report it.
 	if err := s.clearScratch(); err != nil {
@@ -248,17 +253,14 @@ func (s *Store) prepare(n int) error {
 		return nil
 	}
 	// Blocks must not go to whichever disk holds the mount point of one that is gone.
-	if _, err := s.look(); err != nil {
+	if _, err := s.lookTo(true); err != nil {
 		return err
 	}
 	err := cmp.Or(
 		os.MkdirAll(s.shardDir(n), 0o700),
 		safefile.SyncDir(s.dir), safefile.SyncDir(filepath.Dir(s.dir)),
 	)
-	if err == nil {
-		shard.exists.Store(true)
-		_, err = s.look() // which marks the disk, if this is its first shard
-	}
+	shard.exists.Store(true)
 	shard.durable.Store(err == nil)
 	return err
 }

@@ -1,0 +1,11 @@
+# `retire` said "safe to unplug" if the disk was absent at the first start after an upgrade
+
+**Found by** a model tester of the fix of [`retire-unplugged`](bug-retire-unplugged.md). The laptop had handed on nothing.
+
+**Cause.** A disk was noted only once this version had seen it.
+
+**Fix.** A disk that got its blocks before there were marks always gets the same mark. So a host that has an index, no notes and an empty block directory can note that mark unseen.
+
+**Cost.** None beyond that of the first fix. Nothing else was tried.
+
+**Test.** `TestADiskThatIsAbsentWhenMarksBeginIsMissed`, which fails without the fix.
