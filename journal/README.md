@@ -156,6 +156,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`abort-and-complete`](bug-abort-and-complete.md): An Abort and a Complete both succeeded
 - [`after-rescue`](bug-after-rescue.md): Seats that a rescue gave up served old answers, and acknowledged writes that were then lost
 - [`awake-copies-not-asked`](bug-awake-copies-not-asked.md): A read got "every laptop is asleep" while all three copies were awake
+- [`aws-silent-copy`](bug-aws-silent-copy.md): `aws s3 cp` between buckets exited with 0, and there was no copy
 - [`batch-delete`](bug-batch-delete.md): A batch delete got 503 while it made progress, on every try
 - [`big-copy`](bug-big-copy.md): A copy of over 5 GiB to another bucket could never be read
 - [`bound-seats`](bug-bound-seats.md): A partition never ended its epoch
@@ -167,10 +168,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`copy-checksum`](bug-copy-checksum.md): A copy got a checksum that was not of its bytes
 - [`create-race`](bug-create-race.md): Devices that raced to make a bucket were all told that it existed
 - [`crowded-gateway`](bug-crowded-gateway.md): A backup lost files beside a program that kept adding requests
+- [`damaged-roster`](bug-damaged-roster.md): A damaged roster was never fetched from members who joined by invitation
 - [`dead-share`](bug-dead-share.md): A guest's ListBuckets named a bucket that its owner had deleted
 - [`delete-bucket-loses-put`](bug-delete-bucket-loses-put.md): A PUT and a DeleteBucket both succeeded, and the object was gone
+- [`deleted-data-returns`](bug-deleted-data-returns.md): A laptop that was off for a month kept deleted blocks on the disks for good
 - [`device-limit`](bug-device-limit.md): After 32 devices, revoked ones too, the phrase set up no more
 - [`doctor-hangs`](bug-doctor-hangs.md): `doctor` never ended if the node was frozen
+- [`empty-peers`](bug-empty-peers.md): A power cut emptied peers.json, and the device was lost to the mesh
 - [`expulsion-test`](bug-expulsion-test.md): A test's wait could match a vote that had been withdrawn
 - [`failed-write-after-copy`](bug-failed-write-after-copy.md): A write that failed can take effect after a later change of metadata
 - [`false-liars`](bug-false-liars.md): One host's word, or one member's blocks, stop repair
@@ -179,17 +183,23 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`forfeited-put`](bug-forfeited-put.md): PUTs were acknowledged into a bucket that no longer existed
 - [`forgotten-share`](bug-forgotten-share.md): A guest's devices disagreed on whether a shared bucket existed
 - [`founders-retired`](bug-founders-retired.md): Once the founding laptops were replaced, a device that started got 503
+- [`fragments-fool-mtu`](bug-fragments-fool-mtu.md): On a narrow line the packet test passed in fragments
 - [`full-at-start`](bug-full-at-start.md): A host that started on a full disk stayed broken
+- [`full-disk-restart`](bug-full-disk-restart.md): A full disk and a restart stopped three homes, and `rescue` saw nothing
+- [`full-disk-vetoes`](bug-full-disk-vetoes.md): One laptop with a full or sick disk stopped collection on every laptop
 - [`fuzz-deadline`](bug-fuzz-deadline.md): Go reported the end of a fuzzer's time as a failure
+- [`gone-and-old-disk`](bug-gone-and-old-disk.md): A verdict or a revocation let one old disk undo writes
 - [`guest-bucket`](bug-guest-bucket.md): A guest could not upload one file with rclone, and `rmdir` dropped a full shared bucket
 - [`guest-crash`](bug-guest-crash.md): A guest's upload record crashed the owner's node
 - [`guest-quota`](bug-guest-quota.md): `status` charges a guest's uploads to the owner, and hosts charge the guest
 - [`guests-thief`](bug-guests-thief.md): A guest's revoked device read on until the bucket's owner ran
+- [`half-completed`](bug-half-completed.md): After a Complete was cut off, its repeat stored nothing, and an Abort stored the upload
 - [`hand-over-revocation`](bug-hand-over-revocation.md): A hand-over readmitted revoked laptops
 - [`handover-drops-laptop`](bug-handover-drops-laptop.md): A laptop that was added during a hand-over was removed without a word
 - [`host-retire-unchecked`](bug-host-retire-unchecked.md): `host --retire` retired the last laptop of a third home
 - [`ignored-date`](bug-ignored-date.md): A condition whose day had one digit was ignored
 - [`interim-answer`](bug-interim-answer.md): The lab's client took an interim answer for the answer
+- [`invitation-lacks-open-host`](bug-invitation-lacks-open-host.md): An invitation did not name the one open host
 - [`invitation-twice`](bug-invitation-twice.md): Vouching for an invitation's second user shut the first out
 - [`keepers-leave`](bug-keepers-leave.md): When three of six keepers left, nobody could settle again
 - [`key-race`](bug-key-race.md): A removed S3 key went on working if another `key` command ran beside it
@@ -204,9 +214,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`listing-one-seat`](bug-listing-one-seat.md): One seat of five made a listing show an empty bucket
 - [`listing-reader`](bug-listing-reader.md): A read-only guest with a seat removed keys from listings for good
 - [`listing-turns`](bug-listing-turns.md): Gateways asked for a listing's turn in step, and none got it
+- [`loosened-checks`](bug-loosened-checks.md): Checks had been loosened after they failed
 - [`lost-folder`](bug-lost-folder.md): A laptop that lost a folder of blocks refused their repair
 - [`mend-rename`](bug-mend-rename.md): A power cut between two renames discarded a mended index
 - [`names-in-log`](bug-names-in-log.md): A failed ListBuckets logged a bucket's name
+- [`narrow-ipv6`](bug-narrow-ipv6.md): A narrow IPv6 path failed large requests, though IPv4 was sound
+- [`narrow-line`](bug-narrow-line.md): A stranger's frame cut off bulk data on a narrow line
 - [`night-newcomer`](bug-night-newcomer.md): A device that started at night read nothing
 - [`night-wrong-laptop`](bug-night-wrong-laptop.md): A home's seat stayed on its laptop that sleeps
 - [`no-status-line`](bug-no-status-line.md): A read that failed after a few bytes had no status line
@@ -214,6 +227,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`old-partition`](bug-old-partition.md): Seats of an old partition were not replaced
 - [`old-votes`](bug-old-votes.md): After an upgrade, expelled members returned and admitted ones were shut out
 - [`one-home-stops-all`](bug-one-home-stops-all.md): With three seats, one lost home and a restart stopped every bucket
+- [`one-seat-stops`](bug-one-seat-stops.md): One lying seat of five stopped a partition
+- [`open-host-renumbered`](bug-open-host-renumbered.md): A new public address loses the one open host
+- [`outage-queue`](bug-outage-queue.md): In an outage, queued uploads were refused one by one, over minutes
 - [`over-its-offer`](bug-over-its-offer.md): A laptop stayed over a lowered offer, and `doctor` called that good
 - [`owls-outvoted`](bug-owls-outvoted.md): Buckets parked for the night, though enough homes never slept
 - [`parts-keep-quota`](bug-parts-keep-quota.md): A node that stopped right after an upload left its parts taking quota
@@ -224,26 +240,33 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`readmitted-member`](bug-readmitted-member.md): One lapsed vote deleted every bucket of a readmitted member
 - [`refused-but-done`](bug-refused-but-done.md): A batch delete or a CreateBucket got 403, and took effect
 - [`refused-delete-aborts-uploads`](bug-refused-delete-aborts-uploads.md): A DeleteBucket that was refused had destroyed the uploads
+- [`removed-naps`](bug-removed-naps.md): After a nap of removed laptops, `status` said "Nothing to repair" while they had the only copies
 - [`removed-seats`](bug-removed-seats.md): The index stayed on removed laptops that held every seat
 - [`repair-room`](bug-repair-room.md): Altered programs can take the room that is kept for repair
+- [`replayed-roots`](bug-replayed-roots.md): After a power cut, one host took every tree with old claims
 - [`rescue-race`](bug-rescue-race.md): Seats that returned during a rescue left two branches
 - [`restored-host-retires`](bug-restored-host-retires.md): `host --disk` on a restored laptop retired it
 - [`retire-stalls`](bug-retire-stalls.md): A rotten copy elsewhere, or its own sick disk, stopped `retire` without a word
 - [`retire-unplugged`](bug-retire-unplugged.md): `retire` said "safe to unplug" of blocks that it could not see
+- [`retiring-then-revoked`](bug-retiring-then-revoked.md): `status` said "Nothing to repair" after a laptop was revoked in mid-retirement
 - [`retry-quota`](bug-retry-quota.md): Held retries used up the aws cli's allowance, and a restore missed files
 - [`revoke-unasked`](bug-revoke-unasked.md): With no terminal, `device revoke` gave a thief's guest the new keys unasked
+- [`revoke-while-out`](bug-revoke-while-out.md): A lapsed member's revocation reported success, and reached nobody
 - [`revoke-while-starting`](bug-revoke-while-starting.md): A revocation made while the node started was erased
 - [`revoked-midway`](bug-revoked-midway.md): A revocation during a change of seats froze partitions for good
 - [`revoked-return-after-rescue`](bug-revoked-return-after-rescue.md): Laptops that were revoked before a rescue never handed in their writes
 - [`rewrite-stops-repair`](bug-rewrite-stops-repair.md): After a member replaced a backup, repair of a lost home stopped short
 - [`rot-forgotten`](bug-rot-forgotten.md): A restart forgot the rot that had been found
+- [`s3cmd-interim`](bug-s3cmd-interim.md): An s3cmd request that took over 22 s ended the command with "100 (Continue)"
 - [`s3fs-complete`](bug-s3fs-complete.md): `cp` into an s3fs mount exited with 0, and the file was not stored
+- [`self-copy-metadata`](bug-self-copy-metadata.md): A copy onto itself that kept the metadata undid a racing change of it
 - [`self-copy`](bug-self-copy.md): Changing an object's metadata undid a racing PUT or DELETE
 - [`settlement-replaced`](bug-settlement-replaced.md): Replacing the last settlement un-admitted a member, or skipped the week for objections
 - [`setup-rerun`](bug-setup-rerun.md): An interrupted set-up could not be run again
 - [`short-generation`](bug-short-generation.md): A short generation switched parking off
 - [`sick-disk-wait`](bug-sick-disk-wait.md): One sick disk holds requests up
 - [`signed-link-header`](bug-signed-link-header.md): An upload link that signed a header and carried it in its query got 403
+- [`silent-host`](bug-silent-host.md): One host that never replied stopped the others' repair
 - [`silent-timeout`](bug-silent-timeout.md): `aws s3 sync` exited with 0, and files were not stored
 - [`slow-reader`](bug-slow-reader.md): A steady reader at 64 kbit/s was cut off as stalled
 - [`slow-refusal`](bug-slow-refusal.md): A bucket whose seats slept took 10 s to refuse
@@ -260,11 +283,21 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status-says-lost`](bug-status-says-lost.md): `status` called safe objects lost
 - [`status-says-safe`](bug-status-says-safe.md): `status` confirmed copies that were known to be damaged
 - [`stolen-before-contact`](bug-stolen-before-contact.md): A device that was stolen just after `recover` held every era
+- [`stranger-blocks-recovery`](bug-stranger-blocks-recovery.md): One address stopped every recovery from a phrase
+- [`stranger-crash`](bug-stranger-crash.md): Any stranger could crash any node
+- [`stranger-hides-revocation`](bug-stranger-hides-revocation.md): Three strangers kept every roster change from a host
+- [`stranger-memory`](bug-stranger-memory.md): Strangers swelled a host to gigabytes, and any reply could do the like
 - [`tab-in-header`](bug-tab-in-header.md): A tab in metadata got SignatureDoesNotMatch
+- [`thin-links`](bug-thin-links.md): Twelve strangers halved the hosts' links
 - [`tls-settings`](bug-tls-settings.md): With S3 on all addresses, `keyroute settings` printed an endpoint that no client accepted
+- [`two-addresses`](bug-two-addresses.md): With a cable beside Wi-Fi, the open host lost every neighbour
+- [`two-big-puts`](bug-two-big-puts.md): Two large PUTs shut every other upload of over 1 MiB out of the gateway
+- [`two-cores`](bug-two-cores.md): The README's test command could not pass on two cores
 - [`two-retire-at-once`](bug-two-retire-at-once.md): Two laptops retired at once, and new objects got two copies
+- [`two-seats`](bug-two-seats.md): Two seats need a rescue if one is lost
 - [`udp-close`](bug-udp-close.md): A second Close returned before the port was free
 - [`unreadable-catalogue`](bug-unreadable-catalogue.md): One unreadable catalogue hid 64 volumes from repair
+- [`upgraded-unplugged`](bug-upgraded-unplugged.md): `retire` said "safe to unplug" if the disk was absent at the first start after an upgrade
 - [`uplink-setting`](bug-uplink-setting.md): `host --uplink 0.1` was accepted, and the node never started again
 - [`warden-guard`](bug-warden-guard.md): The attack in a guard's test did not always land
 - [`wide-backup`](bug-wide-backup.md): Transfers that filled a line got 503 after 45 s, on every try
