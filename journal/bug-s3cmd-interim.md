@@ -6,6 +6,6 @@
 
 **Fix.** Only two kinds of request get one: those from Amazon's SDKs, and those that send `Expect: 100-continue` and have a `User-Agent`, which s3cmd does not.
 
-**Test.** `TestANamelessClientGetsNoInterimAnswerUnasked` and `TestAClientThatIsNoSDKGetsNoInterimAnswerUnasked`.
+**Test.** `TestAClientThatIsNoSDKGetsNoInterimAnswerUnasked`.
 
 **Cost.** Other clients hear nothing until their answer, and need time-outs that suit their line.

@@ -316,27 +316,18 @@ func (h hasty) Get(ctx context.Context, b index.Bucket, name index.Name) (index.
 	return lookup, cmp.Or(err, ctx.Err())
 }
 
-// s3cmd sends no User-Agent, and takes an interim answer that it did not ask for as the final one.
-func TestANamelessClientGetsNoInterimAnswerUnasked(t *testing.T) {
-	withPipes(t, slowStore{takes: 40 * time.Second}, func(p *pipes) {
-		conn := p.ask("PUT", "/box/a", "x", "User-Agent", "", "Amz-Sdk-Request", "")
-		defer conn.Close()
-		_, _ = io.WriteString(conn, "x")
-		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-		must(p, err)
-		equal(p, "status", response.StatusCode, 200)
-	})
-}
-
+// s3cmd, which sends no User-Agent, and hand-written clients take an interim answer that they did not ask for as the final one.
 func TestAClientThatIsNoSDKGetsNoInterimAnswerUnasked(t *testing.T) {
-	withPipes(t, slowStore{takes: 40 * time.Second}, func(p *pipes) {
-		conn := p.ask("PUT", "/box/a", "x", "User-Agent", "backup.sh", "Amz-Sdk-Request", "")
-		defer conn.Close()
-		_, _ = io.WriteString(conn, "x")
-		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
-		must(p, err)
-		equal(p, "status", response.StatusCode, 200)
-	})
+	for _, name := range []string{"", "backup.sh"} {
+		withPipes(t, slowStore{takes: 40 * time.Second}, func(p *pipes) {
+			conn := p.ask("PUT", "/box/a", "x", "User-Agent", name, "Amz-Sdk-Request", "")
+			defer conn.Close()
+			_, _ = io.WriteString(conn, "x")
+			response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+			must(p, err)
+			equal(p, "status", response.StatusCode, 200)
+		})
+	}
 }
 
 // s3cmd also fails if leave to send comes after its two seconds.
