@@ -11,3 +11,4 @@ to wipe them, and 13 of 120 objects were only there.
 **Cost.** If such a laptop is dead for good, the report lasts until hosts stop calling it, after about a month. Nothing is known of a laptop that has never answered since its removal, as that is also how a dead one looks.
 
 **Tests.** `TestBlocksOnRemovedLaptopsThatNapAreReportedAndFetched`, which fails without the fix. Its first version asked only one new holder, which was not always the first to see the lists.
+The tester's script passes. In it, fetching had not resumed a minute after the laptops woke: calls to one that has missed several are spaced up to an hour apart.

@@ -110,7 +110,7 @@ func (c *client) do(ctx context.Context, q request, handle func(*http.Response) 
 	} else { // a server may refuse before it has read the body
 		go func() { written <- req.Write(k) }()
 	}
-	reply, err := http.ReadResponse(k.reader, req) //nolint:bodyclose // the connection is drained or closed below
+	reply, err := http.ReadResponse(k.reader, req)       //nolint:bodyclose // the connection is drained or closed below
 	for err == nil && reply.StatusCode < http.StatusOK { // an interim answer, which has no body
 		reply, err = http.ReadResponse(k.reader, req) //nolint:bodyclose // likewise
 	}

@@ -41,12 +41,19 @@ func TestTheRemappingKindIsTheKernels(t *testing.T) {
 		t.Cleanup(func() { conn.Close() })
 		return conn
 	}
-	// send returns the source that the packet arrives with, or nothing if it does not.
-	send := func(from, to *net.UDPConn, at netip.AddrPort) netip.AddrPort {
+	// within returns the source that a packet arrives with, or nothing if it does not.
+	within := func(wait time.Duration, from, to *net.UDPConn, at netip.AddrPort) netip.AddrPort {
 		from.WriteToUDPAddrPort([]byte{1}, at)
-		to.SetReadDeadline(time.Now().Add(500 * time.Millisecond))
+		to.SetReadDeadline(time.Now().Add(wait))
 		_, source, _ := to.ReadFromUDPAddrPort(make([]byte, 8))
 		return source
+	}
+	// A packet that is due is waited for, however busy the machine: this is no test of speed.
+	send := func(from, to *net.UDPConn, at netip.AddrPort) netip.AddrPort {
+		return within(20*time.Second, from, to, at)
+	}
+	dropped := func(from, to *net.UDPConn, at netip.AddrPort) bool {
+		return !within(500*time.Millisecond, from, to, at).IsValid()
 	}
 	for name, ns := range map[string]*Namespace{"emulated": n.Namespace(ID{0, 0}), "kernel": inside} {
 		device := socket(ns)
@@ -58,14 +65,14 @@ func TestTheRemappingKindIsTheKernels(t *testing.T) {
 			return send(device, peer, netip.AddrPortFrom(toAddr(publicIP(2, 0)), peer.LocalAddr().(*net.UDPAddr).AddrPort().Port()))
 		}
 		usual := seenBy(peers[0])
-		unasked := send(peers[1], device, usual)
+		keptOut := dropped(peers[1], device, usual)
 		moved := seenBy(peers[1])
 		for what, holds := range map[string]bool{
-			"an unasked packet is not let in":           usual.IsValid() && !unasked.IsValid(),
+			"an unasked packet is not let in":           usual.IsValid() && keptOut,
 			"its sender then sees another port":         moved.Addr() == usual.Addr() && moved != usual,
 			"and goes on seeing that":                   seenBy(peers[1]) == moved,
 			"it gets in by that port":                   send(peers[1], device, moved).IsValid(),
-			"but not by the usual one":                  !send(peers[1], device, usual).IsValid(),
+			"but not by the usual one":                  dropped(peers[1], device, usual),
 			"a peer that was asked first is unaffected": seenBy(peers[0]) == usual && send(peers[0], device, usual).IsValid(),
 		} {
 			if !holds {
