@@ -20,6 +20,8 @@ when their guards are removed. `TestRescueOfSleepersLosesNothing` read at once a
 - Each plan of a rescue takes about 30 s longer.
 - A host that hears no other home for 4 s pings one. A new call, `index.muster`.
 
-**Still open.** Given-up seats that stay awake and in touch with each other, while cut off from the rest, go on serving. So do revoked ones that are half of the homes in their old roster, and wake while the rest sleep.
+**Still open.** Given-up seats that stay awake and in touch with each other, while cut off from the rest, go on serving. So do those that wake while the rest sleep, with laptops of half the homes in their roster that all missed the rescue.
+That takes a changed roster, or homes with several laptops. By day they hear the rest first: they wait a second for those that seem awake, and 28 s if one names a later rescue (`TestGivenUpSeatsOfMostHomesHearTheRestFirst`).
+`TestGivenUpSeatsThatStayAwakeServeNothing` shows the first case.
 What they see is exactly what the last laptops of a night see, so no rule can stop one and allow the other. A lease that most homes renew would have to outlast a night, and a rescue would have to wait for it.
 I did not try that: it would hold every rescue up for over a day, and end service on any longer night.

@@ -14,6 +14,7 @@ import (
 	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -367,5 +368,26 @@ func TestOldDiskRevivesNoForgottenWrite(t *testing.T) {
 			h.Start()
 		}
 		s.expect(s.gw, "a", "kept")
+	})
+}
+
+// The write is on two honest seats that the reader cannot reach, and on one that says it has never seen it.
+func TestOneSeatThatForgetsAWriteMakesNoReadStale(t *testing.T) {
+	if knownbug.Open(t, "one-seat-forgets", `a is "1", <nil>; want "2"`) {
+		return
+	}
+	play(t, indextest.Options{Homes: 10}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		seats, reader := s.Seats(), s.Gateway("owner")
+		s.expect(reader, "a", "1")
+		old, _ := reader.Get(s.t.Context(), s.Bucket, name("a"))
+		s.only(seats[:3]...)
+		s.put("a", "2")
+		answerWith(seats[2], wire.Get, func(identity.Key, uint64, wire.GetRequest) wire.GetReply {
+			return wire.GetReply{Version: old.Record.Entry.Version}
+		})
+		s.confine(reader, seats[2:]...)
+		s.expect(reader, "a", "2")
 	})
 }

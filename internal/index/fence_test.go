@@ -9,6 +9,7 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -84,6 +85,51 @@ func TestSeatsThatWereGivenUpServeNothing(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Two homes of three go dark, and other laptops of theirs take part in the rescue. By themselves the lost ones are most homes.
+func TestGivenUpSeatsOfMostHomesHearTheRestFirst(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Laptops: 2, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		gone, abroad := s.Seats()[:2], s.Gateway("owner")
+		s.expect(abroad, "a", "1")
+		near := keysOf(gone, abroad.Key)
+		s.Net.Partition(keysOf(s.besides(gone), s.gw.Key), near)
+		each(gone, (*indextest.Host).Sleep)
+		s.rescue()
+		s.put("a", "2")
+		s.Net.SetDelayFunc(func(from, to identity.Key) time.Duration {
+			if slices.Contains(near, from) && slices.Contains(near, to) {
+				return time.Millisecond
+			}
+			return 4 * delay
+		})
+		s.Net.Heal()
+		each(gone, (*indextest.Host).Wake)
+		if got, err := s.get(abroad, "a"); err == nil && got != "2" {
+			s.t.Fatalf("a is %q", got)
+		}
+		time.Sleep(time.Minute)
+		s.expect(abroad, "a", "2")
+	})
+}
+
+// Cut off together with a gateway, they see what the last laptops of any night see.
+func TestGivenUpSeatsThatStayAwakeServeNothing(t *testing.T) {
+	if knownbug.Open(t, "cut-off-seats", `want a refusal`) {
+		return
+	}
+	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		gone, abroad := s.Seats()[:3], s.Gateway("owner")
+		s.expect(abroad, "a", "1")
+		s.Net.Partition(keysOf(s.besides(gone), s.gw.Key), keysOf(gone, abroad.Key))
+		s.rescue()
+		s.put("a", "2")
+		s.servesNothing(abroad)
+	})
 }
 
 // The seats come back the moment that the rescue serves, however soon that is.

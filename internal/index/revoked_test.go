@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,9 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // steal revokes the scene's gateway, and returns what its thief signs with the member's key: a new version of "a",
@@ -175,5 +179,37 @@ func TestARevokedDeviceWritesNothingThroughItsMembersLaptop(t *testing.T) {
 			_, _ = thief.Put(s.t.Context(), s.Bucket, index.Record{Entry: entry}, reserved.Generation) // the read below decides
 		}
 		s.expect(s.gw, "a", "1")
+	})
+}
+
+// One seat of five shows a deletion that was signed after the revocation, and that no seat has promised for.
+func TestOneSeatPassesOnNoRecordOfARevokedDevice(t *testing.T) {
+	if knownbug.Open(t, "revoked-with-a-seat", `a is "", <nil>; want "1"`) {
+		return
+	}
+	play(t, indextest.Options{Homes: 8}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		held, err := s.gw.Get(s.t.Context(), s.Bucket, name("a"))
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		stolen, seats, epoch := s.gw, s.Seats(), s.Latest().Epoch
+		s.replaceGateway()
+		entry := index.Entry{Name: name("a"), Version: index.Version{Counter: held.Record.Entry.Version.Counter + 1}, Deleted: true}
+		item, _ := record.Sign(stolen.Member, s.Bucket, index.Record{Entry: entry}, held.Generation, nil)
+		seat := s.Turn(seats[0]).Endpoints[0]
+		wire.Get.Handle(seat, func(context.Context, identity.Key, wire.Request[wire.GetRequest]) (wire.Reply[wire.GetReply], error) {
+			return wire.Reply[wire.GetReply]{Head: wire.Head{Status: wire.OK, Epoch: epoch}, Body: wire.GetReply{Version: item.Version, Body: item.Body}}, nil
+		})
+		wire.Fetch.Handle(seat, func(context.Context, identity.Key, wire.FetchRequest) ([]record.Item, error) {
+			return []record.Item{item}, nil
+		})
+		for range 10 {
+			_, _ = s.get(s.Gateway("owner"), "a") // the owner only reads
+		}
+		s.Net.Remove(seats[0].Key)
+		time.Sleep(time.Minute)
+		s.expect(s.Gateway("owner"), "a", "1")
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -206,4 +207,26 @@ func TestRemovedLaptopsBringTheirWritesBack(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestALongAbsentLaptopRevivesNoNameAfterARescue(t *testing.T) {
+	long(t)
+	if knownbug.Open(t, "rescue-revives-names", `deleted is "1"`) {
+		return
+	}
+	play(t, indextest.Options{Homes: 9, Hints: true, Generation: time.Minute}, func(s scene) {
+		s.put("deleted", "1")
+		s.put("kept", "1")
+		time.Sleep(time.Second)
+		away := s.Seats()[4]
+		away.Kill()
+		s.put("deleted", "")
+		s.age(seat.TombstoneGenerations + 2)
+		each(s.Seats()[:3], (*indextest.Host).Kill)
+		s.rescue()
+		away.Start()
+		time.Sleep(2 * time.Minute)
+		s.expect(s.gw, "kept", "1")
+		s.expect(s.gw, "deleted", "")
+	})
 }

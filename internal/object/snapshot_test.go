@@ -24,6 +24,7 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/seal"
@@ -432,6 +433,37 @@ func (f forger) GetHinted(ctx context.Context, b index.Bucket, name index.Name, 
 	return lookup, err
 }
 
+// forge has a guest who may write leave the key "hidden" out of the snapshot.
+func (a *album) forge() {
+	a.fill(a.owner, bucket, 300)
+	guest, m, shared := a.share("friend", true)
+	member := seal.NewMember(a.Member("owner"))
+	m.Index = forger{m.Index, member.Own(member.Salt(bucket)).Name("ohidden")}
+	a.settle()
+	a.put(guest, shared, "zebra")
+	writer := a.Gateway("owner")
+	a.tap(noTurns)
+	a.put(object.New(object.Config{Member: writer.Member, Index: writer}), bucket, "hidden")
+	time.Sleep(time.Minute)
+	a.tap(nil)
+	a.keys["hidden"], a.keys["zebra"] = true, true
+	a.fill(guest, shared, 100)
+	a.all(guest, shared)
+	time.Sleep(20 * time.Second)
+	a.fill(a.owner, bucket, 100) // the owner builds on it
+	time.Sleep(20 * time.Second)
+}
+
+func TestAGuestWhoMayWriteHidesNoNameInListings(t *testing.T) {
+	if knownbug.Open(t, "writer-edits-listing", `lists \d+ keys, and not the`) {
+		return
+	}
+	inAlbum(t, 3, func(a *album) {
+		a.forge()
+		a.right(a.owner, bucket)
+	})
+}
+
 func TestAGuestsFalseSnapshotEndsWithItsRightToWrite(t *testing.T) {
 	for name, revoke := range map[string]func(a *album, member identity.Key) error{
 		"unshared": func(a *album, member identity.Key) error { return a.owner.Unshare(a.t.Context(), bucket, member) },
@@ -442,23 +474,7 @@ func TestAGuestsFalseSnapshotEndsWithItsRightToWrite(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			inAlbum(t, 3, func(a *album) {
-				a.fill(a.owner, bucket, 300)
-				guest, m, shared := a.share("friend", true)
-				member := seal.NewMember(a.Member("owner"))
-				m.Index = forger{m.Index, member.Own(member.Salt(bucket)).Name("ohidden")}
-				a.settle()
-				a.put(guest, shared, "zebra")
-				writer := a.Gateway("owner")
-				a.tap(noTurns)
-				a.put(object.New(object.Config{Member: writer.Member, Index: writer}), bucket, "hidden")
-				time.Sleep(time.Minute)
-				a.tap(nil)
-				a.keys["hidden"], a.keys["zebra"] = true, true
-				a.fill(guest, shared, 100)
-				a.all(guest, shared)
-				time.Sleep(20 * time.Second)
-				a.fill(a.owner, bucket, 100) // the owner builds on it
-				time.Sleep(20 * time.Second)
+				a.forge()
 				if slices.Contains(a.all(a.owner, bucket), "hidden") {
 					a.t.Fatal("the forgery did not take")
 				}

@@ -13,7 +13,7 @@ import (
 
 // Limits, which are S3's.
 const (
-	MaxKey      = 1024
+	MaxKey      = format.MaxKey
 	MaxParts    = format.MaxParts
 	MinPartSize = 5 << 20
 	MaxPutSize  = format.MaxPartSize

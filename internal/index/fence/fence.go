@@ -30,6 +30,8 @@ const (
 	answerLife = 8 * time.Second
 	// Wait is how long the seats of a rescue wait, once most homes hold it and no host is sure of the branch before.
 	Wait = lapse + answerLife
+	// grace is how long the other homes may take to answer, once half have.
+	grace = time.Second
 	// longestWait keeps a host that goes on claiming to be sure of that branch from holding a rescue up for good.
 	longestWait = 5 * time.Minute
 )
@@ -54,6 +56,7 @@ type Fence struct {
 	doubts  bool                      // some seat may not be sure
 	cleared chan struct{}             // closed when more are
 	fresh   map[uint16]*rescue
+	agreed  map[uint16]time.Time // since when half of the homes have
 	peers   map[identity.Key]*peer
 }
 
@@ -67,7 +70,7 @@ type rescue struct {
 func New(h *local.Host) *Fence {
 	f := &Fence{
 		Host: h, wake: make(chan struct{}, 1), touch: time.Now(), doubts: true, cleared: make(chan struct{}),
-		fresh: map[uint16]*rescue{}, peers: map[identity.Key]*peer{},
+		fresh: map[uint16]*rescue{}, agreed: map[uint16]time.Time{}, peers: map[identity.Key]*peer{},
 	}
 	for _, p := range h.Store.Partitions(func(state *seat.State) bool { return state.Config.Rescued() }) {
 		// In its first generation, the last run may have ended before the wait did.
@@ -148,6 +151,7 @@ func (f *Fence) checkTouch() {
 		return
 	}
 	f.touch, f.sure = time.Now(), wire.PartitionSet{}
+	clear(f.agreed)
 	for _, r := range f.fresh {
 		r.backed = time.Time{}
 	}

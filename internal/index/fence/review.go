@@ -38,6 +38,7 @@ func (f *Fence) review() time.Duration {
 			f.sure.Add(p)
 			f.known[p] = epoch.Rescues()
 			delete(f.fresh, p)
+			delete(f.agreed, p)
 			continue
 		}
 		f.doubts = true
@@ -57,7 +58,7 @@ func (f *Fence) review() time.Duration {
 	switch more := f.ask(keys, false); {
 	case !caughtUp && f.doubts:
 		return rosterPoll
-	case more:
+	case more || f.doubts && len(f.agreed) > 0:
 		return waveGap
 	case f.doubts:
 		return quietGap / 2
@@ -85,10 +86,13 @@ func (f *Fence) concerned(epoch seat.Config) []identity.Key {
 func (f *Fence) settles(epoch seat.Config) bool {
 	p, ours := epoch.Partition, epoch.Rescues()
 	panel := jury.NewPanel(f.Ranking.Of(p))
-	agree, rival := []identity.Key{f.Self.Key}, false
+	agree, patience, rival := []identity.Key{f.Self.Key}, time.Duration(0), false
 	for _, key := range f.witnesses(epoch) {
 		peer := f.peers[key]
 		if peer == nil || age(peer.answered) >= answerLife {
+			if key != f.Self.Key && !f.Jury.Asleep(key) && slices.Contains(panel.Hosts, key) {
+				patience = max(patience, grace)
+			}
 			continue
 		}
 		switch theirs, sure := peer.roll.Rescues[p], peer.roll.Sure.Has(p); {
@@ -98,10 +102,12 @@ func (f *Fence) settles(epoch seat.Config) bool {
 			agree = append(agree, key)
 		case theirs < ours && sure:
 			rival = true
+		case theirs > ours:
+			patience = Wait // for this host to learn of it, unless it is a lie
 		}
 	}
 	if ours <= f.known[p] {
-		return 2*panel.Count(agree, panel.Homes) >= panel.Homes
+		return f.outwaits(p, 2*panel.Count(agree, panel.Homes) >= panel.Homes, patience)
 	}
 	if f.fresh[p] == nil {
 		f.fresh[p] = &rescue{}
@@ -117,4 +123,17 @@ func (f *Fence) settles(epoch seat.Config) bool {
 		r.quiet = now
 	}
 	return now.Sub(r.quiet) >= Wait || now.Sub(r.backed) >= longestWait
+}
+
+// outwaits reports whether half of the homes have agreed for long enough. They can all have missed a rescue if the
+// roster has changed, or if other laptops of theirs took part in it. So the rest are heard too, if they are awake. It needs f.mu.
+func (f *Fence) outwaits(p uint16, agreed bool, patience time.Duration) bool {
+	if !agreed {
+		delete(f.agreed, p)
+		return false
+	}
+	if _, before := f.agreed[p]; !before {
+		f.agreed[p] = time.Now()
+	}
+	return time.Since(f.agreed[p]) >= patience
 }

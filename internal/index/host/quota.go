@@ -23,13 +23,16 @@ const (
 	noteCost = 64
 	// A write waits usagePatience for their answers. Those that refuse it are asked for again after usageLife.
 	usagePatience, usageLife = time.Second, 5 * time.Second
+	// Guests' records, up to one part in guestsRebate of the bound, do not count against the owner's own writes. A guest
+	// could otherwise stop them all.
+	guestsRebate = 4
 	// watchedOwners bounds the answers that are remembered.
 	watchedOwners = 256
 )
 
 // quotas is what a host remembers, for one run, to keep owners within their quotas.
 type quotas struct {
-	naming  quota.Allowances // by owner; see mayName
+	naming  quota.Allowances // by writer; see mayName
 	fellows *lru.Cache[ownerIn, fellowUsage]
 }
 
@@ -97,7 +100,7 @@ func (r *request) usageElsewhere(ctx context.Context, owner identity.Key, here i
 // tell a true one from padding. Each new object may become a tombstone, so a member who has written very many
 // of those must wait for some to expire.
 func (r *request) fits(tx *store.Tx, item record.Item, signed record.Signed, elsewhere int64) bool {
-	if !r.mayName(signed.Owner(), len(signed.Record.Uploads)) {
+	if !r.mayName(signed.Writer, len(signed.Record.Uploads)) {
 		return false
 	}
 	old := tx.Get(item.Key)
@@ -114,6 +117,9 @@ func (r *request) fits(tx *store.Tx, item record.Item, signed record.Signed, els
 	case revives(old, signed):
 		growth = store.Cost(item)
 	}
+	if signed.Permit == nil {
+		used -= min(tx.Usage(store.Guests(signed.Owner())), bound/guestsRebate)
+	}
 	return !r.Crowded.Load() && used+growth <= bound && tx.Usage(store.Deletions(signed.Writer)) <= bound+bound/2
 }
 
@@ -123,8 +129,8 @@ func revives(old record.Item, signed record.Signed) bool {
 	return was.Record.Entry.Deleted && !signed.Record.Entry.Deleted && old.Key.Name != record.PolicyName
 }
 
-// mayName spends part of an owner's allowance of uploads. Each may become a release note, which has no owner
+// mayName spends part of a writer's allowance of uploads. Each may become a release note, which has no owner
 // and lasts two generations. The allowance is a quota's worth of notes, and refills in that time.
-func (s *Server) mayName(owner identity.Key, uploads int) bool {
-	return uploads == 0 || s.quotas.naming.Spend(owner, int64(uploads), quota.Records(s.Roster.Current())/noteCost, 2*s.Generation)
+func (s *Server) mayName(writer identity.Key, uploads int) bool {
+	return uploads == 0 || s.quotas.naming.Spend(writer, int64(uploads), quota.Records(s.Roster.Current())/noteCost, 2*s.Generation)
 }

@@ -34,10 +34,22 @@ func Deletions(member identity.Key) identity.Key {
 	return sha256.Sum256(append([]byte("keyroute deletions "), member[:]...))
 }
 
+// Guests is the part of an owner's account that guests have written. It may fall short, as releases up to 0.3 did not keep it.
+func Guests(owner identity.Key) identity.Key {
+	return sha256.Sum256(append([]byte("keyroute guests "), owner[:]...))
+}
+
 // Usage is the cost of all the records in an account, in every partition of this store.
 func (t *Tx) Usage(owner identity.Key) int64 {
 	n, _ := binary.Varint(t.lookup(usageTable, owner[:]))
 	return n
+}
+
+func (t *Tx) chargeFor(item record.Item, signed record.Signed, bytes int64) {
+	account := Account(item, signed)
+	if t.charge(account, bytes); signed.Permit != nil && account == signed.Owner() {
+		t.charge(Guests(account), bytes)
+	}
 }
 
 func (t *Tx) charge(owner identity.Key, bytes int64) {

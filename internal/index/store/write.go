@@ -52,8 +52,8 @@ func (t *Tx) Replace(item record.Item) {
 	was, now := decodeBody(old), decodeBody(item)
 	t.noteWrite(old, was.Record.Entry.Deleted, item.Version)
 	dropped := was.Record.Uploads
-	t.charge(Account(old, was), -Cost(old))
-	t.charge(Account(item, now), Cost(item))
+	t.chargeFor(old, was, -Cost(old))
+	t.chargeFor(item, now, Cost(item))
 	var value []byte
 	if !item.Version.IsZero() {
 		value = append(words(item.Version.Counter, item.Version.Tie), item.Body...)

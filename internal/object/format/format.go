@@ -208,10 +208,19 @@ func OpenSummary(keys *seal.Bucket, entry index.Entry) (Summary, error) {
 		return Summary{}, fmt.Errorf("a record does not open: %w", err)
 	}
 	s, err := DecodeSummary(plain)
-	if err == nil && (keys.Name(s.Name) != entry.Name || s.Size < 0) {
+	if err == nil && (keys.Name(s.Name) != entry.Name || s.Size < 0 || unnameable(s.Name)) {
 		err = errInconsistent
 	}
 	return s, err
+}
+
+// MaxKey is the length of the longest key.
+const MaxKey = 1024
+
+// unnameable reports whether no request could name the object. A guest's would keep its bucket from being deleted.
+func unnameable(name string) bool {
+	key, isObject := strings.CutPrefix(name, KindObject)
+	return isObject && (key == "" || len(key) > MaxKey)
 }
 
 // OpenField opens and decodes a sealed value.
