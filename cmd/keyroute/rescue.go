@@ -13,7 +13,7 @@ func init() {
 type rescueCmd struct {
 	dirFlag
 	Code []string `arg:"" optional:"" help:"The plan that another member has signed, or a file that holds it. Left out, a new plan is made."`
-	Sign bool     `help:"Agree to the losses that are listed. The last signature needed carries the plan out."`
+	Sign bool     `help:"Agree to the losses that are listed. The last signature needed carries the plan out, which takes about two minutes."`
 }
 
 func (*rescueCmd) Help() string {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/index/fence"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -87,18 +88,88 @@ func TestSeatsThatWereGivenUpServeNothing(t *testing.T) {
 	}
 }
 
-// Two homes of three go dark, and other laptops of theirs take part in the rescue. By themselves the lost ones are most homes.
-func TestGivenUpSeatsOfMostHomesHearTheRestFirst(t *testing.T) {
+// The lost seats are in most homes, whose other laptops take part in the rescue.
+func TestGivenUpSeatsDoNotSpeakForTheirWholeHomes(t *testing.T) {
 	play(t, indextest.Options{Homes: 3, Laptops: 2, Hints: true}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		gone, abroad := s.Seats()[:2], s.Gateway("owner")
 		s.expect(abroad, "a", "1")
-		near := keysOf(gone, abroad.Key)
-		s.Net.Partition(keysOf(s.besides(gone), s.gw.Key), near)
+		s.Net.Partition(keysOf(s.besides(gone), s.gw.Key), keysOf(gone, abroad.Key))
 		each(gone, (*indextest.Host).Sleep)
 		s.rescue()
 		s.put("a", "2")
+		each(gone, (*indextest.Host).Wake)
+		s.servesNothing(abroad)
+	})
+}
+
+// Two homes carry the night, so when one loses its network neither hears anybody.
+func TestABlipAtNightStopsNothingAfterwards(t *testing.T) {
+	for _, blip := range []time.Duration{25 * time.Second, 75 * time.Second, 5 * time.Minute} {
+		t.Run(blip.String(), func(t *testing.T) {
+			if blip > fence.Wait && knownbug.Open(t, "night-blip", `wait for half the homes`) {
+				return
+			}
+			play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				time.Sleep(time.Minute)
+				late := s.Seats()[:2]
+				for _, h := range s.besides(late) {
+					h.Sleep()
+					time.Sleep(30 * time.Second)
+				}
+				s.put("a", "2")
+				s.Net.Isolate(late[0].Key)
+				time.Sleep(blip)
+				s.Net.Heal()
+				time.Sleep(10 * time.Second)
+				s.expect(s.gw, "a", "2")
+			})
+		})
+	}
+}
+
+// Three hosts of five hold the rescue, and one of them loses it with its disk.
+func TestAnEmptiedDiskClearsNoGivenUpSeat(t *testing.T) {
+	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		seats := s.Seats()
+		for _, h := range seats[3:] {
+			h.Sleep()
+			time.Sleep(30 * time.Second)
+		}
+		gone, abroad := seats[:2], s.Gateway("owner")
+		s.expect(abroad, "a", "1")
+		s.Net.Partition(keysOf(seats[2:], s.gw.Key), keysOf(gone, abroad.Key))
+		each(gone, (*indextest.Host).Sleep)
+		each(seats[3:], (*indextest.Host).Wake)
+		s.rescue()
+		s.put("a", "2")
+		seats[4].Restore(nil)
+		s.Net.Heal()
+		s.Net.Partition(keysOf(seats[2:4]), keysOf(gone, abroad.Key, seats[4].Key))
+		seats[4].Start()
+		each(gone, (*indextest.Host).Wake)
+		s.servesNothing(abroad)
+	})
+}
+
+// With the homes that have joined since, the sleepers make half of all, and they reach each other long before the rest.
+func TestGivenUpSeatsOfMostHomesHearTheRestFirst(t *testing.T) {
+	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		gone, abroad := s.Seats()[:3], s.Gateway("owner")
+		s.expect(abroad, "a", "1")
+		rest := keysOf(s.besides(gone), s.gw.Key)
+		s.Net.Partition(rest, keysOf(gone, abroad.Key))
+		each(gone, (*indextest.Host).Sleep)
+		s.rescue()
+		s.put("a", "2")
+		s.Grow(3)
+		near := keysOf(slices.Concat(gone, s.Hosts[7:]), abroad.Key)
 		s.Net.SetDelayFunc(func(from, to identity.Key) time.Duration {
 			if slices.Contains(near, from) && slices.Contains(near, to) {
 				return time.Millisecond
@@ -149,7 +220,7 @@ func TestARescueOutwaitsANap(t *testing.T) {
 		for _, key := range plan.Links[0].Config.Keys() {
 			go wire.Exchange.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: key}, wire.News{Partition: s.Bucket.Partition(), Chain: plan.Links})
 		}
-		s.Await(time.Minute, "the rescue", func() bool { return s.Latest().Epoch > seat.RecoveryLeap && s.Converged() })
+		s.Await(2*fence.Wait, "the rescue", func() bool { return s.Latest().Epoch > seat.RecoveryLeap && s.Converged() })
 		s.put("a", "2")
 		each(gone, (*indextest.Host).Wake)
 		s.servesNothing(abroad)
@@ -185,7 +256,7 @@ func TestSeatsThatReturnDuringARescueLeaveOnePartition(t *testing.T) {
 				each(gone, (*indextest.Host).Wake)
 				s.drop(nil)
 
-				time.Sleep(3 * time.Minute)
+				time.Sleep(2*time.Minute + fence.Wait)
 				latest := s.Latest()
 				for _, h := range s.Hosts {
 					if st, seated := h.Seat(); seated && st.Epoch/seat.RecoveryLeap != latest.Epoch/seat.RecoveryLeap || !s.Converged() {

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/index/fence"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/rescue"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -126,7 +127,7 @@ func TestExpelledMembersRescueNothing(t *testing.T) {
 		plan, signers := s.stranded()
 		s.Expel(signers[0])
 		s.offer(plan)
-		time.Sleep(time.Minute)
+		time.Sleep(time.Minute + fence.Wait)
 		s.refuses(s.Gateway("owner"), "a")
 	})
 }

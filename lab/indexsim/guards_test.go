@@ -119,6 +119,21 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestARescueOutwaitsANap",
 	},
 	{
+		"a laptop is only its share of a home to a seat in doubt", "fence/share.go",
+		"return twice >= all", "return twice >= all || 2*panel.Count(keys, panel.Homes) >= panel.Homes",
+		"TestGivenUpSeatsDoNotSpeakForTheirWholeHomes",
+	},
+	{
+		"a seat in doubt allows for one emptied disk", "fence/review.go",
+		"i < 0 || len(panel.Hosts) == 1", "true",
+		"TestAnEmptiedDiskClearsNoGivenUpSeat",
+	},
+	{
+		"a seat in doubt hears the homes that are awake", "fence/review.go",
+		"time.Since(f.agreed[p]) >= patience", "true",
+		"TestGivenUpSeatsOfMostHomesHearTheRestFirst",
+	},
+	{
 		"a rescue that few hosts took is abandoned", "chains/abandon.go",
 		"unstarted(&was) && was.Config.Same(rescue)", "unstarted(&was) && false",
 		"TestSeatsThatReturnDuringARescueLeaveOnePartition",

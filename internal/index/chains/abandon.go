@@ -7,16 +7,9 @@ import (
 	"context"
 	"slices"
 
-	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 )
-
-// taken reports whether so many hosts have found the partition stuck that the other hosts need not.
-func taken(h jury.Hearing, rescue seat.Config) bool {
-	holders := h.Holders(rescue)
-	return h.Most(holders, h.Homes) || h.Living(rescue) && (h.Voices(holders) >= jury.Backers || h.List.Ideal() <= seat.Founders && h.Backed(holders))
-}
 
 // unstarted reports whether the state is a rescue in whose epoch the host has promised nothing.
 func unstarted(state *seat.State) bool {
@@ -48,7 +41,7 @@ func (s *Verifier) reviewRescue(ctx context.Context, p uint16, chain seat.Chain)
 		s.Hear(p, h.Plain())
 		return
 	}
-	if taken(h, rescue) {
+	if h.Taken(rescue) {
 		return
 	}
 	for _, tip := range h.Tips() {

@@ -44,7 +44,7 @@ func (s *Verifier) takeRescue(ctx context.Context, p uint16, chain seat.Chain) e
 		return errFewJurors
 	}
 	// One host may have woken since the members signed.
-	settled := taken(h, next)
+	settled := h.Taken(next)
 	if !settled && (h.Count(seats, h.Homes) < max(len(seats), min(seat.Founders, h.Count(answered, h.Homes)-1)) || h.PassedOver(seats, seats, answered) > 1) {
 		return errOtherSeats
 	}

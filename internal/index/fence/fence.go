@@ -24,14 +24,16 @@ import (
 )
 
 const (
-	// lapse is how long a host may be out of touch before it doubts.
-	lapse = 20 * time.Second
+	// lapse is how long a host may be out of touch before it doubts. It outlasts the restart of a router: with two homes
+	// awake, each is the other's only contact. Every rescue waits for as long.
+	lapse = 90 * time.Second
 	// answerLife is how long an answer counts, from when it was asked for.
 	answerLife = 8 * time.Second
 	// Wait is how long the seats of a rescue wait, once most homes hold it and no host is sure of the branch before.
 	Wait = lapse + answerLife
-	// grace is how long the other homes may take to answer, once half have.
-	grace = time.Second
+	// grace is how long the other homes may take to answer, once half have. If one names a later rescue, this host has
+	// learnPatience to learn of it.
+	grace, learnPatience = time.Second, 30 * time.Second
 	// longestWait keeps a host that goes on claiming to be sure of that branch from holding a rescue up for good.
 	longestWait = 5 * time.Minute
 )
@@ -53,6 +55,7 @@ type Fence struct {
 	contact identity.Key              // the host that it last heard
 	sure    wire.PartitionSet         // of the rescues in known
 	known   [record.Partitions]uint64 // the rescues that it was last sure of, or found on its disk
+	novice  bool                      // see wire.Roll; until it is first sure of anything
 	doubts  bool                      // some seat may not be sure
 	cleared chan struct{}             // closed when more are
 	fresh   map[uint16]*rescue
@@ -69,13 +72,13 @@ type rescue struct {
 // New makes a Fence that is sure of nothing. It does nothing before Serve.
 func New(h *local.Host) *Fence {
 	f := &Fence{
-		Host: h, wake: make(chan struct{}, 1), touch: time.Now(), doubts: true, cleared: make(chan struct{}),
+		Host: h, wake: make(chan struct{}, 1), touch: time.Now(), novice: len(h.Store.Boots()) <= 1, doubts: true, cleared: make(chan struct{}),
 		fresh: map[uint16]*rescue{}, agreed: map[uint16]time.Time{}, peers: map[identity.Key]*peer{},
 	}
 	for _, p := range h.Store.Partitions(func(state *seat.State) bool { return state.Config.Rescued() }) {
-		// In its first generation, the last run may have ended before the wait did.
-		if config := h.Store.Status(p).Config; config.Generation%seat.RecoveryLeap != 0 {
-			f.known[p] = config.Rescues()
+		// A rescue leaves its first epoch only once most homes hold it.
+		if st := h.Store.Status(p); !st.Chain[len(st.Chain)-1].Recovery() {
+			f.known[p] = st.Config.Rescues()
 		}
 	}
 	return f

@@ -52,6 +52,7 @@ func (f *Fence) Serve(epochs Epochs, backed func(p uint16)) {
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.checkTouch()
+		roll.Novice = f.novice
 		for p := range uint16(record.Partitions) {
 			if told && q.Rescues[p] > roll.Rescues[p] {
 				f.sure.Remove(p)
@@ -94,7 +95,7 @@ func (f *Fence) ask(keys []identity.Key, all bool) (more bool) {
 			case room <= 0 && !all:
 				more = true
 			default:
-				if age(peer.asked) >= lapse {
+				if age(peer.asked) >= 2*answerLife {
 					peer.pause = 0
 				}
 				room, peer.calling, peer.asked, peer.pause = room-1, true, time.Now(), askAgain.Next(peer.pause)

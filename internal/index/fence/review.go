@@ -36,7 +36,7 @@ func (f *Fence) review() time.Duration {
 		}
 		if sure {
 			f.sure.Add(p)
-			f.known[p] = epoch.Rescues()
+			f.known[p], f.novice = epoch.Rescues(), false
 			delete(f.fresh, p)
 			delete(f.agreed, p)
 			continue
@@ -103,17 +103,17 @@ func (f *Fence) settles(epoch seat.Config) bool {
 		case theirs < ours && sure:
 			rival = true
 		case theirs > ours:
-			patience = Wait // for this host to learn of it, unless it is a lie
+			patience = learnPatience // for this host to learn of it, unless it is a lie
 		}
 	}
 	if ours <= f.known[p] {
-		return f.outwaits(p, 2*panel.Count(agree, panel.Homes) >= panel.Homes, patience)
+		return f.outwaits(p, half(panel, f.butOneNovice(panel, agree)), patience)
 	}
 	if f.fresh[p] == nil {
 		f.fresh[p] = &rescue{}
 	}
 	r, now := f.fresh[p], time.Now()
-	if !panel.Most(agree, panel.Homes) {
+	if !Most(panel, agree) {
 		r.backed = time.Time{}
 		return false
 	}
@@ -125,8 +125,19 @@ func (f *Fence) settles(epoch seat.Config) bool {
 	return now.Sub(r.quiet) >= Wait || now.Sub(r.backed) >= longestWait
 }
 
+// butOneNovice allows for one disk that was emptied, whose host may be the only one of them that held a rescue. It needs f.mu.
+func (f *Fence) butOneNovice(panel jury.Panel, keys []identity.Key) []identity.Key {
+	i := slices.IndexFunc(keys, func(key identity.Key) bool {
+		return slices.Contains(panel.Hosts, key) && (key == f.Self.Key && f.novice || key != f.Self.Key && f.peers[key].roll.Novice)
+	})
+	if i < 0 || len(panel.Hosts) == 1 {
+		return keys
+	}
+	return slices.DeleteFunc(slices.Clone(keys), func(key identity.Key) bool { return key == keys[i] })
+}
+
 // outwaits reports whether half of the homes have agreed for long enough. They can all have missed a rescue if the
-// roster has changed, or if other laptops of theirs took part in it. So the rest are heard too, if they are awake. It needs f.mu.
+// roster has changed since. So the rest are heard too, if they are awake. It needs f.mu.
 func (f *Fence) outwaits(p uint16, agreed bool, patience time.Duration) bool {
 	if !agreed {
 		delete(f.agreed, p)

@@ -14,7 +14,7 @@ import (
 
 const (
 	// quietGap is how long a host may hear no other home before it pings one.
-	quietGap = lapse / 5
+	quietGap = 4 * time.Second
 	// morePings is how many it pings once that has not helped.
 	morePings = 4
 )

@@ -209,6 +209,7 @@ func (h Hearing) Finding(least int) seat.Chain {
 	if quorate && len(tips) == 1 {
 		return tips[0]
 	}
+	tips = h.unrescued(tips)
 	var best seat.Chain
 	most := 0
 	for i, tip := range tips {

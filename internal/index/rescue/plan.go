@@ -34,7 +34,7 @@ const applyAttempts = 3
 var ErrChanged = errors.New("the hosts no longer report what this plan was made from, perhaps because a laptop is back; make a new plan")
 
 // ErrUnheard means that no host would agree to a rescue.
-var ErrUnheard = errors.New("a rescue needs most homes to answer; wake more laptops, or take those that are gone for good off the roster with `keyroute device revoke`")
+var ErrUnheard = errors.New("a rescue needs most homes, and most of their laptops, to answer; wake more laptops, or take those that are gone for good off the roster with `keyroute device revoke`")
 
 // Plan is what members sign, one after another.
 type Plan struct {
@@ -156,14 +156,17 @@ func (p Plan) Apply(ctx context.Context, endpoint rpc.Endpoint, source roster.So
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	p.awaitService(ctx, endpoint)
+	// The wait of a plan without records can overlap with that of the next.
+	if len(cases) == len(survey) || slices.ContainsFunc(cases, func(c Case) bool { return c.Records > 0 }) {
+		p.awaitService(ctx, endpoint)
+	}
 	return nil
 }
 
 // awaitService returns once the named hosts that answer have waited out the seats that were given up. They need no
 // help with that, so it may also give up.
 func (p Plan) awaitService(ctx context.Context, endpoint rpc.Endpoint) {
-	ctx, cancel := context.WithTimeout(ctx, 2*fence.Wait)
+	ctx, cancel := context.WithTimeout(ctx, fence.Wait+time.Minute)
 	defer cancel()
 	named := map[identity.Key][]seat.Config{}
 	for _, link := range p.Links {

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keyroute.example/keyroute/internal/index/fence"
 	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/record"
@@ -159,6 +160,6 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 			c.Others = append(c.Others, key)
 		}
 	}
-	c.Unheard = !h.Most(awake, h.Homes)
+	c.Unheard = !h.Most(awake, h.Homes) || !fence.Most(h.Panel, awake)
 	return c, true
 }
