@@ -32,3 +32,20 @@ func TestAFollowerDropsANameThatAReadFindsAbsent(t *testing.T) {
 		}
 	})
 }
+
+// Of the seats that answer the follower, only one has the acknowledged write.
+func TestAFollowerMissesNoWriteThatMostOfItsSeatsLack(t *testing.T) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		s.put("k", "1")
+		time.Sleep(time.Minute)
+		seats, follower, l := s.Seats(), s.Gateway("owner"), &listing{}
+		s.follow(follower, l)
+		s.only(seats[:3]...)
+		s.put("k", "2")
+		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Survey.Method })
+		s.confine(follower, seats[2:]...)
+		if s.follow(follower, l); string(l.entries[name("k")].Summary) != "2" {
+			s.t.Fatalf("the follower has %q", l.entries[name("k")].Summary)
+		}
+	})
+}

@@ -336,7 +336,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	{
 		"a listing is confirmed by a majority", "changes.go",
 		"return n >= result.Config.Majority()", "return n > 0",
-		"TestReadsAndListingsNeverGoBack/list",
+		"TestAFollowerMissesNoWriteThatMostOfItsSeatsLack",
 	},
 	{
 		"tombstones are kept", "store/write.go",
