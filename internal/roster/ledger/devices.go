@@ -67,7 +67,7 @@ func (s *State) enrol() {
 			revoked = recorded || s.revocationOf(roster.Device{Key: c.device, Member: owner, Home: c.host.home}) != nil
 		}
 		for _, claim := range claims {
-			if revoked && (claim == c || !c.founding()) {
+			if revoked && claim.host == nil && (claim == c || !c.founding()) { // a donated laptop holds no member's key
 				s.exposed[claim.member()] = true
 			}
 		}

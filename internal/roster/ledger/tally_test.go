@@ -257,6 +257,14 @@ func TestAMemberIsExposedByAnyDeviceThatIsShutOut(t *testing.T) {
 	}
 }
 
+func TestARevokedLaptopExposesNobody(t *testing.T) {
+	w := newWorld(t, 4, 3)
+	w.add(w.revoke("m0", "m0-host"))
+	if w.want("!m0-host"); w.Exposed(key("m0")) {
+		t.Error("its keeper is exposed")
+	}
+}
+
 func TestForgeriesAreRefused(t *testing.T) {
 	w, other := newWorld(t, 4, 3), newWorld(t, 5, 3)
 	unwilling := statement.NewOffer(w.cooperative, secret("laptop"), key("m1"), "laptop", 0)
