@@ -23,6 +23,7 @@ import (
 
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/demo"
+	"keyroute.example/keyroute/internal/index/lineage"
 	"keyroute.example/keyroute/lab/process"
 )
 
@@ -229,7 +230,7 @@ func (c *Coop) Gateway(i int) *Node {
 // Alive reports whether the node's process exists.
 func (n *Node) Alive() bool { return syscall.Kill(n.PID, 0) == nil }
 
-// Kill ends the node as a crash would.
+// Kill ends the node as a power cut would: what it kept in the system's memory goes too.
 func (n *Node) Kill() {
 	n.coop.t.Helper()
 	Must(n.coop.t, syscall.Kill(n.PID, syscall.SIGKILL))
@@ -239,6 +240,7 @@ func (n *Node) Kill() {
 		}
 		return nil
 	})
+	Must(n.coop.t, lineage.Erase(lineage.Memory(), filepath.Join(n.Dir, "index")))
 }
 
 // Destroy kills the node and deletes its disk.

@@ -97,16 +97,21 @@ func (b backup) client(i int, method string, header http.Header) func(file int) 
 	}
 }
 
-// run tries three times, as the aws cli does. Few tries may fail, other than with SlowDown.
+// run lets a member who is alone try again only once, after a SlowDown. Several try three times, as the aws cli does,
+// and few of their tries may fail otherwise.
 func (b backup) run(method string, header http.Header) {
 	var requests sync.WaitGroup
 	var failures atomic.Int32
+	most, allowed := 2, 0
+	if len(b.gateways) > 1 {
+		most, allowed = 3, len(b.gateways)*b.files/10
+	}
 	for i := range b.gateways {
 		try := b.client(i, method, header)
 		for file := range b.files {
 			requests.Go(func() {
 				w := try(file)
-				for tries := 1; tries < 3 && w.Code != http.StatusOK; tries++ {
+				for tries := 1; tries < most && w.Code != http.StatusOK; tries++ {
 					if !bytes.Contains(w.Body.Bytes(), []byte("SlowDown")) {
 						failures.Add(1)
 					}
@@ -118,7 +123,7 @@ func (b backup) run(method string, header http.Header) {
 			})
 		}
 	}
-	if requests.Wait(); int(failures.Load()) > len(b.gateways)*b.files/10 {
+	if requests.Wait(); int(failures.Load()) > allowed {
 		b.Errorf("%d tries of a %s failed", failures.Load(), method)
 	}
 }
