@@ -15,8 +15,9 @@ roster of the last 5 s (`ranking/recent.go`). To have the proposer plan again wo
 
 **Tests.** `TestAWriteThatAFreezeCutsInTwoIsCopiedOnce` and `TestSeatsVoteForAChoiceThatTheRosterHasOnlyJustOutdated`. The growth test then passed 150 runs of 150.
 
-**The same, beside a rotten seat.** `TestARottenSeatAddsUnderASecondToAStreamOfWrites` then failed in 5 of 150 runs. In three, a write took 1.4 s. A host stored copied writes newest first, and so later offered
-its oldest as its latest. And the proposer read the fullest seat first, after which it had to search the others. Both orders are mended, and the slowest of 300 runs took 0.98 s.
-In the other two, the seat had found its lost record by itself before the change began, which the test did not allow for. It now asks that the record is fetched before the freeze, by either route.
+**The same, beside a rotten seat.** `TestARottenSeatAddsUnderASecondToAStreamOfWrites` then failed in 5 of 150 runs. In each one that was traced, the mended seat had begun to catch up by itself, and the change's
+copies waited behind that, or were not needed. Such a seat now leaves the copying to the change that it has asked for.
+The traces also showed two needless searches. A host stored copied writes newest first, and so later offered its oldest as its latest. And the proposer read the fullest seat first, after which it had to search the others.
+Mending only those two still left 2 failures in 432 runs.
 
 **Cost.** A freeze takes up to 60 ms longer when a seat is slow. A laptop can be given a seat for 5 s after its revocation, and loses it in the next change.

@@ -165,15 +165,12 @@ func TestARottenSeatAddsUnderASecondToAStreamOfWrites(t *testing.T) {
 		began := time.Now()
 		s.put("new", "1")
 		usual := time.Since(began)
-		rotten := s.Seats()[0]
-		var frozen, copiedAhead atomic.Bool
-		s.drop(func(from identity.Key, call rpc.Call) bool {
-			frozen.CompareAndSwap(false, call.Method.ID == wire.Freeze.ID && from != rotten.Key)
-			// The proposer has it copy, unless a check has already shown it what it lacks.
-			copiedAhead.CompareAndSwap(false, call.Method.ID == wire.Fetch.ID && from == rotten.Key && !frozen.Load())
+		var copiedAhead atomic.Bool
+		s.drop(func(_ identity.Key, call rpc.Call) bool {
+			copiedAhead.CompareAndSwap(false, call.Method.ID == wire.CopyAhead.ID)
 			return false
 		})
-		s.rot(rotten, []byte("old value"))
+		s.rot(s.Seats()[0], []byte("old value"))
 		var writes sync.WaitGroup
 		for i := range 100 {
 			writes.Go(func() {

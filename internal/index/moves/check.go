@@ -292,8 +292,12 @@ func (s *Mover) agreeOnEpochs(ctx context.Context, with identity.Key, claims []w
 	_ = group.Wait() // none fails
 }
 
-// catchUp copies from a seat. The first seat passes on what it gains.
+// catchUp copies from a seat. The first seat passes on what it gains. One that has lost records leaves that to the
+// change which it has asked for, whose copies would otherwise wait behind this one while writes wait for them.
 func (s *Mover) catchUp(from identity.Key, st store.Status, theirs record.Sum) {
+	if st.Blank && s.asksForChange(s.assess(st.Config.Partition)) {
+		return
+	}
 	s.copier.CatchUp(from, st, theirs, func() {
 		if st.Config.Parked() {
 			s.LookAt(st.Config.Partition)

@@ -288,7 +288,7 @@ func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 	case d.busy:
 	case o.Blank && slices.Contains(o.Config.Seats, s.Self) && s.Store.Failure() == nil:
 		// Only a new epoch lets this seat serve again, and the others cannot tell that it needs one.
-		if look = now.Add(local.Jitter(stuckGap)); o.possible && o.planner.Enough(o.planned) && now.After(d.retry) {
+		if look = now.Add(local.Jitter(stuckGap)); s.asksForChange(o) && now.After(d.retry) {
 			d.retry = now.Add(stuckGap / 2)
 			s.Tasks.Go(func(ctx context.Context) { s.askForChange(ctx, o.Config) })
 		}
@@ -394,6 +394,11 @@ func (s *Mover) tend(ctx context.Context, p uint16, u urgency, running *atomic.I
 			d.retry = time.Now().Add(local.Jitter(d.backoff))
 		}
 	})
+}
+
+// asksForChange reports whether this host is a live seat that has lost records, and a new epoch seems possible.
+func (s *Mover) asksForChange(o outlook) bool {
+	return o.Blank && slices.Contains(o.Config.Seats, s.Self) && o.possible && o.planner.Enough(o.planned)
 }
 
 // askForChange freezes the epoch at another seat, with the lowest ballot. That has it propose.
