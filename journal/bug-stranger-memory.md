@@ -6,8 +6,8 @@
 
 **Cause.** The decoder bounded each list, but not their sum, and one byte can stand for a structure of any size. A pull kept the charter that it was sent, and bounded the bytes of its motions but not their number.
 
-**Fix.** Before a request or a reply is decoded, the codec walks it beside its Go type and reckons what it would allocate. It refuses more than 4 MiB and four times the length. Methods can bound their replies, and those of the roster, presence and most of repair do. A pull keeps a charter only if the node needs it and its hash is right. A motion counts as 256 bytes at least, and its lists as they are in memory. A pull from a stranger may bring an eighth of what a member's may.
+**Fix.** Before a request or a reply is decoded, the codec walks it beside its Go type and reckons what it would allocate. It refuses more than 4 MiB and four times the length. Methods can bound their replies, and those of the roster, the blocks, presence and most of repair do. A pull keeps a charter only if the node needs it and its hash is right. A motion counts as 256 bytes at least, and its lists as they are in memory. A pull from a stranger may bring an eighth of what a member's may.
 
 **Tests.** `TestNeitherRequestNorReplySwells`, `TestWhatSwellsIsNotDecoded`, `TestAStrangersRosterCannotFillMemory` and `TestAReplyOverItsMethodsLimitIsNotTakenIn`.
 
-**Cost.** A large message is read twice. The index's and the blocks' methods state no limit, so a seat or a host can still answer each call with 8 MiB, which decode to 36 MiB at most.
+**Cost.** A large message is read twice. The index's methods state no limit, so a seat can still answer each call with 8 MiB, which decode to 36 MiB at most.

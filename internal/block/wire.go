@@ -13,14 +13,17 @@ import (
 // SmallRequest bounds every request that carries no block data.
 const SmallRequest = 512
 
+// SmallReply bounds a reply, but for the block data in it.
+const SmallReply = 16 << 10
+
 // The calls that store blocks. Their fields are keyed, so a field can be added without breaking a peer.
 var (
-	AdmitMethod   = rpc.Typed[AdmitRequest, AdmitReply]{Method: rpc.Method{ID: 87, Name: "block.admit", Access: rpc.Members, ReadOnly: true, MaxRequest: SmallRequest}}
-	PutMethod     = rpc.Method{ID: 88, Name: "block.put", Access: rpc.Members, MaxRequest: SmallRequest + MaxSize}
-	CopyMethod    = rpc.Method{ID: 89, Name: "block.copy", Access: rpc.Hosts, MaxRequest: SmallRequest + MaxSize}
-	ConfirmMethod = rpc.Typed[StoreRequest, StoreReply]{Method: rpc.Method{ID: 90, Name: "block.confirm", Access: rpc.Hosts, MaxRequest: SmallRequest}}
-	UsageMethod   = rpc.Typed[UsageRequest, Usage]{Method: rpc.Method{ID: 92, Name: "block.usage", Access: rpc.Hosts, MaxRequest: SmallRequest}}
-	PingMethod    = rpc.Method{ID: 91, Name: "block.ping", Access: rpc.Members, ReadOnly: true, MaxRequest: SmallRequest}
+	AdmitMethod   = rpc.Typed[AdmitRequest, AdmitReply]{Method: rpc.Method{ID: 87, Name: "block.admit", Access: rpc.Members, ReadOnly: true, MaxRequest: SmallRequest, MaxReply: SmallReply}}
+	PutMethod     = rpc.Method{ID: 88, Name: "block.put", Access: rpc.Members, MaxRequest: SmallRequest + MaxSize, MaxReply: SmallReply}
+	CopyMethod    = rpc.Method{ID: 89, Name: "block.copy", Access: rpc.Hosts, MaxRequest: SmallRequest + MaxSize, MaxReply: SmallReply}
+	ConfirmMethod = rpc.Typed[StoreRequest, StoreReply]{Method: rpc.Method{ID: 90, Name: "block.confirm", Access: rpc.Hosts, MaxRequest: SmallRequest, MaxReply: SmallReply}}
+	UsageMethod   = rpc.Typed[UsageRequest, Usage]{Method: rpc.Method{ID: 92, Name: "block.usage", Access: rpc.Hosts, MaxRequest: SmallRequest, MaxReply: SmallReply}}
+	PingMethod    = rpc.Method{ID: 91, Name: "block.ping", Access: rpc.Members, ReadOnly: true, MaxRequest: SmallRequest, MaxReply: SmallReply}
 )
 
 // Status is the outcome of a call.

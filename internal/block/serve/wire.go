@@ -11,9 +11,9 @@ import (
 
 // The calls. A pull takes a Query, and its reply is an Offer followed by any bytes.
 var (
-	PullMethod  = rpc.Method{ID: 81, Name: "block.pull", Access: rpc.Members, ReadOnly: true, MaxRequest: block.SmallRequest}
-	KeepMethod  = rpc.Typed[Notice, struct{}]{Method: rpc.Method{ID: 85, Name: "block.keep", Access: rpc.Members, ReadOnly: true, MaxRequest: block.SmallRequest}}
-	DoubtMethod = rpc.Typed[block.Ref, struct{}]{Method: rpc.Method{ID: 86, Name: "block.doubt", Access: rpc.Members, MaxRequest: block.SmallRequest}}
+	PullMethod  = rpc.Method{ID: 81, Name: "block.pull", Access: rpc.Members, ReadOnly: true, MaxRequest: block.SmallRequest, MaxReply: block.SmallReply + block.MaxSize}
+	KeepMethod  = rpc.Typed[Notice, struct{}]{Method: rpc.Method{ID: 85, Name: "block.keep", Access: rpc.Members, ReadOnly: true, MaxRequest: block.SmallRequest, MaxReply: block.SmallReply}}
+	DoubtMethod = rpc.Typed[block.Ref, struct{}]{Method: rpc.Method{ID: 86, Name: "block.doubt", Access: rpc.Members, MaxRequest: block.SmallRequest, MaxReply: block.SmallReply}}
 )
 
 // Query asks for a run of bytes in a block.
