@@ -95,7 +95,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 		waiting = waiting || young
 		return young
 	})
-	f.short.planned(j.volume, o, lists, due)
+	f.short.planned(j.volume, o, held, lists, due)
 	for _, w := range wants {
 		// A removed laptop may have been removed for misbehaving, so it is the last resort.
 		if admitted := slices.DeleteFunc(slices.Clone(w.sources), o.removed); len(admitted) > 0 {

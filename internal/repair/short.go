@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/wake"
@@ -30,8 +31,17 @@ type shortFile struct {
 	Lost []identity.Key `cbor:"1,keyasint,omitempty"`
 	// Doubts has, for each volume in doubt, the hosts that have had all of this host's blocks since the doubt arose.
 	Doubts map[block.Volume][]identity.Key `cbor:"2,keyasint,omitempty"`
-	// Only has, for each volume, the removed laptops that were last seen with blocks which no other host has.
-	Only map[block.Volume][]identity.Key `cbor:"3,keyasint,omitempty"`
+	// Only has, for each volume, up to maxOnly blocks that were last seen on no laptop but removed ones.
+	Only map[block.Volume][]sighting `cbor:"3,keyasint,omitempty"`
+}
+
+// maxOnly bounds what a removed laptop's lists can make a host remember.
+const maxOnly = 64
+
+type sighting struct {
+	_      struct{} `cbor:",toarray"`
+	ID     block.ID
+	Laptop identity.Key
 }
 
 func (s *Service) shortPath() string { return filepath.Join(s.cfg.Dir, "short.v1") }
@@ -91,30 +101,33 @@ func (f *shortfall) compared(v block.Volume, w *walk, o outlook) (inDoubt bool) 
 	return false
 }
 
-// planned takes the lists that a volume's plan was made from, and the blocks that this host is to fetch.
-func (f *shortfall) planned(v block.Volume, o outlook, lists map[identity.Key]listing, wants []*want) {
+// planned takes what a volume's plan was made from, and the blocks that this host is to fetch.
+func (f *shortfall) planned(v block.Volume, o outlook, held []store.Info, lists map[identity.Key]listing, wants []*want) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	only := slices.DeleteFunc(slices.Clone(f.file.Only[v]), func(laptop identity.Key) bool {
-		_, listed := lists[laptop]
-		return listed || !o.removed(laptop)
+	only := slices.DeleteFunc(slices.Clone(f.file.Only[v]), func(seen sighting) bool {
+		for host, l := range lists {
+			if _, has := l.entries[seen.ID]; host == seen.Laptop || has && !o.removed(host) {
+				return true
+			}
+		}
+		return !o.removed(seen.Laptop) || slices.ContainsFunc(held, func(info store.Info) bool { return info.ID == seen.ID })
 	})
 	for _, w := range wants {
-		if !slices.ContainsFunc(w.sources, func(source identity.Key) bool { return !o.removed(source) }) {
-			only = append(only, w.sources...)
+		if len(only) < maxOnly && !slices.ContainsFunc(w.sources, func(source identity.Key) bool { return !o.removed(source) }) {
+			only = append(only, sighting{ID: w.ID, Laptop: w.sources[0]})
 		}
 	}
-	slices.SortFunc(only, identity.Key.Compare)
-	f.setOnly(v, slices.Compact(only))
+	f.setOnly(v, only)
 }
 
 // setOnly needs f.mu.
-func (f *shortfall) setOnly(v block.Volume, laptops []identity.Key) {
-	f.unsaved = f.unsaved || !slices.Equal(f.file.Only[v], laptops)
+func (f *shortfall) setOnly(v block.Volume, only []sighting) {
+	f.unsaved = f.unsaved || !slices.Equal(f.file.Only[v], only)
 	if f.file.Only == nil {
-		f.file.Only = map[block.Volume][]identity.Key{}
+		f.file.Only = map[block.Volume][]sighting{}
 	}
-	if f.file.Only[v] = laptops; len(laptops) == 0 {
+	if f.file.Only[v] = only; len(only) == 0 {
 		delete(f.file.Only, v)
 	}
 }
@@ -123,9 +136,9 @@ func (f *shortfall) setOnly(v block.Volume, laptops []identity.Key) {
 func (f *shortfall) settled(laptop identity.Key, of func(block.Volume) bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for v, laptops := range f.file.Only {
+	for v, only := range f.file.Only {
 		if of(v) {
-			f.setOnly(v, slices.DeleteFunc(slices.Clone(laptops), func(key identity.Key) bool { return key == laptop }))
+			f.setOnly(v, slices.DeleteFunc(slices.Clone(only), func(seen sighting) bool { return seen.Laptop == laptop }))
 		}
 	}
 }

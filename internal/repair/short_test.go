@@ -128,3 +128,27 @@ func TestBlocksOnRemovedLaptopsThatNapAreReportedAndFetched(t *testing.T) {
 		}
 	})
 }
+
+// The removed laptop is switched off for good while the other two holders sleep.
+func TestBlocksThatCameFromElsewhereAreNoLongerSaidToBeOnARemovedLaptop(t *testing.T) {
+	withCooperative(t, 5, func(c *cooperative) {
+		r := c.ranking(0, 5)
+		blocks := c.store(0, 5)
+		time.Sleep(time.Hour)
+		each(r[1:3], 1, (*host).sleep)
+		r[3].before.Store(new(func(call rpc.Call) {
+			if call.Class == pace.Repair && call.To == r[0].Key {
+				r[0].sleep()
+			}
+		}))
+		c.roster.Remove(r[0].Key)
+		if time.Sleep(10 * time.Minute); r[3].Progress().Short.OnRemoved == 0 {
+			c.Fatal("the new holder never saw the removed laptop's list")
+		}
+		each(r[1:3], 1, (*host).wake)
+		c.await(time.Hour, "a third copy", func() bool { return count(blocks, r[3].has) == len(blocks) })
+		if time.Sleep(15 * time.Minute); r[3].Progress().Short.OnRemoved > 0 {
+			c.Error("it still says that blocks are only on the removed laptop")
+		}
+	})
+}
