@@ -191,6 +191,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`gone-and-old-disk`](bug-gone-and-old-disk.md): A verdict or a revocation let one old disk undo writes
 - [`guest-bucket`](bug-guest-bucket.md): A guest could not upload one file with rclone, and `rmdir` dropped a full shared bucket
 - [`guest-crash`](bug-guest-crash.md): A guest's upload record crashed the owner's node
+- [`guest-lockout`](bug-guest-lockout.md): A guest's invisible records stopped all the owner's writes
 - [`guest-quota`](bug-guest-quota.md): `status` charges a guest's uploads to the owner, and hosts charge the guest
 - [`guests-thief`](bug-guests-thief.md): A guest's revoked device read on until the bucket's owner ran
 - [`half-completed`](bug-half-completed.md): After a Complete was cut off, its repeat stored nothing, and an Abort stored the upload
@@ -220,6 +221,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`names-in-log`](bug-names-in-log.md): A failed ListBuckets logged a bucket's name
 - [`narrow-ipv6`](bug-narrow-ipv6.md): A narrow IPv6 path failed large requests, though IPv4 was sound
 - [`narrow-line`](bug-narrow-line.md): A stranger's frame cut off bulk data on a narrow line
+- [`night-blip`](bug-night-blip.md): A short outage at night stopped every bucket until the morning
 - [`night-newcomer`](bug-night-newcomer.md): A device that started at night read nothing
 - [`night-wrong-laptop`](bug-night-wrong-laptop.md): A home's seat stayed on its laptop that sleeps
 - [`no-status-line`](bug-no-status-line.md): A read that failed after a few bytes had no status line
@@ -227,6 +229,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`old-partition`](bug-old-partition.md): Seats of an old partition were not replaced
 - [`old-votes`](bug-old-votes.md): After an upgrade, expelled members returned and admitted ones were shut out
 - [`one-home-stops-all`](bug-one-home-stops-all.md): With three seats, one lost home and a restart stopped every bucket
+- [`one-returns`](bug-one-returns.md): A keeper who revoked their dead laptop did not get their writes back after a rescue
 - [`one-seat-stops`](bug-one-seat-stops.md): One lying seat of five stopped a partition
 - [`open-host-renumbered`](bug-open-host-renumbered.md): A new public address loses the one open host
 - [`outage-queue`](bug-outage-queue.md): In an outage, queued uploads were refused one by one, over minutes
@@ -240,9 +243,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`readmitted-member`](bug-readmitted-member.md): One lapsed vote deleted every bucket of a readmitted member
 - [`refused-but-done`](bug-refused-but-done.md): A batch delete or a CreateBucket got 403, and took effect
 - [`refused-delete-aborts-uploads`](bug-refused-delete-aborts-uploads.md): A DeleteBucket that was refused had destroyed the uploads
+- [`remap-test`](bug-remap-test.md): The test of the remapping NAT gave each packet half a second
 - [`removed-naps`](bug-removed-naps.md): After a nap of removed laptops, `status` said "Nothing to repair" while they had the only copies
 - [`removed-seats`](bug-removed-seats.md): The index stayed on removed laptops that held every seat
 - [`repair-room`](bug-repair-room.md): Altered programs can take the room that is kept for repair
+- [`repaired-but-reported`](bug-repaired-but-reported.md): `status` said that blocks were only on a removed laptop, long after they were repaired
 - [`replayed-roots`](bug-replayed-roots.md): After a power cut, one host took every tree with old claims
 - [`rescue-race`](bug-rescue-race.md): Seats that returned during a rescue left two branches
 - [`restored-host-retires`](bug-restored-host-retires.md): `host --disk` on a restored laptop retired it
@@ -264,6 +269,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`settlement-replaced`](bug-settlement-replaced.md): Replacing the last settlement un-admitted a member, or skipped the week for objections
 - [`setup-rerun`](bug-setup-rerun.md): An interrupted set-up could not be run again
 - [`short-generation`](bug-short-generation.md): A short generation switched parking off
+- [`sibling-unfences`](bug-sibling-unfences.md): Given-up seats still served if their homes had other laptops, or one disk was emptied
 - [`sick-disk-wait`](bug-sick-disk-wait.md): One sick disk holds requests up
 - [`signed-link-header`](bug-signed-link-header.md): An upload link that signed a header and carried it in its query got 403
 - [`silent-host`](bug-silent-host.md): One host that never replied stopped the others' repair
