@@ -6,7 +6,7 @@
 
 **Cause.** The socket left the choice of source to the kernel, which goes by the default route.
 
-**Fix.** On Linux the socket notes the address and interface at which each peer's last packet arrived, and for 30 s sends to that peer from there. If that address is gone, the kernel chooses.
+**Fix.** On Linux the socket notes the address at which each peer's last packet arrived, and for 30 s sends to that peer from there. If that address is gone, or is not on the default route's network, the kernel chooses. Setting the interface too was a [mistake](bug-second-interface.md).
 
 **Test.** `TestAnAnswerLeavesFromTheAddressThatWasAsked`.
 

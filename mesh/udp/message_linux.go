@@ -59,7 +59,7 @@ func (m *message) receive(socket syscall.RawConn, buf []byte) (from netip.AddrPo
 }
 
 // send sends data, in packets of the given size if that is less. The address must have no zone.
-func (m *message) send(socket syscall.RawConn, to netip.AddrPort, from source, data []byte, size int) error {
+func (m *message) send(socket syscall.RawConn, to netip.AddrPort, from netip.Addr, data []byte, size int) error {
 	m.setData(data)
 	m.setPeer(to)
 	if m.header.SetControllen(0); size < len(data) {
@@ -67,8 +67,8 @@ func (m *message) send(socket syscall.RawConn, to netip.AddrPort, from source, d
 	}
 	m.setSource(from)
 	err := socket.Write(m.try)
-	if err == nil && m.errno != 0 && m.errno != unix.EMSGSIZE && from != (source{}) { // the address may be gone
-		return m.send(socket, to, source{}, data, size)
+	if err == nil && m.errno != 0 && m.errno != unix.EMSGSIZE && from.IsValid() { // the address may be gone
+		return m.send(socket, to, netip.Addr{}, data, size)
 	}
 	if m.setData(nil); err == nil && m.errno != 0 {
 		err = os.NewSyscallError("sendmsg", m.errno)

@@ -84,7 +84,7 @@ func (c *Conn) read(handle Handler) error {
 }
 
 // parseControl returns the size of each packet in a read of n bytes, and when and where they arrived.
-func parseControl(control []byte, n int) (size int, arrived time.Time, local source) {
+func parseControl(control []byte, n int) (size int, arrived time.Time, local netip.Addr) {
 	size, arrived = n, time.Now()
 	for len(control) >= unix.CmsgLen(0) {
 		header, data, rest, err := unix.ParseOneSocketControlMessage(control)
@@ -139,7 +139,7 @@ func trainLength(packets [][]byte) int {
 
 // writeTrain fails on a path whose MTU is below the packets' size, where single packets are fragmented
 // instead, and for good on an interface without checksum offload.
-func (c *Conn) writeTrain(t *train, to netip.AddrPort, from source, packets [][]byte) error {
+func (c *Conn) writeTrain(t *train, to netip.AddrPort, from netip.Addr, packets [][]byte) error {
 	t.packets = t.packets[:0]
 	for _, p := range packets {
 		t.packets = append(t.packets, p...)
