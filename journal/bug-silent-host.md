@@ -10,4 +10,4 @@
 
 **Tests.** `TestAHostThatNeverRepliesStopsNobodysRepair` (four of its five cases fail without the fix; an unanswered `repair.send` had a limit already, and showed only in one run with 6,000 volumes, which left 1,996 of 2,438 blocks short without the fix and none with it), `TestACallThatIsNeverAnsweredEnds`, `TestATrickleKeepsNoCallAlive` and `TestASlowLineIsNoStall`.
 
-**Cost.** An honest host that takes over a minute to answer a comparison is left out of comparisons for five. One that sends no block of an order in five minutes gets no order for 25, third copies apart. A host that beats but never answers is still not replaced.
+**Cost.** An honest host that takes over a minute to answer a comparison is left out of comparisons for five. One that sends no block of an order in five minutes gets no order for 25 that another source can fill, third copies apart. A host that beats but never answers is still not replaced.

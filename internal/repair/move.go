@@ -212,12 +212,9 @@ func (m *move) place(ctx context.Context, o *order) (busy bool) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	reply, err := m.order(ctx, o.source, request)
+	reply, err := m.order(ctx, o, request)
 	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
 		m.stalls.Add(o.source, time.Now())
-		if !m.urgent() && !slices.ContainsFunc(o.wants, m.stored) {
-			m.noteMute(mute{o.source, sendMethod.ID}, patience)
-		}
 	}
 	var missing []*want
 	for i, w := range o.wants {
@@ -251,16 +248,21 @@ func (m *move) place(ctx context.Context, o *order) (busy bool) {
 	return false
 }
 
-// order has a source send blocks. A removed laptop may not, so its blocks are pulled.
-func (s *Service) order(ctx context.Context, source identity.Key, request sendRequest) (sendReply, error) {
-	if s.outlook().removed(source) {
-		return s.pull(ctx, source, request)
+// order has a source send blocks. A removed laptop may not, so its blocks are pulled. A source that has lately stalled
+// a whole order is passed over while others, which have not, have the blocks.
+func (m *move) order(ctx context.Context, o *order, request sendRequest) (sendReply, error) {
+	if m.outlook().removed(o.source) {
+		return m.pull(ctx, o.source, request)
 	}
-	how := rpc.Call{To: source, Class: pace.Copy, Punch: true}
-	if request.Urgent > 0 { // third copies go ahead of the repair that a source may have stalled
-		return sendMethod.Call(ctx, s.cfg.Endpoint, how, request)
+	sends := func(source identity.Key) bool { return !m.muted(mute{source, sendMethod.ID}) }
+	if !m.urgent() && !sends(o.source) && !slices.ContainsFunc(o.wants, func(w *want) bool { return !slices.ContainsFunc(w.sources, sends) }) {
+		return sendReply{}, rpc.ErrStalled
 	}
-	return ask(ctx, s, sendMethod, how, request)
+	reply, err := sendMethod.Call(ctx, m.cfg.Endpoint, rpc.Call{To: o.source, Class: pace.Copy, Punch: true}, request)
+	if errors.Is(err, rpc.ErrStalled) && !slices.ContainsFunc(o.wants, m.stored) {
+		m.noteMute(mute{o.source, sendMethod.ID}, sendPatience)
+	}
+	return reply, err
 }
 
 func (m *move) stored(w *want) bool {

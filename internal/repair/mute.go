@@ -12,6 +12,8 @@ import (
 const (
 	// answerPatience ends a call whose handler only has to look at its disk.
 	answerPatience = time.Minute
+	// sendPatience ends an order just before its deadline would, which also counts the time that this host has slept.
+	sendPatience = orderPatience - 5*time.Second
 	// mutePause is how many times as long as a call has stalled its host is spared that call.
 	mutePause = 5
 	// maxMutes is how many stalls are remembered.
@@ -27,12 +29,12 @@ type mute struct {
 // ask makes a call, unless the host has lately stalled one like it: then it is taken for silent at once.
 // A few workers see to thousands of volumes, and would otherwise spend all their time on that host.
 func ask[Q, A any](ctx context.Context, s *Service, method rpc.Typed[Q, A], how rpc.Call, request Q) (reply A, err error) {
-	which, began := mute{how.To, method.ID}, time.Now()
+	which := mute{how.To, method.ID}
 	if s.muted(which) {
 		return reply, rpc.ErrStalled
 	}
 	if reply, err = method.Call(ctx, s.cfg.Endpoint, how, request); errors.Is(err, rpc.ErrStalled) {
-		s.noteMute(which, min(time.Since(began), orderPatience))
+		s.noteMute(which, answerPatience)
 	}
 	return reply, err
 }

@@ -41,3 +41,25 @@ func TestAHostThatNeverRepliesStopsNobodysRepair(t *testing.T) {
 		})
 	}
 }
+
+// Every source leaves its orders unanswered for a while, as it seems to a host that naps, or when all lines are full.
+func TestRepairGoesOnWhenEverySourceHasStalled(t *testing.T) {
+	withCooperative(t, 5, func(c *cooperative) {
+		blocks, lost := c.fill(10, 8), c.hosts[0]
+		recovered := time.Now().Add(verdictTime + orderPatience + time.Minute)
+		for _, h := range c.hosts {
+			sendMethod.Handle(h.endpoint, func(ctx context.Context, from identity.Key, request sendRequest) (sendReply, error) {
+				if time.Now().Before(recovered) {
+					<-ctx.Done()
+					return sendReply{}, ctx.Err()
+				}
+				return h.serveSend(ctx, from, request)
+			})
+		}
+		lost.kill()
+		time.Sleep(time.Until(recovered) + orderPatience + 2*time.Minute)
+		if short := count(blocks, func(b block.Block) bool { return c.homes(b) < 3 }); short > 0 {
+			c.Errorf("%d of %d blocks lack a copy", short, len(blocks))
+		}
+	})
+}

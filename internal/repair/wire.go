@@ -12,7 +12,7 @@ import (
 var (
 	compareMethod  = rpc.Typed[compareRequest, compareReply]{Method: rpc.Method{ID: 120, Name: "repair.compare", MaxRequest: 512 << 10, MaxReply: 256 << 10, Patience: answerPatience}}
 	listMethod     = rpc.Typed[listRequest, listReply]{Method: rpc.Method{ID: 121, Name: "repair.list", MaxRequest: 4 << 10, Patience: answerPatience}}
-	sendMethod     = rpc.Typed[sendRequest, sendReply]{Method: rpc.Method{ID: 122, Name: "repair.send", MaxRequest: 4 << 10, MaxReply: 256}}
+	sendMethod     = rpc.Typed[sendRequest, sendReply]{Method: rpc.Method{ID: 122, Name: "repair.send", MaxRequest: 4 << 10, MaxReply: 256, Patience: sendPatience}}
 	proveMethod    = rpc.Typed[proveRequest, proof]{Method: rpc.Method{ID: 123, Name: "repair.prove", MaxRequest: 256, MaxReply: 256, Patience: answerPatience}}
 	urgeMethod     = rpc.Typed[urgeRequest, urgeReply]{Method: rpc.Method{ID: 126, Name: "repair.urge", MaxRequest: 4 << 10, MaxReply: 256}}
 	holdingsMethod = rpc.Typed[struct{}, holdings]{Method: rpc.Method{ID: 125, Name: "repair.holdings", MaxRequest: 64, MaxReply: 256 << 10}}
