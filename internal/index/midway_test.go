@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
 )
 
 // Laptops restart, so the other seats begin to give their new runs a seat. Only the proposer has voted for that when
@@ -125,6 +126,9 @@ func TestAWriteThatAFreezeCutsInTwoIsCopiedOnce(t *testing.T) {
 							surfaced.Store(true)
 						}
 					case wire.Survey.Method:
+						if call.Class != pace.Index && among(seats, from) {
+							return true // a check may come at any time, and no catch-up is to spread the write
+						}
 						if from == seats[0].Key && call.To != seats[holder].Key && !voting.Load() {
 							searched.Store(true)
 						}
