@@ -176,6 +176,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`device-limit`](bug-device-limit.md): After 32 devices, revoked ones too, the phrase set up no more
 - [`doctor-hangs`](bug-doctor-hangs.md): `doctor` never ended if the node was frozen
 - [`empty-peers`](bug-empty-peers.md): A power cut emptied peers.json, and the device was lost to the mesh
+- [`endless-overload`](bug-endless-overload.md): A stall of half the hosts caused an outage that did not end
 - [`expulsion-test`](bug-expulsion-test.md): A test's wait could match a vote that had been withdrawn
 - [`failed-write-after-copy`](bug-failed-write-after-copy.md): A write that failed can take effect after a later change of metadata
 - [`false-liars`](bug-false-liars.md): One host's word, or one member's blocks, stop repair
@@ -190,6 +191,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`full-disk-vetoes`](bug-full-disk-vetoes.md): One laptop with a full or sick disk stopped collection on every laptop
 - [`fuzz-deadline`](bug-fuzz-deadline.md): Go reported the end of a fuzzer's time as a failure
 - [`gone-and-old-disk`](bug-gone-and-old-disk.md): A verdict or a revocation let one old disk undo writes
+- [`growth`](bug-growth.md): Requests were refused while the cooperative grew
 - [`guest-bucket`](bug-guest-bucket.md): A guest could not upload one file with rclone, and `rmdir` dropped a full shared bucket
 - [`guest-crash`](bug-guest-crash.md): A guest's upload record crashed the owner's node
 - [`guest-lockout`](bug-guest-lockout.md): A guest's invisible records stopped all the owner's writes
@@ -220,10 +222,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`lost-folder`](bug-lost-folder.md): A laptop that lost a folder of blocks refused their repair
 - [`mend-rename`](bug-mend-rename.md): A power cut between two renames discarded a mended index
 - [`names-in-log`](bug-names-in-log.md): A failed ListBuckets logged a bucket's name
+- [`nap-mutes-sources`](bug-nap-mutes-sources.md): A laptop that napped during a repair shunned its healthy sources
 - [`narrow-ipv6`](bug-narrow-ipv6.md): A narrow IPv6 path failed large requests, though IPv4 was sound
 - [`narrow-line`](bug-narrow-line.md): A stranger's frame cut off bulk data on a narrow line
 - [`night-blip`](bug-night-blip.md): A short outage at night stopped every bucket until the morning
 - [`night-newcomer`](bug-night-newcomer.md): A device that started at night read nothing
+- [`night-relay`](bug-night-relay.md): Three homes that take turns do not carry a night
 - [`night-wrong-laptop`](bug-night-wrong-laptop.md): A home's seat stayed on its laptop that sleeps
 - [`no-status-line`](bug-no-status-line.md): A read that failed after a few bytes had no status line
 - [`old-link`](bug-old-link.md): A version 2 link for 30 days is refused at first, and works from day 23
@@ -265,6 +269,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rot-forgotten`](bug-rot-forgotten.md): A restart forgot the rot that had been found
 - [`s3cmd-interim`](bug-s3cmd-interim.md): An s3cmd request that took over 22 s ended the command with "100 (Continue)"
 - [`s3fs-complete`](bug-s3fs-complete.md): `cp` into an s3fs mount exited with 0, and the file was not stored
+- [`second-interface`](bug-second-interface.md): A laptop could not answer packets that arrived at an interface with no default route
 - [`self-copy-metadata`](bug-self-copy-metadata.md): A copy onto itself that kept the metadata undid a racing change of it
 - [`self-copy`](bug-self-copy.md): Changing an object's metadata undid a racing PUT or DELETE
 - [`settlement-replaced`](bug-settlement-replaced.md): Replacing the last settlement un-admitted a member, or skipped the week for objections
@@ -275,6 +280,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`signed-link-header`](bug-signed-link-header.md): An upload link that signed a header and carried it in its query got 403
 - [`silent-host`](bug-silent-host.md): One host that never replied stopped the others' repair
 - [`silent-timeout`](bug-silent-timeout.md): `aws s3 sync` exited with 0, and files were not stored
+- [`slow-morning`](bug-slow-morning.md): Seats missed the 60 s after a night
 - [`slow-reader`](bug-slow-reader.md): A steady reader at 64 kbit/s was cut off as stalled
 - [`slow-refusal`](bug-slow-refusal.md): A bucket whose seats slept took 10 s to refuse
 - [`small-fourth-home`](bug-small-fourth-home.md): A fourth, smaller home stops every write

@@ -220,7 +220,7 @@ func TestARescueOutwaitsANap(t *testing.T) {
 		for _, key := range plan.Links[0].Config.Keys() {
 			go wire.Exchange.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: key}, wire.News{Partition: s.Bucket.Partition(), Chain: plan.Links})
 		}
-		s.Await(2*fence.Wait, "the rescue", func() bool { return s.Latest().Epoch > seat.RecoveryLeap && s.Converged() })
+		s.Await(fence.Wait+32*time.Second, "the rescue", func() bool { return s.Latest().Epoch > seat.RecoveryLeap && s.Converged() })
 		s.put("a", "2")
 		each(gone, (*indextest.Host).Wake)
 		s.servesNothing(abroad)
