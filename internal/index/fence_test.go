@@ -132,6 +132,17 @@ func TestABlipAtNightStopsNothingAfterwards(t *testing.T) {
 
 // Three hosts of five hold the rescue, and one of them loses it with its disk.
 func TestAnEmptiedDiskClearsNoGivenUpSeat(t *testing.T) {
+	emptyADiskAfterARescue(t, 0)
+}
+
+func TestAnEmptiedDiskClearsNoGivenUpSeatAfterARestart(t *testing.T) {
+	if knownbug.Open(t, "empty-disk-restarted", `want a refusal`) {
+		return
+	}
+	emptyADiskAfterARescue(t, 2)
+}
+
+func emptyADiskAfterARescue(t *testing.T, restarts int) {
 	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
@@ -151,6 +162,10 @@ func TestAnEmptiedDiskClearsNoGivenUpSeat(t *testing.T) {
 		s.Net.Heal()
 		s.Net.Partition(keysOf(seats[2:4]), keysOf(gone, abroad.Key, seats[4].Key))
 		seats[4].Start()
+		for range restarts {
+			time.Sleep(5 * time.Second)
+			seats[4].Start()
+		}
 		each(gone, (*indextest.Host).Wake)
 		s.servesNothing(abroad)
 	})

@@ -13,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/index/rescue"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -236,6 +237,28 @@ func TestASeatThatCannotWriteCanBeRescued(t *testing.T) {
 		if err := plan.Apply(s.t.Context(), s.gw.Endpoint, s.Roster); err != nil {
 			s.t.Fatal(err)
 		}
+		s.expect(s.gw, "a", "1")
+		s.put("a", "2")
+	})
+}
+
+// The plan names the three sound hosts, though five answer.
+func TestTwoSeatsThatCannotWriteCanBeRescued(t *testing.T) {
+	if knownbug.Open(t, "two-sick-no-rescue", `refuses the plan`) {
+		return
+	}
+	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		each(s.Hosts, (*indextest.Host).Kill)
+		for _, h := range s.Hosts[:2] {
+			h.Start()
+			h.SetFull(true)
+		}
+		each(s.Hosts[2:], (*indextest.Host).Start)
+		time.Sleep(time.Minute)
+		s.refuses(s.gw, "a")
+		s.rescue()
 		s.expect(s.gw, "a", "1")
 		s.put("a", "2")
 	})
