@@ -6,6 +6,6 @@
 
 **Fix.** A disk that got its blocks before there were marks always gets the same mark. So a host that has an index, no notes and an empty block directory can note that mark unseen.
 
-**Cost.** None beyond that of the first fix. Nothing else was tried.
+**Cost.** As first made, it [missed a disk that never existed](bug-first-disk-missed.md).
 
 **Test.** `TestADiskThatIsAbsentWhenMarksBeginIsMissed`, which fails without the fix.

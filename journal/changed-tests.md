@@ -33,3 +33,5 @@ guard, model or script from `c3b0e3f` to `5854db3`, and later changes to tests t
 
 No promise in [docs/promises.md](../docs/promises.md) was weakened: two rows name other or more tests. A search of the product's changes for test flags, environment variables and
 clients' names found nothing that detects a test. The gateway reads `User-Agent` to tell real clients apart. I did not read the product's changes line by line.
+
+`TestARescueOutwaitsANap` has since been given the limit that the reader proposed.

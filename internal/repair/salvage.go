@@ -24,8 +24,6 @@ const (
 	giveUpCalls = 720
 	// salvageCalls is how many removed laptops are called at once.
 	salvageCalls = 4
-	// salvagePatience takes an order away from a removed laptop that stalls.
-	salvagePatience = time.Minute
 	// holdingsLife lets one pass over a removed laptop's store answer every host.
 	holdingsLife = time.Minute
 )
@@ -150,8 +148,6 @@ func (s *Service) serveHoldings(context.Context, identity.Key, struct{}) (holdin
 
 // pull carries out an order from the receiving end.
 func (s *Service) pull(ctx context.Context, source identity.Key, request sendRequest) (reply sendReply, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, salvagePatience)
-	defer cancel()
 	blocks, err := transfer.Pull(ctx, s.cfg.Endpoint, source, transfer.Request{Volume: request.Volume, IDs: request.IDs})
 	if errors.Is(err, rpc.ErrBusy) {
 		return sendReply{Busy: true}, nil

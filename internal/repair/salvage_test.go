@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/repair/transfer"
+
 	"keyroute.example/keyroute/internal/block"
 )
 
@@ -38,5 +40,17 @@ func TestRemovedLaptopIsSalvagedWhenItWakes(t *testing.T) {
 		time.Sleep(10 * time.Hour)
 		removed[1].start()
 		c.await(65*time.Minute, "three admitted homes", func() bool { return c.heldWithout(removed, blocks) })
+	})
+}
+
+// Each block takes three minutes, as on a line of 0.2 Mbit/s.
+func TestBlocksAreCopiedFromARemovedLaptopOnASlowLine(t *testing.T) {
+	withCooperative(t, 5, func(c *cooperative) {
+		r := c.ranking(0, 5)
+		blocks := c.store(0, 2, r[0])
+		transfer.Serve(r[0].endpoint, func(transfer.Request) bool { time.Sleep(3 * time.Minute); return false }, r[0].read)
+		c.roster.Remove(r[0].Key)
+		c.await(time.Hour, "a copy", func() bool { return count(blocks, r[1].has) == len(blocks) })
+		time.Sleep(5 * time.Minute) // for the pulls that are under way
 	})
 }

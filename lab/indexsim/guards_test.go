@@ -12,6 +12,8 @@ import (
 )
 
 var (
+	// The mutants show that each guard's test can fail. They are off because each needs a build of its own. CI turns
+	// them on, and so should any change to the index (journal/index-simulator.md).
 	mutate      = flag.Bool("guards", false, "rebuild the index without each guard, and expect its test to fail")
 	mutantSeeds = flag.Int("guard-seeds", 0, "with -guards, also count how many of this many seeds then fail")
 )

@@ -131,12 +131,16 @@ func (s *Store) note(mark string) bool {
 	return err == nil
 }
 
-// noteAbsence is for a store that has run before. If it has no notes yet and its disk is not there, that disk is missed all the same.
-func (s *Store) noteAbsence() {
-	if _, err := os.Stat(s.disk.notes); errors.Is(err, fs.ErrNotExist) {
-		if _, err := s.look(); err != nil {
-			s.note(firstMark)
-		}
+// beginNotes makes the directory of notes. If a store has run before there was one, and its disk is not there, that
+// disk is missed all the same.
+func (s *Store) beginNotes(ranBefore bool) {
+	if _, err := os.Stat(s.disk.notes); s.disk.notes == "" || !errors.Is(err, fs.ErrNotExist) {
+		return
+	}
+	if _, err := s.look(); err != nil && ranBefore {
+		s.note(firstMark)
+	} else if err := os.MkdirAll(s.disk.notes, 0o700); err != nil {
+		s.log.Warn("cannot note the disk", "err", err)
 	}
 }
 

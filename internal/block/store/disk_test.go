@@ -133,3 +133,14 @@ func TestADiskThatIsAbsentWhenMarksBeginIsMissed(t *testing.T) {
 	fixture.Must(t, os.Rename(dir+".away", dir))
 	fixture.Must(t, s.InSight())
 }
+
+func TestADiskThatNeverHeldABlockIsNotMissed(t *testing.T) {
+	cfg := Config{Dir: filepath.Join(t.TempDir(), "blocks"), Disks: filepath.Join(t.TempDir(), "disks")}
+	for _, cfg.RanBefore = range []bool{false, true} {
+		s, err := Open(cfg)
+		fixture.Must(t, err)
+		fixture.Must(t, s.InSight())
+		fixture.Must(t, s.Close())
+		fixture.Must(t, os.RemoveAll(cfg.Dir))
+	}
+}

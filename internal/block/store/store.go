@@ -104,9 +104,7 @@ func Open(cfg Config) (*Store, error) {
 	if s.sync == nil {
 		s.sync = (*os.File).Sync
 	}
-	if cfg.RanBefore {
-		s.noteAbsence()
-	}
+	s.beginNotes(cfg.RanBefore)
 	// A disk that takes no writes still has blocks to serve, and the proofs will report it.
 	if err := s.clearScratch(); err != nil {
 		s.log.Warn("cannot prepare the block store for writing", "err", err)
