@@ -175,6 +175,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`deleted-data-returns`](bug-deleted-data-returns.md): A laptop that was off for a month kept deleted blocks on the disks for good
 - [`device-limit`](bug-device-limit.md): After 32 devices, revoked ones too, the phrase set up no more
 - [`doctor-hangs`](bug-doctor-hangs.md): `doctor` never ended if the node was frozen
+- [`empty-disk-restarted`](bug-empty-disk-restarted.md): An emptied disk let given-up seats serve, if its node was restarted
 - [`empty-peers`](bug-empty-peers.md): A power cut emptied peers.json, and the device was lost to the mesh
 - [`endless-overload`](bug-endless-overload.md): A stall of half the hosts caused an outage that did not end
 - [`expulsion-test`](bug-expulsion-test.md): A test's wait could match a vote that had been withdrawn
@@ -182,6 +183,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`false-liars`](bug-false-liars.md): One host's word, or one member's blocks, stop repair
 - [`fast-clock-aborts-uploads`](bug-fast-clock-aborts-uploads.md): One wrong clock aborted others' uploads
 - [`final-undone`](bug-final-undone.md): Revoking a lost phone undid an expulsion that was final
+- [`first-disk-missed`](bug-first-disk-missed.md): `retire` refused over a disk that never existed
 - [`forfeited-put`](bug-forfeited-put.md): PUTs were acknowledged into a bucket that no longer existed
 - [`forgotten-share`](bug-forgotten-share.md): A guest's devices disagreed on whether a shared bucket existed
 - [`founders-retired`](bug-founders-retired.md): Once the founding laptops were replaced, a device that started got 503
@@ -283,6 +285,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`slow-morning`](bug-slow-morning.md): Seats missed the 60 s after a night
 - [`slow-reader`](bug-slow-reader.md): A steady reader at 64 kbit/s was cut off as stalled
 - [`slow-refusal`](bug-slow-refusal.md): A bucket whose seats slept took 10 s to refuse
+- [`slow-removed-laptop`](bug-slow-removed-laptop.md): Nothing was copied from a removed laptop on a slow line
 - [`small-fourth-home`](bug-small-fourth-home.md): A fourth, smaller home stops every write
 - [`snapshot-ends`](bug-snapshot-ends.md): A bucket's snapshots stopped after a mass deletion, or by one seat's number
 - [`space-test`](bug-space-test.md): The test of an expelled member's space raced its own set-up
@@ -308,6 +311,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`two-cores`](bug-two-cores.md): The README's test command could not pass on two cores
 - [`two-retire-at-once`](bug-two-retire-at-once.md): Two laptops retired at once, and new objects got two copies
 - [`two-seats`](bug-two-seats.md): Two seats need a rescue if one is lost
+- [`two-sick-no-rescue`](bug-two-sick-no-rescue.md): With two sick disks among five homes, hosts refused the rescue
 - [`udp-close`](bug-udp-close.md): A second Close returned before the port was free
 - [`unreadable-catalogue`](bug-unreadable-catalogue.md): One unreadable catalogue hid 64 volumes from repair
 - [`upgraded-unplugged`](bug-upgraded-unplugged.md): `retire` said "safe to unplug" if the disk was absent at the first start after an upgrade
@@ -317,3 +321,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`young-block-waits`](bug-young-block-waits.md): A third copy came after 95 s
 - [`zero-ballot`](bug-zero-ballot.md): One ballot ended every node that heard it
 - [Repeats of the tests that failed by chance](ci-repeats.md)
+- [What the first fixes cost on the data path](fixes-cost.md)
