@@ -1,0 +1,28 @@
+package membership
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"keyroute.example/keyroute/internal/era"
+	"keyroute.example/keyroute/internal/knownbug"
+)
+
+// The directory is as `keyroute recover` leaves it when it reaches nobody.
+func TestARecoveredDeviceThatReachedNobodyHoldsNoLaterEra(t *testing.T) {
+	if knownbug.Open(t, "stolen-before-contact", `holds every era up to \d+`) {
+		return
+	}
+	s := newSetup(t)
+	must(t, setUpCommands()["recover"](s))
+	held, err := os.ReadFile(filepath.Join(s.Dir, era.FileName))
+	if os.IsNotExist(err) {
+		return
+	}
+	must(t, err)
+	if number := strings.Split(string(held), ":")[1]; number != "0" {
+		t.Errorf("before its first contact, the device holds every era up to %s", number)
+	}
+}
