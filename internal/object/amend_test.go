@@ -162,3 +162,18 @@ func TestSeatsTellAWriterTheTimeOfWhatItReplaces(t *testing.T) {
 		s.lists(owner, bucket, "k")
 	})
 }
+
+func TestACompleteThatStoresNothingLetsMetadataChangeWhileASeatSleeps(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		done, open := startUpload(s.t, owner, "", ""), startUpload(s.t, owner, "")
+		open.parts[0].Number++
+		s.without(0, func() {
+			want(s.t, done.complete(owner, 0), nil)
+			want(s.t, done.complete(owner, 0), nil)
+			want(s.t, done.complete(owner, 1), object.ErrNoUpload)
+			want(s.t, open.complete(owner, 0), object.ErrInvalidPart)
+			want(s.t, label(owner, "later", false, func() {})(s.t.Context()), nil)
+		})
+		labelled(s.t, owner, "later")
+	})
+}

@@ -6,7 +6,6 @@ import (
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
@@ -125,19 +124,24 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucket, key, id string, pa
 		fmt.Fprintf(request, "%d %q\n", part.Number, part.ETag)
 	}
 	asked := [32]byte(request.Sum(nil))
-	// The version comes first. If the upload is live after that, it outranks no write that followed another Complete.
-	s, err := b.reserve(ctx, format.KindObject+key)
-	if err != nil {
-		return Summary{}, err
-	}
 	records, err := b.readAll(ctx, wanted...)
 	if err != nil {
 		return Summary{}, err
 	}
 	upload := records[0]
+	if _, err := b.writable(ctx, upload.lookup.Policy); err != nil {
+		return Summary{}, err
+	}
 	made, err := join(parts, records[1:])
-	if errors.Is(err, ErrInvalidPart) && upload.live {
-		// An earlier attempt at this call may have finished and removed the parts since.
+	var s *slot
+	if upload.live && err == nil { // a version that no write uses would look like a failed write to amend
+		if s, err = b.reserve(ctx, format.KindObject+key); err != nil {
+			return Summary{}, err
+		}
+	}
+	if upload.live {
+		// An earlier attempt at this call may have finished and removed the parts since. If it has not, the version
+		// outranks no write that followed another Complete.
 		again, err := b.read(ctx, uploadName(id, key))
 		if err != nil {
 			return Summary{}, err

@@ -48,3 +48,19 @@ func TestShareToReadThenWriteThenRevoke(t *testing.T) {
 	want(t, stayer.DeleteBucket(ctx, name), object.ErrDenied)
 	holds(t, owner, bucket, "new", []byte("3"))
 }
+
+func TestAGuestWhoMayOnlyReadIsDeniedEveryComplete(t *testing.T) {
+	hosts, owner, _ := pair(t)
+	ctx, key := t.Context(), identity.Generate()
+	guest := hosts.Gateway(key)
+	offer, err := owner.Share(ctx, bucket, key.Key(), false)
+	want(t, err, nil)
+	name, err := guest.Accept(ctx, offer)
+	want(t, err, nil)
+	done, open := startUpload(t, owner, "one"), startUpload(t, owner, "two")
+	want(t, done.complete(owner, 0), nil)
+	for _, u := range []begun{done, open} {
+		_, err = guest.CompleteUpload(ctx, name, "k", u.id, u.parts, nil)
+		want(t, err, object.ErrDenied)
+	}
+}
