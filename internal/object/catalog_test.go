@@ -59,6 +59,29 @@ func TestAGuestsDevicesAgreeOnWhetherASharedBucketExists(t *testing.T) {
 	})
 }
 
+func TestAGuestsDevicesAgreeOnASharedBucketAfterItsOwnerWasOut(t *testing.T) {
+	if knownbug.Open(t, "forgotten-while-lapsed", `one device acknowledged a write, and the other says`) {
+		return
+	}
+	inStreet(t, func(s street, owner *object.Gateway) {
+		ctx := s.t.Context()
+		laptop, _, shared := s.guest(owner)
+		phone, _ := s.gateway("friend")
+		s.put(phone, shared, "first")
+		s.Expel("owner")
+		want(s.t, laptop.StatBucket(ctx, shared), object.ErrDenied)
+		_ = laptop.DeleteBucket(ctx, shared) // it may forget the name, or refuse to
+		s.gateway("owner")                   // which makes the owner a member again
+		written := put(s.t, phone, shared, "k", nil)
+		if _, err := laptop.Stat(ctx, shared, "k"); written == nil && err != nil {
+			s.t.Fatalf("one device acknowledged a write, and the other says %v", err)
+		} else if written != nil {
+			want(s.t, written, object.ErrNoBucket)
+			want(s.t, err, object.ErrNoBucket)
+		}
+	})
+}
+
 // rclone makes a bucket before it writes one file there.
 func TestAGuestWhoMakesASharedBucketIsToldThatItExists(t *testing.T) {
 	a := newAges(t)

@@ -168,7 +168,8 @@ func (g *Gateway) Accept(ctx context.Context, offer Offer) (string, error) {
 }
 
 // forget takes another member's bucket off this member's list, once access to it has ended. To get in again takes a new
-// policy, at which the member's other gateways look at the list again.
+// policy, at which the member's other gateways look at the list again. They miss it if the owner was only out of the
+// cooperative for a while.
 func (g *Gateway) forget(ctx context.Context, name string) error {
 	if err := g.StatBucket(ctx, name); !errors.Is(err, ErrDenied) {
 		return cmp.Or(err, errNotOwner)
