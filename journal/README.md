@@ -176,6 +176,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`device-limit`](bug-device-limit.md): After 32 devices, revoked ones too, the phrase set up no more
 - [`doctor-hangs`](bug-doctor-hangs.md): `doctor` never ended if the node was frozen
 - [`empty-disk-restarted`](bug-empty-disk-restarted.md): An emptied disk let given-up seats serve, if its node was restarted
+- [`empty-disk-unfences`](bug-empty-disk-unfences.md): One emptied disk let seats that a rescue gave up serve again
 - [`empty-peers`](bug-empty-peers.md): A power cut emptied peers.json, and the device was lost to the mesh
 - [`endless-overload`](bug-endless-overload.md): A stall of half the hosts caused an outage that did not end
 - [`expulsion-test`](bug-expulsion-test.md): A test's wait could match a vote that had been withdrawn
@@ -186,6 +187,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`first-disk-missed`](bug-first-disk-missed.md): `retire` refused over a disk that never existed
 - [`forfeited-put`](bug-forfeited-put.md): PUTs were acknowledged into a bucket that no longer existed
 - [`forgotten-share`](bug-forgotten-share.md): A guest's devices disagreed on whether a shared bucket existed
+- [`forgotten-while-lapsed`](bug-forgotten-while-lapsed.md): A guest's devices disagree on a shared bucket that was forgotten while its owner was out
 - [`founders-retired`](bug-founders-retired.md): Once the founding laptops were replaced, a device that started got 503
 - [`fragments-fool-mtu`](bug-fragments-fool-mtu.md): On a narrow line the packet test passed in fragments
 - [`full-at-start`](bug-full-at-start.md): A host that started on a full disk stayed broken
@@ -248,6 +250,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`put-makes-bucket`](bug-put-makes-bucket.md): An object's PUT made a bucket, and its bytes were dropped
 - [`reader-writes`](bug-reader-writes.md): A guest who "may read" wrote and deleted
 - [`readmitted-member`](bug-readmitted-member.md): One lapsed vote deleted every bucket of a readmitted member
+- [`refused-as-outage`](bug-refused-as-outage.md): A guest without access is told that the homes are out of reach
 - [`refused-but-done`](bug-refused-but-done.md): A batch delete or a CreateBucket got 403, and took effect
 - [`refused-delete-aborts-uploads`](bug-refused-delete-aborts-uploads.md): A DeleteBucket that was refused had destroyed the uploads
 - [`remap-test`](bug-remap-test.md): The test of the remapping NAT gave each packet half a second
@@ -255,6 +258,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`removed-seats`](bug-removed-seats.md): The index stayed on removed laptops that held every seat
 - [`repair-room`](bug-repair-room.md): Altered programs can take the room that is kept for repair
 - [`repaired-but-reported`](bug-repaired-but-reported.md): `status` said that blocks were only on a removed laptop, long after they were repaired
+- [`repeat-then-copy`](bug-repeat-then-copy.md): After a repeated Complete, an object's metadata could not be changed while a laptop slept
 - [`replayed-roots`](bug-replayed-roots.md): After a power cut, one host took every tree with old claims
 - [`rescue-race`](bug-rescue-race.md): Seats that returned during a rescue left two branches
 - [`restored-host-retires`](bug-restored-host-retires.md): `host --disk` on a restored laptop retired it

@@ -1,0 +1,11 @@
+# A guest without access is told that the homes are out of reach
+
+**Found by** a model tester of the clients, on real processes. 0.3 has it too.
+
+**How it showed.** All laptops were awake. A guest's access ended while her program had 32 reads going. Some 1-3% of them waited 10 s and got a 503 that blamed unreachable homes, in place of 403. Nothing was read or written.
+
+**Cause.** A seat checks its copy of the policy with the others before it refuses, and does so at most 50 times a second for all callers together (`index/host/policy.go`). Past that it answers "busy", which a round counts as no answer.
+
+**Open,** and not yet tried. Refusals that wait together could share one check, and the error could say "busy" when the seats did.
+
+**Test.** `TestABusyGuestWithoutAccessIsAlwaysToldSo` is the expected failure.
