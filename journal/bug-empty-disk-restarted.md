@@ -10,4 +10,7 @@ A GET returns the old value, and a PUT gets 200 and is gone in the morning. With
 
 **Test.** `TestAnEmptiedDiskClearsNoGivenUpSeatAfterARestart`.
 
-**Still open.**
+**Tried.** A mark in the index file, stored with its first run and removed once the host is sure of a partition. The test passed, and the tester's script got 503 at night in 2 runs of 2.
+But in one of them, on a heavily loaded machine, the morning's GET still gave the old value after about 50 s. The reason is not known, so the change was left out.
+
+**Still open.** Start an emptied laptop, and switch given-up ones on again, by day.
