@@ -246,6 +246,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`owls-outvoted`](bug-owls-outvoted.md): Buckets parked for the night, though enough homes never slept
 - [`parts-keep-quota`](bug-parts-keep-quota.md): A node that stopped right after an upload left its parts taking quota
 - [`planted-faults`](bug-planted-faults.md): The test of planted faults needed a second of real time
+- [`player-test`](bug-player-test.md): The test of a skipping player sometimes counts too many bytes
 - [`preview-test`](bug-preview-test.md): A test counted the tail of a download as a preview's bytes
 - [`put-makes-bucket`](bug-put-makes-bucket.md): An object's PUT made a bucket, and its bytes were dropped
 - [`reader-writes`](bug-reader-writes.md): A guest who "may read" wrote and deleted
@@ -290,6 +291,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`slow-reader`](bug-slow-reader.md): A steady reader at 64 kbit/s was cut off as stalled
 - [`slow-refusal`](bug-slow-refusal.md): A bucket whose seats slept took 10 s to refuse
 - [`slow-removed-laptop`](bug-slow-removed-laptop.md): Nothing was copied from a removed laptop on a slow line
+- [`slow-seat-move`](bug-slow-seat-move.md): A seat's move sometimes took over two seconds
 - [`small-fourth-home`](bug-small-fourth-home.md): A fourth, smaller home stops every write
 - [`snapshot-ends`](bug-snapshot-ends.md): A bucket's snapshots stopped after a mass deletion, or by one seat's number
 - [`space-test`](bug-space-test.md): The test of an expelled member's space raced its own set-up

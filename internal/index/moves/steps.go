@@ -20,7 +20,7 @@ func (s *Mover) handleSteps() {
 	s.handleStep(wire.Probe, func(context.Context, identity.Key, wire.Order, *wire.Answer) error { return nil })
 
 	s.handleStep(wire.CopyAhead, func(ctx context.Context, from identity.Key, order wire.Order, _ *wire.Answer) error {
-		return s.copier.Pull(ctx, from, source(order), copies.Complete, pace.Live)
+		return s.copier.PullAhead(ctx, from, source(order), order.Sum)
 	})
 
 	s.handleStep(wire.Install, func(ctx context.Context, from identity.Key, order wire.Order, _ *wire.Answer) error {
