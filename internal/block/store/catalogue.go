@@ -54,6 +54,7 @@ type shard struct {
 	exists       atomic.Bool // it had a directory when the store last looked
 	durable      atomic.Bool // which has been synced since the store was opened
 	stale        atomic.Bool // the catalogue counts blocks that have been deleted or replaced
+	recorded     atomic.Bool // every file had a record at the last survey, and no sync has failed since
 	warmed       time.Time   // guarded by Store.warming
 	counted      tally       // its part of the store's usage; guarded by Store.mu
 	unlisted     int         // files that survey could not verify; guarded by Store.mu
@@ -291,6 +292,7 @@ func (s *Store) survey(n int) ([]Info, error) {
 	shard.Lock()
 	defer shard.Unlock()
 	defer shard.stale.Store(false) // last, so that nobody reads usage before it is right
+	shard.recorded.Store(false)
 	files, err := s.files(n)
 	if err != nil {
 		return nil, err
@@ -318,18 +320,22 @@ func (s *Store) survey(n int) ([]Info, error) {
 		return cmp.Or(cmp.Compare(a.Volume, b.Volume), cmp.Compare(a.ID.Partition, b.ID.Partition),
 			bytes.Compare(a.ID.Upload[:], b.ID.Upload[:]), cmp.Compare(a.ID.Seq, b.ID.Seq))
 	})
-	if clean {
-		return held, nil
+	if !clean {
+		// The listing is right even if this fails, and a full disk needs it to collect garbage.
+		if err = s.writeCatalogue(n, held); err != nil {
+			s.log.Warn("cannot rewrite a block catalogue", "err", err)
+		}
 	}
+	shard.recorded.Store(err == nil && unlisted == 0)
+	return held, nil
+}
+
+func (s *Store) writeCatalogue(n int, held []Info) error {
 	fresh := make([]byte, 0, len(held)*recordSize)
 	for _, info := range held {
 		fresh = info.appendRecord(fresh)
 	}
-	if err := safefile.Write(s.cataloguePath(n), fresh, 0o600); err != nil {
-		// The listing is still right, and a full disk needs it to collect garbage.
-		s.log.Warn("cannot rewrite a block catalogue", "err", err)
-	}
-	return held, nil
+	return safefile.Write(s.cataloguePath(n), fresh, 0o600)
 }
 
 // adopt checks a file that has no record. One that is damaged may be the last copy of its good chunks, so it
@@ -344,7 +350,7 @@ func (s *Store) adopt(ref block.Ref) (Info, error) {
 		return Info{}, cmp.Or(os.Remove(s.Path(ref)), block.ErrNotHeld)
 	}
 	if err == nil {
-		err = s.flush(ref)
+		err = s.rewrite(b, member)
 	}
 	return Info{Ref: ref, Generation: b.Generation, Size: b.Size, Stored: stat.ModTime(), account: accountOf(member)}, err
 }

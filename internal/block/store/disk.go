@@ -95,6 +95,7 @@ func (s *Store) lookTo(write bool) (marks []string, err error) {
 	for n := range s.shards {
 		if s.shards[n].exists.Swap(found[n]) != found[n] {
 			s.shards[n].stale.Store(true)
+			s.shards[n].recorded.Store(false)
 		}
 	}
 	switch {

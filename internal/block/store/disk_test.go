@@ -9,7 +9,6 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/fixture"
-	"keyroute.example/keyroute/internal/knownbug"
 )
 
 func TestWhatIsLostFromTheDiskNoLongerCounts(t *testing.T) {
@@ -90,9 +89,6 @@ func TestAnExpendableStoreOutlivesItsDirectory(t *testing.T) {
 
 // After a failed fsync the kernel calls the pages clean, so the next one writes nothing unless they have been written again.
 func TestAFileWhoseSyncFailedIsNotVouchedFor(t *testing.T) {
-	if knownbug.Open(t, "second-fsync", `it vouches for bytes`) {
-		return
-	}
 	failing, longAgo := false, time.Unix(1e9, 0)
 	s, err := Open(Config{Dir: t.TempDir(), Capacity: 1 << 20, Sync: func(f *os.File) error {
 		if failing {
@@ -114,6 +110,51 @@ func TestAFileWhoseSyncFailedIsNotVouchedFor(t *testing.T) {
 	err = s.Confirm(b.Header)
 	if info, _ := os.Stat(s.Path(b.Ref)); err == nil && info.ModTime().Equal(longAgo) {
 		t.Error("it vouches for bytes that may never have reached the disk")
+	}
+}
+
+// The writer may have seen its sync fail, and been killed before it removed the file. The next run then meets no error.
+func TestAFileThatAnEarlierRunLeftUnrecordedIsWrittenAgain(t *testing.T) {
+	b, longAgo := fixture.TestBlock(0, 100), time.Unix(1e9, 0)
+	for name, vouch := range map[string]func(*Store) error{
+		"a proof":   func(s *Store) error { return s.Confirm(b.Header) },
+		"a receipt": func(s *Store) error { return s.Put(b, fixture.Alice.Key()) },
+		"a listing": func(s *Store) error { _, err := s.List(b.Volume); return err },
+	} {
+		for _, recorded := range []bool{false, true} {
+			s := openStore(t, t.TempDir(), 1<<20)
+			fixture.Must(t, s.Put(b, fixture.Alice.Key()))
+			fixture.Must(t, s.Close())
+			if !recorded {
+				fixture.Must(t, os.Truncate(s.cataloguePath(0), 0))
+			}
+			fixture.Must(t, os.Chtimes(s.Path(b.Ref), longAgo, longAgo))
+			s = openStore(t, s.dir, 1<<20)
+			fixture.Must(t, vouch(s))
+			info, err := os.Stat(s.Path(b.Ref))
+			fixture.Must(t, err)
+			if _, err := s.Get(b.Ref); err != nil || info.ModTime().Equal(longAgo) != recorded {
+				t.Errorf("%s, with a record (%v): last written at %v; %v", name, recorded, info.ModTime(), err)
+			}
+		}
+	}
+}
+
+func TestTheRecordOfADeletedBlockCoversNoUnsyncedFile(t *testing.T) {
+	b, unsynced := fixture.TestBlock(0, 100), false
+	var s *Store
+	s, err := Open(Config{Dir: t.TempDir(), Capacity: 1 << 20, Sync: func(f *os.File) error {
+		unsynced = unsynced && f.Name() == s.Path(b.Ref)
+		return nil
+	}})
+	fixture.Must(t, err)
+	defer s.Close()
+	<-s.swept
+	fixture.Must(t, s.Put(b, fixture.Alice.Key()))
+	fixture.Must(t, s.Delete(b.Ref))
+	unsynced = true
+	if fixture.Must(t, s.Put(b, fixture.Alice.Key())); unsynced {
+		t.Error("the file had its name, and so a record, before it was synced")
 	}
 }
 

@@ -171,12 +171,12 @@ func (s *Store) PutVerified(b block.Block, member identity.Key) error {
 func (s *Store) put(b block.Block, member identity.Key) error {
 	<-s.loaded
 	defer s.lock(b.Ref)()
-	old, _, err := s.get(b.Ref)
+	old, charged, err := s.get(b.Ref)
 	switch {
 	case old.Header != (block.Header{}) && !old.SameBytes(b.Header) && old.Signed():
 		return fmt.Errorf("%w: %s", block.ErrConflict, b.Ref)
 	case err == nil && old.Covers(b.Header):
-		return s.flush(b.Ref)
+		return s.secure(old, charged)
 	}
 	replacing := !errors.Is(err, block.ErrNotHeld)
 	need := Footprint(b.Size)
@@ -210,7 +210,8 @@ func (s *Store) put(b block.Block, member identity.Key) error {
 // A new file is renamed before it is synced, so that one commit of the file system's journal covers
 // data and name. A power cut between the two can leave a torn file, but not one that anybody counts:
 // the receipt and the catalogue record both come after the sync, and a file without a record is
-// verified before it is listed. A file that replaces another is synced first.
+// verified and written again before it is listed. A file is synced first if it replaces another, or
+// if the record of a deleted one might pass for its own.
 func (s *Store) write(b block.Block, member identity.Key, replacing bool) error {
 	n := shardOf(b.Volume)
 	if err := s.prepare(n); err != nil {
@@ -220,11 +221,7 @@ func (s *Store) write(b block.Block, member identity.Key, replacing bool) error 
 	if err != nil {
 		return err
 	}
-	_, err = f.Write(b.Append(append([]byte(fileMagic), member[:]...)))
-	if err == nil {
-		_, err = f.Write(b.Data)
-	}
-	if err == nil && replacing {
+	if err = writeBlock(f, b, member); err == nil && (replacing || !s.shards[n].agrees()) {
 		err = s.sync(f)
 	}
 	if err = cmp.Or(err, f.Close()); err == nil {
@@ -233,7 +230,7 @@ func (s *Store) write(b block.Block, member identity.Key, replacing bool) error 
 	if err != nil {
 		return errors.Join(err, os.Remove(f.Name()))
 	}
-	if err = s.flush(b.Ref); err == nil {
+	if err = s.flush(b.Ref, nil); err == nil {
 		err = s.catalogue(n, Info{Ref: b.Ref, Generation: b.Generation, Size: b.Size, Stored: time.Now(), account: accountOf(member)})
 	}
 	if replacing {
@@ -254,22 +251,16 @@ func (s *Store) prepare(n int) error {
 	if _, err := s.lookTo(true); err != nil {
 		return err
 	}
-	err := cmp.Or(
-		os.MkdirAll(s.shardDir(n), 0o700),
-		safefile.SyncDir(s.dir), safefile.SyncDir(filepath.Dir(s.dir)),
-	)
+	err := os.Mkdir(s.shardDir(n), 0o700)
+	if err == nil {
+		shard.recorded.Store(true)
+	} else if errors.Is(err, fs.ErrExist) {
+		err = nil
+	}
+	err = cmp.Or(err, safefile.SyncDir(s.dir), safefile.SyncDir(filepath.Dir(s.dir)))
 	shard.exists.Store(true)
 	shard.durable.Store(err == nil)
 	return err
-}
-
-// flush makes a block's data and name durable.
-func (s *Store) flush(ref block.Ref) error {
-	f, err := os.OpenFile(s.Path(ref), os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(s.sync(f), f.Close(), safefile.SyncDir(filepath.Dir(f.Name())))
 }
 
 func diskFull(err error) bool {
@@ -350,14 +341,14 @@ func (s *Store) Confirm(h block.Header) error {
 
 func (s *Store) confirm(h block.Header) error {
 	defer s.lock(h.Ref)()
-	b, _, err := s.get(h.Ref)
+	b, member, err := s.get(h.Ref)
 	switch {
 	case err != nil:
 		return err
 	case !b.Covers(h):
 		return block.ErrNotHeld
 	}
-	return s.flush(h.Ref) // the process that wrote it may have been killed before its sync
+	return s.secure(b, member)
 }
 
 // ReadAt fills p with a block's data from offset on, unverified. After ErrSick, p may still be written to.

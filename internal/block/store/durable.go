@@ -1,0 +1,57 @@
+package store
+
+// A sync that succeeds proves nothing of a file whose earlier sync failed, in this process or another: the system
+// then calls its pages clean, and goes on serving them from memory. Only a record in the catalogue shows that a file's
+// writer saw its sync succeed. Any other file is written again before the store vouches for it.
+
+import (
+	"cmp"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+func writeBlock(f *os.File, b block.Block, member identity.Key) error {
+	_, err := f.Write(b.Append(append([]byte(fileMagic), member[:]...)))
+	if err == nil {
+		_, err = f.Write(b.Data)
+	}
+	return err
+}
+
+// agrees reports whether the shard is known to have a record for each file, and no others.
+func (s *shard) agrees() bool { return s.recorded.Load() && !s.stale.Load() }
+
+// secure makes a block durable that has just been read and verified.
+func (s *Store) secure(b block.Block, member identity.Key) error {
+	if n := shardOf(b.Volume); !s.shards[n].recorded.Load() {
+		if records, _ := s.readCatalogue(n); !slices.ContainsFunc(records, func(i Info) bool { return i.Ref == b.Ref }) {
+			return s.rewrite(b, member)
+		}
+	}
+	return s.flush(b.Ref, nil)
+}
+
+// rewrite writes a file's own bytes over it, which takes no room.
+func (s *Store) rewrite(b block.Block, member identity.Key) error {
+	return s.flush(b.Ref, func(f *os.File) error { return writeBlock(f, b, member) })
+}
+
+// flush makes a block's data and name durable, after write if that is set.
+func (s *Store) flush(ref block.Ref, write func(*os.File) error) error {
+	f, err := os.OpenFile(s.Path(ref), os.O_RDWR, 0)
+	if err != nil {
+		return err
+	}
+	if write != nil {
+		err = write(f)
+	}
+	if err = cmp.Or(err, s.sync(f), f.Close(), safefile.SyncDir(filepath.Dir(f.Name()))); err != nil {
+		s.shards[shardOf(ref.Volume)].recorded.Store(false)
+	}
+	return err
+}
