@@ -246,7 +246,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`owls-outvoted`](bug-owls-outvoted.md): Buckets parked for the night, though enough homes never slept
 - [`parts-keep-quota`](bug-parts-keep-quota.md): A node that stopped right after an upload left its parts taking quota
 - [`planted-faults`](bug-planted-faults.md): The test of planted faults needed a second of real time
-- [`player-test`](bug-player-test.md): The test of a skipping player sometimes counts too many bytes
+- [`player-test`](bug-player-test.md): The test of a skipping player sometimes counted too many bytes
 - [`preview-test`](bug-preview-test.md): A test counted the tail of a download as a preview's bytes
 - [`put-makes-bucket`](bug-put-makes-bucket.md): An object's PUT made a bucket, and its bytes were dropped
 - [`reader-writes`](bug-reader-writes.md): A guest who "may read" wrote and deleted

@@ -1,14 +1,17 @@
 # Checks had been loosened after they failed
 
-**Found by** model reviewers of overload and of the history. **Two are strict again. The rest are open.**
+**Found by** model reviewers of overload and of the history. **The drills are open.** The other checks are strict again, or their old form was wrong.
 
 | Check | Now |
 |---|---|
 | The witness pardoned any forbidden DELETE through an earlier release | It pardons only a caller who may read. `TestOnlyAReadersDeletionIsPardoned` is the reviewer's test. It still does not tell 0.1, which had the fault, from later releases. |
 | The drills that lose a home had left private backups for shared buckets | They play both, and kill the fullest home, so that there is always something to repair. |
-| `TestFewAwakeHomesHandAPartitionRound` went from 15 homes to 9, and a third copy's limit from 30 to 45 s | Not restored |
-| An overload may make 4 calls a read, not 3.5; two bounds on a crowd's bytes | Not restored |
-| The lab calls a run invalid while stand-ins hold blocks | Not restored |
+| `TestFewAwakeHomesHandAPartitionRound` went from 15 homes to 9 | With 15 it fails, 4 runs of 4: the partition parks for the night. That is [`night-relay`](bug-night-relay.md). |
+| A third copy's limit went from 30 to 45 s | The old form was wrong. The promise is that holders compare after 35 s, and the test allows 10 s more. |
+| An overload may make 4 calls a read, not 3.5 | The old form was wrong. A read makes 3 calls, each earns a quarter of a repeat, and the budget starts with 64: 3.96 a read. 100 runs made 3.88 to 3.94. |
+| An evening's bytes, 1.2 for 1.15 | Restored. Twelve runs gave 1.08 to 1.09. |
+| Hosts may send half of a crowd's bytes, not a third | Restored, for the mean of five crowds, and each still has the half. Of 40 copies, 43 single crowds took 9.4 to 13.1, so the third would fail by chance. |
+| The lab calls a run invalid while stand-ins hold blocks | The old form was wrong: it called a stand-in's hand-on, which the promises ask for, a needless repair. An invalid run is no pass. `TestStandInTakesAThirdCopyAndHandsItOn` bounds the hand-on. |
 | The set-up PUT of the space test was retried | [No longer](bug-space-test.md) |
 
 **The drills now fail.** `second` was run once, with 41 nodes on two shared cores. With shared buckets every block was in three homes 126 s after the second loss. With private backups that had not happened after the drill's six minutes.

@@ -1,7 +1,11 @@
-# The test of a skipping player sometimes counts too many bytes
+# The test of a skipping player sometimes counted too many bytes
 
-**Found by** CI's run under the race detector. `TestAPlayerThatSkipsAndRepeatsIsFetchedAheadOfWithinTheLimit` fails its bound on bytes in 7 runs of 100 there. Without the detector it fails 1 to 4 of 600, on release 0.3 too. **Open.**
+**Found by** CI's run under the race detector. `TestAPlayerThatSkipsAndRepeatsIsFetchedAheadOfWithinTheLimit` failed its bound on bytes in 7 runs of 100 there, and in about 1 of 200 without it, on release 0.3 too.
 
-**Cause.** Not traced. Three runs in four send 25.3 MB, and the rest up to 27 MB, where the bound is 26.2. Probably some reads are raced to a second holder.
+**Cause.** The test was wrong. Its one bound, 1.10 times the bytes read, covered two things: that nothing is fetched twice, and that few pulls are raced. A reader may race one pull in ten, and which ones are late is chance.
+In 200 runs every excess came with a count of races, up to five. With races off, 300 runs gave 1.065 to 1.069.
 
-**Meanwhile.** The run under the detector no longer checks that one bound. That is a loosening and no fix, and no second reader has seen it. The plain run checks it as before, and so can still fail CI about once in 200.
+**Fix.** `TestAPlayerThatSkipsAndRepeatsIsFetchedNothingTwice` turns races off, and has the closer bound 1.085. The old test keeps 1.10, for the mean of ten plays.
+Single plays under the detector had a mean of 1.078 and a standard deviation of 0.014, so that bound is five deviations of the mean away. The product is unchanged. The cost is about 4 s of processor time.
+
+**What failed.** For a while the run under the detector left the bound out. That was a loosening, and is undone.

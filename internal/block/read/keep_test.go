@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/read/plan"
 	"keyroute.example/keyroute/internal/block/serve"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -77,18 +78,29 @@ func TestAGatewayInAHostsHomeLeavesServingToOthers(t *testing.T) {
 
 func TestACrowdPassesALargeObjectOn(t *testing.T) {
 	t.Parallel()
-	village(t, 3, func(c *town) {
-		const readers, size = 40, 6e6
-		object := c.store(size, 3)
-		var times score
-		var wg sync.WaitGroup
-		for _, g := range c.crowdOf(readers, 4e6) {
-			wg.Go(func() { times.add(0, c.get(g, all(object)...), nil) })
-		}
-		wg.Wait()
-		// The holders alone would need 35 s.
-		c.expect(times.quantile(1) < 18*time.Second && c.sent(c.hosts...) < readers*size/2, "the last took %v; hosts sent %d copies", times.quantile(1), c.sent(c.hosts...)/size)
-	})
+	const readers, size = 40, 6e6
+	crowds, copies := 5, 0.0
+	if testing.Short() {
+		crowds = 1
+	}
+	for range crowds {
+		village(t, 3, func(c *town) {
+			object := c.store(size, 3)
+			var times score
+			var wg sync.WaitGroup
+			for _, g := range c.crowdOf(readers, 4e6) {
+				wg.Go(func() { times.add(0, c.get(g, all(object)...), nil) })
+			}
+			wg.Wait()
+			// The holders alone would need 35 s.
+			c.expect(times.quantile(1) < 18*time.Second && c.sent(c.hosts...) < readers*size/2, "the last took %v; hosts sent %d copies", times.quantile(1), c.sent(c.hosts...)/size)
+			copies += float64(c.sent(c.hosts...)) / size
+		})
+	}
+	// Who finishes first is chance, so the closer limit is on the mean.
+	if mean := copies / float64(crowds); crowds > 1 && mean >= readers/3.0 {
+		t.Errorf("hosts sent %.1f copies to a crowd of %d", mean, readers)
+	}
 }
 
 func TestACrowdPassesAPhotoOnAndNobodyIsRefused(t *testing.T) {
@@ -122,9 +134,11 @@ func TestACrowdWithoutCachesIsStillServed(t *testing.T) {
 	})
 }
 
-func TestAPlayerThatSkipsAndRepeatsIsFetchedAheadOfWithinTheLimit(t *testing.T) {
-	t.Parallel()
+// play has a player skip and repeat among other reads. It returns what hosts sent, as a multiple of what was read.
+func play(t *testing.T, tuning plan.Tuning) (sent float64) {
+	t.Helper()
 	village(t, 3, func(c *town) {
+		c.tuning = tuning
 		object, g := c.store(12*block.MaxSize, 3), c.gateway(4e6)
 		for i, seq := range []int{0, 2, 2, 4, 6, 7, 7, 9} {
 			if took := c.get(g, object[seq].whole()); i > 0 && took > ms {
@@ -136,7 +150,30 @@ func TestAPlayerThatSkipsAndRepeatsIsFetchedAheadOfWithinTheLimit(t *testing.T) 
 				c.get(g, all(c.store(preview, 3))...)
 			}
 		}
-		// The race detector reorders the requests, and more of them are then sent twice: see journal/bug-player-test.md.
-		c.expect(testing.Short() || c.sent(c.hosts...) < (12*block.MaxSize+80*preview)*11/10, "%d bytes", c.sent(c.hosts...))
+		sent = float64(c.sent(c.hosts...)) / (12*block.MaxSize + 80*preview)
 	})
+	t.Logf("%.4f", sent)
+	return sent
+}
+
+func TestAPlayerThatSkipsAndRepeatsIsFetchedNothingTwice(t *testing.T) {
+	t.Parallel()
+	noRaces := plan.Default
+	noRaces.RaceMargin = time.Hour
+	if sent := play(t, noRaces); sent > 1.085 { // headers add 0.066, and one block fetched twice 0.047
+		t.Errorf("hosts sent %.3f times what was read", sent)
+	}
+}
+
+// Which pulls are late enough to be raced is chance, so the limit is on the mean.
+func TestAPlayerThatSkipsAndRepeatsIsFetchedAheadOfWithinTheLimit(t *testing.T) {
+	t.Parallel()
+	const plays = 10
+	var mean float64
+	for range plays {
+		mean += play(t, plan.Default) / plays
+	}
+	if mean > 1.1 {
+		t.Errorf("hosts sent %.3f times what was read", mean)
+	}
 }

@@ -73,7 +73,7 @@ func TestAScaledEvening(t *testing.T) {
 		t.Parallel()
 		withTown(t, 1, func(c *town) {
 			o := c.evening(evening{scale: 0.05, rate: 1, cache: 4e6, asleep: 0.3, spares: 3, warm: 10 * time.Second, span: 20 * time.Second})
-			c.expect(o.small.share() > 0.995 && o.small.quantile(0.5) < 120*ms && o.all < 1.2, "%v", o)
+			c.expect(o.small.share() > 0.995 && o.small.quantile(0.5) < 120*ms && o.all < 1.15, "%v", o)
 		})
 	})
 	t.Run("past what hosts alone can carry", func(t *testing.T) {
