@@ -233,6 +233,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`night-newcomer`](bug-night-newcomer.md): A device that started at night read nothing
 - [`night-relay`](bug-night-relay.md): Three homes that take turns do not carry a night
 - [`night-wrong-laptop`](bug-night-wrong-laptop.md): A home's seat stayed on its laptop that sleeps
+- [`no-room-for-repair`](bug-no-room-for-repair.md): Repair stopped with the disks half empty
 - [`no-status-line`](bug-no-status-line.md): A read that failed after a few bytes had no status line
 - [`old-link`](bug-old-link.md): A version 2 link for 30 days is refused at first, and works from day 23
 - [`old-partition`](bug-old-partition.md): Seats of an old partition were not replaced
@@ -293,7 +294,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`slow-refusal`](bug-slow-refusal.md): A bucket whose seats slept took 10 s to refuse
 - [`slow-removed-laptop`](bug-slow-removed-laptop.md): Nothing was copied from a removed laptop on a slow line
 - [`slow-seat-move`](bug-slow-seat-move.md): A seat's move sometimes took over two seconds
-- [`small-fourth-home`](bug-small-fourth-home.md): A fourth, smaller home stops every write
+- [`small-fourth-home`](bug-small-fourth-home.md): A fourth, smaller home stopped every write
 - [`snapshot-ends`](bug-snapshot-ends.md): A bucket's snapshots stopped after a mass deletion, or by one seat's number
 - [`space-test`](bug-space-test.md): The test of an expelled member's space raced its own set-up
 - [`split-write`](bug-split-write.md): A change of seats held writes up for too long
@@ -312,10 +313,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`stranger-memory`](bug-stranger-memory.md): Strangers swelled a host to gigabytes, and any reply could do the like
 - [`tab-in-header`](bug-tab-in-header.md): A tab in metadata got SignatureDoesNotMatch
 - [`thin-links`](bug-thin-links.md): Twelve strangers halved the hosts' links
+- [`tiny-home`](bug-tiny-home.md): With one tiny home of three, writes got no third copy
 - [`tls-settings`](bug-tls-settings.md): With S3 on all addresses, `keyroute settings` printed an endpoint that no client accepted
 - [`two-addresses`](bug-two-addresses.md): With a cable beside Wi-Fi, the open host lost every neighbour
 - [`two-big-puts`](bug-two-big-puts.md): Two large PUTs shut every other upload of over 1 MiB out of the gateway
 - [`two-cores`](bug-two-cores.md): The README's test command could not pass on two cores
+- [`two-dead-laptops`](bug-two-dead-laptops.md): Two dead laptops among four homes were not replaced
 - [`two-retire-at-once`](bug-two-retire-at-once.md): Two laptops retired at once, and new objects got two copies
 - [`two-seats`](bug-two-seats.md): Two seats need a rescue if one is lost
 - [`two-sick-no-rescue`](bug-two-sick-no-rescue.md): With two sick disks among five homes, hosts refused the rescue

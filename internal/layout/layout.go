@@ -95,6 +95,26 @@ func (l *Layout) rank(subject uint64, n int) []roster.Device {
 	return ranking
 }
 
+// Laptops lists every ranked laptop of a volume's first n homes. It begins as Volume does, and goes on
+// with the second laptop of each home, then the third, and so on.
+func (l *Layout) Laptops(v uint16, n int) []roster.Device {
+	t, salt := l.active(), mix(volumeSubjects+uint64(v))
+	var homes [][]finisher
+	all := 0
+	for _, home := range best(t.homes, salt, n) {
+		homes, all = append(homes, best(t.laptops[home.index], salt, math.MaxInt)), all+len(t.laptops[home.index])
+	}
+	order := make([]roster.Device, 0, all)
+	for turn := 0; len(order) < all; turn++ {
+		for _, laptops := range homes {
+			if turn < len(laptops) {
+				order = append(order, l.hosts[laptops[turn].index])
+			}
+		}
+	}
+	return order
+}
+
 // Search lists every host, retiring ones included, by how likely it is to have blocks of a volume:
 // the holders, then each home's laptops in the order of the homes. Whoever held the volume under an
 // earlier roster and is still a host is in it, and near the front unless much has changed.

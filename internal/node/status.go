@@ -34,7 +34,7 @@ func (h hostStatus) Work() status.Work {
 	}
 	p, halts := h.Repair.Progress(), h.Index.Halts()
 	return status.Work{
-		Used: h.Store.Usage().Bytes, Spare: h.Spares.Usage().Bytes, ThirdCopies: int64(h.Repair.Owed()),
+		Used: h.Store.Usage().Bytes, Spare: h.Spares.Usage().Bytes, Full: h.Blocks.Full(), ThirdCopies: int64(h.Repair.Owed()),
 		RepairBlocks: p.FetchBlocks, RepairBytes: p.FetchBytes, RepairRate: int64(p.ReceiveRate),
 		MovingBytes: p.HandOnBytes, Damaged: int64(p.Damaged), Gone: status.Tags(p.Gone), Liars: status.Tags(p.Liars), Resigned: status.Tags(p.Resigned),
 		DiskFault: status.FaultText(h.DiskFault()), Tireless: h.Index.Tireless(), RanADay: h.Index.RanADay(),

@@ -68,11 +68,33 @@ func RoleAt(place int) Role {
 	return StandIn
 }
 
-// Ranking is the hosts of the first n slots of a plan. It is cheaper than the whole plan.
+// Ranking is the hosts of the first n slots of a plan: the first of each home in the Succession.
+// It is cheaper than the whole plan.
 func Ranking(view roster.View, volume uint16, gone Gone, n int) []roster.Device {
 	hosts := layout.Of(view).Volume(volume, min(n+len(gone), Reach))
-	hosts = slices.DeleteFunc(hosts, func(host roster.Device) bool { return gone[host.Key] })
+	firsts := len(hosts)
+	if hosts = without(gone, hosts); len(hosts) < min(n, firsts) {
+		seen := map[roster.HomeID]bool{}
+		hosts = slices.DeleteFunc(Succession(view, volume, gone), func(host roster.Device) bool {
+			again := seen[host.Home]
+			seen[host.Home] = true
+			return again
+		})
+	}
 	return hosts[:min(n, len(hosts))]
+}
+
+// Succession lists every laptop that may be given a copy of a volume's blocks, best first. A block belongs on the first
+// that have it or have room for it, one in each of Copies homes.
+//
+// Every home's first laptop comes before any home's second, so that a lost laptop is repaired over many lines and where
+// readers look first. Verdicts only leave laptops out, so any two keep their order.
+func Succession(view roster.View, volume uint16, gone Gone) []roster.Device {
+	return without(gone, layout.Of(view).Laptops(volume, Reach))
+}
+
+func without(gone Gone, hosts []roster.Device) []roster.Device {
+	return slices.DeleteFunc(hosts, func(host roster.Device) bool { return gone[host.Key] })
 }
 
 // Holders is the required hosts of a plan.

@@ -22,15 +22,32 @@ const compareCalls = 16
 
 var errNoVolume = errors.New("there is no such volume")
 
-// walk is one volume's way down its ranking, until three hosts count as holding it.
+// walk is one volume's way down its succession, until hosts in three homes count as holding it.
 type walk struct {
 	summary
-	ranking    []identity.Key
-	next       int // in ranking
-	counted    int
+	ahead      []identity.Key // the hosts that it has yet to come to
+	counted    []identity.Key // in distinct homes
+	reached    bool           // it has come to this host, in a home where no other counted
 	answered   []identity.Key
 	complete   []identity.Key // this host, and those that have all of its blocks
+	split      bool           // a host is full, so no one host need have them all
 	unfinished bool
+}
+
+// advance counts the next hosts, up to three homes, and returns them.
+func (w *walk) advance(o outlook) (hosts []identity.Key) {
+	for i := 0; i < len(w.ahead) && len(w.counted) < placement.Copies; {
+		if host := w.ahead[i]; !o.inHomeOf(host, w.counted) {
+			hosts, w.counted, w.ahead = append(hosts, host), append(w.counted, host), slices.Delete(w.ahead, i, i+1)
+		} else {
+			i++ // its turn comes if the other turns out not to count
+		}
+	}
+	return hosts
+}
+
+func (w *walk) discount(host identity.Key) {
+	w.counted = slices.DeleteFunc(w.counted, func(other identity.Key) bool { return other == host })
 }
 
 // compare tells the hosts that should hold each volume what this host has of it. A host counts unless
@@ -45,14 +62,16 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 	o, have := s.outlook(), s.stock.summarise(volumes)
 	walks := make(map[block.Volume]*walk, len(volumes))
 	for _, v := range volumes {
-		walks[v] = &walk{summary: have[v], ranking: o.ranking(v, placement.Reach), complete: []identity.Key{s.self}}
+		walks[v] = &walk{summary: have[v], ahead: o.succession(v), complete: []identity.Key{s.self}}
 	}
 	var mu sync.Mutex
 	for ctx.Err() == nil {
 		asks := map[identity.Key][]digest{}
 		for v, w := range walks {
-			for ; w.counted < placement.Copies && w.next < len(w.ranking); w.next, w.counted = w.next+1, w.counted+1 {
-				if host := w.ranking[w.next]; host != s.self {
+			for _, host := range w.advance(o) {
+				if host == s.self {
+					w.reached = true
+				} else {
 					asks[host] = append(asks[host], digest{Volume: v, Sum: w.sum})
 				}
 			}
@@ -75,30 +94,44 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 			}
 		})
 	}
-	for v, w := range walks {
-		place := slices.Index(w.ranking[:w.next], s.self)
-		above := w.answered
-		if place >= 0 {
-			above = slices.DeleteFunc(above, func(host identity.Key) bool { return slices.Index(w.ranking, host) > place })
-		}
-		surplus := place < 0 && w.blocks > 0
-		if s.handingOn.set(v, w.summary, surplus); w.blocks > 0 && (len(above) >= placement.Copies || surplus && s.retiring()) {
-			s.handingOn.add(v, above)
+	each(slices.Collect(maps.Keys(walks)), compareCalls, func(v block.Volume) {
+		w := walks[v]
+		surplus := !w.reached && w.blocks > 0
+		s.handingOn.set(v, w.summary, surplus)
+		if w.blocks > 0 && (len(s.relievers(o, v, w.answered)) > 0 || surplus && s.retiring()) {
+			s.handingOn.add(v, w.answered)
 		}
 		s.stock.noteBlocks(v, w.blocks)
-		if inDoubt := s.short.compared(v, w, o); w.unfinished || surplus || inDoubt {
+		inDoubt := s.short.compared(v, w, o)
+		if inDoubt && w.split && s.inThreeHomes(ctx, o, v, w.answered) {
+			s.short.confirm(v)
+			inDoubt = false
+		}
+		if w.unfinished || surplus || inDoubt {
 			s.schedule.retry(v)
 		} else {
 			s.schedule.done(v)
 		}
+	})
+}
+
+// inThreeHomes reports whether this host and some others between them have each of its blocks of a volume in three homes.
+func (s *Service) inThreeHomes(ctx context.Context, o outlook, v block.Volume, others []identity.Key) bool {
+	held, err := s.stock.list(v)
+	if err != nil || o.homes(append(slices.Clone(others), s.self)) < placement.Copies {
+		return false
 	}
+	lists := s.askLists(ctx, others, v, held, false)
+	return !slices.ContainsFunc(held, func(info store.Info) bool {
+		return o.homes(append(having(lists, info), s.self)) < placement.Copies
+	})
 }
 
 // step takes a host's answer about the i-th volume of a call.
 func (s *Service) step(w *walk, v block.Volume, host identity.Key, reply compareReply, i int, routine bool) {
 	switch {
 	case s.liars.has(host):
-		w.counted--
+		w.discount(host)
 	case len(reply.Sums) == 0 && routine: // its next turn will do
 	case len(reply.Sums) == 0:
 		s.schedule.await(host, v)
@@ -112,9 +145,10 @@ func (s *Service) step(w *walk, v block.Volume, host identity.Key, reply compare
 			return
 		}
 		if reply.Full {
-			w.counted--
+			w.discount(host)
+			w.split = true
 		}
-		if reply.Sums[i] != 0 && slices.Contains(w.ranking[:w.next], s.self) {
+		if reply.Sums[i] != 0 && w.reached {
 			s.fetcher.add(v, host, nil, true)
 		}
 		// The host will fetch what it lacks, but may fill up or restart before it has.
@@ -200,6 +234,16 @@ type listing struct {
 func (l listing) has(info store.Info) bool {
 	e, listed := l.entries[info.ID]
 	return !l.differ.Has(info.ID) || listed && e.Generation >= info.Generation
+}
+
+// having lists the hosts that have a block.
+func having(lists map[identity.Key]listing, info store.Info) (hosts []identity.Key) {
+	for host, l := range lists {
+		if l.has(info) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
 }
 
 // askLists returns the listings of the hosts that answer.

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -29,7 +30,7 @@ type handOnQueue struct {
 	wake chan struct{}
 
 	mu       sync.Mutex
-	queued   map[block.Volume][]identity.Key // with the hosts above this one that have just answered
+	queued   map[block.Volume][]identity.Key // with the hosts that have just answered
 	busy     map[block.Volume]bool
 	surplus  map[block.Volume]summary    // what is held of volumes that belong elsewhere
 	garbage  map[block.Volume]garbageSet // of those, what nobody will take
@@ -43,21 +44,21 @@ func newHandOnQueue() *handOnQueue {
 	}
 }
 
-func (q *handOnQueue) add(v block.Volume, above []identity.Key) {
+func (q *handOnQueue) add(v block.Volume, answered []identity.Key) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.queued[v] = above
+	q.queued[v] = answered
 	wake.Signal(q.wake)
 }
 
 func (q *handOnQueue) take() (block.Volume, []identity.Key, bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	for v, above := range q.queued {
+	for v, answered := range q.queued {
 		if !q.busy[v] {
 			delete(q.queued, v)
 			q.busy[v] = true
-			return v, above, true
+			return v, answered, true
 		}
 	}
 	return 0, nil, false
@@ -100,9 +101,9 @@ func (s *Service) handOn(ctx context.Context) {
 	q := s.handingOn
 	each(make([]struct{}, handOnWidth), handOnWidth, func(struct{}) {
 		for ctx.Err() == nil {
-			if v, above, ok := q.take(); ok {
+			if v, answered, ok := q.take(); ok {
 				wake.Signal(q.wake) // there may be more
-				s.handOnVolume(ctx, v, above)
+				s.handOnVolume(ctx, v, answered)
 				q.release(v)
 				continue
 			}
@@ -114,30 +115,27 @@ func (s *Service) handOn(ctx context.Context) {
 	})
 }
 
-// handOnVolume drops the blocks that three of the hosts above have. Their lists only say which to try.
-func (s *Service) handOnVolume(ctx context.Context, v block.Volume, above []identity.Key) {
+// handOnVolume drops the blocks that better hosts have. Their lists only say which to try.
+func (s *Service) handOnVolume(ctx context.Context, v block.Volume, answered []identity.Key) {
 	held, err := s.stock.list(v)
 	if err != nil {
 		return
 	}
-	lists := s.askLists(ctx, above, v, held, false)
+	o, lists := s.outlook(), s.askLists(ctx, answered, v, held, false)
 	var (
 		failures atomic.Int64
 		mu       sync.Mutex
 		unplaced []store.Info
 	)
 	each(held, drops, func(info store.Info) {
-		holders := slices.DeleteFunc(slices.Clone(above), func(host identity.Key) bool {
-			l, answered := lists[host]
-			return !answered || !l.has(info)
-		})
+		holders := s.relievers(o, v, having(lists, info))
 		switch {
-		case len(holders) < placement.Copies:
+		case len(holders) == 0:
 			mu.Lock()
 			defer mu.Unlock()
 			unplaced = append(unplaced, info)
 		case failures.Load() >= drops: // one of them has gone to sleep, most likely
-		case s.drop(ctx, info.Ref, holders[:placement.Copies]):
+		case s.drop(ctx, info.Ref, holders):
 			failures.Store(0)
 			s.handingOn.dropped(info)
 			s.meters.dropped.Add(float64(info.Size))
@@ -158,24 +156,36 @@ func (s *Service) handOnVolume(ctx context.Context, v block.Volume, above []iden
 	}
 }
 
-// drop deletes this host's copy of a block if three hosts that outrank it, in three homes and under
-// this host's roster, each sign for a good copy now and prove that they have its bytes.
+// relievers picks the three of some hosts, in three homes, whose copies would let this host drop its own. All of them
+// outrank it, or one of its own home does. It returns none if there are no such three.
+func (s *Service) relievers(o outlook, v block.Volume, hosts []identity.Key) []identity.Key {
+	if len(hosts) < placement.Copies {
+		return nil
+	}
+	var picked []identity.Key
+	for _, host := range placement.Succession(o.view, uint16(v), nil) {
+		if host.Key == s.self && !o.inHomeOf(s.self, picked) {
+			break
+		}
+		if slices.Contains(hosts, host.Key) && !o.inHomeOf(host.Key, picked) {
+			if picked = append(picked, host.Key); len(picked) == placement.Copies {
+				return picked
+			}
+		}
+	}
+	return nil
+}
+
+// drop deletes this host's copy of a block if three relievers, under this host's roster, each sign for a
+// good copy now and prove that they have its bytes.
 //
-// Under one roster, the three best-ranked hosts that have a block never have three above them, so they
+// Under one roster, take each home's best-ranked host that has a block. The best three of those have no relievers, so they
 // keep it. Across rosters, two hosts could each rely on the other only if one signed under a new roster
 // and then deleted under an old one. It cannot: a receipt takes the roster before it takes the block's
 // lock, and a deletion checks the roster while it has that lock. Verdicts and presence play no part.
 func (s *Service) drop(ctx context.Context, ref block.Ref, holders []identity.Key) bool {
 	o, asked := s.outlook(), time.Now()
-	var above []identity.Key // a ranking has one host from each home
-	for _, host := range placement.Ranking(o.view, uint16(ref.Volume), nil, placement.Reach) {
-		if host.Key == s.self {
-			break
-		}
-		if slices.Contains(holders, host.Key) {
-			above = append(above, host.Key)
-		}
-	}
+	above := s.relievers(o, ref.Volume, holders)
 	b, err := s.read(ref)
 	if err != nil || len(above) < placement.Copies {
 		return false
@@ -197,7 +207,7 @@ func (s *Service) drop(ctx context.Context, ref block.Ref, holders []identity.Ke
 		recent := time.Since(asked) < receiptLife && time.Since(asked.Round(0)).Abs() < receiptLife
 		return recent && h == b.Header && s.rosters.Load() == o.rosters && s.cfg.Roster.Current().Placement() == o.view.Placement()
 	})
-	if err != nil {
+	if err != nil && !errors.Is(err, block.ErrNotHeld) {
 		s.cfg.Log.Warn("cannot delete a surplus copy", "block", ref, "err", err)
 	}
 	if deleted {

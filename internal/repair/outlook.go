@@ -31,6 +31,42 @@ func (o outlook) ranking(v block.Volume, n int) (hosts []identity.Key) {
 	return hosts
 }
 
+// succession is all of a volume's hosts that are not gone, best first. Some share a home.
+func (o outlook) succession(v block.Volume) (hosts []identity.Key) {
+	for _, d := range placement.Succession(o.view, uint16(v), o.gone) {
+		hosts = append(hosts, d.Key)
+	}
+	return hosts
+}
+
+func (o outlook) home(host identity.Key) roster.HomeID {
+	d, _ := o.view.Device(host)
+	return d.Home
+}
+
+// oneEach keeps the first host of each home.
+func (o outlook) oneEach(hosts []identity.Key) (kept []identity.Key) {
+	for _, host := range hosts {
+		if !o.inHomeOf(host, kept) {
+			kept = append(kept, host)
+		}
+	}
+	return kept
+}
+
+func (o outlook) homes(hosts []identity.Key) int { return len(o.oneEach(hosts)) }
+
+// inHomeOf reports whether a host shares a home with any of the others.
+func (o outlook) inHomeOf(host identity.Key, others []identity.Key) bool {
+	home := o.home(host)
+	return slices.ContainsFunc(others, func(other identity.Key) bool { return o.home(other) == home })
+}
+
+// displace reports whether copies on some hosts that outrank a host make its own needless.
+func (o outlook) displace(above []identity.Key, host identity.Key) bool {
+	return o.inHomeOf(host, above) || o.homes(above) >= placement.Copies
+}
+
 func (o outlook) holds(v block.Volume, host identity.Key) bool {
 	return slices.Contains(o.ranking(v, placement.Copies), host)
 }

@@ -10,7 +10,6 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/placement"
-	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -37,8 +36,8 @@ type want struct {
 	mending bool
 }
 
-// makePlan finds what this host lacks and should have. It should have a block unless three hosts above
-// it count, and one counts if it has the block, has room for it, or does not answer.
+// makePlan finds what this host lacks and should have. It should have a block unless hosts above it count in
+// three homes, or in its own. One counts if it has the block, has room for it, or does not answer.
 func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 	f.mu.Lock()
 	offerers, liars, asked := j.offerers, slices.Concat(j.liars, f.liars.list()), j.asked
@@ -46,12 +45,12 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 	f.mu.Unlock()
 
 	o := f.outlook()
-	ranking := o.ranking(j.volume, placement.Reach)
+	ranking := o.succession(j.volume)
 	place := slices.Index(ranking, f.self)
 	if place < 0 {
 		return finished
 	}
-	if place < placement.Copies {
+	if o.holds(j.volume, f.self) {
 		f.spares.Promote(ctx, j.volume)
 	}
 	held, err := f.stock.list(j.volume)
@@ -77,17 +76,20 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 	supplied := j.supplied(lists, wants)
 	var due []*want // here, whether or not there is room
 	wants = slices.DeleteFunc(wants, func(w *want) bool {
-		above := 0
+		var above []identity.Key
 		for _, host := range ranking[:place] {
 			if !slices.Contains(liars, host) && (!lists[host].full || slices.Contains(w.sources, host)) {
-				above++
+				if above = append(above, host); o.displace(above, f.self) {
+					break
+				}
 			}
 		}
+		belongs := !o.displace(above, f.self)
 		w.mending = f.stock.isDamaged(block.Ref{ID: w.ID, Volume: j.volume})
-		if above < placement.Copies && !j.garbage.has(w.ID, w.Generation) {
+		if belongs && !j.garbage.has(w.ID, w.Generation) {
 			due = append(due, w)
 		}
-		if !w.mending && (above >= placement.Copies || full) || j.garbage.has(w.ID, w.Generation) {
+		if !w.mending && (!belongs || full) || j.garbage.has(w.ID, w.Generation) {
 			return true
 		}
 		left.blocks, left.bytes = left.blocks+1, left.bytes+int64(w.Size)
@@ -101,7 +103,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 		if admitted := slices.DeleteFunc(slices.Clone(w.sources), o.removed); len(admitted) > 0 {
 			w.sources = admitted
 		}
-		w.copies = homesOf(o.view, w.sources)
+		w.copies = o.homes(w.sources)
 	}
 	slices.SortFunc(wants, func(a, b *want) int { return cmp.Or(a.copies-b.copies, int(a.ID.Partition)-int(b.ID.Partition)) })
 	size := 0
@@ -172,13 +174,4 @@ func lacking(held []store.Info, lists map[identity.Key]listing) []*want {
 		}
 	}
 	return slices.Collect(maps.Values(wants))
-}
-
-func homesOf(view roster.View, hosts []identity.Key) int {
-	homes := map[roster.HomeID]bool{}
-	for _, key := range hosts {
-		host, _ := view.Device(key)
-		homes[host.Home] = true
-	}
-	return len(homes)
 }

@@ -86,7 +86,7 @@ func (s *Service) Remaining() (blocks, bytes int64, err error) {
 func (s *Service) trustDisk() error {
 	if fault := s.cfg.Store.Health().Fault(); fault != nil {
 		return fmt.Errorf("its disk does not work (%w). Check the disk and its cable. If that does not help, revoke this laptop, "+
-			"and leave it running until `keyroute status` shows nothing to repair", fault)
+			"and leave it running until `keyroute status` says to switch it off", fault)
 	}
 	return s.cfg.Store.InSight()
 }

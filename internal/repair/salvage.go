@@ -108,7 +108,8 @@ func (s *Service) salvageFrom(ctx context.Context, o outlook, laptop identity.Ke
 	}
 	// The next two hosts look as well, in case a required one is full.
 	digests := slices.DeleteFunc(theirs.Digests, func(d digest) bool {
-		return d.Volume >= layout.Volumes || !slices.Contains(o.ranking(d.Volume, placement.Copies+2), s.self)
+		place := slices.Index(o.succession(d.Volume), s.self)
+		return d.Volume >= layout.Volumes || place < 0 || place >= placement.Copies+2 && !o.holds(d.Volume, s.self)
 	})
 	volumes := make([]block.Volume, len(digests))
 	for i, d := range digests {

@@ -92,13 +92,21 @@ func (f *shortfall) compared(v block.Volume, w *walk, o outlook) (inDoubt bool) 
 	have = slices.DeleteFunc(slices.Concat(have, w.complete), func(key identity.Key) bool { return o.gone[key] || o.removed(key) })
 	slices.SortFunc(have, identity.Key.Compare)
 	have = slices.Compact(have)
-	if w.blocks > 0 && (inDoubt || w.counted < placement.Copies) && homesOf(o.view, have) < placement.Copies {
+	if w.blocks > 0 && (inDoubt || len(w.counted) < placement.Copies) && o.homes(have) < placement.Copies {
 		f.set(v, have)
 		return true
 	}
 	f.unsaved = f.unsaved || inDoubt
 	delete(f.file.Doubts, v)
 	return false
+}
+
+// confirm ends the doubt about a volume.
+func (f *shortfall) confirm(v block.Volume) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.file.Doubts, v)
+	f.unsaved = true
 }
 
 // planned takes what a volume's plan was made from, and the blocks that this host is to fetch.

@@ -10,8 +10,6 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/holder"
 	"keyroute.example/keyroute/internal/layout"
-	"keyroute.example/keyroute/internal/placement"
-	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/budget"
@@ -132,17 +130,15 @@ func (t *thirds) run(e errand) {
 	}
 }
 
-// standIn is the best host that is awake, in a home that neither has the blocks nor has been tried.
+// standIn is the best host that is awake and has not been tried, in a home that does not have the blocks.
 func (t *thirds) standIn(e errand, tried []identity.Key) (identity.Key, bool) {
-	o := t.outlook()
-	var homes []roster.HomeID
-	for _, key := range append([]identity.Key{t.self, e.first}, tried...) {
-		host, _ := o.view.Device(key)
-		homes = append(homes, host.Home)
+	o, have := t.outlook(), []identity.Key{t.self}
+	if e.first != e.third {
+		have = append(have, e.first)
 	}
-	for _, slot := range placement.Plan(o.view, uint16(e.volume), o.gone) {
-		if !slices.Contains(homes, slot.Host.Home) && !t.cfg.Presence.Asleep(slot.Host.Key) {
-			return slot.Host.Key, true
+	for _, host := range o.succession(e.volume) {
+		if !o.inHomeOf(host, have) && !slices.Contains(tried, host) && !t.cfg.Presence.Asleep(host) {
+			return host, true
 		}
 	}
 	return identity.Key{}, false
@@ -190,7 +186,7 @@ func (s *Service) serveUrge(ctx context.Context, from identity.Key, request urge
 	if len(wants) == 0 {
 		return urgeReply{Done: true}, nil
 	}
-	if !slices.Contains(o.ranking(request.Volume, placement.Reach), s.self) || s.stock.full() {
+	if !slices.Contains(o.succession(request.Volume), s.self) || s.stock.full() {
 		return urgeReply{Refused: true}, nil
 	}
 	m := s.fetcher.newMove(&job{volume: request.Volume, garbage: garbageSet{}}, o.changes, wants)

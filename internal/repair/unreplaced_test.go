@@ -41,9 +41,6 @@ func TestAHostThatBeatsButNeverAnswersIsReplaced(t *testing.T) {
 
 // Each of four homes has a large and a small laptop. A volume on three large ones has a small one next in its ranking.
 func TestAHomesOtherLaptopTakesTheRepairThatOneHasNoRoomFor(t *testing.T) {
-	if knownbug.Open(t, "no-room-for-repair", `blocks are in two homes, though the last home has room`) {
-		return
-	}
 	withCooperative(t, 0, func(c *cooperative) {
 		const large, small = 50_000_000, 10_000_000
 		for home := range 4 {

@@ -1,6 +1,9 @@
 package roster
 
 import (
+	"bytes"
+	"cmp"
+	"iter"
 	"maps"
 	"math/bits"
 	"slices"
@@ -14,6 +17,8 @@ const (
 	Copies = 3
 	// negligibleShare is the part of the median home below which a home adds no space and takes none away.
 	negligibleShare = 10
+	// Among more than fewHomes, the one that joins changes too little to take space away.
+	fewHomes = 16
 )
 
 // Weigh sets each host's Weight.
@@ -47,7 +52,7 @@ func scale(n, part, whole int64) int64 {
 }
 
 // HomeWeights lists the homes' weights, lightest first. It leaves out homes that offer next to nothing, or one
-// member could stop a small cooperative's writes with such an offer.
+// member could stop a small cooperative's writes with such an offer. Among three, every block needs even that one.
 func HomeWeights(hosts []Device) []int64 {
 	weights := map[HomeID]int64{}
 	for _, d := range hosts {
@@ -56,17 +61,54 @@ func HomeWeights(hosts []Device) []int64 {
 		}
 	}
 	homes := slices.Sorted(maps.Values(weights))
-	if len(homes) == 0 {
-		return nil
+	if len(homes) <= Copies {
+		return homes
 	}
 	median := homes[(len(homes)-1)/2]
 	return slices.DeleteFunc(homes, func(weight int64) bool { return weight < median/negligibleShare })
 }
 
-// Space is the object bytes that hosts have room for, with room left to repair the largest home. No offer by
+// Stages yields the hosts, and then those of them that made up the cooperative before each home joined, weighed among
+// themselves. Of the homes that joined in one round, the largest count as the first.
+func Stages(hosts []Device) iter.Seq[[]Device] {
+	return func(yield func([]Device) bool) {
+		if !yield(hosts) {
+			return
+		}
+		rounds, offers := map[HomeID]int{}, map[HomeID]int64{}
+		for _, d := range hosts {
+			if d.Weight > 0 {
+				rounds[d.Home], offers[d.Home] = d.Seniority, offers[d.Home]+d.Capacity
+			}
+		}
+		homes := slices.SortedFunc(maps.Keys(rounds), func(a, b HomeID) int {
+			return cmp.Or(cmp.Compare(rounds[a], rounds[b]), cmp.Compare(offers[b], offers[a]), bytes.Compare(a[:], b[:]))
+		})
+		for n := Copies; n < min(len(homes), fewHomes); n++ {
+			if rounds[homes[n]] == 0 { // the founders came together
+				continue
+			}
+			elders := slices.DeleteFunc(slices.Clone(hosts), func(d Device) bool { return !slices.Contains(homes[:n], d.Home) })
+			if Weigh(elders); !yield(elders) {
+				return
+			}
+		}
+	}
+}
+
+// Space is the object bytes that the cooperative takes. A home that joins takes none away, so three homes
+// that a smaller one has joined go on as three, with no room to repair one of them in full.
+func Space(hosts []Device) (space int64) {
+	for stage := range Stages(hosts) {
+		space = max(space, RepairableSpace(stage))
+	}
+	return space
+}
+
+// RepairableSpace is the object bytes that hosts have room for, with room left to repair the largest home. No offer by
 // one home adds more than an equal home would. Three homes or fewer have nowhere to repair to, so they hold what
 // the smallest does.
-func Space(hosts []Device) int64 {
+func RepairableSpace(hosts []Device) int64 {
 	homes := HomeWeights(hosts)
 	if len(homes) == 0 {
 		return 0

@@ -1,10 +1,6 @@
 package roster
 
-import (
-	"testing"
-
-	"keyroute.example/keyroute/internal/knownbug"
-)
+import "testing"
 
 func TestOneHomesOfferAddsNoSpaceThatOthersCannotCopy(t *testing.T) {
 	for _, test := range []struct {
@@ -22,28 +18,29 @@ func TestOneHomesOfferAddsNoSpaceThatOthersCannotCopy(t *testing.T) {
 	}
 }
 
-func spaceOf(weights ...int64) int64 {
-	var hosts []Device
-	for i, weight := range weights {
-		hosts = append(hosts, Device{Home: HomeID{byte(i + 1)}, Weight: weight})
+// joinedInTurn is three founding homes and then one more in each round, with one laptop each.
+func joinedInTurn(offers ...int64) (hosts []Device) {
+	for i, offer := range offers {
+		hosts = append(hosts, Device{Home: HomeID{byte(i + 1)}, Capacity: offer, Seniority: max(i-2, 0)})
 	}
-	return Space(hosts)
+	Weigh(hosts)
+	return hosts
 }
 
 func TestAHomeThatJoinsTakesNoSpaceAway(t *testing.T) {
-	if knownbug.Open(t, "small-fourth-home", `the space falls`) {
-		return
-	}
-	if before, after := spaceOf(300, 300, 300), spaceOf(300, 300, 300, 40); after < before {
-		t.Errorf("the space falls from %d to %d", before, after)
+	for _, offers := range [][]int64{{300, 300, 300, 40}, {300, 300, 300, 10, 10, 10, 10}, {300, 300, 25, 300, 40, 300}, {100, 800, 800, 800, 100, 30}} {
+		for n := Copies; n < len(offers); n++ {
+			if before, after := Space(joinedInTurn(offers[:n]...)), Space(joinedInTurn(offers[:n+1]...)); after < before {
+				t.Errorf("%v: the space falls from %d to %d", offers[:n+1], before, after)
+			}
+		}
 	}
 }
 
 func TestThreeHomesPromiseNoMoreThanFitsInThreeCopies(t *testing.T) {
-	if knownbug.Open(t, "tiny-home", `the smallest home has`) {
-		return
-	}
-	if space := spaceOf(300, 300, 25); space > 25 {
-		t.Errorf("the space is %d, and the smallest home has 25", space)
+	for _, offers := range [][]int64{{300, 300, 25}, {25, 300, 300}} {
+		if space := Space(joinedInTurn(offers...)); space > 25 {
+			t.Errorf("%v: the space is %d, and the smallest home has 25", offers, space)
+		}
 	}
 }

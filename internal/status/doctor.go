@@ -39,6 +39,9 @@ func Diagnose(dir string, r Report) []Finding {
 		DiagnoseDisk(dir, r.Self.Disk),
 		{"Clock", clock(r)},
 	}...)
+	if r.Space != nil {
+		findings = append(findings, Finding{"Space", *r.Space})
+	}
 	if r.S3 != nil {
 		findings = append(findings, Finding{"S3", *r.S3})
 	}

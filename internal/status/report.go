@@ -40,6 +40,7 @@ type Report struct {
 	S3     *Answer   `json:"s3,omitempty"`   // whether the member's buckets can be listed; only with NoData
 	Awake  Awake     `json:"awake"`
 	Night  *Night    `json:"night,omitempty"`
+	Space  *Answer   `json:"space,omitempty"` // nil while the disks need no attention
 	Repair Repair    `json:"repair"`
 	Homes  []Home    `json:"homes"`
 	// Answers are the findings other than Data, in the order in which to show them.

@@ -38,6 +38,10 @@ func (r *Repair) noteShort(view roster.View, homes []Home, heard, removed map[id
 			checking = checking || slices.Contains(w.Unasked, tag(laptop))
 		}
 	}
+	sick := ""
+	for _, laptop := range removed {
+		sick = max(sick, shortFault(laptop.Work.DiskFault))
+	}
 	if r.Level != Good {
 		return
 	}
@@ -51,6 +55,10 @@ func (r *Repair) noteShort(view roster.View, homes []Home, heard, removed map[id
 		r.Answer = Answer{Notice, "The laptops are still checking what was on those that are removed or lost."}
 	case unwatched(view, homes, heard, removed):
 		r.Answer = Answer{Notice, "Unknown: a removed laptop has blocks whose new holders do not answer."}
+	case sick != "":
+		r.Answer = Answer{Notice, "Unknown: the disk of a removed laptop does not work (" + sick + "), so it may have blocks that no other has. " +
+			"Mend it if a member's `keyroute status --all` finds something missing. Otherwise switch that laptop off."}
+		return
 	default:
 		return
 	}

@@ -22,6 +22,7 @@ func TestNothingToRepairNeedsEveryCopyAccountedFor(t *testing.T) {
 		work     func(*Work)
 		sleepers int // among the holders of the removed laptop's volume
 		off      bool
+		fault    string // of the removed laptop's disk
 		level    Level
 		text     string
 	}{
@@ -33,10 +34,11 @@ func TestNothingToRepairNeedsEveryCopyAccountedFor(t *testing.T) {
 		"it has not been asked":    {work: func(w *Work) { w.Unasked = Tags([]identity.Key{gone}) }, level: Notice, text: "Leave removed laptops running"},
 		"it was switched off":      {work: func(w *Work) { w.Unasked = Tags([]identity.Key{gone}) }, off: true, level: Good, text: "Nothing to repair"},
 		"it naps with last copies": {work: func(w *Work) { w.OnRemoved = 1 }, off: true, level: Trouble, text: "only on removed laptops"},
+		"its disk does not work":   {fault: "unplugged", level: Notice, text: "the disk of a removed laptop does not work (unplugged)"},
 		"all new holders sleep":    {sleepers: 3, level: Notice, text: "Unknown"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			heard, removed := map[identity.Key]reply{}, map[identity.Key]reply{gone: {vitals: vitals{Work: Work{Volumes: []block.Volume{0}}}}}
+			heard, removed := map[identity.Key]reply{}, map[identity.Key]reply{gone: {vitals: vitals{Work: Work{Volumes: []block.Volume{0}, DiskFault: c.fault}}}}
 			for _, host := range view.Hosts() {
 				w := Work{Placement: view.Placement()}
 				if c.work != nil {

@@ -83,6 +83,9 @@ func (r Report) topics() []Topic {
 	if r.Data != nil && r.Data.counted {
 		topics = append(topics, Topic{"room", "Quota", r.Data.room()})
 	}
+	if r.Space != nil {
+		topics = append(topics, Topic{"space", "Space", *r.Space})
+	}
 	if r.Night != nil {
 		topics = append(topics, Topic{"night", "At night", r.Night.Answer})
 	}

@@ -169,3 +169,42 @@ func TestAFullCooperativeCanRepairItsLargestHome(t *testing.T) {
 		}
 	}
 }
+
+// Three homes are joined by others of any size. Members then write until no volume has two willing holders.
+func TestHomesThatJoinTakeNoRoomForWritesAway(t *testing.T) {
+	stored := func(gigabytes []int64) (objects int) {
+		const size = 300e9 / 2000
+		var hosts []roster.Device
+		for i, offer := range gigabytes {
+			hosts = append(hosts, roster.Device{Key: fixture.SecretOf("host", i).Key(), Home: rostertest.Home(i), Capacity: offer * 1e9, Seniority: max(i-2, 0)})
+		}
+		view := rostertest.New(hosts...).Current()
+		used, limit, written := map[identity.Key]float64{}, map[identity.Key]float64{}, map[uint16]bool{}
+		for _, host := range view.Hosts() {
+			limit[host.Key] = limitsOf(view, host, nil).writes
+		}
+		for _, willing := range []int{layout.Copies, block.Quorum} { // writers prefer three
+			for v := range uint16(layout.Volumes) {
+				hosts := layout.Of(view).Volume(v, len(gigabytes))
+				if written[v] || len(slices.DeleteFunc(slices.Clone(hosts[:layout.Copies]), func(h roster.Device) bool { return used[h.Key] >= limit[h.Key] })) < willing {
+					continue
+				}
+				hosts = slices.DeleteFunc(hosts, func(h roster.Device) bool { return used[h.Key]+size > float64(h.Capacity) })
+				if written[v] = true; len(hosts) < layout.Copies {
+					t.Fatalf("disks %v: no room for a third copy of object %d", gigabytes, len(written))
+				}
+				for _, host := range hosts[:layout.Copies] {
+					used[host.Key] += size
+				}
+			}
+		}
+		return len(written)
+	}
+	for _, disks := range [][]int64{{300, 300, 300, 40}, {300, 300, 300, 200}, {300, 300, 300, 300, 40}, {300, 300, 300, 10, 10, 10}, {300, 300, 25, 300, 40}} {
+		for n := layout.Copies; n < len(disks); n++ {
+			if before, after := stored(disks[:n]), stored(disks[:n+1]); after < before*95/100 {
+				t.Errorf("disks %v: writes stop at %d objects, and at %d without the last", disks[:n+1], after, before)
+			}
+		}
+	}
+}

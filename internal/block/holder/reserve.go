@@ -103,7 +103,8 @@ func (s *Server) repairs(ctx context.Context, view roster.View, member identity.
 	}
 	// Otherwise it takes rot for a block to be down to that one.
 	allowance := l.self.Capacity / overdraftShare
-	for place, host := range placement.Ranking(view, uint16(h.Volume), l.gone, placement.Copies+placement.Spares) {
+	witnesses := placement.Succession(view, uint16(h.Volume), l.gone)
+	for place, host := range witnesses[:min(len(witnesses), placement.Copies+placement.Spares)] {
 		if host.Home == own || host.Key == l.self.Key {
 			continue
 		}

@@ -48,17 +48,48 @@ func writable(hosts []roster.Device, self roster.Device) float64 {
 	if self.Weight == 0 {
 		return 0
 	}
-	homes, space, home := roster.HomeWeights(hosts), float64(roster.Space(hosts)), int64(0)
+	var space float64
+	for stage := range roster.Stages(hosts) {
+		space = max(space, repairable(stage))
+	}
+	homes, weights, offers := roster.HomeWeights(hosts), map[roster.HomeID]int64{}, map[roster.HomeID]int64{}
+	for _, host := range hosts {
+		if host.Weight > 0 {
+			weights[host.Home], offers[host.Home] = weights[host.Home]+host.Weight, offers[host.Home]+host.Capacity
+		}
+	}
+	due := space * expectedShare(homes, weights[self.Home])
+	if space > repairable(hosts) {
+		due = min(due*relief(space, homes, weights, offers), space)
+	}
+	return writableShare * min(due*float64(self.Weight)/float64(weights[self.Home]), float64(self.Capacity))
+}
+
+// repairable is the bytes of objects that some hosts can take, and still repair their largest home.
+func repairable(hosts []roster.Device) float64 {
+	homes, space := roster.HomeWeights(hosts), float64(roster.RepairableSpace(hosts))
 	if len(homes) > layout.Copies {
 		// Rankings give a light home more than its weight's share, so it is the first to fill up in a repair.
 		space = min(space, float64(homes[0])/expectedShare(homes[:len(homes)-1], homes[0]))
 	}
-	for _, host := range hosts {
-		if host.Home == self.Home {
-			home += host.Weight
+	return space
+}
+
+// relief is how many times their shares of a space the other homes must take, as some have no room for theirs.
+func relief(space float64, homes []int64, weights, offers map[roster.HomeID]int64) float64 {
+	shares := map[roster.HomeID]float64{}
+	for home, weight := range weights {
+		shares[home] = expectedShare(homes, weight)
+	}
+	for factor := 1.0; ; factor *= 1.01 {
+		var held float64
+		for home, share := range shares {
+			held += min(factor*share, 1, float64(offers[home])/space)
+		}
+		if held >= layout.Copies || factor > float64(len(weights)) {
+			return factor
 		}
 	}
-	return writableShare * min(space*expectedShare(homes, home)*float64(self.Weight)/float64(home), float64(self.Capacity))
 }
 
 // writableBefore is writable as it was before some homes were lost. A loss can raise the limit, as when four homes

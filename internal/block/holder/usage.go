@@ -2,6 +2,7 @@ package holder
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -60,6 +61,12 @@ func (s *Server) fill(l limits) float32 {
 		return 0
 	}
 	return float32(float64(s.cfg.Store.Room(identity.Key{}).Used) / l.writes)
+}
+
+// Full reports whether this host refuses new blocks for lack of room.
+func (s *Server) Full() bool {
+	_, err := s.room(s.limits(s.cfg.Roster.Current()), identity.Key{}, block.MaxSize, true)
+	return errors.Is(err, block.ErrFull)
 }
 
 func (s *Server) serveUsage(ctx context.Context, from identity.Key, request block.UsageRequest) (block.Usage, error) {

@@ -1,0 +1,43 @@
+package status
+
+import (
+	"fmt"
+	"testing"
+
+	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+func TestSpaceSaysWhyWritesStop(t *testing.T) {
+	for name, c := range map[string]struct {
+		offers []int64 // in MB; the fourth home joined later
+		used   int64
+		full   int // how many of the first homes are
+		level  Level
+		text   string
+	}{
+		"equal homes":         {offers: []int64{300, 300, 300, 300}, used: 100},
+		"one of four is full": {offers: []int64{300, 300, 300, 300}, used: 180, full: 1},
+		"all are full":        {offers: []int64{300, 300, 300, 300}, used: 190, full: 4, level: Trouble, text: "kept for repair"},
+		"a tiny third":        {offers: []int64{300, 300, 25}, level: Notice, text: "m2's home offers only 25 MB"},
+		"it has filled":       {offers: []int64{300, 300, 25}, used: 21, full: 3, level: Trouble, text: "refused. m2's home offers only 25 MB"},
+		"a small fourth":      {offers: []int64{300, 300, 300, 40}, used: 10},
+		"it is outgrown":      {offers: []int64{300, 300, 300, 40}, used: 35, level: Notice, text: "no room to replace all its copies. m3's home offers only 40 MB"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			hosts, heard := manyHosts(len(c.offers)), map[identity.Key]reply{}
+			var homes []Home
+			for i := range hosts {
+				hosts[i].Home, hosts[i].Capacity, hosts[i].Seniority = rostertest.Home(i), c.offers[i]*1e6, i/3
+				heard[hosts[i].Key] = reply{vitals: vitals{Work: Work{Full: i < c.full}}}
+				homes = append(homes, Home{Name: fmt.Sprint("m", i), Laptops: []Laptop{{Key: hosts[i].Key, Awake: true, Disk: Disk{Used: c.used * 1e6}}}})
+			}
+			switch a := judgeSpace(rostertest.New(hosts...).Current(), homes, heard); {
+			case (a == nil) != (c.text == ""):
+				t.Errorf("got %v, want %q", a, c.text)
+			case a != nil:
+				says(t, *a, c.level, c.text)
+			}
+		})
+	}
+}

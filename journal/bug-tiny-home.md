@@ -1,0 +1,12 @@
+# With one tiny home of three, writes got no third copy
+
+**Found by** a model tester of blocks. Three homes gave 300, 300 and 25 MB. A member stored 120 MB with no refusal, and 98 of 120 blocks stayed in two homes for good.
+
+**Cause.** `roster.HomeWeights` left out a home under a tenth of the median, even if only two were then left. The space and the hosts' limits followed the two large homes.
+
+**Fix.** Among three homes none is left out, so writes stop while the smallest has room. `status` and `doctor` name that home from the start, and say so when uploads are refused.
+
+**Cost.** One of three keepers can stop writes by offering next to nothing. That keeper could already deny every block its third copy.
+A cooperative that is past the new limit gets 507 until the small home offers more or another joins. Its blocks then get their third copies.
+
+**Tests.** `TestThreeHomesPromiseNoMoreThanFitsInThreeCopies` and `TestSpaceSaysWhyWritesStop`.
