@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -39,4 +40,29 @@ func TestARecoveredDeviceHoldsNoLaterEraAndCanBeRevoked(t *testing.T) {
 		t.Fatalf("in era 0, the device holds every era up to %s", number)
 	}
 	owner.sees("Revoked stolen", "device", "revoke", "--yes", "stolen", "--phrase-file", owner.phrase)
+}
+
+func TestADeviceRecoveredOutOfReachGetsEveryBucketFromThePhrase(t *testing.T) {
+	v := town(t, 3, 3, time.Hour)
+	owner, again := v.people[0], v.machine("again")
+	owner.store("diary", "before", []byte("before"))
+	owner.run("device", "rekey", "--phrase-file", owner.phrase)
+	owner.store("later", "after", []byte("after"))
+	ticket := v.laptops[0].run("ticket")
+	for _, m := range v.running {
+		m.node.Signal(syscall.SIGSTOP)
+	}
+	printed := again.setUp("recover", "--phrase-file", owner.phrase, "--s3", "127.0.0.1:0", ticket)
+	owner.kill()
+	for _, m := range v.running {
+		m.node.Signal(syscall.SIGCONT)
+	}
+	if _, err := os.Stat(filepath.Join(again.dir, era.FileName)); !os.IsNotExist(err) || !strings.Contains(printed, "device rekey") {
+		t.Fatalf("the file of eras: %v. It printed: %s", err, printed)
+	}
+	again.start()
+	again.sees("lacks your newest key", "status")
+	again.run("device", "rekey", "--phrase-file", owner.phrase)
+	again.holds("diary", "before", []byte("before"))
+	again.holds("later", "after", []byte("after"))
 }

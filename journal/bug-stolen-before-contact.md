@@ -6,10 +6,11 @@
 
 **Cause.** The command could not know the present era, so it stored the whole chain, and the node cut that down at its first contact. Until then the device was in no roster either, and could not be revoked.
 
-**Fix.** `recover` makes that contact itself, through the ticket's nodes, from a spare port and with a scratch copy of the roster. The device is then enrolled, and holds no later era.
+**Fix.** The chain is never stored. `recover` makes that contact itself, through the ticket's nodes, from a spare port and with a scratch copy of the roster. The device is then enrolled, and is given the present era only.
+If it reaches nobody, the device gets no era. A member who is past era 0 is then told, by the command, by `status` and by S3, to run `keyroute device rekey` on it.
 
-**Test.** `TestARecoveredDeviceHoldsNoLaterEraAndCanBeRevoked` in `e2e`.
+**Tests.** `TestARecoveredDeviceHoldsNoLaterEraAndCanBeRevoked` and `TestADeviceRecoveredOutOfReachGetsEveryBucketFromThePhrase` in `e2e`, and `TestARecoveredDeviceThatReachedNobodyHoldsNoLaterEra` in `membership`.
 
-**Cost.** `recover` uses the network, and waits up to 15 s.
+**Cost.** `recover` uses the network, and waits up to 15 s. Out of reach, a member who has changed keys types the phrase a second time, and guests with an `--all` code need a new one.
 
-**Not covered.** If it reaches nobody, it keeps the chain as before and says what that means. Refusing would leave a member who is offline unable to prepare a device, and the other way out is to ask for the phrase twice.
+**What failed.** The first fix stored the chain and cut it after the contact. That left it on the disk of a device that reached nobody, or whose command was interrupted.

@@ -117,9 +117,9 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err := setup.Recover(ticket, p); err != nil {
 		return err
 	}
-	if err := node.Introduce(ctx, setup.Dir); err != nil {
-		fmt.Fprintf(setup.Out, "\nIt has not reached the cooperative yet: %v.\nStart `keyroute run` soon. Until it does reach it, "+
-			"this device holds all your future keys too, and revoking it would not hide later writes from a thief.\n", err)
+	if err := node.Introduce(ctx, setup.Dir, p); err != nil {
+		fmt.Fprintf(setup.Out, "\nIt has not reached the cooperative yet: %v.\nIf you have ever revoked a device of your own or changed your keys, "+
+			"it lacks the newest key. Once its node is online, `keyroute device rekey` on this device mends that.\n", err)
 	}
 	return nil
 }

@@ -85,15 +85,25 @@ func TestARevokedDeviceGetsNoLaterEraAndTheOthersGetAll(t *testing.T) {
 
 func TestThePhraseRecoversEveryEraAndLeavesNoLaterOne(t *testing.T) {
 	h := newHousehold(t, "phone")
-	h.must(Entrust(h.dir("early"), rostertest.Phrase("m0")))
+	recovered := func(device string) {
+		k, err := Open(h.dir(device), rostertest.Secret(device), rostertest.Secret("m0"), h.store)
+		h.must(err)
+		h.must(k.Recover(rostertest.Phrase("m0")))
+	}
+	recovered("early")
 	h.holds("early", 0)
 	h.must(h.store.Add(h.revocation("phone")...))
 	h.must(h.store.Add(h.revocation("m0-pc")...))
 	h.holds("early", 0)
-	h.must(Entrust(h.dir("new"), rostertest.Phrase("m0")))
-	h.holds("new", 2)
+	recovered("new")
 	if l, _ := load(h.dir("new")); l.number != 2 {
 		t.Errorf("the file holds era %d", l.number)
+	}
+	h.holds("new", 2)
+	h.must(save(h.dir("by 0.3"), lastLink(rostertest.Phrase("m0"))))
+	h.holds("by 0.3", 2)
+	if l, _ := load(h.dir("by 0.3")); l.number != 2 {
+		t.Errorf("the file of an earlier release holds era %d", l.number)
 	}
 }
 

@@ -27,10 +27,6 @@ const (
 // ErrLacking means that the member's keys have changed, and this device was not given the new ones.
 var ErrLacking = errors.New("this device lacks your newest key: run `keyroute device rekey` on it, which asks for the recovery phrase")
 
-// Entrust stores the whole chain in the directory of a device that is being set up from the phrase. It cannot
-// know the present era yet. Its Keyring forgets the later ones as soon as it has the roster.
-func Entrust(dir string, p phrase.Phrase) error { return save(dir, lastLink(p)) }
-
 func save(dir string, l link) error {
 	key := l.secret().Key()
 	return safefile.Write(filepath.Join(dir, FileName), fmt.Appendf(nil, fileForm, l.number, l.seed, key[:]), 0o600)
@@ -103,7 +99,17 @@ func (k *Keyring) Secret(number int) (identity.Secret, error) {
 	return k.secrets[number], nil
 }
 
-// Update takes the present era from the roster, and forgets any that Entrust stored beyond it.
+// Recover takes the present era from the phrase, and no later one. The roster must be known.
+func (k *Keyring) Recover(p phrase.Phrase) error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	present, _ := k.store.State().Era(k.member.Key())
+	k.held, k.secrets = lastLink(p).back(present), map[int]identity.Secret{}
+	return save(k.dir, k.held)
+}
+
+// Update takes the present era from the roster. A directory that an earlier release recovered may hold the later ones too,
+// which it forgets.
 func (k *Keyring) Update() error {
 	s := k.store.State()
 	if k.seen.Load() == s || !s.Known() {

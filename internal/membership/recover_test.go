@@ -7,14 +7,10 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/era"
-	"keyroute.example/keyroute/internal/knownbug"
 )
 
 // The directory is as `keyroute recover` leaves it when it reaches nobody.
 func TestARecoveredDeviceThatReachedNobodyHoldsNoLaterEra(t *testing.T) {
-	if knownbug.Open(t, "stolen-before-contact", `holds every era up to \d+`) {
-		return
-	}
 	s := newSetup(t)
 	must(t, setUpCommands()["recover"](s))
 	held, err := os.ReadFile(filepath.Join(s.Dir, era.FileName))

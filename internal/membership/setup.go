@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/era"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster"
@@ -113,8 +112,6 @@ func (s Setup) writeOwn(l contents) error {
 	}
 	if l.isNew {
 		s.showPhrase(*l.phrase)
-	} else if err := era.Entrust(s.Dir, *l.phrase); err != nil {
-		return err
 	}
 	if err := config.SaveS3Keys(s.Dir, []config.S3Key{config.NewS3Key(defaultKey)}); err != nil || l.cooperative == (roster.Hash{}) {
 		return err

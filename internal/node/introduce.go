@@ -14,6 +14,7 @@ import (
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/era"
+	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/logfile"
 	"keyroute.example/keyroute/internal/wake"
@@ -21,9 +22,9 @@ import (
 
 const introduceWait, introducePoll = 15 * time.Second, 20 * time.Millisecond
 
-// Introduce shows a device that has just been set up from the phrase to its peers, so that it can be revoked, and makes
-// it forget the eras after the present one. It changes no other file, and asks nothing of the router or the local network.
-func Introduce(ctx context.Context, dir string) (err error) {
+// Introduce shows a device that has just been set up from the phrase to its peers, so that it can be revoked, and gives
+// it the era that they know as the present one. It changes no other file, and asks nothing of the router or the local network.
+func Introduce(ctx context.Context, dir string, p phrase.Phrase) (err error) {
 	scratch, err := os.MkdirTemp(dir, ".introduce-")
 	if err != nil {
 		return err
@@ -50,7 +51,7 @@ func Introduce(ctx context.Context, dir string) (err error) {
 			return errors.New("no node of the ticket answered, or none knows this phrase's member")
 		}
 	}
-	return config.EditStopped(dir, n.eras.Update)
+	return config.EditStopped(dir, func() error { return n.eras.Recover(p) })
 }
 
 // standInFor loads the keys of another directory, and a copy of its roster.
