@@ -15,7 +15,7 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// confirmWait bounds each call that renews shared buckets, as the homes that keep one may be asleep.
+// confirmWait bounds the confirmation of one bucket, as the homes that keep it may be asleep.
 const confirmWait = time.Minute
 
 // Rekey begins a new era of this member's keys, for all their devices that are not revoked.
@@ -88,11 +88,19 @@ func (d *Desk) tryConfirmSharing(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var shared []object.Sharing
-	listing, cancel := context.WithTimeout(ctx, confirmWait)
-	defer cancel()
-	if err := node.Get(listing, "/v1/bucket/unconfirmed", &shared); err != nil || len(shared) == 0 {
+	var u control.Unconfirmed
+	if err := node.Get(ctx, "/v1/bucket/unconfirmed", &u); err != nil {
 		return err
+	}
+	if u.Failure != "" {
+		err = errors.New(u.Failure)
+	}
+	return errors.Join(err, d.confirmEach(ctx, node, u.Shared))
+}
+
+func (d *Desk) confirmEach(ctx context.Context, node *control.Client, shared []object.Sharing) (err error) {
+	if len(shared) == 0 {
+		return nil
 	}
 	say(d.out, "\nThese members are about to get new keys to your buckets. Check that you gave each of them access:")
 	for _, s := range shared {

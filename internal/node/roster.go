@@ -114,13 +114,11 @@ func (n *Node) renewShared(ctx context.Context) error {
 		if s.EraSum() == done || !wake.After(ctx, rand.N(time.Duration(1+len(s.Gateways()))*renewSpread)) {
 			continue
 		}
-		renewing, cancel := context.WithTimeout(ctx, renewRetry)
-		if err := n.Gateway.Objects.RenewShared(renewing); err != nil {
+		if err := n.Gateway.Objects.RenewShared(ctx); err != nil {
 			n.Log.Debug("could not renew the keys of shared buckets", "error", err)
 		} else {
 			done = s.EraSum()
 		}
-		cancel()
 	}
 	return nil
 }

@@ -30,6 +30,12 @@ func catalogEntry(name string, floor uint64) string {
 	return fmt.Sprintf("%s%s/%016x", format.KindBucket, name, floor)
 }
 
+// bucketOf undoes catalogEntry.
+func bucketOf(entry string) string {
+	name, _, _ := strings.Cut(entry[len(format.KindBucket):], "/")
+	return name
+}
+
 // UncheckedBucket is why Buckets failed. Its text may be logged, and so leaves the name out.
 type UncheckedBucket struct {
 	Name  string
@@ -40,9 +46,7 @@ func (e *UncheckedBucket) Error() string { return "one of the buckets: " + e.cau
 func (e *UncheckedBucket) Unwrap() error { return e.cause }
 
 // Buckets lists the member's own buckets, and those accepted from others.
-func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) { return g.listBuckets(ctx, true) }
-
-func (g *Gateway) listBuckets(ctx context.Context, shared bool) ([]Bucket, error) {
+func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 	entries, err := g.catalog.under(ctx, format.KindBucket)
 	if err != nil {
 		return nil, err
@@ -50,10 +54,7 @@ func (g *Gateway) listBuckets(ctx context.Context, shared bool) ([]Bucket, error
 	buckets := make([]Bucket, len(entries))
 	group, checking := newCalls(ctx)
 	for i, entry := range entries {
-		name, _, _ := strings.Cut(entry.Name[len(format.KindBucket):], "/")
-		if isSharedName(name) && !shared {
-			continue
-		}
+		name := bucketOf(entry.Name)
 		group.Go(func() error {
 			present, err := g.isPresent(checking, name, entry.Name)
 			if err != nil {

@@ -5,20 +5,25 @@ package object
 // owner's present era has signed it and its key is of that era. Reading needs neither.
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 const policyPurpose = "keyroute bucket policy v1"
+
+// renewWait bounds the renewal of one bucket, as the homes that keep it may be asleep.
+const renewWait = time.Minute
 
 var (
 	errBehind      = fmt.Errorf("%w: somebody's keys have just changed, and this device has not heard of it yet", ErrUnavailable)
@@ -216,24 +221,50 @@ type Sharing struct {
 }
 
 // Unconfirmed renews the keys of the member's own buckets as far as it can without asking. It lists the shared ones
-// that take no writes until the owner has seen their grants and called Confirm.
+// that take no writes until the owner has seen their grants and called Confirm. A bucket that fails holds up no other,
+// so the list counts with an error too.
 //
 // A write would renew its bucket too. But a device or a guest that has not heard of the revocation may write first.
-func (g *Gateway) Unconfirmed(ctx context.Context) (list []Sharing, err error) {
-	buckets, err := g.listBuckets(ctx, false)
-	for _, listed := range buckets {
-		b := g.ownBucket(listed.Name)
-		p, _, failure := b.fetchPolicy(ctx)
-		if failure == nil && p.exists {
-			if b.wantsRenewal(p) {
-				_, failure = b.changePolicy(ctx, (*policy).usable)
-			} else if _, trusted := b.trusts(p); !trusted && len(p.grants) > 0 {
-				list = append(list, Sharing{listed.Name, p.grants})
-			}
-		}
-		err = errors.Join(err, failure)
+func (g *Gateway) Unconfirmed(ctx context.Context) ([]Sharing, error) {
+	entries, err := g.catalog.under(ctx, format.KindBucket)
+	if err != nil {
+		return nil, err
 	}
-	return list, err
+	var names []string
+	for _, entry := range entries {
+		if name := bucketOf(entry.Name); !isSharedName(name) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	list, failures := make([]Sharing, len(names)), make([]error, len(names))
+	group, renewing := newCalls(ctx)
+	for i, name := range names {
+		group.Go(func() error {
+			list[i].Bucket = name
+			list[i].Grants, failures[i] = g.ownBucket(name).renew(renewing)
+			return nil
+		})
+	}
+	_ = group.Wait() // no call returns an error
+	return slices.DeleteFunc(list, func(s Sharing) bool { return len(s.Grants) == 0 }), cmp.Or(failures...)
+}
+
+// renew gives the bucket new keys if it wants them, or returns the grants that its owner must see first.
+func (b *bucket) renew(ctx context.Context) (unconfirmed []index.Grant, err error) {
+	ctx, cancel := context.WithTimeout(ctx, renewWait)
+	defer cancel()
+	p, _, err := b.fetchPolicy(ctx)
+	if err != nil || !p.exists {
+		return nil, err
+	}
+	if b.wantsRenewal(p) {
+		_, err = b.changePolicy(ctx, (*policy).usable)
+	} else if _, trusted := b.trusts(p); !trusted {
+		unconfirmed = p.grants
+	}
+	return unconfirmed, err
 }
 
 // Confirm gives a bucket keys of the owner's present era, and shares those as the owner has seen. A bucket that is

@@ -1,12 +1,15 @@
 package object_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
@@ -318,4 +321,40 @@ func TestARevokedDeviceReadsNothingLaterInABucketSharedWithAll(t *testing.T) {
 	if put(t, ann, bucket, "later", []byte{1}) == nil {
 		cannotRead(t, thief, shared, "later")
 	}
+}
+
+// farSeats answer slowly, and never for one bucket.
+type farSeats struct {
+	index.Index
+	asleep index.Bucket
+}
+
+func (f farSeats) Get(ctx context.Context, bucket index.Bucket, name index.Name) (index.Lookup, error) {
+	if time.Sleep(300 * time.Millisecond); bucket == f.asleep {
+		return index.Lookup{}, index.ErrNoQuorum
+	}
+	return f.Index.Get(ctx, bucket, name)
+}
+
+func TestABucketThatSleepsKeepsNoOtherFromNewKeys(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		a := newAges(t)
+		ann, bob := a.device("ann"), a.device("bob")
+		for i := range 300 {
+			want(t, ann.CreateBucket(t.Context(), fmt.Sprint("a-private-", i)), nil)
+		}
+		want(t, ann.CreateBucket(t.Context(), bucket), nil)
+		a.share(ann, bob, rostertest.Key("bob"))
+		want(t, ann.CreateBucket(t.Context(), "asleep"), nil)
+		offer, err := ann.Share(t.Context(), "asleep", rostertest.Key("bob"), false)
+		want(t, err, nil)
+		a.revoke("ann")
+		ann.Index = farSeats{ann.Index, offer.Bucket}
+		shared, err := ann.Unconfirmed(t.Context())
+		if want(t, err, object.ErrUnavailable); len(shared) != 1 || shared[0].Bucket != bucket {
+			t.Fatalf("to confirm: %v", shared)
+		}
+		want(t, ann.Confirm(t.Context(), shared[0]), nil)
+		want(t, put(t, ann, bucket, "later", nil), nil)
+	})
 }
