@@ -248,6 +248,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`parts-keep-quota`](bug-parts-keep-quota.md): A node that stopped right after an upload left its parts taking quota
 - [`planted-faults`](bug-planted-faults.md): The test of planted faults needed a second of real time
 - [`player-test`](bug-player-test.md): The test of a skipping player sometimes counted too many bytes
+- [`port-taken`](bug-port-taken.md): Another user of the device can take the S3 port while the node is stopped
 - [`preview-test`](bug-preview-test.md): A test counted the tail of a download as a preview's bytes
 - [`put-makes-bucket`](bug-put-makes-bucket.md): An object's PUT made a bucket, and its bytes were dropped
 - [`reader-writes`](bug-reader-writes.md): A guest who "may read" wrote and deleted
@@ -255,6 +256,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`refused-as-outage`](bug-refused-as-outage.md): A guest without access is told that the homes are out of reach
 - [`refused-but-done`](bug-refused-but-done.md): A batch delete or a CreateBucket got 403, and took effect
 - [`refused-delete-aborts-uploads`](bug-refused-delete-aborts-uploads.md): A DeleteBucket that was refused had destroyed the uploads
+- [`rekey-stuck`](bug-rekey-stuck.md): One sleeping bucket, or many buckets, kept `device rekey` from finishing
 - [`remap-test`](bug-remap-test.md): The test of the remapping NAT gave each packet half a second
 - [`removed-naps`](bug-removed-naps.md): After a nap of removed laptops, `status` said "Nothing to repair" while they had the only copies
 - [`removed-seats`](bug-removed-seats.md): The index stayed on removed laptops that held every seat
@@ -283,12 +285,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`self-copy`](bug-self-copy.md): Changing an object's metadata undid a racing PUT or DELETE
 - [`settlement-replaced`](bug-settlement-replaced.md): Replacing the last settlement un-admitted a member, or skipped the week for objections
 - [`setup-rerun`](bug-setup-rerun.md): An interrupted set-up could not be run again
+- [`shared-with-all`](bug-shared-with-all.md): The code of a bucket shared with everyone outlives a membership
 - [`short-generation`](bug-short-generation.md): A short generation switched parking off
 - [`sibling-unfences`](bug-sibling-unfences.md): Given-up seats still served if their homes had other laptops, or one disk was emptied
 - [`sick-disk-wait`](bug-sick-disk-wait.md): One sick disk holds requests up
 - [`signed-link-header`](bug-signed-link-header.md): An upload link that signed a header and carried it in its query got 403
 - [`silent-host`](bug-silent-host.md): One host that never replied stopped the others' repair
 - [`silent-timeout`](bug-silent-timeout.md): `aws s3 sync` exited with 0, and files were not stored
+- [`six-seniors`](bug-six-seniors.md): Six seniors can take over a cooperative that nobody watches
 - [`slow-morning`](bug-slow-morning.md): Seats missed the 60 s after a night
 - [`slow-reader`](bug-slow-reader.md): A steady reader at 64 kbit/s was cut off as stalled
 - [`slow-refusal`](bug-slow-refusal.md): A bucket whose seats slept took 10 s to refuse
