@@ -175,6 +175,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`deleted-data-returns`](bug-deleted-data-returns.md): A laptop that was off for a month kept deleted blocks on the disks for good
 - [`device-limit`](bug-device-limit.md): After 32 devices, revoked ones too, the phrase set up no more
 - [`doctor-hangs`](bug-doctor-hangs.md): `doctor` never ended if the node was frozen
+- [`doctor-wrong-disk`](bug-doctor-wrong-disk.md): `doctor` measured the wrong disk when `blocks/` was on another
 - [`empty-disk-restarted`](bug-empty-disk-restarted.md): An emptied disk let given-up seats serve, if its node was restarted
 - [`empty-disk-unfences`](bug-empty-disk-unfences.md): One emptied disk let seats that a rescue gave up serve again
 - [`empty-peers`](bug-empty-peers.md): A power cut emptied peers.json, and the device was lost to the mesh
@@ -241,6 +242,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`one-home-stops-all`](bug-one-home-stops-all.md): With three seats, one lost home and a restart stopped every bucket
 - [`one-returns`](bug-one-returns.md): A keeper who revoked their dead laptop did not get their writes back after a rescue
 - [`one-seat-stops`](bug-one-seat-stops.md): One lying seat of five stopped a partition
+- [`open-hand-over`](bug-open-hand-over.md): Two commands overlooked a hand-over that was not settled
 - [`open-host-renumbered`](bug-open-host-renumbered.md): A new public address loses the one open host
 - [`outage-queue`](bug-outage-queue.md): In an outage, queued uploads were refused one by one, over minutes
 - [`over-its-offer`](bug-over-its-offer.md): A laptop stayed over a lowered offer, and `doctor` called that good
@@ -250,6 +252,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`player-test`](bug-player-test.md): The test of a skipping player sometimes counted too many bytes
 - [`port-taken`](bug-port-taken.md): Another user of the device can take the S3 port while the node is stopped
 - [`preview-test`](bug-preview-test.md): A test counted the tail of a download as a preview's bytes
+- [`provision-again`](bug-provision-again.md): A second `provision` brought removed S3 keys back
 - [`put-makes-bucket`](bug-put-makes-bucket.md): An object's PUT made a bucket, and its bytes were dropped
 - [`reader-writes`](bug-reader-writes.md): A guest who "may read" wrote and deleted
 - [`readmitted-member`](bug-readmitted-member.md): One lapsed vote deleted every bucket of a readmitted member

@@ -52,9 +52,18 @@ func (d *Desk) proposeHandOver(ctx context.Context, me, heir identity.Key, home 
 }
 
 // pendingHandOvers lists the hand-overs of a keeper's home that have their vote, and lack others'.
-func (d *Desk) pendingHandOvers(keeper identity.Key) (motions []*statement.Motion) {
+func (d *Desk) pendingHandOvers(keeper identity.Key) []*statement.Motion {
+	return d.handOvers(keeper, false)
+}
+
+// handOversInForce lists those that have all their votes, and are not settled.
+func (d *Desk) handOversInForce(keeper identity.Key) []*statement.Motion {
+	return d.handOvers(keeper, true)
+}
+
+func (d *Desk) handOvers(keeper identity.Key, carried bool) (motions []*statement.Motion) {
 	for _, o := range d.state.Open() {
-		if m := o.Motion; m.Kind == statement.HandOver && m.Subject == keeper && !o.Carried && slices.Contains(o.Voters, keeper) {
+		if m := o.Motion; m.Kind == statement.HandOver && m.Subject == keeper && o.Carried == carried && slices.Contains(o.Voters, keeper) {
 			motions = append(motions, m)
 		}
 	}

@@ -2,12 +2,14 @@ package membership
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/internal/roster/statement"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // proposedHandOver is the hand-over that has m0's vote.
@@ -83,5 +85,19 @@ func TestAHomeClosesOnlyOnceItsLaptopsHaveHandedAllOn(t *testing.T) {
 	o.hear(statement.NewDrained(o.Cooperative, laptop, 3))
 	if must(t, closing()); !o.revoked("m0-host") {
 		t.Error("the laptop is not revoked")
+	}
+}
+
+func TestCommandsAboutAFormerKeeperAllowForTheOpenHandOver(t *testing.T) {
+	o, ctx := newOffice(t, 10, 9, "m1-pc"), t.Context()
+	o.hear(o.Votes(&statement.Motion{Kind: statement.HandOver, Subject: rostertest.Key("m0"), Transfer: &statement.Transfer{
+		Heir: rostertest.Key("m9"), Home: statement.HomeOf(rostertest.Key("m0")), Laptops: []identity.Key{rostertest.Key("m0-host")},
+	}}, "m0 m9 m2")...)
+	if len(o.desk().state.HomesOf(rostertest.Key("m9"))) == 0 {
+		t.Fatal("the hand-over is not in force")
+	}
+	t.Run("a new home would do nothing", func(t *testing.T) { wantError(t, o.desk().AddHome(ctx, "m0"), "not settled yet") })
+	if must(t, o.desk().Expel(ctx, "m0")); !strings.Contains(o.out.String(), "m0-host") {
+		t.Errorf("the heir's laptop would go, and the command says:\n%s", &o.out)
 	}
 }

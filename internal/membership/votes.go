@@ -135,6 +135,9 @@ func (d *Desk) AddHome(ctx context.Context, keeper string) error {
 	if err != nil {
 		return err
 	}
+	if len(d.handOversInForce(m.Key)) > 0 {
+		return fmt.Errorf("the hand-over of the home that %s kept is not settled yet, and they can keep another only after that: see `keyroute members`", d.memberName(m.Key))
+	}
 	motion := d.state.Propose(statement.Motion{Kind: statement.AdmitHome, Subject: m.Key})
 	if len(d.state.HomesOf(m.Key)) > 0 && !d.state.InForce(motion.ID()) {
 		return fmt.Errorf("%s keeps a home already, and nobody keeps two: add laptops to it with `keyroute donate`", d.memberName(m.Key))
@@ -167,7 +170,11 @@ func (d *Desk) Expel(ctx context.Context, who string) error {
 
 func (d *Desk) sayWhatGoes(what, whose string, member identity.Key) {
 	var own, laptops []string
-	for _, e := range d.state.DevicesOf(member) {
+	devices := d.state.DevicesOf(member)
+	for _, m := range d.handOversInForce(member) { // they lapse without this member's vote
+		devices = slices.Concat(devices, d.laptopsOf(m.Transfer.Heir))
+	}
+	for _, e := range devices {
 		if e.IsHost() && !e.Revoked {
 			laptops = append(laptops, fmt.Sprintf("%s (%s)", e.Name, Size(e.Capacity)))
 		} else if !e.Revoked {

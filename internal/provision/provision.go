@@ -133,7 +133,7 @@ func (d directory) write(dir string, cooperative roster.Hash, founding []byte) e
 	if err == nil && d.member != nil {
 		err = config.SaveMemberSecret(dir, d.member.secret)
 	}
-	if err == nil && len(d.s3Keys) > 0 {
+	if _, missing := os.Stat(filepath.Join(dir, config.S3KeysFile)); err == nil && missing != nil && len(d.s3Keys) > 0 {
 		err = config.SaveS3Keys(dir, d.s3Keys)
 	}
 	if err != nil {

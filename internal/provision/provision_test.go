@@ -77,3 +77,14 @@ func TestAFaultyPlanWritesNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestASecondRunBringsNoS3KeyBack(t *testing.T) {
+	out := t.TempDir()
+	written(t, plan(), out)
+	if err := config.SaveS3Keys(filepath.Join(out, "g"), []config.S3Key{{ID: "replacement", Secret: "t"}}); err != nil {
+		t.Fatal(err)
+	}
+	if keys := written(t, plan(), out)["g/"+config.S3KeysFile]; !strings.Contains(keys, "replacement") {
+		t.Errorf("the keys are %s", keys)
+	}
+}

@@ -2,6 +2,7 @@ package status
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -118,6 +119,9 @@ func DiagnoseDisk(dir string, offer *Disk) Finding {
 		return Finding{"Disk", offer.sickness()}
 	}
 	free, err := safefile.FreeSpace(dir)
+	if err == nil && offer != nil && free >= lowDisk { // the blocks may be on another disk
+		free, err = safefile.FreeSpace(filepath.Join(dir, "blocks"))
+	}
 	if err != nil {
 		return Finding{"Disk", Answer{Trouble, fmt.Sprintf("Cannot read the disk under %s: %v.", dir, err)}}
 	}
