@@ -176,8 +176,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`device-limit`](bug-device-limit.md): After 32 devices, revoked ones too, the phrase set up no more
 - [`doctor-hangs`](bug-doctor-hangs.md): `doctor` never ended if the node was frozen
 - [`doctor-wrong-disk`](bug-doctor-wrong-disk.md): `doctor` measured the wrong disk when `blocks/` was on another
+- [`early-verdict`](bug-early-verdict.md): A laptop could be judged gone after 46 hours, not 48
 - [`empty-disk-restarted`](bug-empty-disk-restarted.md): An emptied disk let given-up seats serve, if its node was restarted
 - [`empty-disk-unfences`](bug-empty-disk-unfences.md): One emptied disk let seats that a rescue gave up serve again
+- [`empty-disk-waits`](bug-empty-disk-waits.md): Among many homes, an emptied disk waited hours for its blocks
 - [`empty-peers`](bug-empty-peers.md): A power cut emptied peers.json, and the device was lost to the mesh
 - [`endless-overload`](bug-endless-overload.md): A stall of half the hosts caused an outage that did not end
 - [`expulsion-test`](bug-expulsion-test.md): A test's wait could match a vote that had been withdrawn
@@ -195,6 +197,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`full-disk-restart`](bug-full-disk-restart.md): A full disk and a restart stopped three homes, and `rescue` saw nothing
 - [`full-disk-vetoes`](bug-full-disk-vetoes.md): One laptop with a full or sick disk stopped collection on every laptop
 - [`fuzz-deadline`](bug-fuzz-deadline.md): Go reported the end of a fuzzer's time as a failure
+- [`garbage-returns`](bug-garbage-returns.md): Garbage could pass back and forth between its holders
+- [`given-up-for-good`](bug-given-up-for-good.md): A laptop that was once given up was never copied from again
 - [`gone-and-old-disk`](bug-gone-and-old-disk.md): A verdict or a revocation let one old disk undo writes
 - [`growth`](bug-growth.md): Requests were refused while the cooperative grew
 - [`guest-bucket`](bug-guest-bucket.md): A guest could not upload one file with rclone, and `rmdir` dropped a full shared bucket
@@ -223,6 +227,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`listing-one-seat`](bug-listing-one-seat.md): One seat of five made a listing show an empty bucket
 - [`listing-reader`](bug-listing-reader.md): A read-only guest with a seat removed keys from listings for good
 - [`listing-turns`](bug-listing-turns.md): Gateways asked for a listing's turn in step, and none got it
+- [`long-list`](bug-long-list.md): A volume of over 100,000 blocks was listed only in part
 - [`loosened-checks`](bug-loosened-checks.md): Checks had been loosened after they failed
 - [`lost-folder`](bug-lost-folder.md): A laptop that lost a folder of blocks refused their repair
 - [`mend-rename`](bug-mend-rename.md): A power cut between two renames discarded a mended index
@@ -263,6 +268,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`remap-test`](bug-remap-test.md): The test of the remapping NAT gave each packet half a second
 - [`removed-naps`](bug-removed-naps.md): After a nap of removed laptops, `status` said "Nothing to repair" while they had the only copies
 - [`removed-seats`](bug-removed-seats.md): The index stayed on removed laptops that held every seat
+- [`repair-not-there`](bug-repair-not-there.md): `status` showed repair that was done, and passed over a removed laptop's disk
 - [`repair-room`](bug-repair-room.md): Altered programs can take the room that is kept for repair
 - [`repaired-but-reported`](bug-repaired-but-reported.md): `status` said that blocks were only on a removed laptop, long after they were repaired
 - [`repeat-then-copy`](bug-repeat-then-copy.md): After a repeated Complete, an object's metadata could not be changed while a laptop slept
@@ -290,6 +296,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`setup-rerun`](bug-setup-rerun.md): An interrupted set-up could not be run again
 - [`shared-with-all`](bug-shared-with-all.md): The code of a bucket shared with everyone outlives a membership
 - [`short-generation`](bug-short-generation.md): A short generation switched parking off
+- [`short-runs`](bug-short-runs.md): A laptop that restarted often never collected, and never counted silence
 - [`sibling-unfences`](bug-sibling-unfences.md): Given-up seats still served if their homes had other laptops, or one disk was emptied
 - [`sick-disk-wait`](bug-sick-disk-wait.md): One sick disk holds requests up
 - [`signed-link-header`](bug-signed-link-header.md): An upload link that signed a header and carried it in its query got 403

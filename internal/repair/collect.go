@@ -13,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/repair/awake"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -62,7 +63,8 @@ func (s *Service) collect(ctx context.Context) {
 			c.visit = list.Visit
 		}
 	}
-	for wake.After(ctx, max(time.Duration(s.cfg.Timers.CollectGrace)/groups, minVisitGap)) {
+	timer := awake.Open(filepath.Join(s.cfg.Dir, "collect-wait.v1"))
+	for timer.Wait(ctx, c.visit, max(time.Duration(s.cfg.Timers.CollectGrace)/groups, minVisitGap)) {
 		c.visit++
 		s.save(cursor, c.visit)
 		c.visitGroup(ctx)
@@ -132,6 +134,7 @@ func (c *collector) discard(info store.Info, generation uint64) {
 		return
 	}
 	c.stock.noteDeleted(info.Ref)
+	c.stock.collected[info.Volume].Store(true)
 	c.meters.collected.Add(float64(info.Size))
 }
 

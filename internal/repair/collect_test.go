@@ -300,3 +300,32 @@ func TestRestartsNeitherShortenNorResetTheGracePeriod(t *testing.T) {
 		})
 	}
 }
+
+func TestAHostThatRestartsOftenStillCollects(t *testing.T) {
+	var found atomic.Pointer[time.Time]
+	withCooperative(t, 1, func(c *cooperative) {
+		h, began := c.hosts[0], time.Now()
+		for b := c.store(0, 1)[0]; h.has(b); h.start() {
+			if time.Sleep(grace / groups * 2 / 3); time.Since(began) > 2*collectTime {
+				c.Fatal("never collected")
+			}
+		}
+		if d := time.Since(*found.Load()); d < grace {
+			c.Errorf("collected after %v", d)
+		}
+	}, shortGrace(func() error { found.CompareAndSwap(nil, new(time.Now())); return nil }))
+}
+
+// One holder's copy is younger than the others', as after a repair, so it is still there when they have collected theirs.
+func TestGarbageIsNotFetchedBackFromAYoungCopy(t *testing.T) {
+	withCooperative(t, 3, func(c *cooperative) {
+		r := c.ranking(0, 3)
+		r[2].kill()
+		b := c.store(0, 1, r[:2]...)[0]
+		c.await(2*collectTime, "collection", func() bool { return c.homes(b) == 0 })
+		r[2].start()
+		r[2].put(b)
+		time.Sleep(generation / 2)
+		c.wantSent(0)
+	}, shortGrace(func() error { return nil }))
+}

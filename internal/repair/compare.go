@@ -11,7 +11,6 @@ import (
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/placement"
-	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -196,74 +195,4 @@ func (s *Service) serveCompare(ctx context.Context, from identity.Key, request c
 		}
 	}
 	return reply, nil
-}
-
-// maxEntries keeps a list inside one message. The rest of a longer one follows
-// once the caller has caught up with its first ranges.
-const maxEntries = 100_000
-
-func (s *Service) serveList(_ context.Context, _ identity.Key, request listRequest) (listReply, error) {
-	if request.Volume >= layout.Volumes {
-		return listReply{}, errNoVolume
-	}
-	held, err := s.stock.list(request.Volume)
-	if err != nil {
-		return listReply{}, err
-	}
-	reply := listReply{Full: s.stock.refuses(request.Volume)}
-	sums := transfer.SumsOf(held)
-	reply.Differ = sums.Differ(&request.Sums)
-	slices.SortStableFunc(held, func(a, b store.Info) int { return transfer.RangeOf(a.ID) - transfer.RangeOf(b.ID) })
-	for _, info := range held {
-		if reply.Sum += transfer.Hash(info); reply.Differ.Has(info.ID) && len(reply.Entries) < maxEntries {
-			reply.Entries = append(reply.Entries, entry{ID: info.ID, Generation: info.Generation, Size: uint32(info.Size), Age: s.ageOf(info)})
-		}
-	}
-	return reply, nil
-}
-
-// listing is how another host's blocks of a volume differ from a list of this host's.
-type listing struct {
-	full    bool
-	sum     uint64
-	differ  transfer.RangeSet
-	entries map[block.ID]entry
-}
-
-// has reports whether the host has a block that is on the list.
-func (l listing) has(info store.Info) bool {
-	e, listed := l.entries[info.ID]
-	return !l.differ.Has(info.ID) || listed && e.Generation >= info.Generation
-}
-
-// having lists the hosts that have a block.
-func having(lists map[identity.Key]listing, info store.Info) (hosts []identity.Key) {
-	for host, l := range lists {
-		if l.has(info) {
-			hosts = append(hosts, host)
-		}
-	}
-	return hosts
-}
-
-// askLists returns the listings of the hosts that answer.
-func (s *Service) askLists(ctx context.Context, hosts []identity.Key, v block.Volume, held []store.Info, punch bool) map[identity.Key]listing {
-	var mu sync.Mutex
-	all, request := map[identity.Key]listing{}, listRequest{Volume: v, Sums: transfer.SumsOf(held)}
-	each(hosts, len(hosts), func(host identity.Key) {
-		reply, err := ask(ctx, s, listMethod, rpc.Call{To: host, Class: pace.Copy, Punch: punch}, request)
-		if err != nil {
-			return
-		}
-		l := listing{full: reply.Full, sum: reply.Sum, differ: reply.Differ, entries: make(map[block.ID]entry, len(reply.Entries))}
-		for _, e := range reply.Entries {
-			if e.Size <= block.MaxSize {
-				l.entries[e.ID] = e
-			}
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		all[host] = l
-	})
-	return all
 }

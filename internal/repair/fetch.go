@@ -97,6 +97,16 @@ func (f *fetcher) add(v block.Volume, offerer identity.Key, liars []identity.Key
 	wake.Signal(f.plannable)
 }
 
+// hasten ends the long pause of a job whose volume has changed here. What it waits for may have come another way.
+func (f *fetcher) hasten(v block.Volume) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if j := f.jobs[v]; j != nil && time.Until(j.retryAt) > retry.First {
+		j.retryAt = time.Now().Add(retry.First)
+		time.AfterFunc(retry.First, func() { wake.Signal(f.plannable) })
+	}
+}
+
 func (f *fetcher) run(ctx context.Context) {
 	var work sync.WaitGroup
 	for range planners {

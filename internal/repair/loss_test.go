@@ -244,3 +244,34 @@ func TestRestIsQuiet(t *testing.T) {
 		}
 	}, func(c *cooperative) { c.timers = config.Default().Timers })
 }
+
+func TestMonitorsThatRestartOftenStillCountSilence(t *testing.T) {
+	withCooperative(t, 4, func(c *cooperative) {
+		c.hosts[0].kill()
+		for began := time.Now(); len(c.hosts[1].Progress().Gone) == 0; time.Sleep(testWait / 24 * 3 / 4) {
+			if time.Since(began) > 2*verdictTime {
+				c.Fatal("no verdict")
+			}
+			for _, h := range c.hosts[1:] {
+				h.start()
+			}
+		}
+	})
+}
+
+// The host goes just before its next beat, and the monitors' ticks come just after its last.
+func TestNoVerdictComesBeforeTheWholeWait(t *testing.T) {
+	const tick = testWait / 24
+	withCooperative(t, 4, func(c *cooperative) {
+		h := c.hosts[0]
+		time.Sleep(4*tick - time.Minute - 15*time.Second)
+		h.start() // it beats within ten seconds
+		time.Sleep(2*tick - time.Second)
+		h.kill()
+		time.Sleep(testWait - time.Second)
+		if len(c.hosts[1].Progress().Gone) > 0 {
+			c.Error("it is judged gone already")
+		}
+		c.await(3*tick, "a verdict", func() bool { return len(c.hosts[1].Progress().Gone) > 0 })
+	})
+}

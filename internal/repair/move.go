@@ -144,11 +144,11 @@ func (m *move) current() bool { return m.changes == m.Service.changes.Load() }
 
 // withoutGarbage leaves out what the other holders have yet to collect. Without this, holders that
 // collect at different times would hand a block back and forth for ever. If the index does not answer,
-// the block is copied.
+// the block is copied. Such a copy looks young, so where this host has collected any, it asks about the young too.
 func (f *fetcher) withoutGarbage(ctx context.Context, j *job, wants []*want) []*want {
 	var suspects []store.Info
 	for _, w := range wants {
-		if w.Age == old {
+		if w.Age == old || f.stock.collected[j.volume].Load() {
 			suspects = append(suspects, store.Info{Ref: block.Ref{ID: w.ID}, Generation: w.Generation})
 		}
 	}
@@ -210,10 +210,8 @@ func (m *move) place(ctx context.Context, o *order) (busy bool) {
 			patience += urgentPatience * time.Duration(o.bytes) / (1 << 20)
 		}
 	}
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	reply, err := m.order(ctx, o, request)
-	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+	reply, err := m.order(ctx, o, request, patience)
+	if errors.Is(err, context.DeadlineExceeded) {
 		m.stalls.Add(o.source, time.Now())
 	}
 	var missing []*want
@@ -250,10 +248,12 @@ func (m *move) place(ctx context.Context, o *order) (busy bool) {
 
 // order has a source send blocks. A removed laptop may not, so its blocks are pulled. A source that has lately stalled
 // a whole order is passed over while others, which have not, have the blocks.
-func (m *move) order(ctx context.Context, o *order, request sendRequest) (sendReply, error) {
+func (m *move) order(ctx context.Context, o *order, request sendRequest, patience time.Duration) (sendReply, error) {
 	if m.outlook().removed(o.source) {
 		return m.pull(ctx, o.source, request)
 	}
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
 	sends := func(source identity.Key) bool { return !m.muted(mute{source, sendMethod.ID}) }
 	if !m.urgent() && !sends(o.source) && !slices.ContainsFunc(o.wants, func(w *want) bool { return !slices.ContainsFunc(w.sources, sends) }) {
 		return sendReply{}, rpc.ErrStalled

@@ -144,7 +144,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 // supplied is the digests of the lists that have nothing but garbage among the blocks that this host lacks.
 func (j *job) supplied(lists map[identity.Key]listing, lacked []*want) (sums []uint64) {
 	for host, l := range lists {
-		if !slices.ContainsFunc(lacked, func(w *want) bool {
+		if !l.partial && !slices.ContainsFunc(lacked, func(w *want) bool {
 			return slices.Contains(w.sources, host) && (j.refused || !j.garbage.has(w.ID, w.Generation))
 		}) {
 			sums = append(sums, l.sum)

@@ -24,12 +24,11 @@ const (
 	censusShare = 12
 	// routinePeers bounds the hosts that one routine step calls.
 	routinePeers = 6
-	// samples is how many of its volumes a host checks after a start or a sleep, to see whether it has
-	// missed much or lost its disk.
+	// samples is how many of its volumes a host checks after a sleep, to see whether it has missed much.
 	samples = 3
-	// With up to fewHomes, a start compares all of a host's volumes, in one call to each other host.
-	// It has thousands there, and until they all have blocks a sample of them shows nothing.
-	fewHomes = 16
+	// A start compares all of a host's volumes, as its disk may be blank or an old image, and most volumes may be empty
+	// everywhere. That calls many other hosts, so it is put off by up to sweepSpread for each.
+	sweepSpread = 100 * time.Millisecond
 	// napLength is a jump of the wall clock that is taken for a sleep, in which the monotonic one stops.
 	napLength = time.Minute
 )
@@ -52,14 +51,12 @@ type censusEntry struct {
 
 func (s *Service) reconcile(ctx context.Context) {
 	s.schedule.blank.Store(s.cfg.Store.Usage().Blocks == 0)
+	sweepAt := time.Now().Add(rand.N(sweepSpread*time.Duration(len(s.cfg.Roster.Current().Hosts())) + 1))
 	if !wake.After(ctx, startWait/2+rand.N(startWait/2)) {
 		return
 	}
 	r := reconciler{Service: s, cursor: block.Volume(rand.N(layout.Volumes)), credit: rand.Float64()}
 	s.schedule.woke.Store(true)
-	if layout.Of(s.cfg.Roster.Current()).Homes() <= fewHomes { // the disk may be blank, or an old image
-		r.checkOwn(layout.Volumes)
-	}
 	period := time.Duration(s.cfg.Timers.Reconcile)
 	routineAt := time.Now().Add(rand.N(minStep))
 	timer := time.NewTimer(minStep)
@@ -74,6 +71,10 @@ func (s *Service) reconcile(ctx context.Context) {
 		}
 		if s.schedule.woke.Swap(false) {
 			r.checkOwn(samples)
+		}
+		if !sweepAt.IsZero() && time.Now().After(sweepAt) {
+			sweepAt = time.Time{}
+			r.checkOwn(layout.Volumes)
 		}
 		if s.schedule.sweep.Swap(false) && time.Since(r.sweptAt) > max(period/censusShare, retry.Max) {
 			r.sweptAt = time.Now()

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -24,15 +25,20 @@ func (c *cooperative) fillSparsely(h *host, n int) (blocks []block.Block) {
 }
 
 func TestWipedDiskIsRefilledThoughMostVolumesAreEmpty(t *testing.T) {
-	withCooperative(t, 8, func(c *cooperative) {
-		h := c.hosts[0]
-		blocks := c.fillSparsely(h, 20)
-		time.Sleep(time.Minute)
-		h.wipe()
-		h.start()
-		c.await(30*time.Second, "three homes", func() bool { return c.placed(blocks) })
-		c.wantSent(len(blocks))
-	})
+	t.Parallel()
+	for _, homes := range []int{8, 18} {
+		t.Run(fmt.Sprint(homes, " homes"), func(t *testing.T) {
+			withCooperative(t, homes, func(c *cooperative) {
+				h := c.hosts[0]
+				blocks := c.fillSparsely(h, 20)
+				time.Sleep(time.Minute)
+				h.wipe()
+				h.start()
+				c.await(30*time.Second, "three homes", func() bool { return c.placed(blocks) })
+				c.wantSent(len(blocks))
+			})
+		})
+	}
 }
 
 func TestOldDiskGetsTheVolumesThatItHasNeverSeen(t *testing.T) {
@@ -60,9 +66,9 @@ func TestOldDiskGetsTheVolumesThatItHasNeverSeen(t *testing.T) {
 	})
 }
 
-// Here a start only samples. The first routine comparison by any fellow holder has to reveal the whole loss.
+// The first routine comparison by any fellow holder has to reveal the whole loss, if the start has not.
 func TestWipedDiskInALargerCooperativeNeedsOneHint(t *testing.T) {
-	withCooperative(t, fewHomes+2, func(c *cooperative) {
+	withCooperative(t, 18, func(c *cooperative) {
 		h := c.hosts[0]
 		blocks := c.fillSparsely(h, 20)
 		time.Sleep(2 * time.Minute)

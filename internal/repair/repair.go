@@ -106,7 +106,7 @@ func Open(cfg Config) *Service {
 	load(s.shortPath(), &s.short.file)
 	s.loadDamage()
 	s.court = verdict.Open(verdict.Config{
-		Path: filepath.Join(cfg.Dir, "verdicts.v1"), Wait: time.Duration(cfg.Timers.RepairWait),
+		Path: filepath.Join(cfg.Dir, "verdicts.v1"), TickPath: filepath.Join(cfg.Dir, "tick.v1"), Wait: time.Duration(cfg.Timers.RepairWait),
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log, Changed: s.changed,
 		Sick: func() bool { return cfg.Store.Health().Fault() != nil },
 	})
@@ -130,6 +130,7 @@ func Open(cfg Config) *Service {
 	})
 	cfg.Blocks.OnFresh(s.thirds.add)
 	cfg.Store.OnChange(func(v block.Volume) {
+		s.fetcher.hasten(v)
 		if s.spares.Changed(v); !s.Requires(v) { // it stands in for another host
 			s.schedule.later(v, settleTime)
 		}

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -20,8 +21,9 @@ import (
 )
 
 const (
-	// A removed laptop that has missed giveUpCalls in a row, which takes a month, is not called again.
-	giveUpCalls = 720
+	// A removed laptop that has missed giveUpCalls in a row, which takes a month, is given up. It is still called once
+	// in lastResort, as it may have been admitted and removed again while this host was away.
+	giveUpCalls, lastResort = 720, 24 * time.Hour
 	// salvageCalls is how many removed laptops are called at once.
 	salvageCalls = 4
 	// holdingsLife lets one pass over a removed laptop's store answer every host.
@@ -57,6 +59,9 @@ func (s *Service) salvage(ctx context.Context) {
 	for wake.After(ctx, changeWait) {
 		o, next := s.outlook(), time.Now().Add(salvageRetry.Max)
 		var due []identity.Key
+		known := len(file.Missed)
+		maps.DeleteFunc(file.Missed, func(laptop identity.Key, _ int) bool { return !o.removed(laptop) })
+		maps.DeleteFunc(turns, func(laptop identity.Key, _ turn) bool { return !o.removed(laptop) })
 		for _, laptop := range o.view.Removed() {
 			missed := file.Missed[laptop.Key]
 			if o.rosters != rosters && missed == 0 { // other volumes may belong here now
@@ -68,7 +73,7 @@ func (s *Service) salvage(ctx context.Context) {
 			if missed >= giveUpCalls {
 				s.short.settled(laptop.Key, func(block.Volume) bool { return true })
 			}
-			if missed < giveUpCalls && !o.removed(s.self) && !turns[laptop.Key].at.After(time.Now()) {
+			if !o.removed(s.self) && !turns[laptop.Key].at.After(time.Now()) {
 				due = append(due, laptop.Key)
 			}
 		}
@@ -84,10 +89,12 @@ func (s *Service) salvage(ctx context.Context) {
 			pause := salvageRetry.After(file.Missed[laptop])
 			if answered {
 				pause = min(max(4*turns[laptop].pause, time.Minute), time.Duration(s.cfg.Timers.Reconcile))
+			} else if file.Missed[laptop] >= giveUpCalls {
+				pause = lastResort
 			}
 			turns[laptop] = turn{time.Now().Add(pause), pause}
 		})
-		if s.short.calledAll(o); len(due) > 0 {
+		if s.short.calledAll(o); len(due) > 0 || len(file.Missed) != known {
 			s.save(path, file)
 		}
 		for _, t := range turns {

@@ -5,10 +5,12 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/repair/transfer"
 )
 
@@ -26,6 +28,8 @@ const (
 type stock struct {
 	store *store.Store
 	log   *slog.Logger
+	// collected marks the volumes in which this host has deleted garbage since it started.
+	collected [layout.Volumes]atomic.Bool
 
 	mu        sync.Mutex
 	damaged   map[block.Ref]bool

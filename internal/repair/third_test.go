@@ -83,3 +83,24 @@ func TestEitherHolderMakesAThirdCopyWhateverTheWriterSaid(t *testing.T) {
 		})
 	}
 }
+
+// The host has given up on its only source for now, when the blocks reach it another way.
+func TestBlocksThatHaveArrivedAreNotReportedAsLeft(t *testing.T) {
+	withCooperative(t, 3, func(c *cooperative) {
+		r := c.ranking(0, 3)
+		r[1].kill()
+		blocks := c.store(0, 5, r[0])
+		sendMethod.Handle(r[0].endpoint, func(context.Context, identity.Key, sendRequest) (sendReply, error) { return sendReply{}, nil })
+		r[2].fetcher.add(0, r[0].Key, nil, false)
+		time.Sleep(25 * time.Minute)
+		c.await(20*time.Minute, "a long pause", func() bool {
+			r[2].fetcher.mu.Lock()
+			defer r[2].fetcher.mu.Unlock()
+			return time.Until(r[2].fetcher.jobs[0].retryAt) > 2*time.Minute
+		})
+		for _, b := range blocks {
+			r[2].put(b)
+		}
+		c.await(2*retry.First, "nothing left", func() bool { return r[2].Progress().FetchBlocks == 0 })
+	})
+}

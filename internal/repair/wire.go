@@ -48,15 +48,17 @@ type compareReply struct {
 
 // listRequest asks for a volume's blocks in the ranges whose sums differ from the caller's.
 type listRequest struct {
-	Volume block.Volume  `cbor:"1,keyasint,omitempty"`
-	Sums   transfer.Sums `cbor:"2,keyasint,omitempty"`
+	Volume block.Volume      `cbor:"1,keyasint,omitempty"`
+	Sums   transfer.Sums     `cbor:"2,keyasint,omitempty"`
+	Done   transfer.RangeSet `cbor:"3,keyasint,omitempty"` // by earlier pages
 }
 
 type listReply struct {
 	Full    bool              `cbor:"1,keyasint,omitempty"`
-	Differ  transfer.RangeSet `cbor:"2,keyasint,omitempty"` // all of such a range is in Entries
+	Differ  transfer.RangeSet `cbor:"2,keyasint,omitempty"` // all of such a range is in Entries, unless it is in More
 	Entries []entry           `cbor:"3,keyasint,omitempty"`
 	Sum     uint64            `cbor:"4,keyasint,omitempty"` // of the whole volume, as in a digest
+	More    transfer.RangeSet `cbor:"5,keyasint,omitempty"` // for another page
 }
 
 // entry describes a held block.

@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"slices"
+	"time"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/rpc"
@@ -13,7 +14,11 @@ import (
 // A pull is at most MaxBlocks, and ends with the block that passes MaxBytes.
 const MaxBlocks, MaxBytes = 32, 1 << 20
 
-var pullMethod = rpc.Typed[Request, reply]{Method: rpc.Method{ID: 124, Name: "repair.pull", ReadOnly: true, MaxRequest: 4 << 10}}
+// A pull has patience, and byteTime more for each byte that has come. So it never ends while it gets 8 kbit/s,
+// and a source that trickles cannot hold it for long.
+const patience, byteTime = 5 * time.Minute, time.Millisecond
+
+var pullMethod = rpc.Typed[Request, reply]{Method: rpc.Method{ID: 124, Name: "repair.pull", ReadOnly: true, MaxRequest: 4 << 10, MaxReply: MaxBytes + block.MaxSize + 16<<10}}
 
 // Request asks for whole blocks of one volume.
 type Request struct {
@@ -61,7 +66,12 @@ func Serve(e rpc.Endpoint, busy func(Request) bool, read func(block.Ref) (block.
 
 // Pull returns those of the blocks that a laptop has, or rpc.ErrBusy. The caller verifies them.
 func Pull(ctx context.Context, e rpc.Endpoint, from identity.Key, request Request) (blocks []block.Block, err error) {
-	r, err := pullMethod.Call(ctx, e, rpc.Call{To: from, Class: request.Class(), Punch: true}, request)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	began, deadline := time.Now(), time.AfterFunc(patience, cancel)
+	defer deadline.Stop()
+	extend := func(_, received int) { deadline.Reset(patience + time.Duration(received)*byteTime - time.Since(began)) }
+	r, err := pullMethod.Call(ctx, e, rpc.Call{To: from, Class: request.Class(), Punch: true, Progress: extend}, request)
 	if r.Busy {
 		return nil, rpc.ErrBusy
 	}

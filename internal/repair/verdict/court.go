@@ -23,6 +23,7 @@ import (
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/presence"
+	"keyroute.example/keyroute/internal/repair/awake"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/safefile"
@@ -37,8 +38,8 @@ const (
 	// overdueTicks have been counted once a beat is certainly missing. Only from then on does counting
 	// cost any packets.
 	overdueTicks = beatTicks + 2
-	// goneTicks allows for the time between a host's last beat and its going.
-	goneTicks = ticksPerWait + beatTicks
+	// goneTicks allows for the time between a host's last beat and its going, and for a first tick just after that beat.
+	goneTicks = ticksPerWait + beatTicks + 1
 	// inquireTicks spaces a monitor's checks that it has not slept through a beat.
 	inquireTicks = 8
 
@@ -49,6 +50,7 @@ const (
 // Config is what a Court is built from.
 type Config struct {
 	Path     string // of the file that keeps counts and verdicts
+	TickPath string // and of the one that keeps the part of a tick that has passed
 	Wait     time.Duration
 	Endpoint rpc.Endpoint
 	Roster   roster.Source
@@ -164,16 +166,19 @@ func (c *Court) Run(ctx context.Context) {
 	work.Go(func() { c.keepBeating(ctx) })
 	work.Go(func() { c.keepSpreading(ctx) })
 	work.Go(func() { c.vigil.keep(ctx) })
-	// A ticker drops the ticks that a sleeper misses, so a sleep of any length counts as one at most.
-	ticks := time.NewTicker(c.tick())
-	defer ticks.Stop()
+	ticks := make(chan struct{}, 1)
+	work.Go(func() {
+		for timer := awake.Open(c.cfg.TickPath); timer.Wait(ctx, 0, c.tick()); {
+			wake.Signal(ticks)
+		}
+	})
 	for {
 		select {
 		case <-ctx.Done():
 			work.Wait()
 			c.save()
 			return
-		case <-ticks.C:
+		case <-ticks:
 			c.appoint()
 			c.count(ctx, &work)
 		}

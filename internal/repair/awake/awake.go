@@ -1,0 +1,61 @@
+// Package awake measures long waits in the time that a host has run, however often it restarts.
+package awake
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/wake"
+)
+
+// step bounds the time that a crash loses, and what a sleep of any length counts for.
+const step = 10 * time.Minute
+
+// Timer is a series of waits. One goroutine owns it. Without its file, a wait starts from zero.
+type Timer struct {
+	path  string
+	saved progress // what the file has, if there is one
+}
+
+type progress struct {
+	_      struct{} `cbor:",toarray"`
+	Turn   uint64
+	Waited time.Duration
+}
+
+// Open reads how far the last wait had come.
+func Open(path string) *Timer {
+	t := &Timer{path: path}
+	if raw, err := os.ReadFile(path); err == nil && codec.Unmarshal(raw, &t.saved) != nil {
+		t.saved = progress{}
+	}
+	return t
+}
+
+// Wait waits for length, less what an interrupted wait for the same turn had waited. It reports whether ctx is still live.
+func (t *Timer) Wait(ctx context.Context, turn uint64, length time.Duration) bool {
+	var waited time.Duration
+	if t.saved.Turn == turn {
+		waited = max(t.saved.Waited, 0)
+	}
+	for waited < length {
+		began, next := time.Now(), min(step, length-waited)
+		live := wake.After(ctx, next)
+		if waited += min(time.Since(began), next); live && waited >= length {
+			break
+		}
+		t.saved = progress{Turn: turn, Waited: waited}
+		_ = safefile.Write(t.path, codec.Marshal(t.saved), 0o600) // the wait is then longer after a restart
+		if !live {
+			return false
+		}
+	}
+	if t.saved != (progress{}) {
+		t.saved = progress{}
+		_ = os.Remove(t.path)
+	}
+	return ctx.Err() == nil
+}
