@@ -183,7 +183,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`empty-peers`](bug-empty-peers.md): A power cut emptied peers.json, and the device was lost to the mesh
 - [`endless-overload`](bug-endless-overload.md): A stall of half the hosts caused an outage that did not end
 - [`expulsion-test`](bug-expulsion-test.md): A test's wait could match a vote that had been withdrawn
-- [`failed-write-after-copy`](bug-failed-write-after-copy.md): A write that failed can take effect after a later change of metadata
+- [`failed-write-after-copy`](bug-failed-write-after-copy.md): A write that failed could take effect after a later change of metadata
 - [`false-liars`](bug-false-liars.md): One host's word, or one member's blocks, stop repair
 - [`fast-clock-aborts-uploads`](bug-fast-clock-aborts-uploads.md): One wrong clock aborted others' uploads
 - [`final-undone`](bug-final-undone.md): Revoking a lost phone undid an expulsion that was final

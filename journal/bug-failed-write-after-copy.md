@@ -1,16 +1,24 @@
-# A write that failed can take effect after a later change of metadata
+# A write that failed could take effect after a later change of metadata
 
-**Found** by the model that fixed [self-copy](bug-self-copy.md), as a cost of that fix. A PUT reached one seat and failed. A copy of the object onto itself was acknowledged, and the PUT then replaced it.
+**Found** by the model that fixed [self-copy](bug-self-copy.md), as a cost of that fix. A PUT failed. A copy of the object onto itself was acknowledged, and the PUT then replaced it.
 
-**Cause.** The copy's version lies just above its source, so that a write which is on its way wins. A write that has failed looks the same.
+**Cause.** The copy's version lies just above its source, so that a write which is on its way wins. A write that has failed looks the same. It may lie on a few seats, still be in the network, or lie on former seats.
 
-**Fix.** In part. The copy's reservation shows whether another has been made in the epoch since its source's. If so it reads from every seat (`Index.Surface`), and a write that lies on any takes effect first.
-The copy then starts again from that.
+**Fix.** Each seat tells a reservation the highest version before it. If that is above the source, the copy sets a fence on every seat and learns what each holds. What lies on one takes effect first.
+What arrives later is refused, until its gateway has reserved again and seen that its client still waits. The record keeps its version, so it cannot take effect twice.
 
-**Test.** `TestAWriteThatFailedOnOneSeatTakesEffectBeforeAChangeOfMetadata` and `TestACopyOntoItselfStartsAgainFromAWriteThatCameBetween`.
+Former seats cannot be asked. So the first copy in a new epoch lifts its version above all earlier epochs. A live write that follows the seats could then be acknowledged and lose.
+The copy therefore stores a notice and then reads the object, while such a write stores the object and then reads the notice, and fails if there is a new one.
 
-**Cost.** After a failed or racing write of a key, copies of it onto itself get 503 while a seat is silent, until the seats change or the key is written.
+**Tests.** `TestAWriteThatIsHeldUpDoesNotReplaceALaterChangeOfMetadata` and `TestAWriteWhoseClientHasLeftPassesNoFence` fail without the fence, `TestAFailedWriteOfAnEarlierEpochDoesNotReplaceAChangeOfMetadata` without the lift,
+and `TestAWriteThatFollowsTheSeatsIsNotUndoneByAChangeOfMetadata` without the notice.
 
-**Not done.** The bug stays open for a write that no seat has yet, as one that is still in the network when its client gives up, which `TestAWriteThatIsHeldUpDoesNotReplaceALaterChangeOfMetadata` shows.
-By reading, it also does for one of an earlier epoch that a single seat kept. To hear every seat for every copy would refuse them all while one of three homes sleeps.
-What is undone is the metadata, by the contents or the deletion that the member had asked for before.
+**Cost.** After a failed or racing write of a key, copies of it onto itself get 503 while a seat is silent, until the seats change or the key is written. A write that meets a fence takes two more rounds.
+A key's first copy in an epoch takes two to four more, and a write that follows the seats one. A bucket holds up to 256 notices.
+
+**Limits.** A write that failed in an earlier epoch may come to light between the copy's last read and its record. It can be read, and is then undone. No acknowledged write is lost that way.
+To close that, every read and listing would have to await a verdict on the copy, as they do on a bucket's deletion.
+For 30 generations after a rescue older contents are not lifted, as an acknowledged write that is missing cannot be told from one that failed.
+
+**Rejected.** To read from every seat without a fence, the first fix, missed what was in the network. To hear every seat for every copy would refuse them all while one of three homes sleeps.
+To give the copy its reserved version, and refuse racing writes, takes back a write that a reader has seen.

@@ -14,6 +14,6 @@ The record names that first version as its `Origin`, so distances do not add up.
 **Cost.** One more round. A key takes 65,535 such copies in an epoch. Their promises stay in the seats' memory until it ends, so 32,768 keys end it early.
 A rival with the very same counter loses if its random tie falls into the distance, a chance of 2^-32 for each copy in the source's epoch, and 2^-16 for each epoch since.
 
-**Not done.** Such a version does not outrank a write that has failed. See [failed-write-after-copy](bug-failed-write-after-copy.md).
+**Not done.** Such a version does not outrank a write that has failed. That took another fix: see [failed-write-after-copy](bug-failed-write-after-copy.md).
 Two other designs were thought through and dropped. To reserve and then read again loses a write that reserved earlier and commits later.
 To have seats refuse such a write does not stop them from passing it to each other, after which a reader sees it and the copy takes it back.

@@ -67,6 +67,8 @@ type Reservation struct {
 	Generation uint64  // likewise
 	Replaces   Record  // for a guarded name: the current record, as Get would return it
 	Held       []Entry // for any other: what each seat holds, on its word alone
+	Prior      Version // the highest that the seats had stored or reserved, likewise
+	Whole      uint64  // the first epoch from which on no acknowledged write can be missing, as it can after a rescue
 }
 
 // Lookup is the result of a quorum read.
@@ -99,9 +101,12 @@ type Index interface {
 	// signed record that is newer than the last: first one that it remembers, then those that seats send. A
 	// hint may be outdated, or of a write that never takes effect. hint must not block.
 	GetHinted(ctx context.Context, bucket Bucket, name Name, hint func(Record)) (Lookup, error)
-	// Surface returns the newest version that any seat holds, and so needs them all. A failed write that lies on a few
-	// takes effect now, and not later.
-	Surface(ctx context.Context, bucket Bucket, name Name) (Version, error)
+	// Fence returns the newest version that any seat holds, and so needs them all. A write of the epoch that was reserved
+	// earlier takes effect now, or else only if its client still waits. It fails with ErrOutranked
+	// if the seats or the name move on meanwhile.
+	Fence(ctx context.Context, bucket Bucket, name Name, reserved Version) (Version, error)
+	// Supersede returns the current version. No higher one of an epoch before the reservation's is acknowledged afterwards.
+	Supersede(ctx context.Context, bucket Bucket, name Name, reserved Version) (Version, error)
 	// Reserve is the first round of a write. It fails with ErrDenied if this device may not write there.
 	Reserve(ctx context.Context, bucket Bucket, name Name) (Reservation, error)
 	// Contents passes check each live record of a bucket, and fails with the first error from it. If the policy
@@ -114,6 +119,8 @@ type Index interface {
 	// uploads were written, or of the oldest one in which they were seen named by another record.
 	// If Put under a guarded name succeeds, every later Reservation replaces that record or a successor of it.
 	Put(ctx context.Context, bucket Bucket, record Record, generation uint64) (policy Version, err error)
+	// PutBelow is Put for a record whose version is lower than the one reserved, which is zero if there is none.
+	PutBelow(ctx context.Context, bucket Bucket, record Record, generation uint64, reserved Version) (policy Version, err error)
 	// Changes passes apply every entry, tombstones included, that the cursor has not seen, in batches, one
 	// call at a time. Once it returns, a follower that keeps the highest version of each name has every
 	// write acknowledged before the call, and nothing that a later Get could miss. An entry may be passed

@@ -6,9 +6,12 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"time"
 
+	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -24,11 +27,14 @@ func (c *Client) Reserve(ctx context.Context, bucket Bucket, name Name) (Reserva
 }
 
 func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest) (Reservation, error) {
-	version, result, err := c.agree(ctx, q)
+	version, prior, result, err := c.agree(ctx, q)
 	if err != nil {
 		return Reservation{}, err
 	}
-	reservation := Reservation{Version: version, Policy: result.Policy, Generation: result.Config.Generation}
+	reservation := Reservation{Version: version, Policy: result.Policy, Generation: result.Config.Generation, Prior: prior}
+	if result.Config.Salvaging() {
+		reservation.Whole = result.Config.Rescues() * seat.RecoveryLeap
+	}
 	for _, a := range result.Answers {
 		if a.Body.Entry.Name == q.Name && !a.Body.Entry.Version.IsZero() {
 			reservation.Held = append(reservation.Held, a.Body.Entry)
@@ -50,21 +56,23 @@ func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest) (Reservatio
 
 // agree has a majority promise one version. Seats differ if one has missed a write, or writers race, and are then
 // asked for the highest. If most find that out of reach, the seats that named it count as silent in another try.
-func (c *Client) agree(ctx context.Context, q wire.ReserveRequest) (version Version, result promised, err error) {
+func (c *Client) agree(ctx context.Context, q wire.ReserveRequest) (version, prior Version, result promised, err error) {
 	for ignored := []identity.Key(nil); ; {
 		version = Version{Tie: rand.Uint64()}
 		if result, err = c.promise(ctx, q, version, ignored...); err != nil {
-			return version, result, err
+			return version, prior, result, err
 		}
 		for _, a := range result.Answers {
-			version.Counter = max(version.Counter, a.Body.Counter)
+			if version.Counter = max(version.Counter, a.Body.Counter); a.Body.Prior.Compare(prior) > 0 {
+				prior = a.Body.Prior
+			}
 		}
 		if len(ticketOf(result, version).Signatures) >= result.Config.Majority() {
-			return version, result, nil
+			return version, prior, result, nil
 		}
 		first := result
 		if result, err = c.promise(ctx, q, version, ignored...); !errors.Is(err, quorum.ErrRejected) {
-			return version, result, err
+			return version, prior, result, err
 		}
 		for _, a := range first.Answers {
 			if a.Body.Counter == version.Counter {
@@ -72,7 +80,7 @@ func (c *Client) agree(ctx context.Context, q wire.ReserveRequest) (version Vers
 			}
 		}
 		if len(first.Config.Seats)-len(ignored) < first.Config.Majority() {
-			return version, result, err
+			return version, prior, result, err
 		}
 	}
 }
@@ -81,7 +89,7 @@ func (c *Client) promise(ctx context.Context, q wire.ReserveRequest, version Ver
 	key := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}
 	q.Version = version
 	return quorum.Round[wire.ReserveRequest, wire.ReserveReply]{
-		Method: wire.Reserve, Write: true, Partition: key.Bucket.Partition(), Body: q,
+		Method: wire.Reserve, Write: true, Partition: key.Bucket.Partition(), Body: q, Everyone: q.Fence, Unanimous: q.Fence,
 		Valid: func(seat identity.Key, epoch uint64, reply wire.ReserveReply) bool {
 			promise := wire.Promise{Epoch: epoch, Device: c.device, Key: key, Version: Version{Counter: reply.Counter, Tie: version.Tie}, Deletes: q.Deletes}
 			return !slices.Contains(ignored, seat) && (&reading{key: key}).shows(reply.Held) &&
@@ -100,8 +108,8 @@ func ticketOf(result promised, version Version) wire.Ticket {
 	return t
 }
 
-// replaced returns the newest record that the seats held when they promised, once a majority has it.
-func (c *Client) replaced(ctx context.Context, bucket Bucket, name Name, result promised) (Record, error) {
+// held returns the newest record that the seats held when they promised, once a majority has it.
+func (c *Client) held(ctx context.Context, bucket Bucket, name Name, result promised) (Record, error) {
 	r := &reading{key: record.Key{Bucket: bucket.ID(), Name: name}}
 	read := quorum.Result[wire.GetReply]{Config: result.Config}
 	for _, a := range result.Answers {
@@ -112,11 +120,17 @@ func (c *Client) replaced(ctx context.Context, bucket Bucket, name Name, result 
 	if err != nil && !errors.Is(err, ErrNoQuorum) && ctx.Err() == nil {
 		err = ErrOutranked // most likely its holder has a newer one by now
 	}
+	return found.Record, err
+}
+
+// replaced is held, with the verdict on a closing worked in.
+func (c *Client) replaced(ctx context.Context, bucket Bucket, name Name, result promised) (Record, error) {
+	found, err := c.held(ctx, bucket, name, result)
 	if err != nil {
 		return Record{}, err
 	}
-	settled, err := c.settle(ctx, bucket, Lookup{Record: found.Record})
-	if err == nil && settled.Record.Entry.Version != found.Record.Entry.Version {
+	settled, err := c.settle(ctx, bucket, Lookup{Record: found})
+	if err == nil && settled.Record.Entry.Version != found.Entry.Version {
 		err = ErrOutranked
 	}
 	return settled.Record, err
@@ -124,6 +138,11 @@ func (c *Client) replaced(ctx context.Context, bucket Bucket, name Name, result 
 
 // Put implements Index.
 func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation uint64) (Version, error) {
+	return c.PutBelow(ctx, bucket, r, generation, r.Entry.Version)
+}
+
+// PutBelow implements Index.
+func (c *Client) PutBelow(ctx context.Context, bucket Bucket, r Record, generation uint64, reserved Version) (Version, error) {
 	if c.member == nil {
 		return Version{}, fmt.Errorf("%w: this device holds no member's key", ErrDenied)
 	}
@@ -137,9 +156,9 @@ func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation ui
 	}
 	c.remember(item)
 	guarded := r.Entry.Name.Guarded() && !(r.Entry.Name == PolicyName && r.Entry.Deleted)
-	result, err := c.send(ctx, bucket, item, guarded)
-	if err == nil && guarded && accepted(result.Answers) < result.Config.Majority() {
-		err = ErrOutranked
+	result, err := c.send(ctx, bucket, item, reserved, guarded)
+	if err == nil {
+		err = c.checkNotice(ctx, bucket, r.Entry.Name, reserved, result.Config.Epoch)
 	}
 	if err != nil {
 		if r.Closing != nil { // it may be stored all the same, and nobody would then propose its verdict
@@ -155,26 +174,52 @@ func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation ui
 	return result.Policy, nil
 }
 
-// send stores a record under its ticket. When the seats have moved, it gets a new ticket for the same version:
-// some seat may have the record already, and under a second version the write could take effect twice.
-func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item, guarded bool) (result quorum.Result[wire.PutReply], err error) {
-	t, reserved := c.tickets.Peek(item.Version)
+// send stores a record on a majority. To pass a fence it makes a new reservation, which shows that its client has waited
+// until after the request that set the fence began. The record keeps its version.
+func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item, reserved Version, guarded bool) (quorum.Result[wire.PutReply], error) {
+	request := wire.PutRequest{Bucket: bucket, Body: item.Body}
+	request.Ticket, _ = c.tickets.Peek(item.Version)
 	c.tickets.Remove(item.Version)
+	if reserved != item.Version {
+		request.Reserved = reserved
+	}
+	for began := time.Now(); ; {
+		result, err := c.follow(ctx, &request, item, guarded)
+		switch {
+		case err != nil || accepted(result.Answers) >= result.Config.Majority():
+			return result, err
+		case guarded:
+			return result, ErrOutranked
+		case time.Since(began) >= quorum.Patience:
+			return result, fmt.Errorf("%w: changes of the object's metadata keep overtaking the write", ErrNoQuorum)
+		}
+		if request.Reserved, _, _, err = c.agree(ctx, wire.ReserveRequest{Bucket: bucket, Name: item.Key.Name}); err != nil {
+			return result, err
+		}
+		if err := flow.StillAwaited(ctx); err != nil {
+			return result, err
+		}
+	}
+}
+
+// follow sends a record under its ticket. When the seats have moved, it gets a new ticket for the same version:
+// some seat may have the record already, and under a second version the write could take effect twice.
+func (c *Client) follow(ctx context.Context, request *wire.PutRequest, item record.Item, guarded bool) (result quorum.Result[wire.PutReply], err error) {
 	for range ticketAttempts {
-		if !reserved {
+		if request.Ticket.Signatures == nil {
 			if guarded {
 				return result, ErrOutranked // the new epoch may have another record than the one that was read
 			}
-			again, err := c.promise(ctx, wire.ReserveRequest{Bucket: bucket, Name: item.Key.Name}, item.Version)
+			again, err := c.promise(ctx, wire.ReserveRequest{Bucket: request.Bucket, Name: item.Key.Name}, item.Version)
 			if err != nil {
 				return result, err
 			}
-			t = ticketOf(again, item.Version)
+			request.Ticket = ticketOf(again, item.Version)
 		}
-		result, err = c.store(ctx, wire.PutRequest{Bucket: bucket, Body: item.Body, Ticket: t})
-		if reserved = false; !errors.Is(err, quorum.ErrStale) {
+		if result, err = c.store(ctx, *request); !errors.Is(err, quorum.ErrStale) {
 			return result, err
 		}
+		request.Ticket = wire.Ticket{}
 	}
 	return result, fmt.Errorf("%w: %s", ErrNoQuorum, err.Error())
 }
@@ -188,7 +233,7 @@ func (c *Client) store(ctx context.Context, request wire.PutRequest) (quorum.Res
 	}.Run(ctx, c.directory)
 }
 
-// accepted counts the seats at which no higher reservation stood in a guarded record's way. A majority chooses it.
+// accepted counts the seats at which no fence, or for a guarded record no higher reservation, stood in its way.
 func accepted(answers []quorum.Answer[wire.PutReply]) int {
 	return len(slices.DeleteFunc(slices.Clone(answers), func(a quorum.Answer[wire.PutReply]) bool { return a.Body.Outranked }))
 }

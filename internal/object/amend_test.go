@@ -2,13 +2,18 @@ package object_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/rpc"
 )
@@ -125,27 +130,137 @@ func TestAWriteThatFailedOnOneSeatTakesEffectBeforeAChangeOfMetadata(t *testing.
 	})
 }
 
+// holdPuts delays the records that are sent from now on.
+func (s street) holdPuts(delay time.Duration) {
+	s.lost.Store(new(func(call rpc.Call) bool {
+		if call.Method == wire.Put.Method {
+			time.Sleep(delay)
+		}
+		return false
+	}))
+}
+
+// newEpoch restarts a host, and waits until its run is seated.
+func (s street) newEpoch(host int) {
+	s.Hosts[host].Kill()
+	s.Hosts[host].Start()
+	time.Sleep(time.Minute)
+}
+
 // The record of a PUT is still in the network when its client gives up.
 func TestAWriteThatIsHeldUpDoesNotReplaceALaterChangeOfMetadata(t *testing.T) {
-	if knownbug.Open(t, "failed-write-after-copy", `want the label "later"`) {
-		return
+	for _, overtaken := range []bool{false, true} {
+		t.Run(fmt.Sprint("has passed a fence: ", overtaken), func(t *testing.T) {
+			inStreet(t, func(s street, owner *object.Gateway) {
+				putLabelled(s.t, owner, "first")
+				time.Sleep(time.Minute)
+				rival, m := s.gateway("owner")
+				m.onPut = func(*index.Record) {
+					if !overtaken {
+						s.holdPuts(2 * time.Second)
+						return
+					}
+					want(s.t, label(owner, "between", false, func() {})(s.t.Context()), nil)
+					s.lost.Store(new(func(call rpc.Call) bool {
+						if call.Method == wire.Reserve.Method {
+							s.holdPuts(2 * time.Second)
+						}
+						return false
+					}))
+				}
+				ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
+				defer cancel()
+				want(s.t, emptyPut(rival, bucket, "k")(ctx), context.DeadlineExceeded)
+				s.lost.Store(nil)
+				want(s.t, label(owner, "later", false, func() {})(s.t.Context()), nil)
+				time.Sleep(time.Minute)
+				labelled(s.t, owner, "later")
+			})
+		})
 	}
+}
+
+func TestAWriteWhoseClientHasLeftPassesNoFence(t *testing.T) {
 	inStreet(t, func(s street, owner *object.Gateway) {
 		putLabelled(s.t, owner, "first")
-		time.Sleep(time.Minute)
-		s.lost.Store(new(func(call rpc.Call) bool {
-			if call.Method == wire.Put.Method {
-				time.Sleep(2 * time.Second)
-			}
-			return false
-		}))
-		ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
-		defer cancel()
-		want(s.t, emptyPut(owner, bucket, "k")(ctx), context.DeadlineExceeded)
-		s.lost.Store(nil)
-		want(s.t, label(owner, "later", false, func() {})(s.t.Context()), nil)
+		rival, m := s.gateway("owner")
+		var left error
+		m.onPut = func(*index.Record) {
+			left = errors.New("the client has left")
+			want(s.t, label(owner, "later", false, func() {})(s.t.Context()), nil)
+		}
+		err := emptyPut(rival, bucket, "k")(flow.WhileAwaited(s.t.Context(), func() error { return left }))
+		want(s.t, err, left)
 		time.Sleep(time.Minute)
 		labelled(s.t, owner, "later")
+	})
+}
+
+func TestAFailedWriteOfAnEarlierEpochDoesNotReplaceAChangeOfMetadata(t *testing.T) {
+	for _, kept := range []bool{false, true} {
+		t.Run(fmt.Sprint("keeps the metadata: ", kept), func(t *testing.T) {
+			inStreetOf(t, indextest.Options{Homes: 5, Generation: 10 * time.Minute}, func(s street, owner *object.Gateway) {
+				ctx := s.t.Context()
+				putLabelled(s.t, owner, "first")
+				holders := s.Hosts[:2]
+				s.lost.Store(new(func(call rpc.Call) bool {
+					return call.Method == wire.Survey.Method || call.Method == wire.Put.Method && call.To != holders[0].Key && call.To != holders[1].Key
+				}))
+				impatient, cancel := context.WithTimeout(ctx, time.Second)
+				defer cancel()
+				want(s.t, emptyPut(owner, bucket, "k")(impatient), context.DeadlineExceeded)
+				for _, h := range holders {
+					h.Sleep()
+				}
+				s.lost.Store(nil)
+				time.Sleep(15 * time.Minute) // a generation begins an epoch
+				source, err := owner.Stat(ctx, bucket, "k")
+				want(s.t, err, nil)
+				source.Kept = kept
+				_, err = owner.Copy(ctx, source, bucket, "k", object.Attributes{"label": "later"})
+				want(s.t, err, nil)
+				for _, h := range holders {
+					h.Wake()
+				}
+				time.Sleep(10 * time.Minute)
+				labelled(s.t, owner, "later")
+				s.lists(owner, bucket, "k")
+			})
+		})
+	}
+}
+
+func TestAWriteThatFollowsTheSeatsIsNotUndoneByAChangeOfMetadata(t *testing.T) {
+	for _, copies := range []bool{false, true} {
+		t.Run(fmt.Sprint("copies ", copies), func(t *testing.T) {
+			inStreet(t, func(s street, owner *object.Gateway) {
+				ctx := s.t.Context()
+				putLabelled(s.t, owner, "first")
+				rival, m := s.gateway("owner")
+				m.onPut = func(*index.Record) {
+					if s.newEpoch(1); copies {
+						want(s.t, label(owner, "copy", false, func() {})(ctx), nil)
+					}
+					s.newEpoch(2)
+				}
+				if _, err := rival.Put(ctx, bucket, "k", object.Attributes{"label": "new"}, body(nil)); err == nil {
+					labelled(s.t, owner, "new")
+				} else if !copies || !errors.Is(err, object.ErrUnavailable) {
+					s.t.Fatal(err)
+				}
+			})
+		})
+	}
+}
+
+func TestAChangeOfMetadataInALaterEpochThanItsReadUndoesNoWrite(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		putLabelled(s.t, owner, "first")
+		want(s.t, label(owner, "copy", true, func() {
+			putLabelled(s.t, owner, "new")
+			s.newEpoch(1)
+		})(s.t.Context()), object.ErrChanged)
+		labelled(s.t, owner, "new")
 	})
 }
 
@@ -175,5 +290,37 @@ func TestACompleteThatStoresNothingLetsMetadataChangeWhileASeatSleeps(t *testing
 			want(s.t, label(owner, "later", false, func() {})(s.t.Context()), nil)
 		})
 		labelled(s.t, owner, "later")
+	})
+}
+
+func TestWritesAndChangesOfMetadataThatRaceAllEnd(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		putLabelled(s.t, owner, "first")
+		var copiers sync.WaitGroup
+		var done atomic.Bool
+		for range 8 {
+			g, _ := s.gateway("owner")
+			copiers.Go(func() {
+				for !done.Load() {
+					time.Sleep(rand.N(10 * oneWay))
+					err := label(g, "copy", false, func() {})(s.t.Context())
+					if errors.Is(err, object.ErrChanged) {
+						err = label(g, "copy", true, func() {})(s.t.Context())
+					}
+					if err != nil && !errors.Is(err, object.ErrNoKey) {
+						s.t.Error(err)
+					}
+				}
+			})
+		}
+		defer copiers.Wait()
+		defer done.Store(true)
+		for range 10 {
+			putLabelled(s.t, owner, "new")
+			time.Sleep(rand.N(40 * oneWay))
+			want(s.t, owner.Delete(s.t.Context(), bucket, "k"), nil)
+			time.Sleep(rand.N(40 * oneWay))
+			s.has(owner, bucket, "k", object.ErrNoKey)
+		}
 	})
 }

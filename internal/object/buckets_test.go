@@ -52,11 +52,16 @@ func partitions() (used []uint16) {
 }
 
 func inStreet(t *testing.T, test func(s street, owner *object.Gateway)) {
+	inStreetOf(t, indextest.Options{Homes: 3}, test)
+}
+
+func inStreetOf(t *testing.T, options indextest.Options, test func(s street, owner *object.Gateway)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		s := street{lost: new(atomic.Pointer[func(rpc.Call) bool])}
 		wrap := func(e rpc.Endpoint) rpc.Endpoint { return lossy{e, s.lost} }
-		s.village = village{indextest.New(t, indextest.Options{Homes: 3, Partitions: partitions(), Delay: oneWay, Wrap: wrap}), t}
+		options.Partitions, options.Delay, options.Wrap = partitions(), oneWay, wrap
+		s.village = village{indextest.New(t, options), t}
 		owner, _ := s.gateway("owner")
 		want(t, owner.CreateBucket(t.Context(), bucket), nil)
 		test(s, owner)

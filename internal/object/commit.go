@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 )
@@ -58,7 +59,7 @@ func (b *bucket) reserveOnce(ctx context.Context, name index.Name) (_ *slot, err
 	if s.policy, err = b.writable(ctx, s.Policy); err != nil {
 		return nil, err
 	}
-	return s, stillAwaited(ctx)
+	return s, explain(flow.StillAwaited(ctx))
 }
 
 // age is how long ago the version was asked for, by whichever clock says more.
@@ -88,7 +89,12 @@ func (s *slot) put(ctx context.Context, version index.Version, c format.Content,
 	if err != nil {
 		return explain(err)
 	}
-	if _, err = b.g.Index.Put(ctx, b.id, record, generation); err != nil {
+	if version == s.Version {
+		_, err = b.g.Index.Put(ctx, b.id, record, generation)
+	} else {
+		_, err = b.g.Index.PutBelow(ctx, b.id, record, generation, s.Version)
+	}
+	if err != nil {
 		return neverDenied(explain(err))
 	}
 	b.listing.Wrote()

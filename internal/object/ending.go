@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
@@ -186,7 +187,7 @@ func (upload *found) await(ctx context.Context, chosen format.Ending) (*format.C
 func (upload *found) close(ctx context.Context, done *format.Completion) error {
 	closed := make(chan error, 1)
 	go func() {
-		ctx, b := detached(ctx), upload.bucket
+		ctx, b := flow.Detached(ctx), upload.bucket
 		if err := b.store(ctx, upload.Summary.Name, format.Content{Deleted: true, Detail: format.Detail{Completed: done}}); err != nil {
 			closed <- unsettled(err)
 			return
@@ -209,7 +210,7 @@ func (upload *found) giveUp(ctx context.Context) error {
 		err = s.put(ctx, upload.version().Beside(), s.stamp(format.Content{Deleted: true}), s.Generation)
 	}
 	if err == nil {
-		upload.bucket.dropParts(detached(ctx), uploadOf(upload.Content).ID)
+		upload.bucket.dropParts(flow.Detached(ctx), uploadOf(upload.Content).ID)
 	}
 	return err
 }

@@ -129,7 +129,7 @@ type Store interface {
 	Open(ctx context.Context, bucket, key string, wanted func(Object) (offset, length int64)) (Object, error)
 	Put(ctx context.Context, bucket, key string, attributes Attributes, body Body) (Summary, error)
 	// Copy stores a version that Stat returned under another name, or the same one. Under the same one, it replaces
-	// no write that outranks that version, and may fail with ErrChanged unless the source is Settled.
+	// no acknowledged write that outranks that version, and may fail with ErrChanged.
 	Copy(ctx context.Context, source Object, bucket, key string, attributes Attributes) (Summary, error)
 	// Delete succeeds if the key is absent.
 	Delete(ctx context.Context, bucket, key string) error

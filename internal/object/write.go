@@ -26,7 +26,7 @@ const (
 	// writeCost is in blocks: one on its way out is held sealed, and again in the message that carries it.
 	writeCost = 2
 	// freshVersion is how long a write may take after its body has ended, before it reserves a new version. Without
-	// that, a save that finishes in the morning could lose to a deletion of the night before. See also WhileAwaited.
+	// that, a save that finishes in the morning could lose to a deletion of the night before. See flow.WhileAwaited.
 	freshVersion = 2 * time.Second
 )
 

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/s3/refusal"
 	"keyroute.example/keyroute/internal/wake"
 )
@@ -30,7 +30,7 @@ var errSlept = refusal.Overdue.Because("the gateway slept during the request, an
 func whileAwaited(ctx context.Context, now func() time.Time) context.Context {
 	began, wall := time.Now(), now().Round(0)
 	line, _ := ctx.Value(http.LocalAddrContextKey).(*line)
-	return object.WhileAwaited(ctx, func() error {
+	return flow.WhileAwaited(ctx, func() error {
 		switch {
 		case line != nil && hungUp(line.conn):
 			return refusal.ClientGone

@@ -15,6 +15,9 @@ import (
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
+// copyAttempts bounds how often a copy onto itself starts from a newer version.
+const copyAttempts = 4
+
 // place names an object.
 type place struct{ bucket, key string }
 
@@ -69,13 +72,15 @@ func (r *request) copyObject(ctx context.Context) error {
 		return err
 	}
 	return r.answerPatiently(ctx, func() (*document, error) {
-		d, err := work()
-		if errors.Is(err, object.ErrChanged) {
-			if work, err = r.planCopy(ctx, true); err == nil {
-				return work()
+		for attempt := 1; ; attempt++ {
+			d, err := work()
+			if !errors.Is(err, object.ErrChanged) || attempt == copyAttempts {
+				return d, err
+			}
+			if work, err = r.planCopy(ctx, true); err != nil {
+				return nil, err
 			}
 		}
-		return d, err
 	})
 }
 

@@ -6,7 +6,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 )
 
-// maxPromises bounds what failed writes leave in a host's memory, to about 3 MB.
+// maxPromises bounds what failed writes leave in a host's memory, to about 4 MB.
 const maxPromises = 32768
 
 // promises holds the versions that a host's seats have reserved and not yet stored. They need no disk: each
@@ -19,12 +19,15 @@ type promises struct {
 
 type epochPromises struct {
 	epoch    uint64
-	reserved map[record.Key]record.Version
+	reserved map[record.Key]promise
 }
+
+// promise is the highest version that has been reserved for a key, and the highest of those that has been made a fence.
+type promise struct{ version, fence record.Version }
 
 // raise replaces a key's reservation by what choose makes of it, if that is higher. It fails if this host has
 // begun a later epoch.
-func (ps *promises) raise(p uint16, epoch uint64, key record.Key, choose func(reserved record.Version) (record.Version, error)) error {
+func (ps *promises) raise(p uint16, epoch uint64, key record.Key, choose func(reserved record.Version) (promise, error)) error {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if ps.advance(p, epoch); ps.partitions[p].epoch != epoch {
@@ -32,9 +35,9 @@ func (ps *promises) raise(p uint16, epoch uint64, key record.Key, choose func(re
 	}
 	reserved := ps.partitions[p].reserved
 	last, again := reserved[key]
-	version, err := choose(last)
-	if err == nil && version.Compare(last) > 0 {
-		if reserved[key] = version; !again {
+	next, err := choose(last.version)
+	if next = (promise{higher(last.version, next.version), higher(last.fence, next.fence)}); err == nil && next != last {
+		if reserved[key] = next; !again {
 			ps.count++
 		}
 	}
@@ -45,15 +48,15 @@ func (ps *promises) raise(p uint16, epoch uint64, key record.Key, choose func(re
 func (ps *promises) advance(p uint16, epoch uint64) {
 	if e := ps.partitions[p]; e.reserved == nil || e.epoch < epoch {
 		ps.count -= len(e.reserved)
-		ps.partitions[p] = epochPromises{epoch: epoch, reserved: map[record.Key]record.Version{}}
+		ps.partitions[p] = epochPromises{epoch: epoch, reserved: map[record.Key]promise{}}
 	}
 }
 
-func (ps *promises) reservation(p uint16, epoch uint64, key record.Key) record.Version {
+func (ps *promises) reservation(p uint16, epoch uint64, key record.Key) promise {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if ps.partitions[p].epoch < epoch {
-		return record.Version{}
+		return promise{}
 	}
 	return ps.partitions[p].reserved[key]
 }
@@ -62,7 +65,7 @@ func (ps *promises) reservation(p uint16, epoch uint64, key record.Key) record.V
 func (ps *promises) redeem(p uint16, key record.Key, stored record.Version) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	if reserved, ok := ps.partitions[p].reserved[key]; ok && reserved.Compare(stored) <= 0 {
+	if reserved, ok := ps.partitions[p].reserved[key]; ok && reserved.version.Compare(stored) <= 0 {
 		delete(ps.partitions[p].reserved, key)
 		ps.count--
 	}
@@ -85,4 +88,9 @@ func (ps *promises) overflow(epochOf func(uint16) uint64) (fullest uint16, over 
 		}
 	}
 	return fullest, ps.count >= maxPromises
+}
+
+// fences reports whether a write whose latest reservation is the given one must make another.
+func (p promise) fences(reserved record.Version) bool {
+	return reserved.Counter <= p.fence.Counter && reserved != p.fence
 }

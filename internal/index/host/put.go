@@ -62,7 +62,7 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 		highest := r.highest(tx, w.item.Key)
 		next, _ := record.NextCounter(highest.Counter, config.Epoch, r.policyOf(tx, w.item.Key.Bucket).floor)
 		switch {
-		case w.guarded() && highest.Compare(entry.Version) > 0:
+		case w.guarded() && highest.Compare(entry.Version) > 0, r.fenced(tx, w):
 			reply.Outranked = true
 			return false, nil
 		case (len(w.signed.Record.Uploads) > 0 || entry.Deleted) && config.Expired(w.signed.Generation):
@@ -79,6 +79,12 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 	return reply, err
 }
 
+// fenced reports whether the record would replace what a change of metadata has since relied on.
+func (r *request) fenced(tx *store.Tx, w write) bool {
+	return !w.item.Key.Name.Guarded() && w.item.Version.Compare(tx.Get(w.item.Key).Version) > 0 &&
+		r.promises.reservation(r.partition, tx.State().Config.Epoch, w.item.Key).fences(higher(w.Reserved, w.item.Version))
+}
+
 // checkTicket refuses a new record unless a majority of the seats have let its sender write it.
 //
 // This seat may have slept through the revocation of a grant or of a device, and the others would copy
@@ -90,14 +96,14 @@ func (r *request) checkTicket(config seat.Config, w write) error {
 	if w.Ticket.Epoch != config.Epoch {
 		return refusal(wire.Stale)
 	}
-	promise := wire.Promise{Epoch: config.Epoch, Device: r.from, Key: w.item.Key, Version: w.item.Version, Deletes: w.signed.Record.Deletes()}
+	promised := wire.Promise{Epoch: config.Epoch, Device: r.from, Key: w.item.Key, Version: w.item.Version, Deletes: w.signed.Record.Deletes()}
 	// Signatures are most of what a write costs a seat, and it need not check its own.
-	signers, own := 0, !w.item.Key.Name.Guarded() && r.promises.reservation(r.partition, config.Epoch, w.item.Key) == w.item.Version
+	signers, own := 0, !w.item.Key.Name.Guarded() && r.promises.reservation(r.partition, config.Epoch, w.item.Key).version == w.item.Version
 	if own {
 		signers++
 	}
 	for i, s := range config.Seats {
-		if signature, ok := w.Ticket.Signatures[uint8(i)]; ok && !(own && s.Key == r.Self.Key) && signers < config.Majority() && promise.SignedBy(s.Key, signature) {
+		if signature, ok := w.Ticket.Signatures[uint8(i)]; ok && !(own && s.Key == r.Self.Key) && signers < config.Majority() && promised.SignedBy(s.Key, signature) {
 			signers++
 		}
 	}

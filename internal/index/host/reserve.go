@@ -36,7 +36,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	defer r.copier.Writing(r.partition)()
 	key, version := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}, q.Version
 	// A reservation that is redeemed while this request looks at the store must be seen in one of the two.
-	before := r.promises.reservation(r.partition, r.head.Epoch, key)
+	before := r.promises.reservation(r.partition, r.head.Epoch, key).version
 	err = r.view(ctx, q.Bucket, !q.Name.IsVerdict(), func(tx *store.Tx, _ record.BucketID) error {
 		if err := r.vetReader(tx, q); err != nil {
 			return err
@@ -51,29 +51,33 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 			reply.Entry = stored.Record.Entry
 		}
 		known := higher(before, held.Version)
-		return r.promises.raise(r.partition, r.head.Epoch, key, func(reserved record.Version) (record.Version, error) {
+		return r.promises.raise(r.partition, r.head.Epoch, key, func(reserved record.Version) (next promise, _ error) {
 			highest := higher(known, reserved)
+			reply.Prior = highest
 			if q.Name.IsVerdict() && highest.Epoch() < r.head.Epoch {
 				highest = record.Version{} // so that guestProposals counts anew
 			}
-			next, ok := record.NextCounter(highest.Counter, r.head.Epoch, floor)
+			due, ok := record.NextCounter(highest.Counter, r.head.Epoch, floor)
 			switch {
 			case version.Counter == 0 && highest.Tie == version.Tie && !highest.IsZero():
 				version = highest // the request has come twice, or after its own write
 			case !ok:
-				return version, errTermUsedUp
+				return next, errTermUsedUp
 			case version.Counter == 0:
-				version.Counter = next
-			case !record.Reaches(version.Counter, next):
-				return version, refusal(wire.Rejected)
+				version.Counter = due
+			case !record.Reaches(version.Counter, due):
+				return next, refusal(wire.Rejected)
 			}
 			if guest && (q.Name == record.PolicyName || q.Name.IsVerdict() && version.Writes() > guestProposals) {
-				return version, refusal(wire.Denied)
+				return next, refusal(wire.Denied)
 			}
-			if version.Compare(highest) <= 0 {
-				return reserved, nil
+			if version.Compare(highest) > 0 {
+				next.version = version
 			}
-			return version, nil
+			if q.Fence && version.Compare(held.Version) > 0 {
+				next = promise{version, version}
+			}
+			return next, nil
 		})
 	})
 	if errors.Is(err, errTermUsedUp) {
@@ -82,9 +86,9 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	if err != nil {
 		return reply, err
 	}
-	promise := wire.Promise{Epoch: r.head.Epoch, Device: r.from, Key: key, Version: version, Deletes: q.Deletes}
-	reply.Counter, reply.Signature = version.Counter, promise.Sign(r.Secret)
-	if !q.Name.Guarded() {
+	signed := wire.Promise{Epoch: r.head.Epoch, Device: r.from, Key: key, Version: version, Deletes: q.Deletes}
+	reply.Counter, reply.Signature = version.Counter, signed.Sign(r.Secret)
+	if !q.Name.Guarded() && !q.Fence {
 		return reply, nil
 	}
 	// A lower version may have been let in just before the promise. An update waits for its commit.
@@ -94,13 +98,13 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 		}
 		held := tx.Get(key)
 		reply.Held = wire.GetReply{Version: held.Version, Body: bytes.Clone(held.Body)}
-		return r.enter(tx, tx.State().Readable(r.Self) && tx.State().Config.Epoch == promise.Epoch)
+		return r.enter(tx, tx.State().Readable(r.Self) && tx.State().Config.Epoch == signed.Epoch)
 	})
 }
 
 // highest is the highest version of a name that is stored or reserved. tx must be an update's.
 func (r *request) highest(tx *store.Tx, key record.Key) record.Version {
-	return higher(r.promises.reservation(r.partition, tx.State().Config.Epoch, key), tx.Get(key).Version)
+	return higher(r.promises.reservation(r.partition, tx.State().Config.Epoch, key).version, tx.Get(key).Version)
 }
 
 func higher(a, b record.Version) record.Version {

@@ -31,8 +31,11 @@ func (n Name) Ending() (name Name) {
 	return name
 }
 
-// Guarded reports whether the name is that of a policy, a verdict or an ending. Seats refuse such a record once they
-// have reserved a higher version, so that its writers can agree on one value.
+// Notice is the name under which devices say that they may have lifted a version of n. One in 256 names shares it.
+func (n Name) Notice() Name { return Name{7: endingMark, 15: n[0]} }
+
+// Guarded reports whether the name is that of a policy, a verdict, an ending or a notice. Seats refuse such a record
+// once they have reserved a higher version, so that its writers can agree on one value.
 func (n Name) Guarded() bool { return binary.BigEndian.Uint64(n[:8]) <= endingMark }
 
 // IsVerdict reports whether the name is that of a verdict.

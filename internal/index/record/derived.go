@@ -39,8 +39,11 @@ func (v Version) plus(steps uint64, random int) Version {
 	return Version{Counter: v.Counter + high + carry, Tie: tie}
 }
 
-// Follows reports whether v is the first that its epoch has reserved since the given counter.
-func (v Version) Follows(counter uint64) bool {
-	next, _ := NextCounter(counter, v.Epoch(), 0)
-	return v.Counter == next
+// Lifted returns a version that outranks all that were reserved before the epoch, and none that is reserved in it. That
+// is v, if v is of the epoch or has been lifted in it.
+func (v Version) Lifted(epoch uint64) Version {
+	if last := epoch*epochUnit - 1<<writeBits; epoch > 0 && v.Counter < last { // the last term before the epoch
+		v.Counter = last + v.Counter%(1<<(writeBits-1))
+	}
+	return v
 }

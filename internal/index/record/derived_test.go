@@ -31,3 +31,18 @@ func TestAmendmentsRiseWithTheirReservationsAndStayBelowTheNextWrite(t *testing.
 		}
 	}
 }
+
+func TestALiftedVersionLiesBetweenTwoEpochs(t *testing.T) {
+	for _, counter := range []uint64{3, 7*epochUnit + 1, 7*epochUnit + 1<<writeBits + 1<<(writeBits-1) + 5} {
+		for _, epoch := range []uint64{8, 9, 1 << 20} {
+			lifted := Version{Counter: counter, Tie: rand.Uint64()}.Lifted(epoch)
+			earlier, _ := NextCounter(counter+MaxJump, epoch-1, 0)
+			first, _ := NextCounter(0, epoch, 0)
+			due, _ := NextCounter(counter, epoch, 0)
+			amended, ok := lifted.Amended(Version{Counter: due})
+			if !ok || lifted.Counter <= earlier || amended.Counter >= first || amended.Lifted(epoch) != amended {
+				t.Fatalf("%d, lifted in epoch %d, is %v, and then amended %v, %v", counter, epoch, lifted, amended, ok)
+			}
+		}
+	}
+}

@@ -37,14 +37,17 @@ type ReserveRequest struct {
 	Name    record.Name    `cbor:"2,keyasint,omitzero"`
 	Version record.Version `cbor:"3,keyasint,omitzero"` // with a zero counter, the seat chooses one
 	Deletes bool           `cbor:"4,keyasint,omitzero"` // it is for a verdict that the bucket is deleted
+	// Fence has the seat refuse the records of earlier reservations for the rest of its epoch.
+	Fence bool `cbor:"5,keyasint,omitzero"`
 }
 
 // ReserveReply is a seat's promise to reserve only higher versions for the rest of its epoch.
 type ReserveReply struct {
 	Counter   uint64             `cbor:"1,keyasint,omitzero"`
 	Signature identity.Signature `cbor:"2,keyasint,omitzero"` // of the Promise
-	Held      GetReply           `cbor:"3,keyasint,omitzero"` // for a guarded name: what the seat held once it had promised
+	Held      GetReply           `cbor:"3,keyasint,omitzero"` // for a guarded name or a fence: what the seat held once it had promised
 	Entry     record.Entry       `cbor:"4,keyasint,omitzero"` // for any other: that of the record which it holds
+	Prior     record.Version     `cbor:"5,keyasint,omitzero"` // the highest that it had stored or reserved before
 }
 
 // Promise is what a seat signs when it reserves a version. It also says that the device may write there.
@@ -80,11 +83,13 @@ type PutRequest struct {
 	Body   []byte        `cbor:"2,keyasint,omitzero"`
 	Holder *identity.Key `cbor:"3,keyasint,omitzero"` // a seat that has the record
 	Ticket Ticket        `cbor:"4,keyasint,omitzero"`
+	// Reserved is the writer's latest reservation, if that is not the record's version. It passes a fence that is no later.
+	Reserved record.Version `cbor:"5,keyasint,omitzero"`
 }
 
 // PutReply says that the seat has the record or a higher one, unless it is Outranked.
 type PutReply struct {
-	Outranked bool `cbor:"1,keyasint,omitzero"` // a guarded record was not stored, as a higher version has been reserved
+	Outranked bool `cbor:"1,keyasint,omitzero"` // it met a fence, or is guarded and a higher version has been reserved
 }
 
 // MaxLive bounds the reply to Contents.

@@ -100,9 +100,10 @@ type Detail struct {
 	Segments   []Segment   `cbor:"2,keyasint,omitempty"` // one, or one for each part
 	Completed  *Completion `cbor:"4,keyasint,omitempty"` // on the tombstone of a multipart upload
 	Share                  // in the catalog
-	// Origin is the version of the write that stored the content, if this record only repeats it under the same name.
+	// Origin is the version of the write that stored the content, perhaps lifted, if this record only repeats it under
+	// the same name.
 	Origin index.Version `cbor:"7,keyasint,omitzero"`
-	// Reserved is the counter of the reservation that such a record's version was worked out from.
+	// Reserved is the counter up to which no write that failed can replace such a record.
 	Reserved uint64 `cbor:"8,keyasint,omitzero"`
 }
 

@@ -120,7 +120,11 @@ func (s seats) Get(_ context.Context, bucket index.Bucket, name index.Name) (ind
 	return index.Lookup{Record: s.current(bucket, name), Policy: policy.Entry.Version, Generation: 1}, err
 }
 
-func (s seats) Surface(ctx context.Context, bucket index.Bucket, name index.Name) (index.Version, error) {
+func (s seats) Supersede(ctx context.Context, bucket index.Bucket, name index.Name, reserved index.Version) (index.Version, error) {
+	return s.Fence(ctx, bucket, name, reserved)
+}
+
+func (s seats) Fence(ctx context.Context, bucket index.Bucket, name index.Name, _ index.Version) (index.Version, error) {
 	lookup, err := s.Get(ctx, bucket, name)
 	return lookup.Record.Entry.Version, err
 }
@@ -130,10 +134,11 @@ func (s seats) Reserve(_ context.Context, bucket index.Bucket, name index.Name) 
 	defer s.mu.Unlock()
 	policy, err := s.admit(bucket, true)
 	key := record.Key{Bucket: bucket.ID(), Name: name}
-	counter, _ := record.NextCounter(max(s.reserved[key].Counter, s.records[bucket][name].Entry.Version.Counter), 1, policy.Floor)
+	prior := slices.MaxFunc([]index.Version{s.reserved[key], s.records[bucket][name].Entry.Version}, index.Version.Compare)
+	counter, _ := record.NextCounter(prior.Counter, 1, policy.Floor)
 	s.reserved[key] = index.Version{Counter: counter, Tie: rand.Uint64()}
 	held := s.current(bucket, name)
-	return index.Reservation{Version: s.reserved[key], Policy: policy.Entry.Version, Generation: 1, Replaces: held, Held: []index.Entry{held.Entry}}, err
+	return index.Reservation{Version: s.reserved[key], Policy: policy.Entry.Version, Generation: 1, Prior: prior, Replaces: held, Held: []index.Entry{held.Entry}}, err
 }
 
 func (s seats) Contents(_ context.Context, bucket index.Bucket, policy index.Record, check func(index.Lookup) error) (uint64, error) {
@@ -174,6 +179,10 @@ func (s seats) Put(_ context.Context, bucket index.Bucket, r index.Record, _ uin
 		s.records[bucket][name] = r
 	}
 	return policy.Entry.Version, err
+}
+
+func (s seats) PutBelow(ctx context.Context, bucket index.Bucket, r index.Record, generation uint64, _ index.Version) (index.Version, error) {
+	return s.Put(ctx, bucket, r, generation)
 }
 
 func (s seats) Changes(_ context.Context, bucket index.Bucket, since index.Cursor, apply func([]index.Entry) error) (index.Cursor, index.Version, error) {

@@ -69,6 +69,7 @@ var storeErrors = []struct {
 	// First, so that a failure to find out is never reported as an absence.
 	{object.ErrOverloaded, 503, "SlowDown"},
 	{object.ErrUnavailable, 503, "ServiceUnavailable"},
+	{object.ErrChanged, 503, "ServiceUnavailable"},
 	{object.ErrNoBucket, 404, "NoSuchBucket"},
 	{object.ErrNoKey, 404, "NoSuchKey"},
 	{object.ErrNoUpload, 404, "NoSuchUpload"},

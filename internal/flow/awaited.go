@@ -1,4 +1,4 @@
-package object
+package flow
 
 import "context"
 
@@ -11,14 +11,15 @@ func WhileAwaited(ctx context.Context, check func() error) context.Context {
 	return context.WithValue(ctx, awaitedKey{}, check)
 }
 
-func stillAwaited(ctx context.Context) error {
+// StillAwaited fails if the request has ended, or its client may have given up.
+func StillAwaited(ctx context.Context) error {
 	if check, ok := ctx.Value(awaitedKey{}).(func() error); ok && ctx.Err() == nil {
 		return check()
 	}
-	return explain(ctx.Err())
+	return ctx.Err()
 }
 
-// detached is for work that goes on whatever becomes of the request's client.
-func detached(ctx context.Context) context.Context {
+// Detached is for work that goes on whatever becomes of the request's client.
+func Detached(ctx context.Context) context.Context {
 	return context.WithValue(context.WithoutCancel(ctx), awaitedKey{}, nil)
 }

@@ -1,0 +1,78 @@
+package index
+
+// An amendment repeats what a name holds, under a version that is lower than the one it has reserved. It must undo no
+// write that is acknowledged, and no write that failed before it may replace it. Fence deals with the writes of the
+// present epoch, and Supersede with those of earlier ones.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/quorum"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/wake"
+)
+
+var errSuperseded = fmt.Errorf("%w: the seats moved during the write, and a change of metadata may have overtaken it", ErrNoQuorum)
+
+// Fence implements Index.
+func (c *Client) Fence(ctx context.Context, bucket Bucket, name Name, reserved Version) (Version, error) {
+	result, err := c.promise(ctx, wire.ReserveRequest{Bucket: bucket, Name: name, Fence: true}, reserved)
+	if err != nil {
+		return Version{}, err
+	}
+	if result.Config.Epoch != reserved.Epoch() { // a former seat may have a write
+		return Version{}, ErrOutranked
+	}
+	found, err := c.held(ctx, bucket, name, result)
+	return found.Entry.Version, err
+}
+
+// Supersede implements Index. It stores a notice and then reads the name, whereas a write of an earlier epoch is stored
+// and then reads the notice. So one of the two sees the other.
+func (c *Client) Supersede(ctx context.Context, bucket Bucket, name Name, reserved Version) (Version, error) {
+	for wait, began := time.Duration(0), time.Now(); time.Since(began) < quorum.Patience; {
+		err := c.giveNotice(ctx, bucket, name, reserved.Epoch())
+		if err == nil {
+			lookup, _, err := c.read(ctx, bucket, name, nil)
+			return lookup.Record.Entry.Version, err
+		} else if !errors.Is(err, ErrOutranked) {
+			return Version{}, err
+		}
+		wait = closingWaits.Next(wait)
+		wake.After(ctx, rand.N(wait))
+	}
+	return Version{}, fmt.Errorf("%w: %s", ErrNoQuorum, ErrOutranked.Error())
+}
+
+func (c *Client) giveNotice(ctx context.Context, bucket Bucket, name Name, epoch uint64) error {
+	if noticed, err := c.noticed(ctx, bucket, name); err != nil || noticed >= epoch {
+		return err
+	}
+	reserved, err := c.Reserve(ctx, bucket, name.Notice())
+	if err == nil {
+		_, err = c.Put(ctx, bucket, Record{Entry: Entry{Name: name.Notice(), Version: reserved.Version, Deleted: true}}, reserved.Generation)
+	}
+	return err
+}
+
+// noticed returns an epoch after which no amendment of the name has superseded earlier writes.
+func (c *Client) noticed(ctx context.Context, bucket Bucket, name Name) (uint64, error) {
+	notice, _, err := c.read(ctx, bucket, name.Notice(), nil)
+	return notice.Record.Entry.Version.Epoch(), err
+}
+
+// checkNotice fails a write that has been stored in a later epoch than its reservation's, if it may be superseded.
+func (c *Client) checkNotice(ctx context.Context, bucket Bucket, name Name, reserved Version, stored uint64) error {
+	if name.Guarded() || reserved.IsZero() || stored <= reserved.Epoch() {
+		return nil
+	}
+	noticed, err := c.noticed(ctx, bucket, name)
+	if err == nil && noticed > reserved.Epoch() {
+		return errSuperseded
+	}
+	return err
+}
