@@ -198,6 +198,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`full-disk-vetoes`](bug-full-disk-vetoes.md): One laptop with a full or sick disk stopped collection on every laptop
 - [`fuzz-deadline`](bug-fuzz-deadline.md): Go reported the end of a fuzzer's time as a failure
 - [`garbage-returns`](bug-garbage-returns.md): Garbage could pass back and forth between its holders
+- [`ghost-uploads`](bug-ghost-uploads.md): A bucket that was made again listed the uploads of the deleted one
 - [`given-up-for-good`](bug-given-up-for-good.md): A laptop that was once given up was never copied from again
 - [`gone-and-old-disk`](bug-gone-and-old-disk.md): A verdict or a revocation let one old disk undo writes
 - [`growth`](bug-growth.md): Requests were refused while the cooperative grew
@@ -214,6 +215,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`interim-answer`](bug-interim-answer.md): The lab's client took an interim answer for the answer
 - [`invitation-lacks-open-host`](bug-invitation-lacks-open-host.md): An invitation did not name the one open host
 - [`invitation-twice`](bug-invitation-twice.md): Vouching for an invitation's second user shut the first out
+- [`js2-silent-copy`](bug-js2-silent-copy.md): A slow copy that failed never ended for version 2 of Amazon's JavaScript SDK
 - [`keepers-leave`](bug-keepers-leave.md): When three of six keepers left, nobody could settle again
 - [`key-race`](bug-key-race.md): A removed S3 key went on working if another `key` command ran beside it
 - [`keys-stay-refused`](bug-keys-stay-refused.md): After one failed read of `s3-keys.json`, every request got 403
@@ -230,6 +232,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`long-list`](bug-long-list.md): A volume of over 100,000 blocks was listed only in part
 - [`loosened-checks`](bug-loosened-checks.md): Checks had been loosened after they failed
 - [`lost-folder`](bug-lost-folder.md): A laptop that lost a folder of blocks refused their repair
+- [`mc-mv-loses-file`](bug-mc-mv-loses-file.md): `mc mv` between buckets exited with 0, and the file was in neither
 - [`mend-rename`](bug-mend-rename.md): A power cut between two renames discarded a mended index
 - [`names-in-log`](bug-names-in-log.md): A failed ListBuckets logged a bucket's name
 - [`nap-mutes-sources`](bug-nap-mutes-sources.md): A laptop that napped during a repair shunned its healthy sources

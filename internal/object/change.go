@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/internal/wake"
@@ -73,7 +72,7 @@ func (c *change) attempt(ctx context.Context) (*policy, error) {
 	if err != nil {
 		return nil, explain(err)
 	}
-	if err := explain(flow.StillAwaited(ctx)); err != nil {
+	if err := stillAwaited(ctx); err != nil {
 		return nil, err
 	}
 	current, err := c.decodePolicy(reserved.Replaces)

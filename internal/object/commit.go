@@ -7,7 +7,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 )
@@ -59,7 +58,7 @@ func (b *bucket) reserveOnce(ctx context.Context, name index.Name) (_ *slot, err
 	if s.policy, err = b.writable(ctx, s.Policy); err != nil {
 		return nil, err
 	}
-	return s, explain(flow.StillAwaited(ctx))
+	return s, stillAwaited(ctx)
 }
 
 // age is how long ago the version was asked for, by whichever clock says more.

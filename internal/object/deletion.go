@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"strings"
 
-	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
@@ -86,7 +85,7 @@ func (b *bucket) destroy(ctx context.Context) (ended uint64, err error) {
 		return 0, cmp.Or(objection, errKept)
 	}
 	if len(unfinished) > 0 && b.sealsSafely(p) == nil {
-		go b.release(flow.Detached(ctx), p, unfinished)
+		defer linger(ctx, func(ctx context.Context) { b.release(ctx, p, unfinished) })
 	}
 	gone := *p
 	gone.end()

@@ -210,7 +210,7 @@ func (upload *found) giveUp(ctx context.Context) error {
 		err = s.put(ctx, upload.version().Beside(), s.stamp(format.Content{Deleted: true}), s.Generation)
 	}
 	if err == nil {
-		upload.bucket.dropParts(flow.Detached(ctx), uploadOf(upload.Content).ID)
+		upload.bucket.dropParts(ctx, uploadOf(upload.Content).ID)
 	}
 	return err
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/wake"
 )
@@ -113,13 +114,10 @@ func (b *bucket) expired(ctx context.Context, records []format.Summary, watched 
 	return true, nil
 }
 
-// dropParts removes the parts of an upload that has ended. It waits for that a while, as the node may be stopped as soon
-// as its client has an answer. What it misses, a sweep finds.
+// dropParts removes the parts of an upload that has ended. What it misses, a sweep finds.
 func (b *bucket) dropParts(ctx context.Context, id string) {
 	b.hasUploads.Store(true)
-	dropped := make(chan struct{})
-	go func() {
-		defer close(dropped)
+	linger(ctx, func(ctx context.Context) {
 		parts, err := b.under(ctx, format.KindPart+id)
 		if err == nil {
 			err = b.removeAll(ctx, names(parts)...)
@@ -127,6 +125,16 @@ func (b *bucket) dropParts(ctx context.Context, id string) {
 		if err != nil {
 			b.g.Log.Debug("could not remove the parts of a finished upload", "error", err)
 		}
+	})
+}
+
+// linger runs tidying that outlives its request. It waits for that a while, as the node may be stopped as soon as its
+// client has an answer.
+func linger(ctx context.Context, tidy func(context.Context)) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		tidy(flow.Detached(ctx))
 	}()
-	wake.AfterOr(ctx, dropWait, dropped)
+	wake.AfterOr(ctx, dropWait, done)
 }

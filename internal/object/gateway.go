@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/listing"
 	"keyroute.example/keyroute/internal/seal"
@@ -125,6 +126,11 @@ func explain(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrUnavailable, err)
+}
+
+// stillAwaited is flow.StillAwaited, with the end of ctx explained.
+func stillAwaited(ctx context.Context) error {
+	return cmp.Or(explain(ctx.Err()), flow.StillAwaited(ctx))
 }
 
 // unsettled keeps the failure of a write that may have taken effect from reading as a refusal.

@@ -17,6 +17,7 @@ import (
 type meddler struct {
 	index.Index
 	failChanges bool               // after all the entries have been passed on
+	refuseBelow bool               // as if the device had stopped before it tidied
 	onEntry     func(*index.Entry) // as a lying seat would
 	onPut       func(*index.Record)
 	onDecide    func(done bool)
@@ -35,6 +36,13 @@ func (m *meddler) Put(ctx context.Context, b index.Bucket, r index.Record, gener
 		m.onPut(&r)
 	}
 	return m.Index.Put(ctx, b, r, generation)
+}
+
+func (m *meddler) PutBelow(ctx context.Context, b index.Bucket, r index.Record, generation uint64, reserved index.Version) (index.Version, error) {
+	if m.refuseBelow {
+		return index.Version{}, index.ErrNoQuorum
+	}
+	return m.Index.PutBelow(ctx, b, r, generation, reserved)
 }
 
 func (m *meddler) Entries(ctx context.Context, d *index.Delta, changes []index.Change) ([]index.Entry, error) {

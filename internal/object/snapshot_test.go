@@ -607,6 +607,32 @@ func TestASnapshotEndsWithItsBucket(t *testing.T) {
 	})
 }
 
+// The device that deletes the bucket stops before it has freed the uploads.
+func TestABucketThatIsMadeAgainListsNoEarlierUpload(t *testing.T) {
+	inAlbum(t, 3, func(a *album) {
+		ctx := a.t.Context()
+		deleter, m := a.gateway("owner")
+		m.refuseBelow = true
+		for range 2 { // the upload is in a snapshot, and then in the owner's copy of the records
+			_, err := a.owner.CreateUpload(ctx, bucket, "k", nil)
+			want(a.t, err, nil)
+			a.fill(a.owner, bucket, snapshot.MinRecords)
+			a.remove(a.sorted())
+			a.settle()
+			a.tap(func(call rpc.Call) bool { return call.Method.ID != wire.Publish.ID })
+			want(a.t, deleter.DeleteBucket(ctx, bucket), nil)
+			want(a.t, deleter.CreateBucket(ctx, bucket), nil)
+			if uploads, err := a.owner.Uploads(ctx, bucket, ""); err != nil || len(uploads) > 0 {
+				a.t.Fatalf("the uploads are %v, %v", uploads, err)
+			}
+		}
+		a.tap(nil)
+		time.Sleep(time.Minute)
+		a.settle()
+		a.cheap()
+	})
+}
+
 func TestASnapshotOutlastsAPowerCutAndAnEmptyDisk(t *testing.T) {
 	inAlbum(t, 5, func(a *album) {
 		a.fill(a.owner, bucket, 300)

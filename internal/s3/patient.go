@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/xml"
 	"io"
+	"strings"
 	"time"
 
 	"keyroute.example/keyroute/internal/s3/refusal"
@@ -15,7 +16,7 @@ const keepAliveGap = 20 * time.Second
 
 // answerPatiently runs work that may take minutes, such as copying gigabytes over a home's line or joining
 // 10,000 parts. As on S3, a slow one is answered with 200 and spaces, and then its result or an Error element.
-// A client that may not look for an Error is left without the answer's end, so that it cannot take that for a success.
+// A client that may not look for an Error is left without the end of the document and of the answer.
 func (r *request) answerPatiently(ctx context.Context, work func() (*document, error)) error {
 	var d *document
 	done := make(chan error, 1)
@@ -54,15 +55,19 @@ func (r *request) endPatientAnswer(ctx context.Context, d *document, failure err
 	if failure != nil {
 		d = r.errorDocument(refusal.Of(ctx, failure))
 	}
-	d.close(d.root)
+	// Amazon's SDKs read the Error, and some would take a broken answer for a success. Other clients read only the
+	// status, or only as far as the document's end.
+	whole := failure == nil || fromSDK(r.Request) || strings.HasPrefix(r.UserAgent(), "aws-sdk-")
+	if whole {
+		d.close(d.root)
+	}
 	if _, err := r.w.Write(d.buf[len(xml.Header):]); err != nil {
 		return refusal.ClientGone
 	}
 	if failure == nil {
 		return nil
 	}
-	// Amazon's SDKs read the Error, and the aws cli would take a broken answer for a success. s3fs reads only the status.
-	if !fromSDK(r.Request) {
+	if !whole {
 		_ = r.conn.Flush()
 		if conn, _, err := r.conn.Hijack(); err == nil {
 			_ = conn.Close()

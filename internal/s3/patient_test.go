@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bufio"
+	"encoding/xml"
 	"errors"
 	"io"
 	"net"
@@ -33,7 +34,7 @@ func (l *onePipe) Accept() (net.Conn, error) {
 
 func TestASlowRequestThatFailsEndsAsAWholeAnswerOnlyForAnSDK(t *testing.T) {
 	for _, failure := range []error{nil, object.ErrUnavailable, object.ErrInvalidPart} {
-		for _, request := range []string{"copy", "Complete", "an SDK's Complete"} {
+		for _, request := range []string{"copy", "Complete", "an SDK's Complete", "an older SDK's Complete"} {
 			synctest.Test(t, func(t *testing.T) {
 				client, server := net.Pipe()
 				defer client.Close()
@@ -49,8 +50,10 @@ func TestASlowRequestThatFailsEndsAsAWholeAnswerOnlyForAnSDK(t *testing.T) {
 					r.Header.Set("X-Amz-Copy-Source", "other/a")
 				}
 				must(t, err)
-				sdk := request == "an SDK's Complete"
-				if sdk {
+				sdk := strings.Contains(request, "SDK")
+				if strings.Contains(request, "older") {
+					r.Header.Set("User-Agent", "aws-sdk-nodejs/2.1693.0 linux/v20")
+				} else if sdk {
 					r.Header.Set("Amz-Sdk-Request", "attempt=1")
 				}
 				sign(t, r, fullKey, time.Now())
@@ -59,7 +62,8 @@ func TestASlowRequestThatFailsEndsAsAWholeAnswerOnlyForAnSDK(t *testing.T) {
 				must(t, err)
 				body, err := io.ReadAll(response.Body)
 				equal(t, "status", response.StatusCode, 200)
-				equal(t, request+" names its error", strings.Contains(string(body), "</Error>"), failure != nil)
+				equal(t, request+" names its error", strings.Contains(string(body), "<Error>"), failure != nil)
+				equal(t, request+" ends before its document does", xml.Unmarshal(body, new(struct{})) != nil, failure != nil && !sdk)
 				equal(t, request+" is cut off", errors.Is(err, io.ErrUnexpectedEOF), failure != nil && !sdk)
 			})
 		}

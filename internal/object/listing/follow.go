@@ -39,6 +39,7 @@ type replica struct {
 	names map[index.Name]*listed
 	live  *btree.BTreeG[*listed]
 	sum   record.Sum
+	floor uint64                       // no live record lies below it
 	since map[index.Name]snapshot.Mark // while frozen: how each name that has changed stood
 }
 
@@ -114,12 +115,7 @@ func (r *replica) fetchChanges(ctx context.Context) error {
 	if access, err = b.source.Access(ctx, policy); err != nil {
 		return err
 	}
-	for _, l := range r.news {
-		if l.version.Counter < access.Floor { // it ended when the bucket was deleted
-			l.Entry = sorted.Entry{}
-		}
-	}
-	r.apply(r.news)
+	r.apply(r.news, access.Floor)
 	r.news = nil
 	return nil
 }
@@ -165,11 +161,24 @@ func (r *replica) reread(ctx context.Context) error {
 }
 
 // apply keeps the highest version of each name. The zero version means that the seats no longer have the name.
-func (r *replica) apply(changes []*listed) {
+// Records below the floor ended when the bucket was deleted.
+func (r *replica) apply(changes []*listed, floor uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	if floor > r.floor {
+		r.floor = floor
+		for hash, old := range r.names {
+			if old.Name != "" && old.version.Counter < floor {
+				r.live.Delete(old)
+				r.names[hash] = &listed{hash: hash, version: old.version}
+			}
+		}
+	}
 	id := r.bucket.id.ID()
 	for _, now := range changes {
+		if now.version.Counter < r.floor {
+			now.Entry = sorted.Entry{}
+		}
 		old := r.names[now.hash]
 		if old == nil {
 			old = &listed{}
@@ -206,8 +215,9 @@ func (r *replica) next(ctx context.Context, from string) (format.Summary, bool, 
 
 // frozen is a replica as it was at one time.
 type frozen struct {
-	live *btree.BTreeG[*listed]
-	sum  record.Sum
+	live  *btree.BTreeG[*listed]
+	sum   record.Sum
+	floor uint64
 }
 
 // entry is a sorted.Source.
@@ -224,7 +234,7 @@ func (r *replica) freeze() frozen {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.since = map[index.Name]snapshot.Mark{}
-	return frozen{live: r.live.Clone(), sum: r.sum}
+	return frozen{live: r.live.Clone(), sum: r.sum, floor: r.floor}
 }
 
 func (r *replica) marks() []snapshot.Mark {

@@ -153,7 +153,7 @@ func (v *view) fold(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	head, err := v.head(manifest{Series: v.Series, Guests: v.Guests, Hidden: slices.Collect(maps.Keys(hidden))}, set)
+	head, err := v.head(manifest{Series: v.Series, Guests: v.Guests, Floor: v.access.Floor, Hidden: slices.Collect(maps.Keys(hidden))}, set)
 	if err != nil {
 		return err
 	}
@@ -185,7 +185,7 @@ func (b *Bucket) rebuild(ctx context.Context) error {
 			return err
 		}
 		var head snapshot.Head
-		if head, err = now.head(manifest{Series: rand.Uint64()}, set); err != nil {
+		if head, err = now.head(manifest{Series: rand.Uint64(), Floor: frozen.floor}, set); err != nil {
 			return err
 		}
 		if err = r.follow(ctx); err != nil {

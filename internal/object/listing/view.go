@@ -38,6 +38,8 @@ type manifest struct {
 	// counts only while Newest is the bucket's newest key: until anyone loses the right to write.
 	Guests bool       `cbor:"5,keyasint,omitzero"`
 	Newest seal.KeyID `cbor:"6,keyasint,omitzero"`
+	// Floor is that of the bucket's life in which the series began. A deletion ends records without changing them.
+	Floor uint64 `cbor:"7,keyasint,omitzero"`
 }
 
 // view is a bucket as one quorum saw it: a snapshot, and the changes since.
@@ -82,7 +84,7 @@ func (v *view) openManifest() bool {
 	v.Guests = v.Guests || s.Writer != v.Bucket.Owner
 	var err error
 	v.set, err = sorted.Decode(v.Set, s.Packs)
-	return err == nil && v.Format == manifestFormat && !v.bucket.lost(v.Series) && v.byPresentWriters()
+	return err == nil && v.Format == manifestFormat && v.Floor == v.access.Floor && !v.bucket.lost(v.Series) && v.byPresentWriters()
 }
 
 // byPresentWriters reports whether all who had a hand in the snapshot may still write. A former guest, or a
