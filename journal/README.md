@@ -190,7 +190,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`first-disk-missed`](bug-first-disk-missed.md): `retire` refused over a disk that never existed
 - [`forfeited-put`](bug-forfeited-put.md): PUTs were acknowledged into a bucket that no longer existed
 - [`forgotten-share`](bug-forgotten-share.md): A guest's devices disagreed on whether a shared bucket existed
-- [`forgotten-while-lapsed`](bug-forgotten-while-lapsed.md): A guest's devices disagree on a shared bucket that was forgotten while its owner was out
+- [`forgotten-while-lapsed`](bug-forgotten-while-lapsed.md): A guest's devices disagreed on a shared bucket that was forgotten while its owner was out
 - [`founders-retired`](bug-founders-retired.md): Once the founding laptops were replaced, a device that started got 503
 - [`fragments-fool-mtu`](bug-fragments-fool-mtu.md): On a narrow line the packet test passed in fragments
 - [`full-at-start`](bug-full-at-start.md): A host that started on a full disk stayed broken
@@ -244,6 +244,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`night-wrong-laptop`](bug-night-wrong-laptop.md): A home's seat stayed on its laptop that sleeps
 - [`no-room-for-repair`](bug-no-room-for-repair.md): Repair stopped with the disks half empty
 - [`no-status-line`](bug-no-status-line.md): A read that failed after a few bytes had no status line
+- [`old-code`](bug-old-code.md): An old `--all` code replaced the present one
 - [`old-link`](bug-old-link.md): A version 2 link for 30 days is refused at first, and works from day 23
 - [`old-partition`](bug-old-partition.md): Seats of an old partition were not replaced
 - [`old-votes`](bug-old-votes.md): After an upgrade, expelled members returned and admitted ones were shut out
@@ -264,7 +265,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`put-makes-bucket`](bug-put-makes-bucket.md): An object's PUT made a bucket, and its bytes were dropped
 - [`reader-writes`](bug-reader-writes.md): A guest who "may read" wrote and deleted
 - [`readmitted-member`](bug-readmitted-member.md): One lapsed vote deleted every bucket of a readmitted member
-- [`refused-as-outage`](bug-refused-as-outage.md): A guest without access is told that the homes are out of reach
+- [`refused-as-outage`](bug-refused-as-outage.md): A guest without access was told that the homes are out of reach
 - [`refused-but-done`](bug-refused-but-done.md): A batch delete or a CreateBucket got 403, and took effect
 - [`refused-delete-aborts-uploads`](bug-refused-delete-aborts-uploads.md): A DeleteBucket that was refused had destroyed the uploads
 - [`rekey-stuck`](bug-rekey-stuck.md): One sleeping bucket, or many buckets, kept `device rekey` from finishing
@@ -297,6 +298,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`self-copy`](bug-self-copy.md): Changing an object's metadata undid a racing PUT or DELETE
 - [`settlement-replaced`](bug-settlement-replaced.md): Replacing the last settlement un-admitted a member, or skipped the week for objections
 - [`setup-rerun`](bug-setup-rerun.md): An interrupted set-up could not be run again
+- [`share-returns`](bug-share-returns.md): A deleted share came back to a guest's list when its owner used the name again
 - [`shared-with-all`](bug-shared-with-all.md): The code of a bucket shared with everyone outlives a membership
 - [`short-generation`](bug-short-generation.md): A short generation switched parking off
 - [`short-runs`](bug-short-runs.md): A laptop that restarted often never collected, and never counted silence

@@ -1,4 +1,4 @@
-# A guest without access is told that the homes are out of reach
+# A guest without access was told that the homes are out of reach
 
 **Found by** a model tester of the clients, on real processes. 0.3 has it too.
 
@@ -6,6 +6,8 @@
 
 **Cause.** A seat checks its copy of the policy with the others before it refuses, and does so at most 50 times a second for all callers together (`index/host/policy.go`). Past that it answers "busy", which a round counts as no answer.
 
-**Open,** and not yet tried. Refusals that wait together could share one check, and the error could say "busy" when the seats did.
+**Fix.** Callers that wait for one bucket share the next check, and checks wait up to 2 s for their turn. If seats are still too busy, as when over 50 buckets a second are refused for long, the 503 says so.
 
-**Test.** `TestABusyGuestWithoutAccessIsAlwaysToldSo` is the expected failure.
+**Test.** `TestABusyGuestWithoutAccessIsAlwaysToldSo`.
+
+**Cost.** A refusal may wait for two checks.

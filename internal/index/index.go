@@ -22,10 +22,12 @@ const (
 var (
 	ErrNoQuorum = quorum.ErrNoQuorum
 	ErrDenied   = quorum.ErrDenied
-	ErrGone     = quorum.ErrGone // a kind of ErrDenied
 	ErrExpired  = quorum.ErrExpired
 	ErrQuota    = quorum.ErrQuota
 )
+
+// Ungranted is an ErrDenied that only a new policy can end.
+type Ungranted = quorum.Ungranted
 
 // Errors of writes that race with another device's.
 var (

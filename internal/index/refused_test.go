@@ -8,14 +8,10 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
-	"keyroute.example/keyroute/internal/knownbug"
 )
 
 // A guest's program goes on reading after her access has ended. Every host is awake.
 func TestABusyGuestWithoutAccessIsAlwaysToldSo(t *testing.T) {
-	if knownbug.Open(t, "refused-as-outage", `in place of a refusal: .*seats answer`) {
-		return
-	}
 	play(t, indextest.Options{Homes: 3}, func(s scene) {
 		s.put("a", "1")
 		s.grant(s.friend(false))

@@ -73,20 +73,28 @@ func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 	return buckets, nil
 }
 
-// isPresent checks an entry, which may be of a bucket that was deleted or never made.
+// isPresent checks an entry, which may be of a bucket that was deleted or never made. A shared one counts even if access
+// has ended: a program that mirrors all buckets would delete its copy of one that is missing.
 func (g *Gateway) isPresent(ctx context.Context, name, entry string) (bool, error) {
 	if !isSharedName(name) {
 		lookup, err := g.Index.Get(ctx, g.ownBucket(name).id, index.PolicyName)
 		policy := lookup.Record // its detail may be spoilt, which must not hide the other buckets
 		return !policy.Entry.Version.IsZero() && !policy.Entry.Deleted && entry == catalogEntry(name, policy.Floor), explain(err)
 	}
-	switch err := g.StatBucket(ctx, name); {
-	case errors.Is(err, index.ErrGone), errors.Is(err, ErrNoBucket):
+	b, p, err := g.openExisting(ctx, name)
+	ended, ungranted := errors.AsType[index.Ungranted](err)
+	switch {
+	case err == nil:
+		b.noteLife(ctx, p.floor)
+	case ungranted:
+		seen := b.share.Load().Floor
+		return !ended.Gone && (seen == nil || *seen >= ended.Floor), nil
+	case errors.Is(err, ErrNoBucket):
 		return false, nil
 	case errors.Is(err, index.ErrNoQuorum), ctx.Err() != nil:
 		return false, err
 	}
-	return true, nil // even if access has ended: a program that mirrors all buckets would delete its copy of one that is missing
+	return true, nil
 }
 
 // CreateBucket lists the bucket, and then writes the policy that makes it exist.

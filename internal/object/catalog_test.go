@@ -9,6 +9,7 @@ import (
 	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 func hasBuckets(t *testing.T, g *object.Gateway, wanted ...string) {
@@ -60,9 +61,6 @@ func TestAGuestsDevicesAgreeOnWhetherASharedBucketExists(t *testing.T) {
 }
 
 func TestAGuestsDevicesAgreeOnASharedBucketAfterItsOwnerWasOut(t *testing.T) {
-	if knownbug.Open(t, "forgotten-while-lapsed", `one device acknowledged a write, and the other says`) {
-		return
-	}
 	inStreet(t, func(s street, owner *object.Gateway) {
 		ctx := s.t.Context()
 		laptop, _, shared := s.guest(owner)
@@ -80,6 +78,47 @@ func TestAGuestsDevicesAgreeOnASharedBucketAfterItsOwnerWasOut(t *testing.T) {
 			want(s.t, err, object.ErrNoBucket)
 		}
 	})
+}
+
+func TestADeletedShareStaysOffTheListWhenItsOwnerUsesTheNameAgain(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		ctx, friend := s.t.Context(), s.Member("friend").Key()
+		laptop, _, shared := s.guest(owner)
+		lists := func(names ...string) {
+			s.t.Helper()
+			hasBuckets(s.t, laptop, names...)
+			phone, _ := s.gateway("friend")
+			hasBuckets(s.t, phone, names...)
+		}
+		want(s.t, owner.DeleteBucket(ctx, bucket), nil)
+		want(s.t, owner.CreateBucket(ctx, bucket), nil)
+		lists()
+		_, err := owner.Share(ctx, bucket, friend, false)
+		want(s.t, err, nil)
+		lists(shared)
+		want(s.t, owner.Unshare(ctx, bucket, friend), nil)
+		lists(shared)
+	})
+}
+
+func TestAnOldCodeDoesNotReplaceThePresentOne(t *testing.T) {
+	hosts, owner, _ := pair(t)
+	ctx, friend := t.Context(), identity.Generate()
+	share := func(with identity.Key) object.Offer {
+		offer, err := owner.Share(ctx, bucket, with, false)
+		want(t, err, nil)
+		return offer
+	}
+	old := share(index.Everyone)
+	want(t, owner.Unshare(ctx, bucket, index.Everyone), nil)
+	var name string
+	for _, offer := range []object.Offer{share(friend.Key()), old, share(index.Everyone), old} {
+		var err error
+		name, err = hosts.Gateway(friend).Accept(ctx, offer)
+		want(t, err, nil)
+	}
+	want(t, owner.Unshare(ctx, bucket, friend.Key()), nil)
+	want(t, hosts.Gateway(friend).StatBucket(ctx, name), nil)
 }
 
 // rclone makes a bucket before it writes one file there.

@@ -15,6 +15,8 @@ import (
 
 const policyFormat = 1
 
+var errSharedAnew = fmt.Errorf("%w: the bucket has been shared anew; ask its owner for the present code", ErrDenied)
+
 // policy says whether a bucket exists, who else may use it and which key seals new records. Every
 // index reply names the newest policy, so a gateway never acts on an outdated one.
 type policy struct {
@@ -106,7 +108,7 @@ func (p *policy) usable() error {
 	case p.lacking != nil:
 		return explain(p.lacking)
 	case p.keys == nil && p.link != nil:
-		return fmt.Errorf("%w: the bucket has been shared anew; ask its owner for the present code", ErrDenied)
+		return errSharedAnew
 	case p.keys == nil:
 		return explain(index.ErrDenied)
 	}
@@ -216,11 +218,15 @@ func (b *bucket) receiveKeys(d policyDetail) (*seal.Bucket, error) {
 			return keys, err
 		}
 	}
+	return b.openPosted(d), nil
+}
+
+// openPosted returns the keys that a policy gives to holders of this member's code, or nil.
+func (b *bucket) openPosted(d policyDetail) (keys *seal.Bucket) {
 	if s := b.share.Load(); s != nil && s.Link != nil && d.Link != nil {
-		keys, _ := seal.OpenPosted(*s.Link, b.id.ID(), d.Posted) // an earlier code opens nothing
-		return keys, nil
+		keys, _ = seal.OpenPosted(*s.Link, b.id.ID(), d.Posted) // an earlier code opens nothing
 	}
-	return nil, nil
+	return keys
 }
 
 func (b *bucket) encodePolicy(p *policy) (index.Record, error) {

@@ -150,15 +150,14 @@ func (g *Gateway) Accept(ctx context.Context, offer Offer) (string, error) {
 	if earlier.live && (earlier.Detail.Shared == nil || *earlier.Detail.Shared != offer.Bucket) {
 		return "", ErrBucketExists
 	}
-	s := format.Share{Shared: &offer.Bucket, Link: cmp.Or(offer.Link, earlier.Detail.Link)}
 	b := &bucket{g: g}
 	b.identify(offer.Bucket)
-	b.share.Store(new(s))
-	p, err := b.existing(ctx, index.Version{})
+	p, link, err := b.bestLink(ctx, offer.Link, earlier.Detail.Link)
 	if err != nil {
 		return "", err
 	}
-	s.Names = new(p.keys.NameKey())
+	s := format.Share{Shared: &offer.Bucket, Link: link, Names: new(p.keys.NameKey()), Floor: &p.floor}
+	b.share.Store(&s)
 	if err := g.catalog.store(ctx, format.KindBucket+name, format.Content{Detail: format.Detail{Share: s}}); err != nil {
 		return "", err
 	}
@@ -167,15 +166,59 @@ func (g *Gateway) Accept(ctx context.Context, offer Offer) (string, error) {
 	return name, nil
 }
 
-// forget takes another member's bucket off this member's list, once access to it has ended. To get in again takes a new
-// policy, at which the member's other gateways look at the list again. They miss it if the owner was only out of the
-// cooperative for a while.
-func (g *Gateway) forget(ctx context.Context, name string) error {
-	if err := g.StatBucket(ctx, name); !errors.Is(err, ErrDenied) {
-		return cmp.Or(err, errNotOwner)
+// bestLink returns a policy that lets this member in, and the link to keep. An offer's replaces the one that is kept only
+// if it opens the bucket, which a grant by name would hide.
+func (b *bucket) bestLink(ctx context.Context, offered, kept *seal.Key) (*policy, *seal.Key, error) {
+	b.share.Store(&format.Share{Link: cmp.Or(offered, kept)})
+	p, lookup, err := b.fetchPolicy(ctx)
+	if err == nil {
+		err = p.usable()
 	}
-	defer g.buckets.Remove(name)
-	return g.catalog.erase(ctx, format.KindBucket+name)
+	if err != nil || offered == nil {
+		return p, kept, err
+	}
+	var d policyDetail
+	if _, err := codec.UnmarshalFirst(lookup.Record.Detail, &d); err == nil && b.openPosted(d) != nil {
+		return p, offered, nil
+	}
+	return p, kept, nil
+}
+
+// noteLife has the catalog say that this member has seen a life of another member's bucket, if it names an earlier one or
+// none. The record loses to any other change of the entry.
+func (b *bucket) noteLife(ctx context.Context, floor uint64) {
+	if seen := b.share.Load().Floor; seen != nil && *seen >= floor {
+		return
+	}
+	f, err := b.g.catalog.read(ctx, format.KindBucket+b.sharedAs)
+	if err != nil || !f.live {
+		return
+	}
+	if seen := f.Detail.Floor; seen == nil || *seen < floor {
+		f.Detail.Floor = &floor
+		s := &slot{bucket: b.g.catalog, policy: b.g.catalog.catalogPolicy()}
+		if s.bucket.sealsSafely(s.policy) != nil || s.put(ctx, f.version().Beside(), f.Content, f.lookup.Generation) != nil {
+			return // the next listing tries again
+		}
+	}
+	b.share.Store(&f.Detail.Share)
+}
+
+// forget takes another member's bucket off this member's list, once its policy has ended the access. To get in again
+// takes a new policy, at which the member's other gateways look at the list again. They would miss the return of an owner
+// who is out of the cooperative.
+func (g *Gateway) forget(ctx context.Context, name string) error {
+	switch err := g.StatBucket(ctx, name); {
+	case err == nil:
+		return errNotOwner
+	case errors.As(err, new(index.Ungranted)), errors.Is(err, errSharedAnew):
+		defer g.buckets.Remove(name)
+		return g.catalog.erase(ctx, format.KindBucket+name)
+	case errors.Is(err, ErrDenied):
+		return fmt.Errorf("%w: the bucket is still shared with you, and may open again, as when its owner is readmitted", ErrDenied)
+	default:
+		return err
+	}
 }
 
 func (g *Gateway) sharedBucket(ctx context.Context, name string) (*bucket, error) {

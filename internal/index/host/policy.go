@@ -3,17 +3,21 @@ package host
 import (
 	"context"
 	"errors"
+	"time"
 
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
 	// refusalsPerSecond bounds the policy reads that callers without a grant can cause.
 	refusalsPerSecond = 50
+	// recheckWait is how long one of them waits its turn.
+	recheckWait = 2 * time.Second
 	// cachedPolicies spares a busy bucket the decoding of its policy for each request.
 	cachedPolicies = 128
 )
@@ -46,11 +50,14 @@ func (s *Server) policyOf(tx *store.Tx, id record.BucketID) policy {
 // admit applies the bucket's policy to the caller, and notes the policy in the reply.
 func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, write bool) error {
 	p, view := r.policyOf(tx, id), r.Roster.Current()
-	r.head.Policy, r.head.Floor, r.head.Gone = p.version, max(p.floor, p.closing.Floor), p.deleted
+	r.head.Policy, r.head.Floor, r.head.Ungranted = p.version, max(p.floor, p.closing.Floor), nil
 	device, admitted := view.Device(r.from)
 	// A donated laptop has none of its keeper's rights, or the thief of a revoked device could use the member's key there.
 	if admitted && !device.IsHost() && (device.Member == bucket.Owner || view.IsMember(bucket.Owner) && record.Allows(p.grants, device.Member, write)) {
 		return nil
+	}
+	if admitted && device.Member != bucket.Owner && !record.Allows(p.grants, device.Member, write) {
+		r.head.Ungranted = &wire.Ungranted{Gone: p.deleted, Floor: p.floor}
 	}
 	return refusal(wire.Denied)
 }
@@ -83,13 +90,27 @@ func (r *request) view(ctx context.Context, bucket record.Bucket, write bool, do
 		return err
 	}
 	// This seat may have missed the grant.
-	if !r.refusals.Allow() {
-		return rpc.ErrBusy
-	}
-	if err := r.refreshPolicy(ctx, id); err != nil {
+	if err := r.recheck(ctx, id); err != nil {
 		return err
 	}
 	return r.Store.View(r.partition, attempt)
+}
+
+// recheck is refreshPolicy for a caller that is about to be refused. Those that wait together share one.
+func (r *request) recheck(ctx context.Context, id record.BucketID) error {
+	rounds := new(wake.Rounds)
+	if earlier, ok, _ := r.rechecks.PeekOrAdd(id, rounds); ok {
+		rounds = earlier
+	}
+	first := *r // the round may outlast this request
+	return rounds.Join(ctx, func() error {
+		queued, cancel := context.WithTimeout(ctx, recheckWait)
+		defer cancel()
+		if first.refusals.Wait(queued) != nil {
+			return rpc.ErrBusy
+		}
+		return first.refreshPolicy(ctx, id)
+	})
 }
 
 // refreshPolicy makes this seat's copy of a policy at least as new as any that has been acknowledged in

@@ -48,6 +48,7 @@ type Server struct {
 	verifier   *chains.Verifier
 	mover      *moves.Mover
 	refusals   *rate.Limiter
+	rechecks   *lru.Cache[record.BucketID, *wake.Rounds]
 	quotas     *quotas
 	listings   *listings.Server
 	promises   promises
@@ -65,6 +66,7 @@ func New(config Config) (*Server, error) {
 	s := &Server{Host: h, copier: copies.New(h), refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond), quotas: newQuotas()}
 	s.promises.partitions = map[uint16]epochPromises{}
 	s.policies, _ = lru.New[record.BucketID, policy](cachedPolicies) // fails only for a size below one
+	s.rechecks, _ = lru.New[record.BucketID, *wake.Rounds](cachedPolicies)
 	s.spareBytes = rate.NewLimiter(spareBytesPerSecond, spareBytesPerSecond)
 	s.calls = rate.NewLimiter(hotCalls, hotCalls)
 	s.fence = fence.New(h)

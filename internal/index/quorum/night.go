@@ -42,10 +42,12 @@ func (r *run[Q, A]) sleepers() int {
 
 // refusal names the reason why a round has no quorum.
 func (r *run[Q, A]) refusal() error {
-	seats, answers, unready := len(r.current.Seats), len(r.answers().Answers), 0
+	seats, answers, unready, busy := len(r.current.Seats), len(r.answers().Answers), 0, 0
 	for _, key := range r.current.Keys() {
 		if c := r.contact(key); c.unready && !r.has(c) {
 			unready++
+		} else if c.busy && !r.has(c) {
+			busy++
 		}
 	}
 	var cause string
@@ -60,6 +62,8 @@ func (r *run[Q, A]) refusal() error {
 		cause = fmt.Sprintf("%d of its %d seats are asleep, and %d must answer", asleep, seats, r.need())
 	case answers+unready >= r.need():
 		cause = fmt.Sprintf("%d of its %d seats are being moved, have restarted or have a failing disk, or have woken and wait for half the homes", unready, seats)
+	case answers+unready+busy >= r.need():
+		cause = fmt.Sprintf("%d of its %d seats are too busy to answer", busy, seats)
 	default:
 		cause = fmt.Sprintf("%d of its %d seats answer, and %d must", answers, seats, r.need())
 	}

@@ -51,7 +51,6 @@ const (
 var (
 	ErrNoQuorum = errors.New("too few of the homes that keep this bucket's index are reachable")
 	ErrDenied   = errors.New("the bucket's owner has not granted this access")
-	ErrGone     = fmt.Errorf("%w, and has deleted the bucket", ErrDenied)
 	ErrExpired  = errors.New("the write took so long that its blocks may have been collected")
 	ErrQuota    = errors.New("the bucket's owner has as many objects as the index allows one member")
 	ErrRejected = errors.New("the index rejected the request as invalid")
@@ -110,6 +109,7 @@ type contact[A any] struct {
 	lead    bool // the reply is a lead's
 	frozen  bool // it has said that an epoch was ending
 	unready bool // it has said that it does not serve the current epoch
+	busy    bool // it has turned the last call away
 	err     error
 	retry   time.Time
 	backoff time.Duration
@@ -260,13 +260,13 @@ func (r *run[Q, A]) tally() (result Result[A], done bool, err error) {
 	if len(result.Answers) >= r.need() && !r.restsOnRemoved(result.Answers) && (r.Enough == nil || r.Enough(result.Answers)) {
 		return result, true, nil
 	}
-	refused := 0
+	var refused []error
 	for _, s := range r.current.Seats {
 		if c := r.contact(s.Key); c.err != nil && !r.has(c) {
-			refused, err = refused+1, c.err
+			refused = append(refused, c.err)
 		}
 	}
-	return result, refused >= r.current.Majority(), err
+	return result, len(refused) >= r.current.Majority(), agreedRefusal(refused, r.current.Majority())
 }
 
 // ask makes the calls that are due.
@@ -485,9 +485,10 @@ func (r *run[Q, A]) take(o outcome[A]) {
 		return
 	}
 	r.note("no answer")
-	if c.err = refusals[o.reply.Head.Status]; o.reply.Head.Status == wire.Denied && o.reply.Head.Gone {
-		c.err = ErrGone
+	if c.err = refusals[o.reply.Head.Status]; o.reply.Head.Status == wire.Denied && o.reply.Head.Ungranted != nil {
+		c.err = Ungranted(*o.reply.Head.Ungranted)
 	}
+	c.busy = errors.Is(o.err, rpc.ErrBusy)
 	if errors.Is(o.err, rpc.ErrDenied) {
 		c.err = fmt.Errorf("%w: this device is %w", ErrDenied, o.err)
 	}

@@ -77,7 +77,14 @@ type Head struct {
 	Floor  uint64         `cbor:"5,keyasint,omitzero"` // of that policy, or of its closing
 	Busy   bool           `cbor:"6,keyasint,omitzero"` // its answers fill its part of the uplink, so it should be asked last
 	Frozen bool           `cbor:"7,keyasint,omitzero"` // the next epoch is under way
-	Gone   bool           `cbor:"8,keyasint,omitzero"` // that policy says that the bucket is deleted
+	// Ungranted is set if that policy denies the request. Without it, the roster may be why the request is denied.
+	Ungranted *Ungranted `cbor:"9,keyasint,omitempty"`
+}
+
+// Ungranted is what a member is told of a bucket whose policy shuts them out.
+type Ungranted struct {
+	Gone  bool   `cbor:"1,keyasint,omitzero"` // the bucket is deleted
+	Floor uint64 `cbor:"2,keyasint,omitzero"` // it rises with each deletion
 }
 
 // Reply has a body if its status is OK.

@@ -241,6 +241,7 @@ type Share struct {
 	Shared *index.Bucket `cbor:"3,keyasint,omitempty"`
 	Names  *seal.NameKey `cbor:"5,keyasint,omitempty"` // so that a first request need not wait for the policy
 	Link   *seal.Key     `cbor:"6,keyasint,omitempty"`
+	Floor  *uint64       `cbor:"9,keyasint,omitempty"` // of the bucket's latest life that the member is known to have seen
 }
 
 // Completion lets a repeated CompleteUpload answer as the first did.

@@ -16,6 +16,7 @@ import (
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/object/sorted"
 	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 // that it can use: to make the snapshot, or to list the bucket until a writer does.
 type replica struct {
 	bucket *Bucket
-	rounds rounds
+	rounds wake.Rounds
 	// These are used only inside a round. The index passes each entry once, so they outlive one that fails.
 	cursor   index.Cursor
 	news     []*listed
@@ -84,7 +85,7 @@ func (b *Bucket) copyInTurn() {
 
 // follow brings the replica up to date.
 func (r *replica) follow(ctx context.Context) error {
-	return r.rounds.join(ctx, func() error {
+	return r.rounds.Join(ctx, func() error {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), backgroundLimit)
 		defer cancel()
 		return r.fetchChanges(ctx)
@@ -247,44 +248,4 @@ func (r *replica) thaw() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.since = nil
-}
-
-// rounds runs one piece of work at a time, and lets callers share it. A caller never shares a round
-// that began before it arrived, as that could have missed a write.
-type rounds struct {
-	mu         sync.Mutex
-	last, next *round // next has not begun
-}
-
-type round struct {
-	done chan struct{}
-	err  error
-}
-
-func (r *rounds) join(ctx context.Context, work func() error) error {
-	r.mu.Lock()
-	if r.next == nil {
-		r.next = &round{done: make(chan struct{})}
-		go r.run(r.last, r.next, work)
-		r.last = r.next
-	}
-	mine := r.next
-	r.mu.Unlock()
-	select {
-	case <-mine.done:
-		return mine.err
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func (r *rounds) run(before, this *round, work func() error) {
-	if before != nil {
-		<-before.done
-	}
-	r.mu.Lock()
-	r.next = nil
-	r.mu.Unlock()
-	this.err = work()
-	close(this.done)
 }

@@ -76,7 +76,7 @@ type seats struct {
 func (s seats) admit(bucket index.Bucket, write bool) (index.Record, error) {
 	policy := s.records[bucket][index.PolicyName]
 	if bucket.Owner != s.member && !index.Allows(policy.Grants, s.member, write) {
-		return index.Record{}, index.ErrDenied
+		return index.Record{}, index.Ungranted{Gone: policy.Entry.Deleted, Floor: policy.Floor}
 	}
 	return policy, s.indexErr
 }
