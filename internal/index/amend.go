@@ -67,7 +67,7 @@ func (c *Client) noticed(ctx context.Context, bucket Bucket, name Name) (uint64,
 
 // checkNotice fails a write that has been stored in a later epoch than its reservation's, if it may be superseded.
 func (c *Client) checkNotice(ctx context.Context, bucket Bucket, name Name, reserved Version, stored uint64) error {
-	if name.Guarded() || reserved.IsZero() || stored <= reserved.Epoch() {
+	if name.Guarded() || reserved.Epoch() == 0 || stored <= reserved.Epoch() { // the founding epoch reserves nothing
 		return nil
 	}
 	noticed, err := c.noticed(ctx, bucket, name)

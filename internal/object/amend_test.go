@@ -324,3 +324,18 @@ func TestWritesAndChangesOfMetadataThatRaceAllEnd(t *testing.T) {
 		}
 	})
 }
+
+func TestEarlierChangesOfMetadataLeaveNoDoubtInANewEpoch(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		putLabelled(s.t, owner, "first")
+		for _, value := range []string{"one", "two", "three"} {
+			s.without(0, func() {
+				for range 3 {
+					want(s.t, label(owner, value, false, func() {})(s.t.Context()), nil)
+				}
+			})
+			labelled(s.t, owner, value)
+			s.newEpoch(1)
+		}
+	})
+}
