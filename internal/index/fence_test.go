@@ -136,14 +136,12 @@ func TestAnEmptiedDiskClearsNoGivenUpSeat(t *testing.T) {
 }
 
 func TestAnEmptiedDiskClearsNoGivenUpSeatAfterARestart(t *testing.T) {
-	if knownbug.Open(t, "empty-disk-restarted", `want a refusal`) {
-		return
-	}
 	emptyADiskAfterARescue(t, 2)
 }
 
+// The second bucket's partition has had no rescue, and the emptied host is soon sure of that one.
 func emptyADiskAfterARescue(t *testing.T, restarts int) {
-	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+	play(t, indextest.Options{Homes: 5, Hints: true, Buckets: 2}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		seats := s.Seats()
@@ -161,6 +159,7 @@ func emptyADiskAfterARescue(t *testing.T, restarts int) {
 		seats[4].Restore(nil)
 		s.Net.Heal()
 		s.Net.Partition(keysOf(seats[2:4]), keysOf(gone, abroad.Key, seats[4].Key))
+		each(seats[2:4], (*indextest.Host).Sleep)
 		seats[4].Start()
 		for range restarts {
 			time.Sleep(5 * time.Second)
@@ -168,6 +167,55 @@ func emptyADiskAfterARescue(t *testing.T, restarts int) {
 		}
 		each(gone, (*indextest.Host).Wake)
 		s.servesNothing(abroad)
+
+		// In the morning the hosts are so busy that hearings take minutes.
+		s.drop(func(_ identity.Key, call rpc.Call) bool {
+			return call.Method == wire.Exchange.Method || call.Method == wire.Trail.Method
+		})
+		s.Net.Heal()
+		each(seats[2:4], (*indextest.Host).Wake)
+		for range 4 {
+			if got, err := s.get(abroad, "a"); err == nil && got != "2" {
+				s.t.Fatalf("a is %q", got)
+			}
+			time.Sleep(30 * time.Second)
+		}
+		s.drop(nil)
+		time.Sleep(2 * time.Minute)
+		s.expect(abroad, "a", "2")
+		s.expect(s.Gateway("owner"), "a", "2")
+	})
+}
+
+// A rescue's first epoch ends long before its wait does.
+func TestARestartDoesNotCutARescuesWaitShort(t *testing.T) {
+	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		gone, abroad := s.Seats()[:3], s.Gateway("owner")
+		s.expect(abroad, "a", "1")
+		each(gone, (*indextest.Host).Sleep)
+		plan, _ := s.plan(3)
+		each(gone, (*indextest.Host).Wake)
+		time.Sleep(time.Minute)
+
+		s.Net.Partition(keysOf(s.besides(gone), s.gw.Key), keysOf(gone, abroad.Key))
+		each(gone, (*indextest.Host).Sleep)
+		for _, key := range plan.Links[0].Config.Keys() {
+			go wire.Exchange.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: key}, wire.News{Partition: s.Bucket.Partition(), Chain: plan.Links})
+		}
+		s.Await(30*time.Second, "the rescue's second epoch", func() bool { return s.Latest().Epoch > plan.Links[0].Config.Epoch })
+		time.Sleep(time.Second)
+		each(s.Seats(), (*indextest.Host).Start)
+		s.Await(fence.Wait+32*time.Second, "the rescue", s.Converged)
+		s.put("a", "2")
+		each(gone, (*indextest.Host).Wake)
+		s.servesNothing(abroad)
+
+		each(gone, (*indextest.Host).Sleep)
+		time.Sleep(time.Minute)
+		each(s.Seats(), (*indextest.Host).Start) // once the wait is over, there is no other
+		s.expect(s.gw, "a", "2")
 	})
 }
 

@@ -3,6 +3,7 @@ package index_test
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -12,8 +13,8 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/rescue"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -244,22 +245,34 @@ func TestASeatThatCannotWriteCanBeRescued(t *testing.T) {
 
 // The plan names the three sound hosts, though five answer.
 func TestTwoSeatsThatCannotWriteCanBeRescued(t *testing.T) {
-	if knownbug.Open(t, "two-sick-no-rescue", `refuses the plan`) {
-		return
-	}
-	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
-		s.put("a", "1")
-		time.Sleep(time.Minute)
-		each(s.Hosts, (*indextest.Host).Kill)
-		for _, h := range s.Hosts[:2] {
+	for how, sicken := range map[string]func(*testing.T, *indextest.Host){
+		"full": func(_ *testing.T, h *indextest.Host) {
 			h.Start()
 			h.SetFull(true)
-		}
-		each(s.Hosts[2:], (*indextest.Host).Start)
-		time.Sleep(time.Minute)
-		s.refuses(s.gw, "a")
-		s.rescue()
-		s.expect(s.gw, "a", "1")
-		s.put("a", "2")
-	})
+		},
+		"the index cannot be opened": func(t *testing.T, h *indextest.Host) {
+			h.Dir = filepath.Join(h.Dir, store.FileName, "below a file")
+			h.Resume()
+			if !h.Server.Ailing() {
+				t.Fatal("the index was opened")
+			}
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				time.Sleep(time.Minute)
+				each(s.Hosts, (*indextest.Host).Kill)
+				for _, h := range s.Hosts[:2] {
+					sicken(s.t, h)
+				}
+				each(s.Hosts[2:], (*indextest.Host).Start)
+				time.Sleep(time.Minute)
+				s.refuses(s.gw, "a")
+				s.rescue()
+				s.expect(s.gw, "a", "1")
+				s.put("a", "2")
+			})
+		})
+	}
 }

@@ -127,8 +127,13 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a seat in doubt allows for one emptied disk", "fence/review.go",
-		"i < 0 || len(panel.Hosts) == 1", "true",
+		"return forgotten.Has(p) &&", "return false && forgotten.Has(p) &&",
 		"TestAnEmptiedDiskClearsNoGivenUpSeat",
+	},
+	{
+		"a restart does not end a rescue's wait", "fence/fence.go",
+		"known: recall(h.Store)", "known: h.Rescues()",
+		"TestARestartDoesNotCutARescuesWaitShort",
 	},
 	{
 		"a seat in doubt hears the homes that are awake", "fence/review.go",

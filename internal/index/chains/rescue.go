@@ -44,9 +44,15 @@ func (s *Verifier) takeRescue(ctx context.Context, p uint16, chain seat.Chain) e
 		return errFewJurors
 	}
 	// One host may have woken since the members signed.
+	misnamed := func(answered []identity.Key) bool {
+		return h.Count(seats, h.Homes) < max(len(seats), min(seat.Founders, h.Count(answered, h.Homes)-1)) || h.PassedOver(seats, seats, answered) > 1
+	}
 	settled := h.Taken(next)
-	if !settled && (h.Count(seats, h.Homes) < max(len(seats), min(seat.Founders, h.Count(answered, h.Homes)-1)) || h.PassedOver(seats, seats, answered) > 1) {
-		return errOtherSeats
+	if !settled && misnamed(answered) {
+		// A plan leaves out the hosts that can store nothing, as it does silent ones.
+		if sound := s.sound(ctx, answered); !h.Most(sound, h.Homes) || misnamed(sound) {
+			return errOtherSeats
+		}
 	}
 	var givenUp []identity.Key
 	for _, tip := range h.Tips() {
@@ -86,10 +92,11 @@ func (s *Verifier) stuck(ctx context.Context, h jury.Hearing, epoch seat.Config)
 		}
 		group.Go(func() {
 			voter := seat.Voter{Seat: held} // one that has just answered counts as live
-			if report, err := s.ReportOf(ctx, held.Key, epoch.Partition); err == nil {
-				if report.Leaving && s.ails(ctx, held.Key) {
-					return
-				}
+			report, err := s.ReportOf(ctx, held.Key, epoch.Partition)
+			if (err != nil || report.Leaving) && s.ails(ctx, held.Key) { // one that cannot open its index may give no report
+				return
+			}
+			if err == nil {
 				voter.Heir = report.Earlier.Has(held.Boot)
 				voter.Seat.Boot, voter.Blank = report.Boot, report.Blank || report.Epoch+1 < epoch.Epoch && !epoch.Parked()
 			}
@@ -106,6 +113,22 @@ func (s *Verifier) stuck(ctx context.Context, h jury.Hearing, epoch seat.Config)
 		return true // every carrier is gone
 	}
 	return epoch.Quorum(voters) == nil
+}
+
+// sound lists the hosts, but for those that say that they can store nothing.
+func (s *Verifier) sound(ctx context.Context, keys []identity.Key) (sound []identity.Key) {
+	ailing := make([]bool, len(keys))
+	var group sync.WaitGroup
+	for i, key := range keys {
+		group.Go(func() { ailing[i] = s.ails(ctx, key) })
+	}
+	group.Wait()
+	for i, key := range keys {
+		if !ailing[i] {
+			sound = append(sound, key)
+		}
+	}
+	return sound
 }
 
 func (s *Verifier) ails(ctx context.Context, key identity.Key) bool {

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/local"
-	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/wake"
@@ -50,14 +49,15 @@ type Fence struct {
 	backed func(p uint16)
 	wake   chan struct{}
 
+	storing sync.Mutex // keeps the notes of known in order; taken before mu
+
 	mu      sync.Mutex
-	touch   time.Time                 // up to which this host is known to have been awake and in touch
-	contact identity.Key              // the host that it last heard
-	sure    wire.PartitionSet         // of the rescues in known
-	known   [record.Partitions]uint64 // the rescues that it was last sure of, or found on its disk
-	novice  bool                      // see wire.Roll; until it is first sure of anything
-	doubts  bool                      // some seat may not be sure
-	cleared chan struct{}             // closed when more are
+	touch   time.Time         // up to which this host is known to have been awake and in touch
+	contact identity.Key      // the host that it last heard
+	sure    wire.PartitionSet // of the rescues in known
+	known   wire.Rescues      // those that it was last sure of, in any run
+	doubts  bool              // some seat may not be sure
+	cleared chan struct{}     // closed when more are
 	fresh   map[uint16]*rescue
 	agreed  map[uint16]time.Time // since when half of the homes have
 	peers   map[identity.Key]*peer
@@ -71,17 +71,10 @@ type rescue struct {
 
 // New makes a Fence that is sure of nothing. It does nothing before Serve.
 func New(h *local.Host) *Fence {
-	f := &Fence{
-		Host: h, wake: make(chan struct{}, 1), touch: time.Now(), novice: len(h.Store.Boots()) <= 1, doubts: true, cleared: make(chan struct{}),
+	return &Fence{
+		Host: h, wake: make(chan struct{}, 1), touch: time.Now(), known: recall(h.Store), doubts: true, cleared: make(chan struct{}),
 		fresh: map[uint16]*rescue{}, agreed: map[uint16]time.Time{}, peers: map[identity.Key]*peer{},
 	}
-	for _, p := range h.Store.Partitions(func(state *seat.State) bool { return state.Config.Rescued() }) {
-		// A rescue leaves its first epoch only once most homes hold it.
-		if st := h.Store.Status(p); !st.Chain[len(st.Chain)-1].Recovery() {
-			f.known[p] = st.Config.Rescues()
-		}
-	}
-	return f
 }
 
 // Admits reports whether this host may serve in the epoch.

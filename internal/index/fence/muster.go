@@ -48,11 +48,11 @@ func (f *Fence) Serve(epochs Epochs, backed func(p uint16)) {
 		caller, _ := f.Roster.Current().Device(from)
 		ailing := f.Ailing()
 		told := caller.IsHost() && (ailing || f.Removed())
+		roll.Forgotten = f.Store.Forgotten() // before the rescues, which it may be learning
 		roll.Rescues = f.Rescues()
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.checkTouch()
-		roll.Novice = f.novice
 		for p := range uint16(record.Partitions) {
 			if told && q.Rescues[p] > roll.Rescues[p] {
 				f.sure.Remove(p)
@@ -135,6 +135,7 @@ func (f *Fence) agree(ctx context.Context, with identity.Key, theirs wire.Rescue
 	var group errgroup.Group
 	group.SetLimit(taughtAtOnce)
 	_, admitted := f.Roster.Current().Device(with)
+	forgotten := wire.PartitionSet(f.Store.Forgotten())
 	for _, stocked := range []bool{true, false} {
 		for p := range uint16(record.Partitions) {
 			st := f.Store.Status(p)
@@ -142,7 +143,7 @@ func (f *Fence) agree(ctx context.Context, with identity.Key, theirs wire.Rescue
 			if !admitted || stocked != (st.Sum.Count > 0) || theirs[p] == ours || ctx.Err() != nil {
 				continue
 			}
-			if theirs[p] > ours && (seated || stocked) || theirs[p] < ours && seated && slices.Contains(f.concerned(st.Config), with) {
+			if theirs[p] > ours && (seated || stocked || forgotten.Has(p)) || theirs[p] < ours && seated && slices.Contains(f.concerned(st.Config), with) {
 				group.Go(func() error { f.epochs.Teach(ctx, with, p, st.Chain); return nil })
 			}
 		}

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/jury"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -24,19 +26,19 @@ func (f *Fence) review() time.Duration {
 	}
 	caughtUp := f.Roster.CaughtUp()
 	f.doubts = false
-	for _, p := range f.Held() {
-		epoch := f.Store.Status(p).Config
-		if f.isSure(epoch) {
-			continue
-		}
+	var learnt lesson
+	for _, epoch := range f.inDoubt(caughtUp, &learnt) {
+		p := epoch.Partition
 		backed := f.isBacked(epoch)
 		sure := caughtUp && f.settles(epoch)
 		if !backed && (sure || f.isBacked(epoch)) {
 			f.Tasks.Go(func(context.Context) { f.backed(p) })
 		}
 		if sure {
-			f.sure.Add(p)
-			f.known[p], f.novice = epoch.Rescues(), false
+			if epoch.Has(f.Self.Key) {
+				f.sure.Add(p)
+			}
+			f.learn(epoch, &learnt)
 			delete(f.fresh, p)
 			delete(f.agreed, p)
 			continue
@@ -52,6 +54,7 @@ func (f *Fence) review() time.Duration {
 			}
 		}
 	}
+	f.remember(learnt)
 	close(f.cleared)
 	f.cleared = make(chan struct{})
 	f.ask(watched, true)
@@ -64,6 +67,33 @@ func (f *Fence) review() time.Duration {
 		return quietGap / 2
 	}
 	return quietGap
+}
+
+// inDoubt lists the epochs whose seat this host is not sure of. Then come those that it has no seat in, but in which
+// others would ask it about a rescue that its disk may have lost. It needs f.mu.
+func (f *Fence) inDoubt(caughtUp bool, learnt *lesson) (epochs []seat.Config) {
+	for _, p := range f.Held() {
+		if epoch := f.Store.Status(p).Config; !f.isSure(epoch) {
+			epochs = append(epochs, epoch)
+		}
+	}
+	forgotten := wire.PartitionSet(f.Store.Forgotten())
+	if forgotten == (wire.PartitionSet{}) || !f.Ranking.Admitted(f.Self.Key) || !caughtUp {
+		f.doubts = forgotten != wire.PartitionSet{}
+		return epochs
+	}
+	for p := range uint16(record.Partitions) {
+		epoch := f.Store.Status(p).Config
+		if epoch.Partition = p; !forgotten.Has(p) || epoch.Has(f.Self.Key) && !f.isSure(epoch) {
+			continue
+		}
+		if !f.isSure(epoch) && (f.Founds == nil || f.Founds(p)) && slices.Contains(jury.NewPanel(f.Ranking.Of(p)).Hosts, f.Self.Key) {
+			epochs = append(epochs, epoch)
+		} else {
+			learnt.partitions.Add(p)
+		}
+	}
+	return epochs
 }
 
 // witnesses lists the hosts to ask about an epoch, its seats first. It needs f.mu.
@@ -87,6 +117,7 @@ func (f *Fence) settles(epoch seat.Config) bool {
 	p, ours := epoch.Partition, epoch.Rescues()
 	panel := jury.NewPanel(f.Ranking.Of(p))
 	agree, patience, rival := []identity.Key{f.Self.Key}, time.Duration(0), false
+	var behind []identity.Key
 	for _, key := range f.witnesses(epoch) {
 		peer := f.peers[key]
 		if peer == nil || age(peer.answered) >= answerLife {
@@ -100,14 +131,14 @@ func (f *Fence) settles(epoch seat.Config) bool {
 			return true
 		case theirs == ours:
 			agree = append(agree, key)
-		case theirs < ours && sure:
-			rival = true
+		case theirs < ours:
+			behind, rival = append(behind, key), rival || sure
 		case theirs > ours:
 			patience = learnPatience // for this host to learn of it, unless it is a lie
 		}
 	}
 	if ours <= f.known[p] {
-		return f.outwaits(p, half(panel, f.butOneNovice(panel, agree)), patience)
+		return f.outwaits(p, f.halfRemember(p, panel, append(agree, behind...)), patience)
 	}
 	if f.fresh[p] == nil {
 		f.fresh[p] = &rescue{}
@@ -125,15 +156,16 @@ func (f *Fence) settles(epoch seat.Config) bool {
 	return now.Sub(r.quiet) >= Wait || now.Sub(r.backed) >= longestWait
 }
 
-// butOneNovice allows for one disk that was emptied, whose host may be the only one of them that held a rescue. It needs f.mu.
-func (f *Fence) butOneNovice(panel jury.Panel, keys []identity.Key) []identity.Key {
-	i := slices.IndexFunc(keys, func(key identity.Key) bool {
-		return slices.Contains(panel.Hosts, key) && (key == f.Self.Key && f.novice || key != f.Self.Key && f.peers[key].roll.Novice)
-	})
-	if i < 0 || len(panel.Hosts) == 1 {
-		return keys
-	}
-	return slices.DeleteFunc(slices.Clone(keys), func(key identity.Key) bool { return key == keys[i] })
+// halfRemember reports whether the hosts are half of the homes, even without any one whose disk may have lost a rescue.
+// That one might be the only one of them that held it. It needs f.mu.
+func (f *Fence) halfRemember(p uint16, panel jury.Panel, keys []identity.Key) bool {
+	return half(panel, keys) && (len(panel.Hosts) == 1 || !slices.ContainsFunc(keys, func(key identity.Key) bool {
+		forgotten := wire.PartitionSet(f.Store.Forgotten())
+		if key != f.Self.Key {
+			forgotten = f.peers[key].roll.Forgotten
+		}
+		return forgotten.Has(p) && !half(panel, slices.DeleteFunc(slices.Clone(keys), func(other identity.Key) bool { return other == key }))
+	}))
 }
 
 // outwaits reports whether half of the homes have agreed for long enough. They can all have missed a rescue if the

@@ -220,6 +220,7 @@ func (s *Store) attach() error {
 		return err
 	}
 	var boots []seat.Boot
+	var forgotten Bits
 	loaded, durable := map[uint16]*Tx{}, 0
 	tx, err := db.Begin(true)
 	if err == nil {
@@ -228,6 +229,7 @@ func (s *Store) attach() error {
 			if boots, err = s.load(tx, loaded); err != nil {
 				return err
 			}
+			forgotten = (&Tx{tx: tx, store: s}).forgotten()
 			return tx.Commit()
 		})
 		db.abort(tx)
@@ -238,6 +240,7 @@ func (s *Store) attach() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.db, s.boots, s.durable, s.failure, s.broken, s.replaced = db, boots, durable, nil, nil, nil
+	s.forgotten = forgotten
 	for number := range s.partitions {
 		if loaded[number] == nil {
 			loaded[number] = &Tx{}
@@ -268,6 +271,9 @@ func (s *Store) load(tx *bolt.Tx, loaded map[uint16]*Tx) (boots []seat.Boot, err
 	}
 	if stored := t.lookup(hostTable, bootsKey); stored != nil {
 		err = codec.Unmarshal(stored, &boots)
+	}
+	if len(boots) == 0 {
+		t.forget()
 	}
 	if !slices.Contains(boots, s.config.Boot) {
 		boots = append(boots[max(0, len(boots)-maxBoots):], s.config.Boot)

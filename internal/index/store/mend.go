@@ -54,7 +54,7 @@ func (s *Store) mend(cause error, known map[uint16]*Tx) error {
 	}
 	db.NoSync = true
 	m := &mender{store: s, db: db, copied: map[uint16]*Tx{}, stated: map[uint16]*Tx{}}
-	lost, err := m.fill(known)
+	lost, err := m.fill(known, errors.Is(cause, ErrDamaged))
 	if err = errors.Join(err, db.Sync(), db.close()); err != nil {
 		return errors.Join(err, os.Remove(fresh))
 	}
@@ -70,7 +70,7 @@ func (s *Store) mend(cause error, known map[uint16]*Tx) error {
 }
 
 // fill returns how many partitions have lost records.
-func (m *mender) fill(known map[uint16]*Tx) (lost int, err error) {
+func (m *mender) fill(known map[uint16]*Tx, damaged bool) (lost int, err error) {
 	if m.tx, err = m.db.Begin(true); err != nil {
 		return 0, err
 	}
@@ -88,6 +88,8 @@ func (m *mender) fill(known map[uint16]*Tx) (lost int, err error) {
 	if known != nil {
 		m.stated = known
 		m.partition(0).set(hostTable, bootsKey, codec.Marshal(m.store.Boots()))
+	} else if damaged { // nothing says whether a partition's state was in what is lost
+		m.partition(0).forget()
 	}
 	for number, was := range m.stated {
 		t, state := m.partition(number), was.state

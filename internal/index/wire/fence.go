@@ -21,8 +21,8 @@ type MusterRequest struct {
 type Roll struct {
 	Rescues Rescues      `cbor:"1,keyasint,omitempty"`
 	Sure    PartitionSet `cbor:"2,keyasint,omitzero"` // those in which it cannot have missed a later one
-	// Novice says that its disk was empty when it started, and may once have held a rescue.
-	Novice bool `cbor:"4,keyasint,omitzero"`
+	// Forgotten are those of which its disk may have lost a rescue.
+	Forgotten PartitionSet `cbor:"5,keyasint,omitzero"`
 	// Ailing says that it can store nothing, and so neither vote nor follow a rescue. The rest is then empty.
 	Ailing bool `cbor:"3,keyasint,omitzero"`
 }
