@@ -159,6 +159,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`awake-copies-not-asked`](bug-awake-copies-not-asked.md): A read got "every laptop is asleep" while all three copies were awake
 - [`aws-silent-copy`](bug-aws-silent-copy.md): `aws s3 cp` between buckets exited with 0, and there was no copy
 - [`batch-delete`](bug-batch-delete.md): A batch delete got 503 while it made progress, on every try
+- [`beating-host`](bug-beating-host.md): A host that beat but never answered was never replaced
 - [`big-copy`](bug-big-copy.md): A copy of over 5 GiB to another bucket could never be read
 - [`bound-seats`](bug-bound-seats.md): A partition never ended its epoch
 - [`busy-hosts`](bug-busy-hosts.md): Ten backups at once lost files, and were told that the homes were out of reach

@@ -1,10 +1,15 @@
 # One host's word, or one member's blocks, stop repair
 
-**Found by** a model reviewer of blocks and repair. Both ways take an altered program. **The second is open.**
+**Found by** a model reviewer of blocks and repair. Both ways take an altered program. **A part of the second is open.**
 
 **One host's word.** A host with no part in a volume told its next holder that the true holders were liars, and that holder no longer fetched from them.
 An accusation now only stops a host from counting as a copy. It stays a source, as every block is verified. That costs a call to each accused host.
 `TestOneHostsWordCannotStopARepair` fails without the fix. By reading, a host can still fill every plan with invented blocks.
 
-**One member's blocks.** A member signs other bytes under one name for each holder, and the holders take each other for liars. A proof would have to carry the holder's signed header,
-so that a second valid one convicts the writer. That has not been tried. `TestAWriterCannotMakeHonestHostsLiars` is its expected failure.
+**One member's blocks.** A member signs other bytes under one name for each holder, and the holders take each other for liars. When a proof differs, the challenger now asks for the holder's header.
+A second valid one convicts the writer, so nobody is called a liar, and the volume's other blocks are handed on. The forked copy itself is never deleted, but `retire` counts it as damaged and ends.
+`TestAWriterCannotMakeHonestHostsLiars` and `TestForkedBlocksAreKeptAndHoldUpNoOthers` show that.
+
+**What is left, and why.** If the writer has been revoked, its forked blocks still hold up `retire`. No host can tell which version is the true one, as only the member can decrypt them.
+A thief with a revoked device could plant other bytes on each new holder, and retirements would then end the true copies one by one. An admitted writer gains nothing by that, as it can delete the object.
+Waiting is the lesser harm. `TestARevokedWritersForkedBlocksHoldUpNoRetirement` is the expected failure.

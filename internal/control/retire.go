@@ -49,7 +49,8 @@ func retirement(n *node.Node, request *http.Request) (r Retirement, err error) {
 		r.Disk = err.Error()
 		return r, nil
 	}
-	if r.Damaged = h.Repair.Progress().Damaged + h.Store.Unlisted(); !r.Retiring || r.Blocks > 0 {
+	progress := h.Repair.Progress()
+	if r.Damaged = progress.Damaged + progress.Forked + h.Store.Unlisted(); !r.Retiring || r.Blocks > 0 {
 		return r, nil
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), seatPatience)

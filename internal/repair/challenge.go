@@ -65,6 +65,7 @@ const (
 	undecided trial = iota
 	proved
 	failed
+	forked // the host shows that the block's writer signed other bytes under the same name
 )
 
 func proofOf(nonce [32]byte, data []byte) proof {
@@ -77,14 +78,29 @@ func proofOf(nonce [32]byte, data []byte) proof {
 func (s *Service) prove(ctx context.Context, host identity.Key, b block.Block) trial {
 	request := proveRequest{Ref: b.Ref}
 	rand.Read(request.Nonce[:])
-	answer, err := ask(ctx, s, proveMethod, rpc.Call{To: host, Class: pace.Copy}, request)
-	switch {
-	case err == nil && answer == proofOf(request.Nonce, b.Data):
+	how := rpc.Call{To: host, Class: pace.Copy}
+	answer, err := ask(ctx, s, proveMethod, how, request)
+	if err == nil && answer == proofOf(request.Nonce, b.Data) {
 		return proved
+	}
+	var theirs block.Header
+	if err == nil && answer != (proof{}) {
+		theirs, err = ask(ctx, s, headerMethod, how, b.Ref)
+	}
+	switch {
 	case ctx.Err() != nil || errors.Is(err, rpc.ErrUnreachable) || errors.Is(err, rpc.ErrBusy):
 		return undecided
+	case err == nil && theirs.Ref == b.Ref && theirs.Writer == b.Writer && theirs.Hash != b.Hash && theirs.Signed():
+		return forked
 	}
 	return failed
+}
+
+func (s *Service) serveHeader(_ context.Context, _ identity.Key, ref block.Ref) (block.Header, error) {
+	if ref.Volume >= layout.Volumes {
+		return block.Header{}, errNoVolume
+	}
+	return s.cfg.Store.Header(ref)
 }
 
 func (s *Service) serveProve(_ context.Context, _ identity.Key, request proveRequest) (proof, error) {
@@ -128,7 +144,7 @@ func (s *Service) challenge(ctx context.Context, o outlook, host identity.Key, m
 			return
 		}
 		switch s.prove(ctx, host, b) {
-		case undecided:
+		case undecided, forked:
 			return
 		case failed:
 			again := s.askCompare(ctx, o, host, []digest{d})
@@ -144,9 +160,5 @@ func (s *Service) challenge(ctx context.Context, o outlook, host identity.Key, m
 	if lies {
 		s.cfg.Log.Warn("a host claims blocks that it does not have", "host", host.Short())
 	}
-	for _, v := range s.stock.volumes() {
-		if o.holds(v, host) {
-			s.schedule.soon(v)
-		}
-	}
+	s.compareShared(host)
 }

@@ -19,7 +19,10 @@ import (
 // compareCalls is how many hosts are compared with at once.
 const compareCalls = 16
 
-var errNoVolume = errors.New("there is no such volume")
+var (
+	errNoVolume    = errors.New("there is no such volume")
+	errOtherRoster = errors.New("the host has another roster")
+)
 
 // walk is one volume's way down its succession, until hosts in three homes count as holding it.
 type walk struct {
@@ -50,7 +53,7 @@ func (w *walk) discount(host identity.Key) {
 }
 
 // compare tells the hosts that should hold each volume what this host has of it. A host counts unless
-// it has said that it is full, or has been caught lying. Above all a silent one counts: that is why a
+// it has said that it is full, has been caught lying, or shirks. Above all a silent one counts: that is why a
 // sleep of any length short of a verdict moves nothing.
 //
 // A routine comparison also calls hosts that seem asleep, and challenges those that claim to agree.
@@ -86,10 +89,15 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 			if routine && len(reply.Sums) > 0 {
 				s.challenge(ctx, o, host, asks[host], reply.Sums)
 			}
+			counts := !slices.Contains(s.uncounted(), host)
 			mu.Lock()
 			defer mu.Unlock()
 			for i, d := range asks[host] {
-				s.step(walks[d.Volume], d.Volume, host, reply, i, routine)
+				if counts {
+					s.step(walks[d.Volume], d.Volume, host, reply, i, routine)
+				} else {
+					walks[d.Volume].discount(host)
+				}
 			}
 		})
 	}
@@ -129,9 +137,7 @@ func (s *Service) inThreeHomes(ctx context.Context, o outlook, v block.Volume, o
 // step takes a host's answer about the i-th volume of a call.
 func (s *Service) step(w *walk, v block.Volume, host identity.Key, reply compareReply, i int, routine bool) {
 	switch {
-	case s.liars.has(host):
-		w.discount(host)
-	case len(reply.Sums) == 0 && routine: // its next turn will do
+	case len(reply.Sums) == 0 && routine && !s.ignoring(host): // its next turn will do
 	case len(reply.Sums) == 0:
 		s.schedule.await(host, v)
 		w.unfinished = w.unfinished || w.blocks > 0 || !s.cfg.Presence.Asleep(host)
@@ -157,16 +163,30 @@ func (s *Service) step(w *walk, v block.Volume, host identity.Key, reply compare
 
 // askCompare returns a reply with no sums unless the host answered under the same roster.
 func (s *Service) askCompare(ctx context.Context, o outlook, host identity.Key, digests []digest) compareReply {
-	request := compareRequest{Placement: o.view.Placement(), Verdicts: s.court.Digest(), Liars: s.liars.list(), Digests: digests}
+	request := compareRequest{Placement: o.view.Placement(), Verdicts: s.court.Digest(), Liars: s.uncounted(), Digests: digests}
 	reply, err := ask(ctx, s, compareMethod, rpc.Call{To: host, Class: pace.Copy}, request)
 	if err != nil {
 		s.court.Missed(host)
-		return compareReply{}
+	} else if s.court.Sync(ctx, host, reply.Verdicts); len(reply.Sums) != len(digests) {
+		err = errOtherRoster
 	}
-	if s.court.Sync(ctx, host, reply.Verdicts); len(reply.Sums) != len(digests) {
+	if ctx.Err() == nil {
+		s.noteAnswer(host, err)
+	}
+	if err != nil {
 		return compareReply{}
 	}
 	return reply
+}
+
+// compareShared makes due the volumes here of which a host is a holder.
+func (s *Service) compareShared(host identity.Key) {
+	o := s.outlook()
+	for _, v := range s.stock.volumes() {
+		if o.holds(v, host) {
+			s.schedule.soon(v)
+		}
+	}
 }
 
 func (s *Service) serveCompare(ctx context.Context, from identity.Key, request compareRequest) (compareReply, error) {

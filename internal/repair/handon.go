@@ -34,13 +34,14 @@ type handOnQueue struct {
 	busy     map[block.Volume]bool
 	surplus  map[block.Volume]summary    // what is held of volumes that belong elsewhere
 	garbage  map[block.Volume]garbageSet // of those, what nobody will take
+	forked   map[block.Ref]bool          // and what their writers have spoilt; only while retiring
 	handedOn []store.Info
 }
 
 func newHandOnQueue() *handOnQueue {
 	return &handOnQueue{
 		wake: make(chan struct{}, 1), queued: map[block.Volume][]identity.Key{}, busy: map[block.Volume]bool{},
-		surplus: map[block.Volume]summary{}, garbage: map[block.Volume]garbageSet{},
+		surplus: map[block.Volume]summary{}, garbage: map[block.Volume]garbageSet{}, forked: map[block.Ref]bool{},
 	}
 }
 
@@ -77,6 +78,7 @@ func (q *handOnQueue) set(v block.Volume, held summary, surplus bool) {
 	if q.surplus[v] = held; !surplus {
 		delete(q.surplus, v)
 		delete(q.garbage, v)
+		maps.DeleteFunc(q.forked, func(ref block.Ref, _ bool) bool { return ref.Volume == v })
 	}
 }
 
@@ -139,6 +141,7 @@ func (s *Service) handOnVolume(ctx context.Context, v block.Volume, answered []i
 			failures.Store(0)
 			s.handingOn.dropped(info)
 			s.meters.dropped.Add(float64(info.Size))
+		case s.keepForked(ctx, info.Ref, holders): // no failure of theirs, so the volume's other blocks go on
 		default:
 			failures.Add(1)
 		}
@@ -154,6 +157,32 @@ func (s *Service) handOnVolume(ctx context.Context, v block.Volume, answered []i
 			s.handingOn.garbage[v] = garbage
 		}
 	}
+}
+
+// keepForked reports whether three hosts have a block's name, but its writer gave some of them other bytes. No host can tell
+// which are the true ones, so this copy stays. It holds up no retirement while that writer is admitted, and so could delete
+// the object anyway. A revoked device must not have that power.
+func (s *Service) keepForked(ctx context.Context, ref block.Ref, holders []identity.Key) bool {
+	b, err := s.read(ref)
+	if err != nil {
+		return false
+	}
+	forks := 0
+	for _, host := range holders {
+		switch s.prove(ctx, host, b) {
+		case forked:
+			forks++
+		case proved:
+		case undecided, failed:
+			return false
+		}
+	}
+	if _, admitted := s.cfg.Roster.Current().Device(b.Writer); forks > 0 && admitted && s.retiring() {
+		s.handingOn.mu.Lock()
+		defer s.handingOn.mu.Unlock()
+		s.handingOn.forked[ref] = true
+	}
+	return forks > 0
 }
 
 // relievers picks the three of some hosts, in three homes, whose copies would let this host drop its own. All of them

@@ -12,22 +12,23 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// A member signs other bytes under one name for each holder. Every holder keeps just what it was given.
-func TestAWriterCannotMakeHonestHostsLiars(t *testing.T) {
-	if knownbug.Open(t, "false-liars", `other hosts liars|cannot hand on`) {
-		return
-	}
-	withCooperative(t, 6, func(c *cooperative) {
-		writer := c.net.Add(c.writer.Key(), nil)
-		for v := range block.Volume(30) {
-			ref := c.newBlock(v).Ref
-			for i, h := range c.ranking(ref.Volume, 3) {
-				b := block.Sign(c.writer, ref, 1, []byte{byte(i)})
-				request := block.StoreRequest{Header: b.Header, Duty: block.CheckThird}
-				_, err := writer.Call(c.Context(), rpc.Call{To: h.Key, Method: block.PutMethod, Body: block.WithData(request, b.Data)})
-				fixture.Must(c, err)
-			}
+// fork has a member sign other bytes under one name for each holder. Every holder keeps just what it was given.
+func (c *cooperative) fork(volumes block.Volume) {
+	writer := c.net.Add(c.writer.Key(), nil)
+	for v := range volumes {
+		ref := c.newBlock(v).Ref
+		for i, h := range c.ranking(ref.Volume, 3) {
+			b := block.Sign(c.writer, ref, 1, []byte{byte(i)})
+			request := block.StoreRequest{Header: b.Header, Duty: block.CheckThird}
+			_, err := writer.Call(c.Context(), rpc.Call{To: h.Key, Method: block.PutMethod, Body: block.WithData(request, b.Data)})
+			fixture.Must(c, err)
 		}
+	}
+}
+
+func TestAWriterCannotMakeHonestHostsLiars(t *testing.T) {
+	withCooperative(t, 6, func(c *cooperative) {
+		c.fork(30)
 		time.Sleep(13 * time.Hour) // one routine comparison of each volume
 		for i, h := range c.hosts {
 			if n := len(h.Progress().Liars); n > 0 {
@@ -40,6 +41,37 @@ func TestAWriterCannotMakeHonestHostsLiars(t *testing.T) {
 		time.Sleep(time.Hour)
 		if left, _, _ := leaver.Remaining(); left > 0 {
 			c.Errorf("an hour after it began to retire, a host cannot hand on %d blocks", left)
+		}
+	})
+}
+
+func TestARevokedWritersForkedBlocksHoldUpNoRetirement(t *testing.T) {
+	if knownbug.Open(t, "false-liars", `cannot hand on 1 blocks`) {
+		return
+	}
+	withCooperative(t, 4, func(c *cooperative) {
+		c.fork(1)
+		leaver := c.ranking(0, 1)[0]
+		leaver.Retiring = true
+		c.roster.Set(c.devices()[1:]...)
+		time.Sleep(time.Hour)
+		if left, _, _ := leaver.Remaining(); left > 0 {
+			c.Errorf("an hour after it began to retire, a host cannot hand on %d blocks", left)
+		}
+	})
+}
+
+func TestForkedBlocksAreKeptAndHoldUpNoOthers(t *testing.T) {
+	withCooperative(t, 4, func(c *cooperative) {
+		for range 20 {
+			c.fork(1)
+		}
+		blocks, leaver := c.store(0, 20), c.ranking(0, 1)[0]
+		leaver.Retiring = true
+		c.publish()
+		c.await(5*time.Minute, "the sound blocks are handed on", func() bool { return c.placed(blocks) })
+		if time.Sleep(time.Minute); leaver.store.Usage().Blocks != 20 {
+			c.Errorf("%d of 20 forked blocks are kept", leaver.store.Usage().Blocks)
 		}
 	})
 }

@@ -40,7 +40,7 @@ type want struct {
 // three homes, or in its own. One counts if it has the block, has room for it, or does not answer.
 func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 	f.mu.Lock()
-	offerers, liars, asked := j.offerers, slices.Concat(j.liars, f.liars.list()), j.asked
+	offerers, liars, asked := j.offerers, slices.Concat(j.liars, f.uncounted()), j.asked
 	j.again = false
 	f.mu.Unlock()
 

@@ -32,6 +32,7 @@ type Progress struct {
 	HandOnBlocks int64          `json:"hand_on_blocks"` // that it holds until others have them
 	HandOnBytes  int64          `json:"hand_on_bytes"`
 	Damaged      int            `json:"damaged"` // blocks here that await a good copy
+	Forked       int            `json:"forked"`  // blocks that it cannot hand on, as their writer gave other hosts other bytes
 	SendRate     float64        `json:"send_bytes_per_s"`
 	ReceiveRate  float64        `json:"receive_bytes_per_s"`
 	Gone         []identity.Key `json:"gone"`     // in the whole cooperative
@@ -50,6 +51,7 @@ func (s *Service) Progress() Progress {
 	p.FetchBlocks, p.FetchBytes = s.fetcher.left()
 	s.handingOn.mu.Lock()
 	defer s.handingOn.mu.Unlock()
+	p.Forked = len(s.handingOn.forked)
 	for _, held := range s.handingOn.surplus {
 		p.HandOnBlocks, p.HandOnBytes = p.HandOnBlocks+int64(held.blocks), p.HandOnBytes+held.bytes
 	}
@@ -60,7 +62,7 @@ func (s *Service) Progress() Progress {
 func (s *Service) Damaged(ref block.Ref) bool { return s.stock.isDamaged(ref) }
 
 // Remaining counts the blocks on the disk that anyone may still need from it: all but those that are
-// garbage or damaged. Any other leaves the disk only once three other hosts have it. It fails unless the
+// garbage, damaged or forked. Any other leaves the disk only once three other hosts have it. It fails unless the
 // disk works, and is the only one that has held blocks.
 func (s *Service) Remaining() (blocks, bytes int64, err error) {
 	if err := s.trustDisk(); err != nil {
@@ -71,7 +73,7 @@ func (s *Service) Remaining() (blocks, bytes int64, err error) {
 			return 0, 0, err
 		}
 		s.handingOn.mu.Lock()
-		garbage := s.handingOn.garbage[info.Volume].has(info.ID, info.Generation)
+		garbage := s.handingOn.garbage[info.Volume].has(info.ID, info.Generation) || s.handingOn.forked[info.Ref]
 		s.handingOn.mu.Unlock()
 		if s.stock.isDamaged(info.Ref) {
 			_, _ = s.read(info.Ref) // to be sure

@@ -107,6 +107,7 @@ func (r *reconciler) census() {
 	r.recheck()
 	r.saveLosses()
 	o := r.outlook()
+	r.saveShirkers(o)
 	all, deleted := r.stock.census()
 	known := make(map[block.Volume]censusEntry, len(all))
 	for v, now := range all {

@@ -73,6 +73,7 @@ type Service struct {
 	refused      *lru.Cache[refusal, *rate.Limiter]
 	handingOn    *handOnQueue
 	liars        liars
+	shirkers     shirkers
 	losses       losses
 	short        shortfall
 	doubts       chan block.Ref
@@ -105,6 +106,7 @@ func Open(cfg Config) *Service {
 	load(s.lossesPath(), &s.losses.file)
 	load(s.shortPath(), &s.short.file)
 	s.loadDamage()
+	s.loadShirkers()
 	s.court = verdict.Open(verdict.Config{
 		Path: filepath.Join(cfg.Dir, "verdicts.v1"), TickPath: filepath.Join(cfg.Dir, "tick.v1"), Wait: time.Duration(cfg.Timers.RepairWait),
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log, Changed: s.changed,
@@ -146,6 +148,7 @@ func Open(cfg Config) *Service {
 	listMethod.Handle(cfg.Endpoint, s.serveList)
 	sendMethod.Handle(cfg.Endpoint, s.serveSend)
 	proveMethod.Handle(cfg.Endpoint, s.serveProve)
+	headerMethod.Handle(cfg.Endpoint, s.serveHeader)
 	urgeMethod.Handle(cfg.Endpoint, s.serveUrge)
 	holdingsMethod.Handle(cfg.Endpoint, s.serveHoldings)
 	transfer.Serve(cfg.Endpoint, s.tooBusyToPull, s.read)
@@ -159,6 +162,7 @@ func (s *Service) Run(ctx context.Context) {
 		work.Go(func() { part(ctx) })
 	}
 	work.Wait()
+	s.saveShirkers(s.outlook())
 }
 
 func (s *Service) changed() {

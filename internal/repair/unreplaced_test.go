@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -23,9 +22,6 @@ func (e unanswering) Handle(method rpc.Method, _ rpc.Handler) {
 }
 
 func TestAHostThatBeatsButNeverAnswersIsReplaced(t *testing.T) {
-	if knownbug.Open(t, "beating-host", `5 blocks are in only two homes that answer, and 0 hosts`) {
-		return
-	}
 	withCooperative(t, 6, func(c *cooperative) {
 		blocks, r := c.store(0, 5), c.ranking(0, 4)
 		mute := r[0]
@@ -36,6 +32,44 @@ func TestAHostThatBeatsButNeverAnswersIsReplaced(t *testing.T) {
 		if short := count(blocks, func(b block.Block) bool { return c.homes(b) < 3 }); short > 0 {
 			c.Errorf("after a day, %d blocks are in only two homes that answer, and %d hosts are judged gone", short, len(r[1].Progress().Gone))
 		}
+	})
+}
+
+// unreachable makes calls, and seems asleep to whoever calls it.
+type unreachable struct {
+	rpc.Endpoint
+	host identity.Key
+}
+
+func (e unreachable) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
+	if call.To == e.host {
+		return nil, rpc.ErrUnreachable
+	}
+	return e.Endpoint.Call(ctx, call)
+}
+
+// The others restart now and then. They must wait much longer than for a verdict, and undo it all once it answers.
+func TestAHostThatBeatsButIsNeverReachedIsReplaced(t *testing.T) {
+	withCooperative(t, 4, func(c *cooperative) {
+		blocks, r := c.store(0, 5), c.ranking(0, 4)
+		pass := func(waits int) {
+			for range waits {
+				for _, h := range r[1:] {
+					h.kill()
+					h.startOn(unreachable{c.net.Add(h.Key, roster.Gate(h.roster)), r[0].Key}, c.collector)
+				}
+				time.Sleep(testWait)
+			}
+		}
+		pass(unreachedWaits - 1)
+		c.wantSent(0)
+		if pass(2); count(blocks, r[3].has) != len(blocks) || len(r[1].Progress().Gone) > 0 {
+			c.Errorf("the next host has %d of %d blocks, and %d hosts are judged gone", count(blocks, r[3].has), len(blocks), len(r[1].Progress().Gone))
+		}
+		for _, h := range r[1:] {
+			h.start()
+		}
+		c.await(time.Hour, "handed back", func() bool { return c.placed(blocks) })
 	})
 }
 

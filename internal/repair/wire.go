@@ -14,6 +14,7 @@ var (
 	listMethod     = rpc.Typed[listRequest, listReply]{Method: rpc.Method{ID: 121, Name: "repair.list", MaxRequest: 4 << 10, Patience: answerPatience}}
 	sendMethod     = rpc.Typed[sendRequest, sendReply]{Method: rpc.Method{ID: 122, Name: "repair.send", MaxRequest: 4 << 10, MaxReply: 256, Patience: sendPatience}}
 	proveMethod    = rpc.Typed[proveRequest, proof]{Method: rpc.Method{ID: 123, Name: "repair.prove", MaxRequest: 256, MaxReply: 256, Patience: answerPatience}}
+	headerMethod   = rpc.Typed[block.Ref, block.Header]{Method: rpc.Method{ID: 127, Name: "repair.header", MaxRequest: 256, MaxReply: 256, Patience: answerPatience}}
 	urgeMethod     = rpc.Typed[urgeRequest, urgeReply]{Method: rpc.Method{ID: 126, Name: "repair.urge", MaxRequest: 4 << 10, MaxReply: 256}}
 	holdingsMethod = rpc.Typed[struct{}, holdings]{Method: rpc.Method{ID: 125, Name: "repair.holdings", MaxRequest: 64, MaxReply: 256 << 10}}
 )
@@ -34,7 +35,7 @@ type holdings struct {
 type compareRequest struct {
 	Placement roster.Hash    `cbor:"1,keyasint,omitempty"`
 	Verdicts  uint64         `cbor:"2,keyasint,omitempty"`
-	Liars     []identity.Key `cbor:"3,keyasint,omitempty"` // hosts that failed the caller's challenges
+	Liars     []identity.Key `cbor:"3,keyasint,omitempty"` // hosts that failed the caller's challenges, or shirk
 	Digests   []digest       `cbor:"4,keyasint,omitempty"`
 }
 
