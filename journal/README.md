@@ -264,6 +264,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`preview-test`](bug-preview-test.md): A test counted the tail of a download as a preview's bytes
 - [`provision-again`](bug-provision-again.md): A second `provision` brought removed S3 keys back
 - [`put-makes-bucket`](bug-put-makes-bucket.md): An object's PUT made a bucket, and its bytes were dropped
+- [`quota-early`](bug-quota-early.md): A quota was "used up" at 77%
+- [`quota-not-freed`](bug-quota-not-freed.md): A quota was "used up" with an empty bucket
 - [`reader-writes`](bug-reader-writes.md): A guest who "may read" wrote and deleted
 - [`readmitted-member`](bug-readmitted-member.md): One lapsed vote deleted every bucket of a readmitted member
 - [`refused-as-outage`](bug-refused-as-outage.md): A guest without access was told that the homes are out of reach

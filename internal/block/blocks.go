@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -30,7 +31,9 @@ var (
 	ErrMissing  = errors.New("no reachable laptop holds a good copy of part of this object")
 	ErrFull     = errors.New("the cooperative's disks are full")
 	ErrQuota    = errors.New("this member's quota is used up")
-	ErrBusy     = errors.New("the laptops that hold this object are overloaded")
+	// ErrUncollected is also an ErrQuota.
+	ErrUncollected = fmt.Errorf("%w by deleted objects, whose space comes back within four days", ErrQuota)
+	ErrBusy        = errors.New("the laptops that hold this object are overloaded")
 )
 
 // UploadID names the blocks of one PUT or one part. It is never used for other bytes. Its first half is

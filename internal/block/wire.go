@@ -38,6 +38,7 @@ const (
 	statusQuota
 	statusRetiring
 	statusConflict
+	statusUncollected
 )
 
 // ErrRetiring is a host's refusal of new blocks when it is leaving, or its disk does not work.
@@ -45,7 +46,7 @@ var ErrRetiring = errors.New("host takes no new blocks")
 
 var statusErrors = map[Status]error{
 	StatusAbsent: ErrNotHeld, StatusBusy: ErrBusy, statusFull: ErrFull, statusQuota: ErrQuota,
-	statusRetiring: ErrRetiring, statusConflict: ErrConflict,
+	statusRetiring: ErrRetiring, statusConflict: ErrConflict, statusUncollected: ErrUncollected,
 }
 
 // Err is the error that a status stands for.
@@ -61,8 +62,8 @@ func StatusOf(err error) (Status, error) {
 	if err == nil {
 		return StatusOK, nil
 	}
-	for s, known := range statusErrors {
-		if errors.Is(err, known) {
+	for s := statusUncollected; s > StatusOK; s-- { // which comes before the ErrQuota that it wraps
+		if errors.Is(err, statusErrors[s]) {
 			return s, nil
 		}
 	}

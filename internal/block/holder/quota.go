@@ -23,12 +23,19 @@ const (
 	// oldQuotaShare is the most of a disk that is due to a member for a quota that no longer holds. It covers
 	// five homes that have become three.
 	oldQuotaShare = 0.9
+	// churnShare is how much of the room that others leave a member may fill with live and deleted bytes together.
+	churnShare = 0.75
 	// ownGain is how many times its part a member's own volumes must need of a host, for that to be allowed.
 	ownGain = 4
 )
 
 // part is how much of its quota a member may upload to this host.
 func (l limits) part(view roster.View) float64 { return l.share * float64(view.Quota()) }
+
+// stretched is the most that leeway can make of that part.
+func (l limits) stretched(view roster.View) float64 {
+	return min(l.stretch*l.share, 1) * float64(view.Quota())
+}
 
 // own is the member's allowance on a host of its own volumes, where it replaces part. It is zero among few
 // hosts, where a backup has few holders anyway.
@@ -45,8 +52,9 @@ func (l limits) overdraft(view roster.View) float64 {
 
 // forgiven is the most of a member's deleted bytes that do not count. Without a bound, a member who writes and
 // deletes could fill the disks with garbage.
-func (l limits) forgiven(part float64) float64 {
-	return max(part, float64(l.self.Capacity/garbageShare))
+func (l limits) forgiven(part float64, room store.Room) float64 {
+	others := float64(room.Used - room.Taken)
+	return max(part, float64(l.self.Capacity/garbageShare), churnShare*(l.writes-others)-part)
 }
 
 // writeLine is the fill at which a host refuses an upload of a size. A lock gets a little more, so that a backup
@@ -65,21 +73,21 @@ func (l limits) copies(view roster.View, member identity.Key) float64 {
 	due := max(l.part(view), min(l.share*float64(view.PeakQuota(member)), oldQuotaShare*capacity))
 	// A small host may hold a copy of a large object that a larger one took.
 	overdraft := max(l.self.Capacity, l.average) / overdraftShare
-	return due + min(due, max(0, capacity-due)/marginShare) + float64(copyOverdrafts*overdraft)
+	return max(due+min(due, max(0, capacity-due)/marginShare)+float64(copyOverdrafts*overdraft), l.stretched(view)+float64(overdraft))
 }
 
-// room says why this host takes no block of a size, whoever wrote it. Otherwise it returns what the member takes.
-func (s *Server) room(l limits, member identity.Key, size int, fresh bool) (taken float64, err error) {
+// room says why this host takes no block of a size, whoever wrote it. Otherwise it returns how its space is used.
+func (s *Server) room(l limits, member identity.Key, size int, fresh bool) (store.Room, error) {
 	if l.self.Weight == 0 {
-		return 0, block.ErrRetiring
+		return store.Room{}, block.ErrRetiring
 	} else if s.cfg.Store.Health().Fault() != nil {
-		return 0, store.ErrSick
+		return store.Room{}, store.ErrSick
 	}
 	space := s.cfg.Store.Room(member)
 	if need := store.Footprint(size); fresh && (space.Free < need || float64(space.Used+need) > l.writes*writeLine(int64(size))) {
-		return 0, block.ErrFull
+		return space, block.ErrFull
 	}
-	return float64(space.Taken), nil
+	return space, nil
 }
 
 // accepts says why this host takes no block from a member, if so. The block has size bytes and belongs to an
@@ -88,11 +96,11 @@ func (s *Server) room(l limits, member identity.Key, size int, fresh bool) (take
 // An upload may start while any of the member's part is left, and may then overdraw.
 func (s *Server) accepts(ctx context.Context, view roster.View, member identity.Key, total int64, size int) error {
 	l := s.limits(view)
-	taken, err := s.room(l, member, int(min(max(total, 0), block.MaxSize)), true)
+	room, err := s.room(l, member, int(min(max(total, 0), block.MaxSize)), true)
 	if err != nil {
 		return err
 	}
-	part, least, coming := l.part(view), 0.0, float64(size)
+	taken, part, least, coming := float64(room.Taken), l.part(view), 0.0, float64(size)
 	if size == 0 {
 		coming = float64(max(total, 0))
 	}
@@ -102,16 +110,23 @@ func (s *Server) accepts(ctx context.Context, view roster.View, member identity.
 			least = part + since // as if its part here had run out just then
 		}
 	}
-	limit := part + l.overdraft(view) - float64(size)
+	beyond := l.overdraft(view) - float64(size)
 	if size == 0 || total <= block.MaxSize {
-		limit = min(limit, part)
+		beyond = min(beyond, 0)
 	}
-	live := taken
-	if taken >= limit {
-		live -= min(s.released.of(ctx, member, taken-limit), l.forgiven(part))
+	live, deleted := taken, 0.0
+	if taken >= part+beyond {
+		deleted = s.released.of(ctx, member, taken-part-beyond)
+		live -= min(deleted, l.forgiven(part, room))
 	}
-	if live = max(live, least); live < limit || s.grace.allows(member, total, size, part, live-l.overdraft(view)) {
+	if most := l.stretched(view); least == 0 && live >= part+beyond && live < most+beyond {
+		part = max(part, min(most, s.leeway(ctx, view, member, live)))
+	}
+	if live = max(live, least); live < part+beyond || s.grace.allows(member, total, size, part, live-l.overdraft(view)) {
 		return nil
+	}
+	if least == 0 && taken-deleted < part+beyond {
+		return block.ErrUncollected
 	}
 	return block.ErrQuota
 }
@@ -120,7 +135,8 @@ func (s *Server) accepts(ctx context.Context, view roster.View, member identity.
 // The refusal is ErrFull, on which senders turn to the next host. A fresh copy is one that its writer waits for.
 func (s *Server) acceptsCopy(ctx context.Context, view roster.View, member identity.Key, size int, fresh bool) error {
 	l := s.limits(view)
-	taken, err := s.room(l, member, size, fresh)
+	room, err := s.room(l, member, size, fresh)
+	taken := float64(room.Taken)
 	if err != nil || taken < l.part(view) {
 		return err
 	}

@@ -24,6 +24,7 @@ const (
 type limits struct {
 	self     roster.Device
 	share    float64 // of a member's blocks, that this host must be ready to take
+	stretch  float64 // times its part that a member may have here, while its whole quota is not used up
 	writes   float64 // bytes on the disk at which new blocks are refused, so that the rest is left for repair
 	repaired float64 // what writes will be once a loss has been repaired
 	average  int64   // of the hosts' weights
@@ -33,7 +34,7 @@ type limits struct {
 
 func limitsOf(view roster.View, self roster.Device, gone map[identity.Key]bool) limits {
 	hosts, all := view.Hosts(), layout.Of(view)
-	l := limits{self: self, share: all.Share(self.Weight), average: all.Weight() / int64(max(len(hosts), 1))}
+	l := limits{self: self, share: all.Share(self.Weight), stretch: stretch(view), average: all.Weight() / int64(max(len(hosts), 1))}
 	if len(gone) > 0 {
 		hosts = slices.DeleteFunc(slices.Clone(hosts), func(host roster.Device) bool { return gone[host.Key] && host.Key != self.Key })
 		l.share = max(l.share, layout.New(hosts).Share(self.Weight))

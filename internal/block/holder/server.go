@@ -42,13 +42,14 @@ type Server struct {
 	released *released
 	grace    *grace
 	totals   *totals
+	leeways  *leeways
 	disks    disks
 }
 
 // New starts serving on the endpoint.
 func New(cfg Config) *Server {
 	cfg.Log = orDiscard(cfg.Log)
-	s := &Server{cfg: cfg, contacts: contact.New(cfg.Endpoint, cfg.Log)}
+	s := &Server{cfg: cfg, contacts: contact.New(cfg.Endpoint, cfg.Log), leeways: newLeeways()}
 	s.released, s.grace, s.totals, s.disks.known = newReleased(cfg.Store, cfg.Index), newGrace(), newTotals(), map[identity.Key]disk{}
 	e := cfg.Endpoint
 	s.serveReads()

@@ -72,9 +72,10 @@ func (s *Server) Full() bool {
 func (s *Server) serveUsage(ctx context.Context, from identity.Key, request block.UsageRequest) (block.Usage, error) {
 	s.disks.note(from, request.Fill)
 	view := s.cfg.Roster.Current()
-	l, taken := s.limits(view), float64(s.cfg.Store.Room(request.Member).Taken)
+	l, room := s.limits(view), s.cfg.Store.Room(request.Member)
+	taken := float64(room.Taken)
 	if request.Live && taken > 0 {
-		taken -= min(s.released.of(ctx, request.Member, taken), l.forgiven(max(l.part(view), l.own(view, request.Member))))
+		taken -= min(s.released.of(ctx, request.Member, taken), l.forgiven(max(l.part(view), l.own(view, request.Member)), room))
 	}
 	return block.Usage{Fill: s.fill(l), Taken: int64(max(taken, 0))}, nil
 }

@@ -213,12 +213,15 @@ func (s *chooser) refusal(best []roster.Device, now time.Time) error {
 	if possible >= block.Quorum && now.Sub(s.start) < chooseTimeout {
 		return nil
 	}
-	var full, quota, silent int
+	var full, quota, uncollected, silent int
 	for _, p := range s.probes {
 		full, quota = full+boolInt(errors.Is(p.err, block.ErrFull)), quota+boolInt(errors.Is(p.err, block.ErrQuota))
+		uncollected += boolInt(errors.Is(p.err, block.ErrUncollected))
 		silent += boolInt(!p.ok() && !refused(p.err))
 	}
 	switch {
+	case 2*uncollected > quota && quota >= max(full, silent):
+		return block.ErrUncollected
 	case quota > 0 && quota >= max(full, silent):
 		return block.ErrQuota
 	case full > 0 && full >= silent:
