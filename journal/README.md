@@ -241,6 +241,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`narrow-line`](bug-narrow-line.md): A stranger's frame cut off bulk data on a narrow line
 - [`night-blip`](bug-night-blip.md): A short outage at night stopped every bucket until the morning
 - [`night-newcomer`](bug-night-newcomer.md): A device that started at night read nothing
+- [`night-no-volume`](bug-night-no-volume.md): At night, writes were refused although two homes were awake
 - [`night-relay`](bug-night-relay.md): Three homes that take turns do not carry a night
 - [`night-wrong-laptop`](bug-night-wrong-laptop.md): A home's seat stayed on its laptop that sleeps
 - [`no-room-for-repair`](bug-no-room-for-repair.md): Repair stopped with the disks half empty
@@ -344,6 +345,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`two-cores`](bug-two-cores.md): The README's test command could not pass on two cores
 - [`two-dead-laptops`](bug-two-dead-laptops.md): Two dead laptops among four homes were not replaced
 - [`two-retire-at-once`](bug-two-retire-at-once.md): Two laptops retired at once, and new objects got two copies
+- [`two-retire`](bug-two-retire.md): Two retirements at once left two homes, and `status` did not say so
 - [`two-seats`](bug-two-seats.md): Two seats need a rescue if one is lost
 - [`two-sick-no-rescue`](bug-two-sick-no-rescue.md): With two sick disks among five homes, hosts refused the rescue
 - [`udp-close`](bug-udp-close.md): A second Close returned before the port was free

@@ -70,19 +70,27 @@ func Own(view roster.View, member identity.Key, bucket uint16, turn int, standin
 	}
 	for i := 0; i < len(own) && found <= turn%ownWidth; i++ {
 		v := own[(first+i)%len(own)]
-		ranking := Ranking(view, v, nil, Copies+Spares)
-		if slices.ContainsFunc(ranking[:min(len(ranking), Copies)], func(d roster.Device) bool { return standing(d.Key) == Full }) {
-			continue
+		if takers := Takers(view, v, Copies+Spares, standing); takers != nil {
+			volume, hosts, found = v, takers, found+1
 		}
-		usable := slices.DeleteFunc(slices.Clone(ranking), func(d roster.Device) bool { return standing(d.Key) != Usable })
-		if len(usable) == Copies-1 { // the third copy waits for a sleeper
-			if at := slices.IndexFunc(ranking, func(d roster.Device) bool { return !slices.Contains(usable, d) }); at >= 0 {
-				usable = append(usable, ranking[at])
-			}
-		} else if len(usable) < Copies {
-			continue
-		}
-		volume, hosts, found = v, usable[:min(len(usable), Copies)], found+1
 	}
 	return volume, hosts
+}
+
+// Takers is the hosts to send a volume's new blocks to, if the best usable ones among its first n may stand in for those that are away.
+// There are none if a holder is full, or fewer than two will do.
+func Takers(view roster.View, volume uint16, n int, standing func(identity.Key) Standing) []roster.Device {
+	ranking := Ranking(view, volume, nil, n)
+	if slices.ContainsFunc(ranking[:min(len(ranking), Copies)], func(d roster.Device) bool { return standing(d.Key) == Full }) {
+		return nil
+	}
+	usable := slices.DeleteFunc(slices.Clone(ranking), func(d roster.Device) bool { return standing(d.Key) != Usable })
+	if len(usable) == Copies-1 { // the third copy waits for a sleeper
+		if at := slices.IndexFunc(ranking, func(d roster.Device) bool { return !slices.Contains(usable, d) }); at >= 0 {
+			usable = append(usable, ranking[at])
+		}
+	} else if len(usable) < Copies {
+		return nil
+	}
+	return usable[:min(len(usable), Copies)]
 }

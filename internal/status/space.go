@@ -20,9 +20,9 @@ func judgeSpace(view roster.View, homes []Home, heard map[identity.Key]reply) *A
 		takes := false
 		for _, l := range home.Laptops {
 			refuses := heard[l.Key].Work.Full
-			used, full, takes = used+l.Used, full || refuses, takes || !l.Gone && l.Fault == "" && !refuses
-			if device, _ := view.Device(l.Key); !l.Gone && l.Fault == "" {
-				working = append(working, device)
+			used, full = used+l.Used, full || refuses
+			if device, _ := view.Device(l.Key); !l.Gone && l.Fault == "" && !device.Retiring {
+				working, takes = append(working, device), takes || !refuses
 			}
 		}
 		if takes {
@@ -34,7 +34,14 @@ func judgeSpace(view roster.View, homes []Home, heard map[identity.Key]reply) *A
 	if weights := roster.HomeWeights(working); len(weights) >= roster.Copies && weights[0] == roster.Space(working) && 2*weights[0] < weights[1] {
 		limit = fmt.Sprintf(" %s offers only %s, and the cooperative holds less than that: offer more there, or add a home.", small, size(offer))
 	}
+	retiring := names(homes, func(l Laptop) bool {
+		device, _ := view.Device(l.Key)
+		return device.Retiring
+	})
 	switch {
+	case retiring != "" && len(roster.HomeWeights(working)) < roster.Copies:
+		return &Answer{Trouble, "Fewer than three homes take blocks, so new data lacks a copy and no retirement can end. " +
+			"Add a home, or run `keyroute host --no-retire` on one of: " + retiring + "."}
 	case full && taking < roster.Copies && limit != "":
 		return &Answer{Trouble, "The cooperative is full, so uploads are being refused." + limit}
 	case full && taking < roster.Copies:

@@ -1,6 +1,7 @@
 package write
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -115,9 +116,9 @@ func (s *chooser) probe(ctx context.Context, host identity.Key, size int64, repo
 	}()
 }
 
-func refused(err error) bool {
-	return errors.Is(err, block.ErrFull) || errors.Is(err, block.ErrQuota) || errors.Is(err, block.ErrRetiring)
-}
+func noRoom(err error) bool { return errors.Is(err, block.ErrFull) || errors.Is(err, block.ErrQuota) }
+
+func refused(err error) bool { return noRoom(err) || errors.Is(err, block.ErrRetiring) }
 
 func (s *chooser) worth(host identity.Key, now time.Time) int {
 	switch p := s.probes[host]; {
@@ -143,10 +144,13 @@ func (s *chooser) best(now time.Time) (volume block.Volume, holders []roster.Dev
 	ranks, top := layout.Of(s.view), -1
 	perfect := worthGood * min(placement.Copies, ranks.Homes())
 	for i := -1; i < layout.Volumes && top < perfect; i++ {
-		if i == usualScan && (top >= block.Quorum*worthBusy || len(s.view.Hosts())*4 < usualScan) {
+		if i >= usualScan && top >= block.Quorum*worthBusy {
 			break
 		}
-		v := block.Volume((s.first + uint16(i)*s.stride) % layout.Volumes)
+		if i == usualScan && len(s.view.Hosts())*4 < usualScan && !s.twoHomesMayDo(now) {
+			break
+		}
+		v := s.nth(i)
 		if i < 0 {
 			if s.previous == nil {
 				continue
@@ -164,7 +168,48 @@ func (s *chooser) best(now time.Time) (volume block.Volume, holders []roster.Dev
 			volume, holders, top = v, candidates, sum
 		}
 	}
+	if top < block.Quorum*worthBusy-1 && s.twoHomesMayDo(now) {
+		if v, takers := s.standIns(now); takers != nil {
+			return v, takers
+		}
+	}
 	return volume, holders
+}
+
+func (s *chooser) nth(i int) block.Volume {
+	return block.Volume((s.first + uint16(i)*s.stride) % layout.Volumes)
+}
+
+// twoHomesMayDo reports whether two homes have a host that is not known to refuse or to be away.
+func (s *chooser) twoHomesMayDo(now time.Time) bool {
+	var first roster.HomeID
+	for _, host := range s.view.Hosts() {
+		if host.Weight > 0 && s.worth(host.Key, now) >= worthBusy {
+			if first = cmp.Or(first, host.Home); host.Home != first {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// standIns is for when the laptops that are awake are so small that no volume has two of them as holders.
+func (s *chooser) standIns(now time.Time) (block.Volume, []roster.Device) {
+	standing := func(host identity.Key) placement.Standing {
+		switch worth := s.worth(host, now); {
+		case worth >= worthBusy:
+			return placement.Usable
+		case worth == worthRefusing || noRoom(s.writer.contacts.Refusal(host)):
+			return placement.Full
+		}
+		return placement.Away
+	}
+	for i := range layout.Volumes {
+		if takers := placement.Takers(s.view, uint16(s.nth(i)), placement.Reach, standing); takers != nil {
+			return s.nth(i), takers
+		}
+	}
+	return 0, nil
 }
 
 func (s *chooser) anyDirect(hosts []roster.Device) bool {

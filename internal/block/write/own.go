@@ -2,7 +2,6 @@ package write
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
@@ -43,7 +42,7 @@ func (s *chooser) own(now time.Time) (block.Volume, []roster.Device) {
 	volume, hosts := placement.Own(s.view, member, s.backup.partition, s.backup.turn, func(host identity.Key) placement.Standing {
 		refusal := s.writer.contacts.Refusal(host)
 		switch {
-		case errors.Is(refusal, block.ErrFull) || errors.Is(refusal, block.ErrQuota):
+		case noRoom(refusal):
 			return placement.Full
 		case refusal != nil || s.away(host, now):
 			return placement.Away

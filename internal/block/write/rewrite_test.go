@@ -56,10 +56,9 @@ func TestEndlessRewritingLeavesRoomForOthersAndIsToldWhy(t *testing.T) {
 			fixture.Must(c, err)
 			x.deleted.Store(b.ID.Upload, true)
 		}
-		for _, h := range c.Hosts {
-			if h.Full() {
-				c.Errorf("a host takes nobody's blocks, with %d bytes", h.Store.Usage().Bytes)
-			}
+		other := c.Gateway()
+		for range quota / size * 3 / 4 {
+			c.Put(other, size)
 		}
 	})
 }

@@ -184,7 +184,7 @@ func (u *upload) place(ctx context.Context, id block.ID, generation uint64, data
 		u.writer.cfg.Log.Debug("a volume failed a block", "block", b.Ref, "err", failure)
 		ch.broken.Store(true)
 	}
-	if errors.Is(failure, block.ErrFull) || errors.Is(failure, block.ErrQuota) {
+	if noRoom(failure) {
 		return 0, failure
 	}
 	return 0, fmt.Errorf("%w: %v", block.ErrNoVolume, failure) // callers act on the outcome, not on one host's error
