@@ -346,7 +346,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`two-dead-laptops`](bug-two-dead-laptops.md): Two dead laptops among four homes were not replaced
 - [`two-retire-at-once`](bug-two-retire-at-once.md): Two laptops retired at once, and new objects got two copies
 - [`two-retire`](bug-two-retire.md): Two retirements at once left two homes, and `status` did not say so
-- [`two-seats`](bug-two-seats.md): Two seats need a rescue if one is lost
+- [`two-seats`](bug-two-seats.md): Two seats needed a rescue if one was lost
 - [`two-sick-no-rescue`](bug-two-sick-no-rescue.md): With two sick disks among five homes, hosts refused the rescue
 - [`udp-close`](bug-udp-close.md): A second Close returned before the port was free
 - [`unreadable-catalogue`](bug-unreadable-catalogue.md): One unreadable catalogue hid 64 volumes from repair

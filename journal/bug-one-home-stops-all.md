@@ -11,14 +11,19 @@
 
 - A node that restarts without a reboot shows that its file is current, by a note of its last commit that it keeps in `/dev/shm` (`index/lineage`). It then counts as a live seat does.
   That covers crashes, upgrades and restarts of the service, on Linux.
+- From four homes up, two seats whose third has been away for 10 s name *witnesses* in other homes (`seat/sleeper.go`). One of the two can then go on without the other only if most witnesses vote.
+  So in the morning the two and most witnesses show that neither did, and they need no third disk.
+- Among three homes, a third seat that is revoked or judged gone is dropped at once, by an ordinary change. Reboots after that do no harm.
 - `status` names the laptop that buckets wait for, and advises a rescue if it is gone for good.
 
-**What is left.** After a reboot or a real power cut, three seats still wait for the lost one until members run a rescue, in a cooperative of any size.
-So do [two seats](bug-two-seats.md) that lose one.
+**What is left.** A reboot still ends in a rescue if the lost laptop may have acknowledged a write with the rebooted one alone: when it is lost in the same power cut as the other two of three,
+when it was one of the last two awake, and among three homes until it is given up.
 **A script that only kills processes does not show this, as the note survives.** The lab and `e2e` erase the note when they kill a node, so their power cuts stay true.
 
 No rule can end that wait safely. Suppose that seats A and C may acknowledge a write while B is away, as they must if two homes are to carry a night. Then A's disk is put back from an image,
 C sleeps, and A and B start. They see exactly what they would if C had died in a power cut with no such write. To go on is right in one case, and loses the write in the other.
+No witness can tell the cases apart, as the other homes slept through both. Nor can B's record of A's commits: the image is of the moment when B last heard A.
+Among three homes the same holds long after C has gone, if A may go on with C when B is lost. One of the two must be given up, and [two-seats](bug-two-seats.md) is the likelier while C may only be asleep.
 
 | Considered | Why not |
 |---|---|
@@ -27,8 +32,9 @@ C sleeps, and A and B start. They see exactly what they would if C had died in a
 | Trust a file whose inode and change time are as it left them | It misses disk images and snapshots. |
 | A mark of a clean shutdown on the disk | It is in the backup too. |
 
-**Tests.** `internal/index/loss_test.go`, `TestTwoHomesOfThreeGoOnAfterCrashes` in `e2e`, and an entry in `TestGuards`.
+**Tests.** `internal/index/loss_test.go`, `sleeper_test.go` there and in `seat`, `TestTwoHomesOfThreeGoOnAfterCrashes` in `e2e`, `TestDusk`, and entries in `TestGuards`.
 `TestAPowerCutThatOneSeatOfThreeDoesNotSurviveEndsUnaided` is the expected failure.
 
 **Cost.** Each commit writes eight bytes to memory.
 Reports and checks have one more field.
+From four homes up, every partition changes epoch when the third-last lid closes, and again when a third opens. If one of the last two goes just as the sleeper wakes, the partition waits for most witnesses, where the sleeper alone would have done.

@@ -131,9 +131,6 @@ func TestAPowerCutThatOneSeatOfThreeDoesNotSurviveEndsUnaided(t *testing.T) {
 
 // The seats move while one of three homes sleeps, and then another is lost.
 func TestTwoSeatsOutlastTheLossOfOne(t *testing.T) {
-	if knownbug.Open(t, "two-seats", "1 of its 2 seats") {
-		return
-	}
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		s.put("a", "1")
 		seats := s.Seats()

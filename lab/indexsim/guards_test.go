@@ -41,6 +41,16 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestPowerCutWithTwoEmptyDisks",
 	},
 	{
+		"two disks of three need most witnesses", "seat/sleeper.go",
+		"present > len(witnesses)/2", "present >= 0 && len(witnesses) > 0",
+		"TestAWitnessLetsNoOldDiskUndoAWrite",
+	},
+	{
+		"a seat that goes on beside the sleeper is live", "seat/sleeper.go",
+		"len(live) > 0 ||", "len(live) >= 0 ||",
+		"TestASleeperLetsNoOldDiskUndoAWrite",
+	},
+	{
 		"an old disk is no heir", "lineage/lineage.go",
 		" && commit <= found.Commit", " && commit > 0",
 		"TestAnOldDiskIsNoHeir",
@@ -92,7 +102,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a rescue needs a stuck partition", "chains/rescue.go",
-		"return epoch.Quorum(voters) == nil", "return true",
+		"return !epoch.Prospect(reports, nil).Able", "return true",
 		"TestFalseRescue",
 	},
 	{
@@ -297,7 +307,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"an unsure disk's records are left out", "seat/config.go",
-		"if !disk.Unsure {", "if true {",
+		"if disk.Unsure {", "if false {",
 		"TestOldDiskRevivesNoForgottenWrite",
 	},
 	{

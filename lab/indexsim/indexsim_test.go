@@ -25,10 +25,12 @@ func TestNights(t *testing.T) { runSeeds(t, Nights) }
 
 func TestChurn(t *testing.T) { runSeeds(t, Churn) }
 
+func TestDusk(t *testing.T) { runSeeds(t, Dusk) }
+
 func runSeeds(t *testing.T, twist Twist) {
 	count := *seeds
-	if twist == Nights || twist == Churn {
-		count = (count + 3) / 4 // each has several times as many hosts
+	if twist == Nights || twist == Churn || twist == Dusk {
+		count = (count + 3) / 4 // each takes several times as long
 	}
 	var mu sync.Mutex
 	var total Stats

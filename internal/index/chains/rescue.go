@@ -85,24 +85,22 @@ func (s *Verifier) stuck(ctx context.Context, h jury.Hearing, epoch seat.Config)
 	}
 	var mu sync.Mutex
 	var group sync.WaitGroup
-	var voters []seat.Voter
-	for _, held := range epoch.Seats {
-		if theirs, answered := h.Said[held.Key]; !answered || theirs.Epoch() > epoch.Epoch {
+	reports := seat.Reports{}
+	for i, key := range epoch.Electors() {
+		if theirs, answered := h.Said[key]; !answered || theirs.Epoch() > epoch.Epoch {
 			continue
 		}
 		group.Go(func() {
-			voter := seat.Voter{Seat: held} // one that has just answered counts as live
-			report, err := s.ReportOf(ctx, held.Key, epoch.Partition)
-			if (err != nil || report.Leaving) && s.ails(ctx, held.Key) { // one that cannot open its index may give no report
-				return
+			report, err := s.ReportOf(ctx, key, epoch.Partition)
+			if err != nil { // it has just answered, so it counts as live
+				if report.Epoch = epoch.Epoch; i < len(epoch.Seats) {
+					report.Boot = epoch.Seats[i].Boot
+				}
 			}
-			if err == nil {
-				voter.Heir = report.Earlier.Has(held.Boot)
-				voter.Seat.Boot, voter.Blank = report.Boot, report.Blank || report.Epoch+1 < epoch.Epoch && !epoch.Parked()
-			}
+			report.Ailing = (err != nil || report.Leaving) && s.ails(ctx, key) // one that cannot open its index may give no report
 			mu.Lock()
 			defer mu.Unlock()
-			voters = append(voters, voter)
+			reports[key] = report
 		})
 	}
 	group.Wait()
@@ -112,7 +110,7 @@ func (s *Verifier) stuck(ctx context.Context, h jury.Hearing, epoch seat.Config)
 	}) {
 		return true // every carrier is gone
 	}
-	return epoch.Quorum(voters) == nil
+	return !epoch.Prospect(reports, nil).Able
 }
 
 // sound lists the hosts, but for those that say that they can store nothing.

@@ -125,6 +125,13 @@ func (ps *Peers) Belief(key identity.Key) Belief {
 	return p.Belief
 }
 
+// LastHeard is zero for a host that this run has never heard.
+func (ps *Peers) LastHeard(key identity.Key) time.Time {
+	p := ps.lock(key)
+	defer ps.mu.Unlock()
+	return p.heard
+}
+
 // Leavers lists the hosts that have lately said that they are leaving. One may be too busy with that to answer pings.
 func (ps *Peers) Leavers() (keys []identity.Key) {
 	ps.mu.Lock()

@@ -18,10 +18,11 @@ type outlook struct {
 	generation time.Duration
 	present    seat.Reports // what the candidates and the seats would report
 	planned    []seat.Seat
-	able       bool // this host may propose
-	wanted     bool // a change is called for
-	possible   bool // enough seats seem awake for one
-	turn       int  // how many hosts should try before this one
+	pairs      func(planned []seat.Seat, reports seat.Reports) bool // a third seat is away, and that calls for a change
+	able       bool                                                 // this host may propose
+	wanted     bool                                                 // a change is called for
+	possible   bool                                                 // enough seats seem awake for one
+	turn       int                                                  // how many hosts should try before this one
 }
 
 // assess sends nothing.
@@ -33,7 +34,15 @@ func (s *Mover) assess(p uint16) outlook {
 	s.mu.Unlock()
 	config := o.Config
 	o.planner = seat.Planner{Scene: s.Scene(), Old: config, Stranded: s.Ranking.Stranded(config)}
+	o.pairs = func(planned []seat.Seat, reports seat.Reports) bool {
+		return s.third(config, planned, reports).callsForChange(config)
+	}
 	s.findCandidates(&o)
+	for _, key := range config.Witnesses() {
+		if _, answers := roster.Laptop(s.Roster.Current(), key); answers && !s.BeliefOf(key).Absent() {
+			o.present[key] = s.BeliefOf(key).Report()
+		}
+	}
 	for _, held := range config.Seats {
 		if report, ok := o.present[held.Key]; ok && report.Boot == 0 {
 			report.Boot = max(held.Boot, 1)
@@ -104,7 +113,7 @@ func (o outlook) calledFor(planned []seat.Seat, reports seat.Reports) bool {
 	if len(planned) < min(o.planner.Keep(planned, reports), len(o.Config.Seats)) {
 		generation *= overdueGenerations
 	}
-	return o.planner.Enough(planned) && (o.Frozen() || o.planner.Improves(planned, reports) || o.Config.Due(o.awake, generation))
+	return o.planner.Enough(planned) && (o.Frozen() || o.planner.Improves(planned, reports) || o.Config.Due(o.awake, generation) || o.pairs(planned, reports))
 }
 
 // parks reports whether the next epoch should be a parked one.
@@ -116,7 +125,7 @@ func (o outlook) parks(planned []seat.Seat, reports seat.Reports) bool {
 // leave, then the live before the restarted, then by their order. Stewards come last, by rank.
 func (s *Mover) ahead(o outlook, reports seat.Reports) []identity.Key {
 	config := o.Config
-	voters := reports.Voters(config)
+	voters := reports.Seated(config)
 	handicap := func(v seat.Voter) int {
 		switch {
 		case v.Blank || reports[v.Seat.Key].Leaving:
@@ -151,12 +160,12 @@ func (o outlook) absent() int {
 	if o.Config.Parked() {
 		return 0
 	}
-	return len(o.Config.Seats) - len(o.present.Voters(o.Config))
+	return len(o.Config.Seats) - len(o.present.Seated(o.Config))
 }
 
 // stopped reports whether every seat that is awake has restarted.
 func (o outlook) stopped() bool {
-	return !slices.ContainsFunc(o.present.Voters(o.Config), o.Config.Live)
+	return !slices.ContainsFunc(o.present.Seated(o.Config), o.Config.Live)
 }
 
 // endangered reports whether a large cooperative's epoch has lost several seats, and may soon lose more.

@@ -57,7 +57,7 @@ type urgency int
 const (
 	awaited urgency = iota
 	stocked
-	exposed // empty, with several seats asleep or removed: no bucket could be made in it if it stopped
+	exposed // empty, with several seats asleep or removed, or one of three: no bucket could be made in it if it stopped
 	empty
 	urgencies
 )
@@ -257,10 +257,15 @@ func (s *Mover) urgency(p uint16, now time.Time) urgency {
 		return awaited
 	case st.Sum.Count > 0 || d != nil && d.stocked || s.Scene().Laptops >= fewSeatsFrom:
 		return stocked
-	case d != nil && d.steward, !st.Config.Parked() && len(st.Config.Seats)-len(slices.DeleteFunc(st.Config.Keys(), s.Jury.Asleep)) > 1:
+	case d != nil && d.steward, !st.Config.Parked() && s.thinned(st.Config):
 		return exposed
 	}
 	return empty
+}
+
+func (s *Mover) thinned(c seat.Config) bool {
+	asleep := len(c.Seats) - len(slices.DeleteFunc(c.Keys(), s.Jury.Asleep))
+	return asleep > 1 || asleep == 1 && len(c.Seats) == seat.Floor
 }
 
 // schedule says whether to start a change now, and when to look again, if at all.
@@ -272,9 +277,9 @@ func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 	s.concerns.open(p)
 	o := s.assess(p)
 	s.concerns.settle(p, o)
-	for _, key := range o.Config.Keys() {
+	for _, key := range o.Config.Electors() {
 		// Seats that come back announce themselves, unless it was the network that failed.
-		if b := s.BeliefOf(key); b.Absent() && !o.possible && !o.Config.Parked() || b.Hinted && !b.Silent && o.turn == 0 && u != empty && !o.Config.Parked() {
+		if b := s.BeliefOf(key); b.Absent() && !o.possible && !o.Config.Parked() || b.Hinted && !b.Silent && o.Config.Has(key) && o.turn == 0 && u != empty && !o.Config.Parked() {
 			s.Peers.Doubt(key)
 		}
 	}
@@ -315,6 +320,9 @@ func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 		restarted := o.Config.Epoch > 0 && o.Config.Has(s.Self.Key) && !slices.Contains(o.Config.Seats, s.Self) && !s.Leaving()
 		if u >= exposed && (restarted || slices.ContainsFunc(o.Config.Keys(), s.mayBeStarting)) && !slices.ContainsFunc(o.Config.Keys(), s.goesSoon) {
 			wait = max(wait, s.Started.Add(startGrace).Sub(d.wanted))
+		}
+		if o.pairs(o.planned, o.present) && !o.Frozen() && !o.planner.Improves(o.planned, o.present) {
+			wait += napPatience
 		}
 		retry := d.retry
 		if d.backoff > 0 { // the seats take their turns again, or all would probe beside a slow proposer

@@ -53,7 +53,7 @@ func (s *Mover) handleSteps() {
 			}
 			return state.Accept(*order.Proposal)
 		})
-		if accepted {
+		if accepted && st.Config.Has(s.Self.Key) { // a witness has checked nothing, so it signs nothing
 			vote := order.Proposal.Link.Sign(s.Roster.Current().Cooperative(), s.Secret)
 			answer.Vote = &vote.Signature
 		}
@@ -105,7 +105,7 @@ func (s *Mover) handleStep(method wire.Step, take func(context.Context, identity
 			Boot: s.Self.Boot, Epoch: st.Config.Epoch, Blank: st.Blank, Leaving: s.Leaving(), Stamina: s.Stamina(), Busy: busy,
 			Promised: st.Promised, Sum: st.Sum, Earlier: s.Store.Lineage(),
 		}
-		if method == wire.Freeze {
+		if method == wire.Freeze || method == wire.Accept && answer.Vote == nil {
 			answer.Report.Accepted = st.Accepted
 		}
 		if method != wire.Accept {
@@ -124,7 +124,7 @@ func (s *Mover) vote(from identity.Key, order wire.Order, ballot seat.Ballot, st
 	taken := false
 	err := s.Store.Update(p, func(tx *store.Tx) error {
 		state := tx.State()
-		if state.Config.Epoch != order.News.Epoch || !state.Config.Has(s.Self.Key) {
+		if state.Config.Epoch != order.News.Epoch || !state.Config.Elects(s.Self.Key) {
 			return nil
 		}
 		if state, taken = step(state, tx.Sum()); taken {

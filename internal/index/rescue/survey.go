@@ -115,22 +115,21 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 	last := chain.Head(trust.Founding)
 	c := Case{Next: last.Recovered()}
 	c.Next.Generation = min(c.Next.Generation, h.Ceiling(c.Next.Epoch))
-	var voters []seat.Voter
-	for _, held := range last.Seats {
-		key := held.Key
-		voter := seat.Voter{Seat: seat.Seat{Key: key, Boot: 1}, Blank: last.Epoch > 0 && !last.Parked()}
-		if i := slices.IndexFunc(holders, func(h holder) bool { return h.Key == key }); i >= 0 && holders[i].News.Epoch+1 >= last.Epoch {
-			voter = seat.Voter{Seat: seat.Seat{Key: key, Boot: holders[i].Boot}, Blank: holders[i].Blank, Heir: holders[i].Earlier.Has(held.Boot)}
+	reports := seat.Reports{}
+	for _, key := range last.Electors() {
+		report := seat.Report{Boot: 1, Blank: last.Epoch > 0 && !last.Parked()}
+		if i := slices.IndexFunc(holders, func(h holder) bool { return h.Key == key }); i >= 0 {
+			report = seat.Report{Boot: holders[i].Boot, Epoch: holders[i].News.Epoch, Blank: holders[i].Blank, Earlier: holders[i].Earlier}
 		}
 		if answering[key] {
-			voters = append(voters, voter)
+			reports[key] = report
 		}
-		if !answering[key] || voter.Blank {
+		if !answering[key] || last.Lacks(key, report) {
 			c.Missing = append(c.Missing, key)
 		}
 	}
 	carried := slices.ContainsFunc(holders, func(h holder) bool { return last.Carries(h.Sum) })
-	if last.Quorum(voters) != nil && (carried || !last.Parked()) {
+	if last.Prospect(reports, nil).Able && (carried || !last.Parked()) {
 		return c, false
 	}
 	for _, held := range holders {
@@ -142,7 +141,7 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 			c.Others = append(c.Others, held.Key)
 		}
 	}
-	c.Current = c.Current || slices.ContainsFunc(voters, func(v seat.Voter) bool { return !v.Blank })
+	c.Current = c.Current || slices.ContainsFunc(last.Keys(), func(key identity.Key) bool { return !slices.Contains(c.Missing, key) })
 	if last.Parked() {
 		c.Current = carried
 	}

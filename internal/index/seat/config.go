@@ -2,7 +2,7 @@
 //
 // An epoch ends by single-decree Paxos among its seats. Phase 1 freezes the epoch against writes. The
 // proposer merges the frozen records and copies them to the next seats, and only then, in phase 2,
-// proposes those seats. So whoever a Config names already holds every acknowledged write.
+// proposes those seats. So whoever a Config names already holds every acknowledged write, but for a sleeper.
 // model/seats.pml checks these rules.
 package seat
 
@@ -46,7 +46,7 @@ type Config struct {
 	Seats      []Seat
 	Generation uint64
 	Age        uint32   // seconds for which the generation had lasted when the epoch began
-	Given      []uint32 // for each seat, the Mark of its records when it was proposed; if parked, their digest
+	Given      []uint32 // for each seat, the Mark of its records when it was proposed; if parked, their digest; see also Keeping
 }
 
 // Mark is a short digest, by which a disk can tell whether it still holds what it reported.
@@ -63,7 +63,8 @@ func (c Config) Has(key identity.Key) bool {
 // Same reports whether the two are one epoch. A number alone does not say, where a seat has voted twice.
 func (c Config) Same(other Config) bool {
 	return c.Epoch == other.Epoch && c.Generation == other.Generation && slices.Equal(c.Seats, other.Seats) &&
-		(!c.Parked() || slices.Equal(c.Given, other.Given))
+		(!c.Parked() || slices.Equal(c.Given, other.Given)) &&
+		c.keeps() == other.keeps() && (!c.keeps() || slices.Equal(c.Given[Floor:], other.Given[Floor:]))
 }
 
 // Keys lists the seats' hosts.
@@ -106,14 +107,16 @@ type Voter struct {
 }
 
 // Live reports whether the voter is still the run that the epoch names, and has forgotten nothing.
-func (c Config) Live(v Voter) bool { return slices.Contains(c.Seats, v.Seat) && !v.Blank }
+func (c Config) Live(v Voter) bool {
+	return v.Seat.Boot != 0 && slices.Contains(c.Seats, v.Seat) && !v.Blank
+}
 
-// Quorum returns the voters to rely on if they are enough to end the epoch, else nil. Voters are distinct.
+// Quorum returns the seats to rely on if the voters are enough to end the epoch, else nil. Voters are distinct.
 //
 // A majority of live seats and heirs is enough, as they have forgotten nothing. Any other may have an old or
 // empty disk, and one such disk is tolerated. So once most seats have restarted, the quorum must share two disks
 // with every majority (4 of 5, 3 of 3). A disk that is known to be empty is that one disk, and counts only beside a
-// majority of others.
+// majority of others. Witnesses can stand in for one disk of three.
 func (c Config) Quorum(voters []Voter) []Voter {
 	var live, disks []Voter
 	blank := false
@@ -130,6 +133,8 @@ func (c Config) Quorum(voters []Voter) []Voter {
 	switch n := len(c.Seats); {
 	case len(live) >= c.Majority():
 		return live
+	case c.witnessed(disks, live, voters):
+		return disks
 	case blank && len(disks)-1 < min(c.Majority(), n-1):
 		return nil
 	case len(disks) >= min(n, n-c.Majority()+2):
@@ -142,6 +147,7 @@ func (c Config) Quorum(voters []Voter) []Voter {
 type Disk struct {
 	Seat         Seat
 	Late, Unsure bool
+	Sleeper      bool // see Config.Sleeper
 }
 
 // Sound picks from a quorum's disks those that are not unsure, and reports whether they hold every
@@ -149,12 +155,16 @@ type Disk struct {
 //
 // An unsure disk is either the one that went back, or one that never served in the epoch. Either way, each write of
 // this epoch is also on a sound disk. Writes of earlier epochs are there too, if a sound disk heard of this epoch in
-// time or if there are two sound disks.
+// time or if there are two sound disks. A sleeper's is neither, as it was not given them.
 func Sound(disks []Disk) (sound []Seat, enough bool) {
+	given := 0
 	for _, disk := range disks {
-		if !disk.Unsure {
-			sound = append(sound, disk.Seat)
-			enough = enough || !disk.Late || len(sound) >= 2
+		if disk.Unsure {
+			continue
+		}
+		if sound = append(sound, disk.Seat); !disk.Sleeper {
+			given++
+			enough = enough || !disk.Late || given >= 2
 		}
 	}
 	return sound, enough

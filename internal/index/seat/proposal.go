@@ -35,23 +35,25 @@ func (h Holding) Sign(secret identity.Secret) identity.Signature {
 // NewProposal gathers the receipts of the reports that have the given digest.
 func NewProposal(next Config, sum record.Sum, reports Reports) Proposal {
 	p := Proposal{Link: Link{Config: next}, Sum: sum, Receipts: make([]identity.Signature, len(next.Seats))}
+	p.Link.Config.Given = make([]uint32, max(len(next.Seats), len(next.Given)))
+	copy(p.Link.Config.Given, next.Given)
 	for i, s := range next.Seats {
 		if report := reports[s.Key]; report.Boot == s.Boot && report.Sum == sum {
 			p.Receipts[i] = report.Receipt
 		}
-		p.Link.Config.Given = append(p.Link.Config.Given, Mark(reports[s.Key].Sum))
+		p.Link.Config.Given[i] = Mark(reports[s.Key].Sum)
 	}
 	return p
 }
 
 // Unproven lists the proposed hosts that have not signed for exactly a voter's own records, but for those
-// that it knows to hold them.
+// that it knows to hold them, and a sleeper.
 func (p Proposal) Unproven(cooperative [32]byte, own record.Sum, known func(Seat) bool) []identity.Key {
 	var keys []identity.Key
 	next := p.Link.Config
 	for i, s := range next.Seats {
 		held := Holding{Cooperative: cooperative, Partition: next.Partition, Epoch: next.Epoch - 1, Boot: s.Boot, Sum: own}
-		if !known(s) && (p.Sum != own || i >= len(p.Receipts) || !s.Key.Verify(receiptPurpose, codec.Marshal(held), p.Receipts[i])) {
+		if !known(s) && !next.Sleeper(s.Key) && (p.Sum != own || i >= len(p.Receipts) || !s.Key.Verify(receiptPurpose, codec.Marshal(held), p.Receipts[i])) {
 			keys = append(keys, s.Key)
 		}
 	}

@@ -64,6 +64,13 @@ func (s State) Learn(runs []Seat, sum record.Sum, founding Config, chain Chain) 
 	}
 	self, next := runs[len(runs)-1], State{Chain: chain, Config: head}
 	i := slices.IndexFunc(head.Seats, func(named Seat) bool { return named.Key == self.Key })
+	if head.Sleeper(self.Key) {
+		// It was given nothing. Another run than the one named is trusted if its disk has been a seat's ever since it was.
+		next.Late = head.Seats[i] != self
+		next.Blank = s.Blank || next.Late && (!s.Holds(self) || s.Config.Epoch+uint64(head.missed(self.Key)) < head.Epoch)
+		next.Unsure = s.Unsure && !next.Blank
+		return next, true
+	}
 	if i >= 0 && head.Seats[i] == self {
 		// It may have lost records after it reported them.
 		next.Blank = s.Blank && (i >= len(head.Given) || head.Given[i] != Mark(sum))
@@ -96,7 +103,7 @@ func (s State) Accept(proposal Proposal) (State, bool) {
 	link := proposal.Link
 	old, next := s.Config, link.Config
 	if next.Partition != old.Partition || next.Epoch != old.Epoch+1 || !next.wellFormed() ||
-		len(proposal.Receipts) > Wardens || next.Generation-old.Generation > 1 || !old.Enough(len(next.Seats)) {
+		len(proposal.Receipts) > Wardens || next.Generation-old.Generation > 1 || !old.Enough(len(next.Seats)) || !old.mayKeep(next) {
 		return s, false
 	}
 	if next.Parked() && (old.Parked() || next.Generation != old.Generation || slices.ContainsFunc(next.Seats, func(w Seat) bool { return w.Boot != 0 })) {

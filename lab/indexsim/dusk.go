@@ -1,0 +1,36 @@
+package indexsim
+
+import (
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/indextest"
+)
+
+// dusk is the further faults of that twist.
+var dusk = slices.Concat(churn[:2], []fault{
+	{"seat lost", func(w *weather, h *indextest.Host) func() {
+		h.Sleep()
+		w.undo = append(w.undo, pending{at: time.Now().Add(stormLength), do: h.Wake})
+		return nil
+	}},
+})
+
+// evening closes lids one by one until two are open. The others open at random in the storm that follows.
+func (w *weather) evening() {
+	order := w.random.Perm(len(w.Hosts))
+	for _, i := range order[2:] {
+		w.Hosts[i].Sleep()
+		time.Sleep(15 * time.Second)
+	}
+	last := w.Hosts[order[0]]
+	last.Crash()
+	last.Resume()
+	time.Sleep(10 * time.Second)
+	if len(w.Latest().Seats) == 3 {
+		w.counts["third seat kept"]++
+	}
+	for _, i := range order[2:] {
+		w.undo = append(w.undo, pending{at: time.Now().Add(upTo(w.random, stormLength)), do: w.Hosts[i].Wake})
+	}
+}
