@@ -168,6 +168,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`conditional-get`](bug-conditional-get.md): A conditional GET missed a write through a slow clock
 - [`config-overwritten`](bug-config-overwritten.md): Set-up replaced another program's `config.json`
 - [`copy-checksum`](bug-copy-checksum.md): A copy got a checksum that was not of its bytes
+- [`copy-skips-failed-write`](bug-copy-skips-failed-write.md): A failed PUT replaced a later change of metadata, if the metadata had been changed before
 - [`create-race`](bug-create-race.md): Devices that raced to make a bucket were all told that it existed
 - [`crowded-gateway`](bug-crowded-gateway.md): A backup lost files beside a program that kept adding requests
 - [`damaged-roster`](bug-damaged-roster.md): A damaged roster was never fetched from members who joined by invitation
@@ -186,6 +187,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`expulsion-test`](bug-expulsion-test.md): A test's wait could match a vote that had been withdrawn
 - [`failed-write-after-copy`](bug-failed-write-after-copy.md): A write that failed could take effect after a later change of metadata
 - [`false-liars`](bug-false-liars.md): One host's word, or one member's blocks, stop repair
+- [`fan-out`](bug-fan-out.md): Batch deletes and ListBuckets took a gateway to four times its memory
 - [`fast-clock-aborts-uploads`](bug-fast-clock-aborts-uploads.md): One wrong clock aborted others' uploads
 - [`final-undone`](bug-final-undone.md): Revoking a lost phone undid an expulsion that was final
 - [`first-disk-missed`](bug-first-disk-missed.md): `retire` refused over a disk that never existed
@@ -208,6 +210,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`guest-lockout`](bug-guest-lockout.md): A guest's invisible records stopped all the owner's writes
 - [`guest-quota`](bug-guest-quota.md): `status` charges a guest's uploads to the owner, and hosts charge the guest
 - [`guests-thief`](bug-guests-thief.md): A guest's revoked device read on until the bucket's owner ran
+- [`half-close`](bug-half-close.md): A client that closed its side of the connection got status 499
 - [`half-completed`](bug-half-completed.md): After a Complete was cut off, its repeat stored nothing, and an Abort stored the upload
 - [`hand-over-revocation`](bug-hand-over-revocation.md): A hand-over readmitted revoked laptops
 - [`handover-drops-laptop`](bug-handover-drops-laptop.md): A laptop that was added during a hand-over was removed without a word
@@ -231,6 +234,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`listing-reader`](bug-listing-reader.md): A read-only guest with a seat removed keys from listings for good
 - [`listing-turns`](bug-listing-turns.md): Gateways asked for a listing's turn in step, and none got it
 - [`long-list`](bug-long-list.md): A volume of over 100,000 blocks was listed only in part
+- [`long-look`](bug-long-look.md): DeleteBucket could fail on every try after millions of deletions
+- [`long-replies`](bug-long-replies.md): Any reply of the index could be 8 MiB
 - [`loosened-checks`](bug-loosened-checks.md): Checks had been loosened after they failed
 - [`lost-folder`](bug-lost-folder.md): A laptop that lost a folder of blocks refused their repair
 - [`mc-mv-loses-file`](bug-mc-mv-loses-file.md): `mc mv` between buckets exited with 0, and the file was in neither
@@ -244,6 +249,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`night-no-volume`](bug-night-no-volume.md): At night, writes were refused although two homes were awake
 - [`night-relay`](bug-night-relay.md): Three homes that take turns do not carry a night
 - [`night-wrong-laptop`](bug-night-wrong-laptop.md): A home's seat stayed on its laptop that sleeps
+- [`no-length`](bug-no-length.md): A PUT that declared no length got 200, and emptied the object
 - [`no-room-for-repair`](bug-no-room-for-repair.md): Repair stopped with the disks half empty
 - [`no-status-line`](bug-no-status-line.md): A read that failed after a few bytes had no status line
 - [`old-code`](bug-old-code.md): An old `--all` code replaced the present one
@@ -319,6 +325,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`slow-refusal`](bug-slow-refusal.md): A bucket whose seats slept took 10 s to refuse
 - [`slow-removed-laptop`](bug-slow-removed-laptop.md): Nothing was copied from a removed laptop on a slow line
 - [`slow-seat-move`](bug-slow-seat-move.md): A seat's move sometimes took over two seconds
+- [`small-answers`](bug-small-answers.md): Six small ways in which S3's answers were wrong
 - [`small-fourth-home`](bug-small-fourth-home.md): A fourth, smaller home stopped every write
 - [`snapshot-ends`](bug-snapshot-ends.md): A bucket's snapshots stopped after a mass deletion, or by one seat's number
 - [`space-test`](bug-space-test.md): The test of an expelled member's space raced its own set-up

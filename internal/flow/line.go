@@ -43,10 +43,11 @@ type Line struct {
 	// futile is set if a request has failed, and no block was stored since it began to send. Bytes that move
 	// may then be as vain as its own, so they are no progress for the queues.
 	futile bool
+	calls  chan struct{} // see Fork
 }
 
 // NewLine makes an idle line.
-func NewLine() *Line { return &Line{limit: firstLimit} }
+func NewLine() *Line { return &Line{limit: firstLimit, calls: make(chan struct{}, sharedCalls)} }
 
 // Turn is leave to send one block. A nil Turn does nothing.
 type Turn struct {

@@ -30,7 +30,8 @@ type Request struct {
 	welcome chan struct{}
 	lease   *time.Timer // nil unless it was invited
 	left    bool
-	long    bool // its body may hold a place for minutes
+	long    bool          // its body may hold a place for minutes
+	calls   chan struct{} // see Fork
 
 	firstSent uint64   // when it first had a turn, in the same order
 	checks    []func() // each starts one, and needs l.mu
@@ -43,7 +44,7 @@ func (l *Line) Join(ctx context.Context, moved func()) (context.Context, *Reques
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.count++
-	r := &Request{line: l, moved: moved, number: l.count, served: l.count, refused: make(chan struct{})}
+	r := &Request{line: l, moved: moved, number: l.count, served: l.count, refused: make(chan struct{}), calls: make(chan struct{}, ownCalls)}
 	return context.WithValue(ctx, requestKey{}, r), r
 }
 

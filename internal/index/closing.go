@@ -8,7 +8,6 @@ package index
 // the bucket proposes to keep the bucket. Paxos, on a record of its own, picks one of the two for good.
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -18,10 +17,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/budget"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
@@ -40,30 +41,50 @@ var closingWaits = budget.Backoff{First: 50 * time.Millisecond, Max: 500 * time.
 func (c *Client) Contents(ctx context.Context, bucket Bucket, policy Record, check func(Lookup) error) (uint64, error) {
 	request := wire.ContentsRequest{Bucket: bucket, Policy: policy.Entry.Version}
 	for {
-		result, err := quorum.Round[wire.ContentsRequest, []Name]{
+		result, err := quorum.Round[wire.ContentsRequest, wire.ContentsReply]{
 			Method: wire.Contents, Partition: bucket.Partition(), Everyone: true, Body: request,
+			Valid: func(_ identity.Key, _ uint64, reply wire.ContentsReply) bool {
+				return len(reply.Live) <= wire.MaxLive && (reply.Through == nil || compareNames(*reply.Through, request.After) > 0)
+			},
 		}.Run(ctx, c.directory)
 		if err != nil {
 			return 0, err
 		}
 		var names []Name
+		through := reached(result)
 		for _, a := range result.Answers {
-			names = append(names, slices.DeleteFunc(a.Body, func(n Name) bool { return bytes.Compare(n[:], request.After[:]) <= 0 })...)
+			names = append(names, slices.DeleteFunc(a.Body.Live, func(n Name) bool {
+				return compareNames(n, request.After) <= 0 || through != nil && compareNames(n, *through) > 0
+			})...)
 		}
 		slices.SortFunc(names, compareNames)
 		names = slices.Compact(names)
-		more := len(names) >= wire.MaxLive
-		names = names[:min(len(names), wire.MaxLive)] // as far as every answer reaches
 		for batch := range slices.Chunk(names, parallelLooks) {
 			if err := c.checkLive(ctx, bucket, policy, batch, check); err != nil {
 				return 0, err
 			}
 		}
-		if !more {
+		if through == nil {
 			return result.Config.Generation, nil
 		}
-		request.After = names[len(names)-1]
+		request.After = *through
+		flow.Of(ctx).Moved()
 	}
+}
+
+// reached is the name up to which a majority has looked, or nil if that is to the end.
+func reached(result quorum.Result[wire.ContentsReply]) *Name {
+	var short []Name
+	for _, a := range result.Answers {
+		if a.Body.Through != nil {
+			short = append(short, *a.Body.Through)
+		}
+	}
+	slices.SortFunc(short, compareNames)
+	if spare := len(result.Answers) - result.Config.Majority(); spare < len(short) {
+		return &short[spare]
+	}
+	return nil
 }
 
 // checkLive passes check those of the names that are live. A seat that named one may have missed its tombstone, or hold a

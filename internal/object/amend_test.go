@@ -111,23 +111,32 @@ func TestAFailedChangeOfMetadataDoesNotReplaceALaterOne(t *testing.T) {
 }
 
 func TestAWriteThatFailedOnOneSeatTakesEffectBeforeAChangeOfMetadata(t *testing.T) {
-	inStreet(t, func(s street, owner *object.Gateway) {
-		ctx := s.t.Context()
-		putLabelled(s.t, owner, "first")
-		s.without(0, func() { // no other write is in doubt, so no seat is waited for
-			for range 3 {
-				want(s.t, label(owner, "again", false, func() {})(ctx), nil)
-			}
+	for _, newEpoch := range []bool{false, true} {
+		t.Run(fmt.Sprint("in a new epoch: ", newEpoch), func(t *testing.T) {
+			inStreet(t, func(s street, owner *object.Gateway) {
+				ctx := s.t.Context()
+				putLabelled(s.t, owner, "first")
+				s.without(0, func() { // no other write is in doubt, so no seat is waited for
+					for range 3 {
+						want(s.t, label(owner, "again", false, func() {})(ctx), nil)
+					}
+				})
+				if newEpoch {
+					putLabelled(s.t, owner, "second")
+					want(s.t, label(owner, "once", false, func() {})(ctx), nil)
+					s.newEpoch(1)
+				}
+				s.cutOff(0, emptyPut(owner, bucket, "k"))
+				s.lost.Store(new(func(call rpc.Call) bool { return call.To == s.Hosts[0].Key || call.Method == wire.Survey.Method }))
+				want(s.t, label(owner, "later", false, func() {})(ctx), object.ErrUnavailable)
+				want(s.t, label(owner, "later", false, func() {
+					s.lost.Store(new(func(call rpc.Call) bool { return call.Method == wire.Survey.Method }))
+				})(ctx), object.ErrChanged)
+				s.without(0, func() { want(s.t, label(owner, "later", true, func() {})(ctx), nil) })
+				labelled(s.t, owner, "later")
+			})
 		})
-		s.cutOff(0, emptyPut(owner, bucket, "k"))
-		s.lost.Store(new(func(call rpc.Call) bool { return call.To == s.Hosts[0].Key || call.Method == wire.Survey.Method }))
-		want(s.t, label(owner, "later", false, func() {})(ctx), object.ErrUnavailable)
-		want(s.t, label(owner, "later", false, func() {
-			s.lost.Store(new(func(call rpc.Call) bool { return call.Method == wire.Survey.Method }))
-		})(ctx), object.ErrChanged)
-		s.without(0, func() { want(s.t, label(owner, "later", true, func() {})(ctx), nil) })
-		labelled(s.t, owner, "later")
-	})
+	}
 }
 
 // holdPuts delays the records that are sent from now on.

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 )
@@ -129,8 +127,7 @@ func (b *bucket) erase(ctx context.Context, name string) error {
 
 // removeAll erases those of the names that are live. It is for tidying, which can be repeated.
 func (b *bucket) removeAll(ctx context.Context, names ...string) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelCalls)
+	group, ctx := newCalls(ctx)
 	for _, name := range names {
 		group.Go(func() error {
 			f, err := b.read(ctx, name)

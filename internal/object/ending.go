@@ -90,7 +90,8 @@ func (b *bucket) stillOpen(ctx context.Context, name string) (*found, error) {
 		return nil, cmp.Or(err, ErrNoUpload)
 	}
 	if proposed == nil {
-		return upload, nil
+		_, err = b.writable(ctx, upload.lookup.Policy)
+		return upload, err
 	}
 	chosen, err := upload.agree(ctx, *proposed)
 	if err == nil {

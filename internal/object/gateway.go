@@ -78,26 +78,31 @@ func New(cfg Config) *Gateway {
 	return g
 }
 
-// open finds a bucket by name. An own bucket costs no call, as its id follows from its name; whether
-// it exists is learnt from the first read.
+// open is find, and keeps the bucket in memory.
 func (g *Gateway) open(ctx context.Context, name string) (*bucket, error) {
+	b, err := g.find(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	if earlier, ok, _ := g.buckets.PeekOrAdd(name, b); ok {
+		return earlier, nil
+	}
+	return b, nil
+}
+
+// find finds a bucket by name. An own bucket costs no call, as its id follows from its name; whether
+// it exists is learnt from the first read.
+func (g *Gateway) find(ctx context.Context, name string) (*bucket, error) {
 	if name == catalogName {
 		return nil, ErrNoBucket
 	}
 	if b, ok := g.buckets.Get(name); ok {
 		return b, nil
 	}
-	b := g.ownBucket(name)
 	if isSharedName(name) {
-		var err error
-		if b, err = g.sharedBucket(ctx, name); err != nil {
-			return nil, err
-		}
+		return g.sharedBucket(ctx, name)
 	}
-	if earlier, ok, _ := g.buckets.PeekOrAdd(name, b); ok {
-		return earlier, nil
-	}
-	return b, nil
+	return g.ownBucket(name), nil
 }
 
 func (g *Gateway) ownBucket(name string) *bucket {

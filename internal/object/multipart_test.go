@@ -3,6 +3,7 @@ package object_test
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -223,5 +224,24 @@ func TestPartsAreDroppedBeforeTheAnswerOrWhenRoomRunsOut(t *testing.T) {
 		hosts.Fail(nil, block.ErrQuota)
 		want(t, put(t, restarted, bucket, "k", []byte("x")), object.ErrNoSpace)
 		keeps(0)
+	})
+}
+
+func TestAsksForSettingsPushNoUploadOutOfTheSweep(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, g, other := pair(t)
+		g.UploadExpiry = time.Hour
+		_, err := g.CreateUpload(t.Context(), bucket, "k", nil)
+		want(t, err, nil)
+		for i := range 1000 { // as a web page's preflights do
+			_, err := g.Setting(t.Context(), fmt.Sprint("absent", i), "cors")
+			want(t, err, object.ErrNoBucket)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Hour)
+		defer cancel()
+		want(t, g.Run(ctx), nil)
+		if uploads, err := other.Uploads(t.Context(), bucket, ""); err != nil || len(uploads) > 0 {
+			t.Fatalf("the uploads are %v, %v", uploads, err)
+		}
 	})
 }

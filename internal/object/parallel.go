@@ -8,24 +8,28 @@ import (
 	"keyroute.example/keyroute/internal/flow"
 )
 
-// calls runs one request's many index calls, parallelCalls at a time. Each that succeeds is progress, and the first
-// to fail ends them all.
+// calls runs one request's many index calls, parallelCalls at a time if the gateway has room. Each that succeeds is
+// progress, and the first to fail ends them all.
 type calls struct {
 	*errgroup.Group
-	request *flow.Request
+	ctx context.Context
 }
 
 func newCalls(ctx context.Context) (calls, context.Context) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCalls)
-	return calls{group, flow.Of(ctx)}, ctx
+	return calls{group, ctx}, ctx
 }
 
 func (c calls) Go(call func() error) {
+	done, err := flow.Fork(c.ctx)
 	c.Group.Go(func() error {
-		err := call()
-		if err == nil {
-			c.request.Moved()
+		if err != nil {
+			return explain(err)
+		}
+		defer done()
+		if err = call(); err == nil {
+			flow.Of(c.ctx).Moved()
 		}
 		return err
 	})

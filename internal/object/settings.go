@@ -9,7 +9,7 @@ import (
 
 // Setting implements Store.
 func (g *Gateway) Setting(ctx context.Context, bucket, name string) (string, error) {
-	b, err := g.open(ctx, bucket)
+	b, err := g.find(ctx, bucket) // any web page can cause this, and must not push the member's buckets out of memory
 	if err != nil {
 		return "", err
 	}

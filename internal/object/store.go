@@ -78,6 +78,8 @@ type Body struct {
 	// returned wrapped, so a reader that checks a checksum reports a mismatch in place of io.EOF.
 	Reader io.Reader
 	Size   int64
+	// Join, if set, is given the attributes of a part's upload before the first read.
+	Join func(upload Attributes)
 	// Finish, if set, runs after io.EOF with the MD5 of the content. An error abandons the write. The
 	// attributes that it returns, such as a trailing checksum, are added to the object's or part's.
 	Finish func(md5 [16]byte) (Attributes, error)

@@ -97,11 +97,14 @@ type writing struct {
 func (u *writing) begin(ctx context.Context) error {
 	b := u.bucket
 	if u.segment.Size == 0 {
-		return nil
+		return u.join(ctx)
 	}
 	u.open(ctx)
 	u.declareNeeds(ctx)
-	if p := b.policy.Load(); u.segment.Size > format.PlainBlock || u.upload != "" || p == nil || !b.writes(p) || !b.knowsGeneration() {
+	if err := u.join(ctx); err != nil {
+		return err
+	}
+	if p := b.policy.Load(); u.upload == "" && (u.segment.Size > format.PlainBlock || p == nil || !b.writes(p) || !b.knowsGeneration()) {
 		if err := u.check(ctx); err != nil {
 			return err
 		}
@@ -138,15 +141,24 @@ func (u *writing) declareNeeds(ctx context.Context) {
 func (u *writing) check(ctx context.Context) error {
 	b := u.bucket
 	if u.upload != "" {
-		f, err := b.stillOpen(ctx, u.upload)
-		if err == nil {
-			_, err = b.writable(ctx, f.lookup.Policy)
-		}
+		_, err := b.stillOpen(ctx, u.upload)
 		return err
 	}
 	p, _, err := b.fetchPolicy(ctx)
 	if err == nil && !b.writes(p) {
 		err = cmp.Or(p.usable(), explain(index.ErrDenied))
+	}
+	return err
+}
+
+// join is a part's first check, which also tells its body of the upload.
+func (u *writing) join(ctx context.Context) error {
+	if u.upload == "" {
+		return nil
+	}
+	f, err := u.bucket.stillOpen(ctx, u.upload)
+	if err == nil && u.body.Join != nil {
+		u.body.Join(f.Detail.Attributes)
 	}
 	return err
 }

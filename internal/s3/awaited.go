@@ -22,9 +22,27 @@ const (
 	beatEvery, leastPause = time.Second, 8 * time.Second
 	// backlogWait is how long after waking a request may be one that the kernel took in before the sleep.
 	backlogWait = 2 * time.Second
+	// halfCloseWithin is sooner than any client gives up.
+	halfCloseWithin = 100 * time.Millisecond
 )
 
 var errSlept = refusal.Overdue.Because("the gateway slept during the request, and cannot tell whether its client has given up: send it again")
+
+// whileConnected ends with the client's side of the connection. But a simple client closes that side as soon as it has
+// sent its request, and waits for the answer. That looks like giving up, so only a read can go on.
+func whileConnected(r *http.Request) (context.Context, context.CancelCauseFunc) {
+	if r.Method != http.MethodGet && r.Method != http.MethodHead {
+		return context.WithCancelCause(r.Context())
+	}
+	began := time.Now()
+	ctx, cancel := context.WithCancelCause(context.WithoutCancel(r.Context()))
+	stop := context.AfterFunc(r.Context(), func() {
+		if time.Since(began) >= halfCloseWithin {
+			cancel(refusal.ClientGone)
+		}
+	})
+	return ctx, func(cause error) { stop(); cancel(cause) }
+}
 
 // whileAwaited has a request's writes fail once its client may have given up.
 func whileAwaited(ctx context.Context, now func() time.Time) context.Context {

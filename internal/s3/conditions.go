@@ -7,7 +7,22 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
+
+// answerConditions ends a read whose conditional headers call for that.
+func (r *request) answerConditions(o object.Object) (answered bool, err error) {
+	switch evaluate(r.Header, "", o) {
+	case http.StatusPreconditionFailed:
+		return true, refusal.Precondition
+	case http.StatusNotModified:
+		r.writeValidators(o)
+		r.writeAttributes(o.Attributes) // a cache renews its copy's Cache-Control and Expires from these
+		r.w.WriteHeader(http.StatusNotModified)
+		return true, nil
+	}
+	return false, nil
+}
 
 // evaluate applies the conditional headers with a prefix, in the order of RFC 9110, and returns the status
 // that they call for.

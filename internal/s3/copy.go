@@ -138,8 +138,8 @@ func (r *request) copyAttributes(source object.Object, sameName bool) (object.At
 	}
 	switch r.Header.Get("X-Amz-Metadata-Directive") {
 	case "", "COPY":
-		if sameName && r.Header.Get("X-Amz-Storage-Class") == "" {
-			return nil, refusal.InvalidRequest.Because("a copy of an object onto itself must replace its metadata")
+		if sameName && r.Header.Get("X-Amz-Storage-Class") == "" && r.Header.Get(algorithmAttribute) == "" {
+			return nil, refusal.InvalidRequest.Because("a copy of an object onto itself must replace its metadata or its checksum")
 		}
 		attributes := object.Attributes{}
 		maps.Copy(attributes, source.Attributes)

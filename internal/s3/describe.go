@@ -21,6 +21,9 @@ func (r *request) getObjectAttributes(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if answered, err := r.answerConditions(o); answered {
+		return err
+	}
 	r.w.Header().Set("Last-Modified", o.Modified.UTC().Format(http.TimeFormat))
 	d := newDocument("GetObjectAttributesResponse")
 	a, sum := checksum.Stored(o.Attributes)

@@ -81,6 +81,7 @@ func (d *desk) do(method, target, body string, headers ...string) *httptest.Resp
 	for i := 0; i < len(headers); i += 2 {
 		r.Header.Set(headers[i], headers[i+1])
 	}
+	r.Header.Set("Content-Length", fmt.Sprint(len(body)))
 	sign(d.t, r, d.key, d.gateway.Now())
 	return record(d.handler, r)
 }

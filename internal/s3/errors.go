@@ -2,12 +2,12 @@ package s3
 
 import (
 	"net/http"
-	"strings"
-	"unicode"
-	"unicode/utf8"
 
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
+
+// errHalfClosed is for a client that seems to have gone, in case it still listens.
+var errHalfClosed = refusal.Overdue.Because("the client closed its side of the connection, and may have given up: keep it open until the answer")
 
 // reportedError is a failure that the body of a 200 answer has already told the client about.
 type reportedError struct{ error }
@@ -22,9 +22,8 @@ func (r *request) errorDocument(e *refusal.Error) *document {
 	} else {
 		d.text("Message", e.Message)
 	}
-	// A name with control characters would make the XML, and so the code, unreadable.
 	for _, subject := range [][2]string{{"BucketName", r.bucket}, {"Key", r.key}} {
-		if name := subject[1]; name != "" && utf8.ValidString(name) && !strings.ContainsFunc(name, unicode.IsControl) {
+		if name := subject[1]; name != "" && fitsXML(name) {
 			d.text(subject[0], name)
 		}
 	}
@@ -34,6 +33,9 @@ func (r *request) errorDocument(e *refusal.Error) *document {
 }
 
 func (r *request) refuse(e *refusal.Error) {
+	if e == refusal.ClientGone {
+		e = errHalfClosed
+	}
 	if r.Method == http.MethodHead { // which has no body to name the cause in
 		r.w.Header().Set("X-Amz-Error-Code", e.Code)
 		r.w.Header().Set("X-Amz-Error-Message", e.Message)

@@ -131,7 +131,7 @@ type request struct {
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 	start := time.Now()
-	ctx, cancel := context.WithCancelCause(hr.Context())
+	ctx, cancel := whileConnected(hr)
 	defer cancel(nil)
 	r := &request{Request: hr, conn: http.NewResponseController(w), store: h.store, op: "Unknown", cancel: cancel, flowing: func() {}}
 	w.Header().Set(requestID, strconv.FormatUint(rand.Uint64(), 16))

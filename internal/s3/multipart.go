@@ -67,7 +67,9 @@ func defaultType(a *checksum.Algorithm) string {
 func (r *request) aboutObject(root string, encoded bool) *document {
 	d := newDocument(root)
 	d.text("Bucket", r.bucket)
-	d.key("Key", r.key, encoded)
+	if encoded || fitsXML(r.key) {
+		d.key("Key", r.key, encoded)
+	}
 	return d
 }
 
@@ -80,6 +82,7 @@ func (r *request) uploadPart(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	body.Join = p.alsoSum
 	part, err := r.store.PutPart(ctx, r.bucket, r.key, r.query["uploadId"], number, body)
 	if err != nil {
 		return err

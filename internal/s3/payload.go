@@ -34,6 +34,10 @@ type payload struct {
 	algorithm    *checksum.Algorithm // nil without an x-amz-checksum
 	checksum     hash.Hash
 	wantChecksum string // empty until the trailer, if it comes there
+
+	// A part also gets the checksum that its upload is to have, if its request has another or none.
+	uploadAlgorithm *checksum.Algorithm
+	uploadChecksum  hash.Hash
 }
 
 // openPayload prepares to read at most limit bytes. withChecksum is false where an x-amz-checksum header
@@ -112,6 +116,13 @@ func (p *payload) chooseChecksum(r *request) (err error) {
 	return nil
 }
 
+// alsoSum comes before the first Read of a part.
+func (p *payload) alsoSum(upload object.Attributes) {
+	if a := checksum.Named(upload[algorithmAttribute]); a != nil && a != p.algorithm {
+		p.uploadAlgorithm, p.uploadChecksum = a, a.New()
+	}
+}
+
 func (p *payload) Read(b []byte) (int, error) {
 	if p.err != nil {
 		return 0, p.err
@@ -120,11 +131,10 @@ func (p *payload) Read(b []byte) (int, error) {
 	if p.read += int64(n); p.size >= 0 && p.read > p.size {
 		n, err = 0, refusal.Incomplete
 	}
-	if p.sha256 != nil {
-		p.sha256.Write(b[:n])
-	}
-	if p.checksum != nil {
-		p.checksum.Write(b[:n])
+	for _, sum := range [...]hash.Hash{p.sha256, p.checksum, p.uploadChecksum} {
+		if sum != nil {
+			sum.Write(b[:n])
+		}
 	}
 	if errors.Is(err, io.EOF) {
 		if mismatch := p.verify(); mismatch != nil {
@@ -164,15 +174,19 @@ func (p *payload) checkMD5(sum [md5.Size]byte) error {
 
 func (p *payload) checkMD5Of(data []byte) error { return p.checkMD5(md5.Sum(data)) }
 
-// finish is the last word before a commit. It returns the checksum to keep.
+// finish is the last word before a commit. It returns the checksums to keep.
 func (p *payload) finish(sum [md5.Size]byte) (object.Attributes, error) {
 	if _, err := io.Copy(io.Discard, p); err != nil { // whatever the store did, the checks have now run
 		return nil, err
 	}
-	if err := p.checkMD5(sum); err != nil || p.algorithm == nil {
-		return nil, err
+	kept := object.Attributes{}
+	if p.algorithm != nil {
+		kept[p.algorithm.Header] = p.wantChecksum
 	}
-	return object.Attributes{p.algorithm.Header: p.wantChecksum}, nil
+	if p.uploadAlgorithm != nil {
+		kept[p.uploadAlgorithm.Header] = base64.StdEncoding.EncodeToString(p.uploadChecksum.Sum(nil))
+	}
+	return kept, p.checkMD5(sum)
 }
 
 // openContent prepares the body of an object or a part.
@@ -181,7 +195,8 @@ func (r *request) openContent() (*payload, object.Body, error) {
 	if err != nil {
 		return nil, object.Body{}, err
 	}
-	if p.size < 0 {
+	// Without a length HTTP takes the body for empty, whatever follows.
+	if p.size < 0 || r.ContentLength == 0 && r.Header.Get("Content-Length") == "" {
 		return nil, object.Body{}, refusal.NoLength
 	}
 	return p, object.Body{Reader: p, Size: p.size, Finish: p.finish}, nil

@@ -25,14 +25,8 @@ func (r *request) getObject(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	switch evaluate(r.Header, "", o) {
-	case http.StatusPreconditionFailed:
-		return refusal.Precondition
-	case http.StatusNotModified:
-		r.writeValidators(o)
-		r.writeAttributes(o.Attributes) // a cache renews its copy's Cache-Control and Expires from these
-		r.w.WriteHeader(http.StatusNotModified)
-		return nil
+	if answered, err := r.answerConditions(o); answered {
+		return err
 	}
 	s, err := r.chooseSpan(o)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
@@ -111,7 +112,13 @@ func (r *request) deleteAll(ctx context.Context, batch deleteBatch) error {
 	var failed, effect atomic.Bool
 	group.SetLimit(batchWidth)
 	for _, o := range batch.Objects {
+		done, err := flow.Fork(ctx)
+		if err != nil {
+			group.Go(func() error { return err })
+			break
+		}
 		group.Go(func() error {
+			defer done()
 			if failed.Load() {
 				return nil
 			}

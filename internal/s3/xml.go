@@ -5,8 +5,10 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"keyroute.example/keyroute/internal/s3/auth"
 	"keyroute.example/keyroute/internal/s3/refusal"
@@ -58,6 +60,13 @@ func (d *document) text(name, value string) {
 		}
 	}
 	d.close(name)
+}
+
+// fitsXML reports whether a parser takes the text. An answer that only repeats a name leaves out one that does not.
+func fitsXML(text string) bool {
+	return utf8.ValidString(text) && !strings.ContainsFunc(text, func(c rune) bool {
+		return c < ' ' && c != '\t' && c != '\n' && c != '\r' || c == 0xfffe || c == 0xffff
+	})
 }
 
 // key writes a key or a part of one, percent-encoded if the client asked for that.

@@ -13,23 +13,29 @@ var errOldPolicy = errors.New("the seat lacks the policy that the request names"
 
 // contents names a bucket's live records, for a device that wants to delete it. The seat must first have the
 // policy that closes the bucket, so that it mentions that policy with every record that it stores afterwards.
-func (r *request) contents(ctx context.Context, q wire.ContentsRequest) (live []record.Name, err error) {
+func (r *request) contents(ctx context.Context, q wire.ContentsRequest) (reply wire.ContentsReply, err error) {
 	if device, _ := r.Roster.Current().Device(r.from); device.Member != q.Bucket.Owner {
-		return nil, refusal(wire.Denied)
+		return reply, refusal(wire.Denied)
 	}
 	search := func(tx *store.Tx, id record.BucketID) error {
 		p := r.policyOf(tx, id)
 		if p.version.Compare(q.Policy) < 0 {
 			return errOldPolicy
 		}
+		looked := 0
+		reply = wire.ContentsReply{}
 		for item := range tx.Items(record.Range{Bucket: id, First: q.After}) {
-			if item.Key.Name == q.After || item.Version.Counter < p.floor {
+			if item.Key.Name == q.After {
 				continue
 			}
-			if signed, err := record.Decode(item.Body); err != nil || !signed.Record.Entry.Deleted {
-				if live = append(live, item.Key.Name); len(live) == wire.MaxLive {
-					break
+			if item.Version.Counter >= p.floor {
+				if signed, err := record.Decode(item.Body); err != nil || !signed.Record.Entry.Deleted {
+					reply.Live = append(reply.Live, item.Key.Name)
 				}
+			}
+			if looked++; looked == wire.MaxLooked || len(reply.Live) == wire.MaxLive {
+				reply.Through = new(item.Key.Name)
+				break
 			}
 		}
 		return nil
@@ -42,7 +48,7 @@ func (r *request) contents(ctx context.Context, q wire.ContentsRequest) (live []
 	if errors.Is(err, errOldPolicy) {
 		err = errUnready
 	}
-	return live, err
+	return reply, err
 }
 
 // vetReader decides whether a guest who may only read gets a promise for a verdict. Such a guest is not trusted to

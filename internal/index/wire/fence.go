@@ -6,7 +6,7 @@ import (
 )
 
 // Muster tells a host of the rescues that the caller holds, and returns that host's. See package fence.
-var Muster = rpc.Typed[MusterRequest, Roll]{Method: rpc.Method{ID: 64, Name: "index.muster", Access: rpc.Members, ReadOnly: true, MaxRequest: 32 << 10}}
+var Muster = rpc.Typed[MusterRequest, Roll]{Method: rpc.Method{ID: 64, Name: "index.muster", Access: rpc.Members, ReadOnly: true, MaxRequest: 32 << 10, MaxReply: 64 << 10}}
 
 // Rescues counts the rescues that lie behind a host's epoch of each partition. It leaves out those that have none.
 type Rescues map[uint16]uint64

@@ -11,24 +11,24 @@ import (
 
 // The calls that a quorum answers.
 var (
-	Get     = quorum[GetRequest, GetReply](rpc.Method{ID: 32, Name: "index.get", Access: rpc.Members, ReadOnly: true})
-	Compare = quorum[CompareRequest, CompareReply](rpc.Method{ID: 33, Name: "index.compare", Access: rpc.Members, ReadOnly: true})
+	Get     = quorum[GetRequest, GetReply](rpc.Method{ID: 32, Name: "index.get", Access: rpc.Members, ReadOnly: true, MaxReply: record.MaxSize})
+	Compare = quorum[CompareRequest, CompareReply](rpc.Method{ID: 33, Name: "index.compare", Access: rpc.Members, ReadOnly: true, MaxReply: rpc.MaxMessage})
 	// Unused returns those of the uploads that the seat has no use for.
-	Unused = quorum[[]Upload, [][16]byte](rpc.Method{ID: 35, Name: "index.unused", ReadOnly: true})
+	Unused = quorum[[]Upload, [][16]byte](rpc.Method{ID: 35, Name: "index.unused", ReadOnly: true, MaxReply: uploadsReply})
 )
 
 // The calls that help to find a quorum.
 var (
 	// Exchange leaves both ends with the later of their epochs.
 	Exchange = rpc.Typed[News, seat.Chain]{Method: rpc.Method{
-		ID: 36, Name: "index.exchange", Access: rpc.Members, ReadOnly: true, MaxRequest: maxChain,
+		ID: 36, Name: "index.exchange", Access: rpc.Members, ReadOnly: true, MaxRequest: maxChain, MaxReply: chainReply,
 	}}
 	// Suspect tells a host that a seat has stopped answering, or that a removed one is still needed.
-	Suspect = rpc.Typed[identity.Key, struct{}]{Method: rpc.Method{ID: 37, Name: "index.suspect", Access: rpc.Members, ReadOnly: true}}
+	Suspect = rpc.Typed[identity.Key, struct{}]{Method: rpc.Method{ID: 37, Name: "index.suspect", Access: rpc.Members, ReadOnly: true, MaxReply: briefReply}}
 	// Inventory lists what a host has of each partition, to plan a rescue.
 	Inventory = rpc.Typed[struct{}, []Holding]{Method: rpc.Method{ID: 38, Name: "index.inventory", Access: rpc.Members}}
 	// Trail returns the latest links of a partition, without the gaps that a chain has.
-	Trail = rpc.Typed[uint16, seat.Chain]{Method: rpc.Method{ID: 47, Name: "index.trail", Access: rpc.Members, ReadOnly: true}}
+	Trail = rpc.Typed[uint16, seat.Chain]{Method: rpc.Method{ID: 47, Name: "index.trail", Access: rpc.Members, ReadOnly: true, MaxReply: chainReply}}
 )
 
 // SmallRecord is the size up to which a seat that is not the lead sends a record that a reader lacks.
@@ -40,7 +40,16 @@ const MaxUploads = 2000
 // maxChain bounds a message that carries a chain.
 const maxChain = 256 << 10
 
+// Bounds on replies. Those that list a partition's records, or all of a host's partitions, may fill a message.
+const (
+	briefReply   = 1 << 10
+	uploadsReply = 256 << 10
+	chainReply   = 1 << 20 // far more than a request may carry
+)
+
+// quorum takes a method whose MaxReply leaves the head out.
 func quorum[Q, A any](m rpc.Method) rpc.Typed[Request[Q], Reply[A]] {
+	m.MaxReply += chainReply
 	return rpc.Typed[Request[Q], Reply[A]]{Method: m}
 }
 

@@ -13,15 +13,15 @@ type Step = rpc.Typed[Order, Answer]
 // The steps of a change.
 var (
 	// Probe asks for a report.
-	Probe = Step{Method: rpc.Method{ID: 48, Name: "index.probe", ReadOnly: true, MaxRequest: maxChain}}
+	Probe = Step{Method: rpc.Method{ID: 48, Name: "index.probe", ReadOnly: true, MaxRequest: maxChain, MaxReply: chainReply}}
 	// CopyAhead has the receiver merge the sender's records into its own.
-	CopyAhead = Step{Method: rpc.Method{ID: 49, Name: "index.copy", MaxRequest: maxChain}}
+	CopyAhead = Step{Method: rpc.Method{ID: 49, Name: "index.copy", MaxRequest: maxChain, MaxReply: chainReply}}
 	// Freeze is phase 1.
-	Freeze = Step{Method: rpc.Method{ID: 50, Name: "index.freeze"}}
+	Freeze = Step{Method: rpc.Method{ID: 50, Name: "index.freeze", MaxReply: chainReply}}
 	// Install gives the receiver the sender's records, which by now include every acknowledged write.
-	Install = Step{Method: rpc.Method{ID: 51, Name: "index.install"}}
+	Install = Step{Method: rpc.Method{ID: 51, Name: "index.install", MaxReply: chainReply}}
 	// Accept is phase 2.
-	Accept = Step{Method: rpc.Method{ID: 52, Name: "index.accept"}}
+	Accept = Step{Method: rpc.Method{ID: 52, Name: "index.accept", MaxReply: chainReply}}
 )
 
 // The other calls between hosts.
@@ -38,17 +38,17 @@ var (
 	FetchKept  = rpc.Typed[FetchRequest, []record.Item]{Method: rpc.Method{ID: 57, Name: "index.fetchkept", ReadOnly: true}}
 	// Offer has a seat copy from the sender the records that the partition lacks and may still take. It
 	// returns whether some wait for a second home to show them.
-	Offer = rpc.Typed[News, bool]{Method: rpc.Method{ID: 58, Name: "index.offer"}}
+	Offer = rpc.Typed[News, bool]{Method: rpc.Method{ID: 58, Name: "index.offer", MaxReply: briefReply}}
 	// Needed returns those of the uploads that a record on the host names, whether or not it has a seat.
-	Needed = rpc.Typed[NeededRequest, [][16]byte]{Method: rpc.Method{ID: 59, Name: "index.needed", ReadOnly: true, MaxRequest: maxChain}}
+	Needed = rpc.Typed[NeededRequest, [][16]byte]{Method: rpc.Method{ID: 59, Name: "index.needed", ReadOnly: true, MaxRequest: maxChain, MaxReply: uploadsReply}}
 	// Standing says how far a seat's disk is to be trusted in an epoch.
-	Standing = rpc.Typed[Source, Disk]{Method: rpc.Method{ID: 60, Name: "index.standing", ReadOnly: true}}
+	Standing = rpc.Typed[Source, Disk]{Method: rpc.Method{ID: 60, Name: "index.standing", ReadOnly: true, MaxReply: briefReply}}
 	// Tell brings up to MaxTold new epochs.
-	Tell = rpc.Typed[[]News, struct{}]{Method: rpc.Method{ID: 70, Name: "index.tell", ReadOnly: true, MaxRequest: 128 << 10}}
+	Tell = rpc.Typed[[]News, struct{}]{Method: rpc.Method{ID: 70, Name: "index.tell", ReadOnly: true, MaxRequest: 128 << 10, MaxReply: briefReply}}
 	// Stranded lists what a removed laptop has to hand over: its seats in stranded epochs, and the parked records that it carries.
 	Stranded = rpc.Typed[struct{}, Claims]{Method: rpc.Method{ID: 69, Name: "index.stranded", ReadOnly: true}}
 	// Usage returns the bytes that an owner's records take on a host.
-	Usage = rpc.Typed[identity.Key, int64]{Method: rpc.Method{ID: 63, Name: "index.usage", ReadOnly: true}}
+	Usage = rpc.Typed[identity.Key, int64]{Method: rpc.Method{ID: 63, Name: "index.usage", ReadOnly: true, MaxReply: briefReply}}
 )
 
 // MaxTold is the most epochs in one Tell.

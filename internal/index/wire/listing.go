@@ -9,17 +9,17 @@ import (
 
 // The calls with which gateways list a bucket. A quorum answers the first three, and any one seat the others.
 var (
-	Since = quorum[SinceRequest, SinceReply](rpc.Method{ID: 72, Name: "index.since", Access: rpc.Members, ReadOnly: true})
+	Since = quorum[SinceRequest, SinceReply](rpc.Method{ID: 72, Name: "index.since", Access: rpc.Members, ReadOnly: true, MaxReply: snapshot.MaxHead + snapshot.MaxChanges<<7})
 	// Turn returns the device to which the seat has given the turn.
 	Turn = quorum[TurnRequest, identity.Key](rpc.Method{ID: 73, Name: "index.turn", Access: rpc.Members, ReadOnly: true})
 	// Fingerprints has that of each name's entry, or zero if the seat has no record of it.
-	Fingerprints = quorum[EntriesRequest, []snapshot.Hash](rpc.Method{ID: 71, Name: "index.fingerprints", Access: rpc.Members, ReadOnly: true})
+	Fingerprints = quorum[EntriesRequest, []snapshot.Hash](rpc.Method{ID: 71, Name: "index.fingerprints", Access: rpc.Members, ReadOnly: true, MaxReply: snapshot.MaxChanges << 5})
 	// Entries leaves out the names that the seat has no record of.
 	Entries = rpc.Typed[EntriesRequest, []record.Entry]{Method: rpc.Method{ID: 74, Name: "index.entries", Access: rpc.Members, ReadOnly: true}}
 	// Pages returns the spans one after another, or nothing if the seat lacks one.
-	Pages = rpc.Typed[PagesRequest, []byte]{Method: rpc.Method{ID: 75, Name: "index.pages", Access: rpc.Members, ReadOnly: true}}
+	Pages = rpc.Typed[PagesRequest, []byte]{Method: rpc.Method{ID: 75, Name: "index.pages", Access: rpc.Members, ReadOnly: true, MaxReply: snapshot.MaxPack + briefReply}}
 	// Publish reports whether the seat now has all that was sent.
-	Publish = rpc.Typed[PublishRequest, bool]{Method: rpc.Method{ID: 76, Name: "index.publish", Access: rpc.Members, MaxRequest: rpc.MaxMessage}}
+	Publish = rpc.Typed[PublishRequest, bool]{Method: rpc.Method{ID: 76, Name: "index.publish", Access: rpc.Members, MaxRequest: rpc.MaxMessage, MaxReply: briefReply}}
 )
 
 // The calls with which seats copy snapshots from each other.
@@ -27,7 +27,7 @@ var (
 	Snapshots = rpc.Typed[uint16, []Ranked]{Method: rpc.Method{ID: 77, Name: "index.snapshots", ReadOnly: true}}
 	Snapshot  = rpc.Typed[record.BucketID, Marked]{Method: rpc.Method{ID: 78, Name: "index.snapshot", ReadOnly: true}}
 	// Pack returns nothing if the seat lacks the pack.
-	Pack = rpc.Typed[PackRequest, []byte]{Method: rpc.Method{ID: 79, Name: "index.pack", ReadOnly: true}}
+	Pack = rpc.Typed[PackRequest, []byte]{Method: rpc.Method{ID: 79, Name: "index.pack", ReadOnly: true, MaxReply: snapshot.MaxPack + briefReply}}
 )
 
 // SinceRequest asks for a seat's snapshot of a bucket, and for what has changed since.

@@ -3,4 +3,4 @@ package wire
 import "keyroute.example/keyroute/internal/rpc"
 
 // Named returns those of the uploads that one of the seat's records names. Only hosts may ask.
-var Named = quorum[[][16]byte, [][16]byte](rpc.Method{ID: 44, Name: "index.named", ReadOnly: true})
+var Named = quorum[[][16]byte, [][16]byte](rpc.Method{ID: 44, Name: "index.named", ReadOnly: true, MaxReply: uploadsReply})

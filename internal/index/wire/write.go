@@ -10,15 +10,15 @@ import (
 // The rounds of a write. Each is harmless if replayed.
 var (
 	// Reserve is the first. It claims a version above all that the seat has stored or reserved.
-	Reserve = quorum[ReserveRequest, ReserveReply](rpc.Method{ID: 45, Name: "index.reserve", Access: rpc.Members, ReadOnly: true})
+	Reserve = quorum[ReserveRequest, ReserveReply](rpc.Method{ID: 45, Name: "index.reserve", Access: rpc.Members, ReadOnly: true, MaxReply: record.MaxSize})
 	// Put is the second. A version never replaces a higher one.
 	Put = quorum[PutRequest, PutReply](rpc.Method{
 		ID: 34, Name: "index.put", Access: rpc.Members, ReadOnly: true, MaxRequest: record.MaxSize + 1<<10,
 	})
 )
 
-// Contents names the first MaxLive live records after a name.
-var Contents = quorum[ContentsRequest, []record.Name](rpc.Method{ID: 46, Name: "index.contents", Access: rpc.Members, ReadOnly: true})
+// Contents names the first live records after a name.
+var Contents = quorum[ContentsRequest, ContentsReply](rpc.Method{ID: 46, Name: "index.contents", Access: rpc.Members, ReadOnly: true, MaxReply: MaxLive << 5})
 
 // Chosen is answered only by a seat that holds the verdict, of its own epoch, and has reserved no higher version.
 // Once a majority has answered, every later proposal has the same outcome.
@@ -92,8 +92,14 @@ type PutReply struct {
 	Outranked bool `cbor:"1,keyasint,omitzero"` // it met a fence, or is guarded and a higher version has been reserved
 }
 
-// MaxLive bounds the reply to Contents.
-const MaxLive = 256
+// A seat ends its reply to Contents when it has found MaxLive live records, or has looked at MaxLooked.
+const MaxLive, MaxLooked = 256, 1 << 15
+
+// ContentsReply is a seat's live records, as far as it has looked.
+type ContentsReply struct {
+	Live    []record.Name `cbor:"1,keyasint,omitempty"`
+	Through *record.Name  `cbor:"2,keyasint,omitempty"` // nil if that is to the end
+}
 
 // ContentsRequest asks whether a bucket is empty.
 type ContentsRequest struct {

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"keyroute.example/keyroute/internal/s3/checksum"
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
@@ -28,10 +27,10 @@ var signatureParams = []string{
 func (a *Verifier) liftParameters(r *Request) {
 	for name, value := range r.Query {
 		header, lower := http.CanonicalHeaderKey(name), strings.ToLower(name)
-		switch sum := checksum.OfHeader(name); {
+		switch {
 		case slices.Contains(signatureParams, header):
-		case sum != nil && value == base64.StdEncoding.EncodeToString(sum.New().Sum(nil)):
-			// Version 3 of the JavaScript SDK sums the empty body that it has when it makes the link.
+		case lower == "x-amz-checksum-crc32" && value == "AAAAAA==":
+			// Unasked, version 3 of the JavaScript SDK sums the empty body that it has when it makes the link.
 		case strings.HasPrefix(lower, "x-amz-"), lower == "content-md5", slices.Contains(a.Lifted, lower):
 			r.Header[header] = []string{value}
 		default:
