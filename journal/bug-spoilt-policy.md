@@ -7,8 +7,13 @@
 **Fix.** ListBuckets reads only the signed fields that say whether a bucket exists. After a revocation the owner takes a policy that does not decode for any other of a thief's:
 it has no keys and no proof, so `device rekey` shows its grants and replaces it.
 
-**Test.** `TestAPolicyThatAThiefMadeUnreadableIsReplacedAfterTheRevocation`.
+A policy that decodes could still stop its bucket: by claiming a later era, by more keys or grants than can be written again, or by grants to keys that are no keys.
+A device that is behind also sees a later era, so no node replaces such a policy by itself. `device revoke` and `rekey`, which have just begun the latest era, name the bucket and replace it when the member agrees.
+Seats refuse a floor that lies in a later epoch, as that would leave no version to reserve.
 
-**Cost.** The list of earlier keys is lost with the policy. The owner still opens every record, but guests open only those under the bucket's first key and the new ones.
+**Tests.** `TestAPolicyThatAThiefMadeUnreadableIsReplacedAfterTheRevocation`, `TestAPolicyThatNoChangeCanFollowIsReplacedAfterTheRevocation` and `TestSeatsTakeNoFloorOfALaterEpoch`.
+`TestADeviceThatIsBehindReplacesNoLaterPolicyUnasked` guards the other side. None was run on real processes, as that takes an altered program.
 
-**Not done.** A policy that decodes but claims a later era than the owner's still stops its own bucket, as a device cannot tell that from being behind. A spoilt floor was not tested. The bug stays open for these: see `TestAPolicyThatClaimsAFutureEraIsReplacedAfterTheRevocation`.
+**Cost.** A list of earlier keys that is spoilt is lost. The owner still opens every record, but guests open only those under the bucket's first key and the new ones.
+
+**Limits.** A thief can still spoil a name that has no bucket, and the member must then choose another. With [an altered seat](bug-revoked-with-a-seat.md) a thief can still plant a floor.

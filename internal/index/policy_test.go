@@ -2,6 +2,7 @@ package index_test
 
 import (
 	"errors"
+	"math"
 	"testing"
 	"time"
 
@@ -173,6 +174,22 @@ func TestRevokedDeviceWritesNothingThroughAnother(t *testing.T) {
 			if err != nil || reply.Head.Status != wire.Denied {
 				s.t.Fatalf("status %d, %v", reply.Head.Status, err)
 			}
+		}
+	})
+}
+
+func TestSeatsTakeNoFloorOfALaterEpoch(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		const floor = math.MaxUint64 - 1
+		for _, policy := range []index.Record{{Floor: floor}, {Closing: &index.Closing{ID: 1, Floor: floor}}} {
+			reserved, err := s.gw.Reserve(s.t.Context(), s.Bucket, index.PolicyName)
+			if policy.Entry.Version = reserved.Version; err != nil {
+				s.t.Fatal(err)
+			}
+			if _, err = s.gw.Put(s.t.Context(), s.Bucket, policy, reserved.Generation); err == nil {
+				s.t.Error("the policy was stored")
+			}
+			s.put("a", "1")
 		}
 	})
 }

@@ -104,6 +104,9 @@ func (d *Desk) confirmEach(ctx context.Context, node *control.Client, shared []o
 	}
 	say(d.out, "\nThese members are about to get new keys to your buckets. Check that you gave each of them access:")
 	for _, s := range shared {
+		if s.Spoilt {
+			say(d.out, "  A revoked device has spoilt the settings of %s. They will be replaced, with only the access that is listed here.", s.Bucket)
+		}
 		for _, grant := range s.Grants {
 			if grant.Member == index.Everyone {
 				say(d.out, "  Everyone may %s %s, but needs the new code from `keyroute bucket share %[2]s --all%s`.",

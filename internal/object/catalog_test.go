@@ -6,9 +6,10 @@ import (
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -187,22 +188,54 @@ func TestAGuestWhoMayReadByNameDoesNotWriteWithEveryone(t *testing.T) {
 	})
 }
 
-func TestAPolicyThatClaimsAFutureEraIsReplacedAfterTheRevocation(t *testing.T) {
-	if knownbug.Open(t, "spoilt-policy", `got error unavailable`) {
-		return
+func TestAPolicyThatNoChangeCanFollowIsReplacedAfterTheRevocation(t *testing.T) {
+	many := make([]seal.KeyID, 100_000)
+	for i := range many {
+		many[i] = seal.NewKeyID(0)
 	}
+	for name, spoil := range map[string]func(*index.Record){
+		"a future era":       func(r *index.Record) { r.Detail = codec.Marshal(map[int]int{1: 1, 10: 999}) },
+		"and nobody's grant": func(r *index.Record) { r.Detail, r.Grants = codec.Marshal(map[int]int{1: 1, 10: 999}), nil },
+		"too many keys":      func(r *index.Record) { r.Detail = codec.Marshal(map[int]any{1: 1, 2: many}) },
+		"too many grants":    func(r *index.Record) { r.Grants = slices.Repeat(r.Grants, 20*object.MaxGrants) },
+		"grants to no key": func(r *index.Record) {
+			r.Grants = append(r.Grants, index.Grant{Member: identity.Key{1}}, index.Grant{Member: identity.Key{2}})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newAges(t)
+			ann := a.device("ann")
+			want(t, ann.CreateBucket(t.Context(), bucket), nil)
+			want(t, put(t, ann, bucket, "kept", []byte("1")), nil)
+			_, id := a.share(ann, a.device("bob"), rostertest.Key("bob"))
+			a.Tamper(func(held records, _ blocks) {
+				spoilt := held[id][index.PolicyName]
+				spoil(&spoilt)
+				spoilt.Entry.Version.Counter++
+				held[id][index.PolicyName] = spoilt
+			})
+			thief := a.revoke("ann")
+			recovered := a.device("ann")
+			a.confirm(recovered)
+			want(t, put(t, recovered, bucket, "later", []byte("2")), nil)
+			holds(t, recovered, bucket, "kept", []byte("1"))
+			cannotRead(t, thief, bucket, "later")
+			a.Tamper(func(held records, _ blocks) {
+				_, err := record.Sign(rostertest.Secret("ann"), id, held[id][index.PolicyName], 1, nil)
+				want(t, err, nil) // real seats would take it
+			})
+		})
+	}
+}
+
+func TestADeviceThatIsBehindReplacesNoLaterPolicyUnasked(t *testing.T) {
 	a := newAges(t)
 	ann := a.device("ann")
 	want(t, ann.CreateBucket(t.Context(), bucket), nil)
-	_, id := a.share(ann, a.device("bob"), rostertest.Key("bob"))
-	a.Tamper(func(held records, _ blocks) {
-		spoilt := held[id][index.PolicyName]
-		spoilt.Detail = codec.Marshal(map[int]int{1: 1, 10: 999})
-		spoilt.Entry.Version.Counter++
-		held[id][index.PolicyName] = spoilt
-	})
 	a.revoke("ann")
-	recovered := a.device("ann")
-	a.confirm(recovered)
-	want(t, put(t, recovered, bucket, "later", nil), nil)
+	sleeper := a.revoke("ann")
+	want(t, ann.RenewShared(t.Context()), nil)
+	want(t, sleeper.RenewShared(t.Context()), nil)
+	want(t, sleeper.Confirm(t.Context(), object.Sharing{Bucket: bucket}), object.ErrUnavailable)
+	want(t, put(t, sleeper, bucket, "later", []byte{1}), object.ErrUnavailable)
 }

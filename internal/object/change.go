@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,10 +34,14 @@ var (
 // This is Paxos. The reservation is the ballot, and seats refuse a policy once they have promised a higher one.
 // Even an edit that changes nothing is written, as an earlier change that failed could otherwise still appear.
 func (b *bucket) changePolicy(ctx context.Context, edit func(*policy) error) (*policy, error) {
-	if b.ownKeys == nil {
+	return (&change{bucket: b, edit: edit}).run(ctx)
+}
+
+func (c *change) run(ctx context.Context) (*policy, error) {
+	if c.ownKeys == nil {
 		return nil, errNotOwner
 	}
-	c := change{bucket: b, tag: rand.Uint64(), edit: edit}
+	c.tag = rand.Uint64()
 	for wait := time.Duration(0); ; {
 		p, err := c.attempt(ctx)
 		switch {
@@ -61,6 +66,7 @@ type change struct {
 	*bucket
 	tag     uint64 // names the edit
 	edit    func(*policy) error
+	mends   bool        // it may start from a mended policy
 	since   uint64      // the serial of the first policy that was sent with the edit, or zero
 	promote *seal.KeyID // a key that a final policy has listed as due
 	refusal error       // the edit's, in this attempt
@@ -83,6 +89,9 @@ func (c *change) attempt(ctx context.Context) (*policy, error) {
 	c.remember(current)
 	if !current.exists && (c.promote != nil || slices.Contains(current.edits, c.tag)) {
 		return current, nil // the edit got in, and the bucket has been deleted since
+	}
+	if c.mends {
+		current = cmp.Or(c.mended(current), current)
 	}
 	c.refusal = nil
 	next, err := c.renewing(current, c.apply)

@@ -214,13 +214,39 @@ func (b *bucket) renewing(p *policy, apply func(*policy) (*policy, error)) (*pol
 	return next, nil
 }
 
+// mended returns what can be kept of a policy that a thief has made so that no change can follow it, or nil for any other.
+// A later era's policy looks the same to a device that is behind. So only a command that has just begun an era acts on this.
+func (b *bucket) mended(p *policy) *policy {
+	era, trusted := b.trusts(p)
+	if trusted || era == 0 {
+		return nil
+	}
+	kept := *p
+	kept.policyEras, kept.keys = policyEras{}, b.ownKeys
+	kept.grants = slices.DeleteFunc(slices.Clone(p.grants), func(g index.Grant) bool {
+		_, err := seal.WrapTo(g.Member, policyPurpose, nil)
+		return g.Member != index.Everyone && err != nil
+	})
+	if len(kept.grants) > MaxGrants {
+		kept.grants = nil
+	}
+	if len(p.keyIDs)+len(kept.grants) > p.keyLimit()+spareKeys {
+		kept.keyIDs, kept.due = nil, nil
+	}
+	if p.era <= era && len(kept.grants) == len(p.grants) && len(kept.keyIDs) == len(p.keyIDs) {
+		return nil
+	}
+	return &kept
+}
+
 // Sharing is one of the member's buckets, and who else may use it.
 type Sharing struct {
 	Bucket string        `json:"bucket"`
 	Grants []index.Grant `json:"grants"`
+	Spoilt bool          `json:"spoilt,omitempty"` // unless this device is behind, a thief has made its policy unusable
 }
 
-// Unconfirmed renews the keys of the member's own buckets as far as it can without asking. It lists the shared ones
+// Unconfirmed renews the keys of the member's own buckets as far as it can without asking. It lists those
 // that take no writes until the owner has seen their grants and called Confirm. A bucket that fails holds up no other,
 // so the list counts with an error too.
 //
@@ -242,27 +268,29 @@ func (g *Gateway) Unconfirmed(ctx context.Context) ([]Sharing, error) {
 	group, renewing := newCalls(ctx)
 	for i, name := range names {
 		group.Go(func() error {
+			list[i], failures[i] = g.ownBucket(name).renew(renewing)
 			list[i].Bucket = name
-			list[i].Grants, failures[i] = g.ownBucket(name).renew(renewing)
 			return nil
 		})
 	}
 	_ = group.Wait() // no call returns an error
-	return slices.DeleteFunc(list, func(s Sharing) bool { return len(s.Grants) == 0 }), cmp.Or(failures...)
+	return slices.DeleteFunc(list, func(s Sharing) bool { return len(s.Grants) == 0 && !s.Spoilt }), cmp.Or(failures...)
 }
 
 // renew gives the bucket new keys if it wants them, or returns the grants that its owner must see first.
-func (b *bucket) renew(ctx context.Context) (unconfirmed []index.Grant, err error) {
+func (b *bucket) renew(ctx context.Context) (unconfirmed Sharing, err error) {
 	ctx, cancel := context.WithTimeout(ctx, renewWait)
 	defer cancel()
 	p, _, err := b.fetchPolicy(ctx)
 	if err != nil || !p.exists {
-		return nil, err
+		return unconfirmed, err
 	}
-	if b.wantsRenewal(p) {
+	if mended := b.mended(p); mended != nil {
+		unconfirmed = Sharing{Grants: mended.grants, Spoilt: true}
+	} else if b.wantsRenewal(p) {
 		_, err = b.changePolicy(ctx, (*policy).usable)
 	} else if _, trusted := b.trusts(p); !trusted {
-		unconfirmed = p.grants
+		unconfirmed.Grants = p.grants
 	}
 	return unconfirmed, err
 }
@@ -274,12 +302,13 @@ func (g *Gateway) Confirm(ctx context.Context, seen Sharing) error {
 	if err != nil {
 		return err
 	}
-	_, err = b.changePolicy(ctx, func(p *policy) error {
+	c := change{bucket: b, mends: seen.Spoilt, edit: func(p *policy) error {
 		if p.confirmed = true; !slices.Equal(p.grants, seen.Grants) {
 			return errOvertaken
 		}
 		return p.usable()
-	})
+	}}
+	_, err = c.run(ctx)
 	return err
 }
 

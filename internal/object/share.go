@@ -22,6 +22,8 @@ const (
 	// maxKeys bounds a policy's keys and grants together, so that it has room for the key that each revocation draws.
 	// A bucket that is also shared with everyone holds each key twice, and may have half as many.
 	maxKeys = 30_000
+	// spareKeys is more than the revocations that a member can make.
+	spareKeys = 2048
 )
 
 // sharedName matches the names of other members' buckets. Such a name ends in part of the bucket's id

@@ -66,3 +66,12 @@ func (s Signed) isTrueVerdict(id BucketID) bool {
 	return len(entry.Summary) == 0 || len(entry.Summary) == signatureSize &&
 		s.Owner().Verify(consentPurpose, slices.Concat(id[:], entry.Name[:]), identity.Signature(entry.Summary))
 }
+
+// FloorEpoch is the epoch of a policy's floor, or of its closing's. One that has yet to begin would leave no version to reserve.
+func (r Record) FloorEpoch() uint64 {
+	floor := r.Floor
+	if r.Closing != nil {
+		floor = max(floor, r.Closing.Floor)
+	}
+	return Version{Counter: floor}.Epoch()
+}
