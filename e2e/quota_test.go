@@ -19,7 +19,6 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
 	indexhost "keyroute.example/keyroute/internal/index/host"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/provision"
 	"keyroute.example/keyroute/internal/roster"
@@ -169,17 +168,24 @@ func TestALaptopChangesItsOfferOnlySoOften(t *testing.T) {
 }
 
 func TestStatusChargesAGuestsUploadsToTheGuest(t *testing.T) {
-	if knownbug.Slow(t); knownbug.Open(t, "guest-quota", `is told that she uses`) {
-		return
-	}
 	v := town(t, 3, 3, time.Hour)
 	ann, bea := v.people[0], v.people[1]
 	ann.store("album", "cover", nil)
 	words := strings.Fields(bea.run("bucket", "accept", ann.run("bucket", "share", "album", "m1", "--write")))
 	coop.Eventually(t, time.Minute, func() error { return bea.put(words[len(words)-1], "film", coop.Random("film", 2_000_000)) })
-	var r status.Report
-	coop.Must(t, json.Unmarshal([]byte(bea.run("status", "--json")), &r))
-	if r.Data.Used < 2_000_000 {
-		t.Errorf("the guest is told that she uses %d bytes", r.Data.Used)
+	used := func(report string) int64 {
+		var r status.Report
+		coop.Must(t, json.Unmarshal([]byte(report), &r))
+		return r.Data.Used
 	}
+	if guest, owner := used(bea.run("status", "--json")), used(ann.run("status", "--json")); guest < 2_000_000 || owner > 1_000_000 {
+		t.Errorf("the guest is told that she uses %d bytes, and the owner %d", guest, owner)
+	}
+	ann.run("bucket", "unshare", "album", "m1")
+	coop.Eventually(t, time.Minute, func() error { // once the third copy is made
+		if guest := used(bea.run("status", "--json")); guest < 2_000_000 || guest > 3_000_000 {
+			return fmt.Errorf("once the sharing has ended, the guest is told that she uses %d bytes", guest)
+		}
+		return nil
+	})
 }

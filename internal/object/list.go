@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"strings"
@@ -25,7 +26,9 @@ func (g *Gateway) List(ctx context.Context, name string, query Query) (Page, err
 	}
 	page := Page{Prefixes: listed.Prefixes, Truncated: listed.Truncated, Next: listed.Next}
 	for _, s := range listed.Objects {
-		page.Objects = append(page.Objects, public(s, s.Name[len(format.KindObject):]))
+		o := public(s, s.Name[len(format.KindObject):])
+		o.Others = cmp.Or(s.Guest, format.TagOf(b.id.Owner)) != format.TagOf(g.member.Key())
+		page.Objects = append(page.Objects, o)
 	}
 	return page, nil
 }

@@ -190,6 +190,7 @@ func join(wanted []Part, records []*found) (*joined, error) {
 		j.Detail.Segments = append(j.Detail.Segments, record.Detail.Segments[0])
 		j.generation = min(j.generation, record.lookup.Generation)
 	}
+	j.Summary.Guest = records[0].Summary.Guest
 	j.Summary.MD5, j.Summary.Parts = [16]byte(sums.Sum(nil)), uint16(len(j.parts))
 	return j, nil
 }

@@ -49,6 +49,7 @@ type Summary struct {
 	Size     int64
 	ETag     string // without quotes
 	Modified time.Time
+	Others   bool // in a listing: it takes another member's quota
 }
 
 // Attributes are headers kept with an object, by lower-case name: content-type, x-amz-meta-* and so on.

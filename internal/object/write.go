@@ -219,6 +219,9 @@ func (u *writing) endBody(ctx context.Context, md5 [16]byte) (err error) {
 		}
 	}
 	u.content = format.Content{Summary: format.Summary{Size: u.segment.Size, MD5: md5}, Detail: format.Detail{Attributes: merged(u.attributes, more)}}
+	if b := u.bucket; b.ownKeys == nil {
+		u.content.Summary.Guest = format.TagOf(b.g.member.Key())
+	}
 	u.reserving.Go(func() error {
 		err := u.reserve(ctx)
 		if err != nil {

@@ -76,6 +76,7 @@ type census struct {
 	laptops   map[identity.Key]Laptop
 	removed   map[identity.Key]reply // those that still run
 	unfetched bool                   // some removed laptop has blocks that no other has
+	shutOut   bool                   // of a bucket that was shared with this member
 	blocks    int                    // to look for in each object; zero means all
 }
 
@@ -113,6 +114,7 @@ func (s *Service) checkData(ctx context.Context, view roster.View, r Report, rem
 	}
 	err := c.walk(ctx, take)
 	if c.counted = err == nil; c.counted {
+		c.addUnlisted(ctx)
 		err = c.check(ctx, slices.Concat(batch, own.names, shared.names))
 	}
 	c.Answer = c.verdict(err)
@@ -132,12 +134,13 @@ func (c *census) walk(ctx context.Context, visit func(objectName) error) error {
 			if err != nil && !gone(err) {
 				return err
 			}
+			c.shutOut = c.shutOut || errors.Is(err, object.ErrDenied)
 			for _, o := range page.Objects {
 				c.Objects, c.Bytes = c.Objects+1, c.Bytes+o.Size
 				if o.Size == 0 {
 					continue
 				}
-				if !b.Shared {
+				if !o.Others {
 					c.Used += charge(o.Size)
 				}
 				if err := visit(objectName{b.Name, o.Key, b.Shared}); err != nil {

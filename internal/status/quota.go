@@ -1,10 +1,16 @@
 package status
 
 import (
+	"context"
 	"fmt"
+	"slices"
+	"sync/atomic"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/pace"
 )
 
 // quotaNotice is the percentage of the quota from which a member is warned.
@@ -20,10 +26,42 @@ func charge(size int64) int64 {
 	return total
 }
 
+// addUnlisted adds what the laptops hold of this member beyond the objects that were listed. Their figure is too high while
+// blocks move. So it counts only if it is far higher, or the member can no longer list a bucket.
+func (c *census) addUnlisted(ctx context.Context) {
+	beyond := c.Used + c.Used/2
+	if c.shutOut {
+		beyond = c.Used
+	}
+	if c.held(ctx, false) <= beyond { // which costs the laptops nothing
+		return
+	}
+	if live := c.held(ctx, true); live > beyond {
+		c.Used, c.Unlisted = live, live-c.Used
+	}
+}
+
+// held is the member's bytes on the laptops that are awake, for each of a block's three copies.
+func (c *census) held(ctx context.Context, live bool) int64 {
+	var sum atomic.Int64
+	awake := slices.DeleteFunc(slices.Clone(c.view.Hosts()), func(host roster.Device) bool { return !c.laptops[host.Key].Awake })
+	askEach(awake, func(host roster.Device) {
+		ctx, cancel := context.WithTimeout(ctx, 2*vitalsWait)
+		defer cancel()
+		taken, _ := block.TakenMethod.Call(ctx, c.cfg.Endpoint, rpc.Call{To: host.Key, Class: pace.Index}, live) // none counts as zero
+		sum.Add(min(max(taken, 0), host.Capacity))
+	})
+	return sum.Load() / 3
+}
+
 // room compares the member's use with the quota.
 func (d *Data) room() Answer {
 	percent := int64(100 * float64(d.Used) / float64(max(d.Quota, 1)))
 	text := fmt.Sprintf("You use %s of %s (%d%%).", size(d.Used), size(d.Quota), percent)
+	if d.Unlisted > d.Quota/100 {
+		text += fmt.Sprintf(" No listing shows %s of that: it is in unfinished uploads, was deleted lately, or lies in a bucket "+
+			"that is no longer shared with you, where only the owner can delete it.", size(d.Unlisted))
+	}
 	const remedy = " Deleting objects makes room within a minute."
 	switch {
 	case percent >= 100:

@@ -88,11 +88,12 @@ type Peer struct {
 // Data says how safe a member's own buckets are.
 type Data struct {
 	Answer
-	Buckets int   `json:"buckets"`
-	Objects int64 `json:"objects"`
-	Bytes   int64 `json:"bytes"`
-	Used    int64 `json:"used_bytes"` // of the quota, by the objects in the member's own buckets
-	Quota   int64 `json:"quota_bytes"`
+	Buckets  int   `json:"buckets"`
+	Objects  int64 `json:"objects"`
+	Bytes    int64 `json:"bytes"`
+	Used     int64 `json:"used_bytes"`               // of the quota, by what the member has uploaded to any bucket
+	Unlisted int64 `json:"unlisted_bytes,omitempty"` // the part of Used that laptops hold, and no listing shows
+	Quota    int64 `json:"quota_bytes"`
 	// Checked objects had their copies looked for. Each is counted in one of the five fields that follow,
 	// by its worst block.
 	Checked int `json:"checked"`

@@ -59,6 +59,7 @@ func New(cfg Config) *Server {
 	block.AdmitMethod.Handle(e, s.admit)
 	block.ConfirmMethod.Handle(e, s.confirm)
 	block.UsageMethod.Handle(e, s.serveUsage)
+	block.TakenMethod.Handle(e, s.serveTaken)
 	return s
 }
 

@@ -72,12 +72,24 @@ func (s *Server) Full() bool {
 func (s *Server) serveUsage(ctx context.Context, from identity.Key, request block.UsageRequest) (block.Usage, error) {
 	s.disks.note(from, request.Fill)
 	view := s.cfg.Roster.Current()
-	l, room := s.limits(view), s.cfg.Store.Room(request.Member)
+	return block.Usage{Fill: s.fill(s.limits(view)), Taken: s.taken(ctx, view, request.Member, request.Live)}, nil
+}
+
+// serveTaken tells a device what its own member takes here.
+func (s *Server) serveTaken(ctx context.Context, from identity.Key, live bool) (int64, error) {
+	view := s.cfg.Roster.Current()
+	device, _ := view.Device(from)
+	return s.taken(ctx, view, device.Member, live), nil
+}
+
+// taken is a member's bytes here. With live it leaves out those that are deleted, as a quota does.
+func (s *Server) taken(ctx context.Context, view roster.View, member identity.Key, live bool) int64 {
+	l, room := s.limits(view), s.cfg.Store.Room(member)
 	taken := float64(room.Taken)
-	if request.Live && taken > 0 {
-		taken -= min(s.released.of(ctx, request.Member, taken), l.forgiven(max(l.part(view), l.own(view, request.Member)), room))
+	if live && taken > 0 {
+		taken -= min(s.released.of(ctx, member, taken), l.forgiven(max(l.part(view), l.own(view, member)), room))
 	}
-	return block.Usage{Fill: s.fill(l), Taken: int64(max(taken, 0))}, nil
+	return int64(max(taken, 0))
 }
 
 // askUsage tells a host how full this one is, and learns the same of it.

@@ -15,6 +15,7 @@ import (
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // A record's name starts with its kind, so that one sorted index holds them all apart.
@@ -58,7 +59,12 @@ type Summary struct {
 	// Earlier follows the notes. It is the latest Modified of the versions that this one has replaced, if some clock was
 	// so wrong that it lies in a later second than this one's.
 	Earlier int64 `cbor:"-"`
+	// Guest follows that. It is the TagOf the member whose quota the blocks take, or zero if that is the bucket's owner.
+	Guest uint64 `cbor:"-"`
 }
+
+// TagOf is short for a member's key.
+func TagOf(member identity.Key) uint64 { return binary.BigEndian.Uint64(member[:]) }
 
 // noNotes is CBOR's null.
 const noNotes = 0xf6
@@ -66,13 +72,16 @@ const noNotes = 0xf6
 // Encode returns the plaintext.
 func (s Summary) Encode() []byte {
 	plain := append(codec.Marshal(s), s.Notes...)
-	if s.Earlier == 0 {
+	if s.Earlier == 0 && s.Guest == 0 {
 		return plain
 	}
 	if len(s.Notes) == 0 {
 		plain = append(plain, noNotes)
 	}
-	return append(plain, codec.Marshal(s.Earlier)...)
+	if plain = append(plain, codec.Marshal(s.Earlier)...); s.Guest == 0 {
+		return plain
+	}
+	return append(plain, codec.Marshal(s.Guest)...)
 }
 
 // DecodeSummary reverses Encode, and ignores any padding.
@@ -85,8 +94,10 @@ func DecodeSummary(plain []byte) (s Summary, err error) {
 	if notes[0] != noNotes {
 		s.Notes = notes[:len(notes)-len(rest)]
 	}
-	if err == nil && len(rest) > 0 {
-		_, err = codec.UnmarshalFirst(rest, &s.Earlier) // padding reads as zero
+	for _, field := range [...]any{&s.Earlier, &s.Guest} {
+		if err == nil && len(rest) > 0 {
+			rest, err = codec.UnmarshalFirst(rest, field) // padding reads as zero
+		}
 	}
 	return s, err
 }
