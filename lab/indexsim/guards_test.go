@@ -398,7 +398,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a reservation is remembered", "host/reserve.go",
-		"if version.Compare(highest) <= 0 {", "if true {",
+		"if version.Compare(highest) > 0 {", "if false {",
 		"TestAFailedWriteNeverReplacesALaterOne",
 	},
 	{
