@@ -214,8 +214,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`half-completed`](bug-half-completed.md): After a Complete was cut off, its repeat stored nothing, and an Abort stored the upload
 - [`hand-over-revocation`](bug-hand-over-revocation.md): A hand-over readmitted revoked laptops
 - [`handover-drops-laptop`](bug-handover-drops-laptop.md): A laptop that was added during a hand-over was removed without a word
+- [`header-rot`](bug-header-rot.md): Rot in the index file's headers spun or crashed a host
 - [`host-retire-unchecked`](bug-host-retire-unchecked.md): `host --retire` retired the last laptop of a third home
 - [`ignored-date`](bug-ignored-date.md): A condition whose day had one digit was ignored
+- [`index-page-fault`](bug-index-page-fault.md): A dead disk crashed its host, and a hung one froze it
 - [`interim-answer`](bug-interim-answer.md): The lab's client took an interim answer for the answer
 - [`invitation-lacks-open-host`](bug-invitation-lacks-open-host.md): An invitation did not name the one open host
 - [`invitation-twice`](bug-invitation-twice.md): Vouching for an invitation's second user shut the first out
@@ -331,6 +333,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`space-test`](bug-space-test.md): The test of an expelled member's space raced its own set-up
 - [`split-write`](bug-split-write.md): A change of seats held writes up for too long
 - [`spoilt-policy`](bug-spoilt-policy.md): One spoilt policy ended its bucket, and failed ListBuckets and `rekey`
+- [`stale-page`](bug-stale-page.md): A seat answered from an older page
 - [`stale-revocation`](bug-stale-revocation.md): Crossing revocations left later writes readable
 - [`stalled-body-kept`](bug-stalled-body-kept.md): Requests whose body never came were never dropped
 - [`status-misses-disk`](bug-status-misses-disk.md): `status` did not name a sick disk

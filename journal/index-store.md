@@ -70,4 +70,5 @@ bbolt round in circles. A test that flips bits in pages' layouts got a wrong ans
 Each page is now checked before bbolt reads it (`797db77`). Pages need no checksum for that: bbolt writes keys and values end to end, so a wrong count, position or length leaves a gap, and a page must begin with the key that its parent
 gives. A lookup went from 3.4 to 9.3 µs on a busy machine. A commit checks each page once. A false alarm would have every host mend its file, so another test splits and merges pages at random.
 
-What is left: a flipped pointer that lands on an older copy of the same page, or on part of the same table, is found only by the daily scrub.
+That left a flipped pointer that lands on an older copy of the same page. For [that](bug-stale-page.md), and because [a mapped file freezes its host](bug-index-page-fault.md) on a hung disk,
+format 3 is read and written without bbolt.

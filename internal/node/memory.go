@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	// hostBudget is what the Go runtime may hold on a donated laptop. With the program's own 23 MB and the
-	// 8 MiB that the index may map, that makes 59 MB.
+	// hostBudget is what the Go runtime may hold on a donated laptop. With the program's own 23 MB, that makes 50 MB.
 	hostBudget = 26 << 20
 	// gatewayBudget takes its place on a device with an S3 endpoint, which holds a cache and its transfers' blocks.
 	gatewayBudget = 90 << 20

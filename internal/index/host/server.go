@@ -145,7 +145,6 @@ func (s *Server) Woke() {
 // SetCrowded says whether the host has all but used up the space that it offers. It then gives up its seats
 // where others can take them, stops being a standby, and takes from gateways no record that needs more room.
 func (s *Server) SetCrowded(crowded bool) {
-	crowded = crowded || s.Store.Crowded()
 	if s.Crowded.Swap(crowded) != crowded {
 		s.mover.Reconsider()
 	}

@@ -1,8 +1,7 @@
 package store
 
-// bbolt has no checksums, so each value ends with one of its table, key and contents. A transaction that meets a
-// wrong one panics, and guard turns that into ErrDamaged. A bad page could make bbolt skip entries, or use up the
-// process's memory, so each page is checked before bbolt reads it.
+// Each value ends with a checksum of its table, key and contents, by which mending tells the whole entries of a rotten
+// page. A transaction that meets damage panics, and guard turns that into ErrDamaged.
 
 import (
 	"bytes"
@@ -11,11 +10,8 @@ import (
 	"fmt"
 	"hash/crc32"
 	"iter"
-	"runtime/debug"
 	"slices"
 	"time"
-
-	bolt "go.etcd.io/bbolt"
 
 	"keyroute.example/keyroute/internal/index/store/pages"
 )
@@ -29,6 +25,10 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 func checksum(table, key, value []byte) uint32 {
 	return crc32.Update(crc32.Update(crc32.Update(uint32(len(key)), castagnoli, table), castagnoli, key), castagnoli, value)
+}
+
+func wrap(table, key, value []byte) []byte {
+	return binary.BigEndian.AppendUint32(slices.Clip(value), checksum(table, key, value))
 }
 
 // unwrap returns a stored value without its checksum, and whether that is right.
@@ -48,12 +48,13 @@ func mustUnwrap(table, key, stored []byte) []byte {
 	return value
 }
 
-// guard turns a panic or a memory fault into ErrDamaged.
+// guard turns a panic into ErrDamaged. Neither the store nor its file holds a lock while a transaction runs.
 func guard(do func() error) (err error) {
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	defer func() {
 		if cause := recover(); cause != nil {
-			err = fmt.Errorf("%w: %v", ErrDamaged, cause)
+			if err, _ = cause.(error); !errors.Is(err, ErrDamaged) {
+				err = fmt.Errorf("%w: %v", ErrDamaged, cause)
+			}
 		}
 	}()
 	return do()
@@ -61,82 +62,21 @@ func guard(do func() error) (err error) {
 
 func must(err error) {
 	if err != nil {
-		panic(err.Error())
+		panic(err)
 	}
-}
-
-// cursor is a place in a table, with the last leaf that has been checked for it.
-type cursor struct {
-	*bolt.Cursor
-	file pages.Mapped
-	leaf pages.Leaf
-}
-
-// reach checks the pages that lead to key, and returns a cursor that has yet to go there.
-func (t *Tx) reach(table, key []byte, deleting bool) *cursor {
-	if t.listed != t.tx {
-		t.file = mapped(t.tx)
-		must(t.file.Tables(uint64(t.tx.Cursor().Bucket().Root())))
-		t.listed = t.tx
-	} else {
-		t.file.Remember() // a lone lookup is spared the memory
-	}
-	c := &cursor{Cursor: t.tx.Bucket(table).Cursor(), file: t.file}
-	c.check(key, deleting)
-	return c
-}
-
-func (c *cursor) check(key []byte, siblings bool) {
-	if root := uint64(c.Bucket().Root()); root != 0 { // otherwise it lies within the list of tables
-		var err error
-		c.leaf, err = c.file.Path(root, key, siblings)
-		must(err)
-	}
-}
-
-// pass checks the next leaf, if the entry after key is there.
-func (c *cursor) pass(key []byte) {
-	for c.leaf.Next != nil && bytes.Compare(key, c.leaf.Last) >= 0 {
-		c.check(c.leaf.Next, false)
-	}
-}
-
-// seek finds the first entry at or after key. A rotten key would hide its entry or send the search astray, so
-// unless it finds key itself, it checks that the entries on both sides are whole and lie on both sides.
-func (t *Tx) seek(table, key []byte) (c *cursor, found, value []byte) {
-	if c = t.reach(table, key, false); !bytes.Equal(key, c.leaf.Last) {
-		c.pass(key)
-	}
-	found, value = c.Seek(key)
-	if found != nil {
-		value = mustUnwrap(table, found, value)
-	}
-	if bytes.Equal(found, key) {
-		return c, found, value
-	}
-	back := c.Bucket().Cursor()
-	back.Seek(key)
-	before, stored := back.Prev()
-	if before != nil {
-		mustUnwrap(table, before, stored)
-	}
-	if found != nil && bytes.Compare(found, key) < 0 || before != nil && bytes.Compare(before, key) >= 0 {
-		panic(fmt.Sprintf("%s is out of order", table))
-	}
-	return c, found, value
 }
 
 // lookup returns nil if the key is absent.
 func (t *Tx) lookup(table, key []byte) []byte {
-	if _, found, value := t.seek(table, key); bytes.Equal(found, key) {
-		return value
+	stored, err := t.tx.Get(table, key)
+	if must(err); stored == nil {
+		return nil
 	}
-	return nil
+	return mustUnwrap(table, key, stored)
 }
 
 // get is a lookup in one of the large tables.
 func (t *Tx) get(table, key []byte) []byte {
-	t.touch(stepsPerLookup)
 	defer t.store.waited(time.Now(), &t.store.warmer.lookups)
 	return t.lookup(table, key)
 }
@@ -144,28 +84,17 @@ func (t *Tx) get(table, key []byte) []byte {
 // scan walks the keys that have the prefix, starting at prefix+from, and yields them without it.
 func (t *Tx) scan(table, prefix, from []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(rest, value []byte) bool) {
-		t.touch(stepsPerLookup)
-		c, key, value := t.seek(table, slices.Concat(prefix, from))
-		for key != nil && bytes.HasPrefix(key, prefix) && yield(key[len(prefix):], value) {
-			before := key
-			if key, value = t.next(c, key); key == nil {
-				return
-			}
-			if value = mustUnwrap(table, key, value); bytes.Compare(key, before) <= 0 {
-				panic(fmt.Sprintf("%s is out of order", table))
-			}
+		c, err := t.tx.Seek(table, slices.Concat(prefix, from))
+		for must(err); c.Key != nil && bytes.HasPrefix(c.Key, prefix) && yield(c.Key[len(prefix):], mustUnwrap(table, c.Key, c.Value)); {
+			t.next(c)
 		}
 	}
 }
 
 // set deletes the key if value is nil.
 func (t *Tx) set(table, key, value []byte) {
-	t.dirty = true
-	bucket := t.reach(table, key, value == nil).Bucket()
-	if value == nil {
-		t.err = errors.Join(t.err, bucket.Delete(key))
-		return
+	if t.dirty = true; value != nil {
+		value = wrap(table, key, value)
 	}
-	stored := binary.BigEndian.AppendUint32(slices.Clip(value), checksum(table, key, value))
-	t.err = errors.Join(t.err, bucket.Put(key, stored))
+	must(t.tx.Set(table, key, value))
 }

@@ -2,18 +2,15 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
-	"math/bits"
 	"os"
 	"path/filepath"
 	"slices"
 	"time"
-
-	bolt "go.etcd.io/bbolt"
-	bolterrors "go.etcd.io/bbolt/errors"
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/lineage"
@@ -23,14 +20,16 @@ import (
 	"keyroute.example/keyroute/internal/safefile"
 )
 
-// FileName is the store's one file.
+// FileName is the file that holds all of the store.
 const FileName = "index.db"
 
 const (
-	// format goes up with any change to the tables. Format 1 had no checksums, and other names for them.
-	format = 2
+	// format goes up with any change to the tables. Format 1 had no checksums, and other names for them. Format 2 had
+	// checksums for entries but none for pages.
+	format = 3
 
-	lockWait = 5 * time.Second // for an earlier process to let go of the file
+	lockName = "lock"
+	lockWait = 5 * time.Second // for an earlier process to let go of it
 	maxBoots = 256             // runs remembered
 	maxValue = 2 * record.MaxSize
 	// inspectFor is how long a start spends on checking the file. Scrub does the rest of a large one.
@@ -52,12 +51,9 @@ var (
 	bootsKey  = []byte("boots") // the latest runs
 )
 
-// ceiling is the largest file that the program can map: bbolt asks a 32-bit system for 2 GiB once it passes 1 GiB.
-// Zero is no limit.
-var ceiling int64 = 1 << 30 * (64 - bits.UintSize) / 32
-
 var (
 	errNewer     = errors.New("it was written by a newer version of keyroute")
+	errInUse     = errors.New("another process is using it")
 	errOlder     = errors.New("the index file has an earlier format")
 	errInspected = errors.New("the time for inspecting is over")
 )
@@ -69,7 +65,10 @@ func (s *Store) start() error {
 	if err := os.MkdirAll(s.config.Dir, 0o700); err != nil {
 		return err
 	}
-	err := s.inspect()
+	err := s.occupy()
+	if err == nil {
+		err = s.inspect()
+	}
 	if err == nil {
 		err = s.attach()
 	}
@@ -84,9 +83,22 @@ func (s *Store) start() error {
 	return errors.Join(safefile.SyncDir(s.config.Dir), safefile.SyncDir(filepath.Dir(s.config.Dir)))
 }
 
+func (s *Store) occupy() error {
+	ctx, cancel := context.WithTimeout(context.Background(), lockWait)
+	defer cancel()
+	_, err := s.lock.TryLockContext(ctx, lockWait/100)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return errInUse
+	}
+	return err
+}
+
 // beginNote follows the first attempt to open the file. A file that had to be mended has no past to show.
 func (s *Store) beginNote() {
-	found, now := lineage.Position{}, lineage.Position{Boot: s.config.Boot, Commit: uint64(s.durable)} //nolint:gosec // it counts up from zero
+	found, now := lineage.Position{}, lineage.Position{Boot: s.config.Boot}
+	if s.db != nil {
+		now.Commit = s.db.Written().Number()
+	}
 	if runs := len(s.boots); runs > 1 && !s.rewritten {
 		found = lineage.Position{Boot: s.boots[runs-2], Commit: now.Commit - 1}
 	}
@@ -95,28 +107,25 @@ func (s *Store) beginNote() {
 	}
 }
 
-// inspect looks for damage before bbolt can trip over it.
+// inspect looks for damage, and for another format.
 func (s *Store) inspect() error {
 	info, err := os.Stat(s.path())
 	if errors.Is(err, os.ErrNotExist) || err == nil && info.Size() == 0 {
 		return nil
 	}
-	// A file that another process is still writing would look damaged.
-	held, err := openDB(s.path(), true)
-	if errors.Is(err, bolterrors.ErrTimeout) {
-		return err
-	} else if err == nil {
-		defer held.close()
-	}
 	var found error
+	hurt := false
 	began, sums, stated := time.Now(), map[uint16]record.Sum{}, map[uint16]record.Sum{}
-	err = s.walk(func(table, key, stored []byte) error {
+	err = s.walk(pages.Header{}, func(table, key, stored []byte) error {
 		value, whole := unwrap(table, key, stored)
+		formatted := whole && bytes.Equal(table, hostTable) && bytes.Equal(key, formatKey)
 		switch {
-		case olderTables[string(table)] != nil:
+		case olderTables[string(table)] != nil || formatted && value[0] < format:
 			return errOlder
-		case whole && bytes.Equal(table, hostTable) && bytes.Equal(key, formatKey) && value[0] > format:
+		case formatted && value[0] > format:
 			return errNewer
+		case key == nil: // the walk says what is wrong
+			hurt = true
 		case !whole:
 			found = fmt.Errorf("%w: an entry of %q has the wrong checksum", ErrDamaged, table)
 		case bytes.Equal(table, recordsTable):
@@ -125,7 +134,7 @@ func (s *Store) inspect() error {
 		case bytes.Equal(table, totalsTable) && len(key) == prefixSize:
 			stated[binary.BigEndian.Uint16(key)] = decodeSum(value)
 		}
-		if bytes.Compare(table, hostTable) > 0 && time.Since(began) > inspectFor {
+		if bytes.Compare(table, hostTable) > 0 && !hurt && time.Since(began) > inspectFor {
 			return errInspected
 		}
 		return nil
@@ -135,8 +144,6 @@ func (s *Store) inspect() error {
 		return err
 	case found != nil:
 		return found
-	case info != nil && ceiling > 0 && info.Size() > ceiling:
-		return fmt.Errorf("%w: it is too large for a 32-bit program", ErrDamaged)
 	case errors.Is(err, errInspected):
 		return nil
 	case err == nil && !maps.Equal(sums, stated):
@@ -145,7 +152,7 @@ func (s *Store) inspect() error {
 	return err
 }
 
-func (s *Store) walk(visit func(table, key, stored []byte) error) error {
+func (s *Store) walk(known pages.Header, visit func(table, key, stored []byte) error) error {
 	file, err := os.Open(s.path())
 	if err != nil {
 		return err
@@ -155,7 +162,7 @@ func (s *Store) walk(visit func(table, key, stored []byte) error) error {
 	if err != nil {
 		return err
 	}
-	return pages.Walk(file, info.Size(), visit)
+	return pages.Walk(file, info.Size(), known, visit)
 }
 
 // splitRecord takes a key of the right length.
@@ -165,81 +172,36 @@ func splitRecord(key, value []byte) (uint16, record.Item) {
 	return binary.BigEndian.Uint16(key), decodeItem(record.Key{Bucket: bucket, Name: record.Name(rest[len(bucket):])}, value)
 }
 
-// database is an open file.
-type database struct {
-	*bolt.DB
-	file   *os.File
-	wedged bool // bbolt panicked while it held its locks
-}
-
-func openDB(path string, readOnly bool) (*database, error) {
-	db := &database{}
-	open := func(name string, flag int, mode os.FileMode) (_ *os.File, err error) {
-		db.file, err = os.OpenFile(name, flag, mode)
-		return db.file, err
-	}
-	err := guard(func() (err error) {
-		db.DB, err = bolt.Open(path, 0o600, &bolt.Options{
-			Timeout: lockWait, FreelistType: bolt.FreelistMapType, OpenFile: open, ReadOnly: readOnly, MaxSize: int(ceiling),
-		})
-		return err
-	})
-	if errors.Is(err, ErrDamaged) {
-		_ = db.file.Close() // a panic leaves it open, and Windows renames no open file
-	}
-	return db, err
-}
-
-func (db *database) close() error {
-	if db.wedged {
-		return db.file.Close()
-	}
-	return db.Close()
-}
-
-// abort ends a transaction that may have been committed.
-func (db *database) abort(tx *bolt.Tx) {
-	db.wedged = db.wedged || errors.Is(guard(tx.Rollback), ErrDamaged)
-}
-
-// prepare makes the tables of a new file.
-func prepare(tx *bolt.Tx, t *Tx) error {
-	for _, name := range tables {
-		if _, err := tx.CreateBucket(name); err != nil {
-			return err
-		}
-	}
-	t.set(hostTable, formatKey, []byte{format})
-	return t.err
+func openFile(path string, noSync bool) (*pages.File, error) {
+	sign := pages.Sign{Table: hostTable, Key: formatKey, Value: wrap(hostTable, formatKey, []byte{format})}
+	return pages.Open(path, pages.Options{Sign: sign, NoSync: noSync})
 }
 
 // attach opens the file, notes this run in it, and takes every partition's state from it.
 func (s *Store) attach() error {
-	db, err := openDB(s.path(), false)
+	db, err := openFile(s.path(), false)
 	if err != nil {
 		return err
 	}
 	var boots []seat.Boot
 	var forgotten Bits
-	loaded, durable := map[uint16]*Tx{}, 0
-	tx, err := db.Begin(true)
-	if err == nil {
-		err = guard(func() (err error) {
-			durable = tx.ID()
-			if boots, err = s.load(tx, loaded); err != nil {
-				return err
-			}
-			forgotten = (&Tx{tx: tx, store: s}).forgotten()
-			return tx.Commit()
-		})
-		db.abort(tx)
-	}
+	var notes map[string][]byte
+	t, loaded := &Tx{tx: db.Write(), store: s}, map[uint16]*Tx{}
+	err = guard(func() (err error) {
+		if boots, err = s.load(t, loaded); err != nil {
+			return err
+		}
+		notes, forgotten = t.allNotes(), t.forgotten()
+		_, err = t.tx.Commit()
+		return err
+	})
 	if err != nil {
-		return errors.Join(err, db.close())
+		return errors.Join(err, db.Close())
 	}
+	t.tx.Show()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.db, s.boots, s.durable, s.failure, s.broken, s.replaced = db, boots, durable, nil, nil, nil
+	s.db, s.boots, s.notes, s.failure, s.broken, s.replaced = db, boots, notes, nil, nil, nil
 	s.forgotten = forgotten
 	for number := range s.partitions {
 		if loaded[number] == nil {
@@ -253,22 +215,8 @@ func (s *Store) attach() error {
 	return nil
 }
 
-func (s *Store) load(tx *bolt.Tx, loaded map[uint16]*Tx) (boots []seat.Boot, err error) {
-	// bbolt maps only what is there, so touch would give up memory that is not the file's.
-	if info, err := os.Stat(s.path()); err != nil {
-		return nil, err
-	} else if info.Size() < tx.Size() {
-		return nil, fmt.Errorf("%w: it has %d of its %d bytes", ErrDamaged, info.Size(), tx.Size())
-	}
-	t := &Tx{tx: tx, store: s}
-	if first, _ := tx.Cursor().First(); first == nil {
-		if err := prepare(tx, t); err != nil {
-			return nil, err
-		}
-	}
-	if slices.ContainsFunc(tables, func(name []byte) bool { return tx.Bucket(name) == nil }) {
-		return nil, fmt.Errorf("%w: a table is missing", ErrDamaged)
-	}
+func (s *Store) load(t *Tx, loaded map[uint16]*Tx) (boots []seat.Boot, err error) {
+	t.set(hostTable, formatKey, []byte{format})
 	if stored := t.lookup(hostTable, bootsKey); stored != nil {
 		err = codec.Unmarshal(stored, &boots)
 	}
@@ -291,14 +239,16 @@ func (s *Store) load(tx *bolt.Tx, loaded map[uint16]*Tx) (boots []seat.Boot, err
 	}
 	// A shelf of records may have no state, so the totals are sought one partition after another.
 	for next := []byte{0, 0}; next != nil; {
-		_, key, value := t.seek(totalsTable, next)
-		if next = nil; key != nil {
+		from := next
+		next = nil
+		for key, value := range t.scan(totalsTable, nil, from) {
 			of(key).sum = decodeSum(value)
 			next = binary.BigEndian.AppendUint16(nil, binary.BigEndian.Uint16(key)+1)
+			break
 		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
-	return boots, t.err
+	return boots, nil
 }

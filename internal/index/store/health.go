@@ -5,6 +5,7 @@ import (
 	"maps"
 	"time"
 
+	"keyroute.example/keyroute/internal/index/store/pages"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -36,7 +37,7 @@ func (s *Store) refusal() error {
 }
 
 // breakDown takes a file out of use until it is mended. It needs s.mu.
-func (s *Store) breakDown(db *database, cause error) {
+func (s *Store) breakDown(db *pages.File, cause error) {
 	if s.db == db && s.broken == nil {
 		s.broken = cause
 		wake.Signal(s.breaking)
@@ -68,17 +69,18 @@ func (s *Store) watchCommit() (ended func()) {
 // restore mends the file, or opens it again, and refuses updates until that works. It fails if the store closes.
 func (s *Store) restore() bool {
 	s.mu.Lock()
-	db, cause, known := s.db, s.broken, map[uint16]*Tx{}
+	db, cause, known := s.db, s.broken, &memory{partitions: map[uint16]*Tx{}, notes: s.notes}
 	for number, p := range s.partitions {
-		known[number] = &Tx{state: p.state, sum: p.sum}
+		known.partitions[number] = &Tx{state: p.state, sum: p.sum}
 	}
 	s.db = nil
 	s.mu.Unlock()
-	maps.Copy(known, s.doubtful)
+	maps.Copy(known.partitions, s.doubtful)
 	s.doubtful = nil
 	attempt := s.start
 	if db != nil {
-		_ = db.close() // it is about to be replaced
+		_ = db.Close() // it is about to be replaced
+		known.header = db.Written()
 		attempt = func() error {
 			if err := s.mend(cause, known); err != nil {
 				return err

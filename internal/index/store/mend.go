@@ -10,10 +10,9 @@ import (
 	"errors"
 	"os"
 
-	bolt "go.etcd.io/bbolt"
-
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/store/pages"
 	"keyroute.example/keyroute/internal/safefile"
 )
 
@@ -30,35 +29,48 @@ var olderTables = map[string][]byte{
 	"named1": namedTable, "slices1": slicesTable, "usage1": usageTable,
 }
 
+// memory is what a running store knows its file to have held. The file may have been replaced by an older one.
+type memory struct {
+	header     pages.Header
+	partitions map[uint16]*Tx
+	notes      map[string][]byte
+}
+
 // mender fills the new file.
 type mender struct {
 	store   *Store
-	db      *database
-	tx      *bolt.Tx
-	pending int            // bytes of records in it
-	copied  map[uint16]*Tx // what the new file holds
-	stated  map[uint16]*Tx // what the old one says that it held
+	db      *pages.File
+	tx      *pages.Tx
+	known   *memory         // nil at a start
+	damaged bool            // and not just of an earlier format
+	hurt    map[string]bool // the old file's tables that have lost entries; "" stands for any
+	pending int             // bytes of records in it
+	copied  map[uint16]*Tx  // what the new file holds
+	stated  map[uint16]*Tx  // what the old one says that it held
 }
 
-// mend replaces the file, which must be closed. A running store passes what it knows each partition to have been.
-func (s *Store) mend(cause error, known map[uint16]*Tx) error {
+// mend replaces the file, which must be closed. Only a running store knows anything.
+func (s *Store) mend(cause error, known *memory) error {
 	s.rewritten = true
 	s.note.Withdraw() // the new file counts its commits anew
 	fresh := s.path() + newSuffix
 	if err := os.RemoveAll(fresh); err != nil {
 		return err
 	}
-	db, err := openDB(fresh, false)
+	db, err := openFile(fresh, true)
 	if err != nil {
 		return err
 	}
-	db.NoSync = true
-	m := &mender{store: s, db: db, copied: map[uint16]*Tx{}, stated: map[uint16]*Tx{}}
-	lost, err := m.fill(known, errors.Is(cause, ErrDamaged))
-	if err = errors.Join(err, db.Sync(), db.close()); err != nil {
+	m := &mender{
+		store: s, db: db, tx: db.Write(), known: known, damaged: errors.Is(cause, ErrDamaged),
+		hurt: map[string]bool{}, copied: map[uint16]*Tx{}, stated: map[uint16]*Tx{},
+	}
+	lost := 0
+	err = guard(func() (err error) { lost, err = m.fill(); return err })
+	if err = errors.Join(err, db.Sync(), db.Close()); err != nil {
 		return errors.Join(err, os.Remove(fresh))
 	}
-	if errors.Is(cause, ErrDamaged) {
+	if m.damaged {
 		s.config.Log.Warn("the index file was damaged, and has been mended; what it lost will be copied from the other seats",
 			"partitions_to_copy", lost, "kept_as", s.path()+damagedSuffix, "error", cause)
 		// A link and not a rename, so that there is an index file whenever the power fails.
@@ -70,30 +82,28 @@ func (s *Store) mend(cause error, known map[uint16]*Tx) error {
 }
 
 // fill returns how many partitions have lost records.
-func (m *mender) fill(known map[uint16]*Tx, damaged bool) (lost int, err error) {
-	if m.tx, err = m.db.Begin(true); err != nil {
+func (m *mender) fill() (lost int, err error) {
+	var header pages.Header
+	if m.known != nil {
+		header = m.known.header
+	}
+	if err := m.store.walk(header, m.take); err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, os.ErrNotExist) {
 		return 0, err
 	}
-	defer func() {
-		if m.tx != nil {
-			m.db.abort(m.tx)
+	if m.known != nil {
+		m.stated = m.known.partitions
+		for name, value := range m.known.notes {
+			m.partition(0).SetNote(name, value)
 		}
-	}()
-	if err := prepare(m.tx, m.partition(0)); err != nil {
-		return 0, err
-	}
-	if err := m.store.walk(m.take); err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, os.ErrNotExist) {
-		return 0, err
-	}
-	if known != nil {
-		m.stated = known
-		m.partition(0).set(hostTable, bootsKey, codec.Marshal(m.store.Boots()))
-	} else if damaged { // nothing says whether a partition's state was in what is lost
+	} else if m.damaged { // nothing says whether a partition's state was in what is lost
 		m.partition(0).forget()
 	}
+	m.partition(0).set(hostTable, formatKey, []byte{format})
+	// A partition that has lost its digest along with its records would pass for an empty one.
+	blind := m.known == nil && (m.hurt[""] || m.hurt[string(totalsTable)] && m.hurt[string(recordsTable)])
 	for number, was := range m.stated {
 		t, state := m.partition(number), was.state
-		if t.sum != was.sum {
+		if t.sum != was.sum || blind && t.sum.Count == 0 {
 			state.Blank, lost = true, lost+1
 		}
 		if state.Known() {
@@ -114,10 +124,11 @@ func (m *mender) take(table, key, stored []byte) error {
 		}
 	}
 	if !whole {
+		m.damaged, m.hurt[string(table)] = true, true
 		return nil
 	}
 	switch {
-	case bytes.Equal(table, hostTable):
+	case bytes.Equal(table, hostTable) && m.known == nil:
 		m.partition(0).set(hostTable, key, value)
 	case bytes.Equal(table, statesTable) && len(key) == prefixSize:
 		if was := m.was(key); codec.Unmarshal(value, &was.state) != nil {
@@ -125,17 +136,22 @@ func (m *mender) take(table, key, stored []byte) error {
 		}
 	case bytes.Equal(table, totalsTable) && len(key) == prefixSize:
 		m.was(key).sum = decodeSum(value)
-	case bytes.Equal(table, recordsTable) && !m.store.crowds(m.tx.Size()):
+	case bytes.Equal(table, recordsTable) && m.wants(binary.BigEndian.Uint16(key)):
 		number, item := splitRecord(key, value)
 		t := m.partition(number)
 		t.Replace(item)
 		t.Bulk()
 		if m.pending += len(stored); m.pending >= mendBatch || t.Full() {
 			m.pending = 0
-			return m.next()
+			return m.commit()
 		}
 	}
 	return nil
+}
+
+// wants reports whether a partition may have records. An older file has those of partitions that have been dropped.
+func (m *mender) wants(number uint16) bool {
+	return m.known == nil || m.known.partitions[number] != nil && m.known.partitions[number].sum.Count > 0
 }
 
 // plausible checks a record that has no checksum against its own key and version. Its signature is checked by
@@ -165,32 +181,12 @@ func (m *mender) partition(number uint16) *Tx {
 	return m.copied[number]
 }
 
-func (m *mender) commit() (err error) {
-	for _, t := range m.copied {
-		err = errors.Join(err, t.err)
-	}
-	if err != nil {
+// commit also begins another transaction.
+func (m *mender) commit() error {
+	if _, err := m.tx.Commit(); err != nil {
 		return err
 	}
-	return m.tx.Commit()
-}
-
-// next commits, and begins another transaction.
-func (m *mender) next() (err error) {
-	if err = m.commit(); err == nil {
-		m.tx, err = m.db.Begin(true)
-	}
-	return err
-}
-
-// crowds reports whether so many bytes leave too little room under the ceiling.
-func (s *Store) crowds(size int64) bool { return ceiling > 0 && size > ceiling/5*4 }
-
-// Crowded reports whether the file is near the most that a 32-bit program can map.
-func (s *Store) Crowded() (crowded bool) {
-	_ = s.View(0, func(t *Tx) error { // a store that cannot be read has given up its seats already
-		crowded = s.crowds(t.tx.Size() - int64(t.tx.DB().Stats().FreeAlloc))
-		return nil
-	})
-	return crowded
+	m.tx.Show()
+	m.tx = m.db.Write()
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -14,11 +15,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	bolt "go.etcd.io/bbolt"
-
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store/pages"
 )
 
 const sampledPartitions = 4
@@ -153,23 +153,28 @@ func TestRotInARunningStoreIsFoundAndMended(t *testing.T) {
 	}
 }
 
-// A page's header and elements have no checksum. bbolt alone would skip entries, or allocate gigabytes.
+type watchedReader struct {
+	io.ReaderAt
+	offsets []int
+}
+
+func (r *watchedReader) ReadAt(p []byte, at int64) (int, error) {
+	r.offsets = append(r.offsets, int(at))
+	return r.ReaderAt.ReadAt(p, at)
+}
+
+// To follow a page's counts and lengths blindly would skip entries, or allocate gigabytes.
 func TestNoBitOfAPagesLayoutHidesAnEntryOrExhaustsMemory(t *testing.T) {
 	config := Config{Dir: t.TempDir(), Boot: 1}
 	s := open(t, config)
 	all := sample(t, s, 60)
-	var layouts []int // the offsets of each live page's header and first two elements
-	s.db.Update(func(tx *bolt.Tx) error {
-		for id := 2; int64(id*os.Getpagesize()) < tx.Size(); id++ {
-			if page, _ := tx.Page(id); page.Type != "free" {
-				layouts = append(layouts, id*os.Getpagesize())
-			}
-		}
-		return errors.New("nothing to commit")
-	})
 	s.Close()
 	path := filepath.Join(config.Dir, FileName)
 	good, _ := os.ReadFile(path)
+	live := &watchedReader{ReaderAt: bytes.NewReader(good)}
+	pages.Walk(live, int64(len(good)), pages.Header{}, func(_, _, _ []byte) error { return nil })
+	// The offsets of each live page's header and first two elements.
+	layouts := slices.DeleteFunc(live.offsets, func(at int) bool { return at < 2*os.Getpagesize() })
 	trials := uint64(400)
 	if testing.Short() {
 		trials = 50
@@ -207,8 +212,8 @@ func TestNoBitOfAPagesLayoutHidesAnEntryOrExhaustsMemory(t *testing.T) {
 	}
 }
 
-// The checks of pages rest on how bbolt lays them out, and a false alarm would have every host mend its file.
-func TestPagesThatBboltSplitsAndMergesAreNotTakenForRot(t *testing.T) {
+// A false alarm would have every host mend its file.
+func TestPagesThatAreSplitAndMergedAreNotTakenForRot(t *testing.T) {
 	s := open(t, Config{Dir: t.TempDir(), Boot: 1})
 	defer s.Close()
 	random := rand.New(rand.NewPCG(1, 0))
@@ -301,57 +306,4 @@ func TestAStoreThatCannotBeOpenedStartsAndKeepsTrying(t *testing.T) {
 			t.Error(err)
 		}
 	})
-}
-
-func TestAFileOverTheCeilingIsCutDown(t *testing.T) {
-	config := Config{Dir: t.TempDir()}
-	s := open(t, config)
-	all := sample(t, s, 7000)
-	s.Close()
-	defer func(was int64) { ceiling = was }(ceiling)
-	ceiling = 8 << 20
-	s = open(t, config)
-	defer s.Close()
-	if whole := expectWholeOrBlank(t, s, all); whole == 0 || whole == sampledPartitions || s.Failure() != nil || !s.Crowded() {
-		t.Errorf("%d partitions are whole; crowded %v, %v", whole, s.Crowded(), s.Failure())
-	}
-}
-
-func TestFormatOneOpensWholeAndANewerOneIsLeftAlone(t *testing.T) {
-	config := Config{Dir: t.TempDir(), Boot: 1}
-	s := open(t, config)
-	all := sample(t, s, 50)
-	before := s.Status(1).Sum
-	s.Close()
-	edit := func(change func(*bolt.Tx)) {
-		db, _ := bolt.Open(filepath.Join(config.Dir, FileName), 0o600, nil)
-		defer db.Close()
-		db.Update(func(tx *bolt.Tx) error { change(tx); return nil })
-	}
-	edit(func(tx *bolt.Tx) {
-		for name, table := range olderTables {
-			older, _ := tx.CreateBucket([]byte(name))
-			tx.Bucket(table).ForEach(func(key, stored []byte) error {
-				if bytes.Equal(key, formatKey) {
-					return nil
-				} else if bytes.Equal(key, bootsKey) {
-					key = []byte(name)
-				}
-				return older.Put(key, stored[:len(stored)-checksumSize])
-			})
-		}
-		for _, table := range tables {
-			tx.DeleteBucket(table)
-		}
-	})
-	config.Boot = 2
-	s = open(t, config)
-	if expectWholeOrBlank(t, s, all) != sampledPartitions || s.Status(1).Sum != before || !slices.Equal(s.Boots(), []seat.Boot{1, 2}) {
-		t.Errorf("%+v, runs %v", s.Status(1), s.Boots())
-	}
-	s.Close()
-	edit(func(tx *bolt.Tx) { (&Tx{tx: tx}).set(hostTable, formatKey, []byte{format + 1}) })
-	if _, err := Open(config); !errors.Is(err, errNewer) {
-		t.Error(err)
-	}
 }

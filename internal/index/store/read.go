@@ -5,28 +5,23 @@ import (
 	"iter"
 	"slices"
 
-	bolt "go.etcd.io/bbolt"
-
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store/pages"
 )
 
-// Tx is access to one partition. The bodies of the items it returns are valid until it ends.
+// Tx is access to one partition. The bodies of the items it returns must not be changed.
 type Tx struct {
-	tx     *bolt.Tx
+	tx     *pages.Tx
 	number uint16
 	state  seat.State
 	sum    record.Sum
 	recent []record.Key
 	store  *Store
 
-	listed       *bolt.Tx     // the one in which the list of tables has been checked
-	file         pages.Mapped // as that one sees it
 	written      []record.Key
 	dirty        bool
 	stateChanged bool
-	err          error // fails the whole transaction
 }
 
 const (

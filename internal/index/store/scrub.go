@@ -24,7 +24,7 @@ const (
 func (s *Store) Scrub(ctx context.Context) error {
 	step := func(number uint16, read func(*Tx) error) error {
 		began := time.Now()
-		err := s.View(number, read)
+		err := s.View(number, func(t *Tx) error { t.tx.Uncached = true; return read(t) })
 		wake.After(ctx, scrubRest*time.Since(began))
 		return errors.Join(err, ctx.Err())
 	}

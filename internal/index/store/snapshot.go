@@ -138,7 +138,6 @@ func (t *Tx) DropSnapshot(bucket record.BucketID) (done bool) {
 		names = append(names, bytes.Clone(name))
 	}
 	for _, name := range names {
-		t.touch(1)
 		t.set(marksTable, t.key(bucket[:], name), nil)
 	}
 	t.set(snapshotsTable, t.key(bucket[:]), nil)

@@ -5,10 +5,12 @@ import (
 	"path/filepath"
 	"sync"
 	"time"
+
+	"keyroute.example/keyroute/internal/index/store/pages"
 )
 
-// A partition's pages lie all over the file, so a walk over a cold one costs a seek for every seven records,
-// and each stalls one of the process's few threads. A spinning disk reads the whole file in order sooner.
+// A partition's pages lie all over the file, so a walk over a cold one costs a seek for every seven records.
+// A spinning disk reads the whole file in order sooner.
 const (
 	// A step that takes seekTime has waited for a slow disk.
 	seekTime = 2 * time.Millisecond
@@ -50,11 +52,9 @@ func (s *Store) Warming() <-chan struct{} {
 }
 
 // next is a step of a walk.
-func (t *Tx) next(c *cursor, after []byte) (key, value []byte) {
-	t.touch(1)
+func (t *Tx) next(c *pages.Cursor) {
 	defer t.store.waited(time.Now(), &t.store.warmer.walks)
-	c.pass(after)
-	return c.Next()
+	must(c.Next())
 }
 
 // waited notes a step that began at start.
@@ -89,7 +89,6 @@ func (s *Store) warm() {
 		return
 	}
 	defer file.Close()
-	readExactly(file)
 	for buffer := make([]byte, stretch); err == nil; {
 		start := time.Now()
 		_, err = file.Read(buffer)

@@ -8,6 +8,15 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 )
 
+// fullPages is how many changed pages make a commit. It bounds the heap, and how long other updates wait.
+const fullPages = 128
+
+// Full reports whether the commit should take no more writes.
+func (t *Tx) Full() bool { return t.Pages() >= fullPages }
+
+// Pages is how many of the file's pages the commit has changed so far. Each takes about 16 KiB of heap.
+func (t *Tx) Pages() int64 { return int64(t.tx.Changed()) }
+
 // SetState replaces the partition's state. A new generation drops the release notes that have expired.
 func (t *Tx) SetState(state seat.State) {
 	advanced := state.Config.Generation != t.state.Config.Generation
@@ -76,7 +85,7 @@ func (t *Tx) Replace(item record.Item) {
 // nothing about which records are new, and lets pages be filled.
 func (t *Tx) Bulk() {
 	t.recent, t.written = nil, nil
-	t.tx.Bucket(recordsTable).FillPercent = 0.9
+	t.tx.Pack(recordsTable)
 }
 
 func (t *Tx) release(uploads [][16]byte) {
@@ -147,3 +156,12 @@ func (t *Tx) Note(name string) []byte { return t.lookup(hostTable, []byte(name))
 
 // SetNote stores one.
 func (t *Tx) SetNote(name string, value []byte) { t.set(hostTable, []byte(name), value) }
+
+// allNotes copies hostTable.
+func (t *Tx) allNotes() map[string][]byte {
+	notes := map[string][]byte{}
+	for name, value := range t.scan(hostTable, nil, nil) {
+		notes[string(name)] = value
+	}
+	return notes
+}

@@ -1,0 +1,198 @@
+package pages
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+)
+
+// How full pages are, in percent.
+const (
+	mergeBelow  = 25
+	afterSplit  = 50
+	afterPacked = 90
+)
+
+// Commit makes the changes durable. It writes only to free pages, syncs them, and then writes and syncs a header.
+// If it fails and the commit is not doubtful, nothing has changed. A doubtful commit may or may not be found at the
+// next start, and nothing more may be written.
+func (tx *Tx) Commit() (doubtful bool, err error) {
+	if err := tx.writePages(); err != nil {
+		return false, err
+	}
+	reached, err := tx.file.writeHeader(tx.next.Header)
+	return reached && err != nil, err
+}
+
+// Show lets later transactions see a commit that has succeeded. It must come before the next Write, and does not touch the disk.
+func (tx *Tx) Show() {
+	f := tx.file
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.shown, f.space = tx.next, tx.space
+}
+
+func (tx *Tx) writePages() error {
+	tx.next, tx.space = &state{Header: tx.base.Header, roots: map[string]uint64{}}, tx.file.space.clone()
+	tx.next.commit++
+	maps.Copy(tx.next.roots, tx.base.roots)
+	for _, table := range slices.Sorted(maps.Keys(tx.roots)) {
+		root, err := tx.writeTable(*tx.roots[table], tx.packed[table])
+		if err != nil {
+			return err
+		}
+		if tx.next.roots[table] = root; root == 0 {
+			delete(tx.next.roots, table)
+		}
+	}
+	if err := tx.writeLists(); err != nil {
+		return err
+	}
+	return tx.file.flush()
+}
+
+// writeTable returns the name of the root, or zero if the table is empty.
+func (tx *Tx) writeTable(root link, packed bool) (uint64, error) {
+	if err := tx.merge(root.changed); err != nil {
+		return 0, err
+	}
+	for root.changed != nil && root.changed.branch && len(root.changed.entries) == 1 {
+		root = root.changed.entries[0].child
+	}
+	if root.changed == nil {
+		return root.name, nil
+	}
+	share := afterSplit
+	if packed {
+		share = afterPacked
+	}
+	pieces, err := tx.writeNode(root.changed, share)
+	for err == nil && len(pieces) > 1 {
+		pieces, err = tx.writeNode(&node{branch: true, entries: pieces}, share)
+	}
+	if err != nil || len(pieces) == 0 {
+		return 0, err
+	}
+	return pieces[0].child.name, nil
+}
+
+// weight is the bytes that entries take in a page.
+func weight(entries []entry) (bytes int) {
+	for _, e := range entries {
+		bytes += elementSize + len(e.key) + len(e.value)
+	}
+	return bytes
+}
+
+// room is that share of what a page has for entries.
+func (tx *Tx) room(percent int) int {
+	return (int(tx.base.pageSize) - headerSize - checksumSize) * percent / 100
+}
+
+// merge drops the changed nodes below n that are empty, and joins those that are small to a neighbour.
+func (tx *Tx) merge(n *node) error {
+	if n == nil || !n.branch {
+		return nil
+	}
+	for _, e := range n.entries {
+		if err := tx.merge(e.child.changed); err != nil {
+			return err
+		}
+	}
+	n.entries = slices.DeleteFunc(n.entries, func(e entry) bool { return e.child.changed != nil && len(e.child.changed.entries) == 0 })
+	for i := 0; i < len(n.entries) && len(n.entries) > 1; {
+		if child := n.entries[i].child.changed; child == nil || weight(child.entries) >= tx.room(mergeBelow) {
+			i++
+			continue
+		}
+		i = max(i-1, 0)
+		left, err := tx.change(&n.entries[i].child)
+		if err != nil {
+			return err
+		}
+		right, err := tx.change(&n.entries[i+1].child)
+		if err != nil {
+			return err
+		}
+		left.entries, n.entries = append(left.entries, right.entries...), slices.Delete(n.entries, i+1, i+2)
+	}
+	return nil
+}
+
+// writeNode writes a changed node, after those below it, in as many pages as it needs. It returns their entries in its parent.
+func (tx *Tx) writeNode(n *node, share int) (pieces []entry, err error) {
+	entries, kind := n.entries, uint16(leafPage)
+	if n.branch {
+		entries, kind = make([]entry, 0, len(n.entries)+1), branchPage
+		for _, e := range n.entries {
+			below := []entry{e}
+			if e.child.changed != nil {
+				if below, err = tx.writeNode(e.child.changed, share); err != nil {
+					return nil, err
+				}
+			}
+			entries = append(entries, below...)
+		}
+	}
+	for left := weight(entries); len(entries) > 0; {
+		count, size := len(entries), left
+		if left > tx.room(100) {
+			for count, size = 1, weight(entries[:1]); count < len(entries) && size+weight(entries[count:count+1]) <= tx.room(share); count++ {
+				size += weight(entries[count : count+1])
+			}
+		}
+		name, p := tx.allocate(size)
+		p.fill(kind, 0, entries[:count])
+		if err := tx.write(p); err != nil {
+			return nil, err
+		}
+		pieces = append(pieces, entry{key: entries[0].key, child: link{name: name}})
+		entries, left = entries[count:], left-size
+	}
+	return pieces, nil
+}
+
+// writeLists writes the list of tables and that of free pages.
+func (tx *Tx) writeLists() error {
+	next := tx.next
+	var tables []entry
+	for _, table := range slices.Sorted(maps.Keys(next.roots)) {
+		value := make([]byte, tableSize)
+		order.PutUint64(value, next.roots[table])
+		tables = append(tables, entry{key: []byte(table), value: value})
+	}
+	var p page
+	next.list, p = tx.allocate(weight(tables))
+	next.lists = appendRun(nil, next.list, uint64(len(p))/next.pageSize)
+	p.fill(leafPage, tableElement, tables)
+	if err := tx.write(p); err != nil {
+		return err
+	}
+	tx.space.retired = append(tx.space.retired, retired{next.commit, slices.Concat(tx.freed, tx.base.lists)})
+	next.free, p = tx.allocate(8 + 8*len(tx.space.all())) // which can only shorten the list
+	next.lists = appendRun(next.lists, next.free, uint64(len(p))/next.pageSize)
+	p.fillFree(tx.space.all())
+	return tx.write(p)
+}
+
+// allocate returns a page with a new name and room for so many bytes, which is valid until the next call.
+func (tx *Tx) allocate(bytes int) (name uint64, p page) {
+	pageSize := tx.base.pageSize
+	pages := (uint64(headerSize+bytes+checksumSize) + pageSize - 1) / pageSize
+	first, found := tx.space.take(int(pages))
+	if !found {
+		first, tx.next.end = tx.next.end, tx.next.end+pages
+	}
+	name, p = first|(1+rand.Uint64N(1<<32-1))<<32, tx.file.blank(pages*pageSize)
+	order.PutUint64(p, name)
+	order.PutUint32(p[12:], uint32(pages-1))
+	return name, p
+}
+
+func (tx *Tx) write(p page) error {
+	n := number(order.Uint64(p))
+	tx.file.branches[n%cachedBranches].Store(nil) // so that the cache does not rest on stamps
+	p.seal()
+	_, err := tx.file.disk.WriteAt(p, int64(n*tx.base.pageSize))
+	return err
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package pages
+
+import "os"
+
+type systemFile struct{ *os.File }
