@@ -10,4 +10,6 @@
 
 **Test.** `TestARestartDoesNotCutARescuesWaitShort`.
 
-**Cost.** One commit for each batch of rescues. At the first start after the upgrade, a partition that an earlier version rescued needs most of its near homes, and waits 98 s.
+**Cost.** One commit for each batch of rescues.
+
+**What failed.** At first, a file of an earlier version had to wait as well, and `TestUpgradeAllAtOnceAfterARescue` failed. Such a file now keeps the old rule for one start.

@@ -142,7 +142,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a restart does not end a rescue's wait", "fence/fence.go",
-		"known: recall(h.Store)", "known: h.Rescues()",
+		"known, stored := recall(h.Store)", "known, stored := h.Rescues(), true",
 		"TestARestartDoesNotCutARescuesWaitShort",
 	},
 	{

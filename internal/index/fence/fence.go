@@ -45,11 +45,10 @@ type Epochs interface {
 // Fence is safe for concurrent use.
 type Fence struct {
 	*local.Host
-	epochs Epochs
-	backed func(p uint16)
-	wake   chan struct{}
-
-	storing sync.Mutex // keeps the notes of known in order; taken before mu
+	epochs   Epochs
+	backed   func(p uint16)
+	wake     chan struct{}
+	unstored chan struct{} // signalled when known has changed
 
 	mu      sync.Mutex
 	touch   time.Time         // up to which this host is known to have been awake and in touch
@@ -71,10 +70,15 @@ type rescue struct {
 
 // New makes a Fence that is sure of nothing. It does nothing before Serve.
 func New(h *local.Host) *Fence {
-	return &Fence{
-		Host: h, wake: make(chan struct{}, 1), touch: time.Now(), known: recall(h.Store), doubts: true, cleared: make(chan struct{}),
+	known, stored := recall(h.Store)
+	f := &Fence{
+		Host: h, wake: make(chan struct{}, 1), touch: time.Now(), unstored: make(chan struct{}, 1), known: known, doubts: true, cleared: make(chan struct{}),
 		fresh: map[uint16]*rescue{}, agreed: map[uint16]time.Time{}, peers: map[identity.Key]*peer{},
 	}
+	if !stored {
+		wake.Signal(f.unstored)
+	}
+	return f
 }
 
 // Admits reports whether this host may serve in the epoch.
@@ -162,6 +166,7 @@ func age(t time.Time) time.Duration {
 
 // Run keeps this host sure of its seats until ctx ends.
 func (f *Fence) Run(ctx context.Context) {
+	f.Tasks.Go(f.keepStoring)
 	for pause := time.Duration(0); wake.AfterOr(ctx, pause, f.wake); {
 		f.Paused(ctx)
 		f.mu.Lock()

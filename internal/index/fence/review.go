@@ -26,8 +26,8 @@ func (f *Fence) review() time.Duration {
 	}
 	caughtUp := f.Roster.CaughtUp()
 	f.doubts = false
-	var learnt lesson
-	for _, epoch := range f.inDoubt(caughtUp, &learnt) {
+	var relearnt wire.PartitionSet
+	for _, epoch := range f.inDoubt(caughtUp, &relearnt) {
 		p := epoch.Partition
 		backed := f.isBacked(epoch)
 		sure := caughtUp && f.settles(epoch)
@@ -38,7 +38,7 @@ func (f *Fence) review() time.Duration {
 			if epoch.Has(f.Self.Key) {
 				f.sure.Add(p)
 			}
-			f.learn(epoch, &learnt)
+			f.learn(epoch, &relearnt)
 			delete(f.fresh, p)
 			delete(f.agreed, p)
 			continue
@@ -54,7 +54,9 @@ func (f *Fence) review() time.Duration {
 			}
 		}
 	}
-	f.remember(learnt)
+	if relearnt != (wire.PartitionSet{}) {
+		f.Tasks.Go(func(context.Context) { _ = f.Store.Relearnt(relearnt) }) // or the next run is only more careful
+	}
 	close(f.cleared)
 	f.cleared = make(chan struct{})
 	f.ask(watched, true)
@@ -71,7 +73,7 @@ func (f *Fence) review() time.Duration {
 
 // inDoubt lists the epochs whose seat this host is not sure of. Then come those that it has no seat in, but in which
 // others would ask it about a rescue that its disk may have lost. It needs f.mu.
-func (f *Fence) inDoubt(caughtUp bool, learnt *lesson) (epochs []seat.Config) {
+func (f *Fence) inDoubt(caughtUp bool, relearnt *wire.PartitionSet) (epochs []seat.Config) {
 	for _, p := range f.Held() {
 		if epoch := f.Store.Status(p).Config; !f.isSure(epoch) {
 			epochs = append(epochs, epoch)
@@ -90,7 +92,7 @@ func (f *Fence) inDoubt(caughtUp bool, learnt *lesson) (epochs []seat.Config) {
 		if !f.isSure(epoch) && (f.Founds == nil || f.Founds(p)) && slices.Contains(jury.NewPanel(f.Ranking.Of(p)).Hosts, f.Self.Key) {
 			epochs = append(epochs, epoch)
 		} else {
-			learnt.partitions.Add(p)
+			relearnt.Add(p)
 		}
 	}
 	return epochs
