@@ -275,3 +275,21 @@ func TestNoVerdictComesBeforeTheWholeWait(t *testing.T) {
 		c.await(3*tick, "a verdict", func() bool { return len(c.hosts[1].Progress().Gone) > 0 })
 	})
 }
+
+// A backup lies on few volumes, so after two losses one line is all that a large part of it has.
+func TestNewHoldersShareWhatOneSourceSends(t *testing.T) {
+	withCooperative(t, 5, func(c *cooperative) {
+		c.pushTime = time.Second
+		blocks, r := c.upload(0, 96, 1_000_000), c.ranking(0, 3)
+		r[1].kill()
+		r[2].kill()
+		c.roster.Set(c.devices(r[1:]...)...)
+		c.await(10*time.Minute, "three homes", func() bool {
+			return count(c.hosts, func(h *host) bool { return h.stop != nil && h.store.Usage().Blocks == 96 }) == 3
+		})
+		sent := count(c.sent(), func(p push) bool { return p.from == r[0].Key })
+		if sent > len(blocks)*3/2 {
+			c.Errorf("the one source sent %d copies of its %d blocks", sent, len(blocks))
+		}
+	})
+}

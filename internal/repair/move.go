@@ -43,6 +43,7 @@ type move struct {
 	job     *job
 	changes uint64
 	began   time.Time
+	scarce  int          // as in a plan
 	urgedBy identity.Key // the holder that asked for these third copies; zero for any other move
 
 	lock    sync.Mutex
@@ -51,6 +52,7 @@ type move struct {
 	placed  []*order
 	local   map[identity.Key]bool // for every source, whether it is in this home and so costs no uplink
 	arrived int
+	sole    int  // bytes of those that no other source had
 	skipped int  // for their writer's quota
 	refused bool // this host would not store one
 }
@@ -76,6 +78,7 @@ func (f *fetcher) carryOut(ctx context.Context, j *job) outcome {
 		p = f.takePlan(j)
 	}
 	m := f.newMove(j, p.changes, f.withoutGarbage(ctx, j, p.wants))
+	m.scarce = p.scarce
 	wanted := len(m.wants)
 	f.moving.Add(1)
 	defer f.moving.Add(-1)
@@ -160,7 +163,7 @@ func (f *fetcher) withoutGarbage(ctx context.Context, j *job, wants []*want) []*
 func (m *move) next(ctx context.Context, source identity.Key) *order {
 	m.lock.Lock()
 	defer m.lock.Unlock()
-	for ctx.Err() == nil && m.current() {
+	for ctx.Err() == nil && m.current() && (m.scarce == 0 || m.sole < m.scarce) {
 		if o := m.claim(source); len(o.wants) > 0 {
 			m.placed = append(m.placed, o)
 			return o
@@ -228,6 +231,9 @@ func (m *move) place(ctx context.Context, o *order) (busy bool) {
 	m.placed = slices.DeleteFunc(m.placed, func(other *order) bool { return other == o })
 	m.refused = m.refused || reply.Refused
 	m.arrived += len(o.wants) - len(missing)
+	if !o.rivalled && len(missing) == 0 {
+		m.sole += o.bytes
+	}
 	m.wants = slices.Concat(missing, m.wants)
 	if err == nil && reply.Busy && time.Since(m.began) < planLife {
 		return true

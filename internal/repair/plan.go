@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -19,11 +20,15 @@ const (
 	settleTime = 35 * time.Second
 	// A plan covers at most this much of a volume, so that a more urgent one soon gets a turn.
 	planBlocks, planBytes = 2048, 256 << 20
+	// Hosts that lack blocks which only one has each take them in an order of their own, and plan afresh after shareBytes
+	// to get the rest from each other. So that the lists stay a small part of the traffic, it is at least shareEach for each block.
+	shareBytes, shareEach = 8 << 20, 1 << 10
 )
 
 // plan is the next blocks to fetch of one volume, those with the fewest copies first.
 type plan struct {
 	wants   []*want
+	scarce  int // bytes to take from a sole source before planning afresh; zero for no limit
 	changes uint64
 	made    time.Time
 }
@@ -105,7 +110,14 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 		}
 		w.copies = o.homes(w.sources)
 	}
-	slices.SortFunc(wants, func(a, b *want) int { return cmp.Or(a.copies-b.copies, int(a.ID.Partition)-int(b.ID.Partition)) })
+	scarce, first := 0, uint16(rand.Uint32())
+	if len(lists) > 1 {
+		scarce = max(shareBytes, shareEach*len(wants))
+	}
+	rand.Shuffle(len(wants), func(a, b int) { wants[a], wants[b] = wants[b], wants[a] })
+	slices.SortStableFunc(wants, func(a, b *want) int {
+		return cmp.Or(a.copies-b.copies, cmp.Compare(a.ID.Partition^first, b.ID.Partition^first))
+	})
 	size := 0
 	for i, w := range wants {
 		if size += int(w.Size); i == planBlocks || size > planBytes {
@@ -130,7 +142,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 	j.left, f.supplied[j.volume] = left, supplied
 	switch {
 	case len(wants) > 0:
-		j.plan = &plan{wants: wants, changes: o.changes, made: time.Now()}
+		j.plan = &plan{wants: wants, scarce: scarce, changes: o.changes, made: time.Now()}
 		return advanced
 	case waiting:
 		j.pause = min(j.pause, settleTime/4) // nothing has failed, and the blocks will soon have settled
