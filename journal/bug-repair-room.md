@@ -10,4 +10,10 @@
 
 **What is left.** Two members together can still take that room, or fill disks with records. So can one alone for a month after a loss.
 
+**A second attempt.** Copies from any laptop, and not only the writer's own, were made to need a witness in another home unless a laptop had lately been lost. The tests of the reserve passed, the expected failure among them.
+But the second member's laptop is such a witness as soon as it keeps the block, and the test now has it do so. It could also open the room by signing a verdict on itself. The change was dropped.
+
+**Why it cannot be closed at the host.** A write is acknowledged by two homes. So a block that only two members' laptops hold, signed by one of them, is exactly what an honest write leaves while the rest sleep.
+A host that refuses it denies honest blocks their third copy, and one that takes it takes the others too. What remains is the bound on each member's copies, and expulsion.
+
 **Tests.** `TestNewBlocksPassedOffAsRepairLeaveRoomForIt` for the guard. `TestTwoMembersTogetherLeaveRoomForRepair` is the expected failure.

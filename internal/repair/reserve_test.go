@@ -382,7 +382,7 @@ func TestAReplacedBackupIsRepaired(t *testing.T) {
 	})
 }
 
-// One member's laptop passes on the other's new blocks.
+// One member's laptop passes on the other's new blocks, and keeps them so as to vouch for them.
 func TestTwoMembersTogetherLeaveRoomForRepair(t *testing.T) {
 	if knownbug.Open(t, "repair-room", `a full host took`) {
 		return
@@ -392,6 +392,7 @@ func TestTwoMembersTogetherLeaveRoomForRepair(t *testing.T) {
 		var junk []block.Block
 		for range diskBlocks / 3 {
 			junk = append(junk, c.write(0, c.volume(c.hosts[1:])))
+			_ = c.hosts[1].store.Put(junk[len(junk)-1], c.hosts[0].Member) // until its own disk is full
 			_, _ = c.hosts[1].cfg.Blocks.Push(c.Context(), c.hosts[2].Key, junk[len(junk)-1], pace.Repair)
 		}
 		c.wantFew(junk, c.hosts[2])

@@ -119,7 +119,8 @@ func (s *Server) accepts(ctx context.Context, view roster.View, member identity.
 		deleted = s.released.of(ctx, member, taken-part-beyond)
 		live -= min(deleted, l.forgiven(part, room))
 	}
-	if most := l.stretched(view); least == 0 && live >= part+beyond && live < most+beyond {
+	// The others are asked even if no answer could help now, so that a full quota is remembered at night.
+	if most := max(l.stretched(view), l.night*float64(view.Quota())); least == 0 && live >= part+beyond && most > part {
 		part = max(part, min(most, s.leeway(ctx, view, member, live)))
 	}
 	if live = max(live, least); live < part+beyond || s.grace.allows(member, total, size, part, live-l.overdraft(view)) {
@@ -141,6 +142,9 @@ func (s *Server) acceptsCopy(ctx context.Context, view roster.View, member ident
 		return err
 	}
 	limit := l.copies(view, member) + l.own(view, member)
+	if fresh {
+		limit = max(limit, l.night*float64(view.Quota())+l.overdraft(view))
+	}
 	if taken < limit || taken < l.repaired && taken-s.released.of(ctx, member, taken-limit) < limit {
 		return nil
 	}

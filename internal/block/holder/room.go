@@ -25,6 +25,7 @@ type limits struct {
 	self     roster.Device
 	share    float64 // of a member's blocks, that this host must be ready to take
 	stretch  float64 // times its part that a member may have here, while its whole quota is not used up
+	night    float64 // its share among the hosts that are awake, if it is night
 	writes   float64 // bytes on the disk at which new blocks are refused, so that the rest is left for repair
 	repaired float64 // what writes will be once a loss has been repaired
 	average  int64   // of the hosts' weights
@@ -177,6 +178,7 @@ func (s *Server) limits(view roster.View) limits {
 		}
 		self, _ := view.Device(s.cfg.Secret.Key())
 		c.limits, c.placement, c.at = limitsOf(view, self, gone), view.Placement(), time.Now()
+		c.limits.night = s.nightShare(view, self)
 		if c.outlook != nil && self.Weight > 0 && c.outlook.Lacking() > self.Capacity/overdraftShare {
 			if lost := c.outlook.Lost(); len(lost) > 0 {
 				c.limits.writes = min(c.limits.writes, writableBefore(view, self, lost))
