@@ -4,7 +4,7 @@
 
 **Cause.** The gateway sent an interim answer to a client that had not asked for one. s3cmd takes the first status for the final one, as did [the lab's client](bug-interim-answer.md).
 
-**Fix.** Only two kinds of request get one: those from Amazon's SDKs, and those that send `Expect: 100-continue` and have a `User-Agent`, which s3cmd does not.
+**Fix.** Only requests from Amazon's SDKs get one. At first so did any client that sent `Expect: 100-continue` and a `User-Agent`, which [broke Java's](bug-java-expect.md).
 
 **Test.** `TestAClientThatIsNoSDKGetsNoInterimAnswerUnasked`.
 

@@ -19,11 +19,21 @@ const (
 	signsKept = 256
 	// writePiece is how much a client must take in each clientIdle.
 	writePiece = 128 << 10
-
-	// An interim answer that is not yet complete keeps a client waiting. Whole ones would set its body off,
-	// and some clients take no more than five.
-	interimStart, interimFiller, interimEnd = "HTTP/1.1 100 Continue\r\nX-Keyroute-Wait: .", ".", "\r\n\r\n"
 )
+
+// interim is a 100 Continue in pieces. One that is not yet complete keeps a client waiting. Whole ones would set its
+// body off, and some clients take no more than five. It stops within its first line, since the node may end there.
+type interim struct{ start, filler, end string }
+
+// interimFor picks the form that a client takes for no answer at all if it breaks off. botocore would take a
+// broken line with the status in it for a whole one, and wait for the rest for ever. It allows more spaces before the
+// status, and others do not, among them the library that it can hand transfers to.
+func interimFor(r *http.Request) interim {
+	if fromBotocore(r) && !strings.Contains(r.UserAgent(), "CRTS3NativeClient") {
+		return interim{"HTTP/1.1 ", " ", "100 Continue\r\n\r\n"}
+	}
+	return interim{"HTTP/1.1 100 Continue", ".", "\r\n\r\n"}
+}
 
 // connKey finds a request's net.Conn in its context.
 type connKey struct{}
@@ -33,7 +43,8 @@ type answer struct {
 	http.ResponseWriter
 	control *http.ResponseController
 	raw     net.Conn // nil if the client can take no interim answer
-	gone    func()   // called if a sign cannot be sent
+	form    interim
+	gone    func() // called if a sign cannot be sent
 
 	mu      sync.Mutex
 	timer   *time.Timer
@@ -44,19 +55,23 @@ type answer struct {
 	kept    []byte
 }
 
-// takesInterim reports whether a client can be kept waiting. Simple ones take an interim answer that they did not ask
-// for as the final one. s3cmd, which gives no name, does so even with one that is late.
+// takesInterim reports whether a client can be kept waiting. Simpler ones take an interim answer that is slow, unasked
+// or not the first for the final one. So do Java's own HTTP clients, on which its SDK can run.
 func takesInterim(r *http.Request) bool {
-	return r.ProtoMajor == 1 && r.ProtoMinor > 0 && (expectsContinue(r) && r.UserAgent() != "" || fromSDK(r))
+	return r.ProtoMajor == 1 && r.ProtoMinor > 0 && fromSDK(r) && !strings.Contains(r.UserAgent(), "aws-sdk-java")
 }
 
 // fromSDK reports whether one of Amazon's SDKs sent the request. Older versions of boto3 and the aws cli give only their names.
 func fromSDK(r *http.Request) bool {
-	return r.Header.Get("Amz-Sdk-Request") != "" || strings.Contains(r.UserAgent(), "Botocore/") || strings.HasPrefix(r.UserAgent(), "aws-cli/")
+	return r.Header.Get("Amz-Sdk-Request") != "" || fromBotocore(r)
+}
+
+func fromBotocore(r *http.Request) bool {
+	return strings.Contains(r.UserAgent(), "Botocore/") || strings.HasPrefix(r.UserAgent(), "aws-cli/")
 }
 
 func newAnswer(w http.ResponseWriter, r *http.Request, gone func()) *answer {
-	a := &answer{ResponseWriter: w, control: http.NewResponseController(w), gone: gone}
+	a := &answer{ResponseWriter: w, control: http.NewResponseController(w), form: interimFor(r), gone: gone}
 	if takesInterim(r) {
 		a.raw, _ = r.Context().Value(connKey{}).(net.Conn)
 	}
@@ -90,10 +105,10 @@ func (a *answer) sign() {
 	case !a.awaited.IsZero() && time.Since(a.awaited) > signGap/2: // it may have stopped to read the interim answer
 		a.endInterim()
 	case a.interim:
-		a.writeRaw(interimFiller)
+		a.writeRaw(a.form.filler)
 	default:
 		a.interim = true
-		a.writeRaw(interimStart)
+		a.writeRaw(a.form.start)
 	}
 }
 
@@ -108,7 +123,7 @@ func (a *answer) writeRaw(text string) {
 func (a *answer) endInterim() {
 	if a.interim {
 		a.interim = false
-		a.writeRaw(interimEnd)
+		a.writeRaw(a.form.end)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -341,4 +342,93 @@ func TestANamelessClientIsInvitedAtOnce(t *testing.T) {
 			must(p, err)
 		}
 	})
+}
+
+// The node may stop at any moment of a wait, and the client then has what was sent so far.
+func TestAnInterimAnswerThatBreaksOffIsNoAnswer(t *testing.T) {
+	for agent, misleads := range map[string]*regexp.Regexp{
+		"aws-cli/2.36 md/Botocore#2": regexp.MustCompile(`^HTTP/\S+\s+100(\s|$)`), // it would wait for the head's end for ever
+		"Boto3/1.40 Botocore/1.40":   regexp.MustCompile(`^HTTP/\S+\s+100(\s|$)`),
+		"rclone/v1.70.0":             regexp.MustCompile(`\n`), // a whole line is a status, and 100 is no failure
+	} {
+		withPipes(t, slowStore{takes: 3 * time.Minute}, func(p *pipes) {
+			conn := p.ask("PUT", "/box/a", "x", "Expect", "100-continue", "User-Agent", agent)
+			defer conn.Close()
+			from := bufio.NewReader(impatient{conn})
+			_, err := http.ReadResponse(from, nil)
+			must(p, err)
+			_, err = io.WriteString(conn, "x")
+			must(p, err)
+			time.Sleep(signGap)
+			_, err = from.Peek(1)
+			must(p, err)
+			sent, _ := from.Peek(from.Buffered())
+			if misleads.Match(sent) {
+				p.Errorf("%s has %q", agent, sent)
+			}
+			_, err = final(from)
+			must(p, err)
+		})
+	}
+}
+
+// Over TLS, botocore gives a body's length only in its own header.
+func TestAChunkedBodyWaitsByItsDeclaredLength(t *testing.T) {
+	withPipes(t, takingStore{seconds: 200}, func(p *pipes) {
+		var clients []net.Conn
+		send := func(size int) {
+			client, server := net.Pipe()
+			clients = append(clients, client)
+			p.conns <- server
+			r := httptest.NewRequest("PUT", "http://localhost/box/a", nil)
+			for name, value := range map[string]string{"User-Agent": "Botocore/1", "Expect": "100-continue", "Content-Encoding": "aws-chunked",
+				"X-Amz-Content-Sha256": "STREAMING-UNSIGNED-PAYLOAD-TRAILER", "X-Amz-Trailer": "x-amz-checksum-crc32", "X-Amz-Decoded-Content-Length": fmt.Sprint(size)} {
+				r.Header.Set(name, value)
+			}
+			sign(p, r, fullKey, time.Now())
+			var head strings.Builder
+			_ = r.Header.Write(&head)
+			fmt.Fprintf(client, "PUT /box/a HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n%s\r\n", &head)
+			_ = client.SetReadDeadline(time.Now().Add(time.Second))
+			if response, err := http.ReadResponse(bufio.NewReader(client), nil); err != nil || response.StatusCode != http.StatusContinue {
+				p.Errorf("a body of %d bytes is not invited: %v", size, err)
+				return
+			}
+			fmt.Fprintf(client, "%x\r\n%x\r\n%s", 2*size, size, make([]byte, 1<<20))
+		}
+		for _, size := range []int{100 << 20, 100 << 20, 1 << 20} {
+			send(size)
+			time.Sleep(time.Second)
+		}
+		for _, client := range clients {
+			client.Close()
+		}
+	})
+}
+
+func TestAClientThatIsNoSDKIsInvitedOnceAndWhole(t *testing.T) {
+	for agent, sdk := range map[string]string{"Java/17": "", "curl/7.88.1": "", "aws-sdk-java/2.30": "attempt=1"} {
+		withPipes(t, takingStore{seconds: 50}, func(p *pipes) {
+			body := strings.Repeat("x", 2<<20)
+			var clients sync.WaitGroup
+			for range 5 {
+				clients.Go(func() {
+					conn := p.ask("PUT", "/box/a", body, "Expect", "100-continue", "User-Agent", agent, "Amz-Sdk-Request", sdk)
+					defer conn.Close()
+					from := bufio.NewReader(conn)
+					for _, want := range []int{http.StatusContinue, http.StatusOK} {
+						response, err := http.ReadResponse(from, nil)
+						if err != nil || response.StatusCode != want {
+							p.Errorf("%s wants %d, and gets %v, %v", agent, want, response, err)
+							return
+						}
+						if want == http.StatusContinue {
+							clients.Go(func() { _, _ = io.WriteString(conn, body) })
+						}
+					}
+				})
+			}
+			clients.Wait()
+		})
+	}
 }

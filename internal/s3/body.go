@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"net/http"
 	"os"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -24,6 +26,14 @@ const (
 )
 
 var errTooSlow = refusal.Overdue.Because("the line is too slow for a body of this size: use smaller parts, or run fewer programs at once")
+
+// bodyLength is about how long a request's body is, or negative if it does not say.
+func bodyLength(r *http.Request) int64 {
+	if length, err := strconv.ParseInt(r.Header.Get("X-Amz-Decoded-Content-Length"), 10, 64); r.ContentLength < 0 && err == nil {
+		return length
+	}
+	return r.ContentLength
+}
 
 // clientBody is the body as it comes off the connection.
 type clientBody struct {
@@ -57,7 +67,7 @@ func (b *clientBody) Read(p []byte) (int, error) {
 }
 
 func (b *clientBody) invite() error {
-	if takesInterim(b.r.Request) && (b.r.ContentLength < 0 || b.r.ContentLength > freeBody) {
+	if length := bodyLength(b.r.Request); takesInterim(b.r.Request) && (length < 0 || length > freeBody) {
 		if err := b.r.awaitInvitation(); err != nil {
 			return err
 		}
@@ -78,7 +88,7 @@ func (b *clientBody) take(p []byte) (int, error) {
 	_ = b.r.conn.SetReadDeadline(time.Now().Add(clientIdle))
 	n, err := b.r.Body.Read(p)
 	b.read += int64(n)
-	b.r.w.awaitBody(false, b.r.ContentLength-b.read > unseenTail)
+	b.r.w.awaitBody(false, bodyLength(b.r.Request)-b.read > unseenTail)
 	if b.timer != nil && b.read-b.sipped >= sip {
 		b.sipped, b.sippedAt = b.read, time.Now()
 		b.timer.Reset(sipGap)

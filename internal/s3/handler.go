@@ -141,7 +141,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 	defer r.overdue.pause()
 	ctx, place := h.line.Join(ctx, r.overdue.moved)
 	defer place.Leave()
-	place.Expect(hr.ContentLength)
+	place.Expect(bodyLength(hr))
 	r.awaitInvitation = func() error { return place.AwaitInvitation(ctx) }
 	if hr.ContentLength != 0 { // net/http itself reads a body that the operation does not, and sets no deadline
 		_ = r.conn.SetReadDeadline(start.Add(clientIdle))
