@@ -24,7 +24,10 @@ func TestGuestsGetNoNewKeysUnasked(t *testing.T) {
 	if owner.put("diary", "after", nil) == nil {
 		t.Error("the bucket has keys that its guest was given")
 	}
+	owner.sees("until you have confirmed the guests", "status")
+	owner.refuses("until you have confirmed the guests", "doctor")
 	owner.prints("may read diary", "device", "rekey", "--yes", "--phrase-file", owner.phrase)
+	owner.stopsSeeing(time.Minute, "confirmed the guests", "status")
 	coop.Eventually(t, time.Minute, func() error { return owner.put("diary", "after", nil) })
 }
 

@@ -158,6 +158,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`after-rescue`](bug-after-rescue.md): Seats that a rescue gave up served old answers, and acknowledged writes that were then lost
 - [`awake-copies-not-asked`](bug-awake-copies-not-asked.md): A read got "every laptop is asleep" while all three copies were awake
 - [`aws-silent-copy`](bug-aws-silent-copy.md): `aws s3 cp` between buckets exited with 0, and there was no copy
+- [`aws-spins`](bug-aws-spins.md): If the node stopped during an upload, the aws cli and boto3 spun for ever
 - [`batch-delete`](bug-batch-delete.md): A batch delete got 503 while it made progress, on every try
 - [`beating-host`](bug-beating-host.md): A host that beat but never answered was never replaced
 - [`big-copy`](bug-big-copy.md): A copy of over 5 GiB to another bucket could never be read
@@ -171,12 +172,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`copy-skips-failed-write`](bug-copy-skips-failed-write.md): A failed PUT replaced a later change of metadata, if the metadata had been changed before
 - [`create-race`](bug-create-race.md): Devices that raced to make a bucket were all told that it existed
 - [`crowded-gateway`](bug-crowded-gateway.md): A backup lost files beside a program that kept adding requests
+- [`curl-silent-put`](bug-curl-silent-put.md): If the node stopped during an upload to a link, `curl -f` exited with 0
 - [`damaged-roster`](bug-damaged-roster.md): A damaged roster was never fetched from members who joined by invitation
 - [`dead-share`](bug-dead-share.md): A guest's ListBuckets named a bucket that its owner had deleted
 - [`delete-bucket-loses-put`](bug-delete-bucket-loses-put.md): A PUT and a DeleteBucket both succeeded, and the object was gone
 - [`deleted-data-returns`](bug-deleted-data-returns.md): A laptop that was off for a month kept deleted blocks on the disks for good
 - [`device-limit`](bug-device-limit.md): After 32 devices, revoked ones too, the phrase set up no more
 - [`doctor-hangs`](bug-doctor-hangs.md): `doctor` never ended if the node was frozen
+- [`doctor-misses-unconfirmed`](bug-doctor-misses-unconfirmed.md): `status` and `doctor` found nothing wrong while a shared bucket waited for `device rekey`
 - [`doctor-wrong-disk`](bug-doctor-wrong-disk.md): `doctor` measured the wrong disk when `blocks/` was on another
 - [`early-verdict`](bug-early-verdict.md): A laptop could be judged gone after 46 hours, not 48
 - [`empty-disk-restarted`](bug-empty-disk-restarted.md): An emptied disk let given-up seats serve, if its node was restarted
@@ -221,6 +224,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`interim-answer`](bug-interim-answer.md): The lab's client took an interim answer for the answer
 - [`invitation-lacks-open-host`](bug-invitation-lacks-open-host.md): An invitation did not name the one open host
 - [`invitation-twice`](bug-invitation-twice.md): Vouching for an invitation's second user shut the first out
+- [`java-expect`](bug-java-expect.md): On a busy line, Java's HTTP clients could not upload with `Expect: 100-continue`
 - [`js2-silent-copy`](bug-js2-silent-copy.md): A slow copy that failed never ended for version 2 of Amazon's JavaScript SDK
 - [`keepers-leave`](bug-keepers-leave.md): When three of six keepers left, nobody could settle again
 - [`key-race`](bug-key-race.md): A removed S3 key went on working if another `key` command ran beside it
@@ -278,6 +282,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`quota-not-freed`](bug-quota-not-freed.md): A quota was "used up" with an empty bucket
 - [`reader-writes`](bug-reader-writes.md): A guest who "may read" wrote and deleted
 - [`readmitted-member`](bug-readmitted-member.md): One lapsed vote deleted every bucket of a readmitted member
+- [`recover-keeps-all-eras`](bug-recover-keeps-all-eras.md): An interrupted `recover` left every future key on the device for good
 - [`refused-as-outage`](bug-refused-as-outage.md): A guest without access was told that the homes are out of reach
 - [`refused-but-done`](bug-refused-but-done.md): A batch delete or a CreateBucket got 403, and took effect
 - [`refused-delete-aborts-uploads`](bug-refused-delete-aborts-uploads.md): A DeleteBucket that was refused had destroyed the uploads
@@ -350,6 +355,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`tab-in-header`](bug-tab-in-header.md): A tab in metadata got SignatureDoesNotMatch
 - [`thin-links`](bug-thin-links.md): Twelve strangers halved the hosts' links
 - [`tiny-home`](bug-tiny-home.md): With one tiny home of three, writes got no third copy
+- [`tls-big-puts`](bug-tls-big-puts.md): With TLS, two large PUTs shut out every other upload of the aws cli
 - [`tls-settings`](bug-tls-settings.md): With S3 on all addresses, `keyroute settings` printed an endpoint that no client accepted
 - [`two-addresses`](bug-two-addresses.md): With a cable beside Wi-Fi, the open host lost every neighbour
 - [`two-big-puts`](bug-two-big-puts.md): Two large PUTs shut every other upload of over 1 MiB out of the gateway

@@ -18,7 +18,7 @@ func (n *Node) openStatus() error {
 		},
 	}
 	if n.Gateway != nil {
-		cfg.Objects, cfg.S3Endpoint = n.Gateway.Objects, n.Gateway.URL
+		cfg.Objects, cfg.S3Endpoint, cfg.Unconfirmed = n.Gateway.Objects, n.Gateway.URL, n.Gateway.Objects.Unconfirmed
 	}
 	n.Status = status.New(cfg)
 	n.Presence.Watch(n.Status.NoteSleep)

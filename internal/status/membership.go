@@ -1,6 +1,7 @@
 package status
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,6 +21,19 @@ func (s *Service) noteMembership(self *Self, state *ledger.State) {
 	}
 	if self.Admitted {
 		self.Votes = waitingVotes(state)
+	}
+}
+
+func (s *Service) noteUnconfirmed(ctx context.Context, self *Self, state *ledger.State) {
+	member, _ := state.Owner(s.cfg.Endpoint.Self())
+	if era, _ := state.Era(member); era == 0 || s.cfg.Unconfirmed == nil || self.Trouble != "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, sampleWait)
+	defer cancel()
+	if waiting, _ := s.cfg.Unconfirmed(ctx); len(waiting) > 0 { // the check of the data reports a bucket that is out of reach
+		self.Trouble = "Your keys have changed, and nothing can be written to " + plural(len(waiting), "shared bucket") +
+			" until you have confirmed the guests. Run `keyroute device rekey`."
 	}
 }
 

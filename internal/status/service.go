@@ -111,7 +111,9 @@ type Config struct {
 	Host       func() Host  // returns nil while the device is not one
 	Objects    object.Store // nil unless the device serves S3
 	Now        func() time.Time
-	Trouble    func() (text string, shutOut bool) // what is wrong with this device's membership, if anything; may be nil
+	// Unconfirmed lists the member's shared buckets that wait for `keyroute device rekey`. It may be nil.
+	Unconfirmed func(context.Context) ([]object.Sharing, error)
+	Trouble     func() (text string, shutOut bool) // what is wrong with this device's membership, if anything; may be nil
 }
 
 // Service answers other devices' questions about this one, and makes this one's reports.
@@ -191,12 +193,13 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	r.Repair.qualify(r.Awake)
 	r.Repair.note(r.Homes)
 	r.Repair.noteHalts(r.Homes, heard)
-	switch {
-	case s.cfg.Objects == nil || !r.Self.Admitted || refused > r.Awake.LaptopsAwake:
-	case depth == NoData:
-		r.S3 = s.tryS3(ctx)
-	default:
-		r.Data = s.checkData(ctx, state, r, removed, depth)
+	if s.cfg.Objects != nil && r.Self.Admitted && refused <= r.Awake.LaptopsAwake {
+		s.noteUnconfirmed(ctx, &r.Self, state)
+		if depth == NoData {
+			r.S3 = s.tryS3(ctx)
+		} else {
+			r.Data = s.checkData(ctx, state, r, removed, depth)
+		}
 	}
 	r.Answers = r.topics()
 	return r, ctx.Err()
