@@ -6,10 +6,17 @@
 
 **Cause.** Each was the other's only contact, so after 20 s both doubted whether they had missed a rescue.
 
-**Fix, in part.** A host doubts only after 90 s, and a rescue waits 98 s to match. A plan without records does not wait for that if another is to follow.
+**Fix.** A host doubts only after 90 s, and a rescue waits 98 s to match. Beyond that, a laptop that never sleeps takes leases by day from the other hosts, who store them. While it holds those of half of the near homes,
+even without any one giver, it serves though it is in doubt, and so do the seats that it answers. Any hosts that back a rescue include a giver. The rescue waits until every lease that they list is over, or its holder has heard
+of the rescue, and then its 98 s. A lease makes nobody sure, so all service that rests on it ends with it.
 
-**Test.** `TestABlipAtNightStopsNothingAfterwards`: outages of 25 s and 75 s pass, and one of five minutes is marked as open.
+**Tests.** `TestLaptopsThatNeverSleepCarryOnAfterALongOutage` gets 503 without leases. `TestARescueOutwaitsALease` has three guards, and `TestARescueWaitsForNoLeaseWhoseHolderHearsOfIt` checks that the wait ends early.
+`TestABlipAtNightStopsNothingAfterwards` has laptops with no lease: outages of 25 s and 75 s pass, and one of five minutes is marked as open.
 
-**Why longer outages stay open.** Two seats that have heard nobody for a time T, and then find each other with all other homes silent, see the same in two worlds. In one the others sleep. In the other both were cut off,
-and the rest rescued the partition and went to bed. They may serve only if no rescue can finish within T. So the outage that a night survives is exactly the time for which every rescue is held up.
-A gateway's word does not help, as it may be in the same home. A longer wait is one constant, `lapse`, but members wait for it with every plan.
+**Cost.** A rescue waits for up to a day, of its hosts' time awake, if a ranked laptop that never slept is silent. Each such laptop makes eight calls a day to every host, and each call is a commit there.
+
+**What stays open, and why.** Two seats that have heard nobody for a time T, and then find each other with all other homes silent, see the same in two worlds. In one the others sleep. In the other both were cut off,
+and the rest rescued the partition and went to bed. They may serve only if no rescue can finish within T. So the outage that a night survives is exactly the time for which a rescue of those seats is held up.
+Leases for every laptop would hold up every rescue for a day, even where the night's last laptops are merely shut. They are given to those on which the nights rest.
+
+A holder that restarts loses its leases, as only a clock that can be set could say how long it was off. That matters only if no other seat has stayed up.

@@ -212,6 +212,7 @@ func TestRescueRevivesNoForgottenWrite(t *testing.T) {
 				if err := plan.Apply(s.t.Context(), s.gw.Endpoint, s.Roster); err != nil {
 					s.t.Fatal(err)
 				}
+				s.Await(generation+2*fence.Wait, "the end of the lost seats' leases", s.Converged)
 				s.expect(s.gw, "a", "kept")
 				sleeper.Start()
 				time.Sleep(5 * time.Minute)

@@ -61,6 +61,9 @@ func (d *Desk) Rescue(ctx context.Context, text string, sign bool) error {
 		return errors.Join(err, errors.New("some partitions may have restarted: run `keyroute rescue` to see what is left"))
 	}
 	say(d.out, "The %d partitions are restarting from the copies that are left. Restart your devices, so that their listings forget what was lost.", len(cases))
+	if wait := rescue.DescribeWait(cases, d.hostNamer()); wait != "" {
+		say(d.out, "%s", wait)
+	}
 	return nil
 }
 

@@ -146,6 +146,21 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestARestartDoesNotCutARescuesWaitShort",
 	},
 	{
+		"a rescue waits for leases", "fence/review.go",
+		"len(r.awaited) > 0 || !loaded", "!loaded",
+		"TestARescueOutwaitsALease",
+	},
+	{
+		"a lease runs out", "fence/lease.go",
+		"age(l.began) >= l.term ||", "",
+		"TestARescueOutwaitsALease",
+	},
+	{
+		"a host remembers the leases that it gave", "fence/promises.go",
+		"ps.ends[holder] = time.Now().Add(d)", "_, _ = holder, d",
+		"TestARescueOutwaitsALease",
+	},
+	{
 		"a seat in doubt hears the homes that are awake", "fence/review.go",
 		"time.Since(f.agreed[p]) >= patience", "true",
 		"TestGivenUpSeatsOfMostHomesHearTheRestFirst",

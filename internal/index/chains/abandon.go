@@ -55,6 +55,7 @@ func (s *Verifier) reviewRescue(ctx context.Context, p uint16, chain seat.Chain)
 // abandon goes back to the branch that has carried on. The host has forgotten what it promised there, so it is blank.
 func (s *Verifier) abandon(rescue seat.Config, living seat.Chain) {
 	p, head := rescue.Partition, living.Head(rescue)
+	s.fence.DropLeases()
 	err := s.Store.Update(p, func(tx *store.Tx) error {
 		if was := tx.State(); unstarted(&was) && was.Config.Same(rescue) {
 			tx.SetState(seat.State{Chain: living, Config: head, Blank: head.Elects(s.Self.Key)})

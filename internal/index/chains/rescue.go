@@ -72,7 +72,7 @@ func (s *Verifier) takeRescue(ctx context.Context, p uint16, chain seat.Chain) e
 		return errors.Join(local.ErrSuperseded, ctx.Err())
 	}
 	s.Log.Debug("partition rescued", "partition", p, "records", s.Store.Status(p).Sum.Count)
-	s.fence.GiveUp(p, givenUp)
+	s.fence.GiveUp(next, givenUp)
 	return s.Adopt(p, chain)
 }
 

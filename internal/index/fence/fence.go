@@ -7,6 +7,8 @@
 // A rescue does the other half. Its seats serve only once most near homes hold it, so that any half includes one of
 // them, and then wait for so long that a host which they could not reach meanwhile must be in doubt.
 //
+// Laptops that never sleep also take leases, by which they serve through a doubt. A rescue waits for those too.
+//
 // Seats that stay awake and in touch with each other, cut off from the rest, never doubt. To them that looks like any night.
 package fence
 
@@ -49,6 +51,7 @@ type Fence struct {
 	backed   func(p uint16)
 	wake     chan struct{}
 	unstored chan struct{} // signalled when known has changed
+	promises promises
 
 	mu      sync.Mutex
 	touch   time.Time         // up to which this host is known to have been awake and in touch
@@ -60,12 +63,18 @@ type Fence struct {
 	fresh   map[uint16]*rescue
 	agreed  map[uint16]time.Time // since when half of the homes have
 	peers   map[identity.Key]*peer
+	leases  map[identity.Key]*lease // by giver
+	covers  map[uint16]cover
 }
 
 // rescue is one that may not have been fenced yet.
 type rescue struct {
-	givenUp       []identity.Key // the seats before it, which need not be ranked
-	backed, quiet time.Time      // since when most homes hold it, and since when no host is sure of the branch before
+	count         uint64                // of the rescues up to this one
+	told          map[identity.Key]bool // hosts whose leases it need not wait for
+	awaited       []identity.Key        // and those whose it must
+	first         time.Time             // when most homes first held it
+	givenUp       []identity.Key        // the seats before it, which need not be ranked
+	backed, quiet time.Time             // since when most homes hold it, and since when no host is sure of the branch before
 }
 
 // New makes a Fence that is sure of nothing. It does nothing before Serve.
@@ -74,6 +83,7 @@ func New(h *local.Host) *Fence {
 	f := &Fence{
 		Host: h, wake: make(chan struct{}, 1), touch: time.Now(), unstored: make(chan struct{}, 1), known: known, doubts: true, cleared: make(chan struct{}),
 		fresh: map[uint16]*rescue{}, agreed: map[uint16]time.Time{}, peers: map[identity.Key]*peer{},
+		promises: promises{db: h.Store, storing: make(chan struct{}, 1)}, leases: map[identity.Key]*lease{}, covers: map[uint16]cover{},
 	}
 	if !stored {
 		wake.Signal(f.unstored)
@@ -86,7 +96,7 @@ func (f *Fence) Admits(epoch seat.Config) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.checkTouch()
-	return f.isSure(epoch)
+	return f.admits(epoch)
 }
 
 // Await waits for up to patience, until this host may serve in the epoch.
@@ -94,9 +104,9 @@ func (f *Fence) Await(ctx context.Context, epoch seat.Config, patience time.Dura
 	for until := time.Now().Add(patience); ; {
 		f.mu.Lock()
 		f.checkTouch()
-		sure, cleared := f.isSure(epoch), f.cleared
+		admitted, cleared := f.admits(epoch), f.cleared
 		f.mu.Unlock()
-		if sure || !time.Now().Before(until) || !wake.AfterOr(ctx, time.Until(until), cleared) {
+		if admitted || !time.Now().Before(until) || !wake.AfterOr(ctx, time.Until(until), cleared) {
 			return
 		}
 	}
@@ -124,15 +134,27 @@ func (f *Fence) Adopted(epoch seat.Config) {
 	}
 }
 
-// GiveUp names the seats that a rescue of the partition is about to replace.
-func (f *Fence) GiveUp(p uint16, seats []identity.Key) {
+// GiveUp names the seats that a rescue is about to replace.
+func (f *Fence) GiveUp(next seat.Config, seats []identity.Key) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.fresh[p] = &rescue{givenUp: seats}
+	delete(f.fresh, next.Partition)
+	f.rescueOf(next).givenUp = seats
+}
+
+// rescueOf needs f.mu.
+func (f *Fence) rescueOf(epoch seat.Config) *rescue {
+	if r := f.fresh[epoch.Partition]; r == nil || r.count != epoch.Rescues() {
+		f.fresh[epoch.Partition] = &rescue{count: epoch.Rescues(), told: map[identity.Key]bool{f.Self.Key: true}}
+	}
+	return f.fresh[epoch.Partition]
 }
 
 // Woke spares a host that has slept the wait for its next look.
 func (f *Fence) Woke() { wake.Signal(f.wake) }
+
+// admits needs f.mu.
+func (f *Fence) admits(epoch seat.Config) bool { return f.isSure(epoch) || f.isCovered(epoch) }
 
 // isSure needs f.mu.
 func (f *Fence) isSure(epoch seat.Config) bool {
@@ -152,6 +174,7 @@ func (f *Fence) checkTouch() {
 	}
 	f.touch, f.sure = time.Now(), wire.PartitionSet{}
 	clear(f.agreed)
+	clear(f.covers)
 	for _, r := range f.fresh {
 		r.backed = time.Time{}
 	}
@@ -167,11 +190,18 @@ func age(t time.Time) time.Duration {
 // Run keeps this host sure of its seats until ctx ends.
 func (f *Fence) Run(ctx context.Context) {
 	f.Tasks.Go(f.keepStoring)
+	f.Tasks.Go(func(ctx context.Context) {
+		for pause := time.Duration(0); wake.After(ctx, pause); pause = max(f.term()/renewals/renewals, lapse) {
+			f.Paused(ctx)
+			f.promises.runDown()
+		}
+	})
 	for pause := time.Duration(0); wake.AfterOr(ctx, pause, f.wake); {
 		f.Paused(ctx)
 		f.mu.Lock()
 		f.checkTouch()
 		f.keepInTouch()
+		f.renewLeases()
 		if pause = quietGap; f.doubts {
 			pause = f.review()
 		}

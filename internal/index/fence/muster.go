@@ -40,30 +40,44 @@ type peer struct {
 // Serve registers the handler. backed is called when a partition's rescue has become so.
 func (f *Fence) Serve(epochs Epochs, backed func(p uint16)) {
 	f.epochs, f.backed = epochs, backed
-	wire.Muster.Handle(f.Endpoint, func(_ context.Context, from identity.Key, q wire.MusterRequest) (roll wire.Roll, _ error) {
+	wire.Muster.Handle(f.Endpoint, func(_ context.Context, from identity.Key, q wire.MusterRequest) (roll wire.Roll, err error) {
 		if q.Ping {
 			return roll, nil
 		}
 		// A removed laptop can hold no hearing, and an ailing one cannot store the finding. So they take a host's word.
 		caller, _ := f.Roster.Current().Device(from)
 		ailing := f.Ailing()
-		told := caller.IsHost() && (ailing || f.Removed())
+		roll.Trusting = caller.IsHost() && (ailing || f.Removed())
 		roll.Forgotten = f.Store.Forgotten() // before the rescues, which it may be learning
-		roll.Rescues = f.Rescues()
+		// In this order, a lease that is given without a rescue is listed with it.
+		if q.Lease && caller.IsHost() && !ailing {
+			if roll.Lease, err = f.promises.give(from, f.term()); err != nil {
+				return wire.Roll{}, err
+			}
+		}
+		if roll.Rescues = f.Rescues(); !ailing && (q.Leases || len(roll.Rescues) > 0) {
+			if roll.Leases, err = f.promises.left(); err != nil {
+				return wire.Roll{}, err
+			}
+		}
 		f.mu.Lock()
 		defer f.mu.Unlock()
 		f.checkTouch()
 		for p := range uint16(record.Partitions) {
-			if told && q.Rescues[p] > roll.Rescues[p] {
+			if roll.Trusting && q.Rescues[p] > roll.Rescues[p] {
 				f.sure.Remove(p)
+				f.dropLeases()
 				f.doubt()
 			}
 			if f.sure.Has(p) && f.known[p] == roll.Rescues[p] {
 				roll.Sure.Add(p)
 			}
+			if c := f.covers[p]; c.own && c.rescues == roll.Rescues[p] && age(c.since) < answerLife {
+				roll.Leased.Add(p)
+			}
 		}
 		if ailing {
-			return wire.Roll{Ailing: true}, nil
+			return wire.Roll{Trusting: roll.Trusting, Ailing: true}, nil
 		}
 		return roll, nil
 	})
@@ -109,9 +123,15 @@ func (f *Fence) ask(keys []identity.Key, all bool) (more bool) {
 func (f *Fence) muster(ctx context.Context, key identity.Key, peer *peer) {
 	limited, cancel := context.WithTimeout(ctx, answerLife)
 	defer cancel()
-	roll, err := wire.Muster.Call(limited, f.Endpoint, rpc.Call{To: key, Class: pace.Index}, wire.MusterRequest{Rescues: f.Rescues()})
+	ours := f.Rescues()
+	roll, err := wire.Muster.Call(limited, f.Endpoint, rpc.Call{To: key, Class: pace.Index}, wire.MusterRequest{Rescues: ours})
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	for p, r := range f.fresh {
+		if err == nil && ours[p] == r.count {
+			r.told[key] = roll.Rescues[p] >= r.count || roll.Trusting
+		}
+	}
 	if peer.calling = false; err != nil || roll.Ailing {
 		return
 	}

@@ -43,7 +43,9 @@ func (f *Fence) review() time.Duration {
 			delete(f.agreed, p)
 			continue
 		}
-		f.doubts = true
+		if f.doubts = true; caughtUp && epoch.Has(f.Self.Key) {
+			f.renewCover(epoch)
+		}
 		r := f.fresh[p]
 		for _, key := range f.witnesses(epoch) {
 			if !listed[key] {
@@ -102,7 +104,7 @@ func (f *Fence) inDoubt(caughtUp bool, relearnt *wire.PartitionSet) (epochs []se
 func (f *Fence) witnesses(epoch seat.Config) []identity.Key {
 	keys := append(epoch.Keys(), f.Ranking.Of(epoch.Partition).Hosts...)
 	if r := f.fresh[epoch.Partition]; r != nil {
-		keys = append(keys, r.givenUp...)
+		keys = slices.Concat(keys, r.givenUp, r.awaited)
 	}
 	return keys
 }
@@ -134,7 +136,7 @@ func (f *Fence) settles(epoch seat.Config) bool {
 		case theirs == ours:
 			agree = append(agree, key)
 		case theirs < ours:
-			behind, rival = append(behind, key), rival || sure
+			behind, rival = append(behind, key), rival || sure || peer.roll.Leased.Has(p)
 		case theirs > ours:
 			patience = learnPatience // for this host to learn of it, unless it is a lie
 		}
@@ -142,15 +144,15 @@ func (f *Fence) settles(epoch seat.Config) bool {
 	if ours <= f.known[p] {
 		return f.outwaits(p, f.halfRemember(p, panel, append(agree, behind...)), patience)
 	}
-	if f.fresh[p] == nil {
-		f.fresh[p] = &rescue{}
-	}
-	r, now := f.fresh[p], time.Now()
+	r, now := f.rescueOf(epoch), time.Now()
 	if !Most(panel, agree) {
 		r.backed = time.Time{}
 		return false
 	}
-	if r.backed.IsZero() {
+	if r.first.IsZero() {
+		r.first = now
+	}
+	if r.backed.IsZero() || now.Sub(r.first) < longestLease && f.promised(p, r, agree) {
 		r.backed, r.quiet = now, now
 	} else if rival {
 		r.quiet = now
@@ -161,13 +163,31 @@ func (f *Fence) settles(epoch seat.Config) bool {
 // halfRemember reports whether the hosts are half of the homes, even without any one whose disk may have lost a rescue.
 // That one might be the only one of them that held it. It needs f.mu.
 func (f *Fence) halfRemember(p uint16, panel jury.Panel, keys []identity.Key) bool {
-	return half(panel, keys) && (len(panel.Hosts) == 1 || !slices.ContainsFunc(keys, func(key identity.Key) bool {
+	return len(panel.Hosts) == 1 && half(panel, keys) || halfWithoutAny(panel, keys, func(key identity.Key) bool {
 		forgotten := wire.PartitionSet(f.Store.Forgotten())
 		if key != f.Self.Key {
 			forgotten = f.peers[key].roll.Forgotten
 		}
-		return forgotten.Has(p) && !half(panel, slices.DeleteFunc(slices.Clone(keys), func(other identity.Key) bool { return other == key }))
-	}))
+		return forgotten.Has(p)
+	})
+}
+
+// promised reports whether one of a rescue's holders may have given a lease that it must wait for. It needs f.mu.
+func (f *Fence) promised(p uint16, r *rescue, holders []identity.Key) bool {
+	own, loaded := f.promises.peek()
+	r.awaited = nil
+	for _, key := range holders {
+		leases := own
+		if key != f.Self.Key {
+			leases = f.peers[key].roll.Leases
+		}
+		for holder := range Awaited(f.Ranking, p, r.givenUp, leases) {
+			if !r.told[holder] && !slices.Contains(r.awaited, holder) {
+				r.awaited = append(r.awaited, holder)
+			}
+		}
+	}
+	return len(r.awaited) > 0 || !loaded
 }
 
 // outwaits reports whether half of the homes have agreed for long enough. They can all have missed a rescue if the

@@ -37,3 +37,10 @@ func half(panel jury.Panel, keys []identity.Key) bool {
 	twice, all := weigh(panel, keys)
 	return twice >= all
 }
+
+// halfWithoutAny reports whether the laptops are half, and still are without any one that is doubtful.
+func halfWithoutAny(panel jury.Panel, keys []identity.Key, doubtful func(identity.Key) bool) bool {
+	return half(panel, keys) && !slices.ContainsFunc(keys, func(key identity.Key) bool {
+		return doubtful(key) && !half(panel, slices.DeleteFunc(slices.Clone(keys), func(other identity.Key) bool { return other == key }))
+	})
+}

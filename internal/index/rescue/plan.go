@@ -156,6 +156,9 @@ func (p Plan) Apply(ctx context.Context, endpoint rpc.Endpoint, source roster.So
 	if err := group.Wait(); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(cases, func(c Case) bool { return len(c.Leases) > 0 }) {
+		return nil // too long to wait for
+	}
 	// The wait of a plan without records can overlap with that of the next.
 	if len(cases) == len(survey) || slices.ContainsFunc(cases, func(c Case) bool { return c.Records > 0 }) {
 		p.awaitService(ctx, endpoint)
@@ -226,5 +229,21 @@ func Describe(cases []Case, name func(identity.Key) string) string {
 	}
 	fmt.Fprintf(&b, "A lost deletion or revocation is undone. Laptops that return within %d days bring their records back.\n", seat.SalvageGenerations)
 	b.WriteString("Until then, deleted objects in a rescued partition do not give their space back.\n")
-	return b.String()
+	return b.String() + DescribeWait(cases, name)
+}
+
+// DescribeWait says how long a rescue of the cases must wait for leases, if it must. name labels a host.
+func DescribeWait(cases []Case, name func(identity.Key) string) string {
+	holders, longest := map[string]bool{}, time.Duration(0)
+	for _, c := range cases {
+		for _, lease := range c.Leases {
+			holders[name(lease.Holder)], longest = true, max(longest, lease.Left)
+		}
+	}
+	if longest == 0 {
+		return ""
+	}
+	return fmt.Sprintf("The rescued buckets will answer only after about %s, counted while the other laptops are awake.\n"+
+		"These laptops never slept, so they hold a lease by which they may still be serving:\n  %s\nThe wait ends sooner if they come back.\n",
+		(longest + fence.Wait).Round(time.Minute), strings.Join(slices.Sorted(maps.Keys(holders)), ", "))
 }

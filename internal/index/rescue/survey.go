@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -35,6 +36,14 @@ type Case struct {
 	Missing []identity.Key // its seats that do not answer, cannot write, or have lost their disks
 	Records uint64         // in the fullest copy that is left
 	Current bool           // that copy is of the last epoch, not one from an earlier time
+	Leases  []Lease        // that the rescue will wait for
+}
+
+// Lease is one that a silent laptop holds. See package fence.
+type Lease struct {
+	_      struct{} `cbor:",toarray"`
+	Holder identity.Key
+	Left   time.Duration
 }
 
 // holder is a host's answer about one partition.
@@ -49,6 +58,7 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 	view := source.Current()
 	hosts := slices.Concat(view.Hosts(), view.Removed())
 	inventories, awake := make([][]wire.Holding, len(hosts)), make([]bool, len(hosts))
+	given, reached := make([]wire.Leases, len(hosts)), make([]bool, len(hosts))
 	var group errgroup.Group
 	group.SetLimit(parallelCalls)
 	for i, host := range hosts {
@@ -56,8 +66,8 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 			inventory, err := wire.Inventory.Call(ctx, endpoint, rpc.Call{To: host.Key, Class: pace.Live}, struct{}{})
 			if inventories[i] = inventory; err == nil {
 				// One that can store nothing gives its copy, but can neither vote nor take a seat.
-				roll, err := wire.Muster.Call(ctx, endpoint, rpc.Call{To: host.Key, Class: pace.Live}, wire.MusterRequest{})
-				awake[i] = err == nil && !roll.Ailing
+				roll, err := wire.Muster.Call(ctx, endpoint, rpc.Call{To: host.Key, Class: pace.Live}, wire.MusterRequest{Leases: true})
+				reached[i], awake[i], given[i] = err == nil, err == nil && !roll.Ailing, roll.Leases
 			}
 			return ctx.Err()
 		})
@@ -78,10 +88,24 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 	if len(homes) < 2 {
 		return nil, errors.New("fewer than two homes answer, and the index needs two: check this device's connection, or admit more homes first")
 	}
+	leases := wire.Leases{}
+	for _, theirs := range given {
+		for holder, left := range theirs {
+			leases[holder] = max(leases[holder], left)
+		}
+	}
+	for i, host := range hosts {
+		if reached[i] { // it will hear of the rescue
+			delete(leases, host.Key)
+		}
+	}
 	judge := jury.New(endpoint, ranking.New(source), nil)
 	var cases []Case
 	for p := range uint16(record.Partitions) {
 		if c, stuck := examine(judge, p, holders[p], answering); stuck {
+			for holder, left := range fence.Awaited(judge.Ranking, p, c.Missing, leases) {
+				c.Leases = append(c.Leases, Lease{Holder: holder, Left: left})
+			}
 			cases = append(cases, c)
 		}
 	}
