@@ -295,6 +295,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`repaired-but-reported`](bug-repaired-but-reported.md): `status` said that blocks were only on a removed laptop, long after they were repaired
 - [`repeat-then-copy`](bug-repeat-then-copy.md): After a repeated Complete, an object's metadata could not be changed while a laptop slept
 - [`replayed-roots`](bug-replayed-roots.md): After a power cut, one host took every tree with old claims
+- [`rescue-deleted-bucket`](bug-rescue-deleted-bucket.md): A returning laptop deleted a bucket that had taken writes since a rescue
 - [`rescue-race`](bug-rescue-race.md): Seats that returned during a rescue left two branches
 - [`rescue-wait-skipped`](bug-rescue-wait-skipped.md): A restart let a rescue serve before the seats that it gave up had stopped
 - [`restored-host-retires`](bug-restored-host-retires.md): `host --disk` on a restored laptop retired it

@@ -9,6 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 )
 
@@ -81,6 +82,12 @@ type Lookup struct {
 	Policy     Version // the newest version of the bucket's policy that the quorum held
 	Generation uint64  // what a write that starts from this read puts on its blocks and its commit
 	Age        uint64  // how many generations have begun since the one that the record was written under
+}
+
+// MayBeOvertaken reports whether the record is from before a rescue whose lost laptops may still bring a later one back.
+func (l Lookup) MayBeOvertaken() bool {
+	since := seat.Passed(l.Generation) - l.Generation/seat.RecoveryLeap
+	return l.Generation >= seat.RecoveryLeap && since < seat.SalvageGenerations && l.Age > since
 }
 
 // Next is a version above the one that was read. Unlike a Reservation, it may lose to a write that failed earlier.

@@ -230,3 +230,58 @@ func TestALongAbsentLaptopRevivesNoNameAfterARescue(t *testing.T) {
 		s.expect(s.gw, "deleted", "")
 	})
 }
+
+// The survivors have the closing, and only the lost seats its verdict. One gateway has seen that, and is not restarted.
+func TestALostVerdictDeletesNoBucketLater(t *testing.T) {
+	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+		ctx, gone := s.t.Context(), s.Seats()[:3]
+		reserved, _ := s.gw.Reserve(ctx, s.Bucket, index.PolicyName)
+		floor, _ := record.NextFloor(0, reserved.Version)
+		closing := index.Closing{ID: 1, Floor: floor}
+		if _, err := s.gw.Put(ctx, s.Bucket, index.Record{Entry: index.Entry{Version: reserved.Version}, Closing: &closing}, 1); err != nil {
+			s.t.Fatal(err)
+		}
+		time.Sleep(time.Second)
+		s.only(gone...)
+		if deleted, err := s.gw.Decide(ctx, s.Bucket, closing, true, 1); !deleted || err != nil {
+			s.t.Fatal(deleted, err)
+		}
+		each(gone, (*indextest.Host).Sleep)
+		s.drop(nil)
+		s.rescue()
+		for _, gw := range []*indextest.Gateway{s.Gateway("owner"), s.gw} {
+			if policy, err := gw.Get(ctx, s.Bucket, index.PolicyName); err != nil || policy.Record.Entry.Deleted {
+				s.t.Fatalf("the policy is %+v, %v", policy.Record.Entry, err)
+			}
+		}
+	})
+}
+
+// The laptops come back with a deletion that the first rescue undid, just in time for a second.
+func TestASecondRescueDeletesNoBucketThatTheFirstBroughtBack(t *testing.T) {
+	play(t, indextest.Options{Homes: 15, Hints: true}, func(s scene) {
+		ctx, gone := s.t.Context(), s.Seats()[:3]
+		s.grant()
+		time.Sleep(time.Minute)
+		s.only(gone...)
+		reserved, _ := s.gw.Reserve(ctx, s.Bucket, index.PolicyName)
+		floor, _ := record.NextFloor(0, reserved.Version)
+		if _, err := s.gw.Put(ctx, s.Bucket, index.Record{Entry: index.Entry{Version: reserved.Version, Deleted: true}, Floor: floor}, 1); err != nil {
+			s.t.Fatal(err)
+		}
+		each(gone, (*indextest.Host).Kill)
+		s.drop(nil)
+		s.rescue()
+		s.gw = s.Gateway("owner")
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		each(s.Seats()[2:], (*indextest.Host).Kill)
+		each(gone, (*indextest.Host).Start)
+		time.Sleep(time.Minute)
+		s.rescue()
+		time.Sleep(5 * time.Minute)
+		if policy, err := s.Gateway("owner").Get(ctx, s.Bucket, index.PolicyName); err != nil || policy.Record.Entry.Deleted {
+			s.t.Fatalf("the policy is %+v, %v", policy.Record.Entry, err)
+		}
+	})
+}

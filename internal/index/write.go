@@ -162,7 +162,7 @@ func (c *Client) PutBelow(ctx context.Context, bucket Bucket, r Record, generati
 	}
 	if err != nil {
 		if r.Closing != nil { // it may be stored all the same, and nobody would then propose its verdict
-			c.abandoned.Add(closingOf{bucket, *r.Closing}, struct{}{})
+			c.abandoned.Add(closingIn(bucket, *r.Closing, generation), struct{}{})
 		}
 		return Version{}, err
 	}

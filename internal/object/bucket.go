@@ -16,6 +16,7 @@ import (
 type bucket struct {
 	g       *Gateway
 	id      index.Bucket
+	name    string       // of an own bucket
 	ownKeys *seal.Bucket // nil for another member's bucket
 	always  bool         // the catalog, which has no policy and cannot be deleted
 	policy  atomic.Pointer[policy]
@@ -27,6 +28,8 @@ type bucket struct {
 	share    atomic.Pointer[format.Share]
 	refused  atomic.Bool // the seats have refused this member since share was last read
 	listing  *listing.Bucket
+	// listedAfter names the latest rescue since which the catalog is known to list the bucket.
+	listedAfter atomic.Uint64
 	// hasUploads is set once this gateway knows of a multipart upload here, which may need expiring.
 	hasUploads atomic.Bool
 	idle       map[string]idleUpload // by id, as of the last sweep, which alone uses it

@@ -68,7 +68,11 @@ func (s *slot) age() time.Duration {
 // seen in another record.
 func (s *slot) commit(ctx context.Context, c format.Content, generation uint64) (format.Summary, error) {
 	c = s.stamp(c)
-	return c.Summary, s.put(ctx, s.Version, c, generation)
+	err := s.put(ctx, s.Version, c, generation)
+	if !c.Deleted {
+		s.bucket.relist(ctx, s.policy, s.Generation)
+	}
+	return c.Summary, err
 }
 
 func (s *slot) stamp(c format.Content) format.Content {

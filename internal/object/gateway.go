@@ -107,7 +107,7 @@ func (g *Gateway) find(ctx context.Context, name string) (*bucket, error) {
 
 func (g *Gateway) ownBucket(name string) *bucket {
 	salt := g.member.Salt(name)
-	b := &bucket{g: g, ownKeys: g.member.Own(salt), always: name == catalogName}
+	b := &bucket{g: g, name: name, ownKeys: g.member.Own(salt), always: name == catalogName}
 	b.identify(index.Bucket{Owner: g.member.Key(), Salt: salt})
 	return b
 }

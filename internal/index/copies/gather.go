@@ -40,7 +40,8 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 		pl := s.puller(hosts[i], wire.Source{Partition: next.Partition, Epoch: h.Said[s.Self.Key].Epoch()}, Mirror, pace.Copy)
 		pl.kept, pl.take = true, func(tx *store.Tx, item record.Item) bool {
 			held := tx.Get(item.Key)
-			return item.Version.Compare(held.Version) > 0 || !item.Version.IsZero() && !intact(held)
+			own, _ := record.Decode(held.Body) // there may be none
+			return item.Version.Compare(held.Version) > 0 || undoneDeletion(own.Record, next.Rescues()-1) || !item.Version.IsZero() && !intact(held)
 		}
 		if err := pl.run(ctx); err != nil {
 			s.Log.Debug("no seat to compare with for a rescue", "partition", next.Partition, "error", err)
@@ -59,6 +60,10 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 		}
 		err := s.salvager(key, next.Partition).salvage(ctx, func(tx *store.Tx, item record.Item, setAside bool) bool {
 			signed, _ := record.Decode(item.Body) // it has been verified
+			policy := tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName})
+			if (!seated(key) || setAside) && !policy.Version.IsZero() && undoneDeletion(signed.Record, next.Rescues()-1) {
+				return false
+			}
 			forgotten := (!seated(key) || setAside) && !intact(item) && !tx.Get(item.Key).Version.IsZero()
 			planted := (view.Exposed(signed.Writer) || signed.Permit != nil) && survives && !seated(key) && !next.Has(key)
 			return !forgotten && !planted || seen.second(view, key, item)

@@ -14,6 +14,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/roster"
@@ -89,7 +90,7 @@ func welcome(tx *store.Tx, item record.Item, signed record.Signed) bool {
 	config, held := tx.State().Config, tx.Get(item.Key)
 	policy, _ := record.Decode(tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName}).Body)
 	next, _ := record.NextCounter(held.Version.Counter, config.Epoch, policy.Record.Floor)
-	if item.Version.Compare(held.Version) <= 0 || !record.Reaches(item.Version.Counter, next) ||
+	if item.Version.Compare(held.Version) <= 0 || undoneDeletion(signed.Record, config.Rescues()) || !record.Reaches(item.Version.Counter, next) ||
 		!config.Intact(signed.Generation) && (!config.Salvaging() || !held.Version.IsZero()) {
 		return false
 	}
@@ -98,4 +99,11 @@ func welcome(tx *store.Tx, item record.Item, signed record.Signed) bool {
 		return false
 	}
 	return signed.Permit == nil || record.Allows(policy.Record.Grants, signed.Writer, true)
+}
+
+// undoneDeletion reports whether a record deletes its bucket, and is from before the last of so many rescues. A bucket is
+// deleted only while it is empty, and that one may have taken writes since. A closing alone is harmless: with no verdict,
+// whoever meets it keeps the bucket.
+func undoneDeletion(r record.Record, rescues uint64) bool {
+	return (r.Deletes() || r.Entry.Name == record.PolicyName && r.Entry.Deleted) && r.Entry.Version.Epoch()/seat.RecoveryLeap < rescues
 }

@@ -1,0 +1,61 @@
+package object_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/rescue"
+	"keyroute.example/keyroute/internal/object"
+)
+
+// Two laptops alone hear that the bucket is deleted, and a rescue gives them up. It takes an object, and they return.
+func TestABucketThatARescueBroughtBackKeepsItsNewObjects(t *testing.T) {
+	inAlbum(t, 5, func(a *album) {
+		ctx, gone := a.t.Context(), a.Hosts[3:]
+		for _, h := range a.Hosts[:3] {
+			time.Sleep(time.Minute)
+			h.Kill()
+		}
+		want(a.t, a.owner.DeleteBucket(ctx, bucket), nil)
+		for _, h := range gone {
+			h.Sleep()
+		}
+		for _, h := range a.Hosts[:3] {
+			h.Start()
+		}
+		time.Sleep(time.Minute)
+		a.rescue()
+
+		g, _ := a.gateway("owner")
+		want(a.t, put(a.t, g, bucket, "key", nil), nil)
+		for _, step := range []func(*indextest.Host){func(*indextest.Host) {}, (*indextest.Host).Wake, (*indextest.Host).Start} {
+			for _, h := range gone {
+				step(h)
+			}
+			time.Sleep(5 * time.Minute)
+			g, _ := a.gateway("owner")
+			want(a.t, g.StatBucket(ctx, bucket), nil)
+			if keys := a.all(g, bucket); !slices.Equal(keys, []string{"key"}) {
+				a.t.Fatalf("the bucket lists %q", keys)
+			}
+			if buckets, err := g.Buckets(ctx); !slices.ContainsFunc(buckets, func(b object.Bucket) bool { return b.Name == bucket }) {
+				a.t.Fatalf("the buckets are %v, %v", buckets, err)
+			}
+		}
+	})
+}
+
+// rescue restarts every partition that is in use.
+func (a *album) rescue() {
+	device := a.Gateway("owner")
+	cases, err := rescue.Survey(a.t.Context(), device.Endpoint, a.Roster)
+	want(a.t, err, nil)
+	plan := rescue.NewPlan(slices.DeleteFunc(cases, func(c rescue.Case) bool { return !a.Founds(c.Next.Partition) }))
+	for home := range 3 {
+		plan.Sign(a.Roster.Current(), a.Member(fmt.Sprint("home ", home)))
+	}
+	want(a.t, plan.Apply(a.t.Context(), device.Endpoint, a.Roster), nil)
+}
