@@ -106,10 +106,8 @@ func (d *Directory) confirm(ctx context.Context, e *epoch) bool {
 		}
 	}
 	if d.believes(e) {
-		if !b.weak.IsZero() && time.Since(b.weak) >= rehearAfter {
-			d.hear(e.Partition, e.chain)
-		}
 		d.mu.Unlock()
+		d.reconsider(e)
 		return true
 	}
 	if d.partitions[e.Partition] != e {
@@ -126,6 +124,16 @@ func (d *Directory) confirm(ctx context.Context, e *epoch) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.believes(e)
+}
+
+// reconsider has an epoch heard again that was believed with little backing. If liars made it up, its number hides the
+// true one from a search.
+func (d *Directory) reconsider(e *epoch) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if b := d.belief(e.Partition); d.believes(e) && !b.weak.IsZero() && time.Since(b.weak) >= rehearAfter {
+		d.hear(e.Partition, e.chain)
+	}
 }
 
 // hear starts a hearing unless one is running, and follows its finding. It needs d.mu.

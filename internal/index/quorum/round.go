@@ -281,6 +281,7 @@ func (r *run[Q, A]) ask(ctx context.Context) {
 	}
 	if r.lost(now) {
 		r.search(ctx, r.current)
+		r.reconsider(r.current)
 	}
 	if r.needsLeader() {
 		if key, ok := r.pickLeader(r.seats, r.awake); ok {
