@@ -186,6 +186,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`empty-disk-unfences`](bug-empty-disk-unfences.md): One emptied disk let seats that a rescue gave up serve again
 - [`empty-disk-waits`](bug-empty-disk-waits.md): Among many homes, an emptied disk waited hours for its blocks
 - [`empty-peers`](bug-empty-peers.md): A power cut emptied peers.json, and the device was lost to the mesh
+- [`empty-put-refused`](bug-empty-put-refused.md): After an empty PUT was refused, an older boto3 hung on its next one
 - [`endless-overload`](bug-endless-overload.md): A stall of half the hosts caused an outage that did not end
 - [`expulsion-test`](bug-expulsion-test.md): A test's wait could match a vote that had been withdrawn
 - [`failed-write-after-copy`](bug-failed-write-after-copy.md): A write that failed could take effect after a later change of metadata
@@ -297,6 +298,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`repeat-then-copy`](bug-repeat-then-copy.md): After a repeated Complete, an object's metadata could not be changed while a laptop slept
 - [`replayed-roots`](bug-replayed-roots.md): After a power cut, one host took every tree with old claims
 - [`rescue-deleted-bucket`](bug-rescue-deleted-bucket.md): A returning laptop deleted a bucket that had taken writes since a rescue
+- [`rescue-locks-guests`](bug-rescue-locks-guests.md): Writes that came back after a rescue shut a bucket's guests out
 - [`rescue-race`](bug-rescue-race.md): Seats that returned during a rescue left two branches
 - [`rescue-wait-skipped`](bug-rescue-wait-skipped.md): A restart let a rescue serve before the seats that it gave up had stopped
 - [`restored-host-retires`](bug-restored-host-retires.md): `host --disk` on a restored laptop retired it
@@ -309,6 +311,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`revoke-while-starting`](bug-revoke-while-starting.md): A revocation made while the node started was erased
 - [`revoked-midway`](bug-revoked-midway.md): A revocation during a change of seats froze partitions for good
 - [`revoked-return-after-rescue`](bug-revoked-return-after-rescue.md): Laptops that were revoked before a rescue never handed in their writes
+- [`revoked-with-a-seat`](bug-revoked-with-a-seat.md): A revoked device overwrites or deletes, with one altered seat
 - [`rewrite-stops-repair`](bug-rewrite-stops-repair.md): After a member replaced a backup, repair of a lost home stopped short
 - [`rot-forgotten`](bug-rot-forgotten.md): A restart forgot the rot that had been found
 - [`s3cmd-interim`](bug-s3cmd-interim.md): An s3cmd request that took over 22 s ended the command with "100 (Continue)"
@@ -341,6 +344,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`space-test`](bug-space-test.md): The test of an expelled member's space raced its own set-up
 - [`split-write`](bug-split-write.md): A change of seats held writes up for too long
 - [`spoilt-policy`](bug-spoilt-policy.md): One spoilt policy ended its bucket, and failed ListBuckets and `rekey`
+- [`stale-304`](bug-stale-304.md): After a DELETE and a PUT through a slow clock, a conditional GET called the old version current
 - [`stale-page`](bug-stale-page.md): A seat answered from an older page
 - [`stale-revocation`](bug-stale-revocation.md): Crossing revocations left later writes readable
 - [`stalled-body-kept`](bug-stalled-body-kept.md): Requests whose body never came were never dropped
@@ -371,8 +375,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`unreadable-catalogue`](bug-unreadable-catalogue.md): One unreadable catalogue hid 64 volumes from repair
 - [`upgraded-unplugged`](bug-upgraded-unplugged.md): `retire` said "safe to unplug" if the disk was absent at the first start after an upgrade
 - [`uplink-setting`](bug-uplink-setting.md): `host --uplink 0.1` was accepted, and the node never started again
+- [`waking-device-old-keys`](bug-waking-device-old-keys.md): A device that slept through a revocation sealed its first writes under keys that the revoked one had
 - [`warden-guard`](bug-warden-guard.md): The attack in a guard's test did not always land
 - [`wide-backup`](bug-wide-backup.md): Transfers that filled a line got 503 after 45 s, on every try
+- [`writer-edits-listing`](bug-writer-edits-listing.md): A guest who may write can hide or invent names in listings
 - [`young-block-waits`](bug-young-block-waits.md): A third copy came after 95 s
 - [`zero-ballot`](bug-zero-ballot.md): One ballot ended every node that heard it
 - [Repeats of the tests that failed by chance](ci-repeats.md)

@@ -27,3 +27,4 @@ a sign coincided with a read, and so sent too many; the race detector's timing s
 It also sent the interim answer to every client, and s3cmd took that for an error. Clients with no `User-Agent` get none. curl, rclone and restic take it.
 
 **Not fixable here.** A gateway that is paused, or crashes, through all three tries can send no sign. The manual says to sync again then.
+Against a plain socket in place of Keyroute, `aws s3 cp` 2.36.47 made three tries and exited with 0, printing nothing, both when each connection was closed and when it stayed silent. On three answers of 503 it exited with 1.

@@ -116,7 +116,8 @@ type Index interface {
 	Fence(ctx context.Context, bucket Bucket, name Name, reserved Version) (Version, error)
 	// Supersede returns the current version. No higher one of an epoch before the reservation's is acknowledged afterwards.
 	Supersede(ctx context.Context, bucket Bucket, name Name, reserved Version) (Version, error)
-	// Reserve is the first round of a write. It fails with ErrDenied if this device may not write there.
+	// Reserve is the first round of a write. It fails with ErrDenied if this device may not write there. It waits
+	// until this device's roster has the eras that a majority knows, of the bucket's owner, the writer and the named guests.
 	Reserve(ctx context.Context, bucket Bucket, name Name) (Reservation, error)
 	// Contents passes check each live record of a bucket, and fails with the first error from it. If the policy
 	// is a closing that has been Put, any record that it misses counts only once the bucket has been kept.

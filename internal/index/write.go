@@ -88,14 +88,34 @@ func (c *Client) agree(ctx context.Context, q wire.ReserveRequest) (version, pri
 func (c *Client) promise(ctx context.Context, q wire.ReserveRequest, version Version, ignored ...identity.Key) (promised, error) {
 	key := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}
 	q.Version = version
-	return quorum.Round[wire.ReserveRequest, wire.ReserveReply]{
+	behind := false
+	result, err := quorum.Round[wire.ReserveRequest, wire.ReserveReply]{
 		Method: wire.Reserve, Write: true, Partition: key.Bucket.Partition(), Body: q, Everyone: q.Fence, Unanimous: q.Fence,
 		Valid: func(seat identity.Key, epoch uint64, reply wire.ReserveReply) bool {
+			if c.isBehind(reply.Eras) { // the seat is asked again, and the roster's news is on its way meanwhile
+				behind = true
+				return false
+			}
 			promise := wire.Promise{Epoch: epoch, Device: c.device, Key: key, Version: Version{Counter: reply.Counter, Tie: version.Tie}, Deletes: q.Deletes}
 			return !slices.Contains(ignored, seat) && (&reading{key: key}).shows(reply.Held) &&
 				(version.Counter == 0 || reply.Counter == version.Counter) && promise.SignedBy(seat, reply.Signature)
 		},
 	}.Run(ctx, c.directory)
+	if behind && errors.Is(err, ErrNoQuorum) {
+		err = fmt.Errorf("%w; some say that a member's keys have changed, which this device has not yet heard", err)
+	}
+	return result, err
+}
+
+// isBehind reports whether a seat knows of a revocation that this device does not. What it sealed, the revoked one could open.
+func (c *Client) isBehind(eras map[identity.Key]int) bool {
+	view := c.roster.Current()
+	for member, theirs := range eras {
+		if ours, _ := view.Era(member); ours < theirs {
+			return true
+		}
+	}
+	return false
 }
 
 func ticketOf(result promised, version Version) wire.Ticket {

@@ -141,6 +141,9 @@ func (b *bucket) unseal(ctx context.Context, lookup index.Lookup, open func(*sea
 		}
 		err = open(keys)
 	}
+	if errors.Is(err, seal.ErrUnknownKey) && mayHaveLostKey(lookup) {
+		return false, errKeyLost
+	}
 	if err != nil && lookup.Guest {
 		return true, nil
 	}

@@ -83,7 +83,7 @@ func (s *slot) stamp(c format.Content) format.Content {
 // put stores c under any version that no other record has.
 func (s *slot) put(ctx context.Context, version index.Version, c format.Content, generation uint64) error {
 	b := s.bucket
-	if c.Summary.Earlier = s.latestStamp(); c.Summary.Earlier/1000 <= c.Summary.Modified/1000 {
+	if c.Summary.Earlier = s.latestStamp(); !c.Deleted && c.Summary.Earlier/1000 <= c.Summary.Modified/1000 {
 		c.Summary.Earlier = 0
 	}
 	record, err := format.Seal(s.policy.keys, s.policy.keyID(), version, c)

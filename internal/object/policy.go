@@ -61,7 +61,13 @@ func (p *policy) keyID() seal.KeyID {
 func (p *policy) rotate() { p.rotateTo(seal.NewKeyID(p.era)) }
 
 func (p *policy) rotateTo(id seal.KeyID) {
-	p.keyIDs, p.due = slices.Concat(p.keyIDs[:max(0, len(p.keyIDs)-1)], []seal.KeyID{id, p.keyID()}), &id
+	p.addKeys(id)
+	p.due = &id
+}
+
+// addKeys lists more keys, and leaves the one that seals new records as it is.
+func (p *policy) addKeys(ids ...seal.KeyID) {
+	p.keyIDs = slices.Concat(p.keyIDs[:max(0, len(p.keyIDs)-1)], ids, []seal.KeyID{p.keyID()})
 }
 
 // promote has the key that is due seal new records.

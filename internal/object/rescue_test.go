@@ -59,3 +59,44 @@ func (a *album) rescue() {
 	}
 	want(a.t, plan.Apply(a.t.Context(), device.Endpoint, a.Roster), nil)
 }
+
+// Two laptops alone hear that a grant has ended, and have the writes under the key that this drew.
+func TestGuestsGetTheKeyOfWritesThatReturnAfterARescue(t *testing.T) {
+	inAlbum(t, 5, func(a *album) {
+		ctx, gone := a.t.Context(), a.Hosts[3:]
+		guest, _, shared := a.share("friend", true)
+		a.share("reader", false)
+		for _, h := range a.Hosts[:3] {
+			time.Sleep(time.Minute)
+			h.Kill()
+		}
+		want(a.t, a.owner.Unshare(ctx, bucket, a.Member("reader").Key()), nil)
+		a.put(a.owner, bucket, "hers")
+		a.put(guest, shared, "his")
+		for _, h := range gone {
+			h.Sleep()
+		}
+		for _, h := range a.Hosts[:3] {
+			h.Start()
+		}
+		time.Sleep(time.Minute)
+		a.rescue()
+		owner, _ := a.gateway("owner")
+		_, err := owner.Grants(ctx, bucket)
+		want(a.t, err, nil)
+		for _, h := range gone {
+			h.Wake()
+		}
+		time.Sleep(10 * time.Minute)
+		a.lists(owner, bucket, "hers", "his")
+
+		guest, _ = a.gateway("friend")
+		for _, key := range []string{"hers", "his"} {
+			_, err = guest.Stat(ctx, shared, key)
+			want(a.t, err, object.ErrUnavailable)
+		}
+		_, err = owner.Share(ctx, bucket, a.Member("friend").Key(), true)
+		want(a.t, err, nil)
+		a.lists(guest, shared, "hers", "his")
+	})
+}

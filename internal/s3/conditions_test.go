@@ -40,3 +40,16 @@ func TestAConditionSeesWritesThroughASlowClock(t *testing.T) {
 		}
 	}
 }
+
+func TestAConditionSeesAWriteThroughASlowClockAfterADeletion(t *testing.T) {
+	a, slow := twoDesks(t)
+	slow.ahead.Store(int64(-time.Hour))
+	a.expect(200, "PUT", "/box/k", "old")
+	seen := a.expect(200, "GET", "/box/k", "").Header().Get("Last-Modified")
+	for range 2 {
+		a.expect(204, "DELETE", "/box/k", "")
+	}
+	slow.expect(200, "PUT", "/box/k", "new")
+	a.expect(200, "GET", "/box/k", "", "If-Modified-Since", seen)
+	a.expect(412, "GET", "/box/k", "", "If-Unmodified-Since", seen)
+}

@@ -173,6 +173,10 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 }
 
 func (h *handler) serve(ctx context.Context, r *request) (err error) {
+	if r.ContentLength == 0 && expectsContinue(r.Request) {
+		// net/http skips this for an empty body, and botocore then misreads the connection's next answer.
+		r.w.WriteHeader(http.StatusContinue)
+	}
 	if err = r.parseTarget(); err != nil {
 		return err
 	}
@@ -226,10 +230,6 @@ func (h *handler) run(ctx context.Context, r *request, op *operation, gate *retr
 		return err
 	}
 	defer func() { <-places }()
-	if r.ContentLength == 0 && expectsContinue(r.Request) {
-		// net/http skips this for an empty body, and botocore then misreads the connection's next answer.
-		r.w.WriteHeader(http.StatusContinue)
-	}
 	return op.run(r, ctx)
 }
 

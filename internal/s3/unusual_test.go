@@ -144,3 +144,17 @@ func TestRequestsThatMakeManyCallsShareABound(t *testing.T) {
 		clients.Wait()
 	})
 }
+
+func TestAnEmptyPutThatIsRefusedStillGetsItsLeaveToSend(t *testing.T) {
+	withPipes(t, nil, func(p *pipes) {
+		conn := p.ask("PUT", "/box/k", "", "Expect", "100-continue", "X-Amz-Unknown", "x")
+		defer conn.Close()
+		from := bufio.NewReader(conn)
+		for _, status := range []int{http.StatusContinue, http.StatusNotImplemented} {
+			response, err := http.ReadResponse(from, nil)
+			must(p, err)
+			defer response.Body.Close()
+			equal(p, "status", response.StatusCode, status)
+		}
+	})
+}

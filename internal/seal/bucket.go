@@ -58,12 +58,14 @@ func (b *Bucket) Seal(id KeyID, place, plain []byte) ([]byte, error) {
 	return append(header, aead.Seal(nil, nonceAt(place), padded, header)...), nil
 }
 
-// EraOf is the era of the key under which a field claims to be sealed. Open checks the claim.
-func EraOf(sealed []byte) int {
-	if len(sealed) <= len(KeyID{}) || sealed[0] != laterEraFormat {
-		return 0
+// IDOf names the key under which a field claims to be sealed. Open checks the claim.
+func IDOf(sealed []byte) (id KeyID) {
+	if len(sealed) > len(id) && sealed[0] == laterEraFormat {
+		copy(id[:], sealed[1:])
+	} else if len(sealed) > len(id) {
+		copy(id[:drawnSize], sealed[1:])
 	}
-	return KeyID(sealed[1:]).Era()
+	return id
 }
 
 // Open reverses Seal. The padding stays on.

@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // guestProposals bounds the attempts at one verdict that guests may make in an epoch. One who could outrank the owner for
@@ -46,6 +47,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 		if q.Name == record.PolicyName {
 			floor = 0
 		}
+		reply.Eras = r.eras(r.policyOf(tx, key.Bucket).grants, q.Bucket.Owner, device.Member)
 		held := tx.Get(key)
 		if stored, err := record.Decode(held.Body); err == nil && !q.Name.Guarded() {
 			reply.Entry = stored.Record.Entry
@@ -100,6 +102,20 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 		reply.Held = wire.GetReply{Version: held.Version, Body: bytes.Clone(held.Body)}
 		return r.enter(tx, tx.State().Readable(r.Self) && tx.State().Config.Epoch == signed.Epoch)
 	})
+}
+
+// eras lists the present eras of the members whose revoked devices may hold a bucket's keys.
+func (r *request) eras(grants []record.Grant, members ...identity.Key) map[identity.Key]int {
+	for _, grant := range grants {
+		members = append(members, grant.Member)
+	}
+	view, eras := r.Roster.Current(), map[identity.Key]int{}
+	for _, member := range members {
+		if era, _ := view.Era(member); era > 0 {
+			eras[member] = era
+		}
+	}
+	return eras
 }
 
 // highest is the highest version of a name that is stored or reserved. tx must be an update's.

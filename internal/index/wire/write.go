@@ -48,6 +48,8 @@ type ReserveReply struct {
 	Held      GetReply           `cbor:"3,keyasint,omitzero"` // for a guarded name or a fence: what the seat held once it had promised
 	Entry     record.Entry       `cbor:"4,keyasint,omitzero"` // for any other: that of the record which it holds
 	Prior     record.Version     `cbor:"5,keyasint,omitzero"` // the highest that it had stored or reserved before
+	// Eras are those of the bucket's owner, the caller and the named guests, as the seat knows them. It leaves out era 0.
+	Eras map[identity.Key]int `cbor:"6,keyasint,omitempty"`
 }
 
 // Promise is what a seat signs when it reserves a version. It also says that the device may write there.

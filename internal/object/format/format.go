@@ -57,7 +57,7 @@ type Summary struct {
 	// Notes follow the array. They repeat what a listing needs of the detail: a part's attributes, or a small object's location.
 	Notes []byte `cbor:"-"`
 	// Earlier follows the notes. It is the latest Modified of the versions that this one has replaced, if some clock was
-	// so wrong that it lies in a later second than this one's.
+	// so wrong that it lies in a later second than this one's. A tombstone always has it.
 	Earlier int64 `cbor:"-"`
 	// Guest follows that. It is the TagOf the member whose quota the blocks take, or zero if that is the bucket's owner.
 	Guest uint64 `cbor:"-"`

@@ -92,7 +92,7 @@ func (v *view) openManifest() bool {
 func (v *view) byPresentWriters() bool {
 	s, a := v.Snapshot, v.access
 	mayWrite := s.Writer == v.Bucket.Owner || index.Allows(a.Grants, s.Writer, true)
-	return mayWrite && (!v.Guests || v.Newest == a.Newest) && seal.EraOf(s.Sealed[manifestSalt:]) >= a.KeyID.Era()
+	return mayWrite && (!v.Guests || v.Newest == a.Newest) && seal.IDOf(s.Sealed[manifestSalt:]).Era() >= a.KeyID.Era()
 }
 
 func manifestPlace(salted []byte) []byte {

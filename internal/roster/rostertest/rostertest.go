@@ -26,7 +26,7 @@ type Source struct {
 // New starts a roster whose founding hosts are the hosts among devices. Every device's Member is a
 // member. A host with no Weight that is not retiring weighs its Capacity.
 func New(devices ...roster.Device) *Source {
-	v := view{threshold: 3, quota: math.MaxInt64, owners: map[identity.Key]identity.Key{}}
+	v := view{threshold: 3, quota: math.MaxInt64, owners: map[identity.Key]identity.Key{}, eras: map[identity.Key]int{}}
 	v.setDevices(devices)
 	v.founding = v.hosts
 	s := new(Source)
@@ -64,6 +64,11 @@ func (s *Source) Remove(keys ...identity.Key) {
 // Forfeit says that a member's records may be deleted.
 func (s *Source) Forfeit(member identity.Key) {
 	s.update(func(v *view) { v.forfeited = append(slices.Clip(v.forfeited), member) })
+}
+
+// BeginEra raises the number of a member's era. Its key stays the same.
+func (s *Source) BeginEra(member identity.Key) {
+	s.update(func(v *view) { v.eras = maps.Clone(v.eras); v.eras[member]++ })
 }
 
 // SetQuota changes the quota. Every member's peak is the largest that has been set.
@@ -112,6 +117,7 @@ type view struct {
 	hosts, founding []roster.Device
 	removed         []roster.Device
 	forfeited       []identity.Key
+	eras            map[identity.Key]int
 }
 
 func (v *view) setDevices(devices []roster.Device) {
@@ -147,7 +153,7 @@ func (v *view) Removed() []roster.Device { return v.removed }
 
 func (v *view) Forfeited(member identity.Key) bool { return slices.Contains(v.forfeited, member) }
 
-func (v *view) Era(member identity.Key) (int, identity.Key) { return 0, member }
+func (v *view) Era(member identity.Key) (int, identity.Key) { return v.eras[member], member }
 
 func (v *view) PeakQuota(identity.Key) int64 { return max(v.quota, v.peak) }
 
