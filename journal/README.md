@@ -299,7 +299,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`replayed-roots`](bug-replayed-roots.md): After a power cut, one host took every tree with old claims
 - [`rescue-deleted-bucket`](bug-rescue-deleted-bucket.md): A returning laptop deleted a bucket that had taken writes since a rescue
 - [`rescue-locks-guests`](bug-rescue-locks-guests.md): Writes that came back after a rescue shut a bucket's guests out
+- [`rescue-outvoted`](bug-rescue-outvoted.md): One emptied disk let the branch that a rescue gave up outvote it
 - [`rescue-race`](bug-rescue-race.md): Seats that returned during a rescue left two branches
+- [`rescue-revives-names`](bug-rescue-revives-names.md): After a rescue, a long-absent laptop brought back deleted names
 - [`rescue-wait-skipped`](bug-rescue-wait-skipped.md): A restart let a rescue serve before the seats that it gave up had stopped
 - [`restored-host-retires`](bug-restored-host-retires.md): `host --disk` on a restored laptop retired it
 - [`retire-stalls`](bug-retire-stalls.md): A rotten copy elsewhere, or its own sick disk, stopped `retire` without a word

@@ -187,6 +187,40 @@ func emptyADiskAfterARescue(t *testing.T, restarts int) {
 	})
 }
 
+// Four hosts of seven hold the rescue. One loses its disk, and the three given-up seats teach it their branch.
+func TestARescueOutlastsOneHoldersDisk(t *testing.T) {
+	for emptied := range 4 {
+		t.Run(fmt.Sprint("seat ", emptied), func(t *testing.T) {
+			play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				time.Sleep(time.Minute)
+				gone, abroad := s.Seats()[:3], s.Gateway("owner")
+				s.expect(abroad, "a", "1")
+				rest := s.besides(gone)
+				s.Net.Partition(keysOf(rest, s.gw.Key), keysOf(gone, abroad.Key))
+				each(gone, (*indextest.Host).Sleep)
+				s.rescue()
+				s.put("a", "2")
+				lost := rest[emptied]
+				lost.Restore(nil)
+				rest = slices.Delete(rest, emptied, emptied+1)
+				time.Sleep(time.Minute)
+				each(rest, (*indextest.Host).Sleep)
+				s.Net.Heal()
+				lost.Start()
+				each(gone, (*indextest.Host).Wake)
+				time.Sleep(10 * time.Minute)
+				s.servesNothing(abroad)
+
+				each(rest, (*indextest.Host).Wake)
+				time.Sleep(3 * time.Minute)
+				s.expect(abroad, "a", "2")
+				s.expect(s.Gateway("owner"), "a", "2")
+			})
+		})
+	}
+}
+
 // A rescue's first epoch ends long before its wait does.
 func TestARestartDoesNotCutARescuesWaitShort(t *testing.T) {
 	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {

@@ -209,25 +209,68 @@ func TestRemovedLaptopsBringTheirWritesBack(t *testing.T) {
 	}
 }
 
+// outlive has so many seats miss a deletion, and stay off until its tombstone is gone. Then three more are lost.
+func (s scene) outlive(absent int) (away []*indextest.Host) {
+	s.put("deleted", "1")
+	s.put("kept", "1")
+	time.Sleep(time.Second)
+	away = s.Seats()[5-absent:]
+	each(away, (*indextest.Host).Kill)
+	s.put("deleted", "")
+	s.age(seat.TombstoneGenerations + 2)
+	each(s.Seats()[:3], (*indextest.Host).Kill)
+	return away
+}
+
 func TestALongAbsentLaptopRevivesNoNameAfterARescue(t *testing.T) {
+	long(t)
+	for _, back := range []string{"before", "after"} {
+		t.Run("it is back "+back, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 9, Hints: true, Generation: time.Minute}, func(s scene) {
+				away := s.outlive(1)
+				if back == "before" {
+					away[0].Start()
+				}
+				s.rescue()
+				away[0].Start()
+				time.Sleep(2 * time.Minute)
+				s.expect(s.gw, "kept", "1")
+				s.expect(s.gw, "deleted", "")
+			})
+		})
+	}
+}
+
+func TestTwoLongAbsentLaptopsReviveNoNameAfterARescue(t *testing.T) {
 	long(t)
 	if knownbug.Open(t, "rescue-revives-names", `deleted is "1"`) {
 		return
 	}
-	play(t, indextest.Options{Homes: 9, Hints: true, Generation: time.Minute}, func(s scene) {
-		s.put("deleted", "1")
-		s.put("kept", "1")
-		time.Sleep(time.Second)
-		away := s.Seats()[4]
-		away.Kill()
-		s.put("deleted", "")
-		s.age(seat.TombstoneGenerations + 2)
-		each(s.Seats()[:3], (*indextest.Host).Kill)
+	play(t, indextest.Options{Homes: 11, Hints: true, Generation: time.Minute}, func(s scene) {
+		away := s.outlive(2)
 		s.rescue()
-		away.Start()
+		each(away, (*indextest.Host).Start)
 		time.Sleep(2 * time.Minute)
-		s.expect(s.gw, "kept", "1")
 		s.expect(s.gw, "deleted", "")
+	})
+}
+
+// No copy is left for the rescue, so the one laptop that returns has all that there is.
+func TestOneLaptopBringsOldRecordsBackToARescueThatHadNone(t *testing.T) {
+	long(t)
+	play(t, indextest.Options{Homes: 3, Hints: true, Generation: time.Minute}, func(s scene) {
+		s.put("old", "1")
+		s.age(seat.TombstoneGenerations + 2)
+		each(s.Hosts, (*indextest.Host).Kill)
+		for _, h := range s.Hosts[1:] {
+			h.Restore(nil)
+			h.Start()
+		}
+		s.gw = s.Gateway("owner")
+		s.rescue()
+		s.Hosts[0].Start()
+		time.Sleep(5 * time.Minute)
+		s.expect(s.Gateway("owner"), "old", "1")
 	})
 }
 

@@ -166,6 +166,16 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestGivenUpSeatsOfMostHomesHearTheRestFirst",
 	},
 	{
+		"a vote shows that a host took a rescue", "jury/rescue.go",
+		"takers := h.takers(rescued)", "takers := h.Holders(rescued)",
+		"TestARescueOutlastsOneHoldersDisk",
+	},
+	{
+		"one home brings back no name that has outlived its tombstone", "seat/whole.go",
+		"return c.Whole() && Passed", "return false && Passed",
+		"TestALongAbsentLaptopRevivesNoNameAfterARescue",
+	},
+	{
 		"a rescue that few hosts took is abandoned", "chains/abandon.go",
 		"unstarted(&was) && was.Config.Same(rescue)", "unstarted(&was) && false",
 		"TestSeatsThatReturnDuringARescueLeaveOnePartition",

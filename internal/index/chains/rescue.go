@@ -30,7 +30,7 @@ var (
 func (s *Verifier) takeRescue(ctx context.Context, p uint16, chain seat.Chain) error {
 	link, view, known := chain[len(chain)-1], s.Roster.Current(), s.Store.Status(p)
 	next := link.Config
-	if !link.SignedBy(view.Cooperative(), view.Threshold(), view.IsMember) || next.Generation%seat.RecoveryLeap != 0 ||
+	if !link.SignedBy(view.Cooperative(), view.Threshold(), view.IsMember) || !next.Fresh() ||
 		slices.ContainsFunc(next.Seats, func(named seat.Seat) bool { return named.Boot != 0 }) ||
 		!leaps(known.Config.Epoch+seat.RecoveryLeap-1, next.Epoch) || !leaps(known.Config.Generation, next.Generation) {
 		return errBadRescue
@@ -62,11 +62,13 @@ func (s *Verifier) takeRescue(ctx context.Context, p uint16, chain seat.Chain) e
 			}
 		}
 	}
-	if next.Generation > h.Ceiling(next.Epoch) {
+	if next.Generation/seat.RecoveryLeap > h.Ceiling(next.Epoch)/seat.RecoveryLeap {
 		return errBadRescue
 	}
 	if next.Has(s.Self.Key) {
-		s.copier.GatherAll(ctx, h, next)
+		if err := s.copier.GatherAll(ctx, h, next); err != nil {
+			return err
+		}
 	}
 	if ctx.Err() != nil || s.Store.Status(p).Config.Epoch != known.Config.Epoch {
 		return errors.Join(local.ErrSuperseded, ctx.Err())

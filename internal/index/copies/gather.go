@@ -3,6 +3,7 @@ package copies
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"keyroute.example/keyroute/internal/index/jury"
@@ -14,16 +15,19 @@ import (
 	"keyroute.example/keyroute/mesh/pace"
 )
 
+var errNotWhole = errors.New("the rescue claims a seat's copy, and no seat that answers has one")
+
 // GatherAll copies every host's records, the latest copies first. A host that fails hands its records in when
 // it hears of the rescue.
 //
-// Two kinds of record are doubtful, and are taken only from a seat of the last epoch or when a second home has them
+// Three kinds of record are doubtful, and are taken only from a seat of the last epoch or when a second home has them
 // too.
 //
 // The first is so old that its blocks may have been collected, and would replace another record. If it had been
 // acknowledged, nine homes would have it by now. The second may have been signed by a thief or a former guest. One
-// home is enough for it only if that home gets a seat, or if no seat's copy is left.
-func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config) {
+// home is enough for it only if that home gets a seat, or if no seat's copy is left. The third is of a name that a whole
+// copy lacks, and may have outlived its tombstone. A rescue that claims such a copy fails without one.
+func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config) error {
 	seen, view := sightings{}, s.Roster.Current()
 	hosts := h.Answered()
 	slices.SortFunc(hosts, func(a, b identity.Key) int { return cmp.Compare(h.Said[b].Epoch(), h.Said[a].Epoch()) })
@@ -35,15 +39,31 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 		signed, _ := record.Decode(item.Body) // it has been verified
 		return next.Intact(signed.Generation)
 	}
+	whole := func(key identity.Key) bool {
+		theirs := h.Said[key].Head(h.Founding)
+		if !next.Whole() || !seated(key) || !theirs.GaveAll(key) && !theirs.Same(next) {
+			return false
+		}
+		report, err := s.ReportOf(ctx, key, next.Partition)
+		return err == nil && !report.Blank && report.Epoch >= theirs.Epoch
+	}
+	if i := slices.IndexFunc(hosts, whole); i >= 0 {
+		hosts = slices.Concat(hosts[i:i+1], hosts[:i], hosts[i+1:])
+	} else if next.Whole() {
+		return errNotWhole
+	}
 	if i := slices.IndexFunc(hosts, seated); i >= 0 && !seated(s.Self.Key) {
 		// This host's own such records must pass the same test, so it first sets them aside.
 		pl := s.puller(hosts[i], wire.Source{Partition: next.Partition, Epoch: h.Said[s.Self.Key].Epoch()}, Mirror, pace.Copy)
 		pl.kept, pl.take = true, func(tx *store.Tx, item record.Item) bool {
 			held := tx.Get(item.Key)
 			own, _ := record.Decode(held.Body) // there may be none
-			return item.Version.Compare(held.Version) > 0 || undoneDeletion(own.Record, next.Rescues()-1) || !item.Version.IsZero() && !intact(held)
+			return item.Version.Compare(held.Version) > 0 || undoneDeletion(own.Record, next.Rescues()-1) ||
+				item.Version.IsZero() && next.Outlived(own.Generation) || !item.Version.IsZero() && !intact(held)
 		}
-		if err := pl.run(ctx); err != nil {
+		if err := pl.run(ctx); err != nil && next.Whole() {
+			return err
+		} else if err != nil {
 			s.Log.Debug("no seat to compare with for a rescue", "partition", next.Partition, "error", err)
 		}
 	}
@@ -64,12 +84,15 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 			if (!seated(key) || setAside) && !policy.Version.IsZero() && undoneDeletion(signed.Record, next.Rescues()-1) {
 				return false
 			}
-			forgotten := (!seated(key) || setAside) && !intact(item) && !tx.Get(item.Key).Version.IsZero()
+			forgotten := (!seated(key) || setAside) && (!intact(item) && !tx.Get(item.Key).Version.IsZero() || next.Outlived(signed.Generation))
 			planted := (view.Exposed(signed.Writer) || signed.Permit != nil) && survives && !seated(key) && !next.Has(key)
 			return !forgotten && !planted || seen.second(view, key, item)
 		})
-		if err != nil {
+		if err != nil && key == hosts[0] && next.Whole() {
+			return err
+		} else if err != nil {
 			s.Log.Warn("a host's records could not be copied for a rescue", "partition", next.Partition, "host", key.Short(), "error", err)
 		}
 	}
+	return nil
 }

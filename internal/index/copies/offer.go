@@ -2,8 +2,8 @@ package copies
 
 // A host may hold a record that its partition lacks. It may be a write that lying seats or a rescue left out, but
 // more often it is one that failed, and that nobody expects any more. It may also come from the thief of a revoked
-// device. A write that was acknowledged reached two homes at least. So a record that would replace another, or that a
-// thief could have signed, counts only once two homes show it.
+// device. A write that was acknowledged reached two homes at least. So a record that would replace another, that a
+// thief could have signed, or that may have outlived its tombstone, counts only once two homes show it.
 
 import (
 	"context"
@@ -69,6 +69,7 @@ func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News
 			signed, err := record.Decode(item.Body)
 			view, config := s.Roster.Current(), tx.State().Config
 			doubtful := view.Exposed(signed.Writer) && !config.Has(key) ||
+				tx.Get(item.Key).Version.IsZero() && config.Outlived(signed.Generation) && (setAside || !config.Has(key)) ||
 				!tx.Get(item.Key).Version.IsZero() && !config.Salvaging() && (setAside || !config.Has(key))
 			return err == nil && welcome(tx, item, signed) && (!doubtful || seen.second(view, key, item))
 		})

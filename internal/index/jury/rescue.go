@@ -4,12 +4,35 @@ import (
 	"slices"
 
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // Taken reports whether so many hosts hold a rescued epoch that one of them must have seen the partition stuck.
 func (h Hearing) Taken(rescued seat.Config) bool {
-	holders := h.Holders(rescued)
-	return h.Most(holders, h.Homes) || h.Living(rescued) && (h.Voices(holders) >= Backers || h.List.Ideal() <= seat.Founders && h.Backed(holders))
+	takers := h.takers(rescued)
+	return h.Most(takers, h.Homes) || h.Living(rescued) && (h.Voices(takers) >= Backers || h.List.Ideal() <= seat.Founders && h.Backed(takers))
+}
+
+// takers lists the hosts that hold a rescued epoch, or have voted on the way to it since the rescue. A vote outlasts its
+// host's disk, and the seats that were given up may teach an emptied host their own branch.
+func (h Hearing) takers(rescued seat.Config) []identity.Key {
+	keys := h.Holders(rescued)
+	for _, chain := range h.chains() {
+		if len(chain) == 0 || chain[len(chain)-1].Recovery() || !chain.Head(h.Founding).Same(rescued) {
+			continue
+		}
+		for _, link := range chain {
+			if link.Recovery() || link.Config.Rescues() != rescued.Rescues() || len(link.Votes) > seat.Wardens {
+				continue
+			}
+			for _, vote := range link.Votes {
+				if !slices.Contains(keys, vote.Key) && link.Signed(h.Cooperative, vote) {
+					keys = append(keys, vote.Key)
+				}
+			}
+		}
+	}
+	return keys
 }
 
 // unrescued leaves out the tips that a taken rescue has given up. Their holders may well be more, as seats that return

@@ -166,6 +166,11 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 		}
 	}
 	c.Current = c.Current || slices.ContainsFunc(last.Keys(), func(key identity.Key) bool { return !slices.Contains(c.Missing, key) })
+	if slices.ContainsFunc(last.Keys(), func(key identity.Key) bool {
+		return last.GaveAll(key) && !slices.Contains(c.Missing, key) && reports[key].Epoch == last.Epoch
+	}) {
+		c.Next = c.Next.AsWhole()
+	}
 	if last.Parked() {
 		c.Current = carried
 	}

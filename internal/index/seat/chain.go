@@ -19,6 +19,10 @@ const (
 	RecoveryLeap = 1 << 20
 	// SalvageGenerations is how long after a recovery the lost seats can still bring their records back.
 	SalvageGenerations = 30
+	// wholeMark is added to the generation by a recovery that starts from a seat's copy: see Whole.
+	wholeMark = RecoveryLeap / 2
+	// rescueVotes end a recovery's first epoch, if it has so many seats. They show for good that a hearing's backers took it.
+	rescueVotes = 4
 )
 
 // ErrChain means that a chain does not prove its last epoch.
@@ -82,7 +86,7 @@ func (c Config) Rescues() uint64 { return c.Epoch / RecoveryLeap }
 // It then takes such records, and collects nothing. That never ends after a recovery that left
 // the generation as it was, as nothing says how long ago that was.
 func (c Config) Salvaging() bool {
-	return c.Rescued() && (c.Generation < RecoveryLeap || c.Generation%RecoveryLeap < SalvageGenerations)
+	return c.Rescued() && (c.Generation < RecoveryLeap || c.Generation%wholeMark < SalvageGenerations)
 }
 
 // Recovered returns the epoch that a recovery makes of this one, still without seats. Its generation has two parts.
@@ -93,7 +97,7 @@ func (c Config) Recovered() Config {
 }
 
 // Passed is how many generations lie before the given one, counting each recovery as one.
-func Passed(generation uint64) uint64 { return generation/RecoveryLeap + generation%RecoveryLeap }
+func Passed(generation uint64) uint64 { return generation/RecoveryLeap + generation%wholeMark }
 
 // Intact reports whether the blocks of a record of that generation cannot have been collected, even if the
 // partition never had the record.
@@ -127,9 +131,13 @@ func (l Link) message(cooperative [32]byte) (purpose string, message []byte) {
 // epoch whose majority is among the signers, and drops those in between. That trusts nobody new: the
 // same majority could always have signed a fork. As seats keep returning to the top of the ranking,
 // the chain stays a few links long however many epochs pass. The link keeps all its votes, which show
-// whoever knows the old head that this one extends it.
+// whoever knows the old head that this one extends it. The first link after a recovery stays, as its votes
+// show who took that.
 func (c Chain) Extend(founding Config, link Link) Chain {
-	for i := 0; ; i++ {
+	kept := 1 + slices.IndexFunc(c, func(l Link) bool {
+		return !l.Recovery() && l.Config.Rescued() && l.Config.Rescues() == link.Config.Rescues()
+	})
+	for i := kept; ; i++ {
 		anchor := c[:i].Head(founding)
 		votes := slices.DeleteFunc(slices.Clone(link.Votes), func(v Vote) bool { return !anchor.Has(v.Key) })
 		if len(votes) >= anchor.Majority() || i == len(c) {

@@ -137,6 +137,8 @@ func (c Config) Quorum(voters []Voter) []Voter {
 		return disks
 	case blank && len(disks)-1 < min(c.Majority(), n-1):
 		return nil
+	case c.Rescued() && c.Seats[0].Boot == 0 && !c.Parked() && len(disks) < min(n, rescueVotes):
+		return nil
 	case len(disks) >= min(n, n-c.Majority()+2):
 		return disks
 	}
