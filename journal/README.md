@@ -325,6 +325,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`self-copy`](bug-self-copy.md): Changing an object's metadata undid a racing PUT or DELETE
 - [`settlement-replaced`](bug-settlement-replaced.md): Replacing the last settlement un-admitted a member, or skipped the week for objections
 - [`setup-rerun`](bug-setup-rerun.md): An interrupted set-up could not be run again
+- [`several-old-disks`](bug-several-old-disks.md): Two disks restored from backups agreed on an old version
 - [`share-returns`](bug-share-returns.md): A deleted share came back to a guest's list when its owner used the name again
 - [`shared-with-all`](bug-shared-with-all.md): The code of a bucket shared with everyone outlives a membership
 - [`short-generation`](bug-short-generation.md): A short generation switched parking off

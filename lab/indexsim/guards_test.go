@@ -52,7 +52,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"an old disk is no heir", "lineage/lineage.go",
-		" && commit <= found.Commit", " && commit > 0",
+		"return noted <= found", "return true",
 		"TestAnOldDiskIsNoHeir",
 	},
 	{
@@ -174,6 +174,11 @@ var guards = []struct{ name, file, with, without, test string }{
 		"one home brings back no name that has outlived its tombstone", "seat/whole.go",
 		"return c.Whole() && Passed", "return false && Passed",
 		"TestALongAbsentLaptopRevivesNoNameAfterARescue",
+	},
+	{
+		"a restored file counts as an empty one", "store/file.go",
+		"restored := s.restored(t, boots, commit)", "restored := s.restored(t, boots, commit) && false",
+		"TestTwoRestoredFilesLoseNoWrite",
 	},
 	{
 		"a rescue that few hosts took is abandoned", "chains/abandon.go",

@@ -11,6 +11,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -44,7 +45,7 @@ func Begin(memory, dir string, found, now Position) (*Note, seat.Lineage) {
 	}
 	prune(memory)
 	next := header{Dir: dir, Boot: now.Boot}
-	if last, commit, ok := read(path(memory, dir)); ok && last.Boot == found.Boot && commit <= found.Commit {
+	if last, commit, ok := read(path(memory, dir)); ok && last.Boot == found.Boot && reaches(found.Commit, commit) {
 		next.Earlier = last.Earlier.After(last.Boot)
 	}
 	if Erase(memory, dir) != nil { // it would vouch for the file as it is now, whatever this run adds
@@ -60,6 +61,23 @@ func Begin(memory, dir string, found, now Position) (*Note, seat.Lineage) {
 	}
 	return n, next.Earlier
 }
+
+// Behind reports whether the note shows that the file in dir has lost a commit, and whether it shows either. boots are the
+// runs that have used the file, of which there is one at least, and commit is its last.
+func Behind(memory, dir string, boots []seat.Boot, commit uint64) (behind, noted bool) {
+	dir, err := filepath.Abs(dir)
+	if memory == "" || err != nil {
+		return false, false
+	}
+	last, written, ok := read(path(memory, dir))
+	if last.Boot == boots[len(boots)-1] {
+		return !reaches(commit, written), ok
+	}
+	behind = ok && !slices.Contains(boots, last.Boot) // otherwise a later run has kept no note
+	return behind, behind
+}
+
+func reaches(found, noted uint64) bool { return noted <= found }
 
 // Commit must be called before anyone hears of a commit.
 func (n *Note) Commit(number uint64) {

@@ -188,7 +188,7 @@ func (s *Store) attach() error {
 	var notes map[string][]byte
 	t, loaded := &Tx{tx: db.Write(), store: s}, map[uint16]*Tx{}
 	err = guard(func() (err error) {
-		if boots, err = s.load(t, loaded); err != nil {
+		if boots, err = s.load(t, loaded, db.Written().Number()); err != nil {
 			return err
 		}
 		notes, forgotten = t.allNotes(), t.forgotten()
@@ -215,10 +215,14 @@ func (s *Store) attach() error {
 	return nil
 }
 
-func (s *Store) load(t *Tx, loaded map[uint16]*Tx) (boots []seat.Boot, err error) {
+func (s *Store) load(t *Tx, loaded map[uint16]*Tx, commit uint64) (boots []seat.Boot, err error) {
 	t.set(hostTable, formatKey, []byte{format})
 	if stored := t.lookup(hostTable, bootsKey); stored != nil {
 		err = codec.Unmarshal(stored, &boots)
+	}
+	restored := s.restored(t, boots, commit)
+	if restored {
+		boots = nil // it can no longer show that it was given an epoch which names one of them
 	}
 	if len(boots) == 0 {
 		t.forget()
@@ -249,6 +253,9 @@ func (s *Store) load(t *Tx, loaded map[uint16]*Tx) (boots []seat.Boot, err error
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	if restored {
+		s.blank(t, loaded)
 	}
 	return boots, nil
 }

@@ -1,0 +1,53 @@
+package index_test
+
+import (
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/lineage"
+	"keyroute.example/keyroute/internal/index/store"
+)
+
+// A write is on three seats of five. Two of those are restored from backups while the third is off.
+func TestTwoRestoredFilesLoseNoWrite(t *testing.T) {
+	for how, restore := range map[string]func(*indextest.Host, []byte){
+		"over the file, with no reboot": func(h *indextest.Host, disk []byte) {
+			h.Restore(disk)
+			h.Resume()
+		},
+		"as a new file, with a reboot": func(h *indextest.Host, disk []byte) {
+			h.Restore(nil)
+			h.Restore(disk)
+			h.Start()
+		},
+	} {
+		t.Run(how, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 5}, func(s scene) {
+				s.put("a", "old")
+				seats := s.Seats()
+				if lineage.Birth(filepath.Join(seats[0].Dir, store.FileName)) == "" {
+					s.t.Skip("this system does not say when a file was made")
+				}
+				time.Sleep(time.Minute)
+				synctest.Wait()
+				disks := [][]byte{seats[0].Disk(), seats[1].Disk()}
+				s.only(seats[:3]...)
+				s.put("a", "new")
+				seats[2].Crash()
+				for i, disk := range disks {
+					restore(seats[i], disk)
+				}
+				s.drop(nil)
+				s.refuses(s.gw, "a")
+				seats[0].Start() // it does not forget
+				s.refuses(s.gw, "a")
+				seats[2].Resume()
+				time.Sleep(time.Minute)
+				s.expect(s.gw, "a", "new")
+			})
+		})
+	}
+}

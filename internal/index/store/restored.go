@@ -1,0 +1,49 @@
+package store
+
+// A quorum allows for one disk that has gone back in time unseen. One that is seen to have done so counts as an empty one,
+// of which there may be any number.
+
+import (
+	"path/filepath"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/lineage"
+	"keyroute.example/keyroute/internal/index/seat"
+)
+
+const originNote = "origin"
+
+// origin tells a file from a copy that has been put in its place.
+type origin struct {
+	_           struct{} `cbor:",toarray"`
+	Path, Birth string
+}
+
+// restored reports whether the file, which these runs have used, has been put back from a backup. It notes the file's origin
+// for the next run.
+func (s *Store) restored(t *Tx, boots []seat.Boot, commit uint64) bool {
+	var was origin
+	known := codec.Unmarshal(t.Note(originNote), &was) == nil
+	now := origin{Birth: lineage.Birth(s.path())}
+	now.Path, _ = filepath.Abs(s.path()) // without it, the file only seems to have moved
+	t.SetNote(originNote, codec.Marshal(now))
+	if !known || s.rewritten || len(boots) == 0 || boots[len(boots)-1] == s.config.Boot {
+		return false
+	}
+	if behind, noted := lineage.Behind(s.config.Memory, s.config.Dir, boots, commit); noted {
+		return behind
+	}
+	// A directory that has been copied to another place is taken to have moved.
+	return was.Path == now.Path && was.Birth != now.Birth && was.Birth != "" && now.Birth != ""
+}
+
+// blank marks every epoch's records as lost. They stay, for a copy to start from or for a rescue.
+func (s *Store) blank(t *Tx, loaded map[uint16]*Tx) {
+	s.config.Log.Warn("the index file has been restored from a backup, so this laptop's seats will be copied from the others")
+	for number, p := range loaded {
+		if p.state.Config.Epoch > 0 {
+			p.state.Blank = true
+			t.set(statesTable, (&Tx{number: number}).key(), codec.Marshal(p.state))
+		}
+	}
+}
