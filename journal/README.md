@@ -173,6 +173,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`create-race`](bug-create-race.md): Devices that raced to make a bucket were all told that it existed
 - [`crowded-gateway`](bug-crowded-gateway.md): A backup lost files beside a program that kept adding requests
 - [`curl-silent-put`](bug-curl-silent-put.md): If the node stopped during an upload to a link, `curl -f` exited with 0
+- [`cut-off-seats`](bug-cut-off-seats.md): Given-up seats that stay awake and in touch with each other go on serving
 - [`damaged-roster`](bug-damaged-roster.md): A damaged roster was never fetched from members who joined by invitation
 - [`dead-share`](bug-dead-share.md): A guest's ListBuckets named a bucket that its owner had deleted
 - [`delete-bucket-loses-put`](bug-delete-bucket-loses-put.md): A PUT and a DeleteBucket both succeeded, and the object was gone
@@ -267,6 +268,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`old-votes`](bug-old-votes.md): After an upgrade, expelled members returned and admitted ones were shut out
 - [`one-home-stops-all`](bug-one-home-stops-all.md): With three seats, one lost home and a restart stopped every bucket
 - [`one-returns`](bug-one-returns.md): A keeper who revoked their dead laptop did not get their writes back after a rescue
+- [`one-seat-forgets`](bug-one-seat-forgets.md): One altered seat can make a read stale
 - [`one-seat-stops`](bug-one-seat-stops.md): One lying seat of five stopped a partition
 - [`open-hand-over`](bug-open-hand-over.md): Two commands overlooked a hand-over that was not settled
 - [`open-host-renumbered`](bug-open-host-renumbered.md): A new public address loses the one open host

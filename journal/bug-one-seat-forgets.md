@@ -1,0 +1,15 @@
+# One altered seat can make a read stale
+
+**Found by** model reviewers of the roster and the index, by reading. The manual admitted it.
+
+**How it shows.** A write is acknowledged by two honest seats and an altered one. A reader hears the altered one, which names the old version, and the two seats that the write missed.
+`TestOneSeatThatForgetsAWriteMakesNoReadStale` is marked as open. It lasts until the honest seats have compared notes. A change of seats can leave the write out in the same way, and its holders then have two generations to hand it in.
+
+**Cause.** Two majorities may share only one seat.
+
+**Tried.** One more answer in every round, so that any two share three seats of five. The test's reader then gets no stale answer. But three seats serve only with all three, and five with four.
+`TestRestartedSeatDoesNotVote`, `TestLaptopsThatNeverSleepCarryTheNight` and three more of the night's tests failed. It was taken back.
+
+**Why no fix keeps the other promises.** The reader of the test sees three seats that agree, and two that are silent. It sees the same when all are honest, nothing was written, and two lids are shut.
+Signatures do not help, as the old version is signed too. So a partition that answers with c seats away, and outvotes one that forgets, needs 2c + 2 seats, and the same margin when its seats change.
+Two homes could not carry a night, and three could not lose one. Waiting a little for the other seats would only narrow it, as the altered seat can pick its moment.
