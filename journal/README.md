@@ -265,6 +265,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`old-code`](bug-old-code.md): An old `--all` code replaced the present one
 - [`old-link`](bug-old-link.md): A version 2 link for 30 days is refused at first, and works from day 23
 - [`old-partition`](bug-old-partition.md): Seats of an old partition were not replaced
+- [`old-rescue-never-collects`](bug-old-rescue-never-collects.md): A partition that was rescued under 0.1 never gave space back
+- [`old-rescue-undoes-writes`](bug-old-rescue-undoes-writes.md): After a rescue under 0.1, returning laptops replaced later writes
 - [`old-votes`](bug-old-votes.md): After an upgrade, expelled members returned and admitted ones were shut out
 - [`one-home-stops-all`](bug-one-home-stops-all.md): With three seats, one lost home and a restart stopped every bucket
 - [`one-returns`](bug-one-returns.md): A keeper who revoked their dead laptop did not get their writes back after a rescue
@@ -372,6 +374,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`two-big-puts`](bug-two-big-puts.md): Two large PUTs shut every other upload of over 1 MiB out of the gateway
 - [`two-cores`](bug-two-cores.md): The README's test command could not pass on two cores
 - [`two-dead-laptops`](bug-two-dead-laptops.md): Two dead laptops among four homes were not replaced
+- [`two-rescues`](bug-two-rescues.md): After a second rescue, the laptops of the first brought back no overwrite or deletion
 - [`two-retire-at-once`](bug-two-retire-at-once.md): Two laptops retired at once, and new objects got two copies
 - [`two-retire`](bug-two-retire.md): Two retirements at once left two homes, and `status` did not say so
 - [`two-seats`](bug-two-seats.md): Two seats needed a rescue if one was lost

@@ -11,7 +11,7 @@ The partition then has every old record that was not deleted. So one that is ove
 
 **Tests.** `TestALongAbsentLaptopRevivesNoNameAfterARescue`, with the laptop back before and after the rescue, has a guard. `TestOneLaptopBringsOldRecordsBackToARescueThatHadNone` shows that nothing is lost by it.
 
-**Cost.** Half of a generation's remainder, which counted to a million. Generations that earlier versions stored read as before.
+**Cost.** One bit of the generation. Generations that earlier versions stored read as before.
 
 **Still open.** Two homes that missed the same deletion, for over 30 generations, bring the name back: `TestTwoLongAbsentLaptopsReviveNoNameAfterARescue`. Refusing them too would let the one surviving seat hide
 every old record by saying that it has none, and those would in time be collected. Two honest old copies look the same in both cases, and a name without contents is the smaller harm.

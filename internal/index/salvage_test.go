@@ -328,3 +328,28 @@ func TestASecondRescueDeletesNoBucketThatTheFirstBroughtBack(t *testing.T) {
 		}
 	})
 }
+
+// Generations pass between two rescues, and then the laptops of the first return.
+func TestLaptopsBringTheirWritesBackAfterASecondRescue(t *testing.T) {
+	long(t)
+	play(t, indextest.Options{Homes: 15, Hints: true, Generation: 2 * time.Minute}, func(s scene) {
+		s.put("changed", "old")
+		s.put("deleted", "old")
+		s.age(3)
+		gone := s.Seats()[:3]
+		s.only(gone...)
+		s.put("changed", "new")
+		s.put("deleted", "")
+		each(gone, (*indextest.Host).Kill)
+		s.drop(nil)
+		s.rescue()
+		s.age(4)
+		each(s.Seats()[:3], (*indextest.Host).Kill)
+		s.rescue()
+		each(gone, (*indextest.Host).Start)
+		time.Sleep(5 * time.Minute)
+		reader := s.Gateway("owner")
+		s.expect(reader, "changed", "new")
+		s.expect(reader, "deleted", "")
+	})
+}

@@ -171,7 +171,7 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestARescueOutlastsOneHoldersDisk",
 	},
 	{
-		"one home brings back no name that has outlived its tombstone", "seat/whole.go",
+		"one home brings back no name that has outlived its tombstone", "seat/salvage.go",
 		"return c.Whole() && Passed", "return false && Passed",
 		"TestALongAbsentLaptopRevivesNoNameAfterARescue",
 	},

@@ -95,6 +95,9 @@ func welcome(tx *store.Tx, item record.Item, signed record.Signed) bool {
 		!config.Intact(signed.Generation) && (!config.Salvaging() || !held.Version.IsZero()) {
 		return false
 	}
+	if config.Undated() && !held.Version.IsZero() && item.Version.Epoch() < seat.RecoveryLeap {
+		return false
+	}
 	// A write after a rescue counts on from the survivors' version, so only its generation shows that it is later.
 	if later, err := record.Decode(held.Body); err == nil && later.Generation > signed.Generation+1 {
 		return false

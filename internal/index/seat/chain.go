@@ -19,8 +19,6 @@ const (
 	RecoveryLeap = 1 << 20
 	// SalvageGenerations is how long after a recovery the lost seats can still bring their records back.
 	SalvageGenerations = 30
-	// wholeMark is added to the generation by a recovery that starts from a seat's copy: see Whole.
-	wholeMark = RecoveryLeap / 2
 	// rescueVotes end a recovery's first epoch, if it has so many seats. They show for good that a hearing's backers took it.
 	rescueVotes = 4
 )
@@ -81,29 +79,6 @@ func (c Config) Rescued() bool { return c.Epoch >= RecoveryLeap }
 
 // Rescues counts the recoveries that came before the epoch.
 func (c Config) Rescues() uint64 { return c.Epoch / RecoveryLeap }
-
-// Salvaging reports whether the partition may lack acknowledged writes that lost seats can yet bring back.
-// It then takes such records, and collects nothing. That never ends after a recovery that left
-// the generation as it was, as nothing says how long ago that was.
-func (c Config) Salvaging() bool {
-	return c.Rescued() && (c.Generation < RecoveryLeap || c.Generation%wholeMark < SalvageGenerations)
-}
-
-// Recovered returns the epoch that a recovery makes of this one, still without seats. Its generation has two parts.
-// The multiple of RecoveryLeap records how many generations had passed before the recovery, and the remainder counts
-// those since.
-func (c Config) Recovered() Config {
-	return Config{Partition: c.Partition, Epoch: c.Epoch + RecoveryLeap, Generation: (Passed(c.Generation) + 1) * RecoveryLeap}
-}
-
-// Passed is how many generations lie before the given one, counting each recovery as one.
-func Passed(generation uint64) uint64 { return generation/RecoveryLeap + generation%wholeMark }
-
-// Intact reports whether the blocks of a record of that generation cannot have been collected, even if the
-// partition never had the record.
-func (c Config) Intact(generation uint64) bool {
-	return !c.Expired(generation) || c.Salvaging() && c.Generation >= RecoveryLeap && Passed(generation)+2 >= c.Generation/RecoveryLeap
-}
 
 // Sign votes for the link.
 func (l Link) Sign(cooperative [32]byte, secret identity.Secret) Vote {

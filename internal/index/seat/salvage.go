@@ -1,0 +1,71 @@
+package seat
+
+// After a recovery, a generation's number holds, from its high bits to its low ones:
+//
+//	before  44 bits: the generations that had passed by then
+//	whole    1 bit:  see Whole
+//	again    2 bits: how many recoveries in a row came while the partition was salvaging
+//	since   17 bits: the generations that have begun since
+
+import (
+	"slices"
+
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	againUnit, mostAgain = 1 << 17, 3
+	wholeMark            = 1 << 19
+)
+
+// Salvaging reports whether the partition may lack acknowledged writes that lost seats can yet bring back.
+// It then takes such records, and collects nothing. A recovery of the first release left the generation as it was,
+// and is known to be recent only while the partition is young.
+func (c Config) Salvaging() bool { return c.Rescued() && c.Generation%againUnit < SalvageGenerations }
+
+// Undated reports whether the last recovery was such a one. Nothing in a record of that time says on which side of it it was written.
+func (c Config) Undated() bool { return c.Rescued() && c.Generation < RecoveryLeap }
+
+// Recovered returns the epoch that a recovery makes of this one, still without seats.
+func (c Config) Recovered() Config {
+	next := Config{Partition: c.Partition, Epoch: c.Epoch + RecoveryLeap, Generation: (Passed(c.Generation) + 1) * RecoveryLeap}
+	if c.Salvaging() && !c.Undated() { // nothing has been collected since the last, so the generations between do not count
+		next.Generation = (c.Generation/RecoveryLeap+1)*RecoveryLeap + min(c.again()+1, mostAgain)*againUnit
+	}
+	return next
+}
+
+func (c Config) again() uint64 { return c.Generation % wholeMark / againUnit }
+
+// Passed is how many generations lie before the given one. A recovery counts as one, together with the salvage that it cut short.
+func Passed(generation uint64) uint64 { return generation/RecoveryLeap + generation%againUnit }
+
+// Intact reports whether the blocks of a record of that generation cannot have been collected, even if the
+// partition never had the record.
+func (c Config) Intact(generation uint64) bool {
+	return !c.Expired(generation) || c.Salvaging() && !c.Undated() && Passed(generation)+2+c.again() >= c.Generation/RecoveryLeap
+}
+
+// Whole reports whether the last recovery started from the copy of a seat that had every write of the epochs before.
+func (c Config) Whole() bool { return c.Rescued() && c.Generation%RecoveryLeap >= wholeMark }
+
+// AsWhole marks a recovery's epoch as Whole.
+func (c Config) AsWhole() Config {
+	c.Generation |= wholeMark
+	return c
+}
+
+// Fresh reports whether no generation has begun since the recovery.
+func (c Config) Fresh() bool { return c.Generation%againUnit == 0 }
+
+// GaveAll reports whether the host was given every write of the epochs before this one.
+func (c Config) GaveAll(key identity.Key) bool {
+	return (!c.Salvaging() || c.Whole()) && !c.Sleeper(key) &&
+		slices.ContainsFunc(c.Seats, func(s Seat) bool { return s.Key == key && s.Boot != 0 })
+}
+
+// Outlived reports whether a record of that generation is so old that the partition would have it, unless its name has been
+// deleted and the tombstone dropped.
+func (c Config) Outlived(generation uint64) bool {
+	return c.Whole() && Passed(generation)+TombstoneGenerations < c.Generation/RecoveryLeap
+}
