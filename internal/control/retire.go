@@ -55,7 +55,7 @@ func retirement(n *node.Node, request *http.Request) (r Retirement, err error) {
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), seatPatience)
 	defer cancel()
-	if err := h.Index.Handover(ctx); err != nil {
+	if err := h.Index.Retire(ctx); err != nil {
 		r.Seats = err.Error()
 	}
 	r.Safe = r.Seats == ""

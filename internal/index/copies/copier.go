@@ -38,10 +38,11 @@ type Copier struct {
 	disputed [record.Partitions]atomic.Bool   // a record here has held a collection up
 	swept    [record.Partitions]atomic.Uint64 // the generation in which spent records were last dropped
 
-	mu    sync.Mutex
-	lanes map[uint16]*lane
-	owed  map[uint16]bool // see Owe
-	used  map[uint16]bool // since idle time was last counted
+	mu        sync.Mutex
+	lanes     map[uint16]*lane
+	owed      map[uint16]bool // see Owe
+	unoffered map[uint16]bool // that have been owed since their last offer was taken
+	used      map[uint16]bool // since idle time was last counted
 }
 
 // lane orders the copies of one partition. Copier.mu guards it.
@@ -57,7 +58,7 @@ type lane struct {
 func New(h *local.Host) *Copier {
 	return &Copier{
 		Host: h, bulk: make(chan struct{}, maxBulkCopies), mending: make(chan struct{}, maxBulkCopies), storing: make(chan struct{}, 1),
-		lanes: map[uint16]*lane{}, owed: map[uint16]bool{}, used: map[uint16]bool{},
+		lanes: map[uint16]*lane{}, owed: map[uint16]bool{}, unoffered: map[uint16]bool{}, used: map[uint16]bool{},
 		copied: h.Counter("catchup_bytes_total", "Bytes that this host has read from other seats."),
 	}
 }

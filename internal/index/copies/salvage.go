@@ -142,7 +142,19 @@ func (s *Copier) tidyAside(p uint16) error {
 func (s *Copier) Owe(p uint16) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.owed[p] = true
+	s.owed[p], s.unoffered[p] = true, true
+}
+
+// Owing counts the salvaging partitions whose seats have yet to look at this host's records.
+func (s *Copier) Owing() (n int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for p, unoffered := range s.unoffered {
+		if unoffered && s.Store.Status(p).Config.Salvaging() {
+			n++
+		}
+	}
+	return n
 }
 
 // Run offers the seats the records that they may lack, until ctx ends.
@@ -175,12 +187,18 @@ func (s *Copier) Run(ctx context.Context) {
 			if waits, err := s.handIn(ctx, p); err != nil {
 				s.Log.Debug("records not handed in", "partition", p, "error", err)
 				s.Owe(p)
-			} else if waits {
+			} else if s.offered(p); waits {
 				waiting[p] = time.Now()
 			}
 			rest = min(offerRest*time.Since(began), local.CheckEvery)
 		}
 	}
+}
+
+func (s *Copier) offered(p uint16) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unoffered[p] = s.owed[p] || s.Store.Status(p).Config.Parked()
 }
 
 // handIn catches up with a majority of the seats, and has each copy from this host if they then still differ.

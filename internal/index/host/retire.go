@@ -1,0 +1,26 @@
+package host
+
+import (
+	"context"
+	"fmt"
+)
+
+// Retire is Handover for a laptop that leaves for good. It also fails while records without a seat may be only here.
+func (s *Server) Retire(ctx context.Context) error {
+	if err := s.Handover(ctx); err != nil {
+		return err
+	}
+	for _, p := range s.Store.Stocked() {
+		carries := func() bool { st := s.Store.Status(p); return st.Config.Carries(st.Sum) }
+		if carries() {
+			s.verifier.Refresh(ctx, p) // no seat would tell it
+		}
+		if carries() {
+			return fmt.Errorf("this laptop carries partition %d of the index, which is parked until most laptops are awake", p)
+		}
+	}
+	if n := s.copier.Owing(); n > 0 {
+		return fmt.Errorf("this laptop has yet to hand in what a rescue may have left out of %d of the index's partitions", n)
+	}
+	return nil
+}
