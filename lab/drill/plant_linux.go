@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/index/lineage"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
@@ -98,7 +99,8 @@ func transplant(dir, own, donor string) error {
 		return err
 	}
 	defer old.Close()
-	if err := cmp.Or(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(donor))); err != nil {
+	// The last run's note would show that this is another file.
+	if err := cmp.Or(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(donor)), lineage.Erase(lineage.Memory(), dir)); err != nil {
 		return err
 	}
 	for _, boot := range old.Boots() {
