@@ -137,7 +137,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a seat in doubt allows for one emptied disk", "fence/review.go",
-		"return forgotten.Has(p) &&", "return false && forgotten.Has(p) &&",
+		"return forgotten.Has(p)", "return false && forgotten.Has(p)",
 		"TestAnEmptiedDiskClearsNoGivenUpSeat",
 	},
 	{
