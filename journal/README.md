@@ -209,6 +209,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ghost-uploads`](bug-ghost-uploads.md): A bucket that was made again listed the uploads of the deleted one
 - [`given-up-for-good`](bug-given-up-for-good.md): A laptop that was once given up was never copied from again
 - [`gone-and-old-disk`](bug-gone-and-old-disk.md): A verdict or a revocation let one old disk undo writes
+- [`ground-address`](bug-ground-address.md): A host with a ground address drew another node's packets
 - [`growth`](bug-growth.md): Requests were refused while the cooperative grew
 - [`guest-bucket`](bug-guest-bucket.md): A guest could not upload one file with rclone, and `rmdir` dropped a full shared bucket
 - [`guest-crash`](bug-guest-crash.md): A guest's upload record crashed the owner's node

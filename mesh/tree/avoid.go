@@ -15,11 +15,11 @@ const maxShared = 2
 const avoidCost = 8
 
 // overused reports whether a path in tree t would lean on one node too much.
-func (f *Forest) overused(t int, hubs []wire.Hub) bool {
-	return slices.ContainsFunc(hubs, func(hub wire.Hub) bool {
+func (f *Forest) overused(t int, path []wire.ID) bool {
+	return slices.ContainsFunc(path, func(id wire.ID) bool {
 		shared := 0
 		for other := range f.trees {
-			if other != t && slices.Contains(f.trees[other].hubs, hub) {
+			if other != t && slices.Contains(f.trees[other].path, id) {
 				shared++
 			}
 		}
@@ -47,22 +47,30 @@ func Avoided(label wire.Label) wire.Chain {
 	return nil
 }
 
-// toll is what it costs to pass through some hubs.
-func toll(avoided wire.Chain, hubs ...wire.Hub) int {
+// toll is what it costs to pass through a hub.
+func toll(avoided wire.Chain, hub wire.Hub) int {
 	for i := 0; avoided != nil && i < avoided.Len(); i++ {
-		if slices.Contains(hubs, avoided.Hub(i)) {
+		if avoided.Hub(i) == hub {
 			return avoidCost
 		}
 	}
 	return 0
 }
 
+// pathToll is what it costs to pass through some nodes.
+func pathToll(avoided wire.Chain, path []wire.ID) (cost int) {
+	for _, id := range path {
+		cost = max(cost, toll(avoided, id.Hub()))
+	}
+	return cost
+}
+
 // Foresee lists the nodes that a packet sent now would cross, unless one of them knows a shorter way.
 func (f *Forest) Foresee(m *wire.Routed) []wire.Hub {
 	best := f.closest(m, nil)
-	hubs := slices.Clone(best.up)
+	hubs := hubsOf(slices.DeleteFunc(slices.Clone(best.up), func(id wire.ID) bool { return id == m.Dst }))
 	for i := best.down - 1; i >= 0; i-- {
 		hubs = append(hubs, best.chain.Hub(i))
 	}
-	return slices.DeleteFunc(hubs, func(hub wire.Hub) bool { return hub == m.Dst.Hub() })
+	return hubs
 }

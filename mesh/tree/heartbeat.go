@@ -39,7 +39,7 @@ func step(v wire.ChainValue) wire.ChainValue {
 // root is a claim that has been verified, and the newest beat seen of it from any neighbour.
 type root struct {
 	claim    wire.Claim
-	hub      wire.Hub
+	id       wire.ID
 	count    uint16
 	value    wire.ChainValue
 	advanced time.Duration

@@ -22,10 +22,21 @@ const lastHopCost = 2
 // extraHubs is how many neighbours a label names besides parents. Each is one more last hop.
 const extraHubs = 8
 
-// reach is a way to some hub.
+// reach is a way to some node. Labels name nodes by their hubs, which another key can be ground to share. So wherever
+// the whole ID is known, as it is of a packet's destination, that is what counts.
 type reach struct {
 	via *Neighbour
-	up  []wire.Hub // from the neighbour to the hub, both included
+	up  []wire.ID // from the neighbour to the node, both included
+}
+
+func (r reach) end() wire.ID { return r.up[len(r.up)-1] }
+
+func hubsOf(path []wire.ID) []wire.Hub {
+	hubs := make([]wire.Hub, len(path))
+	for i, id := range path {
+		hubs[i] = id.Hub()
+	}
+	return hubs
 }
 
 // route is a way to a packet's destination: up to a hub, then down so many hubs of a chain.
@@ -44,7 +55,7 @@ type route struct {
 func (f *Forest) Label() wire.Label {
 	var label wire.Label
 	for t := range f.trees {
-		label = label.With(f.trees[t].hubs...)
+		label = label.With(hubsOf(f.trees[t].path)...)
 	}
 	extra := 0
 	for _, n := range f.neighbours {
@@ -62,25 +73,30 @@ func (f *Forest) reaches() map[wire.Hub][]reach {
 	}
 	f.table = make(map[wire.Hub][]reach, 8*len(f.neighbours))
 	for _, n := range f.neighbours {
-		f.note(n, []wire.Hub{n.ID.Hub()})
+		f.note(n, []wire.ID{n.ID})
 		for t := range f.trees {
 			o := &n.offers[t]
-			for i := 1; o.root != nil && i < len(o.hubs) && o.hubs[i] != f.hub; i++ {
-				f.note(n, o.hubs[:i+1])
+			for i := 1; o.root != nil && i < len(o.path) && o.path[i] != f.id; i++ {
+				f.note(n, o.path[:i+1])
 			}
 		}
 	}
 	return f.table
 }
 
-func (f *Forest) note(n *Neighbour, up []wire.Hub) {
-	hub := up[len(up)-1]
-	known := f.table[hub]
-	if last := len(known) - 1; last < 0 || known[last].via != n {
-		f.table[hub] = append(known, reach{n, up})
-	} else if len(up) < len(known[last].up) {
-		known[last].up = up
+// note keeps the shortest way by each neighbour. It is given all of one neighbour's ways before the next's.
+func (f *Forest) note(n *Neighbour, up []wire.ID) {
+	r := reach{n, up}
+	known := f.table[r.end().Hub()]
+	for i := len(known) - 1; i >= 0 && known[i].via == n; i-- {
+		if known[i].end() == r.end() {
+			if len(up) < len(known[i].up) {
+				known[i] = r
+			}
+			return
+		}
 	}
+	f.table[r.end().Hub()] = append(known, r)
 }
 
 // Next picks the neighbour to pass a packet to, other than the one it came from, and updates the
@@ -112,7 +128,10 @@ func (f *Forest) closest(m *wire.Routed, from *Neighbour) (best route) {
 	table, flow, avoided := f.reaches(), uint64(m.Src)^uint64(m.Dst)<<1, Avoided(m.Label)
 	consider := func(hub wire.Hub, chain wire.Chain, down, rest int) {
 		for _, r := range table[hub] {
-			n, d := r.via, len(r.up)-1+rest+toll(avoided, r.up[:len(r.up)-1]...)
+			if chain == nil && r.end() != m.Dst {
+				continue
+			}
+			n, d := r.via, len(r.up)-1+rest+pathToll(avoided, r.up[:len(r.up)-1])
 			if best.via != nil && d > best.distance || n == from || !n.Transit && !m.Stranger && n.ID != m.Dst || !n.Usable() {
 				continue
 			}
@@ -136,20 +155,23 @@ func (f *Forest) closest(m *wire.Routed, from *Neighbour) (best route) {
 // It reports whether that was the link to the destination itself.
 func (f *Forest) strikeBroken(m *wire.Routed) (lastHop bool) {
 	for chain := range m.Label.Chains() {
-		below := m.Dst.Hub()
 		for i := range chain.Len() {
-			if chain.Hub(i) == f.hub && chain.Penalty() != wire.MaxPenalty && !f.adjacent(below) {
+			if chain.Hub(i) == f.id.Hub() && chain.Penalty() != wire.MaxPenalty && !f.linksDown(m.Dst, chain, i) {
 				chain.Strike(i, chain.Len())
 				lastHop = lastHop || i == 0
 			}
-			below = chain.Hub(i)
 		}
 	}
 	return lastHop
 }
 
-func (f *Forest) adjacent(hub wire.Hub) bool {
-	return slices.ContainsFunc(f.reaches()[hub], func(r reach) bool { return len(r.up) == 1 && r.via.Usable() })
+// linksDown reports whether this node has a working link to the one below a chain's hub i.
+func (f *Forest) linksDown(dst wire.ID, chain wire.Chain, i int) bool {
+	below := dst.Hub()
+	if i > 0 {
+		below = chain.Hub(i - 1)
+	}
+	return slices.ContainsFunc(f.reaches()[below], func(r reach) bool { return len(r.up) == 1 && (i > 0 || r.end() == dst) && r.via.Usable() })
 }
 
 // strikePromised removes the hubs that drew the packet here and that this node cannot reach after
@@ -160,9 +182,10 @@ func (f *Forest) strikePromised(m *wire.Routed) {
 		if p.parent != nil && p.parent.Usable() {
 			continue
 		}
+		hubs := hubsOf(p.path)
 		for chain := range m.Label.Chains() {
 			for i := range chain.Len() {
-				if up := slices.Index(p.hubs, chain.Hub(i)); up >= 0 && chain.Penalty() != wire.MaxPenalty && up+1+chain.Penalty()+i+1 <= int(m.Distance) {
+				if up := slices.Index(hubs, chain.Hub(i)); up >= 0 && chain.Penalty() != wire.MaxPenalty && up+1+chain.Penalty()+i+1 <= int(m.Distance) {
 					chain.Strike(i, i+1)
 				}
 			}
@@ -191,12 +214,12 @@ func Steer(label wire.Label, variant uint64) {
 // SharesRoot reports whether a node's label leads to any root that this node is under now.
 func (f *Forest) SharesRoot(id wire.ID, label wire.Label) bool {
 	isRoot := func(hub wire.Hub) bool {
-		return slices.ContainsFunc(f.trees, func(p place) bool { return p.root != nil && p.root.hub == hub })
+		return slices.ContainsFunc(f.trees, func(p place) bool { return p.root != nil && p.root.id.Hub() == hub })
 	}
 	for chain := range label.Chains() {
 		if chain.Len() > 0 && isRoot(chain.Hub(chain.Len()-1)) {
 			return true
 		}
 	}
-	return isRoot(id.Hub())
+	return slices.ContainsFunc(f.trees, func(p place) bool { return p.root != nil && p.root.id == id })
 }

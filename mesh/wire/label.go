@@ -15,7 +15,7 @@ const (
 // Hub is the first 32 bits of an ID. Zero is a hub that has been struck out.
 type Hub uint32
 
-// Hub shortens the ID. A collision can cost a detour, never a wrong delivery.
+// Hub shortens the ID. A collision can cost a detour, and is never taken for the destination.
 func (id ID) Hub() Hub { return max(Hub(id>>32), 1) }
 
 // Label holds a node's coordinates: chains of hubs, each leading from one of its neighbours towards
