@@ -308,6 +308,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rescue-race`](bug-rescue-race.md): Seats that returned during a rescue left two branches
 - [`rescue-revives-names`](bug-rescue-revives-names.md): After a rescue, a long-absent laptop brought back deleted names
 - [`rescue-wait-skipped`](bug-rescue-wait-skipped.md): A restart let a rescue serve before the seats that it gave up had stopped
+- [`restarts-unroute`](bug-restarts-unroute.md): After a few restarts of the hosts, a device was in no tree
 - [`restored-host-retires`](bug-restored-host-retires.md): `host --disk` on a restored laptop retired it
 - [`retire-owes-records`](bug-retire-owes-records.md): `retire` called a laptop safe to unplug while it held index records without a seat
 - [`retire-stalls`](bug-retire-stalls.md): A rotten copy elsewhere, or its own sick disk, stopped `retire` without a word
