@@ -239,6 +239,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`late-mount`](bug-late-mount.md): A disk that was mounted after the start was never listed
 - [`latin-name`](bug-latin-name.md): A name that is not UTF-8 spoilt its folder's listing
 - [`less-disk-stops-repair`](bug-less-disk-stops-repair.md): Once keepers lowered their offers, older data was refused repair
+- [`line-narrows`](bug-line-narrows.md): A line that narrowed failed large requests for ten minutes
 - [`listing-one-seat`](bug-listing-one-seat.md): One seat of five made a listing show an empty bucket
 - [`listing-reader`](bug-listing-reader.md): A read-only guest with a seat removed keys from listings for good
 - [`listing-turns`](bug-listing-turns.md): Gateways asked for a listing's turn in step, and none got it

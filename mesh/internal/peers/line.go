@@ -26,6 +26,9 @@ type Line struct {
 // TransmitTo sends a packet straight to a peer, in parts if the way is too narrow.
 func (tb *Table) TransmitTo(p *Peer, to netip.AddrPort, class pace.Class, packet []byte) {
 	limit := tb.limit(p, to, len(packet))
+	if class > pace.Control {
+		tb.Line.Prober.Use()
+	}
 	if limit >= len(packet) {
 		tb.Transmit(to, class, packet)
 		return

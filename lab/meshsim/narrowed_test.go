@@ -1,0 +1,39 @@
+package meshsim
+
+import (
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/mesh/pace"
+	"keyroute.example/keyroute/mesh/router"
+)
+
+// The device asks with a small packet or a full one, as in a download or an upload, and the host answers with the other.
+func TestALineThatNarrowsInUseCarriesBulkDataAgain(t *testing.T) {
+	for seed := range uint64(8) {
+		w := NewWorld(Options{Seed: seed, Nodes: 16, Gateways: 1, NAT: true, Punch: true})
+		device, host := w.Gateways[0], w.Hosts[seed]
+		if w.Run(30 * time.Second); seed%4 < 2 {
+			device, host = host, device
+		}
+		sizes := [2]int{100, router.MaxBulkPayload}
+		question, answer, answered := make([]byte, sizes[seed%2]), make([]byte, sizes[1-seed%2]), 0
+		host.OnDatagram = func(router.Datagram) { _ = host.Send(device, router.SendOptions{Class: pace.Live}, answer) }
+		device.OnDatagram = func(router.Datagram) { answered++ }
+		call := func(times int) int {
+			answered = 0
+			for range times {
+				device.Router.Connect(w.Now(), host.Key)
+				_ = device.Send(host, router.SendOptions{Class: pace.Live, Punch: true}, question)
+				w.Run(time.Second)
+			}
+			return answered
+		}
+		for _, mtu := range []int{0, 1420, 1280} {
+			device.Home.MTU = mtu
+			if call(20); call(10) != 10 {
+				t.Errorf("seed %d: 20 s after the line narrowed to %d, %d calls of 10 are answered", seed, mtu, answered)
+			}
+		}
+	}
+}
