@@ -274,6 +274,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`one-returns`](bug-one-returns.md): A keeper who revoked their dead laptop did not get their writes back after a rescue
 - [`one-seat-forgets`](bug-one-seat-forgets.md): One altered seat can make a read stale
 - [`one-seat-stops`](bug-one-seat-stops.md): One lying seat of five stopped a partition
+- [`open-contacts-forgotten`](bug-open-contacts-forgotten.md): A restart forgot which contacts have open ports
 - [`open-hand-over`](bug-open-hand-over.md): Two commands overlooked a hand-over that was not settled
 - [`open-host-renumbered`](bug-open-host-renumbered.md): A new public address loses the one open host
 - [`outage-queue`](bug-outage-queue.md): In an outage, queued uploads were refused one by one, over minutes

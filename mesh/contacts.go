@@ -31,6 +31,7 @@ const (
 type peerCache struct {
 	Format    int              `json:"format"`
 	Endpoints []netip.AddrPort `json:"endpoints"`
+	Open      []netip.AddrPort `json:"open,omitempty"` // those of them that anyone can reach
 	NAT       nat.Result       `json:"nat"`
 	Mapped    uint16           `json:"mapped_port,omitempty"` // that the home's router forwarded
 	Uplink    int              `json:"uplink_mbit,omitempty"` // as last measured
@@ -96,7 +97,8 @@ func (n *Node) keepInTouch(ctx context.Context) {
 		if !pause(ctx, touchInterval) {
 			return
 		}
-		if cache := n.cache(); cache.NAT != saved.NAT || cache.Uplink != saved.Uplink || cache.Mapped != saved.Mapped || !slices.Equal(cache.Endpoints, saved.Endpoints) {
+		if cache := n.cache(); cache.NAT != saved.NAT || cache.Uplink != saved.Uplink || cache.Mapped != saved.Mapped ||
+			!slices.Equal(cache.Endpoints, saved.Endpoints) || !slices.Equal(cache.Open, saved.Open) {
 			if err := n.saveCache(cache); err == nil {
 				saved = cache
 			} else {
@@ -158,12 +160,13 @@ func (n *Node) cache() peerCache {
 	defer n.mu.Unlock()
 	open, others := n.router.Contacts()
 	l := n.router.Status().Locator
-	cache := peerCache{Format: cacheFormat, Endpoints: slices.Concat(open, others), NAT: nat.Result{Public: l.Public, Kind: l.NAT, Remaps: l.Traits&wire.TraitRemaps != 0}}
+	cache := peerCache{Format: cacheFormat, Endpoints: slices.Concat(open, others), Open: open, NAT: nat.Result{Public: l.Public, Kind: l.NAT, Remaps: l.Traits&wire.TraitRemaps != 0}}
 	cache.Uplink = int(math.Round(n.pacer.Rate() * 8e-6))
 	if n.mapping != nil {
 		cache.Mapped = n.mapping.Outside.Port()
 	}
 	slices.SortFunc(cache.Endpoints, netip.AddrPort.Compare)
+	slices.SortFunc(cache.Open, netip.AddrPort.Compare)
 	return cache
 }
 
@@ -181,7 +184,8 @@ func (n *Node) loadCache() (cache peerCache) {
 	if err != nil || cache.Format != cacheFormat {
 		return peerCache{}
 	}
-	cache.Endpoints = slices.DeleteFunc(cache.Endpoints, func(e netip.AddrPort) bool { return !nat.Dialable(e) })
+	useless := func(e netip.AddrPort) bool { return !nat.Dialable(e) }
+	cache.Endpoints, cache.Open = slices.DeleteFunc(cache.Endpoints, useless), slices.DeleteFunc(cache.Open, useless)
 	return cache
 }
 

@@ -83,6 +83,7 @@ func Listen(cfg Config) (*Node, error) {
 		return nil, errors.Join(err, conn.Close())
 	}
 	n.router.SetLocal(localEndpoints(conn.LocalAddr()))
+	n.router.AddOpenContacts(cache.Open...)
 	n.router.AddContacts(false, cache.Endpoints...)
 
 	ctx, stop := context.WithCancel(context.Background())

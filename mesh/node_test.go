@@ -2,9 +2,12 @@ package mesh_test
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
+	"net/netip"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -165,5 +168,24 @@ func TestANodeAloneIsNotReady(t *testing.T) {
 	defer cancel()
 	if err := line(t, 1)[0].Ready(ctx); !errors.Is(err, context.DeadlineExceeded) {
 		t.Error(err)
+	}
+}
+
+// Open ports are the last contacts to be forgotten, and the first that a ticket names.
+func TestARestartRemembersWhichContactsAreOpen(t *testing.T) {
+	t.Parallel()
+	dir, open := t.TempDir(), netip.MustParseAddrPort("127.0.0.1:9")
+	known := []netip.AddrPort{open}
+	for i := range byte(200) {
+		known = append(known, netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 1, i}), 9))
+	}
+	cache, _ := json.Marshal(map[string]any{"format": 1, "endpoints": known, "open": known[:1]})
+	must(t, os.WriteFile(filepath.Join(dir, "peers.json"), cache, 0o600))
+	for run := range 2 {
+		n := listen(t, mesh.Config{Secret: identity.Generate(), StateDir: dir})
+		if ways := n.Ticket().Peers; !slices.Contains(ways, open) {
+			t.Errorf("run %d: its ticket names %v", run, ways)
+		}
+		must(t, n.Close())
 	}
 }

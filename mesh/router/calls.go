@@ -94,6 +94,11 @@ func (r *Router) SetAway(now time.Duration, away bool) {
 	r.overlay.SetAway(away)
 }
 
+// AddOpenContacts gives the router endpoints that anyone could reach when it last ran.
+func (r *Router) AddOpenContacts(endpoints ...netip.AddrPort) {
+	r.overlay.AddOpenContacts(endpoints...)
+}
+
 // AddContacts gives the router endpoints to join through. Pinned ones are never forgotten.
 func (r *Router) AddContacts(pinned bool, endpoints ...netip.AddrPort) {
 	r.overlay.AddContacts(pinned, endpoints...)

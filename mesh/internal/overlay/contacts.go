@@ -90,6 +90,13 @@ func (ov *Overlay) AddContacts(pinned bool, endpoints ...netip.AddrPort) {
 	}
 }
 
+// AddOpenContacts gives the router endpoints that anyone could reach when it last ran.
+func (ov *Overlay) AddOpenContacts(endpoints ...netip.AddrPort) {
+	for _, addr := range endpoints {
+		ov.contacts.add(addr).open = true
+	}
+}
+
 // Dial tries endpoints for a few minutes, and links to whoever answers.
 func (ov *Overlay) Dial(endpoints ...netip.AddrPort) {
 	for _, addr := range endpoints {
