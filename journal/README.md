@@ -342,6 +342,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`sibling-unfences`](bug-sibling-unfences.md): Given-up seats still served if their homes had other laptops, or one disk was emptied
 - [`sick-disk-wait`](bug-sick-disk-wait.md): One sick disk holds requests up
 - [`signed-link-header`](bug-signed-link-header.md): An upload link that signed a header and carried it in its query got 403
+- [`silent-exit`](bug-silent-exit.md): A cancelled call could end a node as if it had been stopped
 - [`silent-host`](bug-silent-host.md): One host that never replied stopped the others' repair
 - [`silent-timeout`](bug-silent-timeout.md): `aws s3 sync` exited with 0, and files were not stored
 - [`six-seniors`](bug-six-seniors.md): Six seniors can take over a cooperative that nobody watches

@@ -96,20 +96,24 @@ func (n *Node) Stop() { n.stop() }
 // Run serves, along with any further services, until ctx ends, Stop is called or a part fails.
 func (n *Node) Run(ctx context.Context, services ...func(context.Context, *Node) error) error {
 	defer context.AfterFunc(ctx, n.stop)()
-	group, ctx := errgroup.WithContext(n.stopped)
-	for _, serve := range services {
-		group.Go(func() error { return serve(ctx, n) })
-	}
-	group.Go(func() error { return n.gossip.Run(ctx) })
-	group.Go(func() error { return n.runClerk(ctx) })
-	group.Go(func() error { return n.keepEras(ctx) })
-	group.Go(func() error { return n.renewShared(ctx) })
-	group.Go(func() error { return n.Presence.Run(ctx) })
-	group.Go(func() error { return n.runHost(ctx) })
+	parts := []func(context.Context) error{n.gossip.Run, n.runClerk, n.keepEras, n.renewShared, n.Presence.Run, n.runHost}
 	if n.Gateway != nil {
-		group.Go(func() error { return n.Gateway.Run(ctx) })
+		parts = append(parts, n.Gateway.Run)
 	}
-	if err := group.Wait(); !errors.Is(err, context.Canceled) {
+	for _, serve := range services {
+		parts = append(parts, func(ctx context.Context) error { return serve(ctx, n) })
+	}
+	return runParts(n.stopped, parts...)
+}
+
+// runParts returns the first failure. A cancellation is one too, unless the node was stopped: a service
+// manager starts no node again that has ended well.
+func runParts(stopped context.Context, parts ...func(context.Context) error) error {
+	group, ctx := errgroup.WithContext(stopped)
+	for _, run := range parts {
+		group.Go(func() error { return run(ctx) })
+	}
+	if err := group.Wait(); !errors.Is(err, context.Canceled) || stopped.Err() == nil {
 		return err
 	}
 	return nil
