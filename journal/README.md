@@ -363,6 +363,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`stalled-body-kept`](bug-stalled-body-kept.md): Requests whose body never came were never dropped
 - [`status-misses-disk`](bug-status-misses-disk.md): `status` did not name a sick disk
 - [`status-no-repair`](bug-status-no-repair.md): `status` said "Nothing to repair" while blocks lacked a copy
+- [`status-no-rescue`](bug-status-no-rescue.md): Neither status nor doctor said that buckets waited for a rescue
 - [`status-samples-others`](bug-status-samples-others.md): A shared library hid the loss of a member's own objects from `status`
 - [`status-says-lost`](bug-status-says-lost.md): `status` called safe objects lost
 - [`status-says-safe`](bug-status-says-safe.md): `status` confirmed copies that were known to be damaged

@@ -20,11 +20,7 @@ func (s scene) downToTwo(goes func(*indextest.Host)) (pair []*indextest.Host, th
 	return seats[1:], seats[0], s.except(seats...)
 }
 
-func start(hosts ...*indextest.Host) {
-	for _, h := range hosts {
-		h.Start()
-	}
-}
+func start(hosts ...*indextest.Host) { each(hosts, (*indextest.Host).Start) }
 
 func TestTwoSeatsGoOnAfterAPowerCutThoughTheThirdWasLost(t *testing.T) {
 	for _, homes := range []int{4, 5, 7} {

@@ -43,6 +43,9 @@ func Diagnose(dir string, r Report) []Finding {
 	if r.Space != nil {
 		findings = append(findings, Finding{"Space", *r.Space})
 	}
+	if r.Repair.Halted != "" {
+		findings = append(findings, Finding{"Buckets", Answer{Trouble, r.Repair.Halted}})
+	}
 	if r.S3 != nil {
 		findings = append(findings, Finding{"S3", *r.S3})
 	}

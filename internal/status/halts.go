@@ -2,22 +2,33 @@ package status
 
 import (
 	"slices"
+	"strings"
 
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// noteHalts says what to do about buckets that will not come back by themselves.
+// noteHalts says what to do about buckets that cannot go on.
 func (r *Repair) noteHalts(homes []Home, heard map[identity.Key]reply) {
-	var awaited []uint32
-	hopeless := false
+	var all Work
 	for _, host := range heard {
-		awaited, hopeless = append(awaited, host.Work.Awaited...), hopeless || host.Work.Hopeless > 0
+		all.Awaited, all.Ailing = append(all.Awaited, host.Work.Awaited...), append(all.Ailing, host.Work.Ailing...)
+		all.Hopeless, all.Uncarried = max(all.Hopeless, host.Work.Hopeless), max(all.Uncarried, host.Work.Uncarried)
 	}
-	if laptops := names(homes, func(l Laptop) bool { return !l.Awake && slices.Contains(awaited, tag(l.Key)) }); laptops != "" {
-		r.Level, r.Text = Trouble, r.Text+" Since other laptops restarted, some buckets wait for: "+laptops+
-			". If one is gone for good, run `keyroute rescue`."
+	var steps []string
+	if laptops := names(homes, func(l Laptop) bool { return slices.Contains(all.Ailing, tag(l.Key)) }); laptops != "" {
+		steps = append(steps, "Some buckets wait for a disk that is full or failing, in: "+laptops+
+			". Free some space there. If the disk cannot be mended, run `keyroute rescue`.")
 	}
-	if hopeless {
-		r.Level, r.Text = Trouble, r.Text+" Some buckets wait for laptops that were removed or given up. If those will not run again, run `keyroute rescue`."
+	if laptops := names(homes, func(l Laptop) bool { return !l.Awake && slices.Contains(all.Awaited, tag(l.Key)) }); laptops != "" {
+		steps = append(steps, "Some buckets wait for: "+laptops+". Switch them on. If they are gone for good, run `keyroute rescue`.")
+	}
+	if all.Uncarried > 0 {
+		steps = append(steps, "Some buckets were parked for the night, and wait for a laptop that was awake then. If none will run again, run `keyroute rescue`.")
+	}
+	if all.Hopeless > 0 {
+		steps = append(steps, "Some buckets wait for laptops that were removed or given up, or have lost their index. If those will not run again, run `keyroute rescue`.")
+	}
+	if r.Halted = strings.Join(steps, " "); r.Halted != "" {
+		r.Level, r.Text = Trouble, r.Text+" "+r.Halted
 	}
 }

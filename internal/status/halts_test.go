@@ -1,6 +1,7 @@
 package status
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -10,14 +11,20 @@ import (
 func TestRepairSaysWhatTheIndexWaitsFor(t *testing.T) {
 	dead := Laptop{Key: identity.Key{1}, Name: "attic"}
 	for want, work := range map[string]Work{
-		"wait for: attic":           {Awaited: Tags([]identity.Key{dead.Key})},
-		"run `keyroute rescue`":     {Hopeless: 1},
-		"7 partitions off removed ": {Stranded: 7},
+		"wait for: attic":            {Awaited: Tags([]identity.Key{dead.Key})},
+		"run `keyroute rescue`":      {Hopeless: 1},
+		"full or failing, in: attic": {Ailing: Tags([]identity.Key{dead.Key})},
+		"parked for the night":       {Uncarried: 1},
+		"7 partitions off removed ":  {Stranded: 7},
 	} {
 		heard := map[identity.Key]reply{{2}: {vitals: vitals{Work: work}}}
 		r := sumRepair(heard)
 		if r.noteHalts([]Home{{Laptops: []Laptop{dead}}}, heard); r.Level == Good || !strings.Contains(r.Text, want) {
 			t.Errorf("%+v", r.Answer)
+		}
+		findings := Diagnose(t.TempDir(), Report{Repair: r})
+		if told := slices.ContainsFunc(findings, func(f Finding) bool { return f.Level == Trouble && strings.Contains(f.Text, want) }); told != (work.Stranded == 0) {
+			t.Errorf("the doctor finds %+v", findings)
 		}
 	}
 }

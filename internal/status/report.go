@@ -137,6 +137,8 @@ type Repair struct {
 	OnRemoved   bool  `json:"only_on_removed_laptops"` // some blocks are
 	ThirdCopies int64 `json:"third_copies_owed"`
 	Stranded    int64 `json:"partitions_on_removed_laptops"` // the most that one host knows of
+	// Halted is the part of the text that says what buckets wait for, if any do.
+	Halted string `json:"halted,omitempty"`
 }
 
 // Home is a host home.

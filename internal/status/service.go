@@ -50,7 +50,9 @@ type Work struct {
 	Liars        []uint32 `cbor:"9,keyasint,omitempty"`  // and of those that failed its challenges
 	Stranded     int64    `cbor:"50,keyasint,omitempty"` // partitions of the index that rest on removed laptops
 	Hopeless     int64    `cbor:"51,keyasint,omitempty"` // and that have no quorum without laptops that are lost
-	Awaited      []uint32 `cbor:"52,keyasint,omitempty"` // tags of the silent hosts without which partitions cannot restart
+	Awaited      []uint32 `cbor:"52,keyasint,omitempty"` // tags of the silent hosts without which partitions cannot go on
+	Ailing       []uint32 `cbor:"53,keyasint,omitempty"` // and of those whose disks must first take writes
+	Uncarried    int64    `cbor:"54,keyasint,omitempty"` // parked partitions whose records nobody has brought
 	Spare        int64    `cbor:"30,keyasint,omitempty"` // bytes of spare copies, beside Used
 	Tireless     bool     `cbor:"40,keyasint,omitempty"` // it stays awake at night
 	RanADay      bool     `cbor:"41,keyasint,omitempty"` // so it would know

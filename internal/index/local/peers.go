@@ -40,6 +40,7 @@ type Belief struct {
 	Boot    seat.Boot // zero if never heard
 	Earlier seat.Lineage
 	Leaving bool
+	Ailing  bool
 	Soon    bool // it is leaving within seconds
 	Stamina seat.Stamina
 	Hinted  bool      // said to be asleep, and not heard since
@@ -49,7 +50,7 @@ type Belief struct {
 
 // Report is what the host would report.
 func (b Belief) Report() seat.Report {
-	return seat.Report{Boot: b.Boot, Earlier: b.Earlier, Leaving: b.Leaving, Stamina: b.Stamina}
+	return seat.Report{Boot: b.Boot, Earlier: b.Earlier, Leaving: b.Leaving, Ailing: b.Ailing, Stamina: b.Stamina}
 }
 
 // Absent reports whether the host seems to be away.
@@ -198,7 +199,7 @@ func (ps *Peers) Heard(key identity.Key, r seat.Report) {
 	was := p.Belief
 	p.heard = time.Now()
 	p.revive()
-	p.Belief = Belief{Boot: r.Boot, Earlier: r.Earlier, Leaving: r.Leaving, Soon: r.Leaving && was.Soon, Stamina: r.Stamina, Steady: was.Steady}
+	p.Belief = Belief{Boot: r.Boot, Earlier: r.Earlier, Leaving: r.Leaving, Ailing: r.Ailing, Soon: r.Leaving && was.Soon, Stamina: r.Stamina, Steady: was.Steady}
 	if r.Leaving {
 		p.Steady = time.Time{}
 	} else if p.Steady.IsZero() {
@@ -211,7 +212,7 @@ func (ps *Peers) Heard(key identity.Key, r seat.Report) {
 
 // Claimed notes a host's account of itself.
 func (ps *Peers) Claimed(key identity.Key, c wire.Claims) {
-	ps.Heard(key, seat.Report{Boot: c.Boot, Earlier: c.Earlier, Leaving: c.Leaving, Stamina: c.Stamina})
+	ps.Heard(key, seat.Report{Boot: c.Boot, Earlier: c.Earlier, Leaving: c.Leaving, Ailing: c.Ailing, Stamina: c.Stamina})
 	p := ps.lock(key)
 	defer ps.mu.Unlock()
 	if p.Soon != c.Soon {

@@ -73,8 +73,8 @@ func (s *Mover) handleChecks() {
 }
 
 func (s *Mover) claims(partitions []uint16) wire.Claims {
-	claims := wire.Claims{Boot: s.Self.Boot, Earlier: s.Store.Lineage(), Leaving: s.Leaving(), Soon: s.LeavingSoon(), Stamina: s.Stamina()}
-	if s.Ailing() {
+	claims := wire.Claims{Boot: s.Self.Boot, Earlier: s.Store.Lineage(), Leaving: s.Leaving(), Ailing: s.Ailing(), Soon: s.LeavingSoon(), Stamina: s.Stamina()}
+	if claims.Ailing {
 		return claims // or it would be sent every later epoch at every check, and store none
 	}
 	for _, p := range partitions {

@@ -1,45 +1,135 @@
 package moves
 
 import (
+	"context"
+	"math/rand/v2"
 	"slices"
+	"time"
 
+	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// Halts says why partitions with records cannot go on, where more is needed than that sleepers wake.
+const (
+	// doubtsAtOnce is how many partitions that no seat can speak for are asked after at each check. One that has stopped is
+	// enough for a report, and most turn out to have moved on.
+	doubtsAtOnce = 2
+	// doubtFor is how long such a partition must stay as it is. A morning takes less.
+	doubtFor = time.Minute
+)
+
+// Halts says why partitions cannot go on.
 type Halts struct {
-	// Awaited are the silent laptops whose disks a quorum needs, as the other seats have restarted.
-	Awaited []identity.Key
+	// Awaited are silent laptops, and Ailing those whose disks take no writes, of which a quorum needs some.
+	Awaited, Ailing []identity.Key
 	// Hopeless counts the partitions that would have no quorum even if every seat that is not lost were awake.
 	Hopeless int
+	// Uncarried counts the parked ones whose wardens are awake, and have not been brought the records.
+	Uncarried int
+}
+
+// doubt is an epoch that seems to have stopped, and after which the ranking knew of none.
+type doubt struct {
+	epoch uint64
+	since time.Time
 }
 
 // Halts sends nothing.
 func (s *Mover) Halts() (h Halts) {
-	for _, p := range s.Store.Stocked() {
-		if !s.holds(p) || s.Store.Status(p).Config.Parked() {
+	s.mu.Lock()
+	doubts := s.doubts
+	s.mu.Unlock()
+	for _, p := range s.Store.Partitions((*seat.State).Known) {
+		st := s.Store.Status(p)
+		d, asked := doubts[p]
+		if asked = asked && d.epoch == st.Config.Epoch && time.Since(d.since) >= doubtFor; !asked && !st.Config.Has(s.Self.Key) {
 			continue
 		}
-		o := s.assess(p)
-		if o.possible {
-			continue
-		}
-		voters := o.present.Voters(o.Config)
-		hoped, awaited := slices.Clone(voters), []identity.Key{}
-		for _, held := range o.Config.Seats {
-			if _, present := o.present[held.Key]; !present && !s.Lost(held.Key) {
-				hoped, awaited = append(hoped, seat.Voter{Seat: held}), append(awaited, held.Key)
+		reports := s.standing(st)
+		switch prospect := st.Config.Prospect(reports, s.Lost); {
+		case prospect.Able:
+			if asked && s.unaccounted(st) {
+				h.Uncarried++
 			}
-		}
-		switch {
-		case o.Config.Quorum(hoped) == nil:
+		case st.Sum.Count == 0 && len(reports.Seated(st.Config)) < st.Config.Majority(): // this host may just not have heard
+		case len(prospect.Silent)+len(prospect.Ailing) == 0:
 			h.Hopeless++
-		case len(voters) >= o.Config.Majority():
-			h.Awaited = append(h.Awaited, awaited...)
+		case !st.Config.Parked():
+			h.Awaited, h.Ailing = append(h.Awaited, prospect.Silent...), append(h.Ailing, prospect.Ailing...)
 		}
 	}
-	slices.SortFunc(h.Awaited, identity.Key.Compare)
-	h.Awaited = slices.Compact(h.Awaited)
+	for _, keys := range []*[]identity.Key{&h.Awaited, &h.Ailing} {
+		slices.SortFunc(*keys, identity.Key.Compare)
+		*keys = slices.Compact(*keys)
+	}
 	return h
+}
+
+// standing is believed, with the blank disks that this host knows of.
+func (s *Mover) standing(st store.Status) seat.Reports {
+	reports := s.believed(st.Config)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for key, report := range reports {
+		report.Blank = slices.Contains(s.duty(st.Config.Partition).blank, key) || key == s.Self.Key && st.Blank
+		reports[key] = report
+	}
+	return reports
+}
+
+// noteBlank remembers what a host has reported to this one's attempt, as no belief covers it.
+func (s *Mover) noteBlank(p uint16, key identity.Key, r seat.Report) {
+	if !r.Blank {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if d := s.duty(p); d.epoch == r.Epoch && !slices.Contains(d.blank, key) {
+		d.blank = append(d.blank, key)
+	}
+}
+
+// unaccounted reports whether a partition may have stopped with no seat there to say so: all are away while this host has
+// a copy, or it is parked and lacks only its records.
+func (s *Mover) unaccounted(st store.Status) bool {
+	c := st.Config
+	if c.Parked() {
+		return c.Has(s.Self.Key) && !c.Carries(st.Sum) && c.Prospect(s.standing(st), nil).Able
+	}
+	return st.Sum.Count > 0 && !slices.ContainsFunc(c.Keys(), func(key identity.Key) bool { return !s.Jury.Asleep(key) && !s.Lost(key) })
+}
+
+// keepDoubting asks the ranking after such partitions, as this host may only be behind.
+func (s *Mover) keepDoubting(ctx context.Context) {
+	for wake.After(ctx, local.Jitter(local.CheckEvery)) {
+		s.Paused(ctx)
+		s.mu.Lock()
+		before := s.doubts
+		s.mu.Unlock()
+		doubts, room := map[uint16]doubt{}, doubtsAtOnce
+		known := s.Store.Partitions((*seat.State).Known)
+		rand.Shuffle(len(known), func(i, j int) { known[i], known[j] = known[j], known[i] })
+		for _, p := range known {
+			switch st := s.Store.Status(p); {
+			case st.Config.Epoch == 0 || s.Removed() || !s.unaccounted(st):
+			case before[p].epoch == st.Config.Epoch:
+				doubts[p] = before[p]
+			case room > 0:
+				room--
+				for _, key := range st.Config.Keys() {
+					if !st.Config.Parked() && key != s.Self.Key {
+						s.Peers.Doubt(key) // only a missed ping makes it lost
+					}
+				}
+				s.verifier.Refresh(ctx, p)
+				doubts[p] = doubt{st.Config.Epoch, time.Now()}
+			}
+		}
+		s.mu.Lock()
+		s.doubts = doubts
+		s.mu.Unlock()
+	}
 }

@@ -59,6 +59,7 @@ type Mover struct {
 	untold    map[identity.Key][]wire.News     // see tell
 	unsettled map[identity.Key]map[uint16]bool // see followUp
 	idle      map[uint16]bool                  // partitions that wait only for nextIdle
+	doubts    map[uint16]doubt                 // replaced, and never changed
 	nextIdle  time.Time                        // see idleGap
 }
 
@@ -94,6 +95,7 @@ func (s *Mover) Run(ctx context.Context) {
 	s.followRemovals(false)
 	s.Tasks.Go(s.keepChecking)
 	s.Tasks.Go(s.keepDelivering)
+	s.Tasks.Go(s.keepDoubting)
 	s.keepSeats(ctx)
 }
 

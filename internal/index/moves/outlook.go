@@ -1,6 +1,7 @@
 package moves
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -38,22 +39,12 @@ func (s *Mover) assess(p uint16) outlook {
 		return s.third(config, planned, reports).callsForChange(config)
 	}
 	s.findCandidates(&o)
-	for _, key := range config.Witnesses() {
-		if _, answers := roster.Laptop(s.Roster.Current(), key); answers && !s.BeliefOf(key).Absent() {
-			o.present[key] = s.BeliefOf(key).Report()
-		}
-	}
-	for _, held := range config.Seats {
-		if report, ok := o.present[held.Key]; ok && report.Boot == 0 {
-			report.Boot = max(held.Boot, 1)
-			o.present[held.Key] = report
-		}
-	}
+	maps.Copy(o.present, s.believed(config))
 	o.planned = o.planner.Plan(o.present)
 	o.able = (config.Has(s.Self.Key) || steward) && s.Leads(o.State, o.Sum) && !s.Removed() && !s.Ailing()
 	o.able = o.able && s.verifier.MayEnd(o.State)
 	o.wanted = o.calledFor(o.planned, o.present)
-	o.possible = config.Quorum(o.present.Voters(config)) != nil
+	o.possible = config.Prospect(o.present, nil).Attended()
 	o.turn = len(s.ahead(o, o.present))
 	return o
 }
@@ -93,12 +84,25 @@ func (s *Mover) findCandidates(o *outlook) {
 			continue
 		}
 		planner.Removed = true
-		if _, answers := roster.Laptop(view, key); answers {
-			if b := s.BeliefOf(key); !b.Absent() {
-				o.present[key] = seat.Report{Boot: b.Boot, Earlier: b.Earlier, Leaving: true}
-			}
-		}
 	}
+}
+
+// believed is what an epoch's seats and witnesses would report, if none is blank.
+func (s *Mover) believed(config seat.Config) seat.Reports {
+	reports, view := seat.Reports{}, s.Roster.Current()
+	for i, key := range config.Electors() {
+		b := s.BeliefOf(key)
+		if _, answers := roster.Laptop(view, key); !answers || b.Absent() {
+			continue
+		}
+		report := b.Report()
+		if report.Boot == 0 && i < len(config.Seats) { // it has not been heard, so it may be the run that is named
+			report.Boot = max(config.Seats[i].Boot, 1)
+		}
+		report.Epoch, report.Leaving = config.Epoch, report.Leaving || !s.Ranking.Admitted(key)
+		reports[key] = report
+	}
+	return reports
 }
 
 // calledFor reports whether the epoch should end, given the seats that the reports allow.

@@ -81,6 +81,7 @@ type duty struct {
 	wanted    time.Time // since when a change has been called for
 	frozen    time.Time // when this run first took part in ending the epoch
 	stall     stall
+	blank     []identity.Key // those that have said so
 	opened    opening
 	pardoned  time.Time // since when plans have waited for silent candidates
 	retry     time.Time
@@ -102,7 +103,7 @@ func (s *Mover) duty(p uint16) *duty {
 		s.duties[p] = d
 	}
 	if epoch := s.Store.Status(p).Config.Epoch; epoch != d.epoch {
-		d.frozen, d.stall, d.steward, d.stocked = time.Time{}, stall{}, false, false
+		d.frozen, d.stall, d.blank, d.steward, d.stocked = time.Time{}, stall{}, nil, false, false
 		d.epoch, d.began, d.wanted, d.retry, d.backoff = epoch, time.Now(), time.Time{}, time.Time{}, 0
 	}
 	return d

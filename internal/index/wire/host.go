@@ -84,6 +84,7 @@ type Claims struct {
 	Stamina seat.Stamina `cbor:"4,keyasint,omitempty"`
 	Soon    bool         `cbor:"5,keyasint,omitempty"` // it is leaving within seconds, as when its lid closes
 	Earlier seat.Lineage `cbor:"6,keyasint,omitzero"`
+	Ailing  bool         `cbor:"7,keyasint,omitempty"`
 }
 
 // Source is the copy that a host wants to read. The call fails unless the receiver holds a seat in the epoch.

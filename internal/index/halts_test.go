@@ -1,0 +1,109 @@
+package index_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/moves"
+	"keyroute.example/keyroute/internal/index/rescue"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+)
+
+// halts is what all running hosts say, as a report adds it up.
+func (s scene) halts() (all moves.Halts) {
+	for _, h := range s.Hosts {
+		if h.Server != nil {
+			one := h.Server.Halts()
+			all.Awaited, all.Ailing = append(all.Awaited, one.Awaited...), append(all.Ailing, one.Ailing...)
+			all.Hopeless, all.Uncarried = all.Hopeless+one.Hopeless, all.Uncarried+one.Uncarried
+		}
+	}
+	return all
+}
+
+func TestHostsSayWhatAPartitionWaitsForWheneverARescueFindsItStuck(t *testing.T) {
+	for name, c := range map[string]struct {
+		homes int
+		fault func(s scene, seats []*indextest.Host)
+		said  func(h moves.Halts, seats []*indextest.Host) bool // nil if it can go on
+	}{
+		"two seats of five are off": {homes: 5, fault: func(_ scene, seats []*indextest.Host) { kill(seats[:2]...) }},
+		"three seats of five are off": {
+			5, func(_ scene, seats []*indextest.Host) { kill(seats[:3]...) },
+			func(h moves.Halts, seats []*indextest.Host) bool { return slices.Contains(h.Awaited, seats[0].Key) },
+		},
+		"every seat is off": {
+			12, func(_ scene, seats []*indextest.Host) { kill(seats...) },
+			func(h moves.Halts, seats []*indextest.Host) bool { return slices.Contains(h.Awaited, seats[0].Key) },
+		},
+		"every seat is off and revoked": {
+			12, func(s scene, seats []*indextest.Host) { kill(seats...); s.Dismiss(seats...) },
+			func(h moves.Halts, _ []*indextest.Host) bool { return h.Hopeless > 0 },
+		},
+		"one disk of three is full, and the others reboot": {
+			3, func(_ scene, seats []*indextest.Host) { seats[0].SetFull(true); start(seats[1:]...) },
+			func(h moves.Halts, seats []*indextest.Host) bool { return slices.Contains(h.Ailing, seats[0].Key) },
+		},
+		"two disks of three are emptied": {
+			3, func(_ scene, seats []*indextest.Host) {
+				seats[0].Restore(nil)
+				seats[1].Restore(nil)
+				start(seats[:2]...)
+			},
+			func(h moves.Halts, _ []*indextest.Host) bool { return h.Hopeless > 0 },
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, indextest.Options{Homes: c.homes, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				time.Sleep(time.Minute)
+				seats := s.Seats()
+				c.fault(s, seats)
+				time.Sleep(2 * time.Minute)
+				h, stuck := s.halts(), s.stuck()
+				if c.said == nil && (stuck || len(h.Awaited)+len(h.Ailing)+h.Hopeless+h.Uncarried > 0) || c.said != nil && !(stuck && c.said(h, seats)) {
+					s.t.Errorf("stuck: %v; %+v", stuck, h)
+				}
+			})
+		})
+	}
+}
+
+func TestWardensSayThatNobodyHasBroughtTheRecords(t *testing.T) {
+	long(t)
+	play(t, large, func(s scene) {
+		p, parked := s.Bucket.Partition(), s.chainOf(s.park()[0])
+		time.Sleep(2 * time.Minute)
+		carriers := slices.DeleteFunc(slices.Clone(s.Hosts), func(h *indextest.Host) bool {
+			return !parked.Head(seat.Config{}).Carries(h.Server.Store.Status(p).Sum)
+		})
+		if h := s.halts(); h.Uncarried+h.Hopeless > 0 {
+			s.t.Errorf("at night: %+v", h)
+		}
+		news := wire.News{Partition: p, Chain: parked}
+		s.wakeAllBut(carriers...)
+		for _, h := range s.except(carriers...) {
+			if _, err := wire.Exchange.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: h.Key}, news); err != nil {
+				s.t.Fatal(err)
+			}
+		}
+		time.Sleep(2 * time.Minute)
+		if h := s.halts(); h.Uncarried == 0 {
+			s.t.Errorf("in the morning: %+v in %+v", h, s.Latest())
+		}
+	})
+}
+
+func (s scene) stuck() bool {
+	cases, err := rescue.Survey(s.t.Context(), s.gw.Endpoint, s.Roster)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	return slices.ContainsFunc(cases, func(c rescue.Case) bool { return c.Next.Partition == s.Bucket.Partition() })
+}
+
+func kill(hosts ...*indextest.Host) { each(hosts, (*indextest.Host).Kill) }
