@@ -7,4 +7,6 @@ still asked the proposer what it lacked, which now and then cost 90 ms more.
 
 **Fix.** The order to copy ahead names the proposer's digest, and a candidate that has it asks nothing. The change of seats checks every digest after the freeze, as before. The test's limits stand, and it passed 1,900 of 1,900.
 
-**Cost.** One more field in that order. The fence's round trip remains, so the test has only 20 ms of virtual time to spare.
+That left 20 ms of virtual time to spare. So a probe that replaces a seat names the digest too, and a standby that is a little behind starts to catch up at once. The slowest of 100 moves then took 1.83 s.
+
+**Cost.** One more field in those orders. The fence's round trip remains.

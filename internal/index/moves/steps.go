@@ -17,7 +17,14 @@ import (
 
 // handleSteps answers a proposer.
 func (s *Mover) handleSteps() {
-	s.handleStep(wire.Probe, func(context.Context, identity.Key, wire.Order, *wire.Answer) error { return nil })
+	s.handleStep(wire.Probe, func(_ context.Context, from identity.Key, order wire.Order, _ *wire.Answer) error {
+		// A standby that lacks only the latest writes has them by the time that it is told to copy ahead.
+		st := s.Store.Status(order.News.Partition)
+		if theirs := order.Sum; theirs != nil && *theirs != st.Sum && st.Sum.Count > 0 && !st.Config.Has(s.Self.Key) && !farBehind(st.Config, st.Sum, *theirs) {
+			s.copier.CatchUp(from, st, *theirs, func() {})
+		}
+		return nil
+	})
 
 	s.handleStep(wire.CopyAhead, func(ctx context.Context, from identity.Key, order wire.Order, _ *wire.Answer) error {
 		return s.copier.PullAhead(ctx, from, source(order), order.Sum)

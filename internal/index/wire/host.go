@@ -60,7 +60,7 @@ type Order struct {
 	Boot     seat.Boot      `cbor:"2,keyasint,omitempty"`
 	Ballot   seat.Ballot    `cbor:"3,keyasint,omitempty"` // to Freeze
 	Proposal *seat.Proposal `cbor:"4,keyasint,omitempty"` // to Accept
-	Sum      *record.Sum    `cbor:"5,keyasint,omitempty"` // to CopyAhead: the proposer's
+	Sum      *record.Sum    `cbor:"5,keyasint,omitempty"` // to Probe or CopyAhead: the proposer's
 }
 
 // Answer is the reply to a step.
