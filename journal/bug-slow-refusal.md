@@ -4,9 +4,14 @@
 
 **How it showed.** For some 20 s after three of five lids had closed, each request waited 10 s for its 503. The promise is 3 s.
 
-**Cause.** A round [waited for seats that had only just gone](index-overload.md), for the whole of its patience, if they had been gone for under 10 s when it began.
+**Causes.** A round [waited for seats that had only just gone](index-overload.md), for the whole of its patience, if they had been gone for under 10 s when it began.
+And a refusal needs two searches for a later epoch, which all partitions drew from one budget. With a dozen buckets stopped, most waited for 10 s however long the seats had slept.
 
-**Fix, in part.** It waits only until they have been gone for 10 s (`quorum/night.go`). So a request in the first seconds still waits for longer than 3 s. The other choice is to refuse every request
-during a brief loss of the network, which `TestAReadWaitsForSeatsThatHaveOnlyJustGoneButNotForLongSleepers` forbids.
+**Fix.** A round waits only for seats that seemed awake when it began (`quorum/night.go`). The searches that a refusal needs cost nothing from the budget.
 
-**Tests.** `TestAReadWaitsForSleepersOnlyUntilTheyHaveBeenGoneForTenSeconds`. `TestARefusalTakesThreeSecondsJustAfterTheLidsClose` is the expected failure.
+**Cost.** Requests that start during a network partition are refused after 3 s, as in 0.3. Waiting had raised the share answered in one storm from 70 to 72%.
+
+**Left.** A request that is already under way when the seats are found asleep waits for 10 s. To the gateway, three lids that close look just like three laptops that are cut off for 7 s, and
+`TestAReadWaitsForSeatsThatHaveOnlyJustGoneButNotForLongSleepers` wants that request answered. No rule passes both that test and the one below.
+
+**Tests.** `TestARefusalTakesThreeSecondsOnceTheSeatsAreKnownToSleep`. `TestARefusalTakesThreeSecondsJustAfterTheLidsClose` is the expected failure.

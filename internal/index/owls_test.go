@@ -3,6 +3,7 @@ package index_test
 // Buckets answer all night if enough homes have a laptop that never sleeps.
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -142,6 +143,28 @@ func TestAReadWaitsForSleepersOnlyUntilTheyHaveBeenGoneForTenSeconds(t *testing.
 		}
 		time.Sleep(9 * time.Second)
 		s.within(4*time.Second, "a refusal", func() { s.refuses(s.gw, "a") })
+	})
+}
+
+func TestARefusalTakesThreeSecondsOnceTheSeatsAreKnownToSleep(t *testing.T) {
+	play(t, indextest.Options{Homes: 5, Buckets: 30, Hints: true}, func(s scene) {
+		ask := func(check func(error) bool) {
+			var reads sync.WaitGroup
+			for _, bucket := range s.All {
+				reads.Go(func() {
+					if _, err := s.gw.Get(s.t.Context(), bucket, index.PolicyName); !check(err) {
+						s.t.Error(err)
+					}
+				})
+			}
+			reads.Wait()
+		}
+		ask(func(err error) bool { return err == nil })
+		each(s.Hosts[:3], (*indextest.Host).Sleep)
+		for _, pause := range []time.Duration{2 * indextest.HintDelay, 0, time.Minute} {
+			time.Sleep(pause)
+			s.within(4*time.Second, "a refusal", func() { ask(func(err error) bool { return errors.Is(err, index.ErrNoQuorum) }) })
+		}
 	})
 }
 

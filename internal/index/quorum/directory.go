@@ -185,11 +185,12 @@ func (d *Directory) suspect(e *epoch, key identity.Key) {
 	}
 }
 
-// search asks the next few hosts down the ranking, awake ones first, whether they know a later epoch.
-func (d *Directory) search(ctx context.Context, e *epoch) {
+// search asks the next few hosts down the ranking, awake ones first, whether they know a later epoch. If most seats
+// sleep, the searches that a refusal needs do not wait for those of other partitions.
+func (d *Directory) search(ctx context.Context, e *epoch, asleep bool) {
 	d.mu.Lock()
 	due, from := time.Since(e.searched) >= searchGap*time.Duration(1+min(e.searchFrom/searchWidth/2, 4)), e.searchFrom
-	if due = due && (from == 0 || d.searches.Allow()); due {
+	if due = due && (from == 0 || asleep && !e.searchedSince(time.Now().Add(-Patience)) || d.searches.Allow()); due {
 		e.searched, e.searchFrom = time.Now(), from+searchWidth
 		if e.Epoch > 0 && !d.believes(e) {
 			d.hear(e.Partition, e.chain) // it may be a lie, whose seats need not answer
@@ -200,17 +201,17 @@ func (d *Directory) search(ctx context.Context, e *epoch) {
 		return
 	}
 	d.note("search")
-	var awake, asleep []identity.Key
+	var awake, doubted []identity.Key
 	for _, key := range d.ranking.Of(e.Partition).Hosts {
 		switch {
 		case e.Has(key):
 		case d.doubted(key):
-			asleep = append(asleep, key)
+			doubted = append(doubted, key)
 		default:
 			awake = append(awake, key)
 		}
 	}
-	keys := slices.Concat(awake, asleep)
+	keys := slices.Concat(awake, doubted)
 	for i := range min(len(keys), searchWidth) {
 		go d.exchange(ctx, keys[(from+i)%len(keys)], wire.News{Partition: e.Partition, Epoch: e.Epoch})
 	}

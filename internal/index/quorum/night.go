@@ -13,15 +13,24 @@ import (
 const sleepPatience = 3 * time.Second
 
 // hopeless reports whether a majority sleeps, and the ranking has been asked for a later epoch in vain. A seat that
-// has only just fallen silent may be restarting or briefly cut off, and is waited for.
+// seemed awake when the round began may be restarting or briefly cut off, and is waited for.
 func (r *run[Q, A]) hopeless() bool {
-	if min(time.Since(r.found), r.idle()) < sleepPatience || len(r.current.Seats)-r.sleepers() >= r.current.Majority() {
+	if min(time.Since(r.found), r.idle()) < sleepPatience || !r.mostlyAsleep() {
 		return false
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	fresh := slices.DeleteFunc(r.current.Keys(), func(key identity.Key) bool { return time.Since(r.dozed[key]) >= Patience })
-	return len(r.current.Seats)-r.sleepers()+len(fresh) < r.current.Majority() && r.current.searchFrom > searchWidth && r.current.searched.After(r.found.Add(-Patience))
+	fresh := slices.DeleteFunc(r.current.Keys(), func(key identity.Key) bool { return !r.dozed[key].After(r.began) })
+	return len(r.current.Seats)-r.sleepers()+len(fresh) < r.current.Majority() && r.current.searchedSince(r.found.Add(-Patience))
+}
+
+func (r *run[Q, A]) mostlyAsleep() bool {
+	return len(r.current.Seats)-r.sleepers() < r.current.Majority()
+}
+
+// searchedSince reports whether enough of the ranking has been asked, lately, for a round to give up. It needs Directory.mu.
+func (e *epoch) searchedSince(t time.Time) bool {
+	return e.searchFrom > searchWidth && e.searched.After(t)
 }
 
 func (d *Directory) noteHint(key identity.Key, asleep bool) {

@@ -280,7 +280,7 @@ func (r *run[Q, A]) ask(ctx context.Context) {
 		r.renewRemoved(now)
 	}
 	if r.lost(now) {
-		r.search(ctx, r.current)
+		r.search(ctx, r.current, r.mostlyAsleep())
 		r.reconsider(r.current)
 	}
 	if r.needsLeader() {
