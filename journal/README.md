@@ -259,7 +259,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`night-newcomer`](bug-night-newcomer.md): A device that started at night read nothing
 - [`night-no-volume`](bug-night-no-volume.md): At night, writes were refused although two homes were awake
 - [`night-quota`](bug-night-quota.md): At night a member could use only a fifth of their quota
-- [`night-relay`](bug-night-relay.md): Three homes that take turns do not carry a night
+- [`night-relay`](bug-night-relay.md): Three homes that took turns did not carry a night
 - [`night-wrong-laptop`](bug-night-wrong-laptop.md): A home's seat stayed on its laptop that sleeps
 - [`no-length`](bug-no-length.md): A PUT that declared no length got 200, and emptied the object
 - [`no-room-for-repair`](bug-no-room-for-repair.md): Repair stopped with the disks half empty

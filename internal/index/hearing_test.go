@@ -1,9 +1,12 @@
 package index_test
 
 import (
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
@@ -37,5 +40,59 @@ func TestIdleGatewayDoesNotWaitForItsSleepingSeats(t *testing.T) {
 		if n := len(asked); n == 0 || n > 2*len(s.Seats()) {
 			s.t.Errorf("the hearing asked %d hosts", n)
 		}
+	})
+}
+
+// The host that wakes must hold a hearing for each partition before it can take a seat, and the next lid soon closes.
+func TestAWakerTakesEverySeatThoughMostOfTheRankingSleeps(t *testing.T) {
+	long(t)
+	play(t, indextest.Options{Homes: 10, Buckets: 40, Hints: true}, func(s scene) {
+		write := func() {
+			if tried, failed := s.writeFor(time.Second / 2); len(failed) > 0 {
+				s.t.Fatalf("%d of %d writes failed: %v", len(failed), tried, failed[0])
+			}
+		}
+		write()
+		for _, h := range s.Hosts[:7] {
+			h.Sleep()
+			time.Sleep(20 * time.Second)
+		}
+		for i, h := range s.Hosts[:3] {
+			h.Wake()
+			time.Sleep(12 * time.Second)
+			s.Hosts[7+i].Sleep()
+			time.Sleep(12 * time.Second)
+			write()
+		}
+	})
+}
+
+func TestHearingsDoNotEachWaitForEverySleeper(t *testing.T) {
+	play(t, indextest.Options{Homes: 10, Hints: true}, func(s scene) {
+		each(s.Hosts[3:], (*indextest.Host).Sleep)
+		time.Sleep(time.Minute)
+		judge := s.Hosts[0].Server.Jury
+		s.within(10*time.Second, "fifty hearings", func() {
+			var hearings sync.WaitGroup
+			for p := range uint16(50) {
+				hearings.Go(func() {
+					h := judge.Open(p)
+					if judge.Hear(s.t.Context(), h, func() bool { return false }); len(h.Said) != 3 {
+						s.t.Errorf("%d hosts were heard", len(h.Said))
+					}
+				})
+			}
+			hearings.Wait()
+		})
+	})
+}
+
+func TestANewcomerLearnsEveryPartitionThatRanksIt(t *testing.T) {
+	play(t, indextest.Options{Homes: 8, Buckets: 40, Hints: true}, func(s scene) {
+		time.Sleep(time.Minute)
+		s.Grow(1)
+		s.Await(5*time.Minute, "its acquaintance", func() bool {
+			return !slices.ContainsFunc(s.All, func(b index.Bucket) bool { return s.Hosts[8].Server.Store.Status(b.Partition()).Config.Epoch == 0 })
+		})
 	})
 }

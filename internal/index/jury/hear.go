@@ -2,6 +2,7 @@ package jury
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -42,6 +43,12 @@ func New(endpoint rpc.Endpoint, ranks *ranking.Ranking, hints presence.View) Jur
 // Asleep reports whether presence says so of the host.
 func (c Jury) Asleep(key identity.Key) bool { return c.hints != nil && c.hints.Asleep(key) }
 
+// sleepsSoundly reports whether a host that is said to sleep has also lately failed to answer. One call then does for all
+// hearings. A host that wakes at night has hundreds, and each would wait in turn for every sleeper.
+func (c Jury) sleepsSoundly(key identity.Key) bool {
+	return c.Asleep(key) && c.Endpoint.Health().Of(key).Silent(time.Now())
+}
+
 // Open starts a hearing in which nobody has spoken.
 func (c Jury) Open(p uint16, claims ...seat.Chain) Hearing {
 	trust := c.Ranking.Trust(p)
@@ -63,7 +70,7 @@ func (c Jury) Hear(ctx context.Context, h Hearing, enough func() bool) bool {
 	waiting, awake := 0, map[identity.Key]bool{}
 	needless := func(key identity.Key) bool {
 		_, spoken := h.Said[key]
-		return spoken || asked[key]
+		return spoken || asked[key] || c.sleepsSoundly(key)
 	}
 	call := func(key identity.Key, done func()) {
 		patience := sleeperPatience
@@ -75,7 +82,9 @@ func (c Jury) Hear(ctx context.Context, h Hearing, enough func() bool) bool {
 			limited, cancel := context.WithTimeout(ctx, patience)
 			defer cancel()
 			chain, err := wire.Exchange.Call(limited, c.Endpoint, rpc.Call{To: key, Class: pace.Index}, wire.News{Partition: h.Founding.Partition})
-			done()
+			if done(); patience == sleeperPatience && errors.Is(limited.Err(), context.DeadlineExceeded) && ctx.Err() == nil {
+				c.Endpoint.Health().Missed(key)
+			}
 			select {
 			case answers <- answer{key, chain, err}:
 			case <-ctx.Done():

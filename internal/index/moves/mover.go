@@ -96,6 +96,7 @@ func (s *Mover) Run(ctx context.Context) {
 	s.Tasks.Go(s.keepChecking)
 	s.Tasks.Go(s.keepDelivering)
 	s.Tasks.Go(s.keepDoubting)
+	s.Tasks.Go(s.keepAcquainting)
 	s.keepSeats(ctx)
 }
 
