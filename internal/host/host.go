@@ -107,7 +107,9 @@ func (h *Host) Run(ctx context.Context) error {
 	go h.indexSize.watch(ctx) // not waited for, as it may hang with the disk
 	repairing.Go(func() { wake.OnResume(ctx, h.Index.Woke) })
 	repairing.Go(func() { h.watchDisk(ctx) })
-	err := h.Index.Run(ctx)
+	indexing, stop := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() { h.Index.Depart(indexing); stop() })
+	err := h.Index.Run(indexing)
 	cancel()
 	err = errors.Join(err, h.Store.Close(), h.Spares.Close()) // first, as repair may be minutes from the end of a listing
 	repairing.Wait()

@@ -9,6 +9,13 @@ import (
 
 // dusk is the further faults of that twist.
 var dusk = slices.Concat(churn[:2], []fault{
+	{"stop", func(_ *weather, h *indextest.Host) func() { h.Stop(); return resume(h) }},
+	{"shutdown", func(_ *weather, h *indextest.Host) func() { h.ShutDown(); return restart(h) }},
+	{"shutdown with a backup", func(w *weather, _ *indextest.Host) func() {
+		w.victim.ShutDown()
+		w.disks = append(w.disks, w.victim.Disk())
+		return restart(w.victim)
+	}},
 	{"seat lost", func(w *weather, h *indextest.Host) func() {
 		h.Sleep()
 		w.undo = append(w.undo, pending{at: time.Now().Add(stormLength), do: h.Wake})

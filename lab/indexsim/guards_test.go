@@ -51,6 +51,16 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestASleeperLetsNoOldDiskUndoAWrite",
 	},
 	{
+		"a will is inherited once", "lineage/will.go",
+		"next.Stamp > c.Stamp", "next.Stamp >= c.Stamp",
+		"TestAWillThatIsRestoredIsNotInheritedAgain",
+	},
+	{
+		"a run that has left a will has no other heir", "store/file.go",
+		" && s.Will().Runs[0] != s.boots[runs-2]", "",
+		"TestAWillThatIsRestoredIsNotInheritedAgain",
+	},
+	{
 		"an old disk is no heir", "lineage/lineage.go",
 		"return noted <= found", "return true",
 		"TestAnOldDiskIsNoHeir",

@@ -130,6 +130,9 @@ func (s *Server) keepScrubbing(ctx context.Context) {
 // nowhere to go.
 func (s *Server) Handover(ctx context.Context) error { return s.mover.Handover(ctx) }
 
+// Depart prepares for a clean stop, while Run goes on.
+func (s *Server) Depart(ctx context.Context) { s.mover.Depart(ctx) }
+
 // Stranded counts the partitions that this host knows to rest on removed laptops.
 func (s *Server) Stranded() int { return s.mover.Stranded() }
 

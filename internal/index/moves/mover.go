@@ -59,8 +59,10 @@ type Mover struct {
 	untold    map[identity.Key][]wire.News     // see tell
 	unsettled map[identity.Key]map[uint16]bool // see followUp
 	idle      map[uint16]bool                  // partitions that wait only for nextIdle
-	doubts    map[uint16]doubt                 // replaced, and never changed
-	nextIdle  time.Time                        // see idleGap
+	farewells map[identity.Key]time.Time
+	lastStamp int64            // that an executor has named
+	doubts    map[uint16]doubt // replaced, and never changed
+	nextIdle  time.Time        // see idleGap
 }
 
 // New makes a Mover, which does nothing before Serve.
@@ -69,7 +71,8 @@ func New(h *local.Host, copier *copies.Copier, verifier *chains.Verifier) *Mover
 		Host: h, copier: copier, verifier: verifier, wake: make(chan struct{}, 1), recheck: make(chan struct{}, 1), parked: make(chan struct{}, 1),
 		rosters: ranking.NewRecent(h.Roster),
 		duties:  map[uint16]*duty{}, looks: map[uint16]time.Time{}, idle: map[uint16]bool{},
-		untold: map[identity.Key][]wire.News{}, unsettled: map[identity.Key]map[uint16]bool{},
+		farewells: map[identity.Key]time.Time{},
+		untold:    map[identity.Key][]wire.News{}, unsettled: map[identity.Key]map[uint16]bool{},
 		moved: h.Counter("seat_moves_total", "Seats that this host has moved from one host to another."),
 		epochs: promauto.With(h.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "keyroute_index_epochs_total", Help: "Epochs that this host has begun.",
@@ -86,6 +89,7 @@ func (s *Mover) Serve() {
 	s.handleSteps()
 	s.handleChecks()
 	s.handleStranded()
+	s.handleWills()
 }
 
 // Run keeps the seats filled until ctx ends.
@@ -93,6 +97,7 @@ func (s *Mover) Run(ctx context.Context) {
 	s.refresh()
 	s.Roster.Watch(func(roster.View) { s.followRemovals(false) })
 	s.followRemovals(false)
+	s.Tasks.Go(s.claimWill)
 	s.Tasks.Go(s.keepChecking)
 	s.Tasks.Go(s.keepDelivering)
 	s.Tasks.Go(s.keepDoubting)

@@ -27,6 +27,14 @@ func (l Lineage) After(boot Boot) Lineage {
 	return l
 }
 
+// Join adds runs that came before all of these, as many as fit.
+func (l Lineage) Join(earlier Lineage) Lineage {
+	if i := slices.Index(l[:], 0); i >= 0 {
+		copy(l[i:], earlier[:])
+	}
+	return l
+}
+
 // Has reports whether the run is listed.
 func (l Lineage) Has(boot Boot) bool { return boot != 0 && slices.Contains(l[:], boot) }
 

@@ -93,13 +93,13 @@ func (s *Store) occupy() error {
 	return err
 }
 
-// beginNote follows the first attempt to open the file. A file that had to be mended has no past to show.
+// beginNote follows the first attempt to open the file. A file that had to be mended has no past to show, and one with a will shows it by that.
 func (s *Store) beginNote() {
 	found, now := lineage.Position{}, lineage.Position{Boot: s.config.Boot}
 	if s.db != nil {
 		now.Commit = s.db.Written().Number()
 	}
-	if runs := len(s.boots); runs > 1 && !s.rewritten {
+	if runs := len(s.boots); runs > 1 && !s.rewritten && s.Will().Runs[0] != s.boots[runs-2] {
 		found = lineage.Position{Boot: s.boots[runs-2], Commit: now.Commit - 1}
 	}
 	if s.note, s.earlier = lineage.Begin(s.config.Memory, s.config.Dir, found, now); s.db == nil {

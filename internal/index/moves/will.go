@@ -1,0 +1,154 @@
+package moves
+
+// Three seats that have lost one cannot do without either of the others, so those must outlast a reboot. lineage/will.go has the rules.
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/lineage"
+	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+const (
+	// farewellPatience is how long a host that is stopping waits to hear which of its fellow seats are there.
+	farewellPatience = time.Second
+	// restartTime is how long a host that has said farewell is expected back, as when all are upgraded.
+	restartTime = 5 * time.Minute
+	// claimGap is how often an executor is asked until it answers.
+	claimGap = time.Second
+)
+
+func (s *Mover) handleWills() {
+	wire.Farewell.Handle(s.Endpoint, func(_ context.Context, from identity.Key, none struct{}) (struct{}, error) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.farewells[from] = time.Now()
+		return none, nil
+	})
+
+	wire.Inherit.Handle(s.Endpoint, func(_ context.Context, from identity.Key, claim lineage.Claim) (granted lineage.Claim, _ error) {
+		name := "heir of " + from.String()
+		err := s.Store.Update(0, func(tx *store.Tx) error {
+			var before lineage.Claim
+			if stored := tx.Note(name); stored != nil {
+				if err := codec.Unmarshal(stored, &before); err != nil {
+					return err
+				}
+			}
+			if granted = before.Grant(claim); granted != before {
+				tx.SetNote(name, codec.Marshal(granted))
+			}
+			return nil
+		})
+		return granted, err
+	})
+}
+
+// claimWill asks the executor of the file's will, for as long as an epoch needs that.
+func (s *Mover) claimWill(ctx context.Context) {
+	will := s.Store.Will()
+	for pause := time.Duration(0); wake.After(ctx, pause) && s.named(will.Runs); pause = local.Jitter(claimGap) {
+		s.Paused(ctx)
+		limited, cancel := context.WithTimeout(ctx, local.StepTimeout)
+		granted, err := wire.Inherit.Call(limited, s.Endpoint, rpc.Call{To: will.Executor, Class: pace.Index}, lineage.Claim{Stamp: will.Stamp, Heir: s.Self.Boot})
+		cancel()
+		if err != nil {
+			continue
+		}
+		s.mu.Lock()
+		s.lastStamp = granted.Stamp
+		s.mu.Unlock()
+		if will.Passes(granted, s.Store.Lineage().After(s.Self.Boot)) {
+			s.Inherit(will)
+			s.ping(ctx, will.Executor)
+			s.poke()
+		}
+		return
+	}
+}
+
+// named reports whether some epoch names one of this host's runs.
+func (s *Mover) named(runs seat.Lineage) bool {
+	return len(s.Store.Partitions(func(state *seat.State) bool {
+		return slices.ContainsFunc(state.Config.Seats, func(held seat.Seat) bool { return held.Key == s.Self.Key && runs.Has(held.Boot) })
+	})) > 0
+}
+
+// Depart precedes a clean stop, and takes up to a second. It leaves a will if that is likelier to be needed than the note in
+// memory, which shows nothing after a reboot, but serves beside either of two other seats.
+func (s *Mover) Depart(ctx context.Context) {
+	var fellows []identity.Key
+	var epochs []seat.Config
+	for _, p := range s.Held() {
+		if c := s.Store.Status(p).Config; c.Epoch > 0 && !c.Parked() {
+			if epochs = append(epochs, c); len(c.Seats) == seat.Floor {
+				fellows = append(fellows, c.Keys()...)
+			}
+		}
+	}
+	slices.SortFunc(fellows, identity.Key.Compare)
+	fellows = slices.DeleteFunc(slices.Compact(fellows), func(key identity.Key) bool { return key == s.Self.Key })
+	if len(fellows) == 0 {
+		return
+	}
+	around := s.sayFarewell(ctx, fellows)
+	if len(around) > 0 {
+		fellows = around
+	}
+	executor := slices.MaxFunc(fellows, func(a, b identity.Key) int { return s.lastSign(a).Compare(s.lastSign(b)) })
+	if s.Memory != "" && (len(around) > 1 || slices.ContainsFunc(epochs, func(c seat.Config) bool { return !c.Has(executor) })) {
+		return
+	}
+	runs := s.LineageIn(seat.Config{Seats: []seat.Seat{{Key: executor}}}).After(s.Self.Boot)
+	if !s.named(runs) {
+		return // this run has been given no seat and has inherited none, so the next needs the same will
+	}
+	s.mu.Lock()
+	stamp := max(time.Now().UnixNano(), s.Store.Will().Stamp+1, s.lastStamp+1)
+	s.mu.Unlock()
+	s.Store.Bequeath(lineage.Will{Executor: executor, Stamp: stamp, Runs: runs})
+}
+
+func (s *Mover) lastSign(of identity.Key) time.Time {
+	heard := s.Peers.LastHeard(of)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return later(heard, s.farewells[of])
+}
+
+// sayFarewell returns those of the hosts that answer, or that have just stopped too.
+func (s *Mover) sayFarewell(ctx context.Context, hosts []identity.Key) []identity.Key {
+	ctx, cancel := context.WithTimeout(ctx, farewellPatience)
+	defer cancel()
+	answered := make([]bool, len(hosts))
+	var calls sync.WaitGroup
+	for i, key := range hosts {
+		if b := s.BeliefOf(key); !b.Silent && !b.Ailing {
+			calls.Go(func() {
+				_, err := wire.Farewell.Call(ctx, s.Endpoint, rpc.Call{To: key, Class: pace.Index}, struct{}{})
+				answered[i] = err == nil
+			})
+		}
+	}
+	calls.Wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	var around []identity.Key
+	for i, key := range hosts {
+		if answered[i] || time.Since(s.farewells[key]) < restartTime {
+			around = append(around, key)
+		}
+	}
+	return around
+}

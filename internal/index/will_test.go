@@ -1,0 +1,116 @@
+package index_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+func TestTwoSeatsOfThreeGoOnAfterCleanReboots(t *testing.T) {
+	for name, reboot := range map[string]func(pair []*indextest.Host){
+		"one": func(pair []*indextest.Host) { pair[0].ShutDown() },
+		"both in turn": func(pair []*indextest.Host) {
+			pair[0].ShutDown()
+			time.Sleep(time.Hour)
+			pair[1].ShutDown()
+		},
+		"both at once": func(pair []*indextest.Host) {
+			var stops sync.WaitGroup
+			each(pair, func(h *indextest.Host) { stops.Go(h.ShutDown) })
+			stops.Wait()
+		},
+		"one twice, while the other is off": func(pair []*indextest.Host) {
+			each(pair, (*indextest.Host).ShutDown)
+			pair[0].Start()
+			time.Sleep(time.Minute)
+			pair[0].ShutDown()
+		},
+		"one, which then crashes before the seats have moved": func(pair []*indextest.Host) {
+			pair[0].ShutDown()
+			pair[0].Start()
+			time.Sleep(roundTrip * 3 / 4) // its claim is granted, and it has not heard
+			pair[0].Crash()
+		},
+	} {
+		for _, homes := range []int{3, 7} {
+			t.Run(fmt.Sprint(name, ", ", homes, " homes"), func(t *testing.T) {
+				play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {
+					seats := s.downToThree()
+					s.drop(nil)
+					seats[0].Kill()
+					for night := range 2 {
+						reboot(seats[1:])
+						for _, h := range s.except(seats[0]) {
+							if h.Server == nil {
+								h.Resume()
+							}
+						}
+						time.Sleep(time.Minute)
+						s.expect(s.gw, "a", "new")
+						s.put("b", fmt.Sprint(night))
+					}
+				})
+			})
+		}
+	}
+}
+
+// The will's executor misses all that the first heir does.
+func TestAWillThatIsRestoredIsNotInheritedAgain(t *testing.T) {
+	for name, stop := range map[string]func(*indextest.Host){"after a reboot": (*indextest.Host).ShutDown, "with no reboot": (*indextest.Host).Stop} {
+		for _, granted := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, ", granted ", granted), func(t *testing.T) {
+				play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+					s.put("a", "old")
+					h, executor, third := s.Hosts[0], s.Hosts[1], s.Hosts[2]
+					third.Sleep()
+					time.Sleep(10 * time.Second)
+					stop(h)
+					backup := h.Disk()
+					s.drop(func(from identity.Key, call rpc.Call) bool {
+						return (from == executor.Key || call.To == executor.Key) && (call.Method != wire.Inherit.Method || !granted)
+					})
+					third.Wake()
+					h.Resume()
+					time.Sleep(time.Minute)
+					want := "old"
+					if _, err := s.get(s.gw, "a"); err == nil || granted {
+						want = "new"
+						s.put("a", want)
+					}
+					third.Sleep()
+					h.Restore(backup)
+					h.Start()
+					s.drop(nil)
+					time.Sleep(2 * time.Minute)
+					if got, err := s.get(s.seeing("owner", h, executor), "a"); err == nil && got != want {
+						s.t.Fatalf("an acknowledged write reads as %q", got)
+					}
+					third.Wake()
+					time.Sleep(time.Minute)
+					s.expect(s.gw, "a", want)
+				})
+			})
+		}
+	}
+}
+
+func TestAnyTwoOfThreeGoOnAfterAllAreStoppedWithNoReboot(t *testing.T) {
+	for lost := range 3 {
+		t.Run(fmt.Sprint(lost), func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				each(s.Hosts, func(h *indextest.Host) { h.Stop(); time.Sleep(10 * time.Second) })
+				each(s.except(s.Hosts[lost]), (*indextest.Host).Resume)
+				time.Sleep(time.Minute)
+				s.expect(s.gw, "a", "1")
+			})
+		})
+	}
+}
