@@ -5,7 +5,7 @@
 **Cause.** A silent host counts as holding its blocks until a verdict, and any signed beat keeps a verdict off.
 
 **Fix.** Each host adds up for how long another has answered none of its comparisons, and keeps that through restarts. After `repair_wait` of calls that were taken, or seven times that of calls that reached nobody, it stops counting that host's copies.
-It tells the next holder so, as for a liar. One answer undoes it. No deletion depends on it, so a mistake costs a needless copy.
+Time in which nobody at all answers does not count. It tells the next holder so, as for a liar. One answer undoes it. No deletion depends on it, so a mistake costs a needless copy.
 
 | Option | Why not |
 |---|---|
@@ -16,4 +16,4 @@ It tells the next holder so, as for a liar. One answer undoes it. No deletion de
 
 **Not covered.** A host that answers comparisons but never fetches what it lacks still counts. `status` calls a host that does not answer asleep.
 
-**Tests.** `TestAHostThatBeatsButNeverAnswersIsReplaced` and `TestAHostThatBeatsButIsNeverReachedIsReplaced`.
+**Tests.** `TestAHostThatBeatsButNeverAnswersIsReplaced`, `TestAHostThatBeatsButIsNeverReachedIsReplaced` and `TestAHostThatIsCutOffTakesNobodyForAShirker`.

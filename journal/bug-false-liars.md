@@ -4,7 +4,8 @@
 
 **One host's word.** A host with no part in a volume told its next holder that the true holders were liars, and that holder no longer fetched from them.
 An accusation now only stops a host from counting as a copy. It stays a source, as every block is verified. That costs a call to each accused host.
-`TestOneHostsWordCannotStopARepair` fails without the fix. By reading, a host can still fill every plan with invented blocks.
+`TestOneHostsWordCannotStopARepair` fails without the fix. A host could also fill every plan with invented blocks.
+What only a source that has failed an order lists now goes into a plan last (`TestInventedBlocksCannotFillEveryPlan`).
 
 **One member's blocks.** A member signs other bytes under one name for each holder, and the holders take each other for liars. When a proof differs, the challenger now asks for the holder's header.
 A second valid one convicts the writer, so nobody is called a liar, and the volume's other blocks are handed on. The forked copy itself is never deleted, but `retire` counts it as damaged and ends.

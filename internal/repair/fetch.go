@@ -24,7 +24,7 @@ const (
 )
 
 // job is a volume of which this host may lack blocks. The fetcher's lock guards it, but for the last
-// three fields, which belong to the worker that has it.
+// four fields, which belong to the worker that has it.
 type job struct {
 	volume   block.Volume
 	offerers []identity.Key
@@ -37,8 +37,13 @@ type job struct {
 	plan     *plan   // nil until planned
 
 	pause   time.Duration
-	garbage garbageSet // not to be fetched, for that or for its writer's quota
-	refused bool       // some of it is for a quota
+	barren  map[identity.Key]bool // sources that did not send their latest order whole
+	garbage garbageSet            // not to be fetched, for that or for its writer's quota
+	refused bool                  // some of it is for a quota
+}
+
+func newJob(v block.Volume) *job {
+	return &job{volume: v, barren: map[identity.Key]bool{}, garbage: garbageSet{}}
 }
 
 // fetcher brings this host the blocks that it should have. The receiver chooses who sends each block,
@@ -84,7 +89,7 @@ func (f *fetcher) add(v block.Volume, offerer identity.Key, liars []identity.Key
 	defer f.mu.Unlock()
 	j := f.jobs[v]
 	if j == nil {
-		j = &job{volume: v, garbage: garbageSet{}}
+		j = newJob(v)
 		f.jobs[v] = j
 	}
 	if !slices.Contains(j.offerers, offerer) {

@@ -96,3 +96,20 @@ func TestOneHostsWordCannotStopARepair(t *testing.T) {
 		}
 	})
 }
+
+// The made-up blocks have one copy, and so come before the true ones.
+func TestInventedBlocksCannotFillEveryPlan(t *testing.T) {
+	withCooperative(t, 4, func(c *cooperative) {
+		r := c.ranking(0, 4)
+		invented := make([]entry, planBlocks)
+		for i := range invented {
+			invented[i] = entry{ID: block.ID{Seq: uint32(i)}, Generation: 1, Size: 1, Age: settled}
+		}
+		listMethod.Handle(r[3].endpoint, func(context.Context, identity.Key, listRequest) (listReply, error) {
+			return listReply{Differ: 1<<64 - 1, Entries: invented}, nil
+		})
+		blocks := c.store(0, 5, r[:2]...)
+		r[2].fetcher.add(0, r[3].Key, nil, false)
+		c.await(10*time.Minute, "a third copy", func() bool { return count(blocks, r[2].has) == len(blocks) })
+	})
+}

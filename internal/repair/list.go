@@ -17,7 +17,7 @@ import (
 
 // maxEntries keeps a page of a list inside one message, and maxPages bounds the caller's memory. Pages start at a
 // random range, so every range of a still longer list gets its turn.
-const maxEntries, maxPages = 100_000, 8
+const maxEntries, maxPages = 100_000, 4
 
 func (s *Service) serveList(_ context.Context, _ identity.Key, request listRequest) (listReply, error) {
 	if request.Volume >= layout.Volumes {
@@ -106,7 +106,7 @@ func (s *Service) askList(ctx context.Context, how rpc.Call, request listRequest
 			l.sum = reply.Sum
 		}
 		l.full, l.differ, l.partial = reply.Full, l.differ&request.Done|reply.Differ&^request.Done, reply.More != 0
-		for _, e := range slices.DeleteFunc(reply.Entries, func(e entry) bool { return e.Size > block.MaxSize }) {
+		for _, e := range slices.DeleteFunc(reply.Entries[:min(len(reply.Entries), maxEntries)], func(e entry) bool { return e.Size > block.MaxSize }) {
 			l.entries[e.ID] = e
 		}
 		request.Done |= ^reply.More

@@ -238,6 +238,7 @@ func (m *move) place(ctx context.Context, o *order) (busy bool) {
 	if err == nil && reply.Busy && time.Since(m.began) < planLife {
 		return true
 	}
+	m.job.barren[o.source] = len(missing) > 0
 	if err != nil || reply.Refused && !excess || reply.Busy {
 		missing = m.wants
 	}

@@ -118,13 +118,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 	slices.SortStableFunc(wants, func(a, b *want) int {
 		return cmp.Or(a.copies-b.copies, cmp.Compare(a.ID.Partition^first, b.ID.Partition^first))
 	})
-	size := 0
-	for i, w := range wants {
-		if size += int(w.Size); i == planBlocks || size > planBytes {
-			wants = slices.Clone(wants[:i])
-			break
-		}
-	}
+	wants = j.choose(wants)
 	// Another host's offer is usually news of a recent write or a new holder, and no sign of loss. An old
 	// block offered to a blank disk is one.
 	wiped := f.schedule.blank.Load() && slices.ContainsFunc(wants, func(w *want) bool { return w.Age == old })
@@ -151,6 +145,24 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 		return stuck
 	}
 	return finished
+}
+
+// choose keeps as many of the first blocks as one plan takes. Those that only barren sources list go in last, or one
+// host could fill every plan with blocks that it has made up.
+func (j *job) choose(wants []*want) []*want {
+	chosen, size := map[*want]bool{}, 0
+	for _, barren := range []bool{false, true} {
+		for _, w := range wants {
+			if slices.ContainsFunc(w.sources, func(host identity.Key) bool { return !j.barren[host] }) == barren {
+				continue
+			}
+			if size += int(w.Size); len(chosen) == planBlocks || size > planBytes {
+				break
+			}
+			chosen[w] = true
+		}
+	}
+	return slices.Clone(slices.DeleteFunc(wants, func(w *want) bool { return !chosen[w] }))
 }
 
 // supplied is the digests of the lists that have nothing but garbage among the blocks that this host lacks.

@@ -27,3 +27,15 @@ func TestDamageHastensOnePassAndRelapsesGiveTheDiskUp(t *testing.T) {
 		}
 	}
 }
+
+func TestAfterItsRelapsesADiskIsNotGivenUpForEveryNewFind(t *testing.T) {
+	var r rot
+	for n := range maxRelapses + 1 {
+		if given := r.note(block.Ref{}); given != (n == maxRelapses) {
+			t.Fatalf("after %d relapses, given up: %v", n, given)
+		}
+	}
+	if r.note(block.Ref{Volume: 1}) {
+		t.Error("one new damaged block gave the disk up again")
+	}
+}

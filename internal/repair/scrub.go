@@ -53,11 +53,12 @@ func (r *rot) note(ref block.Ref) bool {
 	if r.found == nil || len(r.found) == mendedMemory {
 		r.found = map[block.Ref]bool{}
 	}
-	if r.found[ref] {
+	relapse := r.found[ref]
+	if relapse {
 		r.relapses++
 	}
 	r.found[ref], r.unread = true, 1
-	return r.relapses >= maxRelapses
+	return relapse && r.relapses >= maxRelapses
 }
 
 // pace is the part of the disk to read in a step that usually covers the given part.

@@ -24,6 +24,7 @@ const (
 type shirkers struct {
 	mu      sync.Mutex
 	hosts   map[identity.Key]neglect
+	heardAt time.Time // when any host last answered
 	unsaved bool
 }
 
@@ -59,7 +60,10 @@ func (s *Service) noteAnswer(host identity.Key, err error) {
 	k.mu.Lock()
 	n, known := k.hosts[host]
 	before := s.tooLong(n)
-	if delete(k.hosts, host); err != nil {
+	if err == nil {
+		delete(k.hosts, host)
+		k.heardAt = time.Now()
+	} else if time.Since(k.heardAt) < time.Duration(s.cfg.Timers.Reconcile) { // otherwise it may be this host that is cut off
 		gap := time.Duration(s.cfg.Timers.RepairWait) / gapShare
 		if n.Any.extend(gap); errors.Is(err, rpc.ErrStalled) || !errors.Is(err, rpc.ErrUnreachable) {
 			n.Taken.extend(gap)

@@ -189,7 +189,7 @@ func (s *Service) serveUrge(ctx context.Context, from identity.Key, request urge
 	if !slices.Contains(o.succession(request.Volume), s.self) || s.stock.full() {
 		return urgeReply{Refused: true}, nil
 	}
-	m := s.fetcher.newMove(&job{volume: request.Volume, garbage: garbageSet{}}, o.changes, wants)
+	m := s.fetcher.newMove(newJob(request.Volume), o.changes, wants)
 	m.urgedBy = from
 	m.run(ctx)
 	return urgeReply{Done: m.arrived == len(wants), Refused: m.refused}, nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -108,4 +109,18 @@ func TestAHomesOtherLaptopTakesTheRepairThatOneHasNoRoomFor(t *testing.T) {
 			c.Errorf("%d of %d blocks are in two homes, though the last home has room for 60 MB; its small laptop took %d", short, len(blocks), taken)
 		}
 	})
+}
+
+func TestAHostThatIsCutOffTakesNobodyForAShirker(t *testing.T) {
+	withCooperative(t, 4, func(c *cooperative) {
+		blocks, r := c.store(0, 5), c.ranking(0, 4)
+		time.Sleep(time.Minute)
+		c.net.Partition(keysOf(r[:1]), keysOf(r[1:]))
+		time.Sleep(2 * unreachedWaits * testWait)
+		if hosts := r[0].uncounted(); len(hosts) > 0 {
+			c.Errorf("it blames %d hosts", len(hosts))
+		}
+		c.net.Heal()
+		c.await(time.Hour, "three holders", func() bool { return c.placed(blocks) })
+	}, func(c *cooperative) { c.timers.Reconcile = config.Duration(testWait / 4) })
 }

@@ -75,7 +75,7 @@ func (r *Repair) noteShort(view roster.View, homes []Home, heard, removed map[id
 }
 
 func (h Home) lost() bool {
-	return !slices.ContainsFunc(h.Laptops, func(l Laptop) bool { return !l.Gone && l.Fault == "" })
+	return !slices.ContainsFunc(h.Laptops, Laptop.works)
 }
 
 // unwatched reports whether a removed laptop has a volume for which no holder can speak.

@@ -1,9 +1,9 @@
 package status
 
 import (
-	"fmt"
-	"slices"
+	"math"
 
+	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -21,7 +21,7 @@ func judgeSpace(view roster.View, homes []Home, heard map[identity.Key]reply) *A
 		for _, l := range home.Laptops {
 			refuses := heard[l.Key].Work.Full
 			used, full = used+l.Used, full || refuses
-			if device, _ := view.Device(l.Key); !l.Gone && l.Fault == "" && !device.Retiring {
+			if device, _ := view.Device(l.Key); l.works() && !device.Retiring {
 				working, takes = append(working, device), takes || !refuses
 			}
 		}
@@ -29,17 +29,16 @@ func judgeSpace(view roster.View, homes []Home, heard map[identity.Key]reply) *A
 			taking++
 		}
 	}
-	small, offer := smallestHome(working, homes)
-	limit := ""
-	if weights := roster.HomeWeights(working); len(weights) >= roster.Copies && weights[0] == roster.Space(working) && 2*weights[0] < weights[1] {
-		limit = fmt.Sprintf(" %s offers only %s, and the cooperative holds less than that: offer more there, or add a home.", small, size(offer))
+	weights, limit := roster.HomeWeights(working), ""
+	if len(weights) >= roster.Copies && weights[0] == roster.Space(working) && 2*weights[0] < weights[1] {
+		limit = " " + smallestHome(view, homes, weights[0]) + ", and the cooperative holds less than that: offer more there, or add a home."
 	}
 	retiring := names(homes, func(l Laptop) bool {
 		device, _ := view.Device(l.Key)
 		return device.Retiring
 	})
 	switch {
-	case retiring != "" && len(roster.HomeWeights(working)) < roster.Copies:
+	case retiring != "" && len(weights) < roster.Copies:
 		return &Answer{Trouble, "Fewer than three homes take blocks, so new data lacks a copy and no retirement can end. " +
 			"Add a home, or run `keyroute host --no-retire` on one of: " + retiring + "."}
 	case full && taking < roster.Copies && limit != "":
@@ -49,26 +48,37 @@ func judgeSpace(view roster.View, homes []Home, heard map[identity.Key]reply) *A
 			"Add laptops or homes, or delete objects: their space comes back in two to four days."}
 	case limit != "":
 		return &Answer{Notice, limit[1:]}
-	case used/roster.Copies > roster.RepairableSpace(working) && roster.Space(working) > roster.RepairableSpace(working):
-		return &Answer{Notice, fmt.Sprintf("If a large home is lost, the others have no room to replace all its copies. %s offers only %s: offer more there, or add a home.",
-			small, size(offer))}
+	case outgrown(working, used/roster.Copies):
+		return &Answer{Notice, "If a large home is lost, the others have no room to replace all its copies. " +
+			smallestHome(view, homes, 1) + ": offer more there, or add a home."}
 	}
 	return nil
 }
 
-// smallestHome names the lightest home that counts towards the space, and says what it offers.
-func smallestHome(hosts []roster.Device, homes []Home) (name string, offer int64) {
-	weights := roster.HomeWeights(hosts)
+// outgrown reports whether three large homes hold more than the small ones beside them could take over.
+func outgrown(hosts []roster.Device, stored int64) bool {
+	if weights := roster.HomeWeights(hosts); len(weights) == roster.Copies {
+		small := layout.New(hosts).Weight() - weights[0] - weights[1] - weights[2]
+		return small > 0 && stored > small
+	}
+	return stored > roster.RepairableSpace(hosts) && roster.Space(hosts) > roster.RepairableSpace(hosts)
+}
+
+// smallestHome says what the lightest home of at least some weight offers.
+func smallestHome(view roster.View, homes []Home, least int64) (text string) {
+	lightest := int64(math.MaxInt64)
 	for _, home := range homes {
-		var weight, offered int64
-		for _, d := range hosts {
-			if d.Weight > 0 && slices.ContainsFunc(home.Laptops, func(l Laptop) bool { return l.Key == d.Key }) {
-				weight, offered = weight+d.Weight, offered+d.Capacity
+		var weight, offer int64
+		for _, l := range home.Laptops {
+			if device, _ := view.Device(l.Key); l.works() && device.Weight > 0 {
+				weight, offer = weight+device.Weight, offer+device.Capacity
 			}
 		}
-		if len(weights) > 0 && weight == weights[0] {
-			return home.Name + "'s home", offered
+		if weight >= least && weight < lightest {
+			lightest, text = weight, home.Name+"'s home offers only "+size(offer)
 		}
 	}
-	return "", 0
+	return text
 }
+
+func (l Laptop) works() bool { return !l.Gone && l.Fault == "" }

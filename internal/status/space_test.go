@@ -25,6 +25,7 @@ func TestSpaceSaysWhyWritesStop(t *testing.T) {
 		"a tiny third":        {offers: []int64{300, 300, 25}, level: Notice, text: "m2's home offers only 25 MB"},
 		"it has filled":       {offers: []int64{300, 300, 25}, used: 21, full: 3, level: Trouble, text: "refused. m2's home offers only 25 MB"},
 		"a small fourth":      {offers: []int64{300, 300, 300, 40}, used: 10},
+		"a tiny fourth":       {offers: []int64{300, 300, 300, 20}, used: 19, level: Notice, text: "its copies. m3's home offers only 20 MB"},
 		"it is outgrown":      {offers: []int64{300, 300, 300, 40}, used: 35, level: Notice, text: "no room to replace all its copies. m3's home offers only 40 MB"},
 	} {
 		t.Run(name, func(t *testing.T) {
