@@ -181,6 +181,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`device-limit`](bug-device-limit.md): After 32 devices, revoked ones too, the phrase set up no more
 - [`doctor-hangs`](bug-doctor-hangs.md): `doctor` never ended if the node was frozen
 - [`doctor-misses-unconfirmed`](bug-doctor-misses-unconfirmed.md): `status` and `doctor` found nothing wrong while a shared bucket waited for `device rekey`
+- [`doctor-stale-node`](bug-doctor-stale-node.md): `doctor` called the versions good on a node that had not been restarted
 - [`doctor-wrong-disk`](bug-doctor-wrong-disk.md): `doctor` measured the wrong disk when `blocks/` was on another
 - [`early-verdict`](bug-early-verdict.md): A laptop could be judged gone after 46 hours, not 48
 - [`empty-disk-restarted`](bug-empty-disk-restarted.md): An emptied disk let given-up seats serve, if its node was restarted
@@ -298,6 +299,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rekey-stuck`](bug-rekey-stuck.md): One sleeping bucket, or many buckets, kept `device rekey` from finishing
 - [`remap-test`](bug-remap-test.md): The test of the remapping NAT gave each packet half a second
 - [`removed-naps`](bug-removed-naps.md): After a nap of removed laptops, `status` said "Nothing to repair" while they had the only copies
+- [`removed-not-upgraded`](bug-removed-not-upgraded.md): `status` gave the signal to wipe removed laptops that had not been upgraded
 - [`removed-seats`](bug-removed-seats.md): The index stayed on removed laptops that held every seat
 - [`repair-not-there`](bug-repair-not-there.md): `status` showed repair that was done, and passed over a removed laptop's disk
 - [`repair-room`](bug-repair-room.md): Altered programs can take the room that is kept for repair

@@ -1,6 +1,6 @@
 # A laptop that restarted often never collected, and never counted silence
 
-**Found by** a model tester of blocks, by reading. Simulations confirmed both halves.
+**Found by** a model tester of blocks, by reading. A model tester of the core then showed the first half on real processes, and simulations confirmed both.
 
 **Cause.** The collector waited three hours before each visit, and a monitor two hours before each count. A restart began either wait afresh.
 

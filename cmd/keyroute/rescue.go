@@ -14,6 +14,8 @@ type rescueCmd struct {
 	dirFlag
 	Code []string `arg:"" optional:"" help:"The plan that another member has signed, or a file that holds it. Left out, a new plan is made."`
 	Sign bool     `help:"Agree to the losses that are listed. The last signature needed carries the plan out, which takes about two minutes."`
+
+	WithoutRemoved bool `help:"Go ahead although removed laptops run another version of Keyroute. What only they hold is lost."`
 }
 
 func (*rescueCmd) Help() string {
@@ -29,5 +31,5 @@ func (c *rescueCmd) Run(ctx context.Context) (err error) {
 		}
 		text += " " // an empty file is a bad plan, not a request for a new one
 	}
-	return c.atDesk(func(d *membership.Desk) error { return d.Rescue(ctx, text, c.Sign) })
+	return c.atDesk(func(d *membership.Desk) error { return d.Rescue(ctx, text, c.Sign, c.WithoutRemoved) })
 }

@@ -14,8 +14,8 @@ import (
 
 // Rescue says which partitions of the index are stuck and what restarting them may lose. text is empty,
 // or holds a plan from another member. With sign it adds this member's consent, and carries the plan out
-// if that is the last one needed.
-func (d *Desk) Rescue(ctx context.Context, text string, sign bool) error {
+// if that is the last one needed. withoutRemoved goes ahead although removed laptops run another version.
+func (d *Desk) Rescue(ctx context.Context, text string, sign, withoutRemoved bool) error {
 	var plan rescue.Plan
 	node, err := control.Dial(d.dir)
 	if err == nil && text != "" {
@@ -25,7 +25,11 @@ func (d *Desk) Rescue(ctx context.Context, text string, sign bool) error {
 		return err
 	}
 	var survey []rescue.Case
-	if err := node.Get(ctx, "/v1/rescue", &survey); err != nil {
+	path := "/v1/rescue"
+	if withoutRemoved {
+		path += "?without_removed"
+	}
+	if err := node.Get(ctx, path, &survey); err != nil {
 		return err
 	}
 	if len(survey) == 0 {

@@ -34,7 +34,7 @@ func Diagnose(dir string, r Report) []Finding {
 	findings = append(findings, []Finding{
 		{"Admission", admission(r.Self)},
 		{"Reachability", reachability(r)},
-		{"Versions", r.Versions()},
+		{"Versions", r.nodeVersion()},
 		{"NAT", nat(r.Self)},
 		{"Port mapping", mapping(r.Self)},
 		DiagnoseDisk(dir, r.Self.Disk),

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"strings"
 
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // noteProtocols marks the laptops that the survey found to speak another protocol.
@@ -16,6 +18,35 @@ func (s *Service) noteProtocols(homes []Home) {
 	}
 }
 
+// removedOnOtherProtocols names the removed laptops that were found to run, but can be asked nothing.
+func (s *Service) removedOnOtherProtocols(view roster.View, name func(identity.Key) string) (laptops []string) {
+	for _, laptop := range view.Removed() {
+		if s.cfg.Endpoint.Health().Of(laptop.Key).Protocol != 0 && len(laptops) < maxNamed {
+			laptops = append(laptops, name(laptop.Key))
+		}
+	}
+	return laptops
+}
+
+// noteUnaskable keeps the answer from being the signal to wipe such laptops.
+func (r *Repair) noteUnaskable(laptops []string) {
+	if len(laptops) == 0 {
+		return
+	}
+	if r.Level == Good {
+		r.Text = "Unknown."
+	}
+	r.Level, r.Text = Trouble, r.Text+" Nothing can be copied from removed laptops that run another version: "+strings.Join(laptops, ", ")+". Do not wipe them."
+}
+
+// nodeVersion is Versions for a program that may not be the one that the node runs.
+func (r Report) nodeVersion() Answer {
+	if r.Self.Protocol != rpc.Protocol {
+		return Answer{Trouble, "The running node is another version of Keyroute than this program. Restart the node."}
+	}
+	return r.Versions()
+}
+
 // Versions names the laptops that speak another protocol than this device, and says who must upgrade.
 func (r Report) Versions() Answer {
 	var advice []string
@@ -24,6 +55,10 @@ func (r Report) Versions() Answer {
 	}
 	if newer := names(r.Homes, func(l Laptop) bool { return l.Protocol > rpc.Protocol }); newer != "" {
 		advice = append(advice, "These laptops run a newer Keyroute, and exchange no data with this device: "+newer+". Upgrade this device.")
+	}
+	if len(r.RemovedOnOtherProtocols) > 0 {
+		advice = append(advice, "These removed laptops run another version of Keyroute, and may have the only copies of some data: "+
+			strings.Join(r.RemovedOnOtherProtocols, ", ")+". Upgrade them. If they have been switched off for good, restart this node.")
 	}
 	// A newcomer has no roster, and so knows no laptop's name.
 	if len(advice) == 0 && !r.Self.Admitted && slices.ContainsFunc(r.Self.Peers, func(p Peer) bool { return p.Protocol != rpc.Protocol }) {

@@ -43,6 +43,8 @@ type Report struct {
 	Space  *Answer   `json:"space,omitempty"` // nil while the disks need no attention
 	Repair Repair    `json:"repair"`
 	Homes  []Home    `json:"homes"`
+	// RemovedOnOtherProtocols names the first few removed laptops that run another version.
+	RemovedOnOtherProtocols []string `json:"removed_on_other_protocols,omitempty"`
 	// Answers are the findings other than Data, in the order in which to show them.
 	Answers []Topic `json:"answers"`
 }
@@ -57,6 +59,7 @@ type Topic struct {
 // Self describes the device that made a report.
 type Self struct {
 	Name       string     `json:"name"`
+	Protocol   uint8      `json:"protocol"`
 	Admitted   bool       `json:"admitted"`
 	Trouble    string     `json:"trouble,omitempty"` // with its membership
 	Votes      string     `json:"votes,omitempty"`   // the motions that wait for members

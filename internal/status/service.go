@@ -186,11 +186,16 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	removed := <-asked
 	r.Homes = listHomes(state, heard, r.Self.Mesh.Trees)
 	s.noteProtocols(r.Homes)
+	r.RemovedOnOtherProtocols = s.removedOnOtherProtocols(state, func(key identity.Key) string {
+		laptop, _ := state.Enrolled(key)
+		return laptop.Name
+	})
 	s.noteLastSeen(ctx, r.Homes, heard)
 	r.Awake, r.Repair = countAwake(r.Self, r.Homes, refused), sumRepair(heard)
 	r.Night = countNight(state.Hosts(), heard)
 	r.Space = judgeSpace(state, r.Homes, heard)
 	r.Repair.noteShort(state, r.Homes, heard, removed)
+	r.Repair.noteUnaskable(r.RemovedOnOtherProtocols)
 	r.Repair.noteSick(r.Homes)
 	r.Repair.qualify(r.Awake)
 	r.Repair.note(r.Homes)
@@ -221,7 +226,7 @@ func (s *Service) tryS3(ctx context.Context) *Answer {
 func (s *Service) Self() Self {
 	state := s.cfg.Roster()
 	device, admitted := state.Device(s.cfg.Endpoint.Self())
-	self := Self{Name: s.cfg.Name, Admitted: admitted, Retiring: device.Retiring, S3Endpoint: s.cfg.S3Endpoint, Mesh: s.cfg.Mesh.Stats(), Peers: []Peer{}}
+	self := Self{Name: s.cfg.Name, Protocol: rpc.Protocol, Admitted: admitted, Retiring: device.Retiring, S3Endpoint: s.cfg.S3Endpoint, Mesh: s.cfg.Mesh.Stats(), Peers: []Peer{}}
 	if host := s.cfg.Host(); host != nil {
 		work := host.Work()
 		self.Disk = &Disk{Used: work.Used, Spare: work.Spare, Offered: device.Capacity, Fault: work.DiskFault}
