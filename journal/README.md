@@ -308,6 +308,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`replayed-roots`](bug-replayed-roots.md): After a power cut, one host took every tree with old claims
 - [`rescue-deleted-bucket`](bug-rescue-deleted-bucket.md): A returning laptop deleted a bucket that had taken writes since a rescue
 - [`rescue-locks-guests`](bug-rescue-locks-guests.md): Writes that came back after a rescue shut a bucket's guests out
+- [`rescue-one-at-a-time`](bug-rescue-one-at-a-time.md): Lost laptops that returned one after another never handed in some members' writes
 - [`rescue-outvoted`](bug-rescue-outvoted.md): One emptied disk let the branch that a rescue gave up outvote it
 - [`rescue-race`](bug-rescue-race.md): Seats that returned during a rescue left two branches
 - [`rescue-revives-names`](bug-rescue-revives-names.md): After a rescue, a long-absent laptop brought back deleted names

@@ -89,15 +89,13 @@ func TestAWriteFromBeforeARevocationReturnsWithTheSleepers(t *testing.T) {
 			gone[1].Wake()
 			time.Sleep(2 * time.Minute)
 		},
-		"two that miss each other at first": func(s scene, gone []*indextest.Host) {
+		"two that miss each other": func(s scene, gone []*indextest.Host) {
 			gone[0].Wake()
 			time.Sleep(2 * time.Minute)
+			s.expect(s.gw, "late", "")
 			gone[0].Sleep()
 			gone[1].Wake()
 			time.Sleep(2 * time.Minute)
-			s.expect(s.gw, "late", "")
-			gone[0].Wake()
-			time.Sleep(7 * time.Minute)
 		},
 		"two that restart in between": func(_ scene, gone []*indextest.Host) {
 			for _, h := range gone[:2] {

@@ -353,3 +353,37 @@ func TestLaptopsBringTheirWritesBackAfterASecondRescue(t *testing.T) {
 		s.expect(reader, "deleted", "")
 	})
 }
+
+// The writer has revoked a device, so two homes must show the records. No two of them are on together, and the seats reboot between.
+func TestLaptopsThatReturnOneAtATimeBringTheirWritesBack(t *testing.T) {
+	long(t)
+	play(t, indextest.Options{Homes: 7, Hints: true, Generation: 2 * time.Minute}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		gone := s.Seats()[:3]
+		rest := s.besides(gone)
+		s.only(gone...)
+		s.put("a", "2")
+		each(gone, (*indextest.Host).Kill)
+		s.drop(nil)
+		s.Revoke(s.Gateway("owner").Key)
+		s.rescue()
+		s.Roster.Remove(keysOf(gone)...)
+		for i, want := range []string{"1", "1", "2"} { // the first comes twice
+			each(rest, (*indextest.Host).Start)
+			gone[i/2].Start()
+			time.Sleep(time.Minute)
+			gone[i/2].Kill()
+			time.Sleep(time.Minute)
+			s.expect(s.gw, "a", want)
+		}
+		s.Grow(1)
+		s.age(seat.SalvageGenerations + 1)
+		s.expect(s.gw, "a", "2")
+		for _, h := range rest {
+			if stocked := h.Server.Store.Stocked(); slices.Max(append(stocked, 0)) >= 2*record.Partitions {
+				s.t.Fatalf("a host still has notes under %v", stocked)
+			}
+		}
+	})
+}

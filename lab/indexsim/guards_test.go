@@ -301,7 +301,7 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestOneHomeOffersNoRecordOfARevokedDevice",
 	},
 	{
-		"two laptops of a home are one", "copies/offer.go",
+		"two laptops of a home are one", "copies/sightings.go",
 		"again && first != host.Home", "again && (first != host.Home || true)",
 		"TestOneHomeOffersNoRecordOfARevokedDevice",
 	},
@@ -448,7 +448,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"one home's offer replaces no record", "copies/offer.go",
-		"!tx.Get(item.Key).Version.IsZero() && !config.Salvaging()", "false",
+		"unseated && held && !config.Salvaging()", "false",
 		"TestAFailedDeletionDoesNotComeBackWithItsSeat",
 	},
 	{

@@ -64,7 +64,7 @@ func (s *Copier) setOldAside(ctx context.Context, p uint16) {
 func (s *Copier) countAside() map[uint16]record.Sum {
 	now, due := map[uint16]lying{}, map[uint16]record.Sum{}
 	for _, shelf := range s.Store.Stocked() {
-		if shelf >= record.Partitions {
+		if shelf >= record.Partitions && shelf != sighted {
 			now[shelf-record.Partitions] = lying{Sum: s.Store.Status(shelf).Sum}
 		}
 	}

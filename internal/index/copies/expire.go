@@ -40,6 +40,7 @@ func (s *Copier) keepExpiring(ctx context.Context) {
 	for wake.After(ctx, s.Generation/idleSteps) {
 		s.Paused(ctx)
 		s.endDisputes(ctx)
+		s.dropSightings()
 		for _, p := range s.countIdle() {
 			if s.servesWithout(ctx, p) {
 				s.drop(p)
@@ -56,7 +57,7 @@ func (s *Copier) countIdle() (due []uint16) {
 	s.mu.Unlock()
 	idle := map[uint16]int{}
 	for _, shelf := range s.Store.Stocked() {
-		if p := shelf % record.Partitions; !used[p] && !s.Store.Status(p).Config.Has(s.Self.Key) {
+		if p := shelf % record.Partitions; shelf != sighted && !used[p] && !s.Store.Status(p).Config.Has(s.Self.Key) {
 			idle[p] = 1
 		}
 	}

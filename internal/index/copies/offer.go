@@ -7,7 +7,6 @@ package copies
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -17,29 +16,10 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 var errNotRanked = errors.New("the sender is not in the partition's ranking")
-
-// sightings holds the records that one home alone has shown, by the hash of their bytes.
-type sightings map[[sha256.Size]byte]roster.HomeID
-
-// second notes that the host shows the record, and reports whether another home has.
-func (seen sightings) second(view roster.View, key identity.Key, item record.Item) bool {
-	host, known := roster.Laptop(view, key)
-	if !known {
-		return false
-	}
-	hash := sha256.Sum256(item.Body)
-	if first, again := seen[hash]; again && first != host.Home {
-		delete(seen, hash)
-		return true
-	}
-	seen[hash] = host.Home
-	return false
-}
 
 // takeOffer copies from a host the records that this seat may still take, and reports whether some wait for
 // a second home. What a seat holds needs none, as catch-up takes its word anyway.
@@ -59,7 +39,8 @@ func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News
 	}
 	ctx, cancel := context.WithTimeout(ctx, local.CopyTimeout)
 	defer cancel()
-	seen := sightings{}
+	// Homes that show a name past its tombstone at different times are more likely to have missed its deletion.
+	seen, outlived := sightings{}, sightings{}
 	copyFrom := func(key identity.Key) error {
 		ctx, cancel := context.WithTimeout(ctx, local.CopyTimeout/3) // so that a long offer leaves time for its second home
 		defer cancel()
@@ -68,20 +49,31 @@ func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News
 		return pl.salvage(ctx, func(tx *store.Tx, item record.Item, setAside bool) bool {
 			signed, err := record.Decode(item.Body)
 			view, config := s.Roster.Current(), tx.State().Config
-			doubtful := view.Exposed(signed.Writer) && !config.Has(key) ||
-				tx.Get(item.Key).Version.IsZero() && config.Outlived(signed.Generation) && (setAside || !config.Has(key)) ||
-				!tx.Get(item.Key).Version.IsZero() && !config.Salvaging() && (setAside || !config.Has(key))
-			return err == nil && welcome(tx, item, signed) && (!doubtful || seen.second(view, key, item))
+			switch held, unseated := !tx.Get(item.Key).Version.IsZero(), setAside || !config.Has(key); {
+			case err != nil || !welcome(tx, item, signed):
+				return false
+			case unseated && !held && config.Outlived(signed.Generation):
+				return outlived.second(view, key, item)
+			case view.Exposed(signed.Writer) && !config.Has(key), unseated && held && !config.Salvaging():
+				return seen.second(view, key, item)
+			}
+			return true
 		})
 	}
-	err = copyFrom(from)
+	if err = copyFrom(from); st.Config.Salvaging() {
+		seconded, failure := s.pool(seen)
+		if seconded {
+			err = copyFrom(from)
+		}
+		err = errors.Join(err, failure)
+	}
 	rand.Shuffle(len(panel.Hosts), func(i, j int) { panel.Hosts[i], panel.Hosts[j] = panel.Hosts[j], panel.Hosts[i] })
 	for i, key := range slices.Concat(others, panel.Hosts) {
-		if len(seen) > 0 && key != from && (i < len(others) || !s.BeliefOf(key).Hinted) {
+		if len(seen)+len(outlived) > 0 && key != from && (i < len(others) || !s.BeliefOf(key).Hinted) {
 			_ = copyFrom(key) // another may have them
 		}
 	}
-	return len(seen) > 0, err
+	return len(seen)+len(outlived) > 0, err
 }
 
 // welcome reports whether a seat takes an offered record. The record must be newer than the one held, and its writer
