@@ -4,7 +4,7 @@
 
 **Cause.** As in [second-amend](bug-second-amend.md), the copy expected a counter that was too high. The failed PUT's reservation made up the difference, so the copy saw no doubt.
 
-**Fix.** The same: seats say what they had stored or reserved.
+**Fix.** The same: seats say what they had stored, or promised for a record.
 
 **Test.** `TestAWriteThatFailedOnOneSeatTakesEffectBeforeAChangeOfMetadata`, whose first copies lie in an earlier epoch in one case.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The copy worked out from its counter whether another write had been reserved. It counted on from the last copy's reservation, which seats forget with their epoch.
 
-**Fix.** Seats say what they had stored or reserved, so nothing is worked out.
+**Fix.** Seats say what they had stored, or promised for a record, so nothing is worked out.
 
 **Test.** `TestEarlierChangesOfMetadataLeaveNoDoubtInANewEpoch`.
 

@@ -31,21 +31,22 @@ func (c *Client) Fence(ctx context.Context, bucket Bucket, name Name, reserved V
 	return found.Entry.Version, err
 }
 
-// Supersede implements Index. It stores a notice and then reads the name, whereas a write of an earlier epoch is stored
-// and then reads the notice. So one of the two sees the other.
-func (c *Client) Supersede(ctx context.Context, bucket Bucket, name Name, reserved Version) (Version, error) {
+// ReserveBelow implements Index.
+func (c *Client) ReserveBelow(ctx context.Context, bucket Bucket, name Name) (Reservation, error) {
+	return c.reserve(ctx, wire.ReserveRequest{Bucket: bucket, Name: name, Below: true})
+}
+
+// Supersede implements Index. An amendment stores the notice and then reserves, whereas a write of an earlier epoch gets its
+// new ticket and then reads the notice. So one of the two sees the other.
+func (c *Client) Supersede(ctx context.Context, bucket Bucket, name Name, epoch uint64) error {
 	for wait, began := time.Duration(0), time.Now(); time.Since(began) < quorum.Patience; {
-		err := c.giveNotice(ctx, bucket, name, reserved.Epoch())
-		if err == nil {
-			lookup, _, err := c.read(ctx, bucket, name, nil)
-			return lookup.Record.Entry.Version, err
-		} else if !errors.Is(err, ErrOutranked) {
-			return Version{}, err
+		if err := c.giveNotice(ctx, bucket, name, epoch); !errors.Is(err, ErrOutranked) {
+			return err
 		}
 		wait = closingWaits.Next(wait)
 		wake.After(ctx, rand.N(wait))
 	}
-	return Version{}, fmt.Errorf("%w: %s", ErrNoQuorum, ErrOutranked.Error())
+	return fmt.Errorf("%w: %s", ErrNoQuorum, ErrOutranked.Error())
 }
 
 func (c *Client) giveNotice(ctx context.Context, bucket Bucket, name Name, epoch uint64) error {
@@ -65,9 +66,9 @@ func (c *Client) noticed(ctx context.Context, bucket Bucket, name Name) (uint64,
 	return notice.Record.Entry.Version.Epoch(), err
 }
 
-// checkNotice fails a write that has been stored in a later epoch than its reservation's, if it may be superseded.
-func (c *Client) checkNotice(ctx context.Context, bucket Bucket, name Name, reserved Version, stored uint64) error {
-	if name.Guarded() || reserved.Epoch() == 0 || stored <= reserved.Epoch() { // the founding epoch reserves nothing
+// checkNotice fails a write that has come to a later epoch than its reservation's, if it may be superseded.
+func (c *Client) checkNotice(ctx context.Context, bucket Bucket, name Name, reserved Version, epoch uint64) error {
+	if name.Guarded() || reserved.Epoch() == 0 || epoch <= reserved.Epoch() { // the founding epoch reserves nothing
 		return nil
 	}
 	noticed, err := c.noticed(ctx, bucket, name)

@@ -70,7 +70,7 @@ type Reservation struct {
 	Generation uint64  // likewise
 	Replaces   Record  // for a guarded name: the current record, as Get would return it
 	Held       []Entry // for any other: what each seat holds, on its word alone
-	Prior      Version // the highest that the seats had stored or reserved, likewise
+	Prior      Version // the highest that the seats had stored, or promised for a record, likewise
 	Whole      uint64  // the first epoch from which on no acknowledged write can be missing, as it can after a rescue
 }
 
@@ -114,8 +114,11 @@ type Index interface {
 	// earlier takes effect now, or else only if its client still waits. It fails with ErrOutranked
 	// if the seats or the name move on meanwhile.
 	Fence(ctx context.Context, bucket Bucket, name Name, reserved Version) (Version, error)
-	// Supersede returns the current version. No higher one of an epoch before the reservation's is acknowledged afterwards.
-	Supersede(ctx context.Context, bucket Bucket, name Name, reserved Version) (Version, error)
+	// Supersede gives notice that an epoch's amendments may outrank the name's earlier versions. A write of an earlier epoch
+	// then fails, unless it shows in the Prior of the next reservation.
+	Supersede(ctx context.Context, bucket Bucket, name Name, epoch uint64) error
+	// ReserveBelow is Reserve for an amendment, whose record will have a lower version.
+	ReserveBelow(ctx context.Context, bucket Bucket, name Name) (Reservation, error)
 	// Reserve is the first round of a write. It fails with ErrDenied if this device may not write there. It waits
 	// until this device's roster has the eras that a majority knows, of the bucket's owner, the writer and the named guests.
 	Reserve(ctx context.Context, bucket Bucket, name Name) (Reservation, error)

@@ -50,7 +50,9 @@ func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest) (Reservatio
 			return Reservation{}, err
 		}
 	}
-	c.tickets.Add(version, ticketOf(result, version))
+	if !q.Below {
+		c.tickets.Add(version, ticketOf(result, version))
+	}
 	return reservation, nil
 }
 
@@ -177,7 +179,7 @@ func (c *Client) PutBelow(ctx context.Context, bucket Bucket, r Record, generati
 	c.remember(item)
 	guarded := r.Entry.Name.Guarded() && !(r.Entry.Name == PolicyName && r.Entry.Deleted)
 	result, err := c.send(ctx, bucket, item, reserved, guarded)
-	if err == nil {
+	if err == nil { // the seats may have got the record from each other, and so not have looked at its ticket
 		err = c.checkNotice(ctx, bucket, r.Entry.Name, reserved, result.Config.Epoch)
 	}
 	if err != nil {
@@ -204,7 +206,7 @@ func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item, rese
 		request.Reserved = reserved
 	}
 	for began := time.Now(); ; {
-		result, err := c.follow(ctx, &request, item, guarded)
+		result, err := c.follow(ctx, &request, item, reserved, guarded)
 		switch {
 		case err != nil || accepted(result.Answers) >= result.Config.Majority():
 			return result, err
@@ -213,7 +215,8 @@ func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item, rese
 		case time.Since(began) >= quorum.Patience:
 			return result, fmt.Errorf("%w: changes of the object's metadata keep overtaking the write", ErrNoQuorum)
 		}
-		if request.Reserved, _, _, err = c.agree(ctx, wire.ReserveRequest{Bucket: bucket, Name: item.Key.Name}); err != nil {
+		again := wire.ReserveRequest{Bucket: bucket, Name: item.Key.Name, Below: reserved != item.Version}
+		if request.Reserved, _, _, err = c.agree(ctx, again); err != nil {
 			return result, err
 		}
 		if err := flow.StillAwaited(ctx); err != nil {
@@ -224,7 +227,7 @@ func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item, rese
 
 // follow sends a record under its ticket. When the seats have moved, it gets a new ticket for the same version:
 // some seat may have the record already, and under a second version the write could take effect twice.
-func (c *Client) follow(ctx context.Context, request *wire.PutRequest, item record.Item, guarded bool) (result quorum.Result[wire.PutReply], err error) {
+func (c *Client) follow(ctx context.Context, request *wire.PutRequest, item record.Item, reserved Version, guarded bool) (result quorum.Result[wire.PutReply], err error) {
 	for range ticketAttempts {
 		if request.Ticket.Signatures == nil {
 			if guarded {
@@ -235,6 +238,9 @@ func (c *Client) follow(ctx context.Context, request *wire.PutRequest, item reco
 				return result, err
 			}
 			request.Ticket = ticketOf(again, item.Version)
+		}
+		if err := c.checkNotice(ctx, request.Bucket, item.Key.Name, reserved, request.Ticket.Epoch); err != nil {
+			return result, err
 		}
 		if result, err = c.store(ctx, *request); !errors.Is(err, quorum.ErrStale) {
 			return result, err

@@ -15,26 +15,22 @@ import (
 )
 
 // amend stores c, which has source's content, in source's place.
-func (s *slot) amend(ctx context.Context, source Object, c format.Content) (format.Summary, error) {
+func (b *bucket) amend(ctx context.Context, source Object, c format.Content) (format.Summary, error) {
 	from := source.stored
-	c = s.stamp(c)
-	var err error
-	if c.Detail.Reserved, err = s.fence(ctx, source); err != nil {
+	base, origin := from.version(), cmp.Or(from.Detail.Origin, from.version())
+	s, lifts, err := b.reserveAmendment(ctx, from, origin)
+	if err != nil {
 		return format.Summary{}, err
 	}
-	base, origin := from.version(), cmp.Or(from.Detail.Origin, from.version())
-	if lifted := origin.Lifted(s.Version.Epoch()); lifted != origin && origin.Epoch() >= s.Whole {
-		newest, err := s.bucket.g.Index.Supersede(ctx, s.bucket.id, from.lookup.Record.Entry.Name, s.Version)
-		switch {
-		case err != nil:
-			return format.Summary{}, explain(err)
-		case newest != base && newest.Compare(lifted) < 0:
-			return format.Summary{}, ErrChanged
-		case newest == base || !source.Kept:
-			base, origin = lifted, lifted
-		}
+	if lifts {
+		origin = origin.Lifted(s.Version.Epoch())
+		base, source.Settled = origin, false // it would undo a write that began after this request, too
 	}
+	c = s.stamp(c)
 	c.Detail.Origin = origin
+	if c.Detail.Fenced, err = s.fence(ctx, source); err != nil {
+		return format.Summary{}, err
+	}
 	version, ok := origin.Amended(s.Version)
 	if source.Kept && base.HasRoomBeside(origin) { // it repeats the metadata too, so it must lose to any other
 		version, ok = base.Beside(), true
@@ -45,15 +41,31 @@ func (s *slot) amend(ctx context.Context, source Object, c format.Content) (form
 	return c.Summary, s.put(ctx, version, c, from.lookup.Generation)
 }
 
-// fence has each write that the epoch has reserved since source take effect now, or only if its client still waits. It
-// returns the counter up to which that holds.
+// reserveAmendment also reports whether the origin is to be lifted, and has then given notice of that first.
+func (b *bucket) reserveAmendment(ctx context.Context, from *found, origin index.Version) (s *slot, lifts bool, err error) {
+	for noticed := uint64(0); ; noticed = s.Version.Epoch() {
+		if s, err = b.reserveBy(ctx, b.g.Index.ReserveBelow, from.Summary.Name); err != nil {
+			return nil, false, err
+		}
+		epoch := s.Version.Epoch()
+		if lifts = origin.Lifted(epoch) != origin && origin.Epoch() >= s.Whole; !lifts || epoch == noticed {
+			return s, lifts, nil
+		}
+		if err := b.g.Index.Supersede(ctx, b.id, from.lookup.Record.Entry.Name, epoch); err != nil {
+			return nil, false, explain(err)
+		}
+	}
+}
+
+// fence has each write that the epoch has promised since source take effect now, or only if its client still waits. It
+// returns the counter of the latest fence.
 func (s *slot) fence(ctx context.Context, source Object) (uint64, error) {
 	from := source.stored
-	switch {
-	case s.Prior.Compare(from.version()) <= 0 || s.Prior.Counter <= from.Detail.Reserved:
-		return s.Version.Counter, nil
-	case source.Settled: // the first attempt has seen to those that began before this request
-		return from.Detail.Reserved, nil
+	last := index.Version{Counter: from.Detail.Fenced}
+	// A change of metadata may have passed the last fence, and outranks a copy that keeps the metadata.
+	fenced := last.Epoch() == s.Version.Epoch() && s.Prior.Counter <= last.Counter && !source.Kept
+	if s.Prior.Compare(from.version()) <= 0 || fenced || source.Settled { // then a first attempt has seen to earlier writes
+		return last.Counter, nil
 	}
 	newest, err := s.bucket.g.Index.Fence(ctx, s.bucket.id, from.lookup.Record.Entry.Name, s.Version)
 	if errors.Is(err, index.ErrOutranked) || err == nil && newest != from.version() {

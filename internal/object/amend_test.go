@@ -16,6 +16,7 @@ import (
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/seal"
 )
 
 // label copies the object "k" onto itself with other metadata, as rclone and s3fs do to set a time or a mode. With
@@ -260,6 +261,51 @@ func TestAWriteThatFollowsTheSeatsIsNotUndoneByAChangeOfMetadata(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A reader must not see the PUT's object, and then the old one again.
+func TestAWriteThatFollowsTheSeatsDoesNotAppearUnderAChangeOfMetadata(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		ctx := s.t.Context()
+		putLabelled(s.t, owner, "first")
+		rival, m := s.gateway("owner")
+		var copying sync.WaitGroup
+		m.onPut = func(*index.Record) {
+			s.newEpoch(1)
+			copier, slow := s.gateway("owner")
+			slow.onBelow = func() error { time.Sleep(time.Minute); return nil }
+			copying.Go(func() { _ = label(copier, "copy", false, func() {})(ctx) }) // the reads decide
+			time.Sleep(10 * time.Second)
+		}
+		_, _ = rival.Put(ctx, bucket, "k", object.Attributes{"label": "new"}, body(nil))
+		seen, err := owner.Stat(ctx, bucket, "k")
+		want(s.t, err, nil)
+		if copying.Wait(); seen.Attributes["label"] == "new" {
+			labelled(s.t, owner, "new")
+		} else {
+			labelled(s.t, owner, "copy")
+		}
+	})
+}
+
+// Seats that have missed a reservation can give two writers one counter.
+func TestAFailedWriteWithTheCounterOfAChangeOfMetadataDoesNotReplaceTheNext(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		ctx, device := s.t.Context(), s.Gateway("owner")
+		putLabelled(s.t, owner, "first")
+		want(s.t, label(owner, "one", false, func() {})(ctx), nil)
+		source, err := owner.Stat(ctx, bucket, "k")
+		want(s.t, err, nil)
+		counter, _ := source.Version()
+		member := seal.NewMember(device.Member)
+		id := index.Bucket{Owner: member.Key(), Salt: member.Salt(bucket)}
+		second := wire.ReserveRequest{Bucket: id, Name: member.Own(id.Salt).Name("ok"), Version: index.Version{Counter: counter + 1, Tie: 1}}
+		for _, h := range s.Hosts {
+			_, err := wire.Reserve.Call(ctx, device.Endpoint, rpc.Call{To: h.Key}, wire.Request[wire.ReserveRequest]{Partition: id.Partition(), Body: second})
+			want(s.t, err, nil)
+		}
+		s.without(0, func() { want(s.t, label(owner, "two", false, func() {})(ctx), object.ErrUnavailable) }) // seat 0 may have it
+	})
 }
 
 func TestAChangeOfMetadataInALaterEpochThanItsReadUndoesNoWrite(t *testing.T) {

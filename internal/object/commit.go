@@ -21,22 +21,29 @@ type slot struct {
 
 // reserve is the first round of a write. It fails if the bucket is absent, or this member may not write there.
 func (b *bucket) reserve(ctx context.Context, name string) (*slot, error) {
+	return b.reserveBy(ctx, b.g.Index.Reserve, name)
+}
+
+// reserver is one of the index's ways to reserve.
+type reserver func(context.Context, index.Bucket, index.Name) (index.Reservation, error)
+
+func (b *bucket) reserveBy(ctx context.Context, reserve reserver, name string) (*slot, error) {
 	hash, err := b.hash(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	s, err := b.reserveHashed(ctx, hash)
+	s, err := b.reserveHashed(ctx, reserve, hash)
 	if err == nil {
 		s.name = name
 	}
 	return s, err
 }
 
-func (b *bucket) reserveHashed(ctx context.Context, name index.Name) (*slot, error) {
-	s, err := b.reserveOnce(ctx, name)
+func (b *bucket) reserveHashed(ctx context.Context, reserve reserver, name index.Name) (*slot, error) {
+	s, err := b.reserveOnce(ctx, reserve, name)
 	if err == nil && b.ownKeys != nil && b.wantsRenewal(s.policy) {
 		if _, err = b.changePolicy(ctx, (*policy).usable); err == nil {
-			s, err = b.reserveOnce(ctx, name)
+			s, err = b.reserveOnce(ctx, reserve, name)
 		}
 	}
 	if err == nil {
@@ -45,10 +52,10 @@ func (b *bucket) reserveHashed(ctx context.Context, name index.Name) (*slot, err
 	return s, err
 }
 
-func (b *bucket) reserveOnce(ctx context.Context, name index.Name) (_ *slot, err error) {
+func (b *bucket) reserveOnce(ctx context.Context, reserve reserver, name index.Name) (_ *slot, err error) {
 	s := &slot{bucket: b, monotonic: time.Now(), wall: b.g.Now().Round(0)}
 	fetched := b.prefetchPolicy(ctx)
-	s.Reservation, err = b.g.Index.Reserve(ctx, b.id, name)
+	s.Reservation, err = reserve(ctx, b.id, name)
 	if fetched(); err != nil {
 		return nil, explain(err)
 	}

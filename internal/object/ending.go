@@ -113,7 +113,7 @@ func (upload *found) completion(ctx context.Context) (*format.Completion, error)
 func (upload *found) agree(ctx context.Context, ending format.Ending) (format.Ending, error) {
 	b, name, sent := upload.bucket, upload.lookup.Record.Entry.Name.Ending(), false
 	vote := func() error {
-		ballot, err := b.reserveHashed(ctx, name)
+		ballot, err := b.reserveHashed(ctx, b.g.Index.Reserve, name)
 		if err != nil {
 			return err
 		}

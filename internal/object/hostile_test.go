@@ -16,8 +16,8 @@ import (
 // meddler stands between a gateway and the real index.
 type meddler struct {
 	index.Index
-	failChanges bool               // after all the entries have been passed on
-	refuseBelow bool               // as if the device had stopped before it tidied
+	failChanges bool // after all the entries have been passed on
+	onBelow     func() error
 	onEntry     func(*index.Entry) // as a lying seat would
 	onPut       func(*index.Record)
 	onDecide    func(done bool)
@@ -39,8 +39,10 @@ func (m *meddler) Put(ctx context.Context, b index.Bucket, r index.Record, gener
 }
 
 func (m *meddler) PutBelow(ctx context.Context, b index.Bucket, r index.Record, generation uint64, reserved index.Version) (index.Version, error) {
-	if m.refuseBelow {
-		return index.Version{}, index.ErrNoQuorum
+	if m.onBelow != nil {
+		if err := m.onBelow(); err != nil {
+			return index.Version{}, err
+		}
 	}
 	return m.Index.PutBelow(ctx, b, r, generation, reserved)
 }

@@ -66,16 +66,15 @@ func (g *Gateway) Copy(ctx context.Context, source Object, bucket, key string, a
 		return public(c.Summary, key), err
 	}
 	c := format.Content{Summary: from.Summary, Detail: format.Detail{Attributes: attributes, Segments: from.Detail.Segments}}
+	if format.KindObject+key == from.Summary.Name {
+		stored, err := b.amend(ctx, source, c)
+		return public(stored, key), err
+	}
 	s, err := b.reserve(ctx, format.KindObject+key)
 	if err != nil {
 		return Summary{}, err
 	}
-	var stored format.Summary
-	if s.name == from.Summary.Name {
-		stored, err = s.amend(ctx, source, c)
-	} else {
-		stored, err = s.commit(ctx, c, from.lookup.Generation)
-	}
+	stored, err := s.commit(ctx, c, from.lookup.Generation)
 	return public(stored, key), err
 }
 

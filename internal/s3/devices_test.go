@@ -69,6 +69,10 @@ func (d *desk) Reserve(ctx context.Context, b index.Bucket, name index.Name) (in
 	return d.Index.Reserve(ctx, b, name)
 }
 
+func (d *desk) ReserveBelow(ctx context.Context, b index.Bucket, name index.Name) (index.Reservation, error) {
+	return d.Reserve(ctx, b, name) // these seats make no difference
+}
+
 func (d *desk) Get(ctx context.Context, b index.Bucket, name index.Name) (index.Lookup, error) {
 	if err := d.beforeGet(b); err != nil {
 		return index.Lookup{}, err

@@ -6,7 +6,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 )
 
-// maxPromises bounds what failed writes leave in a host's memory, to about 4 MB.
+// maxPromises bounds what failed writes leave in a host's memory, to about 5 MB.
 const maxPromises = 32768
 
 // promises holds the versions that a host's seats have reserved and not yet stored. They need no disk: each
@@ -22,12 +22,12 @@ type epochPromises struct {
 	reserved map[record.Key]promise
 }
 
-// promise is the highest version that has been reserved for a key, and the highest of those that has been made a fence.
-type promise struct{ version, fence record.Version }
+// promise is the highest version of a key that has been reserved, that has been made a fence, and that a record may have.
+type promise struct{ version, fence, written record.Version }
 
 // raise replaces a key's reservation by what choose makes of it, if that is higher. It fails if this host has
 // begun a later epoch.
-func (ps *promises) raise(p uint16, epoch uint64, key record.Key, choose func(reserved record.Version) (promise, error)) error {
+func (ps *promises) raise(p uint16, epoch uint64, key record.Key, choose func(promise) (promise, error)) error {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	if ps.advance(p, epoch); ps.partitions[p].epoch != epoch {
@@ -35,8 +35,9 @@ func (ps *promises) raise(p uint16, epoch uint64, key record.Key, choose func(re
 	}
 	reserved := ps.partitions[p].reserved
 	last, again := reserved[key]
-	next, err := choose(last.version)
-	if next = (promise{higher(last.version, next.version), higher(last.fence, next.fence)}); err == nil && next != last {
+	next, err := choose(last)
+	next = promise{higher(last.version, next.version), higher(last.fence, next.fence), higher(last.written, next.written)}
+	if err == nil && next != last {
 		if reserved[key] = next; !again {
 			ps.count++
 		}
@@ -65,7 +66,7 @@ func (ps *promises) reservation(p uint16, epoch uint64, key record.Key) promise 
 func (ps *promises) redeem(p uint16, key record.Key, stored record.Version) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	if reserved, ok := ps.partitions[p].reserved[key]; ok && reserved.version.Compare(stored) <= 0 {
+	if reserved, ok := ps.partitions[p].reserved[key]; ok && higher(reserved.version, reserved.written).Compare(stored) <= 0 {
 		delete(ps.partitions[p].reserved, key)
 		ps.count--
 	}

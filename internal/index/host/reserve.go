@@ -37,7 +37,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	defer r.copier.Writing(r.partition)()
 	key, version := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}, q.Version
 	// A reservation that is redeemed while this request looks at the store must be seen in one of the two.
-	before := r.promises.reservation(r.partition, r.head.Epoch, key).version
+	before := r.promises.reservation(r.partition, r.head.Epoch, key)
 	err = r.view(ctx, q.Bucket, !q.Name.IsVerdict(), func(tx *store.Tx, _ record.BucketID) error {
 		if err := r.vetReader(tx, q); err != nil {
 			return err
@@ -52,10 +52,10 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 		if stored, err := record.Decode(held.Body); err == nil && !q.Name.Guarded() {
 			reply.Entry = stored.Record.Entry
 		}
-		known := higher(before, held.Version)
-		return r.promises.raise(r.partition, r.head.Epoch, key, func(reserved record.Version) (next promise, _ error) {
-			highest := higher(known, reserved)
-			reply.Prior = highest
+		known := higher(before.version, held.Version)
+		return r.promises.raise(r.partition, r.head.Epoch, key, func(last promise) (next promise, _ error) {
+			highest := higher(known, last.version)
+			reply.Prior = higher(held.Version, higher(before.written, last.written))
 			if q.Name.IsVerdict() && highest.Epoch() < r.head.Epoch {
 				highest = record.Version{} // so that guestProposals counts anew
 			}
@@ -76,8 +76,12 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 			if version.Compare(highest) > 0 {
 				next.version = version
 			}
-			if q.Fence && version.Compare(held.Version) > 0 {
-				next = promise{version, version}
+			switch {
+			case version.Compare(held.Version) <= 0:
+			case q.Fence:
+				next.version, next.fence = version, version
+			case !q.Below:
+				next.written = version
 			}
 			return next, nil
 		})

@@ -39,6 +39,8 @@ type ReserveRequest struct {
 	Deletes bool           `cbor:"4,keyasint,omitzero"` // it is for a verdict that the bucket is deleted
 	// Fence has the seat refuse the records of earlier reservations for the rest of its epoch.
 	Fence bool `cbor:"5,keyasint,omitzero"`
+	// Below says that no record will have this version, but one will have a lower.
+	Below bool `cbor:"6,keyasint,omitzero"`
 }
 
 // ReserveReply is a seat's promise to reserve only higher versions for the rest of its epoch.
@@ -47,7 +49,7 @@ type ReserveReply struct {
 	Signature identity.Signature `cbor:"2,keyasint,omitzero"` // of the Promise
 	Held      GetReply           `cbor:"3,keyasint,omitzero"` // for a guarded name or a fence: what the seat held once it had promised
 	Entry     record.Entry       `cbor:"4,keyasint,omitzero"` // for any other: that of the record which it holds
-	Prior     record.Version     `cbor:"5,keyasint,omitzero"` // the highest that it had stored or reserved before
+	Prior     record.Version     `cbor:"5,keyasint,omitzero"` // the highest that it had stored, or promised for a record
 	// Eras are those of the bucket's owner, the caller and the named guests, as the seat knows them. It leaves out era 0.
 	Eras map[identity.Key]int `cbor:"6,keyasint,omitempty"`
 }

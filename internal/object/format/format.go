@@ -114,8 +114,8 @@ type Detail struct {
 	// Origin is the version of the write that stored the content, perhaps lifted, if this record only repeats it under
 	// the same name.
 	Origin index.Version `cbor:"7,keyasint,omitzero"`
-	// Reserved is the counter up to which no write that failed can replace such a record.
-	Reserved uint64 `cbor:"8,keyasint,omitzero"`
+	// Fenced is the counter of the latest fence that such records have set.
+	Fenced uint64 `cbor:"8,keyasint,omitzero"`
 }
 
 // Segment is the bytes of one upload.

@@ -120,8 +120,10 @@ func (s seats) Get(_ context.Context, bucket index.Bucket, name index.Name) (ind
 	return index.Lookup{Record: s.current(bucket, name), Policy: policy.Entry.Version, Generation: 1}, err
 }
 
-func (s seats) Supersede(ctx context.Context, bucket index.Bucket, name index.Name, reserved index.Version) (index.Version, error) {
-	return s.Fence(ctx, bucket, name, reserved)
+func (seats) Supersede(context.Context, index.Bucket, index.Name, uint64) error { return nil }
+
+func (s seats) ReserveBelow(ctx context.Context, bucket index.Bucket, name index.Name) (index.Reservation, error) {
+	return s.Reserve(ctx, bucket, name)
 }
 
 func (s seats) Fence(ctx context.Context, bucket index.Bucket, name index.Name, _ index.Version) (index.Version, error) {
