@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/s3/retries"
 )
@@ -28,15 +30,16 @@ var shedding = stubStore{size: 1, write: func(ctx context.Context, w io.Writer) 
 // program tries three times. With an allowance it pays for retries as an AWS SDK does.
 type program struct {
 	*testing.T
-	handler   http.Handler
-	agent     string
-	allowance *atomic.Int32
+	handler     http.Handler
+	agent, from string
+	allowance   *atomic.Int32
 }
 
 func (p program) get(key string) (served bool) {
 	for attempt := 1; attempt <= 3; attempt++ {
 		r := httptest.NewRequest("GET", "http://localhost/box/"+key, nil)
 		r.Header.Set("User-Agent", p.agent)
+		r.RemoteAddr = cmp.Or(p.from, fmt.Sprint("127.0.0.1:", 1000+attempt))
 		if p.allowance != nil {
 			r.Header.Set("Amz-Sdk-Request", fmt.Sprintf("attempt=%d; max=3", attempt))
 		}
@@ -77,25 +80,40 @@ func (p program) restore() int32 {
 
 func TestARestoreStaysWithinItsAllowanceOfRetries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cli := program{t, New(Config{Store: shedding, Keys: testKeys}), "aws-cli", new(atomic.Int32)}
+		cli := program{T: t, handler: New(Config{Store: shedding, Keys: testKeys}), agent: "aws-cli", allowance: new(atomic.Int32)}
 		cli.allowance.Store(100)
 		equal(t, "files lost", cli.restore(), 0)
 	})
 }
 
 func TestARestoreLosesNothingBesideAProgramThatKeepsAddingRequests(t *testing.T) {
+	restoreBesideACrowd(t, program{agent: "gallery"})
+}
+
+func TestARestoreLosesNothingBesideTheSameProgramOnAnotherMachine(t *testing.T) {
+	restoreBesideACrowd(t, program{agent: "backup", from: "198.51.100.7:1"})
+}
+
+func TestARestoreLosesNothingBesideTheSameProgramOnItsOwnMachine(t *testing.T) {
+	if !knownbug.Open(t, "crowded-gateway", `files lost: got`) {
+		restoreBesideACrowd(t, program{agent: "backup"})
+	}
+}
+
+func restoreBesideACrowd(t *testing.T, other program) {
 	synctest.Test(t, func(t *testing.T) {
 		handler := New(Config{Store: shedding, Keys: testKeys})
+		other.T, other.handler = t, handler
 		ctx, stop := context.WithCancel(t.Context())
 		var crowd sync.WaitGroup
 		crowd.Go(func() {
 			for i := 0; ctx.Err() == nil; i++ {
-				crowd.Go(func() { program{t, handler, "gallery", nil}.get(fmt.Sprint("other", i)) })
+				crowd.Go(func() { other.get(fmt.Sprint("other", i)) })
 				time.Sleep(50 * time.Millisecond)
 			}
 		})
 		time.Sleep(20 * time.Second)
-		equal(t, "files lost", program{t, handler, "backup", nil}.restore(), 0)
+		equal(t, "files lost", program{T: t, handler: handler, agent: "backup"}.restore(), 0)
 		stop()
 		crowd.Wait()
 	})

@@ -205,7 +205,7 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 	if err = r.permit(r.bucket, op.writes()); err != nil {
 		return err
 	}
-	gate := h.retries.Of(r.signer.Key.ID, r.Header)
+	gate := h.retries.Of(r.signer.Key.ID, r.Request)
 	if !refusable[op.name] {
 		return h.run(ctx, r, op, gate)
 	}

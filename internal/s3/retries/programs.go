@@ -1,6 +1,7 @@
 package retries
 
 import (
+	"net"
 	"net/http"
 	"regexp"
 	"strings"
@@ -22,8 +23,8 @@ type Programs struct {
 }
 
 type program struct {
-	key, agent string
-	rationed   bool
+	key, agent, machine string
+	rationed            bool
 }
 
 // NewPrograms makes an empty set.
@@ -32,10 +33,11 @@ func NewPrograms() *Programs {
 	return &Programs{gates: gates}
 }
 
-// Of returns the Gate of the program that sent a request. Programs are told apart by access key and User-Agent.
-func (p *Programs) Of(key string, header http.Header) *Gate {
-	sdk := header.Get("Amz-Sdk-Request")
-	name := program{key, features.ReplaceAllString(header.Get("User-Agent"), ""), sdk != ""}
+// Of returns the Gate of the program that sent a request. Programs are told apart by access key, User-Agent and address.
+func (p *Programs) Of(key string, r *http.Request) *Gate {
+	sdk := r.Header.Get("Amz-Sdk-Request")
+	machine, _, _ := net.SplitHostPort(r.RemoteAddr) // all that have none are one
+	name := program{key, features.ReplaceAllString(r.UserAgent(), ""), machine, sdk != ""}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	g, ok := p.gates.Get(name)
