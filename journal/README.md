@@ -391,6 +391,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`two-sick-no-rescue`](bug-two-sick-no-rescue.md): With two sick disks among five homes, hosts refused the rescue
 - [`udp-close`](bug-udp-close.md): A second Close returned before the port was free
 - [`unreadable-catalogue`](bug-unreadable-catalogue.md): One unreadable catalogue hid 64 volumes from repair
+- [`upgrade-full-disk`](bug-upgrade-full-disk.md): An upgrade on a full disk cost a host its seats
 - [`upgraded-unplugged`](bug-upgraded-unplugged.md): `retire` said "safe to unplug" if the disk was absent at the first start after an upgrade
 - [`uplink-setting`](bug-uplink-setting.md): `host --uplink 0.1` was accepted, and the node never started again
 - [`waking-device-old-keys`](bug-waking-device-old-keys.md): A device that slept through a revocation sealed its first writes under keys that the revoked one had

@@ -13,11 +13,15 @@
 | Recover around bbolt's `Begin` | Its locks stay held, and the freeze remains. |
 | Read each page just before bbolt touches it | It narrows the freeze. FUSE drops pages when it likes. |
 | `mlock` the pages in use | The usual limit is 64 KiB to 8 MiB, and one commit can need more. |
-| A store with a log and compaction | It brings back the memory and the replay that [bbolt was chosen to avoid](index-store.md), and a second reader for old files. |
+| Pebble | It has checksums and no mapping. But it brings back the memtable, compaction and replay that [bbolt was chosen to avoid](index-store.md) in a host of 60 MB, and compaction needs free disk. |
+| SQLite in pure Go | It reads by system calls, but has no checksums for pages, so it would not stop [an older page](bug-stale-page.md). Rot would also need a second reader that trusts nothing. |
 
+Neither library can use a file of 0.3 where it lies, which [a full disk needs](bug-upgrade-full-disk.md).
 These were reasoned, not built.
 
 **Tests.** `TestTheFileIsNeverMapped`, and the case `emptied` of `TestABackupPutOverARunningStoreGivesNoOlderAnswer`, which ended the old code with a fault. `TestACallThatHangsHoldsNobodyElseUp` covers the locks.
 `TestTablesMatchAModelThroughFailuresKillsAndPowerCuts` plays random histories on a disk that drops unsynced sectors; 600 seeds passed. In the first script, both faults leave the node running and its disk named.
 
-**Cost.** The project keeps a B+tree of its own. The first start rewrites the index, which needs room for a second copy, and earlier releases then refuse the file. A 32-bit program no longer has a limit of 820 MiB.
+**Cost.** The project keeps a B+tree of its own. The first start rewrites the index, and earlier releases then refuse the file.
+For a million records (664 MB, in memory, on busy cores) that took 22 s and 84 MB, after two attempts that were killed midway and lost nothing. A spinning disk will take far longer. The next start took 2 s and 11 MB, as a 32-bit program.
+A 32-bit program no longer has a limit of 820 MiB. Windows and macOS were only compiled for.

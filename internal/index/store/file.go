@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -55,6 +56,7 @@ var (
 	errNewer     = errors.New("it was written by a newer version of keyroute")
 	errInUse     = errors.New("another process is using it")
 	errOlder     = errors.New("the index file has an earlier format")
+	errUnstamped = fmt.Errorf("%w, with no stamps", errOlder)
 	errInspected = errors.New("the time for inspecting is over")
 )
 
@@ -73,7 +75,12 @@ func (s *Store) start() error {
 		err = s.attach()
 	}
 	if errors.Is(err, ErrDamaged) || errors.Is(err, errOlder) {
-		if err = s.mend(err, nil); err == nil {
+		cause := err
+		if err = s.mend(cause, nil); err != nil && errors.Is(cause, errUnstamped) {
+			s.config.Log.Warn("the index file cannot be rewritten in the present format, so it is used as it is until a start that has room", "error", err)
+			err = nil
+		}
+		if err == nil {
 			err = s.attach()
 		}
 	}
@@ -83,14 +90,14 @@ func (s *Store) start() error {
 	return errors.Join(safefile.SyncDir(s.config.Dir), safefile.SyncDir(filepath.Dir(s.config.Dir)))
 }
 
+// occupy fails only if another process has the lock. A disk too full to make it may still serve.
 func (s *Store) occupy() error {
 	ctx, cancel := context.WithTimeout(context.Background(), lockWait)
 	defer cancel()
-	_, err := s.lock.TryLockContext(ctx, lockWait/100)
-	if errors.Is(err, context.DeadlineExceeded) {
+	if _, err := s.lock.TryLockContext(ctx, lockWait/100); errors.Is(err, context.DeadlineExceeded) {
 		return errInUse
 	}
-	return err
+	return nil
 }
 
 // beginNote follows the first attempt to open the file. A file that had to be mended has no past to show, and one with a will shows it by that.
@@ -113,15 +120,17 @@ func (s *Store) inspect() error {
 	if errors.Is(err, os.ErrNotExist) || err == nil && info.Size() == 0 {
 		return nil
 	}
-	var found error
+	var found, sound error // the damage, and what to return without any
 	hurt := false
 	began, sums, stated := time.Now(), map[uint16]record.Sum{}, map[uint16]record.Sum{}
 	err = s.walk(pages.Header{}, func(table, key, stored []byte) error {
 		value, whole := unwrap(table, key, stored)
 		formatted := whole && bytes.Equal(table, hostTable) && bytes.Equal(key, formatKey)
 		switch {
-		case olderTables[string(table)] != nil || formatted && value[0] < format:
+		case olderTables[string(table)] != nil:
 			return errOlder
+		case formatted && value[0] < format:
+			sound = errUnstamped
 		case formatted && value[0] > format:
 			return errNewer
 		case key == nil: // the walk says what is wrong
@@ -145,11 +154,11 @@ func (s *Store) inspect() error {
 	case found != nil:
 		return found
 	case errors.Is(err, errInspected):
-		return nil
+		return sound
 	case err == nil && !maps.Equal(sums, stated):
 		return fmt.Errorf("%w: its records do not match their digests", ErrDamaged)
 	}
-	return err
+	return cmp.Or(err, sound)
 }
 
 func (s *Store) walk(known pages.Header, visit func(table, key, stored []byte) error) error {
@@ -174,7 +183,8 @@ func splitRecord(key, value []byte) (uint16, record.Item) {
 
 func openFile(path string, noSync bool) (*pages.File, error) {
 	sign := pages.Sign{Table: hostTable, Key: formatKey, Value: wrap(hostTable, formatKey, []byte{format})}
-	return pages.Open(path, pages.Options{Sign: sign, NoSync: noSync})
+	whole := func(table, key, stored []byte) bool { _, ok := unwrap(table, key, stored); return ok }
+	return pages.Open(path, pages.Options{Sign: sign, Whole: whole, NoSync: noSync})
 }
 
 // attach opens the file, notes this run in it, and takes every partition's state from it.
@@ -216,7 +226,9 @@ func (s *Store) attach() error {
 }
 
 func (s *Store) load(t *Tx, loaded map[uint16]*Tx, commit uint64) (boots []seat.Boot, err error) {
-	t.set(hostTable, formatKey, []byte{format})
+	if t.lookup(hostTable, formatKey) == nil {
+		t.set(hostTable, formatKey, []byte{format})
+	}
 	if stored := t.lookup(hostTable, bootsKey); stored != nil {
 		err = codec.Unmarshal(stored, &boots)
 	}

@@ -51,7 +51,6 @@ type mender struct {
 
 // mend replaces the file, which must be closed. Only a running store knows anything.
 func (s *Store) mend(cause error, known *memory) error {
-	s.rewritten = true
 	s.note.Withdraw() // the new file counts its commits anew
 	fresh := s.path() + newSuffix
 	if err := os.RemoveAll(fresh); err != nil {
@@ -59,7 +58,7 @@ func (s *Store) mend(cause error, known *memory) error {
 	}
 	db, err := openFile(fresh, true)
 	if err != nil {
-		return err
+		return errors.Join(err, safefile.Remove(fresh))
 	}
 	m := &mender{
 		store: s, db: db, tx: db.Write(), known: known, damaged: errors.Is(cause, ErrDamaged),
@@ -78,6 +77,7 @@ func (s *Store) mend(cause error, known *memory) error {
 			s.config.Log.Warn("the damaged index file cannot be kept", "error", err)
 		}
 	}
+	s.rewritten = true
 	return errors.Join(safefile.Rename(fresh, s.path()), safefile.SyncDir(s.config.Dir))
 }
 

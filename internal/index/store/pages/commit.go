@@ -36,8 +36,11 @@ func (tx *Tx) writePages() error {
 	tx.next, tx.space = &state{Header: tx.base.Header, roots: map[string]uint64{}}, tx.file.space.clone()
 	tx.next.commit++
 	maps.Copy(tx.next.roots, tx.base.roots)
+	if err := tx.writeSign(); err != nil {
+		return err
+	}
 	for _, table := range slices.Sorted(maps.Keys(tx.roots)) {
-		root, err := tx.writeTable(*tx.roots[table], tx.packed[table])
+		root, err := tx.writeTable([]byte(table))
 		if err != nil {
 			return err
 		}
@@ -51,9 +54,21 @@ func (tx *Tx) writePages() error {
 	return tx.file.flush()
 }
 
+func (tx *Tx) writeSign() error {
+	if tx.next.sign != 0 {
+		return nil
+	}
+	name, p := tx.allocate(0)
+	tx.next.sign = number(name)
+	order.PutUint64(p, tx.next.sign)
+	tx.file.options.Sign.fill(p)
+	return tx.write(p)
+}
+
 // writeTable returns the name of the root, or zero if the table is empty.
-func (tx *Tx) writeTable(root link, packed bool) (uint64, error) {
-	if err := tx.merge(root.changed); err != nil {
+func (tx *Tx) writeTable(table []byte) (uint64, error) {
+	root := tx.root(table)
+	if err := tx.merge(table, root.changed); err != nil {
 		return 0, err
 	}
 	for root.changed != nil && root.changed.branch && len(root.changed.entries) == 1 {
@@ -63,7 +78,7 @@ func (tx *Tx) writeTable(root link, packed bool) (uint64, error) {
 		return root.name, nil
 	}
 	share := afterSplit
-	if packed {
+	if tx.packed[string(table)] {
 		share = afterPacked
 	}
 	pieces, err := tx.writeNode(root.changed, share)
@@ -90,12 +105,12 @@ func (tx *Tx) room(percent int) int {
 }
 
 // merge drops the changed nodes below n that are empty, and joins those that are small to a neighbour.
-func (tx *Tx) merge(n *node) error {
+func (tx *Tx) merge(table []byte, n *node) error {
 	if n == nil || !n.branch {
 		return nil
 	}
 	for _, e := range n.entries {
-		if err := tx.merge(e.child.changed); err != nil {
+		if err := tx.merge(table, e.child.changed); err != nil {
 			return err
 		}
 	}
@@ -106,11 +121,11 @@ func (tx *Tx) merge(n *node) error {
 			continue
 		}
 		i = max(i-1, 0)
-		left, err := tx.change(&n.entries[i].child)
+		left, err := tx.change(table, &n.entries[i])
 		if err != nil {
 			return err
 		}
-		right, err := tx.change(&n.entries[i+1].child)
+		right, err := tx.change(table, &n.entries[i+1])
 		if err != nil {
 			return err
 		}

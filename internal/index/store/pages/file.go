@@ -14,7 +14,9 @@ const cachedBranches = 256
 
 // Options configure a File.
 type Options struct {
-	Sign Sign // for a new file
+	Sign Sign // for a file that has none
+	// Whole reports whether an entry that bbolt wrote has not rotted.
+	Whole func(table, key, value []byte) bool
 	// NoSync leaves it to the caller to Sync. Until then a power cut may damage the file.
 	NoSync bool
 }
@@ -84,22 +86,19 @@ func open(path string, disk disk, options Options) (*File, error) {
 }
 
 func (f *File) create() error {
-	f.shown = &state{Header: Header{pageSize: uint64(os.Getpagesize()), end: signPage + 1, sealed: true}}
-	sign := f.blank(f.shown.pageSize)
-	f.options.Sign.fill(sign)
-	if _, err := f.disk.WriteAt(sign, int64(signPage*f.shown.pageSize)); err != nil {
-		return err
-	}
+	f.shown = &state{Header: Header{pageSize: uint64(os.Getpagesize()), end: 2}}
 	tx := f.Write()
 	err := tx.writePages()
-	f.shown = tx.next
+	tx.Show()
 	return err
 }
 
 func (f *File) load() error {
 	h, found := latestHeader(f.disk)
-	if !found || !h.sealed {
+	if !found {
 		return damaged("it has no header")
+	} else if h.sign == 0 {
+		return f.adopt(h)
 	}
 	f.shown = &state{Header: h, roots: map[string]uint64{}}
 	var lists [2]page
@@ -185,7 +184,7 @@ func (f *File) Write() *Tx {
 		oldest = min(oldest, commit)
 	}
 	f.space.release(oldest)
-	return &Tx{file: f, base: f.shown, roots: map[string]*link{}, packed: map[string]bool{}}
+	return &Tx{file: f, base: f.shown, roots: map[string]link{}, packed: map[string]bool{}}
 }
 
 // End ends a transaction that Read began. What it has returned stays valid.

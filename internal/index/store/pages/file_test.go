@@ -9,11 +9,16 @@ import (
 	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
+
+	bolt "go.etcd.io/bbolt"
 )
 
 var seeds = flag.Uint64("seeds", 12, "how many random histories to play")
@@ -96,6 +101,9 @@ type model map[string]string
 
 var testTables = []string{"a", "b", "c"}
 
+// Long keys make trees deep.
+func testKey(n int) string { return fmt.Sprintf("%05d%*s", n, n%5*60, "") }
+
 func contents(t *testing.T, tx *Tx) model {
 	t.Helper()
 	found, last := model{}, ""
@@ -118,7 +126,7 @@ func contents(t *testing.T, tx *Tx) model {
 // edit makes random changes to both, and checks reads between them.
 func edit(t *testing.T, random *rand.Rand, tx *Tx, m model, growing bool) {
 	keys, table := 1<<(4+random.IntN(9)), testTables[random.IntN(len(testTables))]
-	key := func(n int) string { return fmt.Sprintf("%05d%*s", n%keys, n%keys%5*60, "") } // long ones make trees deep
+	key := func(n int) string { return testKey(n % keys) }
 	set := func(key string, value []byte) {
 		if err := tx.Set([]byte(table), []byte(key), value); err != nil {
 			t.Fatal(err)
@@ -167,18 +175,47 @@ func expectSound(t *testing.T, d *memoryDisk, m model) {
 		return nil
 	}}
 	w.node(w.page(h.list), &span{}, 0)
-	if w.freeList(w.page(h.free)); w.damage != nil || !maps.Equal(found, m) || slices.Contains(w.seen[signPage+1:], false) {
-		t.Fatalf("%d entries of %d, first lost page %d; %v", len(found), len(m), slices.Index(w.seen[signPage+1:], false), w.damage)
+	if w.freeList(w.page(h.free)); w.damage != nil || !maps.Equal(found, m) || slices.Contains(w.seen[2:], false) {
+		t.Fatalf("%d entries of %d, first lost page %d; %v", len(found), len(m), slices.Index(w.seen[2:], false), w.damage)
 	}
 }
 
 func mustOpen(t *testing.T, d *memoryDisk) *File {
 	t.Helper()
-	f, err := open("", d, Options{Sign: Sign{[]byte("table"), []byte("key"), []byte("value")}})
+	f, err := open("", d, Options{Sign: Sign{[]byte("table"), []byte("key"), []byte("value")}, Whole: func(_, _, _ []byte) bool { return true }})
 	if err != nil {
 		t.Fatal(err)
 	}
 	return f
+}
+
+// writeWithBbolt fills a disk with tables of any size, and with free pages.
+func writeWithBbolt(t *testing.T, d *memoryDisk, m model) {
+	path := filepath.Join(t.TempDir(), "file")
+	db, err := bolt.Open(path, 0o600, &bolt.Options{NoSync: true})
+	for i := 0; i < 12 && err == nil; i++ {
+		err = db.Update(func(tx *bolt.Tx) error {
+			table := testTables[i%len(testTables)]
+			bucket, err := tx.CreateBucketIfNotExists([]byte(table))
+			for n := d.random.IntN(1 << d.random.IntN(11)); n > 0 && err == nil; n-- {
+				key := testKey(d.random.IntN(2000))
+				m[table+key] = strings.Repeat("v", 1+d.random.IntN(1<<d.random.IntN(14)))
+				if err = bucket.Put([]byte(key), []byte(m[table+key])); n%4 == 0 {
+					key = testKey(d.random.IntN(2000))
+					delete(m, table+key)
+					err = errors.Join(err, bucket.Delete([]byte(key)))
+				}
+			}
+			return err
+		})
+	}
+	if err = errors.Join(err, db.Close()); err == nil {
+		d.cached, err = os.ReadFile(path)
+		d.stored = bytes.Clone(d.cached)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
 }
 
 func TestTablesMatchAModelThroughFailuresKillsAndPowerCuts(t *testing.T) {
@@ -189,6 +226,9 @@ func TestTablesMatchAModelThroughFailuresKillsAndPowerCuts(t *testing.T) {
 
 func play(t *testing.T, random *rand.Rand) {
 	d, shown := &memoryDisk{random: random}, model{}
+	if random.IntN(2) == 0 {
+		writeWithBbolt(t, d, shown)
+	}
 	f, readers := mustOpen(t, d), map[*Tx]model{}
 	for round := range 150 {
 		tx, next := f.Write(), maps.Clone(shown)

@@ -7,13 +7,12 @@ import (
 )
 
 // Commits write their headers to pages 0 and 1 in turn. Each has a second copy further down its page, so that a flipped bit
-// does not take the last commit back. Where bbolt looks for the list of tables it finds signPage, whose only entry
+// does not take the last commit back. Where bbolt looks for the list of tables it finds the sign, whose only entry
 // has a release that uses bbolt refuse the file, and not start afresh.
 const (
 	magic, version = 0xED0CDAED, 2
 	metaSize       = 64
 	secondCopy     = 2048
-	signPage       = 2
 )
 
 // Header describes the file as one commit left it.
@@ -22,7 +21,7 @@ type Header struct {
 	commit     uint64
 	list, free uint64 // the names of the list of tables, and of that of free pages
 	end        uint64 // how many pages there are
-	sealed     bool   // pages have stamps and checksums
+	sign       uint64 // its page; zero if the header is bbolt's
 }
 
 // Number counts the file's commits.
@@ -45,7 +44,7 @@ func (h Header) fill(p page) {
 	for _, field := range []uint32{magic, version, uint32(h.pageSize), 0} {
 		meta = order.AppendUint32(meta, field)
 	}
-	for _, field := range []uint64{signPage, h.list, h.free, h.end, h.commit} {
+	for _, field := range []uint64{h.sign, h.list, h.free, h.end, h.commit} {
 		meta = order.AppendUint64(meta, field)
 	}
 	copy(p[secondCopy+headerSize:], order.AppendUint64(meta, metaSum(meta[:metaSize])))
@@ -58,9 +57,9 @@ func readHeader(file io.ReaderAt, at int64) (h Header, whole bool) {
 	if err != nil || order.Uint32(meta) != magic || order.Uint32(meta[4:]) != version || field(7) != metaSum(meta) {
 		return h, false
 	}
-	h = Header{pageSize: uint64(order.Uint32(meta[8:])), list: field(3), free: field(4), end: field(5), commit: field(6), sealed: field(3) != 0}
-	if !h.sealed {
-		h.list = field(2)
+	h = Header{pageSize: uint64(order.Uint32(meta[8:])), list: field(3), free: field(4), end: field(5), commit: field(6), sign: field(2)}
+	if h.list == 0 {
+		h.list, h.sign = h.sign, 0
 	}
 	return h, true
 }
@@ -81,11 +80,10 @@ func latestHeader(file io.ReaderAt) (latest Header, found bool) {
 // Sign is the one entry that bbolt finds in the file.
 type Sign struct{ Table, Key, Value []byte }
 
-// fill lays out signPage: a list with one table, which lies within it.
+// fill lays out its page: a list with one table, which lies within it.
 func (s Sign) fill(p page) {
 	entries := []entry{{key: s.Key, value: s.Value}}
 	table := make([]byte, tableSize+headerSize+weight(entries))
 	page(table[tableSize:]).fill(leafPage, 0, entries)
-	order.PutUint64(p, signPage)
 	p.fill(leafPage, tableElement, []entry{{key: s.Table, value: table}})
 }

@@ -26,6 +26,7 @@ const (
 	tableElement = 0x01
 	longCount    = 0xffff // the free list's true count follows
 
+	maxDepth = 16
 	// maxNode bounds what is read for one page and those that continue it.
 	maxNode = 64 << 20
 )
@@ -70,8 +71,9 @@ func (p page) checksum() uint32 { return crc32.Checksum(p[:len(p)-checksumSize],
 
 func (p page) seal() { order.PutUint32(p[len(p)-checksumSize:], p.checksum()) }
 
+// verify passes a page of bbolt's, which has no checksum.
 func (p page) verify() error {
-	if order.Uint32(p[len(p)-checksumSize:]) != p.checksum() {
+	if stamped(order.Uint64(p)) && order.Uint32(p[len(p)-checksumSize:]) != p.checksum() {
 		return damaged("page %d has the wrong checksum", number(order.Uint64(p)))
 	}
 	return nil
@@ -86,15 +88,23 @@ func (p page) describe(kind uint16, count int) {
 	order.PutUint16(p[10:], uint16(count))
 }
 
-// entry needs a page that has been verified.
-func (p page) entry(i int) entry {
-	e := p[headerSize+i*elementSize:]
+// element gives where an element lies, and from there where its key begins, its value begins, and that ends.
+func (p page) element(i int) (at, from, middle, to uint64) {
+	at = uint64(headerSize + i*elementSize)
+	field := func(n uint64) uint64 { return uint64(order.Uint32(p[at+4*n:])) }
 	if p.kind() == branchPage {
-		from, to := order.Uint32(e), order.Uint32(e)+order.Uint32(e[4:])
+		return at, field(0), field(0) + field(1), field(0) + field(1)
+	}
+	return at, field(1), field(1) + field(2), field(1) + field(2) + field(3)
+}
+
+// entry needs a page that has been checked.
+func (p page) entry(i int) entry {
+	at, from, middle, to := p.element(i)
+	e := p[at:]
+	if p.kind() == branchPage {
 		return entry{key: e[from:to:to], child: link{name: order.Uint64(e[8:])}}
 	}
-	from, middle := order.Uint32(e[4:]), order.Uint32(e[4:])+order.Uint32(e[8:])
-	to := middle + order.Uint32(e[12:])
 	return entry{key: e[from:middle:middle], value: e[middle:to:to]}
 }
 

@@ -40,6 +40,15 @@ func (n *node) at(i int) entry {
 	return n.entries[i]
 }
 
+// editable returns a copy that can be changed.
+func (n *node) editable() *node {
+	entries := make([]entry, n.len(), n.len()+1)
+	for i := range entries {
+		entries[i] = n.at(i)
+	}
+	return &node{branch: n.branch, entries: entries}
+}
+
 // search finds the first entry at or after key.
 func (n *node) search(key []byte) (i int, exact bool) {
 	return sort.Find(n.len(), func(i int) int { return bytes.Compare(key, n.at(i).key) })
@@ -65,7 +74,7 @@ type Tx struct {
 	leaves [8]*node // read lately, by number
 
 	// These are for a writer.
-	roots   map[string]*link // of the tables that it has changed
+	roots   map[string]link // of the tables that it has changed
 	packed  map[string]bool
 	freed   []uint64
 	changed int // nodes
@@ -81,17 +90,27 @@ func (tx *Tx) Changed() int { return tx.changed }
 func (tx *Tx) Pack(table []byte) { tx.packed[string(table)] = true }
 
 func (tx *Tx) root(table []byte) link {
-	if root := tx.roots[string(table)]; root != nil {
-		return *root
+	if root, changed := tx.roots[string(table)]; changed {
+		return root
 	}
 	return link{name: tx.base.roots[string(table)]}
 }
 
-func (tx *Tx) follow(l link) (*node, error) {
+// follow returns the child of a branch's entry, or with no key a root.
+func (tx *Tx) follow(table []byte, e entry) (*node, error) {
+	if e.key == nil && e.child == (link{}) {
+		return &node{}, nil
+	}
+	n, err := tx.fetch(table, e.child)
+	if err == nil && e.key != nil && n.page != nil && (n.len() == 0 || !bytes.Equal(n.at(0).key, e.key)) {
+		return nil, damaged("page %d is out of order", number(n.name))
+	}
+	return n, err
+}
+
+func (tx *Tx) fetch(table []byte, l link) (*node, error) {
 	if l.changed != nil {
 		return l.changed, nil
-	} else if l.name == 0 {
-		return &node{}, nil
 	}
 	leaf, branch := &tx.leaves[number(l.name)%uint64(len(tx.leaves))], &tx.file.branches[number(l.name)%cachedBranches]
 	if n := *leaf; n != nil && n.name == l.name {
@@ -100,6 +119,9 @@ func (tx *Tx) follow(l link) (*node, error) {
 		return n, nil
 	}
 	p, err := tx.file.read(tx.base.Header, l.name)
+	if err == nil && !stamped(l.name) {
+		err = tx.checkLayout(table, p)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -114,15 +136,25 @@ func (tx *Tx) follow(l link) (*node, error) {
 
 // descend finds the leaf in which key belongs, and the least key that belongs in a later one, or nil.
 func (tx *Tx) descend(table, key []byte) (leaf *node, limit []byte, err error) {
-	n, err := tx.follow(tx.root(table))
-	for err == nil && n.branch {
+	var next entry
+	n, err := tx.follow(table, entry{child: tx.root(table)})
+	for depth := 0; err == nil && n.branch; depth++ {
+		if depth == maxDepth {
+			return nil, nil, damaged("a table's pages go round in a circle")
+		}
 		i := n.route(key)
 		if i+1 < n.len() {
-			limit = n.at(i + 1).key
+			next = n.at(i + 1)
 		}
-		n, err = tx.follow(n.at(i).child)
+		n, err = tx.follow(table, n.at(i))
 	}
-	return n, limit, err
+	// In a page with no checksum, a rotten key may have turned the search aside.
+	if err == nil && next.key != nil && !stamped(next.child.name) {
+		if i, _ := n.search(key); i == n.len() {
+			_, err = tx.follow(table, next)
+		}
+	}
+	return n, next.key, err
 }
 
 // Get returns nil if the key is absent.
@@ -137,38 +169,28 @@ func (tx *Tx) Get(table, key []byte) ([]byte, error) {
 	return nil, nil
 }
 
-// change makes a link lead to a node that can be changed, and frees the page that it led to.
-func (tx *Tx) change(l *link) (*node, error) {
-	if l.changed == nil {
-		old, err := tx.follow(*l)
+// change makes an entry lead to a node that can be changed, and frees the page that it led to.
+func (tx *Tx) change(table []byte, e *entry) (*node, error) {
+	if e.child.changed == nil {
+		old, err := tx.follow(table, *e)
 		if err != nil {
 			return nil, err
 		}
-		n := &node{branch: old.branch, entries: make([]entry, old.len(), old.len()+1)}
-		for i := range n.entries {
-			n.entries[i] = old.at(i)
-		}
-		tx.freed, tx.changed = appendRun(tx.freed, l.name, uint64(len(old.page))/tx.base.pageSize), tx.changed+1
-		*l = link{changed: n}
+		tx.freed, tx.changed = appendRun(tx.freed, old.name, uint64(len(old.page))/tx.base.pageSize), tx.changed+1
+		e.child = link{changed: old.editable()}
 	}
-	return l.changed, nil
+	return e.child.changed, nil
 }
 
 // Set deletes the key if value is nil. A key has at least one byte, and at most a few hundred.
 func (tx *Tx) Set(table, key, value []byte) error {
-	if value == nil {
-		if old, err := tx.Get(table, key); old == nil {
-			return err
-		}
+	if old, err := tx.Get(table, key); err != nil || old == nil && value == nil {
+		return err
 	}
-	root := tx.roots[string(table)]
-	if root == nil {
-		root = new(tx.root(table))
-		tx.roots[string(table)] = root
-	}
-	n, err := tx.change(root)
-	for err == nil && n.branch {
-		n, err = tx.change(&n.entries[n.route(key)].child)
+	root := entry{child: tx.root(table)}
+	n, err := tx.change(table, &root)
+	for tx.roots[string(table)] = root.child; err == nil && n.branch; {
+		n, err = tx.change(table, &n.entries[n.route(key)])
 	}
 	if err != nil {
 		return err

@@ -6,8 +6,6 @@ import (
 	"io"
 )
 
-const maxDepth = 16
-
 type walker struct {
 	file    io.ReaderAt
 	header  Header
@@ -25,7 +23,7 @@ type walker struct {
 //
 // It follows the known header, if that is set and the file has its list of tables, and otherwise the file's own.
 func Walk(file io.ReaderAt, size int64, known Header, visit func(table, key, value []byte) error) error {
-	h, found := known, known.sealed
+	h, found := known, known.list != 0
 	if found {
 		_, err := h.read(file, h.list)
 		found = err == nil
@@ -80,9 +78,7 @@ func (w *walker) page(name uint64) []byte {
 			return nil
 		}
 	}
-	if w.header.sealed {
-		w.note(p.verify())
-	}
+	w.note(p.verify())
 	return p
 }
 
@@ -153,6 +149,9 @@ func (w *walker) cut(element []byte, from, size uint64) []byte {
 
 // freeList checks that no commit will write over a page that is in use.
 func (w *walker) freeList(p page) {
+	if w.header.sign != 0 {
+		w.claim(w.header.sign)
+	}
 	free, err := p.freePages()
 	w.note(err)
 	for _, n := range free {
