@@ -14,20 +14,10 @@ import (
 // Two laptops alone hear that the bucket is deleted, and a rescue gives them up. It takes an object, and they return.
 func TestABucketThatARescueBroughtBackKeepsItsNewObjects(t *testing.T) {
 	inAlbum(t, 5, func(a *album) {
-		ctx, gone := a.t.Context(), a.Hosts[3:]
-		for _, h := range a.Hosts[:3] {
-			time.Sleep(time.Minute)
-			h.Kill()
-		}
-		want(a.t, a.owner.DeleteBucket(ctx, bucket), nil)
-		for _, h := range gone {
-			h.Sleep()
-		}
-		for _, h := range a.Hosts[:3] {
-			h.Start()
-		}
-		time.Sleep(time.Minute)
-		a.rescue()
+		ctx := a.t.Context()
+		gone := a.loseAfter(func() {
+			want(a.t, a.owner.DeleteBucket(ctx, bucket), nil)
+		})
 
 		g, _ := a.gateway("owner")
 		want(a.t, put(a.t, g, bucket, "key", nil), nil)
@@ -48,6 +38,25 @@ func TestABucketThatARescueBroughtBackKeepsItsNewObjects(t *testing.T) {
 	})
 }
 
+// loseAfter has two laptops of five alone hear of some writes, and a rescue give them up.
+func (a *album) loseAfter(writes func()) (gone []*indextest.Host) {
+	for _, h := range a.Hosts[:3] {
+		time.Sleep(time.Minute)
+		h.Kill()
+	}
+	writes()
+	gone = a.Hosts[3:]
+	for _, h := range gone {
+		h.Sleep()
+	}
+	for _, h := range a.Hosts[:3] {
+		h.Start()
+	}
+	time.Sleep(time.Minute)
+	a.rescue()
+	return gone
+}
+
 // rescue restarts every partition that is in use.
 func (a *album) rescue() {
 	device := a.Gateway("owner")
@@ -63,24 +72,14 @@ func (a *album) rescue() {
 // Two laptops alone hear that a grant has ended, and have the writes under the key that this drew.
 func TestGuestsGetTheKeyOfWritesThatReturnAfterARescue(t *testing.T) {
 	inAlbum(t, 5, func(a *album) {
-		ctx, gone := a.t.Context(), a.Hosts[3:]
+		ctx := a.t.Context()
 		guest, _, shared := a.share("friend", true)
 		a.share("reader", false)
-		for _, h := range a.Hosts[:3] {
-			time.Sleep(time.Minute)
-			h.Kill()
-		}
-		want(a.t, a.owner.Unshare(ctx, bucket, a.Member("reader").Key()), nil)
-		a.put(a.owner, bucket, "hers")
-		a.put(guest, shared, "his")
-		for _, h := range gone {
-			h.Sleep()
-		}
-		for _, h := range a.Hosts[:3] {
-			h.Start()
-		}
-		time.Sleep(time.Minute)
-		a.rescue()
+		gone := a.loseAfter(func() {
+			want(a.t, a.owner.Unshare(ctx, bucket, a.Member("reader").Key()), nil)
+			a.put(a.owner, bucket, "hers")
+			a.put(guest, shared, "his")
+		})
 		owner, _ := a.gateway("owner")
 		_, err := owner.Grants(ctx, bucket)
 		want(a.t, err, nil)
@@ -98,5 +97,19 @@ func TestGuestsGetTheKeyOfWritesThatReturnAfterARescue(t *testing.T) {
 		_, err = owner.Share(ctx, bucket, a.Member("friend").Key(), true)
 		want(a.t, err, nil)
 		a.lists(guest, shared, "hers", "his")
+	})
+}
+
+func TestAChangeOfMetadataAfterARescueUndoesNoWriteThatReturns(t *testing.T) {
+	inAlbum(t, 5, func(a *album) {
+		putLabelled(a.t, a.owner, "old")
+		gone := a.loseAfter(func() { putLabelled(a.t, a.owner, "new") })
+		g, _ := a.gateway("owner")
+		want(a.t, label(g, "old again", false, func() {})(a.t.Context()), nil)
+		for _, h := range gone {
+			h.Wake()
+		}
+		time.Sleep(10 * time.Minute)
+		labelled(a.t, g, "new")
 	})
 }

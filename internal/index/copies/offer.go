@@ -90,8 +90,9 @@ func welcome(tx *store.Tx, item record.Item, signed record.Signed) bool {
 	if config.Undated() && !held.Version.IsZero() && item.Version.Epoch() < seat.RecoveryLeap {
 		return false
 	}
-	// A write after a rescue counts on from the survivors' version, so only its generation shows that it is later.
-	if later, err := record.Decode(held.Body); err == nil && later.Generation > signed.Generation+1 {
+	// The first releases counted on from the survivors' version, so only its generation shows that such a write came after
+	// a rescue. Otherwise that is a change of metadata, which must lose to newer contents.
+	if later, err := record.Decode(held.Body); err == nil && item.Version.Epoch() == 0 && later.Generation > signed.Generation+1 {
 		return false
 	}
 	return signed.Permit == nil || record.Allows(policy.Record.Grants, signed.Writer, true)
