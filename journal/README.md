@@ -156,6 +156,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`abandoned-request`](bug-abandoned-request.md): A gateway woke, and committed what its client had given up on
 - [`abort-and-complete`](bug-abort-and-complete.md): An Abort and a Complete both succeeded
 - [`after-rescue`](bug-after-rescue.md): Seats that a rescue gave up served old answers, and acknowledged writes that were then lost
+- [`aio-silent-put`](bug-aio-silent-put.md): aiobotocore reported uploads as saved that were never sent
 - [`awake-copies-not-asked`](bug-awake-copies-not-asked.md): A read got "every laptop is asleep" while all three copies were awake
 - [`aws-silent-copy`](bug-aws-silent-copy.md): `aws s3 cp` between buckets exited with 0, and there was no copy
 - [`aws-spins`](bug-aws-spins.md): If the node stopped during an upload, the aws cli and boto3 spun for ever

@@ -6,10 +6,11 @@
 
 **Cause.** A waiting client had been sent the status line of a `100 Continue`, and an unfinished header. botocore then reads lines until an empty one, and does not notice the end of the stream.
 
-**Fix.** The interim answer stops within its first line. botocore gets `HTTP/1.1` and spaces, with the status last, so a broken one is no answer and it tries again. Other SDKs get a reason phrase that grows.
+**Fix.** While an interim answer is unfinished, the connection is set to be reset if it is closed, by a stop or by a crash. A stop closes it below TLS. botocore takes a reset for a failure, and tries again.
+The answer also goes out a byte at a time from its start, so for the first four minutes a client has no status at all.
 
-**Not taken.** Resetting the connection: TLS's closing alert, or a proxy, turns that back into a plain end.
+**What failed.** Spaces before the status, for botocore alone. They [misled aiobotocore](bug-aio-silent-put.md).
 
-**Test.** `TestAnInterimAnswerThatBreaksOffIsNoAnswer`. The tester's script passes.
+**Tests.** `TestAnInterimAnswerThatBreaksOffResetsItsConnection` and `TestASlowInterimAnswerIsValidAndLongSaysNothing`. The tester's script passes.
 
-**Cost.** botocore's status line has more than one space before its code, which a strict proxy may refuse.
+**Left.** A forwarder of TCP, such as `ssh -L`, turns the reset into a plain end. Behind one, botocore can still spin if the node stops after a wait of over four minutes. That was not run.

@@ -4,6 +4,6 @@
 
 **Cause.** curl 7.88 took the end of the stream for the end of an unfinished `100 Continue`, and 100 is no failure.
 
-**Fix.** [No whole line is sent](bug-aws-spins.md) until the answer can be finished, and curl [gets no slow answer at all](bug-java-expect.md).
+**Fix.** Such a connection [is reset](bug-aws-spins.md), and curl [gets no slow answer at all](bug-java-expect.md).
 
-**Tests.** `TestAnInterimAnswerThatBreaksOffIsNoAnswer` and `TestAClientThatIsNoSDKIsInvitedOnceAndWhole`. The tester's script passes. There is no further cost.
+**Tests.** `TestAnInterimAnswerThatBreaksOffResetsItsConnection` and `TestAClientThatIsNoSDKIsInvitedOnceAndWhole`. The tester's script passes. There is no further cost.

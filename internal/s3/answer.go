@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"io"
 	"net"
 	"net/http"
@@ -19,21 +20,11 @@ const (
 	signsKept = 256
 	// writePiece is how much a client must take in each clientIdle.
 	writePiece = 128 << 10
+
+	// An interim answer that is not yet complete keeps a client waiting. Whole ones would set its body off, and some
+	// clients take no more than five. Each sign is one more byte of its first line, and then of filler.
+	interimLine, interimFiller, interimEnd = "HTTP/1.1 100 Continue", ".", "\r\n\r\n"
 )
-
-// interim is a 100 Continue in pieces. One that is not yet complete keeps a client waiting. Whole ones would set its
-// body off, and some clients take no more than five. It stops within its first line, since the node may end there.
-type interim struct{ start, filler, end string }
-
-// interimFor picks the form that a client takes for no answer at all if it breaks off. botocore would take a
-// broken line with the status in it for a whole one, and wait for the rest for ever. It allows more spaces before the
-// status, and others do not, among them the library that it can hand transfers to.
-func interimFor(r *http.Request) interim {
-	if fromBotocore(r) && !strings.Contains(r.UserAgent(), "CRTS3NativeClient") {
-		return interim{"HTTP/1.1 ", " ", "100 Continue\r\n\r\n"}
-	}
-	return interim{"HTTP/1.1 100 Continue", ".", "\r\n\r\n"}
-}
 
 // connKey finds a request's net.Conn in its context.
 type connKey struct{}
@@ -43,13 +34,15 @@ type answer struct {
 	http.ResponseWriter
 	control *http.ResponseController
 	raw     net.Conn // nil if the client can take no interim answer
-	form    interim
-	gone    func() // called if a sign cannot be sent
+	line    *line    // nil if it is not TCP
+	gone    func()   // called if a sign cannot be sent
 
 	mu      sync.Mutex
 	timer   *time.Timer
-	interim bool // one is unfinished
-	begun   bool // the status has been written
+	due     time.Time // of the next sign
+	interim bool      // one is unfinished
+	unsent  string    // of its first line
+	begun   bool      // the status has been written
 	ended   bool
 	awaited time.Time // since when the gateway has waited for the client's body, if it does
 	kept    []byte
@@ -63,17 +56,14 @@ func takesInterim(r *http.Request) bool {
 
 // fromSDK reports whether one of Amazon's SDKs sent the request. Older versions of boto3 and the aws cli give only their names.
 func fromSDK(r *http.Request) bool {
-	return r.Header.Get("Amz-Sdk-Request") != "" || fromBotocore(r)
-}
-
-func fromBotocore(r *http.Request) bool {
-	return strings.Contains(r.UserAgent(), "Botocore/") || strings.HasPrefix(r.UserAgent(), "aws-cli/")
+	return r.Header.Get("Amz-Sdk-Request") != "" || strings.Contains(r.UserAgent(), "Botocore/") || strings.HasPrefix(r.UserAgent(), "aws-cli/")
 }
 
 func newAnswer(w http.ResponseWriter, r *http.Request, gone func()) *answer {
-	a := &answer{ResponseWriter: w, control: http.NewResponseController(w), form: interimFor(r), gone: gone}
+	a := &answer{ResponseWriter: w, control: http.NewResponseController(w), gone: gone}
 	if takesInterim(r) {
 		a.raw, _ = r.Context().Value(connKey{}).(net.Conn)
+		a.line, _ = r.Context().Value(http.LocalAddrContextKey).(*line)
 	}
 	first := signGap
 	if r.ContentLength != 0 && expectsContinue(r) {
@@ -91,10 +81,10 @@ func (a *answer) Unwrap() http.ResponseWriter { return a.ResponseWriter }
 func (a *answer) sign() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.ended {
+	if a.ended || time.Now().Before(a.due) { // it may have been put off while it waited for the lock
 		return
 	}
-	a.timer.Reset(signGap)
+	a.putOff()
 	switch {
 	case len(a.kept) > 0:
 		_, err := a.write(a.kept[:1])
@@ -104,11 +94,28 @@ func (a *answer) sign() {
 	case a.begun, a.raw == nil:
 	case !a.awaited.IsZero() && time.Since(a.awaited) > signGap/2: // it may have stopped to read the interim answer
 		a.endInterim()
-	case a.interim:
-		a.writeRaw(a.form.filler)
 	default:
-		a.interim = true
-		a.writeRaw(a.form.start)
+		if !a.interim {
+			a.interim, a.unsent = true, interimLine
+			a.linger(0)
+		}
+		next := cmp.Or(a.unsent, interimFiller)
+		a.unsent = next[1:]
+		a.writeRaw(next[:1])
+	}
+}
+
+// putOff starts the wait for the next sign again. It needs a.mu.
+func (a *answer) putOff() {
+	a.due = time.Now().Add(signGap)
+	a.timer.Reset(signGap)
+}
+
+// linger with zero has the system reset the connection if the node stops or crashes. At a plain end of the stream
+// botocore would wait for the rest of an interim answer for ever.
+func (a *answer) linger(seconds int) {
+	if a.line != nil {
+		_ = a.line.conn.SetLinger(seconds) // it fails only on a closed connection
 	}
 }
 
@@ -123,7 +130,8 @@ func (a *answer) writeRaw(text string) {
 func (a *answer) endInterim() {
 	if a.interim {
 		a.interim = false
-		a.writeRaw(a.form.end)
+		a.writeRaw(a.unsent + interimEnd)
+		a.linger(-1)
 	}
 }
 
@@ -135,7 +143,7 @@ func (a *answer) invite() {
 	defer a.mu.Unlock()
 	a.endInterim()
 	a.allowWrite()
-	a.timer.Reset(signGap)
+	a.putOff()
 }
 
 // awaitBody says whether it is the gateway that waits for the client. A client with more to send than its
@@ -147,7 +155,7 @@ func (a *answer) awaitBody(waiting, muchLeft bool) {
 	if waiting {
 		a.awaited = time.Now()
 	} else if muchLeft && !a.interim {
-		a.timer.Reset(signGap)
+		a.putOff()
 	}
 }
 
@@ -168,7 +176,7 @@ func (a *answer) writeKeeping(p []byte, keep int) (int, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.timer.Stop()
-	defer a.timer.Reset(signGap)
+	defer a.putOff()
 	a.endInterim()
 	a.begun = true
 	kept, now := a.kept, max(len(p)-keep, 0)

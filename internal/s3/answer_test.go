@@ -2,8 +2,11 @@ package s3
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -344,32 +347,66 @@ func TestANamelessClientIsInvitedAtOnce(t *testing.T) {
 	})
 }
 
-// The node may stop at any moment of a wait, and the client then has what was sent so far.
-func TestAnInterimAnswerThatBreaksOffIsNoAnswer(t *testing.T) {
-	for agent, misleads := range map[string]*regexp.Regexp{
-		"aws-cli/2.36 md/Botocore#2": regexp.MustCompile(`^HTTP/\S+\s+100(\s|$)`), // it would wait for the head's end for ever
-		"Boto3/1.40 Botocore/1.40":   regexp.MustCompile(`^HTTP/\S+\s+100(\s|$)`),
-		"rclone/v1.70.0":             regexp.MustCompile(`\n`), // a whole line is a status, and 100 is no failure
-	} {
-		withPipes(t, slowStore{takes: 3 * time.Minute}, func(p *pipes) {
-			conn := p.ask("PUT", "/box/a", "x", "Expect", "100-continue", "User-Agent", agent)
-			defer conn.Close()
-			from := bufio.NewReader(impatient{conn})
-			_, err := http.ReadResponse(from, nil)
+// Some clients take a status line with a second space in it for a success.
+func TestASlowInterimAnswerIsValidAndLongSaysNothing(t *testing.T) {
+	withPipes(t, takingStore{seconds: 600}, func(p *pipes) {
+		body := strings.Repeat("x", 1<<20)
+		conn := p.ask("PUT", "/box/a", body, "User-Agent", "Botocore/1.40")
+		defer conn.Close()
+		_, err := io.WriteString(conn, body)
+		must(p, err)
+		var sent []byte
+		for began, piece := time.Now(), make([]byte, 100); !bytes.Contains(sent, []byte("\n")); {
+			n, err := impatient{conn}.Read(piece)
 			must(p, err)
-			_, err = io.WriteString(conn, "x")
-			must(p, err)
-			time.Sleep(signGap)
-			_, err = from.Peek(1)
-			must(p, err)
-			sent, _ := from.Peek(from.Buffered())
-			if misleads.Match(sent) {
-				p.Errorf("%s has %q", agent, sent)
+			if sent = append(sent, piece[:n]...); time.Since(began) < 4*time.Minute && bytes.Contains(sent, []byte("100")) {
+				p.Fatalf("%q after %v: botocore would wait for ever if a proxy ended the stream here", sent, time.Since(began))
 			}
-			_, err = final(from)
-			must(p, err)
+		}
+		if !regexp.MustCompile(`^HTTP/1\.1 100 Continue\.+\r\n\r\n$`).Match(sent) {
+			p.Errorf("it is %q", sent)
+		}
+	})
+}
+
+// At a plain end of the stream botocore would wait for the rest of an interim answer for ever.
+func TestAnInterimAnswerThatBreaksOffResetsItsConnection(t *testing.T) {
+	secure, err := TLSConfig(t.TempDir())
+	must(t, err)
+	for name, config := range map[string]*tls.Config{"plain": nil, "TLS": secure} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			must(t, err)
+			ctx, stop := context.WithCancel(t.Context())
+			defer stop()
+			go Serve(ctx, listener, New(Config{Store: deafStore{}, Keys: testKeys}), config)
+			conn, err := net.Dial("tcp", listener.Addr().String())
+			must(t, err)
+			defer conn.Close()
+			if config != nil {
+				conn = tls.Client(conn, &tls.Config{InsecureSkipVerify: true})
+			}
+			r := signedPut(t, "x", "User-Agent", "Botocore/1.40", "Expect", "100-continue")
+			fmt.Fprint(conn, "PUT /box/a HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n")
+			must(t, r.Header.Write(conn))
+			fmt.Fprint(conn, "\r\n")
+			_, err = conn.Read(make([]byte, 1))
+			must(t, err)
+			stop()
+			if rest, err := io.ReadAll(conn); !errors.As(err, new(*net.OpError)) {
+				t.Errorf("the stream ends with %q and %v", rest, err)
+			}
 		})
 	}
+}
+
+// deafStore reads no body.
+type deafStore struct{ object.Store }
+
+func (deafStore) Put(ctx context.Context, _, _ string, _ object.Attributes, _ object.Body) (object.Summary, error) {
+	<-ctx.Done()
+	return object.Summary{}, ctx.Err()
 }
 
 // Over TLS, botocore gives a body's length only in its own header.

@@ -11,7 +11,7 @@ import (
 // many are open, it closes the one that has gone longest without a request.
 type connections struct {
 	mu    sync.Mutex
-	open  int
+	open  map[net.Conn]bool
 	idle  list.List // of net.Conn, longest idle first
 	place map[net.Conn]*list.Element
 }
@@ -26,17 +26,28 @@ func (c *connections) track(conn net.Conn, state http.ConnState) {
 	}
 	switch state { //nolint:exhaustive // an active connection only leaves the list
 	case http.StateNew:
-		c.open++
+		c.open[conn] = true
 	case http.StateClosed, http.StateHijacked:
-		c.open--
+		delete(c.open, conn)
 	}
 	if state != http.StateNew && state != http.StateIdle {
 		return
 	}
-	if oldest := c.idle.Front(); c.open >= maxConnections && oldest != nil {
+	if oldest := c.idle.Front(); len(c.open) >= maxConnections && oldest != nil {
 		victim := c.idle.Remove(oldest).(net.Conn)
 		delete(c.place, victim)
 		go victim.Close() // closing a TLS connection may block
 	}
 	c.place[conn] = c.idle.PushBack(conn)
+}
+
+// cut closes every connection below TLS, whose own way of closing would tell a client that it has had everything.
+func (c *connections) cut() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for conn := range c.open {
+		if line, ok := conn.LocalAddr().(*line); ok {
+			_ = line.conn.Close()
+		}
+	}
 }

@@ -36,12 +36,13 @@ const (
 
 // Serve serves a handler from New until ctx ends, and closes the listener. tlsConfig may be nil.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tlsConfig *tls.Config) error {
+	clients := &connections{open: map[net.Conn]bool{}, place: map[net.Conn]*list.Element{}}
 	server := &http.Server{
 		Handler:           handler,
 		MaxHeaderBytes:    maxHead,
 		ReadHeaderTimeout: headWait,
 		IdleTimeout:       keepIdle,
-		ConnState:         (&connections{place: map[net.Conn]*list.Element{}}).track,
+		ConnState:         clients.track,
 		ConnContext:       func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) },
 		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
@@ -61,6 +62,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tls
 	if err := server.Shutdown(grace); !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
+	clients.cut()
 	return server.Close()
 }
 
