@@ -24,4 +24,4 @@ These were reasoned, not built.
 
 **Cost.** The project keeps a B+tree of its own. The first start rewrites the index, and earlier releases then refuse the file.
 For a million records (664 MB, in memory, on busy cores) that took 22 s and 84 MB, after two attempts that were killed midway and lost nothing. A spinning disk will take far longer. The next start took 2 s and 11 MB, as a 32-bit program.
-A 32-bit program no longer has a limit of 820 MiB. Windows and macOS were only compiled for.
+A 32-bit program no longer has a limit of 820 MiB. The store's tests and the demo pass under Wine; macOS was only compiled for.

@@ -10,4 +10,8 @@
 
 **Test.** `TestAnAnswerLeavesFromTheAddressThatWasAsked`.
 
-**Cost.** One look-up for each read and write. macOS and Windows are not covered: there, `listen` must name the forwarded address.
+**Cost.** One look-up for each read and write.
+
+**macOS and Windows** do the same for IPv4, but only for an address that is not the default route's own, so a laptop with one address sends as it always did. This is **not shown to work** on either.
+The code for macOS, built for Linux, answered from the address that was asked. Under Wine the code for Windows read that address rightly, and its answers were sent without an error, but from the default address.
+Whether Wine or the code is at fault is not known. The demo still passes there.

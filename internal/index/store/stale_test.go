@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -89,6 +90,9 @@ func TestABackupPutOverARunningStoreGivesNoOlderAnswer(t *testing.T) {
 		"emptied": func(path string, _ []byte) error { return os.Truncate(path, 0) },
 	} {
 		t.Run(name, func(t *testing.T) {
+			if runtime.GOOS == "windows" && (name == "renamed" || name == "deleted") {
+				t.Skip("Windows replaces no open file")
+			}
 			synctest.Test(t, func(t *testing.T) {
 				s := open(t, Config{Dir: t.TempDir(), Boot: 1})
 				all := sample(t, s, 20)
@@ -100,7 +104,7 @@ func TestABackupPutOverARunningStoreGivesNoOlderAnswer(t *testing.T) {
 				all[1][0].Version.Counter++
 				emptied := s.Update(2, func(tx *Tx) error { tx.DropSome(); tx.DropSome(); return nil }) // and the release notes
 				if err := errors.Join(emptied, merge(s, all[1][0]), note("newer"), restore(s.path(), backup)); err != nil {
-					t.Skip(err) // Windows replaces no open file
+					t.Fatal(err)
 				}
 				if err := note("lost"); !errors.Is(err, ErrDamaged) {
 					t.Fatalf("a write gets %v", err)
