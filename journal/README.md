@@ -330,6 +330,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`revoked-with-a-seat`](bug-revoked-with-a-seat.md): A revoked device overwrites or deletes, with one altered seat
 - [`rewrite-stops-repair`](bug-rewrite-stops-repair.md): After a member replaced a backup, repair of a lost home stopped short
 - [`rot-forgotten`](bug-rot-forgotten.md): A restart forgot the rot that had been found
+- [`rot-seen-not-mended`](bug-rot-seen-not-mended.md): `status` found rotten copies, and nothing mended them
 - [`s3cmd-interim`](bug-s3cmd-interim.md): An s3cmd request that took over 22 s ended the command with "100 (Continue)"
 - [`s3fs-complete`](bug-s3fs-complete.md): `cp` into an s3fs mount exited with 0, and the file was not stored
 - [`second-amend`](bug-second-amend.md): Metadata that had been changed before could not be changed while one laptop of three slept
@@ -351,6 +352,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`silent-host`](bug-silent-host.md): One host that never replied stopped the others' repair
 - [`silent-timeout`](bug-silent-timeout.md): `aws s3 sync` exited with 0, and files were not stored
 - [`six-seniors`](bug-six-seniors.md): Six seniors can take over a cooperative that nobody watches
+- [`slow-ending`](bug-slow-ending.md): A retirement, or the word that repair was done, could come minutes after the last copy
 - [`slow-morning`](bug-slow-morning.md): Seats missed the 60 s after a night
 - [`slow-reader`](bug-slow-reader.md): A steady reader at 64 kbit/s was cut off as stalled
 - [`slow-refusal`](bug-slow-refusal.md): A bucket whose seats slept took 10 s to refuse

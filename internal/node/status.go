@@ -48,7 +48,7 @@ func (h hostStatus) Holds(ref block.Ref) status.Copy {
 	switch {
 	case h.Store.Health().Fault() != nil:
 		return status.UnseenCopy
-	case whole(h.Store, ref) && !h.Repair.Damaged(ref):
+	case h.Repair.Holds(ref):
 		return status.CountedCopy
 	case whole(h.Spares, ref):
 		return status.SpareCopy

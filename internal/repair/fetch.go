@@ -24,7 +24,7 @@ const (
 )
 
 // job is a volume of which this host may lack blocks. The fetcher's lock guards it, but for the last
-// four fields, which belong to the worker that has it.
+// five fields, which belong to the worker that has it.
 type job struct {
 	volume   block.Volume
 	offerers []identity.Key
@@ -37,6 +37,7 @@ type job struct {
 	plan     *plan   // nil until planned
 
 	pause   time.Duration
+	fetched bool                  // something, since the offerers were last told
 	barren  map[identity.Key]bool // sources that did not send their latest order whole
 	garbage garbageSet            // not to be fetched, for that or for its writer's quota
 	refused bool                  // some of it is for a quota
@@ -185,6 +186,21 @@ func (f *fetcher) release(j *job, result outcome) {
 		f.spares.Changed(j.volume)
 	case j.plan != nil:
 		wake.Signal(f.movable)
+	}
+}
+
+// tellOfferers says that this host has fetched all that it will for now. They may be waiting, with long pauses, to
+// confirm that, to hand on their own copies, or to turn to the next host.
+func (f *fetcher) tellOfferers(j *job, offerers []identity.Key) {
+	if !j.fetched {
+		return
+	}
+	j.fetched = false
+	f.schedule.hasten(j.volume)
+	for _, offerer := range offerers {
+		if offerer != f.self {
+			fetchedMethod.Notify(f.cfg.Endpoint, offerer, j.volume)
+		}
 	}
 }
 

@@ -140,6 +140,7 @@ func (s *Service) handOnVolume(ctx context.Context, v block.Volume, answered []i
 		case s.drop(ctx, info.Ref, holders):
 			failures.Store(0)
 			s.handingOn.dropped(info)
+			s.schedule.hasten(v)
 			s.meters.dropped.Add(float64(info.Size))
 		case s.keepForked(ctx, info.Ref, holders): // no failure of theirs, so the volume's other blocks go on
 		default:

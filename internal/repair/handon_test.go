@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -212,4 +213,23 @@ func TestLostStandInIsReplaced(t *testing.T) {
 		c.roster.Set(c.devices(r[3])...)
 		c.await(time.Minute, "three homes", func() bool { return c.allIn(3, blocks) })
 	})
+}
+
+// The copying outlasts several of the retiring host's pauses, which double.
+func TestARetirementEndsSoonAfterItsLastBlockIsCopied(t *testing.T) {
+	t.Parallel()
+	for _, n := range []int{30, 45, 60} {
+		t.Run(fmt.Sprint(n), func(t *testing.T) {
+			withCooperative(t, 4, func(c *cooperative) {
+				c.pushTime = time.Minute
+				blocks, r := c.store(0, n), c.ranking(0, 4)
+				r[0].Retiring = true
+				c.publish()
+				for int(r[3].store.Usage().Blocks) < n {
+					time.Sleep(10 * time.Second)
+				}
+				c.await(30*time.Second, "handed on", func() bool { return c.placed(blocks) })
+			})
+		})
+	}
 }

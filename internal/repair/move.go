@@ -87,7 +87,7 @@ func (f *fetcher) carryOut(ctx context.Context, j *job) outcome {
 		f.forgetRemoved(j)
 		return stuck
 	}
-	j.pause = 0
+	j.pause, j.fetched = 0, j.fetched || m.arrived > 0
 	return advanced
 }
 

@@ -131,6 +131,10 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 		wake.Signal(f.schedule.wake)
 	}
 
+	if len(wants) == 0 {
+		defer f.tellOfferers(j, offerers)
+	}
+
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	j.left, f.supplied[j.volume] = left, supplied

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -58,8 +59,21 @@ func (s *Service) Progress() Progress {
 	return p
 }
 
-// Damaged reports whether this host's copy of a block is known to be damaged.
-func (s *Service) Damaged(ref block.Ref) bool { return s.stock.isDamaged(ref) }
+// Holds reports whether this host's copy of a block looks whole, and is not known to be damaged. It reads only the header,
+// unless that or the file's length is wrong: the block is then marked to be mended.
+func (s *Service) Holds(ref block.Ref) bool {
+	if s.stock.isDamaged(ref) {
+		return false
+	}
+	h, err := s.cfg.Store.Header(ref)
+	if err == nil && s.cfg.Store.Has(ref, h.Size) {
+		return true
+	}
+	if !errors.Is(err, block.ErrNotHeld) {
+		_, err = s.read(ref)
+	}
+	return err == nil
+}
 
 // Remaining counts the blocks on the disk that anyone may still need from it: all but those that are
 // garbage, damaged or forked. Any other leaves the disk only once three other hosts have it. It fails unless the

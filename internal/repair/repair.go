@@ -149,6 +149,10 @@ func Open(cfg Config) *Service {
 	sendMethod.Handle(cfg.Endpoint, s.serveSend)
 	proveMethod.Handle(cfg.Endpoint, s.serveProve)
 	headerMethod.Handle(cfg.Endpoint, s.serveHeader)
+	fetchedMethod.Handle(cfg.Endpoint, func(_ context.Context, _ identity.Key, v block.Volume) (struct{}, error) {
+		s.schedule.hasten(v)
+		return struct{}{}, nil
+	})
 	urgeMethod.Handle(cfg.Endpoint, s.serveUrge)
 	holdingsMethod.Handle(cfg.Endpoint, s.serveHoldings)
 	transfer.Serve(cfg.Endpoint, s.tooBusyToPull, s.read)

@@ -53,6 +53,17 @@ func (c *schedule) retry(v block.Volume) {
 	}
 }
 
+// hasten starts the retries of a volume afresh, if it has any: what they wait for has moved.
+func (c *schedule) hasten(v block.Volume) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if at, due := c.due[v]; due && c.pause[v] > 0 && time.Until(at) > retry.First {
+		c.due[v] = time.Now().Add(retry.First)
+		wake.Signal(c.wake)
+	}
+	delete(c.pause, v)
+}
+
 func (c *schedule) done(v block.Volume) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

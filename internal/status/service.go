@@ -206,6 +206,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 			r.S3 = s.tryS3(ctx)
 		} else {
 			r.Data = s.checkData(ctx, state, r, removed, depth)
+			r.Repair.noteData(r.Data)
 		}
 	}
 	r.Answers = r.topics()

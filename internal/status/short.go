@@ -74,6 +74,13 @@ func (r *Repair) noteShort(view roster.View, homes []Home, heard, removed map[id
 	}
 }
 
+// noteData takes what the search for a member's blocks has found, which the hosts may not have known.
+func (r *Repair) noteData(d *Data) {
+	if r.Level == Good && r.ThirdCopies == 0 && d.Short > 0 {
+		r.Answer = Answer{Notice, "Not yet confirmed in three homes: " + plural(d.Short, "object") + " of yours."}
+	}
+}
+
 func (h Home) lost() bool {
 	return !slices.ContainsFunc(h.Laptops, Laptop.works)
 }

@@ -63,3 +63,9 @@ func TestNothingToRepairNeedsEveryCopyAccountedFor(t *testing.T) {
 		})
 	}
 }
+
+func TestAnObjectThatIsShortOfACopyIsNotNothingToRepair(t *testing.T) {
+	r := sumRepair(map[identity.Key]reply{{1}: {}})
+	r.noteData(&Data{Checked: 12, Safe: 4, Short: 8})
+	says(t, r.Answer, Notice, "8 objects of yours")
+}
