@@ -1,6 +1,6 @@
 # Checks had been loosened after they failed
 
-**Found by** model reviewers of overload and of the history. **The drills are open.** The other checks are strict again, or their old form was wrong.
+**Found by** model reviewers of overload and of the history. **The drill `loss` is open.** The other checks are strict again, or their old form was wrong.
 
 | Check | Now |
 |---|---|
@@ -14,5 +14,14 @@
 | The lab calls a run invalid while stand-ins hold blocks | The old form was wrong: it called a stand-in's hand-on, which the promises ask for, a needless repair. An invalid run is no pass. `TestStandInTakesAThirdCopyAndHandsItOn` bounds the hand-on. |
 | The set-up PUT of the space test was retried | [No longer](bug-space-test.md) |
 
-**The drills now fail.** `second` was run once, with 41 nodes on two shared cores. With shared buckets every block was in three homes 126 s after the second loss. With private backups that had not happened after the drill's six minutes.
-No block was lost. Whether the repair was slow, as a backup has few sources, or stuck, was not found out. The other three drills were not run.
+**`second` with private backups** missed its six minutes. Repair was slow, and not stuck. The 1.35 GB lay on eight volumes, so after two losses one laptop was the only source of 118 MB, and it sent about 5 Mbit/s, apparently through relays.
+Both new holders took all of it from that laptop, as each had planned once and neither knew of the other's copies. They now take such blocks in different orders and plan afresh every 8 MB, so each gets about half from the other.
+
+| One run each, 41 nodes on four shared cores | Before | After |
+|---|---|---|
+| `second`, private backups | 357 s | 240 s |
+| `second`, shared buckets | 98 s | 104 s |
+| `TestNewHoldersShareWhatOneSourceSends`: copies of 96 blocks that the source sends | 192 | 111-125, in 12 runs |
+
+**`loss` still misses two aims of speed**, and its limits were left as they are. Every block was in three homes 92 s after the verdict with private backups, and 31 s with shared buckets. But homes used 58% and 63% of their uplinks, for an aim of 70%.
+And with private backups the busiest home sent 3.7 times the mean, for an aim of 2. Only a volume's holders can send it, so that needs backups on more volumes, which would make restores at night fail more often.

@@ -29,8 +29,8 @@ func judgeSpace(view roster.View, homes []Home, heard map[identity.Key]reply) *A
 			taking++
 		}
 	}
-	weights, limit := roster.HomeWeights(working), ""
-	if len(weights) >= roster.Copies && weights[0] == roster.Space(working) && 2*weights[0] < weights[1] {
+	weights, limit := roster.HomeWeights(view.Hosts()), ""
+	if len(weights) >= roster.Copies && weights[0] == roster.Space(view.Hosts()) && roster.Lopsided(weights[:roster.Copies]) {
 		limit = " " + smallestHome(view, homes, weights[0]) + ", and the cooperative holds less than that: offer more there, or add a home."
 	}
 	retiring := names(homes, func(l Laptop) bool {
@@ -38,9 +38,11 @@ func judgeSpace(view roster.View, homes []Home, heard map[identity.Key]reply) *A
 		return device.Retiring
 	})
 	switch {
-	case retiring != "" && len(weights) < roster.Copies:
+	case retiring != "" && len(roster.HomeWeights(working)) < roster.Copies:
 		return &Answer{Trouble, "Fewer than three homes take blocks, so new data lacks a copy and no retirement can end. " +
 			"Add a home, or run `keyroute host --no-retire` on one of: " + retiring + "."}
+	case full && taking == roster.Copies-1:
+		return &Answer{Trouble, "Only two homes take new blocks, so those may lack a third copy, and uploads may soon be refused. Add a laptop or a home." + limit}
 	case full && taking < roster.Copies && limit != "":
 		return &Answer{Trouble, "The cooperative is full, so uploads are being refused." + limit}
 	case full && taking < roster.Copies:
@@ -48,7 +50,7 @@ func judgeSpace(view roster.View, homes []Home, heard map[identity.Key]reply) *A
 			"Add laptops or homes, or delete objects: their space comes back in two to four days."}
 	case limit != "":
 		return &Answer{Notice, limit[1:]}
-	case outgrown(working, used/roster.Copies):
+	case outgrown(view.Hosts(), used/roster.Copies):
 		return &Answer{Notice, "If a large home is lost, the others have no room to replace all its copies. " +
 			smallestHome(view, homes, 1) + ": offer more there, or add a home."}
 	}
@@ -70,7 +72,7 @@ func smallestHome(view roster.View, homes []Home, least int64) (text string) {
 	for _, home := range homes {
 		var weight, offer int64
 		for _, l := range home.Laptops {
-			if device, _ := view.Device(l.Key); l.works() && device.Weight > 0 {
+			if device, _ := view.Device(l.Key); device.Weight > 0 {
 				weight, offer = weight+device.Weight, offer+device.Capacity
 			}
 		}

@@ -19,6 +19,7 @@ func TestSpaceSaysWhyWritesStop(t *testing.T) {
 	}{
 		"equal homes":         {offers: []int64{300, 300, 300, 300}, used: 100},
 		"one of four is full": {offers: []int64{300, 300, 300, 300}, used: 180, full: 1},
+		"two are":             {offers: []int64{300, 300, 300, 300}, used: 180, full: 2, level: Trouble, text: "Only two homes take new blocks"},
 		"all are full":        {offers: []int64{300, 300, 300, 300}, used: 190, full: 4, level: Trouble, text: "kept for repair"},
 		"one retires":         {offers: []int64{300, 300, 300, 300}, leave: 1},
 		"two retire at once":  {offers: []int64{300, 300, 300, 300}, leave: 2, level: Trouble, text: "--no-retire` on one of: laptop, laptop."},

@@ -189,7 +189,7 @@ func countAwake(self Self, homes []Home, refused int) Awake {
 	}
 	count := fmt.Sprintf("%d of %d laptops, in %d of %d homes.", a.LaptopsAwake, a.Laptops, a.HomesAwake, a.Homes)
 	switch {
-	case !self.Mesh.Routed:
+	case !self.Mesh.Routed && a.HomesAwake < layout.Copies-1:
 		a.Answer = Answer{Trouble, "Unknown: this device cannot reach the cooperative. `keyroute doctor` says why."}
 	case !self.Admitted && self.Trouble != "":
 		a.Answer = Answer{Trouble, "Unknown: this device is not admitted, so hosts do not answer it."}

@@ -3,6 +3,7 @@ package status
 import (
 	"context"
 	"encoding/binary"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -71,4 +72,9 @@ func TestASickHostIsNamedThoughItDoesNotAnswer(t *testing.T) {
 			t.Errorf("%+v: the fault is %q", c, laptop.Fault)
 		}
 	}
+}
+
+func TestADeviceThatLaptopsAnswerIsNotSaidToBeCutOff(t *testing.T) {
+	homes := slices.Repeat([]Home{{Laptops: []Laptop{{Awake: true}}}}, 3)
+	says(t, countAwake(Self{Admitted: true}, homes, 0).Answer, Good, "3 of 3 laptops")
 }

@@ -208,3 +208,20 @@ func TestHomesThatJoinTakeNoRoomForWritesAway(t *testing.T) {
 		}
 	}
 }
+
+func TestASmallLaptopStopsNoWritesWhileALargeOneIsGone(t *testing.T) {
+	for name, small := range map[string]roster.Device{
+		"a tiny fourth home":        {Home: rostertest.Home(3), Capacity: 1e9},
+		"a small home that joined":  {Home: rostertest.Home(3), Capacity: 40e9, Seniority: 1},
+		"in the home that lost one": {Home: rostertest.Home(0), Capacity: 1e9},
+	} {
+		hosts := slices.Clone(smallCooperative(rostertest.New(), 300, 300, 300).Hosts())
+		small.Key = fixture.SecretOf("small").Key()
+		view := rostertest.New(append(hosts, small)...).Current()
+		self, _ := view.Device(fixture.SecretOf("host", 1).Key())
+		gone := map[identity.Key]bool{fixture.SecretOf("host", 0).Key(): true}
+		if before, after := limitsOf(view, self, nil).writes, limitsOf(view, self, gone).writes; after < before {
+			t.Errorf("%s: writes stop at %.0f bytes, and before at %.0f", name, after, before)
+		}
+	}
+}

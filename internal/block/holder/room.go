@@ -40,7 +40,12 @@ func limitsOf(view roster.View, self roster.Device, gone map[identity.Key]bool) 
 		hosts = slices.DeleteFunc(slices.Clone(hosts), func(host roster.Device) bool { return gone[host.Key] && host.Key != self.Key })
 		l.share = max(l.share, layout.New(hosts).Share(self.Weight))
 	}
-	l.homes, l.gone, l.writes = len(roster.HomeWeights(hosts)), gone, writable(hosts, self)
+	homes := roster.HomeWeights(hosts)
+	l.homes, l.gone, l.writes = len(homes), gone, writable(hosts, self)
+	// Two homes go on taking writes while the third is gone. A small one that is left beside them must not make that worse.
+	if len(gone) > 0 && roster.Lopsided(homes) {
+		l.writes = max(l.writes, writable(view.Hosts(), self))
+	}
 	l.repaired = l.writes
 	return l
 }
