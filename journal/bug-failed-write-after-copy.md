@@ -13,7 +13,7 @@ The copy therefore stores a notice and then reserves, while such a write gets it
 **Tests.** `TestAWriteThatIsHeldUpDoesNotReplaceALaterChangeOfMetadata` and `TestAWriteWhoseClientHasLeftPassesNoFence` fail without the fence, `TestAFailedWriteOfAnEarlierEpochDoesNotReplaceAChangeOfMetadata` without the lift,
 and `TestAWriteThatFollowsTheSeatsIsNotUndoneByAChangeOfMetadata` without the notice.
 
-**Cost.** After a failed or racing write of a key, copies of it onto itself get 503 while a seat is silent, until the seats change or the key is written. A write that meets a fence takes two more rounds.
+**Cost.** After a failed or racing PUT or DELETE of a key, copies of it onto itself get 503 while a seat is silent, until the seats change or the key is written. A write that meets a fence takes two more rounds.
 A key's first copy in an epoch takes two to four more, and a write that follows the seats two. A bucket holds up to 256 notices.
 
 **Limits.** Former seats may hand in a write that failed in an earlier epoch between the copy's reservation and its record. It can be read, and is then undone. No acknowledged write is lost that way.

@@ -26,17 +26,19 @@ func (b *bucket) amend(ctx context.Context, source Object, c format.Content) (fo
 		origin = origin.Lifted(s.Version.Epoch())
 		base, source.Settled = origin, false // it would undo a write that began after this request, too
 	}
-	c = s.stamp(c)
-	c.Detail.Origin = origin
-	if c.Detail.Fenced, err = s.fence(ctx, source); err != nil {
-		return format.Summary{}, err
-	}
 	version, ok := origin.Amended(s.Version)
 	if source.Kept && base.HasRoomBeside(origin) { // it repeats the metadata too, so it must lose to any other
 		version, ok = base.Beside(), true
 	}
 	if !ok || version.Compare(base) <= 0 {
 		return format.Summary{}, fmt.Errorf("%w: the object has changed meanwhile, or its metadata too often today", ErrUnavailable)
+	}
+	c = s.stamp(c)
+	c.Detail.Origin, c.Detail.Fenced = origin, from.Detail.Fenced
+	if lifts || s.Prior.Compare(version) > 0 { // any lower is an earlier change of metadata
+		if c.Detail.Fenced, err = s.fence(ctx, source); err != nil {
+			return format.Summary{}, err
+		}
 	}
 	return c.Summary, s.put(ctx, version, c, from.lookup.Generation)
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keyroute.example/keyroute/internal/flow"
@@ -378,6 +379,32 @@ func TestWritesAndChangesOfMetadataThatRaceAllEnd(t *testing.T) {
 			s.has(owner, bucket, "k", object.ErrNoKey)
 		}
 	})
+}
+
+// A seat runs a reservation again if its reply is lost.
+func TestAChangeOfMetadataNeedsNoSleeperAfterARepeatedCallOrAFailedChange(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		s := street{lost: new(atomic.Pointer[func(rpc.Call) bool])}
+		wrap := func(e rpc.Endpoint) rpc.Endpoint { return repeating{lossy{e, s.lost}} }
+		s.village = village{indextest.New(t, indextest.Options{Homes: 3, Partitions: partitions(), Delay: oneWay, Wrap: wrap}), t}
+		owner, _ := s.gateway("owner")
+		want(t, owner.CreateBucket(t.Context(), bucket), nil)
+		putLabelled(t, owner, "first")
+		s.without(0, func() { want(t, label(owner, "second", false, func() {})(t.Context()), nil) })
+		s.cutOff(1, label(owner, "failed", false, func() {}))
+		s.without(1, func() { want(t, label(owner, "third", false, func() {})(t.Context()), nil) })
+		labelled(t, owner, "third")
+	})
+}
+
+type repeating struct{ rpc.Endpoint }
+
+func (r repeating) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
+	if call.Method == wire.Reserve.Method {
+		_, _ = r.Endpoint.Call(ctx, call) // its reply is lost
+	}
+	return r.Endpoint.Call(ctx, call)
 }
 
 func TestEarlierChangesOfMetadataLeaveNoDoubtInANewEpoch(t *testing.T) {
