@@ -326,8 +326,10 @@ func TestARescueOutwaitsANap(t *testing.T) {
 
 // The seats return, by day, at some moment of a rescue. Whichever branch wins, every seat and gateway must end on it.
 func TestSeatsThatReturnDuringARescueLeaveOnePartition(t *testing.T) {
-	for _, c := range []struct{ homes, lost, takers int }{{7, 3, 1}, {7, 3, 2}, {7, 3, 3}, {7, 3, 4}, {12, 3, 2}, {12, 3, 5}, {42, 4, 3}, {42, 4, 5}} {
-		t.Run(fmt.Sprintf("%d homes, %d have taken it", c.homes, c.takers), func(t *testing.T) {
+	for _, c := range []struct{ homes, lost, named, takers int }{
+		{7, 3, 4, 1}, {7, 3, 4, 2}, {7, 3, 4, 3}, {7, 3, 4, 4}, {7, 3, 3, 3}, {12, 3, 5, 2}, {12, 3, 5, 5}, {42, 4, 5, 3}, {42, 4, 5, 5},
+	} {
+		t.Run(fmt.Sprintf("%d homes, %d of %d have taken it", c.homes, c.takers, c.named), func(t *testing.T) {
 			if c.homes > seat.NearHomes {
 				long(t)
 			}
@@ -338,7 +340,9 @@ func TestSeatsThatReturnDuringARescueLeaveOnePartition(t *testing.T) {
 				s.expect(abroad, "a", "1")
 				each(gone, (*indextest.Host).Sleep)
 				time.Sleep(time.Minute)
-				plan, _ := s.plan(3)
+				plan, _ := s.plan(0)
+				plan.Links[0].Config.Seats = plan.Links[0].Config.Seats[:c.named] // hosts allow for one that has just woken
+				s.signers(plan)
 				takers := plan.Links[0].Config.Keys()[:c.takers]
 				// The takers may hold their hearings, but tell nobody.
 				s.drop(func(from identity.Key, call rpc.Call) bool {

@@ -277,3 +277,32 @@ func TestTwoSeatsThatCannotWriteCanBeRescued(t *testing.T) {
 		})
 	}
 }
+
+// Most homes lose their power. Of those that come back, two have lost their disks, and so know of no seats to ask first.
+func TestAPlanDoesNotWaitForLostLaptopsInEachPartition(t *testing.T) {
+	long(t)
+	const partitions = 200
+	play(t, indextest.Options{Homes: 7, Buckets: partitions}, func(s scene) {
+		for _, bucket := range s.All {
+			if _, err := s.gw.Get(s.t.Context(), bucket, name("a")); err != nil {
+				s.t.Fatal(err)
+			}
+		}
+		each(s.Hosts[4:], (*indextest.Host).Sleep)
+		s.Hosts[2].Restore(nil)
+		s.Hosts[3].Restore(nil)
+		each(s.Hosts[:4], (*indextest.Host).Start)
+		cases, err := rescue.Survey(s.t.Context(), s.gw.Endpoint, s.Roster)
+		cases = slices.DeleteFunc(cases, func(c rescue.Case) bool { return c.Next.Epoch == seat.RecoveryLeap })
+		if err != nil || len(cases) < partitions/2 {
+			s.t.Fatal(len(cases), err)
+		}
+		plan := rescue.NewPlan(cases)
+		s.signers(plan)
+		s.within(time.Minute, "the plan", func() {
+			if err := plan.Apply(s.t.Context(), s.gw.Endpoint, s.Roster); err != nil {
+				s.t.Fatal(err)
+			}
+		})
+	})
+}

@@ -61,6 +61,7 @@ func (d *Desk) Rescue(ctx context.Context, text string, sign, withoutRemoved boo
 			missing, paste.Encode(paste.Rescue, plan))
 		return nil
 	}
+	say(d.out, "That is the last signature. The hosts are checking the plan, which takes about two minutes.")
 	if err := node.Post(ctx, "/v1/rescue", codec.Marshal(plan), nil); err != nil {
 		return errors.Join(err, errors.New("some partitions may have restarted: run `keyroute rescue` to see what is left"))
 	}

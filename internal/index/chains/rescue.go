@@ -35,10 +35,9 @@ func (s *Verifier) takeRescue(ctx context.Context, p uint16, chain seat.Chain) e
 		!leaps(known.Config.Epoch+seat.RecoveryLeap-1, next.Epoch) || !leaps(known.Config.Generation, next.Generation) {
 		return errBadRescue
 	}
-	judge := s.Jury
-	h := judge.Open(p, chain, known.Chain)
+	h := s.Jury.Open(p, chain, known.Chain)
 	h.Said[s.Self.Key] = known.Chain
-	judge.Hear(ctx, h, func() bool { return false })
+	s.hearAll(ctx, h)
 	answered, seats := h.Answered(), next.Keys()
 	if !h.Most(answered, h.Homes) {
 		return errFewJurors

@@ -4,12 +4,14 @@ package chains
 import (
 	"context"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"keyroute.example/keyroute/internal/index/copies"
 	"keyroute.example/keyroute/internal/index/fence"
+	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -41,17 +43,23 @@ type Verifier struct {
 	copier      *copies.Copier
 	fence       *fence.Fence
 	seats       Seats
+	rescuers    jury.Jury // with slots of its own, which hearings about other stuck partitions cannot fill
 	hearings    singleflight.Group
 	considering *semaphore.Weighted
 
 	mu      sync.Mutex
 	trails  [record.Partitions]seat.Chain  // see package jury
+	silent  map[identity.Key]time.Time     // see hearAll
 	telling map[identity.Key]chan struct{} // a slot for each of a host's batches of news
 }
 
 // New makes a Verifier, which does nothing before Found.
 func New(h *local.Host, copier *copies.Copier, fence *fence.Fence) *Verifier {
-	return &Verifier{Host: h, copier: copier, fence: fence, considering: semaphore.NewWeighted(consideredAtOnce), telling: map[identity.Key]chan struct{}{}}
+	return &Verifier{
+		Host: h, copier: copier, fence: fence, considering: semaphore.NewWeighted(consideredAtOnce),
+		rescuers: jury.New(h.Endpoint, h.Ranking, h.Presence),
+		silent:   map[identity.Key]time.Time{}, telling: map[identity.Key]chan struct{}{},
+	}
 }
 
 // Found notes the partitions whose epoch 0 names this host, unless it knows a later one.
