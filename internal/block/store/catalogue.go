@@ -54,7 +54,8 @@ type shard struct {
 	exists       atomic.Bool // it had a directory when the store last looked
 	durable      atomic.Bool // which has been synced since the store was opened
 	stale        atomic.Bool // the catalogue counts blocks that have been deleted or replaced
-	recorded     atomic.Bool // every file had a record at the last survey, and no sync has failed since
+	synced       atomic.Bool // the last survey found or made every good file durable, and no sync has failed since
+	exact        atomic.Bool // the last survey left a record for each good file, and no others
 	warmed       time.Time   // guarded by Store.warming
 	counted      tally       // its part of the store's usage; guarded by Store.mu
 	unlisted     int         // files that survey could not verify; guarded by Store.mu
@@ -292,7 +293,7 @@ func (s *Store) survey(n int) ([]Info, error) {
 	shard.Lock()
 	defer shard.Unlock()
 	defer shard.stale.Store(false) // last, so that nobody reads usage before it is right
-	shard.recorded.Store(false)
+	shard.exact.Store(false)
 	files, err := s.files(n)
 	if err != nil {
 		return nil, err
@@ -306,13 +307,14 @@ func (s *Store) survey(n int) ([]Info, error) {
 		}
 	}
 	clean = clean && len(held) == len(records)
-	unlisted := 0
+	unlisted, wasSynced, synced := 0, shard.synced.Load(), true
 	for ref := range files {
-		if info, err := s.adopt(ref); err == nil {
+		if info, err := s.adopt(ref, wasSynced); err == nil {
 			held, clean = append(held, info), false
 		} else if !errors.Is(err, block.ErrNotHeld) {
 			s.log.Warn("ignoring an uncatalogued block", "err", err)
-			unlisted++
+			_, unread := errors.AsType[*fs.PathError](err) // so it may yet prove good
+			unlisted, synced = unlisted+1, synced && !unread
 		}
 	}
 	s.recount(n, held, unlisted)
@@ -326,7 +328,8 @@ func (s *Store) survey(n int) ([]Info, error) {
 			s.log.Warn("cannot rewrite a block catalogue", "err", err)
 		}
 	}
-	shard.recorded.Store(err == nil && unlisted == 0)
+	shard.synced.Store(synced)
+	shard.exact.Store(err == nil)
 	return held, nil
 }
 
@@ -340,7 +343,7 @@ func (s *Store) writeCatalogue(n int, held []Info) error {
 
 // adopt checks a file that has no record. One that is damaged may be the last copy of its good chunks, so it
 // stays, unlisted, until a good copy replaces it. One without a whole chunk, as a power cut leaves, is removed.
-func (s *Store) adopt(ref block.Ref) (Info, error) {
+func (s *Store) adopt(ref block.Ref, synced bool) (Info, error) {
 	stat, err := os.Stat(s.Path(ref))
 	if err != nil {
 		return Info{}, err
@@ -349,8 +352,11 @@ func (s *Store) adopt(ref block.Ref) (Info, error) {
 	if (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)) && stat.Size() < int64(prefixSize+block.ChunkSize) {
 		return Info{}, cmp.Or(os.Remove(s.Path(ref)), block.ErrNotHeld)
 	}
-	if err == nil {
+	if err == nil && synced { // a full disk could not save its record
+		err = s.flush(ref, nil)
+	} else if err == nil {
 		err = s.rewrite(b, member)
+		_ = os.Chtimes(s.Path(ref), time.Time{}, stat.ModTime()) // otherwise it is collected later
 	}
 	return Info{Ref: ref, Generation: b.Generation, Size: b.Size, Stored: stat.ModTime(), account: accountOf(member)}, err
 }

@@ -95,7 +95,8 @@ func (s *Store) lookTo(write bool) (marks []string, err error) {
 	for n := range s.shards {
 		if s.shards[n].exists.Swap(found[n]) != found[n] {
 			s.shards[n].stale.Store(true)
-			s.shards[n].recorded.Store(false)
+			s.shards[n].synced.Store(false)
+			s.shards[n].exact.Store(false)
 		}
 	}
 	switch {

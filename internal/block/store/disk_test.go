@@ -1,8 +1,10 @@
 package store
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -129,13 +131,42 @@ func TestAFileThatAnEarlierRunLeftUnrecordedIsWrittenAgain(t *testing.T) {
 				fixture.Must(t, os.Truncate(s.cataloguePath(0), 0))
 			}
 			fixture.Must(t, os.Chtimes(s.Path(b.Ref), longAgo, longAgo))
-			s = openStore(t, s.dir, 1<<20)
+			s, rewrites := countRewrites(t, s.dir, longAgo)
 			fixture.Must(t, vouch(s))
-			info, err := os.Stat(s.Path(b.Ref))
-			fixture.Must(t, err)
-			if _, err := s.Get(b.Ref); err != nil || info.ModTime().Equal(longAgo) != recorded {
-				t.Errorf("%s, with a record (%v): last written at %v; %v", name, recorded, info.ModTime(), err)
+			if _, err := s.Get(b.Ref); err != nil || (rewrites.Load() == 0) != recorded {
+				t.Errorf("%s, with a record (%v): written %d times; %v", name, recorded, rewrites.Load(), err)
 			}
+		}
+	}
+}
+
+// countRewrites opens a store whose files all date from one time, and counts the syncs of files that have been written since.
+func countRewrites(t *testing.T, dir string, written time.Time) (*Store, *atomic.Int32) {
+	rewrites := new(atomic.Int32)
+	s, err := Open(Config{Dir: dir, Capacity: 1 << 20, Sync: func(f *os.File) error {
+		info, err := f.Stat()
+		if err == nil && !info.ModTime().Equal(written) {
+			rewrites.Add(1)
+		}
+		return err
+	}})
+	fixture.Must(t, err)
+	t.Cleanup(func() { s.Close() })
+	return s, rewrites
+}
+
+// A directory in its place stands for a disk too full for a catalogue. Only old blocks are collected, to make room.
+func TestBlocksThatCannotBeCataloguedAreWrittenOnceAndKeepTheirAge(t *testing.T) {
+	s, longAgo := openStore(t, t.TempDir(), 1<<20), time.Unix(1e9, 0)
+	good, rotten := fixture.TestBlock(0, 100), fixture.TestBlock(1, 2*block.ChunkSize)
+	fixture.Must(t, errors.Join(s.Put(good, fixture.Alice.Key()), s.Put(rotten, fixture.Alice.Key()), s.Close()))
+	fixture.Must(t, errors.Join(os.Chtimes(s.Path(good.Ref), longAgo, longAgo), os.Truncate(s.Path(rotten.Ref), int64(prefixSize+block.ChunkSize))))
+	fixture.Must(t, errors.Join(os.Remove(s.cataloguePath(0)), os.Mkdir(s.cataloguePath(0), 0o700)))
+	s, rewrites := countRewrites(t, s.dir, longAgo)
+	for range 3 {
+		held, err := s.List(good.Volume)
+		if err != nil || len(held) != 1 || s.Unlisted() != 1 || !held[0].Stored.Equal(longAgo) || rewrites.Load() != 1 {
+			t.Fatalf("lists %+v, after %d writes; %v", held, rewrites.Load(), err)
 		}
 	}
 }

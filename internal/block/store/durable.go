@@ -2,7 +2,7 @@ package store
 
 // A sync that succeeds proves nothing of a file whose earlier sync failed, in this process or another: the system
 // then calls its pages clean, and goes on serving them from memory. Only a record in the catalogue shows that a file's
-// writer saw its sync succeed. Any other file is written again before the store vouches for it.
+// writer saw its sync succeed. Any other file is written again, once in each run, before the store vouches for it.
 
 import (
 	"cmp"
@@ -23,12 +23,12 @@ func writeBlock(f *os.File, b block.Block, member identity.Key) error {
 	return err
 }
 
-// agrees reports whether the shard is known to have a record for each file, and no others.
-func (s *shard) agrees() bool { return s.recorded.Load() && !s.stale.Load() }
+// agrees reports whether the shard is known to have no record of a deleted block.
+func (s *shard) agrees() bool { return s.exact.Load() && !s.stale.Load() }
 
 // secure makes a block durable that has just been read and verified.
 func (s *Store) secure(b block.Block, member identity.Key) error {
-	if n := shardOf(b.Volume); !s.shards[n].recorded.Load() {
+	if n := shardOf(b.Volume); !s.shards[n].synced.Load() {
 		if records, _ := s.readCatalogue(n); !slices.ContainsFunc(records, func(i Info) bool { return i.Ref == b.Ref }) {
 			return s.rewrite(b, member)
 		}
@@ -51,7 +51,7 @@ func (s *Store) flush(ref block.Ref, write func(*os.File) error) error {
 		err = write(f)
 	}
 	if err = cmp.Or(err, s.sync(f), f.Close(), safefile.SyncDir(filepath.Dir(f.Name()))); err != nil {
-		s.shards[shardOf(ref.Volume)].recorded.Store(false)
+		s.shards[shardOf(ref.Volume)].synced.Store(false)
 	}
 	return err
 }

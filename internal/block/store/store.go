@@ -253,7 +253,8 @@ func (s *Store) prepare(n int) error {
 	}
 	err := os.Mkdir(s.shardDir(n), 0o700)
 	if err == nil {
-		shard.recorded.Store(true)
+		shard.synced.Store(true)
+		shard.exact.Store(true)
 	} else if errors.Is(err, fs.ErrExist) {
 		err = nil
 	}
