@@ -47,6 +47,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Where a node's CPU goes](mesh-wake-ups.md)
 - [What a host keeps of 4,000 gateways, and timers that woke it for nothing](mesh-dormant-peers.md)
 - [The mesh's and the transport's figures at version 0.2](mesh-earlier-figures.md)
+- [The frame fuzzer's pairs that stayed cut off](mesh-cut-off-pairs.md)
 
 ## Transport
 

@@ -6,6 +6,9 @@
 
 **What is left.** A sick disk still added 1.3 s to a GET of 5 MB, and 2.1 s to a copy. The slowest requests at full size were never explained.
 
+In one more run of the witness's scenes, with [the index unmapped](bug-index-page-fault.md), the slowest request took 1.0 to 1.3 s with a stalled, dead, read-only or rotten disk, and 1.2 s with none.
+Nothing was changed for large transfers, and no quick test shows their wait: in the one case that was traced, the sick host had been the gateway's direct path.
+
 **Cost.** A partition may have four working seats of five for about half a minute.
 
 **Tests.** `TestASickHostsSeatsMoveAFewAtATime`, `TestARottenSeatAddsUnderASecondToAStreamOfWrites` and `TestADeletionThatASickSeatCutsOffDoesNotWaitForItself`.
