@@ -12,6 +12,9 @@ Time in which nobody at all answers does not count. It tells the next holder so,
 | Monitors call back before they take a beat | A beat overturns a verdict by whichever way it comes, and a host could answer only that call. |
 | The same wait for a host that is out of reach | Two laptops that keep different hours would copy each other's blocks after two days. |
 
+**What that broke.** A model tester of the fix had a laptop open for six hours every day, and after two weeks its blocks were copied daily. Routine comparisons come at the same hours, and had always missed it.
+A host that has missed them for `repair_wait` is now called when it wakes (`TestALaptopThatIsOpenEveryDayIsNeverCopied`). Its own calls clear nothing, or calling would be enough.
+
 **Cost.** Two laptops that are never awake together for two weeks cause extra copies, and so does a split of the network that lasts that long.
 
 **Not covered.** A host that answers comparisons but never fetches what it lacks still counts. `status` calls a host that does not answer asleep.

@@ -97,6 +97,9 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 					s.step(walks[d.Volume], d.Volume, host, reply, i, routine)
 				} else {
 					walks[d.Volume].discount(host)
+					if len(reply.Sums) == 0 {
+						s.schedule.await(host, d.Volume)
+					}
 				}
 			}
 		})
@@ -137,7 +140,7 @@ func (s *Service) inThreeHomes(ctx context.Context, o outlook, v block.Volume, o
 // step takes a host's answer about the i-th volume of a call.
 func (s *Service) step(w *walk, v block.Volume, host identity.Key, reply compareReply, i int, routine bool) {
 	switch {
-	case len(reply.Sums) == 0 && routine && !s.ignoring(host): // its next turn will do
+	case len(reply.Sums) == 0 && routine && !s.suspected(host): // its next turn will do
 	case len(reply.Sums) == 0:
 		s.schedule.await(host, v)
 		w.unfinished = w.unfinished || w.blocks > 0 || !s.cfg.Presence.Asleep(host)

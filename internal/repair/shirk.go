@@ -78,11 +78,13 @@ func (s *Service) noteAnswer(host identity.Key, err error) {
 	}
 }
 
-// ignoring reports whether a host has taken a comparison and left it unanswered, and has answered none since.
-func (s *Service) ignoring(host identity.Key) bool {
+// suspected reports whether a host has taken a comparison and left it unanswered, or has long missed them all. It is then
+// called whenever it may be awake, as routine calls come at the same hours every day.
+func (s *Service) suspected(host identity.Key) bool {
 	s.shirkers.mu.Lock()
 	defer s.shirkers.mu.Unlock()
-	return s.shirkers.hosts[host].Taken.Last != 0
+	n := s.shirkers.hosts[host]
+	return n.Taken.Last != 0 || n.Any.Length >= time.Duration(s.cfg.Timers.RepairWait)
 }
 
 // uncounted lists the hosts whose copies do not count, although they are not gone.

@@ -124,3 +124,20 @@ func TestAHostThatIsCutOffTakesNobodyForAShirker(t *testing.T) {
 		c.await(time.Hour, "three holders", func() bool { return c.placed(blocks) })
 	}, func(c *cooperative) { c.timers.Reconcile = config.Duration(testWait / 4) })
 }
+
+// A day is 24 minutes here. Routine comparisons come at the same times every day, and so can always miss the laptop.
+func TestALaptopThatIsOpenEveryDayIsNeverCopied(t *testing.T) {
+	const day, open = testWait / 2, 90 * time.Second
+	withCooperative(t, 4, func(c *cooperative) {
+		c.store(0, 5)
+		time.Sleep(5 * time.Minute)
+		lark := c.ranking(0, 3)[2]
+		for range 2*unreachedWaits + 3 {
+			lark.sleep()
+			time.Sleep(day - open)
+			lark.wake()
+			time.Sleep(open)
+		}
+		c.wantSent(0)
+	}, func(c *cooperative) { c.timers.Reconcile = config.Duration(day / 2) })
+}
