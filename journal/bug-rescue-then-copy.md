@@ -5,7 +5,7 @@ and was copied onto itself, as rclone does to set a time. The laptops with the a
 
 **Cause.** Seats refused a returning record if the one that they held was of a later generation. That is for the first releases, whose versions name no epoch. A copy onto itself has an old version and a new generation, and looked the same.
 
-**Fix.** The rule holds only for versions that name no epoch.
+**Fix.** The rule holds only for versions that name no epoch, and for a lifted copy of the same contents. That would otherwise replace a later change of metadata: `TestALostChangeOfMetadataReplacesNoLaterOne`.
 
 **Test.** `TestAChangeOfMetadataAfterARescueUndoesNoWriteThatReturns`. It also fails if such a copy lifts its version.
 

@@ -91,8 +91,9 @@ func welcome(tx *store.Tx, item record.Item, signed record.Signed) bool {
 		return false
 	}
 	// The first releases counted on from the survivors' version, so only its generation shows that such a write came after
-	// a rescue. Otherwise that is a change of metadata, which must lose to newer contents.
-	if later, err := record.Decode(held.Body); err == nil && item.Version.Epoch() == 0 && later.Generation > signed.Generation+1 {
+	// a rescue. Otherwise that is a change of metadata, which must lose to newer contents, and not to an earlier such change.
+	if later, err := record.Decode(held.Body); err == nil && later.Generation > signed.Generation+1 &&
+		(item.Version.Epoch() == 0 || item.Version.IsLifted() && slices.Equal(later.Record.Uploads, signed.Record.Uploads)) {
 		return false
 	}
 	return signed.Permit == nil || record.Allows(policy.Record.Grants, signed.Writer, true)

@@ -9,8 +9,14 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// The first release counted writes alone, and its rescues began no generation. The lost laptops wrote the name more often.
-func TestAnOfferReplacesNothingAfterARescueOfTheFirstRelease(t *testing.T) {
+// offered is a record of one bucket, with the rest left out.
+type offered struct {
+	name, upload        byte
+	counter, generation uint64
+}
+
+// welcomes reports whether a seat of the epoch, which holds one record, takes another.
+func welcomes(t *testing.T, epoch seat.Config, held, offer offered) (taken bool) {
 	db, err := store.Open(store.Config{Dir: t.TempDir(), Boot: 1})
 	if err != nil {
 		t.Fatal(err)
@@ -18,24 +24,45 @@ func TestAnOfferReplacesNothingAfterARescueOfTheFirstRelease(t *testing.T) {
 	defer db.Close()
 	owner := identity.Generate()
 	bucket := record.Bucket{Owner: owner.Key()}
-	write := func(name byte, counter uint64) (record.Item, record.Signed) {
-		item, _ := record.Sign(owner, bucket, record.Record{Entry: record.Entry{Name: record.Name{name}, Version: record.Version{Counter: counter}}}, 1, nil)
-		signed, _ := record.Decode(item.Body)
-		return item, signed
+	sign := func(o offered) record.Item {
+		entry := record.Entry{Name: record.Name{o.name}, Version: record.Version{Counter: o.counter}}
+		item, _ := record.Sign(owner, bucket, record.Record{Entry: entry, Uploads: [][16]byte{{o.upload}}}, o.generation, nil)
+		return item
 	}
 	err = db.Update(bucket.Partition(), func(tx *store.Tx) error {
-		tx.SetState(seat.State{Config: seat.Config{Epoch: seat.RecoveryLeap + 3, Generation: 1, Seats: []seat.Seat{{}}}})
-		later, _ := write(1, 2)
-		tx.Merge(later)
-		if item, signed := write(1, 4); welcome(tx, item, signed) {
-			t.Error("a write from before the rescue may replace a later one")
-		}
-		if item, signed := write(2, 4); !welcome(tx, item, signed) {
-			t.Error("a missing name is refused")
-		}
-		return nil
+		tx.SetState(seat.State{Config: epoch})
+		tx.Merge(sign(held))
+		item := sign(offer)
+		signed, err := record.Decode(item.Body)
+		taken = welcome(tx, item, signed)
+		return err
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+	return taken
+}
+
+// The first release counted writes alone, and its rescues began no generation. The lost laptops wrote the name more often.
+func TestAnOfferReplacesNothingAfterARescueOfTheFirstRelease(t *testing.T) {
+	epoch, later := seat.Config{Epoch: seat.RecoveryLeap + 3, Generation: 1}, offered{1, 1, 2, 1}
+	if welcomes(t, epoch, later, offered{1, 2, 4, 1}) {
+		t.Error("a write from before the rescue may replace a later one")
+	}
+	if !welcomes(t, epoch, later, offered{2, 2, 4, 1}) {
+		t.Error("a missing name is refused")
+	}
+}
+
+// A change of metadata lifts its version, but not just after a rescue.
+func TestALostChangeOfMetadataReplacesNoLaterOne(t *testing.T) {
+	epoch := seat.Config{Epoch: 5, Generation: 1}.Recovered()
+	stored, _ := record.NextCounter(0, 2, 0)
+	later, lifted := offered{1, 1, stored + 16, epoch.Generation}, record.Version{Counter: stored}.Lifted(5).Counter
+	if welcomes(t, epoch, later, offered{1, 1, lifted, 1}) {
+		t.Error("it replaces the one that was made after the rescue")
+	}
+	if !welcomes(t, epoch, later, offered{1, 2, lifted, 1}) {
+		t.Error("newer contents are refused")
 	}
 }

@@ -47,3 +47,6 @@ func (v Version) Lifted(epoch uint64) Version {
 	}
 	return v
 }
+
+// IsLifted reports whether v lies where Lifted puts versions.
+func (v Version) IsLifted() bool { return v.Lifted(v.Epoch()+1) == v }
