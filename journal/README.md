@@ -170,6 +170,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`close-before-retired`](bug-close-before-retired.md): `home close` took an unfinished retirement
 - [`conditional-get`](bug-conditional-get.md): A conditional GET missed a write through a slow clock
 - [`config-overwritten`](bug-config-overwritten.md): Set-up replaced another program's `config.json`
+- [`copied-folders`](bug-copied-folders.md): Two folders that were moved to new disks stopped every bucket
 - [`copy-checksum`](bug-copy-checksum.md): A copy got a checksum that was not of its bytes
 - [`copy-fences-itself`](bug-copy-fences-itself.md): One lost packet made a change of metadata fail for as long as a seat slept
 - [`copy-skips-failed-write`](bug-copy-skips-failed-write.md): A failed PUT replaced a later change of metadata, if the metadata had been changed before
@@ -315,6 +316,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rescue-one-at-a-time`](bug-rescue-one-at-a-time.md): Lost laptops that returned one after another never handed in some members' writes
 - [`rescue-outvoted`](bug-rescue-outvoted.md): One emptied disk let the branch that a rescue gave up outvote it
 - [`rescue-race`](bug-rescue-race.md): Seats that returned during a rescue left two branches
+- [`rescue-remade-bucket`](bug-rescue-remade-bucket.md): An object whose metadata was changed after a rescue vanished when the lost laptops returned
 - [`rescue-revives-names`](bug-rescue-revives-names.md): After a rescue, a long-absent laptop brought back deleted names
 - [`rescue-slow`](bug-rescue-slow.md): The last signer's `keyroute rescue` ran for many minutes, and said nothing
 - [`rescue-then-copy`](bug-rescue-then-copy.md): A change of metadata after a rescue kept a missing write from coming back

@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"fmt"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
@@ -47,6 +48,27 @@ func TestTwoRestoredFilesLoseNoWrite(t *testing.T) {
 				seats[2].Resume()
 				time.Sleep(time.Minute)
 				s.expect(s.gw, "a", "new")
+			})
+		})
+	}
+}
+
+func TestFilesThatWereMovedToNewDisksServe(t *testing.T) {
+	for _, c := range []struct{ homes, moved int }{{3, 2}, {3, 3}, {5, 3}} {
+		t.Run(fmt.Sprint(c.moved, " of ", c.homes), func(t *testing.T) {
+			play(t, indextest.Options{Homes: c.homes, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				time.Sleep(time.Minute)
+				each(s.Hosts[:c.moved], (*indextest.Host).Kill)
+				for _, h := range s.Hosts[:c.moved] {
+					disk := h.Disk()
+					h.Restore(nil)
+					h.Restore(disk)
+					h.Start()
+				}
+				time.Sleep(30 * time.Second)
+				s.expect(s.gw, "a", "1")
+				s.put("a", "2")
 			})
 		})
 	}

@@ -187,7 +187,12 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a restored file counts as an empty one", "store/file.go",
-		"restored := s.restored(t, boots, commit)", "restored := s.restored(t, boots, commit) && false",
+		"restored, certain := s.restored(t, boots, commit)", "restored, certain := false, commit == 0",
+		"TestTwoRestoredFilesLoseNoWrite",
+	},
+	{
+		"a copied file counts again only if every seat agrees", "chains/acquit.go",
+		"if s.agreed(ctx, st, silent) {", "if len(silent) == 0 {",
 		"TestTwoRestoredFilesLoseNoWrite",
 	},
 	{

@@ -232,7 +232,7 @@ func (s *Store) load(t *Tx, loaded map[uint16]*Tx, commit uint64) (boots []seat.
 	if stored := t.lookup(hostTable, bootsKey); stored != nil {
 		err = codec.Unmarshal(stored, &boots)
 	}
-	restored := s.restored(t, boots, commit)
+	restored, certain := s.restored(t, boots, commit)
 	if restored {
 		boots = nil // it can no longer show that it was given an epoch which names one of them
 	}
@@ -267,7 +267,7 @@ func (s *Store) load(t *Tx, loaded map[uint16]*Tx, commit uint64) (boots []seat.
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	if restored {
-		s.blank(t, loaded)
+		s.blank(t, loaded, certain)
 	}
 	return boots, nil
 }

@@ -11,7 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 )
 
-const originNote = "origin"
+const originNote, suspectedNote = "origin", "suspected"
 
 // origin tells a file from a copy that has been put in its place.
 type origin struct {
@@ -19,31 +19,42 @@ type origin struct {
 	Path, Birth string
 }
 
-// restored reports whether the file, which these runs have used, has been put back from a backup. It notes the file's origin
-// for the next run.
-func (s *Store) restored(t *Tx, boots []seat.Boot, commit uint64) bool {
+// restored reports whether the file, which these runs have used, seems to have been put back from a backup, and whether that
+// is certain. It notes the file's origin for the next run.
+func (s *Store) restored(t *Tx, boots []seat.Boot, commit uint64) (seems, certain bool) {
 	var was origin
 	known := codec.Unmarshal(t.Note(originNote), &was) == nil
 	now := origin{Birth: lineage.Birth(s.path())}
 	now.Path, _ = filepath.Abs(s.path()) // without it, the file only seems to have moved
 	t.SetNote(originNote, codec.Marshal(now))
 	if !known || s.rewritten || len(boots) == 0 || boots[len(boots)-1] == s.config.Boot {
-		return false
+		return false, false
 	}
 	if behind, noted := lineage.Behind(s.config.Memory, s.config.Dir, boots, commit); noted {
-		return behind
+		return behind, behind
 	}
 	// A directory that has been copied to another place is taken to have moved.
-	return was.Path == now.Path && was.Birth != now.Birth && was.Birth != "" && now.Birth != ""
+	return was.Path == now.Path && was.Birth != now.Birth && was.Birth != "" && now.Birth != "", false
 }
 
 // blank marks every epoch's records as lost. They stay, for a copy to start from or for a rescue.
-func (s *Store) blank(t *Tx, loaded map[uint16]*Tx) {
-	s.config.Log.Warn("the index file has been restored from a backup, so this laptop's seats will be copied from the others")
+func (s *Store) blank(t *Tx, loaded map[uint16]*Tx, certain bool) {
+	s.config.Log.Warn("the index file is a copy, perhaps from a backup, so this laptop's seats wait for the others")
+	before, suspected := t.Suspected(), map[uint16]uint64{}
 	for number, p := range loaded {
 		if p.state.Config.Epoch > 0 {
+			if !certain && (!p.state.Blank || before[number] == p.state.Config.Epoch) {
+				suspected[number] = p.state.Config.Epoch
+			}
 			p.state.Blank = true
 			t.set(statesTable, (&Tx{number: number}).key(), codec.Marshal(p.state))
 		}
 	}
+	t.SetNote(suspectedNote, codec.Marshal(suspected))
+}
+
+// Suspected gives each partition's epoch that was marked blank only because the file is a copy.
+func (t *Tx) Suspected() (epochs map[uint16]uint64) {
+	_ = codec.Unmarshal(t.Note(suspectedNote), &epochs) // mostly there is no note
+	return epochs
 }

@@ -1,0 +1,67 @@
+package chains
+
+// A file that is a new one in the old place may be a backup, or may have been moved to another disk with nothing missing.
+// If every seat has the same records, and none has begun to end the epoch, then no disk holds what it may have lost.
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const acquitEvery = 3 * time.Second
+
+// acquit lets the seats that are blank only on that suspicion count again. It returns once none is left.
+func (s *Verifier) acquit(ctx context.Context) {
+	var suspected map[uint16]uint64
+	for read := false; (!read || len(suspected) > 0) && wake.After(ctx, acquitEvery); {
+		s.Paused(ctx)
+		if !read {
+			read = s.Store.View(0, func(tx *store.Tx) error { suspected = tx.Suspected(); return nil }) == nil
+		}
+		silent := map[identity.Key]bool{}
+		maps.DeleteFunc(suspected, func(p uint16, epoch uint64) bool {
+			st := s.Store.Status(p)
+			if st.Config.Epoch != epoch || !st.Blank || !st.Config.Has(s.Self.Key) || st.Frozen() {
+				return true
+			}
+			if s.agreed(ctx, st, silent) {
+				s.Tasks.Go(func(context.Context) { s.unblank(p, st) })
+			}
+			return false
+		})
+	}
+}
+
+func (s *Verifier) agreed(ctx context.Context, ours store.Status, silent map[identity.Key]bool) bool {
+	for _, key := range ours.Config.Electors() {
+		if silent[key] {
+			return false
+		}
+		report, err := s.ReportOf(ctx, key, ours.Config.Partition)
+		if silent[key] = err != nil; err != nil || report.Promised != ours.Promised {
+			return false
+		}
+		if report.Epoch > ours.Config.Epoch || ours.Config.Has(key) && (report.Epoch < ours.Config.Epoch || report.Sum != ours.Sum) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Verifier) unblank(p uint16, was store.Status) {
+	err := s.Store.Update(p, func(tx *store.Tx) error {
+		if state := tx.State(); state.Config.Same(was.Config) && !state.Frozen() && tx.Sum() == was.Sum {
+			state.Blank = false
+			tx.SetState(state)
+		}
+		return nil
+	})
+	if err == nil { // or the next round tries again
+		s.seats.Adopted(p, true)
+	}
+}

@@ -1,0 +1,15 @@
+# Two folders that were moved to new disks stopped every bucket
+
+**Found by** a model tester of the seats' fixes, on real processes. The fix of [several-old-disks](bug-several-old-disks.md) caused it.
+
+**How it showed.** Among three homes, two keepers copied their laptops' folders, whole and current, to the same path on new disks. Every request got 503 until a rescue.
+
+**Cause.** After a reboot, a new file in the old place was taken for a backup, and its seats counted as empty disks.
+
+**Fix.** Where that is the only sign, a seat counts again once every other seat and witness has answered, all seats have the same epoch and records, and nobody has begun to end the epoch. No seat then holds anything that it lacks.
+
+**Test.** `TestFilesThatWereMovedToNewDisksServe`. A guard shows that `TestTwoRestoredFilesLoseNoWrite` needs the agreement.
+
+**Cost.** If all the holders of a write or a vote are restored, and the other seats have just what the backups have, the partition goes on without it and nobody is told.
+
+**Not covered.** Where the seats differ, as when a laptop was switched off in the middle of a write, that partition still needs a rescue. So the manual says to move one folder at a time.
