@@ -224,21 +224,10 @@ func TestARescueOutlastsOneHoldersDisk(t *testing.T) {
 // A rescue's first epoch ends long before its wait does.
 func TestARestartDoesNotCutARescuesWaitShort(t *testing.T) {
 	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
-		s.put("a", "1")
-		time.Sleep(time.Minute)
-		gone, abroad := s.Seats()[:3], s.Gateway("owner")
-		s.expect(abroad, "a", "1")
-		each(gone, (*indextest.Host).Sleep)
-		plan, _ := s.plan(3)
-		each(gone, (*indextest.Host).Wake)
-		time.Sleep(time.Minute)
-
-		s.Net.Partition(keysOf(s.besides(gone), s.gw.Key), keysOf(gone, abroad.Key))
-		each(gone, (*indextest.Host).Sleep)
-		for _, key := range plan.Links[0].Config.Keys() {
-			go wire.Exchange.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: key}, wire.News{Partition: s.Bucket.Partition(), Chain: plan.Links})
-		}
-		s.Await(30*time.Second, "the rescue's second epoch", func() bool { return s.Latest().Epoch > plan.Links[0].Config.Epoch })
+		gone, abroad := s.rescueANap()
+		s.Await(30*time.Second, "the rescue's second epoch", func() bool {
+			return s.Latest().Epoch > seat.RecoveryLeap && s.Seats()[0].Server.Store.Status(s.Bucket.Partition()).Config.Seats[0].Boot != 0
+		})
 		time.Sleep(time.Second)
 		each(s.Seats(), (*indextest.Host).Start)
 		s.Await(fence.Wait+32*time.Second, "the rescue", s.Converged)
@@ -303,20 +292,7 @@ func TestGivenUpSeatsThatStayAwakeServeNothing(t *testing.T) {
 // The seats come back the moment that the rescue serves, however soon that is.
 func TestARescueOutwaitsANap(t *testing.T) {
 	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
-		s.put("a", "1")
-		time.Sleep(time.Minute)
-		gone, abroad := s.Seats()[:3], s.Gateway("owner")
-		s.expect(abroad, "a", "1")
-		each(gone, (*indextest.Host).Sleep)
-		plan, _ := s.plan(3)
-		each(gone, (*indextest.Host).Wake)
-		time.Sleep(time.Minute)
-
-		s.Net.Partition(keysOf(s.besides(gone), s.gw.Key), keysOf(gone, abroad.Key))
-		each(gone, (*indextest.Host).Sleep)
-		for _, key := range plan.Links[0].Config.Keys() {
-			go wire.Exchange.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: key}, wire.News{Partition: s.Bucket.Partition(), Chain: plan.Links})
-		}
+		gone, abroad := s.rescueANap()
 		s.Await(fence.Wait+32*time.Second, "the rescue", func() bool { return s.Latest().Epoch > seat.RecoveryLeap && s.Converged() })
 		s.put("a", "2")
 		each(gone, (*indextest.Host).Wake)
@@ -391,4 +367,23 @@ func TestASeatThatStayedAwakeVouchesForOneThatWakes(t *testing.T) {
 		time.Sleep(time.Hour)
 		s.put("a", "3")
 	})
+}
+
+// rescueANap puts three seats to sleep, and at that moment gives the others a plan that was signed during an earlier nap.
+func (s scene) rescueANap() (gone []*indextest.Host, abroad *indextest.Gateway) {
+	s.put("a", "1")
+	time.Sleep(time.Minute)
+	gone, abroad = s.Seats()[:3], s.Gateway("owner")
+	s.expect(abroad, "a", "1")
+	each(gone, (*indextest.Host).Sleep)
+	plan, _ := s.plan(3)
+	each(gone, (*indextest.Host).Wake)
+	time.Sleep(time.Minute)
+
+	s.Net.Partition(keysOf(s.besides(gone), s.gw.Key), keysOf(gone, abroad.Key))
+	each(gone, (*indextest.Host).Sleep)
+	for _, key := range plan.Links[0].Config.Keys() {
+		go wire.Exchange.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: key}, wire.News{Partition: s.Bucket.Partition(), Chain: plan.Links})
+	}
+	return gone, abroad
 }
