@@ -1,13 +1,15 @@
 # A change of metadata after a rescue kept a missing write from coming back
 
-**Found** by the model that fixed [failed-write-after-copy](bug-failed-write-after-copy.md), with a test of its own. A model tester of the gateway wrote a script for it, which passes with the fix. After a rescue an object showed its older contents,
+**Found** by the model that fixed [failed-write-after-copy](bug-failed-write-after-copy.md), with a test of its own. A model tester of the gateway found it too, on real processes. After a rescue an object showed its older contents,
 and was copied onto itself, as rclone does to set a time. The laptops with the acknowledged newer contents returned, and the seats refused them for good.
 
 **Cause.** Seats refused a returning record if the one that they held was of a later generation. That is for the first releases, whose versions name no epoch. A copy onto itself has an old version and a new generation, and looked the same.
 
-**Fix.** The rule holds only for versions that name no epoch, and for a lifted copy of the same contents. That would otherwise replace a later change of metadata: `TestALostChangeOfMetadataReplacesNoLaterOne`.
+**Fix.** A returning record with other contents replaces such a copy. A deletion does not, nor does an earlier change of metadata.
 
-**Test.** `TestAChangeOfMetadataAfterARescueUndoesNoWriteThatReturns`. It also fails if such a copy lifts its version.
+**Test.** `TestAChangeOfMetadataAfterARescueYieldsOnlyToContentsThatReturn`. It also fails if such a copy lifts its version. See also `TestALostChangeOfMetadataReplacesNoLaterOne`.
+
+**Tried and failed.** At first every higher version replaced the copy. A returning deletion then removed the object, and a lifted copy brought older metadata back.
 
 **Cost.** The change of metadata is undone, as by any write that was on its way.
 

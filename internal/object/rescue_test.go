@@ -100,16 +100,30 @@ func TestGuestsGetTheKeyOfWritesThatReturnAfterARescue(t *testing.T) {
 	})
 }
 
-func TestAChangeOfMetadataAfterARescueUndoesNoWriteThatReturns(t *testing.T) {
-	inAlbum(t, 5, func(a *album) {
-		putLabelled(a.t, a.owner, "old")
-		gone := a.loseAfter(func() { putLabelled(a.t, a.owner, "new") })
-		g, _ := a.gateway("owner")
-		want(a.t, label(g, "old again", false, func() {})(a.t.Context()), nil)
-		for _, h := range gone {
-			h.Wake()
-		}
-		time.Sleep(10 * time.Minute)
-		labelled(a.t, g, "new")
-	})
+func TestAChangeOfMetadataAfterARescueYieldsOnlyToContentsThatReturn(t *testing.T) {
+	for lost, wanted := range map[string]string{"PUT": "new", "DELETE": "later", "copy": "later"} {
+		t.Run(lost, func(t *testing.T) {
+			inAlbum(t, 5, func(a *album) {
+				ctx := a.t.Context()
+				putLabelled(a.t, a.owner, "old")
+				gone := a.loseAfter(func() {
+					switch lost {
+					case "PUT":
+						putLabelled(a.t, a.owner, "new")
+					case "DELETE":
+						want(a.t, a.owner.Delete(ctx, bucket, "k"), nil)
+					default:
+						want(a.t, label(a.owner, "earlier", false, func() {})(ctx), nil)
+					}
+				})
+				g, _ := a.gateway("owner")
+				want(a.t, label(g, "later", false, func() {})(ctx), nil)
+				for _, h := range gone {
+					h.Wake()
+				}
+				time.Sleep(10 * time.Minute)
+				labelled(a.t, g, wanted)
+			})
+		})
+	}
 }

@@ -90,13 +90,17 @@ func welcome(tx *store.Tx, item record.Item, signed record.Signed) bool {
 	if config.Undated() && !held.Version.IsZero() && item.Version.Epoch() < seat.RecoveryLeap {
 		return false
 	}
-	// The first releases counted on from the survivors' version, so only its generation shows that such a write came after
-	// a rescue. Otherwise that is a change of metadata, which must lose to newer contents, and not to an earlier such change.
-	if later, err := record.Decode(held.Body); err == nil && later.Generation > signed.Generation+1 &&
-		(item.Version.Epoch() == 0 || item.Version.IsLifted() && slices.Equal(later.Record.Uploads, signed.Record.Uploads)) {
+	if later, err := record.Decode(held.Body); err == nil && later.Generation > signed.Generation+1 && !outlasts(signed.Record, later.Record) {
 		return false
 	}
 	return signed.Permit == nil || record.Allows(policy.Record.Grants, signed.Writer, true)
+}
+
+// outlasts reports whether a returning record replaces one that has a lower version, but was written after the rescue.
+// The first releases wrote any record so. Otherwise it is a change of metadata, which yields only to other contents.
+func outlasts(returning, later record.Record) bool {
+	version := returning.Entry.Version
+	return version.Epoch() > 0 && !returning.Entry.Deleted && !(version.IsLifted() && slices.Equal(returning.Uploads, later.Uploads))
 }
 
 // undoneDeletion reports whether a record deletes its bucket, and is from before the last of so many rescues. A bucket is
