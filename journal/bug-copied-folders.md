@@ -6,10 +6,12 @@
 
 **Cause.** After a reboot, a new file in the old place was taken for a backup, and its seats counted as empty disks.
 
-**Fix.** Where that is the only sign, a seat counts again once every other seat and witness has answered, all seats have the same epoch and records, and nobody has begun to end the epoch. No seat then holds anything that it lacks.
+**Fix.** Where that is the only sign, a seat counts again once every other seat and witness has answered in its epoch, it has merged their records, and nobody has begun to end the epoch. No seat then holds anything that it lacks.
 
-**Test.** `TestFilesThatWereMovedToNewDisksServe`. A guard shows that `TestTwoRestoredFilesLoseNoWrite` needs the agreement.
+**Test.** `TestFilesThatWereMovedToNewDisksServe`. A guard shows that `TestTwoRestoredFilesLoseNoWrite` needs them all.
 
-**Cost.** If all the holders of a write or a vote are restored, and the other seats have just what the backups have, the partition goes on without it and nobody is told.
+**What failed.** Asking for equal digests, and not merging, left a partition stuck if the laptops were switched off one after the other, or in the middle of a write.
 
-**Not covered.** Where the seats differ, as when a laptop was switched off in the middle of a write, that partition still needs a rescue. So the manual says to move one folder at a time.
+**Cost.** If all the holders of a write or a vote are restored, the partition goes on without it and nobody is told.
+
+**Not covered.** A partition whose seats were changing as the laptops went off can still need a rescue. So the manual says to move one folder at a time.

@@ -11,7 +11,7 @@ The commit that opens such a file marks every seat as blank, and forgets the ear
 
 **Test.** `TestTwoRestoredFilesLoseNoWrite`, which has a guard. The tests' `Restore` writes over the file, so that those of one old disk still meet one that is not seen.
 
-**Cost.** A partition with several such files needs a rescue, even if they lack nothing, unless the notes in memory show that or [all its seats agree](bug-copied-folders.md). A directory that is copied to another path is not suspected.
+**Cost.** A partition with several such files needs a rescue, even if they lack nothing, unless the notes in memory show that or [all its seats answer](bug-copied-folders.md). A directory that is copied to another path is not suspected.
 
 **Still open.** An image, restored with a reboot, is bit for bit the disk that a power cut would have left at the time of the backup. So is a file that is written over. macOS and Windows backups restore a file's time of making, so it is not used there.
 Only other hosts could tell, and the seats that the write missed know nothing of it. Allowing for two such disks takes all five seats after every power cut. Among three seats both holders of a write can be among them, and nothing helps:

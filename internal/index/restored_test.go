@@ -54,13 +54,26 @@ func TestTwoRestoredFilesLoseNoWrite(t *testing.T) {
 }
 
 func TestFilesThatWereMovedToNewDisksServe(t *testing.T) {
-	for _, c := range []struct{ homes, moved int }{{3, 2}, {3, 3}, {5, 3}} {
-		t.Run(fmt.Sprint(c.moved, " of ", c.homes), func(t *testing.T) {
+	for _, c := range []struct {
+		homes, moved int
+		apart        time.Duration // that they are switched off
+	}{{3, 2, 0}, {3, 3, 0}, {5, 3, 0}, {3, 2, time.Minute}, {4, 3, time.Minute}} {
+		t.Run(fmt.Sprint(c.moved, " of ", c.homes, ", ", c.apart, " apart"), func(t *testing.T) {
 			play(t, indextest.Options{Homes: c.homes, Hints: true}, func(s scene) {
-				s.put("a", "1")
+				s.put("a", "0")
 				time.Sleep(time.Minute)
-				each(s.Hosts[:c.moved], (*indextest.Host).Kill)
-				for _, h := range s.Hosts[:c.moved] {
+				moved := s.Seats()[:c.moved]
+				for _, h := range moved[:c.moved-1] {
+					if c.apart > 0 {
+						h.Kill()
+						time.Sleep(c.apart)
+					}
+				}
+				s.put("a", "1")
+				s.abandon(moved[c.moved-1], "b", "cut off")
+				each(moved, (*indextest.Host).Kill)
+				s.drop(nil)
+				for _, h := range moved {
 					disk := h.Disk()
 					h.Restore(nil)
 					h.Restore(disk)

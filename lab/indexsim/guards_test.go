@@ -191,8 +191,8 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestTwoRestoredFilesLoseNoWrite",
 	},
 	{
-		"a copied file counts again only if every seat agrees", "chains/acquit.go",
-		"if s.agreed(ctx, st, silent) {", "if len(silent) == 0 {",
+		"a copied file counts again only once it has what every seat has", "chains/acquit.go",
+		"if s.caughtUp(ctx, st, silent) {", "if len(silent) == 0 {",
 		"TestTwoRestoredFilesLoseNoWrite",
 	},
 	{

@@ -1,7 +1,7 @@
 package chains
 
 // A file that is a new one in the old place may be a backup, or may have been moved to another disk with nothing missing.
-// If every seat has the same records, and none has begun to end the epoch, then no disk holds what it may have lost.
+// Once it has merged the records of every seat, and none has begun to end the epoch, no disk holds what it may have lost.
 
 import (
 	"context"
@@ -29,7 +29,8 @@ func (s *Verifier) acquit(ctx context.Context) {
 			if st.Config.Epoch != epoch || !st.Blank || !st.Config.Has(s.Self.Key) || st.Frozen() {
 				return true
 			}
-			if s.agreed(ctx, st, silent) {
+			if s.caughtUp(ctx, st, silent) {
+				st.Sum = s.Store.Status(p).Sum
 				s.Tasks.Go(func(context.Context) { s.unblank(p, st) })
 			}
 			return false
@@ -37,7 +38,8 @@ func (s *Verifier) acquit(ctx context.Context) {
 	}
 }
 
-func (s *Verifier) agreed(ctx context.Context, ours store.Status, silent map[identity.Key]bool) bool {
+// caughtUp reports whether this host now has all that the epoch's seats and witnesses hold. It notes those that are silent.
+func (s *Verifier) caughtUp(ctx context.Context, ours store.Status, silent map[identity.Key]bool) bool {
 	for _, key := range ours.Config.Electors() {
 		if silent[key] {
 			return false
@@ -46,7 +48,10 @@ func (s *Verifier) agreed(ctx context.Context, ours store.Status, silent map[ide
 		if silent[key] = err != nil; err != nil || report.Promised != ours.Promised {
 			return false
 		}
-		if report.Epoch > ours.Config.Epoch || ours.Config.Has(key) && (report.Epoch < ours.Config.Epoch || report.Sum != ours.Sum) {
+		if seated := ours.Config.Has(key); report.Epoch > ours.Config.Epoch || seated && report.Epoch < ours.Config.Epoch {
+			s.Teach(ctx, key, ours.Config.Partition, ours.Chain)
+			return false
+		} else if seated && report.Sum != ours.Sum && key != s.Self.Key && s.copier.Absorb(ctx, key, ours.Config) != nil {
 			return false
 		}
 	}

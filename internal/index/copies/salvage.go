@@ -83,6 +83,16 @@ func (pl *puller) salvage(ctx context.Context, take func(tx *store.Tx, item reco
 	return nil
 }
 
+// Absorb merges the records of a seat that may be blank, but for those whose blocks may have been collected.
+func (s *Copier) Absorb(ctx context.Context, from identity.Key, epoch seat.Config) error {
+	ctx, cancel := context.WithTimeout(ctx, local.CopyTimeout)
+	defer cancel()
+	return s.salvager(from, epoch.Partition).salvage(ctx, func(_ *store.Tx, item record.Item, setAside bool) bool {
+		signed, _ := record.Decode(item.Body) // it has been verified
+		return !setAside && !undoneDeletion(signed.Record, epoch.Rescues()) && (item.Version.Epoch() >= epoch.Epoch || epoch.Intact(signed.Generation))
+	})
+}
+
 // setAside keeps the records that the items are about to undo.
 func (s *Copier) setAside(p uint16, items []record.Item) error {
 	var undone batch
