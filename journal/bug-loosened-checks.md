@@ -1,6 +1,6 @@
 # Checks had been loosened after they failed
 
-**Found by** model reviewers of overload and of the history. **The drill `loss` is open.** The other checks are strict again, or their old form was wrong.
+**Found by** model reviewers of overload and of the history. **The drills `loss` and `household` are open.** The other checks are strict again, or their old form was wrong.
 
 | Check | Now |
 |---|---|
@@ -25,3 +25,5 @@ Both new holders took all of it from that laptop, as each had planned once and n
 
 **`loss` still misses two aims of speed**, and its limits were left as they are. Every block was in three homes 92 s after the verdict with private backups, and 31 s with shared buckets. But homes used 58% and 63% of their uplinks, for an aim of 70%.
 And with private backups the busiest home sent 3.7 times the mean, for an aim of 2. Only a volume's holders can send it, so that needs backups on more volumes, which would make restores at night fail more often.
+
+`return` passed both ways, and `household` with private backups. With shared buckets `household` missed its 30 ms: the p95 of the round trip rose by 37. That was one run on a busy machine, and was not looked into.
