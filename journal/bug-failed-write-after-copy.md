@@ -16,7 +16,8 @@ and `TestAWriteThatFollowsTheSeatsIsNotUndoneByAChangeOfMetadata` without the no
 **Cost.** After a failed or racing PUT or DELETE of a key, copies of it onto itself get 503 while a seat is silent, until the seats change or the key is written. A write that meets a fence takes two more rounds.
 A key's first copy in an epoch takes two to four more, and a write that follows the seats two. A bucket holds up to 256 notices.
 
-**Limits.** Former seats may hand in a write that failed in an earlier epoch between the copy's reservation and its record. It can be read, and is then undone. No acknowledged write is lost that way.
+**Still open.** Former seats may hand in a write that failed in an earlier epoch between the copy's reservation and its record. It can be read, and is then undone. No acknowledged write is lost that way.
+`TestAFailedWriteThatReturnsDuringAChangeOfMetadataIsNotSeenAndThenUndone` is the expected failure.
 To close that, every read and listing would have to await a verdict on the copy, as they do on a bucket's deletion.
 For 30 generations after a rescue older contents are not lifted, as an acknowledged write that is missing cannot be told from one that failed.
 

@@ -15,6 +15,7 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/seal"
@@ -207,33 +208,64 @@ func TestAWriteWhoseClientHasLeftPassesNoFence(t *testing.T) {
 	})
 }
 
+// afterAFailedPut runs a test in a later epoch than that of a PUT which only two seats of five have. They sleep until wake.
+func afterAFailedPut(t *testing.T, test func(s street, owner *object.Gateway, wake func())) {
+	inStreetOf(t, indextest.Options{Homes: 5, Generation: 10 * time.Minute}, func(s street, owner *object.Gateway) {
+		ctx := s.t.Context()
+		putLabelled(s.t, owner, "first")
+		holders := s.Hosts[:2]
+		s.lost.Store(new(func(call rpc.Call) bool {
+			return call.Method == wire.Survey.Method || call.Method == wire.Put.Method && call.To != holders[0].Key && call.To != holders[1].Key
+		}))
+		impatient, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		want(s.t, emptyPut(owner, bucket, "k")(impatient), context.DeadlineExceeded)
+		for _, h := range holders {
+			h.Sleep()
+		}
+		s.lost.Store(nil)
+		time.Sleep(15 * time.Minute) // a generation begins an epoch
+		test(s, owner, func() {
+			for _, h := range holders {
+				h.Wake()
+			}
+			time.Sleep(10 * time.Minute)
+		})
+	})
+}
+
+func TestAFailedWriteThatReturnsDuringAChangeOfMetadataIsNotSeenAndThenUndone(t *testing.T) {
+	if knownbug.Open(t, "failed-write-after-copy", `has map\[label:copy\]`) {
+		return
+	}
+	afterAFailedPut(t, func(s street, owner *object.Gateway, wake func()) {
+		copier, m := s.gateway("owner")
+		var seen object.Object
+		m.onBelow = func() (err error) {
+			wake()
+			seen, err = owner.Stat(s.t.Context(), bucket, "k")
+			return err
+		}
+		_ = label(copier, "copy", false, func() {})(s.t.Context()) // the reads decide
+		if seen.Key == "" {
+			s.t.Fatal("the copy never came to its record")
+		} else if seen.Attributes["label"] == "" {
+			labelled(s.t, owner, "")
+		}
+	})
+}
+
 func TestAFailedWriteOfAnEarlierEpochDoesNotReplaceAChangeOfMetadata(t *testing.T) {
 	for _, kept := range []bool{false, true} {
 		t.Run(fmt.Sprint("keeps the metadata: ", kept), func(t *testing.T) {
-			inStreetOf(t, indextest.Options{Homes: 5, Generation: 10 * time.Minute}, func(s street, owner *object.Gateway) {
+			afterAFailedPut(t, func(s street, owner *object.Gateway, wake func()) {
 				ctx := s.t.Context()
-				putLabelled(s.t, owner, "first")
-				holders := s.Hosts[:2]
-				s.lost.Store(new(func(call rpc.Call) bool {
-					return call.Method == wire.Survey.Method || call.Method == wire.Put.Method && call.To != holders[0].Key && call.To != holders[1].Key
-				}))
-				impatient, cancel := context.WithTimeout(ctx, time.Second)
-				defer cancel()
-				want(s.t, emptyPut(owner, bucket, "k")(impatient), context.DeadlineExceeded)
-				for _, h := range holders {
-					h.Sleep()
-				}
-				s.lost.Store(nil)
-				time.Sleep(15 * time.Minute) // a generation begins an epoch
 				source, err := owner.Stat(ctx, bucket, "k")
 				want(s.t, err, nil)
 				source.Kept = kept
 				_, err = owner.Copy(ctx, source, bucket, "k", object.Attributes{"label": "later"})
 				want(s.t, err, nil)
-				for _, h := range holders {
-					h.Wake()
-				}
-				time.Sleep(10 * time.Minute)
+				wake()
 				labelled(s.t, owner, "later")
 				s.lists(owner, bucket, "k")
 			})
