@@ -6,8 +6,17 @@
 
 **Causes.** Changes that only followed the ranking froze sound partitions on slow disks, and futile attempts added to the load. The tester also saw gateways that had fallen behind take their own queue for their peers' silence.
 
-**Fix, in part.** Such changes [wait for the disk, and come less often](index-overload.md). That entry has the figures. The gateways' part is not addressed there.
+**Fix.** Such changes [wait for the disk, and come less often](index-overload.md). That entry has the figures. The gateways' part is not addressed there.
 
-**Left.** A change that has waited for two hours goes ahead. In the tester's simulation no write then failed with commits of 1 and 1.5 s, and 14 of 1,440 did with commits of 3 s.
+A change that has waited for two hours goes ahead, and with commits of 3 s that failed 6 to 25 of 1,440 writes. A trace showed that most of those changes had to be made twice, while writes waited:
 
-**Tests.** `TestGrowthFreezesNoPartitionWhileDisksAreSlow`. `TestGrowthOnSlowDisksFailsNoWrite` is the expected failure.
+- The proposer waited 5 s for promises, which is less than two such commits. It waits 12 s.
+- It stopped waiting for the new seats once four had the records, though a large cooperative's epoch needs six. It waits for as many as it needs.
+
+Then one run of 12 failed two writes. A write now waits 40 s for seats that say they are frozen, and not 20. That is within the 45 s that a request may make no progress.
+
+**Cost.** A write to a partition that stays frozen is refused 20 s later.
+
+**Not shown.** The gateways that fell behind did so on cores that were 99% busy. That was not run again.
+
+**Tests.** `TestGrowthFreezesNoPartitionWhileDisksAreSlow` and `TestGrowthOnSlowDisksFailsNoWrite`.

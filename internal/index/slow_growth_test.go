@@ -9,7 +9,6 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
-	"keyroute.example/keyroute/internal/knownbug"
 )
 
 // writeFor writes to every bucket twice a second, and returns how many writes it tried and the errors of those that failed.
@@ -40,10 +39,7 @@ func (s scene) writeFor(length time.Duration) (tried int, failed []error) {
 
 // The disks are slow, but fast enough to take every write. No host fails, so no seat has to move in a hurry.
 func TestGrowthOnSlowDisksFailsNoWrite(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Sometimes(t, "growth", "while growing, [0-9]+ of [0-9]+ writes failed") {
-		return
-	}
+	long(t)
 	play(t, indextest.Options{Homes: 27, Buckets: 4, Hints: true, Generation: 32 * time.Minute}, func(s scene) {
 		s.writeFor(30 * time.Second)
 		s.slowDisks(3 * time.Second)

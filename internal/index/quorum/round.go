@@ -22,7 +22,7 @@ const (
 	// Patience is how long a round lasts while no bytes move. It outlasts a seat change and a brief flap.
 	Patience = 10 * time.Second
 	// changePatience replaces it for a write, once most seats have said that the next epoch is under way. On slow disks that takes long.
-	changePatience = 2 * Patience
+	changePatience = 4 * Patience
 	// searchAfter is when a round that some seat has answered wonders all the same whether they have moved.
 	searchAfter = 3 * time.Second
 	// lastSearch is when it does so under load, with just enough of Patience left.
