@@ -14,6 +14,7 @@
 - A node that is stopped cleanly leaves a will in its file (`lineage/will.go`), and another seat lets only one later run inherit it. A backup with the same will is refused. That covers reboots, on every system.
 - From four homes up, two seats whose third has been away for 10 s name *witnesses* in other homes (`seat/sleeper.go`). One of the two can then go on without the other only if most witnesses vote.
   So in the morning the two and most witnesses show that neither did, and they need no third disk.
+  A model tester of the fix showed that a laptop long dead could be named, and then held the sleeper up too. So a witness must have been heard in the last 16 hours.
 - Among three homes, a third seat that is revoked or judged gone is dropped at once, by an ordinary change. Reboots after that do no harm.
 - `status` names the laptop that buckets wait for, and advises a rescue if it is gone for good.
 
@@ -39,4 +40,4 @@ Among three homes the same holds long after C has gone, if A may go on with C wh
 
 **Cost.** Each commit writes eight bytes to memory.
 Reports and checks have one more field. There are two more calls, and a stop can take a second longer. A Linux node that leaves a will depends on its executor even if it does not reboot.
-From four homes up, every partition changes epoch when the third-last lid closes, and again when a third opens. If one of the last two goes just as the sleeper wakes, the partition waits for most witnesses, where the sleeper alone would have done.
+From four homes up, every partition changes epoch when the third-last lid closes, and again when a third opens. If one of the last two is away when the sleeper wakes, the partition waits for most witnesses too, where the sleeper alone would have done. So some mornings start later.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // downToTwo lets one of the last three seats go, and writes a value that it misses. The other homes are switched off.
@@ -146,4 +147,32 @@ func TestASleeperPutsANewGenerationOffButNotForEver(t *testing.T) {
 			t.Fatalf("%+v", s.Latest())
 		}
 	})
+}
+
+// The fourth home would be the only witness. Without it, the sleeper must be able to stand in.
+func TestAHomeThatHasLongBeenAwayIsNoWitness(t *testing.T) {
+	for name, pass := range map[string]func(s scene, away *indextest.Host){
+		"judged gone": func(s scene, away *indextest.Host) {
+			for _, h := range s.except(away) {
+				h.Server.FollowVerdicts(func() map[identity.Key]bool { return map[identity.Key]bool{away.Key: true} })
+			}
+		},
+		"not heard since a restart": func(s scene, away *indextest.Host) {
+			each(s.except(away), func(h *indextest.Host) { h.Start(); time.Sleep(time.Minute) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
+				seats := s.downToThree()
+				s.drop(nil)
+				pass(s, s.except(seats...)[0])
+				seats[0].Sleep()
+				time.Sleep(time.Minute)
+				seats[1].Kill()
+				seats[0].Wake()
+				time.Sleep(time.Minute)
+				s.expect(s.gw, "a", "new")
+			})
+		})
+	}
 }

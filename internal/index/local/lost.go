@@ -8,14 +8,14 @@ import (
 // FollowVerdicts says how to find the laptops that are judged gone.
 func (h *Host) FollowVerdicts(gone func() map[identity.Key]bool) { h.gone.Store(&gone) }
 
-// Lost reports whether a laptop is silent, and has been removed or judged gone. It may yet return, so no quorum rests on this.
+// Lost reports whether a laptop is away, and has been removed or judged gone. It may yet return, so no quorum rests on this.
 func (h *Host) Lost(key identity.Key) bool {
 	view := h.Roster.Current()
 	if _, callable := roster.Laptop(view, key); !callable {
 		_, known := view.Owner(key) // otherwise this host's roster is behind
 		return known
 	}
-	if !h.Peers.Belief(key).Silent {
+	if !h.Peers.Belief(key).Absent() {
 		return false
 	}
 	gone := h.gone.Load()

@@ -119,11 +119,6 @@ func (s *Mover) keepDoubting(ctx context.Context) {
 				doubts[p] = before[p]
 			case room > 0:
 				room--
-				for _, key := range st.Config.Keys() {
-					if !st.Config.Parked() && key != s.Self.Key {
-						s.Peers.Doubt(key) // only a missed ping makes it lost
-					}
-				}
 				s.verifier.Refresh(ctx, p)
 				doubts[p] = doubt{st.Config.Epoch, time.Now()}
 			}

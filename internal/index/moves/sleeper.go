@@ -10,8 +10,12 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// napPatience is how long a third seat may be away before an epoch is ended only to name witnesses. It outlasts a restart.
-const napPatience = 10 * time.Second
+const (
+	// napPatience is how long a third seat may be away before an epoch is ended only to name witnesses. It outlasts a restart.
+	napPatience = 10 * time.Second
+	// longestNight is how lately a new witness must have been heard. One that is gone would hold up the sleeper too.
+	longestNight = 16 * time.Hour
+)
 
 // third is what the next epoch can do about a seat of three that is away.
 type third struct {
@@ -45,6 +49,7 @@ func (s *Mover) witnesses(old seat.Config) []identity.Key {
 	if kept := old.Witnesses(); len(kept) > 0 && !slices.ContainsFunc(kept, func(key identity.Key) bool { return !slices.Contains(hosts, key) }) {
 		return kept
 	}
+	hosts = slices.DeleteFunc(hosts, func(key identity.Key) bool { return time.Since(s.Peers.LastHeard(key)) > longestNight })
 	slices.SortStableFunc(hosts, func(a, b identity.Key) int { return s.Peers.LastHeard(b).Compare(s.Peers.LastHeard(a)) })
 	chosen := old.Keys()
 	for _, key := range hosts {
