@@ -244,7 +244,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`late-carriers`](bug-late-carriers.md): Carriers that returned after a rescue did not hand in their writes
 - [`late-mount`](bug-late-mount.md): A disk that was mounted after the start was never listed
 - [`latin-name`](bug-latin-name.md): A name that is not UTF-8 spoilt its folder's listing
+- [`leaving-after-waking`](bug-leaving-after-waking.md): A laptop that woke declined seats for a minute
 - [`less-disk-stops-repair`](bug-less-disk-stops-repair.md): Once keepers lowered their offers, older data was refused repair
+- [`lids-at-once`](bug-lids-at-once.md): Lids that close together stop a bucket
 - [`line-narrows`](bug-line-narrows.md): A line that narrowed failed large requests for ten minutes
 - [`listing-one-seat`](bug-listing-one-seat.md): One seat of five made a listing show an empty bucket
 - [`listing-reader`](bug-listing-reader.md): A read-only guest with a seat removed keys from listings for good
@@ -257,6 +259,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`mc-mv-loses-file`](bug-mc-mv-loses-file.md): `mc mv` between buckets exited with 0, and the file was in neither
 - [`mend-rename`](bug-mend-rename.md): A power cut between two renames discarded a mended index
 - [`misled-gateway`](bug-misled-gateway.md): A gateway that had believed lying founders never found the true seats
+- [`most-seats`](bug-most-seats.md): Homes that hold most of a partition's seats can hide its writes
 - [`names-in-log`](bug-names-in-log.md): A failed ListBuckets logged a bucket's name
 - [`nap-mutes-sources`](bug-nap-mutes-sources.md): A laptop that napped during a repair shunned its healthy sources
 - [`narrow-ipv6`](bug-narrow-ipv6.md): A narrow IPv6 path failed large requests, though IPv4 was sound
@@ -368,6 +371,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`small-fourth-home`](bug-small-fourth-home.md): A fourth, smaller home stopped every write
 - [`snapshot-ends`](bug-snapshot-ends.md): A bucket's snapshots stopped after a mass deletion, or by one seat's number
 - [`space-test`](bug-space-test.md): The test of an expelled member's space raced its own set-up
+- [`sparse-night`](bug-sparse-night.md): A fast bedtime stops buckets for the night
 - [`split-write`](bug-split-write.md): A change of seats held writes up for too long
 - [`spoilt-policy`](bug-spoilt-policy.md): One spoilt policy ended its bucket, and failed ListBuckets and `rekey`
 - [`stale-304`](bug-stale-304.md): After a DELETE and a PUT through a slow clock, a conditional GET called the old version current

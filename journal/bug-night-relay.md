@@ -12,6 +12,9 @@
 **Fix.** A hearing leaves out a host that is said to sleep and has also just missed a call (`jury/hear.go`). In a cooperative of under 40 homes, all ranked hosts are told of a partition's first epoch.
 By day, each host asks after the partitions that rank it near and that it does not know (`moves/acquaint.go`). The test then served 112 of 112. The two changes were not run apart on real processes.
 
+With two of 15 homes left awake, lids 12 s apart, and these fixes, 2 of 12 new buckets were refused: their empty partitions still had four seats, of which two slept. An empty partition
+that is down to a bare majority now moves as promptly as one that has lost several seats.
+
 **Tests.** `TestHearingsDoNotEachWaitForEverySleeper`, `TestAWakerTakesEverySeatThoughMostOfTheRankingSleeps` and `TestANewcomerLearnsEveryPartitionThatRanksIt`.
 
 **Cost.** Up to five questions a second over the whole cooperative, until its newcomers know their partitions.

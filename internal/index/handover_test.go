@@ -127,3 +127,18 @@ func (s scene) retires(h *indextest.Host) bool {
 	defer cancel()
 	return h.Server.Retire(ctx) == nil
 }
+
+// On Linux the clock stands still in a sleep, so the minute for which the host declines seats would all come after it.
+func TestAHostThatWakesTakesSeatsAgain(t *testing.T) {
+	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		h := s.Seats()[0]
+		if err := h.Server.Handover(s.t.Context()); err != nil {
+			s.t.Fatal(err)
+		}
+		h.Sleep()
+		time.Sleep(5 * time.Second)
+		h.Wake()
+		s.Await(30*time.Second, "its return", func() bool { return slices.Contains(s.Seats(), h) })
+	})
+}

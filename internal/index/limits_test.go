@@ -3,6 +3,7 @@ package index_test
 // Faults beyond what a quorum allows for.
 
 import (
+	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -63,5 +64,35 @@ func TestABucketAnswersThoughMostOfItsSeatsSleepAtOnce(t *testing.T) {
 		}
 		time.Sleep(2 * time.Minute)
 		s.expect(s.gw, "a", "1")
+	})
+}
+
+// Sixteen homes never sleep, which is enough. All other lids close within a minute, and presence is as late as on a busy mesh.
+func TestANightIsServedThoughBedtimeTakesAMinute(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Sometimes(t, "sparse-night", "seats are asleep") {
+		return
+	}
+	options := large
+	options.Buckets, options.HintDelay = 24, 4*time.Second
+	play(t, options, func(s scene) {
+		var sleepers []*indextest.Host
+		for i, h := range s.Hosts {
+			if owl := i%6 == 0; owl {
+				h.Server.StaysAwake.Store(true)
+			} else {
+				sleepers = append(sleepers, h)
+			}
+		}
+		s.writeFor(time.Second)
+		time.Sleep(time.Minute)
+		for _, i := range rand.Perm(len(sleepers)) {
+			sleepers[i].Sleep()
+			time.Sleep(time.Minute / time.Duration(len(sleepers)))
+		}
+		time.Sleep(time.Minute)
+		if tried, failed := s.writeFor(time.Second / 2); len(failed) > 0 {
+			s.t.Fatalf("%d of %d buckets refuse: %v", len(failed), tried, failed)
+		}
 	})
 }

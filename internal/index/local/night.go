@@ -81,6 +81,7 @@ func (h *Host) Scene() seat.Scene {
 func (h *Host) Woke() {
 	now := time.Now()
 	h.awakeSince.Store(&now)
+	h.leaveUntil.Store(nil)
 	h.Window.restart()
 	h.Peers.pardonAll()
 }

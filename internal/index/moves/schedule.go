@@ -57,7 +57,7 @@ type urgency int
 const (
 	awaited urgency = iota
 	stocked
-	exposed // empty, with several seats asleep or removed, or one of three: no bucket could be made in it if it stopped
+	exposed // empty, with several seats asleep or removed, or one that leaves a bare majority: no bucket could be made in it if it stopped
 	empty
 	urgencies
 )
@@ -266,7 +266,7 @@ func (s *Mover) urgency(p uint16, now time.Time) urgency {
 
 func (s *Mover) thinned(c seat.Config) bool {
 	asleep := len(c.Seats) - len(slices.DeleteFunc(c.Keys(), s.Jury.Asleep))
-	return asleep > 1 || asleep == 1 && len(c.Seats) == seat.Floor
+	return asleep > 1 || asleep == 1 && len(c.Seats)-asleep == c.Majority()
 }
 
 // schedule says whether to start a change now, and when to look again, if at all.

@@ -156,8 +156,19 @@ func (p Planner) Plan(reports Reports) []Seat {
 			}
 		}
 	}
-	fill(p.Size(), func(c Candidate, leaving bool) bool { return !leaving && (c.Settled || p.Old.Has(c.Key)) })
-	fill(p.Size(), func(_ Candidate, leaving bool) bool { return !leaving })
+	size := p.Size()
+	if p.Large() && p.Night() && !p.Old.Parked() {
+		// The seats that never sleep come first, so that no lid cuts a change short. Once they can be a majority, the epoch
+		// has no more seats than that allows, and no lid can stop it.
+		fill(size, func(c Candidate, leaving bool) bool {
+			return !leaving && p.Old.Has(c.Key) && reports[c.Key].Stamina == Steadfast
+		})
+		if len(seats) >= p.lastingMajority() {
+			size = min(size, 2*len(seats)-1)
+		}
+	}
+	fill(size, func(c Candidate, leaving bool) bool { return !leaving && (c.Settled || p.Old.Has(c.Key)) })
+	fill(size, func(_ Candidate, leaving bool) bool { return !leaving })
 	fill(p.Keep(seats, reports), func(c Candidate, _ bool) bool { return p.Old.Has(c.Key) })
 	if p.Large() && !p.Allows(len(p.Old.Seats)) { // it cannot go on without growing, even if every other host is full
 		fill(leastSeats, func(Candidate, bool) bool { return true })

@@ -1,6 +1,7 @@
 package seat
 
 import (
+	"slices"
 	"testing"
 
 	"keyroute.example/keyroute/internal/index/record"
@@ -67,5 +68,28 @@ func TestALateLossParksEvenIfAnotherHostCouldTakeTheSeat(t *testing.T) {
 	}
 	if p.Old.Seats = seats(1, 2, 3, 4, 5); p.Parks(seats(1, 2, 3, 4, 5, 6), nil, false) {
 		t.Error("it parks though a host has woken")
+	}
+}
+
+func TestAtNightSeatsThatNeverSleepLeadAndAreLeftAMajority(t *testing.T) {
+	for owls, want := range map[int]int{3: nightSeats, 4: daySeats, 5: 9} {
+		p, reports := Planner{Scene: Scene{Homes: 100, Awake: 0.4}, Old: Config{Epoch: 9}}, Reports{}
+		for i := range 20 {
+			key, report := identity.Key{byte(i)}, Report{Boot: 1}
+			if i < nightSeats {
+				p.Old.Seats = append(p.Old.Seats, Seat{Key: key, Boot: 1})
+			}
+			if i >= nightSeats-owls && i < nightSeats || i == 19 {
+				report.Stamina = Steadfast
+			}
+			p.Candidates, reports[key] = append(p.Candidates, Candidate{Key: key, Home: i, Settled: i < daySeats}), report
+		}
+		planned := p.Plan(reports)
+		if len(planned) != want || !slices.Equal(planned[:owls], p.Old.Seats[nightSeats-owls:]) {
+			t.Errorf("with %d that never sleep: %v", owls, planned)
+		}
+		if p.Old.Seats = planned; p.Improves(p.Plan(reports), reports) {
+			t.Errorf("with %d that never sleep, the seats move again", owls)
+		}
 	}
 }
