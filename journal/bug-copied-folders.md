@@ -6,7 +6,7 @@
 
 **Cause.** After a reboot, a new file in the old place was taken for a backup, and its seats counted as empty disks.
 
-**Fix.** Where that is the only sign, a seat counts again once every other seat and witness has answered in its epoch, it has merged their records, and nobody has begun to end the epoch. No seat then holds anything that it lacks.
+**Fix.** Where that is the only sign, a seat counts again once every other seat has answered in its epoch, it has merged their records, and nobody has begun to end the epoch. No seat then holds anything that it lacks.
 
 **Test.** `TestFilesThatWereMovedToNewDisksServe`. A guard shows that `TestTwoRestoredFilesLoseNoWrite` needs them all.
 

@@ -12,24 +12,21 @@
 - A node that restarts without a reboot shows that its file is current, by a note of its last commit that it keeps in `/dev/shm` (`index/lineage`). It then counts as a live seat does.
   That covers crashes, upgrades and restarts of the service, on Linux.
 - A node that is stopped cleanly leaves a will in its file (`lineage/will.go`), and another seat lets only one later run inherit it. A backup with the same will is refused. That covers reboots, on every system.
-- From four homes up, two seats whose third has been away for 10 s name *witnesses* in other homes (`seat/sleeper.go`). One of the two can then go on without the other only if most witnesses vote.
-  So in the morning the two and most witnesses show that neither did, and they need no third disk.
-  A model tester of the fix showed that a laptop long dead could be named, and then held the sleeper up too. So a witness must have been heard in the last 16 hours.
-- Among three homes, a third seat that is revoked or judged gone is dropped at once, by an ordinary change. Reboots after that do no harm.
+- A third seat that is revoked or judged gone is dropped at once, by an ordinary change. Power cuts after that do no harm.
 - `status` names the laptop that buckets wait for, and advises a rescue if it is gone for good.
 
-**What is left.** A reboot still ends in a rescue if the lost laptop may have acknowledged a write with the rebooted one alone: when it is lost in the same power cut as the other two of three, or while one of them is off,
-when it was one of the last two awake, and after a power cut among three homes until it is given up.
+**What is left.** Three seats still need a rescue if one is lost and another loses power before it has been replaced or given up, or was off when it was lost. That holds in a cooperative of any size.
 **A script that only kills processes does not show this, as the note survives.** The lab and `e2e` erase the note when they kill a node, so their power cuts stay true.
 
 No rule can end that wait safely. Suppose that seats A and C may acknowledge a write while B is away, as they must if two homes are to carry a night. Then A's disk is put back from an image,
 C sleeps, and A and B start. They see exactly what they would if C had died in a power cut with no such write. To go on is right in one case, and loses the write in the other.
-No witness can tell the cases apart, as the other homes slept through both. Nor can B's record of A's commits: the image is of the moment when B last heard A.
-Among three homes the same holds long after C has gone, if A may go on with C when B is lost. One of the two must be given up, and [two-seats](bug-two-seats.md) is the likelier while C may only be asleep.
+Other homes cannot tell the cases apart, as they slept through both. Nor can B's record of A's commits: the image is of the moment when B last heard A.
+The same holds long after C has gone, for as long as A may go on with C alone when B is away.
 
 | Considered | Why not |
 |---|---|
 | Do without a silent seat once it is revoked or judged gone | Built, and [undone](bug-gone-and-old-disk.md). |
+| Witnesses in other homes, without whom A may not go on with C | Built, and [undone](bug-morning-needs-witness.md). |
 | Keep a fourth seat for a sleeper | With three homes awake, the loss of one would then stop the bucket with no restart at all. So would one more lid, which `TestFewAwakeHomesHandAPartitionRound` forbids. |
 | Trust a file whose inode and change time are as it left them | It misses disk images and snapshots. |
 | A mark of a clean shutdown on the disk, with no executor | It is in the backup too. |
@@ -40,4 +37,3 @@ Among three homes the same holds long after C has gone, if A may go on with C wh
 
 **Cost.** Each commit writes eight bytes to memory.
 Reports and checks have one more field. There are two more calls, and a stop can take a second longer. A Linux node that leaves a will depends on its executor even if it does not reboot.
-From four homes up, every partition changes epoch when the third-last lid closes, and again when a third opens. If one of the last two is away when the sleeper wakes, the partition waits for most witnesses too, where the sleeper alone would have done. So some mornings start later.

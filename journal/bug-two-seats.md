@@ -18,4 +18,4 @@ Three rules keep that safe. The epoch begins no generation, so nothing that the 
 
 **Tests.** `TestTwoSeatsOutlastTheLossOfOne`, the two `sleeper_test.go`, and `TestDusk`.
 
-**Cost.** Collection waits for the sleeper, as it does for any seat. An epoch that keeps one is up to 100 bytes longer.
+**Cost.** Collection waits for the sleeper, as it does for any seat. An epoch that keeps one is a few bytes longer.

@@ -96,3 +96,12 @@ func TestANewcomerLearnsEveryPartitionThatRanksIt(t *testing.T) {
 		})
 	})
 }
+
+func TestTheRankingHearsOfAnEmptyPartitionsLaterEpochs(t *testing.T) {
+	play(t, indextest.Options{Homes: 9, Hints: true}, func(s scene) {
+		s.Seats()[0].Start()
+		s.Await(time.Hour, "the news", func() bool {
+			return !slices.ContainsFunc(s.Hosts, func(h *indextest.Host) bool { return h.Server.Store.Status(s.Bucket.Partition()).Config.Epoch < 2 })
+		})
+	})
+}

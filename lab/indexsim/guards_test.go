@@ -41,16 +41,6 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestPowerCutWithTwoEmptyDisks",
 	},
 	{
-		"two disks of three need most witnesses", "seat/sleeper.go",
-		"present > len(witnesses)/2", "present >= 0 && len(witnesses) > 0",
-		"TestAWitnessLetsNoOldDiskUndoAWrite",
-	},
-	{
-		"a seat that goes on beside the sleeper is live", "seat/sleeper.go",
-		"len(live) > 0 ||", "len(live) >= 0 ||",
-		"TestASleeperLetsNoOldDiskUndoAWrite",
-	},
-	{
 		"a will is inherited once", "lineage/will.go",
 		"next.Stamp > c.Stamp", "next.Stamp >= c.Stamp",
 		"TestAWillThatIsRestoredIsNotInheritedAgain",
@@ -263,7 +253,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	{
 		"the ranking hears of empty partitions", "chains/verifier.go",
 		"s.brief(ctx, false)", "",
-		"TestAnEmptyPartitionMovesWithThreeHomesAwake",
+		"TestTheRankingHearsOfAnEmptyPartitionsLaterEpochs",
 	},
 	{
 		"seats alone collect nothing", "garbage.go",

@@ -58,7 +58,7 @@ func (s *Verifier) abandon(rescue seat.Config, living seat.Chain) {
 	s.fence.DropLeases()
 	err := s.Store.Update(p, func(tx *store.Tx) error {
 		if was := tx.State(); unstarted(&was) && was.Config.Same(rescue) {
-			tx.SetState(seat.State{Chain: living, Config: head, Blank: head.Elects(s.Self.Key)})
+			tx.SetState(seat.State{Chain: living, Config: head, Blank: head.Has(s.Self.Key)})
 		}
 		return nil
 	})

@@ -40,7 +40,7 @@ func (s *Verifier) acquit(ctx context.Context) {
 
 // caughtUp reports whether this host now has all that the epoch's seats and witnesses hold. It notes those that are silent.
 func (s *Verifier) caughtUp(ctx context.Context, ours store.Status, silent map[identity.Key]bool) bool {
-	for _, key := range ours.Config.Electors() {
+	for _, key := range ours.Config.Keys() {
 		if silent[key] {
 			return false
 		}

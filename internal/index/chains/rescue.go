@@ -87,16 +87,14 @@ func (s *Verifier) stuck(ctx context.Context, h jury.Hearing, epoch seat.Config)
 	var mu sync.Mutex
 	var group sync.WaitGroup
 	reports := seat.Reports{}
-	for i, key := range epoch.Electors() {
+	for i, key := range epoch.Keys() {
 		if theirs, answered := h.Said[key]; !answered || theirs.Epoch() > epoch.Epoch {
 			continue
 		}
 		group.Go(func() {
 			report, err := s.ReportOf(ctx, key, epoch.Partition)
 			if err != nil { // it has just answered, so it counts as live
-				if report.Epoch = epoch.Epoch; i < len(epoch.Seats) {
-					report.Boot = epoch.Seats[i].Boot
-				}
+				report = seat.Report{Epoch: epoch.Epoch, Boot: epoch.Seats[i].Boot}
 			}
 			report.Ailing = (err != nil || report.Leaving) && s.ails(ctx, key) // one that cannot open its index may give no report
 			mu.Lock()

@@ -127,7 +127,7 @@ func (c *choice) verify(ctx context.Context, next seat.Config) {
 // then propose such a value for ever. The way out is to finish that change, and to change again.
 func (c *choice) forced(ctx context.Context) bool {
 	old := c.st.Config
-	reports := c.canvass(ctx, wire.Freeze, old.Electors(), c.st) // with no ballot, so it only reports
+	reports := c.canvass(ctx, wire.Freeze, old.Keys(), c.st) // with no ballot, so it only reports
 	free := slices.DeleteFunc(reports.Voters(old), func(v seat.Voter) bool {
 		bound := reports[v.Seat.Key].Accepted
 		return bound != nil && !(c.eligible(bound.Link.Config, true) && c.fair(bound.Link.Config) && c.viable(bound.Link.Config))

@@ -43,7 +43,7 @@ func (cs *concerns) settle(p uint16, o outlook) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	c := cs.of[p]
-	c.seats, c.others, c.anyone = o.Config.Electors(), seat.Config{Seats: o.planned}.Keys(), len(o.planned) < o.planner.Size()
+	c.seats, c.others, c.anyone = o.Config.Keys(), seat.Config{Seats: o.planned}.Keys(), len(o.planned) < o.planner.Size()
 	for _, candidate := range o.planner.Candidates[:min(len(o.planner.Candidates), seat.Ideal(o.planner.Homes))] {
 		c.others = append(c.others, candidate.Key)
 	}

@@ -54,7 +54,7 @@ func (s *Mover) Halts() (h Halts) {
 			if asked && s.unaccounted(st) {
 				h.Uncarried++
 			}
-		case st.Sum.Count == 0 && len(reports.Seated(st.Config)) < st.Config.Majority(): // this host may just not have heard
+		case st.Sum.Count == 0 && len(reports.Voters(st.Config)) < st.Config.Majority(): // this host may just not have heard
 		case len(prospect.Silent)+len(prospect.Ailing) == 0:
 			h.Hopeless++
 		case !st.Config.Parked():

@@ -72,7 +72,7 @@ func (pr *proposer) excuse() {
 	if pr.retrying() || pr.Sum.Count > 0 || old.Parked() {
 		return
 	}
-	staying := slices.DeleteFunc(pr.present.Seated(old), func(v seat.Voter) bool { return !slices.Contains(pr.planned, v.Seat) })
+	staying := slices.DeleteFunc(pr.present.Voters(old), func(v seat.Voter) bool { return !slices.Contains(pr.planned, v.Seat) })
 	if len(staying) >= seat.Floor && old.Quorum(staying) != nil {
 		pr.excused = slices.DeleteFunc(pr.Peers.Leavers(), func(key identity.Key) bool {
 			return !old.Has(key) || seat.Config{Seats: pr.planned}.Has(key)

@@ -19,25 +19,22 @@ type outlook struct {
 	generation time.Duration
 	present    seat.Reports // what the candidates and the seats would report
 	planned    []seat.Seat
-	pairs      func(planned []seat.Seat, reports seat.Reports) bool // a third seat is away, and that calls for a change
-	able       bool                                                 // this host may propose
-	wanted     bool                                                 // a change is called for
-	possible   bool                                                 // enough seats seem awake for one
-	turn       int                                                  // how many hosts should try before this one
+	lost       func(identity.Key) bool
+	able       bool // this host may propose
+	wanted     bool // a change is called for
+	possible   bool // enough seats seem awake for one
+	turn       int  // how many hosts should try before this one
 }
 
 // assess sends nothing.
 func (s *Mover) assess(p uint16) outlook {
-	o := outlook{Status: s.Store.Status(p), generation: s.Generation, present: seat.Reports{}}
+	o := outlook{Status: s.Store.Status(p), generation: s.Generation, lost: s.Lost, present: seat.Reports{}}
 	s.mu.Lock()
 	o.awake = time.Since(s.duty(p).began)
 	steward := s.stewards(p)
 	s.mu.Unlock()
 	config := o.Config
 	o.planner = seat.Planner{Scene: s.Scene(), Old: config, Stranded: s.Ranking.Stranded(config)}
-	o.pairs = func(planned []seat.Seat, reports seat.Reports) bool {
-		return s.third(config, planned, reports).callsForChange(config)
-	}
 	s.findCandidates(&o)
 	maps.Copy(o.present, s.believed(config))
 	o.planned = o.planner.Plan(o.present)
@@ -87,16 +84,16 @@ func (s *Mover) findCandidates(o *outlook) {
 	}
 }
 
-// believed is what an epoch's seats and witnesses would report, if none is blank.
+// believed is what an epoch's seats would report, if none is blank.
 func (s *Mover) believed(config seat.Config) seat.Reports {
 	reports, view := seat.Reports{}, s.Roster.Current()
-	for i, key := range config.Electors() {
+	for i, key := range config.Keys() {
 		b := s.BeliefOf(key)
 		if _, answers := roster.Laptop(view, key); !answers || b.Absent() {
 			continue
 		}
 		report := b.Report()
-		if report.Boot == 0 && i < len(config.Seats) { // it has not been heard, so it may be the run that is named
+		if report.Boot == 0 { // it has not been heard, so it may be the run that is named
 			report.Boot = max(config.Seats[i].Boot, 1)
 		}
 		report.Epoch, report.Leaving = config.Epoch, report.Leaving || !s.Ranking.Admitted(key)
@@ -117,7 +114,7 @@ func (o outlook) calledFor(planned []seat.Seat, reports seat.Reports) bool {
 	if len(planned) < min(o.planner.Keep(planned, reports), len(o.Config.Seats)) {
 		generation *= overdueGenerations
 	}
-	return o.planner.Enough(planned) && (o.Frozen() || o.planner.Improves(planned, reports) || o.Config.Due(o.awake, generation) || o.pairs(planned, reports))
+	return o.planner.Enough(planned) && (o.Frozen() || o.planner.Improves(planned, reports) || o.Config.Due(o.awake, generation) || o.thirdIsLost(planned, reports))
 }
 
 // parks reports whether the next epoch should be a parked one.
@@ -129,7 +126,7 @@ func (o outlook) parks(planned []seat.Seat, reports seat.Reports) bool {
 // leave, then the live before the restarted, then by their order. Stewards come last, by rank.
 func (s *Mover) ahead(o outlook, reports seat.Reports) []identity.Key {
 	config := o.Config
-	voters := reports.Seated(config)
+	voters := reports.Voters(config)
 	handicap := func(v seat.Voter) int {
 		switch {
 		case v.Blank || reports[v.Seat.Key].Leaving:
@@ -164,12 +161,12 @@ func (o outlook) absent() int {
 	if o.Config.Parked() {
 		return 0
 	}
-	return len(o.Config.Seats) - len(o.present.Seated(o.Config))
+	return len(o.Config.Seats) - len(o.present.Voters(o.Config))
 }
 
 // stopped reports whether every seat that is awake has restarted.
 func (o outlook) stopped() bool {
-	return !slices.ContainsFunc(o.present.Seated(o.Config), o.Config.Live)
+	return !slices.ContainsFunc(o.present.Voters(o.Config), o.Config.Live)
 }
 
 // endangered reports whether a large cooperative's epoch has lost several seats, and may soon lose more.

@@ -278,9 +278,9 @@ func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 	s.concerns.open(p)
 	o := s.assess(p)
 	s.concerns.settle(p, o)
-	for _, key := range o.Config.Electors() {
+	for _, key := range o.Config.Keys() {
 		// Seats that come back announce themselves, unless it was the network that failed.
-		if b := s.BeliefOf(key); b.Absent() && !o.possible && !o.Config.Parked() || b.Hinted && !b.Silent && o.Config.Has(key) && o.turn == 0 && u != empty && !o.Config.Parked() {
+		if b := s.BeliefOf(key); b.Absent() && !o.possible && !o.Config.Parked() || b.Hinted && !b.Silent && o.turn == 0 && u != empty && !o.Config.Parked() {
 			s.Peers.Doubt(key)
 		}
 	}
@@ -321,9 +321,6 @@ func (s *Mover) schedule(p uint16, u urgency) (look time.Time, start bool) {
 		restarted := o.Config.Epoch > 0 && o.Config.Has(s.Self.Key) && !slices.Contains(o.Config.Seats, s.Self) && !s.Leaving()
 		if u >= exposed && (restarted || slices.ContainsFunc(o.Config.Keys(), s.mayBeStarting)) && !slices.ContainsFunc(o.Config.Keys(), s.goesSoon) {
 			wait = max(wait, s.Started.Add(startGrace).Sub(d.wanted))
-		}
-		if o.pairs(o.planned, o.present) && !o.Frozen() && !o.planner.Improves(o.planned, o.present) {
-			wait += napPatience
 		}
 		retry := d.retry
 		if d.backoff > 0 { // the seats take their turns again, or all would probe beside a slow proposer

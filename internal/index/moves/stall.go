@@ -90,7 +90,7 @@ func (pr *proposer) shun(ctx context.Context) error {
 		return nil
 	}
 	pr.stalled = true
-	suspects := old.Electors()
+	suspects := old.Keys()
 	rand.Shuffle(len(suspects), func(i, j int) { suspects[i], suspects[j] = suspects[j], suspects[i] })
 	if rand.N(2) == 0 { // nobody may be lying, and voters refuse a choice that leaves out many good hosts
 		suspects = failed

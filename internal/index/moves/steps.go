@@ -60,7 +60,7 @@ func (s *Mover) handleSteps() {
 			}
 			return state.Accept(*order.Proposal)
 		})
-		if accepted && st.Config.Has(s.Self.Key) { // a witness has checked nothing, so it signs nothing
+		if accepted {
 			vote := order.Proposal.Link.Sign(s.Roster.Current().Cooperative(), s.Secret)
 			answer.Vote = &vote.Signature
 		}
@@ -112,7 +112,7 @@ func (s *Mover) handleStep(method wire.Step, take func(context.Context, identity
 			Boot: s.Self.Boot, Epoch: st.Config.Epoch, Blank: st.Blank, Leaving: s.Leaving(), Stamina: s.Stamina(), Busy: busy,
 			Promised: st.Promised, Sum: st.Sum, Ailing: s.Ailing(), Earlier: s.LineageIn(st.Config),
 		}
-		if method == wire.Freeze || method == wire.Accept && answer.Vote == nil {
+		if method == wire.Freeze {
 			answer.Report.Accepted = st.Accepted
 		}
 		if method != wire.Accept {
@@ -131,7 +131,7 @@ func (s *Mover) vote(from identity.Key, order wire.Order, ballot seat.Ballot, st
 	taken := false
 	err := s.Store.Update(p, func(tx *store.Tx) error {
 		state := tx.State()
-		if state.Config.Epoch != order.News.Epoch || !state.Config.Elects(s.Self.Key) {
+		if state.Config.Epoch != order.News.Epoch || !state.Config.Has(s.Self.Key) {
 			return nil
 		}
 		if state, taken = step(state, tx.Sum()); taken {

@@ -140,7 +140,7 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 	c := Case{Next: last.Recovered()}
 	c.Next.Generation = min(c.Next.Generation, h.Ceiling(c.Next.Epoch))
 	reports := seat.Reports{}
-	for _, key := range last.Electors() {
+	for _, key := range last.Keys() {
 		report := seat.Report{Boot: 1, Blank: last.Epoch > 0 && !last.Parked()}
 		if i := slices.IndexFunc(holders, func(h holder) bool { return h.Key == key }); i >= 0 {
 			report = seat.Report{Boot: holders[i].Boot, Epoch: holders[i].News.Epoch, Blank: holders[i].Blank, Earlier: holders[i].Earlier}

@@ -182,7 +182,7 @@ func (l Link) SignedBy(cooperative [32]byte, need int, eligible func(identity.Ke
 }
 
 func (c Config) wellFormed() bool {
-	keys := c.Electors()
+	keys := c.Keys()
 	slices.SortFunc(keys, identity.Key.Compare)
-	return len(keys) > 0 && len(keys) <= Wardens && len(c.Given) <= MostGiven && len(slices.Compact(keys)) == len(keys) && c.Generation > 0
+	return len(keys) > 0 && len(keys) <= Wardens && len(c.Given) <= Wardens && len(slices.Compact(keys)) == len(c.Seats) && c.Generation > 0
 }

@@ -26,19 +26,8 @@ type Report struct {
 // Reports holds the latest report of each host, all of one epoch.
 type Reports map[identity.Key]Report
 
-// Voters lists the epoch's seats and witnesses that have reported.
+// Voters lists the epoch's seats that have reported.
 func (r Reports) Voters(c Config) []Voter {
-	voters := r.Seated(c)
-	for _, key := range c.Witnesses() {
-		if report, ok := r[key]; ok {
-			voters = append(voters, Voter{Seat: Seat{Key: key, Boot: report.Boot}, Blank: report.Blank})
-		}
-	}
-	return voters
-}
-
-// Seated is Voters without the witnesses.
-func (r Reports) Seated(c Config) []Voter {
 	var voters []Voter
 	for _, s := range c.Seats {
 		if report, ok := r[s.Key]; ok {
@@ -128,13 +117,6 @@ func (c *Change) Vote(vote Vote, report Report) {
 	if _, again := c.accepts[vote.Key]; !again && c.old.Has(vote.Key) {
 		c.accepts[vote.Key] = report
 		c.link.Votes = append(c.link.Votes, vote)
-	}
-}
-
-// Witness takes an answer that has no signature. A witness's counts if it has accepted the value.
-func (c *Change) Witness(from identity.Key, report Report) {
-	if slices.Contains(c.old.Witnesses(), from) && report.Accepted != nil && report.Accepted.Link.Ballot == c.link.Ballot {
-		c.accepts[from] = report
 	}
 }
 

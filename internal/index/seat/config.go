@@ -124,7 +124,7 @@ func (c Config) Live(v Voter) bool {
 // A majority of live seats and heirs is enough, as they have forgotten nothing. Any other may have an old or
 // empty disk, and one such disk is tolerated. So once most seats have restarted, the quorum must share two disks
 // with every majority (4 of 5, 3 of 3). A disk that is known to be empty is that one disk, and counts only beside a
-// majority of others. Witnesses can stand in for one disk of three.
+// majority of others.
 func (c Config) Quorum(voters []Voter) []Voter {
 	var live, disks []Voter
 	blank := false
@@ -141,8 +141,6 @@ func (c Config) Quorum(voters []Voter) []Voter {
 	switch n := len(c.Seats); {
 	case len(live) >= c.Majority():
 		return live
-	case c.witnessed(disks, live, voters):
-		return disks
 	case blank && len(disks)-1 < min(c.Majority(), n-1):
 		return nil
 	case c.Rescued() && c.Seats[0].Boot == 0 && !c.Parked() && len(disks) < min(n, rescueVotes):

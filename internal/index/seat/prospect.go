@@ -27,15 +27,10 @@ func (c Config) Prospect(reports Reports, lost func(identity.Key) bool) (p Prosp
 	if sound = append(sound, ailing...); c.Quorum(sound) != nil {
 		return p
 	}
-	for i, key := range c.Electors() {
-		if _, answers := reports[key]; answers || lost != nil && lost(key) {
-			continue
+	for _, s := range c.Seats {
+		if _, answers := reports[s.Key]; !answers && (lost == nil || !lost(s.Key)) {
+			silent, p.Silent = append(silent, Voter{Seat: s}), append(p.Silent, s.Key)
 		}
-		hoped := Voter{Seat: Seat{Key: key}}
-		if i < len(c.Seats) {
-			hoped.Seat = c.Seats[i]
-		}
-		silent, p.Silent = append(silent, hoped), append(p.Silent, key)
 	}
 	if c.Quorum(append(sound, silent...)) == nil {
 		return Prospect{}
@@ -45,7 +40,7 @@ func (c Config) Prospect(reports Reports, lost func(identity.Key) bool) (p Prosp
 
 // Lacks reports whether the host will be blank once it has heard of the epoch.
 func (c Config) Lacks(key identity.Key, r Report) bool {
-	if !c.Has(key) || c.Parked() {
+	if c.Parked() {
 		return r.Blank && r.Epoch == c.Epoch
 	}
 	return r.Blank || r.Epoch+uint64(max(c.missed(key), 1)) < c.Epoch
