@@ -6,5 +6,11 @@
 
 **Cause.** The new life's policy came back with its floor, and a copy onto itself [keeps its old version](bug-rescue-then-copy.md) just after a rescue.
 
-**Not changed.** The owner had deleted that object, and the deletion was acknowledged. Returning laptops are meant to bring such deletions back, and a change of metadata is meant to lose to them.
-Refusing the policy would keep the old life's grants over the new life's objects, so a former guest could read those.
+**Fix, in part.** A seat refuses such a policy if its floor would void a record that was written since the rescue. The bucket keeps its old life, and the new life's objects come back into that.
+
+**Test.** `TestAChangeOfMetadataAfterARescueOutlastsALostDeletionOfItsBucket`. Its shared bucket is marked as open.
+
+**Cost.** The new life's grants and settings may have to be made again. A seat reads through the bucket when such a policy is offered.
+
+**Still open.** A bucket whose old life was shared takes the policy regardless, or its former guests could read the new life's objects. And a seat that the copy has not yet reached can take the policy, which then spreads.
+Refusing every such policy would close that, but leave the bucket out of ListBuckets until its next write, as the catalog names each life. Either way the object is one that its owner had deleted.

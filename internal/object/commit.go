@@ -75,11 +75,7 @@ func (s *slot) age() time.Duration {
 // seen in another record.
 func (s *slot) commit(ctx context.Context, c format.Content, generation uint64) (format.Summary, error) {
 	c = s.stamp(c)
-	err := s.put(ctx, s.Version, c, generation)
-	if !c.Deleted {
-		s.bucket.relist(ctx, s.policy, s.Generation)
-	}
-	return c.Summary, err
+	return c.Summary, s.put(ctx, s.Version, c, generation)
 }
 
 func (s *slot) stamp(c format.Content) format.Content {
@@ -105,7 +101,9 @@ func (s *slot) put(ctx context.Context, version index.Version, c format.Content,
 	if err != nil {
 		return neverDenied(explain(err))
 	}
-	b.listing.Wrote()
+	if b.listing.Wrote(); !c.Deleted {
+		b.relist(ctx, s.policy, s.Generation)
+	}
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/rescue"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -123,6 +124,43 @@ func TestAChangeOfMetadataAfterARescueYieldsOnlyToContentsThatReturn(t *testing.
 				}
 				time.Sleep(10 * time.Minute)
 				labelled(a.t, g, wanted)
+			})
+		})
+	}
+}
+
+// The bucket is emptied, deleted and made again on the laptops that are given up, so the rescue brings its old life back.
+func TestAChangeOfMetadataAfterARescueOutlastsALostDeletionOfItsBucket(t *testing.T) {
+	for _, kind := range []string{"private", "shared"} {
+		t.Run(kind, func(t *testing.T) {
+			if kind == "shared" && knownbug.Open(t, "rescue-remade-bucket", "the object is gone") {
+				return
+			}
+			inAlbum(t, 5, func(a *album) {
+				ctx := a.t.Context()
+				putLabelled(a.t, a.owner, "old")
+				if kind == "shared" {
+					a.share("friend", false)
+				}
+				gone := a.loseAfter(func() {
+					want(a.t, a.owner.Delete(ctx, bucket, "k"), nil)
+					want(a.t, a.owner.DeleteBucket(ctx, bucket), nil)
+					want(a.t, a.owner.CreateBucket(ctx, bucket), nil)
+					want(a.t, put(a.t, a.owner, bucket, "lost", nil), nil)
+				})
+				g, _ := a.gateway("owner")
+				want(a.t, label(g, "later", false, func() {})(ctx), nil)
+				for _, h := range gone {
+					h.Wake()
+				}
+				time.Sleep(10 * time.Minute)
+				if keys := a.all(g, bucket); !slices.Equal(keys, []string{"k", "lost"}) {
+					a.t.Fatalf("the object is gone, or the lost one is not back: %q", keys)
+				}
+				labelled(a.t, g, "later")
+				if buckets, err := g.Buckets(ctx); len(buckets) != 1 {
+					a.t.Fatalf("the buckets are %v, %v", buckets, err)
+				}
 			})
 		})
 	}

@@ -93,7 +93,25 @@ func welcome(tx *store.Tx, item record.Item, signed record.Signed) bool {
 	if later, err := record.Decode(held.Body); err == nil && later.Generation > signed.Generation+1 && !outlasts(signed.Record, later.Record) {
 		return false
 	}
+	// The grants of the bucket's old life would open its new life's objects, so a shared one takes the policy regardless.
+	if config.Salvaging() && signed.Record.Floor > policy.Record.Floor && len(policy.Record.Grants) == 0 && voidsLater(tx, item.Key.Bucket, policy.Record.Floor, signed) {
+		return false
+	}
 	return signed.Permit == nil || record.Allows(policy.Record.Grants, signed.Writer, true)
+}
+
+// voidsLater reports whether a policy that raises the floor would void a record that was written after a rescue which it
+// missed. Only a change of metadata has so low a version.
+func voidsLater(tx *store.Tx, id record.BucketID, floor uint64, policy record.Signed) bool {
+	for item := range tx.Items(record.Range{Bucket: id}) {
+		if item.Key.Name.Guarded() || item.Version.Counter < floor || item.Version.Counter >= policy.Record.Floor {
+			continue
+		}
+		if later, err := record.Decode(item.Body); err == nil && !later.Record.Entry.Deleted && later.Generation/seat.RecoveryLeap > policy.Generation/seat.RecoveryLeap {
+			return true
+		}
+	}
+	return false
 }
 
 // outlasts reports whether a returning record replaces one that has a lower version, but was written after the rescue.
