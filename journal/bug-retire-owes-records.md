@@ -12,4 +12,4 @@
 
 **Cost.** A retirement at night may end only in the morning.
 
-**Not covered.** A record that waits for a second home does not hold a retirement up, as that home may never come.
+**Not covered.** A record that waits for a second home does not hold a retirement up, as that home may never come. The seats [remember](bug-rescue-one-at-a-time.md) that this one has shown it.
