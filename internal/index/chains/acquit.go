@@ -38,7 +38,7 @@ func (s *Verifier) acquit(ctx context.Context) {
 	}
 }
 
-// caughtUp reports whether this host now has all that the epoch's seats and witnesses hold. It notes those that are silent.
+// caughtUp reports whether this host now has all that the epoch's seats hold. It notes those that are silent.
 func (s *Verifier) caughtUp(ctx context.Context, ours store.Status, silent map[identity.Key]bool) bool {
 	for _, key := range ours.Config.Keys() {
 		if silent[key] {
@@ -48,10 +48,10 @@ func (s *Verifier) caughtUp(ctx context.Context, ours store.Status, silent map[i
 		if silent[key] = err != nil; err != nil || report.Promised != ours.Promised {
 			return false
 		}
-		if seated := ours.Config.Has(key); report.Epoch > ours.Config.Epoch || seated && report.Epoch < ours.Config.Epoch {
+		if report.Epoch != ours.Config.Epoch {
 			s.Teach(ctx, key, ours.Config.Partition, ours.Chain)
 			return false
-		} else if seated && report.Sum != ours.Sum && key != s.Self.Key && s.copier.Absorb(ctx, key, ours.Config) != nil {
+		} else if report.Sum != ours.Sum && key != s.Self.Key && s.copier.Absorb(ctx, key, ours.Config) != nil {
 			return false
 		}
 	}
