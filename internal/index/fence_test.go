@@ -139,9 +139,14 @@ func TestAnEmptiedDiskClearsNoGivenUpSeatAfterARestart(t *testing.T) {
 	emptyADiskAfterARescue(t, 2)
 }
 
-// The second bucket's partition has had no rescue, and the emptied host is soon sure of that one.
 func emptyADiskAfterARescue(t *testing.T, restarts int) {
-	play(t, indextest.Options{Homes: 5, Hints: true, Buckets: 2}, func(s scene) {
+	t.Run("the holders are cut off", func(t *testing.T) { emptyADisk(t, restarts, 1, false) })
+	t.Run("the holders sleep", func(t *testing.T) { emptyADisk(t, restarts, 2, true) })
+}
+
+// A second bucket's partition has had no rescue, and the emptied host is soon sure of that one.
+func emptyADisk(t *testing.T, restarts, buckets int, holdersSleep bool) {
+	play(t, indextest.Options{Homes: 5, Hints: true, Buckets: buckets}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		seats := s.Seats()
@@ -159,7 +164,9 @@ func emptyADiskAfterARescue(t *testing.T, restarts int) {
 		seats[4].Restore(nil)
 		s.Net.Heal()
 		s.Net.Partition(keysOf(seats[2:4]), keysOf(gone, abroad.Key, seats[4].Key))
-		each(seats[2:4], (*indextest.Host).Sleep)
+		if holdersSleep {
+			each(seats[2:4], (*indextest.Host).Sleep)
+		}
 		seats[4].Start()
 		for range restarts {
 			time.Sleep(5 * time.Second)

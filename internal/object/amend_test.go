@@ -167,11 +167,11 @@ func TestAWriteThatIsHeldUpDoesNotReplaceALaterChangeOfMetadata(t *testing.T) {
 				putLabelled(s.t, owner, "first")
 				time.Sleep(time.Minute)
 				rival, m := s.gateway("owner")
+				if !overtaken {
+					rival = owner
+					s.holdPuts(2 * time.Second)
+				}
 				m.onPut = func(*index.Record) {
-					if !overtaken {
-						s.holdPuts(2 * time.Second)
-						return
-					}
 					want(s.t, label(owner, "between", false, func() {})(s.t.Context()), nil)
 					s.lost.Store(new(func(call rpc.Call) bool {
 						if call.Method == wire.Reserve.Method {
