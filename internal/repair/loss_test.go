@@ -246,7 +246,7 @@ func TestRestIsQuiet(t *testing.T) {
 }
 
 func TestMonitorsThatRestartOftenStillCountSilence(t *testing.T) {
-	withCooperative(t, 3, func(c *cooperative) {
+	withCooperative(t, 4, func(c *cooperative) {
 		c.hosts[0].kill()
 		for began := time.Now(); len(c.hosts[1].Progress().Gone) == 0; time.Sleep(testWait / 24 * 3 / 4) {
 			if time.Since(began) > 2*verdictTime {
