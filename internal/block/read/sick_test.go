@@ -4,6 +4,9 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/rpc/simnet"
 )
 
 // Each read is made twice, in towns that differ only in that one host's disk stalls after three seconds.
@@ -41,5 +44,27 @@ func TestAStalledDiskAddsUnderASecondToEachOfManyReads(t *testing.T) {
 				t.Errorf("%+v, seed %d: a read took %v longer", load, seed, worst)
 			}
 		}
+	}
+}
+
+// The sick host is the only holder that the gateway reaches directly, and the other two share a relay's line.
+func TestAStalledDiskAddsUnderASecondToALargeReadThroughARelay(t *testing.T) {
+	if knownbug.Open(t, "sick-disk-wait", `the read took \S+ longer`) {
+		return
+	}
+	var took [2]time.Duration
+	for stalls := range took {
+		village(t, 3, func(c *town) {
+			g, via := c.gateway(0), simnet.NewHome()
+			for _, h := range c.hosts[1:] {
+				c.relay(g.node, h.node, via)
+			}
+			c.get(g, all(c.store(12e6, 3))...)
+			c.hosts[0].stuck.Store(stalls == 1)
+			took[stalls] = c.get(g, all(c.store(12e6, 3))...)
+		})
+	}
+	if longer := took[1] - took[0]; longer >= time.Second {
+		t.Errorf("the read took %v longer", longer)
 	}
 }
