@@ -8,21 +8,23 @@ import (
 
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 func TestTwoSeatsOfThreeGoOnAfterCleanReboots(t *testing.T) {
 	for name, reboot := range map[string]func(pair []*indextest.Host){
-		"one": func(pair []*indextest.Host) { pair[0].ShutDown() },
+		"one":              func(pair []*indextest.Host) { pair[0].ShutDown() },
+		"one, unannounced": func(pair []*indextest.Host) { pair[0].Stop(); pair[0].Kill() },
 		"both in turn": func(pair []*indextest.Host) {
 			pair[0].ShutDown()
 			time.Sleep(time.Hour)
 			pair[1].ShutDown()
 		},
-		"both at once": func(pair []*indextest.Host) {
+		"both at once, unannounced": func(pair []*indextest.Host) {
 			var stops sync.WaitGroup
-			each(pair, func(h *indextest.Host) { stops.Go(h.ShutDown) })
+			each(pair, func(h *indextest.Host) { stops.Go(func() { h.Stop(); h.Kill() }) })
 			stops.Wait()
 		},
 		"one twice, while the other is off": func(pair []*indextest.Host) {
@@ -113,4 +115,46 @@ func TestAnyTwoOfThreeGoOnAfterAllAreStoppedWithNoReboot(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASeatThatIsRestartedAloneGoesOnWithEitherOther(t *testing.T) {
+	for wakes := range 2 {
+		t.Run(fmt.Sprint(wakes), func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				each(s.Hosts[:2], func(h *indextest.Host) { h.Sleep(); time.Sleep(time.Minute) })
+				s.Hosts[2].Stop()
+				s.Hosts[2].Resume()
+				s.Hosts[wakes].Wake()
+				time.Sleep(time.Minute)
+				s.expect(s.gw, "a", "1")
+			})
+		})
+	}
+}
+
+func TestTheLastTwoToShutDownGoOnWithoutTheFirst(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		each(s.Hosts, func(h *indextest.Host) { h.ShutDown(); time.Sleep(30 * time.Second) })
+		start(s.Hosts[1:]...)
+		time.Sleep(time.Minute)
+		s.expect(s.gw, "a", "1")
+	})
+}
+
+func TestARestartOutlastsTheLossOfItsExecutor(t *testing.T) {
+	if knownbug.Open(t, "executor-away", "of its 3 seats") {
+		return
+	}
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		s.Hosts[0].Sleep()
+		s.Hosts[2].Stop()
+		s.Hosts[1].Kill()
+		s.Hosts[2].Resume()
+		s.Hosts[0].Wake()
+		time.Sleep(time.Minute)
+		s.expect(s.gw, "a", "1")
+	})
 }

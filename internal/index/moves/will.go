@@ -31,9 +31,7 @@ const (
 
 func (s *Mover) handleWills() {
 	wire.Farewell.Handle(s.Endpoint, func(_ context.Context, from identity.Key, none struct{}) (struct{}, error) {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.farewells[from] = time.Now()
+		s.noteFarewell(from)
 		return none, nil
 	})
 
@@ -107,7 +105,8 @@ func (s *Mover) Depart(ctx context.Context) {
 		fellows = around
 	}
 	executor := slices.MaxFunc(fellows, func(a, b identity.Key) int { return s.lastSign(a).Compare(s.lastSign(b)) })
-	if s.Memory != "" && (len(around) > 1 || slices.ContainsFunc(epochs, func(c seat.Config) bool { return !c.Has(executor) })) {
+	noted := s.Memory != "" && !s.LeavingSoon() // a hand-over and then a stop is the system's shutdown
+	if noted && (len(around) != 1 || slices.ContainsFunc(epochs, func(c seat.Config) bool { return !c.Has(executor) })) {
 		return
 	}
 	runs := s.LineageIn(seat.Config{Seats: []seat.Seat{{Key: executor}}}).After(s.Self.Boot)
@@ -131,24 +130,25 @@ func (s *Mover) lastSign(of identity.Key) time.Time {
 func (s *Mover) sayFarewell(ctx context.Context, hosts []identity.Key) []identity.Key {
 	ctx, cancel := context.WithTimeout(ctx, farewellPatience)
 	defer cancel()
-	answered := make([]bool, len(hosts))
 	var calls sync.WaitGroup
-	for i, key := range hosts {
+	for _, key := range hosts {
 		if b := s.BeliefOf(key); !b.Silent && !b.Ailing {
 			calls.Go(func() {
-				_, err := wire.Farewell.Call(ctx, s.Endpoint, rpc.Call{To: key, Class: pace.Index}, struct{}{})
-				answered[i] = err == nil
+				if _, err := wire.Farewell.Call(ctx, s.Endpoint, rpc.Call{To: key, Class: pace.Index}, struct{}{}); err == nil {
+					s.noteFarewell(key)
+				}
 			})
 		}
 	}
 	calls.Wait()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	var around []identity.Key
-	for i, key := range hosts {
-		if answered[i] || time.Since(s.farewells[key]) < restartTime {
-			around = append(around, key)
-		}
-	}
-	return around
+	return slices.DeleteFunc(slices.Clone(hosts), func(key identity.Key) bool { return time.Since(s.farewells[key]) >= restartTime })
+}
+
+// noteFarewell notes one in either direction.
+func (s *Mover) noteFarewell(with identity.Key) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.farewells[with] = time.Now()
 }
