@@ -232,6 +232,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ignored-date`](bug-ignored-date.md): A condition whose day had one digit was ignored
 - [`index-page-fault`](bug-index-page-fault.md): A dead disk crashed its host, and a hung one froze it
 - [`interim-answer`](bug-interim-answer.md): The lab's client took an interim answer for the answer
+- [`interim-spins`](bug-interim-spins.md): Behind a tunnel, the aws cli and boto3 still spun if the node stopped
 - [`invitation-lacks-open-host`](bug-invitation-lacks-open-host.md): An invitation did not name the one open host
 - [`invitation-twice`](bug-invitation-twice.md): Vouching for an invitation's second user shut the first out
 - [`java-expect`](bug-java-expect.md): On a busy line, Java's HTTP clients could not upload with `Expect: 100-continue`

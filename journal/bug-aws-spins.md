@@ -6,11 +6,11 @@
 
 **Cause.** A waiting client had been sent the status line of a `100 Continue`, and an unfinished header. botocore then reads lines until an empty one, and does not notice the end of the stream.
 
-**Fix.** While an interim answer is unfinished, the connection is set to be reset if it is closed, by a stop or by a crash. A stop closes it below TLS. botocore takes a reset for a failure, and tries again.
+**Fix.** While an interim answer is unfinished, the connection is set to be reset if it is closed, as by a crash. A stop finishes the answer first. botocore takes a reset for a failure, and tries again.
 The answer also goes out a byte at a time from its start, so for the first four minutes a client has no status at all.
 
 **What failed.** Spaces before the status, for botocore alone. They [misled aiobotocore](bug-aio-silent-put.md).
 
 **Tests.** `TestAnInterimAnswerThatBreaksOffResetsItsConnection` and `TestASlowInterimAnswerIsValidAndLongSaysNothing`. The tester's script passes.
 
-**Left.** A forwarder of TCP, such as `ssh -L`, turns the reset into a plain end. Behind one, botocore can still spin if the node stops after a wait of over four minutes. That was not run.
+**Left.** [A crash behind a tunnel](bug-interim-spins.md).

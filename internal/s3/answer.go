@@ -63,7 +63,9 @@ func newAnswer(w http.ResponseWriter, r *http.Request, gone func()) *answer {
 	a := &answer{ResponseWriter: w, control: http.NewResponseController(w), gone: gone}
 	if takesInterim(r) {
 		a.raw, _ = r.Context().Value(connKey{}).(net.Conn)
-		a.line, _ = r.Context().Value(http.LocalAddrContextKey).(*line)
+		if a.line, _ = r.Context().Value(http.LocalAddrContextKey).(*line); a.line != nil {
+			defer a.line.answer.Store(a)
+		}
 	}
 	first := signGap
 	if r.ContentLength != 0 && expectsContinue(r) {
@@ -208,11 +210,22 @@ func (a *answer) given() bool {
 	return a.begun
 }
 
+// beforeCut finishes an interim answer, since a tunnel passes no reset on. It does not wait for a write to a slow client.
+func (a *answer) beforeCut() {
+	if a.mu.TryLock() {
+		defer a.mu.Unlock()
+		a.ended = true
+		a.endInterim()
+	}
+}
+
 // end hands the connection back to net/http.
 func (a *answer) end() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.ended = true
+	if a.ended = true; a.line != nil {
+		a.line.answer.Store(nil)
+	}
 	a.timer.Stop()
 	a.allowWrite()
 }

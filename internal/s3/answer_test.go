@@ -21,6 +21,7 @@ import (
 
 	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -369,8 +370,23 @@ func TestASlowInterimAnswerIsValidAndLongSaysNothing(t *testing.T) {
 	})
 }
 
-// At a plain end of the stream botocore would wait for the rest of an interim answer for ever.
-func TestAnInterimAnswerThatBreaksOffResetsItsConnection(t *testing.T) {
+// tapped is a listener that also hands its connections to the test.
+type tapped struct {
+	net.Listener
+	accepted chan net.Conn
+}
+
+func (l tapped) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err == nil {
+		l.accepted <- conn
+	}
+	return conn, err
+}
+
+// keptWaiting gives a test a client that has had the first byte of an interim answer, with and without TLS.
+// crash closes the gateway's socket as the system would.
+func keptWaiting(t *testing.T, test func(t *testing.T, client net.Conn, stop, crash func())) {
 	secure, err := TLSConfig(t.TempDir())
 	must(t, err)
 	for name, config := range map[string]*tls.Config{"plain": nil, "TLS": secure} {
@@ -380,7 +396,8 @@ func TestAnInterimAnswerThatBreaksOffResetsItsConnection(t *testing.T) {
 			must(t, err)
 			ctx, stop := context.WithCancel(t.Context())
 			defer stop()
-			go Serve(ctx, listener, New(Config{Store: deafStore{}, Keys: testKeys}), config)
+			accepted := make(chan net.Conn, 1)
+			go Serve(ctx, tapped{listener, accepted}, New(Config{Store: deafStore{}, Keys: testKeys}), config)
 			conn, err := net.Dial("tcp", listener.Addr().String())
 			must(t, err)
 			defer conn.Close()
@@ -393,12 +410,50 @@ func TestAnInterimAnswerThatBreaksOffResetsItsConnection(t *testing.T) {
 			fmt.Fprint(conn, "\r\n")
 			_, err = conn.Read(make([]byte, 1))
 			must(t, err)
-			stop()
-			if rest, err := io.ReadAll(conn); !errors.As(err, new(*net.OpError)) {
-				t.Errorf("the stream ends with %q and %v", rest, err)
-			}
+			test(t, conn, stop, func() { (<-accepted).Close() })
 		})
 	}
+}
+
+// At a plain end of the stream botocore would wait for the rest of an interim answer for ever.
+func TestAnInterimAnswerThatBreaksOffResetsItsConnection(t *testing.T) {
+	keptWaiting(t, func(t *testing.T, client net.Conn, _, crash func()) {
+		crash()
+		if rest, err := io.ReadAll(client); !errors.As(err, new(*net.OpError)) {
+			t.Errorf("the stream ends with %q and %v", rest, err)
+		}
+	})
+}
+
+// A tunnel passes no reset on.
+func TestAStopFinishesAnInterimAnswer(t *testing.T) {
+	keptWaiting(t, func(t *testing.T, client net.Conn, stop, _ func()) {
+		stop()
+		if rest, err := io.ReadAll(client); !strings.HasPrefix(string(rest), "TTP/1.1 100 Continue\r\n\r\n") {
+			t.Errorf("the stream ends with %q and %v", rest, err)
+		}
+	})
+}
+
+func TestACrashBehindATunnelLeavesBotocoreNoUnfinishedStatus(t *testing.T) {
+	if knownbug.Open(t, "interim-spins", `the client has "HTTP/1.1 100"`) {
+		return
+	}
+	withPipes(t, takingStore{seconds: 600}, func(p *pipes) {
+		body := strings.Repeat("x", 1<<20)
+		conn := p.ask("PUT", "/box/a", body, "User-Agent", "Botocore/1.40")
+		defer conn.Close()
+		_, err := io.WriteString(conn, body)
+		must(p, err)
+		for sent, piece := "", make([]byte, 100); !strings.Contains(sent, "\r\n\r\n"); {
+			if strings.Contains(sent, "100") {
+				p.Fatalf("the client has %q", sent)
+			}
+			n, err := conn.Read(piece)
+			must(p, err)
+			sent += string(piece[:n])
+		}
+	})
 }
 
 // deafStore reads no body.

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/flow"
@@ -64,8 +65,9 @@ func whileAwaited(ctx context.Context, now func() time.Time) context.Context {
 // line is a connection's local address, which is all that net/http tells a handler of it through TLS.
 type line struct {
 	net.Addr
-	conn  *net.TCPConn
-	pulse *pulse // nil if the client is on this machine, and so sleeps with it
+	conn   *net.TCPConn
+	pulse  *pulse                 // nil if the client is on this machine, and so sleeps with it
+	answer atomic.Pointer[answer] // in progress, if its client takes interim answers
 }
 
 // lines is a listener whose connections each have a line.

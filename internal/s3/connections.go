@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"time"
 )
 
 // connections makes room for new clients. The listener takes no more than maxConnections, so when that
@@ -47,6 +48,11 @@ func (c *connections) cut() {
 	defer c.mu.Unlock()
 	for conn := range c.open {
 		if line, ok := conn.LocalAddr().(*line); ok {
+			if a := line.answer.Load(); a != nil {
+				// Closing is what ends a write to a client that takes nothing.
+				time.AfterFunc(stopWait, func() { _ = line.conn.Close() })
+				a.beforeCut()
+			}
 			_ = line.conn.Close()
 		}
 	}
