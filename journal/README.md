@@ -212,6 +212,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`full-disk-restart`](bug-full-disk-restart.md): A full disk and a restart stopped three homes, and `rescue` saw nothing
 - [`full-disk-vetoes`](bug-full-disk-vetoes.md): One laptop with a full or sick disk stopped collection on every laptop
 - [`fuzz-deadline`](bug-fuzz-deadline.md): Go reported the end of a fuzzer's time as a failure
+- [`garbage-fills-one`](bug-garbage-fills-one.md): One member's deleted objects can bring one host near its limit
 - [`garbage-returns`](bug-garbage-returns.md): Garbage could pass back and forth between its holders
 - [`ghost-uploads`](bug-ghost-uploads.md): A bucket that was made again listed the uploads of the deleted one
 - [`given-up-for-good`](bug-given-up-for-good.md): A laptop that was once given up was never copied from again
@@ -374,6 +375,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`small-fourth-home`](bug-small-fourth-home.md): A fourth, smaller home stopped every write
 - [`snapshot-ends`](bug-snapshot-ends.md): A bucket's snapshots stopped after a mass deletion, or by one seat's number
 - [`space-test`](bug-space-test.md): The test of an expelled member's space raced its own set-up
+- [`spare-order`](bug-spare-order.md): The ration of spare copies depended on the order of reports
 - [`sparse-night`](bug-sparse-night.md): A fast bedtime stops buckets for the night
 - [`split-write`](bug-split-write.md): A change of seats held writes up for too long
 - [`spoilt-policy`](bug-spoilt-policy.md): One spoilt policy ended its bucket, and failed ListBuckets and `rekey`

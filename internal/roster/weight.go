@@ -68,9 +68,6 @@ func HomeWeights(hosts []Device) []int64 {
 	return slices.DeleteFunc(homes, func(weight int64) bool { return weight < median/negligibleShare })
 }
 
-// Lopsided reports whether some HomeWeights are three, of which one is under half of the next.
-func Lopsided(homes []int64) bool { return len(homes) == Copies && 2*homes[0] < homes[1] }
-
 // Stages yields the hosts, and then those of them that made up the cooperative before each home joined, weighed among
 // themselves. Of the homes that joined in one round, the largest count as the first.
 func Stages(hosts []Device) iter.Seq[[]Device] {

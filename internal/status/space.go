@@ -12,25 +12,29 @@ import (
 // It is nil if there is nothing to say.
 func judgeSpace(view roster.View, homes []Home, heard map[identity.Key]reply) *Answer {
 	var (
-		used, taking int64
-		full         bool
-		working      []roster.Device
+		used, taking, takingNow int64 // a sleeper may take blocks when it wakes
+		full                    bool
+		working                 []roster.Device
 	)
 	for _, home := range homes {
-		takes := false
+		takes, takesNow := false, false
 		for _, l := range home.Laptops {
 			refuses := heard[l.Key].Work.Full
 			used, full = used+l.Used, full || refuses
 			if device, _ := view.Device(l.Key); l.works() && !device.Retiring {
 				working, takes = append(working, device), takes || !refuses
+				takesNow = takesNow || l.Awake && !refuses
 			}
 		}
 		if takes {
 			taking++
 		}
+		if takesNow {
+			takingNow++
+		}
 	}
 	weights, limit := roster.HomeWeights(view.Hosts()), ""
-	if len(weights) >= roster.Copies && weights[0] == roster.Space(view.Hosts()) && roster.Lopsided(weights[:roster.Copies]) {
+	if len(weights) >= roster.Copies && weights[0] == roster.Space(view.Hosts()) && 2*weights[0] < weights[1] {
 		limit = " " + smallestHome(view, homes, weights[0]) + ", and the cooperative holds less than that: offer more there, or add a home."
 	}
 	retiring := names(homes, func(l Laptop) bool {
@@ -41,6 +45,9 @@ func judgeSpace(view roster.View, homes []Home, heard map[identity.Key]reply) *A
 	case retiring != "" && len(roster.HomeWeights(working)) < roster.Copies:
 		return &Answer{Trouble, "Fewer than three homes take blocks, so new data lacks a copy and no retirement can end. " +
 			"Add a home, or run `keyroute host --no-retire` on one of: " + retiring + "."}
+	case full && takingNow < roster.Copies-1 && taking >= roster.Copies-1:
+		return &Answer{Trouble, "Too few of the laptops that are awake have room, so uploads are being refused. " +
+			"Wake the others. If those are full too, add laptops or homes, or delete objects." + limit}
 	case full && taking == roster.Copies-1:
 		return &Answer{Trouble, "Only two homes take new blocks, so those may lack a third copy, and uploads may soon be refused. Add a laptop or a home." + limit}
 	case full && taking < roster.Copies && limit != "":

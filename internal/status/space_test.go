@@ -14,20 +14,22 @@ func TestSpaceSaysWhyWritesStop(t *testing.T) {
 		used   int64
 		full   int // how many of the first homes are
 		leave  int // and how many are retiring
+		asleep int // of the last
 		level  Level
 		text   string
 	}{
-		"equal homes":         {offers: []int64{300, 300, 300, 300}, used: 100},
-		"one of four is full": {offers: []int64{300, 300, 300, 300}, used: 180, full: 1},
-		"two are":             {offers: []int64{300, 300, 300, 300}, used: 180, full: 2, level: Trouble, text: "Only two homes take new blocks"},
-		"all are full":        {offers: []int64{300, 300, 300, 300}, used: 190, full: 4, level: Trouble, text: "kept for repair"},
-		"one retires":         {offers: []int64{300, 300, 300, 300}, leave: 1},
-		"two retire at once":  {offers: []int64{300, 300, 300, 300}, leave: 2, level: Trouble, text: "--no-retire` on one of: laptop, laptop."},
-		"a tiny third":        {offers: []int64{300, 300, 25}, level: Notice, text: "m2's home offers only 25 MB"},
-		"it has filled":       {offers: []int64{300, 300, 25}, used: 21, full: 3, level: Trouble, text: "refused. m2's home offers only 25 MB"},
-		"a small fourth":      {offers: []int64{300, 300, 300, 40}, used: 10},
-		"a tiny fourth":       {offers: []int64{300, 300, 300, 20}, used: 19, level: Notice, text: "its copies. m3's home offers only 20 MB"},
-		"it is outgrown":      {offers: []int64{300, 300, 300, 40}, used: 35, level: Notice, text: "no room to replace all its copies. m3's home offers only 40 MB"},
+		"equal homes":          {offers: []int64{300, 300, 300, 300}, used: 100},
+		"one of four is full":  {offers: []int64{300, 300, 300, 300}, used: 180, full: 1},
+		"two are":              {offers: []int64{300, 300, 300, 300}, used: 180, full: 2, level: Trouble, text: "Only two homes take new blocks"},
+		"and the others sleep": {offers: []int64{300, 300, 300, 300, 300}, used: 180, full: 2, asleep: 3, level: Trouble, text: "uploads are being refused"},
+		"all are full":         {offers: []int64{300, 300, 300, 300}, used: 190, full: 4, level: Trouble, text: "kept for repair"},
+		"one retires":          {offers: []int64{300, 300, 300, 300}, leave: 1},
+		"two retire at once":   {offers: []int64{300, 300, 300, 300}, leave: 2, level: Trouble, text: "--no-retire` on one of: laptop, laptop."},
+		"a tiny third":         {offers: []int64{300, 300, 25}, level: Notice, text: "m2's home offers only 25 MB"},
+		"it has filled":        {offers: []int64{300, 300, 25}, used: 21, full: 3, level: Trouble, text: "refused. m2's home offers only 25 MB"},
+		"a small fourth":       {offers: []int64{300, 300, 300, 40}, used: 10},
+		"a tiny fourth":        {offers: []int64{300, 300, 300, 20}, used: 19, level: Notice, text: "its copies. m3's home offers only 20 MB"},
+		"it is outgrown":       {offers: []int64{300, 300, 300, 40}, used: 35, level: Notice, text: "no room to replace all its copies. m3's home offers only 40 MB"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			hosts, heard := manyHosts(len(c.offers)), map[identity.Key]reply{}
@@ -36,7 +38,7 @@ func TestSpaceSaysWhyWritesStop(t *testing.T) {
 				hosts[i].Home, hosts[i].Capacity, hosts[i].Seniority = rostertest.Home(i), c.offers[i]*1e6, i/3
 				hosts[i].Retiring = i < c.leave
 				heard[hosts[i].Key] = reply{vitals: vitals{Work: Work{Full: i < c.full}}}
-				homes = append(homes, Home{Name: fmt.Sprint("m", i), Laptops: []Laptop{{Key: hosts[i].Key, Name: "laptop", Awake: true, Disk: Disk{Used: c.used * 1e6}}}})
+				homes = append(homes, Home{Name: fmt.Sprint("m", i), Laptops: []Laptop{{Key: hosts[i].Key, Name: "laptop", Awake: i < len(hosts)-c.asleep, Disk: Disk{Used: c.used * 1e6}}}})
 			}
 			switch a := judgeSpace(rostertest.New(hosts...).Current(), homes, heard); {
 			case (a == nil) != (c.text == ""):

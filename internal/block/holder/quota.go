@@ -24,7 +24,8 @@ const (
 	// five homes that have become three.
 	oldQuotaShare = 0.9
 	// churnShare is how much of the room that others leave a member may fill with live and deleted bytes together.
-	churnShare = 0.75
+	// Third copies take a host up to half as far again.
+	churnShare = 0.6
 	// ownGain is how many times its part a member's own volumes must need of a host, for that to be allowed.
 	ownGain = 4
 )
@@ -54,7 +55,7 @@ func (l limits) overdraft(view roster.View) float64 {
 // deletes could fill the disks with garbage.
 func (l limits) forgiven(part float64, room store.Room) float64 {
 	others := float64(room.Used - room.Taken)
-	return max(part, float64(l.self.Capacity/garbageShare), churnShare*(l.writes-others)-part)
+	return max(part, float64(l.self.Capacity/garbageShare), churnShare*(l.writes-others)-l.stretch*part)
 }
 
 // writeLine is the fill at which a host refuses an upload of a size. A lock gets a little more, so that a backup

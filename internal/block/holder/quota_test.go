@@ -225,3 +225,16 @@ func TestASmallLaptopStopsNoWritesWhileALargeOneIsGone(t *testing.T) {
 		}
 	}
 }
+
+func TestSeveralSmallHomesStopNoWritesWhileALargeOneIsGone(t *testing.T) {
+	hosts := slices.Clone(smallCooperative(rostertest.New(), 300, 300, 300).Hosts())
+	for n := range 4 {
+		hosts = append(hosts, roster.Device{Key: fixture.SecretOf("small", n).Key(), Home: rostertest.Home(3 + n), Capacity: 40e9, Seniority: 1})
+		view := rostertest.New(hosts...).Current()
+		self, _ := view.Device(fixture.SecretOf("host", 1).Key())
+		gone := map[identity.Key]bool{fixture.SecretOf("host", 0).Key(): true}
+		if before, after := limitsOf(view, self, nil).writes, limitsOf(view, self, gone).writes; after < before/2 {
+			t.Errorf("with %d small homes, writes stop at %.0f bytes, and before at %.0f", n+1, after, before)
+		}
+	}
+}

@@ -40,11 +40,13 @@ func limitsOf(view roster.View, self roster.Device, gone map[identity.Key]bool) 
 		hosts = slices.DeleteFunc(slices.Clone(hosts), func(host roster.Device) bool { return gone[host.Key] && host.Key != self.Key })
 		l.share = max(l.share, layout.New(hosts).Share(self.Weight))
 	}
-	homes := roster.HomeWeights(hosts)
-	l.homes, l.gone, l.writes = len(homes), gone, writable(hosts, self)
-	// Two homes go on taking writes while the third is gone. A small one that is left beside them must not make that worse.
-	if len(gone) > 0 && roster.Lopsided(homes) {
-		l.writes = max(l.writes, writable(view.Hosts(), self))
+	l.homes, l.gone, l.writes = len(roster.HomeWeights(hosts)), gone, writable(hosts, self)
+	// Two homes go on taking writes while the third is gone, and small ones that are left beside them must not make that worse.
+	// So a verdict that would halve the limit leaves it as it was, with no room kept for a further loss.
+	if len(gone) > 0 {
+		if before := writable(view.Hosts(), self); 2*l.writes < before {
+			l.writes, l.homes = before, min(l.homes, layout.Copies)
+		}
 	}
 	l.repaired = l.writes
 	return l

@@ -9,6 +9,7 @@ import (
 	"keyroute.example/keyroute/internal/block/blocktest"
 	"keyroute.example/keyroute/internal/block/fixture"
 	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/placement"
 )
 
@@ -41,24 +42,43 @@ func TestDeletingMakesRoomHoweverOftenAMemberRewrites(t *testing.T) {
 	})
 }
 
-func TestEndlessRewritingLeavesRoomForOthersAndIsToldWhy(t *testing.T) {
-	const quota, size = 1_000_000, 100_000
+// afterEndlessRewriting runs a check once a member who stores and deletes has been refused for its deleted objects.
+func afterEndlessRewriting(t *testing.T, check func(*blocktest.Cooperative)) {
 	blocktest.WithCooperative(t, 0, func(c *blocktest.Cooperative) {
 		x := &index{}
 		c.Index = x
-		c.AddHomes(4, 20*quota)
-		c.Roster.SetQuota(quota)
+		c.AddHomes(4, 20_000_000)
+		c.Roster.SetQuota(1_000_000)
 		for g := c.Gateway(); ; time.Sleep(time.Minute) {
-			b, err := c.TryPut(g, size)
+			b, err := c.TryPut(g, 100_000)
 			if errors.Is(err, block.ErrUncollected) {
 				break
 			}
 			fixture.Must(c, err)
 			x.deleted.Store(b.ID.Upload, true)
 		}
+		check(c)
+	})
+}
+
+func TestEndlessRewritingLeavesRoomForOthersAndIsToldWhy(t *testing.T) {
+	afterEndlessRewriting(t, func(c *blocktest.Cooperative) {
 		other := c.Gateway()
-		for range quota / size * 3 / 4 {
-			c.Put(other, size)
+		for range 7 {
+			c.Put(other, 100_000)
+		}
+	})
+}
+
+func TestEndlessRewritingFillsNoHost(t *testing.T) {
+	if knownbug.Sometimes(t, "garbage-fills-one", `a host takes nobody's blocks`) {
+		return
+	}
+	afterEndlessRewriting(t, func(c *blocktest.Cooperative) {
+		for _, h := range c.Hosts {
+			if h.Full() {
+				c.Errorf("a host takes nobody's blocks, with %d bytes", h.Store.Usage().Bytes)
+			}
 		}
 	})
 }

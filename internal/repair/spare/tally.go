@@ -60,12 +60,14 @@ type tally struct {
 	mu sync.Mutex
 	tallyFile
 	total   placement.Stock
-	changed bool      // total has, since the ration was worked out
-	began   time.Time // of the wait for a first round of reports
-	grown   int64     // bytes written since the last count
-	grewAt  time.Time
-	saved   time.Time
-	unsaved bool
+	changed bool // total has, since the ration was worked out
+	// makeshift means that the ration was made for only some of a round's reports. It must not stand just because it spends enough.
+	makeshift bool
+	began     time.Time // of the wait for a first round of reports
+	grown     int64     // bytes written since the last count
+	grewAt    time.Time
+	saved     time.Time
+	unsaved   bool
 }
 
 // tallyFile is kept on disk, as a sleeper's stock could not be asked for again.
@@ -147,17 +149,27 @@ func (t *tally) serveReport(_ context.Context, from identity.Key, stock placemen
 		a.owed = true
 		return allotment{}, errNotNow
 	}
-	if t.Ration.Spend(t.total) > t.total.Budget {
-		t.reckon()
-	}
+	t.curb()
 	a.Told, a.Count = t.Ration, t.Count
 	return allotment{t.Ration, t.Count}, nil
 }
 
+// curb keeps the ration within the budget while reports come in. It needs t.mu.
+func (t *tally) curb() {
+	if t.Ration.Spend(t.total) > t.total.Budget {
+		t.reckon()
+		t.changed, t.makeshift = true, true
+	}
+}
+
 // reckon brings the ration up to date. It needs t.mu.
 func (t *tally) reckon() {
-	t.changed = false
-	next := t.Ration.Next(t.total, min(max(layout.Of(t.Roster.Current()).Homes()-placement.Copies, 0), placement.Spares))
+	last := t.Ration
+	if t.makeshift {
+		last = placement.Ration{Boost: last.Boost}
+	}
+	t.changed, t.makeshift = false, false
+	next := last.Next(t.total, min(max(layout.Of(t.Roster.Current()).Homes()-placement.Copies, 0), placement.Spares))
 	if next != t.Ration {
 		t.Log.Debug("a new ration of spare copies", "budget", t.total.Budget, "steps", fmt.Sprint(next.Steps), "boost", fmt.Sprint(next.Boost))
 	}
