@@ -82,7 +82,7 @@ func TestAWillThatIsRestoredIsNotInheritedAgain(t *testing.T) {
 					h.Resume()
 					time.Sleep(time.Minute)
 					want := "old"
-					if _, err := s.get(s.gw, "a"); err == nil || granted {
+					if _, err := s.get(s.gw, "a"); err == nil {
 						want = "new"
 						s.put("a", want)
 					}
@@ -156,5 +156,39 @@ func TestARestartOutlastsTheLossOfItsExecutor(t *testing.T) {
 		s.Hosts[0].Wake()
 		time.Sleep(time.Minute)
 		s.expect(s.gw, "a", "1")
+	})
+}
+
+// The executor has forgotten its grant, though it has long since caught up with the index.
+func TestAWillCountsOnlyBesideItsExecutor(t *testing.T) {
+	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+		pair, third := s.downToTwo((*indextest.Host).Sleep)
+		h, executor, others := pair[0], pair[1], s.except(pair[0], pair[1], third)
+		before := s.Latest().Epoch
+		h.ShutDown()
+		image := h.Disk()
+		start(append(others, h)...)
+		s.replaced(time.Minute, third)
+		executor.Restore(nil)
+		executor.Start()
+		time.Sleep(time.Minute)
+		s.Await(time.Minute, "its catching up", s.Converged)
+		s.put("a", "newest")
+
+		each(others, (*indextest.Host).Sleep)
+		h.Restore(image)
+		s.drop(func(from identity.Key, call rpc.Call) bool {
+			return (from == executor.Key || call.To == executor.Key) && call.Method != wire.Inherit.Method
+		})
+		h.Start()
+		third.Wake()
+		time.Sleep(2 * time.Minute)
+		if st, _ := h.Seat(); st.Epoch != before {
+			s.t.Fatalf("the old seats go on in %+v", st)
+		}
+		s.drop(nil)
+		each(others, (*indextest.Host).Wake)
+		time.Sleep(time.Minute)
+		s.expect(s.Gateway("owner"), "a", "newest")
 	})
 }

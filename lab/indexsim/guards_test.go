@@ -41,9 +41,9 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestPowerCutWithTwoEmptyDisks",
 	},
 	{
-		"a will is inherited once", "lineage/will.go",
-		"next.Stamp > c.Stamp", "next.Stamp >= c.Stamp",
-		"TestAWillThatIsRestoredIsNotInheritedAgain",
+		"a will counts only beside its executor", "seat/config.go",
+		"return !v.Executor.IsZero() && !slices", "return false && !slices",
+		"TestAWillCountsOnlyBesideItsExecutor",
 	},
 	{
 		"a run that has left a will has no other heir", "store/file.go",

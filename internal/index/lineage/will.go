@@ -2,8 +2,8 @@ package lineage
 
 // A run that is stopped can leave a proof that outlasts a reboot. Its last commit is a will, so a file with the will
 // has all that the run ever acknowledged. But a backup has the will too, and may be put back after a later run has built on it.
-// So the will names another host, its executor, which lets only one run inherit. If the executor's disk has gone back and lets
-// a second, that is the one old disk which a partition may have. So a will counts only in epochs that seat its executor.
+// So the will names another host, its executor, which lets only one run inherit. An executor that has once lost its disk lets
+// a second. So a will counts only in a quorum that has its executor, which knows of any later epoch: see seat.Bequest.
 
 import (
 	"keyroute.example/keyroute/internal/index/seat"

@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"keyroute.example/keyroute/internal/index/jury"
-	"keyroute.example/keyroute/internal/index/lineage"
 	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -72,7 +71,7 @@ type Host struct {
 
 	leaveUntil, awakeSince atomic.Pointer[time.Time]
 	gone                   atomic.Pointer[func() map[identity.Key]bool]
-	inherited              atomic.Pointer[lineage.Will]
+	inherited              atomic.Pointer[seat.Bequest]
 	census                 census
 }
 
@@ -159,7 +158,7 @@ func (h *Host) Leads(state seat.State, sum record.Sum) bool {
 // BeliefOf is what this host believes of a host, which may be itself.
 func (h *Host) BeliefOf(key identity.Key) Belief {
 	if key == h.Self.Key {
-		return Belief{Boot: h.Self.Boot, Earlier: h.Lineage(), Leaving: h.Leaving(), Ailing: h.Ailing(), Soon: h.LeavingSoon(), Stamina: h.Stamina()}
+		return Belief{Boot: h.Self.Boot, Earlier: h.Store.Lineage(), Bequest: h.Inherited(), Leaving: h.Leaving(), Ailing: h.Ailing(), Soon: h.LeavingSoon(), Stamina: h.Stamina()}
 	}
 	return h.Peers.Belief(key)
 }

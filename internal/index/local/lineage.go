@@ -1,25 +1,14 @@
 package local
 
-import (
-	"keyroute.example/keyroute/internal/index/lineage"
-	"keyroute.example/keyroute/internal/index/seat"
-)
+import "keyroute.example/keyroute/internal/index/seat"
 
-// Inherit notes that the will's executor has granted it.
-func (h *Host) Inherit(will lineage.Will) { h.inherited.Store(&will) }
+// Inherit notes that a will's executor has granted it.
+func (h *Host) Inherit(bequest seat.Bequest) { h.inherited.Store(&bequest) }
 
-// Lineage lists the earlier runs of which this one is shown to have lost nothing, in some epoch.
-func (h *Host) Lineage() seat.Lineage {
-	if will := h.inherited.Load(); will != nil {
-		return h.Store.Lineage().Join(will.Runs)
+// Inherited is zero unless this run has.
+func (h *Host) Inherited() seat.Bequest {
+	if bequest := h.inherited.Load(); bequest != nil {
+		return *bequest
 	}
-	return h.Store.Lineage()
-}
-
-// LineageIn lists those that count in the epoch.
-func (h *Host) LineageIn(c seat.Config) seat.Lineage {
-	if will := h.inherited.Load(); will != nil && c.Has(will.Executor) {
-		return h.Lineage()
-	}
-	return h.Store.Lineage()
+	return seat.Bequest{}
 }

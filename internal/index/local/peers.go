@@ -39,6 +39,7 @@ var errSilent = errors.New("the host has gone silent")
 type Belief struct {
 	Boot    seat.Boot // zero if never heard
 	Earlier seat.Lineage
+	Bequest seat.Bequest
 	Leaving bool
 	Ailing  bool
 	Soon    bool // it is leaving within seconds
@@ -50,7 +51,7 @@ type Belief struct {
 
 // Report is what the host would report.
 func (b Belief) Report() seat.Report {
-	return seat.Report{Boot: b.Boot, Earlier: b.Earlier, Leaving: b.Leaving, Ailing: b.Ailing, Stamina: b.Stamina}
+	return seat.Report{Boot: b.Boot, Earlier: b.Earlier, Bequest: b.Bequest, Leaving: b.Leaving, Ailing: b.Ailing, Stamina: b.Stamina}
 }
 
 // Absent reports whether the host seems to be away.
@@ -199,7 +200,7 @@ func (ps *Peers) Heard(key identity.Key, r seat.Report) {
 	was := p.Belief
 	p.heard = time.Now()
 	p.revive()
-	p.Belief = Belief{Boot: r.Boot, Earlier: r.Earlier, Leaving: r.Leaving, Ailing: r.Ailing, Soon: r.Leaving && was.Soon, Stamina: r.Stamina, Steady: was.Steady}
+	p.Belief = Belief{Boot: r.Boot, Earlier: r.Earlier, Bequest: r.Bequest, Leaving: r.Leaving, Ailing: r.Ailing, Soon: r.Leaving && was.Soon, Stamina: r.Stamina, Steady: was.Steady}
 	if r.Leaving {
 		p.Steady = time.Time{}
 	} else if p.Steady.IsZero() {
@@ -212,7 +213,7 @@ func (ps *Peers) Heard(key identity.Key, r seat.Report) {
 
 // Claimed notes a host's account of itself.
 func (ps *Peers) Claimed(key identity.Key, c wire.Claims) {
-	ps.Heard(key, seat.Report{Boot: c.Boot, Earlier: c.Earlier, Leaving: c.Leaving, Ailing: c.Ailing, Stamina: c.Stamina})
+	ps.Heard(key, seat.Report{Boot: c.Boot, Earlier: c.Earlier, Bequest: c.Bequest, Leaving: c.Leaving, Ailing: c.Ailing, Stamina: c.Stamina})
 	p := ps.lock(key)
 	defer ps.mu.Unlock()
 	if p.Soon != c.Soon {

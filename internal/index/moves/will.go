@@ -68,7 +68,7 @@ func (s *Mover) claimWill(ctx context.Context) {
 		s.lastStamp = granted.Stamp
 		s.mu.Unlock()
 		if will.Passes(granted, s.Store.Lineage().After(s.Self.Boot)) {
-			s.Inherit(will)
+			s.Inherit(seat.Bequest{Executor: will.Executor, Runs: will.Runs})
 			s.ping(ctx, will.Executor)
 			s.poke()
 		}
@@ -109,7 +109,10 @@ func (s *Mover) Depart(ctx context.Context) {
 	if noted && (len(around) != 1 || slices.ContainsFunc(epochs, func(c seat.Config) bool { return !c.Has(executor) })) {
 		return
 	}
-	runs := s.LineageIn(seat.Config{Seats: []seat.Seat{{Key: executor}}}).After(s.Self.Boot)
+	runs := s.Store.Lineage().After(s.Self.Boot)
+	if inherited := s.Inherited(); inherited.Executor == executor {
+		runs = runs.Join(inherited.Runs)
+	}
 	if !s.named(runs) {
 		return // this run has been given no seat and has inherited none, so the next needs the same will
 	}

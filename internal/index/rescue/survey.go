@@ -143,7 +143,7 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 	for _, key := range last.Keys() {
 		report := seat.Report{Boot: 1, Blank: last.Epoch > 0 && !last.Parked()}
 		if i := slices.IndexFunc(holders, func(h holder) bool { return h.Key == key }); i >= 0 {
-			report = seat.Report{Boot: holders[i].Boot, Epoch: holders[i].News.Epoch, Blank: holders[i].Blank, Earlier: holders[i].Earlier}
+			report = seat.Report{Boot: holders[i].Boot, Epoch: holders[i].News.Epoch, Blank: holders[i].Blank, Earlier: holders[i].Earlier, Bequest: holders[i].Bequest}
 		}
 		if answering[key] {
 			reports[key] = report

@@ -21,6 +21,7 @@ type Report struct {
 	Stamina  Stamina            `cbor:"10,keyasint,omitempty"`
 	Earlier  Lineage            `cbor:"11,keyasint,omitzero"`
 	Ailing   bool               `cbor:"12,keyasint,omitempty"` // its disk takes no writes
+	Bequest  Bequest            `cbor:"13,keyasint,omitzero"`
 }
 
 // Reports holds the latest report of each host, all of one epoch.
@@ -31,7 +32,11 @@ func (r Reports) Voters(c Config) []Voter {
 	var voters []Voter
 	for _, s := range c.Seats {
 		if report, ok := r[s.Key]; ok {
-			voters = append(voters, Voter{Seat: Seat{Key: s.Key, Boot: report.Boot}, Blank: report.Blank, Heir: report.Earlier.Has(s.Boot)})
+			v := Voter{Seat: Seat{Key: s.Key, Boot: report.Boot}, Blank: report.Blank, Heir: report.Earlier.Has(s.Boot)}
+			if !v.Heir && report.Bequest.Runs.Has(s.Boot) {
+				v.Executor = report.Bequest.Executor
+			}
+			voters = append(voters, v)
 		}
 	}
 	return voters

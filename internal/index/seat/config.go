@@ -38,6 +38,14 @@ func (l Lineage) Join(earlier Lineage) Lineage {
 // Has reports whether the run is listed.
 func (l Lineage) Has(boot Boot) bool { return boot != 0 && slices.Contains(l[:], boot) }
 
+// Bequest lists runs of a host of which its disk has lost nothing, by a will. It counts only in a quorum that has the
+// will's executor, which has then seen all that an earlier heir did.
+type Bequest struct {
+	_        struct{} `cbor:",toarray"`
+	Executor identity.Key
+	Runs     Lineage
+}
+
 // Seat is one run of one host. A host that restarts has forgotten its reservations, and its disk may be an old one,
 // so it is no longer the same seat.
 type Seat struct {
@@ -112,6 +120,8 @@ type Voter struct {
 	Seat  Seat
 	Blank bool // it knows that its disk has lost the epoch
 	Heir  bool // the run that the epoch names is in its Lineage
+	// Executor is set if that run is in its Bequest.
+	Executor identity.Key
 }
 
 // Live reports whether the voter is still the run that the epoch names, and has forgotten nothing.
@@ -134,9 +144,15 @@ func (c Config) Quorum(voters []Voter) []Voter {
 		}
 		blank = blank || v.Blank
 		disks = append(disks, v)
-		if c.Live(v) || v.Heir && !v.Blank {
+		if c.Live(v) || (v.Heir || !v.Executor.IsZero()) && !v.Blank {
 			live = append(live, v)
 		}
+	}
+	unvouched := func(v Voter) bool {
+		return !v.Executor.IsZero() && !slices.ContainsFunc(live, func(other Voter) bool { return other.Seat.Key == v.Executor && other != v })
+	}
+	for i := slices.IndexFunc(live, unvouched); i >= 0; i = slices.IndexFunc(live, unvouched) {
+		live = slices.Delete(live, i, i+1)
 	}
 	switch n := len(c.Seats); {
 	case len(live) >= c.Majority():

@@ -89,6 +89,7 @@ type Claims struct {
 	Stamina seat.Stamina `cbor:"4,keyasint,omitempty"`
 	Soon    bool         `cbor:"5,keyasint,omitempty"` // it is leaving within seconds, as when its lid closes
 	Earlier seat.Lineage `cbor:"6,keyasint,omitzero"`
+	Bequest seat.Bequest `cbor:"13,keyasint,omitzero"`
 	Ailing  bool         `cbor:"7,keyasint,omitempty"`
 }
 
