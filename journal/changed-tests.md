@@ -36,13 +36,14 @@ clients' names found nothing that detects a test. The gateway reads `User-Agent`
 
 `TestARescueOutwaitsANap` has since been given the limit that the reader proposed.
 
-## From `44d9452` to `a922ce3`
+## From `44d9452` to `cce7d3f`
 
 I am a model reader who wrote none of these changes. I read them in the same way, and ran a test's old form on the new code where the verdict was in doubt. Each case that I restored passed 25 runs of 25.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `TestEndlessRewritingLeavesRoomForOthersAndIsToldWhy` (new) | It asked that no host be full. It now asks that another member can store seven blocks. | **Weaker.** The first form fails 21 runs of 25: one member's [deleted blocks](bug-quota-not-freed.md) bring one host of four to its limit for writes. Another member still stored a whole quota, in 40 runs of 40. |
+| `TestEndlessRewritingLeavesRoomForOthersAndIsToldWhy` (new) | It asked that no host be full. It now asks that another member can store seven blocks. | **Was weaker.** The first form is back as the expected failure of [garbage-fills-one](bug-garbage-fills-one.md). It failed 21 runs of 25: one member's [deleted blocks](bug-quota-not-freed.md) bring one host of four to its limit for writes. Another member still stored a whole quota, in 40 runs of 40. |
+| `TestTwoSeatsOfThreeGoOnAfterCleanReboots` (new) | Its harness came to announce a shutdown. Two cases stay unannounced. | **Weaker.** Unannounced, "both in turn" used to pass, and now fails 5 runs of 5. That is a cost of the fix of [executor-away](bug-executor-away.md), and no test shows it. |
 | `TestAnEmptiedDiskClearsNoGivenUpSeat`, and its twin with restarts | Two buckets, sleeping holders and a slow morning took the place of one bucket and holders that are cut off. | **Had lost a case.** Both are played now. |
 | `TestAWriteThatIsHeldUpDoesNotReplaceALaterChangeOfMetadata` | The held-up write came from another gateway. | **Had lost a case.** Its first case has one gateway again. |
 | `TestMonitorsThatRestartOftenStillCountSilence` (new) | Three homes, not four. | **Had a smaller workload.** Four again. |
@@ -52,15 +53,18 @@ I am a model reader who wrote none of these changes. I read them in the same way
 | `TestAHomeThatJoinsTakesNoSpaceAway` | The homes [join in turn](bug-small-fourth-home.md). Four such founders keep the smaller space. | Follows |
 | `TestAWriteFromBeforeARevocationReturnsWithTheSleepers` | Two homes [may return one at a time](bug-rescue-one-at-a-time.md). One alone still brings nothing. | Follows |
 | Three tests of mapped memory, and `TestAFileOverTheCeilingIsCutDown` | Removed, as [the file is not mapped](bug-index-page-fault.md). A test checks that. | Follows |
+| The new tests of witnesses, and their two guards | Removed [with the witnesses](bug-morning-needs-witness.md). | Follows |
+| `TestAWillThatIsRestoredIsNotInheritedAgain` (new) | An heir need not serve [without its executor](bug-will-inherited-twice.md). The guard "a will is inherited once" is gone. | Follows. The check that it guarded stays in the product, and this test now passes without it. |
 | The new test of an interim answer that breaks off | Two took its place, as [the connection is reset](bug-aws-spins.md). | Follows |
 | `TestThePhraseRecoversEveryEraAndLeavesNoLaterOne`, `objecttest`, `desk.do`, the drills' `transplant` | New interfaces, a `Content-Length`, and an erased note. | Follows |
 | The index store's tests of pages, torn files and formats | The same faults and seeds through the new code, with two more faults and one more format. | As strict |
 | `indextest.Restore` | It writes over the file, so an old disk still goes undetected. | As strict |
 | `TestSeatsThatReturnDuringARescueLeaveOnePartition`, `TestASlowRequestThatFailsEndsAsAWholeAnswerOnlyForAnSDK`, `TestTwoMembersTogetherLeaveRoomForRepair`, the simulator | The old cases stay, and old seeds draw the same faults. | As strict |
-| `TestGuards` | Its edits follow their code, and it has more. I did not build the mutants. | As strict |
+| `TestGuards` | Its edits follow their code, and it has more. One has a new test. I built 13 changed or new mutants, and each was caught. | As strict |
 | Tests that lost the mark of an expected failure | Each keeps its assertion. | As strict |
 | `TestAScaledEvening`, `TestACrowdPassesALargeObjectOn` | 1.15 for 1.2, and a third for the mean of five crowds. | Stricter |
 
 One row of [docs/promises.md](../docs/promises.md) has a new limit: three homes keep no room for repair, and a small fourth brings only its own. The first half was already so. The second is **a weaker promise**, [traded](bug-small-fourth-home.md) for writes that go on.
-Each of the 27 rows that left the README's known issues has a journal file with a fix, and every test that those files name exists. One row is new, `night-quota`. No script or model changed.
+Another row now admits that a rescue can wait for a day.
+Each of the 27 rows that left the README's known issues has a journal file with a fix, and every test that those files name exists. One of them, `failed-write-after-copy`, came back in a narrower form, and `growth` left later, also with its fix and tests. Five rows are new. No script or model changed.
 A search of the product's changes found nothing that detects a test.
