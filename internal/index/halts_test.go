@@ -8,7 +8,6 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/moves"
 	"keyroute.example/keyroute/internal/index/rescue"
-	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
 )
@@ -78,9 +77,7 @@ func TestWardensSayThatNobodyHasBroughtTheRecords(t *testing.T) {
 	play(t, large, func(s scene) {
 		p, parked := s.Bucket.Partition(), s.chainOf(s.park()[0])
 		time.Sleep(2 * time.Minute)
-		carriers := slices.DeleteFunc(slices.Clone(s.Hosts), func(h *indextest.Host) bool {
-			return !parked.Head(seat.Config{}).Carries(h.Server.Store.Status(p).Sum)
-		})
+		carriers := s.holdersOf(parked)
 		if h := s.halts(); h.Uncarried+h.Hopeless > 0 {
 			s.t.Errorf("at night: %+v", h)
 		}
