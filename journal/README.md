@@ -166,6 +166,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`big-copy`](bug-big-copy.md): A copy of over 5 GiB to another bucket could never be read
 - [`bound-seats`](bug-bound-seats.md): A partition never ended its epoch
 - [`busy-hosts`](bug-busy-hosts.md): Ten backups at once lost files, and were told that the homes were out of reach
+- [`carrier-test`](bug-carrier-test.md): A test of parking failed about once in a hundred runs
 - [`clock-offset`](bug-clock-offset.md): Correcting a clock shut out the device's own S3 clients
 - [`close-before-retired`](bug-close-before-retired.md): `home close` took an unfinished retirement
 - [`conditional-get`](bug-conditional-get.md): A conditional GET missed a write through a slow clock

@@ -10,6 +10,6 @@ And if three laptops shut down within five minutes, none left a will, so the las
 **Fix, in part.** If the system has announced its shutdown, the note is of no use, and the node always leaves a will. Otherwise a Linux node leaves one only if just one fellow seat is there, or has just stopped.
 
 **Left.** In that last case the executor may go before the two have changed epoch, and the third seat come back. For a restart that is a few seconds, or about half a minute for partitions with no records. Wills stay, as without them every reboot beside an absent seat stopped all buckets,
-until a rescue if that seat was lost. A shutdown that logind does not announce still leaves no will if both fellows, or neither, are there.
+until a rescue if that seat was lost. A shutdown that logind does not announce leaves no will if both fellows, or neither, are there. With neither, that is a cost of this fix. The tester's `evening-shutdowns` announces none, and still fails.
 
-**Tests.** `TestASeatThatIsRestartedAloneGoesOnWithEitherOther` and `TestTheLastTwoToShutDownGoOnWithoutTheFirst`. `TestARestartOutlastsTheLossOfItsExecutor` is the expected failure.
+**Tests.** `TestASeatThatIsRestartedAloneGoesOnWithEitherOther` and `TestTheLastTwoToShutDownGoOnWithoutTheFirst`. `TestARestartOutlastsTheLossOfItsExecutor` is the expected failure, and `TestTwoSeatsGoOnAfterUnannouncedRebootsInTurn` that of the last case.

@@ -2,7 +2,7 @@
 
 **Found by** a model tester of the fixes. It is what the fix of [aws-spins](bug-aws-spins.md) left. **Fixed for a stop, and open for a crash.**
 
-**How it showed.** Both uploaded over 1 Mbit/s through a plain forwarder of TCP. The node was stopped after 320 s, and 75 s later both still ran at full speed.
+**How it showed.** Both uploaded over 1 Mbit/s through a plain forwarder of TCP. The node was stopped after 320 s, and 75 s later both still ran at full speed. boto3 on Debian 12's Python 3.11 did the same over TLS, with no forwarder.
 
 **Cause.** After twelve signs a client has `HTTP/1.1 100`. A forwarder turns the reset into a plain end, and botocore then reads for ever.
 

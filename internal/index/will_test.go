@@ -192,3 +192,22 @@ func TestAWillCountsOnlyBesideItsExecutor(t *testing.T) {
 		s.expect(s.Gateway("owner"), "a", "newest")
 	})
 }
+
+func TestTwoSeatsGoOnAfterUnannouncedRebootsInTurn(t *testing.T) {
+	if knownbug.Open(t, "one-home-stops-all", `a is "", too few of the homes`) {
+		return
+	}
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		seats := s.downToThree()
+		s.drop(nil)
+		seats[0].Kill()
+		for _, h := range seats[1:] {
+			h.Stop()
+			h.Kill()
+			time.Sleep(time.Hour)
+		}
+		each(seats[1:], (*indextest.Host).Resume)
+		time.Sleep(time.Minute)
+		s.expect(s.gw, "a", "new")
+	})
+}
