@@ -68,3 +68,5 @@ One row of [docs/promises.md](../docs/promises.md) has a new limit: three homes 
 Another row now admits that a rescue can wait for a day.
 Each of the 27 rows that left the README's known issues has a journal file with a fix, and every test that those files name exists. One of them, `failed-write-after-copy`, came back in a narrower form, and `growth` left later, also with its fix and tests. Five rows are new. No script or model changed.
 A search of the product's changes found nothing that detects a test.
+
+`TestAnyOneCarrierStartsAParkedPartition` [keeps more laptops asleep](bug-carrier-test.md). A second model traced its failure, came to the same change by itself, and ran that 477 times. It is as strict.
