@@ -8,6 +8,7 @@
 
 **Fix.** A will counts only in a quorum that has its executor, live (`seat.Config.Quorum`). One that has caught up knows the later epoch, and one that has not is blank.
 
-**Test.** `TestAWillCountsOnlyBesideItsExecutor`, which has a guard.
+**Test.** `TestAWillCountsOnlyBesideItsExecutor`, which has a guard. `seat/model/wills.pml` lets every executor forget every grant. Spin finds this fork without the rule, and none with it:
+43 million states with two ballots, and 1.7 million with one ballot and a write. It covers one epoch, and no lease or rescue.
 
 **Cost.** An heir [depends on its executor](bug-executor-away.md) until the epoch has changed, and not only until the grant.

@@ -1,7 +1,10 @@
-# What the first fixes cost on the data path
+# What the fixes cost on the data path
 
-Release 0.3 against e5d859e, in turn, on an idle machine with 32 cores of AMD EPYC and disks in memory. Each commit used its own lab:
+Release 0.3 against later commits, in turn, on an idle machine with 32 cores of AMD EPYC and disks in memory. Each commit used its own lab:
 `SEEDS=1 scripts/compare workloads/evening-peak.json bin/keyroute -- --scale 0.1 --duration 40s --no-audit --dir /dev/shm`.
+Each bug's entry says what its own fix costs in availability.
+
+## At e5d859e
 
 | Three runs each | 0.3 | With the fixes |
 |---|---|---|
@@ -13,4 +16,19 @@ Release 0.3 against e5d859e, in turn, on an idle machine with 32 cores of AMD EP
 | Processor seconds of the whole run | 464, 437, 417 | 455, 460, 444 |
 
 Listings are about 4% slower, and large PUTs were slower in every pair. Neither was traced to a fix. The output that was kept left out the GET streams, and `cold-peak` was not run.
-Each bug's entry says what its own fix costs in availability.
+
+## At 4074b6d
+
+| Three runs each | 0.3 | With the fixes |
+|---|---|---|
+| On time, % | 100, 99.97, 99.95 | 99.97, 99.95, 99.97 |
+| LIST of an album, median ms | 121, 129, 122 | 129, 129, 137 |
+| PUT of a photo | 294, 294, 293 | 291, 303, 283 |
+| PUT of an original | 1,513, 1,420, 1,665 | 1,417, 1,454, 1,566 |
+| The run's one backup, s | 9.7, 10.6, 10.9 | 15.5, 15.2, 9.9 |
+| A laptop's memory, MB | 37 | 42 |
+| Processor seconds of the whole run | 454, 462, 414 | 603, 646, 607 |
+
+The median processor time rose by a third. One run of each under `perf`, at scale 0.03 on three shared cores, puts that before the measured part, in which laptops used 3.85% and 3.86% of a core.
+A new cooperative took longer to load its data set: 26 s against 16 s in another pair of runs. Of the extra samples, about 15% were seats making sure that they had missed no rescue (`index/fence`),
+15% the collector of Go's garbage, and 8% the checking of chains of epochs. A quarter were the lab's own, as the run was longer. The slower backup was not traced.

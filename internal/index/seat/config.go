@@ -3,7 +3,7 @@
 // An epoch ends by single-decree Paxos among its seats. Phase 1 freezes the epoch against writes. The
 // proposer merges the frozen records and copies them to the next seats, and only then, in phase 2,
 // proposes those seats. So whoever a Config names already holds every acknowledged write, but for a sleeper.
-// model/seats.pml checks these rules.
+// The spin programs in model/ check these rules.
 package seat
 
 import (

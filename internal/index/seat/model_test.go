@@ -1,6 +1,7 @@
 package seat
 
 import (
+	"cmp"
 	"flag"
 	"os/exec"
 	"path/filepath"
@@ -20,15 +21,21 @@ func TestModel(t *testing.T) {
 		}
 	}
 	for _, search := range []struct {
-		switches             string
-		holds, slow, parking bool
+		model, switches string
+		holds, slow     bool
 	}{
 		{switches: "-DBALLOTS=1", holds: true},
 		{switches: "-DWRITES=0", holds: true},
-		{switches: "-DPARKING", parking: true, holds: true, slow: true},
-		{switches: "-DNO_PIN", parking: true},
-		{switches: "-DNO_MATCH", parking: true, slow: true},
-		{switches: "-DNO_DIGEST", parking: true, slow: true},
+		{switches: "-DPARKING", model: "parking", holds: true, slow: true},
+		{switches: "-DNO_PIN", model: "parking"},
+		{switches: "-DNO_MATCH", model: "parking", slow: true},
+		{switches: "-DNO_DIGEST", model: "parking", slow: true},
+		{switches: "-DBALLOTS=1", model: "wills", holds: true},
+		{switches: "-DBALLOTS=1 -DREBOOTS", model: "wills"},
+		{switches: "-DWRITES=0", model: "wills", holds: true, slow: true},
+		{switches: "-DWRITES=0 -DNO_EXECUTOR", model: "wills", slow: true},
+		{switches: "-DWRITES=0 -DNO_SAME_EXECUTOR", model: "wills", slow: true},
+		{switches: "-DWRITES=0 -DNO_NOTE_WITHDRAWN", model: "wills", slow: true},
 		{switches: "-DN=3", holds: true, slow: true},
 		{switches: "-DN=4 -DBALLOTS=1", holds: true, slow: true},
 		{switches: "-DN=4 -DWRITES=0", holds: true, slow: true},
@@ -47,9 +54,10 @@ func TestModel(t *testing.T) {
 		if search.slow && !*everyModel {
 			continue
 		}
-		t.Run(search.switches, func(t *testing.T) {
+		name := cmp.Or(search.model, "seats")
+		t.Run(name+" "+search.switches, func(t *testing.T) {
 			dir := t.TempDir()
-			model, _ := filepath.Abs(map[bool]string{false: "model/seats.pml", true: "model/parking.pml"}[search.parking])
+			model, _ := filepath.Abs("model/" + name + ".pml")
 			var out []byte
 			for _, args := range [][]string{
 				append(append([]string{"spin"}, strings.Fields(search.switches)...), "-a", model),
