@@ -422,4 +422,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`young-block-waits`](bug-young-block-waits.md): A third copy came after 95 s
 - [`zero-ballot`](bug-zero-ballot.md): One ballot ended every node that heard it
 - [Repeats of the tests that failed by chance](ci-repeats.md)
-- [What the first fixes cost on the data path](fixes-cost.md)
+- [What the fixes cost on the data path](fixes-cost.md)
