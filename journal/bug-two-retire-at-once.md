@@ -12,4 +12,4 @@
 
 **Cost.** Calling it off uses one of the laptop's 64 changes of terms.
 
-**Not covered.** Two retirements that nobody follows: by `host --retire`, or with both commands interrupted. Running `keyroute retire` on either ends that.
+Retirements that no command follows are [called off by the node](bug-two-retire.md).

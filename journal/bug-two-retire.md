@@ -1,9 +1,14 @@
 # Two retirements at once left two homes, and `status` did not say so
 
-**Found by** a model reviewer of the commands. `keyroute retire` calls itself off if too few homes are left, but `keyroute host --retire` only changes the laptop's terms.
+**Fixed.** **Found by** a model reviewer of the commands. `keyroute retire` called itself off if too few homes were left, but not once it had been interrupted, and `keyroute host --retire` only changes the laptop's terms.
 
-**Effect.** Neither laptop can hand anything on, so nothing is lost. New blocks get two copies, as when one of three homes is dead, and their third once a retirement is called off.
+**Effect.** Neither laptop could hand anything on, so nothing was lost. New blocks got two copies until somebody called a retirement off.
 
-**Fix.** `status` and `doctor` report it as trouble, name the laptops, and say what to run. Writes go on.
+**Fix.** The node does that itself, as soon as its roster shows fewer than three other homes that take blocks. Both may be called off; one keeper then runs it again.
+A laptop that has said that it is safe to unplug stays retired. Until the news has reached a retiring laptop that is awake, `status` and `doctor` report trouble and name the laptops.
 
-**Test.** "two retire at once" in `TestSpaceSaysWhyWritesStop`.
+**Cost.** One of the laptop's 64 changes of terms. A laptop that has used them all cannot come back.
+
+**Not chosen.** Calling it off on a verdict too: a disk that is sick for 15 s would then end another laptop's retirement. `status` reports that state.
+
+**Tests.** `TestALaptopCallsOffARetirementThatLeavesTwoHomes`, and "two retire at once" in `TestSpaceSaysWhyWritesStop`.

@@ -3,10 +3,8 @@ package control
 import (
 	"context"
 	"net/http"
-	"slices"
 	"time"
 
-	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/repair"
 	"keyroute.example/keyroute/internal/roster"
@@ -43,8 +41,7 @@ func retirement(n *node.Node, request *http.Request) (r Retirement, err error) {
 		return r, errNoHost
 	}
 	self, _ := view.Device(n.Secret.Key())
-	others := slices.DeleteFunc(slices.Clone(view.Hosts()), func(d roster.Device) bool { return d.Key == self.Key })
-	r = Retirement{Retiring: self.Retiring, TooFewHomes: layout.New(others).Homes() < layout.Copies}
+	r = Retirement{Retiring: self.Retiring, TooFewHomes: !roster.EnoughHomesWithout(view.Hosts(), self.Key)}
 	if r.Blocks, r.Bytes, err = h.Repair.Remaining(); err != nil {
 		r.Disk = err.Error()
 		return r, nil

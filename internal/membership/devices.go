@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/era"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/phrase"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/clerk"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
@@ -216,7 +217,7 @@ func (d *Desk) Host(ctx context.Context, change Change) error {
 	if !was.Admitted || !was.IsHost() {
 		return fmt.Errorf("%s is not an admitted host: run this on the donated laptop, or name its directory with --dir", d.dir)
 	}
-	if change.Retiring != nil && *change.Retiring && !was.Retiring && !d.hasThreeHomesWithout(was.Key) {
+	if change.Retiring != nil && *change.Retiring && !was.Retiring && !roster.EnoughHomesWithout(d.state.Hosts(), was.Key) {
 		return errTooFewHomes
 	}
 	host := was

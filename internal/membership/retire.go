@@ -4,15 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/control"
-	"keyroute.example/keyroute/internal/layout"
-	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/wake"
-	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
@@ -22,12 +18,10 @@ const (
 	retireReport = 30 * time.Second
 )
 
-var errTooFewHomes = errors.New("every block needs three homes, and without this laptop there would be fewer: add a laptop or a home first")
-
-func (d *Desk) hasThreeHomesWithout(laptop identity.Key) bool {
-	others := slices.DeleteFunc(slices.Clone(d.state.Hosts()), func(host roster.Device) bool { return host.Key == laptop })
-	return layout.New(others).Homes() >= layout.Copies
-}
+var (
+	errTooFewHomes = errors.New("every block needs three homes, and without this laptop there would be fewer: add a laptop or a home first")
+	errCalledOff   = errors.New("the retirement has been called off, by `keyroute host --no-retire` or because fewer than three homes would be left")
+)
 
 // Retire makes this laptop hand on all that it holds, and returns once it is safe to unplug. The
 // running node does the work, so it goes on if Retire is interrupted.
@@ -53,7 +47,7 @@ func (d *Desk) Retire(ctx context.Context) error {
 		case err != nil:
 			return fmt.Errorf("not safe to unplug yet: %w", err)
 		case !r.Retiring:
-			return errors.New("the retirement has been called off")
+			return errCalledOff
 		case r.Disk != "":
 			return fmt.Errorf("this laptop cannot hand on its blocks, so keep it and its disk: %s", r.Disk)
 		case r.TooFewHomes && !r.Safe: // another laptop has gone since, perhaps at the same moment
@@ -73,20 +67,27 @@ func (d *Desk) Retire(ctx context.Context) error {
 	if r.Damaged > 0 {
 		say(d.out, "Damaged blocks that it could not hand on: %d. Their other holders replace them, if they have good copies.", r.Damaged)
 	}
-	d.announceDrained(ctx)
+	if !d.announceDrained(ctx) {
+		return errCalledOff
+	}
 	say(d.out, "It is safe to unplug this laptop. Afterwards, run `keyroute device revoke %s` on a device of your own.", d.self.Key().Short())
 	return nil
 }
 
-// announceDrained lets the keeper close the home. The laptop is safe to unplug whether or not that news gets out.
-func (d *Desk) announceDrained(ctx context.Context) {
+// announceDrained lets the keeper close the home. The laptop is safe to unplug whether or not that news gets out,
+// as long as it is still retiring.
+func (d *Desk) announceDrained(ctx context.Context) (retiring bool) {
 	err := d.refresh()
 	if self, _ := d.state.Enrolled(d.self.Key()); err == nil {
+		if !self.Retiring {
+			return false
+		}
 		err = d.publish(ctx, statement.NewDrained(d.state.Cooperative(), d.self, self.Sequence))
 	}
 	if err != nil {
 		say(d.out, "Could not tell its keeper that it has finished, so `keyroute home close` will refuse: %v", err)
-		return
+		return true
 	}
 	d.awaitSpread(ctx)
+	return true
 }

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
+
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
@@ -66,6 +68,17 @@ func HomeWeights(hosts []Device) []int64 {
 	}
 	median := homes[(len(homes)-1)/2]
 	return slices.DeleteFunc(homes, func(weight int64) bool { return weight < median/negligibleShare })
+}
+
+// EnoughHomesWithout reports whether every block would find its homes without one laptop.
+func EnoughHomesWithout(hosts []Device, laptop identity.Key) bool {
+	homes := map[HomeID]bool{}
+	for _, d := range hosts {
+		if d.Weight > 0 && d.Key != laptop {
+			homes[d.Home] = true
+		}
+	}
+	return len(homes) >= Copies
 }
 
 // Stages yields the hosts, and then those of them that made up the cooperative before each home joined, weighed among
