@@ -391,6 +391,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status-says-lost`](bug-status-says-lost.md): `status` called safe objects lost
 - [`status-says-safe`](bug-status-says-safe.md): `status` confirmed copies that were known to be damaged
 - [`stolen-before-contact`](bug-stolen-before-contact.md): A device that was stolen just after `recover` held every era
+- [`store-under-wine`](bug-store-under-wine.md): Two tests of the block store failed under Wine
 - [`stranger-blocks-recovery`](bug-stranger-blocks-recovery.md): One address stopped every recovery from a phrase
 - [`stranger-crash`](bug-stranger-crash.md): Any stranger could crash any node
 - [`stranger-hides-revocation`](bug-stranger-hides-revocation.md): Three strangers kept every roster change from a host

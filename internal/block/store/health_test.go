@@ -29,6 +29,7 @@ func TestAnUnpluggedDiskIsSickUntilItIsBack(t *testing.T) {
 		if err := s.Put(held, held.Writer); s.Health().Fault() == nil || !errors.Is(err, block.ErrRetiring) {
 			t.Fatalf("fault %v, put %v", s.Health().Fault(), err)
 		}
+		synctest.Wait() // Windows removes no directory while this tick's proof reads it
 		fixture.Must(t, os.Remove(dir))
 		fixture.Must(t, os.Rename(dir+".away", dir))
 		time.Sleep((firstCure + 1) * tick)

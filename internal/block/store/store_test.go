@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -169,7 +170,7 @@ func TestPowerCutLeftoversAreNeverListed(t *testing.T) {
 }
 
 func TestFailedWriteLeavesNothingAndStopsOffers(t *testing.T) {
-	if _, err := os.Stat("/dev/full"); err != nil {
+	if _, err := os.Stat("/dev/full"); err != nil || runtime.GOOS == "windows" { // Wine shows it, but makes no link to it
 		t.Skip("needs /dev/full")
 	}
 	s, b := openStore(t, t.TempDir(), 1<<30), fixture.TestBlock(0, 100)
