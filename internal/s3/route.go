@@ -50,8 +50,9 @@ var (
 		"partNumber", "versionId", "response-cache-control", "response-content-disposition",
 		"response-content-encoding", "response-content-language", "response-content-type", "response-expires",
 	}
-	listParams     = []string{"prefix", "delimiter", "max-keys", "encoding-type", "marker"}
-	listV2Params   = []string{"prefix", "delimiter", "max-keys", "encoding-type", "start-after", "continuation-token", "fetch-owner"}
+	listParams = []string{"prefix", "delimiter", "max-keys", "encoding-type", "marker"}
+	// MinIO's client adds "metadata", and does without what that asks for. If it is refused, `mc mirror` exits with 0.
+	listV2Params   = []string{"prefix", "delimiter", "max-keys", "encoding-type", "start-after", "continuation-token", "fetch-owner", "metadata"}
 	uploadsParams  = []string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}
 	partsParams    = []string{"max-parts", "part-number-marker", "encoding-type"}
 	versionsParams = []string{"prefix", "delimiter", "max-keys", "encoding-type", "key-marker", "version-id-marker"}
@@ -180,6 +181,7 @@ var amzHeaders = map[string][]string{
 	"X-Amz-Acl":                        {"", "private", "bucket-owner-full-control"},
 	"X-Amz-Storage-Class":              {"", "STANDARD"},
 	"X-Amz-Tagging":                    {""},
+	"X-Amz-Tagging-Directive":          {"ACCESS"}, // MinIO's client asks a read for the tags
 	"X-Amz-Bucket-Object-Lock-Enabled": {"false", "False"},
 	"X-Amz-Object-Ownership":           {"BucketOwnerEnforced"},
 

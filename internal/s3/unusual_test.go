@@ -158,3 +158,11 @@ func TestAnEmptyPutThatIsRefusedStillGetsItsLeaveToSend(t *testing.T) {
 		}
 	})
 }
+
+// These are the requests of `mc mirror -a`, which exits with 0 if its listing is refused.
+func TestMinIOsClientMayAskForMetadataAndTags(t *testing.T) {
+	d, _ := twoDesks(t)
+	d.expect(200, "PUT", "/box/k", "bytes")
+	equal(t, "key", field(d.expect(200, "GET", "/box/?delimiter=&encoding-type=url&fetch-owner=true&list-type=2&metadata=true&prefix=", ""), "Key"), "k")
+	equal(t, "body", d.expect(200, "GET", "/box/k", "", "X-Amz-Tagging-Directive", "ACCESS").Body.String(), "bytes")
+}
