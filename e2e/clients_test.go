@@ -19,6 +19,7 @@ import (
 
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/s3"
 )
 
@@ -267,6 +268,24 @@ func testS3fs(t *testing.T, c *coop.Coop) {
 	})
 	edit(t, tree)
 	mounted(func(dir string) { sameTree(t, filepath.Join(dir, "tree"), tree) })
+}
+
+// The fault is in the cli, so other versions than 2.36 may not have it.
+func TestTheAWSCLIReportsAnUploadToAPausedNode(t *testing.T) {
+	coop.Need(t, "aws")
+	if knownbug.Sometimes(t, "silent-timeout", `exited with 0, and nothing is stored`) {
+		return
+	}
+	c := coop.Start(t)
+	gateway, file := c.Gateway(0), filepath.Join(t.TempDir(), "file")
+	bucket := gateway.CreateBucket("paused")
+	writeFile(t, file, "file", 7_000_000) // more than the kernel takes
+	gateway.Pause()
+	reported := c.Command("aws", "--endpoint-url", c.Env["AWS_ENDPOINT_URL"], "--cli-read-timeout", "1", "--cli-connect-timeout", "1", "s3", "cp", file, "s3://paused/").Run()
+	gateway.Resume()
+	if _, err := bucket.Get("file"); err != nil && reported == nil {
+		t.Errorf("the cli exited with 0, and nothing is stored: %v", err)
+	}
 }
 
 func TestLargeFile(t *testing.T) {

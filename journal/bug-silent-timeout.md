@@ -1,5 +1,7 @@
 # `aws s3 sync` exited with 0, and files were not stored
 
+**Fixed while the node runs or [stops cleanly](bug-silent-stop.md). Impossible for a node that is paused or has crashed**, as that can send nothing, and the cli drops its own error.
+
 **Found** by a model tester of the clients. Four default syncs on a 20 Mbit/s line printed nothing, and 27 of 100 files were missing.
 
 **Cause.** The aws cli gives up after 60 s of silence, and version 2.36 loses that error. Its 60 s start when its kernel takes the last byte, up to 4 MiB before
@@ -26,5 +28,6 @@ So did the aws cli with two files of 24 MiB at 1 Mbit/s, and two of 7.9 MiB at 0
 a sign coincided with a read, and so sent too many; the race detector's timing showed it.
 It also sent the interim answer to every client, and s3cmd took that for an error. Clients with no `User-Agent` get none. curl, rclone and restic take it.
 
-**Not fixable here.** A gateway that is paused, or crashes, through all three tries can send no sign. The manual says to sync again then.
+**Not fixable here.** A gateway that is paused, or crashes, during the last of the three tries can send no sign. The manual says to sync again then.
 Against a plain socket in place of Keyroute, `aws s3 cp` 2.36.47 made three tries and exited with 0, printing nothing, both when each connection was closed and when it stayed silent. On three answers of 503 it exited with 1.
+`TestTheAWSCLIReportsAnUploadToAPausedNode` shows it with the real cli and a paused node. It is marked as failing only sometimes, since another version of the cli may pass.

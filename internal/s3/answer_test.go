@@ -30,6 +30,7 @@ type pipes struct {
 	*testing.T
 	conns  chan net.Conn
 	closed chan struct{}
+	stop   func() // the server
 }
 
 func (p *pipes) Accept() (net.Conn, error) {
@@ -46,8 +47,8 @@ func (p *pipes) Addr() net.Addr { return &net.TCPAddr{} }
 
 func withPipes(t *testing.T, store object.Store, test func(*pipes)) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &pipes{T: t, conns: make(chan net.Conn), closed: make(chan struct{})}
 		ctx, stop := context.WithCancel(t.Context())
+		p := &pipes{T: t, conns: make(chan net.Conn), closed: make(chan struct{}), stop: stop}
 		var server sync.WaitGroup
 		server.Go(func() { _ = Serve(ctx, p, New(Config{Store: store, Keys: testKeys}), nil) })
 		defer server.Wait()

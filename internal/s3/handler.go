@@ -133,6 +133,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 	start := time.Now()
 	ctx, cancel := whileConnected(hr)
 	defer cancel(nil)
+	defer atStop(hr, func() { cancel(errStopping) })()
 	r := &request{Request: hr, conn: http.NewResponseController(w), store: h.store, op: "Unknown", cancel: cancel, flowing: func() {}}
 	w.Header().Set(requestID, strconv.FormatUint(rand.Uint64(), 16))
 	r.w = newAnswer(w, hr, func() { cancel(refusal.ClientGone) })

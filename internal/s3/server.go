@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/net/netutil"
+
+	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
 // Region is the region that clients are told to use. Any would do, but boto3 presigns with SigV4 only
@@ -27,6 +29,8 @@ const (
 	keepIdle = 5 * time.Minute
 	// stopWait is how long requests in progress get to finish when the node stops.
 	stopWait = 2 * time.Second
+	// refuseWait is how long those that are left then get to tell their clients so.
+	refuseWait = time.Second
 	// receiveBuffer keeps the kernel from taking in megabytes on each connection. A client's time-out starts
 	// when its last byte is taken, and all that is buffered then has yet to cross the home's line.
 	receiveBuffer = 256 << 10
@@ -34,10 +38,30 @@ const (
 	sendBuffer = 256 << 10
 )
 
+// errStopping is better than a closed connection, which the aws cli does not report if it ends its last try.
+var errStopping = refusal.Overdue.Because("the gateway is stopping")
+
+// stoppingKey finds, in a request's context, a context that ends when the request is to get errStopping.
+type stoppingKey struct{}
+
+// atStop is context.AfterFunc for that moment.
+func atStop(r *http.Request, f func()) (stop func() bool) {
+	stopping, ok := r.Context().Value(stoppingKey{}).(context.Context)
+	if !ok {
+		stopping = context.Background()
+	}
+	return context.AfterFunc(stopping, f)
+}
+
 // Serve serves a handler from New until ctx ends, and closes the listener. tlsConfig may be nil.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tlsConfig *tls.Config) error {
 	clients := &connections{open: map[net.Conn]bool{}, place: map[net.Conn]*list.Element{}}
+	stopping, refuseAll := context.WithCancel(context.WithoutCancel(ctx))
+	defer refuseAll()
 	server := &http.Server{
+		BaseContext: func(net.Listener) context.Context {
+			return context.WithValue(context.Background(), stoppingKey{}, stopping)
+		},
 		Handler:           handler,
 		MaxHeaderBytes:    maxHead,
 		ReadHeaderTimeout: headWait,
@@ -57,7 +81,8 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tls
 		return err
 	case <-ctx.Done():
 	}
-	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopWait)
+	defer time.AfterFunc(stopWait, refuseAll).Stop()
+	grace, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopWait+refuseWait)
 	defer cancel()
 	if err := server.Shutdown(grace); !errors.Is(err, context.DeadlineExceeded) {
 		return err
