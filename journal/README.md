@@ -320,6 +320,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`repaired-but-reported`](bug-repaired-but-reported.md): `status` said that blocks were only on a removed laptop, long after they were repaired
 - [`repeat-then-copy`](bug-repeat-then-copy.md): After a repeated Complete, an object's metadata could not be changed while a laptop slept
 - [`replayed-roots`](bug-replayed-roots.md): After a power cut, one host took every tree with old claims
+- [`rescue-copy-leaps`](bug-rescue-copy-leaps.md): A change of metadata after a rescue outranked the next sixteen writes
 - [`rescue-deleted-bucket`](bug-rescue-deleted-bucket.md): A returning laptop deleted a bucket that had taken writes since a rescue
 - [`rescue-locks-guests`](bug-rescue-locks-guests.md): Writes that came back after a rescue shut a bucket's guests out
 - [`rescue-one-at-a-time`](bug-rescue-one-at-a-time.md): Lost laptops that returned one after another never handed in some members' writes

@@ -20,6 +20,7 @@ A key's first copy in an epoch takes two to four more, and a write that follows 
 `TestAFailedWriteThatReturnsDuringAChangeOfMetadataIsNotSeenAndThenUndone` is the expected failure.
 To close that, every read and listing would have to await a verdict on the copy, as they do on a bucket's deletion.
 For 30 generations after a rescue older contents are not lifted, as an acknowledged write that is missing cannot be told from one that failed.
+A write that has failed since the rescue can be, and is refused: `TestAWriteThatFailedSinceARescueDoesNotReplaceAChangeOfMetadata`.
 
 **Tried and failed.** A first form read the notice only after the write was stored. In 9 of 120 simulated storms of PUTs, copies, restarts and sleeps, a PUT was read, got 503, and was then undone by the copy.
 The present form had no such case, no lost PUT and no replaced copy in 180: see `TestAWriteThatFollowsTheSeatsDoesNotAppearUnderAChangeOfMetadata`.

@@ -1,16 +1,18 @@
 # An object whose metadata was changed after a rescue vanished when the lost laptops returned
 
-**Found by** a model tester of the seats' fixes, on real processes.
+**Fixed.** Found by a model tester of the seats' fixes, on real processes.
 
 **How it showed.** A bucket was emptied, deleted and made again on two laptops that a rescue gave up. Its old life was back, and one of its objects was copied onto itself. When the laptops returned, that object was gone. Later PUTs stayed.
 
-**Cause.** The new life's policy came back with its floor, and a copy onto itself [keeps its old version](bug-rescue-then-copy.md) just after a rescue.
+**Cause.** A copy onto itself [keeps its old version](bug-rescue-then-copy.md) just after a rescue. That lay below the floor of the new life's policy. It also lay below the object's lost tombstone, which any seat without the copy would take and spread.
 
-**Fix, in part.** A seat refuses such a policy if its floor would void a record that was written since the rescue. The bucket keeps its old life, and the new life's objects come back into that.
+**Fix.** Such a copy carries, signed, the epoch in which it was reserved. A floor from before that epoch's rescue does not end it, so every seat can take the returning policy. A listing reads each object that lies below the floor.
+The copy first sets a fence on every seat, and a seat with a fence takes no offered tombstone for the rest of its epoch. Every seat of a later epoch has the copy, but for a sleeper, which takes no offers. A second rescue keeps to the same rule.
 
-**Test.** `TestAChangeOfMetadataAfterARescueOutlastsALostDeletionOfItsBucket`. Its shared bucket is marked as open.
+**Tests.** `TestAChangeOfMetadataAfterARescueOutlastsALostDeletionOfItsBucket` failed for a shared bucket. `TestALostDeletionUndoesNoChangeOfMetadataOnASeatThatLacksIt` fails without the fence, and without the rule for a second rescue.
+`TestAChangeOfMetadataAfterARescueStaysInTheListingOfALargeBucket` fails without the listing's reads.
 
-**Cost.** The new life's grants and settings may have to be made again. A seat reads through the bucket when such a policy is offered.
+**Cost.** One more field in such records. For 30 generations after a rescue, an older object's first copy onto itself in each epoch needs every seat: it gets 503 while only two homes are awake, or if the seats move just then.
 
-**Still open.** A bucket whose old life was shared takes the policy regardless, or its former guests could read the new life's objects. And a seat that the copy has not yet reached can take the policy, which then spreads.
-Refusing every such policy would close that, but leave the bucket out of ListBuckets until its next write, as the catalog names each life. Either way the object is one that its owner had deleted.
+**Tried and failed.** Seats first refused a policy whose floor would void such a copy. That lost the new life's grants, could not be done for a bucket whose old life had guests, and missed seats that lacked the copy.
+To refuse all such copies for 30 generations would stop `chmod` and `touch` on every older file.

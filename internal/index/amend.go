@@ -12,11 +12,14 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/quorum"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/wake"
 )
 
 var errSuperseded = fmt.Errorf("%w: the seats moved during the write, and a change of metadata may have overtaken it", ErrNoQuorum)
+
+var errUnfenced = fmt.Errorf("%w: the seats moved during a change of metadata, and a write may have come back meanwhile", ErrNoQuorum)
 
 // Fence implements Index.
 func (c *Client) Fence(ctx context.Context, bucket Bucket, name Name, reserved Version) (Version, error) {
@@ -76,4 +79,12 @@ func (c *Client) checkNotice(ctx context.Context, bucket Bucket, name Name, rese
 		return errSuperseded
 	}
 	return err
+}
+
+// checkFollower fails an amendment from before a rescue whose fence has ended with its epoch.
+func checkFollower(item record.Item, ticket promised) error {
+	if signed, err := record.Decode(item.Body); err == nil && signed.Record.Amended != 0 && signed.Record.Amended != ticket.Config.Epoch {
+		return errUnfenced
+	}
+	return nil
 }

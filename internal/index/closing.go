@@ -104,7 +104,7 @@ func (c *Client) checkLive(ctx context.Context, bucket Bucket, policy Record, na
 		return err
 	}
 	for _, lookup := range lookups {
-		if entry := lookup.Record.Entry; !entry.Version.IsZero() && !entry.Deleted && entry.Version.Counter >= policy.Floor {
+		if entry := lookup.Record.Entry; !entry.Version.IsZero() && !entry.Deleted && !lookup.Record.Ended(policy.Floor) {
 			if err := check(lookup); err != nil {
 				return err
 			}
@@ -223,14 +223,14 @@ func (c *Client) chosen(ctx context.Context, bucket Bucket, verdict Entry) bool 
 	return err == nil
 }
 
-// isLeftover reports whether an entry lies below its bucket's floor, and so ended when the bucket was deleted.
+// isLeftover reports whether a record ended when its bucket was deleted.
 // claimed is the highest floor that a seat has named, even of a closing. Only the signed policy is believed.
-func (c *Client) isLeftover(ctx context.Context, bucket Bucket, entry Entry, claimed uint64) (bool, error) {
-	if entry.Name == PolicyName || entry.Deleted || entry.Version.IsZero() || entry.Version.Counter >= claimed {
+func (c *Client) isLeftover(ctx context.Context, bucket Bucket, r Record, claimed uint64) (bool, error) {
+	if entry := r.Entry; entry.Name == PolicyName || entry.Deleted || entry.Version.IsZero() || !r.Ended(claimed) {
 		return false, nil
 	}
 	policy, err := c.Get(ctx, bucket, PolicyName)
-	return entry.Version.Counter < policy.Record.Floor, err
+	return r.Ended(policy.Record.Floor), err
 }
 
 // tooLate returns the error for a write that met its bucket's deletion. A bucket is deleted only when it is empty,

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -60,7 +59,7 @@ func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest) (Reservatio
 // asked for the highest. If most find that out of reach, the seats that named it count as silent in another try.
 func (c *Client) agree(ctx context.Context, q wire.ReserveRequest) (version, prior Version, result promised, err error) {
 	for ignored := []identity.Key(nil); ; {
-		version = Version{Tie: rand.Uint64()}
+		version = Version{Tie: record.NewTie()}
 		if result, err = c.promise(ctx, q, version, ignored...); err != nil {
 			return version, prior, result, err
 		}
@@ -188,7 +187,7 @@ func (c *Client) PutBelow(ctx context.Context, bucket Bucket, r Record, generati
 		}
 		return Version{}, err
 	}
-	if dead, err := c.isLeftover(ctx, bucket, r.Entry, result.Floor); err != nil {
+	if dead, err := c.isLeftover(ctx, bucket, r, result.Floor); err != nil {
 		return Version{}, err
 	} else if dead {
 		return Version{}, c.tooLate(ctx, bucket, r.Entry)
@@ -235,6 +234,9 @@ func (c *Client) follow(ctx context.Context, request *wire.PutRequest, item reco
 			}
 			again, err := c.promise(ctx, wire.ReserveRequest{Bucket: request.Bucket, Name: item.Key.Name}, item.Version)
 			if err != nil {
+				return result, err
+			}
+			if err := checkFollower(item, again); err != nil {
 				return result, err
 			}
 			request.Ticket = ticketOf(again, item.Version)

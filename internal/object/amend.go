@@ -25,6 +25,8 @@ func (b *bucket) amend(ctx context.Context, source Object, c format.Content) (fo
 	if lifts {
 		origin = origin.Lifted(s.Version.Epoch())
 		base, source.Settled = origin, false // it would undo a write that began after this request, too
+	} else if origin.Epoch() < s.Whole && origin.Lifted(s.Version.Epoch()) != origin {
+		s.amended = s.Version.Epoch()
 	}
 	version, ok := origin.Amended(s.Version)
 	if source.Kept && base.HasRoomBeside(origin) { // it repeats the metadata too, so it must lose to any other
@@ -35,7 +37,7 @@ func (b *bucket) amend(ctx context.Context, source Object, c format.Content) (fo
 	}
 	c = s.stamp(c)
 	c.Detail.Origin, c.Detail.Fenced = origin, from.Detail.Fenced
-	if lifts || s.Prior.Compare(version) > 0 { // any lower is an earlier change of metadata
+	if lifts || s.amended != 0 || s.Prior.Compare(version) > 0 { // any lower is an earlier change of metadata
 		if c.Detail.Fenced, err = s.fence(ctx, source); err != nil {
 			return format.Summary{}, err
 		}
@@ -43,15 +45,15 @@ func (b *bucket) amend(ctx context.Context, source Object, c format.Content) (fo
 	return c.Summary, s.put(ctx, version, c, from.lookup.Generation)
 }
 
-// reserveAmendment also reports whether the origin is to be lifted, and has then given notice of that first.
+// reserveAmendment also reports whether the origin is to be lifted. If that is of an earlier epoch, it gives notice first.
 func (b *bucket) reserveAmendment(ctx context.Context, from *found, origin index.Version) (s *slot, lifts bool, err error) {
 	for noticed := uint64(0); ; noticed = s.Version.Epoch() {
 		if s, err = b.reserveBy(ctx, b.g.Index.ReserveBelow, from.Summary.Name); err != nil {
 			return nil, false, err
 		}
 		epoch := s.Version.Epoch()
-		if lifts = origin.Lifted(epoch) != origin && origin.Epoch() >= s.Whole; !lifts || epoch == noticed {
-			return s, lifts, nil
+		if earlier := origin.Lifted(epoch) != origin; !earlier || epoch == noticed {
+			return s, earlier && origin.Epoch() >= s.Whole, nil
 		}
 		if err := b.g.Index.Supersede(ctx, b.id, from.lookup.Record.Entry.Name, epoch); err != nil {
 			return nil, false, explain(err)
@@ -66,7 +68,11 @@ func (s *slot) fence(ctx context.Context, source Object) (uint64, error) {
 	last := index.Version{Counter: from.Detail.Fenced}
 	// A change of metadata may have passed the last fence, and outranks a copy that keeps the metadata.
 	fenced := last.Epoch() == s.Version.Epoch() && s.Prior.Counter <= last.Counter && !source.Kept
-	if s.Prior.Compare(from.version()) <= 0 || fenced || source.Settled { // then a first attempt has seen to earlier writes
+	needless := s.Prior.Compare(from.version()) <= 0 || source.Settled // then a first attempt has seen to earlier writes
+	if s.amended != 0 {                                                // any seat may be offered a deletion that the rescue missed
+		needless = needless && last.Epoch() == s.Version.Epoch()
+	}
+	if needless || fenced {
 		return last.Counter, nil
 	}
 	newest, err := s.bucket.g.Index.Fence(ctx, s.bucket.id, from.lookup.Record.Entry.Name, s.Version)

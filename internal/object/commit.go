@@ -15,6 +15,8 @@ type slot struct {
 	bucket *bucket
 	name   string
 	policy *policy
+	// amended is for index.Record.Amended.
+	amended uint64
 	// When it was asked for, by the clock that stops while a lid is closed and by the one that can be set.
 	monotonic, wall time.Time
 }
@@ -93,7 +95,7 @@ func (s *slot) put(ctx context.Context, version index.Version, c format.Content,
 	if err != nil {
 		return explain(err)
 	}
-	if version == s.Version {
+	if record.Amended = s.amended; version == s.Version {
 		_, err = b.g.Index.Put(ctx, b.id, record, generation)
 	} else {
 		_, err = b.g.Index.PutBelow(ctx, b.id, record, generation, s.Version)

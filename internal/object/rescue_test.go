@@ -8,8 +8,10 @@ import (
 
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/rescue"
-	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/index/snapshot"
+	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/rpc"
 )
 
 // Two laptops alone hear that the bucket is deleted, and a rescue gives them up. It takes an object, and they return.
@@ -133,9 +135,6 @@ func TestAChangeOfMetadataAfterARescueYieldsOnlyToContentsThatReturn(t *testing.
 func TestAChangeOfMetadataAfterARescueOutlastsALostDeletionOfItsBucket(t *testing.T) {
 	for _, kind := range []string{"private", "shared"} {
 		t.Run(kind, func(t *testing.T) {
-			if kind == "shared" && knownbug.Open(t, "rescue-remade-bucket", "the object is gone") {
-				return
-			}
 			inAlbum(t, 5, func(a *album) {
 				ctx := a.t.Context()
 				putLabelled(a.t, a.owner, "old")
@@ -161,7 +160,129 @@ func TestAChangeOfMetadataAfterARescueOutlastsALostDeletionOfItsBucket(t *testin
 				if buckets, err := g.Buckets(ctx); len(buckets) != 1 {
 					a.t.Fatalf("the buckets are %v, %v", buckets, err)
 				}
+				if grants, err := g.Grants(ctx, bucket); len(grants) > 0 || err != nil {
+					a.t.Fatalf("the old life's grants are %v, %v", grants, err)
+				}
+				want(a.t, g.Delete(ctx, bucket, "lost"), nil)
+				want(a.t, g.DeleteBucket(ctx, bucket), object.ErrNotEmpty)
 			})
 		})
 	}
+}
+
+// The gateway that lists the bucket has a copy of its records from before the floor came back, and makes a snapshot from that.
+func TestAChangeOfMetadataAfterARescueStaysInTheListingOfALargeBucket(t *testing.T) {
+	skipIfShort(t)
+	inAlbum(t, 5, func(a *album) {
+		ctx := a.t.Context()
+		putLabelled(a.t, a.owner, "old")
+		want(a.t, a.owner.Configure(ctx, bucket, "cors", "x"), nil)
+		gone := a.loseAfter(func() {
+			want(a.t, a.owner.Delete(ctx, bucket, "k"), nil)
+			want(a.t, a.owner.DeleteBucket(ctx, bucket), nil)
+			want(a.t, a.owner.CreateBucket(ctx, bucket), nil)
+		})
+		a.owner, _ = a.gateway("owner")
+		want(a.t, label(a.owner, "later", false, func() {})(ctx), nil)
+		a.keys["k"] = true
+		a.tap(func(call rpc.Call) bool { return call.Method != wire.Publish.Method })
+		a.fill(a.owner, bucket, snapshot.MaxChanges+100)
+		a.settle()
+		a.wake(gone)
+		a.settle()
+		a.tap(nil)
+		time.Sleep(10 * time.Minute)
+		a.settle()
+		a.cheap()
+	})
+}
+
+// loseSeatsAfter has three seats of seven homes alone hear of some writes, in the present epoch, and a rescue give them up.
+func (a *album) loseSeatsAfter(writes func()) (gone []*indextest.Host) {
+	time.Sleep(time.Second)
+	gone = a.Seats()[:3]
+	a.tap(reaching(gone))
+	writes()
+	for _, h := range gone {
+		h.Sleep()
+	}
+	a.tap(nil)
+	a.rescue()
+	return gone
+}
+
+// reaching lets new records reach only these hosts.
+func reaching(hosts []*indextest.Host) func(rpc.Call) bool {
+	return func(call rpc.Call) bool {
+		listed := slices.ContainsFunc(hosts, func(h *indextest.Host) bool { return h.Key == call.To })
+		return call.Method != wire.Survey.Method && (listed || call.Method != wire.Put.Method)
+	}
+}
+
+func (a *album) wake(hosts []*indextest.Host) {
+	for _, h := range hosts {
+		h.Wake()
+	}
+	time.Sleep(10 * time.Minute)
+}
+
+// The lost write has the very next counter.
+func TestAChangeOfMetadataAfterARescueYieldsToContentsOfTheSameEpoch(t *testing.T) {
+	inAlbum(t, 7, func(a *album) {
+		putLabelled(a.t, a.owner, "old")
+		gone := a.loseSeatsAfter(func() { putLabelled(a.t, a.owner, "new") })
+		g, _ := a.gateway("owner")
+		want(a.t, label(g, "later", false, func() {})(a.t.Context()), nil)
+		a.wake(gone)
+		labelled(a.t, g, "new")
+	})
+}
+
+// The lost laptops offer the deletion to seats that the change has not reached, and later to a second rescue.
+func TestALostDeletionUndoesNoChangeOfMetadataOnASeatThatLacksIt(t *testing.T) {
+	inAlbum(t, 9, func(a *album) {
+		putLabelled(a.t, a.owner, "old")
+		gone := a.loseSeatsAfter(func() { want(a.t, a.owner.Delete(a.t.Context(), bucket, "k"), nil) })
+		g, _ := a.gateway("owner")
+		labelled(a.t, g, "old")
+		seats := a.Seats()
+		a.tap(func(call rpc.Call) bool { return reaching(seats[2:])(call) && call.Method != wire.Freeze.Method })
+		want(a.t, label(g, "later", false, func() {})(a.t.Context()), nil)
+		news := wire.News{Partition: a.Bucket.Partition(), Epoch: a.Latest().Epoch}
+		gone[0].Wake()
+		time.Sleep(30 * time.Second)
+		_, err := wire.Offer.Call(a.t.Context(), gone[0].Endpoint, rpc.Call{To: seats[0].Key}, news)
+		want(a.t, err, nil)
+		a.tap(nil)
+		a.wake(gone)
+		labelled(a.t, g, "later")
+
+		for _, h := range a.Seats()[2:] {
+			h.Sleep()
+		}
+		a.rescue()
+		time.Sleep(10 * time.Minute)
+		labelled(a.t, g, "later")
+	})
+}
+
+// Its two holders sleep from before the change of metadata, which leaves the contents' version below the failed write's.
+func TestAWriteThatFailedSinceARescueDoesNotReplaceAChangeOfMetadata(t *testing.T) {
+	inAlbum(t, 11, func(a *album) {
+		putLabelled(a.t, a.owner, "old")
+		a.loseSeatsAfter(func() {})
+		g, _ := a.gateway("owner")
+		labelled(a.t, g, "old")
+		holders := a.Seats()[:2]
+		a.tap(reaching(holders))
+		want(a.t, emptyPut(g, bucket, "k")(a.t.Context()), object.ErrUnavailable)
+		for _, h := range holders {
+			h.Sleep()
+		}
+		a.tap(nil)
+		time.Sleep(time.Minute)
+		want(a.t, label(g, "later", false, func() {})(a.t.Context()), nil)
+		a.wake(holders)
+		labelled(a.t, g, "later")
+	})
 }

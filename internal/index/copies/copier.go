@@ -26,10 +26,16 @@ type Epochs interface {
 	Teach(ctx context.Context, to identity.Key, p uint16, chain seat.Chain)
 }
 
+// Promises is what a seat has promised to changes of metadata, in one epoch.
+type Promises interface {
+	Fenced(epoch seat.Config, key record.Key) bool
+}
+
 // Copier is safe for concurrent use.
 type Copier struct {
 	*local.Host
 	epochs   Epochs
+	promises Promises
 	bulk     chan struct{}    // a slot for each background copy
 	mending  chan struct{}    // and for each seat that fetches writes that it missed
 	storing  chan struct{}    // held to commit a large batch
@@ -64,8 +70,8 @@ func New(h *local.Host) *Copier {
 }
 
 // Serve registers the handlers.
-func (s *Copier) Serve(epochs Epochs) {
-	s.epochs = epochs
+func (s *Copier) Serve(epochs Epochs, promises Promises) {
+	s.epochs, s.promises = epochs, promises
 	s.handleCopies()
 	s.handleSalvage()
 }

@@ -52,7 +52,7 @@ func (j *judge) spent(item record.Item) bool {
 	if j.closing != nil && item.Key.Name == j.closing.VerdictName() {
 		return false // without it, the closing would be decided a second time
 	}
-	return signed.Record.Entry.Deleted || item.Version.Counter < j.floor
+	return signed.Record.Entry.Deleted || signed.Record.Ended(j.floor)
 }
 
 // skips reports whether a copy leaves an item out. A seat change needs equal digests, so it takes everything.

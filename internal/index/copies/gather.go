@@ -58,7 +58,7 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 		pl.kept, pl.take = true, func(tx *store.Tx, item record.Item) bool {
 			held := tx.Get(item.Key)
 			own, _ := record.Decode(held.Body) // there may be none
-			return item.Version.Compare(held.Version) > 0 || undoneDeletion(own.Record, next.Rescues()-1) ||
+			return item.Version.Compare(held.Version) > 0 || undoneDeletion(own.Record, next.Rescues()-1) || undoesAmendment(own, item, next) ||
 				item.Version.IsZero() && next.Outlived(own.Generation) || !item.Version.IsZero() && !intact(held)
 		}
 		if err := pl.run(ctx); err != nil && next.Whole() {
@@ -82,6 +82,9 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 			signed, _ := record.Decode(item.Body) // it has been verified
 			policy := tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName})
 			if (!seated(key) || setAside) && !policy.Version.IsZero() && undoneDeletion(signed.Record, next.Rescues()-1) {
+				return false
+			}
+			if (!seated(key) || setAside) && undoesAmendment(signed, tx.Get(item.Key), next) {
 				return false
 			}
 			forgotten := (!seated(key) || setAside) && (!intact(item) && !tx.Get(item.Key).Version.IsZero() || next.Outlived(signed.Generation))

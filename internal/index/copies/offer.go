@@ -31,7 +31,7 @@ func (s *Copier) takeOffer(ctx context.Context, from identity.Key, news wire.New
 func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News, others []identity.Key) (waiting bool, err error) {
 	p := news.Partition % record.Partitions
 	st, panel := s.Store.Status(p), s.Jury.Open(p).Panel
-	if st.Config.Epoch != news.Epoch || !st.Writable(s.Self) {
+	if st.Config.Epoch != news.Epoch || !st.Writable(s.Self) || st.Config.Sleeper(s.Self.Key) { // which may lack what an offer yields to
 		return false, local.ErrNotSeat
 	}
 	if !st.Config.Salvaging() && !panel.Has(from) {
@@ -51,6 +51,9 @@ func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News
 			view, config := s.Roster.Current(), tx.State().Config
 			switch held, unseated := !tx.Get(item.Key).Version.IsZero(), setAside || !config.Has(key); {
 			case err != nil || !welcome(tx, item, signed):
+				return false
+			case s.fenced(tx, item, signed.Record):
+				waiting = true
 				return false
 			case unseated && !held && config.Outlived(signed.Generation):
 				return outlived.second(view, key, item)
@@ -73,7 +76,7 @@ func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News
 			_ = copyFrom(key) // another may have them
 		}
 	}
-	return len(seen)+len(outlived) > 0, err
+	return waiting || len(seen)+len(outlived) > 0, err
 }
 
 // welcome reports whether a seat takes an offered record. The record must be newer than the one held, and its writer
@@ -90,28 +93,33 @@ func welcome(tx *store.Tx, item record.Item, signed record.Signed) bool {
 	if config.Undated() && !held.Version.IsZero() && item.Version.Epoch() < seat.RecoveryLeap {
 		return false
 	}
-	if later, err := record.Decode(held.Body); err == nil && later.Generation > signed.Generation+1 && !outlasts(signed.Record, later.Record) {
-		return false
-	}
-	// The grants of the bucket's old life would open its new life's objects, so a shared one takes the policy regardless.
-	if config.Salvaging() && signed.Record.Floor > policy.Record.Floor && len(policy.Record.Grants) == 0 && voidsLater(tx, item.Key.Bucket, policy.Record.Floor, signed) {
+	if later, err := record.Decode(held.Body); err == nil && yields(signed, later, config) {
 		return false
 	}
 	return signed.Permit == nil || record.Allows(policy.Record.Grants, signed.Writer, true)
 }
 
-// voidsLater reports whether a policy that raises the floor would void a record that was written after a rescue which it
-// missed. Only a change of metadata has so low a version.
-func voidsLater(tx *store.Tx, id record.BucketID, floor uint64, policy record.Signed) bool {
-	for item := range tx.Items(record.Range{Bucket: id}) {
-		if item.Key.Name.Guarded() || item.Version.Counter < floor || item.Version.Counter >= policy.Record.Floor {
-			continue
-		}
-		if later, err := record.Decode(item.Body); err == nil && !later.Record.Entry.Deleted && later.Generation/seat.RecoveryLeap > policy.Generation/seat.RecoveryLeap {
-			return true
-		}
+// yields reports whether an offered record must leave one with a lower version in place, as that was written later.
+func yields(offered, held record.Signed, config seat.Config) bool {
+	amended, epoch := held.Record.Amended, max(offered.Record.Entry.Version.Epoch(), offered.Record.Amended)
+	if rescue := config.Rescues() * seat.RecoveryLeap; epoch >= rescue && epoch < amended {
+		return true // no write since the rescue is missing, so this one had failed
 	}
-	return false
+	return (held.Generation > offered.Generation+1 || epoch/seat.RecoveryLeap < amended/seat.RecoveryLeap) && !outlasts(offered.Record, held.Record)
+}
+
+// undoesAmendment reports whether the record yields to a change of metadata that was made after a rescue, and is in item.
+func undoesAmendment(offered record.Signed, item record.Item, config seat.Config) bool {
+	held, err := record.Decode(item.Body)
+	return err == nil && held.Record.Amended != 0 && yields(offered, held, config)
+}
+
+// fenced reports whether an offered record must wait, as a change of metadata that it would yield to may be on its way.
+func (s *Copier) fenced(tx *store.Tx, item record.Item, offered record.Record) bool {
+	config := tx.State().Config
+	held, err := record.Decode(tx.Get(item.Key).Body)
+	missed := item.Version.Epoch()/seat.RecoveryLeap < config.Rescues() && outlasts(offered, held.Record)
+	return err == nil && !missed && s.promises.Fenced(config, item.Key)
 }
 
 // outlasts reports whether a returning record replaces one that has a lower version, but was written after the rescue.

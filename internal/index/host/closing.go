@@ -28,10 +28,8 @@ func (r *request) contents(ctx context.Context, q wire.ContentsRequest) (reply w
 			if item.Key.Name == q.After {
 				continue
 			}
-			if item.Version.Counter >= p.floor {
-				if signed, err := record.Decode(item.Body); err != nil || !signed.Record.Entry.Deleted {
-					reply.Live = append(reply.Live, item.Key.Name)
-				}
+			if signed, err := record.Decode(item.Body); err != nil || !signed.Record.Entry.Deleted && !signed.Record.Ended(p.floor) {
+				reply.Live = append(reply.Live, item.Key.Name)
 			}
 			if looked++; looked == wire.MaxLooked || len(reply.Live) == wire.MaxLive {
 				reply.Through = new(item.Key.Name)

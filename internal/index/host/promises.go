@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
 )
 
 // maxPromises bounds what failed writes leave in a host's memory, to about 5 MB.
@@ -60,6 +61,11 @@ func (ps *promises) reservation(p uint16, epoch uint64, key record.Key) promise 
 		return promise{}
 	}
 	return ps.partitions[p].reserved[key]
+}
+
+// Fenced implements copies.Promises.
+func (ps *promises) Fenced(epoch seat.Config, key record.Key) bool {
+	return !ps.reservation(epoch.Partition, epoch.Epoch, key).fence.IsZero()
 }
 
 // redeem forgets a reservation that a version on disk makes needless.

@@ -69,7 +69,7 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 			return false, refusal(wire.Expired)
 		case entry.Name != record.PolicyName && config.Forgets(w.signed.Generation): // a later deletion may have been forgotten
 			return false, refusal(wire.Expired)
-		case w.signed.Generation > config.Generation || !record.Reaches(entry.Version.Counter, next), w.signed.Record.FloorEpoch() > config.Epoch:
+		case w.signed.Generation > config.Generation || !record.Reaches(entry.Version.Counter, next), max(w.signed.Record.FloorEpoch(), w.signed.Record.Amended) > config.Epoch:
 			return false, refusal(wire.Rejected)
 		case !r.fits(tx, w.item, w.signed, elsewhere):
 			return false, refusal(wire.OverQuota)

@@ -74,7 +74,7 @@ func New(config Config) (*Server, error) {
 	s.mover = moves.New(h, s.copier, s.verifier)
 	s.verifier.Found(s.mover)
 	s.mover.Serve()
-	s.copier.Serve(s.verifier)
+	s.copier.Serve(s.verifier, &s.promises)
 	s.verifier.Serve()
 	s.fence.Serve(s.verifier, s.mover.LookAt)
 	s.handleGateways()

@@ -16,7 +16,12 @@ const (
 	turnBits   = 16
 	randomBits = 32
 	besideBits = 26
+	// rescueEpochs is how many epochs a rescue counts as. Its whole leap would pass the counters of the next writes.
+	rescueEpochs = 1 << 11
 )
+
+// NewTie draws a tie-break that is so high that no amendment of the counter before reaches it.
+func NewTie() uint64 { return rand.Uint64() | 1<<63 }
 
 // Beside returns a version that is only just above v.
 func (v Version) Beside() Version { return v.plus(0, besideBits) }
@@ -30,7 +35,9 @@ func (v Version) HasRoomBeside(origin Version) bool {
 // each later reservation, so an amendment that failed stays below the next. It fails if the epoch has no turn left.
 func (v Version) Amended(reserved Version) (amended Version, ok bool) {
 	turn := (reserved.Writes() - v.Writes()) % (1 << (writeBits - 1)) // see NextCounter
-	return v.plus((reserved.Epoch()-v.Epoch())<<turnBits+turn, randomBits-1), turn < 1<<turnBits && reserved.Counter > v.Counter
+	epochs := reserved.Epoch() - v.Epoch()
+	leapt := (epochs + RecoveryLeap/2) / RecoveryLeap * (RecoveryLeap - rescueEpochs)
+	return v.plus((epochs-leapt)<<turnBits+turn, randomBits-1), turn < 1<<turnBits && reserved.Counter > v.Counter && epochs >= leapt
 }
 
 func (v Version) plus(steps uint64, random int) Version {

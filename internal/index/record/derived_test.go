@@ -10,12 +10,15 @@ func TestAmendmentsRiseWithTheirReservationsAndStayBelowTheNextWrite(t *testing.
 	for _, counter := range []uint64{3, 7*epochUnit + 1, 7*epochUnit + 1<<writeBits + 1<<(writeBits-1) + 5} {
 		for _, tie := range []uint64{0, rand.Uint64(), math.MaxUint64} {
 			origin := Version{Counter: counter, Tie: tie}
-			last, next := origin.Beside(), Version{Counter: counter + 1, Tie: 1 << 60}
+			last := origin.Beside()
 			if last.Compare(origin) <= 0 {
 				t.Fatalf("%v is beside %v", last, origin)
 			}
-			for _, later := range []uint64{0, 1, 2, 1000} {
-				reserved := origin // promises end with their epoch
+			for _, later := range []uint64{0, 1, 2, 1000, RecoveryLeap - 5, RecoveryLeap + 1, 2*RecoveryLeap + 1} {
+				reserved, next := origin, Version{Counter: counter + 1, Tie: 1 << 60} // promises end with their epoch
+				if later > RecoveryLeap/2 {
+					next.Tie = NewTie()
+				}
 				for range 100 {
 					reserved.Counter, _ = NextCounter(reserved.Counter, origin.Epoch()+later, 0)
 					amended, ok := origin.Amended(reserved)

@@ -87,6 +87,14 @@ type Record struct {
 	// below it count as never written.
 	Floor   uint64   `cbor:"-"`
 	Closing *Closing `cbor:"-"` // likewise
+	// Amended is the epoch in which a change of metadata was reserved, if its version is from before that epoch's rescue.
+	Amended uint64 `cbor:"-"`
+}
+
+// Ended reports whether the record ended with the deletion that set the floor. One that was written after a rescue did not end
+// with a deletion from before that, whatever its version.
+func (r Record) Ended(floor uint64) bool {
+	return r.Entry.Version.Counter < floor && r.Amended/RecoveryLeap <= Version{Counter: floor}.Epoch()/RecoveryLeap
 }
 
 // Key locates a record within a partition.

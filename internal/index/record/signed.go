@@ -40,6 +40,7 @@ type fields struct {
 	Issued     []Permit     `cbor:"13,keyasint,omitempty"`
 	Closing    *Closing     `cbor:"20,keyasint,omitempty"`
 	Readers    []Permit     `cbor:"21,keyasint,omitempty"`
+	Amended    uint64       `cbor:"30,keyasint,omitempty"`
 }
 
 // ErrTooLarge is returned for a record over MaxSize, MaxSummary or MaxUploads.
@@ -96,7 +97,7 @@ func Sign(secret identity.Secret, bucket Bucket, r Record, generation uint64, pe
 	}
 	body := append([]byte{format}, codec.Marshal(fields{
 		Name: r.Entry.Name, Version: r.Entry.Version, Deleted: r.Entry.Deleted, Summary: r.Entry.Summary,
-		Detail: r.Detail, Uploads: r.Uploads, Grants: r.Grants, Floor: r.Floor, Closing: r.Closing,
+		Detail: r.Detail, Uploads: r.Uploads, Grants: r.Grants, Floor: r.Floor, Closing: r.Closing, Amended: r.Amended,
 		Generation: generation, Salt: s.Salt, Writer: s.Writer, Permit: permit, Issued: s.Issued, Readers: s.Readers,
 	})...)
 	signature := secret.Sign(recordPurpose, slices.Concat(id[:], body))
@@ -120,7 +121,7 @@ func Decode(body []byte) (s Signed, err error) {
 		err = codec.UnmarshalShort(body[1:end], &f)
 		entry := Entry{Name: f.Name, Version: f.Version, Deleted: f.Deleted, Summary: f.Summary}
 		s = Signed{
-			Record:     Record{Entry: entry, Detail: f.Detail, Uploads: f.Uploads, Grants: f.Grants, Floor: f.Floor, Closing: f.Closing},
+			Record:     Record{Entry: entry, Detail: f.Detail, Uploads: f.Uploads, Grants: f.Grants, Floor: f.Floor, Closing: f.Closing, Amended: f.Amended},
 			Generation: f.Generation, Salt: f.Salt, Writer: f.Writer, Permit: f.Permit, Issued: f.Issued, Readers: f.Readers,
 			Signature: identity.Signature(body[end:]),
 		}

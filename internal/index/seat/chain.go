@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -16,7 +17,7 @@ const (
 	maxLinks = 256
 	// RecoveryLeap is how far a recovery moves the epoch on, to pass any that the lost seats decided unseen.
 	// It also moves the generation on, to a multiple: see Recovered.
-	RecoveryLeap = 1 << 20
+	RecoveryLeap = record.RecoveryLeap
 	// SalvageGenerations is how long after a recovery the lost seats can still bring their records back.
 	SalvageGenerations = 30
 	// rescueVotes end a recovery's first epoch, if it has so many seats. They show for good that a hearing's backers took it.

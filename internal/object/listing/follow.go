@@ -40,7 +40,7 @@ type replica struct {
 	names map[index.Name]*listed
 	live  *btree.BTreeG[*listed]
 	sum   record.Sum
-	floor uint64                       // no live record lies below it
+	floor uint64                       // the bucket's
 	since map[index.Name]snapshot.Mark // while frozen: how each name that has changed stood
 }
 
@@ -49,6 +49,7 @@ type listed struct {
 	sorted.Entry
 	hash    index.Name
 	version index.Version
+	checked bool // against the floor
 }
 
 // replicate returns the bucket's replica, which may be empty. The caller has a turn.
@@ -110,15 +111,40 @@ func (r *replica) fetchChanges(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := r.reread(ctx); err != nil {
+	opened, err := r.read(ctx, r.unopened)
+	if err != nil {
 		return err
 	}
+	r.news, r.unopened = append(r.news, opened...), nil
 	if access, err = b.source.Access(ctx, policy); err != nil {
 		return err
 	}
-	r.apply(r.news, access.Floor)
+	checked, err := r.read(ctx, r.belowFloor(access.Floor))
+	if err != nil {
+		return err
+	}
+	for _, l := range checked {
+		l.checked = true
+	}
+	r.apply(append(r.news, checked...), access.Floor)
 	r.news = nil
 	return nil
+}
+
+// belowFloor names the objects that may have outlasted the floor, and that have yet to be checked against it.
+func (r *replica) belowFloor(floor uint64) (names []index.Name) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	unchecked := r.news
+	if floor > r.floor {
+		unchecked = slices.AppendSeq(slices.Clone(unchecked), maps.Values(r.names))
+	}
+	for _, l := range unchecked {
+		if mayOutlast(l.Entry, l.version, floor) {
+			names = append(names, l.hash)
+		}
+	}
+	return names
 }
 
 func (r *replica) open(keys *seal.Bucket, entry index.Entry) {
@@ -139,13 +165,13 @@ func listedOf(entry index.Entry, s format.Summary, live bool) *listed {
 	return l
 }
 
-// reread fetches the signed records of entries that do not open. An entry is one seat's word, so leaving
-// it out would let that seat hide an object.
-func (r *replica) reread(ctx context.Context) error {
-	results := make([]*listed, len(r.unopened))
+// read fetches signed records. An entry is one seat's word, so leaving out one that does not open would let that seat hide
+// an object.
+func (r *replica) read(ctx context.Context, names []index.Name) ([]*listed, error) {
+	results := make([]*listed, len(names))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelReads)
-	for i, name := range r.unopened {
+	for i, name := range names {
 		group.Go(func() error {
 			read, err := r.bucket.source.Read(ctx, name)
 			if err == nil {
@@ -154,15 +180,11 @@ func (r *replica) reread(ctx context.Context) error {
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
-	}
-	r.news, r.unopened = append(r.news, results...), nil
-	return nil
+	return results, group.Wait()
 }
 
 // apply keeps the highest version of each name. The zero version means that the seats no longer have the name.
-// Records below the floor ended when the bucket was deleted.
+// Records below the floor ended when the bucket was deleted, unless a read has found otherwise.
 func (r *replica) apply(changes []*listed, floor uint64) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -177,14 +199,14 @@ func (r *replica) apply(changes []*listed, floor uint64) {
 	}
 	id := r.bucket.id.ID()
 	for _, now := range changes {
-		if now.version.Counter < r.floor {
+		if now.version.Counter < r.floor && !now.checked {
 			now.Entry = sorted.Entry{}
 		}
 		old := r.names[now.hash]
 		if old == nil {
 			old = &listed{}
 		}
-		if !now.version.IsZero() && now.version.Compare(old.version) <= 0 {
+		if order := now.version.Compare(old.version); !now.version.IsZero() && (order < 0 || order == 0 && !now.checked) {
 			continue
 		}
 		if _, marked := r.since[now.hash]; r.since != nil && !marked {

@@ -172,17 +172,24 @@ func (v *view) open(ctx context.Context, changes []index.Change) ([]*update, err
 			delete(unknown, entry.Name)
 		}
 	}
+	for _, u := range updates {
+		if mayOutlast(u.Entry, u.Now, v.access.Floor) {
+			unknown[u.Was.Name] = u
+		} else if u.Now.Counter < v.access.Floor { // it ended when the bucket was deleted
+			u.Value = nil
+		}
+	}
 	// An entry is one seat's word, so leaving out one that does not open would let that seat hide an object.
 	if err := v.confirm(ctx, slices.Collect(maps.Values(unknown))); err != nil {
 		return nil, err
 	}
-	for _, u := range updates {
-		if u.Now.Counter < v.access.Floor { // it ended when the bucket was deleted
-			u.Value = nil
-		}
-	}
 	slices.SortFunc(updates, func(a, b *update) int { return strings.Compare(a.Name, b.Name) })
 	return updates, nil
+}
+
+// mayOutlast reports whether the entry is of an object below the floor. Only its record says whether that has ended.
+func mayOutlast(e sorted.Entry, version index.Version, floor uint64) bool {
+	return version.Counter < floor && len(e.Value) > 0 && strings.HasPrefix(e.Name, format.KindObject)
 }
 
 // confirm reads the updates' records from a quorum, with their signatures.
