@@ -10,8 +10,8 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -243,15 +243,67 @@ func TestALongAbsentLaptopRevivesNoNameAfterARescue(t *testing.T) {
 
 func TestTwoLongAbsentLaptopsReviveNoNameAfterARescue(t *testing.T) {
 	long(t)
-	if knownbug.Open(t, "rescue-revives-names", `deleted is "1"`) {
-		return
+	for _, back := range []string{"before", "after"} {
+		t.Run("they are back "+back, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 11, Hints: true, Generation: time.Minute}, func(s scene) {
+				away := s.outlive(2)
+				if back == "before" {
+					each(away, (*indextest.Host).Start)
+					time.Sleep(time.Minute)
+				}
+				s.rescue()
+				each(away, (*indextest.Host).Start)
+				time.Sleep(2 * time.Minute)
+				s.expect(s.gw, "kept", "1")
+				s.expect(s.gw, "deleted", "")
+			})
+		})
 	}
-	play(t, indextest.Options{Homes: 11, Hints: true, Generation: time.Minute}, func(s scene) {
-		away := s.outlive(2)
+}
+
+func TestALongAbsentLaptopRevivesNoNameWhenOnlyStandbysSurvive(t *testing.T) {
+	long(t)
+	for _, back := range []string{"before", "after"} {
+		t.Run("it is back "+back, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 13, Hints: true, Generation: time.Minute}, func(s scene) {
+				away := s.outlive(1)
+				each(s.Seats(), (*indextest.Host).Kill)
+				if back == "before" {
+					away[0].Start()
+				}
+				s.rescue()
+				away[0].Start()
+				time.Sleep(2 * time.Minute)
+				s.expect(s.Gateway("owner"), "kept", "1")
+				s.expect(s.Gateway("owner"), "deleted", "")
+			})
+		})
+	}
+}
+
+// The only hosts that answer with a copy say that it is whole, and show nothing. Then the lost seats return.
+func TestSurvivorsHideNoOldRecordFromLaptopsThatWereCurrent(t *testing.T) {
+	long(t)
+	play(t, indextest.Options{Homes: 7, Hints: true, Generation: time.Minute}, func(s scene) {
+		s.put("old", "1")
+		s.age(seat.TombstoneGenerations + 2)
+		gone := s.Seats()[:3]
+		each(gone, (*indextest.Host).Kill)
+		for _, h := range s.besides(gone) {
+			err := h.Server.Store.Update(s.Bucket.Partition(), func(tx *store.Tx) error {
+				tx.Replace(record.Item{Key: record.Key{Bucket: s.Bucket.ID(), Name: name("old")}})
+				return nil
+			})
+			if err != nil {
+				s.t.Fatal(err)
+			}
+		}
 		s.rescue()
-		each(away, (*indextest.Host).Start)
+		s.age(seat.SalvageGenerations - 5) // so that the copies are old by the clock
+		s.expect(s.gw, "old", "")
+		each(gone, (*indextest.Host).Start)
 		time.Sleep(2 * time.Minute)
-		s.expect(s.gw, "deleted", "")
+		s.expect(s.gw, "old", "1")
 	})
 }
 

@@ -176,6 +176,21 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestALongAbsentLaptopRevivesNoNameAfterARescue",
 	},
 	{
+		"copies that have lapsed bring back no old name", "wire/dates.go",
+		"return d.Long && ", "return false && ",
+		"TestTwoLongAbsentLaptopsReviveNoNameAfterARescue",
+	},
+	{
+		"copies that were current have not lapsed", "wire/dates.go",
+		" && !d.covers(rescued)", "",
+		"TestSurvivorsHideNoOldRecordFromLaptopsThatWereCurrent",
+	},
+	{
+		"a standby's copy can make a rescue whole", "wire/dates.go",
+		"return d.Complete && ", "return false && ",
+		"TestALongAbsentLaptopRevivesNoNameWhenOnlyStandbysSurvive",
+	},
+	{
 		"a restored file counts as an empty one", "store/file.go",
 		"restored, certain := s.restored(t, boots, commit)", "restored, certain := false, commit == 0",
 		"TestTwoRestoredFilesLoseNoWrite",

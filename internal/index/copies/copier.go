@@ -40,6 +40,7 @@ type Copier struct {
 	mending  chan struct{}    // and for each seat that fetches writes that it missed
 	storing  chan struct{}    // held to commit a large batch
 	credits  quota.Allowances // by a source's keeper; see limit
+	dates    dates
 	copied   prometheus.Counter
 	disputed [record.Partitions]atomic.Bool   // a record here has held a collection up
 	swept    [record.Partitions]atomic.Uint64 // the generation in which spent records were last dropped
@@ -72,6 +73,8 @@ func New(h *local.Host) *Copier {
 // Serve registers the handlers.
 func (s *Copier) Serve(epochs Epochs, promises Promises) {
 	s.epochs, s.promises = epochs, promises
+	s.loadDates()
+	wire.Dates.Handle(s.Endpoint, s.tellDates)
 	s.handleCopies()
 	s.handleSalvage()
 }

@@ -6,6 +6,7 @@ package copies
 import (
 	"context"
 	"maps"
+	"time"
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/local"
@@ -37,8 +38,13 @@ func (s *Copier) inUse(p uint16) bool {
 
 // keepExpiring counts each copy's idle time, and drops those whose time is up.
 func (s *Copier) keepExpiring(ctx context.Context) {
-	for wake.After(ctx, s.Generation/idleSteps) {
+	s.storeDates()
+	for stepped := time.Now(); wake.After(ctx, s.Generation/idleSteps); {
 		s.Paused(ctx)
+		since := stepped.Unix()
+		stepped = time.Now()
+		s.redate(since, func(st store.Status) bool { return s.matches(ctx, st) })
+		s.storeDates()
 		s.endDisputes(ctx)
 		s.dropSightings()
 		for _, p := range s.countIdle() {

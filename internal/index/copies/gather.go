@@ -15,7 +15,7 @@ import (
 	"keyroute.example/keyroute/mesh/pace"
 )
 
-var errNotWhole = errors.New("the rescue claims a seat's copy, and no seat that answers has one")
+var errNotWhole = errors.New("the rescue claims a whole copy, and no host that answers has one")
 
 // GatherAll copies every host's records, the latest copies first. A host that fails hands its records in when
 // it hears of the rescue.
@@ -26,7 +26,8 @@ var errNotWhole = errors.New("the rescue claims a seat's copy, and no seat that 
 // The first is so old that its blocks may have been collected, and would replace another record. If it had been
 // acknowledged, nine homes would have it by now. The second may have been signed by a thief or a former guest. One
 // home is enough for it only if that home gets a seat, or if no seat's copy is left. The third is of a name that a whole
-// copy lacks, and may have outlived its tombstone. A rescue that claims such a copy fails without one.
+// copy lacks, and may have outlived its tombstone. It is never taken from a copy that has lapsed. A rescue that claims a whole copy
+// fails without one: a seat's, or else any that matched the seats' lately.
 func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config) error {
 	seen, view := sightings{}, s.Roster.Current()
 	hosts := h.Answered()
@@ -47,21 +48,48 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 		report, err := s.ReportOf(ctx, key, next.Partition)
 		return err == nil && !report.Blank && report.Epoch >= theirs.Epoch
 	}
+	dates := map[identity.Key]dated{}
+	for _, key := range slices.Clone(hosts) {
+		if len(h.Said[key]) == 0 {
+			continue
+		}
+		var err error
+		if dates[key], err = s.datesOf(ctx, key, next); err != nil {
+			hosts = slices.DeleteFunc(hosts, func(other identity.Key) bool { return other == key })
+		}
+	}
+	var base identity.Key // has the whole copy
+	recent := func(key identity.Key) bool { return !seated(base) && dates[key].copy.Whole(next) }
 	if i := slices.IndexFunc(hosts, whole); i >= 0 {
-		hosts = slices.Concat(hosts[i:i+1], hosts[:i], hosts[i+1:])
+		base, hosts = hosts[i], slices.Concat(hosts[i:i+1], hosts[:i], hosts[i+1:])
+	} else if i := slices.IndexFunc(hosts, recent); i >= 0 {
+		base = hosts[i]
 	} else if next.Whole() {
 		return errNotWhole
 	}
+	outlived := func(tx *store.Tx, item record.Item) bool {
+		own, _ := record.Decode(tx.Get(item.Key).Body) // there may be none
+		return item.Version.IsZero() && next.Outlived(own.Generation)
+	}
+	// This host's own such records must pass the same test, so it first sets them aside.
+	setAside := func(from identity.Key, take func(*store.Tx, record.Item) bool) error {
+		pl := s.puller(from, wire.Source{Partition: next.Partition, Epoch: h.Said[s.Self.Key].Epoch()}, Mirror, pace.Copy)
+		pl.kept, pl.take = true, take
+		return pl.run(ctx)
+	}
+	if recent(base) && !recent(s.Self.Key) && !seated(s.Self.Key) {
+		if err := setAside(base, outlived); err != nil {
+			return err
+		}
+	}
 	if i := slices.IndexFunc(hosts, seated); i >= 0 && !seated(s.Self.Key) {
-		// This host's own such records must pass the same test, so it first sets them aside.
-		pl := s.puller(hosts[i], wire.Source{Partition: next.Partition, Epoch: h.Said[s.Self.Key].Epoch()}, Mirror, pace.Copy)
-		pl.kept, pl.take = true, func(tx *store.Tx, item record.Item) bool {
+		err := setAside(hosts[i], func(tx *store.Tx, item record.Item) bool {
 			held := tx.Get(item.Key)
 			own, _ := record.Decode(held.Body) // there may be none
 			return item.Version.Compare(held.Version) > 0 || undoneDeletion(own.Record, next.Rescues()-1) || undoesAmendment(own, item, next) ||
-				item.Version.IsZero() && next.Outlived(own.Generation) || !item.Version.IsZero() && !intact(held)
-		}
-		if err := pl.run(ctx); err != nil && next.Whole() {
+				hosts[i] == base && outlived(tx, item) || !item.Version.IsZero() && !intact(held)
+		})
+		if err != nil && hosts[i] == base {
 			return err
 		} else if err != nil {
 			s.Log.Debug("no seat to compare with for a rescue", "partition", next.Partition, "error", err)
@@ -87,11 +115,15 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 			if (!seated(key) || setAside) && undoesAmendment(signed, tx.Get(item.Key), next) {
 				return false
 			}
-			forgotten := (!seated(key) || setAside) && (!intact(item) && !tx.Get(item.Key).Version.IsZero() || next.Outlived(signed.Generation))
+			held, doubted := !tx.Get(item.Key).Version.IsZero(), setAside || !seated(key) && !recent(key)
+			if doubted && !held && dates[key].revives(signed, setAside, next) {
+				return false
+			}
+			forgotten := (!seated(key) || setAside) && !intact(item) && held || doubted && next.Outlived(signed.Generation)
 			planted := (view.Exposed(signed.Writer) || signed.Permit != nil) && survives && !seated(key) && !next.Has(key)
 			return !forgotten && !planted || seen.second(view, key, item)
 		})
-		if err != nil && key == hosts[0] && next.Whole() {
+		if err != nil && key == base {
 			return err
 		} else if err != nil {
 			s.Log.Warn("a host's records could not be copied for a rescue", "partition", next.Partition, "host", key.Short(), "error", err)

@@ -3,7 +3,8 @@ package copies
 // A host may hold a record that its partition lacks. It may be a write that lying seats or a rescue left out, but
 // more often it is one that failed, and that nobody expects any more. It may also come from the thief of a revoked
 // device. A write that was acknowledged reached two homes at least. So a record that would replace another, that a
-// thief could have signed, or that may have outlived its tombstone, counts only once two homes show it.
+// thief could have signed, or that may have outlived its tombstone, counts only once two homes show it. The last
+// kind does not count at all from a copy that is old enough to have missed the deletion.
 
 import (
 	"context"
@@ -44,6 +45,10 @@ func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News
 	copyFrom := func(key identity.Key) error {
 		ctx, cancel := context.WithTimeout(ctx, local.CopyTimeout/3) // so that a long offer leaves time for its second home
 		defer cancel()
+		dates, err := s.datesOf(ctx, key, st.Config)
+		if err != nil {
+			return err
+		}
 		pl := s.salvager(key, p)
 		pl.asked = true
 		return pl.salvage(ctx, func(tx *store.Tx, item record.Item, setAside bool) bool {
@@ -56,7 +61,7 @@ func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News
 				waiting = true
 				return false
 			case unseated && !held && config.Outlived(signed.Generation):
-				return outlived.second(view, key, item)
+				return !dates.revives(signed, setAside, config) && outlived.second(view, key, item)
 			case view.Exposed(signed.Writer) && !config.Has(key), unseated && held && !config.Salvaging():
 				return seen.second(view, key, item)
 			}

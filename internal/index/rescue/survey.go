@@ -51,6 +51,7 @@ type holder struct {
 	roster.Device
 	wire.Holding
 	admitted bool
+	date     wire.Date
 }
 
 // Survey asks every laptop, even a removed one, what it holds, and returns the partitions that cannot serve or change epoch.
@@ -59,6 +60,7 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 	hosts := slices.Concat(view.Hosts(), view.Removed())
 	inventories, awake := make([][]wire.Holding, len(hosts)), make([]bool, len(hosts))
 	given, reached := make([]wire.Leases, len(hosts)), make([]bool, len(hosts))
+	dates := make([]map[uint16]wire.Date, len(hosts))
 	var group errgroup.Group
 	group.SetLimit(parallelCalls)
 	for i, host := range hosts {
@@ -68,6 +70,7 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 				// One that can store nothing gives its copy, but can neither vote nor take a seat.
 				roll, err := wire.Muster.Call(ctx, endpoint, rpc.Call{To: host.Key, Class: pace.Live}, wire.MusterRequest{Leases: true})
 				reached[i], awake[i], given[i] = err == nil, err == nil && !roll.Ailing, roll.Leases
+				dates[i], _ = wire.Dates.Call(ctx, endpoint, rpc.Call{To: host.Key, Class: pace.Live}, nil) // without them it is only no whole copy
 			}
 			return ctx.Err()
 		})
@@ -82,7 +85,7 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 			homes[host.Home] = true
 		}
 		for _, holding := range inventories[i] {
-			holders[holding.News.Partition] = append(holders[holding.News.Partition], holder{host, holding, admitted})
+			holders[holding.News.Partition] = append(holders[holding.News.Partition], holder{host, holding, admitted, dates[i][holding.News.Partition]})
 		}
 	}
 	if len(homes) < 2 {
@@ -168,6 +171,8 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 	c.Current = c.Current || slices.ContainsFunc(last.Keys(), func(key identity.Key) bool { return !slices.Contains(c.Missing, key) })
 	if slices.ContainsFunc(last.Keys(), func(key identity.Key) bool {
 		return last.GaveAll(key) && !slices.Contains(c.Missing, key) && reports[key].Epoch == last.Epoch
+	}) || (!last.Salvaging() || last.Whole()) && c.Next.AsWhole().Outlived(0) && slices.ContainsFunc(holders, func(held holder) bool {
+		return held.admitted && h.Has(held.Key) && held.date.Whole(c.Next)
 	}) {
 		c.Next = c.Next.AsWhole()
 	}

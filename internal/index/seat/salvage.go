@@ -46,7 +46,7 @@ func (c Config) Intact(generation uint64) bool {
 	return !c.Expired(generation) || c.Salvaging() && !c.Undated() && Passed(generation)+2+c.again() >= c.Generation/RecoveryLeap
 }
 
-// Whole reports whether the last recovery started from the copy of a seat that had every write of the epochs before.
+// Whole reports whether the last recovery started from a copy that had every record which it counts as Outlived.
 func (c Config) Whole() bool { return c.Rescued() && c.Generation%RecoveryLeap >= wholeMark }
 
 // AsWhole marks a recovery's epoch as Whole.
