@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
 	"net"
 	"net/netip"
@@ -29,12 +30,13 @@ const (
 )
 
 type peerCache struct {
-	Format    int              `json:"format"`
-	Endpoints []netip.AddrPort `json:"endpoints"`
-	Open      []netip.AddrPort `json:"open,omitempty"` // those of them that anyone can reach
-	NAT       nat.Result       `json:"nat"`
-	Mapped    uint16           `json:"mapped_port,omitempty"` // that the home's router forwarded
-	Uplink    int              `json:"uplink_mbit,omitempty"` // as last measured
+	Format    int                               `json:"format"`
+	Endpoints []netip.AddrPort                  `json:"endpoints"`
+	Open      []netip.AddrPort                  `json:"open,omitempty"` // those of them that anyone can reach
+	Spares    map[netip.AddrPort]netip.AddrPort `json:"ipv6,omitempty"` // the same nodes' other endpoints
+	NAT       nat.Result                        `json:"nat"`
+	Mapped    uint16                            `json:"mapped_port,omitempty"` // that the home's router forwarded
+	Uplink    int                               `json:"uplink_mbit,omitempty"` // as last measured
 }
 
 // Ticket says how to reach this node and its mesh.
@@ -98,7 +100,7 @@ func (n *Node) keepInTouch(ctx context.Context) {
 			return
 		}
 		if cache := n.cache(); cache.NAT != saved.NAT || cache.Uplink != saved.Uplink || cache.Mapped != saved.Mapped ||
-			!slices.Equal(cache.Endpoints, saved.Endpoints) || !slices.Equal(cache.Open, saved.Open) {
+			!slices.Equal(cache.Endpoints, saved.Endpoints) || !slices.Equal(cache.Open, saved.Open) || !maps.Equal(cache.Spares, saved.Spares) {
 			if err := n.saveCache(cache); err == nil {
 				saved = cache
 			} else {
@@ -161,7 +163,7 @@ func (n *Node) cache() peerCache {
 	open, others := n.router.Contacts()
 	l := n.router.Status().Locator
 	cache := peerCache{Format: cacheFormat, Endpoints: slices.Concat(open, others), Open: open, NAT: nat.Result{Public: l.Public, Kind: l.NAT, Remaps: l.Traits&wire.TraitRemaps != 0}}
-	cache.Uplink = int(math.Round(n.pacer.Rate() * 8e-6))
+	cache.Spares, cache.Uplink = n.router.Spares(), int(math.Round(n.pacer.Rate()*8e-6))
 	if n.mapping != nil {
 		cache.Mapped = n.mapping.Outside.Port()
 	}

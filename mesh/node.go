@@ -85,6 +85,7 @@ func Listen(cfg Config) (*Node, error) {
 	n.router.SetLocal(localEndpoints(conn.LocalAddr()))
 	n.router.AddOpenContacts(cache.Open...)
 	n.router.AddContacts(false, cache.Endpoints...)
+	n.router.SetSpares(cache.Spares)
 
 	ctx, stop := context.WithCancel(context.Background())
 	n.stop = stop

@@ -94,6 +94,12 @@ func (r *Router) SetAway(now time.Duration, away bool) {
 	r.overlay.SetAway(away)
 }
 
+// Spares gives the IPv6 endpoints of the contacts that have one.
+func (r *Router) Spares() map[netip.AddrPort]netip.AddrPort { return r.overlay.Spares() }
+
+// SetSpares takes what Spares gave when the router last ran. The contacts must have been added.
+func (r *Router) SetSpares(spares map[netip.AddrPort]netip.AddrPort) { r.overlay.SetSpares(spares) }
+
 // AddOpenContacts gives the router endpoints that anyone could reach when it last ran.
 func (r *Router) AddOpenContacts(endpoints ...netip.AddrPort) {
 	r.overlay.AddOpenContacts(endpoints...)

@@ -1,6 +1,7 @@
 package overlay
 
 import (
+	"cmp"
 	"net/netip"
 	"slices"
 	"time"
@@ -22,6 +23,8 @@ const (
 	// An invited endpoint is tried every dialGap for dialTime, so two people need not be punctual.
 	dialGap  = time.Second
 	dialTime = 5 * time.Minute
+	// Doors follow IPv4, so a contact is linked to at its spare endpoint only when that alone has answered for spareAfter.
+	spareAfter = 10 * time.Second
 )
 
 // contact is an endpoint at which there has been, or should be, a node.
@@ -33,6 +36,9 @@ type contact struct {
 	missing   bool // never reached, or lost since
 	open      bool // known to take packets from anyone
 	pinned    bool
+	// spare is the node's IPv6 endpoint, which often stays when its home gets another IPv4 address.
+	spare      netip.AddrPort
+	spareSince time.Duration // when it first answered; zero if it has not since the contact was lost
 }
 
 type contacts struct {
@@ -73,7 +79,7 @@ func (c *contacts) linked(addr netip.AddrPort) {
 
 func (c *contacts) lost(addr netip.AddrPort) {
 	if k := c.find(addr); k != nil {
-		k.missing = true
+		k.missing, k.spareSince = true, 0
 	}
 }
 
@@ -94,6 +100,26 @@ func (ov *Overlay) AddContacts(pinned bool, endpoints ...netip.AddrPort) {
 func (ov *Overlay) AddOpenContacts(endpoints ...netip.AddrPort) {
 	for _, addr := range endpoints {
 		ov.contacts.add(addr).open = true
+	}
+}
+
+// Spares gives the IPv6 endpoints of the contacts that have one.
+func (ov *Overlay) Spares() map[netip.AddrPort]netip.AddrPort {
+	spares := map[netip.AddrPort]netip.AddrPort{}
+	for _, k := range ov.contacts.list {
+		if k.spare.IsValid() {
+			spares[k.addr] = k.spare
+		}
+	}
+	return spares
+}
+
+// SetSpares takes what Spares gave when the router last ran.
+func (ov *Overlay) SetSpares(spares map[netip.AddrPort]netip.AddrPort) {
+	for _, k := range ov.contacts.list {
+		if spare := spares[k.addr]; nat.Dialable(spare) {
+			k.spare = spare
+		}
 	}
 }
 
@@ -151,7 +177,11 @@ func (ov *Overlay) hello(k *contact) {
 		k.nonce = ov.Random.Uint64()
 	}
 	k.tried = ov.Now
-	ov.Transmit(k.addr, pace.Control, wire.Packet(wire.PacketHello, &wire.Hello{Nonce: k.nonce}))
+	for _, to := range [...]netip.AddrPort{k.addr, k.spare} {
+		if to.IsValid() {
+			ov.Transmit(to, pace.Control, wire.Packet(wire.PacketHello, &wire.Hello{Nonce: k.nonce}))
+		}
+	}
 }
 
 // TendContacts greets the endpoints that should have a link and lack one.
@@ -180,6 +210,9 @@ func (ov *Overlay) TendContacts() {
 		linked[p.Addr] = p.Link.Usable()
 		if k := c.find(p.Addr); k != nil && p.Locator != nil {
 			k.open = p.Locator.NAT == nat.Open && p.Addr == p.Locator.Public
+			if p.Addr.Addr().Is4() && p.Standing.Admitted {
+				k.spare = ov.EndpointIPv6(p.Locator)
+			}
 		}
 	}
 	if lonely {
@@ -215,10 +248,15 @@ func (ov *Overlay) OnHello(from netip.AddrPort, t wire.PacketType, m *wire.Hello
 		return
 	}
 	k := ov.contacts.list[i]
-	k.nonce = 0
+	if from == k.spare {
+		if k.spareSince = cmp.Or(k.spareSince, ov.Now); ov.Now-k.spareSince < spareAfter {
+			return
+		}
+	}
+	k.nonce, k.spareSince = 0, 0
 	p := ov.PeerFor(m.Key)
 	if p == nil || p.Link != nil && p.Link.Usable() {
-		k.missing, k.dialUntil = false, 0
+		k.missing, k.dialUntil = k.missing && from == k.spare, 0
 		return
 	}
 	if p.Link == nil {

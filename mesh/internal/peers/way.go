@@ -43,7 +43,12 @@ func (tb *Table) DirectEndpoint(p *Peer) (addr netip.AddrPort, sure bool) {
 	case l.NAT == nat.Open && tb.Dialable(l.Public) && !tb.SparesPort(p, false):
 		return l.Public, trusted
 	}
-	return tb.localEndpoint(l, func(e netip.AddrPort) bool { return e.Addr().Is6() && !nat.Private(e) }), false
+	return tb.EndpointIPv6(l), false
+}
+
+// EndpointIPv6 is zero unless both a node and this one have a public IPv6 address.
+func (tb *Table) EndpointIPv6(l *wire.Locator) netip.AddrPort {
+	return tb.localEndpoint(l, func(e netip.AddrPort) bool { return e.Addr().Is6() && !nat.Private(e) })
 }
 
 // SameLine reports whether a node seems to be behind this node's NAT, or on its private network.
