@@ -399,6 +399,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`stranger-crash`](bug-stranger-crash.md): Any stranger could crash any node
 - [`stranger-hides-revocation`](bug-stranger-hides-revocation.md): Three strangers kept every roster change from a host
 - [`stranger-memory`](bug-stranger-memory.md): Strangers swelled a host to gigabytes, and any reply could do the like
+- [`sync-misses-edit`](bug-sync-misses-edit.md): A file that changed during its upload was never backed up again by `aws s3 sync`
 - [`tab-in-header`](bug-tab-in-header.md): A tab in metadata got SignatureDoesNotMatch
 - [`thin-links`](bug-thin-links.md): Twelve strangers halved the hosts' links
 - [`tiny-home`](bug-tiny-home.md): With one tiny home of three, writes got no third copy

@@ -24,6 +24,7 @@ type requestKey struct{}
 type Request struct {
 	line    *Line
 	moved   func()
+	joined  time.Time
 	number  uint64 // in order of arrival
 	served  uint64 // when it arrived or last had a turn, in the same order
 	turns   int    // waiting or on their way
@@ -44,7 +45,7 @@ func (l *Line) Join(ctx context.Context, moved func()) (context.Context, *Reques
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.count++
-	r := &Request{line: l, moved: moved, number: l.count, served: l.count, refused: make(chan struct{}), calls: make(chan struct{}, ownCalls)}
+	r := &Request{line: l, moved: moved, joined: time.Now(), number: l.count, served: l.count, refused: make(chan struct{}), calls: make(chan struct{}, ownCalls)}
 	return context.WithValue(ctx, requestKey{}, r), r
 }
 
@@ -59,6 +60,14 @@ func (r *Request) Moved() {
 	if r != nil {
 		r.moved()
 	}
+}
+
+// Age is how long ago the request came. r may be nil.
+func (r *Request) Age() time.Duration {
+	if r == nil {
+		return 0
+	}
+	return time.Since(r.joined)
 }
 
 // Expect gives the length of the request's body, before it awaits an invitation.

@@ -80,15 +80,27 @@ func (s *slot) commit(ctx context.Context, c format.Content, generation uint64) 
 	return c.Summary, s.put(ctx, s.Version, c, generation)
 }
 
+// commitUpload is commit for an object that has been on its way since began, and dates it then. A file that changed
+// meanwhile is so newer than its backup, and a sync sends it again.
+func (s *slot) commitUpload(ctx context.Context, c format.Content, generation uint64, began time.Time) (format.Summary, error) {
+	c = s.stamp(c)
+	now, date := c.Summary.Modified, began.UnixMilli()
+	if date/1000 == s.latestStamp()/1000 { // a condition could not tell it from what it replaces
+		date = (date/1000 + 1) * 1000
+	}
+	c.Summary.Modified, c.Summary.Earlier = min(date, now), now-1000
+	return c.Summary, s.put(ctx, s.Version, c, generation)
+}
+
 func (s *slot) stamp(c format.Content) format.Content {
-	c.Summary.Name, c.Summary.Modified = s.name, s.bucket.g.Now().UnixMilli()
+	c.Summary.Name, c.Summary.Modified, c.Summary.Earlier = s.name, s.bucket.g.Now().UnixMilli(), 0
 	return c
 }
 
 // put stores c under any version that no other record has.
 func (s *slot) put(ctx context.Context, version index.Version, c format.Content, generation uint64) error {
 	b := s.bucket
-	if c.Summary.Earlier = s.latestStamp(); !c.Deleted && c.Summary.Earlier/1000 <= c.Summary.Modified/1000 {
+	if c.Summary.Earlier = max(c.Summary.Earlier, s.latestStamp()); !c.Deleted && c.Summary.Earlier/1000 <= c.Summary.Modified/1000 {
 		c.Summary.Earlier = 0
 	}
 	record, err := format.Seal(s.policy.keys, s.policy.keyID(), version, c)

@@ -47,7 +47,7 @@ func (upload *found) complete(ctx context.Context, s *slot, asked [32]byte, made
 	}
 	made.Detail.Attributes = merged(about.Attributes, more)
 	done := &format.Completion{Parts: asked}
-	if done.Result, err = s.commit(ctx, made.Content, made.generation); err != nil {
+	if done.Result, err = s.commitUpload(ctx, made.Content, made.generation, about.Started); err != nil {
 		return nil, err
 	}
 	return done, upload.close(ctx, done)

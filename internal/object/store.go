@@ -60,7 +60,7 @@ type Object struct {
 	Summary
 	Attributes Attributes
 	PartSizes  []int64 // nil unless it was a multipart upload
-	// Earlier is the latest Modified of the versions before this one. It is zero unless that is later than this one's.
+	// Earlier is the latest date at which a client can have seen a version before this one. It is zero unless that is after Modified.
 	Earlier time.Time
 	// Settled is for the caller to set, on the source that it reads after Copy has failed with ErrChanged.
 	Settled bool

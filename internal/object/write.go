@@ -50,6 +50,7 @@ func (b *bucket) write(ctx context.Context, w write) (_ format.Content, err erro
 			wake.Signal(b.g.crowded)
 		}
 	}()
+	began := b.g.Now().Add(-flow.Of(ctx).Age())
 	s := format.Segment{Upload: block.NewUploadID(b.g.Device), Key: seal.NewKey(), Size: w.body.Size}
 	u := &writing{bucket: b, write: w, segment: s, abandon: cancel}
 	if err := u.begin(ctx); err != nil {
@@ -70,7 +71,11 @@ func (b *bucket) write(ctx context.Context, w write) (_ format.Content, err erro
 		}
 	}
 	u.content.Detail.Segments = []format.Segment{u.segment}
-	u.content.Summary, err = u.slot.commit(ctx, u.content, u.generation)
+	if w.upload == "" {
+		u.content.Summary, err = u.slot.commitUpload(ctx, u.content, u.generation, began)
+	} else {
+		u.content.Summary, err = u.slot.commit(ctx, u.content, u.generation)
+	}
 	return u.content, err
 }
 

@@ -33,7 +33,7 @@ func evaluate(header http.Header, prefix string, o object.Object) int {
 			return false, false
 		}
 		since, err := parseDate(value)
-		// A client can hold a later date than this version's, if an earlier version came through a faster clock.
+		// A client can hold a later date than this version's, if its upload took long, or an earlier version came through a faster clock.
 		return since.Unix() != o.Modified.Unix() && since.Unix() <= max(o.Modified.Unix(), o.Earlier.Unix()), err == nil
 	}
 	if tags := header.Get(prefix + "If-Match"); tags != "" {

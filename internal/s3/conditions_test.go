@@ -1,8 +1,13 @@
 package s3
 
 import (
+	"fmt"
+	"io"
 	"net/http"
+	"net/http/httptest"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -52,4 +57,56 @@ func TestAConditionSeesAWriteThroughASlowClockAfterADeletion(t *testing.T) {
 	slow.expect(200, "PUT", "/box/k", "new")
 	a.expect(200, "GET", "/box/k", "", "If-Modified-Since", seen)
 	a.expect(412, "GET", "/box/k", "", "If-Unmodified-Since", seen)
+}
+
+// lateBody is read only after a while.
+type lateBody struct {
+	io.Reader
+	first func()
+}
+
+func (b lateBody) Read(p []byte) (int, error) { b.first(); return b.Reader.Read(p) }
+
+// `aws s3 sync` skips a file of the same size unless it has changed since the object's date.
+func TestAnObjectIsDatedByTheStartOfItsUpload(t *testing.T) {
+	for name, upload := range map[string]func(d *desk, meanwhile func()){
+		"a PUT": func(d *desk, meanwhile func()) {
+			r := signedPut(d.t, "new")
+			r.Body = io.NopCloser(lateBody{r.Body, sync.OnceFunc(meanwhile)})
+			equal(d.t, "status", record(d.handler, r).Code, 200)
+		},
+		"in parts": func(d *desk, meanwhile func()) {
+			url, completion := d.startUpload("/box/a", "new")
+			meanwhile()
+			d.expect(200, "POST", url, completion)
+		},
+	} {
+		for _, gap := range []time.Duration{0, time.Minute} { // since the version before
+			t.Run(fmt.Sprint(name, " ", gap), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					d, _ := twoDesks(t)
+					date := func(w *httptest.ResponseRecorder) string { return w.Header().Get("Last-Modified") }
+					d.expect(200, "PUT", "/box/a", "old")
+					old := date(d.expect(200, "GET", "/box/a", ""))
+					time.Sleep(gap)
+					edited := time.Now().Add(2 * time.Second)
+					upload(d, func() { time.Sleep(30 * time.Second) })
+
+					own := date(d.expect(200, "GET", "/box/a", ""))
+					listed, err := time.Parse(time.RFC3339, field(d.expect(200, "GET", "/box?list-type=2", ""), "LastModified"))
+					must(t, err)
+					equal(t, "the listed date", listed.Format(http.TimeFormat), own)
+					equal(t, "it is before the edit", listed.Before(edited), true)
+					for _, held := range []string{old, edited.UTC().Format(http.TimeFormat)} {
+						d.expect(200, "GET", "/box/a", "", "If-Modified-Since", held)
+						d.expect(412, "GET", "/box/a", "", "If-Unmodified-Since", held)
+					}
+					for _, held := range []string{own, time.Now().UTC().Format(http.TimeFormat)} {
+						d.expect(304, "GET", "/box/a", "", "If-Modified-Since", held)
+					}
+					time.Sleep(time.Hour) // for the gateway's tidying
+				})
+			})
+		}
+	}
 }
