@@ -141,6 +141,13 @@ func TestAForgedTrailIsNotBelieved(t *testing.T) {
 				for range 3 { // its search takes a while to find them
 					s.refuses(s.gw, "a")
 				}
+				waker.Restore(nil) // it has signed none of the links
+				waker.Start()
+				time.Sleep(time.Minute)
+				gang.Claim(s.t.Context(), gang.Chain())
+				if epoch := s.chainOf(waker).Epoch(); epoch != 0 {
+					s.t.Fatal("the emptied host is in epoch", epoch)
+				}
 			})
 		})
 	}

@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -104,4 +105,24 @@ func TestTheRankingHearsOfAnEmptyPartitionsLaterEpochs(t *testing.T) {
 			return !slices.ContainsFunc(s.Hosts, func(h *indextest.Host) bool { return h.Server.Store.Status(s.Bucket.Partition()).Config.Epoch < 2 })
 		})
 	})
+}
+
+func TestAnEmptiedSeatCatchesUpThoughOnlyTwoOtherHomesAreAwake(t *testing.T) {
+	for _, homes := range []int{4, 5, 7, 9} {
+		for emptied := range 3 {
+			t.Run(fmt.Sprint("seat ", emptied, " among ", homes, " homes"), func(t *testing.T) {
+				play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {
+					seats := s.downToThree()
+					s.drop(nil)
+					time.Sleep(time.Minute)
+					seats[emptied].Restore(nil)
+					seats[emptied].Start()
+					time.Sleep(time.Minute)
+					seats[(emptied+1)%3].Kill()
+					s.expect(s.gw, "a", "new")
+					s.put("b", "1")
+				})
+			})
+		}
+	}
 }

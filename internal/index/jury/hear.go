@@ -49,6 +49,14 @@ func (c Jury) sleepsSoundly(key identity.Key) bool {
 	return c.Asleep(key) && c.Endpoint.Health().Of(key).Silent(time.Now())
 }
 
+// Deserted reports whether all that a small cooperative's hearing has missed are said to sleep.
+func (c Jury) Deserted(h Hearing) bool {
+	return !(seat.Scene{Homes: h.List.Homes}).Large() && h.Count(h.Answered(), h.Homes) >= seat.WriteHomes && !slices.ContainsFunc(h.Hosts, func(key identity.Key) bool {
+		_, spoken := h.Said[key]
+		return !spoken && key != h.Host && !c.Asleep(key)
+	})
+}
+
 // Open starts a hearing in which nobody has spoken.
 func (c Jury) Open(p uint16, claims ...seat.Chain) Hearing {
 	trust := c.Ranking.Trust(p)

@@ -100,6 +100,8 @@ type Hearing struct {
 	Claims      []seat.Chain // other verified chains, which nobody need hold
 	// Deserted says that a fuller hearing cannot be had before the morning. Judge then lets a trail make up for that.
 	Deserted bool
+	// Host is set if the hearing is a host's, whose belief others will count.
+	Host identity.Key
 }
 
 // Answered lists the hosts that have spoken.

@@ -51,7 +51,8 @@ func voters(link seat.Link) (keys []identity.Key) {
 // Judge returns the chain to believe after a hearing, or nil. If the testimony favours no living epoch, the latest
 // is believed on a trail that shows it to succeed the known chain and every rival. Judge then returns that too.
 // A node that knows no epoch has nothing to start from, so least homes must have answered. If the ranking is
-// deserted, it is enough that four homes have signed the trail or hold its head.
+// deserted, it is enough that four homes have signed the trail or hold its head. A host must have signed it itself, before
+// its disk was emptied. It then believes no more than it would with an old disk of that time.
 func (c Jury) Judge(ctx context.Context, h Hearing, known seat.Chain, least int) (finding, trail seat.Chain) {
 	finding, tips := h.Finding(least), h.Tips()
 	adrift := len(known) == 0 && !h.quorate(least)
@@ -69,11 +70,21 @@ func (c Jury) Judge(ctx context.Context, h Hearing, known seat.Chain, least int)
 		cancel()
 		trail = h.leadingTo(head, theirs)
 		unended := func(past seat.Chain) bool { return len(past) > 0 && !h.succeeds(head, trail, past.Head(h.Founding)) }
-		if (!adrift || h.succeeds(head, trail, seat.Config{})) && !unended(known) && !slices.ContainsFunc(tips[1:], unended) {
+		if (!adrift || h.anchors(head, trail)) && !unended(known) && !slices.ContainsFunc(tips[1:], unended) {
 			return tips[0], trail
 		}
 	}
 	return finding, nil
+}
+
+// anchors reports whether a node that knows no epoch may start from the trail.
+func (h Hearing) anchors(head seat.Config, trail seat.Chain) bool {
+	if h.Host.IsZero() {
+		return h.succeeds(head, trail, seat.Config{})
+	}
+	return slices.ContainsFunc(trail, func(link seat.Link) bool {
+		return link.SignedBy(h.Cooperative, 1, func(key identity.Key) bool { return key == h.Host })
+	})
 }
 
 // leadingTo returns the end of an unchecked trail, as far back as its links lead to the head.

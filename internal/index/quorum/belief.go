@@ -8,7 +8,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/index/jury"
@@ -155,10 +154,7 @@ func (d *Directory) hear(p uint16, claim seat.Chain) <-chan struct{} {
 	clear(b.said)
 	go func() {
 		judge.Hear(context.Background(), h, func() bool { return h.Plain() != nil || h.Unrivalled(judge.Asleep) })
-		h.Deserted = !(seat.Scene{Homes: h.List.Homes}).Large() && h.Count(h.Answered(), h.Homes) >= leastHomes && !slices.ContainsFunc(h.Hosts, func(key identity.Key) bool {
-			_, spoken := h.Said[key]
-			return !spoken && !judge.Asleep(key)
-		})
+		h.Deserted = judge.Deserted(h)
 		finding, _ := judge.Judge(context.Background(), h, sure, min(max(leastHomes, h.Homes/5), h.Homes))
 		d.mu.Lock()
 		defer d.mu.Unlock()
