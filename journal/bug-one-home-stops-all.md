@@ -1,6 +1,6 @@
 # With three seats, one lost home and a restart stopped every bucket
 
-**Found by** model testers of the commands and of power cuts, and by a model checker of clients' records, with 3, 4 and 7 homes.
+**Fixed for crashes, restarts and announced reboots, and impossible for power cuts**: see the argument below. Found by model testers of the commands and of power cuts, and by a model checker of clients' records, with 3, 4 and 7 homes.
 
 **How it showed.** One of three seats was lost, and another restarted. Every request got 503, even after the lost laptop was revoked and replaced, until members ran a rescue.
 `status` said that there was nothing to repair.
@@ -22,6 +22,9 @@ No rule can end that wait safely. Suppose that seats A and C may acknowledge a w
 C sleeps, and A and B start. They see exactly what they would if C had died in a power cut with no such write. To go on is right in one case, and loses the write in the other.
 Other homes cannot tell the cases apart, as they slept through both. Nor can B's record of A's commits: the image is of the moment when B last heard A.
 The same holds long after C has gone, for as long as A may go on with C alone when B is away.
+
+The testers' `storm_at_night` is that case: every laptop loses power, and one of three seats never starts again. To serve there is to give up either the safety of one old disk, or nights on two homes.
+[A stop that is not announced](bug-executor-away.md) has an argument of its own.
 
 | Considered | Why not |
 |---|---|

@@ -211,3 +211,54 @@ func TestTwoSeatsGoOnAfterUnannouncedRebootsInTurn(t *testing.T) {
 		s.expect(s.gw, "a", "new")
 	})
 }
+
+// Empty partitions wait after a start, so they go on naming a run that is many restarts back.
+func TestEmptyPartitionsOutlastManyQuickRestarts(t *testing.T) {
+	for name, stop := range map[string]func(*indextest.Host){
+		"crashes": (*indextest.Host).Crash, "stops": (*indextest.Host).Stop, "shutdowns": (*indextest.Host).ShutDown,
+	} {
+		for _, then := range []string{"", ", then crashes"} {
+			t.Run(name+then, func(t *testing.T) {
+				play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+					s.Hosts[2].Sleep()
+					time.Sleep(20 * time.Second)
+					for i := range 12 {
+						end := stop
+						if then != "" && i > 0 {
+							end = (*indextest.Host).Crash
+						}
+						each(s.Hosts[:2], end)
+						each(s.Hosts[:2], (*indextest.Host).Resume)
+						time.Sleep(6 * time.Second)
+					}
+					s.put("a", "1")
+				})
+			})
+		}
+	}
+}
+
+func TestTwoSeatsGoOnAfterUnannouncedRebootsSoonAfterTheThirdHasGone(t *testing.T) {
+	for name, goes := range map[string]func(*indextest.Host){
+		"it is shut down": func(h *indextest.Host) { h.ShutDown(); time.Sleep(time.Minute) },
+		"it restarts, and then sleeps": func(h *indextest.Host) {
+			h.Stop()
+			h.Resume()
+			time.Sleep(3 * time.Second)
+			h.Sleep()
+			time.Sleep(5 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				goes(s.Hosts[2])
+				s.put("a", "2")
+				each(s.Hosts[:2], func(h *indextest.Host) { h.Stop(); h.Kill(); time.Sleep(3 * time.Second) })
+				start(s.Hosts[:2]...)
+				time.Sleep(time.Minute)
+				s.expect(s.gw, "a", "2")
+			})
+		})
+	}
+}

@@ -47,8 +47,13 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a run that has left a will has no other heir", "store/file.go",
-		" && s.Will().Runs[0] != s.boots[runs-2]", "",
+		" && !s.Will().LeftBy(s.boots[runs-2])", "",
 		"TestAWillThatIsRestoredIsNotInheritedAgain",
+	},
+	{
+		"an emptied host starts only from a link that it signed", "jury/trail.go",
+		"if h.Host.IsZero() {", "if true {",
+		"TestAForgedTrailIsNotBelieved",
 	},
 	{
 		"an old disk is no heir", "lineage/lineage.go",

@@ -37,19 +37,19 @@ type Position struct {
 type Note struct{ file *os.File }
 
 // Begin starts the note of the run that has just taken the file in dir from one position to the next, and holds its
-// lock. It returns the earlier runs of which the file is shown to have lost nothing. memory may be empty.
-func Begin(memory, dir string, found, now Position) (*Note, seat.Lineage) {
+// lock. It returns the earlier runs of which the file is shown to have lost nothing, trimmed to those that are needed. memory may be empty.
+func Begin(memory, dir string, found, now Position, needed func(seat.Boot) bool) (*Note, seat.Lineage) {
 	dir, err := filepath.Abs(dir)
 	if memory == "" || err != nil {
-		return nil, seat.Lineage{}
+		return nil, nil
 	}
 	prune(memory)
 	next := header{Dir: dir, Boot: now.Boot}
 	if last, commit, ok := read(path(memory, dir)); ok && last.Boot == found.Boot && reaches(found.Commit, commit) {
-		next.Earlier = last.Earlier.After(last.Boot)
+		next.Earlier = last.Earlier.After(last.Boot).Trim(needed)
 	}
 	if Erase(memory, dir) != nil { // it would vouch for the file as it is now, whatever this run adds
-		return nil, seat.Lineage{}
+		return nil, nil
 	}
 	file, err := os.OpenFile(path(memory, dir), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {

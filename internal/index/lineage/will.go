@@ -18,6 +18,9 @@ type Will struct {
 	Runs     seat.Lineage // the one that has left it first
 }
 
+// LeftBy reports whether the will is that run's.
+func (w Will) LeftBy(run seat.Boot) bool { return len(w.Runs) > 0 && w.Runs[0] == run }
+
 // Claim is a run's, to a will. An executor keeps the latest that it has granted to each host.
 type Claim struct {
 	_     struct{} `cbor:",toarray"`

@@ -3,6 +3,7 @@ package local
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -52,6 +53,12 @@ type Belief struct {
 // Report is what the host would report.
 func (b Belief) Report() seat.Report {
 	return seat.Report{Boot: b.Boot, Earlier: b.Earlier, Bequest: b.Bequest, Leaving: b.Leaving, Ailing: b.Ailing, Stamina: b.Stamina}
+}
+
+func (b Belief) equal(other Belief) bool {
+	return b.Boot == other.Boot && slices.Equal(b.Earlier, other.Earlier) && b.Bequest.Executor == other.Bequest.Executor && slices.Equal(b.Bequest.Runs, other.Bequest.Runs) &&
+		b.Leaving == other.Leaving && b.Ailing == other.Ailing && b.Soon == other.Soon && b.Stamina == other.Stamina &&
+		b.Hinted == other.Hinted && b.Silent == other.Silent && b.Steady.Equal(other.Steady)
 }
 
 // Absent reports whether the host seems to be away.
@@ -206,7 +213,7 @@ func (ps *Peers) Heard(key identity.Key, r seat.Report) {
 	} else if p.Steady.IsZero() {
 		p.Steady = p.heard
 	}
-	if p.Belief != was {
+	if !p.Belief.equal(was) {
 		ps.changed(key)
 	}
 }

@@ -23,16 +23,22 @@ import (
 const (
 	// farewellPatience is how long a host that is stopping waits to hear which of its fellow seats are there.
 	farewellPatience = time.Second
-	// restartTime is how long a host that has said farewell is expected back, as when all are upgraded.
-	restartTime = 5 * time.Minute
+	// restartTime is how long a host that has said farewell is expected back. One that is restarted or upgraded takes a few seconds.
+	restartTime = 25 * time.Second
 	// claimGap is how often an executor is asked until it answers.
 	claimGap = time.Second
 )
 
+// farewell is the latest that was said to a host or by it, in one of its runs.
+type farewell struct {
+	at  time.Time
+	run seat.Boot
+}
+
 func (s *Mover) handleWills() {
-	wire.Farewell.Handle(s.Endpoint, func(_ context.Context, from identity.Key, none struct{}) (struct{}, error) {
-		s.noteFarewell(from)
-		return none, nil
+	wire.Farewell.Handle(s.Endpoint, func(_ context.Context, from identity.Key, run seat.Boot) (seat.Boot, error) {
+		s.noteFarewell(from, run)
+		return s.Self.Boot, nil
 	})
 
 	wire.Inherit.Handle(s.Endpoint, func(_ context.Context, from identity.Key, claim lineage.Claim) (granted lineage.Claim, _ error) {
@@ -56,7 +62,7 @@ func (s *Mover) handleWills() {
 // claimWill asks the executor of the file's will, for as long as an epoch needs that.
 func (s *Mover) claimWill(ctx context.Context) {
 	will := s.Store.Will()
-	for pause := time.Duration(0); wake.After(ctx, pause) && s.named(will.Runs); pause = local.Jitter(claimGap) {
+	for pause := time.Duration(0); wake.After(ctx, pause) && slices.ContainsFunc(will.Runs, s.Store.Named()); pause = local.Jitter(claimGap) {
 		s.Paused(ctx)
 		limited, cancel := context.WithTimeout(ctx, local.StepTimeout)
 		granted, err := wire.Inherit.Call(limited, s.Endpoint, rpc.Call{To: will.Executor, Class: pace.Index}, lineage.Claim{Stamp: will.Stamp, Heir: s.Self.Boot})
@@ -74,13 +80,6 @@ func (s *Mover) claimWill(ctx context.Context) {
 		}
 		return
 	}
-}
-
-// named reports whether some epoch names one of this host's runs.
-func (s *Mover) named(runs seat.Lineage) bool {
-	return len(s.Store.Partitions(func(state *seat.State) bool {
-		return slices.ContainsFunc(state.Config.Seats, func(held seat.Seat) bool { return held.Key == s.Self.Key && runs.Has(held.Boot) })
-	})) > 0
 }
 
 // Depart precedes a clean stop, and takes up to a second. It leaves a will if that is likelier to be needed than the note in
@@ -111,9 +110,10 @@ func (s *Mover) Depart(ctx context.Context) {
 	}
 	runs := s.Store.Lineage().After(s.Self.Boot)
 	if inherited := s.Inherited(); inherited.Executor == executor {
-		runs = runs.Join(inherited.Runs)
+		runs = slices.Concat(runs, inherited.Runs)
 	}
-	if !s.named(runs) {
+	named := s.Store.Named()
+	if runs = runs.Trim(named); !slices.ContainsFunc(runs, named) {
 		return // this run has been given no seat and has inherited none, so the next needs the same will
 	}
 	s.mu.Lock()
@@ -126,7 +126,7 @@ func (s *Mover) lastSign(of identity.Key) time.Time {
 	heard := s.Peers.LastHeard(of)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return later(heard, s.farewells[of])
+	return later(heard, s.farewells[of].at)
 }
 
 // sayFarewell returns those of the hosts that answer, or that have just stopped too.
@@ -137,21 +137,25 @@ func (s *Mover) sayFarewell(ctx context.Context, hosts []identity.Key) []identit
 	for _, key := range hosts {
 		if b := s.BeliefOf(key); !b.Silent && !b.Ailing {
 			calls.Go(func() {
-				if _, err := wire.Farewell.Call(ctx, s.Endpoint, rpc.Call{To: key, Class: pace.Index}, struct{}{}); err == nil {
-					s.noteFarewell(key)
+				if run, err := wire.Farewell.Call(ctx, s.Endpoint, rpc.Call{To: key, Class: pace.Index}, s.Self.Boot); err == nil {
+					s.noteFarewell(key, run)
 				}
 			})
 		}
 	}
 	calls.Wait()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return slices.DeleteFunc(slices.Clone(hosts), func(key identity.Key) bool { return time.Since(s.farewells[key]) >= restartTime })
+	return slices.DeleteFunc(slices.Clone(hosts), func(key identity.Key) bool {
+		s.mu.Lock()
+		last := s.farewells[key]
+		s.mu.Unlock()
+		cameBack := s.Peers.LastHeard(key).After(last.at) && s.BeliefOf(key).Boot != last.run
+		return cameBack || time.Since(last.at) >= restartTime
+	})
 }
 
 // noteFarewell notes one in either direction.
-func (s *Mover) noteFarewell(with identity.Key) {
+func (s *Mover) noteFarewell(with identity.Key, run seat.Boot) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.farewells[with] = time.Now()
+	s.farewells[with] = farewell{at: time.Now(), run: run}
 }

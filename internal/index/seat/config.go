@@ -17,35 +17,6 @@ import (
 // Boot is a random, nonzero number that a host draws each time it starts.
 type Boot uint64
 
-// Lineage lists earlier runs of a host, the latest first, of which its disk is shown to have lost nothing.
-type Lineage [4]Boot
-
-// After is the lineage of the run that follows boot, whose own is l.
-func (l Lineage) After(boot Boot) Lineage {
-	copy(l[1:], l[:])
-	l[0] = boot
-	return l
-}
-
-// Join adds runs that came before all of these, as many as fit.
-func (l Lineage) Join(earlier Lineage) Lineage {
-	if i := slices.Index(l[:], 0); i >= 0 {
-		copy(l[i:], earlier[:])
-	}
-	return l
-}
-
-// Has reports whether the run is listed.
-func (l Lineage) Has(boot Boot) bool { return boot != 0 && slices.Contains(l[:], boot) }
-
-// Bequest lists runs of a host of which its disk has lost nothing, by a will. It counts only in a quorum that has the
-// will's executor, which has then seen all that an earlier heir did.
-type Bequest struct {
-	_        struct{} `cbor:",toarray"`
-	Executor identity.Key
-	Runs     Lineage
-}
-
 // Seat is one run of one host. A host that restarts has forgotten its reservations, and its disk may be an old one,
 // so it is no longer the same seat.
 type Seat struct {

@@ -106,10 +106,14 @@ func (s *Store) beginNote() {
 	if s.db != nil {
 		now.Commit = s.db.Written().Number()
 	}
-	if runs := len(s.boots); runs > 1 && !s.rewritten && s.Will().Runs[0] != s.boots[runs-2] {
+	if runs := len(s.boots); runs > 1 && !s.rewritten && !s.Will().LeftBy(s.boots[runs-2]) {
 		found = lineage.Position{Boot: s.boots[runs-2], Commit: now.Commit - 1}
 	}
-	if s.note, s.earlier = lineage.Begin(s.config.Memory, s.config.Dir, found, now); s.db == nil {
+	needed := s.Named()
+	if slices.ContainsFunc(s.Will().Runs, needed) { // any run since may be the one to which the will was granted
+		needed = func(seat.Boot) bool { return true }
+	}
+	if s.note, s.earlier = lineage.Begin(s.config.Memory, s.config.Dir, found, now, needed); s.db == nil {
 		s.note.Withdraw()
 	}
 }

@@ -48,8 +48,8 @@ var (
 	Tell = rpc.Typed[[]News, struct{}]{Method: rpc.Method{ID: 70, Name: "index.tell", ReadOnly: true, MaxRequest: 128 << 10, MaxReply: briefReply}}
 	// Stranded lists what a removed laptop has to hand over: its seats in stranded epochs, and the parked records that it carries.
 	Stranded = rpc.Typed[struct{}, Claims]{Method: rpc.Method{ID: 69, Name: "index.stranded", ReadOnly: true}}
-	// Farewell says that the sender is being stopped.
-	Farewell = rpc.Typed[struct{}, struct{}]{Method: rpc.Method{ID: 61, Name: "index.farewell", ReadOnly: true, MaxRequest: 16, MaxReply: briefReply}}
+	// Farewell says that the sender is being stopped. Each side names its run.
+	Farewell = rpc.Typed[seat.Boot, seat.Boot]{Method: rpc.Method{ID: 61, Name: "index.farewell", ReadOnly: true, MaxRequest: 16, MaxReply: briefReply}}
 	// Inherit claims a will of the sender's earlier run from its executor, and returns the claim that has been granted.
 	Inherit = rpc.Typed[lineage.Claim, lineage.Claim]{Method: rpc.Method{ID: 62, Name: "index.inherit", MaxRequest: 64, MaxReply: briefReply}}
 	// Usage returns the bytes that an owner's records take on a host.
