@@ -19,6 +19,11 @@ func TestTwoRestoredFilesLoseNoWrite(t *testing.T) {
 			h.Restore(disk)
 			h.Resume()
 		},
+		"over the whole directory, with a reboot": func(h *indextest.Host, disk []byte) {
+			h.Restore(disk)
+			h.TouchFiles()
+			h.Start()
+		},
 		"as a new file, with a reboot": func(h *indextest.Host, disk []byte) {
 			h.Restore(nil)
 			h.Restore(disk)

@@ -1,6 +1,6 @@
-//go:build !linux
+//go:build !linux && !darwin && !windows
 
 package lineage
 
-// Birth is "": these systems' backups restore a file's time of making too.
+// Birth is "": nothing here is known to tell a file from a copy of it.
 func Birth(string) string { return "" }

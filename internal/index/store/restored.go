@@ -11,7 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 )
 
-const originNote, suspectedNote = "origin", "suspected"
+const originNote, touchedNote, suspectedNote = "origin", "touched", "suspected"
 
 // origin tells a file from a copy that has been put in its place.
 type origin struct {
@@ -27,6 +27,9 @@ func (s *Store) restored(t *Tx, boots []seat.Boot, commit uint64) (seems, certai
 	now := origin{Birth: lineage.Birth(s.path())}
 	now.Path, _ = filepath.Abs(s.path()) // without it, the file only seems to have moved
 	t.SetNote(originNote, codec.Marshal(now))
+	// Nothing writes to the lock, but for a backup of the directory that is copied over it.
+	touchedWas, touched := string(t.Note(touchedNote)), lineage.Touched(s.lock.Path())
+	t.SetNote(touchedNote, []byte(touched))
 	if !known || s.rewritten || len(boots) == 0 || boots[len(boots)-1] == s.config.Boot {
 		return false, false
 	}
@@ -34,8 +37,11 @@ func (s *Store) restored(t *Tx, boots []seat.Boot, commit uint64) (seems, certai
 		return behind, behind
 	}
 	// A directory that has been copied to another place is taken to have moved.
-	return was.Path == now.Path && was.Birth != now.Birth && was.Birth != "" && now.Birth != "", false
+	return was.Path == now.Path && (differ(was.Birth, now.Birth) || differ(touchedWas, touched)), false
 }
+
+// differ takes "" for unknown.
+func differ(a, b string) bool { return a != b && a != "" && b != "" }
 
 // blank marks every epoch's records as lost. They stay, for a copy to start from or for a rescue.
 func (s *Store) blank(t *Tx, loaded map[uint16]*Tx, certain bool) {

@@ -1,0 +1,17 @@
+package lineage
+
+import (
+	"fmt"
+
+	"golang.org/x/sys/unix"
+)
+
+// Touched says when the file or its attributes last changed, which no program can set back. It is "" if the file system
+// may not keep that time.
+func Touched(path string) string {
+	var info unix.Stat_t
+	if Birth(path) == "" || unix.Stat(path, &info) != nil {
+		return ""
+	}
+	return fmt.Sprint(info.Ctim.Sec, ".", info.Ctim.Nsec)
+}
