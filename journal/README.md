@@ -189,6 +189,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`doctor-stale-node`](bug-doctor-stale-node.md): `doctor` called the versions good on a node that had not been restarted
 - [`doctor-wrong-disk`](bug-doctor-wrong-disk.md): `doctor` measured the wrong disk when `blocks/` was on another
 - [`early-verdict`](bug-early-verdict.md): A laptop could be judged gone after 46 hours, not 48
+- [`emptied-stays-out`](bug-emptied-stays-out.md): An emptied seat did not catch up while half of the homes slept
 - [`empty-disk-restarted`](bug-empty-disk-restarted.md): An emptied disk let given-up seats serve, if its node was restarted
 - [`empty-disk-unfences`](bug-empty-disk-unfences.md): One emptied disk let seats that a rescue gave up serve again
 - [`empty-disk-waits`](bug-empty-disk-waits.md): Among many homes, an emptied disk waited hours for its blocks
@@ -302,6 +303,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`preview-test`](bug-preview-test.md): A test counted the tail of a download as a preview's bytes
 - [`provision-again`](bug-provision-again.md): A second `provision` brought removed S3 keys back
 - [`put-makes-bucket`](bug-put-makes-bucket.md): An object's PUT made a bucket, and its bytes were dropped
+- [`quick-restarts`](bug-quick-restarts.md): Quick restarts with one of three homes asleep blocked new buckets
 - [`quota-early`](bug-quota-early.md): A quota was "used up" at 77%
 - [`quota-not-freed`](bug-quota-not-freed.md): A quota was "used up" with an empty bucket
 - [`reader-writes`](bug-reader-writes.md): A guest who "may read" wrote and deleted

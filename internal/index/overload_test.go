@@ -153,29 +153,30 @@ func TestAWriteOutlastsAChangeOnSlowDisks(t *testing.T) {
 	})
 }
 
-func TestAReadWaitsForSeatsThatHaveOnlyJustGoneButNotForLongSleepers(t *testing.T) {
+func TestAReadOutlastsABriefLossOfMostSeats(t *testing.T) {
 	play(t, indextest.Options{Seed: 1, Homes: 12, Hints: true}, func(s scene) {
 		s.put("a", "1")
+		readThrough := func(loss time.Duration, end func()) {
+			var read sync.WaitGroup
+			read.Go(func() {
+				if _, err := s.get(s.gw, "a"); err != nil {
+					t.Error(loss, err)
+				}
+			})
+			time.Sleep(loss)
+			end()
+			read.Wait()
+			s.Await(time.Minute, "agreement", s.Converged)
+		}
 		gone := s.Seats()[:3]
-		for _, h := range gone {
-			h.Sleep()
-		}
-		var read sync.WaitGroup
-		read.Go(func() {
-			if _, err := s.get(s.gw, "a"); err != nil {
-				t.Error(err)
-			}
-		})
-		time.Sleep(7 * time.Second)
-		for _, h := range gone {
-			h.Wake()
-		}
-		read.Wait()
-		s.Await(time.Minute, "agreement", s.Converged)
+		s.drop(func(from identity.Key, call rpc.Call) bool { return from == s.gw.Key && among(gone, call.To) })
+		readThrough(7*time.Second, func() { s.drop(nil) }) // nobody says that they sleep
 
-		for _, h := range s.Seats()[:3] {
-			h.Sleep()
-		}
+		gone = s.Seats()[:3]
+		each(gone, (*indextest.Host).Sleep)
+		readThrough(2500*time.Millisecond, func() { each(gone, (*indextest.Host).Wake) })
+
+		each(s.Seats()[:3], (*indextest.Host).Sleep)
 		time.Sleep(15 * time.Second)
 		s.within(4*time.Second, "a refusal", func() { s.refuses(s.gw, "a") })
 	})

@@ -12,7 +12,6 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
-	"keyroute.example/keyroute/internal/knownbug"
 )
 
 func holdAwake(hosts ...*indextest.Host) {
@@ -169,9 +168,6 @@ func TestARefusalTakesThreeSecondsOnceTheSeatsAreKnownToSleep(t *testing.T) {
 }
 
 func TestARefusalTakesThreeSecondsJustAfterTheLidsClose(t *testing.T) {
-	if knownbug.Open(t, "slow-refusal", "a refusal took") {
-		return
-	}
 	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
 		for _, h := range s.Seats()[:3] {
 			h.Sleep()

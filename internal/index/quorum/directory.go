@@ -64,7 +64,6 @@ type Directory struct {
 	partitions        map[uint16]*epoch
 	beliefs           map[uint16]*belief
 	busy              map[identity.Key]time.Time // until when
-	dozed             map[identity.Key]time.Time // when presence said so
 	rtt               time.Duration
 	searches, reports *rate.Limiter
 }
@@ -92,11 +91,8 @@ func NewDirectory(endpoint rpc.Endpoint, source roster.Source, hints presence.Vi
 		endpoint: endpoint, ranking: ranks, jury: jury.New(endpoint, ranks, hints), rtt: firstRTT,
 		searches:   rate.NewLimiter(searchesPerSecond, searchBurst),
 		reports:    rate.NewLimiter(reportsPerSecond, reportBurst),
-		partitions: map[uint16]*epoch{}, beliefs: map[uint16]*belief{}, busy: map[identity.Key]time.Time{}, dozed: map[identity.Key]time.Time{},
+		partitions: map[uint16]*epoch{}, beliefs: map[uint16]*belief{}, busy: map[identity.Key]time.Time{},
 		repeats: &budget.Retry{Share: repeatShare, PerSecond: repeatsPerSecond, Burst: repeatBurst},
-	}
-	if hints != nil {
-		hints.Watch(d.noteHint)
 	}
 	return d
 }

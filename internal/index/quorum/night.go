@@ -12,16 +12,14 @@ import (
 // may have moved, but a client is better off with a prompt refusal than with the whole of Patience.
 const sleepPatience = 3 * time.Second
 
-// hopeless reports whether a majority sleeps, and the ranking has been asked for a later epoch in vain. A seat that
-// seemed awake when the round began may be restarting or briefly cut off, and is waited for.
+// hopeless reports whether a majority sleeps, and the ranking has been asked for a later epoch in vain.
 func (r *run[Q, A]) hopeless() bool {
 	if min(time.Since(r.found), r.idle()) < sleepPatience || !r.mostlyAsleep() {
 		return false
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	fresh := slices.DeleteFunc(r.current.Keys(), func(key identity.Key) bool { return !r.dozed[key].After(r.began) })
-	return len(r.current.Seats)-r.sleepers()+len(fresh) < r.current.Majority() && r.current.searchedSince(r.found.Add(-Patience))
+	return r.current.searchedSince(r.found.Add(-Patience))
 }
 
 func (r *run[Q, A]) mostlyAsleep() bool {
@@ -31,14 +29,6 @@ func (r *run[Q, A]) mostlyAsleep() bool {
 // searchedSince reports whether enough of the ranking has been asked, lately, for a round to give up. It needs Directory.mu.
 func (e *epoch) searchedSince(t time.Time) bool {
 	return e.searchFrom > searchWidth && e.searched.After(t)
-}
-
-func (d *Directory) noteHint(key identity.Key, asleep bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if delete(d.dozed, key); asleep {
-		d.dozed[key] = time.Now()
-	}
 }
 
 // sleepers counts the seats that are said to sleep and have not answered.
