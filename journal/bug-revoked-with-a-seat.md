@@ -1,17 +1,26 @@
 # A revoked device overwrites or deletes, with one altered seat
 
-**Open.** The manual admitted it, and a model reviewer of the roster showed it in simulation: one seat of five made a forged deletion last.
+**Fixed for one seat while most seats are honest and up. The rest is open:** two homes together, one seat while too few others answer, and the 30 days after a rescue.
+The manual admitted it, and a model reviewer of the roster showed it in simulation: one seat of five made a forged deletion last.
 
-**Cause.** A revoked device keeps the key that signs records. It gets no ticket, but write-backs, catching up and seat changes take a seat's word for any record whose signature holds.
+**Cause.** A revoked device keeps the key that signs records. It gets no ticket, but write-backs, catching up and seat changes took a seat's word for any record whose signature holds.
+The same held for a former guest's permit. A reader also believed the first body that it was sent under a version, and any tombstone that claimed to be 30 generations old.
 
-**Tried.** A seat took a write-back by a member with a revoked device only if a second seat held the same bytes. That made the test below pass, and failed in two ways in simulation, so it was dropped:
+**Fix.** A host that is shown a record which such a signer could have made [asks the seats](../docs/versions.md#doubted-records), and leaves it out if a majority have neither stored it nor promised for it.
+The invariant is that a majority disowns no write of this epoch, and no acknowledged one: the first was promised by a majority, and the second is stored on one. Only seats that have run all through the epoch on a sound disk are heard.
 
-| Case | Result |
-|---|---|
-| The altered seat stores the forgery, and the others catch up with it | The forgery still took effect. |
-| An honest write of that member is acknowledged by three seats of five, and two of them sleep | Reads got 503. The same rule in a seat change would have to wait for them, or lose the write. |
+- A disowned record is replaced by the disowners' highest, and not just skipped. Its holder may have acknowledged a lower write without storing it.
+- Replies name a body by part of its signature, so one version with two bodies is two records.
+- A member's remaining devices countersign, so what they write later is never doubted. Their promises are good for no other signer.
 
-**Not done.** On one seat of a quorum, an acknowledged write and a forgery look the same unless the record carries its ticket. [That design](dating-records.md) needs a new format, and leaves
-every object from before it open, unless seat changes also learn to refuse what the voters lack. It was not built.
+**Tests.** `TestNoSeatSpreadsAForgery` plants a forgery on each seat in turn, above the stored version and under it, and then replaces seats. `TestOneSeatPassesOnNoRecordOfARevokedDevice` is the reviewer's.
+The rest of `doubt_test.go` has the other routes, and the honest writes that look like forgeries.
 
-**Test.** `TestOneSeatPassesOnNoRecordOfARevokedDevice` is the expected failure.
+**Cost.** One more round trip for each batch of doubted records that a host copies. 103 bytes and a signature for each record of a member who has revoked a device, and 18 bytes in a seat's answer that has no body.
+A revoked device's or former guest's write that only one honest seat has can be lost, if a lying seat disowns it and makes the majority. One that failed in an earlier epoch may stay on its seat, unread, until that seat moves.
+
+**Tried first.** A seat took a write-back only if a second seat held the same bytes. The others still caught up with the forgery, and an honest write got 503 while two of its three holders slept.
+
+**What remains, and why.** A write whose other holders have gone looks just like a forgery, to every host that is left. To refuse it would stop the bucket of a member whose device and laptop were stolen together, so it is taken.
+Likewise a write that lying seats have hidden, or that a rescue left out, is known only by the two homes that hand it in. [A ticket in each record](dating-records.md) would tell them apart, but the records of earlier releases have none, and a thief would forge those.
+`TestTwoHomesOfferNoRecordOfARevokedDevice` is the expected failure.

@@ -1,5 +1,7 @@
 # Why records still carry the member's signature
 
+[A later fix](bug-revoked-with-a-seat.md) has hosts ask the seats about such records.
+
 **Problem.** A revoked device keeps the key that signs records. It cannot get a version reserved, so it writes nothing by itself, and one host without a seat
 cannot offer its records. But catch-up, write-back and seat changes take a seat's word for any record whose signature holds. So with one lying seat of the
 bucket's partition, a thief can overwrite or delete. It cannot read later writes.

@@ -51,6 +51,29 @@ func TestOneHomeOffersNoRecordOfARevokedDevice(t *testing.T) {
 	})
 }
 
+func TestTwoHomesOfferNoRecordOfARevokedDevice(t *testing.T) {
+	if knownbug.Open(t, "revoked-with-a-seat", `a is "the thief's"`) {
+		return
+	}
+	play(t, indextest.Options{Homes: 8, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		forged := s.steal()
+		for _, h := range s.ranked()[6:] {
+			s.offerFrom(h, false, forged...)
+		}
+		s.unrobbed()
+	})
+}
+
+func TestASeatOffersNoRecordOfARevokedDevice(t *testing.T) {
+	play(t, indextest.Options{Homes: 8, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		forged := s.steal()
+		s.offerFrom(s.Seats()[0], false, forged...)
+		s.unrobbed()
+	})
+}
+
 func TestAnExpelledOwnerWritesNothingThroughAnOffer(t *testing.T) {
 	play(t, indextest.Options{Homes: 8}, func(s scene) {
 		s.put("a", "1")
@@ -182,9 +205,6 @@ func TestARevokedDeviceWritesNothingThroughItsMembersLaptop(t *testing.T) {
 
 // One seat of five shows a deletion that was signed after the revocation, and that no seat has promised for.
 func TestOneSeatPassesOnNoRecordOfARevokedDevice(t *testing.T) {
-	if knownbug.Open(t, "revoked-with-a-seat", `a is "", <nil>; want "1"`) {
-		return
-	}
 	play(t, indextest.Options{Homes: 8}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)

@@ -25,8 +25,8 @@ func (c *Client) Reserve(ctx context.Context, bucket Bucket, name Name) (Reserva
 	return c.reserve(ctx, wire.ReserveRequest{Bucket: bucket, Name: name})
 }
 
-func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest) (Reservation, error) {
-	version, prior, result, err := c.agree(ctx, q)
+func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest, ignored ...identity.Key) (Reservation, error) {
+	version, prior, result, err := c.agree(ctx, q, ignored...)
 	if err != nil {
 		return Reservation{}, err
 	}
@@ -45,7 +45,10 @@ func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest) (Reservatio
 		if version.Epoch() != result.Config.Epoch {
 			return Reservation{}, ErrOutranked
 		}
-		if reservation.Replaces, err = c.replaced(ctx, q.Bucket, q.Name, result); err != nil {
+		reservation.Replaces, err = c.replaced(ctx, q.Bucket, q.Name, result)
+		if holders := disownedAt(err); holders != nil {
+			return c.reserve(ctx, q, append(ignored, holders...)...)
+		} else if err != nil {
 			return Reservation{}, err
 		}
 	}
@@ -57,8 +60,8 @@ func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest) (Reservatio
 
 // agree has a majority promise one version. Seats differ if one has missed a write, or writers race, and are then
 // asked for the highest. If most find that out of reach, the seats that named it count as silent in another try.
-func (c *Client) agree(ctx context.Context, q wire.ReserveRequest) (version, prior Version, result promised, err error) {
-	for ignored := []identity.Key(nil); ; {
+func (c *Client) agree(ctx context.Context, q wire.ReserveRequest, ignored ...identity.Key) (version, prior Version, result promised, err error) {
+	for {
 		version = Version{Tie: record.NewTie()}
 		if result, err = c.promise(ctx, q, version, ignored...); err != nil {
 			return version, prior, result, err
@@ -88,7 +91,7 @@ func (c *Client) agree(ctx context.Context, q wire.ReserveRequest) (version, pri
 
 func (c *Client) promise(ctx context.Context, q wire.ReserveRequest, version Version, ignored ...identity.Key) (promised, error) {
 	key := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}
-	q.Version = version
+	q.Version, q.Countersigns = version, c.countersigner() != nil
 	behind := false
 	result, err := quorum.Round[wire.ReserveRequest, wire.ReserveReply]{
 		Method: wire.Reserve, Write: true, Partition: key.Bucket.Partition(), Body: q, Everyone: q.Fence, Unanimous: q.Fence,
@@ -106,6 +109,14 @@ func (c *Client) promise(ctx context.Context, q wire.ReserveRequest, version Ver
 		err = fmt.Errorf("%w; some say that a member's keys have changed, which this device has not yet heard", err)
 	}
 	return result, err
+}
+
+// countersigner is this device if a revoked one has its member's key, and otherwise nil. Hosts then need not doubt its records.
+func (c *Client) countersigner() *identity.Secret {
+	if c.member == nil || !c.roster.Current().Exposed(c.member.Key()) {
+		return nil
+	}
+	return c.secret
 }
 
 // isBehind reports whether a seat knows of a revocation that this device does not. What it sealed, the revoked one could open.
@@ -138,7 +149,13 @@ func (c *Client) held(ctx context.Context, bucket Bucket, name Name, result prom
 		read.Answers = append(read.Answers, quorum.Answer[wire.GetReply]{Seat: a.Seat, Body: a.Body.Held})
 	}
 	found, err := c.confirm(ctx, bucket, r, &read)
-	if err != nil && !errors.Is(err, ErrNoQuorum) && ctx.Err() == nil {
+	if holders := disownedAt(err); holders != nil {
+		result.Answers = slices.DeleteFunc(slices.Clone(result.Answers), func(a quorum.Answer[wire.ReserveReply]) bool { return slices.Contains(holders, a.Seat) })
+		if len(result.Answers) >= result.Config.Majority() {
+			return c.held(ctx, bucket, name, result)
+		}
+		err = errors.Join(ErrOutranked, err)
+	} else if err != nil && !errors.Is(err, ErrNoQuorum) && ctx.Err() == nil {
 		err = ErrOutranked // most likely its holder has a newer one by now
 	}
 	return found.Record, err
@@ -171,7 +188,7 @@ func (c *Client) PutBelow(ctx context.Context, bucket Bucket, r Record, generati
 	if err != nil {
 		return Version{}, err
 	}
-	item, err := record.Sign(*c.member, bucket, r, generation, permit)
+	item, err := record.SignOn(c.countersigner(), *c.member, bucket, r, generation, permit)
 	if err != nil {
 		return Version{}, err
 	}
@@ -261,9 +278,9 @@ func (c *Client) store(ctx context.Context, request wire.PutRequest) (quorum.Res
 	}.Run(ctx, c.directory)
 }
 
-// accepted counts the seats at which no fence, or for a guarded record no higher reservation, stood in its way.
+// accepted counts the seats at which no fence, or for a guarded record no higher reservation, stood in its way, and that do not disown it.
 func accepted(answers []quorum.Answer[wire.PutReply]) int {
-	return len(slices.DeleteFunc(slices.Clone(answers), func(a quorum.Answer[wire.PutReply]) bool { return a.Body.Outranked }))
+	return len(slices.DeleteFunc(slices.Clone(answers), func(a quorum.Answer[wire.PutReply]) bool { return a.Body.Outranked || a.Body.Disowned }))
 }
 
 // permit returns what this device must attach to a record, which is nothing in its own member's buckets.

@@ -316,6 +316,11 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestOneHomeOffersNoRecordOfARevokedDevice",
 	},
 	{
+		"a copy leaves out what most seats disown", "copies/pull.go",
+		"if !pl.kept || pl.seated {", "if false {",
+		"TestNoSeatSpreadsAFormerGuestsRecord",
+	},
+	{
 		"two laptops of a home are one", "copies/sightings.go",
 		"again && first != host.Home", "again && (first != host.Home || true)",
 		"TestOneHomeOffersNoRecordOfARevokedDevice",

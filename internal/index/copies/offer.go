@@ -23,7 +23,7 @@ import (
 var errNotRanked = errors.New("the sender is not in the partition's ranking")
 
 // takeOffer copies from a host the records that this seat may still take, and reports whether some wait for
-// a second home. What a seat holds needs none, as catch-up takes its word anyway.
+// a second home. What a seat holds needs none, unless catch-up would doubt it too.
 func (s *Copier) takeOffer(ctx context.Context, from identity.Key, news wire.News) (waiting bool, err error) {
 	return s.takeFrom(ctx, from, news, nil)
 }
@@ -62,7 +62,7 @@ func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News
 				return false
 			case unseated && !held && config.Outlived(signed.Generation):
 				return !dates.revives(signed, setAside, config) && outlived.second(view, key, item)
-			case view.Exposed(signed.Writer) && !config.Has(key), unseated && held && !config.Salvaging():
+			case view.Exposed(signed.Writer) && !config.Has(key), s.Doubts(tx, item), unseated && held && !config.Salvaging():
 				return seen.second(view, key, item)
 			}
 			return true

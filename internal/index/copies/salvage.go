@@ -87,7 +87,9 @@ func (pl *puller) salvage(ctx context.Context, take func(tx *store.Tx, item reco
 func (s *Copier) Absorb(ctx context.Context, from identity.Key, epoch seat.Config) error {
 	ctx, cancel := context.WithTimeout(ctx, local.CopyTimeout)
 	defer cancel()
-	return s.salvager(from, epoch.Partition).salvage(ctx, func(tx *store.Tx, item record.Item, setAside bool) bool {
+	pl := s.salvager(from, epoch.Partition)
+	pl.seated = true
+	return pl.salvage(ctx, func(tx *store.Tx, item record.Item, setAside bool) bool {
 		signed, _ := record.Decode(item.Body) // it has been verified
 		return !setAside && !undoneDeletion(signed.Record, epoch.Rescues()) && !undoesAmendment(signed, tx.Get(item.Key), epoch) &&
 			(item.Version.Epoch() >= epoch.Epoch || epoch.Intact(signed.Generation))

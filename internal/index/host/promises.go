@@ -5,9 +5,10 @@ import (
 
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
-// maxPromises bounds what failed writes leave in a host's memory, to about 5 MB.
+// maxPromises bounds what failed writes leave in a host's memory, to about 7 MB.
 const maxPromises = 32768
 
 // promises holds the versions that a host's seats have reserved and not yet stored. They need no disk: each
@@ -24,7 +25,16 @@ type epochPromises struct {
 }
 
 // promise is the highest version of a key that has been reserved, that has been made a fence, and that a record may have.
-type promise struct{ version, fence, written record.Version }
+type promise struct {
+	version, fence, written record.Version
+	// by is the device that has reserved all those records, if there is one and it will countersign them.
+	by identity.Key
+}
+
+// admits reports whether one of the promised records can have that countersignature, which may be nil.
+func (p promise) admits(device *identity.Key) bool {
+	return p.by == identity.Key{} || device != nil && *device == p.by
+}
 
 // raise replaces a key's reservation by what choose makes of it, if that is higher. It fails if this host has
 // begun a later epoch.
@@ -37,7 +47,12 @@ func (ps *promises) raise(p uint16, epoch uint64, key record.Key, choose func(pr
 	reserved := ps.partitions[p].reserved
 	last, again := reserved[key]
 	next, err := choose(last)
-	next = promise{higher(last.version, next.version), higher(last.fence, next.fence), higher(last.written, next.written)}
+	if next.written.IsZero() {
+		next.by = last.by
+	} else if !last.written.IsZero() && last.by != next.by {
+		next.by = identity.Key{}
+	}
+	next = promise{higher(last.version, next.version), higher(last.fence, next.fence), higher(last.written, next.written), next.by}
 	if err == nil && next != last {
 		if reserved[key] = next; !again {
 			ps.count++

@@ -38,11 +38,17 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 		config seat.Config
 		held   record.Version
 		usage  int64
+		twin   bool // the version is held, with another body
 	)
 	err = r.view(ctx, q.Bucket, w.needsGrant(), func(tx *store.Tx, _ record.BucketID) error {
-		config, held, usage = tx.State().Config, tx.Get(w.item.Key).Version, tx.Usage(account)
+		own := tx.Get(w.item.Key)
+		config, held, usage = tx.State().Config, own.Version, tx.Usage(account)
+		twin = q.Holder != nil && held == entry.Version && differs(own, record.PrintOf(q.Body)) && r.copier.Doubts(tx, w.item)
 		return nil
 	})
+	if twin {
+		return wire.PutReply{Disowned: true}, err
+	}
 	// The writer of a guarded name must also hear whether a higher version has been reserved.
 	if err != nil || held == entry.Version && !entry.Name.Guarded() || q.Holder != nil && held.Compare(entry.Version) >= 0 {
 		return reply, err
@@ -52,7 +58,7 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 		return reply, refusal(wire.Rejected)
 	}
 	if q.Holder != nil {
-		return reply, r.writeBack(ctx, config, w)
+		return r.writeBack(ctx, config, w)
 	}
 	if err := r.checkTicket(config, w); err != nil {
 		return reply, err
@@ -114,13 +120,18 @@ func (r *request) checkTicket(config seat.Config, w write) error {
 }
 
 // writeBack stores a record for a reader, once another seat has shown that it holds the same bytes.
-func (r *request) writeBack(ctx context.Context, config seat.Config, w write) error {
+func (r *request) writeBack(ctx context.Context, config seat.Config, w write) (reply wire.PutReply, err error) {
 	source := wire.Source{Partition: r.partition, Epoch: config.Epoch}
 	held, err := r.copier.FetchOne(ctx, *w.Holder, source, w.item.Key)
 	if err != nil || !bytes.Equal(held.Body, w.item.Body) || r.copier.Limit(ctx, *w.Holder, source, w.item) != nil {
-		return refusal(wire.Denied)
+		return reply, refusal(wire.Denied)
 	}
-	return r.store(config, w, func(*store.Tx) (bool, error) { return true, nil })
+	if reply.Disowned, err = r.copier.Disowned(ctx, *w.Holder, source, w.item); err != nil {
+		return reply, errUnready
+	} else if reply.Disowned {
+		return reply, nil
+	}
+	return reply, r.store(config, w, func(*store.Tx) (bool, error) { return true, nil })
 }
 
 // store merges a record that was checked in the given epoch, if wanted agrees.

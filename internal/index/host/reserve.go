@@ -81,7 +81,9 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 			case q.Fence:
 				next.version, next.fence = version, version
 			case !q.Below:
-				next.written = version
+				if next.written = version; q.Countersigns {
+					next.by = r.from
+				}
 			}
 			return next, nil
 		})

@@ -133,6 +133,8 @@ func (r *request) get(ctx context.Context, q wire.GetRequest) (reply wire.GetRep
 		reply.Version = item.Version
 		if item.Version != q.Have && (r.lead || !r.brief && len(item.Body) <= wire.SmallRecord && r.spareBytes.AllowN(time.Now(), len(item.Body))) {
 			reply.Body = bytes.Clone(item.Body)
+		} else {
+			reply.Print = record.PrintOf(item.Body)
 		}
 	})
 	return reply, err

@@ -18,6 +18,7 @@ import (
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/moves"
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -79,6 +80,7 @@ func New(config Config) (*Server, error) {
 	s.fence.Serve(s.verifier, s.mover.LookAt)
 	s.handleGateways()
 	s.handleUsage()
+	wire.Vouch.Handle(s.Endpoint, s.vouch)
 	s.listings = s.handleListings()
 	promauto.With(h.Metrics).NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "keyroute_index_records", Help: "Records on this host, with tombstones and the copies of former seats.",

@@ -40,6 +40,7 @@ type fields struct {
 	Issued     []Permit     `cbor:"13,keyasint,omitempty"`
 	Closing    *Closing     `cbor:"20,keyasint,omitempty"`
 	Readers    []Permit     `cbor:"21,keyasint,omitempty"`
+	Device     *countersign `cbor:"22,keyasint,omitempty"`
 	Amended    uint64       `cbor:"30,keyasint,omitempty"`
 }
 
@@ -83,6 +84,11 @@ func (s Signed) Owner() identity.Key {
 
 // Sign makes the item that stores r. secret is a member's.
 func Sign(secret identity.Secret, bucket Bucket, r Record, generation uint64, permit *Permit) (Item, error) {
+	return SignOn(nil, secret, bucket, r, generation, permit)
+}
+
+// SignOn is Sign, with the countersignature of a device unless that is nil.
+func SignOn(device *identity.Secret, secret identity.Secret, bucket Bucket, r Record, generation uint64, permit *Permit) (Item, error) {
 	id := bucket.ID()
 	s := Signed{Record: r, Generation: generation, Salt: bucket.Salt, Writer: secret.Key(), Permit: permit}
 	for _, grant := range r.Grants {
@@ -95,11 +101,15 @@ func Sign(secret identity.Secret, bucket Bucket, r Record, generation uint64, pe
 			s.Readers = append(s.Readers, Permit{Member: grant.Member, Issuer: s.Writer, Signature: signature})
 		}
 	}
-	body := append([]byte{format}, codec.Marshal(fields{
+	f := fields{
 		Name: r.Entry.Name, Version: r.Entry.Version, Deleted: r.Entry.Deleted, Summary: r.Entry.Summary,
 		Detail: r.Detail, Uploads: r.Uploads, Grants: r.Grants, Floor: r.Floor, Closing: r.Closing, Amended: r.Amended,
 		Generation: generation, Salt: s.Salt, Writer: s.Writer, Permit: permit, Issued: s.Issued, Readers: s.Readers,
-	})...)
+	}
+	if device != nil {
+		f.Device = &countersign{Key: device.Key(), Signature: device.Sign(devicePurpose, f.countersigned(id))}
+	}
+	body := append([]byte{format}, codec.Marshal(f)...)
 	signature := secret.Sign(recordPurpose, slices.Concat(id[:], body))
 	item := Item{Key: Key{Bucket: id, Name: r.Entry.Name}, Version: r.Entry.Version, Body: append(body, signature[:]...)}
 	return item, s.wellFormed(item)

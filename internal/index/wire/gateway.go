@@ -113,6 +113,15 @@ type GetRequest struct {
 type GetReply struct {
 	Version record.Version `cbor:"1,keyasint,omitzero"`
 	Body    []byte         `cbor:"2,keyasint,omitzero"`
+	Print   record.Print   `cbor:"3,keyasint,omitzero"` // in place of the body
+}
+
+// Printed is the print of the body that the seat has.
+func (r GetReply) Printed() record.Print {
+	if len(r.Body) > 0 {
+		return record.PrintOf(r.Body)
+	}
+	return r.Print
 }
 
 // CompareRequest asks how a seat's range differs from a follower's.

@@ -41,6 +41,8 @@ type ReserveRequest struct {
 	Fence bool `cbor:"5,keyasint,omitzero"`
 	// Below says that no record will have this version, but one will have a lower.
 	Below bool `cbor:"6,keyasint,omitzero"`
+	// Countersigns says that the record will bear the sender's own signature too.
+	Countersigns bool `cbor:"7,keyasint,omitzero"`
 }
 
 // ReserveReply is a seat's promise to reserve only higher versions for the rest of its epoch.
@@ -91,9 +93,10 @@ type PutRequest struct {
 	Reserved record.Version `cbor:"5,keyasint,omitzero"`
 }
 
-// PutReply says that the seat has the record or a higher one, unless it is Outranked.
+// PutReply says that the seat has the record or a higher one, unless it is Outranked or Disowned.
 type PutReply struct {
 	Outranked bool `cbor:"1,keyasint,omitzero"` // it met a fence, or is guarded and a higher version has been reserved
+	Disowned  bool `cbor:"2,keyasint,omitzero"` // it is being written back, and was never written in the proper way
 }
 
 // A seat ends its reply to Contents when it has found MaxLive live records, or has looked at MaxLooked.

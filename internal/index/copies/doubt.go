@@ -1,0 +1,240 @@
+package copies
+
+// A revoked device keeps its member's key, and a former guest their permit. Neither gets a ticket, but one lying seat could
+// show what they sign as if it had been written. So a host that is shown such a record first asks the seats about it.
+//
+// A write of this epoch was promised by a majority, each of which remembers that until it has stored as high a version. One
+// that an earlier epoch acknowledged is on a majority. So a record that a majority disown is forged, or at most a write
+// that failed in an earlier epoch. If too few answer, it may be the only awake copy of an acknowledged write, and is taken.
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+// vouchers is how many seats' word is enough for a record. One may be the liar.
+const vouchers = 2
+
+var errDisowned = errors.New("the seats disown every version of a record that they are shown")
+
+// doubter tells which records need the seats' word, within one transaction.
+type doubter struct {
+	tx     *store.Tx
+	view   roster.View
+	bucket record.BucketID // whose grants are known
+	grants []record.Grant
+}
+
+func (d *doubter) doubts(item record.Item) bool {
+	signed, err := record.Decode(item.Body)
+	if err != nil || d.tx.State().Config.Salvaging() { // writes that return after a rescue have no promise either
+		return false
+	}
+	if signed.Permit != nil && !item.Key.Name.IsVerdict() {
+		if d.bucket != item.Key.Bucket {
+			policy, _ := record.Decode(d.tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName}).Body) // there may be none
+			d.bucket, d.grants = item.Key.Bucket, policy.Record.Grants
+		}
+		if !record.Allows(d.grants, signed.Writer, true) {
+			return true
+		}
+	}
+	if !d.view.Exposed(signed.Writer) || !d.view.WasMember(signed.Writer) {
+		return false
+	}
+	device, admitted := d.view.Device(item.Device())
+	return !admitted || device.IsHost() || device.Member != signed.Writer
+}
+
+// Doubts reports whether somebody who may no longer write can have signed the item.
+func (s *Copier) Doubts(tx *store.Tx, item record.Item) bool {
+	return (&doubter{tx: tx, view: s.Roster.Current()}).doubts(item)
+}
+
+// Disowned reports whether most seats disown a verified item that one of them has shown.
+func (s *Copier) Disowned(ctx context.Context, from identity.Key, source wire.Source, item record.Item) (bool, error) {
+	disowned, err := s.puller(from, source, Merge, pace.Index).disowned(ctx, []record.Item{item})
+	return len(disowned) > 0, err
+}
+
+// weed replaces each disowned item by the highest that its disowners have. A seat that holds a failed write
+// acknowledges lower ones without storing them, so it must not merely be left out.
+func (pl *puller) weed(ctx context.Context, items []record.Item) error {
+	disowned, err := pl.disowned(ctx, items)
+	for i, q := range disowned {
+		if items[i], err = pl.substitute(ctx, q); err != nil {
+			break
+		}
+	}
+	return err
+}
+
+func (pl *puller) substitute(ctx context.Context, q *question) (record.Item, error) {
+	for range seat.Wardens { // another seat may hold such a record too
+		if q.highest.IsZero() {
+			return record.Item{Key: q.Key}, nil
+		}
+		item, err := pl.FetchOne(ctx, q.holder, wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch}, q.Key)
+		if err == nil {
+			_, err = record.Verify(item)
+		}
+		if err != nil {
+			return item, err
+		}
+		again, err := pl.disowned(ctx, []record.Item{item})
+		if q = again[0]; q == nil {
+			return item, err
+		}
+	}
+	return record.Item{}, errDisowned
+}
+
+// question is a doubt, and what the seats have said to it.
+type question struct {
+	wire.Doubt
+	vouched, disowned int
+	highest           record.Version // that a disowner has
+	holder            identity.Key
+}
+
+// disowned returns, by their numbers, the items that would change this copy and that most seats disown.
+func (pl *puller) disowned(ctx context.Context, items []record.Item) (map[int]*question, error) {
+	var (
+		all   []*question
+		state seat.State
+	)
+	numbered := map[int]*question{}
+	err := pl.Store.View(pl.source.Partition, func(tx *store.Tx) error {
+		all, state = nil, tx.State()
+		view := pl.Roster.Current()
+		doubter, expiry := &doubter{tx: tx, view: view}, &judge{tx: tx, view: view}
+		for i, item := range items {
+			if state.Config.Parked() || !doubter.doubts(item) { // a parked epoch's seats hold nothing
+				continue
+			}
+			held := tx.Get(item.Key)
+			if item.Version.Compare(held.Version) > 0 || pl.mode == Mirror && !bytes.Equal(item.Body, held.Body) {
+				numbered[i] = &question{Doubt: wire.Doubt{Key: item.Key, Version: item.Version, Print: record.PrintOf(item.Body), Spent: expiry.spent(item)}}
+				if device := item.Device(); device != (identity.Key{}) {
+					numbered[i].Device = &device
+				}
+				all = append(all, numbered[i])
+			}
+		}
+		return nil
+	})
+	if err != nil || len(all) == 0 {
+		return nil, err
+	}
+	if state.Config.Epoch != pl.source.Epoch {
+		return nil, local.ErrSuperseded
+	}
+	for some := range slices.Chunk(all, wire.MaxDoubts) {
+		if err := pl.canvass(ctx, state, slices.Clone(some)); err != nil {
+			return nil, err
+		}
+	}
+	for i, q := range numbered {
+		if q.vouched >= vouchers || q.disowned < state.Config.Majority() {
+			delete(numbered, i)
+		}
+	}
+	return numbered, nil
+}
+
+// canvass asks the seats until each question is settled, or none is left to answer. Nearly always the first two vouch.
+func (pl *puller) canvass(ctx context.Context, state seat.State, open []*question) error {
+	asking, cancel := context.WithTimeout(ctx, local.StepTimeout)
+	defer cancel()
+	type answer struct {
+		from  identity.Key
+		asked []*question
+		wire.VouchReply
+	}
+	unasked := pl.likeliestFirst(state.Config)
+	answers, awaited, ended := make(chan answer, len(unasked)), 0, false
+	ask := func(seats int) {
+		for ; seats > 0 && len(unasked) > 0; seats, unasked, awaited = seats-1, unasked[1:], awaited+1 {
+			a := answer{from: unasked[0], asked: slices.Clone(open)}
+			go func() {
+				a.VouchReply = pl.askSeat(asking, state, a.from, a.asked)
+				answers <- a
+			}()
+		}
+	}
+	late := time.NewTimer(pl.Peers.Patience(true))
+	defer late.Stop()
+	for ask(vouchers); awaited > 0; {
+		select {
+		case <-late.C:
+			ask(len(unasked))
+		case a := <-answers:
+			ended = ended || a.Epoch > pl.source.Epoch
+			for i, word := range a.Words {
+				a.asked[i].hear(a.from, word)
+			}
+			open = slices.DeleteFunc(open, func(q *question) bool { return q.vouched >= vouchers || q.disowned >= state.Config.Majority() })
+			if awaited--; len(open) == 0 {
+				return nil
+			} else if awaited == 0 {
+				ask(len(unasked))
+			}
+		}
+	}
+	if ended {
+		return local.ErrSuperseded
+	}
+	return ctx.Err()
+}
+
+func (q *question) hear(from identity.Key, word wire.Word) {
+	if !word.Disowns {
+		q.vouched++
+	} else if q.disowned++; word.Held.Compare(q.highest) > 0 {
+		q.highest, q.holder = word.Held, from
+	}
+}
+
+func (pl *puller) likeliestFirst(config seat.Config) []identity.Key {
+	rank := func(key identity.Key) int {
+		switch {
+		case key == pl.how.To:
+			return 0
+		case key == pl.Self.Key || pl.BeliefOf(key).Absent():
+			return 2
+		}
+		return 1
+	}
+	return slices.SortedStableFunc(slices.Values(config.Keys()), func(a, b identity.Key) int { return rank(a) - rank(b) })
+}
+
+// askSeat returns no words if the seat has none to give. A liar must gain nothing by telling only some seats of a new epoch.
+func (pl *puller) askSeat(ctx context.Context, state seat.State, to identity.Key, questions []*question) wire.VouchReply {
+	request := wire.VouchRequest{Source: wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch}}
+	for _, q := range questions {
+		request.Doubts = append(request.Doubts, q.Doubt)
+	}
+	how := rpc.Call{To: to, Class: pl.how.Class}
+	reply, err := local.Call(ctx, pl.Host, wire.Vouch, how, request)
+	if err == nil && reply.Epoch < pl.source.Epoch {
+		pl.epochs.Teach(ctx, to, pl.source.Partition, state.Chain)
+		reply, err = local.Call(ctx, pl.Host, wire.Vouch, how, request)
+	}
+	if err != nil || len(reply.Words) != len(questions) {
+		reply.Words = nil
+	}
+	return reply
+}

@@ -1,0 +1,188 @@
+package index_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// plant has a seat hold a record that it was never sent. It then shows it to readers, fellow seats and successors.
+func (s scene) plant(h *indextest.Host, item record.Item) {
+	s.t.Helper()
+	if err := h.Server.Store.Update(s.Bucket.Partition(), func(tx *store.Tx) error { tx.Replace(item); return nil }); err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+// forge signs a deletion of a name, whose counter is so far above the stored one.
+func (s scene) forge(on *indextest.Gateway, of index.Name, above uint64, permit *record.Permit) record.Item {
+	s.t.Helper()
+	held, err := s.gw.Get(s.t.Context(), s.Bucket, of)
+	if err != nil {
+		s.t.Fatal(err)
+	}
+	entry := index.Entry{Name: of, Version: held.Record.Entry.Version, Deleted: true}
+	entry.Version.Counter += above
+	item, _ := record.SignOn(&on.Secret, on.Member, s.Bucket, index.Record{Entry: entry}, held.Generation, permit)
+	return item
+}
+
+// withstands reads "a" while a seat shows a forgery, while other seats are replaced, and once that one has gone.
+func (s scene) withstands(liar *indextest.Host, forged record.Item) {
+	s.t.Helper()
+	read := func() {
+		s.t.Helper()
+		for range 4 {
+			s.expect(s.Gateway("owner"), "a", "1")
+		}
+		time.Sleep(time.Minute)
+	}
+	s.plant(liar, forged)
+	read()
+	read()
+	if len(s.Hosts) > len(s.Seats()) {
+		for range 2 {
+			for _, h := range s.Seats() {
+				if h != liar && h.Server != nil {
+					h.Kill()
+					break
+				}
+			}
+			time.Sleep(2 * time.Minute)
+			read()
+		}
+	}
+	liar.Kill()
+	read()
+	read()
+}
+
+func TestNoSeatSpreadsAForgery(t *testing.T) {
+	for _, homes := range []int{3, 8} {
+		for place := range min(homes, 5) {
+			for above := range uint64(2) {
+				t.Run(fmt.Sprintf("%d homes, seat %d, %d above", homes, place, above), func(t *testing.T) {
+					play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {
+						s.put("a", "1")
+						time.Sleep(time.Minute)
+						forged := s.forge(s.gw, name("a"), above, nil)
+						s.replaceGateway()
+						s.withstands(s.Seats()[place], forged)
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestNoSeatSpreadsAFormerGuestsRecord(t *testing.T) {
+	play(t, indextest.Options{Homes: 8, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		policy, _ := record.Sign(s.gw.Member, s.Bucket, index.Record{Entry: index.Entry{Version: s.grant(s.friend(true))}, Grants: []index.Grant{s.friend(true)}}, 0, nil)
+		signed, _ := record.Decode(policy.Body)
+		s.grant()
+		time.Sleep(time.Minute)
+		s.withstands(s.Seats()[0], s.forge(s.Gateway("friend"), name("a"), 1, &signed.Issued[0]))
+	})
+}
+
+func TestAForgedPolicyOnOneSeatHoldsUpNoChange(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		s.grant(s.friend(false))
+		time.Sleep(time.Minute)
+		stolen := s.gw
+		s.replaceGateway()
+		for _, liar := range s.Seats() {
+			s.plant(liar, s.forge(stolen, index.PolicyName, 1, nil))
+			reserved, err := s.gw.Reserve(s.t.Context(), s.Bucket, index.PolicyName)
+			if err != nil || len(reserved.Replaces.Grants) != 1 {
+				s.t.Fatal(reserved.Replaces, err)
+			}
+			s.grant(s.friend(false))
+			time.Sleep(time.Minute)
+		}
+	})
+}
+
+// The seats have promised the very version that the thief signs, but to a device that countersigns.
+func TestAForgeryTakesNoPromiseOfAnotherDevice(t *testing.T) {
+	play(t, indextest.Options{Homes: 8}, func(s scene) {
+		s.put("a", "1")
+		stolen := s.gw
+		s.replaceGateway()
+		r, generation := s.next(s.gw, "a", "")
+		forged, _ := record.Sign(stolen.Member, s.Bucket, r, generation, nil)
+		s.plant(s.Seats()[0], forged)
+		s.unrobbed()
+	})
+}
+
+func TestALongForgottenForgeryDeletesNothing(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Generation: time.Minute}, func(s scene) {
+		s.put("a", "1")
+		forged := s.forge(s.gw, name("a"), 1, nil)
+		s.replaceGateway()
+		s.age(33)
+		s.plant(s.Seats()[0], forged)
+		for range 20 { // any two seats may answer first
+			s.expect(s.Gateway("owner"), "a", "1")
+		}
+	})
+}
+
+// The write is on three seats of five, of which two then sleep. It looks just like a forgery.
+func TestTheLastWriteOfARevokedDeviceIsKept(t *testing.T) {
+	play(t, indextest.Options{Homes: 8, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		holders := s.Seats()[:3]
+		s.drop(func(_ identity.Key, call rpc.Call) bool {
+			return call.Method == wire.Survey.Method || (call.Method == wire.Reserve.Method || call.Method == wire.Put.Method) && !among(holders, call.To)
+		})
+		s.put("a", "2")
+		s.put("b", "1")
+		s.replaceGateway()
+		holders[0].Sleep()
+		holders[1].Sleep()
+		s.drop(nil)
+		s.expect(s.gw, "a", "2")
+		time.Sleep(2 * time.Minute)
+		holders[2].Kill()
+		s.expect(s.gw, "b", "1")
+	})
+}
+
+// Seats that differed for good could not park.
+func TestAWriteThatARevocationCutsOffStillSpreads(t *testing.T) {
+	play(t, indextest.Options{Homes: 8}, func(s scene) {
+		s.put("a", "1")
+		s.replaceGateway()
+		s.abandon(s.Seats()[0], "a", "2")
+		s.replaceGateway()
+		s.drop(nil)
+		s.Await(time.Minute, "agreement", s.Converged)
+		s.expect(s.gw, "a", "2")
+	})
+}
+
+func TestARemainingDevicesRecordsAreNotDoubted(t *testing.T) {
+	play(t, indextest.Options{Homes: 8}, func(s scene) {
+		s.replaceGateway()
+		s.abandon(s.Seats()[0], "a", "1")
+		s.drop(func(_ identity.Key, call rpc.Call) bool {
+			if call.Method == wire.Vouch.Method {
+				s.t.Error("the seats are asked about the record")
+			}
+			return false
+		})
+		s.Await(time.Minute, "agreement", s.Converged)
+	})
+}
