@@ -1,16 +1,27 @@
 # At night a member could use only a fifth of their quota
 
-**Found by** a model tester of the core. Among 15 homes, two laptops stayed awake. After 41 MB of an empty quota of 200, every PUT got 503. **Fixed among up to 64 laptops.**
+**Fixed for a quota that is free when the lids close.** Two limits remain, of which one has no fix and the other was not attempted.
+**Found by** a model tester of the core. Among 15 homes, two laptops stayed awake. After 41 MB of an empty quota of 200, every PUT got 503.
 
 **Cause.** Each host allowed a member only its share of the quota, here 3/15. At night every block goes to the same two.
 
-**Fix.** The [leeway](bug-quota-early.md) of a host grows, while half the homes or more sleep, to its share among those awake. It remembers each sleeper's last answer, and asks again by day about the members who have written at night.
+**Fix.** The [leeway](bug-quota-early.md) of a host grows, while half the homes or more sleep, to its share among those awake.
 
-**Cost.** A host that has never asked about a member, or has restarted since, counts the sleepers as holding nothing. A member who is near the quota can then store most of another in that night.
+The first version counted a sleeper as it had last answered, and so as empty for a member that the host had never asked about. It also stopped at 64 laptops, as it asked them all.
+Hosts now report a member's growth to each other while they are awake, and save the reports. Among more laptops only those that have reported are asked.
 
-**What is left.** Among more laptops a host cannot ask them all, and keeps to its share and its overdraft of 1% of its disk. And blocks that the awake laptops take as holders stay there, so their disks can reach the point where writes stop before the others' do.
-The refusal is then a 503, as the write will pass by day.
+| In quotas, on a virtual clock | Without reports | With |
+|---|---|---|
+| A first night, after 0.8 by day; also after a restart | 1.03 more | under 0.45 more |
+| A day, after a night that filled the quota | 0.64 more | under 0.5 more |
 
-**Not tried.** Writing every block of the night to stand-ins would keep those disks free. It triples the copying in the morning, and the blocks would be unreadable the next night.
+**Cost.** A new call, `block.report`, and the file `repair/holdings.v1`. A host counts a member's live bytes at each report, and one member's every ten minutes.
+Among over 64 laptops, evenly spread data is never reported, so a member can reach twice the quota there.
 
-**Tests.** `TestTheLaptopsThatStayAwakeTakeWhatIsLeftOfAQuota`. `TestAQuotaCanBeFilledAtNightAmongManyLaptops` is the expected failure.
+**What is left.**
+
+- A write needs room in two homes that are awake. Once their disks reach the point where writes stop, nothing can take it until others wake. Writing the night's blocks to stand-ins would free those disks for the next night, but make them unreadable then.
+- A sleeper cannot learn of a deletion, and only it knows which uploads it has. So its share stays charged until it wakes. Reports by upload would mend that, at the price of every host keeping every other's list.
+
+**Tests.** `TestTheLaptopsThatStayAwakeTakeWhatIsLeftOfAQuota`, `TestAQuotaCanBeFilledAtNightAmongManyLaptops`, `TestAFirstNightTakesOnlyWhatIsLeftOfAQuota` and `TestAQuotaThatWasFilledAtNightIsNotFilledAgainByDay`.
+`TestDeletingAtNightFreesTheQuotaOnLaptopsThatSleep` is the expected failure.

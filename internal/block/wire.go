@@ -10,7 +10,7 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// SmallRequest bounds every request that carries no block data.
+// SmallRequest bounds every request that carries no block data, but for a report.
 const SmallRequest = 512
 
 // SmallReply bounds a reply, but for the block data in it.
@@ -24,6 +24,7 @@ var (
 	ConfirmMethod = rpc.Typed[StoreRequest, StoreReply]{Method: rpc.Method{ID: 90, Name: "block.confirm", Access: rpc.Hosts, MaxRequest: SmallRequest, MaxReply: SmallReply}}
 	UsageMethod   = rpc.Typed[UsageRequest, Usage]{Method: rpc.Method{ID: 92, Name: "block.usage", Access: rpc.Hosts, MaxRequest: SmallRequest, MaxReply: SmallReply}}
 	TakenMethod   = rpc.Typed[bool, int64]{Method: rpc.Method{ID: 93, Name: "block.taken", Access: rpc.Members, ReadOnly: true, MaxRequest: SmallRequest, MaxReply: SmallReply}}
+	ReportMethod  = rpc.Typed[Report, struct{}]{Method: rpc.Method{ID: 94, Name: "block.report", Access: rpc.Hosts, MaxRequest: 48 * MaxReport, MaxReply: SmallReply}}
 	PingMethod    = rpc.Method{ID: 91, Name: "block.ping", Access: rpc.Members, ReadOnly: true, MaxRequest: SmallRequest, MaxReply: SmallReply}
 )
 
@@ -104,7 +105,15 @@ type UsageRequest struct {
 type Usage struct {
 	Fill  float32 `cbor:"1,keyasint,omitempty"` // bytes on its disk, over those at which it refuses new blocks
 	Taken int64   `cbor:"2,keyasint,omitempty"` // by the member
+	// Excess is the deleted bytes that Taken includes although they were to be left out, as the host has too many of them.
+	Excess int64 `cbor:"3,keyasint,omitempty"`
 }
+
+// Report is the live bytes of at most MaxReport members on the host that sends it.
+type Report map[identity.Key]int64
+
+// MaxReport keeps a report to a few packets.
+const MaxReport = 128
 
 // Duty is what a host must do about a block's other copies, besides storing its own.
 type Duty uint8

@@ -82,7 +82,7 @@ func Open(cfg Config) (*Host, error) {
 		return nil, errors.Join(err, held.Close(), spares.Close())
 	}
 	h.Blocks = holder.New(holder.Config{
-		Store: held, Shelf: shelf, Index: cfg.Namer,
+		Store: held, Shelf: shelf, Index: cfg.Namer, Holdings: filepath.Join(cfg.Dir, "repair", "holdings.v1"),
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Secret: cfg.Secret, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	h.Repair = repair.Open(repair.Config{

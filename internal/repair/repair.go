@@ -162,17 +162,11 @@ func Open(cfg Config) *Service {
 // Run works until ctx ends. Failures are logged and tried again, as nobody is there to be told.
 func (s *Service) Run(ctx context.Context) {
 	var work sync.WaitGroup
-	for _, part := range []func(context.Context){s.court.Run, s.reconcile, s.fetcher.run, s.handOn, s.scrub, s.keepDamage, s.collect, s.salvage, s.spares.Run, s.reviewNights} {
+	for _, part := range []func(context.Context){s.court.Run, s.reconcile, s.fetcher.run, s.handOn, s.scrub, s.keepDamage, s.collect, s.salvage, s.spares.Run, s.cfg.Blocks.Report} {
 		work.Go(func() { part(ctx) })
 	}
 	work.Wait()
 	s.saveShirkers(s.outlook())
-}
-
-func (s *Service) reviewNights(ctx context.Context) {
-	for wake.After(ctx, retry.Max) {
-		s.cfg.Blocks.ReviewNights(ctx)
-	}
 }
 
 func (s *Service) changed() {

@@ -3,8 +3,10 @@ package blocktest
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -52,6 +54,7 @@ type Cooperative struct {
 // Host is a holder with its store and its repair.
 type Host struct {
 	*holder.Server
+	Config   holder.Config
 	Repair   *repair.Service // it makes third copies, but is not run
 	Key      identity.Key
 	Secret   identity.Secret
@@ -95,6 +98,27 @@ func (c *Cooperative) Watch(func(identity.Key, bool)) {}
 // Sleep closes a lid, and with hinted lets presence know.
 func (c *Cooperative) Sleep(h *Host, hinted bool) {
 	c.Net.Pause(h.Key)
+	c.hint(h, hinted)
+}
+
+// Wake opens a lid.
+func (c *Cooperative) Wake(h *Host) {
+	c.Net.Resume(h.Key)
+	c.hint(h, false)
+}
+
+// Report has the hosts tell each other what they hold, until the function that it returns is called.
+func (c *Cooperative) Report() (stop func()) {
+	ctx, cancel := context.WithCancel(c.Context())
+	var reporting sync.WaitGroup
+	for _, h := range c.Hosts {
+		server := h.Server
+		reporting.Go(func() { server.Report(ctx) })
+	}
+	return func() { cancel(); reporting.Wait() }
+}
+
+func (c *Cooperative) hint(h *Host, hinted bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.asleep[h.Key] = hinted
@@ -132,7 +156,8 @@ func (c *Cooperative) AddHomes(n int, capacity int64) {
 		fixture.Must(c, err)
 		c.Cleanup(func() { _ = h.Store.Close(); synctest.Wait() }) // stalled writes end now, before the directory goes
 		h.Endpoint = c.admit(roster.Device{Key: h.Key, Member: h.Key, Home: rostertest.Home(len(c.Hosts)), Capacity: capacity, Weight: capacity})
-		h.Server = holder.New(holder.Config{Store: h.Store, Index: c.Index, Endpoint: h.Endpoint, Roster: c.Roster, Secret: secret})
+		h.Config = holder.Config{Store: h.Store, Index: c.Index, Holdings: filepath.Join(c.TempDir(), "holdings"), Endpoint: h.Endpoint, Roster: c.Roster, Secret: secret}
+		h.Server = holder.New(h.Config)
 		spares, err := store.Open(store.Config{Dir: c.TempDir()})
 		fixture.Must(c, err)
 		c.Cleanup(func() { _ = spares.Close() })

@@ -18,10 +18,12 @@ import (
 // unused, and at night with the parts of all that sleep. A host therefore lets a member go past its part there, for as much as all hosts together say is left.
 
 const (
-	// leewayHosts is the most hosts that are all asked. Among more, one home's part is a few percent of a quota at most.
+	// leewayHosts is the most hosts that are all asked. Among more, one home's part is a few percent of a quota at most, and only
+	// the hosts that have reported some of the member's bytes are asked.
 	leewayHosts = 64
-	// For nightMemory after a member has needed leeway at night, the others are asked every reviewEvery by day.
-	nightMemory, reviewEvery = 30 * 24 * time.Hour, 4 * time.Hour
+	// mostCopies is how many times its quota a member may have on all hosts together, before those refuse too where its part is
+	// not used up. That leaves room for blocks on their way to other holders, or for one liar.
+	mostCopies = layout.Copies + 1
 )
 
 // stretch is how many times their parts the other homes must take, if a member's data misses the heaviest.
@@ -35,9 +37,6 @@ func stretch(view roster.View) float64 {
 
 // nightShare is this host's share of new blocks while half the homes or more sleep, and otherwise zero.
 func (s *Server) nightShare(view roster.View, self roster.Device) float64 {
-	if len(view.Hosts()) > leewayHosts {
-		return 0
-	}
 	awake := layout.New(slices.DeleteFunc(slices.Clone(view.Hosts()), func(host roster.Device) bool {
 		return host.Key != self.Key && s.contacts.Asleep(host.Key)
 	}))
@@ -54,12 +53,16 @@ type leeways struct {
 }
 
 type leeway struct {
-	bytes      float64
-	at         time.Time
-	nightAt    time.Time // when it was last needed at night
-	reviewedAt time.Time
-	others     map[identity.Key]float64 // each host's last answer
-	running    chan struct{}            // closed when the poll in progress ends; nil if there is none
+	finding
+	at      time.Time
+	running chan struct{} // closed when the poll in progress ends; nil if there is none
+}
+
+// finding is the result of a poll.
+type finding struct {
+	bytes float64 // live, that the member would have here if all that is left of its quota came this way
+	over  bool    // the hosts that answered have more than mostCopies
+	since float64 // what the member had here when that was first found
 }
 
 func newLeeways() *leeways {
@@ -67,18 +70,23 @@ func newLeeways() *leeways {
 	return &leeways{members: members}
 }
 
-// leeway is the live bytes that a member would have here if all that is left of its quota came this way.
-func (s *Server) leeway(ctx context.Context, view roster.View, member identity.Key, live float64) float64 {
-	night := s.limits(view).night > 0
+// pastMost is pastTotal for a member whose quota has gone to a few hosts, as it does at night. Reports only raise the question.
+func (s *Server) pastMost(ctx context.Context, view roster.View, member identity.Key, live float64) (since float64, over bool) {
+	if live+s.elsewhere(view, member) <= mostCopies*float64(view.Quota()) {
+		return 0, false
+	}
+	f := s.leeway(ctx, view, member, live)
+	return max(live-f.since, 0), f.over
+}
+
+// leeway asks the other hosts about a member that has some live bytes here, unless that was done lately.
+func (s *Server) leeway(ctx context.Context, view roster.View, member identity.Key, live float64) finding {
 	s.leeways.mu.Lock()
 	defer s.leeways.mu.Unlock()
 	w, ok := s.leeways.members.Get(member)
 	if !ok {
-		w = &leeway{others: map[identity.Key]float64{}}
+		w = &leeway{}
 		s.leeways.members.Add(member, w)
-	}
-	if night {
-		w.nightAt = time.Now()
 	}
 	if w.running == nil && time.Since(w.at) > usageLife {
 		if time.Since(w.at) > 2*usageLife {
@@ -86,11 +94,15 @@ func (s *Server) leeway(ctx context.Context, view roster.View, member identity.K
 		}
 		w.running = make(chan struct{})
 		go func() {
-			left := float64(view.Quota()) - (live+s.takenElsewhere(view, member, w))/layout.Copies
+			quota, answered := float64(view.Quota()), s.askOthers(view, member)
+			left := quota - (live+s.elsewhere(view, member))/layout.Copies
 			s.leeways.mu.Lock()
 			defer s.leeways.mu.Unlock()
+			if !w.over || live < w.since {
+				w.since = live
+			}
 			close(w.running)
-			w.bytes, w.at, w.running = live+left, time.Now(), nil
+			w.bytes, w.over, w.at, w.running = live+left, live+answered > mostCopies*quota, time.Now(), nil
 		}()
 	}
 	if running := w.running; running != nil && w.bytes <= live {
@@ -101,52 +113,31 @@ func (s *Server) leeway(ctx context.Context, view roster.View, member identity.K
 		}
 		s.leeways.mu.Lock()
 	}
-	return w.bytes
+	return w.finding
 }
 
-// ReviewNights finds out, by day, what the members who write at night have on the hosts that sleep then. It is called now and then.
-func (s *Server) ReviewNights(ctx context.Context) {
-	view := s.cfg.Roster.Current()
-	if s.limits(view).night > 0 || len(view.Hosts()) > leewayHosts {
-		return
-	}
-	s.leeways.mu.Lock()
-	due := map[identity.Key]*leeway{}
-	for _, member := range s.leeways.members.Keys() {
-		if w, _ := s.leeways.members.Peek(member); time.Since(w.nightAt) < nightMemory && time.Since(w.reviewedAt) > reviewEvery {
-			due[member], w.reviewedAt = w, time.Now()
-		}
-	}
-	s.leeways.mu.Unlock()
-	for member, w := range due {
-		if ctx.Err() == nil {
-			s.takenElsewhere(view, member, w)
-		}
-	}
-}
-
-// takenElsewhere is a member's live bytes on the other hosts. A silent one counts as it last answered, or else as having none.
-func (s *Server) takenElsewhere(view roster.View, member identity.Key, w *leeway) (bytes float64) {
+// askOthers brings a member's holdings up to date, and returns its live bytes on the hosts that answered.
+func (s *Server) askOthers(view roster.View, member identity.Key) (bytes float64) {
 	ctx, cancel := context.WithTimeout(context.Background(), usagePatience)
 	defer cancel()
-	var asking sync.WaitGroup
+	var (
+		asking sync.WaitGroup
+		mu     sync.Mutex
+	)
+	known := s.holdings.of(member)
 	for _, host := range view.Hosts() {
-		if host.Key == s.cfg.Secret.Key() || s.contacts.Asleep(host.Key) {
+		if host.Key == s.cfg.Secret.Key() || s.contacts.Asleep(host.Key) || len(view.Hosts()) > leewayHosts && known[host.Key] == 0 {
 			continue
 		}
 		asking.Go(func() {
 			if usage, err := s.askUsage(ctx, view, host.Key, block.UsageRequest{Member: member, Live: true}); err == nil {
-				s.leeways.mu.Lock()
-				defer s.leeways.mu.Unlock()
-				w.others[host.Key] = max(float64(usage.Taken), 0)
+				s.holdings.set(member, host.Key, usage.Taken)
+				mu.Lock()
+				defer mu.Unlock()
+				bytes += believed(view, usage.Taken-usage.Excess)
 			}
 		})
 	}
 	asking.Wait()
-	s.leeways.mu.Lock()
-	defer s.leeways.mu.Unlock()
-	for _, host := range view.Hosts() {
-		bytes += w.others[host.Key]
-	}
 	return bytes
 }

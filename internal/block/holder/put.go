@@ -140,7 +140,9 @@ func (s *Server) store(request block.StoreRequest, b block.Block, member identit
 		defer s.fresh(Fresh{Header: b.Header})
 	}
 	err := s.cfg.Store.PutVerified(b, member)
-	if err != nil && !errors.Is(err, store.ErrSick) {
+	if err == nil {
+		s.growth.note(member)
+	} else if !errors.Is(err, store.ErrSick) {
 		s.cfg.Log.Warn("cannot store a block", "block", b.Ref, "err", err)
 	}
 	return err

@@ -120,9 +120,12 @@ func (s *Server) accepts(ctx context.Context, view roster.View, member identity.
 		deleted = s.released.of(ctx, member, taken-part-beyond)
 		live -= min(deleted, l.forgiven(part, room))
 	}
-	// The others are asked even if no answer could help now, so that a full quota is remembered at night.
-	if most := max(l.stretched(view), l.night*float64(view.Quota())); least == 0 && live >= part+beyond && most > part {
-		part = max(part, min(most, s.leeway(ctx, view, member, live)))
+	if live < part+beyond {
+		if since, over := s.pastMost(ctx, view, member, live); over {
+			least = max(least, part+since)
+		}
+	} else if most := max(l.stretched(view), l.night*float64(view.Quota())); least == 0 && most > part {
+		part = max(part, min(most, s.leeway(ctx, view, member, live).bytes))
 	}
 	if live = max(live, least); live < part+beyond || s.grace.allows(member, total, size, part, live-l.overdraft(view)) {
 		return nil
@@ -142,10 +145,7 @@ func (s *Server) acceptsCopy(ctx context.Context, view roster.View, member ident
 	if err != nil || taken < l.part(view) {
 		return err
 	}
-	limit := l.copies(view, member) + l.own(view, member)
-	if fresh {
-		limit = max(limit, l.night*float64(view.Quota())+l.overdraft(view))
-	}
+	limit := max(l.copies(view, member)+l.own(view, member), l.night*float64(view.Quota())+l.overdraft(view))
 	if taken < limit || taken < l.repaired && taken-s.released.of(ctx, member, taken-limit) < limit {
 		return nil
 	}

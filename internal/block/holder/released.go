@@ -40,7 +40,7 @@ type Namer interface {
 }
 
 // released counts the bytes of a member's deleted, overwritten and failed uploads, which stay on the disk for
-// days until they are collected. Nothing is counted for a member under its quota, so most cost nothing. The figure
+// days until they are collected. They are counted only for a member at its quota, or for a report. The figure
 // only relaxes a quota and deletes nothing, so it need not be exact.
 type released struct {
 	store *store.Store
@@ -63,6 +63,10 @@ func newReleased(s *store.Store, index Namer) *released {
 
 // of returns a member's released bytes. It waits for a fresh count only if the last is no more than needed.
 func (r *released) of(ctx context.Context, member identity.Key, needed float64) float64 {
+	return r.within(ctx, member, needed, countPatience)
+}
+
+func (r *released) within(ctx context.Context, member identity.Key, needed float64, patience time.Duration) float64 {
 	if r.index == nil {
 		return 0
 	}
@@ -82,7 +86,7 @@ func (r *released) of(ctx context.Context, member identity.Key, needed float64) 
 		select {
 		case <-running:
 		case <-ctx.Done():
-		case <-time.After(countPatience):
+		case <-time.After(patience):
 		}
 		r.mu.Lock()
 	}

@@ -124,6 +124,9 @@ func (s *Server) poll(view roster.View, member identity.Key, t *total, taken flo
 		var bytes float64
 		for kind, size := range [2]int{ownSample, otherSample} {
 			if share, ok := s.sample(view, kinds[kind], size, block.UsageRequest{Member: member, Live: live}); ok {
+				if kind == 1 && s.limits(view).night > 0 { // the few that are awake take every block, and are no sample of the rest
+					share = min(share, used[kind])
+				}
 				used[kind] = share
 			}
 			for _, a := range kinds[kind] {

@@ -72,24 +72,27 @@ func (s *Server) Full() bool {
 func (s *Server) serveUsage(ctx context.Context, from identity.Key, request block.UsageRequest) (block.Usage, error) {
 	s.disks.note(from, request.Fill)
 	view := s.cfg.Roster.Current()
-	return block.Usage{Fill: s.fill(s.limits(view)), Taken: s.taken(ctx, view, request.Member, request.Live)}, nil
+	usage := s.usage(ctx, view, request.Member, request.Live)
+	usage.Fill = s.fill(s.limits(view))
+	return usage, nil
 }
 
 // serveTaken tells a device what its own member takes here.
 func (s *Server) serveTaken(ctx context.Context, from identity.Key, live bool) (int64, error) {
 	view := s.cfg.Roster.Current()
 	device, _ := view.Device(from)
-	return s.taken(ctx, view, device.Member, live), nil
+	return s.usage(ctx, view, device.Member, live).Taken, nil
 }
 
-// taken is a member's bytes here. With live it leaves out those that are deleted, as a quota does.
-func (s *Server) taken(ctx context.Context, view roster.View, member identity.Key, live bool) int64 {
+// usage is a member's bytes here. With live it leaves out those that are deleted, as a quota does.
+func (s *Server) usage(ctx context.Context, view roster.View, member identity.Key, live bool) block.Usage {
 	l, room := s.limits(view), s.cfg.Store.Room(member)
-	taken := float64(room.Taken)
-	if live && taken > 0 {
-		taken -= min(s.released.of(ctx, member, taken), l.forgiven(max(l.part(view), l.own(view, member)), room))
+	if !live || room.Taken == 0 {
+		return block.Usage{Taken: room.Taken}
 	}
-	return int64(max(taken, 0))
+	deleted := min(s.released.of(ctx, member, float64(room.Taken)), float64(room.Taken))
+	forgiven := min(deleted, l.forgiven(max(l.part(view), l.own(view, member)), room))
+	return block.Usage{Taken: room.Taken - int64(forgiven), Excess: int64(deleted - forgiven)}
 }
 
 // askUsage tells a host how full this one is, and learns the same of it.

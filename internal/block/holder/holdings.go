@@ -1,0 +1,103 @@
+package holder
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"os"
+	"sync"
+	"time"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// The holdings are saved at most once in saveGap for each member, so that a large file is seldom written.
+const saveGap = 200 * time.Millisecond
+
+// holdings is what each host last said of each member's live bytes there, by member and host. It stands in for hosts that sleep.
+type holdings struct {
+	path    string // empty if they are not saved
+	changed chan struct{}
+
+	mu    sync.Mutex
+	bytes map[identity.Key]map[identity.Key]int64
+}
+
+func loadHoldings(path string) *holdings {
+	h := &holdings{path: path, changed: make(chan struct{}, 1)}
+	if raw, err := os.ReadFile(path); err != nil || codec.Unmarshal(raw, &h.bytes) != nil || h.bytes == nil {
+		h.bytes = map[identity.Key]map[identity.Key]int64{}
+	}
+	return h
+}
+
+func (h *holdings) set(member, host identity.Key, bytes int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if bytes = max(bytes, 0); h.bytes[member][host] == bytes {
+		return
+	}
+	if h.bytes[member] == nil {
+		h.bytes[member] = map[identity.Key]int64{}
+	}
+	h.bytes[member][host] = bytes
+	wake.Signal(h.changed)
+}
+
+// of is a member's bytes on each host.
+func (h *holdings) of(member identity.Key) map[identity.Key]int64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return maps.Clone(h.bytes[member])
+}
+
+// on is each member's bytes on a host. One that has had some there and has none now is listed too.
+func (h *holdings) on(host identity.Key) map[identity.Key]int64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	members := map[identity.Key]int64{}
+	for member, hosts := range h.bytes {
+		if bytes, ok := hosts[host]; ok {
+			members[member] = bytes
+		}
+	}
+	return members
+}
+
+// elsewhere is a member's bytes on the other hosts. What a gone one had has been copied to the rest.
+func (s *Server) elsewhere(view roster.View, member identity.Key) (sum float64) {
+	gone := s.limits(view).gone
+	for host, bytes := range s.holdings.of(member) {
+		if _, admitted := view.Device(host); admitted && !gone[host] && host != s.cfg.Secret.Key() {
+			sum += believed(view, bytes)
+		}
+	}
+	return sum
+}
+
+// believed limits a host's word to one copy of a whole quota, so that a liar takes at most a third of it.
+func believed(view roster.View, bytes int64) float64 {
+	return float64(min(max(bytes, 0), view.Quota()))
+}
+
+// keep saves the holdings as they change, until ctx ends.
+func (h *holdings) keep(ctx context.Context, log *slog.Logger) {
+	for h.path != "" {
+		select {
+		case <-ctx.Done():
+			return
+		case <-h.changed:
+		}
+		h.mu.Lock()
+		raw, members := codec.Marshal(h.bytes), len(h.bytes)
+		h.mu.Unlock()
+		if err := safefile.Write(h.path, raw, 0o600); err != nil {
+			log.Warn("cannot save what other hosts hold", "err", err)
+		}
+		wake.After(ctx, time.Duration(members)*saveGap)
+	}
+}
