@@ -214,7 +214,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`full-disk-restart`](bug-full-disk-restart.md): A full disk and a restart stopped three homes, and `rescue` saw nothing
 - [`full-disk-vetoes`](bug-full-disk-vetoes.md): One laptop with a full or sick disk stopped collection on every laptop
 - [`fuzz-deadline`](bug-fuzz-deadline.md): Go reported the end of a fuzzer's time as a failure
-- [`garbage-fills-one`](bug-garbage-fills-one.md): One member's deleted objects can bring one host near its limit
+- [`garbage-fills-one`](bug-garbage-fills-one.md): One member's deleted objects could bring one host near its limit
 - [`garbage-returns`](bug-garbage-returns.md): Garbage could pass back and forth between its holders
 - [`ghost-uploads`](bug-ghost-uploads.md): A bucket that was made again listed the uploads of the deleted one
 - [`given-up-for-good`](bug-given-up-for-good.md): A laptop that was once given up was never copied from again

@@ -1,14 +1,16 @@
-# One member's deleted objects can bring one host near its limit
+# One member's deleted objects could bring one host near its limit
 
-**Found by** the test for [`quota-not-freed`](bug-quota-not-freed.md). Its check that no host is full failed, and was replaced by a weaker one, that another member can still write. A model reviewer noticed that. **Open.**
+**Fixed.** **Found by** the test for [`quota-not-freed`](bug-quota-not-freed.md). Its check that no host is full failed, and was replaced by a weaker one, that another member can still write. A model reviewer noticed that.
 
-**Cause.** The bound on a member's deleted bytes applies to uploads. A host that is past it still takes third copies, as a refusal could leave a block short. Among four homes one can so get half as much again.
+**Cause.** The bound on a member's deleted bytes applied to uploads. A host that is past it still takes third copies, as a refusal could leave a block short. Among four homes one could so get half as much again.
 
-**Tried.** With a bound of three quarters of the room, one of four disks of 20 MB reached its limit of 12.8 MB. With three fifths, which is kept, it reaches 11.8, and in 60 runs of 146 had no room for a block of full size.
-With one half, twelve dumps that fill a quarter of the disks were refused in 8 runs of 25.
+**Fix.** The write is refused, and not the copy. A host that has many of a member's deleted bytes asks the others every 10 s while the member writes.
+It takes no new block that is also meant for a host which is a quarter past the bound. The writer then tries other volumes, and says 507 if none will do.
 
-**Not tried.** Refusing such copies while no laptop is lost. Once others have filled the disks, it could deny live blocks their third copy.
+Of four disks on which writes stop at 12.8 MB, the fullest reached 11.8, and in 60 runs of 146 had no room for a block of full size. In 30 runs it now reached at most 9.7.
 
-**Effect.** Other members' writes go to the other hosts until collection.
+**Cost.** A member who rewrites without end is refused a little sooner. A host that lies can bring that about once the member has used half of the allowance.
 
-**Test.** `TestEndlessRewritingFillsNoHost` is the expected failure. It shows in some runs only.
+**Tried and failed.** Moving the bound alone. At three quarters a disk reached its limit. At one half, twelve dumps that fill a quarter of the disks were refused in 8 runs of 25.
+
+**Test.** `TestEndlessRewritingFillsNoHost`.

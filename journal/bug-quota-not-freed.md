@@ -6,7 +6,7 @@
 
 **Fix.** A member's live and deleted bytes together may take three fifths of the room that others leave. Past that, the error says that deleted objects use up the quota, and that their space comes back within four days.
 
-**What it let through.** One host can still [come near its limit](bug-garbage-fills-one.md) with such bytes.
+**What it let through.** One host could [come near its limit](bug-garbage-fills-one.md) with such bytes.
 
 **What is left.** Some bound must stay, as deleted blocks are kept for two to four days for the sake of slow readers and pending writes. `status` does not show deleted bytes.
 

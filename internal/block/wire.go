@@ -107,6 +107,8 @@ type Usage struct {
 	Taken int64   `cbor:"2,keyasint,omitempty"` // by the member
 	// Excess is the deleted bytes that Taken includes although they were to be left out, as the host has too many of them.
 	Excess int64 `cbor:"3,keyasint,omitempty"`
+	// Littered says that third copies have taken the host so far past that bound that the member should start no more.
+	Littered bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Report is the live bytes of at most MaxReport members on the host that sends it.

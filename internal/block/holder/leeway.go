@@ -63,6 +63,8 @@ type finding struct {
 	bytes float64 // live, that the member would have here if all that is left of its quota came this way
 	over  bool    // the hosts that answered have more than mostCopies
 	since float64 // what the member had here when that was first found
+
+	littered []identity.Key // the hosts that say so
 }
 
 func newLeeways() *leeways {
@@ -94,7 +96,8 @@ func (s *Server) leeway(ctx context.Context, view roster.View, member identity.K
 		}
 		w.running = make(chan struct{})
 		go func() {
-			quota, answered := float64(view.Quota()), s.askOthers(view, member)
+			quota := float64(view.Quota())
+			answered, littered := s.askOthers(view, member)
 			left := quota - (live+s.elsewhere(view, member))/layout.Copies
 			s.leeways.mu.Lock()
 			defer s.leeways.mu.Unlock()
@@ -102,6 +105,7 @@ func (s *Server) leeway(ctx context.Context, view roster.View, member identity.K
 				w.since = live
 			}
 			close(w.running)
+			w.littered = littered
 			w.bytes, w.over, w.at, w.running = live+left, live+answered > mostCopies*quota, time.Now(), nil
 		}()
 	}
@@ -116,8 +120,8 @@ func (s *Server) leeway(ctx context.Context, view roster.View, member identity.K
 	return w.finding
 }
 
-// askOthers brings a member's holdings up to date, and returns its live bytes on the hosts that answered.
-func (s *Server) askOthers(view roster.View, member identity.Key) (bytes float64) {
+// askOthers brings a member's holdings up to date, and returns its live bytes on the hosts that answered, and which of them are littered.
+func (s *Server) askOthers(view roster.View, member identity.Key) (bytes float64, littered []identity.Key) {
 	ctx, cancel := context.WithTimeout(context.Background(), usagePatience)
 	defer cancel()
 	var (
@@ -135,9 +139,12 @@ func (s *Server) askOthers(view roster.View, member identity.Key) (bytes float64
 				mu.Lock()
 				defer mu.Unlock()
 				bytes += believed(view, usage.Taken-usage.Excess)
+				if usage.Littered {
+					littered = append(littered, host.Key)
+				}
 			}
 		})
 	}
 	asking.Wait()
-	return bytes
+	return bytes, littered
 }

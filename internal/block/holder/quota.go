@@ -3,6 +3,7 @@ package holder
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
@@ -24,8 +25,8 @@ const (
 	// five homes that have become three.
 	oldQuotaShare = 0.9
 	// churnShare is how much of the room that others leave a member may fill with live and deleted bytes together.
-	// Third copies take a host up to half as far again.
-	churnShare = 0.6
+	// No host refuses a third copy for that, so once those have taken one litterMargin times as far, the block's other holders refuse it.
+	churnShare, litterMargin = 0.6, 1.25
 	// ownGain is how many times its part a member's own volumes must need of a host, for that to be allowed.
 	ownGain = 4
 )
@@ -92,10 +93,10 @@ func (s *Server) room(l limits, member identity.Key, size int, fresh bool) (stor
 }
 
 // accepts says why this host takes no block from a member, if so. The block has size bytes and belongs to an
-// upload of total. A size of zero only asks whether the upload may start.
+// upload of total. A size of zero only asks whether the upload may start. others are to have the block too.
 //
 // An upload may start while any of the member's part is left, and may then overdraw.
-func (s *Server) accepts(ctx context.Context, view roster.View, member identity.Key, total int64, size int) error {
+func (s *Server) accepts(ctx context.Context, view roster.View, member identity.Key, total int64, size int, others []identity.Key) error {
 	l := s.limits(view)
 	room, err := s.room(l, member, int(min(max(total, 0), block.MaxSize)), true)
 	if err != nil {
@@ -127,10 +128,16 @@ func (s *Server) accepts(ctx context.Context, view roster.View, member identity.
 	} else if most := max(l.stretched(view), l.night*float64(view.Quota())); least == 0 && most > part {
 		part = max(part, min(most, s.leeway(ctx, view, member, live).bytes))
 	}
+	littered := false
+	if least == 0 && len(others) > 0 && deleted > l.forgiven(part, room)/2 { // so a liar stops only a member who has deleted much
+		if littered = slices.ContainsFunc(s.leeway(ctx, view, member, live).littered, func(host identity.Key) bool { return slices.Contains(others, host) }); littered {
+			least = part
+		}
+	}
 	if live = max(live, least); live < part+beyond || s.grace.allows(member, total, size, part, live-l.overdraft(view)) {
 		return nil
 	}
-	if least == 0 && taken-deleted < part+beyond {
+	if (least == 0 || littered) && taken-deleted < part+beyond {
 		return block.ErrUncollected
 	}
 	return block.ErrQuota

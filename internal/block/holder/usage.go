@@ -91,8 +91,12 @@ func (s *Server) usage(ctx context.Context, view roster.View, member identity.Ke
 		return block.Usage{Taken: room.Taken}
 	}
 	deleted := min(s.released.of(ctx, member, float64(room.Taken)), float64(room.Taken))
-	forgiven := min(deleted, l.forgiven(max(l.part(view), l.own(view, member)), room))
-	return block.Usage{Taken: room.Taken - int64(forgiven), Excess: int64(deleted - forgiven)}
+	part := max(l.part(view), l.own(view, member))
+	forgiven := min(deleted, l.forgiven(part, room))
+	return block.Usage{
+		Taken: room.Taken - int64(forgiven), Excess: int64(deleted - forgiven),
+		Littered: deleted > forgiven && float64(room.Taken) > litterMargin*(forgiven+l.stretch*part),
+	}
 }
 
 // askUsage tells a host how full this one is, and learns the same of it.

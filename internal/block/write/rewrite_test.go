@@ -9,7 +9,6 @@ import (
 	"keyroute.example/keyroute/internal/block/blocktest"
 	"keyroute.example/keyroute/internal/block/fixture"
 	"keyroute.example/keyroute/internal/block/store"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/placement"
 )
 
@@ -71,9 +70,6 @@ func TestEndlessRewritingLeavesRoomForOthersAndIsToldWhy(t *testing.T) {
 }
 
 func TestEndlessRewritingFillsNoHost(t *testing.T) {
-	if knownbug.Sometimes(t, "garbage-fills-one", `a host takes nobody's blocks`) {
-		return
-	}
 	afterEndlessRewriting(t, func(c *blocktest.Cooperative) {
 		for _, h := range c.Hosts {
 			if h.Full() {
