@@ -19,9 +19,10 @@ type Retirement struct {
 	TooFewHomes bool   `json:"too_few_homes"` // would take blocks without this host
 	Blocks      int64  `json:"blocks"`        // that three other hosts do not have yet
 	Bytes       int64  `json:"bytes"`
-	Damaged     int    `json:"damaged"`         // blocks that this host cannot pass on
-	Seats       string `json:"seats,omitempty"` // why index seats are still here, once no block is
-	Disk        string `json:"disk,omitempty"`  // why the blocks cannot be counted
+	Damaged     int    `json:"damaged"`             // blocks that this host cannot pass on
+	Contested   int    `json:"contested,omitempty"` // of Blocks, those that too few homes can take, as a revoked device gave them another version
+	Seats       string `json:"seats,omitempty"`     // why index seats are still here, once no block is
+	Disk        string `json:"disk,omitempty"`      // why the blocks cannot be counted
 	Safe        bool   `json:"safe"`
 }
 
@@ -47,6 +48,7 @@ func retirement(n *node.Node, request *http.Request) (r Retirement, err error) {
 		return r, nil
 	}
 	progress := h.Repair.Progress()
+	r.Contested = progress.Contested
 	if r.Damaged = progress.Damaged + progress.Forked + h.Store.Unlisted(); !r.Retiring || r.Blocks > 0 {
 		return r, nil
 	}

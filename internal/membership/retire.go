@@ -57,6 +57,9 @@ func (d *Desk) Retire(ctx context.Context) error {
 			return errors.Join(fmt.Errorf("the retirement is off: %w", errTooFewHomes), d.Host(ctx, Change{Retiring: new(false)}))
 		case r.Safe || time.Since(reported) < retireReport:
 			continue
+		case r.Blocks > 0 && r.Blocks <= int64(r.Contested):
+			say(d.out, "Blocks still to hand on: %d. A revoked device gave other laptops different bytes under their names, and this waits until three other homes "+
+				"can take this laptop's. Wake or add a home, or revoke this laptop and leave it running.", r.Blocks)
 		case r.Blocks > 0:
 			say(d.out, "Blocks still to hand on: %d (%s). This waits for any new holder that is asleep.", r.Blocks, Size(r.Bytes))
 		default:

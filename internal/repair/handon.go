@@ -34,7 +34,7 @@ type handOnQueue struct {
 	busy     map[block.Volume]bool
 	surplus  map[block.Volume]summary    // what is held of volumes that belong elsewhere
 	garbage  map[block.Volume]garbageSet // of those, what nobody will take
-	forked   map[block.Ref]bool          // and what their writers have spoilt; only while retiring
+	forked   map[block.Ref]bool          // and what their writers have spoilt, with whether it may be left behind; only while retiring
 	handedOn []store.Info
 }
 
@@ -85,6 +85,7 @@ func (q *handOnQueue) set(v block.Volume, held summary, surplus bool) {
 func (q *handOnQueue) dropped(info store.Info) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	delete(q.forked, info.Ref)
 	q.handedOn = append(q.handedOn[max(0, len(q.handedOn)-handedOnMemory+1):], info)
 	if held, ok := q.surplus[info.Volume]; ok && held.blocks > 0 {
 		q.surplus[info.Volume] = summary{blocks: held.blocks - 1, bytes: held.bytes - int64(info.Size)}
@@ -158,32 +159,6 @@ func (s *Service) handOnVolume(ctx context.Context, v block.Volume, answered []i
 			s.handingOn.garbage[v] = garbage
 		}
 	}
-}
-
-// keepForked reports whether three hosts have a block's name, but its writer gave some of them other bytes. No host can tell
-// which are the true ones, so this copy stays. It holds up no retirement while that writer is admitted, and so could delete
-// the object anyway. A revoked device must not have that power.
-func (s *Service) keepForked(ctx context.Context, ref block.Ref, holders []identity.Key) bool {
-	b, err := s.read(ref)
-	if err != nil {
-		return false
-	}
-	forks := 0
-	for _, host := range holders {
-		switch s.prove(ctx, host, b) {
-		case forked:
-			forks++
-		case proved:
-		case undecided, failed:
-			return false
-		}
-	}
-	if _, admitted := s.cfg.Roster.Current().Device(b.Writer); forks > 0 && admitted && s.retiring() {
-		s.handingOn.mu.Lock()
-		defer s.handingOn.mu.Unlock()
-		s.handingOn.forked[ref] = true
-	}
-	return forks > 0
 }
 
 // relievers picks the three of some hosts, in three homes, whose copies would let this host drop its own. All of them

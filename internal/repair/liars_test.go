@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -59,6 +60,30 @@ func TestARevokedWritersForkedBlocksHoldUpNoRetirement(t *testing.T) {
 			c.Errorf("an hour after it began to retire, a host cannot hand on %d blocks", left)
 		}
 	})
+}
+
+// Each of three holders has its own version. Only with seven homes is there room for three more of the leaver's.
+func TestARevokedWritersForkedBlockIsLeftBehindOnlyInThreeOtherHomes(t *testing.T) {
+	for homes, waits := range map[int]int{4: 1, 7: 0} {
+		t.Run(fmt.Sprint(homes), func(t *testing.T) {
+			withCooperative(t, homes, func(c *cooperative) {
+				c.fork(1)
+				leaver := c.ranking(0, 1)[0]
+				held, err := leaver.store.List(0)
+				fixture.Must(c, err)
+				version, err := leaver.store.Get(held[0].Ref)
+				fixture.Must(c, err)
+				leaver.Retiring = true
+				c.publish()
+				c.roster.Remove(c.writer.Key())
+				time.Sleep(time.Hour)
+				copies := count(c.hosts, func(h *host) bool { return h != leaver && h.store.Confirm(version.Header) == nil })
+				if left, _, _ := leaver.Remaining(); int(left) != waits || leaver.Progress().Contested != waits || left == 0 && copies < 3 {
+					c.Errorf("among %d homes, %d blocks are left, %d are reported as contested, and %d others have the leaver's version", homes, left, leaver.Progress().Contested, copies)
+				}
+			})
+		})
+	}
 }
 
 func TestForkedBlocksAreKeptAndHoldUpNoOthers(t *testing.T) {

@@ -32,8 +32,9 @@ type Progress struct {
 	FetchBytes   int64          `json:"fetch_bytes"`
 	HandOnBlocks int64          `json:"hand_on_blocks"` // that it holds until others have them
 	HandOnBytes  int64          `json:"hand_on_bytes"`
-	Damaged      int            `json:"damaged"` // blocks here that await a good copy
-	Forked       int            `json:"forked"`  // blocks that it cannot hand on, as their writer gave other hosts other bytes
+	Damaged      int            `json:"damaged"`   // blocks here that await a good copy
+	Forked       int            `json:"forked"`    // blocks that it cannot hand on, as their writer gave other hosts other bytes
+	Contested    int            `json:"contested"` // more such blocks, which hold up its retirement, as their writer has been revoked
 	SendRate     float64        `json:"send_bytes_per_s"`
 	ReceiveRate  float64        `json:"receive_bytes_per_s"`
 	Gone         []identity.Key `json:"gone"`     // in the whole cooperative
@@ -52,7 +53,13 @@ func (s *Service) Progress() Progress {
 	p.FetchBlocks, p.FetchBytes = s.fetcher.left()
 	s.handingOn.mu.Lock()
 	defer s.handingOn.mu.Unlock()
-	p.Forked = len(s.handingOn.forked)
+	for _, dispensable := range s.handingOn.forked {
+		if dispensable {
+			p.Forked++
+		} else {
+			p.Contested++
+		}
+	}
 	for _, held := range s.handingOn.surplus {
 		p.HandOnBlocks, p.HandOnBytes = p.HandOnBlocks+int64(held.blocks), p.HandOnBytes+held.bytes
 	}
