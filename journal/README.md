@@ -370,7 +370,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`silent-host`](bug-silent-host.md): One host that never replied stopped the others' repair
 - [`silent-stop`](bug-silent-stop.md): A clean stop of the node made the aws cli exit with 0, with a file missing or short
 - [`silent-timeout`](bug-silent-timeout.md): `aws s3 sync` exited with 0, and files were not stored
-- [`six-seniors`](bug-six-seniors.md): Six seniors can take over a cooperative that nobody watches
+- [`six-seniors`](bug-six-seniors.md): Six seniors could take over a cooperative that nobody watches
 - [`slow-ending`](bug-slow-ending.md): A retirement, or the word that repair was done, could come minutes after the last copy
 - [`slow-morning`](bug-slow-morning.md): Seats missed the 60 s after a night
 - [`slow-reader`](bug-slow-reader.md): A steady reader at 64 kbit/s was cut off as stalled

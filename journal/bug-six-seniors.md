@@ -1,13 +1,26 @@
-# Six seniors can take over a cooperative that nobody watches
+# Six seniors could take over a cooperative that nobody watches
 
-**Found by** a model reviewer of the roster. The manual admitted it. **Open: no rule of the roster can end it while six seniors can admit a home.**
+**Fixed**, from 12 homes up. Among fewer, six keepers are most homes. A model reviewer of the roster found it, and the manual admitted it.
 
-**How it shows.** In `TestSixSeniorsCannotRemoveMostHomes`, which is expected to fail, six seniors remove 14 of 20 homes in 28 weeks. Every laptop runs, and nobody else is at a keyboard.
+**How it showed.** On the ledger, six seniors removed 14 of 20 homes in 28 weeks, while every laptop ran and nobody else was at a keyboard. They could as well invent two keepers every two weeks, and were most homes after 22.
+Three could invent 50 members for each home. Those divided the quota, and each could have every node keep some 600 claims and revocations.
 
-**Cause.** Laptops settle what 2*t* seniors back if no senior objects for a week. That lets a cooperative of hundreds of homes decide anything without calling most keepers to a keyboard.
+**Cause.** Laptops sign for their keepers, and settled whatever 2*t* seniors backed. The roster cannot tell an invented keeper from a real one, so a limit by the year would only delay the six.
 
-**What was weighed.** The reviewer proposed that laptops settle only a few keepers' expulsions a year. The six need none: in a trial on the ledger they admitted two invented keepers every two weeks,
-and kept 28 of 42 homes after 22 weeks. Most homes can settle anything. The roster cannot tell an invented keeper from a real one, so a limit on those admissions is a limit on honest growth, and only delays the six.
+**Fix.** The limits are not renewed by time, but by [the keepers of most homes acting in person](../docs/roster.md#confirmation). The invariant is that 2*t* seniors, with everybody whom the laptops have
+made a senior since then, keep fewer homes than the other confirmed keepers. So they never confirm themselves. Homes that drift away make the limits tighter, and expelling those is not limited.
 
-The rule that ends it is that most keepers vote in person on every home. Then a cooperative whose keepers drift away can admit and expel nobody, which breaks the promise that a few absent members stop nothing.
-One senior's objection still cancels a vote, so a single keeper who looks once a week stops the six.
+- The quota is divided among no more members than there were at the last confirmation.
+- The room for members binds 2*t* seniors too. Dropped admissions and stale uses of invitations, which the roster remembers, are bounded.
+- Members past the first 256 get devices in rations, from a pool. A ration is never taken back: dropping a claim would orphan its device's blocks, and dropping a revocation would let a thief in.
+
+Which settlements hold is unchanged: only what laptops propose differs. A weekly settlement now says that the bounds apply, and they do so from the first that says it. So a stored roster gives the same members, devices and quota.
+
+**Tests.** `TestSixSeniorsCannotRemoveMostHomes`, and those in `unwatched_test.go`.
+
+**Cost.** Most keepers must act each time that the cooperative grows by half, and more often between 12 and 24 homes. Until they do, further homes are in force but not final, and the quota stays as large as it was,
+so a few members can take more of the space. A late member can add about five devices a week. One who is not yet settled when the bounds begin, and has over ten devices, loses some.
+
+**What they can still do.** Within their allowances the six keep a few more expulsions and homes in force. Invented members can store data, and can use up the pool of rations, after which a late member who needs more devices must be made a senior.
+By arithmetic, invented members among 220 homes can still add some 470,000 devices, where they could add 3.5 million. A revoked device with a long name took 345 bytes of heap, so that is about 160 MB in place of 1.2 GB.
+Among under 24 homes the margin can be one home, so the six gain a majority if honest homes go after they have used the limit up.

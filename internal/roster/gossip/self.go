@@ -38,7 +38,7 @@ var (
 )
 
 // refusals are the reasons for turning a stranger away that are worth telling it.
-var refusals = []error{nil, ledger.ErrInviteUsed, ledger.ErrManyDevices}
+var refusals = []error{nil, ledger.ErrInviteUsed, ledger.ErrManyDevices, ledger.ErrRationed}
 
 // self is what the others say about this device.
 type self struct {

@@ -18,9 +18,10 @@ type Member struct {
 	// Senior is set for founders, keepers of settled homes, and members whose admission people settled by hand.
 	// Only seniors have allowances and decide about homes and one another, and t members cannot make one.
 	Senior   bool
-	Expelled bool // not admitted now, for whatever reason
-	Left     bool // by their own wish
-	Lapsed   bool // their admission was dropped or has lost its votes
+	Expelled bool  // not admitted now, for whatever reason
+	Left     bool  // by their own wish
+	Lapsed   bool  // their admission was dropped or has lost its votes
+	rations  int16 // of devices; zero if they are not rationed
 }
 
 // Home is an admitted home.
@@ -58,13 +59,15 @@ type community struct {
 	homes   map[roster.HomeID]Home
 	keeps   map[identity.Key]int // homes per keeper; only a charter can give one member several
 	// handed has an entry for each laptop and each keeper who has inherited it (true) or handed it on (false).
-	handed map[agent]bool
+	handed  map[agent]bool
+	bounded bool // see statement.Week
 }
 
 // assembly is the community after a chain of settlements, and all else that those decided.
 type assembly struct {
 	community
 	position
+	unwatched
 	head, before roster.Hash // the last settlement and the one before it, or zero
 	firm         bool        // head has a witness, or also holds without devices that have been revoked since
 
@@ -99,7 +102,7 @@ func foundingAssembly(c *statement.Charter) *assembly {
 }
 
 func (c community) clone() community {
-	return community{maps.Clone(c.members), maps.Clone(c.homes), maps.Clone(c.keeps), maps.Clone(c.handed)}
+	return community{maps.Clone(c.members), maps.Clone(c.homes), maps.Clone(c.keeps), maps.Clone(c.handed), c.bounded}
 }
 
 func (a *assembly) clone() *assembly {
@@ -147,7 +150,7 @@ func (c community) apply(id roster.Hash, m *statement.Motion, round int) bool {
 	case m.Kind == statement.Invite:
 	case m.Kind == statement.AdmitMember:
 		if !known {
-			c.members[m.About()] = &Member{Card: m.Request.Card, Round: round}
+			c.members[m.About()] = c.newcomer(m.Request.Card, round)
 		}
 	case !known:
 		return false
@@ -235,17 +238,21 @@ func (a *assembly) settle(id roster.Hash, p *papers) {
 	for _, dropped := range s.Drop {
 		if _, closed := a.closed[dropped]; !closed {
 			a.closed[dropped] = closure{false, a.week}
+			a.dropped++
 		}
 	}
+	a.noteWatch(s.Week)
 }
 
 func (a *assembly) finalise(id roster.Hash, m *statement.Motion, byHand bool) bool {
 	if a.moot(m) {
 		return true
 	}
+	shift := a.shift(m)
 	if !a.apply(id, m, int(a.round)) {
 		return false
 	}
+	a.turnover = a.turnover.plus(shift)
 	switch m.Kind {
 	case statement.Invite:
 		for _, key := range m.Keep {

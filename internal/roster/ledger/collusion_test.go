@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -108,9 +107,6 @@ func TestAPastMajorityCannotReplaceHistory(t *testing.T) {
 
 // Every laptop runs, and nobody but the six is ever at a keyboard.
 func TestSixSeniorsCannotRemoveMostHomes(t *testing.T) {
-	if knownbug.Open(t, "six-seniors", `of 20 homes are left`) {
-		return
-	}
 	w, all := newWorld(t, 20, 20), []string(nil)
 	for i := range 20 {
 		all = append(all, fmt.Sprint("m", i))

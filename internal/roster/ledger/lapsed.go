@@ -46,7 +46,9 @@ func (s *State) addLapsed() {
 		if !cloned {
 			s.now, cloned = s.now.clone(), true
 		}
-		s.now.members[m.About()] = &Member{Card: m.Request.Card, Round: s.Round() + 1, Expelled: true, Lapsed: true}
+		lapsed := s.now.newcomer(m.Request.Card, s.Round()+1)
+		lapsed.Expelled, lapsed.Lapsed = true, true
+		s.now.members[m.About()] = lapsed
 	}
 }
 

@@ -16,6 +16,13 @@ const (
 
 func fairQuota(space, members int64) int64 { return space / max(2, members/fairShares) }
 
+func (s *State) quotaAmong(members int64) int64 {
+	if s.Known() && s.charter.Quota != 0 {
+		return s.charter.Quota
+	}
+	return fairQuota(roster.Space(s.hosts), members)
+}
+
 // PeakQuota implements View.
 func (s *State) PeakQuota(member identity.Key) int64 {
 	m, known := s.now.members[member]
@@ -50,7 +57,7 @@ func (s *State) peakQuotas() []int64 {
 	members, space := joined[0], added[0]
 	for round := 1; round < rounds; round++ {
 		space += added[round]
-		peaks[round] = fairQuota(space, members)
+		peaks[round] = fairQuota(space, s.settled.sharers(round-1, members))
 		members += joined[round]
 	}
 	for round := rounds - 1; round >= 0; round-- {

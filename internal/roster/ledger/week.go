@@ -13,9 +13,11 @@ import (
 const (
 	// IdleWeeks is how many weekly settlements a laptop may miss before it counts as abandoned.
 	IdleWeeks = 6
-	// membersPerHome bounds how many members laptops will ever settle on t votes alone. It is about three times
-	// what a home's disks are meant for, and all that t patient colluders can add to the roster.
+	// membersPerHome bounds how many members laptops will ever settle without most homes. It is about three times
+	// what a home's disks are meant for, and all that patient colluders can add to the roster.
 	membersPerHome = 50
+	// maxDropped is after how many dropped motions laptops drop no more admissions.
+	maxDropped = 2048
 	// A laptop that has had to change its weekly proposal restlessAfter times also signs the lean one, and from
 	// leanOnlyAfter on nothing else. An ordinary week brings a few dozen changes, and t colluders one a second.
 	restlessAfter, leanOnlyAfter = 64, 1024
@@ -25,11 +27,15 @@ const (
 //
 // An admission needs only its t votes, and makes a member with little power. Anything else needs 2t seniors or most
 // homes, so t colluders never get a home, a senior or an expulsion settled. Each objection cancels one vote. A senior who has
-// signed a proposal to settle a motion counts as having voted for it.
-func (s *State) wanting() map[roster.Hash]int { return s.wantingOf(false) }
+// signed a proposal to settle a motion counts as having voted for it. Past the room for members, or the turnover that the
+// cooperative bears, a motion needs most homes.
+func (s *State) wanting() map[roster.Hash]int {
+	wanting, _ := s.wantingOf(false)
+	return wanting
+}
 
-// wantingOf is wanting. If lean, admissions need as many seniors as anything else.
-func (s *State) wantingOf(lean bool) map[roster.Hash]int {
+// wantingOf is wanting. If lean, admissions need as many seniors as anything else. It also lists the motions that most homes back.
+func (s *State) wantingOf(lean bool) (wanting map[roster.Hash]int, confirming []roster.Hash) {
 	backers := map[roster.Hash][]identity.Key{}
 	for _, id := range s.children[s.settled.head] {
 		signed := slices.Collect(maps.Keys(s.firmCount(s.settled, id, s.threshold).inPerson))
@@ -37,14 +43,12 @@ func (s *State) wantingOf(lean bool) map[roster.Hash]int {
 			backers[kept] = append(backers[kept], signed...)
 		}
 	}
-	room := membersPerHome*len(s.settled.homes) - len(s.settled.members)
-	for _, week := range s.settled.passes {
-		if week != spent && s.settled.week <= week+2*passWeeks {
-			room--
-		}
-	}
-	wanting := map[roster.Hash]int{}
-	for _, id := range s.open {
+	room := s.room()
+	// What has been given notice of comes first, as it will be kept whatever has changed.
+	noticed := func(id roster.Hash) bool { return slices.Contains(s.settled.weekly.Next, id) }
+	ordered := slices.Concat(slices.DeleteFunc(slices.Clone(s.open), func(id roster.Hash) bool { return !noticed(id) }), slices.DeleteFunc(slices.Clone(s.open), noticed))
+	wanting, due := map[roster.Hash]int{}, turnover{}
+	for _, id := range ordered {
 		m, p := s.motion(id), s.polls[id]
 		if !s.carried[id] || m.Kind == statement.Leave {
 			continue
@@ -53,33 +57,62 @@ func (s *State) wantingOf(lean bool) map[roster.Hash]int {
 		slices.SortFunc(all, identity.Key.Compare)
 		all = slices.DeleteFunc(slices.Compact(all), func(v identity.Key) bool { return s.ousted.voids(v, id) || slices.Contains(p.objectors, v) })
 		wanting[id] = max(0, s.wide()+len(p.objectors)-s.seniors(all))
-		if s.couldSettle(all) {
-			wanting[id] = 0
-		}
-		switch {
-		case lean || s.classOf(m) != admitsMember || wanting[id] == 0:
+		most := s.shortOfMost(all)
+		switch shift := s.settled.shift(m); {
+		case most == 0:
+			wanting[id], confirming = 0, append(confirming, id)
+		case s.classOf(m) != admitsMember:
+			if shift != (turnover{}) && !noticed(id) && !s.settled.bears(due.plus(shift), s.wide()) {
+				wanting[id] = most
+			} else if wanting[id] == 0 || noticed(id) {
+				due = due.plus(shift)
+			}
+		case lean && wanting[id] > 0:
 		case m.Pass != nil && s.settled.hasPass(m.Pass.Key):
-			wanting[id] = max(0, len(p.objectors)-len(all))
-		case m.Pass != nil:
+			wanting[id] = min(wanting[id], max(0, len(p.objectors)-len(all)))
+		case m.Pass != nil && wanting[id] > 0:
 			wanting[id] = awaitsInvitation
-		case room >= m.Weight():
+		case room < m.Weight():
+			wanting[id] = most
+		default:
 			room -= m.Weight()
-			wanting[id] = max(0, s.threshold+len(p.objectors)-len(all))
+			wanting[id] = min(wanting[id], max(0, s.threshold+len(p.objectors)-len(all)))
 		}
 	}
-	return wanting
+	return wanting, confirming
 }
 
-// couldSettle reports whether members keep so many homes that they could settle anything by hand. A small
+// room is how many more members laptops will admit.
+func (s *State) room() int {
+	room := membersPerHome*len(s.settled.homes) - len(s.settled.members)
+	for _, week := range s.settled.passes {
+		if week != spent && s.settled.week <= week+2*passWeeks {
+			room--
+		}
+	}
+	return room
+}
+
+// droppable reports whether laptops drop an open motion. The roster remembers whom a dropped admission had let in, so past a
+// bound such a one stays open, with no force.
+func (s *State) droppable(id roster.Hash) bool {
+	return s.overruled(id) && (s.settled.dropped < maxDropped || s.classOf(s.motion(id)) != admitsMember)
+}
+
+// shortOfMost is how many more homes members must keep to be able to settle anything by hand. A small
 // cooperative may have no 2t seniors.
-func (s *State) couldSettle(members []identity.Key) bool {
+func (s *State) shortOfMost(members []identity.Key) int {
 	c := newCount(s.settled, s.threshold)
 	for _, member := range members {
 		if s.settled.isSenior(member) {
 			c.sign(member, person)
 		}
 	}
-	return c.holds()
+	if c.holds() {
+		return 0
+	}
+	have, need := c.progress()
+	return max(1, need-have)
 }
 
 // SettlesWithout reports whether the members could still settle in person if one of them went. Those who are already
@@ -107,8 +140,9 @@ func (a *assembly) hasPass(key identity.Key) bool {
 // roster alone, so laptops sign the same one without conferring. It closes what the last one gave notice of, and
 // gives notice of what is ready now. It keeps nothing to which the laptop's keeper objects.
 func (s *State) Weekly(keeper identity.Key) *statement.Motion {
-	a, wanting := s.settled, s.wanting()
-	m := &statement.Motion{Kind: statement.Settle, Parent: a.head, Week: &statement.Week{Votes: s.recordVotes()}}
+	a := s.settled
+	wanting, confirming := s.wantingOf(false)
+	m := &statement.Motion{Kind: statement.Settle, Parent: a.head, Week: &statement.Week{Votes: s.recordVotes(), Bounded: true, Rations: s.dueRations()}}
 	for _, id := range s.open {
 		noticed, objectors := slices.Contains(a.weekly.Next, id), s.polls[id].objectors
 		ready := s.carried[id] && wanting[id] == 0
@@ -119,22 +153,24 @@ func (s *State) Weekly(keeper identity.Key) *statement.Motion {
 			if !slices.Contains(objectors, keeper) {
 				m.Keep = append(m.Keep, id)
 			}
-		case ready || s.overruled(id):
+		case ready || s.droppable(id):
 			m.Week.Next = append(m.Week.Next, id)
 		}
 	}
 	s.recordDevices(m.Week)
 	m.Keep, m.Drop, m.Week.Next = capped(m.Keep), capped(m.Drop), capped(m.Week.Next)
+	m.Week.Confirmed = slices.ContainsFunc(confirming, func(id roster.Hash) bool { return slices.Contains(m.Keep, id) })
 	return m
 }
 
 // lean is a weekly proposal without notice of what 2t seniors have not backed. t colluders can keep laptops from
 // agreeing on the full one with a stream of admissions, but they can change this one only so often.
 func (s *State) lean(full *statement.Motion) *statement.Motion {
-	m, week, wanting := *full, *full.Week, s.wantingOf(true)
-	m.Week, week.Next, week.Votes = &week, nil, nil
+	m, week := *full, *full.Week
+	wanting, _ := s.wantingOf(true)
+	m.Week, week.Next, week.Votes, week.Rations = &week, nil, nil, nil
 	for _, id := range s.open {
-		if more, voted := wanting[id]; !slices.Contains(s.settled.weekly.Next, id) && (voted && more == 0 || s.overruled(id)) {
+		if more, voted := wanting[id]; !slices.Contains(s.settled.weekly.Next, id) && (voted && more == 0 || s.droppable(id)) {
 			week.Next = append(week.Next, id)
 		}
 	}

@@ -55,6 +55,10 @@ type Week struct {
 	Idle    []identity.Key  `cbor:"3,keyasint,omitempty"` // laptops that now count as abandoned
 	Revoked []identity.Key  `cbor:"4,keyasint,omitempty"` // devices that sign no further settlement
 	Votes   []roster.Hash   `cbor:"5,keyasint,omitempty"` // in the second week, the Votes that outlast an old revocation
+	// Bounded starts the bounds on what a few seniors can do unwatched. Earlier releases' settlements lack it.
+	Bounded   bool           `cbor:"6,keyasint,omitzero"`
+	Confirmed bool           `cbor:"7,keyasint,omitzero"`  // the keepers of most homes have voted in person for a motion that is kept
+	Rations   []identity.Key `cbor:"8,keyasint,omitempty"` // members who may claim more devices
 }
 
 // Pass is an approved invitation's signature on a newcomer's card.
@@ -104,7 +108,7 @@ func (m *Motion) Weight() int {
 func (m *Motion) Listed() int {
 	n := len(m.Keep) + len(m.Drop)
 	if w := m.Week; w != nil {
-		n += len(w.Next) + len(w.Absent) + len(w.Idle) + len(w.Revoked) + len(w.Votes)
+		n += len(w.Next) + len(w.Absent) + len(w.Idle) + len(w.Revoked) + len(w.Votes) + len(w.Rations)
 	}
 	if m.Transfer != nil {
 		n += len(m.Transfer.Laptops)
@@ -132,7 +136,7 @@ func (m *Motion) valid(cooperative roster.Hash) bool {
 		return len(m.Keep) <= MaxListed
 	case Settle:
 		w := m.Week
-		return max(len(m.Keep), len(m.Drop)) <= MaxListed && (w == nil || max(len(w.Next), len(w.Absent), len(w.Idle), len(w.Revoked), len(w.Votes)) <= MaxListed)
+		return max(len(m.Keep), len(m.Drop)) <= MaxListed && (w == nil || max(len(w.Next), len(w.Absent), len(w.Idle), len(w.Revoked), len(w.Votes), len(w.Rations)) <= MaxListed)
 	}
 	return false
 }

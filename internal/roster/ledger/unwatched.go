@@ -1,0 +1,142 @@
+package ledger
+
+// The roster cannot tell an invented member or home from a real one, and laptops sign for keepers who are not looking. So
+// what a few seniors have had settled counts only so far, until the keepers of most homes next confirm it by acting in person.
+
+import (
+	"slices"
+
+	"keyroute.example/keyroute/internal/roster/statement"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// Between confirmations, laptops settle one new senior for every growthShare confirmed homes that take part, and one
+	// expulsion of such a home for every shrinkShare.
+	growthShare, shrinkShare = 2, 4
+	// A member who joins more than unrationed others may claim a ration of devices, revoked ones included. Laptops give
+	// another when half of one is left, up to maxRations in all. None is taken back, as blocks rest on their devices' claims.
+	unrationed, ration, maxRations = 256, 10, 4096
+)
+
+// turnover counts what shifts power.
+type turnover struct{ seniors, expelled int }
+
+// unwatched is what has happened since the keepers of most homes last acted in person.
+type unwatched struct {
+	confirmed int32 // the round in which they did
+	turnover
+	counted          []int32 // after each round, how many members count towards the quota at most; zero for all
+	rations, dropped int     // since the founding: rations given, and motions dropped
+}
+
+// shift is the turnover that a motion would bring.
+func (a *assembly) shift(m *statement.Motion) (t turnover) {
+	switch subject := a.member(m.Subject); {
+	case m.Kind == statement.AdmitHome, m.Kind == statement.Readmit && subject.Senior,
+		m.Kind == statement.HandOver && !a.isSenior(m.Transfer.Heir):
+		t.seniors++
+	case m.Kind == statement.Expel:
+		t.expelled = a.presentHomes(func(h Home) bool { return h.Keeper == m.Subject })
+	}
+	return t
+}
+
+func (t turnover) plus(o turnover) turnover {
+	return turnover{t.seniors + o.seniors, t.expelled + o.expelled}
+}
+
+func (a *assembly) presentHomes(counts func(Home) bool) (n int) {
+	for id, h := range a.homes {
+		if counts(h) && a.isMember(h.Keeper) && !slices.Contains(a.weekly.Absent, id) {
+			n++
+		}
+	}
+	return n
+}
+
+// bears reports whether more turnover is within the shares, and leaves so many colluders, with all whom they
+// may have made seniors, fewer than the other confirmed homes. In a small cooperative they can be most homes anyway.
+func (a *assembly) bears(more turnover, colluders int) bool {
+	homes := a.presentHomes(func(h Home) bool { return !a.bounded || h.Round <= int(a.confirmed) }) - more.expelled
+	all := a.turnover.plus(more)
+	outnumbered := colluders+all.seniors < homes-colluders || homes+all.expelled < 2*colluders
+	return outnumbered && all.seniors <= homes/growthShare && all.expelled <= homes/shrinkShare
+}
+
+// noteWatch follows a settlement, once its motions have been carried out.
+func (a *assembly) noteWatch(w *statement.Week) {
+	counted := int32(0)
+	if w == nil || w.Confirmed || !a.bounded {
+		a.confirmed, a.turnover, a.bounded = a.round, turnover{}, a.bounded || w != nil && w.Bounded
+		if a.bounded {
+			counted = int32(a.admitted())
+		}
+	} else {
+		counted = a.counted[len(a.counted)-1]
+	}
+	a.counted = append(slices.Clip(a.counted), counted)
+	if w == nil {
+		return
+	}
+	for _, key := range w.Rations {
+		if a.member(key).rations > 0 && a.rations < maxRations {
+			a.rations++
+			a.change(key, func(m *Member) { m.rations++ })
+		}
+	}
+}
+
+func (c community) admitted() (n int64) {
+	for _, m := range c.members {
+		if !m.Expelled {
+			n++
+		}
+	}
+	return n
+}
+
+// sharers is how many of so many members count towards the quota after a round.
+func (a *assembly) sharers(round int, members int64) int64 {
+	if round == 0 || a.counted[round-1] == 0 {
+		return members
+	}
+	return min(members, int64(a.counted[round-1]))
+}
+
+// QuotaOfAll is what the quota would be after a confirmation.
+func (s *State) QuotaOfAll() int64 { return s.quotaAmong(s.now.admitted()) }
+
+func (c community) newcomer(card statement.Card, round int) *Member {
+	m := &Member{Card: card, Round: round}
+	if c.bounded && len(c.members) >= unrationed {
+		m.rations = 1
+	}
+	return m
+}
+
+// everLimit is how many devices a member can have claimed, revoked ones included.
+func (s *State) everLimit(member identity.Key) (limit int, rationed bool) {
+	limit = s.deviceLimit(member) + maxRevokedDevices
+	if m := s.now.member(member); m.rations > 0 && !m.Senior && int(m.rations)*ration < limit {
+		return int(m.rations) * ration, true
+	}
+	return limit, false
+}
+
+// dueRations lists the members who are running out of devices.
+func (s *State) dueRations() (due []identity.Key) {
+	claimed := map[identity.Key]int{}
+	for _, c := range s.claims {
+		if s.settled.member(c.member()).rations > 0 && s.now.speaksFor(*c.by) {
+			claimed[c.member()]++
+		}
+	}
+	for member, n := range claimed {
+		if limit, rationed := s.everLimit(member); rationed && s.IsMember(member) && limit-n <= ration/2 {
+			due = append(due, member)
+		}
+	}
+	slices.SortFunc(due, identity.Key.Compare)
+	return capped(due[:min(len(due), maxRations-s.settled.rations)])
+}
