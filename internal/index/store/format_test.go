@@ -10,6 +10,7 @@ import (
 
 	bolt "go.etcd.io/bbolt"
 
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store/pages"
 )
@@ -68,6 +69,32 @@ func TestEarlierFormatsOpenWhole(t *testing.T) {
 		if _, err := os.Stat(s.path() + damagedSuffix); err == nil {
 			t.Errorf("format %d was taken for damage", older)
 		}
+	}
+}
+
+func TestRotInAnEpochOfTheFirstFormatIsNotCarriedOver(t *testing.T) {
+	epoch := seat.Config{Partition: 300, Epoch: 7, Generation: 2, Seats: []seat.Seat{{Key: [32]byte{1}, Boot: 1 << 60}}}
+	state := seat.State{Chain: seat.Chain{{Config: epoch}}, Config: epoch}
+	config := Config{Dir: t.TempDir(), Boot: 1}
+	s := open(t, config)
+	s.Update(epoch.Partition, func(tx *Tx) error { tx.SetState(state); return nil })
+	s.Close()
+	writeOlder(t, s, 1)
+	good, _ := os.ReadFile(s.path())
+	encoded := codec.Marshal(epoch)
+	for i := -1; i < len(encoded); i++ {
+		file := bytes.Clone(good)
+		if i >= 0 {
+			file[bytes.LastIndex(file, encoded)+i] ^= 16
+		}
+		if err := os.WriteFile(s.path(), file, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		s = open(t, config)
+		if got := s.Status(epoch.Partition); got.Known() != (i < 0) {
+			t.Errorf("with rot at byte %d, the epoch is %+v", i, got.Config)
+		}
+		s.Close()
 	}
 }
 

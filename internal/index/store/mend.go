@@ -118,10 +118,9 @@ func (m *mender) fill() (lost int, err error) {
 func (m *mender) take(table, key, stored []byte) error {
 	value, whole := unwrap(table, key, stored)
 	if now := olderTables[string(table)]; now != nil {
-		table, value, whole = now, stored, len(key) >= prefixSize && (!bytes.Equal(now, recordsTable) || plausible(key, stored))
+		table, value, whole = now, stored, plausible(now, key, stored)
 		if bytes.Equal(table, hostTable) {
 			key = bootsKey
-			whole = codec.Unmarshal(value, new([]uint64)) == nil
 		}
 	}
 	if !whole {
@@ -153,17 +152,6 @@ func (m *mender) take(table, key, stored []byte) error {
 // wants reports whether a partition may have records. An older file has those of partitions that have been dropped.
 func (m *mender) wants(number uint16) bool {
 	return m.known == nil || m.known.partitions[number] != nil && m.known.partitions[number].sum.Count > 0
-}
-
-// plausible checks a record that has no checksum against its own key and version. Its signature is checked by
-// whoever copies or reads it.
-func plausible(key, value []byte) bool {
-	if len(key) != recordKeySize || len(value) < versionSize {
-		return false
-	}
-	_, item := splitRecord(key, value)
-	entry := decodeBody(item).Record.Entry
-	return item.Key.Bucket == record.Releases || entry.Name == item.Key.Name && entry.Version == item.Version
 }
 
 func (m *mender) was(key []byte) *Tx {

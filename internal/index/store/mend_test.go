@@ -35,9 +35,11 @@ func sample(t testing.TB, s *Store, each int) (all [sampledPartitions][]record.I
 			}})
 			all[p] = append(all[p], i)
 		}
+		state := generation(1)
+		state.Config.Partition = p
 		for batch := range slices.Chunk(all[p], 20) {
 			err := s.Update(p, func(tx *Tx) error {
-				tx.SetState(generation(1))
+				tx.SetState(state)
 				for _, i := range batch {
 					tx.Merge(i)
 				}
@@ -47,7 +49,7 @@ func sample(t testing.TB, s *Store, each int) (all [sampledPartitions][]record.I
 				t.Fatal(err)
 			}
 		}
-		s.Update(p, func(tx *Tx) error { tx.SetState(generation(1)); return nil }) // a damaged header undoes the last commit
+		s.Update(p, func(tx *Tx) error { tx.SetState(state); return nil }) // a damaged header undoes the last commit
 	}
 	return all
 }
