@@ -277,10 +277,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`night-quota`](bug-night-quota.md): At night a member could use only a fifth of their quota
 - [`night-relay`](bug-night-relay.md): Three homes that took turns did not carry a night
 - [`night-wrong-laptop`](bug-night-wrong-laptop.md): A home's seat stayed on its laptop that sleeps
+- [`nightly-shutdowns`](bug-nightly-shutdowns.md): Deleted data was never collected if three laptops were shut down every night
 - [`no-length`](bug-no-length.md): A PUT that declared no length got 200, and emptied the object
 - [`no-room-for-repair`](bug-no-room-for-repair.md): Repair stopped with the disks half empty
 - [`no-status-line`](bug-no-status-line.md): A read that failed after a few bytes had no status line
 - [`old-code`](bug-old-code.md): An old `--all` code replaced the present one
+- [`old-index-rot`](bug-old-index-rot.md): Rot in an index of 0.1 or 0.2 stopped a bucket after the upgrade, or crashed the node
 - [`old-link`](bug-old-link.md): A version 2 link for 30 days is refused at first, and works from day 23
 - [`old-partition`](bug-old-partition.md): Seats of an old partition were not replaced
 - [`old-rescue-never-collects`](bug-old-rescue-never-collects.md): A partition that was rescued under 0.1 never gave space back
@@ -425,6 +427,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`warden-guard`](bug-warden-guard.md): The attack in a guard's test did not always land
 - [`wide-backup`](bug-wide-backup.md): Transfers that filled a line got 503 after 45 s, on every try
 - [`will-inherited-twice`](bug-will-inherited-twice.md): An old image inherited a will again, and the partition forked
+- [`will-names-sleeper`](bug-will-names-sleeper.md): A restart and then a shutdown left a will that named a dead laptop
 - [`writer-edits-listing`](bug-writer-edits-listing.md): A guest who may write can hide or invent names in listings
 - [`young-block-waits`](bug-young-block-waits.md): A third copy came after 95 s
 - [`zero-ballot`](bug-zero-ballot.md): One ballot ended every node that heard it

@@ -98,3 +98,25 @@ func TestSeatsThatStartedApartDropRecordsWithinOneGeneration(t *testing.T) {
 		s.garbage(true)
 	})
 }
+
+func TestGenerationsPassThoughNoRunLastsOne(t *testing.T) {
+	const length, days = 30 * time.Minute, 6
+	for name, end := range map[string]func(*indextest.Host){"shutdowns": (*indextest.Host).ShutDown, "power cuts": (*indextest.Host).Kill} {
+		t.Run(name, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3, Hints: true, Generation: length}, func(s scene) {
+				s.put("a", "1")
+				first := s.Latest().Generation
+				for range days {
+					time.Sleep(length * 3 / 4)
+					each(s.Hosts, end)
+					time.Sleep(length) // which does not count
+					start(s.Hosts...)
+				}
+				time.Sleep(time.Minute)
+				if passed := s.Latest().Generation - first; passed != days*3/4 {
+					s.t.Fatal(passed, "generations have passed")
+				}
+			})
+		})
+	}
+}

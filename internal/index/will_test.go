@@ -262,3 +262,33 @@ func TestTwoSeatsGoOnAfterUnannouncedRebootsSoonAfterTheThirdHasGone(t *testing.
 		})
 	}
 }
+
+// The run that leaves the will has heard neither fellow.
+func TestAWillNamesTheFellowThatWentLast(t *testing.T) {
+	for name, stop := range map[string]func(*indextest.Host){"stopped": (*indextest.Host).Stop, "crashed": (*indextest.Host).Crash} {
+		for dead := range 2 {
+			t.Run(fmt.Sprint(name, dead), func(t *testing.T) {
+				play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+					h, napper := s.Hosts[2], s.Hosts[1-dead]
+					s.put("a", "1")
+					napper.Sleep() // an absence that is over does not count
+					time.Sleep(time.Minute)
+					napper.Wake()
+					time.Sleep(time.Minute)
+					s.Hosts[dead].Kill()
+					time.Sleep(5 * time.Second)
+					napper.Sleep()
+					time.Sleep(5 * time.Second)
+					stop(h)
+					h.Resume()
+					time.Sleep(10 * time.Second)
+					h.ShutDown()
+					napper.Wake()
+					h.Start()
+					time.Sleep(time.Minute)
+					s.expect(s.gw, "a", "1")
+				})
+			})
+		}
+	}
+}

@@ -30,7 +30,7 @@ type outlook struct {
 func (s *Mover) assess(p uint16) outlook {
 	o := outlook{Status: s.Store.Status(p), generation: s.Generation, lost: s.Lost, present: seat.Reports{}}
 	s.mu.Lock()
-	o.awake = time.Since(s.duty(p).began)
+	o.awake = s.spell(p).Awake
 	steward := s.stewards(p)
 	s.mu.Unlock()
 	config := o.Config

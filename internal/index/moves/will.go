@@ -85,17 +85,9 @@ func (s *Mover) claimWill(ctx context.Context) {
 // Depart precedes a clean stop, and takes up to a second. It leaves a will if that is likelier to be needed than the note in
 // memory, which shows nothing after a reboot, but serves beside either of two other seats.
 func (s *Mover) Depart(ctx context.Context) {
-	var fellows []identity.Key
-	var epochs []seat.Config
-	for _, p := range s.Held() {
-		if c := s.Store.Status(p).Config; c.Epoch > 0 && !c.Parked() {
-			if epochs = append(epochs, c); len(c.Seats) == seat.Floor {
-				fellows = append(fellows, c.Keys()...)
-			}
-		}
-	}
-	slices.SortFunc(fellows, identity.Key.Compare)
-	fellows = slices.DeleteFunc(slices.Compact(fellows), func(key identity.Key) bool { return key == s.Self.Key })
+	defer s.Store.Hurry()()
+	defer s.storeSpells()
+	fellows, epochs := s.fellows()
 	if len(fellows) == 0 {
 		return
 	}
@@ -103,7 +95,7 @@ func (s *Mover) Depart(ctx context.Context) {
 	if len(around) > 0 {
 		fellows = around
 	}
-	executor := slices.MaxFunc(fellows, func(a, b identity.Key) int { return s.lastSign(a).Compare(s.lastSign(b)) })
+	executor := s.executor(fellows)
 	noted := s.Memory != "" && !s.LeavingSoon() // a hand-over and then a stop is the system's shutdown
 	if noted && (len(around) != 1 || slices.ContainsFunc(epochs, func(c seat.Config) bool { return !c.Has(executor) })) {
 		return
@@ -120,13 +112,6 @@ func (s *Mover) Depart(ctx context.Context) {
 	stamp := max(time.Now().UnixNano(), s.Store.Will().Stamp+1, s.lastStamp+1)
 	s.mu.Unlock()
 	s.Store.Bequeath(lineage.Will{Executor: executor, Stamp: stamp, Runs: runs})
-}
-
-func (s *Mover) lastSign(of identity.Key) time.Time {
-	heard := s.Peers.LastHeard(of)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return later(heard, s.farewells[of].at)
 }
 
 // sayFarewell returns those of the hosts that answer, or that have just stopped too.

@@ -9,9 +9,7 @@ const willNote = "will"
 
 // Will returns the latest that an earlier run has left in the file, or a zero one.
 func (s *Store) Will() (will lineage.Will) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if codec.Unmarshal(s.notes[willNote], &will) != nil {
+	if !s.Recall(willNote, &will) {
 		return lineage.Will{}
 	}
 	return will
