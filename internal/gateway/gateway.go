@@ -73,7 +73,9 @@ func Open(cfg Config) (*Gateway, error) {
 		UploadExpiry: time.Duration(cfg.Settings.Timers.UploadExpiry), Now: cfg.Now, Log: cfg.Log,
 	})
 	keys := config.S3KeyLookup(cfg.Dir, func(err error) { cfg.Log.Error("cannot read the S3 keys", "error", err) })
-	handler := s3.New(s3.Config{Store: g.Objects, Keys: keys, ShutOut: cfg.ShutOut, Now: cfg.Now, Log: cfg.Log, Metrics: cfg.Metrics})
+	handler := s3.New(s3.Config{
+		Store: g.Objects, Keys: keys, RefusedLinks: config.RefusedLinksIn(cfg.Dir), ShutOut: cfg.ShutOut, Now: cfg.Now, Log: cfg.Log, Metrics: cfg.Metrics,
+	})
 	g.serve = func(ctx context.Context) error { return s3.Serve(ctx, listener, handler, secure) }
 	return g, nil
 }

@@ -22,6 +22,7 @@ import (
 	sdk "github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/s3/s3test"
 )
@@ -142,17 +143,39 @@ func TestAClientOnTheSameMachineMaySignByItsUncorrectedClock(t *testing.T) {
 	}
 }
 
-func TestAVersion2LinkDoesNotWorkWeeksAfterItWasMade(t *testing.T) {
-	if knownbug.Open(t, "old-link", `after 24 days: got 200`) {
-		return
-	}
-	const day = 24 * time.Hour
+const day = 24 * time.Hour
+
+// version2Link opens /box/k.
+func version2Link(lasts time.Duration) string {
+	expires, mac := time.Now().Add(lasts).Unix(), hmac.New(sha1.New, []byte(fullKey.Secret))
+	fmt.Fprintf(mac, "GET\n\n\n%d\n/box/k", expires)
+	return fmt.Sprintf("http://localhost/box/k?AWSAccessKeyId=%s&Expires=%d&Signature=%s", fullKey.ID, expires,
+		url.QueryEscape(base64.StdEncoding.EncodeToString(mac.Sum(nil))))
+}
+
+// linkOpener starts the gateway afresh for each link, so long after the present.
+func linkOpener(t *testing.T) func(link string, after time.Duration) (status int) {
 	a, _ := twoDesks(t)
 	a.expect(200, "PUT", "/box/k", "secret")
-	expires, mac := time.Now().Add(30*day).Unix(), hmac.New(sha1.New, []byte(fullKey.Secret))
-	fmt.Fprintf(mac, "GET\n\n\n%d\n/box/k", expires)
-	link := fmt.Sprintf("http://localhost/box/k?AWSAccessKeyId=%s&Expires=%d&Signature=%s", fullKey.ID, expires,
-		url.QueryEscape(base64.StdEncoding.EncodeToString(mac.Sum(nil))))
-	a.ahead.Store(int64(24 * day))
-	equal(t, "after 24 days", record(a.handler, httptest.NewRequest("GET", link, nil)).Code, 403)
+	dir := t.TempDir()
+	return func(link string, after time.Duration) int {
+		a.ahead.Store(int64(after))
+		handler := New(Config{Store: a.gateway, Keys: testKeys, Now: a.gateway.Now, RefusedLinks: config.RefusedLinksIn(dir)})
+		return record(handler, httptest.NewRequest("GET", link, nil)).Code
+	}
+}
+
+func TestAVersion2LinkThatWasRefusedNeverWorks(t *testing.T) {
+	open, link := linkOpener(t), version2Link(30*day)
+	equal(t, "at first", open(link, 0), 400)
+	equal(t, "another, 24 days later", open(version2Link(90*day), 24*day), 400)
+	equal(t, "24 days later", open(link, 24*day), 400)
+	equal(t, "with a parameter that is not signed", open(link+"&x-id=GetObject", 24*day), 400)
+	equal(t, "one that is made then for 5 days", open(version2Link(29*day), 24*day), 200)
+}
+
+func TestAVersion2LinkDoesNotWorkWeeksAfterItWasMade(t *testing.T) {
+	if !knownbug.Open(t, "old-link", `after 24 days: got 200`) {
+		equal(t, "after 24 days", linkOpener(t)(version2Link(30*day), 24*day), 400)
+	}
 }

@@ -50,12 +50,13 @@ var refusable = map[string]bool{"GetObject": true, "PutObject": true, "CopyObjec
 
 // Config configures a handler.
 type Config struct {
-	Store   object.Store
-	Keys    func(id string) (config.S3Key, error) // asked on every request, so a removed key stops at once
-	Now     func() time.Time                      // the wall clock that signatures are dated by; nil means time.Now
-	ShutOut func() error                          // if it gives an error, every signed request is denied with its text; may be nil
-	Log     *slog.Logger
-	Metrics prometheus.Registerer
+	Store        object.Store
+	Keys         func(id string) (config.S3Key, error) // asked on every request, so a removed key stops at once
+	Now          func() time.Time                      // the wall clock that signatures are dated by; nil means time.Now
+	ShutOut      func() error                          // if it gives an error, every signed request is denied with its text; may be nil
+	RefusedLinks *config.RefusedLinks                  // may be nil
+	Log          *slog.Logger
+	Metrics      prometheus.Registerer
 }
 
 type handler struct {
@@ -86,7 +87,7 @@ func New(c Config) http.Handler {
 	metrics := promauto.With(c.Metrics)
 	return &handler{
 		store:     c.Store,
-		auth:      &auth.Verifier{Keys: c.Keys, Now: c.Now, Lifted: contentHeaders, Region: Region, Unsigned: v2Unsigned},
+		auth:      &auth.Verifier{Keys: c.Keys, Now: c.Now, Lifted: contentHeaders, Region: Region, Unsigned: v2Unsigned, Refused: c.RefusedLinks},
 		shutOut:   c.ShutOut,
 		log:       c.Log,
 		retries:   retries.NewPrograms(),

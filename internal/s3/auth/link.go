@@ -3,6 +3,7 @@ package auth
 import (
 	"crypto/hmac"
 	"crypto/sha1"
+	"crypto/sha256"
 	"encoding/base64"
 	"maps"
 	"net/http"
@@ -59,12 +60,30 @@ func (a *Verifier) verifyV2Link(r *Request) (Signer, error) {
 	switch left := time.Unix(seconds, 0).Sub(a.Now()); {
 	case err != nil:
 		return Signer{}, refusal.Presigned.Because("Expires must be a time in seconds")
-	case left > maxPresigned+maxSkew: // such a link does not say when it was made
-		return Signer{}, refusal.Presigned.Because("a presigned URL lasts at most 7 days. This one will work in the 7 days before it expires, unless its key is removed")
 	case left < 0:
 		return Signer{}, refusal.Expired
+	default:
+		return Signer{Key: key, Region: a.Region, Payload: UnsignedPayload}, a.checkLife(signature, seconds, left > maxPresigned+maxSkew)
 	}
-	return Signer{Key: key, Region: a.Region, Payload: UnsignedPayload}, nil
+}
+
+// checkLife refuses a version 2 link that lasts too long, or once did. Such a link does not say when it was made.
+func (a *Verifier) checkLife(signature string, expires int64, tooLong bool) (err error) {
+	hash, refused := sha256.Sum256([]byte(signature)), false
+	if a.Refused != nil {
+		if refused, err = a.Refused.Has(expires, hash[:]); tooLong && !refused {
+			refused = a.Refused.Add(expires, hash[:], a.Now()) == nil
+		}
+	}
+	switch {
+	case refused:
+		return refusal.Presigned.Because("a presigned URL lasts at most 7 days. This one was made for longer, and will never work: make one with another expiry")
+	case tooLong:
+		return refusal.Presigned.Because("a presigned URL lasts at most 7 days. This one will work in the 7 days before it expires, unless its key is removed")
+	case err != nil:
+		return refusal.Overdue.Because("this gateway cannot read its list of refused links just now")
+	}
+	return nil
 }
 
 // v2Text is what a version 2 signature covers.
