@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,6 +21,7 @@ import (
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/s3"
+	"keyroute.example/keyroute/internal/s3/spool"
 	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -74,7 +76,8 @@ func Open(cfg Config) (*Gateway, error) {
 	})
 	keys := config.S3KeyLookup(cfg.Dir, func(err error) { cfg.Log.Error("cannot read the S3 keys", "error", err) })
 	handler := s3.New(s3.Config{
-		Store: g.Objects, Keys: keys, RefusedLinks: config.RefusedLinksIn(cfg.Dir), ShutOut: cfg.ShutOut, Now: cfg.Now, Log: cfg.Log, Metrics: cfg.Metrics,
+		Store: g.Objects, Keys: keys, RefusedLinks: config.RefusedLinksIn(cfg.Dir), Spool: spool.In(filepath.Join(cfg.Dir, "waiting")),
+		ShutOut: cfg.ShutOut, Now: cfg.Now, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	g.serve = func(ctx context.Context) error { return s3.Serve(ctx, listener, handler, secure) }
 	return g, nil

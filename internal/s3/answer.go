@@ -56,7 +56,11 @@ func takesInterim(r *http.Request) bool {
 
 // fromSDK reports whether one of Amazon's SDKs sent the request. Older versions of boto3 and the aws cli give only their names.
 func fromSDK(r *http.Request) bool {
-	return r.Header.Get("Amz-Sdk-Request") != "" || strings.Contains(r.UserAgent(), "Botocore/") || strings.HasPrefix(r.UserAgent(), "aws-cli/")
+	return r.Header.Get("Amz-Sdk-Request") != "" || fromBotocore(r)
+}
+
+func fromBotocore(r *http.Request) bool {
+	return strings.Contains(r.UserAgent(), "Botocore/") || strings.HasPrefix(r.UserAgent(), "aws-cli/")
 }
 
 func newAnswer(w http.ResponseWriter, r *http.Request, gone func()) *answer {

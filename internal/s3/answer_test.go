@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -21,8 +22,8 @@ import (
 
 	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/spool"
 )
 
 // pipes is a listener on the virtual clock.
@@ -31,6 +32,7 @@ type pipes struct {
 	conns  chan net.Conn
 	closed chan struct{}
 	stop   func() // the server
+	spool  *spool.Dir
 }
 
 func (p *pipes) Accept() (net.Conn, error) {
@@ -48,9 +50,9 @@ func (p *pipes) Addr() net.Addr { return &net.TCPAddr{} }
 func withPipes(t *testing.T, store object.Store, test func(*pipes)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
-		p := &pipes{T: t, conns: make(chan net.Conn), closed: make(chan struct{}), stop: stop}
+		p := &pipes{T: t, conns: make(chan net.Conn), closed: make(chan struct{}), stop: stop, spool: spool.In(t.TempDir())}
 		var server sync.WaitGroup
-		server.Go(func() { _ = Serve(ctx, p, New(Config{Store: store, Keys: testKeys}), nil) })
+		server.Go(func() { _ = Serve(ctx, p, New(Config{Store: store, Keys: testKeys, Spool: p.spool}), nil) })
 		defer server.Wait()
 		defer time.Sleep(time.Hour)
 		defer stop()
@@ -436,25 +438,48 @@ func TestAStopFinishesAnInterimAnswer(t *testing.T) {
 	})
 }
 
+// Until it has sent its body, botocore reads for ever if the stream ends inside an interim answer that has its status.
+// The signature covers each body's hash, so a 200 shows that it arrived unchanged.
 func TestACrashBehindATunnelLeavesBotocoreNoUnfinishedStatus(t *testing.T) {
-	if knownbug.Open(t, "interim-spins", `the client has "HTTP/1.1 100"`) {
-		return
-	}
-	withPipes(t, takingStore{seconds: 600}, func(p *pipes) {
-		body := strings.Repeat("x", 1<<20)
-		conn := p.ask("PUT", "/box/a", body, "User-Agent", "Botocore/1.40")
-		defer conn.Close()
-		_, err := io.WriteString(conn, body)
-		must(p, err)
-		for sent, piece := "", make([]byte, 100); !strings.Contains(sent, "\r\n\r\n"); {
-			if strings.Contains(sent, "100") {
-				p.Fatalf("the client has %q", sent)
-			}
-			n, err := conn.Read(piece)
-			must(p, err)
-			sent += string(piece[:n])
+	withPipes(t, checkingStore{takingStore{seconds: 100}}, func(p *pipes) {
+		if f, room := p.spool.Create(1 << 30); !room {
+			p.Skip("the disk is nearly full")
+		} else {
+			f.Close()
 		}
+		var clients sync.WaitGroup
+		for i := range 10 {
+			clients.Go(func() {
+				body := strings.Repeat(fmt.Sprint("file ", i, ". "), 1<<18)
+				conn := p.ask("PUT", "/box/a", body, "User-Agent", "Botocore/1.40", "Expect", "100-continue",
+					"X-Amz-Content-Sha256", fmt.Sprintf("%x", sha256.Sum256([]byte(body))))
+				defer conn.Close()
+				for sent, piece := "", make([]byte, 100); !strings.Contains(sent, "\r\n\r\n"); {
+					n, err := impatient{conn}.Read(piece)
+					if strings.Contains(sent, "100") || err != nil {
+						p.Errorf("the client has %q: %v", sent, err)
+						return
+					}
+					sent += string(piece[:n])
+				}
+				clients.Go(func() { _, _ = io.WriteString(conn, body) })
+				if status, _, err := wholeAnswer(conn); status != 200 {
+					p.Errorf("%d, %v", status, err)
+				}
+			})
+		}
+		clients.Wait()
 	})
+}
+
+// checkingStore has each body checked, as the real one does.
+type checkingStore struct{ takingStore }
+
+func (s checkingStore) Put(ctx context.Context, bucket, key string, a object.Attributes, body object.Body) (stored object.Summary, err error) {
+	if stored, err = s.takingStore.Put(ctx, bucket, key, a, body); err == nil {
+		_, err = body.Finish([16]byte{})
+	}
+	return stored, err
 }
 
 // deafStore reads no body.

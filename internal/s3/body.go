@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/s3/refusal"
+	"keyroute.example/keyroute/internal/s3/spool"
 )
 
 const (
@@ -23,9 +24,13 @@ const (
 	// An invited client reads no sign while it sends, and its kernel takes more only once sip bytes have gone. If the
 	// store takes less in sipGap, the gateway keeps up to mostAhead for it: a whole part, by clients' defaults.
 	sip, sipGap, mostAhead = 2 << 20, 45 * time.Second, 8 << 20
+	// longestHold ends before the signs have spelt "100". If a stream ends after that, botocore reads it for ever.
+	longestHold = 9 * signGap
 )
 
 var errTooSlow = refusal.Overdue.Because("the line is too slow for a body of this size: use smaller parts, or run fewer programs at once")
+
+var errSpool = refusal.Overdue.Because("the gateway's disk could not keep the body while it waited for the line")
 
 // bodyLength is about how long a request's body is, or negative if it does not say.
 func bodyLength(r *http.Request) int64 {
@@ -44,6 +49,8 @@ type clientBody struct {
 	read, sipped int64 // off the connection: in all, and when the timer was set
 	sippedAt     time.Time
 	ahead        bytes.Buffer
+	spooled      *spool.File // all of it, if the client could be held no longer
+	invited      bool
 	err          error
 	timer        *time.Timer // nil unless the client was invited
 }
@@ -60,6 +67,13 @@ func (b *clientBody) Read(p []byte) (int, error) {
 	defer b.r.overdue.resume()
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	if b.spooled != nil && b.spooled.Len() > 0 {
+		n, err := b.spooled.Read(p)
+		if err != nil {
+			err = errSpool
+		}
+		return n, err
+	}
 	if b.ahead.Len() > 0 {
 		return b.ahead.Read(p)
 	}
@@ -67,16 +81,48 @@ func (b *clientBody) Read(p []byte) (int, error) {
 }
 
 func (b *clientBody) invite() error {
-	if length := bodyLength(b.r.Request); takesInterim(b.r.Request) && (length < 0 || length > freeBody) {
-		if err := b.r.awaitInvitation(); err != nil {
-			return err
-		}
-		b.mu.Lock()
-		b.sippedAt, b.timer = time.Now(), time.AfterFunc(sipGap, b.readAhead)
-		b.mu.Unlock()
+	if length := bodyLength(b.r.Request); !takesInterim(b.r.Request) || length >= 0 && length <= freeBody {
+		b.r.w.invite()
+		return nil
 	}
-	b.r.w.invite()
+	if fromBotocore(b.r.Request) {
+		defer time.AfterFunc(longestHold-b.r.place.Age(), b.spool).Stop()
+	}
+	if err := b.r.awaitInvitation(); err != nil {
+		b.stop() // the request may be run again, unless the spool has begun
+		return err
+	}
+	b.r.overdue.pause() // the spool may be waiting for the client
+	defer b.r.overdue.resume()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !b.invited {
+		b.invited, b.sippedAt, b.timer = true, time.Now(), time.AfterFunc(sipGap, b.readAhead)
+		b.r.w.invite()
+	}
 	return nil
+}
+
+// spool takes the body of a client that is still held, which then waits for its answer instead. Without room, it stays held.
+func (b *clientBody) spool() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.invited || b.stopped.Load() {
+		return
+	}
+	if b.spooled, b.invited = b.r.spool.Create(bodyLength(b.r.Request)); !b.invited {
+		return
+	}
+	b.begun.Store(true)
+	b.r.w.invite()
+	// Framing adds little to a body. What is beyond that stays for Read, which refuses it.
+	for piece := make([]byte, 64<<10); b.err == nil && !b.stopped.Load() && b.read < 2*bodyLength(b.r.Request); {
+		n, _ := b.take(piece) // an error is kept for Read
+		if _, err := b.spooled.Write(piece[:n]); err != nil {
+			b.err = errSpool
+			b.r.cancel(errSpool)
+		}
+	}
 }
 
 // take reads from the connection. It needs b.mu.
@@ -142,5 +188,9 @@ func (b *clientBody) stop() {
 	defer b.mu.Unlock()
 	if b.timer != nil {
 		b.timer.Stop()
+	}
+	if b.spooled != nil {
+		_ = b.spooled.Close() // the next start deletes what is left
+		b.spooled = nil
 	}
 }

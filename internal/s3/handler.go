@@ -25,6 +25,7 @@ import (
 	"keyroute.example/keyroute/internal/s3/auth"
 	"keyroute.example/keyroute/internal/s3/refusal"
 	"keyroute.example/keyroute/internal/s3/retries"
+	"keyroute.example/keyroute/internal/s3/spool"
 )
 
 const (
@@ -55,6 +56,7 @@ type Config struct {
 	Now          func() time.Time                      // the wall clock that signatures are dated by; nil means time.Now
 	ShutOut      func() error                          // if it gives an error, every signed request is denied with its text; may be nil
 	RefusedLinks *config.RefusedLinks                  // may be nil
+	Spool        *spool.Dir                            // may be nil
 	Log          *slog.Logger
 	Metrics      prometheus.Registerer
 }
@@ -65,6 +67,7 @@ type handler struct {
 	shutOut   func() error
 	log       *slog.Logger
 	line      *flow.Line
+	spool     *spool.Dir
 	places    chan struct{}
 	reserve   chan struct{} // so that a program which fills the places does not shut out the others
 	strangers chan struct{}
@@ -92,6 +95,7 @@ func New(c Config) http.Handler {
 		log:       c.Log,
 		retries:   retries.NewPrograms(),
 		line:      flow.NewLine(),
+		spool:     c.Spool,
 		places:    make(chan struct{}, maxRequests),
 		reserve:   make(chan struct{}, retries.Modest),
 		strangers: make(chan struct{}, maxUnsigned),
@@ -111,6 +115,8 @@ type request struct {
 	w     *answer
 	conn  *http.ResponseController
 	store object.Store
+	spool *spool.Dir
+	place *flow.Request
 
 	op          string
 	bucket, key string
@@ -135,7 +141,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 	ctx, cancel := whileConnected(hr)
 	defer cancel(nil)
 	defer atStop(hr, func() { cancel(errStopping) })()
-	r := &request{Request: hr, conn: http.NewResponseController(w), store: h.store, op: "Unknown", cancel: cancel, flowing: func() {}}
+	r := &request{Request: hr, conn: http.NewResponseController(w), store: h.store, spool: h.spool, op: "Unknown", cancel: cancel, flowing: func() {}}
 	w.Header().Set(requestID, strconv.FormatUint(rand.Uint64(), 16))
 	r.w = newAnswer(w, hr, func() { cancel(refusal.ClientGone) })
 	defer r.w.end()
@@ -144,6 +150,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 	ctx, place := h.line.Join(ctx, r.overdue.moved)
 	defer place.Leave()
 	place.Expect(bodyLength(hr))
+	r.place = place
 	r.awaitInvitation = func() error { return place.AwaitInvitation(ctx) }
 	if hr.ContentLength != 0 { // net/http itself reads a body that the operation does not, and sets no deadline
 		_ = r.conn.SetReadDeadline(start.Add(clientIdle))
