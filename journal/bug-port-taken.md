@@ -1,10 +1,22 @@
 # Another user of the device can take the S3 port while the node is stopped
 
-**Found by** a model reviewer of the history. The manual admitted it. **Open with the default settings, as plain HTTP cannot close it.**
+**Fixed for a service under systemd, from when that starts. Impossible over plain HTTP while nothing of its user's runs,** as before that at boot, or for a node that is started by hand. Not built for macOS or Windows.
 
-**How it shows.** In `TestWhoeverTakesTheS3PortReadsNoUpload`, which is expected to fail, another program listens on the port and reads an upload. It learns no secret key, as requests are only signed.
+**Found by** a model reviewer of the history. The manual admitted it.
 
-**Cause.** An S3 client sends its body before the server has proved anything. A stopped node can do nothing about that, and any user may listen on a port above 1023.
+**How it shows.** Another program listens on the port and reads an upload. It learns no secret key, as requests are only signed.
 
-**What was weighed.** Only the client can refuse, and TLS is the one way in which every S3 client does. `s3_tls` gives that. As the default it would stop every program that has the documented `http://` endpoint, and each would need the certificate.
-That was judged to cost more backups than it guards, on devices that mostly have one user. Having the service manager hold the port covers only a node that runs as a service, and only while its user's manager runs.
+**Cause.** An S3 client sends its body before the server has proved anything, and any user may listen on a free port above 1023.
+
+**Fix.** `keyroute service install` adds a second unit, whose process binds the port with `SO_REUSEPORT` and never listens. Linux then lets only the same user listen there, and refuses clients at once.
+The node shares the port only if nothing answers on it, so a second node with the same setting still fails.
+
+**Tests.** `TestAServicesS3PortCannotBeTaken` kills the node beside that process, and tries the port as the same user and as another. `TestUserServiceUnderSystemd` has `systemd-analyze` check the unit, which has not run under a real systemd.
+`TestWhoeverTakesTheS3PortReadsNoUpload` has a node with no service, and is expected to fail.
+
+**Cost.** One more idle process, which reads `config.json` every 10 s. It keeps the program's file busy, so `cp` cannot replace that. A service from an earlier release must be installed again.
+
+**Rejected.** A socket unit. It listens, so a node that cannot start would leave clients to time out, which [the aws cli does not report](bug-silent-timeout.md). Any request would also start a node that was stopped on purpose.
+
+**Why the rest cannot be fixed.** With no process, nothing can hold the port, so only the client can refuse, and TLS is the one way in which every S3 client does. `s3_tls` gives that.
+As the default it would stop every program that has the documented `http://` endpoint.

@@ -11,12 +11,14 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/demo"
+	"keyroute.example/keyroute/internal/gateway/port"
 )
 
 type serviceCmd struct {
 	Install   serviceInstallCmd   `cmd:"" help:"Start the node now, and after every restart."`
 	Uninstall serviceUninstallCmd `cmd:"" help:"Stop the node, and start it no more. Its data stays."`
 	Serve     serviceRunCmd       `cmd:"" name:"run" hidden:"" help:"What Windows starts."`
+	Hold      serviceHoldCmd      `cmd:"" hidden:"" help:"Keep the S3 port from other users while the node is stopped."`
 }
 
 func init() { register("service", "Keep this device's node running across reboots.", &serviceCmd{}) }
@@ -34,13 +36,16 @@ func (c *serviceInstallCmd) Run(ctx context.Context) error {
 	if demo.UnderGoRun() {
 		return errors.New("`go run` deletes its program afterwards: install keyroute first, and run that")
 	}
-	if _, err := config.Load(c.Dir); err != nil {
+	settings, err := config.Load(c.Dir)
+	if err != nil {
 		return err
 	}
 	if client, err := control.Dial(c.Dir); err == nil && client.Get(ctx, "/v1/self", nil) == nil {
 		return fmt.Errorf("a node is already running in %s: stop it, or `keyroute service uninstall` if it is a service", c.Dir)
 	}
-	note, err := c.service().Install(ctx)
+	service := c.service()
+	service.S3 = settings.S3 != ""
+	note, err := service.Install(ctx)
 	if err == nil {
 		fmt.Println("The node is starting, and will start by itself from now on. Leave this program where it is.", note)
 	}
@@ -55,6 +60,19 @@ func (c *serviceUninstallCmd) Run(ctx context.Context) error {
 		fmt.Println("The node has stopped, and will not start by itself. Its data is still in", c.Dir)
 	}
 	return err
+}
+
+type serviceHoldCmd struct{ dirFlag }
+
+func (c *serviceHoldCmd) Run(ctx context.Context) error {
+	port.Hold(ctx, c.Dir, func(address string, err error) {
+		if err != nil {
+			fmt.Fprintf(os.Stderr, "Cannot hold %s yet: %v\n", address, err)
+		} else {
+			fmt.Printf("The S3 address is %q.\n", address)
+		}
+	})
+	return nil
 }
 
 type serviceRunCmd struct{ serviceFlags }

@@ -19,7 +19,13 @@ import (
 type Service struct {
 	Name string
 	Dir  string // the node's directory, as an absolute path
+	S3   bool   // the node serves it
+
+	holder bool
 }
+
+// portHolder is a second service, under systemd, that keeps the S3 port from other users while the node is stopped.
+func (s Service) portHolder() Service { return Service{Name: s.Name, Dir: s.Dir, holder: true} }
 
 var validName = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_-]{0,63}$`)
 
@@ -71,6 +77,9 @@ func (s Service) open(p service.Interface) (service.Service, error) {
 			"OnFailure": "restart", // Windows
 		},
 	}
+	if s.holder { // no node's service can have a dot in its name
+		config.Name, config.Arguments = s.Name+".port", []string{"service", "hold", "--dir", s.Dir}
+	}
 	switch {
 	case runtime.GOOS == "windows":
 		config.Executable, config.UserName = s.installedProgram(), s.account()
@@ -109,8 +118,13 @@ func (s Service) Install(ctx context.Context) (note string, _ error) {
 	if err := system.Start(); err != nil {
 		return "", fmt.Errorf("the service is installed, but did not start: %w", err)
 	}
+	if s.S3 && service.Platform() == "linux-systemd" {
+		if _, err := s.portHolder().Install(ctx); err != nil {
+			return "", fmt.Errorf("the node runs, but nothing holds its S3 port while it is stopped: %w", err)
+		}
+	}
 	switch {
-	case !unprivileged:
+	case !unprivileged, s.holder:
 	case runtime.GOOS == "darwin":
 		note = "It runs while you are logged in."
 	case exec.CommandContext(ctx, "loginctl", "--no-ask-password", "enable-linger").Run() != nil:
@@ -141,6 +155,9 @@ func (s Service) Uninstall(ctx context.Context) error {
 		return err
 	}
 	_ = system.Stop() // it may not be running
+	if !s.holder && service.Platform() == "linux-systemd" {
+		_ = s.portHolder().Uninstall(ctx) // there may be none
+	}
 	if runtime.GOOS == "windows" {
 		s.clearWindows(ctx)
 	}

@@ -33,7 +33,7 @@ func TestUserServiceUnderSystemd(t *testing.T) {
 	service.ChooseSystem(detected{service.AvailableSystems()[0]})
 	unprivileged = true
 
-	s := Service{Name: "keyroute", Dir: `/home/zoë/my "100%" $disk\`}
+	s := Service{Name: "keyroute", Dir: `/home/zoë/my "100%" $disk\`, S3: true}
 	note, err := s.Install(t.Context())
 	if err != nil || note != "" {
 		t.Fatalf("Install: %q, %v", note, err)
@@ -46,11 +46,15 @@ func TestUserServiceUnderSystemd(t *testing.T) {
 			t.Errorf("%q is not in:\n%s", want, unit)
 		}
 	}
+	holder := filepath.Join(filepath.Dir(path), "keyroute.port.service")
+	if unit, err := os.ReadFile(holder); !strings.Contains(string(unit), `"service" "hold" "--dir" "/home/zoë/`) {
+		t.Errorf("nothing holds the port: %s %v", unit, err)
+	}
 	t.Run("systemd accepts it", func(t *testing.T) {
 		if _, err := exec.LookPath("systemd-analyze"); err != nil {
 			t.Skip("needs systemd-analyze on PATH")
 		}
-		if out, err := exec.Command("systemd-analyze", "--user", "verify", path).CombinedOutput(); err != nil || strings.Contains(string(out), "keyroute.service") {
+		if out, err := exec.Command("systemd-analyze", "--user", "verify", path, holder).CombinedOutput(); err != nil || strings.Contains(string(out), "keyroute.") {
 			t.Errorf("%v: %s", err, out)
 		}
 	})
@@ -58,12 +62,12 @@ func TestUserServiceUnderSystemd(t *testing.T) {
 		t.Errorf("a second Install: %v", err)
 	}
 	must(t, s.Uninstall(t.Context()))
-	if _, err := os.Stat(path); err == nil {
-		t.Error("the unit is still there")
+	if left, _ := os.ReadDir(filepath.Dir(path)); len(left) > 0 {
+		t.Errorf("still there: %v", left)
 	}
 	calls, err := os.ReadFile(filepath.Join(home, "calls"))
 	must(t, err)
-	for _, want := range []string{"enable --user keyroute.service", "start --user keyroute.service", "enable-linger", "stop --user", "disable --user"} {
+	for _, want := range []string{"enable --user keyroute.service", "start --user keyroute.service", "start --user keyroute.port.service", "stop --user keyroute.port.service", "enable-linger", "stop --user", "disable --user"} {
 		if !strings.Contains(string(calls), want) {
 			t.Errorf("%q is not in:\n%s", want, calls)
 		}

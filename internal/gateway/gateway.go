@@ -15,6 +15,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/gateway/port"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/presence"
@@ -63,7 +64,7 @@ func Open(cfg Config) (*Gateway, error) {
 			return nil, err
 		}
 	}
-	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", cfg.Settings.S3)
+	listener, err := port.Listen(context.Background(), cfg.Settings.S3)
 	if err != nil {
 		return nil, fmt.Errorf("%w; choose another \"s3\" address in config.json", err)
 	}

@@ -1,0 +1,17 @@
+//go:build !linux
+
+package port
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+)
+
+// Listen opens the port.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	return new(net.ListenConfig).Listen(ctx, "tcp", address)
+}
+
+func reserve(*net.TCPAddr) (io.Closer, error) { return nil, errors.ErrUnsupported }
