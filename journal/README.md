@@ -167,6 +167,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`bound-seats`](bug-bound-seats.md): A partition never ended its epoch
 - [`busy-hosts`](bug-busy-hosts.md): Ten backups at once lost files, and were told that the homes were out of reach
 - [`carrier-test`](bug-carrier-test.md): A test of parking failed about once in a hundred runs
+- [`clients-own-faults`](bug-clients-own-faults.md): Three clients lose data or give up, though the gateway answers rightly
 - [`clock-offset`](bug-clock-offset.md): Correcting a clock shut out the device's own S3 clients
 - [`close-before-retired`](bug-close-before-retired.md): `home close` took an unfinished retirement
 - [`conditional-get`](bug-conditional-get.md): A conditional GET missed a write through a slow clock
@@ -235,7 +236,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ignored-date`](bug-ignored-date.md): A condition whose day had one digit was ignored
 - [`index-page-fault`](bug-index-page-fault.md): A dead disk crashed its host, and a hung one froze it
 - [`interim-answer`](bug-interim-answer.md): The lab's client took an interim answer for the answer
-- [`interim-spins`](bug-interim-spins.md): Behind a tunnel, the aws cli and boto3 still spun if the node stopped
+- [`interim-spins`](bug-interim-spins.md): Behind a tunnel, the aws cli and boto3 still spun if the node stopped or crashed
 - [`invitation-lacks-open-host`](bug-invitation-lacks-open-host.md): An invitation did not name the one open host
 - [`invitation-twice`](bug-invitation-twice.md): Vouching for an invitation's second user shut the first out
 - [`java-expect`](bug-java-expect.md): On a busy line, Java's HTTP clients could not upload with `Expect: 100-continue`
@@ -404,6 +405,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`stranger-hides-revocation`](bug-stranger-hides-revocation.md): Three strangers kept every roster change from a host
 - [`stranger-memory`](bug-stranger-memory.md): Strangers swelled a host to gigabytes, and any reply could do the like
 - [`sync-misses-edit`](bug-sync-misses-edit.md): A file that changed during its upload was never backed up again by `aws s3 sync`
+- [`sync-slow-clock`](bug-sync-slow-clock.md): An overwrite through a slow clock is never copied by `aws s3 sync` between buckets
 - [`tab-in-header`](bug-tab-in-header.md): A tab in metadata got SignatureDoesNotMatch
 - [`thin-links`](bug-thin-links.md): Twelve strangers halved the hosts' links
 - [`tiny-home`](bug-tiny-home.md): With one tiny home of three, writes got no third copy

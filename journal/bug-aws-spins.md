@@ -13,4 +13,4 @@ The answer also goes out a byte at a time from its start, so for the first four 
 
 **Tests.** `TestAnInterimAnswerThatBreaksOffResetsItsConnection` and `TestASlowInterimAnswerIsValidAndLongSaysNothing`. The tester's script passes.
 
-**Left.** [A crash behind a tunnel](bug-interim-spins.md).
+[A crash behind a tunnel](bug-interim-spins.md) took a further fix.

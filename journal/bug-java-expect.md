@@ -11,3 +11,4 @@
 **Test.** `TestAClientThatIsNoSDKIsInvitedOnceAndWhole`.
 
 **Cost.** Other clients are invited at once and hear nothing until their answer, as in 0.3. They need time-outs that suit their line.
+So Java's SDK gets no sign while it waits. That stays: Maven was not among the registries at hand, and a sign to a client that has not been run has [lost uploads](bug-aio-silent-put.md).

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"keyroute.example/keyroute/internal/knownbug"
 )
 
 func TestADateWithADayOfOneDigitIsHonoured(t *testing.T) {
@@ -108,5 +110,21 @@ func TestAnObjectIsDatedByTheStartOfItsUpload(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+// `aws s3 sync` copies an object of the same size only if it is newer than its copy.
+func TestAnOverwriteThroughASlowClockIsNewerThanAnEarlierCopy(t *testing.T) {
+	if knownbug.Open(t, "sync-slow-clock", `the overwrite is dated before the copy`) {
+		return
+	}
+	a, slow := twoDesks(t)
+	slow.ahead.Store(int64(-time.Hour))
+	a.expect(200, "PUT", "/box/k", "old")
+	a.expect(200, "PUT", "/box/mirror", "", "X-Amz-Copy-Source", "box/k")
+	slow.expect(200, "PUT", "/box/k", "new")
+	date := func(key string) string { return field(a.expect(200, "GET", "/box?prefix="+key, ""), "LastModified") }
+	if date("k") < date("mirror") {
+		t.Error("the overwrite is dated before the copy")
 	}
 }

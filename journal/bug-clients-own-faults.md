@@ -1,0 +1,11 @@
+# Three clients lose data or give up, though the gateway answers rightly
+
+**Impossible to fix in the gateway for s5cmd and s3fs, and not tried for the C++ SDK.** The manual [names all three](../docs/s3.md#faults-of-clients). There is no Go test, as the faults are in programs that the tests do not install or that Keyroute cannot change.
+
+**Found by** a model tester of the clients.
+
+| Client | How it shows | Why the gateway does not mend it |
+|---|---|---|
+| s5cmd 2.3 | With two of three laptops asleep, `sync --delete` printed the 503 and deleted every local file. With `--exit-on-error` it did too. At a restart, `cat` wrote 1 MB of 12 and exited with 0. | An outage can only be told as an error, and a crash can only break the connection. |
+| s3fs 1.90 | `truncate` of a closed file sends one PUT of zeros, and no GET. | That is a valid request to store zeros. |
+| Amazon's C++ SDK, in pyarrow 25 | A copy of 40 MB at 20 Mbit/s failed with "Operation too slow". Nothing was lost. | It wants a byte each second, and signs come every 22 s. A longer time-out was not run. |
