@@ -1,15 +1,17 @@
 # The code of a bucket shared with everyone outlives a membership
 
-**Found by** a model reviewer of the roster. The manual admitted it. It takes an altered program, and the help of a host or a present member. **Open: a code that everyone may use cannot be taken from one of them.**
+**Impossible to fix**, while `--all` means that any member who has the code may read. A model reviewer of the roster found it, and the manual admitted it.
 
-**How it shows.** In `TestARevokedDeviceReadsNothingLaterInABucketSharedWithAll`, which is expected to fail, a guest's revoked device opens a later write.
+**How it shows.** In `TestARevokedDeviceReadsNothingLaterInABucketSharedWithAll`, which is expected to fail, a guest's revoked device opens a later write that it has been handed.
 
-**Cause.** The code is the key. Whatever a guest's device needs to open later writes, its thief has too, and the owner does not know who holds the code.
+**Why no fix exists.** Seats and holders refuse a revoked device and a former member, so the attack needs an accomplice: a present member, or a host, whose keeper is one.
 
-**What was weighed.** A later key must reach every other holder and not that one.
+1. The thief has the code, and can give it to the accomplice.
+2. The accomplice is then a member who has the code, which is all that `--all` asks of a guest. Nothing in the system knows who else was meant to get it.
+3. So whatever lets an honest guest open a later write lets the accomplice open it, and pass it on.
 
-- A new code at every revocation or expulsion shuts all guests out until the owner hands it round. Among 4,000 members that is most weeks, and the bucket takes no writes until the owner runs.
-- Wrapping the new key to every member makes the code needless. Then every member can read a bucket whose code went to a few, and each policy grows by hundreds of kilobytes.
-- Wrapping it to the guests who have accepted is sharing by name, which exists and has no such gap.
+That holds however the keys are changed or wrapped. It ends only when the code itself stops working, for honest holders too, and a person hands a new one round. That is `keyroute bucket unshare BUCKET --all`.
+To let in only those who have already accepted is sharing by name, which has no such gap.
 
-`keyroute bucket unshare BUCKET --all` changes the key when the owner chooses.
+**A narrower case** is a host that helps without its keeper, as a stolen laptop might. A newcomer opens the bucket with the code, a key that no guest has ever seen, and what hosts store. The thief has all three, since hosts hold nobody's key.
+So shutting the thief out shuts out each newcomer, until a device that has the keys runs and wraps them anew. That outage would fall on plain users, and the thief would only need a member in place of a laptop.

@@ -1,20 +1,25 @@
 # A guest who may write can hide or invent names in listings
 
-**Open.** The manual admitted it. It takes an altered program, and GET is not affected.
+**Fixed for the owner's listings, and for everybody's in buckets of up to 4,096 records. Tried and open** for other guests of a larger bucket. For a stolen device that is not yet revoked no fix exists: it is the owner to everyone.
+The manual admitted it. It takes an altered program, and GET is not affected.
 
 **Cause.** Seats cannot sort what they cannot read, so writers sort a bucket's snapshot. Seats check which versions it claims to cover, and not what its sealed pages say.
+To know that a page lacks no name, a reader must have opened every record, or believe somebody who has.
 
-**Tried.** Only the owner's devices made snapshots, and no other was believed. That made the test below pass. But while the owner is away, every device must then read all the records, one device at a time.
-In simulation, with 3,000 keys that a guest had written and three homes, fresh devices each listed one page:
+**Fix.** A gateway [reads the records](../docs/listings.md#whom-a-listing-trusts) in place of a snapshot in which a guest had a hand, and then follows their changes. The owner's also makes the snapshot afresh, which mends it for all.
+A majority of the seats say how large the bucket is, so the forger cannot claim that. Nor can it stop the check by keeping the turn. Guests leave up to 255 changes to the owner, so that a few photos make nobody read everything.
 
-| | Devices | Slowest | Bytes for each |
-|---|---|---|---|
-| Any writer's snapshot | 400 | 0.16 s | 32 KB |
-| The owner's alone | 60 | 8.9 s | 390 KB |
-| The owner's alone | 400 | 38 s | 399 KB |
+**Tests.** `TestAGuestWhoMayWriteHidesNoNameInListings` and `TestTheOwnerBelievesNoGuestsSnapshotOfALargeBucket`. `TestAGuestBelievesNoGuestsSnapshotOfALargeBucket` is the expected failure.
 
-Those lines had no limit on their speed. A larger album or crowd would pass the 45 s after which a LIST gets 503, with no fault and no attacker. It was dropped, since that guest can as well delete a name, or store one.
+**Cost.** In simulation, with four homes on 20 Mbit/s uplinks and 3,000 keys in a guest's snapshot, 400 fresh devices of guests each listed one page at the same instant.
+The quickest took 1.1 s, the median 14 s and the slowest 26 s, and none failed. The hosts sent each 660 KB. Later listings fetch only changes.
+In a large bucket that guests write to, the owner's first LIST reads every record and keeps them in memory, as when there is no snapshot: [14 s for a million](../docs/figures/listings.md).
 
-**Why no cheap check exists.** To know that a page lacks no name, a reader must have opened every record, or believe somebody who has. A stolen device that is not yet revoked is the owner to everyone.
+**Tried.**
 
-**Test.** `TestAGuestWhoMayWriteHidesNoNameInListings` is the expected failure.
+| Attempt | Result |
+|---|---|
+| Only the owner's devices make snapshots, and the rest read the records one at a time | The same crowd took 38 s on lines with no limit, where it had taken 0.16 s. Nothing bounded that. |
+| The fix, giving up when a copy stalls | 44 of the 400 got 503. |
+
+The crowd's time is that of the hosts' uplinks, and grows with the bucket. For the album of 25,000 in the workloads it would be minutes, with no fault and no attacker. Hence the limit, which a guest can pass by storing that many records.

@@ -67,7 +67,7 @@ func (b source) Access(ctx context.Context, version index.Version) (listing.Acce
 	}
 	return listing.Access{
 		Keys: p.keys, KeyID: p.keyID(), Newest: p.newestKey(), Floor: p.floor, Grants: p.grants,
-		Writer: b.writes(p) && b.sealsSafely(p) == nil,
+		Writer: b.writes(p) && b.sealsSafely(p) == nil, Owner: b.ownKeys != nil,
 	}, nil
 }
 

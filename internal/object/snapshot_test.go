@@ -420,6 +420,17 @@ type forger struct {
 	name index.Name
 }
 
+// swollen has a gateway treat every bucket as a large one. A guest's then folds early, and lists from the work of guests.
+type swollen struct{ index.Index }
+
+func (f swollen) Since(ctx context.Context, b index.Bucket, last *index.Delta, partial bool) (*index.Delta, error) {
+	d, err := f.Index.Since(ctx, b, last, partial)
+	if err == nil {
+		d.Records = math.MaxUint32
+	}
+	return d, err
+}
+
 func (f forger) Entries(ctx context.Context, d *index.Delta, changes []index.Change) ([]index.Entry, error) {
 	entries, err := f.Index.Entries(ctx, d, changes)
 	return slices.DeleteFunc(entries, func(e index.Entry) bool { return e.Name == f.name }), err
@@ -438,7 +449,7 @@ func (a *album) forge() {
 	a.fill(a.owner, bucket, 300)
 	guest, m, shared := a.share("friend", true)
 	member := seal.NewMember(a.Member("owner"))
-	m.Index = forger{m.Index, member.Own(member.Salt(bucket)).Name("ohidden")}
+	m.Index = forger{swollen{m.Index}, member.Own(member.Salt(bucket)).Name("ohidden")}
 	a.settle()
 	a.put(guest, shared, "zebra")
 	writer := a.Gateway("owner")
@@ -452,15 +463,81 @@ func (a *album) forge() {
 	time.Sleep(20 * time.Second)
 	a.fill(a.owner, bucket, 100) // the owner builds on it
 	time.Sleep(20 * time.Second)
+	if slices.Contains(a.all(guest, shared), "hidden") {
+		a.t.Fatal("the forgery did not take")
+	}
 }
 
 func TestAGuestWhoMayWriteHidesNoNameInListings(t *testing.T) {
+	inAlbum(t, 3, func(a *album) {
+		a.forge()
+		a.tap(noTurns) // as if the forger kept them
+		for member, write := range map[string]bool{"reader": false, "writer": true} {
+			g, _, name := a.share(member, write)
+			a.right(g, name)
+		}
+		a.right(a.owner, bucket)
+		a.tap(nil)
+		a.settle()
+		a.cheap()
+	})
+}
+
+func TestTheOwnerBelievesNoGuestsSnapshotOfALargeBucket(t *testing.T) {
+	inAlbum(t, 3, func(a *album) {
+		a.forge()
+		owner, m := a.gateway("owner")
+		m.Index = swollen{m.Index}
+		a.right(owner, bucket)
+		time.Sleep(20 * time.Second)
+		reader, m, name := a.share("reader", false)
+		m.Index = swollen{m.Index}
+		a.right(reader, name)
+	})
+}
+
+func TestAGuestBelievesNoGuestsSnapshotOfALargeBucket(t *testing.T) {
 	if knownbug.Open(t, "writer-edits-listing", `lists \d+ keys, and not the`) {
 		return
 	}
 	inAlbum(t, 3, func(a *album) {
 		a.forge()
-		a.right(a.owner, bucket)
+		reader, m, name := a.share("reader", false)
+		m.Index = swollen{m.Index}
+		a.right(reader, name)
+	})
+}
+
+func TestGuestsLeaveAFewChangesToTheOwner(t *testing.T) {
+	inAlbum(t, 3, func(a *album) {
+		a.fill(a.owner, bucket, 300)
+		a.settle()
+		guest, _, name := a.share("friend", true)
+		a.fill(guest, name, 100)
+		a.right(guest, name)
+		time.Sleep(20 * time.Second)
+		if a.cheap(); len(a.copiers) > 0 {
+			a.t.Fatal("a gateway read every record")
+		}
+	})
+}
+
+func TestTheOwnerReplacesGuestsSnapshotsOnlyNowAndThen(t *testing.T) {
+	inAlbum(t, 3, func(a *album) {
+		guest, _, name := a.share("friend", true)
+		byOwner := func() bool {
+			a.fill(guest, name, 300)
+			a.right(guest, name)
+			time.Sleep(20 * time.Second)
+			a.settle()
+			d, err := a.Gateway("owner").Since(a.t.Context(), a.Bucket, nil, false)
+			want(a.t, err, nil)
+			return d.Snapshot.Writer == a.Bucket.Owner
+		}
+		first, second := byOwner(), byOwner()
+		if time.Sleep(time.Hour); !first || second || !byOwner() {
+			a.t.Fatalf("the first time: %v, the second: %v", first, second)
+		}
 	})
 }
 
@@ -475,9 +552,6 @@ func TestAGuestsFalseSnapshotEndsWithItsRightToWrite(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inAlbum(t, 3, func(a *album) {
 				a.forge()
-				if slices.Contains(a.all(a.owner, bucket), "hidden") {
-					a.t.Fatal("the forgery did not take")
-				}
 				want(a.t, revoke(a, a.Member("friend").Key()), nil)
 				a.settle()
 				a.cheap()

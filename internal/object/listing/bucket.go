@@ -46,6 +46,7 @@ type Access struct {
 	Floor  uint64     // versions below it ended when the bucket was deleted
 	Grants []index.Grant
 	Writer bool // this member may write now
+	Owner  bool // the bucket is this member's
 }
 
 // Record is a record that a quorum has confirmed. One that is absent or does not count has no name.
@@ -78,7 +79,7 @@ func NewShared(seats index.Index, log *slog.Logger) *Shared {
 }
 
 // Bucket is what a gateway remembers in order to list a bucket. None of it grows with the bucket, but for
-// replica, which it has only while the bucket has no snapshot that it can use.
+// replica, which it has only while the bucket has no snapshot that it can use or believe.
 type Bucket struct {
 	shared *Shared
 	id     index.Bucket
@@ -95,6 +96,8 @@ type Bucket struct {
 	mu         sync.Mutex
 	lostSeries uint64
 	lostAt     time.Time
+	reclaimed  time.Time   // when the owner's gateway last began to replace a snapshot of guests'
+	idle       *time.Timer // drops the replica
 }
 
 // Bucket starts with nothing known of a bucket.

@@ -27,7 +27,8 @@ const (
 )
 
 // replica is a sorted copy of all a bucket's records. A gateway makes one only for a large bucket with no snapshot
-// that it can use: to make the snapshot, or to list the bucket until a writer does.
+// that it can use: to make the snapshot, or to list the bucket until a writer does. It also makes one in place of a
+// snapshot that it does not believe.
 type replica struct {
 	bucket *Bucket
 	rounds wake.Rounds
@@ -52,7 +53,7 @@ type listed struct {
 	checked bool // against the floor
 }
 
-// replicate returns the bucket's replica, which may be empty. The caller has a turn.
+// replicate returns the bucket's replica, which may be empty.
 func (b *Bucket) replicate() *replica {
 	byName := func(a, b *listed) bool { return a.Name < b.Name }
 	r := &replica{bucket: b, names: map[index.Name]*listed{}, live: btree.NewG(treeDegree, byName)}
@@ -61,6 +62,7 @@ func (b *Bucket) replicate() *replica {
 			return earlier
 		}
 	}
+	b.keepReplica()
 	return r
 }
 
