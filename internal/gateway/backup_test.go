@@ -7,7 +7,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -97,24 +96,19 @@ func (b backup) client(i int, method string, header http.Header) func(file int) 
 	}
 }
 
-// run lets a member who is alone try again only once, after a SlowDown. Several try three times, as the aws cli does,
-// and few of their tries may fail otherwise.
+// run tries a request again only after a SlowDown: once for a member who is alone, and twice for several, as the aws cli does.
 func (b backup) run(method string, header http.Header) {
 	var requests sync.WaitGroup
-	var failures atomic.Int32
-	most, allowed := 2, 0
+	most := 2
 	if len(b.gateways) > 1 {
-		most, allowed = 3, len(b.gateways)*b.files/10
+		most = 3
 	}
 	for i := range b.gateways {
 		try := b.client(i, method, header)
 		for file := range b.files {
 			requests.Go(func() {
 				w := try(file)
-				for tries := 1; tries < most && w.Code != http.StatusOK; tries++ {
-					if !bytes.Contains(w.Body.Bytes(), []byte("SlowDown")) {
-						failures.Add(1)
-					}
+				for tries := 1; tries < most && w.Code != http.StatusOK && bytes.Contains(w.Body.Bytes(), []byte("SlowDown")); tries++ {
 					w = try(file)
 				}
 				if w.Code != http.StatusOK || method == http.MethodGet && !bytes.Equal(w.Body.Bytes(), b.content) {
@@ -123,9 +117,7 @@ func (b backup) run(method string, header http.Header) {
 			})
 		}
 	}
-	if requests.Wait(); int(failures.Load()) > allowed {
-		b.Errorf("%d tries of a %s failed", failures.Load(), method)
-	}
+	requests.Wait()
 }
 
 // waysToSend has a client that sends its body at once, and one that waits to be invited.

@@ -29,6 +29,8 @@ const (
 	teases  // it states no queue, and declines every pull
 	refuses // it is past its limits on calls
 	manners
+	// overtaken is never drawn at random. It states a queue of four seconds, and smaller pulls go first for a minute.
+	overtaken
 )
 
 const trip = 50 * time.Millisecond
@@ -65,6 +67,8 @@ func (s *script) answer(c *Call) (after time.Duration, outcome Outcome, o serve.
 	m, wait := s.manners[c.To], time.Duration(c.Query.Length)*block.UsualByteTime
 	if m == queues {
 		wait += 2 * time.Second
+	} else if m == overtaken {
+		wait += 4 * time.Second
 	}
 	o = serve.Offer{Status: block.StatusOK, Wait: block.ToMillis(wait), ByteNanos: uint32(block.UsualByteTime), Lenders: s.lenders}
 	switch {
@@ -80,6 +84,8 @@ func (s *script) answer(c *Call) (after time.Duration, outcome Outcome, o serve.
 		return trip, Answered, o
 	case m == hangs, m == stops:
 		return time.Hour, Unanswered, serve.Offer{}
+	case m == overtaken:
+		return time.Minute, Answered, o
 	case m == lies:
 		return trip + wait, BadBytes, serve.Offer{}
 	}
@@ -152,6 +158,25 @@ func TestAReadThatNobodyServesEndsAndNamesTheCause(t *testing.T) {
 		r, _, _ := s.play(t, New(s, Default, 1), block.Read{BlockSize: 100_000, Length: 100_000}, 40*time.Second)
 		if !errors.Is(r.Err, want) {
 			t.Errorf("manner %d: %v, want %v", m, r.Err, want)
+		}
+	}
+}
+
+func TestAPullThatOthersOvertakeForLongIsNotTakenForASleepingHolder(t *testing.T) {
+	for seed := range uint64(20) {
+		s := newScript(rand.New(rand.NewPCG(1, 1)))
+		for key := range s.manners {
+			s.manners[key] = lacks
+		}
+		for _, holder := range placement.Holders(s.view, 0, nil) {
+			s.manners[holder.Key] = overtaken
+		}
+		request := block.Read{BlockSize: 100_000, Length: 100_000}
+		if r, _, _ := s.play(t, New(s, Default, seed), request, 50*time.Second); r.ended || !r.Queued() {
+			t.Fatalf("seed %d: while it waits its turn, the read has ended with %v, or shows no progress", seed, r.Err)
+		}
+		if r, _, _ := s.play(t, New(s, Default, seed), request, 5*time.Minute); !r.ended || r.Err != nil {
+			t.Fatalf("seed %d: ended %v with %v", seed, r.ended, r.Err)
 		}
 	}
 }

@@ -27,9 +27,16 @@ func (c *Call) grace() time.Duration {
 	return 0
 }
 
-// Queued reports whether a read has a place in a long queue, and its turn is not overdue.
-func (r *Read) Queued(now time.Time) bool {
-	return slices.ContainsFunc(r.calls, func(c *Call) bool { return !c.Query.Ask && c.grace() > 0 && now.Before(c.firstBy.Add(c.grace())) })
+// Queued reports whether a read waits for a source that has one of this gateway's pulls in a long queue. That pull's turn may come
+// far later than the source said, so it counts however late it is. The call fails if the source goes, or sends nothing for minutes.
+func (r *Read) Queued() bool {
+	return slices.ContainsFunc(r.sources, func(s *source) bool {
+		return (s.state == present || s.state == unknown && s.required()) && slices.ContainsFunc(s.pulls, (*Call).queued)
+	})
+}
+
+func (c *Call) queued() bool {
+	return c.grace() > 0 || c.alive && c.to.line.queue.last > float64(longQueue)
 }
 
 // stalled reports whether a pull's source has been quiet for longer than a lost packet explains.
