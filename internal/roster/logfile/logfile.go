@@ -325,7 +325,7 @@ func (f *File) Rewrite(h Head, statements Statements) error {
 	defer f.mu.Unlock()
 	// Windows renames nothing that is open.
 	wasOpen := f.close()
-	if err = os.Rename(to.Name(), f.path); err == nil {
+	if err = safefile.Rename(to.Name(), f.path); err == nil {
 		f.frames = 1
 		f.placed(moves, end, h.Anchor)
 	} else if !wasOpen {
