@@ -20,4 +20,4 @@ Ten members with a mix of them each stored and restored 12 MiB at once, with hos
 
 **Tried and failed.** Small blocks that could exceed the common limit would starve large ones, so they have a megabyte of their own. A resent block is behind younger ones on the wire, and must count as that.
 
-**Left.** In simulation, 1 request in 400 needed a second try with ten members of 40 requests each and every line at 1 Mbit/s, and 1 in 75 with 25 members. The cause was not found.
+**Left.** In simulation, 1 request in 400 needed a second try with ten members of 40 requests each and every line at 1 Mbit/s, and 1 in 75 with 25 members. One cause has since been [found and fixed](bug-overtaken-pull.md); those two loads were not run again.

@@ -9,7 +9,7 @@ guard, model or script from `c3b0e3f` to `5854db3`, and later changes to tests t
 | `TestFaultsUnderLoad`, and the witness's street | Their kills left the [note in memory](bug-one-home-stops-all.md), so a power cut had become a crash. | **Was weaker.** They erase it since `9c88223`. |
 | `TestABackupThatFillsANarrowLineLosesNoFile`, and the restore's | Their shared helper came to retry any failure. | **Was weaker.** Strict again since `9c88223`. |
 | `scripts/fuzz` | [A count of inputs](bug-fuzz-deadline.md), in place of 3 s. The count was 10,000, and 3 s on one core gave `config`'s fuzzer 53,953. | **Was weaker.** Now 100,000. The three slow fuzzers' counts were not compared. |
-| `TestTenBackupsAndRestoresWithHostsOnNarrowLinesLoseNoFile` (new) | Six files each, not four. But it tries three times, and a tenth of the files may need that. At first only a `SlowDown` was retried. | **Weaker** than its first version. No file may be lost. |
+| `TestTenBackupsAndRestoresWithHostsOnNarrowLinesLoseNoFile` (new) | Six files each, not four. But it tries three times, and a tenth of the files may need that. At first only a `SlowDown` was retried. | **Was weaker** than its first version. [Since mended](bug-overtaken-pull.md): only a `SlowDown` is tried again, up to twice. |
 | `TestARescueOutwaitsANap` (new) | Its limit rose from 60 to 196 s, for a wait that rose by 70 s. | **Weaker** on time. Its check of the given-up seats stands. |
 | `TestRescueOfSleepersLosesNothing`, `TestSeatsThatReturnDuringARescueLeaveOnePartition`, `TestExpelledMembersRescueNothing` | They allow for [the rescue's wait](bug-after-rescue.md) of 98 s. | Follows |
 | `internal/index/loss_test.go` (new) | Three tests of a reduced quorum went [with it](bug-gone-and-old-disk.md). One that forbids it took their place. | Follows |

@@ -26,6 +26,8 @@ const (
 	garbageCalls = 8
 	// garbagePatience is how long a copy waits for one partition.
 	garbagePatience = 3 * time.Second
+	// stoppedAfter is how many visits in a row a partition must fail for that to be reported. They have then tried every hour of the day.
+	stoppedAfter = groups
 )
 
 // condemned is an upload that was garbage at the last visit, up to a generation.
@@ -43,8 +45,9 @@ type condemned struct {
 // show that this order was kept.
 type collector struct {
 	*Service
-	visit uint64
-	lists [groups]groupFile // those that could not be saved, as on a full disk
+	visit  uint64
+	lists  [groups]groupFile      // those that could not be saved, as on a full disk
+	failed [groups]map[uint16]int // how many visits in a row each partition has failed
 }
 
 type groupFile struct {
@@ -64,11 +67,29 @@ func (s *Service) collect(ctx context.Context) {
 		}
 	}
 	timer := awake.Open(filepath.Join(s.cfg.Dir, "collect-wait.v1"))
-	for timer.Wait(ctx, c.visit, max(time.Duration(s.cfg.Timers.CollectGrace)/groups, minVisitGap)) {
+	gap := max(time.Duration(s.cfg.Timers.CollectGrace)/groups, minVisitGap)
+	for wait := gap; timer.Wait(ctx, c.visit, wait); {
 		c.visit++
 		s.save(cursor, c.visit)
 		c.visitGroup(ctx)
+		// A host that never sleeps comes to a group at the same hour every day, which may be one when too few others are awake.
+		if wait = gap; len(c.failed[c.visit%groups]) > 0 {
+			wait += gap
+		}
+		s.uncollected.Store(c.stopped())
 	}
+}
+
+// stopped counts the partitions whose garbage has long been out of reach.
+func (c *collector) stopped() (partitions int64) {
+	for _, failed := range c.failed {
+		for _, visits := range failed {
+			if visits >= stoppedAfter {
+				partitions++
+			}
+		}
+	}
+	return partitions
 }
 
 func (c *collector) path(visit uint64) string {
@@ -94,9 +115,13 @@ func (c *collector) visitGroup(ctx context.Context) {
 	maps.DeleteFunc(held, func(_ uint16, blocks []store.Info) bool {
 		return !slices.ContainsFunc(blocks, func(info store.Info) bool { return c.ageOf(info) == old })
 	})
-	next := groupFile{Visit: c.visit}
+	next, failedBefore := groupFile{Visit: c.visit}, c.failed[group]
+	c.failed[group] = map[uint16]int{}
 	for partition, blocks := range held {
 		garbage, err := c.garbageIn(ctx, partition, blocks)
+		if err != nil {
+			c.failed[group][partition] = failedBefore[partition] + 1
+		}
 		for _, upload := range last.Uploads {
 			if err != nil && upload.Partition == partition {
 				next.Uploads = append(next.Uploads, upload)

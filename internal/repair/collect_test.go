@@ -329,3 +329,47 @@ func TestGarbageIsNotFetchedBackFromAYoungCopy(t *testing.T) {
 		c.wantSent(0)
 	}, shortGrace(func() error { return nil }))
 }
+
+// The grace period stands for a day. For half of each, too few homes are awake to agree on garbage.
+func TestAHostThatNeverSleepsCollectsEveryGroupDespiteTheNights(t *testing.T) {
+	midnight := time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
+	withCooperative(t, 1, func(c *cooperative) {
+		var garbage []block.Block
+		for partition := range uint16(groups) {
+			b := c.newBlock(0)
+			b.ID.Partition = partition
+			garbage = append(garbage, block.Sign(c.writer, b.Ref, 1, b.Data))
+			c.hosts[0].put(garbage[partition])
+		}
+		if time.Sleep(8 * grace); count(garbage, c.hosts[0].has) > 0 {
+			c.Errorf("after eight days, %d of %d groups have kept their garbage", count(garbage, c.hosts[0].has), groups)
+		}
+	}, shortGrace(func() error {
+		if time.Since(midnight)%grace < grace/2 {
+			return index.ErrNoQuorum
+		}
+		return nil
+	}))
+}
+
+func TestCollectionThatHasLongFailedIsReportedUntilItWorks(t *testing.T) {
+	var works atomic.Bool
+	withCooperative(t, 1, func(c *cooperative) {
+		c.store(0, 1)
+		for _, step := range []struct {
+			days  time.Duration
+			works bool
+			want  int64
+		}{{4, false, 0}, {8, false, 1}, {2, true, 0}} {
+			works.Store(step.works)
+			if time.Sleep(step.days * grace); c.hosts[0].Progress().Uncollected != step.want {
+				c.Errorf("%+v: %d partitions are reported", step, c.hosts[0].Progress().Uncollected)
+			}
+		}
+	}, shortGrace(func() error {
+		if !works.Load() {
+			return index.ErrNoQuorum
+		}
+		return nil
+	}))
+}

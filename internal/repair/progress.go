@@ -32,9 +32,10 @@ type Progress struct {
 	FetchBytes   int64          `json:"fetch_bytes"`
 	HandOnBlocks int64          `json:"hand_on_blocks"` // that it holds until others have them
 	HandOnBytes  int64          `json:"hand_on_bytes"`
-	Damaged      int            `json:"damaged"`   // blocks here that await a good copy
-	Forked       int            `json:"forked"`    // blocks that it cannot hand on, as their writer gave other hosts other bytes
-	Contested    int            `json:"contested"` // more such blocks, which hold up its retirement, as their writer has been revoked
+	Damaged      int            `json:"damaged"`     // blocks here that await a good copy
+	Forked       int            `json:"forked"`      // blocks that it cannot hand on, as their writer gave other hosts other bytes
+	Contested    int            `json:"contested"`   // more such blocks, which hold up its retirement, as their writer has been revoked
+	Uncollected  int64          `json:"uncollected"` // partitions that have long been unable to say what is garbage
 	SendRate     float64        `json:"send_bytes_per_s"`
 	ReceiveRate  float64        `json:"receive_bytes_per_s"`
 	Gone         []identity.Key `json:"gone"`     // in the whole cooperative
@@ -48,7 +49,7 @@ func (s *Service) Progress() Progress {
 	p := Progress{
 		Damaged: len(s.stock.damage()), SendRate: s.meters.sent.rate(), ReceiveRate: s.meters.received.rate(),
 		Gone: slices.SortedFunc(maps.Keys(s.court.Gone()), identity.Key.Compare), Resigned: s.court.Resigned(), Liars: s.liars.list(),
-		Short: s.shortfall(),
+		Short: s.shortfall(), Uncollected: s.uncollected.Load(),
 	}
 	p.FetchBlocks, p.FetchBytes = s.fetcher.left()
 	s.handingOn.mu.Lock()

@@ -80,6 +80,7 @@ type Service struct {
 	rot          rot
 	damageNews   chan struct{}
 	meters       *meters
+	uncollected  atomic.Int64  // partitions in which collection has stopped
 	rosters      atomic.Uint64 // counts changes of the roster
 	changes      atomic.Uint64 // and those together with changes of verdict
 }

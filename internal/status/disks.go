@@ -27,8 +27,6 @@ func (r *Repair) noteSick(homes []Home) {
 	if sick == "" {
 		return
 	}
-	if r.Level == Good {
-		r.Level, r.Text = Notice, "No copying is under way."
-	}
+	r.lackCopies()
 	r.Text += " With a disk that does not work, so that their copies do not count: " + sick + "."
 }

@@ -45,6 +45,8 @@ func Diagnose(dir string, r Report) []Finding {
 	}
 	if r.Repair.Halted != "" {
 		findings = append(findings, Finding{"Buckets", Answer{Trouble, r.Repair.Halted}})
+	} else if r.Repair.Level == Trouble {
+		findings = append(findings, Finding{"Repair", r.Repair.Answer})
 	}
 	if r.S3 != nil {
 		findings = append(findings, Finding{"S3", *r.S3})

@@ -57,6 +57,7 @@ type Work struct {
 	Tireless     bool     `cbor:"40,keyasint,omitempty"` // it stays awake at night
 	RanADay      bool     `cbor:"41,keyasint,omitempty"` // so it would know
 	Full         bool     `cbor:"16,keyasint,omitempty"` // it takes no new blocks, to keep room for repair or third copies
+	Uncollected  bool     `cbor:"17,keyasint,omitempty"` // it has long been unable to learn which of its blocks to erase
 	DiskFault    string   `cbor:"20,keyasint,omitempty"`
 	Resigned     []uint32 `cbor:"21,keyasint,omitempty"` // tags of those in Gone that signed that their own disks do not work
 
@@ -193,7 +194,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	s.noteLastSeen(ctx, r.Homes, heard)
 	r.Awake, r.Repair = countAwake(r.Self, r.Homes, refused), sumRepair(heard)
 	r.Night = countNight(state.Hosts(), heard)
-	r.Space = judgeSpace(state, r.Homes, heard)
+	r.Space = noteUncollected(judgeSpace(state, r.Homes, heard), r.Homes, heard)
 	r.Repair.noteShort(state, r.Homes, heard, removed)
 	r.Repair.noteUnaskable(r.RemovedOnOtherProtocols)
 	r.Repair.noteSick(r.Homes)

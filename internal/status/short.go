@@ -42,12 +42,16 @@ func (r *Repair) noteShort(view roster.View, homes []Home, heard, removed map[id
 	for _, laptop := range removed {
 		sick = max(sick, shortFault(laptop.Work.DiskFault))
 	}
+	const onRemoved = "Some blocks are only on removed laptops. Wake those, and leave them running."
 	if r.Level != Good {
+		if r.OnRemoved {
+			r.Text += " " + onRemoved
+		}
 		return
 	}
 	switch {
 	case r.OnRemoved:
-		r.Answer = Answer{Trouble, "Some blocks are only on removed laptops. Wake those, and leave them running."}
+		r.Answer = Answer{Trouble, onRemoved}
 		return
 	case r.Unconfirmed > 0:
 		r.Answer = Answer{Notice, fmt.Sprintf("Not yet confirmed in three homes: up to %s.", plural(r.Unconfirmed, "block"))}

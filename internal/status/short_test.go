@@ -1,6 +1,8 @@
 package status
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"keyroute.example/keyroute/internal/block"
@@ -34,6 +36,7 @@ func TestNothingToRepairNeedsEveryCopyAccountedFor(t *testing.T) {
 		"it has not been asked":    {work: func(w *Work) { w.Unasked = Tags([]identity.Key{gone}) }, level: Notice, text: "Leave removed laptops running"},
 		"it was switched off":      {work: func(w *Work) { w.Unasked = Tags([]identity.Key{gone}) }, off: true, level: Good, text: "Nothing to repair"},
 		"it naps with last copies": {work: func(w *Work) { w.OnRemoved = 1 }, off: true, level: Trouble, text: "only on removed laptops"},
+		"and others are copied":    {work: func(w *Work) { w.OnRemoved, w.RepairBlocks = 1, 1 }, off: true, level: Notice, text: "only on removed laptops"},
 		"its disk does not work":   {fault: "unplugged", level: Notice, text: "the disk of a removed laptop does not work (unplugged)"},
 		"all new holders sleep":    {sleepers: 3, level: Notice, text: "Unknown"},
 	} {
@@ -68,4 +71,24 @@ func TestAnObjectThatIsShortOfACopyIsNotNothingToRepair(t *testing.T) {
 	r := sumRepair(map[identity.Key]reply{{1}: {}})
 	r.noteData(&Data{Checked: 12, Safe: 4, Short: 8})
 	says(t, r.Answer, Notice, "8 objects of yours")
+}
+
+func TestADamagedBlockIsNotNothingToRepairAndHidesNoTrouble(t *testing.T) {
+	heard := map[identity.Key]reply{{1}: {vitals: vitals{Work: Work{Damaged: 1}}}}
+	r := sumRepair(heard)
+	if r.note(nil); r.Level != Notice || strings.Contains(r.Text, "Nothing to repair") {
+		t.Errorf("got %v", r.Answer)
+	}
+	r = sumRepair(heard)
+	r.OnRemoved = true
+	r.noteShort(rostertest.New().Current(), nil, heard, nil)
+	r.note(nil)
+	says(t, r.Answer, Trouble, "only on removed laptops")
+}
+
+func TestTheDoctorReportsRepairThatNeedsAPerson(t *testing.T) {
+	trouble := Answer{Trouble, "Some blocks are only on removed laptops."}
+	if findings := Diagnose(t.TempDir(), Report{Repair: Repair{Answer: trouble}}); !slices.Contains(findings, Finding{"Repair", trouble}) {
+		t.Errorf("got %v", findings)
+	}
 }

@@ -45,6 +45,8 @@ func judgeSpace(view roster.View, homes []Home, heard map[identity.Key]reply) *A
 	case retiring != "" && len(roster.HomeWeights(working)) < roster.Copies:
 		return &Answer{Trouble, "Fewer than three homes take blocks, so new data lacks a copy and no retirement can end. " +
 			"Add a home, or run `keyroute host --no-retire` on one of: " + retiring + "."}
+	case len(heard) > 0 && len(roster.HomeWeights(working)) < roster.Copies:
+		return &Answer{Trouble, "Fewer than three homes have a laptop that works, so new data lacks a copy. Mend a laptop, or add a home."}
 	case full && takingNow < roster.Copies-1 && taking >= roster.Copies-1:
 		return &Answer{Trouble, "Too few of the laptops that are awake have room, so uploads are being refused. " +
 			"Wake the others. If those are full too, add laptops or homes, or delete objects." + limit}
@@ -62,6 +64,19 @@ func judgeSpace(view roster.View, homes []Home, heard map[identity.Key]reply) *A
 			smallestHome(view, homes, 1) + ": offer more there, or add a home."}
 	}
 	return nil
+}
+
+// noteUncollected adds the laptops that no longer erase deleted objects to what there is to say of space.
+func noteUncollected(space *Answer, homes []Home, heard map[identity.Key]reply) *Answer {
+	laptops := names(homes, func(l Laptop) bool { return heard[l.Key].Work.Uncollected })
+	if laptops == "" {
+		return space
+	}
+	text := "For over a week, too few homes have answered for some deleted objects to be erased from: " + laptops + ". Keep more laptops awake together, and revoke those that are lost."
+	if space != nil {
+		text = space.Text + " " + text
+	}
+	return &Answer{Trouble, text}
 }
 
 // outgrown reports whether three large homes hold more than the small ones beside them could take over.

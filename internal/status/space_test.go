@@ -25,6 +25,7 @@ func TestSpaceSaysWhyWritesStop(t *testing.T) {
 		"all are full":         {offers: []int64{300, 300, 300, 300}, used: 190, full: 4, level: Trouble, text: "kept for repair"},
 		"one retires":          {offers: []int64{300, 300, 300, 300}, leave: 1},
 		"two retire at once":   {offers: []int64{300, 300, 300, 300}, leave: 2, level: Trouble, text: "--no-retire` on one of: laptop, laptop."},
+		"two homes are left":   {offers: []int64{300, 300}, level: Trouble, text: "Fewer than three homes"},
 		"a tiny third":         {offers: []int64{300, 300, 25}, level: Notice, text: "m2's home offers only 25 MB"},
 		"it has filled":        {offers: []int64{300, 300, 25}, used: 21, full: 3, level: Trouble, text: "refused. m2's home offers only 25 MB"},
 		"a small fourth":       {offers: []int64{300, 300, 300, 40}, used: 10},
@@ -48,4 +49,12 @@ func TestSpaceSaysWhyWritesStop(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCollectionThatHasStoppedIsNamed(t *testing.T) {
+	homes := []Home{{Laptops: []Laptop{{Key: identity.Key{1}, Name: "attic"}}}}
+	if a := noteUncollected(nil, homes, nil); a != nil {
+		t.Errorf("got %v", a)
+	}
+	says(t, *noteUncollected(nil, homes, map[identity.Key]reply{{1}: {vitals: vitals{Work: Work{Uncollected: true}}}}), Trouble, "erased from: attic.")
 }

@@ -252,6 +252,10 @@ func (r *Repair) qualify(a Awake) {
 
 // note adds what else repair has found.
 func (r *Repair) note(homes []Home) {
+	doubted := names(homes, func(l Laptop) bool { return l.Doubted })
+	if r.Damaged > 0 || doubted != "" {
+		r.lackCopies()
+	}
 	if gone := names(homes, func(l Laptop) bool { return l.Gone }); gone != "" {
 		r.Text += " Given up as lost: " + gone + "."
 	}
@@ -259,10 +263,17 @@ func (r *Repair) note(homes []Home) {
 		r.Text += " " + size(r.Moving) + " is moving to other laptops."
 	}
 	if r.Damaged > 0 {
-		r.Level, r.Text = Notice, r.Text+" Awaiting a good copy: "+plural(r.Damaged, "damaged block")+"."
+		r.Text += " Awaiting a good copy: " + plural(r.Damaged, "damaged block") + "."
 	}
-	if doubted := names(homes, func(l Laptop) bool { return l.Doubted }); doubted != "" {
+	if doubted != "" {
 		r.Level, r.Text = Trouble, r.Text+" Claiming blocks that they cannot show: "+doubted+"."
+	}
+}
+
+// lackCopies withdraws "nothing to repair", on which keepers switch laptops off.
+func (r *Repair) lackCopies() {
+	if r.Level == Good {
+		r.Level, r.Text = Notice, "No copying is under way."
 	}
 }
 
