@@ -203,6 +203,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`expulsion-test`](bug-expulsion-test.md): A test's wait could match a vote that had been withdrawn
 - [`failed-write-after-copy`](bug-failed-write-after-copy.md): A write that failed could take effect after a later change of metadata
 - [`false-liars`](bug-false-liars.md): One host's word, or one member's blocks, stop repair
+- [`false-router`](bug-false-router.md): Anyone on the LAN could fill a node's memory by posing as its router
 - [`fan-out`](bug-fan-out.md): Batch deletes and ListBuckets took a gateway to four times its memory
 - [`fast-clock-aborts-uploads`](bug-fast-clock-aborts-uploads.md): One wrong clock aborted others' uploads
 - [`final-undone`](bug-final-undone.md): Revoking a lost phone undid an expulsion that was final

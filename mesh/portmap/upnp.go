@@ -49,7 +49,7 @@ func (u *upnp) open(ctx context.Context, want uint16) (netip.AddrPort, time.Dura
 	// A router that has restarted may listen on another port, so it is searched for afresh.
 	search, cancel := context.WithTimeout(ctx, upnpWait)
 	defer cancel()
-	devices, err := goupnp.DiscoverDevicesCtx(search, upnpRouter)
+	devices, err := goupnp.DiscoverDevicesCtx(withRation(search), upnpRouter)
 	if err == nil {
 		err = errors.New("no router answers")
 	}
@@ -75,8 +75,12 @@ func connections(device goupnp.MaybeRootDevice) (lines []connection) {
 	return appendLines(appendLines(appendLines(lines, ip2), ip1), ppp)
 }
 
-func appendLines[C connection](lines []connection, more []C) []connection {
+func appendLines[C interface {
+	connection
+	GetServiceClient() *goupnp.ServiceClient
+}](lines []connection, more []C) []connection {
 	for _, line := range more {
+		line.GetServiceClient().SOAPClient.HTTPClient.Transport = rationed{}
 		lines = append(lines, line)
 	}
 	return lines
@@ -87,7 +91,7 @@ func (u *upnp) add(ctx context.Context, line connection, router string, want uin
 	if err != nil {
 		return outside, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, upnpWait)
+	ctx, cancel := context.WithTimeout(withRation(ctx), upnpWait)
 	defer cancel()
 	text, err := line.GetExternalIPAddressCtx(ctx)
 	if err != nil {
@@ -127,5 +131,5 @@ func addressTowards(router string) (string, error) {
 }
 
 func (u *upnp) remove(ctx context.Context) error {
-	return u.line.DeletePortMappingCtx(ctx, "", u.outside, "UDP")
+	return u.line.DeletePortMappingCtx(withRation(ctx), "", u.outside, "UDP")
 }

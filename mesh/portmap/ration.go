@@ -1,0 +1,51 @@
+package portmap
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"sync/atomic"
+
+	"github.com/huin/goupnp"
+)
+
+// upnpBytes is for all the answers of one search or one mapping. A router's description has a few thousand.
+const upnpBytes = 1 << 20
+
+var errLongAnswer = errors.New("the answers are too long for a router's")
+
+// Anyone on the LAN can answer a search, and goupnp keeps all that it is sent. Its one hook is this variable.
+func init() { goupnp.HTTPClientDefault = &http.Client{Transport: rationed{}} }
+
+type rationKey struct{}
+
+// withRation limits what the requests of a context read, if they go by rationed.
+func withRation(ctx context.Context) context.Context {
+	return context.WithValue(ctx, rationKey{}, new(atomic.Int64))
+}
+
+// rationed is the default transport to a request that has no ration.
+type rationed struct{}
+
+func (rationed) RoundTrip(r *http.Request) (*http.Response, error) {
+	response, err := http.DefaultTransport.RoundTrip(r)
+	if used, ok := r.Context().Value(rationKey{}).(*atomic.Int64); ok && err == nil {
+		response.Body = rationedBody{response.Body, used}
+	}
+	return response, err
+}
+
+type rationedBody struct {
+	io.ReadCloser
+	used *atomic.Int64
+}
+
+func (b rationedBody) Read(p []byte) (int, error) {
+	if b.used.Load() >= upnpBytes {
+		return 0, errLongAnswer
+	}
+	n, err := b.ReadCloser.Read(p)
+	b.used.Add(int64(n))
+	return n, err
+}
