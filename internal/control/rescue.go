@@ -33,8 +33,10 @@ func surveyForRescue(ctx context.Context, n *node.Node, withRemoved bool) ([]res
 	if err == nil && len(cases) == 0 {
 		return nil, nil
 	}
-	for _, host := range n.Roster.Current().Hosts() {
-		if n.RPC.Health().Of(host.Key).Protocol != 0 {
+	hosts := n.Roster.Current().Hosts()
+	protocols := n.Status.OtherProtocols(ctx, hosts)
+	for _, host := range hosts {
+		if protocols[host.Key] != 0 {
 			return nil, fmt.Errorf("laptop %s runs another version of Keyroute. Upgrade instead of rescuing: `keyroute status` names the laptops", host.Key.Short())
 		}
 	}

@@ -1,19 +1,49 @@
 package status
 
 import (
+	"context"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// noteProtocols marks the laptops that the survey found to speak another protocol.
-func (s *Service) noteProtocols(homes []Home) {
+// pingPatience is as long as a call waits for a silent laptop.
+const pingPatience = 4 * time.Second
+
+// OtherProtocols gives the protocols of the laptops that calls have found to speak another one, and that are still there.
+// Calls cannot tell that, as they go by the last handshake. The mesh's ping is the same in every protocol.
+func (s *Service) OtherProtocols(ctx context.Context, laptops []roster.Device) map[identity.Key]uint8 {
+	ctx, cancel := context.WithTimeout(ctx, pingPatience)
+	defer cancel()
+	var (
+		pings sync.WaitGroup
+		mu    sync.Mutex
+	)
+	found := map[identity.Key]uint8{}
+	for _, laptop := range laptops {
+		if protocol := s.cfg.Endpoint.Health().Of(laptop.Key).Protocol; protocol != 0 {
+			pings.Go(func() {
+				if _, err := s.cfg.Mesh.Ping(ctx, laptop.Key); err == nil {
+					mu.Lock()
+					defer mu.Unlock()
+					found[laptop.Key] = protocol
+				}
+			})
+		}
+	}
+	pings.Wait()
+	return found
+}
+
+func noteProtocols(homes []Home, protocols map[identity.Key]uint8) {
 	for _, home := range homes {
 		for i := range home.Laptops {
-			home.Laptops[i].Protocol = s.cfg.Endpoint.Health().Of(home.Laptops[i].Key).Protocol
+			home.Laptops[i].Protocol = protocols[home.Laptops[i].Key]
 		}
 	}
 }

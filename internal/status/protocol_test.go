@@ -1,13 +1,44 @@
 package status
 
 import (
+	"context"
+	"maps"
 	"testing"
+	"testing/synctest"
 
 	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/rpc/rpctest"
+	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
 )
+
+// pongs is a mesh in which all but one node answer pings.
+type pongs struct {
+	Mesh
+	dead identity.Key
+}
+
+func (p pongs) Ping(ctx context.Context, to identity.Key) (mesh.Pong, error) {
+	if to == p.dead {
+		<-ctx.Done()
+	}
+	return mesh.Pong{Key: to}, ctx.Err()
+}
+
+func TestALaptopThatDiedOnAnotherVersionIsNotTakenToRun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		net, hosts := rpctest.New(), manyHosts(3)
+		defer net.Close()
+		s := &Service{cfg: Config{Endpoint: net.Add(identity.Key{255}, nil), Mesh: pongs{dead: hosts[1].Key}}}
+		for _, old := range hosts[:2] {
+			s.cfg.Endpoint.Health().Speaks(old.Key, rpc.Protocol-1)
+		}
+		if got := s.OtherProtocols(t.Context(), hosts); !maps.Equal(got, map[identity.Key]uint8{hosts[0].Key: rpc.Protocol - 1}) {
+			t.Errorf("said to run another version: %v", got)
+		}
+	})
+}
 
 func TestARemovedLaptopOnAnotherVersionIsNotTakenForOff(t *testing.T) {
 	net, hosts := rpctest.New(), manyHosts(5)

@@ -100,6 +100,7 @@ const (
 
 // Mesh is the part of the mesh that a report describes.
 type Mesh interface {
+	Ping(context.Context, identity.Key) (mesh.Pong, error)
 	Stats() mesh.Stats
 	Links() []mesh.Link
 }
@@ -186,7 +187,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	heard, refused := s.survey(ctx, state.Hosts())
 	removed := <-asked
 	r.Homes = listHomes(state, heard, r.Self.Mesh.Trees)
-	s.noteProtocols(r.Homes)
+	noteProtocols(r.Homes, s.OtherProtocols(ctx, state.Hosts()))
 	r.RemovedOnOtherProtocols = s.removedOnOtherProtocols(state, func(key identity.Key) string {
 		laptop, _ := state.Enrolled(key)
 		return laptop.Name
