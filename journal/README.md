@@ -182,6 +182,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`curl-silent-put`](bug-curl-silent-put.md): If the node stopped during an upload to a link, `curl -f` exited with 0
 - [`cut-off-seats`](bug-cut-off-seats.md): Given-up seats that stay awake and in touch with each other go on serving
 - [`damaged-roster`](bug-damaged-roster.md): A damaged roster was never fetched from members who joined by invitation
+- [`dead-before-upgrade`](bug-dead-before-upgrade.md): A laptop that died before its upgrade counted as running, and blocked a rescue
 - [`dead-share`](bug-dead-share.md): A guest's ListBuckets named a bucket that its owner had deleted
 - [`delete-bucket-loses-put`](bug-delete-bucket-loses-put.md): A PUT and a DeleteBucket both succeeded, and the object was gone
 - [`deleted-data-returns`](bug-deleted-data-returns.md): A laptop that was off for a month kept deleted blocks on the disks for good
@@ -304,6 +305,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`overtaken-pull`](bug-overtaken-pull.md): A restore from busy, narrow lines could be told that its holders slept
 - [`owls-outvoted`](bug-owls-outvoted.md): Buckets parked for the night, though enough homes never slept
 - [`parts-keep-quota`](bug-parts-keep-quota.md): A node that stopped right after an upload left its parts taking quota
+- [`pasted-at-prompt`](bug-pasted-at-prompt.md): A whole code that was pasted at a terminal was refused as damaged
 - [`planted-faults`](bug-planted-faults.md): The test of planted faults needed a second of real time
 - [`player-test`](bug-player-test.md): The test of a skipping player sometimes counted too many bytes
 - [`port-taken`](bug-port-taken.md): Another user of the device can take the S3 port while the node is stopped

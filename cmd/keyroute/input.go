@@ -1,16 +1,12 @@
 package main
 
 import (
-	"bufio"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"slices"
 	"strings"
-
-	"golang.org/x/term"
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/paste"
@@ -25,7 +21,7 @@ type codeArg struct {
 // text is the arguments joined, as a shell splits a wrapped code into several.
 func (c codeArg) text(ctx context.Context, what string) (string, error) {
 	if len(c.Code) == 0 {
-		return ask(ctx, "Paste "+what+", then press Enter on an empty line:", func(string) bool { return false })
+		return ask(ctx, "Paste "+what+", then press Enter on an empty line:", endsWithCode)
 	}
 	// A mistyped file among several would otherwise pass for text around the codes, and leave somebody out.
 	files := isFile(c.Code[0]) || isFile(c.Code[len(c.Code)-1])
@@ -59,38 +55,15 @@ func (f phraseFlag) asker(ctx context.Context) func() (phrase.Phrase, error) {
 		if f.PhraseFile != "" {
 			text, err = readFile(f.PhraseFile)
 		} else {
-			text, err = ask(ctx, "Type your recovery phrase:", func(text string) bool { return len(phrase.Split(text)) >= phrase.Length })
+			text, err = ask(ctx, "Type your recovery phrase:", func(text string) bool {
+				return len(phrase.Split(text)) >= phrase.Length || strings.HasSuffix(text, "\n\n")
+			})
 		}
 		if err != nil {
 			return p, err
 		}
 		return phrase.Parse(text)
 	}
-}
-
-// ask reads all of a piped input. From a terminal it reads lines until they are enough or one is empty.
-func ask(ctx context.Context, prompt string, enough func(string) bool) (string, error) {
-	// Reading cannot be cancelled, and Ctrl-C must end the command all the same.
-	defer context.AfterFunc(ctx, func() { os.Exit(1) })()
-	if !term.IsTerminal(int(os.Stdin.Fd())) {
-		return readText(os.Stdin)
-	}
-	fmt.Fprintln(os.Stderr, prompt)
-	text, lines := "", bufio.NewScanner(os.Stdin)
-	for !enough(text) && lines.Scan() && (lines.Text() != "" || strings.TrimSpace(text) == "") {
-		text += lines.Text() + "\n"
-	}
-	return text, lines.Err()
-}
-
-func confirm(ctx context.Context) error {
-	defer context.AfterFunc(ctx, func() { os.Exit(1) })()
-	fmt.Fprint(os.Stderr, "Go on? Type yes or no: ")
-	answer, _ := bufio.NewReader(os.Stdin).ReadString('\n') // no answer is no
-	if answer = strings.ToLower(strings.TrimSpace(answer)); answer != "yes" && answer != "y" {
-		return errors.New("nothing was done")
-	}
-	return nil
 }
 
 func readFile(path string) (string, error) {
