@@ -87,6 +87,42 @@ func TestRescueAfterAHomeIsLostInAPowerCut(t *testing.T) {
 	})
 }
 
+// Cat's laptop stays on the last release, and so seems gone to the others. She revokes it, and leaves it running.
+func TestRescueWaitsForARemovedLaptopToUpgradeUnlessToldNotTo(t *testing.T) {
+	coop.Program(t)
+	coop.Need(t, "git", "tar")
+	t.Parallel()
+	v := foundedBy(t, releases["0.3"], map[string]string{})
+	ann, bob, cat := v.people[0], v.people[1], v.people[2]
+	ann.store("photos", "a", []byte("kept"))
+	ann.sees("1 confirmed in three homes", "status")
+	upgraded := slices.Concat(v.laptops[:2], v.people)
+	for _, m := range upgraded {
+		m.set(map[string]any{"listen": m.endpoint()})
+		m.kill()
+	}
+	for _, m := range upgraded {
+		m.program = ""
+		m.start()
+	}
+	ann.sees("runs another version", "rescue")
+	ann.refuses("runs another version", "rescue", "--without-removed") // it is still admitted
+
+	cat.run("device", "revoke", "--yes", "cat-laptop", "--phrase-file", cat.phrase)
+	for _, person := range v.people {
+		person.sees("add --without-removed", "rescue")
+	}
+	plan := filepath.Join(t.TempDir(), "plan")
+	coop.Must(t, os.WriteFile(plan, []byte(ann.run("rescue", "--sign", "--without-removed")), 0o600))
+	bob.refuses("the removed laptop", "rescue", plan, "--sign")
+	coop.Must(t, os.WriteFile(plan, []byte(bob.run("rescue", plan, "--sign", "--without-removed")), 0o600))
+	cat.prints("are restarting", "rescue", plan, "--sign", "--without-removed")
+	coop.Eventually(t, time.Minute, func() error {
+		_, err := ann.s3().HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: aws.String("photos"), Key: aws.String("a")})
+		return err
+	})
+}
+
 // All three members sign a rescue of a partition that serves, and give it straight to the hosts.
 func TestFalseRescueIsRefused(t *testing.T) {
 	v := found(t)

@@ -38,21 +38,24 @@ func eachRelease(t *testing.T, timers map[string]string, test func(v *village)) 
 	defer running.Wait()
 	run := func(name string, test func(*testing.T)) { running.Go(func() { t.Run(name, test) }) }
 	for name, commit := range releases {
-		run(name, func(t *testing.T) {
-			source := t.TempDir()
-			archive := filepath.Join(source, "source.tar")
-			if out, err := exec.Command("git", "-C", "..", "archive", "-o", archive, commit).CombinedOutput(); err != nil {
-				t.Skipf("needs a git checkout with its history: %s", out)
-			}
-			coop.Run(t, exec.Command("tar", "-C", source, "-xf", archive))
-			coop.Run(t, exec.Command("go", "-C", source, "build", "-trimpath", "-o", "keyroute", "./cmd/keyroute"))
-			v := (&village{t: t, release: filepath.Join(source, "keyroute")}).agree()
-			for _, laptop := range v.laptops {
-				laptop.set(map[string]any{"timers": timers})
-			}
-			test(v.meet())
-		})
+		run(name, func(t *testing.T) { test(foundedBy(t, commit, timers)) })
 	}
+}
+
+// foundedBy builds a release, and has it found a village.
+func foundedBy(t *testing.T, commit string, timers map[string]string) *village {
+	source := t.TempDir()
+	archive := filepath.Join(source, "source.tar")
+	if out, err := exec.Command("git", "-C", "..", "archive", "-o", archive, commit).CombinedOutput(); err != nil {
+		t.Skipf("needs a git checkout with its history: %s", out)
+	}
+	coop.Run(t, exec.Command("tar", "-C", source, "-xf", archive))
+	coop.Run(t, exec.Command("go", "-C", source, "build", "-trimpath", "-o", "keyroute", "./cmd/keyroute"))
+	v := (&village{t: t, release: filepath.Join(source, "keyroute")}).agree()
+	for _, laptop := range v.laptops {
+		laptop.set(map[string]any{"timers": timers})
+	}
+	return v.meet()
 }
 
 // upgrade kills a node and starts this checkout's program on its directory.

@@ -9,4 +9,4 @@
 
 **Cost.** The warning can outlast the laptop, until the node that gives it restarts.
 
-**Test.** `TestARemovedLaptopOnAnotherVersionIsNotTakenForOff`. The refusal of `rescue` was checked only by the tester's script.
+**Tests.** `TestARemovedLaptopOnAnotherVersionIsNotTakenForOff`, and on real processes `TestRescueWaitsForARemovedLaptopToUpgradeUnlessToldNotTo`.

@@ -12,6 +12,7 @@ Hosts tell each other when their disks take no writes. If no seat is awake, a ho
 `doctor` has a line for it, and exits with 1.
 
 **Tests.** `TestHostsSayWhatAPartitionWaitsForWheneverARescueFindsItStuck`, `TestWardensSayThatNobodyHasBroughtTheRecords` and `TestRepairSaysWhatTheIndexWaitsFor`.
+On the code before the fix, all five stuck cases of the first fail, and so does the second.
 
 **Cost.** Up to two questions to the ranking at each check. `doctor` exits with 1 while any partition with records waits for sleepers, even another member's, unless it is parked.
 
