@@ -180,7 +180,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`create-race`](bug-create-race.md): Devices that raced to make a bucket were all told that it existed
 - [`crowded-gateway`](bug-crowded-gateway.md): A backup lost files beside a program that kept adding requests
 - [`curl-silent-put`](bug-curl-silent-put.md): If the node stopped during an upload to a link, `curl -f` exited with 0
-- [`cut-off-seats`](bug-cut-off-seats.md): Given-up seats that stay awake and in touch with each other go on serving
+- [`cut-off-seats`](bug-cut-off-seats.md): Given-up seats that cannot know of the rescue go on serving
 - [`damaged-roster`](bug-damaged-roster.md): A damaged roster was never fetched from members who joined by invitation
 - [`dead-before-upgrade`](bug-dead-before-upgrade.md): A laptop that died before its upgrade counted as running, and blocked a rescue
 - [`dead-share`](bug-dead-share.md): A guest's ListBuckets named a bucket that its owner had deleted

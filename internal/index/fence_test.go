@@ -2,10 +2,14 @@ package index_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/fence"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -293,6 +297,55 @@ func TestGivenUpSeatsThatStayAwakeServeNothing(t *testing.T) {
 		s.rescue()
 		s.put("a", "2")
 		s.servesNothing(abroad)
+	})
+}
+
+// In each case the given-up seats have no way to know, and would serve a device that has not seen the rescue.
+func TestADeviceThatHasSeenARescueNeverUsesTheSeatsThatItGaveUp(t *testing.T) {
+	for _, how := range []string{"they stay awake", "a holder of the rescue is restored"} {
+		t.Run(how, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+				file := filepath.Join(s.t.TempDir(), "rescues")
+				s.gw.RememberRescues(file)
+				s.put("a", "1")
+				time.Sleep(time.Minute)
+				gone, restarted := s.Seats()[:3], s.Gateway("owner")
+				rest := s.besides(gone)
+				synctest.Wait()
+				image := rest[0].Disk()
+				s.Net.Partition(keysOf(rest, s.gw.Key), keysOf(gone, restarted.Key))
+				if how != "they stay awake" {
+					each(gone, (*indextest.Host).Sleep)
+				}
+				s.rescue()
+				s.put("a", "2")
+				if how != "they stay awake" {
+					rest[0].Restore(image)
+					s.Net.Heal()
+					s.Net.Partition(keysOf(rest[1:], s.gw.Key), keysOf(gone, restarted.Key, rest[0].Key))
+					rest[0].Start()
+					each(gone, (*indextest.Host).Wake)
+					time.Sleep(2 * time.Minute)
+				}
+				restarted.RememberRescues(file)
+				s.servesNothing(restarted)
+				s.Net.Heal()
+				time.Sleep(5 * time.Minute)
+				s.expect(restarted, "a", "2")
+			})
+		})
+	}
+}
+
+func TestADeviceForgetsARescueThatTheHostsDisprove(t *testing.T) {
+	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		file, misled := filepath.Join(s.t.TempDir(), "rescues"), s.Gateway("owner")
+		if err := os.WriteFile(file, codec.Marshal(wire.Rescues{s.Bucket.Partition(): 3}), 0o600); err != nil {
+			s.t.Fatal(err)
+		}
+		misled.RememberRescues(file)
+		s.expect(misled, "a", "1")
 	})
 }
 

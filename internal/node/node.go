@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"net"
 	"sync/atomic"
 	"time"
@@ -178,6 +179,9 @@ func (n *Node) connect() (err error) {
 	n.Presence = presence.New(presence.Config{Endpoint: n.RPC, Neighbours: n.Mesh, Roster: n.Roster})
 	n.Presence.Watch(n.RPC.Health().Hint)
 	n.Index = index.NewClient(index.Config{Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence, Member: n.member, Device: &n.Secret, Metrics: n.Metrics})
+	if n.member != nil {
+		n.Index.RememberRescues(filepath.Join(n.Dir, "rescues.cbor"))
+	}
 	return nil
 }
 

@@ -151,6 +151,11 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestARestartDoesNotCutARescuesWaitShort",
 	},
 	{
+		"a device never goes back on a rescue", "quorum/rescues.go",
+		"return e.Rescues() < r", "return false && e.Rescues() < r",
+		"TestADeviceThatHasSeenARescueNeverUsesTheSeatsThatItGaveUp",
+	},
+	{
 		"a rescue waits for leases", "fence/review.go",
 		"len(r.awaited) > 0 || !loaded", "!loaded",
 		"TestARescueOutwaitsALease",

@@ -44,3 +44,8 @@ func halfWithoutAny(panel jury.Panel, keys []identity.Key, doubtful func(identit
 		return doubtful(key) && !half(panel, slices.DeleteFunc(slices.Clone(keys), func(other identity.Key) bool { return other == key }))
 	})
 }
+
+// Disproved reports whether a rescue that these laptops lack cannot have been backed, even if one of them has lost it.
+func Disproved(panel jury.Panel, lacking []identity.Key) bool {
+	return halfWithoutAny(panel, lacking, func(identity.Key) bool { return true })
+}

@@ -21,6 +21,7 @@ import (
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/budget"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -59,6 +60,7 @@ type Directory struct {
 	jury           jury.Jury
 	rounds, events *prometheus.CounterVec
 	repeats        *budget.Retry
+	rescues        rescues
 
 	mu                sync.Mutex
 	partitions        map[uint16]*epoch
@@ -92,6 +94,7 @@ func NewDirectory(endpoint rpc.Endpoint, source roster.Source, hints presence.Vi
 		searches:   rate.NewLimiter(searchesPerSecond, searchBurst),
 		reports:    rate.NewLimiter(reportsPerSecond, reportBurst),
 		partitions: map[uint16]*epoch{}, beliefs: map[uint16]*belief{}, busy: map[identity.Key]time.Time{},
+		rescues: rescues{counts: wire.Rescues{}, hearings: map[uint16]*wake.Rounds{}},
 		repeats: &budget.Retry{Share: repeatShare, PerSecond: repeatsPerSecond, Burst: repeatBurst},
 	}
 	return d
