@@ -9,7 +9,10 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // Three seats of five say that the bucket is empty.
@@ -94,5 +97,44 @@ func TestANightIsServedThoughBedtimeTakesAMinute(t *testing.T) {
 		if tried, failed := s.writeFor(time.Second / 2); len(failed) > 0 {
 			s.t.Fatalf("%d of %d buckets refuse: %v", len(failed), tried, failed)
 		}
+	})
+}
+
+func TestAMajorityOfSeatsHidesNoWriteFromADeviceThatHasSeenIt(t *testing.T) {
+	play(t, indextest.Options{Homes: 12}, func(s scene) {
+		reader := s.Gateway("owner")
+		s.put("a", "1")
+		s.expect(reader, "a", "1")
+		time.Sleep(time.Minute)
+		seats := s.Seats()
+		chain, gang := s.chainOf(seats[0]), s.Turn(seats[:3]...)
+		gang.Claim(s.t.Context(), gang.Sign(chain, chain.Epoch()+1, gang.Hosts...))
+		for _, gw := range []*indextest.Gateway{s.gw, reader} {
+			if got, err := s.get(gw, "a"); err == nil && got != "1" {
+				s.t.Fatalf("an acknowledged write reads as %q", got)
+			}
+		}
+	})
+}
+
+// The seats that answer first are the one that forgets, and two that the write has missed.
+func TestADeviceWaitsForASeatThatHasItsOwnWrite(t *testing.T) {
+	play(t, indextest.Options{Homes: 10}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		seats := s.Seats()
+		old, _ := s.gw.Get(s.t.Context(), s.Bucket, name("a"))
+		s.only(seats[:3]...)
+		s.put("a", "2")
+		answerWith(seats[2], wire.Get, func(identity.Key, uint64, wire.GetRequest) wire.GetReply {
+			return wire.GetReply{Version: old.Record.Entry.Version}
+		})
+		s.drop(func(_ identity.Key, call rpc.Call) bool {
+			if call.Method == wire.Get.Method && among(seats[:2], call.To) {
+				time.Sleep(4 * roundTrip)
+			}
+			return call.Method == wire.Survey.Method
+		})
+		s.expect(s.gw, "a", "2")
 	})
 }

@@ -411,6 +411,16 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestHintAloneMovesNoSeat",
 	},
 	{
+		"a device takes no less than it has seen from most seats", "marks.go",
+		"if m.metBy(result.Answers) ||", "if true ||",
+		"TestAMajorityOfSeatsHidesNoWriteFromADeviceThatHasSeenIt",
+	},
+	{
+		"a device waits for a seat that has what it has seen", "client.go",
+		" && (!insists || least.metBy(answers))", "",
+		"TestADeviceWaitsForASeatThatHasItsOwnWrite",
+	},
+	{
 		"a read writes back", "client.go",
 		"len(holders) < result.Config.Majority()", "len(holders) == 0",
 		"TestReadsAndListingsNeverGoBack/get",

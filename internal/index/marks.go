@@ -1,0 +1,71 @@
+package index
+
+// Seats that lie, or whose disks have gone back in time, can name an old version. A quorum cannot always tell, but a device
+// that has itself written or read a later one can.
+
+import (
+	"context"
+	"fmt"
+
+	"keyroute.example/keyroute/internal/index/quorum"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// keptMarks take about 4 MB.
+	keptMarks = 16384
+	// markGenerations ends well before a name that has been deleted since can be without its tombstone.
+	markGenerations = seat.TombstoneGenerations - 5
+)
+
+var errWentBack = fmt.Errorf("%w: the seats that answer lack a version that this device has written or read", ErrNoQuorum)
+
+// mark is a version of one name that a majority has had.
+type mark struct {
+	version Version
+	owner   identity.Key
+	rescues uint64
+	passed  uint64 // generations, at or before the earliest tombstone that can follow
+}
+
+// mark notes a record that a majority of the epoch has. generation is the record's.
+func (c *Client) mark(bucket Bucket, entry Entry, generation uint64, epoch seat.Config) {
+	if !entry.Deleted {
+		generation = epoch.Generation
+	}
+	if !entry.Version.IsZero() {
+		c.marks.Add(record.Key{Bucket: bucket.ID(), Name: entry.Name}, mark{entry.Version, bucket.Owner, epoch.Rescues(), seat.Passed(generation)})
+	}
+}
+
+// wentBack reports whether the answers lack a record that the seats must still have. A rescue may have lost it, and it may
+// have been dropped with its tombstone, or after its bucket was deleted.
+func (c *Client) wentBack(ctx context.Context, bucket Bucket, name Name, m mark, result quorum.Result[wire.GetReply]) (bool, error) {
+	if m.metBy(result.Answers) || m.rescues != result.Config.Rescues() || m.passed+markGenerations <= seat.Passed(result.Config.Generation) {
+		return false, nil
+	}
+	ended, err := c.isLeftover(ctx, bucket, Record{Entry: Entry{Name: name, Version: m.version}}, result.Floor)
+	return !ended, err
+}
+
+func (m mark) metBy(answers []quorum.Answer[wire.GetReply]) bool {
+	for _, a := range answers {
+		if a.Body.Version.Compare(m.version) >= 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// unmarkFormerMembers forgets the buckets that may be forfeited.
+func (c *Client) unmarkFormerMembers(view roster.View) {
+	for _, key := range c.marks.Keys() {
+		if m, ok := c.marks.Peek(key); ok && !view.IsMember(m.owner) {
+			c.marks.Remove(key)
+		}
+	}
+}
