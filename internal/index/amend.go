@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/index/quorum"
@@ -81,10 +82,20 @@ func (c *Client) checkNotice(ctx context.Context, bucket Bucket, name Name, rese
 	return err
 }
 
-// checkFollower fails an amendment from before a rescue whose fence has ended with its epoch.
-func checkFollower(item record.Item, ticket promised) error {
+// checkAmendment fails one that must not be stored under the ticket. Its fence may have ended with its epoch, or former seats may
+// have handed in a write that it would be lifted above. The seats that gave the ticket take no such write from now on.
+func (c *Client) checkAmendment(item record.Item, reserved Version, ticket promised) error {
 	if signed, err := record.Decode(item.Body); err == nil && signed.Record.Amended != 0 && signed.Record.Amended != ticket.Config.Epoch {
 		return errUnfenced
 	}
-	return nil
+	source, amends := c.amended.Peek(reserved)
+	switch returned := slices.ContainsFunc(ticket.Answers, func(a quorum.Answer[wire.ReserveReply]) bool {
+		return a.Body.Entry.Version.Compare(source) > 0 && item.Version.Passes(a.Body.Entry.Version)
+	}); {
+	case !amends || !returned:
+		return nil
+	case ticket.Config.Epoch == reserved.Epoch(): // so it has not been sent
+		return ErrOutranked
+	}
+	return errUnfenced
 }

@@ -54,6 +54,8 @@ func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest, ignored ...
 	}
 	if !q.Below {
 		c.tickets.Add(version, ticketOf(result, version))
+	} else if len(reservation.Held) > 0 {
+		c.amended.Add(version, slices.MaxFunc(reservation.Held, func(a, b Entry) int { return a.Version.Compare(b.Version) }).Version)
 	}
 	return reservation, nil
 }
@@ -254,7 +256,7 @@ func (c *Client) follow(ctx context.Context, request *wire.PutRequest, item reco
 			if err != nil {
 				return result, err
 			}
-			if err := checkFollower(item, again); err != nil {
+			if err := c.checkAmendment(item, reserved, again); err != nil {
 				return result, err
 			}
 			request.Ticket = ticketOf(again, item.Version)

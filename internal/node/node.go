@@ -6,8 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"net"
+	"path/filepath"
 	"sync/atomic"
 	"time"
 

@@ -42,7 +42,10 @@ func (b *bucket) amend(ctx context.Context, source Object, c format.Content) (fo
 			return format.Summary{}, err
 		}
 	}
-	return c.Summary, s.put(ctx, version, c, from.lookup.Generation)
+	if err = s.put(ctx, version, c, from.lookup.Generation); errors.Is(err, index.ErrOutranked) {
+		return format.Summary{}, ErrChanged
+	}
+	return c.Summary, err
 }
 
 // reserveAmendment also reports whether the origin is to be lifted. If that is of an earlier epoch, it gives notice first.

@@ -15,7 +15,6 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/seal"
@@ -235,9 +234,6 @@ func afterAFailedPut(t *testing.T, test func(s street, owner *object.Gateway, wa
 }
 
 func TestAFailedWriteThatReturnsDuringAChangeOfMetadataIsNotSeenAndThenUndone(t *testing.T) {
-	if knownbug.Open(t, "failed-write-after-copy", `has map\[label:copy\]`) {
-		return
-	}
 	afterAFailedPut(t, func(s street, owner *object.Gateway, wake func()) {
 		copier, m := s.gateway("owner")
 		var seen object.Object
@@ -253,6 +249,93 @@ func TestAFailedWriteThatReturnsDuringAChangeOfMetadataIsNotSeenAndThenUndone(t 
 			labelled(s.t, owner, "")
 		}
 	})
+}
+
+// The copy has its ticket, and its record is in the network. The former seats are seated again only afterwards.
+func TestAFailedWriteThatIsHandedInJustBeforeAChangeOfMetadataLandsIsNotSeen(t *testing.T) {
+	afterAFailedPut(t, func(s street, owner *object.Gateway, _ func()) {
+		ctx, holders := s.t.Context(), s.Hosts[:2]
+		var holds atomic.Bool
+		s.lost.Store(new(func(call rpc.Call) bool {
+			if call.Method == wire.Put.Method && holds.Load() {
+				time.Sleep(5 * time.Second)
+			}
+			return call.Method == wire.Freeze.Method || call.Method == wire.Survey.Method
+		}))
+		for _, h := range holders {
+			h.Wake()
+		}
+		time.Sleep(30 * time.Second)
+		copier, m := s.gateway("owner")
+		m.onBelow = func() error { holds.Store(true); return nil }
+		var copying sync.WaitGroup
+		copying.Go(func() { want(s.t, label(copier, "copy", false, func() {})(ctx), nil) })
+		s.Await(time.Minute, "the copy's record", holds.Load)
+		time.Sleep(time.Second)
+		holds.Store(false)
+		for _, h := range s.Hosts[2:] {
+			held := h.Server.Store.Status(partitions()[1]).Config
+			_, err := wire.Offer.Call(ctx, holders[0].Endpoint, rpc.Call{To: h.Key}, wire.News{Partition: held.Partition, Epoch: held.Epoch})
+			want(s.t, err, nil)
+		}
+		labelled(s.t, owner, "first")
+		copying.Wait()
+		labelled(s.t, owner, "copy")
+	})
+}
+
+// Of three seats, the one that has the failed write is kept while it sleeps. The copy's gateway stalls or dies with its ticket.
+func TestAFailedWriteOnASleeperIsNotSeenAndThenUndoneByAChangeOfMetadata(t *testing.T) {
+	for _, lands := range []string{"never", "after the read", "during the read"} {
+		t.Run("the copy lands "+lands, func(t *testing.T) {
+			inStreet(t, func(s street, owner *object.Gateway) {
+				putLabelled(s.t, owner, "first")
+				time.Sleep(time.Minute)
+				s.cutOff(0, emptyPut(owner, bucket, "k"))
+				s.Hosts[0].Sleep()
+				time.Sleep(time.Minute)
+				s.Hosts[1].Crash()
+				s.Hosts[1].Resume()
+				time.Sleep(time.Minute)
+
+				stall := func(until func()) {
+					s.lost.Store(new(func(call rpc.Call) bool {
+						if call.Method == wire.Put.Method {
+							until()
+						}
+						return false
+					}))
+				}
+				copier, m := s.gateway("owner")
+				stalled, released := make(chan struct{}), make(chan struct{})
+				release := sync.OnceFunc(func() { close(released) })
+				m.onBelow = func() error { stall(func() { <-released }); close(stalled); return nil }
+				ctx, cancel := context.WithCancel(s.t.Context())
+				var copying sync.WaitGroup
+				defer copying.Wait()
+				defer cancel()
+				defer release()
+				copying.Go(func() { _ = label(copier, "copy", false, func() {})(ctx) }) // the reads decide
+				<-stalled
+				time.Sleep(time.Second)
+				if s.lost.Store(nil); lands == "during the read" { // before the reader's write-back
+					stall(func() { release(); time.Sleep(time.Second) })
+				}
+				s.Hosts[0].Wake()
+				time.Sleep(time.Second)
+				device := s.Gateway("owner")
+				s.Net.Cut(device.Key, s.Hosts[2].Key)
+				seen, err := object.New(object.Config{Member: device.Member, Index: device}).Stat(s.t.Context(), bucket, "k")
+				want(s.t, err, nil)
+				if lands != "never" {
+					release()
+				}
+				if time.Sleep(time.Minute); seen.Attributes["label"] == "" {
+					labelled(s.t, owner, "")
+				}
+			})
+		})
+	}
 }
 
 func TestAFailedWriteOfAnEarlierEpochDoesNotReplaceAChangeOfMetadata(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/index/rescue"
 	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/rpc"
 )
@@ -283,6 +284,24 @@ func TestAWriteThatFailedSinceARescueDoesNotReplaceAChangeOfMetadata(t *testing.
 		time.Sleep(time.Minute)
 		want(a.t, label(g, "later", false, func() {})(a.t.Context()), nil)
 		a.wake(holders)
+		labelled(a.t, g, "later")
+	})
+}
+
+// Two of the lost seats have the PUT. Had the third got it too, it would have been acknowledged, and would have to return.
+func TestAWriteThatFailedBeforeARescueDoesNotReplaceAChangeOfMetadata(t *testing.T) {
+	if knownbug.Open(t, "failed-write-after-copy", `has map\[\]`) {
+		return
+	}
+	inAlbum(t, 7, func(a *album) {
+		putLabelled(a.t, a.owner, "old")
+		gone := a.loseSeatsAfter(func() {
+			a.tap(reaching(a.Seats()[:2]))
+			want(a.t, emptyPut(a.owner, bucket, "k")(a.t.Context()), object.ErrUnavailable)
+		})
+		g, _ := a.gateway("owner")
+		want(a.t, label(g, "later", false, func() {})(a.t.Context()), nil)
+		a.wake(gone)
 		labelled(a.t, g, "later")
 	})
 }

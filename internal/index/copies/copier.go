@@ -29,6 +29,8 @@ type Epochs interface {
 // Promises is what a seat has promised to changes of metadata, in one epoch.
 type Promises interface {
 	Fenced(epoch seat.Config, key record.Key) bool
+	// Passed reports whether one is to be lifted above the item, on the seat's word that it had no such record.
+	Passed(epoch seat.Config, item record.Item) bool
 }
 
 // Copier is safe for concurrent use.

@@ -57,7 +57,7 @@ func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News
 			switch held, unseated := !tx.Get(item.Key).Version.IsZero(), setAside || !config.Has(key); {
 			case err != nil || !welcome(tx, item, signed):
 				return false
-			case s.fenced(tx, item, signed.Record):
+			case s.fenced(tx, item, signed.Record) || pl.passed(tx, item):
 				waiting = true
 				return false
 			case unseated && !held && config.Outlived(signed.Generation):
@@ -101,6 +101,10 @@ func welcome(tx *store.Tx, item record.Item, signed record.Signed) bool {
 	if later, err := record.Decode(held.Body); err == nil && yields(signed, later, config) {
 		return false
 	}
+	// A change of metadata that failed must not undo a write which came back afterwards.
+	if !config.Salvaging() && item.Version.Passes(held.Version) && item.Version.Counter < held.Version.Lifted(item.Version.Epoch()+1).Counter {
+		return false
+	}
 	return signed.Permit == nil || record.Allows(policy.Record.Grants, signed.Writer, true)
 }
 
@@ -125,6 +129,12 @@ func (s *Copier) fenced(tx *store.Tx, item record.Item, offered record.Record) b
 	held, err := record.Decode(tx.Get(item.Key).Body)
 	missed := item.Version.Epoch()/seat.RecoveryLeap < config.Rescues() && outlasts(offered, held.Record)
 	return err == nil && !missed && s.promises.Fenced(config, item.Key)
+}
+
+// passed reports whether a seat must leave a record out for the rest of its epoch. A reader could otherwise see it, just before
+// a change of metadata puts older contents back.
+func (pl *puller) passed(tx *store.Tx, item record.Item) bool {
+	return tx.State().Writable(pl.Self) && pl.promises.Passed(tx.State().Config, item)
 }
 
 // outlasts reports whether a returning record replaces one that has a lower version, but was written after the rescue.

@@ -66,3 +66,16 @@ func TestALostChangeOfMetadataReplacesNoLaterOne(t *testing.T) {
 		t.Error("newer contents are refused")
 	}
 }
+
+// Both failed. The write came back first, and may have been read.
+func TestAFailedChangeOfMetadataUndoesNoWriteThatCameBack(t *testing.T) {
+	epoch := seat.Config{Epoch: 9, Generation: 1}
+	stored, _ := record.NextCounter(0, 2, 0)
+	lifted := offered{1, 1, record.Version{Counter: stored}.Lifted(5).Counter, 1}
+	if welcomes(t, epoch, offered{1, 2, stored + 1, 1}, lifted) {
+		t.Error("it brings the older contents back")
+	}
+	if !welcomes(t, epoch, offered{1, 1, stored, 1}, lifted) {
+		t.Error("it does not replace its own source")
+	}
+}

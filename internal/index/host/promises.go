@@ -8,7 +8,7 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// maxPromises bounds what failed writes leave in a host's memory, to about 7 MB.
+// maxPromises bounds what failed writes leave in a host's memory, to about 8 MB.
 const maxPromises = 32768
 
 // promises holds the versions that a host's seats have reserved and not yet stored. They need no disk: each
@@ -24,9 +24,10 @@ type epochPromises struct {
 	reserved map[record.Key]promise
 }
 
-// promise is the highest version of a key that has been reserved, that has been made a fence, and that a record may have.
+// promise is the highest version of a key that has been reserved, that has been made a fence, that a record may have, and
+// that a lifted one may have.
 type promise struct {
-	version, fence, written record.Version
+	version, fence, written, lifted record.Version
 	// by is the device that has reserved all those records, if there is one and it will countersign them.
 	by identity.Key
 }
@@ -52,7 +53,7 @@ func (ps *promises) raise(p uint16, epoch uint64, key record.Key, choose func(pr
 	} else if !last.written.IsZero() && last.by != next.by {
 		next.by = identity.Key{}
 	}
-	next = promise{higher(last.version, next.version), higher(last.fence, next.fence), higher(last.written, next.written), next.by}
+	next = promise{higher(last.version, next.version), higher(last.fence, next.fence), higher(last.written, next.written), higher(last.lifted, next.lifted), next.by}
 	if err == nil && next != last {
 		if reserved[key] = next; !again {
 			ps.count++
@@ -81,6 +82,11 @@ func (ps *promises) reservation(p uint16, epoch uint64, key record.Key) promise 
 // Fenced implements copies.Promises.
 func (ps *promises) Fenced(epoch seat.Config, key record.Key) bool {
 	return !ps.reservation(epoch.Partition, epoch.Epoch, key).fence.IsZero()
+}
+
+// Passed implements copies.Promises.
+func (ps *promises) Passed(epoch seat.Config, item record.Item) bool {
+	return ps.reservation(epoch.Partition, epoch.Epoch, item.Key).lifted.Passes(item.Version)
 }
 
 // redeem forgets a reservation that a version on disk makes needless.

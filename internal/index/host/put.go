@@ -51,6 +51,7 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 	}
 	// The writer of a guarded name must also hear whether a higher version has been reserved.
 	if err != nil || held == entry.Version && !entry.Name.Guarded() || q.Holder != nil && held.Compare(entry.Version) >= 0 {
+		reply.Outranked = held.Passes(entry.Version) // which a reader must not see, as it may never have taken effect
 		return reply, err
 	}
 	if w.signed, err = record.Verify(w.item); err != nil {
@@ -131,7 +132,16 @@ func (r *request) writeBack(ctx context.Context, config seat.Config, w write) (r
 	} else if reply.Disowned {
 		return reply, nil
 	}
-	return reply, r.store(config, w, func(*store.Tx) (bool, error) { return true, nil })
+	passed := false
+	err = r.store(config, w, func(tx *store.Tx) (bool, error) {
+		held := tx.Get(w.item.Key).Version
+		reply.Outranked, passed = held.Passes(w.item.Version), held.Compare(w.item.Version) < 0 && r.promises.Passed(config, w.item)
+		return !passed, nil
+	})
+	if passed && err == nil { // the copy that is to pass it may never come, and the next epoch settles that
+		err = r.endEpoch(r.partition, config.Epoch)
+	}
+	return reply, err
 }
 
 // store merges a record that was checked in the given epoch, if wanted agrees.

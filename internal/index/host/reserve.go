@@ -36,6 +36,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	}
 	defer r.copier.Writing(r.partition)()
 	key, version := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}, q.Version
+	lifts := false
 	// A reservation that is redeemed while this request looks at the store must be seen in one of the two.
 	before := r.promises.reservation(r.partition, r.head.Epoch, key)
 	err = r.view(ctx, q.Bucket, !q.Name.IsVerdict(), func(tx *store.Tx, _ record.BucketID) error {
@@ -84,6 +85,9 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 				if next.written = version; q.Countersigns {
 					next.by = r.from
 				}
+				if lifts = version.Passes(held.Version); lifts {
+					next.lifted = version
+				}
 			}
 			return next, nil
 		})
@@ -96,7 +100,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	}
 	signed := wire.Promise{Epoch: r.head.Epoch, Device: r.from, Key: key, Version: version, Deletes: q.Deletes}
 	reply.Counter, reply.Signature = version.Counter, signed.Sign(r.Secret)
-	if !q.Name.Guarded() && !q.Fence {
+	if !q.Name.Guarded() && !q.Fence && !lifts {
 		return reply, nil
 	}
 	// A lower version may have been let in just before the promise. An update waits for its commit.
@@ -104,8 +108,11 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 		if err := r.vetReader(tx, q); err != nil {
 			return err
 		}
-		held := tx.Get(key)
-		reply.Held = wire.GetReply{Version: held.Version, Body: bytes.Clone(held.Body)}
+		if held := tx.Get(key); q.Name.Guarded() || q.Fence {
+			reply.Held = wire.GetReply{Version: held.Version, Body: bytes.Clone(held.Body)}
+		} else if stored, err := record.Decode(held.Body); err == nil {
+			reply.Entry = stored.Record.Entry
+		}
 		return r.enter(tx, tx.State().Readable(r.Self) && tx.State().Config.Epoch == signed.Epoch)
 	})
 }

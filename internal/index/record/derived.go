@@ -57,3 +57,8 @@ func (v Version) Lifted(epoch uint64) Version {
 
 // IsLifted reports whether v lies where Lifted puts versions.
 func (v Version) IsLifted() bool { return v.Lifted(v.Epoch()+1) == v }
+
+// Passes reports whether v has been lifted above the other.
+func (v Version) Passes(other Version) bool {
+	return v.IsLifted() && other.Lifted(v.Epoch()+1) != other
+}
