@@ -50,7 +50,7 @@ func TestTwoOldDisksGiveNoOldAnswer(t *testing.T) {
 		seats[0].Start()
 		seats[1].Start()
 		s.drop(nil)
-		if got, err := s.get(s.gw, "a"); err == nil && got != "new" {
+		if got, err := s.get(s.Gateway("owner"), "a"); err == nil && got != "new" {
 			s.t.Fatalf("an acknowledged write reads as %q", got)
 		}
 	})
