@@ -30,3 +30,10 @@ func (r *Repair) noteSick(homes []Home) {
 	r.lackCopies()
 	r.Text += " With a disk that does not work, so that their copies do not count: " + sick + "."
 }
+
+// leftOver reports blocks on a laptop that the roster does not have as a host.
+func (d Disk) leftOver() bool { return d.Offered == 0 && d.Used > 0 }
+
+func (d Disk) leaveRunning() string {
+	return "This laptop is not on the roster, but still holds " + size(d.Used) + ". Leave it running until `keyroute status` on a member's device says \"Nothing to repair\"."
+}

@@ -139,6 +139,8 @@ func disk(free int64, offer *Disk) Answer {
 		return Answer{Trouble, fmt.Sprintf("Only %s is free. Make room, or this node may fail to save its state.", size(free))}
 	case offer == nil:
 		return Answer{Good, size(free) + " is free."}
+	case offer.leftOver():
+		return Answer{Notice, offer.leaveRunning()}
 	case offer.Used > offer.Offered:
 		return Answer{Trouble, fmt.Sprintf("This laptop holds %s, which is more than the %s that it offers, so it takes nothing new. It hands the rest on "+
 			"only if three other homes have room. Otherwise offer more with `keyroute host`, or add a laptop.", size(offer.Used), size(offer.Offered))}

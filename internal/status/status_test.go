@@ -86,6 +86,7 @@ func TestDoctor(t *testing.T) {
 	says(t, disk(100e6, nil), Trouble, "100 MB")
 	says(t, disk(50e9, &Disk{Used: 200e9, Offered: 300e9}), Notice, "offer less")
 	says(t, disk(150e9, &Disk{Used: 60e6, Offered: 20e6}), Trouble, "more than the 20 MB")
+	says(t, disk(150e9, &Disk{Used: 60e6}), Notice, "still holds 60 MB. Leave it running")
 	says(t, disk(150e9, &Disk{Used: 200e9, Offered: 300e9}), Good, "150 GB is free")
 	self := Self{Mesh: mesh.Stats{NAT: "symmetric", Local: netip.MustParseAddrPort("0.0.0.0:7475")}}
 	says(t, nat(self), Notice, "forward UDP port 7475")

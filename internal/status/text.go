@@ -44,7 +44,11 @@ func (r Report) Rows() [][]string {
 		rows = append(rows, []string{"", "It serves S3 at " + r.Self.S3Endpoint})
 	}
 	if d := r.Self.Disk; d != nil {
-		rows = append(rows, []string{"", fmt.Sprintf("It holds %s of the %s that it offers.", size(d.Used), size(d.Offered))})
+		holds := fmt.Sprintf("It holds %s of the %s that it offers.", size(d.Used), size(d.Offered))
+		if d.leftOver() {
+			holds = d.leaveRunning()
+		}
+		rows = append(rows, []string{"", holds})
 		if d.Spare > 0 {
 			rows = append(rows, []string{"", "Spare copies, which give way to anything else, take " + size(d.Spare) + " more."})
 		}
