@@ -81,6 +81,33 @@ func TestAGuestsDevicesAgreeOnASharedBucketAfterItsOwnerWasOut(t *testing.T) {
 	})
 }
 
+func TestAGuestDropsTheBucketOfAFormerMember(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		ctx := s.t.Context()
+		laptop, _, shared := s.guest(owner)
+		phone, _ := s.gateway("friend")
+		s.put(phone, shared, "first")
+		both := func(err error, names ...string) {
+			s.t.Helper()
+			for _, g := range []*object.Gateway{phone, laptop} {
+				want(s.t, g.StatBucket(ctx, shared), err)
+				if _, got := g.Stat(ctx, shared, "first"); (got == nil) != (err == nil) {
+					s.t.Fatalf("its object gets %v", got)
+				}
+				hasBuckets(s.t, g, names...)
+			}
+		}
+		s.Expel("owner")
+		both(object.ErrDenied, shared)
+		want(s.t, laptop.DeleteBucket(ctx, shared), nil)
+		both(object.ErrNoBucket)
+		s.gateway("owner") // which makes the owner a member again
+		both(nil, shared)
+		s.Expel("owner")
+		both(object.ErrDenied, shared)
+	})
+}
+
 func TestADeletedShareStaysOffTheListWhenItsOwnerUsesTheNameAgain(t *testing.T) {
 	inStreet(t, func(s street, owner *object.Gateway) {
 		ctx, friend := s.t.Context(), s.Member("friend").Key()

@@ -146,7 +146,7 @@ func (b *bucket) current(ctx context.Context, version index.Version) (*policy, e
 func (b *bucket) fetchPolicy(ctx context.Context) (*policy, index.Lookup, error) {
 	lookup, err := b.g.Index.Get(ctx, b.id, index.PolicyName)
 	if errors.Is(err, index.ErrDenied) && b.sharedAs != "" {
-		if b.refused.Store(true); errors.Is(b.loadShare(ctx), ErrNoBucket) {
+		if b.refused.Store(true); errors.Is(b.loadShare(ctx), ErrNoBucket) || b.share.Load().Dismissed {
 			return nil, lookup, ErrNoBucket
 		}
 	}

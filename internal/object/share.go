@@ -190,17 +190,18 @@ func (b *bucket) bestLink(ctx context.Context, offered, kept *seal.Key) (*policy
 }
 
 // noteLife has the catalog say that this member has seen a life of another member's bucket, if it names an earlier one or
-// none. The record loses to any other change of the entry.
+// none, or has it dismissed. The record loses to any other change of the entry.
 func (b *bucket) noteLife(ctx context.Context, floor uint64) {
-	if seen := b.share.Load().Floor; seen != nil && *seen >= floor {
+	outdated := func(s *format.Share) bool { return s.Floor == nil || *s.Floor < floor || s.Dismissed }
+	if !outdated(b.share.Load()) {
 		return
 	}
 	f, err := b.g.catalog.read(ctx, format.KindBucket+b.sharedAs)
 	if err != nil || !f.live {
 		return
 	}
-	if seen := f.Detail.Floor; seen == nil || *seen < floor {
-		f.Detail.Floor = &floor
+	if outdated(&f.Detail.Share) {
+		f.Detail.Floor, f.Detail.Dismissed = new(max(floor, *cmp.Or(f.Detail.Floor, &floor))), false
 		s := &slot{bucket: b.g.catalog, policy: b.g.catalog.catalogPolicy()}
 		if s.bucket.sealsSafely(s.policy) != nil || s.put(ctx, f.version().Beside(), f.Content, f.lookup.Generation) != nil {
 			return // the next listing tries again
@@ -211,7 +212,7 @@ func (b *bucket) noteLife(ctx context.Context, floor uint64) {
 
 // forget takes another member's bucket off this member's list, once its policy has ended the access. To get in again
 // takes a new policy, at which the member's other gateways look at the list again. They would miss the return of an owner
-// who is out of the cooperative.
+// who is out of the cooperative, so that one's bucket is only dismissed.
 func (g *Gateway) forget(ctx context.Context, name string) error {
 	switch err := g.StatBucket(ctx, name); {
 	case err == nil:
@@ -220,10 +221,25 @@ func (g *Gateway) forget(ctx context.Context, name string) error {
 		defer g.buckets.Remove(name)
 		return g.catalog.erase(ctx, format.KindBucket+name)
 	case errors.Is(err, ErrDenied):
-		return fmt.Errorf("%w: the bucket is still shared with you, and may open again, as when its owner is readmitted", ErrDenied)
+		return g.dismiss(ctx, name)
 	default:
 		return err
 	}
+}
+
+func (g *Gateway) dismiss(ctx context.Context, name string) error {
+	f, err := g.catalog.read(ctx, format.KindBucket+name)
+	if err != nil || !f.live {
+		return err
+	}
+	f.Detail.Dismissed = true
+	if err := g.catalog.store(ctx, format.KindBucket+name, format.Content{Detail: f.Detail}); err != nil {
+		return err
+	}
+	if err := g.StatBucket(ctx, name); !errors.Is(err, ErrNoBucket) { // the seats let this member in after all
+		return cmp.Or(err, errNotOwner)
+	}
+	return nil
 }
 
 func (g *Gateway) sharedBucket(ctx context.Context, name string) (*bucket, error) {
