@@ -17,7 +17,7 @@ func (d *Desk) Members() error {
 	s := d.state
 	say(d.out, "Cooperative %s. It takes %d members to admit or expel. Each may store %s.\n", s.Cooperative().Short(), s.Threshold(), Size(s.Quota()))
 	if s.QuotaOfAll() < s.Quota() {
-		say(d.out, "That falls to %s when the keepers of most homes next run `keyroute settle`, and so accept the newcomers.\n", Size(s.QuotaOfAll()))
+		say(d.out, "That falls to %s when the keepers of most homes next all vouch for one motion, and so accept the newcomers.\n", Size(s.QuotaOfAll()))
 	}
 	laptops, given := map[identity.Key]int{}, map[identity.Key]Size{}
 	for _, host := range s.Hosts() {

@@ -314,6 +314,14 @@ func (d *Desk) cast(stance statement.Stance, motions ...*statement.Motion) ([]st
 	return d.state.Cast(d.self, stance, motions...)
 }
 
+// seconders names the fewest people who can make a motion final.
+func seconders(o ledger.Standing) string {
+	if o.Keepers <= o.Wanting {
+		return plural(o.Keepers, "more keeper") + " of homes"
+	}
+	return plural(o.Wanting, "more senior member")
+}
+
 func (d *Desk) vote(ctx context.Context, motions ...*statement.Motion) error {
 	statements, err := d.cast(statement.For, motions...)
 	if err != nil || len(motions) == 0 {
@@ -328,7 +336,7 @@ func (d *Desk) vote(ctx context.Context, motions ...*statement.Motion) error {
 		case d.state.InForce(m.ID()):
 			say(d.out, "Carried: %s.", d.state.Describe(m))
 			if o.Wanting > 0 && len(motions) == 1 {
-				say(d.out, "To make it final, %s must run `%s` or `keyroute settle`.", plural(o.Wanting, "more senior member"), command(o))
+				say(d.out, "To make it final, %s must run `%s` or `keyroute settle`.", seconders(o), command(o))
 			}
 		case !kept && m.Kind == statement.Settle && slices.ContainsFunc(motions, func(rival *statement.Motion) bool { return d.state.InForce(rival.ID()) }):
 		case !kept:

@@ -27,6 +27,7 @@ type Standing struct {
 	Overruled bool // so many object that it has no force
 	// Wanting is how many more seniors must vote for a carried motion before the laptops will settle it.
 	Wanting int
+	Keepers int // how many more homes' keepers will do instead
 	// Homes and HomesNeeded are the majority that a settlement also takes.
 	Homes, HomesNeeded int
 	SeniorsInstead     int // how many seniors can settle without them
@@ -36,12 +37,12 @@ type Standing struct {
 // Those with most votes come first.
 func (s *State) Open() []Standing {
 	var open []Standing
-	wanting := s.wanting()
+	wanting, homes := s.wanting(false)
 	for _, id := range s.open {
 		p := s.polls[id]
 		st := Standing{
 			ID: id, Motion: s.motion(id), Voters: p.voters, Objectors: p.objectors,
-			Carried: s.carried[id], Overruled: s.overruled(id), Wanting: wanting[id],
+			Carried: s.carried[id], Overruled: s.overruled(id), Wanting: wanting[id], Keepers: homes[id],
 		}
 		if st.Votes, _ = s.support(id, s.ousted); st.Carried || len(p.voters) > 0 {
 			open = append(open, st)

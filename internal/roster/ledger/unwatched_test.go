@@ -69,7 +69,7 @@ func TestMostKeepersConfirmGrowthAndItGoesOn(t *testing.T) {
 		}
 		w.want("new7-host")
 		open := w.Open()
-		if len(open) != 1 || open[0].Wanting != 8 {
+		if len(open) != 1 || open[0].Wanting != 8 || open[0].Keepers != 8 {
 			t.Fatalf("%s: %+v", name, open)
 		}
 		confirm(w, open[0].Motion)
@@ -107,6 +107,10 @@ func TestInventedMembersShrinkNoQuota(t *testing.T) {
 	quota := w.Quota()
 	if w.crowd("fake", 200, nine); w.Quota() != quota || !w.member("fake0").Established {
 		t.Fatalf("the quota went from %d to %d", quota, w.Quota())
+	}
+	w.leave("m11")
+	if w.weeks(2, nine); w.Quota() != quota {
+		t.Fatal("a member's leaving has confirmed them")
 	}
 	w.admit("ann", trio)
 	due := w.QuotaOfAll()

@@ -29,13 +29,9 @@ const (
 // homes, so t colluders never get a home, a senior or an expulsion settled. Each objection cancels one vote. A senior who has
 // signed a proposal to settle a motion counts as having voted for it. Past the room for members, or the turnover that the
 // cooperative bears, a motion needs most homes.
-func (s *State) wanting() map[roster.Hash]int {
-	wanting, _ := s.wantingOf(false)
-	return wanting
-}
-
-// wantingOf is wanting. If lean, admissions need as many seniors as anything else. It also lists the motions that most homes back.
-func (s *State) wantingOf(lean bool) (wanting map[roster.Hash]int, confirming []roster.Hash) {
+//
+// If lean, admissions need as many seniors as anything else. homes is how many more would make most homes.
+func (s *State) wanting(lean bool) (wanting, homes map[roster.Hash]int) {
 	backers := map[roster.Hash][]identity.Key{}
 	for _, id := range s.children[s.settled.head] {
 		signed := slices.Collect(maps.Keys(s.firmCount(s.settled, id, s.threshold).inPerson))
@@ -47,7 +43,7 @@ func (s *State) wantingOf(lean bool) (wanting map[roster.Hash]int, confirming []
 	// What has been given notice of comes first, as it will be kept whatever has changed.
 	noticed := func(id roster.Hash) bool { return slices.Contains(s.settled.weekly.Next, id) }
 	ordered := slices.Concat(slices.DeleteFunc(slices.Clone(s.open), func(id roster.Hash) bool { return !noticed(id) }), slices.DeleteFunc(slices.Clone(s.open), noticed))
-	wanting, due := map[roster.Hash]int{}, turnover{}
+	wanting, homes, due := map[roster.Hash]int{}, map[roster.Hash]int{}, turnover{}
 	for _, id := range ordered {
 		m, p := s.motion(id), s.polls[id]
 		if !s.carried[id] || m.Kind == statement.Leave {
@@ -58,9 +54,10 @@ func (s *State) wantingOf(lean bool) (wanting map[roster.Hash]int, confirming []
 		all = slices.DeleteFunc(slices.Compact(all), func(v identity.Key) bool { return s.ousted.voids(v, id) || slices.Contains(p.objectors, v) })
 		wanting[id] = max(0, s.wide()+len(p.objectors)-s.seniors(all))
 		most := s.shortOfMost(all)
+		homes[id] = most
 		switch shift := s.settled.shift(m); {
 		case most == 0:
-			wanting[id], confirming = 0, append(confirming, id)
+			wanting[id] = 0
 		case s.classOf(m) != admitsMember:
 			if shift != (turnover{}) && !noticed(id) && !s.settled.bears(due.plus(shift), s.wide()) {
 				wanting[id] = most
@@ -79,7 +76,7 @@ func (s *State) wantingOf(lean bool) (wanting map[roster.Hash]int, confirming []
 			wanting[id] = min(wanting[id], max(0, s.threshold+len(p.objectors)-len(all)))
 		}
 	}
-	return wanting, confirming
+	return wanting, homes
 }
 
 // room is how many more members laptops will admit.
@@ -141,7 +138,7 @@ func (a *assembly) hasPass(key identity.Key) bool {
 // gives notice of what is ready now. It keeps nothing to which the laptop's keeper objects.
 func (s *State) Weekly(keeper identity.Key) *statement.Motion {
 	a := s.settled
-	wanting, confirming := s.wantingOf(false)
+	wanting, homes := s.wanting(false)
 	m := &statement.Motion{Kind: statement.Settle, Parent: a.head, Week: &statement.Week{Votes: s.recordVotes(), Bounded: true, Rations: s.dueRations()}}
 	for _, id := range s.open {
 		noticed, objectors := slices.Contains(a.weekly.Next, id), s.polls[id].objectors
@@ -159,7 +156,10 @@ func (s *State) Weekly(keeper identity.Key) *statement.Motion {
 	}
 	s.recordDevices(m.Week)
 	m.Keep, m.Drop, m.Week.Next = capped(m.Keep), capped(m.Drop), capped(m.Week.Next)
-	m.Week.Confirmed = slices.ContainsFunc(confirming, func(id roster.Hash) bool { return slices.Contains(m.Keep, id) })
+	m.Week.Confirmed = slices.ContainsFunc(m.Keep, func(id roster.Hash) bool {
+		short, voted := homes[id] // nobody votes on a member's leaving
+		return voted && short == 0
+	})
 	return m
 }
 
@@ -167,7 +167,7 @@ func (s *State) Weekly(keeper identity.Key) *statement.Motion {
 // agreeing on the full one with a stream of admissions, but they can change this one only so often.
 func (s *State) lean(full *statement.Motion) *statement.Motion {
 	m, week := *full, *full.Week
-	wanting, _ := s.wantingOf(true)
+	wanting, _ := s.wanting(true)
 	m.Week, week.Next, week.Votes, week.Rations = &week, nil, nil, nil
 	for _, id := range s.open {
 		if more, voted := wanting[id]; !slices.Contains(s.settled.weekly.Next, id) && (voted && more == 0 || s.droppable(id)) {
