@@ -7,14 +7,17 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/fence"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/rescue"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -173,6 +176,49 @@ func TestRescueNeedsMostHomes(t *testing.T) {
 			s.t.Fatal(err)
 		}
 		s.expect(s.gw, "a", "1")
+	})
+}
+
+// Of four homes two are lost and revoked, and the laptop of a third is retiring.
+func TestARescueNeedsTwoSeats(t *testing.T) {
+	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		kill(s.Hosts[:2]...)
+		plan, _ := s.plan(0)
+		plan.Links[0].Config.Seats = []seat.Seat{{Key: s.Hosts[2].Key}}
+		s.signers(plan)
+		s.Dismiss(s.Hosts[:2]...)
+		devices := slices.Concat(s.Roster.Current().Hosts(), s.Roster.Current().Gateways())
+		retiring := &devices[slices.IndexFunc(devices, func(d roster.Device) bool { return d.Key == s.Hosts[3].Key })]
+		retiring.Retiring, retiring.Weight = true, 0
+		s.Roster.Set(devices...)
+		if s.offer(plan); s.Latest().Epoch >= seat.RecoveryLeap {
+			s.t.Error("a host took a plan with one seat")
+		}
+		if _, err := rescue.Survey(s.t.Context(), s.gw.Endpoint, s.Roster); err == nil || !strings.Contains(err.Error(), "--no-retire") {
+			s.t.Errorf("the survey ends with %v", err)
+		}
+	})
+}
+
+// An earlier release could leave a partition so.
+func TestOneSeatAcknowledgesNoWrite(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := indextest.New(t, indextest.Options{Homes: 1})
+		gw := c.Gateway("owner")
+		if _, err := gw.Get(t.Context(), c.Bucket, name("a")); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := gw.Reserve(t.Context(), c.Bucket, name("a")); !errors.Is(err, index.ErrNoQuorum) {
+			t.Fatalf("a write begins with %v", err)
+		}
+		c.Grow(2)
+		time.Sleep(3 * time.Minute)
+		if _, err := gw.Reserve(t.Context(), c.Bucket, name("a")); err != nil {
+			t.Fatal(err)
+		}
 	})
 }
 

@@ -19,7 +19,7 @@ import (
 const maxLeaps = 1 << 16
 
 var (
-	errBadRescue  = errors.New("the rescue is not signed by enough present members, or its numbers do not follow")
+	errBadRescue  = errors.New("the rescue is not signed by enough present members, has too few seats, or its numbers do not follow")
 	errFewJurors  = errors.New("most of the partition's homes do not answer")
 	errNotStuck   = errors.New("the partition's seats can carry on by themselves")
 	errOtherSeats = errors.New("the rescue does not name the best-ranked hosts that answer")
@@ -30,7 +30,7 @@ var (
 func (s *Verifier) takeRescue(ctx context.Context, p uint16, chain seat.Chain) error {
 	link, view, known := chain[len(chain)-1], s.Roster.Current(), s.Store.Status(p)
 	next := link.Config
-	if !link.SignedBy(view.Cooperative(), view.Threshold(), view.IsMember) || !next.Fresh() ||
+	if !link.SignedBy(view.Cooperative(), view.Threshold(), view.IsMember) || !next.Fresh() || len(next.Seats) < seat.WriteHomes ||
 		slices.ContainsFunc(next.Seats, func(named seat.Seat) bool { return named.Boot != 0 }) ||
 		!leaps(known.Config.Epoch+seat.RecoveryLeap-1, next.Epoch) || !leaps(known.Config.Generation, next.Generation) {
 		return errBadRescue

@@ -18,7 +18,7 @@ func (r *run[Q, A]) restsOnRemoved(answers []Answer[A]) bool {
 			admitted++
 		}
 	}
-	return r.Write && admitted < min(seat.WriteHomes, len(r.current.Seats))
+	return r.Write && admitted < seat.WriteHomes
 }
 
 // renewRemoved has a write that waits for admitted seats ask the removed ones again, as they hear of the next epoch.

@@ -81,15 +81,16 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 	holders, answering, homes := map[uint16][]holder{}, map[identity.Key]bool{}, map[roster.HomeID]bool{}
 	for i, host := range hosts {
 		_, admitted := view.Device(host.Key)
-		if answering[host.Key] = awake[i]; awake[i] && admitted {
+		if answering[host.Key] = awake[i]; awake[i] && admitted && !host.Retiring {
 			homes[host.Home] = true
 		}
 		for _, holding := range inventories[i] {
 			holders[holding.News.Partition] = append(holders[holding.News.Partition], holder{host, holding, admitted, dates[i][holding.News.Partition]})
 		}
 	}
-	if len(homes) < 2 {
-		return nil, errors.New("fewer than two homes answer, and the index needs two: check this device's connection, or admit more homes first")
+	if len(homes) < seat.WriteHomes {
+		return nil, errors.New("fewer than two homes answer with a laptop that is not retiring, and the index needs two: " +
+			"check this device's connection, run `keyroute host --no-retire` on such a laptop, or admit more homes first")
 	}
 	leases := wire.Leases{}
 	for _, theirs := range given {
