@@ -170,7 +170,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`clients-own-faults`](bug-clients-own-faults.md): Three clients lose data or give up, though the gateway answers rightly
 - [`clock-offset`](bug-clock-offset.md): Correcting a clock shut out the device's own S3 clients
 - [`close-before-retired`](bug-close-before-retired.md): `home close` took an unfinished retirement
-- [`collects-at-night`](bug-collects-at-night.md): A laptop that never sleeps could keep deleted data for good
 - [`conditional-get`](bug-conditional-get.md): A conditional GET missed a write through a slow clock
 - [`config-overwritten`](bug-config-overwritten.md): Set-up replaced another program's `config.json`
 - [`copied-folders`](bug-copied-folders.md): Two folders that were moved to new disks stopped every bucket
@@ -282,6 +281,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`night-no-volume`](bug-night-no-volume.md): At night, writes were refused although two homes were awake
 - [`night-quota`](bug-night-quota.md): At night a member could use only a fifth of their quota
 - [`night-relay`](bug-night-relay.md): Three homes that took turns did not carry a night
+- [`night-visits`](bug-night-visits.md): A laptop that never sleeps kept deleted data for weeks
 - [`night-wrong-laptop`](bug-night-wrong-laptop.md): A home's seat stayed on its laptop that sleeps
 - [`nightly-shutdowns`](bug-nightly-shutdowns.md): Deleted data was never collected if three laptops were shut down every night
 - [`no-length`](bug-no-length.md): A PUT that declared no length got 200, and emptied the object

@@ -26,8 +26,8 @@ const (
 	garbageCalls = 8
 	// garbagePatience is how long a copy waits for one partition.
 	garbagePatience = 3 * time.Second
-	// stoppedAfter is how many visits in a row a partition must fail for that to be reported. They have then tried every hour of the day.
-	stoppedAfter = groups
+	// stoppedAfter is how many visits in a row a partition must fail for that to be reported: a week's.
+	stoppedAfter = 7 * groups
 )
 
 // condemned is an upload that was garbage at the last visit, up to a generation.
@@ -43,11 +43,14 @@ type condemned struct {
 // It reads no clock. It visits the groups in turn and sleeps for a part of the grace period before each, so it is
 // awake for a whole period between two visits to one group. After a restart it trusts its saved lists only if they
 // show that this order was kept.
+//
+// A group's turn may come every night, when too few homes answer. So a partition that fails is a guest at each next visit,
+// and once that has found garbage in it, at the same visit a period later.
 type collector struct {
 	*Service
 	visit  uint64
-	lists  [groups]groupFile      // those that could not be saved, as on a full disk
-	failed [groups]map[uint16]int // how many visits in a row each partition has failed
+	lists  [groups]groupFile // those that could not be saved, as on a full disk
+	failed map[uint16]int    // how many visits in a row each partition has failed
 }
 
 type groupFile struct {
@@ -67,26 +70,19 @@ func (s *Service) collect(ctx context.Context) {
 		}
 	}
 	timer := awake.Open(filepath.Join(s.cfg.Dir, "collect-wait.v1"))
-	gap := max(time.Duration(s.cfg.Timers.CollectGrace)/groups, minVisitGap)
-	for wait := gap; timer.Wait(ctx, c.visit, wait); {
+	for timer.Wait(ctx, c.visit, max(time.Duration(s.cfg.Timers.CollectGrace)/groups, minVisitGap)) {
 		c.visit++
 		s.save(cursor, c.visit)
 		c.visitGroup(ctx)
-		// A host that never sleeps comes to a group at the same hour every day, which may be one when too few others are awake.
-		if wait = gap; len(c.failed[c.visit%groups]) > 0 {
-			wait += gap
-		}
 		s.uncollected.Store(c.stopped())
 	}
 }
 
 // stopped counts the partitions whose garbage has long been out of reach.
 func (c *collector) stopped() (partitions int64) {
-	for _, failed := range c.failed {
-		for _, visits := range failed {
-			if visits >= stoppedAfter {
-				partitions++
-			}
+	for _, visits := range c.failed {
+		if visits >= stoppedAfter {
+			partitions++
 		}
 	}
 	return partitions
@@ -102,25 +98,25 @@ func (c *collector) visitGroup(ctx context.Context) {
 	if last.Visit == 0 {
 		load(c.path(c.visit), &last)
 	}
-	ripe := map[condemned]bool{}
+	ripe, listed := map[condemned]bool{}, map[uint16]bool{}
 	for _, upload := range last.Uploads {
-		ripe[upload] = last.Visit+groups <= c.visit
+		ripe[upload], listed[upload.Partition] = last.Visit+groups <= c.visit, true
 	}
 	held := map[uint16][]store.Info{}
 	for info, err := range c.cfg.Store.All() {
-		if err == nil && uint64(info.ID.Partition)%groups == group {
-			held[info.ID.Partition] = append(held[info.ID.Partition], info)
+		if p := info.ID.Partition; err == nil && (uint64(p)%groups == group || listed[p] || c.failed[p] > 0) {
+			held[p] = append(held[p], info)
 		}
 	}
 	maps.DeleteFunc(held, func(_ uint16, blocks []store.Info) bool {
 		return !slices.ContainsFunc(blocks, func(info store.Info) bool { return c.ageOf(info) == old })
 	})
-	next, failedBefore := groupFile{Visit: c.visit}, c.failed[group]
-	c.failed[group] = map[uint16]int{}
+	next, failedBefore := groupFile{Visit: c.visit}, c.failed
+	c.failed = map[uint16]int{}
 	for partition, blocks := range held {
 		garbage, err := c.garbageIn(ctx, partition, blocks)
 		if err != nil {
-			c.failed[group][partition] = failedBefore[partition] + 1
+			c.failed[partition] = failedBefore[partition] + 1
 		}
 		for _, upload := range last.Uploads {
 			if err != nil && upload.Partition == partition {

@@ -341,8 +341,8 @@ func TestAHostThatNeverSleepsCollectsEveryGroupDespiteTheNights(t *testing.T) {
 			garbage = append(garbage, block.Sign(c.writer, b.Ref, 1, b.Data))
 			c.hosts[0].put(garbage[partition])
 		}
-		if time.Sleep(8 * grace); count(garbage, c.hosts[0].has) > 0 {
-			c.Errorf("after eight days, %d of %d groups have kept their garbage", count(garbage, c.hosts[0].has), groups)
+		if time.Sleep(4 * grace); count(garbage, c.hosts[0].has) > 0 {
+			c.Errorf("after four days, %d of %d groups have kept their garbage", count(garbage, c.hosts[0].has), groups)
 		}
 	}, shortGrace(func() error {
 		if time.Since(midnight)%grace < grace/2 {
@@ -372,4 +372,28 @@ func TestCollectionThatHasLongFailedIsReportedUntilItWorks(t *testing.T) {
 		}
 		return nil
 	}))
+}
+
+func TestAPartitionThatFailsItsTurnStillGetsTheGracePeriod(t *testing.T) {
+	for failures := range int64(groups + 2) {
+		t.Run(fmt.Sprint(failures), func(t *testing.T) {
+			var (
+				asks  atomic.Int64
+				found atomic.Pointer[time.Time]
+			)
+			withCooperative(t, 1, func(c *cooperative) {
+				b := c.store(0, 1)[0]
+				c.await(2*collectTime, "collection", func() bool { return !c.hosts[0].has(b) })
+				if d := time.Since(*found.Load()); d < grace {
+					c.Errorf("collected after %v", d)
+				}
+			}, shortGrace(func() error {
+				if asks.Add(1) <= failures {
+					return index.ErrNoQuorum
+				}
+				found.CompareAndSwap(nil, new(time.Now()))
+				return nil
+			}))
+		})
+	}
 }
