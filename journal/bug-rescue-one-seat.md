@@ -10,4 +10,7 @@
 
 **Tests.** `TestARescueNeedsTwoSeats` fails without either of the first two, and `TestOneSeatAcknowledgesNoWrite` without the third.
 
-**Cost.** A partition that an earlier release left with one seat answers reads, and takes no writes until it has more. In simulation it grew once there were three homes, and not with two.
+**Cost.** A partition that an earlier release left with one seat answers reads, and takes no writes until it has more.
+
+**Two more steps.** A gateway holds its hearing before it refuses such a write, as the epoch may be forged (`TestFoundersForgeAChain`).
+And the second home of two could never take a seat, as its first hearing wanted two other homes. It needs only the one.

@@ -214,7 +214,7 @@ func TestOneSeatAcknowledgesNoWrite(t *testing.T) {
 		if _, err := gw.Reserve(t.Context(), c.Bucket, name("a")); !errors.Is(err, index.ErrNoQuorum) {
 			t.Fatalf("a write begins with %v", err)
 		}
-		c.Grow(2)
+		c.Grow(1)
 		time.Sleep(3 * time.Minute)
 		if _, err := gw.Reserve(t.Context(), c.Bucket, name("a")); err != nil {
 			t.Fatal(err)

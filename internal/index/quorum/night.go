@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -54,8 +53,6 @@ func (r *run[Q, A]) refusal() error {
 	switch asleep := r.sleepers(); {
 	case r.current.Parked():
 		cause = "it was parked for the night, and starts again when about three laptops in five are awake"
-	case seats < seat.WriteHomes && answers > 0:
-		cause = "it has one seat, and a write must reach two homes"
 	case r.ranking.Stranded(r.current.Config) && answers+unready > 0, answers >= r.need() && r.restsOnRemoved(r.answers().Answers):
 		cause = "it is still on removed laptops: enough admitted homes must be awake while those run, or else it needs a rescue"
 	case answers >= r.need():
