@@ -233,3 +233,20 @@ func TestARetirementEndsSoonAfterItsLastBlockIsCopied(t *testing.T) {
 		})
 	}
 }
+
+// An order that runs out of time has often been sent in part.
+func TestBlocksOfAFailedOrderThatArrivedAreNotSentAgain(t *testing.T) {
+	withCooperative(t, 3, func(c *cooperative) {
+		r := c.ranking(0, 3)
+		sendMethod.Handle(r[0].endpoint, func(ctx context.Context, from identity.Key, request sendRequest) (sendReply, error) {
+			_, _ = r[0].serveSend(ctx, from, request)
+			return sendReply{}, context.DeadlineExceeded
+		})
+		blocks := c.store(0, 20, r[:2]...)
+		r[0].schedule.soon(0)
+		time.Sleep(10 * time.Minute)
+		if c.wantSent(len(blocks)); !c.allIn(3, blocks) {
+			c.Error("a block lacks its third copy")
+		}
+	})
+}

@@ -219,7 +219,7 @@ func (m *move) place(ctx context.Context, o *order) (busy bool) {
 	}
 	var missing []*want
 	for i, w := range o.wants {
-		if reply.Sent>>i&1 == 0 || !m.received(w) {
+		if sent := reply.Sent>>i&1 == 1 || err != nil && m.cameAnyway(w); !sent || !m.received(w) {
 			missing = append(missing, w)
 		}
 	}
@@ -274,6 +274,16 @@ func (m *move) order(ctx context.Context, o *order, request sendRequest, patienc
 
 func (m *move) stored(w *want) bool {
 	return !w.mending && m.cfg.Store.Has(block.Ref{ID: w.ID, Volume: m.job.volume}, 0)
+}
+
+// cameAnyway reports whether a block is safely here although its order failed, as a slow one does part of the way through.
+// Third copies do not wait for the disk to say so.
+func (m *move) cameAnyway(w *want) bool {
+	if m.urgent() || !m.stored(w) {
+		return false
+	}
+	h, err := m.cfg.Store.Header(block.Ref{ID: w.ID, Volume: m.job.volume})
+	return err == nil && m.cfg.Store.Confirm(h) == nil
 }
 
 // received checks a source's word that a block has arrived.
