@@ -183,6 +183,8 @@ func (t *Turn) End(stored bool) {
 	}
 	if t.pool != nil {
 		*t.pool -= t.size
+	} else {
+		close(t.granted) // for AwaitTurns
 	}
 	l.sending, l.waiting, l.usedAt = without(l.sending, t), without(l.waiting, t), time.Now()
 	t.request.changeTurns(-1)

@@ -97,6 +97,25 @@ func (r *Request) AwaitInvitation(ctx context.Context) error {
 	return r.await(ctx, r.welcome)
 }
 
+// AwaitTurns waits until none of the request's blocks waits for a turn. It is for a client that can be given no sign
+// after its last byte, so that little of its body is left to send by then.
+func (r *Request) AwaitTurns(ctx context.Context) error {
+	l := r.line
+	for {
+		l.mu.Lock()
+		i := slices.IndexFunc(l.waiting, func(t *Turn) bool { return t.request == r })
+		if i < 0 {
+			l.mu.Unlock()
+			return nil
+		}
+		t := l.waiting[i]
+		l.mu.Unlock()
+		if err := r.await(ctx, t.granted); err != nil {
+			return err
+		}
+	}
+}
+
 // invite needs l.mu. While long bodies hold every place, a short one has one more.
 func (l *Line) invite() {
 	for len(l.outside) > 0 {

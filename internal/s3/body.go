@@ -62,6 +62,11 @@ func (b *clientBody) Read(p []byte) (int, error) {
 		}
 	}
 	b.begun.Store(true)
+	if !takesInterim(b.r.Request) {
+		if err := b.r.awaitTurns(); err != nil {
+			return 0, err
+		}
+	}
 	// While the client is awaited, time runs against it; between reads and after the last, against the store.
 	b.r.overdue.pause()
 	defer b.r.overdue.resume()

@@ -128,6 +128,8 @@ type request struct {
 	overdue *overdue
 	// awaitInvitation waits until the gateway's line has room for the body.
 	awaitInvitation func() error
+	// awaitTurns waits until the line has taken up the blocks that were read so far.
+	awaitTurns func() error
 	// flowing is called when the bytes of a read have begun to come.
 	flowing func()
 	// body is nil until an operation asks for it.
@@ -152,6 +154,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 	place.Expect(bodyLength(hr))
 	r.place = place
 	r.awaitInvitation = func() error { return place.AwaitInvitation(ctx) }
+	r.awaitTurns = func() error { return place.AwaitTurns(ctx) }
 	if hr.ContentLength != 0 { // net/http itself reads a body that the operation does not, and sets no deadline
 		_ = r.conn.SetReadDeadline(start.Add(clientIdle))
 	}
