@@ -34,13 +34,16 @@ type benchNode struct {
 	bench *bench
 	addr  netip.AddrPort
 	got   []Datagram
+	cut   netip.AddrPort // nothing gets there
 }
 
 func (n *benchNode) Transmit(to netip.AddrPort, _ pace.Class, packet []byte) {
 	if len(packet) > wire.MaxPacket {
 		panic("oversized packet")
 	}
-	n.bench.wire = append(n.bench.wire, sent{n.addr, to, bytes.Clone(packet)})
+	if to != n.cut {
+		n.bench.wire = append(n.bench.wire, sent{n.addr, to, bytes.Clone(packet)})
+	}
 }
 
 func (n *benchNode) Deliver(d Datagram) { n.got = append(n.got, d) }

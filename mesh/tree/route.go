@@ -19,6 +19,9 @@ const (
 // such neighbour, it is asleep.
 const lastHopCost = 2
 
+// meteredDetour is how many more hops a way may have to keep off a metered neighbour. It must still bring the packet closer.
+const meteredDetour = 2
+
 // extraHubs is how many neighbours a label names besides parents. Each is one more last hop.
 const extraHubs = 8
 
@@ -124,7 +127,17 @@ func (f *Forest) Next(m *wire.Routed, from *Neighbour) *Neighbour {
 
 // closest finds the usable neighbour with the shortest known way to the destination. Ties go by a
 // hash of the flow, which spreads flows and keeps each in order.
-func (f *Forest) closest(m *wire.Routed, from *Neighbour) (best route) {
+func (f *Forest) closest(m *wire.Routed, from *Neighbour) route {
+	best := f.closestAmong(m, from, true)
+	if best.via != nil && best.via.Metered && best.via.ID != m.Dst {
+		if other := f.closestAmong(m, from, false); other.via != nil && other.distance < int(m.Distance) && other.distance <= best.distance+meteredDetour {
+			return other
+		}
+	}
+	return best
+}
+
+func (f *Forest) closestAmong(m *wire.Routed, from *Neighbour, metered bool) (best route) {
 	table, flow, avoided := f.reaches(), uint64(m.Src)^uint64(m.Dst)<<1, Avoided(m.Label)
 	consider := func(hub wire.Hub, chain wire.Chain, down, rest int) {
 		for _, r := range table[hub] {
@@ -132,7 +145,7 @@ func (f *Forest) closest(m *wire.Routed, from *Neighbour) (best route) {
 				continue
 			}
 			n, d := r.via, len(r.up)-1+rest+pathToll(avoided, r.up[:len(r.up)-1])
-			if best.via != nil && d > best.distance || n == from || !n.Transit && !m.Stranger && n.ID != m.Dst || !n.Usable() {
+			if best.via != nil && d > best.distance || n == from || n.Metered && !metered || !n.Transit && !m.Stranger && n.ID != m.Dst || !n.Usable() {
 				continue
 			}
 			if best.via == nil || d < best.distance || budget.Mix(flow^uint64(n.ID)) < budget.Mix(flow^uint64(best.via.ID)) {

@@ -130,7 +130,7 @@ func (co *Courier) Emit(p *peers.Peer, w peers.Way, class pace.Class, packet []b
 			co.paths.Carried(p, len(packet))
 		}
 		co.paths.SendRelay(w.Relay, wire.FrameRelay, wire.Relay{Class: class, Peer: p.ID, Packet: packet})
-	case !co.MayRoute(p):
+	case wire.PacketType(packet[0]) != wire.PacketResponse && !co.MayRoute(p): // whoever has just sent an Init is not being sought
 		co.Drop(peers.DropUnreachable)
 	default:
 		p.RoutedAt = co.Now

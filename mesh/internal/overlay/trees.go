@@ -34,7 +34,7 @@ func (ov *Overlay) classify(p *peers.Peer) {
 	if ov.View.Flat() {
 		p.Standing.Host = says
 	}
-	p.Link.Neighbour.Transit = says && p.Standing.Host
+	p.Link.Neighbour.Transit, p.Link.Neighbour.Metered = says && p.Standing.Host, p.Metered()
 }
 
 // TendTrees chooses roots and parents, and tells the neighbours what has changed.
