@@ -1,6 +1,6 @@
 # A short outage at night stopped every bucket until the morning
 
-**Found by** a model tester of the index's fixes, on real processes. The fence of [after-rescue](bug-after-rescue.md) caused it.
+**Fixed for short outages, quick restarts and laptops that never sleep. The rest is impossible** while a rescue is to end within minutes: see the argument below. Found by a model tester of the index's fixes, on real processes. The fence of [after-rescue](bug-after-rescue.md) caused it.
 
 **How it showed.** Two laptops carried the night, and one lost its network for 25 s. Both were then awake and connected, and every request got 503 until half the homes woke.
 
@@ -10,7 +10,9 @@
 even without any one giver, it serves though it is in doubt, and so do the seats that it answers. Any hosts that back a rescue include a giver. The rescue waits until every lease that they list is over, or its holder has heard
 of the rescue, and then its 98 s. A lease makes nobody sure, so all service that rests on it ends with it.
 
-**Tests.** `TestLaptopsThatNeverSleepCarryOnAfterALongOutage` gets 503 without leases. `TestARescueOutwaitsALease` has three guards, and `TestARescueWaitsForNoLeaseWhoseHolderHearsOfIt` checks that the wait ends early.
+A Linux node that is stopped cleanly also notes what it was sure of, and since when (`fence/parting.go`). If it starts again with no reboot, the stop counts as a sleep would. So all of a night's laptops may be upgraded at once.
+
+**Tests.** `TestTheLaptopsThatCarryANightOutlastARestartOfAll`, and `TestARestartHidesNoRescueFromTheSeatsThatItGaveUp` with its guard. `TestLaptopsThatNeverSleepCarryOnAfterALongOutage` gets 503 without leases. `TestARescueOutwaitsALease` has three guards, and `TestARescueWaitsForNoLeaseWhoseHolderHearsOfIt` checks that the wait ends early.
 `TestABlipAtNightStopsNothingAfterwards` has laptops with no lease: outages of 25 s and 75 s pass, and one of five minutes is marked as open.
 
 **Cost.** A rescue waits for up to a day, of its hosts' time awake, if a ranked laptop that never slept is silent. Each such laptop makes eight calls a day to every host, and each call is a commit there.
@@ -19,4 +21,6 @@ of the rescue, and then its 98 s. A lease makes nobody sure, so all service that
 and the rest rescued the partition and went to bed. They may serve only if no rescue can finish within T. So the outage that a night survives is exactly the time for which a rescue of those seats is held up.
 Leases for every laptop would hold up every rescue for a day, even where the night's last laptops are merely shut. They are given to those on which the nights rest.
 
-A holder that restarts loses its leases, as only a clock that can be set could say how long it was off. That matters only if no other seat has stayed up.
+After a reboot T is unknown: a laptop whose clock has no battery starts it again from where it stopped. So seats that have all rebooted cannot tell a minute from a month, and no wait of a rescue covers them.
+
+**Not built.** A crash leaves no such note, which would take a commit every minute. And a restart loses the leases. Both matter only if no other seat has stayed up.

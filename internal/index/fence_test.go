@@ -134,6 +134,34 @@ func TestABlipAtNightStopsNothingAfterwards(t *testing.T) {
 	}
 }
 
+func TestTheLaptopsThatCarryANightOutlastARestartOfAll(t *testing.T) {
+	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+		late, _ := s.downToTwo((*indextest.Host).Sleep)
+		for range 3 {
+			each(late, (*indextest.Host).Stop)
+			time.Sleep(time.Minute)
+			each(late, (*indextest.Host).Resume)
+			time.Sleep(30 * time.Second)
+			s.expect(s.gw, "a", "newer")
+		}
+	})
+}
+
+func TestARestartHidesNoRescueFromTheSeatsThatItGaveUp(t *testing.T) {
+	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		gone, abroad := s.Seats()[:3], s.Gateway("owner")
+		s.expect(abroad, "a", "1")
+		each(gone, (*indextest.Host).Stop)
+		s.rescue()
+		s.put("a", "2")
+		each(s.besides(gone), (*indextest.Host).Kill)
+		each(gone, (*indextest.Host).Resume)
+		s.servesNothing(abroad)
+	})
+}
+
 // Three hosts of five hold the rescue, and one of them loses it with its disk.
 func TestAnEmptiedDiskClearsNoGivenUpSeat(t *testing.T) {
 	emptyADiskAfterARescue(t, 0)

@@ -56,6 +56,11 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestAForgedTrailIsNotBelieved",
 	},
 	{
+		"a long stop causes a doubt", "fence/parting.go",
+		"time.Now().Add(-age(time.UnixMilli(last.Touch))), last.Sure", "time.Now(), last.Sure",
+		"TestARestartHidesNoRescueFromTheSeatsThatItGaveUp",
+	},
+	{
 		"an old disk is no heir", "lineage/lineage.go",
 		"return noted <= found", "return true",
 		"TestAnOldDiskIsNoHeir",

@@ -1,6 +1,6 @@
 // Package fence keeps the seats that a rescue has given up from serving beside those that replace them.
 //
-// Nobody can tell such seats, so they doubt by themselves. A host that has started, slept or heard from no other home
+// Nobody can tell such seats, so they doubt by themselves. A host that has booted, slept or heard from no other home
 // for a while serves a partition only once it is sure that it has missed no rescue. Either a ranked host that is sure
 // holds the same rescues, or half of the near homes do.
 //
@@ -77,7 +77,7 @@ type rescue struct {
 	backed, quiet time.Time             // since when most homes hold it, and since when no host is sure of the branch before
 }
 
-// New makes a Fence that is sure of nothing. It does nothing before Serve.
+// New makes a Fence, which does nothing before Serve.
 func New(h *local.Host) *Fence {
 	known, stored := recall(h.Store)
 	f := &Fence{
@@ -88,6 +88,7 @@ func New(h *local.Host) *Fence {
 	if !stored {
 		wake.Signal(f.unstored)
 	}
+	f.resume()
 	return f
 }
 

@@ -133,7 +133,11 @@ func (s *Server) keepScrubbing(ctx context.Context) {
 func (s *Server) Handover(ctx context.Context) error { return s.mover.Handover(ctx) }
 
 // Depart prepares for a clean stop, while Run goes on.
-func (s *Server) Depart(ctx context.Context) { s.mover.Depart(ctx) }
+func (s *Server) Depart(ctx context.Context) {
+	defer s.Store.Hurry()()
+	s.mover.Depart(ctx)
+	s.fence.Depart()
+}
 
 // Stranded counts the partitions that this host knows to rest on removed laptops.
 func (s *Server) Stranded() int { return s.mover.Stranded() }

@@ -85,7 +85,6 @@ func (s *Mover) claimWill(ctx context.Context) {
 // Depart precedes a clean stop, and takes up to a second. It leaves a will if that is likelier to be needed than the note in
 // memory, which shows nothing after a reboot, but serves beside either of two other seats.
 func (s *Mover) Depart(ctx context.Context) {
-	defer s.Store.Hurry()()
 	defer s.storeSpells()
 	fellows, epochs := s.fellows()
 	if len(fellows) == 0 {

@@ -109,6 +109,11 @@ func (s *Store) beginNote() {
 	if runs := len(s.boots); runs > 1 && !s.rewritten && !s.Will().LeftBy(s.boots[runs-2]) {
 		found = lineage.Position{Boot: s.boots[runs-2], Commit: now.Commit - 1}
 	}
+	if runs := len(s.boots); runs > 1 && !s.rewritten {
+		if behind, noted := lineage.Behind(s.config.Memory, s.config.Dir, s.boots[:runs-1], now.Commit-1); noted && !behind {
+			s.resumed = s.boots[runs-2]
+		}
+	}
 	needed := s.Named()
 	if slices.ContainsFunc(s.Will().Runs, needed) { // any run since may be the one to which the will was granted
 		needed = func(seat.Boot) bool { return true }
