@@ -463,9 +463,10 @@ func (s scene) rescueANap() (gone []*indextest.Host, abroad *indextest.Gateway) 
 	time.Sleep(time.Minute)
 	gone, abroad = s.Seats()[:3], s.Gateway("owner")
 	s.expect(abroad, "a", "1")
-	each(gone, (*indextest.Host).Sleep)
+	// Only the survey misses them. Had they slept, some might lose their seats as they woke, and the plan be out of date.
+	s.confine(s.gw, s.besides(gone)...)
 	plan, _ := s.plan(3)
-	each(gone, (*indextest.Host).Wake)
+	s.Net.Heal()
 	time.Sleep(time.Minute)
 
 	s.Net.Partition(keysOf(s.besides(gone), s.gw.Key), keysOf(gone, abroad.Key))

@@ -323,7 +323,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	{
 		"an exposed member's record is offered by two homes", "copies/offer.go",
 		"view.Exposed(signed.Writer)", "view.Exposed(signed.Writer) && false",
-		"TestOneHomeOffersNoRecordOfARevokedDevice",
+		"TestARescueTakesNoRecordOfARevokedDeviceFromOneHome",
 	},
 	{
 		"a copy leaves out what most seats disown", "copies/pull.go",
