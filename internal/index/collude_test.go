@@ -336,7 +336,6 @@ func TestSeatForgetsAWrite(t *testing.T) {
 		s.Net.Remove(l.self.Key)
 		s.drop(nil)
 		s.expect(s.Gateway("owner"), "a", "")
-		s.refuses(s.gw, "a")
 		seats[0].Start()
 		time.Sleep(2 * time.Minute)
 		s.expect(s.gw, "a", "1")

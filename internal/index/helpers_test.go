@@ -88,10 +88,10 @@ func (s scene) confine(gw *indextest.Gateway, hosts ...*indextest.Host) {
 	}
 }
 
-// refuses fails unless a read ends without a quorum.
+// refuses fails unless a read ends without a quorum. That the gateway itself turns a stale answer down is not enough.
 func (s scene) refuses(gw *indextest.Gateway, key string) {
 	s.t.Helper()
-	if got, err := s.get(gw, key); !errors.Is(err, index.ErrNoQuorum) {
+	if got, err := s.get(gw, key); !errors.Is(err, index.ErrNoQuorum) || errors.Is(err, index.ErrWentBack) {
 		s.t.Fatalf("%s is %q, %v; want a refusal", key, got, err)
 	}
 }

@@ -22,7 +22,8 @@ const (
 	markGenerations = seat.TombstoneGenerations - 5
 )
 
-var errWentBack = fmt.Errorf("%w: the seats that answer lack a version that this device has written or read", ErrNoQuorum)
+// ErrWentBack is the ErrNoQuorum of a read that would otherwise have been stale.
+var ErrWentBack = fmt.Errorf("%w: the seats that answer lack a version that this device has written or read", ErrNoQuorum)
 
 // mark is a version of one name that a majority has had.
 type mark struct {
