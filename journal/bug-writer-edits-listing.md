@@ -8,6 +8,7 @@ To know that a page lacks no name, a reader must have opened every record, or be
 
 **Fix.** A gateway [reads the records](../docs/listings.md#whom-a-listing-trusts) in place of a snapshot in which a guest had a hand, and then follows their changes. The owner's also makes the snapshot afresh, which mends it for all.
 A majority of the seats say how large the bucket is, so the forger cannot claim that. Nor can it stop the check by keeping the turn. Guests leave up to 255 changes to the owner, so that a few photos make nobody read everything.
+Such a copy never goes back to a lower version, so a rescue ends it (`TestAListingFromTheRecordsFollowsARescue`).
 
 **Tests.** `TestAGuestWhoMayWriteHidesNoNameInListings` and `TestTheOwnerBelievesNoGuestsSnapshotOfALargeBucket`. `TestAGuestBelievesNoGuestsSnapshotOfALargeBucket` is the expected failure.
 

@@ -42,6 +42,23 @@ func TestABucketThatARescueBroughtBackKeepsItsNewObjects(t *testing.T) {
 	})
 }
 
+// The guest's gateway lists from its own copy of the records, which has the deletion that the rescue undoes.
+func TestAListingFromTheRecordsFollowsARescue(t *testing.T) {
+	inAlbum(t, 5, func(a *album) {
+		guest, _, name := a.share("friend", true)
+		a.fill(guest, name, 300)
+		a.right(guest, name)
+		a.loseAfter(func() {
+			want(a.t, guest.Delete(a.t.Context(), name, a.sorted()[0]), nil)
+			if len(a.all(guest, name)) != 299 {
+				a.t.Fatal("the deletion is not listed")
+			}
+		})
+		time.Sleep(2 * time.Minute)
+		a.right(guest, name)
+	})
+}
+
 // loseAfter has two laptops of five alone hear of some writes, and a rescue give them up.
 func (a *album) loseAfter(writes func()) (gone []*indextest.Host) {
 	for _, h := range a.Hosts[:3] {

@@ -30,8 +30,9 @@ const (
 // that it can use: to make the snapshot, or to list the bucket until a writer does. It also makes one in place of a
 // snapshot that it does not believe.
 type replica struct {
-	bucket *Bucket
-	rounds wake.Rounds
+	bucket  *Bucket
+	rescues uint64 // when it was begun. It never goes back to a lower version, as a rescue can.
+	rounds  wake.Rounds
 	// These are used only inside a round. The index passes each entry once, so they outlive one that fails.
 	cursor   index.Cursor
 	news     []*listed
@@ -56,7 +57,7 @@ type listed struct {
 // replicate returns the bucket's replica, which may be empty.
 func (b *Bucket) replicate() *replica {
 	byName := func(a, b *listed) bool { return a.Name < b.Name }
-	r := &replica{bucket: b, names: map[index.Name]*listed{}, live: btree.NewG(treeDegree, byName)}
+	r := &replica{bucket: b, rescues: b.last.Load().Rescues, names: map[index.Name]*listed{}, live: btree.NewG(treeDegree, byName)}
 	for !b.replica.CompareAndSwap(nil, r) {
 		if earlier := b.replica.Load(); earlier != nil {
 			return earlier
