@@ -14,5 +14,6 @@ An upload that begins in the second of the version that it replaces takes the ne
 **Test.** `TestAnObjectIsDatedByTheStartOfItsUpload`. The tester's script passes.
 
 **Cost.** Up to 10 bytes in the record of an upload that took over a second. Of two uploads that overlap, the one that wins may have the earlier date.
+By reading the cli's rule: a sync between buckets that copies the old version during such an upload will later skip the new one, if it has the same size. One date cannot serve both, as in [sync-slow-clock](bug-sync-slow-clock.md), and the backup of a file was put first.
 
 **Left.** The gateway cannot know of a change between the client's reading of a file and its request. Objects that were stored earlier keep their dates.
