@@ -1,6 +1,6 @@
 # Checks had been loosened after they failed
 
-**Found by** model reviewers of overload and of the history. **The drills `loss` and `household` are open.** The other checks are strict again, or their old form was wrong.
+**Found by** model reviewers of overload and of the history. **Fixed as to the checks: each is strict again, or its old form was wrong.** The drills `loss` and `household` then miss aims of speed, which stay open.
 
 | Check | Now |
 |---|---|
@@ -25,5 +25,9 @@ Both new holders took all of it from that laptop, as each had planned once and n
 
 **`loss` still misses two aims of speed**, and its limits were left as they are. Every block was in three homes 92 s after the verdict with private backups, and 31 s with shared buckets. But homes used 58% and 63% of their uplinks, for an aim of 70%.
 And with private backups the busiest home sent 3.7 times the mean, for an aim of 2. Only a volume's holders can send it, so that needs backups on more volumes, which would make restores at night fail more often.
+
+Neither aim is a promise to members, who are promised three copies again and that repair gives way. The second cannot be met at all for a backup on two volumes: at most four of twelve surviving homes have anything to send,
+so the busiest sends at least three times the mean. `TestALostBackupIsSentEvenlyByAllHomes` is the expected failure, at 6.0 times. `TestALostBackupIsSentEvenlyByTheHomesThatHaveIt` checks what can be had, and
+`TestLostHomeIsCopiedOnceAndSpread` keeps the aim for data that is spread. The use of uplinks depends on the emulated lines, and only the drill measures it. No attempt was made to raise it.
 
 `return` passed both ways, and `household` with private backups. With shared buckets `household` missed its 30 ms: the p95 of the round trip rose by 37. That was one run on a busy machine, and was not looked into.

@@ -7,6 +7,8 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -106,6 +108,45 @@ func TestLostHomeIsCopiedOnceAndSpread(t *testing.T) {
 			if p := h.Progress(); p.FetchBlocks != 0 || p.HandOnBlocks != 0 || len(p.Gone) != 1 {
 				c.Errorf("progress is %+v", p)
 			}
+		}
+	}, slowLines)
+}
+
+// loseAHolderOfABackup has one of 13 homes die that holds a private backup. It returns how many blocks were lost, the most that one home
+// sent, and how many homes had any to send.
+func (c *cooperative) loseAHolderOfABackup() (lost, busiest, sources int) {
+	var backup []block.Block
+	for _, v := range placement.OwnVolumes(c.roster.Current(), c.writer.Key())[:2] {
+		backup = append(backup, c.store(block.Volume(v), 60)...)
+	}
+	dead := c.ranking(backup[0].Volume, 1)[0]
+	short := slices.DeleteFunc(slices.Clone(backup), func(b block.Block) bool { return !dead.has(b) })
+	sources = count(c.hosts, func(h *host) bool { return h != dead && count(short, h.has) > 0 })
+	dead.kill()
+	c.await(verdictTime+10*time.Minute, "three homes", func() bool { return c.allIn(3, backup) })
+	for _, h := range c.hosts {
+		busiest = max(busiest, count(c.sent(), func(p push) bool { return p.from == h.Key }))
+	}
+	return len(short), busiest, sources
+}
+
+func TestALostBackupIsSentEvenlyByTheHomesThatHaveIt(t *testing.T) {
+	withCooperative(t, 13, func(c *cooperative) {
+		lost, busiest, sources := c.loseAHolderOfABackup()
+		if c.wantSent(lost); 2*busiest*sources > 3*lost {
+			c.Errorf("one of %d sources sent %d of %d blocks", sources, busiest, lost)
+		}
+	}, slowLines)
+}
+
+// This is the aim of the lab's drill "loss".
+func TestALostBackupIsSentEvenlyByAllHomes(t *testing.T) {
+	if knownbug.Open(t, "loosened-checks", `the busiest home sent \S+ times the mean`) {
+		return
+	}
+	withCooperative(t, 13, func(c *cooperative) {
+		if lost, busiest, _ := c.loseAHolderOfABackup(); busiest*12 > 2*lost {
+			c.Errorf("the busiest home sent %.1f times the mean", float64(busiest*12)/float64(lost))
 		}
 	}, slowLines)
 }

@@ -47,24 +47,34 @@ func TestAStalledDiskAddsUnderASecondToEachOfManyReads(t *testing.T) {
 	}
 }
 
-// The sick host is the only holder that the gateway reaches directly, and the other two share a relay's line.
+// readThroughARelay times a large read after some harm to the only holder that the gateway reaches directly. The other two share a relay's line.
+func readThroughARelay(t *testing.T, harm func(*town, *host)) (took time.Duration) {
+	village(t, 3, func(c *town) {
+		g, via := c.gateway(0), simnet.NewHome()
+		for _, h := range c.hosts[1:] {
+			c.relay(g.node, h.node, via)
+		}
+		c.get(g, all(c.store(12e6, 3))...)
+		harm(c, c.hosts[0])
+		took = c.get(g, all(c.store(12e6, 3))...)
+	})
+	return took
+}
+
+func stallDisk(_ *town, h *host) { h.stuck.Store(true) }
+
 func TestAStalledDiskAddsUnderASecondToALargeReadThroughARelay(t *testing.T) {
 	if knownbug.Open(t, "sick-disk-wait", `the read took \S+ longer`) {
 		return
 	}
-	var took [2]time.Duration
-	for stalls := range took {
-		village(t, 3, func(c *town) {
-			g, via := c.gateway(0), simnet.NewHome()
-			for _, h := range c.hosts[1:] {
-				c.relay(g.node, h.node, via)
-			}
-			c.get(g, all(c.store(12e6, 3))...)
-			c.hosts[0].stuck.Store(stalls == 1)
-			took[stalls] = c.get(g, all(c.store(12e6, 3))...)
-		})
-	}
-	if longer := took[1] - took[0]; longer >= time.Second {
+	if longer := readThroughARelay(t, stallDisk) - readThroughARelay(t, func(*town, *host) {}); longer >= time.Second {
 		t.Errorf("the read took %v longer", longer)
+	}
+}
+
+func TestAStalledDiskCostsALargeReadLittleMoreThanItsLaptopsLine(t *testing.T) {
+	stalled, asleep := readThroughARelay(t, stallDisk), readThroughARelay(t, func(c *town, h *host) { c.sleep(h.node, 0) })
+	if stalled > asleep*4/3 {
+		t.Errorf("the read took %v, and %v with that laptop known to be asleep", stalled, asleep)
 	}
 }
