@@ -434,6 +434,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`two-seats`](bug-two-seats.md): Two seats needed a rescue if one was lost
 - [`two-sick-no-rescue`](bug-two-sick-no-rescue.md): With two sick disks among five homes, hosts refused the rescue
 - [`udp-close`](bug-udp-close.md): A second Close returned before the port was free
+- [`unknown-rescue`](bug-unknown-rescue.md): A rescue that knew nothing of an earlier one let old versions replace later writes
 - [`unreadable-catalogue`](bug-unreadable-catalogue.md): One unreadable catalogue hid 64 volumes from repair
 - [`upgrade-full-disk`](bug-upgrade-full-disk.md): An upgrade on a full disk cost a host its seats
 - [`upgraded-unplugged`](bug-upgraded-unplugged.md): `retire` said "safe to unplug" if the disk was absent at the first start after an upgrade

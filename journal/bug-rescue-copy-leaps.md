@@ -7,8 +7,9 @@
 **Cause.** A copy's version lies above its source by a distance that grows with the epochs between them. A rescue leaps 2^20 epochs, which made that distance 16 whole counters.
 The test of [rescue-then-copy](bug-rescue-then-copy.md) had its two writes in different epochs.
 
-**Fix.** A rescue counts as 2,048 epochs, which is a 32nd of a counter. A new version's tie-break lies in the upper half, so a copy that carries into the next counter still stays below it.
+**Fix.** A rescue counts as 2,048 epochs, which is a 32nd of a counter, and each further one as 64. A new version's tie-break lies in the upper half, so a copy that carries into the next counter still stays below it.
 
 **Tests.** `TestAChangeOfMetadataAfterARescueYieldsToContentsOfTheSameEpoch` failed with the copy's label. See also `TestAmendmentsRiseWithTheirReservationsAndStayBelowTheNextWrite`.
 
 **Cost.** A tie-break has 63 random bits. Against a lost write of release 0.3, whose tie-break may be low, a copy still wins about once in 2,000 such cases, by arithmetic.
+If returning contents are over 2,048 epochs later than the epoch that the rescue started from, their metadata cannot be changed for its 30 generations.

@@ -339,7 +339,7 @@ func TestAPlanDoesNotWaitForLostLaptopsInEachPartition(t *testing.T) {
 		s.Hosts[3].Restore(nil)
 		each(s.Hosts[:4], (*indextest.Host).Start)
 		cases, err := rescue.Survey(s.t.Context(), s.gw.Endpoint, s.Roster)
-		cases = slices.DeleteFunc(cases, func(c rescue.Case) bool { return c.Next.Epoch == seat.RecoveryLeap })
+		cases = slices.DeleteFunc(cases, func(c rescue.Case) bool { return c.Next.Epoch%seat.RecoveryLeap == 0 })
 		if err != nil || len(cases) < partitions/2 {
 			s.t.Fatal(len(cases), err)
 		}

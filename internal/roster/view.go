@@ -64,6 +64,8 @@ type View interface {
 	// copies and seats. They have no weight, no rank and no right to ask for anything, but they stay
 	// reachable and answer calls, so others copy from them and take their seats over. Most never answer again.
 	Removed() []Device
+	// Departed counts those, and the ones that were removed too long ago to be listed.
+	Departed() int
 	// Forfeited reports whether a member has been gone for so long that their records may be deleted.
 	Forfeited(member identity.Key) bool
 	// Gateways lists the admitted devices that are not hosts, in key order.

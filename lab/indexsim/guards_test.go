@@ -161,6 +161,11 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestADeviceThatHasSeenARescueNeverUsesTheSeatsThatItGaveUp",
 	},
 	{
+		"a rescue outranks those that earlier laptops may have had", "seat/salvage.go",
+		"2*uint64(turnover)", "0*uint64(turnover)",
+		"TestARescueFromALaptopThatMissedAnEarlierOneOutranksIt",
+	},
+	{
 		"a rescue waits for leases", "fence/review.go",
 		"len(r.awaited) > 0 || !loaded", "!loaded",
 		"TestARescueOutwaitsALease",

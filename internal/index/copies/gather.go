@@ -32,9 +32,15 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 	seen, view := sightings{}, s.Roster.Current()
 	hosts := h.Answered()
 	slices.SortFunc(hosts, func(a, b identity.Key) int { return cmp.Compare(h.Said[b].Epoch(), h.Said[a].Epoch()) })
+	var before uint64 // the rescues of the last epoch
+	for _, key := range hosts {
+		if theirs := h.Said[key].Head(h.Founding).Rescues(); theirs < next.Rescues() {
+			before = max(before, theirs)
+		}
+	}
 	seated := func(key identity.Key) bool {
 		theirs := h.Said[key].Head(h.Founding)
-		return theirs.Has(key) && theirs.Epoch+seat.RecoveryLeap >= next.Epoch
+		return theirs.Has(key) && theirs.Epoch+(next.Rescues()-before)*seat.RecoveryLeap >= next.Epoch
 	}
 	intact := func(item record.Item) bool {
 		signed, _ := record.Decode(item.Body) // it has been verified
@@ -86,7 +92,7 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 		err := setAside(hosts[i], func(tx *store.Tx, item record.Item) bool {
 			held := tx.Get(item.Key)
 			own, _ := record.Decode(held.Body) // there may be none
-			return item.Version.Compare(held.Version) > 0 || undoneDeletion(own.Record, next.Rescues()-1) || undoesAmendment(own, item, next) ||
+			return item.Version.Compare(held.Version) > 0 || undoneDeletion(own.Record, before) || undoesAmendment(own, item, next) ||
 				hosts[i] == base && outlived(tx, item) || !item.Version.IsZero() && !intact(held)
 		})
 		if err != nil && hosts[i] == base {
@@ -109,7 +115,7 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 		err := s.salvager(key, next.Partition).salvage(ctx, func(tx *store.Tx, item record.Item, setAside bool) bool {
 			signed, _ := record.Decode(item.Body) // it has been verified
 			policy := tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName})
-			if (!seated(key) || setAside) && !policy.Version.IsZero() && undoneDeletion(signed.Record, next.Rescues()-1) {
+			if (!seated(key) || setAside) && !policy.Version.IsZero() && undoneDeletion(signed.Record, before) {
 				return false
 			}
 			if (!seated(key) || setAside) && undoesAmendment(signed, tx.Get(item.Key), next) {

@@ -16,8 +16,8 @@ const (
 	turnBits   = 16
 	randomBits = 32
 	besideBits = 26
-	// rescueEpochs is how many epochs a rescue counts as. Its whole leap would pass the counters of the next writes.
-	rescueEpochs = 1 << 11
+	// The first rescue counts as so many epochs, and each further one as so many. Their leaps would pass the next writes' counters.
+	rescueEpochs, furtherEpochs = 1 << 11, 1 << 6
 )
 
 // NewTie draws a tie-break that is so high that no amendment of the counter before reaches it.
@@ -36,7 +36,10 @@ func (v Version) HasRoomBeside(origin Version) bool {
 func (v Version) Amended(reserved Version) (amended Version, ok bool) {
 	turn := (reserved.Writes() - v.Writes()) % (1 << (writeBits - 1)) // see NextCounter
 	epochs := reserved.Epoch() - v.Epoch()
-	leapt := (epochs + RecoveryLeap/2) / RecoveryLeap * (RecoveryLeap - rescueEpochs)
+	var leapt uint64
+	if rescues := (epochs + RecoveryLeap/2) / RecoveryLeap; rescues > 0 {
+		leapt = rescues*RecoveryLeap - rescueEpochs - (rescues-1)*furtherEpochs
+	}
 	return v.plus((epochs-leapt)<<turnBits+turn, randomBits-1), turn < 1<<turnBits && reserved.Counter > v.Counter && epochs >= leapt
 }
 

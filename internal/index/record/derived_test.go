@@ -14,7 +14,7 @@ func TestAmendmentsRiseWithTheirReservationsAndStayBelowTheNextWrite(t *testing.
 			if last.Compare(origin) <= 0 {
 				t.Fatalf("%v is beside %v", last, origin)
 			}
-			for _, later := range []uint64{0, 1, 2, 1000, RecoveryLeap - 5, RecoveryLeap + 1, 2*RecoveryLeap + 1} {
+			for _, later := range []uint64{0, 1, 2, 1000, RecoveryLeap - 5, RecoveryLeap + 1, 2*RecoveryLeap + 1, 200 * RecoveryLeap} {
 				reserved, next := origin, Version{Counter: counter + 1, Tie: 1 << 60} // promises end with their epoch
 				if later > RecoveryLeap/2 {
 					next.Tie = NewTie()

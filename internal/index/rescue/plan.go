@@ -61,7 +61,9 @@ func (p Plan) Match(survey []Case) ([]Case, error) {
 	for _, link := range p.Links {
 		want := link.Config
 		i := slices.IndexFunc(survey, func(c Case) bool {
-			return c.Next.Partition == want.Partition && c.Next.Epoch == want.Epoch && c.Next.Generation == want.Generation &&
+			// Laptops that have left since the plan was made had no rescue that its survey missed.
+			follows := c.Next.Epoch >= want.Epoch && (c.Next.Epoch-want.Epoch)%seat.RecoveryLeap == 0
+			return c.Next.Partition == want.Partition && follows && c.Next.Generation == want.Generation &&
 				len(c.Next.Seats) == len(want.Seats) && want.Age == 0 &&
 				!slices.ContainsFunc(c.Next.Seats, func(s seat.Seat) bool { return !slices.Contains(want.Seats, s) })
 		})

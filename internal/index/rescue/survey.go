@@ -104,9 +104,11 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 		}
 	}
 	judge := jury.New(endpoint, ranking.New(source), nil)
+	joined := len(view.Hosts()) + view.Departed() - len(view.FoundingHosts())
+	turnover := max(joined, 0) + view.Departed()
 	var cases []Case
 	for p := range uint16(record.Partitions) {
-		if c, stuck := examine(judge, p, holders[p], answering); stuck {
+		if c, stuck := examine(judge, p, holders[p], answering, turnover); stuck {
 			for holder, left := range fence.Awaited(judge.Ranking, p, c.Missing, leases) {
 				c.Leases = append(c.Leases, Lease{Holder: holder, Left: left})
 			}
@@ -116,7 +118,7 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 	return cases, nil
 }
 
-func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity.Key]bool) (Case, bool) {
+func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity.Key]bool, turnover int) (Case, bool) {
 	h, trust := judge.Open(p), judge.Ranking.Trust(p)
 	var verified seat.Chain
 	for key, awake := range answering {
@@ -141,7 +143,7 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 		chain = tips[0]
 	}
 	last := chain.Head(trust.Founding)
-	c := Case{Next: last.Recovered()}
+	c := Case{Next: last.RecoveredAfter(turnover)}
 	c.Next.Generation = min(c.Next.Generation, h.Ceiling(c.Next.Epoch))
 	reports := seat.Reports{}
 	for _, key := range last.Keys() {

@@ -78,7 +78,7 @@ func (l Link) Recovery() bool { return l.Ballot == Ballot{} }
 // else reaches such numbers, and no later link can hide it.
 func (c Config) Rescued() bool { return c.Epoch >= RecoveryLeap }
 
-// Rescues counts the recoveries that came before the epoch.
+// Rescues rises with each recovery that came before the epoch. See RecoveredAfter.
 func (c Config) Rescues() uint64 { return c.Epoch / RecoveryLeap }
 
 // Sign votes for the link.

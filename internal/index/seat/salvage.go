@@ -35,6 +35,19 @@ func (c Config) Recovered() Config {
 	return next
 }
 
+// RecoveredAfter is Recovered, in a cooperative that laptops have joined or left so many times. The earlier ones may have been
+// through recoveries that no host which answers knows, and their versions must lie below all that follow this one. So its
+// number is at least twice that turnover, and four more if no host knows any epoch, since disks may have been emptied too.
+func (c Config) RecoveredAfter(turnover int) Config {
+	const most = 128                                            // of the 255 that a version has room for
+	next, least := c.Recovered(), min(2*uint64(turnover), most) //nolint:gosec // a count
+	if c.Epoch == 0 {
+		least += 4
+	}
+	next.Epoch += (least - min(least, next.Rescues())) * RecoveryLeap
+	return next
+}
+
 func (c Config) again() uint64 { return c.Generation % wholeMark / againUnit }
 
 // Passed is how many generations lie before the given one. A recovery counts as one, together with the salvage that it cut short.

@@ -151,6 +151,8 @@ func (v *view) Quota() int64                      { return v.quota }
 
 func (v *view) Removed() []roster.Device { return v.removed }
 
+func (v *view) Departed() int { return len(v.removed) }
+
 func (v *view) Forfeited(member identity.Key) bool { return slices.Contains(v.forfeited, member) }
 
 func (v *view) Era(member identity.Key) (int, identity.Key) { return v.eras[member], member }
