@@ -71,6 +71,9 @@ func TestTheLaptopsThatStayAwakeTakeWhatIsLeftOfAQuota(t *testing.T) {
 }
 
 func TestAQuotaCanBeFilledAtNightAmongManyLaptops(t *testing.T) {
+	if testing.Short() {
+		t.Skip("slow under the race detector")
+	}
 	blocktest.WithCooperative(t, 0, func(c *blocktest.Cooperative) {
 		c.AddHomes(65, 20_000_000)
 		c.Roster.SetQuota(5_000_000)
