@@ -32,3 +32,19 @@ Listings are about 4% slower, and large PUTs were slower in every pair. Neither 
 The median processor time rose by a third. One run of each under `perf`, at scale 0.03 on three shared cores, puts that before the measured part, in which laptops used 3.85% and 3.86% of a core.
 A new cooperative took longer to load its data set: 26 s against 16 s in another pair of runs. Of the extra samples, about 15% were seats making sure that they had missed no rescue (`index/fence`),
 15% the collector of Go's garbage, and 8% the checking of chains of epochs. A quarter were the lab's own, as the run was longer. The slower backup was not traced.
+
+## At a7be098
+
+| Three runs each | 0.3 | With the fixes |
+|---|---|---|
+| On time, % | 100, 100, 99.87 | 100, 99.78, 99.98 |
+| GET of a preview, median ms | 127, 135, 129 | 139, 133, 134 |
+| LIST of an album | 126, 115, 117 | 153, 155, 132 |
+| The slowest such LIST | 270, 273, 274 | 677, 877, 663 |
+| PUT of a photo | 303, 295, 292 | 276, 277, 298 |
+| PUT of an original | 1,501, 1,450, 1,675 | 1,653, 1,493, 1,517 |
+| The run's one backup, s | 11.9, 10.7, 16.3 | 9.7, 10.1, 11.1 |
+| A laptop's memory, MB | 37 | 42, 42, 43 |
+| Processor seconds of the whole run | 482, 410, 458 | 640, 621, 710 |
+
+The machine's cores were contended in the last run with the fixes. Albums are shared buckets, and their slower listings came with the fix of [writer-edits-listing](bug-writer-edits-listing.md), though that was not timed alone.
