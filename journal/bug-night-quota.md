@@ -15,8 +15,10 @@ Hosts now report a member's growth to each other while they are awake, and save 
 | A first night, after 0.8 by day; also after a restart | 1.03 more | under 0.45 more |
 | A day, after a night that filled the quota | 0.64 more | under 0.5 more |
 
-**Cost.** A new call, `block.report`, and the file `repair/holdings.v1`. A host counts a member's live bytes at each report, and one member's every ten minutes.
+**Cost.** A new call, `block.report`, and the file `repair/holdings.v1`. A host counts a member's live bytes at each report, and to notice deletions spends up to 2% of its time counting again; among over 64 laptops, one member every ten minutes.
 Among over 64 laptops, evenly spread data is never reported, so a member can reach twice the quota there.
+
+**What the reports broke at first.** Hosts looked for deletions every ten minutes, and only for members with over half a quota. A model tester of the fix deleted 90% of a quota a minute before the lids closed, and could then store only 48%. With the present rule that script stores all its 85%.
 
 **What is left.**
 

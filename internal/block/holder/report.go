@@ -25,8 +25,11 @@ const (
 	// A host reports each partSteps-th of a member's part. Among over leewayHosts a report takes many calls, so it
 	// reports each quotaSteps-th of the whole quota, and data that is spread evenly never comes to the first.
 	partSteps, quotaSteps = 10, 100
-	// Growth is looked at within reportGap. Everything else waits for reviewEvery.
+	// Growth is looked at within reportGap. Collection, and hosts that have missed a report, wait for reviewEvery.
 	reportGap, reviewEvery = time.Second, 10 * time.Minute
+	// Hosts do not hear of deletions, so they count again, in turn, the members that have over a recheckShare-th of a quota. Among up to leewayHosts
+	// each comes up every recheckEvery, if that leaves recheckRest times as long for rest as for counting. Among more, one does each review.
+	recheckShare, recheckEvery, recheckRest = 10, 30 * time.Second, 50
 	// reportCalls is how many hosts are told at once.
 	reportCalls = 16
 )
@@ -56,10 +59,10 @@ func (g *growth) take() map[identity.Key]bool {
 
 type reporter struct {
 	*Server
-	self     identity.Key
-	counted  map[identity.Key]int64 // each member's bytes, deleted ones included, when its live ones were last counted
-	reviewed identity.Key           // the member whose turn came last
-	informed map[identity.Key]bool  // the hosts that have missed no report
+	self      identity.Key
+	counted   map[identity.Key]int64 // each member's bytes, deleted ones included, when they had last changed by a step
+	rechecked identity.Key           // the member whose turn came last
+	informed  map[identity.Key]bool  // the hosts that have missed no report
 }
 
 // Report tells the other hosts what each member has here, and saves what they tell this one, until ctx ends.
@@ -69,57 +72,65 @@ func (s *Server) Report(ctx context.Context) {
 	saving.Go(func() { s.holdings.keep(ctx, s.cfg.Log) })
 	r := reporter{Server: s, self: s.cfg.Secret.Key(), informed: map[identity.Key]bool{}}
 	r.counted = s.holdings.on(r.self)
-	for due := time.Now().Add(reviewEvery); wake.AfterOr(ctx, time.Until(due), s.growth.news) && wake.After(ctx, reportGap); {
-		view, members := s.cfg.Roster.Current(), s.growth.take()
-		review := !time.Now().Before(due)
+	reviewAt, recheckAt := time.Now().Add(reviewEvery), time.Now().Add(recheckEvery)
+	for wake.AfterOr(ctx, min(time.Until(reviewAt), time.Until(recheckAt)), s.growth.news) && wake.After(ctx, reportGap) {
+		view, members, news := s.cfg.Roster.Current(), s.growth.take(), block.Report{}
+		review := !time.Now().Before(reviewAt)
 		if review {
-			due = time.Now().Add(reviewEvery)
+			reviewAt = time.Now().Add(reviewEvery)
 			for _, device := range view.Gateways() {
 				members[device.Member] = true
 			}
-			delete(r.counted, r.nextHeavy(view))
 		}
-		if news := r.recount(ctx, view, members); len(news) > 0 || review {
+		for member := range members {
+			taken := s.cfg.Store.Room(member).Taken
+			if ctx.Err() == nil && view.IsMember(member) && math.Abs(float64(taken-r.counted[member])) >= r.step(view) {
+				r.counted[member] = taken
+				r.count(ctx, view, member, math.MaxInt64, news)
+			}
+		}
+		if !time.Now().Before(recheckAt) {
+			rest := r.recheck(ctx, view, news)
+			recheckAt = time.Now().Add(rest)
+		}
+		if len(news) > 0 || review {
 			r.tell(ctx, view, news)
 		}
 	}
 }
 
-// nextHeavy takes the members with over half a quota in turn. Hosts do not hear of deletions, and for these members they matter.
-func (r *reporter) nextHeavy(view roster.View) identity.Key {
-	here := r.holdings.on(r.self)
-	maps.DeleteFunc(here, func(member identity.Key, bytes int64) bool {
-		return bytes == 0 || 2*(float64(bytes)+r.elsewhere(view, member)) < layout.Copies*float64(view.Quota())
-	})
-	if len(here) == 0 {
-		return identity.Key{}
-	}
-	heavy := slices.SortedFunc(maps.Keys(here), identity.Key.Compare)
-	r.reviewed = heavy[max(slices.IndexFunc(heavy, func(member identity.Key) bool { return member.Compare(r.reviewed) > 0 }), 0)]
-	return r.reviewed
-}
-
-// recount counts the live bytes of those members whose blocks have changed by a step, and returns the figures that are news.
-func (r *reporter) recount(ctx context.Context, view roster.View, members map[identity.Key]bool) block.Report {
+func (r *reporter) step(view roster.View) float64 {
 	step := r.limits(view).part(view) / partSteps
 	if len(view.Hosts()) > leewayHosts || step == 0 {
 		step = float64(view.Quota()) / quotaSteps
 	}
-	news := block.Report{}
-	for member := range members {
-		taken, told := r.cfg.Store.Room(member).Taken, r.holdings.of(member)[r.self]
-		last, counted := r.counted[member]
-		if ctx.Err() != nil || !view.IsMember(member) || math.Abs(float64(taken-last)) < step && (counted || told == 0) {
-			continue
-		}
-		r.counted[member] = taken
-		r.released.within(ctx, member, float64(taken), countTimeout)
-		if live := r.usage(ctx, view, member, true).Taken; math.Abs(float64(live-told)) >= step/2 {
-			news[member] = live
-			r.holdings.set(member, r.self, live)
-		}
+	return step
+}
+
+// recheck counts the next member for deletions, and says how long to rest.
+func (r *reporter) recheck(ctx context.Context, view roster.View, news block.Report) time.Duration {
+	here, began := r.holdings.on(r.self), time.Now()
+	maps.DeleteFunc(here, func(member identity.Key, bytes int64) bool {
+		return bytes == 0 || recheckShare*(float64(bytes)+r.elsewhere(view, member)) < layout.Copies*float64(view.Quota())
+	})
+	if members := slices.SortedFunc(maps.Keys(here), identity.Key.Compare); len(members) > 0 {
+		r.rechecked = members[max(slices.IndexFunc(members, func(member identity.Key) bool { return member.Compare(r.rechecked) > 0 }), 0)]
+		r.count(ctx, view, r.rechecked, here[r.rechecked], news) // no more than before: the index may not answer
 	}
-	return news
+	if len(view.Hosts()) > leewayHosts {
+		return reviewEvery
+	}
+	return min(max(recheckEvery/time.Duration(max(len(here), 1)), recheckRest*time.Since(began)), reviewEvery)
+}
+
+// count takes a member's live bytes, up to a limit, and adds them to the news if they have changed enough.
+func (r *reporter) count(ctx context.Context, view roster.View, member identity.Key, most int64, news block.Report) {
+	r.released.within(ctx, member, math.Inf(1), countTimeout)
+	live, told := min(r.usage(ctx, view, member, true).Taken, most), r.holdings.of(member)[r.self]
+	if math.Abs(float64(live-told)) >= r.step(view)/2 {
+		news[member] = live
+		r.holdings.set(member, r.self, live)
+	}
 }
 
 // tell sends the news to the hosts that are awake, and everything to those of them that have missed some.

@@ -104,6 +104,12 @@ func storeShare(c *blocktest.Cooperative, g *blocktest.Gateway, share float64) (
 	return blocks
 }
 
+func deleteAll(x *index, blocks []blocktest.Stored) {
+	for _, b := range blocks {
+		x.deleted.Store(b.ID.Upload, true)
+	}
+}
+
 // The member has never come near its part on the two hosts that stay awake, so they have asked nobody about it.
 func TestAFirstNightTakesOnlyWhatIsLeftOfAQuota(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -114,11 +120,15 @@ func TestAFirstNightTakesOnlyWhatIsLeftOfAQuota(t *testing.T) {
 		"after a restart": {func(c *blocktest.Cooperative, _ *index, _ []blocktest.Stored) {
 			homes(c, 0, 2, func(h *blocktest.Host) { h.Server = holder.New(h.Config) })
 		}, 0.2},
-		"after everything is deleted": {func(_ *blocktest.Cooperative, x *index, stored []blocktest.Stored) {
-			for _, b := range stored {
-				x.deleted.Store(b.ID.Upload, true)
-			}
-			time.Sleep(11 * time.Minute)
+		"a minute after everything is deleted": {func(_ *blocktest.Cooperative, x *index, stored []blocktest.Stored) {
+			deleteAll(x, stored)
+			time.Sleep(time.Minute)
+		}, 1},
+		"or half, and then the rest": {func(_ *blocktest.Cooperative, x *index, stored []blocktest.Stored) {
+			deleteAll(x, stored[:len(stored)/2])
+			time.Sleep(time.Hour)
+			deleteAll(x, stored)
+			time.Sleep(time.Minute)
 		}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -174,9 +184,7 @@ func TestDeletingAtNightFreesTheQuotaOnLaptopsThatSleep(t *testing.T) {
 		defer c.Report()()
 		stored := storeShare(c, g, 0.9)
 		homes(c, 2, 10, func(h *blocktest.Host) { c.Sleep(h, true) })
-		for _, b := range stored {
-			x.deleted.Store(b.ID.Upload, true)
-		}
+		deleteAll(x, stored)
 		time.Sleep(time.Minute)
 		if again := fillQuota(c, g); again < 0.9 {
 			c.Errorf("after deleting everything, the member has stored %.2f of its quota", again)
