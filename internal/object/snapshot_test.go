@@ -466,6 +466,7 @@ func (a *album) forge() {
 	if slices.Contains(a.all(guest, shared), "hidden") {
 		a.t.Fatal("the forgery did not take")
 	}
+	time.Sleep(20 * time.Second) // that listing may have taken the turn
 }
 
 func TestAGuestWhoMayWriteHidesNoNameInListings(t *testing.T) {
@@ -478,6 +479,7 @@ func TestAGuestWhoMayWriteHidesNoNameInListings(t *testing.T) {
 		}
 		a.right(a.owner, bucket)
 		a.tap(nil)
+		time.Sleep(time.Minute) // the owner rests if it has failed to get the turn
 		a.settle()
 		a.cheap()
 	})
