@@ -376,6 +376,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`setup-rerun`](bug-setup-rerun.md): An interrupted set-up could not be run again
 - [`several-old-disks`](bug-several-old-disks.md): Two disks restored from backups agreed on an old version
 - [`share-returns`](bug-share-returns.md): A deleted share came back to a guest's list when its owner used the name again
+- [`shared-port`](bug-shared-port.md): Two nodes that started together could both serve one S3 port
 - [`shared-with-all`](bug-shared-with-all.md): The code of a bucket shared with everyone outlives a membership
 - [`short-generation`](bug-short-generation.md): A short generation switched parking off
 - [`short-runs`](bug-short-runs.md): A laptop that restarted often never collected, and never counted silence

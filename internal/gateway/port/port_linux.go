@@ -3,16 +3,21 @@ package port
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net"
 	"os"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
+
+	"keyroute.example/keyroute/internal/wake"
 )
 
 // Listen opens the port, beside Hold if that has it. It fails if anything listens there already.
 func Listen(ctx context.Context, address string) (net.Listener, error) {
+	defer takeTurn(ctx)()
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err == nil {
 		if raw, err := listener.(*net.TCPListener).SyscallConn(); err == nil {
@@ -24,6 +29,22 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 		return nil, err
 	}
 	return (&net.ListenConfig{Control: share}).Listen(ctx, "tcp", address)
+}
+
+// takeTurn keeps two nodes of one user from both finding that nothing answers. Any user can take the socket's name,
+// so after turnWait a node goes on without it.
+func takeTurn(ctx context.Context) (end func()) {
+	const turnWait, poll = 5 * time.Second, 10 * time.Millisecond
+	for range turnWait / poll {
+		turn, err := new(net.ListenConfig).ListenPacket(ctx, "unixgram", fmt.Sprint("@keyroute-port-", os.Geteuid()))
+		if err == nil {
+			return func() { _ = turn.Close() }
+		}
+		if !errors.Is(err, unix.EADDRINUSE) || !wake.After(ctx, poll) {
+			break
+		}
+	}
+	return func() {}
 }
 
 func answers(ctx context.Context, address string) bool {
