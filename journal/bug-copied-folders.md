@@ -14,4 +14,6 @@
 
 **Cost.** If all the holders of a write or a vote are restored, the partition goes on without it and nobody is told.
 
+**The report.** Until then `status` advised a rescue, for as long as a seat was off. It now names that seat, and allows a minute once all answer (`TestNoRescueIsAdvisedForFilesThatWereMoved`).
+
 **Not covered.** A partition whose seats were changing as the laptops went off can still need a rescue. So the manual says to move one folder at a time.

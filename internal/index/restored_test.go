@@ -91,3 +91,52 @@ func TestFilesThatWereMovedToNewDisksServe(t *testing.T) {
 		})
 	}
 }
+
+func TestNoRescueIsAdvisedForFilesThatWereMoved(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		each(s.Hosts, (*indextest.Host).Kill)
+		moved, third := s.Hosts[:2], s.Hosts[2]
+		for _, h := range moved {
+			disk := h.Disk()
+			h.Restore(nil)
+			h.Restore(disk)
+			h.Start()
+		}
+		watch := func(d time.Duration) {
+			for end := time.Now().Add(d); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+				for _, h := range s.Hosts {
+					if h.Server != nil && h.Server.Halts().Hopeless > 0 {
+						s.t.Fatal("a rescue is advised")
+					}
+				}
+			}
+		}
+		watch(3 * time.Minute)
+		if awaited := moved[0].Server.Halts().Awaited; len(awaited) != 1 || awaited[0] != third.Key {
+			s.t.Errorf("it waits for %v", awaited)
+		}
+		third.Start()
+		watch(30 * time.Second)
+		s.expect(s.gw, "a", "1")
+	})
+}
+
+// No seat can propose, so none hears that the others are blank too.
+func TestARescueIsAdvisedOnceEverySeatHasBeenRestored(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		s.put("a", "old")
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		disks := [][]byte{s.Hosts[0].Disk(), s.Hosts[1].Disk(), s.Hosts[2].Disk()}
+		s.put("a", "new")
+		time.Sleep(time.Minute)
+		for i, h := range s.Hosts {
+			h.Restore(disks[i])
+		}
+		each(s.Hosts, (*indextest.Host).Resume)
+		s.refuses(s.gw, "a")
+		s.Await(2*time.Minute, "the advice", func() bool { return s.Hosts[0].Server.Halts().Hopeless == 1 })
+	})
+}

@@ -1,6 +1,7 @@
 package moves
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -56,7 +57,11 @@ func (s *Mover) Halts() (h Halts) {
 			}
 		case st.Sum.Count == 0 && len(reports.Voters(st.Config)) < st.Config.Majority(): // this host may just not have heard
 		case len(prospect.Silent)+len(prospect.Ailing) == 0:
-			h.Hopeless++
+			if awaited, hope := s.mayAcquit(st, reports); hope {
+				h.Awaited = append(h.Awaited, awaited...)
+			} else {
+				h.Hopeless++
+			}
 		case !st.Config.Parked():
 			h.Awaited, h.Ailing = append(h.Awaited, prospect.Silent...), append(h.Ailing, prospect.Ailing...)
 		}
@@ -66,6 +71,23 @@ func (s *Mover) Halts() (h Halts) {
 		*keys = slices.Compact(*keys)
 	}
 	return h
+}
+
+// mayAcquit reports whether an epoch with no quorum may yet get one, as blank seats whose files were only moved count again
+// soon after all seats answer. It lists those that have yet to.
+func (s *Mover) mayAcquit(st store.Status, reports seat.Reports) (awaited []identity.Key, hope bool) {
+	keys := st.Config.Keys()
+	if st.Config.Parked() || st.Frozen() || slices.ContainsFunc(keys, s.Lost) {
+		return nil, false
+	}
+	fresh := time.Since(s.Started) < doubtFor
+	for _, key := range keys {
+		if _, answers := reports[key]; !answers {
+			awaited = append(awaited, key)
+		}
+		fresh = fresh || time.Since(s.BeliefOf(key).Steady) < doubtFor
+	}
+	return awaited, fresh || len(awaited) > 0
 }
 
 // standing is believed, with the blank disks that this host knows of.
@@ -80,7 +102,7 @@ func (s *Mover) standing(st store.Status) seat.Reports {
 	return reports
 }
 
-// noteBlank remembers what a host has reported to this one's attempt, as no belief covers it.
+// noteBlank remembers what a host has reported to this one, as no belief covers it.
 func (s *Mover) noteBlank(p uint16, key identity.Key, r seat.Report) {
 	if !r.Blank {
 		return
@@ -89,6 +111,24 @@ func (s *Mover) noteBlank(p uint16, key identity.Key, r seat.Report) {
 	defer s.mu.Unlock()
 	if d := s.duty(p); d.epoch == r.Epoch && !slices.Contains(d.blank, key) {
 		d.blank = append(d.blank, key)
+	}
+}
+
+// askWhoIsBlank asks the other seats of the fullest partitions in which this host is blank. If all are, none proposes.
+func (s *Mover) askWhoIsBlank(ctx context.Context) {
+	blank := s.Store.Partitions(func(state *seat.State) bool {
+		return state.Blank && state.Config.Has(s.Self.Key) && !state.Config.Parked()
+	})
+	slices.SortStableFunc(blank, func(a, b uint16) int { return cmp.Compare(s.Store.Status(b).Sum.Count, s.Store.Status(a).Sum.Count) })
+	for _, p := range blank[:min(len(blank), doubtsAtOnce)] {
+		for _, key := range s.Store.Status(p).Config.Keys() {
+			if key == s.Self.Key || s.BeliefOf(key).Absent() {
+				continue
+			}
+			if report, err := s.verifier.ReportOf(ctx, key, p); err == nil {
+				s.noteBlank(p, key, report)
+			}
+		}
 	}
 }
 
@@ -106,6 +146,7 @@ func (s *Mover) unaccounted(st store.Status) bool {
 func (s *Mover) keepDoubting(ctx context.Context) {
 	for wake.After(ctx, local.Jitter(local.CheckEvery)) {
 		s.Paused(ctx)
+		s.askWhoIsBlank(ctx)
 		s.mu.Lock()
 		before := s.doubts
 		s.mu.Unlock()
