@@ -350,6 +350,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rescue-wait-skipped`](bug-rescue-wait-skipped.md): A restart let a rescue serve before the seats that it gave up had stopped
 - [`restarts-unroute`](bug-restarts-unroute.md): After a few restarts of the hosts, a device was in no tree
 - [`restored-host-retires`](bug-restored-host-retires.md): `host --disk` on a restored laptop retired it
+- [`restored-no-advice`](bug-restored-no-advice.md): After every laptop was restored, `status` did not say why buckets had stopped
 - [`retire-owes-records`](bug-retire-owes-records.md): `retire` called a laptop safe to unplug while it held index records without a seat
 - [`retire-stalls`](bug-retire-stalls.md): A rotten copy elsewhere, or its own sick disk, stopped `retire` without a word
 - [`retire-unplugged`](bug-retire-unplugged.md): `retire` said "safe to unplug" of blocks that it could not see
@@ -412,6 +413,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status-samples-others`](bug-status-samples-others.md): A shared library hid the loss of a member's own objects from `status`
 - [`status-says-lost`](bug-status-says-lost.md): `status` called safe objects lost
 - [`status-says-safe`](bug-status-says-safe.md): `status` confirmed copies that were known to be damaged
+- [`steward-duel`](bug-steward-duel.md): Many stewards kept each other from moving a partition off revoked laptops
 - [`stolen-before-contact`](bug-stolen-before-contact.md): A device that was stolen just after `recover` held every era
 - [`store-under-wine`](bug-store-under-wine.md): Two tests of the block store failed under Wine
 - [`stranger-blocks-recovery`](bug-stranger-blocks-recovery.md): One address stopped every recovery from a phrase

@@ -1,6 +1,6 @@
 # Lids that close together stop a bucket
 
-**Found by** a model reviewer of the journal. **Open: no rule can close it.**
+**Impossible to close**, by the argument below. Found by a model reviewer of the journal.
 
 **How it shows.** If 30% of lids close at one instant, about 13% of partitions refuse until enough of their seats wake. Nothing is lost.
 
