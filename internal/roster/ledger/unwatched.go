@@ -124,15 +124,33 @@ func (s *State) everLimit(member identity.Key) (limit int, rationed bool) {
 	return limit, false
 }
 
-// dueRations lists the members who are running out of devices.
-func (s *State) dueRations() (due []identity.Key) {
-	claimed := map[identity.Key]int{}
+// claimed counts the devices of some members.
+func (s *State) claimed(counts func(settled Member) bool) map[identity.Key]int {
+	devices := map[identity.Key]int{}
 	for _, c := range s.claims {
-		if s.settled.member(c.member()).rations > 0 && s.now.speaksFor(*c.by) {
-			claimed[c.member()]++
+		if counts(s.settled.member(c.member())) && s.now.speaksFor(*c.by) {
+			devices[c.member()]++
 		}
 	}
-	for member, n := range claimed {
+	return devices
+}
+
+// mayBound reports whether the bounds can begin without taking devices from a member who is not settled yet.
+func (s *State) mayBound() bool {
+	if s.settled.bounded || len(s.now.members) <= unrationed {
+		return true
+	}
+	for member, n := range s.claimed(func(m Member) bool { return !m.Established }) {
+		if n > ration && !s.Forfeited(member) {
+			return false
+		}
+	}
+	return true
+}
+
+// dueRations lists the members who are running out of devices.
+func (s *State) dueRations() (due []identity.Key) {
+	for member, n := range s.claimed(func(m Member) bool { return m.rations > 0 }) {
 		if limit, rationed := s.everLimit(member); rationed && s.IsMember(member) && limit-n <= ration/2 {
 			due = append(due, member)
 		}

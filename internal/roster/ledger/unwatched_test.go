@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/roster/statement"
 )
 
@@ -190,5 +191,45 @@ func TestAnEarlierRosterKeepsItsDevicesAndItsQuota(t *testing.T) {
 	quota := w.Quota()
 	if w.weeks(2, nine); w.Week() != 6 || w.Quota() != quota || quota != w.QuotaOfAll() || len(w.DevicesOf(key("old1x0"))) != 60 {
 		t.Errorf("in week %d the quota is %d, not %d, and there are %d devices", w.Week(), w.Quota(), quota, len(w.DevicesOf(key("old1x0"))))
+	}
+}
+
+func TestAnUpgradeTakesNoDeviceFromANewcomer(t *testing.T) {
+	w := newWorld(t, unrationed+4, 9)
+	w.admit("ann", trio)
+	w.hoard("ann", 0, 60)
+	for week := range 4 {
+		if w.weeks(1, nine); len(w.DevicesOf(key("ann"))) != 60 {
+			t.Fatalf("in week %d she has %d devices", week+1, len(w.DevicesOf(key("ann"))))
+		}
+	}
+	if !w.settled.bounded {
+		t.Error("the bounds have not begun once she is settled")
+	}
+}
+
+// Others may be settled before her, which would have her rationed after all.
+func TestANewcomerIsNotLetPastOneRationUntilSettled(t *testing.T) {
+	w := newWorld(t, 12, 9)
+	w.weeks(1, nine)
+	w.admit("ann", trio)
+	if w.hoard("ann", 0, ration); !errors.Is(w.RoomForDevice(key("ann")), ErrRationed) {
+		t.Error("she is not told to wait")
+	}
+	w.weeks(2, nine)
+	must(t, w.RoomForDevice(key("ann")))
+}
+
+func TestAnInventedNewcomerDoesNotKeepTheBoundsOff(t *testing.T) {
+	if knownbug.Open(t, "six-seniors", `the bounds have not begun`) {
+		return
+	}
+	w := newWorld(t, unrationed+4, 9)
+	admission := w.admission("fake")
+	w.cast(statement.For, trio, admission)
+	w.hoard("fake", 0, ration+1)
+	w.cast(statement.Withdrawn, trio, admission)
+	if w.weeks(4, nine); !w.settled.bounded {
+		t.Error("the bounds have not begun")
 	}
 }

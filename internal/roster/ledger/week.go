@@ -139,7 +139,7 @@ func (a *assembly) hasPass(key identity.Key) bool {
 func (s *State) Weekly(keeper identity.Key) *statement.Motion {
 	a := s.settled
 	wanting, homes := s.wanting(false)
-	m := &statement.Motion{Kind: statement.Settle, Parent: a.head, Week: &statement.Week{Votes: s.recordVotes(), Bounded: true, Rations: s.dueRations()}}
+	m := &statement.Motion{Kind: statement.Settle, Parent: a.head, Week: &statement.Week{Votes: s.recordVotes(), Bounded: s.mayBound(), Rations: s.dueRations()}}
 	for _, id := range s.open {
 		noticed, objectors := slices.Contains(a.weekly.Next, id), s.polls[id].objectors
 		ready := s.carried[id] && wanting[id] == 0
