@@ -326,6 +326,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`refused-but-done`](bug-refused-but-done.md): A batch delete or a CreateBucket got 403, and took effect
 - [`refused-delete-aborts-uploads`](bug-refused-delete-aborts-uploads.md): A DeleteBucket that was refused had destroyed the uploads
 - [`rekey-stuck`](bug-rekey-stuck.md): One sleeping bucket, or many buckets, kept `device rekey` from finishing
+- [`remade-unlisted`](bug-remade-unlisted.md): After a rescue, ListBuckets left out a bucket that held objects
 - [`remap-test`](bug-remap-test.md): The test of the remapping NAT gave each packet half a second
 - [`removed-doctor`](bug-removed-doctor.md): `doctor` told the keeper of a removed laptop to offer more disk
 - [`removed-naps`](bug-removed-naps.md): After a nap of removed laptops, `status` said "Nothing to repair" while they had the only copies

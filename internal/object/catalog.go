@@ -52,11 +52,15 @@ func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 		return nil, err
 	}
 	buckets := make([]Bucket, len(entries))
-	group, checking := newCalls(ctx)
+	latest := map[string]int{} // a bucket's entries are in the order of its lives
 	for i, entry := range entries {
-		name := bucketOf(entry.Name)
+		latest[bucketOf(entry.Name)] = i
+	}
+	group, checking := newCalls(ctx)
+	for name, i := range latest {
+		entry := entries[i]
 		group.Go(func() error {
-			present, err := g.isPresent(checking, name, entry.Name)
+			present, err := g.isPresent(checking, name)
 			if err != nil {
 				return &UncheckedBucket{Name: name, cause: err}
 			} else if present {
@@ -73,13 +77,14 @@ func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 	return buckets, nil
 }
 
-// isPresent checks an entry, which may be of a bucket that was deleted or never made. A shared one counts even if access
+// isPresent checks a listed bucket, which may have been deleted or never made. Any life will do, as a rescue can leave the
+// policy of one with the entry of another. A shared one counts even if access
 // has ended: a program that mirrors all buckets would delete its copy of one that is missing.
-func (g *Gateway) isPresent(ctx context.Context, name, entry string) (bool, error) {
+func (g *Gateway) isPresent(ctx context.Context, name string) (bool, error) {
 	if !isSharedName(name) {
 		lookup, err := g.Index.Get(ctx, g.ownBucket(name).id, index.PolicyName)
 		policy := lookup.Record // its detail may be spoilt, which must not hide the other buckets
-		return !policy.Entry.Version.IsZero() && !policy.Entry.Deleted && entry == catalogEntry(name, policy.Floor), explain(err)
+		return !policy.Entry.Version.IsZero() && !policy.Entry.Deleted, explain(err)
 	}
 	b, p, err := g.openExisting(ctx, name)
 	ended, ungranted := errors.AsType[index.Ungranted](err)

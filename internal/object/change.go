@@ -53,7 +53,10 @@ func (c *change) run(ctx context.Context) (*policy, error) {
 			return nil, neverDenied(err)
 		case err != nil:
 			return nil, err
-		case p.due == nil || !p.exists || p.closing != nil:
+		case !p.exists || p.closing != nil:
+			return p, nil
+		case p.due == nil:
+			c.relist(ctx, p, c.generation.Load())
 			return p, nil
 		default:
 			c.promote = p.due

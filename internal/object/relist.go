@@ -7,7 +7,7 @@ import (
 	"keyroute.example/keyroute/internal/object/format"
 )
 
-// relist sees to it that an own bucket which takes a write after a rescue is in the catalog. The rescue may have undone the
+// relist sees to it that an own bucket which takes a write or a new policy after a rescue is in the catalog. The rescue may have undone the
 // bucket's deletion, and not the removal of its entry. If the catalog does not answer, a later write tries again.
 func (b *bucket) relist(ctx context.Context, p *policy, generation uint64) {
 	rescue, before := generation/seat.RecoveryLeap, b.listedAfter.Load()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/rescue"
 	"keyroute.example/keyroute/internal/index/snapshot"
@@ -321,4 +322,38 @@ func TestAWriteThatFailedBeforeARescueDoesNotReplaceAChangeOfMetadata(t *testing
 		a.wake(gone)
 		labelled(a.t, g, "later")
 	})
+}
+
+// The catalog takes the lost removal of the old life's entry, while the bucket keeps that life's policy.
+func TestABucketThatOutlivesItsDeletionIsListed(t *testing.T) {
+	for _, then := range []string{"made again", "shared"} {
+		t.Run(then, func(t *testing.T) {
+			inAlbum(t, 5, func(a *album) {
+				ctx := a.t.Context()
+				gone := a.loseAfter(func() {
+					if want(a.t, a.owner.DeleteBucket(ctx, bucket), nil); then == "made again" {
+						want(a.t, a.owner.CreateBucket(ctx, bucket), nil)
+					}
+				})
+				g, m := a.gateway("owner")
+				if then == "made again" { // the device stops before it has stored the entry anew
+					m.onPut = func(r *index.Record) {
+						if !r.Entry.Name.Guarded() {
+							r.Entry.Version = index.Version{}
+						}
+					}
+				}
+				a.Gateway("friend")
+				_, err := g.Share(ctx, bucket, a.Member("friend").Key(), false)
+				want(a.t, err, nil)
+				time.Sleep(time.Minute)
+				a.wake(gone)
+				g, _ = a.gateway("owner")
+				want(a.t, g.StatBucket(ctx, bucket), nil)
+				if buckets, err := g.Buckets(ctx); len(buckets) != 1 {
+					a.t.Fatalf("the buckets are %v, %v", buckets, err)
+				}
+			})
+		})
+	}
 }
