@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -16,8 +17,9 @@ import (
 )
 
 const (
-	keyInterrupt, keyEnd, keyKill = 'C' & 0x1f, 'D' & 0x1f, 'U' & 0x1f
-	keyDelete                     = 0x7f
+	keyInterrupt, keyEnd = 'C' & 0x1f, 'D' & 0x1f
+	keyKill, keyKillWord = 'U' & 0x1f, 'W' & 0x1f
+	keyDelete            = 0x7f
 )
 
 var errNothingDone = errors.New("nothing was done")
@@ -25,7 +27,7 @@ var errNothingDone = errors.New("nothing was done")
 // keyboard is shared by all of a command's questions, so that none loses what another has buffered.
 var keyboard = bufio.NewReader(os.Stdin)
 
-// ask reads all of a piped input. From a terminal it reads lines until they are enough, or two are empty.
+// ask reads all of a piped input. From a terminal it reads lines until they are enough.
 func ask(ctx context.Context, prompt string, enough func(text string) bool) (string, error) {
 	fd := int(os.Stdin.Fd())
 	// Reading cannot be cancelled, and a signal must end the command all the same.
@@ -58,19 +60,18 @@ func readTyped(keys io.RuneReader, echo io.Writer, enough func(text string) bool
 			return "", err
 		case key == keyInterrupt:
 			return "", errNothingDone
-		case key == '\n' && last == '\r':
 		case key == '\n' || key == '\r':
-			fmt.Fprint(echo, "\r\n")
-			text, line = text+strings.TrimSpace(string(line))+"\n", nil
-			if text = strings.TrimLeft(text, "\n"); enough(text) || strings.HasSuffix(text, "\n\n\n") {
+			if key == '\r' || last != '\r' {
+				fmt.Fprint(echo, "\r\n")
+				text, line = strings.TrimLeft(text+strings.TrimSpace(string(line))+"\n", "\n"), nil
+			}
+			if enough(text) {
 				return text, nil
 			}
-		case key == '\b' || key == keyDelete || key == keyKill:
-			for more := true; more && len(line) > 0; more = key == keyKill {
-				_, size := utf8.DecodeLastRune(line)
-				line = line[:len(line)-size]
-				fmt.Fprint(echo, "\b \b")
-			}
+		case key == '\b' || key == keyDelete || key == keyKill || key == keyKillWord:
+			left := erase(line, key)
+			fmt.Fprint(echo, strings.Repeat("\b \b", utf8.RuneCount(line[len(left):])))
+			line = left
 		case key >= ' ' || key == '\t':
 			line = utf8.AppendRune(line, key)
 			fmt.Fprint(echo, string(key))
@@ -80,11 +81,27 @@ func readTyped(keys io.RuneReader, echo io.Writer, enough func(text string) bool
 	return text + string(line), nil
 }
 
-// endsWithCode reports whether an empty line follows one that has completed a code. Other empty lines are part of a message.
-func endsWithCode(text string) bool {
+// erase returns what a key leaves of the line.
+func erase(line []byte, key rune) []byte {
+	switch key {
+	case keyKill:
+		return nil
+	case keyKillWord:
+		return line[:bytes.LastIndexByte(bytes.TrimRight(line, " "), ' ')+1]
+	}
+	_, size := utf8.DecodeLastRune(line)
+	return line[:len(line)-size]
+}
+
+// pasteIsOver reports whether nothing more has arrived, and the text ends with two empty lines, or with one just after
+// a whole code. Other empty lines are part of a message.
+func pasteIsOver(text string) bool {
 	text, ended := strings.CutSuffix(text, "\n\n")
-	if !ended {
+	if !ended || keyboard.Buffered() > 0 {
 		return false
+	}
+	if strings.HasSuffix(text, "\n") {
+		return true
 	}
 	all, _ := paste.Find(text) // a damaged code is reported once the text has ended
 	earlier, _ := paste.Find(text[:strings.LastIndex(text, "\n")+1])
