@@ -373,6 +373,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`second-fsync`](bug-second-fsync.md): A second fsync was trusted after the first had failed
 - [`second-interface`](bug-second-interface.md): A laptop could not answer packets that arrived at an interface with no default route
 - [`second-request-dropped`](bug-second-request-dropped.md): A prompt dropped the codes that followed an empty line
+- [`seen-in-future`](bug-seen-in-future.md): `status` said "last seen -3 seconds ago"
 - [`self-copy-metadata`](bug-self-copy-metadata.md): A copy onto itself that kept the metadata undid a racing change of it
 - [`self-copy`](bug-self-copy.md): Changing an object's metadata undid a racing PUT or DELETE
 - [`settlement-replaced`](bug-settlement-replaced.md): Replacing the last settlement un-admitted a member, or skipped the week for objections

@@ -91,5 +91,5 @@ func (l Laptop) seen(now time.Time) string {
 	if l.LastSeen.IsZero() {
 		return l.Name
 	}
-	return fmt.Sprintf("%s (last seen %s ago)", l.Name, roughly(int64(now.Sub(l.LastSeen)/time.Second)))
+	return fmt.Sprintf("%s (last seen %s ago)", l.Name, roughly(int64(max(now.Sub(l.LastSeen), 0)/time.Second))) // now is when the report began
 }
