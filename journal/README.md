@@ -369,6 +369,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`s3cmd-interim`](bug-s3cmd-interim.md): An s3cmd request that took over 22 s ended the command with "100 (Continue)"
 - [`s3fs-complete`](bug-s3fs-complete.md): `cp` into an s3fs mount exited with 0, and the file was not stored
 - [`s3fs-slow-line`](bug-s3fs-slow-line.md): s3fs could not store 50 MB over a line of 1 Mbit/s
+- [`same-start-304`](bug-same-start-304.md): Two uploads that began in one second got one date, however far apart they ended
 - [`second-amend`](bug-second-amend.md): Metadata that had been changed before could not be changed while one laptop of three slept
 - [`second-fsync`](bug-second-fsync.md): A second fsync was trusted after the first had failed
 - [`second-interface`](bug-second-interface.md): A laptop could not answer packets that arrived at an interface with no default route
@@ -418,6 +419,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status-says-safe`](bug-status-says-safe.md): `status` confirmed copies that were known to be damaged
 - [`steward-duel`](bug-steward-duel.md): Many stewards kept each other from moving a partition off revoked laptops
 - [`stolen-before-contact`](bug-stolen-before-contact.md): A device that was stolen just after `recover` held every era
+- [`stop-while-sending`](bug-stop-while-sending.md): A clean stop sent no 503 to a client that was still sending slowly
 - [`store-under-wine`](bug-store-under-wine.md): Two tests of the block store failed under Wine
 - [`stranger-blocks-recovery`](bug-stranger-blocks-recovery.md): One address stopped every recovery from a phrase
 - [`stranger-crash`](bug-stranger-crash.md): Any stranger could crash any node

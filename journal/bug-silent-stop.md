@@ -14,6 +14,6 @@ The cli does report a body that breaks off (3 runs of 3), a refused connection a
 
 **Test.** `TestAStopRefusesTheRequestsThatWait`.
 
-**Cost.** A stop can take a second longer.
+**Cost.** A stop can take 4 s longer, as [a slow body is drained first](bug-stop-while-sending.md).
 
 **Left.** A crash or a pause can say nothing, and nor can a stop to a request that arrives in the instant in which the port closes. That is [silent-timeout](bug-silent-timeout.md).

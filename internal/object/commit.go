@@ -84,10 +84,8 @@ func (s *slot) commit(ctx context.Context, c format.Content, generation uint64) 
 // meanwhile is so newer than its backup, and a sync sends it again.
 func (s *slot) commitUpload(ctx context.Context, c format.Content, generation uint64, began time.Time) (format.Summary, error) {
 	c = s.stamp(c)
-	now, date := c.Summary.Modified, began.UnixMilli()
-	if date/1000 == s.latestStamp()/1000 { // a condition could not tell it from what it replaces
-		date = (date/1000 + 1) * 1000
-	}
+	// A condition could not tell it from a version of the same second, so dates rise.
+	now, date := c.Summary.Modified, max(began.UnixMilli(), (s.latestStamp(false)/1000+1)*1000)
 	c.Summary.Modified, c.Summary.Earlier = min(date, now), now-1000
 	return c.Summary, s.put(ctx, s.Version, c, generation)
 }
@@ -100,7 +98,7 @@ func (s *slot) stamp(c format.Content) format.Content {
 // put stores c under any version that no other record has.
 func (s *slot) put(ctx context.Context, version index.Version, c format.Content, generation uint64) error {
 	b := s.bucket
-	if c.Summary.Earlier = max(c.Summary.Earlier, s.latestStamp()); !c.Deleted && c.Summary.Earlier/1000 <= c.Summary.Modified/1000 {
+	if c.Summary.Earlier = max(c.Summary.Earlier, s.latestStamp(true)); !c.Deleted && c.Summary.Earlier/1000 <= c.Summary.Modified/1000 {
 		c.Summary.Earlier = 0
 	}
 	record, err := format.Seal(s.policy.keys, s.policy.keyID(), version, c)
@@ -121,11 +119,15 @@ func (s *slot) put(ctx context.Context, version index.Version, c format.Content,
 	return nil
 }
 
-// latestStamp is the latest time that a client can have been shown for the object so far.
-func (s *slot) latestStamp() (latest int64) {
+// latestStamp is the latest time that a client can have been shown for the object so far. With ownTimes,
+// it also covers the times at which one can have fetched a version that an upload was replacing.
+func (s *slot) latestStamp(ownTimes bool) (latest int64) {
 	for _, entry := range s.Held {
 		if held, err := format.OpenSummary(s.policy.keys, entry); err == nil && strings.HasPrefix(held.Name, format.KindObject) {
-			if latest = max(latest, held.Earlier); !entry.Deleted {
+			if ownTimes || entry.Deleted {
+				latest = max(latest, held.Earlier)
+			}
+			if !entry.Deleted {
 				latest = max(latest, held.Modified)
 			}
 		}

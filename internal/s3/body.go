@@ -135,6 +135,10 @@ func (b *clientBody) take(p []byte) (int, error) {
 	if b.err != nil {
 		return 0, b.err
 	}
+	if b.r.stopping.Load() { // the store would wait for the rest of a block
+		b.err = errStopping
+		return 0, b.err
+	}
 	b.r.w.awaitBody(true, false)
 	_ = b.r.conn.SetReadDeadline(time.Now().Add(clientIdle))
 	n, err := b.r.Body.Read(p)

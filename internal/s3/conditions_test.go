@@ -128,3 +128,24 @@ func TestAnOverwriteThroughASlowClockIsNewerThanAnEarlierCopy(t *testing.T) {
 		t.Error("the overwrite is dated before the copy")
 	}
 }
+
+func TestUploadsThatBeginInOneSecondGetDifferentDates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, _ := twoDesks(t)
+		var urls, completions [3]string
+		for i := range urls {
+			urls[i], completions[i] = d.startUpload("/box/a", fmt.Sprint(i))
+		}
+		var held []string
+		for i := range urls {
+			time.Sleep(4 * time.Second)
+			d.expect(200, "POST", urls[i], completions[i])
+			for _, date := range held {
+				d.expect(200, "GET", "/box/a", "", "If-Modified-Since", date)
+				d.expect(200, "GET", "/box/a", "", "If-Range", date, "Range", "bytes=0-0")
+			}
+			held = append(held, d.expect(200, "GET", "/box/a", "").Header().Get("Last-Modified"))
+		}
+		time.Sleep(time.Hour) // for the gateway's tidying
+	})
+}

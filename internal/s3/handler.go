@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -134,6 +135,8 @@ type request struct {
 	flowing func()
 	// body is nil until an operation asks for it.
 	body *clientBody
+	// stopping is set once the request is to get errStopping.
+	stopping atomic.Bool
 	// answering is set once the status line is beyond recall.
 	answering bool
 }
@@ -142,8 +145,8 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 	start := time.Now()
 	ctx, cancel := whileConnected(hr)
 	defer cancel(nil)
-	defer atStop(hr, func() { cancel(errStopping) })()
 	r := &request{Request: hr, conn: http.NewResponseController(w), store: h.store, spool: h.spool, op: "Unknown", cancel: cancel, flowing: func() {}}
+	defer atStop(hr, func() { r.stopping.Store(true); cancel(errStopping) })()
 	w.Header().Set(requestID, strconv.FormatUint(rand.Uint64(), 16))
 	r.w = newAnswer(w, hr, func() { cancel(refusal.ClientGone) })
 	defer r.w.end()

@@ -29,8 +29,8 @@ const (
 	keepIdle = 5 * time.Minute
 	// stopWait is how long requests in progress get to finish when the node stops.
 	stopWait = 2 * time.Second
-	// refuseWait is how long those that are left then get to tell their clients so.
-	refuseWait = time.Second
+	// refuseWait is how long those that are left then get to tell their clients so. A body that is still coming is drained first.
+	refuseWait = drainWait + time.Second
 	// receiveBuffer keeps the kernel from taking in megabytes on each connection. A client's time-out starts
 	// when its last byte is taken, and all that is buffered then has yet to cross the home's line.
 	receiveBuffer = 256 << 10

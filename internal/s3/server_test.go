@@ -41,3 +41,18 @@ func TestAStopRefusesTheRequestsThatWait(t *testing.T) {
 		})
 	}
 }
+
+func TestAStopRefusesAClientThatIsStillSendingSlowly(t *testing.T) {
+	withPipes(t, takingStore{}, func(p *pipes) {
+		conn := p.ask("PUT", "/box/a", strings.Repeat("x", 1<<20))
+		go func() {
+			for _, err := io.WriteString(conn, "x"); err == nil; _, err = io.WriteString(conn, "x") {
+				time.Sleep(70 * time.Millisecond)
+			}
+		}()
+		time.AfterFunc(5*time.Second, p.stop)
+		status, _, err := wholeAnswer(conn)
+		must(p, err)
+		equal(p, "status", status, 503)
+	})
+}
