@@ -230,6 +230,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`guest-crash`](bug-guest-crash.md): A guest's upload record crashed the owner's node
 - [`guest-lockout`](bug-guest-lockout.md): A guest's invisible records stopped all the owner's writes
 - [`guest-quota`](bug-guest-quota.md): `status` charged a guest's uploads to the owner, and hosts charged the guest
+- [`guest-write-unlisted`](bug-guest-write-unlisted.md): After a rescue, ListBuckets left out a bucket that only a guest had written to
 - [`guests-thief`](bug-guests-thief.md): A guest's revoked device read on until the bucket's owner ran
 - [`half-close`](bug-half-close.md): A client that closed its side of the connection got status 499
 - [`half-completed`](bug-half-completed.md): After a Complete was cut off, its repeat stored nothing, and an Abort stored the upload

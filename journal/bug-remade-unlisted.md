@@ -11,4 +11,4 @@ Only a stored record [listed a rescued bucket again](bug-rescue-deleted-bucket.m
 
 **Test.** `TestABucketThatOutlivesItsDeletionIsListed` has a case that fails without each.
 
-**Limit.** A bucket whose deletion a rescue undid, and that has not been made again, written to or changed since, is not listed once the catalog has the removal.
+See also [guest-write-unlisted](bug-guest-write-unlisted.md).

@@ -85,9 +85,15 @@ type Lookup struct {
 }
 
 // MayBeOvertaken reports whether the record is from before a rescue whose lost laptops may still bring a later one back.
-func (l Lookup) MayBeOvertaken() bool {
-	since := seat.Passed(l.Generation) - l.Generation/seat.RecoveryLeap
-	return l.Generation >= seat.RecoveryLeap && since < seat.SalvageGenerations && l.Age > since
+func (l Lookup) MayBeOvertaken() bool { return l.Salvaging() && l.Age > l.sinceRescue() }
+
+// Salvaging reports whether a rescue's lost laptops may still bring records back.
+func (l Lookup) Salvaging() bool {
+	return l.Generation >= seat.RecoveryLeap && l.sinceRescue() < seat.SalvageGenerations
+}
+
+func (l Lookup) sinceRescue() uint64 {
+	return seat.Passed(l.Generation) - l.Generation/seat.RecoveryLeap
 }
 
 // Next is a version above the one that was read. Unlike a Reservation, it may lose to a write that failed earlier.

@@ -51,8 +51,13 @@ func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
+	removed, err := g.removedEntries(ctx)
+	if err != nil {
+		return nil, err
+	}
+	entries = slices.Concat(removed, entries)
 	buckets := make([]Bucket, len(entries))
-	latest := map[string]int{} // a bucket's entries are in the order of its lives
+	latest := map[string]int{} // a bucket's live entries come last, in the order of its lives
 	for i, entry := range entries {
 		latest[bucketOf(entry.Name)] = i
 	}
@@ -65,6 +70,9 @@ func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 				return &UncheckedBucket{Name: name, cause: err}
 			} else if present {
 				buckets[i] = Bucket{Name: name, Created: entry.Time(), Shared: isSharedName(name)}
+			}
+			if present && i < len(removed) {
+				_ = g.catalog.store(checking, entry.Name, format.Content{}) // or the next listing does
 			}
 			return nil
 		})

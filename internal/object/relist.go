@@ -2,7 +2,9 @@ package object
 
 import (
 	"context"
+	"strings"
 
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/object/format"
 )
@@ -25,4 +27,24 @@ func (b *bucket) relist(ctx context.Context, p *policy, generation uint64) {
 			b.listedAfter.Store(before)
 		}
 	})
+}
+
+// removedEntries lists those of own buckets, while a rescue of the catalog may bring back removals whose buckets live on.
+// Only guests may have written there since, and they cannot list a bucket again.
+func (g *Gateway) removedEntries(ctx context.Context) (removed []format.Summary, _ error) {
+	c := g.catalog
+	lookup, err := g.Index.Get(ctx, c.id, index.PolicyName)
+	if err != nil || !lookup.Salvaging() {
+		return nil, explain(err)
+	}
+	_, _, err = g.Index.Changes(ctx, c.id, index.Cursor{}, func(entries []index.Entry) error {
+		for _, entry := range entries {
+			s, err := format.OpenSummary(c.ownKeys, entry)
+			if err == nil && entry.Deleted && strings.HasPrefix(s.Name, format.KindBucket) && !isSharedName(bucketOf(s.Name)) {
+				removed = append(removed, s)
+			}
+		}
+		return nil
+	})
+	return removed, explain(err)
 }

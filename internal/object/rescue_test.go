@@ -9,6 +9,7 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/rescue"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/knownbug"
@@ -328,7 +329,7 @@ func TestAWriteThatFailedBeforeARescueDoesNotReplaceAChangeOfMetadata(t *testing
 func TestABucketThatOutlivesItsDeletionIsListed(t *testing.T) {
 	for _, then := range []string{"made again", "shared"} {
 		t.Run(then, func(t *testing.T) {
-			inAlbum(t, 5, func(a *album) {
+			inAgingAlbum(t, 5, time.Minute, func(a *album) {
 				ctx := a.t.Context()
 				gone := a.loseAfter(func() {
 					if want(a.t, a.owner.DeleteBucket(ctx, bucket), nil); then == "made again" {
@@ -348,6 +349,7 @@ func TestABucketThatOutlivesItsDeletionIsListed(t *testing.T) {
 				want(a.t, err, nil)
 				time.Sleep(time.Minute)
 				a.wake(gone)
+				time.Sleep(seat.SalvageGenerations * time.Minute) // until removed entries are no longer checked
 				g, _ = a.gateway("owner")
 				want(a.t, g.StatBucket(ctx, bucket), nil)
 				if buckets, err := g.Buckets(ctx); len(buckets) != 1 {
@@ -356,4 +358,46 @@ func TestABucketThatOutlivesItsDeletionIsListed(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestABucketThatOnlyAGuestHasWrittenToSinceARescueIsListed(t *testing.T) {
+	inAlbum(t, 5, func(a *album) {
+		ctx := a.t.Context()
+		_, _, shared := a.share("friend", true)
+		gone := a.loseAfter(func() { want(a.t, a.owner.DeleteBucket(ctx, bucket), nil) })
+		guest, _ := a.gateway("friend")
+		a.put(guest, shared, "his")
+		a.wake(gone)
+		g, m := a.gateway("owner")
+		stored := 0
+		m.onPut = func(*index.Record) { stored++ }
+		for range 2 {
+			if buckets, err := g.Buckets(ctx); len(buckets) != 1 || stored != 1 {
+				a.t.Fatalf("the buckets are %v, %v, and the entry has been stored %d times", buckets, err, stored)
+			}
+		}
+		want(a.t, g.Delete(ctx, bucket, "his"), nil)
+		want(a.t, g.DeleteBucket(ctx, bucket), nil)
+		if buckets, err := g.Buckets(ctx); len(buckets) != 0 || err != nil {
+			a.t.Fatalf("once it is deleted again, the buckets are %v, %v", buckets, err)
+		}
+	})
+}
+
+func TestABucketThatOnlyAGuestHasWrittenToIsListedLongAfterARescue(t *testing.T) {
+	if knownbug.Open(t, "guest-write-unlisted", `the buckets are \[\]`) {
+		return
+	}
+	inAgingAlbum(t, 5, time.Minute, func(a *album) {
+		_, _, shared := a.share("friend", true)
+		gone := a.loseAfter(func() { want(a.t, a.owner.DeleteBucket(a.t.Context(), bucket), nil) })
+		guest, _ := a.gateway("friend")
+		a.put(guest, shared, "his")
+		a.wake(gone)
+		time.Sleep(seat.SalvageGenerations * time.Minute)
+		g, _ := a.gateway("owner")
+		if buckets, err := g.Buckets(a.t.Context()); len(buckets) != 1 {
+			a.t.Fatalf("the buckets are %v, %v", buckets, err)
+		}
+	})
 }
