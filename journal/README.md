@@ -420,6 +420,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status-says-safe`](bug-status-says-safe.md): `status` confirmed copies that were known to be damaged
 - [`steward-duel`](bug-steward-duel.md): Many stewards kept each other from moving a partition off revoked laptops
 - [`stolen-before-contact`](bug-stolen-before-contact.md): A device that was stolen just after `recover` held every era
+- [`stop-behind-tunnel`](bug-stop-behind-tunnel.md): Behind a tunnel, one stop makes `aws s3 sync` exit with 0 and files missing
 - [`stop-while-sending`](bug-stop-while-sending.md): A clean stop sent no 503 to a client that was still sending slowly
 - [`store-under-wine`](bug-store-under-wine.md): Two tests of the block store failed under Wine
 - [`stranger-blocks-recovery`](bug-stranger-blocks-recovery.md): One address stopped every recovery from a phrase

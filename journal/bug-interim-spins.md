@@ -11,7 +11,7 @@
 **Fix.** A stop finishes each interim answer before it closes the connection. A crash can finish nothing, so botocore is held for at most 198 s, which is ten signs.
 Its body is then taken onto the disk, under a key that is only in memory, and keeps its place in the queue. The client waits for its answer instead.
 
-**Tests.** `TestAStopFinishesAnInterimAnswer` and `TestACrashBehindATunnelLeavesBotocoreNoUnfinishedStatus`. With the tester's script and a kill, both clients exited with 1 within 8 s.
+**Tests.** `TestAStopFinishesAnInterimAnswer` and `TestACrashBehindATunnelLeavesBotocoreNoUnfinishedStatus`. With the tester's script and a kill, both clients exited with 1 within 8 s. Behind a tunnel that goes on accepting, the cli [can exit with 0](bug-stop-behind-tunnel.md).
 At 2 Mbit/s, with and without TLS and with no retries allowed, they stored 11 files of 11 rightly, with up to five bodies on the disk at once.
 
 **Cost.** Disk space for the bodies that wait that long, in `waiting/`. Without room the client is held as before, since a refusal would cost it a try.
