@@ -453,6 +453,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`warden-guard`](bug-warden-guard.md): The attack in a guard's test did not always land
 - [`wide-backup`](bug-wide-backup.md): Transfers that filled a line got 503 after 45 s, on every try
 - [`will-inherited-twice`](bug-will-inherited-twice.md): An old image inherited a will again, and the partition forked
+- [`will-names-revoked`](bug-will-names-revoked.md): A will named a revoked laptop, which then went for good
+- [`will-names-sick`](bug-will-names-sick.md): A will named a laptop whose disk had failed
 - [`will-names-sleeper`](bug-will-names-sleeper.md): A restart and then a shutdown left a will that named a dead laptop
 - [`writer-edits-listing`](bug-writer-edits-listing.md): A guest who may write can hide or invent names in listings
 - [`young-block-waits`](bug-young-block-waits.md): A third copy came after 95 s

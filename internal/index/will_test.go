@@ -292,3 +292,24 @@ func TestAWillNamesTheFellowThatWentLast(t *testing.T) {
 		}
 	}
 }
+
+func TestAWillPassesOverAFellowThatIsUpButOfNoUse(t *testing.T) {
+	for name, spoil := range map[string]func(scene, *indextest.Host){
+		"revoked": func(s scene, h *indextest.Host) { s.Dismiss(h) },
+		"sick":    func(_ scene, h *indextest.Host) { h.SetFull(true); h.Server.SetSick(true) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				spoil(s, s.Hosts[2])
+				time.Sleep(time.Minute)
+				s.put("a", "2")
+				each(s.Hosts[:2], func(h *indextest.Host) { h.ShutDown(); time.Sleep(30 * time.Second) })
+				s.Hosts[2].Kill()
+				start(s.Hosts[:2]...)
+				time.Sleep(time.Minute)
+				s.expect(s.gw, "a", "2")
+			})
+		})
+	}
+}

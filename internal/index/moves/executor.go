@@ -20,6 +20,8 @@ const (
 	absencesNote = "absences"
 	// absenceGap is the least time between looks for fellows that have gone.
 	absenceGap = time.Second
+	// unfitHandicap puts a fellow that is up but unfit behind one that has gone for the night, and before one that is long gone.
+	unfitHandicap = 24 * time.Hour
 )
 
 // absences gives the Unix time, in milliseconds, at which each fellow that is away was found to be.
@@ -38,14 +40,19 @@ func (s *Mover) fellows() (fellows []identity.Key, epochs []seat.Config) {
 	return slices.DeleteFunc(slices.Compact(fellows), func(key identity.Key) bool { return key == s.Self.Key }), epochs
 }
 
+// unfit reports whether a fellow counts as away even while it answers: it could store no claim, or may be switched off for good.
+func (s *Mover) unfit(key identity.Key) bool {
+	return s.BeliefOf(key).Ailing || !s.Ranking.Admitted(key)
+}
+
 // absences brings the stored ones up to date, and reports whether they differ.
 func (s *Mover) absences(fellows []identity.Key) (_ absences, changed bool) {
 	stored, now := absences{}, absences{}
 	s.Store.Recall(absencesNote, &stored)
 	for _, key := range fellows {
-		if since, away := stored[key]; away && s.Peers.LastHeard(key).UnixMilli() <= since {
+		if since, away := stored[key]; away && (s.unfit(key) || s.Peers.LastHeard(key).UnixMilli() <= since) {
 			now[key] = since
-		} else if s.BeliefOf(key).Absent() {
+		} else if s.unfit(key) || s.BeliefOf(key).Absent() {
 			now[key] = time.Now().UnixMilli()
 		}
 	}
@@ -69,6 +76,11 @@ func (s *Mover) executor(fellows []identity.Key) identity.Key {
 	}
 	away, _ := s.absences(fellows)
 	now := time.Now().UnixMilli()
+	for key := range away {
+		if s.unfit(key) {
+			away[key] -= unfitHandicap.Milliseconds()
+		}
+	}
 	return slices.MaxFunc(fellows, func(a, b identity.Key) int {
 		return cmp.Or(cmp.Compare(cmp.Or(away[a], now), cmp.Or(away[b], now)), s.lastSign(a).Compare(s.lastSign(b)))
 	})

@@ -91,12 +91,12 @@ func (s *Mover) Depart(ctx context.Context) {
 		return
 	}
 	around := s.sayFarewell(ctx, fellows)
-	if len(around) > 0 {
-		fellows = around
+	if fit := slices.DeleteFunc(slices.Clone(around), s.unfit); len(fit) > 0 {
+		fellows = fit
 	}
 	executor := s.executor(fellows)
 	noted := s.Memory != "" && !s.LeavingSoon() // a hand-over and then a stop is the system's shutdown
-	if noted && (len(around) != 1 || slices.ContainsFunc(epochs, func(c seat.Config) bool { return !c.Has(executor) })) {
+	if noted && (!slices.Equal(around, []identity.Key{executor}) || slices.ContainsFunc(epochs, func(c seat.Config) bool { return !c.Has(executor) })) {
 		return
 	}
 	runs := s.Store.Lineage().After(s.Self.Boot)
