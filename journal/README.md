@@ -211,6 +211,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`forfeited-put`](bug-forfeited-put.md): PUTs were acknowledged into a bucket that no longer existed
 - [`forgotten-share`](bug-forgotten-share.md): A guest's devices disagreed on whether a shared bucket existed
 - [`forgotten-while-lapsed`](bug-forgotten-while-lapsed.md): A guest's devices disagreed on a shared bucket that was forgotten while its owner was out
+- [`former-guest-unsalvaged`](bug-former-guest-unsalvaged.md): After a rescue, a former guest's writes never came back
 - [`former-members-bucket`](bug-former-members-bucket.md): A guest could not drop a former member's bucket for a year
 - [`founders-retired`](bug-founders-retired.md): Once the founding laptops were replaced, a device that started got 503
 - [`fragments-fool-mtu`](bug-fragments-fool-mtu.md): On a narrow line the packet test passed in fragments

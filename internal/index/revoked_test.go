@@ -231,3 +231,50 @@ func TestOneSeatPassesOnNoRecordOfARevokedDevice(t *testing.T) {
 		s.expect(s.Gateway("owner"), "a", "1")
 	})
 }
+
+// Only three seats have the guest's write when they are lost, and the sharing ends before they return.
+func TestAFormerGuestsWriteReturnsFromTwoHomesAfterARescue(t *testing.T) {
+	for _, ended := range []string{"before", "after"} {
+		t.Run("the sharing ends "+ended+" the rescue", func(t *testing.T) {
+			play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+				s.grant(s.friend(true))
+				friend := s.Gateway("friend")
+				s.expect(friend, "late", "")
+				time.Sleep(time.Minute)
+				gone := s.Seats()[:3]
+				s.only(gone...)
+				guest := s
+				guest.gw = friend
+				guest.put("late", "1")
+				if ended == "before" {
+					s.grant()
+				}
+				each(gone, (*indextest.Host).Sleep)
+				s.drop(nil)
+				s.rescue()
+				if ended == "after" {
+					s.grant()
+				}
+				s.expect(s.Gateway("owner"), "late", "")
+				each(gone[:2], (*indextest.Host).Wake)
+				time.Sleep(2 * time.Minute)
+				s.expect(s.Gateway("owner"), "late", "1")
+			})
+		})
+	}
+}
+
+func TestARescueTakesNoRecordOfAFormerGuestFromOneHome(t *testing.T) {
+	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		policy, _ := record.Sign(s.gw.Member, s.Bucket, index.Record{Entry: index.Entry{Version: s.grant(s.friend(true))}, Grants: []index.Grant{s.friend(true)}}, 0, nil)
+		signed, _ := record.Decode(policy.Body)
+		s.grant()
+		time.Sleep(time.Minute)
+		forged, accomplice := s.forge(s.Gateway("friend"), name("a"), 1, &signed.Issued[0]), s.ranked()[11]
+		each(s.Seats()[:3], (*indextest.Host).Kill)
+		s.rescue()
+		s.offerFrom(accomplice, false, forged)
+		s.unrobbed()
+	})
+}

@@ -321,6 +321,11 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestARescueTakesNoRecordOfARevokedDeviceFromOneHome",
 	},
 	{
+		"a former guest's record is offered by two homes", "copies/offer.go",
+		"byFormerGuest(tx, item, signed), ", "",
+		"TestARescueTakesNoRecordOfAFormerGuestFromOneHome",
+	},
+	{
 		"a rescue takes the last copy as it is", "copies/gather.go",
 		"&& survives &&", "&& (survives || true) &&",
 		"TestARescueKeepsTheLastCopyOfARevokedDevicesRecords",

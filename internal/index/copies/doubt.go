@@ -45,8 +45,7 @@ func (d *doubter) doubts(item record.Item) bool {
 	}
 	if signed.Permit != nil && !item.Key.Name.IsVerdict() {
 		if d.bucket != item.Key.Bucket {
-			policy, _ := record.Decode(d.tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName}).Body) // there may be none
-			d.bucket, d.grants = item.Key.Bucket, policy.Record.Grants
+			d.bucket, d.grants = item.Key.Bucket, policyOf(d.tx, item).Grants
 		}
 		if !record.Allows(d.grants, signed.Writer, true) {
 			return true

@@ -3,7 +3,7 @@ package copies
 // A host may hold a record that its partition lacks. It may be a write that lying seats or a rescue left out, but
 // more often it is one that failed, and that nobody expects any more. It may also come from the thief of a revoked
 // device. A write that was acknowledged reached two homes at least. So a record that would replace another, that a
-// thief could have signed, or that may have outlived its tombstone, counts only once two homes show it. The last
+// thief or a former guest could have signed, or that may have outlived its tombstone, counts only once two homes show it. The last
 // kind does not count at all from a copy that is old enough to have missed the deletion.
 
 import (
@@ -62,7 +62,7 @@ func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News
 				return false
 			case unseated && !held && config.Outlived(signed.Generation):
 				return !dates.revives(signed, setAside, config) && outlived.second(view, key, item)
-			case view.Exposed(signed.Writer) && !config.Has(key), s.Doubts(tx, item), unseated && held && !config.Salvaging():
+			case view.Exposed(signed.Writer) && !config.Has(key), s.Doubts(tx, item), byFormerGuest(tx, item, signed), unseated && held && !config.Salvaging():
 				return seen.second(view, key, item)
 			}
 			return true
@@ -85,12 +85,11 @@ func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News
 }
 
 // welcome reports whether a seat takes an offered record. The record must be newer than the one held, and its writer
-// must still be allowed to write. It must also be too young for its blocks to have been collected. A salvaging
-// partition waives that for a name that has no record.
+// must still be allowed to write, unless the partition is salvaging. It must also be too young for its blocks to have been
+// collected. A salvaging partition waives that for a name that has no record.
 func welcome(tx *store.Tx, item record.Item, signed record.Signed) bool {
 	config, held := tx.State().Config, tx.Get(item.Key)
-	policy, _ := record.Decode(tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName}).Body)
-	next, _ := record.NextCounter(held.Version.Counter, config.Epoch, policy.Record.Floor)
+	next, _ := record.NextCounter(held.Version.Counter, config.Epoch, policyOf(tx, item).Floor)
 	if item.Version.Compare(held.Version) <= 0 || undoneDeletion(signed.Record, config.Rescues()) || !record.Reaches(item.Version.Counter, next) ||
 		!config.Intact(signed.Generation) && (!config.Salvaging() || !held.Version.IsZero()) {
 		return false
@@ -105,7 +104,18 @@ func welcome(tx *store.Tx, item record.Item, signed record.Signed) bool {
 	if !config.Salvaging() && item.Version.Passes(held.Version) && item.Version.Counter < held.Version.Lifted(item.Version.Epoch()+1).Counter {
 		return false
 	}
-	return signed.Permit == nil || record.Allows(policy.Record.Grants, signed.Writer, true)
+	return config.Salvaging() || !byFormerGuest(tx, item, signed)
+}
+
+// byFormerGuest reports whether the record's writer is a guest who may no longer write. It may be from when they could.
+func byFormerGuest(tx *store.Tx, item record.Item, signed record.Signed) bool {
+	return signed.Permit != nil && !record.Allows(policyOf(tx, item).Grants, signed.Writer, true)
+}
+
+// policyOf is that of the item's bucket, or a zero one.
+func policyOf(tx *store.Tx, item record.Item) record.Record {
+	policy, _ := record.Decode(tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName}).Body)
+	return policy.Record
 }
 
 // yields reports whether an offered record must leave one with a lower version in place, as that was written later.
