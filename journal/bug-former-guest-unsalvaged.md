@@ -11,3 +11,4 @@
 **Cost.** For 30 generations after a rescue, a former guest can forge a write with the help of altered laptops in two homes: see [revoked-with-a-seat](bug-revoked-with-a-seat.md). One returning home is not enough for such writes.
 
 **Tests.** `TestAFormerGuestsWriteReturnsFromTwoHomesAfterARescue`, and `TestARescueTakesNoRecordOfAFormerGuestFromOneHome`, which has a guard.
+With the tester's script, 56 of the 80 changes stayed missing on 4074b6d, and none in two runs with the fix.
