@@ -1,6 +1,6 @@
 # A rescue that knew nothing of an earlier one let old versions replace later writes
 
-**Fixed**, until laptops have joined or left a cooperative 64 times. Found by a model tester of the core, on real processes.
+**Fixed**, until laptops have joined or left a cooperative 64 times. **Open** after that, and so for any large one. Found by a model tester of the core, on real processes.
 
 **How it showed.** Three homes were rescued once. Later all their laptops were away, were replaced and revoked, and the members rescued again and wrote. The old laptops returned. A few epochs later the old version was back, for good.
 The same happens in simulation if the only old laptop that answers had slept through the first rescue.
@@ -11,6 +11,7 @@ The same happens in simulation if the only old laptop that answers had slept thr
 The returning records are then of an earlier rescue, and are treated as any lost seat's.
 
 **Tests.** `TestARescueThatKnowsNoEpochOutranksAnEarlierOne`, and `TestARescueFromALaptopThatMissedAnEarlierOneOutranksIt`, which has a guard.
+`TestARescueOutranksAnUnknownOneAfterManyChangesOfLaptops` is the expected failure, and showed the loss in 20 runs of 20.
 
 **Cost.** A version has room for 255 rescues, of which this may use up 132.
 

@@ -2,6 +2,7 @@ package index_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,9 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -483,4 +487,19 @@ func TestARescueThatKnowsNoEpochOutranksAnEarlierOne(t *testing.T) {
 
 func TestARescueFromALaptopThatMissedAnEarlierOneOutranksIt(t *testing.T) {
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) { s.rescueUnawares(true) })
+}
+
+func TestARescueOutranksAnUnknownOneAfterManyChangesOfLaptops(t *testing.T) {
+	if knownbug.Sometimes(t, "unknown-rescue", `a is "old"`) {
+		return
+	}
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		for i := range 32 {
+			view := s.Roster.Current()
+			passing := roster.Device{Key: rostertest.Key(fmt.Sprint("passing", i)), Home: rostertest.Home(0)}
+			s.Roster.Set(slices.Concat(view.Hosts(), view.Gateways(), []roster.Device{passing})...)
+			s.Roster.Remove(passing.Key)
+		}
+		s.rescueUnawares(true)
+	})
 }
