@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"maps"
-	"os"
 	"sync"
 	"time"
 
@@ -29,7 +28,7 @@ type holdings struct {
 
 func loadHoldings(path string) *holdings {
 	h := &holdings{path: path, changed: make(chan struct{}, 1)}
-	if raw, err := os.ReadFile(path); err != nil || codec.Unmarshal(raw, &h.bytes) != nil || h.bytes == nil {
+	if raw, err := safefile.ReadChecked(path); err != nil || codec.Unmarshal(raw, &h.bytes) != nil || h.bytes == nil {
 		h.bytes = map[identity.Key]map[identity.Key]int64{}
 	}
 	return h
@@ -95,7 +94,7 @@ func (h *holdings) keep(ctx context.Context, log *slog.Logger) {
 		h.mu.Lock()
 		raw, members := codec.Marshal(h.bytes), len(h.bytes)
 		h.mu.Unlock()
-		if err := safefile.Write(h.path, raw, 0o600); err != nil {
+		if err := safefile.WriteChecked(h.path, raw); err != nil {
 			log.Warn("cannot save what other hosts hold", "err", err)
 		}
 		wake.After(ctx, time.Duration(members)*saveGap)

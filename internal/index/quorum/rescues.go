@@ -6,7 +6,6 @@ package quorum
 import (
 	"context"
 	"fmt"
-	"os"
 	"slices"
 	"sync"
 
@@ -28,12 +27,12 @@ type rescues struct {
 	hearings map[uint16]*wake.Rounds
 }
 
-// RememberRescues keeps them in a file. Without that file a device only knows less, as a new one does.
+// RememberRescues keeps them in a file. Without that file, or if it is damaged, a device only knows less, as a new one does.
 func (d *Directory) RememberRescues(path string) {
 	d.rescues.mu.Lock()
 	defer d.rescues.mu.Unlock()
 	var stored wire.Rescues
-	if data, err := os.ReadFile(path); err == nil && codec.Unmarshal(data, &stored) == nil && stored != nil {
+	if data, err := safefile.ReadChecked(path); err == nil && codec.Unmarshal(data, &stored) == nil && stored != nil {
 		d.rescues.counts = stored
 	}
 	d.rescues.path = path
@@ -42,7 +41,7 @@ func (d *Directory) RememberRescues(path string) {
 // set needs r.mu.
 func (r *rescues) set(p uint16, count uint64) {
 	if r.counts[p] = count; r.path != "" {
-		_ = safefile.Write(r.path, codec.Marshal(r.counts), 0o600) // a full disk must not stop reads
+		_ = safefile.WriteChecked(r.path, codec.Marshal(r.counts)) // a full disk must not stop reads
 	}
 }
 
