@@ -70,3 +70,22 @@ Each of the 27 rows that left the README's known issues has a journal file with 
 A search of the product's changes found nothing that detects a test.
 
 `TestAnyOneCarrierStartsAParkedPartition` [keeps more laptops asleep](bug-carrier-test.md). A second model traced its failure, came to the same change by itself, and ran that 477 times. It is as strict.
+
+## From `4074b6d` to `f40c0cd`
+
+I am a model reader who wrote none of these changes. The verdicts come from reading, unless a row names a run. No script, no existing model and no row of the promises changed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The index's `scene.get` and the simulator's reads | None. But a gateway now [asks again](bug-one-seat-forgets.md) if an answer is older than a version that it has seen. The authors made `ErrWentBack` a failure; a retry that succeeded still hid the stale answer. | **Were weaker.** The gateway now forgets its versions before each such read (`indextest.Gateway.Forget`), and a test checks that. Tests that call `Get` themselves, and those above the index, keep the retry. |
+| `TestAGuestsFalseSnapshotEndsWithItsRightToWrite`, `forge` | The owner [believes no guest's snapshot](bug-writer-edits-listing.md), so the test passed with the revocation left out. | **Was weaker.** A guest who believes it now lists first. Without the revocation both cases fail. |
+| `TestAReadOutlastsABriefLossOfMostSeats` | Seats that are said to sleep are awaited for 2.5 s, not 7. | **Weaker, with cause:** the old form [contradicted the refusal in 3 s](bug-slow-refusal.md). Silent seats still get 7 s. |
+| `TestACrashBehindATunnelLeavesBotocoreNoUnfinishedStatus` | It lost its mark, and tests another wait: before the body, [where botocore spins](bug-interim-spins.md). | The old form was wrong, by the author's account, which I did not try on botocore. The new one skips on a disk without room. |
+| `rescueANap` | The survey is cut off from the seats, which sleep only for the rescue itself. | As strict. Both of its guards' mutants are caught. |
+| The tests of given-up seats | None, but a device now remembers rescues. | As strict. They ask through a gateway that has not seen the rescue. |
+| `TestGuards` | One guard has another test, and one follows its code. | As strict. Both mutants are caught, and so are the three of the gateway's memory. |
+| `TestSeatForgetsAWrite`, `TestTwoOldDisksGiveNoOldAnswer` | They read through a new gateway. | As strict |
+| `TestAmendmentsRiseWithTheirReservationsAndStayBelowTheNextWrite` | Four cases after rescues, against a next write whose tie-break comes from `NewTie`. | The old cases keep their bound. The new ones say nothing of a write with a lower tie-break. |
+| The eight other tests that lost the mark of an expected failure | Each keeps its assertion. That of a night's quota runs the hosts' reports, and skips under `-short`. | As strict |
+| `TestAVersion2LinkDoesNotWorkWeeksAfterItWasMade`, `TestAPlanDoesNotWaitForLostLaptopsInEachPartition`, the stores' and upgrades' helpers | 400 for 403, still marked; a rescue may leap further; set-up only, and a skip on Windows. | Follows |
+| The backups on narrow lines, `TestUserServiceUnderSystemd`, `TestAForgedTrailIsNotBelieved` | Only a `SlowDown` is retried; more checks. | Stricter |

@@ -161,7 +161,14 @@ func (s scene) fill(prefix string, n int) {
 	}
 }
 
+// get returns what the seats say, whatever versions the gateway has seen.
 func (s scene) get(gw *indextest.Gateway, key string) (string, error) {
+	gw.Forget()
+	return s.getKnowing(gw, key)
+}
+
+// getKnowing lets the gateway turn down an answer that is older than a version which it has seen.
+func (s scene) getKnowing(gw *indextest.Gateway, key string) (string, error) {
 	lookup, err := gw.Get(s.t.Context(), s.Bucket, name(key))
 	return string(lookup.Record.Entry.Summary), err
 }

@@ -3,11 +3,13 @@ package index_test
 // Faults beyond what a quorum allows for.
 
 import (
+	"errors"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/knownbug"
@@ -110,7 +112,7 @@ func TestAMajorityOfSeatsHidesNoWriteFromADeviceThatHasSeenIt(t *testing.T) {
 		chain, gang := s.chainOf(seats[0]), s.Turn(seats[:3]...)
 		gang.Claim(s.t.Context(), gang.Sign(chain, chain.Epoch()+1, gang.Hosts...))
 		for _, gw := range []*indextest.Gateway{s.gw, reader} {
-			if got, err := s.get(gw, "a"); err == nil && got != "1" {
+			if got, err := s.getKnowing(gw, "a"); err == nil && got != "1" {
 				s.t.Fatalf("an acknowledged write reads as %q", got)
 			}
 		}
@@ -135,6 +137,23 @@ func TestADeviceWaitsForASeatThatHasItsOwnWrite(t *testing.T) {
 			}
 			return call.Method == wire.Survey.Method
 		})
-		s.expect(s.gw, "a", "2")
+		if got, err := s.getKnowing(s.gw, "a"); got != "2" || err != nil {
+			s.t.Fatalf("a is %q, %v", got, err)
+		}
+	})
+}
+
+// This checks the harness. Every seat says that it has no record.
+func TestAGatewayThatForgetsShowsAStaleAnswer(t *testing.T) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		for _, h := range s.Seats() {
+			answerWith(h, wire.Get, func(identity.Key, uint64, wire.GetRequest) wire.GetReply { return wire.GetReply{} })
+		}
+		if got, err := s.getKnowing(s.gw, "a"); !errors.Is(err, index.ErrWentBack) {
+			s.t.Fatalf("a is %q, %v; want a refusal", got, err)
+		}
+		s.expect(s.gw, "a", "")
 	})
 }

@@ -554,7 +554,10 @@ func TestAGuestsFalseSnapshotEndsWithItsRightToWrite(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			inAlbum(t, 3, func(a *album) {
 				a.forge()
+				reader, m, name := a.share("reader", false)
+				m.Index = swollen{m.Index} // so it believes guests, as the owner never does
 				want(a.t, revoke(a, a.Member("friend").Key()), nil)
+				a.right(reader, name)
 				a.settle()
 				a.cheap()
 			})
