@@ -309,6 +309,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`outage-queue`](bug-outage-queue.md): In an outage, queued uploads were refused one by one, over minutes
 - [`over-its-offer`](bug-over-its-offer.md): A laptop stayed over a lowered offer, and `doctor` called that good
 - [`overtaken-pull`](bug-overtaken-pull.md): A restore from busy, narrow lines could be told that its holders slept
+- [`overtaken-upload`](bug-overtaken-upload.md): An upload that another overtook was dated too late, so a sync kept its old contents
 - [`owls-outvoted`](bug-owls-outvoted.md): Buckets parked for the night, though enough homes never slept
 - [`parts-keep-quota`](bug-parts-keep-quota.md): A node that stopped right after an upload left its parts taking quota
 - [`pasted-at-prompt`](bug-pasted-at-prompt.md): A whole code that was pasted at a terminal was refused as damaged

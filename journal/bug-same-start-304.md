@@ -12,4 +12,4 @@
 
 **Test.** `TestUploadsThatBeginInOneSecondGetDifferentDates`. The tester's script passes.
 
-**Cost.** If an upload ends after another of the same key that began later, it is dated after that one's start. A sync can then miss a change between the two starts.
+**Cost.** That caused [overtaken-upload](bug-overtaken-upload.md), so it holds only for a date that is at most 2 s ahead.

@@ -80,12 +80,18 @@ func (s *slot) commit(ctx context.Context, c format.Content, generation uint64) 
 	return c.Summary, s.put(ctx, s.Version, c, generation)
 }
 
+// sameStart is by how many seconds uploads that began together may have had their dates moved on.
+const sameStart = 2
+
 // commitUpload is commit for an object that has been on its way since began, and dates it then. A file that changed
 // meanwhile is so newer than its backup, and a sync sends it again.
 func (s *slot) commitUpload(ctx context.Context, c format.Content, generation uint64, began time.Time) (format.Summary, error) {
 	c = s.stamp(c)
-	// A condition could not tell it from a version of the same second, so dates rise.
-	now, date := c.Summary.Modified, max(began.UnixMilli(), (s.latestStamp(false)/1000+1)*1000)
+	now, date := c.Summary.Modified, began.UnixMilli()
+	// A condition could not tell it from a version of the same second, which may have been moved on so too.
+	if replaced := s.latestStamp(false) / 1000; replaced >= date/1000 && replaced-date/1000 <= sameStart {
+		date = (replaced + 1) * 1000
+	}
 	c.Summary.Modified, c.Summary.Earlier = min(date, now), now-1000
 	return c.Summary, s.put(ctx, s.Version, c, generation)
 }

@@ -149,3 +149,22 @@ func TestUploadsThatBeginInOneSecondGetDifferentDates(t *testing.T) {
 		time.Sleep(time.Hour) // for the gateway's tidying
 	})
 }
+
+// A sync would otherwise never send again a file that changed between the two starts.
+func TestAnUploadThatIsOvertakenKeepsTheDateOfItsStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, _ := twoDesks(t)
+		began := time.Now()
+		url, completion := d.startUpload("/box/a", "old")
+		time.Sleep(10 * time.Second)
+		d.expect(200, "PUT", "/box/a", "new")
+		held := d.expect(200, "GET", "/box/a", "").Header().Get("Last-Modified")
+		time.Sleep(10 * time.Second)
+		d.expect(200, "POST", url, completion)
+		date := d.expect(200, "GET", "/box/a", "", "If-Modified-Since", held).Header().Get("Last-Modified")
+		if dated, err := http.ParseTime(date); err != nil || dated.After(began.Add(time.Second)) {
+			t.Errorf("it began at %v, and is dated %s", began, date)
+		}
+		time.Sleep(time.Hour) // for the gateway's tidying
+	})
+}
