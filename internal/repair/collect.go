@@ -69,11 +69,20 @@ func (s *Service) collect(ctx context.Context) {
 			c.visit = list.Visit
 		}
 	}
+	failures := filepath.Join(s.cfg.Dir, "uncollected.v1")
+	load(failures, &c.failed)
+	s.uncollected.Store(c.stopped())
 	timer := awake.Open(filepath.Join(s.cfg.Dir, "collect-wait.v1"))
 	for timer.Wait(ctx, c.visit, max(time.Duration(s.cfg.Timers.CollectGrace)/groups, minVisitGap)) {
 		c.visit++
 		s.save(cursor, c.visit)
-		c.visitGroup(ctx)
+		before := c.failed
+		if c.visitGroup(ctx); ctx.Err() != nil {
+			return // the counts are those of only part of a visit
+		}
+		if !maps.Equal(before, c.failed) {
+			s.save(failures, c.failed)
+		}
 		s.uncollected.Store(c.stopped())
 	}
 }

@@ -374,6 +374,33 @@ func TestCollectionThatHasLongFailedIsReportedUntilItWorks(t *testing.T) {
 	}))
 }
 
+func TestCollectionThatHasLongFailedIsReportedByAHostThatRestartsDaily(t *testing.T) {
+	var works atomic.Bool
+	withCooperative(t, 1, func(c *cooperative) {
+		h := c.hosts[0]
+		c.store(0, 1)
+		for _, step := range []struct {
+			days  int
+			works bool
+			want  int64
+		}{{4, false, 0}, {8, false, 1}, {1, true, 0}} {
+			works.Store(step.works)
+			for range step.days {
+				time.Sleep(grace)
+				h.start()
+			}
+			if time.Sleep(time.Second); h.Progress().Uncollected != step.want {
+				c.Errorf("%+v: %d partitions are reported", step, h.Progress().Uncollected)
+			}
+		}
+	}, shortGrace(func() error {
+		if !works.Load() {
+			return index.ErrNoQuorum
+		}
+		return nil
+	}))
+}
+
 func TestAPartitionThatFailsItsTurnStillGetsTheGracePeriod(t *testing.T) {
 	for failures := range int64(groups + 2) {
 		t.Run(fmt.Sprint(failures), func(t *testing.T) {
