@@ -379,8 +379,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`second-interface`](bug-second-interface.md): A laptop could not answer packets that arrived at an interface with no default route
 - [`second-request-dropped`](bug-second-request-dropped.md): A prompt dropped the codes that followed an empty line
 - [`seen-in-future`](bug-seen-in-future.md): `status` said "last seen -3 seconds ago"
-- [`self-copy-metadata`](bug-self-copy-metadata.md): A copy onto itself that kept the metadata undid a racing change of it
 - [`self-copy`](bug-self-copy.md): Changing an object's metadata undid a racing PUT or DELETE
+- [`self-copy-metadata`](bug-self-copy-metadata.md): A copy onto itself that kept the metadata undid a racing change of it
 - [`settlement-replaced`](bug-settlement-replaced.md): Replacing the last settlement un-admitted a member, or skipped the week for objections
 - [`setup-rerun`](bug-setup-rerun.md): An interrupted set-up could not be run again
 - [`several-old-disks`](bug-several-old-disks.md): Two disks restored from backups agreed on an old version
@@ -415,6 +415,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`stale-page`](bug-stale-page.md): A seat answered from an older page
 - [`stale-revocation`](bug-stale-revocation.md): Crossing revocations left later writes readable
 - [`stalled-body-kept`](bug-stalled-body-kept.md): Requests whose body never came were never dropped
+- [`state-rots`](bug-state-rots.md): A flipped bit in a small file of state was believed
 - [`status-misses-disk`](bug-status-misses-disk.md): `status` did not name a sick disk
 - [`status-no-repair`](bug-status-no-repair.md): `status` said "Nothing to repair" while blocks lacked a copy
 - [`status-no-rescue`](bug-status-no-rescue.md): Neither status nor doctor said that buckets waited for a rescue
@@ -442,11 +443,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`two-cores`](bug-two-cores.md): The README's test command could not pass on two cores
 - [`two-dead-laptops`](bug-two-dead-laptops.md): Two dead laptops among four homes were not replaced
 - [`two-rescues`](bug-two-rescues.md): After a second rescue, the laptops of the first brought back no overwrite or deletion
-- [`two-retire-at-once`](bug-two-retire-at-once.md): Two laptops retired at once, and new objects got two copies
 - [`two-retire`](bug-two-retire.md): Two retirements at once left two homes, and `status` did not say so
+- [`two-retire-at-once`](bug-two-retire-at-once.md): Two laptops retired at once, and new objects got two copies
 - [`two-seats`](bug-two-seats.md): Two seats needed a rescue if one was lost
 - [`two-sick-no-rescue`](bug-two-sick-no-rescue.md): With two sick disks among five homes, hosts refused the rescue
 - [`udp-close`](bug-udp-close.md): A second Close returned before the port was free
+- [`uncollected-forgotten`](bug-uncollected-forgotten.md): A laptop that restarts daily never reported that its collection had stopped
 - [`unknown-rescue`](bug-unknown-rescue.md): A rescue that knew nothing of an earlier one let old versions replace later writes
 - [`unreadable-catalogue`](bug-unreadable-catalogue.md): One unreadable catalogue hid 64 volumes from repair
 - [`upgrade-full-disk`](bug-upgrade-full-disk.md): An upgrade on a full disk cost a host its seats

@@ -6,6 +6,6 @@
 
 **Cause.** The file had no checksum. Nor had `repair/holdings.v1`, in which a host keeps what members have on other hosts.
 
-**Fix.** Both have one, and a damaged file counts as a missing one. That costs four bytes each.
+**Fix.** Both have one, and a damaged file counts as a missing one. [Other files](bug-state-rots.md) followed.
 
 **Test.** `TestADeviceBelievesNoRottenCountOfRescues`. Nothing flips a bit of the second file.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -204,7 +203,7 @@ func (s *Service) scrubSome(ctx context.Context, cursor *scrubCursor, credit flo
 // load reads a file that save wrote, and reports whether it could. Every such file is safe to lose.
 func load[T any](path string, into *T) bool {
 	var value T
-	raw, err := os.ReadFile(path)
+	raw, err := safefile.ReadChecked(path)
 	if err != nil || codec.Unmarshal(raw, &value) != nil {
 		return false
 	}
@@ -213,7 +212,7 @@ func load[T any](path string, into *T) bool {
 }
 
 func (s *Service) save(path string, value any) bool {
-	err := safefile.Write(path, codec.Marshal(value), 0o600)
+	err := safefile.WriteChecked(path, codec.Marshal(value))
 	if err != nil {
 		s.cfg.Log.Warn("cannot save the progress of repair", "err", err)
 	}

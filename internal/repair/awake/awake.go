@@ -29,7 +29,7 @@ type progress struct {
 // Open reads how far the last wait had come.
 func Open(path string) *Timer {
 	t := &Timer{path: path}
-	if raw, err := os.ReadFile(path); err == nil && codec.Unmarshal(raw, &t.saved) != nil {
+	if raw, err := safefile.ReadChecked(path); err == nil && codec.Unmarshal(raw, &t.saved) != nil {
 		t.saved = progress{}
 	}
 	return t
@@ -48,7 +48,7 @@ func (t *Timer) Wait(ctx context.Context, turn uint64, length time.Duration) boo
 			break
 		}
 		t.saved = progress{Turn: turn, Waited: waited}
-		_ = safefile.Write(t.path, codec.Marshal(t.saved), 0o600) // the wait is then longer after a restart
+		_ = safefile.WriteChecked(t.path, codec.Marshal(t.saved)) // the wait is then longer after a restart
 		if !live {
 			return false
 		}

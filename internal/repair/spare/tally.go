@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -88,7 +87,7 @@ type account struct {
 func newTally(cfg Config) *tally {
 	t := &tally{Config: cfg, wake: make(chan struct{}, 1), saved: time.Now()}
 	var file tallyFile
-	if raw, err := os.ReadFile(t.path()); err == nil && codec.Unmarshal(raw, &file) == nil {
+	if raw, err := safefile.ReadChecked(t.path()); err == nil && codec.Unmarshal(raw, &file) == nil {
 		t.Ration, t.Complete, t.Count = file.Ration, file.Complete, file.Count
 	}
 	t.Accounts = map[identity.Key]*account{}
@@ -275,7 +274,7 @@ func (t *tally) save() {
 	if raw == nil {
 		return
 	}
-	if err := safefile.Write(t.path(), raw, 0o600); err != nil {
+	if err := safefile.WriteChecked(t.path(), raw); err != nil {
 		t.Log.Warn("cannot save the tally of spare copies", "err", err)
 	}
 }

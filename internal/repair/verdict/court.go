@@ -16,7 +16,6 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -102,7 +101,7 @@ func Open(cfg Config) *Court {
 	}
 	c.vigil = newVigil(min(longestStir, stirTicks*c.tick()))
 	var state saved
-	raw, err := os.ReadFile(cfg.Path)
+	raw, err := safefile.ReadChecked(cfg.Path)
 	if err == nil {
 		err = codec.Unmarshal(raw, &state)
 	}
@@ -265,7 +264,7 @@ func (c *Court) save() {
 	}
 	c.dirty, c.savedAt = false, time.Now()
 	c.mu.Unlock()
-	if err := safefile.Write(c.cfg.Path, codec.Marshal(state), 0o600); err != nil {
+	if err := safefile.WriteChecked(c.cfg.Path, codec.Marshal(state)); err != nil {
 		c.cfg.Log.Warn("cannot save the counts of other hosts' silence", "err", err)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -64,7 +63,7 @@ func Run(ctx context.Context, c Config) error {
 	tick, changed := min(maxTick, max(week/10, pause)), make(chan struct{}, 1)
 	c.Store.Watch(func(roster.View) { wake.Signal(changed) })
 	var p progress
-	if data, err := os.ReadFile(path); err != nil || json.Unmarshal(data, &p) != nil {
+	if data, err := safefile.ReadChecked(path); err != nil || json.Unmarshal(data, &p) != nil {
 		p = progress{} // the week starts again
 	}
 	ticker := time.NewTicker(tick)
@@ -97,7 +96,7 @@ func Run(ctx context.Context, c Config) error {
 		var err error
 		if ticks >= savedEvery {
 			data, _ := json.Marshal(p) // numbers always encode
-			ticks, err = 0, safefile.Write(path, data, 0o600)
+			ticks, err = 0, safefile.WriteChecked(path, data)
 		}
 		if duties := s.Duties(c.Secret, p.Ran >= week); len(duties) > 0 {
 			err = c.Store.Add(duties...)

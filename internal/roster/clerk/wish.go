@@ -2,7 +2,6 @@ package clerk
 
 import (
 	"encoding/json"
-	"os"
 	"path/filepath"
 	"time"
 
@@ -29,7 +28,7 @@ type Wish struct {
 func (w Wish) Sign(dir string, publish func() error) error {
 	path := filepath.Join(dir, wishFile)
 	data, _ := json.Marshal(w) // numbers always encode
-	if safefile.Write(path, data, 0o600) != nil {
+	if safefile.WriteChecked(path, data) != nil {
 		_ = safefile.Remove(path) // a full disk must not keep a laptop from retiring, nor an earlier wish stand
 	}
 	err := publish()
@@ -50,7 +49,7 @@ type insister struct {
 func (i *insister) check(c Config, ran time.Duration) error {
 	s, path := c.Store.State(), filepath.Join(c.Dir, wishFile) // the roster first, as a wish is written before its terms
 	var wish Wish
-	data, err := os.ReadFile(path)
+	data, err := safefile.ReadChecked(path)
 	if err != nil || json.Unmarshal(data, &wish) != nil {
 		*i = insister{}
 		return nil
