@@ -48,3 +48,21 @@ A new cooperative took longer to load its data set: 26 s against 16 s in another
 | Processor seconds of the whole run | 482, 410, 458 | 640, 621, 710 |
 
 The machine's cores were contended in the last run with the fixes. Albums are shared buckets, and their slower listings came with the fix of [writer-edits-listing](bug-writer-edits-listing.md), though that was not timed alone.
+
+## `cold-peak` at a068ad8
+
+The same command, with `workloads/cold-peak.json`.
+
+| Three runs each | 0.3 | With the fixes |
+|---|---|---|
+| On time, % | 100, 99.95, 100 | 99.95, 99.73, 99.97 |
+| GET of a preview, median ms | 125, 126, 132 | 136, 139, 134 |
+| HEAD of a photo | 64, 63, 64 | 63, 63, 63 |
+| LIST of an album | 126, 117, 131 | 195, 188, 146 |
+| PUT of a photo | 277, 305, 280 | 274, 297, 288 |
+| PUT of an original | 1,441, 1,623, 1,465 | 1,418, 1,590, 1,623 |
+| The run's one backup, s | 10.7, 14.9, 11.3 | 10.2, 18.7, 10.7 |
+| A laptop's memory, MB | 38, 38, 39 | 43 |
+| Processor seconds of the whole run | 582, 545, 531 | 777, 741, 737 |
+
+The machine's cores were contended in the first run with the fixes. Previews are about 8% slower, which was not traced.
