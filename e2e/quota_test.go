@@ -6,11 +6,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/block"
@@ -19,6 +22,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
 	indexhost "keyroute.example/keyroute/internal/index/host"
+	indexstore "keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/provision"
 	"keyroute.example/keyroute/internal/roster"
@@ -143,7 +147,20 @@ func TestALaptopPastItsOfferGivesUpItsSeats(t *testing.T) {
 		coop.Must(t, n.Control().Get(t.Context(), "/v1/seats", &seats))
 		return slices.ContainsFunc(seats, func(s indexhost.SeatStatus) bool { return s.Records > 0 })
 	}
-	full := c.Hosts()[slices.IndexFunc(c.Hosts(), holdsRecords)]
+	pastOffer := func(n *coop.Node) bool {
+		index, err := os.Stat(filepath.Join(n.Dir, "index", indexstore.FileName))
+		coop.Must(t, err)
+		return index.Size() > 1e6 && holdsRecords(n)
+	}
+	// A new index is smaller, and the laptop may have no blocks. Long names fill it.
+	for n := 0; !slices.ContainsFunc(c.Hosts(), pastOffer); n++ {
+		var puts errgroup.Group
+		for i := range 16 {
+			puts.Go(func() error { return b.Put(fmt.Sprint(n, "/", i, strings.Repeat("x", 1000)), nil) })
+		}
+		coop.Must(t, puts.Wait())
+	}
+	full := c.Hosts()[slices.IndexFunc(c.Hosts(), pastOffer)]
 	full.Keyroute("host", "--disk", "1MB") // less than its index alone
 	coop.Eventually(t, 40*time.Second, func() error {
 		if holdsRecords(full) {

@@ -291,6 +291,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`no-length`](bug-no-length.md): A PUT that declared no length got 200, and emptied the object
 - [`no-room-for-repair`](bug-no-room-for-repair.md): Repair stopped with the disks half empty
 - [`no-status-line`](bug-no-status-line.md): A read that failed after a few bytes had no status line
+- [`offer-test`](bug-offer-test.md): The test of a full laptop's seats could pick a laptop that was not full
 - [`old-code`](bug-old-code.md): An old `--all` code replaced the present one
 - [`old-index-rot`](bug-old-index-rot.md): Rot in an index of 0.1 or 0.2 stopped a bucket after the upgrade, or crashed the node
 - [`old-link`](bug-old-link.md): A version 2 link for 30 days is refused at first, and works from day 23
