@@ -37,7 +37,7 @@ func TestAServicesS3PortCannotBeTaken(t *testing.T) {
 			t.Error("a second node shares the port")
 		}
 		owner.crash()
-		for _, address := range []string{endpoint.Host, ":" + endpoint.Port()} {
+		for _, address := range []string{endpoint.Host, ":" + endpoint.Port(), "[::1]:" + endpoint.Port()} {
 			if taken, err := new(net.ListenConfig).Listen(t.Context(), "tcp", address); err == nil {
 				taken.Close()
 				t.Errorf("another program took %s", address)

@@ -307,6 +307,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`open-hand-over`](bug-open-hand-over.md): Two commands overlooked a hand-over that was not settled
 - [`open-host-renumbered`](bug-open-host-renumbered.md): A new public address loses the one open host
 - [`order-sent-twice`](bug-order-sent-twice.md): On a slow line, repair fetched again what an order had already brought
+- [`other-localhost`](bug-other-localhost.md): Another user could receive what clients sent to `localhost`, while the node ran
 - [`outage-queue`](bug-outage-queue.md): In an outage, queued uploads were refused one by one, over minutes
 - [`over-its-offer`](bug-over-its-offer.md): A laptop stayed over a lowered offer, and `doctor` called that good
 - [`overtaken-pull`](bug-overtaken-pull.md): A restore from busy, narrow lines could be told that its holders slept

@@ -4,10 +4,12 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -50,7 +52,8 @@ type Gateway struct {
 	Objects *object.Gateway
 	Blocks  block.Blocks
 
-	serve func(context.Context) error
+	listeners []net.Listener
+	serve     func(context.Context, net.Listener) error
 }
 
 // Open starts listening. Requests wait until Run.
@@ -69,6 +72,7 @@ func Open(cfg Config) (*Gateway, error) {
 		return nil, fmt.Errorf("%w; choose another \"s3\" address in config.json", err)
 	}
 	g.URL += endpointOf(listener.Addr())
+	g.listeners = append(listenAtTwin(listener, cfg.Log), listener)
 	g.Blocks = newBlocks(cfg)
 	g.Objects = object.New(object.Config{
 		Member: cfg.Member, Eras: cfg.Eras, Device: cfg.Secret.Key(), Index: cfg.Index, Blocks: g.Blocks,
@@ -80,8 +84,24 @@ func Open(cfg Config) (*Gateway, error) {
 		Store: g.Objects, Keys: keys, RefusedLinks: config.RefusedLinksIn(cfg.Dir), Spool: spool.In(filepath.Join(cfg.Dir, "waiting")),
 		ShutOut: cfg.ShutOut, Now: cfg.Now, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
-	g.serve = func(ctx context.Context) error { return s3.Serve(ctx, listener, handler, secure) }
+	g.serve = func(ctx context.Context, on net.Listener) error { return s3.Serve(ctx, on, handler, secure) }
 	return g, nil
+}
+
+// listenAtTwin keeps another user from what clients send to "localhost". Stopping the node would not protect them.
+func listenAtTwin(first net.Listener, log *slog.Logger) []net.Listener {
+	address := port.Twin(first.Addr().String())
+	if address == "" {
+		return nil
+	}
+	twin, err := port.Listen(context.Background(), address)
+	if err == nil {
+		return []net.Listener{twin}
+	}
+	if !errors.Is(err, syscall.EADDRNOTAVAIL) && !errors.Is(err, syscall.EAFNOSUPPORT) { // as without IPv6
+		log.Warn("another program may receive what S3 clients send to localhost: give them this node's address instead", "address", first.Addr().String(), "error", err)
+	}
+	return nil
 }
 
 // endpointOf is where this device's own clients reach a listener.
@@ -95,7 +115,9 @@ func endpointOf(listening net.Addr) string {
 // Run serves until ctx ends.
 func (g *Gateway) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return g.serve(ctx) })
+	for _, listener := range g.listeners {
+		group.Go(func() error { return g.serve(ctx, listener) })
+	}
 	group.Go(func() error { return g.Objects.Run(ctx) })
 	return group.Wait()
 }

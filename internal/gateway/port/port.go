@@ -6,6 +6,7 @@ package port
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net"
 	"time"
@@ -19,18 +20,54 @@ const lookEvery = 10 * time.Second
 
 // Hold keeps the port of the node in dir until ctx ends. It reports the result of each try.
 func Hold(ctx context.Context, dir string, report func(address string, err error)) {
-	held := io.Closer(io.NopCloser(nil))
-	defer func() { _ = held.Close() }()
-	for at, going := "", true; going; going = wake.After(ctx, lookEvery) {
+	var named, twin reservation
+	defer named.release()
+	defer twin.release()
+	for going := true; going; going = wake.After(ctx, lookEvery) {
 		settings, err := config.Load(dir)
-		if err != nil || settings.S3 == at { // a bad setting stops the node, and is no reason to let go
+		if err != nil { // a bad setting stops the node, and is no reason to let go
 			continue
 		}
-		next, err := reserveAddress(settings.S3)
-		if report(settings.S3, err); err == nil {
-			_ = held.Close()
-			held, at = next, settings.S3
+		_ = twin.move(Twin(settings.S3)) // the node reports one that is taken
+		if settings.S3 != named.address {
+			report(settings.S3, named.move(settings.S3))
 		}
+	}
+}
+
+// Twin is the same port on the other address of "localhost", where clients that are given that name may go. It is empty if there is none.
+func Twin(address string) string {
+	switch at, err := net.ResolveTCPAddr("tcp", address); {
+	case err != nil:
+	case at.IP.Equal(net.IPv4(127, 0, 0, 1)):
+		return fmt.Sprint("[::1]:", at.Port)
+	case at.IP.Equal(net.IPv6loopback):
+		return fmt.Sprint("127.0.0.1:", at.Port)
+	}
+	return ""
+}
+
+type reservation struct {
+	address string
+	held    io.Closer
+}
+
+// move keeps the old address if it cannot have the new one.
+func (r *reservation) move(address string) error {
+	if address == r.address {
+		return nil
+	}
+	next, err := reserveAddress(address)
+	if err == nil {
+		r.release()
+		*r = reservation{address, next}
+	}
+	return err
+}
+
+func (r *reservation) release() {
+	if r.held != nil {
+		_ = r.held.Close()
 	}
 }
 
