@@ -313,6 +313,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`overtaken-pull`](bug-overtaken-pull.md): A restore from busy, narrow lines could be told that its holders slept
 - [`overtaken-upload`](bug-overtaken-upload.md): An upload that another overtook was dated too late, so a sync kept its old contents
 - [`owls-outvoted`](bug-owls-outvoted.md): Buckets parked for the night, though enough homes never slept
+- [`own-share-alias`](bug-own-share-alias.md): An owner who accepted their own code got a second name for the bucket
 - [`parts-keep-quota`](bug-parts-keep-quota.md): A node that stopped right after an upload left its parts taking quota
 - [`pasted-at-prompt`](bug-pasted-at-prompt.md): A whole code that was pasted at a terminal was refused as damaged
 - [`planted-faults`](bug-planted-faults.md): The test of planted faults needed a second of real time

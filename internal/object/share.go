@@ -140,8 +140,15 @@ func (g *Gateway) Grants(ctx context.Context, name string) ([]index.Grant, error
 	return p.grants, nil
 }
 
-// Accept adds another member's bucket to this member's list, and returns the name it has there.
+// Accept adds another member's bucket to this member's list, and returns the name it has there. An own bucket keeps its
+// name: to a client a second one would be another bucket, and a move between the two would delete every object.
 func (g *Gateway) Accept(ctx context.Context, offer Offer) (string, error) {
+	if offer.Bucket.Owner == g.member.Key() {
+		if g.ownBucket(offer.Name).id != offer.Bucket {
+			return "", ErrNoBucket
+		}
+		return offer.Name, g.StatBucket(ctx, offer.Name)
+	}
 	id := offer.Bucket.ID()
 	suffix := fmt.Sprintf("-shared-%x", id[:4])
 	name := offer.Name[:min(len(offer.Name), maxBucketName-len(suffix))] + suffix
@@ -256,7 +263,7 @@ func (b *bucket) loadShare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !f.live || f.Detail.Shared == nil {
+	if !f.live || f.Detail.Shared == nil || f.Detail.Shared.Owner == b.g.member.Key() { // earlier releases accepted own buckets
 		return ErrNoBucket
 	}
 	b.share.Store(&f.Detail.Share)

@@ -3,6 +3,7 @@ package object_test
 import (
 	"testing"
 
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -63,4 +64,23 @@ func TestAGuestWhoMayOnlyReadIsDeniedEveryComplete(t *testing.T) {
 		_, err = guest.CompleteUpload(ctx, name, "k", u.id, u.parts, nil)
 		want(t, err, object.ErrDenied)
 	}
+}
+
+// A move from one name to the other would copy each object onto itself, and then delete it.
+func TestAnOwnBucketHasOneName(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		ctx := s.t.Context()
+		offer, err := owner.Share(ctx, bucket, index.Everyone, true)
+		want(s.t, err, nil)
+		if name, err := owner.Accept(ctx, offer); name != bucket || err != nil {
+			s.t.Errorf("its owner accepted it as %q, %v", name, err)
+		}
+		second, err := owner.StoreSecondName(ctx, offer)
+		want(s.t, err, nil)
+		device, _ := s.gateway("owner")
+		want(s.t, device.StatBucket(ctx, second), object.ErrNoBucket)
+		if buckets, err := device.Buckets(ctx); len(buckets) != 1 || buckets[0].Name != bucket {
+			s.t.Errorf("the buckets are %v, %v", buckets, err)
+		}
+	})
 }

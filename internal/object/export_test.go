@@ -1,0 +1,16 @@
+package object
+
+import (
+	"context"
+	"fmt"
+
+	"keyroute.example/keyroute/internal/object/format"
+)
+
+// StoreSecondName writes the catalog entry that release 0.3 wrote when a member accepted their own offer.
+func (g *Gateway) StoreSecondName(ctx context.Context, offer Offer) (string, error) {
+	id := offer.Bucket.ID()
+	name := fmt.Sprintf("%s-shared-%x", offer.Name, id[:4])
+	share := format.Share{Shared: &offer.Bucket, Link: offer.Link}
+	return name, g.catalog.store(ctx, format.KindBucket+name, format.Content{Detail: format.Detail{Share: share}})
+}
