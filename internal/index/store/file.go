@@ -123,6 +123,15 @@ func (s *Store) beginNote() {
 	}
 }
 
+// startLate is start, for a run that could not open the file at first. That has no earlier runs to show.
+func (s *Store) startLate() error {
+	err := s.start()
+	if s.db != nil {
+		s.note, _ = lineage.Begin(s.config.Memory, s.config.Dir, lineage.Position{}, lineage.Position{Boot: s.config.Boot, Commit: s.db.Written().Number()}, s.Named())
+	}
+	return err
+}
+
 // inspect looks for damage, and for another format.
 func (s *Store) inspect() error {
 	info, err := os.Stat(s.path())
@@ -190,15 +199,15 @@ func splitRecord(key, value []byte) (uint16, record.Item) {
 	return binary.BigEndian.Uint16(key), decodeItem(record.Key{Bucket: bucket, Name: record.Name(rest[len(bucket):])}, value)
 }
 
-func openFile(path string, noSync bool) (*pages.File, error) {
-	sign := pages.Sign{Table: hostTable, Key: formatKey, Value: wrap(hostTable, formatKey, []byte{format})}
-	whole := func(table, key, stored []byte) bool { _, ok := unwrap(table, key, stored); return ok }
-	return pages.Open(path, pages.Options{Sign: sign, Whole: whole, NoSync: noSync})
+func openFile(path string, options pages.Options) (*pages.File, error) {
+	options.Sign = pages.Sign{Table: hostTable, Key: formatKey, Value: wrap(hostTable, formatKey, []byte{format})}
+	options.Whole = func(table, key, stored []byte) bool { _, ok := unwrap(table, key, stored); return ok }
+	return pages.Open(path, options)
 }
 
 // attach opens the file, notes this run in it, and takes every partition's state from it.
 func (s *Store) attach() error {
-	db, err := openFile(s.path(), false)
+	db, err := openFile(s.path(), pages.Options{})
 	if err != nil {
 		return err
 	}
@@ -217,6 +226,8 @@ func (s *Store) attach() error {
 	if err != nil {
 		return errors.Join(err, db.Close())
 	}
+	s.note.Commit(db.Written().Number())
+	s.markUsed()
 	t.tx.Show()
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -11,11 +11,12 @@ import (
 	bolt "go.etcd.io/bbolt"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/lineage"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store/pages"
 )
 
-// writeOlder has bbolt write a closed store's file again, in an earlier format.
+// writeOlder has bbolt write a closed store's file again, in an earlier format. Those kept no signs by which to tell a copy.
 func writeOlder(t *testing.T, s *Store, older byte) {
 	db, err := bolt.Open(s.path()+"+", 0o600, nil)
 	if err != nil {
@@ -25,6 +26,8 @@ func writeOlder(t *testing.T, s *Store, older byte) {
 		return s.walk(pages.Header{}, func(table, key, stored []byte) error {
 			if bytes.Equal(key, formatKey) {
 				stored = wrap(table, key, []byte{older})
+			} else if bytes.Equal(table, hostTable) && (bytes.HasSuffix(key, []byte(originNote)) || bytes.HasSuffix(key, []byte(touchedNote))) {
+				return nil
 			}
 			for name, now := range olderTables {
 				if older == 1 && bytes.Equal(table, now) {
@@ -43,8 +46,13 @@ func writeOlder(t *testing.T, s *Store, older byte) {
 			return bucket.Put(key, stored)
 		})
 	})
-	if err := errors.Join(err, db.Close(), os.Rename(s.path()+"+", s.path())); err != nil {
+	if err := errors.Join(err, db.Close(), os.Rename(s.path()+"+", s.path()), os.RemoveAll(s.usedPath())); err != nil {
 		t.Fatal(err)
+	}
+	if s.config.Memory != "" {
+		if err := lineage.Erase(s.config.Memory, s.config.Dir); err != nil {
+			t.Fatal(err)
+		}
 	}
 }
 

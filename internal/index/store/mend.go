@@ -51,12 +51,17 @@ type mender struct {
 
 // mend replaces the file, which must be closed. Only a running store knows anything.
 func (s *Store) mend(cause error, known *memory) error {
-	s.note.Withdraw() // the new file counts its commits anew
+	options := pages.Options{NoSync: true}
+	if known != nil {
+		options.After = known.header.Number() // so that this run's note tells every earlier copy from the new file
+	} else if !s.rewritten {
+		s.found = s.trace()
+	}
 	fresh := s.path() + newSuffix
 	if err := os.RemoveAll(fresh); err != nil {
 		return err
 	}
-	db, err := openFile(fresh, true)
+	db, err := openFile(fresh, options)
 	if err != nil {
 		return errors.Join(err, safefile.Remove(fresh))
 	}

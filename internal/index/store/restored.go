@@ -4,14 +4,49 @@ package store
 // of which there may be any number.
 
 import (
+	"os"
 	"path/filepath"
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/lineage"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store/pages"
+	"keyroute.example/keyroute/internal/safefile"
 )
 
 const originNote, touchedNote, suspectedNote = "origin", "touched", "suspected"
+
+// usedName is an empty file, which is there once an index file in the directory has noted its origin. Those of earlier formats never did.
+const usedName = "used"
+
+// trace is what mending erases of a file's signs.
+type trace struct {
+	birth  string
+	commit uint64
+}
+
+func (s *Store) trace() *trace {
+	found := &trace{birth: lineage.Birth(s.path())}
+	if file, err := os.Open(s.path()); err == nil {
+		defer file.Close()
+		found.commit = pages.LastCommit(file)
+	}
+	return found
+}
+
+func (s *Store) usedPath() string { return filepath.Join(s.config.Dir, usedName) }
+
+func (s *Store) used() bool {
+	_, err := os.Stat(s.usedPath())
+	return err == nil
+}
+
+// markUsed follows the commit that has noted the file's origin.
+func (s *Store) markUsed() {
+	if !s.used() {
+		_ = safefile.Write(s.usedPath(), nil, 0o600) // or the next start does
+	}
+}
 
 // origin tells a file from a copy that has been put in its place.
 type origin struct {
@@ -30,10 +65,17 @@ func (s *Store) restored(t *Tx, boots []seat.Boot, commit uint64) (seems, certai
 	// Nothing writes to the lock, but for a backup of the directory that is copied over it.
 	touchedWas, touched := string(t.Note(touchedNote)), lineage.Touched(s.lock.Path())
 	t.SetNote(touchedNote, []byte(touched))
-	if !known || s.rewritten || len(boots) == 0 || boots[len(boots)-1] == s.config.Boot {
+	if len(boots) == 0 || boots[len(boots)-1] == s.config.Boot {
 		return false, false
 	}
-	if behind, noted := lineage.Behind(s.config.Memory, s.config.Dir, boots, commit); noted {
+	if s.rewritten && s.found != nil {
+		now.Birth, commit = s.found.birth, s.found.commit
+	}
+	behind, noted := lineage.Behind(s.config.Memory, s.config.Dir, boots, commit)
+	switch {
+	case !known: // an earlier version, which keeps no note, may have brought it up to date since
+		return behind || s.used(), false
+	case noted:
 		return behind, behind
 	}
 	// A directory that has been copied to another place is taken to have moved.

@@ -19,6 +19,8 @@ type Options struct {
 	Whole func(table, key, value []byte) bool
 	// NoSync leaves it to the caller to Sync. Until then a power cut may damage the file.
 	NoSync bool
+	// After is the commit from which a new file counts on.
+	After uint64
 }
 
 // disk is what a File needs of the system's file.
@@ -86,7 +88,7 @@ func open(path string, disk disk, options Options) (*File, error) {
 }
 
 func (f *File) create() error {
-	f.shown = &state{Header: Header{pageSize: uint64(os.Getpagesize()), end: 2}}
+	f.shown = &state{Header: Header{pageSize: uint64(os.Getpagesize()), commit: f.options.After, end: 2}}
 	tx := f.Write()
 	err := tx.writePages()
 	tx.Show()

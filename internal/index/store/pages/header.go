@@ -77,6 +77,12 @@ func latestHeader(file io.ReaderAt) (latest Header, found bool) {
 	return latest, found
 }
 
+// LastCommit is the Number of a file's latest header that is whole, or zero.
+func LastCommit(file io.ReaderAt) uint64 {
+	h, _ := latestHeader(file)
+	return h.commit
+}
+
 // Sign is the one entry that bbolt finds in the file.
 type Sign struct{ Table, Key, Value []byte }
 
