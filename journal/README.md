@@ -71,6 +71,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Seat changes that fed an overload](index-overload.md)
 - [Mornings that never ended, and a window for a host's own work](index-mornings.md)
 - [A night that did not park, and reads that failed on slow disks](index-two-false-trails.md)
+- [Leads about seats that led to no change](leads-of-seats.md)
 - [Seven seats, bursts of lids, and empty partitions](index-seven-seats.md)
 - [Earlier figures of the index and of hosting](index-earlier-figures.md)
 - [Hosts learn of a closed lid by gossip, not by heartbeats](presence-gossip.md)
@@ -271,6 +272,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`mc-mirror`](bug-mc-mirror.md): `mc mirror -a` copied nothing, and exited with 0
 - [`mc-mv-loses-file`](bug-mc-mv-loses-file.md): `mc mv` between buckets exited with 0, and the file was in neither
 - [`mend-rename`](bug-mend-rename.md): A power cut between two renames discarded a mended index
+- [`mended-without-note`](bug-mended-without-note.md): A node that had mended its index file kept no restart note
 - [`metered-forwards`](bug-metered-forwards.md): A metered host carried other members' data over the trees
 - [`misled-gateway`](bug-misled-gateway.md): A gateway that had believed lying founders never found the true seats
 - [`morning-needs-witness`](bug-morning-needs-witness.md): Two live seats of three waited for a witness
@@ -371,6 +373,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`revoked-return-after-rescue`](bug-revoked-return-after-rescue.md): Laptops that were revoked before a rescue never handed in their writes
 - [`revoked-with-a-seat`](bug-revoked-with-a-seat.md): A revoked device overwrites or deletes, with one altered seat
 - [`rewrite-stops-repair`](bug-rewrite-stops-repair.md): After a member replaced a backup, repair of a lost home stopped short
+- [`rewritten-backup`](bug-rewritten-backup.md): A backup that had to be rewritten was not seen to be one
 - [`rot-forgotten`](bug-rot-forgotten.md): A restart forgot the rot that had been found
 - [`rot-seen-not-mended`](bug-rot-seen-not-mended.md): `status` found rotten copies, and nothing mended them
 - [`s3cmd-interim`](bug-s3cmd-interim.md): An s3cmd request that took over 22 s ended the command with "100 (Continue)"
@@ -428,6 +431,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`steward-duel`](bug-steward-duel.md): Many stewards kept each other from moving a partition off revoked laptops
 - [`stolen-before-contact`](bug-stolen-before-contact.md): A device that was stolen just after `recover` held every era
 - [`stop-behind-tunnel`](bug-stop-behind-tunnel.md): Behind a tunnel, one stop makes `aws s3 sync` exit with 0 and files missing
+- [`stop-hangs`](bug-stop-hangs.md): A node whose disk hung never finished stopping
 - [`stop-while-sending`](bug-stop-while-sending.md): A clean stop sent no 503 to a client that was still sending slowly
 - [`store-under-wine`](bug-store-under-wine.md): Two tests of the block store failed under Wine
 - [`stranger-blocks-recovery`](bug-stranger-blocks-recovery.md): One address stopped every recovery from a phrase
