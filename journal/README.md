@@ -217,6 +217,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`founders-retired`](bug-founders-retired.md): Once the founding laptops were replaced, a device that started got 503
 - [`fragments-fool-mtu`](bug-fragments-fool-mtu.md): On a narrow line the packet test passed in fragments
 - [`full-at-start`](bug-full-at-start.md): A host that started on a full disk stayed broken
+- [`full-called-broken`](bug-full-called-broken.md): `doctor` told the keeper of a full disk to replace it
 - [`full-disk-never-collects`](bug-full-disk-never-collects.md): A full disk with no catalogue rewrote its blocks, and never collected them
 - [`full-disk-restart`](bug-full-disk-restart.md): A full disk and a restart stopped three homes, and `rescue` saw nothing
 - [`full-disk-vetoes`](bug-full-disk-vetoes.md): One laptop with a full or sick disk stopped collection on every laptop

@@ -17,18 +17,24 @@ func shortFault(text string) string { return Printable(text[:min(len(text), maxF
 
 // sickness explains to a laptop's keeper that its disk does not work.
 func (d *Disk) sickness() Answer {
+	if d.NoRoom {
+		return Answer{Trouble, fmt.Sprintf("This laptop's disk is too full for its index (%s). Free some space, and the node goes on by itself. "+
+			"After an upgrade it needs room for a second copy of index/index.db. Delete nothing in the node's directory.", d.Fault)}
+	}
 	return Answer{Trouble, fmt.Sprintf("This laptop's disk does not work (%s). Other laptops take over its work until it does. "+
 		"Check the disk and its cable, or replace it and restart the node.", d.Fault)}
 }
 
 // noteSick names the laptops whose disks do not work.
 func (r *Repair) noteSick(homes []Home) {
-	sick := names(homes, func(l Laptop) bool { return l.Fault != "" })
-	if sick == "" {
-		return
+	if sick := names(homes, func(l Laptop) bool { return l.Fault != "" && !l.NoRoom }); sick != "" {
+		r.lackCopies()
+		r.Text += " With a disk that does not work, so that their copies do not count: " + sick + "."
 	}
-	r.lackCopies()
-	r.Text += " With a disk that does not work, so that their copies do not count: " + sick + "."
+	if full := names(homes, func(l Laptop) bool { return l.NoRoom }); full != "" {
+		r.lackCopies()
+		r.Text += " With a disk that is too full to work, so free some space there: " + full + "."
+	}
 }
 
 // leftOver reports blocks on a laptop that the roster does not have as a host.

@@ -29,3 +29,15 @@ func TestASickDiskIsTroubleAtHomeAndNamedElsewhere(t *testing.T) {
 		t.Errorf("status says %+v", r.Answer)
 	}
 }
+
+// A disk that is only full may have the last copy of the index, so nobody must be told to replace it.
+func TestAFullDiskIsNotCalledBroken(t *testing.T) {
+	disk := Disk{Fault: "no space left on device", NoRoom: true}
+	r := Repair{Answer: Answer{Good, "Nothing to repair."}}
+	r.noteSick([]Home{{Laptops: []Laptop{{Name: "attic", Disk: disk}}}})
+	for _, a := range []Answer{DiagnoseDisk(t.TempDir(), &disk).Answer, r.Answer} {
+		if a.Level == Good || !strings.Contains(a.Text, "ree some space") || strings.Contains(a.Text, "does not work") {
+			t.Errorf("%+v", a)
+		}
+	}
+}

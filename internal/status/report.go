@@ -76,6 +76,7 @@ type Disk struct {
 	Spare   int64  `json:"spare_bytes,omitempty"` // beside Used; they give way to anything else
 	Offered int64  `json:"offered_bytes"`
 	Fault   string `json:"disk_fault,omitempty"` // why its disk does not work
+	NoRoom  bool   `json:"disk_full,omitempty"`  // the fault is only a lack of room
 }
 
 // Peer is a standing neighbour.

@@ -59,6 +59,7 @@ type Work struct {
 	Full         bool     `cbor:"16,keyasint,omitempty"` // it takes no new blocks, to keep room for repair or third copies
 	Uncollected  bool     `cbor:"17,keyasint,omitempty"` // it has long been unable to learn which of its blocks to erase
 	DiskFault    string   `cbor:"20,keyasint,omitempty"`
+	NoRoom       bool     `cbor:"22,keyasint,omitempty"` // DiskFault is only a lack of room for the index
 	Resigned     []uint32 `cbor:"21,keyasint,omitempty"` // tags of those in Gone that signed that their own disks do not work
 
 	// These are as in repair.Shortfall.
@@ -232,7 +233,7 @@ func (s *Service) Self() Self {
 	self := Self{Name: s.cfg.Name, Protocol: rpc.Protocol, Admitted: admitted, Retiring: device.Retiring, S3Endpoint: s.cfg.S3Endpoint, Mesh: s.cfg.Mesh.Stats(), Peers: []Peer{}}
 	if host := s.cfg.Host(); host != nil {
 		work := host.Work()
-		self.Disk = &Disk{Used: work.Used, Spare: work.Spare, Offered: device.Capacity, Fault: work.DiskFault}
+		self.Disk = &Disk{Used: work.Used, Spare: work.Spare, Offered: device.Capacity, Fault: work.DiskFault, NoRoom: work.NoRoom}
 	}
 	s.noteMembership(&self, state)
 	names := Names(state)

@@ -41,7 +41,10 @@ func judgeSpace(view roster.View, homes []Home, heard map[identity.Key]reply) *A
 		device, _ := view.Device(l.Key)
 		return device.Retiring
 	})
+	cramped := names(homes, func(l Laptop) bool { return l.NoRoom })
 	switch {
+	case cramped != "" && len(roster.HomeWeights(working)) < roster.Copies:
+		return &Answer{Trouble, "Fewer than three homes have a laptop that works. Free some space on the disks of: " + cramped + "."}
 	case retiring != "" && len(roster.HomeWeights(working)) < roster.Copies:
 		return &Answer{Trouble, "Fewer than three homes take blocks, so new data lacks a copy and no retirement can end. " +
 			"Add a home, or run `keyroute host --no-retire` on one of: " + retiring + "."}

@@ -136,7 +136,7 @@ func (h *Health) fail(why error) {
 
 // proved takes the result of a proof. It needs h.mu.
 func (h *Health) proved(err error) {
-	if err != nil && !diskFull(err) {
+	if err != nil && !DiskFull(err) {
 		h.fail(err)
 	} else if h.fault != nil {
 		if h.passed++; h.passed >= h.cure {
@@ -255,7 +255,7 @@ func (h *Health) end(op *operation, err error) {
 func refusedByDisk(err error) bool {
 	_, onFile := errors.AsType[*os.PathError](err)
 	_, onRename := errors.AsType[*os.LinkError](err)
-	return (onFile || onRename) && !diskFull(err) && !errors.Is(err, block.ErrDamaged)
+	return (onFile || onRename) && !DiskFull(err) && !errors.Is(err, block.ErrDamaged)
 }
 
 // attempt runs f on a goroutine of its own, because nothing can interrupt a call to a stalled disk. Once the

@@ -198,7 +198,7 @@ func (s *Store) put(b block.Block, member identity.Key) error {
 	s.reserved -= need
 	if err != nil {
 		s.failedAt = time.Now()
-		if diskFull(err) {
+		if DiskFull(err) {
 			err = fmt.Errorf("%w: %w", block.ErrFull, err)
 		}
 	}
@@ -264,7 +264,8 @@ func (s *Store) prepare(n int) error {
 	return err
 }
 
-func diskFull(err error) bool {
+// DiskFull reports whether a write failed for lack of room.
+func DiskFull(err error) bool {
 	const windowsDiskFull = syscall.Errno(112)
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) ||
 		runtime.GOOS == "windows" && errors.Is(err, windowsDiskFull)
