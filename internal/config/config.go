@@ -2,7 +2,9 @@
 package config
 
 import (
-	"fmt"
+	"encoding/json"
+	"reflect"
+	"strconv"
 	"time"
 )
 
@@ -73,7 +75,8 @@ func (d Duration) MarshalText() ([]byte, error) { return []byte(time.Duration(d)
 func (d *Duration) UnmarshalText(text []byte) error {
 	parsed, err := time.ParseDuration(string(text))
 	if err != nil {
-		return fmt.Errorf(`%q is not a duration: write hours, minutes or seconds, such as "48h" or "90m"`, text)
+		// The decoder adds the field's name to this kind of error, but not its place.
+		return &json.UnmarshalTypeError{Value: strconv.Quote(string(text)), Type: reflect.TypeFor[Duration]()}
 	}
 	*d = Duration(parsed)
 	return nil
