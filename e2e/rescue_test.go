@@ -22,6 +22,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -84,6 +85,21 @@ func TestRescueAfterAHomeIsLostInAPowerCut(t *testing.T) {
 	coop.Eventually(t, time.Minute, func() error {
 		_, err := ann.s3().HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: aws.String("photos"), Key: aws.String("a")})
 		return err
+	})
+	// A member's device knows of the rescue, even if it outlives every laptop.
+	stocked := v.laptops[0].stocked()
+	coop.Eventually(t, time.Minute, func() error {
+		kept, err := ledger.Open(bob.dir)
+		if err != nil {
+			return err
+		}
+		defer kept.Close()
+		for _, held := range stocked {
+			if noted := kept.State().LastRescue(held.Partition); noted != held.Epoch/seat.RecoveryLeap {
+				return fmt.Errorf("partition %d is in epoch %d, and the roster has noted rescue %d", held.Partition, held.Epoch, noted)
+			}
+		}
+		return nil
 	})
 }
 

@@ -1,20 +1,28 @@
 # A rescue that knew nothing of an earlier one let old versions replace later writes
 
-**Fixed**, until laptops have joined or left a cooperative 64 times. **Open** after that, and so for any large one. Found by a model tester of the core, on real processes.
+**Fixed** at any size, if any laptop or member's device that was on during or after the first rescue is in touch before the second. **Open** otherwise, within the limits below. Found by a model tester of the core, on real processes.
 
 **How it showed.** Three homes were rescued once. Later all their laptops were away, were replaced and revoked, and the members rescued again and wrote. The old laptops returned. A few epochs later the old version was back, for good.
 The same happens in simulation if the only old laptop that answers had slept through the first rescue.
 
 **Cause.** A rescue leaps from the last epoch that any host knows. With no trace of the first, the second reused its range of epochs, so the lost branch had the higher versions.
 
-**Fix.** Most homes hold every rescue, so one is forgotten only when laptops have joined, left or lost their disks. A rescue's number is now at least twice the count of laptops that have ever joined or left, and four more if no host knows any epoch.
-The returning records are then of an earlier rescue, and are treated as any lost seat's.
+**First fix.** A rescue's number is at least twice the count of laptops that have ever joined or left, and four more if no host knows any epoch.
+A version has room for 255 rescues, so that had to stop at 64 changes, which every large cooperative has behind it. It also fell short after an emptied disk, or after several forgotten rescues with no change of laptops.
 
-**Tests.** `TestARescueThatKnowsNoEpochOutranksAnEarlierOne`, and `TestARescueFromALaptopThatMissedAnEarlierOneOutranksIt`, which has a guard.
-`TestARescueOutranksAnUnknownOneAfterManyChangesOfLaptops` is the expected failure, and showed the loss in 20 runs of 20.
+**Second fix.** Once most homes hold a rescue, its laptops note its number in the roster, which every node keeps and which outlives laptops. That is at the start of the 98 s for which it waits.
+The next rescue takes a higher number. Signers and hosts refuse a plan that does not. The returning records are then of an earlier rescue, and are treated as any lost seat's.
+Laptops also note an earlier release's rescues after their upgrade. The first fix stays for those that never upgrade, as with `rescue --without-removed`.
 
-**Cost.** A version has room for 255 rescues, of which this may use up 132.
+**Tests.** `TestARescueOutranksAnUnknownOneAfterManyChangesOfLaptops`, which has a guard, and `TestARescueOutranksThoseThatAnEmptiedDiskHasForgotten` lost the write in 10 runs of 10 without the notes.
+See also `TestAPlanIsRefusedIfTheRosterHasARescueOfItsNumber`, `TestForgedNotesLeaveRoomForRescues` and `TestARescueCountsOnTheWordOfTwoHomesAndOutlivesTheirLaptops`.
+`TestRescueAfterAHomeIsLostInAPowerCut` finds the note on a member's device, on real processes.
+`TestARescueThatKnowsNoEpochOutranksAnEarlierOne` and `TestARescueFromALaptopThatMissedAnEarlierOneOutranksIt` erase the notes, and so test the first fix.
 
-**Limits.** The number stops rising at 64 such changes. It also falls short if the forgotten branch had four rescues with no change of laptops, or if disks were emptied while one old laptop still knows an earlier epoch and the roster is the same.
+**Cost.** A new kind of statement, of up to 4 KB for each laptop. Of a partition's 255 numbers, the first fix may use up 132. Two lying homes can use up 223, and notes then protect no later rescue.
 
-**Rejected.** To refuse the other branch's records would lose all that only those laptops had. The signers' devices know of earlier rescues, but other members may sign the next.
+**Still open.** If no node that has the note is in touch, only the first fix orders the two rescues, within its limits. `TestARescueOutranksOneThatNoNodeHasHeardOf` is the expected failure.
+The two rescues then share no signer's device, laptop or message, so only a clock or the changes to the roster could order them, and 255 numbers hold neither.
+To close that, versions would have to be wider.
+
+**Rejected.** To refuse the other branch's records would lose all that only those laptops had. To have the signers note a plan before they hand it out would leave a gap in the numbers after each failed attempt, and hosts that had taken that attempt would refuse the next.

@@ -2,7 +2,6 @@ package index_test
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -13,9 +12,6 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/knownbug"
-	"keyroute.example/keyroute/internal/roster"
-	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -441,65 +437,5 @@ func TestLaptopsThatReturnOneAtATimeBringTheirWritesBack(t *testing.T) {
 				s.t.Fatalf("a host still has notes under %v", stocked)
 			}
 		}
-	})
-}
-
-// rescueUnawares has two of three laptops go through a rescue and some later epochs. They are then replaced, and the partition is
-// rescued again. It writes, and they return.
-func (s scene) rescueUnawares(thirdReturns bool) {
-	s.put("a", "first")
-	time.Sleep(time.Minute)
-	old, third := s.Hosts[:2], s.Hosts[2]
-	kill(s.Hosts...)
-	start(old...)
-	s.rescue()
-	epochs := func(h *indextest.Host, n int) {
-		for range n {
-			h.Crash()
-			h.Resume()
-			time.Sleep(30 * time.Second)
-		}
-	}
-	epochs(old[0], 3)
-	s.put("a", "old")
-	s.put("b", "lost")
-	kill(old...)
-	if s.Dismiss(old...); thirdReturns {
-		third.Start()
-	} else {
-		s.Dismiss(third)
-	}
-	s.Grow(3)
-	s.gw = s.Gateway("owner")
-	s.rescue()
-	time.Sleep(2 * time.Minute)
-	s.put("a", "new")
-	start(old...)
-	epochs(s.Hosts[3], 8)
-	time.Sleep(10 * time.Minute)
-	s.expect(s.Gateway("owner"), "a", "new")
-	s.expect(s.Gateway("owner"), "b", "lost")
-}
-
-func TestARescueThatKnowsNoEpochOutranksAnEarlierOne(t *testing.T) {
-	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) { s.rescueUnawares(false) })
-}
-
-func TestARescueFromALaptopThatMissedAnEarlierOneOutranksIt(t *testing.T) {
-	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) { s.rescueUnawares(true) })
-}
-
-func TestARescueOutranksAnUnknownOneAfterManyChangesOfLaptops(t *testing.T) {
-	if knownbug.Sometimes(t, "unknown-rescue", `a is "old"`) {
-		return
-	}
-	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
-		for i := range 32 {
-			view := s.Roster.Current()
-			passing := roster.Device{Key: rostertest.Key(fmt.Sprint("passing", i)), Home: rostertest.Home(0)}
-			s.Roster.Set(slices.Concat(view.Hosts(), view.Gateways(), []roster.Device{passing})...)
-			s.Roster.Remove(passing.Key)
-		}
-		s.rescueUnawares(true)
 	})
 }

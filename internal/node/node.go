@@ -203,7 +203,7 @@ func (n *Node) openHost() error {
 	}
 	h, err := host.Open(host.Config{
 		Dir: n.Dir, Settings: n.Config, Secret: n.Secret, Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence,
-		Collector: n.Index, Namer: n.Index, Log: n.Log, Metrics: n.Metrics,
+		Collector: n.Index, Namer: n.Index, NoteRescues: n.Roster.NoteRescues, Log: n.Log, Metrics: n.Metrics,
 	})
 	n.host.Store(h)
 	return err

@@ -66,6 +66,8 @@ type View interface {
 	Removed() []Device
 	// Departed counts those, and the ones that were removed too long ago to be listed.
 	Departed() int
+	// LastRescue is the highest number that laptops in two homes have noted for a rescue of the index's partition.
+	LastRescue(partition uint16) uint64
 	// Forfeited reports whether a member has been gone for so long that their records may be deleted.
 	Forfeited(member identity.Key) bool
 	// Gateways lists the admitted devices that are not hosts, in key order.

@@ -166,6 +166,11 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestARescueFromALaptopThatMissedAnEarlierOneOutranksIt",
 	},
 	{
+		"a rescue outranks those that the roster has noted", "chains/verifier.go",
+		"s.Tasks.Go(s.keepNoting)", "_ = s.keepNoting",
+		"TestARescueOutranksAnUnknownOneAfterManyChangesOfLaptops",
+	},
+	{
 		"a rescue waits for leases", "fence/review.go",
 		"len(r.awaited) > 0 || !loaded", "!loaded",
 		"TestARescueOutwaitsALease",

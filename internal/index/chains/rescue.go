@@ -3,6 +3,7 @@ package chains
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 
@@ -11,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
@@ -21,6 +23,7 @@ const maxLeaps = 1 << 16
 var (
 	errBadRescue  = errors.New("the rescue is not signed by enough present members, has too few seats, or its numbers do not follow")
 	errFewJurors  = errors.New("most of the partition's homes do not answer")
+	errOutranked  = errors.New("the roster knows of a rescue with as high a number")
 	errNotStuck   = errors.New("the partition's seats can carry on by themselves")
 	errOtherSeats = errors.New("the rescue does not name the best-ranked hosts that answer")
 )
@@ -41,6 +44,9 @@ func (s *Verifier) takeRescue(ctx context.Context, p uint16, chain seat.Chain) e
 	answered, seats := h.Answered(), next.Keys()
 	if !h.Most(answered, h.Homes) {
 		return errFewJurors
+	}
+	if !next.Outranks(view.LastRescue(p)) && len(h.Holders(next)) == 0 {
+		return errOutranked
 	}
 	// One host may have woken since the members signed.
 	misnamed := func(answered []identity.Key) bool {
@@ -75,6 +81,25 @@ func (s *Verifier) takeRescue(ctx context.Context, p uint16, chain seat.Chain) e
 	s.Log.Debug("partition rescued", "partition", p, "records", s.Store.Status(p).Sum.Count)
 	s.fence.GiveUp(next, givenUp)
 	return s.Adopt(p, chain)
+}
+
+// keepNoting has the roster note the rescues that it lacks, once they can no longer be abandoned. That is the start of
+// their wait, so the note spreads before they serve.
+func (s *Verifier) keepNoting(ctx context.Context) {
+	for wake.After(ctx, local.Jitter(local.CheckEvery)) {
+		s.Paused(ctx)
+		view, held := s.Roster.Current(), s.Rescues()
+		maps.DeleteFunc(held, func(p uint16, number uint64) bool {
+			st := s.Store.Status(p)
+			return number <= view.LastRescue(p) || number != st.Config.Rescues() || !s.MayEnd(st.State)
+		})
+		if len(held) == 0 {
+			continue
+		}
+		if err := s.NoteRescues(s.Secret, held); err != nil {
+			s.Log.Debug("rescues not noted in the roster", "error", err)
+		}
+	}
 }
 
 func leaps(from, to uint64) bool { return to > from && to-from <= maxLeaps*seat.RecoveryLeap }

@@ -101,6 +101,7 @@ func (s *Verifier) Serve() {
 // Run keeps the ranked hosts informed until ctx ends.
 func (s *Verifier) Run(ctx context.Context) {
 	s.Tasks.Go(s.acquit)
+	s.Tasks.Go(s.keepNoting)
 	s.Tasks.Go(func(ctx context.Context) {
 		for held := []uint16(nil); wake.After(ctx, local.Jitter(local.CheckEvery)); held = s.reviewRescues(ctx, held) {
 			s.Paused(ctx)

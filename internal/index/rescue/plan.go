@@ -61,8 +61,8 @@ func (p Plan) Match(survey []Case) ([]Case, error) {
 	for _, link := range p.Links {
 		want := link.Config
 		i := slices.IndexFunc(survey, func(c Case) bool {
-			// Laptops that have left since the plan was made had no rescue that its survey missed.
-			follows := c.Next.Epoch >= want.Epoch && (c.Next.Epoch-want.Epoch)%seat.RecoveryLeap == 0
+			// Laptops that have left since the plan was made had no rescue that its survey missed, unless the roster has one.
+			follows := c.Next.Epoch >= want.Epoch && (c.Next.Epoch-want.Epoch)%seat.RecoveryLeap == 0 && want.Outranks(c.Noted)
 			return c.Next.Partition == want.Partition && follows && c.Next.Generation == want.Generation &&
 				len(c.Next.Seats) == len(want.Seats) && want.Age == 0 &&
 				!slices.ContainsFunc(c.Next.Seats, func(s seat.Seat) bool { return !slices.Contains(want.Seats, s) })

@@ -37,6 +37,7 @@ type Case struct {
 	Records uint64         // in the fullest copy that is left
 	Current bool           // that copy is of the last epoch, not one from an earlier time
 	Leases  []Lease        // that the rescue will wait for
+	Noted   uint64         // the number of its last rescue, by the roster
 }
 
 // Lease is one that a silent laptop holds. See package fence.
@@ -108,7 +109,7 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 	turnover := max(joined, 0) + view.Departed()
 	var cases []Case
 	for p := range uint16(record.Partitions) {
-		if c, stuck := examine(judge, p, holders[p], answering, turnover); stuck {
+		if c, stuck := examine(judge, p, holders[p], answering, view.LastRescue(p), turnover); stuck {
 			for holder, left := range fence.Awaited(judge.Ranking, p, c.Missing, leases) {
 				c.Leases = append(c.Leases, Lease{Holder: holder, Left: left})
 			}
@@ -118,7 +119,7 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 	return cases, nil
 }
 
-func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity.Key]bool, turnover int) (Case, bool) {
+func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity.Key]bool, noted uint64, turnover int) (Case, bool) {
 	h, trust := judge.Open(p), judge.Ranking.Trust(p)
 	var verified seat.Chain
 	for key, awake := range answering {
@@ -143,7 +144,7 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 		chain = tips[0]
 	}
 	last := chain.Head(trust.Founding)
-	c := Case{Next: last.RecoveredAfter(turnover)}
+	c := Case{Next: last.RecoveredAfter(noted, turnover), Noted: noted}
 	c.Next.Generation = min(c.Next.Generation, h.Ceiling(c.Next.Epoch))
 	reports := seat.Reports{}
 	for _, key := range last.Keys() {

@@ -16,6 +16,8 @@ import (
 const (
 	againUnit, mostAgain = 1 << 17, 3
 	wholeMark            = 1 << 19
+	// A version has room for 255 recoveries. Turnover may use so many up, and notes so many, since two homes can forge those.
+	mostGuessed, mostNoted = 128, 223
 )
 
 // Salvaging reports whether the partition may lack acknowledged writes that lost seats can yet bring back.
@@ -35,18 +37,22 @@ func (c Config) Recovered() Config {
 	return next
 }
 
-// RecoveredAfter is Recovered, in a cooperative that laptops have joined or left so many times. The earlier ones may have been
-// through recoveries that no host which answers knows, and their versions must lie below all that follow this one. So its
-// number is at least twice that turnover, and four more if no host knows any epoch, since disks may have been emptied too.
-func (c Config) RecoveredAfter(turnover int) Config {
-	const most = 128                                            // of the 255 that a version has room for
-	next, least := c.Recovered(), min(2*uint64(turnover), most) //nolint:gosec // a count
+// RecoveredAfter is Recovered, numbered above the recoveries that no host which answers knows: their versions must lie below
+// all that follow this one. The roster has noted those up to a number. It has no note of an earlier release's, or of one that
+// only lost nodes heard of. But laptops must then have joined or left, so the number is also at least twice that turnover, and
+// four more if no host knows any epoch, since disks may have been emptied too.
+func (c Config) RecoveredAfter(noted uint64, turnover int) Config {
+	next, least := c.Recovered(), min(2*uint64(turnover), mostGuessed) //nolint:gosec // a count
 	if c.Epoch == 0 {
 		least += 4
 	}
+	least = max(least, min(noted, mostNoted)+1)
 	next.Epoch += (least - min(least, next.Rescues())) * RecoveryLeap
 	return next
 }
+
+// Outranks reports whether a recovery into the epoch is numbered above those that the roster has noted.
+func (c Config) Outranks(noted uint64) bool { return c.Rescues() > min(noted, mostNoted) }
 
 func (c Config) again() uint64 { return c.Generation % wholeMark / againUnit }
 

@@ -138,6 +138,8 @@ func (in intake) newRecord(id roster.Hash, s statement.Statement) (r record) {
 			r = &eraRecord{by: by, key: e.Key, number: int32(e.Number), revoked: int32(e.Revoked)}
 		} else if a.Drained != 0 {
 			r = &drainedRecord{laptop: a.Signer, sequence: a.Drained}
+		} else if len(a.Rescues) > 0 {
+			r = &rescuesRecord{laptop: a.Signer, numbers: a.Rescues}
 		}
 	}
 	if r != nil {
@@ -164,6 +166,7 @@ type papers struct {
 	revokes  []*revokeRecord // by device
 	terms    []*termsRecord
 	drained  []*drainedRecord
+	rescues  []*rescuesRecord
 	eras     []*eraRecord   // by member
 	robbed   map[agent]bool // see findRobbed
 }
@@ -189,6 +192,8 @@ func arrange(founding []*claimRecord, records []record) *papers {
 			p.terms = append(p.terms, r)
 		case *drainedRecord:
 			p.drained = append(p.drained, r)
+		case *rescuesRecord:
+			p.rescues = append(p.rescues, r)
 		case *eraRecord:
 			p.eras = append(p.eras, r)
 		}

@@ -71,6 +71,22 @@ func (s *Source) BeginEra(member identity.Key) {
 	s.update(func(v *view) { v.eras = maps.Clone(v.eras); v.eras[member]++ })
 }
 
+// NoteRescues takes one laptop's word for the rescues that it holds.
+func (s *Source) NoteRescues(_ identity.Secret, held map[uint16]uint64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	next := *s.current.Load()
+	next.rescues = maps.Clone(held)
+	for p, number := range s.current.Load().rescues {
+		next.rescues[p] = max(held[p], number)
+	}
+	s.current.Store(&next)
+	return nil
+}
+
+// ForgetRescues makes it a roster that no note of a rescue has reached so far.
+func (s *Source) ForgetRescues() { s.update(func(v *view) { v.rescues = nil }) }
+
 // SetQuota changes the quota. Every member's peak is the largest that has been set.
 func (s *Source) SetQuota(bytes int64) {
 	s.update(func(v *view) { v.quota, v.peak = bytes, max(v.peak, bytes) })
@@ -118,6 +134,7 @@ type view struct {
 	removed         []roster.Device
 	forfeited       []identity.Key
 	eras            map[identity.Key]int
+	rescues         map[uint16]uint64
 }
 
 func (v *view) setDevices(devices []roster.Device) {
@@ -152,6 +169,8 @@ func (v *view) Quota() int64                      { return v.quota }
 func (v *view) Removed() []roster.Device { return v.removed }
 
 func (v *view) Departed() int { return len(v.removed) }
+
+func (v *view) LastRescue(partition uint16) uint64 { return v.rescues[partition] }
 
 func (v *view) Forfeited(member identity.Key) bool { return slices.Contains(v.forfeited, member) }
 

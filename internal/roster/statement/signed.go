@@ -9,7 +9,7 @@ import (
 const (
 	signedPurpose = "keyroute roster act v1"
 	// The sizes of bodies leave room for fields that later versions add.
-	maxBallotBody, maxEraBody = 256, 48 << 10
+	maxBallotBody, maxRescuesBody, maxEraBody = 256, 6 << 10, 48 << 10
 	// MaxEra is the last of a member's key eras.
 	MaxEra = 1024
 )
@@ -21,7 +21,7 @@ type Signed struct {
 	Sig  identity.Signature `cbor:"2,keyasint"`
 }
 
-// Act is the body of a Signed. One of Ballot, Era and Drained is set.
+// Act is the body of a Signed. One of Ballot, Era, Drained and Rescues is set.
 type Act struct {
 	Signer identity.Key `cbor:"1,keyasint"`
 	Member identity.Key `cbor:"2,keyasint"` // for whom the signer acts
@@ -29,6 +29,8 @@ type Act struct {
 	Era    *Era         `cbor:"4,keyasint,omitempty"`
 	// Drained is the sequence number of the terms by which the signer, a laptop, has retired and handed all on.
 	Drained uint64 `cbor:"5,keyasint,omitempty"`
+	// Rescues has the numbers of rescues that the signer, a laptop, has held, by partition of the index.
+	Rescues map[uint16]uint8 `cbor:"6,keyasint,omitempty"`
 }
 
 // Stance is what a ballot says of its motion.
@@ -75,6 +77,11 @@ func NewDrained(cooperative roster.Hash, laptop identity.Secret, sequence uint64
 	return newSigned(cooperative, laptop, Act{Drained: sequence})
 }
 
+// NewRescues signs a laptop's note of rescues.
+func NewRescues(cooperative roster.Hash, laptop identity.Secret, numbers map[uint16]uint8) Statement {
+	return newSigned(cooperative, laptop, Act{Rescues: numbers})
+}
+
 func newSigned(cooperative roster.Hash, signer identity.Secret, a Act) Statement {
 	a.Signer = signer.Key()
 	body := codec.Marshal(a)
@@ -95,7 +102,7 @@ func (s *Signed) valid(cooperative roster.Hash) bool {
 		return false
 	case a.Ballot != nil && (a.Era != nil || a.Ballot.Stance > Against || len(s.Body) > maxBallotBody):
 		return false
-	case a.Drained != 0 && len(s.Body) > maxBallotBody:
+	case a.Drained != 0 && len(s.Body) > maxBallotBody, len(a.Rescues) > 0 && len(s.Body) > maxRescuesBody:
 		return false
 	case a.Era != nil && (a.Era.Number < 1 || a.Era.Number > MaxEra):
 		return false
