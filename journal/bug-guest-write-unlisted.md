@@ -1,16 +1,17 @@
 # After a rescue, ListBuckets left out a bucket that only a guest had written to
 
-**Fixed** where the owner's catalog was rescued too, and the owner lists buckets within 30 generations. Found by a model tester of the index's fixes, on real processes.
+**Fixed**, unless all of the owner's devices stay off until the deletion is 30 generations old. Found by a model tester of the index's fixes, on real processes.
 
 **How it showed.** A rescue undid the deletion of a shared bucket, and a guest stored an object there. When the lost laptops returned, the owner's ListBuckets gave nothing, though LIST and GET showed the object.
 
-**Cause.** The removal of the bucket's entry came back, and only a write by the owner [lists a bucket again](bug-rescue-deleted-bucket.md).
+**Cause.** The catalog had the removal of the bucket's entry, or got it back, and only a write by the owner [lists a bucket again](bug-rescue-deleted-bucket.md).
 
-**Fix.** While the catalog is salvaging, ListBuckets also checks each removed entry against its bucket's policy, and stores it again if the bucket exists.
+**Fix.** The roster [says which partitions have been rescued](bug-unknown-rescue.md). ListBuckets also checks each removed entry of such a partition against its bucket's policy, and stores it again if the bucket exists.
+A gateway's hourly sweep does the same. A first fix looked only while the catalog itself was salvaging, which missed a rescue of the bucket's partition alone, and an owner who listed nothing.
 
-**Test.** `TestABucketThatOnlyAGuestHasWrittenToSinceARescueIsListed`.
+**Tests.** `TestABucketThatOnlyAGuestHasWrittenToSinceARescueIsListed`, `TestABucketThatOnlyAGuestHasWrittenToIsListedIfItAloneWasRescued` and `TestABucketThatOnlyAGuestHasWrittenToIsListedLongAfterARescue`.
 
-**Cost.** One more round for every ListBuckets. For 30 generations after a rescue it also reads the whole catalog, and the policy of each bucket that was lately deleted.
+**Cost.** Once a cooperative has had a rescue, each ListBuckets and each sweep reads the whole catalog. For 30 generations after a bucket is deleted in a partition that was ever rescued, ListBuckets needs that partition too.
 
-**Still open.** If only the bucket's partition was rescued, or the owner lists nothing in that time, the bucket stays unlisted until the owner writes to it or makes it again. `TestABucketThatOnlyAGuestHasWrittenToIsListedLongAfterARescue` is the expected failure.
-To check removed entries always would make ListBuckets fail at night for buckets that no longer exist.
+**Still open.** The removal's tombstone expires after 30 generations, and nothing then has the bucket's name. `TestABucketThatOnlyAGuestHasWrittenToIsListedAfterItsOwnersAbsence` is the expected failure.
+To keep such names for ever would let deleted buckets fill a member's quota of records. To check the removed entries of all partitions would make ListBuckets fail at night for buckets that no longer exist.

@@ -85,15 +85,9 @@ type Lookup struct {
 }
 
 // MayBeOvertaken reports whether the record is from before a rescue whose lost laptops may still bring a later one back.
-func (l Lookup) MayBeOvertaken() bool { return l.Salvaging() && l.Age > l.sinceRescue() }
-
-// Salvaging reports whether a rescue's lost laptops may still bring records back.
-func (l Lookup) Salvaging() bool {
-	return l.Generation >= seat.RecoveryLeap && l.sinceRescue() < seat.SalvageGenerations
-}
-
-func (l Lookup) sinceRescue() uint64 {
-	return seat.Passed(l.Generation) - l.Generation/seat.RecoveryLeap
+func (l Lookup) MayBeOvertaken() bool {
+	since := seat.Passed(l.Generation) - l.Generation/seat.RecoveryLeap
+	return l.Generation >= seat.RecoveryLeap && since < seat.SalvageGenerations && l.Age > since
 }
 
 // Next is a version above the one that was read. Unlike a Reservation, it may lose to a write that failed earlier.
@@ -146,6 +140,8 @@ type Index interface {
 	// again. With no changes it takes one quorum round. Entries passed before an error count as seen.
 	// It also returns the policy's version. An entry with the zero version is of a name that the seats no longer have.
 	Changes(ctx context.Context, bucket Bucket, since Cursor, apply func([]Entry) error) (Cursor, Version, error)
+	// Rescued lists the partitions that have ever been rescued, by this device's roster.
+	Rescued() []uint16
 }
 
 // Upload is a group of blocks that a holder asks about.

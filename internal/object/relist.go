@@ -2,6 +2,7 @@ package object
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"keyroute.example/keyroute/internal/index"
@@ -29,22 +30,33 @@ func (b *bucket) relist(ctx context.Context, p *policy, generation uint64) {
 	})
 }
 
-// removedEntries lists those of own buckets, while a rescue of the catalog may bring back removals whose buckets live on.
-// Only guests may have written there since, and they cannot list a bucket again.
+// removedEntries lists those of own buckets whose deletion a rescue may have undone. Only guests may have written there
+// since, and they cannot list a bucket again.
 func (g *Gateway) removedEntries(ctx context.Context) (removed []format.Summary, _ error) {
-	c := g.catalog
-	lookup, err := g.Index.Get(ctx, c.id, index.PolicyName)
-	if err != nil || !lookup.Salvaging() {
-		return nil, explain(err)
+	c, rescued := g.catalog, g.Index.Rescued()
+	if len(rescued) == 0 {
+		return nil, nil
 	}
-	_, _, err = g.Index.Changes(ctx, c.id, index.Cursor{}, func(entries []index.Entry) error {
+	_, _, err := g.Index.Changes(ctx, c.id, index.Cursor{}, func(entries []index.Entry) error {
 		for _, entry := range entries {
 			s, err := format.OpenSummary(c.ownKeys, entry)
-			if err == nil && entry.Deleted && strings.HasPrefix(s.Name, format.KindBucket) && !isSharedName(bucketOf(s.Name)) {
+			if err != nil || !entry.Deleted || !strings.HasPrefix(s.Name, format.KindBucket) {
+				continue
+			}
+			if name := bucketOf(s.Name); !isSharedName(name) && slices.Contains(rescued, g.ownBucket(name).id.Partition()) {
 				removed = append(removed, s)
 			}
 		}
 		return nil
 	})
 	return removed, explain(err)
+}
+
+// relistRemoved has ListBuckets check those entries before they expire, as the member may not ask for that long.
+func (g *Gateway) relistRemoved(ctx context.Context) error {
+	removed, err := g.removedEntries(ctx)
+	if len(removed) > 0 {
+		_, err = g.Buckets(ctx)
+	}
+	return err
 }

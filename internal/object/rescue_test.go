@@ -1,6 +1,7 @@
 package object_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -81,11 +82,13 @@ func (a *album) loseAfter(writes func()) (gone []*indextest.Host) {
 }
 
 // rescue restarts every partition that is in use.
-func (a *album) rescue() {
+func (a *album) rescue() { a.rescueOf(a.Founds) }
+
+func (a *album) rescueOf(wanted func(partition uint16) bool) {
 	device := a.Gateway("owner")
 	cases, err := rescue.Survey(a.t.Context(), device.Endpoint, a.Roster)
 	want(a.t, err, nil)
-	plan := rescue.NewPlan(slices.DeleteFunc(cases, func(c rescue.Case) bool { return !a.Founds(c.Next.Partition) }))
+	plan := rescue.NewPlan(slices.DeleteFunc(cases, func(c rescue.Case) bool { return !wanted(c.Next.Partition) }))
 	for home := range 3 {
 		plan.Sign(a.Roster.Current(), a.Member(fmt.Sprint("home ", home)))
 	}
@@ -384,16 +387,57 @@ func TestABucketThatOnlyAGuestHasWrittenToSinceARescueIsListed(t *testing.T) {
 	})
 }
 
+// The catalog's seats carry on, so it has had the removal all along.
+func TestABucketThatOnlyAGuestHasWrittenToIsListedIfItAloneWasRescued(t *testing.T) {
+	inAlbum(t, 5, func(a *album) {
+		_, _, shared := a.share("friend", true)
+		for _, h := range a.Hosts[:3] {
+			time.Sleep(time.Minute)
+			h.Kill()
+		}
+		want(a.t, a.owner.DeleteBucket(a.t.Context(), bucket), nil)
+		each := func(hosts []*indextest.Host, do func(*indextest.Host)) {
+			for _, h := range hosts {
+				do(h)
+			}
+			time.Sleep(time.Minute)
+		}
+		each(a.Hosts[3:], (*indextest.Host).Sleep)
+		each(a.Hosts[:3], (*indextest.Host).Start)
+		a.rescueOf(func(p uint16) bool { return p == a.Bucket.Partition() })
+		a.wake(a.Hosts[3:])
+		guest, _ := a.gateway("friend")
+		a.put(guest, shared, "his")
+		g, _ := a.gateway("owner")
+		if buckets, err := g.Buckets(a.t.Context()); len(buckets) != 1 {
+			a.t.Fatalf("the buckets are %v, %v", buckets, err)
+		}
+	})
+}
+
 func TestABucketThatOnlyAGuestHasWrittenToIsListedLongAfterARescue(t *testing.T) {
+	listedLongAfterARescue(t, 5*time.Minute)
+}
+
+func TestABucketThatOnlyAGuestHasWrittenToIsListedAfterItsOwnersAbsence(t *testing.T) {
 	if knownbug.Open(t, "guest-write-unlisted", `the buckets are \[\]`) {
 		return
 	}
+	listedLongAfterARescue(t, 0)
+}
+
+// listedLongAfterARescue has the owner's device run for so long, with no request, before the removal's tombstone expires.
+func listedLongAfterARescue(t *testing.T, running time.Duration) {
 	inAgingAlbum(t, 5, time.Minute, func(a *album) {
 		_, _, shared := a.share("friend", true)
 		gone := a.loseAfter(func() { want(a.t, a.owner.DeleteBucket(a.t.Context(), bucket), nil) })
 		guest, _ := a.gateway("friend")
 		a.put(guest, shared, "his")
 		a.wake(gone)
+		ctx, cancel := context.WithTimeout(a.t.Context(), running)
+		defer cancel()
+		idle := object.New(object.Config{Member: a.Member("owner"), Index: a.Gateway("owner"), UploadExpiry: 7 * time.Hour})
+		want(a.t, idle.Run(ctx), nil)
 		time.Sleep(seat.SalvageGenerations * time.Minute)
 		g, _ := a.gateway("owner")
 		if buckets, err := g.Buckets(a.t.Context()); len(buckets) != 1 {
