@@ -160,6 +160,7 @@ func TestARunThatOpensItsFileLateKeepsANote(t *testing.T) {
 			t.Fatal(err)
 		}
 		s := open(t, config)
+		synctest.Wait() // for its second attempt, which follows at once
 		if err := os.Remove(config.Dir); err != nil || s.Failure() == nil {
 			t.Fatal("it has opened;", err)
 		}
