@@ -1,20 +1,22 @@
 package indexsim
 
 import (
+	"flag"
 	"log/slog"
 	"testing"
 	"testing/synctest"
-
-	"keyroute.example/keyroute/internal/knownbug"
 )
 
-// This seed revokes every founder during the founding. About one run in twenty is late.
+// stewardRuns is zero because each takes two seconds, and a duel showed in only one of 25. Set it after a change to how
+// promises are rationed (journal/bug-steward-duel.md).
+var stewardRuns = flag.Int("stewards", 0, "how often to run the seed in which many stewards compete")
+
+// In this seed all three seats are revoked within two seconds, in the middle of a change, and one keeps restarting.
 func TestStewardsSettleWithinAMinute(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Sometimes(t, "steward-duel", "convergence: not within") {
-		return
+	if *stewardRuns == 0 {
+		t.Skip("it needs -stewards")
 	}
-	for range 60 {
+	for range *stewardRuns {
 		synctest.Test(t, func(t *testing.T) { Run(t, 910001, Churn, slog.New(slog.DiscardHandler)) })
 	}
 }

@@ -51,17 +51,32 @@ func (pr *proposer) stalls() bool {
 	return pr.duty(pr.outlook.Config.Partition).stalled()
 }
 
+// withholds reports whether a proposer must wait for a new promise.
+func (st *stall) withholds(from identity.Key) bool {
+	for key, at := range st.promised {
+		if time.Since(at) < promiseLease || key == from && time.Since(at) < promiseGap {
+			return true
+		}
+	}
+	return false
+}
+
+// engaged reports whether too few seats would promise just now. To ask anyway would begin the others' leases at different
+// times, after which many proposers could go on sharing the seats out between them.
+func (pr *proposer) engaged() bool {
+	old := pr.outlook.Config
+	return old.Quorum(slices.DeleteFunc(pr.reports.Voters(old), func(v seat.Voter) bool { return pr.reports[v.Seat.Key].Engaged })) == nil
+}
+
 // mayPromise reports whether a proposer gets a new promise now, and if so counts it.
 func (s *Mover) mayPromise(p uint16, to identity.Key) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	st := &s.duty(p).stall
+	if st.withholds(to) {
+		return false
+	}
 	if st.promises >= duelAfter {
-		for key, at := range st.promised {
-			if time.Since(at) < promiseLease || key == to && time.Since(at) < promiseGap {
-				return false
-			}
-		}
 		if st.promised == nil {
 			st.promised = map[identity.Key]time.Time{}
 		}
