@@ -424,6 +424,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`stalled-body-kept`](bug-stalled-body-kept.md): Requests whose body never came were never dropped
 - [`state-rots`](bug-state-rots.md): A flipped bit in a small file of state was believed
 - [`status-misses-disk`](bug-status-misses-disk.md): `status` did not name a sick disk
+- [`status-misses-lost-write`](bug-status-misses-lost-write.md): `status` said that the data was safe while the index lacked a write
 - [`status-no-repair`](bug-status-no-repair.md): `status` said "Nothing to repair" while blocks lacked a copy
 - [`status-no-rescue`](bug-status-no-rescue.md): Neither status nor doctor said that buckets waited for a rescue
 - [`status-samples-others`](bug-status-samples-others.md): A shared library hid the loss of a member's own objects from `status`

@@ -5,7 +5,11 @@ package index
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/record"
@@ -20,6 +24,8 @@ const (
 	keptMarks = 16384
 	// markGenerations ends well before a name that has been deleted since can be without its tombstone.
 	markGenerations = seat.TombstoneGenerations - 5
+	// Lacks reads so many names of each kind, and so many at once.
+	rereadNames, rereadAtOnce = 128, 16
 )
 
 // ErrWentBack is the ErrNoQuorum of a read that would otherwise have been stale.
@@ -31,6 +37,12 @@ type mark struct {
 	owner   identity.Key
 	rescues uint64
 	passed  uint64 // generations, at or before the earliest tombstone that can follow
+}
+
+// fullName is a record's.
+type fullName struct {
+	bucket Bucket
+	name   Name
 }
 
 // mark notes a record that a majority of the epoch has. generation is the record's.
@@ -69,4 +81,26 @@ func (c *Client) unmarkFormerMembers(view roster.View) {
 			c.marks.Remove(key)
 		}
 	}
+}
+
+// Lacks reports whether the seats are found to lack a version that this device has written or read. It reads again the names
+// that were last refused for that reason, and those last written, which a disk that goes back in time loses first.
+func (c *Client) Lacks(ctx context.Context) bool {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(rereadAtOnce)
+	for _, name := range slices.Concat(c.refused.Keys(), c.written.Keys()) {
+		group.Go(func() error {
+			if ctx.Err() != nil {
+				return nil
+			}
+			_, _, err := c.read(ctx, name.bucket, name.name, nil)
+			if errors.Is(err, ErrWentBack) {
+				return err
+			} else if err == nil {
+				c.refused.Remove(name)
+			}
+			return nil // other failures show nothing
+		})
+	}
+	return group.Wait() != nil
 }

@@ -140,3 +140,32 @@ func TestARescueIsAdvisedOnceEverySeatHasBeenRestored(t *testing.T) {
 		s.Await(2*time.Minute, "the advice", func() bool { return s.Hosts[0].Server.Halts().Hopeless == 1 })
 	})
 }
+
+// Every seat is put back from an image, so no listing shows the name.
+func TestADeviceFindsOutThatTheSeatsLackAWrite(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		disks, reader := [][]byte{s.Hosts[0].Disk(), s.Hosts[1].Disk(), s.Hosts[2].Disk()}, s.Gateway("owner")
+		s.put("b", "1")
+		s.expect(reader, "b", "1")
+		expect := func(when string, want bool) {
+			if writer, reader := s.gw.Lacks(s.t.Context()), reader.Lacks(s.t.Context()); writer != want || reader != want {
+				s.t.Fatalf("%s, the writer says %v and the reader %v", when, writer, reader)
+			}
+		}
+		expect("at first", false)
+		for i, h := range s.Hosts {
+			h.Restore(disks[i])
+		}
+		start(s.Hosts...)
+		time.Sleep(time.Minute)
+		if got, err := s.getKnowing(reader, "b"); err == nil {
+			s.t.Fatalf("b is %q", got)
+		}
+		expect("after the restore", true)
+		s.put("b", "2")
+		expect("once it is written again", false)
+	})
+}

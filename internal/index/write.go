@@ -207,6 +207,7 @@ func (c *Client) PutBelow(ctx context.Context, bucket Bucket, r Record, generati
 		return Version{}, err
 	}
 	c.mark(bucket, r.Entry, generation, result.Config)
+	c.written.Add(fullName{bucket, r.Entry.Name}, struct{}{})
 	if dead, err := c.isLeftover(ctx, bucket, r, result.Floor); err != nil {
 		return Version{}, err
 	} else if dead {

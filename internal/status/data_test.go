@@ -108,3 +108,12 @@ func TestASharedLibraryDoesNotCrowdAMembersOwnObjectsOutOfTheSample(t *testing.T
 		t.Errorf("%d of the member's 3 objects were checked", n)
 	}
 }
+
+func TestDataIsNotCalledSafeWhileTheIndexLacksAWrite(t *testing.T) {
+	for lacks, want := range map[bool]Level{false: Good, true: Trouble} {
+		s := &Service{cfg: Config{Objects: &library{}, Lacks: func(context.Context) bool { return lacks }}}
+		if d := s.checkData(t.Context(), rostertest.New().Current(), Report{}, nil, Sample); d.Level != want || d.WentBack != lacks {
+			t.Errorf("lacks: %v: %+v", lacks, d)
+		}
+	}
+}

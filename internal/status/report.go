@@ -106,6 +106,8 @@ type Data struct {
 	Short   int `json:"short_of_copies"`     // readable, but an awake holder lacks it
 	Asleep  int `json:"all_holders_asleep"`
 	Missing int `json:"missing"` // every laptop has answered or is gone, and none has it
+	// WentBack says that the index lacks a version which this device has written or read.
+	WentBack bool `json:"went_back,omitempty"`
 	// FewestHomes is the least number of homes that confirmed a checked block.
 	FewestHomes int  `json:"fewest_homes"`
 	counted     bool // every bucket could be listed

@@ -118,7 +118,9 @@ type Config struct {
 	Now        func() time.Time
 	// Unconfirmed lists the member's shared buckets that wait for `keyroute device rekey`. It may be nil.
 	Unconfirmed func(context.Context) ([]object.Sharing, error)
-	Trouble     func() (text string, shutOut bool) // what is wrong with this device's membership, if anything; may be nil
+	// Lacks reports whether the index lacks a version that this device has written or read. It may be nil.
+	Lacks   func(context.Context) bool
+	Trouble func() (text string, shutOut bool) // what is wrong with this device's membership, if anything; may be nil
 }
 
 // Service answers other devices' questions about this one, and makes this one's reports.
