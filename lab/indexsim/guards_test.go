@@ -66,7 +66,7 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestAnOldDiskIsNoHeir",
 	},
 	{
-		"founders ask further hosts", "moves/propose.go",
+		"founders ask further hosts", "moves/probe.go",
 		"extraAsked = 4", "extraAsked = 0",
 		"TestWipedFoundersDoNotFoundAgain",
 	},
@@ -86,7 +86,7 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestProposerThatMissedAWriteMergesIt",
 	},
 	{
-		"records are installed before seats are named", "moves/propose.go",
+		"records are installed before seats are named", "moves/install.go",
 		"report.Sum == merged.Sum", "true",
 		"TestProposerThatMissedAWriteMergesIt",
 	},
@@ -366,7 +366,7 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestAWriteNeedsTwoAdmittedSeats",
 	},
 	{
-		"a steward drops what the partition forgot", "moves/propose.go",
+		"a steward drops what the partition forgot", "moves/install.go",
 		"from, copies.Mirror, pace.Index)", "from, copies.Merge, pace.Index)",
 		"TestAStewardRevivesNoForgottenWrite",
 	},
@@ -426,7 +426,7 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestARottenNameIsNotTakenForAbsent",
 	},
 	{
-		"a hint is confirmed by a ping", "moves/propose.go",
+		"a hint is confirmed by a ping", "moves/probe.go",
 		"old.Has(key) && !pr.Peers.Confirm(ctx, key)", "key.IsZero()",
 		"TestHintAloneMovesNoSeat",
 	},
