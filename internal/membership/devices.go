@@ -63,8 +63,9 @@ func (d *Desk) AddLaptop(ctx context.Context, text string, ask AskPhrase) error 
 		return fmt.Errorf("%s was revoked, which is for ever: run `keyroute donate` on it again, in a new directory", offer.Name)
 	case len(homes) == 0:
 		return fmt.Errorf("you keep no home yet: ask %d members to run `keyroute home add %s`", d.state.Threshold(), me.Short())
-	case d.state.RoomForDevice(me) != nil:
-		return errors.New("you have as many devices as a member may: revoke those that you no longer use")
+	}
+	if err := d.state.RoomForDevice(me); err != nil {
+		return fmt.Errorf("%s cannot be added, as %w", offer.Name, err)
 	}
 	p, err := d.phraseOf(me, ask)
 	if err != nil {

@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -39,6 +41,20 @@ func TestALaptopAddedDuringAHandOverGoesWithTheHome(t *testing.T) {
 	o.hear(o.Votes(o.proposedHandOver().Motion, "m1 m7")...)
 	if d, _ := o.desk().state.Device(rostertest.Key("new")); d.Member != rostertest.Key("m7") {
 		t.Errorf("the heir does not keep it: %+v", d)
+	}
+}
+
+// Revoking devices is for ever, and does not help a member who only has to wait.
+func TestALaptopThatHasNoRoomIsRefusedWithTheRostersReason(t *testing.T) {
+	o := newOffice(t, 3, 3, "m0-pc")
+	var claims []statement.Statement
+	for i := range statement.MaxDevices {
+		claims = append(claims, o.Claim("m0", fmt.Sprint("phone", i), ""))
+	}
+	o.hear(claims...)
+	offer := statement.NewOffer(o.Cooperative, rostertest.Secret("new"), rostertest.Key("m0"), "new", 1e9)
+	if err := o.desk().AddLaptop(t.Context(), paste.Encode(paste.Offer, offer), phraseOf("m0")); !errors.Is(err, ledger.ErrManyDevices) {
+		t.Error(err)
 	}
 }
 
