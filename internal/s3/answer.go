@@ -14,7 +14,7 @@ const (
 	// signGap is the longest that a waiting client hears nothing. The aws cli gives up after 60 s of silence,
 	// and can then exit 0 with nothing stored.
 	signGap = 22 * time.Second
-	// holdWithin is how soon a client that expects leave to send its body is told to wait. It would start after a second.
+	// holdWithin is how soon a client that expects leave to send its body is told to wait, or to go ahead. Most allow a second.
 	holdWithin = 400 * time.Millisecond
 	// signsKept is how many bytes of an unfinished answer are kept back, to be sent one at a time while the rest is awaited.
 	signsKept = 256
@@ -40,6 +40,7 @@ type answer struct {
 	mu      sync.Mutex
 	timer   *time.Timer
 	due     time.Time // of the next sign
+	hasty   bool      // the client has asked for leave to send, and will not wait for it
 	interim bool      // one is unfinished
 	unsent  string    // of its first line
 	begun   bool      // the status has been written
@@ -54,10 +55,19 @@ func takesInterim(r *http.Request) bool {
 	return r.ProtoMajor == 1 && r.ProtoMinor > 0 && fromSDK(r) && !strings.Contains(r.UserAgent(), "aws-sdk-java")
 }
 
-// fromSDK reports whether one of Amazon's SDKs sent the request. Older versions of boto3 and the aws cli give only their names.
+// fromSDK reports whether one of Amazon's SDKs sent the request. Ruby's and older versions of botocore give only their names.
 func fromSDK(r *http.Request) bool {
-	return r.Header.Get("Amz-Sdk-Request") != "" || fromBotocore(r)
+	return r.Header.Get("Amz-Sdk-Request") != "" || waitsForLeave(r)
 }
+
+// waitsForLeave reports whether a client is known to hold its body for as long as an interim answer is unfinished.
+// Other SDKs go by a timer. They then send it anyway, or never.
+func waitsForLeave(r *http.Request) bool {
+	return fromBotocore(r) || strings.HasPrefix(r.UserAgent(), "aws-sdk-ruby")
+}
+
+// canBeHeld reports whether a client's body can be kept back until the line has room.
+func canBeHeld(r *http.Request) bool { return takesInterim(r) && waitsForLeave(r) }
 
 func fromBotocore(r *http.Request) bool {
 	return strings.Contains(r.UserAgent(), "Botocore/") || strings.HasPrefix(r.UserAgent(), "aws-cli/")
@@ -73,7 +83,7 @@ func newAnswer(w http.ResponseWriter, r *http.Request, gone func()) *answer {
 	}
 	first := signGap
 	if r.ContentLength != 0 && expectsContinue(r) {
-		first = holdWithin
+		first, a.hasty = holdWithin, !waitsForLeave(r)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -98,6 +108,9 @@ func (a *answer) sign() {
 			a.gone()
 		}
 	case a.begun, a.raw == nil:
+	case a.hasty:
+		a.hasty = false
+		a.writeRaw(interimLine + interimEnd)
 	case !a.awaited.IsZero() && time.Since(a.awaited) > signGap/2: // it may have stopped to read the interim answer
 		a.endInterim()
 	default:
@@ -147,6 +160,7 @@ func (a *answer) allowWrite() { _ = a.control.SetWriteDeadline(time.Now().Add(cl
 func (a *answer) invite() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.hasty = false
 	a.endInterim()
 	a.allowWrite()
 	a.putOff()

@@ -76,7 +76,7 @@ func (c impatient) Write(p []byte) (int, error) {
 // ask sends a request's head on a new connection.
 func (p *pipes) ask(method, target, body string, headers ...string) net.Conn {
 	r := httptest.NewRequest(method, "http://localhost"+target, strings.NewReader(body))
-	r.Header.Set("User-Agent", "test")
+	r.Header.Set("User-Agent", "aws-sdk-ruby3/3")
 	r.Header.Set("Amz-Sdk-Request", "attempt=1")
 	for i := 0; i < len(headers); i += 2 {
 		r.Header.Set(headers[i], headers[i+1])
@@ -521,6 +521,55 @@ func TestAChunkedBodyWaitsByItsDeclaredLength(t *testing.T) {
 		for _, client := range clients {
 			client.Close()
 		}
+	})
+}
+
+// JavaScript's SDK of late 2024 never sends its body if leave takes over a second, and no sign puts off rclone's time-out.
+func TestAnSDKThatDoesNotWaitIsInvitedWithinASecond(t *testing.T) {
+	for _, agent := range []string{"aws-sdk-js/3.700.0", "rclone/v1.70"} {
+		for _, store := range []object.Store{takingStore{seconds: 50}, lateStore{takingStore{seconds: 1}}} {
+			withPipes(t, store, func(p *pipes) {
+				body := strings.Repeat("x", 2<<20)
+				var clients sync.WaitGroup
+				for range 5 {
+					clients.Go(func() {
+						conn := p.ask("PUT", "/box/a", body, "Expect", "100-continue", "User-Agent", agent)
+						defer conn.Close()
+						from, asked := bufio.NewReader(impatient{conn}), time.Now()
+						response, err := http.ReadResponse(from, nil)
+						if err != nil || response.StatusCode != http.StatusContinue || time.Since(asked) >= time.Second {
+							p.Errorf("%s, %T: after %v: %v", agent, store, time.Since(asked), err)
+							return
+						}
+						clients.Go(func() { _, _ = io.WriteString(conn, body) })
+						if response, err = final(from); err != nil || response.StatusCode != 200 {
+							p.Errorf("%s, %T: %v, %v", agent, store, response, err)
+						}
+					})
+				}
+				clients.Wait()
+			})
+		}
+	}
+}
+
+// lateStore takes a while over the index before it reads a body.
+type lateStore struct{ object.Store }
+
+func (s lateStore) Put(ctx context.Context, bucket, key string, attributes object.Attributes, body object.Body) (object.Summary, error) {
+	time.Sleep(2 * time.Second)
+	return s.Store.Put(ctx, bucket, key, attributes, body)
+}
+
+// It gives up after a minute, and by default sends no Amz-Sdk-Request.
+func TestRubysSDKIsKnownByItsName(t *testing.T) {
+	withPipes(t, takingStore{seconds: 100}, func(p *pipes) {
+		body := strings.Repeat("x", 1<<20)
+		conn := p.ask("PUT", "/box/a", body, "Amz-Sdk-Request", "")
+		_, _ = io.WriteString(conn, body)
+		status, _, err := wholeAnswer(conn)
+		must(p, err)
+		equal(p, "status", status, 200)
 	})
 }
 

@@ -62,7 +62,7 @@ func (b *clientBody) Read(p []byte) (int, error) {
 		}
 	}
 	b.begun.Store(true)
-	if !takesInterim(b.r.Request) {
+	if !canBeHeld(b.r.Request) {
 		if err := b.r.awaitTurns(); err != nil {
 			return 0, err
 		}
@@ -86,7 +86,7 @@ func (b *clientBody) Read(p []byte) (int, error) {
 }
 
 func (b *clientBody) invite() error {
-	if length := bodyLength(b.r.Request); !takesInterim(b.r.Request) || length >= 0 && length <= freeBody {
+	if length := bodyLength(b.r.Request); !canBeHeld(b.r.Request) || length >= 0 && length <= freeBody {
 		b.r.w.invite()
 		return nil
 	}
