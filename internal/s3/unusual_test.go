@@ -70,6 +70,14 @@ func TestACopyOntoItselfMayOnlyAddAChecksum(t *testing.T) {
 	equal(t, "metadata", fmt.Sprint(header["x-amz-meta-kept"]), "[yes]") //nolint:staticcheck // it is sent in lower case
 }
 
+// s3cmd names the storage class in every copy, and its mv then deletes the source.
+func TestACopyOntoItselfWithOnlyAStorageClassIsForSDKsAlone(t *testing.T) {
+	d, _ := twoDesks(t)
+	d.expect(200, "PUT", "/box/k", "bytes")
+	d.expect(400, "PUT", "/box/k", "", "X-Amz-Copy-Source", "box/k", "X-Amz-Storage-Class", "STANDARD")
+	d.expect(200, "PUT", "/box/k", "", "X-Amz-Copy-Source", "box/k", "X-Amz-Storage-Class", "STANDARD", "Amz-Sdk-Request", "attempt=1")
+}
+
 func TestGetObjectAttributesHonoursConditions(t *testing.T) {
 	d, _ := twoDesks(t)
 	d.expect(200, "PUT", "/box/k", "bytes")

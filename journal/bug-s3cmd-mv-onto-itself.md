@@ -1,0 +1,13 @@
+# `s3cmd mv` of a file into its own folder deleted it
+
+**Fixed, for a plain copy.** **Found by** a model tester of the clients.
+
+**How it showed.** `s3cmd mv s3://box/d/f s3://box/d/` exited with 0, and the object was gone.
+
+**Cause.** A copy onto itself must change something, and any storage class counted as that. s3cmd sends one with every copy, and then deletes the source.
+
+**Fix.** The class counts only from Amazon's SDKs, which send it when told to. So `aws s3 cp --storage-class` onto itself works as before.
+
+**Test.** `TestACopyOntoItselfWithOnlyAStorageClassIsForSDKsAlone`. The tester's script passes.
+
+**Left.** By s3cmd's source, a move with new metadata, or of a file that it copies in parts, still deletes. Those requests are the same as those of `s3cmd modify`, which must work. The manual lists it.
