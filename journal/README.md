@@ -162,6 +162,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`awake-copies-not-asked`](bug-awake-copies-not-asked.md): A read got "every laptop is asleep" while all three copies were awake
 - [`aws-silent-copy`](bug-aws-silent-copy.md): `aws s3 cp` between buckets exited with 0, and there was no copy
 - [`aws-spins`](bug-aws-spins.md): If the node stopped during an upload, the aws cli and boto3 spun for ever
+- [`backdated-conditions`](bug-backdated-conditions.md): Dating an upload by its start made two conditions answer wrongly
 - [`batch-delete`](bug-batch-delete.md): A batch delete got 503 while it made progress, on every try
 - [`beating-host`](bug-beating-host.md): A host that beat but never answered was never replaced
 - [`big-copy`](bug-big-copy.md): A copy of over 5 GiB to another bucket could never be read
@@ -248,6 +249,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`invitation-lacks-open-host`](bug-invitation-lacks-open-host.md): An invitation did not name the one open host
 - [`invitation-twice`](bug-invitation-twice.md): Vouching for an invitation's second user shut the first out
 - [`java-expect`](bug-java-expect.md): On a busy line, Java's HTTP clients could not upload with `Expect: 100-continue`
+- [`js-held-body`](bug-js-held-body.md): JavaScript's SDK stalled for minutes, and lost uploads, on a healthy line
 - [`js2-silent-copy`](bug-js2-silent-copy.md): A slow copy that failed never ended for version 2 of Amazon's JavaScript SDK
 - [`keepers-leave`](bug-keepers-leave.md): When three of six keepers left, nobody could settle again
 - [`key-race`](bug-key-race.md): A removed S3 key went on working if another `key` command ran beside it
@@ -295,6 +297,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`no-room-for-repair`](bug-no-room-for-repair.md): Repair stopped with the disks half empty
 - [`no-status-line`](bug-no-status-line.md): A read that failed after a few bytes had no status line
 - [`offer-test`](bug-offer-test.md): The test of a full laptop's seats could pick a laptop that was not full
+- [`offset-hides-changes`](bug-offset-hides-changes.md): With `clock_offset`, `aws s3 sync` never backed up a changed file
 - [`old-code`](bug-old-code.md): An old `--all` code replaced the present one
 - [`old-index-rot`](bug-old-index-rot.md): Rot in an index of 0.1 or 0.2 stopped a bucket after the upgrade, or crashed the node
 - [`old-link`](bug-old-link.md): A version 2 link for 30 days is refused at first, and works from day 23
@@ -328,6 +331,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`quick-restarts`](bug-quick-restarts.md): Quick restarts with one of three homes asleep blocked new buckets
 - [`quota-early`](bug-quota-early.md): A quota was "used up" at 77%
 - [`quota-not-freed`](bug-quota-not-freed.md): A quota was "used up" with an empty bucket
+- [`rationed-told-to-revoke`](bug-rationed-told-to-revoke.md): `device add` told a member who only had to wait to revoke devices
 - [`reader-writes`](bug-reader-writes.md): A guest who "may read" wrote and deleted
 - [`readmitted-member`](bug-readmitted-member.md): One lapsed vote deleted every bucket of a readmitted member
 - [`recover-keeps-all-eras`](bug-recover-keeps-all-eras.md): An interrupted `recover` left every future key on the device for good
@@ -377,7 +381,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rewritten-backup`](bug-rewritten-backup.md): A backup that had to be rewritten was not seen to be one
 - [`rot-forgotten`](bug-rot-forgotten.md): A restart forgot the rot that had been found
 - [`rot-seen-not-mended`](bug-rot-seen-not-mended.md): `status` found rotten copies, and nothing mended them
+- [`ruby-no-signs`](bug-ruby-no-signs.md): Ruby's SDK got no signs of life, and timed out on a full line
 - [`s3cmd-interim`](bug-s3cmd-interim.md): An s3cmd request that took over 22 s ended the command with "100 (Continue)"
+- [`s3cmd-mv-onto-itself`](bug-s3cmd-mv-onto-itself.md): `s3cmd mv` of a file into its own folder deleted it
 - [`s3fs-complete`](bug-s3fs-complete.md): `cp` into an s3fs mount exited with 0, and the file was not stored
 - [`s3fs-slow-line`](bug-s3fs-slow-line.md): s3fs could not store 50 MB over a line of 1 Mbit/s
 - [`same-start-304`](bug-same-start-304.md): Two uploads that began in one second got one date, however far apart they ended

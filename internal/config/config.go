@@ -32,7 +32,7 @@ type Config struct {
 	Sleep      string  `json:"sleep,omitempty"` // when a host on mains may sleep; empty is SleepLid
 	CacheMB    int     `json:"cache_mb"`
 	Spare      float64 `json:"spare"` // bytes of spare copies for each byte of data; zero for none
-	// ClockOffset is added to the wall clock, which puts the dates of objects right. It is zero because most clocks are
+	// ClockOffset is added to the wall clock, which puts right the dates of links and of other machines' uploads. It is zero because most clocks are
 	// right, and no order of writes rests on one (journal/versions-reservations.md). Set it if the system's cannot be corrected.
 	ClockOffset Duration `json:"clock_offset"`
 	Control     string   `json:"control"` // loopback address of the status page and control API

@@ -87,12 +87,16 @@ const sameStart = 2
 // meanwhile is so newer than its backup, and a sync sends it again.
 func (s *slot) commitUpload(ctx context.Context, c format.Content, generation uint64, began time.Time) (format.Summary, error) {
 	c = s.stamp(c)
-	now, date := c.Summary.Modified, began.UnixMilli()
+	lag := clientLag(ctx)
+	now, date := c.Summary.Modified, began.Add(-lag).UnixMilli()
 	// A condition could not tell it from a version of the same second, which may have been moved on so too.
 	if replaced := s.latestStamp(false) / 1000; replaced >= date/1000 && replaced-date/1000 <= sameStart {
 		date = (replaced + 1) * 1000
 	}
-	c.Summary.Modified, c.Summary.Earlier = min(date, now), now-1000
+	c.Summary.Modified = min(date, now-lag.Milliseconds())
+	if len(s.Held) > 0 { // clients could fetch the old version until now
+		c.Summary.Earlier = now - 1000
+	}
 	return c.Summary, s.put(ctx, s.Version, c, generation)
 }
 

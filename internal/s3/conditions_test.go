@@ -113,6 +113,60 @@ func TestAnObjectIsDatedByTheStartOfItsUpload(t *testing.T) {
 	}
 }
 
+func TestANamesFirstVersionIsUnmodifiedSinceItsDate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, _ := twoDesks(t)
+		later := time.Now().Add(2 * time.Second).UTC().Format(http.TimeFormat)
+		url, completion := d.startUpload("/box/a", "new")
+		time.Sleep(8 * time.Second)
+		d.expect(200, "POST", url, completion)
+		d.expect(200, "GET", "/box/a", "", "If-Unmodified-Since", later)
+		d.expect(304, "GET", "/box/a", "", "If-Modified-Since", later)
+		time.Sleep(time.Hour) // for the gateway's tidying
+	})
+}
+
+func TestAClientThatFetchedAsAnUploadBeganSeesTheChange(t *testing.T) {
+	if knownbug.Open(t, "backdated-conditions", `got 304`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		d, _ := twoDesks(t)
+		defer time.Sleep(time.Hour) // for the gateway's tidying
+		d.expect(200, "PUT", "/box/a", "old")
+		time.Sleep(time.Minute)
+		fetched := time.Now().UTC().Format(http.TimeFormat)
+		url, completion := d.startUpload("/box/a", "new")
+		time.Sleep(8 * time.Second)
+		d.expect(200, "POST", url, completion)
+		d.expect(200, "GET", "/box/a", "", "If-Modified-Since", fetched)
+	})
+}
+
+// The files of a client on the gateway's machine have the times of its uncorrected clock.
+func TestAnUploadIsDatedNoLaterThanByItsClientsClock(t *testing.T) {
+	for _, c := range []struct {
+		from         string
+		offset, want time.Duration
+	}{{"127.0.0.1:1", time.Hour, 0}, {"127.0.0.1:1", -time.Hour, -time.Hour}, {"192.0.2.1:1", time.Hour, time.Hour}} {
+		synctest.Test(t, func(t *testing.T) {
+			d, _ := twoDesks(t)
+			d.ahead.Store(int64(c.offset))
+			handler := d.handler
+			d.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { r.RemoteAddr = c.from; handler.ServeHTTP(w, r) })
+			url, completion := d.startUpload("/box/parts", "new")
+			d.expect(200, "POST", url, completion)
+			for range 2 { // the second must not be moved on into the client's future
+				d.expect(200, "PUT", "/box/whole", "new")
+			}
+			for _, key := range []string{"/box/parts", "/box/whole"} {
+				equal(t, fmt.Sprint(c, key), d.expect(200, "GET", key, "").Header().Get("Last-Modified"), time.Now().Add(c.want).UTC().Format(http.TimeFormat))
+			}
+			time.Sleep(time.Hour) // for the gateway's tidying
+		})
+	}
+}
+
 // `aws s3 sync` copies an object of the same size only if it is newer than its copy.
 func TestAnOverwriteThroughASlowClockIsNewerThanAnEarlierCopy(t *testing.T) {
 	if knownbug.Open(t, "sync-slow-clock", `the overwrite is dated before the copy`) {

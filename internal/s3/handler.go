@@ -162,6 +162,9 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 		_ = r.conn.SetReadDeadline(start.Add(clientIdle))
 	}
 
+	if auth.IsLocal(hr.RemoteAddr) { // its files are dated by the clock that Now corrects
+		ctx = object.WithSlowClock(ctx, time.Until(h.auth.Now()))
+	}
 	err := h.serve(whileAwaited(ctx, h.auth.Now), r)
 	r.body.stop()
 	if err == nil && !r.w.given() {

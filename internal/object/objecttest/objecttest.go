@@ -142,7 +142,11 @@ func (s seats) Reserve(_ context.Context, bucket index.Bucket, name index.Name) 
 	counter, _ := record.NextCounter(prior.Counter, 1, policy.Floor)
 	s.reserved[key] = index.Version{Counter: counter, Tie: rand.Uint64()}
 	held := s.current(bucket, name)
-	return index.Reservation{Version: s.reserved[key], Policy: policy.Entry.Version, Generation: 1, Prior: prior, Replaces: held, Held: []index.Entry{held.Entry}}, err
+	reservation := index.Reservation{Version: s.reserved[key], Policy: policy.Entry.Version, Generation: 1, Prior: prior, Replaces: held}
+	if !held.Entry.Version.IsZero() {
+		reservation.Held = []index.Entry{held.Entry}
+	}
+	return reservation, err
 }
 
 func (s seats) Contents(_ context.Context, bucket index.Bucket, policy index.Record, check func(index.Lookup) error) (uint64, error) {

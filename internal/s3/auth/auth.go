@@ -150,7 +150,7 @@ func (a *Verifier) Verify(r *Request) (Signer, error) {
 		return Signer{}, refusal.Signature
 	}
 	switch age := a.Now().Sub(signed); {
-	case c.lifetime == 0 && isLocal(r.RemoteAddr) && time.Since(signed).Abs() <= maxSkew: // by the clock that Now corrects
+	case c.lifetime == 0 && IsLocal(r.RemoteAddr) && time.Since(signed).Abs() <= maxSkew: // by the clock that Now corrects
 	case age < -maxSkew, c.lifetime == 0 && age > maxSkew:
 		return Signer{}, refusal.Skewed
 	case c.lifetime != 0 && age > c.lifetime:
@@ -160,7 +160,8 @@ func (a *Verifier) Verify(r *Request) (Signer, error) {
 	return s, nil
 }
 
-func isLocal(address string) bool {
+// IsLocal reports whether a request's remote address is on this machine.
+func IsLocal(address string) bool {
 	from, err := netip.ParseAddrPort(address)
 	return err == nil && from.Addr().IsLoopback()
 }

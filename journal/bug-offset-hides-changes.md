@@ -1,0 +1,15 @@
+# With `clock_offset`, `aws s3 sync` never backed up a changed file
+
+**Fixed.** It came with the fix of [clock-offset](bug-clock-offset.md), and was never released. **Found by** a model tester of the clients.
+
+**How it showed.** A device's clock was an hour slow, and corrected by the setting. A change that kept a file's size, within an hour of its upload, was skipped for good, and the sync exited with 0.
+
+**Cause.** The object was dated by the corrected clock, and the file by the system's.
+
+**Fix.** An upload from loopback is dated by the earlier of the two. Clients on other machines keep the corrected one.
+
+**Test.** `TestAnUploadIsDatedNoLaterThanByItsClientsClock`. The tester's script passes.
+
+**Cost.** The setting does not cure [sync-slow-clock](bug-sync-slow-clock.md) for the device's own uploads. A client behind a tunnel counts as local, and may send a recent file twice.
+
+**Left.** A copy within a bucket is dated by the corrected clock.
