@@ -1,6 +1,6 @@
 # A backup that had to be rewritten was not seen to be one
 
-**Fixed where the restore leaves a sign.** Found by a model reviewer of the fix of [several-old-disks](bug-several-old-disks.md), by reading, and then shown on real processes.
+**Fixed where the restore leaves a sign.** Found by a model reviewer of the fix of [several-old-disks](bug-several-old-disks.md), by reading, and then shown on real processes. A model tester of the operator's tools found it too, as `old-backup-unseen`.
 
 **How it showed.** Five hosts ran 0.3, and two were backed up. Two others went off, and the three that were left were upgraded and took a write. The two backups were put back over their index files.
 With the two that had been off they gave the old version, still did once all five were up, and `status` said that the data was safe.

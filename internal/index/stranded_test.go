@@ -230,3 +230,21 @@ func TestOnlyAStrandedEpochTakesOrdersFromAHostWithoutASeat(t *testing.T) {
 		}
 	})
 }
+
+// The other two seats are a majority, but after a power cut they need the third disk.
+func TestARemovedLaptopIsKeptRunningWhileItHasASeat(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		time.Sleep(time.Minute)
+		kept, removed := s.Hosts[:2], s.Hosts[2]
+		each(kept, (*indextest.Host).Kill)
+		s.Dismiss(removed)
+		s.Grow(1)
+		start(kept...)
+		s.Await(2*time.Minute, "leave to switch it off", func() bool {
+			return !slices.ContainsFunc(s.except(removed), func(h *indextest.Host) bool { return h.Server.Stranded() > 0 })
+		})
+		removed.Kill()
+		time.Sleep(time.Minute)
+		s.put("a", "1")
+	})
+}

@@ -29,6 +29,7 @@ func (r *Repair) noteHalts(homes []Home, heard map[identity.Key]reply) {
 		steps = append(steps, "Some buckets wait for laptops that were removed or given up, or have lost their index. If those will not run again, run `keyroute rescue`.")
 	}
 	if r.Halted = strings.Join(steps, " "); r.Halted != "" {
+		r.lackCopies()
 		r.Level, r.Text = Trouble, r.Text+" "+r.Halted
 	}
 }

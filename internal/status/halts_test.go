@@ -19,7 +19,7 @@ func TestRepairSaysWhatTheIndexWaitsFor(t *testing.T) {
 	} {
 		heard := map[identity.Key]reply{{2}: {vitals: vitals{Work: work}}}
 		r := sumRepair(heard)
-		if r.noteHalts([]Home{{Laptops: []Laptop{dead}}}, heard); r.Level == Good || !strings.Contains(r.Text, want) {
+		if r.noteHalts([]Home{{Laptops: []Laptop{dead}}}, heard); r.Level == Good || !strings.Contains(r.Text, want) || strings.Contains(r.Text, "Nothing to repair") {
 			t.Errorf("%+v", r.Answer)
 		}
 		findings := Diagnose(t.TempDir(), Report{Repair: r})

@@ -201,8 +201,22 @@ func (s *Mover) tends(p uint16) bool {
 func (s *Mover) stewards(p uint16) bool { return s.duties[p] != nil && s.duty(p).steward }
 
 // Stranded counts the partitions that this host knows to rest on removed laptops, which must keep running meanwhile.
+// Any in which one still has a seat does, as the other seats may need its disk after a restart.
 func (s *Mover) Stranded() int {
 	partitions := map[uint16]bool{}
+	runsRemoved := func(key identity.Key) bool {
+		if s.Ranking.Admitted(key) {
+			return false
+		}
+		_, laptop := roster.Laptop(s.Roster.Current(), key)
+		return laptop && !s.BeliefOf(key).Absent()
+	}
+	for _, p := range s.Held() {
+		// A host that can store nothing does not keep up with the epochs.
+		if c := s.Store.Status(p).Config; !c.Parked() && slices.ContainsFunc(c.Keys(), runsRemoved) && !s.Ailing() {
+			partitions[p] = true
+		}
+	}
 	s.visits.mu.Lock()
 	defer s.visits.mu.Unlock()
 	for _, v := range s.visits.to {
