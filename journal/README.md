@@ -225,6 +225,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`fuzz-deadline`](bug-fuzz-deadline.md): Go reported the end of a fuzzer's time as a failure
 - [`garbage-fills-one`](bug-garbage-fills-one.md): One member's deleted objects could bring one host near its limit
 - [`garbage-returns`](bug-garbage-returns.md): Garbage could pass back and forth between its holders
+- [`get-breaks-off`](bug-get-breaks-off.md): A GET that could not finish began anyway, if one holder was awake
 - [`ghost-uploads`](bug-ghost-uploads.md): A bucket that was made again listed the uploads of the deleted one
 - [`given-up-for-good`](bug-given-up-for-good.md): A laptop that was once given up was never copied from again
 - [`gone-and-old-disk`](bug-gone-and-old-disk.md): A verdict or a revocation let one old disk undo writes
@@ -344,6 +345,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`removed-doctor`](bug-removed-doctor.md): `doctor` told the keeper of a removed laptop to offer more disk
 - [`removed-naps`](bug-removed-naps.md): After a nap of removed laptops, `status` said "Nothing to repair" while they had the only copies
 - [`removed-not-upgraded`](bug-removed-not-upgraded.md): `status` gave the signal to wipe removed laptops that had not been upgraded
+- [`removed-seat-wiped`](bug-removed-seat-wiped.md): `status` said "Nothing to repair" while a revoked laptop was a seat that the others needed
 - [`removed-seats`](bug-removed-seats.md): The index stayed on removed laptops that held every seat
 - [`repair-not-there`](bug-repair-not-there.md): `status` showed repair that was done, and passed over a removed laptop's disk
 - [`repair-room`](bug-repair-room.md): Altered programs can take the room that is kept for repair

@@ -76,8 +76,8 @@ type Blocks interface {
 	NewPrivateUpload(ctx context.Context, partition uint16, id, affinity UploadID, size int64) Upload
 	// Read fetches part of a block from any copy or cache. The caller does not change the result.
 	Read(ctx context.Context, read Read) ([]byte, error)
-	// Asleep reports whether none of a volume's required hosts seems to be awake. It is only a hint.
-	Asleep(volume Volume) bool
+	// Asleep reports whether some of a volume's required hosts seem to be away, and whether all do. It is only a hint.
+	Asleep(volume Volume) (some, all bool)
 	// Prefetch starts fetching a whole block that will probably be read soon. It is only a hint.
 	Prefetch(read Read)
 	// DropCache forgets all cached blocks.

@@ -3,6 +3,7 @@ package object
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,15 +16,21 @@ const (
 	probeEvery = 8
 	// maxProbes bounds the work before a long download's first byte.
 	maxProbes = 32
+	// A required host that is awake lacks the blocks that it slept through, until it hears from one that has them. That is
+	// rarer, and most volumes have a sleeper, so those get few probes, and only where they cost little beside the download.
+	thinProbes, thinFrom = 8, (probeEvery - 1) * format.PlainBlock
 )
 
 // reachable fails if a range has blocks that nobody awake can serve. A client can do something useful with
-// a refusal, and nothing with half an object. It costs no call while each volume has a required host awake.
+// a refusal, and nothing with half an object. It costs no call while every required host is awake.
 func (f *found) reachable(ctx context.Context, offset, length int64) error {
-	blocks, doubtful := f.bucket.g.Blocks, f.doubtful(offset, length)
+	blocks := f.bucket.g.Blocks
+	asleep, thin := f.doubtful(offset, length)
+	if length < thinFrom {
+		thin = nil
+	}
 	probes, ctx := errgroup.WithContext(ctx)
-	for i := range min(len(doubtful), maxProbes) {
-		read := doubtful[len(doubtful)-1-i*len(doubtful)/min(len(doubtful), maxProbes)]()
+	for _, read := range slices.Concat(spaced(asleep, maxProbes), spaced(thin, thinProbes)) {
 		probes.Go(func() error {
 			if _, err := blocks.Read(ctx, read); errors.Is(err, block.ErrAsleep) || errors.Is(err, block.ErrMissing) {
 				return explain(err)
@@ -34,23 +41,38 @@ func (f *found) reachable(ctx context.Context, offset, length int64) error {
 	return probes.Wait()
 }
 
-// doubtful lists reads of one chunk from each run of a range's blocks whose required hosts all sleep.
-func (f *found) doubtful(offset, length int64) (reads []func() block.Read) {
-	asleep := map[block.Volume]bool{}
+// spaced picks up to so many of the reads, evenly from the last one back.
+func spaced(reads []func() block.Read, most int) (picked []block.Read) {
+	most = min(most, len(reads))
+	for i := range most {
+		picked = append(picked, reads[len(reads)-1-i*len(reads)/most]())
+	}
+	return picked
+}
+
+// doubtful lists reads of one chunk from each run of a range's blocks whose required hosts all sleep, and from each of which only some do.
+func (f *found) doubtful(offset, length int64) (asleep, thin []func() block.Read) {
+	lists := map[block.Volume]*[]func() block.Read{}
 	for _, s := range f.Detail.Segments {
 		from, to := max(offset, 0), min(offset+length, s.Size)
 		offset -= s.Size
 		for seq := from / format.PlainBlock; from < to && seq*format.PlainBlock < to; seq++ {
 			volume, last := s.Volume(uint32(seq)), (seq+1)*format.PlainBlock >= to
-			if _, known := asleep[volume]; !known {
-				asleep[volume] = f.bucket.g.Blocks.Asleep(volume)
+			list, known := lists[volume]
+			if !known {
+				if some, all := f.bucket.g.Blocks.Asleep(volume); all {
+					list = &asleep
+				} else if some {
+					list = &thin
+				}
+				lists[volume] = list
 			}
-			if asleep[volume] && (last || seq%probeEvery == probeEvery-1 || s.Volume(uint32(seq+1)) != volume) {
-				reads = append(reads, func() block.Read {
+			if list != nil && (last || seq%probeEvery == probeEvery-1 || s.Volume(uint32(seq+1)) != volume) {
+				*list = append(*list, func() block.Read {
 					return pieceOf(s, f.bucket.id.Partition(), max(from, seq*format.PlainBlock), 1).read
 				})
 			}
 		}
 	}
-	return reads
+	return asleep, thin
 }

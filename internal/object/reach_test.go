@@ -6,8 +6,10 @@ import (
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -16,13 +18,20 @@ type night struct {
 	block.Blocks
 	asleep block.Volume
 	spared bool // spare hosts have its blocks
+	napped bool // one of them is awake after all, and has none
+	thin   bool // every volume has a host asleep
 	reads  atomic.Int32
 }
 
-func (n *night) Asleep(v block.Volume) bool { return v == n.asleep }
+func (n *night) Asleep(v block.Volume) (some, all bool) {
+	return v == n.asleep || n.thin, v == n.asleep && !n.napped
+}
 
 func (n *night) Read(ctx context.Context, read block.Read) ([]byte, error) {
 	if n.reads.Add(1); read.Volume == n.asleep && !n.spared {
+		if n.napped {
+			time.Sleep(time.Second) // for the others to be asked
+		}
 		return nil, block.ErrAsleep
 	}
 	return n.Blocks.Read(ctx, read)
@@ -54,4 +63,31 @@ func testADownloadThatCannotFinish(t *testing.T) {
 	}
 	blocks.spared = true
 	holds(t, g, bucket, "film", data)
+}
+
+func TestADownloadIsRefusedAtOnceIfTheHolderThatIsAwakeLacksItsEnd(t *testing.T) {
+	refusedWithoutItsEnd(t, 18<<20)
+}
+
+func TestAShortDownloadIsRefusedAtOnceIfTheHolderThatIsAwakeLacksItsEnd(t *testing.T) {
+	if knownbug.Open(t, "get-breaks-off", "bytes were sent") {
+		return
+	}
+	refusedWithoutItsEnd(t, 6<<20)
+}
+
+// refusedWithoutItsEnd reads so many of an object's last bytes, of which nobody awake has the last three blocks.
+func refusedWithoutItsEnd(t *testing.T, length int64) {
+	synctest.Test(t, func(t *testing.T) {
+		_, g, _ := pair(t)
+		want(t, put(t, g, bucket, "film", random(1, 18<<20)), nil)
+		o, err := g.Stat(t.Context(), bucket, "film")
+		want(t, err, nil)
+		g.Blocks = &night{Blocks: g.Blocks, asleep: o.Locations()[17].Volume, napped: true, thin: true}
+		var out bytes.Buffer
+		if want(t, o.WriteRange(t.Context(), &out, o.Size-length, length), object.ErrUnavailable); out.Len() > 0 {
+			t.Errorf("%d bytes were sent", out.Len())
+		}
+		time.Sleep(time.Minute) // for the reads that were abandoned
+	})
 }

@@ -77,10 +77,13 @@ func New(cfg Config) *Reader {
 func (r *Reader) DropCache() { r.cache.Drop() }
 
 // Asleep implements block.Blocks.
-func (r *Reader) Asleep(volume block.Volume) bool {
-	return !slices.ContainsFunc(placement.Holders(r.cfg.Roster.Current(), uint16(volume), nil), func(host roster.Device) bool {
-		return !r.cfg.Endpoint.Health().Doubted(host.Key)
-	})
+func (r *Reader) Asleep(volume block.Volume) (some, all bool) {
+	all = true
+	for _, host := range placement.Holders(r.cfg.Roster.Current(), uint16(volume), nil) {
+		away := r.cfg.Endpoint.Health().Doubted(host.Key)
+		some, all = some || away, all && away
+	}
+	return some || all, all
 }
 
 // Read implements block.Blocks.

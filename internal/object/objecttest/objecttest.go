@@ -269,4 +269,4 @@ func (h *Hosts) Prefetched() []uint32 {
 
 func (holders) DropCache() {}
 
-func (holders) Asleep(block.Volume) bool { return false }
+func (holders) Asleep(block.Volume) (some, all bool) { return false, false }
