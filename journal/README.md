@@ -484,3 +484,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`zero-ballot`](bug-zero-ballot.md): One ballot ended every node that heard it
 - [Repeats of the tests that failed by chance](ci-repeats.md)
 - [What the fixes cost on the data path](fixes-cost.md)
+- [Every promise and upgrade, checked from outside](promises-checked.md)
