@@ -455,6 +455,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`tiny-home`](bug-tiny-home.md): With one tiny home of three, writes got no third copy
 - [`tls-big-puts`](bug-tls-big-puts.md): With TLS, two large PUTs shut out every other upload of the aws cli
 - [`tls-settings`](bug-tls-settings.md): With S3 on all addresses, `keyroute settings` printed an endpoint that no client accepted
+- [`twin-epoch`](bug-twin-epoch.md): A laptop that held another epoch with the same number never rejoined
 - [`two-addresses`](bug-two-addresses.md): With a cable beside Wi-Fi, the open host lost every neighbour
 - [`two-big-puts`](bug-two-big-puts.md): Two large PUTs shut every other upload of over 1 MiB out of the gateway
 - [`two-cores`](bug-two-cores.md): The README's test command could not pass on two cores

@@ -169,3 +169,28 @@ func TestADeviceFindsOutThatTheSeatsLackAWrite(t *testing.T) {
 		expect("once it is written again", false)
 	})
 }
+
+// Three seats of four are put back from images and go on alone, so the fourth holds another epoch with the same number as theirs.
+func TestASeatThatWasLeftOnAnotherBranchHandsItsRecordsIn(t *testing.T) {
+	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		three, fourth := s.Hosts[:3], s.Hosts[3]
+		disks := [][]byte{three[0].Disk(), three[1].Disk(), three[2].Disk()}
+		start(s.Hosts...)
+		time.Sleep(time.Minute)
+		s.put("b", "1")
+		time.Sleep(time.Minute)
+		fourth.Sleep()
+		for i, h := range three {
+			h.Restore(disks[i])
+		}
+		start(three...)
+		time.Sleep(time.Minute)
+		s.expect(s.Gateway("owner"), "b", "")
+		fourth.Wake()
+		time.Sleep(10 * time.Minute)
+		s.expect(s.Gateway("owner"), "b", "1")
+	})
+}
