@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/term"
 
+	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/membership"
 )
 
@@ -28,7 +29,7 @@ func (f dirFlag) atDesk(act func(*membership.Desk) error) error {
 	if err != nil {
 		return err
 	}
-	return act(desk)
+	return control.BlameVersion(context.Background(), f.Dir, act(desk))
 }
 
 // gravely is embedded by commands that ask first when they run on a terminal.

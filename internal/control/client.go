@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/status"
 )
 
@@ -67,6 +68,21 @@ func (c *Client) Self(ctx context.Context) (self status.Self, err error) {
 		err = errFrozen
 	}
 	return self, err
+}
+
+// BlameVersion adds to a failure that the node in dir speaks another protocol, if it promptly says so. It does between
+// an upgrade and its restart. failure may be nil.
+func BlameVersion(ctx context.Context, dir string, failure error) error {
+	c, err := Dial(dir)
+	if failure == nil || err != nil {
+		return failure
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	if self, err := c.Self(ctx); err != nil || self.Protocol == rpc.Protocol {
+		return failure
+	}
+	return fmt.Errorf("%w. The running node is another version of Keyroute than this program. Restart the node first", failure)
 }
 
 // Stop asks the node to end, as an interrupt would.

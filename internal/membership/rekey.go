@@ -77,7 +77,7 @@ func (d *Desk) outrunLeaks(ctx context.Context, p phrase.Phrase) error {
 // confirmSharing passes the new keys on to the guests of this member's buckets. It shows them first, since a thief
 // may have added one. The keys have changed whatever happens here, so a failure is advice and no error.
 func (d *Desk) confirmSharing(ctx context.Context) {
-	if err := d.tryConfirmSharing(ctx); err != nil {
+	if err := control.BlameVersion(ctx, d.dir, d.tryConfirmSharing(ctx)); err != nil {
 		say(d.out, "\nAny bucket that you share with others takes no writes until it has new keys, and that was not finished: %v.\n"+
 			"End any access that you did not give, with `keyroute bucket unshare`. Then run `keyroute device rekey` while this node is online.", err)
 	}
