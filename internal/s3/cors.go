@@ -130,6 +130,9 @@ func (r *request) preflight(ctx context.Context) error {
 	return r.bare(http.StatusOK, err)
 }
 
+// varies is the headers on which it depends whether an answer allows its origin.
+const varies = "Origin, Access-Control-Request-Headers, Access-Control-Request-Method"
+
 // allowOrigin sets the headers of the first rule that allows the request.
 func (r *request) allowOrigin(ctx context.Context, method string, headers []string) error {
 	origin, out := r.Header.Get("Origin"), r.w.Header()
@@ -151,7 +154,7 @@ func (r *request) allowOrigin(ctx context.Context, method string, headers []stri
 		out.Set("Access-Control-Allow-Credentials", "true")
 	}
 	out.Set("Access-Control-Allow-Origin", origin)
-	out.Set("Vary", "Origin, Access-Control-Request-Headers, Access-Control-Request-Method")
+	out.Set("Vary", varies)
 	for name, values := range map[string][]string{"Allow-Methods": rule.Methods, "Allow-Headers": headers, "Expose-Headers": rule.Expose} {
 		if len(values) > 0 {
 			out.Set("Access-Control-"+name, strings.Join(values, ", "))

@@ -174,3 +174,11 @@ func TestMinIOsClientMayAskForMetadataAndTags(t *testing.T) {
 	equal(t, "key", field(d.expect(200, "GET", "/box/?delimiter=&encoding-type=url&fetch-owner=true&list-type=2&metadata=true&prefix=", ""), "Key"), "k")
 	equal(t, "body", d.expect(200, "GET", "/box/k", "", "X-Amz-Tagging-Directive", "ACCESS").Body.String(), "bytes")
 }
+
+// Otherwise a browser would give a script the answer that it has cached for an <img>, which allows no origin.
+func TestAReadWithoutAnOriginVariesByIt(t *testing.T) {
+	d, _ := twoDesks(t)
+	etag := d.expect(200, "PUT", "/box/k", "bytes").Header()["ETag"] //nolint:staticcheck // it is sent in this case
+	equal(t, "Vary", d.expect(200, "GET", "/box/k", "").Header().Get("Vary"), varies)
+	equal(t, "Vary", d.expect(304, "GET", "/box/k", "", "If-None-Match", etag[0]).Header().Get("Vary"), varies)
+}
