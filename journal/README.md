@@ -207,6 +207,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`false-liars`](bug-false-liars.md): One host's word, or one member's blocks, stop repair
 - [`false-router`](bug-false-router.md): Anyone on the LAN could fill a node's memory by posing as its router
 - [`fan-out`](bug-fan-out.md): Batch deletes and ListBuckets took a gateway to four times its memory
+- [`far-client-silent`](bug-far-client-silent.md): Over a long path, `aws s3 sync` exited with 0 and files missing, with no fault
 - [`fast-clock-aborts-uploads`](bug-fast-clock-aborts-uploads.md): One wrong clock aborted others' uploads
 - [`final-undone`](bug-final-undone.md): Revoking a lost phone undid an expulsion that was final
 - [`first-disk-missed`](bug-first-disk-missed.md): `retire` refused over a disk that never existed
@@ -297,6 +298,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`no-length`](bug-no-length.md): A PUT that declared no length got 200, and emptied the object
 - [`no-room-for-repair`](bug-no-room-for-repair.md): Repair stopped with the disks half empty
 - [`no-status-line`](bug-no-status-line.md): A read that failed after a few bytes had no status line
+- [`node-not-restarted`](bug-node-not-restarted.md): Beside a node that was not yet restarted after an upgrade, commands gave obscure errors
 - [`offer-test`](bug-offer-test.md): The test of a full laptop's seats could pick a laptop that was not full
 - [`offset-hides-changes`](bug-offset-hides-changes.md): With `clock_offset`, `aws s3 sync` never backed up a changed file
 - [`old-code`](bug-old-code.md): An old `--all` code replaced the present one
@@ -333,6 +335,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`quota-early`](bug-quota-early.md): A quota was "used up" at 77%
 - [`quota-not-freed`](bug-quota-not-freed.md): A quota was "used up" with an empty bucket
 - [`rationed-told-to-revoke`](bug-rationed-told-to-revoke.md): `device add` told a member who only had to wait to revoke devices
+- [`rclone-held`](bug-rclone-held.md): Beside an upload by the aws cli on a narrow line, rclone stored no photo
 - [`reader-writes`](bug-reader-writes.md): A guest who "may read" wrote and deleted
 - [`readmitted-member`](bug-readmitted-member.md): One lapsed vote deleted every bucket of a readmitted member
 - [`recover-keeps-all-eras`](bug-recover-keeps-all-eras.md): An interrupted `recover` left every future key on the device for good
@@ -473,6 +476,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`upgrade-full-disk`](bug-upgrade-full-disk.md): An upgrade on a full disk cost a host its seats
 - [`upgraded-unplugged`](bug-upgraded-unplugged.md): `retire` said "safe to unplug" if the disk was absent at the first start after an upgrade
 - [`uplink-setting`](bug-uplink-setting.md): `host --uplink 0.1` was accepted, and the node never started again
+- [`vary-origin`](bug-vary-origin.md): A script's `fetch` failed for a link that the page had shown in an `<img>`
 - [`waking-device-old-keys`](bug-waking-device-old-keys.md): A device that slept through a revocation sealed its first writes under keys that the revoked one had
 - [`warden-guard`](bug-warden-guard.md): The attack in a guard's test did not always land
 - [`wide-backup`](bug-wide-backup.md): Transfers that filled a line got 503 after 45 s, on every try

@@ -6,8 +6,11 @@
 
 **Cause.** Every SDK but Java's was held with an unfinished `100 Continue` until the line had room. This one waits a second, and then never sends its body.
 
-**Fix.** Only clients that were seen to wait are held: botocore and Ruby's SDK. Any other SDK gets a whole `100 Continue` within 0.4 s, even if the index is slow, and its body is read at the line's pace. It still gets signs of life.
+**Fix.** Only clients that were seen to bear it are held: botocore, rclone, and Go's and Ruby's SDKs. Any other SDK gets a whole `100 Continue` within 0.4 s, even if the index is slow, and its body is read at the line's pace. It still gets signs of life.
 
 **Test.** `TestAnSDKThatDoesNotWaitIsInvitedWithinASecond`. The tester's script stored one film and three, with no time-out.
 
-**Cost.** Uploads by rclone and Go's SDK now share the line's turns, where they used to start in order.
+**Cost.** Such uploads share the line's turns, where they used to start in order.
+
+**Tried and undone.** Not holding rclone either. With 128 files of 3 MiB at 20 Mbit/s it took as long, but the gateway's peak memory was 204 MB, not 112.
+One run of three, on busy cores, also had 13 answers of 503, whose cause was not found. Every file was stored.

@@ -36,6 +36,7 @@ type Line struct {
 	outside, invited []*Request
 	count            uint64
 	round            bool
+	timedLast        bool // the latest request to be invited was
 	usedAt, askedAt  time.Time
 	lastStored       uint64 // the count at that time
 	paceSince        time.Time

@@ -32,6 +32,7 @@ type Request struct {
 	lease   *time.Timer // nil unless it was invited
 	left    bool
 	long    bool          // its body may hold a place for minutes
+	timed   bool          // its client gives up after a while, whatever signs it gets
 	calls   chan struct{} // see Fork
 
 	firstSent uint64   // when it first had a turn, in the same order
@@ -73,6 +74,9 @@ func (r *Request) Age() time.Duration {
 // Expect gives the length of the request's body, before it awaits an invitation.
 func (r *Request) Expect(bytes int64) { r.long = bytes > longBody }
 
+// Hurry says, before the request awaits an invitation, that its client cannot be kept waiting for ever.
+func (r *Request) Hurry() { r.timed = true }
+
 // Leave gives up the request's place.
 func (r *Request) Leave() {
 	l := r.line
@@ -86,7 +90,8 @@ func (r *Request) Leave() {
 }
 
 // AwaitInvitation waits, in order of asking, until the line can carry the request's body at a steady pace. It is for a
-// client that will wait for leave to send, but gives up if it is kept waiting afterwards.
+// client that will wait for leave to send, but gives up if it is kept waiting afterwards. Requests that Hurry have a queue
+// of their own, and the two take turns.
 func (r *Request) AwaitInvitation(ctx context.Context) error {
 	l := r.line
 	l.mu.Lock()
@@ -119,11 +124,11 @@ func (r *Request) AwaitTurns(ctx context.Context) error {
 // invite needs l.mu. While long bodies hold every place, a short one has one more.
 func (l *Line) invite() {
 	for len(l.outside) > 0 {
-		next, short := 0, func(r *Request) bool { return !r.long }
+		next, short := l.next(anyRequest), func(r *Request) bool { return !r.long }
 		if len(l.invited) >= max(leastInvited, l.limit/perInvited) {
 			if slices.ContainsFunc(l.invited, short) {
 				return
-			} else if next = slices.IndexFunc(l.outside, short); next < 0 {
+			} else if next = l.next(short); next < 0 {
 				return
 			}
 		}
@@ -131,11 +136,21 @@ func (l *Line) invite() {
 	}
 }
 
+func anyRequest(*Request) bool { return true }
+
+// next is the place outside of the request to invite, or -1 if none fits. It needs l.mu.
+func (l *Line) next(fits func(*Request) bool) int {
+	if i := slices.IndexFunc(l.outside, func(r *Request) bool { return fits(r) && r.timed != l.timedLast }); i >= 0 {
+		return i
+	}
+	return slices.IndexFunc(l.outside, fits)
+}
+
 // admit invites one of those outside. It needs l.mu, as does measure.
 func (l *Line) admit(i int) {
 	r := l.outside[i]
 	l.outside, l.invited = slices.Delete(l.outside, i, i+1), append(l.invited, r)
-	r.lease = time.AfterFunc(inviteLease, r.lapse)
+	r.lease, l.timedLast = time.AfterFunc(inviteLease, r.lapse), r.timed
 	close(r.welcome)
 }
 
@@ -147,7 +162,7 @@ func (l *Line) measure(size int) {
 		return
 	}
 	if len(l.outside) > 0 && float64(l.paceBytes)/span.Seconds() >= float64((len(l.invited)+1)*steadyPace) {
-		l.admit(0)
+		l.admit(l.next(anyRequest))
 	}
 	l.paceBytes, l.paceSince = 0, time.Now()
 }

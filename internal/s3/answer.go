@@ -66,8 +66,11 @@ func waitsForLeave(r *http.Request) bool {
 	return fromBotocore(r) || strings.HasPrefix(r.UserAgent(), "aws-sdk-ruby")
 }
 
-// canBeHeld reports whether a client's body can be kept back until the line has room.
-func canBeHeld(r *http.Request) bool { return takesInterim(r) && waitsForLeave(r) }
+// canBeHeld reports whether a client's body can be left until the line has room. Go's SDK, as in rclone, sends it
+// anyway, but does not mind that it is not taken.
+func canBeHeld(r *http.Request) bool {
+	return takesInterim(r) && (waitsForLeave(r) || strings.Contains(r.UserAgent(), "aws-sdk-go") || strings.HasPrefix(r.UserAgent(), "rclone/"))
+}
 
 func fromBotocore(r *http.Request) bool {
 	return strings.Contains(r.UserAgent(), "Botocore/") || strings.HasPrefix(r.UserAgent(), "aws-cli/")
@@ -83,7 +86,7 @@ func newAnswer(w http.ResponseWriter, r *http.Request, gone func()) *answer {
 	}
 	first := signGap
 	if r.ContentLength != 0 && expectsContinue(r) {
-		first, a.hasty = holdWithin, !waitsForLeave(r)
+		first, a.hasty = holdWithin, !canBeHeld(r)
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()

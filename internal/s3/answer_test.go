@@ -524,9 +524,9 @@ func TestAChunkedBodyWaitsByItsDeclaredLength(t *testing.T) {
 	})
 }
 
-// JavaScript's SDK of late 2024 never sends its body if leave takes over a second, and no sign puts off rclone's time-out.
+// JavaScript's SDK of late 2024 never sends its body if leave takes over a second. Of others nothing is known.
 func TestAnSDKThatDoesNotWaitIsInvitedWithinASecond(t *testing.T) {
-	for _, agent := range []string{"aws-sdk-js/3.700.0", "rclone/v1.70"} {
+	for _, agent := range []string{"aws-sdk-js/3.700.0", "aws-sdk-kotlin/1.3"} {
 		for _, store := range []object.Store{takingStore{seconds: 50}, lateStore{takingStore{seconds: 1}}} {
 			withPipes(t, store, func(p *pipes) {
 				body := strings.Repeat("x", 2<<20)
@@ -550,6 +550,36 @@ func TestAnSDKThatDoesNotWaitIsInvitedWithinASecond(t *testing.T) {
 				clients.Wait()
 			})
 		}
+	}
+}
+
+// No sign puts off rclone's five minutes, so at the back of a long queue it would fail on every try.
+func TestRcloneAndClientsThatCanWaitAreInvitedByTurns(t *testing.T) {
+	for first, second := range map[string]string{"aws-sdk-ruby3/3": "rclone/v1.73", "aws-sdk-go-v2/1.39": "aws-sdk-ruby3/3"} {
+		withPipes(t, takingStore{seconds: 50}, func(p *pipes) {
+			body := strings.Repeat("x", 2<<20)
+			var clients sync.WaitGroup
+			upload := func(agent string) (invited time.Duration) {
+				conn := p.ask("PUT", "/box/a", body, "Expect", "100-continue", "User-Agent", agent)
+				defer conn.Close()
+				from, asked := bufio.NewReader(conn), time.Now()
+				_, err := http.ReadResponse(from, nil)
+				invited = time.Since(asked)
+				clients.Go(func() { _, _ = io.WriteString(conn, body) })
+				if response, last := final(from); err != nil || last != nil || response.StatusCode != 200 {
+					p.Errorf("%s: %v, %v, %v", agent, err, response, last)
+				}
+				return invited
+			}
+			for range 10 {
+				clients.Go(func() { upload(first) })
+			}
+			time.Sleep(time.Second)
+			if invited := upload(second); invited < time.Minute || invited > 2*time.Minute {
+				p.Errorf("%s was invited after %v, and not when the first upload ended", second, invited)
+			}
+			clients.Wait()
+		})
 	}
 }
 

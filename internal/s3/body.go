@@ -2,6 +2,7 @@ package s3
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -14,6 +15,7 @@ import (
 
 	"keyroute.example/keyroute/internal/s3/refusal"
 	"keyroute.example/keyroute/internal/s3/spool"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 const (
@@ -26,6 +28,8 @@ const (
 	sip, sipGap, mostAhead = 2 << 20, 45 * time.Second, 8 << 20
 	// longestHold ends before the signs have spelt "100". If a stream ends after that, botocore reads it for ever.
 	longestHold = 9 * signGap
+	// heldLookGap is how often a held client is checked for a body that it has sent anyway.
+	heldLookGap = 2 * time.Second
 )
 
 var errTooSlow = refusal.Overdue.Because("the line is too slow for a body of this size: use smaller parts, or run fewer programs at once")
@@ -93,19 +97,43 @@ func (b *clientBody) invite() error {
 	if fromBotocore(b.r.Request) {
 		defer time.AfterFunc(longestHold-b.r.place.Age(), b.spool).Stop()
 	}
+	if waitsForLeave(b.r.Request) {
+		held, release := context.WithCancel(b.r.Context())
+		defer release()
+		go b.watchHeld(held)
+	} else {
+		b.r.place.Hurry()
+	}
 	if err := b.r.awaitInvitation(); err != nil {
 		b.stop() // the request may be run again, unless the spool has begun
 		return err
 	}
 	b.r.overdue.pause() // the spool may be waiting for the client
 	defer b.r.overdue.resume()
+	b.grant()
+	return nil
+}
+
+// grant ends the hold, unless the spool has.
+func (b *clientBody) grant() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !b.invited {
+	if !b.invited && !b.stopped.Load() {
+		b.begun.Store(true)
 		b.invited, b.sippedAt, b.timer = true, time.Now(), time.AfterFunc(sipGap, b.readAhead)
 		b.r.w.invite()
 	}
-	return nil
+}
+
+// watchHeld takes the body of a client that should wait and sends it all the same, as it does if the first sign is slow to reach it.
+func (b *clientBody) watchHeld(held context.Context) {
+	for line := b.r.w.line; line != nil && wake.After(held, heldLookGap); {
+		if hasSent(line.conn) {
+			b.spool()
+			b.grant()
+			return
+		}
+	}
 }
 
 // spool takes the body of a client that is still held, which then waits for its answer instead. Without room, it stays held.

@@ -8,16 +8,22 @@ import (
 )
 
 // hungUp asks the kernel whether the client has closed the connection, even if bytes are still unread.
-func hungUp(conn *net.TCPConn) (closed bool) {
+func hungUp(conn *net.TCPConn) bool { return shows(conn, unix.POLLRDHUP) }
+
+// hasSent asks it whether there is anything to read.
+func hasSent(conn *net.TCPConn) bool { return shows(conn, unix.POLLIN) }
+
+// shows is also true of a connection that has failed.
+func shows(conn *net.TCPConn, event int16) (shown bool) {
 	raw, err := conn.SyscallConn()
 	if err == nil {
 		err = raw.Control(func(fd uintptr) {
-			polled := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}
+			polled := []unix.PollFd{{Fd: int32(fd), Events: event}}
 			for err := error(unix.EINTR); errors.Is(err, unix.EINTR); {
 				_, err = unix.Poll(polled, 0)
 			}
-			closed = polled[0].Revents != 0
+			shown = polled[0].Revents != 0
 		})
 	}
-	return closed || err != nil
+	return shown || err != nil
 }
