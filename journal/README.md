@@ -473,6 +473,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`unknown-rescue`](bug-unknown-rescue.md): A rescue that knew nothing of an earlier one let old versions replace later writes
 - [`unnamed-setting`](bug-unnamed-setting.md): Three mistakes in `config.json` got unclear messages
 - [`unreadable-catalogue`](bug-unreadable-catalogue.md): One unreadable catalogue hid 64 volumes from repair
+- [`unshare-undone`](bug-unshare-undone.md): A rescue gave a former guest their access back for good
 - [`upgrade-full-disk`](bug-upgrade-full-disk.md): An upgrade on a full disk cost a host its seats
 - [`upgraded-unplugged`](bug-upgraded-unplugged.md): `retire` said "safe to unplug" if the disk was absent at the first start after an upgrade
 - [`uplink-setting`](bug-uplink-setting.md): `host --uplink 0.1` was accepted, and the node never started again

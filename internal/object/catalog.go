@@ -151,9 +151,7 @@ func (b *bucket) create(ctx context.Context, name string) error {
 		case p.exists:
 			return ErrBucketExists
 		}
-		if p.exists = true; p.due != nil { // the deletion that drew this key is final
-			p.promote()
-		}
+		p.begin()
 		return nil
 	})
 	return err

@@ -104,6 +104,13 @@ func (p *policy) end() {
 	p.grantees, p.wrapTo = nil, nil
 }
 
+// begin makes the bucket exist.
+func (p *policy) begin() {
+	if p.exists = true; p.due != nil { // the deletion that drew this key is final
+		p.promote()
+	}
+}
+
 // bury writes down the deletion of a bucket whose policy is still closing, so that seats refuse its guests. The
 // version lies just above the closing's, and so below that of any policy which makes the bucket again.
 func (b *bucket) bury(ctx context.Context, p *policy) error {
@@ -117,10 +124,23 @@ func (b *bucket) bury(ctx context.Context, p *policy) error {
 	buried.closing = nil
 	buried.version.Tie++
 	record, err := b.encodePolicy(&buried)
+	if err == nil && len(buried.keyIDs) > 0 { // it may have had guests
+		record.Undone, err = b.remade(buried, p.version)
+	}
 	if err == nil {
 		_, err = b.g.Index.Put(ctx, b.id, record, b.generation.Load())
 	}
 	return explain(err)
+}
+
+// remade is the policy of a deleted bucket that is made again, so with no guests and a key that none had. It lies just below
+// the closing, and so counts only where a rescue has lost that.
+func (b *bucket) remade(p policy, closing index.Version) (*index.Record, error) {
+	p.version = closing
+	p.version.Tie--
+	p.begin()
+	record, err := b.encodePolicy(&p)
+	return &record, err
 }
 
 // seemsEmpty is checkEmpty for a bucket that is not closing. It lists the objects rather than read thousands of parts.

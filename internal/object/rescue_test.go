@@ -16,6 +16,7 @@ import (
 	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/seal"
 )
 
 // Two laptops alone hear that the bucket is deleted, and a rescue gives them up. It takes an object, and they return.
@@ -404,10 +405,12 @@ func TestABucketThatOnlyAGuestHasWrittenToIsListedIfItAloneWasRescued(t *testing
 		}
 		each(a.Hosts[3:], (*indextest.Host).Sleep)
 		each(a.Hosts[:3], (*indextest.Host).Start)
-		a.rescueOf(func(p uint16) bool { return p == a.Bucket.Partition() })
-		a.wake(a.Hosts[3:])
+		owner := a.Member("owner")
+		catalog := index.Bucket{Owner: owner.Key(), Salt: seal.NewMember(owner).Salt("")}
+		a.rescueOf(func(p uint16) bool { return a.Founds(p) && p != catalog.Partition() })
 		guest, _ := a.gateway("friend")
 		a.put(guest, shared, "his")
+		a.wake(a.Hosts[3:])
 		g, _ := a.gateway("owner")
 		if buckets, err := g.Buckets(a.t.Context()); len(buckets) != 1 {
 			a.t.Fatalf("the buckets are %v, %v", buckets, err)
@@ -443,5 +446,68 @@ func listedLongAfterARescue(t *testing.T, running time.Duration) {
 		if buckets, err := g.Buckets(a.t.Context()); len(buckets) != 1 {
 			a.t.Fatalf("the buckets are %v, %v", buckets, err)
 		}
+	})
+}
+
+// The lost laptops' policy is the deletion, which stays undone. All that is written meanwhile stays too.
+func TestAccessThatEndedBeforeALostDeletionEndsAgain(t *testing.T) {
+	for _, unshares := range []bool{true, false} {
+		t.Run(fmt.Sprint("unshared: ", unshares), func(t *testing.T) {
+			inAlbum(t, 5, func(a *album) {
+				ctx := a.t.Context()
+				_, _, shared := a.share("friend", true)
+				a.put(a.owner, bucket, "deleted")
+				putLabelled(a.t, a.owner, "old")
+				gone := a.loseAfter(func() {
+					if unshares {
+						want(a.t, a.owner.Unshare(ctx, bucket, a.Member("friend").Key()), nil)
+					}
+					want(a.t, a.owner.Delete(ctx, bucket, "deleted"), nil)
+					want(a.t, a.owner.Delete(ctx, bucket, "k"), nil)
+					want(a.t, a.owner.DeleteBucket(ctx, bucket), nil)
+				})
+				owner, m := a.gateway("owner")
+				guest, _ := a.gateway("friend")
+				var keys []seal.KeyID
+				m.onPut = func(r *index.Record) { keys = append(keys, seal.IDOf(r.Entry.Summary)) }
+				a.put(owner, bucket, "hers")
+				a.put(guest, shared, "his")
+				want(a.t, label(owner, "later", false, func() {})(ctx), nil)
+				a.wake(gone)
+
+				want(a.t, owner.CreateBucket(ctx, bucket), object.ErrBucketExists)
+				a.put(owner, bucket, "secret")
+				_, err := guest.Stat(ctx, shared, "secret")
+				if want(a.t, err, object.ErrDenied); keys[len(keys)-1] == keys[0] {
+					a.t.Fatal("the object is sealed under a key that the guest has")
+				}
+				for _, h := range a.Hosts {
+					h.Start()
+					time.Sleep(time.Minute)
+				}
+				owner, _ = a.gateway("owner")
+				a.lists(owner, bucket, "hers", "his", "k", "secret")
+				if grants, err := owner.Grants(ctx, bucket); len(grants) > 0 || err != nil {
+					a.t.Fatalf("the grants are %v, %v", grants, err)
+				}
+				_, err = owner.Share(ctx, bucket, a.Member("friend").Key(), false)
+				want(a.t, err, nil)
+				a.lists(guest, shared, "hers", "his", "k", "secret")
+			})
+		})
+	}
+}
+
+func TestALostDeletionBringsBackNoBucketThatTheRescueLacked(t *testing.T) {
+	inAlbum(t, 5, func(a *album) {
+		ctx := a.t.Context()
+		want(a.t, a.owner.DeleteBucket(ctx, bucket), nil)
+		a.wake(a.loseAfter(func() {
+			want(a.t, a.owner.CreateBucket(ctx, bucket), nil)
+			a.share("friend", true)
+			want(a.t, a.owner.DeleteBucket(ctx, bucket), nil)
+		}))
+		owner, _ := a.gateway("owner")
+		want(a.t, owner.StatBucket(ctx, bucket), object.ErrNoBucket)
 	})
 }

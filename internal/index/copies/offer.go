@@ -160,3 +160,24 @@ func outlasts(returning, later record.Record) bool {
 func undoneDeletion(r record.Record, rescues uint64) bool {
 	return (r.Deletes() || r.Entry.Name == record.PolicyName && r.Entry.Deleted) && r.Entry.Version.Epoch()/seat.RecoveryLeap < rescues
 }
+
+// undone returns the policies that deletions among the items carry, for the buckets that still exist here. Such a deletion
+// may be refused, but it also stands for every end of a grant up to then.
+func (pl *puller) undone(items []record.Item) (policies []record.Item, _ error) {
+	for _, item := range items {
+		if policy, ok := record.Undone(item); ok {
+			policies = append(policies, policy)
+		}
+	}
+	if len(policies) == 0 {
+		return nil, nil
+	}
+	err := pl.Store.View(pl.source.Partition, func(tx *store.Tx) error {
+		policies = slices.DeleteFunc(policies, func(policy record.Item) bool {
+			held := policyOf(tx, policy).Entry
+			return held.Deleted || held.Version.IsZero() || held.Version.Compare(policy.Version) >= 0
+		})
+		return nil
+	})
+	return policies, err
+}

@@ -89,6 +89,8 @@ type Record struct {
 	Closing *Closing `cbor:"-"` // likewise
 	// Amended is the epoch in which a change of metadata was reserved, if its version is from before that epoch's rescue.
 	Amended uint64 `cbor:"-"`
+	// Undone, in a deleted policy that is being written, is the policy for a partition whose rescue has undone the deletion.
+	Undone *Record `cbor:"-"`
 }
 
 // Ended reports whether the record ended with the deletion that set the floor. One that was written after a rescue did not end
