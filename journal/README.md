@@ -362,6 +362,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rescue-one-seat`](bug-rescue-one-seat.md): After a rescue beside a retiring laptop, one laptop alone acknowledged writes
 - [`rescue-outvoted`](bug-rescue-outvoted.md): One emptied disk let the branch that a rescue gave up outvote it
 - [`rescue-race`](bug-rescue-race.md): Seats that returned during a rescue left two branches
+- [`rescue-refuses-returning-writes`](bug-rescue-refuses-returning-writes.md): After a rescue from older copies, returning overwrites and deletions were refused
 - [`rescue-remade-bucket`](bug-rescue-remade-bucket.md): An object whose metadata was changed after a rescue vanished when the lost laptops returned
 - [`rescue-revives-names`](bug-rescue-revives-names.md): After a rescue, a long-absent laptop brought back deleted names
 - [`rescue-slow`](bug-rescue-slow.md): The last signer's `keyroute rescue` ran for many minutes, and said nothing

@@ -171,6 +171,16 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestARescueOutranksAnUnknownOneAfterManyChangesOfLaptops",
 	},
 	{
+		"a rescue from older copies takes writes of any age", "rescue/survey.go",
+		"!seatSurvives || last.Stale()", "last.Stale()",
+		"TestOldWritesComeBackAfterARescueFromOlderCopies",
+	},
+	{
+		"but only those that the seats have had", "wire/dates.go",
+		"seat.Passed(generation)+1 < d.Passed", "true",
+		"TestOldWritesComeBackAfterARescueFromOlderCopies",
+	},
+	{
 		"a rescue waits for leases", "fence/review.go",
 		"len(r.awaited) > 0 || !loaded", "!loaded",
 		"TestARescueOutwaitsALease",

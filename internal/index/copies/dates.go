@@ -33,6 +33,7 @@ type date struct {
 	Passed   uint64
 	Complete bool
 	Unix     int64 // zero if unknown
+	Sure     bool
 }
 
 // dates holds one for each shelf that has records.
@@ -45,7 +46,7 @@ type dates struct {
 func (s *Copier) loadDates() {
 	s.dates.shelves = map[uint16]date{}
 	_ = s.Store.View(0, func(tx *store.Tx) error { return codec.Unmarshal(tx.Note(datesNote), &s.dates.shelves) }) // there is none at first
-	s.redate(0, func(store.Status) bool { return false })
+	s.dateSeats()
 }
 
 // dateShelves returns the dates, once every shelf with records has one. What is set aside keeps that of the copy which it came from.
@@ -77,9 +78,9 @@ func (s *Copier) redate(since int64, matches func(store.Status) bool) {
 	renewed := map[uint16]date{}
 	for p, was := range s.dateShelves(since) {
 		st := s.Store.Status(p)
-		d := date{Passed: seat.Passed(st.Config.Generation), Complete: !st.Config.Salvaging() || st.Config.Whole(), Unix: max(was.Unix, since)}
+		d := date{Passed: seat.Passed(st.Config.Generation), Complete: !st.Config.Salvaging() || st.Config.Whole(), Unix: max(was.Unix, since), Sure: true}
 		switch seated := st.Config.Has(s.Self.Key); {
-		case p >= record.Partitions || st.Blank || st.Unsure || st.Config.Parked() || d.Passed == was.Passed && d.Complete == was.Complete:
+		case p >= record.Partitions || st.Blank || st.Unsure || st.Config.Parked() || d.Passed == was.Passed && d.Complete == was.Complete && was.Sure:
 		case seated && !st.Config.Sleeper(s.Self.Key),
 			!seated && s.inUse(p) && (d.Passed >= was.Passed+redateAfter || !was.Complete && d.Complete) && matches(st):
 			renewed[p] = d
@@ -90,6 +91,19 @@ func (s *Copier) redate(since int64, matches func(store.Status) bool) {
 	defer s.dates.mu.Unlock()
 	maps.Copy(s.dates.shelves, renewed)
 }
+
+// DateSeat brings the date of a seat's copy up to its epoch, before the host follows a rescue that has given that up.
+func (s *Copier) DateSeat(p uint16) {
+	st := s.Store.Status(p)
+	s.dates.mu.Lock()
+	was := s.dates.shelves[p]
+	s.dates.mu.Unlock()
+	if st.Sum.Count > 0 && st.Holds(s.Self) && (!was.Sure || was.Passed != seat.Passed(st.Config.Generation)) {
+		s.dateSeats()
+	}
+}
+
+func (s *Copier) dateSeats() { s.redate(0, func(store.Status) bool { return false }) }
 
 func (s *Copier) storeDates() {
 	all := s.dateShelves(time.Now().Unix())
@@ -121,7 +135,7 @@ func (s *Copier) tellDates(_ context.Context, _ identity.Key, partitions []uint1
 	for shelf, d := range s.dateShelves(time.Now().Unix()) {
 		if len(partitions) == 0 || slices.Contains(partitions, shelf%record.Partitions) {
 			long := time.Since(time.Unix(d.Unix, 0)).Abs() >= KeptGenerations*s.Generation
-			told[shelf] = wire.Date{Passed: d.Passed, Complete: d.Complete && !s.Store.Status(shelf).Blank, Long: long}
+			told[shelf] = wire.Date{Passed: d.Passed, Complete: d.Complete && !s.Store.Status(shelf).Blank, Long: long, Sure: d.Sure}
 		}
 	}
 	return told, nil
@@ -135,6 +149,10 @@ func (s *Copier) datesOf(ctx context.Context, key identity.Key, epoch seat.Confi
 	if !epoch.Salvaging() || !epoch.Outlived(0) {
 		return dated{}, nil
 	}
+	return s.askDates(ctx, key, epoch)
+}
+
+func (s *Copier) askDates(ctx context.Context, key identity.Key, epoch seat.Config) (dated, error) {
 	told, err := local.Call(ctx, s.Host, wire.Dates, rpc.Call{To: key, Class: pace.Index}, []uint16{epoch.Partition})
 	d := dated{copy: told[epoch.Partition], aside: told[epoch.Partition]} // records may yet move there
 	if theirs, stocked := told[aside(epoch.Partition)]; stocked {
@@ -145,8 +163,12 @@ func (s *Copier) datesOf(ctx context.Context, key identity.Key, epoch seat.Confi
 
 // revives reports whether a record that the partition lacks is of a name that has been deleted.
 func (d dated) revives(signed record.Signed, setAside bool, epoch seat.Config) bool {
+	return epoch.Outlived(signed.Generation) && d.of(setAside).Lapsed(epoch)
+}
+
+func (d dated) of(setAside bool) wire.Date {
 	if setAside {
-		d.copy = d.aside
+		return d.aside
 	}
-	return epoch.Outlived(signed.Generation) && d.copy.Lapsed(epoch)
+	return d.copy
 }

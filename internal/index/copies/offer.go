@@ -42,10 +42,14 @@ func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News
 	defer cancel()
 	// Homes that show a name past its tombstone at different times are more likely to have missed its deletion.
 	seen, outlived := sightings{}, sightings{}
+	datesOf := s.datesOf
+	if st.Config.Stale() {
+		datesOf = s.askDates
+	}
 	copyFrom := func(key identity.Key) error {
 		ctx, cancel := context.WithTimeout(ctx, local.CopyTimeout/3) // so that a long offer leaves time for its second home
 		defer cancel()
-		dates, err := s.datesOf(ctx, key, st.Config)
+		dates, err := datesOf(ctx, key, st.Config)
 		if err != nil {
 			return err
 		}
@@ -55,7 +59,7 @@ func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News
 			signed, err := record.Decode(item.Body)
 			view, config := s.Roster.Current(), tx.State().Config
 			switch held, unseated := !tx.Get(item.Key).Version.IsZero(), setAside || !config.Has(key); {
-			case err != nil || !welcome(tx, item, signed):
+			case err != nil || !welcome(tx, item, signed, dates.of(setAside)):
 				return false
 			case s.fenced(tx, item, signed.Record) || pl.passed(tx, item):
 				waiting = true
@@ -86,12 +90,14 @@ func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News
 
 // welcome reports whether a seat takes an offered record. The record must be newer than the one held, and its writer
 // must still be allowed to write, unless the partition is salvaging. It must also be too young for its blocks to have been
-// collected. A salvaging partition waives that for a name that has no record.
-func welcome(tx *store.Tx, item record.Item, signed record.Signed) bool {
+// collected. A salvaging partition waives that for a name that has no record. A stale one also does if the date of the sender's
+// copy shows that the record had replaced the one held.
+func welcome(tx *store.Tx, item record.Item, signed record.Signed, date wire.Date) bool {
 	config, held := tx.State().Config, tx.Get(item.Key)
+	missed := config.Salvaging() && held.Version.IsZero() || config.Stale() && date.Shows(signed.Generation)
 	next, _ := record.NextCounter(held.Version.Counter, config.Epoch, policyOf(tx, item).Floor)
 	if item.Version.Compare(held.Version) <= 0 || undoneDeletion(signed.Record, config.Rescues()) || !record.Reaches(item.Version.Counter, next) ||
-		!config.Intact(signed.Generation) && (!config.Salvaging() || !held.Version.IsZero()) {
+		!config.Intact(signed.Generation) && !missed {
 		return false
 	}
 	if config.Undated() && !held.Version.IsZero() && item.Version.Epoch() < seat.RecoveryLeap {

@@ -173,9 +173,13 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 		}
 	}
 	c.Current = c.Current || slices.ContainsFunc(last.Keys(), func(key identity.Key) bool { return !slices.Contains(c.Missing, key) })
-	if slices.ContainsFunc(last.Keys(), func(key identity.Key) bool {
+	seatSurvives := slices.ContainsFunc(last.Keys(), func(key identity.Key) bool {
 		return last.GaveAll(key) && !slices.Contains(c.Missing, key) && reports[key].Epoch == last.Epoch
-	}) || (!last.Salvaging() || last.Whole()) && c.Next.AsWhole().Outlived(0) && slices.ContainsFunc(holders, func(held holder) bool {
+	})
+	if !seatSurvives || last.Stale() {
+		c.Next = c.Next.AsStale()
+	}
+	if seatSurvives || (!last.Salvaging() || last.Whole()) && c.Next.AsWhole().Outlived(0) && slices.ContainsFunc(holders, func(held holder) bool {
 		return held.admitted && h.Has(held.Key) && held.date.Whole(c.Next)
 	}) {
 		c.Next = c.Next.AsWhole()

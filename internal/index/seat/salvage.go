@@ -5,7 +5,8 @@ package seat
 //	before  44 bits: the generations that had passed by then
 //	whole    1 bit:  see Whole
 //	again    2 bits: how many recoveries in a row came while the partition was salvaging
-//	since   17 bits: the generations that have begun since
+//	stale    1 bit:  see Stale
+//	since   16 bits: the generations that have begun since
 
 import (
 	"slices"
@@ -14,6 +15,7 @@ import (
 )
 
 const (
+	staleMark            = 1 << 16
 	againUnit, mostAgain = 1 << 17, 3
 	wholeMark            = 1 << 19
 	// A version has room for 255 recoveries. Turnover may use so many up, and notes so many, since two homes can forge those.
@@ -23,7 +25,7 @@ const (
 // Salvaging reports whether the partition may lack acknowledged writes that lost seats can yet bring back.
 // It then takes such records, and collects nothing. A recovery of the first release left the generation as it was,
 // and is known to be recent only while the partition is young.
-func (c Config) Salvaging() bool { return c.Rescued() && c.Generation%againUnit < SalvageGenerations }
+func (c Config) Salvaging() bool { return c.Rescued() && c.Generation%staleMark < SalvageGenerations }
 
 // Undated reports whether the last recovery was such a one. Nothing in a record of that time says on which side of it it was written.
 func (c Config) Undated() bool { return c.Rescued() && c.Generation < RecoveryLeap }
@@ -57,7 +59,7 @@ func (c Config) Outranks(noted uint64) bool { return c.Rescues() > min(noted, mo
 func (c Config) again() uint64 { return c.Generation % wholeMark / againUnit }
 
 // Passed is how many generations lie before the given one. A recovery counts as one, together with the salvage that it cut short.
-func Passed(generation uint64) uint64 { return generation/RecoveryLeap + generation%againUnit }
+func Passed(generation uint64) uint64 { return generation/RecoveryLeap + generation%staleMark }
 
 // Intact reports whether the blocks of a record of that generation cannot have been collected, even if the
 // partition never had the record.
@@ -74,8 +76,18 @@ func (c Config) AsWhole() Config {
 	return c
 }
 
+// Stale reports whether the partition is salvaging after a recovery that had no seat's copy to start from. It may then lack
+// writes of any age.
+func (c Config) Stale() bool { return c.Salvaging() && c.Generation&staleMark != 0 }
+
+// AsStale marks a recovery's epoch as Stale.
+func (c Config) AsStale() Config {
+	c.Generation |= staleMark
+	return c
+}
+
 // Fresh reports whether no generation has begun since the recovery.
-func (c Config) Fresh() bool { return c.Generation%againUnit == 0 }
+func (c Config) Fresh() bool { return c.Generation%staleMark == 0 }
 
 // GaveAll reports whether the host was given every write of the epochs before this one.
 func (c Config) GaveAll(key identity.Key) bool {
