@@ -11,3 +11,5 @@
 **Test.** `TestAStopThatHangsEndsTheProgram`.
 
 **Cost.** A stop that would have ended later, as in the middle of mending a large file, leaves no will. A thread that the kernel will not interrupt still keeps the process until the disk answers.
+
+**The first fix** left out a disk that hangs while the node starts, as a model tester of the fix showed. The minute now also runs from the signal: `TestAStartThatHangsCanBeStopped`.

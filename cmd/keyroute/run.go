@@ -27,20 +27,32 @@ func (c *runCmd) Run(ctx context.Context) error {
 	lines := node.NewLogQueue(os.Stderr)
 	defer lines.Flush()
 	log := slog.New(slog.NewJSONHandler(lines, &slog.HandlerOptions{Level: c.LogLevel}))
-	n, err := node.Open(c.Dir, log)
-	if err != nil {
-		return err
-	}
-	log.Info("started", "name", n.Config.Name, "address", n.Secret.Key().Address(), "host", n.Host() != nil, "gateway", n.Gateway != nil)
-	return limitStop(func(stopping func()) error {
+	return limitStop(ctx, func(stopping func()) error {
+		n, err := node.Open(c.Dir, log)
+		if err != nil {
+			return err
+		}
+		log.Info("started", "name", n.Config.Name, "address", n.Secret.Key().Address(), "host", n.Host() != nil, "gateway", n.Gateway != nil)
 		watch := func(ctx context.Context, _ *node.Node) error { context.AfterFunc(ctx, stopping); return nil }
 		return errors.Join(n.Run(ctx, watch, control.Serve, node.SaveMemory, node.WatchLid, node.KeepAwake), n.Close())
 	})
 }
 
-// limitStop waits for run, but for no more than stopPatience after that has called stopping, which it may do once.
-func limitStop(run func(stopping func()) error) error {
-	ended := make(chan error, 2)
-	go func() { ended <- run(func() { time.AfterFunc(stopPatience, func() { ended <- errStopHung }) }) }()
-	return <-ended
+// limitStop waits for run, but for no more than stopPatience after ctx has ended or run has called stopping.
+func limitStop(ctx context.Context, run func(stopping func()) error) error {
+	ctx, stopping := context.WithCancel(ctx)
+	defer stopping()
+	ended := make(chan error, 1)
+	go func() { ended <- run(stopping) }()
+	select {
+	case err := <-ended:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-ended:
+		return err
+	case <-time.After(stopPatience):
+		return errStopHung
+	}
 }

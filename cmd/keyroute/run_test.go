@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"io"
 	"testing"
@@ -12,7 +13,7 @@ func TestAStopThatHangsEndsTheProgram(t *testing.T) {
 	for takes, want := range map[time.Duration]error{stopPatience - time.Second: io.EOF, time.Hour: errStopHung} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
-			err := limitStop(func(stopping func()) error {
+			err := limitStop(t.Context(), func(stopping func()) error {
 				time.Sleep(time.Hour)
 				stopping()
 				time.Sleep(takes)
@@ -24,4 +25,15 @@ func TestAStopThatHangsEndsTheProgram(t *testing.T) {
 			time.Sleep(takes)
 		})
 	}
+}
+
+func TestAStartThatHangsCanBeStopped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := limitStop(ctx, func(func()) error { time.Sleep(time.Hour); return nil }); !errors.Is(err, errStopHung) {
+			t.Error(err)
+		}
+		time.Sleep(time.Hour)
+	})
 }
