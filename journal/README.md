@@ -476,6 +476,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`unreadable-catalogue`](bug-unreadable-catalogue.md): One unreadable catalogue hid 64 volumes from repair
 - [`unshare-undone`](bug-unshare-undone.md): A rescue gave a former guest their access back for good
 - [`upgrade-full-disk`](bug-upgrade-full-disk.md): An upgrade on a full disk cost a host its seats
+- [`upgrade-nothing-to-repair`](bug-upgrade-nothing-to-repair.md): `status` said "Nothing to repair" while everything was on removed laptops that were off
 - [`upgraded-unplugged`](bug-upgraded-unplugged.md): `retire` said "safe to unplug" if the disk was absent at the first start after an upgrade
 - [`uplink-setting`](bug-uplink-setting.md): `host --uplink 0.1` was accepted, and the node never started again
 - [`vary-origin`](bug-vary-origin.md): A script's `fetch` failed for a link that the page had shown in an `<img>`

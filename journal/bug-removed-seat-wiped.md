@@ -13,3 +13,6 @@ And where buckets did wait, the line still began with "Nothing to repair".
 **Tests.** `TestARemovedLaptopIsKeptRunningWhileItHasASeat` and `TestRepairSaysWhatTheIndexWaitsFor`.
 
 **Cost.** The leave to switch off comes later, by the time that the empty partitions take to move.
+
+**What the fix broke.** A revoked laptop that runs keeps its seats until a third home has one. The new message then hid the advice to add one, as a model tester of the fix showed.
+It now says both: `TestRepairAsksForAThirdHomeWhileARemovedLaptopKeepsItsSeats`.

@@ -104,3 +104,26 @@ func (s scene) stuck() bool {
 }
 
 func kill(hosts ...*indextest.Host) { each(hosts, (*indextest.Host).Kill) }
+
+func TestNewLaptopsSayThatTheIndexIsOnlyOnRemovedOnesThatAreOff(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		old := s.Seats()
+		kill(old...)
+		s.Dismiss(old...)
+		s.Grow(3)
+		s.Await(20*time.Second, "a doubt", func() bool { return s.Hosts[3].Server.Halts().Checking })
+		s.Await(2*time.Minute, "the report", func() bool { return s.halts().Hopeless > 0 })
+		start(old...)
+		s.switchOff(2*time.Minute, old...)
+		s.Grow(3) // these have only to ask
+		for range 150 {
+			if time.Sleep(time.Second); s.halts().Hopeless > 0 {
+				s.t.Fatal("a rescue is advised")
+			}
+		}
+		if slices.ContainsFunc(s.except(old...), func(h *indextest.Host) bool { return h.Server.Halts().Checking }) {
+			s.t.Error("a host still doubts")
+		}
+	})
+}

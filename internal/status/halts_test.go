@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -26,5 +28,21 @@ func TestRepairSaysWhatTheIndexWaitsFor(t *testing.T) {
 		if told := slices.ContainsFunc(findings, func(f Finding) bool { return f.Level == Trouble && strings.Contains(f.Text, want) }); told != (work.Stranded == 0) {
 			t.Errorf("the doctor finds %+v", findings)
 		}
+	}
+}
+
+func TestRepairIsUnknownWhileBucketsCannotBeRead(t *testing.T) {
+	r, d := sumRepair(map[identity.Key]reply{{1}: {}}), &Data{}
+	d.Answer = d.verdict(object.ErrUnavailable)
+	if r.noteData(d); r.Level == Good || strings.Contains(r.Text, "Nothing to repair") {
+		t.Errorf("%+v", r.Answer)
+	}
+}
+
+func TestRepairAsksForAThirdHomeWhileARemovedLaptopKeepsItsSeats(t *testing.T) {
+	heard := map[identity.Key]reply{{1}: {vitals: vitals{Work: Work{Stranded: 1024}}}}
+	r, home := sumRepair(heard), Home{Laptops: []Laptop{{Awake: true}}}
+	if r.noteShort(rostertest.New().Current(), []Home{home, home}, heard, nil); r.Level != Trouble || !strings.Contains(r.Text, "add one") {
+		t.Errorf("%+v", r.Answer)
 	}
 }

@@ -43,9 +43,14 @@ func (r *Repair) noteShort(view roster.View, homes []Home, heard, removed map[id
 		sick = max(sick, shortFault(laptop.Work.DiskFault))
 	}
 	const onRemoved = "Some blocks are only on removed laptops. Wake those, and leave them running."
+	const addHome = " Fewer than three homes have a laptop that works: add one."
+	few := len(slices.DeleteFunc(slices.Clone(homes), Home.lost)) < layout.Copies
 	if r.Level != Good {
 		if r.OnRemoved {
 			r.Text += " " + onRemoved
+		}
+		if r.Stranded > 0 && few { // its seats have nowhere to go
+			r.Level, r.Text = Trouble, r.Text+addHome
 		}
 		return
 	}
@@ -68,8 +73,8 @@ func (r *Repair) noteShort(view roster.View, homes []Home, heard, removed map[id
 	}
 	if silent := names(homes, func(l Laptop) bool { return !l.Awake && !l.Gone }); silent != "" {
 		r.Text += " This may wait for " + silent + "."
-	} else if working := slices.DeleteFunc(slices.Clone(homes), Home.lost); len(working) < layout.Copies {
-		r.Level, r.Text = Trouble, r.Text+" Fewer than three homes have a laptop that works: add one."
+	} else if few {
+		r.Level, r.Text = Trouble, r.Text+addHome
 	} else if r.Unconfirmed > 0 {
 		r.Text += " If this lasts, the disks may be too full."
 	}
@@ -82,6 +87,8 @@ func (r *Repair) noteShort(view roster.View, homes []Home, heard, removed map[id
 func (r *Repair) noteData(d *Data) {
 	if r.Level == Good && r.ThirdCopies == 0 && d.Short > 0 {
 		r.Answer = Answer{Notice, "Not yet confirmed in three homes: " + plural(d.Short, "object") + " of yours."}
+	} else if r.Level == Good && d.Level == Trouble && !d.counted {
+		r.Answer = Answer{Notice, "Unknown while your buckets cannot be read."}
 	}
 }
 

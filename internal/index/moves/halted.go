@@ -30,6 +30,8 @@ type Halts struct {
 	Hopeless int
 	// Uncarried counts the parked ones whose wardens are awake, and have not been brought the records.
 	Uncarried int
+	// Checking says that some may be only on removed laptops that are off.
+	Checking bool
 }
 
 // doubt is an epoch that seems to have stopped, and after which the ranking knew of none.
@@ -66,6 +68,7 @@ func (s *Mover) Halts() (h Halts) {
 			h.Awaited, h.Ailing = append(h.Awaited, prospect.Silent...), append(h.Ailing, prospect.Ailing...)
 		}
 	}
+	s.countOrphans(&h)
 	for _, keys := range []*[]identity.Key{&h.Awaited, &h.Ailing} {
 		slices.SortFunc(*keys, identity.Key.Compare)
 		*keys = slices.Compact(*keys)
