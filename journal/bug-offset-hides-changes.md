@@ -6,10 +6,10 @@
 
 **Cause.** The object was dated by the corrected clock, and the file by the system's.
 
-**Fix.** An upload from loopback is dated by the earlier of the two. Clients on other machines keep the corrected one.
+**Fix.** A write from loopback is dated by the earlier of the two. Clients on other machines keep the corrected one.
 
 **Test.** `TestAnUploadIsDatedNoLaterThanByItsClientsClock`. The tester's script passes.
 
 **Cost.** The setting does not cure [sync-slow-clock](bug-sync-slow-clock.md) for the device's own uploads. A client behind a tunnel counts as local, and may send a recent file twice.
 
-**Left.** A copy within a bucket is dated by the corrected clock.
+**What failed.** At first a copy within a bucket kept the corrected clock. A model tester of the fix saw a mirror in the same bucket skip an overwrite, which was dated before the last copy.

@@ -35,7 +35,7 @@ func (b *bucket) amend(ctx context.Context, source Object, c format.Content) (fo
 	if !ok || version.Compare(base) <= 0 {
 		return format.Summary{}, fmt.Errorf("%w: the object has changed meanwhile, or its metadata too often today", ErrUnavailable)
 	}
-	c = s.stamp(c)
+	c = s.stamp(ctx, c)
 	c.Detail.Origin, c.Detail.Fenced = origin, from.Detail.Fenced
 	if lifts || s.amended != 0 || s.Prior.Compare(version) > 0 { // any lower is an earlier change of metadata
 		if c.Detail.Fenced, err = s.fence(ctx, source); err != nil {

@@ -7,7 +7,7 @@ import (
 
 type slowClockKey struct{}
 
-// WithSlowClock marks a request whose client's clock is so far behind the gateway's. An upload is then dated by the
+// WithSlowClock marks a request whose client's clock is so far behind the gateway's. An object is then dated by the
 // client's, as a sync would skip a file that seems older than its backup. A client that is ahead changes nothing.
 func WithSlowClock(ctx context.Context, behind time.Duration) context.Context {
 	if behind <= 0 {

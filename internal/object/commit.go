@@ -76,7 +76,7 @@ func (s *slot) age() time.Duration {
 // commit stores c under the reserved version. generation is the oldest in which c's segments were written or
 // seen in another record.
 func (s *slot) commit(ctx context.Context, c format.Content, generation uint64) (format.Summary, error) {
-	c = s.stamp(c)
+	c = s.stamp(ctx, c)
 	return c.Summary, s.put(ctx, s.Version, c, generation)
 }
 
@@ -86,22 +86,26 @@ const sameStart = 2
 // commitUpload is commit for an object that has been on its way since began, and dates it then. A file that changed
 // meanwhile is so newer than its backup, and a sync sends it again.
 func (s *slot) commitUpload(ctx context.Context, c format.Content, generation uint64, began time.Time) (format.Summary, error) {
-	c = s.stamp(c)
+	c = s.stamp(ctx, c)
 	lag := clientLag(ctx)
 	now, date := c.Summary.Modified, began.Add(-lag).UnixMilli()
 	// A condition could not tell it from a version of the same second, which may have been moved on so too.
 	if replaced := s.latestStamp(false) / 1000; replaced >= date/1000 && replaced-date/1000 <= sameStart {
 		date = (replaced + 1) * 1000
 	}
-	c.Summary.Modified = min(date, now-lag.Milliseconds())
+	c.Summary.Modified = min(date, now)
 	if len(s.Held) > 0 { // clients could fetch the old version until now
-		c.Summary.Earlier = now - 1000
+		c.Summary.Earlier = now + lag.Milliseconds() - 1000
 	}
 	return c.Summary, s.put(ctx, s.Version, c, generation)
 }
 
-func (s *slot) stamp(c format.Content) format.Content {
+// stamp dates an object by its client's clock, if that is slow. Uploads and parts expire by the gateway's.
+func (s *slot) stamp(ctx context.Context, c format.Content) format.Content {
 	c.Summary.Name, c.Summary.Modified, c.Summary.Earlier = s.name, s.bucket.g.Now().UnixMilli(), 0
+	if strings.HasPrefix(s.name, format.KindObject) {
+		c.Summary.Modified -= clientLag(ctx).Milliseconds()
+	}
 	return c
 }
 

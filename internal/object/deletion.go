@@ -182,7 +182,9 @@ func (b *bucket) release(ctx context.Context, closed *policy, versions map[strin
 	group, ctx := newCalls(ctx)
 	for name, version := range versions {
 		s := &slot{bucket: b, name: name, policy: closed}
-		group.Go(func() error { return s.put(ctx, version, s.stamp(format.Content{Deleted: true}), b.generation.Load()) })
+		group.Go(func() error {
+			return s.put(ctx, version, s.stamp(ctx, format.Content{Deleted: true}), b.generation.Load())
+		})
 	}
 	if err := group.Wait(); err != nil {
 		b.g.Log.Debug("could not free the parts in a deleted bucket", "error", err)

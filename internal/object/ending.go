@@ -208,7 +208,7 @@ func (upload *found) close(ctx context.Context, done *format.Completion) error {
 func (upload *found) giveUp(ctx context.Context) error {
 	s, err := upload.bucket.reserve(ctx, upload.Summary.Name)
 	if err == nil {
-		err = s.put(ctx, upload.version().Beside(), s.stamp(format.Content{Deleted: true}), s.Generation)
+		err = s.put(ctx, upload.version().Beside(), s.stamp(ctx, format.Content{Deleted: true}), s.Generation)
 	}
 	if err == nil {
 		upload.bucket.dropParts(ctx, uploadOf(upload.Content).ID)

@@ -159,7 +159,10 @@ func TestAnUploadIsDatedNoLaterThanByItsClientsClock(t *testing.T) {
 			for range 2 { // the second must not be moved on into the client's future
 				d.expect(200, "PUT", "/box/whole", "new")
 			}
-			for _, key := range []string{"/box/parts", "/box/whole"} {
+			d.expect(200, "PUT", "/box/copy", "", "X-Amz-Copy-Source", "box/whole")
+			d.expect(200, "PUT", "/box/amended", "new")
+			d.expect(200, "PUT", "/box/amended", "", "X-Amz-Copy-Source", "box/amended", "X-Amz-Metadata-Directive", "REPLACE")
+			for _, key := range []string{"/box/parts", "/box/whole", "/box/copy", "/box/amended"} {
 				equal(t, fmt.Sprint(c, key), d.expect(200, "GET", key, "").Header().Get("Last-Modified"), time.Now().Add(c.want).UTC().Format(http.TimeFormat))
 			}
 			time.Sleep(time.Hour) // for the gateway's tidying
