@@ -442,6 +442,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status-samples-others`](bug-status-samples-others.md): A shared library hid the loss of a member's own objects from `status`
 - [`status-says-lost`](bug-status-says-lost.md): `status` called safe objects lost
 - [`status-says-safe`](bug-status-says-safe.md): `status` confirmed copies that were known to be damaged
+- [`status-while-handing-in`](bug-status-while-handing-in.md): `status` said "Nothing to repair" while laptops were handing in writes after a rescue
 - [`steward-duel`](bug-steward-duel.md): Many stewards kept each other from moving a partition off revoked laptops
 - [`stolen-before-contact`](bug-stolen-before-contact.md): A device that was stolen just after `recover` held every era
 - [`stop-behind-tunnel`](bug-stop-behind-tunnel.md): Behind a tunnel, one stop makes `aws s3 sync` exit with 0 and files missing

@@ -7,7 +7,7 @@ Such a disk has all its data, and replacing it would lose that.
 
 **Cause.** Any failure of the index's file was reported as the disk's.
 
-**Fix.** A host says when the failure is a lack of room. Both commands then name the laptop and say to free space.
+**Fix.** A host says when the failure is a lack of room. Both commands then name the laptop and say to free space. `keyroute rescue` lists that among its advice when too few homes can take part.
 
 **Test.** `TestAFullDiskIsNotCalledBroken`. That a real full disk is reported so was seen only in the trials below.
 

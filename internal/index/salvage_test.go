@@ -2,6 +2,7 @@ package index_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -204,6 +205,46 @@ func TestRemovedLaptopsBringTheirWritesBack(t *testing.T) {
 				}
 				s.expect(after, "a", "2")
 				s.expect(after, "b", "1")
+			})
+		})
+	}
+}
+
+// `status` must not say "Nothing to repair" meanwhile, as keepers wipe laptops on that.
+func TestHostsSayWhileWritesAreHandedIn(t *testing.T) {
+	for _, removed := range []bool{false, true} {
+		t.Run(fmt.Sprint("removed: ", removed), func(t *testing.T) {
+			play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				time.Sleep(time.Minute)
+				gone := s.Seats()[:3]
+				s.only(gone...)
+				s.put("a", "2")
+				each(gone, (*indextest.Host).Kill)
+				s.drop(nil)
+				plan, _ := s.plan(0)
+				if s.signers(plan); removed {
+					s.Roster.Remove(keysOf(gone)...)
+				}
+				if err := plan.Apply(s.t.Context(), s.gw.Endpoint, s.Roster); err != nil {
+					s.t.Fatal(err)
+				}
+				said := func() bool {
+					return slices.ContainsFunc(s.Hosts, func(h *indextest.Host) bool {
+						_, admitted := s.Roster.Current().Device(h.Key)
+						return admitted && h.Server != nil && h.Server.HandingIn()
+					})
+				}
+				time.Sleep(3 * time.Minute)
+				before, during := said(), false
+				gone[0].Start()
+				for end := time.Now().Add(time.Minute); !during && time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+					during = said()
+				}
+				if time.Sleep(2 * time.Minute); before || !during || said() {
+					s.t.Errorf("before: %v, during: %v, after: %v", before, during, said())
+				}
+				s.expect(s.Gateway("owner"), "a", "2")
 			})
 		})
 	}

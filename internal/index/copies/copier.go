@@ -47,6 +47,8 @@ type Copier struct {
 	disputed [record.Partitions]atomic.Bool   // a record here has held a collection up
 	swept    [record.Partitions]atomic.Uint64 // the generation in which spent records were last dropped
 
+	recalling atomic.Bool // see Recalling
+
 	mu        sync.Mutex
 	lanes     map[uint16]*lane
 	owed      map[uint16]bool // see Owe

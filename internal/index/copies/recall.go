@@ -5,6 +5,7 @@ package copies
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -31,11 +32,12 @@ func (s *Copier) keepRecalling(ctx context.Context) {
 	for wake.After(ctx, local.Jitter(local.CheckEvery)) {
 		s.Paused(ctx)
 		removed := s.Roster.Current().Removed()
-		if len(removed) == 0 {
-			continue
+		var salvaging []uint16
+		if len(removed) > 0 {
+			salvaging = s.Store.Partitions(func(state *seat.State) bool { return state.Config.Salvaging() && state.Writable(s.Self) })
 		}
-		salvaging := s.Store.Partitions(func(state *seat.State) bool { return state.Config.Salvaging() && state.Writable(s.Self) })
 		if len(salvaging) == 0 {
+			s.recalling.Store(false)
 			continue
 		}
 		var mu sync.Mutex
@@ -63,7 +65,18 @@ func (s *Copier) keepRecalling(ctx context.Context) {
 			group.Go(func() { s.recall(ctx, laptop, r, salvaging, running) })
 		}
 		group.Wait()
+		s.recalling.Store(slices.ContainsFunc(running, func(laptop identity.Key) bool {
+			return slices.ContainsFunc(salvaging, func(p uint16) bool { return recalls[laptop].hasMore(p, s.Store.Status(p).Config) })
+		}))
 	}
+}
+
+// Recalling reports whether a removed laptop that runs has records which this host's seats have yet to look at.
+func (s *Copier) Recalling() bool { return s.recalling.Load() }
+
+func (r *recall) hasMore(p uint16, rescued seat.Config) bool {
+	held := r.holdings[p]
+	return held.Sum.Count > 0 && r.taken[p] != held.Sum && !outdated(held.News.Chain.Head(seat.Config{}), rescued)
 }
 
 // recall copies from one of the removed laptops that are running. The others may be its records' second home.
@@ -82,9 +95,10 @@ func (s *Copier) recall(ctx context.Context, laptop identity.Key, r *recall, sal
 	}
 	for _, p := range salvaging {
 		st, held := s.Store.Status(p), r.holdings[p]
-		if held.Sum.Count == 0 || r.taken[p] == held.Sum || outdated(held.News.Chain.Head(seat.Config{}), st.Config) {
+		if !r.hasMore(p, st.Config) {
 			continue
 		}
+		s.recalling.Store(true)
 		waiting, err := s.takeFrom(ctx, laptop, wire.News{Partition: p, Epoch: st.Config.Epoch}, running)
 		switch {
 		case err != nil || s.Store.Status(p).Sum.Count != st.Sum.Count: // a record may have waited for its bucket's policy

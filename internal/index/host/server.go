@@ -142,6 +142,9 @@ func (s *Server) Depart(ctx context.Context) {
 // Stranded counts the partitions that this host knows to rest on removed laptops.
 func (s *Server) Stranded() int { return s.mover.Stranded() }
 
+// HandingIn reports whether the seats of a rescued partition have yet to look at this host's records, or it at a removed laptop's.
+func (s *Server) HandingIn() bool { return s.copier.Owing() > 0 || s.copier.Recalling() }
+
 // Halts says why partitions cannot go on.
 func (s *Server) Halts() moves.Halts { return s.mover.Halts() }
 

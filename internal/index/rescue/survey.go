@@ -91,7 +91,7 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 	}
 	if len(homes) < seat.WriteHomes {
 		return nil, errors.New("fewer than two homes answer with a laptop that is not retiring, and the index needs two: " +
-			"check this device's connection, run `keyroute host --no-retire` on such a laptop, or admit more homes first")
+			"check this device's connection, free space on any disk that `keyroute status` calls full, run `keyroute host --no-retire` on such a laptop, or admit more homes first")
 	}
 	leases := wire.Leases{}
 	for _, theirs := range given {
