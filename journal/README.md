@@ -160,6 +160,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`after-rescue`](bug-after-rescue.md): Seats that a rescue gave up served old answers, and acknowledged writes that were then lost
 - [`aio-silent-put`](bug-aio-silent-put.md): aiobotocore reported uploads as saved that were never sent
 - [`awake-copies-not-asked`](bug-awake-copies-not-asked.md): A read got "every laptop is asleep" while all three copies were awake
+- [`aws-mv-onto-itself`](bug-aws-mv-onto-itself.md): `aws s3 mv --recursive` onto itself deleted every file of 8 MiB or more
 - [`aws-silent-copy`](bug-aws-silent-copy.md): `aws s3 cp` between buckets exited with 0, and there was no copy
 - [`aws-spins`](bug-aws-spins.md): If the node stopped during an upload, the aws cli and boto3 spun for ever
 - [`backdated-conditions`](bug-backdated-conditions.md): Dating an upload by its start made two conditions answer wrongly

@@ -10,4 +10,4 @@
 
 **Test.** `TestACopyOntoItselfWithOnlyAStorageClassIsForSDKsAlone`. The tester's script passes.
 
-**Left.** By s3cmd's source, a move with new metadata, or of a file that it copies in parts, still deletes. Those requests are the same as those of `s3cmd modify`, which must work. The manual lists it.
+**Left.** By s3cmd's source, a move with new metadata, or of a file that it copies in parts, still deletes. Those requests are the same as those of `s3cmd modify`, which must work. The manual lists it. The aws cli had [the same fault](bug-aws-mv-onto-itself.md).

@@ -78,6 +78,19 @@ func TestACopyOntoItselfWithOnlyAStorageClassIsForSDKsAlone(t *testing.T) {
 	d.expect(200, "PUT", "/box/k", "", "X-Amz-Copy-Source", "box/k", "X-Amz-Storage-Class", "STANDARD", "Amz-Sdk-Request", "attempt=1")
 }
 
+// It would then delete the object. The same requests from its cp change the metadata.
+func TestTheAWSCLICannotMoveAnObjectOntoItself(t *testing.T) {
+	d, _ := twoDesks(t)
+	d.expect(200, "PUT", "/box/k", "bytes")
+	part := "/box/k?partNumber=1&uploadId=" + field(d.expect(200, "POST", "/box/k?uploads", ""), "UploadId")
+	for command, status := range map[string]int{"md/command#s3.mv": 400, "command/s3.mv": 400, "md/command#s3.cp": 200} {
+		headers := []string{"X-Amz-Copy-Source", "box/k", "User-Agent", "aws-cli/2 " + command}
+		d.expect(status, "PUT", part, "", headers...)
+		d.expect(status, "PUT", "/box/k", "", append(headers, "X-Amz-Metadata-Directive", "REPLACE")...)
+		d.expect(200, "PUT", "/box/other", "", headers...)
+	}
+}
+
 func TestGetObjectAttributesHonoursConditions(t *testing.T) {
 	d, _ := twoDesks(t)
 	d.expect(200, "PUT", "/box/k", "bytes")
