@@ -72,6 +72,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Mornings that never ended, and a window for a host's own work](index-mornings.md)
 - [A night that did not park, and reads that failed on slow disks](index-two-false-trails.md)
 - [Leads about seats that led to no change](leads-of-seats.md)
+- [A lead about rescues that led to no change](leads-of-rescues.md)
 - [Seven seats, bursts of lids, and empty partitions](index-seven-seats.md)
 - [Earlier figures of the index and of hosting](index-earlier-figures.md)
 - [Hosts learn of a closed lid by gossip, not by heartbeats](presence-gossip.md)

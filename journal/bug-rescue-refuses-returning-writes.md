@@ -12,6 +12,7 @@ That holds only if their records are as recent as their epoch.
 A failed write has left the seats by then, or has taken effect. A date that a host has only guessed, as after an upgrade, shows nothing. A given-up seat brings its date up to its last epoch before it follows the rescue.
 
 **Test.** `TestOldWritesComeBackAfterARescueFromOlderCopies`, in which another laptop returns with a failed write that must stay out. It has a guard for each side.
+The tester's script then got all 340 back. No test needs the step that brings a given-up seat's date up, since simulated timers run during a sleep.
 
 **Cost.** One bit of the generation, which leaves 65,535 after a rescue, and one more call for each offer to a stale partition. There, one altered host that has kept a failed write can claim a date for it, and so replace that object by one with no blocks.
 

@@ -16,7 +16,7 @@ Laptops also note an earlier release's rescues after their upgrade. The first fi
 
 **Tests.** `TestARescueOutranksAnUnknownOneAfterManyChangesOfLaptops`, which has a guard, and `TestARescueOutranksThoseThatAnEmptiedDiskHasForgotten` lost the write in 10 runs of 10 without the notes.
 See also `TestAPlanIsRefusedIfTheRosterHasARescueOfItsNumber`, `TestForgedNotesLeaveRoomForRescues` and `TestARescueCountsOnTheWordOfTwoHomesAndOutlivesTheirLaptops`.
-`TestRescueAfterAHomeIsLostInAPowerCut` finds the note on a member's device, on real processes.
+`TestRescueAfterAHomeIsLostInAPowerCut` finds the note on a member's device, on real processes. There the case of the emptied disk lost the write before the second fix and kept it afterwards, in one run each.
 `TestARescueThatKnowsNoEpochOutranksAnEarlierOne` and `TestARescueFromALaptopThatMissedAnEarlierOneOutranksIt` erase the notes, and so test the first fix.
 
 **Cost.** A new kind of statement, of up to 4 KB for each laptop. Of a partition's 255 numbers, the first fix may use up 132. Two lying homes can use up 223, and notes then protect no later rescue.
