@@ -10,4 +10,5 @@
 
 **Cost.** None.
 
-**Not done.** There is room for at least 32 such copies in a row. The next takes an ordinary copy's version, and can race as before.
+**Still open.** There is room for at least 32 such copies in a row. The next takes an ordinary copy's version, and can race as before.
+`TestTheLastOfManyCopiesThatKeepTheMetadataUndoesNoChangeOfIt` is the expected failure. No fix was built: a version has only so much room, and to refuse that copy would refuse all later ones until the object changes.

@@ -15,6 +15,7 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/seal"
@@ -77,23 +78,40 @@ func TestAChangeOfMetadataUndoesNoWrite(t *testing.T) {
 	}
 }
 
+// keep copies the object onto itself with the metadata that it has.
+func keep(t *testing.T, g *object.Gateway, meanwhile func()) {
+	source, err := g.Stat(t.Context(), bucket, "k")
+	want(t, err, nil)
+	meanwhile()
+	source.Kept, source.Settled = true, true
+	_, err = g.Copy(t.Context(), source, bucket, "k", source.Attributes)
+	want(t, err, nil)
+}
+
+func TestTheLastOfManyCopiesThatKeepTheMetadataUndoesNoChangeOfIt(t *testing.T) {
+	if knownbug.Sometimes(t, "self-copy-metadata", `label:first.*want the label "changed"`) {
+		return
+	}
+	_, a, b := pair(t)
+	for range 200 {
+		putLabelled(t, a, "first")
+		for range 127 { // each takes a random share of the room, which is then about used up
+			keep(t, a, func() {})
+		}
+		keep(t, a, func() { want(t, label(b, "changed", false, func() {})(t.Context()), nil) })
+		labelled(t, a, "changed")
+	}
+}
+
 func TestACopyThatKeepsTheMetadataUndoesNoChangeOfIt(t *testing.T) {
 	_, a, b := pair(t)
 	putLabelled(t, a, "first")
-	keep := func(meanwhile func()) {
-		source, err := a.Stat(t.Context(), bucket, "k")
-		want(t, err, nil)
-		meanwhile()
-		source.Kept, source.Settled = true, true
-		_, err = a.Copy(t.Context(), source, bucket, "k", source.Attributes)
-		want(t, err, nil)
-	}
 	for i := range 20 {
-		keep(func() { want(t, label(b, fmt.Sprint(i), false, func() {})(t.Context()), nil) })
+		keep(t, a, func() { want(t, label(b, fmt.Sprint(i), false, func() {})(t.Context()), nil) })
 		labelled(t, a, fmt.Sprint(i))
 	}
 	for range 300 { // more than there is room for
-		keep(func() {})
+		keep(t, a, func() {})
 	}
 	want(t, label(b, "last", false, func() {})(t.Context()), nil)
 	labelled(t, a, "last")
