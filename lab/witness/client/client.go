@@ -156,11 +156,12 @@ func (c *Client) call(ctx context.Context, op *record.Op, method, path string, h
 	document, err := io.ReadAll(resp.Body)
 	var late failure
 	switch {
-	case err != nil:
-		op.Status, op.Error = 0, err.Error()
-	case xml.Unmarshal(document, &late) == nil: // a slow call that failed after its 200
+	// A slow call can fail after its 200. The element may then be left unclosed, and the connection broken.
+	case err == nil && xml.Unmarshal(document, &late) == nil, err != nil && xml.Unmarshal(append(document, "</Error>"...), &late) == nil:
 		op.Code, op.Error = late.Code, late.Message
 		op.Status = cmp.Or(lateStatus[late.Code], http.StatusInternalServerError)
+	case err != nil:
+		op.Status, op.Error = 0, err.Error()
 	case into != nil && xml.Unmarshal(document, into) != nil:
 		op.Status, op.Wrong = 0, fmt.Sprintf("unreadable reply %.200q", document)
 	default:

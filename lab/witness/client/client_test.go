@@ -66,3 +66,23 @@ func TestFailuresAreRecordedAndNotRetried(t *testing.T) {
 		t.Errorf("after %d calls: %+v and %+v", calls.Load(), late, dropped)
 	}
 }
+
+func TestOnlyAnErrorElementExplainsABrokenAnswer(t *testing.T) {
+	for body, status := range map[string]int{
+		"  <Error><Code>ServiceUnavailable</Code>": 503,
+		"  <Error><Code>InternalError</Code>":      500,
+		"  <Error><Code>Servi":                     0,
+		"  <CopyObjectResult>":                     0,
+		"  ":                                       0,
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Length", "1000")
+			w.Write([]byte(body))
+		}))
+		client := New(Config{Endpoint: server.URL})
+		if op := client.Do(t.Context(), record.Op{Kind: record.Copy, Key: "b/to", Source: "b/from"}); op.Status != status {
+			t.Errorf("%q counts as %d, not %d", body, op.Status, status)
+		}
+		server.Close()
+	}
+}
