@@ -11,7 +11,8 @@ A gateway's hourly sweep does the same. A first fix looked only while the catalo
 
 **Tests.** `TestABucketThatOnlyAGuestHasWrittenToSinceARescueIsListed`, `TestABucketThatOnlyAGuestHasWrittenToIsListedIfItAloneWasRescued` and `TestABucketThatOnlyAGuestHasWrittenToIsListedLongAfterARescue`.
 
-**Cost.** Once a cooperative has had a rescue, each ListBuckets and each sweep reads the whole catalog. For 30 generations after a bucket is deleted in a partition that was ever rescued, ListBuckets needs that partition too.
+**Cost.** Once a cooperative has had a rescue, each ListBuckets and each sweep reads the whole catalog. For 30 generations after a bucket is deleted in a partition that was ever rescued, ListBuckets asks that partition too, which takes up to 10 s if it is down.
+The bucket is then left out until a check succeeds. At first that gave 503, as a model tester saw by reading: `TestListBucketsNeedsNoDeletedBucketOfARescuedPartition`.
 
 **Still open.** The removal's tombstone expires after 30 generations, and nothing then has the bucket's name. `TestABucketThatOnlyAGuestHasWrittenToIsListedAfterItsOwnersAbsence` is the expected failure.
-To keep such names for ever would let deleted buckets fill a member's quota of records. To check the removed entries of all partitions would make ListBuckets fail at night for buckets that no longer exist.
+To keep such names for ever would let deleted buckets fill a member's quota of records. To check the removed entries of all partitions would make ListBuckets wait at night for buckets that no longer exist.

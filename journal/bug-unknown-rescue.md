@@ -19,7 +19,7 @@ See also `TestAPlanIsRefusedIfTheRosterHasARescueOfItsNumber`, `TestForgedNotesL
 `TestRescueAfterAHomeIsLostInAPowerCut` finds the note on a member's device, on real processes. There the case of the emptied disk lost the write before the second fix and kept it afterwards, in one run each.
 `TestARescueThatKnowsNoEpochOutranksAnEarlierOne` and `TestARescueFromALaptopThatMissedAnEarlierOneOutranksIt` erase the notes, and so test the first fix.
 
-**Cost.** A new kind of statement, of up to 4 KB for each laptop. Of a partition's 255 numbers, the first fix may use up 132. Two lying homes can use up 223, and notes then protect no later rescue.
+**Cost.** A new kind of statement, of up to 5 KB for each laptop. Of a partition's 255 numbers, the first fix may use up 132. Two lying homes can use up 223, and notes then protect no later rescue.
 
 **Still open.** If no node that has the note is in touch, only the first fix orders the two rescues, within its limits. `TestARescueOutranksOneThatNoNodeHasHeardOf` is the expected failure.
 The two rescues then share no signer's device, laptop or message, so only a clock or the changes to the roster could order them, and 255 numbers hold neither.

@@ -66,7 +66,9 @@ func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 		entry := entries[i]
 		group.Go(func() error {
 			present, err := g.isPresent(checking, name)
-			if err != nil {
+			if errors.Is(err, ErrUnavailable) && i < len(removed) {
+				return nil // it is nearly always deleted, and must not fail the listing at night
+			} else if err != nil {
 				return &UncheckedBucket{Name: name, cause: err}
 			} else if present {
 				buckets[i] = Bucket{Name: name, Created: entry.Time(), Shared: isSharedName(name)}

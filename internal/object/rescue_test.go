@@ -511,3 +511,28 @@ func TestALostDeletionBringsBackNoBucketThatTheRescueLacked(t *testing.T) {
 		want(a.t, owner.StatBucket(ctx, bucket), object.ErrNoBucket)
 	})
 }
+
+// silentBucket gets no answer about one bucket.
+type silentBucket struct {
+	index.Index
+	bucket index.Bucket
+}
+
+func (s silentBucket) Get(ctx context.Context, b index.Bucket, name index.Name) (index.Lookup, error) {
+	if b == s.bucket {
+		return index.Lookup{}, index.ErrNoQuorum
+	}
+	return s.Index.Get(ctx, b, name)
+}
+
+func TestListBucketsNeedsNoDeletedBucketOfARescuedPartition(t *testing.T) {
+	inAlbum(t, 5, func(a *album) {
+		a.wake(a.loseAfter(func() {}))
+		owner, _ := a.gateway("owner")
+		want(a.t, owner.DeleteBucket(a.t.Context(), bucket), nil)
+		g := object.New(object.Config{Member: a.Member("owner"), Index: silentBucket{a.Gateway("owner"), a.Bucket}})
+		if buckets, err := g.Buckets(a.t.Context()); len(buckets) != 0 || err != nil {
+			a.t.Fatalf("the buckets are %v, %v", buckets, err)
+		}
+	})
+}
