@@ -17,3 +17,6 @@ Such a file is only ever suspected, as 0.3 may have run on it since, so it [coun
 
 **Not covered.** A backup of 0.3 that replaces the whole directory and is followed by a reboot, or that is put back before the upgrade. It leaves no sign, like an image.
 A file that was made later than it was last written is a copy, but so is every folder that is moved for the upgrade, and those would then wait for every seat.
+
+**A start that could not open the file erased the note**, so a backup that was put back onto a full disk lost that sign. A model tester of this fix saw that by reading.
+The note now stays until the file is opened or rewritten: `TestAStartThatCannotOpenTheFileLeavesTheNote`. That also lets the next run count as live.

@@ -175,3 +175,36 @@ func TestARunThatOpensItsFileLateKeepsANote(t *testing.T) {
 		}
 	})
 }
+
+func TestAStartThatCannotOpenTheFileLeavesTheNote(t *testing.T) {
+	for _, restored := range []bool{true, false} {
+		config := Config{Dir: t.TempDir(), Memory: t.TempDir(), Boot: 1}
+		s := open(t, config)
+		hold(t, s, 1)
+		backup, _ := os.ReadFile(s.path())
+		hold(t, s, 2)
+		s.Close()
+		if restored {
+			if err := os.WriteFile(s.path(), backup, 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := errors.Join(os.Rename(config.Dir, config.Dir+"+"), os.WriteFile(config.Dir, nil, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		config.Boot++
+		if s = open(t, config); s.Failure() == nil {
+			t.Fatal("it has opened")
+		}
+		s.Close()
+		if err := errors.Join(os.Remove(config.Dir), os.Rename(config.Dir+"+", config.Dir)); err != nil {
+			t.Fatal(err)
+		}
+		config.Boot++
+		s = open(t, config)
+		if blank := s.Status(seated).Blank; blank != restored || s.Lineage().Has(1) == restored {
+			t.Errorf("restored: %v; blank: %v, and its lineage is %v", restored, blank, s.Lineage())
+		}
+		s.Close()
+	}
+}
