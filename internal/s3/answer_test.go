@@ -76,7 +76,7 @@ func (c impatient) Write(p []byte) (int, error) {
 // ask sends a request's head on a new connection.
 func (p *pipes) ask(method, target, body string, headers ...string) net.Conn {
 	r := httptest.NewRequest(method, "http://localhost"+target, strings.NewReader(body))
-	r.Header.Set("User-Agent", "aws-sdk-ruby3/3")
+	r.Header.Set("User-Agent", "test")
 	r.Header.Set("Amz-Sdk-Request", "attempt=1")
 	for i := 0; i < len(headers); i += 2 {
 		r.Header.Set(headers[i], headers[i+1])
@@ -231,7 +231,7 @@ func TestAClientIsHeldUntilItsBodyCanMove(t *testing.T) {
 		var clients sync.WaitGroup
 		for range 10 {
 			clients.Go(func() {
-				conn := p.ask("PUT", "/box/a", body, "Expect", "100-continue")
+				conn := p.ask("PUT", "/box/a", body, "Expect", "100-continue", "User-Agent", "aws-sdk-ruby3/3")
 				defer conn.Close()
 				from, asked := bufio.NewReader(impatient{conn}), time.Now()
 				_, err := from.Peek(1)
@@ -595,7 +595,7 @@ func (s lateStore) Put(ctx context.Context, bucket, key string, attributes objec
 func TestRubysSDKIsKnownByItsName(t *testing.T) {
 	withPipes(t, takingStore{seconds: 100}, func(p *pipes) {
 		body := strings.Repeat("x", 1<<20)
-		conn := p.ask("PUT", "/box/a", body, "Amz-Sdk-Request", "")
+		conn := p.ask("PUT", "/box/a", body, "User-Agent", "aws-sdk-ruby3/3", "Amz-Sdk-Request", "")
 		_, _ = io.WriteString(conn, body)
 		status, _, err := wholeAnswer(conn)
 		must(p, err)

@@ -23,7 +23,8 @@ func TestAStopRefusesTheRequestsThatWait(t *testing.T) {
 	}{
 		"a read":                 {store: silent, method: "GET"},
 		"a write":                {store: silent, method: "PUT", body: "x"},
-		"a write that is held":   {store: silent, method: "PUT", body: "x", headers: []string{"Expect", "100-continue"}},
+		"a write that is held":   {store: silent, method: "PUT", body: "x", headers: []string{"Expect", "100-continue", "User-Agent", "aws-sdk-ruby3/3"}},
+		"a write that has leave": {store: silent, method: "PUT", body: "x", headers: []string{"Expect", "100-continue"}},
 		"a write that has begun": {store: takingStore{seconds: 600}, method: "PUT", body: strings.Repeat("x", 4<<20)},
 	} {
 		t.Run(name, func(t *testing.T) {
