@@ -157,7 +157,8 @@ func (c *Client) call(ctx context.Context, op *record.Op, method, path string, h
 	var late failure
 	switch {
 	// A slow call can fail after its 200. The element may then be left unclosed, and the connection broken.
-	case err == nil && xml.Unmarshal(document, &late) == nil, err != nil && xml.Unmarshal(append(document, "</Error>"...), &late) == nil:
+	case err == nil && xml.Unmarshal(document, &late) == nil,
+		err != nil && ctx.Err() == nil && xml.Unmarshal(append(document, "</Error>"...), &late) == nil:
 		op.Code, op.Error = late.Code, late.Message
 		op.Status = cmp.Or(lateStatus[late.Code], http.StatusInternalServerError)
 	case err != nil:

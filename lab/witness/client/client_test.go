@@ -1,11 +1,13 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"keyroute.example/keyroute/lab/witness/record"
 )
@@ -84,5 +86,19 @@ func TestOnlyAnErrorElementExplainsABrokenAnswer(t *testing.T) {
 			t.Errorf("%q counts as %d, not %d", body, op.Status, status)
 		}
 		server.Close()
+	}
+}
+
+func TestAnErrorElementDoesNotExplainAnAnswerThatHangs(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Write([]byte("  <Error><Code>ServiceUnavailable</Code>"))
+		w.(http.Flusher).Flush()
+		<-r.Context().Done()
+	}))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	if op := New(Config{Endpoint: server.URL}).Do(ctx, record.Op{Kind: record.Copy, Key: "b/to", Source: "b/from"}); op.Status != 0 || !op.Abandoned {
+		t.Errorf("%+v", op)
 	}
 }
