@@ -10,4 +10,6 @@
 
 **Test.** `TestTheAWSCLICannotMoveAnObjectOntoItself`. The tester's script passes.
 
+**Cost.** The cli's `mv` cannot change an object's metadata in place. Its `cp` can.
+
 **Left.** Version 1, which was not run, is not known to name its command. The manual lists it.

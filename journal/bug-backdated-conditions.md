@@ -15,3 +15,5 @@
 Any date before the upload's end is one at which the old version was served, and a later one hides edits from a sync. Clients that send back `Last-Modified` or the ETag are right either way. The manual gives the rule.
 
 **Test.** `TestANamesFirstVersionIsUnmodifiedSinceItsDate`. `TestAClientThatFetchedAsAnUploadBeganSeesTheChange` is expected to fail.
+
+**Cost.** None known.

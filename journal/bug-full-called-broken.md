@@ -11,6 +11,8 @@ Such a disk has all its data, and replacing it would lose that.
 
 **Test.** `TestAFullDiskIsNotCalledBroken`. That a real full disk is reported so was seen only in the trials below.
 
+**Cost.** None known.
+
 **What held.** Each trial had real processes, 12 buckets and 1,800 objects, and each node its own tmpfs. About 1,790 objects were read back after each, with the listings. None was lost or wrong.
 
 | Trial | From | Result |

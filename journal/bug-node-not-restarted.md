@@ -9,3 +9,5 @@
 **Fix.** A command that works on the roster does so when it fails, and says to restart the node. It does not refuse beforehand, as a revocation may be urgent and may work.
 
 **Test.** `TestACommandThatFailsBesideAnOlderNodeSaysToRestartIt`.
+
+**Cost.** One more call to the node when such a command fails.

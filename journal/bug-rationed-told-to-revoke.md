@@ -7,3 +7,5 @@
 **Fix.** It gives the roster's own reason.
 
 **Test.** `TestALaptopThatHasNoRoomIsRefusedWithTheRostersReason`, with the other refusal. No test runs the command for a rationed member.
+
+**Cost.** None known.

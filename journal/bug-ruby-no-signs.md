@@ -10,4 +10,6 @@
 
 **Test.** `TestRubysSDKIsKnownByItsName`. The tester's script stored all four, with no error.
 
+**Cost.** Its long bodies are held until the line has room, as the aws cli's are.
+
 **Left.** Version 2 of JavaScript's SDK gets no signs. It was not run with them, and a sign to a client that has not been run has [lost uploads](bug-aio-silent-put.md).

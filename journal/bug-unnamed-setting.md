@@ -9,3 +9,5 @@
 **Fix.** The messages say which setting, or what to check.
 
 **Test.** Three cases in `TestMistakesAreNamed`.
+
+**Cost.** None known.

@@ -89,3 +89,24 @@ I am a model reader who wrote none of these changes. The verdicts come from read
 | The eight other tests that lost the mark of an expected failure | Each keeps its assertion. That of a night's quota runs the hosts' reports, and skips under `-short`. | As strict |
 | `TestAVersion2LinkDoesNotWorkWeeksAfterItWasMade`, `TestAPlanDoesNotWaitForLostLaptopsInEachPartition`, the stores' and upgrades' helpers | 400 for 403, still marked; a rescue may leap further; set-up only, and a skip on Windows. | Follows |
 | The backups on narrow lines, `TestUserServiceUnderSystemd`, `TestAForgedTrailIsNotBelieved` | Only a `SlowDown` is retried; more checks. | Stricter |
+
+## Since `a068ad8`
+
+I am a model reader who wrote none of these changes. The verdicts come from reading, unless a row names a run. No script or model changed.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The tests that use `pipes.ask` | Its client took the name of Ruby's SDK, which is [still held](bug-js-held-body.md). | **Were weaker.** Three of them passed with no signs of life for an SDK that is known only by its header. Only the held cases have that name now, and all three catch that fault. |
+| `TestAClientIsHeldUntilItsBodyCanMove` | The same. | **Narrower, with cause.** Its old form fails: an unknown SDK is no longer held, and 4 uploads of 10 were left sending for a minute. No test bounds that wait. |
+| The witness's client | It reads an `Error` element that is left unclosed, [as the manual says](bug-mc-mv-loses-file.md). | The old form was wrong. The new one **was weaker**: an answer that then hung counted as a 503. That is a finding again, with a test. |
+| `TestStewardsSettleWithinAMinute` | It lost its mark, and runs only with `-stewards`. | Stricter when run, with the same seed and limit: 60 runs passed. CI skipped it before too, but now no script runs it, so the manual lists it. CI's `TestManyStewardsDoNotShareTheSeatsOut` failed only 5 runs of 10 without the fix. |
+| `TestALaptopPastItsOfferGivesUpItsSeats` | It [fills the index first](bug-offer-test.md). | As strict. It fails if a full laptop keeps its seats. |
+| `TestABucketThatOnlyAGuestHasWrittenToIsListedLongAfterARescue` | It lost its mark, and the owner's gateway runs for five minutes. | An easier case, which fails without the sweep. The old one stays as an expected failure, under another name. |
+| The three tests of an unknown rescue | Two erase the roster's notes. The third lost its mark, and keeps its case. | As strict. The case without notes stays as an expected failure. |
+| The store's `writeOlder` | It leaves out signs that earlier formats did not keep. | Follows. With them the file is [taken for a backup](bug-rewritten-backup.md), which has its own test. |
+| `TestAnSDKThatDoesNotWaitIsInvitedWithinASecond` (new) | rclone left it, as it is [held again](bug-rclone-held.md). | Follows |
+| `objecttest`, `indextest`, `night`, `welcomes` | New interfaces. A reservation holds no absent record, as in the real index. | Follows |
+| `TestGuards`, `TestARunThatOpensItsFileLateKeepsANote` (new), `TestACopyThatKeepsTheMetadataUndoesNoChangeOfIt` | Four edits follow their code, and three are new; a wait in the set-up; a shared helper. | As strict |
+| `TestAServicesS3PortCannotBeTaken`, `TestRepairSaysWhatTheIndexWaitsFor`, `TestRescueAfterAHomeIsLostInAPowerCut`, `TestMistakesAreNamed` | More checks. | Stricter |
+
+Each new bug's file names its finder, cause, fix and cost, and tests that exist. Eight had no cost, which I added from reading.
