@@ -13,3 +13,5 @@
 **Cost.** The setting does not cure [sync-slow-clock](bug-sync-slow-clock.md) for the device's own uploads. A client behind a tunnel counts as local, and may send a recent file twice.
 
 **What failed.** At first a copy within a bucket kept the corrected clock. A model tester of the fix saw a mirror in the same bucket skip an overwrite, which was dated before the last copy.
+Once copies were dated back, a reader with a right clock got 304 for one, as only uploads kept the time of their commit. Another such tester found that. Every write of an object now keeps it:
+`TestAReaderWithARightClockSeesACopyThatIsDatedByASlowOne`.

@@ -87,16 +87,12 @@ const sameStart = 2
 // meanwhile is so newer than its backup, and a sync sends it again.
 func (s *slot) commitUpload(ctx context.Context, c format.Content, generation uint64, began time.Time) (format.Summary, error) {
 	c = s.stamp(ctx, c)
-	lag := clientLag(ctx)
-	now, date := c.Summary.Modified, began.Add(-lag).UnixMilli()
+	now, date := c.Summary.Modified, began.Add(-clientLag(ctx)).UnixMilli()
 	// A condition could not tell it from a version of the same second, which may have been moved on so too.
 	if replaced := s.latestStamp(false) / 1000; replaced >= date/1000 && replaced-date/1000 <= sameStart {
 		date = (replaced + 1) * 1000
 	}
 	c.Summary.Modified = min(date, now)
-	if len(s.Held) > 0 { // clients could fetch the old version until now
-		c.Summary.Earlier = now + lag.Milliseconds() - 1000
-	}
 	return c.Summary, s.put(ctx, s.Version, c, generation)
 }
 
@@ -104,6 +100,9 @@ func (s *slot) commitUpload(ctx context.Context, c format.Content, generation ui
 func (s *slot) stamp(ctx context.Context, c format.Content) format.Content {
 	c.Summary.Name, c.Summary.Modified, c.Summary.Earlier = s.name, s.bucket.g.Now().UnixMilli(), 0
 	if strings.HasPrefix(s.name, format.KindObject) {
+		if len(s.Held) > 0 && !c.Deleted { // clients could fetch the old version until now
+			c.Summary.Earlier = c.Summary.Modified - 1000
+		}
 		c.Summary.Modified -= clientLag(ctx).Milliseconds()
 	}
 	return c

@@ -170,6 +170,26 @@ func TestAnUploadIsDatedNoLaterThanByItsClientsClock(t *testing.T) {
 	}
 }
 
+func TestAReaderWithARightClockSeesACopyThatIsDatedByASlowOne(t *testing.T) {
+	for _, source := range []string{"box/other", "box/k"} {
+		synctest.Test(t, func(t *testing.T) {
+			d, _ := twoDesks(t)
+			defer time.Sleep(time.Hour) // for the gateway's tidying
+			d.ahead.Store(int64(time.Hour))
+			handler := d.handler
+			d.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { r.RemoteAddr = "127.0.0.1:1"; handler.ServeHTTP(w, r) })
+			d.expect(200, "PUT", "/box/k", "old")
+			d.expect(200, "PUT", "/box/other", "new")
+			fetched := d.gateway.Now().UTC().Format(http.TimeFormat)
+			time.Sleep(5 * time.Second)
+			d.expect(200, "PUT", "/box/k", "", "X-Amz-Copy-Source", source, "X-Amz-Metadata-Directive", "REPLACE")
+			own := d.expect(200, "GET", "/box/k", "", "If-Modified-Since", fetched).Header().Get("Last-Modified")
+			d.expect(412, "GET", "/box/k", "", "If-Unmodified-Since", fetched)
+			d.expect(304, "GET", "/box/k", "", "If-Modified-Since", own)
+		})
+	}
+}
+
 // `aws s3 sync` copies an object of the same size only if it is newer than its copy.
 func TestAnOverwriteThroughASlowClockIsNewerThanAnEarlierCopy(t *testing.T) {
 	if knownbug.Open(t, "sync-slow-clock", `the overwrite is dated before the copy`) {
