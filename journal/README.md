@@ -436,6 +436,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`stale-page`](bug-stale-page.md): A seat answered from an older page
 - [`stale-revocation`](bug-stale-revocation.md): Crossing revocations left later writes readable
 - [`stalled-body-kept`](bug-stalled-body-kept.md): Requests whose body never came were never dropped
+- [`starved-founding`](bug-starved-founding.md): Dozens of new nodes on a few cores take minutes to make a first bucket
 - [`state-rots`](bug-state-rots.md): A flipped bit in a small file of state was believed
 - [`status-misses-disk`](bug-status-misses-disk.md): `status` did not name a sick disk
 - [`status-misses-lost-write`](bug-status-misses-lost-write.md): `status` said that the data was safe while the index lacked a write
