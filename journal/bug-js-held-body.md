@@ -10,7 +10,7 @@
 
 **Test.** `TestAnSDKThatDoesNotWaitIsInvitedWithinASecond`. The tester's script stored one film and three, with no time-out.
 
-**Cost.** Such uploads share the line's turns, where they used to start in order. On a full line one can be left sending for over a minute, so an SDK with a time-out on sending may fail. That was seen [only in a test](changed-tests.md#since-a068ad8).
+**Cost.** Such uploads share the line's turns, where they used to start in order. On a full line one can be left sending for over a minute, so an SDK with a time-out on sending may fail. That was seen [only in a test](changed-tests.md#from-a068ad8-to-cd5a63c).
 
 **Tried and undone.** Not holding rclone either. With 128 files of 3 MiB at 20 Mbit/s it took as long, but the gateway's peak memory was 204 MB, not 112.
 One run of three, on busy cores, also had 13 answers of 503, whose cause was not found. Every file was stored.

@@ -90,7 +90,7 @@ I am a model reader who wrote none of these changes. The verdicts come from read
 | `TestAVersion2LinkDoesNotWorkWeeksAfterItWasMade`, `TestAPlanDoesNotWaitForLostLaptopsInEachPartition`, the stores' and upgrades' helpers | 400 for 403, still marked; a rescue may leap further; set-up only, and a skip on Windows. | Follows |
 | The backups on narrow lines, `TestUserServiceUnderSystemd`, `TestAForgedTrailIsNotBelieved` | Only a `SlowDown` is retried; more checks. | Stricter |
 
-## Since `a068ad8`
+## From `a068ad8` to `cd5a63c`
 
 I am a model reader who wrote none of these changes. The verdicts come from reading, unless a row names a run. No script or model changed.
 
@@ -109,4 +109,4 @@ I am a model reader who wrote none of these changes. The verdicts come from read
 | `TestGuards`, `TestARunThatOpensItsFileLateKeepsANote` (new), `TestACopyThatKeepsTheMetadataUndoesNoChangeOfIt` | Four edits follow their code, and three are new; a wait in the set-up; a shared helper. | As strict |
 | `TestAServicesS3PortCannotBeTaken`, `TestRepairSaysWhatTheIndexWaitsFor`, `TestRescueAfterAHomeIsLostInAPowerCut`, `TestMistakesAreNamed` | More checks. | Stricter |
 
-Each new bug's file names its finder, cause, fix and cost, and tests that exist. Eight had no cost, which I added from reading.
+Each newly fixed bug's file names its finder, cause, fix and cost, and tests that exist. Eight had no cost, which I added from reading. [starved-founding](bug-starved-founding.md) is open, and has no test.
