@@ -199,6 +199,7 @@ func (f *Fence) Run(ctx context.Context) {
 	})
 	for pause := time.Duration(0); wake.AfterOr(ctx, pause, f.wake); {
 		f.Paused(ctx)
+		began := time.Now()
 		f.mu.Lock()
 		f.checkTouch()
 		f.keepInTouch()
@@ -207,5 +208,9 @@ func (f *Fence) Run(ctx context.Context) {
 			pause = f.review()
 		}
 		f.mu.Unlock()
+		// Each answer brings a review. A slow host must keep time, and the lock, to answer others.
+		if rest := min(4*time.Since(began), waveGap); rest > 0 {
+			wake.After(ctx, rest)
+		}
 	}
 }

@@ -92,11 +92,20 @@ func (f *Fence) ask(keys []identity.Key, all bool) (more bool) {
 			room--
 		}
 	}
+	// Those whose answer would still count come last. A slow host would otherwise ask the first few for ever, and never hear half.
+	var unasked, asked []identity.Key
+	for _, key := range keys {
+		if f.peers[key] == nil {
+			f.peers[key] = &peer{}
+		}
+		if age(f.peers[key].asked) < answerLife {
+			asked = append(asked, key)
+		} else {
+			unasked = append(unasked, key)
+		}
+	}
 	for _, sleepers := range []bool{false, true} {
-		for _, key := range keys {
-			if f.peers[key] == nil {
-				f.peers[key] = &peer{}
-			}
+		for _, key := range slices.Concat(unasked, asked) {
 			peer := f.peers[key]
 			pause := peer.pause
 			if sleepers && !all {

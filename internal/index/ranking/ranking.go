@@ -13,9 +13,9 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// keptHosts bounds the lists that are remembered, by their total length: 700 KB of keys. That is 128 lists in a large
+// keptHosts bounds the lists that are remembered, by their total length: 1.4 MB of keys. That is 256 lists in a large
 // cooperative. In a small one, whose hosts each have hundreds of seats, it is all of them.
-const keptHosts = 128 * 170
+const keptHosts = 256 * 170
 
 // Ranking is safe for concurrent use.
 type Ranking struct {
