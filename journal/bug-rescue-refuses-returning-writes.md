@@ -1,6 +1,6 @@
 # After a rescue from older copies, returning overwrites and deletions were refused
 
-**Fixed.** Found by a model tester of the core, on real processes.
+**Fixed** if a seat that was on until the end returns, and **open** in two cases below. Found by a model tester of the core, on real processes.
 
 **How it showed.** Four of seven laptops were off for three generations. They came back just long enough to hear the last epoch from its last seat, but not to copy its records. The members rescued, and the three seats returned.
 All 20 new names came back, and none of 300 overwrites and 20 deletions.
@@ -16,6 +16,13 @@ The tester's script then got all 340 back. No test needs the step that brings a 
 
 **Cost.** One bit of the generation, which leaves 65,535 after a rescue, and one more call for each offer to a stale partition. There, one altered host that has kept a failed write can claim a date for it, and so replace that object by one with no blocks.
 
-**Limits.** A laptop that left the seats over two generations before the rescue cannot vouch for its own last two. Records that it sets aside get the date of any that it had set aside earlier. An earlier release's rescue has no mark.
+**Still open.** A model tester of the fix showed two cases on real processes. In each, only one lost laptop returned, and 300 overwrites and 20 deletions stayed lost until another did. No fix has been tried.
+
+1. A laptop that left the seats over two generations before the rescue cannot vouch for its own last two. `TestTheLastWritesOfASeatThatLeftEarlyComeBackAfterARescueFromOlderCopies` is the expected failure.
+   To take such a record only if its blocks are still there would tell it from a failed write that has been collected.
+2. What a laptop sets aside has one date, that of the first records there. One that once held a failed write, and gets a seat before it has handed in, so gives its acknowledged writes that old date.
+   To renew the date would bring the failed write back. Each batch needs its own. This case has no test.
+
+An earlier release's rescue has no mark.
 
 **Rejected.** To date the rescue by the survivors' copies, or to take what two homes show, would bring failed writes back with no blocks.

@@ -8,6 +8,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 )
 
@@ -47,21 +48,7 @@ func TestOldWritesComeBackAfterARescueFromOlderCopies(t *testing.T) {
 					s.put(fmt.Sprint("deleted", day), "")
 					s.age(1)
 				}
-				news := wire.News{Partition: s.Bucket.Partition(), Chain: s.chainOf(seated[2])}
-				each(seated[:2], (*indextest.Host).Sleep)
-				s.only()
-				start(rest...)
-				for _, h := range rest {
-					s.Await(time.Minute, "the last epoch", func() bool {
-						held, _ := wire.Exchange.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: h.Key}, news)
-						return held.Epoch() >= news.Chain.Epoch()
-					})
-				}
-				seated[2].Sleep()
-				s.drop(nil)
-				s.rescue()
-				s.Await(generation+5*time.Minute, "the end of the lost seats' leases", s.Converged)
-				s.gw = s.Gateway("owner")
+				s.rescueFromOlderCopies(seated, rest, generation)
 				s.expect(s.gw, "changed0", "old")
 
 				back(seated)
@@ -75,4 +62,50 @@ func TestOldWritesComeBackAfterARescueFromOlderCopies(t *testing.T) {
 			})
 		})
 	}
+}
+
+// rescueFromOlderCopies has the rest start and hear of the last epoch, but loses its seats before they have copied its records.
+func (s *scene) rescueFromOlderCopies(seated, rest []*indextest.Host, generation time.Duration) {
+	news := wire.News{Partition: s.Bucket.Partition(), Chain: s.chainOf(seated[2])}
+	each(seated[:2], (*indextest.Host).Sleep)
+	s.only()
+	start(rest...)
+	for _, h := range rest {
+		s.Await(time.Minute, "the last epoch", func() bool {
+			held, _ := wire.Exchange.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: h.Key}, news)
+			return held.Epoch() >= news.Chain.Epoch()
+		})
+	}
+	seated[2].Sleep()
+	s.drop(nil)
+	s.rescue()
+	s.Await(generation+5*time.Minute, "the end of the lost seats' leases", s.Converged)
+	s.gw = s.Gateway("owner")
+}
+
+// The only seat that returns had left in the generation of the write, so nothing tells that from one which failed.
+func TestTheLastWritesOfASeatThatLeftEarlyComeBackAfterARescueFromOlderCopies(t *testing.T) {
+	long(t)
+	if knownbug.Open(t, "rescue-refuses-returning-writes", `a is "old", <nil>; want "new"`) {
+		return
+	}
+	const generation = 3 * time.Minute
+	play(t, indextest.Options{Homes: 9, Hints: true, Generation: generation}, func(s scene) {
+		s.put("a", "old")
+		s.age(2)
+		seated := s.Seats()[:3]
+		rest := slices.DeleteFunc(slices.Clone(s.Hosts), func(h *indextest.Host) bool { return slices.Contains(seated, h) })
+		for _, h := range rest {
+			h.Kill()
+			time.Sleep(time.Minute)
+		}
+		s.put("a", "new")
+		time.Sleep(time.Second)
+		seated[0].Sleep()
+		s.age(4)
+		s.rescueFromOlderCopies(seated, rest, generation)
+		seated[0].Wake()
+		time.Sleep(generation)
+		s.expect(s.gw, "a", "new")
+	})
 }
