@@ -1,6 +1,6 @@
 # After a rescue from older copies, returning overwrites and deletions were refused
 
-**Fixed** if a seat that was on until the end returns, and **open** in two cases below. Found by a model tester of the core, on real processes.
+**Fixed** if a seat that was on until the end returns, and **open** in one case below. Found by a model tester of the core, on real processes.
 
 **How it showed.** Four of seven laptops were off for three generations. They came back just long enough to hear the last epoch from its last seat, but not to copy its records. The members rescued, and the three seats returned.
 All 20 new names came back, and none of 300 overwrites and 20 deletions.
@@ -16,12 +16,22 @@ The tester's script then got all 340 back. No test needs the step that brings a 
 
 **Cost.** One bit of the generation, which leaves 65,535 after a rescue, and one more call for each offer to a stale partition. There, one altered host that has kept a failed write can claim a date for it, and so replace that object by one with no blocks.
 
-**Still open.** A model tester of the fix showed two cases on real processes. In each, only one lost laptop returned, and 300 overwrites and 20 deletions stayed lost until another did. No fix has been tried.
+A model tester of the fix showed two more cases on real processes. In each, only one lost laptop returned, and 300 overwrites and 20 deletions stayed lost until another did.
 
-1. A laptop that left the seats over two generations before the rescue cannot vouch for its own last two. `TestTheLastWritesOfASeatThatLeftEarlyComeBackAfterARescueFromOlderCopies` is the expected failure.
-   To take such a record only if its blocks are still there would tell it from a failed write that has been collected.
-2. What a laptop sets aside has one date, that of the first records there. One that once held a failed write, and gets a seat before it has handed in, so gives its acknowledged writes that old date.
-   To renew the date would bring the failed write back. Each batch needs its own. This case has no test.
+## A laptop that once held a failed write
+
+**Cause.** What a laptop set aside had one date, that of the first records there. If it got a seat before it had handed in, its acknowledged writes joined an old failed one, and took its date. To renew the date would bring the failed write back.
+
+**Fix.** Each record is judged as it is set aside, by the date that its copy has then. Those that the seats are shown to have had go on a shelf of their own, which needs no date for that.
+
+**Test.** `TestALaptopThatOnceHeldAFailedWriteBringsItsWritesBack` failed with `changed is "old"`. It has a guard for each side.
+
+**Cost.** One more call for each offer, and for each host that a rescue copies from.
+
+## A laptop that left early
+
+**Still open.** A laptop that left the seats over two generations before the rescue cannot vouch for its own last two. `TestTheLastWritesOfASeatThatLeftEarlyComeBackAfterARescueFromOlderCopies` is the expected failure.
+To take such a record only if its blocks are still there would tell it from a failed write that has been collected.
 
 An earlier release's rescue has no mark.
 

@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // Five laptops are off for days. They then hear of the last epoch, but its seats go before they have copied its records.
@@ -62,6 +63,52 @@ func TestOldWritesComeBackAfterARescueFromOlderCopies(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The laptop has long had a failed write aside. Back after the rescue, it gets a seat before its offer is heard, and so sets
+// its acknowledged writes aside too.
+func TestALaptopThatOnceHeldAFailedWriteBringsItsWritesBack(t *testing.T) {
+	long(t)
+	const generation = 3 * time.Minute
+	play(t, indextest.Options{Homes: 9, Hints: true, Generation: generation}, func(s scene) {
+		for _, key := range []string{"a", "changed", "deleted"} {
+			s.put(key, "old")
+		}
+		laptop := s.Seats()[0]
+		hasSeat := func() bool { return slices.Contains(s.Seats(), laptop) && s.Converged() }
+		s.abandon(laptop, "a", "forgotten", upload.ID)
+		laptop.Kill()
+		s.drop(nil)
+		s.replaced(time.Minute, laptop)
+		s.age(2)
+		s.garbage(true)
+		laptop.Start()
+		s.Await(2*generation, "its seat", hasSeat)
+		s.age(1)
+
+		seated := s.Seats()[:3]
+		rest := s.besides(seated)
+		for _, h := range rest {
+			h.Kill()
+			time.Sleep(time.Minute)
+		}
+		s.put("changed", "new")
+		s.put("deleted", "")
+		s.age(4)
+		s.rescueFromOlderCopies(seated, rest, generation)
+		s.expect(s.gw, "changed", "old")
+
+		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Offer.Method })
+		laptop.Start()
+		s.Await(2*generation, "its seat after the rescue", hasSeat)
+		time.Sleep(generation)
+		laptop.Start()
+		s.drop(nil)
+		time.Sleep(generation)
+		s.expect(s.gw, "changed", "new")
+		s.expect(s.gw, "deleted", "")
+		s.expect(s.gw, "a", "old")
+	})
 }
 
 // rescueFromOlderCopies has the rest start and hear of the last epoch, but loses its seats before they have copied its records.

@@ -181,6 +181,16 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestOldWritesComeBackAfterARescueFromOlderCopies",
 	},
 	{
+		"what is set aside keeps what its copy's date showed", "copies/salvage.go",
+		"to = proven", "to = aside",
+		"TestALaptopThatOnceHeldAFailedWriteBringsItsWritesBack",
+	},
+	{
+		"and no more than that", "copies/salvage.go",
+		"date.Shows(signed.Generation)", "(date.Shows(signed.Generation) || true)",
+		"TestALaptopThatOnceHeldAFailedWriteBringsItsWritesBack",
+	},
+	{
 		"a rescue waits for leases", "fence/review.go",
 		"len(r.awaited) > 0 || !loaded", "!loaded",
 		"TestARescueOutwaitsALease",

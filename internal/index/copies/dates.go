@@ -49,7 +49,7 @@ func (s *Copier) loadDates() {
 	s.dateSeats()
 }
 
-// dateShelves returns the dates, once every shelf with records has one. What is set aside keeps that of the copy which it came from.
+// dateShelves returns the dates, once every shelf with records has one. What is set aside keeps that of the copy which the first of it came from.
 func (s *Copier) dateShelves(now int64) map[uint16]date {
 	s.dates.mu.Lock()
 	defer s.dates.mu.Unlock()
@@ -95,9 +95,7 @@ func (s *Copier) redate(since int64, matches func(store.Status) bool) {
 // DateSeat brings the date of a seat's copy up to its epoch, before the host follows a rescue that has given that up.
 func (s *Copier) DateSeat(p uint16) {
 	st := s.Store.Status(p)
-	s.dates.mu.Lock()
-	was := s.dates.shelves[p]
-	s.dates.mu.Unlock()
+	was := s.dateOf(p)
 	if st.Sum.Count > 0 && st.Holds(s.Self) && (!was.Sure || was.Passed != seat.Passed(st.Config.Generation)) {
 		s.dateSeats()
 	}
@@ -141,8 +139,16 @@ func (s *Copier) tellDates(_ context.Context, _ identity.Key, partitions []uint1
 	return told, nil
 }
 
+// dateOf is that of this host's copy, as far as it bears on what the copy Shows.
+func (s *Copier) dateOf(p uint16) wire.Date {
+	s.dates.mu.Lock()
+	defer s.dates.mu.Unlock()
+	d := s.dates.shelves[p]
+	return wire.Date{Passed: d.Passed, Sure: d.Sure}
+}
+
 // dated is the dates of one host's copy of a partition, and of what it has set aside from that.
-type dated struct{ copy, aside wire.Date }
+type dated map[shelf]wire.Date
 
 // datesOf asks only after a rescue that can tell that some name has been deleted.
 func (s *Copier) datesOf(ctx context.Context, key identity.Key, epoch seat.Config) (dated, error) {
@@ -154,21 +160,23 @@ func (s *Copier) datesOf(ctx context.Context, key identity.Key, epoch seat.Confi
 
 func (s *Copier) askDates(ctx context.Context, key identity.Key, epoch seat.Config) (dated, error) {
 	told, err := local.Call(ctx, s.Host, wire.Dates, rpc.Call{To: key, Class: pace.Index}, []uint16{epoch.Partition})
-	d := dated{copy: told[epoch.Partition], aside: told[epoch.Partition]} // records may yet move there
-	if theirs, stocked := told[aside(epoch.Partition)]; stocked {
-		d.aside = theirs
+	d := dated{}
+	for _, on := range shelves {
+		theirs, stocked := told[on.of(epoch.Partition)]
+		if !stocked {
+			theirs = told[epoch.Partition] // records may yet move there
+		}
+		d[on] = theirs
 	}
 	return d, err
 }
 
 // revives reports whether a record that the partition lacks is of a name that has been deleted.
-func (d dated) revives(signed record.Signed, setAside bool, epoch seat.Config) bool {
-	return epoch.Outlived(signed.Generation) && d.of(setAside).Lapsed(epoch)
+func (d dated) revives(signed record.Signed, on shelf, epoch seat.Config) bool {
+	return epoch.Outlived(signed.Generation) && d[on].Lapsed(epoch)
 }
 
-func (d dated) of(setAside bool) wire.Date {
-	if setAside {
-		return d.aside
-	}
-	return d.copy
+// shows reports whether a record has been the partition's.
+func (d dated) shows(signed record.Signed, on shelf) bool {
+	return on == proven || d[on].Shows(signed.Generation)
 }

@@ -32,9 +32,9 @@ func (s *Copier) endDisputes(ctx context.Context) {
 			s.setOldAside(ctx, p)
 		}
 	}
-	for p, sum := range s.countAside() {
-		if s.servesWithout(ctx, p) {
-			s.dropAside(p, sum)
+	for number, sum := range s.countAside() {
+		if s.servesWithout(ctx, number%record.Partitions) {
+			s.dropAside(number, sum)
 		}
 	}
 }
@@ -60,23 +60,23 @@ func (s *Copier) setOldAside(ctx context.Context, p uint16) {
 	}
 }
 
-// countAside returns the partitions whose records have lain aside for long enough, with the digests of those.
+// countAside returns the numbers of the shelves whose records have lain aside for long enough, with the digests of those.
 func (s *Copier) countAside() map[uint16]record.Sum {
 	now, due := map[uint16]lying{}, map[uint16]record.Sum{}
-	for _, shelf := range s.Store.Stocked() {
-		if shelf >= record.Partitions && shelf != sighted {
-			now[shelf-record.Partitions] = lying{Sum: s.Store.Status(shelf).Sum}
+	for _, number := range s.Store.Stocked() {
+		if shelved(number, asides) {
+			now[number-record.Partitions] = lying{Sum: s.Store.Status(number).Sum}
 		}
 	}
 	_ = s.Store.Update(0, func(tx *store.Tx) error { // a step that is not stored only keeps them for longer
 		before := map[uint16]lying{}
 		_ = codec.Unmarshal(tx.Note(asideNote), &before) // there is none at first
-		for p, l := range now {
-			if before[p].Sum == l.Sum {
-				l.Steps = before[p].Steps + 1
+		for key, l := range now {
+			if before[key].Sum == l.Sum {
+				l.Steps = before[key].Steps + 1
 			}
-			if now[p] = l; l.Steps >= KeptGenerations*idleSteps {
-				due[p] = l.Sum
+			if now[key] = l; l.Steps >= KeptGenerations*idleSteps {
+				due[key+record.Partitions] = l.Sum
 			}
 		}
 		if !maps.Equal(now, before) {
@@ -88,9 +88,9 @@ func (s *Copier) countAside() map[uint16]record.Sum {
 }
 
 // dropAside deletes the records with that digest, and stops if others join them.
-func (s *Copier) dropAside(p uint16, sum record.Sum) {
+func (s *Copier) dropAside(number uint16, sum record.Sum) {
 	for err := error(nil); err == nil && sum.Count > 0; {
-		err = s.Store.Update(aside(p), func(tx *store.Tx) error {
+		err = s.Store.Update(number, func(tx *store.Tx) error {
 			if tx.Sum() != sum {
 				return local.ErrSuperseded
 			}

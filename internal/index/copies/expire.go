@@ -62,8 +62,8 @@ func (s *Copier) countIdle() (due []uint16) {
 	clear(s.used)
 	s.mu.Unlock()
 	idle := map[uint16]int{}
-	for _, shelf := range s.Store.Stocked() {
-		if p := shelf % record.Partitions; shelf != sighted && !used[p] && !s.Store.Status(p).Config.Has(s.Self.Key) {
+	for _, number := range s.Store.Stocked() {
+		if p := number % record.Partitions; shelved(number, shelves) && !used[p] && !s.Store.Status(p).Config.Has(s.Self.Key) {
 			idle[p] = 1
 		}
 	}
@@ -104,9 +104,9 @@ func (s *Copier) servesWithout(ctx context.Context, p uint16) bool {
 
 // drop deletes a copy and what was set aside from it. It stops if the copy comes into use.
 func (s *Copier) drop(p uint16) {
-	for _, shelf := range []uint16{p, aside(p)} {
-		for s.Store.Status(shelf).Sum.Count > 0 {
-			err := s.Store.Update(shelf, func(tx *store.Tx) error {
+	for _, on := range shelves {
+		for s.Store.Status(on.of(p)).Sum.Count > 0 {
+			err := s.Store.Update(on.of(p), func(tx *store.Tx) error {
 				if s.inUse(p) || tx.State().Config.Has(s.Self.Key) || tx.State().Pinned(tx.Sum()) {
 					return local.ErrSuperseded
 				}

@@ -65,7 +65,7 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 		}
 	}
 	var base identity.Key // has the whole copy
-	recent := func(key identity.Key) bool { return !seated(base) && dates[key].copy.Whole(next) }
+	recent := func(key identity.Key) bool { return !seated(base) && dates[key][inPlace].Whole(next) }
 	if i := slices.IndexFunc(hosts, whole); i >= 0 {
 		base, hosts = hosts[i], slices.Concat(hosts[i:i+1], hosts[:i], hosts[i+1:])
 	} else if i := slices.IndexFunc(hosts, recent); i >= 0 {
@@ -112,8 +112,9 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 		if len(h.Said[key]) == 0 {
 			continue
 		}
-		err := s.salvager(key, next.Partition).salvage(ctx, func(tx *store.Tx, item record.Item, setAside bool) bool {
+		err := s.salvager(key, next.Partition).salvage(ctx, func(tx *store.Tx, item record.Item, on shelf) bool {
 			signed, _ := record.Decode(item.Body) // it has been verified
+			setAside := on != inPlace
 			policy := tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName})
 			if (!seated(key) || setAside) && !policy.Version.IsZero() && undoneDeletion(signed.Record, before) {
 				return false
@@ -122,7 +123,7 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 				return false
 			}
 			held, doubted := !tx.Get(item.Key).Version.IsZero(), setAside || !seated(key) && !recent(key)
-			if doubted && !held && dates[key].revives(signed, setAside, next) {
+			if doubted && !held && dates[key].revives(signed, on, next) {
 				return false
 			}
 			forgotten := (!seated(key) || setAside) && !intact(item) && held || doubted && next.Outlived(signed.Generation)

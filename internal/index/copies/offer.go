@@ -55,17 +55,17 @@ func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News
 		}
 		pl := s.salvager(key, p)
 		pl.asked = true
-		return pl.salvage(ctx, func(tx *store.Tx, item record.Item, setAside bool) bool {
+		return pl.salvage(ctx, func(tx *store.Tx, item record.Item, on shelf) bool {
 			signed, err := record.Decode(item.Body)
 			view, config := s.Roster.Current(), tx.State().Config
-			switch held, unseated := !tx.Get(item.Key).Version.IsZero(), setAside || !config.Has(key); {
-			case err != nil || !welcome(tx, item, signed, dates.of(setAside)):
+			switch held, unseated := !tx.Get(item.Key).Version.IsZero(), on != inPlace || !config.Has(key); {
+			case err != nil || !welcome(tx, item, signed, dates.shows(signed, on)):
 				return false
 			case s.fenced(tx, item, signed.Record) || pl.passed(tx, item):
 				waiting = true
 				return false
 			case unseated && !held && config.Outlived(signed.Generation):
-				return !dates.revives(signed, setAside, config) && outlived.second(view, key, item)
+				return !dates.revives(signed, on, config) && outlived.second(view, key, item)
 			case view.Exposed(signed.Writer) && !config.Has(key), s.Doubts(tx, item), byFormerGuest(tx, item, signed), unseated && held && !config.Salvaging():
 				return seen.second(view, key, item)
 			}
@@ -90,11 +90,11 @@ func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News
 
 // welcome reports whether a seat takes an offered record. The record must be newer than the one held, and its writer
 // must still be allowed to write, unless the partition is salvaging. It must also be too young for its blocks to have been
-// collected. A salvaging partition waives that for a name that has no record. A stale one also does if the date of the sender's
-// copy shows that the record had replaced the one held.
-func welcome(tx *store.Tx, item record.Item, signed record.Signed, date wire.Date) bool {
+// collected. A salvaging partition waives that for a name that has no record. A stale one also does if the sender has
+// shown that the record had replaced the one held.
+func welcome(tx *store.Tx, item record.Item, signed record.Signed, shown bool) bool {
 	config, held := tx.State().Config, tx.Get(item.Key)
-	missed := config.Salvaging() && held.Version.IsZero() || config.Stale() && date.Shows(signed.Generation)
+	missed := config.Salvaging() && held.Version.IsZero() || config.Stale() && shown
 	next, _ := record.NextCounter(held.Version.Counter, config.Epoch, policyOf(tx, item).Floor)
 	if item.Version.Compare(held.Version) <= 0 || undoneDeletion(signed.Record, config.Rescues()) || !record.Reaches(item.Version.Counter, next) ||
 		!config.Intact(signed.Generation) && !missed {

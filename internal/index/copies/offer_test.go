@@ -6,7 +6,6 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
-	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -35,7 +34,7 @@ func welcomes(t *testing.T, epoch seat.Config, held, offer offered) (taken bool)
 		tx.Merge(sign(held))
 		item := sign(offer)
 		signed, err := record.Decode(item.Body)
-		taken = welcome(tx, item, signed, wire.Date{})
+		taken = welcome(tx, item, signed, false)
 		return err
 	})
 	if err != nil {

@@ -36,22 +36,19 @@ const (
 // errCannotCatchUp makes a host count as a sleeper does. Its stale copy would hold every collection up, that of its own disk too.
 var errCannotCatchUp = errors.New("this host cannot store the records that would tell")
 
-// aside is the number under which the store keeps the records that were set aside from a partition.
-func aside(p uint16) uint16 { return p + record.Partitions }
-
 func (s *Copier) handleSalvage() {
-	shelf := func(source wire.Source, read func(*store.Tx)) error {
-		if source.Partition >= aside(record.Partitions) {
+	view := func(source wire.Source, read func(*store.Tx)) error {
+		if !shelved(source.Partition, shelves) {
 			return local.ErrNotSeat
 		}
 		return s.Store.View(source.Partition, func(tx *store.Tx) error { read(tx); return nil })
 	}
 	wire.SurveyKept.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, q wire.SurveyRequest) (reply wire.SurveyReply, err error) {
-		err = shelf(q.Source, func(tx *store.Tx) { reply = survey(tx, q) })
+		err = view(q.Source, func(tx *store.Tx) { reply = survey(tx, q) })
 		return reply, err
 	})
 	wire.FetchKept.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, q wire.FetchRequest) (items []record.Item, err error) {
-		err = shelf(q.Source, func(tx *store.Tx) {
+		err = view(q.Source, func(tx *store.Tx) {
 			var b batch
 			for _, key := range q.Keys {
 				if !b.add(tx.Get(key)) {
@@ -71,11 +68,11 @@ func (s *Copier) salvager(from identity.Key, p uint16) *puller {
 }
 
 // salvage merges what another host has of a partition, with or without a seat. take picks the records.
-func (pl *puller) salvage(ctx context.Context, take func(tx *store.Tx, item record.Item, setAside bool) bool) error {
+func (pl *puller) salvage(ctx context.Context, take func(tx *store.Tx, item record.Item, from shelf) bool) error {
 	p := pl.source.Partition
-	for _, shelf := range []uint16{p, aside(p)} {
-		pl.kept, pl.remote = true, wire.Source{Partition: shelf}
-		pl.take = func(tx *store.Tx, item record.Item) bool { return take(tx, item, shelf != p) }
+	for _, from := range shelves {
+		pl.kept, pl.remote = true, wire.Source{Partition: from.of(p)}
+		pl.take = func(tx *store.Tx, item record.Item) bool { return take(tx, item, from) }
 		if err := pl.run(ctx); err != nil {
 			return err
 		}
@@ -89,9 +86,9 @@ func (s *Copier) Absorb(ctx context.Context, from identity.Key, epoch seat.Confi
 	defer cancel()
 	pl := s.salvager(from, epoch.Partition)
 	pl.seated = true
-	return pl.salvage(ctx, func(tx *store.Tx, item record.Item, setAside bool) bool {
+	return pl.salvage(ctx, func(tx *store.Tx, item record.Item, on shelf) bool {
 		signed, _ := record.Decode(item.Body) // it has been verified
-		return !setAside && !undoneDeletion(signed.Record, epoch.Rescues()) && !undoesAmendment(signed, tx.Get(item.Key), epoch) &&
+		return on == inPlace && !undoneDeletion(signed.Record, epoch.Rescues()) && !undoesAmendment(signed, tx.Get(item.Key), epoch) &&
 			(item.Version.Epoch() >= epoch.Epoch || epoch.Intact(signed.Generation))
 	})
 }
@@ -111,21 +108,39 @@ func (s *Copier) setAside(p uint16, items []record.Item) error {
 		return err
 	}
 	s.Owe(p)
-	return s.Store.Update(aside(p), func(tx *store.Tx) error {
-		for _, item := range undone.items {
-			tx.Merge(item)
+	date, sorted := s.dateOf(p), map[shelf][]record.Item{}
+	for _, item := range undone.items {
+		to := aside
+		if signed, err := record.Decode(item.Body); err == nil && date.Shows(signed.Generation) {
+			to = proven
 		}
-		return nil
-	})
+		sorted[to] = append(sorted[to], item)
+	}
+	for to, items := range sorted {
+		err = errors.Join(err, s.Store.Update(to.of(p), func(tx *store.Tx) error {
+			for _, item := range items {
+				tx.Merge(item)
+			}
+			return nil
+		}))
+	}
+	return err
 }
 
 // tidyAside forgets the records set aside that the partition has since got back, or has replaced.
-func (s *Copier) tidyAside(p uint16) error {
-	if s.Store.Status(aside(p)).Sum.Count == 0 {
+func (s *Copier) tidyAside(p uint16) (err error) {
+	for _, on := range asides {
+		err = errors.Join(err, s.tidy(p, on))
+	}
+	return err
+}
+
+func (s *Copier) tidy(p uint16, on shelf) error {
+	if s.Store.Status(on.of(p)).Sum.Count == 0 {
 		return nil
 	}
 	var items []record.Item
-	err := s.Store.View(aside(p), func(tx *store.Tx) error {
+	err := s.Store.View(on.of(p), func(tx *store.Tx) error {
 		for bucket := range tx.Buckets(record.BucketID{}) {
 			for item := range tx.Items(bucket.Range) {
 				items = append(items, record.Item{Key: item.Key, Version: item.Version})
@@ -141,7 +156,7 @@ func (s *Copier) tidyAside(p uint16) error {
 	if err != nil || len(items) == 0 {
 		return err
 	}
-	return s.Store.Update(aside(p), func(tx *store.Tx) error {
+	return s.Store.Update(on.of(p), func(tx *store.Tx) error {
 		for _, item := range items {
 			if tx.Get(item.Key).Version == item.Version {
 				tx.Replace(record.Item{Key: item.Key})
@@ -174,7 +189,7 @@ func (s *Copier) Owing() (n int) {
 func (s *Copier) Run(ctx context.Context) {
 	s.Tasks.Go(s.keepSweeping)
 	for _, p := range s.Store.Partitions((*seat.State).Known) { // what the last run may have owed
-		if st := s.Store.Status(p); st.Config.Salvaging() && st.Sum.Count > 0 || s.Store.Status(aside(p)).Sum.Count > 0 {
+		if st := s.Store.Status(p); st.Config.Salvaging() && st.Sum.Count > 0 || s.hasAside(p) {
 			s.Owe(p)
 		}
 	}
@@ -240,7 +255,7 @@ func (s *Copier) handIn(ctx context.Context, p uint16) (waiting bool, _ error) {
 		if !s.Crowded.Load() {
 			err = errors.Join(pl.run(ctx), s.tidyAside(p))
 		}
-		if err == nil && (pl.theirs != s.Store.Status(p).Sum || s.Store.Status(aside(p)).Sum.Count > 0) {
+		if err == nil && (pl.theirs != s.Store.Status(p).Sum || s.hasAside(p)) {
 			var waits bool
 			waits, err = local.Call(ctx, s.Host, wire.Offer, rpc.Call{To: key, Class: pace.Copy}, wire.News{Partition: p, Epoch: st.Config.Epoch})
 			waiting = waiting || waits
@@ -296,8 +311,8 @@ func (s *Copier) needed(ctx context.Context, _ identity.Key, q wire.NeededReques
 }
 
 func (s *Copier) named(p uint16, uploads [][16]byte) (named [][16]byte, err error) {
-	for _, shelf := range []uint16{p, aside(p)} { // in the order in which records move
-		err = errors.Join(err, s.Store.View(shelf, func(tx *store.Tx) error {
+	for _, on := range shelves {
+		err = errors.Join(err, s.Store.View(on.of(p), func(tx *store.Tx) error {
 			for _, upload := range uploads {
 				if tx.Names(upload) {
 					named = append(named, upload)

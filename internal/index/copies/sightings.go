@@ -11,12 +11,8 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-const (
-	// sighted is the number under which the store keeps sightings, of all partitions, as notes. Lost laptops may return one at a time.
-	sighted = 2 * record.Partitions
-	// mostSighted bounds them, as a thief can sign any number of records.
-	mostSighted = 1 << 20
-)
+// mostSighted bounds the stored sightings, as a thief can sign any number of records.
+const mostSighted = 1 << 20
 
 // sightings holds the records that one home alone has shown, by the hash of their bytes.
 type sightings map[[sha256.Size]byte]roster.HomeID
