@@ -29,11 +29,11 @@ func (b *bucket) amend(ctx context.Context, source Object, c format.Content) (fo
 		s.amended = s.Version.Epoch()
 	}
 	version, ok := origin.Amended(s.Version)
-	if source.Kept && base.HasRoomBeside(origin) { // it repeats the metadata too, so it must lose to any other
-		version, ok = base.Beside(), true
+	if source.Kept { // it repeats the metadata too, so it must lose to any other
+		version, ok = base.Beside(), base.HasRoomBeside(origin)
 	}
 	if !ok || version.Compare(base) <= 0 {
-		return format.Summary{}, fmt.Errorf("%w: the object has changed meanwhile, or its metadata too often today", ErrUnavailable)
+		return format.Summary{}, fmt.Errorf("%w: the object has changed meanwhile, or has been copied onto itself too often today", ErrUnavailable)
 	}
 	c = s.stamp(ctx, c)
 	c.Detail.Origin, c.Detail.Fenced = origin, from.Detail.Fenced

@@ -15,7 +15,6 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/seal"
@@ -79,42 +78,74 @@ func TestAChangeOfMetadataUndoesNoWrite(t *testing.T) {
 }
 
 // keep copies the object onto itself with the metadata that it has.
-func keep(t *testing.T, g *object.Gateway, meanwhile func()) {
+func keep(t *testing.T, g *object.Gateway, meanwhile func()) error {
 	source, err := g.Stat(t.Context(), bucket, "k")
 	want(t, err, nil)
 	meanwhile()
 	source.Kept, source.Settled = true, true
 	_, err = g.Copy(t.Context(), source, bucket, "k", source.Attributes)
-	want(t, err, nil)
+	return err
+}
+
+// useUpRoom stores the object, and repeats keep for as long as its version has room.
+func useUpRoom(t *testing.T, g *object.Gateway) {
+	version := func() (v index.Version) {
+		o, err := g.Stat(t.Context(), bucket, "k")
+		want(t, err, nil)
+		v.Counter, v.Tie = o.Version()
+		return v
+	}
+	putLabelled(t, g, "first")
+	for origin, copies := version(), 0; copies < 32 || version().HasRoomBeside(origin); copies++ {
+		want(t, keep(t, g, func() {}), nil)
+	}
 }
 
 func TestTheLastOfManyCopiesThatKeepTheMetadataUndoesNoChangeOfIt(t *testing.T) {
-	if knownbug.Sometimes(t, "self-copy-metadata", `label:first.*want the label "changed"`) {
-		return
-	}
 	_, a, b := pair(t)
-	for range 200 {
-		putLabelled(t, a, "first")
-		for range 127 { // each takes a random share of the room, which is then about used up
-			keep(t, a, func() {})
-		}
-		keep(t, a, func() { want(t, label(b, "changed", false, func() {})(t.Context()), nil) })
-		labelled(t, a, "changed")
-	}
+	useUpRoom(t, a)
+	err := keep(t, a, func() { want(t, label(b, "changed", false, func() {})(t.Context()), nil) })
+	labelled(t, a, "changed")
+	want(t, err, object.ErrUnavailable)
 }
 
 func TestACopyThatKeepsTheMetadataUndoesNoChangeOfIt(t *testing.T) {
 	_, a, b := pair(t)
 	putLabelled(t, a, "first")
 	for i := range 20 {
-		keep(t, a, func() { want(t, label(b, fmt.Sprint(i), false, func() {})(t.Context()), nil) })
+		want(t, keep(t, a, func() { want(t, label(b, fmt.Sprint(i), false, func() {})(t.Context()), nil) }), nil)
 		labelled(t, a, fmt.Sprint(i))
 	}
-	for range 300 { // more than there is room for
-		keep(t, a, func() {})
+	for i := range 300 { // more than there is room for
+		if err := keep(t, a, func() {}); i < 32 || !errors.Is(err, object.ErrUnavailable) {
+			want(t, err, nil)
+		}
 	}
 	want(t, label(b, "last", false, func() {})(t.Context()), nil)
 	labelled(t, a, "last")
+}
+
+// The change is made while a seat is silent, as a refused copy must not pass for a failed write.
+func TestCopiesThatKeepTheMetadataGetRoomAgain(t *testing.T) {
+	for name, renew := range map[string]func(street, *object.Gateway){
+		"in a new epoch": func(s street, _ *object.Gateway) { s.newEpoch(1) },
+		"after a change": func(s street, g *object.Gateway) {
+			s.without(0, func() { want(s.t, label(g, "first", false, func() {})(s.t.Context()), nil) })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inStreet(t, func(s street, owner *object.Gateway) {
+				time.Sleep(time.Minute)
+				useUpRoom(s.t, owner)
+				want(s.t, keep(s.t, owner, func() {}), object.ErrUnavailable)
+				renew(s, owner)
+				for range 32 {
+					want(s.t, keep(s.t, owner, func() {}), nil)
+				}
+				labelled(s.t, owner, "first")
+			})
+		})
+	}
 }
 
 func TestAFailedChangeOfMetadataDoesNotReplaceALaterOne(t *testing.T) {
