@@ -208,9 +208,13 @@ func testBoto3(t *testing.T, c *coop.Coop) {
 	sameTree(t, out, tree)
 }
 
-func testS3cmd(t *testing.T, c *coop.Coop) {
+func s3cmdLine(c *coop.Coop, args ...string) []string {
 	host := strings.TrimPrefix(c.Env["AWS_ENDPOINT_URL"], "http://")
-	s3cmd := client(t, c, []string{"s3cmd", "--config", os.DevNull, "--no-ssl", "--host", host, "--host-bucket", host, "--stop-on-error"})
+	return append([]string{"s3cmd", "--config", os.DevNull, "--no-ssl", "--host", host, "--host-bucket", host, "--stop-on-error"}, args...)
+}
+
+func testS3cmd(t *testing.T, c *coop.Coop) {
+	s3cmd := client(t, c, s3cmdLine(c))
 	tree, out := newTree(t), t.TempDir()
 	syncs := func() {
 		s3cmd("sync", "--delete-removed", tree+"/", "s3://s3cmd/tree/")
@@ -285,6 +289,22 @@ func TestTheAWSCLIReportsAnUploadToAPausedNode(t *testing.T) {
 	gateway.Resume()
 	if _, err := bucket.Get("file"); err != nil && reported == nil {
 		t.Errorf("the cli exited with 0, and nothing is stored: %v", err)
+	}
+}
+
+// The fault is in s3cmd, so other versions than 2.4 may not have it. Its copy is that of `s3cmd modify`, which must work.
+func TestS3cmdKeepsAFileThatItMovesOntoItselfWithNewMetadata(t *testing.T) {
+	coop.Need(t, "s3cmd")
+	if knownbug.Sometimes(t, "clients-own-faults", `the file is gone: .*NoSuchKey`) {
+		return
+	}
+	c := coop.Start(t, "--homes", "3", "--laptops-per-home", "1")
+	bucket := c.Gateway(0).CreateBucket("moves")
+	coop.Must(t, bucket.Put("folder/file", []byte("the only copy")))
+	line := s3cmdLine(c, "mv", "--add-header", "Cache-Control:no-cache", "s3://moves/folder/file", "s3://moves/folder/")
+	said, _ := c.Command(line[0], line[1:]...).CombinedOutput() // it may refuse
+	if _, err := bucket.Get("folder/file"); err != nil {
+		t.Errorf("the file is gone: %v\n%s", err, said)
 	}
 }
 

@@ -326,7 +326,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`overtaken-upload`](bug-overtaken-upload.md): An upload that another overtook was dated too late, so a sync kept its old contents
 - [`owls-outvoted`](bug-owls-outvoted.md): Buckets parked for the night, though enough homes never slept
 - [`own-share-alias`](bug-own-share-alias.md): An owner who accepted their own code got a second name for the bucket
-- [`parts-keep-quota`](bug-parts-keep-quota.md): A node that stopped right after an upload left its parts taking quota
+- [`parts-keep-quota`](bug-parts-keep-quota.md): The parts in a deleted bucket keep their quota if the node stops
 - [`pasted-at-prompt`](bug-pasted-at-prompt.md): A whole code that was pasted at a terminal was refused as damaged
 - [`planted-faults`](bug-planted-faults.md): The test of planted faults needed a second of real time
 - [`player-test`](bug-player-test.md): The test of a skipping player sometimes counted too many bytes
@@ -360,6 +360,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`replayed-roots`](bug-replayed-roots.md): After a power cut, one host took every tree with old claims
 - [`rescue-copy-leaps`](bug-rescue-copy-leaps.md): A change of metadata after a rescue outranked the next sixteen writes
 - [`rescue-deleted-bucket`](bug-rescue-deleted-bucket.md): A returning laptop deleted a bucket that had taken writes since a rescue
+- [`rescue-ends-upload`](bug-rescue-ends-upload.md): An upload that a rescue brought back ends when the lost laptops return
 - [`rescue-locks-guests`](bug-rescue-locks-guests.md): Writes that came back after a rescue shut a bucket's guests out
 - [`rescue-one-at-a-time`](bug-rescue-one-at-a-time.md): Lost laptops that returned one after another never handed in some members' writes
 - [`rescue-one-seat`](bug-rescue-one-seat.md): After a rescue beside a retiring laptop, one laptop alone acknowledged writes
@@ -431,6 +432,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`space-test`](bug-space-test.md): The test of an expelled member's space raced its own set-up
 - [`spare-order`](bug-spare-order.md): The ration of spare copies depended on the order of reports
 - [`sparse-night`](bug-sparse-night.md): A fast bedtime stops buckets for the night
+- [`split-paste`](bug-split-paste.md): A paste that pauses at an empty line loses its later codes
 - [`split-write`](bug-split-write.md): A change of seats held writes up for too long
 - [`spoilt-policy`](bug-spoilt-policy.md): One spoilt policy ended its bucket, and failed ListBuckets and `rekey`
 - [`stale-304`](bug-stale-304.md): After a DELETE and a PUT through a slow clock, a conditional GET called the old version current

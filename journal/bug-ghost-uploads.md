@@ -11,4 +11,4 @@ They were right only once the uploads' tombstones had been written, and nobody w
 
 **Cost.** A large bucket that is made again has its snapshot made afresh. So has, once after the upgrade, one whose name was ever deleted.
 
-**Not done.** Parts whose tombstones a stopped node did not write keep their blocks and their quota for 30 generations.
+**Not done.** Parts whose tombstones a stopped node did not write keep their blocks and their quota for 30 generations: see [parts-keep-quota](bug-parts-keep-quota.md).

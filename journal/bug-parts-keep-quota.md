@@ -1,11 +1,18 @@
-# A node that stopped right after an upload left its parts taking quota
+# The parts in a deleted bucket keep their quota if the node stops
 
-**Found** by a model tester of the clients. The node got SIGTERM as soon as Complete had answered. After the object was deleted, PUTs still got 507.
+**Open.** **Found by** a model tester, as what the fix for [ghost-uploads](bug-ghost-uploads.md) left.
 
-**Cause.** Parts were removed in the background, which nobody waited for. The sweep that would find them looked only in buckets that had been listed, and hourly.
+**How it shows.** A bucket with an unfinished upload is deleted, and the parts' tombstones are not written. Ten generations later the seats still tell a collector to keep the blocks, though the request was repeated. With the tombstones they are garbage by then.
 
-**Fix.** A Complete or an Abort waits up to 5 s for its parts to be removed. Deleting an object marks its bucket for the sweep, and a write that finds no room starts one at once.
+**Cause.** The deletion ends the parts by raising the floor. Seats keep such records, and so their blocks, for 30 generations. Only the deleting device knows which tombstones are due, and only in memory.
+The sweep that finds the parts of a completed or aborted upload goes by listings, which leave out all that is below the floor.
 
-**Test.** `TestPartsAreDroppedBeforeTheAnswerOrWhenRoomRunsOut`.
+**Test.** `TestTheBlocksOfADeletedBucketsPartsAreFreedThoughItsDeviceStopped` is the expected failure, on the real index under a virtual clock. `TestTheBlocksOfADeletedBucketsPartsAreFreed` is the same without the fault.
 
-**Cost.** A Complete or an Abort answers a listing and three rounds later, for each 64 parts, and at most 5 s later.
+**No fix was built.** Nothing is lost, and no answer is wrong.
+
+| Way | Why not |
+|---|---|
+| Write the tombstones before the verdict | A deletion that is then refused would have ended the uploads. |
+| Write them when DeleteBucket is repeated | Nobody need repeat it, so that only narrows the bug. |
+| Let seats ignore the blocks of records below a floor | That would close it, but changes what is collected. Some objects [outlast a floor](bug-rescue-remade-bucket.md), and a mistake would destroy them. |

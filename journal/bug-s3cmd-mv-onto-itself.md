@@ -12,4 +12,4 @@
 
 **Cost.** Other clients get 400 for a copy onto itself that names only a storage class.
 
-**Left.** By s3cmd's source, a move with new metadata, or of a file that it copies in parts, still deletes. Those requests are the same as those of `s3cmd modify`, which must work. The manual lists it. The aws cli had [the same fault](bug-aws-mv-onto-itself.md).
+**Left.** A move with new metadata still deletes, and by s3cmd's source so does one of a file that it copies in parts. Those requests are the same as those of `s3cmd modify`, which must work. The manual lists it. The aws cli had [the same fault](bug-aws-mv-onto-itself.md).

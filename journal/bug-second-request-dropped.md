@@ -8,6 +8,6 @@
 
 **Fix.** It ends the text only if nothing has arrived behind it. It cost nothing.
 
-**Left.** A terminal hands a paste over in pieces. If one ends exactly at such a line, that looks like the Enter which the prompt asks for. The command then names whom it has voted for.
+**Left.** A terminal hands a paste over in pieces. If one ends exactly at such a line, that looks like the Enter which the prompt asks for. That is [split-paste](bug-split-paste.md).
 
 **Test.** Three cases of `TestCodesArePastedAtATerminal`.

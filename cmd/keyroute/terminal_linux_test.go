@@ -7,15 +7,17 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/phrase"
 )
 
-// typing makes a new terminal the input, and types into it once a prompt shows.
-func typing(t *testing.T, keys string) {
+// typing makes a new terminal the input, and types into it once a prompt shows. It pauses between pieces.
+func typing(t *testing.T, pieces ...string) {
 	outer, err := os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0)
 	if err != nil {
 		t.Fatal(err)
@@ -40,7 +42,10 @@ func typing(t *testing.T, keys string) {
 	go func() {
 		outer.Read(make([]byte, 1))
 		go io.Copy(io.Discard, outer)
-		io.WriteString(outer, keys)
+		for _, keys := range pieces {
+			io.WriteString(outer, keys)
+			time.Sleep(500 * time.Millisecond)
+		}
 	}()
 }
 
@@ -68,6 +73,18 @@ func TestCodesArePastedAtATerminal(t *testing.T) {
 				t.Errorf("%d codes in %d bytes: %v, %v", len(codes), len(text), err, damage)
 			}
 		})
+	}
+}
+
+// A reader that is held up for the whole pause finds both pieces.
+func TestAPasteThatPausesAtAnEmptyLineLosesNoCode(t *testing.T) {
+	if knownbug.Sometimes(t, "split-paste", `1 of 2 codes`) {
+		return
+	}
+	typing(t, paste.Encode(paste.Pledge, 1)+"\r\r", paste.Encode(paste.Pledge, 2)+"\r\r")
+	text, err := codeArg{}.text(t.Context(), "it")
+	if codes, damage := paste.Find(text); err != nil || len(codes) != 2 {
+		t.Errorf("%d of 2 codes: %v, %v", len(codes), err, damage)
 	}
 }
 

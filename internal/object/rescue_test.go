@@ -536,3 +536,26 @@ func TestListBucketsNeedsNoDeletedBucketOfARescuedPartition(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUploadGoesOnAfterARescue(t *testing.T) { uploadGoesOn(t, func(*album) {}) }
+
+func TestAnUploadThatGoesOnAfterARescueOutlastsALostDeletionOfItsBucket(t *testing.T) {
+	if knownbug.Open(t, "rescue-ends-upload", `got error the upload does not exist`) {
+		return
+	}
+	uploadGoesOn(t, func(a *album) { want(a.t, a.owner.DeleteBucket(a.t.Context(), bucket), nil) })
+}
+
+// uploadGoesOn begins an upload before the writes that a rescue loses, and completes it once those have returned.
+func uploadGoesOn(t *testing.T, lost func(*album)) {
+	inAlbum(t, 5, func(a *album) {
+		u := startUpload(a.t, a.owner)
+		gone := a.loseAfter(func() { lost(a) })
+		g, _ := a.gateway("owner")
+		part, err := g.PutPart(a.t.Context(), bucket, "k", u.id, 1, body(nil))
+		want(a.t, err, nil)
+		u.parts = append(u.parts, part)
+		a.wake(gone)
+		want(a.t, u.complete(g, 0), nil)
+	})
+}

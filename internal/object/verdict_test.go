@@ -8,7 +8,9 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/objecttest"
 	"keyroute.example/keyroute/internal/rpc"
 )
 
@@ -115,5 +117,44 @@ func TestAnEmptyObjectThatSleptForAMonthDoesNotComeBack(t *testing.T) {
 		_, err := a.owner.Stat(a.t.Context(), bucket, "k")
 		want(a.t, err, object.ErrNoKey)
 		want(a.t, late, object.ErrUnavailable)
+	})
+}
+
+// withBlocks is gateway for a test whose uploads are not empty.
+func (v village) withBlocks(member string, hosts *objecttest.Hosts) (*object.Gateway, *meddler) {
+	g, m := v.gateway(member)
+	g.Blocks = hosts.Gateway(v.Member(member)).Blocks
+	return g, m
+}
+
+func TestTheBlocksOfADeletedBucketsPartsAreFreed(t *testing.T) { partsAreFreed(t, nil) }
+
+func TestTheBlocksOfADeletedBucketsPartsAreFreedThoughItsDeviceStopped(t *testing.T) {
+	if knownbug.Open(t, "parts-keep-quota", `the part's blocks are kept`) {
+		return
+	}
+	partsAreFreed(t, index.ErrNoQuorum)
+}
+
+// partsAreFreed deletes a bucket through a device whose tombstones end with that error. Another repeats the request.
+func partsAreFreed(t *testing.T, tombstones error) {
+	inAgingAlbum(t, 3, time.Minute, func(a *album) {
+		ctx := a.t.Context()
+		g, m := a.withBlocks("owner", objecttest.NewHosts())
+		var parts []index.Upload
+		m.onPut = func(r *index.Record) {
+			for _, id := range r.Uploads {
+				parts = append(parts, index.Upload{ID: id, Generation: a.Latest().Generation})
+			}
+		}
+		startUpload(a.t, g, "one")
+		m.onPut, m.onBelow = nil, func() error { return tombstones }
+		want(a.t, g.DeleteBucket(ctx, bucket), nil)
+		want(a.t, a.owner.DeleteBucket(ctx, bucket), object.ErrNoBucket)
+		time.Sleep(10 * time.Minute)
+		garbage, err := a.Collector().Garbage(ctx, a.Bucket.Partition(), parts)
+		if want(a.t, err, nil); len(garbage) != 1 {
+			a.t.Fatal("the part's blocks are kept")
+		}
 	})
 }
