@@ -362,6 +362,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rescue-deleted-bucket`](bug-rescue-deleted-bucket.md): A returning laptop deleted a bucket that had taken writes since a rescue
 - [`rescue-ends-upload`](bug-rescue-ends-upload.md): An upload that a rescue brought back ends when the lost laptops return
 - [`rescue-locks-guests`](bug-rescue-locks-guests.md): Writes that came back after a rescue shut a bucket's guests out
+- [`rescue-number-overflows`](bug-rescue-number-overflows.md): Hosts took a rescue whose number no version has room for
 - [`rescue-one-at-a-time`](bug-rescue-one-at-a-time.md): Lost laptops that returned one after another never handed in some members' writes
 - [`rescue-one-seat`](bug-rescue-one-seat.md): After a rescue beside a retiring laptop, one laptop alone acknowledged writes
 - [`rescue-outvoted`](bug-rescue-outvoted.md): One emptied disk let the branch that a rescue gave up outvote it

@@ -161,6 +161,28 @@ func TestAPlanIsRefusedIfTheRosterHasARescueOfItsNumber(t *testing.T) {
 	})
 }
 
+// A version has no room for its number, so later writes would not outrank those that return.
+func TestAPlanIsRefusedIfItsNumberIsTooHigh(t *testing.T) {
+	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		kill(s.Seats()[:3]...)
+		for _, number := range []uint64{256, 255} {
+			plan, _ := s.plan(0)
+			next := &plan.Links[0].Config
+			next.Epoch += (number - next.Rescues()) * seat.RecoveryLeap
+			s.signers(plan)
+			s.offer(plan)
+			time.Sleep(5 * time.Minute)
+			if taken := s.Latest().Epoch >= seat.RecoveryLeap; taken != (number == 255) {
+				s.t.Fatalf("rescue %d taken: %v", number, taken)
+			}
+		}
+		s.put("a", "2")
+		s.expect(s.gw, "a", "2")
+	})
+}
+
 func TestForgedNotesLeaveRoomForRescues(t *testing.T) {
 	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
 		s.put("a", "0")

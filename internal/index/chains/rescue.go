@@ -34,7 +34,7 @@ func (s *Verifier) takeRescue(ctx context.Context, p uint16, chain seat.Chain) e
 	link, view, known := chain[len(chain)-1], s.Roster.Current(), s.Store.Status(p)
 	next := link.Config
 	if !link.SignedBy(view.Cooperative(), view.Threshold(), view.IsMember) || !next.Fresh() || len(next.Seats) < seat.WriteHomes ||
-		slices.ContainsFunc(next.Seats, func(named seat.Seat) bool { return named.Boot != 0 }) ||
+		slices.ContainsFunc(next.Seats, func(named seat.Seat) bool { return named.Boot != 0 }) || next.Rescues() > seat.MostRescues ||
 		!leaps(known.Config.Epoch+seat.RecoveryLeap-1, next.Epoch) || !leaps(known.Config.Generation, next.Generation) {
 		return errBadRescue
 	}

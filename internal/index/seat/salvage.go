@@ -18,7 +18,9 @@ const (
 	staleMark            = 1 << 16
 	againUnit, mostAgain = 1 << 17, 3
 	wholeMark            = 1 << 19
-	// A version has room for 255 recoveries. Turnover may use so many up, and notes so many, since two homes can forge those.
+	// MostRescues is how many recoveries a version has room for.
+	MostRescues = 255
+	// Turnover may use so many up, and notes so many, since two homes can forge those.
 	mostGuessed, mostNoted = 128, 223
 )
 
