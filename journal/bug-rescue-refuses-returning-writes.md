@@ -25,13 +25,31 @@ A model tester of the fix showed two more cases on real processes. In each, only
 **Fix.** Each record is judged as it is set aside, by the date that its copy has then. Those that the seats are shown to have had go on a shelf of their own, which needs no date for that.
 
 **Test.** `TestALaptopThatOnceHeldAFailedWriteBringsItsWritesBack` failed with `changed is "old"`. It has a guard for each side.
+On real processes none of 50 changes came back before, and all did after, without the failed write.
 
 **Cost.** One more call for each offer, and for each host that a rescue copies from.
 
 ## A laptop that left early
 
-**Still open.** A laptop that left the seats over two generations before the rescue cannot vouch for its own last two. `TestTheLastWritesOfASeatThatLeftEarlyComeBackAfterARescueFromOlderCopies` is the expected failure.
-To take such a record only if its blocks are still there would tell it from a failed write that has been collected.
+**Cause.** A laptop that left the seats over two generations before the rescue could not vouch for its own last two.
+
+**Fix, in part.** Records that most seats of an unfrozen epoch hold have taken effect. So once a seat's or standby's copy has rested for 5 to 10 s, it asks the seats, and stores the digest if most have it.
+If that is still the copy's when the host follows a rescue, every record there counts as shown. A removed laptop follows no rescue, and compares when it is asked.
+
+**Tests.** `TestTheWritesOfASeatThatLeftEarlyComeBackAfterARescueFromOlderCopies` and `TestAFailedWriteOfASeatThatLeftEarlyStaysOut` have three guards. `TestAnAgreementDoesNotOutlastAnAbandonedRescue` covers a seal that must lapse.
+On real processes, with a laptop that left 30 s after 50 changes, none came back before, and all did after. No test needs the rule that a frozen seat's digest does not count.
+
+**Cost.** After each burst of writes to a partition, each of its seats and standbys asks a majority of the seats, and makes one commit for all partitions that came to rest together. Steady writes cause none of that.
+
+**Still open.** A digest covers all or nothing. So a laptop that left within about 10 s of a write to the partition, or with a failed one, or under an earlier release, still cannot vouch for its last two generations.
+`TestTheLastWritesOfASeatThatLeftEarlyComeBackAfterARescueFromOlderCopies` is the expected failure. For the very last write no record can help: the laptop holds the same whether or not the other seats got it.
+
+These were worked through, and not built:
+
+- To take a record if its blocks are still there. Hosts cannot tell, since an upload's size and volumes are sealed. That some block is left shows nothing, as the survivors were off while the others collected theirs.
+  It would take a gateway, with the bucket's keys, between the offer and the seat.
+- To show that nothing was collected, since too few homes were on to agree. That needs each host's stored word, counted under the roster of that time, which revoking the lost laptops has changed. An emptied disk would give a false one.
+- To mark each record until it is confirmed. That would leave only the last seconds' writes in doubt, but adds to every write's commit.
 
 An earlier release's rescue has no mark.
 

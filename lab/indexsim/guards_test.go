@@ -191,6 +191,21 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestALaptopThatOnceHeldAFailedWriteBringsItsWritesBack",
 	},
 	{
+		"a host notes the records on which the seats agree", "copies/salvage.go",
+		"s.Tasks.Go(s.keepAgreeing)", "_ = s.keepAgreeing",
+		"TestTheWritesOfASeatThatLeftEarlyComeBackAfterARescueFromOlderCopies",
+	},
+	{
+		"that takes most of them", "copies/agreed.go",
+		"st.Config.Majority(), serves", "1, serves",
+		"TestAFailedWriteOfASeatThatLeftEarlyStaysOut",
+	},
+	{
+		"and says nothing of a copy that has changed since", "copies/agreed.go",
+		"a.Digest != digest(tx)", "false",
+		"TestAFailedWriteOfASeatThatLeftEarlyStaysOut",
+	},
+	{
 		"a rescue waits for leases", "fence/review.go",
 		"len(r.awaited) > 0 || !loaded", "!loaded",
 		"TestARescueOutwaitsALease",

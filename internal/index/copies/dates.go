@@ -114,15 +114,17 @@ func (s *Copier) storeDates() {
 	})
 }
 
-// matches reports whether a seat has just the records that this host has.
-func (s *Copier) matches(ctx context.Context, st store.Status) bool {
+// matches reports whether so many seats have just the records that this host has. counts, unless it is nil, picks among them.
+func (s *Copier) matches(ctx context.Context, st store.Status, wanted int, counts func(seat.Seat, seat.Report) bool) bool {
 	for _, held := range st.Config.Seats {
 		if held.Boot == 0 || st.Config.Sleeper(held.Key) || s.BeliefOf(held.Key).Absent() {
 			continue
 		}
 		report, err := s.ReportOf(ctx, held.Key, st.Config.Partition)
-		if err == nil && report.Epoch == st.Config.Epoch && !report.Blank && report.Sum == st.Sum {
-			return true
+		if err == nil && report.Epoch == st.Config.Epoch && !report.Blank && report.Sum == st.Sum && (counts == nil || counts(held, report)) {
+			if wanted--; wanted == 0 {
+				return true
+			}
 		}
 	}
 	return false
@@ -133,13 +135,17 @@ func (s *Copier) tellDates(_ context.Context, _ identity.Key, partitions []uint1
 	for shelf, d := range s.dateShelves(time.Now().Unix()) {
 		if len(partitions) == 0 || slices.Contains(partitions, shelf%record.Partitions) {
 			long := time.Since(time.Unix(d.Unix, 0)).Abs() >= KeptGenerations*s.Generation
-			told[shelf] = wire.Date{Passed: d.Passed, Complete: d.Complete && !s.Store.Status(shelf).Blank, Long: long, Sure: d.Sure}
+			date := wire.Date{Passed: d.Passed, Complete: d.Complete && !s.Store.Status(shelf).Blank, Long: long, Sure: d.Sure}
+			if len(partitions) > 0 && shelf < record.Partitions {
+				date.Agreed = s.agreedUpTo(shelf)
+			}
+			told[shelf] = date
 		}
 	}
 	return told, nil
 }
 
-// dateOf is that of this host's copy, as far as it bears on what the copy Shows.
+// dateOf says which generation this host's copy is of.
 func (s *Copier) dateOf(p uint16) wire.Date {
 	s.dates.mu.Lock()
 	defer s.dates.mu.Unlock()

@@ -43,7 +43,7 @@ func (s *Copier) keepExpiring(ctx context.Context) {
 		s.Paused(ctx)
 		since := stepped.Unix()
 		stepped = time.Now()
-		s.redate(since, func(st store.Status) bool { return s.matches(ctx, st) })
+		s.redate(since, func(st store.Status) bool { return s.matches(ctx, st, 1, nil) })
 		s.storeDates()
 		s.endDisputes(ctx)
 		s.dropSightings()

@@ -109,6 +109,7 @@ func (s *Copier) setAside(p uint16, items []record.Item) error {
 	}
 	s.Owe(p)
 	date, sorted := s.dateOf(p), map[shelf][]record.Item{}
+	date.Agreed = s.agreedUpTo(p)
 	for _, item := range undone.items {
 		to := aside
 		if signed, err := record.Decode(item.Body); err == nil && date.Shows(signed.Generation) {
@@ -195,6 +196,7 @@ func (s *Copier) Run(ctx context.Context) {
 	}
 	s.Tasks.Go(s.keepExpiring)
 	s.Tasks.Go(s.keepRecalling)
+	s.Tasks.Go(s.keepAgreeing)
 	waiting := map[uint16]time.Time{}
 	for wake.After(ctx, local.Jitter(local.CheckEvery)) {
 		s.Paused(ctx)

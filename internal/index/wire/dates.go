@@ -15,6 +15,7 @@ type Date struct {
 	Complete bool   `cbor:"2,keyasint,omitzero"` // it then had every record
 	Long     bool   `cbor:"3,keyasint,omitzero"` // ago, by the host's own clock too
 	Sure     bool   `cbor:"4,keyasint,omitzero"` // it was a seat's then, or matched one; otherwise the date is a guess
+	Agreed   uint64 `cbor:"5,keyasint,omitzero"` // most seats have held each of its records up to this generation
 }
 
 // dateMargin allows for the generations that a write may take to commit, and to reach every seat.
@@ -29,7 +30,9 @@ func (d Date) Whole(rescued seat.Config) bool { return d.Complete && d.covers(re
 
 // Shows reports whether a record of that generation in the copy has been the partition's. A write that failed is gone from
 // the seats once its generation has expired, unless it has taken effect.
-func (d Date) Shows(generation uint64) bool { return d.Sure && seat.Passed(generation)+1 < d.Passed }
+func (d Date) Shows(generation uint64) bool {
+	return d.Sure && seat.Passed(generation)+1 < d.Passed || d.Agreed != 0 && generation <= d.Agreed
+}
 
 func (d Date) covers(rescued seat.Config) bool {
 	return d.Passed+seat.TombstoneGenerations > rescued.Generation/seat.RecoveryLeap+dateMargin
