@@ -189,6 +189,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`dead-before-upgrade`](bug-dead-before-upgrade.md): A laptop that died before its upgrade counted as running, and blocked a rescue
 - [`dead-share`](bug-dead-share.md): A guest's ListBuckets named a bucket that its owner had deleted
 - [`delete-bucket-loses-put`](bug-delete-bucket-loses-put.md): A PUT and a DeleteBucket both succeeded, and the object was gone
+- [`deleted-before-return`](bug-deleted-before-return.md): Deleting a bucket that a rescue has left empty ends the writes that return
 - [`deleted-data-returns`](bug-deleted-data-returns.md): A laptop that was off for a month kept deleted blocks on the disks for good
 - [`device-limit`](bug-device-limit.md): After 32 devices, revoked ones too, the phrase set up no more
 - [`doctor-hangs`](bug-doctor-hangs.md): `doctor` never ended if the node was frozen
@@ -361,6 +362,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rescue-copy-leaps`](bug-rescue-copy-leaps.md): A change of metadata after a rescue outranked the next sixteen writes
 - [`rescue-deleted-bucket`](bug-rescue-deleted-bucket.md): A returning laptop deleted a bucket that had taken writes since a rescue
 - [`rescue-ends-upload`](bug-rescue-ends-upload.md): An upload that a rescue brought back ends when the lost laptops return
+- [`rescue-ghost-bucket`](bug-rescue-ghost-bucket.md): A running device went on using a policy that a rescue had lost
 - [`rescue-locks-guests`](bug-rescue-locks-guests.md): Writes that came back after a rescue shut a bucket's guests out
 - [`rescue-number-overflows`](bug-rescue-number-overflows.md): Hosts took a rescue whose number no version has room for
 - [`rescue-one-at-a-time`](bug-rescue-one-at-a-time.md): Lost laptops that returned one after another never handed in some members' writes
@@ -372,6 +374,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rescue-revives-names`](bug-rescue-revives-names.md): After a rescue, a long-absent laptop brought back deleted names
 - [`rescue-slow`](bug-rescue-slow.md): The last signer's `keyroute rescue` ran for many minutes, and said nothing
 - [`rescue-then-copy`](bug-rescue-then-copy.md): A change of metadata after a rescue kept a missing write from coming back
+- [`rescue-unlists-bucket`](bug-rescue-unlists-bucket.md): A rescue of the catalog alone left a bucket out of ListBuckets
 - [`rescue-wait-skipped`](bug-rescue-wait-skipped.md): A restart let a rescue serve before the seats that it gave up had stopped
 - [`rescues-rot`](bug-rescues-rot.md): A flipped bit in `rescues.cbor` kept a device from its buckets
 - [`restarts-unroute`](bug-restarts-unroute.md): After a few restarts of the hosts, a device was in no tree
@@ -397,6 +400,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`s3cmd-mv-onto-itself`](bug-s3cmd-mv-onto-itself.md): `s3cmd mv` of a file into its own folder deleted it
 - [`s3fs-complete`](bug-s3fs-complete.md): `cp` into an s3fs mount exited with 0, and the file was not stored
 - [`s3fs-slow-line`](bug-s3fs-slow-line.md): s3fs could not store 50 MB over a line of 1 Mbit/s
+- [`salvage-end-503`](bug-salvage-end-503.md): A name whose deletion came back after a rescue got 503 in place of 404
 - [`same-start-304`](bug-same-start-304.md): Two uploads that began in one second got one date, however far apart they ended
 - [`second-amend`](bug-second-amend.md): Metadata that had been changed before could not be changed while one laptop of three slept
 - [`second-fsync`](bug-second-fsync.md): A second fsync was trusted after the first had failed

@@ -67,6 +67,7 @@ var NextFloor = record.NextFloor
 type Reservation struct {
 	Version    Version
 	Policy     Version // as in a Lookup
+	Rescues    uint64  // likewise
 	Generation uint64  // likewise
 	Replaces   Record  // for a guarded name: the current record, as Get would return it
 	Held       []Entry // for any other: what each seat holds, on its word alone
@@ -80,6 +81,7 @@ type Lookup struct {
 	Guest      bool    // another member than the owner wrote it
 	Leftover   bool    // it ended when its bucket was deleted, and Record is a tombstone with nothing sealed in it
 	Policy     Version // the newest version of the bucket's policy that the quorum held
+	Rescues    uint64  // of the partition so far, by the quorum's epoch. Only a rescue takes a version back.
 	Generation uint64  // what a write that starts from this read puts on its blocks and its commit
 	Age        uint64  // how many generations have begun since the one that the record was written under
 }
@@ -142,6 +144,8 @@ type Index interface {
 	Changes(ctx context.Context, bucket Bucket, since Cursor, apply func([]Entry) error) (Cursor, Version, error)
 	// Rescued lists the partitions that have ever been rescued, by this device's roster.
 	Rescued() []uint16
+	// LastRescue is the number of a partition's latest rescue by this device's roster, or zero.
+	LastRescue(partition uint16) uint64
 }
 
 // Upload is a group of blocks that a holder asks about.

@@ -36,7 +36,7 @@ type mark struct {
 	version Version
 	owner   identity.Key
 	rescues uint64
-	passed  uint64 // generations, at or before the earliest tombstone that can follow
+	passed  uint64 // generations; no tombstone that can follow is dropped within markGenerations of this
 }
 
 // fullName is a record's.
@@ -50,8 +50,13 @@ func (c *Client) mark(bucket Bucket, entry Entry, generation uint64, epoch seat.
 	if !entry.Deleted {
 		generation = epoch.Generation
 	}
+	passed := seat.Passed(generation)
+	if epoch.Salvaging() && entry.Version.Epoch()/seat.RecoveryLeap < epoch.Rescues() {
+		// A tombstone from before the rescue may return, and is dropped as soon as the salvage ends. So the mark ends then.
+		passed = min(passed, epoch.Generation/seat.RecoveryLeap+seat.SalvageGenerations-markGenerations)
+	}
 	if !entry.Version.IsZero() {
-		c.marks.Add(record.Key{Bucket: bucket.ID(), Name: entry.Name}, mark{entry.Version, bucket.Owner, epoch.Rescues(), seat.Passed(generation)})
+		c.marks.Add(record.Key{Bucket: bucket.ID(), Name: entry.Name}, mark{entry.Version, bucket.Owner, epoch.Rescues(), passed})
 	}
 }
 

@@ -16,3 +16,6 @@ func (c *Client) Rescued() (partitions []uint16) {
 	}
 	return partitions
 }
+
+// LastRescue implements Index.
+func (c *Client) LastRescue(partition uint16) uint64 { return c.roster.Current().LastRescue(partition) }

@@ -30,7 +30,7 @@ func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest, ignored ...
 	if err != nil {
 		return Reservation{}, err
 	}
-	reservation := Reservation{Version: version, Policy: result.Policy, Generation: result.Config.Generation, Prior: prior}
+	reservation := Reservation{Version: version, Policy: result.Policy, Rescues: result.Config.Rescues(), Generation: result.Config.Generation, Prior: prior}
 	if result.Config.Salvaging() {
 		reservation.Whole = result.Config.Rescues() * seat.RecoveryLeap
 	}
@@ -169,7 +169,7 @@ func (c *Client) replaced(ctx context.Context, bucket Bucket, name Name, result 
 	if err != nil {
 		return Record{}, err
 	}
-	settled, err := c.settle(ctx, bucket, Lookup{Record: found})
+	settled, err := c.settle(ctx, bucket, Lookup{Record: found, Generation: result.Config.Generation})
 	if err == nil && settled.Record.Entry.Version != found.Entry.Version {
 		err = ErrOutranked
 	}

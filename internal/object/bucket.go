@@ -27,8 +27,10 @@ type bucket struct {
 	sharedAs string
 	share    atomic.Pointer[format.Share]
 	refused  atomic.Bool // the seats have refused this member since share was last read
-	listing  *listing.Bucket
-	// listedAfter names the latest rescue since which the catalog is known to list the bucket.
+	// foundAfter is the catalog's latest rescue before share was first read.
+	foundAfter uint64
+	listing    *listing.Bucket
+	// listedAfter names the latest rescues, of the bucket and of the catalog, since which that is known to list an own bucket.
 	listedAfter atomic.Uint64
 	// hasUploads is set once this gateway knows of a multipart upload here, which may need expiring.
 	hasUploads atomic.Bool
@@ -83,7 +85,7 @@ func (b *bucket) readHinted(ctx context.Context, name string, hint func(index.Re
 	if f.live {
 		return f, nil // only empty buckets are deleted, so this one exists
 	}
-	_, err = b.named(ctx, f.lookup.Policy)
+	_, err = b.named(ctx, f.lookup.Policy, f.lookup.Rescues)
 	return f, err
 }
 
@@ -92,7 +94,11 @@ func (b *bucket) hash(ctx context.Context, name string) (index.Name, error) {
 	if s := b.share.Load(); s != nil && s.Names != nil {
 		return s.Names.Name(name), nil
 	}
-	keys, err := b.keys(ctx, index.Version{})
+	var rescues uint64
+	if p := b.policy.Load(); p != nil { // every policy gives the same key for names
+		rescues = p.rescues
+	}
+	keys, err := b.keys(ctx, index.Version{}, rescues)
 	if err != nil {
 		return index.Name{}, err
 	}
@@ -130,13 +136,13 @@ func (b *bucket) fetch(ctx context.Context, name index.Name, hint func(index.Rec
 
 // unseal runs open with the keys for a record. It reports whether the record is a guest's that does not open.
 func (b *bucket) unseal(ctx context.Context, lookup index.Lookup, open func(*seal.Bucket) error) (void bool, err error) {
-	keys, err := b.keys(ctx, lookup.Policy)
+	keys, err := b.keys(ctx, lookup.Policy, lookup.Rescues)
 	if err != nil {
 		return false, err
 	}
 	err = open(keys)
 	if errors.Is(err, seal.ErrLaterEra) && lookup.Guest { // either this device is behind, or the guest made the era up
-		if _, err = b.existing(ctx, lookup.Policy); err != nil {
+		if _, err = b.existing(ctx, lookup.Policy, lookup.Rescues); err != nil {
 			return false, err
 		}
 		err = open(keys)

@@ -84,7 +84,7 @@ func (c *change) attempt(ctx context.Context) (*policy, error) {
 	if err := stillAwaited(ctx); err != nil {
 		return nil, err
 	}
-	current, err := c.decodePolicy(reserved.Replaces)
+	current, err := c.decodePolicy(reserved.Replaces, reserved.Rescues)
 	if err != nil {
 		return nil, explain(err)
 	}

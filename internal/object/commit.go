@@ -62,7 +62,7 @@ func (b *bucket) reserveOnce(ctx context.Context, reserve reserver, name index.N
 		return nil, explain(err)
 	}
 	b.noteGeneration(s.Generation)
-	if s.policy, err = b.writable(ctx, s.Policy); err != nil {
+	if s.policy, err = b.writable(ctx, s.Policy, s.Rescues); err != nil {
 		return nil, err
 	}
 	return s, stillAwaited(ctx)

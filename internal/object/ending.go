@@ -90,7 +90,7 @@ func (b *bucket) stillOpen(ctx context.Context, name string) (*found, error) {
 		return nil, cmp.Or(err, ErrNoUpload)
 	}
 	if proposed == nil {
-		_, err = b.writable(ctx, upload.lookup.Policy)
+		_, err = b.writable(ctx, upload.lookup.Policy, upload.lookup.Rescues)
 		return upload, err
 	}
 	chosen, err := upload.agree(ctx, *proposed)
@@ -102,7 +102,7 @@ func (b *bucket) stillOpen(ctx context.Context, name string) (*found, error) {
 
 // completion returns how an upload that is not live was completed, if it was in its bucket's present life.
 func (upload *found) completion(ctx context.Context) (*format.Completion, error) {
-	p, err := upload.bucket.existing(ctx, upload.lookup.Policy)
+	p, err := upload.bucket.existing(ctx, upload.lookup.Policy, upload.lookup.Rescues)
 	if err != nil || upload.version().Counter < p.floor {
 		return nil, err
 	}

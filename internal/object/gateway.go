@@ -96,13 +96,21 @@ func (g *Gateway) find(ctx context.Context, name string) (*bucket, error) {
 	if name == catalogName {
 		return nil, ErrNoBucket
 	}
-	if b, ok := g.buckets.Get(name); ok {
+	b, known := g.buckets.Get(name)
+	switch {
+	case known && (b.ownKeys != nil || b.foundAfter == g.catalogRescue()):
 		return b, nil
+	case !isSharedName(name):
+		return g.ownBucket(name), nil
+	case known: // the rescue may have lost its entry
+		g.buckets.Remove(name)
 	}
-	if isSharedName(name) {
-		return g.sharedBucket(ctx, name)
+	rescue := g.catalogRescue()
+	b, err := g.sharedBucket(ctx, name)
+	if err == nil {
+		b.foundAfter = rescue
 	}
-	return g.ownBucket(name), nil
+	return b, err
 }
 
 func (g *Gateway) ownBucket(name string) *bucket {

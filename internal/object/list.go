@@ -60,8 +60,8 @@ type source struct{ *bucket }
 
 func (b source) Prefetch(ctx context.Context) (wait func()) { return b.prefetchPolicy(ctx) }
 
-func (b source) Access(ctx context.Context, version index.Version) (listing.Access, error) {
-	p, err := b.named(ctx, version)
+func (b source) Access(ctx context.Context, version index.Version, rescues uint64) (listing.Access, error) {
+	p, err := b.named(ctx, version, rescues)
 	if err != nil {
 		return listing.Access{}, err
 	}

@@ -21,6 +21,7 @@ var errSharedAnew = fmt.Errorf("%w: the bucket has been shared anew; ask its own
 // index reply names the newest policy, so a gateway never acts on an outdated one.
 type policy struct {
 	version index.Version
+	rescues uint64 // of its partition, when a quorum last had it
 	exists  bool
 	grants  []index.Grant
 	keyIDs  []seal.KeyID   // every key that a record may be sealed under; the last seals new ones
@@ -77,12 +78,12 @@ func (p *policy) promote() {
 	p.keyIDs, p.due = append(others, due), nil
 }
 
-// keys returns keys that open every record written under policies up to version.
-func (b *bucket) keys(ctx context.Context, version index.Version) (*seal.Bucket, error) {
+// keys returns keys that open every record written under policies up to version. Its arguments are those of current.
+func (b *bucket) keys(ctx context.Context, version index.Version, rescues uint64) (*seal.Bucket, error) {
 	if b.ownKeys != nil {
 		return b.ownKeys, nil
 	}
-	p, err := b.existing(ctx, version)
+	p, err := b.existing(ctx, version, rescues)
 	if err != nil {
 		return nil, err
 	}
@@ -90,8 +91,8 @@ func (b *bucket) keys(ctx context.Context, version index.Version) (*seal.Bucket,
 }
 
 // existing is current for a bucket that must exist and be readable.
-func (b *bucket) existing(ctx context.Context, version index.Version) (*policy, error) {
-	p, err := b.current(ctx, version)
+func (b *bucket) existing(ctx context.Context, version index.Version, rescues uint64) (*policy, error) {
+	p, err := b.current(ctx, version, rescues)
 	if err == nil {
 		err = p.usable()
 	}
@@ -100,11 +101,11 @@ func (b *bucket) existing(ctx context.Context, version index.Version) (*policy, 
 
 // named is existing for the version that a quorum has just named. If that is none, a policy in memory is of a bucket
 // whose records the seats have dropped.
-func (b *bucket) named(ctx context.Context, version index.Version) (*policy, error) {
+func (b *bucket) named(ctx context.Context, version index.Version, rescues uint64) (*policy, error) {
 	if !b.always && version.IsZero() {
 		return nil, ErrNoBucket
 	}
-	return b.existing(ctx, version)
+	return b.existing(ctx, version, rescues)
 }
 
 func (p *policy) usable() error {
@@ -131,12 +132,13 @@ func (b *bucket) prefetchPolicy(ctx context.Context) (wait func()) {
 	return fetching.Wait
 }
 
-// current returns a policy no older than version.
-func (b *bucket) current(ctx context.Context, version index.Version) (*policy, error) {
+// current returns a policy no older than the version that a quorum has named after so many rescues. One that is
+// remembered from the other side of a rescue may have been lost in it.
+func (b *bucket) current(ctx context.Context, version index.Version, rescues uint64) (*policy, error) {
 	if b.always {
 		return b.catalogPolicy(), nil
 	}
-	if p := b.policy.Load(); p != nil && p.exists && p.keys != nil && p.version.Compare(version) >= 0 {
+	if p := b.policy.Load(); p != nil && p.exists && p.keys != nil && p.rescues == rescues && p.version.Compare(version) >= 0 {
 		return p, nil
 	}
 	p, _, err := b.fetchPolicy(ctx)
@@ -154,13 +156,13 @@ func (b *bucket) fetchPolicy(ctx context.Context) (*policy, index.Lookup, error)
 		return nil, lookup, explain(err)
 	}
 	b.noteGeneration(lookup.Generation)
-	p, err := b.decodePolicy(lookup.Record)
+	p, err := b.decodePolicy(lookup.Record, lookup.Rescues)
 	if err == nil && b.shareMayHaveChanged(p) {
 		if err = b.loadShare(ctx); err != nil {
 			return nil, lookup, err
 		}
 		b.refused.Store(false)
-		p, err = b.decodePolicy(lookup.Record)
+		p, err = b.decodePolicy(lookup.Record, lookup.Rescues)
 	}
 	if err != nil {
 		return nil, lookup, explain(err)
@@ -175,17 +177,18 @@ func (b *bucket) shareMayHaveChanged(p *policy) bool {
 	return b.sharedAs != "" && (p.keys == nil && p.link != nil || b.refused.Load() || known != nil && known.version != p.version)
 }
 
+// remember takes a lower version only across a rescue.
 func (b *bucket) remember(p *policy) {
 	for {
 		old := b.policy.Load()
-		if old != nil && old.version.Compare(p.version) > 0 || b.policy.CompareAndSwap(old, p) {
+		if old != nil && old.rescues == p.rescues && old.version.Compare(p.version) > 0 || b.policy.CompareAndSwap(old, p) {
 			return
 		}
 	}
 }
 
-func (b *bucket) decodePolicy(record index.Record) (*policy, error) {
-	p := &policy{version: record.Entry.Version, grants: record.Grants, floor: record.Floor, closing: record.Closing, keys: b.ownKeys}
+func (b *bucket) decodePolicy(record index.Record, rescues uint64) (*policy, error) {
+	p := &policy{version: record.Entry.Version, rescues: rescues, grants: record.Grants, floor: record.Floor, closing: record.Closing, keys: b.ownKeys}
 	if p.version == (index.Version{}) {
 		return p, nil
 	}
@@ -258,8 +261,8 @@ func (b *bucket) shareKeys(d *policyDetail, members map[identity.Key]identity.Ke
 }
 
 // writable is named for a bucket that this member must be allowed to write.
-func (b *bucket) writable(ctx context.Context, version index.Version) (*policy, error) {
-	p, err := b.named(ctx, version)
+func (b *bucket) writable(ctx context.Context, version index.Version, rescues uint64) (*policy, error) {
+	p, err := b.named(ctx, version, rescues)
 	if err == nil && !b.writes(p) {
 		return nil, explain(index.ErrDenied)
 	}

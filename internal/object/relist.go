@@ -11,9 +11,10 @@ import (
 )
 
 // relist sees to it that an own bucket which takes a write or a new policy after a rescue is in the catalog. The rescue may have undone the
-// bucket's deletion, and not the removal of its entry. If the catalog does not answer, a later write tries again.
+// bucket's deletion, and not the removal of its entry. One of the catalog may have lost the entry. If the catalog does not
+// answer, a later write tries again.
 func (b *bucket) relist(ctx context.Context, p *policy, generation uint64) {
-	rescue, before := generation/seat.RecoveryLeap, b.listedAfter.Load()
+	rescue, before := generation/seat.RecoveryLeap+b.g.catalogRescue(), b.listedAfter.Load()
 	if b.name == catalogName || rescue == before || !b.listedAfter.CompareAndSwap(before, rescue) {
 		return
 	}
@@ -29,6 +30,9 @@ func (b *bucket) relist(ctx context.Context, p *policy, generation uint64) {
 		}
 	})
 }
+
+// catalogRescue rises with each rescue of the catalog's partition.
+func (g *Gateway) catalogRescue() uint64 { return g.Index.LastRescue(g.catalog.id.Partition()) }
 
 // removedEntries lists those of own buckets whose deletion a rescue may have undone. Only guests may have written there
 // since, and they cannot list a bucket again.

@@ -100,7 +100,8 @@ func (r *replica) follow(ctx context.Context) error {
 // majority, and a concurrent listing must not show them.
 func (r *replica) fetchChanges(ctx context.Context) error {
 	b := r.bucket
-	access, err := b.source.Access(ctx, b.last.Load().Policy)
+	last := b.last.Load()
+	access, err := b.source.Access(ctx, last.Policy, last.Rescues)
 	if err != nil {
 		return err
 	}
@@ -119,7 +120,7 @@ func (r *replica) fetchChanges(ctx context.Context) error {
 		return err
 	}
 	r.news, r.unopened = append(r.news, opened...), nil
-	if access, err = b.source.Access(ctx, policy); err != nil {
+	if access, err = b.source.Access(ctx, policy, last.Rescues); err != nil {
 		return err
 	}
 	checked, err := r.read(ctx, r.belowFloor(access.Floor))

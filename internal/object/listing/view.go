@@ -60,7 +60,7 @@ func (b *Bucket) look(ctx context.Context, partial bool) (*view, error) {
 	if fetched(); err != nil {
 		return nil, err
 	}
-	access, err := b.source.Access(ctx, d.Policy)
+	access, err := b.source.Access(ctx, d.Policy, d.Rescues)
 	if err != nil {
 		return nil, err
 	}

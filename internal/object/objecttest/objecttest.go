@@ -122,6 +122,8 @@ func (s seats) Get(_ context.Context, bucket index.Bucket, name index.Name) (ind
 
 func (seats) Rescued() []uint16 { return nil }
 
+func (seats) LastRescue(uint16) uint64 { return 0 }
+
 func (seats) Supersede(context.Context, index.Bucket, index.Name, uint64) error { return nil }
 
 func (s seats) ReserveBelow(ctx context.Context, bucket index.Bucket, name index.Name) (index.Reservation, error) {
