@@ -16,8 +16,8 @@ type outlook struct {
 	store.Status
 	planner    seat.Planner
 	awake      time.Duration // into the epoch
-	generation time.Duration
-	present    seat.Reports // what the candidates and the seats would report
+	generation time.Duration // by this host's setting
+	present    seat.Reports  // what the candidates and the seats would report
 	planned    []seat.Seat
 	lost       func(identity.Key) bool
 	able       bool // this host may propose
@@ -110,11 +110,16 @@ func (o outlook) calledFor(planned []seat.Seat, reports seat.Reports) bool {
 	case o.parks(planned, reports):
 		return true
 	}
-	generation := o.generation
+	generation := o.length(reports)
 	if len(planned) < min(o.planner.Keep(planned, reports), len(o.Config.Seats)) {
 		generation *= overdueGenerations
 	}
 	return o.planner.Enough(planned) && (o.Frozen() || o.planner.Improves(planned, reports) || o.Config.Due(o.awake, generation) || o.thirdIsLost(planned, reports))
+}
+
+// length is that of the generation, given the seats that have reported.
+func (o outlook) length(reports seat.Reports) time.Duration {
+	return reports.Length(o.Config, o.generation)
 }
 
 // parks reports whether the next epoch should be a parked one.
