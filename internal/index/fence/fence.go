@@ -65,6 +65,8 @@ type Fence struct {
 	peers   map[identity.Key]*peer
 	leases  map[identity.Key]*lease // by giver
 	covers  map[uint16]cover
+	wanted  []identity.Key // whom the last review had to ask
+	rested  time.Time      // before which there is no other
 }
 
 // rescue is one that may not have been fenced yet.
@@ -199,18 +201,13 @@ func (f *Fence) Run(ctx context.Context) {
 	})
 	for pause := time.Duration(0); wake.AfterOr(ctx, pause, f.wake); {
 		f.Paused(ctx)
-		began := time.Now()
 		f.mu.Lock()
 		f.checkTouch()
 		f.keepInTouch()
 		f.renewLeases()
 		if pause = quietGap; f.doubts {
-			pause = f.review()
+			pause = f.pursue()
 		}
 		f.mu.Unlock()
-		// Each answer brings a review. A slow host must keep time, and the lock, to answer others.
-		if rest := min(4*time.Since(began), waveGap); rest > 0 {
-			wake.After(ctx, rest)
-		}
 	}
 }

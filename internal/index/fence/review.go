@@ -15,6 +15,22 @@ import (
 // rosterPoll is how often a host that has just woken looks whether it has heard the roster's news.
 const rosterPoll = 50 * time.Millisecond
 
+// pursue reviews the answers, unless this host rests from that. A slow one must keep time, and the lock, to answer others.
+// It goes on asking meanwhile, or too few answers would count at one time. It returns how soon to look again, and needs f.mu.
+func (f *Fence) pursue() time.Duration {
+	began := time.Now()
+	if rest := f.rested.Sub(began); rest > 0 {
+		f.ask(f.wanted, false)
+		return min(rest, waveGap)
+	}
+	pause, longest := f.review(), quietGap/2
+	if len(f.fresh) > 0 { // a rescue's wait must see each answer
+		longest = waveGap
+	}
+	f.rested = time.Now().Add(min(4*time.Since(began), longest))
+	return pause
+}
+
 // review makes sure of the seats that the answers so far allow, and asks about the rest. It returns how soon to
 // look again. It needs f.mu.
 func (f *Fence) review() time.Duration {
@@ -27,10 +43,11 @@ func (f *Fence) review() time.Duration {
 	caughtUp := f.Roster.CaughtUp()
 	f.doubts = false
 	var relearnt wire.PartitionSet
+	heard := f.heard()
 	for _, epoch := range f.inDoubt(caughtUp, &relearnt) {
 		p := epoch.Partition
 		backed := f.isBacked(epoch)
-		sure := caughtUp && f.settles(epoch)
+		sure := caughtUp && f.settles(epoch, heard)
 		if !backed && (sure || f.isBacked(epoch)) {
 			f.Tasks.Go(func(context.Context) { f.backed(p) })
 		}
@@ -61,6 +78,7 @@ func (f *Fence) review() time.Duration {
 	}
 	close(f.cleared)
 	f.cleared = make(chan struct{})
+	f.wanted = keys
 	f.ask(watched, true)
 	switch more := f.ask(keys, false); {
 	case !caughtUp && f.doubts:
@@ -116,10 +134,34 @@ func (f *Fence) concerned(epoch seat.Config) []identity.Key {
 	return f.witnesses(epoch)
 }
 
+// answers sums up those that count as a review begins, with this host's own. They only spare it a closer look at the
+// partitions that they cannot settle, whatever else they say.
+type answers struct {
+	from []identity.Key
+	sure wire.PartitionSet // in any of them
+}
+
+// heard needs f.mu.
+func (f *Fence) heard() answers {
+	all := answers{from: []identity.Key{f.Self.Key}}
+	for key, peer := range f.peers {
+		if age(peer.answered) < answerLife {
+			all.from = append(all.from, key)
+			for i, bits := range peer.roll.Sure {
+				all.sure[i] |= bits
+			}
+		}
+	}
+	return all
+}
+
 // settles reports whether the recent answers make this host sure of the epoch's rescues. It needs f.mu.
-func (f *Fence) settles(epoch seat.Config) bool {
+func (f *Fence) settles(epoch seat.Config, heard answers) bool {
 	p, ours := epoch.Partition, epoch.Rescues()
 	panel := jury.NewPanel(f.Ranking.Of(p))
+	if ours <= f.known[p] && !heard.sure.Has(p) && !half(panel, heard.from) {
+		return f.outwaits(p, false, 0)
+	}
 	agree, patience, rival := []identity.Key{f.Self.Key}, time.Duration(0), false
 	var behind []identity.Key
 	for _, key := range f.witnesses(epoch) {
