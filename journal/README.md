@@ -273,6 +273,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`listing-one-seat`](bug-listing-one-seat.md): One seat of five made a listing show an empty bucket
 - [`listing-reader`](bug-listing-reader.md): A read-only guest with a seat removed keys from listings for good
 - [`listing-turns`](bug-listing-turns.md): Gateways asked for a listing's turn in step, and none got it
+- [`lone-later-epoch`](bug-lone-later-epoch.md): One laptop with a later epoch stops three that were restored
 - [`long-list`](bug-long-list.md): A volume of over 100,000 blocks was listed only in part
 - [`long-look`](bug-long-look.md): DeleteBucket could fail on every try after millions of deletions
 - [`long-replies`](bug-long-replies.md): Any reply of the index could be 8 MiB
@@ -284,6 +285,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`mended-without-note`](bug-mended-without-note.md): A node that had mended its index file kept no restart note
 - [`metered-forwards`](bug-metered-forwards.md): A metered host carried other members' data over the trees
 - [`misled-gateway`](bug-misled-gateway.md): A gateway that had believed lying founders never found the true seats
+- [`mixed-generations`](bug-mixed-generations.md): Hosts with different `generation` settings kept partitions frozen
 - [`morning-needs-witness`](bug-morning-needs-witness.md): Two live seats of three waited for a witness
 - [`most-seats`](bug-most-seats.md): Homes that hold most of a partition's seats can hide its writes
 - [`mutual-sleepers`](bug-mutual-sleepers.md): Two nodes that took each other for asleep could not meet over the trees

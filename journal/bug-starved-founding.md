@@ -1,6 +1,6 @@
 # Dozens of new nodes on a few cores take minutes to make a first bucket
 
-**Fixed** so that it ends, and **open** in that it still takes three times as long as under 0.3. **Found by** a model reviewer of the manual, whose lab of 62 new laptops on three cores answered 503 for 75 s, where 0.3 served after 5 s.
+**Eased,** and **open** in that it still takes about three times as long as under 0.3. **Found by** a model reviewer of the manual, whose lab of 62 new laptops on three cores answered 503 for 75 s, where 0.3 served after 5 s.
 
 **How it shows.** `keyroute demo --homes 22 --laptops-per-home N`, then CreateBucket until it succeeds. Each row is one run, on five cores that other work shared.
 
@@ -37,6 +37,19 @@ An answer counts for 8 s, and half of the homes must count at one time. A review
 
 **Cost.** Up to 700 KB more of remembered lists, and up to 300 ms before a host looks at an answer.
 
-**Left to try.** A review of only the partitions that an answer bears on.
+**On three cores it still did not end.** A review held the lock for about a second, and nobody was asked meanwhile or in the rest after it, so about ten answers counted at a time.
+Now a review passes over the partitions that the answers cannot settle, and a host goes on asking while it rests. The rest lasts up to 2 s, or 300 ms while a rescue waits.
 
-**Test.** `TestASlowHostComesToHearHalfOfTheHomes` fails without the order. The rest needs dozens of starved processes, as a virtual clock does not count processor time.
+| On three cores | 45 laptops | 66 laptops |
+|---|---|---|
+| Before | not in 92 s | not in 171 s |
+| Passing over | not in 93 s | 86 s |
+| Asking while resting | | not in 95 s, with extra logging |
+| Both | 24 s, 41 s | not in 94 s, with extra logging |
+| Both, and a quicker count of half, which was not kept | 27 s, 32 s | 80 s |
+| 0.3 | 10 s | 23 s |
+
+What is left is in the mesh: with 66 laptops, 70% of the fence's calls went unanswered, and its reviews took 11% of the time.
+
+**Test.** `TestASlowHostComesToHearHalfOfTheHomes` fails without the order. `TestAHostWithSlowReviewsGoesOnAsking` and `TestAReviewPassesOverWhatNoAnswerCanSettle` fail without the last two changes.
+`TestTheFenceAtMostDoublesTheSessionsOfAFounding` is the expected failure: to found one partition among 66 laptops, 1,002 pairs of nodes talk, and 62 but for the fence. When all partitions are founded, every pair talks anyway.

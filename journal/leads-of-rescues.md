@@ -1,4 +1,4 @@
-# A lead about rescues that led to no change
+# A lead about rescues that was about generations
 
 A model tester of the late fixes saw `bucket share` hang after a rescue, in 3 runs of 3. Some writes did not return, and some were unreadable once the revoked laptops were off.
 
@@ -8,4 +8,4 @@ A change of policy needs one epoch to last for both its rounds, and frozen seats
 
 **Control.** With 60 s on all laptops, nothing hung. After 824 requests on 120 buckets, every write was back and readable, also with the revoked laptops off. One grant stayed lost, of a bucket that the owner had made again after the rescue.
 
-**Not tried.** To make a host give up a generation that the others refuse.
+It is fixed as [mixed-generations](bug-mixed-generations.md).

@@ -194,3 +194,41 @@ func TestASeatThatWasLeftOnAnotherBranchHandsItsRecordsIn(t *testing.T) {
 		s.expect(s.Gateway("owner"), "b", "1")
 	})
 }
+
+// The three go on alone from their images. The fourth then shows them that they have forgotten epochs and a write.
+func TestALaterEpochStopsSeatsThatWentOnFromImages(t *testing.T) {
+	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		three, fourth := s.Hosts[:3], s.Hosts[3]
+		disks := [][]byte{three[0].Disk(), three[1].Disk(), three[2].Disk()}
+		for range 6 {
+			start(s.Hosts...)
+			time.Sleep(time.Minute)
+		}
+		s.put("b", "1")
+		time.Sleep(time.Minute)
+		fourth.Sleep()
+		for i, h := range three {
+			h.Restore(disks[i])
+		}
+		start(three...)
+		time.Sleep(2 * time.Minute)
+		s.gw = s.Gateway("owner")
+		s.put("c", "1")
+		fourth.Wake()
+		time.Sleep(10 * time.Minute)
+		s.refuses(s.Gateway("owner"), "b")
+		for _, h := range s.Hosts {
+			if halts := h.Server.Halts(); halts.Hopeless != 1 {
+				s.t.Errorf("no rescue is advised: %+v", halts)
+			}
+		}
+		s.rescue()
+		time.Sleep(10 * time.Minute)
+		for _, key := range []string{"a", "b", "c"} {
+			s.expect(s.Gateway("owner"), key, "1")
+		}
+	})
+}

@@ -1,0 +1,59 @@
+package index_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// tapped is an endpoint that shows its calls.
+type tapped struct {
+	rpc.Endpoint
+	see func(from identity.Key, call rpc.Call)
+}
+
+func (e tapped) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
+	e.see(e.Self(), call)
+	return e.Endpoint.Call(ctx, call)
+}
+
+// Each pair of hosts that talk costs a session, through several others. Starved nodes cannot open so many within an answer's life.
+// Only the bucket's partition is founded here.
+func TestTheFenceAtMostDoublesTheSessionsOfAFounding(t *testing.T) {
+	if knownbug.Open(t, "starved-founding", `\d+ pairs of nodes talked before the first write`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
+		all, unfenced := map[[2]identity.Key]bool{}, map[[2]identity.Key]bool{}
+		see := func(from identity.Key, call rpc.Call) {
+			pair := [2]identity.Key{from, call.To}
+			if from.Compare(call.To) > 0 {
+				pair = [2]identity.Key{call.To, from}
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if all[pair] = true; call.Method != wire.Muster.Method {
+				unfenced[pair] = true
+			}
+		}
+		s := scene{t: t, Cooperative: indextest.New(t, indextest.Options{
+			Homes: 22, Laptops: 3, Hints: true, Delay: delay,
+			Wrap: func(e rpc.Endpoint) rpc.Endpoint { return tapped{e, see} },
+		})}
+		s.gw = s.Gateway("owner")
+		s.put("a", "1")
+		mu.Lock()
+		defer mu.Unlock()
+		if len(all) > 2*len(unfenced) {
+			t.Errorf("%d pairs of nodes talked before the first write, and %d but for the fence", len(all), len(unfenced))
+		}
+	})
+}
