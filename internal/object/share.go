@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
@@ -149,13 +150,7 @@ func (g *Gateway) Accept(ctx context.Context, offer Offer) (string, error) {
 		}
 		return offer.Name, g.StatBucket(ctx, offer.Name)
 	}
-	id := offer.Bucket.ID()
-	suffix := fmt.Sprintf("-shared-%x", id[:4])
-	name := offer.Name[:min(len(offer.Name), maxBucketName-len(suffix))] + suffix
-	if !isSharedName(name) {
-		return "", fmt.Errorf("%q is not a bucket name", offer.Name)
-	}
-	earlier, err := g.catalog.read(ctx, format.KindBucket+name)
+	name, earlier, err := g.guestsName(ctx, offer)
 	if err != nil {
 		return "", err
 	}
@@ -176,6 +171,24 @@ func (g *Gateway) Accept(ctx context.Context, offer Offer) (string, error) {
 	b.sharedAs = name
 	g.buckets.ContainsOrAdd(name, b)
 	return name, nil
+}
+
+// guestsName returns the name of another member's bucket, and what the catalog holds under it. Clients refuse a dot
+// before the suffix, but a name that an earlier release cut there stays: a bucket must not have two.
+func (g *Gateway) guestsName(ctx context.Context, offer Offer) (string, *found, error) {
+	id := offer.Bucket.ID()
+	suffix := fmt.Sprintf("-shared-%x", id[:4])
+	stem := offer.Name[:min(len(offer.Name), maxBucketName-len(suffix))]
+	name := stem + suffix
+	if !isSharedName(name) {
+		return "", nil, fmt.Errorf("%q is not a bucket name", offer.Name)
+	}
+	entry, err := g.catalog.read(ctx, format.KindBucket+name)
+	if err == nil && !entry.live && strings.HasSuffix(stem, ".") {
+		name = strings.TrimRight(stem, ".") + suffix
+		entry, err = g.catalog.read(ctx, format.KindBucket+name)
+	}
+	return name, entry, err
 }
 
 // bestLink returns a policy that lets this member in, and the link to keep. An offer's replaces the one that is kept only

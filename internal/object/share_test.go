@@ -1,6 +1,7 @@
 package object_test
 
 import (
+	"fmt"
 	"testing"
 
 	"keyroute.example/keyroute/internal/index"
@@ -83,4 +84,32 @@ func TestAnOwnBucketHasOneName(t *testing.T) {
 			s.t.Errorf("the buckets are %v, %v", buckets, err)
 		}
 	})
+}
+
+// Clients refuse a name in which a hyphen follows a dot. A guest who has one from an earlier release gets no second name.
+func TestALongNameIsNotCutAfterADot(t *testing.T) {
+	const cut = "backups.laptop-of-annabelle.tallowbank-commons."
+	hosts, owner, _ := pair(t)
+	ctx := t.Context()
+	want(t, owner.CreateBucket(ctx, cut+"org"), nil)
+	offer, err := owner.Share(ctx, cut+"org", index.Everyone, true)
+	want(t, err, nil)
+	id := offer.Bucket.ID()
+	for _, acceptedEarlier := range []bool{false, true} {
+		key, expected := identity.Generate(), fmt.Sprintf("%s-shared-%x", cut[:len(cut)-1], id[:4])
+		if acceptedEarlier {
+			expected, err = hosts.Gateway(key).StoreSecondName(ctx, object.Offer{Bucket: offer.Bucket, Name: cut, Link: offer.Link})
+			want(t, err, nil)
+		}
+		guest := hosts.Gateway(key)
+		for range 2 {
+			if name, err := guest.Accept(ctx, offer); name != expected || err != nil {
+				t.Errorf("it was accepted as %q, %v; want %q", name, err, expected)
+			}
+		}
+		want(t, put(t, guest, expected, "k", []byte("1")), nil)
+		if buckets, err := guest.Buckets(ctx); len(buckets) != 1 || buckets[0].Name != expected {
+			t.Errorf("the buckets are %v, %v", buckets, err)
+		}
+	}
 }
