@@ -110,3 +110,21 @@ I am a model reader who wrote none of these changes. The verdicts come from read
 | `TestAServicesS3PortCannotBeTaken`, `TestRepairSaysWhatTheIndexWaitsFor`, `TestRescueAfterAHomeIsLostInAPowerCut`, `TestMistakesAreNamed` | More checks. | Stricter |
 
 Each newly fixed bug's file names its finder, cause, fix and cost, and tests that exist. Eight had no cost, which I added from reading. [starved-founding](bug-starved-founding.md) is open, and has no test.
+
+## `335ed2e`, `e891cbd` and `e39afca`
+
+I am a model reader who wrote none of these changes. The verdicts come from reading, unless a row names a run.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestACopyThatKeepsTheMetadataUndoesNoChangeOfIt` | All 300 copies had to succeed. Any from the 33rd on could then get [503](bug-self-copy-metadata.md). | **Was weaker** than the refusal needs. A copy must now succeed if its version has room, and otherwise be refused with no effect. That the rest succeed is given up, with cause. |
+| `TestTheLastOfManyCopiesThatKeepTheMetadataUndoesNoChangeOfIt` | It lost its mark. One race at the first copy without room took the place of 200 at the 128th. | Stricter at that copy, which it always reaches. But it takes the version's word for its room, and neither form caught a margin of an eighth in five runs. `TestTheLastCopyWithRoomStaysBelowTheNextChangeOfMetadata` does. |
+| `keep` | It returns its error. | As strict. Every caller checks it. |
+| `welcomes` | It passes `false` for an empty date, which showed nothing. | As strict |
+| `TestALaptopThatOnceHeldAFailedWriteBringsItsWritesBack` | Its steps moved into two helpers. | As strict: the same steps, waits and checks. |
+| `TestTheLastWritesOfASeatThatLeftEarlyComeBackAfterARescueFromOlderCopies` | A shared set-up, with two more keys and one more check. The seat still sleeps 1 s after the last write. | As strict, and still expected to fail with the same words. |
+| `TestGuards` | Five more. | Stricter |
+
+I ran clients on real processes against objects whose room was used up, which took 112 to 134 copies. These succeeded, and gave the object new room: rclone's `touch` and its `copy` of a changed time,
+`aws s3 cp` with `--metadata` or the directive REPLACE, s3cmd's `modify` of a header or the class, `touch`, `chmod` and `chown` on s3fs, and `mc cp` with `--attr` or `--storage-class`.
+rclone does not offer `settier` with our settings. Only `aws s3 cp --storage-class` onto itself got the 503, and exited with 1. A script must repeat that on one object over 32 times in a day, or in the month after a rescue, to meet it.

@@ -87,16 +87,17 @@ func keep(t *testing.T, g *object.Gateway, meanwhile func()) error {
 	return err
 }
 
+func storedVersion(t *testing.T, g *object.Gateway) (v index.Version) {
+	o, err := g.Stat(t.Context(), bucket, "k")
+	want(t, err, nil)
+	v.Counter, v.Tie = o.Version()
+	return v
+}
+
 // useUpRoom stores the object, and repeats keep for as long as its version has room.
 func useUpRoom(t *testing.T, g *object.Gateway) {
-	version := func() (v index.Version) {
-		o, err := g.Stat(t.Context(), bucket, "k")
-		want(t, err, nil)
-		v.Counter, v.Tie = o.Version()
-		return v
-	}
 	putLabelled(t, g, "first")
-	for origin, copies := version(), 0; copies < 32 || version().HasRoomBeside(origin); copies++ {
+	for origin, copies := storedVersion(t, g), 0; copies < 32 || storedVersion(t, g).HasRoomBeside(origin); copies++ {
 		want(t, keep(t, g, func() {}), nil)
 	}
 }
@@ -109,16 +110,39 @@ func TestTheLastOfManyCopiesThatKeepTheMetadataUndoesNoChangeOfIt(t *testing.T) 
 	want(t, err, object.ErrUnavailable)
 }
 
+// The tests around this one take the version's word for its room.
+func TestTheLastCopyWithRoomStaysBelowTheNextChangeOfMetadata(t *testing.T) {
+	const turn = 1 << 32 // the next change lies at least so far above the origin
+	origin := index.Version{Counter: 1, Tie: 1 << 63}
+	last := origin
+	for step := uint64(turn / 2); step > 0; step /= 2 {
+		if next := (index.Version{Counter: last.Counter, Tie: last.Tie + step}); next.HasRoomBeside(origin) {
+			last = next
+		}
+	}
+	for range 1000 {
+		if copied := last.Beside(); copied.Tie-origin.Tie > turn {
+			t.Fatalf("%v has room, but its copy %v can pass a change", last, copied)
+		}
+	}
+}
+
 func TestACopyThatKeepsTheMetadataUndoesNoChangeOfIt(t *testing.T) {
 	_, a, b := pair(t)
 	putLabelled(t, a, "first")
+	origin := storedVersion(t, a)
 	for i := range 20 {
 		want(t, keep(t, a, func() { want(t, label(b, fmt.Sprint(i), false, func() {})(t.Context()), nil) }), nil)
 		labelled(t, a, fmt.Sprint(i))
 	}
 	for i := range 300 { // more than there is room for
-		if err := keep(t, a, func() {}); i < 32 || !errors.Is(err, object.ErrUnavailable) {
-			want(t, err, nil)
+		if before := storedVersion(t, a); i < 32 || before.HasRoomBeside(origin) {
+			want(t, keep(t, a, func() {}), nil)
+		} else {
+			want(t, keep(t, a, func() {}), object.ErrUnavailable)
+			if storedVersion(t, a) != before {
+				t.Fatal("a refused copy took effect")
+			}
 		}
 	}
 	want(t, label(b, "last", false, func() {})(t.Context()), nil)
