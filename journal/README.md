@@ -170,6 +170,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`beating-host`](bug-beating-host.md): A host that beat but never answered was never replaced
 - [`big-copy`](bug-big-copy.md): A copy of over 5 GiB to another bucket could never be read
 - [`bound-seats`](bug-bound-seats.md): A partition never ended its epoch
+- [`bumped-date`](bug-bumped-date.md): A sync keeps a stale file if two uploads of it began in one second
 - [`busy-hosts`](bug-busy-hosts.md): Ten backups at once lost files, and were told that the homes were out of reach
 - [`carrier-test`](bug-carrier-test.md): A test of parking failed about once in a hundred runs
 - [`clients-own-faults`](bug-clients-own-faults.md): Three clients lose data or give up, though the gateway answers rightly
@@ -222,6 +223,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`former-members-bucket`](bug-former-members-bucket.md): A guest could not drop a former member's bucket for a year
 - [`founders-retired`](bug-founders-retired.md): Once the founding laptops were replaced, a device that started got 503
 - [`fragments-fool-mtu`](bug-fragments-fool-mtu.md): On a narrow line the packet test passed in fragments
+- [`fsspec-never-ends`](bug-fsspec-never-ends.md): Python's s3fs barely progresses on a slow line
 - [`full-at-start`](bug-full-at-start.md): A host that started on a full disk stayed broken
 - [`full-called-broken`](bug-full-called-broken.md): `doctor` told the keeper of a full disk to replace it
 - [`full-disk-never-collects`](bug-full-disk-never-collects.md): A full disk with no catalogue rewrote its blocks, and never collected them
@@ -256,6 +258,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`invitation-twice`](bug-invitation-twice.md): Vouching for an invitation's second user shut the first out
 - [`java-expect`](bug-java-expect.md): On a busy line, Java's HTTP clients could not upload with `Expect: 100-continue`
 - [`js-held-body`](bug-js-held-body.md): JavaScript's SDK stalled for minutes, and lost uploads, on a healthy line
+- [`js2-plain-end`](bug-js2-plain-end.md): A script on version 2 of JavaScript's SDK exited with 0 when an answer broke off
 - [`js2-silent-copy`](bug-js2-silent-copy.md): A slow copy that failed never ended for version 2 of Amazon's JavaScript SDK
 - [`keepers-leave`](bug-keepers-leave.md): When three of six keepers left, nobody could settle again
 - [`key-race`](bug-key-race.md): A removed S3 key went on working if another `key` command ran beside it
@@ -415,6 +418,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`setup-rerun`](bug-setup-rerun.md): An interrupted set-up could not be run again
 - [`several-old-disks`](bug-several-old-disks.md): Two disks restored from backups agreed on an old version
 - [`share-returns`](bug-share-returns.md): A deleted share came back to a guest's list when its owner used the name again
+- [`shared-name-dot`](bug-shared-name-dot.md): A guest got a bucket name that rclone and restic refuse
 - [`shared-port`](bug-shared-port.md): Two nodes that started together could both serve one S3 port
 - [`shared-with-all`](bug-shared-with-all.md): The code of a bucket shared with everyone outlives a membership
 - [`short-generation`](bug-short-generation.md): A short generation switched parking off

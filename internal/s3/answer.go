@@ -35,6 +35,7 @@ type answer struct {
 	control *http.ResponseController
 	raw     net.Conn // nil if the client can take no interim answer
 	line    *line    // nil if it is not TCP
+	resets  bool     // the connection is reset unless the answer is whole
 	gone    func()   // called if a sign cannot be sent
 
 	mu      sync.Mutex
@@ -72,6 +73,10 @@ func canBeHeld(r *http.Request) bool {
 	return takesInterim(r) && (waitsForLeave(r) || strings.Contains(r.UserAgent(), "aws-sdk-go") || strings.HasPrefix(r.UserAgent(), "rclone/"))
 }
 
+// missesPlainEnd reports whether a client reports nothing if the stream ends inside an answer. A script on version 2 of
+// JavaScript's SDK then exits with 0.
+func missesPlainEnd(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "aws-sdk-nodejs/") }
+
 func fromBotocore(r *http.Request) bool {
 	return strings.Contains(r.UserAgent(), "Botocore/") || strings.HasPrefix(r.UserAgent(), "aws-cli/")
 }
@@ -83,6 +88,9 @@ func newAnswer(w http.ResponseWriter, r *http.Request, gone func()) *answer {
 		if a.line, _ = r.Context().Value(http.LocalAddrContextKey).(*line); a.line != nil {
 			defer a.line.answer.Store(a)
 		}
+	} else if missesPlainEnd(r) {
+		a.line, a.resets = r.Context().Value(http.LocalAddrContextKey).(*line)
+		a.linger(0)
 	}
 	first := signGap
 	if r.ContentLength != 0 && expectsContinue(r) {
@@ -240,12 +248,22 @@ func (a *answer) beforeCut() {
 	}
 }
 
+// breakOff is for an answer that will not be whole. It closes below TLS, whose own way of closing is a plain end.
+func (a *answer) breakOff() {
+	if a.resets {
+		_ = a.line.conn.Close()
+	}
+}
+
 // end hands the connection back to net/http.
 func (a *answer) end() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.ended = true; a.line != nil {
 		a.line.answer.Store(nil)
+	}
+	if a.resets {
+		a.linger(-1)
 	}
 	a.timer.Stop()
 	a.allowWrite()

@@ -245,3 +245,23 @@ func TestAnUploadThatIsOvertakenKeepsTheDateOfItsStart(t *testing.T) {
 		time.Sleep(time.Hour) // for the gateway's tidying
 	})
 }
+
+func TestAnUploadThatBeginsInTheSecondOfTheLastIsOlderThanAnEditDuringIt(t *testing.T) {
+	if knownbug.Open(t, "bumped-date", `so a sync skips the file`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		d, _ := twoDesks(t)
+		defer time.Sleep(time.Hour) // for the gateway's tidying
+		d.expect(200, "PUT", "/box/a", "old")
+		url, completion := d.startUpload("/box/a", "new")
+		edited := time.Now().Add(time.Second / 2)
+		time.Sleep(8 * time.Second)
+		d.expect(200, "POST", url, completion)
+		listed, err := time.Parse(time.RFC3339, field(d.expect(200, "GET", "/box?list-type=2", ""), "LastModified"))
+		must(t, err)
+		if !listed.Before(edited) {
+			t.Errorf("it is dated %v, after the edit at %v, so a sync skips the file", listed, edited)
+		}
+	})
+}

@@ -186,6 +186,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 	h.requests.WithLabelValues(r.op, code).Inc()
 	h.seconds.WithLabelValues(r.op).Observe(time.Since(start).Seconds())
 	if err != nil && !errors.As(err, new(reportedError)) {
+		r.w.breakOff()
 		panic(http.ErrAbortHandler) // how net/http is told to break the connection
 	}
 }
