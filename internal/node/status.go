@@ -34,14 +34,19 @@ func (h hostStatus) Work() status.Work {
 		return status.Work{DiskFault: status.FaultText(fault)}
 	}
 	p, halts, fault := h.Repair.Progress(), h.Index.Halts(), h.DiskFault()
+	unseen := ""
+	if err := h.Repair.Unseen(); err != nil {
+		unseen = err.Error()
+	}
 	return status.Work{
+		Unseen: unseen, AskedInPart: status.Tags(p.Short.AskedInPart),
 		Used: h.Store.Usage().Bytes, Spare: h.Spares.Usage().Bytes, Full: h.Blocks.Full(), ThirdCopies: int64(h.Repair.Owed()),
 		RepairBlocks: p.FetchBlocks, RepairBytes: p.FetchBytes, RepairRate: int64(p.ReceiveRate),
 		MovingBytes: p.HandOnBytes, Damaged: int64(p.Damaged), Gone: status.Tags(p.Gone), Liars: status.Tags(p.Liars), Resigned: status.Tags(p.Resigned),
 		DiskFault: status.FaultText(fault), NoRoom: store.DiskFull(fault), Tireless: h.Index.Tireless(), RanADay: h.Index.RanADay(),
 		Stranded: int64(h.Index.Stranded()), Hopeless: int64(halts.Hopeless), Awaited: status.Tags(halts.Awaited),
 		Ailing: status.Tags(halts.Ailing), Uncarried: int64(halts.Uncarried), HandingIn: h.Index.HandingIn(), Uncollected: p.Uncollected > 0,
-		Short: p.Short.Blocks, OnRemoved: int64(p.Short.OnRemoved), Checking: p.Short.Checking || halts.Checking, Placement: p.Short.Placement, Unasked: status.Tags(p.Short.Unasked), Volumes: p.Short.Volumes,
+		Short: p.Short.Blocks, OnRemoved: int64(p.Short.OnRemoved), Checking: p.Short.Checking || halts.Checking || p.Short.Overlooked && unseen == "", Placement: p.Short.Placement, Unasked: status.Tags(p.Short.Unasked), Volumes: p.Short.Volumes,
 	}
 }
 
@@ -53,6 +58,8 @@ func (h hostStatus) Holds(ref block.Ref) status.Copy {
 		return status.CountedCopy
 	case whole(h.Spares, ref):
 		return status.SpareCopy
+	case h.Repair.Blind():
+		return status.UnseenCopy
 	}
 	return status.NoCopy
 }

@@ -61,7 +61,11 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 	if len(volumes) == 0 {
 		return
 	}
+	unseen := s.short.doubting() && s.Blind()
 	o, have := s.outlook(), s.stock.summarise(volumes)
+	if unseen || s.short.doubting() && s.Blind() {
+		s.short.overlook()
+	}
 	walks := make(map[block.Volume]*walk, len(volumes))
 	for _, v := range volumes {
 		walks[v] = &walk{summary: have[v], ahead: o.succession(v), complete: []identity.Key{s.self}}

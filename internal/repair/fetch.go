@@ -39,12 +39,12 @@ type job struct {
 	pause   time.Duration
 	fetched bool                  // something, since the offerers were last told
 	barren  map[identity.Key]bool // sources that did not send their latest order whole
-	garbage garbageSet            // not to be fetched, for that or for its writer's quota
-	refused bool                  // some of it is for a quota
+	garbage garbageSet            // not to be fetched
+	excess  garbageSet            // nor is this, for its writer's quota, although it is needed
 }
 
 func newJob(v block.Volume) *job {
-	return &job{volume: v, barren: map[identity.Key]bool{}, garbage: garbageSet{}}
+	return &job{volume: v, barren: map[identity.Key]bool{}, garbage: garbageSet{}, excess: garbageSet{}}
 }
 
 // fetcher brings this host the blocks that it should have. The receiver chooses who sends each block,

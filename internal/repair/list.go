@@ -23,11 +23,20 @@ func (s *Service) serveList(_ context.Context, _ identity.Key, request listReque
 	if request.Volume >= layout.Volumes {
 		return listReply{}, errNoVolume
 	}
+	removed, before := s.outlook().removed(s.self), whole
+	if removed {
+		before, _ = s.sight()
+	}
 	held, err := s.stock.list(request.Volume)
 	if err != nil {
 		return listReply{}, err
 	}
-	return s.page(held, request), nil
+	reply := s.page(held, request)
+	if removed {
+		after, _ := s.sight()
+		reply.Sight = max(before, after)
+	}
+	return reply, nil
 }
 
 // page lists as many of the ranges that differ as fit.
@@ -60,6 +69,7 @@ func (s *Service) page(held []store.Info, request listRequest) listReply {
 type listing struct {
 	full    bool
 	sum     uint64
+	sight   sight
 	differ  transfer.RangeSet
 	partial bool // it has more than the entries
 	entries map[block.ID]entry
@@ -105,6 +115,7 @@ func (s *Service) askList(ctx context.Context, how rpc.Call, request listRequest
 		if page == 0 { // later pages may have more than this stands for, but no less
 			l.sum = reply.Sum
 		}
+		l.sight = max(l.sight, reply.Sight)
 		l.full, l.differ, l.partial = reply.Full, l.differ&request.Done|reply.Differ&^request.Done, reply.More != 0
 		for _, e := range slices.DeleteFunc(reply.Entries[:min(len(reply.Entries), maxEntries)], func(e entry) bool { return e.Size > block.MaxSize }) {
 			l.entries[e.ID] = e

@@ -245,8 +245,7 @@ func (m *move) place(ctx context.Context, o *order) (busy bool) {
 	for _, w := range missing {
 		w.sources = slices.DeleteFunc(w.sources, func(host identity.Key) bool { return host == o.source })
 		if excess && len(w.sources) == 0 { // left to the next host, or it would head every later plan too
-			m.job.garbage[upload{w.ID.Partition, w.ID.Upload}] = w.Generation
-			m.job.refused = true
+			m.job.excess[upload{w.ID.Partition, w.ID.Upload}] = w.Generation
 			m.skipped++
 		}
 	}

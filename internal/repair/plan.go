@@ -60,6 +60,11 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 	}
 	held, err := f.stock.list(j.volume)
 	if err != nil {
+		for _, offerer := range offerers {
+			if o.removed(offerer) {
+				f.askAgain(offerer)
+			}
+		}
 		return stuck
 	}
 	hosts := slices.Concat(ranking[:min(len(ranking), max(place, placement.Copies))], offerers)
@@ -71,8 +76,10 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 	lists := f.askLists(ctx, hosts, j.volume, held, len(held) == 0)
 
 	for _, offerer := range offerers {
-		if _, listed := lists[offerer]; !listed && o.removed(offerer) {
+		if l, listed := lists[offerer]; !listed && o.removed(offerer) {
 			f.askAgain(offerer)
+		} else if l.sight != whole {
+			f.askForTheRest(offerer, l.sight)
 		}
 	}
 	wants, full := lacking(held, lists), f.stock.full()
@@ -94,7 +101,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 		if belongs && !j.garbage.has(w.ID, w.Generation) {
 			due = append(due, w)
 		}
-		if !w.mending && (!belongs || full) || j.garbage.has(w.ID, w.Generation) {
+		if !w.mending && (!belongs || full) || j.garbage.has(w.ID, w.Generation) || j.excess.has(w.ID, w.Generation) {
 			return true
 		}
 		left.blocks, left.bytes = left.blocks+1, left.bytes+int64(w.Size)
@@ -173,7 +180,7 @@ func (j *job) choose(wants []*want) []*want {
 func (j *job) supplied(lists map[identity.Key]listing, lacked []*want) (sums []uint64) {
 	for host, l := range lists {
 		if !l.partial && !slices.ContainsFunc(lacked, func(w *want) bool {
-			return slices.Contains(w.sources, host) && (j.refused || !j.garbage.has(w.ID, w.Generation))
+			return slices.Contains(w.sources, host) && !j.garbage.has(w.ID, w.Generation)
 		}) {
 			sums = append(sums, l.sum)
 		}

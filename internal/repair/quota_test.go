@@ -74,3 +74,17 @@ func TestAHostWithTooMuchOfAMemberIsPassedOver(t *testing.T) {
 		c.await(5*time.Minute, "three copies", func() bool { return c.allIn(3, blocks) })
 	})
 }
+
+func TestBlocksPastAQuotaThatOnlyARemovedLaptopHasAreReported(t *testing.T) {
+	withCooperative(t, 0, func(c *cooperative) {
+		c.crowd(4)
+		r := c.ranking(0, 4)
+		blocks := c.store(0, 300, r[0])
+		c.roster.Remove(r[0].Key)
+		time.Sleep(time.Hour)
+		left := count(blocks, func(b block.Block) bool { return c.homes(b) == 1 })
+		if left == 0 || count(r[1:], func(h *host) bool { return h.Progress().Short.OnRemoved > 0 }) == 0 {
+			c.Errorf("%d blocks are only on the removed laptop: %+v", left, r[1].Progress().Short)
+		}
+	})
+}

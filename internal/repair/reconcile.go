@@ -66,7 +66,7 @@ func (s *Service) reconcile(ctx context.Context) {
 		if (changed || r.known != nil && s.schedule.woke.Load()) && !wake.After(ctx, changeWait) {
 			return
 		}
-		if changed || time.Since(r.censusAt) >= max(period/censusShare, minStep) {
+		if changed || time.Since(r.censusAt) >= max(period/censusShare, minStep) || r.maySeeMore() {
 			r.census()
 		}
 		if s.schedule.woke.Swap(false) {
@@ -102,13 +102,23 @@ func (s *Service) reconcile(ctx context.Context) {
 	}
 }
 
+// maySeeMore reports whether blocks that a census or a comparison could not see may have come into sight.
+func (r *reconciler) maySeeMore() bool {
+	if r.stock.failure() != nil {
+		return r.schedule.woke.Load() || time.Since(r.censusAt) >= partLife
+	}
+	return r.short.overlooked() && !r.Blind()
+}
+
 // census lists the store, and makes due every volume with a reason not to wait for its turn.
 func (r *reconciler) census() {
 	r.recheck()
 	r.saveLosses()
 	o := r.outlook()
 	r.saveShirkers(o)
+	sees := r.trustDisk() == nil
 	all, deleted := r.stock.census()
+	sees = sees && !r.Blind()
 	known := make(map[block.Volume]censusEntry, len(all))
 	for v, now := range all {
 		e := censusEntry{summary: now}
@@ -131,7 +141,7 @@ func (r *reconciler) census() {
 			r.schedule.soon(v)
 		}
 	}
-	for _, v := range r.short.review(o, known) {
+	for _, v := range r.short.review(o, known, sees) {
 		r.schedule.soon(v)
 	}
 	r.saveShortfall()

@@ -18,6 +18,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"keyroute.example/keyroute/internal/block"
@@ -65,6 +66,7 @@ type Service struct {
 	removals     chan struct{} // the roster has changed
 	replans      chan struct{} // it or a verdict has
 	lastHoldings lastHoldings
+	looking      singleflight.Group
 	gate         transfer.Gate
 	urgentGate   transfer.Gate
 	thirds       *thirds

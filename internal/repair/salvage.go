@@ -28,6 +28,9 @@ const (
 	salvageCalls = 4
 	// holdingsLife lets one pass over a removed laptop's store answer every host.
 	holdingsLife = time.Minute
+	// One that cannot show all its blocks is called that often, to learn when it can. Meanwhile the pass is made only
+	// once in partLife, and the same answer is acted on only once in an hour.
+	partLife = 5 * time.Minute
 )
 
 // salvageRetry spaces the calls to a removed laptop. Presence says nothing of it, so only a call finds it awake.
@@ -44,16 +47,21 @@ type lastHoldings struct {
 	at time.Time
 }
 
+// turn is when to call a removed laptop next.
+type turn struct {
+	at    time.Time
+	pause time.Duration
+	// part is the latest answer that was acted on, if that was not whole.
+	part   holdings
+	partAt time.Time
+}
+
 // salvage re-makes copies from removed laptops that still run. They cannot call to offer their blocks, and if
 // a volume's holders were all removed together, nobody else knows that it has any. So every host asks them.
 func (s *Service) salvage(ctx context.Context) {
 	path, file := filepath.Join(s.cfg.Dir, "removed.v1"), salvageFile{}
 	if load(path, &file); file.Missed == nil {
 		file.Missed = map[identity.Key]int{}
-	}
-	type turn struct {
-		at    time.Time
-		pause time.Duration
 	}
 	turns, rosters := map[identity.Key]turn{}, s.rosters.Load()
 	for wake.After(ctx, changeWait) {
@@ -80,19 +88,25 @@ func (s *Service) salvage(ctx context.Context) {
 		rosters = o.rosters
 		var mu sync.Mutex
 		each(due, salvageCalls, func(laptop identity.Key) {
-			answered := s.salvageFrom(ctx, o, laptop)
+			mu.Lock()
+			t := turns[laptop]
+			mu.Unlock()
+			answered := s.salvageFrom(ctx, o, laptop, &t)
 			mu.Lock()
 			defer mu.Unlock()
 			if file.Missed[laptop]++; answered {
 				delete(file.Missed, laptop)
 			}
 			pause := salvageRetry.After(file.Missed[laptop])
-			if answered {
-				pause = min(max(4*turns[laptop].pause, time.Minute), time.Duration(s.cfg.Timers.Reconcile))
+			if answered && t.part.Sight != whole {
+				pause = holdingsLife
+			} else if answered {
+				pause = min(max(4*t.pause, time.Minute), time.Duration(s.cfg.Timers.Reconcile))
 			} else if file.Missed[laptop] >= giveUpCalls {
 				pause = lastResort
 			}
-			turns[laptop] = turn{time.Now().Add(pause), pause}
+			t.at, t.pause = time.Now().Add(pause), pause
+			turns[laptop] = t
 		})
 		if s.short.calledAll(o); len(due) > 0 || len(file.Missed) != known {
 			s.save(path, file)
@@ -107,11 +121,17 @@ func (s *Service) salvage(ctx context.Context) {
 }
 
 // salvageFrom makes jobs of the volumes in which a removed laptop may have something for this host.
-func (s *Service) salvageFrom(ctx context.Context, o outlook, laptop identity.Key) (answered bool) {
+func (s *Service) salvageFrom(ctx context.Context, o outlook, laptop identity.Key, t *turn) (answered bool) {
 	theirs, err := ask(ctx, s, holdingsMethod, rpc.Call{To: laptop, Class: pace.Copy}, struct{}{})
 	if err != nil || len(theirs.Digests) > layout.Volumes {
-		s.short.called(laptop, false)
+		s.short.missed(laptop)
 		return false
+	}
+	if theirs.Sight == t.part.Sight && s.short.wasAskedInPart(laptop) && slices.Equal(theirs.Digests, t.part.Digests) && time.Since(t.partAt) < salvageRetry.Max {
+		return true
+	}
+	if t.part, t.partAt = (holdings{}), (time.Time{}); theirs.Sight != whole {
+		t.part, t.partAt = holdings{slices.Clone(theirs.Digests), theirs.Sight}, time.Now()
 	}
 	// The next two hosts look as well, in case a required one is full.
 	digests := slices.DeleteFunc(theirs.Digests, func(d digest) bool {
@@ -127,14 +147,15 @@ func (s *Service) salvageFrom(ctx context.Context, o outlook, laptop identity.Ke
 	for _, d := range digests {
 		differ[d.Volume] = d.Sum != mine[d.Volume].sum
 	}
-	s.short.settled(laptop, func(v block.Volume) bool { return !differ[v] })
-	// The jobs come first, so that the laptop never counts as asked with nothing under way.
+	if theirs.Sight < blind {
+		s.short.settled(laptop, func(v block.Volume) bool { return !differ[v] })
+	}
+	defer s.short.answered(laptop, theirs.Sight)()
 	for v, differs := range differ {
 		if differs {
 			s.fetcher.add(v, laptop, nil, false)
 		}
 	}
-	s.short.called(laptop, true)
 	return true
 }
 
@@ -145,10 +166,17 @@ func (s *Service) serveHoldings(context.Context, identity.Key, struct{}) (holdin
 	h := &s.lastHoldings
 	h.Lock()
 	defer h.Unlock()
-	if time.Since(h.at) > holdingsLife {
+	before, _ := s.sight()
+	if age := time.Since(h.at); before != h.Sight || age > partLife || age > holdingsLife && (before == whole || s.stock.failure() != nil) {
 		h.at, h.holdings = time.Now(), holdings{}
-		for v, held := range s.stock.scan() {
-			h.Digests = append(h.Digests, digest{Volume: v, Sum: held.sum})
+		all, err := s.stock.scan()
+		s.stock.noteVolumes(all)
+		for _, v := range slices.Sorted(maps.Keys(all)) {
+			h.Digests = append(h.Digests, digest{Volume: v, Sum: all[v].sum})
+		}
+		after, _ := s.sight()
+		if h.Sight = max(before, after); err != nil {
+			h.Sight = blind
 		}
 	}
 	return h.holdings, nil

@@ -23,7 +23,8 @@ type shortfall struct {
 	// reviewed is the outlook of the latest census, and salvaged the count of rosters at the latest calls to removed laptops.
 	reviewed *outlook
 	salvaged uint64
-	asked    map[identity.Key]bool // removed laptops that answered the latest call
+	asked    map[identity.Key]sight // removed laptops that answered the latest call
+	taking   int                    // answers that are being made into jobs
 }
 
 type shortFile struct {
@@ -33,6 +34,8 @@ type shortFile struct {
 	Doubts map[block.Volume][]identity.Key `cbor:"2,keyasint,omitempty"`
 	// Only has, for each volume, up to maxOnly blocks that were last seen on no laptop but removed ones.
 	Only map[block.Volume][]sighting `cbor:"3,keyasint,omitempty"`
+	// Overlooked means that this host was blind while it had a doubt to raise or to end.
+	Overlooked bool `cbor:"4,keyasint,omitempty"`
 }
 
 // maxOnly bounds what a removed laptop's lists can make a host remember.
@@ -64,8 +67,8 @@ func (f *shortfall) set(v block.Volume, have []identity.Key) {
 }
 
 // review takes a census. If a laptop is newly lost it doubts every volume, and returns them: no ranking shows what
-// a laptop held as a stand-in, or had yet to hand on.
-func (f *shortfall) review(o outlook, held map[block.Volume]censusEntry) (doubted []block.Volume) {
+// a laptop held as a stand-in, or had yet to hand on. If the census was blind, the next that is not does so again.
+func (f *shortfall) review(o outlook, held map[block.Volume]censusEntry, sees bool) (doubted []block.Volume) {
 	lost := slices.Collect(maps.Keys(o.gone))
 	for _, laptop := range o.view.Removed() {
 		lost = append(lost, laptop.Key)
@@ -73,7 +76,8 @@ func (f *shortfall) review(o outlook, held map[block.Volume]censusEntry) (doubte
 	slices.SortFunc(lost, identity.Key.Compare)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if slices.ContainsFunc(lost, func(key identity.Key) bool { return !slices.Contains(f.file.Lost, key) }) {
+	if sees && f.file.Overlooked || slices.ContainsFunc(lost, func(key identity.Key) bool { return !slices.Contains(f.file.Lost, key) }) {
+		f.file.Overlooked, f.unsaved = !sees, true
 		for v := range held {
 			f.set(v, nil)
 			doubted = append(doubted, v)
@@ -82,6 +86,25 @@ func (f *shortfall) review(o outlook, held map[block.Volume]censusEntry) (doubte
 	f.unsaved = f.unsaved || !slices.Equal(lost, f.file.Lost)
 	f.file.Lost, f.reviewed = lost, &o
 	return doubted
+}
+
+func (f *shortfall) doubting() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return len(f.file.Doubts) > 0
+}
+
+// overlook takes a comparison that may end doubts about blocks which it cannot see.
+func (f *shortfall) overlook() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.file.Overlooked, f.unsaved = true, f.unsaved || !f.file.Overlooked
+}
+
+func (f *shortfall) overlooked() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.file.Overlooked
 }
 
 // compared takes the end of a volume's walk, and reports whether its copies are still in doubt.
@@ -115,7 +138,7 @@ func (f *shortfall) planned(v block.Volume, o outlook, held []store.Info, lists 
 	defer f.mu.Unlock()
 	only := slices.DeleteFunc(slices.Clone(f.file.Only[v]), func(seen sighting) bool {
 		for host, l := range lists {
-			if _, has := l.entries[seen.ID]; host == seen.Laptop || has && !o.removed(host) {
+			if _, has := l.entries[seen.ID]; host == seen.Laptop && (has || l.sight < blind) || has && !o.removed(host) {
 				return true
 			}
 		}
@@ -159,20 +182,50 @@ func (s *Service) askAgain(laptop identity.Key) {
 	wake.Signal(s.removals)
 }
 
+// askForTheRest takes a removed laptop that could not show a job all its blocks.
+func (s *Service) askForTheRest(laptop identity.Key, shown sight) {
+	s.short.mu.Lock()
+	defer s.short.mu.Unlock()
+	if was, asked := s.short.asked[laptop]; asked && was == whole {
+		s.short.asked[laptop] = shown
+		wake.Signal(s.removals)
+	}
+}
+
 func (f *shortfall) wasAsked(laptop identity.Key) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.asked[laptop]
+	shown, asked := f.asked[laptop]
+	return asked && shown == whole
 }
 
-// called takes a call to a removed laptop.
-func (f *shortfall) called(laptop identity.Key, answered bool) {
+func (f *shortfall) wasAskedInPart(laptop identity.Key) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.asked[laptop] != whole
+}
+
+// missed takes a call that a removed laptop did not answer.
+func (f *shortfall) missed(laptop identity.Key) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	delete(f.asked, laptop)
+}
+
+// answered takes one that it did, before any job can take that back. The host is checking until the jobs are made.
+func (f *shortfall) answered(laptop identity.Key, shown sight) (made func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.asked == nil {
-		f.asked = map[identity.Key]bool{}
+		f.asked = map[identity.Key]sight{}
 	}
-	f.asked[laptop] = answered
+	f.asked[laptop] = shown
+	f.taking++
+	return func() {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.taking--
+	}
 }
 
 // calledAll ends a round of such calls.
@@ -185,7 +238,7 @@ func (f *shortfall) calledAll(o outlook) {
 func (s *Service) saveShortfall() {
 	f := &s.short
 	f.mu.Lock()
-	file, unsaved := shortFile{Lost: f.file.Lost, Doubts: maps.Clone(f.file.Doubts), Only: maps.Clone(f.file.Only)}, f.unsaved
+	file, unsaved := shortFile{Lost: f.file.Lost, Doubts: maps.Clone(f.file.Doubts), Only: maps.Clone(f.file.Only), Overlooked: f.file.Overlooked}, f.unsaved
 	f.unsaved = false
 	f.mu.Unlock()
 	if unsaved {
@@ -205,13 +258,25 @@ type Shortfall struct {
 	Placement roster.Hash `json:"-"`
 	// Unasked is the removed laptops that have not told it what they hold.
 	Unasked []identity.Key `json:"unasked"`
+	// AskedInPart is those that have told it only what they could see.
+	AskedInPart []identity.Key `json:"asked_in_part"`
+	// Overlooked means that it will check again, once it can see all its own blocks.
+	Overlooked bool `json:"overlooked"`
 	// Volumes is those that it has blocks of, if it is a removed laptop itself.
 	Volumes []block.Volume `json:"-"`
 }
 
 func (s *Service) shortfall() Shortfall {
-	o, f := s.outlook(), &s.short
-	report := Shortfall{Placement: o.view.Placement(), Checking: s.fetcher.salvaging(o)}
+	o := s.outlook()
+	// A job may end just before the rest is read, or begin just after.
+	salvaging := s.fetcher.salvaging(o)
+	report := s.knownShortfall(o)
+	report.Checking = report.Checking || salvaging || s.fetcher.salvaging(o)
+	return report
+}
+
+func (s *Service) knownShortfall(o outlook) Shortfall {
+	f, report := &s.short, Shortfall{Placement: o.view.Placement()}
 	if o.removed(s.self) {
 		report.Volumes = s.stock.volumes()
 	}
@@ -220,11 +285,13 @@ func (s *Service) shortfall() Shortfall {
 	for v := range f.file.Doubts {
 		report.Blocks += int64(s.stock.blocksOf(v))
 	}
-	report.OnRemoved = len(f.file.Only)
+	report.OnRemoved, report.Checking, report.Overlooked = len(f.file.Only), f.taking > 0, f.file.Overlooked
 	removed := o.view.Removed()
 	for _, laptop := range removed {
-		if !f.asked[laptop.Key] || f.salvaged != o.rosters {
+		if shown, asked := f.asked[laptop.Key]; !asked || f.salvaged != o.rosters {
 			report.Unasked = append(report.Unasked, laptop.Key)
+		} else if shown != whole {
+			report.AskedInPart = append(report.AskedInPart, laptop.Key)
 		}
 	}
 	if len(removed)+len(o.gone) > 0 && (f.reviewed == nil || f.reviewed.changes != o.changes) {

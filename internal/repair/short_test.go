@@ -15,7 +15,7 @@ import (
 func quiet(hosts ...*host) bool {
 	return !slices.ContainsFunc(hosts, func(h *host) bool {
 		p := h.Progress()
-		return p.FetchBlocks > 0 || p.Short.Blocks > 0 || p.Short.OnRemoved > 0 || p.Short.Checking || len(p.Short.Unasked) > 0
+		return p.FetchBlocks > 0 || p.Short.Blocks > 0 || p.Short.OnRemoved > 0 || p.Short.Checking || len(p.Short.Unasked)+len(p.Short.AskedInPart) > 0
 	})
 }
 

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
@@ -36,6 +37,7 @@ type stock struct {
 	deleted   map[block.Volume]int // on purpose, since the last census
 	held      []block.Volume       // at the last census, in order
 	blocks    map[block.Volume]int // at the last census or comparison
+	unlisted  error                // why a listing has failed, since the last whole scan
 	refusedAt time.Time
 	excess    map[block.Volume]time.Time // when a block was last refused for its writer's quota
 }
@@ -65,13 +67,15 @@ func (k *stock) list(v block.Volume) ([]store.Info, error) {
 // summarise describes volumes. Any that it leaves out is empty, or cannot be listed.
 func (k *stock) summarise(volumes []block.Volume) map[block.Volume]summary {
 	if len(volumes) > scanAbove {
-		return k.scan()
+		all, _ := k.scan()
+		return all
 	}
 	all := make(map[block.Volume]summary, len(volumes))
 	for _, v := range volumes {
 		held, err := k.list(v)
 		if err != nil {
 			k.log.Warn("cannot list blocks", "err", err)
+			k.noteListing(err)
 		}
 		for _, info := range held {
 			all[v] = all[v].with(info)
@@ -80,21 +84,40 @@ func (k *stock) summarise(volumes []block.Volume) map[block.Volume]summary {
 	return all
 }
 
-func (k *stock) scan() map[block.Volume]summary {
-	all := map[block.Volume]summary{}
+// scan describes every volume, as far as it can even if it fails.
+func (k *stock) scan() (all map[block.Volume]summary, failed error) {
+	all = map[block.Volume]summary{}
 	for info, err := range k.store.All() {
 		if err != nil {
 			k.log.Warn("cannot list blocks", "err", err)
+			failed = err
 		} else if !k.isDamaged(info.Ref) {
 			all[info.Volume] = all[info.Volume].with(info)
 		}
 	}
-	return all
+	k.noteListing(failed)
+	return all, failed
+}
+
+func (k *stock) noteListing(err error) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.unlisted = err
+}
+
+// failure says why some blocks may have been left out since the last whole scan.
+func (k *stock) failure() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.unlisted != nil {
+		return fmt.Errorf("some of its blocks cannot be listed (%w)", k.unlisted)
+	}
+	return nil
 }
 
 // census describes every volume, and says how many blocks of each were deleted on purpose since the last.
 func (k *stock) census() (all map[block.Volume]summary, deleted map[block.Volume]int) {
-	all = k.scan()
+	all, _ = k.scan()
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	k.held = slices.Sorted(maps.Keys(all))
@@ -111,6 +134,15 @@ func (k *stock) volumes() []block.Volume {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	return k.held
+}
+
+// noteVolumes adds some that have come into sight since.
+func (k *stock) noteVolumes(more map[block.Volume]summary) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	all := slices.AppendSeq(slices.Clone(k.held), maps.Keys(more))
+	slices.Sort(all)
+	k.held = slices.Compact(all)
 }
 
 func (k *stock) noteBlocks(v block.Volume, n int) {

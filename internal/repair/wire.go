@@ -30,6 +30,7 @@ type digest struct {
 // holdings is every volume that a laptop has blocks of.
 type holdings struct {
 	Digests []digest `cbor:"1,keyasint,omitempty"`
+	Sight   sight    `cbor:"2,keyasint,omitempty"`
 }
 
 // compareRequest tells a host what the caller has of volumes that it should hold too.
@@ -61,6 +62,7 @@ type listReply struct {
 	Entries []entry           `cbor:"3,keyasint,omitempty"`
 	Sum     uint64            `cbor:"4,keyasint,omitempty"` // of the whole volume, as in a digest
 	More    transfer.RangeSet `cbor:"5,keyasint,omitempty"` // for another page
+	Sight   sight             `cbor:"6,keyasint,omitempty"` // only a removed laptop says
 }
 
 // entry describes a held block.

@@ -25,7 +25,12 @@ func (d *Disk) sickness() Answer {
 		"Check the disk and its cable, or replace it and restart the node.", d.Fault)}
 }
 
-// noteSick names the laptops whose disks do not work.
+// blindness explains that it may have blocks which it cannot show. The reason may end in a path, so nothing follows it.
+func (d *Disk) blindness() Answer {
+	return Answer{Trouble, "This laptop may have blocks that it cannot show: " + d.Unseen}
+}
+
+// noteSick names the laptops whose disks do not work, or are not all in sight.
 func (r *Repair) noteSick(homes []Home) {
 	if sick := names(homes, func(l Laptop) bool { return l.Fault != "" && !l.NoRoom }); sick != "" {
 		r.lackCopies()
@@ -34,6 +39,10 @@ func (r *Repair) noteSick(homes []Home) {
 	if full := names(homes, func(l Laptop) bool { return l.NoRoom }); full != "" {
 		r.lackCopies()
 		r.Text += " With a disk that is too full to work, so free some space there: " + full + "."
+	}
+	// These refill like any whose disk was replaced, so the answer stands.
+	if unseen := names(homes, func(l Laptop) bool { return l.Unseen != "" }); unseen != "" {
+		r.Text += " Missing a disk or part of one, so run `keyroute doctor` there: " + unseen + "."
 	}
 }
 

@@ -41,3 +41,11 @@ func TestAFullDiskIsNotCalledBroken(t *testing.T) {
 		}
 	}
 }
+
+// A laptop whose disk was replaced looks the same, and must not hold up the answer.
+func TestAMissingDiskIsNamed(t *testing.T) {
+	missing, r := Disk{Unseen: "delete disks/disk-1"}, Repair{Answer: Answer{Good, "Nothing to repair."}}
+	says(t, DiagnoseDisk(t.TempDir(), &missing).Answer, Trouble, missing.Unseen)
+	r.noteSick([]Home{{Laptops: []Laptop{{Name: "attic", Awake: true, Disk: missing}}}})
+	says(t, r.Answer, Good, "run `keyroute doctor` there: attic.")
+}

@@ -122,6 +122,8 @@ func mapping(self Self) Answer {
 func DiagnoseDisk(dir string, offer *Disk) Finding {
 	if offer != nil && offer.Fault != "" {
 		return Finding{"Disk", offer.sickness()}
+	} else if offer != nil && offer.Unseen != "" {
+		return Finding{"Disk", offer.blindness()}
 	}
 	free, err := safefile.FreeSpace(dir)
 	if err == nil && offer != nil && free >= lowDisk { // the blocks may be on another disk

@@ -77,6 +77,7 @@ type Disk struct {
 	Offered int64  `json:"offered_bytes"`
 	Fault   string `json:"disk_fault,omitempty"` // why its disk does not work
 	NoRoom  bool   `json:"disk_full,omitempty"`  // the fault is only a lack of room
+	Unseen  string `json:"unseen,omitempty"`     // why it may have blocks that it cannot show
 }
 
 // Peer is a standing neighbour.

@@ -61,14 +61,16 @@ type Work struct {
 	Uncollected  bool     `cbor:"17,keyasint,omitempty"` // it has long been unable to learn which of its blocks to erase
 	DiskFault    string   `cbor:"20,keyasint,omitempty"`
 	NoRoom       bool     `cbor:"22,keyasint,omitempty"` // DiskFault is only a lack of room for the index
+	Unseen       string   `cbor:"23,keyasint,omitempty"` // why it may have blocks that it cannot show, although its disk works
 	Resigned     []uint32 `cbor:"21,keyasint,omitempty"` // tags of those in Gone that signed that their own disks do not work
 
 	// These are as in repair.Shortfall.
-	Short     int64       `cbor:"10,keyasint,omitempty"`
-	Checking  bool        `cbor:"11,keyasint,omitempty"`
-	Placement roster.Hash `cbor:"12,keyasint"`
-	Unasked   []uint32    `cbor:"13,keyasint,omitempty"` // tags
-	OnRemoved int64       `cbor:"15,keyasint,omitempty"`
+	Short       int64       `cbor:"10,keyasint,omitempty"`
+	Checking    bool        `cbor:"11,keyasint,omitempty"`
+	Placement   roster.Hash `cbor:"12,keyasint"`
+	Unasked     []uint32    `cbor:"13,keyasint,omitempty"` // tags
+	AskedInPart []uint32    `cbor:"18,keyasint,omitempty"` // tags
+	OnRemoved   int64       `cbor:"15,keyasint,omitempty"`
 	// Volumes is those of which a removed laptop has blocks. Others do not say.
 	Volumes []block.Volume `cbor:"14,keyasint,omitempty"`
 }
@@ -97,7 +99,7 @@ const (
 	NoCopy      Copy = iota
 	CountedCopy      // one of the three
 	SpareCopy        // it can be read, but counts towards no promise
-	UnseenCopy       // its disk does not work, so it cannot tell
+	UnseenCopy       // its disk does not work or is not all in sight, so it cannot tell
 )
 
 // Mesh is the part of the mesh that a report describes.
@@ -237,7 +239,7 @@ func (s *Service) Self() Self {
 	self := Self{Name: s.cfg.Name, Protocol: rpc.Protocol, Admitted: admitted, Retiring: device.Retiring, S3Endpoint: s.cfg.S3Endpoint, Mesh: s.cfg.Mesh.Stats(), Peers: []Peer{}}
 	if host := s.cfg.Host(); host != nil {
 		work := host.Work()
-		self.Disk = &Disk{Used: work.Used, Spare: work.Spare, Offered: device.Capacity, Fault: work.DiskFault, NoRoom: work.NoRoom}
+		self.Disk = &Disk{Used: work.Used, Spare: work.Spare, Offered: device.Capacity, Fault: work.DiskFault, NoRoom: work.NoRoom, Unseen: Printable(work.Unseen)}
 	}
 	s.noteMembership(&self, state)
 	names := Names(state)

@@ -34,15 +34,20 @@ func (r *Repair) noteShort(view roster.View, homes []Home, heard, removed map[id
 		w := host.Work
 		r.Unconfirmed, r.OnRemoved = r.Unconfirmed+w.Short, r.OnRemoved || w.OnRemoved > 0
 		checking = checking || w.Checking || w.DiskFault == "" && len(view.Removed()) > 0 && w.Placement != view.Placement()
-		for laptop := range removed {
-			checking = checking || slices.Contains(w.Unasked, tag(laptop))
+		for laptop, its := range removed {
+			checking = checking || slices.Contains(w.Unasked, tag(laptop)) || its.Work.blindness() == "" && slices.Contains(w.AskedInPart, tag(laptop))
 		}
 	}
 	sick := ""
 	for _, laptop := range removed {
-		sick = max(sick, shortFault(laptop.Work.DiskFault))
+		sick = max(sick, laptop.Work.blindness())
 	}
-	const onRemoved = "Some blocks are only on removed laptops. Wake those, and leave them running."
+	onRemoved := "Some blocks are only on removed laptops. Wake those, and leave them running."
+	if sick != "" {
+		onRemoved += " Also, " + sick + ". If that disk is gone for good, start that laptop with an empty blocks directory, and run `keyroute doctor` there."
+	} else if r.Blocks == 0 {
+		onRemoved += " If this lasts, the disks may be too full, or the blocks' writer past their quota."
+	}
 	const addHome = " Fewer than three homes have a laptop that works: add one."
 	few := len(slices.DeleteFunc(slices.Clone(homes), Home.lost)) < layout.Copies
 	if r.Level != Good {
@@ -65,8 +70,8 @@ func (r *Repair) noteShort(view roster.View, homes []Home, heard, removed map[id
 	case unwatched(view, homes, heard, removed):
 		r.Answer = Answer{Notice, "Unknown: a removed laptop has blocks whose new holders do not answer."}
 	case sick != "":
-		r.Answer = Answer{Notice, "Unknown: the disk of a removed laptop does not work (" + sick + "), so it may have blocks that no other has. " +
-			"Mend it if a member's `keyroute status --all` finds something missing. Otherwise switch that laptop off."}
+		r.Answer = Answer{Notice, "Unknown: " + sick + ", so it may have blocks that no other has. " +
+			"Mend it if a member's `keyroute status --all` finds something missing or unreadable. Otherwise switch that laptop off."}
 		return
 	default:
 		return
@@ -81,6 +86,17 @@ func (r *Repair) noteShort(view roster.View, homes []Home, heard, removed map[id
 	if len(removed) > 0 {
 		r.Text += " Leave removed laptops running."
 	}
+}
+
+// blindness says why a removed laptop cannot show all its blocks. It is empty if it can.
+func (w Work) blindness() string {
+	switch {
+	case w.DiskFault != "":
+		return "the disk of a removed laptop does not work (" + shortFault(w.DiskFault) + ")"
+	case w.Unseen != "":
+		return "a removed laptop misses a disk or part of one (`keyroute doctor` there says more)"
+	}
+	return ""
 }
 
 // noteHandingIn says so while a laptop may have the only records of some writes. A removed one cannot know, so the seats speak for it.

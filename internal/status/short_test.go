@@ -20,28 +20,34 @@ func TestNothingToRepairNeedsEveryCopyAccountedFor(t *testing.T) {
 	source.Remove(gone)
 	view := source.Current()
 	holders := placement.Holders(view, 0, nil)
+	inPart := func(w *Work) { w.AskedInPart = Tags([]identity.Key{gone}) }
 	for name, c := range map[string]struct {
 		work     func(*Work)
 		sleepers int // among the holders of the removed laptop's volume
 		off      bool
 		fault    string // of the removed laptop's disk
+		unseen   string
 		level    Level
 		text     string
 	}{
-		"all is copied":            {level: Good, text: "Nothing to repair"},
-		"a holder sleeps after":    {sleepers: 2, level: Good, text: "Nothing to repair"},
-		"a copy waits":             {work: func(w *Work) { w.Short = 1 }, sleepers: 1, level: Notice, text: "This may wait for"},
-		"no census yet":            {work: func(w *Work) { w.Checking = true }, level: Notice, text: "still checking"},
-		"an older roster":          {work: func(w *Work) { w.Placement[0]++ }, level: Notice, text: "still checking"},
-		"it has not been asked":    {work: func(w *Work) { w.Unasked = Tags([]identity.Key{gone}) }, level: Notice, text: "Leave removed laptops running"},
-		"it was switched off":      {work: func(w *Work) { w.Unasked = Tags([]identity.Key{gone}) }, off: true, level: Good, text: "Nothing to repair"},
-		"it naps with last copies": {work: func(w *Work) { w.OnRemoved = 1 }, off: true, level: Trouble, text: "only on removed laptops"},
-		"and others are copied":    {work: func(w *Work) { w.OnRemoved, w.RepairBlocks = 1, 1 }, off: true, level: Notice, text: "only on removed laptops"},
-		"its disk does not work":   {fault: "unplugged", level: Notice, text: "the disk of a removed laptop does not work (unplugged)"},
-		"all new holders sleep":    {sleepers: 3, level: Notice, text: "Unknown"},
+		"all is copied":               {level: Good, text: "Nothing to repair"},
+		"a holder sleeps after":       {sleepers: 2, level: Good, text: "Nothing to repair"},
+		"a copy waits":                {work: func(w *Work) { w.Short = 1 }, sleepers: 1, level: Notice, text: "This may wait for"},
+		"no census yet":               {work: func(w *Work) { w.Checking = true }, level: Notice, text: "still checking"},
+		"an older roster":             {work: func(w *Work) { w.Placement[0]++ }, level: Notice, text: "still checking"},
+		"it has not been asked":       {work: func(w *Work) { w.Unasked = Tags([]identity.Key{gone}) }, level: Notice, text: "Leave removed laptops running"},
+		"it was switched off":         {work: func(w *Work) { w.Unasked = Tags([]identity.Key{gone}) }, off: true, level: Good, text: "Nothing to repair"},
+		"it naps with last copies":    {work: func(w *Work) { w.OnRemoved = 1 }, off: true, level: Trouble, text: "only on removed laptops"},
+		"and others are copied":       {work: func(w *Work) { w.OnRemoved, w.RepairBlocks = 1, 1 }, off: true, level: Notice, text: "only on removed laptops"},
+		"its disk does not work":      {fault: "unplugged", level: Notice, text: "the disk of a removed laptop does not work (unplugged)"},
+		"it misses a disk":            {unseen: "gone", work: inPart, level: Notice, text: "Otherwise switch that laptop off"},
+		"it has found the disk":       {work: inPart, level: Notice, text: "still checking"},
+		"it was switched off without": {work: inPart, off: true, level: Good, text: "Nothing to repair"},
+		"that disk had last copies":   {unseen: "gone", work: func(w *Work) { w.OnRemoved = 1 }, level: Trouble, text: "If that disk is gone for good"},
+		"all new holders sleep":       {sleepers: 3, level: Notice, text: "Unknown"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			heard, removed := map[identity.Key]reply{}, map[identity.Key]reply{gone: {vitals: vitals{Work: Work{Volumes: []block.Volume{0}, DiskFault: c.fault}}}}
+			heard, removed := map[identity.Key]reply{}, map[identity.Key]reply{gone: {vitals: vitals{Work: Work{Volumes: []block.Volume{0}, DiskFault: c.fault, Unseen: c.unseen}}}}
 			for _, host := range view.Hosts() {
 				w := Work{Placement: view.Placement()}
 				if c.work != nil {

@@ -101,7 +101,7 @@ func listHomes(state *ledger.State, heard map[identity.Key]reply, trees []mesh.T
 		home.Laptops = append(home.Laptops, Laptop{
 			Key: device.Key, Name: device.Name, Awake: awake, Clock: r.ahead,
 			Root: slices.ContainsFunc(trees, func(t mesh.TreeStats) bool { return t.Root == device.Key }),
-			Disk: Disk{Used: r.Work.Used, Spare: r.Work.Spare, Offered: device.Capacity, Fault: shortFault(r.Work.DiskFault), NoRoom: r.Work.NoRoom},
+			Disk: Disk{Used: r.Work.Used, Spare: r.Work.Spare, Offered: device.Capacity, Fault: shortFault(r.Work.DiskFault), NoRoom: r.Work.NoRoom, Unseen: shortFault(r.Work.Unseen)},
 		})
 	}
 	slices.SortStableFunc(homes, func(a, b Home) int { return strings.Compare(a.Name, b.Name) })

@@ -54,6 +54,8 @@ func (r Report) Rows() [][]string {
 		}
 		if d.Fault != "" {
 			rows = append(rows, []string{"", d.sickness().Text})
+		} else if d.Unseen != "" {
+			rows = append(rows, []string{"", d.blindness().Text})
 		}
 	}
 	if r.Self.Retiring {
