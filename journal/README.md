@@ -188,6 +188,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`cut-off-seats`](bug-cut-off-seats.md): Given-up seats that cannot know of the rescue go on serving
 - [`damaged-roster`](bug-damaged-roster.md): A damaged roster was never fetched from members who joined by invitation
 - [`dead-before-upgrade`](bug-dead-before-upgrade.md): A laptop that died before its upgrade counted as running, and blocked a rescue
+- [`dead-disks-veto`](bug-dead-disks-veto.md): A seat with a dead disk kept a partition frozen for good
 - [`dead-share`](bug-dead-share.md): A guest's ListBuckets named a bucket that its owner had deleted
 - [`delete-bucket-loses-put`](bug-delete-bucket-loses-put.md): A PUT and a DeleteBucket both succeeded, and the object was gone
 - [`deleted-before-return`](bug-deleted-before-return.md): Deleting a bucket that a rescue has left empty ends the writes that return
