@@ -218,6 +218,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`final-undone`](bug-final-undone.md): Revoking a lost phone undid an expulsion that was final
 - [`first-disk-missed`](bug-first-disk-missed.md): `retire` refused over a disk that never existed
 - [`forfeited-put`](bug-forfeited-put.md): PUTs were acknowledged into a bucket that no longer existed
+- [`forged-rescue-note`](bug-forged-rescue-note.md): Two lying homes can make a rescue necessary
 - [`forgotten-share`](bug-forgotten-share.md): A guest's devices disagreed on whether a shared bucket existed
 - [`forgotten-while-lapsed`](bug-forgotten-while-lapsed.md): A guest's devices disagreed on a shared bucket that was forgotten while its owner was out
 - [`former-guest-unsalvaged`](bug-former-guest-unsalvaged.md): After a rescue, a former guest's writes never came back
@@ -372,6 +373,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rescue-ends-upload`](bug-rescue-ends-upload.md): An upload that a rescue brought back ends when the lost laptops return
 - [`rescue-ghost-bucket`](bug-rescue-ghost-bucket.md): A running device went on using a policy that a rescue had lost
 - [`rescue-locks-guests`](bug-rescue-locks-guests.md): Writes that came back after a rescue shut a bucket's guests out
+- [`rescue-not-believed`](bug-rescue-not-believed.md): A rescue that only half of the homes still hold is not believed
 - [`rescue-number-overflows`](bug-rescue-number-overflows.md): Hosts took a rescue whose number no version has room for
 - [`rescue-one-at-a-time`](bug-rescue-one-at-a-time.md): Lost laptops that returned one after another never handed in some members' writes
 - [`rescue-one-seat`](bug-rescue-one-seat.md): After a rescue beside a retiring laptop, one laptop alone acknowledged writes
@@ -414,6 +416,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`second-fsync`](bug-second-fsync.md): A second fsync was trusted after the first had failed
 - [`second-interface`](bug-second-interface.md): A laptop could not answer packets that arrived at an interface with no default route
 - [`second-request-dropped`](bug-second-request-dropped.md): A prompt dropped the codes that followed an empty line
+- [`second-rescue-fork`](bug-second-rescue-fork.md): Seats that a rescue gave up served again once its own seats were revoked
+- [`second-rescue-refused`](bug-second-rescue-refused.md): Given-up seats that could not serve kept hosts from taking a second rescue
 - [`seen-in-future`](bug-seen-in-future.md): `status` said "last seen -3 seconds ago"
 - [`self-copy`](bug-self-copy.md): Changing an object's metadata undid a racing PUT or DELETE
 - [`self-copy-metadata`](bug-self-copy-metadata.md): A copy onto itself that kept the metadata undid a racing change of it

@@ -36,6 +36,16 @@ func each(hosts []*indextest.Host, do func(*indextest.Host)) {
 	}
 }
 
+// playUnnoted is play for seats that must be fenced without the roster's note of a rescue. The shared roster would show it even
+// to hosts that are cut off.
+func playUnnoted(t *testing.T, options indextest.Options, script func(s scene)) {
+	t.Helper()
+	play(t, options, func(s scene) {
+		s.Roster.LoseNotes()
+		script(s)
+	})
+}
+
 // servesNothing fails if the gateway gets an answer to a read, or a version to write.
 func (s scene) servesNothing(gw *indextest.Gateway) {
 	s.t.Helper()
@@ -53,7 +63,7 @@ func TestSeatsThatWereGivenUpServeNothing(t *testing.T) {
 		"cut off": {func(*indextest.Host) {}, func(*indextest.Host) {}},
 	} {
 		t.Run(how, func(t *testing.T) {
-			play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+			playUnnoted(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
 				s.put("a", "1")
 				time.Sleep(time.Minute)
 				gone, abroad := s.Seats()[:3], s.Gateway("owner")
@@ -94,7 +104,7 @@ func TestSeatsThatWereGivenUpServeNothing(t *testing.T) {
 
 // The lost seats are in most homes, whose other laptops take part in the rescue.
 func TestGivenUpSeatsDoNotSpeakForTheirWholeHomes(t *testing.T) {
-	play(t, indextest.Options{Homes: 3, Laptops: 2, Hints: true}, func(s scene) {
+	playUnnoted(t, indextest.Options{Homes: 3, Laptops: 2, Hints: true}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		gone, abroad := s.Seats()[:2], s.Gateway("owner")
@@ -148,7 +158,7 @@ func TestTheLaptopsThatCarryANightOutlastARestartOfAll(t *testing.T) {
 }
 
 func TestARestartHidesNoRescueFromTheSeatsThatItGaveUp(t *testing.T) {
-	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+	playUnnoted(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		gone, abroad := s.Seats()[:3], s.Gateway("owner")
@@ -178,7 +188,7 @@ func emptyADiskAfterARescue(t *testing.T, restarts int) {
 
 // A second bucket's partition has had no rescue, and the emptied host is soon sure of that one.
 func emptyADisk(t *testing.T, restarts, buckets int, holdersSleep bool) {
-	play(t, indextest.Options{Homes: 5, Hints: true, Buckets: buckets}, func(s scene) {
+	playUnnoted(t, indextest.Options{Homes: 5, Hints: true, Buckets: buckets}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		seats := s.Seats()
@@ -230,7 +240,7 @@ func emptyADisk(t *testing.T, restarts, buckets int, holdersSleep bool) {
 func TestARescueOutlastsOneHoldersDisk(t *testing.T) {
 	for emptied := range 4 {
 		t.Run(fmt.Sprint("seat ", emptied), func(t *testing.T) {
-			play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+			playUnnoted(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
 				s.put("a", "1")
 				time.Sleep(time.Minute)
 				gone, abroad := s.Seats()[:3], s.Gateway("owner")
@@ -262,7 +272,7 @@ func TestARescueOutlastsOneHoldersDisk(t *testing.T) {
 
 // A rescue's first epoch ends long before its wait does.
 func TestARestartDoesNotCutARescuesWaitShort(t *testing.T) {
-	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+	playUnnoted(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
 		gone, abroad := s.rescueANap()
 		s.Await(30*time.Second, "the rescue's second epoch", func() bool {
 			return s.Latest().Epoch > seat.RecoveryLeap && s.Seats()[0].Server.Store.Status(s.Bucket.Partition()).Config.Seats[0].Boot != 0
@@ -283,7 +293,7 @@ func TestARestartDoesNotCutARescuesWaitShort(t *testing.T) {
 
 // With the homes that have joined since, the sleepers make half of all, and they reach each other long before the rest.
 func TestGivenUpSeatsOfMostHomesHearTheRestFirst(t *testing.T) {
-	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+	playUnnoted(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		gone, abroad := s.Seats()[:3], s.Gateway("owner")
@@ -332,7 +342,7 @@ func TestGivenUpSeatsThatStayAwakeServeNothing(t *testing.T) {
 func TestADeviceThatHasSeenARescueNeverUsesTheSeatsThatItGaveUp(t *testing.T) {
 	for _, how := range []string{"they stay awake", "a holder of the rescue is restored"} {
 		t.Run(how, func(t *testing.T) {
-			play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+			playUnnoted(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
 				file := filepath.Join(s.t.TempDir(), "rescues")
 				s.gw.RememberRescues(file)
 				s.put("a", "1")
@@ -379,7 +389,7 @@ func TestADeviceForgetsARescueThatTheHostsDisprove(t *testing.T) {
 
 // The seats come back the moment that the rescue serves, however soon that is.
 func TestARescueOutwaitsANap(t *testing.T) {
-	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+	playUnnoted(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
 		gone, abroad := s.rescueANap()
 		s.Await(fence.Wait+32*time.Second, "the rescue", func() bool { return s.Latest().Epoch > seat.RecoveryLeap && s.Converged() })
 		s.put("a", "2")

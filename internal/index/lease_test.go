@@ -63,7 +63,7 @@ func TestARescueOutwaitsALease(t *testing.T) {
 		"its givers reboot": func(rest []*indextest.Host) { each(rest, (*indextest.Host).Start) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, indextest.Options{Homes: 5, Hints: true, Generation: leaseTerm}, func(s scene) {
+			playUnnoted(t, indextest.Options{Homes: 5, Hints: true, Generation: leaseTerm}, func(s scene) {
 				gone, abroad := s.evening(1), s.Gateway("owner")
 				s.expect(abroad, "a", "2")
 				rest := s.besides(gone)

@@ -206,6 +206,16 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestAFailedWriteOfASeatThatLeftEarlyStaysOut",
 	},
 	{
+		"no count of homes clears a seat that the roster has left behind", "fence/review.go",
+		"if f.overtaken(epoch) {", "if false {",
+		"TestGivenUpSeatsServeNothingOnceTheRescuedOnesAreRevoked",
+	},
+	{
+		"a note alone makes no partition stuck", "chains/rescue.go",
+		"err == nil && !roll.Sure.Has(p)", "err == nil && !roll.Ailing",
+		"TestAForgedNoteNeitherStopsAwakeSeatsNorHasThemRescued",
+	},
+	{
 		"a rescue waits for leases", "fence/review.go",
 		"len(r.awaited) > 0 || !loaded", "!loaded",
 		"TestARescueOutwaitsALease",

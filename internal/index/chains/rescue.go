@@ -104,19 +104,23 @@ func (s *Verifier) keepNoting(ctx context.Context) {
 
 func leaps(from, to uint64) bool { return to > from && to-from <= maxLeaps*seat.RecoveryLeap }
 
-// stuck reports whether too few of an epoch's seats can vote to end it.
+// stuck reports whether too few of an epoch's seats can vote to end it. One that doubts an epoch which the roster has left
+// behind does not count, as it will never serve there.
 func (s *Verifier) stuck(ctx context.Context, h jury.Hearing, epoch seat.Config) bool {
 	if epoch.Epoch == 0 && slices.ContainsFunc(h.Answered(), func(key identity.Key) bool { return h.Said[key].Epoch() > 0 }) {
 		return true // it has served its turn
 	}
 	var mu sync.Mutex
 	var group sync.WaitGroup
-	reports := seat.Reports{}
+	reports, behind := seat.Reports{}, epoch.Behind(s.Roster.Current().LastRescue(epoch.Partition))
 	for i, key := range epoch.Keys() {
 		if theirs, answered := h.Said[key]; !answered || theirs.Epoch() > epoch.Epoch {
 			continue
 		}
 		group.Go(func() {
+			if behind && s.doubts(ctx, key, epoch.Partition) {
+				return
+			}
 			report, err := s.ReportOf(ctx, key, epoch.Partition)
 			if err != nil { // it has just answered, so it counts as live
 				report = seat.Report{Epoch: epoch.Epoch, Boot: epoch.Seats[i].Boot}
@@ -154,8 +158,17 @@ func (s *Verifier) sound(ctx context.Context, keys []identity.Key) (sound []iden
 }
 
 func (s *Verifier) ails(ctx context.Context, key identity.Key) bool {
+	roll, err := s.muster(ctx, key)
+	return err == nil && roll.Ailing
+}
+
+func (s *Verifier) doubts(ctx context.Context, key identity.Key, p uint16) bool {
+	roll, err := s.muster(ctx, key)
+	return err == nil && !roll.Sure.Has(p)
+}
+
+func (s *Verifier) muster(ctx context.Context, key identity.Key) (wire.Roll, error) {
 	ctx, cancel := context.WithTimeout(ctx, local.StepTimeout)
 	defer cancel()
-	roll, err := wire.Muster.Call(ctx, s.Endpoint, rpc.Call{To: key, Class: pace.Index}, wire.MusterRequest{})
-	return err == nil && roll.Ailing
+	return wire.Muster.Call(ctx, s.Endpoint, rpc.Call{To: key, Class: pace.Index}, wire.MusterRequest{})
 }

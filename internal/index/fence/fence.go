@@ -2,7 +2,7 @@
 //
 // Nobody can tell such seats, so they doubt by themselves. A host that has booted, slept or heard from no other home
 // for a while serves a partition only once it is sure that it has missed no rescue. Either a ranked host that is sure
-// holds the same rescues, or half of the near homes do.
+// holds the same rescues, or half of the near homes do and the roster has noted no later one.
 //
 // A rescue does the other half. Its seats serve only once most near homes hold it, so that any half includes one of
 // them, and then wait for so long that a host which they could not reach meanwhile must be in doubt.

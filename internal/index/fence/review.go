@@ -60,7 +60,7 @@ func (f *Fence) review() time.Duration {
 			delete(f.agreed, p)
 			continue
 		}
-		if f.doubts = true; caughtUp && epoch.Has(f.Self.Key) {
+		if f.doubts = true; caughtUp && epoch.Has(f.Self.Key) && !f.overtaken(epoch) {
 			f.renewCover(epoch)
 		}
 		r := f.fresh[p]
@@ -183,6 +183,9 @@ func (f *Fence) settles(epoch seat.Config, heard answers) bool {
 			patience = learnPatience // for this host to learn of it, unless it is a lie
 		}
 	}
+	if f.overtaken(epoch) {
+		return f.outwaits(p, false, 0)
+	}
 	if ours <= f.known[p] {
 		return f.outwaits(p, f.halfRemember(p, panel, append(agree, behind...)), patience)
 	}
@@ -200,6 +203,12 @@ func (f *Fence) settles(epoch seat.Config, heard answers) bool {
 		r.quiet = now
 	}
 	return now.Sub(r.quiet) >= Wait || now.Sub(r.backed) >= longestWait
+}
+
+// overtaken reports whether the roster knows of a later rescue. No count of homes or leases then clears a doubt, as those who
+// held that rescue may have left the roster since.
+func (f *Fence) overtaken(epoch seat.Config) bool {
+	return epoch.Behind(f.Roster.Current().LastRescue(epoch.Partition))
 }
 
 // halfRemember reports whether the hosts are half of the homes, even without any one whose disk may have lost a rescue.

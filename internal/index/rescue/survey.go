@@ -53,6 +53,7 @@ type holder struct {
 	wire.Holding
 	admitted bool
 	date     wire.Date
+	sure     bool // that it has missed no rescue
 }
 
 // Survey asks every laptop, even a removed one, what it holds, and returns the partitions that cannot serve or change epoch.
@@ -61,7 +62,7 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 	hosts := slices.Concat(view.Hosts(), view.Removed())
 	inventories, awake := make([][]wire.Holding, len(hosts)), make([]bool, len(hosts))
 	given, reached := make([]wire.Leases, len(hosts)), make([]bool, len(hosts))
-	dates := make([]map[uint16]wire.Date, len(hosts))
+	dates, sure := make([]map[uint16]wire.Date, len(hosts)), make([]wire.PartitionSet, len(hosts))
 	var group errgroup.Group
 	group.SetLimit(parallelCalls)
 	for i, host := range hosts {
@@ -70,7 +71,7 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 			if inventories[i] = inventory; err == nil {
 				// One that can store nothing gives its copy, but can neither vote nor take a seat.
 				roll, err := wire.Muster.Call(ctx, endpoint, rpc.Call{To: host.Key, Class: pace.Live}, wire.MusterRequest{Leases: true})
-				reached[i], awake[i], given[i] = err == nil, err == nil && !roll.Ailing, roll.Leases
+				reached[i], awake[i], given[i], sure[i] = err == nil, err == nil && !roll.Ailing, roll.Leases, roll.Sure
 				dates[i], _ = wire.Dates.Call(ctx, endpoint, rpc.Call{To: host.Key, Class: pace.Live}, nil) // without them it is only no whole copy
 			}
 			return ctx.Err()
@@ -86,7 +87,8 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 			homes[host.Home] = true
 		}
 		for _, holding := range inventories[i] {
-			holders[holding.News.Partition] = append(holders[holding.News.Partition], holder{host, holding, admitted, dates[i][holding.News.Partition]})
+			p := holding.News.Partition
+			holders[p] = append(holders[p], holder{host, holding, admitted, dates[i][p], p < record.Partitions && sure[i].Has(p)})
 		}
 	}
 	if len(homes) < seat.WriteHomes {
@@ -139,8 +141,14 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 			named[key] = named[key] || held.admitted
 		}
 	}
+	// Seats that doubt an epoch which the roster has left behind will never serve there.
+	givenUp := func(epoch seat.Config) bool {
+		return epoch.Behind(noted) && !slices.ContainsFunc(holders, func(held holder) bool {
+			return held.sure && h.Has(held.Key) && held.News.Epoch/seat.RecoveryLeap == epoch.Rescues()
+		})
+	}
 	chain := h.Finding(0)
-	if tips := h.Tips(); len(tips) > 0 && !h.Living(chain.Head(trust.Founding)) {
+	if tips, found := h.Tips(), chain.Head(trust.Founding); len(tips) > 0 && (!h.Living(found) || givenUp(found)) {
 		chain = tips[0]
 	}
 	last := chain.Head(trust.Founding)
@@ -160,7 +168,7 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 		}
 	}
 	carried := slices.ContainsFunc(holders, func(h holder) bool { return last.Carries(h.Sum) })
-	if last.Prospect(reports, nil).Able && (carried || !last.Parked()) {
+	if last.Prospect(reports, nil).Able && (carried || !last.Parked()) && !givenUp(last) {
 		return c, false
 	}
 	for _, held := range holders {
@@ -187,6 +195,7 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 	if last.Parked() {
 		c.Current = carried
 	}
+	c.Current = c.Current && !last.Behind(noted)
 	var awake, seats []identity.Key
 	for _, key := range h.Hosts {
 		if answering[key] {

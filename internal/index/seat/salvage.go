@@ -58,6 +58,10 @@ func (c Config) RecoveredAfter(noted uint64, turnover int) Config {
 // Outranks reports whether a recovery into the epoch is numbered above those that the roster has noted.
 func (c Config) Outranks(noted uint64) bool { return c.Rescues() > min(noted, mostNoted) }
 
+// Behind reports whether the roster has noted a recovery after the epoch. As two homes can forge a note, that alone
+// stops no seat which is sure that it has missed none.
+func (c Config) Behind(noted uint64) bool { return c.Rescues() < min(noted, mostNoted) }
+
 func (c Config) again() uint64 { return c.Generation % wholeMark / againUnit }
 
 // Passed is how many generations lie before the given one. A recovery counts as one, together with the salvage that it cut short.

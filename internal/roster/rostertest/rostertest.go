@@ -18,6 +18,7 @@ import (
 type Source struct {
 	current atomic.Pointer[view]
 	behind  atomic.Bool
+	unnoted atomic.Bool
 
 	mu       sync.Mutex
 	watchers []func(roster.View)
@@ -73,6 +74,9 @@ func (s *Source) BeginEra(member identity.Key) {
 
 // NoteRescues takes one laptop's word for the rescues that it holds.
 func (s *Source) NoteRescues(_ identity.Secret, held map[uint16]uint64) error {
+	if s.unnoted.Load() {
+		return nil
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	next := *s.current.Load()
@@ -83,6 +87,9 @@ func (s *Source) NoteRescues(_ identity.Secret, held map[uint16]uint64) error {
 	s.current.Store(&next)
 	return nil
 }
+
+// LoseNotes makes it a roster that no later note of a rescue reaches.
+func (s *Source) LoseNotes() { s.unnoted.Store(true) }
 
 // ForgetRescues makes it a roster that no note of a rescue has reached so far.
 func (s *Source) ForgetRescues() { s.update(func(v *view) { v.rescues = nil }) }
