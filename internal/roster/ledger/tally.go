@@ -237,6 +237,7 @@ func (t *tally) decideOpen() {
 			}
 		}
 	}
+	t.rationInTurn()
 }
 
 // farewell is the ballot with which a member's recovery key agrees to their leaving, if there is one.

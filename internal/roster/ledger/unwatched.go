@@ -108,11 +108,34 @@ func (a *assembly) sharers(round int, members int64) int64 {
 func (s *State) QuotaOfAll() int64 { return s.quotaAmong(s.now.admitted()) }
 
 func (c community) newcomer(card statement.Card, round int) *Member {
-	m := &Member{Card: card, Round: round}
-	if c.bounded && len(c.members) >= unrationed {
-		m.rations = 1
+	return &Member{Card: card, Round: round, rations: c.firstRations(len(c.members))}
+}
+
+// firstRations is what a member starts with who joins so many others.
+func (c community) firstRations(others int) int16 {
+	if c.bounded && others >= unrationed {
+		return 1
 	}
-	return m
+	return 0
+}
+
+// rationInTurn gives the last places that are not rationed to the newcomers whom the next weekly settlement is to admit.
+// Open admissions are applied in no order of time, so later ones would otherwise take those, and with them devices.
+func (t *tally) rationInTurn() {
+	others := len(t.settled.members)
+	if !t.now.bounded || others >= unrationed || len(t.now.members) <= unrationed {
+		return
+	}
+	placed := map[identity.Key]bool{}
+	for _, id := range slices.Concat(t.settled.weekly.Next, t.open) {
+		if !t.carried[id] {
+			continue
+		}
+		if m := t.motion(id); m.Kind == statement.AdmitMember && t.settled.members[m.About()] == nil && !placed[m.About()] {
+			t.now.change(m.About(), func(member *Member) { member.rations = t.now.firstRations(others + len(placed)) })
+			placed[m.About()] = true
+		}
+	}
 }
 
 // everLimit is how many devices a member can have claimed, revoked ones included.

@@ -233,3 +233,40 @@ func TestAnInventedNewcomerDoesNotKeepTheBoundsOff(t *testing.T) {
 		t.Error("the bounds have not begun")
 	}
 }
+
+// overtake has a newcomer claim many devices before the bounds begin, and others then take the cooperative past unrationed.
+func overtake(t *testing.T, objectors string) {
+	w := newWorld(t, unrationed-1, 9)
+	w.admit("ann", trio)
+	w.cast(statement.Against, objectors, w.admission("ann"))
+	w.hoard("ann", 0, 30)
+	if w.weeks(1, nine); !w.settled.bounded {
+		t.Fatal("the bounds have not begun")
+	}
+	late := strings.Fields(numbered("late", 0, 30))
+	for _, name := range late {
+		w.admit(name, trio)
+	}
+	for week := range 3 {
+		if n := len(w.DevicesOf(key("ann"))); n != 30 {
+			t.Fatalf("she has %d devices in week %d", n, week+2)
+		}
+		for _, name := range late {
+			if _, rationed := w.everLimit(key(name)); !rationed {
+				t.Fatal(name, "is not rationed")
+			}
+		}
+		w.wantSameForSleepers()
+		w.weeks(1, nine)
+	}
+}
+
+func TestLaterNewcomersTakeNoDeviceFromAnEarlierOne(t *testing.T) { overtake(t, "") }
+
+// No settlement gives notice of an admission to which somebody objects, so the others come first.
+func TestLaterNewcomersTakeNoDeviceFromOneWhoIsHeldUp(t *testing.T) {
+	if knownbug.Open(t, "newcomer-loses-devices", `she has \d+ devices`) {
+		return
+	}
+	overtake(t, "m8")
+}
