@@ -270,6 +270,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`last-copy-refused`](bug-last-copy-refused.md): Repair refused the last copy of a keeper's blocks
 - [`late-carriers`](bug-late-carriers.md): Carriers that returned after a rescue did not hand in their writes
 - [`late-mount`](bug-late-mount.md): A disk that was mounted after the start was never listed
+- [`late-open-drops-note`](bug-late-open-drops-note.md): A run that opened its index late did not count as live
 - [`latin-name`](bug-latin-name.md): A name that is not UTF-8 spoilt its folder's listing
 - [`leaving-after-waking`](bug-leaving-after-waking.md): A laptop that woke declined seats for a minute
 - [`less-disk-stops-repair`](bug-less-disk-stops-repair.md): Once keepers lowered their offers, older data was refused repair
@@ -298,6 +299,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`nap-mutes-sources`](bug-nap-mutes-sources.md): A laptop that napped during a repair shunned its healthy sources
 - [`narrow-ipv6`](bug-narrow-ipv6.md): A narrow IPv6 path failed large requests, though IPv4 was sound
 - [`narrow-line`](bug-narrow-line.md): A stranger's frame cut off bulk data on a narrow line
+- [`newcomer-loses-devices`](bug-newcomer-loses-devices.md): Later newcomers took devices from an earlier one
 - [`night-blip`](bug-night-blip.md): A short outage at night stopped every bucket until the morning
 - [`night-newcomer`](bug-night-newcomer.md): A device that started at night read nothing
 - [`night-no-volume`](bug-night-no-volume.md): At night, writes were refused although two homes were awake
@@ -509,6 +511,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`warden-guard`](bug-warden-guard.md): The attack in a guard's test did not always land
 - [`wide-backup`](bug-wide-backup.md): Transfers that filled a line got 503 after 45 s, on every try
 - [`will-inherited-twice`](bug-will-inherited-twice.md): An old image inherited a will again, and the partition forked
+- [`will-names-lost-laptop`](bug-will-names-lost-laptop.md): A will named a lost laptop rather than one whose disk failed for a moment
 - [`will-names-revoked`](bug-will-names-revoked.md): A will named a revoked laptop, which then went for good
 - [`will-names-sick`](bug-will-names-sick.md): A will named a laptop whose disk had failed
 - [`will-names-sleeper`](bug-will-names-sleeper.md): A restart and then a shutdown left a will that named a dead laptop

@@ -8,6 +8,6 @@
 
 **Fix.** A fellow that can store nothing, or has been [removed](bug-will-names-revoked.md), counts as having gone a day before that was found (`moves/executor.go`). So it is named only if the other has been away for longer.
 
-**What failed.** Dating it from when it was found. On real processes a host first heard of the disk during its own shutdown. The simulation does not show that, so only the tester's script checks the day's handicap.
+**What failed.** Dating it from when it was found. On real processes a host first heard of the disk during its own shutdown. `TestAWillServesIfTheFellowReturnsAndTheDiskStaysSick` needs the day's handicap, which [has a price](bug-will-names-lost-laptop.md).
 
 **Test.** `TestAWillPassesOverAFellowThatIsUpButOfNoUse`.

@@ -1,7 +1,9 @@
 package index_test
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"sync"
 	"testing"
 	"time"
@@ -309,6 +311,62 @@ func TestAWillPassesOverAFellowThatIsUpButOfNoUse(t *testing.T) {
 				start(s.Hosts[:2]...)
 				time.Sleep(time.Minute)
 				s.expect(s.gw, "a", "2")
+			})
+		})
+	}
+}
+
+// oneGoesAndOneFallsSick gives the will's author the same past, whichever of its fellows is of use when it has rebooted.
+func oneGoesAndOneFallsSick(t *testing.T, then func(gone, sick *indextest.Host)) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		h, gone, sick := s.Hosts[0], s.Hosts[1], s.Hosts[2]
+		s.put("a", "1")
+		gone.Sleep()
+		time.Sleep(time.Minute)
+		s.put("a", "2")
+		sick.SetFull(true)
+		sick.Server.SetSick(true)
+		time.Sleep(time.Minute)
+		h.ShutDown()
+		then(gone, sick)
+		h.Start()
+		time.Sleep(time.Minute)
+		s.expect(s.gw, "a", "2")
+	})
+}
+
+func TestAWillServesIfTheFellowReturnsAndTheDiskStaysSick(t *testing.T) {
+	oneGoesAndOneFallsSick(t, func(gone, _ *indextest.Host) { gone.Wake() })
+}
+
+func TestAWillServesIfTheFellowIsLostAndTheDiskRecovers(t *testing.T) {
+	if knownbug.Open(t, "will-names-lost-laptop", `too few of the homes`) {
+		return
+	}
+	oneGoesAndOneFallsSick(t, func(gone, sick *indextest.Host) { gone.Kill(); sick.SetFull(false); sick.Server.SetSick(false) })
+}
+
+func TestTwoSeatsOfThreeGoOnAfterOneOpensItsFileLate(t *testing.T) {
+	for name, stop := range map[string]func(*indextest.Host){"by the note": (*indextest.Host).Crash, "by a will": (*indextest.Host).ShutDown} {
+		t.Run(name, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+				h := s.Hosts[0]
+				s.put("a", "1")
+				s.Hosts[2].Kill()
+				time.Sleep(time.Minute)
+				s.put("a", "2")
+				stop(h)
+				if err := errors.Join(os.Rename(h.Dir, h.Dir+"+"), os.WriteFile(h.Dir, nil, 0o600)); err != nil {
+					t.Fatal(err)
+				}
+				h.Resume()
+				time.Sleep(12 * time.Second)
+				if err := errors.Join(os.Remove(h.Dir), os.Rename(h.Dir+"+", h.Dir)); err != nil || !h.Server.Ailing() {
+					t.Fatal("it has opened;", err)
+				}
+				time.Sleep(time.Minute)
+				s.expect(s.gw, "a", "2")
+				s.put("a", "3")
 			})
 		})
 	}

@@ -61,6 +61,11 @@ func (s *Mover) handleWills() {
 
 // claimWill asks the executor of the file's will, for as long as an epoch needs that.
 func (s *Mover) claimWill(ctx context.Context) {
+	select {
+	case <-s.Store.Opened():
+	case <-ctx.Done():
+		return
+	}
 	will := s.Store.Will()
 	for pause := time.Duration(0); wake.After(ctx, pause) && slices.ContainsFunc(will.Runs, s.Store.Named()); pause = local.Jitter(claimGap) {
 		s.Paused(ctx)

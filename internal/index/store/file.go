@@ -100,7 +100,7 @@ func (s *Store) occupy() error {
 	return nil
 }
 
-// beginNote follows the first attempt to open the file. A file that had to be mended has no past to show, and one with a will shows it by that.
+// beginNote follows the attempt that opens the file, or rewrites it. A file that had to be mended has no past to show, and one with a will shows it by that.
 func (s *Store) beginNote() {
 	found, now := lineage.Position{}, lineage.Position{Boot: s.config.Boot}
 	if s.db != nil {
@@ -109,25 +109,37 @@ func (s *Store) beginNote() {
 	if runs := len(s.boots); runs > 1 && !s.rewritten && !s.Will().LeftBy(s.boots[runs-2]) {
 		found = lineage.Position{Boot: s.boots[runs-2], Commit: now.Commit - 1}
 	}
-	if runs := len(s.boots); runs > 1 && !s.rewritten {
-		if behind, noted := lineage.Behind(s.config.Memory, s.config.Dir, s.boots[:runs-1], now.Commit-1); noted && !behind {
-			s.resumed = s.boots[runs-2]
-		}
-	}
 	needed := s.Named()
 	if slices.ContainsFunc(s.Will().Runs, needed) { // any run since may be the one to which the will was granted
 		needed = func(seat.Boot) bool { return true }
 	}
-	if s.note, s.earlier = lineage.Begin(s.config.Memory, s.config.Dir, found, now, needed); s.db == nil {
+	var earlier seat.Lineage
+	if s.note, earlier = lineage.Begin(s.config.Memory, s.config.Dir, found, now, needed); s.db == nil {
 		s.note.Withdraw()
+		return
+	}
+	select {
+	case <-s.opened:
+	default:
+		s.earlier = earlier
+		close(s.opened)
 	}
 }
 
-// startLate is start, for a run that could not open the file at first. That has no earlier runs to show.
+// findResumed precedes beginNote, which replaces the note.
+func (s *Store) findResumed() {
+	if runs := len(s.boots); runs > 1 && !s.rewritten {
+		if behind, noted := lineage.Behind(s.config.Memory, s.config.Dir, s.boots[:runs-1], s.db.Written().Number()-1); noted && !behind {
+			s.resumed = s.boots[runs-2]
+		}
+	}
+}
+
+// startLate is start, for a run that could not open the file at first. That has stored nothing, and has left the last run's note alone.
 func (s *Store) startLate() error {
 	err := s.start()
 	if s.db != nil {
-		s.note, _ = lineage.Begin(s.config.Memory, s.config.Dir, lineage.Position{}, lineage.Position{Boot: s.config.Boot, Commit: s.db.Written().Number()}, s.Named())
+		s.beginNote()
 	}
 	return err
 }

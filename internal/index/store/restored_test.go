@@ -208,3 +208,45 @@ func TestAStartThatCannotOpenTheFileLeavesTheNote(t *testing.T) {
 		s.Close()
 	}
 }
+
+func TestARunThatOpensItsFileLateShowsWhatTheNoteDoes(t *testing.T) {
+	for _, befalls := range []string{"nothing", "a restore", "a reboot", "a will"} {
+		t.Run(befalls, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				config := Config{Dir: t.TempDir(), Memory: t.TempDir(), Boot: 1}
+				s := open(t, config)
+				hold(t, s, 1)
+				backup, err := os.ReadFile(s.path())
+				if hold(t, s, 2); befalls == "a will" {
+					s.Bequeath(lineage.Will{Stamp: 1, Runs: seat.Lineage{1}})
+				}
+				s.Close()
+				switch befalls {
+				case "a restore":
+					err = errors.Join(err, os.WriteFile(s.path(), backup, 0o600))
+				case "a reboot":
+					err = errors.Join(err, lineage.Erase(config.Memory, config.Dir))
+				}
+				if err := errors.Join(err, os.Rename(config.Dir, config.Dir+"+"), os.WriteFile(config.Dir, nil, 0o600)); err != nil {
+					t.Fatal(err)
+				}
+				config.Boot++
+				s = open(t, config)
+				synctest.Wait() // for its second attempt, which follows at once
+				if err := errors.Join(os.Remove(config.Dir), os.Rename(config.Dir+"+", config.Dir)); err != nil || s.Failure() == nil {
+					t.Fatal("it has opened;", err)
+				}
+				time.Sleep(2 * mendGap)
+				for _, run := range []string{"the late run", "the next"} {
+					if blank := s.Status(seated).Blank; s.Failure() != nil || blank != (befalls == "a restore") || s.Lineage().Has(1) != (befalls == "nothing") {
+						t.Errorf("%s has the lineage %v; blank: %v; %v", run, s.Lineage(), blank, s.Failure())
+					}
+					s.Close()
+					config.Boot++
+					s = open(t, config)
+				}
+				s.Close()
+			})
+		})
+	}
+}
