@@ -461,6 +461,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`stalled-body-kept`](bug-stalled-body-kept.md): Requests whose body never came were never dropped
 - [`starved-founding`](bug-starved-founding.md): Dozens of new nodes on a few cores take minutes to make a first bucket
 - [`state-rots`](bug-state-rots.md): A flipped bit in a small file of state was believed
+- [`status-blank-seats`](bug-status-blank-seats.md): "Nothing to repair" while an emptied laptop's seats had not caught up
 - [`status-misses-disk`](bug-status-misses-disk.md): `status` did not name a sick disk
 - [`status-misses-lost-write`](bug-status-misses-lost-write.md): `status` said that the data was safe while the index lacked a write
 - [`status-no-repair`](bug-status-no-repair.md): `status` said "Nothing to repair" while blocks lacked a copy

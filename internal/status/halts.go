@@ -33,3 +33,15 @@ func (r *Repair) noteHalts(homes []Home, heard map[identity.Key]reply) {
 		r.Level, r.Text = Trouble, r.Text+" "+r.Halted
 	}
 }
+
+// noteReseating withholds the answer on which keepers go on to the next laptop, while the last is not back in its seats.
+func (r *Repair) noteReseating(heard map[identity.Key]reply) {
+	var most int64
+	for _, host := range heard {
+		most = max(most, host.Work.Reseating)
+	}
+	if most > 0 {
+		r.lackCopies()
+		r.Text += " Laptops that have restarted are catching up with the index, in " + plural(most, "partition") + " or more. Stop no other meanwhile."
+	}
+}

@@ -46,3 +46,10 @@ func TestRepairAsksForAThirdHomeWhileARemovedLaptopKeepsItsSeats(t *testing.T) {
 		t.Errorf("%+v", r.Answer)
 	}
 }
+
+func TestSeatsThatAreCatchingUpAreNotNothingToRepair(t *testing.T) {
+	heard := map[identity.Key]reply{{1}: {}, {2}: {vitals: vitals{Work: Work{Reseating: 170}}}}
+	r := sumRepair(heard)
+	r.noteReseating(heard)
+	says(t, r.Answer, Notice, "No copying is under way. Laptops that have restarted are catching up with the index, in 170 partitions")
+}

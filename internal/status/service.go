@@ -53,6 +53,7 @@ type Work struct {
 	Awaited      []uint32 `cbor:"52,keyasint,omitempty"` // tags of the silent hosts without which partitions cannot go on
 	Ailing       []uint32 `cbor:"53,keyasint,omitempty"` // and of those whose disks must first take writes
 	Uncarried    int64    `cbor:"54,keyasint,omitempty"` // parked partitions whose records nobody has brought
+	Reseating    int64    `cbor:"59,keyasint,omitempty"` // partitions in which an awake laptop has yet to serve again
 	HandingIn    bool     `cbor:"60,keyasint,omitempty"` // it has records to give or take that a rescue may have left out
 	Spare        int64    `cbor:"30,keyasint,omitempty"` // bytes of spare copies, beside Used
 	Tireless     bool     `cbor:"40,keyasint,omitempty"` // it stays awake at night
@@ -208,6 +209,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	r.Repair.noteSick(r.Homes)
 	r.Repair.qualify(r.Awake)
 	r.Repair.note(r.Homes)
+	r.Repair.noteReseating(heard)
 	r.Repair.noteHalts(r.Homes, heard)
 	if s.cfg.Objects != nil && r.Self.Admitted && refused <= r.Awake.LaptopsAwake {
 		s.noteUnconfirmed(ctx, &r.Self, state)

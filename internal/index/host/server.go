@@ -145,6 +145,9 @@ func (s *Server) Stranded() int { return s.mover.Stranded() }
 // HandingIn reports whether the seats of a rescued partition have yet to look at this host's records, or it at a removed laptop's.
 func (s *Server) HandingIn() bool { return s.copier.Owing() > 0 || s.copier.Recalling() }
 
+// Reseating counts the partitions in which an awake laptop has yet to serve again after a restart or a loss.
+func (s *Server) Reseating() int { return s.mover.Reseating() }
+
 // Halts says why partitions cannot go on.
 func (s *Server) Halts() moves.Halts { return s.mover.Halts() }
 

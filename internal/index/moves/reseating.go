@@ -1,0 +1,31 @@
+package moves
+
+import (
+	"slices"
+
+	"keyroute.example/keyroute/internal/index/seat"
+)
+
+// Reseating counts this host's partitions in which an awake seat has restarted or lost its records, and serves again only
+// after a change that is due. One that has to wait for sleepers is for Halts to report, if it stops anything. It sends nothing.
+func (s *Mover) Reseating() (partitions int) {
+	for _, p := range s.Store.Partitions((*seat.State).Known) {
+		st := s.Store.Status(p)
+		c := st.Config
+		if c.Epoch == 0 || c.Parked() || !c.Has(s.Self.Key) {
+			continue
+		}
+		reports := s.believed(c)
+		restarted := slices.ContainsFunc(c.Seats, func(held seat.Seat) bool {
+			report, awake := reports[held.Key]
+			return awake && report.Boot != held.Boot
+		})
+		if !restarted && !st.Blank {
+			continue
+		}
+		if o := s.assess(p); restarted && o.wanted && o.possible || s.asksForChange(o) {
+			partitions++
+		}
+	}
+	return partitions
+}

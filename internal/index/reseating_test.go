@@ -1,0 +1,57 @@
+package index_test
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/indextest"
+)
+
+func (s scene) reseating(awake []*indextest.Host) (partitions int) {
+	for _, h := range awake {
+		partitions += h.Server.Reseating()
+	}
+	return partitions
+}
+
+// Keepers go on to the next laptop once `status` says "Nothing to repair".
+func TestASeatWithAnEmptiedDiskIsReportedUntilItServes(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		emptied := s.Hosts[0]
+		emptied.Kill()
+		emptied.Restore(nil)
+		emptied.SetCommit(2 * time.Second)
+		emptied.Start()
+		s.Await(time.Minute, "a report", func() bool { return s.reseating(s.Hosts) > 0 })
+		s.Await(5*time.Minute, "its end", func() bool { return s.reseating(s.Hosts) == 0 })
+		if seat, _ := emptied.Seat(); !seat.Serving || seat.Records == 0 {
+			s.t.Errorf("nothing is reported of %+v", seat)
+		}
+	})
+}
+
+func TestSleepersKeepNoSeatReportedAsCatchingUp(t *testing.T) {
+	for homes, sleepers := range map[int]int{3: 1, 4: 2, 5: 2, 7: 3, 12: 5} {
+		t.Run(strconv.Itoa(homes), func(t *testing.T) {
+			play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				time.Sleep(time.Minute)
+				asleep := s.Seats()[:sleepers]
+				each(asleep, (*indextest.Host).Sleep)
+				time.Sleep(2 * time.Minute)
+				awake := s.except(asleep...)
+				for _, h := range awake[:2] {
+					h.Kill()
+					h.Start()
+					if time.Sleep(3 * time.Minute); s.reseating(awake) > 0 {
+						s.t.Errorf("with %d of %d homes asleep, a restart is reported for good", sleepers, homes)
+					}
+				}
+				each(asleep, (*indextest.Host).Wake)
+			})
+		})
+	}
+}
