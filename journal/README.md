@@ -185,6 +185,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`create-race`](bug-create-race.md): Devices that raced to make a bucket were all told that it existed
 - [`crowded-gateway`](bug-crowded-gateway.md): A backup lost files beside a program that kept adding requests
 - [`curl-silent-put`](bug-curl-silent-put.md): If the node stopped during an upload to a link, `curl -f` exited with 0
+- [`cut-off-client`](bug-cut-off-client.md): A write whose client was cut off can replace that client's next one
 - [`cut-off-seats`](bug-cut-off-seats.md): Given-up seats that cannot know of the rescue go on serving
 - [`damaged-roster`](bug-damaged-roster.md): A damaged roster was never fetched from members who joined by invitation
 - [`dead-before-upgrade`](bug-dead-before-upgrade.md): A laptop that died before its upgrade counted as running, and blocked a rescue
@@ -285,6 +286,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`long-replies`](bug-long-replies.md): Any reply of the index could be 8 MiB
 - [`loosened-checks`](bug-loosened-checks.md): Checks had been loosened after they failed
 - [`lost-folder`](bug-lost-folder.md): A laptop that lost a folder of blocks refused their repair
+- [`lost-key-404`](bug-lost-key-404.md): A month after a rescue, guests take a guest's write for a deletion
 - [`mc-mirror`](bug-mc-mirror.md): `mc mirror -a` copied nothing, and exited with 0
 - [`mc-mv-loses-file`](bug-mc-mv-loses-file.md): `mc mv` between buckets exited with 0, and the file was in neither
 - [`mend-rename`](bug-mend-rename.md): A power cut between two renames discarded a mended index

@@ -20,4 +20,4 @@ Such a disk has all its data, and replacing it would lose that.
 | 1 of 3 laptops, 2 of 5, or all nodes full, with 0 or 300 kB free | 0.1, 0.2 and 0.3; five trials | No node exited. Buckets answered 503, and served within seconds of having room, with no restart. |
 | Each node killed 60 times in its first 260 ms | 0.1 and 0.2 | 155 kills left a half-made file. The next start finished, and left none. |
 
-**What is left.** If all laptops restart at once, one that is full stops the buckets until it has room, since disks that have restarted need more of the seats. Even a file of 0.3 needs room for one commit.
+**What is left.** If all laptops restart at once, one that is full stops the buckets until it has room, since disks that have restarted need more of the seats. Even a file of 0.3 needs room for one commit. That is a case of [one-home-stops-all](bug-one-home-stops-all.md), and `TestThreeSeatsGoOnAfterAPowerCutThoughOneDiskIsFull` is its expected failure.

@@ -26,4 +26,4 @@ with this fix alone, waiting for `status`; see [revoked-midway](bug-revoked-midw
 **Cost.** Writes are refused while fewer than two admitted seats answer, and while a stranded epoch waits for two admitted homes (six, from 40 homes). Each removed laptop gets
 about one call in 10 s from the whole cooperative, for as long as it is listed. One new call, `index.stranded`.
 
-**Left.** Removed seats cannot check that the next seats hold their records, so a lying proposer can leave writes out of a stranded epoch's successor.
+**Left.** Removed seats cannot check that the next seats hold their records, so a lying proposer can leave writes out of a stranded epoch's successor. The README has that under `one-seat-forgets`. It has no test.

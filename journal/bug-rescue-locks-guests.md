@@ -11,6 +11,6 @@
 **Cost.** Guests wait for the owner. Sharing a rescued bucket reads all its entries.
 
 **Limits.** The lost change of grants does not come back. From 30 generations after the rescue, a guest's record under a missing key counts as a deletion for other guests, until the owner shares again:
-a guest could otherwise stop their listings for good.
+a guest could otherwise stop their listings for good. That is [lost-key-404](bug-lost-key-404.md).
 
 **Rejected.** To add the key unasked would give it to a guest whose grant the lost policy had ended. Keys that follow from each other would let two racing policies draw one key for different guests.

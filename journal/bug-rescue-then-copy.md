@@ -13,4 +13,4 @@ and was copied onto itself, as rclone does to set a time. The laptops with the a
 
 **Cost.** The change of metadata is undone, as by any write that was on its way.
 
-**Limit.** A missing write that release 0.1 or 0.2 made is still refused.
+**Limit.** A missing write that release 0.1 or 0.2 made is still refused. The README has that under `rescue-refuses-returning-writes`. It has no test.

@@ -72,6 +72,22 @@ func TestABucketAnswersThoughMostOfItsSeatsSleepAtOnce(t *testing.T) {
 	})
 }
 
+func TestThreeSeatsGoOnAfterAPowerCutThoughOneDiskIsFull(t *testing.T) {
+	if knownbug.Open(t, "one-home-stops-all", `a is "", `) {
+		return
+	}
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		each(s.Hosts, (*indextest.Host).Kill)
+		s.Hosts[0].Start()
+		s.Hosts[0].SetFull(true)
+		each(s.Hosts[1:], (*indextest.Host).Start)
+		time.Sleep(5 * time.Minute)
+		s.expect(s.gw, "a", "1")
+	})
+}
+
 // Sixteen homes never sleep, which is enough. All other lids close within a minute, and presence is as late as on a busy mesh.
 func TestANightIsServedThoughBedtimeTakesAMinute(t *testing.T) {
 	knownbug.Slow(t)

@@ -2,6 +2,7 @@ package object_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -124,6 +125,34 @@ func TestGuestsGetTheKeyOfWritesThatReturnAfterARescue(t *testing.T) {
 		_, err = owner.Share(ctx, bucket, a.Member("friend").Key(), true)
 		want(a.t, err, nil)
 		a.lists(guest, shared, "hers", "his")
+	})
+}
+
+func TestAGuestsWriteUnderALostKeyIsNotTakenForADeletion(t *testing.T) {
+	if knownbug.Open(t, "lost-key-404", `a month later: .*`+object.ErrNoKey.Error()) {
+		return
+	}
+	inAgingAlbum(t, 5, time.Minute, func(a *album) {
+		ctx := a.t.Context()
+		guest, _, shared := a.share("friend", true)
+		a.share("reader", false)
+		gone := a.loseAfter(func() {
+			want(a.t, a.owner.Unshare(ctx, bucket, a.Member("reader").Key()), nil)
+			a.put(guest, shared, "his")
+		})
+		owner, _ := a.gateway("owner")
+		_, err := owner.Grants(ctx, bucket)
+		want(a.t, err, nil)
+		a.wake(gone)
+		guest, _ = a.gateway("friend")
+		_, err = guest.Stat(ctx, shared, "his")
+		want(a.t, err, object.ErrUnavailable)
+
+		time.Sleep((seat.SalvageGenerations + 10) * time.Minute)
+		a.lists(owner, bucket, "his")
+		if _, err = guest.Stat(ctx, shared, "his"); errors.Is(err, object.ErrNoKey) {
+			a.t.Fatalf("a month later: %v", err)
+		}
 	})
 }
 

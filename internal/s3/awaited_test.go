@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
@@ -46,6 +47,19 @@ func TestARequestThatSpansASleepReplacesNoLaterWrite(t *testing.T) {
 				sleeper.expect(200, "PUT", "/box/k", "sent again")
 			})
 		}
+	}
+}
+
+// The client is on another machine, and gives up while the path to the gateway is cut, so its connection seems open.
+func TestARequestWhoseClientWasCutOffReplacesNoLaterWrite(t *testing.T) {
+	if knownbug.Open(t, "cut-off-client", `the object is "stale"`) {
+		return
+	}
+	cutOff, other := twoDesks(t)
+	cutOff.beforeReserve = sync.OnceFunc(func() { other.expect(200, "PUT", "/box/k", "later") })
+	cutOff.do("PUT", "/box/k", "stale")
+	if got := other.expect(200, "GET", "/box/k", "").Body.String(); got != "later" {
+		t.Errorf("the object is %q", got)
 	}
 }
 
