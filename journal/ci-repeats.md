@@ -9,5 +9,6 @@ Each test was run alone, on cores that other work kept busy. The old rates are t
 | `TestPlantedFaultsAreCaught` | 6 of 12 on a starved core | 0 of 50 |
 | `TestALyingWardenNeitherEmptiesACarrierNorSeatsEmptyHosts`, with its guard | not recorded | 0 of 40 |
 | `TestTheRemappingKindIsTheKernels` | 4 of 300 | 0 of 300 |
-
-The warden's mutant, and the two tests of expulsion on real processes, have run only a few times, with no failure. That does not yet rule out their old rates.
+| That test without its guard, which must fail | 17 of 76 passed | 0 of 30 passed |
+| `TestAnExpelledMembersSpaceReturns` | 1 of 6 | 0 of 25 |
+| `TestAnExpulsionIsFairAndCanBeUndone` | 1 of 2 on starved cores | 0 of 25 |

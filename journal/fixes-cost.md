@@ -66,3 +66,18 @@ The same command, with `workloads/cold-peak.json`.
 | Processor seconds of the whole run | 582, 545, 531 | 777, 741, 737 |
 
 The machine's cores were contended in the first run with the fixes. Previews are about 8% slower, which was not traced.
+
+## `evening-peak` at 082ebb9
+
+| Three runs each | 0.3 | With the fixes |
+|---|---|---|
+| On time, % | 99.98, 100, 99.97 | 99.88, 99.27, 99.93 |
+| GET of a preview, median ms | 129, 128, 127 | 139, 131, 136 |
+| LIST of an album | 125, 122, 121 | 128, 168, 148 |
+| PUT of a photo | 273, 289, 277 | 280, 271, 315 |
+| PUT of an original | 1,500, 1,855, 1,602 | 1,661, 1,565, 1,541 |
+| The run's one backup, s | 10.3, 11.6, 9.9 | 10.4, 11.6, 14.5 |
+| A laptop's memory, MB | 38, 37, 38 | 44 |
+| Processor seconds of the whole run | 416, 462, 400 | 498, 537, 500 |
+
+The machine's cores were contended in the second pair. Fewer requests were on time in every pair, which was not traced.
