@@ -29,6 +29,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [The witness meets bucket races, sick disks, nights and upgrades](witness-second-round.md)
 - [The witness fills quotas and disks, removes laptops, and measures its machines](witness-third-round.md)
 - [The witness on the fixes of 0.4](witness-fourth-round.md)
+- [Wider random searches, on the fixes](wider-searches.md)
 - [Old against new at full size, and the bottleneck step by step](old-against-new-full-size.md)
 - [Old against new at full size, in strict turns, up to capacity](old-against-new-capacity.md)
 
