@@ -388,6 +388,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rescue-remade-bucket`](bug-rescue-remade-bucket.md): An object whose metadata was changed after a rescue vanished when the lost laptops returned
 - [`rescue-revives-names`](bug-rescue-revives-names.md): After a rescue, a long-absent laptop brought back deleted names
 - [`rescue-slow`](bug-rescue-slow.md): The last signer's `keyroute rescue` ran for many minutes, and said nothing
+- [`rescue-stops-shared`](bug-rescue-stops-shared.md): Signing a rescue stopped a guest's healthy shared buckets
 - [`rescue-then-copy`](bug-rescue-then-copy.md): A change of metadata after a rescue kept a missing write from coming back
 - [`rescue-unlists-bucket`](bug-rescue-unlists-bucket.md): A rescue of the catalog alone left a bucket out of ListBuckets
 - [`rescue-wait-skipped`](bug-rescue-wait-skipped.md): A restart let a rescue serve before the seats that it gave up had stopped

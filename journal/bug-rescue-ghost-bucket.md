@@ -15,7 +15,7 @@ So no single seat's word takes a policy back. The device now acts as one that ha
 | What | Across a rescue |
 |---|---|
 | Verdicts on deletions | Kept by rescue, but a change of policy looked them up as if there had been none. A running device then took a bucket for deleted that the rescue had kept, and a new one got 503 while a decided closing stayed in the policy. Fixed. |
-| A shared bucket's entry in the catalog | A device went on writing to a bucket whose acceptance was lost, and which its ListBuckets left out. It now reads the entry again once its roster notes a rescue of the catalog. Until then such writes still reach the owner's bucket. |
+| A shared bucket's entry in the catalog | A device went on writing to a bucket whose acceptance was lost, and which its ListBuckets left out. It now reads the entry again once its roster notes a rescue of the catalog. Until the catalog has answered, such writes still reach the owner's bucket: see [rescue-stops-shared](bug-rescue-stops-shared.md). |
 | That the catalog lists an own bucket | See [rescue-unlists-bucket](bug-rescue-unlists-bucket.md). |
 | Versions written or read | Kept by rescue. See [salvage-end-503](bug-salvage-end-503.md). |
 | Copies for listings | Kept by rescue. |
@@ -24,6 +24,6 @@ So no single seat's word takes a policy back. The device now acts as one that ha
 **Tests.** `TestARunningDeviceForgetsABucketThatARescueLost`, `TestRunningDevicesSealUnderNoKeyThatARescueLost`, `TestARunningDeviceForgetsASharedBucketWhoseAcceptanceARescueLost`
 and `TestAChangeOfPolicyAfterARescueFollowsThePresentVerdict`. Each failed without its fix.
 
-**Cost.** After a rescue, one more read for each bucket in a device's memory. A shared bucket's first request then needs the catalog, as it does after a restart.
+**Cost.** After a rescue, one more read for each bucket in a device's memory.
 
 **Rejected.** To use the remembered policy only if a quorum names that very version. A quorum names the highest of its seats' words, so one seat could have kept the lost policy in use.

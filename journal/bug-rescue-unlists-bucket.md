@@ -8,7 +8,7 @@
 
 **Fixed in part.** The owner's first write or change of access now does so after a rescue of the catalog too. `TestABucketWhoseEntryARescueLostIsListedOnceItTakesAWrite` failed without that.
 
-**Cost.** If the catalog has ever been rescued, each run of a gateway reads it once for each bucket that it writes to. If the catalog does not answer, that write waits 5 s and succeeds, and a later one tries again.
+**Cost.** If the catalog has ever been rescued, each run of a gateway reads it once for each bucket that it writes to. If the catalog does not answer, that write waits 5 s and succeeds, and later ones try again without waiting.
 Within 30 generations of the rescue the entry is stored anew, which changes the bucket's date.
 
 **What is left.** A device finds a bucket by a hash of its name, and only the entry holds the name. To list the bucket unasked, policies would have to carry their names, and seats would have to list an owner's buckets.

@@ -27,11 +27,9 @@ type bucket struct {
 	sharedAs string
 	share    atomic.Pointer[format.Share]
 	refused  atomic.Bool // the seats have refused this member since share was last read
-	// foundAfter is the catalog's latest rescue before share was first read.
-	foundAfter uint64
-	listing    *listing.Bucket
-	// listedAfter names the latest rescues, of the bucket and of the catalog, since which that is known to list an own bucket.
-	listedAfter atomic.Uint64
+	listing  *listing.Bucket
+	// entry checks after a rescue that the catalog lists the bucket.
+	entry recheck
 	// hasUploads is set once this gateway knows of a multipart upload here, which may need expiring.
 	hasUploads atomic.Bool
 	idle       map[string]idleUpload // by id, as of the last sweep, which alone uses it

@@ -97,18 +97,20 @@ func (g *Gateway) find(ctx context.Context, name string) (*bucket, error) {
 		return nil, ErrNoBucket
 	}
 	b, known := g.buckets.Get(name)
+	if known && b.ownKeys == nil {
+		b.dropIfUnlisted(ctx)
+		b, known = g.buckets.Peek(name)
+	}
 	switch {
-	case known && (b.ownKeys != nil || b.foundAfter == g.catalogRescue()):
+	case known:
 		return b, nil
 	case !isSharedName(name):
 		return g.ownBucket(name), nil
-	case known: // the rescue may have lost its entry
-		g.buckets.Remove(name)
 	}
 	rescue := g.catalogRescue()
 	b, err := g.sharedBucket(ctx, name)
 	if err == nil {
-		b.foundAfter = rescue
+		b.entry.claimed.Store(rescue)
 	}
 	return b, err
 }

@@ -2,6 +2,7 @@ package object
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"strings"
 
@@ -14,20 +15,28 @@ import (
 // bucket's deletion, and not the removal of its entry. One of the catalog may have lost the entry. If the catalog does not
 // answer, a later write tries again.
 func (b *bucket) relist(ctx context.Context, p *policy, generation uint64) {
-	rescue, before := generation/seat.RecoveryLeap+b.g.catalogRescue(), b.listedAfter.Load()
-	if b.name == catalogName || rescue == before || !b.listedAfter.CompareAndSwap(before, rescue) {
+	if b.name == catalogName {
 		return
 	}
-	linger(ctx, func(ctx context.Context) {
+	b.entry.after(ctx, generation/seat.RecoveryLeap+b.g.catalogRescue(), func(ctx context.Context) error {
 		entry := catalogEntry(b.name, p.floor)
 		listed, err := b.g.catalog.read(ctx, entry)
 		// If the catalog was rescued too, a laptop may yet bring the removal back. A new version outranks that.
 		if err == nil && (!listed.live || listed.lookup.MayBeOvertaken()) {
 			err = b.g.catalog.store(ctx, entry, format.Content{})
 		}
-		if err != nil {
-			b.listedAfter.Store(before)
+		return err
+	})
+}
+
+// dropIfUnlisted has the gateway forget another member's bucket, if a rescue of the catalog has lost its entry.
+func (b *bucket) dropIfUnlisted(ctx context.Context) {
+	b.entry.after(ctx, b.g.catalogRescue(), func(ctx context.Context) error {
+		err := b.loadShare(ctx)
+		if errors.Is(err, ErrNoBucket) {
+			b.g.buckets.Remove(b.sharedAs)
 		}
+		return err
 	})
 }
 

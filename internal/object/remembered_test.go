@@ -1,6 +1,8 @@
 package object_test
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -140,4 +142,54 @@ func TestAWriteReturnsToABucketThatWasDeletedAfterARescue(t *testing.T) {
 		a.wake(gone)
 		a.lists(a.owner, bucket, "k")
 	})
+}
+
+// rescuing has a rescue of one bucket's partition noted, whose seats do not serve yet.
+type rescuing struct {
+	index.Index
+	bucket index.Bucket
+	signed *atomic.Bool
+}
+
+func (r rescuing) LastRescue(partition uint16) uint64 {
+	if r.signed.Load() && partition == r.bucket.Partition() {
+		return 1
+	}
+	return 0
+}
+
+func (r rescuing) GetHinted(ctx context.Context, b index.Bucket, name index.Name, hint func(index.Record)) (index.Lookup, error) {
+	if r.signed.Load() && b == r.bucket {
+		time.Sleep(10 * time.Second)
+		return index.Lookup{}, index.ErrNoQuorum
+	}
+	return r.Index.GetHinted(ctx, b, name, hint)
+}
+
+func TestBucketsGoOnWhileTheirCatalogsRescueWaits(t *testing.T) {
+	for _, member := range []string{"friend", "owner"} {
+		t.Run(member, func(t *testing.T) {
+			inAlbum(t, 5, func(a *album) {
+				_, _, name := a.share("friend", true)
+				if member == "owner" {
+					name = bucket
+				}
+				secret := a.Member(member)
+				seats := rescuing{a.Gateway(member), index.Bucket{Owner: secret.Key(), Salt: seal.NewMember(secret).Salt("")}, new(atomic.Bool)}
+				g, slow := object.New(object.Config{Member: secret, Index: seats}), 0
+				want(a.t, emptyPut(g, name, "k")(a.t.Context()), nil)
+				seats.signed.Store(true)
+				for range 3 {
+					began := time.Now()
+					if want(a.t, emptyPut(g, name, "k")(a.t.Context()), nil); time.Since(began) > time.Second {
+						slow++
+					}
+					time.Sleep(15 * time.Second)
+				}
+				if slow > 1 {
+					a.t.Fatal(slow, "writes waited for the catalog")
+				}
+			})
+		})
+	}
 }
