@@ -65,7 +65,7 @@ func (d *Desk) Rescue(ctx context.Context, text string, sign, withoutRemoved boo
 	if err := node.Post(ctx, "/v1/rescue", codec.Marshal(plan), nil); err != nil {
 		return errors.Join(err, errors.New("some partitions may have restarted: run `keyroute rescue` to see what is left"))
 	}
-	say(d.out, "The %d partitions are restarting from the copies that are left. Restart your devices, so that their listings forget what was lost.", len(cases))
+	say(d.out, "The %d partitions are restarting from the copies that are left.", len(cases))
 	if wait := rescue.DescribeWait(cases, d.hostNamer()); wait != "" {
 		say(d.out, "%s", wait)
 	}
