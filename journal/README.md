@@ -295,6 +295,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`metered-forwards`](bug-metered-forwards.md): A metered host carried other members' data over the trees
 - [`misled-gateway`](bug-misled-gateway.md): A gateway that had believed lying founders never found the true seats
 - [`mixed-generations`](bug-mixed-generations.md): Hosts with different `generation` settings kept partitions frozen
+- [`mixed-generations-freeze`](bug-mixed-generations-freeze.md): A crash as a short generation ended froze a partition whose third seat had a long one
 - [`morning-needs-witness`](bug-morning-needs-witness.md): Two live seats of three waited for a witness
 - [`most-seats`](bug-most-seats.md): Homes that hold most of a partition's seats can hide its writes
 - [`mutual-sleepers`](bug-mutual-sleepers.md): Two nodes that took each other for asleep could not meet over the trees
