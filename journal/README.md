@@ -363,6 +363,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`remade-unlisted`](bug-remade-unlisted.md): After a rescue, ListBuckets left out a bucket that held objects
 - [`remap-test`](bug-remap-test.md): The test of the remapping NAT gave each packet half a second
 - [`removed-disk-mended`](bug-removed-disk-mended.md): "Nothing to repair" as soon as a removed laptop's disk was mended
+- [`removed-disk-put-back`](bug-removed-disk-put-back.md): Just after a removed laptop's disk was put back, `status` said to switch off the only copies
 - [`removed-disk-unplugged`](bug-removed-disk-unplugged.md): "Nothing to repair" while a removed laptop missed the disk with the only copies
 - [`removed-doctor`](bug-removed-doctor.md): `doctor` told the keeper of a removed laptop to offer more disk
 - [`removed-naps`](bug-removed-naps.md): After a nap of removed laptops, `status` said "Nothing to repair" while they had the only copies

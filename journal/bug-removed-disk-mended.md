@@ -10,6 +10,8 @@
 - A host whose own disk was out of sight when a laptop was lost never doubted its volumes. It now does once it sees them.
 - Blocks refused for their writer's quota were filed with garbage, and so dropped out of "only on removed laptops".
 
+A laptop that took blocks without its disk [shows that disk late](bug-removed-disk-put-back.md), which is open.
+
 **What lost.** Refusing to answer at all. A disk that only takes no writes, or the new disk in place of a missing one, may have last copies to give.
 
 **Cost.** Such a laptop gets a call a minute from each host, and lists its disk every five minutes, or every minute while the listing fails.

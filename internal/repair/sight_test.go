@@ -11,6 +11,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/fixture"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/pace"
 )
@@ -61,6 +62,28 @@ func TestARemovedLaptopIsAskedAgainOnceItSeesItsBlocks(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The bare mount point has taken a block, so with the disk back the laptop still misses one. It is not restarted.
+func TestADiskThatIsPutBackOnARemovedLaptopIsSoonCopied(t *testing.T) {
+	if knownbug.Sometimes(t, "removed-disk-put-back", "nobody has seen the blocks") {
+		return
+	}
+	withCooperative(t, 4, func(c *cooperative) {
+		r := c.ranking(0, 4)
+		blocks := c.store(0, 3, r[0])
+		r[0].kill()
+		back := c.hide(filepath.Join(r[0].dir, "blocks"), mountPoint)
+		r[0].start()
+		c.store(0, 1, r...)
+		c.roster.Remove(r[0].Key)
+		time.Sleep(30 * time.Second)
+		back()
+		time.Sleep(3 * time.Minute)
+		if !c.heldWithout(r[:1], blocks) && count(r[1:], func(h *host) bool { return h.Progress().Short.OnRemoved > 0 }) == 0 {
+			c.Errorf("nobody has seen the blocks on the disk that is back: %v", r[0].Unseen())
+		}
+	})
 }
 
 func TestARemovedLaptopWhoseDiskIsGoneForGoodGivesWhatItHas(t *testing.T) {
