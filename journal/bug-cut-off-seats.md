@@ -11,7 +11,7 @@ Found by the model that fixed [after-rescue](bug-after-rescue.md), and by a mode
 
 The last two also take a roster with no note of the rescue: see [second-rescue-fork](bug-second-rescue-fork.md).
 
-**Fix.** A gateway forgot a rescue when it restarted, which `keyroute rescue` asks for. It now stores each partition's count of rescues before it uses an answer, and uses none from an epoch with fewer.
+**Fix.** A gateway forgot a rescue when it restarted, which `keyroute rescue` then asked for. It now stores each partition's count of rescues before it uses an answer, and uses none from an epoch with fewer.
 It asks the ranking instead. If half of the homes lack the rescue, even without any one laptop, that was a lie or has been lost, and the device forgets it.
 
 **Tests.** `TestADeviceThatHasSeenARescueNeverUsesTheSeatsThatItGaveUp` has a guard. See also `TestADeviceForgetsARescueThatTheHostsDisprove`. `TestGivenUpSeatsThatStayAwakeServeNothing` has a device that has not seen the rescue, and is marked as open.

@@ -128,3 +128,17 @@ I am a model reader who wrote none of these changes. The verdicts come from read
 I ran clients on real processes against objects whose room was used up, which took 112 to 134 copies. These succeeded, and gave the object new room: rclone's `touch` and its `copy` of a changed time,
 `aws s3 cp` with `--metadata` or the directive REPLACE, s3cmd's `modify` of a header or the class, `touch`, `chmod` and `chown` on s3fs, and `mc cp` with `--attr` or `--storage-class`.
 rclone does not offer `settier` with our settings. Only `aws s3 cp --storage-class` onto itself got the 503, and exited with 1. A script must repeat that on one object over 32 times in a day, or in the month after a rescue, to meet it.
+
+## `20c2ba4`, `8d8cc65`, `87e5a3d` and `7e15655`
+
+I am a model reader who wrote none of these changes. The verdicts come from reading, unless a row names a run.
+
+| Test | Change | Verdict |
+|---|---|---|
+| Eleven tests of the fence and its leases | `playUnnoted` keeps notes of rescues out of their roster. Their steps, waits and checks are the same. | As strict. A note would now stop the seats by itself, and hide a fault in the rules that they test. Their 13 guards ran, and each removed rule failed its test. |
+| The same | I ran them once with the notes. | Ten pass. `TestARescueOutwaitsALease` gets a 503 where it wants the leased seats to serve, as the shared roster shows them the note across the cut. None gave an old answer. |
+| `quiet`, in the tests of repair | A host that has asked a removed laptop only in part is not quiet. | Follows: `status` withholds its word then too, while that laptop answers. |
+| `TestNothingToRepairNeedsEveryCopyAccountedFor` | Four more cases. The old ones are unchanged. | Stricter |
+| `typing`, `testS3cmd` | A pause after each piece that is typed; a shared helper. | As strict |
+
+`7e15655` only adds tests.
