@@ -223,6 +223,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`forged-rescue-note`](bug-forged-rescue-note.md): Two lying homes can make a rescue necessary
 - [`forgotten-share`](bug-forgotten-share.md): A guest's devices disagreed on whether a shared bucket existed
 - [`forgotten-while-lapsed`](bug-forgotten-while-lapsed.md): A guest's devices disagreed on a shared bucket that was forgotten while its owner was out
+- [`fork-outlasts-note`](bug-fork-outlasts-note.md): Given-up seats that had become sure went on serving after the rescue's note reached them
 - [`former-guest-unsalvaged`](bug-former-guest-unsalvaged.md): After a rescue, a former guest's writes never came back
 - [`former-members-bucket`](bug-former-members-bucket.md): A guest could not drop a former member's bucket for a year
 - [`founders-retired`](bug-founders-retired.md): Once the founding laptops were replaced, a device that started got 503

@@ -9,7 +9,7 @@ Found by the model that fixed [after-rescue](bug-after-rescue.md), and by a mode
 2. They wake while the rest sleep, and are half of the roster that they know, as laptops were added or revoked meanwhile.
 3. They wake while the rest sleep, and make half with a holder of the rescue that was restored from an image.
 
-The last two also take a roster with no note of the rescue: see [second-rescue-fork](bug-second-rescue-fork.md).
+The last two also take a roster with no note of the rescue: see [second-rescue-fork](bug-second-rescue-fork.md). After revocations, the second [outlasts the note](bug-fork-outlasts-note.md), and misleads gateways that reach every laptop.
 
 **Fix.** A gateway forgot a rescue when it restarted, which `keyroute rescue` then asked for. It now stores each partition's count of rescues before it uses an answer, and uses none from an epoch with fewer.
 It asks the ranking instead. If half of the homes lack the rescue, even without any one laptop, that was a lie or has been lost, and the device forgets it.

@@ -5,7 +5,7 @@ Before that fix a listing was kept for only a minute, and the tester's script pa
 
 **How it showed.** A laptop started without the disk under `blocks/`, took a block into the bare mount point, and was revoked. Its keeper put the disk back. 90 s later no block had been fetched.
 `status` said to mend the laptop if `status --all` found something missing or unreadable, and otherwise to switch it off. That found only objects short of a copy, as the laptop served them.
-With it off, 10 of 23 acknowledged objects got 503, and `status` said "Nothing to repair". To wipe it then would lose them.
+With it off, 10 of 23 acknowledged objects got 503, and `status` said "Nothing to repair". To wipe it then would lose them. That was so in 2 runs of 2. In a third it was left running, and its blocks had been copied 262 s after the disk's return.
 
 **Cause.** The mount point got a mark of its own, which the disk hides, so the laptop goes on missing a disk. `serveHoldings`, in `internal/repair/salvage.go`, keeps a blind answer for five minutes while the laptop stays blind.
 The hosts get the old digests, so they neither fetch the blocks nor report them as only on a removed laptop.

@@ -1,6 +1,6 @@
 # Seats that a rescue gave up served again once its own seats were revoked
 
-**Fixed**, if the roster has a note of the rescue. Found by a model tester of the core, on real processes.
+**Fixed**, if the roster has a note of the rescue while the seats are in doubt. Found by a model tester of the core, on real processes.
 
 **How it showed.** Of five homes, two were lost and the rest rescued. Two of those then died and were revoked, and the first two came back. They gave old answers and took writes, beside the laptop that held the rescue. `keyroute rescue` no longer listed the partition.
 
@@ -13,4 +13,4 @@ See also `TestAHostThatClaimsARescueWhichTheRosterLacksStopsNothing`. The tests'
 
 **Cost.** Two outages: [forged-rescue-note](bug-forged-rescue-note.md) and [rescue-not-believed](bug-rescue-not-believed.md).
 
-**Left.** Seats that never doubted, or whose roster has no note, are [cut-off-seats](bug-cut-off-seats.md). An earlier release's rescue gets its note only once two of its homes have been upgraded.
+**Left.** Seats that never doubted, or whose roster has no note, are [cut-off-seats](bug-cut-off-seats.md). A note that comes later [does not stop them](bug-fork-outlasts-note.md). An earlier release's rescue gets its note only once two of its homes have been upgraded.

@@ -72,6 +72,30 @@ func TestGivenUpSeatsServeNothingWhileTheLastHolderOfTheRescueIsAway(t *testing.
 	})
 }
 
+// The given-up seats become sure by a roster with no note. Then the note and the rescue's last holder reach them.
+func TestGivenUpSeatsStopServingOnceTheNoteReachesThem(t *testing.T) {
+	if knownbug.Sometimes(t, "fork-outlasts-note", `a is "old"`) {
+		return
+	}
+	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+		dead, survivor := s.loseTwoPairs()
+		survivor.Kill()
+		p := s.Bucket.Partition()
+		note := map[uint16]uint64{p: s.Roster.Current().LastRescue(p)}
+		s.Roster.ForgetRescues()
+		s.Dismiss(dead...)
+		time.Sleep(time.Minute)
+		if err := s.Roster.NoteRescues(survivor.Secret, note); err != nil {
+			s.t.Fatal(err)
+		}
+		survivor.Start()
+		time.Sleep(5 * time.Minute)
+		if got, err := s.get(s.Gateway("owner"), "a"); err == nil && got != "new" {
+			s.t.Fatalf("a is %q", got)
+		}
+	})
+}
+
 func TestGivenUpSeatsDoNotStandInTheWayOfASecondRescue(t *testing.T) {
 	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
 		dead, _ := s.loseTwoPairs()
