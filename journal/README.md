@@ -390,6 +390,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rescue-refuses-returning-writes`](bug-rescue-refuses-returning-writes.md): After a rescue from older copies, returning overwrites and deletions were refused
 - [`rescue-remade-bucket`](bug-rescue-remade-bucket.md): An object whose metadata was changed after a rescue vanished when the lost laptops returned
 - [`rescue-revives-names`](bug-rescue-revives-names.md): After a rescue, a long-absent laptop brought back deleted names
+- [`rescue-seat-keeps-failed-write`](bug-rescue-seat-keeps-failed-write.md): A seat of a rescue from older copies kept its failed writes
 - [`rescue-slow`](bug-rescue-slow.md): The last signer's `keyroute rescue` ran for many minutes, and said nothing
 - [`rescue-stops-shared`](bug-rescue-stops-shared.md): Signing a rescue stopped a guest's healthy shared buckets
 - [`rescue-then-copy`](bug-rescue-then-copy.md): A change of metadata after a rescue kept a missing write from coming back

@@ -43,6 +43,13 @@ On real processes, with a laptop that left 30 s after 50 changes, none came back
 
 **Still open.** A digest covers all or nothing. So a laptop that left within about 10 s of a write to the partition, or with a failed one, or under an earlier release, still cannot vouch for its last two generations.
 `TestTheLastWritesOfASeatThatLeftEarlyComeBackAfterARescueFromOlderCopies` is the expected failure. For the very last write no record can help: the laptop holds the same whether or not the other seats got it.
+The write may be to any bucket of the partition. Two more things void the digest; both were read in the code, and not run:
+
+- It counts tombstones. A laptop that hears of a later generation before the rescue, and drops one that has expired, no longer has the agreed records.
+- A seat of the rescue copies from the others before it follows the rescue and seals its digest. It [now compares the digest first](bug-rescue-seat-keeps-failed-write.md), and keeps what that shows in place.
+  But if it has copied anything, and must then start again or set records aside for a later seat, only its date is left.
+
+A seat of the rescue that compares its copy only after another has taken the rescue is held to the same proof as a laptop that returns.
 
 These were worked through, and not built:
 

@@ -121,8 +121,14 @@ func (s scene) seatUnheard(laptop *indextest.Host, generation time.Duration) {
 
 // rescueFromOlderCopies has the rest start and hear of the last epoch, but loses its seats before they have copied its records.
 func (s *scene) rescueFromOlderCopies(seated, rest []*indextest.Host, generation time.Duration) {
-	news := wire.News{Partition: s.Bucket.Partition(), Chain: s.chainOf(seated[2])}
-	each(seated[:2], (*indextest.Host).Sleep)
+	s.loseSeatsUncopied(seated, rest)
+	s.rescueAndWait(generation)
+}
+
+func (s *scene) loseSeatsUncopied(seated, rest []*indextest.Host) {
+	last := seated[len(seated)-1]
+	news := wire.News{Partition: s.Bucket.Partition(), Chain: s.chainOf(last)}
+	each(seated[:len(seated)-1], (*indextest.Host).Sleep)
 	s.only()
 	start(rest...)
 	for _, h := range rest {
@@ -131,8 +137,11 @@ func (s *scene) rescueFromOlderCopies(seated, rest []*indextest.Host, generation
 			return held.Epoch() >= news.Chain.Epoch()
 		})
 	}
-	seated[2].Sleep()
+	last.Sleep()
 	s.drop(nil)
+}
+
+func (s *scene) rescueAndWait(generation time.Duration) {
 	s.rescue()
 	s.Await(generation+5*time.Minute, "the end of the lost seats' leases", s.Converged)
 	s.gw = s.Gateway("owner")

@@ -361,6 +361,21 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestForgottenWriteDoesNotReturnWithItsSeat",
 	},
 	{
+		"a rescue's seat gives up what a later copy shows to have failed", "copies/gather.go",
+		"matched[key].Shows(own.Generation) &&", "false &&",
+		"TestARescuesSeatGivesUpAFailedWriteThatALaterCopyLacks",
+	},
+	{
+		"an earlier copy shows no failure", "copies/gather.go",
+		"wire.Date{Passed: d[inPlace].Passed, Sure: true}", "wire.Date{Passed: math.MaxUint32, Sure: true}",
+		"TestARescuesSeatKeepsItsLastWritesIfNoCopyIsLater",
+	},
+	{
+		"a rescue's seat keeps what its digest shows", "copies/gather.go",
+		"s.vouches(next.Partition)", "s.dateOf(next.Partition)",
+		"TestARescuesLateSeatKeepsTheWritesThatItsDigestShows",
+	},
+	{
 		"a rescue takes an old record from two homes", "copies/gather.go",
 		"return !forgotten && !planted", "return (forgotten || true) && !planted",
 		"TestRescueRevivesNoForgottenWrite",

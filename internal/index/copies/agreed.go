@@ -15,6 +15,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -133,4 +134,16 @@ func (s *Copier) agreedUpTo(p uint16) (generation uint64) {
 		return nil
 	})
 	return generation
+}
+
+// vouches is the date of the copy as it is at this moment, for a host that has yet to follow the rescue and to seal its agreement.
+func (s *Copier) vouches(p uint16) wire.Date {
+	date := s.dateOf(p)
+	_ = s.Store.View(p, func(tx *store.Tx) error { // what cannot be read shows nothing
+		if a := agreements(tx)[p]; a.holds(tx.State().Config) || a.Digest == digest(tx) {
+			date.Agreed = a.Generation
+		}
+		return nil
+	})
+	return date
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"keyroute.example/keyroute/internal/index/jury"
@@ -77,6 +78,12 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 		own, _ := record.Decode(tx.Get(item.Key).Body) // there may be none
 		return item.Version.IsZero() && next.Outlived(own.Generation)
 	}
+	// After a stale rescue, the seats would take these from an offer too.
+	ours := s.vouches(next.Partition)
+	shown := func(own record.Signed, item record.Item) bool {
+		theirs, _ := record.Decode(item.Body) // it has been verified
+		return next.Stale() && ours.Shows(own.Generation) && !yields(own, theirs, next)
+	}
 	// This host's own such records must pass the same test, so it first sets them aside.
 	setAside := func(from identity.Key, take func(*store.Tx, record.Item) bool) error {
 		pl := s.puller(from, wire.Source{Partition: next.Partition, Epoch: h.Said[s.Self.Key].Epoch()}, Mirror, pace.Copy)
@@ -93,12 +100,32 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 			held := tx.Get(item.Key)
 			own, _ := record.Decode(held.Body) // there may be none
 			return item.Version.Compare(held.Version) > 0 || undoneDeletion(own.Record, before) || undoesAmendment(own, item, next) ||
-				hosts[i] == base && outlived(tx, item) || !item.Version.IsZero() && !intact(held)
+				hosts[i] == base && outlived(tx, item) || !item.Version.IsZero() && !intact(held) && !shown(own, item)
 		})
 		if err != nil && hosts[i] == base {
 			return err
 		} else if err != nil {
 			s.Log.Debug("no seat to compare with for a rescue", "partition", next.Partition, "error", err)
+		}
+	}
+	if next.Stale() && !seated(s.Self.Key) {
+		// With no seat's copy, an old record may be the last of an acknowledged write. It has failed only if a copy
+		// that would have it has an earlier one instead.
+		matched := s.latestFirst(ctx, hosts, seated, next)
+		for _, key := range hosts {
+			if key == s.Self.Key || matched[key].Passed == 0 || ours.Sure && matched[key].Passed <= ours.Passed {
+				continue
+			}
+			err := setAside(key, func(tx *store.Tx, item record.Item) bool {
+				held := tx.Get(item.Key)
+				own, _ := record.Decode(held.Body) // there may be none
+				return !item.Version.IsZero() && item.Version.Compare(held.Version) < 0 &&
+					matched[key].Shows(own.Generation) && !intact(held) && !shown(own, item)
+			})
+			if err == nil {
+				break
+			}
+			s.Log.Debug("a later copy could not be compared with for a rescue", "partition", next.Partition, "host", key.Short(), "error", err)
 		}
 	}
 	survives := slices.ContainsFunc(hosts, func(key identity.Key) bool {
@@ -137,4 +164,23 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 		}
 	}
 	return nil
+}
+
+// latestFirst sorts the hosts, after the seated ones, by when they last had all that the seats had, and returns those dates.
+// For a name that this host lacks, the first record to come is taken.
+func (s *Copier) latestFirst(ctx context.Context, hosts []identity.Key, seated func(identity.Key) bool, next seat.Config) map[identity.Key]wire.Date {
+	matched := map[identity.Key]wire.Date{}
+	for _, key := range slices.DeleteFunc(slices.Clone(hosts), seated) {
+		if d, err := s.askDates(ctx, key, next); err == nil && d[inPlace].Sure && d[inPlace].Complete {
+			matched[key] = wire.Date{Passed: d[inPlace].Passed, Sure: true} // an agreed digest says nothing of later writes
+		}
+	}
+	rank := func(key identity.Key) uint64 {
+		if seated(key) {
+			return math.MaxUint64
+		}
+		return matched[key].Passed
+	}
+	slices.SortStableFunc(hosts, func(a, b identity.Key) int { return cmp.Compare(rank(b), rank(a)) })
+	return matched
 }
