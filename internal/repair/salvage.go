@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -44,7 +45,8 @@ type salvageFile struct {
 type lastHoldings struct {
 	sync.Mutex
 	holdings
-	at time.Time
+	at  time.Time
+	why string // it could not show everything; a disk that is put back may only change this
 }
 
 // turn is when to call a removed laptop next.
@@ -166,9 +168,10 @@ func (s *Service) serveHoldings(context.Context, identity.Key, struct{}) (holdin
 	h := &s.lastHoldings
 	h.Lock()
 	defer h.Unlock()
-	before, _ := s.sight()
-	if age := time.Since(h.at); before != h.Sight || age > partLife || age > holdingsLife && (before == whole || s.stock.failure() != nil) {
-		h.at, h.holdings = time.Now(), holdings{}
+	before, unseen := s.sight()
+	why := fmt.Sprint(unseen)
+	if age := time.Since(h.at); before != h.Sight || why != h.why || age > partLife || age > holdingsLife && (before == whole || s.stock.failure() != nil) {
+		h.at, h.why, h.holdings = time.Now(), why, holdings{}
 		all, err := s.stock.scan()
 		s.stock.noteVolumes(all)
 		for _, v := range slices.Sorted(maps.Keys(all)) {

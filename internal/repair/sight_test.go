@@ -11,7 +11,6 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/fixture"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/pace"
 )
@@ -66,9 +65,6 @@ func TestARemovedLaptopIsAskedAgainOnceItSeesItsBlocks(t *testing.T) {
 
 // The bare mount point has taken a block, so with the disk back the laptop still misses one. It is not restarted.
 func TestADiskThatIsPutBackOnARemovedLaptopIsSoonCopied(t *testing.T) {
-	if knownbug.Sometimes(t, "removed-disk-put-back", "nobody has seen the blocks") {
-		return
-	}
 	withCooperative(t, 4, func(c *cooperative) {
 		r := c.ranking(0, 4)
 		blocks := c.store(0, 3, r[0])

@@ -71,7 +71,7 @@ func (r *Repair) noteShort(view roster.View, homes []Home, heard, removed map[id
 		r.Answer = Answer{Notice, "Unknown: a removed laptop has blocks whose new holders do not answer."}
 	case sick != "":
 		r.Answer = Answer{Notice, "Unknown: " + sick + ", so it may have blocks that no other has. " +
-			"Mend it if a member's `keyroute status --all` finds something missing or unreadable. Otherwise switch that laptop off."}
+			"Mend it if a member's `keyroute status --all` finds something missing, unreadable or short of a copy. Otherwise switch that laptop off."}
 		return
 	default:
 		return
