@@ -81,3 +81,18 @@ The machine's cores were contended in the first run with the fixes. Previews are
 | Processor seconds of the whole run | 416, 462, 400 | 498, 537, 500 |
 
 The machine's cores were contended in the second pair. Fewer requests were on time in every pair, which was not traced.
+
+## `cold-peak` at a378046
+
+| Three runs each | 0.3 | With the fixes |
+|---|---|---|
+| On time, % | 99.95, 100, 99.95 | 100, 99.93, 100 |
+| GET of a preview, median ms | 130, 128, 128 | 134, 128, 133 |
+| LIST of an album | 125, 134, 127 | 182, 142, 160 |
+| PUT of a photo | 276, 302, 288 | 276, 267, 273 |
+| PUT of an original | 1,533, 1,498, 1,608 | 1,491, 1,605, 1,592 |
+| The run's one backup, s | 10.3, 10.2, 14.4 | 9.6, 15.2, 9.0 |
+| A laptop's memory, MB | 38, 38, 39 | 45, 44, 45 |
+| Processor seconds of the whole run | 607, 536, 579 | 717, 640, 677 |
+
+The machine's cores were contended in the first run with the fixes. Later fixes touch only rescues and removed laptops.
