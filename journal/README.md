@@ -30,6 +30,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [The witness fills quotas and disks, removes laptops, and measures its machines](witness-third-round.md)
 - [The witness on the fixes of 0.4](witness-fourth-round.md)
 - [Wider random searches, on the fixes](wider-searches.md)
+- [The last check of the promises](promises-checked-last.md)
 - [Old against new at full size, and the bottleneck step by step](old-against-new-full-size.md)
 - [Old against new at full size, in strict turns, up to capacity](old-against-new-capacity.md)
 
@@ -453,6 +454,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`slow-reader`](bug-slow-reader.md): A steady reader at 64 kbit/s was cut off as stalled
 - [`slow-refusal`](bug-slow-refusal.md): A bucket whose seats slept took 10 s to refuse
 - [`slow-removed-laptop`](bug-slow-removed-laptop.md): Nothing was copied from a removed laptop on a slow line
+- [`slow-repair-start`](bug-slow-repair-start.md): A few blocks got their third copy late, on saturated cores
 - [`slow-seat-move`](bug-slow-seat-move.md): A seat's move sometimes took over two seconds
 - [`small-answers`](bug-small-answers.md): Six small ways in which S3's answers were wrong
 - [`small-fourth-home`](bug-small-fourth-home.md): A fourth, smaller home stopped every write

@@ -11,3 +11,6 @@
 `TestANewDeviceBelievesARescueThatOnlyHalfOfTheHomesStillHold` is the expected failure.
 
 **Rejected.** To believe a rescue because the roster notes it, or to count removed laptops' votes, would let colluders who can sign a plan take any partition. A hearing sees the same in both cases.
+
+**On real processes.** A model tester of the fix met it after one revocation among five homes, in 2 runs of 4, and in the one run before the fix. The returned laptops' writes were not handed in, while `status` called the data safe. The way out worked, in one run.
+That tester also saw five plans for a second rescue refused over three minutes, once, with every holder off and two laptops just added. With generations of 20 s none went through. Neither was traced.
