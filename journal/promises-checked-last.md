@@ -6,39 +6,39 @@ Since then only a message and the fix of [`removed-disk-put-back`](bug-removed-d
 In the last check from outside, 19 of the 65 promises held, 38 are broken, and 8 were not checked on this build.
 One scene failed, as third copies came late (P3, P4). The other broken promises are those of the README's known issues. No run showed a lost write or a wrong answer.
 
-The unchanged program ran as separate processes on loopback, from 12:37 to 12:56 UTC on 7 January 2027. The machine was overloaded: its load was 64 to 235 on 32 cores. So nothing here measures speed.
+The unchanged program ran as separate processes on loopback, from 12:37 to 12:56 UTC on 7 January 2027. The machine was overloaded: its load was 62 to 235 on 32 cores. So nothing here measures speed.
 
 ## The promises
 
 A promise counts as broken if a row of the README's known issues breaks it, even within a limit that the manual admits. Those bugs come from reading that list: these runs did not try to show them.
-"All scenes" are the 32 that held and have a record, with 340,317 requests. "Held" means only that these runs saw no violation. Known issues that break none of the 65: `split-paste`.
+"All scenes" are the 35 that held and have a record, with 391,345 requests. "Held" means only that these runs saw no violation. Known issues that break none of the 65: `split-paste`.
 
 | Promise | Result | Bugs, runs and counts |
 |---|---|---|
 | P1 Two homes at acknowledgement | Held | All scenes: 3,817 blocks were in two homes when acknowledged. `power-cuts+reboots` (24,513 requests) |
 | P2 Survives a lost home | **Broken** | `unknown-rescue`, `rescue-seat-keeps-failed-write`, `several-old-disks`, `one-seat-forgets`. Otherwise held: `night-loss+reboots` (616 requests), `dark-homes` (9,053 requests) |
-| P3 A third copy follows | **Broken** | Late in `lost-restart+reboots`, for 21 blocks: see below. It is no known issue, but the manual admits a lag of minutes. Otherwise held: all scenes, 19,385 live blocks in three homes |
+| P3 A third copy follows | **Broken** | Late in `lost-restart+reboots`, for 21 blocks: see below. It is now `slow-repair-start`. Otherwise held: all scenes, 20,397 live blocks in three homes |
 | P4 Lost copies are replaced | **Broken** | Late in `lost-restart+reboots`; `newcomer-loses-devices`, `repair-room`. Otherwise held: `dark-homes` (9,053 requests) |
 | P5 503 without two homes | Held | `asleep` (8,322 requests) |
-| P6 Failed writes replace nothing later | **Broken** | `cut-off-client`, `failed-write-after-copy`, `rescue-seat-keeps-failed-write`. Otherwise held: all scenes, 1,784,174 looks at a key |
-| P7 Refused writes have no effect | Held | All scenes: 10,704 answers of 403, 787 of 501 and 293 of `SlowDown` |
-| P8 Damaged uploads | Held | All scenes: 601 damaged uploads refused |
-| P9 Buckets are atomic | **Broken** | `deleted-before-return`, `rescue-ends-upload`. Otherwise held: all scenes, 542 racing buckets |
+| P6 Failed writes replace nothing later | **Broken** | `cut-off-client`, `failed-write-after-copy`, `rescue-seat-keeps-failed-write`. Otherwise held: all scenes, 1,878,131 looks at a key |
+| P7 Refused writes have no effect | Held | All scenes: 11,198 answers of 403, 826 of 501 and 293 of `SlowDown` |
+| P8 Damaged uploads | Held | All scenes: 643 damaged uploads refused |
+| P9 Buckets are atomic | **Broken** | `deleted-before-return`, `rescue-ends-upload`. Otherwise held: all scenes, 567 racing buckets |
 | P10 The phrase recovers all | **Broken** | `rescue-unlists-bucket`, `guest-write-unlisted`. Otherwise held: `roster` (11,932 requests) |
 | P11 Upgrades | Held | `upgrade` (8,944 requests). See the upgrades below. `one-home-stops-all` can make a rescue necessary |
-| P12 Collection | Held | All scenes: 32,343 keys read back, and 2,419 MB collected |
+| P12 Collection | Held | All scenes: 33,785 keys read back, and 2,419 MB collected |
 | P13 A day for a read | Not checked | `straddle` was cut off |
 | P14 Multipart uploads | **Broken** | `rescue-ends-upload`. Otherwise held: `wide-storm` (10,871 requests) |
 | P15 Retiring | **Broken** | `false-liars`. Otherwise held: `retire` (10,793 requests) |
 | P16 Expelling | Held | `roster` (11,932 requests). A handover was not played |
 | P17 Former members | Not checked | No scene lasts for weeks. The roster's own tests passed (`go-roster`) |
 | P18 Rescue | **Broken** | `unknown-rescue`, `rescue-refuses-returning-writes`, `rescue-seat-keeps-failed-write`, `cut-off-seats`, `deleted-before-return`, `rescue-not-believed`. Otherwise held: `rescue-return` (18,305 requests), `rescue+reboots` (27,791 requests), `wide-rescue+reboots` (40,694 requests), `rescue-night` (923 requests) |
-| P19 Fresh reads | **Broken** | `cut-off-seats`, `unknown-rescue`, `rescue-refuses-returning-writes`, `lost-key-404`, `several-old-disks`, `one-seat-forgets`, `most-seats`, `backdated-conditions`. Otherwise held: all scenes, 1,784,174 looks at a key |
+| P19 Fresh reads | **Broken** | `cut-off-seats`, `unknown-rescue`, `rescue-refuses-returning-writes`, `lost-key-404`, `several-old-disks`, `one-seat-forgets`, `most-seats`, `backdated-conditions`. Otherwise held: all scenes, 1,878,131 looks at a key |
 | P20 Fresh listings | **Broken** | `cut-off-seats`, `unknown-rescue`, `several-old-disks`, `one-seat-forgets`, `writer-edits-listing`, `bumped-date`, `sync-slow-clock`. Otherwise held: as P19 |
 | P21 Buckets' existence | **Broken** | `rescue-unlists-bucket`, `guest-write-unlisted`. Otherwise held: `races` (8,973 requests) |
 | P22 One winner | **Broken** | `cut-off-seats`, `unknown-rescue`, `rescue-refuses-returning-writes`, `several-old-disks`. Otherwise held: as P19 |
-| P23 One version in a read | Held | All scenes, 340,317 requests |
-| P24 An outage is no 404 | **Broken** | `lost-key-404`. Otherwise held: all scenes, 36,868 answers of `NoSuchKey` |
+| P23 One version in a read | Held | All scenes, 391,345 requests |
+| P24 An outage is no 404 | **Broken** | `lost-key-404`. Otherwise held: all scenes, 49,105 answers of `NoSuchKey` |
 | P25 503 within 15 s | **Broken** | `get-breaks-off`. Otherwise held: `asleep` (8,322 requests) |
 | P26 503 after 45 s | Held | All scenes: 5,170 answers of 503, none late |
 | P27 Deleted stays deleted | **Broken** | `rescue-refuses-returning-writes`, `several-old-disks`. Otherwise held: `months-small` (21,543 requests) |
@@ -47,9 +47,9 @@ A promise counts as broken if a row of the README's known issues breaks it, even
 | P30 S3 limits and clients | **Broken** | `silent-timeout`, `clients-own-faults`, `bumped-date`, `sync-slow-clock`. Otherwise held: `limits`. Of the clients only boto3 ran, and no object had 2 GB |
 | P31 No wrong answer from faults | **Broken** | `cut-off-seats`, `cut-off-client`, `silent-timeout`. Otherwise held: `wide-storm` (10,871 requests), `stalls` (12,375 requests) |
 | P32 Old or empty disks | **Broken** | `several-old-disks`. Otherwise held: `old-disks` (16,005 requests) |
-| P33 Full or sick disks | **Broken** | `sick-disk-wait`, `one-home-stops-all`, `will-names-lost-laptop`. Otherwise held: `hung-disk` (17,144 requests) |
+| P33 Full or sick disks | **Broken** | `sick-disk-wait`, `one-home-stops-all`, `will-names-lost-laptop`. Otherwise held: `hung-disk` (17,144 requests), `dead-disk` (12,900 requests), `full-disk` (14,060 requests) |
 | P34 Rot | Held | `rotten-disk` (13,668 requests), `x-forge` (762 requests) |
-| P35 Service returns unaided | **Broken** | `one-home-stops-all`, `executor-away`, `will-names-lost-laptop`, `open-host-renumbered`, `forged-rescue-note`, `rescue-not-believed`, `starved-founding`. Otherwise held: all scenes, 43 recoveries timed |
+| P35 Service returns unaided | **Broken** | `one-home-stops-all`, `executor-away`, `will-names-lost-laptop`, `open-host-renumbered`, `forged-rescue-note`, `rescue-not-believed`, `starved-founding`. Otherwise held: all scenes, 46 recoveries timed |
 | P36 Nights | **Broken** | `night-blip`, `sparse-night`, `lids-at-once`, `night-quota`. Otherwise held: `x-night-15` (6,254 requests) |
 | P37 Sleep causes no repair | Held | `asleep` (8,322 requests). Minutes of sleep, and not hours |
 | P38 Repair starves nothing | Held | `x-repair` (1,480 requests). Far less than 4 TB |
@@ -58,19 +58,19 @@ A promise counts as broken if a row of the README's known issues breaks it, even
 | P41 Room for repair | **Broken** | `repair-room`. Otherwise held: `full` (10,283 requests) |
 | P42 Quotas | **Broken** | `night-quota`, `parts-keep-quota`. Otherwise held: `quota` (7,650 requests) |
 | P43 Spares and caches | Not checked | No time for `patchwork`, which deletes such files |
-| P44 Only ciphertext | Held | All scenes: 213,176 files on hosts searched |
-| P45 Logs name nothing | Held | All scenes: 409 logs searched. `log-names` (284 requests) |
+| P44 Only ciphertext | Held | All scenes: 224,968 files on hosts searched |
+| P45 Logs name nothing | Held | All scenes: 441 logs searched. `log-names` (284 requests) |
 | P46 Grants | **Broken** | `shared-with-all`, `revoked-with-a-seat`, `port-taken`, `lost-key-404`. Otherwise held: `grants` (13,458 requests) |
 | P47 Revocation | **Broken** | `revoked-with-a-seat`, `shared-with-all`. Otherwise held: `roster` (11,932 requests) |
-| P48 Forged sources | Held | `lab-forged` |
-| P49 Routing under attack | Held | `lab-forged`. 500 keys, and not 5,000 |
+| P48 Forged sources | Held | `lab-forged`: 14 laptops, 22,515 forged packets dropped |
+| P49 Routing under attack | Held | `lab-forged`: 1,419 requests, all on time. 500 keys, and not 5,000 |
 | P50 No authority, any NAT | **Broken** | `two-addresses`, `open-host-renumbered`. Otherwise held on 082ebb9 only: `lab-peak` |
 | P51 Hosts cannot forge | **Broken** | `one-seat-forgets`, `most-seats`, `revoked-with-a-seat`. Otherwise held: `x-forge` (762 requests) |
 | P52 The roster | **Broken** | `six-seniors`, `newcomer-loses-devices`. No outside check; the roster's own tests passed (`go-roster`) |
 | P53 Tokens and links | **Broken** | `old-link`, `port-taken`. Otherwise held: `limits` |
-| P54 `status` and `doctor` | **Broken** | `rescue-not-believed`. Otherwise held: all scenes, 23 reports compared with the disks |
+| P54 `status` and `doctor` | **Broken** | `rescue-not-believed`. Otherwise held: all scenes, 26 reports compared with the disks |
 | P55 One static program | Held | `static` |
-| P56 Three distinct homes | **Broken** | `newcomer-loses-devices`, `repair-room`, `loosened-checks`. Otherwise held: all scenes, 89,969 epochs' seats and every live block in distinct homes |
+| P56 Three distinct homes | **Broken** | `newcomer-loses-devices`, `repair-room`, `loosened-checks`. Otherwise held: all scenes, 93,556 epochs' seats and every live block in distinct homes |
 | P57 Full size | Not checked | It needs many machines |
 | P58 Guests | **Broken** | `revoked-with-a-seat`, `writer-edits-listing`. Otherwise held: in part, `grants` (13,458 requests) |
 | P59 One roster | Not checked | No outside check, but for the one revocation in `roster`. The roster's own tests passed (`go-roster`) |
@@ -83,7 +83,7 @@ A promise counts as broken if a row of the README's known issues breaks it, even
 
 ## Every run
 
-The scenes had seed 48836, and ran nine or more at a time on 15 cores that other work also used. With `+reboots`, every start follows a reboot. The `go-` runs are the project's own tests, and `lab-` its own lab.
+The scenes had seed 48836, and ran about ten at a time on 15 cores that other work also used. With `+reboots`, every start follows a reboot. The `go-` runs are the project's own tests, and `lab-` its own lab.
 
 | Run | Began | Result | Seconds | Requests | Keys read back | Cores busy |
 |---|---|---|---|---|---|---|
@@ -124,16 +124,16 @@ The scenes had seed 48836, and ran nine or more at a time on 15 cores that other
 | `rotten-disk` | 12:51 | held | 68 | 13,668 | 577 | 95% |
 | `x-repair` | 12:51 | held | 154 | 1,480 | 562 | 88% |
 | `lab-forged` | 12:51 | held | 158 |  |  |  |
-| `lab-metered` | 12:51 | **cut off** |  |  |  |  |
-| `straddle` | 12:51 | **cut off** |  |  |  |  |
+| `lab-metered` | 12:51 | held | 230 |  |  |  |
+| `straddle` | 12:51 | **cut off** |  |  |  | 85% |
 | `x-night-30` | 12:51 | **cut off** |  |  |  |  |
 | `go-roster` | 12:52 | held | 86 |  |  |  |
 | `go-e2e` | 12:52 | held | 84 |  |  |  |
 | `go-liars` | 12:52 | held | 142 |  |  |  |
-| `dead-disk` | 12:53 | **cut off** |  | 12,900 | 585 | 93% |
+| `dead-disk` | 12:53 | held | 66 | 12,900 | 585 | 93% |
+| `full-disk` | 12:54 | held | 66 | 14,060 | 573 | 93% |
+| `half-written` | 12:54 | held | 64 | 24,068 | 284 | 84% |
 | `duels+slow` | 12:54 | **cut off** |  |  |  |  |
-| `full-disk` | 12:54 | **cut off** |  |  |  |  |
-| `half-written` | 12:54 | **cut off** |  |  |  |  |
 | `impatient` | 12:54 | **cut off** |  |  |  |  |
 
 Never started: `growth`, `lab-peak`, `lab-repair`, `x-night-40`, `rescue-return+odd`, `wide-three`, `patchwork`, `evenings`, `parked`, `turnover`, `ages`, `hung-storm`, `churn`, `upgrade-01`, `old-backup`, `amnesia`, `storm+lag`, `wide-storm+reboots+abandon`, `night`, `night-owls`, `months`, `wide-months`, `patchwork-three`, `no-snapshots`, `huge`.
@@ -153,7 +153,7 @@ A second checker, which shares no code with the first, ran on the same cores:
 
 - **`lost-restart+reboots`** broke P3 and P4 by the checker's limit. After the second lost home, 21 blocks still had only two counted copies after 154 s, where 150 s are allowed with a `repair_wait` of 60 s. That was about 100 s after the verdict. The four that it printed are of one volume, and had a spare copy in a third home. Every key read back, and 95 s later every block had three homes. The cores were saturated in 349 of 352 s. On 082ebb9 the same wait took 124 s, on cores that were 72% busy. The cause was not found, so the load is only a guess. It was not repeated.
 - **The first upgrades from 0.1 and 0.2** failed one check. After three of five laptops were replaced, `status` did not say "Nothing to repair" within 200 s. The nodes were starved: one had run for 19 s, and its threads had waited 524 s for a core. In the one from 0.1, `status` counted 710 partitions left to move, and 549 about 45 s later. The script goes on to destroy the old laptops, so both were stopped. Each was played once more, with the same seed and a larger share of the cores.
-- Runs marked as cut off were stopped at 12:56, when time ran out. They have no verdict.
+- Runs marked as cut off were stopped at 12:56, when time ran out. They have no verdict. `straddle` had played to its end, but had not yet been judged.
 
 ## Upgrades
 
@@ -178,7 +178,5 @@ These ran on 082ebb9, and say nothing certain about this build. Listed are those
 | `growth` | Held | 36,845 requests; five got 503, in buckets that raced with their own deletion |
 | `lab-peak` | Held | 36 laptops, 10,784 requests, 99.96% on time |
 | `lab-repair` | Held | 27 laptops, 12,179 requests, 99.99% on time |
-| `lab-forged` | Held, but too busy for valid timings | 14 laptops, 1,424 requests, 22,538 forged packets dropped |
 | `lab-metered` | Held; one half too busy for valid timings | 13.7 MB relayed, and none when metered |
-| `x-repair` | Held | 1,497 requests |
-| The project's own tests of the roster and of calls that run once | Passed | They are no outside check. |
+| `x-night-30` | Held | 6,771 requests |
