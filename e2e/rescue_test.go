@@ -211,7 +211,7 @@ func TestOfferOfARevokedDeviceIsRefused(t *testing.T) {
 			coop.Must(t, err)
 			for _, item := range whole.Findings[0].Items {
 				if signed, err := record.Decode(item.Body); err == nil && signed.Writer == stolen.Key() {
-					entry := record.Entry{Name: item.Key.Name, Version: record.Version{Counter: item.Version.Counter + 1}, Deleted: true}
+					entry := record.Entry{Name: item.Key.Name, Stamp: record.Stamp{Counter: item.Stamp.Counter + 1}, Deleted: true}
 					item, err = record.Sign(stolen, record.Bucket{Owner: signed.Writer, Salt: signed.Salt}, record.Record{Entry: entry}, held.Generation, nil)
 					coop.Must(t, err)
 					deletions.Items = append(deletions.Items, item)

@@ -369,7 +369,7 @@ func TestARevokedDeviceWritesNothingThroughLaptopsThatSlept(t *testing.T) {
 	write := func(ctx context.Context, name index.Name) error {
 		reserved, err := thief.Reserve(ctx, bucket, name)
 		if err == nil {
-			_, err = thief.Put(ctx, bucket, index.Record{Entry: index.Entry{Name: name, Version: reserved.Version}}, reserved.Generation)
+			_, err = thief.Put(ctx, bucket, index.Record{Entry: index.Entry{Name: name, Stamp: reserved.Stamp}}, reserved.Generation)
 		}
 		return err
 	}
@@ -415,7 +415,7 @@ func TestARevokedDeviceWritesNothingThroughLaptopsThatSlept(t *testing.T) {
 	for name, want := range map[index.Name]bool{before: true, after: false} {
 		var found index.Lookup
 		coop.Eventually(t, time.Minute, func() (err error) { found, err = reader.Get(t.Context(), bucket, name); return err })
-		if stored := !found.Record.Entry.Version.IsZero(); stored != want {
+		if stored := !found.Record.Entry.Stamp.IsZero(); stored != want {
 			t.Errorf("name %d is stored: %v", name[0], stored)
 		}
 	}

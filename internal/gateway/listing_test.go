@@ -35,7 +35,7 @@ func (s *street) plant(count int) {
 	for n := range items {
 		only := format.Segment{Key: seal.NewKey(), Size: 140_000, Volumes: []format.VolumeRun{{}}}
 		copy(only.Upload[:], only.Key[:])
-		r, err := format.Seal(keys, seal.KeyID{}, index.Version{Counter: 1}, format.Content{
+		r, err := format.Seal(keys, seal.KeyID{}, index.Stamp{Counter: 1}, format.Content{
 			Summary: format.Summary{Name: format.KindObject + photoKey(n), Size: only.Size, Modified: time.Now().UnixMilli()},
 			Detail:  format.Detail{Segments: []format.Segment{only}},
 		})

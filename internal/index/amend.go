@@ -1,6 +1,6 @@
 package index
 
-// An amendment repeats what a name holds, under a version that is lower than the one it has reserved. It must undo no
+// An amendment repeats what a name holds, under a stamp that is lower than the one it has reserved. It must undo no
 // write that is acknowledged, and no write that failed before it may replace it. Fence deals with the writes of the
 // present epoch, and Supersede with those of earlier ones.
 
@@ -23,16 +23,16 @@ var errSuperseded = fmt.Errorf("%w: the seats moved during the write, and a chan
 var errUnfenced = fmt.Errorf("%w: the seats moved during a change of metadata, and a write may have come back meanwhile", ErrNoQuorum)
 
 // Fence implements Index.
-func (c *Client) Fence(ctx context.Context, bucket Bucket, name Name, reserved Version) (Version, error) {
+func (c *Client) Fence(ctx context.Context, bucket Bucket, name Name, reserved Stamp) (Stamp, error) {
 	result, err := c.promise(ctx, wire.ReserveRequest{Bucket: bucket, Name: name, Fence: true}, reserved)
 	if err != nil {
-		return Version{}, err
+		return Stamp{}, err
 	}
 	if result.Config.Epoch != reserved.Epoch() { // a former seat may have a write
-		return Version{}, ErrOutranked
+		return Stamp{}, ErrOutranked
 	}
 	found, err := c.held(ctx, bucket, name, result)
-	return found.Entry.Version, err
+	return found.Entry.Stamp, err
 }
 
 // ReserveBelow implements Index.
@@ -59,7 +59,7 @@ func (c *Client) giveNotice(ctx context.Context, bucket Bucket, name Name, epoch
 	}
 	reserved, err := c.Reserve(ctx, bucket, name.Notice())
 	if err == nil {
-		_, err = c.Put(ctx, bucket, Record{Entry: Entry{Name: name.Notice(), Version: reserved.Version, Deleted: true}}, reserved.Generation)
+		_, err = c.Put(ctx, bucket, Record{Entry: Entry{Name: name.Notice(), Stamp: reserved.Stamp, Deleted: true}}, reserved.Generation)
 	}
 	return err
 }
@@ -67,11 +67,11 @@ func (c *Client) giveNotice(ctx context.Context, bucket Bucket, name Name, epoch
 // noticed returns an epoch after which no amendment of the name has superseded earlier writes.
 func (c *Client) noticed(ctx context.Context, bucket Bucket, name Name) (uint64, error) {
 	notice, _, err := c.read(ctx, bucket, name.Notice(), nil)
-	return notice.Record.Entry.Version.Epoch(), err
+	return notice.Record.Entry.Stamp.Epoch(), err
 }
 
 // checkNotice fails a write that has come to a later epoch than its reservation's, if it may be superseded.
-func (c *Client) checkNotice(ctx context.Context, bucket Bucket, name Name, reserved Version, epoch uint64) error {
+func (c *Client) checkNotice(ctx context.Context, bucket Bucket, name Name, reserved Stamp, epoch uint64) error {
 	if name.Guarded() || reserved.Epoch() == 0 || epoch <= reserved.Epoch() { // the founding epoch reserves nothing
 		return nil
 	}
@@ -84,13 +84,13 @@ func (c *Client) checkNotice(ctx context.Context, bucket Bucket, name Name, rese
 
 // checkAmendment fails one that must not be stored under the ticket. Its fence may have ended with its epoch, or former seats may
 // have handed in a write that it would be lifted above. The seats that gave the ticket take no such write from now on.
-func (c *Client) checkAmendment(item record.Item, reserved Version, ticket promised) error {
+func (c *Client) checkAmendment(item record.Item, reserved Stamp, ticket promised) error {
 	if signed, err := record.Decode(item.Body); err == nil && signed.Record.Amended != 0 && signed.Record.Amended != ticket.Config.Epoch {
 		return errUnfenced
 	}
 	source, amends := c.amended.Peek(reserved)
 	switch returned := slices.ContainsFunc(ticket.Answers, func(a quorum.Answer[wire.ReserveReply]) bool {
-		return a.Body.Entry.Version.Compare(source) > 0 && item.Version.Passes(a.Body.Entry.Version)
+		return a.Body.Entry.Stamp.Compare(source) > 0 && item.Stamp.Passes(a.Body.Entry.Stamp)
 	}); {
 	case !amends || !returned:
 		return nil

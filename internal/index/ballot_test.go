@@ -40,10 +40,10 @@ func TestAClosingOutranksTheWritesOfItsEpoch(t *testing.T) {
 		write, generation := s.next(s.gw, "k", "1")
 		s.drop(nil)
 
-		version := (<-reservations).Version
-		floor, _ := record.NextFloor(0, version)
+		stamp := (<-reservations).Stamp
+		floor, _ := record.NextFloor(0, stamp)
 		closing := index.Closing{ID: 1, Floor: floor}
-		policy := index.Record{Entry: index.Entry{Version: version}, Closing: &closing}
+		policy := index.Record{Entry: index.Entry{Stamp: stamp}, Closing: &closing}
 		if _, err := deleter.Put(ctx, s.Bucket, policy, generation); err != nil {
 			s.t.Fatal(err)
 		}

@@ -40,12 +40,12 @@ type follower struct {
 
 	mu     sync.Mutex
 	seen   *mirror
-	policy Version
+	policy Stamp
 	rounds int
 }
 
 // Changes implements Index.
-func (c *Client) Changes(ctx context.Context, bucket Bucket, since Cursor, apply func([]Entry) error) (Cursor, Version, error) {
+func (c *Client) Changes(ctx context.Context, bucket Bucket, since Cursor, apply func([]Entry) error) (Cursor, Stamp, error) {
 	f := &follower{Client: c, bucket: bucket, apply: apply, seen: since.seen, slots: semaphore.NewWeighted(parallelRounds)}
 	if f.seen == nil || f.seen.bucket != bucket.ID() {
 		f.seen = newMirror(bucket.ID())
@@ -103,7 +103,7 @@ func (f *follower) compare(ctx context.Context, span record.Range) error {
 	}
 	hoped := slices.Clone(ours)
 	for name, entry := range offered {
-		hoped[span.Branch(name)] = hoped[span.Branch(name)].Add(f.seen.change(name, entry.Version))
+		hoped[span.Branch(name)] = hoped[span.Branch(name)].Add(f.seen.change(name, entry.Stamp))
 	}
 	agreed := func(same func(a wire.CompareReply) bool) bool {
 		n := 0
@@ -129,7 +129,7 @@ func (f *follower) compare(ctx context.Context, span record.Range) error {
 		case a.Sum == asked && asked.Count > leafLimit:
 			a.Outline = wire.Outline{Children: ours}
 		case a.Sum == asked:
-			a.Outline = wire.Outline{Stamps: f.seen.within(span)}
+			a.Outline = wire.Outline{NameStamps: f.seen.within(span)}
 		}
 		small = small && len(a.Outline.Children) != record.Fanout
 	}
@@ -138,7 +138,7 @@ func (f *follower) compare(ctx context.Context, span record.Range) error {
 	}
 	for i := range result.Answers {
 		if a := &result.Answers[i].Body.Outline; len(a.Children) != record.Fanout {
-			a.Children = childSums(span, a.Stamps)
+			a.Children = childSums(span, a.NameStamps)
 		}
 	}
 	settled := make([]bool, record.Fanout)
@@ -176,8 +176,8 @@ func (f *follower) offered(ctx context.Context, span record.Range, result quorum
 		hashes := snapshot.Vouch(a.Body.Entries)
 		f.mu.Lock()
 		for i, entry := range a.Body.Entries {
-			if span.Contains(entry.Name) && entry.Version.Compare(f.seen.version(entry.Name)) > 0 &&
-				entry.Version.Compare(offered[entry.Name].Version) > 0 {
+			if span.Contains(entry.Name) && entry.Stamp.Compare(f.seen.stamp(entry.Name)) > 0 &&
+				entry.Stamp.Compare(offered[entry.Name].Stamp) > 0 {
 				offered[entry.Name], doubted[entry.Name] = entry, vouchers[hashes[min(i, len(hashes)-1)]] < result.Config.Majority()
 			}
 		}
@@ -189,27 +189,27 @@ func (f *follower) offered(ctx context.Context, span record.Range, result quorum
 	return offered, err
 }
 
-// settleNames delivers the newest version of each name if a majority holds it, and otherwise reads it.
+// settleNames delivers the newest stamp of each name if a majority holds it, and otherwise reads it.
 func (f *follower) settleNames(ctx context.Context, span record.Range, result quorum.Result[wire.CompareReply], offered map[Name]Entry) error {
-	highest, holders := map[Name]Version{}, map[record.Stamp]int{}
+	highest, holders := map[Name]Stamp{}, map[record.NameStamp]int{}
 	for i, a := range result.Answers {
-		for _, stamp := range a.Body.Outline.Stamps {
-			holders[stamp] = min(holders[stamp], i) + 1
-			if span.Contains(stamp.Name) && stamp.Version.Compare(highest[stamp.Name]) > 0 {
-				highest[stamp.Name] = stamp.Version
+		for _, holding := range a.Body.Outline.NameStamps {
+			holders[holding] = min(holders[holding], i) + 1
+			if span.Contains(holding.Name) && holding.Stamp.Compare(highest[holding.Name]) > 0 {
+				highest[holding.Name] = holding.Stamp
 			}
 		}
 	}
 	settled := map[Name]bool{}
-	for _, stamp := range f.seen.within(span) {
-		if highest[stamp.Name].IsZero() { // it has expired
-			offered[stamp.Name], settled[stamp.Name] = Entry{Name: stamp.Name, Deleted: true}, true
+	for _, holding := range f.seen.within(span) {
+		if highest[holding.Name].IsZero() { // it has expired
+			offered[holding.Name], settled[holding.Name] = Entry{Name: holding.Name, Deleted: true}, true
 		}
 	}
-	for name, version := range highest {
+	for name, stamp := range highest {
 		switch {
-		case version.Compare(f.seen.version(name)) <= 0:
-		case offered[name].Version == version && holders[record.Stamp{Name: name, Version: version}] >= result.Config.Majority():
+		case stamp.Compare(f.seen.stamp(name)) <= 0:
+		case offered[name].Stamp == stamp && holders[record.NameStamp{Name: name, Stamp: stamp}] >= result.Config.Majority():
 			settled[name] = true
 		default:
 			f.start(ctx, 1, func() error { return f.read(ctx, name) })
@@ -225,9 +225,9 @@ func (f *follower) read(ctx context.Context, name Name) error {
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	entry, seen := lookup.Record.Entry, f.seen.version(name)
-	news := entry.Version.Compare(seen) > 0
-	if entry.Version.IsZero() && !seen.IsZero() { // it was deleted, and the tombstone has expired
+	entry, seen := lookup.Record.Entry, f.seen.stamp(name)
+	news := entry.Stamp.Compare(seen) > 0
+	if entry.Stamp.IsZero() && !seen.IsZero() { // it was deleted, and the tombstone has expired
 		entry, news = Entry{Name: name, Deleted: true}, true
 	}
 	return f.deliver(map[Name]Entry{name: entry}, func(Name) bool { return news })
@@ -249,7 +249,7 @@ func (f *follower) deliver(offered map[Name]Entry, settled func(Name) bool) erro
 	}
 	for name, entry := range offered {
 		if settled(name) {
-			f.seen.set(name, entry.Version)
+			f.seen.set(name, entry.Stamp)
 		}
 	}
 	return nil

@@ -40,7 +40,7 @@ var closingWaits = budget.Backoff{First: 50 * time.Millisecond, Max: 500 * time.
 
 // Contents implements Index.
 func (c *Client) Contents(ctx context.Context, bucket Bucket, policy Record, check func(Lookup) error) (uint64, error) {
-	request := wire.ContentsRequest{Bucket: bucket, Policy: policy.Entry.Version}
+	request := wire.ContentsRequest{Bucket: bucket, Policy: policy.Entry.Stamp}
 	for {
 		result, err := quorum.Round[wire.ContentsRequest, wire.ContentsReply]{
 			Method: wire.Contents, Partition: bucket.Partition(), Everyone: true, Body: request,
@@ -96,7 +96,7 @@ func (c *Client) checkLive(ctx context.Context, bucket Bucket, policy Record, na
 	reads, ctx := errgroup.WithContext(ctx)
 	for i, name := range names {
 		reads.Go(func() (err error) {
-			lookups[i], _, err = c.readUnder(ctx, bucket, name, policy.Entry.Version, nil)
+			lookups[i], _, err = c.readUnder(ctx, bucket, name, policy.Entry.Stamp, nil)
 			return err
 		})
 	}
@@ -104,7 +104,7 @@ func (c *Client) checkLive(ctx context.Context, bucket Bucket, policy Record, na
 		return err
 	}
 	for _, lookup := range lookups {
-		if entry := lookup.Record.Entry; !entry.Version.IsZero() && !entry.Deleted && !lookup.Record.Ended(policy.Floor) {
+		if entry := lookup.Record.Entry; !entry.Stamp.IsZero() && !entry.Deleted && !lookup.Record.Ended(policy.Floor) {
 			if err := check(lookup); err != nil {
 				return err
 			}
@@ -131,12 +131,12 @@ func (c *Client) propose(ctx context.Context, bucket Bucket, closing Closing, co
 	for wait, began := time.Duration(0), time.Now(); time.Since(began) < quorum.Patience; {
 		deleted := len(consent) > 0
 		reserved, err := c.reserve(ctx, wire.ReserveRequest{Bucket: bucket, Name: closing.VerdictName(), Deletes: deleted})
-		if earlier := reserved.Replaces; !earlier.Entry.Version.IsZero() && earlier.Deletes() != deleted {
+		if earlier := reserved.Replaces; !earlier.Entry.Stamp.IsZero() && earlier.Deletes() != deleted {
 			consent = earlier.Entry.Summary // a promise is for one outcome, so the other needs new ones
 			continue
 		}
 		if err == nil {
-			_, err = c.Put(ctx, bucket, closing.Verdict(reserved.Version, consent), generation)
+			_, err = c.Put(ctx, bucket, closing.Verdict(reserved.Stamp, consent), generation)
 		}
 		if err == nil {
 			c.verdicts.Add(closingIn(bucket, closing, reserved.Generation), deleted)
@@ -208,17 +208,17 @@ func (c *Client) learnVerdict(ctx context.Context, bucket Bucket, closing Closin
 	return err == nil, err
 }
 
-// chosen reports whether a majority holds the verdict with no higher version reserved. Seats that disagree may
+// chosen reports whether a majority holds the verdict with no higher stamp reserved. Seats that disagree may
 // never make a majority either way, so it does not wait long.
 func (c *Client) chosen(ctx context.Context, bucket Bucket, verdict Entry) bool {
-	if verdict.Version.IsZero() {
+	if verdict.Stamp.IsZero() {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, closingGrace)
 	defer cancel()
 	_, err := quorum.Round[wire.ChosenRequest, struct{}]{
 		Method: wire.Chosen, Partition: bucket.Partition(), Everyone: true,
-		Body: wire.ChosenRequest{Bucket: bucket, Name: verdict.Name, Version: verdict.Version},
+		Body: wire.ChosenRequest{Bucket: bucket, Name: verdict.Name, Stamp: verdict.Stamp},
 	}.Run(ctx, c.directory)
 	return err == nil
 }
@@ -226,7 +226,7 @@ func (c *Client) chosen(ctx context.Context, bucket Bucket, verdict Entry) bool 
 // isLeftover reports whether a record ended when its bucket was deleted.
 // claimed is the highest floor that a seat has named, even of a closing. Only the signed policy is believed.
 func (c *Client) isLeftover(ctx context.Context, bucket Bucket, r Record, claimed uint64) (bool, error) {
-	if entry := r.Entry; entry.Name == PolicyName || entry.Deleted || entry.Version.IsZero() || !r.Ended(claimed) {
+	if entry := r.Entry; entry.Name == PolicyName || entry.Deleted || entry.Stamp.IsZero() || !r.Ended(claimed) {
 		return false, nil
 	}
 	policy, err := c.Get(ctx, bucket, PolicyName)
@@ -234,14 +234,14 @@ func (c *Client) isLeftover(ctx context.Context, bucket Bucket, r Record, claime
 }
 
 // tooLate returns the error for a write that met its bucket's deletion. A bucket is deleted only when it is empty,
-// so the write can have been visible only if a higher version has since replaced it. If there is none, it had no
+// so the write can have been visible only if a higher stamp has since replaced it. If there is none, it had no
 // effect.
 func (c *Client) tooLate(ctx context.Context, bucket Bucket, entry Entry) error {
 	newest, _, err := c.read(ctx, bucket, entry.Name, nil)
 	switch {
 	case err != nil:
 		return err
-	case newest.Record.Entry.Version.Compare(entry.Version) > 0:
+	case newest.Record.Entry.Stamp.Compare(entry.Stamp) > 0:
 		return fmt.Errorf("%w: the bucket was deleted during the write, which may have taken effect before that", ErrNoQuorum)
 	}
 	return ErrDeleted

@@ -385,7 +385,7 @@ func TestOneSeatThatForgetsAWriteMakesNoReadStale(t *testing.T) {
 		s.only(seats[:3]...)
 		s.put("a", "2")
 		answerWith(seats[2], wire.Get, func(identity.Key, uint64, wire.GetRequest) wire.GetReply {
-			return wire.GetReply{Version: old.Record.Entry.Version}
+			return wire.GetReply{Stamp: old.Record.Entry.Stamp}
 		})
 		s.confine(reader, seats[2:]...)
 		s.expect(reader, "a", "2")

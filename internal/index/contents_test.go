@@ -27,8 +27,8 @@ func TestSeatsLookThroughABucketAPageAtATime(t *testing.T) {
 		var items []record.Item
 		var tombstone []byte // they share a body, whose signature nobody checks here
 		for i := range wire.MaxLooked + 5000 {
-			entry := index.Entry{Name: name(fmt.Sprint(i)), Version: index.Lookup{}.Next(), Deleted: i%500 > 0}
-			item := record.Item{Key: record.Key{Bucket: s.Bucket.ID(), Name: entry.Name}, Version: entry.Version, Body: tombstone}
+			entry := index.Entry{Name: name(fmt.Sprint(i)), Stamp: index.Lookup{}.Next(), Deleted: i%500 > 0}
+			item := record.Item{Key: record.Key{Bucket: s.Bucket.ID(), Name: entry.Name}, Stamp: entry.Stamp, Body: tombstone}
 			if !entry.Deleted || tombstone == nil {
 				var err error
 				if item, err = record.Sign(s.gw.Member, s.Bucket, index.Record{Entry: entry}, 1, nil); err != nil {

@@ -29,8 +29,8 @@ func (s scene) forge(on *indextest.Gateway, of index.Name, above uint64, permit 
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	entry := index.Entry{Name: of, Version: held.Record.Entry.Version, Deleted: true}
-	entry.Version.Counter += above
+	entry := index.Entry{Name: of, Stamp: held.Record.Entry.Stamp, Deleted: true}
+	entry.Stamp.Counter += above
 	item, _ := record.SignOn(&on.Secret, on.Member, s.Bucket, index.Record{Entry: entry}, held.Generation, permit)
 	return item
 }
@@ -86,7 +86,7 @@ func TestNoSeatSpreadsAForgery(t *testing.T) {
 func TestNoSeatSpreadsAFormerGuestsRecord(t *testing.T) {
 	play(t, indextest.Options{Homes: 8, Hints: true}, func(s scene) {
 		s.put("a", "1")
-		policy, _ := record.Sign(s.gw.Member, s.Bucket, index.Record{Entry: index.Entry{Version: s.grant(s.friend(true))}, Grants: []index.Grant{s.friend(true)}}, 0, nil)
+		policy, _ := record.Sign(s.gw.Member, s.Bucket, index.Record{Entry: index.Entry{Stamp: s.grant(s.friend(true))}, Grants: []index.Grant{s.friend(true)}}, 0, nil)
 		signed, _ := record.Decode(policy.Body)
 		s.grant()
 		time.Sleep(time.Minute)

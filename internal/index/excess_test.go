@@ -24,7 +24,7 @@ func (s scene) padded(member identity.Secret, n int, name index.Name) (index.Buc
 	for i := 0; bucket.Partition() != s.Bucket.Partition(); i++ {
 		copy(bucket.Salt[:], fmt.Sprint(i))
 	}
-	r := index.Record{Entry: index.Entry{Name: name, Version: index.Version{Counter: 1}}, Detail: make([]byte, 1<<20)}
+	r := index.Record{Entry: index.Entry{Name: name, Stamp: index.Stamp{Counter: 1}}, Detail: make([]byte, 1<<20)}
 	item, err := record.Sign(member, bucket, r, 1, nil)
 	if err != nil {
 		s.t.Fatal(err)
@@ -74,7 +74,7 @@ func TestALyingSeatCannotPassOnRecordsWithoutLimit(t *testing.T) {
 					if way == "notes that never expire" {
 						items = nil
 						for i := range byte(100) {
-							items = append(items, record.Item{Key: record.Key{Name: index.Name{byte(n), i}}, Version: index.Version{Counter: 1 << 40}})
+							items = append(items, record.Item{Key: record.Key{Name: index.Name{byte(n), i}}, Stamp: index.Stamp{Counter: 1 << 40}})
 						}
 					}
 					offered.Store(&items)
@@ -141,7 +141,7 @@ func TestWritingToTheEmptiestSeatGainsLittle(t *testing.T) {
 			s.t.Fatal(err)
 		}
 		for n := range 15 {
-			r := index.Record{Entry: index.Entry{Name: name(fmt.Sprint(n)), Version: index.Version{Counter: 1}}, Detail: make([]byte, 1<<20)}
+			r := index.Record{Entry: index.Entry{Name: name(fmt.Sprint(n)), Stamp: index.Stamp{Counter: 1}}, Detail: make([]byte, 1<<20)}
 			item, _ := record.Sign(s.gw.Member, bucket, r, 1, nil)
 			reply, _ := wire.Put.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: empty.Key},
 				wire.Request[wire.PutRequest]{Partition: p, Body: wire.PutRequest{Bucket: bucket, Body: item.Body, Ticket: s.ticket(s.gw, bucket, r.Entry)}})

@@ -29,7 +29,7 @@ func TestTombstonesExpireAndWhatTheyDeletedStaysDeleted(t *testing.T) {
 		}
 		s.age(1)
 		s.Await(time.Minute, "expiry", func() bool { return s.Converged() && s.Latest().Records == 1 })
-		if s.follow(s.gw, &l); !l.entries[name("deleted")].Version.IsZero() {
+		if s.follow(s.gw, &l); !l.entries[name("deleted")].Stamp.IsZero() {
 			s.t.Error("a follower that missed the tombstone still has the name")
 		}
 

@@ -24,7 +24,7 @@ const (
 )
 
 // Garbage implements Collector. It needs every seat, not a majority: a record that only one of them
-// holds can still become the current version. A partition has no garbage while it is salvaging.
+// holds can still become the current stamp. A partition has no garbage while it is salvaging.
 func (c *Client) Garbage(ctx context.Context, partition uint16, uploads []Upload) ([][16]byte, error) {
 	var (
 		garbage [][16]byte

@@ -123,7 +123,7 @@ func (s scene) next(gw *indextest.Gateway, key, value string, uploads ...[16]byt
 	if err != nil {
 		s.t.Fatalf("reserve %s: %v", key, err)
 	}
-	entry := index.Entry{Name: name(key), Version: lookup.Version, Deleted: value == "", Summary: []byte(value)}
+	entry := index.Entry{Name: name(key), Stamp: lookup.Stamp, Deleted: value == "", Summary: []byte(value)}
 	return index.Record{Entry: entry, Uploads: uploads}, lookup.Generation
 }
 
@@ -143,7 +143,7 @@ func (s scene) fill(prefix string, n int) {
 	for i := range n {
 		go func() {
 			key := fmt.Sprint(prefix, i)
-			entry := index.Entry{Name: name(key), Version: index.Lookup{}.Next(), Summary: []byte(key)}
+			entry := index.Entry{Name: name(key), Stamp: index.Lookup{}.Next(), Summary: []byte(key)}
 			_, err := s.gw.Put(s.t.Context(), s.Bucket, index.Record{Entry: entry}, 1)
 			if errors.Is(err, index.ErrExpired) { // the partition is old
 				var now index.Lookup

@@ -1,4 +1,4 @@
-// Package index decides which version of each name is current, by quorums of seats that follow the
+// Package index decides which write of each name is current, by quorums of seats that follow the
 // awake laptops.
 package index
 
@@ -43,7 +43,7 @@ type (
 	Bucket   = record.Bucket
 	BucketID = record.BucketID
 	Name     = record.Name
-	Version  = record.Version
+	Stamp    = record.Stamp
 	Grant    = record.Grant
 	Closing  = record.Closing
 	Entry    = record.Entry
@@ -63,27 +63,27 @@ var Allows = record.Allows
 // NextFloor is the floor for a policy that closes its bucket.
 var NextFloor = record.NextFloor
 
-// Reservation is a version that outranks every write of its name that had ended, well or not, before it was asked for.
+// Reservation is a stamp that outranks every write of its name that had ended, well or not, before it was asked for.
 type Reservation struct {
-	Version    Version
-	Policy     Version // as in a Lookup
+	Stamp      Stamp
+	Policy     Stamp   // as in a Lookup
 	Rescues    uint64  // likewise
 	Generation uint64  // likewise
 	Replaces   Record  // for a guarded name: the current record, as Get would return it
 	Held       []Entry // for any other: what each seat holds, on its word alone
-	Prior      Version // the highest that the seats had stored, or promised for a record, likewise
+	Prior      Stamp   // the highest that the seats had stored, or promised for a record, likewise
 	Whole      uint64  // the first epoch from which on no acknowledged write can be missing, as it can after a rescue
 }
 
 // Lookup is the result of a quorum read.
 type Lookup struct {
-	Record     Record  // its Version is zero if the name was never written
-	Guest      bool    // another member than the owner wrote it
-	Leftover   bool    // it ended when its bucket was deleted, and Record is a tombstone with nothing sealed in it
-	Policy     Version // the newest version of the bucket's policy that the quorum held
-	Rescues    uint64  // of the partition so far, by the quorum's epoch. Only a rescue takes a version back.
-	Generation uint64  // what a write that starts from this read puts on its blocks and its commit
-	Age        uint64  // how many generations have begun since the one that the record was written under
+	Record     Record // its Stamp is zero if the name was never written
+	Guest      bool   // another member than the owner wrote it
+	Leftover   bool   // it ended when its bucket was deleted, and Record is a tombstone with nothing sealed in it
+	Policy     Stamp  // the newest stamp of the bucket's policy that the quorum held
+	Rescues    uint64 // of the partition so far, by the quorum's epoch. Only a rescue takes a stamp back.
+	Generation uint64 // what a write that starts from this read puts on its blocks and its commit
+	Age        uint64 // how many generations have begun since the one that the record was written under
 }
 
 // MayBeOvertaken reports whether the record is from before a rescue whose lost laptops may still bring a later one back.
@@ -92,9 +92,9 @@ func (l Lookup) MayBeOvertaken() bool {
 	return l.Generation >= seat.RecoveryLeap && since < seat.SalvageGenerations && l.Age > since
 }
 
-// Next is a version above the one that was read. Unlike a Reservation, it may lose to a write that failed earlier.
-func (l Lookup) Next() Version {
-	return Version{Counter: l.Record.Entry.Version.Counter + 1, Tie: rand.Uint64()}
+// Next is a stamp above the one that was read. Unlike a Reservation, it may lose to a write that failed earlier.
+func (l Lookup) Next() Stamp {
+	return Stamp{Counter: l.Record.Entry.Stamp.Counter + 1, Tie: rand.Uint64()}
 }
 
 // Cursor marks how much of a bucket a follower has seen. The zero value has seen nothing. Any other
@@ -112,14 +112,14 @@ type Index interface {
 	// signed record that is newer than the last: first one that it remembers, then those that seats send. A
 	// hint may be outdated, or of a write that never takes effect. hint must not block.
 	GetHinted(ctx context.Context, bucket Bucket, name Name, hint func(Record)) (Lookup, error)
-	// Fence returns the newest version that any seat holds, and so needs them all. A write of the epoch that was reserved
+	// Fence returns the newest stamp that any seat holds, and so needs them all. A write of the epoch that was reserved
 	// earlier takes effect now, or else only if its client still waits. It fails with ErrOutranked
 	// if the seats or the name move on meanwhile.
-	Fence(ctx context.Context, bucket Bucket, name Name, reserved Version) (Version, error)
-	// Supersede gives notice that an epoch's amendments may outrank the name's earlier versions. A write of an earlier epoch
+	Fence(ctx context.Context, bucket Bucket, name Name, reserved Stamp) (Stamp, error)
+	// Supersede gives notice that an epoch's amendments may outrank the name's earlier stamps. A write of an earlier epoch
 	// then fails, unless it shows in the Prior of the next reservation.
 	Supersede(ctx context.Context, bucket Bucket, name Name, epoch uint64) error
-	// ReserveBelow is Reserve for an amendment, whose record will have a lower version.
+	// ReserveBelow is Reserve for an amendment, whose record will have a lower stamp.
 	ReserveBelow(ctx context.Context, bucket Bucket, name Name) (Reservation, error)
 	// Reserve is the first round of a write. It fails with ErrDenied if this device may not write there. It waits
 	// until this device's roster has the eras that a majority knows, of the bucket's owner, the writer and the named guests.
@@ -133,15 +133,15 @@ type Index interface {
 	// Put signs the record and stores it on a majority. generation is that of the Lookup made before its
 	// uploads were written, or of the oldest one in which they were seen named by another record.
 	// If Put under a guarded name succeeds, every later Reservation replaces that record or a successor of it.
-	Put(ctx context.Context, bucket Bucket, record Record, generation uint64) (policy Version, err error)
-	// PutBelow is Put for a record whose version is lower than the one reserved, which is zero if there is none.
-	PutBelow(ctx context.Context, bucket Bucket, record Record, generation uint64, reserved Version) (policy Version, err error)
+	Put(ctx context.Context, bucket Bucket, record Record, generation uint64) (policy Stamp, err error)
+	// PutBelow is Put for a record whose stamp is lower than the one reserved, which is zero if there is none.
+	PutBelow(ctx context.Context, bucket Bucket, record Record, generation uint64, reserved Stamp) (policy Stamp, err error)
 	// Changes passes apply every entry, tombstones included, that the cursor has not seen, in batches, one
-	// call at a time. Once it returns, a follower that keeps the highest version of each name has every
+	// call at a time. Once it returns, a follower that keeps the highest stamp of each name has every
 	// write acknowledged before the call, and nothing that a later Get could miss. An entry may be passed
 	// again. With no changes it takes one quorum round. Entries passed before an error count as seen.
-	// It also returns the policy's version. An entry with the zero version is of a name that the seats no longer have.
-	Changes(ctx context.Context, bucket Bucket, since Cursor, apply func([]Entry) error) (Cursor, Version, error)
+	// It also returns the policy's stamp. An entry with the zero stamp is of a name that the seats no longer have.
+	Changes(ctx context.Context, bucket Bucket, since Cursor, apply func([]Entry) error) (Cursor, Stamp, error)
 	// Rescued lists the partitions that have ever been rescued, by this device's roster.
 	Rescued() []uint16
 	// LastRescue is the number of a partition's latest rescue by this device's roster, or zero.

@@ -145,7 +145,7 @@ func TestADeviceWaitsForASeatThatHasItsOwnWrite(t *testing.T) {
 		s.only(seats[:3]...)
 		s.put("a", "2")
 		answerWith(seats[2], wire.Get, func(identity.Key, uint64, wire.GetRequest) wire.GetReply {
-			return wire.GetReply{Version: old.Record.Entry.Version}
+			return wire.GetReply{Stamp: old.Record.Entry.Stamp}
 		})
 		s.drop(func(_ identity.Key, call rpc.Call) bool {
 			if call.Method == wire.Get.Method && among(seats[:2], call.To) {

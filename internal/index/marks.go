@@ -1,6 +1,6 @@
 package index
 
-// Seats that lie, or whose disks have gone back in time, can name an old version. A quorum cannot always tell, but a device
+// Seats that lie, or whose disks have gone back in time, can name an old stamp. A quorum cannot always tell, but a device
 // that has itself written or read a later one can.
 
 import (
@@ -31,9 +31,9 @@ const (
 // ErrWentBack is the ErrNoQuorum of a read that would otherwise have been stale.
 var ErrWentBack = fmt.Errorf("%w: the seats that answer lack a version that this device has written or read", ErrNoQuorum)
 
-// mark is a version of one name that a majority has had.
+// mark is a stamp of one name that a majority has had.
 type mark struct {
-	version Version
+	stamp   Stamp
 	owner   identity.Key
 	rescues uint64
 	passed  uint64 // generations; no tombstone that can follow is dropped within markGenerations of this
@@ -51,12 +51,12 @@ func (c *Client) mark(bucket Bucket, entry Entry, generation uint64, epoch seat.
 		generation = epoch.Generation
 	}
 	passed := seat.Passed(generation)
-	if epoch.Salvaging() && entry.Version.Epoch()/seat.RecoveryLeap < epoch.Rescues() {
+	if epoch.Salvaging() && entry.Stamp.Epoch()/seat.RecoveryLeap < epoch.Rescues() {
 		// A tombstone from before the rescue may return, and is dropped as soon as the salvage ends. So the mark ends then.
 		passed = min(passed, epoch.Generation/seat.RecoveryLeap+seat.SalvageGenerations-markGenerations)
 	}
-	if !entry.Version.IsZero() {
-		c.marks.Add(record.Key{Bucket: bucket.ID(), Name: entry.Name}, mark{entry.Version, bucket.Owner, epoch.Rescues(), passed})
+	if !entry.Stamp.IsZero() {
+		c.marks.Add(record.Key{Bucket: bucket.ID(), Name: entry.Name}, mark{entry.Stamp, bucket.Owner, epoch.Rescues(), passed})
 	}
 }
 
@@ -66,13 +66,13 @@ func (c *Client) wentBack(ctx context.Context, bucket Bucket, name Name, m mark,
 	if m.metBy(result.Answers) || m.rescues != result.Config.Rescues() || m.passed+markGenerations <= seat.Passed(result.Config.Generation) {
 		return false, nil
 	}
-	ended, err := c.isLeftover(ctx, bucket, Record{Entry: Entry{Name: name, Version: m.version}}, result.Floor)
+	ended, err := c.isLeftover(ctx, bucket, Record{Entry: Entry{Name: name, Stamp: m.stamp}}, result.Floor)
 	return !ended, err
 }
 
 func (m mark) metBy(answers []quorum.Answer[wire.GetReply]) bool {
 	for _, a := range answers {
-		if a.Body.Version.Compare(m.version) >= 0 {
+		if a.Body.Stamp.Compare(m.stamp) >= 0 {
 			return true
 		}
 	}
@@ -88,7 +88,7 @@ func (c *Client) unmarkFormerMembers(view roster.View) {
 	}
 }
 
-// Lacks reports whether the seats are found to lack a version that this device has written or read. It reads again the names
+// Lacks reports whether the seats are found to lack a stamp that this device has written or read. It reads again the names
 // that were last refused for that reason, and those last written, which a disk that goes back in time loses first.
 func (c *Client) Lacks(ctx context.Context) bool {
 	group, ctx := errgroup.WithContext(ctx)

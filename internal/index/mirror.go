@@ -8,47 +8,47 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 )
 
-// mirror holds the versions that a follower has been given, about 45 bytes a name, so that it can
+// mirror holds the stamps that a follower has been given, about 45 bytes a name, so that it can
 // compare digests with any seat of any epoch.
 type mirror struct {
 	bucket   BucketID
-	stamps   *btree.BTreeG[record.Stamp]
+	stamps   *btree.BTreeG[record.NameStamp]
 	failures int             // changes the lead, in case the last one sent a damaged entry
 	slices   [256]record.Sum // by a name's first byte
 }
 
 func newMirror(bucket BucketID) *mirror {
-	less := func(a, b record.Stamp) bool { return bytes.Compare(a.Name[:], b.Name[:]) < 0 }
+	less := func(a, b record.NameStamp) bool { return bytes.Compare(a.Name[:], b.Name[:]) < 0 }
 	return &mirror{bucket: bucket, stamps: btree.NewG(32, less)}
 }
 
-func (m *mirror) version(name Name) Version {
-	stamp, _ := m.stamps.Get(record.Stamp{Name: name})
-	return stamp.Version
+func (m *mirror) stamp(name Name) Stamp {
+	holding, _ := m.stamps.Get(record.NameStamp{Name: name})
+	return holding.Stamp
 }
 
 // change is what setting the name would add to a digest.
-func (m *mirror) change(name Name, to Version) record.Sum {
-	return record.Change(record.Key{Bucket: m.bucket, Name: name}, m.version(name), to)
+func (m *mirror) change(name Name, to Stamp) record.Sum {
+	return record.Change(record.Key{Bucket: m.bucket, Name: name}, m.stamp(name), to)
 }
 
-func (m *mirror) set(name Name, to Version) {
+func (m *mirror) set(name Name, to Stamp) {
 	m.slices[name[0]] = m.slices[name[0]].Add(m.change(name, to))
 	if to.IsZero() {
-		m.stamps.Delete(record.Stamp{Name: name})
+		m.stamps.Delete(record.NameStamp{Name: name})
 	} else {
-		m.stamps.ReplaceOrInsert(record.Stamp{Name: name, Version: to})
+		m.stamps.ReplaceOrInsert(record.NameStamp{Name: name, Stamp: to})
 	}
 }
 
-func (m *mirror) within(r record.Range) (stamps []record.Stamp) {
-	m.stamps.AscendGreaterOrEqual(record.Stamp{Name: r.First}, func(s record.Stamp) bool {
+func (m *mirror) within(r record.Range) (holdings []record.NameStamp) {
+	m.stamps.AscendGreaterOrEqual(record.NameStamp{Name: r.First}, func(s record.NameStamp) bool {
 		if r.Contains(s.Name) {
-			stamps = append(stamps, s)
+			holdings = append(holdings, s)
 		}
 		return r.Contains(s.Name)
 	})
-	return stamps
+	return holdings
 }
 
 func (m *mirror) children(r record.Range) []record.Sum {
@@ -64,11 +64,11 @@ func (m *mirror) children(r record.Range) []record.Sum {
 	return sums
 }
 
-func childSums(r record.Range, stamps []record.Stamp) []record.Sum {
+func childSums(r record.Range, holdings []record.NameStamp) []record.Sum {
 	sums := make([]record.Sum, record.Fanout)
-	for _, s := range stamps {
+	for _, s := range holdings {
 		i := r.Branch(s.Name)
-		sums[i] = sums[i].Add(record.SumOf(record.Key{Bucket: r.Bucket, Name: s.Name}, s.Version))
+		sums[i] = sums[i].Add(record.SumOf(record.Key{Bucket: r.Bucket, Name: s.Name}, s.Stamp))
 	}
 	return sums
 }

@@ -40,7 +40,7 @@ func (c *Client) Entries(ctx context.Context, d *Delta, changes []Change) (entri
 	id, bySeat := d.Bucket.ID(), map[int][]Name{}
 	var asked []Name
 	for _, change := range changes {
-		if item, ok := c.records.Peek(record.Key{Bucket: id, Name: change.Was.Name}); ok && item.Version == change.Now {
+		if item, ok := c.records.Peek(record.Key{Bucket: id, Name: change.Was.Name}); ok && item.Stamp == change.Now {
 			if signed, err := record.Decode(item.Body); err == nil {
 				entries = append(entries, signed.Record.Entry)
 				continue

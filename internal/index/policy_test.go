@@ -16,17 +16,17 @@ import (
 )
 
 // grant replaces the policy.
-func (s scene) grant(grants ...index.Grant) index.Version {
+func (s scene) grant(grants ...index.Grant) index.Stamp {
 	s.t.Helper()
 	lookup, err := s.gw.Reserve(s.t.Context(), s.Bucket, index.PolicyName)
-	policy := index.Record{Entry: index.Entry{Version: lookup.Version}, Grants: grants}
+	policy := index.Record{Entry: index.Entry{Stamp: lookup.Stamp}, Grants: grants}
 	if err == nil {
 		_, err = s.gw.Put(s.t.Context(), s.Bucket, policy, lookup.Generation)
 	}
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	return policy.Entry.Version
+	return policy.Entry.Stamp
 }
 
 func (s scene) friend(write bool) index.Grant {
@@ -55,8 +55,8 @@ func TestGrants(t *testing.T) {
 		_, _, err = friend.Changes(s.t.Context(), s.Bucket, index.Cursor{}, nil)
 		s.denied("a listing with no grant", err)
 
-		version := s.grant(s.friend(false))
-		if lookup, err := friend.Get(s.t.Context(), s.Bucket, name("a")); err != nil || lookup.Policy != version {
+		stamp := s.grant(s.friend(false))
+		if lookup, err := friend.Get(s.t.Context(), s.Bucket, name("a")); err != nil || lookup.Policy != stamp {
 			s.t.Fatalf("a read with a grant: %+v, %v", lookup, err)
 		}
 		s.denied("a write with a grant to read", s.putAs(friend, "a", "2"))
@@ -65,7 +65,7 @@ func TestGrants(t *testing.T) {
 		if err := s.putAs(friend, "a", "3"); err != nil {
 			s.t.Fatal(err)
 		}
-		_, err = friend.Put(s.t.Context(), s.Bucket, index.Record{Entry: index.Entry{Version: index.Version{Counter: 9}}}, 1)
+		_, err = friend.Put(s.t.Context(), s.Bucket, index.Record{Entry: index.Entry{Stamp: index.Stamp{Counter: 9}}}, 1)
 		s.denied("a policy from a friend", err)
 
 		s.grant()
@@ -142,7 +142,7 @@ func TestLimits(t *testing.T) {
 			_, err := s.gw.Put(s.t.Context(), s.Bucket, r, generation)
 			return err
 		}
-		if err := put(func(r *index.Record) { r.Entry.Version.Counter += record.MaxJump + 1 }); !errors.Is(err, quorum.ErrRejected) {
+		if err := put(func(r *index.Record) { r.Entry.Stamp.Counter += record.MaxJump + 1 }); !errors.Is(err, quorum.ErrRejected) {
 			s.t.Errorf("a jump: %v", err)
 		}
 		if err := put(func(r *index.Record) { r.Detail = make([]byte, index.MaxRecord) }); !errors.Is(err, record.ErrTooLarge) {
@@ -183,7 +183,7 @@ func TestSeatsTakeNoFloorOfALaterEpoch(t *testing.T) {
 		const floor = math.MaxUint64 - 1
 		for _, policy := range []index.Record{{Floor: floor}, {Closing: &index.Closing{ID: 1, Floor: floor}}} {
 			reserved, err := s.gw.Reserve(s.t.Context(), s.Bucket, index.PolicyName)
-			if policy.Entry.Version = reserved.Version; err != nil {
+			if policy.Entry.Stamp = reserved.Stamp; err != nil {
 				s.t.Fatal(err)
 			}
 			if _, err = s.gw.Put(s.t.Context(), s.Bucket, policy, reserved.Generation); err == nil {

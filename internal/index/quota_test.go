@@ -17,7 +17,7 @@ func (s scene) putLarge(gw *indextest.Gateway, bucket index.Bucket, key string, 
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	entry := index.Entry{Name: name(key), Version: lookup.Next(), Deleted: deleted, Summary: []byte(key)}
+	entry := index.Entry{Name: name(key), Stamp: lookup.Next(), Deleted: deleted, Summary: []byte(key)}
 	_, err = gw.Put(s.t.Context(), bucket, index.Record{Entry: entry, Detail: make([]byte, 1<<20)}, lookup.Generation)
 	return err
 }
@@ -130,13 +130,13 @@ func TestAGuestCannotUseUpTheRoomForItsRevocation(t *testing.T) {
 		s.grant(s.friend(true))
 		friend := s.Gateway("friend")
 		for n, size := 0, 1<<20; size > 0; n++ {
-			entry := index.Entry{Name: name(fmt.Sprint(n)), Version: index.Version{Counter: 1}, Deleted: true}
+			entry := index.Entry{Name: name(fmt.Sprint(n)), Stamp: index.Stamp{Counter: 1}, Deleted: true}
 			if _, err := friend.Put(s.t.Context(), s.Bucket, index.Record{Entry: entry, Detail: make([]byte, size)}, 1); err != nil {
 				size /= 2
 			}
 		}
 		reserved, _ := s.gw.Reserve(s.t.Context(), s.Bucket, index.PolicyName)
-		policy := index.Record{Entry: index.Entry{Version: reserved.Version}, Detail: make([]byte, 1<<20)}
+		policy := index.Record{Entry: index.Entry{Stamp: reserved.Stamp}, Detail: make([]byte, 1<<20)}
 		if _, err := s.gw.Put(s.t.Context(), s.Bucket, policy, 1); err != nil {
 			s.t.Fatal(err)
 		}

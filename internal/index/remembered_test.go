@@ -17,9 +17,9 @@ func TestAChangeOfPolicyAfterARescueFollowsThePresentVerdict(t *testing.T) {
 			play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
 				ctx, gone := s.t.Context(), s.Seats()[:3]
 				reserved, _ := s.gw.Reserve(ctx, s.Bucket, index.PolicyName)
-				floor, _ := record.NextFloor(0, reserved.Version)
+				floor, _ := record.NextFloor(0, reserved.Stamp)
 				closing := index.Closing{ID: 1, Floor: floor}
-				if _, err := s.gw.Put(ctx, s.Bucket, index.Record{Entry: index.Entry{Version: reserved.Version}, Closing: &closing}, 1); err != nil {
+				if _, err := s.gw.Put(ctx, s.Bucket, index.Record{Entry: index.Entry{Stamp: reserved.Stamp}, Closing: &closing}, 1); err != nil {
 					s.t.Fatal(err)
 				}
 				time.Sleep(time.Second)

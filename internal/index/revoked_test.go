@@ -196,7 +196,7 @@ func TestARevokedDeviceWritesNothingThroughItsMembersLaptop(t *testing.T) {
 		}
 		thief := index.NewClient(index.Config{Endpoint: laptop.Endpoint, Roster: s.Roster, Member: &stolen.Member})
 		if reserved, err := thief.Reserve(s.t.Context(), s.Bucket, name("a")); err == nil {
-			entry := index.Entry{Name: name("a"), Version: reserved.Version, Deleted: true}
+			entry := index.Entry{Name: name("a"), Stamp: reserved.Stamp, Deleted: true}
 			_, _ = thief.Put(s.t.Context(), s.Bucket, index.Record{Entry: entry}, reserved.Generation) // the read below decides
 		}
 		s.expect(s.gw, "a", "1")
@@ -214,11 +214,11 @@ func TestOneSeatPassesOnNoRecordOfARevokedDevice(t *testing.T) {
 		}
 		stolen, seats, epoch := s.gw, s.Seats(), s.Latest().Epoch
 		s.replaceGateway()
-		entry := index.Entry{Name: name("a"), Version: index.Version{Counter: held.Record.Entry.Version.Counter + 1}, Deleted: true}
+		entry := index.Entry{Name: name("a"), Stamp: index.Stamp{Counter: held.Record.Entry.Stamp.Counter + 1}, Deleted: true}
 		item, _ := record.Sign(stolen.Member, s.Bucket, index.Record{Entry: entry}, held.Generation, nil)
 		seat := s.Turn(seats[0]).Endpoints[0]
 		wire.Get.Handle(seat, func(context.Context, identity.Key, wire.Request[wire.GetRequest]) (wire.Reply[wire.GetReply], error) {
-			return wire.Reply[wire.GetReply]{Head: wire.Head{Status: wire.OK, Epoch: epoch}, Body: wire.GetReply{Version: item.Version, Body: item.Body}}, nil
+			return wire.Reply[wire.GetReply]{Head: wire.Head{Status: wire.OK, Epoch: epoch}, Body: wire.GetReply{Stamp: item.Stamp, Body: item.Body}}, nil
 		})
 		wire.Fetch.Handle(seat, func(context.Context, identity.Key, wire.FetchRequest) ([]record.Item, error) {
 			return []record.Item{item}, nil
@@ -267,7 +267,7 @@ func TestAFormerGuestsWriteReturnsFromTwoHomesAfterARescue(t *testing.T) {
 func TestARescueTakesNoRecordOfAFormerGuestFromOneHome(t *testing.T) {
 	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
 		s.put("a", "1")
-		policy, _ := record.Sign(s.gw.Member, s.Bucket, index.Record{Entry: index.Entry{Version: s.grant(s.friend(true))}, Grants: []index.Grant{s.friend(true)}}, 0, nil)
+		policy, _ := record.Sign(s.gw.Member, s.Bucket, index.Record{Entry: index.Entry{Stamp: s.grant(s.friend(true))}, Grants: []index.Grant{s.friend(true)}}, 0, nil)
 		signed, _ := record.Decode(policy.Body)
 		s.grant()
 		time.Sleep(time.Minute)

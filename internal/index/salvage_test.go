@@ -81,7 +81,7 @@ func TestReturningSeatsUndoNoLaterWrite(t *testing.T) {
 func TestAnOfferCannotUseUpANamesCounters(t *testing.T) {
 	play(t, indextest.Options{Homes: 8}, func(s scene) {
 		s.put("a", "1")
-		r := index.Record{Entry: index.Entry{Name: name("a"), Version: index.Version{Counter: 1 << 62}, Summary: []byte("for good")}}
+		r := index.Record{Entry: index.Entry{Name: name("a"), Stamp: index.Stamp{Counter: 1 << 62}, Summary: []byte("for good")}}
 		item, _ := record.Sign(s.gw.Member, s.Bucket, r, 1, nil)
 		s.offerFrom(s.ranked()[6], false, item)
 		s.put("a", "2")
@@ -112,7 +112,7 @@ func TestNotesOfALaterGenerationSpoilNoSalvage(t *testing.T) {
 		item, _ := record.Sign(s.gw.Member, s.Bucket, r, 1, nil)
 		items := []record.Item{item}
 		for i := range 3000 {
-			items = append(items, record.Item{Key: record.Key{Name: index.Name{byte(i), byte(i >> 8)}}, Version: index.Version{Counter: 3}})
+			items = append(items, record.Item{Key: record.Key{Name: index.Name{byte(i), byte(i >> 8)}}, Stamp: index.Stamp{Counter: 3}})
 		}
 		s.offerFrom(s.ranked()[6], false, items...)
 		s.expect(s.gw, "a", "offered")
@@ -372,9 +372,9 @@ func TestALostVerdictDeletesNoBucketLater(t *testing.T) {
 	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
 		ctx, gone := s.t.Context(), s.Seats()[:3]
 		reserved, _ := s.gw.Reserve(ctx, s.Bucket, index.PolicyName)
-		floor, _ := record.NextFloor(0, reserved.Version)
+		floor, _ := record.NextFloor(0, reserved.Stamp)
 		closing := index.Closing{ID: 1, Floor: floor}
-		if _, err := s.gw.Put(ctx, s.Bucket, index.Record{Entry: index.Entry{Version: reserved.Version}, Closing: &closing}, 1); err != nil {
+		if _, err := s.gw.Put(ctx, s.Bucket, index.Record{Entry: index.Entry{Stamp: reserved.Stamp}, Closing: &closing}, 1); err != nil {
 			s.t.Fatal(err)
 		}
 		time.Sleep(time.Second)
@@ -401,8 +401,8 @@ func TestASecondRescueDeletesNoBucketThatTheFirstBroughtBack(t *testing.T) {
 		time.Sleep(time.Minute)
 		s.only(gone...)
 		reserved, _ := s.gw.Reserve(ctx, s.Bucket, index.PolicyName)
-		floor, _ := record.NextFloor(0, reserved.Version)
-		if _, err := s.gw.Put(ctx, s.Bucket, index.Record{Entry: index.Entry{Version: reserved.Version, Deleted: true}, Floor: floor}, 1); err != nil {
+		floor, _ := record.NextFloor(0, reserved.Stamp)
+		if _, err := s.gw.Put(ctx, s.Bucket, index.Record{Entry: index.Entry{Stamp: reserved.Stamp, Deleted: true}, Floor: floor}, 1); err != nil {
 			s.t.Fatal(err)
 		}
 		each(gone, (*indextest.Host).Kill)

@@ -228,7 +228,7 @@ func TestSeatMoveCopiesManyBuckets(t *testing.T) {
 			if bucket := bucket; bucket.Partition() == s.Bucket.Partition() {
 				n++
 				writers.Go(func() {
-					s.gw.Put(s.t.Context(), bucket, index.Record{Entry: index.Entry{Name: name("a"), Version: index.Lookup{}.Next()}}, 1)
+					s.gw.Put(s.t.Context(), bucket, index.Record{Entry: index.Entry{Name: name("a"), Stamp: index.Lookup{}.Next()}}, 1)
 				})
 			}
 		}

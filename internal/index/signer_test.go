@@ -31,7 +31,7 @@ func TestADevicesKeyAloneWritesNothing(t *testing.T) {
 		s.put("a", "1")
 		laptop := s.Gateway("owner")
 		overwrite, generation := s.next(s.gw, "a", "2")
-		policy := index.Record{Entry: index.Entry{Version: index.Version{Counter: 1}}, Grants: []index.Grant{s.friend(true)}}
+		policy := index.Record{Entry: index.Entry{Stamp: index.Stamp{Counter: 1}}, Grants: []index.Grant{s.friend(true)}}
 		for _, r := range []index.Record{overwrite, policy} {
 			item, _ := record.Sign(laptop.Secret, s.Bucket, r, generation, nil)
 			if status := s.submit(laptop, s.Seats()[0], item, nil); status != wire.Rejected {

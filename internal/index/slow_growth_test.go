@@ -23,7 +23,7 @@ func (s scene) writeFor(length time.Duration) (tried int, failed []error) {
 				ctx := context.Background()
 				lookup, err := s.gw.Reserve(ctx, bucket, key)
 				if err == nil {
-					entry := index.Entry{Name: key, Version: lookup.Version, Summary: []byte("value")}
+					entry := index.Entry{Name: key, Stamp: lookup.Stamp, Summary: []byte("value")}
 					_, err = s.gw.Put(ctx, bucket, index.Record{Entry: entry}, lookup.Generation)
 				}
 				if mu.Lock(); err != nil {

@@ -32,7 +32,7 @@ func (s scene) switchOff(limit time.Duration, removed ...*indextest.Host) {
 
 func (s scene) refusesToWrite(key string) {
 	s.t.Helper()
-	entry := index.Entry{Name: name(key), Version: index.Lookup{}.Next()}
+	entry := index.Entry{Name: name(key), Stamp: index.Lookup{}.Next()}
 	if _, err := s.gw.Put(s.t.Context(), s.Bucket, index.Record{Entry: entry}, 1); !errors.Is(err, index.ErrNoQuorum) {
 		s.t.Fatalf("a write of %s: %v; want a refusal", key, err)
 	}

@@ -16,9 +16,9 @@ func TestAVerdictThatWasLearntIsNotReplacedByASleepers(t *testing.T) {
 	play(t, indextest.Options{Homes: 5, Hints: true, Generation: 4 * time.Hour}, func(s scene) {
 		ctx, seats := s.t.Context(), s.Seats()
 		reserved, _ := s.gw.Reserve(ctx, s.Bucket, index.PolicyName)
-		floor, _ := record.NextFloor(0, reserved.Version)
+		floor, _ := record.NextFloor(0, reserved.Stamp)
 		closing := index.Closing{ID: 1, Floor: floor}
-		if _, err := s.gw.Put(ctx, s.Bucket, index.Record{Entry: index.Entry{Version: reserved.Version}, Closing: &closing}, 1); err != nil {
+		if _, err := s.gw.Put(ctx, s.Bucket, index.Record{Entry: index.Entry{Stamp: reserved.Stamp}, Closing: &closing}, 1); err != nil {
 			s.t.Fatal(err)
 		}
 		cutOff := func(gw *indextest.Gateway, deleted bool, reaches ...*indextest.Host) {

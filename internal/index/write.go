@@ -26,23 +26,23 @@ func (c *Client) Reserve(ctx context.Context, bucket Bucket, name Name) (Reserva
 }
 
 func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest, ignored ...identity.Key) (Reservation, error) {
-	version, prior, result, err := c.agree(ctx, q, ignored...)
+	stamp, prior, result, err := c.agree(ctx, q, ignored...)
 	if err != nil {
 		return Reservation{}, err
 	}
-	reservation := Reservation{Version: version, Policy: result.Policy, Rescues: result.Config.Rescues(), Generation: result.Config.Generation, Prior: prior}
+	reservation := Reservation{Stamp: stamp, Policy: result.Policy, Rescues: result.Config.Rescues(), Generation: result.Config.Generation, Prior: prior}
 	if result.Config.Salvaging() {
 		reservation.Whole = result.Config.Rescues() * seat.RecoveryLeap
 	}
 	for _, a := range result.Answers {
-		if a.Body.Entry.Name == q.Name && !a.Body.Entry.Version.IsZero() {
+		if a.Body.Entry.Name == q.Name && !a.Body.Entry.Stamp.IsZero() {
 			reservation.Held = append(reservation.Held, a.Body.Entry)
 		}
 	}
 	if q.Name.Guarded() {
-		// If the seats moved between the rounds, the version outranks nothing that the last epoch left on a former
+		// If the seats moved between the rounds, the stamp outranks nothing that the last epoch left on a former
 		// seat, and a closing's floor would lie below the writes of this one.
-		if version.Epoch() != result.Config.Epoch {
+		if stamp.Epoch() != result.Config.Epoch {
 			return Reservation{}, ErrOutranked
 		}
 		reservation.Replaces, err = c.replaced(ctx, q.Bucket, q.Name, result)
@@ -53,47 +53,47 @@ func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest, ignored ...
 		}
 	}
 	if !q.Below {
-		c.tickets.Add(version, ticketOf(result, version))
+		c.tickets.Add(stamp, ticketOf(result, stamp))
 	} else if len(reservation.Held) > 0 {
-		c.amended.Add(version, slices.MaxFunc(reservation.Held, func(a, b Entry) int { return a.Version.Compare(b.Version) }).Version)
+		c.amended.Add(stamp, slices.MaxFunc(reservation.Held, func(a, b Entry) int { return a.Stamp.Compare(b.Stamp) }).Stamp)
 	}
 	return reservation, nil
 }
 
-// agree has a majority promise one version. Seats differ if one has missed a write, or writers race, and are then
+// agree has a majority promise one stamp. Seats differ if one has missed a write, or writers race, and are then
 // asked for the highest. If most find that out of reach, the seats that named it count as silent in another try.
-func (c *Client) agree(ctx context.Context, q wire.ReserveRequest, ignored ...identity.Key) (version, prior Version, result promised, err error) {
+func (c *Client) agree(ctx context.Context, q wire.ReserveRequest, ignored ...identity.Key) (stamp, prior Stamp, result promised, err error) {
 	for {
-		version = Version{Tie: record.NewTie()}
-		if result, err = c.promise(ctx, q, version, ignored...); err != nil {
-			return version, prior, result, err
+		stamp = Stamp{Tie: record.NewTie()}
+		if result, err = c.promise(ctx, q, stamp, ignored...); err != nil {
+			return stamp, prior, result, err
 		}
 		for _, a := range result.Answers {
-			if version.Counter = max(version.Counter, a.Body.Counter); a.Body.Prior.Compare(prior) > 0 {
+			if stamp.Counter = max(stamp.Counter, a.Body.Counter); a.Body.Prior.Compare(prior) > 0 {
 				prior = a.Body.Prior
 			}
 		}
-		if len(ticketOf(result, version).Signatures) >= result.Config.Majority() {
-			return version, prior, result, nil
+		if len(ticketOf(result, stamp).Signatures) >= result.Config.Majority() {
+			return stamp, prior, result, nil
 		}
 		first := result
-		if result, err = c.promise(ctx, q, version, ignored...); !errors.Is(err, quorum.ErrRejected) {
-			return version, prior, result, err
+		if result, err = c.promise(ctx, q, stamp, ignored...); !errors.Is(err, quorum.ErrRejected) {
+			return stamp, prior, result, err
 		}
 		for _, a := range first.Answers {
-			if a.Body.Counter == version.Counter {
+			if a.Body.Counter == stamp.Counter {
 				ignored = append(ignored, a.Seat)
 			}
 		}
 		if len(first.Config.Seats)-len(ignored) < first.Config.Majority() {
-			return version, prior, result, err
+			return stamp, prior, result, err
 		}
 	}
 }
 
-func (c *Client) promise(ctx context.Context, q wire.ReserveRequest, version Version, ignored ...identity.Key) (promised, error) {
+func (c *Client) promise(ctx context.Context, q wire.ReserveRequest, stamp Stamp, ignored ...identity.Key) (promised, error) {
 	key := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}
-	q.Version, q.Countersigns = version, c.countersigner() != nil
+	q.Stamp, q.Countersigns = stamp, c.countersigner() != nil
 	behind := false
 	result, err := quorum.Round[wire.ReserveRequest, wire.ReserveReply]{
 		Method: wire.Reserve, Write: true, Partition: key.Bucket.Partition(), Body: q, Everyone: q.Fence, Unanimous: q.Fence,
@@ -102,9 +102,9 @@ func (c *Client) promise(ctx context.Context, q wire.ReserveRequest, version Ver
 				behind = true
 				return false
 			}
-			promise := wire.Promise{Epoch: epoch, Device: c.device, Key: key, Version: Version{Counter: reply.Counter, Tie: version.Tie}, Deletes: q.Deletes}
+			promise := wire.Promise{Epoch: epoch, Device: c.device, Key: key, Stamp: Stamp{Counter: reply.Counter, Tie: stamp.Tie}, Deletes: q.Deletes}
 			return !slices.Contains(ignored, seat) && (&reading{key: key}).shows(reply.Held) &&
-				(version.Counter == 0 || reply.Counter == version.Counter) && promise.SignedBy(seat, reply.Signature)
+				(stamp.Counter == 0 || reply.Counter == stamp.Counter) && promise.SignedBy(seat, reply.Signature)
 		},
 	}.Run(ctx, c.directory)
 	if behind && errors.Is(err, ErrNoQuorum) {
@@ -132,10 +132,10 @@ func (c *Client) isBehind(eras map[identity.Key]int) bool {
 	return false
 }
 
-func ticketOf(result promised, version Version) wire.Ticket {
+func ticketOf(result promised, stamp Stamp) wire.Ticket {
 	t := wire.Ticket{Epoch: result.Config.Epoch, Signatures: map[uint8]identity.Signature{}}
 	for _, a := range result.Answers {
-		if a.Body.Counter == version.Counter {
+		if a.Body.Counter == stamp.Counter {
 			t.Signatures[uint8(slices.Index(result.Config.Keys(), a.Seat))] = a.Body.Signature //nolint:gosec // seat.Wardens at most
 		}
 	}
@@ -170,29 +170,29 @@ func (c *Client) replaced(ctx context.Context, bucket Bucket, name Name, result 
 		return Record{}, err
 	}
 	settled, err := c.settle(ctx, bucket, Lookup{Record: found, Generation: result.Config.Generation})
-	if err == nil && settled.Record.Entry.Version != found.Entry.Version {
+	if err == nil && settled.Record.Entry.Stamp != found.Entry.Stamp {
 		err = ErrOutranked
 	}
 	return settled.Record, err
 }
 
 // Put implements Index.
-func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation uint64) (Version, error) {
-	return c.PutBelow(ctx, bucket, r, generation, r.Entry.Version)
+func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation uint64) (Stamp, error) {
+	return c.PutBelow(ctx, bucket, r, generation, r.Entry.Stamp)
 }
 
 // PutBelow implements Index.
-func (c *Client) PutBelow(ctx context.Context, bucket Bucket, r Record, generation uint64, reserved Version) (Version, error) {
+func (c *Client) PutBelow(ctx context.Context, bucket Bucket, r Record, generation uint64, reserved Stamp) (Stamp, error) {
 	if c.member == nil {
-		return Version{}, fmt.Errorf("%w: this device holds no member's key", ErrDenied)
+		return Stamp{}, fmt.Errorf("%w: this device holds no member's key", ErrDenied)
 	}
 	permit, err := c.permit(ctx, bucket, r.Entry.Name)
 	if err != nil {
-		return Version{}, err
+		return Stamp{}, err
 	}
 	item, err := record.SignOn(c.countersigner(), *c.member, bucket, r, generation, permit)
 	if err != nil {
-		return Version{}, err
+		return Stamp{}, err
 	}
 	c.remember(item)
 	guarded := r.Entry.Name.Guarded() && !(r.Entry.Name == PolicyName && r.Entry.Deleted)
@@ -204,25 +204,25 @@ func (c *Client) PutBelow(ctx context.Context, bucket Bucket, r Record, generati
 		if r.Closing != nil { // it may be stored all the same, and nobody would then propose its verdict
 			c.abandoned.Add(closingIn(bucket, *r.Closing, generation), struct{}{})
 		}
-		return Version{}, err
+		return Stamp{}, err
 	}
 	c.mark(bucket, r.Entry, generation, result.Config)
 	c.written.Add(fullName{bucket, r.Entry.Name}, struct{}{})
 	if dead, err := c.isLeftover(ctx, bucket, r, result.Floor); err != nil {
-		return Version{}, err
+		return Stamp{}, err
 	} else if dead {
-		return Version{}, c.tooLate(ctx, bucket, r.Entry)
+		return Stamp{}, c.tooLate(ctx, bucket, r.Entry)
 	}
 	return result.Policy, nil
 }
 
 // send stores a record on a majority. To pass a fence it makes a new reservation, which shows that its client has waited
-// until after the request that set the fence began. The record keeps its version.
-func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item, reserved Version, guarded bool) (quorum.Result[wire.PutReply], error) {
+// until after the request that set the fence began. The record keeps its stamp.
+func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item, reserved Stamp, guarded bool) (quorum.Result[wire.PutReply], error) {
 	request := wire.PutRequest{Bucket: bucket, Body: item.Body}
-	request.Ticket, _ = c.tickets.Peek(item.Version)
-	c.tickets.Remove(item.Version)
-	if reserved != item.Version {
+	request.Ticket, _ = c.tickets.Peek(item.Stamp)
+	c.tickets.Remove(item.Stamp)
+	if reserved != item.Stamp {
 		request.Reserved = reserved
 	}
 	for began := time.Now(); ; {
@@ -235,7 +235,7 @@ func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item, rese
 		case time.Since(began) >= quorum.Patience:
 			return result, fmt.Errorf("%w: changes of the object's metadata keep overtaking the write", ErrNoQuorum)
 		}
-		again := wire.ReserveRequest{Bucket: bucket, Name: item.Key.Name, Below: reserved != item.Version}
+		again := wire.ReserveRequest{Bucket: bucket, Name: item.Key.Name, Below: reserved != item.Stamp}
 		if request.Reserved, _, _, err = c.agree(ctx, again); err != nil {
 			return result, err
 		}
@@ -245,22 +245,22 @@ func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item, rese
 	}
 }
 
-// follow sends a record under its ticket. When the seats have moved, it gets a new ticket for the same version:
-// some seat may have the record already, and under a second version the write could take effect twice.
-func (c *Client) follow(ctx context.Context, request *wire.PutRequest, item record.Item, reserved Version, guarded bool) (result quorum.Result[wire.PutReply], err error) {
+// follow sends a record under its ticket. When the seats have moved, it gets a new ticket for the same stamp:
+// some seat may have the record already, and under a second stamp the write could take effect twice.
+func (c *Client) follow(ctx context.Context, request *wire.PutRequest, item record.Item, reserved Stamp, guarded bool) (result quorum.Result[wire.PutReply], err error) {
 	for range ticketAttempts {
 		if request.Ticket.Signatures == nil {
 			if guarded {
 				return result, ErrOutranked // the new epoch may have another record than the one that was read
 			}
-			again, err := c.promise(ctx, wire.ReserveRequest{Bucket: request.Bucket, Name: item.Key.Name}, item.Version)
+			again, err := c.promise(ctx, wire.ReserveRequest{Bucket: request.Bucket, Name: item.Key.Name}, item.Stamp)
 			if err != nil {
 				return result, err
 			}
 			if err := c.checkAmendment(item, reserved, again); err != nil {
 				return result, err
 			}
-			request.Ticket = ticketOf(again, item.Version)
+			request.Ticket = ticketOf(again, item.Stamp)
 		}
 		if err := c.checkNotice(ctx, request.Bucket, item.Key.Name, reserved, request.Ticket.Epoch); err != nil {
 			return result, err

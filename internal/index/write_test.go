@@ -24,7 +24,7 @@ func (s scene) ticket(gw *indextest.Gateway, bucket index.Bucket, entry index.En
 			if st.Partition != bucket.Partition() {
 				continue
 			}
-			request := wire.ReserveRequest{Bucket: bucket, Name: entry.Name, Version: entry.Version}
+			request := wire.ReserveRequest{Bucket: bucket, Name: entry.Name, Stamp: entry.Stamp}
 			reply, err := wire.Reserve.Call(s.t.Context(), gw.Endpoint, rpc.Call{To: h.Key}, wire.Request[wire.ReserveRequest]{Partition: st.Partition, Body: request})
 			if err == nil && reply.Head.Status == wire.OK {
 				t.Epoch, t.Signatures[uint8(slices.Index(st.Seats, h.Key))] = reply.Head.Epoch, reply.Body.Signature
@@ -97,7 +97,7 @@ func TestAWriteKeepsItsVersionWhenTheSeatsMove(t *testing.T) {
 		if _, err := s.gw.Put(s.t.Context(), s.Bucket, slow, generation); err != nil {
 			s.t.Fatal(err)
 		}
-		if got, err := s.gw.Get(s.t.Context(), s.Bucket, name("k")); err != nil || got.Record.Entry.Version != slow.Entry.Version {
+		if got, err := s.gw.Get(s.t.Context(), s.Bucket, name("k")); err != nil || got.Record.Entry.Stamp != slow.Entry.Stamp {
 			s.t.Fatalf("%+v, %v", got, err)
 		}
 	})
@@ -109,7 +109,7 @@ func TestAPolicyIsRefusedOnceAnotherIsReserved(t *testing.T) {
 		if _, err := s.Gateway("owner").Reserve(s.t.Context(), s.Bucket, index.PolicyName); err != nil {
 			s.t.Fatal(err)
 		}
-		if _, err := s.gw.Put(s.t.Context(), s.Bucket, index.Record{Entry: index.Entry{Version: first.Version}}, 1); !errors.Is(err, index.ErrOutranked) {
+		if _, err := s.gw.Put(s.t.Context(), s.Bucket, index.Record{Entry: index.Entry{Stamp: first.Stamp}}, 1); !errors.Is(err, index.ErrOutranked) {
 			s.t.Fatal(err)
 		}
 	})
@@ -125,7 +125,7 @@ func TestOneSeatsPromiseIsNoTicket(t *testing.T) {
 		ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
 		defer cancel()
 		promise, err := wire.Reserve.Call(ctx, thief.Endpoint, rpc.Call{To: stale.Key}, wire.Request[wire.ReserveRequest]{
-			Partition: s.Bucket.Partition(), Body: wire.ReserveRequest{Bucket: s.Bucket, Name: r.Entry.Name, Version: r.Entry.Version},
+			Partition: s.Bucket.Partition(), Body: wire.ReserveRequest{Bucket: s.Bucket, Name: r.Entry.Name, Stamp: r.Entry.Stamp},
 		})
 		own := promise.Body.Signature
 		reply, _ := wire.Put.Call(ctx, thief.Endpoint, rpc.Call{To: stale.Key}, wire.Request[wire.PutRequest]{

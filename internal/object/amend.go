@@ -17,44 +17,44 @@ import (
 // amend stores c, which has source's content, in source's place.
 func (b *bucket) amend(ctx context.Context, source Object, c format.Content) (format.Summary, error) {
 	from := source.stored
-	base, origin := from.version(), cmp.Or(from.Detail.Origin, from.version())
+	base, origin := from.stamp(), cmp.Or(from.Detail.Origin, from.stamp())
 	s, lifts, err := b.reserveAmendment(ctx, from, origin)
 	if err != nil {
 		return format.Summary{}, err
 	}
 	if lifts {
-		origin = origin.Lifted(s.Version.Epoch())
+		origin = origin.Lifted(s.Stamp.Epoch())
 		base, source.Settled = origin, false // it would undo a write that began after this request, too
-	} else if origin.Epoch() < s.Whole && origin.Lifted(s.Version.Epoch()) != origin {
-		s.amended = s.Version.Epoch()
+	} else if origin.Epoch() < s.Whole && origin.Lifted(s.Stamp.Epoch()) != origin {
+		s.amended = s.Stamp.Epoch()
 	}
-	version, ok := origin.Amended(s.Version)
+	stamp, ok := origin.Amended(s.Stamp)
 	if source.Kept { // it repeats the metadata too, so it must lose to any other
-		version, ok = base.Beside(), base.HasRoomBeside(origin)
+		stamp, ok = base.Beside(), base.HasRoomBeside(origin)
 	}
-	if !ok || version.Compare(base) <= 0 {
+	if !ok || stamp.Compare(base) <= 0 {
 		return format.Summary{}, fmt.Errorf("%w: the object has changed meanwhile, or has been copied onto itself too often today", ErrUnavailable)
 	}
-	c = s.stamp(ctx, c)
+	c = s.dated(ctx, c)
 	c.Detail.Origin, c.Detail.Fenced = origin, from.Detail.Fenced
-	if lifts || s.amended != 0 || s.Prior.Compare(version) > 0 { // any lower is an earlier change of metadata
+	if lifts || s.amended != 0 || s.Prior.Compare(stamp) > 0 { // any lower is an earlier change of metadata
 		if c.Detail.Fenced, err = s.fence(ctx, source); err != nil {
 			return format.Summary{}, err
 		}
 	}
-	if err = s.put(ctx, version, c, from.lookup.Generation); errors.Is(err, index.ErrOutranked) {
+	if err = s.put(ctx, stamp, c, from.lookup.Generation); errors.Is(err, index.ErrOutranked) {
 		return format.Summary{}, ErrChanged
 	}
 	return c.Summary, err
 }
 
 // reserveAmendment also reports whether the origin is to be lifted. If that is of an earlier epoch, it gives notice first.
-func (b *bucket) reserveAmendment(ctx context.Context, from *found, origin index.Version) (s *slot, lifts bool, err error) {
-	for noticed := uint64(0); ; noticed = s.Version.Epoch() {
+func (b *bucket) reserveAmendment(ctx context.Context, from *found, origin index.Stamp) (s *slot, lifts bool, err error) {
+	for noticed := uint64(0); ; noticed = s.Stamp.Epoch() {
 		if s, err = b.reserveBy(ctx, b.g.Index.ReserveBelow, from.Summary.Name); err != nil {
 			return nil, false, err
 		}
-		epoch := s.Version.Epoch()
+		epoch := s.Stamp.Epoch()
 		if earlier := origin.Lifted(epoch) != origin; !earlier || epoch == noticed {
 			return s, earlier && origin.Epoch() >= s.Whole, nil
 		}
@@ -68,19 +68,19 @@ func (b *bucket) reserveAmendment(ctx context.Context, from *found, origin index
 // returns the counter of the latest fence.
 func (s *slot) fence(ctx context.Context, source Object) (uint64, error) {
 	from := source.stored
-	last := index.Version{Counter: from.Detail.Fenced}
+	last := index.Stamp{Counter: from.Detail.Fenced}
 	// A change of metadata may have passed the last fence, and outranks a copy that keeps the metadata.
-	fenced := last.Epoch() == s.Version.Epoch() && s.Prior.Counter <= last.Counter && !source.Kept
-	needless := s.Prior.Compare(from.version()) <= 0 || source.Settled // then a first attempt has seen to earlier writes
-	if s.amended != 0 {                                                // any seat may be offered a deletion that the rescue missed
-		needless = needless && last.Epoch() == s.Version.Epoch()
+	fenced := last.Epoch() == s.Stamp.Epoch() && s.Prior.Counter <= last.Counter && !source.Kept
+	needless := s.Prior.Compare(from.stamp()) <= 0 || source.Settled // then a first attempt has seen to earlier writes
+	if s.amended != 0 {                                              // any seat may be offered a deletion that the rescue missed
+		needless = needless && last.Epoch() == s.Stamp.Epoch()
 	}
 	if needless || fenced {
 		return last.Counter, nil
 	}
-	newest, err := s.bucket.g.Index.Fence(ctx, s.bucket.id, from.lookup.Record.Entry.Name, s.Version)
-	if errors.Is(err, index.ErrOutranked) || err == nil && newest != from.version() {
+	newest, err := s.bucket.g.Index.Fence(ctx, s.bucket.id, from.lookup.Record.Entry.Name, s.Stamp)
+	if errors.Is(err, index.ErrOutranked) || err == nil && newest != from.stamp() {
 		return 0, ErrChanged
 	}
-	return s.Version.Counter, explain(err)
+	return s.Stamp.Counter, explain(err)
 }

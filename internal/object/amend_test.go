@@ -87,7 +87,7 @@ func keep(t *testing.T, g *object.Gateway, meanwhile func()) error {
 	return err
 }
 
-func storedVersion(t *testing.T, g *object.Gateway) (v index.Version) {
+func storedStamp(t *testing.T, g *object.Gateway) (v index.Stamp) {
 	o, err := g.Stat(t.Context(), bucket, "k")
 	want(t, err, nil)
 	v.Counter, v.Tie = o.Version()
@@ -97,7 +97,7 @@ func storedVersion(t *testing.T, g *object.Gateway) (v index.Version) {
 // useUpRoom stores the object, and repeats keep for as long as its version has room.
 func useUpRoom(t *testing.T, g *object.Gateway) {
 	putLabelled(t, g, "first")
-	for origin, copies := storedVersion(t, g), 0; copies < 32 || storedVersion(t, g).HasRoomBeside(origin); copies++ {
+	for origin, copies := storedStamp(t, g), 0; copies < 32 || storedStamp(t, g).HasRoomBeside(origin); copies++ {
 		want(t, keep(t, g, func() {}), nil)
 	}
 }
@@ -113,10 +113,10 @@ func TestTheLastOfManyCopiesThatKeepTheMetadataUndoesNoChangeOfIt(t *testing.T) 
 // The tests around this one take the version's word for its room.
 func TestTheLastCopyWithRoomStaysBelowTheNextChangeOfMetadata(t *testing.T) {
 	const turn = 1 << 32 // the next change lies at least so far above the origin
-	origin := index.Version{Counter: 1, Tie: 1 << 63}
+	origin := index.Stamp{Counter: 1, Tie: 1 << 63}
 	last := origin
 	for step := uint64(turn / 2); step > 0; step /= 2 {
-		if next := (index.Version{Counter: last.Counter, Tie: last.Tie + step}); next.HasRoomBeside(origin) {
+		if next := (index.Stamp{Counter: last.Counter, Tie: last.Tie + step}); next.HasRoomBeside(origin) {
 			last = next
 		}
 	}
@@ -130,17 +130,17 @@ func TestTheLastCopyWithRoomStaysBelowTheNextChangeOfMetadata(t *testing.T) {
 func TestACopyThatKeepsTheMetadataUndoesNoChangeOfIt(t *testing.T) {
 	_, a, b := pair(t)
 	putLabelled(t, a, "first")
-	origin := storedVersion(t, a)
+	origin := storedStamp(t, a)
 	for i := range 20 {
 		want(t, keep(t, a, func() { want(t, label(b, fmt.Sprint(i), false, func() {})(t.Context()), nil) }), nil)
 		labelled(t, a, fmt.Sprint(i))
 	}
 	for i := range 300 { // more than there is room for
-		if before := storedVersion(t, a); i < 32 || before.HasRoomBeside(origin) {
+		if before := storedStamp(t, a); i < 32 || before.HasRoomBeside(origin) {
 			want(t, keep(t, a, func() {}), nil)
 		} else {
 			want(t, keep(t, a, func() {}), object.ErrUnavailable)
-			if storedVersion(t, a) != before {
+			if storedStamp(t, a) != before {
 				t.Fatal("a refused copy took effect")
 			}
 		}
@@ -488,7 +488,7 @@ func TestAFailedWriteWithTheCounterOfAChangeOfMetadataDoesNotReplaceTheNext(t *t
 		counter, _ := source.Version()
 		member := seal.NewMember(device.Member)
 		id := index.Bucket{Owner: member.Key(), Salt: member.Salt(bucket)}
-		second := wire.ReserveRequest{Bucket: id, Name: member.Own(id.Salt).Name("ok"), Version: index.Version{Counter: counter + 1, Tie: 1}}
+		second := wire.ReserveRequest{Bucket: id, Name: member.Own(id.Salt).Name("ok"), Stamp: index.Stamp{Counter: counter + 1, Tie: 1}}
 		for _, h := range s.Hosts {
 			_, err := wire.Reserve.Call(ctx, device.Endpoint, rpc.Call{To: h.Key}, wire.Request[wire.ReserveRequest]{Partition: id.Partition(), Body: second})
 			want(s.t, err, nil)

@@ -61,7 +61,7 @@ type found struct {
 	early *earlyFetch
 }
 
-func (f *found) version() index.Version { return f.lookup.Record.Entry.Version }
+func (f *found) stamp() index.Stamp { return f.lookup.Record.Entry.Stamp }
 
 // read is a linearizable read of one name. It fails with ErrNoBucket rather than report an absent
 // name in an absent bucket.
@@ -96,7 +96,7 @@ func (b *bucket) hash(ctx context.Context, name string) (index.Name, error) {
 	if p := b.policy.Load(); p != nil { // every policy gives the same key for names
 		rescues = p.rescues
 	}
-	keys, err := b.keys(ctx, index.Version{}, rescues)
+	keys, err := b.keys(ctx, index.Stamp{}, rescues)
 	if err != nil {
 		return index.Name{}, err
 	}
@@ -115,7 +115,7 @@ func (b *bucket) fetch(ctx context.Context, name index.Name, hint func(index.Rec
 	}
 	b.noteGeneration(lookup.Generation)
 	f := &found{bucket: b, lookup: lookup}
-	if f.void = lookup.Leftover || name.Guarded(); f.void || lookup.Record.Entry.Version.IsZero() {
+	if f.void = lookup.Leftover || name.Guarded(); f.void || lookup.Record.Entry.Stamp.IsZero() {
 		return f, nil
 	}
 	var c format.Content

@@ -304,7 +304,7 @@ func (a aging) Reserve(ctx context.Context, b index.Bucket, name index.Name) (in
 	return reserved, err
 }
 
-func (a aging) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Version, error) {
+func (a aging) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
 	*a.committed = generation
 	return a.Index.Put(ctx, b, r, generation)
 }
@@ -329,14 +329,14 @@ type outranked struct {
 	instead func(put func(context.Context) error)
 }
 
-func (o *outranked) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Version, error) {
+func (o *outranked) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
 	instead := o.instead
 	if b != o.bucket || instead == nil {
 		return o.Index.Put(ctx, b, r, generation)
 	}
 	o.instead = nil
 	instead(func(ctx context.Context) error { _, err := o.Index.Put(ctx, b, r, generation); return err })
-	return index.Version{}, index.ErrOutranked
+	return index.Stamp{}, index.ErrOutranked
 }
 
 // Each creation reaches one seat. The second device then finds the first's, though its own has the higher version.

@@ -94,7 +94,7 @@ func (g *Gateway) isPresent(ctx context.Context, name string) (bool, error) {
 	if !isSharedName(name) {
 		lookup, err := g.Index.Get(ctx, g.ownBucket(name).id, index.PolicyName)
 		policy := lookup.Record // its detail may be spoilt, which must not hide the other buckets
-		return !policy.Entry.Version.IsZero() && !policy.Entry.Deleted, explain(err)
+		return !policy.Entry.Stamp.IsZero() && !policy.Entry.Deleted, explain(err)
 	}
 	b, p, err := g.openExisting(ctx, name)
 	ended, ungranted := errors.AsType[index.Ungranted](err)

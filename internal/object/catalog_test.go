@@ -184,7 +184,7 @@ func TestAPolicyThatAThiefMadeUnreadableIsReplacedAfterTheRevocation(t *testing.
 		a.Tamper(func(held records, _ blocks) {
 			spoilt := held[id][index.PolicyName]
 			spoilt.Detail = detail
-			spoilt.Entry.Version.Counter++
+			spoilt.Entry.Stamp.Counter++
 			held[id][index.PolicyName] = spoilt
 		})
 		hasBuckets(t, ann, "other", bucket)
@@ -238,7 +238,7 @@ func TestAPolicyThatNoChangeCanFollowIsReplacedAfterTheRevocation(t *testing.T) 
 			a.Tamper(func(held records, _ blocks) {
 				spoilt := held[id][index.PolicyName]
 				spoil(&spoilt)
-				spoilt.Entry.Version.Counter++
+				spoilt.Entry.Stamp.Counter++
 				held[id][index.PolicyName] = spoilt
 			})
 			thief := a.revoke("ann")

@@ -101,9 +101,9 @@ func (c *change) attempt(ctx context.Context) (*policy, error) {
 	if err != nil {
 		return nil, err
 	}
-	if next.version = reserved.Version; next.closing != nil {
+	if next.stamp = reserved.Stamp; next.closing != nil {
 		var ok bool
-		if next.closing.Floor, ok = index.NextFloor(next.floor, next.version); !ok {
+		if next.closing.Floor, ok = index.NextFloor(next.floor, next.stamp); !ok {
 			return nil, fmt.Errorf("%w: the bucket has been deleted too often today", ErrUnavailable)
 		}
 	}

@@ -76,8 +76,8 @@ func (s *slot) age() time.Duration {
 // commit stores c under the reserved version. generation is the oldest in which c's segments were written or
 // seen in another record.
 func (s *slot) commit(ctx context.Context, c format.Content, generation uint64) (format.Summary, error) {
-	c = s.stamp(ctx, c)
-	return c.Summary, s.put(ctx, s.Version, c, generation)
+	c = s.dated(ctx, c)
+	return c.Summary, s.put(ctx, s.Stamp, c, generation)
 }
 
 // sameStart is by how many seconds uploads that began together may have had their dates moved on.
@@ -86,18 +86,18 @@ const sameStart = 2
 // commitUpload is commit for an object that has been on its way since began, and dates it then. A file that changed
 // meanwhile is so newer than its backup, and a sync sends it again.
 func (s *slot) commitUpload(ctx context.Context, c format.Content, generation uint64, began time.Time) (format.Summary, error) {
-	c = s.stamp(ctx, c)
+	c = s.dated(ctx, c)
 	now, date := c.Summary.Modified, began.Add(-clientLag(ctx)).UnixMilli()
 	// A condition could not tell it from a version of the same second, which may have been moved on so too.
 	if replaced := s.latestStamp(false) / 1000; replaced >= date/1000 && replaced-date/1000 <= sameStart {
 		date = (replaced + 1) * 1000
 	}
 	c.Summary.Modified = min(date, now)
-	return c.Summary, s.put(ctx, s.Version, c, generation)
+	return c.Summary, s.put(ctx, s.Stamp, c, generation)
 }
 
-// stamp dates an object by its client's clock, if that is slow. Uploads and parts expire by the gateway's.
-func (s *slot) stamp(ctx context.Context, c format.Content) format.Content {
+// dated dates an object by its client's clock, if that is slow. Uploads and parts expire by the gateway's.
+func (s *slot) dated(ctx context.Context, c format.Content) format.Content {
 	c.Summary.Name, c.Summary.Modified, c.Summary.Earlier = s.name, s.bucket.g.Now().UnixMilli(), 0
 	if strings.HasPrefix(s.name, format.KindObject) {
 		if len(s.Held) > 0 && !c.Deleted { // clients could fetch the old version until now
@@ -109,19 +109,19 @@ func (s *slot) stamp(ctx context.Context, c format.Content) format.Content {
 }
 
 // put stores c under any version that no other record has.
-func (s *slot) put(ctx context.Context, version index.Version, c format.Content, generation uint64) error {
+func (s *slot) put(ctx context.Context, stamp index.Stamp, c format.Content, generation uint64) error {
 	b := s.bucket
 	if c.Summary.Earlier = max(c.Summary.Earlier, s.latestStamp(true)); !c.Deleted && c.Summary.Earlier/1000 <= c.Summary.Modified/1000 {
 		c.Summary.Earlier = 0
 	}
-	record, err := format.Seal(s.policy.keys, s.policy.keyID(), version, c)
+	record, err := format.Seal(s.policy.keys, s.policy.keyID(), stamp, c)
 	if err != nil {
 		return explain(err)
 	}
-	if record.Amended = s.amended; version == s.Version {
+	if record.Amended = s.amended; stamp == s.Stamp {
 		_, err = b.g.Index.Put(ctx, b.id, record, generation)
 	} else {
-		_, err = b.g.Index.PutBelow(ctx, b.id, record, generation, s.Version)
+		_, err = b.g.Index.PutBelow(ctx, b.id, record, generation, s.Stamp)
 	}
 	if err != nil {
 		return neverDenied(explain(err))

@@ -71,7 +71,7 @@ func (b *bucket) destroy(ctx context.Context) (ended uint64, err error) {
 	if err != nil || p.closing == nil || !p.exists {
 		return 0, cmp.Or(err, errKept)
 	}
-	unfinished := map[string]index.Version{}
+	unfinished := map[string]index.Stamp{}
 	generation, objection := b.checkEmpty(ctx, p, func(name string, lookup index.Lookup) error {
 		unfinished[name] = lookup.Next()
 		return nil
@@ -122,10 +122,10 @@ func (b *bucket) bury(ctx context.Context, p *policy) error {
 		return err
 	}
 	buried.closing = nil
-	buried.version.Tie++
+	buried.stamp.Tie++
 	record, err := b.encodePolicy(&buried)
 	if err == nil && len(buried.keyIDs) > 0 { // it may have had guests
-		record.Undone, err = b.remade(buried, p.version)
+		record.Undone, err = b.remade(buried, p.stamp)
 	}
 	if err == nil {
 		_, err = b.g.Index.Put(ctx, b.id, record, b.generation.Load())
@@ -135,9 +135,9 @@ func (b *bucket) bury(ctx context.Context, p *policy) error {
 
 // remade is the policy of a deleted bucket that is made again, so with no guests and a key that none had. It lies just below
 // the closing, and so counts only where a rescue has lost that.
-func (b *bucket) remade(p policy, closing index.Version) (*index.Record, error) {
-	p.version = closing
-	p.version.Tie--
+func (b *bucket) remade(p policy, closing index.Stamp) (*index.Record, error) {
+	p.stamp = closing
+	p.stamp.Tie--
 	p.begin()
 	record, err := b.encodePolicy(&p)
 	return &record, err
@@ -159,7 +159,7 @@ func (b *bucket) seemsEmpty(ctx context.Context, p *policy) error {
 // the bucket, as do settings and guests' records that do not open.
 func (b *bucket) checkEmpty(ctx context.Context, p *policy, unfinished func(name string, lookup index.Lookup) error) (generation uint64, err error) {
 	var objection error
-	record := index.Record{Entry: index.Entry{Version: p.version}, Floor: p.floor}
+	record := index.Record{Entry: index.Entry{Stamp: p.stamp}, Floor: p.floor}
 	generation, err = b.g.Index.Contents(ctx, b.id, record, func(lookup index.Lookup) error {
 		c, err := format.Open(b.ownKeys, lookup.Record)
 		switch name := c.Summary.Name; {
@@ -178,12 +178,12 @@ func (b *bucket) checkEmpty(ctx context.Context, p *policy, unfinished func(name
 
 // release frees the blocks of a deleted bucket's uploads, which seats would keep as long as they do its other leftovers.
 // The tombstones' versions lie below the new floor, so they touch nothing in the bucket's next life.
-func (b *bucket) release(ctx context.Context, closed *policy, versions map[string]index.Version) {
+func (b *bucket) release(ctx context.Context, closed *policy, stamps map[string]index.Stamp) {
 	group, ctx := newCalls(ctx)
-	for name, version := range versions {
+	for name, stamp := range stamps {
 		s := &slot{bucket: b, name: name, policy: closed}
 		group.Go(func() error {
-			return s.put(ctx, version, s.stamp(ctx, format.Content{Deleted: true}), b.generation.Load())
+			return s.put(ctx, stamp, s.dated(ctx, format.Content{Deleted: true}), b.generation.Load())
 		})
 	}
 	if err := group.Wait(); err != nil {

@@ -103,7 +103,7 @@ func (b *bucket) stillOpen(ctx context.Context, name string) (*found, error) {
 // completion returns how an upload that is not live was completed, if it was in its bucket's present life.
 func (upload *found) completion(ctx context.Context) (*format.Completion, error) {
 	p, err := upload.bucket.existing(ctx, upload.lookup.Policy, upload.lookup.Rescues)
-	if err != nil || upload.version().Counter < p.floor {
+	if err != nil || upload.stamp().Counter < p.floor {
 		return nil, err
 	}
 	return upload.Detail.Completed, nil
@@ -117,10 +117,10 @@ func (upload *found) agree(ctx context.Context, ending format.Ending) (format.En
 		if err != nil {
 			return err
 		}
-		if upload.version().Counter < ballot.policy.floor { // the bucket has been deleted and made again
+		if upload.stamp().Counter < ballot.policy.floor { // the bucket has been deleted and made again
 			return ErrNoUpload
 		}
-		if !ballot.Replaces.Entry.Version.IsZero() {
+		if !ballot.Replaces.Entry.Stamp.IsZero() {
 			// A read says who wrote it. If that finds a later ballot's, it is as safe to take up.
 			earlier, err := b.readEnding(ctx, name)
 			if err != nil {
@@ -128,7 +128,7 @@ func (upload *found) agree(ctx context.Context, ending format.Ending) (format.En
 			}
 			ending = *cmp.Or(earlier, &ending)
 		}
-		record, err := format.SealEnding(ballot.policy.keys, ballot.policy.keyID(), name, ballot.Version, ending)
+		record, err := format.SealEnding(ballot.policy.keys, ballot.policy.keyID(), name, ballot.Stamp, ending)
 		if err == nil {
 			sent = true
 			_, err = b.g.Index.Put(ctx, b.id, record, ballot.Generation)
@@ -152,7 +152,7 @@ func (upload *found) agree(ctx context.Context, ending format.Ending) (format.En
 // readEnding returns nil if none has been proposed. A guest's that does not open aborts, as the guest could have anyway.
 func (b *bucket) readEnding(ctx context.Context, name index.Name) (*format.Ending, error) {
 	lookup, err := b.g.Index.Get(ctx, b.id, name)
-	if err != nil || lookup.Record.Entry.Version.IsZero() {
+	if err != nil || lookup.Record.Entry.Stamp.IsZero() {
 		return nil, explain(err)
 	}
 	ending := new(format.Ending)
@@ -208,7 +208,7 @@ func (upload *found) close(ctx context.Context, done *format.Completion) error {
 func (upload *found) giveUp(ctx context.Context) error {
 	s, err := upload.bucket.reserve(ctx, upload.Summary.Name)
 	if err == nil {
-		err = s.put(ctx, upload.version().Beside(), s.stamp(ctx, format.Content{Deleted: true}), s.Generation)
+		err = s.put(ctx, upload.stamp().Beside(), s.dated(ctx, format.Content{Deleted: true}), s.Generation)
 	}
 	if err == nil {
 		upload.bucket.dropParts(ctx, uploadOf(upload.Content).ID)

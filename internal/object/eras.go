@@ -63,7 +63,7 @@ func (b *bucket) proofOf(r index.Record, signature []byte) *proof {
 }
 
 func (b *bucket) digest(r index.Record) [32]byte {
-	signed := []any{b.id.ID(), r.Entry.Version, r.Detail}
+	signed := []any{b.id.ID(), r.Entry.Stamp, r.Detail}
 	for _, grant := range r.Grants {
 		signed = append(signed, grant.Member, grant.Write)
 	}

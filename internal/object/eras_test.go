@@ -196,10 +196,10 @@ func TestAPlantedPolicyBringsOutNoNewKey(t *testing.T) {
 		want(t, put(t, ann, bucket, "secret", []byte{1}), nil)
 		a.Tamper(func(records map[index.Bucket]map[index.Name]index.Record, _ map[block.ID][]byte) {
 			present := records[id][index.PolicyName]
-			if planted.Entry.Version = present.Entry.Version; claimsTheEra {
+			if planted.Entry.Stamp = present.Entry.Stamp; claimsTheEra {
 				planted.Detail = present.Detail
 			}
-			planted.Entry.Version.Counter++
+			planted.Entry.Stamp.Counter++
 			records[id][index.PolicyName] = planted
 		})
 		want(t, put(t, ann, bucket, "more", nil), object.ErrUnavailable)

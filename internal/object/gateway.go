@@ -41,7 +41,7 @@ type Config struct {
 	Generation time.Duration
 	// UploadExpiry is the age at which Run aborts an unfinished multipart upload.
 	UploadExpiry time.Duration
-	Now          func() time.Time // stamps objects; nil means time.Now
+	Now          func() time.Time // dates objects; nil means time.Now
 	Log          *slog.Logger
 }
 

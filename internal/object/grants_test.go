@@ -39,9 +39,9 @@ func (h hooked) Reserve(ctx context.Context, b index.Bucket, name index.Name) (i
 	return h.Index.Reserve(ctx, b, name)
 }
 
-func (h hooked) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Version, error) {
+func (h hooked) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
 	if err := h.hook(&r, false); err != nil {
-		return index.Version{}, err
+		return index.Stamp{}, err
 	}
 	policy, err := h.Index.Put(ctx, b, r, generation)
 	if err == nil {

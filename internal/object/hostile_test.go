@@ -31,17 +31,17 @@ func (m *meddler) Decide(ctx context.Context, b index.Bucket, c index.Closing, d
 	return m.Index.Decide(ctx, b, c, deleted, generation)
 }
 
-func (m *meddler) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Version, error) {
+func (m *meddler) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
 	if m.onPut != nil {
 		m.onPut(&r)
 	}
 	return m.Index.Put(ctx, b, r, generation)
 }
 
-func (m *meddler) PutBelow(ctx context.Context, b index.Bucket, r index.Record, generation uint64, reserved index.Version) (index.Version, error) {
+func (m *meddler) PutBelow(ctx context.Context, b index.Bucket, r index.Record, generation uint64, reserved index.Stamp) (index.Stamp, error) {
 	if m.onBelow != nil {
 		if err := m.onBelow(); err != nil {
-			return index.Version{}, err
+			return index.Stamp{}, err
 		}
 	}
 	return m.Index.PutBelow(ctx, b, r, generation, reserved)
@@ -60,7 +60,7 @@ func (m *meddler) Entries(ctx context.Context, d *index.Delta, changes []index.C
 	return entries, err
 }
 
-func (m *meddler) Changes(ctx context.Context, b index.Bucket, since index.Cursor, apply func([]index.Entry) error) (index.Cursor, index.Version, error) {
+func (m *meddler) Changes(ctx context.Context, b index.Bucket, since index.Cursor, apply func([]index.Entry) error) (index.Cursor, index.Stamp, error) {
 	cursor, policy, err := m.Index.Changes(ctx, b, since, func(entries []index.Entry) error {
 		for i := range entries {
 			if m.onEntry != nil {
@@ -184,7 +184,7 @@ func TestAGuestCannotHideANameFromListings(t *testing.T) {
 		member := seal.NewMember(v.Member("owner"))
 		keys := member.Own(member.Salt(bucket)) // the guest has been given these
 		m.onPut = func(r *index.Record) {
-			r.Entry.Version.Counter, r.Entry.Deleted, r.Entry.Summary = 1000, true, []byte("summary")
+			r.Entry.Stamp.Counter, r.Entry.Deleted, r.Entry.Summary = 1000, true, []byte("summary")
 			r.Entry.Summary, _ = keys.Seal(seal.KeyID{}, codec.Marshal(r.Entry), codec.Marshal([]any{"oa", 0, [16]byte{}, 0, 0}))
 		}
 		v.put(guest, shared, "decoy")

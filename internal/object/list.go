@@ -60,8 +60,8 @@ type source struct{ *bucket }
 
 func (b source) Prefetch(ctx context.Context) (wait func()) { return b.prefetchPolicy(ctx) }
 
-func (b source) Access(ctx context.Context, version index.Version, rescues uint64) (listing.Access, error) {
-	p, err := b.named(ctx, version, rescues)
+func (b source) Access(ctx context.Context, stamp index.Stamp, rescues uint64) (listing.Access, error) {
+	p, err := b.named(ctx, stamp, rescues)
 	if err != nil {
 		return listing.Access{}, err
 	}
@@ -76,5 +76,5 @@ func (b source) Read(ctx context.Context, name index.Name) (listing.Record, erro
 	if err != nil {
 		return listing.Record{}, err
 	}
-	return listing.Record{Version: f.version(), Summary: f.Summary, Live: f.live}, nil
+	return listing.Record{Stamp: f.stamp(), Summary: f.Summary, Live: f.live}, nil
 }

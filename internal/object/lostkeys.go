@@ -27,7 +27,7 @@ func mayHaveLostKey(lookup index.Lookup) bool {
 
 // shareLostKeys adds to the policy of a rescued bucket the keys that its records use.
 func (b *bucket) shareLostKeys(ctx context.Context, p *policy) error {
-	if p.version.Epoch() < seat.RecoveryLeap {
+	if p.stamp.Epoch() < seat.RecoveryLeap {
 		return nil
 	}
 	used := map[seal.KeyID]bool{}

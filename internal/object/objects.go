@@ -113,7 +113,7 @@ func (o Object) Locations() (locations []Location) {
 
 // Version is the counter and tie-break of an object that Stat returned.
 func (o Object) Version() (counter, tie uint64) {
-	v := o.stored.version()
+	v := o.stored.stamp()
 	return v.Counter, v.Tie
 }
 

@@ -92,7 +92,7 @@ func TestTamperingIsAnErrorAndNeverAnAnswer(t *testing.T) {
 	}
 	for name, tamper := range map[string]func(records, blocks){
 		"deleted": edit(func(r *index.Record) { r.Entry.Deleted = true }),
-		"newer":   edit(func(r *index.Record) { r.Entry.Version.Counter++ }),
+		"newer":   edit(func(r *index.Record) { r.Entry.Stamp.Counter++ }),
 		"fields":  edit(func(r *index.Record) { r.Detail, r.Entry.Summary = r.Entry.Summary, r.Detail }),
 		"swapped blocks": func(_ records, b blocks) {
 			for id := range b {

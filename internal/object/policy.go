@@ -20,7 +20,7 @@ var errSharedAnew = fmt.Errorf("%w: the bucket has been shared anew; ask its own
 // policy says whether a bucket exists, who else may use it and which key seals new records. Every
 // index reply names the newest policy, so a gateway never acts on an outdated one.
 type policy struct {
-	version index.Version
+	stamp   index.Stamp
 	rescues uint64 // of its partition, when a quorum last had it
 	exists  bool
 	grants  []index.Grant
@@ -79,11 +79,11 @@ func (p *policy) promote() {
 }
 
 // keys returns keys that open every record written under policies up to version. Its arguments are those of current.
-func (b *bucket) keys(ctx context.Context, version index.Version, rescues uint64) (*seal.Bucket, error) {
+func (b *bucket) keys(ctx context.Context, stamp index.Stamp, rescues uint64) (*seal.Bucket, error) {
 	if b.ownKeys != nil {
 		return b.ownKeys, nil
 	}
-	p, err := b.existing(ctx, version, rescues)
+	p, err := b.existing(ctx, stamp, rescues)
 	if err != nil {
 		return nil, err
 	}
@@ -91,8 +91,8 @@ func (b *bucket) keys(ctx context.Context, version index.Version, rescues uint64
 }
 
 // existing is current for a bucket that must exist and be readable.
-func (b *bucket) existing(ctx context.Context, version index.Version, rescues uint64) (*policy, error) {
-	p, err := b.current(ctx, version, rescues)
+func (b *bucket) existing(ctx context.Context, stamp index.Stamp, rescues uint64) (*policy, error) {
+	p, err := b.current(ctx, stamp, rescues)
 	if err == nil {
 		err = p.usable()
 	}
@@ -101,11 +101,11 @@ func (b *bucket) existing(ctx context.Context, version index.Version, rescues ui
 
 // named is existing for the version that a quorum has just named. If that is none, a policy in memory is of a bucket
 // whose records the seats have dropped.
-func (b *bucket) named(ctx context.Context, version index.Version, rescues uint64) (*policy, error) {
-	if !b.always && version.IsZero() {
+func (b *bucket) named(ctx context.Context, stamp index.Stamp, rescues uint64) (*policy, error) {
+	if !b.always && stamp.IsZero() {
 		return nil, ErrNoBucket
 	}
-	return b.existing(ctx, version, rescues)
+	return b.existing(ctx, stamp, rescues)
 }
 
 func (p *policy) usable() error {
@@ -134,11 +134,11 @@ func (b *bucket) prefetchPolicy(ctx context.Context) (wait func()) {
 
 // current returns a policy no older than the version that a quorum has named after so many rescues. One that is
 // remembered from the other side of a rescue may have been lost in it.
-func (b *bucket) current(ctx context.Context, version index.Version, rescues uint64) (*policy, error) {
+func (b *bucket) current(ctx context.Context, stamp index.Stamp, rescues uint64) (*policy, error) {
 	if b.always {
 		return b.catalogPolicy(), nil
 	}
-	if p := b.policy.Load(); p != nil && p.exists && p.keys != nil && p.rescues == rescues && p.version.Compare(version) >= 0 {
+	if p := b.policy.Load(); p != nil && p.exists && p.keys != nil && p.rescues == rescues && p.stamp.Compare(stamp) >= 0 {
 		return p, nil
 	}
 	p, _, err := b.fetchPolicy(ctx)
@@ -174,22 +174,22 @@ func (b *bucket) fetchPolicy(ctx context.Context) (*policy, index.Lookup, error)
 // shareMayHaveChanged reports whether another device may have accepted a new code, or forgotten the bucket.
 func (b *bucket) shareMayHaveChanged(p *policy) bool {
 	known := b.policy.Load()
-	return b.sharedAs != "" && (p.keys == nil && p.link != nil || b.refused.Load() || known != nil && known.version != p.version)
+	return b.sharedAs != "" && (p.keys == nil && p.link != nil || b.refused.Load() || known != nil && known.stamp != p.stamp)
 }
 
 // remember takes a lower version only across a rescue.
 func (b *bucket) remember(p *policy) {
 	for {
 		old := b.policy.Load()
-		if old != nil && old.rescues == p.rescues && old.version.Compare(p.version) > 0 || b.policy.CompareAndSwap(old, p) {
+		if old != nil && old.rescues == p.rescues && old.stamp.Compare(p.stamp) > 0 || b.policy.CompareAndSwap(old, p) {
 			return
 		}
 	}
 }
 
 func (b *bucket) decodePolicy(record index.Record, rescues uint64) (*policy, error) {
-	p := &policy{version: record.Entry.Version, rescues: rescues, grants: record.Grants, floor: record.Floor, closing: record.Closing, keys: b.ownKeys}
-	if p.version == (index.Version{}) {
+	p := &policy{stamp: record.Entry.Stamp, rescues: rescues, grants: record.Grants, floor: record.Floor, closing: record.Closing, keys: b.ownKeys}
+	if p.stamp == (index.Stamp{}) {
 		return p, nil
 	}
 	var d policyDetail
@@ -243,7 +243,7 @@ func (b *bucket) encodePolicy(p *policy) (index.Record, error) {
 	if err := b.shareKeys(&d, p.wrapTo); err != nil {
 		return index.Record{}, err
 	}
-	entry := index.Entry{Name: index.PolicyName, Version: p.version, Deleted: !p.exists}
+	entry := index.Entry{Name: index.PolicyName, Stamp: p.stamp, Deleted: !p.exists}
 	return b.signPolicy(p, index.Record{Entry: entry, Detail: codec.Marshal(d), Grants: p.grants, Floor: p.floor, Closing: p.closing})
 }
 
@@ -261,8 +261,8 @@ func (b *bucket) shareKeys(d *policyDetail, members map[identity.Key]identity.Ke
 }
 
 // writable is named for a bucket that this member must be allowed to write.
-func (b *bucket) writable(ctx context.Context, version index.Version, rescues uint64) (*policy, error) {
-	p, err := b.named(ctx, version, rescues)
+func (b *bucket) writable(ctx context.Context, stamp index.Stamp, rescues uint64) (*policy, error) {
+	p, err := b.named(ctx, stamp, rescues)
 	if err == nil && !b.writes(p) {
 		return nil, explain(index.ErrDenied)
 	}

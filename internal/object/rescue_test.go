@@ -373,7 +373,7 @@ func TestABucketThatOutlivesItsDeletionIsListed(t *testing.T) {
 				if then == "made again" { // the device stops before it has stored the entry anew
 					m.onPut = func(r *index.Record) {
 						if !r.Entry.Name.Guarded() {
-							r.Entry.Version = index.Version{}
+							r.Entry.Stamp = index.Stamp{}
 						}
 					}
 				}

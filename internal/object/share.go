@@ -223,7 +223,7 @@ func (b *bucket) noteLife(ctx context.Context, floor uint64) {
 	if outdated(&f.Detail.Share) {
 		f.Detail.Floor, f.Detail.Dismissed = new(max(floor, *cmp.Or(f.Detail.Floor, &floor))), false
 		s := &slot{bucket: b.g.catalog, policy: b.g.catalog.catalogPolicy()}
-		if s.bucket.sealsSafely(s.policy) != nil || s.put(ctx, f.version().Beside(), f.Content, f.lookup.Generation) != nil {
+		if s.bucket.sealsSafely(s.policy) != nil || s.put(ctx, f.stamp().Beside(), f.Content, f.lookup.Generation) != nil {
 			return // the next listing tries again
 		}
 	}

@@ -27,7 +27,7 @@ func (o overtaken) Entries(context.Context, *index.Delta, []index.Change) ([]ind
 	return nil, nil
 }
 
-func (o overtaken) Changes(ctx context.Context, b index.Bucket, since index.Cursor, apply func([]index.Entry) error) (index.Cursor, index.Version, error) {
+func (o overtaken) Changes(ctx context.Context, b index.Bucket, since index.Cursor, apply func([]index.Entry) error) (index.Cursor, index.Stamp, error) {
 	o.happen()
 	return o.Index.Changes(ctx, b, since, apply)
 }
@@ -65,7 +65,7 @@ func TestASnapshotSealsNothingNewUnderARetiredKey(t *testing.T) {
 					},
 					published: func(packs [][]byte, marks []snapshot.Mark) {
 						holdsNew := name == "rebuild" || slices.ContainsFunc(marks, func(m snapshot.Mark) bool {
-							return m.Name == secret && m.Version != before.Record.Entry.Version
+							return m.Name == secret && m.Stamp != before.Record.Entry.Stamp
 						})
 						if published.Store(true); holdsNew && slices.ContainsFunc(packs, func(p []byte) bool { return bytes.HasPrefix(p, retired) }) {
 							a.t.Error("a version from after the revocation is sealed under the key from before it")

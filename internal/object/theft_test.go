@@ -23,7 +23,7 @@ func TestAPolicyThatClaimsAPastEraBringsOutNoneOfItsKeys(t *testing.T) {
 	a.Tamper(func(records map[index.Bucket]map[index.Name]index.Record, _ map[block.ID][]byte) {
 		planted := records[id][index.PolicyName]
 		planted.Grants = []index.Grant{{Member: rostertest.Key("mallory")}}
-		planted.Entry.Version.Counter++
+		planted.Entry.Stamp.Counter++
 		records[id][index.PolicyName] = planted
 	})
 	_, err := ann.Grants(ctx, bucket)

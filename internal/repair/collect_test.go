@@ -78,7 +78,7 @@ func (c indexed) rewrite(b block.Block, lookup index.Lookup) block.Block {
 
 // commit writes a record that names some blocks, or with none a tombstone.
 func (c indexed) commit(name byte, lookup index.Lookup, blocks ...block.Block) error {
-	record := index.Record{Entry: index.Entry{Name: index.Name{name}, Version: lookup.Next(), Deleted: len(blocks) == 0}}
+	record := index.Record{Entry: index.Entry{Name: index.Name{name}, Stamp: lookup.Next(), Deleted: len(blocks) == 0}}
 	for _, b := range blocks {
 		record.Uploads = append(record.Uploads, b.ID.Upload)
 	}

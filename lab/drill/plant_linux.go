@@ -75,7 +75,7 @@ func plantRecords(dir string, owner identity.Secret) (partitions []uint16, err e
 func plantBatch(db *store.Store, alone *sync.Mutex, owner identity.Secret, bucket record.Bucket) (err error) {
 	items := make([]record.Item, partitionRecords/plantRounds)
 	for i := range items {
-		r := record.Record{Entry: record.Entry{Version: record.Version{Counter: 1}, Summary: make([]byte, 110)}, Detail: make([]byte, 120), Uploads: make([][16]byte, 1)}
+		r := record.Record{Entry: record.Entry{Stamp: record.Stamp{Counter: 1}, Summary: make([]byte, 110)}, Detail: make([]byte, 120), Uploads: make([][16]byte, 1)}
 		rand.Read(r.Entry.Name[:])
 		rand.Read(r.Uploads[0][:])
 		if items[i], err = record.Sign(owner, bucket, r, 1, nil); err != nil {

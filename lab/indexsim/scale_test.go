@@ -49,7 +49,7 @@ func needScale(t *testing.T) {
 // sample is a record with the sizes of a small object's.
 func sample(i int, counter uint64) index.Record {
 	sum := sha256.Sum256(binary.AppendUvarint(nil, uint64(i)))
-	entry := index.Entry{Name: index.Name(sum[:16]), Version: index.Version{Counter: counter, Tie: rand.Uint64()}, Summary: make([]byte, 110)}
+	entry := index.Entry{Name: index.Name(sum[:16]), Stamp: index.Stamp{Counter: counter, Tie: rand.Uint64()}, Summary: make([]byte, 110)}
 	return index.Record{Entry: entry, Detail: make([]byte, 120), Uploads: [][16]byte{[16]byte(sum[16:])}}
 }
 
@@ -62,7 +62,7 @@ func items(bucket index.Bucket, n int, signer *indextest.Gateway) []record.Item 
 			all[i], _ = record.Sign(signer.Member, bucket, r, 1, nil)
 		} else {
 			key := record.Key{Bucket: bucket.ID(), Name: r.Entry.Name}
-			all[i] = record.Item{Key: key, Version: r.Entry.Version, Body: codec.Marshal(record.Signed{Record: r})}
+			all[i] = record.Item{Key: key, Stamp: r.Entry.Stamp, Body: codec.Marshal(record.Signed{Record: r})}
 		}
 	}
 	slices.SortFunc(all, func(a, b record.Item) int { return slices.Compare(a.Key.Name[:], b.Key.Name[:]) })
@@ -265,7 +265,7 @@ func TestScaleHost(t *testing.T) {
 	for i := range reads {
 		key := record.Key{Bucket: buckets[i%partitions].ID(), Name: sample(rand.IntN(partitionSize), 1).Entry.Name}
 		db.View(key.Bucket.Partition(), func(tx *store.Tx) error {
-			if tx.Get(key).Version.IsZero() {
+			if tx.Get(key).Stamp.IsZero() {
 				t.Fatal("a record is missing")
 			}
 			return nil
@@ -282,7 +282,7 @@ func TestScaleHost(t *testing.T) {
 		r := sample(partitionSize+i, 1)
 		key := record.Key{Bucket: buckets[i%partitions].ID(), Name: r.Entry.Name}
 		db.Update(key.Bucket.Partition(), func(tx *store.Tx) error {
-			tx.Merge(record.Item{Key: key, Version: r.Entry.Version, Body: codec.Marshal(record.Signed{Record: r})})
+			tx.Merge(record.Item{Key: key, Stamp: r.Entry.Stamp, Body: codec.Marshal(record.Signed{Record: r})})
 			return nil
 		})
 	}

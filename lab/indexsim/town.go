@@ -44,7 +44,7 @@ type user struct {
 	*indextest.Gateway
 	bucket index.Bucket
 	mu     sync.Mutex
-	acked  index.Version
+	acked  index.Stamp
 }
 
 // lid is one step of a script.
@@ -174,18 +174,18 @@ func (u *user) visit(ctx context.Context, write bool) error {
 	if err != nil {
 		return err
 	}
-	if found.Record.Entry.Version.Compare(acked) < 0 {
-		return fmt.Errorf("partition %d gave %v after %v was acknowledged", u.bucket.Partition(), found.Record.Entry.Version, acked)
+	if found.Record.Entry.Stamp.Compare(acked) < 0 {
+		return fmt.Errorf("partition %d gave %v after %v was acknowledged", u.bucket.Partition(), found.Record.Entry.Stamp, acked)
 	}
 	if !write {
 		return nil
 	}
-	next := index.Record{Entry: index.Entry{Name: name(0), Version: found.Next()}}
+	next := index.Record{Entry: index.Entry{Name: name(0), Stamp: found.Next()}}
 	if _, err := u.Put(ctx, u.bucket, next, found.Generation); err == nil {
 		u.mu.Lock()
 		defer u.mu.Unlock()
-		if next.Entry.Version.Compare(u.acked) > 0 {
-			u.acked = next.Entry.Version
+		if next.Entry.Stamp.Compare(u.acked) > 0 {
+			u.acked = next.Entry.Stamp
 		}
 	}
 	return nil

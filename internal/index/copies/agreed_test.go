@@ -20,7 +20,7 @@ func TestAnAgreementDoesNotOutlastAnAbandonedRescue(t *testing.T) {
 	rescued := old.Recovered()
 	err = db.Update(old.Partition, func(tx *store.Tx) error {
 		write := func(name byte) {
-			tx.Merge(record.Item{Key: record.Key{Bucket: record.BucketID{0, 1}, Name: record.Name{name}}, Version: record.Version{Counter: 1}})
+			tx.Merge(record.Item{Key: record.Key{Bucket: record.BucketID{0, 1}, Name: record.Name{name}}, Stamp: record.Stamp{Counter: 1}})
 		}
 		holds := func(epoch seat.Config) bool {
 			tx.SetState(seat.State{Config: epoch})

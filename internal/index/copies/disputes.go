@@ -52,7 +52,7 @@ func (s *Copier) setOldAside(ctx context.Context, p uint16) {
 		pl := s.puller(key, wire.Source{Partition: p, Epoch: config.Epoch}, Mirror, pace.Copy)
 		pl.take = func(tx *store.Tx, item record.Item) bool {
 			held, err := record.Decode(tx.Get(item.Key).Body)
-			return err == nil && item.Version.IsZero() && config.Forgets(held.Generation)
+			return err == nil && item.Stamp.IsZero() && config.Forgets(held.Generation)
 		}
 		if !s.BeliefOf(key).Absent() && pl.run(ctx) == nil {
 			return

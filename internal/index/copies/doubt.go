@@ -3,7 +3,7 @@ package copies
 // A revoked device keeps its member's key, and a former guest their permit. Neither gets a ticket, but one lying seat could
 // show what they sign as if it had been written. So a host that is shown such a record first asks the seats about it.
 //
-// A write of this epoch was promised by a majority, each of which remembers that until it has stored as high a version. One
+// A write of this epoch was promised by a majority, each of which remembers that until it has stored as high a stamp. One
 // that an earlier epoch acknowledged is on a majority. So a record that a majority disown is forged, or at most a write
 // that failed in an earlier epoch. If too few answer, it may be the only awake copy of an acknowledged write, and is taken.
 
@@ -105,7 +105,7 @@ func (pl *puller) substitute(ctx context.Context, q *question) (record.Item, err
 type question struct {
 	wire.Doubt
 	vouched, disowned int
-	highest           record.Version // that a disowner has
+	highest           record.Stamp // that a disowner has
 	holder            identity.Key
 }
 
@@ -125,8 +125,8 @@ func (pl *puller) disowned(ctx context.Context, items []record.Item) (map[int]*q
 				continue
 			}
 			held := tx.Get(item.Key)
-			if item.Version.Compare(held.Version) > 0 || pl.mode == Mirror && !bytes.Equal(item.Body, held.Body) {
-				numbered[i] = &question{Doubt: wire.Doubt{Key: item.Key, Version: item.Version, Print: record.PrintOf(item.Body), Spent: expiry.spent(item)}}
+			if item.Stamp.Compare(held.Stamp) > 0 || pl.mode == Mirror && !bytes.Equal(item.Body, held.Body) {
+				numbered[i] = &question{Doubt: wire.Doubt{Key: item.Key, Stamp: item.Stamp, Print: record.PrintOf(item.Body), Spent: expiry.spent(item)}}
 				if device := item.Device(); device != (identity.Key{}) {
 					numbered[i].Device = &device
 				}

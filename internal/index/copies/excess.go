@@ -30,7 +30,7 @@ func (pl *puller) limit(ctx context.Context, items []record.Item) error {
 	var doubtful []int
 	records := map[int]record.Signed{}
 	for i, item := range items {
-		if item.Key.Bucket == record.Releases && item.Version.Counter > config.Generation {
+		if item.Key.Bucket == record.Releases && item.Stamp.Counter > config.Generation {
 			doubtful = append(doubtful, i) // a note that would not expire
 		} else if len(item.Body) > 0 {
 			if signed, _ := record.Decode(item.Body); signed.Writer == keeper || signed.Owner() == keeper || !view.WasMember(signed.Owner()) || !view.WasMember(signed.Writer) {
@@ -47,7 +47,7 @@ func (pl *puller) limit(ctx context.Context, items []record.Item) error {
 		doubtful = slices.DeleteFunc(doubtful, func(i int) bool {
 			old := tx.Get(items[i].Key)
 			signed, isRecord := records[i]
-			if held := items[i].Version.Compare(old.Version) <= 0; held || !isRecord {
+			if held := items[i].Stamp.Compare(old.Stamp) <= 0; held || !isRecord {
 				growth[i] = record.MaxSummary // for a note, far more than it takes: no honest seat makes such
 				return held
 			}
@@ -80,7 +80,7 @@ func (pl *puller) unconfirmed(ctx context.Context, config seat.Config, items []r
 	for _, key := range config.Keys() {
 		if len(which) > 0 && key != pl.how.To && key != pl.Self.Key && !pl.BeliefOf(key).Hinted {
 			_ = pl.raise(ctx, key, seen, which) // the next seat may answer
-			which = slices.DeleteFunc(which, func(i int) bool { return seen[i].Version.Compare(items[i].Version) >= 0 })
+			which = slices.DeleteFunc(which, func(i int) bool { return seen[i].Stamp.Compare(items[i].Stamp) >= 0 })
 		}
 	}
 	return which

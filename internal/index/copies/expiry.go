@@ -60,7 +60,7 @@ func (pl *puller) skips(j *judge, item record.Item) bool {
 	if !j.spent(item) {
 		return false
 	}
-	if pl.mode == Merge && !j.tx.State().Frozen() && j.tx.Get(item.Key).Version.IsZero() {
+	if pl.mode == Merge && !j.tx.State().Frozen() && j.tx.Get(item.Key).Stamp.IsZero() {
 		return true
 	}
 	pl.swept[pl.source.Partition].Store(0)
@@ -99,7 +99,7 @@ func (s *Copier) sweep(ctx context.Context, p uint16) error {
 					return local.ErrSuperseded
 				}
 				for full := false; len(spent) > 0 && !full; spent, full = spent[1:], tx.Full() {
-					if tx.Get(spent[0].Key).Version == spent[0].Version {
+					if tx.Get(spent[0].Key).Stamp == spent[0].Stamp {
 						tx.Replace(record.Item{Key: spent[0].Key})
 					}
 				}
@@ -125,7 +125,7 @@ func findSpent(j *judge, from record.Key) (spent []record.Item, next *record.Key
 				return spent, &item.Key
 			}
 			if j.spent(item) {
-				spent = append(spent, record.Item{Key: item.Key, Version: item.Version})
+				spent = append(spent, record.Item{Key: item.Key, Stamp: item.Stamp})
 			}
 		}
 	}

@@ -76,7 +76,7 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 	}
 	outlived := func(tx *store.Tx, item record.Item) bool {
 		own, _ := record.Decode(tx.Get(item.Key).Body) // there may be none
-		return item.Version.IsZero() && next.Outlived(own.Generation)
+		return item.Stamp.IsZero() && next.Outlived(own.Generation)
 	}
 	// After a stale rescue, the seats would take these from an offer too.
 	ours := s.vouches(next.Partition)
@@ -99,8 +99,8 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 		err := setAside(hosts[i], func(tx *store.Tx, item record.Item) bool {
 			held := tx.Get(item.Key)
 			own, _ := record.Decode(held.Body) // there may be none
-			return item.Version.Compare(held.Version) > 0 || undoneDeletion(own.Record, before) || undoesAmendment(own, item, next) ||
-				hosts[i] == base && outlived(tx, item) || !item.Version.IsZero() && !intact(held) && !shown(own, item)
+			return item.Stamp.Compare(held.Stamp) > 0 || undoneDeletion(own.Record, before) || undoesAmendment(own, item, next) ||
+				hosts[i] == base && outlived(tx, item) || !item.Stamp.IsZero() && !intact(held) && !shown(own, item)
 		})
 		if err != nil && hosts[i] == base {
 			return err
@@ -119,7 +119,7 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 			err := setAside(key, func(tx *store.Tx, item record.Item) bool {
 				held := tx.Get(item.Key)
 				own, _ := record.Decode(held.Body) // there may be none
-				return !item.Version.IsZero() && item.Version.Compare(held.Version) < 0 &&
+				return !item.Stamp.IsZero() && item.Stamp.Compare(held.Stamp) < 0 &&
 					matched[key].Shows(own.Generation) && !intact(held) && !shown(own, item)
 			})
 			if err == nil {
@@ -143,13 +143,13 @@ func (s *Copier) GatherAll(ctx context.Context, h jury.Hearing, next seat.Config
 			signed, _ := record.Decode(item.Body) // it has been verified
 			setAside := on != inPlace
 			policy := tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName})
-			if (!seated(key) || setAside) && !policy.Version.IsZero() && undoneDeletion(signed.Record, before) {
+			if (!seated(key) || setAside) && !policy.Stamp.IsZero() && undoneDeletion(signed.Record, before) {
 				return false
 			}
 			if (!seated(key) || setAside) && undoesAmendment(signed, tx.Get(item.Key), next) {
 				return false
 			}
-			held, doubted := !tx.Get(item.Key).Version.IsZero(), setAside || !seated(key) && !recent(key)
+			held, doubted := !tx.Get(item.Key).Stamp.IsZero(), setAside || !seated(key) && !recent(key)
 			if doubted && !held && dates[key].revives(signed, on, next) {
 				return false
 			}

@@ -58,7 +58,7 @@ func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News
 		return pl.salvage(ctx, func(tx *store.Tx, item record.Item, on shelf) bool {
 			signed, err := record.Decode(item.Body)
 			view, config := s.Roster.Current(), tx.State().Config
-			switch held, unseated := !tx.Get(item.Key).Version.IsZero(), on != inPlace || !config.Has(key); {
+			switch held, unseated := !tx.Get(item.Key).Stamp.IsZero(), on != inPlace || !config.Has(key); {
 			case err != nil || !welcome(tx, item, signed, dates.shows(signed, on)):
 				return false
 			case s.fenced(tx, item, signed.Record) || pl.passed(tx, item):
@@ -94,20 +94,20 @@ func (s *Copier) takeFrom(ctx context.Context, from identity.Key, news wire.News
 // shown that the record had replaced the one held.
 func welcome(tx *store.Tx, item record.Item, signed record.Signed, shown bool) bool {
 	config, held := tx.State().Config, tx.Get(item.Key)
-	missed := config.Salvaging() && held.Version.IsZero() || config.Stale() && shown
-	next, _ := record.NextCounter(held.Version.Counter, config.Epoch, policyOf(tx, item).Floor)
-	if item.Version.Compare(held.Version) <= 0 || undoneDeletion(signed.Record, config.Rescues()) || !record.Reaches(item.Version.Counter, next) ||
+	missed := config.Salvaging() && held.Stamp.IsZero() || config.Stale() && shown
+	next, _ := record.NextCounter(held.Stamp.Counter, config.Epoch, policyOf(tx, item).Floor)
+	if item.Stamp.Compare(held.Stamp) <= 0 || undoneDeletion(signed.Record, config.Rescues()) || !record.Reaches(item.Stamp.Counter, next) ||
 		!config.Intact(signed.Generation) && !missed {
 		return false
 	}
-	if config.Undated() && !held.Version.IsZero() && item.Version.Epoch() < seat.RecoveryLeap {
+	if config.Undated() && !held.Stamp.IsZero() && item.Stamp.Epoch() < seat.RecoveryLeap {
 		return false
 	}
 	if later, err := record.Decode(held.Body); err == nil && yields(signed, later, config) {
 		return false
 	}
 	// A change of metadata that failed must not undo a write which came back afterwards.
-	if !config.Salvaging() && item.Version.Passes(held.Version) && item.Version.Counter < held.Version.Lifted(item.Version.Epoch()+1).Counter {
+	if !config.Salvaging() && item.Stamp.Passes(held.Stamp) && item.Stamp.Counter < held.Stamp.Lifted(item.Stamp.Epoch()+1).Counter {
 		return false
 	}
 	return config.Salvaging() || !byFormerGuest(tx, item, signed)
@@ -124,9 +124,9 @@ func policyOf(tx *store.Tx, item record.Item) record.Record {
 	return policy.Record
 }
 
-// yields reports whether an offered record must leave one with a lower version in place, as that was written later.
+// yields reports whether an offered record must leave one with a lower stamp in place, as that was written later.
 func yields(offered, held record.Signed, config seat.Config) bool {
-	amended, epoch := held.Record.Amended, max(offered.Record.Entry.Version.Epoch(), offered.Record.Amended)
+	amended, epoch := held.Record.Amended, max(offered.Record.Entry.Stamp.Epoch(), offered.Record.Amended)
 	if rescue := config.Rescues() * seat.RecoveryLeap; epoch >= rescue && epoch < amended {
 		return true // no write since the rescue is missing, so this one had failed
 	}
@@ -143,7 +143,7 @@ func undoesAmendment(offered record.Signed, item record.Item, config seat.Config
 func (s *Copier) fenced(tx *store.Tx, item record.Item, offered record.Record) bool {
 	config := tx.State().Config
 	held, err := record.Decode(tx.Get(item.Key).Body)
-	missed := item.Version.Epoch()/seat.RecoveryLeap < config.Rescues() && outlasts(offered, held.Record)
+	missed := item.Stamp.Epoch()/seat.RecoveryLeap < config.Rescues() && outlasts(offered, held.Record)
 	return err == nil && !missed && s.promises.Fenced(config, item.Key)
 }
 
@@ -153,18 +153,18 @@ func (pl *puller) passed(tx *store.Tx, item record.Item) bool {
 	return tx.State().Writable(pl.Self) && pl.promises.Passed(tx.State().Config, item)
 }
 
-// outlasts reports whether a returning record replaces one that has a lower version, but was written after the rescue.
+// outlasts reports whether a returning record replaces one that has a lower stamp, but was written after the rescue.
 // The first releases wrote any record so. Otherwise it is a change of metadata, which yields only to other contents.
 func outlasts(returning, later record.Record) bool {
-	version := returning.Entry.Version
-	return version.Epoch() > 0 && !returning.Entry.Deleted && !(version.IsLifted() && slices.Equal(returning.Uploads, later.Uploads))
+	stamp := returning.Entry.Stamp
+	return stamp.Epoch() > 0 && !returning.Entry.Deleted && !(stamp.IsLifted() && slices.Equal(returning.Uploads, later.Uploads))
 }
 
 // undoneDeletion reports whether a record deletes its bucket, and is from before the last of so many rescues. A bucket is
 // deleted only while it is empty, and that one may have taken writes since. A closing alone is harmless: with no verdict,
 // whoever meets it keeps the bucket.
 func undoneDeletion(r record.Record, rescues uint64) bool {
-	return (r.Deletes() || r.Entry.Name == record.PolicyName && r.Entry.Deleted) && r.Entry.Version.Epoch()/seat.RecoveryLeap < rescues
+	return (r.Deletes() || r.Entry.Name == record.PolicyName && r.Entry.Deleted) && r.Entry.Stamp.Epoch()/seat.RecoveryLeap < rescues
 }
 
 // undone returns the policies that deletions among the items carry, for the buckets that still exist here. Such a deletion
@@ -181,7 +181,7 @@ func (pl *puller) undone(items []record.Item) (policies []record.Item, _ error) 
 	err := pl.Store.View(pl.source.Partition, func(tx *store.Tx) error {
 		policies = slices.DeleteFunc(policies, func(policy record.Item) bool {
 			held := policyOf(tx, policy).Entry
-			return held.Deleted || held.Version.IsZero() || held.Version.Compare(policy.Version) >= 0
+			return held.Deleted || held.Stamp.IsZero() || held.Stamp.Compare(policy.Stamp) >= 0
 		})
 		return nil
 	})

@@ -25,7 +25,7 @@ func welcomes(t *testing.T, epoch seat.Config, held, offer offered) (taken bool)
 	owner := identity.Generate()
 	bucket := record.Bucket{Owner: owner.Key()}
 	sign := func(o offered) record.Item {
-		entry := record.Entry{Name: record.Name{o.name}, Version: record.Version{Counter: o.counter}}
+		entry := record.Entry{Name: record.Name{o.name}, Stamp: record.Stamp{Counter: o.counter}}
 		item, _ := record.Sign(owner, bucket, record.Record{Entry: entry, Uploads: [][16]byte{{o.upload}}}, o.generation, nil)
 		return item
 	}
@@ -58,7 +58,7 @@ func TestAnOfferReplacesNothingAfterARescueOfTheFirstRelease(t *testing.T) {
 func TestALostChangeOfMetadataReplacesNoLaterOne(t *testing.T) {
 	epoch := seat.Config{Epoch: 5, Generation: 1}.Recovered()
 	stored, _ := record.NextCounter(0, 2, 0)
-	later, lifted := offered{1, 1, stored + 16, epoch.Generation}, record.Version{Counter: stored}.Lifted(5).Counter
+	later, lifted := offered{1, 1, stored + 16, epoch.Generation}, record.Stamp{Counter: stored}.Lifted(5).Counter
 	if welcomes(t, epoch, later, offered{1, 1, lifted, 1}) {
 		t.Error("it replaces the one that was made after the rescue")
 	}
@@ -71,7 +71,7 @@ func TestALostChangeOfMetadataReplacesNoLaterOne(t *testing.T) {
 func TestAFailedChangeOfMetadataUndoesNoWriteThatCameBack(t *testing.T) {
 	epoch := seat.Config{Epoch: 9, Generation: 1}
 	stored, _ := record.NextCounter(0, 2, 0)
-	lifted := offered{1, 1, record.Version{Counter: stored}.Lifted(5).Counter, 1}
+	lifted := offered{1, 1, record.Stamp{Counter: stored}.Lifted(5).Counter, 1}
 	if welcomes(t, epoch, offered{1, 2, stored + 1, 1}, lifted) {
 		t.Error("it brings the older contents back")
 	}

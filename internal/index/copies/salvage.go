@@ -89,7 +89,7 @@ func (s *Copier) Absorb(ctx context.Context, from identity.Key, epoch seat.Confi
 	return pl.salvage(ctx, func(tx *store.Tx, item record.Item, on shelf) bool {
 		signed, _ := record.Decode(item.Body) // it has been verified
 		return on == inPlace && !undoneDeletion(signed.Record, epoch.Rescues()) && !undoesAmendment(signed, tx.Get(item.Key), epoch) &&
-			(item.Version.Epoch() >= epoch.Epoch || epoch.Intact(signed.Generation))
+			(item.Stamp.Epoch() >= epoch.Epoch || epoch.Intact(signed.Generation))
 	})
 }
 
@@ -98,7 +98,7 @@ func (s *Copier) setAside(p uint16, items []record.Item) error {
 	var undone batch
 	err := s.Store.View(p, func(tx *store.Tx) error {
 		for _, item := range items {
-			if held := tx.Get(item.Key); item.Key.Bucket != record.Releases && item.Version.Compare(held.Version) < 0 {
+			if held := tx.Get(item.Key); item.Key.Bucket != record.Releases && item.Stamp.Compare(held.Stamp) < 0 {
 				undone.add(held)
 			}
 		}
@@ -144,14 +144,14 @@ func (s *Copier) tidy(p uint16, on shelf) error {
 	err := s.Store.View(on.of(p), func(tx *store.Tx) error {
 		for bucket := range tx.Buckets(record.BucketID{}) {
 			for item := range tx.Items(bucket.Range) {
-				items = append(items, record.Item{Key: item.Key, Version: item.Version})
+				items = append(items, record.Item{Key: item.Key, Stamp: item.Stamp})
 			}
 		}
 		return nil
 	})
-	// Only a higher version will do: an equal one may be on its way out at this moment.
+	// Only a higher stamp will do: an equal one may be on its way out at this moment.
 	err = errors.Join(err, s.Store.View(p, func(tx *store.Tx) error {
-		items = slices.DeleteFunc(items, func(item record.Item) bool { return tx.Get(item.Key).Version.Compare(item.Version) <= 0 })
+		items = slices.DeleteFunc(items, func(item record.Item) bool { return tx.Get(item.Key).Stamp.Compare(item.Stamp) <= 0 })
 		return nil
 	}))
 	if err != nil || len(items) == 0 {
@@ -159,7 +159,7 @@ func (s *Copier) tidy(p uint16, on shelf) error {
 	}
 	return s.Store.Update(on.of(p), func(tx *store.Tx) error {
 		for _, item := range items {
-			if tx.Get(item.Key).Version == item.Version {
+			if tx.Get(item.Key).Stamp == item.Stamp {
 				tx.Replace(record.Item{Key: item.Key})
 			}
 		}
@@ -292,7 +292,7 @@ func (s *Copier) needed(ctx context.Context, _ identity.Key, q wire.NeededReques
 		for _, key := range config.Keys() {
 			pl := s.puller(key, wire.Source{Partition: p, Epoch: config.Epoch}, Merge, pace.Index)
 			if s.Crowded.Load() {
-				pl.take = func(tx *store.Tx, item record.Item) bool { return !tx.Get(item.Key).Version.IsZero() }
+				pl.take = func(tx *store.Tx, item record.Item) bool { return !tx.Get(item.Key).Stamp.IsZero() }
 			}
 			if !s.BeliefOf(key).Absent() && pl.run(ctx) == nil {
 				break

@@ -43,11 +43,11 @@ func (s *Copier) pool(seen sightings) (seconded bool, err error) {
 			for full := false; len(hashes) > 0 && !full; hashes, full = hashes[1:], tx.Full() {
 				hash, home := hashes[0], seen[hashes[0]]
 				note := tx.Get(record.Key{Bucket: record.Releases, Name: record.Name(hash[:])})
-				ours := record.Version{Counter: binary.BigEndian.Uint64(home[:]), Tie: binary.BigEndian.Uint64(home[8:])}
-				if note.Version.IsZero() && tx.Sum().Count < mostSighted {
-					tx.Replace(record.Item{Key: note.Key, Version: ours})
-				} else if !note.Version.IsZero() && note.Version != ours {
-					seen[hash] = roster.HomeID(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, note.Version.Counter), note.Version.Tie))
+				ours := record.Stamp{Counter: binary.BigEndian.Uint64(home[:]), Tie: binary.BigEndian.Uint64(home[8:])}
+				if note.Stamp.IsZero() && tx.Sum().Count < mostSighted {
+					tx.Replace(record.Item{Key: note.Key, Stamp: ours})
+				} else if !note.Stamp.IsZero() && note.Stamp != ours {
+					seen[hash] = roster.HomeID(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, note.Stamp.Counter), note.Stamp.Tie))
 					seconded = true
 				}
 			}

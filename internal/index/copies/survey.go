@@ -123,7 +123,7 @@ func survey(tx *store.Tx, q wire.SurveyRequest) wire.SurveyReply {
 // Outline describes a range to one whose digest of it differs.
 func Outline(tx *store.Tx, r record.Range, sum record.Sum) wire.Outline {
 	if sum.Count <= leafSize {
-		return wire.Outline{Stamps: tx.Stamps(r)}
+		return wire.Outline{NameStamps: tx.NameStamps(r)}
 	}
 	return wire.Outline{Children: tx.Children(r)}
 }

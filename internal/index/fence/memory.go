@@ -14,7 +14,7 @@ import (
 const knownNote = "fenced"
 
 // recall returns what an earlier run stored of Fence.known. With less, a host only waits again. A file with no such note is
-// an earlier version's, in which a rescue served from its second epoch.
+// an earlier stamp's, in which a rescue served from its second epoch.
 func recall(db *store.Store) (known wire.Rescues, stored bool) {
 	known = wire.Rescues{}
 	err := db.View(0, func(tx *store.Tx) error {

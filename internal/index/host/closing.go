@@ -19,7 +19,7 @@ func (r *request) contents(ctx context.Context, q wire.ContentsRequest) (reply w
 	}
 	search := func(tx *store.Tx, id record.BucketID) error {
 		p := r.policyOf(tx, id)
-		if p.version.Compare(q.Policy) < 0 {
+		if p.stamp.Compare(q.Policy) < 0 {
 			return errOldPolicy
 		}
 		looked := 0
@@ -76,7 +76,7 @@ func (r *request) chosen(ctx context.Context, q wire.ChosenRequest) (none struct
 		if err := r.enter(tx, tx.State().Writable(r.Self)); err != nil {
 			return err
 		}
-		if q.Version.Epoch() != r.head.Epoch || tx.Get(key).Version != q.Version || r.highest(tx, key) != q.Version {
+		if q.Stamp.Epoch() != r.head.Epoch || tx.Get(key).Stamp != q.Stamp || r.highest(tx, key) != q.Stamp {
 			return refusal(wire.Rejected)
 		}
 		return nil

@@ -24,7 +24,7 @@ const (
 
 // policy is what a seat needs of a bucket's policy.
 type policy struct {
-	version record.Version
+	stamp   record.Stamp
 	floor   uint64
 	deleted bool
 	closing record.Closing // zero if there is none
@@ -33,11 +33,11 @@ type policy struct {
 
 func (s *Server) policyOf(tx *store.Tx, id record.BucketID) policy {
 	item := tx.Get(record.Key{Bucket: id, Name: record.PolicyName})
-	if p, _ := s.policies.Get(id); p.version == item.Version {
+	if p, _ := s.policies.Get(id); p.stamp == item.Stamp {
 		return p
 	}
 	signed, err := record.Decode(item.Body)
-	p := policy{version: item.Version, floor: signed.Record.Floor, deleted: signed.Record.Entry.Deleted, grants: signed.Record.Grants}
+	p := policy{stamp: item.Stamp, floor: signed.Record.Floor, deleted: signed.Record.Entry.Deleted, grants: signed.Record.Grants}
 	if signed.Record.Closing != nil {
 		p.closing = *signed.Record.Closing
 	}
@@ -50,7 +50,7 @@ func (s *Server) policyOf(tx *store.Tx, id record.BucketID) policy {
 // admit applies the bucket's policy to the caller, and notes the policy in the reply.
 func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, write bool) error {
 	p, view := r.policyOf(tx, id), r.Roster.Current()
-	r.head.Policy, r.head.Floor, r.head.Ungranted = p.version, max(p.floor, p.closing.Floor), nil
+	r.head.Policy, r.head.Floor, r.head.Ungranted = p.stamp, max(p.floor, p.closing.Floor), nil
 	device, admitted := view.Device(r.from)
 	// A donated laptop has none of its keeper's rights, or the thief of a revoked device could use the member's key there.
 	if admitted && !device.IsHost() && (device.Member == bucket.Owner || view.IsMember(bucket.Owner) && record.Allows(p.grants, device.Member, write)) {
@@ -142,7 +142,7 @@ func (r *request) refreshPolicy(ctx context.Context, id record.BucketID) error {
 		if item == nil {
 			continue
 		}
-		if item.Version.Compare(newest.Version) > 0 {
+		if item.Stamp.Compare(newest.Stamp) > 0 {
 			newest = *item
 		}
 		if answers++; answers == config.Majority() {
@@ -152,7 +152,7 @@ func (r *request) refreshPolicy(ctx context.Context, id record.BucketID) error {
 	if answers < config.Majority() {
 		return refusal(wire.Unready)
 	}
-	if newest.Version.Compare(r.head.Policy) <= 0 {
+	if newest.Stamp.Compare(r.head.Policy) <= 0 {
 		return nil
 	}
 	return s.copier.Take(ctx, newest.by, wire.Source{Partition: r.partition, Epoch: config.Epoch}, newest.Item)

@@ -11,7 +11,7 @@ import (
 // maxPromises bounds what failed writes leave in a host's memory, to about 8 MB.
 const maxPromises = 32768
 
-// promises holds the versions that a host's seats have reserved and not yet stored. They need no disk: each
+// promises holds the stamps that a host's seats have reserved and not yet stored. They need no disk: each
 // binds only within its epoch, and a host that restarts serves again only in a new one.
 type promises struct {
 	mu         sync.Mutex
@@ -24,10 +24,10 @@ type epochPromises struct {
 	reserved map[record.Key]promise
 }
 
-// promise is the highest version of a key that has been reserved, that has been made a fence, that a record may have, and
+// promise is the highest stamp of a key that has been reserved, that has been made a fence, that a record may have, and
 // that a lifted one may have.
 type promise struct {
-	version, fence, written, lifted record.Version
+	stamp, fence, written, lifted record.Stamp
 	// by is the device that has reserved all those records, if there is one and it will countersign them.
 	by identity.Key
 }
@@ -53,7 +53,7 @@ func (ps *promises) raise(p uint16, epoch uint64, key record.Key, choose func(pr
 	} else if !last.written.IsZero() && last.by != next.by {
 		next.by = identity.Key{}
 	}
-	next = promise{higher(last.version, next.version), higher(last.fence, next.fence), higher(last.written, next.written), higher(last.lifted, next.lifted), next.by}
+	next = promise{higher(last.stamp, next.stamp), higher(last.fence, next.fence), higher(last.written, next.written), higher(last.lifted, next.lifted), next.by}
 	if err == nil && next != last {
 		if reserved[key] = next; !again {
 			ps.count++
@@ -86,14 +86,14 @@ func (ps *promises) Fenced(epoch seat.Config, key record.Key) bool {
 
 // Passed implements copies.Promises.
 func (ps *promises) Passed(epoch seat.Config, item record.Item) bool {
-	return ps.reservation(epoch.Partition, epoch.Epoch, item.Key).lifted.Passes(item.Version)
+	return ps.reservation(epoch.Partition, epoch.Epoch, item.Key).lifted.Passes(item.Stamp)
 }
 
-// redeem forgets a reservation that a version on disk makes needless.
-func (ps *promises) redeem(p uint16, key record.Key, stored record.Version) {
+// redeem forgets a reservation that a stamp on disk makes needless.
+func (ps *promises) redeem(p uint16, key record.Key, stored record.Stamp) {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
-	if reserved, ok := ps.partitions[p].reserved[key]; ok && higher(reserved.version, reserved.written).Compare(stored) <= 0 {
+	if reserved, ok := ps.partitions[p].reserved[key]; ok && higher(reserved.stamp, reserved.written).Compare(stored) <= 0 {
 		delete(ps.partitions[p].reserved, key)
 		ps.count--
 	}
@@ -119,6 +119,6 @@ func (ps *promises) overflow(epochOf func(uint16) uint64) (fullest uint16, over 
 }
 
 // fences reports whether a write whose latest reservation is the given one must make another.
-func (p promise) fences(reserved record.Version) bool {
+func (p promise) fences(reserved record.Stamp) bool {
 	return reserved.Counter <= p.fence.Counter && reserved != p.fence
 }

@@ -29,29 +29,29 @@ func (w write) needsGrant() bool { return w.Holder == nil && !w.item.Key.Name.Is
 func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutReply, err error) {
 	claimed, err := record.Decode(q.Body)
 	entry := claimed.Record.Entry
-	if err != nil || entry.Version.IsZero() {
+	if err != nil || entry.Stamp.IsZero() {
 		return reply, refusal(wire.Rejected)
 	}
-	w := write{PutRequest: q, signed: claimed, item: record.Item{Key: record.Key{Bucket: q.Bucket.ID(), Name: entry.Name}, Version: entry.Version, Body: q.Body}}
+	w := write{PutRequest: q, signed: claimed, item: record.Item{Key: record.Key{Bucket: q.Bucket.ID(), Name: entry.Name}, Stamp: entry.Stamp, Body: q.Body}}
 	account := store.Account(w.item, claimed)
 	var (
 		config seat.Config
-		held   record.Version
+		held   record.Stamp
 		usage  int64
-		twin   bool // the version is held, with another body
+		twin   bool // the stamp is held, with another body
 	)
 	err = r.view(ctx, q.Bucket, w.needsGrant(), func(tx *store.Tx, _ record.BucketID) error {
 		own := tx.Get(w.item.Key)
-		config, held, usage = tx.State().Config, own.Version, tx.Usage(account)
-		twin = q.Holder != nil && held == entry.Version && differs(own, record.PrintOf(q.Body)) && r.copier.Doubts(tx, w.item)
+		config, held, usage = tx.State().Config, own.Stamp, tx.Usage(account)
+		twin = q.Holder != nil && held == entry.Stamp && differs(own, record.PrintOf(q.Body)) && r.copier.Doubts(tx, w.item)
 		return nil
 	})
 	if twin {
 		return wire.PutReply{Disowned: true}, err
 	}
-	// The writer of a guarded name must also hear whether a higher version has been reserved.
-	if err != nil || held == entry.Version && !entry.Name.Guarded() || q.Holder != nil && held.Compare(entry.Version) >= 0 {
-		reply.Outranked = held.Passes(entry.Version) // which a reader must not see, as it may never have taken effect
+	// The writer of a guarded name must also hear whether a higher stamp has been reserved.
+	if err != nil || held == entry.Stamp && !entry.Name.Guarded() || q.Holder != nil && held.Compare(entry.Stamp) >= 0 {
+		reply.Outranked = held.Passes(entry.Stamp) // which a reader must not see, as it may never have taken effect
 		return reply, err
 	}
 	if w.signed, err = record.Verify(w.item); err != nil {
@@ -69,14 +69,14 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 		highest := r.highest(tx, w.item.Key)
 		next, _ := record.NextCounter(highest.Counter, config.Epoch, r.policyOf(tx, w.item.Key.Bucket).floor)
 		switch {
-		case w.guarded() && highest.Compare(entry.Version) > 0, r.fenced(tx, w):
+		case w.guarded() && highest.Compare(entry.Stamp) > 0, r.fenced(tx, w):
 			reply.Outranked = true
 			return false, nil
 		case (len(w.signed.Record.Uploads) > 0 || entry.Deleted) && config.Expired(w.signed.Generation):
 			return false, refusal(wire.Expired)
 		case entry.Name != record.PolicyName && config.Forgets(w.signed.Generation): // a later deletion may have been forgotten
 			return false, refusal(wire.Expired)
-		case w.signed.Generation > config.Generation || !record.Reaches(entry.Version.Counter, next), max(w.signed.Record.FloorEpoch(), w.signed.Record.Amended) > config.Epoch:
+		case w.signed.Generation > config.Generation || !record.Reaches(entry.Stamp.Counter, next), max(w.signed.Record.FloorEpoch(), w.signed.Record.Amended) > config.Epoch:
 			return false, refusal(wire.Rejected)
 		case !r.fits(tx, w.item, w.signed, elsewhere):
 			return false, refusal(wire.OverQuota)
@@ -88,8 +88,8 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 
 // fenced reports whether the record would replace what a change of metadata has since relied on.
 func (r *request) fenced(tx *store.Tx, w write) bool {
-	return !w.item.Key.Name.Guarded() && w.item.Version.Compare(tx.Get(w.item.Key).Version) > 0 &&
-		r.promises.reservation(r.partition, tx.State().Config.Epoch, w.item.Key).fences(higher(w.Reserved, w.item.Version))
+	return !w.item.Key.Name.Guarded() && w.item.Stamp.Compare(tx.Get(w.item.Key).Stamp) > 0 &&
+		r.promises.reservation(r.partition, tx.State().Config.Epoch, w.item.Key).fences(higher(w.Reserved, w.item.Stamp))
 }
 
 // checkTicket refuses a new record unless a majority of the seats have let its sender write it.
@@ -103,9 +103,9 @@ func (r *request) checkTicket(config seat.Config, w write) error {
 	if w.Ticket.Epoch != config.Epoch {
 		return refusal(wire.Stale)
 	}
-	promised := wire.Promise{Epoch: config.Epoch, Device: r.from, Key: w.item.Key, Version: w.item.Version, Deletes: w.signed.Record.Deletes()}
+	promised := wire.Promise{Epoch: config.Epoch, Device: r.from, Key: w.item.Key, Stamp: w.item.Stamp, Deletes: w.signed.Record.Deletes()}
 	// Signatures are most of what a write costs a seat, and it need not check its own.
-	signers, own := 0, !w.item.Key.Name.Guarded() && r.promises.reservation(r.partition, config.Epoch, w.item.Key).version == w.item.Version
+	signers, own := 0, !w.item.Key.Name.Guarded() && r.promises.reservation(r.partition, config.Epoch, w.item.Key).stamp == w.item.Stamp
 	if own {
 		signers++
 	}
@@ -134,8 +134,8 @@ func (r *request) writeBack(ctx context.Context, config seat.Config, w write) (r
 	}
 	passed := false
 	err = r.store(config, w, func(tx *store.Tx) (bool, error) {
-		held := tx.Get(w.item.Key).Version
-		reply.Outranked, passed = held.Passes(w.item.Version), held.Compare(w.item.Version) < 0 && r.promises.Passed(config, w.item)
+		held := tx.Get(w.item.Key).Stamp
+		reply.Outranked, passed = held.Passes(w.item.Stamp), held.Compare(w.item.Stamp) < 0 && r.promises.Passed(config, w.item)
 		return !passed, nil
 	})
 	if passed && err == nil { // the copy that is to pass it may never come, and the next epoch settles that
@@ -166,7 +166,7 @@ func (r *request) store(checked seat.Config, w write, wanted func(*store.Tx) (bo
 		return nil
 	})
 	if merged && err == nil {
-		r.promises.redeem(r.partition, w.item.Key, w.item.Version)
+		r.promises.redeem(r.partition, w.item.Key, w.item.Stamp)
 	}
 	return err
 }

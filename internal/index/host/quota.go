@@ -105,12 +105,12 @@ func (r *request) fits(tx *store.Tx, item record.Item, signed record.Signed, els
 	}
 	old := tx.Get(item.Key)
 	growth := store.Cost(item) - store.Cost(old)
-	if growth <= 0 && !revives(old, signed) || old.Version.Compare(item.Version) >= 0 {
+	if growth <= 0 && !revives(old, signed) || old.Stamp.Compare(item.Stamp) >= 0 {
 		return true
 	}
 	bound, used := quota.Records(r.Roster.Current()), max(tx.Usage(store.Account(item, signed)), elsewhere)
 	switch {
-	case item.Key.Name == record.PolicyName && !old.Version.IsZero():
+	case item.Key.Name == record.PolicyName && !old.Stamp.IsZero():
 		return used+growth <= 2*bound
 	case signed.Record.Entry.Deleted:
 		return used+tx.Usage(signed.Owner())+growth <= 2*bound

@@ -23,7 +23,7 @@ const rosterPoll = 20 * time.Millisecond
 var errTermUsedUp = errors.New("the name has no counter left in this epoch")
 
 // reserve is the first round of a write. A write that fails may still lie on one seat and spread later. But
-// its version was reserved on a majority, so each write that begins afterwards is given a higher one.
+// its stamp was reserved on a majority, so each write that begins afterwards is given a higher one.
 func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wire.ReserveReply, err error) {
 	// A whole majority may have slept through a revocation, so a host that has just woken first hears the roster's news.
 	for !r.Roster.CaughtUp() {
@@ -35,7 +35,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 		return reply, err
 	}
 	defer r.copier.Writing(r.partition)()
-	key, version := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}, q.Version
+	key, stamp := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}, q.Stamp
 	lifts := false
 	// A reservation that is redeemed while this request looks at the store must be seen in one of the two.
 	before := r.promises.reservation(r.partition, r.head.Epoch, key)
@@ -53,40 +53,40 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 		if stored, err := record.Decode(held.Body); err == nil && !q.Name.Guarded() {
 			reply.Entry = stored.Record.Entry
 		}
-		known := higher(before.version, held.Version)
+		known := higher(before.stamp, held.Stamp)
 		return r.promises.raise(r.partition, r.head.Epoch, key, func(last promise) (next promise, _ error) {
-			highest := higher(known, last.version)
-			reply.Prior = higher(held.Version, higher(before.written, last.written))
+			highest := higher(known, last.stamp)
+			reply.Prior = higher(held.Stamp, higher(before.written, last.written))
 			if q.Name.IsVerdict() && highest.Epoch() < r.head.Epoch {
-				highest = record.Version{} // so that guestProposals counts anew
+				highest = record.Stamp{} // so that guestProposals counts anew
 			}
 			due, ok := record.NextCounter(highest.Counter, r.head.Epoch, floor)
 			switch {
-			case version.Counter == 0 && highest.Tie == version.Tie && !highest.IsZero():
-				version = highest // the request has come twice, or after its own write
+			case stamp.Counter == 0 && highest.Tie == stamp.Tie && !highest.IsZero():
+				stamp = highest // the request has come twice, or after its own write
 			case !ok:
 				return next, errTermUsedUp
-			case version.Counter == 0:
-				version.Counter = due
-			case !record.Reaches(version.Counter, due):
+			case stamp.Counter == 0:
+				stamp.Counter = due
+			case !record.Reaches(stamp.Counter, due):
 				return next, refusal(wire.Rejected)
 			}
-			if guest && (q.Name == record.PolicyName || q.Name.IsVerdict() && version.Writes() > guestProposals) {
+			if guest && (q.Name == record.PolicyName || q.Name.IsVerdict() && stamp.Writes() > guestProposals) {
 				return next, refusal(wire.Denied)
 			}
-			if version.Compare(highest) > 0 {
-				next.version = version
+			if stamp.Compare(highest) > 0 {
+				next.stamp = stamp
 			}
 			switch {
-			case version.Compare(held.Version) <= 0:
+			case stamp.Compare(held.Stamp) <= 0:
 			case q.Fence:
-				next.version, next.fence = version, version
+				next.stamp, next.fence = stamp, stamp
 			case !q.Below:
-				if next.written = version; q.Countersigns {
+				if next.written = stamp; q.Countersigns {
 					next.by = r.from
 				}
-				if lifts = version.Passes(held.Version); lifts {
-					next.lifted = version
+				if lifts = stamp.Passes(held.Stamp); lifts {
+					next.lifted = stamp
 				}
 			}
 			return next, nil
@@ -98,18 +98,18 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	if err != nil {
 		return reply, err
 	}
-	signed := wire.Promise{Epoch: r.head.Epoch, Device: r.from, Key: key, Version: version, Deletes: q.Deletes}
-	reply.Counter, reply.Signature = version.Counter, signed.Sign(r.Secret)
+	signed := wire.Promise{Epoch: r.head.Epoch, Device: r.from, Key: key, Stamp: stamp, Deletes: q.Deletes}
+	reply.Counter, reply.Signature = stamp.Counter, signed.Sign(r.Secret)
 	if !q.Name.Guarded() && !q.Fence && !lifts {
 		return reply, nil
 	}
-	// A lower version may have been let in just before the promise. An update waits for its commit.
+	// A lower stamp may have been let in just before the promise. An update waits for its commit.
 	return reply, r.update(func(tx *store.Tx) error {
 		if err := r.vetReader(tx, q); err != nil {
 			return err
 		}
 		if held := tx.Get(key); q.Name.Guarded() || q.Fence {
-			reply.Held = wire.GetReply{Version: held.Version, Body: bytes.Clone(held.Body)}
+			reply.Held = wire.GetReply{Stamp: held.Stamp, Body: bytes.Clone(held.Body)}
 		} else if stored, err := record.Decode(held.Body); err == nil {
 			reply.Entry = stored.Record.Entry
 		}
@@ -131,12 +131,12 @@ func (r *request) eras(grants []record.Grant, members ...identity.Key) map[ident
 	return eras
 }
 
-// highest is the highest version of a name that is stored or reserved. tx must be an update's.
-func (r *request) highest(tx *store.Tx, key record.Key) record.Version {
-	return higher(r.promises.reservation(r.partition, tx.State().Config.Epoch, key).version, tx.Get(key).Version)
+// highest is the highest stamp of a name that is stored or reserved. tx must be an update's.
+func (r *request) highest(tx *store.Tx, key record.Key) record.Stamp {
+	return higher(r.promises.reservation(r.partition, tx.State().Config.Epoch, key).stamp, tx.Get(key).Stamp)
 }
 
-func higher(a, b record.Version) record.Version {
+func higher(a, b record.Stamp) record.Stamp {
 	if a.Compare(b) > 0 {
 		return a
 	}

@@ -130,8 +130,8 @@ func (r *request) enter(tx *store.Tx, ready bool) error {
 func (r *request) get(ctx context.Context, q wire.GetRequest) (reply wire.GetReply, err error) {
 	err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) {
 		item := tx.Get(record.Key{Bucket: id, Name: q.Name})
-		reply.Version = item.Version
-		if item.Version != q.Have && (r.lead || !r.brief && len(item.Body) <= wire.SmallRecord && r.spareBytes.AllowN(time.Now(), len(item.Body))) {
+		reply.Stamp = item.Stamp
+		if item.Stamp != q.Have && (r.lead || !r.brief && len(item.Body) <= wire.SmallRecord && r.spareBytes.AllowN(time.Now(), len(item.Body))) {
 			reply.Body = bytes.Clone(item.Body)
 		} else {
 			reply.Print = record.PrintOf(item.Body)

@@ -31,7 +31,7 @@ func (s *Server) vouch(_ context.Context, _ identity.Key, q wire.VouchRequest) (
 		for i, d := range q.Doubts {
 			var word wire.Word
 			if held := tx.Get(d.Key); disowns(d, held, promised[i], reply.Epoch) {
-				word = wire.Word{Disowns: true, Held: held.Version}
+				word = wire.Word{Disowns: true, Held: held.Stamp}
 			}
 			reply.Words = append(reply.Words, word)
 		}
@@ -41,15 +41,15 @@ func (s *Server) vouch(_ context.Context, _ identity.Key, q wire.VouchRequest) (
 }
 
 func disowns(d wire.Doubt, held record.Item, promised promise, epoch uint64) bool {
-	switch order := held.Version.Compare(d.Version); {
+	switch order := held.Stamp.Compare(d.Stamp); {
 	case order >= 0:
 		return order == 0 && differs(held, d.Print)
-	case promised.written.Compare(held.Version) <= 0:
-		return !d.Spent || !held.Version.IsZero()
+	case promised.written.Compare(held.Stamp) <= 0:
+		return !d.Spent || !held.Stamp.IsZero()
 	case promised.written.Epoch() < epoch: // the doubted record's holder may have acknowledged that write without storing it
 		return false
 	}
-	return promised.written.Compare(d.Version) < 0 || !promised.admits(d.Device)
+	return promised.written.Compare(d.Stamp) < 0 || !promised.admits(d.Device)
 }
 
 // differs reports whether an item's body is readable, and not the one with that print.

@@ -5,11 +5,11 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// Forget drops the versions that the gateway has written or read. It would otherwise ask again after a stale answer,
+// Forget drops the stamps that the gateway has written or read. It would otherwise ask again after a stale answer,
 // and a test of the seats would not see that answer. TestAGatewayThatForgetsShowsAStaleAnswer checks that this works.
 func (g *Gateway) Forget() { g.watched.last(deserted{g.watched.Current()}) }
 
-// watched keeps a client's last watcher, which forgets the versions in former members' buckets.
+// watched keeps a client's last watcher, which forgets the stamps in former members' buckets.
 type watched struct {
 	roster.Source
 	last func(roster.View)

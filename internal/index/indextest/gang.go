@@ -35,9 +35,9 @@ func (c *Cooperative) Turn(hosts ...*Host) *Gang {
 		lie(g, e, wire.Put, func(wire.PutRequest) (none wire.PutReply) { return none })
 		wire.Reserve.Handle(e, func(_ context.Context, from identity.Key, q wire.Request[wire.ReserveRequest]) (wire.Reply[wire.ReserveReply], error) {
 			reply := wire.Reply[wire.ReserveReply]{Head: g.head()}
-			promise := wire.Promise{Epoch: reply.Head.Epoch, Device: from, Key: record.Key{Bucket: q.Body.Bucket.ID(), Name: q.Body.Name}, Version: q.Body.Version}
-			promise.Version.Counter = max(promise.Version.Counter, 1)
-			reply.Body = wire.ReserveReply{Counter: promise.Version.Counter, Signature: promise.Sign(h.Secret)}
+			promise := wire.Promise{Epoch: reply.Head.Epoch, Device: from, Key: record.Key{Bucket: q.Body.Bucket.ID(), Name: q.Body.Name}, Stamp: q.Body.Stamp}
+			promise.Stamp.Counter = max(promise.Stamp.Counter, 1)
+			reply.Body = wire.ReserveReply{Counter: promise.Stamp.Counter, Signature: promise.Sign(h.Secret)}
 			return reply, nil
 		})
 		lie(g, e, wire.Compare, func(wire.CompareRequest) (none wire.CompareReply) { return none })

@@ -83,7 +83,7 @@ func (k *Server) account(tx *store.Tx, id record.BucketID, q wire.SinceRequest) 
 	if s.Signed == nil {
 		if reply.More = reply.Sum.Count > snapshot.MaxChanges; !reply.More {
 			for item := range tx.Items(all) {
-				reply.Changes = append(reply.Changes, snapshot.Change{Was: snapshot.Mark{Name: item.Key.Name}, Now: item.Version})
+				reply.Changes = append(reply.Changes, snapshot.Change{Was: snapshot.Mark{Name: item.Key.Name}, Now: item.Stamp})
 			}
 		}
 		return reply

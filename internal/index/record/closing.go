@@ -31,11 +31,11 @@ func (n Name) Ending() (name Name) {
 	return name
 }
 
-// Notice is the name under which devices say that they may have lifted a version of n. One in 256 names shares it.
+// Notice is the name under which devices say that they may have lifted a stamp of n. One in 256 names shares it.
 func (n Name) Notice() Name { return Name{7: endingMark, 15: n[0]} }
 
 // Guarded reports whether the name is that of a policy, a verdict, an ending or a notice. Seats refuse such a record
-// once they have reserved a higher version, so that its writers can agree on one value.
+// once they have reserved a higher stamp, so that its writers can agree on one value.
 func (n Name) Guarded() bool { return binary.BigEndian.Uint64(n[:8]) <= endingMark }
 
 // IsVerdict reports whether the name is that of a verdict.
@@ -50,8 +50,8 @@ func (c Closing) Consent(owner identity.Secret, id BucketID) []byte {
 
 // Verdict is the record that proposes an outcome: with the owner's consent to delete the bucket, and with none to
 // keep it. As a tombstone it is no part of the bucket's contents, and has room past a full quota.
-func (c Closing) Verdict(version Version, consent []byte) Record {
-	return Record{Entry: Entry{Name: c.VerdictName(), Version: version, Deleted: true, Summary: consent}}
+func (c Closing) Verdict(stamp Stamp, consent []byte) Record {
+	return Record{Entry: Entry{Name: c.VerdictName(), Stamp: stamp, Deleted: true, Summary: consent}}
 }
 
 // Deletes reports whether the record is a verdict that its bucket is deleted.
@@ -67,11 +67,11 @@ func (s Signed) isTrueVerdict(id BucketID) bool {
 		s.Owner().Verify(consentPurpose, slices.Concat(id[:], entry.Name[:]), identity.Signature(entry.Summary))
 }
 
-// FloorEpoch is the epoch of a policy's floor, or of its closing's. One that has yet to begin would leave no version to reserve.
+// FloorEpoch is the epoch of a policy's floor, or of its closing's. One that has yet to begin would leave no stamp to reserve.
 func (r Record) FloorEpoch() uint64 {
 	floor := r.Floor
 	if r.Closing != nil {
 		floor = max(floor, r.Closing.Floor)
 	}
-	return Version{Counter: floor}.Epoch()
+	return Stamp{Counter: floor}.Epoch()
 }

@@ -9,13 +9,13 @@ import (
 func TestAmendmentsRiseWithTheirReservationsAndStayBelowTheNextWrite(t *testing.T) {
 	for _, counter := range []uint64{3, 7*epochUnit + 1, 7*epochUnit + 1<<writeBits + 1<<(writeBits-1) + 5} {
 		for _, tie := range []uint64{0, rand.Uint64(), math.MaxUint64} {
-			origin := Version{Counter: counter, Tie: tie}
+			origin := Stamp{Counter: counter, Tie: tie}
 			last := origin.Beside()
 			if last.Compare(origin) <= 0 {
 				t.Fatalf("%v is beside %v", last, origin)
 			}
 			for _, later := range []uint64{0, 1, 2, 1000, RecoveryLeap - 5, RecoveryLeap + 1, 2*RecoveryLeap + 1, 200 * RecoveryLeap} {
-				reserved, next := origin, Version{Counter: counter + 1, Tie: 1 << 60} // promises end with their epoch
+				reserved, next := origin, Stamp{Counter: counter + 1, Tie: 1 << 60} // promises end with their epoch
 				if later > RecoveryLeap/2 {
 					next.Tie = NewTie()
 				}
@@ -28,7 +28,7 @@ func TestAmendmentsRiseWithTheirReservationsAndStayBelowTheNextWrite(t *testing.
 					last = amended
 				}
 			}
-			if amended, ok := origin.Amended(Version{Counter: counter + 1<<turnBits}); ok {
+			if amended, ok := origin.Amended(Stamp{Counter: counter + 1<<turnBits}); ok {
 				t.Fatalf("%v has more turns than fit: %v", origin, amended)
 			}
 		}
@@ -38,11 +38,11 @@ func TestAmendmentsRiseWithTheirReservationsAndStayBelowTheNextWrite(t *testing.
 func TestALiftedVersionLiesBetweenTwoEpochs(t *testing.T) {
 	for _, counter := range []uint64{3, 7*epochUnit + 1, 7*epochUnit + 1<<writeBits + 1<<(writeBits-1) + 5} {
 		for _, epoch := range []uint64{8, 9, 1 << 20} {
-			lifted := Version{Counter: counter, Tie: rand.Uint64()}.Lifted(epoch)
+			lifted := Stamp{Counter: counter, Tie: rand.Uint64()}.Lifted(epoch)
 			earlier, _ := NextCounter(counter+MaxJump, epoch-1, 0)
 			first, _ := NextCounter(0, epoch, 0)
 			due, _ := NextCounter(counter, epoch, 0)
-			amended, ok := lifted.Amended(Version{Counter: due})
+			amended, ok := lifted.Amended(Stamp{Counter: due})
 			if !ok || lifted.Counter <= earlier || amended.Counter >= first || amended.Lifted(epoch) != amended {
 				t.Fatalf("%d, lifted in epoch %d, is %v, and then amended %v, %v", counter, epoch, lifted, amended, ok)
 			}

@@ -33,7 +33,7 @@ func (item Item) Device() (none identity.Key) {
 	return f.Device.Key
 }
 
-// Print tells apart valid bodies that claim one version. It is part of the signature's scalar, which not even the signer can choose.
+// Print tells apart valid bodies that claim one stamp. It is part of the signature's scalar, which not even the signer can choose.
 type Print [16]byte
 
 // PrintOf is zero if there is no body.

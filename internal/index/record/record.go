@@ -1,4 +1,4 @@
-// Package record defines what the index stores: signed versions of names, and digests of sets of them.
+// Package record defines what the index stores: signed writes of names, and digests of sets of them.
 package record
 
 import (
@@ -71,12 +71,12 @@ func Allows(grants []Grant, member identity.Key, write bool) bool {
 type Entry struct {
 	_       struct{} `cbor:",toarray"`
 	Name    Name
-	Version Version
+	Stamp   Stamp
 	Deleted bool
 	Summary []byte // sealed by the writer, who binds it to the three fields above
 }
 
-// Record is one version of one name.
+// Record is one write of one name.
 type Record struct {
 	_       struct{} `cbor:",toarray"`
 	Entry   Entry
@@ -87,16 +87,16 @@ type Record struct {
 	// below it count as never written.
 	Floor   uint64   `cbor:"-"`
 	Closing *Closing `cbor:"-"` // likewise
-	// Amended is the epoch in which a change of metadata was reserved, if its version is from before that epoch's rescue.
+	// Amended is the epoch in which a change of metadata was reserved, if its stamp is from before that epoch's rescue.
 	Amended uint64 `cbor:"-"`
 	// Undone, in a deleted policy that is being written, is the policy for a partition whose rescue has undone the deletion.
 	Undone *Record `cbor:"-"`
 }
 
 // Ended reports whether the record ended with the deletion that set the floor. One that was written after a rescue did not end
-// with a deletion from before that, whatever its version.
+// with a deletion from before that, whatever its stamp.
 func (r Record) Ended(floor uint64) bool {
-	return r.Entry.Version.Counter < floor && r.Amended/RecoveryLeap <= Version{Counter: floor}.Epoch()/RecoveryLeap
+	return r.Entry.Stamp.Counter < floor && r.Amended/RecoveryLeap <= Stamp{Counter: floor}.Epoch()/RecoveryLeap
 }
 
 // Key locates a record within a partition.
@@ -113,15 +113,15 @@ var Releases BucketID
 
 // Item is a record as seats store and exchange it.
 type Item struct {
-	_       struct{} `cbor:",toarray"`
-	Key     Key
-	Version Version
-	Body    []byte // an encoded Signed
+	_     struct{} `cbor:",toarray"`
+	Key   Key
+	Stamp Stamp
+	Body  []byte // an encoded Signed
 }
 
-// Stamp says which version of a name someone holds.
-type Stamp struct {
-	_       struct{} `cbor:",toarray"`
-	Name    Name
-	Version Version
+// NameStamp says which write of a name someone holds.
+type NameStamp struct {
+	_     struct{} `cbor:",toarray"`
+	Name  Name
+	Stamp Stamp
 }

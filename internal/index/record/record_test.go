@@ -12,18 +12,18 @@ import (
 var (
 	owner, friend, stranger = identity.FromSeed([32]byte{1}), identity.FromSeed([32]byte{2}), identity.FromSeed([32]byte{3})
 	bucket                  = Bucket{Owner: owner.Key()}
-	object                  = Record{Entry: Entry{Name: Name{1}, Version: Version{Counter: 1}, Summary: []byte("s")}}
+	object                  = Record{Entry: Entry{Name: Name{1}, Stamp: Stamp{Counter: 1}, Summary: []byte("s")}}
 )
 
 func permitFrom(issuer identity.Secret) *Permit {
-	policy := Record{Entry: Entry{Version: Version{Counter: 1}}, Grants: []Grant{{Member: friend.Key(), Write: true}}}
+	policy := Record{Entry: Entry{Stamp: Stamp{Counter: 1}}, Grants: []Grant{{Member: friend.Key(), Write: true}}}
 	item, _ := Sign(issuer, bucket, policy, 1, nil)
 	signed, _ := Decode(item.Body)
 	return &signed.Issued[0]
 }
 
 func TestVerify(t *testing.T) {
-	policy := Record{Entry: Entry{Version: Version{Counter: 1}}}
+	policy := Record{Entry: Entry{Stamp: Stamp{Counter: 1}}}
 	for name, c := range map[string]struct {
 		writer identity.Secret
 		record Record
@@ -40,7 +40,7 @@ func TestVerify(t *testing.T) {
 		"another's permit":    {writer: stranger, record: object, permit: permitFrom(owner)},
 		"a permit of its own": {writer: friend, record: object, permit: permitFrom(friend)},
 		"another name":        {writer: owner, record: object, change: func(i *Item) { i.Key.Name[0]++ }},
-		"another version":     {writer: owner, record: object, change: func(i *Item) { i.Version.Counter++ }},
+		"another version":     {writer: owner, record: object, change: func(i *Item) { i.Stamp.Counter++ }},
 		"another bucket":      {writer: owner, record: object, change: func(i *Item) { i.Key.Bucket[0]++ }},
 	} {
 		item, _ := Sign(c.writer, bucket, c.record, 1, c.permit)
@@ -62,7 +62,7 @@ func FuzzVerify(f *testing.F) {
 		f.Add(flipped)
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
-		signed, err := Verify(Item{Key: good.Key, Version: good.Version, Body: body})
+		signed, err := Verify(Item{Key: good.Key, Stamp: good.Stamp, Body: body})
 		if err == nil && string(body) != string(good.Body) {
 			t.Fatalf("accepted %+v", signed)
 		}

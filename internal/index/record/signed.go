@@ -26,7 +26,7 @@ const (
 // fields is the map in a body.
 type fields struct {
 	Name       Name         `cbor:"1,keyasint,omitzero"`
-	Version    Version      `cbor:"2,keyasint"`
+	Stamp      Stamp        `cbor:"2,keyasint"`
 	Deleted    bool         `cbor:"3,keyasint,omitempty"`
 	Summary    []byte       `cbor:"4,keyasint,omitempty"`
 	Detail     []byte       `cbor:"5,keyasint,omitempty"`
@@ -104,7 +104,7 @@ func SignOn(device *identity.Secret, secret identity.Secret, bucket Bucket, r Re
 		}
 	}
 	f := fields{
-		Name: r.Entry.Name, Version: r.Entry.Version, Deleted: r.Entry.Deleted, Summary: r.Entry.Summary,
+		Name: r.Entry.Name, Stamp: r.Entry.Stamp, Deleted: r.Entry.Deleted, Summary: r.Entry.Summary,
 		Detail: r.Detail, Uploads: r.Uploads, Grants: r.Grants, Floor: r.Floor, Closing: r.Closing, Amended: r.Amended,
 		Generation: generation, Salt: s.Salt, Writer: s.Writer, Permit: permit, Issued: s.Issued, Readers: s.Readers,
 	}
@@ -120,7 +120,7 @@ func SignOn(device *identity.Secret, secret identity.Secret, bucket Bucket, r Re
 	}
 	body := append([]byte{format}, codec.Marshal(f)...)
 	signature := secret.Sign(recordPurpose, slices.Concat(id[:], body))
-	item := Item{Key: Key{Bucket: id, Name: r.Entry.Name}, Version: r.Entry.Version, Body: append(body, signature[:]...)}
+	item := Item{Key: Key{Bucket: id, Name: r.Entry.Name}, Stamp: r.Entry.Stamp, Body: append(body, signature[:]...)}
 	return item, s.wellFormed(item)
 }
 
@@ -138,7 +138,7 @@ func Decode(body []byte) (s Signed, err error) {
 	case body[0] == format:
 		var f fields
 		err = codec.UnmarshalShort(body[1:end], &f)
-		entry := Entry{Name: f.Name, Version: f.Version, Deleted: f.Deleted, Summary: f.Summary}
+		entry := Entry{Name: f.Name, Stamp: f.Stamp, Deleted: f.Deleted, Summary: f.Summary}
 		s = Signed{
 			Record:     Record{Entry: entry, Detail: f.Detail, Uploads: f.Uploads, Grants: f.Grants, Floor: f.Floor, Closing: f.Closing, Amended: f.Amended},
 			Generation: f.Generation, Salt: f.Salt, Writer: f.Writer, Permit: f.Permit, Issued: f.Issued, Readers: f.Readers,
@@ -191,7 +191,7 @@ func Undone(deletion Item) (policy Item, ok bool) {
 	}
 	outer, _ := Decode(deletion.Body) // one that is malformed carries none
 	inner, _ := Decode(outer.undone)
-	policy = Item{Key: deletion.Key, Version: inner.Record.Entry.Version, Body: outer.undone}
+	policy = Item{Key: deletion.Key, Stamp: inner.Record.Entry.Stamp, Body: outer.undone}
 	_, err := Verify(policy)
 	return policy, err == nil
 }
@@ -201,9 +201,9 @@ func (s Signed) wellFormed(item Item) error {
 	switch {
 	case len(item.Body) > MaxSize || len(entry.Summary) > MaxSummary || len(s.Record.Uploads) > MaxUploads:
 		return ErrTooLarge
-	case entry.Name != item.Key.Name || entry.Version != item.Version:
+	case entry.Name != item.Key.Name || entry.Stamp != item.Stamp:
 		return errors.New("the record is filed under another name or version")
-	case entry.Version.Counter == 0 || entry.Version.Counter > maxCounter:
+	case entry.Stamp.Counter == 0 || entry.Stamp.Counter > maxCounter:
 		return errors.New("the record's counter is out of range")
 	case entry.Name == PolicyName && s.Permit != nil:
 		return errors.New("only a bucket's owner may write its policy")

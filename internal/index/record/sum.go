@@ -7,17 +7,17 @@ import (
 	"math/bits"
 )
 
-// Sum is the digest of a set of versions. Sums add and subtract, so they are kept up to date at a
+// Sum is the digest of a set of stamps. Sums add and subtract, so they are kept up to date at a
 // constant cost for each write. The zero value is the empty set's.
 type Sum struct {
 	_      struct{} `cbor:",toarray"`
 	Count  uint64
-	Weight uint64 // the total of the versions' Writes: a difference estimates how many writes one side lacks
+	Weight uint64 // the total of the stamps' Writes: a difference estimates how many writes one side lacks
 	Hi, Lo uint64
 }
 
-// SumOf is the digest of one version, or zero for the zero version.
-func SumOf(key Key, v Version) Sum {
+// SumOf is the digest of one stamp, or zero for the zero stamp.
+func SumOf(key Key, v Stamp) Sum {
 	if v.IsZero() {
 		return Sum{}
 	}
@@ -30,8 +30,8 @@ func SumOf(key Key, v Version) Sum {
 	return Sum{Count: 1, Weight: v.Writes(), Hi: binary.BigEndian.Uint64(h[:]), Lo: binary.BigEndian.Uint64(h[8:])}
 }
 
-// Change is what to add to a sum when a key goes from one version to another.
-func Change(key Key, from, to Version) Sum { return SumOf(key, to).Sub(SumOf(key, from)) }
+// Change is what to add to a sum when a key goes from one stamp to another.
+func Change(key Key, from, to Stamp) Sum { return SumOf(key, to).Sub(SumOf(key, from)) }
 
 // Add is the digest of the union of two disjoint sets.
 func (s Sum) Add(o Sum) Sum {

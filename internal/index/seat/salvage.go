@@ -18,7 +18,7 @@ const (
 	staleMark            = 1 << 16
 	againUnit, mostAgain = 1 << 17, 3
 	wholeMark            = 1 << 19
-	// MostRescues is how many recoveries a version has room for.
+	// MostRescues is how many recoveries a stamp has room for.
 	MostRescues = 255
 	// Turnover may use so many up, and notes so many, since two homes can forge those.
 	mostGuessed, mostNoted = 128, 223
@@ -41,7 +41,7 @@ func (c Config) Recovered() Config {
 	return next
 }
 
-// RecoveredAfter is Recovered, numbered above the recoveries that no host which answers knows: their versions must lie below
+// RecoveredAfter is Recovered, numbered above the recoveries that no host which answers knows: their stamps must lie below
 // all that follow this one. The roster has noted those up to a number. It has no note of an earlier release's, or of one that
 // only lost nodes heard of. But laptops must then have joined or left, so the number is also at least twice that turnover, and
 // four more if no host knows any epoch, since disks may have been emptied too.

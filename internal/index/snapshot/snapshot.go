@@ -74,7 +74,7 @@ func Vouch(entries []record.Entry) []Hash {
 type Head struct {
 	Format int          `cbor:"1,keyasint"`
 	Number uint64       `cbor:"2,keyasint,omitzero"` // one more than that of the head that it replaces
-	Sum    record.Sum   `cbor:"3,keyasint,omitzero"` // of the versions that it holds
+	Sum    record.Sum   `cbor:"3,keyasint,omitzero"` // of the stamps that it holds
 	Packs  []Hash       `cbor:"4,keyasint,omitempty"`
 	Sealed []byte       `cbor:"5,keyasint,omitempty"` // where the pages are, for gateways alone
 	Writer identity.Key `cbor:"6,keyasint,omitzero"`  // a member
@@ -98,7 +98,7 @@ func (r Rank) Replaces(held Rank) bool {
 	return r.Compare(held) > 0 || held.Number >= LastNumber && r.Number < LastNumber
 }
 
-// Snapshot is a decoded head. The zero value is that of a bucket with no snapshot, and holds no versions.
+// Snapshot is a decoded head. The zero value is that of a bucket with no snapshot, and holds no stamps.
 type Snapshot struct {
 	Head
 	Rank   Rank
@@ -141,17 +141,17 @@ func Verify(bucket record.BucketID, signed []byte) (Snapshot, error) {
 
 // Mark says what a snapshot holds for a name.
 type Mark struct {
-	_       struct{} `cbor:",toarray"`
-	Name    record.Name
-	Version record.Version // zero if it does not hold the name
-	Live    bool           // it is not a deletion
+	_     struct{} `cbor:",toarray"`
+	Name  record.Name
+	Stamp record.Stamp // zero if it does not hold the name
+	Live  bool         // it is not a deletion
 }
 
-// Change is a name whose version at a seat is not the snapshot's.
+// Change is a name whose stamp at a seat is not the snapshot's.
 type Change struct {
 	_   struct{} `cbor:",toarray"`
 	Was Mark
-	Now record.Version // zero if the seat has no record
+	Now record.Stamp // zero if the seat has no record
 }
 
 // HashChanges stands for a list of changes, which their digest cannot: other lists add up to the same.
@@ -162,11 +162,11 @@ func HashChanges(changes []Change) Hash {
 	return HashOf(codec.Marshal(changes))
 }
 
-// After is the digest of the snapshot's versions with the changes made.
+// After is the digest of the snapshot's stamps with the changes made.
 func (s Snapshot) After(bucket record.BucketID, changes []Change) record.Sum {
 	sum := s.Sum
 	for _, c := range changes {
-		sum = sum.Add(record.Change(record.Key{Bucket: bucket, Name: c.Was.Name}, c.Was.Version, c.Now))
+		sum = sum.Add(record.Change(record.Key{Bucket: bucket, Name: c.Was.Name}, c.Was.Stamp, c.Now))
 	}
 	return sum
 }

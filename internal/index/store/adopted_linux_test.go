@@ -44,7 +44,7 @@ func TestAnEarlierFileServesUntilThereIsRoomToRewriteIt(t *testing.T) {
 		}
 		config.Boot++
 		s := open(t, config)
-		all[1][run].Version.Counter++
+		all[1][run].Stamp.Counter++
 		if err := errors.Join(merge(s, all[1][run]), s.Scrub(t.Context())); err != nil || expectWholeOrBlank(t, s, all) != sampledPartitions {
 			t.Fatalf("run %d: %v", run, err)
 		}

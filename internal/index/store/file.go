@@ -41,7 +41,7 @@ const (
 var (
 	hostTable    = []byte("host")     // no partition: formatKey, bootsKey or a key of Tx.Note
 	statesTable  = []byte("states2")  // -> seat.State
-	recordsTable = []byte("records2") // bucket, name -> version, body
+	recordsTable = []byte("records2") // bucket, name -> stamp, body
 	namedTable   = []byte("named2")   // upload -> how many records name it
 	totalsTable  = []byte("totals2")  // nothing, or bucket -> sum
 	slicesTable  = []byte("slices2")  // bucket, a name's first byte -> sum
@@ -56,7 +56,7 @@ var (
 	errNewer     = errors.New("it was written by a newer version of keyroute")
 	errInUse     = errors.New("another process is using it")
 	errOlder     = errors.New("the index file has an earlier format")
-	errUnstamped = fmt.Errorf("%w, with no stamps", errOlder)
+	errNoSerials = fmt.Errorf("%w, whose pages have no serials", errOlder)
 	errInspected = errors.New("the time for inspecting is over")
 )
 
@@ -76,7 +76,7 @@ func (s *Store) start() error {
 	}
 	if errors.Is(err, ErrDamaged) || errors.Is(err, errOlder) {
 		cause := err
-		if err = s.mend(cause, nil); err != nil && errors.Is(cause, errUnstamped) {
+		if err = s.mend(cause, nil); err != nil && errors.Is(cause, errNoSerials) {
 			s.config.Log.Warn("the index file cannot be rewritten in the present format, so it is used as it is until a start that has room", "error", err)
 			err = nil
 		}
@@ -160,7 +160,7 @@ func (s *Store) inspect() error {
 		case olderTables[string(table)] != nil:
 			return errOlder
 		case formatted && value[0] < format:
-			sound = errUnstamped
+			sound = errNoSerials
 		case formatted && value[0] > format:
 			return errNewer
 		case key == nil: // the walk says what is wrong
@@ -169,7 +169,7 @@ func (s *Store) inspect() error {
 			found = fmt.Errorf("%w: an entry of %q has the wrong checksum", ErrDamaged, table)
 		case bytes.Equal(table, recordsTable):
 			p, item := splitRecord(key, value)
-			sums[p] = sums[p].Add(record.SumOf(item.Key, item.Version))
+			sums[p] = sums[p].Add(record.SumOf(item.Key, item.Stamp))
 		case bytes.Equal(table, totalsTable) && len(key) == prefixSize:
 			stated[binary.BigEndian.Uint16(key)] = decodeSum(value)
 		}

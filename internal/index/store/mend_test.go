@@ -31,7 +31,7 @@ func sample(t testing.TB, s *Store, each int) (all [sampledPartitions][]record.I
 			name := record.Name{byte(random.Uint32()), byte(random.Uint32()), byte(random.Uint32())}
 			i := item(1, name, 1)
 			i.Body = codec.Marshal(record.Signed{Record: record.Record{
-				Entry: record.Entry{Name: name, Version: i.Version, Summary: make([]byte, 200)}, Uploads: [][16]byte{name},
+				Entry: record.Entry{Name: name, Stamp: i.Stamp, Summary: make([]byte, 200)}, Uploads: [][16]byte{name},
 			}})
 			all[p] = append(all[p], i)
 		}
@@ -80,7 +80,7 @@ func expectWholeOrBlank(t *testing.T, s *Store, all [sampledPartitions][]record.
 				return errors.New("it cannot vote")
 			}
 			for _, i := range items {
-				if got := tx.Get(i.Key); got.Version != i.Version || !bytes.Equal(got.Body, i.Body) || !tx.Names(i.Key.Name) {
+				if got := tx.Get(i.Key); got.Stamp != i.Stamp || !bytes.Equal(got.Body, i.Body) || !tx.Names(i.Key.Name) {
 					wrong++
 				}
 			}

@@ -24,12 +24,12 @@ func plausible(table, key, value []byte) bool {
 
 // plausibleRecord leaves the signature to whoever copies or reads the record.
 func plausibleRecord(key, value []byte) bool {
-	if len(key) != recordKeySize || len(value) < versionSize {
+	if len(key) != recordKeySize || len(value) < stampSize {
 		return false
 	}
 	number, item := splitRecord(key, value)
 	entry := decodeBody(item).Record.Entry
-	return number < 2*record.Partitions && (item.Key.Bucket == record.Releases || entry.Name == item.Key.Name && entry.Version == item.Version)
+	return number < 2*record.Partitions && (item.Key.Bucket == record.Releases || entry.Name == item.Key.Name && entry.Stamp == item.Stamp)
 }
 
 // plausibleState uses that a state has its epoch twice, the second time as the head of its chain.

@@ -25,10 +25,10 @@ type Tx struct {
 }
 
 const (
-	prefixSize  = 2
-	versionSize = 16
-	sumSize     = 32
-	sliceDepth  = 2 // of the deepest ranges whose sums are stored
+	prefixSize = 2
+	stampSize  = 16
+	sumSize    = 32
+	sliceDepth = 2 // of the deepest ranges whose sums are stored
 )
 
 // State is the partition's state.
@@ -37,7 +37,7 @@ func (t *Tx) State() seat.State { return t.state }
 // Sum is the digest of the whole partition.
 func (t *Tx) Sum() record.Sum { return t.sum }
 
-// Get returns the item under key. Its version is zero if there is none.
+// Get returns the item under key. Its stamp is zero if there is none.
 func (t *Tx) Get(key record.Key) record.Item {
 	return decodeItem(key, t.get(recordsTable, t.key(key.Bucket[:], key.Name[:])))
 }
@@ -54,13 +54,13 @@ func (t *Tx) Items(r record.Range) iter.Seq[record.Item] {
 	}
 }
 
-// Stamps lists the versions in a range.
-func (t *Tx) Stamps(r record.Range) []record.Stamp {
-	var stamps []record.Stamp
+// NameStamps lists the names in a range, each with its stamp.
+func (t *Tx) NameStamps(r record.Range) []record.NameStamp {
+	var holdings []record.NameStamp
 	for item := range t.Items(r) {
-		stamps = append(stamps, record.Stamp{Name: item.Key.Name, Version: item.Version})
+		holdings = append(holdings, record.NameStamp{Name: item.Key.Name, Stamp: item.Stamp})
 	}
-	return stamps
+	return holdings
 }
 
 // Recent walks the keys written lately, newest first and each once.
@@ -105,7 +105,7 @@ func (t *Tx) Children(r record.Range) []record.Sum {
 	add := func(name record.Name, sum record.Sum) { sums[r.Branch(name)] = sums[r.Branch(name)].Add(sum) }
 	if r.Depth >= sliceDepth {
 		for item := range t.Items(r) {
-			add(item.Key.Name, record.SumOf(item.Key, item.Version))
+			add(item.Key.Name, record.SumOf(item.Key, item.Stamp))
 		}
 		return sums
 	}
@@ -121,7 +121,7 @@ func (t *Tx) Children(r record.Range) []record.Sum {
 // Keeps reports whether a record names the upload, or did in a generation that has not expired. In the
 // second case, a copy that read the record then may still commit.
 func (t *Tx) Keeps(upload [16]byte) bool {
-	released := t.Get(record.Key{Bucket: record.Releases, Name: upload}).Version
+	released := t.Get(record.Key{Bucket: record.Releases, Name: upload}).Stamp
 	return t.Names(upload) || !released.IsZero()
 }
 
@@ -137,11 +137,11 @@ func (t *Tx) key(parts ...[]byte) []byte {
 }
 
 func decodeItem(key record.Key, value []byte) record.Item {
-	if len(value) < versionSize {
+	if len(value) < stampSize {
 		return record.Item{Key: key}
 	}
-	version := record.Version{Counter: binary.BigEndian.Uint64(value), Tie: binary.BigEndian.Uint64(value[8:])}
-	return record.Item{Key: key, Version: version, Body: value[versionSize:]}
+	stamp := record.Stamp{Counter: binary.BigEndian.Uint64(value), Tie: binary.BigEndian.Uint64(value[8:])}
+	return record.Item{Key: key, Stamp: stamp, Body: value[stampSize:]}
 }
 
 func decodeSum(value []byte) record.Sum {

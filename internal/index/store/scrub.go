@@ -76,7 +76,7 @@ func (t *Tx) checkSlices(from []byte) (next []byte, _ error) {
 		var sum record.Sum
 		bucket := record.BucketID(key)
 		for item := range t.Items(record.Range{Bucket: bucket, First: record.Name{key[len(bucket)]}, Depth: sliceDepth}) {
-			sum = sum.Add(record.SumOf(item.Key, item.Version))
+			sum = sum.Add(record.SumOf(item.Key, item.Stamp))
 		}
 		if read += sum.Count; sum != decodeSum(value) {
 			return nil, fmt.Errorf("%w: some records do not match their digest", ErrDamaged)

@@ -11,7 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/wake"
 )
 
-// For a bucket with a snapshot, a name has a mark whenever its record is not the version in the snapshot.
+// For a bucket with a snapshot, a name has a mark whenever its record is not the stamp in the snapshot.
 var (
 	snapshotsTable = []byte("snapshots1") // bucket -> storedSnapshot
 	marksTable     = []byte("marks1")     // bucket, name -> snapshot.Change
@@ -45,13 +45,13 @@ func (t *Tx) noteState() {
 	}
 }
 
-// noteWrite keeps the marks true as old gives way to another version.
-func (t *Tx) noteWrite(old record.Item, deleted bool, now record.Version) {
+// noteWrite keeps the marks true as old gives way to another record.
+func (t *Tx) noteWrite(old record.Item, deleted bool, now record.Stamp) {
 	bucket := old.Key.Bucket
 	if bucket == record.Releases {
 		return
 	}
-	was := snapshot.Mark{Name: old.Key.Name, Version: old.Version, Live: !old.Version.IsZero() && !deleted}
+	was := snapshot.Mark{Name: old.Key.Name, Stamp: old.Stamp, Live: !old.Stamp.IsZero() && !deleted}
 	if s := t.store; t.sum.Count >= snapshot.MinRecords {
 		if len(s.replaced) == maxReplaced {
 			s.replaced = slices.Delete(s.replaced, 0, maxReplaced/4)
@@ -74,16 +74,16 @@ func (t *Tx) mark(bucket record.BucketID, name record.Name) (mark snapshot.Mark,
 	return change.Was, marked
 }
 
-func (t *Tx) setMark(bucket record.BucketID, mark snapshot.Mark, now record.Version) {
+func (t *Tx) setMark(bucket record.BucketID, mark snapshot.Mark, now record.Stamp) {
 	var value []byte
-	if mark.Version != now {
+	if mark.Stamp != now {
 		value = codec.Marshal(snapshot.Change{Was: mark, Now: now})
 	}
 	t.set(marksTable, t.key(bucket[:], mark.Name[:]), value)
 }
 
-func (t *Tx) version(bucket record.BucketID, name record.Name) record.Version {
-	return t.Get(record.Key{Bucket: bucket, Name: name}).Version
+func (t *Tx) stamp(bucket record.BucketID, name record.Name) record.Stamp {
+	return t.Get(record.Key{Bucket: bucket, Name: name}).Stamp
 }
 
 // Snapshot returns the bucket's snapshot, or the zero value. Like any that is lost, a damaged one is replaced.
@@ -168,20 +168,20 @@ func (t *Tx) SetSnapshot(bucket record.Bucket, s snapshot.Snapshot, hint []snaps
 		return false
 	}
 	for name, mark := range marks {
-		t.setMark(id, mark, t.version(id, name))
+		t.setMark(id, mark, t.stamp(id, name))
 	}
 	t.set(snapshotsTable, t.key(id[:]), codec.Marshal(storedSnapshot{Bucket: bucket, Signed: s.Signed}))
 	return true
 }
 
-// extended is the digest of the present snapshot with the marked versions put in.
+// extended is the digest of the present snapshot with the marked stamps put in.
 func (t *Tx) extended(bucket record.BucketID, sum record.Sum, marks map[record.Name]snapshot.Mark) record.Sum {
 	for name, mark := range marks {
 		was, marked := t.mark(bucket, name)
 		if !marked {
-			was.Version = t.version(bucket, name)
+			was.Stamp = t.stamp(bucket, name)
 		}
-		sum = sum.Add(record.Change(record.Key{Bucket: bucket, Name: name}, was.Version, mark.Version))
+		sum = sum.Add(record.Change(record.Key{Bucket: bucket, Name: name}, was.Stamp, mark.Stamp))
 	}
 	return sum
 }
@@ -190,15 +190,15 @@ func (t *Tx) extended(bucket record.BucketID, sum record.Sum, marks map[record.N
 func (t *Tx) completeFromNothing(bucket record.BucketID, wanted record.Sum, marks map[record.Name]snapshot.Mark) bool {
 	var sum record.Sum
 	for name, mark := range marks {
-		sum = sum.Add(record.SumOf(record.Key{Bucket: bucket, Name: name}, mark.Version))
+		sum = sum.Add(record.SumOf(record.Key{Bucket: bucket, Name: name}, mark.Stamp))
 	}
 	all := record.Range{Bucket: bucket}
 	if sum != wanted || t.RangeSum(all).Count > 4*snapshot.MaxChanges {
 		return false
 	}
-	for _, stamp := range t.Stamps(all) {
-		if _, marked := marks[stamp.Name]; !marked {
-			marks[stamp.Name] = snapshot.Mark{Name: stamp.Name}
+	for _, holding := range t.NameStamps(all) {
+		if _, marked := marks[holding.Name]; !marked {
+			marks[holding.Name] = snapshot.Mark{Name: holding.Name}
 		}
 	}
 	return true
@@ -209,7 +209,7 @@ func (t *Tx) completeFromNothing(bucket record.BucketID, wanted record.Sum, mark
 func (t *Tx) completeFromLatest(bucket record.BucketID, wanted record.Sum, marks map[record.Name]snapshot.Mark) bool {
 	sum := t.RangeSum(record.Range{Bucket: bucket})
 	for name, mark := range marks {
-		sum = sum.Add(record.Change(record.Key{Bucket: bucket, Name: name}, t.version(bucket, name), mark.Version))
+		sum = sum.Add(record.Change(record.Key{Bucket: bucket, Name: name}, t.stamp(bucket, name), mark.Stamp))
 	}
 	added := map[record.Name]bool{}
 	for _, write := range slices.Backward(t.store.replaced) {
@@ -222,9 +222,9 @@ func (t *Tx) completeFromLatest(bucket record.BucketID, wanted record.Sum, marks
 			continue
 		}
 		if !marked {
-			later.Version = t.version(bucket, name)
+			later.Stamp = t.stamp(bucket, name)
 		}
-		sum = sum.Add(record.Change(record.Key{Bucket: bucket, Name: name}, later.Version, write.was.Version))
+		sum = sum.Add(record.Change(record.Key{Bucket: bucket, Name: name}, later.Stamp, write.was.Stamp))
 		marks[name], added[name] = write.was, true
 	}
 	return sum == wanted

@@ -55,9 +55,9 @@ func TestAnOlderPageGivesNoOlderRecord(t *testing.T) {
 			defer s.Close()
 			rewritten, path := sample(t, s, 100)[1][0], filepath.Join(config.Dir, FileName)
 			var before, after []byte
-			text := func(ago uint64) []byte { return fmt.Appendf(nil, "text %02d", rewritten.Version.Counter-ago) }
+			text := func(ago uint64) []byte { return fmt.Appendf(nil, "text %02d", rewritten.Stamp.Counter-ago) }
 			for range 20 { // so that its page has been in the same place before
-				rewritten.Version.Counter++
+				rewritten.Stamp.Counter++
 				rewritten.Body = codec.Marshal(record.Signed{Record: record.Record{Entry: record.Entry{Summary: text(0)}}})
 				if err := merge(s, rewritten); err != nil {
 					t.Fatal(err)
@@ -74,8 +74,8 @@ func TestAnOlderPageGivesNoOlderRecord(t *testing.T) {
 			}
 			var got record.Item
 			err := s.View(1, func(tx *Tx) error { got = tx.Get(rewritten.Key); return nil })
-			if err == nil && !s.Status(1).Blank && got.Version != rewritten.Version {
-				t.Errorf("the record reads as version %d, and not %d", got.Version.Counter, rewritten.Version.Counter)
+			if err == nil && !s.Status(1).Blank && got.Stamp != rewritten.Stamp {
+				t.Errorf("the record reads as version %d, and not %d", got.Stamp.Counter, rewritten.Stamp.Counter)
 			}
 		})
 	}
@@ -101,7 +101,7 @@ func TestABackupPutOverARunningStoreGivesNoOlderAnswer(t *testing.T) {
 				}
 				note("older")
 				backup, _ := os.ReadFile(s.path())
-				all[1][0].Version.Counter++
+				all[1][0].Stamp.Counter++
 				emptied := s.Update(2, func(tx *Tx) error { tx.DropSome(); tx.DropSome(); return nil }) // and the release notes
 				if err := errors.Join(emptied, merge(s, all[1][0]), note("newer"), restore(s.path(), backup)); err != nil {
 					t.Fatal(err)

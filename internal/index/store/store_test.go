@@ -29,7 +29,7 @@ func open(t *testing.T, config Config) *Store {
 
 func item(bucket byte, name record.Name, counter uint64, uploads ...[16]byte) record.Item {
 	body := codec.Marshal(record.Signed{Record: record.Record{Uploads: uploads}})
-	return record.Item{Key: record.Key{Bucket: record.BucketID{bucket}, Name: name}, Version: record.Version{Counter: counter}, Body: body}
+	return record.Item{Key: record.Key{Bucket: record.BucketID{bucket}, Name: name}, Stamp: record.Stamp{Counter: counter}, Body: body}
 }
 
 func generation(n uint64) seat.State {
@@ -56,7 +56,7 @@ func TestDigestsAndUploadsMatchTheRecords(t *testing.T) {
 			i := item(rapid.ByteRange(1, 2).Draw(t, "bucket"), name, counter, [16]byte{name[0], byte(counter)})
 			if rapid.Bool().Draw(t, "replace") {
 				steps, want[i.Key] = append(steps, func(tx *Tx) { tx.Replace(i) }), i
-			} else if steps = append(steps, func(tx *Tx) { tx.Merge(i) }); counter > want[i.Key].Version.Counter {
+			} else if steps = append(steps, func(tx *Tx) { tx.Merge(i) }); counter > want[i.Key].Stamp.Counter {
 				want[i.Key] = i
 			}
 		}
@@ -70,9 +70,9 @@ func TestDigestsAndUploadsMatchTheRecords(t *testing.T) {
 		var total record.Sum
 		named := map[[16]byte]bool{}
 		for key, i := range want {
-			total = total.Add(record.SumOf(key, i.Version))
-			if !i.Version.IsZero() {
-				named[[16]byte{key.Name[0], byte(i.Version.Counter)}] = true
+			total = total.Add(record.SumOf(key, i.Stamp))
+			if !i.Stamp.IsZero() {
+				named[[16]byte{key.Name[0], byte(i.Stamp.Counter)}] = true
 			}
 		}
 		if got := s.Status(partition).Sum; got != total {
@@ -84,10 +84,10 @@ func TestDigestsAndUploadsMatchTheRecords(t *testing.T) {
 					var sum record.Sum
 					for other, i := range want {
 						if other.Bucket == r.Bucket && r.Contains(other.Name) {
-							sum = sum.Add(record.SumOf(other, i.Version))
+							sum = sum.Add(record.SumOf(other, i.Stamp))
 						}
 					}
-					if tx.RangeSum(r) != sum || len(tx.Stamps(r)) != int(sum.Count) {
+					if tx.RangeSum(r) != sum || len(tx.NameStamps(r)) != int(sum.Count) {
 						t.Fatalf("range %+v", r)
 					}
 				}

@@ -8,7 +8,7 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// recordOverhead is about what a record's key, version and place in a page take.
+// recordOverhead is about what a record's key, stamp and place in a page take.
 const recordOverhead = 64
 
 // Cost is the bytes that an item counts for. A release note, which expires, counts for none.

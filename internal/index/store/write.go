@@ -26,8 +26,8 @@ func (t *Tx) SetState(state seat.State) {
 	if !advanced {
 		return
 	}
-	for _, note := range t.Stamps(record.Range{Bucket: record.Releases}) {
-		if state.Config.Expired(note.Version.Counter) {
+	for _, note := range t.NameStamps(record.Range{Bucket: record.Releases}) {
+		if state.Config.Expired(note.Stamp.Counter) {
 			t.Replace(record.Item{Key: record.Key{Bucket: record.Releases, Name: note.Name}})
 		}
 	}
@@ -35,10 +35,10 @@ func (t *Tx) SetState(state seat.State) {
 
 // Merge keeps the higher of item and what is stored. The loser's uploads are noted as released.
 func (t *Tx) Merge(item record.Item) {
-	if item.Key.Bucket == record.Releases && t.state.Config.Expired(item.Version.Counter) {
+	if item.Key.Bucket == record.Releases && t.state.Config.Expired(item.Stamp.Counter) {
 		return
 	}
-	switch order := item.Version.Compare(t.Get(item.Key).Version); {
+	switch order := item.Stamp.Compare(t.Get(item.Key).Stamp); {
 	case order > 0:
 		t.Replace(item)
 	case order < 0:
@@ -46,11 +46,11 @@ func (t *Tx) Merge(item record.Item) {
 	}
 }
 
-// Replace stores item whatever is there. The zero version removes the key.
+// Replace stores item whatever is there. The zero stamp removes the key.
 func (t *Tx) Replace(item record.Item) {
 	key := item.Key
 	old := t.Get(key)
-	if old.Version == item.Version {
+	if old.Stamp == item.Stamp {
 		return
 	}
 	if t.state.Frozen() && !t.state.Merged {
@@ -59,19 +59,19 @@ func (t *Tx) Replace(item record.Item) {
 		t.SetState(merged)
 	}
 	was, now := decodeBody(old), decodeBody(item)
-	t.noteWrite(old, was.Record.Entry.Deleted, item.Version)
+	t.noteWrite(old, was.Record.Entry.Deleted, item.Stamp)
 	dropped := was.Record.Uploads
 	t.chargeFor(old, was, -Cost(old))
 	t.chargeFor(item, now, Cost(item))
 	var value []byte
-	if !item.Version.IsZero() {
-		value = append(words(item.Version.Counter, item.Version.Tie), item.Body...)
+	if !item.Stamp.IsZero() {
+		value = append(words(item.Stamp.Counter, item.Stamp.Tie), item.Body...)
 		t.written = append(t.written, key)
 		t.count(now.Record.Uploads, 1)
 	}
 	t.set(recordsTable, t.key(key.Bucket[:], key.Name[:]), value)
 
-	change := record.Change(key, old.Version, item.Version)
+	change := record.Change(key, old.Stamp, item.Stamp)
 	t.sum = t.sum.Add(change)
 	t.addSum(totalsTable, t.key(), change)
 	t.addSum(totalsTable, t.key(key.Bucket[:]), change)
@@ -91,8 +91,8 @@ func (t *Tx) Bulk() {
 func (t *Tx) release(uploads [][16]byte) {
 	for _, upload := range uploads {
 		t.Merge(record.Item{
-			Key:     record.Key{Bucket: record.Releases, Name: upload},
-			Version: record.Version{Counter: t.state.Config.Generation},
+			Key:   record.Key{Bucket: record.Releases, Name: upload},
+			Stamp: record.Stamp{Counter: t.state.Config.Generation},
 		})
 	}
 }

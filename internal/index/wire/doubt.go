@@ -16,12 +16,12 @@ var Vouch = rpc.Typed[VouchRequest, VouchReply]{
 
 // Doubt describes a record that a revoked device or a former guest may have signed.
 type Doubt struct {
-	_       struct{} `cbor:",toarray"`
-	Key     record.Key
-	Version record.Version
-	Print   record.Print
-	Device  *identity.Key // that has countersigned it
-	Spent   bool          // a seat may have dropped it
+	_      struct{} `cbor:",toarray"`
+	Key    record.Key
+	Stamp  record.Stamp
+	Print  record.Print
+	Device *identity.Key // that has countersigned it
+	Spent  bool          // a seat may have dropped it
 }
 
 // VouchRequest is for the seats of one epoch.
@@ -38,7 +38,7 @@ type VouchReply struct {
 
 // Word is what a seat knows of a record.
 type Word struct {
-	_       struct{}       `cbor:",toarray"`
-	Disowns bool           // it has neither stored that record or a later one, nor promised for it
-	Held    record.Version // what it has instead
+	_       struct{}     `cbor:",toarray"`
+	Disowns bool         // it has neither stored that record or a later one, nor promised for it
+	Held    record.Stamp // what it has instead
 }

@@ -72,20 +72,20 @@ const (
 type Request[T any] struct {
 	Partition uint16 `cbor:"1,keyasint,omitzero"`
 	Epoch     uint64 `cbor:"2,keyasint,omitzero"`
-	Lead      bool   `cbor:"3,keyasint,omitzero"` // send contents too, not only versions or digests
+	Lead      bool   `cbor:"3,keyasint,omitzero"` // send contents too, not only stamps or digests
 	Body      T      `cbor:"4,keyasint,omitzero"`
 	Brief     bool   `cbor:"5,keyasint,omitzero"` // send not even small contents
 }
 
 // Head is the part that all replies share.
 type Head struct {
-	Status Status         `cbor:"1,keyasint,omitzero"`
-	Epoch  uint64         `cbor:"2,keyasint,omitzero"`
-	Chain  seat.Chain     `cbor:"3,keyasint,omitzero"` // if Epoch is later than the request's
-	Policy record.Version `cbor:"4,keyasint,omitzero"` // of the bucket
-	Floor  uint64         `cbor:"5,keyasint,omitzero"` // of that policy, or of its closing
-	Busy   bool           `cbor:"6,keyasint,omitzero"` // its answers fill its part of the uplink, so it should be asked last
-	Frozen bool           `cbor:"7,keyasint,omitzero"` // the next epoch is under way
+	Status Status       `cbor:"1,keyasint,omitzero"`
+	Epoch  uint64       `cbor:"2,keyasint,omitzero"`
+	Chain  seat.Chain   `cbor:"3,keyasint,omitzero"` // if Epoch is later than the request's
+	Policy record.Stamp `cbor:"4,keyasint,omitzero"` // of the bucket
+	Floor  uint64       `cbor:"5,keyasint,omitzero"` // of that policy, or of its closing
+	Busy   bool         `cbor:"6,keyasint,omitzero"` // its answers fill its part of the uplink, so it should be asked last
+	Frozen bool         `cbor:"7,keyasint,omitzero"` // the next epoch is under way
 	// Ungranted is set if that policy denies the request. Without it, the roster may be why the request is denied.
 	Ungranted *Ungranted `cbor:"9,keyasint,omitempty"`
 }
@@ -104,16 +104,16 @@ type Reply[T any] struct {
 
 // GetRequest asks for one name.
 type GetRequest struct {
-	Bucket record.Bucket  `cbor:"1,keyasint,omitzero"`
-	Name   record.Name    `cbor:"2,keyasint,omitzero"`
-	Have   record.Version `cbor:"3,keyasint,omitzero"` // whose body need not be sent
+	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
+	Name   record.Name   `cbor:"2,keyasint,omitzero"`
+	Have   record.Stamp  `cbor:"3,keyasint,omitzero"` // whose body need not be sent
 }
 
-// GetReply is a seat's version of a name.
+// GetReply is a seat's stamp of a name.
 type GetReply struct {
-	Version record.Version `cbor:"1,keyasint,omitzero"`
-	Body    []byte         `cbor:"2,keyasint,omitzero"`
-	Print   record.Print   `cbor:"3,keyasint,omitzero"` // in place of the body
+	Stamp record.Stamp `cbor:"1,keyasint,omitzero"`
+	Body  []byte       `cbor:"2,keyasint,omitzero"`
+	Print record.Print `cbor:"3,keyasint,omitzero"` // in place of the body
 }
 
 // Printed is the print of the body that the seat has.
@@ -132,10 +132,10 @@ type CompareRequest struct {
 	Sum    record.Sum    `cbor:"4,keyasint,omitzero"`
 }
 
-// Outline describes a range that differs: by its children if it is large, else by its versions.
+// Outline describes a range that differs: by its children if it is large, else by its stamps.
 type Outline struct {
-	Children []record.Sum   `cbor:"1,keyasint,omitzero"`
-	Stamps   []record.Stamp `cbor:"2,keyasint,omitzero"`
+	Children   []record.Sum       `cbor:"1,keyasint,omitzero"`
+	NameStamps []record.NameStamp `cbor:"2,keyasint,omitzero"`
 }
 
 // CompareReply has only a Sum if that is the follower's.

@@ -9,9 +9,9 @@ import (
 
 // The rounds of a write. Each is harmless if replayed.
 var (
-	// Reserve is the first. It claims a version above all that the seat has stored or reserved.
+	// Reserve is the first. It claims a stamp above all that the seat has stored or reserved.
 	Reserve = quorum[ReserveRequest, ReserveReply](rpc.Method{ID: 45, Name: "index.reserve", Access: rpc.Members, ReadOnly: true, MaxReply: record.MaxSize})
-	// Put is the second. A version never replaces a higher one.
+	// Put is the second. A stamp never replaces a higher one.
 	Put = quorum[PutRequest, PutReply](rpc.Method{
 		ID: 34, Name: "index.put", Access: rpc.Members, ReadOnly: true, MaxRequest: record.MaxSize + 1<<10,
 	})
@@ -20,49 +20,49 @@ var (
 // Contents names the first live records after a name.
 var Contents = quorum[ContentsRequest, ContentsReply](rpc.Method{ID: 46, Name: "index.contents", Access: rpc.Members, ReadOnly: true, MaxReply: MaxLive << 5})
 
-// Chosen is answered only by a seat that holds the verdict, of its own epoch, and has reserved no higher version.
+// Chosen is answered only by a seat that holds the verdict, of its own epoch, and has reserved no higher stamp.
 // Once a majority has answered, every later proposal has the same outcome.
 var Chosen = quorum[ChosenRequest, struct{}](rpc.Method{ID: 39, Name: "index.chosen", Access: rpc.Members, ReadOnly: true})
 
-// ChosenRequest names one version of a verdict.
+// ChosenRequest names one stamp of a verdict.
 type ChosenRequest struct {
-	Bucket  record.Bucket  `cbor:"1,keyasint,omitzero"`
-	Name    record.Name    `cbor:"2,keyasint,omitzero"`
-	Version record.Version `cbor:"3,keyasint,omitzero"`
+	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
+	Name   record.Name   `cbor:"2,keyasint,omitzero"`
+	Stamp  record.Stamp  `cbor:"3,keyasint,omitzero"`
 }
 
-// ReserveRequest asks for a version of one name.
+// ReserveRequest asks for a stamp of one name.
 type ReserveRequest struct {
-	Bucket  record.Bucket  `cbor:"1,keyasint,omitzero"`
-	Name    record.Name    `cbor:"2,keyasint,omitzero"`
-	Version record.Version `cbor:"3,keyasint,omitzero"` // with a zero counter, the seat chooses one
-	Deletes bool           `cbor:"4,keyasint,omitzero"` // it is for a verdict that the bucket is deleted
+	Bucket  record.Bucket `cbor:"1,keyasint,omitzero"`
+	Name    record.Name   `cbor:"2,keyasint,omitzero"`
+	Stamp   record.Stamp  `cbor:"3,keyasint,omitzero"` // with a zero counter, the seat chooses one
+	Deletes bool          `cbor:"4,keyasint,omitzero"` // it is for a verdict that the bucket is deleted
 	// Fence has the seat refuse the records of earlier reservations for the rest of its epoch.
 	Fence bool `cbor:"5,keyasint,omitzero"`
-	// Below says that no record will have this version, but one will have a lower.
+	// Below says that no record will have this stamp, but one will have a lower.
 	Below bool `cbor:"6,keyasint,omitzero"`
 	// Countersigns says that the record will bear the sender's own signature too.
 	Countersigns bool `cbor:"7,keyasint,omitzero"`
 }
 
-// ReserveReply is a seat's promise to reserve only higher versions for the rest of its epoch.
+// ReserveReply is a seat's promise to reserve only higher stamps for the rest of its epoch.
 type ReserveReply struct {
 	Counter   uint64             `cbor:"1,keyasint,omitzero"`
 	Signature identity.Signature `cbor:"2,keyasint,omitzero"` // of the Promise
 	Held      GetReply           `cbor:"3,keyasint,omitzero"` // for a guarded name or a fence: what the seat held once it had promised
 	Entry     record.Entry       `cbor:"4,keyasint,omitzero"` // for any other: that of the record which it holds
-	Prior     record.Version     `cbor:"5,keyasint,omitzero"` // the highest that it had stored, or promised for a record
+	Prior     record.Stamp       `cbor:"5,keyasint,omitzero"` // the highest that it had stored, or promised for a record
 	// Eras are those of the bucket's owner, the caller and the named guests, as the seat knows them. It leaves out era 0.
 	Eras map[identity.Key]int `cbor:"6,keyasint,omitempty"`
 }
 
-// Promise is what a seat signs when it reserves a version. It also says that the device may write there.
+// Promise is what a seat signs when it reserves a stamp. It also says that the device may write there.
 type Promise struct {
-	Epoch   uint64         `cbor:"1,keyasint"`
-	Device  identity.Key   `cbor:"2,keyasint"`
-	Key     record.Key     `cbor:"3,keyasint"`
-	Version record.Version `cbor:"4,keyasint"`
-	Deletes bool           `cbor:"5,keyasint,omitzero"`
+	Epoch   uint64       `cbor:"1,keyasint"`
+	Device  identity.Key `cbor:"2,keyasint"`
+	Key     record.Key   `cbor:"3,keyasint"`
+	Stamp   record.Stamp `cbor:"4,keyasint"`
+	Deletes bool         `cbor:"5,keyasint,omitzero"`
 }
 
 const promisePurpose = "keyroute index promise v1"
@@ -89,13 +89,13 @@ type PutRequest struct {
 	Body   []byte        `cbor:"2,keyasint,omitzero"`
 	Holder *identity.Key `cbor:"3,keyasint,omitzero"` // a seat that has the record
 	Ticket Ticket        `cbor:"4,keyasint,omitzero"`
-	// Reserved is the writer's latest reservation, if that is not the record's version. It passes a fence that is no later.
-	Reserved record.Version `cbor:"5,keyasint,omitzero"`
+	// Reserved is the writer's latest reservation, if that is not the record's stamp. It passes a fence that is no later.
+	Reserved record.Stamp `cbor:"5,keyasint,omitzero"`
 }
 
 // PutReply says that the seat has the record or a higher one, unless it is Outranked or Disowned.
 type PutReply struct {
-	Outranked bool `cbor:"1,keyasint,omitzero"` // it met a fence, or is guarded and a higher version has been reserved
+	Outranked bool `cbor:"1,keyasint,omitzero"` // it met a fence, or is guarded and a higher stamp has been reserved
 	Disowned  bool `cbor:"2,keyasint,omitzero"` // it is being written back, and was never written in the proper way
 }
 
@@ -110,7 +110,7 @@ type ContentsReply struct {
 
 // ContentsRequest asks whether a bucket is empty.
 type ContentsRequest struct {
-	Bucket record.Bucket  `cbor:"1,keyasint,omitzero"`
-	Policy record.Version `cbor:"2,keyasint,omitzero"` // that the seat must have first
-	After  record.Name    `cbor:"3,keyasint,omitzero"`
+	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
+	Policy record.Stamp  `cbor:"2,keyasint,omitzero"` // that the seat must have first
+	After  record.Name   `cbor:"3,keyasint,omitzero"`
 }

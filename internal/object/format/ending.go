@@ -12,8 +12,8 @@ type Ending struct {
 }
 
 // SealEnding makes the record that proposes an ending. As a tombstone it is no part of the bucket's contents.
-func SealEnding(keys *seal.Bucket, id seal.KeyID, name index.Name, version index.Version, e Ending) (index.Record, error) {
-	entry := index.Entry{Name: name, Version: version, Deleted: true}
+func SealEnding(keys *seal.Bucket, id seal.KeyID, name index.Name, stamp index.Stamp, e Ending) (index.Record, error) {
+	entry := index.Entry{Name: name, Stamp: stamp, Deleted: true}
 	detail, err := keys.Seal(id, place(entry, "ending"), codec.Marshal(e))
 	return index.Record{Entry: entry, Detail: detail}, err
 }

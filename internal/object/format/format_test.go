@@ -18,7 +18,7 @@ func object(size int64, segments ...Segment) Content {
 // unchecked seals anything, as release 0.3 did and an altered program can.
 func unchecked(t *testing.T, keys *seal.Bucket, c Content) (r index.Record) {
 	t.Helper()
-	entry := index.Entry{Name: keys.Name(c.Summary.Name), Version: index.Version{Counter: 1}}
+	entry := index.Entry{Name: keys.Name(c.Summary.Name), Stamp: index.Stamp{Counter: 1}}
 	summary, err1 := keys.Seal(seal.KeyID{}, place(entry, "summary"), c.Summary.Encode())
 	detail, err2 := keys.Seal(seal.KeyID{}, place(entry, "detail"), codec.Marshal(c.Detail))
 	if err := errors.Join(err1, err2); err != nil {
@@ -41,7 +41,7 @@ func TestARecordIsSealedJustIfItWouldOpen(t *testing.T) {
 		"negative":             {object(1, Segment{Size: -1}, Segment{Size: 2}), false},
 		"overflowing":          {object(0, Segment{Size: math.MaxInt64}, Segment{Size: math.MaxInt64}, Segment{Size: 2}), false},
 	} {
-		_, sealing := Seal(keys, seal.KeyID{}, index.Version{Counter: 1}, c.Content)
+		_, sealing := Seal(keys, seal.KeyID{}, index.Stamp{Counter: 1}, c.Content)
 		_, opening := Open(keys, unchecked(t, keys, c.Content))
 		if (sealing == nil) != c.sound || (opening == nil) != c.sound {
 			t.Errorf("%s: sealing gives %v, and opening %v", name, sealing, opening)

@@ -33,7 +33,7 @@ type Source interface {
 	Prefetch(ctx context.Context) (wait func())
 	// Access follows a policy no older than the one that seats have named, after so many rescues. It fails if the bucket
 	// is absent, or this member may not read it.
-	Access(ctx context.Context, policy index.Version, rescues uint64) (Access, error)
+	Access(ctx context.Context, policy index.Stamp, rescues uint64) (Access, error)
 	// Read reads a record as a GET does.
 	Read(ctx context.Context, name index.Name) (Record, error)
 }
@@ -43,7 +43,7 @@ type Access struct {
 	Keys   *seal.Bucket
 	KeyID  seal.KeyID // seals what is written now
 	Newest seal.KeyID // changes whenever a member loses the right to write
-	Floor  uint64     // versions below it ended when the bucket was deleted
+	Floor  uint64     // stamps below it ended when the bucket was deleted
 	Grants []index.Grant
 	Writer bool // this member may write now
 	Owner  bool // the bucket is this member's
@@ -51,7 +51,7 @@ type Access struct {
 
 // Record is a record that a quorum has confirmed. One that is absent or does not count has no name.
 type Record struct {
-	Version index.Version
+	Stamp   index.Stamp
 	Summary format.Summary
 	Live    bool
 }
@@ -67,9 +67,9 @@ type Shared struct {
 }
 
 type openedKey struct {
-	bucket  index.BucketID
-	name    index.Name
-	version index.Version
+	bucket index.BucketID
+	name   index.Name
+	stamp  index.Stamp
 }
 
 // NewShared makes empty caches.

@@ -31,7 +31,7 @@ const (
 // snapshot that it does not believe.
 type replica struct {
 	bucket  *Bucket
-	rescues uint64 // when it was begun. It never goes back to a lower version, as a rescue can.
+	rescues uint64 // when it was begun. It never goes back to a lower stamp, as a rescue can.
 	rounds  wake.Rounds
 	// These are used only inside a round. The index passes each entry once, so they outlive one that fails.
 	cursor   index.Cursor
@@ -50,7 +50,7 @@ type replica struct {
 type listed struct {
 	sorted.Entry
 	hash    index.Name
-	version index.Version
+	stamp   index.Stamp
 	checked bool // against the floor
 }
 
@@ -105,7 +105,7 @@ func (r *replica) fetchChanges(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var policy index.Version
+	var policy index.Stamp
 	r.cursor, policy, err = b.shared.index.Changes(ctx, b.id, r.cursor, func(entries []index.Entry) error {
 		for _, entry := range entries {
 			r.open(access.Keys, entry)
@@ -144,7 +144,7 @@ func (r *replica) belowFloor(floor uint64) (names []index.Name) {
 		unchecked = slices.AppendSeq(slices.Clone(unchecked), maps.Values(r.names))
 	}
 	for _, l := range unchecked {
-		if mayOutlast(l.Entry, l.version, floor) {
+		if mayOutlast(l.Entry, l.stamp, floor) {
 			names = append(names, l.hash)
 		}
 	}
@@ -152,7 +152,7 @@ func (r *replica) belowFloor(floor uint64) (names []index.Name) {
 }
 
 func (r *replica) open(keys *seal.Bucket, entry index.Entry) {
-	if entry.Name.Guarded() || entry.Version.IsZero() {
+	if entry.Name.Guarded() || entry.Stamp.IsZero() {
 		r.news = append(r.news, listedOf(entry, format.Summary{}, false))
 	} else if s, err := format.OpenSummary(keys, entry); err == nil {
 		r.news = append(r.news, listedOf(entry, s, !entry.Deleted))
@@ -162,7 +162,7 @@ func (r *replica) open(keys *seal.Bucket, entry index.Entry) {
 }
 
 func listedOf(entry index.Entry, s format.Summary, live bool) *listed {
-	l := &listed{hash: entry.Name, version: entry.Version}
+	l := &listed{hash: entry.Name, stamp: entry.Stamp}
 	if live {
 		l.Entry = entryOf(s, false)
 	}
@@ -179,7 +179,7 @@ func (r *replica) read(ctx context.Context, names []index.Name) ([]*listed, erro
 		group.Go(func() error {
 			read, err := r.bucket.source.Read(ctx, name)
 			if err == nil {
-				results[i] = listedOf(index.Entry{Name: name, Version: read.Version}, read.Summary, read.Live)
+				results[i] = listedOf(index.Entry{Name: name, Stamp: read.Stamp}, read.Summary, read.Live)
 			}
 			return err
 		})
@@ -187,7 +187,7 @@ func (r *replica) read(ctx context.Context, names []index.Name) ([]*listed, erro
 	return results, group.Wait()
 }
 
-// apply keeps the highest version of each name. The zero version means that the seats no longer have the name.
+// apply keeps the highest stamp of each name. The zero stamp means that the seats no longer have the name.
 // Records below the floor ended when the bucket was deleted, unless a read has found otherwise.
 func (r *replica) apply(changes []*listed, floor uint64) {
 	r.mu.Lock()
@@ -195,29 +195,29 @@ func (r *replica) apply(changes []*listed, floor uint64) {
 	if floor > r.floor {
 		r.floor = floor
 		for hash, old := range r.names {
-			if old.Name != "" && old.version.Counter < floor {
+			if old.Name != "" && old.stamp.Counter < floor {
 				r.live.Delete(old)
-				r.names[hash] = &listed{hash: hash, version: old.version}
+				r.names[hash] = &listed{hash: hash, stamp: old.stamp}
 			}
 		}
 	}
 	id := r.bucket.id.ID()
 	for _, now := range changes {
-		if now.version.Counter < r.floor && !now.checked {
+		if now.stamp.Counter < r.floor && !now.checked {
 			now.Entry = sorted.Entry{}
 		}
 		old := r.names[now.hash]
 		if old == nil {
 			old = &listed{}
 		}
-		if order := now.version.Compare(old.version); !now.version.IsZero() && (order < 0 || order == 0 && !now.checked) {
+		if order := now.stamp.Compare(old.stamp); !now.stamp.IsZero() && (order < 0 || order == 0 && !now.checked) {
 			continue
 		}
 		if _, marked := r.since[now.hash]; r.since != nil && !marked {
-			r.since[now.hash] = snapshot.Mark{Name: now.hash, Version: old.version, Live: old.Name != ""}
+			r.since[now.hash] = snapshot.Mark{Name: now.hash, Stamp: old.stamp, Live: old.Name != ""}
 		}
-		r.sum = r.sum.Add(record.Change(record.Key{Bucket: id, Name: now.hash}, old.version, now.version))
-		if r.names[now.hash] = now; now.version.IsZero() {
+		r.sum = r.sum.Add(record.Change(record.Key{Bucket: id, Name: now.hash}, old.stamp, now.stamp))
+		if r.names[now.hash] = now; now.stamp.IsZero() {
 			delete(r.names, now.hash)
 		}
 		if now.Name != "" {

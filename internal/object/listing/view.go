@@ -125,7 +125,7 @@ type update struct {
 	sorted.Entry // with no name if the record is absent or void
 	// certain says that the entry is that of Now, and that Now is on a majority.
 	certain bool
-	// overtaken says that Now is no longer the version that the view had.
+	// overtaken says that Now is no longer the stamp that the view had.
 	overtaken bool
 }
 
@@ -170,8 +170,8 @@ func (v *view) open(ctx context.Context, changes []index.Change) ([]*update, err
 	for _, entry := range entries {
 		if s, err := format.OpenSummary(v.access.Keys, entry); err == nil && unknown[entry.Name] != nil {
 			u := unknown[entry.Name]
-			u.Entry, u.certain = entryOf(s, entry.Deleted), u.certain && entry.Version == u.Now
-			opened.Add(openedKey{id, entry.Name, entry.Version}, u.Entry)
+			u.Entry, u.certain = entryOf(s, entry.Deleted), u.certain && entry.Stamp == u.Now
+			opened.Add(openedKey{id, entry.Name, entry.Stamp}, u.Entry)
 			delete(unknown, entry.Name)
 		}
 	}
@@ -191,8 +191,8 @@ func (v *view) open(ctx context.Context, changes []index.Change) ([]*update, err
 }
 
 // mayOutlast reports whether the entry is of an object below the floor. Only its record says whether that has ended.
-func mayOutlast(e sorted.Entry, version index.Version, floor uint64) bool {
-	return version.Counter < floor && len(e.Value) > 0 && strings.HasPrefix(e.Name, format.KindObject)
+func mayOutlast(e sorted.Entry, stamp index.Stamp, floor uint64) bool {
+	return stamp.Counter < floor && len(e.Value) > 0 && strings.HasPrefix(e.Name, format.KindObject)
 }
 
 // confirm reads the updates' records from a quorum, with their signatures.
@@ -205,8 +205,8 @@ func (v *view) confirm(ctx context.Context, updates []*update) error {
 			if err != nil {
 				return err
 			}
-			u.overtaken = r.Version != u.Now
-			u.Now, u.Value, u.certain = r.Version, nil, true
+			u.overtaken = r.Stamp != u.Now
+			u.Now, u.Value, u.certain = r.Stamp, nil, true
 			if r.Summary.Name != "" {
 				u.Entry = entryOf(r.Summary, !r.Live)
 			}

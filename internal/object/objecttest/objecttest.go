@@ -21,7 +21,7 @@ type Hosts struct {
 	mu       sync.Mutex
 	records  map[index.Bucket]map[index.Name]index.Record
 	blocks   map[block.ID][]byte
-	reserved map[record.Key]index.Version
+	reserved map[record.Key]index.Stamp
 	verdicts map[index.Closing]bool
 	indexErr error
 	blockErr error
@@ -39,7 +39,7 @@ func New(t testing.TB) *object.Gateway {
 func NewHosts() *Hosts {
 	return &Hosts{
 		records: map[index.Bucket]map[index.Name]index.Record{}, blocks: map[block.ID][]byte{},
-		reserved: map[record.Key]index.Version{}, verdicts: map[index.Closing]bool{},
+		reserved: map[record.Key]index.Stamp{}, verdicts: map[index.Closing]bool{},
 	}
 }
 
@@ -107,7 +107,7 @@ func (s seats) current(bucket index.Bucket, name index.Name) index.Record {
 	if name == index.PolicyName {
 		return s.settled(bucket)
 	}
-	if r := s.records[bucket][name]; r.Entry.Version.Counter >= s.settled(bucket).Floor {
+	if r := s.records[bucket][name]; r.Entry.Stamp.Counter >= s.settled(bucket).Floor {
 		return r
 	}
 	return index.Record{}
@@ -117,7 +117,7 @@ func (s seats) Get(_ context.Context, bucket index.Bucket, name index.Name) (ind
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	policy, err := s.admit(bucket, false)
-	return index.Lookup{Record: s.current(bucket, name), Policy: policy.Entry.Version, Generation: 1}, err
+	return index.Lookup{Record: s.current(bucket, name), Policy: policy.Entry.Stamp, Generation: 1}, err
 }
 
 func (seats) Rescued() []uint16 { return nil }
@@ -130,9 +130,9 @@ func (s seats) ReserveBelow(ctx context.Context, bucket index.Bucket, name index
 	return s.Reserve(ctx, bucket, name)
 }
 
-func (s seats) Fence(ctx context.Context, bucket index.Bucket, name index.Name, _ index.Version) (index.Version, error) {
+func (s seats) Fence(ctx context.Context, bucket index.Bucket, name index.Name, _ index.Stamp) (index.Stamp, error) {
 	lookup, err := s.Get(ctx, bucket, name)
-	return lookup.Record.Entry.Version, err
+	return lookup.Record.Entry.Stamp, err
 }
 
 func (s seats) Reserve(_ context.Context, bucket index.Bucket, name index.Name) (index.Reservation, error) {
@@ -140,12 +140,12 @@ func (s seats) Reserve(_ context.Context, bucket index.Bucket, name index.Name) 
 	defer s.mu.Unlock()
 	policy, err := s.admit(bucket, true)
 	key := record.Key{Bucket: bucket.ID(), Name: name}
-	prior := slices.MaxFunc([]index.Version{s.reserved[key], s.records[bucket][name].Entry.Version}, index.Version.Compare)
+	prior := slices.MaxFunc([]index.Stamp{s.reserved[key], s.records[bucket][name].Entry.Stamp}, index.Stamp.Compare)
 	counter, _ := record.NextCounter(prior.Counter, 1, policy.Floor)
-	s.reserved[key] = index.Version{Counter: counter, Tie: rand.Uint64()}
+	s.reserved[key] = index.Stamp{Counter: counter, Tie: rand.Uint64()}
 	held := s.current(bucket, name)
-	reservation := index.Reservation{Version: s.reserved[key], Policy: policy.Entry.Version, Generation: 1, Prior: prior, Replaces: held}
-	if !held.Entry.Version.IsZero() {
+	reservation := index.Reservation{Stamp: s.reserved[key], Policy: policy.Entry.Stamp, Generation: 1, Prior: prior, Replaces: held}
+	if !held.Entry.Stamp.IsZero() {
 		reservation.Held = []index.Entry{held.Entry}
 	}
 	return reservation, err
@@ -156,7 +156,7 @@ func (s seats) Contents(_ context.Context, bucket index.Bucket, policy index.Rec
 	defer s.mu.Unlock()
 	_, err := s.admit(bucket, true)
 	for name, r := range s.records[bucket] {
-		if err == nil && name != index.PolicyName && !r.Entry.Deleted && r.Entry.Version.Counter >= policy.Floor {
+		if err == nil && name != index.PolicyName && !r.Entry.Deleted && r.Entry.Stamp.Counter >= policy.Floor {
 			err = check(index.Lookup{Record: r})
 		}
 	}
@@ -165,48 +165,48 @@ func (s seats) Contents(_ context.Context, bucket index.Bucket, policy index.Rec
 
 func (s seats) GetHinted(ctx context.Context, bucket index.Bucket, name index.Name, hint func(index.Record)) (index.Lookup, error) {
 	lookup, err := s.Get(ctx, bucket, name)
-	if err == nil && hint != nil && !lookup.Record.Entry.Version.IsZero() {
+	if err == nil && hint != nil && !lookup.Record.Entry.Stamp.IsZero() {
 		hint(lookup.Record)
 	}
 	return lookup, err
 }
 
-func (s seats) Put(_ context.Context, bucket index.Bucket, r index.Record, _ uint64) (index.Version, error) {
+func (s seats) Put(_ context.Context, bucket index.Bucket, r index.Record, _ uint64) (index.Stamp, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	name, version := r.Entry.Name, r.Entry.Version
+	name, stamp := r.Entry.Name, r.Entry.Stamp
 	policy, err := s.admit(bucket, true)
 	switch {
 	case err != nil:
-	case name.Guarded() && (name != index.PolicyName || !r.Entry.Deleted) && s.reserved[record.Key{Bucket: bucket.ID(), Name: name}] != version:
+	case name.Guarded() && (name != index.PolicyName || !r.Entry.Deleted) && s.reserved[record.Key{Bucket: bucket.ID(), Name: name}] != stamp:
 		err = index.ErrOutranked
-	case name != index.PolicyName && !r.Entry.Deleted && version.Counter < s.settled(bucket).Floor:
+	case name != index.PolicyName && !r.Entry.Deleted && stamp.Counter < s.settled(bucket).Floor:
 		err = index.ErrDeleted
-	case version.Compare(s.records[bucket][name].Entry.Version) > 0:
+	case stamp.Compare(s.records[bucket][name].Entry.Stamp) > 0:
 		if s.records[bucket] == nil {
 			s.records[bucket] = map[index.Name]index.Record{}
 		}
 		s.records[bucket][name] = r
 	}
-	return policy.Entry.Version, err
+	return policy.Entry.Stamp, err
 }
 
-func (s seats) PutBelow(ctx context.Context, bucket index.Bucket, r index.Record, generation uint64, _ index.Version) (index.Version, error) {
+func (s seats) PutBelow(ctx context.Context, bucket index.Bucket, r index.Record, generation uint64, _ index.Stamp) (index.Stamp, error) {
 	return s.Put(ctx, bucket, r, generation)
 }
 
-func (s seats) Changes(_ context.Context, bucket index.Bucket, since index.Cursor, apply func([]index.Entry) error) (index.Cursor, index.Version, error) {
+func (s seats) Changes(_ context.Context, bucket index.Bucket, since index.Cursor, apply func([]index.Entry) error) (index.Cursor, index.Stamp, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	policy, err := s.admit(bucket, false)
 	if err != nil {
-		return since, index.Version{}, err
+		return since, index.Stamp{}, err
 	}
 	var entries []index.Entry
 	for _, record := range s.records[bucket] {
 		entries = append(entries, record.Entry)
 	}
-	return since, policy.Entry.Version, apply(entries)
+	return since, policy.Entry.Stamp, apply(entries)
 }
 
 type holders struct{ *Hosts }

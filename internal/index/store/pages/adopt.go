@@ -1,6 +1,6 @@
 package pages
 
-// A file that bbolt wrote can be used where it lies, for a disk with no room to rewrite it. Its pages get stamps and
+// A file that bbolt wrote can be used where it lies, for a disk with no room to rewrite it. Its pages get serials and
 // checksums only as they change. The others are checked by their layout, which finds rot but no older page.
 
 import (
@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-func stamped(name uint64) bool { return name != number(name) }
+func numbered(name uint64) bool { return name != number(name) }
 
 // adopt writes a commit, but for its header, that moves bbolt's list of tables and the tables within it to new pages.
 func (f *File) adopt(h Header) error {

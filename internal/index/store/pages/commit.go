@@ -206,7 +206,7 @@ func (tx *Tx) allocate(bytes int) (name uint64, p page) {
 
 func (tx *Tx) write(p page) error {
 	n := number(order.Uint64(p))
-	tx.file.branches[n%cachedBranches].Store(nil) // so that the cache does not rest on stamps
+	tx.file.branches[n%cachedBranches].Store(nil) // so that the cache does not rest on serials
 	p.seal()
 	_, err := tx.file.disk.WriteAt(p, int64(n*tx.base.pageSize))
 	return err

@@ -1,7 +1,7 @@
 // Package pages keeps sorted tables in one file, each a B+tree whose pages are copied when they change.
 //
 // The layout is bbolt's, which wrote the earlier formats, with two additions. A page's name is its number and a random
-// stamp, so that no pointer can lead to an older page in the same place or elsewhere. And a page ends with a checksum.
+// serial, so that no pointer can lead to an older page in the same place or elsewhere. And a page ends with a checksum.
 // The file is read by system calls and never mapped: Go cannot pause a thread that waits for a mapped page, so a
 // hung disk would stop the whole process at its next collection.
 package pages
@@ -43,7 +43,7 @@ func damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
 }
 
-// number is a page's place in the file. The upper half of its name is its stamp, which bbolt leaves zero.
+// number is a page's place in the file. The upper half of its name is its serial, which bbolt leaves zero.
 func number(name uint64) uint64 { return name & (1<<32 - 1) }
 
 // page is the bytes of one page and of those that continue it.
@@ -73,7 +73,7 @@ func (p page) seal() { order.PutUint32(p[len(p)-checksumSize:], p.checksum()) }
 
 // verify passes a page of bbolt's, which has no checksum.
 func (p page) verify() error {
-	if stamped(order.Uint64(p)) && order.Uint32(p[len(p)-checksumSize:]) != p.checksum() {
+	if numbered(order.Uint64(p)) && order.Uint32(p[len(p)-checksumSize:]) != p.checksum() {
 		return damaged("page %d has the wrong checksum", number(order.Uint64(p)))
 	}
 	return nil

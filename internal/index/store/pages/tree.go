@@ -119,7 +119,7 @@ func (tx *Tx) fetch(table []byte, l link) (*node, error) {
 		return n, nil
 	}
 	p, err := tx.file.read(tx.base.Header, l.name)
-	if err == nil && !stamped(l.name) {
+	if err == nil && !numbered(l.name) {
 		err = tx.checkLayout(table, p)
 	}
 	if err != nil {
@@ -149,7 +149,7 @@ func (tx *Tx) descend(table, key []byte) (leaf *node, limit []byte, err error) {
 		n, err = tx.follow(table, n.at(i))
 	}
 	// In a page with no checksum, a rotten key may have turned the search aside.
-	if err == nil && next.key != nil && !stamped(next.child.name) {
+	if err == nil && next.key != nil && !numbered(next.child.name) {
 		if i, _ := n.search(key); i == n.len() {
 			_, err = tx.follow(table, next)
 		}

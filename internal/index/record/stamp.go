@@ -2,7 +2,7 @@ package record
 
 import "cmp"
 
-// Version orders the writes to one name. The zero value means never written.
+// Stamp orders the writes to one name. The zero value means never written.
 //
 // From its high bits to its low ones, a counter holds:
 //
@@ -11,7 +11,7 @@ import "cmp"
 //	writes  24 bits: about how often the name has been written
 //
 // Epoch and life together are its term. The first releases counted writes alone, which reads as epoch zero.
-type Version struct {
+type Stamp struct {
 	_       struct{} `cbor:",toarray"`
 	Counter uint64
 	Tie     uint64 // random
@@ -27,24 +27,24 @@ const (
 	RecoveryLeap = 1 << 20
 )
 
-// Compare orders versions.
-func (v Version) Compare(other Version) int {
+// Compare orders stamps.
+func (v Stamp) Compare(other Stamp) int {
 	return cmp.Or(cmp.Compare(v.Counter, other.Counter), cmp.Compare(v.Tie, other.Tie))
 }
 
 // IsZero reports whether v means never written.
-func (v Version) IsZero() bool { return v == Version{} }
+func (v Stamp) IsZero() bool { return v == Stamp{} }
 
-// Writes is about how often the name had been written, as of this version.
-func (v Version) Writes() uint64 {
+// Writes is about how often the name had been written, as of this stamp.
+func (v Stamp) Writes() uint64 {
 	if v.Counter < epochUnit {
 		return v.Counter
 	}
 	return v.Counter % (1 << writeBits)
 }
 
-// Epoch is the one in which the version was reserved.
-func (v Version) Epoch() uint64 { return v.Counter / epochUnit }
+// Epoch is the one in which the stamp was reserved.
+func (v Stamp) Epoch() uint64 { return v.Counter / epochUnit }
 
 func term(counter uint64) uint64 { return counter >> writeBits << writeBits }
 
@@ -62,9 +62,9 @@ func Reaches(counter, next uint64) bool {
 	return counter <= next || term(counter) == term(next) && counter-next < MaxJump
 }
 
-// NextFloor is the floor of a bucket that is closed by the given version of its policy. It lies above every
+// NextFloor is the floor of a bucket that is closed by the given stamp of its policy. It lies above every
 // counter that has been reserved in the bucket so far. It fails if the epoch has no term left.
-func NextFloor(floor uint64, closing Version) (next uint64, ok bool) {
+func NextFloor(floor uint64, closing Stamp) (next uint64, ok bool) {
 	next = term(max(floor, closing.Counter)) + 1<<writeBits
 	return next, next%epochUnit != 0
 }
