@@ -18,7 +18,8 @@ import (
 //	1: positional CBOR. These nodes state no number.
 //	2: keyed CBOR, and signatures over the stored bytes.
 //	3: stricter rules for seats, rescues and the roster, which a node of protocol 2 would not keep.
-const Protocol = 3
+//	4: no rescues, and records that are kept for undo.
+const Protocol = 4
 
 // ProtocolError ends a call to a node that speaks another protocol. It is an ErrUnreachable.
 type ProtocolError struct{ Theirs uint8 }
