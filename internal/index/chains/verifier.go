@@ -85,6 +85,7 @@ func (s *Verifier) Serve() {
 		return holdings, nil
 	})
 
+	wire.Ailing.Handle(s.Endpoint, func(context.Context, identity.Key, struct{}) (bool, error) { return s.Ailing(), nil })
 	wire.Trail.Handle(s.Endpoint, s.trail)
 
 	wire.Exchange.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, news wire.News) (seat.Chain, error) {

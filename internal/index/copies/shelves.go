@@ -26,6 +26,10 @@ var (
 	asides  = shelves[1:]
 )
 
+// Shelves lists the numbers under which the store may have records of the partition: its copy, and then what has been
+// set aside from that.
+func Shelves(p uint16) []uint16 { return []uint16{inPlace.of(p), aside.of(p), proven.of(p)} }
+
 // of is the shelf's number for a partition.
 func (s shelf) of(p uint16) uint16 { return uint16(s) + p }
 

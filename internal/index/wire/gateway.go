@@ -25,8 +25,12 @@ var (
 	}}
 	// Suspect tells a host that a seat has stopped answering, or that a removed one is still needed.
 	Suspect = rpc.Typed[identity.Key, struct{}]{Method: rpc.Method{ID: 37, Name: "index.suspect", Access: rpc.Members, ReadOnly: true, MaxReply: briefReply}}
-	// Inventory lists what a host has of each partition, to plan a rescue.
+	// Inventory lists what a host has of each partition.
 	Inventory = rpc.Typed[struct{}, []Holding]{Method: rpc.Method{ID: 38, Name: "index.inventory", Access: rpc.Members}}
+	// Ailing says whether a host can store nothing just now.
+	Ailing = rpc.Typed[struct{}, bool]{Method: rpc.Method{
+		ID: 158, Name: "index.ailing", Access: rpc.Members, ReadOnly: true, MaxReply: briefReply,
+	}}
 	// Trail returns the latest links of a partition, without the gaps that a chain has.
 	Trail = rpc.Typed[uint16, seat.Chain]{Method: rpc.Method{ID: 47, Name: "index.trail", Access: rpc.Members, ReadOnly: true, MaxReply: chainReply}}
 )
