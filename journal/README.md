@@ -12,6 +12,8 @@ the plan from which the work began, which is not in the repository. Start with [
 ## The whole system
 
 - [The baseline](baseline.md)
+- [One clock](one-clock.md)
+- [A flaky test that was right: the keeper's offer was dropped](bug-wish-dropped.md)
 - [The full size, step by step](peak-full-size.md)
 - [The data path at evening peak, one bottleneck at a time](peak-block.md)
 - [The index under evening-peak](peak-index.md)

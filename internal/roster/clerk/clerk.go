@@ -89,9 +89,6 @@ func Run(ctx context.Context, c Config) error {
 		if !s.Known() || !c.Store.CaughtUp() {
 			continue
 		}
-		if err := c.keepThreeHomes(s); err != nil {
-			c.Log.Warn("could not call this laptop's retirement off", "error", err)
-		}
 		p.follow(s)
 		var err error
 		if ticks >= savedEvery {

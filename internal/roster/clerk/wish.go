@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/safefile"
 )
@@ -45,25 +47,58 @@ type insister struct {
 	insisted int
 }
 
-// check is told how much longer the laptop has been in touch.
+// check signs new terms if the roster's are not what this laptop should give. It is told how much longer the laptop
+// has been in touch.
+//
+// It decides from one state of the roster. Clashing terms look like a retirement that has lost its capacity, so a
+// second look could call that off, and take the roster's capacity for the keeper's wish.
 func (i *insister) check(c Config, ran time.Duration) error {
-	s, path := c.Store.State(), filepath.Join(c.Dir, wishFile) // the roster first, as a wish is written before its terms
+	s := c.Store.State() // before the wish is read, as a wish is written before its terms
+	self, _ := s.Enrolled(c.Secret.Key())
+	given := Wish{Capacity: self.Capacity, Retiring: self.Retiring}
+	wanted := i.standingWish(c.Dir, ran, given)
+	if !self.Admitted || self.Sequence >= statement.MaxTerms {
+		return nil
+	}
+	publish := func() error {
+		terms := statement.NewTerms(s.Cooperative(), c.Secret, self.Sequence+1, wanted.Capacity, wanted.Retiring)
+		return c.Store.Add(terms)
+	}
+	if wanted != given {
+		i.insisted++
+		return publish()
+	}
+	if c.Store.CaughtUp() && cannotRetire(s, self) {
+		c.Log.Warn("this laptop's retirement is called off, as fewer than three homes would be left")
+		wanted.Retiring = false
+		return wanted.Sign(c.Dir, publish)
+	}
+	return nil
+}
+
+// standingWish is the keeper's wish, or what the laptop gives now if no wish stands.
+func (i *insister) standingWish(dir string, ran time.Duration, given Wish) Wish {
+	path := filepath.Join(dir, wishFile)
 	var wish Wish
 	data, err := safefile.ReadChecked(path)
 	if err != nil || json.Unmarshal(data, &wish) != nil {
 		*i = insister{}
-		return nil
+		return given
 	}
 	if wish != i.wish {
 		*i = insister{wish: wish}
 	}
-	self, _ := s.Enrolled(c.Secret.Key())
-	switch i.inTouch += ran; {
-	case i.inTouch >= wishLife || i.insisted == maxInsisted:
-		return safefile.Remove(path)
-	case !self.Admitted || self.Sequence >= statement.MaxTerms || wish == Wish{self.Capacity, self.Retiring}:
-		return nil
+	i.inTouch += ran
+	if i.inTouch >= wishLife || i.insisted == maxInsisted {
+		_ = safefile.Remove(path) // or it is tried again at the next check
+		return given
 	}
-	i.insisted++
-	return c.Store.Add(statement.NewTerms(s.Cooperative(), c.Secret, self.Sequence+1, wish.Capacity, wish.Retiring))
+	return wish
+}
+
+// cannotRetire reports whether a laptop's retirement would leave too few homes, as when two keepers retire laptops
+// unknown to each other. It could never end, and every new block would lack a copy. A laptop that has said that it is
+// safe to unplug stays retired.
+func cannotRetire(s *ledger.State, laptop ledger.Enrolled) bool {
+	return laptop.Retiring && !laptop.Drained && !roster.EnoughHomesWithout(s.Hosts(), laptop.Key)
 }
