@@ -14,6 +14,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block/holder"
 	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/index"
 	indexhost "keyroute.example/keyroute/internal/index/host"
@@ -23,7 +24,6 @@ import (
 	"keyroute.example/keyroute/internal/repair/spare"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
-	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -107,7 +107,7 @@ func (h *Host) Run(ctx context.Context) error {
 	repairing.Go(func() { h.Repair.Run(ctx) })
 	repairing.Go(func() { h.watchSpace(ctx) })
 	go h.indexSize.watch(ctx) // not waited for, as it may hang with the disk
-	repairing.Go(func() { wake.OnResume(ctx, h.Index.Woke) })
+	repairing.Go(func() { clock.OnResume(ctx, h.Index.Woke) })
 	repairing.Go(func() { h.watchDisk(ctx) })
 	indexing, stop := context.WithCancel(context.WithoutCancel(ctx))
 	context.AfterFunc(ctx, func() { h.Index.Depart(indexing); stop() })

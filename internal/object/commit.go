@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 )
@@ -18,7 +19,7 @@ type slot struct {
 	// amended is for index.Record.Amended.
 	amended uint64
 	// When it was asked for, by the clock that stops while a lid is closed and by the one that can be set.
-	monotonic, wall time.Time
+	asked clock.Instant
 }
 
 // reserve is the first round of a write. It fails if the bucket is absent, or this member may not write there.
@@ -55,7 +56,7 @@ func (b *bucket) reserveHashed(ctx context.Context, reserve reserver, name index
 }
 
 func (b *bucket) reserveOnce(ctx context.Context, reserve reserver, name index.Name) (_ *slot, err error) {
-	s := &slot{bucket: b, monotonic: time.Now(), wall: b.g.Now().Round(0)}
+	s := &slot{bucket: b, asked: clock.Wall(b.g.Now).Now()}
 	fetched := b.prefetchPolicy(ctx)
 	s.Reservation, err = reserve(ctx, b.id, name)
 	if fetched(); err != nil {
@@ -68,10 +69,8 @@ func (b *bucket) reserveOnce(ctx context.Context, reserve reserver, name index.N
 	return s, stillAwaited(ctx)
 }
 
-// age is how long ago the version was asked for, by whichever clock says more.
-func (s *slot) age() time.Duration {
-	return max(time.Since(s.monotonic), s.bucket.g.Now().Round(0).Sub(s.wall).Abs())
-}
+// age is at least how long ago the stamp was asked for.
+func (s *slot) age() time.Duration { return s.asked.Elapsed() }
 
 // commit stores c under the reserved version. generation is the oldest in which c's segments were written or
 // seen in another record.

@@ -12,8 +12,8 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/repair/awake"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -72,7 +72,7 @@ func (s *Service) collect(ctx context.Context) {
 	failures := filepath.Join(s.cfg.Dir, "uncollected.v1")
 	load(failures, &c.failed)
 	s.uncollected.Store(c.stopped())
-	timer := awake.Open(filepath.Join(s.cfg.Dir, "collect-wait.v1"))
+	timer := clock.OpenTimer(filepath.Join(s.cfg.Dir, "collect-wait.v1"))
 	for timer.Wait(ctx, c.visit, max(time.Duration(s.cfg.Timers.CollectGrace)/groups, minVisitGap)) {
 		c.visit++
 		s.save(cursor, c.visit)

@@ -11,6 +11,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
@@ -189,7 +190,7 @@ func (s *Service) relievers(o outlook, v block.Volume, hosts []identity.Key) []i
 // and then deleted under an old one. It cannot: a receipt takes the roster before it takes the block's
 // lock, and a deletion checks the roster while it has that lock. Verdicts and presence play no part.
 func (s *Service) drop(ctx context.Context, ref block.Ref, holders []identity.Key) bool {
-	o, asked := s.outlook(), time.Now()
+	o, asked := s.outlook(), clock.Now()
 	above := s.relievers(o, ref.Volume, holders)
 	b, err := s.read(ref)
 	if err != nil || len(above) < placement.Copies {
@@ -208,8 +209,7 @@ func (s *Service) drop(ctx context.Context, ref block.Ref, holders []identity.Ke
 		return false
 	}
 	deleted, err := s.cfg.Store.DeleteIf(ref, func(h block.Header) bool {
-		// Either clock can veto: the monotonic one stops while a lid is closed.
-		recent := time.Since(asked) < receiptLife && time.Since(asked.Round(0)).Abs() < receiptLife
+		recent := asked.Elapsed() < receiptLife
 		return recent && h == b.Header && s.rosters.Load() == o.rosters && s.cfg.Roster.Current().Placement() == o.view.Placement()
 	})
 	if err != nil && !errors.Is(err, block.ErrNotHeld) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/wake"
@@ -29,7 +30,7 @@ const (
 	// A start compares all of a host's volumes, as its disk may be blank or an old image, and most volumes may be empty
 	// everywhere. That calls many other hosts, so it is put off by up to sweepSpread for each.
 	sweepSpread = 100 * time.Millisecond
-	// napLength is a jump of the wall clock that is taken for a sleep, in which the monotonic one stops.
+	// napLength is how much longer than planned a wait must take to count as a sleep.
 	napLength = time.Minute
 )
 
@@ -88,7 +89,7 @@ func (s *Service) reconcile(ctx context.Context) {
 		s.compare(ctx, due, false)
 		s.saveShortfall()
 
-		idleFrom := time.Now().Round(0)
+		idleFrom := clock.Now()
 		timer.Reset(max(time.Until(next), time.Millisecond))
 		select {
 		case <-ctx.Done():
@@ -96,7 +97,7 @@ func (s *Service) reconcile(ctx context.Context) {
 		case <-timer.C:
 		case <-s.schedule.wake:
 		}
-		if time.Since(idleFrom) > minStep+napLength {
+		if idleFrom.Elapsed() > minStep+napLength {
 			s.woke()
 		}
 	}

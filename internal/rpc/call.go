@@ -5,6 +5,7 @@ import (
 	"context"
 	"time"
 
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/pace"
 )
@@ -169,7 +170,7 @@ func (c *call) mayBeForgotten(now time.Time) bool {
 	default:
 		return false
 	}
-	return max(now.Sub(left), now.Round(0).Sub(left.Round(0)).Abs()) > finishedMemory/2
+	return clock.Between(left, now) > finishedMemory/2
 }
 
 // cancelCall ends a call early. A small call of which nothing has been heard is not worth a packet:

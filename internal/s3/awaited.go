@@ -7,20 +7,17 @@ import (
 	"context"
 	"net"
 	"net/http"
-	"sync"
 	"sync/atomic"
 	"time"
 
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/s3/refusal"
-	"keyroute.example/keyroute/internal/wake"
 )
 
 const (
-	// The clock for elapsed time stops in a sleep, so that the wall clock gains on it by over leastSleep.
+	// leastSleep is more than a machine's clocks drift apart during a request.
 	leastSleep = time.Second
-	// A machine that is paused may stop neither. It shows as leastPause between two beats.
-	beatEvery, leastPause = time.Second, 8 * time.Second
 	// backlogWait is how long after waking a request may be one that the kernel took in before the sleep.
 	backlogWait = 2 * time.Second
 	// halfCloseWithin is sooner than any client gives up.
@@ -47,15 +44,15 @@ func whileConnected(r *http.Request) (context.Context, context.CancelCauseFunc) 
 
 // whileAwaited has a request's writes fail once its client may have given up.
 func whileAwaited(ctx context.Context, now func() time.Time) context.Context {
-	began, wall := time.Now(), now().Round(0)
+	began := clock.Wall(now).Now()
 	line, _ := ctx.Value(http.LocalAddrContextKey).(*line)
 	return flow.WhileAwaited(ctx, func() error {
 		switch {
 		case line != nil && hungUp(line.conn):
 			return refusal.ClientGone
-		case now().Round(0).Sub(wall)-time.Since(began) > leastSleep:
+		case began.Asleep() > leastSleep:
 			return errSlept
-		case line != nil && line.pulse != nil && line.pulse.woke().After(began.Add(-backlogWait)):
+		case line != nil && line.pulse != nil && resumedLately(line.pulse, began):
 			return errSlept
 		}
 		return nil
@@ -66,24 +63,20 @@ func whileAwaited(ctx context.Context, now func() time.Time) context.Context {
 type line struct {
 	net.Addr
 	conn   *net.TCPConn
-	pulse  *pulse                 // nil if the client is on this machine, and so sleeps with it
+	pulse  *clock.Watch           // nil if the client is on this machine, and so sleeps with it
 	answer atomic.Pointer[answer] // in progress, if its client takes interim answers
 }
 
 // lines is a listener whose connections each have a line.
 type lines struct {
 	net.Listener
-	pulse *pulse
+	pulse *clock.Watch
 }
 
 // watchLines keeps a pulse until ctx ends.
 func watchLines(ctx context.Context, listener net.Listener) net.Listener {
-	p := &pulse{last: time.Now()}
-	go func() {
-		for wake.After(ctx, beatEvery) {
-			p.woke()
-		}
-	}()
+	p := clock.Wall(nil).Watch(clock.Breaks{Look: time.Second, Pause: clock.BusyPause, Sleep: leastSleep})
+	go p.Run(ctx, nil)
 	return lines{listener, p}
 }
 
@@ -107,20 +100,8 @@ type lineConn struct {
 
 func (c lineConn) LocalAddr() net.Addr { return c.line }
 
-// pulse notices when the machine has slept or been paused.
-type pulse struct {
-	mu            sync.Mutex
-	last, resumed time.Time
-}
-
-// woke is a beat. It returns when the machine last resumed, even if that is only now.
-func (p *pulse) woke() time.Time {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	now := time.Now()
-	if gap := now.Sub(p.last); gap > leastPause || now.Round(0).Sub(p.last.Round(0))-gap > leastSleep {
-		p.resumed = now
-	}
-	p.last = now
-	return p.resumed
+// resumedLately reports whether a request may have waited in the listener's backlog during a sleep or a pause.
+func resumedLately(pulse *clock.Watch, began clock.Instant) bool {
+	resumed := pulse.Resumed()
+	return !resumed.IsZero() && resumed.Awake() < began.Awake()+backlogWait
 }

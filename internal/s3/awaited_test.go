@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
@@ -109,8 +110,11 @@ func TestARequestFromAnotherMachineIsRefusedJustAfterAPause(t *testing.T) {
 	a, _ := twoDesks(t)
 	request, _ := held(t)
 	line := request.Value(http.LocalAddrContextKey).(*line)
-	line.pulse = &pulse{last: time.Now().Add(-time.Minute)}
+	var slept time.Duration
+	wall := func() time.Time { return time.Now().Add(slept) }
+	line.pulse = clock.Wall(wall).Watch(clock.Breaks{Pause: time.Hour, Sleep: leastSleep})
+	slept = time.Minute
 	equal(t, "after the pause", a.gateway.Delete(whileAwaited(request, time.Now), "box", "k"), error(errSlept))
-	line.pulse = &pulse{last: time.Now().Add(time.Hour), resumed: time.Now().Add(-time.Minute)}
+	time.Sleep(backlogWait + time.Second/10)
 	must(t, a.gateway.Delete(whileAwaited(request, time.Now), "box", "k"))
 }

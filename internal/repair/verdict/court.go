@@ -20,9 +20,9 @@ import (
 	"sync"
 	"time"
 
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/presence"
-	"keyroute.example/keyroute/internal/repair/awake"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/safefile"
@@ -58,6 +58,7 @@ type Config struct {
 	Log      *slog.Logger
 	Sick     func() bool // whether this host's disk does not work; may be nil
 	Changed  func()      // called, and must not block, when a host is judged gone or returns
+	Wall     clock.Wall  // shows a sleep; nil is the system's
 }
 
 // Court is one host's part in all verdicts. It is safe for concurrent use.
@@ -67,7 +68,7 @@ type Court struct {
 	woke, hasNews  chan struct{}
 	savedAt        time.Time // these two belong to the counting goroutine
 	knownPlacement roster.Hash
-	vigil          *vigil
+	vigil          vigil
 
 	mu      sync.Mutex
 	own     beat
@@ -99,7 +100,7 @@ func Open(cfg Config) *Court {
 		cfg: cfg, self: cfg.Secret.Key(), woke: make(chan struct{}, 1), hasNews: make(chan struct{}, 1), savedAt: time.Now(),
 		watches: map[identity.Key]*watch{}, ledger: map[identity.Key]record{},
 	}
-	c.vigil = newVigil(min(longestStir, stirTicks*c.tick()))
+	c.vigil = newVigil(c.cfg.Wall, min(longestStir, stirTicks*c.tick()))
 	var state saved
 	raw, err := safefile.ReadChecked(cfg.Path)
 	if err == nil {
@@ -164,10 +165,10 @@ func (c *Court) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	work.Go(func() { c.keepBeating(ctx) })
 	work.Go(func() { c.keepSpreading(ctx) })
-	work.Go(func() { c.vigil.keep(ctx) })
+	work.Go(func() { c.vigil.watch.Run(ctx, nil) })
 	ticks := make(chan struct{}, 1)
 	work.Go(func() {
-		for timer := awake.Open(c.cfg.TickPath); timer.Wait(ctx, 0, c.tick()); {
+		for timer := clock.OpenTimer(c.cfg.TickPath); timer.Wait(ctx, 0, c.tick()); {
 			wake.Signal(ticks)
 		}
 	})

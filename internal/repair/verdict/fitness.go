@@ -1,10 +1,9 @@
 package verdict
 
 import (
-	"context"
-	"sync"
 	"time"
 
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -49,33 +48,19 @@ func (c *Court) mindSickness(since *time.Time) time.Duration {
 // vigil measures how long this host has been awake without a break. Starting counts as long enough.
 type vigil struct {
 	needed time.Duration
-
-	mu     sync.Mutex
-	seen   time.Time
-	steady time.Time // from when it will have been awake for long enough
+	watch  *clock.Watch
 }
 
-func newVigil(needed time.Duration) *vigil {
-	return &vigil{needed: needed, seen: time.Now()}
+func newVigil(wall clock.Wall, needed time.Duration) vigil {
+	look := max(needed, leastSleep) / 4
+	return vigil{needed, wall.Watch(clock.Breaks{Look: look, Pause: look + leastSleep, Sleep: leastSleep})}
 }
 
-func (v *vigil) interval() time.Duration { return max(v.needed/4, leastSleep/4) }
-
-func (v *vigil) keep(ctx context.Context) {
-	for wake.After(ctx, v.interval()) {
-		v.left()
+// left is how much longer the host must stay awake.
+func (v vigil) left() time.Duration {
+	resumed := v.watch.Resumed()
+	if resumed.IsZero() {
+		return 0
 	}
-}
-
-// left is how much longer the host must stay awake. A suspend stops the monotonic clock on some systems and
-// not on others, so it shows as a gap on that clock or as a difference between the two.
-func (v *vigil) left() time.Duration {
-	v.mu.Lock()
-	defer v.mu.Unlock()
-	now := time.Now()
-	running, wall := now.Sub(v.seen), now.Round(0).Sub(v.seen.Round(0))
-	if v.seen = now; running > v.interval()+leastSleep || wall-running > leastSleep {
-		v.steady = now.Add(v.needed)
-	}
-	return max(v.steady.Sub(now), 0)
+	return max(v.needed-resumed.Awake(), 0)
 }

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/internal/rpc/rpctest"
@@ -26,6 +27,11 @@ const fitnessWait = 48 * time.Hour
 
 // withCourts runs six homes. The first one's disk is sick while sick is set.
 func withCourts(t *testing.T, test func(net *rpctest.Network, courts []*Court, sick *atomic.Bool)) {
+	withSleepyCourts(t, nil, test)
+}
+
+// withSleepyCourts gives the first home a wall clock of its own.
+func withSleepyCourts(t *testing.T, first clock.Wall, test func(net *rpctest.Network, courts []*Court, sick *atomic.Bool)) {
 	synctest.Test(t, func(t *testing.T) {
 		net, source, sick := rpctest.New(), rostertest.New(), &atomic.Bool{}
 		defer net.Close()
@@ -42,7 +48,12 @@ func withCourts(t *testing.T, test func(net *rpctest.Network, courts []*Court, s
 		defer stop()
 		var courts []*Court
 		for i, secret := range secrets {
+			var wall clock.Wall
+			if i == 0 {
+				wall = first
+			}
 			c := Open(Config{
+				Wall: wall,
 				Path: filepath.Join(t.TempDir(), "verdicts"), Wait: fitnessWait, Endpoint: net.Add(secret.Key(), roster.Gate(source)), Roster: source,
 				Presence: allAwake{}, Secret: secret, Log: slog.New(slog.DiscardHandler), Changed: func() {},
 				Sick: func() bool { return i == 0 && sick.Load() },
@@ -84,16 +95,16 @@ func TestAHostWithASickDiskIsGoneUntilItRecovers(t *testing.T) {
 }
 
 func TestALaptopThatOnlyStirsIsJudgedGone(t *testing.T) {
-	withCourts(t, func(net *rpctest.Network, courts []*Court, _ *atomic.Bool) {
+	var slept atomic.Int64
+	wall := func() time.Time { return time.Now().Add(time.Duration(slept.Load())) }
+	withSleepyCourts(t, wall, func(net *rpctest.Network, courts []*Court, _ *atomic.Bool) {
 		stirrer := courts[0]
 		for end := time.Now().Add(fitnessWait * 5 / 4); time.Now().Before(end); time.Sleep(time.Minute) {
 			net.Pause(stirrer.self)
 			// The network's pause does not stop the host's timers, so its vigil is shown the sleep instead.
 			for range 15 {
 				time.Sleep(2 * time.Minute)
-				stirrer.vigil.mu.Lock()
-				stirrer.vigil.seen = stirrer.vigil.seen.Add(-2 * time.Minute)
-				stirrer.vigil.mu.Unlock()
+				slept.Add(int64(2 * time.Minute))
 			}
 			net.Resume(stirrer.self)
 			stirrer.Woke()

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
@@ -27,10 +28,10 @@ const (
 // until another home answers, however long that takes: its network may return long after it has woken.
 func (g *Service) keepCaughtUp(ctx context.Context) {
 	for pause := time.Duration(0); wake.After(ctx, pause); {
-		now := time.Now() // before the check, so that a sleep just after it is not covered
+		now := clock.Now() // before the check, so that a sleep just after it is not covered
 		if !g.Store.CaughtUp() {
 			g.alone.Store(!g.compareWidely(ctx))
-			now = time.Now()
+			now = clock.Now()
 		}
 		if pause = wakeRetry; !g.alone.Load() {
 			g.Store.Confirm(now)

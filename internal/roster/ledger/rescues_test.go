@@ -2,8 +2,8 @@ package ledger
 
 import (
 	"testing"
-	"time"
 
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/roster/statement"
 )
 
@@ -63,7 +63,7 @@ func TestALaptopNotesOnlyWhatTheRosterLacksAndKeepsItsEarlierWord(t *testing.T) 
 	note("m2-host", all, false)
 	note("m0-host", map[uint16]uint64{1: 131}, true)
 	note("m2-host", map[uint16]uint64{1: 131}, true)
-	store.Confirm(time.Time{})
+	store.Confirm(clock.Instant{})
 	note("m2-host", map[uint16]uint64{2: 131}, false)
 
 	reopened, err := Open(dir)

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/logfile"
@@ -24,7 +25,7 @@ const slackFrames = 1024
 type Store struct {
 	current atomic.Pointer[State]
 
-	confirmed atomic.Pointer[time.Time] // see Confirm
+	confirmed atomic.Pointer[clock.Instant] // see Confirm
 
 	mu       sync.Mutex
 	watchers []func(roster.View)
@@ -151,13 +152,13 @@ func (s *Store) Watch(f func(roster.View)) {
 // MaxUnconfirmed is how long after Confirm a store counts as caught up.
 const MaxUnconfirmed = 5 * time.Second
 
-// Confirm notes when gossip last knew that it was in touch with the other nodes. The zero time means not yet.
-func (s *Store) Confirm(at time.Time) { s.confirmed.Store(&at) }
+// Confirm notes when gossip last knew that it was in touch with the other nodes. The zero instant means not yet.
+func (s *Store) Confirm(at clock.Instant) { s.confirmed.Store(&at) }
 
-// CaughtUp implements Source. The monotonic clock stops while a laptop sleeps, so the wall clock is asked too.
+// CaughtUp implements Source.
 func (s *Store) CaughtUp() bool {
 	at := s.confirmed.Load()
-	return at == nil || max(time.Since(*at), time.Now().Round(0).Sub(at.Round(0)).Abs()) < MaxUnconfirmed
+	return at == nil || at.Elapsed() < MaxUnconfirmed
 }
 
 // ErrForged means that a statement was malformed, or that a signature did not hold.

@@ -1,5 +1,4 @@
-// Package awake measures long waits in the time that a host has run, however often it restarts.
-package awake
+package clock
 
 import (
 	"context"
@@ -11,10 +10,11 @@ import (
 	"keyroute.example/keyroute/internal/wake"
 )
 
-// step bounds the time that a crash loses, and what a sleep of any length counts for.
+// step bounds the time that a crash loses, and what a pause of any length counts for.
 const step = 10 * time.Minute
 
-// Timer is a series of waits. One goroutine owns it. Without its file, a wait starts from zero.
+// Timer is a series of long waits, measured in the time that the node has run, however often it restarts.
+// One goroutine owns it. Without its file, a wait starts from zero.
 type Timer struct {
 	path  string
 	saved progress // what the file has, if there is one
@@ -26,8 +26,8 @@ type progress struct {
 	Waited time.Duration
 }
 
-// Open reads how far the last wait had come.
-func Open(path string) *Timer {
+// OpenTimer reads how far the last wait had come.
+func OpenTimer(path string) *Timer {
 	t := &Timer{path: path}
 	if raw, err := safefile.ReadChecked(path); err == nil && codec.Unmarshal(raw, &t.saved) != nil {
 		t.saved = progress{}
@@ -42,9 +42,11 @@ func (t *Timer) Wait(ctx context.Context, turn uint64, length time.Duration) boo
 		waited = max(t.saved.Waited, 0)
 	}
 	for waited < length {
-		began, next := time.Now(), min(step, length-waited)
+		began := Now()
+		next := min(step, length-waited)
 		live := wake.After(ctx, next)
-		if waited += min(time.Since(began), next); live && waited >= length {
+		waited += min(began.Awake(), next)
+		if live && waited >= length {
 			break
 		}
 		t.saved = progress{Turn: turn, Waited: waited}
