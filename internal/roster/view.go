@@ -78,6 +78,12 @@ type View interface {
 	Quota() int64
 	// PeakQuota is about the largest that Quota has been since a member joined, and never less than it is now.
 	PeakQuota(member identity.Key) int64
+	// Successors lists the index's successors in their order. One for which a device has left stays for good.
+	Successors() []Successor
+	// Left lists what a member's devices have left for, revoked devices included.
+	Left(member identity.Key) []Departure
+	// LetGo lists the successors in whose partitions a member has given up every earlier index.
+	LetGo(member identity.Key) []Hash
 }
 
 // Laptop finds a host, whether it is admitted or among the removed.

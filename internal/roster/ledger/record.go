@@ -140,6 +140,8 @@ func (in intake) newRecord(id roster.Hash, s statement.Statement) (r record) {
 			r = &drainedRecord{laptop: a.Signer, sequence: a.Drained}
 		} else if len(a.Rescues) > 0 {
 			r = &rescuesRecord{laptop: a.Signer, numbers: a.Rescues}
+		} else {
+			r = newSuccessionRecord(by, a)
 		}
 	}
 	if r != nil {

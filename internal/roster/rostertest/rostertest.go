@@ -141,7 +141,8 @@ type view struct {
 	removed         []roster.Device
 	forfeited       []identity.Key
 	eras            map[identity.Key]int
-	rescues         map[uint16]uint64
+	succession
+	rescues map[uint16]uint64
 }
 
 func (v *view) setDevices(devices []roster.Device) {

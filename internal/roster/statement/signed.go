@@ -21,7 +21,7 @@ type Signed struct {
 	Sig  identity.Signature `cbor:"2,keyasint"`
 }
 
-// Act is the body of a Signed. One of Ballot, Era, Drained and Rescues is set.
+// Act is the body of a Signed. One field is set besides the first two.
 type Act struct {
 	Signer identity.Key `cbor:"1,keyasint"`
 	Member identity.Key `cbor:"2,keyasint"` // for whom the signer acts
@@ -31,6 +31,10 @@ type Act struct {
 	Drained uint64 `cbor:"5,keyasint,omitempty"`
 	// Rescues has the numbers of rescues that the signer, a laptop, has held, by partition of the index.
 	Rescues map[uint16]uint8 `cbor:"6,keyasint,omitempty"`
+
+	Backs *Successor  `cbor:"7,keyasint,omitempty"` // the signer, a member's own device, votes for it
+	Left  roster.Hash `cbor:"8,keyasint,omitzero"`  // see roster.Departure
+	LetGo roster.Hash `cbor:"9,keyasint,omitzero"`  // see roster.View; the signer is the recovery key
 }
 
 // Stance is what a ballot says of its motion.
@@ -103,6 +107,8 @@ func (s *Signed) valid(cooperative roster.Hash) bool {
 	case a.Ballot != nil && (a.Era != nil || a.Ballot.Stance > Against || len(s.Body) > maxBallotBody):
 		return false
 	case a.Drained != 0 && len(s.Body) > maxBallotBody, len(a.Rescues) > 0 && len(s.Body) > maxRescuesBody:
+		return false
+	case !a.validAboutSuccessors(len(s.Body)):
 		return false
 	case a.Era != nil && (a.Era.Number < 1 || a.Era.Number > MaxEra):
 		return false

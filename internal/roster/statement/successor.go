@@ -1,0 +1,69 @@
+package statement
+
+import (
+	"slices"
+
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// MaxFounders is the most laptops that a successor starts from. Its seats then move to the ranked hosts.
+	MaxFounders = 32
+	// MinFounders is the homes that a write takes.
+	MinFounders = 2
+	// maxBackingBody leaves room for fields that later versions add.
+	maxBackingBody = 2 << 10
+)
+
+// Successor proposes an empty index beside partitions that are stuck. Each vote holds all of it.
+type Successor struct {
+	Number     uint16              `cbor:"1,keyasint"`
+	Partitions roster.PartitionSet `cbor:"2,keyasint"`
+	Founders   []identity.Key      `cbor:"3,keyasint"` // in order
+}
+
+// ID names the successor. The index's votes cover it in place of the cooperative's hash, so it covers that.
+func (s *Successor) ID(cooperative roster.Hash) roster.Hash {
+	return HashOf("successor", []any{cooperative, s})
+}
+
+// Valid reports whether the proposal is well formed.
+func (s *Successor) Valid() bool {
+	distinct := len(slices.Compact(slices.Clone(s.Founders)))
+	switch {
+	case s.Number < 1, s.Number > roster.MaxSuccessor:
+		return false
+	case s.Partitions == roster.PartitionSet{}:
+		return false
+	case distinct < MinFounders, distinct > MaxFounders, distinct != len(s.Founders):
+		return false
+	}
+	return slices.IsSortedFunc(s.Founders, identity.Key.Compare)
+}
+
+// NewBacking signs a member's vote for a successor.
+func NewBacking(cooperative roster.Hash, device identity.Secret, member identity.Key, s Successor) Statement {
+	return newSigned(cooperative, device, Act{Member: member, Backs: &s})
+}
+
+// NewLeft signs that a member's own device has left for a successor.
+func NewLeft(cooperative roster.Hash, device identity.Secret, member identity.Key, successor roster.Hash) Statement {
+	return newSigned(cooperative, device, Act{Member: member, Left: successor})
+}
+
+// NewLetGo signs that a member gives up what they have in the earlier indexes of a successor's partitions.
+// It frees blocks, so it takes the recovery key, which a stolen device lacks.
+func NewLetGo(cooperative roster.Hash, recovery identity.Secret, member identity.Key, successor roster.Hash) Statement {
+	return newSigned(cooperative, recovery, Act{Member: member, LetGo: successor})
+}
+
+func (a Act) validAboutSuccessors(size int) bool {
+	switch {
+	case a.Backs != nil:
+		return a.Backs.Valid() && size <= maxBackingBody
+	case a.Left != roster.Hash{}, a.LetGo != roster.Hash{}:
+		return size <= maxBallotBody
+	}
+	return true
+}

@@ -1,0 +1,121 @@
+package roster
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// Partitions is how many parts the index has.
+	Partitions = 1024
+	// MaxSuccessor is the highest number of a successor.
+	MaxSuccessor = 1023
+	// generationBits is how many of a generation's low bits count days. Those above are the number of its index.
+	generationBits = 48
+)
+
+// PartitionSet has a bit for each partition of the index.
+type PartitionSet [Partitions / 8]byte
+
+// PartitionsOf makes a set.
+func PartitionsOf(partitions ...uint16) (set PartitionSet) {
+	for _, p := range partitions {
+		set[p/8] |= 1 << (p % 8)
+	}
+	return set
+}
+
+// Has reports whether a partition is in the set.
+func (s *PartitionSet) Has(p uint16) bool { return p < Partitions && s[p/8]&(1<<(p%8)) != 0 }
+
+// All walks the set in order.
+func (s *PartitionSet) All() iter.Seq[uint16] {
+	return func(yield func(uint16) bool) {
+		for p := range uint16(Partitions) {
+			if s.Has(p) && !yield(p) {
+				return
+			}
+		}
+	}
+}
+
+// Successor is an index that members have started, empty, beside partitions that were stuck.
+// The zero value stands for the original index.
+type Successor struct {
+	ID         Hash
+	Number     uint16
+	Partitions PartitionSet
+	Founders   []identity.Key // laptops in distinct homes, among which the ranking picks each partition's first seats
+	// Used is set if a member who is admitted now has left for it.
+	Used bool
+	// Dormant is set if it has lost its votes, and all who left for it have been removed. Hosts do not start it.
+	Dormant bool
+}
+
+// Compare orders successors. The original index comes first.
+func (s Successor) Compare(other Successor) int {
+	return cmp.Or(cmp.Compare(s.Number, other.Number), s.ID.Compare(other.ID))
+}
+
+// Covers reports whether the index has a partition.
+func (s Successor) Covers(partition uint16) bool { return s.Number == 0 || s.Partitions.Has(partition) }
+
+// FirstGeneration is that of the index's founding epoch. A block's header holds the generation in which it was
+// written, and so tells its holder under which index that was.
+func (s Successor) FirstGeneration() uint64 { return uint64(s.Number)<<generationBits + 1 }
+
+// NumberOf is the number of the index that counts a generation. It is zero for a generation that no index has.
+func NumberOf(generation uint64) uint16 {
+	number := uint16(generation >> generationBits)
+	if number > MaxSuccessor {
+		return 0
+	}
+	return number
+}
+
+// Departure is a device's word that it has left the partitions of a successor for that successor. It never again
+// uses an earlier index of those partitions for its member's own buckets.
+type Departure struct {
+	Device    identity.Key
+	Successor Hash
+}
+
+// FindSuccessor finds a successor by its ID.
+func FindSuccessor(view View, id Hash) (Successor, bool) {
+	for _, s := range view.Successors() {
+		if s.ID == id {
+			return s, true
+		}
+	}
+	return Successor{}, false
+}
+
+// IndexOf is the index that has a member's own buckets in a partition: the last for which any of their devices has left.
+func IndexOf(view View, member identity.Key, partition uint16) Successor {
+	left := view.Left(member)
+	for _, s := range slices.Backward(view.Successors()) {
+		if s.Covers(partition) && slices.ContainsFunc(left, func(d Departure) bool { return d.Successor == s.ID }) {
+			return s
+		}
+	}
+	return Successor{}
+}
+
+// HasLeft reports whether one device of a member has left for a successor.
+func HasLeft(view View, member, device identity.Key, id Hash) bool {
+	return slices.Contains(view.Left(member), Departure{Device: device, Successor: id})
+}
+
+// GivenUp reports whether a member has let go of all that they have in one partition of an index, or has forfeited it.
+func GivenUp(view View, member identity.Key, index Successor, partition uint16) bool {
+	for _, id := range view.LetGo(member) {
+		s, known := FindSuccessor(view, id)
+		if known && s.Covers(partition) && s.Compare(index) > 0 {
+			return true
+		}
+	}
+	return view.Forfeited(member)
+}
