@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/indextest"
-	"keyroute.example/keyroute/internal/index/lineage"
 	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/safefile"
 )
 
 // A write is on three seats of five. Two of those are restored from backups while the third is off.
@@ -34,7 +34,7 @@ func TestTwoRestoredFilesLoseNoWrite(t *testing.T) {
 			play(t, indextest.Options{Homes: 5}, func(s scene) {
 				s.put("a", "old")
 				seats := s.Seats()
-				if lineage.Birth(filepath.Join(seats[0].Dir, store.FileName)) == "" {
+				if safefile.Birth(filepath.Join(seats[0].Dir, store.FileName)) == "" {
 					s.t.Skip("this system does not say when a file was made")
 				}
 				time.Sleep(time.Minute)

@@ -26,7 +26,7 @@ type trace struct {
 }
 
 func (s *Store) trace() *trace {
-	found := &trace{birth: lineage.Birth(s.path())}
+	found := &trace{birth: safefile.Birth(s.path())}
 	if file, err := os.Open(s.path()); err == nil {
 		defer file.Close()
 		found.commit = pages.LastCommit(file)
@@ -59,7 +59,7 @@ type origin struct {
 func (s *Store) restored(t *Tx, boots []seat.Boot, commit uint64) (seems, certain bool) {
 	var was origin
 	known := codec.Unmarshal(t.Note(originNote), &was) == nil
-	now := origin{Birth: lineage.Birth(s.path())}
+	now := origin{Birth: safefile.Birth(s.path())}
 	now.Path, _ = filepath.Abs(s.path()) // without it, the file only seems to have moved
 	t.SetNote(originNote, codec.Marshal(now))
 	// Nothing writes to the lock, but for a backup of the directory that is copied over it.

@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/index/lineage"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/safefile"
 )
 
 const seated = 7 // a partition with an epoch, and no records
@@ -53,10 +54,10 @@ func TestABackupThatMustBeRewrittenIsSeenToBeOne(t *testing.T) {
 	overwrite := func(s *Store, backup []byte) error { return os.WriteFile(s.path(), backup, 0o600) }
 	reboot := func(s *Store) error { return lineage.Erase(s.config.Memory, s.config.Dir) }
 	afresh := func(s *Store, backup []byte) error {
-		if lineage.Birth(s.path()) == "" {
+		if safefile.Birth(s.path()) == "" {
 			return errors.ErrUnsupported
 		}
-		for was := lineage.Birth(s.path()); lineage.Birth(s.path()) == was; { // until the system's coarse clock has moved
+		for was := safefile.Birth(s.path()); safefile.Birth(s.path()) == was; { // until the system's coarse clock has moved
 			if err := errors.Join(os.RemoveAll(s.config.Dir), os.Mkdir(s.config.Dir, 0o700), overwrite(s, backup)); err != nil {
 				return err
 			}

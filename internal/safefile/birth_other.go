@@ -1,6 +1,6 @@
 //go:build !linux && !darwin && !windows
 
-package lineage
+package safefile
 
 // Birth is "": nothing here is known to tell a file from a copy of it.
 func Birth(string) string { return "" }
