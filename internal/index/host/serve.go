@@ -63,7 +63,8 @@ func (s *Server) handleGateways() {
 	serve(s, wire.Put, (*request).put)
 	serve(s, wire.Compare, (*request).compare)
 	serve(s, wire.Unused, (*request).unused)
-	serve(s, wire.Named, (*request).named)
+	serve(s, wire.Named, naming((*store.Tx).Names))
+	serve(s, wire.Kept, naming((*store.Tx).Kept))
 }
 
 // serve runs answer again each time the partition's state changes, while it is unready and the hold lasts.

@@ -161,6 +161,9 @@ func Verify(item Item) (Signed, error) {
 	if err != nil {
 		return s, err
 	}
+	if item.Key.IsKept() {
+		return verifyKept(item, s)
+	}
 	if err := s.wellFormed(item); err != nil {
 		return s, err
 	}

@@ -118,14 +118,14 @@ func (t *Tx) Children(r record.Range) []record.Sum {
 	return sums
 }
 
-// Keeps reports whether a record names the upload, or did in a generation that has not expired. In the
+// Keeps reports whether a current or kept record names the upload, or did in a generation that has not expired. In the
 // second case, a copy that read the record then may still commit.
 func (t *Tx) Keeps(upload [16]byte) bool {
 	released := t.Get(record.Key{Bucket: record.Releases, Name: upload}).Stamp
-	return t.Names(upload) || !released.IsZero()
+	return t.Names(upload) || t.Kept(upload) || !released.IsZero()
 }
 
-// Names reports whether a record names the upload.
+// Names reports whether a current record names the upload.
 func (t *Tx) Names(upload [16]byte) bool { return t.get(namedTable, t.key(upload[:])) != nil }
 
 func (t *Tx) key(parts ...[]byte) []byte {

@@ -48,7 +48,7 @@ func (t *Tx) noteState() {
 // noteWrite keeps the marks true as old gives way to another record.
 func (t *Tx) noteWrite(old record.Item, deleted bool, now record.Stamp) {
 	bucket := old.Key.Bucket
-	if bucket == record.Releases {
+	if bucket == record.Releases || old.Key.IsKept() {
 		return
 	}
 	was := snapshot.Mark{Name: old.Key.Name, Stamp: old.Stamp, Live: !old.Stamp.IsZero() && !deleted}

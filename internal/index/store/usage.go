@@ -11,10 +11,16 @@ import (
 // recordOverhead is about what a record's key, stamp and place in a page take.
 const recordOverhead = 64
 
+// keptOverhead is about what a kept item's entry in versionsTable takes.
+const keptOverhead = 96
+
 // Cost is the bytes that an item counts for. A release note, which expires, counts for none.
 func Cost(item record.Item) int64 {
 	if len(item.Body) == 0 {
 		return 0
+	}
+	if item.Key.IsKept() {
+		return int64(len(item.Body)) + recordOverhead + keptOverhead
 	}
 	return int64(len(item.Body)) + recordOverhead
 }
@@ -22,7 +28,11 @@ func Cost(item record.Item) int64 {
 // Account is what an item is charged to: the bucket's owner, or for a tombstone its writer's Deletions. So
 // tombstones take no room from objects, and a guest's take none from the owner. The first releases charged
 // theirs to the owner, where they stay until they expire.
+// A kept item is charged to its writer's History.
 func Account(item record.Item, signed record.Signed) identity.Key {
+	if item.Key.IsKept() {
+		return History(signed.Writer)
+	}
 	if signed.Record.Entry.Deleted && item.Key.Name != record.PolicyName && !record.IsFirstFormat(item.Body) {
 		return Deletions(signed.Writer)
 	}
@@ -32,6 +42,11 @@ func Account(item record.Item, signed record.Signed) identity.Key {
 // Deletions is the account of the tombstones that a member has written.
 func Deletions(member identity.Key) identity.Key {
 	return sha256.Sum256(append([]byte("keyroute deletions "), member[:]...))
+}
+
+// History is the account of the kept records that a member once wrote.
+func History(member identity.Key) identity.Key {
+	return sha256.Sum256(append([]byte("keyroute history "), member[:]...))
 }
 
 // Guests is the part of an owner's account that guests have written. It may fall short, as releases up to 0.3 did not keep it.

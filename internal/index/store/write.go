@@ -41,7 +41,7 @@ func (t *Tx) Merge(item record.Item) {
 	switch order := item.Stamp.Compare(t.Get(item.Key).Stamp); {
 	case order > 0:
 		t.Replace(item)
-	case order < 0:
+	case order < 0 && !item.Key.IsKept():
 		t.release(decodeBody(item).Record.Uploads)
 	}
 }
@@ -63,11 +63,13 @@ func (t *Tx) Replace(item record.Item) {
 	dropped := was.Record.Uploads
 	t.chargeFor(old, was, -Cost(old))
 	t.chargeFor(item, now, Cost(item))
+	t.list(old, was, nil)
 	var value []byte
 	if !item.Stamp.IsZero() {
 		value = append(words(item.Stamp.Counter, item.Stamp.Tie), item.Body...)
 		t.written = append(t.written, key)
-		t.count(now.Record.Uploads, 1)
+		t.count(uploadsTable(key), now.Record.Uploads, 1)
+		t.list(item, now, present)
 	}
 	t.set(recordsTable, t.key(key.Bucket[:], key.Name[:]), value)
 
@@ -77,8 +79,10 @@ func (t *Tx) Replace(item record.Item) {
 	t.addSum(totalsTable, t.key(key.Bucket[:]), change)
 	t.addSum(slicesTable, t.key(key.Bucket[:], key.Name[:1]), change)
 
-	t.count(dropped, -1)
-	t.release(dropped)
+	t.count(uploadsTable(key), dropped, -1)
+	if !key.IsKept() || item.Stamp.IsZero() { // a kept item that only gets another stamp names what it did
+		t.release(dropped)
+	}
 }
 
 // Bulk marks what has just been written as part of a copy. That comes in the order of names, which says
@@ -106,15 +110,15 @@ func decodeBody(item record.Item) record.Signed {
 	return signed
 }
 
-func (t *Tx) count(uploads [][16]byte, by int64) {
+func (t *Tx) count(table []byte, uploads [][16]byte, by int64) {
 	for _, upload := range uploads {
 		key := t.key(upload[:])
-		n, _ := binary.Varint(t.get(namedTable, key))
+		n, _ := binary.Varint(t.get(table, key))
 		var value []byte
 		if n+by > 0 {
 			value = binary.AppendVarint(nil, n+by)
 		}
-		t.set(namedTable, key, value)
+		t.set(table, key, value)
 	}
 }
 

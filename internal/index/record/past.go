@@ -1,0 +1,79 @@
+package record
+
+// A record that loses to a higher one is not dropped. Seats file it in their partition's past, as a kept item: it is
+// copied and digested like any other, and keeps its blocks, but it is never current and no listing meets it.
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+)
+
+// pastMark ends the ID of a partition's past. The 13 zero bytes before it keep any real bucket from having that ID.
+const pastMark = 1
+
+// Past is the bucket that holds a partition's kept items.
+func Past(partition uint16) (id BucketID) {
+	binary.BigEndian.PutUint16(id[:], partition)
+	id[len(id)-1] = pastMark
+	return id
+}
+
+// IsKept reports whether the key is that of a kept item.
+func (k Key) IsKept() bool { return k.Bucket == Past(k.Bucket.Partition()) }
+
+// Since is when a record was replaced, by the count of the seats that saw it happen. No writer has a say in it.
+type Since struct {
+	_          struct{} `cbor:",toarray"`
+	Generation uint64
+	Epoch      uint64
+}
+
+// epochBits is the room for the epoch in a kept item's tie-break. A stamp has 28 bits for one.
+const epochBits = 28
+
+// Stamp is that of a kept item. The later of two wins, so nobody can shorten an item's stay by showing another copy
+// of it. The counter is fixed, so that a digest weighs each kept item as one write.
+func (s Since) Stamp() Stamp { return Stamp{Counter: 1, Tie: s.Generation<<epochBits | s.Epoch} }
+
+// Compare orders two times.
+func (s Since) Compare(other Since) int { return s.Stamp().Compare(other.Stamp()) }
+
+// Since reads the stamp of a kept item.
+func (item Item) Since() Since {
+	return Since{Generation: item.Stamp.Tie >> epochBits, Epoch: item.Stamp.Tie % (1 << epochBits)}
+}
+
+// Keep makes the kept item for a record. Its name is the hash of the whole body. So a thief who signs another record
+// under the same name and stamp can only add a second item, and never take the place of the first.
+func Keep(item Item, since Since) Item {
+	hash := sha256.Sum256(item.Body)
+	key := Key{Bucket: Past(item.Key.Bucket.Partition()), Name: Name(hash[:])}
+	return Item{Key: key, Stamp: since.Stamp(), Body: item.Body}
+}
+
+// BucketID is that of the bucket which the record was written to.
+func (s Signed) BucketID() BucketID { return Bucket{Owner: s.Owner(), Salt: s.Salt}.ID() }
+
+// Unkeep returns the record that a kept item holds, as it was when it was current. signed is the item's body.
+func Unkeep(kept Item, signed Signed) Item {
+	entry := signed.Record.Entry
+	return Item{Key: Key{Bucket: signed.BucketID(), Name: entry.Name}, Stamp: entry.Stamp, Body: kept.Body}
+}
+
+// verifyKept is Verify for a kept item.
+func verifyKept(kept Item, signed Signed) (Signed, error) {
+	item := Unkeep(kept, signed)
+	due := Keep(item, kept.Since())
+	if kept.Key != due.Key || kept.Stamp != due.Stamp || item.Key.IsKept() {
+		return signed, errors.New("the kept record is filed under another name or partition")
+	}
+	return Verify(item)
+}
+
+// Compare orders a bucket's versions as its history lists them: by name, and then the newest first.
+func (v NameStamp) Compare(other NameStamp) int {
+	return cmp.Or(bytes.Compare(v.Name[:], other.Name[:]), other.Stamp.Compare(v.Stamp))
+}
