@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -24,6 +25,9 @@ func init() {
 	register("do", "Change a cooperative that `up` holds open.", &doCmd{})
 }
 
+// maxRecords is sixteen full stores.
+const maxRecords = 1_000_000
+
 type cooperativeFlags struct {
 	Workload string        `arg:"" type:"existingfile" help:"The workload file."`
 	Scale    float64       `default:"1" help:"Shrink homes, gateways, data sets and rates together."`
@@ -37,6 +41,10 @@ type cooperativeFlags struct {
 	Settle   time.Duration `help:"Wait at most this long for three copies. A run that starts without them is invalid."`
 	Keep     bool          `help:"Leave the nodes' directories and logs behind."`
 	Logs     string        `placeholder:"DIR" type:"path" help:"Write the nodes' logs here, and leave them."`
+
+	FullStore bool   `help:"Plant each laptop's share of a full store's index before its first start. That takes 0.6 GB each."`
+	Records   int    `default:"62500" help:"How many objects the full store has for each laptop."`
+	Planter   string `placeholder:"BINARY" help:"The keyroute-lab that plants them, for a binary that cannot read this one's formats."`
 }
 
 func (f cooperativeFlags) load() (*workload.Workload, run.Options, error) {
@@ -44,14 +52,24 @@ func (f cooperativeFlags) load() (*workload.Workload, run.Options, error) {
 		Adjust: workload.Options{Scale: f.Scale, Seed: f.Seed}, Set: f.Set, Env: f.Env, Attacks: attack.All(),
 		Routers: f.Routers, Settle: f.Settle, Dir: f.Dir, Keep: f.Keep, Logs: f.Logs, Progress: os.Stderr,
 	}
-	var err error
+	opts.Adjust.FullStore, opts.Records = f.FullStore, f.Records
+	if f.Records < 0 || f.Records > maxRecords {
+		return nil, opts, fmt.Errorf("--records is %d, but must be from 0 to %d", f.Records, maxRecords)
+	}
+	if f.FullStore && f.Garage != "" {
+		return nil, opts, errors.New("a full store cannot be planted for Garage")
+	}
+	self, err := os.Executable()
+	if err == nil {
+		opts.Planter, err = findBinary(cmp.Or(f.Planter, self))
+	}
 	switch {
+	case err != nil:
 	case f.Garage != "":
 		opts.Garage, err = findBinary(f.Garage)
 	case f.Keyroute != "":
 		opts.Keyroute, err = findBinary(f.Keyroute)
 	default:
-		self, _ := os.Executable()
 		if opts.Keyroute, err = findBinary(filepath.Join(filepath.Dir(self), "keyroute")); err != nil {
 			err = fmt.Errorf("build keyroute beside this program, or name it with --keyroute: %w", err)
 		}
@@ -78,6 +96,8 @@ type runCmd struct {
 	Duration  time.Duration `help:"Measure for this long, with the faults moved in proportion."`
 	Rate      float64       `default:"1" help:"Multiply the rates of the read streams."`
 	NoFaults  bool          `help:"Leave the faults out."`
+	Disks     bool          `help:"Put each laptop on an emulated spinning disk, with only the real share of its blocks cached."`
+	Room      bool          `help:"Scale each laptop's room down as the data is."`
 	NoAudit   bool          `help:"Skip the read-back and the audit of hosts. Replies are still checked."`
 	OneMember bool          `help:"Let one member own every gateway, in place of a member for each."`
 	Profile   string        `placeholder:"DIR" type:"path" help:"Write pprof profiles of some nodes of each role here."`
@@ -94,7 +114,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 	}
 	opts.Adjust.Duration, opts.Adjust.ReadRate, opts.Adjust.NoFaults = c.Duration, c.Rate, c.NoFaults
 	opts.NoAudit, opts.Profile, opts.History = c.NoAudit, c.Profile, c.History
-	opts.Members = !c.OneMember
+	opts.Members, opts.Disks, opts.Room = !c.OneMember, c.Disks, c.Room
 	opts.Shards, opts.Shard, opts.Start = c.Shards, c.Shard, c.Start
 	// A mistyped path should not cost a whole run.
 	for _, path := range []string{c.Report, c.History} {

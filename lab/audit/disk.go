@@ -27,7 +27,7 @@ const (
 // scan searches every file under dir for plaintext. It also sums the copies, each of which is the tail of
 // its file, and drops those that the host listed but does not have.
 func (h *Host) scan(ctx context.Context, dir string, content load.Content) error {
-	dir = filepath.Clean(dir)
+	dir = filepath.Clean(dir) + string(filepath.Separator) // it may be a link to an emulated disk
 	// A node that was started with a relative directory lists relative paths, so match by file name.
 	byName := map[string]*Copy{}
 	for i := range h.Copies {
@@ -44,7 +44,7 @@ func (h *Host) scan(ctx context.Context, dir string, content load.Content) error
 			leak, err = scanFile(path, byName[entry.Name()], content, buffer)
 		}
 		if leak != "" {
-			h.Leaks = append(h.Leaks, strings.TrimPrefix(path, dir+string(filepath.Separator))+" "+leak)
+			h.Leaks = append(h.Leaks, strings.TrimPrefix(path, dir)+" "+leak)
 		}
 		if errors.Is(err, fs.ErrNotExist) && path != dir { // the host is running
 			err = nil

@@ -45,6 +45,7 @@ type Input struct {
 	After       Evidence      // after the read-back
 	PeakCache   map[int]int64 // by device, in bytes
 	Uncertainty time.Duration // between shards' clocks
+	Room        bool          // laptops have only the room that the plan scales down for them
 }
 
 // Result is the verdict and the figures behind it.

@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fs"
@@ -19,13 +18,10 @@ import (
 )
 
 const (
-	// Seek is the cost of a flush, and of any read or write that does not follow on from the last.
-	Seek = 10 * time.Millisecond
-	// Rate is the bytes a second that pass between seeks.
-	Rate = 80e6
-
-	size      = 16 << 30 // sparse
+	size      = 64 << 30 // sparse
 	readAhead = "128"    // KiB: Linux's default for a disk
+
+	lastUserWait = 10 * time.Second
 )
 
 // Disk serves one request at a time, in the order of arrival.
@@ -34,16 +30,17 @@ type Disk struct {
 	device  *os.File // a loop device, which goes away with its last user
 	root    *os.File // likewise, the mount
 	platter *platter
+	mounted sync.Mutex // held while the mount must stay, or is being replaced
 }
 
-// Mount replaces the empty directory dir by a link to a new, empty file system, which is fast until Cool.
+// Mount replaces the empty directory dir by a link to a new, empty file system, which is fast until SetSlow.
 // Its image is a nameless file beside dir.
-func Mount(ctx context.Context, dir string) (_ *Disk, err error) {
+func Mount(ctx context.Context, dir string, model Model) (_ *Disk, err error) {
 	image, err := os.CreateTemp(filepath.Dir(dir), "")
 	if err != nil {
 		return nil, err
 	}
-	d := &Disk{dir: dir, platter: &platter{image: image}}
+	d := &Disk{dir: dir, platter: &platter{image: image, model: model}}
 	defer func() {
 		if err != nil {
 			err = errors.Join(fmt.Errorf("emulate a disk: %w", err), d.device.Close(), image.Close())
@@ -109,91 +106,56 @@ func (d *Disk) mount() error {
 	return cmp.Or(os.Remove(d.dir), os.Symlink(fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), root), d.dir))
 }
 
-// Cool empties the page cache of this disk alone, as switching the laptop off does, and makes the disk
-// slow. No file on it may be open.
+// Cool empties the page cache of this disk alone, as switching the laptop off does. No process may use the disk.
 func (d *Disk) Cool() error {
-	d.platter.setSlow(false)
-	defer d.platter.setSlow(true)
+	d.mounted.Lock()
+	defer d.mounted.Unlock()
+	defer d.platter.setSlow(d.platter.setSlow(false))
 	if err := d.root.Close(); err != nil {
 		return err
 	}
+	// The file system goes with its last user, which may be the lab itself, looking at a file.
 	unused, err := os.OpenFile(d.device.Name(), unix.O_EXCL, 0)
+	for until := time.Now().Add(lastUserWait); errors.Is(err, unix.EBUSY) && time.Now().Before(until); {
+		time.Sleep(10 * time.Millisecond)
+		unused, err = os.OpenFile(d.device.Name(), unix.O_EXCL, 0)
+	}
 	if err != nil {
 		return fmt.Errorf("%s is still in use: %w", d.dir, err)
 	}
 	return cmp.Or(unix.IoctlSetInt(int(unused.Fd()), unix.BLKFLSBUF, 0), unused.Close(), d.mount())
 }
 
-// Busy is how long the disk has worked while slow.
-func (d *Disk) Busy() time.Duration {
+// CutPower is Cool, but what has not been synced is lost.
+func (d *Disk) CutPower() error {
+	if err := Halt(d.dir); err != nil {
+		return err
+	}
+	return d.Cool()
+}
+
+// Halt makes the ext4 file system that holds dir write nothing more, not even its journal.
+func Halt(dir string) error {
+	const ext4Shutdown, noLogFlush = 0x8004587d, 2
+	root, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.IoctlSetPointerInt(int(root.Fd()), ext4Shutdown, noLogFlush), root.Close())
+}
+
+// SetSlow makes the disk as slow as its model, or as fast as its image.
+func (d *Disk) SetSlow(slow bool) { d.platter.setSlow(slow) }
+
+// Work is what the disk has done while it was slow.
+func (d *Disk) Work() Work {
 	d.platter.mu.Lock()
 	defer d.platter.mu.Unlock()
-	return d.platter.busy
+	return d.platter.work
 }
 
 // Close discards the disk. No file on it may be open.
 func (d *Disk) Close() error {
 	d.platter.setSlow(false)
 	return errors.Join(d.root.Close(), d.device.Close(), d.platter.image.Close())
-}
-
-type platter struct {
-	fs.Inode
-	image *os.File
-
-	mu   sync.Mutex
-	slow bool
-	head int64         // where the last request ended
-	owed time.Duration // sleep; less than zero after oversleeping
-	busy time.Duration
-}
-
-func (p *platter) setSlow(slow bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.slow = slow
-}
-
-// pass takes as long as a request would.
-func (p *platter) pass(offset int64, length int) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if !p.slow {
-		return
-	}
-	cost := time.Duration(float64(length) / Rate * float64(time.Second))
-	if offset != p.head {
-		cost += Seek
-	}
-	p.head, p.busy, p.owed = offset+int64(length), p.busy+cost, p.owed+cost
-	start := time.Now()
-	time.Sleep(p.owed)
-	p.owed = max(p.owed-time.Since(start), -Seek)
-}
-
-func (*platter) Open(context.Context, uint32) (fs.FileHandle, uint32, syscall.Errno) {
-	return nil, fuse.FOPEN_DIRECT_IO, 0
-}
-
-func (*platter) Getattr(_ context.Context, _ fs.FileHandle, out *fuse.AttrOut) syscall.Errno {
-	out.Mode, out.Size = 0o600, size
-	return 0
-}
-
-func (p *platter) Read(_ context.Context, _ fs.FileHandle, into []byte, offset int64) (fuse.ReadResult, syscall.Errno) {
-	p.pass(offset, len(into))
-	n, err := p.image.ReadAt(into, offset)
-	return fuse.ReadResultData(into[:n]), fs.ToErrno(err)
-}
-
-func (p *platter) Write(_ context.Context, _ fs.FileHandle, data []byte, offset int64) (uint32, syscall.Errno) {
-	p.pass(offset, len(data))
-	n, err := p.image.WriteAt(data, offset)
-	return uint32(n), fs.ToErrno(err)
-}
-
-func (p *platter) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
-	const nowhere = -2
-	p.pass(nowhere, 1)
-	return 0
 }

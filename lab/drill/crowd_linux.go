@@ -21,7 +21,7 @@ func (d *drill) crowd() {
 	f := &fullHosts{drill: d, disks: map[*run.Node]*disk.Disk{}, traffic: d.newTraffic()}
 	defer f.close()
 	for _, n := range d.laptops {
-		if !d.check(f.move(n)) || !d.check(f.disks[n].Cool()) {
+		if !d.check(f.move(n)) || !d.check(f.cool(n)) {
 			return
 		}
 	}

@@ -60,7 +60,7 @@ func (d *drill) full() {
 	f.phase("A laptop loses its index", func() {
 		n := d.laptops[1]
 		n.Kill()
-		d.check(cmp.Or(os.RemoveAll(filepath.Join(n.Dir, "index")), f.disks[n].Cool()))
+		d.check(cmp.Or(os.RemoveAll(filepath.Join(n.Dir, "index")), f.cool(n)))
 		d.start([]*run.Node{n})
 		for minute := 1; minute <= 3; minute++ {
 			d.sleep(time.Minute)
@@ -105,8 +105,8 @@ func (f *fullHosts) fill() error {
 	if err := group.Wait(); err != nil {
 		return err
 	}
-	for _, slow := range f.disks {
-		group.Go(slow.Cool)
+	for n := range f.disks {
+		group.Go(func() error { return f.cool(n) })
 	}
 	f.say("Each laptop has %d partitions of %d records, and up to %d blocks more than before; planted in %v",
 		len(f.stocked), partitionRecords, fullVolumes*volumeBlocks, time.Since(start).Round(time.Second))
@@ -119,12 +119,18 @@ func (f *fullHosts) move(n *run.Node) error {
 	if err := errors.Join(os.Rename(n.Dir, n.Dir+".old"), os.Mkdir(n.Dir, 0o700)); err != nil {
 		return err
 	}
-	slow, err := disk.Mount(f.ctx, n.Dir)
+	slow, err := disk.Mount(f.ctx, n.Dir, disk.Brisk)
 	if err != nil {
 		return err
 	}
 	f.disks[n] = slow
 	return os.CopyFS(n.Dir, os.DirFS(n.Dir+".old"))
+}
+
+// cool leaves a stopped laptop's disk cold and slow.
+func (f *fullHosts) cool(n *run.Node) error {
+	f.disks[n].SetSlow(true)
+	return f.disks[n].Cool()
 }
 
 func (f *fullHosts) close() {
@@ -158,13 +164,13 @@ func (f *fullHosts) phase(name string, step func()) {
 	f.say("%s:", name)
 	start, before := time.Now(), map[*run.Node]time.Duration{}
 	for n, slow := range f.disks {
-		before[n] = slow.Busy()
+		before[n] = slow.Work().Busy
 	}
 	step()
 	var busiest time.Duration
 	var peak uint64
 	for n, slow := range f.disks {
-		busiest = max(busiest, slow.Busy()-before[n])
+		busiest = max(busiest, slow.Work().Busy-before[n])
 		process, err := procfs.NewProc(n.PID())
 		if !f.check(err) {
 			return

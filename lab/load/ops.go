@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -242,18 +243,22 @@ func (c call) list(ctx context.Context) error {
 	var page struct {
 		XMLName     xml.Name `xml:"ListBucketResult"`
 		IsTruncated bool
-		Contents    []struct {
-			Key, ETag string
-			Size      int64
-		}
+		Contents    []listedObject
 	}
 	limit := c.stream.MaxKeys
 	q := request{method: http.MethodGet, target: fmt.Sprintf("%s?list-type=2&max-keys=%d", c.plan.Buckets[c.Bucket].NameAt(c.Gateway), limit)}
 	if err := c.do(ctx, q, func(reply *http.Response) error { return readXML(reply, &page) }); err != nil {
 		return err
 	}
-	listed := make([]Entry, len(page.Contents))
-	for i, object := range page.Contents {
+	used := slices.IndexFunc(page.Contents, func(o listedObject) bool { return strings.HasPrefix(o.Key, workload.PlantedPrefix) })
+	if used < 0 {
+		used = len(page.Contents)
+	}
+	if err := c.checkPlanted(page.Contents[used:], page.IsTruncated); err != nil {
+		return err
+	}
+	listed := make([]Entry, used)
+	for i, object := range page.Contents[:used] {
 		key, known := c.plan.FindKey(object.Key)
 		if !known || c.plan.Keys[key].Bucket != c.Bucket {
 			return wrongf("the listing has %q, which was never written to this bucket", object.Key)
@@ -263,12 +268,33 @@ func (c call) list(ctx context.Context) error {
 		}
 		listed[i] = Entry{Key: int32(key), Tag: TagOf(object.ETag), Size: object.Size}
 	}
-	if len(listed) > limit {
-		return wrongf("the listing has %d keys, but max-keys was %d", len(listed), limit)
+	count := len(page.Contents)
+	if count > limit {
+		return wrongf("the listing has %d keys, but max-keys was %d", count, limit)
 	}
-	if len(listed) < limit && page.IsTruncated { // S3 allows it, but it is less than was asked for
-		return fmt.Errorf("the listing stops after %d of %d keys", len(listed), limit)
+	if count < limit && page.IsTruncated { // S3 allows it, but it is less than was asked for
+		return fmt.Errorf("the listing stops after %d of %d keys", count, limit)
 	}
-	c.Listed, c.Truncated = listed, page.IsTruncated
+	// A page that reaches the planted objects has shown every other key of the bucket.
+	c.Listed, c.Truncated = listed, page.IsTruncated && used == count
+	return nil
+}
+
+type listedObject struct {
+	Key, ETag string
+	Size      int64
+}
+
+// checkPlanted checks the end of a bucket's first page. Nothing changes the planted objects, so they are known exactly.
+func (c call) checkPlanted(listed []listedObject, truncated bool) error {
+	planted := c.plan.Buckets[c.Bucket].Planted
+	for i, object := range listed {
+		if i >= planted || object.Key != workload.PlantedName(i) || object.Size != workload.PlantedSize {
+			return wrongf("the listing has %q, of %d bytes, in place of planted object %d of %d", object.Key, object.Size, i, planted)
+		}
+	}
+	if !truncated && len(listed) < planted {
+		return wrongf("the listing ends after %d of %d planted objects", len(listed), planted)
+	}
 	return nil
 }

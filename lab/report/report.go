@@ -36,6 +36,7 @@ type Input struct {
 	Series     []Series
 	Lab        map[string]float64 // the lab's figures about itself
 	Counters   map[string]float64 // the growth of the nodes' metrics, summed
+	Conditions []string           // that options added to the workload
 	Settings   []string           // that were overridden on every node
 }
 
@@ -94,6 +95,7 @@ type Report struct {
 	Lateness     Quantiles          `json:"generator_lateness"`
 	Lab          map[string]float64 `json:"lab"`
 	Counters     map[string]float64 `json:"counters"`
+	Conditions   []string           `json:"conditions,omitempty"`
 	Settings     []string           `json:"settings,omitempty"`
 	Observations int                `json:"observations_checked"`
 	Audit        *audit.Result      `json:"audit,omitempty"`
@@ -108,7 +110,8 @@ func Build(in Input) *Report {
 		Schema: 1, Workload: w.Name, System: in.System, Seed: w.Seed, Scale: orOne(in.Options.Scale), ReadRate: orOne(in.Options.ReadRate),
 		Retimed: in.Options.Duration != 0, Faults: len(w.Faults), Duration: float64(w.Time.Duration), Laptops: len(p.Laptops), Gateways: len(p.Gateways),
 		Members: in.Members, Invalid: append([]string{}, in.Invalid...), Violations: []history.Violation{}, ViolationCounts: map[string]int{},
-		Lab: in.Lab, Counters: in.Counters, Settings: in.Settings, Observations: in.History.Observations, Audit: in.Audit,
+		Lab: in.Lab, Counters: in.Counters, Conditions: in.Conditions, Settings: in.Settings,
+		Observations: in.History.Observations, Audit: in.Audit,
 	}
 	for _, g := range w.Homes {
 		r.Homes += g.Count

@@ -48,6 +48,9 @@ func (r *Report) facts() (lines [][2]string) {
 	if r.Retimed {
 		add("retimed", "not the workload's own length, so not comparable with a whole run")
 	}
+	if len(r.Conditions) > 0 {
+		add("with", "%s", strings.Join(r.Conditions, "; "))
+	}
 	if len(r.Settings) > 0 {
 		add("settings", "%s", strings.Join(r.Settings, " "))
 	}

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 	"maps"
-	"path/filepath"
+	"os"
 	"slices"
 	"strings"
 	"time"
@@ -48,11 +48,11 @@ func (w *watch) diskUse(at time.Duration) footprint {
 }
 
 func (f footprint) addDir(dir string) {
-	_ = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+	_ = fs.WalkDir(os.DirFS(dir), ".", func(path string, entry fs.DirEntry, err error) error {
 		if err != nil || entry.IsDir() { // files come and go meanwhile
 			return nil
 		}
-		part, _, _ := strings.Cut(strings.TrimPrefix(path, dir+"/"), "/")
+		part, _, _ := strings.Cut(path, "/")
 		if part != "blocks" && part != "spares" && part != "index" {
 			part = "the rest"
 		}

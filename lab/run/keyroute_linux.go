@@ -24,6 +24,10 @@ const (
 	slowTimer = 10 * time.Minute
 	// controlTimeout ends a call to a node that froze during it.
 	controlTimeout = 10 * time.Second
+	// soleUser owns every gateway, where they are not members of their own.
+	soleUser = "user"
+	// realQuotaGB is ten shares of a full store. Where the room is scaled down, the quota does not follow it.
+	realQuotaGB = 200
 )
 
 type keyroute struct{ *Lab }
@@ -45,16 +49,19 @@ func (k keyroute) provision(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("%s provision: %w\n%.2000s", k.opts.Keyroute, err, out)
 	}
-	return Each(k.Nodes, 8, func(n *Node) error {
+	err = Each(k.Nodes, 8, func(n *Node) error {
 		n.Argv, n.Env = []string{k.opts.Keyroute, "run", "--dir", n.Dir}, []string{"GOMAXPROCS=1"}
 		return copyDir(n.Dir, k.pristine(n))
 	})
+	if err != nil || !k.opts.Adjust.FullStore {
+		return err
+	}
+	return k.plant(ctx)
 }
 
 // founding is the plan for `keyroute provision`. Each host home has a member of
 // its own. The gateways belong to further members, whose keys no host holds: one each, or one for all.
 func (k keyroute) founding() (object, error) {
-	const user = "user"
 	p := k.Plan
 	member := func(name string) object {
 		seed := p.Secret("member", name)
@@ -67,7 +74,7 @@ func (k keyroute) founding() (object, error) {
 		}
 	}
 	if !k.opts.Members {
-		members = append(members, member(user))
+		members = append(members, member(soleUser))
 	}
 	for i, d := range p.Devices {
 		settings, err := k.settings(i)
@@ -76,18 +83,30 @@ func (k keyroute) founding() (object, error) {
 		}
 		seed := k.DeviceSeed(i)
 		node := object{"name": d.Name, "seed": hex.EncodeToString(seed[:]), "config": settings, "skip": k.byDevice[i] == nil}
-		if home := p.Homes[d.Home].Name; d.Role == workload.Laptop {
-			node["member"], node["home"], node["capacity_gb"] = "m-"+home, home, d.DiskGB
+		node["member"] = k.memberOf(i)
+		if d.Role == workload.Laptop {
+			node["home"], node["capacity_gb"] = p.Homes[d.Home].Name, d.DiskGB
+			if k.declaresRoom() {
+				node["capacity_gb"] = p.Room(i) / 1e9
+			}
 		} else {
-			node["member"], node["s3_keys"] = user, []object{{"id": k.AccessKey, "secret": k.SecretKey}}
+			node["s3_keys"] = []object{{"id": k.AccessKey, "secret": k.SecretKey}}
 			if k.opts.Members {
-				members, node["member"] = append(members, member("m-"+d.Name)), "m-"+d.Name
+				members = append(members, member(k.memberOf(i)))
 			}
 		}
 		nodes = append(nodes, node)
 	}
-	return object{"threshold": min(3, len(members)), "members": members, "homes": homes, "nodes": nodes}, nil
+	plan := object{"threshold": min(3, len(members)), "members": members, "homes": homes, "nodes": nodes}
+	if k.declaresRoom() {
+		plan["quota_gb"] = realQuotaGB
+	}
+	return plan, nil
 }
+
+// declaresRoom reports whether laptops offer only their scaled room. A host's index counts against its offer, and a
+// full store's is ten times that room, where in life it is a thousandth. So then only the audit holds them to it.
+func (k keyroute) declaresRoom() bool { return k.opts.Room && !k.opts.Adjust.FullStore }
 
 // settings are the fields of a device's config.json that differ from the defaults.
 func (k keyroute) settings(device int) (object, error) {

@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keyroute.example/keyroute/lab/ballast"
 	"keyroute.example/keyroute/lab/load"
 	"keyroute.example/keyroute/lab/netem"
 	"keyroute.example/keyroute/lab/shard"
@@ -65,6 +66,7 @@ type Lab struct {
 	spawner  *spawner
 	system   system
 	load     *load.Generator
+	planted  ballast.Result
 	// namespace says where a device runs, or is nil if that is on another machine.
 	namespace func(netem.ID) *netem.Namespace
 
@@ -114,7 +116,9 @@ func (l *Lab) open(ctx context.Context) (context.Context, error) {
 		return nil, err
 	}
 	l.began = time.Now()
-	described, _ := json.Marshal([]any{l.Plan.Workload, l.system.name(), o.Set, o.Env, o.NoAudit, o.Members, len(o.Shards)})
+	described, _ := json.Marshal([]any{
+		l.Plan.Workload, l.system.name(), o.Set, o.Env, o.NoAudit, o.Members, len(o.Shards), l.conditions(),
+	})
 	if l.group, ctx, err = shard.Join(ctx, shard.Config{Index: o.Shard, Addrs: o.Shards, Fingerprint: sha256.Sum256(described)}); err != nil {
 		return nil, err
 	}
@@ -126,6 +130,21 @@ func (l *Lab) open(ctx context.Context) (context.Context, error) {
 		return nil, err
 	}
 	return ctx, nil
+}
+
+// conditions describes what the options add to the workload.
+func (l *Lab) conditions() (list []string) {
+	o := l.opts
+	if o.Adjust.FullStore {
+		list = append(list, fmt.Sprintf("a full store of %d records for each laptop", o.Records))
+	}
+	if o.Disks {
+		list = append(list, "spinning disks")
+	}
+	if o.Room {
+		list = append(list, "scaled room")
+	}
+	return list
 }
 
 // planTopology deals each home to the machine with the fewest devices. Host homes come first, so both roles spread evenly.
@@ -187,6 +206,11 @@ func (l *Lab) start(ctx context.Context) (err error) {
 		AccessKey: l.AccessKey, SecretKey: l.SecretKey, Region: Region, Publish: l.publish,
 	})
 	l.group.Start(l.Net.Epoch(), shard.Handlers{Packets: l.Net.Import, Notice: l.learn})
+	if l.opts.Disks {
+		if err := l.fitDisks(ctx); err != nil {
+			return err
+		}
+	}
 	if err := l.system.provision(ctx); err != nil {
 		return err
 	}
@@ -234,6 +258,9 @@ func (l *Lab) Close(failure error) {
 	}
 	_ = Each(l.Nodes, 64, func(n *Node) error {
 		n.Kill()
+		if n.disk != nil {
+			return n.disk.Close()
+		}
 		return nil
 	})
 	if l.spawner != nil {

@@ -18,6 +18,7 @@ import (
 	"syscall"
 
 	"keyroute.example/keyroute/internal/index/lineage"
+	"keyroute.example/keyroute/lab/disk"
 	"keyroute.example/keyroute/lab/netem"
 	"keyroute.example/keyroute/lab/process"
 	"keyroute.example/keyroute/lab/workload"
@@ -44,6 +45,7 @@ type Node struct {
 	Argv, Env []string
 
 	lab  *Lab
+	disk *disk.Disk   // nil unless its disk is emulated
 	http *http.Client // dials inside the namespace
 
 	mu      sync.Mutex

@@ -23,6 +23,14 @@ type Options struct {
 	// Attacks carry out the attack faults, by the fault's "do".
 	Attacks map[string]Attack
 
+	// Records is how many objects a full store has for each laptop. Planter is the lab that plants them.
+	Records int
+	Planter string
+	// Disks puts each laptop on an emulated spinning disk, with the real share of its blocks cached.
+	Disks bool
+	// Room scales the laptops' room down as the data is.
+	Room bool
+
 	// OwnDisk, if set, picks the laptops that get a file system of their own, which can be filled.
 	OwnDisk func(device int) bool
 

@@ -121,6 +121,11 @@ func (l *Lab) play(ctx context.Context) (played, error) {
 // offer is the warm-up, the measurement and the drain, which ends early once nothing is waiting.
 func (l *Lab) offer(ctx context.Context, start time.Time, watch *watch, faults *faults) (records []load.Record, err error) {
 	times := l.Plan.Workload.Time
+	var disks sync.WaitGroup
+	defer disks.Wait()
+	spinning, stop := context.WithCancel(ctx)
+	defer stop()
+	disks.Go(func() { l.spin(spinning) })
 	tasks, running := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return faults.play(running, start, (times.Duration + times.Drain).Duration()) })
 	tasks.Go(func() error {
@@ -204,7 +209,7 @@ func (l *Lab) judge(run played) (*report.Report, error) {
 	if l.opts.Members {
 		in.Members = len(l.Plan.Gateways)
 	}
-	evidence := audit.Input{Plan: l.Plan, Start: run.start.Round(0), PeakCache: map[int]int64{}}
+	evidence := audit.Input{Plan: l.Plan, Start: run.start.Round(0), PeakCache: map[int]int64{}, Room: l.opts.Room}
 	var machines []measured
 	for _, p := range run.parts {
 		in.Records, in.Invalid = append(in.Records, p.Records...), append(in.Invalid, p.Gaps...)
@@ -216,6 +221,7 @@ func (l *Lab) judge(run played) (*report.Report, error) {
 	slices.Sort(in.Invalid)
 	in.Invalid = slices.Compact(in.Invalid)
 	summarise(&in, machines)
+	in.Conditions = l.conditions()
 	in.Settings = slices.Concat(l.opts.Set, l.opts.Env)
 	for _, o := range run.outcomes {
 		in.Violations = append(in.Violations, o.Violations...)

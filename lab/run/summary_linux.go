@@ -154,6 +154,7 @@ func summarise(in *report.Input, parts []measured) {
 			in.Invalid = append(in.Invalid, fmt.Sprintf("machine %d: %s", i, reason))
 		}
 	}
+	describeDisks(in.Lab, parts)
 	in.Series = series(parts)
 }
 

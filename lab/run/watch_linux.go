@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"keyroute.example/keyroute/lab/audit"
+	"keyroute.example/keyroute/lab/disk"
 	"keyroute.example/keyroute/lab/metrics"
 	"keyroute.example/keyroute/lab/netem"
 	"keyroute.example/keyroute/lab/workload"
@@ -40,6 +41,7 @@ type sample struct {
 	Busy, All float64 // seconds of all the machine's cores
 	Asleep    int
 	Footprint footprint
+	Disks     map[int]disk.Work // by device
 }
 
 // account is what is known of one node.
@@ -149,6 +151,7 @@ func (w *watch) sampleProcess(n *Node) {
 
 func (w *watch) sample(at time.Duration) {
 	s := sample{At: at, Net: w.Net.Stats(), CPU: map[workload.Role]float64{}, Asleep: len(w.InState(Asleep)), Footprint: w.diskUse(at)}
+	s.Disks = w.diskWork()
 	for _, n := range w.Nodes {
 		w.sampleProcess(n)
 		w.account(n, func(a *account) {

@@ -17,12 +17,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"keyroute.example/keyroute/lab/disk"
 	"keyroute.example/keyroute/lab/witness"
 )
 
 const (
-	// ext4Shutdown is EXT4_IOC_SHUTDOWN, and noLogFlush its flag to write nothing more.
-	ext4Shutdown, noLogFlush = 0x8004587d, 2
 	// A frozen file system would outlive a killed lab. So a process in a session of its own thaws it when its input closes.
 	stallScript = `fsfreeze -f "$1" && echo && { read -r _; fsfreeze -u "$1"; }`
 )
@@ -73,11 +72,7 @@ func (d *realDisk) do(a witness.Action) error {
 	case witness.Unstall:
 		return d.thaw()
 	case witness.Break:
-		root, err := os.Open(d.Dir)
-		if err != nil {
-			return err
-		}
-		return errors.Join(unix.IoctlSetPointerInt(int(root.Fd()), ext4Shutdown, noLogFlush), root.Close())
+		return disk.Halt(d.Dir)
 	case witness.ReadOnly:
 		device, err := tool("findmnt", "--noheadings", "--output=SOURCE", "--types=ext4", "--mountpoint", d.Dir)
 		if err != nil {

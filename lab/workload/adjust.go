@@ -15,6 +15,8 @@ type Options struct {
 	Duration time.Duration // of measurement; faults and windows keep their relative places
 	ReadRate float64       // multiplies the rates of the read streams
 	NoFaults bool
+	// FullStore says that the run begins with a full store's index. Without it, nothing is planted.
+	FullStore bool
 }
 
 const (
@@ -49,6 +51,11 @@ func (w *Workload) Adjust(o Options) (*Workload, error) {
 	if o.Duration != 0 {
 		c.stretch(Seconds(o.Duration.Seconds()))
 	}
+	if !o.FullStore {
+		for i := range c.Datasets {
+			c.Datasets[i].Planted = 0
+		}
+	}
 	for i, s := range c.Streams {
 		if !s.Op.Writes() {
 			c.Streams[i].RPS *= cmp.Or(o.ReadRate, 1)
@@ -75,7 +82,7 @@ func (w *Workload) scale(f float64) {
 		if share := float64(d.Objects) * f; share > 0 && share < 1 {
 			w.shorten(d, share)
 		}
-		d.Objects = scaled(d.Objects, f)
+		d.Objects, d.Planted = scaled(d.Objects, f), scaled(d.Planted, f)
 		if d.Buckets != Private {
 			d.Buckets = Buckets(scaled(int(d.Buckets), f))
 		}

@@ -15,6 +15,7 @@ type Bucket struct {
 	Owner   int // the only gateway that uses it, or None
 	Creator int // the gateway that creates it
 	Absent  int // a key in it that is never written
+	Planted int // how many objects it has before the first start; PlantedName names them
 	// GuestName is what other members than the creator call it. It is set once they have accepted the bucket.
 	GuestName string
 }
@@ -104,6 +105,7 @@ func (p *Plan) planData() {
 		}
 		for n := range count {
 			b := Bucket{Name: fmt.Sprintf("%s-%d-%d", Marker, i, n), Dataset: i, Owner: None, Creator: gateways[n%len(gateways)]}
+			b.Planted = d.Planted / count
 			if d.Buckets == Private {
 				b.Owner = b.Creator
 			}

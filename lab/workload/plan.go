@@ -27,7 +27,8 @@ type Plan struct {
 	Requests []Request // by time
 	Events   []Event   // by time
 
-	naps map[int][]nap // by gateway
+	naps      map[int][]nap // by gateway
+	roomPerGB float64
 }
 
 // Home is one line and one NAT.
@@ -80,6 +81,7 @@ func NewPlan(w *Workload) (*Plan, error) {
 		return nil, err
 	}
 	p.planEvents()
+	p.planRoom()
 	return p, nil
 }
 

@@ -115,6 +115,8 @@ type Dataset struct {
 	Buckets Buckets `json:"buckets"`
 	Objects int     `json:"objects"`
 	Size    Size    `json:"size"`
+	// Planted is how many more objects its buckets have in a full store. They are listed, and never read.
+	Planted int `json:"planted,omitempty"`
 }
 
 // Op is a kind of request.

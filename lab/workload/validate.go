@@ -150,6 +150,7 @@ func (w *Workload) checkDatasets(p *problems) (names []string) {
 			p.between(at+"buckets", float64(d.Buckets), 1, 100_000)
 		}
 		p.between(at+"objects", float64(d.Objects), 0, maxObjects)
+		p.between(at+"planted", float64(d.Planted), 0, maxObjects)
 		s := d.Size
 		p.need(0 <= s.Min && s.Min <= s.Median && s.Median <= s.Max && s.Max <= maxSize, at+"size", "needs 0 <= min <= median <= max <= 1 TiB")
 		p.between(at+"size.sigma", s.Sigma, 0, 10)

@@ -1,0 +1,64 @@
+package disk
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/safefile"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestCacheAndPower(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("mounting needs root")
+	}
+	const length = 100 << 12
+	dir := filepath.Join(t.TempDir(), "disk")
+	must(t, os.Mkdir(dir, 0o700))
+	d, err := Mount(t.Context(), dir, Laptop)
+	must(t, err)
+	defer d.Close()
+	must(t, os.Mkdir(dir+"/index", 0o700))
+	for _, name := range []string{"/block", "/index/file"} {
+		must(t, safefile.Write(dir+name, make([]byte, length), 0o600))
+	}
+	d.SetSlow(true)
+	read := func(name string) Work {
+		before := d.Work()
+		_, err := os.ReadFile(dir + name)
+		must(t, err)
+		return d.Work().Since(before)
+	}
+
+	d.Forget("index", time.Now().Add(-time.Minute))
+	if w := read("/block"); w.Read > 0 {
+		t.Errorf("a file that was just written came from the disk: %+v", w)
+	}
+	d.Forget("index", time.Now())
+	if w := read("/index/file"); w.Read > 0 {
+		t.Errorf("a file that was to be kept came from the disk: %+v", w)
+	}
+	began := time.Now()
+	w := read("/block")
+	if took := time.Since(began); w.Read < length || w.Seeks == 0 || took < Laptop.Seek {
+		t.Errorf("a forgotten file came in %v, with %+v", took, w)
+	}
+
+	must(t, os.WriteFile(dir+"/unsynced", []byte("lost"), 0o600))
+	must(t, d.CutPower())
+	if data, err := os.ReadFile(dir + "/unsynced"); len(data) > 0 || err != nil && !errors.Is(err, os.ErrNotExist) {
+		t.Errorf("what was never synced outlasted a power cut: %q, %v", data, err)
+	}
+	if w := read("/index/file"); w.Read < length {
+		t.Errorf("the cache outlasted a power cut: %+v", w)
+	}
+}

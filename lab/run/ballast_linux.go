@@ -1,0 +1,71 @@
+package run
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os/exec"
+	"strings"
+	"syscall"
+
+	"keyroute.example/keyroute/lab/ballast"
+	"keyroute.example/keyroute/lab/workload"
+)
+
+// plant gives this machine's laptops their share of a full store's index.
+func (k keyroute) plant(ctx context.Context) error {
+	order, err := json.Marshal(k.ballastOrder())
+	if err != nil {
+		return err
+	}
+	var complaint strings.Builder
+	cmd := exec.CommandContext(ctx, k.opts.Planter, "plant") //nolint:gosec // a build of the lab
+	cmd.Stdin, cmd.Stderr = bytes.NewReader(order), &complaint
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	out, err := cmd.Output()
+	if err == nil {
+		err = json.Unmarshal(out, &k.planted)
+	}
+	if err != nil {
+		return fmt.Errorf("%s plant: %w\n%.2000s", k.opts.Planter, err, complaint.String())
+	}
+	p := k.planted
+	k.Logf("planted %d records in %d buckets and %d partitions, the largest bucket with %d; %d copies are here",
+		p.Records, p.Buckets, p.Partitions, p.Largest, p.Copies)
+	return nil
+}
+
+func (k keyroute) ballastOrder() ballast.Order {
+	p := k.Plan
+	order := ballast.Order{Seed: p.Secret("ballast"), Records: k.opts.Records * len(p.Laptops)}
+	writer := func(device int) ballast.Writer {
+		return ballast.Writer{Member: p.Secret("member", k.memberOf(device)), Device: k.DeviceSeed(device)}
+	}
+	for _, device := range p.Laptops {
+		laptop := ballast.Laptop{Seed: k.DeviceSeed(device)}
+		if n := k.byDevice[device]; n != nil {
+			laptop.Dir = n.Dir
+		}
+		order.Laptops = append(order.Laptops, laptop)
+		// The homes' keepers have no gateway, so their buckets take nothing from the quotas that the workload uses.
+		order.Owners = append(order.Owners, writer(device))
+	}
+	for _, b := range p.Buckets {
+		order.Used = append(order.Used, ballast.Bucket{Owner: writer(b.Creator), Name: b.Name, Records: b.Planted})
+		order.Records = max(order.Records-b.Planted, 0)
+	}
+	return order
+}
+
+// memberOf names the member who owns a device.
+func (k keyroute) memberOf(device int) string {
+	d := k.Plan.Devices[device]
+	switch {
+	case d.Role == workload.Laptop:
+		return "m-" + k.Plan.Homes[d.Home].Name
+	case k.opts.Members:
+		return "m-" + d.Name
+	}
+	return soleUser
+}
