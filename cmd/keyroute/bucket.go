@@ -22,9 +22,11 @@ type bucketAccessCmd struct {
 	Bucket string `arg:"" help:"One of your buckets."`
 }
 
-// bucket also takes the name as S3 clients write it.
-func (c *bucketAccessCmd) bucket() string {
-	return strings.TrimSuffix(strings.TrimPrefix(c.Bucket, "s3://"), "/")
+func (c *bucketAccessCmd) bucket() string { return bucketName(c.Bucket) }
+
+// bucketName also takes the name as S3 clients write it.
+func bucketName(typed string) string {
+	return strings.TrimSuffix(strings.TrimPrefix(typed, "s3://"), "/")
 }
 
 func (c *bucketAccessCmd) Run(ctx context.Context) error {

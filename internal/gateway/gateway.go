@@ -20,6 +20,7 @@ import (
 	"keyroute.example/keyroute/internal/gateway/port"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
@@ -51,6 +52,7 @@ type Gateway struct {
 	URL     string
 	Objects *object.Gateway
 	Blocks  block.Blocks
+	Rescue  *rescue.Service
 
 	listeners []net.Listener
 	serve     func(context.Context, net.Listener) error
@@ -79,9 +81,12 @@ func Open(cfg Config) (*Gateway, error) {
 		Generation:   time.Duration(cfg.Settings.Timers.Generation),
 		UploadExpiry: time.Duration(cfg.Settings.Timers.UploadExpiry), Now: cfg.Now, Log: cfg.Log,
 	})
+	g.Rescue = rescue.New(rescue.Config{
+		Dir: filepath.Join(cfg.Dir, "found"), Objects: g.Objects, Endpoint: cfg.Endpoint, Roster: cfg.Roster,
+	})
 	keys := config.S3KeyLookup(cfg.Dir, func(err error) { cfg.Log.Error("cannot read the S3 keys", "error", err) })
 	handler := s3.New(s3.Config{
-		Store: g.Objects, Keys: keys, RefusedLinks: config.RefusedLinksIn(cfg.Dir), Spool: spool.In(filepath.Join(cfg.Dir, "waiting")),
+		Store: g.Rescue.Store(), Keys: keys, RefusedLinks: config.RefusedLinksIn(cfg.Dir), Spool: spool.In(filepath.Join(cfg.Dir, "waiting")),
 		ShutOut: cfg.ShutOut, Now: cfg.Now, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	g.serve = func(ctx context.Context, on net.Listener) error { return s3.Serve(ctx, on, handler, secure) }
@@ -114,6 +119,7 @@ func endpointOf(listening net.Addr) string {
 
 // Run serves until ctx ends.
 func (g *Gateway) Run(ctx context.Context) error {
+	defer g.Rescue.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, listener := range g.listeners {
 		group.Go(func() error { return g.serve(ctx, listener) })

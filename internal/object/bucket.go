@@ -57,6 +57,8 @@ type found struct {
 	// or a guest's record that does not open. The guest could have deleted the name anyway. As an error, such a record
 	// would stop every listing, and nobody could overwrite it.
 	void bool
+	// loose marks a version that no quorum has named.
+	loose bool
 	// early is the first block, if Open has begun to fetch it.
 	early *earlyFetch
 }

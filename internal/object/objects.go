@@ -58,7 +58,7 @@ func (g *Gateway) Copy(ctx context.Context, source Object, bucket, key string, a
 		return Summary{}, err
 	}
 	from := source.stored
-	if from.bucket.id != b.id {
+	if from.bucket.id != b.id || from.loose {
 		body, stop := source.body(ctx, 0, source.Size)
 		defer stop()
 		// Its read may be refused. If its write could be too, it might use up a client's attempts.

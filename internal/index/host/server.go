@@ -14,6 +14,7 @@ import (
 	"keyroute.example/keyroute/internal/index/chains"
 	"keyroute.example/keyroute/internal/index/copies"
 	"keyroute.example/keyroute/internal/index/fence"
+	"keyroute.example/keyroute/internal/index/found"
 	"keyroute.example/keyroute/internal/index/listings"
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/moves"
@@ -80,6 +81,7 @@ func New(config Config) (*Server, error) {
 	s.fence.Serve(s.verifier, s.mover.LookAt)
 	s.handleGateways()
 	s.handleUsage()
+	found.Serve(s.Endpoint, s.Roster, s.Store)
 	wire.Vouch.Handle(s.Endpoint, s.vouch)
 	s.listings = s.handleListings()
 	promauto.With(h.Metrics).NewGaugeFunc(prometheus.GaugeOpts{

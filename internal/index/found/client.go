@@ -1,0 +1,179 @@
+package found
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+const (
+	// parallelCalls lets a search of 600 laptops, a third of them silent, finish in well under a minute.
+	parallelCalls = 64
+	// maxShelves bounds what one laptop can claim to have of one member's.
+	maxShelves = 100 * pageLength
+)
+
+var errMalformed = errors.New("the laptop's answer is malformed")
+
+// Client asks laptops for the records of its device's member.
+type Client struct {
+	Endpoint rpc.Endpoint
+	Roster   roster.Source
+}
+
+// Copy is a shelf, and the laptop that has it.
+type Copy struct {
+	Shelf
+	Laptop roster.Device
+}
+
+// Search is what the laptops say that they have.
+type Search struct {
+	Copies []Copy
+	Silent []roster.Device // admitted laptops that gave no answer; most removed ones never do
+}
+
+// Search asks every laptop, removed ones too.
+func (c Client) Search(ctx context.Context) (Search, error) {
+	view := c.Roster.Current()
+	laptops := slices.Concat(view.Hosts(), view.Removed())
+	shelves, failures := make([][]Shelf, len(laptops)), make([]error, len(laptops))
+	var calls errgroup.Group
+	calls.SetLimit(parallelCalls)
+	for i, laptop := range laptops {
+		calls.Go(func() error {
+			shelves[i], failures[i] = c.shelves(ctx, laptop)
+			return ctx.Err()
+		})
+	}
+	if err := calls.Wait(); err != nil {
+		return Search{}, err
+	}
+	var search Search
+	for i, laptop := range laptops {
+		if failures[i] != nil && i < len(view.Hosts()) {
+			search.Silent = append(search.Silent, laptop)
+		}
+		for _, shelf := range shelves[i] {
+			search.Copies = append(search.Copies, Copy{Shelf: shelf, Laptop: laptop})
+		}
+	}
+	return search, nil
+}
+
+func (c Client) shelves(ctx context.Context, laptop roster.Device) (shelves []Shelf, _ error) {
+	next := &place{}
+	for range maxShelves / pageLength {
+		reply, err := shelvesCall.Call(ctx, c.Endpoint, rpc.Call{To: laptop.Key, Class: pace.Live}, *next)
+		if err != nil {
+			return shelves, err
+		}
+		shelves, next = append(shelves, reply.Shelves...), reply.Next
+		if next == nil {
+			return shelves, nil
+		}
+	}
+	return shelves, errMalformed
+}
+
+// Page is part of a copy.
+type Page struct {
+	Known []Version     // that the reader has already
+	Items []record.Item // the others, verified
+}
+
+// Read passes a copy to take, a page at a time. It fetches only the records for which has reports false.
+func (c Client) Read(ctx context.Context, from Copy, has func(Version) bool, take func(Page) error) error {
+	call := rpc.Call{To: from.Laptop.Key, Class: pace.Live, Punch: true}
+	for request := (listRequest{Shelf: from.Shelf}); ; {
+		listed, err := listCall.Call(ctx, c.Endpoint, call, request)
+		if err != nil {
+			return err
+		}
+		if !listed.follows(request.From) {
+			return errMalformed
+		}
+		var known []Version
+		var lacking []record.Name
+		for _, v := range listed.Versions {
+			if has(v) {
+				known = append(known, v)
+			} else {
+				lacking = append(lacking, v.Name)
+			}
+		}
+		if err := take(Page{Known: known}); err != nil {
+			return err
+		}
+		fetched, err := c.fetch(ctx, call, fetchRequest{Shelf: from.Shelf, Names: lacking}, take)
+		if err != nil || listed.Next == nil {
+			return err
+		}
+		// Each page must bring a signed record, or a laptop could list names that it has made up for ever.
+		if len(known)+fetched == 0 {
+			return errMalformed
+		}
+		request.From = *listed.Next
+	}
+}
+
+// follows reports whether the page's names rise, from the given one to the next page's.
+func (r listReply) follows(from record.Name) bool {
+	last := from[:]
+	for i, v := range r.Versions {
+		order := bytes.Compare(v.Name[:], last)
+		if order < 0 || order == 0 && i > 0 {
+			return false
+		}
+		last = v.Name[:]
+	}
+	return r.Next == nil || bytes.Compare(r.Next[:], last) > 0
+}
+
+// fetch returns how many records it has passed on.
+func (c Client) fetch(ctx context.Context, call rpc.Call, q fetchRequest, take func(Page) error) (n int, _ error) {
+	for len(q.Names) > 0 {
+		bodies, err := fetchCall.Call(ctx, c.Endpoint, call, q)
+		if err != nil {
+			return n, err
+		}
+		if len(bodies) == 0 || len(bodies) > len(q.Names) {
+			return n, errMalformed
+		}
+		items, forged := verified(q, bodies)
+		if err := errors.Join(take(Page{Items: items}), forged); err != nil {
+			return n, err
+		}
+		n, q.Names = n+len(items), q.Names[len(bodies):]
+	}
+	return n, nil
+}
+
+// verified returns the records that the owner, or a member with the owner's permit, has signed under the names asked
+// for. The error is about the others.
+func verified(q fetchRequest, bodies [][]byte) (items []record.Item, forged error) {
+	id := q.Shelf.Bucket.ID()
+	for i, body := range bodies {
+		if len(body) == 0 {
+			continue
+		}
+		signed, _ := record.Decode(body) // Verify says what is wrong with it
+		key := record.Key{Bucket: id, Name: q.Names[i]}
+		item := record.Item{Key: key, Stamp: signed.Record.Entry.Stamp, Body: body}
+		if _, err := record.Verify(item); err != nil {
+			forged = fmt.Errorf("the laptop has sent a false record: %w", err)
+			continue
+		}
+		items = append(items, item)
+	}
+	return items, forged
+}

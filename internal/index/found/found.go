@@ -1,0 +1,82 @@
+// Package found lets a member read whatever single laptops have of their buckets: a seat's copy, a former seat's, or
+// records that were set aside. It takes no quorum, so it works while a partition is stuck.
+//
+// A found record is one that somebody signed. It may be outdated, or of a write that failed. So nothing here writes
+// to the index, and no answer about a live bucket rests on it.
+package found
+
+import (
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/rpc"
+)
+
+const (
+	// pageLength is how many versions, or shelves, one reply lists.
+	pageLength = 1000
+	// fetchBudget is the size at which a reply takes no further record.
+	fetchBudget = 256 << 10
+)
+
+// The calls. Each is answered only to a device of the bucket's owner.
+var (
+	shelvesCall = rpc.Typed[place, shelvesReply]{Method: rpc.Method{
+		ID: 166, Name: "found.shelves", Access: rpc.Members, ReadOnly: true, MaxReply: 256 << 10,
+	}}
+	listCall = rpc.Typed[listRequest, listReply]{Method: rpc.Method{
+		ID: 167, Name: "found.list", Access: rpc.Members, ReadOnly: true, MaxReply: 128 << 10,
+	}}
+	fetchCall = rpc.Typed[fetchRequest, [][]byte]{Method: rpc.Method{
+		ID: 168, Name: "found.fetch", Access: rpc.Members, ReadOnly: true, MaxReply: 2 * record.MaxSize,
+	}}
+)
+
+// Shelf is one of the places in which a laptop has records of a bucket.
+type Shelf struct {
+	Bucket record.Bucket `cbor:"1,keyasint"`
+	Number uint16        `cbor:"2,keyasint"` // in the laptop's store
+	Sum    record.Sum    `cbor:"3,keyasint"`
+}
+
+// Aside reports whether the shelf has records that the laptop set aside, because the seats lacked them. The other
+// kind is its copy of the partition.
+func (s Shelf) Aside() bool { return s.Number >= record.Partitions }
+
+// Version tells one signed record from every other.
+type Version struct {
+	_     struct{} `cbor:",toarray"`
+	Name  record.Name
+	Stamp record.Stamp
+	Print record.Print // a revoked device can sign a second record under a stamp that is in use
+}
+
+// VersionOf names an item.
+func VersionOf(item record.Item) Version {
+	return Version{Name: item.Key.Name, Stamp: item.Stamp, Print: record.PrintOf(item.Body)}
+}
+
+// place is where a listing of shelves goes on.
+type place struct {
+	Number uint16          `cbor:"1,keyasint,omitzero"`
+	Bucket record.BucketID `cbor:"2,keyasint,omitzero"`
+}
+
+type shelvesReply struct {
+	Shelves []Shelf `cbor:"1,keyasint,omitempty"`
+	Next    *place  `cbor:"2,keyasint,omitempty"`
+}
+
+type listRequest struct {
+	Shelf Shelf       `cbor:"1,keyasint"`
+	From  record.Name `cbor:"2,keyasint,omitzero"`
+}
+
+type listReply struct {
+	Versions []Version    `cbor:"1,keyasint,omitempty"`
+	Next     *record.Name `cbor:"2,keyasint,omitempty"`
+}
+
+// fetchRequest is answered with the bodies under the first of its names. One that has gone meanwhile is empty.
+type fetchRequest struct {
+	Shelf Shelf         `cbor:"1,keyasint"`
+	Names []record.Name `cbor:"2,keyasint"`
+}

@@ -1,0 +1,121 @@
+package found
+
+import (
+	"bytes"
+	"context"
+
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// Serve answers owners from a laptop's store, whatever the state of its partitions.
+func Serve(endpoint rpc.Endpoint, members roster.Source, held *store.Store) {
+	s := &server{roster: members, store: held}
+	shelvesCall.Handle(endpoint, s.shelves)
+	listCall.Handle(endpoint, s.list)
+	fetchCall.Handle(endpoint, s.fetch)
+}
+
+type server struct {
+	roster roster.Source
+	store  *store.Store
+}
+
+// memberOf is the member for whom a device may ask. A donated laptop has none of its keeper's rights.
+func (s *server) memberOf(key identity.Key) (identity.Key, error) {
+	device, admitted := s.roster.Current().Device(key)
+	if !admitted || device.IsHost() {
+		return identity.Key{}, rpc.ErrDenied
+	}
+	return device.Member, nil
+}
+
+func (s *server) shelves(_ context.Context, from identity.Key, start place) (reply shelvesReply, err error) {
+	member, err := s.memberOf(from)
+	if err != nil {
+		return reply, err
+	}
+	for _, number := range s.store.Stocked() {
+		if number < start.Number {
+			continue
+		}
+		if number > start.Number {
+			start = place{Number: number}
+		}
+		err := s.store.View(number, func(tx *store.Tx) error {
+			reply.add(tx, start, member)
+			return nil
+		})
+		if err != nil || reply.Next != nil {
+			return reply, err
+		}
+	}
+	return reply, nil
+}
+
+// add lists the member's buckets under one of the store's numbers.
+func (r *shelvesReply) add(tx *store.Tx, start place, member identity.Key) {
+	for held := range tx.Buckets(start.Bucket) {
+		if len(r.Shelves) == pageLength {
+			r.Next = &place{Number: start.Number, Bucket: held.Range.Bucket}
+			return
+		}
+		bucket := bucketOf(tx, held.Range)
+		if bucket.Owner == member && bucket.ID() == held.Range.Bucket {
+			r.Shelves = append(r.Shelves, Shelf{Bucket: bucket, Number: start.Number, Sum: held.Sum})
+		}
+	}
+}
+
+// bucketOf reads a bucket's owner and salt off its first record. They are zero for the seats' own notes.
+func bucketOf(tx *store.Tx, all record.Range) record.Bucket {
+	for item := range tx.Items(all) {
+		signed, _ := record.Decode(item.Body) // a note has no body
+		return record.Bucket{Owner: signed.Owner(), Salt: signed.Salt}
+	}
+	return record.Bucket{}
+}
+
+// view reads a shelf for the owner of its bucket. A guest may not ask: with no quorum, nobody can tell whether
+// their grant still holds.
+func (s *server) view(from identity.Key, shelf Shelf, read func(*store.Tx, record.BucketID)) error {
+	member, err := s.memberOf(from)
+	if err != nil || member != shelf.Bucket.Owner {
+		return rpc.ErrDenied
+	}
+	return s.store.View(shelf.Number, func(tx *store.Tx) error {
+		read(tx, shelf.Bucket.ID())
+		return nil
+	})
+}
+
+func (s *server) list(_ context.Context, from identity.Key, q listRequest) (reply listReply, err error) {
+	err = s.view(from, q.Shelf, func(tx *store.Tx, id record.BucketID) {
+		for item := range tx.Items(record.Range{Bucket: id, First: q.From}) {
+			if len(reply.Versions) == pageLength {
+				reply.Next = &item.Key.Name
+				return
+			}
+			reply.Versions = append(reply.Versions, VersionOf(item))
+		}
+	})
+	return reply, err
+}
+
+func (s *server) fetch(_ context.Context, from identity.Key, q fetchRequest) (bodies [][]byte, err error) {
+	err = s.view(from, q.Shelf, func(tx *store.Tx, id record.BucketID) {
+		size := 0
+		for _, name := range q.Names {
+			body := tx.Get(record.Key{Bucket: id, Name: name}).Body
+			bodies = append(bodies, bytes.Clone(body))
+			size += len(body)
+			if size >= fetchBudget {
+				return
+			}
+		}
+	})
+	return bodies, err
+}

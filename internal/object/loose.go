@@ -1,0 +1,13 @@
+package object
+
+import (
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
+)
+
+// Loose makes an Object of a version that no quorum has named, as package rescue finds them. Nothing need keep its
+// blocks alive, so a Copy of it moves the bytes.
+func (g *Gateway) Loose(in index.Bucket, key string, c format.Content) Object {
+	f := &found{Content: c, bucket: &bucket{g: g, id: in}, loose: true}
+	return f.object(key)
+}

@@ -1,0 +1,224 @@
+package rescue
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"go.etcd.io/bbolt"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/found"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/seal"
+)
+
+const (
+	// batchBytes bounds the records that are in memory at once.
+	batchBytes = 1 << 20
+	lockWait   = 5 * time.Second
+)
+
+// The tables of a file.
+var (
+	aboutTable   = []byte("about")   // aboutKey -> about
+	recordsTable = []byte("records") // name, stamp, print -> kept
+
+	aboutKey = []byte("about")
+)
+
+// file has every record of one bucket that this device has found. Laptops may be on at different times, so each
+// gathering adds to it. All of it can be gathered again while those laptops last.
+type file struct {
+	db     *bbolt.DB
+	bucket index.Bucket
+	keys   *seal.Bucket
+}
+
+// about is what a file says of itself.
+type about struct {
+	Bucket index.Bucket    `cbor:"1,keyasint"`
+	Name   string          `cbor:"2,keyasint,omitempty"` // as it is shown
+	Homes  []roster.HomeID `cbor:"3,keyasint,omitempty"` // that have shown a copy of the partition with the bucket
+	Views  uint64          `cbor:"4,keyasint,omitempty"` // the number of the tables that are shown
+}
+
+// kept is one record in a file.
+type kept struct {
+	_     struct{} `cbor:",toarray"`
+	Body  []byte
+	Homes []roster.HomeID // whose copies of the partition have it; no more than witnesses
+}
+
+// tagOf is short for a bucket, in the names of its file and its views.
+func tagOf(bucket index.Bucket) string {
+	id := bucket.ID()
+	return hex.EncodeToString(id[:4])
+}
+
+func keyOf(v found.Version) []byte {
+	key := binary.BigEndian.AppendUint64(v.Name[:], v.Stamp.Counter)
+	key = binary.BigEndian.AppendUint64(key, v.Stamp.Tie)
+	return append(key, v.Print[:]...)
+}
+
+// openFile starts the file for the bucket, unless it has been started or that is nil.
+func openFile(path string, member seal.Member, bucket *index.Bucket) (*file, error) {
+	db, err := bbolt.Open(path, 0o600, &bbolt.Options{Timeout: lockWait, FreelistType: bbolt.FreelistMapType})
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w. If it is damaged, `keyroute rescue forget` removes it", path, err)
+	}
+	var a about
+	err = db.Update(func(tx *bbolt.Tx) (err error) {
+		if tx.Bucket(aboutTable) == nil {
+			if bucket == nil {
+				return os.ErrNotExist
+			}
+			if err := start(tx, *bucket); err != nil {
+				return err
+			}
+		}
+		a, err = aboutIn(tx)
+		return err
+	})
+	if err != nil {
+		return nil, errors.Join(err, db.Close())
+	}
+	return &file{db: db, bucket: a.Bucket, keys: member.Own(a.Bucket.Salt)}, nil
+}
+
+func start(tx *bbolt.Tx, bucket index.Bucket) error {
+	for _, table := range [][]byte{aboutTable, recordsTable} {
+		if _, err := tx.CreateBucket(table); err != nil {
+			return err
+		}
+	}
+	return about{Bucket: bucket}.put(tx)
+}
+
+func aboutIn(tx *bbolt.Tx) (a about, err error) {
+	err = codec.Unmarshal(tx.Bucket(aboutTable).Get(aboutKey), &a)
+	return a, err
+}
+
+func (a about) put(tx *bbolt.Tx) error { return tx.Bucket(aboutTable).Put(aboutKey, codec.Marshal(a)) }
+
+func (f *file) about() (a about, err error) {
+	err = f.db.View(func(tx *bbolt.Tx) (err error) {
+		a, err = aboutIn(tx)
+		return err
+	})
+	return a, err
+}
+
+func (f *file) has(v found.Version) (has bool) {
+	_ = f.db.View(func(tx *bbolt.Tx) error { // if the file is closed, add says so
+		has = tx.Bucket(recordsTable).Get(keyOf(v)) != nil
+		return nil
+	})
+	return has
+}
+
+// add keeps a page of a copy.
+func (f *file) add(from found.Copy, page found.Page) error {
+	if len(page.Known)+len(page.Items) == 0 {
+		return nil
+	}
+	// What a laptop has set aside the seats lacked, so that is no witness that it was ever written.
+	witnessed := func(homes []roster.HomeID) []roster.HomeID {
+		if from.Aside() || len(homes) == witnesses || slices.Contains(homes, from.Laptop.Home) {
+			return homes
+		}
+		return append(homes, from.Laptop.Home)
+	}
+	return f.db.Update(func(tx *bbolt.Tx) error {
+		records := tx.Bucket(recordsTable)
+		keep := func(v found.Version, body []byte) error {
+			k, stored := kept{Body: body}, records.Get(keyOf(v))
+			if stored != nil {
+				if err := codec.Unmarshal(stored, &k); err != nil {
+					return err
+				}
+			}
+			homes := witnessed(k.Homes)
+			if stored != nil && len(homes) == len(k.Homes) {
+				return nil
+			}
+			return records.Put(keyOf(v), codec.Marshal(kept{Body: k.Body, Homes: homes}))
+		}
+		a, err := aboutIn(tx)
+		for _, v := range page.Known {
+			err = errors.Join(err, keep(v, nil))
+		}
+		for _, item := range page.Items {
+			err = errors.Join(err, keep(found.VersionOf(item), item.Body))
+		}
+		a.Homes = witnessed(a.Homes)
+		return errors.Join(err, a.put(tx))
+	})
+}
+
+// version is a record that has been read from a file.
+type version struct {
+	record.Signed
+	item  record.Item
+	homes int
+}
+
+func (v version) key() []byte { return keyOf(found.VersionOf(v.item)) }
+
+func (f *file) decode(stored []byte) (v version, err error) {
+	var k kept
+	if err := codec.Unmarshal(bytes.Clone(stored), &k); err != nil {
+		return v, err
+	}
+	v.Signed, err = record.Decode(k.Body) // it was verified when it was added
+	entry := v.Record.Entry
+	v.item = record.Item{Key: record.Key{Bucket: f.bucket.ID(), Name: entry.Name}, Stamp: entry.Stamp, Body: k.Body}
+	v.homes = len(k.Homes)
+	return v, err
+}
+
+// walk passes visit the versions of each name, the highest first, for a batch of names at a time. The policy's come
+// before all others. No transaction is open meanwhile, so visit may write to the file.
+func (f *file) walk(visit func(names [][]version) error) error {
+	for from := []byte{}; from != nil; {
+		var names [][]version
+		err := f.db.View(func(tx *bbolt.Tx) (err error) {
+			names, from, err = f.batch(tx.Bucket(recordsTable).Cursor(), from)
+			return err
+		})
+		if err == nil {
+			err = visit(names)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// batch also returns the key at which the next one starts, or nil.
+func (f *file) batch(c *bbolt.Cursor, from []byte) (names [][]version, next []byte, err error) {
+	key, value := c.Seek(from)
+	for size := 0; key != nil && size < batchBytes; {
+		var versions []version
+		for name := key[:len(index.Name{})]; bytes.HasPrefix(key, name); key, value = c.Next() {
+			v, err := f.decode(value)
+			if err != nil {
+				return nil, nil, err
+			}
+			versions, size = append(versions, v), size+len(value)
+		}
+		slices.Reverse(versions)
+		names = append(names, versions)
+	}
+	return names, bytes.Clone(key), nil
+}

@@ -1,0 +1,154 @@
+package rescue
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"go.etcd.io/bbolt"
+	bolterrors "go.etcd.io/bbolt/errors"
+
+	"keyroute.example/keyroute/internal/object/format"
+)
+
+// A file is shown as two buckets, whose names have one of these words. Each has a table, from its keys to the keys
+// of recordsTable.
+const (
+	newestView = "found"
+	othersView = "other"
+
+	maxBucketName = 63
+)
+
+// Tally counts what was found of a bucket.
+type Tally struct {
+	Objects int64     `json:"objects"`
+	Bytes   int64     `json:"bytes"`
+	Latest  time.Time `json:"latest,omitzero"` // the date of the latest write or deletion
+	Older   int64     `json:"older"`           // versions that were replaced or deleted
+	// Apart counts versions that a revoked device or a former guest may have forged, and that do not count.
+	Apart int64 `json:"apart"`
+	// Unconfirmed counts the objects and deletions of which the same is true, but which do count.
+	Unconfirmed int64 `json:"unconfirmed"`
+	Sealed      int64 `json:"sealed"` // records that this device's keys do not open
+}
+
+// viewName is at most maxBucketName long. It ends in part of the bucket's id, so it hides no bucket of the member's.
+func viewName(name, view, tag string) string {
+	suffix := "-" + view + "-" + tag
+	stem := name[:min(len(name), maxBucketName-len(suffix))]
+	return cmp.Or(strings.TrimRight(stem, "."), "unnamed") + suffix
+}
+
+func viewTable(view string, number uint64) []byte { return fmt.Append(nil, view, number) }
+
+// show makes the file's views anew. Clients see the earlier ones until both are whole.
+func (s *Service) show(ctx context.Context, f *file, withDoubted bool, report *Found) error {
+	j, err := s.judgeOf(f, withDoubted)
+	if err != nil {
+		return err
+	}
+	a, err := f.about()
+	if err != nil {
+		return err
+	}
+	a.Name, a.Views = cmp.Or(report.Name, a.Name), a.Views+1
+	report.Shown = viewName(a.Name, newestView, tagOf(f.bucket))
+	report.Others = viewName(a.Name, othersView, tagOf(f.bucket))
+	// An attempt that was cut off may have left tables under this number.
+	if err := f.db.Update(func(tx *bbolt.Tx) error { return dropViews(tx, a.Views) }); err != nil {
+		return err
+	}
+	err = f.walk(func(names [][]version) error {
+		err := f.db.Update(func(tx *bbolt.Tx) error { return j.fillViews(tx, a.Views, names, &report.Tally) })
+		return cmp.Or(err, ctx.Err())
+	})
+	if err != nil {
+		return err
+	}
+	return f.db.Update(func(tx *bbolt.Tx) error { return errors.Join(dropViews(tx, a.Views-1), a.put(tx)) })
+}
+
+func dropViews(tx *bbolt.Tx, number uint64) error {
+	for _, view := range []string{newestView, othersView} {
+		err := tx.DeleteBucket(viewTable(view, number))
+		if err != nil && !errors.Is(err, bolterrors.ErrBucketNotFound) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (j *judge) fillViews(tx *bbolt.Tx, number uint64, names [][]version, tally *Tally) error {
+	newest, err := tx.CreateBucketIfNotExists(viewTable(newestView, number))
+	if err != nil {
+		return err
+	}
+	others, err := tx.CreateBucketIfNotExists(viewTable(othersView, number))
+	if err != nil {
+		return err
+	}
+	for _, versions := range names {
+		all, sealed := j.open(versions)
+		tally.Sealed += int64(sealed)
+		chosen := false
+		for _, o := range all {
+			key, isObject := o.objectKey()
+			if !isObject {
+				break
+			}
+			isNewest := o.counts() && !chosen
+			chosen = chosen || isNewest
+			tally.add(o, isNewest)
+			switch {
+			case o.Deleted:
+			case isNewest:
+				err = newest.Put([]byte(key), o.key())
+			default:
+				err = others.Put([]byte(o.label(key)), o.key())
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (t *Tally) add(o opened, isNewest bool) {
+	if o.apart {
+		t.Apart++
+		return
+	}
+	if o.Summary.Time().After(t.Latest) {
+		t.Latest = o.Summary.Time()
+	}
+	if isNewest && o.unconfirmed {
+		t.Unconfirmed++
+	}
+	switch {
+	case o.Deleted:
+	case isNewest:
+		t.Objects++
+		t.Bytes += o.Summary.Size
+	default:
+		t.Older++
+	}
+}
+
+// label is the key under which a version that is not the newest is shown.
+func (o opened) label(key string) string {
+	prefix := "older/"
+	if o.apart {
+		prefix = "doubted/"
+	}
+	unique := o.key()
+	suffix := fmt.Sprintf("~%s~%x", o.Summary.Time().Format("2006-01-02T150405Z"), unique[len(unique)-16:][:6])
+	if room := format.MaxKey - len(prefix) - len(suffix); len(key) > room {
+		key = strings.ToValidUTF8(key[:room], "")
+	}
+	return prefix + key + suffix
+}
