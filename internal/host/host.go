@@ -51,17 +51,19 @@ type Host struct {
 	Index  *indexhost.Server
 	Repair *repair.Service
 
-	crowded   func() bool
-	indexSize *indexSize
+	gauge *gauge
 }
 
 // Open opens the stores and starts answering calls. Run closes them again.
 func Open(cfg Config) (*Host, error) {
 	self, _ := cfg.Roster.Current().Device(cfg.Secret.Key())
-	beside := newIndexSize(filepath.Join(cfg.Dir, "index"))
+	gauge := newGauge(cfg.Dir, func() int64 {
+		self, _ := cfg.Roster.Current().Device(cfg.Secret.Key())
+		return self.Capacity
+	})
 	held, err := store.Open(store.Config{
-		Dir: filepath.Join(cfg.Dir, "blocks"), Disks: filepath.Join(cfg.Dir, "disks"), RanBefore: beside.bytes.Load() > 0,
-		Capacity: usable(self), Beside: beside.bytes.Load, Log: cfg.Log,
+		Dir: filepath.Join(cfg.Dir, "blocks"), Disks: filepath.Join(cfg.Dir, "disks"), RanBefore: gauge.index.Load() > 0,
+		Capacity: usable(self), Beside: gauge.index.Load, Log: cfg.Log,
 	})
 	if err != nil {
 		return nil, err
@@ -71,11 +73,8 @@ func Open(cfg Config) (*Host, error) {
 		return nil, errors.Join(err, held.Close())
 	}
 	spares.Health().Follow(held.Health())
-	shelf := &spare.Shelf{Required: held, Spares: spares, Dir: cfg.Dir}
-	h := &Host{Store: held, Spares: spares, indexSize: beside, crowded: func() bool {
-		self, admitted := cfg.Roster.Current().Device(cfg.Secret.Key())
-		return admitted && held.Usage().Bytes+beside.bytes.Load() > (usable(self)+self.Capacity)/2
-	}}
+	shelf := &spare.Shelf{Required: held, Spares: spares}
+	h := &Host{Store: held, Spares: spares, gauge: gauge}
 	h.Index, err = indexhost.New(indexhost.Config{
 		Dir: filepath.Join(cfg.Dir, "index"), Memory: lineage.Memory(), Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret,
 		Generation: time.Duration(cfg.Settings.Timers.Generation), NoteRescues: cfg.NoteRescues, Log: cfg.Log, Metrics: cfg.Metrics,
@@ -105,8 +104,7 @@ func (h *Host) Run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	var repairing sync.WaitGroup
 	repairing.Go(func() { h.Repair.Run(ctx) })
-	repairing.Go(func() { h.watchSpace(ctx) })
-	go h.indexSize.watch(ctx) // not waited for, as it may hang with the disk
+	go h.watchSpace(ctx) // not waited for, as it may hang with the disk
 	repairing.Go(func() { clock.OnResume(ctx, h.Index.Woke) })
 	repairing.Go(func() { h.watchDisk(ctx) })
 	indexing, stop := context.WithCancel(context.WithoutCancel(ctx))

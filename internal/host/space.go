@@ -1,7 +1,11 @@
 package host
 
+// A host has two bounds: what it offers, and what its disk really has free. Under each, spare copies give way first,
+// then blocks are refused, then new records. What is left lets the index take deletions and changes of seats.
+
 import (
 	"context"
+	"math"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -9,50 +13,121 @@ import (
 
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/internal/wake"
 )
 
-// headroomShare is the part of a host's capacity that blocks leave for the index to grow into. A seat
-// cannot refuse to catch up, so the host gives up its seats once half of that is gone.
-const headroomShare = 100
-
-// spaceGap is how often a host looks at that. No home line brings half of the headroom so soon.
-const spaceGap = 10 * time.Second
-
-// measureGap is how often the index file is measured.
-const measureGap = time.Second
-
-// watchSpace tells the index when it must stop growing.
-func (h *Host) watchSpace(ctx context.Context) {
-	for wake.After(ctx, spaceGap) {
-		h.Index.SetCrowded(h.crowded())
-	}
-}
+const (
+	// headroomShare is the part of a host's capacity that blocks leave for the index to grow into. A seat
+	// cannot refuse to catch up, so the host gives up its seats once half of that is gone.
+	headroomShare = 100
+	// leastHeadroom leaves room for the node's other files, even on a tiny disk.
+	leastHeadroom = 4 << 20
+	// spaceGap is how often a host counts its blocks. No home line brings half of the headroom so soon.
+	spaceGap = 10 * time.Second
+	// measureGap is how often the disk and the index file are measured.
+	measureGap = time.Second
+	// unknownFree stands for the free space of a disk that does not tell it. Only the offer then bounds the host.
+	unknownFree = math.MaxInt64 / 4
+)
 
 // usable is what the blocks and the index file may take together before blocks are refused.
 func usable(host roster.Device) int64 { return host.Capacity - host.Capacity/headroomShare }
 
-// indexSize is the size of the index file. It is measured in the background, because the block store reads it
-// under a lock that every call needs, and a disk can hang.
-type indexSize struct {
-	path  string
-	bytes atomic.Int64
+// disks is one measurement of a host's room, in bytes.
+type disks struct {
+	offer                 int64
+	index, blocks, spares int64 // what each takes
+	free                  int64 // on the disk of the index and the spare copies
+	apart                 bool  // the blocks are on another disk
+	freeApart             int64 // on that one
 }
 
-func newIndexSize(dir string) *indexSize {
-	size := &indexSize{path: filepath.Join(dir, store.FileName)}
-	size.measure()
-	return size
+// allowance is what a host may still write.
+type allowance struct {
+	blocks  int64
+	spares  int64 // negative if they must give way
+	crowded bool  // the index must take no new records
 }
 
-func (s *indexSize) measure() {
-	if info, err := os.Stat(s.path); err == nil {
-		s.bytes.Store(info.Size())
+// headroom is for a disk on which the host could have so many bytes.
+func (d disks) headroom(bytes int64) int64 {
+	return max(min(d.offer, bytes)/headroomShare, leastHeadroom)
+}
+
+func (d disks) allowance() allowance {
+	// The index keeps room to double. Deleting every object adds a record for each, and mending writes a second file.
+	// Spare copies count as free, since they are deleted as soon as their room is needed.
+	left := d.free + d.spares - d.index
+	headroom := d.headroom(d.free + d.spares + d.blocks)
+	blocks := left - headroom
+	if d.apart {
+		blocks = d.freeApart - d.headroom(d.freeApart+d.blocks)
+	}
+	pastOffer := d.blocks+d.index > d.offer-d.offer/headroomShare/2
+	return allowance{
+		blocks:  max(blocks, 0),
+		spares:  left - d.spares - 2*headroom,
+		crowded: left < headroom/2 || d.offer > 0 && pastOffer,
 	}
 }
 
-func (s *indexSize) watch(ctx context.Context) {
-	for wake.After(ctx, measureGap) {
-		s.measure()
+// gauge measures the disks in the background. Its figures are read under a lock that every call needs, and a
+// disk can hang.
+type gauge struct {
+	dir   string
+	offer func() int64 // zero if the host is not admitted
+	index atomic.Int64 // the size of its file
+}
+
+func newGauge(dir string, offer func() int64) *gauge {
+	g := &gauge{dir: dir, offer: offer}
+	g.measureIndex()
+	return g
+}
+
+func (g *gauge) measureIndex() {
+	info, err := os.Stat(filepath.Join(g.dir, "index", store.FileName))
+	if err == nil {
+		g.index.Store(info.Size())
+	}
+}
+
+func freeSpace(dir string) int64 {
+	free, err := safefile.FreeSpace(dir)
+	if err != nil {
+		return unknownFree
+	}
+	return min(free, unknownFree)
+}
+
+// watchSpace tells the stores and the index how much they may still write.
+func (h *Host) watchSpace(ctx context.Context) {
+	blocksDir := filepath.Join(h.gauge.dir, "blocks")
+	var counted time.Time
+	for {
+		if time.Since(counted) >= spaceGap {
+			h.Store.Usage() // which brings the count up to date with deletions, and is dear
+			counted = time.Now()
+		}
+		h.gauge.measureIndex()
+		allowed := disks{
+			offer:     h.gauge.offer(),
+			index:     h.gauge.index.Load(),
+			blocks:    h.Store.Counted(),
+			spares:    h.Spares.Usage().Bytes,
+			free:      freeSpace(h.gauge.dir),
+			apart:     !safefile.SameDisk(h.gauge.dir, blocksDir),
+			freeApart: freeSpace(blocksDir),
+		}.allowance()
+		if ctx.Err() != nil {
+			return
+		}
+		h.Store.SetFree(allowed.blocks)
+		h.Spares.SetFree(allowed.spares)
+		h.Index.SetCrowded(allowed.crowded)
+		if !wake.After(ctx, measureGap) {
+			return
+		}
 	}
 }

@@ -40,9 +40,10 @@ type condemned struct {
 
 // collector deletes blocks that the index calls garbage at two visits in a row.
 //
-// It reads no clock. It visits the groups in turn and sleeps for a part of the grace period before each, so it is
-// awake for a whole period between two visits to one group. After a restart it trusts its saved lists only if they
-// show that this order was kept.
+// The wall clock only says which partitions have blocks old enough to ask about, so a wrong one deletes nothing early.
+// The collector visits the groups in turn and sleeps for a part of the grace period before each, so it is awake for a
+// whole period between two visits to one group. After a restart it trusts its saved lists only if they show that this
+// order was kept.
 //
 // A group's turn may come every night, when too few homes answer. So a partition that fails is a guest at each next visit,
 // and once that has found garbage in it, at the same visit a period later.

@@ -223,7 +223,7 @@ func (h *host) startOn(endpoint rpc.Endpoint, collector index.Collector) {
 	if err != nil {
 		c.Fatal(err)
 	}
-	h.shelf = &spare.Shelf{Required: store, Spares: spares, Dir: h.dir}
+	h.shelf = &spare.Shelf{Required: store, Spares: spares}
 	e := line{Endpoint: endpoint, host: h, busy: make(chan struct{}, 1)}
 	blocks := holder.New(holder.Config{Store: store, Index: &c.unnamed, Endpoint: e, Roster: h.roster, Secret: h.secret})
 	service := Open(Config{

@@ -10,3 +10,9 @@ func FreeSpace(dir string) (int64, error) {
 	err := unix.Statfs(dir, &disk)
 	return int64(disk.Bavail) * int64(disk.Bsize), err //nolint:unconvert // the types differ between systems
 }
+
+// SameDisk reports whether two directories are on one file system. It takes them to be if it cannot tell.
+func SameDisk(a, b string) bool {
+	var first, second unix.Stat_t
+	return unix.Stat(a, &first) != nil || unix.Stat(b, &second) != nil || first.Dev == second.Dev
+}

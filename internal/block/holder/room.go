@@ -192,5 +192,12 @@ func (s *Server) limits(view roster.View) limits {
 			}
 		}
 	}
-	return c.limits
+	return c.limits.on(s.cfg.Store.Disk())
+}
+
+// on fits the limits to a real disk, which may have less room than the host offers.
+func (l limits) on(disk int64) limits {
+	l.writes = min(l.writes, writableShare*float64(disk))
+	l.repaired = min(l.repaired, writableShare*float64(disk))
+	return l
 }

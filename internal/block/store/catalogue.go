@@ -77,7 +77,7 @@ type Info struct {
 	block.Ref
 	Generation uint64
 	Size       int
-	Stored     time.Time // by this host's wall clock, for people and measurements only
+	Stored     time.Time // by this host's wall clock. It says when to repair and to ask about garbage, never what to delete.
 	account    account
 }
 

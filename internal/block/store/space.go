@@ -7,12 +7,39 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
+// SetFree says how many more bytes blocks may take on the real disk, whatever the capacity. The store counts its
+// writes against that until the next call. A negative number puts the store over its capacity, and deletes nothing.
+func (s *Store) SetFree(bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.free = bytes
+}
+
+// Counted is the bytes that blocks take. It does not touch the disk, so the latest deletions may be missing.
+func (s *Store) Counted() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.used
+}
+
+// Disk is the most that blocks and the files beside them can take on the real disk. It does not touch the disk.
+func (s *Store) Disk() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.others() + s.used + s.free
+}
+
+// others is the bytes of the files that share the capacity.
+func (s *Store) others() int64 {
+	if s.beside == nil {
+		return 0
+	}
+	return min(s.beside(), s.capacity)
+}
+
 // limit is the bytes that blocks may take now. It needs s.mu.
 func (s *Store) limit() int64 {
-	if s.beside == nil {
-		return s.capacity
-	}
-	return max(s.capacity-s.beside(), 0)
+	return max(min(s.capacity-s.others(), s.used+s.free), 0)
 }
 
 // Failing reports whether the disk is sick or has just failed a write, as when it is fuller than the space that it offers.
@@ -38,7 +65,10 @@ func (s *Store) Room(member identity.Key) Room {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	free := s.limit() - s.used - s.reserved
-	room := Room{Used: s.capacity - free, Taken: s.members[accountOf(member)]}
+	room := Room{
+		Used:  s.others() + s.used + s.reserved,
+		Taken: s.members[accountOf(member)],
+	}
 	if time.Since(s.failedAt) > failedWriteMemory {
 		room.Free = free
 	}

@@ -25,3 +25,21 @@ func TestOtherFilesCountAgainstCapacity(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestBlocksStopAtTheRealDisksRoom(t *testing.T) {
+	s, err := Open(Config{Dir: t.TempDir(), Capacity: 1 << 30})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer s.Close()
+	s.SetFree(2 * Footprint(5000))
+	for n := range 3 {
+		b := fixture.TestBlock(n, 5000)
+		if err := s.Put(b, b.Writer); errors.Is(err, block.ErrFull) != (n == 2) {
+			t.Fatalf("block %d: %v", n, err)
+		}
+	}
+	if usage := s.Usage(); usage.Capacity != usage.Bytes {
+		t.Errorf("repair would find room: %+v", usage)
+	}
+}

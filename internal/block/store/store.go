@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -81,6 +82,7 @@ type Store struct {
 	capacity int64
 	used     int64 // by catalogued blocks
 	reserved int64 // by blocks being written
+	free     int64 // that blocks may still take on the real disk; see SetFree
 	blocks   int64
 	members  map[account]int64
 	failedAt time.Time
@@ -88,7 +90,8 @@ type Store struct {
 
 // Usage is how full a store is.
 type Usage struct {
-	Blocks, Bytes, Capacity int64
+	Blocks, Bytes int64
+	Capacity      int64 // by the offer, or by the real disk if that has less
 }
 
 // Open opens or creates a store. It serves reads at once, while it adds up what it holds.
@@ -104,6 +107,7 @@ func Open(cfg Config) (*Store, error) {
 	if s.sync == nil {
 		s.sync = (*os.File).Sync
 	}
+	s.free = math.MaxInt64 / 2
 	s.beginNotes(cfg.RanBefore)
 	// A disk that takes no writes still has blocks to serve, and the proofs will report it.
 	if err := s.clearScratch(); err != nil {
@@ -196,11 +200,13 @@ func (s *Store) put(b block.Block, member identity.Key) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.reserved -= need
-	if err != nil {
-		s.failedAt = time.Now()
-		if DiskFull(err) {
-			err = fmt.Errorf("%w: %w", block.ErrFull, err)
-		}
+	if err == nil {
+		s.free -= need
+		return nil
+	}
+	s.failedAt = time.Now()
+	if DiskFull(err) {
+		err = fmt.Errorf("%w: %w", block.ErrFull, err)
 	}
 	return err
 }

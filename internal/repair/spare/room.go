@@ -15,15 +15,14 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/placement"
-	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/internal/wake"
 )
 
 const (
-	// Spare copies leave one headroomShare of the offered space free, and up to diskHeadroom of the file system.
-	headroomShare, diskHeadroom = 50, 1 << 30
-	// Eviction frees a further bandShare of the space, so that it runs seldom.
-	bandShare = 100
+	// Spare copies leave one headroomShare of the offered space free.
+	headroomShare = 50
+	// Eviction frees a further bandShare of the space, so that it runs seldom. If it is the disk that is full, it frees up to diskBand.
+	bandShare, diskBand = 100, 1 << 30
 	// The room is measured when either store grows, and every lookEvery for the owner's files. lookGap
 	// bounds that work, and the reading that readers' doubts cause.
 	lookEvery, lookGap = 15 * time.Second, 100 * time.Millisecond
@@ -52,12 +51,11 @@ func newRoom(cfg Config, refetch func(block.Volume)) *room {
 
 // left is how much more spare copies may take, which is negative if they must give way.
 func (r *room) left() (left, band int64) {
-	required := r.Shelf.Required.Usage()
-	headroom := required.Capacity / headroomShare
-	left, band = required.Capacity-headroom-required.Bytes-r.Shelf.Spares.Usage().Bytes, required.Capacity/bandShare
-	free, err := safefile.FreeSpace(r.Shelf.Dir)
-	if onDisk := free - min(headroom, diskHeadroom); err == nil && onDisk < left {
-		return onDisk, min(band, diskHeadroom)
+	required, spares := r.Shelf.Required.Usage(), r.Shelf.Spares.Usage()
+	left = required.Capacity - required.Capacity/headroomShare - required.Bytes - spares.Bytes
+	band = required.Capacity / bandShare
+	if onDisk := spares.Capacity - spares.Bytes; onDisk < left {
+		return onDisk, min(band, diskBand)
 	}
 	return left, band
 }

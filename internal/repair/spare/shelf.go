@@ -11,7 +11,6 @@ import (
 // Shelf is a host's two stores as readers see them.
 type Shelf struct {
 	Required, Spares *store.Store
-	Dir              string // on the stores' file system, which the owner's own files share
 }
 
 // Has reports whether either store has the block up to end.
