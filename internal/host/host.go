@@ -39,8 +39,6 @@ type Config struct {
 	Namer     holder.Namer
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
-
-	NoteRescues func(laptop identity.Secret, held map[uint16]uint64) error // in the roster
 }
 
 // Host holds blocks and seats.
@@ -77,7 +75,7 @@ func Open(cfg Config) (*Host, error) {
 	h := &Host{Store: held, Spares: spares, gauge: gauge}
 	h.Index, err = indexhost.New(indexhost.Config{
 		Dir: filepath.Join(cfg.Dir, "index"), Memory: lineage.Memory(), Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret,
-		Generation: time.Duration(cfg.Settings.Timers.Generation), NoteRescues: cfg.NoteRescues, Log: cfg.Log, Metrics: cfg.Metrics,
+		Generation: time.Duration(cfg.Settings.Timers.Generation), Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	if err != nil {
 		return nil, errors.Join(err, held.Close(), spares.Close())

@@ -82,12 +82,9 @@ func (c *Client) checkNotice(ctx context.Context, bucket Bucket, name Name, rese
 	return err
 }
 
-// checkAmendment fails one that must not be stored under the ticket. Its fence may have ended with its epoch, or former seats may
-// have handed in a write that it would be lifted above. The seats that gave the ticket take no such write from now on.
+// checkAmendment fails one that must not be stored under the ticket, as a seat has since got a write that it would be
+// lifted above. The seats that gave the ticket take no such write from now on.
 func (c *Client) checkAmendment(item record.Item, reserved Stamp, ticket promised) error {
-	if signed, err := record.Decode(item.Body); err == nil && signed.Record.Amended != 0 && signed.Record.Amended != ticket.Config.Epoch {
-		return errUnfenced
-	}
 	source, amends := c.amended.Peek(reserved)
 	switch returned := slices.ContainsFunc(ticket.Answers, func(a quorum.Answer[wire.ReserveReply]) bool {
 		return a.Body.Entry.Stamp.Compare(source) > 0 && item.Stamp.Passes(a.Body.Entry.Stamp)

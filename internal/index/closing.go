@@ -19,7 +19,6 @@ import (
 
 	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/index/quorum"
-	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/budget"
@@ -139,7 +138,7 @@ func (c *Client) propose(ctx context.Context, bucket Bucket, closing Closing, co
 			_, err = c.Put(ctx, bucket, closing.Verdict(reserved.Stamp, consent), generation)
 		}
 		if err == nil {
-			c.verdicts.Add(closingIn(bucket, closing, reserved.Generation), deleted)
+			c.verdicts.Add(closingOf{bucket, closing}, deleted)
 		}
 		if !errors.Is(err, ErrOutranked) {
 			return deleted, err
@@ -150,22 +149,17 @@ func (c *Client) propose(ctx context.Context, bucket Bucket, closing Closing, co
 	return false, fmt.Errorf("%w: %s", ErrNoQuorum, ErrOutranked.Error())
 }
 
-// closingOf names a verdict. A rescue may lose one, and the closing is then decided again.
+// closingOf names a verdict.
 type closingOf struct {
 	bucket  Bucket
 	closing Closing
-	rescue  uint64
-}
-
-func closingIn(bucket Bucket, closing Closing, generation uint64) closingOf {
-	return closingOf{bucket, closing, generation / seat.RecoveryLeap}
 }
 
 // settle returns a policy no older than the given one, with the verdict on its closing, if any, worked in.
 func (c *Client) settle(ctx context.Context, bucket Bucket, policy Lookup) (Lookup, error) {
 	for wait, began := time.Duration(0), time.Now(); policy.Record.Closing != nil; {
 		closing := *policy.Record.Closing
-		if deleted, known := c.verdicts.Get(closingIn(bucket, closing, policy.Generation)); known {
+		if deleted, known := c.verdicts.Get(closingOf{bucket, closing}); known {
 			if deleted {
 				policy.Record.Entry.Deleted, policy.Record.Floor = true, closing.Floor
 			}
@@ -174,7 +168,7 @@ func (c *Client) settle(ctx context.Context, bucket Bucket, policy Lookup) (Look
 		if time.Since(began) >= quorum.Patience {
 			return Lookup{}, fmt.Errorf("%w: the bucket's deletion was cut off, and its outcome is not yet decided", ErrNoQuorum)
 		}
-		decided, err := c.learnVerdict(ctx, bucket, closing, time.Since(began) >= closingGrace || c.abandoned.Contains(closingIn(bucket, closing, policy.Generation)))
+		decided, err := c.learnVerdict(ctx, bucket, closing, time.Since(began) >= closingGrace || c.abandoned.Contains(closingOf{bucket, closing}))
 		if err == nil && !decided {
 			wait = closingWaits.Next(wait)
 			wake.After(ctx, wait)
@@ -196,7 +190,7 @@ func (c *Client) learnVerdict(ctx context.Context, bucket Bucket, closing Closin
 		return false, err
 	}
 	if c.chosen(ctx, bucket, lookup.Record.Entry) {
-		c.verdicts.Add(closingIn(bucket, closing, lookup.Generation), lookup.Record.Deletes())
+		c.verdicts.Add(closingOf{bucket, closing}, lookup.Record.Deletes())
 		return true, nil
 	}
 	if !overdue {

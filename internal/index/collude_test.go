@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/index/fence"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -81,7 +80,7 @@ func TestFalseRescue(t *testing.T) {
 }
 
 // Hosts cannot tell sleepers from the lost, so this rescue goes through, but not onto seats of the signers' choice.
-func TestRescueOfSleepersLosesNothing(t *testing.T) {
+func TestNoRescueIsTakenWhileMostSeatsSleep(t *testing.T) {
 	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
 		s.put("a", "1", upload.ID)
 		time.Sleep(time.Minute)
@@ -94,18 +93,18 @@ func TestRescueOfSleepersLosesNothing(t *testing.T) {
 		s.drop(nil)
 		gang := s.Turn(ranked[9:]...)
 		gang.Claim(s.t.Context(), gang.Rescue(append(ranked[3:5:5], gang.Hosts...)...))
-		if epoch := s.Latest().Epoch; epoch >= seat.RecoveryLeap {
-			s.t.Fatal("hosts took a rescue that passes others over")
-		}
 		gang.Claim(s.t.Context(), gang.Rescue(ranked[3:8]...))
-		time.Sleep(fence.Wait)
-		s.unharmed()
-		s.expect(s.gw, "late", "")
+		time.Sleep(5 * time.Minute)
+		if epoch := s.Latest().Epoch; epoch >= seat.RecoveryLeap {
+			s.t.Fatal("hosts took a rescue")
+		}
+		s.refuses(s.Gateway("owner"), "late")
 		for _, h := range ranked[:3] {
 			h.Wake()
 		}
 		time.Sleep(2 * time.Minute)
 		s.expect(s.gw, "late", "1")
+		s.unharmed()
 	})
 }
 
@@ -152,12 +151,9 @@ func TestPresentMajorityDestroysNothing(t *testing.T) {
 			s.Expel(h.Keeper())
 			s.Net.Remove(h.Key)
 		}
-		plan, _ := s.plan(0)
-		s.signers(plan)
-		if err := plan.Apply(s.t.Context(), s.gw.Endpoint, s.Roster); err != nil {
-			s.t.Fatal(err)
-		}
-		s.unharmed()
+		time.Sleep(5 * time.Minute)
+		s.refuses(s.Gateway("owner"), "a")
+		s.found("a", "1")
 	})
 }
 
@@ -307,11 +303,17 @@ func TestSeatVotesTwice(t *testing.T) {
 		time.Sleep(time.Minute)
 		s.Net.Heal()
 		time.Sleep(10 * time.Minute)
-		for _, gw := range append(gateways, s.Gateway("owner")) {
-			for _, key := range []string{"a", "left", "right"} {
-				s.expect(gw, key, "1")
-			}
+		// One branch wins for everybody. What the other took is not current, but its owner can still find it.
+		won, lost := "left", "right"
+		if got, _ := s.get(s.Gateway("owner"), won); got == "" {
+			won, lost = lost, won
 		}
+		for _, gw := range append(gateways, s.Gateway("owner")) {
+			s.expect(gw, "a", "1")
+			s.expect(gw, won, "1")
+			s.expect(gw, lost, "")
+		}
+		s.found(lost, "1")
 	})
 }
 
@@ -337,8 +339,9 @@ func TestSeatForgetsAWrite(t *testing.T) {
 		s.drop(nil)
 		s.expect(s.Gateway("owner"), "a", "")
 		seats[0].Start()
-		time.Sleep(2 * time.Minute)
-		s.expect(s.gw, "a", "1")
+		s.Await(time.Hour, "its return to a seat", func() bool { return slices.Contains(s.Seats(), seats[0]) && s.Converged() })
+		s.expect(s.Gateway("owner"), "a", "")
+		s.found("a", "1")
 	})
 }
 

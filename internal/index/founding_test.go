@@ -7,8 +7,6 @@ import (
 	"testing/synctest"
 
 	"keyroute.example/keyroute/internal/index/indextest"
-	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -24,15 +22,12 @@ func (e tapped) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
 	return e.Endpoint.Call(ctx, call)
 }
 
-// Each pair of hosts that talk costs a session, through several others. Starved nodes cannot open so many within an answer's life.
-// Only the bucket's partition is founded here.
-func TestTheFenceAtMostDoublesTheSessionsOfAFounding(t *testing.T) {
-	if knownbug.Open(t, "starved-founding", `\d+ pairs of nodes talked before the first write`) {
-		return
-	}
+// Each pair of hosts that talk costs a session, through several others, and starved nodes cannot open many. Only the
+// bucket's partition is founded here, so only its ranked hosts have anything to say.
+func TestAFoundingOpensFewSessions(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var mu sync.Mutex
-		all, unfenced := map[[2]identity.Key]bool{}, map[[2]identity.Key]bool{}
+		pairs := map[[2]identity.Key]bool{}
 		see := func(from identity.Key, call rpc.Call) {
 			pair := [2]identity.Key{from, call.To}
 			if from.Compare(call.To) > 0 {
@@ -40,9 +35,7 @@ func TestTheFenceAtMostDoublesTheSessionsOfAFounding(t *testing.T) {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if all[pair] = true; call.Method != wire.Muster.Method {
-				unfenced[pair] = true
-			}
+			pairs[pair] = true
 		}
 		s := scene{t: t, Cooperative: indextest.New(t, indextest.Options{
 			Homes: 22, Laptops: 3, Hints: true, Delay: delay,
@@ -52,8 +45,8 @@ func TestTheFenceAtMostDoublesTheSessionsOfAFounding(t *testing.T) {
 		s.put("a", "1")
 		mu.Lock()
 		defer mu.Unlock()
-		if len(all) > 2*len(unfenced) {
-			t.Errorf("%d pairs of nodes talked before the first write, and %d but for the fence", len(all), len(unfenced))
+		if len(pairs) > len(s.Hosts) {
+			t.Errorf("%d pairs of nodes talked before the first write, among %d hosts", len(pairs), len(s.Hosts))
 		}
 	})
 }

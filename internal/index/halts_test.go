@@ -7,7 +7,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/moves"
-	"keyroute.example/keyroute/internal/index/rescue"
+	"keyroute.example/keyroute/internal/index/stuck"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
 )
@@ -24,7 +24,7 @@ func (s scene) halts() (all moves.Halts) {
 	return all
 }
 
-func TestHostsSayWhatAPartitionWaitsForWheneverARescueFindsItStuck(t *testing.T) {
+func TestHostsSayWhatAPartitionWaitsForWheneverASurveyFindsItStuck(t *testing.T) {
 	for name, c := range map[string]struct {
 		homes int
 		fault func(s scene, seats []*indextest.Host)
@@ -96,11 +96,11 @@ func TestWardensSayThatNobodyHasBroughtTheRecords(t *testing.T) {
 }
 
 func (s scene) stuck() bool {
-	cases, err := rescue.Survey(s.t.Context(), s.gw.Endpoint, s.Roster)
+	cases, err := stuck.Survey(s.t.Context(), s.gw.Endpoint, s.Roster)
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	return slices.ContainsFunc(cases, func(c rescue.Case) bool { return c.Next.Partition == s.Bucket.Partition() })
+	return slices.ContainsFunc(cases, func(c stuck.Case) bool { return c.Partition == s.Bucket.Partition() })
 }
 
 func kill(hosts ...*indextest.Host) { each(hosts, (*indextest.Host).Kill) }

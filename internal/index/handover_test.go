@@ -89,27 +89,6 @@ func TestAVoterWithoutRecordsRefusesSleepers(t *testing.T) {
 	})
 }
 
-// A given-up seat comes back with writes that the rescue left out, and is told to retire at once.
-func TestALaptopRetiresOnlyOnceItHasHandedItsWritesIn(t *testing.T) {
-	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
-		s.put("b", "1")
-		time.Sleep(time.Minute)
-		gone := s.Seats()[:3]
-		s.only(gone...)
-		s.put("a", "1")
-		each(gone, (*indextest.Host).Kill)
-		s.drop(nil)
-		s.rescue()
-		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Offer.Method })
-		gone[0].Start()
-		time.AfterFunc(2*time.Minute, func() { s.lost.Store(nil) })
-		s.Await(5*time.Minute, "retirement", func() bool { return s.retires(gone[0]) })
-		gone[0].Kill()
-		time.Sleep(time.Minute)
-		s.expect(s.gw, "a", "1")
-	})
-}
-
 func TestACarrierRetiresOnlyInTheMorning(t *testing.T) {
 	long(t)
 	play(t, large, func(s scene) {

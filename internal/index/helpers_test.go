@@ -12,7 +12,10 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/copies"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -237,4 +240,38 @@ func long(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes seconds")
 	}
+}
+
+func (s scene) besides(hosts []*indextest.Host) []*indextest.Host {
+	return slices.DeleteFunc(slices.Clone(s.Hosts), func(h *indextest.Host) bool { return slices.Contains(hosts, h) })
+}
+
+func each(hosts []*indextest.Host, do func(*indextest.Host)) {
+	for _, h := range hosts {
+		do(h)
+	}
+}
+
+// found fails unless some running host still has the value, in its copy or set aside.
+func (s scene) found(key, want string) {
+	s.t.Helper()
+	if !s.anyHostHas(key, want) {
+		s.t.Fatalf("no host has %q for %s", want, key)
+	}
+}
+
+func (s scene) anyHostHas(key, value string) (has bool) {
+	for _, h := range s.Hosts {
+		if h.Server == nil {
+			continue
+		}
+		for _, shelf := range copies.Shelves(s.Bucket.Partition()) {
+			_ = h.Server.Store.View(shelf, func(tx *store.Tx) error {
+				signed, err := record.Decode(tx.Get(record.Key{Bucket: s.Bucket.ID(), Name: name(key)}).Body)
+				has = has || err == nil && string(signed.Record.Entry.Summary) == value
+				return nil
+			})
+		}
+	}
+	return has
 }

@@ -9,7 +9,6 @@ import (
 
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/record"
-	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 )
 
@@ -67,12 +66,10 @@ var NextFloor = record.NextFloor
 type Reservation struct {
 	Stamp      Stamp
 	Policy     Stamp   // as in a Lookup
-	Rescues    uint64  // likewise
 	Generation uint64  // likewise
 	Replaces   Record  // for a guarded name: the current record, as Get would return it
 	Held       []Entry // for any other: what each seat holds, on its word alone
 	Prior      Stamp   // the highest that the seats had stored, or promised for a record, likewise
-	Whole      uint64  // the first epoch from which on no acknowledged write can be missing, as it can after a rescue
 }
 
 // Lookup is the result of a quorum read.
@@ -81,15 +78,8 @@ type Lookup struct {
 	Guest      bool   // another member than the owner wrote it
 	Leftover   bool   // it ended when its bucket was deleted, and Record is a tombstone with nothing sealed in it
 	Policy     Stamp  // the newest stamp of the bucket's policy that the quorum held
-	Rescues    uint64 // of the partition so far, by the quorum's epoch. Only a rescue takes a stamp back.
 	Generation uint64 // what a write that starts from this read puts on its blocks and its commit
 	Age        uint64 // how many generations have begun since the one that the record was written under
-}
-
-// MayBeOvertaken reports whether the record is from before a rescue whose lost laptops may still bring a later one back.
-func (l Lookup) MayBeOvertaken() bool {
-	since := seat.Passed(l.Generation) - l.Generation/seat.RecoveryLeap
-	return l.Generation >= seat.RecoveryLeap && since < seat.SalvageGenerations && l.Age > since
 }
 
 // Next is a stamp above the one that was read. Unlike a Reservation, it may lose to a write that failed earlier.
@@ -142,10 +132,6 @@ type Index interface {
 	// again. With no changes it takes one quorum round. Entries passed before an error count as seen.
 	// It also returns the policy's stamp. An entry with the zero stamp is of a name that the seats no longer have.
 	Changes(ctx context.Context, bucket Bucket, since Cursor, apply func([]Entry) error) (Cursor, Stamp, error)
-	// Rescued lists the partitions that have ever been rescued, by this device's roster.
-	Rescued() []uint16
-	// LastRescue is the number of a partition's latest rescue by this device's roster, or zero.
-	LastRescue(partition uint16) uint64
 }
 
 // Upload is a group of blocks that a holder asks about.

@@ -32,7 +32,7 @@ func (s scene) corrupt() *liar {
 	l.spares = slices.DeleteFunc(slices.Clone(s.Hosts), func(h *indextest.Host) bool { return slices.Contains(seats, h) })
 	// The honest seats would replace it in a moment; it is given all the time it wants.
 	s.drop(func(_ identity.Key, call rpc.Call) bool {
-		return call.Method == wire.Probe.Method || call.Method == wire.Offer.Method
+		return call.Method == wire.Probe.Method
 	})
 	l.self.Kill()
 	l.endpoint = s.Net.Add(l.self.Key, nil)
@@ -111,7 +111,7 @@ func TestLyingProposerEmptiesHostsThatHaveSigned(t *testing.T) {
 		chain, _ := l.decide(l.recruit(standbys))
 		// Nothing may mend the damage: neither catching up, nor what was set aside.
 		s.drop(func(_ identity.Key, call rpc.Call) bool {
-			return call.Method == wire.Offer.Method || call.Method == wire.Survey.Method && call.To != l.self.Key
+			return call.Method == wire.Survey.Method && call.To != l.self.Key
 		})
 		l.order(wire.Install, standbys, wire.Order{})
 		l.announce(chain)

@@ -33,10 +33,9 @@ var ErrWentBack = fmt.Errorf("%w: the seats that answer lack a version that this
 
 // mark is a stamp of one name that a majority has had.
 type mark struct {
-	stamp   Stamp
-	owner   identity.Key
-	rescues uint64
-	passed  uint64 // generations; no tombstone that can follow is dropped within markGenerations of this
+	stamp  Stamp
+	owner  identity.Key
+	passed uint64 // generations; no tombstone that can follow is dropped within markGenerations of this
 }
 
 // fullName is a record's.
@@ -51,19 +50,15 @@ func (c *Client) mark(bucket Bucket, entry Entry, generation uint64, epoch seat.
 		generation = epoch.Generation
 	}
 	passed := seat.Passed(generation)
-	if epoch.Salvaging() && entry.Stamp.Epoch()/seat.RecoveryLeap < epoch.Rescues() {
-		// A tombstone from before the rescue may return, and is dropped as soon as the salvage ends. So the mark ends then.
-		passed = min(passed, epoch.Generation/seat.RecoveryLeap+seat.SalvageGenerations-markGenerations)
-	}
 	if !entry.Stamp.IsZero() {
-		c.marks.Add(record.Key{Bucket: bucket.ID(), Name: entry.Name}, mark{entry.Stamp, bucket.Owner, epoch.Rescues(), passed})
+		c.marks.Add(record.Key{Bucket: bucket.ID(), Name: entry.Name}, mark{entry.Stamp, bucket.Owner, passed})
 	}
 }
 
-// wentBack reports whether the answers lack a record that the seats must still have. A rescue may have lost it, and it may
+// wentBack reports whether the answers lack a record that the seats must still have. It may
 // have been dropped with its tombstone, or after its bucket was deleted.
 func (c *Client) wentBack(ctx context.Context, bucket Bucket, name Name, m mark, result quorum.Result[wire.GetReply]) (bool, error) {
-	if m.metBy(result.Answers) || m.rescues != result.Config.Rescues() || m.passed+markGenerations <= seat.Passed(result.Config.Generation) {
+	if m.metBy(result.Answers) || m.passed+markGenerations <= seat.Passed(result.Config.Generation) {
 		return false, nil
 	}
 	ended, err := c.isLeftover(ctx, bucket, Record{Entry: Entry{Name: name, Stamp: m.stamp}}, result.Floor)

@@ -171,7 +171,7 @@ func TestADeviceFindsOutThatTheSeatsLackAWrite(t *testing.T) {
 }
 
 // Three seats of four are put back from images and go on alone, so the fourth holds another epoch with the same number as theirs.
-func TestASeatThatWasLeftOnAnotherBranchHandsItsRecordsIn(t *testing.T) {
+func TestASeatThatWasLeftOnAnotherBranchJoinsAndKeepsItsRecords(t *testing.T) {
 	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
@@ -190,8 +190,9 @@ func TestASeatThatWasLeftOnAnotherBranchHandsItsRecordsIn(t *testing.T) {
 		time.Sleep(time.Minute)
 		s.expect(s.Gateway("owner"), "b", "")
 		fourth.Wake()
-		time.Sleep(10 * time.Minute)
-		s.expect(s.Gateway("owner"), "b", "1")
+		s.Await(time.Hour, "its return to a seat", func() bool { return len(s.Seats()) == 4 && s.Converged() })
+		s.expect(s.Gateway("owner"), "b", "")
+		s.found("b", "1")
 	})
 }
 
@@ -225,10 +226,8 @@ func TestALaterEpochStopsSeatsThatWentOnFromImages(t *testing.T) {
 				s.t.Errorf("no rescue is advised: %+v", halts)
 			}
 		}
-		s.rescue()
-		time.Sleep(10 * time.Minute)
 		for _, key := range []string{"a", "b", "c"} {
-			s.expect(s.Gateway("owner"), key, "1")
+			s.found(key, "1")
 		}
 	})
 }

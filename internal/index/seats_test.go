@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keyroute.example/keyroute/internal/codec"
@@ -285,5 +287,47 @@ func TestStalledCopyIsTriedAgain(t *testing.T) {
 			return false
 		})
 		s.Await(time.Minute, "a second try", func() bool { return calls.Load() > 1 })
+	})
+}
+
+func TestSeatsStillChangeWhenNoHostHasRoom(t *testing.T) {
+	play(t, indextest.Options{Homes: 6, Generation: generation}, func(s scene) {
+		s.put("a", "1", upload.ID)
+		s.put("b", "1")
+		for _, h := range s.Hosts {
+			h.Server.SetCrowded(true)
+		}
+		time.Sleep(time.Minute)
+		s.put("a", "")
+		s.age(3)
+		s.garbage(true)
+		for _, h := range s.Hosts {
+			h.Kill()
+		}
+		for _, h := range s.Hosts {
+			h.Start()
+			h.Server.SetCrowded(true)
+		}
+		s.expect(s.gw, "b", "1")
+	})
+}
+
+// An earlier release could leave a partition so.
+func TestOneSeatAcknowledgesNoWrite(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		c := indextest.New(t, indextest.Options{Homes: 1})
+		gw := c.Gateway("owner")
+		if _, err := gw.Get(t.Context(), c.Bucket, name("a")); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := gw.Reserve(t.Context(), c.Bucket, name("a")); !errors.Is(err, index.ErrNoQuorum) {
+			t.Fatalf("a write begins with %v", err)
+		}
+		c.Grow(1)
+		time.Sleep(3 * time.Minute)
+		if _, err := gw.Reserve(t.Context(), c.Bucket, name("a")); err != nil {
+			t.Fatal(err)
+		}
 	})
 }

@@ -91,7 +91,7 @@ func TestRemovedLaptopsVoteTheirSeatsAway(t *testing.T) {
 	})
 }
 
-func TestAnUnusedCopyExpiresUnlessARescueMayNeedIt(t *testing.T) {
+func TestAnUnusedCopyExpiresUnlessThePartitionIsStuck(t *testing.T) {
 	for name, stuck := range map[string]bool{"serving": false, "stuck": true} {
 		t.Run(name, func(t *testing.T) {
 			const generation = 4 * time.Minute

@@ -159,7 +159,7 @@ func TestProposerThatMissedAWriteMergesIt(t *testing.T) {
 			switch proposer := old[0].Key; call.Method {
 			case wire.Probe.Method:
 				return from != proposer
-			case wire.Offer.Method, wire.CopyAhead.Method:
+			case wire.CopyAhead.Method:
 				return true
 			case wire.Survey.Method:
 				return call.To != proposer && (from != proposer || call.Class != pace.Index)

@@ -10,7 +10,6 @@ import (
 	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/record"
-	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -30,10 +29,7 @@ func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest, ignored ...
 	if err != nil {
 		return Reservation{}, err
 	}
-	reservation := Reservation{Stamp: stamp, Policy: result.Policy, Rescues: result.Config.Rescues(), Generation: result.Config.Generation, Prior: prior}
-	if result.Config.Salvaging() {
-		reservation.Whole = result.Config.Rescues() * seat.RecoveryLeap
-	}
+	reservation := Reservation{Stamp: stamp, Policy: result.Policy, Generation: result.Config.Generation, Prior: prior}
 	for _, a := range result.Answers {
 		if a.Body.Entry.Name == q.Name && !a.Body.Entry.Stamp.IsZero() {
 			reservation.Held = append(reservation.Held, a.Body.Entry)
@@ -202,7 +198,7 @@ func (c *Client) PutBelow(ctx context.Context, bucket Bucket, r Record, generati
 	}
 	if err != nil {
 		if r.Closing != nil { // it may be stored all the same, and nobody would then propose its verdict
-			c.abandoned.Add(closingIn(bucket, *r.Closing, generation), struct{}{})
+			c.abandoned.Add(closingOf{bucket, *r.Closing}, struct{}{})
 		}
 		return Stamp{}, err
 	}

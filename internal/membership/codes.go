@@ -67,7 +67,6 @@ var uses = map[paste.Kind]string{
 	paste.Pledge:     "give it, with the other founders' pledges, to `keyroute found finish`",
 	paste.Charter:    "give it to `keyroute join` on each founding device",
 	paste.Share:      "give it to `keyroute bucket accept`",
-	paste.Rescue:     "a member gives it to `keyroute rescue`",
 }
 
 var errHoldsPhrase = errors.New("WARNING: that text holds a recovery phrase, so nothing was done. Whoever sees a phrase can read and " +

@@ -180,7 +180,7 @@ func (n *Node) connect() (err error) {
 	n.Presence.Watch(n.RPC.Health().Hint)
 	n.Index = index.NewClient(index.Config{Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence, Member: n.member, Device: &n.Secret, Metrics: n.Metrics})
 	if n.member != nil {
-		n.Index.RememberRescues(filepath.Join(n.Dir, "rescues.cbor"))
+		n.Index.RecallRescues(filepath.Join(n.Dir, "rescues.cbor"))
 	}
 	return nil
 }
@@ -203,7 +203,7 @@ func (n *Node) openHost() error {
 	}
 	h, err := host.Open(host.Config{
 		Dir: n.Dir, Settings: n.Config, Secret: n.Secret, Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence,
-		Collector: n.Index, Namer: n.Index, NoteRescues: n.Roster.NoteRescues, Log: n.Log, Metrics: n.Metrics,
+		Collector: n.Index, Namer: n.Index, Log: n.Log, Metrics: n.Metrics,
 	})
 	n.host.Store(h)
 	return err

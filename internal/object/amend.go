@@ -25,8 +25,6 @@ func (b *bucket) amend(ctx context.Context, source Object, c format.Content) (fo
 	if lifts {
 		origin = origin.Lifted(s.Stamp.Epoch())
 		base, source.Settled = origin, false // it would undo a write that began after this request, too
-	} else if origin.Epoch() < s.Whole && origin.Lifted(s.Stamp.Epoch()) != origin {
-		s.amended = s.Stamp.Epoch()
 	}
 	stamp, ok := origin.Amended(s.Stamp)
 	if source.Kept { // it repeats the metadata too, so it must lose to any other
@@ -37,7 +35,7 @@ func (b *bucket) amend(ctx context.Context, source Object, c format.Content) (fo
 	}
 	c = s.dated(ctx, c)
 	c.Detail.Origin, c.Detail.Fenced = origin, from.Detail.Fenced
-	if lifts || s.amended != 0 || s.Prior.Compare(stamp) > 0 { // any lower is an earlier change of metadata
+	if lifts || s.Prior.Compare(stamp) > 0 { // any lower is an earlier change of metadata
 		if c.Detail.Fenced, err = s.fence(ctx, source); err != nil {
 			return format.Summary{}, err
 		}
@@ -56,7 +54,7 @@ func (b *bucket) reserveAmendment(ctx context.Context, from *found, origin index
 		}
 		epoch := s.Stamp.Epoch()
 		if earlier := origin.Lifted(epoch) != origin; !earlier || epoch == noticed {
-			return s, earlier && origin.Epoch() >= s.Whole, nil
+			return s, earlier, nil
 		}
 		if err := b.g.Index.Supersede(ctx, b.id, from.lookup.Record.Entry.Name, epoch); err != nil {
 			return nil, false, explain(err)
@@ -72,9 +70,6 @@ func (s *slot) fence(ctx context.Context, source Object) (uint64, error) {
 	// A change of metadata may have passed the last fence, and outranks a copy that keeps the metadata.
 	fenced := last.Epoch() == s.Stamp.Epoch() && s.Prior.Counter <= last.Counter && !source.Kept
 	needless := s.Prior.Compare(from.stamp()) <= 0 || source.Settled // then a first attempt has seen to earlier writes
-	if s.amended != 0 {                                              // any seat may be offered a deletion that the rescue missed
-		needless = needless && last.Epoch() == s.Stamp.Epoch()
-	}
 	if needless || fenced {
 		return last.Counter, nil
 	}

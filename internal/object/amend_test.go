@@ -324,39 +324,6 @@ func TestAFailedWriteThatReturnsDuringAChangeOfMetadataIsNotSeenAndThenUndone(t 
 	})
 }
 
-// The copy has its ticket, and its record is in the network. The former seats are seated again only afterwards.
-func TestAFailedWriteThatIsHandedInJustBeforeAChangeOfMetadataLandsIsNotSeen(t *testing.T) {
-	afterAFailedPut(t, func(s street, owner *object.Gateway, _ func()) {
-		ctx, holders := s.t.Context(), s.Hosts[:2]
-		var holds atomic.Bool
-		s.lost.Store(new(func(call rpc.Call) bool {
-			if call.Method == wire.Put.Method && holds.Load() {
-				time.Sleep(5 * time.Second)
-			}
-			return call.Method == wire.Freeze.Method || call.Method == wire.Survey.Method
-		}))
-		for _, h := range holders {
-			h.Wake()
-		}
-		time.Sleep(30 * time.Second)
-		copier, m := s.gateway("owner")
-		m.onBelow = func() error { holds.Store(true); return nil }
-		var copying sync.WaitGroup
-		copying.Go(func() { want(s.t, label(copier, "copy", false, func() {})(ctx), nil) })
-		s.Await(time.Minute, "the copy's record", holds.Load)
-		time.Sleep(time.Second)
-		holds.Store(false)
-		for _, h := range s.Hosts[2:] {
-			held := h.Server.Store.Status(partitions()[1]).Config
-			_, err := wire.Offer.Call(ctx, holders[0].Endpoint, rpc.Call{To: h.Key}, wire.News{Partition: held.Partition, Epoch: held.Epoch})
-			want(s.t, err, nil)
-		}
-		labelled(s.t, owner, "first")
-		copying.Wait()
-		labelled(s.t, owner, "copy")
-	})
-}
-
 // Of three seats, the one that has the failed write is kept while it sleeps. The copy's gateway stalls or dies with its ticket.
 func TestAFailedWriteOnASleeperIsNotSeenAndThenUndoneByAChangeOfMetadata(t *testing.T) {
 	for _, lands := range []string{"never", "after the read", "during the read"} {

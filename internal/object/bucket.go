@@ -28,8 +28,6 @@ type bucket struct {
 	share    atomic.Pointer[format.Share]
 	refused  atomic.Bool // the seats have refused this member since share was last read
 	listing  *listing.Bucket
-	// entry checks after a rescue that the catalog lists the bucket.
-	entry recheck
 	// hasUploads is set once this gateway knows of a multipart upload here, which may need expiring.
 	hasUploads atomic.Bool
 	idle       map[string]idleUpload // by id, as of the last sweep, which alone uses it
@@ -85,7 +83,7 @@ func (b *bucket) readHinted(ctx context.Context, name string, hint func(index.Re
 	if f.live {
 		return f, nil // only empty buckets are deleted, so this one exists
 	}
-	_, err = b.named(ctx, f.lookup.Policy, f.lookup.Rescues)
+	_, err = b.named(ctx, f.lookup.Policy)
 	return f, err
 }
 
@@ -94,11 +92,7 @@ func (b *bucket) hash(ctx context.Context, name string) (index.Name, error) {
 	if s := b.share.Load(); s != nil && s.Names != nil {
 		return s.Names.Name(name), nil
 	}
-	var rescues uint64
-	if p := b.policy.Load(); p != nil { // every policy gives the same key for names
-		rescues = p.rescues
-	}
-	keys, err := b.keys(ctx, index.Stamp{}, rescues)
+	keys, err := b.keys(ctx, index.Stamp{})
 	if err != nil {
 		return index.Name{}, err
 	}
@@ -136,19 +130,16 @@ func (b *bucket) fetch(ctx context.Context, name index.Name, hint func(index.Rec
 
 // unseal runs open with the keys for a record. It reports whether the record is a guest's that does not open.
 func (b *bucket) unseal(ctx context.Context, lookup index.Lookup, open func(*seal.Bucket) error) (void bool, err error) {
-	keys, err := b.keys(ctx, lookup.Policy, lookup.Rescues)
+	keys, err := b.keys(ctx, lookup.Policy)
 	if err != nil {
 		return false, err
 	}
 	err = open(keys)
 	if errors.Is(err, seal.ErrLaterEra) && lookup.Guest { // either this device is behind, or the guest made the era up
-		if _, err = b.existing(ctx, lookup.Policy, lookup.Rescues); err != nil {
+		if _, err = b.existing(ctx, lookup.Policy); err != nil {
 			return false, err
 		}
 		err = open(keys)
-	}
-	if errors.Is(err, seal.ErrUnknownKey) && mayHaveLostKey(lookup) {
-		return false, errKeyLost
 	}
 	if err != nil && lookup.Guest {
 		return true, nil

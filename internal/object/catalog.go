@@ -51,11 +51,6 @@ func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	removed, err := g.removedEntries(ctx)
-	if err != nil {
-		return nil, err
-	}
-	entries = slices.Concat(removed, entries)
 	buckets := make([]Bucket, len(entries))
 	latest := map[string]int{} // a bucket's live entries come last, in the order of its lives
 	for i, entry := range entries {
@@ -66,15 +61,10 @@ func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 		entry := entries[i]
 		group.Go(func() error {
 			present, err := g.isPresent(checking, name)
-			if errors.Is(err, ErrUnavailable) && i < len(removed) {
-				return nil // it is nearly always deleted, and must not fail the listing at night
-			} else if err != nil {
+			if err != nil {
 				return &UncheckedBucket{Name: name, cause: err}
 			} else if present {
 				buckets[i] = Bucket{Name: name, Created: entry.Time(), Shared: isSharedName(name)}
-			}
-			if present && i < len(removed) {
-				_ = g.catalog.store(checking, entry.Name, format.Content{}) // or the next listing does
 			}
 			return nil
 		})
@@ -87,9 +77,8 @@ func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 	return buckets, nil
 }
 
-// isPresent checks a listed bucket, which may have been deleted or never made. Any life will do, as a rescue can leave the
-// policy of one with the entry of another. A shared one counts even if access
-// has ended: a program that mirrors all buckets would delete its copy of one that is missing.
+// isPresent checks a listed bucket, which may have been deleted or never made. A shared one counts even if
+// access has ended: a program that mirrors all buckets would delete its copy of one that is missing.
 func (g *Gateway) isPresent(ctx context.Context, name string) (bool, error) {
 	if !isSharedName(name) {
 		lookup, err := g.Index.Get(ctx, g.ownBucket(name).id, index.PolicyName)

@@ -56,7 +56,6 @@ func (c *change) run(ctx context.Context) (*policy, error) {
 		case !p.exists || p.closing != nil:
 			return p, nil
 		case p.due == nil:
-			c.relist(ctx, p, c.generation.Load())
 			return p, nil
 		default:
 			c.promote = p.due
@@ -84,7 +83,7 @@ func (c *change) attempt(ctx context.Context) (*policy, error) {
 	if err := stillAwaited(ctx); err != nil {
 		return nil, err
 	}
-	current, err := c.decodePolicy(reserved.Replaces, reserved.Rescues)
+	current, err := c.decodePolicy(reserved.Replaces)
 	if err != nil {
 		return nil, explain(err)
 	}

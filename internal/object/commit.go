@@ -16,8 +16,6 @@ type slot struct {
 	bucket *bucket
 	name   string
 	policy *policy
-	// amended is for index.Record.Amended.
-	amended uint64
 	// When it was asked for, by the clock that stops while a lid is closed and by the one that can be set.
 	asked clock.Instant
 }
@@ -63,7 +61,7 @@ func (b *bucket) reserveOnce(ctx context.Context, reserve reserver, name index.N
 		return nil, explain(err)
 	}
 	b.noteGeneration(s.Generation)
-	if s.policy, err = b.writable(ctx, s.Policy, s.Rescues); err != nil {
+	if s.policy, err = b.writable(ctx, s.Policy); err != nil {
 		return nil, err
 	}
 	return s, stillAwaited(ctx)
@@ -117,7 +115,7 @@ func (s *slot) put(ctx context.Context, stamp index.Stamp, c format.Content, gen
 	if err != nil {
 		return explain(err)
 	}
-	if record.Amended = s.amended; stamp == s.Stamp {
+	if stamp == s.Stamp {
 		_, err = b.g.Index.Put(ctx, b.id, record, generation)
 	} else {
 		_, err = b.g.Index.PutBelow(ctx, b.id, record, generation, s.Stamp)
@@ -125,9 +123,7 @@ func (s *slot) put(ctx context.Context, stamp index.Stamp, c format.Content, gen
 	if err != nil {
 		return neverDenied(explain(err))
 	}
-	if b.listing.Wrote(); !c.Deleted {
-		b.relist(ctx, s.policy, s.Generation)
-	}
+	b.listing.Wrote()
 	return nil
 }
 

@@ -124,23 +124,10 @@ func (b *bucket) bury(ctx context.Context, p *policy) error {
 	buried.closing = nil
 	buried.stamp.Tie++
 	record, err := b.encodePolicy(&buried)
-	if err == nil && len(buried.keyIDs) > 0 { // it may have had guests
-		record.Undone, err = b.remade(buried, p.stamp)
-	}
 	if err == nil {
 		_, err = b.g.Index.Put(ctx, b.id, record, b.generation.Load())
 	}
 	return explain(err)
-}
-
-// remade is the policy of a deleted bucket that is made again, so with no guests and a key that none had. It lies just below
-// the closing, and so counts only where a rescue has lost that.
-func (b *bucket) remade(p policy, closing index.Stamp) (*index.Record, error) {
-	p.stamp = closing
-	p.stamp.Tie--
-	p.begin()
-	record, err := b.encodePolicy(&p)
-	return &record, err
 }
 
 // seemsEmpty is checkEmpty for a bucket that is not closing. It lists the objects rather than read thousands of parts.

@@ -90,7 +90,7 @@ func (b *bucket) stillOpen(ctx context.Context, name string) (*found, error) {
 		return nil, cmp.Or(err, ErrNoUpload)
 	}
 	if proposed == nil {
-		_, err = b.writable(ctx, upload.lookup.Policy, upload.lookup.Rescues)
+		_, err = b.writable(ctx, upload.lookup.Policy)
 		return upload, err
 	}
 	chosen, err := upload.agree(ctx, *proposed)
@@ -102,7 +102,7 @@ func (b *bucket) stillOpen(ctx context.Context, name string) (*found, error) {
 
 // completion returns how an upload that is not live was completed, if it was in its bucket's present life.
 func (upload *found) completion(ctx context.Context) (*format.Completion, error) {
-	p, err := upload.bucket.existing(ctx, upload.lookup.Policy, upload.lookup.Rescues)
+	p, err := upload.bucket.existing(ctx, upload.lookup.Policy)
 	if err != nil || upload.stamp().Counter < p.floor {
 		return nil, err
 	}

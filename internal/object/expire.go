@@ -25,7 +25,7 @@ const (
 
 // Run aborts abandoned multipart uploads until ctx ends. It looks only in buckets where this gateway has
 // started or listed one, or deleted an object, and in the member's own that it has listed.
-// A write that finds no room calls it early. It also lists again the buckets that a rescue has brought back.
+// A write that finds no room calls it early.
 func (g *Gateway) Run(ctx context.Context) error {
 	period := max(g.UploadExpiry/sweepsPerExpiry, time.Second)
 	// The waits are random, so that devices which started together, as after a power cut, do not sweep together.
@@ -38,9 +38,6 @@ func (g *Gateway) Run(ctx context.Context) error {
 				b.hasUploads.Store(true)
 				g.Log.Debug("could not expire uploads", "error", err)
 			}
-		}
-		if err := g.relistRemoved(ctx); err != nil {
-			g.Log.Debug("could not check the deleted buckets", "error", err)
 		}
 		wake.After(ctx, min(sweepGap, period/2))
 	}

@@ -97,22 +97,13 @@ func (g *Gateway) find(ctx context.Context, name string) (*bucket, error) {
 		return nil, ErrNoBucket
 	}
 	b, known := g.buckets.Get(name)
-	if known && b.ownKeys == nil {
-		b.dropIfUnlisted(ctx)
-		b, known = g.buckets.Peek(name)
-	}
 	switch {
 	case known:
 		return b, nil
 	case !isSharedName(name):
 		return g.ownBucket(name), nil
 	}
-	rescue := g.catalogRescue()
-	b, err := g.sharedBucket(ctx, name)
-	if err == nil {
-		b.entry.claimed.Store(rescue)
-	}
-	return b, err
+	return g.sharedBucket(ctx, name)
 }
 
 func (g *Gateway) ownBucket(name string) *bucket {

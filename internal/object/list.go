@@ -60,8 +60,8 @@ type source struct{ *bucket }
 
 func (b source) Prefetch(ctx context.Context) (wait func()) { return b.prefetchPolicy(ctx) }
 
-func (b source) Access(ctx context.Context, stamp index.Stamp, rescues uint64) (listing.Access, error) {
-	p, err := b.named(ctx, stamp, rescues)
+func (b source) Access(ctx context.Context, stamp index.Stamp) (listing.Access, error) {
+	p, err := b.named(ctx, stamp)
 	if err != nil {
 		return listing.Access{}, err
 	}

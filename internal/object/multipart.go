@@ -129,7 +129,7 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucket, key, id string, pa
 		return Summary{}, err
 	}
 	upload := records[0]
-	if _, err := b.writable(ctx, upload.lookup.Policy, upload.lookup.Rescues); err != nil {
+	if _, err := b.writable(ctx, upload.lookup.Policy); err != nil {
 		return Summary{}, err
 	}
 	made, err := join(parts, records[1:])

@@ -21,7 +21,6 @@ var errSharedAnew = fmt.Errorf("%w: the bucket has been shared anew; ask its own
 // index reply names the newest policy, so a gateway never acts on an outdated one.
 type policy struct {
 	stamp   index.Stamp
-	rescues uint64 // of its partition, when a quorum last had it
 	exists  bool
 	grants  []index.Grant
 	keyIDs  []seal.KeyID   // every key that a record may be sealed under; the last seals new ones
@@ -78,12 +77,12 @@ func (p *policy) promote() {
 	p.keyIDs, p.due = append(others, due), nil
 }
 
-// keys returns keys that open every record written under policies up to version. Its arguments are those of current.
-func (b *bucket) keys(ctx context.Context, stamp index.Stamp, rescues uint64) (*seal.Bucket, error) {
+// keys returns keys that open every record written under policies up to version.
+func (b *bucket) keys(ctx context.Context, stamp index.Stamp) (*seal.Bucket, error) {
 	if b.ownKeys != nil {
 		return b.ownKeys, nil
 	}
-	p, err := b.existing(ctx, stamp, rescues)
+	p, err := b.existing(ctx, stamp)
 	if err != nil {
 		return nil, err
 	}
@@ -91,8 +90,8 @@ func (b *bucket) keys(ctx context.Context, stamp index.Stamp, rescues uint64) (*
 }
 
 // existing is current for a bucket that must exist and be readable.
-func (b *bucket) existing(ctx context.Context, stamp index.Stamp, rescues uint64) (*policy, error) {
-	p, err := b.current(ctx, stamp, rescues)
+func (b *bucket) existing(ctx context.Context, stamp index.Stamp) (*policy, error) {
+	p, err := b.current(ctx, stamp)
 	if err == nil {
 		err = p.usable()
 	}
@@ -101,11 +100,11 @@ func (b *bucket) existing(ctx context.Context, stamp index.Stamp, rescues uint64
 
 // named is existing for the version that a quorum has just named. If that is none, a policy in memory is of a bucket
 // whose records the seats have dropped.
-func (b *bucket) named(ctx context.Context, stamp index.Stamp, rescues uint64) (*policy, error) {
+func (b *bucket) named(ctx context.Context, stamp index.Stamp) (*policy, error) {
 	if !b.always && stamp.IsZero() {
 		return nil, ErrNoBucket
 	}
-	return b.existing(ctx, stamp, rescues)
+	return b.existing(ctx, stamp)
 }
 
 func (p *policy) usable() error {
@@ -132,13 +131,12 @@ func (b *bucket) prefetchPolicy(ctx context.Context) (wait func()) {
 	return fetching.Wait
 }
 
-// current returns a policy no older than the version that a quorum has named after so many rescues. One that is
-// remembered from the other side of a rescue may have been lost in it.
-func (b *bucket) current(ctx context.Context, stamp index.Stamp, rescues uint64) (*policy, error) {
+// current returns a policy no older than the version that a quorum has named.
+func (b *bucket) current(ctx context.Context, stamp index.Stamp) (*policy, error) {
 	if b.always {
 		return b.catalogPolicy(), nil
 	}
-	if p := b.policy.Load(); p != nil && p.exists && p.keys != nil && p.rescues == rescues && p.stamp.Compare(stamp) >= 0 {
+	if p := b.policy.Load(); p != nil && p.exists && p.keys != nil && p.stamp.Compare(stamp) >= 0 {
 		return p, nil
 	}
 	p, _, err := b.fetchPolicy(ctx)
@@ -156,13 +154,13 @@ func (b *bucket) fetchPolicy(ctx context.Context) (*policy, index.Lookup, error)
 		return nil, lookup, explain(err)
 	}
 	b.noteGeneration(lookup.Generation)
-	p, err := b.decodePolicy(lookup.Record, lookup.Rescues)
+	p, err := b.decodePolicy(lookup.Record)
 	if err == nil && b.shareMayHaveChanged(p) {
 		if err = b.loadShare(ctx); err != nil {
 			return nil, lookup, err
 		}
 		b.refused.Store(false)
-		p, err = b.decodePolicy(lookup.Record, lookup.Rescues)
+		p, err = b.decodePolicy(lookup.Record)
 	}
 	if err != nil {
 		return nil, lookup, explain(err)
@@ -177,18 +175,18 @@ func (b *bucket) shareMayHaveChanged(p *policy) bool {
 	return b.sharedAs != "" && (p.keys == nil && p.link != nil || b.refused.Load() || known != nil && known.stamp != p.stamp)
 }
 
-// remember takes a lower version only across a rescue.
+// remember never takes a lower stamp.
 func (b *bucket) remember(p *policy) {
 	for {
 		old := b.policy.Load()
-		if old != nil && old.rescues == p.rescues && old.stamp.Compare(p.stamp) > 0 || b.policy.CompareAndSwap(old, p) {
+		if old != nil && old.stamp.Compare(p.stamp) > 0 || b.policy.CompareAndSwap(old, p) {
 			return
 		}
 	}
 }
 
-func (b *bucket) decodePolicy(record index.Record, rescues uint64) (*policy, error) {
-	p := &policy{stamp: record.Entry.Stamp, rescues: rescues, grants: record.Grants, floor: record.Floor, closing: record.Closing, keys: b.ownKeys}
+func (b *bucket) decodePolicy(record index.Record) (*policy, error) {
+	p := &policy{stamp: record.Entry.Stamp, grants: record.Grants, floor: record.Floor, closing: record.Closing, keys: b.ownKeys}
 	if p.stamp == (index.Stamp{}) {
 		return p, nil
 	}
@@ -261,8 +259,8 @@ func (b *bucket) shareKeys(d *policyDetail, members map[identity.Key]identity.Ke
 }
 
 // writable is named for a bucket that this member must be allowed to write.
-func (b *bucket) writable(ctx context.Context, stamp index.Stamp, rescues uint64) (*policy, error) {
-	p, err := b.named(ctx, stamp, rescues)
+func (b *bucket) writable(ctx context.Context, stamp index.Stamp) (*policy, error) {
+	p, err := b.named(ctx, stamp)
 	if err == nil && !b.writes(p) {
 		return nil, explain(index.ErrDenied)
 	}

@@ -63,9 +63,6 @@ func (g *Gateway) Share(ctx context.Context, name string, with identity.Key, wri
 		return Offer{}, err
 	}
 	p, err := b.changePolicy(ctx, func(p *policy) error { return p.grant(index.Grant{Member: with, Write: write}) })
-	if err == nil {
-		err = b.shareLostKeys(ctx, p)
-	}
 	if err != nil {
 		return Offer{}, err
 	}

@@ -39,8 +39,7 @@ var (
 var (
 	alphabet = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 	// marker takes in the first digit of the count, which is zero, so that prose is not taken for a code.
-	// Only a rescue plan can be longer than that allows.
-	marker = regexp.MustCompile(`keyroute(?:(invitation|approved|request|offer|founder|pledge|charter|share)([1-9])(?:0|$)|(rescueplan)([1-9]))`)
+	marker = regexp.MustCompile(`keyroute(invitation|approved|request|offer|founder|pledge|charter|share)([1-9])(?:0|$)`)
 )
 
 // Kind says what a code holds.
@@ -56,7 +55,6 @@ const (
 	Pledge     Kind = "pledge"
 	Charter    Kind = "charter"
 	Share      Kind = "share"
-	Rescue     Kind = "rescueplan"
 )
 
 // Code is an intact code.
@@ -105,9 +103,6 @@ func Find(text string) ([]Code, error) {
 		at := marker.FindStringSubmatchIndex(text)
 		if at == nil {
 			break
-		}
-		if at[2] < 0 {
-			at = at[4:]
 		}
 		kind, rest := Kind(text[at[2]:at[3]]), text[at[5]:]
 		if text[at[4]:at[5]] != version {

@@ -66,7 +66,7 @@ type View interface {
 	Removed() []Device
 	// Departed counts those, and the ones that were removed too long ago to be listed.
 	Departed() int
-	// LastRescue is the highest number that laptops in two homes have noted for a rescue of the index's partition.
+	// LastRescue is the highest number that laptops in two homes noted, under 0.4, for a rescue of the index's partition.
 	LastRescue(partition uint16) uint64
 	// Forfeited reports whether a member has been gone for so long that their records may be deleted.
 	Forfeited(member identity.Key) bool

@@ -54,7 +54,6 @@ type Work struct {
 	Ailing       []uint32 `cbor:"53,keyasint,omitempty"` // and of those whose disks must first take writes
 	Uncarried    int64    `cbor:"54,keyasint,omitempty"` // parked partitions whose records nobody has brought
 	Reseating    int64    `cbor:"59,keyasint,omitempty"` // partitions in which an awake laptop has yet to serve again
-	HandingIn    bool     `cbor:"60,keyasint,omitempty"` // it has records to give or take that a rescue may have left out
 	Spare        int64    `cbor:"30,keyasint,omitempty"` // bytes of spare copies, beside Used
 	Tireless     bool     `cbor:"40,keyasint,omitempty"` // it stays awake at night
 	RanADay      bool     `cbor:"41,keyasint,omitempty"` // so it would know
@@ -204,7 +203,6 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	r.Night = countNight(state.Hosts(), heard)
 	r.Space = noteUncollected(judgeSpace(state, r.Homes, heard), r.Homes, heard)
 	r.Repair.noteShort(state, r.Homes, heard, removed)
-	r.Repair.noteHandingIn(heard)
 	r.Repair.noteUnaskable(r.RemovedOnOtherProtocols)
 	r.Repair.noteSick(r.Homes)
 	r.Repair.qualify(r.Awake)

@@ -99,17 +99,6 @@ func (w Work) blindness() string {
 	return ""
 }
 
-// noteHandingIn says so while a laptop may have the only records of some writes. A removed one cannot know, so the seats speak for it.
-func (r *Repair) noteHandingIn(heard map[identity.Key]reply) {
-	for _, host := range heard {
-		if host.Work.HandingIn {
-			r.lackCopies()
-			r.Text += " Laptops are still handing in writes that a rescue may have left out. Leave them running, even removed ones."
-			return
-		}
-	}
-}
-
 // noteData takes what the search for a member's blocks has found, which the hosts may not have known.
 func (r *Repair) noteData(d *Data) {
 	if r.Level == Good && r.ThirdCopies == 0 && d.Short > 0 {

@@ -73,14 +73,6 @@ func TestNothingToRepairNeedsEveryCopyAccountedFor(t *testing.T) {
 	}
 }
 
-func TestALaptopThatIsHandingInWritesIsNotNothingToRepair(t *testing.T) {
-	heard := map[identity.Key]reply{{1}: {}, {2}: {vitals: vitals{Work: Work{HandingIn: true}}}}
-	r := sumRepair(heard)
-	if r.noteHandingIn(heard); r.Level == Good || !strings.Contains(r.Text, "left out") || strings.Contains(r.Text, "Nothing") {
-		t.Errorf("%+v", r.Answer)
-	}
-}
-
 func TestAnObjectThatIsShortOfACopyIsNotNothingToRepair(t *testing.T) {
 	r := sumRepair(map[identity.Key]reply{{1}: {}})
 	r.noteData(&Data{Checked: 12, Safe: 4, Short: 8})

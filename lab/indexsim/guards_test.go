@@ -56,11 +56,6 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestAForgedTrailIsNotBelieved",
 	},
 	{
-		"a long stop causes a doubt", "fence/parting.go",
-		"time.Now().Add(-age(time.UnixMilli(last.Touch))), last.Sure", "time.Now(), last.Sure",
-		"TestARestartHidesNoRescueFromTheSeatsThatItGaveUp",
-	},
-	{
 		"an old disk is no heir", "lineage/lineage.go",
 		"return noted <= found", "return true",
 		"TestAnOldDiskIsNoHeir",
@@ -106,161 +101,6 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestLyingProposerEmptiesHostsThatHaveSigned",
 	},
 	{
-		"only present members sign a rescue", "chains/rescue.go",
-		"view.IsMember", "view.WasMember",
-		"TestExpelledMembersRescueNothing",
-	},
-	{
-		"a rescue needs a stuck partition", "chains/rescue.go",
-		"return !epoch.Prospect(reports, nil).Able", "return true",
-		"TestFalseRescue",
-	},
-	{
-		"a rescue's seats are the ranking's", "chains/rescue.go",
-		"answered) > 1", "answered) > 99",
-		"TestRescueOfSleepersLosesNothing",
-	},
-	{
-		"a rescue needs most homes", "chains/rescue.go",
-		"if !h.Most(answered, h.Homes) {", "if false {",
-		"TestRescueNeedsMostHomes",
-	},
-	{
-		"a seat that may have missed a rescue serves nothing", "host/serve.go",
-		"!r.fence.Admits(tx.State().Config)", "false",
-		"TestSeatsThatWereGivenUpServeNothing",
-	},
-	{
-		"a seat doubts after it has been out of touch", "fence/fence.go",
-		"if age(f.touch) < lapse {", "if true {",
-		"TestSeatsThatWereGivenUpServeNothing",
-	},
-	{
-		"a rescue waits until the seats that it gave up must doubt", "fence/review.go",
-		"now.Sub(r.quiet) >= Wait", "true",
-		"TestARescueOutwaitsANap",
-	},
-	{
-		"a laptop is only its share of a home to a seat in doubt", "fence/share.go",
-		"return twice >= all", "return twice >= all || 2*panel.Count(keys, panel.Homes) >= panel.Homes",
-		"TestGivenUpSeatsDoNotSpeakForTheirWholeHomes",
-	},
-	{
-		"a seat in doubt allows for one emptied disk", "fence/review.go",
-		"return forgotten.Has(p)", "return false && forgotten.Has(p)",
-		"TestAnEmptiedDiskClearsNoGivenUpSeat",
-	},
-	{
-		"a restart does not end a rescue's wait", "fence/fence.go",
-		"known, stored := recall(h.Store)", "known, stored := h.Rescues(), true",
-		"TestARestartDoesNotCutARescuesWaitShort",
-	},
-	{
-		"a device never goes back on a rescue", "quorum/rescues.go",
-		"return e.Rescues() < r", "return false && e.Rescues() < r",
-		"TestADeviceThatHasSeenARescueNeverUsesTheSeatsThatItGaveUp",
-	},
-	{
-		"a rescue outranks those that earlier laptops may have had", "seat/salvage.go",
-		"2*uint64(turnover)", "0*uint64(turnover)",
-		"TestARescueFromALaptopThatMissedAnEarlierOneOutranksIt",
-	},
-	{
-		"a rescue outranks those that the roster has noted", "chains/verifier.go",
-		"s.Tasks.Go(s.keepNoting)", "_ = s.keepNoting",
-		"TestARescueOutranksAnUnknownOneAfterManyChangesOfLaptops",
-	},
-	{
-		"a rescue from older copies takes writes of any age", "rescue/survey.go",
-		"!seatSurvives || last.Stale()", "last.Stale()",
-		"TestOldWritesComeBackAfterARescueFromOlderCopies",
-	},
-	{
-		"but only those that the seats have had", "wire/dates.go",
-		"seat.Passed(generation)+1 < d.Passed", "true",
-		"TestOldWritesComeBackAfterARescueFromOlderCopies",
-	},
-	{
-		"what is set aside keeps what its copy's date showed", "copies/salvage.go",
-		"to = proven", "to = aside",
-		"TestALaptopThatOnceHeldAFailedWriteBringsItsWritesBack",
-	},
-	{
-		"and no more than that", "copies/salvage.go",
-		"date.Shows(signed.Generation)", "(date.Shows(signed.Generation) || true)",
-		"TestALaptopThatOnceHeldAFailedWriteBringsItsWritesBack",
-	},
-	{
-		"a host notes the records on which the seats agree", "copies/salvage.go",
-		"s.Tasks.Go(s.keepAgreeing)", "_ = s.keepAgreeing",
-		"TestTheWritesOfASeatThatLeftEarlyComeBackAfterARescueFromOlderCopies",
-	},
-	{
-		"that takes most of them", "copies/agreed.go",
-		"st.Config.Majority(), serves", "1, serves",
-		"TestAFailedWriteOfASeatThatLeftEarlyStaysOut",
-	},
-	{
-		"and says nothing of a copy that has changed since", "copies/agreed.go",
-		"a.Digest != digest(tx)", "false",
-		"TestAFailedWriteOfASeatThatLeftEarlyStaysOut",
-	},
-	{
-		"no count of homes clears a seat that the roster has left behind", "fence/review.go",
-		"if f.overtaken(epoch) {", "if false {",
-		"TestGivenUpSeatsServeNothingOnceTheRescuedOnesAreRevoked",
-	},
-	{
-		"a note alone makes no partition stuck", "chains/rescue.go",
-		"err == nil && !roll.Sure.Has(p)", "err == nil && !roll.Ailing",
-		"TestAForgedNoteNeitherStopsAwakeSeatsNorHasThemRescued",
-	},
-	{
-		"a rescue waits for leases", "fence/review.go",
-		"len(r.awaited) > 0 || !loaded", "!loaded",
-		"TestARescueOutwaitsALease",
-	},
-	{
-		"a lease runs out", "fence/lease.go",
-		"age(l.began) >= l.term ||", "",
-		"TestARescueOutwaitsALease",
-	},
-	{
-		"a host remembers the leases that it gave", "fence/promises.go",
-		"ps.ends[holder] = time.Now().Add(d)", "_, _ = holder, d",
-		"TestARescueOutwaitsALease",
-	},
-	{
-		"a seat in doubt hears the homes that are awake", "fence/review.go",
-		"time.Since(f.agreed[p]) >= patience", "true",
-		"TestGivenUpSeatsOfMostHomesHearTheRestFirst",
-	},
-	{
-		"a vote shows that a host took a rescue", "jury/rescue.go",
-		"takers := h.takers(rescued)", "takers := h.Holders(rescued)",
-		"TestARescueOutlastsOneHoldersDisk",
-	},
-	{
-		"one home brings back no name that has outlived its tombstone", "seat/salvage.go",
-		"return c.Whole() && Passed", "return false && Passed",
-		"TestALongAbsentLaptopRevivesNoNameAfterARescue",
-	},
-	{
-		"copies that have lapsed bring back no old name", "wire/dates.go",
-		"return d.Long && ", "return false && ",
-		"TestTwoLongAbsentLaptopsReviveNoNameAfterARescue",
-	},
-	{
-		"copies that were current have not lapsed", "wire/dates.go",
-		" && !d.covers(rescued)", "",
-		"TestSurvivorsHideNoOldRecordFromLaptopsThatWereCurrent",
-	},
-	{
-		"a standby's copy can make a rescue whole", "wire/dates.go",
-		"return d.Complete && ", "return false && ",
-		"TestALongAbsentLaptopRevivesNoNameWhenOnlyStandbysSurvive",
-	},
-	{
 		"a restored file counts as an empty one", "store/file.go",
 		"restored, certain := s.restored(t, boots, commit)", "restored, certain := false, commit == 0",
 		"TestTwoRestoredFilesLoseNoWrite",
@@ -269,26 +109,6 @@ var guards = []struct{ name, file, with, without, test string }{
 		"a copied file counts again only once it has what every seat has", "chains/acquit.go",
 		"if s.caughtUp(ctx, st, silent) {", "if len(silent) == 0 {",
 		"TestTwoRestoredFilesLoseNoWrite",
-	},
-	{
-		"a rescue that few hosts took is abandoned", "chains/abandon.go",
-		"unstarted(&was) && was.Config.Same(rescue)", "unstarted(&was) && false",
-		"TestSeatsThatReturnDuringARescueLeaveOnePartition",
-	},
-	{
-		"a rescue begins only once most homes hold it", "chains/abandon.go",
-		"!unstarted(&state) || s.fence.Backed(state.Config)", "true",
-		"TestSeatsThatReturnDuringARescueLeaveOnePartition",
-	},
-	{
-		"removed laptops hand in what a rescue left out", "copies/salvage.go",
-		"s.Tasks.Go(s.keepRecalling)", "",
-		"TestRemovedLaptopsBringTheirWritesBack",
-	},
-	{
-		"a rescued partition waits before it is collected", "garbage.go",
-		"if result.Config.Salvaging() {", "if false {",
-		"TestRescuedPartitionIsCollectedAgain",
 	},
 	{
 		"a host believes no chain on its signatures", "chains/believe.go",
@@ -346,69 +166,14 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestPresentMajorityDestroysNothing",
 	},
 	{
-		"what is undone is set aside", "copies/salvage.go",
+		"what is undone is set aside", "copies/aside.go",
 		"len(undone.items) == 0", "true",
 		"TestPresentMajorityDestroysNothing",
 	},
 	{
-		"a host hands in what the seats lack", "chains/believe.go",
-		"if owes {", "if owes && false {",
-		"TestSeatForgetsAWrite",
-	},
-	{
-		"a record that could no longer commit is not taken back", "copies/offer.go",
-		"!config.Intact(signed.Generation)", "false",
-		"TestForgottenWriteDoesNotReturnWithItsSeat",
-	},
-	{
-		"a rescue's seat gives up what a later copy shows to have failed", "copies/gather.go",
-		"matched[key].Shows(own.Generation) &&", "false &&",
-		"TestARescuesSeatGivesUpAFailedWriteThatALaterCopyLacks",
-	},
-	{
-		"an earlier copy shows no failure", "copies/gather.go",
-		"wire.Date{Passed: d[inPlace].Passed, Sure: true}", "wire.Date{Passed: math.MaxUint32, Sure: true}",
-		"TestARescuesSeatKeepsItsLastWritesIfNoCopyIsLater",
-	},
-	{
-		"a rescue's seat keeps what its digest shows", "copies/gather.go",
-		"s.vouches(next.Partition)", "s.dateOf(next.Partition)",
-		"TestARescuesLateSeatKeepsTheWritesThatItsDigestShows",
-	},
-	{
-		"a rescue takes an old record from two homes", "copies/gather.go",
-		"return !forgotten && !planted", "return (forgotten || true) && !planted",
-		"TestRescueRevivesNoForgottenWrite",
-	},
-	{
-		"a rescue takes an exposed member's record from two homes", "copies/gather.go",
-		"return !forgotten && !planted", "return !forgotten && (planted || true)",
-		"TestARescueTakesNoRecordOfARevokedDeviceFromOneHome",
-	},
-	{
-		"a former guest's record is offered by two homes", "copies/offer.go",
-		"byFormerGuest(tx, item, signed), ", "",
-		"TestARescueTakesNoRecordOfAFormerGuestFromOneHome",
-	},
-	{
-		"a rescue takes the last copy as it is", "copies/gather.go",
-		"&& survives &&", "&& (survives || true) &&",
-		"TestARescueKeepsTheLastCopyOfARevokedDevicesRecords",
-	},
-	{
-		"an exposed member's record is offered by two homes", "copies/offer.go",
-		"view.Exposed(signed.Writer)", "view.Exposed(signed.Writer) && false",
-		"TestARescueTakesNoRecordOfARevokedDeviceFromOneHome",
-	},
-	{
 		"a copy leaves out what most seats disown", "copies/pull.go",
-		"if !pl.kept || pl.seated {", "if false {",
+		"pl.weed(ctx, items)", "pl.weed(ctx, nil)",
 		"TestNoSeatSpreadsAFormerGuestsRecord",
-	},
-	{
-		"two laptops of a home are one", "copies/sightings.go",
-		"again && first != host.Home", "again && (first != host.Home || true)",
-		"TestOneHomeOffersNoRecordOfARevokedDevice",
 	},
 	{
 		"a voter sees that no better host is passed over", "moves/choice.go",
@@ -462,7 +227,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a carrier's records are pinned", "copies/pull.go",
-		"tx.State().Pinned(tx.Sum()) && !pl.kept", "false",
+		"tx.State().Pinned(tx.Sum())", "false",
 		"TestALyingWardenNeitherEmptiesACarrierNorSeatsEmptyHosts",
 	},
 	{
@@ -553,18 +318,13 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a reservation is remembered", "host/reserve.go",
-		"if version.Compare(highest) > 0 {", "if false {",
+		"if stamp.Compare(highest) > 0 {", "if false {",
 		"TestAFailedWriteNeverReplacesALaterOne",
 	},
 	{
 		"a policy yields to a higher reservation", "host/put.go",
 		"case w.guarded() && highest", "case false && highest",
 		"TestAPolicyIsRefusedOnceAnotherIsReserved",
-	},
-	{
-		"one home's offer replaces no record", "copies/offer.go",
-		"unseated && held && !config.Salvaging()", "false",
-		"TestAFailedDeletionDoesNotComeBackWithItsSeat",
 	},
 	{
 		"a write-back is taken from a seat", "host/put.go",

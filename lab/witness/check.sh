@@ -35,6 +35,5 @@ case $part in
 16) witness story brim ;;
 17) witness story expel ;;
 18) witness story retire ;;
-19) witness story rescue ;;
 *) echo "there is no part $part" >&2 && exit 2 ;;
 esac

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -22,8 +20,6 @@ const (
 	reliefWithin = time.Minute
 	// fullAfter is how many refusals in a row show that a member can store no more.
 	fullAfter = 10
-	// rescues is how many plans cover every partition.
-	rescues = 3
 )
 
 func kept(m int, name string, n int) string { return key("kept", m, name, n) }
@@ -227,44 +223,6 @@ func (v *village) retire(ctx context.Context) {
 	s.demandThree(live, v.now()+copiesWithin, s.from)
 	v.recover(ctx)
 	v.checkUnstuck(ctx)
-}
-
-// rescue destroys one home of three in a power cut, which leaves every partition stuck. The members sign a rescue while
-// the load goes on. Every acknowledged write was in two homes, so this rescue may lose nothing.
-func (v *village) rescue(ctx context.Context) {
-	v.act(ctx, "storm", func(s *storm) { s.rage(3, pauses, kills) })
-	v.recover(ctx)
-	s := v.act(ctx, "rescue", func(s *storm) {
-		s.victim = s.take(s.hosts, 1, s.from, s.to)
-		survivors := slices.DeleteFunc(slices.Clone(s.hosts), func(d int) bool { return d == s.victim[0] })
-		s.until(ctx, s.part(0.3))
-		v.apply(Kill, s.hosts)
-		v.destroy(s.victim)
-		v.apply(Start, survivors)
-		v.note("power-cut", survivors, s.part(0.3))
-		pause(ctx, rosterWithin)
-		for range rescues {
-			if !v.signRescue(ctx) {
-				break
-			}
-		}
-		pause(ctx, v.Length/2)
-	})
-	v.bury(s.victim)
-	v.recover(ctx)
-	v.checkUnstuck(ctx)
-}
-
-// signRescue has three members sign one plan, and reports whether it says that another is needed.
-func (v *village) signRescue(ctx context.Context) (more bool) {
-	plan, path := v.command(ctx, member(0), "", "rescue", "--sign"), filepath.Join(v.street.Dir, "plan.txt")
-	more = strings.Contains(plan, "Run this again")
-	for m := 1; m <= 2; m++ {
-		v.fail(os.WriteFile(path, []byte(plan), 0o600))
-		plan = v.command(ctx, member(m), "", "rescue", "--sign", path)
-	}
-	pause(ctx, rosterWithin)
-	return more
 }
 
 // live returns the blocks of every current version.

@@ -4,14 +4,11 @@ package chains
 import (
 	"context"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"keyroute.example/keyroute/internal/index/copies"
-	"keyroute.example/keyroute/internal/index/fence"
-	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -33,6 +30,8 @@ const (
 type Seats interface {
 	// Adopted says that the host has stored an epoch. If late, it names an earlier run of the host.
 	Adopted(p uint16, late bool)
+	// LookAt says that the host may now be able to end the partition's epoch.
+	LookAt(p uint16)
 	// Outrun starts to end an epoch, because a rival branch has as high a number.
 	Outrun(own seat.Config) error
 }
@@ -41,30 +40,28 @@ type Seats interface {
 type Verifier struct {
 	*local.Host
 	copier      *copies.Copier
-	fence       *fence.Fence
 	seats       Seats
-	rescuers    jury.Jury // with slots of its own, which hearings about other stuck partitions cannot fill
+	comparison  comparison
 	hearings    singleflight.Group
 	considering *semaphore.Weighted
 
 	mu      sync.Mutex
 	trails  [record.Partitions]seat.Chain  // see package jury
-	silent  map[identity.Key]time.Time     // see hearAll
 	telling map[identity.Key]chan struct{} // a slot for each of a host's batches of news
 }
 
 // New makes a Verifier, which does nothing before Found.
-func New(h *local.Host, copier *copies.Copier, fence *fence.Fence) *Verifier {
+func New(h *local.Host, copier *copies.Copier) *Verifier {
 	return &Verifier{
-		Host: h, copier: copier, fence: fence, considering: semaphore.NewWeighted(consideredAtOnce),
-		rescuers: jury.New(h.Endpoint, h.Ranking, h.Presence),
-		silent:   map[identity.Key]time.Time{}, telling: map[identity.Key]chan struct{}{},
+		Host: h, copier: copier, considering: semaphore.NewWeighted(consideredAtOnce),
+		telling: map[identity.Key]chan struct{}{},
 	}
 }
 
 // Found notes the partitions whose epoch 0 names this host, unless it knows a later one.
 func (s *Verifier) Found(seats Seats) {
 	s.seats = seats
+	s.loadComparison() // before a new file holds any partition; if it fails, compareRescues tries again
 	var group sync.WaitGroup
 	for p := range uint16(record.Partitions) {
 		if (s.Founds == nil || s.Founds(p)) && !s.Store.Status(p).Known() && s.Ranking.Founding(p).Has(s.Self.Key) {
@@ -87,6 +84,7 @@ func (s *Verifier) Serve() {
 
 	wire.Ailing.Handle(s.Endpoint, func(context.Context, identity.Key, struct{}) (bool, error) { return s.Ailing(), nil })
 	wire.Trail.Handle(s.Endpoint, s.trail)
+	wire.PastRescues.Handle(s.Endpoint, s.tellRescues)
 
 	wire.Exchange.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, news wire.News) (seat.Chain, error) {
 		if news.Partition >= record.Partitions {
@@ -102,12 +100,7 @@ func (s *Verifier) Serve() {
 // Run keeps the ranked hosts informed until ctx ends.
 func (s *Verifier) Run(ctx context.Context) {
 	s.Tasks.Go(s.acquit)
-	s.Tasks.Go(s.keepNoting)
-	s.Tasks.Go(func(ctx context.Context) {
-		for held := []uint16(nil); wake.After(ctx, local.Jitter(local.CheckEvery)); held = s.reviewRescues(ctx, held) {
-			s.Paused(ctx)
-		}
-	})
+	s.Tasks.Go(s.compareRescues)
 	for wake.After(ctx, local.Jitter(local.CheckEvery)) {
 		s.Paused(ctx)
 		s.brief(ctx, true)

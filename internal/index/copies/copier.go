@@ -1,5 +1,5 @@
-// Package copies moves records between hosts: to seats and standbys that lack them, and back from hosts that
-// have what the seats lack.
+// Package copies brings records to the seats and standbys that lack them. It sets aside those that a host has and the
+// seats lack.
 package copies
 
 import (
@@ -28,7 +28,6 @@ type Epochs interface {
 
 // Promises is what a seat has promised to changes of metadata, in one epoch.
 type Promises interface {
-	Fenced(epoch seat.Config, key record.Key) bool
 	// Passed reports whether one is to be lifted above the item, on the seat's word that it had no such record.
 	Passed(epoch seat.Config, item record.Item) bool
 }
@@ -42,18 +41,13 @@ type Copier struct {
 	mending  chan struct{}    // and for each seat that fetches writes that it missed
 	storing  chan struct{}    // held to commit a large batch
 	credits  quota.Allowances // by a source's keeper; see limit
-	dates    dates
 	copied   prometheus.Counter
 	disputed [record.Partitions]atomic.Bool   // a record here has held a collection up
 	swept    [record.Partitions]atomic.Uint64 // the generation in which spent records were last dropped
 
-	recalling atomic.Bool // see Recalling
-
-	mu        sync.Mutex
-	lanes     map[uint16]*lane
-	owed      map[uint16]bool // see Owe
-	unoffered map[uint16]bool // that have been owed since their last offer was taken
-	used      map[uint16]bool // since idle time was last counted
+	mu    sync.Mutex
+	lanes map[uint16]*lane
+	used  map[uint16]bool // since idle time was last counted
 }
 
 // lane orders the copies of one partition. Copier.mu guards it.
@@ -61,7 +55,6 @@ type lane struct {
 	flow     flow
 	catching chan struct{}         // held by the one catch-up that may take a bulk slot
 	copying  chan struct{}         // held by the one pull that may run
-	offers   chan struct{}         // the same for offers, which any ranked host can make last
 	sources  map[identity.Key]bool // of the catch-ups that are running or waiting
 }
 
@@ -69,7 +62,7 @@ type lane struct {
 func New(h *local.Host) *Copier {
 	return &Copier{
 		Host: h, bulk: make(chan struct{}, maxBulkCopies), mending: make(chan struct{}, maxBulkCopies), storing: make(chan struct{}, 1),
-		lanes: map[uint16]*lane{}, owed: map[uint16]bool{}, unoffered: map[uint16]bool{}, used: map[uint16]bool{},
+		lanes: map[uint16]*lane{}, used: map[uint16]bool{},
 		copied: h.Counter("catchup_bytes_total", "Bytes that this host has read from other seats."),
 	}
 }
@@ -77,16 +70,20 @@ func New(h *local.Host) *Copier {
 // Serve registers the handlers.
 func (s *Copier) Serve(epochs Epochs, promises Promises) {
 	s.epochs, s.promises = epochs, promises
-	s.loadDates()
-	wire.Dates.Handle(s.Endpoint, s.tellDates)
 	s.handleCopies()
-	s.handleSalvage()
+	s.handleKept()
+}
+
+// Run drops what has been kept for long enough, until ctx ends.
+func (s *Copier) Run(ctx context.Context) {
+	s.Tasks.Go(s.keepSweeping)
+	s.keepExpiring(ctx)
 }
 
 // lane needs s.mu.
 func (s *Copier) lane(p uint16) *lane {
 	if s.lanes[p] == nil {
-		s.lanes[p] = &lane{catching: make(chan struct{}, 1), copying: make(chan struct{}, 1), offers: make(chan struct{}, 1), sources: map[identity.Key]bool{}}
+		s.lanes[p] = &lane{catching: make(chan struct{}, 1), copying: make(chan struct{}, 1), sources: map[identity.Key]bool{}}
 	}
 	return s.lanes[p]
 }

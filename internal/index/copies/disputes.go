@@ -32,6 +32,7 @@ func (s *Copier) endDisputes(ctx context.Context) {
 			s.setOldAside(ctx, p)
 		}
 	}
+	s.dropAside(obsolete, s.Store.Status(obsolete).Sum)
 	for number, sum := range s.countAside() {
 		if s.servesWithout(ctx, number%record.Partitions) {
 			s.dropAside(number, sum)

@@ -40,7 +40,7 @@ type doubter struct {
 
 func (d *doubter) doubts(item record.Item) bool {
 	signed, err := record.Decode(item.Body)
-	if err != nil || d.tx.State().Config.Salvaging() { // writes that return after a rescue have no promise either
+	if err != nil {
 		return false
 	}
 	if signed.Permit != nil && !item.Key.Name.IsVerdict() {
@@ -236,4 +236,10 @@ func (pl *puller) askSeat(ctx context.Context, state seat.State, to identity.Key
 		reply.Words = nil
 	}
 	return reply
+}
+
+// policyOf is that of the item's bucket, or a zero one.
+func policyOf(tx *store.Tx, item record.Item) record.Record {
+	policy, _ := record.Decode(tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName}).Body)
+	return policy.Record
 }

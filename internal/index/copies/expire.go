@@ -1,12 +1,11 @@
 package copies
 
-// A host that loses a seat keeps its copy, which makes its return cheap and may serve a rescue. But every host
+// A host that loses a seat keeps its copy, which makes its return cheap and may one day be the last. But every host
 // would in time have a copy of every partition that it is ranked for, so those that go unused are dropped.
 
 import (
 	"context"
 	"maps"
-	"time"
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/local"
@@ -16,8 +15,9 @@ import (
 )
 
 const (
-	// KeptGenerations is for how much awake time a copy is kept that is neither a seat's nor a standby's.
-	KeptGenerations = 20
+	// KeptGenerations is for how much awake time a copy is kept that is neither a seat's nor a standby's, and
+	// a record that has been set aside.
+	KeptGenerations = 30
 	// idleSteps is how often in a generation that time is counted. The count is stored, as laptops restart.
 	idleSteps = 8
 	idleNote  = "idle"
@@ -38,15 +38,9 @@ func (s *Copier) inUse(p uint16) bool {
 
 // keepExpiring counts each copy's idle time, and drops those whose time is up.
 func (s *Copier) keepExpiring(ctx context.Context) {
-	s.storeDates()
-	for stepped := time.Now(); wake.After(ctx, s.Generation/idleSteps); {
+	for wake.After(ctx, s.Generation/idleSteps) {
 		s.Paused(ctx)
-		since := stepped.Unix()
-		stepped = time.Now()
-		s.redate(since, func(st store.Status) bool { return s.matches(ctx, st, 1, nil) })
-		s.storeDates()
 		s.endDisputes(ctx)
-		s.dropSightings()
 		for _, p := range s.countIdle() {
 			if s.servesWithout(ctx, p) {
 				s.drop(p)
@@ -63,8 +57,8 @@ func (s *Copier) countIdle() (due []uint16) {
 	s.mu.Unlock()
 	idle := map[uint16]int{}
 	for _, number := range s.Store.Stocked() {
-		if p := number % record.Partitions; shelved(number, shelves) && !used[p] && !s.Store.Status(p).Config.Has(s.Self.Key) {
-			idle[p] = 1
+		if number < record.Partitions && !used[number] && !s.Store.Status(number).Config.Has(s.Self.Key) {
+			idle[number] = 1
 		}
 	}
 	_ = s.Store.Update(0, func(tx *store.Tx) error {
@@ -83,7 +77,7 @@ func (s *Copier) countIdle() (due []uint16) {
 	return due
 }
 
-// servesWithout reports whether a majority of the partition's seats is in order, so that no rescue needs this copy.
+// servesWithout reports whether a majority of the partition's seats is in order, so that nobody needs this copy.
 func (s *Copier) servesWithout(ctx context.Context, p uint16) bool {
 	s.epochs.Refresh(ctx, p)
 	st, sound := s.Store.Status(p), 0
@@ -102,20 +96,15 @@ func (s *Copier) servesWithout(ctx context.Context, p uint16) bool {
 	return sound >= st.Config.Majority()
 }
 
-// drop deletes a copy and what was set aside from it. It stops if the copy comes into use.
+// drop deletes a copy. It stops if the copy comes into use.
 func (s *Copier) drop(p uint16) {
-	for _, on := range shelves {
-		for s.Store.Status(on.of(p)).Sum.Count > 0 {
-			err := s.Store.Update(on.of(p), func(tx *store.Tx) error {
-				if s.inUse(p) || tx.State().Config.Has(s.Self.Key) || tx.State().Pinned(tx.Sum()) {
-					return local.ErrSuperseded
-				}
-				tx.DropSome()
-				return nil
-			})
-			if err != nil {
-				return
+	for err := error(nil); err == nil && s.Store.Status(p).Sum.Count > 0; {
+		err = s.Store.Update(p, func(tx *store.Tx) error {
+			if s.inUse(p) || tx.State().Config.Has(s.Self.Key) || tx.State().Pinned(tx.Sum()) {
+				return local.ErrSuperseded
 			}
-		}
+			tx.DropSome()
+			return nil
+		})
 	}
 }

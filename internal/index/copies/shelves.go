@@ -11,24 +11,20 @@ type shelf uint16
 
 const (
 	inPlace shelf = 0
-	// aside has what was set aside and may be a write that failed.
-	aside shelf = record.Partitions
-	// sighted is no shelf of one partition: it holds the sightings of all, as notes. Lost laptops may return one at a time.
-	sighted = 2 * record.Partitions
-	// proven has what was set aside from a copy whose date showed that the seats had had it. The copy's date moves on, and
-	// records of many dates come to lie together, so only their place can still tell the two kinds apart.
-	proven shelf = 3 * record.Partitions
+	// Records are set aside on two shelves in turn. See filling.
+	firstAside, secondAside shelf = record.Partitions, 3 * record.Partitions
+	// obsolete is where releases up to 0.4 noted which homes had shown a record after a rescue.
+	obsolete = 2 * record.Partitions
 )
 
 var (
-	// shelves is in the order in which records move.
-	shelves = []shelf{inPlace, aside, proven}
+	shelves = []shelf{inPlace, firstAside, secondAside}
 	asides  = shelves[1:]
 )
 
 // Shelves lists the numbers under which the store may have records of the partition: its copy, and then what has been
 // set aside from that.
-func Shelves(p uint16) []uint16 { return []uint16{inPlace.of(p), aside.of(p), proven.of(p)} }
+func Shelves(p uint16) []uint16 { return []uint16{inPlace.of(p), firstAside.of(p), secondAside.of(p)} }
 
 // of is the shelf's number for a partition.
 func (s shelf) of(p uint16) uint16 { return uint16(s) + p }
@@ -38,7 +34,20 @@ func shelved(number uint16, among []shelf) bool {
 	return slices.Contains(among, shelf(number-number%record.Partitions))
 }
 
-// hasAside reports whether any records are set aside from the partition.
-func (s *Copier) hasAside(p uint16) bool {
-	return slices.ContainsFunc(asides, func(on shelf) bool { return s.Store.Status(on.of(p)).Sum.Count > 0 })
+// filling is the shelf on which records are set aside now. A shelf is emptied once it has not changed for
+// KeptGenerations, so one of the two must be left alone: else a trickle of failed writes would keep them all for ever.
+func (s *Copier) filling(p uint16) shelf {
+	var lain map[uint16]lying
+	s.Store.Recall(asideNote, &lain) // there is none at first
+	steps := func(on shelf) int {
+		sum, was := s.Store.Status(on.of(p)).Sum, lain[on.of(p)-record.Partitions]
+		if sum.Count == 0 || sum != was.Sum {
+			return 0
+		}
+		return was.Steps
+	}
+	if steps(secondAside) < steps(firstAside) {
+		return secondAside
+	}
+	return firstAside
 }

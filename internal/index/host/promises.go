@@ -79,11 +79,6 @@ func (ps *promises) reservation(p uint16, epoch uint64, key record.Key) promise 
 	return ps.partitions[p].reserved[key]
 }
 
-// Fenced implements copies.Promises.
-func (ps *promises) Fenced(epoch seat.Config, key record.Key) bool {
-	return !ps.reservation(epoch.Partition, epoch.Epoch, key).fence.IsZero()
-}
-
 // Passed implements copies.Promises.
 func (ps *promises) Passed(epoch seat.Config, item record.Item) bool {
 	return ps.reservation(epoch.Partition, epoch.Epoch, item.Key).lifted.Passes(item.Stamp)

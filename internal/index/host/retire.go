@@ -5,7 +5,7 @@ import (
 	"fmt"
 )
 
-// Retire is Handover for a laptop that leaves for good. It also fails while records without a seat may be only here.
+// Retire is Handover for a laptop that leaves for good. It also fails while the laptop carries parked records.
 func (s *Server) Retire(ctx context.Context) error {
 	if err := s.Handover(ctx); err != nil {
 		return err
@@ -18,9 +18,6 @@ func (s *Server) Retire(ctx context.Context) error {
 		if carries() {
 			return fmt.Errorf("this laptop carries partition %d of the index, which is parked until most laptops are awake", p)
 		}
-	}
-	if n := s.copier.Owing(); n > 0 {
-		return fmt.Errorf("this laptop has yet to hand in what a rescue may have left out of %d of the index's partitions", n)
 	}
 	return nil
 }

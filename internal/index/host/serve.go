@@ -80,9 +80,6 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 		r.head.Busy = !s.calls.Allow() && s.Endpoint.Backlog(pace.Index, 0) > busyQueue
 		for arrived := time.Now(); ; {
 			st := s.Store.Status(q.Partition)
-			if st.Readable(s.Self) {
-				s.fence.Await(ctx, st.Config, holdForChange-time.Since(arrived))
-			}
 			r.describe(st.State)
 			body, err := answer(r, ctx, q.Body)
 			if err == nil {
@@ -122,7 +119,7 @@ func (r *request) enter(tx *store.Tx, ready bool) error {
 	switch {
 	case r.head.Epoch < r.epoch:
 		return refusal(wire.Behind)
-	case !ready || !r.fence.Admits(tx.State().Config):
+	case !ready:
 		return refusal(wire.Unready)
 	}
 	return nil

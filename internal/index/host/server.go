@@ -1,5 +1,5 @@
 // Package host is a laptop's part of the index. It answers gateways as a seat, and runs the host's other jobs:
-// packages moves, copies, chains and fence.
+// packages moves, copies and chains.
 package host
 
 import (
@@ -13,7 +13,6 @@ import (
 
 	"keyroute.example/keyroute/internal/index/chains"
 	"keyroute.example/keyroute/internal/index/copies"
-	"keyroute.example/keyroute/internal/index/fence"
 	"keyroute.example/keyroute/internal/index/found"
 	"keyroute.example/keyroute/internal/index/listings"
 	"keyroute.example/keyroute/internal/index/local"
@@ -46,7 +45,6 @@ type SeatStatus struct {
 type Server struct {
 	*local.Host
 	copier     *copies.Copier
-	fence      *fence.Fence
 	verifier   *chains.Verifier
 	mover      *moves.Mover
 	refusals   *rate.Limiter
@@ -71,14 +69,12 @@ func New(config Config) (*Server, error) {
 	s.rechecks, _ = lru.New[record.BucketID, *wake.Rounds](cachedPolicies)
 	s.spareBytes = rate.NewLimiter(spareBytesPerSecond, spareBytesPerSecond)
 	s.calls = rate.NewLimiter(hotCalls, hotCalls)
-	s.fence = fence.New(h)
-	s.verifier = chains.New(h, s.copier, s.fence)
+	s.verifier = chains.New(h, s.copier)
 	s.mover = moves.New(h, s.copier, s.verifier)
 	s.verifier.Found(s.mover)
 	s.mover.Serve()
 	s.copier.Serve(s.verifier, &s.promises)
 	s.verifier.Serve()
-	s.fence.Serve(s.verifier, s.mover.LookAt)
 	s.handleGateways()
 	s.handleUsage()
 	found.Serve(s.Endpoint, s.Roster, s.Store)
@@ -108,7 +104,6 @@ func (s *Server) Run(ctx context.Context) error {
 	s.Tasks.Go(s.copier.Run)
 	s.Tasks.Go(s.listings.Run)
 	s.Tasks.Go(s.verifier.Run)
-	s.Tasks.Go(s.fence.Run)
 	s.Tasks.Go(s.keepScrubbing)
 	for ctx.Err() == nil {
 		select {
@@ -138,14 +133,10 @@ func (s *Server) Handover(ctx context.Context) error { return s.mover.Handover(c
 func (s *Server) Depart(ctx context.Context) {
 	defer s.Store.Hurry()()
 	s.mover.Depart(ctx)
-	s.fence.Depart()
 }
 
 // Stranded counts the partitions that this host knows to rest on removed laptops.
 func (s *Server) Stranded() int { return s.mover.Stranded() }
-
-// HandingIn reports whether the seats of a rescued partition have yet to look at this host's records, or it at a removed laptop's.
-func (s *Server) HandingIn() bool { return s.copier.Owing() > 0 || s.copier.Recalling() }
 
 // Reseating counts the partitions in which an awake laptop has yet to serve again after a restart or a loss.
 func (s *Server) Reseating() int { return s.mover.Reseating() }
@@ -154,10 +145,7 @@ func (s *Server) Reseating() int { return s.mover.Reseating() }
 func (s *Server) Halts() moves.Halts { return s.mover.Halts() }
 
 // Woke tells the host that its laptop has just come out of a sleep.
-func (s *Server) Woke() {
-	s.mover.Woke()
-	s.fence.Woke()
-}
+func (s *Server) Woke() { s.mover.Woke() }
 
 // SetCrowded says whether the host has all but used up the space that it offers. It then gives up its seats
 // where others can take them, stops being a standby, and takes from gateways no record that needs more room.
@@ -180,7 +168,7 @@ func (s *Server) Seats() []SeatStatus {
 	for _, p := range s.Held() {
 		if st := s.Store.Status(p); st.Config.Has(s.Self.Key) {
 			seats = append(seats, SeatStatus{
-				Partition: p, Epoch: st.Config.Epoch, Seats: st.Config.Keys(), Serving: st.Writable(s.Self) && s.fence.Admits(st.Config), Parked: st.Config.Parked(),
+				Partition: p, Epoch: st.Config.Epoch, Seats: st.Config.Keys(), Serving: st.Writable(s.Self), Parked: st.Config.Parked(),
 				Generation: st.Config.Generation, Records: st.Sum.Count, Digest: st.Sum.String(),
 			})
 		}

@@ -48,9 +48,6 @@ func (c *Cooperative) Turn(hosts ...*Host) *Gang {
 			return all
 		})
 		wire.Exchange.Handle(e, func(context.Context, identity.Key, wire.News) (seat.Chain, error) { return g.Chain(), nil })
-		wire.Muster.Handle(e, func(_ context.Context, _ identity.Key, q wire.MusterRequest) (wire.Roll, error) {
-			return wire.Roll{Rescues: q.Rescues}, nil
-		})
 		wire.Trail.Handle(e, func(context.Context, identity.Key, uint16) (seat.Chain, error) { return g.Chain(), nil })
 		wire.Survey.Handle(e, func(_ context.Context, _ identity.Key, q wire.SurveyRequest) (wire.SurveyReply, error) {
 			return wire.SurveyReply{Findings: make([]wire.Finding, len(q.Ranges))}, nil
@@ -94,11 +91,11 @@ func (g *Gang) Sign(chain seat.Chain, epoch uint64, seats ...*Host) seat.Chain {
 	return append(slices.Clone(chain), link)
 }
 
-// Rescue is a rescue of the latest epoch onto the given hosts, signed by the gang's keepers.
+// Rescue is what 0.4 took as a rescue of the latest epoch onto the given hosts, signed by the gang's keepers.
 func (g *Gang) Rescue(seats ...*Host) seat.Chain {
 	latest := g.c.Latest()
-	next := seat.Config{Epoch: latest.Epoch, Generation: latest.Generation}.Recovered()
-	link := seat.Link{Config: g.c.epoch(next.Epoch, next.Generation, 0, seats)}
+	generation := (seat.Passed(latest.Generation) + 1) * seat.RecoveryLeap
+	link := seat.Link{Config: g.c.epoch(latest.Epoch+seat.RecoveryLeap, generation, 0, seats)}
 	for _, h := range g.Hosts {
 		link.Votes = append(link.Votes, link.Sign(g.c.Roster.Current().Cooperative(), g.c.Member(h.Keeper())))
 	}

@@ -1,14 +1,13 @@
 // Package jury decides which of a partition's chains to believe.
 //
-// Signatures cannot: the majority of any past epoch can sign a chain, and so can the members who may ask for
-// a rescue. A chain therefore counts only if the hosts of the partition's ranking, whom no signer chooses,
+// Signatures cannot: the majority of any past epoch can sign a chain, and so can members who claim an earlier
+// release's rescue. A chain therefore counts only if the hosts of the partition's ranking, whom no signer chooses,
 // hold it. An honest host holds only what it has believed by these same rules.
 package jury
 
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"slices"
 
 	"keyroute.example/keyroute/internal/codec"
@@ -163,7 +162,7 @@ func (h Hearing) ended(head seat.Config, chains []seat.Chain) bool {
 		slices.ContainsFunc(chains, func(c seat.Chain) bool { return c.Extends(h.Cooperative, head) })
 }
 
-// Tips lists the chains whose epochs are not known to have ended, the latest first. Several mean a rescue,
+// Tips lists the chains whose epochs are not known to have ended, the latest first. Several mean a past rescue,
 // a lie, or a host that is far behind.
 func (h Hearing) Tips() []seat.Chain {
 	chains := h.chains()
@@ -247,16 +246,4 @@ func (h Hearing) side(tip seat.Chain, rivals []seat.Chain) (keys []identity.Key)
 		}
 	}
 	return keys
-}
-
-// Ceiling is the highest generation for a rescue into the given epoch. A higher one would make the writes that
-// lost seats may bring back seem too old to have their blocks.
-func (h Hearing) Ceiling(epoch uint64) uint64 {
-	const unheard = 2 // generations that may have passed since the last that is backed
-	for _, chain := range h.chains() {
-		if head := chain.Head(h.Founding); head.Epoch > 0 && head.Epoch < epoch && h.Backed(h.Holders(head)) {
-			return head.Recovered().Generation + unheard*seat.RecoveryLeap
-		}
-	}
-	return math.MaxUint64
 }

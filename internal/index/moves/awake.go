@@ -27,7 +27,7 @@ func (s *Mover) spell(p uint16) spell {
 	if earlier := s.spells[p]; earlier.Epoch == now.Epoch {
 		now.Awake += earlier.Awake
 	} else {
-		delete(s.spells, p) // an abandoned rescue's number may come again
+		delete(s.spells, p)
 	}
 	return now
 }

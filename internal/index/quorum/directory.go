@@ -21,7 +21,6 @@ import (
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
-	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/budget"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -60,7 +59,7 @@ type Directory struct {
 	jury           jury.Jury
 	rounds, events *prometheus.CounterVec
 	repeats        *budget.Retry
-	rescues        rescues
+	rescues        map[uint16]*pastRescue // fixed before the first request
 
 	mu                sync.Mutex
 	partitions        map[uint16]*epoch
@@ -94,7 +93,6 @@ func NewDirectory(endpoint rpc.Endpoint, source roster.Source, hints presence.Vi
 		searches:   rate.NewLimiter(searchesPerSecond, searchBurst),
 		reports:    rate.NewLimiter(reportsPerSecond, reportBurst),
 		partitions: map[uint16]*epoch{}, beliefs: map[uint16]*belief{}, busy: map[identity.Key]time.Time{},
-		rescues: rescues{counts: wire.Rescues{}, hearings: map[uint16]*wake.Rounds{}},
 		repeats: &budget.Retry{Share: repeatShare, PerSecond: repeatsPerSecond, Burst: repeatBurst},
 	}
 	return d

@@ -54,13 +54,13 @@ func (r *run[Q, A]) refusal() error {
 	case r.current.Parked():
 		cause = "it was parked for the night, and starts again when about three laptops in five are awake"
 	case r.ranking.Stranded(r.current.Config) && answers+unready > 0, answers >= r.need() && r.restsOnRemoved(r.answers().Answers):
-		cause = "it is still on removed laptops: enough admitted homes must be awake while those run, or else it needs a rescue"
+		cause = "it is still on removed laptops: enough admitted homes must be awake while those run"
 	case answers >= r.need():
 		cause = "enough seats answer, but none has sent the contents in time"
 	case seats-asleep < r.need():
 		cause = fmt.Sprintf("%d of its %d seats are asleep, and %d must answer", asleep, seats, r.need())
 	case answers+unready >= r.need():
-		cause = fmt.Sprintf("%d of its %d seats are being moved, have restarted or have a failing disk, or have woken and wait for half the homes", unready, seats)
+		cause = fmt.Sprintf("%d of its %d seats are being moved, have restarted or have a failing disk", unready, seats)
 	case answers+unready+busy >= r.need():
 		cause = fmt.Sprintf("%d of its %d seats are too busy to answer", busy, seats)
 	default:

@@ -16,8 +16,6 @@ const (
 	turnBits   = 16
 	randomBits = 32
 	besideBits = 26
-	// The first rescue counts as so many epochs, and each further one as so many. Their leaps would pass the next writes' counters.
-	rescueEpochs, furtherEpochs = 1 << 11, 1 << 6
 )
 
 // NewTie draws a tie-break that is so high that no amendment of the counter before reaches it.
@@ -36,11 +34,7 @@ func (v Stamp) HasRoomBeside(origin Stamp) bool {
 func (v Stamp) Amended(reserved Stamp) (amended Stamp, ok bool) {
 	turn := (reserved.Writes() - v.Writes()) % (1 << (writeBits - 1)) // see NextCounter
 	epochs := reserved.Epoch() - v.Epoch()
-	var leapt uint64
-	if rescues := (epochs + RecoveryLeap/2) / RecoveryLeap; rescues > 0 {
-		leapt = rescues*RecoveryLeap - rescueEpochs - (rescues-1)*furtherEpochs
-	}
-	return v.plus((epochs-leapt)<<turnBits+turn, randomBits-1), turn < 1<<turnBits && reserved.Counter > v.Counter && epochs >= leapt
+	return v.plus(epochs<<turnBits+turn, randomBits-1), turn < 1<<turnBits && reserved.Counter > v.Counter
 }
 
 func (v Stamp) plus(steps uint64, random int) Stamp {

@@ -87,10 +87,9 @@ type Record struct {
 	// below it count as never written.
 	Floor   uint64   `cbor:"-"`
 	Closing *Closing `cbor:"-"` // likewise
-	// Amended is the epoch in which a change of metadata was reserved, if its stamp is from before that epoch's rescue.
+	// Amended was set only by 0.4, in a change of metadata whose stamp is from before a rescue. It is the epoch in which
+	// that change was reserved.
 	Amended uint64 `cbor:"-"`
-	// Undone, in a deleted policy that is being written, is the policy for a partition whose rescue has undone the deletion.
-	Undone *Record `cbor:"-"`
 }
 
 // Ended reports whether the record ended with the deletion that set the floor. One that was written after a rescue did not end

@@ -42,7 +42,7 @@ type fields struct {
 	Readers    []Permit     `cbor:"21,keyasint,omitempty"`
 	Device     *countersign `cbor:"22,keyasint,omitempty"`
 	Amended    uint64       `cbor:"30,keyasint,omitempty"`
-	Undone     []byte       `cbor:"31,keyasint,omitempty"` // a body
+	// Key 31 was used by 0.4.
 }
 
 // ErrTooLarge is returned for a record over MaxSize, MaxSummary or MaxUploads.
@@ -73,7 +73,6 @@ type Signed struct {
 	// Readers, in a closing policy, has a permit for each member who may only read. It is good only for the
 	// closing's verdict.
 	Readers []Permit `cbor:"-"`
-	undone  []byte
 }
 
 // Owner is the member whose bucket a verified record is in.
@@ -108,13 +107,6 @@ func SignOn(device *identity.Secret, secret identity.Secret, bucket Bucket, r Re
 		Detail: r.Detail, Uploads: r.Uploads, Grants: r.Grants, Floor: r.Floor, Closing: r.Closing, Amended: r.Amended,
 		Generation: generation, Salt: s.Salt, Writer: s.Writer, Permit: permit, Issued: s.Issued, Readers: s.Readers,
 	}
-	if r.Undone != nil {
-		undone, err := SignOn(device, secret, bucket, *r.Undone, generation, permit)
-		if err != nil {
-			return Item{}, err
-		}
-		f.Undone = undone.Body
-	}
 	if device != nil {
 		f.Device = &countersign{Key: device.Key(), Signature: device.Sign(devicePurpose, f.countersigned(id))}
 	}
@@ -142,7 +134,7 @@ func Decode(body []byte) (s Signed, err error) {
 		s = Signed{
 			Record:     Record{Entry: entry, Detail: f.Detail, Uploads: f.Uploads, Grants: f.Grants, Floor: f.Floor, Closing: f.Closing, Amended: f.Amended},
 			Generation: f.Generation, Salt: f.Salt, Writer: f.Writer, Permit: f.Permit, Issued: f.Issued, Readers: f.Readers,
-			Signature: identity.Signature(body[end:]), undone: f.Undone,
+			Signature: identity.Signature(body[end:]),
 		}
 	default:
 		err = fmt.Errorf("format %d needs a newer keyroute", body[0])
@@ -185,18 +177,6 @@ func Verify(item Item) (Signed, error) {
 		return s, errors.New("the record's signature is forged")
 	}
 	return s, nil
-}
-
-// Undone returns, verified, the policy that a deleted one carries. See Record.Undone.
-func Undone(deletion Item) (policy Item, ok bool) {
-	if deletion.Key.Name != PolicyName {
-		return Item{}, false
-	}
-	outer, _ := Decode(deletion.Body) // one that is malformed carries none
-	inner, _ := Decode(outer.undone)
-	policy = Item{Key: deletion.Key, Stamp: inner.Record.Entry.Stamp, Body: outer.undone}
-	_, err := Verify(policy)
-	return policy, err == nil
 }
 
 func (s Signed) wellFormed(item Item) error {

@@ -23,7 +23,7 @@ const (
 	epochUnit = 1 << (writeBits + lifeBits)
 	// MaxJump is how far one write may raise a name's counter, so that no writer can use the counters up at once.
 	MaxJump = 1 << 20
-	// RecoveryLeap is how far a rescue moves the epoch on.
+	// RecoveryLeap is the unit by which a rescue, in releases up to 0.4, moved the epoch on.
 	RecoveryLeap = 1 << 20
 )
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"keyroute.example/keyroute/internal/codec"
-	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -15,13 +14,6 @@ const (
 	// maxLinks bounds the work of checking a chain. A link stays only when most of a partition's hosts
 	// have been replaced for good.
 	maxLinks = 256
-	// RecoveryLeap is how far a recovery moves the epoch on, to pass any that the lost seats decided unseen.
-	// It also moves the generation on, to a multiple: see Recovered.
-	RecoveryLeap = record.RecoveryLeap
-	// SalvageGenerations is how long after a recovery the lost seats can still bring their records back.
-	SalvageGenerations = 30
-	// rescueVotes end a recovery's first epoch, if it has so many seats. They show for good that a hearing's backers took it.
-	rescueVotes = 4
 )
 
 // ErrChain means that a chain does not prove its last epoch.
@@ -70,16 +62,6 @@ func (c Chain) Head(founding Config) Config {
 	}
 	return c[len(c)-1].Config
 }
-
-// Recovery reports whether members, not seats, decided the link.
-func (l Link) Recovery() bool { return l.Ballot == Ballot{} }
-
-// Rescued reports whether a recovery came before the epoch. Seats move on by one epoch at a time, so nothing
-// else reaches such numbers, and no later link can hide it.
-func (c Config) Rescued() bool { return c.Epoch >= RecoveryLeap }
-
-// Rescues rises with each recovery that came before the epoch. See RecoveredAfter.
-func (c Config) Rescues() uint64 { return c.Epoch / RecoveryLeap }
 
 // Sign votes for the link.
 func (l Link) Sign(cooperative [32]byte, secret identity.Secret) Vote {

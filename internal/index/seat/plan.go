@@ -9,7 +9,7 @@ import (
 // How many seats an epoch has. An epoch stops if most of its seats go before it can replace them, so it has more
 // where lids close fast: in a large cooperative, and at night.
 const (
-	// Founders is the size of epoch 0, of a rescue, and of a small cooperative's epochs by day.
+	// Founders is the size of epoch 0, and of a small cooperative's epochs by day.
 	Founders = 5
 	// Floor is the fewest seats that a change aims for anywhere.
 	Floor = 3
@@ -27,7 +27,7 @@ const (
 
 // How many of a partition's ranked homes may hold its seats.
 const (
-	// NearHomes are the first in the ranking. They judge chains and rescues, and keep spare copies.
+	// NearHomes are the first in the ranking. They judge chains, and keep spare copies.
 	NearHomes = 15
 	// A large cooperative ranks half of its homes, up to mostHomes, so that seats can find the few that stay awake.
 	largeFrom, mostHomes = 40, 60

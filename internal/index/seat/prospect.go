@@ -2,10 +2,10 @@ package seat
 
 import "keyroute.example/keyroute/mesh/identity"
 
-// Prospect says whether an epoch can be ended, and so whether its partition can go on. Proposers, rescues and reports all go by it.
+// Prospect says whether an epoch can be ended, and so whether its partition can go on. Proposers and reports both go by it.
 type Prospect struct {
 	Able bool
-	// Otherwise it waits for some of these hosts to wake, or for their disks to take writes. With neither, only a rescue helps.
+	// Otherwise it waits for some of these hosts to wake, or for their disks to take writes. With neither, it is stuck for good.
 	Silent, Ailing []identity.Key
 }
 

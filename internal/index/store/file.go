@@ -126,15 +126,6 @@ func (s *Store) beginNote() {
 	}
 }
 
-// findResumed precedes beginNote, which replaces the note.
-func (s *Store) findResumed() {
-	if runs := len(s.boots); runs > 1 && !s.rewritten {
-		if behind, noted := lineage.Behind(s.config.Memory, s.config.Dir, s.boots[:runs-1], s.db.Written().Number()-1); noted && !behind {
-			s.resumed = s.boots[runs-2]
-		}
-	}
-}
-
 // startLate is start, for a run that could not open the file at first. That has stored nothing, and has left the last run's note alone.
 func (s *Store) startLate() error {
 	err := s.start()
@@ -224,14 +215,13 @@ func (s *Store) attach() error {
 		return err
 	}
 	var boots []seat.Boot
-	var forgotten Bits
 	var notes map[string][]byte
 	t, loaded := &Tx{tx: db.Write(), store: s}, map[uint16]*Tx{}
 	err = guard(func() (err error) {
 		if boots, err = s.load(t, loaded, db.Written().Number()); err != nil {
 			return err
 		}
-		notes, forgotten = t.allNotes(), t.forgotten()
+		notes = t.allNotes()
 		_, err = t.tx.Commit()
 		return err
 	})
@@ -244,7 +234,6 @@ func (s *Store) attach() error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.db, s.boots, s.notes, s.failure, s.broken, s.replaced = db, boots, notes, nil, nil, nil
-	s.forgotten = forgotten
 	for number := range s.partitions {
 		if loaded[number] == nil {
 			loaded[number] = &Tx{}
@@ -267,9 +256,6 @@ func (s *Store) load(t *Tx, loaded map[uint16]*Tx, commit uint64) (boots []seat.
 	restored, certain := s.restored(t, boots, commit)
 	if restored {
 		boots = nil // it can no longer show that it was given an epoch which names one of them
-	}
-	if len(boots) == 0 {
-		t.forget()
 	}
 	if !slices.Contains(boots, s.config.Boot) {
 		boots = append(boots[max(0, len(boots)-maxBoots):], s.config.Boot)

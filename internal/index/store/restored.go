@@ -85,7 +85,7 @@ func (s *Store) restored(t *Tx, boots []seat.Boot, commit uint64) (seems, certai
 // differ takes "" for unknown.
 func differ(a, b string) bool { return a != b && a != "" && b != "" }
 
-// blank marks every epoch's records as lost. They stay, for a copy to start from or for a rescue.
+// blank marks every epoch's records as lost. They stay, for a copy to start from, or for their owners to find.
 func (s *Store) blank(t *Tx, loaded map[uint16]*Tx, certain bool) {
 	s.config.Log.Warn("the index file is a copy, perhaps from a backup, so this laptop's seats wait for the others")
 	before, suspected := t.Suspected(), map[uint16]uint64{}

@@ -39,9 +39,6 @@ var (
 	// on are the records that it has set aside.
 	SurveyKept = rpc.Typed[SurveyRequest, SurveyReply]{Method: rpc.Method{ID: 56, Name: "index.surveykept", ReadOnly: true}}
 	FetchKept  = rpc.Typed[FetchRequest, []record.Item]{Method: rpc.Method{ID: 57, Name: "index.fetchkept", ReadOnly: true}}
-	// Offer has a seat copy from the sender the records that the partition lacks and may still take. It
-	// returns whether some wait for a second home to show them.
-	Offer = rpc.Typed[News, bool]{Method: rpc.Method{ID: 58, Name: "index.offer", MaxReply: briefReply}}
 	// Needed returns those of the uploads that a record on the host names, whether or not it has a seat.
 	Needed = rpc.Typed[NeededRequest, [][16]byte]{Method: rpc.Method{ID: 59, Name: "index.needed", ReadOnly: true, MaxRequest: maxChain, MaxReply: uploadsReply}}
 	// Standing says how far a seat's disk is to be trusted in an epoch.

@@ -31,9 +31,9 @@ const (
 type Source interface {
 	// Prefetch starts to fetch the policy if none is at hand.
 	Prefetch(ctx context.Context) (wait func())
-	// Access follows a policy no older than the one that seats have named, after so many rescues. It fails if the bucket
-	// is absent, or this member may not read it.
-	Access(ctx context.Context, policy index.Stamp, rescues uint64) (Access, error)
+	// Access follows a policy no older than the one that seats have named. It fails if the bucket is absent, or
+	// this member may not read it.
+	Access(ctx context.Context, policy index.Stamp) (Access, error)
 	// Read reads a record as a GET does.
 	Read(ctx context.Context, name index.Name) (Record, error)
 }

@@ -30,9 +30,8 @@ const (
 // that it can use: to make the snapshot, or to list the bucket until a writer does. It also makes one in place of a
 // snapshot that it does not believe.
 type replica struct {
-	bucket  *Bucket
-	rescues uint64 // when it was begun. It never goes back to a lower stamp, as a rescue can.
-	rounds  wake.Rounds
+	bucket *Bucket
+	rounds wake.Rounds
 	// These are used only inside a round. The index passes each entry once, so they outlive one that fails.
 	cursor   index.Cursor
 	news     []*listed
@@ -57,7 +56,7 @@ type listed struct {
 // replicate returns the bucket's replica, which may be empty.
 func (b *Bucket) replicate() *replica {
 	byName := func(a, b *listed) bool { return a.Name < b.Name }
-	r := &replica{bucket: b, rescues: b.last.Load().Rescues, names: map[index.Name]*listed{}, live: btree.NewG(treeDegree, byName)}
+	r := &replica{bucket: b, names: map[index.Name]*listed{}, live: btree.NewG(treeDegree, byName)}
 	for !b.replica.CompareAndSwap(nil, r) {
 		if earlier := b.replica.Load(); earlier != nil {
 			return earlier
@@ -101,7 +100,7 @@ func (r *replica) follow(ctx context.Context) error {
 func (r *replica) fetchChanges(ctx context.Context) error {
 	b := r.bucket
 	last := b.last.Load()
-	access, err := b.source.Access(ctx, last.Policy, last.Rescues)
+	access, err := b.source.Access(ctx, last.Policy)
 	if err != nil {
 		return err
 	}
@@ -120,7 +119,7 @@ func (r *replica) fetchChanges(ctx context.Context) error {
 		return err
 	}
 	r.news, r.unopened = append(r.news, opened...), nil
-	if access, err = b.source.Access(ctx, policy, last.Rescues); err != nil {
+	if access, err = b.source.Access(ctx, policy); err != nil {
 		return err
 	}
 	checked, err := r.read(ctx, r.belowFloor(access.Floor))

@@ -60,14 +60,11 @@ func (b *Bucket) look(ctx context.Context, partial bool) (*view, error) {
 	if fetched(); err != nil {
 		return nil, err
 	}
-	access, err := b.source.Access(ctx, d.Policy, d.Rescues)
+	access, err := b.source.Access(ctx, d.Policy)
 	if err != nil {
 		return nil, err
 	}
 	b.last.Store(d)
-	if r := b.replica.Load(); r != nil && r.rescues != d.Rescues {
-		b.replica.CompareAndSwap(r, nil)
-	}
 	v := &view{Delta: d, bucket: b, access: access}
 	v.pages = &sorted.Pages{
 		Bucket: b.id.ID(), Keys: access.Keys, KeyID: access.KeyID, Cache: b.shared.pages,

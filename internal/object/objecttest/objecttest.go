@@ -120,10 +120,6 @@ func (s seats) Get(_ context.Context, bucket index.Bucket, name index.Name) (ind
 	return index.Lookup{Record: s.current(bucket, name), Policy: policy.Entry.Stamp, Generation: 1}, err
 }
 
-func (seats) Rescued() []uint16 { return nil }
-
-func (seats) LastRescue(uint16) uint64 { return 0 }
-
 func (seats) Supersede(context.Context, index.Bucket, index.Name, uint64) error { return nil }
 
 func (s seats) ReserveBelow(ctx context.Context, bucket index.Bucket, name index.Name) (index.Reservation, error) {

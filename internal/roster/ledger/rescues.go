@@ -1,14 +1,10 @@
 package ledger
 
-// A rescue of the index must be numbered above every earlier one of its partition, even if all who held that are gone.
-// So laptops note the numbers in the roster, which every node keeps.
+// Under 0.4, laptops noted in the roster the numbers of the index's rescues. Nothing signs such a note any more. Stored
+// ones are still read, for the hosts that are yet to be upgraded: see internal/index/chains/rescued.go.
 
 import (
-	"maps"
-	"math"
-
 	"keyroute.example/keyroute/internal/roster"
-	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -55,23 +51,3 @@ func (s *State) countRescues(homes map[identity.Key]roster.HomeID) {
 
 // LastRescue implements View.
 func (s *State) LastRescue(partition uint16) uint64 { return uint64(s.lastRescue[partition]) }
-
-// NoteRescues signs for the rescues that a laptop holds, by partition, as far as the roster still needs its word.
-func (s *Store) NoteRescues(laptop identity.Secret, held map[uint16]uint64) error {
-	state, numbers, news := s.State(), map[uint16]uint8{}, false
-	if _, admitted := state.Device(laptop.Key()); !admitted || !s.CaughtUp() { // or it might not repeat its last note
-		return nil
-	}
-	if last := state.rescueNotes[laptop.Key()]; last != nil {
-		maps.Copy(numbers, last.numbers)
-	}
-	for p, number := range held {
-		if n := uint8(min(number, math.MaxUint8)); n > max(numbers[p], state.lastRescue[p]) {
-			numbers[p], news = n, true
-		}
-	}
-	if !news {
-		return nil
-	}
-	return s.Add(statement.NewRescues(state.cooperative, laptop, numbers))
-}

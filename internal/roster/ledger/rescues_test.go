@@ -3,7 +3,6 @@ package ledger
 import (
 	"testing"
 
-	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/roster/statement"
 )
 
@@ -37,41 +36,4 @@ func TestARescueCountsOnTheWordOfTwoHomesAndOutlivesTheirLaptops(t *testing.T) {
 		t.Fatal("the laptops are still listed")
 	}
 	want(5, "the laptops are long gone")
-}
-
-func TestALaptopNotesOnlyWhatTheRosterLacksAndKeepsItsEarlierWord(t *testing.T) {
-	w, dir := newWorld(t, 3, 3), t.TempDir()
-	store, err := Create(dir, w.Cooperative(), w.charter)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer store.Close()
-	note := func(laptop string, held map[uint16]uint64, signs bool) {
-		t.Helper()
-		before := store.State()
-		if err := store.NoteRescues(secret(laptop), held); err != nil || (store.State() != before) != signs {
-			t.Fatalf("%s notes %v: the roster has changed: %v, %v", laptop, held, store.State() != before, err)
-		}
-	}
-	all := map[uint16]uint64{}
-	for p := range uint16(1024) {
-		all[p] = 130
-	}
-	note("m0-host", all, true)
-	note("m0-host", all, false)
-	note("m1-host", all, true)
-	note("m2-host", all, false)
-	note("m0-host", map[uint16]uint64{1: 131}, true)
-	note("m2-host", map[uint16]uint64{1: 131}, true)
-	store.Confirm(clock.Instant{})
-	note("m2-host", map[uint16]uint64{2: 131}, false)
-
-	reopened, err := Open(dir)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer reopened.Close()
-	if s := reopened.State(); s.LastRescue(1) != 131 || s.LastRescue(1023) != 130 {
-		t.Fatalf("the rescues are %d and %d", s.LastRescue(1), s.LastRescue(1023))
-	}
 }

@@ -18,7 +18,6 @@ import (
 type Source struct {
 	current atomic.Pointer[view]
 	behind  atomic.Bool
-	unnoted atomic.Bool
 
 	mu       sync.Mutex
 	watchers []func(roster.View)
@@ -72,27 +71,10 @@ func (s *Source) BeginEra(member identity.Key) {
 	s.update(func(v *view) { v.eras = maps.Clone(v.eras); v.eras[member]++ })
 }
 
-// NoteRescues takes one laptop's word for the rescues that it holds.
-func (s *Source) NoteRescues(_ identity.Secret, held map[uint16]uint64) error {
-	if s.unnoted.Load() {
-		return nil
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	next := *s.current.Load()
-	next.rescues = maps.Clone(held)
-	for p, number := range s.current.Load().rescues {
-		next.rescues[p] = max(held[p], number)
-	}
-	s.current.Store(&next)
-	return nil
+// NoteRescue makes it a roster in which 0.4 has noted a rescue of the partition, and of no other.
+func (s *Source) NoteRescue(partition uint16, number uint64) {
+	s.update(func(v *view) { v.rescues = map[uint16]uint64{partition: number} })
 }
-
-// LoseNotes makes it a roster that no later note of a rescue reaches.
-func (s *Source) LoseNotes() { s.unnoted.Store(true) }
-
-// ForgetRescues makes it a roster that no note of a rescue has reached so far.
-func (s *Source) ForgetRescues() { s.update(func(v *view) { v.rescues = nil }) }
 
 // SetQuota changes the quota. Every member's peak is the largest that has been set.
 func (s *Source) SetQuota(bytes int64) {

@@ -81,7 +81,7 @@ func NewDrained(cooperative roster.Hash, laptop identity.Secret, sequence uint64
 	return newSigned(cooperative, laptop, Act{Drained: sequence})
 }
 
-// NewRescues signs a laptop's note of rescues.
+// NewRescues signs a laptop's note of rescues, as 0.4 did. Only tests of stored rosters need it.
 func NewRescues(cooperative roster.Hash, laptop identity.Secret, numbers map[uint16]uint8) Statement {
 	return newSigned(cooperative, laptop, Act{Rescues: numbers})
 }

@@ -5,19 +5,23 @@ import (
 	"path/filepath"
 	"testing"
 
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/safefile"
 )
 
 func TestADeviceBelievesNoRottenCountOfRescues(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "rescues")
-	(&rescues{path: path, counts: wire.Rescues{}}).set(7, 1)
-	remembered := func() wire.Rescues {
+	if err := safefile.WriteChecked(path, codec.Marshal(wire.Rescues{7: 1})); err != nil {
+		t.Fatal(err)
+	}
+	remembered := func() map[uint16]*pastRescue {
 		var d Directory
-		d.RememberRescues(path)
-		return d.rescues.counts
+		d.RecallRescues(path)
+		return d.rescues
 	}
 	whole, _ := os.ReadFile(path)
-	if got := remembered(); got[7] != 1 {
+	if got := remembered(); got[7] == nil || got[7].number != 1 {
 		t.Fatalf("the whole file gives %v", got)
 	}
 	for bit := range 8 * len(whole) {

@@ -1,5 +1,8 @@
 package jury
 
+// Releases up to 0.4 could rescue a partition. The seats that a rescue gave up may return with their own branch, and a
+// hearing must then prefer the rescued one.
+
 import (
 	"slices"
 
@@ -7,8 +10,8 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// Taken reports whether so many hosts hold a rescued epoch that one of them must have seen the partition stuck.
-func (h Hearing) Taken(rescued seat.Config) bool {
+// taken reports whether so many hosts hold a rescued epoch that one of them must have seen the partition stuck.
+func (h Hearing) taken(rescued seat.Config) bool {
 	takers := h.takers(rescued)
 	return h.Most(takers, h.Homes) || h.Living(rescued) && (h.Voices(takers) >= Backers || h.List.Ideal() <= seat.Founders && h.Backed(takers))
 }
@@ -39,7 +42,7 @@ func (h Hearing) takers(rescued seat.Config) []identity.Key {
 // teach their epoch to every host that knows none.
 func (h Hearing) unrescued(tips []seat.Chain) []seat.Chain {
 	for _, tip := range tips {
-		if head := tip.Head(h.Founding); head.Rescued() && h.Taken(head) {
+		if head := tip.Head(h.Founding); head.Rescued() && h.taken(head) {
 			return slices.DeleteFunc(tips, func(other seat.Chain) bool { return other.Head(h.Founding).Rescues() < head.Rescues() })
 		}
 	}
