@@ -12,6 +12,7 @@ the plan from which the work began, which is not in the repository. Start with [
 ## The whole system
 
 - [The baseline](baseline.md)
+- [Levels: neighbouring releases work together](levels.md)
 - [One clock](one-clock.md)
 - [A flaky test that was right: the keeper's offer was dropped](bug-wish-dropped.md)
 - [The full size, step by step](peak-full-size.md)

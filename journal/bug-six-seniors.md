@@ -1,6 +1,6 @@
 # Six seniors could take over a cooperative that nobody watches
 
-**Fixed**, from 12 homes up, once the bounds have begun. Among fewer, six keepers are most homes. **Open:** in a large cooperative the start can be put off, as told below. A model reviewer of the roster found it, and the manual admitted it.
+**Fixed**, from 12 homes up, once the bounds have begun. Among fewer, six keepers are most homes. A model reviewer of the roster found it, and the manual admitted it.
 
 **How it showed.** On the ledger, six seniors removed 14 of 20 homes in 28 weeks, while every laptop ran and nobody else was at a keyboard. They could as well invent two keepers every two weeks, and were most homes after 22.
 Three could invent 50 members for each home. Those divided the quota, and each could have every node keep some 600 claims and revocations.
@@ -23,8 +23,10 @@ so a few members can take more of the space. A late member can add about five de
 
 **A bug in the fix.** A model tester of it upgraded 260 members, of whom a newcomer had twelve devices. The bounds began, two devices were forgotten, and their blocks were not repaired.
 Laptops put the bounds off while that would happen (`TestAnUpgradeTakesNoDeviceFromANewcomer`). So among over 256 members, three seniors who act before the bounds have begun can keep them off,
-until most keepers settle that admission, or a year after they drop it. `TestAnInventedNewcomerDoesNotKeepTheBoundsOff` is the expected failure.
-To close that, the settlement that begins the bounds would name the newcomers whom it spares. There was no time to test another format.
+until most keepers settle that admission, or a year after they drop it. 
+**The second fix.** The bounds now begin in any case, and that settlement names the newcomers whom it spares (`TestAnInventedNewcomerDoesNotKeepTheBoundsOff`). The commands refuse a newcomer an eleventh device
+before the bounds too, so only a roster of an earlier release can have anybody to spare. A lean proposal spares nobody, as colluders could otherwise keep changing it.
+So three seniors who flood the roster in the first week after an upgrade from 0.3 can still cost such a newcomer the devices beyond ten.
 
 **What they can still do.** Within their allowances the six keep a few more expulsions and homes in force. Invented members can store data, and can use up the pool of rations, after which a late member who needs more devices must be made a senior.
 By arithmetic, invented members among 220 homes can still add some 470,000 devices, where they could add 3.5 million. A revoked device with a long name took 345 bytes of heap, so that is about 160 MB in place of 1.2 GB.

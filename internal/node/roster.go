@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/era"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/clerk"
 	"keyroute.example/keyroute/internal/roster/ledger"
@@ -82,6 +83,7 @@ func (n *Node) runClerk(ctx context.Context) error {
 	}
 	return clerk.Run(ctx, clerk.Config{
 		Dir: n.Dir, Week: time.Duration(n.Config.Timers.Settle), Secret: n.Secret, Store: n.Roster, Network: n.Mesh, Log: n.Log,
+		Program: statement.Program{Supports: level.Supported, Generation: time.Duration(n.Config.Timers.Generation)},
 	})
 }
 
@@ -141,7 +143,7 @@ func (n *Node) keyTrouble() error {
 // trouble is the worst that is wrong with this device's place in the cooperative, as a sentence for its user.
 func (n *Node) trouble() (text string, shutOut bool) {
 	out := n.gossip.ShutOut()
-	err := cmp.Or(out, n.gossip.Copied(), n.keyTrouble())
+	err := cmp.Or(n.tooOld(n.Roster.Current()), out, n.gossip.Copied(), n.keyTrouble())
 	if refusal := n.gossip.Refusal(); refusal != nil {
 		err = errors.New("this device is not admitted, as " + refusal.Error() + ". A newcomer can still ask members to run " +
 			"`keyroute vouch` with the request in code.txt")

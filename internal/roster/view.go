@@ -5,7 +5,9 @@ import (
 	"bytes"
 	"encoding/hex"
 	"slices"
+	"time"
 
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -19,6 +21,9 @@ func (h Hash) Short() string { return hex.EncodeToString(h[:8]) }
 
 // Compare orders hashes by their bytes.
 func (h Hash) Compare(other Hash) int { return bytes.Compare(h[:], other[:]) }
+
+// DefaultGeneration is the length of a generation unless most homes have set another.
+const DefaultGeneration = 24 * time.Hour
 
 // HomeID names a host home.
 type HomeID [16]byte
@@ -78,6 +83,10 @@ type View interface {
 	Quota() int64
 	// PeakQuota is about the largest that Quota has been since a member joined, and never less than it is now.
 	PeakQuota(member identity.Key) int64
+	// Level says which calls and formats may be used. It never falls.
+	Level() level.Level
+	// Generation is the time awake by which garbage ages. Every node goes by this, whatever its own setting.
+	Generation() time.Duration
 	// Successors lists the index's successors in their order. One for which a device has left stays for good.
 	Successors() []Successor
 	// Left lists what a member's devices have left for, revoked devices included.

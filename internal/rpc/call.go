@@ -45,6 +45,8 @@ func (n *Node) Call(ctx context.Context, request Call) ([]byte, error) {
 	switch {
 	case request.Size() > request.Method.RequestLimit():
 		return nil, ErrTooLarge
+	case !n.mayUse(request.Method):
+		return nil, ErrNotYet
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
 	case request.To == n.self:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/health"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -60,9 +61,10 @@ type Method struct {
 	ID         uint8
 	Name       string
 	Access     Access
-	ReadOnly   bool // harmless if replayed, so it may ride in a first handshake message
-	MaxRequest int  // zero means 64 KiB
-	MaxReply   int  // zero means MaxMessage
+	Level      level.Level // that added it; zero for the first
+	ReadOnly   bool        // harmless if replayed, so it may ride in a first handshake message
+	MaxRequest int         // zero means 64 KiB
+	MaxReply   int         // zero means MaxMessage
 	// Patience is how long a call may make no progress. With zero, a caller's deadline decides, or else the call's class.
 	Patience time.Duration
 }

@@ -7,12 +7,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"keyroute.example/keyroute/internal/health"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -35,6 +37,7 @@ type Node struct {
 	gate    Gate
 	log     *slog.Logger
 	health  health.Table
+	level   atomic.Uint32
 	started time.Time
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
@@ -59,6 +62,7 @@ type Node struct {
 	retries   *retries
 	queue     []*exchange // those with a message leaving
 	turns     int
+	silent    bool
 	pumpTimer *time.Timer
 	alarms    alarms
 
@@ -88,6 +92,7 @@ func New(c Config) *Node {
 		admission: newAdmission(), retries: newRetries(),
 		nextID: rand.Uint64(), //nolint:gosec // it only has to differ from the last life's
 	}
+	n.SetLevel(level.Supported)
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.pumpTimer, n.alarms.timer = n.newTimer(n.pump), n.newTimer(n.alarms.ring)
 	n.sounder.timer = n.newTimer(n.soundIdle)
@@ -180,7 +185,7 @@ func (n *Node) Notify(to identity.Key, m Method, body []byte) {
 	defer n.mu.Unlock()
 	p := packet{kind: kindNotify, method: m.ID, data: body}
 	switch {
-	case n.closed:
+	case n.closed, !n.mayUse(m):
 	case len(body) > MaxNotify:
 		n.log.Error("dropped a notification that is too large", "method", m.Name, "bytes", len(body))
 	case to == n.self:
@@ -242,14 +247,24 @@ func (n *Node) sendPadded(to identity.Key, opts mesh.SendOptions, p *packet, siz
 	n.scratch = p.append(n.scratch[:0])
 	n.scratch = append(n.scratch, make([]byte, max(0, size-len(n.scratch)))...)
 	n.batch = append(n.batch[:0], n.scratch)
-	_ = n.network.Send(to, opts, n.batch...)
+	n.transmit(to, opts, n.batch)
+}
+
+// transmit is the only way out for a packet. A failure is a loss.
+func (n *Node) transmit(to identity.Key, opts mesh.SendOptions, packets [][]byte) {
+	if !n.silent {
+		_ = n.network.Send(to, opts, packets...)
+	}
 }
 
 func (n *Node) receive(d mesh.Datagram) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	if n.closed || n.silent {
+		return
+	}
 	p := &n.packet
-	if n.closed || !p.parse(d.Payload) || d.Early && p.kind != kindRequest && p.kind != kindNotify {
+	if !p.parse(d.Payload) || d.Early && p.kind != kindRequest && p.kind != kindNotify {
 		return
 	}
 	now := time.Now()

@@ -9,8 +9,8 @@ import (
 )
 
 // Protocol numbers the calls of this program: their packets, their methods and what their bodies mean. A node
-// states it in every handshake and every packet, and nodes of different numbers exchange no calls. Raise it for
-// any change that a node of the present number would misread. A new method or a new keyed field needs none.
+// states it in every handshake and every packet, and nodes of different numbers exchange no calls. Raising it
+// makes everybody upgrade at once, so a release adds a level instead: see package level.
 //
 // To a node of another number this one is silent, like a sleeping laptop, which every part already treats safely.
 // It must not answer with an error instead: nodes of protocol 1 take some errors for consent to delete.

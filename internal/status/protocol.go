@@ -95,7 +95,7 @@ func (r Report) Versions() Answer {
 		advice = append(advice, "Some neighbours run another version of Keyroute, and exchange no data with this device. Upgrade the older ones.")
 	}
 	if len(advice) == 0 {
-		return Answer{Good, "Every laptop that answered speaks this device's protocol."}
+		return r.levels()
 	}
 	return Answer{Trouble, strings.Join(advice, " ") + " Nothing is lost meanwhile."}
 }

@@ -8,6 +8,7 @@ package status
 import (
 	"time"
 
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -43,6 +44,8 @@ type Report struct {
 	Space  *Answer   `json:"space,omitempty"` // nil while the disks need no attention
 	Repair Repair    `json:"repair"`
 	Homes  []Home    `json:"homes"`
+	// Level is the cooperative's, which every laptop must support.
+	Level level.Level `json:"level"`
 	// RemovedOnOtherProtocols names the first few removed laptops that run another version.
 	RemovedOnOtherProtocols []string `json:"removed_on_other_protocols,omitempty"`
 	// Answers are the findings other than Data, in the order in which to show them.
@@ -165,6 +168,8 @@ type Laptop struct {
 	Disk
 	// Protocol is not zero if it speaks another protocol than this device, and so cannot answer.
 	Protocol uint8 `json:"other_protocol,omitempty"`
+	// Supports is the highest level of its program, by the roster.
+	Supports level.Level `json:"supports_level"`
 	// LastSeen is about when it fell silent. It is zero if it is awake, or nobody knows.
 	LastSeen time.Time `json:"last_seen,omitzero"`
 	// Links are its neighbours, as positions in the list of all homes' laptops.

@@ -194,6 +194,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	removed := <-asked
 	r.Homes = listHomes(state, heard, r.Self.Mesh.Trees)
 	noteProtocols(r.Homes, s.OtherProtocols(ctx, state.Hosts()))
+	r.noteLevels(state)
 	r.RemovedOnOtherProtocols = s.removedOnOtherProtocols(state, func(key identity.Key) string {
 		laptop, _ := state.Enrolled(key)
 		return laptop.Name

@@ -12,6 +12,7 @@ import (
 
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh"
@@ -31,7 +32,8 @@ const (
 // Config is what Run needs.
 type Config struct {
 	Dir     string
-	Week    time.Duration // zero for DefaultWeek
+	Week    time.Duration     // zero for DefaultWeek
+	Program statement.Program // what it announces; zero to announce nothing
 	Secret  identity.Secret
 	Store   *ledger.Store
 	Network interface{ Links() []mesh.Link }
@@ -69,6 +71,8 @@ func Run(ctx context.Context, c Config) error {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	var terms insister
+	var program announcer
+	wake.Signal(changed)
 	for ticks := 0; ; {
 		ran := time.Duration(0)
 		select {
@@ -88,6 +92,9 @@ func Run(ctx context.Context, c Config) error {
 		s := c.Store.State()
 		if !s.Known() || !c.Store.CaughtUp() {
 			continue
+		}
+		if err := program.check(c); err != nil {
+			c.Log.Warn("could not announce what this laptop's program supports", "error", err)
 		}
 		p.follow(s)
 		var err error

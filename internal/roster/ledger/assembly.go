@@ -60,7 +60,8 @@ type community struct {
 	keeps   map[identity.Key]int // homes per keeper; only a charter can give one member several
 	// handed has an entry for each laptop and each keeper who has inherited it (true) or handed it on (false).
 	handed  map[agent]bool
-	bounded bool // see statement.Week
+	bounded bool                  // see statement.Week
+	spared  map[identity.Key]bool // from Week.Spared, until each is admitted
 }
 
 // assembly is the community after a chain of settlements, and all else that those decided.
@@ -68,6 +69,7 @@ type assembly struct {
 	community
 	position
 	unwatched
+	levels
 	head, before roster.Hash // the last settlement and the one before it, or zero
 	firm         bool        // head has a witness, or also holds without devices that have been revoked since
 
@@ -91,6 +93,7 @@ func foundingAssembly(c *statement.Charter) *assembly {
 		firm: true, chain: map[roster.Hash]position{}, closed: map[roster.Hash]closure{}, removals: map[identity.Key]*removal{},
 		passes: map[identity.Key]int32{}, revoked: map[identity.Key]int32{}, idle: map[identity.Key]position{}, weekly: &statement.Week{},
 	}
+	a.levels = levels{levelBefore: c.Level(), levelAtHead: c.Level()}
 	for _, card := range c.Members {
 		a.members[card.Key] = &Member{Card: card, Established: true, Senior: true}
 	}
@@ -102,7 +105,7 @@ func foundingAssembly(c *statement.Charter) *assembly {
 }
 
 func (c community) clone() community {
-	return community{maps.Clone(c.members), maps.Clone(c.homes), maps.Clone(c.keeps), maps.Clone(c.handed), c.bounded}
+	return community{maps.Clone(c.members), maps.Clone(c.homes), maps.Clone(c.keeps), maps.Clone(c.handed), c.bounded, maps.Clone(c.spared)}
 }
 
 func (a *assembly) clone() *assembly {
@@ -151,6 +154,7 @@ func (c community) apply(id roster.Hash, m *statement.Motion, round int) bool {
 	case m.Kind == statement.AdmitMember:
 		if !known {
 			c.members[m.About()] = c.newcomer(m.Request.Card, round)
+			delete(c.spared, m.About())
 		}
 	case !known:
 		return false
@@ -242,6 +246,7 @@ func (a *assembly) settle(id roster.Hash, p *papers) {
 		}
 	}
 	a.noteWatch(s.Week)
+	a.raiseLevel(s.Week)
 }
 
 func (a *assembly) finalise(id roster.Hash, m *statement.Motion, byHand bool) bool {

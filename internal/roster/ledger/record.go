@@ -136,6 +136,8 @@ func (in intake) newRecord(id roster.Hash, s statement.Statement) (r record) {
 			r = &ballotRecord{by: by, motion: share(in.motions, b.Motion), sequence: b.Sequence, stance: b.Stance, seen: b.Seen}
 		} else if e := a.Era; e != nil {
 			r = &eraRecord{by: by, key: e.Key, number: int32(e.Number), revoked: int32(e.Revoked)}
+		} else if a.Announcement != nil {
+			r = &announcementRecord{laptop: a.Signer, Announcement: *a.Announcement}
 		} else if a.Drained != 0 {
 			r = &drainedRecord{laptop: a.Signer, sequence: a.Drained}
 		} else if len(a.Rescues) > 0 {
@@ -161,16 +163,17 @@ func (in intake) newClaimRecord(device identity.Key, by agent, name string, h ho
 // papers is a charter's devices and a set of records, arranged for looking things up. Within each list, records
 // are in the order of their IDs.
 type papers struct {
-	motions  []*motionRecord
-	children map[roster.Hash][]roster.Hash // proposed settlements, by parent
-	ballots  map[roster.Hash][]*ballotRecord
-	claims   []*claimRecord  // by device
-	revokes  []*revokeRecord // by device
-	terms    []*termsRecord
-	drained  []*drainedRecord
-	rescues  []*rescuesRecord
-	eras     []*eraRecord   // by member
-	robbed   map[agent]bool // see findRobbed
+	motions       []*motionRecord
+	children      map[roster.Hash][]roster.Hash // proposed settlements, by parent
+	ballots       map[roster.Hash][]*ballotRecord
+	claims        []*claimRecord  // by device
+	revokes       []*revokeRecord // by device
+	terms         []*termsRecord
+	drained       []*drainedRecord
+	announcements []*announcementRecord
+	rescues       []*rescuesRecord
+	eras          []*eraRecord   // by member
+	robbed        map[agent]bool // see findRobbed
 }
 
 func arrange(founding []*claimRecord, records []record) *papers {
@@ -190,6 +193,8 @@ func arrange(founding []*claimRecord, records []record) *papers {
 			p.claims = append(p.claims, r)
 		case *revokeRecord:
 			p.revokes = append(p.revokes, r)
+		case *announcementRecord:
+			p.announcements = append(p.announcements, r)
 		case *termsRecord:
 			p.terms = append(p.terms, r)
 		case *drainedRecord:

@@ -66,6 +66,9 @@ func (a *assembly) bears(more turnover, colluders int) bool {
 
 // noteWatch follows a settlement, once its motions have been carried out.
 func (a *assembly) noteWatch(w *statement.Week) {
+	if w != nil && w.Bounded && !a.bounded {
+		a.spare(w.Spared)
+	}
 	counted := int32(0)
 	if w == nil || w.Confirmed || !a.bounded {
 		a.confirmed, a.turnover, a.bounded = a.round, turnover{}, a.bounded || w != nil && w.Bounded
@@ -83,6 +86,16 @@ func (a *assembly) noteWatch(w *statement.Week) {
 		if a.member(key).rations > 0 && a.rations < maxRations {
 			a.rations++
 			a.change(key, func(m *Member) { m.rations++ })
+		}
+	}
+}
+
+// spare keeps places that are not rationed for newcomers who are not settled yet.
+func (a *assembly) spare(newcomers []identity.Key) {
+	a.spared = map[identity.Key]bool{}
+	for _, key := range newcomers {
+		if a.members[key] == nil {
+			a.spared[key] = true
 		}
 	}
 }
@@ -108,33 +121,36 @@ func (a *assembly) sharers(round int, members int64) int64 {
 func (s *State) QuotaOfAll() int64 { return s.quotaAmong(s.now.admitted()) }
 
 func (c community) newcomer(card statement.Card, round int) *Member {
-	return &Member{Card: card, Round: round, rations: c.firstRations(len(c.members))}
+	return &Member{Card: card, Round: round, rations: c.firstRations(card.Key, len(c.members)+len(c.spared))}
 }
 
 // firstRations is what a member starts with who joins so many others.
-func (c community) firstRations(others int) int16 {
-	if c.bounded && others >= unrationed {
+func (c community) firstRations(member identity.Key, others int) int16 {
+	if c.bounded && others >= unrationed && !c.spared[member] {
 		return 1
 	}
 	return 0
 }
 
 // rationInTurn gives the last places that are not rationed to the newcomers whom the next weekly settlement is to admit.
-// Open admissions are applied in no order of time, so later ones would otherwise take those, and with them devices.
+// Open admissions are applied in no order of time, so later ones would otherwise take those. A roster of 0.4 spared
+// nobody by name, so its newcomers would then lose devices.
 func (t *tally) rationInTurn() {
-	others := len(t.settled.members)
-	if !t.now.bounded || others >= unrationed || len(t.now.members) <= unrationed {
+	others := len(t.settled.members) + len(t.settled.spared)
+	if !t.now.bounded || others >= unrationed || len(t.now.members)+len(t.now.spared) <= unrationed {
 		return
 	}
 	placed := map[identity.Key]bool{}
 	for _, id := range slices.Concat(t.settled.weekly.Next, t.open) {
-		if !t.carried[id] {
+		if !t.carried[id] || t.motion(id).Kind != statement.AdmitMember {
 			continue
 		}
-		if m := t.motion(id); m.Kind == statement.AdmitMember && t.settled.members[m.About()] == nil && !placed[m.About()] {
-			t.now.change(m.About(), func(member *Member) { member.rations = t.now.firstRations(others + len(placed)) })
-			placed[m.About()] = true
+		key := t.motion(id).About()
+		if t.settled.members[key] != nil || t.settled.spared[key] || placed[key] {
+			continue
 		}
+		t.now.change(key, func(member *Member) { member.rations = t.now.firstRations(key, others+len(placed)) })
+		placed[key] = true
 	}
 }
 
@@ -158,17 +174,26 @@ func (s *State) claimed(counts func(settled Member) bool) map[identity.Key]int {
 	return devices
 }
 
-// mayBound reports whether the bounds can begin without taking devices from a member who is not settled yet.
-func (s *State) mayBound() bool {
-	if s.settled.bounded || len(s.now.members) <= unrationed {
-		return true
+// dueSparing lists the newcomers who would lose devices if the bounds began now. The bounds do not wait for them, as
+// a few seniors could then keep the bounds off with a newcomer of their own. Those in force come first, since there
+// may be more than a settlement can list.
+func (s *State) dueSparing() []identity.Key {
+	if s.settled.bounded {
+		return nil
 	}
+	var inForce, lapsed []identity.Key
 	for member, n := range s.claimed(func(m Member) bool { return !m.Established }) {
-		if n > ration && !s.Forfeited(member) {
-			return false
+		switch {
+		case n <= ration || s.Forfeited(member):
+		case s.IsMember(member):
+			inForce = append(inForce, member)
+		default:
+			lapsed = append(lapsed, member)
 		}
 	}
-	return true
+	slices.SortFunc(inForce, identity.Key.Compare)
+	slices.SortFunc(lapsed, identity.Key.Compare)
+	return capped(slices.Concat(inForce, lapsed))
 }
 
 // dueRations lists the members who are running out of devices.

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/roster/statement"
 )
 
@@ -221,9 +220,6 @@ func TestANewcomerIsNotLetPastOneRationUntilSettled(t *testing.T) {
 }
 
 func TestAnInventedNewcomerDoesNotKeepTheBoundsOff(t *testing.T) {
-	if knownbug.Open(t, "six-seniors", `the bounds have not begun`) {
-		return
-	}
 	w := newWorld(t, unrationed+4, 9)
 	admission := w.admission("fake")
 	w.cast(statement.For, trio, admission)
@@ -265,8 +261,5 @@ func TestLaterNewcomersTakeNoDeviceFromAnEarlierOne(t *testing.T) { overtake(t, 
 
 // No settlement gives notice of an admission to which somebody objects, so the others come first.
 func TestLaterNewcomersTakeNoDeviceFromOneWhoIsHeldUp(t *testing.T) {
-	if knownbug.Open(t, "newcomer-loses-devices", `she has \d+ devices`) {
-		return
-	}
 	overtake(t, "m8")
 }

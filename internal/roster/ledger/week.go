@@ -139,7 +139,9 @@ func (a *assembly) hasPass(key identity.Key) bool {
 func (s *State) Weekly(keeper identity.Key) *statement.Motion {
 	a := s.settled
 	wanting, homes := s.wanting(false)
-	m := &statement.Motion{Kind: statement.Settle, Parent: a.head, Week: &statement.Week{Votes: s.recordVotes(), Bounded: s.mayBound(), Rations: s.dueRations()}}
+	m := &statement.Motion{Kind: statement.Settle, Parent: a.head, Week: &statement.Week{
+		Votes: s.recordVotes(), Bounded: true, Spared: s.dueSparing(), Rations: s.dueRations(), Level: s.dueLevel(),
+	}}
 	for _, id := range s.open {
 		noticed, objectors := slices.Contains(a.weekly.Next, id), s.polls[id].objectors
 		ready := s.carried[id] && wanting[id] == 0
@@ -168,7 +170,9 @@ func (s *State) Weekly(keeper identity.Key) *statement.Motion {
 func (s *State) lean(full *statement.Motion) *statement.Motion {
 	m, week := *full, *full.Week
 	wanting, _ := s.wanting(true)
-	m.Week, week.Next, week.Votes, week.Rations = &week, nil, nil, nil
+	m.Week = &week
+	week.Next, week.Votes, week.Rations, week.Spared = nil, nil, nil, nil
+	week.Level = 0
 	for _, id := range s.open {
 		if more, voted := wanting[id]; !slices.Contains(s.settled.weekly.Next, id) && (voted && more == 0 || s.droppable(id)) {
 			week.Next = append(week.Next, id)

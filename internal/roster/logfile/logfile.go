@@ -92,9 +92,12 @@ type wholeFile struct {
 	}
 }
 
+// wholeFormat is the Format of every wholeFile.
+const wholeFormat = 1
+
 // Founding is the contents of Name for a cooperative that has just been founded.
 func Founding(c *statement.Charter) []byte {
-	data := codec.Marshal(wholeFile{Format: statement.Format, Cooperative: c.Hash(), Charter: c})
+	data := codec.Marshal(wholeFile{Format: wholeFormat, Cooperative: c.Hash(), Charter: c})
 	sum := sha256.Sum256(data)
 	return append(data, sum[:]...)
 }
@@ -220,7 +223,7 @@ func CooperativeOf(dir string) (roster.Hash, bool) {
 	}
 	// A file of format 1 that this version has never opened has it after four bytes of CBOR.
 	data, _ := os.ReadFile(filepath.Join(dir, Name))
-	if len(data) < 4+len(roster.Hash{}) || !bytes.HasPrefix(data, []byte{0x85, statement.Format}) && !bytes.HasPrefix(data[2:], []byte{0x58, 32}) {
+	if len(data) < 4+len(roster.Hash{}) || !bytes.HasPrefix(data, []byte{0x85, wholeFormat}) && !bytes.HasPrefix(data[2:], []byte{0x58, 32}) {
 		return roster.Hash{}, false
 	}
 	return roster.Hash(data[4:]), true

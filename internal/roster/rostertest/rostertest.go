@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/roster"
@@ -113,6 +114,7 @@ func (s *Source) update(change func(*view)) {
 
 type view struct {
 	threshold       int
+	generation      time.Duration
 	quota, peak     int64
 	placement       roster.Hash
 	members         map[identity.Key]bool

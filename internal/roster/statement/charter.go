@@ -8,13 +8,14 @@ import (
 	"unicode/utf8"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
-	// Format is the version of charters.
-	Format = 1
+	// Format is that of the charters that this program makes. It is the level at which their cooperatives begin.
+	Format = int(level.Supported)
 	// DefaultThreshold is how many members an admission takes unless the charter says otherwise.
 	DefaultThreshold = 3
 	// MaxName is the longest name of a member or a device, in bytes.
@@ -70,6 +71,9 @@ func NewCharter(threshold int, quota int64, members []Card, homes []FoundingHome
 // Hash names the cooperative.
 func (c *Charter) Hash() roster.Hash { return HashOf("charter", c) }
 
+// Level is the one at which the cooperative began.
+func (c *Charter) Level() level.Level { return level.Level(c.Format) }
+
 // HomeOf names the one home that a member can keep.
 func HomeOf(keeper identity.Key) roster.HomeID {
 	sum := HashOf("home", keeper)
@@ -79,8 +83,8 @@ func HomeOf(keeper identity.Key) roster.HomeID {
 // Check says what is wrong with a charter, if anything.
 func (c *Charter) Check() error {
 	switch {
-	case c.Format != Format:
-		return fmt.Errorf("the charter has format %d, but this Keyroute reads format %d", c.Format, Format)
+	case c.Format < int(level.First) || c.Format > Format:
+		return fmt.Errorf("the charter has format %d, but this Keyroute reads formats 1 to %d: install a newer one", c.Format, Format)
 	case c.Threshold < 1 || c.Quota < 0 || len(c.Members) == 0:
 		return errors.New("a charter needs a member, a threshold of at least 1 and a quota of zero or more")
 	}

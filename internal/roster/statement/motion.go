@@ -1,6 +1,7 @@
 package statement
 
 import (
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -59,6 +60,9 @@ type Week struct {
 	Bounded   bool           `cbor:"6,keyasint,omitzero"`
 	Confirmed bool           `cbor:"7,keyasint,omitzero"`  // the keepers of most homes have voted in person for a motion that is kept
 	Rations   []identity.Key `cbor:"8,keyasint,omitempty"` // members who may claim more devices
+	// Spared, in the settlement that starts the bounds, names the newcomers who already have more than a ration of devices.
+	Spared []identity.Key `cbor:"9,keyasint,omitempty"`
+	Level  level.Level    `cbor:"10,keyasint,omitempty"` // raises the cooperative's, from the next settlement on
 }
 
 // Pass is an approved invitation's signature on a newcomer's card.
@@ -108,7 +112,7 @@ func (m *Motion) Weight() int {
 func (m *Motion) Listed() int {
 	n := len(m.Keep) + len(m.Drop)
 	if w := m.Week; w != nil {
-		n += len(w.Next) + len(w.Absent) + len(w.Idle) + len(w.Revoked) + len(w.Votes) + len(w.Rations)
+		n += len(w.Next) + len(w.Absent) + len(w.Idle) + len(w.Revoked) + len(w.Votes) + len(w.Rations) + len(w.Spared)
 	}
 	if m.Transfer != nil {
 		n += len(m.Transfer.Laptops)
@@ -135,10 +139,16 @@ func (m *Motion) valid(cooperative roster.Hash) bool {
 	case Expel:
 		return len(m.Keep) <= MaxListed
 	case Settle:
-		w := m.Week
-		return max(len(m.Keep), len(m.Drop)) <= MaxListed && (w == nil || max(len(w.Next), len(w.Absent), len(w.Idle), len(w.Revoked), len(w.Votes), len(w.Rations)) <= MaxListed)
+		return max(len(m.Keep), len(m.Drop), m.Week.longestList()) <= MaxListed
 	}
 	return false
+}
+
+func (w *Week) longestList() int {
+	if w == nil {
+		return 0
+	}
+	return max(len(w.Next), len(w.Absent), len(w.Idle), len(w.Revoked), len(w.Votes), len(w.Rations), len(w.Spared))
 }
 
 // RidesOnVote reports whether a settlement is one that a vote brought with it, in a small cooperative.

@@ -35,6 +35,8 @@ type Act struct {
 	Backs *Successor  `cbor:"7,keyasint,omitempty"` // the signer, a member's own device, votes for it
 	Left  roster.Hash `cbor:"8,keyasint,omitzero"`  // see roster.Departure
 	LetGo roster.Hash `cbor:"9,keyasint,omitzero"`  // see roster.View; the signer is the recovery key
+
+	Announcement *Announcement `cbor:"20,keyasint,omitempty"` // the signer is a laptop
 }
 
 // Stance is what a ballot says of its motion.
@@ -109,6 +111,8 @@ func (s *Signed) valid(cooperative roster.Hash) bool {
 	case a.Drained != 0 && len(s.Body) > maxBallotBody, len(a.Rescues) > 0 && len(s.Body) > maxRescuesBody:
 		return false
 	case !a.validAboutSuccessors(len(s.Body)):
+		return false
+	case a.Announcement != nil && (!a.Announcement.valid() || len(s.Body) > maxBallotBody):
 		return false
 	case a.Era != nil && (a.Era.Number < 1 || a.Era.Number > MaxEra):
 		return false

@@ -1,0 +1,133 @@
+package ledger
+
+// Laptops announce what their programs support, and how long their settings make a generation. From that the roster
+// works out one level and one length for everybody.
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/level"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+type announcementRecord struct {
+	header
+	laptop identity.Key
+	statement.Announcement
+}
+
+// programs is the part of a State that follows from announcements.
+type programs struct {
+	announced  map[identity.Key]*announcementRecord // each laptop's latest
+	generation time.Duration
+}
+
+// levels is the part of an assembly that follows from Week.Level.
+type levels struct {
+	levelBefore level.Level // as of the settlement before the last
+	levelAtHead level.Level
+}
+
+// raiseLevel follows a settlement. A lower level in it changes nothing.
+func (l *levels) raiseLevel(w *statement.Week) {
+	l.levelBefore = l.levelAtHead
+	if w != nil {
+		l.levelAtHead = max(l.levelAtHead, w.Level)
+	}
+}
+
+// Level implements View.
+//
+// The last settlement can still be replaced, and a level must never fall, since nodes store things in its formats.
+// So only settlements up to the anchor count.
+func (s *State) Level() level.Level {
+	if s.anchor == s.settled.head {
+		return s.settled.levelAtHead
+	}
+	return s.settled.levelBefore
+}
+
+// ComingLevel is the level after the next settlement.
+func (s *State) ComingLevel() level.Level { return s.settled.levelAtHead }
+
+// Generation implements View.
+func (s *State) Generation() time.Duration { return s.generation }
+
+// Announcement is a laptop's latest. One that has made none counts as running the program that founded the
+// cooperative, with its default settings.
+func (s *State) Announcement(laptop identity.Key) statement.Announcement {
+	if r := s.announced[laptop]; r != nil {
+		return r.Announcement
+	}
+	return statement.Announcement{Program: statement.Program{Supports: s.foundingLevel(), Generation: roster.DefaultGeneration}}
+}
+
+func (o *origin) foundingLevel() level.Level {
+	if o.charter == nil {
+		return level.First
+	}
+	return o.charter.Level()
+}
+
+// readAnnouncements needs the laptops and the hosts.
+func (s *State) readAnnouncements() {
+	s.announced = map[identity.Key]*announcementRecord{}
+	for _, r := range s.announcements {
+		latest := s.announced[r.laptop]
+		if s.laptops[r.laptop] != nil && (latest == nil || r.Sequence > latest.Sequence) {
+			s.announced[r.laptop] = r
+		}
+	}
+	s.generation = s.agreedGeneration()
+}
+
+// agreedGeneration is the shortest length that is long enough for most homes. Deleted data is kept for a number of
+// generations, so a few keepers must not be able to shorten one.
+func (s *State) agreedGeneration() time.Duration {
+	byHome := map[roster.HomeID]time.Duration{}
+	for _, host := range s.hosts {
+		byHome[host.Home] = max(byHome[host.Home], s.Announcement(host.Key).Program.Generation)
+	}
+	if len(byHome) == 0 {
+		return roster.DefaultGeneration
+	}
+	return slices.Sorted(maps.Values(byHome))[len(byHome)/2]
+}
+
+// dueLevel is the level that a weekly settlement should raise the cooperative to, or zero.
+func (s *State) dueLevel() level.Level {
+	byHome := map[roster.HomeID]level.Level{}
+	for _, host := range s.hosts {
+		supports := s.Announcement(host.Key).Program.Supports
+		if lowest, seen := byHome[host.Home]; !seen || supports < lowest {
+			byHome[host.Home] = supports
+		}
+	}
+	if len(byHome) == 0 {
+		return 0
+	}
+	due := slices.Sorted(maps.Values(byHome))[dispensableHomes(len(byHome))]
+	if due <= s.ComingLevel() {
+		return 0
+	}
+	return due
+}
+
+// dispensableHomes is how many homes may be left behind when the level rises. Their laptops then count as asleep, so
+// every quorum must hold without them, whichever homes they are.
+//
+// A block is in three homes, so two may go at most. The index has five seats from five homes up, and seven from forty.
+// It must still outlast the loss of one more home.
+func dispensableHomes(homes int) int {
+	switch {
+	case homes >= 40:
+		return 2
+	case homes >= 5:
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,18 @@
+package rostertest
+
+import (
+	"cmp"
+	"time"
+
+	"keyroute.example/keyroute/internal/level"
+	"keyroute.example/keyroute/internal/roster"
+)
+
+// SetGeneration changes the length of a generation.
+func (s *Source) SetGeneration(length time.Duration) {
+	s.update(func(v *view) { v.generation = length })
+}
+
+func (v *view) Generation() time.Duration { return cmp.Or(v.generation, roster.DefaultGeneration) }
+
+func (v *view) Level() level.Level { return level.Supported }

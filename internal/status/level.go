@@ -1,0 +1,40 @@
+package status
+
+import (
+	"keyroute.example/keyroute/internal/level"
+	"keyroute.example/keyroute/internal/roster/ledger"
+)
+
+// noteLevels takes the levels from the roster, since a laptop that is too old does not answer.
+func (r *Report) noteLevels(state *ledger.State) {
+	r.Level = state.Level()
+	for _, home := range r.Homes {
+		for i := range home.Laptops {
+			home.Laptops[i].Supports = state.Announcement(home.Laptops[i].Key).Program.Supports
+		}
+	}
+}
+
+// levels says who must upgrade, among nodes that speak one protocol.
+func (r Report) levels() Answer {
+	tooOld := names(r.Homes, func(l Laptop) bool { return l.Supports < r.Level })
+	if tooOld != "" {
+		return Answer{Trouble, "These laptops run a Keyroute that is too old for the cooperative, and count as asleep: " +
+			tooOld + ". Upgrade them. Nothing is lost meanwhile."}
+	}
+	if level.Supported < r.Level {
+		return Answer{Notice, "The cooperative uses a newer Keyroute than this device. " +
+			"Upgrade it, or it may be unable to read some of what others write."}
+	}
+	newest := r.Level
+	for _, home := range r.Homes {
+		for _, laptop := range home.Laptops {
+			newest = max(newest, laptop.Supports)
+		}
+	}
+	behind := names(r.Homes, func(l Laptop) bool { return l.Supports < newest })
+	if behind != "" {
+		return Answer{Notice, "Some laptops run a newer Keyroute. Its new features wait for these to be upgraded: " + behind + "."}
+	}
+	return Answer{Good, "Every laptop that answered works with this device's Keyroute."}
+}
