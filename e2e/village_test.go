@@ -184,13 +184,15 @@ func (m *machine) setUp(args ...string) string {
 }
 
 // set changes some settings. config.Save would add others, which the released programs do not know.
-func (m *machine) set(changes map[string]any) {
-	path, settings := filepath.Join(m.dir, "config.json"), map[string]any{}
+func (m *machine) set(changes map[string]any) { changeSettings(m.t, m.dir, changes) }
+
+func changeSettings(t testing.TB, dir string, changes map[string]any) {
+	path, settings := filepath.Join(dir, "config.json"), map[string]any{}
 	text, err := os.ReadFile(path)
-	coop.Must(m.t, errors.Join(err, json.Unmarshal(text, &settings)))
+	coop.Must(t, errors.Join(err, json.Unmarshal(text, &settings)))
 	maps.Copy(settings, changes)
 	text, err = json.Marshal(settings)
-	coop.Must(m.t, errors.Join(err, os.WriteFile(path, text, 0o600)))
+	coop.Must(t, errors.Join(err, os.WriteFile(path, text, 0o600)))
 }
 
 func (m *machine) savePhrase(printed string) {

@@ -3,12 +3,9 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"os/signal"
 	"path/filepath"
-	"runtime"
-	"runtime/debug"
 	"strings"
 	"syscall"
 
@@ -69,19 +66,4 @@ func main() {
 		parser.Fatalf("%v\nAdd --help to see how the command is used.", err)
 	}
 	parser.FatalIfErrorf(command.Run())
-}
-
-// version is set by release builds, with -ldflags "-X main.version=...".
-var version string
-
-type versionCmd struct{}
-
-func init() { register("version", "Print the version.", &versionCmd{}) }
-
-func (*versionCmd) Run() error {
-	if info, ok := debug.ReadBuildInfo(); ok && version == "" {
-		version = info.Main.Version
-	}
-	fmt.Printf("keyroute %s %s/%s\n", version, runtime.GOOS, runtime.GOARCH)
-	return nil
 }

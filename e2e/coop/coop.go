@@ -233,14 +233,25 @@ func (n *Node) Alive() bool { return syscall.Kill(n.PID, 0) == nil }
 // Kill ends the node as a power cut would: what it kept in the system's memory goes too.
 func (n *Node) Kill() {
 	n.coop.t.Helper()
-	Must(n.coop.t, syscall.Kill(n.PID, syscall.SIGKILL))
+	n.end(syscall.SIGKILL)
+	Must(n.coop.t, lineage.Erase(lineage.Memory(), filepath.Join(n.Dir, "index")))
+}
+
+// Terminate stops the node cleanly, as for an upgrade.
+func (n *Node) Terminate() {
+	n.coop.t.Helper()
+	n.end(syscall.SIGTERM)
+}
+
+func (n *Node) end(signal syscall.Signal) {
+	n.coop.t.Helper()
+	Must(n.coop.t, syscall.Kill(n.PID, signal))
 	Eventually(n.coop.t, time.Minute, func() error {
 		if n.Alive() {
 			return fmt.Errorf("%s is still there", n.Name)
 		}
 		return nil
 	})
-	Must(n.coop.t, lineage.Erase(lineage.Memory(), filepath.Join(n.Dir, "index")))
 }
 
 // Destroy kills the node and deletes its disk.

@@ -40,6 +40,9 @@ func pageToken(token string) string {
 func (a Address) PageURL() string { return a.URL + status.PagePath + "#" + pageToken(a.Token) }
 
 func init() {
+	handleJSON("GET /v1/releases", func(n *node.Node, r *http.Request) ([]status.Release, error) {
+		return n.Status.Releases(r.Context())
+	})
 	routes = append(routes, func(mux *http.ServeMux, n *node.Node, token string) {
 		mux.Handle("GET "+status.PagePath, status.Page())
 		mux.Handle("GET /{$}", http.RedirectHandler(status.PagePath, http.StatusFound))

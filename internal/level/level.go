@@ -11,7 +11,9 @@ type Level uint8
 const (
 	// First is the level of a cooperative that was founded before there were levels.
 	First Level = 1
+	// Releases adds the call status.release.
+	Releases Level = 2
 )
 
 // Supported is the highest level at which this program can take part.
-const Supported = First
+const Supported = Releases

@@ -164,6 +164,7 @@ func New(cfg Config) *Service {
 		return held, ctx.Err()
 	})
 	s := &Service{cfg: cfg, turn: make(chan struct{}, 1), sleepers: sleepers{since: map[uint32]time.Time{}}}
+	releaseMethod.Handle(cfg.Endpoint, nameRelease)
 	seenMethod.Handle(cfg.Endpoint, s.silences)
 	return s
 }

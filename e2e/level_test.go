@@ -1,0 +1,111 @@
+//go:build unix
+
+package e2e
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/e2e/coop"
+	"keyroute.example/keyroute/internal/level"
+	"keyroute.example/keyroute/internal/status"
+)
+
+// programOfLevel builds this checkout as a release that supports another level.
+func programOfLevel(t *testing.T, supported level.Level) string {
+	original, err := filepath.Abs("../internal/level/level.go")
+	coop.Must(t, err)
+	source, err := os.ReadFile(original)
+	coop.Must(t, err)
+	source = regexp.MustCompile(`const Supported = .*`).ReplaceAll(source, fmt.Append(nil, "const Supported Level = ", supported))
+	dir := t.TempDir()
+	changed, overlay, program := filepath.Join(dir, "level.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "keyroute")
+	replacements, err := json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})
+	coop.Must(t, err)
+	coop.Must(t, os.WriteFile(changed, source, 0o600))
+	coop.Must(t, os.WriteFile(overlay, replacements, 0o600))
+	coop.Run(t, exec.Command("go", "build", "-overlay", overlay, "-o", program, "../cmd/keyroute"))
+	return program
+}
+
+func levelOf(t *testing.T, n *coop.Node) level.Level {
+	var report status.Report
+	coop.Must(t, n.Control().Get(t.Context(), "/v1/status?data=none", &report))
+	return report.Level
+}
+
+func says(t *testing.T, n *coop.Node, want string, args ...string) {
+	t.Helper()
+	coop.Eventually(t, time.Minute, func() error {
+		out, _ := exec.Command(n.Argv[0], append(args, "--dir", n.Dir)...).CombinedOutput()
+		if !strings.Contains(strings.Join(strings.Fields(string(out)), " "), want) {
+			return fmt.Errorf("%s does not say %q:\n%s", n.Name, want, out)
+		}
+		return nil
+	})
+}
+
+// Six laptops go from the release before this one to this one. The last is left behind, and so is one device.
+func TestACooperativeUpgradesOneLaptopAtATime(t *testing.T) {
+	const week = 2 * time.Second
+	program := coop.Program(t)
+	t.Parallel()
+	c := coop.StartWith(t, programOfLevel(t, level.Supported-1), "demo", "--homes", "6", "--laptops-per-home", "1", "--gateways", "2")
+	upgrade := func(n *coop.Node) {
+		n.Terminate()
+		n.Argv[0] = program
+		n.Restart()
+	}
+	laptops, fresh, old := c.Hosts(), c.Gateway(0), c.Gateway(1)
+	for _, laptop := range laptops {
+		laptop.Terminate()
+		changeSettings(t, laptop.Dir, map[string]any{"timers": map[string]string{"settle": week.String()}})
+		laptop.Restart()
+	}
+	upgrade(fresh)
+	fresh.CreateBucket("photos")
+	stored := 0
+	serves := func() {
+		t.Helper()
+		stored++
+		writer, reader := fresh, old
+		if stored%2 == 0 {
+			writer, reader = old, fresh
+		}
+		coop.Must(t, writer.Bucket("photos").Put(fmt.Sprint(stored), coop.Random(fmt.Sprint(stored), 50_000)))
+		for i := 1; i <= stored; i++ {
+			reader.Bucket("photos").Holds(fmt.Sprint(i), coop.Random(fmt.Sprint(i), 50_000))
+		}
+	}
+
+	for _, laptop := range laptops[:4] {
+		upgrade(laptop)
+		serves()
+	}
+	time.Sleep(4 * week)
+	if got := levelOf(t, fresh); got != level.Supported-1 {
+		t.Fatalf("the level is %d with two homes of six behind", got)
+	}
+	says(t, fresh, "wait for these to be upgraded", "status")
+	says(t, fresh, "must be upgraded first", "version", "--laptops")
+
+	upgrade(laptops[4])
+	laggard := laptops[5]
+	says(t, laggard, "too old for the cooperative, so it counts as asleep", "doctor")
+	says(t, fresh, "count as asleep: "+laggard.Name, "status")
+	says(t, fresh, "5 laptops run", "version", "--laptops")
+	serves()
+	serves()
+
+	upgrade(laggard)
+	says(t, fresh, "6 laptops run", "version", "--laptops")
+	says(t, old, "uses a newer Keyroute than this device", "status")
+	serves()
+}
