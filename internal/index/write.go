@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -99,6 +100,7 @@ func (c *Client) promise(ctx context.Context, q wire.ReserveRequest, stamp Stamp
 				return false
 			}
 			promise := wire.Promise{Epoch: epoch, Device: c.device, Key: key, Stamp: Stamp{Counter: reply.Counter, Tie: stamp.Tie}, Deletes: q.Deletes}
+			promise.Successor = successor.Of(c.roster.Current()).ID
 			return !slices.Contains(ignored, seat) && (&reading{key: key}).shows(reply.Held) &&
 				(stamp.Counter == 0 || reply.Counter == stamp.Counter) && promise.SignedBy(seat, reply.Signature)
 		},

@@ -104,6 +104,7 @@ func (r *request) checkTicket(config seat.Config, w write) error {
 		return refusal(wire.Stale)
 	}
 	promised := wire.Promise{Epoch: config.Epoch, Device: r.from, Key: w.item.Key, Stamp: w.item.Stamp, Deletes: w.signed.Record.Deletes()}
+	promised.Successor = r.Index().ID
 	// Signatures are most of what a write costs a seat, and it need not check its own.
 	signers, own := 0, !w.item.Key.Name.Guarded() && r.promises.reservation(r.partition, config.Epoch, w.item.Key).stamp == w.item.Stamp
 	if own {

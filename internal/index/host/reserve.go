@@ -99,6 +99,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 		return reply, err
 	}
 	signed := wire.Promise{Epoch: r.head.Epoch, Device: r.from, Key: key, Stamp: stamp, Deletes: q.Deletes}
+	signed.Successor = r.Index().ID
 	reply.Counter, reply.Signature = stamp.Counter, signed.Sign(r.Secret)
 	if !q.Name.Guarded() && !q.Fence && !lifts {
 		return reply, nil

@@ -8,6 +8,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
@@ -30,14 +31,18 @@ func New(source roster.Source) *Ranking {
 	return &Ranking{roster: source, lists: lists}
 }
 
-// Founding is a partition's epoch 0. It has no seats until the charter is known.
+// Founding is a partition's epoch 0. It has no seats until the charter is known, nor in a successor that lacks the partition.
 func (r *Ranking) Founding(partition uint16) seat.Config {
+	index := successor.Of(r.roster.Current())
+	config := seat.Config{Partition: partition, Generation: index.FirstGeneration()}
+	if !index.Covers(partition) {
+		return config
+	}
 	founders := r.founders.Load()
 	if founders == nil || founders.Homes() == 0 {
 		founders = layout.New(r.roster.Current().FoundingHosts())
 		r.founders.Store(founders)
 	}
-	config := seat.Config{Partition: partition, Generation: 1}
 	for _, host := range founders.Partition(partition, seat.Founders) {
 		config.Seats = append(config.Seats, seat.Seat{Key: host.Key})
 	}

@@ -35,15 +35,21 @@ type Since struct {
 const epochBits = 28
 
 // Stamp is that of a kept item. The later of two wins, so nobody can shorten an item's stay by showing another copy
-// of it. The counter is fixed, so that a digest weighs each kept item as one write.
-func (s Since) Stamp() Stamp { return Stamp{Counter: 1, Tie: s.Generation<<epochBits | s.Epoch} }
+// of it. The counter's low bits are fixed, so that a digest weighs each kept item as one write. Its high bits
+// hold those of the generation, for which the tie-break has no room. They are set only in a successor.
+func (s Since) Stamp() Stamp {
+	return Stamp{Counter: s.Generation&highBits | 1, Tie: s.Generation<<epochBits | s.Epoch}
+}
+
+const highBits = (1<<epochBits - 1) << (64 - epochBits)
 
 // Compare orders two times.
 func (s Since) Compare(other Since) int { return s.Stamp().Compare(other.Stamp()) }
 
 // Since reads the stamp of a kept item.
 func (item Item) Since() Since {
-	return Since{Generation: item.Stamp.Tie >> epochBits, Epoch: item.Stamp.Tie % (1 << epochBits)}
+	generation := item.Stamp.Counter&highBits | item.Stamp.Tie>>epochBits
+	return Since{Generation: generation, Epoch: item.Stamp.Tie % (1 << epochBits)}
 }
 
 // Keep makes the kept item for a record. Its name is the hash of the whole body. So a thief who signs another record

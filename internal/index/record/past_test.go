@@ -37,3 +37,11 @@ func TestAKeptItemVerifiesOnlyInItsOwnPlace(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeptItemHoldsTheGenerationOfASuccessor(t *testing.T) {
+	since := Since{Generation: 1023<<48 + 31, Epoch: 7}
+	stamp := since.Stamp()
+	if got := (Item{Stamp: stamp}).Since(); got != since || stamp.Writes() != 1 {
+		t.Fatalf("%+v has become %+v, and weighs %d", since, got, stamp.Writes())
+	}
+}

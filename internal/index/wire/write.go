@@ -3,6 +3,7 @@ package wire
 import (
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -63,6 +64,8 @@ type Promise struct {
 	Key     record.Key   `cbor:"3,keyasint"`
 	Stamp   record.Stamp `cbor:"4,keyasint"`
 	Deletes bool         `cbor:"5,keyasint,omitzero"`
+	// Successor is the index that the epoch is of, and zero for the original.
+	Successor roster.Hash `cbor:"6,keyasint,omitzero"`
 }
 
 const promisePurpose = "keyroute index promise v1"

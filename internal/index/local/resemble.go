@@ -1,0 +1,11 @@
+package local
+
+// Resemble gives an index that starts while the laptop runs all that an older one knows of that laptop.
+func (h *Host) Resemble(older *Host) {
+	h.Crowded.Store(older.Crowded.Load())
+	h.Sick.Store(older.Sick.Load())
+	h.StaysAwake.Store(older.StaysAwake.Load())
+	h.awakeSince.Store(older.awakeSince.Load())
+	h.leaveUntil.Store(older.leaveUntil.Load())
+	h.gone.Store(older.gone.Load())
+}
