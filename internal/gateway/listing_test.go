@@ -47,7 +47,7 @@ func (s *street) plant(count int) {
 	slices.SortFunc(items, func(a, b record.Item) int { return bytes.Compare(a.Key.Name[:], b.Key.Name[:]) })
 	for batch := range slices.Chunk(items, 20_000) {
 		for _, h := range s.hosts {
-			fixture.Must(s, h.Index.Store.Update(bucket.Partition(), func(tx *store.Tx) error {
+			fixture.Must(s, h.Index.Original().Store.Update(bucket.Partition(), func(tx *store.Tx) error {
 				for _, item := range batch {
 					tx.Merge(item)
 				}

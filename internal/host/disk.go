@@ -12,7 +12,7 @@ import (
 const indexCheckGap = 2 * time.Second
 
 // DiskFault says why this host's disk, or its index's file, does not work. It is nil while both do.
-func (h *Host) DiskFault() error { return cmp.Or(h.Store.Health().Fault(), h.Index.Store.Failure()) }
+func (h *Host) DiskFault() error { return cmp.Or(h.Store.Health().Fault(), h.Index.Failure()) }
 
 // watchDisk has the disk prove itself, and the host give up its seats while it cannot. A failure of the index's
 // file alone only asks for a proof, because the index mends that itself.
@@ -23,7 +23,7 @@ func (h *Host) watchDisk(ctx context.Context) {
 	health.Watch(func(error) { wake.Signal(changed) })
 	for wake.AfterOr(ctx, indexCheckGap, changed) {
 		h.Index.SetSick(health.Fault() != nil)
-		if h.Index.Store.Failure() != nil {
+		if h.Index.Failure() != nil {
 			health.Doubt()
 		}
 	}

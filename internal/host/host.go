@@ -46,7 +46,7 @@ type Host struct {
 	Store  *store.Store
 	Spares *store.Store
 	Blocks *holder.Server
-	Index  *indexhost.Server
+	Index  *indexhost.Indexes
 	Repair *repair.Service
 
 	gauge *gauge
@@ -73,7 +73,7 @@ func Open(cfg Config) (*Host, error) {
 	spares.Health().Follow(held.Health())
 	shelf := &spare.Shelf{Required: held, Spares: spares}
 	h := &Host{Store: held, Spares: spares, gauge: gauge}
-	h.Index, err = indexhost.New(indexhost.Config{
+	h.Index, err = indexhost.Open(indexhost.Config{
 		Dir: filepath.Join(cfg.Dir, "index"), Memory: lineage.Memory(), Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret,
 		Generation: time.Duration(cfg.Settings.Timers.Generation), Log: cfg.Log, Metrics: cfg.Metrics,
 	})

@@ -5,6 +5,7 @@ package host
 
 import (
 	"context"
+	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
@@ -77,7 +78,7 @@ func (d disks) allowance() allowance {
 type gauge struct {
 	dir   string
 	offer func() int64 // zero if the host is not admitted
-	index atomic.Int64 // the size of its file
+	index atomic.Int64 // the size of its files
 }
 
 func newGauge(dir string, offer func() int64) *gauge {
@@ -86,11 +87,19 @@ func newGauge(dir string, offer func() int64) *gauge {
 	return g
 }
 
+// measureIndex adds up the original's file and those of its successors, which lie in directories beside it.
 func (g *gauge) measureIndex() {
-	info, err := os.Stat(filepath.Join(g.dir, "index", store.FileName))
-	if err == nil {
-		g.index.Store(info.Size())
+	dir := os.DirFS(filepath.Join(g.dir, "index"))
+	successors, _ := fs.Glob(dir, "*/"+store.FileName) // the pattern is sound
+	var size int64
+	for _, name := range append(successors, store.FileName) {
+		info, err := fs.Stat(dir, name)
+		if err != nil {
+			return
+		}
+		size += info.Size()
 	}
+	g.index.Store(size)
 }
 
 func freeSpace(dir string) int64 {

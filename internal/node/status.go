@@ -43,7 +43,7 @@ func (h hostStatus) Work() status.Work {
 		Used: h.Store.Usage().Bytes, Spare: h.Spares.Usage().Bytes, Full: h.Blocks.Full(), ThirdCopies: int64(h.Repair.Owed()),
 		RepairBlocks: p.FetchBlocks, RepairBytes: p.FetchBytes, RepairRate: int64(p.ReceiveRate),
 		MovingBytes: p.HandOnBytes, Damaged: int64(p.Damaged), Gone: status.Tags(p.Gone), Liars: status.Tags(p.Liars), Resigned: status.Tags(p.Resigned),
-		DiskFault: status.FaultText(fault), NoRoom: store.DiskFull(fault), Tireless: h.Index.Tireless(), RanADay: h.Index.RanADay(),
+		DiskFault: status.FaultText(fault), NoRoom: store.DiskFull(fault), Tireless: h.Index.Original().Tireless(), RanADay: h.Index.Original().RanADay(),
 		Stranded: int64(h.Index.Stranded()), Hopeless: int64(halts.Hopeless), Awaited: status.Tags(halts.Awaited),
 		Ailing: status.Tags(halts.Ailing), Uncarried: int64(halts.Uncarried), Uncollected: p.Uncollected > 0,
 		Short: p.Short.Blocks, OnRemoved: int64(p.Short.OnRemoved), Checking: p.Short.Checking || halts.Checking || p.Short.Overlooked && unseen == "", Placement: p.Short.Placement, Unasked: status.Tags(p.Short.Unasked), Volumes: p.Short.Volumes,

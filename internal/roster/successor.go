@@ -2,6 +2,7 @@ package roster
 
 import (
 	"cmp"
+	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -12,9 +13,10 @@ const (
 	// Partitions is how many parts the index has.
 	Partitions = 1024
 	// MaxSuccessor is the highest number of a successor.
-	MaxSuccessor = 1023
-	// generationBits is how many of a generation's low bits count days. Those above are the number of its index.
-	generationBits = 48
+	MaxSuccessor = 1000
+	// A successor's generation holds, from its high bits to its low ones: the successor's number, the start of its ID,
+	// which tells it from a rival, and a count of days. The original's generations never reach the number's bits.
+	idBits, countBits = 30, 24
 )
 
 // PartitionSet has a bit for each partition of the index.
@@ -65,15 +67,18 @@ func (s Successor) Covers(partition uint16) bool { return s.Number == 0 || s.Par
 
 // FirstGeneration is that of the index's founding epoch. A block's header holds the generation in which it was
 // written, and so tells its holder under which index that was.
-func (s Successor) FirstGeneration() uint64 { return uint64(s.Number)<<generationBits + 1 }
+func (s Successor) FirstGeneration() uint64 {
+	start := binary.BigEndian.Uint64(s.ID[:]) >> (64 - idBits)
+	return (uint64(s.Number)<<idBits|start)<<countBits + 1
+}
 
-// NumberOf is the number of the index that counts a generation. It is zero for a generation that no index has.
-func NumberOf(generation uint64) uint16 {
-	number := uint16(generation >> generationBits)
-	if number > MaxSuccessor {
-		return 0
+// Counts reports whether a generation is one of this index's. One that no successor can have counts as the original's.
+func (s Successor) Counts(generation uint64) bool {
+	if s.Number == 0 {
+		number := generation >> (idBits + countBits)
+		return number == 0 || number > MaxSuccessor
 	}
-	return number
+	return generation>>countBits == s.FirstGeneration()>>countBits
 }
 
 // Departure is a device's word that it has left the partitions of a successor for that successor. It never again
@@ -81,6 +86,7 @@ func NumberOf(generation uint64) uint16 {
 type Departure struct {
 	Device    identity.Key
 	Successor Hash
+	Restored  bool // it has also signed that the member's buckets there are whole, and may be served
 }
 
 // FindSuccessor finds a successor by its ID.
@@ -95,9 +101,8 @@ func FindSuccessor(view View, id Hash) (Successor, bool) {
 
 // IndexOf is the index that has a member's own buckets in a partition: the last for which any of their devices has left.
 func IndexOf(view View, member identity.Key, partition uint16) Successor {
-	left := view.Left(member)
 	for _, s := range slices.Backward(view.Successors()) {
-		if s.Covers(partition) && slices.ContainsFunc(left, func(d Departure) bool { return d.Successor == s.ID }) {
+		if s.Covers(partition) && Uses(view, member, s.ID) {
 			return s
 		}
 	}
@@ -106,7 +111,17 @@ func IndexOf(view View, member identity.Key, partition uint16) Successor {
 
 // HasLeft reports whether one device of a member has left for a successor.
 func HasLeft(view View, member, device identity.Key, id Hash) bool {
-	return slices.Contains(view.Left(member), Departure{Device: device, Successor: id})
+	return slices.ContainsFunc(view.Left(member), func(d Departure) bool { return d.Device == device && d.Successor == id })
+}
+
+// Uses reports whether any device of a member has left for a successor.
+func Uses(view View, member identity.Key, id Hash) bool {
+	return slices.ContainsFunc(view.Left(member), func(d Departure) bool { return d.Successor == id })
+}
+
+// HasRestored reports whether any device of a member has finished a restore into a successor.
+func HasRestored(view View, member identity.Key, id Hash) bool {
+	return slices.ContainsFunc(view.Left(member), func(d Departure) bool { return d.Restored && d.Successor == id })
 }
 
 // GivenUp reports whether a member has let go of all that they have in one partition of an index, or has forfeited it.

@@ -39,6 +39,7 @@ type SeatStatus struct {
 	Generation uint64         `json:"generation"`
 	Records    uint64         `json:"records"`
 	Digest     string         `json:"digest"`
+	Successor  uint16         `json:"successor,omitempty"` // its number, unless the seat is in the original index
 }
 
 // Server is a host's part of the index.
@@ -169,7 +170,7 @@ func (s *Server) Seats() []SeatStatus {
 		if st := s.Store.Status(p); st.Config.Has(s.Self.Key) {
 			seats = append(seats, SeatStatus{
 				Partition: p, Epoch: st.Config.Epoch, Seats: st.Config.Keys(), Serving: st.Writable(s.Self), Parked: st.Config.Parked(),
-				Generation: st.Config.Generation, Records: st.Sum.Count, Digest: st.Sum.String(),
+				Generation: st.Config.Generation, Records: st.Sum.Count, Digest: st.Sum.String(), Successor: s.Index().Number,
 			})
 		}
 	}

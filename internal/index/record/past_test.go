@@ -39,7 +39,7 @@ func TestAKeptItemVerifiesOnlyInItsOwnPlace(t *testing.T) {
 }
 
 func TestAKeptItemHoldsTheGenerationOfASuccessor(t *testing.T) {
-	since := Since{Generation: 1023<<48 + 31, Epoch: 7}
+	since := Since{Generation: 1000<<54 + 12345<<24 + 31, Epoch: 7}
 	stamp := since.Stamp()
 	if got := (Item{Stamp: stamp}).Since(); got != since || stamp.Writes() != 1 {
 		t.Fatalf("%+v has become %+v, and weighs %d", since, got, stamp.Writes())

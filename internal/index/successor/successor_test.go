@@ -16,7 +16,7 @@ import (
 )
 
 func TestASuccessorServesBesideAStuckPartitionAndTheOldOneReturnsUnchanged(t *testing.T) {
-	for _, homes := range []int{12, 45} {
+	for _, homes := range []int{7, 12, 45} {
 		t.Run(fmt.Sprint(homes, " homes"), func(t *testing.T) {
 			play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {
 				s.in(original).put("a", "old")
@@ -36,6 +36,27 @@ func TestASuccessorServesBesideAStuckPartitionAndTheOldOneReturnsUnchanged(t *te
 				s.in(original).put("a", "later")
 				s.in(next).expect("a", "new")
 				place{s, s.gw.For(next.ID), s.Bucket}.expect("a", "")
+			})
+		})
+	}
+}
+
+// State.Back lets members vote in just these cases.
+func TestASuccessorStartsWheneverMostHomesThatAreLeftAnswer(t *testing.T) {
+	for _, c := range []struct{ homes, dead, revoked int }{
+		{3, 1, 0}, {3, 1, 1}, {4, 1, 0}, {4, 2, 1}, {5, 2, 0}, {5, 3, 2}, {5, 3, 3}, {9, 4, 0}, {15, 7, 0},
+	} {
+		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
+			play(t, indextest.Options{Homes: c.homes, Hints: true}, func(s scene) {
+				for _, h := range s.Hosts[:c.dead] {
+					h.Kill()
+				}
+				s.Dismiss(s.Hosts[:c.revoked]...)
+				next := s.Roster.AddSuccessor(roster.PartitionsOf(s.Bucket.Partition()), indextest.Keys(s.running())...)
+				time.Sleep(time.Minute)
+				s.in(next).put("a", "1")
+				s.gw = s.Gateway("owner")
+				s.in(next).expect("a", "1")
 			})
 		})
 	}
@@ -96,6 +117,22 @@ func TestASuccessorThatStartsLaterKnowsTheStateOfItsLaptop(t *testing.T) {
 		if !of(0) || !of(1) || of(2) || !s.Hosts[2].Indexes.Find(next.ID).Tireless() {
 			s.t.Fatal("the successor was not told")
 		}
+	})
+}
+
+func TestASuccessorGetsStuckAndHasOneOfItsOwn(t *testing.T) {
+	play(t, indextest.Options{Homes: 9, Hints: true}, func(s scene) {
+		s.loseMajority(original)
+		first := s.Succeed(s.running()...)
+		s.in(first).put("a", "first")
+		time.Sleep(time.Minute)
+		lost := s.loseMajority(first)
+		s.in(first).refuses("a")
+		s.Dismiss(lost...) // most homes are gone by now
+		second := s.Succeed(s.running()...)
+		s.in(second).expect("a", "")
+		s.in(second).put("a", "second")
+		s.in(second).expect("a", "second")
 	})
 }
 

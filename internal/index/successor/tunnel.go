@@ -110,7 +110,7 @@ func NewRouter(real rpc.Endpoint, source roster.Source) *Router {
 	knows.Handle(real, func(_ context.Context, from identity.Key, id roster.Hash) (bool, error) {
 		view := source.Current()
 		member, _ := view.Owner(from)
-		return slices.ContainsFunc(view.Left(member), func(d roster.Departure) bool { return d.Successor == id }), nil
+		return roster.Uses(view, member, id), nil
 	})
 	return r
 }

@@ -30,6 +30,7 @@ type successionKind uint8
 const (
 	backs successionKind = iota
 	leaves
+	restores
 	letsGo
 )
 
@@ -49,6 +50,8 @@ func newSuccessionRecord(by *agent, a statement.Act) record {
 		return &successionRecord{kind: backs, by: by, proposal: a.Backs}
 	case a.Left != roster.Hash{}:
 		return &successionRecord{kind: leaves, by: by, successor: a.Left}
+	case a.Restored != roster.Hash{}:
+		return &successionRecord{kind: restores, by: by, successor: a.Restored}
 	case a.LetGo != roster.Hash{}:
 		return &successionRecord{kind: letsGo, by: by, successor: a.LetGo}
 	}
@@ -76,6 +79,7 @@ type candidate struct {
 	roster.Successor
 	votes      map[identity.Key]*successionRecord // one of each member
 	departures []*successionRecord
+	restores   []*successionRecord
 	releases   []*successionRecord
 }
 
@@ -112,6 +116,7 @@ func (s *State) foldSuccession() succession {
 			}
 		}
 		if final {
+			f.addRestores(c)
 			f.addReleases(c)
 		}
 		backed := s.carries(voters)
@@ -153,6 +158,8 @@ func (s *State) candidates() []*candidate {
 		case c == nil:
 		case r.kind == leaves && s.isOwnDevice(*r.by):
 			c.departures = append(c.departures, r)
+		case r.kind == restores:
+			c.restores = append(c.restores, r)
 		case r.kind == letsGo && s.now.speaksFor(*r.by):
 			c.releases = append(c.releases, r)
 		}
@@ -198,12 +205,26 @@ func (f *succession) addDepartures(s *State, c *candidate, counts map[identity.K
 	return some
 }
 
-// addReleases takes the word to let go of each member who has left for the candidate.
+// addRestores takes the word of each device that has left for the candidate.
+func (f *succession) addRestores(c *candidate) {
+	for _, r := range c.restores {
+		left := f.left[r.by.member]
+		i := slices.Index(left, roster.Departure{Device: r.by.key, Successor: c.ID})
+		if i >= 0 {
+			left[i].Restored = true
+			f.kept[r] = true
+		}
+	}
+}
+
+// addReleases takes the word to let go of each member who has restored into the candidate.
 func (f *succession) addReleases(c *candidate) {
 	for _, r := range c.releases {
 		member := r.by.member
-		left := slices.ContainsFunc(f.left[member], func(d roster.Departure) bool { return d.Successor == c.ID })
-		if left && !slices.Contains(f.letGo[member], c.ID) {
+		restored := slices.ContainsFunc(f.left[member], func(d roster.Departure) bool {
+			return d.Successor == c.ID && d.Restored
+		})
+		if restored && !slices.Contains(f.letGo[member], c.ID) {
 			f.letGo[member] = append(f.letGo[member], c.ID)
 			f.kept[r] = true
 		}
@@ -258,10 +279,25 @@ func (s *State) Back(device identity.Secret, successor roster.Successor) (statem
 	switch {
 	case len(p.Founders) < statement.MinFounders:
 		err = errors.New("laptops in two homes must be switched on, and not retiring")
+	case len(p.Founders) < min(s.activeHomes()/2+1, statement.MaxFounders):
+		// Hosts and devices believe an index's epochs only on the word of most ranked homes.
+		err = fmt.Errorf("laptops in most homes must be switched on, and only %d of %d homes answer. "+
+			"If the others are gone for good, their keepers must first revoke their laptops", len(p.Founders), s.activeHomes())
 	case !p.Valid():
 		err = errors.New("that successor is malformed, or has no partition")
 	case idle >= maxIdleBackings:
 		err = fmt.Errorf("you have voted for %d successors that nobody uses, so another member must vote", idle)
 	}
 	return statement.NewBacking(s.cooperative, device, member, p), cmp.Or(cannotVote, err)
+}
+
+// activeHomes counts the homes with a laptop that is not retiring.
+func (s *State) activeHomes() int {
+	homes := map[roster.HomeID]bool{}
+	for _, host := range s.hosts {
+		if !host.Retiring {
+			homes[host.Home] = true
+		}
+	}
+	return len(homes)
 }

@@ -12,7 +12,11 @@ import (
 )
 
 func (w *world) propose(partitions ...uint16) roster.Successor {
-	return w.ProposeSuccessor(roster.PartitionsOf(partitions...), []identity.Key{key("m0-host"), key("m1-host")})
+	var answering []identity.Key
+	for _, host := range w.Hosts() {
+		answering = append(answering, host.Key)
+	}
+	return w.ProposeSuccessor(roster.PartitionsOf(partitions...), answering)
 }
 
 // back signs without Back's checks, for devices named MEMBER-ANYTHING.
@@ -27,6 +31,11 @@ func (w *world) back(s roster.Successor, devices string) {
 func (w *world) leaveFor(s roster.Successor, device string) {
 	member, _, _ := strings.Cut(device, "-")
 	w.add(statement.NewLeft(w.cooperative, secret(device), key(member), s.ID))
+}
+
+func (w *world) restored(s roster.Successor, device string) {
+	member, _, _ := strings.Cut(device, "-")
+	w.add(statement.NewRestored(w.cooperative, secret(device), key(member), s.ID))
 }
 
 func (w *world) wantSuccessors(why string, want ...roster.Successor) {
@@ -108,10 +117,16 @@ func TestOnlyThePhraseLetsGoAndOnlyOfEarlierIndexes(t *testing.T) {
 	letGo := func(by identity.Secret, member string) {
 		w.add(statement.NewLetGo(w.cooperative, by, key(member), s.ID))
 	}
+	w.leaveFor(s, "m1-pc")
+	w.restored(s, "m0-pc")
+	w.restored(s, "m2-pc") // which has not left
+	if !roster.HasRestored(w, key("m0"), s.ID) || roster.HasRestored(w, key("m2"), s.ID) {
+		t.Fatal("the wrong members have restored")
+	}
 	letGo(secret("m0-pc"), "m0")
 	letGo(secret("m0"), "m0")
 	letGo(recovery("m1"), "m0")
-	letGo(recovery("m1"), "m1") // who has not left
+	letGo(recovery("m1"), "m1") // who has not restored
 	givenUp := func(member string, index roster.Successor, p uint16) bool {
 		return roster.GivenUp(w.newNode(), key(member), index, p)
 	}
@@ -167,12 +182,13 @@ func TestStatementsAboutSuccessorsMayArriveInAnyOrder(t *testing.T) {
 	for _, s := range []roster.Successor{w.propose(1), w.propose(1, 2)} {
 		w.back(s, "m0-pc m1-pc m2-pc")
 		w.leaveFor(s, "m3-pc")
+		w.restored(s, "m3-pc")
 		w.add(statement.NewLetGo(w.cooperative, recovery("m3"), key("m3"), s.ID))
 	}
 	w.add(w.revoke("m0", "m0-pc"))
 	for range 20 {
 		other := newWorld(t, 4, 4)
-		for range 4 { // a statement that comes too early is fetched again
+		for range 5 { // a statement that comes too early is fetched again
 			for _, i := range rand.Perm(len(w.all)) {
 				other.add(w.all[i])
 			}
@@ -181,4 +197,18 @@ func TestStatementsAboutSuccessorsMayArriveInAnyOrder(t *testing.T) {
 			t.Fatal("two nodes differ")
 		}
 	}
+}
+
+func TestNoVoteIsSignedForASuccessorThatCouldNotServe(t *testing.T) {
+	w := newWorld(t, 5, 5)
+	two := []identity.Key{key("m0-host"), key("m1-host")}
+	back := func() error {
+		_, err := w.Back(secret("m0-pc"), w.ProposeSuccessor(roster.PartitionsOf(1), two))
+		return err
+	}
+	if err := back(); err == nil || !strings.Contains(err.Error(), "2 of 5 homes") {
+		t.Fatalf("with most homes silent: %v", err)
+	}
+	w.add(w.revoke("m2", "m2-host"), w.revoke("m3", "m3-host"))
+	must(t, back())
 }

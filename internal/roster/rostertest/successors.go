@@ -53,6 +53,13 @@ func (s *Source) Leave(device identity.Key, id roster.Hash) {
 	})
 }
 
+// Restored says that a device which has left for a successor has finished its member's restore.
+func (s *Source) Restored(device identity.Key, id roster.Hash) {
+	s.update(func(v *view) {
+		v.left = appended(v.left, v.owners[device], roster.Departure{Device: device, Successor: id, Restored: true})
+	})
+}
+
 // LetGo says that a member has given up the indexes before a successor.
 func (s *Source) LetGo(member identity.Key, id roster.Hash) {
 	s.update(func(v *view) { v.letGo = appended(v.letGo, member, id) })

@@ -32,9 +32,10 @@ type Act struct {
 	// Rescues has the numbers of rescues that the signer, a laptop, has held, by partition of the index.
 	Rescues map[uint16]uint8 `cbor:"6,keyasint,omitempty"`
 
-	Backs *Successor  `cbor:"7,keyasint,omitempty"` // the signer, a member's own device, votes for it
-	Left  roster.Hash `cbor:"8,keyasint,omitzero"`  // see roster.Departure
-	LetGo roster.Hash `cbor:"9,keyasint,omitzero"`  // see roster.View; the signer is the recovery key
+	Backs    *Successor  `cbor:"7,keyasint,omitempty"` // the signer, a member's own device, votes for it
+	Left     roster.Hash `cbor:"8,keyasint,omitzero"`  // see roster.Departure
+	LetGo    roster.Hash `cbor:"9,keyasint,omitzero"`  // see roster.View; the signer is the recovery key
+	Restored roster.Hash `cbor:"10,keyasint,omitzero"` // see roster.Departure
 
 	Announcement *Announcement `cbor:"20,keyasint,omitempty"` // the signer is a laptop
 }

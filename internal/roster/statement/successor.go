@@ -52,6 +52,11 @@ func NewLeft(cooperative roster.Hash, device identity.Secret, member identity.Ke
 	return newSigned(cooperative, device, Act{Member: member, Left: successor})
 }
 
+// NewRestored signs that a device which has left for a successor has finished its member's restore.
+func NewRestored(cooperative roster.Hash, device identity.Secret, member identity.Key, successor roster.Hash) Statement {
+	return newSigned(cooperative, device, Act{Member: member, Restored: successor})
+}
+
 // NewLetGo signs that a member gives up what they have in the earlier indexes of a successor's partitions.
 // It frees blocks, so it takes the recovery key, which a stolen device lacks.
 func NewLetGo(cooperative roster.Hash, recovery identity.Secret, member identity.Key, successor roster.Hash) Statement {
@@ -62,7 +67,7 @@ func (a Act) validAboutSuccessors(size int) bool {
 	switch {
 	case a.Backs != nil:
 		return a.Backs.Valid() && size <= maxBackingBody
-	case a.Left != roster.Hash{}, a.LetGo != roster.Hash{}:
+	case a.Left != roster.Hash{}, a.Restored != roster.Hash{}, a.LetGo != roster.Hash{}:
 		return size <= maxBallotBody
 	}
 	return true
