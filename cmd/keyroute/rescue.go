@@ -12,6 +12,7 @@ func init() {
 
 type rescueCmd struct {
 	Check  rescueCheckCmd  `cmd:"" default:"withargs" help:"Say what is stuck, and which step helps. This is the default."`
+	Resume resumeCmd       `cmd:"" help:"On a laptop that has restarted: confirm that its disk is no old copy."`
 	Read   rescueReadCmd   `cmd:"" help:"Show what any laptop still has of your buckets, as read-only buckets."`
 	Forget rescueForgetCmd `cmd:"" help:"Remove those read-only buckets from this device."`
 }

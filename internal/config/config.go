@@ -30,8 +30,12 @@ type Config struct {
 	// Set it if the household notices the node all the same.
 	UplinkMbit float64 `json:"uplink_mbit"`
 	Sleep      string  `json:"sleep,omitempty"` // when a host on mains may sleep; empty is SleepLid
-	CacheMB    int     `json:"cache_mb"`
-	Spare      float64 `json:"spare"` // bytes of spare copies for each byte of data; zero for none
+	// NeverRestored is the keeper's promise to empty index/ whenever the disk has been put back from a backup or an image.
+	// Three homes then go on after a reboot while one is away, with no `keyroute rescue resume` (journal/index-keepers-word.md).
+	// It is off because one forgotten restore can then undo a write. Turn it on for a laptop that is never restored.
+	NeverRestored bool    `json:"never_restored,omitempty"`
+	CacheMB       int     `json:"cache_mb"`
+	Spare         float64 `json:"spare"` // bytes of spare copies for each byte of data; zero for none
 	// ClockOffset is added to the wall clock, which puts right the dates of links and of other machines' uploads. It is zero because most clocks are
 	// right, and no order of writes rests on one (journal/versions-reservations.md). Set it if the system's cannot be corrected.
 	ClockOffset Duration `json:"clock_offset"`

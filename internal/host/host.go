@@ -75,7 +75,7 @@ func Open(cfg Config) (*Host, error) {
 	h := &Host{Store: held, Spares: spares, gauge: gauge}
 	h.Index, err = indexhost.Open(indexhost.Config{
 		Dir: filepath.Join(cfg.Dir, "index"), Memory: lineage.Memory(), Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret,
-		Generation: time.Duration(cfg.Settings.Timers.Generation), Log: cfg.Log, Metrics: cfg.Metrics,
+		Generation: time.Duration(cfg.Settings.Timers.Generation), NeverRestored: cfg.Settings.NeverRestored, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	if err != nil {
 		return nil, errors.Join(err, held.Close(), spares.Close())
@@ -106,7 +106,7 @@ func (h *Host) Run(ctx context.Context) error {
 	repairing.Go(func() { clock.OnResume(ctx, h.Index.Woke) })
 	repairing.Go(func() { h.watchDisk(ctx) })
 	indexing, stop := context.WithCancel(context.WithoutCancel(ctx))
-	context.AfterFunc(ctx, func() { h.Index.Depart(indexing); stop() })
+	context.AfterFunc(ctx, func() { h.Index.Depart(); stop() })
 	err := h.Index.Run(indexing)
 	cancel()
 	err = errors.Join(err, h.Store.Close(), h.Spares.Close()) // first, as repair may be minutes from the end of a listing

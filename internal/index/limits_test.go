@@ -72,10 +72,7 @@ func TestABucketAnswersThoughMostOfItsSeatsSleepAtOnce(t *testing.T) {
 	})
 }
 
-func TestThreeSeatsGoOnAfterAPowerCutThoughOneDiskIsFull(t *testing.T) {
-	if knownbug.Open(t, "one-home-stops-all", `a is "", `) {
-		return
-	}
+func TestThreeSeatsGoOnByAWordAfterAPowerCutThoughOneDiskIsFull(t *testing.T) {
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
@@ -83,7 +80,9 @@ func TestThreeSeatsGoOnAfterAPowerCutThoughOneDiskIsFull(t *testing.T) {
 		s.Hosts[0].Start()
 		s.Hosts[0].SetFull(true)
 		each(s.Hosts[1:], (*indextest.Host).Start)
-		time.Sleep(5 * time.Minute)
+		time.Sleep(time.Minute)
+		s.resume(s.Hosts[1:]...)
+		time.Sleep(time.Minute)
 		s.expect(s.gw, "a", "1")
 	})
 }

@@ -15,6 +15,11 @@ func (r *Repair) noteHalts(homes []Home, heard map[identity.Key]reply) {
 		all.Hopeless, all.Uncarried = max(all.Hopeless, host.Work.Hopeless), max(all.Uncarried, host.Work.Uncarried)
 	}
 	var steps []string
+	if laptops := names(homes, func(l Laptop) bool { return heard[l.Key].Work.NeedsWord }); laptops != "" {
+		steps = append(steps, "Some buckets have stopped because laptops restarted while another was away. "+
+			"To go on with no loss, run `keyroute rescue resume` on: "+laptops+".")
+		all.Hopeless = 0 // the word comes first, and mostly leaves nothing else to do
+	}
 	if laptops := names(homes, func(l Laptop) bool { return slices.Contains(all.Ailing, tag(l.Key)) }); laptops != "" {
 		steps = append(steps, "Some buckets wait for a disk that is full or failing, in: "+laptops+
 			". Free some space there. If the disk cannot be mended, run `keyroute rescue`.")

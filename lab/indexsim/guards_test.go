@@ -41,14 +41,19 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestPowerCutWithTwoEmptyDisks",
 	},
 	{
-		"a will counts only beside its executor", "seat/config.go",
-		"return !v.Executor.IsZero() && !slices", "return false && !slices",
-		"TestAWillCountsOnlyBesideItsExecutor",
+		"a rebooted disk counts only on its keeper's word", "moves/mover.go",
+		"if s.NeverRestored {", "if true {",
+		"TestAWordIsInNoImageOfTheDisk",
 	},
 	{
-		"a run that has left a will has no other heir", "store/file.go",
-		" && !s.Will().LeftBy(s.boots[runs-2])", "",
-		"TestAWillThatIsRestoredIsNotInheritedAgain",
+		"the keeper is asked about every run since the seat's", "local/word.go",
+		"runs[oldest].Began", "runs[max(oldest, len(runs)-2)].Began",
+		"TestTheKeeperIsAskedAboutEveryRunSinceTheSeats",
+	},
+	{
+		"a word that is seen to be mistaken ends", "moves/mover.go",
+		"s.ReviewWord(p)", "",
+		"TestAMistakenWordEndsOnceAnotherLaptopNamesAForgottenRun",
 	},
 	{
 		"an emptied host starts only from a link that it signed", "jury/trail.go",

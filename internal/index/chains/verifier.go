@@ -77,7 +77,7 @@ func (s *Verifier) Serve() {
 		for _, p := range s.Store.Partitions((*seat.State).Known) {
 			st := s.Store.Status(p)
 			news := wire.News{Partition: p, Epoch: st.Config.Epoch, Chain: st.Chain}
-			holdings = append(holdings, wire.Holding{News: news, Boot: s.Self.Boot, Earlier: s.Store.Lineage(), Bequest: s.Inherited(), Blank: st.Blank, Sum: st.Sum})
+			holdings = append(holdings, wire.Holding{News: news, Boot: s.Self.Boot, Earlier: s.Lineage(), Blank: st.Blank, Sum: st.Sum})
 		}
 		return holdings, nil
 	})

@@ -179,8 +179,8 @@ func (x *Indexes) Retire(ctx context.Context) error {
 }
 
 // Depart prepares for a clean stop, while Run goes on.
-func (x *Indexes) Depart(ctx context.Context) {
-	_ = x.together(func(s *Server) error { s.Depart(ctx); return nil }) // none fails
+func (x *Indexes) Depart() {
+	_ = x.together(func(s *Server) error { s.Depart(); return nil }) // none fails
 }
 
 // Failure says why one of the files does not work. It is nil while all do.
@@ -212,6 +212,7 @@ func (x *Indexes) Halts() (all moves.Halts) {
 		all.Awaited, all.Ailing = union(all.Awaited, h.Awaited), union(all.Ailing, h.Ailing)
 		all.Hopeless += h.Hopeless
 		all.Uncarried += h.Uncarried
+		all.NeedsWord = all.NeedsWord || h.NeedsWord
 		all.Checking = all.Checking || h.Checking
 	}
 	return all

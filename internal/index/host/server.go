@@ -131,9 +131,9 @@ func (s *Server) keepScrubbing(ctx context.Context) {
 func (s *Server) Handover(ctx context.Context) error { return s.mover.Handover(ctx) }
 
 // Depart prepares for a clean stop, while Run goes on.
-func (s *Server) Depart(ctx context.Context) {
+func (s *Server) Depart() {
 	defer s.Store.Hurry()()
-	s.mover.Depart(ctx)
+	s.mover.Depart()
 }
 
 // Stranded counts the partitions that this host knows to rest on removed laptops.

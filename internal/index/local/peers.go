@@ -40,7 +40,6 @@ var errSilent = errors.New("the host has gone silent")
 type Belief struct {
 	Boot    seat.Boot // zero if never heard
 	Earlier seat.Lineage
-	Bequest seat.Bequest
 	Leaving bool
 	Ailing  bool
 	Soon    bool // it is leaving within seconds
@@ -53,11 +52,11 @@ type Belief struct {
 
 // Report is what the host would report.
 func (b Belief) Report() seat.Report {
-	return seat.Report{Boot: b.Boot, Earlier: b.Earlier, Bequest: b.Bequest, Leaving: b.Leaving, Ailing: b.Ailing, Stamina: b.Stamina, Length: b.Length}
+	return seat.Report{Boot: b.Boot, Earlier: b.Earlier, Leaving: b.Leaving, Ailing: b.Ailing, Stamina: b.Stamina, Length: b.Length}
 }
 
 func (b Belief) equal(other Belief) bool {
-	return b.Boot == other.Boot && slices.Equal(b.Earlier, other.Earlier) && b.Bequest.Executor == other.Bequest.Executor && slices.Equal(b.Bequest.Runs, other.Bequest.Runs) &&
+	return b.Boot == other.Boot && slices.Equal(b.Earlier, other.Earlier) &&
 		b.Leaving == other.Leaving && b.Ailing == other.Ailing && b.Soon == other.Soon && b.Stamina == other.Stamina &&
 		b.Length == other.Length && b.Hinted == other.Hinted && b.Silent == other.Silent && b.Steady.Equal(other.Steady)
 }
@@ -208,7 +207,7 @@ func (ps *Peers) Heard(key identity.Key, r seat.Report) {
 	was := p.Belief
 	p.heard = time.Now()
 	p.revive()
-	p.Belief = Belief{Boot: r.Boot, Earlier: r.Earlier, Bequest: r.Bequest, Leaving: r.Leaving, Ailing: r.Ailing, Soon: r.Leaving && was.Soon, Stamina: r.Stamina, Length: r.Length, Steady: was.Steady}
+	p.Belief = Belief{Boot: r.Boot, Earlier: r.Earlier, Leaving: r.Leaving, Ailing: r.Ailing, Soon: r.Leaving && was.Soon, Stamina: r.Stamina, Length: r.Length, Steady: was.Steady}
 	if r.Leaving {
 		p.Steady = time.Time{}
 	} else if p.Steady.IsZero() {
@@ -221,7 +220,7 @@ func (ps *Peers) Heard(key identity.Key, r seat.Report) {
 
 // Claimed notes a host's account of itself.
 func (ps *Peers) Claimed(key identity.Key, c wire.Claims) {
-	ps.Heard(key, seat.Report{Boot: c.Boot, Earlier: c.Earlier, Bequest: c.Bequest, Leaving: c.Leaving, Ailing: c.Ailing, Stamina: c.Stamina, Length: c.Length})
+	ps.Heard(key, seat.Report{Boot: c.Boot, Earlier: c.Earlier, Leaving: c.Leaving, Ailing: c.Ailing, Stamina: c.Stamina, Length: c.Length})
 	p := ps.lock(key)
 	defer ps.mu.Unlock()
 	if p.Soon != c.Soon {

@@ -40,6 +40,9 @@ func (s *Mover) keepStoringSpells(ctx context.Context) {
 	}
 }
 
+// Depart precedes a clean stop.
+func (s *Mover) Depart() { s.storeSpells() }
+
 func (s *Mover) storeSpells() {
 	spells, held := map[uint16]spell{}, s.Held()
 	s.mu.Lock()

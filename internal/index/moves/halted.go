@@ -26,6 +26,8 @@ const (
 type Halts struct {
 	// Awaited are silent laptops, and Ailing those whose disks take no writes, of which a quorum needs some.
 	Awaited, Ailing []identity.Key
+	// NeedsWord says that this laptop has rebooted, and that its keeper's word would help some to a quorum.
+	NeedsWord bool
 	// Hopeless counts the partitions that would have no quorum even if every seat that is not lost were awake.
 	Hopeless int
 	// Uncarried counts the parked ones whose wardens are awake, and have not been brought the records.
@@ -45,6 +47,7 @@ func (s *Mover) Halts() (h Halts) {
 	s.mu.Lock()
 	doubts := s.doubts
 	s.mu.Unlock()
+	rebooted := false
 	for _, p := range s.Store.Partitions((*seat.State).Known) {
 		st := s.Store.Status(p)
 		d, asked := doubts[p]
@@ -52,7 +55,9 @@ func (s *Mover) Halts() (h Halts) {
 			continue
 		}
 		reports := s.standing(st)
-		switch prospect := st.Config.Prospect(reports, s.Lost); {
+		prospect := st.Config.Prospect(reports, s.Lost)
+		rebooted = rebooted || slices.Contains(prospect.Rebooted, s.Self.Key)
+		switch {
 		case prospect.Able:
 			if asked && s.unaccounted(st) {
 				h.Uncarried++
@@ -67,6 +72,10 @@ func (s *Mover) Halts() (h Halts) {
 		case !st.Config.Parked():
 			h.Awaited, h.Ailing = append(h.Awaited, prospect.Silent...), append(h.Ailing, prospect.Ailing...)
 		}
+	}
+	if rebooted {
+		word, err := s.Word()
+		h.NeedsWord = err == nil && word.Seats > 0
 	}
 	s.countOrphans(&h)
 	for _, keys := range []*[]identity.Key{&h.Awaited, &h.Ailing} {

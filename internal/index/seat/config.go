@@ -47,6 +47,16 @@ func (c Config) Has(key identity.Key) bool {
 	return slices.ContainsFunc(c.Seats, func(s Seat) bool { return s.Key == key })
 }
 
+// RunOf is the run of the host that the epoch names, or zero.
+func (c Config) RunOf(key identity.Key) Boot {
+	for _, s := range c.Seats {
+		if s.Key == key {
+			return s.Boot
+		}
+	}
+	return 0
+}
+
 // Same reports whether the two are one epoch. A number alone does not say, where a seat has voted twice.
 func (c Config) Same(other Config) bool {
 	return c.Epoch == other.Epoch && c.Generation == other.Generation && slices.Equal(c.Seats, other.Seats) &&
@@ -91,8 +101,6 @@ type Voter struct {
 	Seat  Seat
 	Blank bool // it knows that its disk has lost the epoch
 	Heir  bool // the run that the epoch names is in its Lineage
-	// Executor is set if that run is in its Bequest.
-	Executor identity.Key
 }
 
 // Live reports whether the voter is still the run that the epoch names, and has forgotten nothing.
@@ -115,15 +123,9 @@ func (c Config) Quorum(voters []Voter) []Voter {
 		}
 		blank = blank || v.Blank
 		disks = append(disks, v)
-		if c.Live(v) || (v.Heir || !v.Executor.IsZero()) && !v.Blank {
+		if c.Live(v) || v.Heir && !v.Blank {
 			live = append(live, v)
 		}
-	}
-	unvouched := func(v Voter) bool {
-		return !v.Executor.IsZero() && !slices.ContainsFunc(live, func(other Voter) bool { return other.Seat.Key == v.Executor && other != v })
-	}
-	for i := slices.IndexFunc(live, unvouched); i >= 0; i = slices.IndexFunc(live, unvouched) {
-		live = slices.Delete(live, i, i+1)
 	}
 	switch n := len(c.Seats); {
 	case len(live) >= c.Majority():

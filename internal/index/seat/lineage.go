@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"keyroute.example/keyroute/internal/codec"
-	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
@@ -17,7 +16,8 @@ const (
 
 var errLongLineage = errors.New("the lineage has too many runs")
 
-// Lineage lists earlier runs of a host, the latest first, of which its disk is shown to have lost nothing. It is never changed in place.
+// Lineage lists earlier runs of a host, the latest first, of which its disk has lost nothing. A note in memory shows
+// that, or its keeper has given their word. It is never changed in place.
 type Lineage []Boot
 
 // After is the lineage of the run that follows boot, whose own is l.
@@ -46,12 +46,4 @@ func (l *Lineage) UnmarshalCBOR(data []byte) error {
 	}
 	*l = runs
 	return nil
-}
-
-// Bequest lists runs of a host of which its disk has lost nothing, by a will. It counts only in a quorum that has the
-// will's executor, which has then seen all that an earlier heir did.
-type Bequest struct {
-	_        struct{} `cbor:",toarray"`
-	Executor identity.Key
-	Runs     Lineage
 }

@@ -5,8 +5,10 @@ import "keyroute.example/keyroute/mesh/identity"
 // Prospect says whether an epoch can be ended, and so whether its partition can go on. Proposers and reports both go by it.
 type Prospect struct {
 	Able bool
-	// Otherwise it waits for some of these hosts to wake, or for their disks to take writes. With neither, it is stuck for good.
+	// Otherwise it waits for some of these hosts to wake, or for their disks to take writes.
 	Silent, Ailing []identity.Key
+	// Rebooted are hosts that answer, and would be a quorum on their keepers' word that their disks are no old ones.
+	Rebooted []identity.Key
 }
 
 // Prospect judges by the reports of the hosts that answer, which need not have heard of the epoch yet. lost, which may be nil,
@@ -24,6 +26,7 @@ func (c Config) Prospect(reports Reports, lost func(identity.Key) bool) (p Prosp
 	if c.Quorum(sound) != nil {
 		return Prospect{Able: true}
 	}
+	p.Rebooted = c.rebooted(sound)
 	if sound = append(sound, ailing...); c.Quorum(sound) != nil {
 		return p
 	}
@@ -33,9 +36,26 @@ func (c Config) Prospect(reports Reports, lost func(identity.Key) bool) (p Prosp
 		}
 	}
 	if c.Quorum(append(sound, silent...)) == nil {
-		return Prospect{}
+		return Prospect{Rebooted: p.Rebooted}
 	}
 	return p
+}
+
+// rebooted lists the voters that do not count as live, if there would be a quorum once they did.
+func (c Config) rebooted(voters []Voter) (keys []identity.Key) {
+	var heirs []Voter
+	for _, v := range voters {
+		if !v.Blank && !v.Heir && !c.Live(v) {
+			keys = append(keys, v.Seat.Key)
+		}
+		v.Heir = true
+		heirs = append(heirs, v)
+	}
+	// A founding or parked epoch names no run, so nobody can be an heir.
+	if c.Quorum(heirs) == nil || c.Seats[0].Boot == 0 {
+		return nil
+	}
+	return keys
 }
 
 // Lacks reports whether the host will be blank once it has heard of the epoch.

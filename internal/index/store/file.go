@@ -100,21 +100,17 @@ func (s *Store) occupy() error {
 	return nil
 }
 
-// beginNote follows the attempt that opens the file, or rewrites it. A file that had to be mended has no past to show, and one with a will shows it by that.
+// beginNote follows the attempt that opens the file, or rewrites it. A file that had to be mended has no past to show.
 func (s *Store) beginNote() {
 	found, now := lineage.Position{}, lineage.Position{Boot: s.config.Boot}
 	if s.db != nil {
 		now.Commit = s.db.Written().Number()
 	}
-	if runs := len(s.boots); runs > 1 && !s.rewritten && !s.Will().LeftBy(s.boots[runs-2]) {
+	if runs := len(s.boots); runs > 1 && !s.rewritten {
 		found = lineage.Position{Boot: s.boots[runs-2], Commit: now.Commit - 1}
 	}
-	needed := s.Named()
-	if slices.ContainsFunc(s.Will().Runs, needed) { // any run since may be the one to which the will was granted
-		needed = func(seat.Boot) bool { return true }
-	}
 	var earlier seat.Lineage
-	if s.note, earlier = lineage.Begin(s.config.Memory, s.config.Dir, found, now, needed); s.db == nil {
+	if s.note, earlier = lineage.Begin(s.config.Memory, s.config.Dir, found, now, s.Named()); s.db == nil {
 		s.note.Withdraw()
 		return
 	}
@@ -258,6 +254,7 @@ func (s *Store) load(t *Tx, loaded map[uint16]*Tx, commit uint64) (boots []seat.
 		boots = nil // it can no longer show that it was given an epoch which names one of them
 	}
 	if !slices.Contains(boots, s.config.Boot) {
+		t.addRun(boots, s.config.Boot)
 		boots = append(boots[max(0, len(boots)-maxBoots):], s.config.Boot)
 	}
 	t.set(hostTable, bootsKey, codec.Marshal(boots))

@@ -73,7 +73,7 @@ func (s *Store) restored(t *Tx, boots []seat.Boot, commit uint64) (seems, certai
 	}
 	behind, noted := lineage.Behind(s.config.Memory, s.config.Dir, boots, commit)
 	switch {
-	case !known: // an earlier stamp, which keeps no note, may have brought it up to date since
+	case !known: // an earlier release, which keeps no note, may have brought it up to date since
 		return behind || s.used(), false
 	case noted:
 		return behind, behind

@@ -211,16 +211,14 @@ func TestAStartThatCannotOpenTheFileLeavesTheNote(t *testing.T) {
 }
 
 func TestARunThatOpensItsFileLateShowsWhatTheNoteDoes(t *testing.T) {
-	for _, befalls := range []string{"nothing", "a restore", "a reboot", "a will"} {
+	for _, befalls := range []string{"nothing", "a restore", "a reboot"} {
 		t.Run(befalls, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				config := Config{Dir: t.TempDir(), Memory: t.TempDir(), Boot: 1}
 				s := open(t, config)
 				hold(t, s, 1)
 				backup, err := os.ReadFile(s.path())
-				if hold(t, s, 2); befalls == "a will" {
-					s.Bequeath(lineage.Will{Stamp: 1, Runs: seat.Lineage{1}})
-				}
+				hold(t, s, 2)
 				s.Close()
 				switch befalls {
 				case "a restore":

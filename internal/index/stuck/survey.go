@@ -160,5 +160,5 @@ func reportOf(key identity.Key, holders []holder, last seat.Config) seat.Report 
 		return seat.Report{Boot: 1, Blank: last.Epoch > 0 && !last.Parked()}
 	}
 	held := holders[i]
-	return seat.Report{Boot: held.Boot, Epoch: held.News.Epoch, Blank: held.Blank, Earlier: held.Earlier, Bequest: held.Bequest}
+	return seat.Report{Boot: held.Boot, Epoch: held.News.Epoch, Blank: held.Blank, Earlier: held.Earlier}
 }

@@ -171,5 +171,4 @@ type Holding struct {
 	Blank   bool         `cbor:"3,keyasint,omitzero"`
 	Sum     record.Sum   `cbor:"4,keyasint,omitzero"`
 	Earlier seat.Lineage `cbor:"5,keyasint,omitzero"`
-	Bequest seat.Bequest `cbor:"13,keyasint,omitzero"`
 }

@@ -3,7 +3,6 @@ package wire
 import (
 	"time"
 
-	"keyroute.example/keyroute/internal/index/lineage"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/rpc"
@@ -47,10 +46,6 @@ var (
 	Tell = rpc.Typed[[]News, struct{}]{Method: rpc.Method{ID: 70, Name: "index.tell", ReadOnly: true, MaxRequest: 128 << 10, MaxReply: briefReply}}
 	// Stranded lists what a removed laptop has to hand over: its seats in stranded epochs, and the parked records that it carries.
 	Stranded = rpc.Typed[struct{}, Claims]{Method: rpc.Method{ID: 69, Name: "index.stranded", ReadOnly: true}}
-	// Farewell says that the sender is being stopped. Each side names its run.
-	Farewell = rpc.Typed[seat.Boot, seat.Boot]{Method: rpc.Method{ID: 61, Name: "index.farewell", ReadOnly: true, MaxRequest: 16, MaxReply: briefReply}}
-	// Inherit claims a will of the sender's earlier run from its executor, and returns the claim that has been granted.
-	Inherit = rpc.Typed[lineage.Claim, lineage.Claim]{Method: rpc.Method{ID: 62, Name: "index.inherit", MaxRequest: 64, MaxReply: briefReply}}
 	// Usage returns the bytes that an owner's records take on a host.
 	Usage = rpc.Typed[identity.Key, int64]{Method: rpc.Method{ID: 63, Name: "index.usage", ReadOnly: true, MaxReply: briefReply}}
 )
@@ -88,7 +83,6 @@ type Claims struct {
 	Stamina seat.Stamina  `cbor:"4,keyasint,omitempty"`
 	Soon    bool          `cbor:"5,keyasint,omitempty"` // it is leaving within seconds, as when its lid closes
 	Earlier seat.Lineage  `cbor:"6,keyasint,omitzero"`
-	Bequest seat.Bequest  `cbor:"13,keyasint,omitzero"`
 	Ailing  bool          `cbor:"7,keyasint,omitempty"`
 	Length  time.Duration `cbor:"8,keyasint,omitempty"` // of a generation, by its setting
 }

@@ -1,11 +1,10 @@
 /*
- * One epoch of three seats whose hosts stop, crash and reboot, with the notes and wills of package lineage.
+ * One epoch of three seats whose hosts crash and reboot, with the note of package lineage and the keeper's word.
  * Messages behave as in seats.pml, and the properties are its agreement and durability.
  *
  * Either one host's disk is imaged at any time and put back at any reboots, or any disks are emptied and know it.
- * An executor may have forgotten any grant, so every run inherits the will that its file holds.
- * Each -DNO_... switch removes one rule, and must break a property.
- * -DREBOOTS asserts that two seats which have both rebooted never decide. Spin must refute that, or wills would be of no use.
+ * A keeper answers truly. Each -DNO_... switch removes one rule, and must break a property.
+ * -DREBOOTS asserts that two seats which have both rebooted never decide. Spin must refute that, or the word would be of no use.
  */
 #define N 3
 #ifndef BALLOTS
@@ -14,7 +13,6 @@
 #ifndef WRITES
 #define WRITES 1
 #endif
-#define NOBODY N
 #define IMAGED 0 /* the hosts are alike, so one stands for all */
 
 typedef Disk {
@@ -22,24 +20,29 @@ typedef Disk {
 	bool blank;
 	byte promised;
 	byte accepted;
-	byte executor = NOBODY /* of a will that lists the run which the epoch names */
+	bool word /* only with -DNO_MEMORY_ONLY */
 };
 Disk disk[N];
 Disk image;
 bool imaged, emptied;
+bool restored; /* the image has been put back, as its keeper remembers */
 
 #define NAMED 0 /* the run that the epoch names */
 #define HEIR 1  /* that run is in its lineage */
 #define OTHER 2
+#ifdef REBOOTS
+byte standing[N] = OTHER;
+#else
 byte standing[N];
+#endif
 byte shown; /* the seats that have vouched for the write */
 
-/* How a seat counted when it answered. A value below N is the executor through whom it did. */
+/* How a seat counted when it answered. */
 #define ABSENT 3
 #define LIVE 4
 #define DISK 5
 #define BLANK 6
-#define KIND(i) (disk[i].blank -> BLANK : (standing[i] != OTHER -> LIVE : (disk[i].executor == NOBODY -> DISK : disk[i].executor)))
+#define KIND(i) (disk[i].blank -> BLANK : (standing[i] != OTHER -> LIVE : DISK))
 
 #define IDLE 0
 #define FREEZING 1
@@ -55,13 +58,7 @@ Proposer p[3];
 byte decided;
 
 #define ALL(b, kind) ((p[b].as[0] == kind) + (p[b].as[1] == kind) + (p[b].as[2] == kind))
-#ifdef NO_EXECUTOR
-#define SURE(b, i, other) (p[b].as[i] == LIVE || p[b].as[i] < N)
-#else
-#define SURE(b, i, other) (p[b].as[i] == LIVE || p[b].as[i] == other)
-#endif
-#define PAIR(b, i, other) (SURE(b, i, other) && SURE(b, other, i))
-#define QUORUM(b) (PAIR(b, 0, 1) || PAIR(b, 0, 2) || PAIR(b, 1, 2) || ALL(b, ABSENT) == 0 && ALL(b, BLANK) <= 1)
+#define QUORUM(b) (ALL(b, LIVE) >= 2 || ALL(b, ABSENT) == 0 && ALL(b, BLANK) <= 1)
 #define READABLE(i) (standing[i] == NAMED && !disk[i].blank && disk[i].accepted == 0)
 
 inline copy(to, from) {
@@ -69,7 +66,7 @@ inline copy(to, from) {
 	to.blank = from.blank;
 	to.promised = from.promised;
 	to.accepted = from.accepted;
-	to.executor = from.executor
+	to.word = from.word
 }
 
 inline durable() {
@@ -104,30 +101,30 @@ inline accept(b, i) {
 	:: d_step { p[b].phase >= ACCEPTING && disk[i].promised <= b -> accept(b, i) } \
 	:: d_step { p[b].phase == ACCEPTING && AWAITED(b, i) -> accept(b, i); p[b].as[i] = KIND(i) }
 
-/* A run that has inherited a will can pass it on only through the same executor, which is to leave it in the file. */
-#ifdef NO_SAME_EXECUTOR
-#define MAY_BEQUEATH(i) (standing[i] != OTHER || disk[i].executor != NOBODY)
+#ifdef NO_MEMORY_ONLY
+#define STORED true
 #else
-#define MAY_BEQUEATH(i) (standing[i] != OTHER)
+#define STORED false
 #endif
-#ifdef NO_NOTE_WITHDRAWN
-#define AFTER_WILL(i) (standing[i] == OTHER -> OTHER : HEIR)
+/* The question covers all the time since the run that the epoch names, and not just the last reboot. */
+#ifdef NO_WHOLE_QUESTION
+#define ON_REBOOT(i) restored = restored && i != IMAGED
 #else
-#define AFTER_WILL(i) OTHER
+#define ON_REBOOT(i) skip
 #endif
+#define AT_START(i) (disk[i].word -> HEIR : OTHER)
 
 proctype host(byte i) {
 end:	do
 	:: d_step { WRITES > 0 && READABLE(i) && disk[i].promised == 0 -> disk[i].has = true; shown = shown | 1 << i; durable() }
 	ORDERS(1, i)
 	ORDERS(2, i)
-	/* A crash, a power cut, and a clean stop with either executor. */
+	/* A crash, a reboot, and the keeper's word. */
 	:: d_step { standing[i] == NAMED -> standing[i] = HEIR }
-	:: d_step { standing[i] != OTHER -> standing[i] = OTHER }
-	:: d_step { MAY_BEQUEATH(i) -> disk[i].executor = (i + 1) % N; standing[i] = AFTER_WILL(i) }
-	:: d_step { MAY_BEQUEATH(i) -> disk[i].executor = (i + 2) % N; standing[i] = AFTER_WILL(i) }
+	:: d_step { standing[i] = AT_START(i); ON_REBOOT(i) }
+	:: d_step { standing[i] == OTHER && !(i == IMAGED && restored) -> standing[i] = HEIR; disk[i].word = STORED }
 	:: d_step { i == IMAGED && !imaged && !emptied -> copy(image, disk[i]); imaged = true }
-	:: d_step { i == IMAGED && imaged -> copy(disk[i], image); standing[i] = OTHER }
+	:: d_step { i == IMAGED && imaged -> copy(disk[i], image); standing[i] = AT_START(i); restored = true }
 	:: d_step { !imaged -> copy(disk[i], image); disk[i].blank = true; standing[i] = OTHER; emptied = true }
 	od
 }
@@ -141,7 +138,7 @@ end:	do
 		advance(b) }
 	:: d_step { p[b].phase == ACCEPTING && QUORUM(b) ->
 #ifdef REBOOTS
-		assert(ALL(b, LIVE) > 0 || ALL(b, ABSENT) == 0);
+		assert(ALL(b, ABSENT) == 0);
 #endif
 		assert(decided == 0 || decided == p[b].value); /* agreement */
 		decided = p[b].value;

@@ -1,0 +1,30 @@
+# The keeper's word, in place of wills
+
+## The problem
+
+A rebooted laptop may be an old image of itself, so it does not count as a live seat. With three seats, a reboot while one laptop is away stops every bucket.
+Version 0.4 narrowed that with *wills*: a clean stop left a last commit that named one fellow as executor, and let one later run count beside that fellow.
+It took two calls, a stored table of absences and about 320 lines to guess which fellow would be there. Five bugs were fixed in that guess, and three rows stayed open.
+A power cut left no will at all. The way out was then a rescue, which could lose writes although two good disks were there.
+
+## The options
+
+| Option | Result |
+|---|---|
+| Keep wills | Power cuts and wrong guesses still need a way out. |
+| A word beside wills | Loses a write with one old disk (modelled). The image holds a will that nobody has spent, as the word made it needless. |
+| The word stored on the disk | The next image carries it. Spin finds the lost write (`word.pml`, `-DNO_MEMORY_ONLY`). |
+| Trust every rebooted disk | One image gives an old answer. Each keeper may choose that, by `never_restored`. |
+| **A word in memory, and no wills** | Holds in `word.pml`. It adds no call: the run simply reports a longer lineage. |
+
+## What building it showed
+
+**The planned question was wrong.** It was "has the disk been put back since it last ran?". A laptop that is restored, runs while its fellow is away, and reboots gets a true "no".
+It would then be the heir of a run whose writes it has lost. Spin finds this with `-DNO_WHOLE_QUESTION`, and `TestTheKeeperIsAskedAboutEveryRunSinceTheSeats` shows it in the code.
+So the file notes when each run began, and the question names the start of the oldest run that a seat still names. Runs of 0.4 have no date, and the question is then "ever".
+
+**A keeper cannot know of rot.** A file that is mended at a start may have lost its last commit unnoticed. So the word covers no run from before such a mending.
+
+**An image shows no sign until another laptop speaks.** If an epoch then names a run that the disk does not remember, the word is withdrawn.
+
+One row simply ended. `executor-away` came from a will that replaced the note in memory, and its test now passes as it was.
