@@ -8,11 +8,9 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -26,7 +24,7 @@ import (
 )
 
 // releases are the commits whose data every later version must open. CHANGELOG.md has the same list.
-var releases = map[string]string{"0.1": "8073cfd", "0.2": "a12b2de", "0.3": "cabdba9"}
+var releases = map[string]string{"0.1": "8073cfd", "0.2": "a12b2de", "0.3": "cabdba9", "0.4": "8f9785b"}
 
 // eachRelease runs a test on a village that a released program has founded.
 func eachRelease(t *testing.T, timers map[string]string, test func(v *village)) {
@@ -155,8 +153,7 @@ func TestUpgradeOneNodeAtATime(t *testing.T) {
 		want["copy"], want["film"] = film[:300_000], film
 
 		share := func(m *machine) string {
-			words := strings.Fields(m.run("bucket", "accept", ann.run("bucket", "share", *album, m.name, "--write")))
-			return words[len(words)-1]
+			return lastWord(m.run("bucket", "accept", ann.run("bucket", "share", *album, m.name, "--write")))
 		}
 		bobs, cats := share(bob), share(cat)
 		want["from cat"] = []byte("under the first key")
@@ -262,10 +259,7 @@ func TestUpgradeAllAtOnceAfterARescue(t *testing.T) {
 		}
 		restartAll((*machine).start)
 		ann.sees("cat-laptop", "rescue")
-		plan := filepath.Join(t.TempDir(), "plan")
-		coop.Must(t, os.WriteFile(plan, []byte(ann.run("rescue", "--sign")), 0o600))
-		coop.Must(t, os.WriteFile(plan, []byte(v.people[1].run("rescue", "--sign", plan)), 0o600))
-		v.people[2].prints("are restarting", "rescue", "--sign", plan)
+		v.signRescue()
 		coop.Eventually(t, time.Minute, func() error { return ann.put("photos", "after", want["after"]) })
 
 		restartAll((*machine).upgrade)
