@@ -78,6 +78,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Mornings that never ended, and a window for a host's own work](index-mornings.md)
 - [A night that did not park, and reads that failed on slow disks](index-two-false-trails.md)
 - [Leads about seats that led to no change](leads-of-seats.md)
+- [Deleting rescue, and what it left on disks](rescue-deleted.md)
 - [A lead about rescues that led to no change](leads-of-rescues.md)
 - [Seven seats, bursts of lids, and empty partitions](index-seven-seats.md)
 - [Earlier figures of the index and of hosting](index-earlier-figures.md)
@@ -124,6 +125,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [The S3 front end: what is written by hand, and what is refused](s3-own-handler.md)
 - [Applications that work on other S3 servers](s3-applications.md)
 - [A page should cost a page](listings-snapshots.md)
+- [Only the owner sorts a bucket](listings-owner-only.md)
 - [The last round trips of a small GET and PUT](objects-small-latency.md)
 
 ## Roster and commands

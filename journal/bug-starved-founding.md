@@ -1,6 +1,6 @@
 # Dozens of new nodes on a few cores take minutes to make a first bucket
 
-**Eased,** and **open** in that it still takes about three times as long as under 0.3. **Found by** a model reviewer of the manual, whose lab of 62 new laptops on three cores answered 503 for 75 s, where 0.3 served after 5 s.
+**Its cause went** in 0.5, [with the fence](rescue-deleted.md). 0.4 only eased it, and still took about three times as long as 0.3. **Found by** a model reviewer of the manual, whose lab of 62 new laptops on three cores answered 503 for 75 s, where 0.3 served after 5 s.
 
 **How it shows.** `keyroute demo --homes 22 --laptops-per-home N`, then CreateBucket until it succeeds. Each row is one run, on five cores that other work shared.
 

@@ -1,6 +1,6 @@
 # A guest who may write can hide or invent names in listings
 
-**Fixed for the owner's listings, and for everybody's in buckets of up to 4,096 records. Tried and open** for other guests of a larger bucket. For a stolen device that is not yet revoked no fix exists: it is the owner to everyone.
+**Fixed** in 0.5, when [guests stopped making snapshots](listings-owner-only.md). This is the account of 0.4, which fixed it for the owner's listings, and for everybody's in buckets of up to 4,096 records. For a stolen device that is not yet revoked no fix exists: it is the owner to everyone.
 The manual admitted it. It takes an altered program, and GET is not affected.
 
 **Cause.** Seats cannot sort what they cannot read, so writers sort a bucket's snapshot. Seats check which versions it claims to cover, and not what its sealed pages say.

@@ -81,6 +81,7 @@ func Open(cfg Config) (*Gateway, error) {
 		Generation:   time.Duration(cfg.Settings.Timers.Generation),
 		UploadExpiry: time.Duration(cfg.Settings.Timers.UploadExpiry), Now: cfg.Now, Log: cfg.Log,
 	})
+	g.Objects.HelpGuests(cfg.Endpoint, cfg.Roster)
 	g.Rescue = rescue.New(rescue.Config{
 		Dir: filepath.Join(cfg.Dir, "found"), Objects: g.Objects, Endpoint: cfg.Endpoint, Roster: cfg.Roster,
 	})

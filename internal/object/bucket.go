@@ -107,7 +107,7 @@ func (b *bucket) fetch(ctx context.Context, name index.Name, hint func(index.Rec
 	}
 	lookup, err := b.g.Index.GetHinted(ctx, b.id, name, hint)
 	if fetched(); err != nil {
-		return nil, explain(err)
+		return nil, b.explainRefusal(ctx, err)
 	}
 	b.noteGeneration(lookup.Generation)
 	f := &found{bucket: b, lookup: lookup}

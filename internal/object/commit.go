@@ -58,7 +58,7 @@ func (b *bucket) reserveOnce(ctx context.Context, reserve reserver, name index.N
 	fetched := b.prefetchPolicy(ctx)
 	s.Reservation, err = reserve(ctx, b.id, name)
 	if fetched(); err != nil {
-		return nil, explain(err)
+		return nil, b.explainRefusal(ctx, err)
 	}
 	b.noteGeneration(s.Generation)
 	if s.policy, err = b.writable(ctx, s.Policy); err != nil {

@@ -19,7 +19,7 @@ func (g *Gateway) List(ctx context.Context, name string, query Query) (Page, err
 	}
 	listed, err := b.listing.Page(ctx, query)
 	if err != nil {
-		return Page{}, explainListing(err)
+		return Page{}, b.explainListing(ctx, err)
 	}
 	if b.ownKeys != nil { // the owner's sweep finds out, and a crowd of guests would only repeat it
 		b.hasUploads.Store(true)
@@ -44,15 +44,15 @@ func (b *bucket) first(ctx context.Context, prefix, after string, most int) ([]f
 	if len(records) > 0 && (strings.HasPrefix(prefix, format.KindUpload) || strings.HasPrefix(prefix, format.KindPart)) {
 		b.hasUploads.Store(true)
 	}
-	return records, explainListing(err)
+	return records, b.explainListing(ctx, err)
 }
 
-// explainListing is explain, but passes on the errors of source, which have their meaning already.
-func explainListing(err error) error {
+// explainListing is explainRefusal, but passes on the errors of source, which have their meaning already.
+func (b *bucket) explainListing(ctx context.Context, err error) error {
 	if errors.Is(err, ErrNoBucket) || errors.Is(err, ErrDenied) || errors.Is(err, ErrUnavailable) {
 		return err
 	}
-	return explain(err)
+	return b.explainRefusal(ctx, err)
 }
 
 // source is a listing.Source.
@@ -66,8 +66,8 @@ func (b source) Access(ctx context.Context, stamp index.Stamp) (listing.Access, 
 		return listing.Access{}, err
 	}
 	return listing.Access{
-		Keys: p.keys, KeyID: p.keyID(), Newest: p.newestKey(), Floor: p.floor, Grants: p.grants,
-		Writer: b.writes(p) && b.sealsSafely(p) == nil, Owner: b.ownKeys != nil,
+		Keys: p.keys, KeyID: p.keyID(), Floor: p.floor, Owner: b.ownKeys != nil,
+		Keeper: b.ownKeys != nil && b.writes(p) && b.sealsSafely(p) == nil,
 	}, nil
 }
 

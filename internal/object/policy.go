@@ -2,7 +2,6 @@ package object
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -145,13 +144,8 @@ func (b *bucket) current(ctx context.Context, stamp index.Stamp) (*policy, error
 
 func (b *bucket) fetchPolicy(ctx context.Context) (*policy, index.Lookup, error) {
 	lookup, err := b.g.Index.Get(ctx, b.id, index.PolicyName)
-	if errors.Is(err, index.ErrDenied) && b.sharedAs != "" {
-		if b.refused.Store(true); errors.Is(b.loadShare(ctx), ErrNoBucket) || b.share.Load().Dismissed {
-			return nil, lookup, ErrNoBucket
-		}
-	}
 	if err != nil {
-		return nil, lookup, explain(err)
+		return nil, lookup, b.explainRefusal(ctx, err)
 	}
 	b.noteGeneration(lookup.Generation)
 	p, err := b.decodePolicy(lookup.Record)
@@ -270,12 +264,4 @@ func (b *bucket) writable(ctx context.Context, stamp index.Stamp) (*policy, erro
 // writes reports whether the policy lets this member write.
 func (b *bucket) writes(p *policy) bool {
 	return p.usable() == nil && (b.id.Owner == b.g.member.Key() || index.Allows(p.grants, b.g.member.Key(), true))
-}
-
-// newestKey changes whenever a member loses the right to write, and nobody can know it beforehand.
-func (p *policy) newestKey() seal.KeyID {
-	if p.due != nil {
-		return *p.due
-	}
-	return p.keyID()
 }

@@ -24,7 +24,6 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/seal"
@@ -414,21 +413,10 @@ func TestAGuestsVoidRecordHidesANameInTheSnapshot(t *testing.T) {
 	})
 }
 
-// forger folds the changes as an honest guest would, but says that it has seen no entry called "hidden".
+// forger folds the changes as an honest device would, but says that it has seen no entry called "hidden".
 type forger struct {
 	index.Index
 	name index.Name
-}
-
-// swollen has a gateway treat every bucket as a large one. A guest's then folds early, and lists from the work of guests.
-type swollen struct{ index.Index }
-
-func (f swollen) Since(ctx context.Context, b index.Bucket, last *index.Delta, partial bool) (*index.Delta, error) {
-	d, err := f.Index.Since(ctx, b, last, partial)
-	if err == nil {
-		d.Records = math.MaxUint32
-	}
-	return d, err
 }
 
 func (f forger) Entries(ctx context.Context, d *index.Delta, changes []index.Change) ([]index.Entry, error) {
@@ -444,124 +432,23 @@ func (f forger) GetHinted(ctx context.Context, b index.Bucket, name index.Name, 
 	return lookup, err
 }
 
-// forge has a guest who may write leave the key "hidden" out of the snapshot.
+// forge makes a snapshot that lacks the key "hidden", with one of the owner's devices.
 func (a *album) forge() {
 	a.fill(a.owner, bucket, 300)
-	guest, m, shared := a.share("friend", true)
-	member := seal.NewMember(a.Member("owner"))
-	m.Index = forger{swollen{m.Index}, member.Own(member.Salt(bucket)).Name("ohidden")}
 	a.settle()
-	a.put(guest, shared, "zebra")
-	writer := a.Gateway("owner")
 	a.tap(noTurns)
-	a.put(object.New(object.Config{Member: writer.Member, Index: writer}), bucket, "hidden")
+	a.put(a.owner, bucket, "hidden")
+	a.keys["hidden"] = true
 	time.Sleep(time.Minute)
 	a.tap(nil)
-	a.keys["hidden"], a.keys["zebra"] = true, true
-	a.fill(guest, shared, 100)
-	a.all(guest, shared)
+	thief, m := a.gateway("owner")
+	member := seal.NewMember(a.Member("owner"))
+	m.Index = forger{m.Index, member.Own(member.Salt(bucket)).Name("ohidden")}
+	a.fill(thief, bucket, 100)
+	a.all(thief, bucket)
 	time.Sleep(20 * time.Second)
-	a.fill(a.owner, bucket, 100) // the owner builds on it
-	time.Sleep(20 * time.Second)
-	if slices.Contains(a.all(guest, shared), "hidden") {
+	if slices.Contains(a.all(a.owner, bucket), "hidden") {
 		a.t.Fatal("the forgery did not take")
-	}
-	time.Sleep(20 * time.Second) // that listing may have taken the turn
-}
-
-func TestAGuestWhoMayWriteHidesNoNameInListings(t *testing.T) {
-	inAlbum(t, 3, func(a *album) {
-		a.forge()
-		a.tap(noTurns) // as if the forger kept them
-		for member, write := range map[string]bool{"reader": false, "writer": true} {
-			g, _, name := a.share(member, write)
-			a.right(g, name)
-		}
-		a.right(a.owner, bucket)
-		a.tap(nil)
-		time.Sleep(time.Minute) // the owner rests if it has failed to get the turn
-		a.settle()
-		a.cheap()
-	})
-}
-
-func TestTheOwnerBelievesNoGuestsSnapshotOfALargeBucket(t *testing.T) {
-	inAlbum(t, 3, func(a *album) {
-		a.forge()
-		owner, m := a.gateway("owner")
-		m.Index = swollen{m.Index}
-		a.right(owner, bucket)
-		time.Sleep(20 * time.Second)
-		reader, m, name := a.share("reader", false)
-		m.Index = swollen{m.Index}
-		a.right(reader, name)
-	})
-}
-
-func TestAGuestBelievesNoGuestsSnapshotOfALargeBucket(t *testing.T) {
-	if knownbug.Open(t, "writer-edits-listing", `lists \d+ keys, and not the`) {
-		return
-	}
-	inAlbum(t, 3, func(a *album) {
-		a.forge()
-		reader, m, name := a.share("reader", false)
-		m.Index = swollen{m.Index}
-		a.right(reader, name)
-	})
-}
-
-func TestGuestsLeaveAFewChangesToTheOwner(t *testing.T) {
-	inAlbum(t, 3, func(a *album) {
-		a.fill(a.owner, bucket, 300)
-		a.settle()
-		guest, _, name := a.share("friend", true)
-		a.fill(guest, name, 100)
-		a.right(guest, name)
-		time.Sleep(20 * time.Second)
-		if a.cheap(); len(a.copiers) > 0 {
-			a.t.Fatal("a gateway read every record")
-		}
-	})
-}
-
-func TestTheOwnerReplacesGuestsSnapshotsOnlyNowAndThen(t *testing.T) {
-	inAlbum(t, 3, func(a *album) {
-		guest, _, name := a.share("friend", true)
-		byOwner := func() bool {
-			a.fill(guest, name, 300)
-			a.right(guest, name)
-			time.Sleep(20 * time.Second)
-			a.settle()
-			d, err := a.Gateway("owner").Since(a.t.Context(), a.Bucket, nil, false)
-			want(a.t, err, nil)
-			return d.Snapshot.Writer == a.Bucket.Owner
-		}
-		first, second := byOwner(), byOwner()
-		if time.Sleep(time.Hour); !first || second || !byOwner() {
-			a.t.Fatalf("the first time: %v, the second: %v", first, second)
-		}
-	})
-}
-
-func TestAGuestsFalseSnapshotEndsWithItsRightToWrite(t *testing.T) {
-	for name, revoke := range map[string]func(a *album, member identity.Key) error{
-		"unshared": func(a *album, member identity.Key) error { return a.owner.Unshare(a.t.Context(), bucket, member) },
-		"read-only": func(a *album, member identity.Key) error {
-			_, err := a.owner.Share(a.t.Context(), bucket, member, false)
-			return err
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inAlbum(t, 3, func(a *album) {
-				a.forge()
-				reader, m, name := a.share("reader", false)
-				m.Index = swollen{m.Index} // so it believes guests, as the owner never does
-				want(a.t, revoke(a, a.Member("friend").Key()), nil)
-				a.right(reader, name)
-				a.settle()
-				a.cheap()
-			})
-		})
 	}
 }
 
@@ -570,7 +457,8 @@ func TestSeatsRefuseFalseSnapshots(t *testing.T) {
 		a.fill(a.owner, bucket, 300)
 		a.settle()
 		_, reader, _ := a.share("reader", false)
-		_, writer, _ := a.share("writer", true)
+		_, guest, _ := a.share("writer", true)
+		writer := a.Gateway("owner")
 		ctx := a.t.Context()
 		d, err := reader.Since(ctx, a.Bucket, nil, false)
 		want(a.t, err, nil)
@@ -578,6 +466,13 @@ func TestSeatsRefuseFalseSnapshots(t *testing.T) {
 		head.Number++
 		if err := reader.Publish(ctx, d, nil, &head, nil); err == nil {
 			a.t.Error("a read-only guest published")
+		}
+		if err := guest.Publish(ctx, d, nil, &head, nil); err == nil {
+			a.t.Error("a guest who may write published")
+		}
+		if end, _ := guest.TakeTurn(ctx, a.Bucket, true); end != nil {
+			end()
+			a.t.Error("a guest can keep the owner from making snapshots")
 		}
 		if _, err := a.Gateway("stranger").Entries(ctx, d, d.Changes); err == nil {
 			a.t.Error("a stranger read entries")
@@ -731,22 +626,7 @@ func TestASnapshotOutlastsAPowerCutAndAnEmptyDisk(t *testing.T) {
 
 func TestARevokedDevicesFalseSnapshotEndsWithItsEra(t *testing.T) {
 	inAlbum(t, 3, func(a *album) {
-		a.fill(a.owner, bucket, 300)
-		a.settle()
-		a.tap(noTurns)
-		a.put(a.owner, bucket, "hidden")
-		a.keys["hidden"] = true
-		time.Sleep(time.Minute)
-		a.tap(nil)
-		thief, m := a.gateway("owner")
-		member := seal.NewMember(a.Member("owner"))
-		m.Index = forger{m.Index, member.Own(member.Salt(bucket)).Name("ohidden")}
-		a.fill(thief, bucket, 100)
-		a.all(thief, bucket)
-		time.Sleep(20 * time.Second)
-		if slices.Contains(a.all(a.owner, bucket), "hidden") {
-			a.t.Fatal("the forgery did not take")
-		}
+		a.forge()
 		ring := keyring{&ages{names: map[identity.Key]string{a.Member("owner").Key(): "owner"}}, "owner", map[string]int{"owner": 1}, -1}
 		a.owner = object.New(object.Config{Member: a.Member("owner"), Index: a.Gateway("owner"), Eras: ring})
 		a.fill(a.owner, bucket, 1)

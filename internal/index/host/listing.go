@@ -14,6 +14,10 @@ import (
 // handleListings registers the calls that list buckets.
 func (s *Server) handleListings() *listings.Server {
 	lister := listings.New(s.Host, func(tx *store.Tx, bucket record.Bucket, device identity.Key, write bool) bool {
+		sender, _ := s.Roster.Current().Device(device)
+		if write && sender.Member != bucket.Owner { // nobody could check what a guest has put in a snapshot
+			return false
+		}
 		return (&request{Server: s, from: device}).admit(tx, bucket, bucket.ID(), write) == nil
 	})
 	serve(s, wire.Since, func(r *request, ctx context.Context, q wire.SinceRequest) (reply wire.SinceReply, err error) {

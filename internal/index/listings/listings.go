@@ -30,7 +30,7 @@ var (
 	errInvalid = errors.New("the request is too large")
 )
 
-// Access reports whether a bucket's policy lets a device read, or also write.
+// Access reports whether a device may read a bucket's snapshot, or also write it.
 type Access func(tx *store.Tx, bucket record.Bucket, device identity.Key, write bool) bool
 
 // Server keeps one host's snapshots.
@@ -80,6 +80,15 @@ func (k *Server) account(tx *store.Tx, id record.BucketID, q wire.SinceRequest) 
 	if s.Rank.Compare(q.Have) < 0 {
 		k.heads.add(id.Partition())
 	}
+	if q.Depth > 0 {
+		var part record.Range
+		part, reply.Sum = partOf(tx, id, q)
+		reply.Changes, reply.More = tx.ChangesIn(part, snapshot.MaxChanges)
+		if reply.More {
+			reply.Changes = nil
+		}
+		return reply
+	}
 	if s.Signed == nil {
 		if reply.More = reply.Sum.Count > snapshot.MaxChanges; !reply.More {
 			for item := range tx.Items(all) {
@@ -96,6 +105,16 @@ func (k *Server) account(tx *store.Tx, id record.BucketID, q wire.SinceRequest) 
 		return wire.SinceReply{Sum: reply.Sum, More: true}
 	}
 	return reply
+}
+
+// partOf returns the range that a request names, and its digest.
+func partOf(tx *store.Tx, id record.BucketID, q wire.SinceRequest) (part record.Range, sum record.Sum) {
+	part = record.Range{Bucket: id}
+	for range min(q.Depth, wire.MaxPartDepth) {
+		branch := part.Branch(record.Name{q.First})
+		part, sum = part.Child(branch), tx.Children(part)[branch]
+	}
+	return part, sum
 }
 
 // drop forgets a snapshot, unless it has been replaced, and looks for another at the other seats.
@@ -265,8 +284,8 @@ func (k *Server) take(bucket record.Bucket, offer wire.Marked) (taken bool, err 
 	return true, nil
 }
 
-// byWriter reports whether whoever signed a snapshot may write to the bucket. That of a former guest or a revoked
-// device counts for nothing, whatever its rank.
+// byWriter reports whether whoever signed a snapshot may still write one. That of a revoked device, or a guest's
+// from an earlier release, counts for nothing, whatever its rank.
 func (k *Server) byWriter(tx *store.Tx, bucket record.Bucket, s snapshot.Snapshot) bool {
 	device, admitted := k.Roster.Current().Device(s.Device)
 	return admitted && device.Member == s.Writer && k.allows(tx, bucket, s.Device, true)

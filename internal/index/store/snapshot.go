@@ -114,7 +114,15 @@ func decodeSnapshot(value []byte) (record.Bucket, snapshot.Snapshot) {
 
 // Changes returns the first changes since the bucket's snapshot, in the order of their names, and whether there are more.
 func (t *Tx) Changes(bucket record.BucketID, most int) (changes []snapshot.Change, more bool) {
-	for _, value := range t.scan(marksTable, t.key(bucket[:]), nil) {
+	return t.ChangesIn(record.Range{Bucket: bucket}, most)
+}
+
+// ChangesIn is Changes for one range of names.
+func (t *Tx) ChangesIn(r record.Range, most int) (changes []snapshot.Change, more bool) {
+	for name, value := range t.scan(marksTable, t.key(r.Bucket[:]), r.First[:]) {
+		if !r.Contains(record.Name(name)) {
+			break
+		}
 		if len(changes) == most {
 			return changes, true
 		}

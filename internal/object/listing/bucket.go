@@ -42,11 +42,9 @@ type Source interface {
 type Access struct {
 	Keys   *seal.Bucket
 	KeyID  seal.KeyID // seals what is written now
-	Newest seal.KeyID // changes whenever a member loses the right to write
 	Floor  uint64     // stamps below it ended when the bucket was deleted
-	Grants []index.Grant
-	Writer bool // this member may write now
-	Owner  bool // the bucket is this member's
+	Owner  bool       // the bucket is this member's
+	Keeper bool       // and this device may write its snapshot now
 }
 
 // Record is a record that a quorum has confirmed. One that is absent or does not count has no name.
@@ -64,6 +62,7 @@ type Shared struct {
 	opened *lru.Cache[openedKey, sorted.Entry]
 	// learning is the bytes that listings read unasked may take.
 	learning *budget.Retry
+	askOwner func(index.Bucket)
 }
 
 type openedKey struct {
@@ -75,11 +74,17 @@ type openedKey struct {
 // NewShared makes empty caches.
 func NewShared(seats index.Index, log *slog.Logger) *Shared {
 	opened, _ := lru.New[openedKey, sorted.Entry](openedEntries) // fails only for a size below one
-	return &Shared{index: seats, log: log, pages: sorted.NewCache(pageBytes), opened: opened, learning: &budget.Retry{Burst: learnReserve}}
+	return &Shared{
+		index: seats, log: log, pages: sorted.NewCache(pageBytes), opened: opened,
+		learning: &budget.Retry{Burst: learnReserve}, askOwner: func(index.Bucket) {},
+	}
 }
 
+// AskOwnersBy says how to have a bucket's owner call Tidy. It must come before any listing, and ask must not block.
+func (s *Shared) AskOwnersBy(ask func(index.Bucket)) { s.askOwner = ask }
+
 // Bucket is what a gateway remembers in order to list a bucket. None of it grows with the bucket, but for
-// replica, which it has only while the bucket has no snapshot that it can use or believe.
+// replica, which it has only while the bucket has no snapshot that it can use.
 type Bucket struct {
 	shared *Shared
 	id     index.Bucket
@@ -87,17 +92,18 @@ type Bucket struct {
 
 	last      atomic.Pointer[index.Delta]
 	replica   atomic.Pointer[replica]
+	backlog   atomic.Pointer[backlog]
 	locations locations
 	// Each is set while that work is under way or due.
 	tidying, copying atomic.Bool
 	// contested says that another gateway had the turn last time. It belongs to whoever has set tidying.
 	contested bool
+	asked     asking
 
 	mu         sync.Mutex
 	lostSeries uint64
 	lostAt     time.Time
-	reclaimed  time.Time   // when the owner's gateway last began to replace a snapshot of guests'
-	idle       *time.Timer // drops the replica
+	idle       *time.Timer // drops the replica and the backlog
 }
 
 // Bucket starts with nothing known of a bucket.

@@ -27,8 +27,7 @@ const (
 )
 
 // replica is a sorted copy of all a bucket's records. A gateway makes one only for a large bucket with no snapshot
-// that it can use: to make the snapshot, or to list the bucket until a writer does. It also makes one in place of a
-// snapshot that it does not believe.
+// that it can use: to make the snapshot, or to list the bucket until its owner does.
 type replica struct {
 	bucket *Bucket
 	rounds wake.Rounds
@@ -62,7 +61,7 @@ func (b *Bucket) replicate() *replica {
 			return earlier
 		}
 	}
-	b.keepReplica()
+	b.keepCopies()
 	return r
 }
 

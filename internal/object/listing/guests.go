@@ -1,74 +1,123 @@
 package listing
 
-// Seats cannot check what a snapshot's pages say, so a guest who may write can put anything there. To know that no name is
-// missing, a gateway must have opened every record, or believe somebody who has. So it lists objects from a snapshot in which a
-// guest had a hand only if it is a guest's too, and the bucket is too large for a crowd of those to read.
+// Seats cannot check what a snapshot's pages say. To know that no name is missing from them, a gateway must have opened
+// every record, or believe somebody who has. So only the owner's devices make snapshots. What guests write stays among
+// the changes, which a majority of the seats vouch for, until one of those devices adds it.
+//
+// A guest's own runs would save nobody anything: to check them, a reader would have to fetch the same changes.
 
 import (
+	"context"
 	"math/rand/v2"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/snapshot"
+	"keyroute.example/keyroute/internal/object/sorted"
+	"keyroute.example/keyroute/mesh/budget"
 )
 
 const (
-	// checkedRecords is the most records that a guest's gateway reads in place of a snapshot. They take about 0.5 MB.
-	checkedRecords = 4096
-	// spreadPerRecord bounds how long such a gateway waits for the turn. A crowd thus takes no longer than the hosts' lines need.
+	// askAt is at how many changes a guest asks the owner's devices for a new snapshot.
+	askAt = 2 * foldAt
+	// A change comes from every seat, and a record from one. So the changes are the cheaper to fetch only while the
+	// bucket has backlogShare records for each of them.
+	backlogShare = 4
+	// spreadPerRecord bounds how long a guest waits for the turn to read all the records. A crowd thus takes no longer
+	// than the hosts' lines need.
 	spreadPerRecord = 4 * time.Millisecond
 	// crowdStalls is how often a listing carries on with a copy that has stalled, as some in a crowd do.
 	crowdStalls = 3
-	// guestsFoldAt is how many changes guests leave to the owner in such a bucket, whose snapshot everybody believes.
-	guestsFoldAt = 256
-	// reclaimEvery is how often the owner's gateway replaces a snapshot that guests keep working on.
-	reclaimEvery = time.Hour
-	// replicaIdle is how long a replica outlasts the last listing from it.
-	replicaIdle = 10 * time.Minute
+	// copiesIdle is how long a replica or a backlog outlasts the last listing from it.
+	copiesIdle = 10 * time.Minute
 )
 
-func (v *view) checkable() bool { return v.Records <= checkedRecords }
+// askAgain spaces a guest's requests while the snapshot stays the same, as the owner is then away.
+var askAgain = budget.Backoff{First: restAfter, Max: 5 * time.Minute}
 
-// believed reports whether objects may be listed from the snapshot.
-func (v *view) believed() bool { return !v.Guests || !v.access.Owner && !v.checkable() }
-
-// leavesToOwner reports whether a guest's gateway keeps its hands off the snapshot for now.
-func (v *view) leavesToOwner() bool {
-	return !v.access.Owner && !v.Guests && v.checkable() && v.complete() && len(v.Changes) < guestsFoldAt
+// asking is when a guest last asked the owner. It belongs to whoever has set Bucket.tidying.
+type asking struct {
+	at    time.Time
+	rank  snapshot.Rank // of the snapshot then
+	pause time.Duration
 }
 
-// turnPatience is how long a listing that does not believe the snapshot waits for the turn to read the records, before it does without.
-// Any guest can keep the turn for ever.
-func (v *view) turnPatience() time.Duration {
-	if v.access.Owner {
-		return 0
+// needsOwner reports whether a guest should ask for a new snapshot.
+func (v *view) needsOwner() bool {
+	if v.Snapshot.Signed == nil && v.complete() {
+		return len(v.Changes) >= snapshot.MinRecords
 	}
-	return rand.N(spreadPerRecord*time.Duration(min(v.Records, checkedRecords)) + 1)
+	return v.Standing != index.Split && !v.complete() || len(v.settled()) >= askAt
 }
 
-// reclaims reports whether the owner's gateway should make the snapshot afresh. It does once it has read the records anyway.
-func (v *view) reclaims() bool {
-	b := v.bucket
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	return v.access.Owner && v.Guests && b.replica.Load() != nil && (b.reclaimed.IsZero() || time.Since(b.reclaimed) >= reclaimEvery)
+func (v *view) askOwner() {
+	b, last := v.bucket, &v.bucket.asked
+	if last.rank != v.Snapshot.Rank {
+		last.pause = 0
+	}
+	if time.Since(last.at) >= last.pause {
+		*last = asking{at: time.Now(), rank: v.Snapshot.Rank, pause: askAgain.Next(last.pause)}
+		b.shared.askOwner(b.id)
+	}
 }
 
-func (b *Bucket) noteReclaim() {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	b.reclaimed = time.Now()
+// turnPatience is how long a guest waits for the turn to read the records, before it does without. Any other guest
+// can keep the turn for ever.
+func (v *view) turnPatience() time.Duration {
+	return rand.N(spreadPerRecord*time.Duration(v.Records) + 1) //nolint:gosec // a count
 }
 
-// keepReplica notes that a listing has used the replica.
-func (b *Bucket) keepReplica() {
+// backlog is the changes since a snapshot that is too far behind for one answer. It saves the next listing their bytes.
+type backlog struct {
+	delta  *index.Delta
+	opened *lru.Cache[openedKey, sorted.Entry]
+}
+
+// hasSmallBacklog reports whether the snapshot is behind, and yet the changes cost less than all the records.
+func (v *view) hasSmallBacklog() bool {
+	return v.sound && v.Standing == index.Behind && v.Writes*backlogShare <= v.Records && v.Writes <= index.MaxBacklog
+}
+
+// withBacklog returns a view with all the changes, unless the snapshot has been replaced meanwhile.
+func (v *view) withBacklog(ctx context.Context) (*view, error) {
+	b, kept := v.bucket, backlog{}
+	if last := b.backlog.Load(); last != nil {
+		kept = *last
+	} else {
+		kept.opened, _ = lru.New[openedKey, sorted.Entry](index.MaxBacklog) // fails only for a size below one
+	}
+	d, err := b.shared.index.Backlog(ctx, v.Delta, kept.delta)
+	if err != nil || d.Standing != index.Complete {
+		return v, err
+	}
+	b.backlog.Store(&backlog{delta: d, opened: kept.opened})
+	b.keepCopies()
+	whole, err := b.viewOf(ctx, d)
+	if err == nil {
+		whole.opened = kept.opened
+	}
+	return whole, err
+}
+
+// keepCopies notes that a listing has used the replica or the backlog.
+func (b *Bucket) keepCopies() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.idle == nil {
-		b.idle = time.AfterFunc(replicaIdle, func() {
-			if b.tidying.Load() { // a long rebuild has it
-				b.keepReplica()
+		b.idle = time.AfterFunc(copiesIdle, func() {
+			if b.tidying.Load() { // a long rebuild has the replica
+				b.keepCopies()
 			} else {
-				b.replica.Store(nil)
+				b.dropCopies()
 			}
 		})
 	}
-	b.idle.Reset(replicaIdle)
+	b.idle.Reset(copiesIdle)
+}
+
+func (b *Bucket) dropCopies() {
+	b.replica.Store(nil)
+	b.backlog.Store(nil)
 }

@@ -10,6 +10,7 @@ import (
 	"sort"
 	"strings"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/codec"
@@ -34,10 +35,9 @@ type manifest struct {
 	Set    []byte `cbor:"3,keyasint"`
 	// Hidden are the hashes of names that the set shows and that are gone, but whose deletion has no readable name.
 	Hidden []index.Name `cbor:"4,keyasint,omitempty"`
-	// Guests says that a guest wrote part of the series. A guest can put anything in a snapshot, so the series then
-	// counts only while Newest is the bucket's newest key: until anyone loses the right to write.
-	Guests bool       `cbor:"5,keyasint,omitzero"`
-	Newest seal.KeyID `cbor:"6,keyasint,omitzero"`
+	// Guests says that a guest wrote part of the series, as releases up to 0.4 allowed. It is then not believed.
+	Guests bool `cbor:"5,keyasint,omitzero"`
+	// Key 6 was used by those releases.
 	// Floor is that of the bucket's life in which the series began. A deletion ends records without changing them.
 	Floor uint64 `cbor:"7,keyasint,omitzero"`
 }
@@ -51,6 +51,7 @@ type view struct {
 	sound  bool // the snapshot opens and is to be believed, or the bucket is small and has none
 	set    sorted.Set
 	pages  *sorted.Pages
+	opened *lru.Cache[openedKey, sorted.Entry]
 }
 
 // look asks the seats how the bucket stands. partial is as for index.Listings.Since.
@@ -60,12 +61,19 @@ func (b *Bucket) look(ctx context.Context, partial bool) (*view, error) {
 	if fetched(); err != nil {
 		return nil, err
 	}
+	v, err := b.viewOf(ctx, d)
+	if err == nil {
+		b.last.Store(d)
+	}
+	return v, err
+}
+
+func (b *Bucket) viewOf(ctx context.Context, d *index.Delta) (*view, error) {
 	access, err := b.source.Access(ctx, d.Policy)
 	if err != nil {
 		return nil, err
 	}
-	b.last.Store(d)
-	v := &view{Delta: d, bucket: b, access: access}
+	v := &view{Delta: d, bucket: b, access: access, opened: b.shared.opened}
 	v.pages = &sorted.Pages{
 		Bucket: b.id.ID(), Keys: access.Keys, KeyID: access.KeyID, Cache: b.shared.pages,
 		Fetch: func(ctx context.Context, spans []snapshot.Span, accept func([]byte) bool) error {
@@ -81,18 +89,16 @@ func (v *view) openManifest() bool {
 	if len(s.Sealed) < manifestSalt || format.OpenField(v.access.Keys, manifestPlace(s.Sealed), s.Sealed[manifestSalt:], &v.manifest) != nil {
 		return false
 	}
-	v.Guests = v.Guests || s.Writer != v.Bucket.Owner
 	var err error
 	v.set, err = sorted.Decode(v.Set, s.Packs)
-	return err == nil && v.Format == manifestFormat && v.Floor == v.access.Floor && !v.bucket.lost(v.Series) && v.byPresentWriters()
+	return err == nil && v.Format == manifestFormat && v.Floor == v.access.Floor && !v.bucket.lost(v.Series) && v.byOwner()
 }
 
-// byPresentWriters reports whether all who had a hand in the snapshot may still write. A former guest, or a
-// device that the owner has revoked, could otherwise hide objects for good.
-func (v *view) byPresentWriters() bool {
-	s, a := v.Snapshot, v.access
-	mayWrite := s.Writer == v.Bucket.Owner || index.Allows(a.Grants, s.Writer, true)
-	return mayWrite && (!v.Guests || v.Newest == a.Newest) && seal.IDOf(s.Sealed[manifestSalt:]).Era() >= a.KeyID.Era()
+// byOwner reports whether only the owner's devices had a hand in the snapshot, and none that has been revoked since.
+// Anybody else could have hidden objects or made some up.
+func (v *view) byOwner() bool {
+	s := v.Snapshot
+	return s.Writer == v.Bucket.Owner && !v.Guests && seal.IDOf(s.Sealed[manifestSalt:]).Era() >= v.access.KeyID.Era()
 }
 
 func manifestPlace(salted []byte) []byte {
@@ -101,7 +107,7 @@ func manifestPlace(salted []byte) []byte {
 
 // head seals a set, with the rest of m, as the next snapshot.
 func (v *view) head(m manifest, set sorted.Set) (head snapshot.Head, err error) {
-	m.Format, m.Newest = manifestFormat, v.access.Newest
+	m.Format = manifestFormat
 	m.Set, head.Packs = set.Encode()
 	salt := make([]byte, manifestSalt)
 	rand.Read(salt)
@@ -113,8 +119,8 @@ func (v *view) head(m manifest, set sorted.Set) (head snapshot.Head, err error) 
 // complete reports whether the view can answer a listing.
 func (v *view) complete() bool { return v.sound && v.Standing == index.Complete }
 
-// needsWriter reports whether waiting for the seats would not help.
-func (v *view) needsWriter() bool { return !v.sound && v.Standing != index.Split }
+// needsRecords reports whether waiting for the seats would not help.
+func (v *view) needsRecords() bool { return !v.sound && v.Standing != index.Split }
 
 // update is a change, opened.
 type update struct {
@@ -148,7 +154,7 @@ func (v *view) open(ctx context.Context, changes []index.Change) ([]*update, err
 		updates []*update
 		wanted  []index.Change
 	)
-	opened, id, unknown := v.bucket.shared.opened, v.pages.Bucket, map[index.Name]*update{}
+	opened, id, unknown := v.opened, v.pages.Bucket, map[index.Name]*update{}
 	for _, c := range changes {
 		u := &update{Change: c, certain: c.Settled}
 		if updates = append(updates, u); c.Was.Name.Guarded() { // it is about the bucket itself

@@ -1,0 +1,78 @@
+package object
+
+// Only an owner's devices keep a bucket's snapshot. They would not notice what guests write, so guests tell them.
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// snapshotDue says that a bucket of the receiver's member has changes to add to its snapshot. It is only a hint.
+var snapshotDue = rpc.Typed[index.Bucket, struct{}]{Method: rpc.Method{
+	ID: 160, Name: "object.snapshotdue", Access: rpc.Members, ReadOnly: true, MaxRequest: 256,
+}}
+
+const (
+	// Any member can send that hint, so it makes a gateway read its catalog only once in searchEvery, after a burst.
+	searchEvery, searchBurst = 10 * time.Second, 4
+	searchLimit              = time.Minute
+)
+
+// HelpGuests has the gateway ask owners for snapshots, and make those that guests ask it for. It must come before any
+// request. Without it, listings only take longer.
+func (g *Gateway) HelpGuests(endpoint rpc.Endpoint, members roster.Source) {
+	g.lists.AskOwnersBy(func(id index.Bucket) {
+		for _, device := range members.Current().Gateways() {
+			if device.Member == id.Owner {
+				snapshotDue.Notify(endpoint, device.Key, id)
+			}
+		}
+	})
+	searches := rate.NewLimiter(rate.Every(searchEvery), searchBurst)
+	snapshotDue.Handle(endpoint, func(_ context.Context, _ identity.Key, id index.Bucket) (none struct{}, _ error) {
+		if id.Owner == g.member.Key() && !g.tidyIfOpen(id) && searches.Allow() {
+			go g.tidyListed(id)
+		}
+		return none, nil
+	})
+}
+
+func (g *Gateway) tidyIfOpen(id index.Bucket) bool {
+	for _, b := range g.buckets.Values() {
+		if b.id == id {
+			b.listing.Tidy()
+			return true
+		}
+	}
+	return false
+}
+
+// tidyListed looks in the catalog for a bucket that this device has not used since it started.
+func (g *Gateway) tidyListed(id index.Bucket) {
+	ctx, cancel := context.WithTimeout(context.Background(), searchLimit)
+	defer cancel()
+	entries, err := g.catalog.under(ctx, format.KindBucket)
+	if err != nil {
+		g.Log.Debug("could not find the bucket that a guest has written to", "error", err)
+	}
+	for _, entry := range entries {
+		name := bucketOf(entry.Name)
+		if isSharedName(name) {
+			continue
+		}
+		b, err := g.find(ctx, name)
+		if err == nil && b.id == id {
+			g.buckets.ContainsOrAdd(name, b)
+			g.tidyIfOpen(id)
+			return
+		}
+	}
+}
