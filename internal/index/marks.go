@@ -49,14 +49,20 @@ func (c *Client) mark(bucket Bucket, entry Entry, generation uint64, epoch seat.
 	if !entry.Deleted {
 		generation = epoch.Generation
 	}
-	passed := seat.Passed(generation)
-	if !entry.Stamp.IsZero() {
-		c.marks.Add(record.Key{Bucket: bucket.ID(), Name: entry.Name}, mark{entry.Stamp, bucket.Owner, passed})
+	if entry.Stamp.IsZero() {
+		return
+	}
+	key := record.Key{Bucket: bucket.ID(), Name: entry.Name}
+	now := mark{stamp: entry.Stamp, owner: bucket.Owner, passed: seat.Passed(generation)}
+	before, _ := c.marks.Peek(key)
+	c.marks.Add(key, now)
+	if now != before {
+		c.family.marked.Store(true)
 	}
 }
 
-// wentBack reports whether the answers lack a record that the seats must still have. It may
-// have been dropped with its tombstone, or after its bucket was deleted.
+// wentBack reports whether the answers lack a record that the seats must still have. It may have been dropped with
+// its tombstone, or after its bucket was deleted.
 func (c *Client) wentBack(ctx context.Context, bucket Bucket, name Name, m mark, result quorum.Result[wire.GetReply]) (bool, error) {
 	if m.metBy(result.Answers) || m.passed+markGenerations <= seat.Passed(result.Config.Generation) {
 		return false, nil

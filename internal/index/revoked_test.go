@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -102,5 +103,23 @@ func TestOneSeatPassesOnNoRecordOfARevokedDevice(t *testing.T) {
 		s.Net.Remove(seats[0].Key)
 		time.Sleep(time.Minute)
 		s.expect(s.Gateway("owner"), "a", "1")
+	})
+}
+
+// Two seats of five are cut off, so no majority can disown what a third shows.
+func TestOneSeatPassesOnNoRecordOfARevokedDeviceWhileFewAnswer(t *testing.T) {
+	if knownbug.Open(t, "revoked-with-a-seat", `a is "", <nil>; want "1"`) {
+		return
+	}
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		stolen, seats := s.gw, s.Seats()
+		s.replaceGateway()
+		forged := s.forge(stolen, name("a"), 1, nil)
+		kill(seats[3:]...)
+		s.plant(seats[0], forged)
+		time.Sleep(time.Minute)
+		s.expect(s.gw, "a", "1")
 	})
 }

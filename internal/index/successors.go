@@ -2,6 +2,7 @@ package index
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/roster"
@@ -12,6 +13,7 @@ type family struct {
 	config  Config
 	mu      sync.Mutex
 	clients map[roster.Hash]*Client
+	marked  atomic.Bool // since the marks were last stored
 }
 
 // NewClient makes a client of the original index.

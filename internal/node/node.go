@@ -99,7 +99,7 @@ func (n *Node) Run(ctx context.Context, services ...func(context.Context, *Node)
 	defer context.AfterFunc(ctx, n.stop)()
 	parts := []func(context.Context) error{n.gossip.Run, n.runClerk, n.keepEras, n.renewShared, n.Presence.Run, n.runHost}
 	if n.Gateway != nil {
-		parts = append(parts, n.Gateway.Run)
+		parts = append(parts, n.Gateway.Run, n.keepMarks)
 	}
 	for _, serve := range services {
 		parts = append(parts, func(ctx context.Context) error { return serve(ctx, n) })
@@ -182,6 +182,7 @@ func (n *Node) connect() (err error) {
 	n.Index = index.NewClient(index.Config{Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence, Member: n.member, Device: &n.Secret, Metrics: n.Metrics})
 	if n.member != nil {
 		n.Index.RecallRescues(filepath.Join(n.Dir, "rescues.cbor"))
+		n.recallMarks()
 	}
 	return nil
 }

@@ -116,6 +116,36 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestTwoRestoredFilesLoseNoWrite",
 	},
 	{
+		"an upgraded host proposes nothing before it has compared its rescues", "chains/rescued.go",
+		"c.pending != nil && !c.pending[state.Config.Partition] ||", "true ||",
+		"TestGivenUpSeatsServeNothingAfterTheirUpgrade/they_are_alone",
+	},
+	{
+		"a laptop is only its share of a home in that comparison", "chains/rescued.go",
+		"heard += weight", "heard += homeWeight",
+		"TestGivenUpSeatsServeNothingAfterTheirUpgrade/their_homes_have_siblings",
+	},
+	{
+		"that comparison allows for one emptied disk", "chains/rescued.go",
+		"if answer.NewFile {", "if false {",
+		"TestGivenUpSeatsServeNothingAfterTheirUpgrade/a_holder",
+	},
+	{
+		"and waits for a rescue that the roster has noted", "chains/rescued.go",
+		"if epoch.Rescues() < min(", "if false && epoch.Rescues() < min(",
+		"TestGivenUpSeatsServeNothingAfterTheirUpgrade/the_holders",
+	},
+	{
+		"a device never goes back on a rescue", "quorum/rescued.go",
+		"return seen != nil &&", "return false && seen != nil &&",
+		"TestADeviceThatHasSeenARescueNeverUsesTheSeatsThatItGaveUp",
+	},
+	{
+		"a rescued partition waits before it is collected", "garbage.go",
+		"if result.Config.Salvaging() {", "if false {",
+		"TestARescuedPartitionIsCollectedAfterThirtyGenerations",
+	},
+	{
 		"a host believes no chain on its signatures", "chains/believe.go",
 		"if s.evident(known.State, trust, chain) {", "if true {",
 		"TestFoundersForgeAChain",
