@@ -23,9 +23,9 @@ const (
 	vetoPatience = 2500 * time.Millisecond
 )
 
-// Garbage implements Collector. It needs every seat, not a majority: a record that only one of them
+// unused returns the uploads that this index has no use for. It needs every seat, not a majority: a record that only one of them
 // holds can still become the current stamp. A partition has no garbage while it is salvaging.
-func (c *Client) Garbage(ctx context.Context, partition uint16, uploads []Upload) ([][16]byte, error) {
+func (c *Client) unused(ctx context.Context, partition uint16, uploads []Upload) ([][16]byte, error) {
 	var (
 		garbage [][16]byte
 		future  []Upload
@@ -65,7 +65,7 @@ func (c *Client) Garbage(ctx context.Context, partition uint16, uploads []Upload
 		return garbage, nil
 	}
 	// No honest writer has read such a generation, and it would never expire. It counts as the oldest.
-	unnamed, err := c.Garbage(ctx, partition, future)
+	unnamed, err := c.unused(ctx, partition, future)
 	return append(garbage, unnamed...), err
 }
 
@@ -100,8 +100,13 @@ func (c *Client) unneeded(ctx context.Context, epoch seat.Config, chain seat.Cha
 		})
 	}
 	group.Wait()
-	if panel.Count(answered, keepers) < jury.Backers && !panel.Most(answered, keepers) {
+	if !keepersAmong(panel, answered) {
 		return nil, fmt.Errorf("%w to agree on a collection", ErrNoQuorum)
 	}
 	return slices.DeleteFunc(garbage, func(id [16]byte) bool { return needed[id] }), nil
+}
+
+// keepersAmong reports whether the hosts speak for enough of the homes that keep a copy.
+func keepersAmong(panel jury.Panel, hosts []identity.Key) bool {
+	return panel.Count(hosts, keepers) >= jury.Backers || panel.Most(hosts, keepers)
 }

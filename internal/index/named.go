@@ -22,6 +22,14 @@ func (c *Client) Kept(ctx context.Context, partition uint16, uploads [][16]byte)
 func (c *Client) naming(
 	ctx context.Context, round quorum.Round[[][16]byte, [][16]byte], uploads [][16]byte,
 ) (map[[16]byte]bool, error) {
+	return c.across(ctx, round.Partition, func(ctx context.Context, index *Client) (map[[16]byte]bool, error) {
+		return index.namingHere(ctx, round, uploads)
+	})
+}
+
+func (c *Client) namingHere(
+	ctx context.Context, round quorum.Round[[][16]byte, [][16]byte], uploads [][16]byte,
+) (map[[16]byte]bool, error) {
 	named := map[[16]byte]bool{}
 	for batch := range slices.Chunk(uploads, wire.MaxUploads) {
 		round.Body = batch

@@ -1,8 +1,12 @@
 package index
 
 import (
+	"context"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/roster"
@@ -39,3 +43,38 @@ func (c *Client) For(id roster.Hash) *Client {
 	}
 	return f.clients[id]
 }
+
+func (c *Client) original() *Client { return c.For(roster.Hash{}) }
+
+// across is a naming of uploads in any index that is in use. It is no ground for deleting anything, so it does
+// not wait long for the earlier ones, which may be stuck for good.
+func (c *Client) across(
+	ctx context.Context, partition uint16, ask func(context.Context, *Client) (map[[16]byte]bool, error),
+) (map[[16]byte]bool, error) {
+	chain := successor.Chain(c.original().roster.Current(), partition)
+	chain = slices.DeleteFunc(chain, func(s roster.Successor) bool { return s.Number > 0 && !s.Used })
+	last := len(chain) - 1
+	if last == 0 {
+		return ask(ctx, c.original())
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	earlier := make([]map[[16]byte]bool, last)
+	var group sync.WaitGroup
+	for i := range earlier {
+		group.Go(func() { earlier[i], _ = ask(ctx, c.For(chain[i].ID)) })
+	}
+	named, err := ask(ctx, c.For(chain[last].ID))
+	if err != nil {
+		return nil, err
+	}
+	defer time.AfterFunc(earlierPatience, cancel).Stop()
+	group.Wait()
+	for _, more := range earlier {
+		maps.Copy(named, more)
+	}
+	return named, nil
+}
+
+// earlierPatience is how long after the last index the earlier ones may still answer.
+const earlierPatience = time.Second

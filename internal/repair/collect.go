@@ -124,7 +124,7 @@ func (c *collector) visitGroup(ctx context.Context) {
 	next, failedBefore := groupFile{Visit: c.visit}, c.failed
 	c.failed = map[uint16]int{}
 	for partition, blocks := range held {
-		garbage, err := c.garbageIn(ctx, partition, blocks)
+		garbage, err := c.garbageIn(ctx, partition, blocks, c.cfg.Store.Header)
 		if err != nil {
 			c.failed[partition] = failedBefore[partition] + 1
 		}
@@ -171,17 +171,24 @@ func (c *collector) discard(info store.Info, generation uint64) {
 
 // garbageIn asks a partition about the uploads of blocks, each at the latest generation among them, and
 // returns those that are garbage with that generation.
-func (s *Service) garbageIn(ctx context.Context, partition uint16, blocks []store.Info) (map[block.UploadID]uint64, error) {
-	latest := map[block.UploadID]uint64{}
+func (s *Service) garbageIn(
+	ctx context.Context, partition uint16, blocks []store.Info, header headerSource,
+) (map[block.UploadID]uint64, error) {
+	latest, examples := map[block.UploadID]uint64{}, map[block.UploadID]block.Ref{}
 	for _, info := range blocks {
 		latest[info.ID.Upload] = max(latest[info.ID.Upload], info.Generation)
+		examples[info.ID.Upload] = info.Ref
 	}
 	if partition >= index.Partitions {
 		return latest, nil // no record can name them
 	}
 	uploads := make([]index.Upload, 0, len(latest))
 	for id, generation := range latest {
-		uploads = append(uploads, index.Upload{ID: id, Generation: generation})
+		upload := index.Upload{ID: id, Generation: generation}
+		if s.writerMatters(partition, generation) {
+			upload.Member = s.writerOf(examples[id], header)
+		}
+		uploads = append(uploads, upload)
 	}
 	ids, err := s.cfg.Collector.Garbage(ctx, partition, uploads)
 	if err != nil {
@@ -211,7 +218,7 @@ func (g garbageSet) has(id block.ID, generation uint64) bool {
 }
 
 // garbageAmong is garbageIn for blocks of any partitions, leaving out those that are slow to answer.
-func (s *Service) garbageAmong(ctx context.Context, blocks []store.Info) garbageSet {
+func (s *Service) garbageAmong(ctx context.Context, blocks []store.Info, header headerSource) garbageSet {
 	byPartition := map[uint16][]store.Info{}
 	for _, info := range blocks {
 		byPartition[info.ID.Partition] = append(byPartition[info.ID.Partition], info)
@@ -221,7 +228,7 @@ func (s *Service) garbageAmong(ctx context.Context, blocks []store.Info) garbage
 	each(slices.Collect(maps.Keys(byPartition)), garbageCalls, func(partition uint16) {
 		ctx, cancel := context.WithTimeout(ctx, garbagePatience)
 		defer cancel()
-		garbage, _ := s.garbageIn(ctx, partition, byPartition[partition])
+		garbage, _ := s.garbageIn(ctx, partition, byPartition[partition], header)
 		mu.Lock()
 		defer mu.Unlock()
 		for id, generation := range garbage {

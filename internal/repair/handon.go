@@ -153,7 +153,7 @@ func (s *Service) handOnVolume(ctx context.Context, v block.Volume, answered []i
 	if s.retiring() {
 		unplaced = slices.DeleteFunc(unplaced, func(info store.Info) bool { return s.ageOf(info) != old })
 		if len(unplaced) <= planBlocks || len(unplaced) == len(held) {
-			garbage := s.garbageAmong(ctx, unplaced)
+			garbage := s.garbageAmong(ctx, unplaced, s.cfg.Store.Header)
 			s.handingOn.mu.Lock()
 			defer s.handingOn.mu.Unlock()
 			maps.Copy(garbage, s.handingOn.garbage[v])

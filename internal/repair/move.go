@@ -150,12 +150,14 @@ func (m *move) current() bool { return m.changes == m.Service.changes.Load() }
 // the block is copied. Such a copy looks young, so where this host has collected any, it asks about the young too.
 func (f *fetcher) withoutGarbage(ctx context.Context, j *job, wants []*want) []*want {
 	var suspects []store.Info
+	var suspected []*want
 	for _, w := range wants {
 		if w.Age == old || f.stock.collected[j.volume].Load() {
-			suspects = append(suspects, store.Info{Ref: block.Ref{ID: w.ID}, Generation: w.Generation})
+			suspects = append(suspects, store.Info{Ref: block.Ref{ID: w.ID, Volume: j.volume}, Generation: w.Generation})
+			suspected = append(suspected, w)
 		}
 	}
-	maps.Copy(j.garbage, f.garbageAmong(ctx, suspects))
+	maps.Copy(j.garbage, f.garbageAmong(ctx, suspects, f.headersOf(ctx, j.volume, suspected)))
 	return slices.DeleteFunc(wants, func(w *want) bool { return j.garbage.has(w.ID, w.Generation) })
 }
 

@@ -25,11 +25,12 @@ const (
 
 // judge tells spent records from the rest, within one transaction.
 type judge struct {
-	tx      *store.Tx
-	view    roster.View
-	bucket  record.BucketID // whose floor and closing are known
-	floor   uint64
-	closing *record.Closing
+	tx       *store.Tx
+	view     roster.View
+	returned func(index roster.Hash, partition uint16) bool // see local.Config
+	bucket   record.BucketID                                // whose floor and closing are known
+	floor    uint64
+	closing  *record.Closing
 }
 
 // spent reports whether an item is an old tombstone, an old leftover of a deleted bucket, or the record of an
@@ -40,8 +41,10 @@ func (j *judge) spent(item record.Item) bool {
 	switch {
 	case err != nil || config.Salvaging():
 		return false
-	case j.view.Forfeited(signed.Owner()):
+	case j.givenUp(item, signed):
 		return true
+	case j.awaitsOwner(item, signed):
+		return false
 	case item.Key.Name == record.PolicyName || !config.Forgets(signed.Generation):
 		return false
 	}
@@ -90,7 +93,7 @@ func (s *Copier) sweep(ctx context.Context, p uint16) error {
 	for from := new(record.Key); from != nil && ctx.Err() == nil; {
 		var spent []record.Item
 		err := s.Store.View(p, func(tx *store.Tx) error {
-			spent, from = findSpent(&judge{tx: tx, view: s.Roster.Current()}, *from)
+			spent, from = findSpent(&judge{tx: tx, view: s.Roster.Current(), returned: s.Returned}, *from)
 			return nil
 		})
 		for err == nil && len(spent) > 0 {

@@ -24,6 +24,7 @@ const maxRunning = 32
 type Indexes struct {
 	config  Config
 	router  *successor.Router
+	filer   *filer
 	changed chan struct{}
 
 	mu      sync.Mutex
@@ -40,6 +41,7 @@ func Open(config Config) (*Indexes, error) {
 		config: config, router: successor.NewRouter(config.Endpoint, config.Roster),
 		changed: make(chan struct{}, 1), servers: []*Server{original},
 	}
+	x.filer = newFiler(x)
 	config.Roster.Watch(func(roster.View) { wake.Signal(x.changed) })
 	x.openSuccessors()
 	return x, nil
@@ -71,6 +73,7 @@ func (s *Server) Index() roster.Successor { return successor.Of(s.Roster.Current
 // Run does the work of all the indexes until ctx ends, and starts each successor that the roster gains.
 func (x *Indexes) Run(ctx context.Context) error {
 	var running sync.WaitGroup
+	running.Go(func() { x.filer.run(ctx) })
 	failures := make([]error, maxRunning)
 	for started := 0; ; x.openSuccessors() {
 		for _, s := range x.All()[started:] {
@@ -110,6 +113,7 @@ func (x *Indexes) openSuccessor(index roster.Successor) {
 	config.Endpoint = x.router.Endpoint(index.ID)
 	config.Roster = successor.Roster(config.Roster, index.ID)
 	config.Log = log
+	config.Returned = x.filer.returned
 	config.Metrics = nil // their names are taken
 	config.Founds = func(p uint16) bool { return index.Covers(p) && (x.config.Founds == nil || x.config.Founds(p)) }
 	s, err := New(config)
@@ -121,6 +125,7 @@ func (x *Indexes) openSuccessor(index roster.Successor) {
 	defer x.mu.Unlock()
 	s.Resemble(original.Host)
 	x.servers = append(x.servers, s)
+	wake.Signal(x.filer.due)
 }
 
 // tell changes a setting of every index. It holds the lock, so that one which is just being opened does not miss it.

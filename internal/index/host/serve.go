@@ -62,6 +62,7 @@ func (s *Server) handleGateways() {
 	serve(s, wire.Chosen, (*request).chosen)
 	serve(s, wire.Put, (*request).put)
 	serve(s, wire.Compare, (*request).compare)
+	serve(s, wire.File, (*request).file)
 	serve(s, wire.Unused, (*request).unused)
 	serve(s, wire.Named, naming((*store.Tx).Names))
 	serve(s, wire.Kept, naming((*store.Tx).Kept))

@@ -3,21 +3,27 @@ package successor_test
 import (
 	"crypto/sha256"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/roster"
 )
 
 // scene is a cooperative whose original index serves, and one of its owner's devices.
 type scene struct {
 	*indextest.Cooperative
-	t  *testing.T
-	gw *indextest.Gateway
+	t          *testing.T
+	gw, holder *indextest.Gateway
 }
 
 var original roster.Successor
@@ -28,7 +34,7 @@ func play(t *testing.T, options indextest.Options, script func(s scene)) {
 	synctest.Test(t, func(t *testing.T) {
 		options.Delay = 75 * time.Millisecond
 		s := scene{Cooperative: indextest.New(t, options), t: t}
-		s.gw = s.Gateway("owner")
+		s.gw, s.holder = s.Gateway("owner"), s.Collector()
 		s.awaitServing(original)
 		script(s)
 	})
@@ -67,6 +73,28 @@ func (s scene) loseMajority(in roster.Successor) (lost []*indextest.Host) {
 	return lost
 }
 
+// wreck makes an index stuck, and no other: most of its seats lose that index's file at once.
+func (s scene) wreck(in roster.Successor) {
+	s.awaitServing(in)
+	seats := s.seats(in)
+	seats = seats[:len(seats)/2+1]
+	for _, h := range seats {
+		s.Net.Remove(h.Key)
+	}
+	for _, h := range seats {
+		file := filepath.Join(h.Indexes.Find(in.ID).Dir, store.FileName)
+		h.Crash()
+		if err := os.Remove(file); err != nil {
+			s.t.Fatal(err)
+		}
+	}
+	for _, h := range seats {
+		h.Resume()
+	}
+	time.Sleep(time.Minute)
+	s.in(in).refuses("a")
+}
+
 // place is a bucket in one index, as one device uses it.
 type place struct {
 	scene
@@ -99,6 +127,22 @@ func (p place) put(key, value string, uploads ...[16]byte) (generation uint64) {
 		p.t.Fatalf("put %s: %v", key, err)
 	}
 	return reserved.Generation
+}
+
+// fill writes n keys, many at a time.
+func (p place) fill(n int) {
+	var writers errgroup.Group
+	writers.SetLimit(100)
+	for i := range n {
+		writers.Go(func() error {
+			entry := index.Entry{Name: name(fmt.Sprint(i)), Stamp: index.Lookup{}.Next(), Summary: []byte("value")}
+			_, err := p.client.Put(p.t.Context(), p.bucket, index.Record{Entry: entry}, 1)
+			return err
+		})
+	}
+	if err := writers.Wait(); err != nil {
+		p.t.Fatal(err)
+	}
 }
 
 func (p place) expect(key, want string) {

@@ -155,6 +155,8 @@ type CompareReply struct {
 type Upload struct {
 	ID         [16]byte `cbor:"1,keyasint,omitzero"`
 	Generation uint64   `cbor:"2,keyasint,omitzero"`
+	// Member wrote it. It matters only where there are successors, and is zero if the holder does not know.
+	Member identity.Key `cbor:"-"`
 }
 
 // News is an epoch, with its proof if the receiver is thought to lack it.

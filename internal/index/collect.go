@@ -1,0 +1,157 @@
+package index
+
+// A restore copies records into a successor, and leaves their blocks where they are. So a block may be named in the index
+// under which it was written, and in any later one.
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/successor"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+// poll is one index's word on the uploads that it may name.
+type poll struct {
+	index   roster.Successor
+	uploads []Upload
+	garbage [][16]byte
+	err     error
+	filed   bool // see Client.filed
+}
+
+// Garbage implements Collector. An upload is garbage only if every index that may name it says so.
+func (c *Client) Garbage(ctx context.Context, partition uint16, uploads []Upload) ([][16]byte, error) {
+	view := c.original().roster.Current()
+	var polls []*poll
+	for _, index := range successor.Chain(view, partition) {
+		p := &poll{index: index}
+		for _, upload := range uploads {
+			if mayName(view, index, partition, upload) {
+				p.uploads = append(p.uploads, upload)
+			}
+		}
+		if len(p.uploads) > 0 {
+			polls = append(polls, p)
+		}
+	}
+	if len(polls) == 0 {
+		return nil, nil
+	}
+	c.ask(ctx, view, partition, polls)
+	// That an earlier index is silent is no failure. It may be for good, and then keeps its blocks until they are let go.
+	if err := polls[len(polls)-1].err; err != nil {
+		return nil, err
+	}
+	return verdict(view, partition, uploads, polls), nil
+}
+
+// mayName reports whether an index's word is needed on an upload. A successor that nobody uses has no records but those
+// filed from earlier ones. To wait for it would let a forged one stop collection.
+func mayName(view roster.View, index roster.Successor, partition uint16, upload Upload) bool {
+	origin, _ := successor.Origin(view, partition, upload.Generation)
+	switch order := index.Compare(origin); {
+	case order <= 0:
+		return order == 0
+	case upload.Member.IsZero():
+		return true
+	}
+	return index.Used || roster.Uses(view, upload.Member, index.ID)
+}
+
+// ask polls the indexes together. The earlier ones get less time, so that a silent one leaves some for a verdict.
+func (c *Client) ask(ctx context.Context, view roster.View, partition uint16, polls []*poll) {
+	sooner := ctx
+	if deadline, bounded := ctx.Deadline(); bounded {
+		var cancel context.CancelFunc
+		sooner, cancel = context.WithTimeout(ctx, time.Until(deadline)*9/10)
+		defer cancel()
+	}
+	var group sync.WaitGroup
+	last := polls[len(polls)-1]
+	for _, p := range polls[:len(polls)-1] {
+		group.Go(func() { p.garbage, p.err = c.For(p.index.ID).unused(sooner, partition, p.uploads) })
+		if slices.ContainsFunc(p.uploads, func(u Upload) bool { return roster.GivenUp(view, u.Member, p.index, partition) }) {
+			group.Go(func() { p.filed = c.filed(sooner, partition, p.index, last.index) })
+		}
+	}
+	last.garbage, last.err = c.For(last.index.ID).unused(ctx, partition, last.uploads)
+	group.Wait()
+}
+
+// verdict returns the uploads that all their indexes call garbage.
+func verdict(view roster.View, partition uint16, uploads []Upload, polls []*poll) (garbage [][16]byte) {
+	kept := map[[16]byte]bool{}
+	last := idsOf(polls[len(polls)-1].uploads)
+	for _, p := range polls {
+		unused := map[[16]byte]bool{}
+		for _, id := range p.garbage {
+			unused[id] = true
+		}
+		for _, u := range p.uploads {
+			// A member who has let go has given up their own records there. But they may also have written to another's
+			// bucket. So the last index must speak for the silent one, and have all that the laptops still hold of it.
+			excused := p.err != nil && p.filed && last[u.ID] && roster.GivenUp(view, u.Member, p.index, partition)
+			kept[u.ID] = kept[u.ID] || !unused[u.ID] && !excused
+		}
+	}
+	for _, u := range uploads {
+		if !kept[u.ID] && !withheld(view, partition, u) {
+			garbage = append(garbage, u.ID)
+		}
+	}
+	return garbage
+}
+
+func idsOf(uploads []Upload) map[[16]byte]bool {
+	ids := make(map[[16]byte]bool, len(uploads))
+	for _, u := range uploads {
+		ids[u.ID] = true
+	}
+	return ids
+}
+
+// withheld reports whether an upload must stay, whatever the indexes say.
+func withheld(view roster.View, partition uint16, upload Upload) bool {
+	origin, known := successor.Origin(view, partition, upload.Generation)
+	if !known { // its index cannot be asked
+		return !view.Forfeited(upload.Member)
+	}
+	// A restore looks for a record's blocks, and names them only afterwards.
+	into := roster.IndexOf(view, upload.Member, partition)
+	restoring := into.Compare(origin) > 0 && !roster.HasRestored(view, upload.Member, into.ID)
+	return restoring && !view.Forfeited(upload.Member)
+}
+
+// filed reports whether every ranked host that answers has filed all its records of one index in another.
+// Hosts file only while that index is stuck, so one that is merely slow is never excused.
+func (c *Client) filed(ctx context.Context, partition uint16, from, into roster.Successor) bool {
+	ctx, cancel := context.WithTimeout(ctx, vetoPatience)
+	defer cancel()
+	judge := c.original().directory.Jury()
+	panel := judge.Open(partition).Panel
+	request := wire.FiledRequest{Partition: partition, From: from.ID, Into: into.ID}
+	var group sync.WaitGroup
+	var mu sync.Mutex
+	var answered []identity.Key
+	all := true
+	for _, key := range slices.DeleteFunc(slices.Clone(panel.Hosts), judge.Asleep) {
+		group.Go(func() {
+			done, err := wire.Filed.Call(ctx, judge.Endpoint, rpc.Call{To: key, Class: pace.Index}, request)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil {
+				answered = append(answered, key)
+				all = all && done
+			}
+		})
+	}
+	group.Wait()
+	return all && keepersAmong(panel, answered)
+}

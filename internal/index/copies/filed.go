@@ -1,0 +1,27 @@
+package copies
+
+import (
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/successor"
+	"keyroute.example/keyroute/internal/roster"
+)
+
+// givenUp reports whether an item's owner has forfeited it, or has let go of the index that it was written in.
+func (j *judge) givenUp(item record.Item, signed record.Signed) bool {
+	p := item.Key.Bucket.Partition()
+	if item.Key.IsKept() {
+		return successor.GivenUp(j.view, p, signed)
+	}
+	return roster.GivenUp(j.view, signed.Owner(), successor.Of(j.view), p)
+}
+
+// awaitsOwner reports whether an item has been filed from an earlier index that has not returned. It may be the last copy
+// of an acknowledged write, so it stays whatever its age.
+func (j *judge) awaitsOwner(item record.Item, signed record.Signed) bool {
+	own, p := successor.Of(j.view), item.Key.Bucket.Partition()
+	if !item.Key.IsKept() || own.Number == 0 || own.Counts(signed.Generation) {
+		return false
+	}
+	origin, known := successor.Origin(j.view, p, signed.Generation)
+	return !known || j.returned == nil || !j.returned(origin.ID, p)
+}
