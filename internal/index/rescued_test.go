@@ -133,10 +133,16 @@ func TestGivenUpSeatsServeNothingAfterTheirUpgrade(t *testing.T) {
 				}
 				each(gone, (*indextest.Host).Resume)
 				s.servesNothing(s.Gateway("owner"))
+				if !s.stuck() || !gone[0].Server.Halts().Uncompared {
+					s.t.Error("nobody is told why")
+				}
 				if s.Roster.Current().LastRescue(s.Bucket.Partition()) == 0 {
 					start(rest...)
 					time.Sleep(3 * time.Minute)
 					s.expect(s.Gateway("owner"), "a", "new")
+					if s.stuck() || gone[0].Server.Halts().Uncompared {
+						s.t.Error("it is still said to wait")
+					}
 				}
 			})
 		})

@@ -45,7 +45,7 @@ func (h hostStatus) Work() status.Work {
 		MovingBytes: p.HandOnBytes, Damaged: int64(p.Damaged), Gone: status.Tags(p.Gone), Liars: status.Tags(p.Liars), Resigned: status.Tags(p.Resigned),
 		DiskFault: status.FaultText(fault), NoRoom: store.DiskFull(fault), Tireless: h.Index.Original().Tireless(), RanADay: h.Index.Original().RanADay(),
 		Stranded: int64(h.Index.Stranded()), Hopeless: int64(halts.Hopeless), Awaited: status.Tags(halts.Awaited),
-		Ailing: status.Tags(halts.Ailing), Uncarried: int64(halts.Uncarried), Uncollected: p.Uncollected > 0,
+		Ailing: status.Tags(halts.Ailing), Uncompared: halts.Uncompared, Uncarried: int64(halts.Uncarried), Uncollected: p.Uncollected > 0,
 		Short: p.Short.Blocks, OnRemoved: int64(p.Short.OnRemoved), Checking: p.Short.Checking || halts.Checking || p.Short.Overlooked && unseen == "", Placement: p.Short.Placement, Unasked: status.Tags(p.Short.Unasked), Volumes: p.Short.Volumes,
 	}
 }

@@ -27,6 +27,10 @@ func (r *Repair) noteHalts(homes []Home, heard map[identity.Key]reply) {
 	if laptops := names(homes, func(l Laptop) bool { return !l.Awake && slices.Contains(all.Awaited, tag(l.Key)) }); laptops != "" {
 		steps = append(steps, "Some buckets wait for: "+laptops+". Switch them on. If they are gone for good, run `keyroute rescue`.")
 	}
+	if laptops := names(homes, func(l Laptop) bool { return heard[l.Key].Work.Uncompared }); laptops != "" {
+		steps = append(steps, "These laptops were upgraded, and must first meet about half of the others: "+laptops+
+			". Switch more laptops on. If an earlier `keyroute rescue` gave them up, and the laptops that took part are gone for good, run `keyroute rescue`.")
+	}
 	if all.Uncarried > 0 {
 		steps = append(steps, "Some buckets were parked for the night, and wait for a laptop that was awake then. If none will run again, run `keyroute rescue`.")
 	}

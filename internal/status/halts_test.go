@@ -53,3 +53,13 @@ func TestSeatsThatAreCatchingUpAreNotNothingToRepair(t *testing.T) {
 	r.noteReseating(heard)
 	says(t, r.Answer, Notice, "No copying is under way. Laptops that have restarted are catching up with the index, in 170 partitions")
 }
+
+func TestRepairNamesUpgradedLaptopsThatMayHaveMissedARescue(t *testing.T) {
+	laptop := Laptop{Key: identity.Key{1}, Name: "attic", Awake: true}
+	heard := map[identity.Key]reply{laptop.Key: {vitals: vitals{Work: Work{Uncompared: true}}}}
+	r := sumRepair(heard)
+	r.noteHalts([]Home{{Laptops: []Laptop{laptop}}}, heard)
+	if r.Level != Trouble || !strings.Contains(r.Text, "half of the others: attic") {
+		t.Errorf("%+v", r.Answer)
+	}
+}

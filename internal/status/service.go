@@ -54,6 +54,7 @@ type Work struct {
 	Ailing       []uint32 `cbor:"53,keyasint,omitempty"` // and of those whose disks must first take writes
 	Uncarried    int64    `cbor:"54,keyasint,omitempty"` // parked partitions whose records nobody has brought
 	NeedsWord    bool     `cbor:"90,keyasint,omitempty"` // it has rebooted, and its keeper's word would help partitions to go on
+	Uncompared   bool     `cbor:"61,keyasint,omitempty"` // since its upgrade it has not ruled out that a rescue gave it up
 	Reseating    int64    `cbor:"59,keyasint,omitempty"` // partitions in which an awake laptop has yet to serve again
 	Spare        int64    `cbor:"30,keyasint,omitempty"` // bytes of spare copies, beside Used
 	Tireless     bool     `cbor:"40,keyasint,omitempty"` // it stays awake at night

@@ -127,7 +127,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"that comparison allows for one emptied disk", "chains/rescued.go",
-		"if answer.NewFile {", "if false {",
+		"if answer.NewFile {", "if answer.NewFile && false {",
 		"TestGivenUpSeatsServeNothingAfterTheirUpgrade/a_holder",
 	},
 	{

@@ -20,7 +20,9 @@ import (
 	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
@@ -66,6 +68,15 @@ func (s *Verifier) MayEnd(state seat.State) bool {
 	return c.pending != nil && !c.pending[state.Config.Partition] || s.upgraded(state.Config)
 }
 
+// Uncompared reports whether this host has long been unable to compare the rescues of a partition in which it has a seat.
+func (s *Verifier) Uncompared() bool {
+	now, _ := s.comparison.progress()
+	return time.Since(s.Started) >= claimPatience && slices.ContainsFunc(now.Pending, func(p uint16) bool {
+		epoch := s.Store.Status(p).Config
+		return epoch.Has(s.Self.Key) && !s.upgraded(epoch)
+	})
+}
+
 // upgraded reports whether the epoch names this run. Whoever proposed it had then compared its rescues.
 func (s *Verifier) upgraded(epoch seat.Config) bool { return slices.Contains(epoch.Seats, s.Self) }
 
@@ -75,7 +86,8 @@ func (s *Verifier) loadComparison() bool {
 		return false
 	}
 	var stored progress
-	if !s.Store.Recall(comparisonNote, &stored) {
+	original := successor.Of(s.Roster.Current()).ID == roster.Hash{} // no successor was ever rescued
+	if original && !s.Store.Recall(comparisonNote, &stored) {
 		stored.Pending = s.Store.Partitions((*seat.State).Known)
 		stored.NewFile = len(stored.Pending) == 0
 	}

@@ -77,7 +77,9 @@ func (s *Verifier) Serve() {
 		for _, p := range s.Store.Partitions((*seat.State).Known) {
 			st := s.Store.Status(p)
 			news := wire.News{Partition: p, Epoch: st.Config.Epoch, Chain: st.Chain}
-			holdings = append(holdings, wire.Holding{News: news, Boot: s.Self.Boot, Earlier: s.Lineage(), Blank: st.Blank, Sum: st.Sum})
+			holdings = append(holdings, wire.Holding{
+				News: news, Boot: s.Self.Boot, Earlier: s.Lineage(), Blank: st.Blank, Sum: st.Sum, Uncompared: !s.MayEnd(st.State),
+			})
 		}
 		return holdings, nil
 	})

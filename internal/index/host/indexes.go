@@ -218,6 +218,7 @@ func (x *Indexes) Halts() (all moves.Halts) {
 		all.Hopeless += h.Hopeless
 		all.Uncarried += h.Uncarried
 		all.NeedsWord = all.NeedsWord || h.NeedsWord
+		all.Uncompared = all.Uncompared || h.Uncompared
 		all.Checking = all.Checking || h.Checking
 	}
 	return all

@@ -143,7 +143,11 @@ func (s *Server) Stranded() int { return s.mover.Stranded() }
 func (s *Server) Reseating() int { return s.mover.Reseating() }
 
 // Halts says why partitions cannot go on.
-func (s *Server) Halts() moves.Halts { return s.mover.Halts() }
+func (s *Server) Halts() moves.Halts {
+	halts := s.mover.Halts()
+	halts.Uncompared = s.verifier.Uncompared()
+	return halts
+}
 
 // Woke tells the host that its laptop has just come out of a sleep.
 func (s *Server) Woke() { s.mover.Woke() }

@@ -32,6 +32,8 @@ type Halts struct {
 	Hopeless int
 	// Uncarried counts the parked ones whose wardens are awake, and have not been brought the records.
 	Uncarried int
+	// Uncompared says that this laptop has been upgraded, and cannot yet rule out that it has missed a rescue.
+	Uncompared bool
 	// Checking says that some may be only on removed laptops that are off.
 	Checking bool
 }

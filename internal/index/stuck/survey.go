@@ -110,7 +110,7 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 		}
 	}
 	carried := slices.ContainsFunc(holders, func(held holder) bool { return last.Carries(held.Sum) })
-	if last.Prospect(reports, nil).Able && (carried || !last.Parked()) {
+	if last.Prospect(reports, nil).Able && (carried || !last.Parked()) && !uncompared(last, holders) {
 		return c, false
 	}
 	c.Current = len(c.Missing) < len(last.Seats)
@@ -161,4 +161,19 @@ func reportOf(key identity.Key, holders []holder, last seat.Config) seat.Report 
 	}
 	held := holders[i]
 	return seat.Report{Boot: held.Boot, Epoch: held.News.Epoch, Blank: held.Blank, Earlier: held.Earlier}
+}
+
+// uncompared reports whether none of the epoch's seats will propose its end, as an earlier release's rescue may have
+// given them up.
+func uncompared(last seat.Config, holders []holder) bool {
+	waiting := false
+	for _, held := range holders {
+		if last.Has(held.key) && held.admitted && !held.Blank && held.News.Epoch == last.Epoch {
+			if !held.Uncompared {
+				return false
+			}
+			waiting = true
+		}
+	}
+	return waiting
 }

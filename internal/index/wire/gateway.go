@@ -173,4 +173,6 @@ type Holding struct {
 	Blank   bool         `cbor:"3,keyasint,omitzero"`
 	Sum     record.Sum   `cbor:"4,keyasint,omitzero"`
 	Earlier seat.Lineage `cbor:"5,keyasint,omitzero"`
+	// Uncompared says that the host proposes nothing, as it may have missed an earlier release's rescue.
+	Uncompared bool `cbor:"6,keyasint,omitzero"`
 }
