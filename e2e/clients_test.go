@@ -274,10 +274,17 @@ func testS3fs(t *testing.T, c *coop.Coop) {
 	mounted(func(dir string) { sameTree(t, filepath.Join(dir, "tree"), tree) })
 }
 
-// The fault is in the cli, so other versions than 2.36 may not have it.
+// needVersion is for the fault of a client, which other versions may not have.
+func needVersion(t *testing.T, program, version string) {
+	coop.Need(t, program)
+	if said := coop.Run(t, exec.Command(program, "--version")); !strings.Contains(said, version) {
+		t.Skipf("the fault is known of %s, and this is %s", version, said)
+	}
+}
+
 func TestTheAWSCLIReportsAnUploadToAPausedNode(t *testing.T) {
-	coop.Need(t, "aws")
-	if knownbug.Sometimes(t, "silent-timeout", `exited with 0, and nothing is stored`) {
+	needVersion(t, "aws", "aws-cli/2.36.")
+	if knownbug.Open(t, "silent-timeout", `exited with 0, and nothing is stored`) {
 		return
 	}
 	c := coop.Start(t)
@@ -292,10 +299,10 @@ func TestTheAWSCLIReportsAnUploadToAPausedNode(t *testing.T) {
 	}
 }
 
-// The fault is in s3cmd, so other versions than 2.4 may not have it. Its copy is that of `s3cmd modify`, which must work.
+// s3cmd's copy is that of `s3cmd modify`, which must work.
 func TestS3cmdKeepsAFileThatItMovesOntoItselfWithNewMetadata(t *testing.T) {
-	coop.Need(t, "s3cmd")
-	if knownbug.Sometimes(t, "clients-own-faults", `the file is gone: .*NoSuchKey`) {
+	needVersion(t, "s3cmd", "s3cmd version 2.4.")
+	if knownbug.Open(t, "clients-own-faults", `the file is gone: .*NoSuchKey`) {
 		return
 	}
 	c := coop.Start(t, "--homes", "3", "--laptops-per-home", "1")

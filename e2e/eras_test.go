@@ -4,7 +4,6 @@ package e2e
 
 import (
 	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -12,6 +11,7 @@ import (
 
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/era"
+	"keyroute.example/keyroute/internal/kept"
 )
 
 // The commands of these tests have no terminal, as over `ssh HOST COMMAND` or with the phrase piped in.
@@ -37,7 +37,7 @@ func TestARecoveredDeviceHoldsNoLaterEraAndCanBeRevoked(t *testing.T) {
 	owner, stolen := v.people[0], v.machine("stolen")
 	owner.store("diary", "before", nil) // the laptops are in touch
 	stolen.setUp("recover", "--phrase-file", owner.phrase, "--s3", "127.0.0.1:0", v.laptops[0].run("ticket"))
-	held, err := os.ReadFile(filepath.Join(stolen.dir, era.FileName))
+	held, err := os.ReadFile(kept.In(stolen.dir).Path(era.FileName))
 	coop.Must(t, err)
 	if number := strings.Split(string(held), ":")[1]; number != "0" {
 		t.Fatalf("in era 0, the device holds every era up to %s", number)
@@ -60,7 +60,7 @@ func TestADeviceRecoveredOutOfReachGetsEveryBucketFromThePhrase(t *testing.T) {
 	for _, m := range v.running {
 		m.node.Signal(syscall.SIGCONT)
 	}
-	if _, err := os.Stat(filepath.Join(again.dir, era.FileName)); !os.IsNotExist(err) || !strings.Contains(printed, "device rekey") {
+	if _, err := os.Stat(kept.In(again.dir).Path(era.FileName)); !os.IsNotExist(err) || !strings.Contains(printed, "device rekey") {
 		t.Fatalf("the file of eras: %v. It printed: %s", err, printed)
 	}
 	again.start()
@@ -68,4 +68,24 @@ func TestADeviceRecoveredOutOfReachGetsEveryBucketFromThePhrase(t *testing.T) {
 	again.run("device", "rekey", "--phrase-file", owner.phrase)
 	again.holds("diary", "before", []byte("before"))
 	again.holds("later", "after", []byte("after"))
+}
+
+func TestANewCodeIsOfferedForABucketThatIsSharedWithAll(t *testing.T) {
+	v := town(t, 3, 3, time.Hour)
+	owner, lost := v.people[0], v.people[1]
+	owner.store("club", "minutes", nil)
+	owner.store("private", "diary", nil)
+	lost.run("bucket", "accept", lastCode(owner.run("bucket", "share", "club", "--all")))
+	owner.prints("Shared with everyone who has the code: club.", "status")
+	lost.kill()
+
+	guest := v.machine("guest")
+	guest.setUp("recover", "--phrase-file", lost.phrase, "--s3", "127.0.0.1:0", v.laptops[0].run("ticket"))
+	guest.start()
+	guest.sees("admitted (this one)", "device", "list")
+	coop.Eventually(t, time.Minute, func() error {
+		_, err := guest.s3().ListBuckets(t.Context(), nil)
+		return err
+	})
+	guest.prints("has the code of club-shared-", "device", "revoke", lost.name, "--yes", "--phrase-file", lost.phrase)
 }

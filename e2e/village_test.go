@@ -168,6 +168,9 @@ func (v *village) vote(voters []*machine, args ...string) {
 func (m *machine) setUp(args ...string) string {
 	m.t.Helper()
 	var shown strings.Builder
+	if m.program == "" && args[0] != "donate" { // whoever else has an account on this machine
+		args = append(args, "--no-s3-tls")
+	}
 	command := m.command(append(args, "--device", m.name, "--listen", "127.0.0.1:0")...)
 	command.Stderr = &shown
 	printed, err := command.Output()

@@ -24,6 +24,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/internal/provision"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/logfile"
@@ -189,8 +190,8 @@ func TestAnExpulsionIsFairAndCanBeUndone(t *testing.T) {
 	pest.kill()
 	pest.run("expel", "m0")
 	pests[1].kill()
-	smuggled, err := os.ReadFile(filepath.Join(pest.dir, logfile.Name))
-	coop.Must(t, errors.Join(err, os.WriteFile(filepath.Join(pests[1].dir, logfile.Name), smuggled, 0o600)))
+	smuggled, err := os.ReadFile(kept.In(pest.dir).Path(logfile.Name))
+	coop.Must(t, errors.Join(err, os.WriteFile(kept.In(pests[1].dir).Path(logfile.Name), smuggled, 0o600)))
 	pests[1].run("expel", "m0")
 	pests[1].start()
 	pests[2].lists(`\w+ +expel m0.*2 of 3|\w+ +expel m0.*1 of 3.*m6`)
@@ -281,7 +282,7 @@ func TestALaptopMendsItsRoster(t *testing.T) {
 	laptop.sees("3 GB", "members")
 	want := laptop.run("members")
 	laptop.kill()
-	path := filepath.Join(laptop.dir, logfile.Name)
+	path := kept.In(laptop.dir).Path(logfile.Name)
 	data, err := os.ReadFile(path)
 	coop.Must(t, err)
 	for i := range 5 {
@@ -347,7 +348,7 @@ func TestARevocationChangesTheKeysAndThePhraseRecoversEveryEra(t *testing.T) {
 			m.holds("own", key, content)
 			m.holds("shared", key, content)
 		}
-		if held, _ := os.ReadFile(filepath.Join(m.dir, "era.key")); !bytes.HasPrefix(held, []byte("keyroute-era-1:2:")) {
+		if held, _ := os.ReadFile(kept.In(m.dir).Path("era.key")); !bytes.HasPrefix(held, []byte("keyroute-era-1:2:")) {
 			t.Errorf("%s holds %.18s", m.name, held)
 		}
 	}

@@ -14,6 +14,9 @@ the plan from which the work began, which is not in the repository. Start with [
 - [The baseline](baseline.md)
 - [Levels: neighbouring releases work together](levels.md)
 - [One clock](one-clock.md)
+- [A restored home folder must not replace the node](restored-home-folder.md)
+- [Settings that run in somebody else's shell](printed-settings.md)
+- [A date that two versions share, and a Complete that is repeated](dates-and-repeats.md)
 - [A flaky test that was right: the keeper's offer was dropped](bug-wish-dropped.md)
 - [The full size, step by step](peak-full-size.md)
 - [The data path at evening peak, one bottleneck at a time](peak-block.md)

@@ -21,7 +21,7 @@ type codeArg struct {
 // text is the arguments joined, as a shell splits a wrapped code into several.
 func (c codeArg) text(ctx context.Context, what string) (string, error) {
 	if len(c.Code) == 0 {
-		return ask(ctx, "Paste "+what+", then press Enter on an empty line:", pasteIsOver)
+		return askForCodes(ctx, what)
 	}
 	// A mistyped file among several would otherwise pass for text around the codes, and leave somebody out.
 	files := isFile(c.Code[0]) || isFile(c.Code[len(c.Code)-1])

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 
+	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/membership"
 	"keyroute.example/keyroute/internal/node"
 )
@@ -30,12 +31,23 @@ type setupFlags struct {
 // ownFlags adds what only a member's own device has.
 type ownFlags struct {
 	setupFlags
-	S3 string `name:"s3" help:"The address of the S3 endpoint. The default is 127.0.0.1:7476." placeholder:"ADDRESS"`
+	S3  string `name:"s3" help:"The address of the S3 endpoint. The default is 127.0.0.1:7476." placeholder:"ADDRESS"`
+	TLS *bool  `name:"s3-tls" negatable:"" help:"Serve S3 over TLS. That is the default if several people have accounts on this machine."`
 }
 
-func (f setupFlags) setup(s3 string) membership.Setup {
+func (f ownFlags) setup() membership.Setup {
+	s := f.setupFlags.setup()
+	s.S3 = f.S3
+	s.TLS = config.IsSharedMachine()
+	if f.TLS != nil {
+		s.TLS = *f.TLS
+	}
+	return s
+}
+
+func (f setupFlags) setup() membership.Setup {
 	hostname, _ := os.Hostname()
-	return membership.Setup{Dir: f.Dir, Device: cmp.Or(f.Device, hostname, "device"), Listen: f.Listen, S3: s3, Out: os.Stdout, Private: os.Stderr}
+	return membership.Setup{Dir: f.Dir, Device: cmp.Or(f.Device, hostname, "device"), Listen: f.Listen, Out: os.Stdout, Private: os.Stderr}
 }
 
 type foundCmd struct {
@@ -48,7 +60,7 @@ type foundStartCmd struct {
 	Name string `arg:"" help:"What the other members know you as."`
 }
 
-func (c *foundStartCmd) Run() error { return c.setup(c.S3).Found(c.Name) }
+func (c *foundStartCmd) Run() error { return c.setup().Found(c.Name) }
 
 type foundFinishCmd struct {
 	codeArg
@@ -75,7 +87,7 @@ func (c *joinCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.setup(c.S3).Join(text, c.Name)
+	return c.setup().Join(text, c.Name)
 }
 
 type donateCmd struct {
@@ -91,7 +103,7 @@ func (c *donateCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.setup("").Donate(text, membership.Gift{Capacity: int64(c.Disk), UplinkMbit: c.Uplink, Address: c.Address})
+	return c.setup().Donate(text, membership.Gift{Capacity: int64(c.Disk), UplinkMbit: c.Uplink, Address: c.Address})
 }
 
 type recoverCmd struct {
@@ -113,7 +125,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	setup := c.setup(c.S3)
+	setup := c.setup()
 	if err := setup.Recover(ticket, p); err != nil {
 		return err
 	}

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"os"
 	"runtime"
 
 	"keyroute.example/keyroute/internal/membership"
+	"keyroute.example/keyroute/internal/membership/clientenv"
 )
 
 func init() {
@@ -25,8 +27,15 @@ func (*settingsCmd) Help() string {
 	return "To apply them, run `eval \"$(keyroute settings)\"`, or in PowerShell `keyroute settings | Out-String | iex`."
 }
 
-func (c *settingsCmd) Run() error {
-	return c.keys().Settings(c.Key, c.Shell == "powershell" || c.Shell == "auto" && runtime.GOOS == "windows")
+func (c *settingsCmd) Run(ctx context.Context) error {
+	return c.keys().Settings(ctx, c.Key, shellNamed(c.Shell))
+}
+
+func shellNamed(name string) clientenv.Shell {
+	if name == "powershell" || (name == "auto" && runtime.GOOS == "windows") {
+		return clientenv.PowerShell
+	}
+	return clientenv.POSIX
 }
 
 type keyCmd struct {

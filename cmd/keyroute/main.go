@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -63,6 +64,9 @@ func main() {
 	}
 	command, err := parser.Parse(args)
 	if err != nil {
+		if args[0] == "settings" { // the shell is about to run what it prints, and must not go on with other settings
+			fmt.Print(shellNamed("auto").Failure(os.Getenv))
+		}
 		parser.Fatalf("%v\nAdd --help to see how the command is used.", err)
 	}
 	parser.FatalIfErrorf(command.Run())

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/dustin/go-humanize/english"
 	"golang.org/x/term"
 
 	"keyroute.example/keyroute/internal/paste"
@@ -93,19 +94,59 @@ func erase(line []byte, key rune) []byte {
 	return line[:len(line)-size]
 }
 
-// pasteIsOver reports whether nothing more has arrived, and the text ends with two empty lines, or with one just after
-// a whole code. Other empty lines are part of a message.
-func pasteIsOver(text string) bool {
-	text, ended := strings.CutSuffix(text, "\n\n")
-	if !ended || keyboard.Buffered() > 0 {
+// pasting is a paste at a terminal. A terminal may pause anywhere in one, so no line or silence shows that it has ended.
+// Instead each empty line lists the codes so far, and the person says when those are all.
+type pasting struct {
+	shown  string // the latest list
+	answer string
+}
+
+// isOver is called after each line.
+func (p *pasting) isOver(text string) bool {
+	if keyboard.Buffered() > 0 {
 		return false
 	}
-	if strings.HasSuffix(text, "\n") {
-		return true
+	if strings.HasSuffix(text, "\n\n") {
+		if list := listCodes(text); list != p.shown {
+			p.shown = list
+			fmt.Fprint(os.Stderr, list, "\r\nType yes to go on, or no to stop, or paste more:\r\n")
+		}
+		return false
 	}
-	all, _ := paste.Find(text) // a damaged code is reported once the text has ended
-	earlier, _ := paste.Find(text[:strings.LastIndex(text, "\n")+1])
-	return len(all) > len(earlier)
+	for _, answer := range []string{"yes", "no"} {
+		before, answered := strings.CutSuffix(strings.ToLower(text), "\n\n"+answer+"\n")
+		if answered && listCodes(before) == p.shown {
+			p.answer = answer
+			return true
+		}
+	}
+	return false
+}
+
+func listCodes(text string) string {
+	codes, err := paste.Find(text)
+	if err != nil {
+		return "So far " + err.Error() + "."
+	}
+	list := "Read " + english.Plural(len(codes), "code", "") + ":"
+	for _, code := range codes {
+		whole := code.String()
+		list += fmt.Sprintf("\r\n  %s, ending in %s", code.Kind, whole[len(whole)-8:])
+	}
+	return list
+}
+
+// askForCodes returns the text that was pasted, without the answer that ended it.
+func askForCodes(ctx context.Context, what string) (string, error) {
+	var p pasting
+	text, err := ask(ctx, "Paste "+what+", then press Enter on an empty line:", p.isOver)
+	if p.answer == "no" {
+		return "", errNothingDone
+	}
+	if p.answer == "yes" {
+		text = text[:len(text)-len("yes\n")]
+	}
+	return text, err
 }
 
 // confirm takes no answer for no. An empty line at a terminal may be left over from a paste, so it asks again.

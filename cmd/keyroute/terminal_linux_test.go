@@ -6,17 +6,18 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/sys/unix"
 
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/phrase"
 )
 
-// typing makes a new terminal the input, and types into it once a prompt shows. It pauses between pieces.
+// typing makes a new terminal the input, and types into it once a prompt shows. It types each further piece once
+// the command has read the last, and shown something for it.
 func typing(t *testing.T, pieces ...string) {
 	outer, err := os.OpenFile("/dev/ptmx", os.O_RDWR|unix.O_NOCTTY, 0)
 	if err != nil {
@@ -30,6 +31,7 @@ func typing(t *testing.T, pieces ...string) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	input := int(inner.Fd())
 	stdin, stderr := os.Stdin, os.Stderr
 	os.Stdin, os.Stderr = inner, inner
 	keyboard.Reset(inner)
@@ -41,10 +43,21 @@ func typing(t *testing.T, pieces ...string) {
 	})
 	go func() {
 		outer.Read(make([]byte, 1))
-		go io.Copy(io.Discard, outer)
+		var shown atomic.Int64
+		go func() {
+			for piece := make([]byte, 4096); ; shown.Add(1) {
+				if _, err := outer.Read(piece); err != nil {
+					return
+				}
+			}
+		}()
 		for _, keys := range pieces {
+			before := shown.Load()
 			io.WriteString(outer, keys)
-			time.Sleep(500 * time.Millisecond)
+			for unread := 1; t.Context().Err() == nil && (unread > 0 || shown.Load() == before); {
+				time.Sleep(100 * time.Millisecond)
+				unread, _ = unix.IoctlGetInt(input, unix.TIOCINQ)
+			}
 		}
 	}()
 }
@@ -67,7 +80,7 @@ func TestCodesArePastedAtATerminal(t *testing.T) {
 		"cut short":                 {short[:25] + "\r\r\r", 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			typing(t, c.keys)
+			typing(t, c.keys, "yes\r")
 			text, err := codeArg{}.text(t.Context(), "it")
 			if codes, damage := paste.Find(text); err != nil || len(codes) != c.codes {
 				t.Errorf("%d codes in %d bytes: %v, %v", len(codes), len(text), err, damage)
@@ -76,15 +89,18 @@ func TestCodesArePastedAtATerminal(t *testing.T) {
 	}
 }
 
-// A reader that is held up for the whole pause finds both pieces.
 func TestAPasteThatPausesAtAnEmptyLineLosesNoCode(t *testing.T) {
-	if knownbug.Sometimes(t, "split-paste", `1 of 2 codes`) {
-		return
-	}
-	typing(t, paste.Encode(paste.Pledge, 1)+"\r\r", paste.Encode(paste.Pledge, 2)+"\r\r")
+	typing(t, paste.Encode(paste.Pledge, 1)+"\r\r", "\r\r", "Bob says\ryes\r", paste.Encode(paste.Pledge, 2)+"\r\r", "Yes\r")
 	text, err := codeArg{}.text(t.Context(), "it")
 	if codes, damage := paste.Find(text); err != nil || len(codes) != 2 {
 		t.Errorf("%d of 2 codes: %v, %v", len(codes), err, damage)
+	}
+}
+
+func TestNoEndsAPasteWithNothingDone(t *testing.T) {
+	typing(t, paste.Encode(paste.Pledge, 1)+"\r\r", "no\r")
+	if _, err := (codeArg{}).text(t.Context(), "it"); !errors.Is(err, errNothingDone) {
+		t.Error(err)
 	}
 }
 

@@ -43,7 +43,7 @@ type Config struct {
 	S3          string   `json:"s3"`      // loopback address of the S3 endpoint; empty for none
 	// S3TLS serves S3 over HTTPS, so that nobody can listen in, or pose as the node while it is stopped
 	// (journal/security-review.md). Its cost was not measured. It is off because each client must be given the
-	// certificate. Turn it on if others use this device; an address other than loopback needs it.
+	// certificate. Set-up turns it on if others use this device; an address other than loopback needs it.
 	S3TLS  bool   `json:"s3_tls"`
 	Timers Timers `json:"timers"`
 }

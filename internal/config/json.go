@@ -113,17 +113,14 @@ func describe(t reflect.Type) string {
 	}
 }
 
-func writeJSON(dir, name string, v any) error {
-	data, err := json.MarshalIndent(v, "", "  ")
-	if err != nil {
-		return err
-	}
-	return writePrivate(dir, name, append(data, '\n'))
+func encodeJSON(v any) []byte {
+	data, _ := json.MarshalIndent(v, "", "  ") // Validate has refused the numbers that JSON lacks
+	return append(data, '\n')
 }
 
-func writePrivate(dir, name string, data []byte) error {
+func writeJSON(dir, name string, v any) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return safefile.Write(filepath.Join(dir, name), data, 0o600)
+	return safefile.Write(filepath.Join(dir, name), encodeJSON(v), 0o600)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"net"
 	"net/netip"
 	"os"
@@ -71,6 +72,12 @@ func load(dir string, edit func(*Config)) (Config, error) {
 	return c, nil
 }
 
+// IsThere reports whether dir holds settings, be they valid or not.
+func IsThere(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, File))
+	return err == nil
+}
+
 // IsOurs reports whether dir holds settings as Save writes them. Load also takes much that is another program's, such as {}.
 func IsOurs(dir string) bool {
 	var c Config
@@ -122,7 +129,7 @@ func (c Config) Validate() error {
 	check(c.Degree >= 0 && c.Degree <= mesh.MaxDegree, "degree", c.Degree, fmt.Sprint("from 0 to ", mesh.MaxDegree))
 	check(c.UplinkMbit == 0 || c.UplinkMbit*1e6 >= mesh.LeastUplink && c.UplinkMbit <= maxUplinkMbit, "uplink_mbit", c.UplinkMbit,
 		fmt.Sprintf("from %g to %d, or 0 for no limit", mesh.LeastUplink/1e6, maxUplinkMbit))
-	check(c.Spare >= 0, "spare", c.Spare, "zero or more")
+	check(c.Spare >= 0 && !math.IsInf(c.Spare, 1), "spare", c.Spare, "zero or more")
 	check(c.Timers.Generation <= Duration(365*24*time.Hour), "generation", time.Duration(c.Timers.Generation), "a year at most")
 	check(c.Timers.Settle >= 0, "settle", time.Duration(c.Timers.Settle), "zero or more")
 	check(c.CacheMB >= 0 && c.CacheMB <= maxCacheMB, "cache_mb", c.CacheMB, fmt.Sprint("from 0 to ", maxCacheMB))

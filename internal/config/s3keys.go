@@ -1,22 +1,29 @@
 package config
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"sync"
+
+	"keyroute.example/keyroute/internal/kept"
 )
 
 // S3KeysFile holds the credentials that a gateway accepts.
 const S3KeysFile = "s3-keys.json"
 
 type s3KeyList struct {
-	Format int     `json:"format"`
-	Keys   []S3Key `json:"keys"`
+	Format int `json:"format"`
+	// Edition changes whenever a command saves the file, and stays when a person edits it. So a file with another
+	// edition than the node's kept copy has come from a backup.
+	Edition string  `json:"edition,omitempty"`
+	Keys    []S3Key `json:"keys"`
 }
 
 // NewS3Key makes random credentials that open every bucket.
@@ -26,30 +33,90 @@ func NewS3Key(label string) S3Key {
 
 // S3Keys reads the credentials that this device's gateway accepts. With no file there are none.
 func S3Keys(dir string) ([]S3Key, error) {
-	path := filepath.Join(dir, S3KeysFile)
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
-		return nil, err
+	files, err := readS3KeyFiles(dir)
+	if files.restored() {
+		return files.kept.Keys, err
 	}
-	var list s3KeyList
+	return files.shown.Keys, err
+}
+
+// s3KeyFiles are the list that people may edit, and the node's own copy. One that is missing is empty.
+type s3KeyFiles struct{ shown, kept s3KeyList }
+
+func (f s3KeyFiles) restored() bool { return f.kept.Edition != "" && f.shown.Edition != f.kept.Edition }
+
+func readS3KeyFiles(dir string) (files s3KeyFiles, err error) {
+	if files.shown, err = readS3KeyList(filepath.Join(dir, S3KeysFile)); err != nil {
+		return s3KeyFiles{}, err
+	}
+	// This comes second, as it is written first: a copy that is older than the list would pass for the truth.
+	if own := kept.In(dir); own.Begun() {
+		data, err := own.Read(S3KeysFile)
+		if files.kept, err = decodeS3KeyList(own.Path(S3KeysFile), data, err); err != nil {
+			return s3KeyFiles{}, err
+		}
+	}
+	return files, nil
+}
+
+func readS3KeyList(path string) (s3KeyList, error) {
+	data, err := os.ReadFile(path)
+	return decodeS3KeyList(path, data, err)
+}
+
+func decodeS3KeyList(path string, data []byte, reading error) (list s3KeyList, err error) {
+	if reading != nil && !errors.Is(reading, fs.ErrNotExist) {
+		return list, reading
+	}
+	if len(bytes.Trim(data, "\x00")) == 0 { // a restore makes room for a file before it writes it
+		return list, nil
+	}
 	if err = DecodeJSON(data, &list); err == nil {
 		err = list.validate()
 	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return s3KeyList{}, fmt.Errorf("%s: %w", path, err)
 	}
-	return list.Keys, nil
+	return list, nil
 }
 
 // SaveS3Keys replaces the credentials.
 func SaveS3Keys(dir string, keys []S3Key) error {
-	list := s3KeyList{format, keys}
+	list := s3KeyList{Format: format, Keys: keys}
 	if err := list.validate(); err != nil {
 		return err
 	}
+	if own := kept.In(dir); own.Begun() {
+		list.Edition = rand.Text()[:16]
+		if err := own.Write(S3KeysFile, encodeJSON(list)); err != nil {
+			return err
+		}
+	}
 	return writeJSON(dir, S3KeysFile, list)
+}
+
+// KeepS3Keys makes the list that people see agree with the node's own copy: it takes an edit over, and undoes a restore.
+func KeepS3Keys(dir string) error {
+	files, err := readS3KeyFiles(dir)
+	own := kept.In(dir)
+	if err != nil || !own.Begun() { // the gateway reports a list that it cannot read
+		return nil
+	}
+	if reflect.DeepEqual(files.shown, files.kept) { // as on a laptop, which has neither
+		return nil
+	}
+	return Edit(dir, func() error {
+		files, err := readS3KeyFiles(dir)
+		switch {
+		case err != nil:
+			return err
+		case files.restored():
+			return writeJSON(dir, S3KeysFile, files.kept)
+		case files.kept.Edition == "":
+			return SaveS3Keys(dir, files.shown.Keys)
+		}
+		return own.Write(S3KeysFile, encodeJSON(files.shown))
+	})
 }
 
 func (l s3KeyList) validate() error {
@@ -84,11 +151,11 @@ func S3KeyLookup(dir string, report func(error)) func(id string) (S3Key, error) 
 	return func(id string) (S3Key, error) {
 		info, err := os.Stat(path)
 		if errors.Is(err, fs.ErrNotExist) {
-			return S3Key{}, ErrNoKey
+			info, err = nil, nil // the node's own copy may be there
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if err == nil && (read == nil || !os.SameFile(read, info) || !read.ModTime().Equal(info.ModTime()) || read.Size() != info.Size()) {
+		if err == nil && (info == nil || read == nil || !os.SameFile(read, info) || !read.ModTime().Equal(info.ModTime()) || read.Size() != info.Size()) {
 			read = info
 			keys, err = S3Keys(dir)
 		}

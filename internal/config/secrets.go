@@ -7,13 +7,14 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"path/filepath"
 
+	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
-	deviceFile = "device.key"
+	// DeviceFile holds the key that names the node.
+	DeviceFile = "device.key"
 	// MemberFile holds the member's key, on their own devices.
 	MemberFile   = "member.key"
 	secretPrefix = "keyroute-secret-1:"
@@ -21,7 +22,7 @@ const (
 
 // DeviceSecret reads the key that names this node. The error wraps fs.ErrNotExist if there is none.
 func DeviceSecret(dir string) (identity.Secret, error) {
-	return readSecret(dir, deviceFile, "has no device key: "+setUpAdvice)
+	return readSecret(dir, DeviceFile, "has no device key: "+setUpAdvice)
 }
 
 // MemberSecret reads the key of the member who owns this device. The error wraps fs.ErrNotExist
@@ -31,13 +32,13 @@ func MemberSecret(dir string) (identity.Secret, error) {
 }
 
 // SaveDeviceSecret stores the device's key. It refuses to replace a different one.
-func SaveDeviceSecret(dir string, s identity.Secret) error { return writeSecret(dir, deviceFile, s) }
+func SaveDeviceSecret(dir string, s identity.Secret) error { return writeSecret(dir, DeviceFile, s) }
 
 // SaveMemberSecret stores the member's key. It refuses to replace a different one.
 func SaveMemberSecret(dir string, s identity.Secret) error { return writeSecret(dir, MemberFile, s) }
 
 func readSecret(dir, name, advice string) (identity.Secret, error) {
-	path := filepath.Join(dir, name)
+	path := kept.In(dir).Path(name)
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return identity.Secret{}, missing(dir + " " + advice)
@@ -60,9 +61,12 @@ func writeSecret(dir, name string, s identity.Secret) error {
 	case err == nil && old.Key() == s.Key():
 		return nil
 	case err == nil:
-		return fmt.Errorf("%s already holds another key, and is left alone: choose another directory with --dir", filepath.Join(dir, name))
+		return fmt.Errorf("%s already holds another key, and is left alone: choose another directory with --dir", dir)
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	}
-	return writePrivate(dir, name, fmt.Appendf(nil, "%s%x%s\n", secretPrefix, s.Seed(), s.Key()))
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return kept.In(dir).Write(name, fmt.Appendf(nil, "%s%x%s\n", secretPrefix, s.Seed(), s.Key()))
 }

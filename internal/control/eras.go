@@ -25,6 +25,13 @@ func init() {
 		}
 		return u, nil
 	})
+	handleJSON("GET /v1/bucket/shared-with-all", func(n *node.Node, r *http.Request) ([]object.Bucket, error) {
+		g, err := objects(n)
+		if err != nil {
+			return nil, err
+		}
+		return g.SharedWithAll(r.Context()), nil
+	})
 	handlePost("/v1/bucket/confirm", withObjects(func(ctx context.Context, _ *node.Node, g *object.Gateway, s object.Sharing) (bool, error) {
 		return true, g.Confirm(ctx, s)
 	}))

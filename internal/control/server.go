@@ -13,11 +13,14 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/node"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 const (
@@ -100,6 +103,11 @@ func Serve(ctx context.Context, n *node.Node) error {
 	}
 	announce(n, address)
 	defer announce(n, Address{})
+	announcing, stop := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	watching.Go(func() { keepAnnounced(announcing, n, address) })
+	defer watching.Wait()
+	defer stop()
 	server := &http.Server{Handler: loopbackOnly(http.MaxBytesHandler(mux, maxRequest)), ReadHeaderTimeout: headerTimeout}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
@@ -108,18 +116,35 @@ func Serve(ctx context.Context, n *node.Node) error {
 	return nil
 }
 
+// keepAnnounced puts the address back whenever a restored backup has replaced it with that of an earlier run.
+func keepAnnounced(ctx context.Context, n *node.Node, address Address) {
+	for wake.After(ctx, node.FileCheckEvery) {
+		found, err := Dial(n.Dir)
+		if err == nil && found.Address == address {
+			continue
+		}
+		if config.IsThere(n.Dir) {
+			_ = writeAddress(n.Dir, address) // the start has reported a disk that takes no writes
+		}
+	}
+}
+
 // announce overwrites the address file in place, which needs no free space. A host whose disk is full
 // must still serve what it holds, so a failure is only logged.
 func announce(n *node.Node, address Address) {
-	text, _ := json.Marshal(address) // strings always encode
-	f, err := os.OpenFile(filepath.Join(n.Dir, AddressFile), os.O_WRONLY|os.O_CREATE, 0o600)
-	if err == nil {
-		_, err = fmt.Fprintf(f, "%-*s\n", addressSize, text)
-		err = errors.Join(err, f.Close())
-	}
-	if err != nil {
+	if err := writeAddress(n.Dir, address); err != nil {
 		n.Log.Error("commands will not find this node", "error", err)
 	}
+}
+
+func writeAddress(dir string, address Address) error {
+	text, _ := json.Marshal(address) // strings always encode
+	f, err := os.OpenFile(filepath.Join(dir, AddressFile), os.O_WRONLY|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(f, "%-*s\n", addressSize, text)
+	return errors.Join(err, f.Close())
 }
 
 // loopbackOnly refuses requests for any other host name, which is how a web site that has pointed its

@@ -4,16 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"path/filepath"
 	"sync"
 	"sync/atomic"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
-	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -29,12 +27,12 @@ var ErrLacking = errors.New("this device lacks your newest key: run `keyroute de
 
 func save(dir string, l link) error {
 	key := l.secret().Key()
-	return safefile.Write(filepath.Join(dir, FileName), fmt.Appendf(nil, fileForm, l.number, l.seed, key[:]), 0o600)
+	return kept.In(dir).Write(FileName, fmt.Appendf(nil, fileForm, l.number, l.seed, key[:]))
 }
 
 // load gives era 0 for a file that is missing or damaged. The roster or the phrase then replaces it.
 func load(dir string) (link, error) {
-	data, err := os.ReadFile(filepath.Join(dir, FileName))
+	data, err := kept.In(dir).Read(FileName)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return link{}, err
 	}

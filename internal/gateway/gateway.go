@@ -60,10 +60,9 @@ type Gateway struct {
 
 // Open starts listening. Requests wait until Run.
 func Open(cfg Config) (*Gateway, error) {
-	g := &Gateway{URL: "http://"}
+	g := &Gateway{}
 	var secure *tls.Config
 	if cfg.Settings.S3TLS {
-		g.URL = "https://"
 		var err error
 		if secure, err = s3.TLSConfig(cfg.Dir); err != nil {
 			return nil, err
@@ -73,7 +72,7 @@ func Open(cfg Config) (*Gateway, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w; choose another \"s3\" address in config.json", err)
 	}
-	g.URL += endpointOf(listener.Addr())
+	g.URL = Endpoint(listener.Addr().(*net.TCPAddr), secure != nil)
 	g.listeners = append(listenAtTwin(listener, cfg.Log), listener)
 	g.Blocks = newBlocks(cfg)
 	g.Objects = object.New(object.Config{
@@ -110,12 +109,16 @@ func listenAtTwin(first net.Listener, log *slog.Logger) []net.Listener {
 	return nil
 }
 
-// endpointOf is where this device's own clients reach a listener.
-func endpointOf(listening net.Addr) string {
-	if tcp, ok := listening.(*net.TCPAddr); ok && tcp.IP.IsUnspecified() {
-		return fmt.Sprint("127.0.0.1:", tcp.Port)
+// Endpoint is the URL at which this device's own clients reach a gateway that listens on an address.
+func Endpoint(listening *net.TCPAddr, secure bool) string {
+	scheme := "http://"
+	if secure {
+		scheme = "https://"
 	}
-	return listening.String()
+	if listening.IP == nil || listening.IP.IsUnspecified() {
+		return fmt.Sprint(scheme, "127.0.0.1:", listening.Port)
+	}
+	return scheme + listening.String()
 }
 
 // Run serves until ctx ends.

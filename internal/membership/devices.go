@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/era"
+	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster"
@@ -147,7 +148,26 @@ func (d *Desk) Revoke(ctx context.Context, which string, ask AskPhrase) error {
 		"what was there before.")
 	d.sayWhichVotesEnded(me, voted)
 	d.confirmSharing(ctx)
+	d.sayWhichCodesItHas(ctx)
 	return nil
+}
+
+// sayWhichCodesItHas names the buckets of others that a revoked device can still open, which only their owners can end.
+func (d *Desk) sayWhichCodesItHas(ctx context.Context) {
+	node, err := control.Dial(d.dir)
+	if err != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, confirmWait)
+	defer cancel()
+	var buckets []object.Bucket
+	_ = node.Get(ctx, "/v1/bucket/shared-with-all", &buckets) // confirmSharing has reported a node that fails
+	for _, b := range buckets {
+		if b.Shared {
+			say(d.out, "\nThe revoked device has the code of %s, which is shared with everyone. Ask its owner for a new code: "+
+				"they run `keyroute bucket unshare` and then `share`, each with --all.", b.Name)
+		}
+	}
 }
 
 // sayWhichVotesEnded lists the motions among voted on which this member's vote no longer counts.

@@ -2,18 +2,18 @@ package membership
 
 import (
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 
 	"keyroute.example/keyroute/internal/era"
+	"keyroute.example/keyroute/internal/kept"
 )
 
 // The directory is as `keyroute recover` leaves it when it reaches nobody.
 func TestARecoveredDeviceThatReachedNobodyHoldsNoLaterEra(t *testing.T) {
 	s := newSetup(t)
 	must(t, setUpCommands()["recover"](s))
-	held, err := os.ReadFile(filepath.Join(s.Dir, era.FileName))
+	held, err := os.ReadFile(kept.In(s.Dir).Path(era.FileName))
 	if os.IsNotExist(err) {
 		return
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -17,7 +16,6 @@ import (
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
-	"keyroute.example/keyroute/internal/s3"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -177,18 +175,4 @@ func Connect(ctx context.Context, dir string, out io.Writer, text string) error 
 	}
 	return errors.New("nobody answered. Swap fresh tickets and both run `keyroute connect` again. If that fails too, " +
 		"one of you must forward a UDP port to the node, or use a third member's ticket")
-}
-
-// s3Endpoint is where the running gateway listens, and the certificate that clients must trust, if any.
-func s3Endpoint(dir string) (url, certificate string, err error) {
-	node, err := control.Dial(dir)
-	switch {
-	case err != nil:
-		return "", "", err
-	case node.S3Endpoint == "":
-		return "", "", errors.New(`this node serves no S3: set "s3" to "` + ownS3 + `" in its config.json, and start it again`)
-	case strings.HasPrefix(node.S3Endpoint, "https:"):
-		certificate = filepath.Join(dir, s3.CertificateFile)
-	}
-	return node.S3Endpoint, certificate, nil
 }

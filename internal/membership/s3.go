@@ -6,12 +6,10 @@ import (
 	"io"
 	"regexp"
 	"slices"
-	"strings"
 	"text/tabwriter"
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/roster/statement"
-	"keyroute.example/keyroute/internal/s3"
 	"keyroute.example/keyroute/internal/shell"
 )
 
@@ -122,57 +120,6 @@ func reach(key config.S3Key) string {
 		buckets = "the bucket " + key.Bucket
 	}
 	return verb + " " + buckets
-}
-
-// Settings prints environment variables with which the aws cli, rclone and restic reach this
-// device's gateway. An empty name means the first key.
-func (k Keys) Settings(name string, powerShell bool) error {
-	keys, err := k.load()
-	if err != nil {
-		return err
-	}
-	i := 0
-	if name != "" || len(keys) == 0 {
-		if i, err = findKey(keys, cmp.Or(name, defaultKey)); err != nil {
-			return err
-		}
-	}
-	endpoint, certificate, err := s3Endpoint(k.Dir)
-	if err != nil {
-		return err
-	}
-	set := func(variable, value string) {
-		switch {
-		case value == "":
-		case powerShell:
-			say(k.Out, "$env:%s = '%s'", variable, strings.ReplaceAll(value, "'", "''"))
-		default:
-			say(k.Out, "export %s=%s", variable, shell.Quote(value))
-		}
-	}
-	key := keys[i]
-	say(k.Out, "# aws s3 ls")
-	set("AWS_ENDPOINT_URL", endpoint)
-	set("AWS_ACCESS_KEY_ID", key.ID)
-	set("AWS_SECRET_ACCESS_KEY", key.Secret)
-	set("AWS_REGION", s3.Region)
-	set("AWS_DEFAULT_REGION", s3.Region) // boto3 reads only this one
-	set("AWS_CA_BUNDLE", certificate)
-	say(k.Out, "# rclone lsd keyroute:")
-	set("RCLONE_CONFIG_KEYROUTE_TYPE", "s3")
-	set("RCLONE_CONFIG_KEYROUTE_PROVIDER", "Other")
-	set("RCLONE_CONFIG_KEYROUTE_ENDPOINT", endpoint)
-	set("RCLONE_CONFIG_KEYROUTE_ACCESS_KEY_ID", key.ID)
-	set("RCLONE_CONFIG_KEYROUTE_SECRET_ACCESS_KEY", key.Secret)
-	set("RCLONE_CA_CERT", certificate)
-	// With its usual ten tries, rclone spends minutes on each file whose laptops sleep while readable ones wait.
-	// It still goes over the files that failed twice more at the end.
-	set("RCLONE_LOW_LEVEL_RETRIES", "2")
-	set("RCLONE_TRANSFERS", "8")
-	say(k.Out, "# restic init")
-	set("RESTIC_REPOSITORY", "s3:"+endpoint+"/"+cmp.Or(key.Bucket, "restic"))
-	set("RESTIC_CACERT", certificate)
-	return nil
 }
 
 var bucketName = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)

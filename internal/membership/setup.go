@@ -12,11 +12,13 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
+	"keyroute.example/keyroute/internal/s3"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -35,6 +37,7 @@ type Setup struct {
 	Device string // this device's name
 	Listen string // empty for the default
 	S3     string // empty for the default
+	TLS    bool   // for S3
 	Out    io.Writer
 	// Private is where a new phrase is shown. It is not Out, which people save in a file and send to others.
 	Private io.Writer
@@ -56,6 +59,7 @@ func (s Setup) begin(p *phrase.Phrase, inv Invitation) (contents, error) {
 	l.config.Name, l.config.Peers = s.Device, inv.peers()
 	if p != nil {
 		l.config.Listen, l.config.S3 = ownListen, cmp.Or(s.S3, ownS3)
+		l.config.S3TLS = s.TLS
 	}
 	l.config.Listen = cmp.Or(s.Listen, l.config.Listen)
 	if err := s.checkFree(); err != nil {
@@ -103,7 +107,14 @@ func (s Setup) writeFiles(l contents) error {
 			return err
 		}
 	}
-	return config.SaveDeviceSecret(s.Dir, l.device)
+	if err := config.SaveDeviceSecret(s.Dir, l.device); err != nil {
+		return err
+	}
+	if err := node.KeepFiles(s.Dir); err != nil || !l.config.S3TLS {
+		return err
+	}
+	_, err := s3.TLSConfig(s.Dir) // so that clients can be given the certificate before the node has run
+	return err
 }
 
 func (s Setup) writeOwn(l contents) error {

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/rostertest"
@@ -42,7 +43,8 @@ func TestAnInterruptedSetUpCanBeRunAgain(t *testing.T) {
 		for second, again := range setUpCommands() {
 			s := newSetup(t)
 			must(t, interrupted(s))
-			must(t, os.Remove(filepath.Join(s.Dir, "device.key"))) // which is written last
+			must(t, os.Remove(filepath.Join(s.Dir, "device.key"))) // which is written last but for this:
+			must(t, os.RemoveAll(filepath.Join(s.Dir, kept.Name)))
 			old, _ := os.ReadFile(filepath.Join(s.Dir, "member.key"))
 			if err := again(s); err != nil {
 				t.Errorf("%s after %s: %v", second, first, err)
@@ -52,7 +54,7 @@ func TestAnInterruptedSetUpCanBeRunAgain(t *testing.T) {
 				t.Errorf("%s after %s: a member's key: %v", second, first, err)
 			}
 			aside, _ := filepath.Glob(filepath.Join(s.Dir, "unfinished-*", "member.key"))
-			if kept, _ := os.ReadFile(append(aside, "")[0]); string(kept) != string(old) {
+			if moved, _ := os.ReadFile(append(aside, "")[0]); string(moved) != string(old) {
 				t.Errorf("%s after %s: the earlier key is gone", second, first)
 			}
 		}

@@ -14,6 +14,7 @@ import (
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/era"
+	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/logfile"
@@ -68,7 +69,7 @@ func (n *Node) standInFor(dir string) (err error) {
 	if err != nil {
 		return err
 	}
-	file, err := os.ReadFile(filepath.Join(dir, logfile.Name))
+	file, err := kept.In(dir).Read(logfile.Name)
 	if err == nil {
 		err = os.WriteFile(filepath.Join(n.Dir, logfile.Name), file, 0o600)
 	}

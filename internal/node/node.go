@@ -19,6 +19,7 @@ import (
 	"keyroute.example/keyroute/internal/gateway"
 	"keyroute.example/keyroute/internal/host"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/gossip"
@@ -46,7 +47,8 @@ type Node struct {
 
 	member  *identity.Secret // nil unless the device serves S3
 	eras    *era.Keyring     // likewise
-	mended  bool             // the roster was damaged at the start
+	files   *kept.Memory
+	mended  bool // the roster was damaged at the start
 	stopped context.Context
 	stop    context.CancelFunc
 	host    atomic.Pointer[host.Host]
@@ -97,7 +99,7 @@ func (n *Node) Stop() { n.stop() }
 // Run serves, along with any further services, until ctx ends, Stop is called or a part fails.
 func (n *Node) Run(ctx context.Context, services ...func(context.Context, *Node) error) error {
 	defer context.AfterFunc(ctx, n.stop)()
-	parts := []func(context.Context) error{n.gossip.Run, n.runClerk, n.keepEras, n.renewShared, n.Presence.Run, n.runHost}
+	parts := []func(context.Context) error{n.gossip.Run, n.runClerk, n.keepEras, n.renewShared, n.Presence.Run, n.runHost, n.mendFiles}
 	if n.Gateway != nil {
 		parts = append(parts, n.Gateway.Run, n.keepMarks)
 	}
@@ -140,6 +142,7 @@ func (n *Node) load() (err error) {
 	if n.Secret, err = config.DeviceSecret(n.Dir); err != nil {
 		return err
 	}
+	n.keepFiles()
 	if n.Config.S3 != "" {
 		member, err := config.MemberSecret(n.Dir)
 		if err != nil {

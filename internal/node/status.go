@@ -19,6 +19,7 @@ func (n *Node) openStatus() error {
 	}
 	if n.Gateway != nil {
 		cfg.Objects, cfg.S3Endpoint, cfg.Unconfirmed = n.Gateway.Objects, n.Gateway.URL, n.Gateway.Objects.Unconfirmed
+		cfg.SharedWithAll = n.Gateway.Objects.SharedWithAll
 		cfg.Lacks = n.Index.Lacks
 	}
 	n.Status = status.New(cfg)

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"time"
@@ -77,29 +78,19 @@ func (s *slot) commit(ctx context.Context, c format.Content, generation uint64) 
 	return c.Summary, s.put(ctx, s.Stamp, c, generation)
 }
 
-// sameStart is by how many seconds uploads that began together may have had their dates moved on.
-const sameStart = 2
-
 // commitUpload is commit for an object that has been on its way since began, and dates it then. A file that changed
 // meanwhile is so newer than its backup, and a sync sends it again.
 func (s *slot) commitUpload(ctx context.Context, c format.Content, generation uint64, began time.Time) (format.Summary, error) {
 	c = s.dated(ctx, c)
-	now, date := c.Summary.Modified, began.Add(-clientLag(ctx)).UnixMilli()
-	// A condition could not tell it from a version of the same second, which may have been moved on so too.
-	if replaced := s.latestStamp(false) / 1000; replaced >= date/1000 && replaced-date/1000 <= sameStart {
-		date = (replaced + 1) * 1000
-	}
-	c.Summary.Modified = min(date, now)
+	c.Summary.Modified = min(c.Summary.Modified, began.Add(-clientLag(ctx)).UnixMilli())
 	return c.Summary, s.put(ctx, s.Stamp, c, generation)
 }
 
 // dated dates an object by its client's clock, if that is slow. Uploads and parts expire by the gateway's.
 func (s *slot) dated(ctx context.Context, c format.Content) format.Content {
-	c.Summary.Name, c.Summary.Modified, c.Summary.Earlier = s.name, s.bucket.g.Now().UnixMilli(), 0
+	c.Summary.Name = s.name
+	c.Summary.Modified = s.bucket.g.Now().UnixMilli()
 	if strings.HasPrefix(s.name, format.KindObject) {
-		if len(s.Held) > 0 && !c.Deleted { // clients could fetch the old version until now
-			c.Summary.Earlier = c.Summary.Modified - 1000
-		}
 		c.Summary.Modified -= clientLag(ctx).Milliseconds()
 	}
 	return c
@@ -108,9 +99,7 @@ func (s *slot) dated(ctx context.Context, c format.Content) format.Content {
 // put stores c under any version that no other record has.
 func (s *slot) put(ctx context.Context, stamp index.Stamp, c format.Content, generation uint64) error {
 	b := s.bucket
-	if c.Summary.Earlier = max(c.Summary.Earlier, s.latestStamp(true)); !c.Deleted && c.Summary.Earlier/1000 <= c.Summary.Modified/1000 {
-		c.Summary.Earlier = 0
-	}
+	s.noteEarlier(&c)
 	record, err := format.Seal(s.policy.keys, s.policy.keyID(), stamp, c)
 	if err != nil {
 		return explain(err)
@@ -127,20 +116,36 @@ func (s *slot) put(ctx context.Context, stamp index.Stamp, c format.Content, gen
 	return nil
 }
 
-// latestStamp is the latest time that a client can have been shown for the object so far. With ownTimes,
-// it also covers the times at which one can have fetched a version that an upload was replacing.
-func (s *slot) latestStamp(ownTimes bool) (latest int64) {
+// noteEarlier records what a client can know of the versions that c replaces. A date has whole seconds, and is that of
+// an upload's start on its writer's clock. So a condition needs more than c's own date to tell it from them.
+func (s *slot) noteEarlier(c *format.Content) {
+	if !strings.HasPrefix(s.name, format.KindObject) {
+		return
+	}
+	var fetched, dated int64
 	for _, entry := range s.Held {
-		if held, err := format.OpenSummary(s.policy.keys, entry); err == nil && strings.HasPrefix(held.Name, format.KindObject) {
-			if ownTimes || entry.Deleted {
-				latest = max(latest, held.Earlier)
-			}
-			if !entry.Deleted {
-				latest = max(latest, held.Modified)
-			}
+		if !entry.Deleted {
+			fetched = max(fetched, s.bucket.g.Now().UnixMilli())
+		}
+		held, err := format.OpenSummary(s.policy.keys, entry)
+		if err != nil {
+			continue
+		}
+		fetched = max(fetched, held.Earlier)
+		if entry.Deleted { // the tombstones of release 0.4 have the date in Earlier
+			dated = max(dated, cmp.Or(held.EarlierDate, held.Earlier))
+		} else {
+			dated = max(dated, held.EarlierDate, held.Modified)
 		}
 	}
-	return latest
+	matters := func(millis int64) int64 {
+		if c.Deleted || millis/1000 >= c.Summary.Modified/1000 {
+			return millis
+		}
+		return 0
+	}
+	c.Summary.Earlier = matters(max(fetched, dated))
+	c.Summary.EarlierDate = matters(dated)
 }
 
 // store writes a record that names no blocks.

@@ -32,6 +32,7 @@ func (f *found) object(key string) Object {
 	if f.Summary.Earlier != 0 {
 		o.Earlier = time.UnixMilli(f.Summary.Earlier).UTC()
 	}
+	o.SharesDate = f.Summary.EarlierDate != 0
 	if f.Summary.Parts > 0 {
 		for _, s := range f.Detail.Segments {
 			o.PartSizes = append(o.PartSizes, s.Size)

@@ -60,8 +60,11 @@ type Object struct {
 	Summary
 	Attributes Attributes
 	PartSizes  []int64 // nil unless it was a multipart upload
-	// Earlier is the latest date at which a client can have seen a version before this one. It is zero unless that is after Modified.
+	// Earlier is the latest time at which a client can have fetched a version before this one. It is zero if that was
+	// in an earlier second than Modified.
 	Earlier time.Time
+	// SharesDate is set if an earlier version may have had the same Modified, to the second.
+	SharesDate bool
 	// Settled is for the caller to set, on the source that it reads after Copy has failed with ErrChanged.
 	Settled bool
 	// Kept is for the caller to set, if a Copy's attributes are made from this version's.

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -72,10 +73,12 @@ func (c Code) Decode(v any) error {
 }
 
 // Encode writes v as a code.
-func Encode(kind Kind, v any) string {
-	body := codec.Marshal(v)
-	text := alphabet.EncodeToString(append(body, checksum(kind, body)...))
-	return fmt.Sprintf("keyroute-%s-%s-%0*x%s", kind, version, countDigits, len(text), text)
+func Encode(kind Kind, v any) string { return Code{kind, codec.Marshal(v)}.String() }
+
+// String is the code as people send it.
+func (c Code) String() string {
+	text := alphabet.EncodeToString(slices.Concat(c.body, checksum(c.Kind, c.body)))
+	return fmt.Sprintf("keyroute-%s-%s-%0*x%s", c.Kind, version, countDigits, len(text), text)
 }
 
 func checksum(kind Kind, body []byte) []byte {

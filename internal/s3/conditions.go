@@ -27,30 +27,55 @@ func (r *request) answerConditions(o object.Object) (answered bool, err error) {
 // evaluate applies the conditional headers with a prefix, in the order of RFC 9110, and returns the status
 // that they call for.
 func evaluate(header http.Header, prefix string, o object.Object) int {
-	changedSince := func(name string) (changed, asked bool) {
-		value := header.Get(prefix + name)
-		if value == "" {
-			return false, false
-		}
-		since, err := parseDate(value)
-		// A client can hold a later date than this version's, if its upload took long, or an earlier version came through a faster clock.
-		return since.Unix() != o.Modified.Unix() && since.Unix() <= max(o.Modified.Unix(), o.Earlier.Unix()), err == nil
-	}
 	if tags := header.Get(prefix + "If-Match"); tags != "" {
 		if !matchesETag(tags, o.ETag) {
 			return http.StatusPreconditionFailed
 		}
-	} else if changed, asked := changedSince("If-Unmodified-Since"); asked && changed {
+	} else if since, asked := dateIn(header, prefix+"If-Unmodified-Since"); asked && isOutdated(since, o) {
 		return http.StatusPreconditionFailed
 	}
 	if tags := header.Get(prefix + "If-None-Match"); tags != "" {
 		if matchesETag(strings.ReplaceAll(tags, `W/"`, `"`), o.ETag) {
 			return http.StatusNotModified
 		}
-	} else if changed, asked := changedSince("If-Modified-Since"); asked && !changed {
+	} else if since, asked := dateIn(header, prefix+"If-Modified-Since"); asked && isCurrent(since, o) {
 		return http.StatusNotModified
 	}
 	return http.StatusOK
+}
+
+// dateIn gives a header's date in Unix seconds. As RFC 9110 says, one that cannot be read is ignored.
+func dateIn(header http.Header, name string) (seconds int64, asked bool) {
+	value := header.Get(name)
+	if value == "" {
+		return 0, false
+	}
+	date, err := parseDate(value)
+	return date.Unix(), err == nil
+}
+
+// isCurrent reports whether a client that holds this date must hold this version. The date is either the
+// Last-Modified that it was given, or the time of its fetch. An earlier version was served until this one's upload
+// ended, and so after its date. If in doubt the client is sent the object, which costs only a download.
+func isCurrent(since int64, o object.Object) bool {
+	return since >= o.Modified.Unix() && since > o.Earlier.Unix()
+}
+
+// isOutdated reports whether a client that holds this date is to be refused. Trying again would not help it, so the
+// version's own date passes unless an earlier version may have had it too.
+func isOutdated(since int64, o object.Object) bool {
+	if since == o.Modified.Unix() {
+		return o.SharesDate
+	}
+	return !isCurrent(since, o)
+}
+
+// resumes reports whether an If-Range names this version, and no other.
+func resumes(validator string, o object.Object) bool {
+	if validator == `"`+o.ETag+`"` {
+		return true
+	}
+	return validator == o.Modified.UTC().Format(http.TimeFormat) && !o.SharesDate
 }
 
 func matchesETag(list, etag string) bool {

@@ -41,10 +41,10 @@ func TestAConditionSeesWritesThroughASlowClock(t *testing.T) {
 		own := a.expect(200, "GET", "/box/k", "", "If-Modified-Since", seen).Header().Get("Last-Modified")
 		a.expect(412, "GET", "/box/k", "", "If-Unmodified-Since", seen)
 		a.expect(412, "PUT", "/box/copy", "", "X-Amz-Copy-Source", "box/k", "X-Amz-Copy-Source-If-Unmodified-Since", seen)
-		for _, unchanged := range []string{own, time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)} {
-			a.expect(304, "GET", "/box/k", "", "If-Modified-Since", unchanged)
-			a.expect(200, "GET", "/box/k", "", "If-Unmodified-Since", unchanged)
-		}
+		a.expect(200, "GET", "/box/k", "", "If-Modified-Since", own) // an earlier version may have had that date
+		later := time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)
+		a.expect(304, "GET", "/box/k", "", "If-Modified-Since", later)
+		a.expect(200, "GET", "/box/k", "", "If-Unmodified-Since", later)
 	}
 }
 
@@ -103,14 +103,34 @@ func TestAnObjectIsDatedByTheStartOfItsUpload(t *testing.T) {
 						d.expect(200, "GET", "/box/a", "", "If-Modified-Since", held)
 						d.expect(412, "GET", "/box/a", "", "If-Unmodified-Since", held)
 					}
-					for _, held := range []string{own, time.Now().UTC().Format(http.TimeFormat)} {
-						d.expect(304, "GET", "/box/a", "", "If-Modified-Since", held)
-					}
+					d.expect(200, "GET", "/box/a", "", "If-Modified-Since", own) // the old version was served then
+					d.expect(map[bool]int{true: 412, false: 200}[gap == 0], "GET", "/box/a", "", "If-Unmodified-Since", own)
+					d.expect(map[bool]int{true: 200, false: 206}[gap == 0], "GET", "/box/a", "", "If-Range", own, "Range", "bytes=0-0")
+					time.Sleep(time.Second)
+					d.expect(304, "GET", "/box/a", "", "If-Modified-Since", time.Now().UTC().Format(http.TimeFormat))
 					time.Sleep(time.Hour) // for the gateway's tidying
 				})
 			})
 		}
 	}
+}
+
+func TestAKeyThatWasDeletedLongAgoIsUnmodifiedSinceItsNewDate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, _ := twoDesks(t)
+		defer time.Sleep(time.Hour) // for the gateway's tidying
+		for gap, status := range map[time.Duration]int{0: 200, time.Minute: 304} {
+			key := fmt.Sprint("/box/", gap)
+			d.expect(200, "PUT", key, "old")
+			time.Sleep(time.Minute)
+			d.expect(204, "DELETE", key, "")
+			time.Sleep(gap)
+			d.expect(200, "PUT", key, "new")
+			own := d.expect(200, "GET", key, "").Header().Get("Last-Modified")
+			d.expect(status, "GET", key, "", "If-Modified-Since", own)
+			d.expect(200, "GET", key, "", "If-Unmodified-Since", own)
+		}
+	})
 }
 
 func TestANamesFirstVersionIsUnmodifiedSinceItsDate(t *testing.T) {
@@ -127,9 +147,6 @@ func TestANamesFirstVersionIsUnmodifiedSinceItsDate(t *testing.T) {
 }
 
 func TestAClientThatFetchedAsAnUploadBeganSeesTheChange(t *testing.T) {
-	if knownbug.Open(t, "backdated-conditions", `got 304`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		d, _ := twoDesks(t)
 		defer time.Sleep(time.Hour) // for the gateway's tidying
@@ -183,9 +200,10 @@ func TestAReaderWithARightClockSeesACopyThatIsDatedByASlowOne(t *testing.T) {
 			fetched := d.gateway.Now().UTC().Format(http.TimeFormat)
 			time.Sleep(5 * time.Second)
 			d.expect(200, "PUT", "/box/k", "", "X-Amz-Copy-Source", source, "X-Amz-Metadata-Directive", "REPLACE")
-			own := d.expect(200, "GET", "/box/k", "", "If-Modified-Since", fetched).Header().Get("Last-Modified")
+			d.expect(200, "GET", "/box/k", "", "If-Modified-Since", fetched)
 			d.expect(412, "GET", "/box/k", "", "If-Unmodified-Since", fetched)
-			d.expect(304, "GET", "/box/k", "", "If-Modified-Since", own)
+			time.Sleep(time.Second)
+			d.expect(304, "GET", "/box/k", "", "If-Modified-Since", d.gateway.Now().UTC().Format(http.TimeFormat))
 		})
 	}
 }
@@ -206,7 +224,7 @@ func TestAnOverwriteThroughASlowClockIsNewerThanAnEarlierCopy(t *testing.T) {
 	}
 }
 
-func TestUploadsThatBeginInOneSecondGetDifferentDates(t *testing.T) {
+func TestADateThatTwoVersionsShareSatisfiesNoCondition(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, _ := twoDesks(t)
 		var urls, completions [3]string
@@ -220,6 +238,7 @@ func TestUploadsThatBeginInOneSecondGetDifferentDates(t *testing.T) {
 			for _, date := range held {
 				d.expect(200, "GET", "/box/a", "", "If-Modified-Since", date)
 				d.expect(200, "GET", "/box/a", "", "If-Range", date, "Range", "bytes=0-0")
+				d.expect(412, "GET", "/box/a", "", "If-Unmodified-Since", date)
 			}
 			held = append(held, d.expect(200, "GET", "/box/a", "").Header().Get("Last-Modified"))
 		}
@@ -247,9 +266,6 @@ func TestAnUploadThatIsOvertakenKeepsTheDateOfItsStart(t *testing.T) {
 }
 
 func TestAnUploadThatBeginsInTheSecondOfTheLastIsOlderThanAnEditDuringIt(t *testing.T) {
-	if knownbug.Open(t, "bumped-date", `so a sync skips the file`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		d, _ := twoDesks(t)
 		defer time.Sleep(time.Hour) // for the gateway's tidying

@@ -1,6 +1,7 @@
 package s3
 
 import (
+	"cmp"
 	"context"
 	"encoding/base64"
 	"strings"
@@ -112,7 +113,7 @@ func (r *request) listObjects(ctx context.Context) error {
 
 // listVersions answers as a bucket that never had versioning does: each object has one version, named null.
 func (r *request) listVersions(ctx context.Context) error {
-	if err := checkVersion(r.query["version-id-marker"]); err != nil {
+	if err := checkVersion(cmp.Or(r.query["version-id-marker"], "null"), true); err != nil {
 		return err
 	}
 	l, err := r.list(ctx, "ListVersionsResult", r.query["key-marker"])

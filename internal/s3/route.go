@@ -133,7 +133,8 @@ func route(r *request) (*operation, error) {
 	_, copies := r.Header["X-Amz-Copy-Source"]
 	for i := range operations {
 		if op := &operations[i]; op.matches(r, at, copies) {
-			if err := checkVersion(r.query["versionId"]); err != nil {
+			id, named := r.query["versionId"]
+			if err := checkVersion(id, named); err != nil {
 				return nil, err
 			}
 			if op.makesKey() && !utf8.ValidString(r.key) {
@@ -148,8 +149,13 @@ func route(r *request) (*operation, error) {
 	return nil, refusal.NotImplemented.Because("Keyroute does not support this operation or one of its parameters")
 }
 
-func checkVersion(id string) error {
-	if id != "" && id != "null" {
+// checkVersion refuses an id that is named but empty. A script that has lost the id would otherwise act on the
+// current version, which it did not mean.
+func checkVersion(id string, named bool) error {
+	if named && id == "" {
+		return refusal.InvalidArgument.Because("a version id cannot be empty")
+	}
+	if named && id != "null" {
 		return refusal.NotImplemented.Because("Keyroute keeps only the current version of an object")
 	}
 	return nil

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/internal/safefile"
 )
 
@@ -28,25 +29,88 @@ const (
 // certificateLife is long because nothing would be there to renew it, and only this device trusts it.
 const certificateLife = 20 * 365 * 24 * time.Hour
 
-// TLSConfig loads the certificate in a node's directory, first making one for loopback if there is none.
+// madeName marks a certificate that a node has made, and keptPair is the node's own copy of that with its key.
+const madeName, keptPair = "Keyroute gateway", "s3-pair.pem"
+
+// TLSConfig loads the certificate in a node's directory, first making one for loopback if there is none. If a restored
+// backup has replaced one that the node made, it puts that back, since clients know it.
 func TLSConfig(dir string) (*tls.Config, error) {
 	certPath, keyPath := filepath.Join(dir, CertificateFile), filepath.Join(dir, keyFile)
-	if _, err := os.Stat(certPath); errors.Is(err, fs.ErrNotExist) {
+	_, err := os.Stat(certPath)
+	isNew := errors.Is(err, fs.ErrNotExist)
+	if isNew {
 		if err := makeCertificate(certPath, keyPath); err != nil {
 			return nil, fmt.Errorf("making the S3 endpoint's certificate: %w", err)
 		}
 	}
-	return LoadCertificate(dir)
+	shown, err := loadShown(dir)
+	own, ownErr := loadKept(dir)
+	switch {
+	case err != nil:
+		return nil, err
+	case !isMade(shown):
+	case isNew || ownErr != nil:
+		_ = keep(dir, shown) // it serves all the same
+	case !shown.Leaf.Equal(own.Leaf):
+		shown = own
+		_ = savePair(certPath, keyPath, own) // `keyroute settings` finds it all the same
+	}
+	return &tls.Config{Certificates: []tls.Certificate{shown}, MinVersion: tls.VersionTLS12}, nil
 }
 
-// LoadCertificate is TLSConfig for a certificate that must be there already.
-func LoadCertificate(dir string) (*tls.Config, error) {
+// LoadCertificate returns the certificate that TLSConfig would serve, which must be there already.
+func LoadCertificate(dir string) (tls.Certificate, error) {
+	shown, err := loadShown(dir)
+	if own, ownErr := loadKept(dir); err == nil && ownErr == nil && isMade(shown) {
+		return own, nil
+	}
+	return shown, err
+}
+
+func isMade(pair tls.Certificate) bool { return pair.Leaf.Subject.CommonName == madeName }
+
+func loadShown(dir string) (tls.Certificate, error) {
 	certPath := filepath.Join(dir, CertificateFile)
 	pair, err := tls.LoadX509KeyPair(certPath, filepath.Join(dir, keyFile))
 	if err != nil {
-		return nil, fmt.Errorf("loading %s (delete it to have a new one made): %w", certPath, err)
+		return pair, fmt.Errorf("loading %s (delete it to have a new one made): %w", certPath, err)
 	}
-	return &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12}, nil
+	return pair, nil
+}
+
+func loadKept(dir string) (tls.Certificate, error) {
+	both, err := kept.In(dir).Read(keptPair)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(both, both)
+}
+
+func keep(dir string, pair tls.Certificate) error {
+	cert, key, err := encodePair(pair)
+	if err != nil {
+		return err
+	}
+	return kept.In(dir).Write(keptPair, append(cert, key...))
+}
+
+func encodePair(pair tls.Certificate) (cert, key []byte, err error) {
+	secret, err := x509.MarshalPKCS8PrivateKey(pair.PrivateKey)
+	cert = pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: pair.Certificate[0]})
+	key = pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: secret})
+	return cert, key, err
+}
+
+// savePair writes the key first, so that a certificate is never found without it.
+func savePair(certPath, keyPath string, pair tls.Certificate) error {
+	cert, key, err := encodePair(pair)
+	if err != nil {
+		return err
+	}
+	if err := safefile.Write(keyPath, key, 0o600); err != nil {
+		return err
+	}
+	return safefile.Write(certPath, cert, 0o600)
 }
 
 // makeCertificate makes a self-signed certificate that is no authority: trusting it vouches for no other name.
@@ -56,7 +120,7 @@ func makeCertificate(certPath, keyPath string) error {
 		return err
 	}
 	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: "Keyroute gateway"},
+		Subject:               pkix.Name{CommonName: madeName},
 		NotBefore:             time.Now().Add(-24 * time.Hour),
 		NotAfter:              time.Now().Add(certificateLife),
 		KeyUsage:              x509.KeyUsageDigitalSignature,
@@ -69,13 +133,5 @@ func makeCertificate(certPath, keyPath string) error {
 	if err != nil {
 		return err
 	}
-	secret, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return err
-	}
-	// The key comes first, so that a certificate is never found without it.
-	if err := safefile.Write(keyPath, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: secret}), 0o600); err != nil {
-		return err
-	}
-	return safefile.Write(certPath, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert}), 0o600)
+	return savePair(certPath, keyPath, tls.Certificate{Certificate: [][]byte{cert}, PrivateKey: key})
 }

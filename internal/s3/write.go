@@ -57,7 +57,7 @@ type deleteBatch struct {
 	Quiet   bool
 	Objects []struct {
 		Key        string
-		VersionID  string     `xml:"VersionId"`
+		VersionID  *string    `xml:"VersionId"`
 		Conditions []xml.Name `xml:",any"`
 	} `xml:"Object"`
 }
@@ -75,7 +75,10 @@ func (b *deleteBatch) check() error {
 		case len(o.Key) > object.MaxKey:
 			return refusal.KeyTooLong
 		}
-		if err := checkVersion(o.VersionID); err != nil {
+		if o.VersionID == nil {
+			continue
+		}
+		if err := checkVersion(*o.VersionID, true); err != nil {
 			return err
 		}
 	}

@@ -16,6 +16,10 @@ func DiagnoseFiles(dir string) Finding {
 	if err := checkFiles(dir); err != nil {
 		return Finding{"Files", Answer{Trouble, err.Error()}}
 	}
+	if settings, _ := config.Load(dir); settings.S3 != "" && !settings.S3TLS && config.IsSharedMachine() {
+		return Finding{"Files", Answer{Notice, "Other people have accounts on this machine. While the node is stopped, their programs could " +
+			`receive your uploads. Set "s3_tls" to true in config.json, start the node again, and apply ` + "`keyroute settings`."}}
+	}
 	return Finding{"Files", Answer{Good, "The settings, keys and roster can be read, and the directory can be written."}}
 }
 

@@ -37,6 +37,25 @@ func (s *Service) noteUnconfirmed(ctx context.Context, self *Self, state *ledger
 	}
 }
 
+// noteCodes offers a new code for each of the member's buckets that is shared with everyone.
+func (s *Service) noteCodes(ctx context.Context, self *Self) {
+	if s.cfg.SharedWithAll == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, sampleWait)
+	defer cancel()
+	var own []string
+	for _, b := range s.cfg.SharedWithAll(ctx) {
+		if !b.Shared {
+			own = append(own, b.Name)
+		}
+	}
+	if len(own) > 0 {
+		self.Codes = "Shared with everyone who has the code: " + strings.Join(own, ", ") + ". If somebody who had it has left or lost a device, " +
+			"make a new one: run `keyroute bucket unshare BUCKET --all`, and share it again."
+	}
+}
+
 func waitingVotes(state *ledger.State) string {
 	var voting, seconding, settling, sentences []string
 	for _, o := range state.Open() {
@@ -71,6 +90,9 @@ func waitingVotes(state *ledger.State) string {
 func (s Self) withMembership(topics []Topic) []Topic {
 	if s.Trouble != "" {
 		topics = slices.Insert(topics, 0, Topic{"membership", "Membership", Answer{Trouble, s.Trouble}})
+	}
+	if s.Codes != "" {
+		topics = append(topics, Topic{"codes", "Sharing", Answer{Good, s.Codes}})
 	}
 	if s.Votes != "" {
 		topics = append(topics, Topic{"votes", "Votes", Answer{Notice, s.Votes}})

@@ -66,6 +66,7 @@ type Self struct {
 	Admitted   bool       `json:"admitted"`
 	Trouble    string     `json:"trouble,omitempty"` // with its membership
 	Votes      string     `json:"votes,omitempty"`   // the motions that wait for members
+	Codes      string     `json:"codes,omitempty"`   // advice on buckets that are shared with everyone
 	Retiring   bool       `json:"retiring,omitempty"`
 	S3Endpoint string     `json:"s3_endpoint,omitempty"`
 	Disk       *Disk      `json:"disk,omitempty"` // nil unless it is a host

@@ -121,6 +121,8 @@ type Config struct {
 	Host       func() Host  // returns nil while the device is not one
 	Objects    object.Store // nil unless the device serves S3
 	Now        func() time.Time
+	// SharedWithAll lists the buckets that are shared with everyone. It may be nil.
+	SharedWithAll func(context.Context) []object.Bucket
 	// Unconfirmed lists the member's shared buckets that wait for `keyroute device rekey`. It may be nil.
 	Unconfirmed func(context.Context) ([]object.Sharing, error)
 	// Lacks reports whether the index lacks a version that this device has written or read. It may be nil.
@@ -218,6 +220,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 		if depth == NoData {
 			r.S3 = s.tryS3(ctx)
 		} else {
+			s.noteCodes(ctx, &r.Self)
 			r.Data = s.checkData(ctx, state, r, removed, depth)
 			r.Repair.noteData(r.Data)
 		}

@@ -483,7 +483,7 @@ func (t *town) replace(ctx context.Context, n int) {
 	t.fail(os.RemoveAll(filepath.Join(t.Dir, old)))
 	t.change(record.Change{Who: "device " + device, Right: record.Writing, Within: rosterWithin}, func() error {
 		ticket := t.must(ctx, t.client(dan).Name, "", "ticket")
-		t.must(ctx, device, ticket, "recover", "--device", device, "--listen", street.Address(3100+n), "--s3", street.Address(4100+n), t.phrase(bob))
+		t.must(ctx, device, ticket, "recover", "--no-s3-tls", "--device", device, "--listen", street.Address(3100+n), "--s3", street.Address(4100+n), t.phrase(bob))
 		t.fail(t.Start(device))
 		t.connect(ctx, bob, bob, device, "")
 		t.insist(ctx, t.now()+serviceWithin, noService, func() record.Op { return t.send(ctx, bob, record.Op{Kind: record.Buckets}) })

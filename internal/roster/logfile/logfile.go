@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"iter"
 	"os"
 	"path/filepath"
@@ -18,6 +19,7 @@ import (
 	"sync/atomic"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/safefile"
@@ -42,7 +44,8 @@ var ErrDamaged = errors.New("the roster's file is damaged")
 // frames, syncs, and then rewrites the head, so a crash leaves a whole state. Signatures are checked once, as
 // statements arrive, so starting a node checks none.
 type File struct {
-	path string
+	folder kept.Folder
+	path   string
 
 	mu     sync.RWMutex // guards open, and where each statement is
 	open   *os.File     // nil until there is a log to append to
@@ -136,12 +139,16 @@ func readFrame(r io.Reader, room int64) (payload []byte, size int64, err error) 
 // Load reads the file in dir. With ErrDamaged it has given take what was intact. Whatever the error, the File can
 // be rewritten and must be closed.
 func Load(dir string, take Taker) (*File, Head, error) {
-	f := &File{path: filepath.Join(dir, Name)}
+	f := &File{folder: kept.In(dir)}
 	head, err := f.load(take)
+	if errors.Is(err, fs.ErrNotExist) { // the running node may have given it its next name just now
+		head, err = f.load(take)
+	}
 	return f, head, err
 }
 
 func (f *File) load(take Taker) (c Head, err error) {
+	f.path = f.folder.Path(Name)
 	open, err := os.Open(f.path)
 	if err != nil {
 		return c, err
@@ -217,12 +224,12 @@ func loadWhole(r io.Reader, take Taker) (c Head, err error) {
 
 // CooperativeOf finds the name of the cooperative whose roster in dir is damaged or missing.
 func CooperativeOf(dir string) (roster.Hash, bool) {
-	text, _ := os.ReadFile(filepath.Join(dir, CooperativeFile)) // whatever the error, it has no name to give
+	text, _ := kept.In(dir).Read(CooperativeFile) // whatever the error, it has no name to give
 	if name, err := hex.AppendDecode(nil, bytes.TrimSpace(text)); err == nil && len(name) == len(roster.Hash{}) {
 		return roster.Hash(name), true
 	}
 	// A file of format 1 that this version has never opened has it after four bytes of CBOR.
-	data, _ := os.ReadFile(filepath.Join(dir, Name))
+	data, _ := kept.In(dir).Read(Name)
 	if len(data) < 4+len(roster.Hash{}) || !bytes.HasPrefix(data, []byte{0x85, wholeFormat}) && !bytes.HasPrefix(data[2:], []byte{0x58, 32}) {
 		return roster.Hash{}, false
 	}
@@ -278,7 +285,24 @@ func (f *File) placed(moves []move, length int64, anchor roster.Hash) {
 var ErrReplaced = errors.New("the roster's file was replaced")
 
 // Extend appends those of the statements that are not saved yet.
-func (f *File) Extend(anchor roster.Hash, statements Statements) (err error) {
+func (f *File) Extend(anchor roster.Hash, statements Statements) error {
+	if err := f.append(anchor, statements); err != nil || !f.folder.Begun() {
+		return err
+	}
+	// A backup may have the shorter log under the present name. If the new name is refused, as it is on Windows
+	// while a command reads the file, the statements are saved all the same.
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.close()
+	if next := f.folder.Next(Name); safefile.Rename(f.path, next) == nil {
+		f.path = next
+	}
+	var err error
+	f.open, err = os.Open(f.path)
+	return err
+}
+
+func (f *File) append(anchor roster.Hash, statements Statements) (err error) {
 	to, err := os.OpenFile(f.path, os.O_RDWR, 0)
 	if err != nil {
 		return ErrReplaced
@@ -307,12 +331,12 @@ func (f *File) Extend(anchor roster.Hash, statements Statements) (err error) {
 // Rewrite replaces the file with one that holds just these statements.
 func (f *File) Rewrite(h Head, statements Statements) error {
 	dir := filepath.Dir(f.path)
-	if name, _ := os.ReadFile(filepath.Join(dir, CooperativeFile)); string(name) != h.Cooperative.String()+"\n" {
-		if err := safefile.Write(filepath.Join(dir, CooperativeFile), []byte(h.Cooperative.String()+"\n"), 0o600); err != nil {
+	if name, _ := f.folder.Read(CooperativeFile); string(name) != h.Cooperative.String()+"\n" {
+		if err := f.folder.Write(CooperativeFile, []byte(h.Cooperative.String()+"\n")); err != nil {
 			return err
 		}
 	}
-	to, err := os.OpenFile(f.path+".new", os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
+	to, err := os.OpenFile(filepath.Join(dir, Name+".new"), os.O_RDWR|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
@@ -328,7 +352,9 @@ func (f *File) Rewrite(h Head, statements Statements) error {
 	defer f.mu.Unlock()
 	// Windows renames nothing that is open.
 	wasOpen := f.close()
-	if err = safefile.Rename(to.Name(), f.path); err == nil {
+	next := f.folder.Next(Name)
+	if err = safefile.Rename(to.Name(), next); err == nil {
+		f.path = next
 		f.frames = 1
 		f.placed(moves, end, h.Anchor)
 	} else if !wasOpen {
@@ -336,7 +362,17 @@ func (f *File) Rewrite(h Head, statements Statements) error {
 	}
 	var reopening error
 	f.open, reopening = os.Open(f.path)
-	return errors.Join(err, reopening, safefile.SyncDir(dir))
+	if err = errors.Join(err, reopening, safefile.SyncDir(dir)); err != nil {
+		return err
+	}
+	f.folder.Tidy(Name)
+	return nil
+}
+
+// Deleted reports whether another program has deleted the log that is open.
+func (f *File) Deleted() bool {
+	_, err := os.Stat(f.path)
+	return f.IsLog() && errors.Is(err, fs.ErrNotExist)
 }
 
 // IsLog reports whether the file can be extended. One of format 1 cannot.

@@ -78,7 +78,7 @@ type Verifier struct {
 	// A version 2 link is taken to be for Region, and its signature leaves out the parameters in Unsigned.
 	Region   string
 	Unsigned []string
-	// Refused keeps a version 2 link that was refused as too long from working later. It may be nil.
+	// Refused lists the version 2 links that must not work. It may be nil.
 	Refused *config.RefusedLinks
 
 	last atomic.Pointer[derivedKey] // a signing key serves a whole day, and most gateways have one client

@@ -57,31 +57,28 @@ func (a *Verifier) verifyV2Link(r *Request) (Signer, error) {
 		return Signer{}, refusal.Signature
 	}
 	seconds, err := strconv.ParseInt(expires, 10, 64)
-	switch left := time.Unix(seconds, 0).Sub(a.Now()); {
-	case err != nil:
+	if err != nil {
 		return Signer{}, refusal.Presigned.Because("Expires must be a time in seconds")
-	case left < 0:
-		return Signer{}, refusal.Expired
-	default:
-		return Signer{Key: key, Region: a.Region, Payload: UnsignedPayload}, a.checkLife(signature, seconds, left > maxPresigned+maxSkew)
 	}
+	// Such a link does not say when it was made, so its life cannot be limited: it lasts as long as its maker signed for.
+	if time.Unix(seconds, 0).Before(a.Now()) {
+		return Signer{}, refusal.Expired
+	}
+	return Signer{Key: key, Region: a.Region, Payload: UnsignedPayload}, a.checkRefused(signature, seconds)
 }
 
-// checkLife refuses a version 2 link that lasts too long, or once did. Such a link does not say when it was made.
-func (a *Verifier) checkLife(signature string, expires int64, tooLong bool) (err error) {
-	hash, refused := sha256.Sum256([]byte(signature)), false
-	if a.Refused != nil {
-		if refused, err = a.Refused.Has(expires, hash[:]); tooLong && !refused {
-			refused = a.Refused.Add(expires, hash[:], a.Now()) == nil
-		}
+// checkRefused keeps the word of release 0.4, which told the holders of some links that they would never work.
+func (a *Verifier) checkRefused(signature string, expires int64) error {
+	if a.Refused == nil {
+		return nil
 	}
-	switch {
-	case refused:
-		return refusal.Presigned.Because("a presigned URL lasts at most 7 days. This one was made for longer, and will never work: make one with another expiry")
-	case tooLong:
-		return refusal.Presigned.Because("a presigned URL lasts at most 7 days. This one will work in the 7 days before it expires, unless its key is removed")
-	case err != nil:
+	hash := sha256.Sum256([]byte(signature))
+	refused, err := a.Refused.Has(expires, hash[:])
+	if err != nil {
 		return refusal.Overdue.Because("this gateway cannot read its list of refused links just now")
+	}
+	if refused {
+		return refusal.Presigned.Because("this link was refused before, and will never work: make one with another expiry")
 	}
 	return nil
 }

@@ -74,7 +74,7 @@ func uploadLinks(t *testing.T, f *Client) {
 		Equal(t, "stored", fmt.Sprint(got.Body, got.Header["Content-Type"], got.Header["Cache-Control"], got.Header["X-Amz-Meta-A"], got.Header["Expires"]), "two[image/png] [no-cache] [b] []")
 	}
 	f.Use("PUT", v2(-time.Hour), "two").Is(403, "AccessDenied")
-	f.Use("PUT", v2(8*24*time.Hour), "two").Is(400)
+	f.Use("PUT", v2(8*24*time.Hour), "two").Is(200)
 }
 
 func anUnversionedPrivateBucket(t *testing.T, f *Client) {

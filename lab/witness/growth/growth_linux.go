@@ -141,7 +141,7 @@ func (s town) admit(ctx context.Context, i, first int) (err error) {
 		}
 		return out
 	}
-	request := do(member(i), do(member(first), "", "invite"), "join", "--name", member(i), "--device", member(i), "--listen", street.Address(3000+i), "--s3", street.Address(0))
+	request := do(member(i), do(member(first), "", "invite"), "join", "--no-s3-tls", "--name", member(i), "--device", member(i), "--listen", street.Address(3000+i), "--s3", street.Address(0))
 	words := filepath.Join(s.Dir, member(i)+".phrase")
 	if err != nil {
 		return err

@@ -1,0 +1,52 @@
+package e2e
+
+import (
+	"bytes"
+	"io"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/e2e/coop"
+)
+
+// With the default settings, a backup runs while the node is stopped and another person's program listens on its port.
+func TestWhoeverTakesTheS3PortReadsNoUpload(t *testing.T) {
+	t.Parallel()
+	coop.Need(t, "aws", "rclone", "unshare")
+	if exec.Command("unshare", "--mount", "true").Run() != nil {
+		t.Skip("needs root, for a machine with two accounts")
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	coop.Must(t, err)
+	var heard [][]byte
+	var listening sync.WaitGroup
+	listening.Go(func() {
+		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
+			io.WriteString(conn, "HTTP/1.1 100 Continue\r\n\r\n")
+			conn.SetReadDeadline(time.Now().Add(time.Second))
+			data, _ := io.ReadAll(conn)
+			heard = append(heard, data)
+			conn.Close()
+		}
+	})
+
+	dir, accounts := t.TempDir(), filepath.Join(t.TempDir(), "passwd")
+	coop.Must(t, os.WriteFile(accounts, []byte("ann:x:1000:1000::/home/ann:/bin/sh\nbob:x:1001:1001::/home/bob:/bin/sh\n"), 0o600))
+	const setUp = `mount --bind "$1" /etc/passwd && exec "$0" found start Ann --dir "$2" --s3 "$3"`
+	coop.Run(t, exec.Command("unshare", "--mount", "sh", "-c", setUp, coop.Program(t), accounts, dir, listener.Addr().String()))
+
+	const backUp = `aws s3 cp diary s3://club/ || echo refused; rclone --retries 1 copy diary keyroute:club || echo refused`
+	out := coop.Run(t, withSettings(t, dir, "", backUp, "AWS_MAX_ATTEMPTS=1", "RCLONE_LOW_LEVEL_RETRIES=1"))
+	listener.Close()
+	listening.Wait()
+	all := bytes.Join(heard, nil)
+	if len(heard) < 2 || bytes.Contains(all, []byte("diary")) || strings.Count(out, "refused") != 2 {
+		t.Errorf("the other program heard %q, and the clients printed %q", all, out)
+	}
+}

@@ -1,0 +1,168 @@
+// Package kept stores a node's identity, keys and roster where a restored backup cannot replace them.
+//
+// A node's directory is usually in a home folder, so a backup of that folder holds an older copy of it, or another
+// device's. A restore writes files under the names that they had. So no name here is ever used for other contents:
+// each node has a folder of its own, and each change gives a file a higher number. Whatever a restore brings back
+// lands beside the present files, and is ignored.
+package kept
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"keyroute.example/keyroute/internal/safefile"
+)
+
+const (
+	// Name is the folder in a node's directory that holds each node's own.
+	Name = "kept"
+	// birthFile says how the file system knew a node's folder. That differs for a folder that a restore has made.
+	birthFile = "birth"
+	// unfinished starts the name of a folder that is still being filled.
+	unfinished = "."
+)
+
+// Folder is where one node's files are.
+type Folder struct {
+	path string
+	// plain is set until Begin has been called. The path is then the node's directory, and names have no numbers.
+	plain bool
+}
+
+// In finds the folder of the node that lives in dir.
+//
+// If there are several, it is the one that was not made by a restore. The file system may be unable to tell, or the
+// whole directory may have been moved to another disk. Then it is the latest, as backups go from old laptops to new ones.
+func In(dir string) Folder {
+	entries, _ := os.ReadDir(filepath.Join(dir, Name)) // before Begin there are none
+	var folders []Folder
+	for _, entry := range slices.Backward(entries) {
+		if entry.IsDir() && !strings.HasPrefix(entry.Name(), unfinished) {
+			folders = append(folders, Folder{path: filepath.Join(dir, Name, entry.Name())})
+		}
+	}
+	if len(folders) == 0 {
+		return Folder{path: dir, plain: true}
+	}
+	return folders[max(0, slices.IndexFunc(folders, Folder.isOriginal))]
+}
+
+func (f Folder) isOriginal() bool {
+	noted, err := os.ReadFile(f.Path(birthFile))
+	return err == nil && string(noted) == safefile.Birth(f.path)
+}
+
+func (f Folder) noteBirth() error {
+	if f.isOriginal() {
+		return nil
+	}
+	return f.Write(birthFile, []byte(safefile.Birth(f.path)))
+}
+
+// Begin gives the node in dir its folder, with a copy of those of the named files that it has. From then on the
+// files in dir itself are not read. It is called at each start, so that a folder which has moved is known again.
+// The caller holds the directory's lock.
+func Begin(dir string, names ...string) error {
+	if own := In(dir); !own.plain {
+		return own.noteBirth()
+	}
+	parent := filepath.Join(dir, Name)
+	name := time.Now().UTC().Format("20060102T150405.000-") + rand.Text()[:8]
+	draft := Folder{path: filepath.Join(parent, unfinished+name)}
+	if err := os.MkdirAll(draft.path, 0o700); err != nil {
+		return err
+	}
+	defer os.RemoveAll(draft.path)
+	for _, name := range names {
+		data, err := os.ReadFile(filepath.Join(dir, name))
+		if err == nil {
+			err = draft.Write(name, data)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if err := draft.noteBirth(); err != nil {
+		return err
+	}
+	if err := safefile.Rename(draft.path, filepath.Join(parent, name)); err != nil {
+		return err
+	}
+	return errors.Join(safefile.SyncDir(parent), safefile.SyncDir(dir))
+}
+
+// Begun reports whether the files are safe from a restore.
+func (f Folder) Begun() bool { return !f.plain }
+
+// numbers gives the highest number of each file.
+func (f Folder) numbers() map[string]int64 {
+	entries, _ := os.ReadDir(f.path) // opening a file then fails, and says why
+	highest := map[string]int64{}
+	for _, entry := range entries {
+		name, number := split(entry.Name())
+		if number > highest[name] {
+			highest[name] = number
+		}
+	}
+	return highest
+}
+
+// split gives the number zero for a file that has none.
+func split(file string) (name string, number int64) {
+	digits := filepath.Ext(file)
+	number, _ = strconv.ParseInt(strings.TrimPrefix(digits, "."), 10, 64)
+	return strings.TrimSuffix(file, digits), number
+}
+
+func (f Folder) numbered(name string, number int64) string {
+	if f.plain {
+		return filepath.Join(f.path, name)
+	}
+	return filepath.Join(f.path, fmt.Sprint(name, ".", number))
+}
+
+// Path is where a file's present contents are, if it has any.
+func (f Folder) Path(name string) string { return f.numbered(name, f.numbers()[name]) }
+
+// Next is where a file's next contents belong. Once they are there, call Tidy.
+func (f Folder) Next(name string) string { return f.numbered(name, f.numbers()[name]+1) }
+
+// Tidy deletes a file's earlier contents. Those that stay do no harm.
+func (f Folder) Tidy(name string) {
+	if f.plain {
+		return
+	}
+	present := f.numbers()[name]
+	entries, _ := os.ReadDir(f.path)
+	for _, entry := range entries {
+		if other, number := split(entry.Name()); other == name && number < present {
+			_ = safefile.Remove(filepath.Join(f.path, entry.Name()))
+		}
+	}
+}
+
+// Read returns a file's present contents.
+func (f Folder) Read(name string) ([]byte, error) {
+	data, err := os.ReadFile(f.Path(name))
+	if errors.Is(err, fs.ErrNotExist) { // another process may have written the next just now
+		return os.ReadFile(f.Path(name))
+	}
+	return data, err
+}
+
+// Write replaces a file's contents durably. Only its owner can read them. One process at a time may write each file.
+func (f Folder) Write(name string, data []byte) error {
+	if err := safefile.Write(f.Next(name), data, 0o600); err != nil {
+		return err
+	}
+	f.Tidy(name)
+	return nil
+}

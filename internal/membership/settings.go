@@ -1,0 +1,100 @@
+package membership
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/control"
+	"keyroute.example/keyroute/internal/gateway"
+	"keyroute.example/keyroute/internal/membership/clientenv"
+	"keyroute.example/keyroute/internal/s3"
+)
+
+// answerWait is how long a node that accepts a connection gets to say that it is not this one.
+const answerWait = 2 * time.Second
+
+// Settings prints the commands with which the aws cli, rclone and restic reach this device's gateway, whether or not
+// its node is running. An empty name means the first key. If it fails, it prints commands that fail.
+func (k Keys) Settings(ctx context.Context, name string, shell clientenv.Shell) error {
+	var script string
+	found, err := k.gateway(ctx, name)
+	if err == nil {
+		script, err = shell.Script(found, os.Getenv)
+	}
+	if err != nil {
+		script = shell.Failure(os.Getenv)
+	}
+	_, writing := io.WriteString(k.Out, script)
+	return cmp.Or(err, writing)
+}
+
+func (k Keys) gateway(ctx context.Context, name string) (g clientenv.Gateway, err error) {
+	keys, err := k.load()
+	if err != nil {
+		return g, err
+	}
+	i := 0
+	if name != "" || len(keys) == 0 {
+		if i, err = findKey(keys, cmp.Or(name, defaultKey)); err != nil {
+			return g, err
+		}
+	}
+	g.Key = keys[i]
+	g.Endpoint, err = s3Endpoint(ctx, k.Dir)
+	if err != nil || !strings.HasPrefix(g.Endpoint, "https:") {
+		return g, err
+	}
+	certificate, err := s3.LoadCertificate(k.Dir)
+	g.Trust = clientenv.Trusting(filepath.Join(k.Dir, "trust"), certificate.Certificate)
+	return g, err
+}
+
+var errNoS3 = errors.New(`this node serves no S3: set "s3" to "` + ownS3 + `" in its config.json, and start it again`)
+
+// s3Endpoint is where the gateway listens, or will once its node has started.
+func s3Endpoint(ctx context.Context, dir string) (string, error) {
+	if node := runningNode(ctx, dir); node != nil {
+		if node.S3Endpoint == "" {
+			return "", errNoS3
+		}
+		return node.S3Endpoint, nil
+	}
+	settings, err := config.Load(dir)
+	if err != nil {
+		return "", err
+	}
+	if settings.S3 == "" {
+		return "", errNoS3
+	}
+	address, err := net.ResolveTCPAddr("tcp", settings.S3)
+	if err != nil {
+		return "", err
+	}
+	if address.Port == 0 {
+		return "", fmt.Errorf("S3 gets its port only when the node starts, and %w", control.ErrNotRunning)
+	}
+	return gateway.Endpoint(address, settings.S3TLS), nil
+}
+
+// runningNode is nil if the node's address was left by a crash, or came from a backup. A paused node still has its ports.
+func runningNode(ctx context.Context, dir string) *control.Client {
+	node, err := control.Dial(dir)
+	if err != nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	if _, err := node.Self(ctx); err != nil && ctx.Err() == nil {
+		return nil
+	}
+	return node
+}

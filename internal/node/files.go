@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/era"
+	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/roster/logfile"
+	"keyroute.example/keyroute/internal/wake"
+)
+
+// FileCheckEvery is how soon a running node notices that a restore has replaced or deleted one of its files.
+const FileCheckEvery = 2 * time.Second
+
+// KeepFiles puts the identity, keys and roster of the node in dir out of reach of a restored backup. The caller
+// holds the directory's lock.
+func KeepFiles(dir string) error {
+	return kept.Begin(dir, config.DeviceFile, config.MemberFile, era.FileName, logfile.Name, logfile.CooperativeFile)
+}
+
+// keepFiles is KeepFiles at a node's start. A host whose disk is full must still serve, so a failure is only logged.
+func (n *Node) keepFiles() {
+	if err := KeepFiles(n.Dir); err != nil {
+		n.Log.Warn("a restored backup could replace this node's keys, as it cannot write to its directory", "error", err)
+	}
+	n.files = kept.In(n.Dir).Remember(logfile.Name)
+}
+
+// mendFiles undoes what a restore does to the node's directory, until ctx ends.
+func (n *Node) mendFiles(ctx context.Context) error {
+	failing := false
+	for going := true; going; going = wake.After(ctx, FileCheckEvery) {
+		// Without settings nothing has been restored: somebody is deleting the node, and its keys must not come back.
+		if !config.IsThere(n.Dir) {
+			continue
+		}
+		err := errors.Join(n.files.Mend(), n.Roster.SaveIfDeleted(), config.KeepS3Keys(n.Dir))
+		if err != nil && !failing {
+			n.Log.Warn("could not check this node's keys and roster on its disk", "error", err)
+		}
+		failing = err != nil
+	}
+	return nil
+}
