@@ -52,19 +52,20 @@ linters:
           deny:
             - { pkg: keyroute.example/keyroute/internal/repair, desc: a higher layer }
         storage:
-          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,seal,era,repair,index,block,placement,layout}/**", "!**/*test/*.go", "!$test"]
+          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,seal,era,repair,index,block,quota,placement,layout}/**", "!**/*test/*.go", "!$test"]
           deny:
             - { pkg: keyroute.example/keyroute/internal/index, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/block, desc: a higher layer }
+            - { pkg: keyroute.example/keyroute/internal/quota, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/placement, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/layout, desc: a higher layer }
         membership:
-          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,seal,era,repair,index,block,placement,layout,presence,roster}/**", "!**/*test/*.go", "!$test"]
+          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,seal,era,repair,index,block,quota,placement,layout,presence,roster}/**", "!**/*test/*.go", "!$test"]
           deny:
             - { pkg: keyroute.example/keyroute/internal/presence, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/roster, desc: a higher layer }
         calls:
-          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,seal,era,repair,index,block,placement,layout,presence,roster,rpc,health}/**", "!**/*test/*.go", "!$test"]
+          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,seal,era,repair,index,block,quota,placement,layout,presence,roster,rpc,health}/**", "!**/*test/*.go", "!$test"]
           deny:
             - { pkg: keyroute.example/keyroute/internal/rpc, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/health, desc: a higher layer }

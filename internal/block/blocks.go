@@ -31,9 +31,11 @@ var (
 	ErrMissing  = errors.New("no reachable laptop holds a good copy of part of this object")
 	ErrFull     = errors.New("the cooperative's disks are full")
 	ErrQuota    = errors.New("this member's quota is used up")
-	// ErrUncollected is also an ErrQuota.
-	ErrUncollected = fmt.Errorf("%w by deleted objects, whose space comes back within four days", ErrQuota)
-	ErrBusy        = errors.New("the laptops that hold this object are overloaded")
+	// ErrUncollected and ErrKept are also an ErrQuota.
+	ErrUncollected = fmt.Errorf("%w by failed uploads and deleted objects, whose space comes back within four days", ErrQuota)
+	ErrKept        = fmt.Errorf("%w by deleted and overwritten objects, which are kept for 30 days so that they can be brought back. "+
+		"Wait for that, or free their room with `keyroute history forget BUCKET`, which takes the recovery phrase", ErrQuota)
+	ErrBusy = errors.New("the laptops that hold this object are overloaded")
 )
 
 // UploadID names the blocks of one PUT or one part. It is never used for other bytes. Its first half is

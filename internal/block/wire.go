@@ -24,7 +24,7 @@ var (
 	ConfirmMethod = rpc.Typed[StoreRequest, StoreReply]{Method: rpc.Method{ID: 90, Name: "block.confirm", Access: rpc.Hosts, MaxRequest: SmallRequest, MaxReply: SmallReply}}
 	UsageMethod   = rpc.Typed[UsageRequest, Usage]{Method: rpc.Method{ID: 92, Name: "block.usage", Access: rpc.Hosts, MaxRequest: SmallRequest, MaxReply: SmallReply}}
 	TakenMethod   = rpc.Typed[bool, int64]{Method: rpc.Method{ID: 93, Name: "block.taken", Access: rpc.Members, ReadOnly: true, MaxRequest: SmallRequest, MaxReply: SmallReply}}
-	ReportMethod  = rpc.Typed[Report, struct{}]{Method: rpc.Method{ID: 94, Name: "block.report", Access: rpc.Hosts, MaxRequest: 48 * MaxReport, MaxReply: SmallReply}}
+	ReportMethod  = rpc.Typed[Report, struct{}]{Method: rpc.Method{ID: 94, Name: "block.report", Access: rpc.Hosts, MaxRequest: 56 * MaxReport, MaxReply: SmallReply}}
 	PingMethod    = rpc.Method{ID: 91, Name: "block.ping", Access: rpc.Members, ReadOnly: true, MaxRequest: SmallRequest, MaxReply: SmallReply}
 )
 
@@ -41,6 +41,7 @@ const (
 	statusRetiring
 	statusConflict
 	statusUncollected
+	statusKept
 )
 
 // ErrRetiring is a host's refusal of new blocks when it is leaving, or its disk does not work.
@@ -48,7 +49,7 @@ var ErrRetiring = errors.New("host takes no new blocks")
 
 var statusErrors = map[Status]error{
 	StatusAbsent: ErrNotHeld, StatusBusy: ErrBusy, statusFull: ErrFull, statusQuota: ErrQuota,
-	statusRetiring: ErrRetiring, statusConflict: ErrConflict, statusUncollected: ErrUncollected,
+	statusRetiring: ErrRetiring, statusConflict: ErrConflict, statusUncollected: ErrUncollected, statusKept: ErrKept,
 }
 
 // Err is the error that a status stands for.
@@ -64,7 +65,7 @@ func StatusOf(err error) (Status, error) {
 	if err == nil {
 		return StatusOK, nil
 	}
-	for s := statusUncollected; s > StatusOK; s-- { // which comes before the ErrQuota that it wraps
+	for s := statusKept; s > StatusOK; s-- { // so that ErrQuota comes after those that wrap it
 		if errors.Is(err, statusErrors[s]) {
 			return s, nil
 		}
@@ -109,10 +110,18 @@ type Usage struct {
 	Excess int64 `cbor:"3,keyasint,omitempty"`
 	// Littered says that third copies have taken the host so far past that bound that the member should start no more.
 	Littered bool `cbor:"4,keyasint,omitempty"`
+	// Kept is the bytes of deleted and overwritten objects that can still be brought back, if Taken leaves them out.
+	Kept int64 `cbor:"5,keyasint,omitempty"`
 }
 
-// Report is the live bytes of at most MaxReport members on the host that sends it.
-type Report map[identity.Key]int64
+// Report is the bytes of at most MaxReport members on the host that sends it.
+type Report map[identity.Key]Holding
+
+// Holding is a member's bytes on one host, as in Usage.
+type Holding struct {
+	Live int64 `cbor:"1,keyasint,omitempty"`
+	Kept int64 `cbor:"2,keyasint,omitempty"`
+}
 
 // MaxReport keeps a report to a few packets.
 const MaxReport = 128

@@ -88,3 +88,18 @@ func TestBlocksPastAQuotaThatOnlyARemovedLaptopHasAreReported(t *testing.T) {
 		}
 	})
 }
+
+// The member has as much as hosts take of live blocks, and as much again that is kept.
+func TestKeptBlocksAreRepairedBesideAFullQuota(t *testing.T) {
+	withCooperative(t, 0, func(c *cooperative) {
+		c.crowd(3)
+		blocks := c.store(0, 36, c.ranking(0, 2)...)
+		for _, b := range blocks[:18] {
+			c.unnamed.Store(b.ID.Upload, kept)
+		}
+		for _, h := range c.hosts {
+			h.start()
+		}
+		c.await(time.Hour, "three copies", func() bool { return c.allIn(3, blocks) })
+	})
+}

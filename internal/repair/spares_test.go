@@ -245,6 +245,18 @@ func (u *unnamed) Named(_ context.Context, _ uint16, uploads [][16]byte) (map[[1
 	return named, nil
 }
 
+// kept marks an upload in unnamed whose object can still be brought back.
+const kept = "kept"
+
+func (u *unnamed) Kept(_ context.Context, _ uint16, uploads [][16]byte) (map[[16]byte]bool, error) {
+	found := map[[16]byte]bool{}
+	for _, id := range uploads {
+		how, _ := u.Load(block.UploadID(id))
+		found[id] = how == kept
+	}
+	return found, nil
+}
+
 func TestHostsThatStartLeaveTheIndexTimeToRecover(t *testing.T) {
 	withCooperative(t, 12, func(c *cooperative) {
 		c.mixed()

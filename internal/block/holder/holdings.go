@@ -7,7 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/quota"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/internal/wake"
@@ -17,48 +19,58 @@ import (
 // The holdings are saved at most once in saveGap for each member, so that a large file is seldom written.
 const saveGap = 200 * time.Millisecond
 
-// holdings is what each host last said of each member's live bytes there, by member and host. It stands in for hosts that sleep.
+// holdings is what each host last said of each member's bytes there, by member and host. It stands in for hosts that sleep.
 type holdings struct {
 	path    string // empty if they are not saved
 	changed chan struct{}
 
 	mu    sync.Mutex
-	bytes map[identity.Key]map[identity.Key]int64
+	bytes map[identity.Key]map[identity.Key]block.Holding
 }
 
 func loadHoldings(path string) *holdings {
 	h := &holdings{path: path, changed: make(chan struct{}, 1)}
-	if raw, err := safefile.ReadChecked(path); err != nil || codec.Unmarshal(raw, &h.bytes) != nil || h.bytes == nil {
-		h.bytes = map[identity.Key]map[identity.Key]int64{}
+	raw, _ := safefile.ReadChecked(path) // a damaged file counts as missing
+	if codec.Unmarshal(raw, &h.bytes) == nil && h.bytes != nil {
+		return h
+	}
+	h.bytes = map[identity.Key]map[identity.Key]block.Holding{}
+	var live map[identity.Key]map[identity.Key]int64 // as releases up to 0.4 wrote it
+	if codec.Unmarshal(raw, &live) == nil {
+		for member, hosts := range live {
+			for host, bytes := range hosts {
+				h.set(member, host, block.Holding{Live: bytes})
+			}
+		}
 	}
 	return h
 }
 
-func (h *holdings) set(member, host identity.Key, bytes int64) {
+func (h *holdings) set(member, host identity.Key, bytes block.Holding) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if bytes = max(bytes, 0); h.bytes[member][host] == bytes {
+	if h.bytes[member][host] == bytes {
 		return
 	}
 	if h.bytes[member] == nil {
-		h.bytes[member] = map[identity.Key]int64{}
+		h.bytes[member] = map[identity.Key]block.Holding{}
 	}
 	h.bytes[member][host] = bytes
 	wake.Signal(h.changed)
 }
 
 // of is a member's bytes on each host.
-func (h *holdings) of(member identity.Key) map[identity.Key]int64 {
+func (h *holdings) of(member identity.Key) map[identity.Key]block.Holding {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return maps.Clone(h.bytes[member])
 }
 
 // on is each member's bytes on a host. One that has had some there and has none now is listed too.
-func (h *holdings) on(host identity.Key) map[identity.Key]int64 {
+func (h *holdings) on(host identity.Key) map[identity.Key]block.Holding {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	members := map[identity.Key]int64{}
+	members := map[identity.Key]block.Holding{}
 	for member, hosts := range h.bytes {
 		if bytes, ok := hosts[host]; ok {
 			members[member] = bytes
@@ -68,19 +80,15 @@ func (h *holdings) on(host identity.Key) map[identity.Key]int64 {
 }
 
 // elsewhere is a member's bytes on the other hosts. What a gone one had has been copied to the rest.
-func (s *Server) elsewhere(view roster.View, member identity.Key) (sum float64) {
-	gone := s.limits(view).gone
+func (s *Server) elsewhere(view roster.View, member identity.Key) (sum quota.Bytes) {
+	l := s.limits(view)
 	for host, bytes := range s.holdings.of(member) {
-		if _, admitted := view.Device(host); admitted && !gone[host] && host != s.cfg.Secret.Key() {
-			sum += believed(view, bytes)
+		_, admitted := view.Device(host)
+		if admitted && !l.Gone[host] && host != s.cfg.Secret.Key() {
+			sum = sum.Plus(l.Believed(bytes))
 		}
 	}
 	return sum
-}
-
-// believed limits a host's word to one copy of a whole quota, so that a liar takes at most a third of it.
-func believed(view roster.View, bytes int64) float64 {
-	return float64(min(max(bytes, 0), view.Quota()))
 }
 
 // keep saves the holdings as they change, until ctx ends.

@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/quota"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -25,7 +26,7 @@ const slowPass = 700 * time.Millisecond
 func (s *Server) admit(ctx context.Context, from identity.Key, request block.AdmitRequest) (block.AdmitReply, error) {
 	view, size := s.cfg.Roster.Current(), int(min(max(request.Total, 0), block.MaxSize))
 	member, _ := view.Owner(from)
-	status, err := block.StatusOf(s.accepts(ctx, view, member, request.Total, 0, nil))
+	status, err := block.StatusOf(s.accepts(ctx, view, quota.Write{Member: member, Total: request.Total}))
 	queue, overloaded := s.writeQueue(from)
 	disk := s.cfg.Store.WriteDelay()
 	return block.AdmitReply{
@@ -85,7 +86,7 @@ func (s *Server) put(ctx context.Context, from identity.Key, request block.Store
 	request.Total = max(request.Total, int64(b.Size), 1)
 	err := s.seconded(ctx, view, member, b.Header, request.Total)
 	if err == nil {
-		err = s.accepts(ctx, view, member, request.Total, max(b.Size, 1), request.Pass)
+		err = s.accepts(ctx, view, quota.Write{Member: member, Total: request.Total, Size: max(b.Size, 1), Others: request.Pass})
 	}
 	if err != nil && !s.cfg.Store.Has(b.Ref, b.Size) {
 		return block.StoreReply{}, err

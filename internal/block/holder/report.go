@@ -12,6 +12,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/quota"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/wake"
@@ -22,12 +23,12 @@ import (
 // A sleeping host cannot be asked what a member has there, so each host tells the others while it is awake.
 
 const (
-	// A host reports each partSteps-th of a member's part. Among over leewayHosts a report takes many calls, so it
+	// A host reports each partSteps-th of a member's part. Among over quota.PolledHosts a report takes many calls, so it
 	// reports each quotaSteps-th of the whole quota, and data that is spread evenly never comes to the first.
 	partSteps, quotaSteps = 10, 100
 	// Growth is looked at within reportGap. Collection, and hosts that have missed a report, wait for reviewEvery.
 	reportGap, reviewEvery = time.Second, 10 * time.Minute
-	// Hosts do not hear of deletions, so they count again, in turn, the members that have over a recheckShare-th of a quota. Among up to leewayHosts
+	// Hosts do not hear of deletions, so they count again, in turn, the members that have over a recheckShare-th of a quota. Among up to quota.PolledHosts
 	// each comes up every recheckEvery, if that leaves recheckRest times as long for rest as for counting. Among more, one does each review.
 	recheckShare, recheckEvery, recheckRest = 10, 30 * time.Second, 50
 	// reportCalls is how many hosts are told at once.
@@ -60,7 +61,7 @@ func (g *growth) take() map[identity.Key]bool {
 type reporter struct {
 	*Server
 	self      identity.Key
-	counted   map[identity.Key]int64 // each member's bytes, deleted ones included, when they had last changed by a step
+	taken     map[identity.Key]int64 // each member's bytes, deleted ones included, when they had last changed by a step
 	rechecked identity.Key           // the member whose turn came last
 	informed  map[identity.Key]bool  // the hosts that have missed no report
 }
@@ -71,7 +72,10 @@ func (s *Server) Report(ctx context.Context) {
 	defer saving.Wait()
 	saving.Go(func() { s.holdings.keep(ctx, s.cfg.Log) })
 	r := reporter{Server: s, self: s.cfg.Secret.Key(), informed: map[identity.Key]bool{}}
-	r.counted = s.holdings.on(r.self)
+	r.taken = map[identity.Key]int64{}
+	for member, told := range s.holdings.on(r.self) {
+		r.taken[member] = told.Live + told.Kept
+	}
 	reviewAt, recheckAt := time.Now().Add(reviewEvery), time.Now().Add(recheckEvery)
 	for wake.AfterOr(ctx, min(time.Until(reviewAt), time.Until(recheckAt)), s.growth.news) && wake.After(ctx, reportGap) {
 		view, members, news := s.cfg.Roster.Current(), s.growth.take(), block.Report{}
@@ -84,9 +88,9 @@ func (s *Server) Report(ctx context.Context) {
 		}
 		for member := range members {
 			taken := s.cfg.Store.Room(member).Taken
-			if ctx.Err() == nil && view.IsMember(member) && math.Abs(float64(taken-r.counted[member])) >= r.step(view) {
-				r.counted[member] = taken
-				r.count(ctx, view, member, math.MaxInt64, news)
+			if ctx.Err() == nil && view.IsMember(member) && math.Abs(float64(taken-r.taken[member])) >= r.step(view) {
+				r.taken[member] = taken
+				r.measure(ctx, view, member, true, news)
 			}
 		}
 		if !time.Now().Before(recheckAt) {
@@ -100,8 +104,8 @@ func (s *Server) Report(ctx context.Context) {
 }
 
 func (r *reporter) step(view roster.View) float64 {
-	step := r.limits(view).part(view) / partSteps
-	if len(view.Hosts()) > leewayHosts || step == 0 {
+	step := r.limits(view).Part() / partSteps
+	if len(view.Hosts()) > quota.PolledHosts || step == 0 {
 		step = float64(view.Quota()) / quotaSteps
 	}
 	return step
@@ -110,26 +114,34 @@ func (r *reporter) step(view roster.View) float64 {
 // recheck counts the next member for deletions, and says how long to rest.
 func (r *reporter) recheck(ctx context.Context, view roster.View, news block.Report) time.Duration {
 	here, began := r.holdings.on(r.self), time.Now()
-	maps.DeleteFunc(here, func(member identity.Key, bytes int64) bool {
-		return bytes == 0 || recheckShare*(float64(bytes)+r.elsewhere(view, member)) < layout.Copies*float64(view.Quota())
+	maps.DeleteFunc(here, func(member identity.Key, told block.Holding) bool {
+		all := r.elsewhere(view, member).Plus(r.limits(view).Believed(told))
+		return told == block.Holding{} || recheckShare*(all.Live+all.Kept) < layout.Copies*float64(view.Quota())
 	})
 	if members := slices.SortedFunc(maps.Keys(here), identity.Key.Compare); len(members) > 0 {
 		r.rechecked = members[max(slices.IndexFunc(members, func(member identity.Key) bool { return member.Compare(r.rechecked) > 0 }), 0)]
-		r.count(ctx, view, r.rechecked, here[r.rechecked], news) // no more than before: the index may not answer
+		r.measure(ctx, view, r.rechecked, false, news)
 	}
-	if len(view.Hosts()) > leewayHosts {
+	if len(view.Hosts()) > quota.PolledHosts {
 		return reviewEvery
 	}
 	return min(max(recheckEvery/time.Duration(max(len(here), 1)), recheckRest*time.Since(began)), reviewEvery)
 }
 
-// count takes a member's live bytes, up to a limit, and adds them to the news if they have changed enough.
-func (r *reporter) count(ctx context.Context, view roster.View, member identity.Key, most int64, news block.Report) {
-	r.released.within(ctx, member, math.Inf(1), countTimeout)
-	live, told := min(r.usage(ctx, view, member, true).Taken, most), r.holdings.of(member)[r.self]
-	if math.Abs(float64(live-told)) >= r.step(view)/2 {
-		news[member] = live
-		r.holdings.set(member, r.self, live)
+// measure adds a member's bytes to the news if they have changed enough.
+func (r *reporter) measure(ctx context.Context, view roster.View, member identity.Key, changed bool, news block.Report) {
+	count := r.counted(ctx, member, math.Inf(1), countTimeout)
+	u := r.stored(member)
+	u.Count = &count.Count
+	answer := r.limits(view).Answer(member, u)
+	now, told := block.Holding{Live: answer.Taken, Kept: answer.Kept}, r.holdings.of(member)[r.self]
+	if !changed && !count.whole { // what the index could not sort has not come alive
+		now.Live = min(now.Live, told.Live)
+	}
+	moved := max(math.Abs(float64(now.Live-told.Live)), math.Abs(float64(now.Kept-told.Kept)))
+	if moved >= r.step(view)/2 {
+		news[member] = now
+		r.holdings.set(member, r.self, now)
 	}
 }
 

@@ -11,11 +11,12 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/quota"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// The reserve is the part of a disk past limits.writes, which is kept for repair. No block shows whether it is new or
+// The reserve is the part of a disk past Limits.Writes, which is kept for repair. No block shows whether it is new or
 // being repaired. So every block must pass as a write at the first host that its member does not control, and that
 // host's word then admits it to the others' reserves.
 
@@ -33,11 +34,11 @@ var errUnvouched = fmt.Errorf("%w: only its writer's own laptop has this block",
 // holders with room by itself. A dishonest one would make do with this host, or claim room on its own laptop.
 func (s *Server) seconded(ctx context.Context, view roster.View, member identity.Key, h block.Header, total int64) error {
 	l := s.limits(view)
-	if l.homes <= placement.Copies { // among three homes none can be replaced, so no room is kept
+	if l.Homes <= placement.Copies { // among three homes none can be replaced, so no room is kept
 		return nil
 	}
-	holders := placement.Holders(view, uint16(h.Volume), l.gone)
-	full := func(host roster.Device) bool { return s.disks.fill(host.Key) > writeLine(total) }
+	holders := placement.Holders(view, uint16(h.Volume), l.Gone)
+	full := func(host roster.Device) bool { return s.disks.fill(host.Key) > quota.WriteLine(total) }
 	enough := func() bool {
 		if !slices.ContainsFunc(holders, full) {
 			return true
@@ -45,7 +46,7 @@ func (s *Server) seconded(ctx context.Context, view roster.View, member identity
 		own := homeOf(view, member)
 		return len(slices.DeleteFunc(slices.Clone(holders), func(host roster.Device) bool { return full(host) || host.Home == own })) >= block.Quorum
 	}
-	look := rand.Int64N(l.self.Capacity/lookShare+1) < int64(h.Size)
+	look := rand.Int64N(l.Self.Capacity/lookShare+1) < int64(h.Size)
 	for _, host := range holders {
 		if full(host) && !enough() { // it may have room by now
 			s.compareFill(ctx, view, host.Key)
@@ -78,7 +79,7 @@ func onTrust(member identity.Key) identity.Key {
 // guardReserve decides whether a copy may take room here, and returns the account to charge.
 func (s *Server) guardReserve(ctx context.Context, view roster.View, member, from identity.Key, request block.StoreRequest) (account identity.Key, err error) {
 	l, h := s.limits(view), request.Header
-	_, err = s.room(l, member, h.Size, true)
+	err = s.room(l, h.Size, true)
 	if sender, known := roster.Laptop(view, from); known && sender.Member != member {
 		if err != nil {
 			s.warn(view, from)
@@ -102,10 +103,10 @@ func (s *Server) repairs(ctx context.Context, view roster.View, member identity.
 		return member, nil
 	}
 	// Otherwise it takes rot for a block to be down to that one.
-	allowance := l.self.Capacity / overdraftShare
-	witnesses := placement.Succession(view, uint16(h.Volume), l.gone)
+	allowance := l.Margin()
+	witnesses := placement.Succession(view, uint16(h.Volume), l.Gone)
 	for place, host := range witnesses[:min(len(witnesses), placement.Copies+placement.Spares)] {
-		if host.Home == own || host.Key == l.self.Key {
+		if host.Home == own || host.Key == l.Self.Key {
 			continue
 		}
 		switch has, answered := s.vouches(ctx, host.Key, h); {
@@ -113,7 +114,7 @@ func (s *Server) repairs(ctx context.Context, view roster.View, member identity.
 			s.warn(view, host.Key)
 			return member, nil
 		case !answered && place < placement.Copies: // it may vouch when it wakes, so half is kept for last copies
-			allowance = l.self.Capacity / overdraftShare / 2
+			allowance = l.Margin() / 2
 		}
 	}
 	if keepsForGood(view, l, h.Volume, own) && s.cfg.Store.Room(onTrust(member)).Taken < allowance {
@@ -124,13 +125,13 @@ func (s *Server) repairs(ctx context.Context, view roster.View, member identity.
 
 // keepsForGood reports whether this host holds a volume, whatever one home says of its own laptops. A host that
 // handed blocks on would have its allowance back.
-func keepsForGood(view roster.View, l limits, v block.Volume, home roster.HomeID) bool {
-	gone := maps.Clone(l.gone)
+func keepsForGood(view roster.View, l quota.Limits, v block.Volume, home roster.HomeID) bool {
+	gone := maps.Clone(l.Gone)
 	maps.DeleteFunc(gone, func(key identity.Key, _ bool) bool {
 		host, _ := view.Device(key)
 		return host.Home == home
 	})
-	return slices.ContainsFunc(placement.Holders(view, uint16(v), gone), func(host roster.Device) bool { return host.Key == l.self.Key })
+	return slices.ContainsFunc(placement.Holders(view, uint16(v), gone), func(host roster.Device) bool { return host.Key == l.Self.Key })
 }
 
 func (s *Server) vouches(ctx context.Context, host identity.Key, h block.Header) (has, answered bool) {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/quota"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -56,16 +57,16 @@ func (d *disks) due(host identity.Key) bool {
 }
 
 // fill is this host's disk as in block.Usage.
-func (s *Server) fill(l limits) float32 {
-	if l.writes == 0 {
+func (s *Server) fill(l quota.Limits) float32 {
+	if l.Writes == 0 {
 		return 0
 	}
-	return float32(float64(s.cfg.Store.Room(identity.Key{}).Used) / l.writes)
+	return float32(float64(s.cfg.Store.Room(identity.Key{}).Used) / l.Writes)
 }
 
 // Full reports whether this host refuses new blocks for lack of room.
 func (s *Server) Full() bool {
-	_, err := s.room(s.limits(s.cfg.Roster.Current()), identity.Key{}, block.MaxSize, true)
+	err := s.room(s.limits(s.cfg.Roster.Current()), block.MaxSize, true)
 	return errors.Is(err, block.ErrFull)
 }
 
@@ -84,19 +85,14 @@ func (s *Server) serveTaken(ctx context.Context, from identity.Key, live bool) (
 	return s.usage(ctx, view, device.Member, live).Taken, nil
 }
 
-// usage is a member's bytes here. With live it leaves out those that are deleted, as a quota does.
+// usage is a member's bytes here. With live it sorts them by kind, as a quota does.
 func (s *Server) usage(ctx context.Context, view roster.View, member identity.Key, live bool) block.Usage {
-	l, room := s.limits(view), s.cfg.Store.Room(member)
-	if !live || room.Taken == 0 {
-		return block.Usage{Taken: room.Taken}
+	u := s.stored(member)
+	if !live || u.Taken == 0 {
+		return block.Usage{Taken: int64(u.Taken)}
 	}
-	deleted := min(s.released.of(ctx, member, float64(room.Taken)), float64(room.Taken))
-	part := max(l.part(view), l.own(view, member))
-	forgiven := min(deleted, l.forgiven(part, room))
-	return block.Usage{
-		Taken: room.Taken - int64(forgiven), Excess: int64(deleted - forgiven),
-		Littered: deleted > forgiven && float64(room.Taken) > litterMargin*(forgiven+l.stretch*part),
-	}
+	u.Count = s.count(ctx, member, u.Taken, countPatience)
+	return s.limits(view).Answer(member, u)
 }
 
 // askUsage tells a host how full this one is, and learns the same of it.

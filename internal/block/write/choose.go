@@ -258,13 +258,16 @@ func (s *chooser) refusal(best []roster.Device, now time.Time) error {
 	if possible >= block.Quorum && now.Sub(s.start) < chooseTimeout {
 		return nil
 	}
-	var full, quota, uncollected, silent int
+	var full, quota, uncollected, kept, silent int
 	for _, p := range s.probes {
 		full, quota = full+boolInt(errors.Is(p.err, block.ErrFull)), quota+boolInt(errors.Is(p.err, block.ErrQuota))
 		uncollected += boolInt(errors.Is(p.err, block.ErrUncollected))
+		kept += boolInt(errors.Is(p.err, block.ErrKept))
 		silent += boolInt(!p.ok() && !refused(p.err))
 	}
 	switch {
+	case 2*kept >= quota && kept > 0 && quota >= silent: // even beside full disks, where whoever keeps most is refused first
+		return block.ErrKept
 	case 2*uncollected > quota && quota >= max(full, silent):
 		return block.ErrUncollected
 	case quota > 0 && quota >= max(full, silent):

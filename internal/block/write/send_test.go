@@ -74,8 +74,19 @@ func putAll(c *blocktest.Cooperative) {
 	}
 }
 
-// index names every upload but the deleted ones.
+// index names every upload but the deleted ones. It keeps those that were stored as kept.
 type index struct{ deleted sync.Map }
+
+const kept = "kept"
+
+func (x *index) Kept(_ context.Context, _ uint16, uploads [][16]byte) (map[[16]byte]bool, error) {
+	found := map[[16]byte]bool{}
+	for _, id := range uploads {
+		how, _ := x.deleted.Load(block.UploadID(id))
+		found[id] = how == kept
+	}
+	return found, nil
+}
 
 func (x *index) Named(_ context.Context, _ uint16, uploads [][16]byte) (map[[16]byte]bool, error) {
 	named := map[[16]byte]bool{}

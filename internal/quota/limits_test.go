@@ -1,4 +1,4 @@
-package holder
+package quota
 
 import (
 	"math/rand/v2"
@@ -44,8 +44,8 @@ func TestOneMemberLeavesRoomInASmallCooperative(t *testing.T) {
 		view := smallCooperative(source, test.now...)
 		victim, _ := view.Device(fixture.SecretOf("host", 1).Key())
 		gone := map[identity.Key]bool{fixture.SecretOf("host", 0).Key(): test.gone}
-		if l := limitsOf(view, victim, gone); l.copies(view, identity.Key{}) > min(l.writes, 0.66*float64(victim.Capacity)) {
-			t.Errorf("%s: one member can take %.0f bytes, and the room for repair starts at %.0f", name, l.copies(view, identity.Key{}), l.writes)
+		if l := LimitsOf(view, victim, gone); l.copies(identity.Key{}) > min(l.Writes, 0.66*float64(victim.Capacity)) {
+			t.Errorf("%s: one member can take %.0f bytes, and the room for repair starts at %.0f", name, l.copies(identity.Key{}), l.Writes)
 		}
 	}
 }
@@ -54,7 +54,7 @@ func TestAFullQuotaIsRepairedWhenFiveHomesBecomeThree(t *testing.T) {
 	source := rostertest.New()
 	stored := smallCooperative(source, 100, 100, 100, 100, 100).Quota()
 	view := smallCooperative(source, 100, 100, 100)
-	if limit := limitsOf(view, view.Hosts()[0], nil).copies(view, identity.Key{}); limit < float64(stored) {
+	if limit := LimitsOf(view, view.Hosts()[0], nil).copies(identity.Key{}); limit < float64(stored) {
 		t.Errorf("a host takes %.0f of the %d bytes that it must hold", limit, stored)
 	}
 }
@@ -64,7 +64,7 @@ func TestNoOldQuotaTakesAWholeDisk(t *testing.T) {
 	source.SetQuota(1e15)
 	view := smallCooperative(source, 100, 100, 100)
 	host := view.Hosts()[0]
-	if share := limitsOf(view, host, nil).copies(view, identity.Key{}) / float64(host.Capacity); share > 0.955 {
+	if share := LimitsOf(view, host, nil).copies(identity.Key{}) / float64(host.Capacity); share > 0.955 {
 		t.Errorf("one member can take %.3f of a disk", share)
 	}
 }
@@ -84,12 +84,12 @@ func TestDataWithinQuotaIsAlwaysRepaired(t *testing.T) {
 		most, part := map[identity.Key]float64{}, map[identity.Key]float64{}
 		reckon := func() {
 			for _, host := range view.Hosts() {
-				most[host.Key] = limitsOf(view, host, gone).copies(view, identity.Key{})
+				most[host.Key] = LimitsOf(view, host, gone).copies(identity.Key{})
 			}
 		}
 		reckon()
 		for _, host := range view.Hosts() {
-			part[host.Key] = limitsOf(view, host, nil).part(view)
+			part[host.Key] = LimitsOf(view, host, nil).Part()
 		}
 		repair := func(v uint16) {
 			copies[v] = slices.DeleteFunc(copies[v], func(host identity.Key) bool { return gone[host] })
@@ -136,7 +136,7 @@ func TestAFullCooperativeCanRepairItsLargestHome(t *testing.T) {
 		view := smallCooperative(rostertest.New(), sizes...)
 		size, used, limit := float64(roster.Space(view.Hosts()))/2000, map[identity.Key]float64{}, map[identity.Key]float64{}
 		for _, host := range view.Hosts() {
-			limit[host.Key] = limitsOf(view, host, nil).writes
+			limit[host.Key] = LimitsOf(view, host, nil).Writes
 		}
 		lost, copies := identity.Key{}, map[uint16][]identity.Key{}
 		fill := func(v uint16) {
@@ -181,7 +181,7 @@ func TestHomesThatJoinTakeNoRoomForWritesAway(t *testing.T) {
 		view := rostertest.New(hosts...).Current()
 		used, limit, written := map[identity.Key]float64{}, map[identity.Key]float64{}, map[uint16]bool{}
 		for _, host := range view.Hosts() {
-			limit[host.Key] = limitsOf(view, host, nil).writes
+			limit[host.Key] = LimitsOf(view, host, nil).Writes
 		}
 		for _, willing := range []int{layout.Copies, block.Quorum} { // writers prefer three
 			for v := range uint16(layout.Volumes) {
@@ -220,7 +220,7 @@ func TestASmallLaptopStopsNoWritesWhileALargeOneIsGone(t *testing.T) {
 		view := rostertest.New(append(hosts, small)...).Current()
 		self, _ := view.Device(fixture.SecretOf("host", 1).Key())
 		gone := map[identity.Key]bool{fixture.SecretOf("host", 0).Key(): true}
-		if before, after := limitsOf(view, self, nil).writes, limitsOf(view, self, gone).writes; after < before {
+		if before, after := LimitsOf(view, self, nil).Writes, LimitsOf(view, self, gone).Writes; after < before {
 			t.Errorf("%s: writes stop at %.0f bytes, and before at %.0f", name, after, before)
 		}
 	}
@@ -233,7 +233,7 @@ func TestSeveralSmallHomesStopNoWritesWhileALargeOneIsGone(t *testing.T) {
 		view := rostertest.New(hosts...).Current()
 		self, _ := view.Device(fixture.SecretOf("host", 1).Key())
 		gone := map[identity.Key]bool{fixture.SecretOf("host", 0).Key(): true}
-		if before, after := limitsOf(view, self, nil).writes, limitsOf(view, self, gone).writes; after < before/2 {
+		if before, after := LimitsOf(view, self, nil).Writes, LimitsOf(view, self, gone).Writes; after < before/2 {
 			t.Errorf("with %d small homes, writes stop at %.0f bytes, and before at %.0f", n+1, after, before)
 		}
 	}
