@@ -76,6 +76,7 @@ func Open(cfg Config) (*Host, error) {
 	h.Index, err = indexhost.Open(indexhost.Config{
 		Dir: filepath.Join(cfg.Dir, "index"), Memory: lineage.Memory(), Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret,
 		Generation: time.Duration(cfg.Settings.Timers.Generation), NeverRestored: cfg.Settings.NeverRestored, Log: cfg.Log, Metrics: cfg.Metrics,
+		Reserve: indexReserve(self),
 	})
 	if err != nil {
 		return nil, errors.Join(err, held.Close(), spares.Close())

@@ -35,6 +35,9 @@ const (
 // usable is what the blocks and the index file may take together before blocks are refused.
 func usable(host roster.Device) int64 { return host.Capacity - host.Capacity/headroomShare }
 
+// indexReserve is the least that the index file holds ready, for when other programs fill the disk.
+func indexReserve(host roster.Device) int64 { return min(host.Capacity/headroomShare/2, leastHeadroom) }
+
 // disks is one measurement of a host's room, in bytes.
 type disks struct {
 	offer                 int64

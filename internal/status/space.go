@@ -59,7 +59,7 @@ func judgeSpace(view roster.View, homes []Home, heard map[identity.Key]reply) *A
 		return &Answer{Trouble, "The cooperative is full, so uploads are being refused." + limit}
 	case full && taking < roster.Copies:
 		return &Answer{Trouble, "The cooperative is full, so uploads are being refused. What is free is kept for repair. " +
-			"Add laptops or homes, or delete objects: their space comes back when they can no longer be undone, after 30 days. "+
+			"Add laptops or homes, or delete objects: their space comes back when they can no longer be undone, after 30 days. " +
 			"`keyroute history forget` brings that down to four days at most."}
 	case limit != "":
 		return &Answer{Notice, limit[1:]}

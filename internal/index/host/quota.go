@@ -100,6 +100,9 @@ func (r *request) usageElsewhere(ctx context.Context, owner identity.Key, here i
 // tell a true one from padding. Each new object may become a tombstone, so a member who has written very many
 // of those must wait for some to expire.
 func (r *request) fits(tx *store.Tx, item record.Item, signed record.Signed, elsewhere int64) bool {
+	if r.Crowded.Load() && r.Store.Cramped() { // the last of a full disk is for changes of seats, so that reads go on
+		return false
+	}
 	if !r.mayName(signed.Writer, len(signed.Record.Uploads)) {
 		return false
 	}

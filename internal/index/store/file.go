@@ -2,7 +2,6 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -17,6 +16,7 @@ import (
 	"keyroute.example/keyroute/internal/index/lineage"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store/migrate"
 	"keyroute.example/keyroute/internal/index/store/pages"
 	"keyroute.example/keyroute/internal/safefile"
 )
@@ -25,9 +25,8 @@ import (
 const FileName = "index.db"
 
 const (
-	// format goes up with any change to the tables. Format 1 had no checksums, and other names for them. Format 2 had
-	// checksums for entries but none for pages.
-	format = 3
+	// format goes up with any change that an earlier release would misread. Package migrate knows the earlier ones.
+	format = 4
 
 	lockName = "lock"
 	lockWait = 5 * time.Second // for an earlier process to let go of it
@@ -56,7 +55,6 @@ var (
 	errNewer     = errors.New("it was written by a newer version of keyroute")
 	errInUse     = errors.New("another process is using it")
 	errOlder     = errors.New("the index file has an earlier format")
-	errNoSerials = fmt.Errorf("%w, whose pages have no serials", errOlder)
 	errInspected = errors.New("the time for inspecting is over")
 )
 
@@ -75,11 +73,7 @@ func (s *Store) start() error {
 		err = s.attach()
 	}
 	if errors.Is(err, ErrDamaged) || errors.Is(err, errOlder) {
-		cause := err
-		if err = s.mend(cause, nil); err != nil && errors.Is(cause, errNoSerials) {
-			s.config.Log.Warn("the index file cannot be rewritten in the present format, so it is used as it is until a start that has room", "error", err)
-			err = nil
-		}
+		err = s.mend(err, nil)
 		if err == nil {
 			err = s.attach()
 		}
@@ -137,17 +131,15 @@ func (s *Store) inspect() error {
 	if errors.Is(err, os.ErrNotExist) || err == nil && info.Size() == 0 {
 		return nil
 	}
-	var found, sound error // the damage, and what to return without any
+	var found error // the damage
 	hurt := false
 	began, sums, stated := time.Now(), map[uint16]record.Sum{}, map[uint16]record.Sum{}
 	err = s.walk(pages.Header{}, func(table, key, stored []byte) error {
 		value, whole := unwrap(table, key, stored)
 		formatted := whole && bytes.Equal(table, hostTable) && bytes.Equal(key, formatKey)
 		switch {
-		case olderTables[string(table)] != nil:
+		case formatted && value[0] < migrate.InPlace:
 			return errOlder
-		case formatted && value[0] < format:
-			sound = errNoSerials
 		case formatted && value[0] > format:
 			return errNewer
 		case key == nil: // the walk says what is wrong
@@ -166,18 +158,19 @@ func (s *Store) inspect() error {
 		return nil
 	})
 	switch {
-	case errors.Is(err, errNewer):
+	case errors.Is(err, errNewer) || errors.Is(err, errOlder):
 		return err
 	case found != nil:
 		return found
 	case errors.Is(err, errInspected):
-		return sound
+		return nil
 	case err == nil && !maps.Equal(sums, stated):
 		return fmt.Errorf("%w: its records do not match their digests", ErrDamaged)
 	}
-	return cmp.Or(err, sound)
+	return err
 }
 
+// walk follows the header that this run last wrote. Without one, the file may be of any format.
 func (s *Store) walk(known pages.Header, visit func(table, key, stored []byte) error) error {
 	file, err := os.Open(s.path())
 	if err != nil {
@@ -187,6 +180,9 @@ func (s *Store) walk(known pages.Header, visit func(table, key, stored []byte) e
 	info, err := file.Stat()
 	if err != nil {
 		return err
+	}
+	if known == (pages.Header{}) {
+		return migrate.Walk(file, info.Size(), wrap, visit)
 	}
 	return pages.Walk(file, info.Size(), known, visit)
 }
@@ -200,13 +196,12 @@ func splitRecord(key, value []byte) (uint16, record.Item) {
 
 func openFile(path string, options pages.Options) (*pages.File, error) {
 	options.Sign = pages.Sign{Table: hostTable, Key: formatKey, Value: wrap(hostTable, formatKey, []byte{format})}
-	options.Whole = func(table, key, stored []byte) bool { _, ok := unwrap(table, key, stored); return ok }
 	return pages.Open(path, options)
 }
 
 // attach opens the file, notes this run in it, and takes every partition's state from it.
 func (s *Store) attach() error {
-	db, err := openFile(s.path(), pages.Options{})
+	db, err := openFile(s.path(), pages.Options{Earlier: migrate.FreeList, Reserve: s.config.Reserve})
 	if err != nil {
 		return err
 	}
@@ -243,9 +238,7 @@ func (s *Store) attach() error {
 }
 
 func (s *Store) load(t *Tx, loaded map[uint16]*Tx, commit uint64) (boots []seat.Boot, err error) {
-	if t.lookup(hostTable, formatKey) == nil {
-		t.set(hostTable, formatKey, []byte{format})
-	}
+	t.set(hostTable, formatKey, []byte{format})
 	if stored := t.lookup(hostTable, bootsKey); stored != nil {
 		err = codec.Unmarshal(stored, &boots)
 	}

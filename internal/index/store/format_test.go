@@ -2,8 +2,13 @@ package store
 
 import (
 	"bytes"
+	"compress/gzip"
 	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -12,9 +17,17 @@ import (
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/lineage"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store/migrate"
 	"keyroute.example/keyroute/internal/index/store/pages"
 )
+
+// firstTables has the tables of format 1, and those that took their places.
+var firstTables = map[string][]byte{
+	"boots1": hostTable, "states1": statesTable, "records1": recordsTable, "totals1": totalsTable,
+	"named1": namedTable, "slices1": slicesTable, "usage1": usageTable,
+}
 
 // writeOlder has bbolt write a closed store's file again, in an earlier format. Those kept no signs by which to tell a copy.
 func writeOlder(t *testing.T, s *Store, older byte) {
@@ -29,7 +42,7 @@ func writeOlder(t *testing.T, s *Store, older byte) {
 			} else if bytes.Equal(table, hostTable) && (bytes.HasSuffix(key, []byte(originNote)) || bytes.HasSuffix(key, []byte(touchedNote))) {
 				return nil
 			}
-			for name, now := range olderTables {
+			for name, now := range firstTables {
 				if older == 1 && bytes.Equal(table, now) {
 					if bytes.Equal(key, bootsKey) {
 						key = []byte(name)
@@ -57,7 +70,7 @@ func writeOlder(t *testing.T, s *Store, older byte) {
 }
 
 func TestEarlierFormatsOpenWhole(t *testing.T) {
-	for older := byte(1); older < format; older++ {
+	for older := byte(1); older < migrate.InPlace; older++ {
 		config := Config{Dir: t.TempDir(), Boot: 1}
 		s := open(t, config)
 		all := sample(t, s, 500)
@@ -77,6 +90,86 @@ func TestEarlierFormatsOpenWhole(t *testing.T) {
 		if _, err := os.Stat(s.path() + damagedSuffix); err == nil {
 			t.Errorf("format %d was taken for damage", older)
 		}
+	}
+}
+
+// earlierFiles has one sample in each earlier format. Release 0.4 wrote those in testdata, one of them by using a
+// file of format 2 on a full disk.
+func earlierFiles(t *testing.T) (all [sampledPartitions][]record.Item, files map[string][]byte) {
+	files = map[string][]byte{}
+	for older := byte(1); older < migrate.InPlace; older++ {
+		s := open(t, Config{Dir: t.TempDir(), Boot: 1})
+		all = sample(t, s, 100)
+		s.Close()
+		writeOlder(t, s, older)
+		files[fmt.Sprint("format ", older)], _ = os.ReadFile(s.path())
+	}
+	for name, path := range map[string]string{"format 2 in use": "format2-in-use.db.gz", "format 3": "format3.db.gz"} {
+		packed, _ := os.ReadFile(filepath.Join("testdata", path))
+		reader, err := gzip.NewReader(bytes.NewReader(packed))
+		if err == nil {
+			files[name], err = io.ReadAll(reader)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	return all, files
+}
+
+func withFile(t *testing.T, file []byte) Config {
+	config := Config{Dir: t.TempDir(), Boot: 2}
+	if err := os.WriteFile(filepath.Join(config.Dir, FileName), file, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	return config
+}
+
+func TestAnUpgradeThatWasInterruptedIsDoneAgain(t *testing.T) {
+	all, files := earlierFiles(t)
+	for name, file := range files {
+		config := withFile(t, file)
+		if err := os.WriteFile(filepath.Join(config.Dir, FileName+newSuffix), files["format 3"][:50_000], 0o600); err != nil {
+			t.Fatal(err)
+		}
+		for run := range 2 {
+			s := open(t, config)
+			err := errors.Join(merge(s, item(2, record.Name{byte(run)}, 1)), s.Scrub(t.Context()))
+			if whole := expectWholeOrBlank(t, s, all); err != nil || whole != sampledPartitions {
+				t.Errorf("%s, run %d: %d partitions are whole; %v", name, run, whole, err)
+			}
+			s.Close()
+			_, err = os.Stat(s.path() + damagedSuffix)
+			if err == nil || s.rewritten != (run == 0 && name != "format 3") {
+				t.Errorf("%s, run %d: rewritten: %v, kept as damaged: %v", name, run, s.rewritten, err == nil)
+			}
+		}
+	}
+}
+
+func TestRotInAnEarlierFileGivesNoWrongAnswer(t *testing.T) {
+	all, files := earlierFiles(t)
+	noticed := 0
+	for seed := range uint64(150) {
+		config := withFile(t, files[[]string{"format 2", "format 2 in use", "format 3"}[seed%3]])
+		path, random := filepath.Join(config.Dir, FileName), rand.New(rand.NewPCG(seed, 0))
+		if seed%2 == 0 {
+			flip(t, path, random, 2*os.Getpagesize(), 5)
+		} else { // the layouts of some pages
+			file, _ := os.OpenFile(path, os.O_RDWR, 0)
+			for range 5 {
+				flipBit(file, int64((2+random.IntN(100))*os.Getpagesize()+8+random.IntN(40)))
+			}
+			file.Close()
+		}
+		s := open(t, config)
+		if expectWholeOrBlank(t, s, all) < sampledPartitions {
+			noticed++
+		}
+		s.Close()
+	}
+	if noticed < 50 {
+		t.Errorf("only %d files were found rotten", noticed)
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"os"
 
 	"keyroute.example/keyroute/internal/codec"
-	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store/pages"
 	"keyroute.example/keyroute/internal/safefile"
 )
@@ -20,14 +19,7 @@ const (
 	damagedSuffix = ".damaged"
 	mendBatch     = 512 << 10 // bytes of records in one commit
 	newSuffix     = ".new"
-	recordKeySize = prefixSize + len(record.BucketID{}) + len(record.Name{})
 )
-
-// olderTables gives, for each table of format 1, the table that takes its place.
-var olderTables = map[string][]byte{
-	"boots1": hostTable, "states1": statesTable, "records1": recordsTable, "totals1": totalsTable,
-	"named1": namedTable, "slices1": slicesTable, "usage1": usageTable,
-}
 
 // memory is what a running store knows its file to have held. The file may have been replaced by an older one.
 type memory struct {
@@ -121,12 +113,6 @@ func (m *mender) fill() (lost int, err error) {
 // take copies one entry of the old file, if it is whole.
 func (m *mender) take(table, key, stored []byte) error {
 	value, whole := unwrap(table, key, stored)
-	if now := olderTables[string(table)]; now != nil {
-		table, value, whole = now, stored, plausible(now, key, stored)
-		if bytes.Equal(table, hostTable) {
-			key = bootsKey
-		}
-	}
 	if !whole {
 		m.damaged, m.hurt[string(table)] = true, true
 		return nil

@@ -21,19 +21,24 @@ func (tx *Tx) Commit() (doubtful bool, err error) {
 		return false, err
 	}
 	reached, err := tx.file.writeHeader(tx.next.Header)
-	return reached && err != nil, err
+	if err != nil {
+		return reached, err
+	}
+	tx.file.resize(tx.next.Header, tx.freed, 1)
+	return false, nil
 }
 
 // Show lets later transactions see a commit that has succeeded. It must come before the next Write, and does not touch the disk.
 func (tx *Tx) Show() {
 	f := tx.file
+	f.space.show(tx.next.commit, tx.written, tx.freed)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.shown, f.space = tx.next, tx.space
+	f.shown = tx.next
 }
 
 func (tx *Tx) writePages() error {
-	tx.next, tx.space = &state{Header: tx.base.Header, roots: map[string]uint64{}}, tx.file.space.clone()
+	tx.next = &state{Header: tx.base.Header, roots: map[string]uint64{}, log: tx.base.log}
 	tx.next.commit++
 	maps.Copy(tx.next.roots, tx.base.roots)
 	if err := tx.writeSign(); err != nil {
@@ -48,15 +53,23 @@ func (tx *Tx) writePages() error {
 			delete(tx.next.roots, table)
 		}
 	}
-	if err := tx.writeLists(); err != nil {
+	if err := tx.writeList(); err != nil {
+		return err
+	}
+	tx.trim()
+	if err := tx.writeFree(); err != nil {
 		return err
 	}
 	return tx.file.flush()
 }
 
+// writeSign writes it in a new file, and moves it at the end of a sweep.
 func (tx *Tx) writeSign() error {
 	if tx.next.sign != 0 {
-		return nil
+		if !tx.sweptAll {
+			return nil
+		}
+		tx.freed = append(tx.freed, run{tx.next.sign, 1})
 	}
 	name, p := tx.allocate(0)
 	tx.next.sign = number(name)
@@ -68,7 +81,7 @@ func (tx *Tx) writeSign() error {
 // writeTable returns the name of the root, or zero if the table is empty.
 func (tx *Tx) writeTable(table []byte) (uint64, error) {
 	root := tx.root(table)
-	if err := tx.merge(table, root.changed); err != nil {
+	if err := tx.merge(root.changed); err != nil {
 		return 0, err
 	}
 	for root.changed != nil && root.changed.branch && len(root.changed.entries) == 1 {
@@ -105,12 +118,12 @@ func (tx *Tx) room(percent int) int {
 }
 
 // merge drops the changed nodes below n that are empty, and joins those that are small to a neighbour.
-func (tx *Tx) merge(table []byte, n *node) error {
+func (tx *Tx) merge(n *node) error {
 	if n == nil || !n.branch {
 		return nil
 	}
 	for _, e := range n.entries {
-		if err := tx.merge(table, e.child.changed); err != nil {
+		if err := tx.merge(e.child.changed); err != nil {
 			return err
 		}
 	}
@@ -121,11 +134,11 @@ func (tx *Tx) merge(table []byte, n *node) error {
 			continue
 		}
 		i = max(i-1, 0)
-		left, err := tx.change(table, &n.entries[i])
+		left, err := tx.change(&n.entries[i])
 		if err != nil {
 			return err
 		}
-		right, err := tx.change(table, &n.entries[i+1])
+		right, err := tx.change(&n.entries[i+1])
 		if err != nil {
 			return err
 		}
@@ -167,8 +180,8 @@ func (tx *Tx) writeNode(n *node, share int) (pieces []entry, err error) {
 	return pieces, nil
 }
 
-// writeLists writes the list of tables and that of free pages.
-func (tx *Tx) writeLists() error {
+// writeList writes the list of tables.
+func (tx *Tx) writeList() error {
 	next := tx.next
 	var tables []entry
 	for _, table := range slices.Sorted(maps.Keys(next.roots)) {
@@ -178,15 +191,11 @@ func (tx *Tx) writeLists() error {
 	}
 	var p page
 	next.list, p = tx.allocate(weight(tables))
-	next.lists = appendRun(nil, next.list, uint64(len(p))/next.pageSize)
-	p.fill(leafPage, tableElement, tables)
-	if err := tx.write(p); err != nil {
-		return err
+	next.listed = next.run(p)
+	if tx.base.list != 0 {
+		tx.freed = append(tx.freed, tx.base.listed)
 	}
-	tx.space.retired = append(tx.space.retired, retired{next.commit, slices.Concat(tx.freed, tx.base.lists)})
-	next.free, p = tx.allocate(8 + 8*len(tx.space.all())) // which can only shorten the list
-	next.lists = appendRun(next.lists, next.free, uint64(len(p))/next.pageSize)
-	p.fillFree(tx.space.all())
+	p.fill(leafPage, tableElement, tables)
 	return tx.write(p)
 }
 
@@ -194,11 +203,16 @@ func (tx *Tx) writeLists() error {
 func (tx *Tx) allocate(bytes int) (name uint64, p page) {
 	pageSize := tx.base.pageSize
 	pages := (uint64(headerSize+bytes+checksumSize) + pageSize - 1) / pageSize
-	first, found := tx.space.take(int(pages))
-	if !found {
-		first, tx.next.end = tx.next.end, tx.next.end+pages
+	r, found := tx.file.space.free.find(pages)
+	if found {
+		tx.file.space.take(r)
+	} else {
+		r = run{tx.next.end, pages}
+		tx.next.end += pages
 	}
-	name, p = first|(1+rand.Uint64N(1<<32-1))<<32, tx.file.blank(pages*pageSize)
+	tx.written = append(tx.written, r)
+	name = r.first | (1+rand.Uint64N(1<<32-1))<<32
+	p = tx.file.blank(pages * pageSize)
 	order.PutUint64(p, name)
 	order.PutUint32(p[12:], uint32(pages-1))
 	return name, p

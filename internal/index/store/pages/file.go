@@ -15,8 +15,10 @@ const cachedBranches = 256
 // Options configure a File.
 type Options struct {
 	Sign Sign // for a file that has none
-	// Whole reports whether an entry that bbolt wrote has not rotted.
-	Whole func(table, key, value []byte) bool
+	// Earlier, if set, lets a file be opened that differs from this format only in its list of free pages.
+	Earlier EarlierList
+	// Reserve, if set, is the least bytes that the file holds ready beyond its pages.
+	Reserve int64
 	// NoSync leaves it to the caller to Sync. Until then a power cut may damage the file.
 	NoSync bool
 	// After is the commit from which a new file counts on.
@@ -29,6 +31,7 @@ type disk interface {
 	io.WriterAt
 	io.Closer
 	Sync() error
+	Truncate(size int64) error
 	Stat() (fs.FileInfo, error)
 }
 
@@ -47,6 +50,8 @@ type File struct {
 
 	newest atomic.Uint64 // the last commit that has begun to write its header
 
+	sparse, cramped atomic.Bool
+
 	mu      sync.Mutex
 	shown   *state
 	readers map[uint64]int // by the commit that they read
@@ -55,8 +60,9 @@ type File struct {
 // state is what one commit left. It does not change.
 type state struct {
 	Header
-	roots map[string]uint64 // of the tables that have entries
-	lists []uint64          // the pages that its two lists take
+	roots  map[string]uint64 // of the tables that have entries
+	listed run               // where the list of tables lies
+	log    freeLog
 }
 
 // Open opens or creates a file. The caller must keep other processes out.
@@ -69,7 +75,7 @@ func Open(path string, options Options) (*File, error) {
 }
 
 func open(path string, disk disk, options Options) (*File, error) {
-	f := &File{path: path, disk: disk, options: options, readers: map[uint64]int{}}
+	f := &File{path: path, disk: disk, options: options, space: newSpace(), readers: map[uint64]int{}}
 	info, err := disk.Stat()
 	if err == nil && info.Size() == 0 {
 		err = f.create()
@@ -84,6 +90,7 @@ func open(path string, disk disk, options Options) (*File, error) {
 	if err != nil {
 		return nil, errors.Join(err, disk.Close())
 	}
+	f.resize(f.shown.Header, nil, openSteps)
 	return f, nil
 }
 
@@ -99,24 +106,18 @@ func (f *File) load() error {
 	h, found := latestHeader(f.disk)
 	if !found {
 		return damaged("it has no header")
-	} else if h.sign == 0 {
-		return f.adopt(h)
 	}
-	f.shown = &state{Header: h, roots: map[string]uint64{}}
-	var lists [2]page
-	for i, name := range []uint64{h.list, h.free} {
-		var err error
-		if lists[i], err = f.read(h, name); err != nil {
-			return err
-		}
-		f.shown.lists = appendRun(f.shown.lists, name, uint64(len(lists[i]))/h.pageSize)
+	list, err := f.read(h, h.list)
+	if err != nil {
+		return err
 	}
-	for i := range lists[0].count() {
-		table := lists[0].entry(i)
+	f.shown = &state{Header: h, roots: map[string]uint64{}, listed: h.run(list)}
+	for i := range list.count() {
+		table := list.entry(i)
 		f.shown.roots[string(table.key)] = order.Uint64(table.value)
 	}
-	var err error
-	f.space.free, err = lists[1].freePages()
+	read := func(name uint64) (page, error) { return f.read(h, name) }
+	f.space.free, f.shown.log, err = h.readFree(read, f.options.Earlier)
 	return err
 }
 
@@ -181,11 +182,7 @@ func (f *File) Read() *Tx {
 func (f *File) Write() *Tx {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	oldest := f.shown.commit
-	for commit := range f.readers {
-		oldest = min(oldest, commit)
-	}
-	f.space.release(oldest)
+	f.space.release(f.shown.commit, f.readers)
 	return &Tx{file: f, base: f.shown, roots: map[string]link{}, packed: map[string]bool{}}
 }
 

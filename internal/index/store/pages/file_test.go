@@ -9,31 +9,28 @@ import (
 	"io/fs"
 	"maps"
 	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
-
-	bolt "go.etcd.io/bbolt"
 )
 
 var seeds = flag.Uint64("seeds", 12, "how many random histories to play")
 
-const sector = 512
+const sector, testReserve = 512, 256 << 10
 
 // memoryDisk loses any of the sectors that have not been synced, when its power is cut or a sync fails.
 type memoryDisk struct {
 	fs.FileInfo
 	random *rand.Rand
 	before func(operation string) error // may be nil
+	room   int                          // if set, the file cannot grow past it
 
 	mu             sync.Mutex
 	cached, stored []byte
 	dirty          []int
+	written        int // bytes
 }
 
 func (d *memoryDisk) Stat() (fs.FileInfo, error) { return d, nil }
@@ -66,12 +63,31 @@ func (d *memoryDisk) WriteAt(p []byte, at int64) (int, error) {
 	if err != nil {
 		p = p[:d.random.IntN(2)*sector]
 	}
-	more := make([]byte, max(int(at)+len(p)-len(d.cached), 0))
-	d.cached, d.stored = append(d.cached, more...), append(d.stored, more...)
+	if d.room > 0 && int(at)+len(p) > d.room {
+		p, err = p[:max(d.room-int(at), 0)], syscall.ENOSPC
+	}
+	if len(p) == 0 {
+		return 0, err
+	}
+	d.written += len(p)
+	d.cached = append(d.cached, make([]byte, max(int(at)+len(p)-len(d.cached), 0))...)
+	d.stored = append(d.stored, make([]byte, max(len(d.cached)-len(d.stored), 0))...)
 	for i := 0; i < len(p); i += sector {
 		d.dirty = append(d.dirty, int(at)+i)
 	}
 	return copy(d.cached[at:], p), err
+}
+
+// Truncate may outlast a power cut although nothing has been synced since, or may not.
+func (d *memoryDisk) Truncate(size int64) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.cached = d.cached[:size]
+	d.dirty = slices.DeleteFunc(d.dirty, func(at int) bool { return at >= int(size) })
+	if d.random == nil || d.random.IntN(2) == 0 {
+		d.stored = d.stored[:size]
+	}
+	return nil
 }
 
 func (d *memoryDisk) Sync() error {
@@ -93,7 +109,7 @@ func (d *memoryDisk) settle(all bool) {
 
 func (d *memoryDisk) cutPower() {
 	d.settle(false)
-	copy(d.cached, d.stored)
+	d.cached = append(d.cached[:0], d.stored...)
 }
 
 // model is what the tables should hold, by a table's one-letter name followed by the key.
@@ -170,51 +186,93 @@ func expectSound(t *testing.T, d *memoryDisk, m model) {
 	t.Helper()
 	found := model{}
 	h, _ := latestHeader(d)
-	w := &walker{file: d, header: h, seen: make([]bool, h.end), visit: func(table, key, value []byte) error {
+	w := &walker{file: d, header: h, earlier: earlierList, seen: make([]bool, h.end), visit: func(table, key, value []byte) error {
 		found[string(table)+string(key)] = string(value)
 		return nil
 	}}
 	w.node(w.page(h.list), &span{}, 0)
-	if w.freeList(w.page(h.free)); w.damage != nil || !maps.Equal(found, m) || slices.Contains(w.seen[2:], false) {
+	if w.freeList(); w.damage != nil || !maps.Equal(found, m) || slices.Contains(w.seen[2:], false) {
 		t.Fatalf("%d entries of %d, first lost page %d; %v", len(found), len(m), slices.Index(w.seen[2:], false), w.damage)
 	}
 }
 
 func mustOpen(t *testing.T, d *memoryDisk) *File {
 	t.Helper()
-	f, err := open("", d, Options{Sign: Sign{[]byte("table"), []byte("key"), []byte("value")}, Whole: func(_, _, _ []byte) bool { return true }})
+	f, err := open("", d, Options{Sign: Sign{[]byte("table"), []byte("key"), []byte("value")}, Earlier: earlierList, Reserve: testReserve})
 	if err != nil {
 		t.Fatal(err)
 	}
 	return f
 }
 
-// writeWithBbolt fills a disk with tables of any size, and with free pages.
-func writeWithBbolt(t *testing.T, d *memoryDisk, m model) {
-	path := filepath.Join(t.TempDir(), "file")
-	db, err := bolt.Open(path, 0o600, &bolt.Options{NoSync: true})
-	for i := 0; i < 12 && err == nil; i++ {
-		err = db.Update(func(tx *bolt.Tx) error {
-			table := testTables[i%len(testTables)]
-			bucket, err := tx.CreateBucketIfNotExists([]byte(table))
-			for n := d.random.IntN(1 << d.random.IntN(11)); n > 0 && err == nil; n-- {
-				key := testKey(d.random.IntN(2000))
-				m[table+key] = strings.Repeat("v", 1+d.random.IntN(1<<d.random.IntN(14)))
-				if err = bucket.Put([]byte(key), []byte(m[table+key])); n%4 == 0 {
-					key = testKey(d.random.IntN(2000))
-					delete(m, table+key)
-					err = errors.Join(err, bucket.Delete([]byte(key)))
-				}
+// earlierList is like that of format 3: a page of another kind, with a count and the numbers.
+func earlierList(p []byte) (free []uint64, _ error) {
+	for i := range order.Uint64(p[headerSize:]) {
+		free = append(free, order.Uint64(p[headerSize+8+8*i:]))
+	}
+	return free, nil
+}
+
+// writeEarlier fills a disk with tables of any size, and with free pages that are all in one list.
+func writeEarlier(t *testing.T, d *memoryDisk, m model) {
+	f := mustOpen(t, d)
+	for round := range 12 {
+		tx := f.Write()
+		edit(t, d.random, tx, m, round%4 != 3)
+		if _, err := tx.Commit(); err != nil {
+			t.Fatal(err)
+		}
+		tx.Show()
+	}
+	f = mustOpen(t, d)
+	h, free := f.shown.Header, f.space.free
+	for _, r := range f.shown.log.pages {
+		free.add(r)
+	}
+	list := order.AppendUint64(make([]byte, headerSize), free.count)
+	for n := range h.end {
+		if free.has(n) {
+			list = order.AppendUint64(list, n)
+		}
+	}
+	more := uint64(len(list)+checksumSize-1) / h.pageSize
+	p := append(page(list), make(page, (more+1)*h.pageSize-uint64(len(list)))...)
+	h.free = h.end | 1<<32
+	order.PutUint64(p, h.free)
+	order.PutUint32(p[12:], uint32(more))
+	p.seal()
+	_, err := d.WriteAt(p, int64(h.end*h.pageSize))
+	h.end += more + 1
+	if _, headerErr := f.writeHeader(h); err != nil || headerErr != nil {
+		t.Fatal(err, headerErr)
+	}
+}
+
+// The disk has no room for the file to grow, and the power fails at each step of the first commit.
+func TestAnEarlierListIsReplacedInOneStepAndWithNoRoom(t *testing.T) {
+	for step := 0; ; step++ {
+		d, m := &memoryDisk{random: rand.New(rand.NewPCG(1, 0))}, model{}
+		writeEarlier(t, d, m)
+		h, _ := latestHeader(d)
+		d.room = int(h.end * h.pageSize)
+		d.cached, d.stored, d.random = d.cached[:d.room], d.stored[:d.room], rand.New(rand.NewPCG(uint64(step), 1))
+		f, left := mustOpen(t, d), step
+		d.before = func(string) error {
+			if left--; left < 0 {
+				return syscall.EIO
 			}
-			return err
-		})
-	}
-	if err = errors.Join(err, db.Close()); err == nil {
-		d.cached, err = os.ReadFile(path)
-		d.stored = bytes.Clone(d.cached)
-	}
-	if err != nil {
-		t.Fatal(err)
+			return nil
+		}
+		_, err := f.Write().Commit()
+		d.before = nil
+		d.cutPower()
+		mustOpen(t, d)
+		expectSound(t, d, m)
+		if err == nil {
+			break
+		} else if step > 20 {
+			t.Fatal(err)
+		}
 	}
 }
 
@@ -227,13 +285,22 @@ func TestTablesMatchAModelThroughFailuresKillsAndPowerCuts(t *testing.T) {
 func play(t *testing.T, random *rand.Rand) {
 	d, shown := &memoryDisk{random: random}, model{}
 	if random.IntN(2) == 0 {
-		writeWithBbolt(t, d, shown)
+		writeEarlier(t, d, shown)
 	}
 	f, readers := mustOpen(t, d), map[*Tx]model{}
+	var sweep Sweep
 	for round := range 150 {
 		tx, next := f.Write(), maps.Clone(shown)
 		for range random.IntN(4) {
 			edit(t, random, tx, next, round%75 < 45)
+		}
+		for steps := random.IntN(2) * random.IntN(10); steps > 0; steps-- {
+			if sweep.Done {
+				sweep = Sweep{}
+			}
+			if err := tx.Sweep(&sweep); err != nil {
+				t.Fatal(err)
+			}
 		}
 		if random.IntN(10) == 0 {
 			continue // it is dropped
@@ -317,6 +384,104 @@ func TestPagesAreUsedAgainAndSparseOnesJoined(t *testing.T) {
 	}
 	if d.Size() > first*5/4 {
 		t.Errorf("the file has grown from %d to %d bytes", first, d.Size())
+	}
+}
+
+// scattered has many thousands of free pages, no two of them together.
+func scattered(t *testing.T) (*File, *memoryDisk) {
+	const keys = 20_000
+	d := &memoryDisk{}
+	f := mustOpen(t, d)
+	for _, value := range [][]byte{make([]byte, 3000), nil} {
+		commit(t, f, func(set func(int, []byte)) {
+			for key := range keys {
+				if value != nil || key%2 == 0 {
+					set(key, value)
+				}
+			}
+		})
+	}
+	return f, d
+}
+
+// smallCommits returns the pages that each writes, on average.
+func smallCommits(t *testing.T, f *File, d *memoryDisk, commits int) int {
+	before := d.written
+	for n := range commits {
+		commit(t, f, func(set func(int, []byte)) { set(1+2*(n%10), make([]byte, 3000)) })
+	}
+	return (d.written - before) / commits / int(f.shown.pageSize)
+}
+
+func TestACommitCostsWhatItChangesHoweverMuchIsFree(t *testing.T) {
+	f, d := scattered(t)
+	smallCommits(t, f, d, 50) // which fill the reserve
+	// Three levels of the tree, the list of tables, the log, the header, and a share of starting the log again.
+	if pages := smallCommits(t, f, d, 500); pages > 7 {
+		t.Errorf("a commit writes %d pages", pages)
+	}
+}
+
+func TestALongReadHoldsOnlyThePagesOfItsOwnCommit(t *testing.T) {
+	d := &memoryDisk{}
+	f := mustOpen(t, d)
+	smallCommits(t, f, d, 20)
+	reader, before := f.Read(), d.Size()
+	saw := contents(t, reader)
+	smallCommits(t, f, d, 2000)
+	if d.Size() > before+200<<10 || !maps.Equal(contents(t, reader), saw) {
+		t.Errorf("the file has grown from %d to %d bytes, or the reader sees a change", before, d.Size())
+	}
+}
+
+func TestASweepShrinksAScatteredFileOnAFullDisk(t *testing.T) {
+	f, d := scattered(t)
+	commit(t, f, func(set func(int, []byte)) { set(1e5, make([]byte, 50_000)) }) // it finds a run only at the end
+	d.room = int(d.Size())
+	reader := f.Read()
+	want := contents(t, reader)
+	reader.End()
+	for passes := 0; f.Sparse(); passes++ {
+		if passes == 2 {
+			t.Fatalf("the file had %d bytes, and has %d", d.room, d.Size())
+		}
+		var sweep Sweep
+		for left := CommitsAfterSweep; left > 0; {
+			tx := f.Write()
+			if sweep.Done {
+				left--
+			} else if err := tx.Sweep(&sweep); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := tx.Commit(); err != nil {
+				t.Fatal(err)
+			}
+			tx.Show()
+		}
+	}
+	if d.Size() > int64(d.room)*7/10 { // half, and the slack and the reserve
+		t.Errorf("the file had %d bytes, and has %d", d.room, d.Size())
+	}
+	expectSound(t, d, want)
+}
+
+func TestCommitsGoOnInTheReserveOnceOthersHaveFilledTheDisk(t *testing.T) {
+	d := &memoryDisk{}
+	f := mustOpen(t, d)
+	d.room = int(d.Size())
+	added := 0
+	for ; !f.Cramped() && !t.Failed(); added += 1000 {
+		commit(t, f, func(set func(int, []byte)) { set(added/1000, make([]byte, 1000)) })
+	}
+	if added < testReserve/8 {
+		t.Errorf("it is cramped after %d bytes", added)
+	}
+	f = mustOpen(t, d)
+	smallCommits(t, f, d, 1) // there is still room
+	d.room = 0
+	smallCommits(t, f, d, 1)
+	if f.Cramped() {
+		t.Error("it is cramped on a disk with room")
 	}
 }
 

@@ -1,7 +1,9 @@
 // Package pages keeps sorted tables in one file, each a B+tree whose pages are copied when they change.
 //
-// The layout is bbolt's, which wrote the earlier formats, with two additions. A page's name is its number and a random
-// serial, so that no pointer can lead to an older page in the same place or elsewhere. And a page ends with a checksum.
+// The layout is bbolt's, which wrote the earlier formats, with three changes. A page's name is its number and a random
+// serial, so that no pointer can lead to an older page in the same place or elsewhere. A page ends with a checksum.
+// And the free pages are stored as a log.
+//
 // The file is read by system calls and never mapped: Go cannot pause a thread that waits for a mapped page, so a
 // hung disk would stop the whole process at its next collection.
 package pages
@@ -21,10 +23,9 @@ const (
 	checksumSize = 4
 	tableSize    = 16 // the start of a table's value: its root page, or zero if the page follows
 
-	branchPage, leafPage, headerPage, freePage = 0x01, 0x02, 0x04, 0x10
+	branchPage, leafPage, headerPage, freeLogPage = 0x01, 0x02, 0x04, 0x20
 
 	tableElement = 0x01
-	longCount    = 0xffff // the free list's true count follows
 
 	maxDepth = 16
 	// maxNode bounds what is read for one page and those that continue it.
@@ -43,7 +44,7 @@ func damaged(format string, args ...any) error {
 	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
 }
 
-// number is a page's place in the file. The upper half of its name is its serial, which bbolt leaves zero.
+// number is a page's place in the file. The upper half of its name is its serial.
 func number(name uint64) uint64 { return name & (1<<32 - 1) }
 
 // page is the bytes of one page and of those that continue it.
@@ -71,9 +72,8 @@ func (p page) checksum() uint32 { return crc32.Checksum(p[:len(p)-checksumSize],
 
 func (p page) seal() { order.PutUint32(p[len(p)-checksumSize:], p.checksum()) }
 
-// verify passes a page of bbolt's, which has no checksum.
 func (p page) verify() error {
-	if numbered(order.Uint64(p)) && order.Uint32(p[len(p)-checksumSize:]) != p.checksum() {
+	if order.Uint32(p[len(p)-checksumSize:]) != p.checksum() {
 		return damaged("page %d has the wrong checksum", number(order.Uint64(p)))
 	}
 	return nil
@@ -122,33 +122,5 @@ func (p page) fill(kind uint16, flags uint32, entries []entry) {
 		}
 		end += copy(p[end:], e.key)
 		end += copy(p[end:], e.value)
-	}
-}
-
-// freePages reads the list of free pages.
-func (p page) freePages() ([]uint64, error) {
-	if p == nil || p.kind() != freePage {
-		return nil, damaged("the list of free pages is missing")
-	}
-	numbers, count := p[headerSize:], uint64(p.count())
-	if count == longCount {
-		numbers, count = numbers[8:], order.Uint64(numbers)
-	}
-	if count > uint64(len(numbers)/8) {
-		return nil, damaged("the list of free pages is too long")
-	}
-	free := make([]uint64, count)
-	for i := range free {
-		free[i] = order.Uint64(numbers[8*i:])
-	}
-	return free, nil
-}
-
-// fillFree lays out the list of free pages.
-func (p page) fillFree(free []uint64) {
-	p.describe(freePage, longCount)
-	order.PutUint64(p[headerSize:], uint64(len(free)))
-	for i, n := range free {
-		order.PutUint64(p[headerSize+8+8*i:], n)
 	}
 }

@@ -74,13 +74,14 @@ type Tx struct {
 	leaves [8]*node // read lately, by number
 
 	// These are for a writer.
-	roots   map[string]link // of the tables that it has changed
-	packed  map[string]bool
-	freed   []uint64
-	changed int // nodes
-	edits   int
-	next    *state // from the commit on
-	space   space  // likewise
+	roots    map[string]link // of the tables that it has changed
+	packed   map[string]bool
+	freed    []run
+	changed  int // nodes
+	edits    int
+	sweptAll bool   // a sweep has ended, so the pages that belong to no table are moved too
+	next     *state // from the commit on
+	written  []run  // likewise
 }
 
 // Changed is how many of the file's pages the transaction has changed.
@@ -97,18 +98,18 @@ func (tx *Tx) root(table []byte) link {
 }
 
 // follow returns the child of a branch's entry, or with no key a root.
-func (tx *Tx) follow(table []byte, e entry) (*node, error) {
+func (tx *Tx) follow(e entry) (*node, error) {
 	if e.key == nil && e.child == (link{}) {
 		return &node{}, nil
 	}
-	n, err := tx.fetch(table, e.child)
+	n, err := tx.fetch(e.child)
 	if err == nil && e.key != nil && n.page != nil && (n.len() == 0 || !bytes.Equal(n.at(0).key, e.key)) {
 		return nil, damaged("page %d is out of order", number(n.name))
 	}
 	return n, err
 }
 
-func (tx *Tx) fetch(table []byte, l link) (*node, error) {
+func (tx *Tx) fetch(l link) (*node, error) {
 	if l.changed != nil {
 		return l.changed, nil
 	}
@@ -119,9 +120,6 @@ func (tx *Tx) fetch(table []byte, l link) (*node, error) {
 		return n, nil
 	}
 	p, err := tx.file.read(tx.base.Header, l.name)
-	if err == nil && !numbered(l.name) {
-		err = tx.checkLayout(table, p)
-	}
 	if err != nil {
 		return nil, err
 	}
@@ -137,7 +135,7 @@ func (tx *Tx) fetch(table []byte, l link) (*node, error) {
 // descend finds the leaf in which key belongs, and the least key that belongs in a later one, or nil.
 func (tx *Tx) descend(table, key []byte) (leaf *node, limit []byte, err error) {
 	var next entry
-	n, err := tx.follow(table, entry{child: tx.root(table)})
+	n, err := tx.follow(entry{child: tx.root(table)})
 	for depth := 0; err == nil && n.branch; depth++ {
 		if depth == maxDepth {
 			return nil, nil, damaged("a table's pages go round in a circle")
@@ -146,13 +144,7 @@ func (tx *Tx) descend(table, key []byte) (leaf *node, limit []byte, err error) {
 		if i+1 < n.len() {
 			next = n.at(i + 1)
 		}
-		n, err = tx.follow(table, n.at(i))
-	}
-	// In a page with no checksum, a rotten key may have turned the search aside.
-	if err == nil && next.key != nil && !numbered(next.child.name) {
-		if i, _ := n.search(key); i == n.len() {
-			_, err = tx.follow(table, next)
-		}
+		n, err = tx.follow(n.at(i))
 	}
 	return n, next.key, err
 }
@@ -170,13 +162,16 @@ func (tx *Tx) Get(table, key []byte) ([]byte, error) {
 }
 
 // change makes an entry lead to a node that can be changed, and frees the page that it led to.
-func (tx *Tx) change(table []byte, e *entry) (*node, error) {
+func (tx *Tx) change(e *entry) (*node, error) {
 	if e.child.changed == nil {
-		old, err := tx.follow(table, *e)
+		old, err := tx.follow(*e)
 		if err != nil {
 			return nil, err
 		}
-		tx.freed, tx.changed = appendRun(tx.freed, old.name, uint64(len(old.page))/tx.base.pageSize), tx.changed+1
+		if old.page != nil {
+			tx.freed = append(tx.freed, tx.base.run(old.page))
+		}
+		tx.changed++
 		e.child = link{changed: old.editable()}
 	}
 	return e.child.changed, nil
@@ -188,9 +183,9 @@ func (tx *Tx) Set(table, key, value []byte) error {
 		return err
 	}
 	root := entry{child: tx.root(table)}
-	n, err := tx.change(table, &root)
+	n, err := tx.change(&root)
 	for tx.roots[string(table)] = root.child; err == nil && n.branch; {
-		n, err = tx.change(table, &n.entries[n.route(key)])
+		n, err = tx.change(&n.entries[n.route(key)])
 	}
 	if err != nil {
 		return err

@@ -9,20 +9,30 @@ import (
 type walker struct {
 	file    io.ReaderAt
 	header  Header
-	seen    []bool // one for each page that is in the file
+	earlier EarlierList // nil unless earlier formats are read too
+	seen    []bool      // one for each page that is in the file
 	visit   func(table, key, value []byte) error
 	table   []byte // that is being walked; nil in the list
 	damage  error  // the first found
 	stopped error  // by visit
 }
 
-// Walk reads a file without trusting it, be it this package's or bbolt's. It passes visit every entry that it can reach,
+// Walk reads a file without trusting it. It passes visit every entry that it can reach,
 // and goes on past damage, which it then returns. The entries of a rotten page are passed too, but never those of a page
 // that is not the one its parent names. Where entries may be lost it passes a nil key, and a nil table if they may be any table's.
 // An error from visit ends the walk, and is returned as it is.
 //
 // It follows the known header, if that is set and the file has its list of tables, and otherwise the file's own.
 func Walk(file io.ReaderAt, size int64, known Header, visit func(table, key, value []byte) error) error {
+	return walk(file, size, known, nil, visit)
+}
+
+// WalkEarlier is Walk for a file that may be of an earlier format. Its pages that have no serial have no checksum either.
+func WalkEarlier(file io.ReaderAt, size int64, earlier EarlierList, visit func(table, key, value []byte) error) error {
+	return walk(file, size, Header{}, earlier, visit)
+}
+
+func walk(file io.ReaderAt, size int64, known Header, earlier EarlierList, visit func(table, key, value []byte) error) error {
 	h, found := known, known.list != 0
 	if found {
 		_, err := h.read(file, h.list)
@@ -33,7 +43,7 @@ func Walk(file io.ReaderAt, size int64, known Header, visit func(table, key, val
 			return damaged("it has no header")
 		}
 	}
-	w := &walker{file: file, header: h, visit: visit}
+	w := &walker{file: file, header: h, earlier: earlier, visit: visit}
 	present := uint64(size) / h.pageSize
 	if present < h.end {
 		w.damage = damaged("it has %d of its %d pages", present, h.end)
@@ -44,7 +54,7 @@ func Walk(file io.ReaderAt, size int64, known Header, visit func(table, key, val
 		return w.stopped
 	}
 	w.visit = func(_, _, _ []byte) error { return nil } // no entry is lost with the free list
-	w.freeList(w.page(h.free))
+	w.freeList()
 	return w.damage
 }
 
@@ -78,7 +88,9 @@ func (w *walker) page(name uint64) []byte {
 			return nil
 		}
 	}
-	w.note(p.verify())
+	if w.earlier == nil || name != number(name) {
+		w.note(p.verify())
+	}
 	return p
 }
 
@@ -148,13 +160,22 @@ func (w *walker) cut(element []byte, from, size uint64) []byte {
 }
 
 // freeList checks that no commit will write over a page that is in use.
-func (w *walker) freeList(p page) {
+func (w *walker) freeList() {
 	if w.header.sign != 0 {
 		w.claim(w.header.sign)
 	}
-	free, err := p.freePages()
+	read := func(name uint64) (page, error) {
+		p := w.page(name)
+		if p == nil {
+			return nil, damaged("the list of free pages is missing")
+		}
+		return p, nil
+	}
+	free, _, err := w.header.readFree(read, w.earlier)
 	w.note(err)
-	for _, n := range free {
-		w.claim(n)
+	for r := range free.runs() {
+		for i := range r.count {
+			w.claim(r.first + i)
+		}
 	}
 }

@@ -1,4 +1,4 @@
-package store
+package migrate
 
 import (
 	"bytes"
@@ -9,14 +9,17 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 )
 
+// A key begins with its partition, and a record's value with its stamp.
+const prefixSize, stampSize = 2, 16
+
 // plausible checks an entry of format 1, which has no checksum, against itself. table is the one that it goes to.
-func plausible(table, key, value []byte) bool {
-	switch {
-	case bytes.Equal(table, hostTable):
+func plausible(table string, key, value []byte) bool {
+	switch table {
+	case hostTable:
 		return codec.Unmarshal(value, new([]uint64)) == nil
-	case bytes.Equal(table, recordsTable):
+	case recordsTable:
 		return plausibleRecord(key, value)
-	case bytes.Equal(table, statesTable):
+	case statesTable:
 		return plausibleState(key, value)
 	}
 	return len(key) >= prefixSize
@@ -24,12 +27,16 @@ func plausible(table, key, value []byte) bool {
 
 // plausibleRecord leaves the signature to whoever copies or reads the record.
 func plausibleRecord(key, value []byte) bool {
-	if len(key) != recordKeySize || len(value) < stampSize {
+	const nameAt = prefixSize + len(record.BucketID{})
+	if len(key) != nameAt+len(record.Name{}) || len(value) < stampSize || binary.BigEndian.Uint16(key) >= 2*record.Partitions {
 		return false
 	}
-	number, item := splitRecord(key, value)
-	entry := decodeBody(item).Record.Entry
-	return number < 2*record.Partitions && (item.Key.Bucket == record.Releases || entry.Name == item.Key.Name && entry.Stamp == item.Stamp)
+	if record.BucketID(key[prefixSize:]) == record.Releases {
+		return true
+	}
+	stamp := record.Stamp{Counter: binary.BigEndian.Uint64(value), Tie: binary.BigEndian.Uint64(value[8:])}
+	signed, _ := record.Decode(value[stampSize:]) // one that has rotted has no name
+	return signed.Record.Entry.Name == record.Name(key[nameAt:]) && signed.Record.Entry.Stamp == stamp
 }
 
 // plausibleState uses that a state has its epoch twice, the second time as the head of its chain.

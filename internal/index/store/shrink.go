@@ -1,0 +1,69 @@
+package store
+
+import (
+	"time"
+
+	"keyroute.example/keyroute/internal/index/store/pages"
+)
+
+const (
+	// shrinkDelay lets a run of deletions end before the file is shrunk, and spaces the attempts.
+	shrinkDelay = 10 * time.Second
+	// A commit takes steps of a sweep for up to sweepFor. The sweep then rests sweepRest times as long as the commit took.
+	sweepFor, sweepRest = 20 * time.Millisecond, 3
+)
+
+// shrink gives the disk its room back whenever much of the file is free, until the store closes.
+func (s *Store) shrink() {
+	for {
+		select {
+		case <-s.sparse:
+		case <-s.closing:
+			return
+		}
+		if s.pause(shrinkDelay) && s.file((*pages.File).Sparse) {
+			s.sweep()
+		}
+	}
+}
+
+// sweep gives up at any failure. The next commit that finds the file sparse starts another.
+func (s *Store) sweep() {
+	var sweep pages.Sweep
+	for left := pages.CommitsAfterSweep; left > 0; {
+		if sweep.Done {
+			left--
+		}
+		began := time.Now()
+		err := s.Update(0, func(t *Tx) error {
+			t.dirty = true
+			for start := time.Now(); !sweep.Done && !t.Full() && time.Since(start) < sweepFor; {
+				must(t.tx.Sweep(&sweep))
+			}
+			return nil
+		})
+		if err != nil || !s.pause(sweepRest*time.Since(began)) {
+			return
+		}
+	}
+}
+
+// pause reports whether the store is still open after a while.
+func (s *Store) pause(d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-s.closing:
+		return false
+	}
+}
+
+// Cramped reports whether the file has nearly used up its reserve, and could not add to it.
+func (s *Store) Cramped() bool { return s.file((*pages.File).Cramped) }
+
+// file reports whether the file is open and passes a test.
+func (s *Store) file(is func(*pages.File) bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.db != nil && is(s.db)
+}
