@@ -7,6 +7,8 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -94,6 +96,22 @@ func (f *filer) returned(index roster.Hash, p uint16) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.findings[part{index, p}].served >= 2
+}
+
+// owes fails if a partition that has a successor neither serves, nor has been filed from this host.
+func (f *filer) owes(from *Server) error {
+	view := from.Roster.Current()
+	for _, number := range from.Store.Stocked() {
+		p := number % record.Partitions
+		f.mu.Lock()
+		found := f.findings[part{from.Index().ID, p}]
+		filed := slices.Contains(slices.Collect(maps.Values(found.filed)), from.holdings(p))
+		f.mu.Unlock()
+		if successor.Succeeded(view, p) && found.served == 0 && !filed {
+			return fmt.Errorf("this laptop has yet to pass on what it has of partition %d of the index, which is stuck", p)
+		}
+	}
+	return nil
 }
 
 func (f *filer) run(ctx context.Context) {

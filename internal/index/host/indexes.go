@@ -178,9 +178,9 @@ func (x *Indexes) Handover(ctx context.Context) error {
 	return x.together(func(s *Server) error { return s.Handover(ctx) })
 }
 
-// Retire is Server.Retire for all.
+// Retire is Server.Retire for all. It also fails while records of a stuck partition may be only on this laptop.
 func (x *Indexes) Retire(ctx context.Context) error {
-	return x.together(func(s *Server) error { return s.Retire(ctx) })
+	return x.together(func(s *Server) error { return cmp.Or(s.Retire(ctx), x.filer.owes(s)) })
 }
 
 // Depart prepares for a clean stop, while Run goes on.

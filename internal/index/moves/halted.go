@@ -61,14 +61,14 @@ func (s *Mover) Halts() (h Halts) {
 		rebooted = rebooted || slices.Contains(prospect.Rebooted, s.Self.Key)
 		switch {
 		case prospect.Able:
-			if asked && s.unaccounted(st) {
+			if asked && s.unaccounted(st) && !s.succeeded(p) {
 				h.Uncarried++
 			}
 		case st.Sum.Count == 0 && len(reports.Voters(st.Config)) < st.Config.Majority(): // this host may just not have heard
 		case len(prospect.Silent)+len(prospect.Ailing) == 0:
 			if awaited, hope := s.mayAcquit(st, reports); hope {
 				h.Awaited = append(h.Awaited, awaited...)
-			} else {
+			} else if !s.succeeded(p) {
 				h.Hopeless++
 			}
 		case !st.Config.Parked():

@@ -26,7 +26,9 @@ func (s *Mover) Handover(ctx context.Context) error {
 	var moved time.Time
 	for before := 0; ; {
 		s.LeaveFor(stayAway)
-		held := slices.DeleteFunc(s.Held(), func(p uint16) bool { return s.Store.Status(p).Config.Parked() })
+		held := slices.DeleteFunc(s.Held(), func(p uint16) bool {
+			return s.Store.Status(p).Config.Parked() || s.Replaced(p)
+		})
 		switch {
 		case len(held) == 0:
 			return nil

@@ -24,7 +24,7 @@ type orphans map[uint16]time.Time
 // orphaned reports whether the partition is among this host's best, and its latest epoch that is known here rests on removed
 // laptops, of which none has said so.
 func (s *Mover) orphaned(p uint16) bool {
-	if s.tends(p) || s.Removed() || s.Ailing() {
+	if s.tends(p) || s.Removed() || s.Ailing() || s.succeeded(p) {
 		return false
 	}
 	st := s.Store.Status(p)
