@@ -33,3 +33,9 @@ Guests still lack the key of a write that came back under a lost policy, and a b
 ## A side effect
 
 The fence made every new host ask every other. Founding one partition among 66 laptops took 1,002 pairs of nodes, and now takes fewer than 66. That was the cause of [slow foundings](bug-starved-founding.md).
+`keyroute demo --homes 22 --laptops-per-home 3` on three cores of a busy machine made its first bucket 36 and 32 s after its start, in two runs. The figures from before are over 90 s for 0.4 and 23 s for 0.3, and were not taken again.
+
+## Blocks of a write that the seats lack
+
+Its holders object to their collection, but a sleeper cannot. Keeping every upload that no seat names for 30 generations would close that. It was left out:
+each failed or aborted upload would hold disk and quota for as long, with no remedy, and a member could park any amount of data that way.
