@@ -82,6 +82,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [A night that did not park, and reads that failed on slow disks](index-two-false-trails.md)
 - [Leads about seats that led to no change](leads-of-seats.md)
 - [Deleting rescue, and what it left on disks](rescue-deleted.md)
+- [Successors: a second index beside a stuck one](successors.md)
 - [A lead about rescues that led to no change](leads-of-rescues.md)
 - [Seven seats, bursts of lids, and empty partitions](index-seven-seats.md)
 - [Earlier figures of the index and of hosting](index-earlier-figures.md)

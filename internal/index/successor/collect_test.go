@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -242,5 +243,33 @@ func TestUploadsCountAsNamedInAnyIndexInUse(t *testing.T) {
 		if got := named(); !got[fresh.ID] || got[orphan(fresh).ID] {
 			s.t.Fatalf("while the original is stuck, %v are named", got)
 		}
+	})
+}
+
+// The owner is away, and the guest's write reached only the seats that were then lost.
+func TestAGuestWhoLetsGoFreesNothingThatOnlyLostLaptopsName(t *testing.T) {
+	if knownbug.Open(t, "guest-lets-go", "the lost laptops have its record: upload 0 is garbage: true") {
+		return
+	}
+	play(t, collecting(7), func(s scene) {
+		guest, seats := s.Gateway("guest"), s.seats(original)
+		for _, h := range s.Hosts {
+			if !slices.Contains(seats[:3], h) {
+				for _, inside := range append(indextest.Keys(seats[:3]), s.gw.Key) {
+					s.Net.Cut(inside, h.Key)
+					s.Net.Cut(h.Key, inside)
+				}
+			}
+		}
+		written := s.in(original).upload("a")
+		written.Member = guest.Member.Key()
+		for _, h := range seats[:3] {
+			h.Kill()
+		}
+		next := s.Succeed(s.running()...)
+		s.restore(guest, next)
+		s.Roster.LetGo(guest.Member.Key(), next.ID)
+		time.Sleep(4 * generation)
+		s.wantGarbage("the lost laptops have its record", []index.Upload{written})
 	})
 }
