@@ -63,6 +63,6 @@ It is right in all 1,814,134 states with two writes. Each of 14 removed rules, a
 
 ## Wrong guesses
 
-- We expected a successor to serve as soon as its founders did. With three of five homes dead and still on the roster it never did, because epochs are believed on the word of most ranked homes.
-  Letting the proposal name the ranking would end that, but would let *t* members choose every seat. The vote is refused instead, with the advice to revoke the lost laptops.
+- With three of five homes dead and still on the roster, the first successor never served. We blamed the hearings, which want most ranked homes, and had the vote refused unless most homes answered.
+  The cause was the old fence, which had not yet been deleted. Without it two homes of nine are enough, and so were three of 15. With 15 of 45 the successor did not serve after a minute, so the refusal stays from 10 homes up, where an index has nights.
 - We planned to excuse an index after a time-out. Repair gives the index 3 s when it decides whether to copy a block, so a slow index would have passed for a lost one. Hosts file only while they find it stuck themselves, so their word replaces the clock.

@@ -41,10 +41,10 @@ func TestASuccessorServesBesideAStuckPartitionAndTheOldOneReturnsUnchanged(t *te
 	}
 }
 
-// State.Back lets members vote in just these cases.
-func TestASuccessorStartsWheneverMostHomesThatAreLeftAnswer(t *testing.T) {
+// State.Back lets members vote in cases like these.
+func TestASuccessorStartsWithTwoHomesOfAFewOrMostOfMany(t *testing.T) {
 	for _, c := range []struct{ homes, dead, revoked int }{
-		{3, 1, 0}, {3, 1, 1}, {4, 1, 0}, {4, 2, 1}, {5, 2, 0}, {5, 3, 2}, {5, 3, 3}, {9, 4, 0}, {15, 7, 0},
+		{3, 1, 0}, {3, 1, 1}, {4, 2, 0}, {5, 3, 0}, {5, 3, 3}, {9, 7, 0}, {15, 7, 0}, {15, 12, 12}, {45, 22, 0},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			play(t, indextest.Options{Homes: c.homes, Hints: true}, func(s scene) {
@@ -60,6 +60,21 @@ func TestASuccessorStartsWheneverMostHomesThatAreLeftAnswer(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASuccessorThatIsStartedAtNightServesByMorning(t *testing.T) {
+	play(t, indextest.Options{Homes: 45, Hints: true}, func(s scene) {
+		for _, h := range s.Hosts[:30] {
+			h.Sleep()
+		}
+		next := s.Roster.AddSuccessor(roster.PartitionsOf(s.Bucket.Partition()), indextest.Keys(s.Hosts[30:])...)
+		time.Sleep(10 * time.Minute)
+		for _, h := range s.Hosts[:30] {
+			h.Wake()
+		}
+		s.awaitServing(next)
+		s.in(next).put("a", "1")
+	})
 }
 
 func TestASuccessorMovesFromItsFoundersToTheRankedHosts(t *testing.T) {
@@ -126,9 +141,8 @@ func TestASuccessorGetsStuckAndHasOneOfItsOwn(t *testing.T) {
 		first := s.Succeed(s.running()...)
 		s.in(first).put("a", "first")
 		time.Sleep(time.Minute)
-		lost := s.loseMajority(first)
+		s.loseMajority(first)
 		s.in(first).refuses("a")
-		s.Dismiss(lost...) // most homes are gone by now
 		second := s.Succeed(s.running()...)
 		s.in(second).expect("a", "")
 		s.in(second).put("a", "second")

@@ -23,6 +23,8 @@ const (
 	maxDepartures = 64
 	// numberSlack is how far above the count of successors a true number can lie, as some may have lapsed.
 	numberSlack = 16
+	// From parkingHomes up, an index takes the silence of most homes for a night, and may stop until they return.
+	parkingHomes = 10
 )
 
 type successionKind uint8
@@ -279,8 +281,7 @@ func (s *State) Back(device identity.Secret, successor roster.Successor) (statem
 	switch {
 	case len(p.Founders) < statement.MinFounders:
 		err = errors.New("laptops in two homes must be switched on, and not retiring")
-	case len(p.Founders) < min(s.activeHomes()/2+1, statement.MaxFounders):
-		// Hosts and devices believe an index's epochs only on the word of most ranked homes.
+	case s.activeHomes() >= parkingHomes && len(p.Founders) < min(s.activeHomes()/2+1, statement.MaxFounders):
 		err = fmt.Errorf("laptops in most homes must be switched on, and only %d of %d homes answer. "+
 			"If the others are gone for good, their keepers must first revoke their laptops", len(p.Founders), s.activeHomes())
 	case !p.Valid():

@@ -200,15 +200,15 @@ func TestStatementsAboutSuccessorsMayArriveInAnyOrder(t *testing.T) {
 }
 
 func TestNoVoteIsSignedForASuccessorThatCouldNotServe(t *testing.T) {
-	w := newWorld(t, 5, 5)
+	w := newWorld(t, 10, 10)
 	two := []identity.Key{key("m0-host"), key("m1-host")}
 	back := func() error {
 		_, err := w.Back(secret("m0-pc"), w.ProposeSuccessor(roster.PartitionsOf(1), two))
 		return err
 	}
-	if err := back(); err == nil || !strings.Contains(err.Error(), "2 of 5 homes") {
+	if err := back(); err == nil || !strings.Contains(err.Error(), "2 of 10 homes") {
 		t.Fatalf("with most homes silent: %v", err)
 	}
-	w.add(w.revoke("m2", "m2-host"), w.revoke("m3", "m3-host"))
+	w.add(w.revoke("m2", "m2-host"))
 	must(t, back())
 }
