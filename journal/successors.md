@@ -64,5 +64,7 @@ It is right in all 1,814,134 states with two writes. Each of 14 removed rules, a
 ## Wrong guesses
 
 - With three of five homes dead and still on the roster, the first successor never served. We blamed the hearings, which want most ranked homes, and had the vote refused unless most homes answered.
-  The cause was the old fence, which had not yet been deleted. Without it two homes of nine are enough, and so were three of 15. With 15 of 45 the successor did not serve after a minute, so the refusal stays from 10 homes up, where an index has nights.
+  The cause was the old fence, which had not yet been deleted. Without it two homes of nine are enough, and so were three of 15. The refusal stays only from 10 homes up, where an index has nights.
+- Founders were at first only keys, ranked among themselves, since seats soon move anyway. With 23 of 45 homes left, that successor had not served after half an hour. Only two of the five first seats were ranked for the partition,
+  so the other hosts needed a hearing of most near homes, and those were the lost ones. A founder now comes with its home and weight, so the first seats are the best-ranked that answer, and four of those are believed at once.
 - We planned to excuse an index after a time-out. Repair gives the index 3 s when it decides whether to copy a block, so a slow index would have passed for a lost one. Hosts file only while they find it stuck themselves, so their word replaces the clock.

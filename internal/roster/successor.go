@@ -44,13 +44,37 @@ func (s *PartitionSet) All() iter.Seq[uint16] {
 	}
 }
 
+// Founder is a laptop that answered when a successor was proposed. With its home and that home's weight, the founders
+// rank as their homes did then. Others believe a first epoch most readily if ranked hosts hold it.
+type Founder struct {
+	_      struct{} `cbor:",toarray"`
+	Key    identity.Key
+	Home   HomeID
+	Weight int64
+}
+
+// FoundersAmong picks one laptop that answers in each home, in key order.
+func FoundersAmong(view View, answering []identity.Key) (founders []Founder) {
+	weights := map[HomeID]int64{}
+	for _, host := range view.Hosts() {
+		weights[host.Home] += host.Weight
+	}
+	for _, host := range view.Hosts() {
+		if !host.Retiring && weights[host.Home] > 0 && slices.Contains(answering, host.Key) {
+			founders = append(founders, Founder{Key: host.Key, Home: host.Home, Weight: weights[host.Home]})
+			delete(weights, host.Home)
+		}
+	}
+	return founders
+}
+
 // Successor is an index that members have started, empty, beside partitions that were stuck.
 // The zero value stands for the original index.
 type Successor struct {
 	ID         Hash
 	Number     uint16
 	Partitions PartitionSet
-	Founders   []identity.Key // laptops in distinct homes, among which the ranking picks each partition's first seats
+	Founders   []Founder // in key order; the ranking picks each partition's first seats among them
 	// Used is set if a member who is admitted now has left for it.
 	Used bool
 	// Dormant is set if it has lost its votes, and all who left for it have been removed. Hosts do not start it.

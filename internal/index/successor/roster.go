@@ -22,8 +22,8 @@ func (v *view) Cooperative() roster.Hash { return v.id }
 
 // FoundingHosts rests on the proposal alone, so no later change of the roster moves a founding epoch.
 func (v *view) FoundingHosts() (hosts []roster.Device) {
-	for _, key := range v.index.Founders {
-		hosts = append(hosts, roster.Device{Key: key, Home: roster.HomeID(key[:]), Capacity: 1, Weight: 1})
+	for _, f := range v.index.Founders {
+		hosts = append(hosts, roster.Device{Key: f.Key, Home: f.Home, Capacity: f.Weight, Weight: f.Weight})
 	}
 	return hosts
 }

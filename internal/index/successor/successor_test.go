@@ -22,8 +22,7 @@ func TestASuccessorServesBesideAStuckPartitionAndTheOldOneReturnsUnchanged(t *te
 				s.in(original).put("a", "old")
 				lost := s.loseMajority(original)
 				s.in(original).refuses("a")
-				running := s.running()
-				next := s.Succeed(running[:min(len(running), 32)]...)
+				next := s.Succeed(s.running()...)
 				s.in(next).expect("a", "")
 				s.in(next).put("a", "new")
 				s.in(original).refuses("a")
@@ -44,7 +43,7 @@ func TestASuccessorServesBesideAStuckPartitionAndTheOldOneReturnsUnchanged(t *te
 // State.Back lets members vote in cases like these.
 func TestASuccessorStartsWithTwoHomesOfAFewOrMostOfMany(t *testing.T) {
 	for _, c := range []struct{ homes, dead, revoked int }{
-		{3, 1, 0}, {3, 1, 1}, {4, 2, 0}, {5, 3, 0}, {5, 3, 3}, {9, 7, 0}, {15, 7, 0}, {15, 12, 12}, {45, 22, 0},
+		{3, 1, 0}, {3, 1, 1}, {4, 2, 0}, {5, 3, 0}, {5, 3, 3}, {9, 7, 0}, {15, 7, 0}, {15, 12, 12}, {45, 22, 0}, {45, 30, 0},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			play(t, indextest.Options{Homes: c.homes, Hints: true}, func(s scene) {

@@ -255,14 +255,8 @@ func (s *State) ProposeSuccessor(partitions roster.PartitionSet, answering []ide
 			p.Number = earlier.Number + 1
 		}
 	}
-	homes := map[roster.HomeID]bool{}
-	for _, host := range s.hosts {
-		wanted := !host.Retiring && !homes[host.Home] && len(p.Founders) < statement.MaxFounders
-		if wanted && slices.Contains(answering, host.Key) {
-			homes[host.Home] = true
-			p.Founders = append(p.Founders, host.Key)
-		}
-	}
+	founders := roster.FoundersAmong(s, answering)
+	p.Founders = founders[:min(len(founders), statement.MaxFounders)]
 	return s.successorOf(p)
 }
 

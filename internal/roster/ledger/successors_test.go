@@ -212,3 +212,17 @@ func TestNoVoteIsSignedForASuccessorThatCouldNotServe(t *testing.T) {
 	w.add(w.revoke("m2", "m2-host"))
 	must(t, back())
 }
+
+func TestALargeCooperativeCanVoteForASuccessorOfEveryPartition(t *testing.T) {
+	w := newWorld(t, 100, 100)
+	var all []uint16
+	for p := range uint16(roster.Partitions) {
+		all = append(all, p)
+	}
+	s := w.propose(all...)
+	w.back(s, "m0-pc m1-pc m2-pc")
+	w.wantSuccessors("it has all the founders that it may", s)
+	if len(s.Founders) != statement.MaxFounders {
+		t.Fatalf("it has %d founders", len(s.Founders))
+	}
+}

@@ -28,9 +28,14 @@ func (s *Source) AddSuccessor(partitions roster.PartitionSet, founders ...identi
 	return s.AddRival(number, partitions, founders...)
 }
 
-// AddRival starts a successor with a given number, which another may have too.
-func (s *Source) AddRival(number uint16, partitions roster.PartitionSet, founders ...identity.Key) roster.Successor {
-	founders = slices.SortedFunc(slices.Values(founders), identity.Key.Compare)
+// AddRival starts a successor with a given number, which another may have too. A founder that is no host is made up.
+func (s *Source) AddRival(number uint16, partitions roster.PartitionSet, laptops ...identity.Key) roster.Successor {
+	founders := roster.FoundersAmong(s.Current(), laptops)
+	for _, key := range laptops {
+		if _, known := s.Current().Device(key); !known {
+			founders = append(founders, roster.Founder{Key: key, Home: roster.HomeID(key[:]), Weight: 1})
+		}
+	}
 	proposal := statement.Successor{Number: number, Partitions: partitions, Founders: founders}
 	added := roster.Successor{
 		ID: proposal.ID(s.Current().Cooperative()), Number: number, Partitions: partitions, Founders: founders,

@@ -1,26 +1,25 @@
 package statement
 
 import (
-	"slices"
-
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
-	// MaxFounders is the most laptops that a successor starts from. Its seats then move to the ranked hosts.
-	MaxFounders = 32
+	// MaxFounders is the most laptops that a successor starts from. Even among 300 homes, four of them are then ranked
+	// for nearly every partition.
+	MaxFounders = 64
 	// MinFounders is the homes that a write takes.
 	MinFounders = 2
 	// maxBackingBody leaves room for fields that later versions add.
-	maxBackingBody = 2 << 10
+	maxBackingBody = 5 << 10
 )
 
 // Successor proposes an empty index beside partitions that are stuck. Each vote holds all of it.
 type Successor struct {
 	Number     uint16              `cbor:"1,keyasint"`
 	Partitions roster.PartitionSet `cbor:"2,keyasint"`
-	Founders   []identity.Key      `cbor:"3,keyasint"` // in order
+	Founders   []roster.Founder    `cbor:"3,keyasint"`
 }
 
 // ID names the successor. The index's votes cover it in place of the cooperative's hash, so it covers that.
@@ -30,16 +29,20 @@ func (s *Successor) ID(cooperative roster.Hash) roster.Hash {
 
 // Valid reports whether the proposal is well formed.
 func (s *Successor) Valid() bool {
-	distinct := len(slices.Compact(slices.Clone(s.Founders)))
 	switch {
 	case s.Number < 1, s.Number > roster.MaxSuccessor:
 		return false
 	case s.Partitions == roster.PartitionSet{}:
 		return false
-	case distinct < MinFounders, distinct > MaxFounders, distinct != len(s.Founders):
+	case len(s.Founders) < MinFounders, len(s.Founders) > MaxFounders:
 		return false
 	}
-	return slices.IsSortedFunc(s.Founders, identity.Key.Compare)
+	for i, f := range s.Founders {
+		if f.Weight <= 0 || i > 0 && f.Key.Compare(s.Founders[i-1].Key) <= 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // NewBacking signs a member's vote for a successor.
