@@ -14,6 +14,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [The baseline](baseline.md)
 - [Levels: neighbouring releases work together](levels.md)
 - [One clock](one-clock.md)
+- [One way in for a request](one-way-in.md)
 - [A restored home folder must not replace the node](restored-home-folder.md)
 - [Settings that run in somebody else's shell](printed-settings.md)
 - [A date that two versions share, and a Complete that is repeated](dates-and-repeats.md)

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -91,6 +92,8 @@ type Upload interface {
 	// Admit returns ErrBusy if the holders are overloaded and the upload had better not begin.
 	// Put works whether or not it was called.
 	Admit(ctx context.Context) error
+	// TakeTurns has each block wait for a request's turn on the gateway's line. It comes before the first Put.
+	TakeTurns(place *admit.Request)
 	// Reachable asks anew whether any two homes would take a byte. It may run beside Put.
 	Reachable(ctx context.Context) error
 	// Put returns once the block is fsynced in two homes. It changes volume if it must. Several calls may
@@ -110,6 +113,8 @@ type Read struct {
 	Verify func(offset int, ciphertext []byte) error
 
 	Retried bool // it was refused a moment ago, and has waited its turn
+	// Place is told while the bytes move, or wait behind others that do. It may be nil.
+	Place *admit.Request
 }
 
 func (r Read) Check() error {

@@ -25,6 +25,7 @@ import (
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/s3"
+	"keyroute.example/keyroute/internal/s3/conn"
 	"keyroute.example/keyroute/internal/s3/spool"
 	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/identity"
@@ -86,10 +87,10 @@ func Open(cfg Config) (*Gateway, error) {
 	})
 	keys := config.S3KeyLookup(cfg.Dir, func(err error) { cfg.Log.Error("cannot read the S3 keys", "error", err) })
 	handler := s3.New(s3.Config{
-		Store: g.Rescue.Store(), Keys: keys, RefusedLinks: config.RefusedLinksIn(cfg.Dir), Spool: spool.In(filepath.Join(cfg.Dir, "waiting")),
+		Store: g.Rescue, Keys: keys, RefusedLinks: config.RefusedLinksIn(cfg.Dir), Spool: spool.In(filepath.Join(cfg.Dir, "waiting")),
 		ShutOut: cfg.ShutOut, Now: cfg.Now, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
-	g.serve = func(ctx context.Context, on net.Listener) error { return s3.Serve(ctx, on, handler, secure) }
+	g.serve = func(ctx context.Context, on net.Listener) error { return conn.Serve(ctx, on, handler, secure) }
 	return g, nil
 }
 

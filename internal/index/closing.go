@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"keyroute.example/keyroute/internal/flow"
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/wake"
@@ -38,7 +38,7 @@ const (
 var closingWaits = budget.Backoff{First: 50 * time.Millisecond, Max: 500 * time.Millisecond}
 
 // Contents implements Index.
-func (c *Client) Contents(ctx context.Context, bucket Bucket, policy Record, check func(Lookup) error) (uint64, error) {
+func (c *Client) Contents(ctx context.Context, bucket Bucket, policy Record, place *admit.Request, check func(Lookup) error) (uint64, error) {
 	request := wire.ContentsRequest{Bucket: bucket, Policy: policy.Entry.Stamp}
 	for {
 		result, err := quorum.Round[wire.ContentsRequest, wire.ContentsReply]{
@@ -68,7 +68,7 @@ func (c *Client) Contents(ctx context.Context, bucket Bucket, policy Record, che
 			return result.Config.Generation, nil
 		}
 		request.After = *through
-		flow.Of(ctx).Moved()
+		place.Moved()
 	}
 }
 

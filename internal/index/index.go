@@ -7,6 +7,7 @@ import (
 	"errors"
 	"math/rand/v2"
 
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -115,17 +116,19 @@ type Index interface {
 	// until this device's roster has the eras that a majority knows, of the bucket's owner, the writer and the named guests.
 	Reserve(ctx context.Context, bucket Bucket, name Name) (Reservation, error)
 	// Contents passes check each live record of a bucket, and fails with the first error from it. If the policy
-	// is a closing that has been Put, any record that it misses counts only once the bucket has been kept.
-	Contents(ctx context.Context, bucket Bucket, policy Record, check func(Lookup) error) (generation uint64, err error)
+	// is a closing that has been Put, any record that it misses counts only once the bucket has been kept. Each page is
+	// progress for place, which may be nil.
+	Contents(ctx context.Context, bucket Bucket, policy Record, place *admit.Request, check func(Lookup) error) (generation uint64, err error)
 	// Decide proposes the verdict on a closing, and returns the one that holds. To propose that the bucket is
 	// deleted, the caller must have Put the closing, and then have found no Contents in that generation.
 	Decide(ctx context.Context, bucket Bucket, closing Closing, deleted bool, generation uint64) (bool, error)
 	// Put signs the record and stores it on a majority. generation is that of the Lookup made before its
 	// uploads were written, or of the oldest one in which they were seen named by another record.
 	// If Put under a guarded name succeeds, every later Reservation replaces that record or a successor of it.
-	Put(ctx context.Context, bucket Bucket, record Record, generation uint64) (policy Stamp, err error)
+	// It fails rather than pass a fence once one of the clients may have given up.
+	Put(ctx context.Context, bucket Bucket, record Record, generation uint64, clients ...*admit.Client) (policy Stamp, err error)
 	// PutBelow is Put for a record whose stamp is lower than the one reserved, which is zero if there is none.
-	PutBelow(ctx context.Context, bucket Bucket, record Record, generation uint64, reserved Stamp) (policy Stamp, err error)
+	PutBelow(ctx context.Context, bucket Bucket, record Record, generation uint64, reserved Stamp, clients ...*admit.Client) (policy Stamp, err error)
 	// Changes passes apply every entry, tombstones included, that the cursor has not seen, in batches, one
 	// call at a time. Once it returns, a follower that keeps the highest stamp of each name has every
 	// write acknowledged before the call, and nothing that a later Get could miss. An entry may be passed

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"keyroute.example/keyroute/internal/flow"
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/successor"
@@ -175,12 +175,12 @@ func (c *Client) replaced(ctx context.Context, bucket Bucket, name Name, result 
 }
 
 // Put implements Index.
-func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation uint64) (Stamp, error) {
-	return c.PutBelow(ctx, bucket, r, generation, r.Entry.Stamp)
+func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation uint64, clients ...*admit.Client) (Stamp, error) {
+	return c.PutBelow(ctx, bucket, r, generation, r.Entry.Stamp, clients...)
 }
 
 // PutBelow implements Index.
-func (c *Client) PutBelow(ctx context.Context, bucket Bucket, r Record, generation uint64, reserved Stamp) (Stamp, error) {
+func (c *Client) PutBelow(ctx context.Context, bucket Bucket, r Record, generation uint64, reserved Stamp, clients ...*admit.Client) (Stamp, error) {
 	if c.member == nil {
 		return Stamp{}, fmt.Errorf("%w: this device holds no member's key", ErrDenied)
 	}
@@ -194,7 +194,7 @@ func (c *Client) PutBelow(ctx context.Context, bucket Bucket, r Record, generati
 	}
 	c.remember(item)
 	guarded := r.Entry.Name.Guarded() && !(r.Entry.Name == PolicyName && r.Entry.Deleted)
-	result, err := c.send(ctx, bucket, item, reserved, guarded)
+	result, err := c.send(ctx, bucket, item, reserved, guarded, clients)
 	if err == nil { // the seats may have got the record from each other, and so not have looked at its ticket
 		err = c.checkNotice(ctx, bucket, r.Entry.Name, reserved, result.Config.Epoch)
 	}
@@ -216,7 +216,8 @@ func (c *Client) PutBelow(ctx context.Context, bucket Bucket, r Record, generati
 
 // send stores a record on a majority. To pass a fence it makes a new reservation, which shows that its client has waited
 // until after the request that set the fence began. The record keeps its stamp.
-func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item, reserved Stamp, guarded bool) (quorum.Result[wire.PutReply], error) {
+func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item, reserved Stamp, guarded bool,
+	clients []*admit.Client) (quorum.Result[wire.PutReply], error) {
 	request := wire.PutRequest{Bucket: bucket, Body: item.Body}
 	request.Ticket, _ = c.tickets.Peek(item.Stamp)
 	c.tickets.Remove(item.Stamp)
@@ -237,8 +238,13 @@ func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item, rese
 		if request.Reserved, _, _, err = c.agree(ctx, again); err != nil {
 			return result, err
 		}
-		if err := flow.StillAwaited(ctx); err != nil {
+		if err := ctx.Err(); err != nil {
 			return result, err
+		}
+		for _, client := range clients {
+			if err := client.StillWaits(); err != nil {
+				return result, err
+			}
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (b *bucket) amend(ctx context.Context, source Object, c format.Content) (fo
 	if !ok || stamp.Compare(base) <= 0 {
 		return format.Summary{}, fmt.Errorf("%w: the object has changed meanwhile, or has been copied onto itself too often today", ErrUnavailable)
 	}
-	c = s.dated(ctx, c)
+	c = s.dated(c)
 	c.Detail.Origin, c.Detail.Fenced = origin, from.Detail.Fenced
 	if lifts || s.Prior.Compare(stamp) > 0 { // any lower is an earlier change of metadata
 		if c.Detail.Fenced, err = s.fence(ctx, source); err != nil {

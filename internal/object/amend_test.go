@@ -11,7 +11,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"keyroute.example/keyroute/internal/flow"
+	"keyroute.example/keyroute/internal/admit"
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -268,13 +269,14 @@ func TestAWriteWhoseClientHasLeftPassesNoFence(t *testing.T) {
 	inStreet(t, func(s street, owner *object.Gateway) {
 		putLabelled(s.t, owner, "first")
 		rival, m := s.gateway("owner")
-		var left error
+		var slept time.Duration
+		client := &admit.Client{Asked: clock.Wall(func() time.Time { return time.Now().Add(slept) }).Now()}
 		m.onPut = func(*index.Record) {
-			left = errors.New("the client has left")
+			slept = time.Hour
 			want(s.t, label(owner, "later", false, func() {})(s.t.Context()), nil)
 		}
-		err := emptyPut(rival, bucket, "k")(flow.WhileAwaited(s.t.Context(), func() error { return left }))
-		want(s.t, err, left)
+		err := emptyPut(rival.As(object.Caller{Client: client}), bucket, "k")(s.t.Context())
+		want(s.t, err, admit.ErrSlept)
 		time.Sleep(time.Minute)
 		labelled(s.t, owner, "later")
 	})

@@ -12,9 +12,14 @@ import (
 	"keyroute.example/keyroute/internal/seal"
 )
 
-// bucket reads and writes the records of one bucket.
+// bucket reads and writes the records of one bucket, for g's caller.
 type bucket struct {
-	g       *Gateway
+	*bucketState
+	g *Gateway
+}
+
+// bucketState is what a gateway knows of a bucket, whoever has asked.
+type bucketState struct {
 	id      index.Bucket
 	name    string       // of an own bucket
 	ownKeys *seal.Bucket // nil for another member's bucket
@@ -33,7 +38,10 @@ type bucket struct {
 	idle       map[string]idleUpload // by id, as of the last sweep, which alone uses it
 }
 
-func (b *bucket) identify(id index.Bucket) { b.id, b.listing = id, b.g.lists.Bucket(id, source{b}) }
+func (b *bucket) identify(id index.Bucket) {
+	b.id = id
+	b.listing = b.g.lists.Bucket(id, source{b.g.itself.use(b.bucketState)}) // which outlives the request
+}
 
 func (b *bucket) noteGeneration(generation uint64) {
 	b.generation.Store(generation)
@@ -150,7 +158,7 @@ func (b *bucket) unseal(ctx context.Context, lookup index.Lookup, open func(*sea
 // readAll reads several names at once.
 func (b *bucket) readAll(ctx context.Context, names ...string) ([]*found, error) {
 	results := make([]*found, len(names))
-	group, ctx := newCalls(ctx)
+	group, ctx := b.g.newCalls(ctx)
 	for i, name := range names {
 		group.Go(func() (err error) {
 			results[i], err = b.read(ctx, name)

@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -304,9 +305,9 @@ func (a aging) Reserve(ctx context.Context, b index.Bucket, name index.Name) (in
 	return reserved, err
 }
 
-func (a aging) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
+func (a aging) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64, clients ...*admit.Client) (index.Stamp, error) {
 	*a.committed = generation
-	return a.Index.Put(ctx, b, r, generation)
+	return a.Index.Put(ctx, b, r, generation, clients...)
 }
 
 func TestABlockSentUnderAnExpiredGenerationIsSentAgain(t *testing.T) {
@@ -329,13 +330,13 @@ type outranked struct {
 	instead func(put func(context.Context) error)
 }
 
-func (o *outranked) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
+func (o *outranked) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64, clients ...*admit.Client) (index.Stamp, error) {
 	instead := o.instead
 	if b != o.bucket || instead == nil {
-		return o.Index.Put(ctx, b, r, generation)
+		return o.Index.Put(ctx, b, r, generation, clients...)
 	}
 	o.instead = nil
-	instead(func(ctx context.Context) error { _, err := o.Index.Put(ctx, b, r, generation); return err })
+	instead(func(ctx context.Context) error { _, err := o.Index.Put(ctx, b, r, generation, clients...); return err })
 	return index.Stamp{}, index.ErrOutranked
 }
 

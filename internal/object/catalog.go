@@ -56,7 +56,7 @@ func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 	for i, entry := range entries {
 		latest[bucketOf(entry.Name)] = i
 	}
-	group, checking := newCalls(ctx)
+	group, checking := g.newCalls(ctx)
 	for name, i := range latest {
 		entry := entries[i]
 		group.Go(func() error {

@@ -80,7 +80,7 @@ func (c *change) attempt(ctx context.Context) (*policy, error) {
 	if err != nil {
 		return nil, explain(err)
 	}
-	if err := stillAwaited(ctx); err != nil {
+	if err := c.bucket.g.stillAwaited(ctx); err != nil {
 		return nil, err
 	}
 	current, err := c.decodePolicy(reserved.Replaces)

@@ -12,7 +12,7 @@ import (
 func (g *Gateway) SharedWithAll(ctx context.Context) []Bucket {
 	buckets, _ := g.Buckets(ctx) // it is for advice, which can wait until they are in reach
 	open := make([]bool, len(buckets))
-	group, ctx := newCalls(ctx)
+	group, ctx := g.newCalls(ctx)
 	for i, listed := range buckets {
 		group.Go(func() error {
 			_, p, err := g.openExisting(ctx, listed.Name)

@@ -65,7 +65,7 @@ func (b *bucket) reserveOnce(ctx context.Context, reserve reserver, name index.N
 	if s.policy, err = b.writable(ctx, s.Policy); err != nil {
 		return nil, err
 	}
-	return s, stillAwaited(ctx)
+	return s, b.g.stillAwaited(ctx)
 }
 
 // age is at least how long ago the stamp was asked for.
@@ -74,24 +74,24 @@ func (s *slot) age() time.Duration { return s.asked.Elapsed() }
 // commit stores c under the reserved version. generation is the oldest in which c's segments were written or
 // seen in another record.
 func (s *slot) commit(ctx context.Context, c format.Content, generation uint64) (format.Summary, error) {
-	c = s.dated(ctx, c)
+	c = s.dated(c)
 	return c.Summary, s.put(ctx, s.Stamp, c, generation)
 }
 
 // commitUpload is commit for an object that has been on its way since began, and dates it then. A file that changed
 // meanwhile is so newer than its backup, and a sync sends it again.
 func (s *slot) commitUpload(ctx context.Context, c format.Content, generation uint64, began time.Time) (format.Summary, error) {
-	c = s.dated(ctx, c)
-	c.Summary.Modified = min(c.Summary.Modified, began.Add(-clientLag(ctx)).UnixMilli())
+	c = s.dated(c)
+	c.Summary.Modified = min(c.Summary.Modified, began.Add(-s.bucket.g.caller.ClockLag).UnixMilli())
 	return c.Summary, s.put(ctx, s.Stamp, c, generation)
 }
 
 // dated dates an object by its client's clock, if that is slow. Uploads and parts expire by the gateway's.
-func (s *slot) dated(ctx context.Context, c format.Content) format.Content {
+func (s *slot) dated(c format.Content) format.Content {
 	c.Summary.Name = s.name
 	c.Summary.Modified = s.bucket.g.Now().UnixMilli()
 	if strings.HasPrefix(s.name, format.KindObject) {
-		c.Summary.Modified -= clientLag(ctx).Milliseconds()
+		c.Summary.Modified -= s.bucket.g.caller.ClockLag.Milliseconds()
 	}
 	return c
 }
@@ -105,9 +105,9 @@ func (s *slot) put(ctx context.Context, stamp index.Stamp, c format.Content, gen
 		return explain(err)
 	}
 	if stamp == s.Stamp {
-		_, err = b.g.Index.Put(ctx, b.id, record, generation)
+		_, err = b.g.Index.Put(ctx, b.id, record, generation, b.g.caller.Client)
 	} else {
-		_, err = b.g.Index.PutBelow(ctx, b.id, record, generation, s.Stamp)
+		_, err = b.g.Index.PutBelow(ctx, b.id, record, generation, s.Stamp, b.g.caller.Client)
 	}
 	if err != nil {
 		return neverDenied(explain(err))
@@ -165,7 +165,7 @@ func (b *bucket) erase(ctx context.Context, name string) error {
 
 // removeAll erases those of the names that are live. It is for tidying, which can be repeated.
 func (b *bucket) removeAll(ctx context.Context, names ...string) error {
-	group, ctx := newCalls(ctx)
+	group, ctx := b.g.newCalls(ctx)
 	for _, name := range names {
 		group.Go(func() error {
 			f, err := b.read(ctx, name)

@@ -85,7 +85,7 @@ func (b *bucket) destroy(ctx context.Context) (ended uint64, err error) {
 		return 0, cmp.Or(objection, errKept)
 	}
 	if len(unfinished) > 0 && b.sealsSafely(p) == nil {
-		defer linger(ctx, func(ctx context.Context) { b.release(ctx, p, unfinished) })
+		defer b.linger(ctx, func(ctx context.Context, b *bucket) { b.release(ctx, p, unfinished) })
 	}
 	gone := *p
 	gone.end()
@@ -147,7 +147,7 @@ func (b *bucket) seemsEmpty(ctx context.Context, p *policy) error {
 func (b *bucket) checkEmpty(ctx context.Context, p *policy, unfinished func(name string, lookup index.Lookup) error) (generation uint64, err error) {
 	var objection error
 	record := index.Record{Entry: index.Entry{Stamp: p.stamp}, Floor: p.floor}
-	generation, err = b.g.Index.Contents(ctx, b.id, record, func(lookup index.Lookup) error {
+	generation, err = b.g.Index.Contents(ctx, b.id, record, b.g.caller.Place, func(lookup index.Lookup) error {
 		c, err := format.Open(b.ownKeys, lookup.Record)
 		switch name := c.Summary.Name; {
 		case err != nil && !lookup.Guest:
@@ -166,11 +166,11 @@ func (b *bucket) checkEmpty(ctx context.Context, p *policy, unfinished func(name
 // release frees the blocks of a deleted bucket's uploads, which seats would keep as long as they do its other leftovers.
 // The tombstones' versions lie below the new floor, so they touch nothing in the bucket's next life.
 func (b *bucket) release(ctx context.Context, closed *policy, stamps map[string]index.Stamp) {
-	group, ctx := newCalls(ctx)
+	group, ctx := b.g.newCalls(ctx)
 	for name, stamp := range stamps {
 		s := &slot{bucket: b, name: name, policy: closed}
 		group.Go(func() error {
-			return s.put(ctx, stamp, s.dated(ctx, format.Content{Deleted: true}), b.generation.Load())
+			return s.put(ctx, stamp, s.dated(format.Content{Deleted: true}), b.generation.Load())
 		})
 	}
 	if err := group.Wait(); err != nil {

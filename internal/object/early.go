@@ -5,7 +5,6 @@ import (
 	"reflect"
 	"time"
 
-	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/mesh/budget"
@@ -93,7 +92,7 @@ func (b *bucket) fetchEarly(ctx context.Context, key string, c format.Content, w
 			defer b.g.spare.Release(1)
 			defer cancel()
 			defer close(e.done)
-			e.plain, e.err = p.fetch(ctx, b.g.Blocks)
+			e.plain, e.err = p.fetch(ctx, b.g)
 		}()
 		return e
 	}
@@ -115,9 +114,9 @@ func (e *earlyFetch) abandon(g *Gateway) {
 }
 
 // fetch returns a piece of the confirmed version, from the early fetch if that is for the same bytes.
-func (e *earlyFetch) fetch(ctx context.Context, p piece, blocks block.Blocks) ([]byte, error) {
+func (e *earlyFetch) fetch(ctx context.Context, p piece, g *Gateway) ([]byte, error) {
 	if e == nil || e.piece.read.Block != p.read.Block || e.piece.read.Offset != p.read.Offset || e.piece.skip != p.skip || e.piece.keep != p.keep {
-		return p.fetch(ctx, blocks)
+		return p.fetch(ctx, g)
 	}
 	select {
 	case <-e.done:

@@ -13,7 +13,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
@@ -188,7 +187,7 @@ func (upload *found) await(ctx context.Context, chosen format.Ending) (*format.C
 func (upload *found) close(ctx context.Context, done *format.Completion) error {
 	closed := make(chan error, 1)
 	go func() {
-		ctx, b := flow.Detached(ctx), upload.bucket
+		ctx, b := context.WithoutCancel(ctx), upload.bucket.unawaited()
 		if err := b.store(ctx, upload.Summary.Name, format.Content{Deleted: true, Detail: format.Detail{Completed: done}}); err != nil {
 			closed <- unsettled(err)
 			return
@@ -208,7 +207,7 @@ func (upload *found) close(ctx context.Context, done *format.Completion) error {
 func (upload *found) giveUp(ctx context.Context) error {
 	s, err := upload.bucket.reserve(ctx, upload.Summary.Name)
 	if err == nil {
-		err = s.put(ctx, upload.stamp().Beside(), s.dated(ctx, format.Content{Deleted: true}), s.Generation)
+		err = s.put(ctx, upload.stamp().Beside(), s.dated(format.Content{Deleted: true}), s.Generation)
 	}
 	if err == nil {
 		upload.bucket.dropParts(ctx, uploadOf(upload.Content).ID)

@@ -265,7 +265,7 @@ func (g *Gateway) Unconfirmed(ctx context.Context) ([]Sharing, error) {
 	slices.Sort(names)
 	names = slices.Compact(names)
 	list, failures := make([]Sharing, len(names)), make([]error, len(names))
-	group, renewing := newCalls(ctx)
+	group, renewing := g.newCalls(ctx)
 	for i, name := range names {
 		group.Go(func() error {
 			list[i], failures[i] = g.ownBucket(name).renew(renewing)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/codec"
-	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/wake"
 )
@@ -30,7 +29,8 @@ func (g *Gateway) Run(ctx context.Context) error {
 	period := max(g.UploadExpiry/sweepsPerExpiry, time.Second)
 	// The waits are random, so that devices which started together, as after a power cut, do not sweep together.
 	for wake.AfterOr(ctx, period/2+rand.N(period), g.crowded) {
-		for _, b := range g.buckets.Values() {
+		for _, state := range g.buckets.Values() {
+			b := g.use(state)
 			if !b.hasUploads.Swap(false) {
 				continue
 			}
@@ -117,7 +117,7 @@ func (b *bucket) expired(ctx context.Context, records []format.Summary, watched 
 // dropParts removes the parts of an upload that has ended. What it misses, a sweep finds.
 func (b *bucket) dropParts(ctx context.Context, id string) {
 	b.hasUploads.Store(true)
-	linger(ctx, func(ctx context.Context) {
+	b.linger(ctx, func(ctx context.Context, b *bucket) {
 		parts, err := b.under(ctx, format.KindPart+id)
 		if err == nil {
 			err = b.removeAll(ctx, names(parts)...)
@@ -130,11 +130,11 @@ func (b *bucket) dropParts(ctx context.Context, id string) {
 
 // linger runs tidying that outlives its request. It waits for that a while, as the node may be stopped as soon as its
 // client has an answer.
-func linger(ctx context.Context, tidy func(context.Context)) {
+func (b *bucket) linger(ctx context.Context, tidy func(context.Context, *bucket)) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		tidy(flow.Detached(ctx))
+		tidy(context.WithoutCancel(ctx), b.unawaited())
 	}()
 	wake.AfterOr(ctx, dropWait, done)
 }

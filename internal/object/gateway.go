@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/listing"
 	"keyroute.example/keyroute/internal/seal"
@@ -45,12 +44,19 @@ type Config struct {
 	Log          *slog.Logger
 }
 
-// Gateway is the Store of one member on one device.
+// Gateway is the Store of one member on one device, as it works for one caller.
 type Gateway struct {
-	Config
-	member  seal.Member
+	*shared
+	caller  Caller
 	catalog *bucket
-	buckets *lru.Cache[string, *bucket]
+}
+
+// shared is what a Gateway has for all of its callers.
+type shared struct {
+	Config
+	itself  *Gateway // works for no request
+	member  seal.Member
+	buckets *lru.Cache[string, *bucketState]
 	spare   *semaphore.Weighted
 	players *players
 	lists   *listing.Shared
@@ -72,8 +78,16 @@ func New(cfg Config) *Gateway {
 	if cfg.Eras == nil {
 		cfg.Eras = seal.OneEra(cfg.Member)
 	}
-	g := &Gateway{Config: cfg, member: seal.NewMember(cfg.Member).WithEras(cfg.Eras), spare: semaphore.NewWeighted(spareBlocks), players: newPlayers(), lists: listing.NewShared(cfg.Index, cfg.Log), guesses: newGuesses()}
-	g.buckets, _ = lru.New[string, *bucket](openBuckets) // fails only for a size below one
+	g := &Gateway{shared: &shared{
+		Config:  cfg,
+		member:  seal.NewMember(cfg.Member).WithEras(cfg.Eras),
+		spare:   semaphore.NewWeighted(spareBlocks),
+		players: newPlayers(),
+		lists:   listing.NewShared(cfg.Index, cfg.Log),
+		guesses: newGuesses(),
+	}}
+	g.itself = g
+	g.buckets, _ = lru.New[string, *bucketState](openBuckets) // fails only for a size below one
 	g.catalog, g.crowded = g.ownBucket(catalogName), make(chan struct{}, 1)
 	return g
 }
@@ -84,8 +98,8 @@ func (g *Gateway) open(ctx context.Context, name string) (*bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	if earlier, ok, _ := g.buckets.PeekOrAdd(name, b); ok {
-		return earlier, nil
+	if earlier, ok, _ := g.buckets.PeekOrAdd(name, b.bucketState); ok {
+		return g.use(earlier), nil
 	}
 	return b, nil
 }
@@ -96,10 +110,10 @@ func (g *Gateway) find(ctx context.Context, name string) (*bucket, error) {
 	if name == catalogName {
 		return nil, ErrNoBucket
 	}
-	b, known := g.buckets.Get(name)
+	state, known := g.buckets.Get(name)
 	switch {
 	case known:
-		return b, nil
+		return g.use(state), nil
 	case !isSharedName(name):
 		return g.ownBucket(name), nil
 	}
@@ -108,7 +122,7 @@ func (g *Gateway) find(ctx context.Context, name string) (*bucket, error) {
 
 func (g *Gateway) ownBucket(name string) *bucket {
 	salt := g.member.Salt(name)
-	b := &bucket{g: g, name: name, ownKeys: g.member.Own(salt), always: name == catalogName}
+	b := g.use(&bucketState{name: name, ownKeys: g.member.Own(salt), always: name == catalogName})
 	b.identify(index.Bucket{Owner: g.member.Key(), Salt: salt})
 	return b
 }
@@ -134,9 +148,9 @@ func explain(err error) error {
 	return fmt.Errorf("%w: %w", ErrUnavailable, err)
 }
 
-// stillAwaited is flow.StillAwaited, with the end of ctx explained.
-func stillAwaited(ctx context.Context) error {
-	return cmp.Or(explain(ctx.Err()), flow.StillAwaited(ctx))
+// stillAwaited fails if the request has ended, or its client may have given up.
+func (g *Gateway) stillAwaited(ctx context.Context) error {
+	return cmp.Or(explain(ctx.Err()), g.caller.Client.StillWaits())
 }
 
 // unsettled keeps the failure of a write that may have taken effect from reading as a refusal.

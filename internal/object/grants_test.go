@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
@@ -39,11 +40,11 @@ func (h hooked) Reserve(ctx context.Context, b index.Bucket, name index.Name) (i
 	return h.Index.Reserve(ctx, b, name)
 }
 
-func (h hooked) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
+func (h hooked) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64, clients ...*admit.Client) (index.Stamp, error) {
 	if err := h.hook(&r, false); err != nil {
 		return index.Stamp{}, err
 	}
-	policy, err := h.Index.Put(ctx, b, r, generation)
+	policy, err := h.Index.Put(ctx, b, r, generation, clients...)
 	if err == nil {
 		err = h.hook(&r, true)
 	}

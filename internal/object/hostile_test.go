@@ -6,6 +6,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
@@ -31,20 +32,20 @@ func (m *meddler) Decide(ctx context.Context, b index.Bucket, c index.Closing, d
 	return m.Index.Decide(ctx, b, c, deleted, generation)
 }
 
-func (m *meddler) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
+func (m *meddler) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64, clients ...*admit.Client) (index.Stamp, error) {
 	if m.onPut != nil {
 		m.onPut(&r)
 	}
-	return m.Index.Put(ctx, b, r, generation)
+	return m.Index.Put(ctx, b, r, generation, clients...)
 }
 
-func (m *meddler) PutBelow(ctx context.Context, b index.Bucket, r index.Record, generation uint64, reserved index.Stamp) (index.Stamp, error) {
+func (m *meddler) PutBelow(ctx context.Context, b index.Bucket, r index.Record, generation uint64, reserved index.Stamp, clients ...*admit.Client) (index.Stamp, error) {
 	if m.onBelow != nil {
 		if err := m.onBelow(); err != nil {
 			return index.Stamp{}, err
 		}
 	}
-	return m.Index.PutBelow(ctx, b, r, generation, reserved)
+	return m.Index.PutBelow(ctx, b, r, generation, reserved, clients...)
 }
 
 func (m *meddler) Entries(ctx context.Context, d *index.Delta, changes []index.Change) ([]index.Entry, error) {

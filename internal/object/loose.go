@@ -8,6 +8,6 @@ import (
 // Loose makes an Object of a version that no quorum has named, as package rescue finds them. Nothing need keep its
 // blocks alive, so a Copy of it moves the bytes.
 func (g *Gateway) Loose(in index.Bucket, key string, c format.Content) Object {
-	f := &found{Content: c, bucket: &bucket{g: g, id: in}, loose: true}
+	f := &found{Content: c, bucket: g.use(&bucketState{id: in}), loose: true}
 	return f.object(key)
 }

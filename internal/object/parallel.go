@@ -5,31 +5,32 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"keyroute.example/keyroute/internal/flow"
+	"keyroute.example/keyroute/internal/admit"
 )
 
 // calls runs one request's many index calls, parallelCalls at a time if the gateway has room. Each that succeeds is
 // progress, and the first to fail ends them all.
 type calls struct {
 	*errgroup.Group
-	ctx context.Context
+	ctx   context.Context
+	place *admit.Request
 }
 
-func newCalls(ctx context.Context) (calls, context.Context) {
+func (g *Gateway) newCalls(ctx context.Context) (calls, context.Context) {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelCalls)
-	return calls{group, ctx}, ctx
+	return calls{group, ctx, g.caller.Place}, ctx
 }
 
 func (c calls) Go(call func() error) {
-	done, err := flow.Fork(c.ctx)
+	done, err := c.place.Fork(c.ctx)
 	c.Group.Go(func() error {
 		if err != nil {
 			return explain(err)
 		}
 		defer done()
 		if err = call(); err == nil {
-			flow.Of(c.ctx).Moved()
+			c.place.Moved()
 		}
 		return err
 	})

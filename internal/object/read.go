@@ -60,9 +60,10 @@ func pieceOf(s format.Segment, partition uint16, offset, length int64) piece {
 func (p piece) chunkAt(offset int) int64 { return p.firstChunk + int64(offset/seal.SealedChunk) }
 
 // fetch authenticates the bytes again as it decrypts them, so a client's safety rests on this package alone.
-func (p piece) fetch(ctx context.Context, blocks block.Blocks) ([]byte, error) {
-	p.read.Retried = IsRetry(ctx)
-	sealed, err := blocks.Read(ctx, p.read)
+func (p piece) fetch(ctx context.Context, g *Gateway) ([]byte, error) {
+	p.read.Retried = g.caller.Retry
+	p.read.Place = g.caller.Place
+	sealed, err := g.Blocks.Read(ctx, p.read)
 	if err != nil {
 		return nil, explain(err)
 	}
@@ -96,7 +97,7 @@ func (f *found) writeRange(ctx context.Context, w io.Writer, offset, length int6
 		}
 		p.read.Patient, begun = begun, true
 		ahead.start(func(ctx context.Context) ([]byte, error) {
-			return f.early.fetch(ctx, p, g.Blocks)
+			return f.early.fetch(ctx, p, g)
 		})
 	}
 	if err := ahead.finish(); err != nil {

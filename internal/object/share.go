@@ -154,7 +154,7 @@ func (g *Gateway) Accept(ctx context.Context, offer Offer) (string, error) {
 	if earlier.live && (earlier.Detail.Shared == nil || *earlier.Detail.Shared != offer.Bucket) {
 		return "", ErrBucketExists
 	}
-	b := &bucket{g: g}
+	b := g.use(new(bucketState))
 	b.identify(offer.Bucket)
 	p, link, err := b.bestLink(ctx, offer.Link, earlier.Detail.Link)
 	if err != nil {
@@ -166,7 +166,7 @@ func (g *Gateway) Accept(ctx context.Context, offer Offer) (string, error) {
 		return "", err
 	}
 	b.sharedAs = name
-	g.buckets.ContainsOrAdd(name, b)
+	g.buckets.ContainsOrAdd(name, b.bucketState)
 	return name, nil
 }
 
@@ -260,7 +260,7 @@ func (g *Gateway) dismiss(ctx context.Context, name string) error {
 }
 
 func (g *Gateway) sharedBucket(ctx context.Context, name string) (*bucket, error) {
-	b := &bucket{g: g, sharedAs: name}
+	b := g.use(&bucketState{sharedAs: name})
 	if err := b.loadShare(ctx); err != nil {
 		return nil, err
 	}

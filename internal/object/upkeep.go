@@ -70,7 +70,7 @@ func (g *Gateway) tidyListed(id index.Bucket) {
 		}
 		b, err := g.find(ctx, name)
 		if err == nil && b.id == id {
-			g.buckets.ContainsOrAdd(name, b)
+			g.buckets.ContainsOrAdd(name, b.bucketState)
 			g.tidyIfOpen(id)
 			return
 		}

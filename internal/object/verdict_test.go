@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -41,9 +42,9 @@ type slowLook struct {
 	pause func()
 }
 
-func (s slowLook) Contents(ctx context.Context, b index.Bucket, policy index.Record, check func(index.Lookup) error) (uint64, error) {
+func (s slowLook) Contents(ctx context.Context, b index.Bucket, policy index.Record, place *admit.Request, check func(index.Lookup) error) (uint64, error) {
 	s.pause()
-	return s.Index.Contents(ctx, b, policy, check)
+	return s.Index.Contents(ctx, b, policy, place, check)
 }
 
 // A write reaches the seats just too late for one device's deletion, and a second deleting device sees its record.

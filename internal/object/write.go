@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
@@ -26,7 +25,7 @@ const (
 	// writeCost is in blocks: one on its way out is held sealed, and again in the message that carries it.
 	writeCost = 2
 	// freshVersion is how long a write may take after its body has ended, before it reserves a new version. Without
-	// that, a save that finishes in the morning could lose to a deletion of the night before. See flow.WhileAwaited.
+	// that, a save that finishes in the morning could lose to a deletion of the night before. See admit.Client.
 	freshVersion = 2 * time.Second
 )
 
@@ -50,7 +49,7 @@ func (b *bucket) write(ctx context.Context, w write) (_ format.Content, err erro
 			wake.Signal(b.g.crowded)
 		}
 	}()
-	began := b.g.Now().Add(-flow.Of(ctx).Age())
+	began := b.g.Now().Add(-b.g.caller.Place.Age())
 	s := format.Segment{Upload: block.NewUploadID(b.g.Device), Key: seal.NewKey(), Size: w.body.Size}
 	u := &writing{bucket: b, write: w, segment: s, abandon: cancel}
 	if err := u.begin(ctx); err != nil {
@@ -105,7 +104,9 @@ func (u *writing) begin(ctx context.Context) error {
 		return u.join(ctx)
 	}
 	u.open(ctx)
-	u.declareNeeds(ctx)
+	if place := b.g.caller.Place; place != nil {
+		go u.watchForOutage(ctx, u.blocks, place.Doubts())
+	}
 	if err := u.join(ctx); err != nil {
 		return err
 	}
@@ -115,7 +116,7 @@ func (u *writing) begin(ctx context.Context) error {
 		}
 	}
 	u.generation = b.generation.Load()
-	if !u.refusable || IsRetry(ctx) {
+	if !u.refusable || b.g.caller.Retry {
 		return nil
 	}
 	return explain(u.blocks.Admit(ctx))
@@ -128,18 +129,29 @@ func (u *writing) open(ctx context.Context) {
 		start = b.g.Blocks.NewPrivateUpload
 	}
 	u.blocks = start(ctx, b.id.Partition(), s.Upload, cmp.Or(u.affinity, s.Upload), s.Size)
+	u.blocks.TakeTurns(b.g.caller.Place)
 }
 
-// declareNeeds lets the write learn of an outage while it is queued.
-func (u *writing) declareNeeds(ctx context.Context) {
-	blocks := u.blocks
-	flow.Needs(ctx, func(ctx context.Context) error { return explain(blocks.Reachable(ctx)) })
-	flow.Needs(ctx, func(ctx context.Context) error {
-		if err := u.check(ctx); errors.Is(err, ErrUnavailable) {
-			return err
+// watchForOutage refuses the write while it is queued, if others have failed and its own laptops are out of reach too.
+func (u *writing) watchForOutage(ctx context.Context, blocks block.Upload, doubts <-chan struct{}) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-doubts:
 		}
-		return nil // any other refusal is for the commit to make
-	})
+		checks, checking := errgroup.WithContext(ctx)
+		checks.Go(func() error { return explain(blocks.Reachable(checking)) })
+		checks.Go(func() error {
+			if err := u.check(checking); errors.Is(err, ErrUnavailable) {
+				return err
+			}
+			return nil // any other refusal is for the commit to make
+		})
+		if err := checks.Wait(); err != nil && ctx.Err() == nil {
+			u.bucket.g.caller.Place.Refuse(err)
+		}
+	}
 }
 
 // check refuses early what the commit would refuse, and learns the generation.

@@ -20,7 +20,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"keyroute.example/keyroute/internal/flow"
+	"keyroute.example/keyroute/internal/admit"
+	s3conn "keyroute.example/keyroute/internal/s3/conn"
+
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/s3/spool"
@@ -47,12 +49,12 @@ func (p *pipes) Accept() (net.Conn, error) {
 func (p *pipes) Close() error   { close(p.closed); return nil }
 func (p *pipes) Addr() net.Addr { return &net.TCPAddr{} }
 
-func withPipes(t *testing.T, store object.Store, test func(*pipes)) {
+func withPipes(t *testing.T, store object.Stores, test func(*pipes)) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, stop := context.WithCancel(t.Context())
 		p := &pipes{T: t, conns: make(chan net.Conn), closed: make(chan struct{}), stop: stop, spool: spool.In(t.TempDir())}
 		var server sync.WaitGroup
-		server.Go(func() { _ = Serve(ctx, p, New(Config{Store: store, Keys: testKeys, Spool: p.spool}), nil) })
+		server.Go(func() { _ = s3conn.Serve(ctx, p, New(Config{Store: store, Keys: testKeys, Spool: p.spool}), nil) })
 		defer server.Wait()
 		defer time.Sleep(time.Hour)
 		defer stop()
@@ -134,6 +136,13 @@ type stubStore struct {
 	write func(context.Context, io.Writer) error
 }
 
+func (s stubStore) For(object.Caller) object.Store { return s }
+
+// storeFor makes a store that depends on its caller.
+type storeFor func(object.Caller) object.Store
+
+func (f storeFor) For(c object.Caller) object.Store { return f(c) }
+
 func (s stubStore) Open(context.Context, string, string, func(object.Object) (int64, int64)) (object.Object, error) {
 	return object.Object{
 		Summary:    object.Summary{Size: s.size},
@@ -167,7 +176,7 @@ func TestARequestWhoseUnwantedBodyNeverComesIsDropped(t *testing.T) {
 	withPipes(t, holding(random(100_000)), func(p *pipes) {
 		for _, method := range []string{"GET", "HEAD"} {
 			conn := p.ask(method, "/box/a", "never sent")
-			_ = conn.SetReadDeadline(time.Now().Add(clientIdle + time.Second))
+			_ = conn.SetReadDeadline(time.Now().Add(s3conn.ClientIdle + time.Second))
 			if _, err := io.Copy(io.Discard, conn); err != nil {
 				p.Errorf("%s: %v", method, err)
 			}
@@ -194,13 +203,18 @@ func TestABatchDeleteThatMakesProgressIsNotRefused(t *testing.T) {
 func TestAnOperationThatSaysNothingIsNoSuccess(t *testing.T) {
 	defer func(all []operation) { operations = all }(operations)
 	operations = []operation{{name: "Mute", method: "PUT", level: onObject, run: func(*request, context.Context) error { return nil }}}
-	equal(t, "status", record(New(Config{Keys: testKeys}), signedPut(t, "x")).Code, 500)
+	equal(t, "status", record(New(Config{Store: deafStore{}, Keys: testKeys}), signedPut(t, "x")).Code, 500)
 }
 
 // takingStore takes so many seconds of the line for each block, and only then reads on.
 type takingStore struct {
 	object.Store
 	seconds int
+	place   *admit.Request
+}
+
+func (s takingStore) For(c object.Caller) object.Store {
+	return takingStore{seconds: s.seconds, place: c.Place}
 }
 
 func (s takingStore) Put(ctx context.Context, _, _ string, _ object.Attributes, body object.Body) (object.Summary, error) {
@@ -208,7 +222,7 @@ func (s takingStore) Put(ctx context.Context, _, _ string, _ object.Attributes, 
 		if _, err := io.CopyN(io.Discard, body.Reader, 1<<20); err != nil {
 			return object.Summary{}, err
 		}
-		turn, err := flow.Take(ctx, 1<<20)
+		turn, err := s.place.Take(ctx, 1<<20)
 		if err != nil {
 			return object.Summary{}, err
 		}
@@ -258,18 +272,21 @@ func TestAClientIsHeldUntilItsBodyCanMove(t *testing.T) {
 
 func TestADownloadThatMovesSlowlyKeepsItsClient(t *testing.T) {
 	content := random(3000)
-	store := stubStore{size: 3000, write: func(ctx context.Context, w io.Writer) error {
+	write := func(ctx context.Context, w io.Writer, place *admit.Request) error {
 		for at := 0; at < len(content); at += 1000 {
 			for range 10 {
 				time.Sleep(30 * time.Second)
-				flow.Of(ctx).Moved()
+				place.Moved()
 			}
 			if _, err := io.WriteString(w, content[at:at+1000]); err != nil || ctx.Err() != nil {
 				return io.ErrClosedPipe
 			}
 		}
 		return nil
-	}}
+	}
+	store := storeFor(func(c object.Caller) object.Store {
+		return stubStore{size: 3000, write: func(ctx context.Context, w io.Writer) error { return write(ctx, w, c.Place) }}
+	})
 	withPipes(t, store, func(p *pipes) {
 		_, got, err := wholeAnswer(p.ask("GET", "/box/a", ""))
 		must(p, err)
@@ -400,7 +417,7 @@ func keptWaiting(t *testing.T, test func(t *testing.T, client net.Conn, stop, cr
 			ctx, stop := context.WithCancel(t.Context())
 			defer stop()
 			accepted := make(chan net.Conn, 1)
-			go Serve(ctx, tapped{listener, accepted}, New(Config{Store: deafStore{}, Keys: testKeys}), config)
+			go s3conn.Serve(ctx, tapped{listener, accepted}, New(Config{Store: deafStore{}, Keys: testKeys}), config)
 			conn, err := net.Dial("tcp", listener.Addr().String())
 			must(t, err)
 			defer conn.Close()
@@ -475,6 +492,11 @@ func TestACrashBehindATunnelLeavesBotocoreNoUnfinishedStatus(t *testing.T) {
 // checkingStore has each body checked, as the real one does.
 type checkingStore struct{ takingStore }
 
+func (s checkingStore) For(c object.Caller) object.Store {
+	s.place = c.Place
+	return s
+}
+
 func (s checkingStore) Put(ctx context.Context, bucket, key string, a object.Attributes, body object.Body) (stored object.Summary, err error) {
 	if stored, err = s.takingStore.Put(ctx, bucket, key, a, body); err == nil {
 		_, err = body.Finish([16]byte{})
@@ -484,6 +506,8 @@ func (s checkingStore) Put(ctx context.Context, bucket, key string, a object.Att
 
 // deafStore reads no body.
 type deafStore struct{ object.Store }
+
+func (s deafStore) For(object.Caller) object.Store { return s }
 
 func (deafStore) Put(ctx context.Context, _, _ string, _ object.Attributes, _ object.Body) (object.Summary, error) {
 	<-ctx.Done()
@@ -527,7 +551,7 @@ func TestAChunkedBodyWaitsByItsDeclaredLength(t *testing.T) {
 // JavaScript's SDK of late 2024 never sends its body if leave takes over a second. Of others nothing is known.
 func TestAnSDKThatDoesNotWaitIsInvitedWithinASecond(t *testing.T) {
 	for _, agent := range []string{"aws-sdk-js/3.700.0", "aws-sdk-kotlin/1.3"} {
-		for _, store := range []object.Store{takingStore{seconds: 50}, lateStore{takingStore{seconds: 1}}} {
+		for _, store := range []object.Stores{takingStore{seconds: 50}, lateStore{takingStore{seconds: 1}}} {
 			withPipes(t, store, func(p *pipes) {
 				body := strings.Repeat("x", 2<<20)
 				var clients sync.WaitGroup
@@ -584,11 +608,16 @@ func TestRcloneAndClientsThatCanWaitAreInvitedByTurns(t *testing.T) {
 }
 
 // lateStore takes a while over the index before it reads a body.
-type lateStore struct{ object.Store }
+type lateStore struct{ takingStore }
+
+func (s lateStore) For(c object.Caller) object.Store {
+	s.place = c.Place
+	return s
+}
 
 func (s lateStore) Put(ctx context.Context, bucket, key string, attributes object.Attributes, body object.Body) (object.Summary, error) {
 	time.Sleep(2 * time.Second)
-	return s.Store.Put(ctx, bucket, key, attributes, body)
+	return s.takingStore.Put(ctx, bucket, key, attributes, body)
 }
 
 // It gives up after a minute, and by default sends no Amz-Sdk-Request.

@@ -1,19 +1,16 @@
 package s3
 
 import (
-	"context"
-	"errors"
 	"fmt"
-	"net"
-	"net/http"
-	"runtime"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/knownbug"
-	"keyroute.example/keyroute/internal/s3/refusal"
+	"keyroute.example/keyroute/internal/object"
 )
 
 // The client is on another machine, and gives up while the gateway's lid is closed. The clock for elapsed time stands
@@ -71,50 +68,19 @@ func TestADeleteBucketThatSpansASleepLeavesTheBucket(t *testing.T) {
 	other.expect(200, "HEAD", "/box", "")
 }
 
-// held has a request wait in its handler, with its body unread so that net/http does not watch the connection.
-func held(t *testing.T) (request context.Context, client net.Conn) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	arrived, served := make(chan context.Context), make(chan error)
-	go func() {
-		served <- Serve(t.Context(), listener, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-			arrived <- r.Context()
-			<-t.Context().Done()
-		}), nil)
-	}()
-	client, err = net.Dial("tcp", listener.Addr().String())
-	must(t, err)
-	t.Cleanup(func() { client.Close(); <-served })
-	fmt.Fprint(client, "PUT / HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\n")
-	return <-arrived, client
-}
-
-func TestAClientThatHungUpIsNoticedBeforeNetHTTPHasHadItsTurn(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux is asked")
-	}
-	a, _ := twoDesks(t)
-	request, client := held(t)
-	ctx := whileAwaited(request, time.Now)
-	must(t, a.gateway.Delete(ctx, "box", "k"))
-	client.Close()
-	for began := time.Now(); !errors.Is(a.gateway.Delete(ctx, "box", "k"), refusal.ClientGone); time.Sleep(time.Millisecond) {
-		if time.Since(began) > 20*time.Second {
-			t.Fatal("writes go on")
-		}
-	}
-}
-
 // The request may have lain unread in the kernel since before the pause.
 func TestARequestFromAnotherMachineIsRefusedJustAfterAPause(t *testing.T) {
-	a, _ := twoDesks(t)
-	request, _ := held(t)
-	line := request.Value(http.LocalAddrContextKey).(*line)
-	var slept time.Duration
-	wall := func() time.Time { return time.Now().Add(slept) }
-	line.pulse = clock.Wall(wall).Watch(clock.Breaks{Pause: time.Hour, Sleep: leastSleep})
-	slept = time.Minute
-	equal(t, "after the pause", a.gateway.Delete(whileAwaited(request, time.Now), "box", "k"), error(errSlept))
-	time.Sleep(backlogWait + time.Second/10)
-	must(t, a.gateway.Delete(whileAwaited(request, time.Now), "box", "k"))
+	synctest.Test(t, func(t *testing.T) {
+		a, _ := twoDesks(t)
+		var slept time.Duration
+		pulse := clock.Wall(func() time.Time { return time.Now().Add(slept) }).Watch(clock.Breaks{Pause: time.Hour, Sleep: admit.LeastSleep})
+		remove := func() error {
+			return a.gateway.For(object.Caller{Client: &admit.Client{Asked: clock.Now(), Pulse: pulse}}).Delete(t.Context(), "box", "k")
+		}
+		slept = time.Minute
+		equal(t, "after the pause", remove(), admit.ErrSlept)
+		time.Sleep(2100 * time.Millisecond)
+		must(t, remove())
+		time.Sleep(time.Hour) // for the gateway's tidying
+	})
 }

@@ -13,19 +13,21 @@ import (
 	"testing/synctest"
 	"time"
 
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
-	"keyroute.example/keyroute/internal/s3/retries"
 )
 
 // shedding refuses every read that is not a retry.
-var shedding = stubStore{size: 1, write: func(ctx context.Context, w io.Writer) error {
-	if time.Sleep(100 * time.Millisecond); !object.IsRetry(ctx) {
-		return object.ErrOverloaded
-	}
-	_, err := w.Write([]byte{0})
-	return err
-}}
+var shedding = storeFor(func(c object.Caller) object.Store {
+	return stubStore{size: 1, write: func(_ context.Context, w io.Writer) error {
+		if time.Sleep(100 * time.Millisecond); !c.Retry {
+			return object.ErrOverloaded
+		}
+		_, err := w.Write([]byte{0})
+		return err
+	}}
+})
 
 // program tries three times. With an allowance it pays for retries as an AWS SDK does.
 type program struct {
@@ -65,7 +67,7 @@ func (p program) get(key string) (served bool) {
 func (p program) restore() int32 {
 	var lost atomic.Int32
 	var workers sync.WaitGroup
-	for worker := range retries.Modest {
+	for worker := range admit.Modest {
 		workers.Go(func() {
 			for file := range 4 {
 				if !p.get(fmt.Sprint(worker, "/", file)) {
@@ -123,11 +125,11 @@ func TestAProgramThatFillsThePlacesShutsOutNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler := New(Config{Store: slowStore{takes: 30 * time.Second}, Keys: testKeys})
 		var all sync.WaitGroup
-		for range maxRequests {
+		for range admit.Places {
 			all.Go(func() { record(handler, signedPut(t, "x", "User-Agent", "gallery")) })
 		}
 		synctest.Wait()
-		for range retries.Modest {
+		for range admit.Modest {
 			all.Go(func() { equal(t, "status", record(handler, signedPut(t, "x", "User-Agent", "backup")).Code, 200) })
 		}
 		all.Wait()

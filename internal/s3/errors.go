@@ -40,5 +40,8 @@ func (r *request) refuse(e *refusal.Error) {
 		r.w.Header().Set("X-Amz-Error-Code", e.Code)
 		r.w.Header().Set("X-Amz-Error-Message", e.Message)
 	}
-	r.send(e.Status, r.errorDocument(e))
+	d := r.errorDocument(e)
+	r.describe(d)
+	r.x.Refuse(e.Status, d.buf)
+	documents.Put(d)
 }

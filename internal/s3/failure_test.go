@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
@@ -97,12 +98,16 @@ func TestReadThatFailsAfterAFewBytesStillSendsItsStatus(t *testing.T) {
 	}
 }
 
+func (s shortStore) For(object.Caller) object.Store { return s }
+
 // slowStore takes a while over every call, and then fails with err if that is set.
 type slowStore struct {
 	object.Store
 	takes time.Duration
 	err   error
 }
+
+func (s slowStore) For(object.Caller) object.Store { return s }
 
 func (s slowStore) wait(ctx context.Context) error {
 	select {
@@ -201,7 +206,7 @@ func TestTooManyRequestsAreToldToSlowDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		handler := New(Config{Store: slowStore{takes: 30 * time.Second}, Keys: testKeys})
 		var busy sync.WaitGroup
-		for range maxRequests {
+		for range admit.Places {
 			busy.Go(func() { equal(t, "admitted", record(handler, signedPut(t, "x")).Code, 200) })
 		}
 		synctest.Wait()

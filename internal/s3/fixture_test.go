@@ -10,6 +10,8 @@ import (
 	"sync"
 	"testing"
 
+	s3conn "keyroute.example/keyroute/internal/s3/conn"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"keyroute.example/keyroute/internal/config"
@@ -44,7 +46,7 @@ func testKeys(id string) (config.S3Key, error) {
 type fixture struct {
 	s3test.Client
 	hosts   *objecttest.Hosts
-	store   object.Store
+	store   *object.Gateway
 	log     *lockedBuffer
 	metrics *prometheus.Registry
 }
@@ -78,7 +80,7 @@ func serve(t *testing.T, server, client *tls.Config) *fixture {
 	handler := New(Config{Store: f.store, Keys: testKeys, Log: slog.New(slog.NewTextHandler(f.log, nil)), Metrics: f.metrics})
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan error)
-	go func() { done <- Serve(ctx, listener, handler, server) }()
+	go func() { done <- s3conn.Serve(ctx, listener, handler, server) }()
 	t.Cleanup(func() {
 		f.HTTP.CloseIdleConnections()
 		cancel()

@@ -11,7 +11,8 @@ import (
 	"testing"
 	"time"
 
-	"keyroute.example/keyroute/internal/flow"
+	s3conn "keyroute.example/keyroute/internal/s3/conn"
+
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/s3/spool"
 )
@@ -22,12 +23,17 @@ type fullLine struct {
 	taken, freed chan struct{}
 }
 
+func (s fullLine) For(c object.Caller) object.Store {
+	s.place = c.Place
+	return s
+}
+
 func (s fullLine) Put(ctx context.Context, bucket, key string, a object.Attributes, body object.Body) (object.Summary, error) {
 	if key == "a" {
 		return s.checkingStore.Put(ctx, bucket, key, a, body)
 	}
-	_ = flow.Of(ctx).AwaitInvitation(ctx)
-	turn, err := flow.Take(ctx, 1)
+	_ = s.place.AwaitInvitation(ctx)
+	turn, err := s.place.Take(ctx, 1)
 	if err == nil {
 		s.taken <- struct{}{}
 		<-s.freed
@@ -56,7 +62,7 @@ func TestAHeldClientThatSendsAnywayIsNotLeftSending(t *testing.T) {
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
-	go Serve(t.Context(), listener, handler, nil)
+	go s3conn.Serve(t.Context(), listener, handler, nil)
 	conn, err := net.Dial("tcp", listener.Addr().String())
 	must(t, err)
 	defer conn.Close()
@@ -69,7 +75,7 @@ func TestAHeldClientThatSendsAnywayIsNotLeftSending(t *testing.T) {
 	must(t, r.Header.Write(conn))
 	began := time.Now()
 	_, err = io.WriteString(conn, "\r\n"+body)
-	if close(store.freed); err != nil || time.Since(began) < holdWithin {
+	if close(store.freed); err != nil || time.Since(began) < 400*time.Millisecond {
 		t.Fatalf("sending ended after %v: %v", time.Since(began), err)
 	}
 	response, err := final(bufio.NewReader(conn))

@@ -136,7 +136,7 @@ func (r *request) completeUpload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	r.overdue.pause() // each of its many index calls gives up by itself
+	r.x.Place.Pause() // each of its many index calls gives up by itself
 	return r.answerPatiently(ctx, func() (*document, error) { return r.joinParts(ctx, listed) })
 }
 

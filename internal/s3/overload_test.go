@@ -9,10 +9,10 @@ import (
 	"testing/synctest"
 	"time"
 
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/objecttest"
-	"keyroute.example/keyroute/internal/s3/retries"
 )
 
 // overloaded refuses every read and write that may be refused.
@@ -58,7 +58,7 @@ func TestARetryIsNotShedAgain(t *testing.T) {
 			equal(t, "a new "+method, status(method, target), 503)
 			equal(t, "its retry", status(method, target), 200)
 			equal(t, "the next one", status(method, target), 503)
-			time.Sleep(retries.Within)
+			time.Sleep(admit.RetryWithin)
 			equal(t, "one that comes too late to be a retry", status(method, target), 503)
 		}
 	})

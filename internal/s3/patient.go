@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/xml"
 	"io"
-	"strings"
 	"time"
 
 	"keyroute.example/keyroute/internal/s3/refusal"
@@ -48,7 +47,7 @@ func (r *request) keepAlive() {
 		confine(r.w.Header())
 	}
 	_, _ = io.WriteString(r.w, filler) // a failure cancels the context, and so the work
-	_ = r.conn.Flush()
+	r.x.Flush()
 }
 
 func (r *request) endPatientAnswer(ctx context.Context, d *document, failure error) error {
@@ -57,7 +56,7 @@ func (r *request) endPatientAnswer(ctx context.Context, d *document, failure err
 	}
 	// Amazon's SDKs read the Error, and some would take a broken answer for a success. Other clients read only the
 	// status, or only as far as the document's end.
-	whole := failure == nil || fromSDK(r.Request) || strings.HasPrefix(r.UserAgent(), "aws-sdk-")
+	whole := failure == nil || r.x.Profile.ReadsLateErrors
 	if whole {
 		d.close(d.root)
 	}
@@ -68,10 +67,7 @@ func (r *request) endPatientAnswer(ctx context.Context, d *document, failure err
 		return nil
 	}
 	if !whole {
-		_ = r.conn.Flush()
-		if conn, _, err := r.conn.Hijack(); err == nil {
-			_ = conn.Close()
-		}
+		r.x.HangUp()
 	}
 	return reportedError{failure}
 }

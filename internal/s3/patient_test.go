@@ -13,6 +13,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	s3conn "keyroute.example/keyroute/internal/s3/conn"
+
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -41,7 +43,7 @@ func TestASlowRequestThatFailsEndsAsAWholeAnswerOnlyForAnSDK(t *testing.T) {
 				listener := &onePipe{conns: make(chan net.Conn, 1)}
 				listener.conns <- server
 				handler, served := New(Config{Store: slowStore{takes: 30 * time.Second, err: failure}, Keys: testKeys}), make(chan error)
-				go func() { served <- Serve(t.Context(), listener, handler, nil) }()
+				go func() { served <- s3conn.Serve(t.Context(), listener, handler, nil) }()
 				t.Cleanup(func() { <-served })
 
 				r, err := http.NewRequest("POST", "http://localhost/box/a?uploadId=1", strings.NewReader(onlyPart("x")))

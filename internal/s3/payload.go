@@ -43,8 +43,7 @@ type payload struct {
 // openPayload prepares to read at most limit bytes. withChecksum is false where an x-amz-checksum header
 // describes something other than the body.
 func (r *request) openPayload(limit int64, withChecksum bool) (*payload, error) {
-	r.body = &clientBody{r: r}
-	p := &payload{source: r.body, size: r.ContentLength}
+	p := &payload{source: r.x.Body(), size: r.ContentLength}
 	if err := p.chooseMode(r); err != nil {
 		return nil, err
 	}

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	s3conn "keyroute.example/keyroute/internal/s3/conn"
+
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -36,7 +38,7 @@ func TestOnlyAnAnswerThatBreaksOffResetsTheConnectionOfTheOldJavaScriptSDK(t *te
 				listener, err := net.Listen("tcp", "127.0.0.1:0")
 				must(t, err)
 				accepted := make(chan net.Conn, 1)
-				go Serve(t.Context(), tapped{listener, accepted}, New(Config{Store: store, Keys: testKeys}), config)
+				go s3conn.Serve(t.Context(), tapped{listener, accepted}, New(Config{Store: store, Keys: testKeys}), config)
 				conn, err := net.Dial("tcp", listener.Addr().String())
 				must(t, err)
 				defer conn.Close()

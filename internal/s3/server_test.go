@@ -17,7 +17,7 @@ func TestAStopRefusesTheRequestsThatWait(t *testing.T) {
 		return ctx.Err()
 	}}
 	for name, c := range map[string]struct {
-		store        object.Store
+		store        object.Stores
 		method, body string
 		headers      []string
 	}{

@@ -112,6 +112,8 @@ func TestAKeyThatXMLCannotHoldSpoilsNoAnswerOfAnUpload(t *testing.T) {
 // patientStore fails a request that has been cancelled, after a while.
 type patientStore struct{ object.Store }
 
+func (s patientStore) For(object.Caller) object.Store { return s }
+
 func (patientStore) StatBucket(ctx context.Context, _ string) error {
 	time.Sleep(time.Second)
 	return ctx.Err()

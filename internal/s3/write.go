@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
@@ -115,7 +114,7 @@ func (r *request) deleteAll(ctx context.Context, batch deleteBatch) error {
 	var failed, effect atomic.Bool
 	group.SetLimit(batchWidth)
 	for _, o := range batch.Objects {
-		done, err := flow.Fork(ctx)
+		done, err := r.x.Place.Fork(ctx)
 		if err != nil {
 			group.Go(func() error { return err })
 			break
@@ -125,7 +124,7 @@ func (r *request) deleteAll(ctx context.Context, batch deleteBatch) error {
 			if failed.Load() {
 				return nil
 			}
-			defer r.overdue.moved()
+			defer r.x.Place.Moved()
 			err := r.store.Delete(ctx, r.bucket, o.Key)
 			if err != nil {
 				failed.Store(true)

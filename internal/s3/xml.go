@@ -117,14 +117,19 @@ const (
 
 // send answers with a document, which must not be used again.
 func (r *request) send(status int, d *document) {
+	r.describe(d)
+	r.w.WriteHeader(status)
+	_, _ = r.w.Write(d.buf) // a failure breaks the connection, and there is no one left to tell
+	documents.Put(d)
+}
+
+// describe ends a document, and sets the headers that go with it.
+func (r *request) describe(d *document) {
 	d.close(d.root)
 	header := r.w.Header()
 	header.Set("Content-Type", "application/xml")
 	header.Set("Content-Length", strconv.Itoa(len(d.buf)))
 	confine(header)
-	r.w.WriteHeader(status)
-	_, _ = r.w.Write(d.buf) // a failure breaks the connection, and there is no one left to tell
-	documents.Put(d)
 }
 
 func (r *request) ok(d *document) error {

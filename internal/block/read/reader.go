@@ -13,10 +13,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/cache"
 	"keyroute.example/keyroute/internal/block/read/plan"
-	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
@@ -128,11 +128,11 @@ func (r *Reader) read(ctx context.Context, read block.Read, use cache.Use) ([]by
 			}
 			r.cache.Remove(read.Block)
 		}
-		f, own := r.join(read, use, flow.Of(ctx))
+		f, own := r.join(read, use, read.Place)
 		select {
 		case <-f.done:
 		case <-ctx.Done():
-			r.leave(f, flow.Of(ctx))
+			r.leave(f, read.Place)
 			return nil, ctx.Err()
 		}
 		if f.Err != nil && (own || f.Patient == read.Patient && f.Retried == read.Retried) {
@@ -160,7 +160,7 @@ func (r *Reader) covering(read block.Read) *fetch {
 }
 
 // join returns a fetch that will bring a read's bytes, and whether it was started for this read.
-func (r *Reader) join(read block.Read, use cache.Use, waiter *flow.Request) (f *fetch, own bool) {
+func (r *Reader) join(read block.Read, use cache.Use, waiter *admit.Request) (f *fetch, own bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if f = r.covering(read); f != nil {
@@ -168,14 +168,14 @@ func (r *Reader) join(read block.Read, use cache.Use, waiter *flow.Request) (f *
 		return f, false
 	}
 	now := time.Now()
-	f = &fetch{Read: r.planner.Start(now, read), use: use, began: now, waiters: []*flow.Request{waiter}, done: make(chan struct{})}
+	f = &fetch{Read: r.planner.Start(now, read), use: use, began: now, waiters: []*admit.Request{waiter}, done: make(chan struct{})}
 	r.fetches[f.Read], r.byBlock[read.Block] = f, append(r.byBlock[read.Block], f)
 	r.step(now)
 	return f, true
 }
 
 // leave ends a fetch once nobody waits for it.
-func (r *Reader) leave(f *fetch, waiter *flow.Request) {
+func (r *Reader) leave(f *fetch, waiter *admit.Request) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	i := slices.Index(f.waiters, waiter)

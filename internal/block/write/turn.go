@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/budget"
@@ -25,7 +25,7 @@ var errHoldersBusy = errors.New("a holder is past its limits on calls")
 
 // sending is one block's turn on the gateway's line.
 type sending struct {
-	*flow.Turn
+	*admit.Turn
 	size int
 	sent atomic.Int64 // in all attempts
 }

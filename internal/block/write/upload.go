@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/flow"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/roster"
 )
@@ -63,6 +63,7 @@ type upload struct {
 	id        block.UploadID
 	size      int64
 	placement *site
+	request   *admit.Request // nil if its blocks take no turns
 }
 
 // NewUpload implements Blocks.
@@ -90,6 +91,9 @@ func (c *Writer) newUpload(ctx context.Context, partition uint16, id, affinity b
 	u.prepare()
 	return u
 }
+
+// TakeTurns implements Upload.
+func (u *upload) TakeTurns(place *admit.Request) { u.request = place }
 
 // Reachable implements Upload.
 func (u *upload) Reachable(ctx context.Context) error {
@@ -159,7 +163,7 @@ func (u *upload) Put(ctx context.Context, seq uint32, generation uint64, data []
 	if _, err := u.volume(ctx); err != nil { // an outage is told at once, and not turn by turn
 		return 0, err
 	}
-	turn, err := flow.Take(ctx, len(data))
+	turn, err := u.request.Take(ctx, len(data))
 	if err != nil {
 		return 0, err
 	}

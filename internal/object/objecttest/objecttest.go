@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/record"
@@ -147,7 +148,7 @@ func (s seats) Reserve(_ context.Context, bucket index.Bucket, name index.Name) 
 	return reservation, err
 }
 
-func (s seats) Contents(_ context.Context, bucket index.Bucket, policy index.Record, check func(index.Lookup) error) (uint64, error) {
+func (s seats) Contents(_ context.Context, bucket index.Bucket, policy index.Record, place *admit.Request, check func(index.Lookup) error) (uint64, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_, err := s.admit(bucket, true)
@@ -167,7 +168,7 @@ func (s seats) GetHinted(ctx context.Context, bucket index.Bucket, name index.Na
 	return lookup, err
 }
 
-func (s seats) Put(_ context.Context, bucket index.Bucket, r index.Record, _ uint64) (index.Stamp, error) {
+func (s seats) Put(_ context.Context, bucket index.Bucket, r index.Record, _ uint64, clients ...*admit.Client) (index.Stamp, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	name, stamp := r.Entry.Name, r.Entry.Stamp
@@ -187,7 +188,7 @@ func (s seats) Put(_ context.Context, bucket index.Bucket, r index.Record, _ uin
 	return policy.Entry.Stamp, err
 }
 
-func (s seats) PutBelow(ctx context.Context, bucket index.Bucket, r index.Record, generation uint64, _ index.Stamp) (index.Stamp, error) {
+func (s seats) PutBelow(ctx context.Context, bucket index.Bucket, r index.Record, generation uint64, _ index.Stamp, clients ...*admit.Client) (index.Stamp, error) {
 	return s.Put(ctx, bucket, r, generation)
 }
 
@@ -219,6 +220,8 @@ func (h holders) NewUpload(_ context.Context, partition uint16, id, _ block.Uplo
 func (h holders) NewPrivateUpload(ctx context.Context, partition uint16, id, affinity block.UploadID, size int64) block.Upload {
 	return h.NewUpload(ctx, partition, id, affinity, size)
 }
+
+func (upload) TakeTurns(*admit.Request) {}
 
 func (upload) Admit(context.Context) error { return nil }
 

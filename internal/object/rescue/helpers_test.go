@@ -81,7 +81,7 @@ func (w *town) start(d *device, dir string) {
 		Member: d.client.Member, Device: d.client.Key, Index: d.client.Client, Blocks: w.blocks.Blocks(),
 	})
 	service := rescue.New(rescue.Config{Dir: dir, Objects: objects, Endpoint: d.client.Endpoint, Roster: w.Roster})
-	d.Service, d.Store = service, service.Store()
+	d.Service, d.Store = service, service.For(object.Caller{})
 	w.t.Cleanup(func() { service.Close() })
 }
 

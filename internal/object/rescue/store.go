@@ -11,12 +11,16 @@ import (
 var errReadOnly = fmt.Errorf("%w: this bucket shows found records, and is read-only. restic needs --no-lock",
 	object.ErrDenied)
 
-// Store is the member's buckets, and beside them the views of found records. ListBuckets leaves those out, as they
+// For returns the member's buckets, and beside them the views of found records. ListBuckets leaves those out, as they
 // are on this device alone.
-func (s *Service) Store() object.Store { return store{Store: s.Objects, service: s} }
+func (s *Service) For(c object.Caller) object.Store {
+	objects := s.Objects.As(c)
+	return store{Store: objects, objects: objects, service: s}
+}
 
 type store struct {
 	object.Store
+	objects *object.Gateway // the same
 	service *Service
 }
 
@@ -63,7 +67,7 @@ func (s store) Stat(ctx context.Context, bucket, key string) (object.Object, err
 	case err != nil:
 		return object.Object{}, err
 	case v != nil:
-		return v.stat(key)
+		return v.stat(s.objects, key)
 	}
 	return s.Store.Stat(ctx, bucket, key)
 }
@@ -75,7 +79,7 @@ func (s store) Open(ctx context.Context, bucket, key string,
 	case err != nil:
 		return object.Object{}, err
 	case v != nil:
-		return v.stat(key)
+		return v.stat(s.objects, key)
 	}
 	return s.Store.Open(ctx, bucket, key, wanted)
 }

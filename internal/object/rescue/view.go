@@ -76,7 +76,7 @@ func (v *view) read(do func(seek func(from string) (string, format.Content, erro
 	return nil
 }
 
-func (v *view) stat(key string) (object.Object, error) {
+func (v *view) stat(objects *object.Gateway, key string) (object.Object, error) {
 	var first string
 	var content format.Content
 	err := v.read(func(seek func(string) (string, format.Content, error)) (err error) {
@@ -89,7 +89,7 @@ func (v *view) stat(key string) (object.Object, error) {
 	if first == "" || first != key {
 		return object.Object{}, object.ErrNoKey
 	}
-	return v.objects.Loose(v.bucket, key, content), nil
+	return objects.Loose(v.bucket, key, content), nil
 }
 
 func (v *view) list(ctx context.Context, q object.Query) (object.Page, error) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -68,6 +69,7 @@ var storeErrors = []struct {
 }{
 	// First, so that a failure to find out is never reported as an absence.
 	{object.ErrOverloaded, 503, "SlowDown"},
+	{admit.ErrHeld, 503, "SlowDown"},
 	{object.ErrUnavailable, 503, "ServiceUnavailable"},
 	{object.ErrChanged, 503, "ServiceUnavailable"},
 	{object.ErrNoBucket, 404, "NoSuchBucket"},
@@ -84,10 +86,10 @@ var storeErrors = []struct {
 
 // Of returns the refusal that a request's failure calls for.
 func Of(ctx context.Context, err error) *Error {
-	if refusal, ok := errors.AsType[*Error](err); ok {
+	if refusal := own(err); refusal != nil {
 		return refusal
 	}
-	cause, _ := errors.AsType[*Error](context.Cause(ctx))
+	cause := own(context.Cause(ctx))
 	overdue := cause != nil && cause.Code == Overdue.Code
 	if ctx.Err() != nil && !overdue {
 		return ClientGone
@@ -103,4 +105,22 @@ func Of(ctx context.Context, err error) *Error {
 		return Overdue
 	}
 	return &Error{http.StatusInternalServerError, "InternalError", err.Error()}
+}
+
+// own returns the refusal for a failure that is the gateway's own, and not the store's. It is nil for any other.
+func own(err error) *Error {
+	if refusal, ok := errors.AsType[*Error](err); ok {
+		return refusal
+	}
+	switch {
+	case errors.Is(err, admit.ErrGone):
+		return ClientGone
+	case errors.Is(err, admit.ErrOverdue):
+		return Overdue
+	case errors.Is(err, admit.ErrSlept):
+		return Overdue.Because("%v", admit.ErrSlept)
+	case errors.Is(err, admit.ErrCrowded):
+		return SlowDown.Because("%v", admit.ErrCrowded)
+	}
+	return nil
 }

@@ -1,4 +1,4 @@
-package retries
+package admit
 
 import (
 	"context"
@@ -65,7 +65,7 @@ func (a *allowance) spend(ctx context.Context) bool {
 func (a *allowance) trySpend() (spent, retries bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.refusals = slices.DeleteFunc(a.refusals, func(at time.Time) bool { return time.Since(at) >= Within })
+	a.refusals = slices.DeleteFunc(a.refusals, func(at time.Time) bool { return time.Since(at) >= RetryWithin })
 	if spent = len(a.refusals)+a.running < mostOwed; spent {
 		a.refusals = append(a.refusals, time.Now())
 	}

@@ -1,13 +1,14 @@
-package s3
+package conn
 
 import (
 	"cmp"
 	"io"
 	"net"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
+
+	"keyroute.example/keyroute/internal/admit"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 	holdWithin = 400 * time.Millisecond
 	// signsKept is how many bytes of an unfinished answer are kept back, to be sent one at a time while the rest is awaited.
 	signsKept = 256
-	// writePiece is how much a client must take in each clientIdle.
+	// writePiece is how much a client must take in each ClientIdle.
 	writePiece = 128 << 10
 
 	// An interim answer that is not yet complete keeps a client waiting. Whole ones would set its body off, and some
@@ -26,17 +27,14 @@ const (
 	interimLine, interimFiller, interimEnd = "HTTP/1.1 100 Continue", ".", "\r\n\r\n"
 )
 
-// connKey finds a request's net.Conn in its context.
-type connKey struct{}
-
-// answer is a ResponseWriter that gives a waiting client signs of life, and drops a client that takes nothing.
-type answer struct {
+// Answer is a ResponseWriter that gives a waiting client signs of life, and drops a client that takes nothing.
+type Answer struct {
 	http.ResponseWriter
 	control *http.ResponseController
-	raw     net.Conn // nil if the client can take no interim answer
-	line    *line    // nil if it is not TCP
-	resets  bool     // the connection is reset unless the answer is whole
-	gone    func()   // called if a sign cannot be sent
+	raw     net.Conn       // nil if the client can take no interim answer
+	socket  *socket        // nil if it is not TCP
+	resets  bool           // the connection is reset unless the answer is whole
+	place   *admit.Request // is ended if a sign cannot be sent
 
 	mu      sync.Mutex
 	timer   *time.Timer
@@ -50,62 +48,32 @@ type answer struct {
 	kept    []byte
 }
 
-// takesInterim reports whether a client can be kept waiting. Simpler ones take an interim answer that is slow, unasked
-// or not the first for the final one. So do Java's own HTTP clients, on which its SDK can run.
-func takesInterim(r *http.Request) bool {
-	return r.ProtoMajor == 1 && r.ProtoMinor > 0 && fromSDK(r) && !strings.Contains(r.UserAgent(), "aws-sdk-java")
-}
-
-// fromSDK reports whether one of Amazon's SDKs sent the request. Ruby's and older versions of botocore give only their names.
-func fromSDK(r *http.Request) bool {
-	return r.Header.Get("Amz-Sdk-Request") != "" || waitsForLeave(r)
-}
-
-// waitsForLeave reports whether a client is known to hold its body for as long as an interim answer is unfinished.
-// Other SDKs go by a timer. They then send it anyway, or never.
-func waitsForLeave(r *http.Request) bool {
-	return fromBotocore(r) || strings.HasPrefix(r.UserAgent(), "aws-sdk-ruby")
-}
-
-// canBeHeld reports whether a client's body can be left until the line has room. Go's SDK, as in rclone, sends it
-// anyway, but does not mind that it is not taken.
-func canBeHeld(r *http.Request) bool {
-	return takesInterim(r) && (waitsForLeave(r) || strings.Contains(r.UserAgent(), "aws-sdk-go") || strings.HasPrefix(r.UserAgent(), "rclone/"))
-}
-
-// missesPlainEnd reports whether a client reports nothing if the stream ends inside an answer. A script on version 2 of
-// JavaScript's SDK then exits with 0.
-func missesPlainEnd(r *http.Request) bool { return strings.HasPrefix(r.UserAgent(), "aws-sdk-nodejs/") }
-
-func fromBotocore(r *http.Request) bool {
-	return strings.Contains(r.UserAgent(), "Botocore/") || strings.HasPrefix(r.UserAgent(), "aws-cli/")
-}
-
-func newAnswer(w http.ResponseWriter, r *http.Request, gone func()) *answer {
-	a := &answer{ResponseWriter: w, control: http.NewResponseController(w), gone: gone}
-	if takesInterim(r) {
-		a.raw, _ = r.Context().Value(connKey{}).(net.Conn)
-		if a.line, _ = r.Context().Value(http.LocalAddrContextKey).(*line); a.line != nil {
-			defer a.line.answer.Store(a)
-		}
-	} else if missesPlainEnd(r) {
-		a.line, a.resets = r.Context().Value(http.LocalAddrContextKey).(*line)
-		a.linger(0)
-	}
+func newAnswer(w http.ResponseWriter, x *Exchange, over link) *Answer {
+	a := &Answer{ResponseWriter: w, control: x.control, place: x.Place}
 	first := signGap
-	if r.ContentLength != 0 && expectsContinue(r) {
-		first, a.hasty = holdWithin, !canBeHeld(r)
+	if x.request.ContentLength != 0 && x.expectsContinue() {
+		first = holdWithin
+		a.hasty = !x.Profile.CanBeHeld()
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.timer = time.AfterFunc(first, a.sign)
+	if x.Profile.TakesInterim {
+		a.raw, a.socket = over.raw, over.socket
+		if a.socket != nil {
+			a.socket.answer.Store(a)
+		}
+	} else if x.Profile.MissesPlainEnd && over.socket != nil {
+		a.socket, a.resets = over.socket, true
+		a.linger(0)
+	}
 	return a
 }
 
 // Unwrap is for http.ResponseController.
-func (a *answer) Unwrap() http.ResponseWriter { return a.ResponseWriter }
+func (a *Answer) Unwrap() http.ResponseWriter { return a.ResponseWriter }
 
-func (a *answer) sign() {
+func (a *Answer) sign() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if a.ended || time.Now().Before(a.due) { // it may have been put off while it waited for the lock
@@ -115,8 +83,9 @@ func (a *answer) sign() {
 	switch {
 	case len(a.kept) > 0:
 		_, err := a.write(a.kept[:1])
-		if a.kept = a.kept[1:]; err != nil || a.control.Flush() != nil {
-			a.gone()
+		a.kept = a.kept[1:]
+		if err != nil || a.control.Flush() != nil {
+			a.place.End(admit.ErrGone)
 		}
 	case a.begun, a.raw == nil:
 	case a.hasty:
@@ -136,28 +105,28 @@ func (a *answer) sign() {
 }
 
 // putOff starts the wait for the next sign again. It needs a.mu.
-func (a *answer) putOff() {
+func (a *Answer) putOff() {
 	a.due = time.Now().Add(signGap)
 	a.timer.Reset(signGap)
 }
 
 // linger with zero has the system reset the connection if the node stops or crashes. At a plain end of the stream
 // botocore would wait for the rest of an interim answer for ever.
-func (a *answer) linger(seconds int) {
-	if a.line != nil {
-		_ = a.line.conn.SetLinger(seconds) // it fails only on a closed connection
+func (a *Answer) linger(seconds int) {
+	if a.socket != nil {
+		_ = a.socket.tcp.SetLinger(seconds) // it fails only on a closed connection
 	}
 }
 
 // writeRaw needs a.mu, as do endInterim and write.
-func (a *answer) writeRaw(text string) {
+func (a *Answer) writeRaw(text string) {
 	a.allowWrite()
 	if _, err := io.WriteString(a.raw, text); err != nil {
-		a.gone()
+		a.place.End(admit.ErrGone)
 	}
 }
 
-func (a *answer) endInterim() {
+func (a *Answer) endInterim() {
 	if a.interim {
 		a.interim = false
 		a.writeRaw(a.unsent + interimEnd)
@@ -165,10 +134,10 @@ func (a *answer) endInterim() {
 	}
 }
 
-func (a *answer) allowWrite() { _ = a.control.SetWriteDeadline(time.Now().Add(clientIdle)) }
+func (a *Answer) allowWrite() { _ = a.control.SetWriteDeadline(time.Now().Add(ClientIdle)) }
 
 // invite lets a client that has been told to wait send its body.
-func (a *answer) invite() {
+func (a *Answer) invite() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.hasty = false
@@ -179,7 +148,7 @@ func (a *answer) invite() {
 
 // awaitBody says whether it is the gateway that waits for the client. A client with more to send than its
 // kernel can hold sees its bytes go, and needs no other sign.
-func (a *answer) awaitBody(waiting, muchLeft bool) {
+func (a *Answer) awaitBody(waiting, muchLeft bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.awaited = time.Time{}
@@ -190,7 +159,8 @@ func (a *answer) awaitBody(waiting, muchLeft bool) {
 	}
 }
 
-func (a *answer) WriteHeader(status int) {
+// WriteHeader first ends any interim answer.
+func (a *Answer) WriteHeader(status int) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.endInterim()
@@ -200,10 +170,13 @@ func (a *answer) WriteHeader(status int) {
 }
 
 // Write sends what was kept back, and then p.
-func (a *answer) Write(p []byte) (int, error) { return a.writeKeeping(p, 0) }
+func (a *Answer) Write(p []byte) (int, error) { return a.writeKeeping(p, 0) }
+
+// WriteMore is Write for a piece that is not the last. It keeps some bytes back, for signs while the next is awaited.
+func (a *Answer) WriteMore(p []byte) (int, error) { return a.writeKeeping(p, signsKept) }
 
 // writeKeeping is Write, but keeps the last bytes of p back.
-func (a *answer) writeKeeping(p []byte, keep int) (int, error) {
+func (a *Answer) writeKeeping(p []byte, keep int) (int, error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.timer.Stop()
@@ -222,7 +195,7 @@ func (a *answer) writeKeeping(p []byte, keep int) (int, error) {
 	return len(p), nil
 }
 
-func (a *answer) write(p []byte) (written int, err error) {
+func (a *Answer) write(p []byte) (written int, err error) {
 	for written < len(p) && err == nil {
 		var n int
 		a.allowWrite()
@@ -232,15 +205,15 @@ func (a *answer) write(p []byte) (written int, err error) {
 	return written, err
 }
 
-// given reports whether the status has been written.
-func (a *answer) given() bool {
+// Given reports whether the status has been written.
+func (a *Answer) Given() bool {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.begun
 }
 
 // beforeCut finishes an interim answer, since a tunnel passes no reset on. It does not wait for a write to a slow client.
-func (a *answer) beforeCut() {
+func (a *Answer) beforeCut() {
 	if a.mu.TryLock() {
 		defer a.mu.Unlock()
 		a.ended = true
@@ -248,19 +221,20 @@ func (a *answer) beforeCut() {
 	}
 }
 
-// breakOff is for an answer that will not be whole. It closes below TLS, whose own way of closing is a plain end.
-func (a *answer) breakOff() {
+// reset is for an answer that will not be whole. It closes below TLS, whose own way of closing is a plain end.
+func (a *Answer) reset() {
 	if a.resets {
-		_ = a.line.conn.Close()
+		_ = a.socket.tcp.Close()
 	}
 }
 
 // end hands the connection back to net/http.
-func (a *answer) end() {
+func (a *Answer) end() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if a.ended = true; a.line != nil {
-		a.line.answer.Store(nil)
+	a.ended = true
+	if a.socket != nil {
+		a.socket.answer.Store(nil)
 	}
 	if a.resets {
 		a.linger(-1)

@@ -1,10 +1,8 @@
-// Package retries decides when a request that overload has refused is served after all.
-package retries
+package admit
 
 import (
 	"context"
 	"errors"
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,7 +10,6 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
 
-	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/budget"
 )
@@ -20,8 +17,8 @@ import (
 const (
 	// Modest is the most requests that a program can run at once and be sure to lose none.
 	Modest = 128
-	// Within covers clients' first pause after a 503, of which s3cmd's 3 s is the longest.
-	Within = 5 * time.Second
+	// RetryWithin covers clients' first pause after a 503, of which s3cmd's 3 s is the longest.
+	RetryWithin = 5 * time.Second
 	// refusalsKept is that long of a gateway's refusals at its busiest.
 	refusalsKept = 2048
 	// After mostAttempts refusals a name starts afresh, or new requests for it would pass for retries for ever.
@@ -35,18 +32,19 @@ const (
 	fewRetries = 32
 )
 
-var errHeld = fmt.Errorf("%w: the cooperative is still overloaded, and new requests keep coming", object.ErrOverloaded)
+// ErrHeld refuses a retry.
+var ErrHeld = errors.New("the cooperative is still overloaded, and new requests keep coming")
 
 // Name is what a request's retry is known by.
 type Name struct{ Op, Bucket, Key, Range, Part string }
 
-// Gate makes overload cost a client that slows down one retry, and never its transfer. The aws cli
+// gate makes overload cost a client that slows down one retry, and never its transfer. The aws cli
 // tries only three times, so with half of all reads refused it would lose one file in eight.
 //
 // A retry is held until the gateway has stopped refusing the program's new requests, and is then not refused again. A backup client
 // runs a fixed number of requests, so holding them soon brings that lull about. A program that keeps adding
 // requests never does, and serving its retries would make every answer late.
-type Gate struct {
+type gate struct {
 	turns     *semaphore.Weighted
 	entered   atomic.Int32
 	held      atomic.Int32 // in progress
@@ -66,54 +64,110 @@ type awaited struct {
 	requests, attempts int
 }
 
-// New makes a Gate.
-func New() *Gate {
+func newGate() *gate {
 	recent, _ := simplelru.NewLRU[Name, awaited](refusalsKept, nil) // fails only for a size below one
-	return &Gate{recent: recent, turns: semaphore.NewWeighted(retryTurns), prompt: budget.Retry{Share: 0.1, PerSecond: 0.2, Burst: 6}}
+	return &gate{recent: recent, turns: semaphore.NewWeighted(retryTurns), prompt: budget.Retry{Share: 0.1, PerSecond: 0.2, Burst: 6}}
 }
 
-// Enter counts a request of any kind until leave is called, and reports whether the program is within Modest.
-func (r *Gate) Enter() (modest bool, leave func()) {
-	return r.entered.Add(1) <= Modest, func() { r.entered.Add(-1) }
+// tries is one request's way through a gate.
+type tries struct {
+	gate     *gate
+	name     Name
+	reads    bool
+	refusals int    // before it arrived
+	standIn  bool   // the gate is making the program's last attempt for it
+	finish   func() // of its share in the program's allowance, if it has one
+
+	mu       sync.Mutex
+	isHeld   bool // counted in gate.held
+	hasATurn bool
 }
 
-// Begun wraps the failure of a request that cannot be run again, as it has begun its answer or its body.
-type Begun struct{ Err error }
+func (r *gate) begin(name Name, reads bool) *tries {
+	t := &tries{gate: r, name: name, reads: reads, refusals: r.claim(name), finish: func() {}}
+	if t.refusals > 0 {
+		t.finish = r.allowance.begin()
+	}
+	return t
+}
 
-func (b Begun) Error() string { return b.Err.Error() }
-func (b Begun) Unwrap() error { return b.Err }
-
-// Admit runs a request, once its turn has come if it is a retry. Retries that read take turns until run calls flowing.
-func (r *Gate) Admit(ctx context.Context, name Name, reads bool, run func(ctx context.Context, flowing func()) error) (err error) {
-	attempts := r.claim(name)
+// await holds a retry until its turn has come. A new request passes at once.
+func (t *tries) await(ctx context.Context) (retry bool, err error) {
+	g, attempts := t.gate, t.refusals
+	if t.standIn {
+		attempts = mostAttempts - 1
+	}
 	if attempts == 0 {
-		err = run(ctx, func() {})
-		if errors.Is(err, object.ErrOverloaded) && !errors.As(err, new(Begun)) && !r.allowance.spend(ctx) {
-			r.refusing() // the program could not try again, so the gate makes its last attempt for it
-			err = r.retry(ctx, mostAttempts-1, reads, run)
-		}
-	} else {
-		defer r.allowance.begin()()
-		err = r.retry(ctx, attempts, reads, run)
+		return false, nil
 	}
-	if errors.Is(err, object.ErrOverloaded) || attempts > 0 && err != nil { // a retry that ran out of time keeps its standing
-		r.add(name, attempts+1)
-	} else if attempts == 0 {
-		r.prompt.Earn()
+	t.hold(false)
+	if g.held.Add(1) > maxRetries {
+		g.overflows.Add(1)
+		return false, ErrHeld
 	}
-	return err
+	waiting, cancel := context.WithTimeout(ctx, retryPatience)
+	defer cancel()
+	if !g.awaitLeave(waiting, attempts) {
+		return false, ErrHeld
+	}
+	if !t.reads {
+		t.release()
+	} else if g.turns.Acquire(waiting, 1) == nil {
+		t.hold(true)
+	}
+	return true, nil
+}
+
+func (t *tries) hold(withATurn bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.isHeld, t.hasATurn = true, withATurn
+}
+
+// release makes room for another retry. It may be called any number of times.
+func (t *tries) release() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.hasATurn {
+		t.gate.turns.Release(1)
+	}
+	if t.isHeld {
+		t.gate.held.Add(-1)
+	}
+	t.isHeld, t.hasATurn = false, false
+}
+
+// end notes how a try has ended, and reports whether there is to be another.
+func (t *tries) end(ctx context.Context, o Outcome) (again bool) {
+	g := t.gate
+	t.release()
+	isNew := t.refusals == 0 && !t.standIn
+	canRepeat := o.Overloaded && !o.Begun
+	if isNew && canRepeat && !g.allowance.spend(ctx) {
+		g.refusing()
+		t.standIn = true
+		return true
+	}
+	// A retry that ran out of time keeps its standing.
+	if o.Overloaded || (t.refusals > 0 && o.Failed) {
+		g.add(t.name, t.refusals+1)
+	} else if t.refusals == 0 {
+		g.prompt.Earn()
+	}
+	t.finish()
+	return false
 }
 
 // pending needs r.mu.
-func (r *Gate) pending(name Name) awaited {
-	if e, _ := r.recent.Peek(name); e.requests > 0 && time.Since(e.at) < Within {
+func (r *gate) pending(name Name) awaited {
+	if e, _ := r.recent.Peek(name); e.requests > 0 && time.Since(e.at) < RetryWithin {
 		return e
 	}
 	return awaited{}
 }
 
 // claim returns how often a request has been refused before.
-func (r *Gate) claim(name Name) (attempts int) {
+func (r *gate) claim(name Name) (attempts int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	e := r.pending(name)
@@ -124,7 +178,7 @@ func (r *Gate) claim(name Name) (attempts int) {
 	return e.attempts
 }
 
-func (r *Gate) add(name Name, attempts int) {
+func (r *gate) add(name Name, attempts int) {
 	if attempts == 1 {
 		r.refusing()
 	}
@@ -136,7 +190,7 @@ func (r *Gate) add(name Name, attempts int) {
 }
 
 // refusing begins or prolongs a spell.
-func (r *Gate) refusing() {
+func (r *gate) refusing() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
@@ -147,34 +201,12 @@ func (r *Gate) refusing() {
 }
 
 // untilLull needs r.mu.
-func (r *Gate) untilLull() time.Duration {
+func (r *gate) untilLull() time.Duration {
 	return min(max(r.last.Sub(r.began), shortestLull), longestLull) - time.Since(r.last)
 }
 
-func (r *Gate) retry(ctx context.Context, attempts int, reads bool, run func(context.Context, func()) error) error {
-	leave := sync.OnceFunc(func() { r.held.Add(-1) })
-	defer leave()
-	if r.held.Add(1) > maxRetries {
-		r.overflows.Add(1)
-		return errHeld
-	}
-	waiting, cancel := context.WithTimeout(ctx, retryPatience)
-	defer cancel()
-	if !r.awaitLeave(waiting, attempts) {
-		return errHeld
-	}
-	flowing := leave
-	if !reads {
-		leave()
-	} else if r.turns.Acquire(waiting, 1) == nil {
-		flowing = sync.OnceFunc(func() { r.turns.Release(1); leave() })
-		defer flowing()
-	}
-	return run(object.AsRetry(ctx), flowing)
-}
-
 // awaitLeave holds a retry, and reports whether it is to be served.
-func (r *Gate) awaitLeave(ctx context.Context, attempts int) bool {
+func (r *gate) awaitLeave(ctx context.Context, attempts int) bool {
 	// A few go at once, as they may only be new requests for something popular.
 	if r.held.Load() <= fewRetries && r.prompt.Spend(time.Now()) {
 		return true
@@ -188,7 +220,7 @@ func (r *Gate) awaitLeave(ctx context.Context, attempts int) bool {
 }
 
 // awaitLull reports whether the present spell ended before ctx did.
-func (r *Gate) awaitLull(ctx context.Context) bool {
+func (r *gate) awaitLull(ctx context.Context) bool {
 	latest := func() (int, time.Duration) {
 		r.mu.Lock()
 		defer r.mu.Unlock()

@@ -1,4 +1,4 @@
-package flow
+package admit
 
 import "context"
 
@@ -7,8 +7,7 @@ import "context"
 const ownCalls, sharedCalls = 2, 256
 
 // Fork waits until the request may start one of its many calls, which must then call done.
-func Fork(ctx context.Context) (done func(), err error) {
-	r := Of(ctx)
+func (r *Request) Fork(ctx context.Context) (done func(), err error) {
 	if r == nil {
 		return func() {}, nil
 	}

@@ -1,4 +1,4 @@
-package s3
+package conn
 
 import (
 	"container/list"
@@ -47,13 +47,13 @@ func (c *connections) cut() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for conn := range c.open {
-		if line, ok := conn.LocalAddr().(*line); ok {
-			if a := line.answer.Load(); a != nil {
+		if beneath, ok := conn.LocalAddr().(*socket); ok {
+			if a := beneath.answer.Load(); a != nil {
 				// Closing is what ends a write to a client that takes nothing.
-				time.AfterFunc(stopWait, func() { _ = line.conn.Close() })
+				time.AfterFunc(stopWait, func() { _ = beneath.tcp.Close() })
 				a.beforeCut()
 			}
-			_ = line.conn.Close()
+			_ = beneath.tcp.Close()
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package flow
+package admit
 
 import (
 	"cmp"
@@ -25,10 +25,10 @@ const (
 	tellEvery = time.Second
 )
 
-// Line bounds what a gateway sends at once. Without it all requests would share the uplink, and be late together.
+// line bounds what a gateway sends at once. Without it all requests would share the uplink, and be late together.
 //
 // Every other turn goes to the oldest request, so that some always finish. The rest go round, so that none stands still.
-type Line struct {
+type line struct {
 	mu               sync.Mutex
 	limit, bytes     int // on their way
 	briefBytes       int // on their way besides
@@ -47,8 +47,8 @@ type Line struct {
 	calls  chan struct{} // see Fork
 }
 
-// NewLine makes an idle line.
-func NewLine() *Line { return &Line{limit: firstLimit, calls: make(chan struct{}, sharedCalls)} }
+// newLine makes an idle line.
+func newLine() *line { return &line{limit: firstLimit, calls: make(chan struct{}, sharedCalls)} }
 
 // Turn is leave to send one block. A nil Turn does nothing.
 type Turn struct {
@@ -60,8 +60,7 @@ type Turn struct {
 }
 
 // Take waits for a turn, which must End.
-func Take(ctx context.Context, size int) (*Turn, error) {
-	r := Of(ctx)
+func (r *Request) Take(ctx context.Context, size int) (*Turn, error) {
 	if r == nil {
 		return nil, nil //nolint:nilnil // a nil Turn is valid
 	}
@@ -86,7 +85,7 @@ func Take(ctx context.Context, size int) (*Turn, error) {
 }
 
 // grant needs l.mu, as does start.
-func (l *Line) grant() {
+func (l *line) grant() {
 	for len(l.waiting) > 0 {
 		t := slices.MinFunc(l.waiting, func(a, b *Turn) int {
 			if l.round {
@@ -102,7 +101,7 @@ func (l *Line) grant() {
 	}
 }
 
-func (l *Line) start(t *Turn, pool *int) {
+func (l *line) start(t *Turn, pool *int) {
 	l.count++
 	t.request.served, t.began = l.count, time.Now()
 	t.request.firstSent = cmp.Or(t.request.firstSent, l.count)
@@ -148,7 +147,7 @@ func (t *Turn) tell() {
 }
 
 // queued lists the requests that wait for a turn or an invitation. It needs l.mu, as does progress.
-func (l *Line) queued() []*Request {
+func (l *line) queued() []*Request {
 	all := slices.Clone(l.outside)
 	for _, t := range l.waiting {
 		all = append(all, t.request)
@@ -156,7 +155,7 @@ func (l *Line) queued() []*Request {
 	return all
 }
 
-func (l *Line) progress(queued []*Request) {
+func (l *line) progress(queued []*Request) {
 	if !l.futile {
 		for _, r := range queued {
 			r.moved()

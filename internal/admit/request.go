@@ -1,6 +1,4 @@
-// Package flow shares a gateway's uplink among its requests, and tells a request that is slow from one that is stuck.
-// A request travels in a context. Work that has none takes no turns.
-package flow
+package admit
 
 import (
 	"context"
@@ -18,11 +16,13 @@ const (
 	paceSpan, steadyPace = 10 * time.Second, 200 << 10
 )
 
-type requestKey struct{}
-
-// Request is one request's standing on a line.
+// Request is one request's standing in the queue.
 type Request struct {
-	line    *Line
+	queue   *Queue
+	overdue *overdue
+	end     context.CancelCauseFunc
+
+	line    *line
 	moved   func()
 	joined  time.Time
 	number  uint64 // in order of arrival
@@ -35,25 +35,27 @@ type Request struct {
 	timed   bool          // its client gives up after a while, whatever signs it gets
 	calls   chan struct{} // see Fork
 
-	firstSent uint64   // when it first had a turn, in the same order
-	checks    []func() // each starts one, and needs l.mu
-	refusal   error    // from a check; set before refused is closed
+	firstSent uint64        // when it first had a turn, in the same order
+	doubts    chan struct{} // nil unless it is a write; see Doubts
+	refusal   error         // set before refused is closed
 	refused   chan struct{}
 }
 
-// Join adds a request, which must Leave. moved is called when it makes progress, or waits behind work that does.
-func (l *Line) Join(ctx context.Context, moved func()) (context.Context, *Request) {
+// join adds a request. moved is called when it makes progress, or waits behind work that does.
+func (l *line) join(moved func(), bodyLength int64) *Request {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.count++
-	r := &Request{line: l, moved: moved, joined: time.Now(), number: l.count, served: l.count, refused: make(chan struct{}), calls: make(chan struct{}, ownCalls)}
-	return context.WithValue(ctx, requestKey{}, r), r
-}
-
-// Of returns the request that a context carries, or nil.
-func Of(ctx context.Context) *Request {
-	r, _ := ctx.Value(requestKey{}).(*Request)
-	return r
+	return &Request{
+		line:    l,
+		moved:   moved,
+		joined:  time.Now(),
+		number:  l.count,
+		served:  l.count,
+		long:    bodyLength > longBody,
+		refused: make(chan struct{}),
+		calls:   make(chan struct{}, ownCalls),
+	}
 }
 
 // Moved records progress that the line does not see. r may be nil.
@@ -71,18 +73,15 @@ func (r *Request) Age() time.Duration {
 	return time.Since(r.joined)
 }
 
-// Expect gives the length of the request's body, before it awaits an invitation.
-func (r *Request) Expect(bytes int64) { r.long = bytes > longBody }
-
 // Hurry says, before the request awaits an invitation, that its client cannot be kept waiting for ever.
 func (r *Request) Hurry() { r.timed = true }
 
-// Leave gives up the request's place.
-func (r *Request) Leave() {
+func (r *Request) leaveLine() {
 	l := r.line
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if r.left = true; r.lease != nil {
+	r.left = true
+	if r.lease != nil {
 		r.lease.Stop()
 	}
 	l.outside, l.invited = without(l.outside, r), without(l.invited, r)
@@ -122,7 +121,7 @@ func (r *Request) AwaitTurns(ctx context.Context) error {
 }
 
 // invite needs l.mu. While long bodies hold every place, a short one has one more.
-func (l *Line) invite() {
+func (l *line) invite() {
 	for len(l.outside) > 0 {
 		next, short := l.next(anyRequest), func(r *Request) bool { return !r.long }
 		if len(l.invited) >= max(leastInvited, l.limit/perInvited) {
@@ -139,7 +138,7 @@ func (l *Line) invite() {
 func anyRequest(*Request) bool { return true }
 
 // next is the place outside of the request to invite, or -1 if none fits. It needs l.mu.
-func (l *Line) next(fits func(*Request) bool) int {
+func (l *line) next(fits func(*Request) bool) int {
 	if i := slices.IndexFunc(l.outside, func(r *Request) bool { return fits(r) && r.timed != l.timedLast }); i >= 0 {
 		return i
 	}
@@ -147,7 +146,7 @@ func (l *Line) next(fits func(*Request) bool) int {
 }
 
 // admit invites one of those outside. It needs l.mu, as does measure.
-func (l *Line) admit(i int) {
+func (l *line) admit(i int) {
 	r := l.outside[i]
 	l.outside, l.invited = slices.Delete(l.outside, i, i+1), append(l.invited, r)
 	r.lease, l.timedLast = time.AfterFunc(inviteLease, r.lapse), r.timed
@@ -155,7 +154,7 @@ func (l *Line) admit(i int) {
 }
 
 // measure counts a stored block, so that long bodies do not keep others out of a line that could carry them too.
-func (l *Line) measure(size int) {
+func (l *line) measure(size int) {
 	l.paceBytes += size
 	span := time.Since(l.paceSince)
 	if span < paceSpan {

@@ -1,7 +1,8 @@
-package retries
+package admit
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"strconv"
 	"sync"
@@ -9,14 +10,12 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"keyroute.example/keyroute/internal/object"
 )
 
 // swampedGateway sheds a share of new requests, and takes a while over the rest.
 type swampedGateway struct {
 	*testing.T
-	*Gate
+	*gate
 	takes                         time.Duration
 	shed                          float64
 	fresh, retried, lost, running atomic.Int32
@@ -24,22 +23,33 @@ type swampedGateway struct {
 
 func withSwampedGateway(t *testing.T, shed float64, test func(*swampedGateway)) {
 	synctest.Test(t, func(t *testing.T) {
-		test(&swampedGateway{T: t, Gate: New(), shed: shed, takes: 400 * time.Millisecond})
+		test(&swampedGateway{T: t, gate: newGate(), shed: shed, takes: 400 * time.Millisecond})
 	})
 }
 
 func (g *swampedGateway) refused(name int) { g.add(Name{Key: strconv.Itoa(name)}, 1) }
 
 func (g *swampedGateway) try(name int, serve func(retried bool) error) error {
-	return g.Admit(g.Context(), Name{Key: strconv.Itoa(name)}, true, func(ctx context.Context, _ func()) error { return serve(object.IsRetry(ctx)) })
+	tries := g.begin(Name{Key: strconv.Itoa(name)}, true)
+	for {
+		retry, err := tries.await(g.Context())
+		if err == nil {
+			err = serve(retry)
+		}
+		if !tries.end(g.Context(), Outcome{Failed: err != nil, Overloaded: errors.Is(err, errShed) || errors.Is(err, ErrHeld)}) {
+			return err
+		}
+	}
 }
+
+var errShed = errors.New("shed")
 
 // fetch tries three times, as the aws cli does.
 func (g *swampedGateway) fetch(name int) {
 	random := rand.New(rand.NewPCG(uint64(name), 1))
 	serve := func(retried bool) error {
 		if time.Sleep(100 * time.Millisecond); !retried && random.Float64() < g.shed {
-			return object.ErrOverloaded
+			return errShed
 		}
 		time.Sleep(g.takes)
 		if retried {

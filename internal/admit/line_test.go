@@ -1,4 +1,4 @@
-package flow
+package admit
 
 import (
 	"context"
@@ -9,17 +9,32 @@ import (
 	"time"
 )
 
+// The tests keep each request with the context of its waits.
+type carried struct {
+	context.Context
+	request *Request
+}
+
+func (l *line) carry(ctx context.Context, moved func()) (context.Context, *Request) {
+	r := l.join(moved, 0)
+	return carried{ctx, r}, r
+}
+
+func requestOf(ctx context.Context) *Request { return ctx.(carried).request }
+
+func take(ctx context.Context, size int) (*Turn, error) { return requestOf(ctx).Take(ctx, size) }
+
 // wire carries blocks one at a time, in order.
 type wire struct {
-	*Line
+	*line
 	perBlock time.Duration
 	busy     chan struct{}
 }
 
-func newWire(perBlock time.Duration) *wire { return &wire{NewLine(), perBlock, make(chan struct{}, 1)} }
+func newWire(perBlock time.Duration) *wire { return &wire{newLine(), perBlock, make(chan struct{}, 1)} }
 
 func (w *wire) send(ctx context.Context) {
-	turn, _ := Take(ctx, largest)
+	turn, _ := take(ctx, largest)
 	w.busy <- struct{}{}
 	for range 8 {
 		time.Sleep(w.perBlock / 8)
@@ -53,8 +68,8 @@ func TestInvitedBodiesKeepMovingWhileTheRestWait(t *testing.T) {
 			requests.Go(func() {
 				var news, blocks gaps
 				news.mark()
-				ctx, r := w.Join(t.Context(), news.mark)
-				defer r.Leave()
+				ctx, r := w.carry(t.Context(), news.mark)
+				defer r.leaveLine()
 				_ = r.AwaitInvitation(ctx)
 				blocks.mark()
 				for range 8 {
@@ -76,7 +91,7 @@ func TestTheOldestRequestGoesFirstAndNoneStandsStill(t *testing.T) {
 		w, start := newWire(9*time.Second), time.Now()
 		var all sync.WaitGroup
 		for i := range requests {
-			ctx, _ := w.Join(t.Context(), func() {})
+			ctx, _ := w.carry(t.Context(), func() {})
 			all.Go(func() {
 				var sent gaps
 				var window sync.WaitGroup
@@ -98,10 +113,10 @@ func TestAStuckBlockIsNotExcusedByLaterOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWire(time.Second)
 		var news atomic.Int32
-		stuck, _ := w.Join(t.Context(), func() { news.Add(1) })
-		turn, _ := Take(stuck, largest)
+		stuck, _ := w.carry(t.Context(), func() { news.Add(1) })
+		turn, _ := take(stuck, largest)
 		defer turn.End(false)
-		other, _ := w.Join(t.Context(), func() {})
+		other, _ := w.carry(t.Context(), func() {})
 		for range 10 {
 			w.send(other)
 		}
@@ -113,10 +128,10 @@ func TestAStuckBlockIsNotExcusedByLaterOnes(t *testing.T) {
 
 func TestClientsThatStallOnceInvitedHoldNoPlace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l, start := NewLine(), time.Now()
+		l, start := newLine(), time.Now()
 		for range 10*leastInvited + 1 {
-			ctx, r := l.Join(t.Context(), func() {})
-			defer r.Leave()
+			ctx, r := l.carry(t.Context(), func() {})
+			defer r.leaveLine()
 			_ = r.AwaitInvitation(ctx)
 		}
 		if took := time.Since(start); took != 10*inviteLease {
@@ -128,7 +143,7 @@ func TestClientsThatStallOnceInvitedHoldNoPlace(t *testing.T) {
 func TestTheLimitFollowsTheLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		w := newWire(0)
-		ctx, _ := w.Join(t.Context(), func() {})
+		ctx, _ := w.carry(t.Context(), func() {})
 		for _, step := range []struct {
 			perBlock time.Duration
 			want     int
@@ -147,7 +162,7 @@ func TestTheLimitFollowsTheLine(t *testing.T) {
 
 func TestAStreamOfSmallBlocksDoesNotStarveALargeOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		l := NewLine()
+		l := newLine()
 		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 		defer stop()
 		var workers sync.WaitGroup
@@ -155,16 +170,16 @@ func TestAStreamOfSmallBlocksDoesNotStarveALargeOne(t *testing.T) {
 			workers.Go(func() {
 				time.Sleep(time.Duration(i) * time.Millisecond)
 				for ctx.Err() == nil {
-					small, _ := l.Join(ctx, func() {})
-					turn, _ := Take(small, 100_000)
+					small, _ := l.carry(ctx, func() {})
+					turn, _ := take(small, 100_000)
 					time.Sleep(time.Second)
 					turn.End(false)
 				}
 			})
 		}
 		time.Sleep(5 * time.Second)
-		large, _ := l.Join(ctx, func() {})
-		turn, err := Take(large, largest)
+		large, _ := l.carry(ctx, func() {})
+		turn, err := take(large, largest)
 		if turn.End(false); err != nil {
 			t.Error(err)
 		}
@@ -174,11 +189,11 @@ func TestAStreamOfSmallBlocksDoesNotStarveALargeOne(t *testing.T) {
 }
 
 func TestABlockThatIsSentAgainIsBehindTheOthers(t *testing.T) {
-	l, news := NewLine(), 0
-	ctx, _ := l.Join(t.Context(), func() { news++ })
-	again, _ := Take(ctx, largest)
-	ctx, _ = l.Join(t.Context(), func() {})
-	other, _ := Take(ctx, largest)
+	l, news := newLine(), 0
+	ctx, _ := l.carry(t.Context(), func() { news++ })
+	again, _ := take(ctx, largest)
+	ctx, _ = l.carry(t.Context(), func() {})
+	other, _ := take(ctx, largest)
 	again.Resend()
 	if other.Moved(); news != 1 {
 		t.Errorf("it was told of progress %d times", news)
@@ -190,9 +205,9 @@ func TestLongBodiesDoNotShutShortOnesOut(t *testing.T) {
 		w := newWire(2 * time.Second)
 		var requests sync.WaitGroup
 		put := func(blocks int64) {
-			ctx, r := w.Join(t.Context(), func() {})
-			defer r.Leave()
-			r.Expect(blocks << 20)
+			ctx, r := w.carry(t.Context(), func() {})
+			defer r.leaveLine()
+			r.long = blocks<<20 > longBody
 			_ = r.AwaitInvitation(ctx)
 			for range blocks {
 				w.send(ctx)
@@ -214,18 +229,18 @@ func TestLongBodiesDoNotShutShortOnesOut(t *testing.T) {
 func TestRequestsThatFailInAnOutageAreNoProgressForThoseBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const failsAfter = 6 * time.Second
-		l, start := NewLine(), time.Now()
+		l, start := newLine(), time.Now()
 		var requests sync.WaitGroup
 		for range 30 {
 			requests.Go(func() {
 				var told atomic.Int64
 				ctx, r := l.writer(t.Context(), func() { told.Store(int64(time.Since(start))) }, nil)
-				defer r.Leave()
+				defer r.leaveLine()
 				_ = r.AwaitInvitation(ctx)
 				if last := time.Duration(told.Load()); last > failsAfter {
 					t.Errorf("a request heard of progress after %v", last)
 				}
-				turn, _ := Take(ctx, largest)
+				turn, _ := take(ctx, largest)
 				time.Sleep(time.Second)
 				turn.Moved()
 				time.Sleep(failsAfter - time.Second)
@@ -247,9 +262,9 @@ func TestMoreLongBodiesAreInvitedOnlyWhileAllKeepMoving(t *testing.T) {
 			for range 20 {
 				requests.Go(func() {
 					const blocks, ahead = 180, 6
-					ctx, r := w.Join(t.Context(), func() {})
-					defer r.Leave()
-					r.Expect(blocks << 20)
+					ctx, r := w.carry(t.Context(), func() {})
+					defer r.leaveLine()
+					r.long = blocks<<20 > longBody
 					_ = r.AwaitInvitation(ctx)
 					if n, took := invited.Add(1), time.Since(start); n <= 4 && took > invitedWithin {
 						t.Errorf("at %v a block, body %d was invited after %v", perBlock, n, took)

@@ -1,19 +1,20 @@
-package s3
+package conn
 
 import (
 	"bufio"
 	"fmt"
 	"net"
 	"net/http"
-	"strings"
 	"testing"
 	"time"
 )
 
 func TestIdleConnectionsMakeRoom(t *testing.T) {
-	f := setup(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	go Serve(t.Context(), listener, http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}), nil)
 	for i := range maxConnections + 50 {
-		conn, err := net.Dial("tcp", strings.TrimPrefix(f.URL, "http://"))
+		conn, err := net.Dial("tcp", listener.Addr().String())
 		must(t, err)
 		defer conn.Close()
 		if i%2 == 0 { // the others never send a request
@@ -23,5 +24,13 @@ func TestIdleConnectionsMakeRoom(t *testing.T) {
 			must(t, err)
 		}
 	}
-	f.Do("HEAD", "/box", "").Is(200)
+	_, err = (&http.Client{Timeout: headWait / 2}).Head("http://" + listener.Addr().String())
+	must(t, err)
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
 }

@@ -1,4 +1,4 @@
-package s3
+package conn
 
 import (
 	"bytes"
@@ -8,11 +8,11 @@ import (
 	"net/http"
 	"os"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"keyroute.example/keyroute/internal/s3/client"
 	"keyroute.example/keyroute/internal/s3/refusal"
 	"keyroute.example/keyroute/internal/s3/spool"
 	"keyroute.example/keyroute/internal/wake"
@@ -44,9 +44,9 @@ func bodyLength(r *http.Request) int64 {
 	return r.ContentLength
 }
 
-// clientBody is the body as it comes off the connection.
-type clientBody struct {
-	r                     *request
+// body is the body as it comes off the connection.
+type body struct {
+	x                     *Exchange
 	begun, ended, stopped atomic.Bool
 
 	mu           sync.Mutex
@@ -59,21 +59,21 @@ type clientBody struct {
 	timer        *time.Timer // nil unless the client was invited
 }
 
-func (b *clientBody) Read(p []byte) (int, error) {
-	if !b.begun.Load() && expectsContinue(b.r.Request) {
+func (b *body) Read(p []byte) (int, error) {
+	if !b.begun.Load() && b.x.expectsContinue() {
 		if err := b.invite(); err != nil {
 			return 0, err
 		}
 	}
 	b.begun.Store(true)
-	if !canBeHeld(b.r.Request) {
-		if err := b.r.awaitTurns(); err != nil {
+	if !b.x.Profile.CanBeHeld() {
+		if err := b.x.Place.AwaitTurns(b.x.ctx); err != nil {
 			return 0, err
 		}
 	}
 	// While the client is awaited, time runs against it; between reads and after the last, against the store.
-	b.r.overdue.pause()
-	defer b.r.overdue.resume()
+	b.x.Place.Pause()
+	defer b.x.Place.Resume()
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.spooled != nil && b.spooled.Len() > 0 {
@@ -89,46 +89,46 @@ func (b *clientBody) Read(p []byte) (int, error) {
 	return b.take(p)
 }
 
-func (b *clientBody) invite() error {
-	if length := bodyLength(b.r.Request); !canBeHeld(b.r.Request) || length >= 0 && length <= freeBody {
-		b.r.w.invite()
+func (b *body) invite() error {
+	if length := bodyLength(b.x.request); !b.x.Profile.CanBeHeld() || length >= 0 && length <= freeBody {
+		b.x.Answer.invite()
 		return nil
 	}
-	if fromBotocore(b.r.Request) {
-		defer time.AfterFunc(longestHold-b.r.place.Age(), b.spool).Stop()
+	if b.x.Profile.HangsAfterStatus {
+		defer time.AfterFunc(longestHold-b.x.Place.Age(), b.spool).Stop()
 	}
-	if waitsForLeave(b.r.Request) {
-		held, release := context.WithCancel(b.r.Context())
+	if b.x.Profile.Leave == client.Waits {
+		held, release := context.WithCancel(b.x.request.Context())
 		defer release()
 		go b.watchHeld(held)
 	} else {
-		b.r.place.Hurry()
+		b.x.Place.Hurry()
 	}
-	if err := b.r.awaitInvitation(); err != nil {
+	if err := b.x.Place.AwaitInvitation(b.x.ctx); err != nil {
 		b.stop() // the request may be run again, unless the spool has begun
 		return err
 	}
-	b.r.overdue.pause() // the spool may be waiting for the client
-	defer b.r.overdue.resume()
+	b.x.Place.Pause() // the spool may be waiting for the client
+	defer b.x.Place.Resume()
 	b.grant()
 	return nil
 }
 
 // grant ends the hold, unless the spool has.
-func (b *clientBody) grant() {
+func (b *body) grant() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if !b.invited && !b.stopped.Load() {
 		b.begun.Store(true)
 		b.invited, b.sippedAt, b.timer = true, time.Now(), time.AfterFunc(sipGap, b.readAhead)
-		b.r.w.invite()
+		b.x.Answer.invite()
 	}
 }
 
 // watchHeld takes the body of a client that should wait and sends it all the same, as it does if the first sign is slow to reach it.
-func (b *clientBody) watchHeld(held context.Context) {
-	for line := b.r.w.line; line != nil && wake.After(held, heldLookGap); {
-		if hasSent(line.conn) {
+func (b *body) watchHeld(held context.Context) {
+	for wake.After(held, heldLookGap) {
+		if b.x.Client.HasSent() {
 			b.spool()
 			b.grant()
 			return
@@ -137,41 +137,42 @@ func (b *clientBody) watchHeld(held context.Context) {
 }
 
 // spool takes the body of a client that is still held, which then waits for its answer instead. Without room, it stays held.
-func (b *clientBody) spool() {
+func (b *body) spool() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.invited || b.stopped.Load() {
 		return
 	}
-	if b.spooled, b.invited = b.r.spool.Create(bodyLength(b.r.Request)); !b.invited {
+	b.spooled, b.invited = b.x.spool.Create(bodyLength(b.x.request))
+	if !b.invited {
 		return
 	}
 	b.begun.Store(true)
-	b.r.w.invite()
+	b.x.Answer.invite()
 	// Framing adds little to a body. What is beyond that stays for Read, which refuses it.
-	for piece := make([]byte, 64<<10); b.err == nil && !b.stopped.Load() && b.read < 2*bodyLength(b.r.Request); {
+	for piece := make([]byte, 64<<10); b.err == nil && !b.stopped.Load() && b.read < 2*bodyLength(b.x.request); {
 		n, _ := b.take(piece) // an error is kept for Read
 		if _, err := b.spooled.Write(piece[:n]); err != nil {
 			b.err = errSpool
-			b.r.cancel(errSpool)
+			b.x.Place.End(errSpool)
 		}
 	}
 }
 
 // take reads from the connection. It needs b.mu.
-func (b *clientBody) take(p []byte) (int, error) {
+func (b *body) take(p []byte) (int, error) {
 	if b.err != nil {
 		return 0, b.err
 	}
-	if b.r.stopping.Load() { // the store would wait for the rest of a block
+	if b.x.stopping.Load() { // the store would wait for the rest of a block
 		b.err = errStopping
 		return 0, b.err
 	}
-	b.r.w.awaitBody(true, false)
-	_ = b.r.conn.SetReadDeadline(time.Now().Add(clientIdle))
-	n, err := b.r.Body.Read(p)
+	b.x.Answer.awaitBody(true, false)
+	_ = b.x.control.SetReadDeadline(time.Now().Add(ClientIdle))
+	n, err := b.x.request.Body.Read(p)
 	b.read += int64(n)
-	b.r.w.awaitBody(false, bodyLength(b.r.Request)-b.read > unseenTail)
+	b.x.Answer.awaitBody(false, bodyLength(b.x.request)-b.read > unseenTail)
 	if b.timer != nil && b.read-b.sipped >= sip {
 		b.sipped, b.sippedAt = b.read, time.Now()
 		b.timer.Reset(sipGap)
@@ -183,7 +184,7 @@ func (b *clientBody) take(p []byte) (int, error) {
 		err = refusal.BodyTimeout
 	case errors.Is(err, io.EOF):
 		// From here net/http watches the connection, and would take a deadline for the client's leaving.
-		_ = b.r.conn.SetReadDeadline(time.Time{})
+		_ = b.x.control.SetReadDeadline(time.Time{})
 	default:
 		err = refusal.Incomplete
 	}
@@ -193,7 +194,7 @@ func (b *clientBody) take(p []byte) (int, error) {
 }
 
 // readAhead keeps a client sending. Once it cannot, the aws cli is refused, as it would report no time-out.
-func (b *clientBody) readAhead() {
+func (b *body) readAhead() {
 	if !b.mu.TryLock() { // it is the client that is awaited
 		time.AfterFunc(time.Second, b.readAhead)
 		return
@@ -201,8 +202,8 @@ func (b *clientBody) readAhead() {
 	defer b.mu.Unlock()
 	for piece := make([]byte, 64<<10); time.Since(b.sippedAt) >= sipGap && b.err == nil && !b.stopped.Load(); {
 		if b.ahead.Len() > mostAhead {
-			if strings.HasPrefix(b.r.UserAgent(), "aws-cli/") {
-				b.r.cancel(errTooSlow)
+			if b.x.Profile.MissesTimeOut {
+				b.x.Place.End(errTooSlow)
 			}
 			b.timer.Reset(sipGap)
 			return
@@ -212,14 +213,11 @@ func (b *clientBody) readAhead() {
 	}
 }
 
-// stop ends the reading ahead, and returns once the connection is free. b may be nil.
-func (b *clientBody) stop() {
-	if b == nil {
-		return
-	}
+// stop ends the reading ahead, and returns once the connection is free.
+func (b *body) stop() {
 	b.stopped.Store(true)
 	if !b.mu.TryLock() {
-		_ = b.r.conn.SetReadDeadline(time.Now().Add(drainWait))
+		_ = b.x.control.SetReadDeadline(time.Now().Add(drainWait))
 		b.mu.Lock()
 	}
 	defer b.mu.Unlock()
