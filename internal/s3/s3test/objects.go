@@ -120,9 +120,10 @@ func ranges(t *testing.T, f *Client) {
 	Equal(t, "HEAD", f.Do("HEAD", "/box/a", "", "Range", "bytes=2-4").Is(206).Header.Get("Content-Length"), "3")
 }
 
+// conditionalReads has a key of its own. One that an earlier check deleted in this very second would get no 304 for a date.
 func conditionalReads(t *testing.T, f *Client) {
-	etag := f.Do("PUT", "/box/a", "content").Header.Get("ETag")
-	modified := f.Do("HEAD", "/box/a", "").Header.Get("Last-Modified")
+	etag := f.Do("PUT", "/box/dated", "content").Header.Get("ETag")
+	modified := f.Do("HEAD", "/box/dated", "").Header.Get("Last-Modified")
 	past := time.Now().Add(-time.Hour).UTC().Format(http.TimeFormat)
 	for _, c := range []struct {
 		status  int
@@ -140,8 +141,8 @@ func conditionalReads(t *testing.T, f *Client) {
 		{206, []string{"If-Range", etag, "Range", "bytes=1-"}},
 		{200, []string{"If-Range", `"x"`, "Range", "bytes=1-"}},
 	} {
-		Equal(t, fmt.Sprint(c.headers), f.Do("GET", "/box/a", "", c.headers...).Status, c.status)
-		Equal(t, fmt.Sprint(c.headers), f.Do("HEAD", "/box/a", "", c.headers...).Status, c.status)
+		Equal(t, fmt.Sprint(c.headers), f.Do("GET", "/box/dated", "", c.headers...).Status, c.status)
+		Equal(t, fmt.Sprint(c.headers), f.Do("HEAD", "/box/dated", "", c.headers...).Status, c.status)
 	}
 }
 
