@@ -17,7 +17,8 @@ func init() {
 
 // surveyForRescue refuses while a laptop only seems to be gone, because it speaks another protocol.
 func surveyForRescue(ctx context.Context, n *node.Node) ([]stuck.Case, error) {
-	cases, err := stuck.Survey(ctx, n.RPC, n.Roster)
+	overview, err := stuck.Look(ctx, n.RPC, n.Roster)
+	cases := overview.DeadEnds()
 	if err != nil || len(cases) == 0 {
 		return nil, err
 	}

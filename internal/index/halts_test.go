@@ -96,7 +96,8 @@ func TestWardensSayThatNobodyHasBroughtTheRecords(t *testing.T) {
 }
 
 func (s scene) stuck() bool {
-	cases, err := stuck.Survey(s.t.Context(), s.gw.Endpoint, s.Roster)
+	overview, err := stuck.Look(s.t.Context(), s.gw.Endpoint, s.Roster)
+	cases := overview.DeadEnds()
 	if err != nil {
 		s.t.Fatal(err)
 	}

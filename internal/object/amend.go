@@ -49,14 +49,14 @@ func (b *bucket) amend(ctx context.Context, source Object, c format.Content) (fo
 // reserveAmendment also reports whether the origin is to be lifted. If that is of an earlier epoch, it gives notice first.
 func (b *bucket) reserveAmendment(ctx context.Context, from *found, origin index.Stamp) (s *slot, lifts bool, err error) {
 	for noticed := uint64(0); ; noticed = s.Stamp.Epoch() {
-		if s, err = b.reserveBy(ctx, b.g.Index.ReserveBelow, from.Summary.Name); err != nil {
+		if s, err = b.reserveBy(ctx, b.index().ReserveBelow, from.Summary.Name); err != nil {
 			return nil, false, err
 		}
 		epoch := s.Stamp.Epoch()
 		if earlier := origin.Lifted(epoch) != origin; !earlier || epoch == noticed {
 			return s, earlier, nil
 		}
-		if err := b.g.Index.Supersede(ctx, b.id, from.lookup.Record.Entry.Name, epoch); err != nil {
+		if err := b.index().Supersede(ctx, b.id, from.lookup.Record.Entry.Name, epoch); err != nil {
 			return nil, false, explain(err)
 		}
 	}
@@ -73,7 +73,7 @@ func (s *slot) fence(ctx context.Context, source Object) (uint64, error) {
 	if needless || fenced {
 		return last.Counter, nil
 	}
-	newest, err := s.bucket.g.Index.Fence(ctx, s.bucket.id, from.lookup.Record.Entry.Name, s.Stamp)
+	newest, err := s.bucket.index().Fence(ctx, s.bucket.id, from.lookup.Record.Entry.Name, s.Stamp)
 	if errors.Is(err, index.ErrOutranked) || err == nil && newest != from.stamp() {
 		return 0, ErrChanged
 	}

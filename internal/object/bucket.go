@@ -20,7 +20,8 @@ type bucket struct {
 
 // bucketState is what a gateway knows of a bucket, whoever has asked.
 type bucketState struct {
-	id      index.Bucket
+	id index.Bucket
+	site
 	name    string       // of an own bucket
 	ownKeys *seal.Bucket // nil for another member's bucket
 	always  bool         // the catalog, which has no policy and cannot be deleted
@@ -36,11 +37,6 @@ type bucketState struct {
 	// hasUploads is set once this gateway knows of a multipart upload here, which may need expiring.
 	hasUploads atomic.Bool
 	idle       map[string]idleUpload // by id, as of the last sweep, which alone uses it
-}
-
-func (b *bucket) identify(id index.Bucket) {
-	b.id = id
-	b.listing = b.g.lists.Bucket(id, source{b.g.itself.use(b.bucketState)}) // which outlives the request
 }
 
 func (b *bucket) noteGeneration(generation uint64) {
@@ -113,7 +109,7 @@ func (b *bucket) fetch(ctx context.Context, name index.Name, hint func(index.Rec
 	if b.ownKeys == nil { // a guest's keys come with the policy
 		fetched = b.prefetchPolicy(ctx)
 	}
-	lookup, err := b.g.Index.GetHinted(ctx, b.id, name, hint)
+	lookup, err := b.index().GetHinted(ctx, b.id, name, hint)
 	if fetched(); err != nil {
 		return nil, b.explainRefusal(ctx, err)
 	}

@@ -29,9 +29,7 @@ func (g *Gateway) For(c Caller) Store { return g.As(c) }
 
 // As returns the same gateway, working for a caller.
 func (g *Gateway) As(c Caller) *Gateway {
-	other := &Gateway{shared: g.shared, caller: c}
-	other.catalog = other.use(g.catalog.bucketState)
-	return other
+	return &Gateway{shared: g.shared, caller: c}
 }
 
 // use returns a bucket that works for g's caller.

@@ -8,13 +8,16 @@ package object
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/roster"
 )
 
 // catalogName is the bucket that lists a member's buckets. S3 cannot name it.
@@ -22,19 +25,38 @@ const catalogName = ""
 
 var errNewLife = errors.New("the bucket has been made and deleted meanwhile")
 
-// catalogEntry names the entry for the life of a bucket that has the given floor.
-func catalogEntry(name string, floor uint64) string {
-	if floor == 0 {
-		return format.KindBucket + name
-	}
-	return fmt.Sprintf("%s%s/%016x", format.KindBucket, name, floor)
+// Life is one life of a bucket, from its making to its deletion.
+type Life struct {
+	Bucket    string
+	Floor     uint64
+	Successor roster.Hash // whose floors start again from zero
 }
 
-// bucketOf undoes catalogEntry.
-func bucketOf(entry string) string {
-	name, _, _ := strings.Cut(entry[len(format.KindBucket):], "/")
-	return name
+func (b *bucket) life(floor uint64) Life { return Life{b.name, floor, b.successor} }
+
+// Entry is the name of the life's record in the catalog.
+func (l Life) Entry() string {
+	switch {
+	case l.Successor != roster.Hash{}:
+		return fmt.Sprintf("%s%s/%016x/%s", format.KindBucket, l.Bucket, l.Floor, l.Successor)
+	case l.Floor != 0:
+		return fmt.Sprintf("%s%s/%016x", format.KindBucket, l.Bucket, l.Floor)
+	}
+	return format.KindBucket + l.Bucket
 }
+
+// LifeOf undoes Entry. A part that is absent reads as zero.
+func LifeOf(entry string) (l Life) {
+	name, rest, _ := strings.Cut(strings.TrimPrefix(entry, format.KindBucket), "/")
+	floor, successor, _ := strings.Cut(rest, "/")
+	id, _ := hex.DecodeString(successor)
+	copy(l.Successor[:], id)
+	l.Floor, _ = strconv.ParseUint(floor, 16, 64)
+	l.Bucket = name
+	return l
+}
+
+func bucketOf(entry string) string { return LifeOf(entry).Bucket }
 
 // UncheckedBucket is why Buckets failed. Its text may be logged, and so leaves the name out.
 type UncheckedBucket struct {
@@ -47,7 +69,7 @@ func (e *UncheckedBucket) Unwrap() error { return e.cause }
 
 // Buckets lists the member's own buckets, and those accepted from others.
 func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
-	entries, err := g.catalog.under(ctx, format.KindBucket)
+	entries, err := g.catalog().under(ctx, format.KindBucket)
 	if err != nil {
 		return nil, err
 	}
@@ -81,9 +103,16 @@ func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 // access has ended: a program that mirrors all buckets would delete its copy of one that is missing.
 func (g *Gateway) isPresent(ctx context.Context, name string) (bool, error) {
 	if !isSharedName(name) {
-		lookup, err := g.Index.Get(ctx, g.ownBucket(name).id, index.PolicyName)
+		b := g.ownBucket(name)
+		lookup, err := b.index().Get(ctx, b.id, index.PolicyName)
 		policy := lookup.Record // its detail may be spoilt, which must not hide the other buckets
+		if err == nil && b.unrestored && policy.Entry.Stamp.IsZero() {
+			return false, errUnrestored
+		}
 		return !policy.Entry.Stamp.IsZero() && !policy.Entry.Deleted, explain(err)
+	}
+	if g.isLeftBehind(ctx, name) {
+		return true, nil
 	}
 	b, p, err := g.openExisting(ctx, name)
 	ended, ungranted := errors.AsType[index.Ungranted](err)
@@ -114,25 +143,25 @@ func (g *Gateway) CreateBucket(ctx context.Context, name string) error {
 		return err
 	}
 	for err = errNewLife; errors.Is(err, errNewLife); {
-		err = b.create(ctx, name)
+		err = b.create(ctx)
 	}
 	return err
 }
 
-func (b *bucket) create(ctx context.Context, name string) error {
+func (b *bucket) create(ctx context.Context) error {
 	seen, _, err := b.fetchPolicy(ctx)
 	if err != nil {
 		return err
 	}
-	entry := catalogEntry(name, seen.floor)
+	entry := b.life(seen.floor).Entry()
 	if seen.exists { // the first releases listed a bucket last, and may have been cut off before that
-		listed, err := b.g.catalog.read(ctx, entry)
+		listed, err := b.g.catalog().read(ctx, entry)
 		if err == nil && !listed.live {
-			err = b.g.catalog.store(ctx, entry, format.Content{})
+			err = b.g.catalog().store(ctx, entry, format.Content{})
 		}
 		return cmp.Or(err, ErrBucketExists)
 	}
-	if err := b.g.catalog.store(ctx, entry, format.Content{}); err != nil {
+	if err := b.g.catalog().store(ctx, entry, format.Content{}); err != nil {
 		return err
 	}
 	_, err = b.changePolicy(ctx, func(p *policy) error {

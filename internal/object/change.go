@@ -76,7 +76,7 @@ type change struct {
 
 // attempt writes the policy at most once.
 func (c *change) attempt(ctx context.Context) (*policy, error) {
-	reserved, err := c.g.Index.Reserve(ctx, c.id, index.PolicyName)
+	reserved, err := c.index().Reserve(ctx, c.id, index.PolicyName)
 	if err != nil {
 		return nil, explain(err)
 	}
@@ -113,7 +113,7 @@ func (c *change) attempt(ctx context.Context) (*policy, error) {
 	if c.since == 0 {
 		c.since = next.serial
 	}
-	if _, err := c.g.Index.Put(ctx, c.id, record, reserved.Generation); err != nil {
+	if _, err := c.index().Put(ctx, c.id, record, reserved.Generation); err != nil {
 		return nil, explain(err)
 	}
 	if next.closing == nil { // a closing counts only with its verdict

@@ -23,7 +23,7 @@ type slot struct {
 
 // reserve is the first round of a write. It fails if the bucket is absent, or this member may not write there.
 func (b *bucket) reserve(ctx context.Context, name string) (*slot, error) {
-	return b.reserveBy(ctx, b.g.Index.Reserve, name)
+	return b.reserveBy(ctx, b.index().Reserve, name)
 }
 
 // reserver is one of the index's ways to reserve.
@@ -105,9 +105,9 @@ func (s *slot) put(ctx context.Context, stamp index.Stamp, c format.Content, gen
 		return explain(err)
 	}
 	if stamp == s.Stamp {
-		_, err = b.g.Index.Put(ctx, b.id, record, generation, b.g.caller.Client)
+		_, err = b.index().Put(ctx, b.id, record, generation, b.g.caller.Client)
 	} else {
-		_, err = b.g.Index.PutBelow(ctx, b.id, record, generation, s.Stamp, b.g.caller.Client)
+		_, err = b.index().PutBelow(ctx, b.id, record, generation, s.Stamp, b.g.caller.Client)
 	}
 	if err != nil {
 		return neverDenied(explain(err))

@@ -44,7 +44,7 @@ func (g *Gateway) DeleteBucket(ctx context.Context, name string) error {
 		case err != nil:
 			return err
 		default:
-			if err := g.catalog.erase(ctx, catalogEntry(name, ended)); err != nil {
+			if err := g.catalog().erase(ctx, b.life(ended).Entry()); err != nil {
 				g.Log.Debug("a deleted bucket keeps its entry in the catalog, which listings skip", "error", err)
 			}
 			return nil
@@ -66,6 +66,9 @@ func (b *bucket) destroy(ctx context.Context) (ended uint64, err error) {
 	}
 	p, err = b.changePolicy(ctx, func(p *policy) error {
 		p.closing = &index.Closing{ID: rand.Uint64() | 1}
+		if p.exists && p.restorer != 0 { // the owner gives up a bucket of which nothing was found
+			return nil
+		}
 		return p.usable()
 	})
 	if err != nil || p.closing == nil || !p.exists {
@@ -76,7 +79,7 @@ func (b *bucket) destroy(ctx context.Context) (ended uint64, err error) {
 		unfinished[name] = lookup.Next()
 		return nil
 	})
-	deleted, err := b.g.Index.Decide(ctx, b.id, *p.closing, objection == nil, cmp.Or(generation, b.generation.Load()))
+	deleted, err := b.index().Decide(ctx, b.id, *p.closing, objection == nil, cmp.Or(generation, b.generation.Load()))
 	if err != nil {
 		return 0, neverDenied(explain(err))
 	}
@@ -101,7 +104,7 @@ func (p *policy) end() {
 		p.rotateTo(id)
 	}
 	p.exists, p.floor, p.grants, p.link = false, p.closing.Floor, nil, nil
-	p.grantees, p.wrapTo = nil, nil
+	p.grantees, p.wrapTo, p.restorer = nil, nil, 0
 }
 
 // begin makes the bucket exist.
@@ -125,7 +128,7 @@ func (b *bucket) bury(ctx context.Context, p *policy) error {
 	buried.stamp.Tie++
 	record, err := b.encodePolicy(&buried)
 	if err == nil {
-		_, err = b.g.Index.Put(ctx, b.id, record, b.generation.Load())
+		_, err = b.index().Put(ctx, b.id, record, b.generation.Load())
 	}
 	return explain(err)
 }
@@ -147,7 +150,7 @@ func (b *bucket) seemsEmpty(ctx context.Context, p *policy) error {
 func (b *bucket) checkEmpty(ctx context.Context, p *policy, unfinished func(name string, lookup index.Lookup) error) (generation uint64, err error) {
 	var objection error
 	record := index.Record{Entry: index.Entry{Stamp: p.stamp}, Floor: p.floor}
-	generation, err = b.g.Index.Contents(ctx, b.id, record, b.g.caller.Place, func(lookup index.Lookup) error {
+	generation, err = b.index().Contents(ctx, b.id, record, b.g.caller.Place, func(lookup index.Lookup) error {
 		c, err := format.Open(b.ownKeys, lookup.Record)
 		switch name := c.Summary.Name; {
 		case err != nil && !lookup.Guest:

@@ -112,7 +112,7 @@ func (upload *found) completion(ctx context.Context) (*format.Completion, error)
 func (upload *found) agree(ctx context.Context, ending format.Ending) (format.Ending, error) {
 	b, name, sent := upload.bucket, upload.lookup.Record.Entry.Name.Ending(), false
 	vote := func() error {
-		ballot, err := b.reserveHashed(ctx, b.g.Index.Reserve, name)
+		ballot, err := b.reserveHashed(ctx, b.index().Reserve, name)
 		if err != nil {
 			return err
 		}
@@ -130,7 +130,7 @@ func (upload *found) agree(ctx context.Context, ending format.Ending) (format.En
 		record, err := format.SealEnding(ballot.policy.keys, ballot.policy.keyID(), name, ballot.Stamp, ending)
 		if err == nil {
 			sent = true
-			_, err = b.g.Index.Put(ctx, b.id, record, ballot.Generation)
+			_, err = b.index().Put(ctx, b.id, record, ballot.Generation)
 		}
 		return explain(err)
 	}
@@ -150,7 +150,7 @@ func (upload *found) agree(ctx context.Context, ending format.Ending) (format.En
 
 // readEnding returns nil if none has been proposed. A guest's that does not open aborts, as the guest could have anyway.
 func (b *bucket) readEnding(ctx context.Context, name index.Name) (*format.Ending, error) {
-	lookup, err := b.g.Index.Get(ctx, b.id, name)
+	lookup, err := b.index().Get(ctx, b.id, name)
 	if err != nil || lookup.Record.Entry.Stamp.IsZero() {
 		return nil, explain(err)
 	}

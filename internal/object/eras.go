@@ -252,7 +252,7 @@ type Sharing struct {
 //
 // A write would renew its bucket too. But a device or a guest that has not heard of the revocation may write first.
 func (g *Gateway) Unconfirmed(ctx context.Context) ([]Sharing, error) {
-	entries, err := g.catalog.under(ctx, format.KindBucket)
+	entries, err := g.catalog().under(ctx, format.KindBucket)
 	if err != nil {
 		return nil, err
 	}
@@ -282,7 +282,7 @@ func (b *bucket) renew(ctx context.Context) (unconfirmed Sharing, err error) {
 	ctx, cancel := context.WithTimeout(ctx, renewWait)
 	defer cancel()
 	p, _, err := b.fetchPolicy(ctx)
-	if err != nil || !p.exists {
+	if err != nil || !p.exists || p.restorer != 0 {
 		return unconfirmed, err
 	}
 	if mended := b.mended(p); mended != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -14,6 +15,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/listing"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/budget"
 	"keyroute.example/keyroute/mesh/identity"
@@ -34,8 +36,11 @@ type Config struct {
 	Member identity.Secret
 	Eras   seal.Eras    // nil if no member's keys ever change
 	Device identity.Key // that signs the blocks
-	Index  index.Index
+	Index  index.Index  // the original. A bucket may lie in another, so call it only through bucket.index.
 	Blocks block.Blocks
+	// Roster says which buckets lie in successors, and Successor gives the index of one. Both are nil if none ever does.
+	Roster    roster.Source
+	Successor func(roster.Hash) index.Index
 	// Generation is the length of the hosts' generations. A wrong value costs time, never a right answer.
 	Generation time.Duration
 	// UploadExpiry is the age at which Run aborts an unfinished multipart upload.
@@ -47,8 +52,7 @@ type Config struct {
 // Gateway is the Store of one member on one device, as it works for one caller.
 type Gateway struct {
 	*shared
-	caller  Caller
-	catalog *bucket
+	caller Caller
 }
 
 // shared is what a Gateway has for all of its callers.
@@ -62,6 +66,8 @@ type shared struct {
 	lists   *listing.Shared
 	guesses *budget.Retry
 	crowded chan struct{} // wakes Run
+
+	lastCatalog atomic.Pointer[bucketState]
 }
 
 var _ Store = (*Gateway)(nil)
@@ -88,7 +94,7 @@ func New(cfg Config) *Gateway {
 	}}
 	g.itself = g
 	g.buckets, _ = lru.New[string, *bucketState](openBuckets) // fails only for a size below one
-	g.catalog, g.crowded = g.ownBucket(catalogName), make(chan struct{}, 1)
+	g.crowded = make(chan struct{}, 1)
 	return g
 }
 
@@ -98,7 +104,7 @@ func (g *Gateway) open(ctx context.Context, name string) (*bucket, error) {
 	if err != nil {
 		return nil, err
 	}
-	if earlier, ok, _ := g.buckets.PeekOrAdd(name, b.bucketState); ok {
+	if earlier, ok, _ := g.buckets.PeekOrAdd(name, b.bucketState); ok && earlier.site == b.site {
 		return g.use(earlier), nil
 	}
 	return b, nil
@@ -111,20 +117,19 @@ func (g *Gateway) find(ctx context.Context, name string) (*bucket, error) {
 		return nil, ErrNoBucket
 	}
 	state, known := g.buckets.Get(name)
+	b := g.use(state)
+	if known && b.outdated() {
+		g.buckets.Remove(name)
+		known = false
+	}
 	switch {
 	case known:
-		return g.use(state), nil
-	case !isSharedName(name):
-		return g.ownBucket(name), nil
+	case isSharedName(name):
+		return g.sharedBucket(ctx, name)
+	default:
+		b = g.ownBucket(name)
 	}
-	return g.sharedBucket(ctx, name)
-}
-
-func (g *Gateway) ownBucket(name string) *bucket {
-	salt := g.member.Salt(name)
-	b := g.use(&bucketState{name: name, ownKeys: g.member.Own(salt), always: name == catalogName})
-	b.identify(index.Bucket{Owner: g.member.Key(), Salt: salt})
-	return b
+	return b, b.checkOpen(ctx)
 }
 
 // explain gives an error from a lower layer its meaning in S3.

@@ -30,6 +30,8 @@ type policy struct {
 	closing *index.Closing // likewise; exists and floor then follow its verdict
 	link    *seal.KeyID    // names the key in the code, while the bucket is shared with everyone
 	keys    *seal.Bucket   // nil if this member may not read the bucket
+	// restorer names the restore that is filling the bucket, or that found nothing of it. It is zero for an open bucket.
+	restorer uint64
 	policyEras
 }
 
@@ -46,6 +48,9 @@ type policyDetail struct {
 	Posted  []byte                  `cbor:"9,keyasint,omitempty"`  // the keys, for whoever has the code
 	Era     int                     `cbor:"10,keyasint,omitempty"` // the owner's; after era 0, its signature follows the detail
 	Eras    map[identity.Key]int    `cbor:"11,keyasint,omitempty"` // the grantees' in Ring, unless 0
+	// Name is the bucket's, sealed, so that the owner's catalog can be made again from the policies.
+	Name     []byte `cbor:"12,keyasint,omitempty"`
+	Restorer uint64 `cbor:"13,keyasint,omitempty"`
 }
 
 func (p *policy) keyID() seal.KeyID {
@@ -110,6 +115,8 @@ func (p *policy) usable() error {
 	switch {
 	case !p.exists:
 		return ErrNoBucket
+	case p.restorer != 0:
+		return errUnrestored
 	case p.lacking != nil:
 		return explain(p.lacking)
 	case p.keys == nil && p.link != nil:
@@ -132,6 +139,9 @@ func (b *bucket) prefetchPolicy(ctx context.Context) (wait func()) {
 
 // current returns a policy no older than the version that a quorum has named.
 func (b *bucket) current(ctx context.Context, stamp index.Stamp) (*policy, error) {
+	if b.always && b.unrestored {
+		return nil, errUnrestored
+	}
 	if b.always {
 		return b.catalogPolicy(), nil
 	}
@@ -143,7 +153,7 @@ func (b *bucket) current(ctx context.Context, stamp index.Stamp) (*policy, error
 }
 
 func (b *bucket) fetchPolicy(ctx context.Context) (*policy, index.Lookup, error) {
-	lookup, err := b.g.Index.Get(ctx, b.id, index.PolicyName)
+	lookup, err := b.index().Get(ctx, b.id, index.PolicyName)
 	if err != nil {
 		return nil, lookup, b.explainRefusal(ctx, err)
 	}
@@ -196,7 +206,7 @@ func (b *bucket) decodePolicy(record index.Record) (*policy, error) {
 		return nil, fmt.Errorf("the bucket's policy has format %d, which needs a newer keyroute", d.Format)
 	}
 	p.exists, p.keyIDs, p.due, p.edits = !record.Entry.Deleted, d.KeyIDs, d.Due, d.Edits
-	p.serial, p.link = d.Serial, d.Link
+	p.serial, p.link, p.restorer = d.Serial, d.Link, d.Restorer
 	p.policyEras = policyEras{era: d.Era, grantees: d.Eras, proof: b.proofOf(record, signature)}
 	if p.closing != nil && !p.exists {
 		p.end()
@@ -232,6 +242,11 @@ func (b *bucket) openPosted(d policyDetail) (keys *seal.Bucket) {
 
 func (b *bucket) encodePolicy(p *policy) (index.Record, error) {
 	d := policyDetail{Format: policyFormat, KeyIDs: p.keyIDs, Due: p.due, Edits: p.edits, Serial: p.serial, Link: p.link, Era: p.era, Eras: p.grantees}
+	name, err := b.ownKeys.Seal(seal.FirstKeyID(p.era), namePlace, []byte(b.name))
+	if err != nil {
+		return index.Record{}, err
+	}
+	d.Name, d.Restorer = name, p.restorer
 	if err := b.shareKeys(&d, p.wrapTo); err != nil {
 		return index.Record{}, err
 	}

@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -35,9 +36,10 @@ func isSharedName(name string) bool { return sharedName.MatchString(name) }
 
 // Offer is what the owner of a bucket hands to those who have been granted access.
 type Offer struct {
-	Bucket index.Bucket `cbor:"1,keyasint"`
-	Name   string       `cbor:"2,keyasint"`
-	Link   *seal.Key    `cbor:"3,keyasint,omitempty"` // if the bucket is shared with everyone
+	Bucket    index.Bucket `cbor:"1,keyasint"`
+	Name      string       `cbor:"2,keyasint"`
+	Link      *seal.Key    `cbor:"3,keyasint,omitempty"` // if the bucket is shared with everyone
+	Successor roster.Hash  `cbor:"4,keyasint,omitzero"`  // in which the bucket lies
 }
 
 // UnmarshalCBOR also reads the codes that the first releases printed, which people may have kept.
@@ -66,7 +68,7 @@ func (g *Gateway) Share(ctx context.Context, name string, with identity.Key, wri
 	if err != nil {
 		return Offer{}, err
 	}
-	offer := Offer{Bucket: b.id, Name: name}
+	offer := Offer{Bucket: b.id, Name: name, Successor: b.successor}
 	if with == index.Everyone && p.link != nil {
 		offer.Link = new(seal.Key)
 		*offer.Link, err = b.ownKeys.Link(*p.link)
@@ -155,14 +157,15 @@ func (g *Gateway) Accept(ctx context.Context, offer Offer) (string, error) {
 		return "", ErrBucketExists
 	}
 	b := g.use(new(bucketState))
-	b.identify(offer.Bucket)
+	b.identify(offer.Bucket, offer.Successor)
 	p, link, err := b.bestLink(ctx, offer.Link, earlier.Detail.Link)
 	if err != nil {
 		return "", err
 	}
 	s := format.Share{Shared: &offer.Bucket, Link: link, Names: new(p.keys.NameKey()), Floor: &p.floor}
+	s.Successor = offer.Successor
 	b.share.Store(&s)
-	if err := g.catalog.store(ctx, format.KindBucket+name, format.Content{Detail: format.Detail{Share: s}}); err != nil {
+	if err := g.catalog().store(ctx, format.KindBucket+name, format.Content{Detail: format.Detail{Share: s}}); err != nil {
 		return "", err
 	}
 	b.sharedAs = name
@@ -180,10 +183,10 @@ func (g *Gateway) guestsName(ctx context.Context, offer Offer) (string, *found, 
 	if !isSharedName(name) {
 		return "", nil, fmt.Errorf("%q is not a bucket name", offer.Name)
 	}
-	entry, err := g.catalog.read(ctx, format.KindBucket+name)
+	entry, err := g.catalog().read(ctx, format.KindBucket+name)
 	if err == nil && !entry.live && strings.HasSuffix(stem, ".") {
 		name = strings.TrimRight(stem, ".") + suffix
-		entry, err = g.catalog.read(ctx, format.KindBucket+name)
+		entry, err = g.catalog().read(ctx, format.KindBucket+name)
 	}
 	return name, entry, err
 }
@@ -213,13 +216,13 @@ func (b *bucket) noteLife(ctx context.Context, floor uint64) {
 	if !outdated(b.share.Load()) {
 		return
 	}
-	f, err := b.g.catalog.read(ctx, format.KindBucket+b.sharedAs)
+	f, err := b.g.catalog().read(ctx, format.KindBucket+b.sharedAs)
 	if err != nil || !f.live {
 		return
 	}
 	if outdated(&f.Detail.Share) {
 		f.Detail.Floor, f.Detail.Dismissed = new(max(floor, *cmp.Or(f.Detail.Floor, &floor))), false
-		s := &slot{bucket: b.g.catalog, policy: b.g.catalog.catalogPolicy()}
+		s := &slot{bucket: b.g.catalog(), policy: b.g.catalog().catalogPolicy()}
 		if s.bucket.sealsSafely(s.policy) != nil || s.put(ctx, f.stamp().Beside(), f.Content, f.lookup.Generation) != nil {
 			return // the next listing tries again
 		}
@@ -234,9 +237,10 @@ func (g *Gateway) forget(ctx context.Context, name string) error {
 	switch err := g.StatBucket(ctx, name); {
 	case err == nil:
 		return errNotOwner
-	case errors.As(err, new(index.Ungranted)), errors.Is(err, errSharedAnew):
+	case errors.Is(err, index.ErrNoQuorum) && g.isSucceeded(ctx, name),
+		errors.As(err, new(index.Ungranted)), errors.Is(err, errSharedAnew):
 		defer g.buckets.Remove(name)
-		return g.catalog.erase(ctx, format.KindBucket+name)
+		return g.catalog().erase(ctx, format.KindBucket+name)
 	case errors.Is(err, ErrDenied):
 		return g.dismiss(ctx, name)
 	default:
@@ -245,12 +249,12 @@ func (g *Gateway) forget(ctx context.Context, name string) error {
 }
 
 func (g *Gateway) dismiss(ctx context.Context, name string) error {
-	f, err := g.catalog.read(ctx, format.KindBucket+name)
+	f, err := g.catalog().read(ctx, format.KindBucket+name)
 	if err != nil || !f.live {
 		return err
 	}
 	f.Detail.Dismissed = true
-	if err := g.catalog.store(ctx, format.KindBucket+name, format.Content{Detail: f.Detail}); err != nil {
+	if err := g.catalog().store(ctx, format.KindBucket+name, format.Content{Detail: f.Detail}); err != nil {
 		return err
 	}
 	if err := g.StatBucket(ctx, name); !errors.Is(err, ErrNoBucket) { // the seats let this member in after all
@@ -264,12 +268,12 @@ func (g *Gateway) sharedBucket(ctx context.Context, name string) (*bucket, error
 	if err := b.loadShare(ctx); err != nil {
 		return nil, err
 	}
-	b.identify(*b.share.Load().Shared)
+	b.identify(*b.share.Load().Shared, b.share.Load().Successor)
 	return b, nil
 }
 
 func (b *bucket) loadShare(ctx context.Context) error {
-	f, err := b.g.catalog.read(ctx, format.KindBucket+b.sharedAs)
+	f, err := b.g.catalog().read(ctx, format.KindBucket+b.sharedAs)
 	if err != nil {
 		return err
 	}

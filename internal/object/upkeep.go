@@ -59,7 +59,7 @@ func (g *Gateway) tidyIfOpen(id index.Bucket) bool {
 func (g *Gateway) tidyListed(id index.Bucket) {
 	ctx, cancel := context.WithTimeout(context.Background(), searchLimit)
 	defer cancel()
-	entries, err := g.catalog.under(ctx, format.KindBucket)
+	entries, err := g.catalog().under(ctx, format.KindBucket)
 	if err != nil {
 		g.Log.Debug("could not find the bucket that a guest has written to", "error", err)
 	}

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/pace"
@@ -34,24 +35,26 @@ type Client struct {
 type Copy struct {
 	Shelf
 	Laptop roster.Device
+	Index  roster.Hash // the successor in whose store it lies, or zero
 }
 
 // Search is what the laptops say that they have.
 type Search struct {
-	Copies []Copy
-	Silent []roster.Device // admitted laptops that gave no answer; most removed ones never do
+	Copies    []Copy
+	Answering []roster.Device
+	Silent    []roster.Device // admitted laptops that gave no answer; most removed ones never do
 }
 
 // Search asks every laptop, removed ones too.
 func (c Client) Search(ctx context.Context) (Search, error) {
 	view := c.Roster.Current()
 	laptops := slices.Concat(view.Hosts(), view.Removed())
-	shelves, failures := make([][]Shelf, len(laptops)), make([]error, len(laptops))
+	copies, failures := make([][]Copy, len(laptops)), make([]error, len(laptops))
 	var calls errgroup.Group
 	calls.SetLimit(parallelCalls)
 	for i, laptop := range laptops {
 		calls.Go(func() error {
-			shelves[i], failures[i] = c.shelves(ctx, laptop)
+			copies[i], failures[i] = c.copiesOn(ctx, laptop, view.Successors())
 			return ctx.Err()
 		})
 	}
@@ -60,20 +63,37 @@ func (c Client) Search(ctx context.Context) (Search, error) {
 	}
 	var search Search
 	for i, laptop := range laptops {
-		if failures[i] != nil && i < len(view.Hosts()) {
+		if failures[i] == nil {
+			search.Answering = append(search.Answering, laptop)
+		} else if i < len(view.Hosts()) {
 			search.Silent = append(search.Silent, laptop)
 		}
-		for _, shelf := range shelves[i] {
-			search.Copies = append(search.Copies, Copy{Shelf: shelf, Laptop: laptop})
-		}
+		search.Copies = append(search.Copies, copies[i]...)
 	}
 	return search, nil
 }
 
-func (c Client) shelves(ctx context.Context, laptop roster.Device) (shelves []Shelf, _ error) {
+// copiesOn asks a laptop about the original index and each successor.
+func (c Client) copiesOn(ctx context.Context, laptop roster.Device, later []roster.Successor) (copies []Copy, _ error) {
+	for _, in := range append([]roster.Successor{{}}, later...) {
+		shelves, err := c.shelves(ctx, laptop, in.ID)
+		for _, shelf := range shelves {
+			copies = append(copies, Copy{Shelf: shelf, Laptop: laptop, Index: in.ID})
+		}
+		_, answered := errors.AsType[*rpc.RemoteError](err)
+		notRun := answered && in.Number > 0 // as on a laptop that was removed before that successor began
+		if err != nil && !notRun {
+			return copies, err
+		}
+	}
+	return copies, nil
+}
+
+func (c Client) shelves(ctx context.Context, laptop roster.Device, index roster.Hash) (shelves []Shelf, _ error) {
+	endpoint := successor.Endpoint(c.Endpoint, index)
 	next := &place{}
 	for range maxShelves / pageLength {
-		reply, err := shelvesCall.Call(ctx, c.Endpoint, rpc.Call{To: laptop.Key, Class: pace.Live}, *next)
+		reply, err := shelvesCall.Call(ctx, endpoint, rpc.Call{To: laptop.Key, Class: pace.Live}, *next)
 		if err != nil {
 			return shelves, err
 		}
@@ -93,6 +113,7 @@ type Page struct {
 
 // Read passes a copy to take, a page at a time. It fetches only the records for which has reports false.
 func (c Client) Read(ctx context.Context, from Copy, has func(Version) bool, take func(Page) error) error {
+	c.Endpoint = successor.Endpoint(c.Endpoint, from.Index)
 	call := rpc.Call{To: from.Laptop.Key, Class: pace.Live, Punch: true}
 	for request := (listRequest{Shelf: from.Shelf}); ; {
 		listed, err := listCall.Call(ctx, c.Endpoint, call, request)
@@ -124,6 +145,14 @@ func (c Client) Read(ctx context.Context, from Copy, has func(Version) bool, tak
 		}
 		request.From = *listed.Next
 	}
+}
+
+// ReadPolicy is Read for the bucket's policy alone.
+func (c Client) ReadPolicy(ctx context.Context, from Copy, take func(Page) error) error {
+	c.Endpoint = successor.Endpoint(c.Endpoint, from.Index)
+	call := rpc.Call{To: from.Laptop.Key, Class: pace.Live}
+	_, err := c.fetch(ctx, call, fetchRequest{Shelf: from.Shelf, Names: []record.Name{record.PolicyName}}, take)
+	return err
 }
 
 // follows reports whether the page's names rise, from the given one to the next page's.

@@ -41,6 +41,9 @@ type Shelf struct {
 // kind is its copy of the partition.
 func (s Shelf) Aside() bool { return s.Number >= record.Partitions }
 
+// SetAside reports whether its records may be later than the seats'.
+func (s Shelf) SetAside() bool { return s.Number >= record.Partitions }
+
 // Version tells one signed record from every other.
 type Version struct {
 	_     struct{} `cbor:",toarray"`

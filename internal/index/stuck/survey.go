@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
@@ -29,7 +30,7 @@ type Case struct {
 	Missing   []identity.Key // the seats that do not answer, cannot write, or have lost their disks
 	Awake     []identity.Key // the ranked hosts that answer and can write, the best first
 	Records   uint64         // in the fullest copy that is left
-	Current   bool           // a copy of the last epoch is left, not only one from an earlier time
+	Current   bool           // a copy of Last is left. Silent laptops may have gone on to a later epoch.
 }
 
 // holder is a host's answer about one partition.
@@ -39,11 +40,11 @@ type holder struct {
 	admitted bool
 }
 
-// Survey asks every laptop, even a removed one, what it holds, and returns the partitions that cannot serve or change
-// epoch.
-func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([]Case, error) {
+// survey asks the laptops what they hold of one index. It returns the partitions that cannot serve or change epoch,
+// and the laptops that answer and can write.
+func survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source,
+	hosts []roster.Device) (cases []Case, awake []roster.Device, _ error) {
 	view := source.Current()
-	hosts := slices.Concat(view.Hosts(), view.Removed())
 	inventories := make([][]wire.Holding, len(hosts))
 	sound := make([]bool, len(hosts))
 	var group errgroup.Group
@@ -56,27 +57,32 @@ func Survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) ([
 	}
 	err := group.Wait()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	holders := map[uint16][]holder{}
 	answering := map[identity.Key]bool{}
 	for i, host := range hosts {
 		_, admitted := view.Device(host.Key)
 		answering[host.Key] = sound[i]
+		if sound[i] {
+			awake = append(awake, host)
+		}
 		for _, holding := range inventories[i] {
 			p := holding.News.Partition
 			holders[p] = append(holders[p], holder{Holding: holding, key: host.Key, admitted: admitted})
 		}
 	}
 	judge := jury.New(endpoint, ranking.New(source), nil)
-	var cases []Case
 	for p := range uint16(record.Partitions) {
+		if !successor.Of(view).Covers(p) {
+			continue
+		}
 		c, stuck := examine(judge, p, holders[p], answering)
 		if stuck {
 			cases = append(cases, c)
 		}
 	}
-	return cases, nil
+	return cases, awake, nil
 }
 
 // ask returns what a host holds, and whether it answers and can write. One that can store nothing still has its copy,

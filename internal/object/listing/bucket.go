@@ -110,3 +110,10 @@ type Bucket struct {
 func (s *Shared) Bucket(id index.Bucket, source Source) *Bucket {
 	return &Bucket{shared: s, id: id, source: source}
 }
+
+// In shares the caches with the buckets of another index.
+func (s *Shared) In(seats index.Index) *Shared {
+	other := *s
+	other.index = seats
+	return &other
+}

@@ -30,6 +30,7 @@ const (
 var (
 	aboutTable   = []byte("about")   // aboutKey -> about
 	recordsTable = []byte("records") // name, stamp, print -> kept
+	seenTable    = []byte("seen")    // likewise -> 1; see markSeen
 
 	aboutKey = []byte("about")
 )
@@ -44,10 +45,14 @@ type file struct {
 
 // about is what a file says of itself.
 type about struct {
-	Bucket index.Bucket    `cbor:"1,keyasint"`
-	Name   string          `cbor:"2,keyasint,omitempty"` // as it is shown
-	Homes  []roster.HomeID `cbor:"3,keyasint,omitempty"` // that have shown a copy of the partition with the bucket
-	Views  uint64          `cbor:"4,keyasint,omitempty"` // the number of the tables that are shown
+	Bucket   index.Bucket    `cbor:"1,keyasint"`
+	Name     string          `cbor:"2,keyasint,omitempty"` // as it is shown
+	Homes    []roster.HomeID `cbor:"3,keyasint,omitempty"` // that have shown a copy of the partition with the bucket
+	Views    uint64          `cbor:"4,keyasint,omitempty"` // the number of the tables that are shown
+	Records  int64           `cbor:"5,keyasint,omitempty"`
+	Compared []record.Sum    `cbor:"6,keyasint,omitempty"` // see markCompared
+	Lacking  int64           `cbor:"7,keyasint,omitempty"`
+	As       string          `cbor:"8,keyasint,omitempty"` // the bucket into which RestoreAs has begun to copy
 }
 
 // kept is one record in a file.
@@ -95,7 +100,7 @@ func openFile(path string, member seal.Member, bucket *index.Bucket) (*file, err
 }
 
 func start(tx *bbolt.Tx, bucket index.Bucket) error {
-	for _, table := range [][]byte{aboutTable, recordsTable} {
+	for _, table := range [][]byte{aboutTable, recordsTable, seenTable} {
 		if _, err := tx.CreateBucket(table); err != nil {
 			return err
 		}
@@ -116,6 +121,17 @@ func (f *file) about() (a about, err error) {
 		return err
 	})
 	return a, err
+}
+
+func (f *file) change(edit func(*about)) error {
+	return f.db.Update(func(tx *bbolt.Tx) error {
+		a, err := aboutIn(tx)
+		if err != nil {
+			return err
+		}
+		edit(&a)
+		return a.put(tx)
+	})
 }
 
 func (f *file) has(v found.Version) (has bool) {
@@ -140,12 +156,15 @@ func (f *file) add(from found.Copy, page found.Page) error {
 	}
 	return f.db.Update(func(tx *bbolt.Tx) error {
 		records := tx.Bucket(recordsTable)
+		a, err := aboutIn(tx)
 		keep := func(v found.Version, body []byte) error {
 			k, stored := kept{Body: body}, records.Get(keyOf(v))
 			if stored != nil {
 				if err := codec.Unmarshal(stored, &k); err != nil {
 					return err
 				}
+			} else {
+				a.Records++
 			}
 			homes := witnessed(k.Homes)
 			if stored != nil && len(homes) == len(k.Homes) {
@@ -153,7 +172,6 @@ func (f *file) add(from found.Copy, page found.Page) error {
 			}
 			return records.Put(keyOf(v), codec.Marshal(kept{Body: k.Body, Homes: homes}))
 		}
-		a, err := aboutIn(tx)
 		for _, v := range page.Known {
 			err = errors.Join(err, keep(v, nil))
 		}
@@ -186,13 +204,13 @@ func (f *file) decode(stored []byte) (v version, err error) {
 	return v, err
 }
 
-// walk passes visit the versions of each name, the highest first, for a batch of names at a time. The policy's come
-// before all others. No transaction is open meanwhile, so visit may write to the file.
+// walk passes visit the versions of each name, the highest first, for a batch of names at a time. No transaction
+// is open meanwhile, so visit may write to the file.
 func (f *file) walk(visit func(names [][]version) error) error {
 	for from := []byte{}; from != nil; {
 		var names [][]version
 		err := f.db.View(func(tx *bbolt.Tx) (err error) {
-			names, from, err = f.batch(tx.Bucket(recordsTable).Cursor(), from)
+			names, from, err = f.batch(tx.Bucket(recordsTable).Cursor(), from, batchBytes)
 			return err
 		})
 		if err == nil {
@@ -205,10 +223,22 @@ func (f *file) walk(visit func(names [][]version) error) error {
 	return nil
 }
 
+// policies returns the versions of the bucket's policy, the highest first.
+func (f *file) policies() (versions []version, err error) {
+	err = f.db.View(func(tx *bbolt.Tx) error {
+		names, _, err := f.batch(tx.Bucket(recordsTable).Cursor(), index.PolicyName[:], 1)
+		if len(names) > 0 && names[0][0].item.Key.Name == index.PolicyName {
+			versions = names[0]
+		}
+		return err
+	})
+	return versions, err
+}
+
 // batch also returns the key at which the next one starts, or nil.
-func (f *file) batch(c *bbolt.Cursor, from []byte) (names [][]version, next []byte, err error) {
+func (f *file) batch(c *bbolt.Cursor, from []byte, most int) (names [][]version, next []byte, err error) {
 	key, value := c.Seek(from)
-	for size := 0; key != nil && size < batchBytes; {
+	for size := 0; key != nil && size < most; {
 		var versions []version
 		for name := key[:len(index.Name{})]; bytes.HasPrefix(key, name); key, value = c.Next() {
 			v, err := f.decode(value)

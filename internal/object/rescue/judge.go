@@ -1,7 +1,10 @@
 package rescue
 
 import (
+	"context"
+	"slices"
 	"strings"
+	"time"
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
@@ -15,9 +18,10 @@ const witnesses = 2
 type judge struct {
 	*file
 	roster      roster.View
-	homes       int  // that have shown a copy of the bucket
-	withDoubted bool // the owner has said to set nothing apart
-	policy      index.Record
+	homes       int          // that have shown a copy of the bucket
+	withDoubted bool         // the owner has said to set nothing apart
+	policy      index.Record // the highest that counts; its stamp is zero if there is none
+	floor       uint64       // of the bucket's latest life that is known
 }
 
 // opened is a version in the clear.
@@ -38,7 +42,18 @@ func (o opened) objectKey() (key string, isObject bool) {
 
 func (s *Service) judgeOf(f *file, withDoubted bool) (*judge, error) {
 	a, err := f.about()
-	return &judge{file: f, roster: s.Roster.Current(), homes: len(a.Homes), withDoubted: withDoubted}, err
+	if err != nil {
+		return nil, err
+	}
+	j := &judge{file: f, roster: s.Roster.Current(), homes: len(a.Homes), withDoubted: withDoubted}
+	policies, err := f.policies()
+	for _, v := range policies {
+		if !j.weigh(v).apart {
+			j.policy, j.floor = v.Record, v.Record.Floor
+			break
+		}
+	}
+	return j, err
 }
 
 // doubts reports whether somebody who may no longer write can have signed a version. A former guest keeps their
@@ -57,31 +72,104 @@ func (j *judge) doubts(v version) bool {
 // weigh sets a doubted version apart if too few homes have it. Every true write from before a revocation is doubted
 // too, so doubt alone would empty the bucket. And where only one home has a copy left, there is only its word to take.
 func (j *judge) weigh(v version) opened {
-	o := opened{version: v, ended: v.Record.Ended(j.policy.Floor)}
+	o := opened{version: v, ended: v.Record.Ended(j.floor)}
 	o.unconfirmed = v.homes < witnesses && j.doubts(v)
-	o.apart = o.unconfirmed && !j.withDoubted && v.homes < max(j.homes, 1)
+	o.apart = o.unconfirmed && !j.withDoubted && v.homes < j.homes
 	return o
 }
 
-// open returns those of one name's versions that have contents or are deletions, and how many do not open. It must be
-// given the names in the order of file.walk, so that it has met the policy first.
-func (j *judge) open(versions []version) (all []opened, sealed int) {
+// history is the versions of one name that open, the highest first.
+type history []opened
+
+// newest is the position of the highest version that counts, or -1.
+func (h history) newest() int { return slices.IndexFunc(h, opened.counts) }
+
+// histories passes visit a batch of names at a time, as file.walk does. It returns how many versions do not open.
+func (j *judge) histories(ctx context.Context, visit func([]history) error) (sealed int64, err error) {
+	err = j.walk(func(names [][]version) error {
+		var batch []history
+		for _, versions := range names {
+			if versions[0].Record.Entry.Name.Guarded() {
+				continue
+			}
+			h := j.open(versions)
+			sealed += int64(len(versions) - len(h))
+			if len(h) > 0 {
+				batch = append(batch, h)
+			}
+		}
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return visit(batch)
+	})
+	return sealed, err
+}
+
+func (j *judge) open(versions []version) (h history) {
 	for _, v := range versions {
-		name, o := v.Record.Entry.Name, j.weigh(v)
-		if name == index.PolicyName && !o.apart {
-			j.policy = v.Record
-			break
+		content, err := format.Open(j.keys, v.Record)
+		if err == nil {
+			o := j.weigh(v)
+			o.Content = content
+			h = append(h, o)
 		}
-		if name.Guarded() {
-			continue
-		}
-		var err error
-		o.Content, err = format.Open(j.keys, v.Record)
-		if err != nil {
-			sealed++
-			continue
-		}
-		all = append(all, o)
 	}
-	return all, sealed
+	return h
+}
+
+// Tally counts what was found of a bucket.
+type Tally struct {
+	Objects int64     `json:"objects"`
+	Bytes   int64     `json:"bytes"`
+	Latest  time.Time `json:"latest,omitzero"` // the date of the latest write or deletion
+	Older   int64     `json:"older"`           // versions that were replaced or deleted
+	// Apart counts versions that a revoked device or a former guest may have forged, and that do not count.
+	Apart int64 `json:"apart"`
+	// Unconfirmed counts the objects and deletions of which the same is true, but which do count.
+	Unconfirmed int64 `json:"unconfirmed"`
+	Sealed      int64 `json:"sealed"` // records that this device's keys do not open
+}
+
+// tally also passes each batch to visit, unless that is nil.
+func (j *judge) tally(ctx context.Context, visit func([]history) error) (t Tally, err error) {
+	sealed, err := j.histories(ctx, func(batch []history) error {
+		batch = slices.DeleteFunc(batch, func(h history) bool {
+			_, isObject := h[0].objectKey()
+			return !isObject
+		})
+		for _, h := range batch {
+			newest := h.newest()
+			for i, o := range h {
+				t.add(o, i == newest)
+			}
+		}
+		if visit == nil {
+			return nil
+		}
+		return visit(batch)
+	})
+	t.Sealed = sealed
+	return t, err
+}
+
+func (t *Tally) add(o opened, isNewest bool) {
+	if o.apart {
+		t.Apart++
+		return
+	}
+	if o.Summary.Time().After(t.Latest) {
+		t.Latest = o.Summary.Time()
+	}
+	if isNewest && o.unconfirmed {
+		t.Unconfirmed++
+	}
+	switch {
+	case o.Deleted:
+	case isNewest:
+		t.Objects++
+		t.Bytes += o.Summary.Size
+	default:
+		t.Older++
+	}
 }

@@ -1,20 +1,26 @@
-// Package rescue is what a member's device does when laptops are lost. It gathers found records into files, and shows
-// those as read-only buckets.
+// Package rescue is what a member's device does when laptops are lost. It gathers found records into files, shows
+// those as read-only buckets, and restores the member's buckets from them. docs/rescue.md gives the rules.
 package rescue
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
+	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/found"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/mesh/identity"
 )
+
+const extension = ".db"
 
 // Config is what a Service is built from.
 type Config struct {
@@ -22,6 +28,15 @@ type Config struct {
 	Objects  *object.Gateway
 	Endpoint rpc.Endpoint
 	Roster   roster.Source
+	Signer   Signer
+	// Lacks returns those of the blocks that a laptop does not have. It fails if the laptop cannot tell.
+	Lacks func(ctx context.Context, laptop identity.Key, refs []block.Ref) ([]block.Ref, error)
+}
+
+// Signer adds this device's statements to the roster. Each is on the device's disk when the call returns.
+type Signer interface {
+	Leave(successor roster.Hash) error
+	Restored(successor roster.Hash) error
 }
 
 // Service is safe for concurrent use. Its actions run one at a time, while its Store goes on answering.
@@ -89,7 +104,7 @@ func (s *Service) open(tag string, bucket *index.Bucket) (*file, error) {
 	if f := s.files[tag]; f != nil {
 		return f, nil
 	}
-	path := filepath.Join(s.Dir, tag+".db")
+	path := filepath.Join(s.Dir, tag+extension)
 	if _, err := os.Stat(path); err != nil && bucket == nil {
 		return nil, err
 	}
@@ -98,4 +113,27 @@ func (s *Service) open(tag string, bucket *index.Bucket) (*file, error) {
 		s.files[tag] = f
 	}
 	return f, err
+}
+
+// stored lists the buckets that have files.
+func (s *Service) stored() (buckets []index.Bucket, _ error) {
+	entries, err := os.ReadDir(s.Dir)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	for _, entry := range entries {
+		tag, isFile := strings.CutSuffix(entry.Name(), extension)
+		if !isFile {
+			continue
+		}
+		f, err := s.open(tag, nil)
+		switch {
+		case errors.Is(err, os.ErrNotExist): // it was never started
+		case err != nil:
+			return nil, err
+		case f.bucket.Owner == s.member.Key():
+			buckets = append(buckets, f.bucket)
+		}
+	}
+	return buckets, nil
 }

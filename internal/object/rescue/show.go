@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
@@ -22,19 +21,6 @@ const (
 
 	maxBucketName = 63
 )
-
-// Tally counts what was found of a bucket.
-type Tally struct {
-	Objects int64     `json:"objects"`
-	Bytes   int64     `json:"bytes"`
-	Latest  time.Time `json:"latest,omitzero"` // the date of the latest write or deletion
-	Older   int64     `json:"older"`           // versions that were replaced or deleted
-	// Apart counts versions that a revoked device or a former guest may have forged, and that do not count.
-	Apart int64 `json:"apart"`
-	// Unconfirmed counts the objects and deletions of which the same is true, but which do count.
-	Unconfirmed int64 `json:"unconfirmed"`
-	Sealed      int64 `json:"sealed"` // records that this device's keys do not open
-}
 
 // viewName is at most maxBucketName long. It ends in part of the bucket's id, so it hides no bucket of the member's.
 func viewName(name, view, tag string) string {
@@ -62,9 +48,8 @@ func (s *Service) show(ctx context.Context, f *file, withDoubted bool, report *F
 	if err := f.db.Update(func(tx *bbolt.Tx) error { return dropViews(tx, a.Views) }); err != nil {
 		return err
 	}
-	err = f.walk(func(names [][]version) error {
-		err := f.db.Update(func(tx *bbolt.Tx) error { return j.fillViews(tx, a.Views, names, &report.Tally) })
-		return cmp.Or(err, ctx.Err())
+	report.Tally, err = j.tally(ctx, func(batch []history) error {
+		return f.db.Update(func(tx *bbolt.Tx) error { return fillViews(tx, a.Views, batch) })
 	})
 	if err != nil {
 		return err
@@ -82,7 +67,7 @@ func dropViews(tx *bbolt.Tx, number uint64) error {
 	return nil
 }
 
-func (j *judge) fillViews(tx *bbolt.Tx, number uint64, names [][]version, tally *Tally) error {
+func fillViews(tx *bbolt.Tx, number uint64, batch []history) error {
 	newest, err := tx.CreateBucketIfNotExists(viewTable(newestView, number))
 	if err != nil {
 		return err
@@ -91,21 +76,13 @@ func (j *judge) fillViews(tx *bbolt.Tx, number uint64, names [][]version, tally 
 	if err != nil {
 		return err
 	}
-	for _, versions := range names {
-		all, sealed := j.open(versions)
-		tally.Sealed += int64(sealed)
-		chosen := false
-		for _, o := range all {
-			key, isObject := o.objectKey()
-			if !isObject {
-				break
-			}
-			isNewest := o.counts() && !chosen
-			chosen = chosen || isNewest
-			tally.add(o, isNewest)
+	for _, h := range batch {
+		key, _ := h[0].objectKey()
+		shown := h.newest()
+		for i, o := range h {
 			switch {
 			case o.Deleted:
-			case isNewest:
+			case i == shown:
 				err = newest.Put([]byte(key), o.key())
 			default:
 				err = others.Put([]byte(o.label(key)), o.key())
@@ -116,27 +93,6 @@ func (j *judge) fillViews(tx *bbolt.Tx, number uint64, names [][]version, tally 
 		}
 	}
 	return nil
-}
-
-func (t *Tally) add(o opened, isNewest bool) {
-	if o.apart {
-		t.Apart++
-		return
-	}
-	if o.Summary.Time().After(t.Latest) {
-		t.Latest = o.Summary.Time()
-	}
-	if isNewest && o.unconfirmed {
-		t.Unconfirmed++
-	}
-	switch {
-	case o.Deleted:
-	case isNewest:
-		t.Objects++
-		t.Bytes += o.Summary.Size
-	default:
-		t.Older++
-	}
 }
 
 // label is the key under which a version that is not the newest is shown.

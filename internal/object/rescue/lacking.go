@@ -1,0 +1,262 @@
+package rescue
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/found"
+	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/roster"
+)
+
+// parallelTransfers is how many objects are copied back at once.
+const parallelTransfers = 4
+
+// Treatment is what to do with found objects that their bucket lacks.
+type Treatment string
+
+// The treatments.
+const (
+	Show     Treatment = ""
+	CopyBack Treatment = "copy"
+	Ignore   Treatment = "ignore" // never mention those versions again
+)
+
+// LackRequest asks which found objects the member's buckets lack.
+type LackRequest struct {
+	// Bucket is empty for those of which a laptop has set records aside, and those that a restore has replaced.
+	Bucket    string    `json:"bucket"`
+	Treatment Treatment `json:"treatment"`
+}
+
+// Lack is the found objects that one bucket lacks. They may be of writes that failed.
+type Lack struct {
+	Name     string   `json:"name"`
+	Shown    string   `json:"shown"` // the read-only bucket that has them
+	Objects  int64    `json:"objects"`
+	Examples []string `json:"examples,omitempty"`
+	Transfer
+}
+
+// Transfer counts found objects that were to be stored anew.
+type Transfer struct {
+	Copied     int64 `json:"copied"`
+	Unreadable int64 `json:"unreadable"` // no laptop that answers has their contents
+}
+
+// Lacking compares found records with the member's buckets.
+func (s *Service) Lacking(ctx context.Context, q LackRequest) (lacks []Lack, _ error) {
+	if !slices.Contains([]Treatment{Show, CopyBack, Ignore}, q.Treatment) {
+		return nil, fmt.Errorf("there is no treatment %q", q.Treatment)
+	}
+	s.acting.Lock()
+	defer s.acting.Unlock()
+	inv, err := s.takeInventory(ctx, q.Bucket)
+	if err != nil {
+		return nil, err
+	}
+	known := q.Bucket == ""
+	for _, bucket := range inv.buckets() {
+		name, copies := inv.meanings[bucket].name, s.suspects(inv, bucket)
+		if q.Bucket != "" {
+			copies = inv.copies[bucket]
+		}
+		if name == "" || name != q.Bucket && (q.Bucket != "" || len(copies) == 0) {
+			continue
+		}
+		known = true
+		c, err := s.compare(ctx, inv, bucket, copies, q.Treatment)
+		if err != nil {
+			return lacks, fmt.Errorf("%s: %w", name, err)
+		}
+		if c.Objects == 0 {
+			continue
+		}
+		shown := Found{Name: name}
+		if err := s.show(ctx, c.file, false, &shown); err != nil {
+			return lacks, err
+		}
+		c.Shown = shown.Shown
+		lacks = append(lacks, c.Lack)
+	}
+	if !known {
+		return nil, errNothingFound(q.Bucket)
+	}
+	return lacks, nil
+}
+
+func errNothingFound(bucket string) error {
+	return fmt.Errorf("no laptop that answers has any record of a bucket of yours called %q", bucket)
+}
+
+// suspects lists the copies of a bucket that are likely to have what the member's bucket of that name lacks.
+func (s *Service) suspects(inv *inventory, bucket index.Bucket) []found.Copy {
+	m, copies := inv.meanings[bucket], inv.copies[bucket]
+	now := roster.IndexOf(inv.view, s.member.Key(), bucket.Partition())
+	switch {
+	case m.name == "", !s.isWhole(inv.view, now), roster.GivenUp(inv.view, s.member.Key(), m.in, bucket.Partition()):
+		return nil
+	case now.ID != m.in.ID:
+		return copies
+	}
+	return slices.DeleteFunc(slices.Clone(copies), func(c found.Copy) bool { return !c.SetAside() })
+}
+
+// comparison is one of a file with the bucket that has its name now.
+type comparison struct {
+	*file
+	objects  *object.Gateway
+	replaced bool // that bucket is another, whose stamps mean nothing here
+	transfer *transfer
+
+	mu sync.Mutex
+	Lack
+	seen []opened // in this batch
+}
+
+func (s *Service) compare(ctx context.Context, inv *inventory, bucket index.Bucket, copies []found.Copy,
+	treatment Treatment) (*comparison, error) {
+	f, _, err := s.gather(ctx, bucket, copies)
+	if err != nil {
+		return nil, err
+	}
+	j, err := s.judgeOf(f, false)
+	if err != nil {
+		return nil, err
+	}
+	c := &comparison{file: f, objects: s.Objects, replaced: s.isReplaced(inv, bucket)}
+	c.Name = inv.meanings[bucket].name
+	c.transfer = s.newTransfer(f, c.Name)
+	_, err = j.tally(ctx, func(batch []history) error {
+		keys, ctx := errgroup.WithContext(ctx)
+		keys.SetLimit(parallelKeys)
+		for _, h := range batch {
+			keys.Go(func() error { return c.treat(ctx, h, treatment) })
+		}
+		err := keys.Wait()
+		seen := c.seen
+		c.seen = nil
+		return errors.Join(err, f.markSeen(seen))
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.Transfer = c.transfer.Transfer
+	left := c.Objects - c.Copied
+	if treatment == Ignore {
+		left = 0
+	}
+	return c, f.markCompared(copies, left)
+}
+
+func (c *comparison) treat(ctx context.Context, h history, treatment Treatment) error {
+	newest := h.newest()
+	if newest < 0 || h[newest].Deleted || c.wasSeen(h[newest]) {
+		return nil
+	}
+	o := h[newest]
+	lacks, err := c.lacks(ctx, h[newest:])
+	if err != nil {
+		return err
+	}
+	settled := !lacks || treatment == Ignore
+	if lacks && treatment == CopyBack {
+		if settled, err = c.transfer.copy(ctx, o); err != nil {
+			return err
+		}
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if settled { // or it would seem to be lacking once the key has been deleted, and its tombstone has expired
+		c.seen = append(c.seen, o)
+	}
+	if lacks {
+		c.Objects++
+	}
+	if key, _ := o.objectKey(); lacks && len(c.Examples) < maxExamples {
+		c.Examples = append(c.Examples, key)
+	}
+	return nil
+}
+
+// lacks reports whether the first of a key's versions is later than what the bucket has. The answer is only shown to
+// the owner, so across a restore it may rest on dates.
+func (c *comparison) lacks(ctx context.Context, h history) (bool, error) {
+	newest := h[0]
+	current, stamp, err := c.objects.Record(ctx, c.Name, newest.Summary.Name)
+	isCurrent := func(o opened) bool { // whatever the owner has done to its metadata since
+		return !o.Deleted && !current.Deleted && reflect.DeepEqual(o.Detail.Segments, current.Detail.Segments)
+	}
+	switch {
+	case errors.Is(err, object.ErrNoBucket):
+		return c.replaced, nil // the owner may have deleted it because it seemed empty
+	case err != nil:
+		return false, err
+	case !c.replaced:
+		return newest.Record.Entry.Stamp.Compare(stamp) > 0, nil
+	case isCurrent(newest):
+		return false, nil
+	}
+	return slices.ContainsFunc(h, isCurrent) || newest.Summary.Modified > current.Summary.Modified, nil
+}
+
+// transfer stores found objects anew, as a client's copy would.
+type transfer struct {
+	objects *object.Gateway
+	from    index.Bucket
+	into    string
+	turns   chan struct{}
+	made    atomic.Bool
+
+	mu sync.Mutex
+	Transfer
+}
+
+func (s *Service) newTransfer(from *file, into string) *transfer {
+	return &transfer{objects: s.Objects, from: from.bucket, into: into, turns: make(chan struct{}, parallelTransfers)}
+}
+
+// makeBucket makes the bucket unless it exists.
+func (t *transfer) makeBucket(ctx context.Context) error {
+	if t.made.Load() {
+		return nil
+	}
+	err := t.objects.CreateBucket(ctx, t.into)
+	if err != nil && !errors.Is(err, object.ErrBucketExists) {
+		return err
+	}
+	t.made.Store(true)
+	return nil
+}
+
+// copy reports whether the object's contents could be read.
+func (t *transfer) copy(ctx context.Context, o opened) (copied bool, _ error) {
+	t.turns <- struct{}{}
+	defer func() { <-t.turns }()
+	if err := t.makeBucket(ctx); err != nil {
+		return false, err
+	}
+	key, _ := o.objectKey()
+	source := t.objects.Loose(t.from, key, o.Content)
+	_, err := t.objects.Copy(ctx, source, t.into, key, source.Attributes)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case errors.Is(err, block.ErrMissing), errors.Is(err, block.ErrAsleep):
+		t.Unreadable++
+		return false, nil
+	case err != nil:
+		return false, err
+	}
+	t.Copied++
+	return true, nil
+}

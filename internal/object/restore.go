@@ -1,0 +1,151 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/seal"
+)
+
+var (
+	// ErrOpen means that a restore has nothing to do, as the bucket is its owner's to use.
+	ErrOpen = errors.New("the bucket has been restored already")
+
+	errOtherRestore = fmt.Errorf("%w: another of your devices has taken the restore over", ErrUnavailable)
+	errOtherSite    = fmt.Errorf("%w: another of your devices has begun a later restore", ErrUnavailable)
+)
+
+// namePlace is where a policy's sealed name lies. A bucket has only one name, so the nonce seals nothing else.
+var namePlace = []byte("the bucket's name")
+
+// FoundPolicy is what a restore needs of a policy that no quorum has named.
+type FoundPolicy struct {
+	Name      string // empty in those of release 0.4 and before
+	Restoring bool   // a restore had begun on the bucket, and had not opened it
+}
+
+// OpenPolicy reads one of the member's own policies.
+func OpenPolicy(keys *seal.Bucket, policy index.Record) (p FoundPolicy) {
+	var d policyDetail
+	if _, err := codec.UnmarshalFirst(policy.Detail, &d); err != nil {
+		return p
+	}
+	name, _ := keys.Open(namePlace, d.Name) // one that is absent or spoilt says nothing
+	return FoundPolicy{Name: strings.TrimRight(string(name), "\x00"), Restoring: d.Restorer != 0}
+}
+
+// Restore fills one of the member's buckets in a successor. The bucket answers 503 until Open.
+type Restore struct {
+	bucket *bucket
+	token  uint64
+}
+
+// BeginRestore makes the bucket, or takes over from an earlier restore of it that has not opened it.
+func (g *Gateway) BeginRestore(ctx context.Context, name string, successor roster.Hash) (*Restore, error) {
+	b := g.ownBucket(name)
+	if b.successor != successor {
+		return nil, errOtherSite
+	}
+	r := &Restore{bucket: b, token: rand.Uint64() | 1}
+	_, err := b.changePolicy(ctx, func(p *policy) error {
+		unfinished := p.exists && p.restorer != 0
+		unbegun := p.stamp.IsZero() && b.unrestored
+		if !unfinished && !unbegun {
+			return ErrOpen
+		}
+		p.exists, p.restorer = true, r.token
+		return nil
+	})
+	return r, err
+}
+
+// Hidden reports whether no client can read what has been written so far.
+func (r *Restore) Hidden() bool { return r.bucket.unrestored }
+
+// Current returns what the bucket has under a record's name, which is a deletion if there is nothing.
+func (r *Restore) Current(ctx context.Context, name string) (format.Content, error) {
+	f, err := r.bucket.fetch(ctx, r.bucket.ownKeys.Name(name), nil)
+	if err != nil {
+		return format.Content{}, err
+	}
+	f.Content.Deleted = !f.live
+	return f.Content, nil
+}
+
+// Write stores a found version, with its date and its blocks. The caller has checked that those exist.
+//
+// The policy is read after the stamp has been reserved. If it still names this restore, then whoever takes over or
+// uses the opened bucket reserves later, and so outranks this write. A slow restore therefore undoes nothing.
+func (r *Restore) Write(ctx context.Context, c format.Content) error {
+	b := r.bucket
+	reserved, err := b.index().Reserve(ctx, b.id, b.ownKeys.Name(c.Summary.Name))
+	if err != nil {
+		return explain(err)
+	}
+	p, _, err := b.fetchPolicy(ctx)
+	if err != nil {
+		return err
+	}
+	if !p.exists || p.restorer != r.token {
+		return errOtherRestore
+	}
+	if err := b.sealsSafely(p); err != nil {
+		return err
+	}
+	// The rest of the detail holds stamps of the other index.
+	c.Detail = format.Detail{Attributes: c.Detail.Attributes, Segments: c.Detail.Segments}
+	s := &slot{Reservation: reserved, bucket: b, name: c.Summary.Name, policy: p}
+	return s.put(ctx, reserved.Stamp, c, reserved.Generation)
+}
+
+// Open gives the bucket to its owner.
+func (r *Restore) Open(ctx context.Context) error {
+	_, err := r.bucket.changePolicy(ctx, func(p *policy) error {
+		if !p.exists || p.restorer != r.token {
+			return errOtherRestore
+		}
+		p.restorer = 0
+		return nil
+	})
+	return err
+}
+
+// Record reads one record of one of the member's buckets. It is a deletion if the name is absent, and then has the zero
+// stamp if the name was never written.
+func (g *Gateway) Record(ctx context.Context, bucket, name string) (format.Content, index.Stamp, error) {
+	b, err := g.open(ctx, bucket)
+	if err != nil {
+		return format.Content{}, index.Stamp{}, err
+	}
+	f, err := b.read(ctx, name)
+	if err != nil {
+		return format.Content{}, index.Stamp{}, err
+	}
+	f.Content.Deleted = !f.live
+	return f.Content, f.stamp(), nil
+}
+
+// IsShared reports whether a name has the form that is kept for other members' buckets.
+func IsShared(name string) bool { return isSharedName(name) }
+
+// Relist adds an entry to the member's catalog, even one that is not yet restored, unless it has a record of that name.
+func (g *Gateway) Relist(ctx context.Context, entry format.Content) error {
+	catalog := g.ownBucket(catalogName)
+	catalog.unrestored = false // no client is given this copy
+	f, err := catalog.read(ctx, entry.Summary.Name)
+	if err != nil || !f.stamp().IsZero() {
+		return err
+	}
+	s, err := catalog.reserve(ctx, entry.Summary.Name)
+	if err != nil {
+		return err
+	}
+	return s.put(ctx, s.Stamp, entry, s.Generation)
+}
