@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -132,5 +134,29 @@ func TestAChangeCanMendASettingButNotSpoilOne(t *testing.T) {
 	_, refused := Change(dir, func(c *Config) { c.UplinkMbit = 0.1 })
 	if c, err := Load(dir); refused == nil || err != nil || c.UplinkMbit != 1 {
 		t.Errorf("%v; then %v, %v", refused, c.UplinkMbit, err)
+	}
+}
+
+func TestAnEditOfTheS3KeysCountsAndARestoreDoesNot(t *testing.T) {
+	dir := t.TempDir()
+	path, first, second := filepath.Join(dir, S3KeysFile), NewS3Key("first"), NewS3Key("second")
+	must(t, SaveS3Keys(dir, []S3Key{first}))
+	beforeTheFirstStart, err := os.ReadFile(path)
+	must(t, errors.Join(err, kept.Begin(dir), KeepS3Keys(dir)))
+	earlier, err := os.ReadFile(path)
+	must(t, errors.Join(err, SaveS3Keys(dir, []S3Key{second})))
+	present, err := os.ReadFile(path)
+	must(t, errors.Join(err, os.WriteFile(path, bytes.Replace(present, []byte(second.Secret), []byte("edited"), 1), 0o600)))
+	must(t, KeepS3Keys(dir))
+
+	lookup := S3KeyLookup(dir, nil)
+	for _, restored := range [][]byte{beforeTheFirstStart, earlier, nil, make([]byte, 100)} {
+		must(t, os.WriteFile(path, restored, 0o600))
+		if key, err := lookup(second.ID); key.Secret != "edited" {
+			t.Errorf("after a restore of %q, the present key is %v, %v", restored, key, err)
+		}
+		if _, err := lookup(first.ID); !errors.Is(err, ErrNoKey) {
+			t.Errorf("after a restore of %q, the removed key gives %v", restored, err)
+		}
 	}
 }

@@ -37,34 +37,52 @@ const madeName, keptPair = "Keyroute gateway", "s3-pair.pem"
 func TLSConfig(dir string) (*tls.Config, error) {
 	certPath, keyPath := filepath.Join(dir, CertificateFile), filepath.Join(dir, keyFile)
 	_, err := os.Stat(certPath)
-	isNew := errors.Is(err, fs.ErrNotExist)
-	if isNew {
+	if errors.Is(err, fs.ErrNotExist) {
 		if err := makeCertificate(certPath, keyPath); err != nil {
 			return nil, fmt.Errorf("making the S3 endpoint's certificate: %w", err)
 		}
+		_ = keepShown(dir) // it serves all the same
 	}
-	shown, err := loadShown(dir)
-	own, ownErr := loadKept(dir)
-	switch {
-	case err != nil:
+	pair, err := LoadCertificate(dir)
+	if err != nil {
 		return nil, err
-	case !isMade(shown):
-	case isNew || ownErr != nil:
-		_ = keep(dir, shown) // it serves all the same
-	case !shown.Leaf.Equal(own.Leaf):
-		shown = own
-		_ = savePair(certPath, keyPath, own) // `keyroute settings` finds it all the same
 	}
-	return &tls.Config{Certificates: []tls.Certificate{shown}, MinVersion: tls.VersionTLS12}, nil
+	if isMade(pair) {
+		_ = putInBothPlaces(dir, pair) // likewise
+	}
+	return &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12}, nil
 }
 
-// LoadCertificate returns the certificate that TLSConfig would serve, which must be there already.
+// LoadCertificate returns the certificate to serve, which must be there already. One of the member's own choosing
+// counts. One that some node has made gives way to this node's.
 func LoadCertificate(dir string) (tls.Certificate, error) {
-	shown, err := loadShown(dir)
-	if own, ownErr := loadKept(dir); err == nil && ownErr == nil && isMade(shown) {
+	own, err := loadKept(dir)
+	if err == nil && showsMade(dir) {
 		return own, nil
 	}
-	return shown, err
+	return loadShown(dir)
+}
+
+// showsMade does not look at the key, which a restore may not have written yet.
+func showsMade(dir string) bool {
+	text, _ := os.ReadFile(filepath.Join(dir, CertificateFile)) // loadShown reports what is wrong
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return false
+	}
+	leaf, err := x509.ParseCertificate(block.Bytes)
+	return err == nil && isMade(tls.Certificate{Leaf: leaf})
+}
+
+// putInBothPlaces writes a certificate that this node has made wherever it is not.
+func putInBothPlaces(dir string, pair tls.Certificate) error {
+	if _, err := loadKept(dir); err != nil { // it is from before nodes kept a copy
+		return keepShown(dir)
+	}
+	if shown, err := loadShown(dir); err == nil && shown.Leaf.Equal(pair.Leaf) {
+		return nil
+	}
+	return savePair(filepath.Join(dir, CertificateFile), filepath.Join(dir, keyFile), pair)
 }
 
 func isMade(pair tls.Certificate) bool { return pair.Leaf.Subject.CommonName == madeName }
@@ -86,7 +104,11 @@ func loadKept(dir string) (tls.Certificate, error) {
 	return tls.X509KeyPair(both, both)
 }
 
-func keep(dir string, pair tls.Certificate) error {
+func keepShown(dir string) error {
+	pair, err := loadShown(dir)
+	if err != nil {
+		return err
+	}
 	cert, key, err := encodePair(pair)
 	if err != nil {
 		return err
