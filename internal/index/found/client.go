@@ -1,7 +1,6 @@
 package found
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -115,7 +114,7 @@ type Page struct {
 func (c Client) Read(ctx context.Context, from Copy, has func(Version) bool, take func(Page) error) error {
 	c.Endpoint = successor.Endpoint(c.Endpoint, from.Index)
 	call := rpc.Call{To: from.Laptop.Key, Class: pace.Live, Punch: true}
-	for request := (listRequest{Shelf: from.Shelf}); ; {
+	for request := (listRequest{Shelf: from.Shelf, From: newest(record.Name{})}); ; {
 		listed, err := listCall.Call(ctx, c.Endpoint, call, request)
 		if err != nil {
 			return err
@@ -124,18 +123,18 @@ func (c Client) Read(ctx context.Context, from Copy, has func(Version) bool, tak
 			return errMalformed
 		}
 		var known []Version
-		var lacking []record.Name
+		var lacking []Version
 		for _, v := range listed.Versions {
 			if has(v) {
 				known = append(known, v)
 			} else {
-				lacking = append(lacking, v.Name)
+				lacking = append(lacking, v)
 			}
 		}
 		if err := take(Page{Known: known}); err != nil {
 			return err
 		}
-		fetched, err := c.fetch(ctx, call, fetchRequest{Shelf: from.Shelf, Names: lacking}, take)
+		fetched, err := c.fetch(ctx, call, fetchRequest{Shelf: from.Shelf, Versions: lacking}, take)
 		if err != nil || listed.Next == nil {
 			return err
 		}
@@ -151,38 +150,46 @@ func (c Client) Read(ctx context.Context, from Copy, has func(Version) bool, tak
 func (c Client) ReadPolicy(ctx context.Context, from Copy, take func(Page) error) error {
 	c.Endpoint = successor.Endpoint(c.Endpoint, from.Index)
 	call := rpc.Call{To: from.Laptop.Key, Class: pace.Live}
-	_, err := c.fetch(ctx, call, fetchRequest{Shelf: from.Shelf, Names: []record.Name{record.PolicyName}}, take)
+	versions := []Version{{Name: record.PolicyName}}
+	if from.Past {
+		listed, err := listCall.Call(ctx, c.Endpoint, call, listRequest{Shelf: from.Shelf, From: newest(record.PolicyName)})
+		if err != nil {
+			return err
+		}
+		versions = slices.DeleteFunc(listed.Versions, func(v Version) bool { return v.Name != record.PolicyName })
+	}
+	_, err := c.fetch(ctx, call, fetchRequest{Shelf: from.Shelf, Versions: versions}, take)
 	return err
 }
 
-// follows reports whether the page's names rise, from the given one to the next page's.
-func (r listReply) follows(from record.Name) bool {
-	last := from[:]
-	for i, v := range r.Versions {
-		order := bytes.Compare(v.Name[:], last)
-		if order < 0 || order == 0 && i > 0 {
+// follows reports whether the page's versions are in order, from the given one to the next page's. The first may have been
+// replaced since the last page named it.
+func (r listReply) follows(from record.NameStamp) bool {
+	last := newest(from.Name)
+	for _, v := range r.Versions {
+		if v.place().Compare(last) < 0 {
 			return false
 		}
-		last = v.Name[:]
+		last = v.place()
 	}
-	return r.Next == nil || bytes.Compare(r.Next[:], last) > 0
+	return r.Next == nil || r.Next.Compare(last) > 0 && r.Next.Compare(from) > 0
 }
 
 // fetch returns how many records it has passed on.
 func (c Client) fetch(ctx context.Context, call rpc.Call, q fetchRequest, take func(Page) error) (n int, _ error) {
-	for len(q.Names) > 0 {
+	for len(q.Versions) > 0 {
 		bodies, err := fetchCall.Call(ctx, c.Endpoint, call, q)
 		if err != nil {
 			return n, err
 		}
-		if len(bodies) == 0 || len(bodies) > len(q.Names) {
+		if len(bodies) == 0 || len(bodies) > len(q.Versions) {
 			return n, errMalformed
 		}
 		items, forged := verified(q, bodies)
 		if err := errors.Join(take(Page{Items: items}), forged); err != nil {
 			return n, err
 		}
-		n, q.Names = n+len(items), q.Names[len(bodies):]
+		n, q.Versions = n+len(items), q.Versions[len(bodies):]
 	}
 	return n, nil
 }
@@ -196,7 +203,7 @@ func verified(q fetchRequest, bodies [][]byte) (items []record.Item, forged erro
 			continue
 		}
 		signed, _ := record.Decode(body) // Verify says what is wrong with it
-		key := record.Key{Bucket: id, Name: q.Names[i]}
+		key := record.Key{Bucket: id, Name: q.Versions[i].Name}
 		item := record.Item{Key: key, Stamp: signed.Record.Entry.Stamp, Body: body}
 		if _, err := record.Verify(item); err != nil {
 			forged = fmt.Errorf("the laptop has sent a false record: %w", err)

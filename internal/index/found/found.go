@@ -34,15 +34,16 @@ var (
 type Shelf struct {
 	Bucket record.Bucket `cbor:"1,keyasint"`
 	Number uint16        `cbor:"2,keyasint"` // in the laptop's store
-	Sum    record.Sum    `cbor:"3,keyasint"`
+	Sum    record.Sum    `cbor:"3,keyasint"` // zero for the past
+	Past   bool          `cbor:"4,keyasint,omitzero"`
 }
 
-// Aside reports whether the shelf has records that the laptop set aside, because the seats lacked them. The other
-// kind is its copy of the partition.
-func (s Shelf) Aside() bool { return s.Number >= record.Partitions }
+// Aside reports whether the shelf is anything but the laptop's copy of the partition: records that it set aside because
+// the seats lacked them, or the past.
+func (s Shelf) Aside() bool { return s.Past || s.Number >= record.Partitions }
 
 // SetAside reports whether its records may be later than the seats'.
-func (s Shelf) SetAside() bool { return s.Number >= record.Partitions }
+func (s Shelf) SetAside() bool { return !s.Past && s.Number >= record.Partitions }
 
 // Version tells one signed record from every other.
 type Version struct {
@@ -61,6 +62,7 @@ func VersionOf(item record.Item) Version {
 type place struct {
 	Number uint16          `cbor:"1,keyasint,omitzero"`
 	Bucket record.BucketID `cbor:"2,keyasint,omitzero"`
+	Past   bool            `cbor:"3,keyasint,omitzero"` // which follows the number's other shelves
 }
 
 type shelvesReply struct {
@@ -69,17 +71,18 @@ type shelvesReply struct {
 }
 
 type listRequest struct {
-	Shelf Shelf       `cbor:"1,keyasint"`
-	From  record.Name `cbor:"2,keyasint,omitzero"`
+	Shelf Shelf            `cbor:"1,keyasint"`
+	From  record.NameStamp `cbor:"2,keyasint"`
 }
 
 type listReply struct {
-	Versions []Version    `cbor:"1,keyasint,omitempty"`
-	Next     *record.Name `cbor:"2,keyasint,omitempty"`
+	Versions []Version         `cbor:"1,keyasint,omitempty"`
+	Next     *record.NameStamp `cbor:"2,keyasint,omitempty"`
 }
 
-// fetchRequest is answered with the bodies under the first of its names. One that has gone meanwhile is empty.
+// fetchRequest is answered with the bodies of the first of its versions. One that has gone meanwhile is empty.
+// Except in the past only their names count, and the body may be a later one.
 type fetchRequest struct {
-	Shelf Shelf         `cbor:"1,keyasint"`
-	Names []record.Name `cbor:"2,keyasint"`
+	Shelf    Shelf     `cbor:"1,keyasint"`
+	Versions []Version `cbor:"2,keyasint"`
 }

@@ -105,7 +105,7 @@ func TestEveryShelfIsFoundByItsOwnerAlone(t *testing.T) {
 		}
 		for _, other := range []Client{l.stranger, l.donated} {
 			_, listing := l.read(other, copies[0])
-			request := fetchRequest{Shelf: copies[0].Shelf, Names: []record.Name{{1}}}
+			request := fetchRequest{Shelf: copies[0].Shelf, Versions: []Version{{Name: record.Name{1}}}}
 			_, fetching := fetchCall.Call(l.t.Context(), other.Endpoint, rpc.Call{To: l.endpoint.Self()}, request)
 			if len(l.copies(other)) > 0 || !errors.Is(listing, rpc.ErrDenied) || !errors.Is(fetching, rpc.ErrDenied) {
 				l.t.Fatalf("another device finds %v, and gets %v and %v", l.copies(other), listing, fetching)
@@ -131,7 +131,7 @@ func TestAListingOfMadeUpNamesEnds(t *testing.T) {
 		from.Laptop.Key = l.donated.Endpoint.Self()
 		listCall.Handle(l.donated.Endpoint, func(_ context.Context, _ identity.Key, q listRequest) (listReply, error) {
 			next := q.From
-			next[15]++
+			next.Name[15]++
 			return listReply{Next: &next}, nil
 		})
 		calls := 0

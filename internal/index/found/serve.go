@@ -3,6 +3,7 @@ package found
 import (
 	"bytes"
 	"context"
+	"iter"
 
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
@@ -46,7 +47,13 @@ func (s *server) shelves(_ context.Context, from identity.Key, start place) (rep
 			start = place{Number: number}
 		}
 		err := s.store.View(number, func(tx *store.Tx) error {
-			reply.add(tx, start, member)
+			if !start.Past {
+				reply.add(tx, start, member)
+				start.Bucket = record.BucketID{}
+			}
+			if reply.Next == nil {
+				reply.addPast(tx, start, member)
+			}
 			return nil
 		})
 		if err != nil || reply.Next != nil {
@@ -63,7 +70,7 @@ func (r *shelvesReply) add(tx *store.Tx, start place, member identity.Key) {
 			r.Next = &place{Number: start.Number, Bucket: held.Range.Bucket}
 			return
 		}
-		bucket := bucketOf(tx, held.Range)
+		bucket := bucketOf(tx.Items(held.Range))
 		if bucket.Owner == member && bucket.ID() == held.Range.Bucket {
 			r.Shelves = append(r.Shelves, Shelf{Bucket: bucket, Number: start.Number, Sum: held.Sum})
 		}
@@ -71,8 +78,8 @@ func (r *shelvesReply) add(tx *store.Tx, start place, member identity.Key) {
 }
 
 // bucketOf reads a bucket's owner and salt off its first record. They are zero for the seats' own notes.
-func bucketOf(tx *store.Tx, all record.Range) record.Bucket {
-	for item := range tx.Items(all) {
+func bucketOf(items iter.Seq[record.Item]) record.Bucket {
+	for item := range items {
 		signed, _ := record.Decode(item.Body) // a note has no body
 		return record.Bucket{Owner: signed.Owner(), Salt: signed.Salt}
 	}
@@ -94,12 +101,17 @@ func (s *server) view(from identity.Key, shelf Shelf, read func(*store.Tx, recor
 
 func (s *server) list(_ context.Context, from identity.Key, q listRequest) (reply listReply, err error) {
 	err = s.view(from, q.Shelf, func(tx *store.Tx, id record.BucketID) {
-		for item := range tx.Items(record.Range{Bucket: id, First: q.From}) {
-			if len(reply.Versions) == pageLength {
-				reply.Next = &item.Key.Name
+		items := tx.Items(record.Range{Bucket: id, First: q.From.Name})
+		if q.Shelf.Past {
+			items = keptVersions(tx, id, q.From)
+		}
+		for item := range items {
+			v, listed := VersionOf(item), len(reply.Versions)
+			if listed >= pageLength && v.place() != reply.Versions[listed-1].place() {
+				reply.Next = new(v.place())
 				return
 			}
-			reply.Versions = append(reply.Versions, VersionOf(item))
+			reply.Versions = append(reply.Versions, v)
 		}
 	})
 	return reply, err
@@ -108,8 +120,11 @@ func (s *server) list(_ context.Context, from identity.Key, q listRequest) (repl
 func (s *server) fetch(_ context.Context, from identity.Key, q fetchRequest) (bodies [][]byte, err error) {
 	err = s.view(from, q.Shelf, func(tx *store.Tx, id record.BucketID) {
 		size := 0
-		for _, name := range q.Names {
-			body := tx.Get(record.Key{Bucket: id, Name: name}).Body
+		for _, v := range q.Versions {
+			body := tx.Get(record.Key{Bucket: id, Name: v.Name}).Body
+			if q.Shelf.Past {
+				body = keptBody(tx, id, v)
+			}
 			bodies = append(bodies, bytes.Clone(body))
 			size += len(body)
 			if size >= fetchBudget {
