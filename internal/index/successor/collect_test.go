@@ -110,13 +110,13 @@ func TestAGuestWhoLetsGoFreesNothingOfAnAbsentOwners(t *testing.T) {
 	long(t)
 	play(t, collecting(7), func(s scene) {
 		guest := s.Gateway("guest")
-		written := s.in(original).upload("a")
+		written, owners := s.in(original).upload("a"), orphan(s.in(original).upload("b"))
 		written.Member = guest.Member.Key()
 		s.loseMajority(original)
 		next := s.Succeed(s.running()...)
 		s.restore(guest, next)
 		s.Roster.LetGo(guest.Member.Key(), next.ID)
-		all := []index.Upload{written, orphan(written)}
+		all := []index.Upload{written, orphan(written), owners}
 		s.wantGarbage("before the record is filed", all)
 		time.Sleep(outlast)
 		s.wantGarbage("long after", all, orphan(written))
