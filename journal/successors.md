@@ -59,7 +59,7 @@ The model is now `internal/index/successor/model_test.go`. Three of its rules di
   What is left is the limit `guest-lets-go`. The other choice was to free only blocks that a record of the member who lets go is known to have named. Then a partition with no copy left would keep its blocks, and its members' quotas, for ever.
 - **A successor that nobody has left for is not asked.** Otherwise *t* votes for one that never answers would stop all collection.
 
-It is right in all 1,814,134 states with two writes. Each of 14 removed rules, and both limits, gives a wrong answer or a lost block.
+It is right in all 1,814,134 states with two writes. A search with three was stopped, unfinished, at 29 GB; the design's own model had held with three. Each of 14 removed rules, and both limits, gives a wrong answer or a lost block.
 
 ## Wrong guesses
 

@@ -7,15 +7,12 @@ package successor_test
 // A fact may reach a node as late as it likes. The owner has two devices, and there is one guest. Each write has a block.
 
 import (
-	"flag"
 	"fmt"
 	"math/bits"
 	"slices"
 	"strings"
 	"testing"
 )
-
-var modelWrites = flag.Uint("writes", 2, "writes in one history of the model; 3 take minutes and several GB")
 
 // A fault removes one rule of the design, or is one of its limits.
 type fault string
@@ -47,7 +44,7 @@ var faults = []fault{
 
 func TestTheDesignHoldsInEveryState(t *testing.T) {
 	t.Parallel()
-	writes := uint8(*modelWrites)
+	writes := uint8(2)
 	if testing.Short() {
 		writes = 1
 	}
