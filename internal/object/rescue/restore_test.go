@@ -331,7 +331,7 @@ func TestWhatLostLaptopsBringBackChangesNothingUntilTheOwnerSaysSo(t *testing.T)
 		if label := other.stat("photos", "relabelled").Attributes["x-amz-meta-label"]; label != "later" {
 			w.t.Fatalf("the label is %q", label)
 		}
-		other.lacks("photos", rescue.Ignore, "added", "replaced")
+		other.lacks("photos", rescue.Ignore, "added", "relabelled", "replaced") // by the filed version that was restored
 		other.holds("photos", stored)
 		w.owner.lacks("photos", rescue.CopyBack, "added", "relabelled", "replaced")
 		stored["added"], stored["replaced"], stored["relabelled"] = "new", "new", "new"
