@@ -4,6 +4,7 @@ package index_test
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -90,9 +91,17 @@ func TestThreeSeatsGoOnByAWordAfterAPowerCutThoughOneDiskIsFull(t *testing.T) {
 // Sixteen homes never sleep, which is enough. All other lids close within a minute, and presence is as late as on a busy mesh.
 func TestANightIsServedThoughBedtimeTakesAMinute(t *testing.T) {
 	knownbug.Slow(t)
-	if knownbug.Sometimes(t, "sparse-night", "seats are asleep") {
+	if knownbug.Open(t, "sparse-night", "seats are asleep") {
 		return
 	}
+	// The order of the lids decides, and about every second order stops a bucket.
+	for evening := 0; evening < 20 && !t.Failed(); evening++ {
+		// The outer test waits for the inner one, which is parallel.
+		t.Run(fmt.Sprint(evening), func(t *testing.T) { t.Run("bedtime", closeLidsWithinAMinute) })
+	}
+}
+
+func closeLidsWithinAMinute(t *testing.T) {
 	options := large
 	options.Buckets, options.HintDelay = 24, 4*time.Second
 	play(t, options, func(s scene) {
