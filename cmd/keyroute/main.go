@@ -16,7 +16,7 @@ import (
 // menu is the order in which the help lists the commands.
 var menu = []struct{ title, names string }{
 	{"Set up", "join recover donate found invite ticket connect run service"},
-	{"Store", "settings key bucket device"},
+	{"Store", "settings key bucket device history undo"},
 	{"Decide", "members vouch home expel withdraw object settle leave"},
 	{"On a donated laptop", "host retire"},
 	{"Diagnose", "status doctor peers ping trace rescue version"},

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/quorum"
-	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/wake"
 )
@@ -84,10 +83,10 @@ func (c *Client) checkNotice(ctx context.Context, bucket Bucket, name Name, rese
 
 // checkAmendment fails one that must not be stored under the ticket, as a seat has since got a write that it would be
 // lifted above. The seats that gave the ticket take no such write from now on.
-func (c *Client) checkAmendment(item record.Item, reserved Stamp, ticket promised) error {
+func (c *Client) checkAmendment(stamp, reserved Stamp, ticket promised) error {
 	source, amends := c.amended.Peek(reserved)
 	switch returned := slices.ContainsFunc(ticket.Answers, func(a quorum.Answer[wire.ReserveReply]) bool {
-		return a.Body.Entry.Stamp.Compare(source) > 0 && item.Stamp.Passes(a.Body.Entry.Stamp)
+		return a.Body.Entry.Stamp.Compare(source) > 0 && stamp.Passes(a.Body.Entry.Stamp)
 	}); {
 	case !amends || !returned:
 		return nil

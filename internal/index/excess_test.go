@@ -142,10 +142,7 @@ func TestWritingToTheEmptiestSeatGainsLittle(t *testing.T) {
 		}
 		for n := range 15 {
 			r := index.Record{Entry: index.Entry{Name: name(fmt.Sprint(n)), Stamp: index.Stamp{Counter: 1}}, Detail: make([]byte, 1<<20)}
-			item, _ := record.Sign(s.gw.Member, bucket, r, 1, nil)
-			reply, _ := wire.Put.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: empty.Key},
-				wire.Request[wire.PutRequest]{Partition: p, Body: wire.PutRequest{Bucket: bucket, Body: item.Body, Ticket: s.ticket(s.gw, bucket, r.Entry)}})
-			if reply.Head.Status == wire.OK {
+			if s.putEdited(empty, bucket, r, func(*index.Record) {}) == wire.OK {
 				taken++
 			}
 		}

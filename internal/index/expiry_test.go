@@ -14,6 +14,7 @@ import (
 func TestTombstonesExpireAndWhatTheyDeletedStaysDeleted(t *testing.T) {
 	long(t)
 	play(t, indextest.Options{Homes: 7, Hints: true, Generation: generation}, func(s scene) {
+		s.fleeting = true
 		s.put("kept", "1")
 		s.put("deleted", "1")
 		var l listing

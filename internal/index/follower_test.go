@@ -15,6 +15,7 @@ import (
 // majority that answers has no record.
 func TestAFollowerDropsANameThatAReadFindsAbsent(t *testing.T) {
 	play(t, indextest.Options{Homes: 3, Generation: generation}, func(s scene) {
+		s.fleeting = true
 		s.put("k", "1")
 		seats := s.Seats()
 		follower, l := s.Gateway("owner"), &listing{}

@@ -67,6 +67,7 @@ func TestLongUploadSurvivesSeatMoves(t *testing.T) {
 // The same note keeps the blocks of a slow read that outlives an overwrite.
 func TestCopyOfASourceThatIsThenDeleted(t *testing.T) {
 	play(t, indextest.Options{Homes: 10, Hints: true, Generation: generation}, func(s scene) {
+		s.fleeting = true
 		s.put("source", "1", upload.ID)
 		s.age(3)
 		r, read := s.next(s.gw, "copy", "1", upload.ID)
@@ -124,6 +125,7 @@ func TestForgottenWriteDoesNotReturnWithItsSeat(t *testing.T) {
 
 func TestAHostThatCannotWriteHoldsNoCollectionUp(t *testing.T) {
 	play(t, indextest.Options{Homes: 6, Hints: true, Generation: generation}, func(s scene) {
+		s.fleeting = true
 		s.put("a", "1", upload.ID)
 		time.Sleep(time.Minute)
 		full := s.Seats()[4]
@@ -142,6 +144,7 @@ func TestAHostThatOutsleptATombstoneHoldsCollectionUpOnlyForAWhile(t *testing.T)
 		t.Run(role, func(t *testing.T) {
 			const generation = 2 * time.Minute
 			play(t, indextest.Options{Homes: 6, Hints: true, Generation: generation}, func(s scene) {
+				s.fleeting = true
 				s.put("a", "1", upload.ID)
 				s.put("b", "1")
 				time.Sleep(time.Minute)

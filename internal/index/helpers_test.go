@@ -33,6 +33,8 @@ type scene struct {
 	t    *testing.T
 	gw   *indextest.Gateway
 	lost *atomic.Pointer[func(from identity.Key, call rpc.Call) bool]
+	// fleeting has next make records that are not kept, like parts. What ends with those is then tested apart from the past.
+	fleeting bool
 }
 
 // lossy is an endpoint whose calls a scene can drop.
@@ -127,7 +129,7 @@ func (s scene) next(gw *indextest.Gateway, key, value string, uploads ...[16]byt
 		s.t.Fatalf("reserve %s: %v", key, err)
 	}
 	entry := index.Entry{Name: name(key), Stamp: lookup.Stamp, Deleted: value == "", Summary: []byte(value)}
-	return index.Record{Entry: entry, Uploads: uploads}, lookup.Generation
+	return index.Record{Entry: entry, Uploads: uploads, Provenance: record.Provenance{Fleeting: s.fleeting}}, lookup.Generation
 }
 
 // put writes the value, or deletes the key if it is empty.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"time"
 
 	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/index/quorum"
@@ -25,6 +26,7 @@ var (
 	ErrDenied   = quorum.ErrDenied
 	ErrExpired  = quorum.ErrExpired
 	ErrQuota    = quorum.ErrQuota
+	ErrPastFull = quorum.ErrPastFull
 )
 
 // Ungranted is an ErrDenied that only a new policy can end.
@@ -66,11 +68,12 @@ var NextFloor = record.NextFloor
 // Reservation is a stamp that outranks every write of its name that had ended, well or not, before it was asked for.
 type Reservation struct {
 	Stamp      Stamp
-	Policy     Stamp   // as in a Lookup
-	Generation uint64  // likewise
-	Replaces   Record  // for a guarded name: the current record, as Get would return it
-	Held       []Entry // for any other: what each seat holds, on its word alone
-	Prior      Stamp   // the highest that the seats had stored, or promised for a record, likewise
+	Policy     Stamp     // as in a Lookup
+	Generation uint64    // likewise
+	Promised   time.Time // by the seats' clocks; a record that has the stamp is taken no earlier
+	Replaces   Record    // for a guarded name: the current record, as Get would return it
+	Held       []Entry   // for any other: what each seat holds, on its word alone
+	Prior      Stamp     // the highest that the seats had stored, or promised for a record, likewise
 }
 
 // Lookup is the result of a quorum read.
@@ -96,6 +99,7 @@ type Cursor struct{ seen *mirror }
 // themselves, and give ErrNoQuorum after about ten seconds without a quorum.
 type Index interface {
 	Listings
+	Past
 	// Get is a linearizable read. The writer's signature has been checked. A policy that is closing is returned
 	// once it has a verdict, and then as deleted and with its new floor if that is the verdict.
 	Get(ctx context.Context, bucket Bucket, name Name) (Lookup, error)

@@ -292,6 +292,7 @@ func TestStalledCopyIsTriedAgain(t *testing.T) {
 
 func TestSeatsStillChangeWhenNoHostHasRoom(t *testing.T) {
 	play(t, indextest.Options{Homes: 6, Generation: generation}, func(s scene) {
+		s.fleeting = true
 		s.put("a", "1", upload.ID)
 		s.put("b", "1")
 		for _, h := range s.Hosts {

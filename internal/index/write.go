@@ -31,6 +31,8 @@ func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest, ignored ...
 		return Reservation{}, err
 	}
 	reservation := Reservation{Stamp: stamp, Policy: result.Policy, Generation: result.Config.Generation, Prior: prior}
+	ticket := ticketOf(result, stamp)
+	reservation.Promised = ticket.Earliest()
 	for _, a := range result.Answers {
 		if a.Body.Entry.Name == q.Name && !a.Body.Entry.Stamp.IsZero() {
 			reservation.Held = append(reservation.Held, a.Body.Entry)
@@ -50,7 +52,7 @@ func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest, ignored ...
 		}
 	}
 	if !q.Below {
-		c.tickets.Add(stamp, ticketOf(result, stamp))
+		c.tickets.Add(stamp, ticket)
 	} else if len(reservation.Held) > 0 {
 		c.amended.Add(stamp, slices.MaxFunc(reservation.Held, func(a, b Entry) int { return a.Stamp.Compare(b.Stamp) }).Stamp)
 	}
@@ -70,7 +72,7 @@ func (c *Client) agree(ctx context.Context, q wire.ReserveRequest, ignored ...id
 				prior = a.Body.Prior
 			}
 		}
-		if len(ticketOf(result, stamp).Signatures) >= result.Config.Majority() {
+		if len(ticketOf(result, stamp).Pledges) >= result.Config.Majority() {
 			return stamp, prior, result, nil
 		}
 		first := result
@@ -101,6 +103,7 @@ func (c *Client) promise(ctx context.Context, q wire.ReserveRequest, stamp Stamp
 			}
 			promise := wire.Promise{Epoch: epoch, Device: c.device, Key: key, Stamp: Stamp{Counter: reply.Counter, Tie: stamp.Tie}, Deletes: q.Deletes}
 			promise.Successor = successor.Of(c.roster.Current()).ID
+			promise.Seen = reply.Seen
 			return !slices.Contains(ignored, seat) && (&reading{key: key}).shows(reply.Held) &&
 				(stamp.Counter == 0 || reply.Counter == stamp.Counter) && promise.SignedBy(seat, reply.Signature)
 		},
@@ -130,11 +133,13 @@ func (c *Client) isBehind(eras map[identity.Key]int) bool {
 	return false
 }
 
+// ticketOf takes no more pledges than a majority, which is as many as a seat looks at.
 func ticketOf(result promised, stamp Stamp) wire.Ticket {
-	t := wire.Ticket{Epoch: result.Config.Epoch, Signatures: map[uint8]identity.Signature{}}
+	t := wire.Ticket{Epoch: result.Config.Epoch, Pledges: map[uint8]wire.Pledge{}}
 	for _, a := range result.Answers {
-		if a.Body.Counter == stamp.Counter {
-			t.Signatures[uint8(slices.Index(result.Config.Keys(), a.Seat))] = a.Body.Signature //nolint:gosec // seat.Wardens at most
+		if a.Body.Counter == stamp.Counter && len(t.Pledges) < result.Config.Majority() {
+			place := uint8(slices.Index(result.Config.Keys(), a.Seat)) //nolint:gosec // seat.Wardens at most
+			t.Pledges[place] = wire.Pledge{Seen: a.Body.Seen, Signature: a.Body.Signature}
 		}
 	}
 	return t
@@ -188,13 +193,9 @@ func (c *Client) PutBelow(ctx context.Context, bucket Bucket, r Record, generati
 	if err != nil {
 		return Stamp{}, err
 	}
-	item, err := record.SignOn(c.countersigner(), *c.member, bucket, r, generation, permit)
-	if err != nil {
-		return Stamp{}, err
-	}
-	c.remember(item)
 	guarded := r.Entry.Name.Guarded() && !(r.Entry.Name == PolicyName && r.Entry.Deleted)
-	result, err := c.send(ctx, bucket, item, reserved, guarded, clients)
+	unsigned := &draft{Record: r, bucket: bucket, generation: generation, permit: permit}
+	result, err := c.send(ctx, unsigned, reserved, guarded, clients)
 	if err == nil { // the seats may have got the record from each other, and so not have looked at its ticket
 		err = c.checkNotice(ctx, bucket, r.Entry.Name, reserved, result.Config.Epoch)
 	}
@@ -214,18 +215,47 @@ func (c *Client) PutBelow(ctx context.Context, bucket Bucket, r Record, generati
 	return result.Policy, nil
 }
 
+// draft is a record on its way to the seats. It is signed once there is a ticket, from which it takes its provenance.
+type draft struct {
+	Record
+	bucket     Bucket
+	generation uint64
+	permit     *record.Permit
+	body       []byte // nil until it is signed
+}
+
+// sign makes the draft's body fit a ticket. If it can, it leaves one that may have been sent as it is. Otherwise seats
+// may come to hold two bodies under the stamp. Those differ only in their provenance, and a reader can take either.
+func (c *Client) sign(d *draft, ticket wire.Ticket) error {
+	guarded := d.Entry.Name.Guarded()
+	if d.body != nil && (guarded || ticket.Attests(d.Record, wire.Leeway/2)) {
+		return nil
+	}
+	if !guarded {
+		d.Record = ticket.Attest(d.Record, time.Now())
+		d.By = record.TagOf(c.device)
+	}
+	item, err := record.SignOn(c.countersigner(), *c.member, d.bucket, d.Record, d.generation, d.permit)
+	if err != nil {
+		return err
+	}
+	c.remember(item)
+	d.body = item.Body
+	return nil
+}
+
 // send stores a record on a majority. To pass a fence it makes a new reservation, which shows that its client has waited
 // until after the request that set the fence began. The record keeps its stamp.
-func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item, reserved Stamp, guarded bool,
+func (c *Client) send(ctx context.Context, d *draft, reserved Stamp, guarded bool,
 	clients []*admit.Client) (quorum.Result[wire.PutReply], error) {
-	request := wire.PutRequest{Bucket: bucket, Body: item.Body}
-	request.Ticket, _ = c.tickets.Peek(item.Stamp)
-	c.tickets.Remove(item.Stamp)
-	if reserved != item.Stamp {
+	request := wire.PutRequest{Bucket: d.bucket}
+	request.Ticket, _ = c.tickets.Peek(d.Entry.Stamp)
+	c.tickets.Remove(d.Entry.Stamp)
+	if reserved != d.Entry.Stamp {
 		request.Reserved = reserved
 	}
 	for began := time.Now(); ; {
-		result, err := c.follow(ctx, &request, item, reserved, guarded)
+		result, err := c.follow(ctx, &request, d, reserved, guarded)
 		switch {
 		case err != nil || accepted(result.Answers) >= result.Config.Majority():
 			return result, err
@@ -234,7 +264,7 @@ func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item, rese
 		case time.Since(began) >= quorum.Patience:
 			return result, fmt.Errorf("%w: changes of the object's metadata keep overtaking the write", ErrNoQuorum)
 		}
-		again := wire.ReserveRequest{Bucket: bucket, Name: item.Key.Name, Below: reserved != item.Stamp}
+		again := wire.ReserveRequest{Bucket: d.bucket, Name: d.Entry.Name, Below: reserved != d.Entry.Stamp}
 		if request.Reserved, _, _, err = c.agree(ctx, again); err != nil {
 			return result, err
 		}
@@ -251,24 +281,28 @@ func (c *Client) send(ctx context.Context, bucket Bucket, item record.Item, rese
 
 // follow sends a record under its ticket. When the seats have moved, it gets a new ticket for the same stamp:
 // some seat may have the record already, and under a second stamp the write could take effect twice.
-func (c *Client) follow(ctx context.Context, request *wire.PutRequest, item record.Item, reserved Stamp, guarded bool) (result quorum.Result[wire.PutReply], err error) {
+func (c *Client) follow(ctx context.Context, request *wire.PutRequest, d *draft, reserved Stamp, guarded bool) (result quorum.Result[wire.PutReply], err error) {
 	for range ticketAttempts {
-		if request.Ticket.Signatures == nil {
+		if request.Ticket.Pledges == nil {
 			if guarded {
 				return result, ErrOutranked // the new epoch may have another record than the one that was read
 			}
-			again, err := c.promise(ctx, wire.ReserveRequest{Bucket: request.Bucket, Name: item.Key.Name}, item.Stamp)
+			again, err := c.promise(ctx, wire.ReserveRequest{Bucket: request.Bucket, Name: d.Entry.Name}, d.Entry.Stamp)
 			if err != nil {
 				return result, err
 			}
-			if err := c.checkAmendment(item, reserved, again); err != nil {
+			if err := c.checkAmendment(d.Entry.Stamp, reserved, again); err != nil {
 				return result, err
 			}
-			request.Ticket = ticketOf(again, item.Stamp)
+			request.Ticket = ticketOf(again, d.Entry.Stamp)
 		}
-		if err := c.checkNotice(ctx, request.Bucket, item.Key.Name, reserved, request.Ticket.Epoch); err != nil {
+		if err := c.checkNotice(ctx, request.Bucket, d.Entry.Name, reserved, request.Ticket.Epoch); err != nil {
 			return result, err
 		}
+		if err := c.sign(d, request.Ticket); err != nil {
+			return result, err
+		}
+		request.Body = d.body
 		if result, err = c.store(ctx, *request); !errors.Is(err, quorum.ErrStale) {
 			return result, err
 		}

@@ -18,7 +18,7 @@ import (
 
 // ticket collects the promises of whichever hosts give one.
 func (s scene) ticket(gw *indextest.Gateway, bucket index.Bucket, entry index.Entry) wire.Ticket {
-	t := wire.Ticket{Signatures: map[uint8]identity.Signature{}}
+	t := wire.Ticket{Pledges: map[uint8]wire.Pledge{}}
 	for _, h := range s.Hosts {
 		for _, st := range h.Server.Seats() {
 			if st.Partition != bucket.Partition() {
@@ -27,7 +27,8 @@ func (s scene) ticket(gw *indextest.Gateway, bucket index.Bucket, entry index.En
 			request := wire.ReserveRequest{Bucket: bucket, Name: entry.Name, Stamp: entry.Stamp}
 			reply, err := wire.Reserve.Call(s.t.Context(), gw.Endpoint, rpc.Call{To: h.Key}, wire.Request[wire.ReserveRequest]{Partition: st.Partition, Body: request})
 			if err == nil && reply.Head.Status == wire.OK {
-				t.Epoch, t.Signatures[uint8(slices.Index(st.Seats, h.Key))] = reply.Head.Epoch, reply.Body.Signature
+				t.Epoch = reply.Head.Epoch
+				t.Pledges[uint8(slices.Index(st.Seats, h.Key))] = wire.Pledge{Seen: reply.Body.Seen, Signature: reply.Body.Signature}
 			}
 		}
 	}
@@ -127,11 +128,11 @@ func TestOneSeatsPromiseIsNoTicket(t *testing.T) {
 		promise, err := wire.Reserve.Call(ctx, thief.Endpoint, rpc.Call{To: stale.Key}, wire.Request[wire.ReserveRequest]{
 			Partition: s.Bucket.Partition(), Body: wire.ReserveRequest{Bucket: s.Bucket, Name: r.Entry.Name, Stamp: r.Entry.Stamp},
 		})
-		own := promise.Body.Signature
+		own := wire.Pledge{Seen: promise.Body.Seen, Signature: promise.Body.Signature}
 		reply, _ := wire.Put.Call(ctx, thief.Endpoint, rpc.Call{To: stale.Key}, wire.Request[wire.PutRequest]{
 			Partition: s.Bucket.Partition(),
 			Body: wire.PutRequest{Bucket: s.Bucket, Body: item.Body, Ticket: wire.Ticket{
-				Epoch: promise.Head.Epoch, Signatures: map[uint8]identity.Signature{0: own, 1: own, 2: own},
+				Epoch: promise.Head.Epoch, Pledges: map[uint8]wire.Pledge{0: own, 1: own, 2: own},
 			}},
 		})
 		if err != nil || promise.Head.Status != wire.OK || reply.Head.Status != wire.Denied {

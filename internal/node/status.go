@@ -1,9 +1,13 @@
 package node
 
 import (
+	"context"
+
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/host"
+	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/status"
 )
 
@@ -20,11 +24,24 @@ func (n *Node) openStatus() error {
 	if n.Gateway != nil {
 		cfg.Objects, cfg.S3Endpoint, cfg.Unconfirmed = n.Gateway.Objects, n.Gateway.URL, n.Gateway.Objects.Unconfirmed
 		cfg.SharedWithAll = n.Gateway.Objects.SharedWithAll
+		cfg.MassChanges = func(ctx context.Context) ([]undo.MassChange, error) { return undo.Watch(ctx, n.Gateway.Objects) }
+		cfg.KeyName = n.s3KeyName
 		cfg.Lacks = n.Index.Lacks
 	}
 	n.Status = status.New(cfg)
 	n.Presence.Watch(n.Status.NoteSleep)
 	return nil
+}
+
+// s3KeyName is empty if the device has no key with that ID.
+func (n *Node) s3KeyName(id string) string {
+	keys, _ := config.S3Keys(n.Dir) // the ID will do
+	for _, key := range keys {
+		if key.ID == id {
+			return key.Label
+		}
+	}
+	return ""
 }
 
 type hostStatus struct{ *host.Host }

@@ -17,6 +17,8 @@ type Caller struct {
 	// ClockLag is how far the client's clock is behind the gateway's, and is never negative. An object is dated by the
 	// client's, as a sync would skip a file that seems older than its backup.
 	ClockLag time.Duration
+	// AccessKey is the ID of the S3 key that signed the request. Its writes name that in their history.
+	AccessKey string
 }
 
 // Stores gives each request its own view of one Store.

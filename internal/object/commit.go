@@ -17,6 +17,7 @@ type slot struct {
 	bucket *bucket
 	name   string
 	policy *policy
+	undoes bool // see index.Record
 	// When it was asked for, by the clock that stops while a lid is closed and by the one that can be set.
 	asked clock.Instant
 }
@@ -100,10 +101,12 @@ func (s *slot) dated(c format.Content) format.Content {
 func (s *slot) put(ctx context.Context, stamp index.Stamp, c format.Content, generation uint64) error {
 	b := s.bucket
 	s.noteEarlier(&c)
+	c.Detail.AccessKey = b.g.caller.AccessKey
 	record, err := format.Seal(s.policy.keys, s.policy.keyID(), stamp, c)
 	if err != nil {
 		return explain(err)
 	}
+	record.Undoes = s.undoes
 	if stamp == s.Stamp {
 		_, err = b.index().Put(ctx, b.id, record, generation, b.g.caller.Client)
 	} else {

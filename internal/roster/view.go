@@ -63,6 +63,8 @@ type View interface {
 	Exposed(member identity.Key) bool
 	// Era is the member's present key era and its public key. Era 0 has the member's own key.
 	Era(member identity.Key) (number int, key identity.Key)
+	// Recovery is the key that a member's recovery phrase signs with, or zero for a stranger.
+	Recovery(member identity.Key) identity.Key
 	// Hosts lists the admitted hosts in key order.
 	Hosts() []Device
 	// Removed lists, in key order, the laptops that were revoked, expelled or abandoned and may still hold

@@ -201,7 +201,7 @@ func (h *handler) try(ctx context.Context, r *request, op *operation) (again boo
 }
 
 func (h *handler) storeFor(r *request, retry bool) object.Store {
-	c := object.Caller{Place: r.x.Place, Client: r.x.Client, Retry: retry}
+	c := object.Caller{Place: r.x.Place, Client: r.x.Client, Retry: retry, AccessKey: r.signer.Key.ID}
 	if auth.IsLocal(r.RemoteAddr) { // its files are dated by the clock that Now corrects
 		c.ClockLag = max(time.Until(h.auth.Now()), 0)
 	}

@@ -34,16 +34,17 @@ type Answer struct {
 
 // Report is what `keyroute status --json` prints and the page shows.
 type Report struct {
-	Format int       `json:"format"`
-	Time   time.Time `json:"time"`
-	Self   Self      `json:"self"`
-	Data   *Data     `json:"data,omitempty"` // nil on a device without the member's keys
-	S3     *Answer   `json:"s3,omitempty"`   // whether the member's buckets can be listed; only with NoData
-	Awake  Awake     `json:"awake"`
-	Night  *Night    `json:"night,omitempty"`
-	Space  *Answer   `json:"space,omitempty"` // nil while the disks need no attention
-	Repair Repair    `json:"repair"`
-	Homes  []Home    `json:"homes"`
+	Format  int       `json:"format"`
+	Time    time.Time `json:"time"`
+	Self    Self      `json:"self"`
+	Data    *Data     `json:"data,omitempty"`    // nil on a device without the member's keys
+	Changes *Changes  `json:"changes,omitempty"` // nil unless many objects were deleted or overwritten lately
+	S3      *Answer   `json:"s3,omitempty"`      // whether the member's buckets can be listed; only with NoData
+	Awake   Awake     `json:"awake"`
+	Night   *Night    `json:"night,omitempty"`
+	Space   *Answer   `json:"space,omitempty"` // nil while the disks need no attention
+	Repair  Repair    `json:"repair"`
+	Homes   []Home    `json:"homes"`
 	// Level is the cooperative's, which every laptop must support.
 	Level level.Level `json:"level"`
 	// RemovedOnOtherProtocols names the first few removed laptops that run another version.

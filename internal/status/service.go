@@ -9,6 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/rpc"
@@ -123,6 +124,9 @@ type Config struct {
 	Now        func() time.Time
 	// SharedWithAll lists the buckets that are shared with everyone. It may be nil.
 	SharedWithAll func(context.Context) []object.Bucket
+	// MassChanges is undo.Watch for Objects, and KeyName gives the name of one of the device's S3 keys. Both may be nil.
+	MassChanges func(context.Context) ([]undo.MassChange, error)
+	KeyName     func(id string) string
 	// Unconfirmed lists the member's shared buckets that wait for `keyroute device rekey`. It may be nil.
 	Unconfirmed func(context.Context) ([]object.Sharing, error)
 	// Lacks reports whether the index lacks a version that this device has written or read. It may be nil.
@@ -221,7 +225,11 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 			r.S3 = s.tryS3(ctx)
 		} else {
 			s.noteCodes(ctx, &r.Self)
+			changes := make(chan *Changes, 1)
+			go func() { changes <- s.checkChanges(ctx) }()
 			r.Data = s.checkData(ctx, state, r, removed, depth)
+			r.Changes = <-changes
+			r.Data.noteChanges(r.Changes)
 			r.Repair.noteData(r.Data)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -86,6 +87,9 @@ func (r Report) sleepers() string {
 // topics are what both the terminal and the page show after the member's data.
 func (r Report) topics() []Topic {
 	topics := []Topic{{"awake", "Who is awake?", r.Awake.Answer}, {"repair", "Repair", r.Repair.Answer}}
+	if r.Changes != nil {
+		topics = slices.Insert(topics, 0, Topic{"changes", "Large changes", r.Changes.Answer})
+	}
 	if r.Data != nil && r.Data.counted {
 		topics = append(topics, Topic{"room", "Quota", r.Data.room()})
 	}

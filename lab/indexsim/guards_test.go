@@ -347,9 +347,34 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestSeatThatMissedAGrant",
 	},
 	{
-		"a write needs the promises of a majority", "host/put.go",
-		"if signers < config.Majority() {", "if signers < 1 {",
+		"a write needs the promises of a majority", "host/ticket.go",
+		"if len(ticket.Pledges) < config.Majority() {", "if len(ticket.Pledges) < 1 {",
 		"TestOneSeatsPromiseIsNoTicket",
+	},
+	{
+		"a record says of its making what the seats saw", "host/ticket.go",
+		"if !ticket.Attests(", "if false && !ticket.Attests(",
+		"TestSeatsRefuseARecordThatLiesAboutItsMaking",
+	},
+	{
+		"a record that loses is kept", "store/write.go",
+		"t.Keep(held)", "",
+		"TestHistoryIsPagedWithinAName",
+	},
+	{
+		"a raised floor drops no live record", "copies/expiry.go",
+		"tx.Keep(item)", "",
+		"TestRaisingTheFloorDestroysNothing",
+	},
+	{
+		"only the phrase shortens the past", "record/forget.go",
+		"|| !f.SignedBy(recovery, bucket)", "",
+		"TestOnlyThePhraseShortensThePast",
+	},
+	{
+		"only a seat says since when a record is kept", "copies/pull.go",
+		"pl.mode == Gather || pl.keepsLosers(tx.State())", "true",
+		"TestAStandbyThatWasAwayComesToTheSeatsDigest",
 	},
 	{
 		"a reservation is remembered", "host/reserve.go",

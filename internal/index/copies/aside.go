@@ -61,7 +61,7 @@ func (s *Copier) Absorb(ctx context.Context, from identity.Key, epoch seat.Confi
 	pl.kept, pl.remote = true, wire.Source{Partition: p}
 	pl.take = func(_ *store.Tx, item record.Item) bool {
 		signed, _ := record.Decode(item.Body) // it has been verified
-		return item.Stamp.Epoch() >= epoch.Epoch || !epoch.Expired(signed.Generation)
+		return item.Key.IsKept() || item.Stamp.Epoch() >= epoch.Epoch || !epoch.Expired(signed.Generation)
 	}
 	return pl.run(ctx)
 }
@@ -70,8 +70,13 @@ func (s *Copier) Absorb(ctx context.Context, from identity.Key, epoch seat.Confi
 func (s *Copier) setAside(p uint16, items []record.Item) error {
 	var undone batch
 	err := s.Store.View(p, func(tx *store.Tx) error {
+		expiry := &judge{tx: tx, view: s.Roster.Current()}
 		for _, item := range items {
-			if held := tx.Get(item.Key); item.Key.Bucket != record.Releases && item.Stamp.Compare(held.Stamp) < 0 {
+			held := tx.Get(item.Key)
+			if item.Key.IsKept() && (!item.Stamp.IsZero() || expiry.spent(held)) { // it only gets another stamp, or is due to go
+				continue
+			}
+			if item.Key.Bucket != record.Releases && item.Stamp.Compare(held.Stamp) < 0 {
 				undone.add(held)
 			}
 		}
@@ -82,7 +87,7 @@ func (s *Copier) setAside(p uint16, items []record.Item) error {
 	}
 	return s.Store.Update(s.filling(p).of(p), func(tx *store.Tx) error {
 		for _, item := range undone.items {
-			tx.Merge(item)
+			tx.Follow(item)
 		}
 		return nil
 	})
@@ -168,7 +173,7 @@ func (s *Copier) named(p uint16, uploads [][16]byte) (named [][16]byte, err erro
 	for _, on := range shelves {
 		err = errors.Join(err, s.Store.View(on.of(p), func(tx *store.Tx) error {
 			for _, upload := range uploads {
-				if tx.Names(upload) {
+				if tx.Names(upload) || tx.Kept(upload) {
 					named = append(named, upload)
 				}
 			}

@@ -43,6 +43,9 @@ func (d *doubter) doubts(item record.Item) bool {
 	if err != nil {
 		return false
 	}
+	if item.Key.IsKept() { // it can never become current
+		return false
+	}
 	if signed.Permit != nil && !item.Key.Name.IsVerdict() {
 		if d.bucket != item.Key.Bucket {
 			d.bucket, d.grants = item.Key.Bucket, policyOf(d.tx, item).Grants

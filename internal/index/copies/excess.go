@@ -22,6 +22,10 @@ var errExcess = errors.New("the records are past their owner's quota, and no sec
 // small credit for those.
 func (pl *puller) limit(ctx context.Context, items []record.Item) error {
 	config := pl.Store.Status(pl.source.Partition).Config
+	endless := func(item record.Item) bool { return item.Key.IsKept() && item.Since().Compare(config.Now()) > 0 }
+	if config.Epoch == pl.source.Epoch && slices.ContainsFunc(items, endless) {
+		return errBadReply // it is kept since an epoch that has not begun, and would outstay its time
+	}
 	if len(config.Seats) < seat.Floor || config.Seats[0].Boot == 0 && !config.Parked() {
 		return nil // one survivor may be all there is
 	}

@@ -31,10 +31,13 @@ type judge struct {
 	bucket   record.BucketID                                // whose floor and closing are known
 	floor    uint64
 	closing  *record.Closing
+	// forgotten is how far the owner of each bucket has let its past go.
+	forgotten map[record.BucketID]record.Since
 }
 
-// spent reports whether an item is an old tombstone, an old leftover of a deleted bucket, or the record of an
-// owner who has forfeited it. A policy stays as long as its owner, as it holds the bucket's floor and keys.
+// spent reports whether an item is an old tombstone, an old leftover of a deleted bucket, a kept item whose time is up,
+// or the record of an owner who has forfeited it. A policy stays as long as its owner,
+// as it holds the bucket's floor and keys.
 func (j *judge) spent(item record.Item) bool {
 	signed, err := record.Decode(item.Body)
 	config := j.tx.State().Config
@@ -45,6 +48,8 @@ func (j *judge) spent(item record.Item) bool {
 		return true
 	case j.awaitsOwner(item, signed):
 		return false
+	case item.Key.IsKept():
+		return !config.Retains(item.Since()) || item.Since().Compare(j.forgottenIn(signed)) <= 0
 	case item.Key.Name == record.PolicyName || !config.Forgets(signed.Generation):
 		return false
 	}
@@ -55,8 +60,41 @@ func (j *judge) spent(item record.Item) bool {
 	if j.closing != nil && item.Key.Name == j.closing.VerdictName() {
 		return false // without it, the closing would be decided a second time
 	}
-	return signed.Record.Entry.Deleted || signed.Record.Ended(j.floor)
+	if signed.Record.Entry.Deleted {
+		return !j.tx.HasPast(item.Key) // without it, an undo to a time after the deletion would bring the object back
+	}
+	return signed.Record.Ended(j.floor)
 }
+
+// forgottenIn returns how far the past of a record's bucket may be dropped early. Leave for an epoch that has not
+// ended counts for nothing: it could only come from another index, and would cover what is yet to be deleted.
+func (j *judge) forgottenIn(signed record.Signed) record.Since {
+	id := signed.BucketID()
+	if through, known := j.forgotten[id]; known {
+		return through
+	}
+	leave, _ := record.Decode(j.tx.Get(record.Key{Bucket: id, Name: record.ForgetName}).Body) // there may be none
+	through := record.Forgotten(leave.Record, j.view.Recovery(signed.Owner()), id)
+	if through.Compare(j.tx.State().Config.Now()) >= 0 {
+		through = record.Since{}
+	}
+	if j.forgotten == nil {
+		j.forgotten = map[record.BucketID]record.Since{}
+	}
+	j.forgotten[id] = through
+	return through
+}
+
+// Stored tells the copier of a record that a commit has stored. Leave to drop the past is acted on at once.
+func (s *Copier) Stored(key record.Key) {
+	if key.Name == record.ForgetName {
+		s.swept[key.Bucket.Partition()].Store(0)
+	}
+}
+
+// keepsLosers reports whether this host's records are the present epoch's. Only then does it see for itself when
+// a record is replaced.
+func (s *Copier) keepsLosers(state seat.State) bool { return state.Holds(s.Self) && !state.Unsure }
 
 // skips reports whether a copy leaves an item out. A seat change needs equal digests, so it takes everything.
 func (pl *puller) skips(j *judge, item record.Item) bool {
@@ -72,7 +110,7 @@ func (pl *puller) skips(j *judge, item record.Item) bool {
 
 func (s *Copier) keepSweeping(ctx context.Context) {
 	for wake.After(ctx, min(sweepEvery, s.Generation/sweepShare)) {
-		for _, p := range s.Store.Partitions(func(state *seat.State) bool { return state.Config.Forgets(0) }) {
+		for _, p := range s.Store.Partitions((*seat.State).Known) {
 			st := s.Store.Status(p)
 			if st.Sum.Count == 0 || !s.maySweep(st.State, st.Sum) || s.swept[p].Swap(st.Config.Generation) == st.Config.Generation {
 				continue
@@ -102,9 +140,7 @@ func (s *Copier) sweep(ctx context.Context, p uint16) error {
 					return local.ErrSuperseded
 				}
 				for full := false; len(spent) > 0 && !full; spent, full = spent[1:], tx.Full() {
-					if tx.Get(spent[0].Key).Stamp == spent[0].Stamp {
-						tx.Replace(record.Item{Key: spent[0].Key})
-					}
+					s.dropSpent(tx, spent[0])
 				}
 				return nil
 			})
@@ -114,6 +150,23 @@ func (s *Copier) sweep(ctx context.Context, p uint16) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// dropSpent drops an item, unless it has changed since it was judged.
+//
+// A live record is kept if it goes only because it lies below its bucket's floor. Seats cannot tell that a bucket was
+// empty, so a stolen device can raise the floor over anything.
+func (s *Copier) dropSpent(tx *store.Tx, judged record.Item) {
+	item := tx.Get(judged.Key)
+	if item.Stamp != judged.Stamp {
+		return
+	}
+	signed, _ := record.Decode(item.Body) // the judge could
+	givenUp := (&judge{tx: tx, view: s.Roster.Current()}).givenUp(item, signed)
+	if s.keepsLosers(tx.State()) && !signed.Record.Entry.Deleted && !givenUp {
+		tx.Keep(item)
+	}
+	tx.Replace(record.Item{Key: item.Key})
 }
 
 // findSpent looks at one batch of records, and returns where the next begins, or nil.

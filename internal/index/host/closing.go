@@ -14,7 +14,7 @@ var errOldPolicy = errors.New("the seat lacks the policy that the request names"
 // contents names a bucket's live records, for a device that wants to delete it. The seat must first have the
 // policy that closes the bucket, so that it mentions that policy with every record that it stores afterwards.
 func (r *request) contents(ctx context.Context, q wire.ContentsRequest) (reply wire.ContentsReply, err error) {
-	if device, _ := r.Roster.Current().Device(r.from); device.Member != q.Bucket.Owner {
+	if !r.owns(q.Bucket) {
 		return reply, refusal(wire.Denied)
 	}
 	search := func(tx *store.Tx, id record.BucketID) error {

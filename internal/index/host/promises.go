@@ -5,10 +5,11 @@ import (
 
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// maxPromises bounds what failed writes leave in a host's memory, to about 8 MB.
+// maxPromises bounds what failed writes leave in a host's memory, to about 9 MB.
 const maxPromises = 32768
 
 // promises holds the stamps that a host's seats have reserved and not yet stored. They need no disk: each
@@ -30,6 +31,8 @@ type promise struct {
 	stamp, fence, written, lifted record.Stamp
 	// by is the device that has reserved all those records, if there is one and it will countersign them.
 	by identity.Key
+	// seen is what the seat signed with stamp.
+	seen wire.Seen
 }
 
 // admits reports whether one of the promised records can have that countersignature, which may be nil.
@@ -53,7 +56,10 @@ func (ps *promises) raise(p uint16, epoch uint64, key record.Key, choose func(pr
 	} else if !last.written.IsZero() && last.by != next.by {
 		next.by = identity.Key{}
 	}
-	next = promise{higher(last.stamp, next.stamp), higher(last.fence, next.fence), higher(last.written, next.written), higher(last.lifted, next.lifted), next.by}
+	if next.stamp.Compare(last.stamp) <= 0 {
+		next.seen = last.seen
+	}
+	next = promise{higher(last.stamp, next.stamp), higher(last.fence, next.fence), higher(last.written, next.written), higher(last.lifted, next.lifted), next.by, next.seen}
 	if err == nil && next != last {
 		if reserved[key] = next; !again {
 			ps.count++

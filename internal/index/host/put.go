@@ -38,11 +38,13 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 		config seat.Config
 		held   record.Stamp
 		usage  int64
-		twin   bool // the stamp is held, with another body
+		kept   int64 // the bytes of the writer's kept records
+		twin   bool  // the stamp is held, with another body
 	)
 	err = r.view(ctx, q.Bucket, w.needsGrant(), func(tx *store.Tx, _ record.BucketID) error {
 		own := tx.Get(w.item.Key)
 		config, held, usage = tx.State().Config, own.Stamp, tx.Usage(account)
+		kept = tx.Usage(store.History(claimed.Writer))
 		twin = q.Holder != nil && held == entry.Stamp && differs(own, record.PrintOf(q.Body)) && r.copier.Doubts(tx, w.item)
 		return nil
 	})
@@ -65,6 +67,7 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 		return reply, err
 	}
 	elsewhere := r.usageElsewhere(ctx, account, usage)
+	kept = max(kept, r.usageElsewhere(ctx, store.History(w.signed.Writer), kept))
 	err = r.store(config, w, func(tx *store.Tx) (bool, error) {
 		highest := r.highest(tx, w.item.Key)
 		next, _ := record.NextCounter(highest.Counter, config.Epoch, r.policyOf(tx, w.item.Key.Bucket).floor)
@@ -78,6 +81,9 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 			return false, refusal(wire.Expired)
 		case w.signed.Generation > config.Generation || !record.Reaches(entry.Stamp.Counter, next), max(w.signed.Record.FloorEpoch(), w.signed.Record.Amended) > config.Epoch:
 			return false, refusal(wire.Rejected)
+		case r.fitsUndo(tx, w):
+		case !r.fitsPast(tx, w, kept):
+			return false, refusal(wire.PastFull)
 		case !r.fits(tx, w.item, w.signed, elsewhere):
 			return false, refusal(wire.OverQuota)
 		}
@@ -90,35 +96,6 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 func (r *request) fenced(tx *store.Tx, w write) bool {
 	return !w.item.Key.Name.Guarded() && w.item.Stamp.Compare(tx.Get(w.item.Key).Stamp) > 0 &&
 		r.promises.reservation(r.partition, tx.State().Config.Epoch, w.item.Key).fences(higher(w.Reserved, w.item.Stamp))
-}
-
-// checkTicket refuses a new record unless a majority of the seats have let its sender write it.
-//
-// This seat may have slept through the revocation of a grant or of a device, and the others would copy
-// whatever it stores. So its own opinion is not enough.
-func (r *request) checkTicket(config seat.Config, w write) error {
-	if sender, _ := r.Roster.Current().Device(r.from); sender.Member != w.signed.Writer {
-		return refusal(wire.Denied) // a revoked device still has its member's key, and must not write through another
-	}
-	if w.Ticket.Epoch != config.Epoch {
-		return refusal(wire.Stale)
-	}
-	promised := wire.Promise{Epoch: config.Epoch, Device: r.from, Key: w.item.Key, Stamp: w.item.Stamp, Deletes: w.signed.Record.Deletes()}
-	promised.Successor = r.Index().ID
-	// Signatures are most of what a write costs a seat, and it need not check its own.
-	signers, own := 0, !w.item.Key.Name.Guarded() && r.promises.reservation(r.partition, config.Epoch, w.item.Key).stamp == w.item.Stamp
-	if own {
-		signers++
-	}
-	for i, s := range config.Seats {
-		if signature, ok := w.Ticket.Signatures[uint8(i)]; ok && !(own && s.Key == r.Self.Key) && signers < config.Majority() && promised.SignedBy(s.Key, signature) {
-			signers++
-		}
-	}
-	if signers < config.Majority() {
-		return refusal(wire.Denied)
-	}
-	return nil
 }
 
 // writeBack stores a record for a reader, once another seat has shown that it holds the same bytes.
@@ -168,6 +145,7 @@ func (r *request) store(checked seat.Config, w write, wanted func(*store.Tx) (bo
 	})
 	if merged && err == nil {
 		r.promises.redeem(r.partition, w.item.Key, w.item.Stamp)
+		r.copier.Stored(w.item.Key)
 	}
 	return err
 }

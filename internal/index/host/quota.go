@@ -33,6 +33,8 @@ const (
 // quotas is what a host remembers, for one run, to keep owners within their quotas.
 type quotas struct {
 	naming  quota.Allowances // by writer; see mayName
+	locking quota.Allowances // by device; see fitsPast
+	cutting quota.Allowances // by device
 	fellows *lru.Cache[ownerIn, fellowUsage]
 }
 

@@ -53,6 +53,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 		if stored, err := record.Decode(held.Body); err == nil && !q.Name.Guarded() {
 			reply.Entry = stored.Record.Entry
 		}
+		reply.Seen = wire.Seen{Time: r.Now().UnixMilli(), Held: held.Stamp}
 		known := higher(before.stamp, held.Stamp)
 		return r.promises.raise(r.partition, r.head.Epoch, key, func(last promise) (next promise, _ error) {
 			highest := higher(known, last.stamp)
@@ -76,6 +77,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 			}
 			if stamp.Compare(highest) > 0 {
 				next.stamp = stamp
+				next.seen = reply.Seen
 			}
 			switch {
 			case stamp.Compare(held.Stamp) <= 0:
@@ -98,7 +100,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	if err != nil {
 		return reply, err
 	}
-	signed := wire.Promise{Epoch: r.head.Epoch, Device: r.from, Key: key, Stamp: stamp, Deletes: q.Deletes}
+	signed := wire.Promise{Epoch: r.head.Epoch, Device: r.from, Key: key, Stamp: stamp, Deletes: q.Deletes, Seen: reply.Seen}
 	signed.Successor = r.Index().ID
 	reply.Counter, reply.Signature = stamp.Counter, signed.Sign(r.Secret)
 	if !q.Name.Guarded() && !q.Fence && !lifts {

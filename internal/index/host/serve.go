@@ -64,6 +64,8 @@ func (s *Server) handleGateways() {
 	serve(s, wire.Compare, (*request).compare)
 	serve(s, wire.File, (*request).file)
 	serve(s, wire.Unused, (*request).unused)
+	serve(s, wire.History, (*request).history)
+	serve(s, wire.Cut, (*request).cut)
 	serve(s, wire.Named, naming((*store.Tx).Names))
 	serve(s, wire.Kept, naming((*store.Tx).Kept))
 }

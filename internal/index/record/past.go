@@ -9,7 +9,36 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"math"
+
+	"keyroute.example/keyroute/mesh/identity"
 )
+
+// Provenance is what a record says, in the clear, for the sake of its name's history. A guarded name's has none, and
+// neither has a record from before release 0.5. Seats check the first three fields against the write's ticket.
+type Provenance struct {
+	// Taken is when the seats promised the stamp, in Unix milliseconds, by the median of their clocks.
+	Taken int64 `cbor:"40,keyasint,omitempty"`
+	// Parent is the highest stamp that they held then. No write between it and this one had taken effect.
+	Parent Stamp `cbor:"41,keyasint,omitzero"`
+	// By is the device that asked them.
+	By Tag `cbor:"42,keyasint,omitzero"`
+	// Fleeting says that this record need not be kept once it has lost. A record can say that only of itself.
+	Fleeting bool `cbor:"43,keyasint,omitempty"`
+	// Undoes says that it puts an earlier version back. Such a write has room of its own.
+	Undoes bool `cbor:"44,keyasint,omitempty"`
+}
+
+// Tag is the start of a device's key. It tells the devices of one member apart, as only the member's phrase adds one.
+type Tag [8]byte
+
+// TagOf is short for a device's key.
+func TagOf(device identity.Key) Tag { return Tag(device[:]) }
+
+// Lasts reports whether the record is kept when it loses. Guarded names settle agreements, and hold nobody's data.
+func (r Record) Lasts() bool {
+	return !r.Entry.Stamp.IsZero() && !r.Entry.Name.Guarded() && !r.Fleeting
+}
 
 // pastMark ends the ID of a partition's past. The 13 zero bytes before it keep any real bucket from having that ID.
 const pastMark = 1
@@ -78,6 +107,9 @@ func verifyKept(kept Item, signed Signed) (Signed, error) {
 	}
 	return Verify(item)
 }
+
+// Top is above every record's stamp.
+var Top = Stamp{Counter: math.MaxUint64, Tie: math.MaxUint64}
 
 // Compare orders a bucket's versions as its history lists them: by name, and then the newest first.
 func (v NameStamp) Compare(other NameStamp) int {

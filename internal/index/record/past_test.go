@@ -13,7 +13,7 @@ func TestAKeptItemVerifiesOnlyInItsOwnPlace(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	since := Since{Generation: 255*RecoveryLeap + 40, Epoch: 1<<epochBits - 1}
+	since := Since{Generation: 1023<<48 + 255*RecoveryLeap + 40, Epoch: 1<<epochBits - 1}
 	kept := Keep(item, since)
 	signed, err := Verify(kept)
 	if back := Unkeep(kept, signed); err != nil || kept.Since() != since || back.Key != item.Key || back.Stamp != item.Stamp {

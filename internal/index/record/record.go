@@ -78,11 +78,12 @@ type Entry struct {
 
 // Record is one write of one name.
 type Record struct {
-	_       struct{} `cbor:",toarray"`
-	Entry   Entry
-	Detail  []byte     // sealed by the writer
-	Uploads [][16]byte // the uploads whose blocks this record keeps alive
-	Grants  []Grant    // only under PolicyName
+	_          struct{} `cbor:",toarray"`
+	Entry      Entry
+	Detail     []byte     // sealed by the writer
+	Uploads    [][16]byte // the uploads whose blocks this record keeps alive
+	Grants     []Grant    // only under PolicyName
+	Provenance `cbor:"-"`
 	// Floor, only under PolicyName, rises each time that the bucket is deleted. Records whose counters are
 	// below it count as never written.
 	Floor   uint64   `cbor:"-"`

@@ -43,6 +43,7 @@ type fields struct {
 	Device     *countersign `cbor:"22,keyasint,omitempty"`
 	Amended    uint64       `cbor:"30,keyasint,omitempty"`
 	// Key 31 was used by 0.4.
+	Provenance // has the keys from 40 on
 }
 
 // ErrTooLarge is returned for a record over MaxSize, MaxSummary or MaxUploads.
@@ -106,6 +107,7 @@ func SignOn(device *identity.Secret, secret identity.Secret, bucket Bucket, r Re
 		Name: r.Entry.Name, Stamp: r.Entry.Stamp, Deleted: r.Entry.Deleted, Summary: r.Entry.Summary,
 		Detail: r.Detail, Uploads: r.Uploads, Grants: r.Grants, Floor: r.Floor, Closing: r.Closing, Amended: r.Amended,
 		Generation: generation, Salt: s.Salt, Writer: s.Writer, Permit: permit, Issued: s.Issued, Readers: s.Readers,
+		Provenance: r.Provenance,
 	}
 	if device != nil {
 		f.Device = &countersign{Key: device.Key(), Signature: device.Sign(devicePurpose, f.countersigned(id))}
@@ -136,6 +138,7 @@ func Decode(body []byte) (s Signed, err error) {
 			Generation: f.Generation, Salt: f.Salt, Writer: f.Writer, Permit: f.Permit, Issued: f.Issued, Readers: f.Readers,
 			Signature: identity.Signature(body[end:]),
 		}
+		s.Record.Provenance = f.Provenance
 	default:
 		err = fmt.Errorf("format %d needs a newer keyroute", body[0])
 	}

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -12,6 +13,8 @@ var (
 	keptTable     = []byte("kept1")     // upload -> how many kept items name it
 	versionsTable = []byte("versions1") // bucket, name, inverted stamp, the kept item's name -> nothing
 )
+
+const nameSize = len(record.Name{})
 
 // present is the value of an entry whose key says everything.
 var present = []byte{}
@@ -50,14 +53,71 @@ func (t *Tx) HasPast(key record.Key) bool {
 	return false
 }
 
-// Past walks a bucket's kept items in the order of record.NameStamp.Compare, from the given version on.
+// Version is a bucket's current or kept record.
+type Version struct {
+	record.NameStamp
+	// Item reads it. That is a lookup for a kept one, which a caller that skips it need not pay for.
+	Item func() record.Item
+}
+
+// Versions walks the records of a bucket that follow the given one, in the order of record.NameStamp.Compare.
+func (t *Tx) Versions(bucket record.BucketID, after record.NameStamp) iter.Seq[Version] {
+	return func(yield func(Version) bool) {
+		nextKept, stop := iter.Pull(t.past(bucket, after))
+		defer stop()
+		kept, more := nextKept()
+		for more && kept.NameStamp == after {
+			kept, more = nextKept()
+		}
+		for item := range t.Items(record.Range{Bucket: bucket, First: after.Name}) {
+			current := Version{NameStamp: record.NameStamp{Name: item.Key.Name, Stamp: item.Stamp}}
+			current.Item = func() record.Item { return item }
+			for ; more && kept.Compare(current.NameStamp) < 0; kept, more = nextKept() {
+				if !yield(kept) {
+					return
+				}
+			}
+			if current.Compare(after) > 0 && !yield(current) {
+				return
+			}
+		}
+		for more && yield(kept) {
+			kept, more = nextKept()
+		}
+	}
+}
+
+// Past walks a bucket's kept items from the given version on, in the order of Versions.
 func (t *Tx) Past(bucket record.BucketID, from record.NameStamp) iter.Seq[record.Item] {
 	return func(yield func(record.Item) bool) {
-		for rest := range t.scan(versionsTable, t.key(bucket[:]), place(from)) {
-			name := record.Name(rest[len(rest)-len(record.Name{}):])
-			if !yield(t.Get(record.Key{Bucket: record.Past(bucket.Partition()), Name: name})) {
+		for v := range t.past(bucket, from) {
+			if !yield(v.Item()) {
 				return
 			}
 		}
 	}
+}
+
+// past is Past, without reading the items.
+func (t *Tx) past(bucket record.BucketID, from record.NameStamp) iter.Seq[Version] {
+	return func(yield func(Version) bool) {
+		for rest := range t.scan(versionsTable, t.key(bucket[:]), place(from)) {
+			name, stamp, hash := record.Name(rest), rest[nameSize:], record.Name(rest[nameSize+stampSize:])
+			v := Version{NameStamp: record.NameStamp{Name: name}}
+			v.Stamp = record.Stamp{Counter: ^binary.BigEndian.Uint64(stamp), Tie: ^binary.BigEndian.Uint64(stamp[8:])}
+			v.Item = func() record.Item { return t.Get(record.Key{Bucket: record.Past(bucket.Partition()), Name: hash}) }
+			if !yield(v) {
+				return
+			}
+		}
+	}
+}
+
+// Keep files a record in the past, as of the partition's present epoch. All the seats of one epoch so give it the
+// same stamp, and come to the same digest, in whatever order they meet it and the record that it lost to.
+func (t *Tx) Keep(item record.Item) {
+	if item.Key.IsKept() || !decodeBody(item).Record.Lasts() {
+		return
+	}
+	t.Follow(record.Keep(item, t.state.Config.Now()))
 }

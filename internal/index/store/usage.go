@@ -3,6 +3,7 @@ package store
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/mesh/identity"
@@ -49,6 +50,17 @@ func History(member identity.Key) identity.Key {
 	return sha256.Sum256(append([]byte("keyroute history "), member[:]...))
 }
 
+// Undoing is the account of the current and kept records with which a member has put earlier versions back. They count
+// in their usual accounts too.
+func Undoing(member identity.Key) identity.Key {
+	return sha256.Sum256(append([]byte("keyroute undoing "), member[:]...))
+}
+
+// UndoingOn is the part of that which one device has written.
+func UndoingOn(member identity.Key, device record.Tag) identity.Key {
+	return sha256.Sum256(slices.Concat([]byte("keyroute undoing "), member[:], device[:]))
+}
+
 // Guests is the part of an owner's account that guests have written. It may fall short, as releases up to 0.3 did not keep it.
 func Guests(owner identity.Key) identity.Key {
 	return sha256.Sum256(append([]byte("keyroute guests "), owner[:]...))
@@ -64,6 +76,10 @@ func (t *Tx) chargeFor(item record.Item, signed record.Signed, bytes int64) {
 	account := Account(item, signed)
 	if t.charge(account, bytes); signed.Permit != nil && account == signed.Owner() {
 		t.charge(Guests(account), bytes)
+	}
+	if signed.Record.Undoes {
+		t.charge(Undoing(signed.Writer), bytes)
+		t.charge(UndoingOn(signed.Writer, signed.Record.By), bytes)
 	}
 }
 

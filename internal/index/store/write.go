@@ -33,8 +33,21 @@ func (t *Tx) SetState(state seat.State) {
 	}
 }
 
-// Merge keeps the higher of item and what is stored. The loser's uploads are noted as released.
+// Merge makes the higher of item and what is stored the current record, and files the other in the past.
 func (t *Tx) Merge(item record.Item) {
+	held := t.Get(item.Key)
+	switch order := item.Stamp.Compare(held.Stamp); {
+	case order > 0:
+		t.Keep(held)
+	case order < 0:
+		t.Keep(item)
+	}
+	t.Follow(item)
+}
+
+// Follow is Merge for a host that copies the seats, and so gets their kept items too. It may be days behind them, and
+// would give the loser another stamp than they did. The loser's uploads are noted as released.
+func (t *Tx) Follow(item record.Item) {
 	if item.Key.Bucket == record.Releases && t.state.Config.Expired(item.Stamp.Counter) {
 		return
 	}
@@ -94,7 +107,7 @@ func (t *Tx) Bulk() {
 
 func (t *Tx) release(uploads [][16]byte) {
 	for _, upload := range uploads {
-		t.Merge(record.Item{
+		t.Follow(record.Item{
 			Key:   record.Key{Bucket: record.Releases, Name: upload},
 			Stamp: record.Stamp{Counter: t.state.Config.Generation},
 		})

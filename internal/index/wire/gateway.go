@@ -69,7 +69,8 @@ const (
 	Expired                 // the record's generation is over
 	Rejected                // the record or request is invalid
 	OverQuota               // the bucket's owner has no room for the record
-	Stale                   // the ticket is of an epoch that has ended
+	Stale                   // the ticket is of an epoch that has ended, or is too old
+	PastFull                // the writer's kept records have used up their room
 )
 
 // Request names the latest epoch that its sender knows. A seat answers in that one or a later one.

@@ -1,9 +1,7 @@
 package wire
 
 import (
-	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/record"
-	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -14,7 +12,7 @@ var (
 	Reserve = quorum[ReserveRequest, ReserveReply](rpc.Method{ID: 45, Name: "index.reserve", Access: rpc.Members, ReadOnly: true, MaxReply: record.MaxSize})
 	// Put is the second. A stamp never replaces a higher one.
 	Put = quorum[PutRequest, PutReply](rpc.Method{
-		ID: 34, Name: "index.put", Access: rpc.Members, ReadOnly: true, MaxRequest: record.MaxSize + 1<<10,
+		ID: 34, Name: "index.put", Access: rpc.Members, ReadOnly: true, MaxRequest: record.MaxSize + 2<<10,
 	})
 )
 
@@ -55,35 +53,7 @@ type ReserveReply struct {
 	Prior     record.Stamp       `cbor:"5,keyasint,omitzero"` // the highest that it had stored, or promised for a record
 	// Eras are those of the bucket's owner, the caller and the named guests, as the seat knows them. It leaves out era 0.
 	Eras map[identity.Key]int `cbor:"6,keyasint,omitempty"`
-}
-
-// Promise is what a seat signs when it reserves a stamp. It also says that the device may write there.
-type Promise struct {
-	Epoch   uint64       `cbor:"1,keyasint"`
-	Device  identity.Key `cbor:"2,keyasint"`
-	Key     record.Key   `cbor:"3,keyasint"`
-	Stamp   record.Stamp `cbor:"4,keyasint"`
-	Deletes bool         `cbor:"5,keyasint,omitzero"`
-	// Successor is the index that the epoch is of, and zero for the original.
-	Successor roster.Hash `cbor:"6,keyasint,omitzero"`
-}
-
-const promisePurpose = "keyroute index promise v1"
-
-// Sign makes a seat's signature.
-func (p Promise) Sign(seat identity.Secret) identity.Signature {
-	return seat.Sign(promisePurpose, codec.Marshal(p))
-}
-
-// SignedBy checks a seat's signature.
-func (p Promise) SignedBy(seat identity.Key, signature identity.Signature) bool {
-	return seat.Verify(promisePurpose, codec.Marshal(p), signature)
-}
-
-// Ticket shows that a majority of one epoch's seats have made a Promise.
-type Ticket struct {
-	Epoch      uint64                       `cbor:"1,keyasint,omitzero"`
-	Signatures map[uint8]identity.Signature `cbor:"2,keyasint,omitzero"` // by the seat's place in the epoch
+	Seen Seen                 `cbor:"7,keyasint,omitzero"` // as in the Promise
 }
 
 // PutRequest stores a signed record. Its writer sends a Ticket, and a reader who writes it back a Holder.

@@ -25,7 +25,7 @@ func unchecked(t *testing.T, keys *seal.Bucket, c Content) (r index.Record) {
 		t.Fatal(err)
 	}
 	entry.Summary = summary
-	return index.Record{Entry: entry, Detail: detail}
+	return index.Record{Entry: entry, Detail: detail, Uploads: make([][16]byte, len(c.Detail.Segments))}
 }
 
 func TestARecordIsSealedJustIfItWouldOpen(t *testing.T) {

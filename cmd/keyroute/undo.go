@@ -1,0 +1,171 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
+	"github.com/schollz/progressbar/v3"
+	"golang.org/x/term"
+
+	"keyroute.example/keyroute/internal/control"
+	"keyroute.example/keyroute/internal/object/undo"
+	"keyroute.example/keyroute/internal/shell"
+	"keyroute.example/keyroute/internal/status"
+)
+
+func init() {
+	register("undo", "Put an object, a folder or a bucket back as it was at an earlier time.", &undoCmd{})
+}
+
+// scopeArg is embedded by the commands that take a bucket, a folder or an object.
+type scopeArg struct {
+	Prefix bool `help:"Take every object whose key begins so, with or without a slash."`
+}
+
+// scope also takes the path as S3 clients write it.
+func (a scopeArg) scope(path string) undo.Scope {
+	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "s3://"), "/")
+	return undo.Scope{Bucket: bucket, Key: key, Prefix: key != "" && (a.Prefix || strings.HasSuffix(key, "/"))}
+}
+
+// undoCommand is what to type, for an undo of the scope to a time.
+func undoCommand(s undo.Scope, to string) string {
+	path, flag := s.Bucket, ""
+	if s.Key != "" {
+		path += "/" + s.Key
+	}
+	if s.Prefix && !strings.HasSuffix(s.Key, "/") {
+		flag = " --prefix"
+	}
+	return fmt.Sprintf("keyroute undo %s%s --to %s", status.Printable(shell.Quote(path)), flag, to)
+}
+
+type undoCmd struct {
+	gravely
+	scopeArg
+	Path   string `arg:"" help:"BUCKET, BUCKET/FOLDER/ or BUCKET/KEY."`
+	To     string `required:"" placeholder:"TIME" help:"Such as 14:30, \"2027-03-01 14:30\", \"3 days ago\", or a time from keyroute history."`
+	DryRun bool   `help:"Only say what would change."`
+}
+
+func (*undoCmd) Help() string {
+	return "Whatever is overwritten or deleted is kept for 30 days, even a deleted bucket. This takes back every change " +
+		"from the given time on, and so removes objects that were added since. It can itself be undone."
+}
+
+func (c *undoCmd) Run(ctx context.Context) error {
+	to, err := parseTime(c.To, time.Now())
+	if err != nil {
+		return err
+	}
+	node, err := control.Dial(c.Dir)
+	if err != nil {
+		return err
+	}
+	return control.BlameVersion(ctx, c.Dir, c.undo(ctx, node, undo.Request{Scope: c.scope(c.Path), To: to}))
+}
+
+func (c *undoCmd) undo(ctx context.Context, node *control.Client, q undo.Request) error {
+	var plan undo.Plan
+	if err := node.Post(ctx, "/v1/undo/plan", q, &plan); err != nil {
+		return err
+	}
+	if plan.Writes() == 0 && !plan.MakesBucket && !plan.ListsBucket && plan.Lost() == 0 {
+		fmt.Printf("Nothing to undo: all is as it was at %s.\n", exactTime(q.To))
+		hintAtFolder(q.Scope)
+		return nil
+	}
+	fmt.Printf("To go back to %s, this will:\n", exactTime(q.To))
+	printPlan(os.Stdout, plan)
+	if c.DryRun {
+		return nil
+	}
+	if err := c.agree(ctx); err != nil {
+		return err
+	}
+	bar := newBar(plan.Writes())
+	done, err := node.Undo(ctx, q, func(writes int64) { _ = bar.Set64(min(writes, plan.Writes())) }) // only drawing can fail
+	_ = bar.Exit()
+	if err != nil {
+		return fmt.Errorf("%w\nThe undo is not complete. To do the rest, run: %s", err, undoCommand(q.Scope, exactTime(q.To)))
+	}
+	fmt.Printf("Done: %s.\n", count(done.Writes(), "change"))
+	if !done.Began.IsZero() {
+		fmt.Println("To take this back, run:", undoCommand(q.Scope, exactTime(done.Began)))
+	}
+	if done.Lost() > 0 {
+		return errors.New(count(done.Lost(), "object") + " could not be put back as of that time")
+	}
+	return nil
+}
+
+// agree asks whether to go on, if there is somebody to ask.
+func (g gravely) agree(ctx context.Context) error {
+	if g.Yes || !term.IsTerminal(int(os.Stdin.Fd())) {
+		return nil
+	}
+	return confirm(ctx)
+}
+
+// hintAtFolder is for a path that may have been meant as a folder's.
+func hintAtFolder(s undo.Scope) {
+	if s.Key != "" && !s.Prefix {
+		fmt.Println("If you meant a folder, end its name with a slash.")
+	}
+}
+
+// newBar draws on a terminal, and nowhere else.
+func newBar(total int64) *progressbar.ProgressBar {
+	return progressbar.NewOptions64(max(total, 1),
+		progressbar.OptionSetWriter(os.Stderr), progressbar.OptionSetVisibility(term.IsTerminal(int(os.Stderr.Fd()))),
+		progressbar.OptionShowCount(), progressbar.OptionSetRenderBlankState(true),
+		progressbar.OptionOnCompletion(func() { fmt.Fprintln(os.Stderr) }))
+}
+
+func printPlan(out io.Writer, plan undo.Plan) {
+	if plan.MakesBucket {
+		fmt.Fprintln(out, "  make the deleted bucket again, shared with nobody")
+	} else if plan.ListsBucket {
+		fmt.Fprintln(out, "  list the bucket among yours again")
+	}
+	for _, line := range []struct {
+		tally *undo.Tally
+		text  string
+	}{
+		{plan.Objects[undo.Undelete], "bring back %s, deleted since"},
+		{plan.Objects[undo.Revert], "put back %s, overwritten since"},
+		{plan.Objects[undo.Remove], "remove %s, added since"},
+		{&plan.Earlier, "use an even earlier version of %s, as that of the time cannot be read"},
+		{plan.Objects[undo.Missing], "leave %s alone, as no version of the time can be read"},
+		{plan.Objects[undo.Expired], "leave %s alone, as the version of the time is no longer kept"},
+	} {
+		if line.tally == nil || line.tally.Objects == 0 {
+			continue
+		}
+		objects := count(line.tally.Objects, "object")
+		if line.tally.Bytes > 0 {
+			objects += " (" + humanize.Bytes(uint64(line.tally.Bytes)) + ")"
+		}
+		fmt.Fprintf(out, "  "+line.text+"\n", objects)
+		for _, key := range line.tally.First {
+			fmt.Fprintln(out, "     ", status.Printable(key))
+		}
+		if line.tally.Objects > int64(len(line.tally.First)) {
+			fmt.Fprintln(out, "      ...")
+		}
+	}
+	if plan.Settings > 0 {
+		fmt.Fprintf(out, "  put back %s of the bucket\n", count(plan.Settings, "setting"))
+	}
+}
+
+func count(n int64, noun string) string {
+	return humanize.Comma(n) + " " + english.PluralWord(int(min(n, 2)), noun, "")
+}

@@ -1,0 +1,90 @@
+package host
+
+import (
+	"bytes"
+	"context"
+
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
+)
+
+// cutsPerGeneration bounds how often one device can hold up the writes to a whole partition.
+const cutsPerGeneration = 64
+
+// history lists a bucket's versions for its owner. A guest must not read what was deleted before they were let in.
+func (r *request) history(ctx context.Context, q wire.HistoryRequest) (reply wire.HistoryReply, err error) {
+	if !r.owns(q.Bucket) {
+		return reply, refusal(wire.Denied)
+	}
+	err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) {
+		reply = historyPage(tx, id, r.policyOf(tx, id).floor, q)
+	})
+	reply.Digest = reply.Hash()
+	if !r.lead {
+		reply.Versions = nil
+	}
+	return reply, err
+}
+
+// cut ends an epoch for an owner who is about to let the past go. Kept items are stamped by epoch, so that is how the
+// owner draws a line under those that are there now.
+func (r *request) cut(ctx context.Context, q wire.CutRequest) (none struct{}, err error) {
+	if !r.owns(q.Bucket) {
+		return none, refusal(wire.Denied)
+	}
+	if err := r.read(ctx, q.Bucket, func(*store.Tx, record.BucketID) {}); err != nil || r.head.Epoch > q.Epoch {
+		return none, err
+	}
+	if r.Store.Status(r.partition).Writable(r.Self) && !r.quotas.cutting.Spend(r.from, 1, cutsPerGeneration, r.Generation) {
+		return none, refusal(wire.Rejected)
+	}
+	return none, r.endEpoch(r.partition, q.Epoch)
+}
+
+// owns reports whether the caller is a device of the bucket's owner.
+func (r *request) owns(bucket record.Bucket) bool {
+	device, _ := r.Roster.Current().Device(r.from)
+	return device.Member == bucket.Owner
+}
+
+// historyPage depends on the records alone, so seats that agree on those give the same page.
+func historyPage(tx *store.Tx, id record.BucketID, floor uint64, q wire.HistoryRequest) (page wire.HistoryReply) {
+	var (
+		last         record.NameStamp
+		unchanged    bool // last's name
+		size, looked int
+	)
+	for version := range tx.Versions(id, q.After) {
+		if q.Last != nil && bytes.Compare(version.Name[:], q.Last[:]) > 0 {
+			break
+		}
+		// The next page begins after a stamp, so this one must end with all the bodies that have it.
+		full := size >= wire.HistoryPage || looked >= wire.MaxLooked
+		if full && version.NameStamp != last {
+			page.Through = &last
+			break
+		}
+		if version.Name != last.Name && q.ChangedAfter != 0 {
+			unchanged = standsSince(tx.Get(record.Key{Bucket: id, Name: version.Name}), floor, q.ChangedAfter)
+		}
+		last = version.NameStamp
+		looked++
+		if !unchanged && !version.Name.Guarded() {
+			item := version.Item()
+			listed := wire.Version{Body: bytes.Clone(item.Body)}
+			if item.Key.IsKept() {
+				listed.Since = item.Since()
+			}
+			page.Versions = append(page.Versions, listed)
+			size += len(item.Body)
+		}
+	}
+	return page
+}
+
+// standsSince reports whether a name's current record was taken by the given time, and still counts.
+func standsSince(current record.Item, floor uint64, millis int64) bool {
+	signed, err := record.Decode(current.Body)
+	return err == nil && signed.Record.Taken <= millis && !signed.Record.Ended(floor)
+}

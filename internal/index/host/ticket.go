@@ -1,0 +1,61 @@
+package host
+
+import (
+	"slices"
+
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/wire"
+)
+
+// checkTicket refuses a new record unless a majority of the seats have let its sender write it, and it says of its
+// own making what they saw.
+//
+// This seat may have slept through the revocation of a grant or of a device, and the others would copy
+// whatever it stores. So its own opinion is not enough.
+func (r *request) checkTicket(config seat.Config, w write) error {
+	if sender, _ := r.Roster.Current().Device(r.from); sender.Member != w.signed.Writer {
+		return refusal(wire.Denied) // a revoked device still has its member's key, and must not write through another
+	}
+	if w.Ticket.Epoch != config.Epoch {
+		return refusal(wire.Stale)
+	}
+	ticket := r.truePledges(config, w)
+	if len(ticket.Pledges) < config.Majority() {
+		return refusal(wire.Denied)
+	}
+	if w.item.Key.Name.Guarded() { // it has no history
+		return nil
+	}
+	if w.signed.Record.By != record.TagOf(r.from) {
+		return refusal(wire.Rejected)
+	}
+	place := uint8(slices.Index(config.Keys(), r.Self.Key)) //nolint:gosec // seat.Wardens at most
+	if !ticket.Attests(w.signed.Record, ticket.Age(place, r.Now())) {
+		return refusal(wire.Stale) // an honest writer was only slow, and gets a new ticket
+	}
+	return nil
+}
+
+// truePledges returns the ticket with only the pledges that seats have signed, up to a majority.
+func (r *request) truePledges(config seat.Config, w write) wire.Ticket {
+	promised := wire.Promise{
+		Epoch: config.Epoch, Device: r.from, Key: w.item.Key, Stamp: w.item.Stamp, Deletes: w.signed.Record.Deletes(),
+		Successor: r.Index().ID,
+	}
+	own := r.promises.reservation(r.partition, config.Epoch, w.item.Key)
+	ticket := wire.Ticket{Epoch: config.Epoch, Pledges: map[uint8]wire.Pledge{}}
+	for i, s := range config.Seats {
+		pledge, given := w.Ticket.Pledges[uint8(i)]
+		if !given || len(ticket.Pledges) == config.Majority() {
+			continue
+		}
+		promised.Seen = pledge.Seen
+		// Signatures are most of what a write costs a seat, and it need not check one that it remembers making.
+		remembered := s.Key == r.Self.Key && own.stamp == w.item.Stamp && own.seen == pledge.Seen
+		if remembered && !w.item.Key.Name.Guarded() || promised.SignedBy(s.Key, pledge.Signature) {
+			ticket.Pledges[uint8(i)] = pledge
+		}
+	}
+	return ticket
+}

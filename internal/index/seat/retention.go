@@ -1,0 +1,15 @@
+package seat
+
+import "keyroute.example/keyroute/internal/index/record"
+
+// Retention is for how many whole generations a record is kept after it has been replaced or deleted.
+const Retention = 30
+
+// Retains reports whether a kept item must stay. The generation in which its record was replaced may have been all but
+// over, so that one does not count.
+func (c Config) Retains(since record.Since) bool {
+	return c.Salvaging() || Passed(c.Generation) <= Passed(since.Generation)+Retention
+}
+
+// Now is since when a record is kept that loses in this epoch.
+func (c Config) Now() record.Since { return record.Since{Generation: c.Generation, Epoch: c.Epoch} }

@@ -1,0 +1,227 @@
+package object
+
+// The seats keep each record that is replaced or deleted. This file opens those, and writes them back. Package undo
+// decides which.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// ErrBeforeRestore refuses a time that a bucket's history does not reach.
+var ErrBeforeRestore = errors.New("the bucket's history begins after that time, with its restore. " +
+	"`keyroute rescue read` shows the older versions that laptops still have")
+
+var errGuestsPast = fmt.Errorf("%w: only a bucket's owner can see its history, or undo changes in it", ErrDenied)
+
+// Author is who made a write. The seats vouch for the member and the device. The key is on that device's word.
+type Author struct {
+	Member    identity.Key `json:"member"`
+	Device    index.Tag    `json:"device"`               // zero if it was written before release 0.5
+	AccessKey string       `json:"access_key,omitempty"` // empty if no S3 request made it
+}
+
+// Version is one write of an object, or of one of a bucket's settings.
+type Version struct {
+	index.Version
+	Object     // its Key is empty if the version is Unreadable
+	Author     Author
+	Setting    bool
+	Unreadable bool // it does not open, so its writer was hostile or had keys that this device lacks
+	Leftover   bool // it is current, but ended with a deletion of its bucket
+}
+
+// Taken is when the seats took the write. It is the start of 1970 for one from before release 0.5.
+func (v Version) Taken() time.Time { return time.UnixMilli(v.Record.Taken) }
+
+// Deleted reports whether the write was a deletion.
+func (v Version) Deleted() bool { return v.Record.Entry.Deleted }
+
+// Repeats reports whether two readable versions have the same blocks and metadata. An equal MD5 would not do, as that is
+// only what their writers say.
+func (v Version) Repeats(other Version) bool {
+	ours, theirs := v.stored.Detail, other.stored.Detail
+	return v.ETag == other.ETag && v.Size == other.Size && maps.Equal(ours.Attributes, theirs.Attributes) &&
+		reflect.DeepEqual(ours.Segments, theirs.Segments)
+}
+
+// Past is the history of one of the member's own buckets, which may have been deleted.
+type Past struct {
+	Exists bool
+	bucket *bucket
+	floor  uint64
+}
+
+// Past fails with ErrNoBucket if the member never had the bucket.
+func (g *Gateway) Past(ctx context.Context, name string) (*Past, error) {
+	if isSharedName(name) {
+		return nil, errGuestsPast
+	}
+	b, err := g.open(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	p, _, err := b.fetchPolicy(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if p.stamp.IsZero() {
+		return nil, ErrNoBucket
+	}
+	return &Past{Exists: p.exists, bucket: b, floor: p.floor}, nil
+}
+
+// BucketsWithPast lists the member's own buckets, with those that were deleted lately.
+func (g *Gateway) BucketsWithPast(ctx context.Context) ([]string, error) {
+	names := map[string]bool{}
+	err := g.eachLife(ctx, func(l Life, _ time.Time) { names[l.Bucket] = true })
+	return slices.Sorted(maps.Keys(names)), err
+}
+
+// eachLife passes visit each write, current or kept, of the catalog's entries for the member's own buckets.
+func (g *Gateway) eachLife(ctx context.Context, visit func(l Life, taken time.Time)) error {
+	catalog := g.catalog()
+	return explain(catalog.index().History(ctx, catalog.id, index.HistoryQuery{}, func(versions []index.Version) error {
+		for _, v := range versions {
+			entry, err := format.OpenSummary(catalog.ownKeys, v.Record.Entry)
+			if err == nil && strings.HasPrefix(entry.Name, format.KindBucket) && !isSharedName(bucketOf(entry.Name)) {
+				visit(LifeOf(entry.Name), time.UnixMilli(v.Record.Taken))
+			}
+		}
+		return nil
+	}))
+}
+
+// FloorBefore is the floor of the latest life of the bucket that began before a time. It fails if the bucket has been
+// restored since, as every object would then seem to be new.
+func (p *Past) FloorBefore(ctx context.Context, t time.Time) (floor uint64, _ error) {
+	var before, since bool
+	err := p.bucket.g.eachLife(ctx, func(l Life, taken time.Time) {
+		switch {
+		case l != p.bucket.life(l.Floor):
+		case taken.Before(t):
+			before = true
+			floor = max(floor, l.Floor)
+		default:
+			since = true
+		}
+	})
+	if err == nil && since && !before && p.bucket.successor != (roster.Hash{}) {
+		return 0, ErrBeforeRestore
+	}
+	return floor, err
+}
+
+// NameOf is how the index knows an object.
+func (p *Past) NameOf(key string) index.Name { return p.bucket.ownKeys.Name(format.KindObject + key) }
+
+// Walk is index.Past.History for objects and settings. It returns an error from visit as it is.
+func (p *Past) Walk(ctx context.Context, query index.HistoryQuery, visit func([]Version) error) error {
+	var refusal error
+	err := p.bucket.index().History(ctx, p.bucket.id, query, func(page []index.Version) error {
+		var versions []Version
+		for _, sealed := range page {
+			if v, wanted := p.open(sealed); wanted {
+				versions = append(versions, v)
+			}
+		}
+		refusal = visit(versions)
+		return refusal
+	})
+	if refusal != nil {
+		return refusal
+	}
+	return explain(err)
+}
+
+// open leaves out the records of multipart uploads.
+func (p *Past) open(sealed index.Version) (v Version, wanted bool) {
+	v = Version{Version: sealed, Author: Author{Member: sealed.Writer, Device: sealed.Record.By}}
+	v.Leftover = sealed.Current && sealed.Record.Ended(p.floor)
+	c, err := format.Open(p.bucket.ownKeys, sealed.Record)
+	if err != nil {
+		v.Unreadable = true
+		return v, true
+	}
+	key, isObject := strings.CutPrefix(c.Summary.Name, format.KindObject)
+	if !isObject {
+		key, v.Setting = strings.CutPrefix(c.Summary.Name, format.KindSetting)
+	}
+	f := &found{Content: c, bucket: p.bucket, lookup: index.Lookup{Record: sealed.Record, Generation: sealed.Generation}}
+	v.Object = f.object(key)
+	v.Author.AccessKey = c.Detail.AccessKey
+	return v, isObject || v.Setting
+}
+
+// Listed reports whether the member's list of buckets has the bucket's present life.
+func (p *Past) Listed(ctx context.Context) (bool, error) {
+	entry, err := p.bucket.g.catalog().read(ctx, p.bucket.life(p.floor).Entry())
+	return err == nil && entry.live, err
+}
+
+// Revive makes the bucket again if it has been deleted, and lists it if it is not listed. It is shared with nobody then.
+func (p *Past) Revive(ctx context.Context) error {
+	err := p.bucket.g.CreateBucket(ctx, p.bucket.name)
+	if errors.Is(err, ErrBucketExists) {
+		return nil
+	}
+	return err
+}
+
+// Restore makes a readable version current again, as a new write that shares its blocks. It returns a time that is no
+// later than that write's.
+func (p *Past) Restore(ctx context.Context, v Version) (time.Time, error) {
+	was := v.stored
+	c := format.Content{Summary: was.Summary, Detail: format.Detail{Attributes: was.Detail.Attributes, Segments: was.Detail.Segments}}
+	return p.putBack(ctx, v, c)
+}
+
+// Remove is Restore for a time at which the version's name had no object.
+func (p *Past) Remove(ctx context.Context, v Version) (time.Time, error) {
+	return p.putBack(ctx, v, format.Content{Deleted: true})
+}
+
+func (p *Past) putBack(ctx context.Context, v Version, c format.Content) (time.Time, error) {
+	s, err := p.bucket.reserve(ctx, v.stored.Summary.Name)
+	if err != nil {
+		return time.Time{}, err
+	}
+	s.undoes = true
+	generation := v.Generation // in which the seats still kept its blocks
+	if c.Deleted {
+		generation = s.Generation
+	}
+	_, err = s.commit(ctx, c, generation)
+	return s.Promised, err
+}
+
+// ID is that of the bucket, which leave to drop its past must name.
+func (p *Past) ID() index.BucketID { return p.bucket.id.ID() }
+
+// Cut is index.Past.Cut.
+func (p *Past) Cut(ctx context.Context) (index.Since, error) {
+	since, err := p.bucket.index().Cut(ctx, p.bucket.id)
+	return since, explain(err)
+}
+
+// Drop is index.Past.DropPast.
+func (p *Past) Drop(ctx context.Context, leave index.Forget) error {
+	return explain(p.bucket.index().DropPast(ctx, p.bucket.id, leave))
+}
+
+// Dropped is index.Past.Dropped.
+func (p *Past) Dropped(ctx context.Context) (index.Since, error) {
+	through, err := p.bucket.index().Dropped(ctx, p.bucket.id)
+	return through, explain(err)
+}

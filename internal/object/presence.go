@@ -1,0 +1,16 @@
+package object
+
+import "context"
+
+// Presence says whether the blocks of an object exist. An object has that of its worst block.
+type Presence int
+
+// From the best to the worst.
+const (
+	Whole   Presence = iota
+	Asleep           // some block may be on a laptop that did not answer
+	Missing          // every laptop that should have some block has said that it has not
+)
+
+// Seeker looks for the blocks of objects, and returns the presence of each.
+type Seeker func(ctx context.Context, objects []Object) ([]Presence, error)

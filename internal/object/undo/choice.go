@@ -1,0 +1,106 @@
+package undo
+
+import (
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object"
+)
+
+// fallbacks is how many versions of one object are tried, from the wanted one back, while their blocks are missing.
+const fallbacks = 4
+
+// Action is what an undo does with one object.
+type Action string
+
+// The actions. The last two leave the object as it is.
+const (
+	Nothing  Action = ""
+	Undelete Action = "undelete" // it has been deleted since
+	Revert   Action = "revert"   // it has been overwritten since
+	Remove   Action = "remove"   // it has been added since
+	Missing  Action = "missing"  // no version of that time can be read
+	Expired  Action = "expired"  // the version of that time is no longer kept
+)
+
+// choice works out what one name needs, to be as it was just before a time.
+type choice struct {
+	before time.Time
+	floor  uint64 // of the bucket at that time
+
+	known   *object.Version  // any that is readable, and so tells the key
+	current *object.Version  // nil if the name has nothing now
+	oldest  *object.Version  // of the writes since that time
+	wanted  []object.Version // what it had then, and what it had before that, as long as it had something
+	had     bool             // something at that time
+	ended   bool             // no earlier version matters
+	met     bool             // a version from before that time
+
+	skipped bool // the version of that time, as it cannot be read
+}
+
+func (c *choice) meet(v object.Version, tookEffect bool) {
+	if c.known == nil && !v.Unreadable {
+		c.known = &v
+	}
+	if v.Current && !v.Deleted() && !v.Leftover {
+		c.current = &v
+	}
+	if !tookEffect || c.ended {
+		return
+	}
+	if !v.Taken().Before(c.before) {
+		if !c.met {
+			c.oldest = &v
+		}
+		return
+	}
+	absent := v.Deleted() || v.Setting && v.Record.Ended(c.floor) // settings end with their bucket, and leave no tombstone
+	if !c.met {
+		c.met = true
+		c.had = !absent
+	}
+	switch {
+	case absent:
+		c.ended = true
+	case v.Unreadable:
+		c.skipped = c.skipped || len(c.wanted) == 0
+	default:
+		c.wanted = append(c.wanted, v)
+		c.ended = len(c.wanted) == fallbacks
+	}
+}
+
+// skip gives up the first of the wanted versions.
+func (c *choice) skip() {
+	c.wanted = c.wanted[1:]
+	c.skipped = true
+}
+
+// action takes how far the owner has let the bucket's past go.
+func (c *choice) action(dropped index.Since) Action {
+	switch {
+	case len(c.wanted) > 0 && c.current == nil:
+		return Undelete
+	case len(c.wanted) > 0 && !c.current.Unreadable && c.current.Repeats(c.wanted[0]):
+		return Nothing
+	case len(c.wanted) > 0:
+		return Revert
+	case c.had:
+		return Missing
+	case !c.met && c.oldest != nil && outlivedItsParent(*c.oldest, dropped):
+		return Expired
+	case c.current != nil:
+		return Remove
+	}
+	return Nothing
+}
+
+// outlivedItsParent reports whether a write may have replaced something that is no longer kept. The object must then
+// not be taken for a new one, and removed. That the parent is absent is not enough, as a thief can arrange that for junk.
+func outlivedItsParent(v object.Version, dropped index.Since) bool {
+	if v.Record.Parent.IsZero() {
+		return false
+	}
+	return v.Age >= index.Retention || dropped != index.Since{} && v.Record.Entry.Stamp.Epoch() <= dropped.Epoch
+}

@@ -1,0 +1,223 @@
+package undo
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object"
+)
+
+const (
+	// maxRows is how many of the latest writes or bursts a history has.
+	maxRows = 1000
+	// burstGap is the pause that ends a burst. A backup program's lock is renewed less often, and so joins no two.
+	burstGap = time.Minute
+)
+
+// Kind is what a write did to its object.
+type Kind string
+
+// The kinds.
+const (
+	Added       Kind = "added"
+	Overwritten Kind = "overwritten"
+	Deleted     Kind = "deleted"
+	Undone      Kind = "undone" // put back or removed by an undo
+	Failed      Kind = "failed" // it never took effect
+)
+
+// Write is one step in an object's history.
+type Write struct {
+	Time   time.Time     `json:"time,omitzero"` // at which the seats took it; zero if that was before release 0.5
+	Kind   Kind          `json:"kind"`
+	Author object.Author `json:"author"`
+	By     string        `json:"by"` // the author in words, for the caller to fill in
+
+	Deletes    bool   `json:"deletes,omitempty"`
+	Unreadable bool   `json:"unreadable,omitempty"`
+	Size       int64  `json:"size"`
+	ETag       string `json:"etag,omitempty"`
+	Current    bool   `json:"current,omitempty"`
+	DaysLeft   uint64 `json:"days_left,omitempty"` // for which it is surely kept, unless it is current
+}
+
+// Burst is writes of one kind, by one author, with no long pause between them.
+type Burst struct {
+	First   time.Time     `json:"first"` // an undo to this time takes all of them back
+	Last    time.Time     `json:"last"`
+	Kind    Kind          `json:"kind"`
+	Author  object.Author `json:"author"`
+	By      string        `json:"by"` // as in a Write
+	Objects int64         `json:"objects"`
+}
+
+// History is what has happened in a scope, newest first.
+type History struct {
+	BucketDeleted bool    `json:"bucket_deleted,omitempty"`
+	Writes        []Write `json:"writes,omitempty"` // if the scope is one object
+	Bursts        []Burst `json:"bursts,omitempty"` // otherwise
+	Cut           bool    `json:"cut,omitempty"`    // earlier ones are left out
+	// The versions that are no longer current, and the sum of their sizes. Some may share blocks.
+	KeptVersions int64 `json:"kept_versions"`
+	KeptBytes    int64 `json:"kept_bytes"`
+}
+
+// kindOf says what a write that took effect did. before is the one that it replaced, or nil. A deletion of nothing has no kind.
+func kindOf(v object.Version, before *object.Version) Kind {
+	replaces := before != nil && !before.Deleted()
+	switch {
+	case v.Record.Undoes:
+		return Undone
+	case v.Deleted() && replaces:
+		return Deleted
+	case v.Deleted():
+		return ""
+	case replaces:
+		return Overwritten
+	}
+	return Added
+}
+
+// story gathers one name's part of a history.
+type story struct {
+	key    *object.Version // any that is readable
+	newer  *object.Version // the last that took effect, whose kind depends on the next
+	row    int             // of newer in writes, or -1
+	writes []Write         // the latest
+	cut    bool
+	bursts bursts
+
+	keptVersions, keptBytes int64
+}
+
+func (s *story) meet(v object.Version, tookEffect bool) {
+	if s.key == nil && !v.Unreadable {
+		s.key = &v
+	}
+	if v.Since != (index.Since{}) && !v.Deleted() {
+		s.keptVersions++
+		s.keptBytes += v.Size
+	}
+	if tookEffect && s.newer != nil && s.newer.Record.Entry.Stamp == v.Record.Entry.Stamp {
+		return // the same write, signed again
+	}
+	row := -1
+	if len(s.writes) < maxRows {
+		row = len(s.writes)
+		s.writes = append(s.writes, writeOf(v))
+	} else {
+		s.cut = true
+	}
+	if tookEffect {
+		s.name(&v)
+		s.newer, s.row = &v, row
+	}
+}
+
+// name gives the newer write its kind, now that the one before it is known.
+func (s *story) name(before *object.Version) {
+	if s.newer == nil {
+		return
+	}
+	kind := kindOf(*s.newer, before)
+	if s.row >= 0 {
+		s.writes[s.row].Kind = cmp.Or(kind, Deleted)
+	}
+	if kind != "" && s.newer.Record.Taken != 0 {
+		at := s.newer.Taken()
+		s.bursts.add(Burst{First: at, Last: at, Kind: kind, Author: s.newer.Author, Objects: 1})
+	}
+}
+
+func writeOf(v object.Version) Write {
+	w := Write{Kind: Failed, Author: v.Author, Deletes: v.Deleted(), Unreadable: v.Unreadable, DaysLeft: v.Left}
+	w.Current = v.Current && !v.Leftover
+	if v.Record.Taken != 0 {
+		w.Time = v.Taken()
+	}
+	if !v.Deleted() {
+		w.Size, w.ETag = v.Size, v.ETag
+	}
+	return w
+}
+
+// Read reads the history of a scope.
+func Read(ctx context.Context, objects *object.Gateway, scope Scope) (History, error) {
+	past, err := objects.Past(ctx, scope.Bucket)
+	if err != nil {
+		return History{}, err
+	}
+	h, all := History{BucketDeleted: !past.Exists}, bursts{}
+	begin := func() *story { return &story{bursts: bursts{}} }
+	err = follow(ctx, past, scope.query(past), begin, func(stories []*story) error {
+		for _, s := range stories {
+			if s.key == nil || s.key.Setting || !scope.has(*s.key) {
+				continue
+			}
+			s.name(nil)
+			h.KeptVersions += s.keptVersions
+			h.KeptBytes += s.keptBytes
+			if scope.isObject() {
+				h.Writes, h.Cut = s.writes, s.cut
+				continue
+			}
+			for _, b := range s.bursts {
+				all.add(b)
+			}
+		}
+		return nil
+	})
+	if h.Bursts = all.joined(); len(h.Bursts) > maxRows {
+		h.Bursts, h.Cut = h.Bursts[:maxRows], true
+	}
+	return h, err
+}
+
+// bursts holds writes by the burstGap in which they began, so that a long history takes little memory.
+type bursts map[span]Burst
+
+type span struct {
+	start  int64
+	kind   Kind
+	author object.Author
+}
+
+func (all bursts) add(b Burst) {
+	at := span{start: b.First.Truncate(burstGap).Unix(), kind: b.Kind, author: b.Author}
+	if earlier, known := all[at]; known {
+		b = earlier.with(b)
+	}
+	all[at] = b
+}
+
+func (b Burst) with(other Burst) Burst {
+	if other.First.Before(b.First) {
+		b.First = other.First
+	}
+	if other.Last.After(b.Last) {
+		b.Last = other.Last
+	}
+	b.Objects += other.Objects
+	return b
+}
+
+// joined joins the spans that follow each other without a pause, and returns the latest first.
+func (all bursts) joined() (joined []Burst) {
+	latest := map[span]int{} // in joined, by kind and author
+	byStart := func(a, b Burst) int { return cmp.Or(a.First.Compare(b.First), cmp.Compare(a.Kind, b.Kind)) }
+	for _, b := range slices.SortedFunc(maps.Values(all), byStart) {
+		like := span{kind: b.Kind, author: b.Author}
+		if i, known := latest[like]; known && b.First.Sub(joined[i].Last) < burstGap {
+			joined[i] = joined[i].with(b)
+			continue
+		}
+		latest[like] = len(joined)
+		joined = append(joined, b)
+	}
+	slices.Reverse(joined)
+	return joined
+}

@@ -1,0 +1,260 @@
+package undo
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object"
+)
+
+const (
+	// examples is how many objects a plan names for each action.
+	examples = 5
+	// parallelWrites leaves the gateway room for its other work.
+	parallelWrites = 32
+)
+
+// Times that are surely a slip.
+var (
+	ErrFuture = errors.New("that time has not come yet")
+	ErrNoTime = errors.New("give the time to go back to, which must be after 1970")
+)
+
+// Request asks to have some objects as they were just before a time.
+type Request struct {
+	Scope
+	To time.Time `json:"to"`
+}
+
+// Tally counts the objects that have one action.
+type Tally struct {
+	Objects int64    `json:"objects"`
+	Bytes   int64    `json:"bytes"`
+	First   []string `json:"first"` // the lowest few keys
+}
+
+func (t *Tally) add(key string, size int64) {
+	t.Objects++
+	t.Bytes += size
+	at, _ := slices.BinarySearchFunc(t.First, key, strings.Compare)
+	t.First = slices.Insert(t.First, at, key)
+	t.First = t.First[:min(len(t.First), examples)]
+}
+
+// Plan is what an undo will do, or has done.
+type Plan struct {
+	MakesBucket bool              `json:"makes_bucket,omitempty"` // which has been deleted
+	ListsBucket bool              `json:"lists_bucket,omitempty"` // which a stolen device may have only hidden
+	Objects     map[Action]*Tally `json:"objects"`
+	Settings    int64             `json:"settings,omitempty"` // of the bucket, that are changed
+	// Earlier counts the objects among those that get an earlier version, as the one of that time cannot be read.
+	Earlier Tally `json:"earlier"`
+	// Began is set once it has written something. To undo it, go back to that time.
+	Began time.Time `json:"began,omitzero"`
+}
+
+// Writes is how many objects and settings are changed.
+func (p Plan) Writes() int64 {
+	writes := p.Settings
+	for action, tally := range p.Objects {
+		if action.writes() {
+			writes += tally.Objects
+		}
+	}
+	return writes
+}
+
+// Lost is how many objects cannot be as they were.
+func (p Plan) Lost() int64 {
+	lost := p.Earlier.Objects
+	for action, tally := range p.Objects {
+		if !action.writes() {
+			lost += tally.Objects
+		}
+	}
+	return lost
+}
+
+func (a Action) writes() bool { return a == Undelete || a == Revert || a == Remove }
+
+// Undoer plans and makes undos, for the member of one gateway.
+type Undoer struct {
+	Objects *object.Gateway
+	Seek    object.Seeker
+}
+
+// Plan changes nothing.
+func (u Undoer) Plan(ctx context.Context, q Request) (Plan, error) {
+	return (&run{Undoer: u, Request: q}).walk(ctx)
+}
+
+// Apply works the plan out again, and carries it out. It calls progress with the number of writes so far, one call at
+// a time. It leaves alone whatever is already as it was, so after a failure the same request does the rest.
+func (u Undoer) Apply(ctx context.Context, q Request, progress func(writes int64)) (Plan, error) {
+	return (&run{Undoer: u, Request: q, progress: progress}).walk(ctx)
+}
+
+// run is one pass over a history.
+type run struct {
+	Undoer
+	Request
+	progress func(writes int64) // nil if it only plans
+
+	past    *object.Past
+	dropped index.Since
+	revived bool
+
+	mu   sync.Mutex
+	plan Plan
+}
+
+func (r *run) walk(ctx context.Context) (_ Plan, err error) {
+	if r.To.After(r.Objects.Now().Add(index.Leeway)) {
+		return Plan{}, ErrFuture
+	}
+	if r.To.Unix() <= 0 { // records from before release 0.5 would seem later, and be removed
+		return Plan{}, ErrNoTime
+	}
+	if r.past, err = r.Objects.Past(ctx, r.Bucket); err != nil {
+		return Plan{}, err
+	}
+	if r.dropped, err = r.past.Dropped(ctx); err != nil {
+		return Plan{}, err
+	}
+	floor, err := r.past.FloorBefore(ctx, r.To)
+	if err != nil {
+		return Plan{}, err
+	}
+	r.plan.Objects = map[Action]*Tally{}
+	if r.Key == "" {
+		if err := r.revive(ctx); err != nil {
+			return r.plan, err
+		}
+	}
+	query := r.query(r.past)
+	query.ChangedAfter = r.To.Add(-time.Millisecond)
+	begin := func() *choice { return &choice{before: r.To, floor: floor} }
+	err = follow(ctx, r.past, query, begin, func(choices []*choice) error { return r.settle(ctx, choices) })
+	return r.plan, err
+}
+
+// revive comes before the first write.
+func (r *run) revive(ctx context.Context) error {
+	if r.revived {
+		return nil
+	}
+	r.revived = true
+	r.plan.MakesBucket = !r.past.Exists
+	listed, err := r.past.Listed(ctx)
+	r.plan.ListsBucket = !listed
+	if err != nil || r.progress == nil {
+		return err
+	}
+	return r.past.Revive(ctx)
+}
+
+// settle deals with some names.
+func (r *run) settle(ctx context.Context, choices []*choice) error {
+	choices = slices.DeleteFunc(choices, func(c *choice) bool { return c.known == nil || !r.has(*c.known) })
+	if err := r.skipMissing(ctx, choices); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(choices, func(c *choice) bool { return c.action(r.dropped).writes() }) {
+		if err := r.revive(ctx); err != nil {
+			return err
+		}
+	}
+	writes, ctx := errgroup.WithContext(ctx)
+	writes.SetLimit(parallelWrites)
+	for _, c := range choices {
+		writes.Go(func() error { return r.act(ctx, c, c.action(r.dropped)) })
+	}
+	return writes.Wait()
+}
+
+// skipMissing has each choice give up the versions whose blocks are missing. Sleeping holders are no reason for that.
+func (r *run) skipMissing(ctx context.Context, choices []*choice) error {
+	for {
+		var (
+			asking  []*choice
+			objects []object.Object
+		)
+		for _, c := range choices {
+			if action := c.action(r.dropped); action == Undelete || action == Revert {
+				asking = append(asking, c)
+				objects = append(objects, c.wanted[0].Object)
+			}
+		}
+		if len(asking) == 0 {
+			return nil
+		}
+		found, err := r.Seek(ctx, objects)
+		if err != nil {
+			return err
+		}
+		choices = nil
+		for i, c := range asking {
+			if found[i] == object.Missing {
+				c.skip()
+				choices = append(choices, c)
+			}
+		}
+	}
+}
+
+// act carries an action out, unless the run only plans, and counts it.
+func (r *run) act(ctx context.Context, c *choice, action Action) (err error) {
+	var began time.Time
+	switch {
+	case r.progress == nil || !action.writes():
+	case action == Remove:
+		began, err = r.past.Remove(ctx, *c.known)
+	default:
+		began, err = r.past.Restore(ctx, c.wanted[0])
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !began.IsZero() && (r.plan.Began.IsZero() || began.Before(r.plan.Began)) { // a write that failed may take effect too
+		r.plan.Began = began
+	}
+	if err != nil {
+		return err
+	}
+	r.plan.count(c, action)
+	if r.progress != nil && action.writes() {
+		r.progress(r.plan.Writes())
+	}
+	return nil
+}
+
+func (p *Plan) count(c *choice, action Action) {
+	if c.known.Setting {
+		if action.writes() {
+			p.Settings++
+		}
+		return
+	}
+	var size int64
+	if len(c.wanted) > 0 {
+		size = c.wanted[0].Size
+		if c.skipped {
+			p.Earlier.add(c.known.Key, size)
+		}
+	} else if action == Remove {
+		size = c.current.Size
+	}
+	if action == Nothing {
+		return
+	}
+	if p.Objects[action] == nil {
+		p.Objects[action] = &Tally{}
+	}
+	p.Objects[action].add(c.known.Key, size)
+}

@@ -1,0 +1,168 @@
+package undo
+
+// A mass change is one author deleting or overwriting, within a day, a quarter of the objects that a bucket had at one
+// moment. Files that come and go, like a backup's locks, do not add up to one. Names are hashes, so those that follow
+// a random one are a fair sample, and a bucket of any size is judged from a few pages.
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object"
+)
+
+const (
+	massShare  = 4  // one part in so many of the objects
+	massLeast  = 10 // objects in the sample
+	massWithin = 24 * time.Hour
+	// massLately is how long a mass change is reported, unless it is undone.
+	massLately = 14 * 24 * time.Hour
+	// sampleNames are looked at, and of each its latest sampleVersions.
+	sampleNames, sampleVersions = 500, 16
+)
+
+var errSampled = errors.New("the sample is complete")
+
+// MassChange is many objects of one bucket that were deleted or overwritten, and have not been put back.
+type MassChange struct {
+	Bucket        string `json:"bucket"`
+	BucketDeleted bool   `json:"bucket_deleted,omitempty"`
+	// Author is zero if the bucket was deleted with the objects in it, which only an altered program does.
+	Author  object.Author `json:"author"`
+	By      string        `json:"by"`    // as in a Write
+	Began   time.Time     `json:"began"` // about
+	Percent int           `json:"percent"`
+	// Of the objects that were looked at, how many it deleted, and how many it overwrote.
+	Deleted     int `json:"deleted"`
+	Overwritten int `json:"overwritten"`
+}
+
+// life is the time for which one version was an object's current one.
+type life struct {
+	from, until time.Time // until is zero if it lasts, or if an undo has since dealt with the object
+	endedBy     object.Author
+	deleted     bool // rather than overwritten
+}
+
+func (l life) spans(t time.Time) bool {
+	return l.from.Before(t) && (l.until.IsZero() || !l.until.Before(t))
+}
+
+// lives gathers those of one name.
+type lives struct {
+	now    time.Time
+	all    []life
+	newer  *object.Version
+	undone bool
+}
+
+func (l *lives) meet(v object.Version, tookEffect bool) {
+	if !tookEffect || v.Setting || l.undone || len(l.all) == sampleVersions {
+		return
+	}
+	if !v.Deleted() {
+		one := life{from: v.Taken()}
+		if l.newer != nil {
+			one.until, one.endedBy, one.deleted = l.newer.Taken(), l.newer.Author, l.newer.Deleted()
+		} else if !v.Current || v.Leftover {
+			one.until, one.deleted = l.now, true
+		}
+		l.all = append(l.all, one)
+	}
+	l.newer = &v
+	l.undone = v.Record.Undoes
+}
+
+// Watch returns the largest recent mass change in each of the member's own buckets, deleted ones too.
+func Watch(ctx context.Context, objects *object.Gateway) (changes []MassChange, _ error) {
+	names, err := objects.BucketsWithPast(ctx)
+	if err != nil {
+		return nil, err
+	}
+	now := objects.Now().Add(index.Leeway) // the seats' clocks may be ahead
+	for _, name := range names {
+		past, err := objects.Past(ctx, name)
+		if errors.Is(err, object.ErrNoBucket) { // it was listed, and never made
+			continue
+		} else if err != nil {
+			return changes, err
+		}
+		sample, err := sampleOf(ctx, past, now)
+		if err != nil {
+			return changes, err
+		}
+		if change := largestChange(sample, now); change.Percent > 0 {
+			change.Bucket, change.BucketDeleted = name, !past.Exists
+			changes = append(changes, change)
+		}
+	}
+	return changes, nil
+}
+
+// sampleOf reads from a random name to the end, and then from the start, until it has enough.
+func sampleOf(ctx context.Context, past *object.Past, now time.Time) (sample []life, _ error) {
+	var start index.Name
+	rand.Read(start[:])
+	taken := 0
+	take := func(names []*lives) error {
+		for _, name := range names {
+			sample = append(sample, name.all...)
+			taken += min(len(name.all), 1) // a thief could pad a bucket with deletions of nothing
+		}
+		if taken >= sampleNames {
+			return errSampled
+		}
+		return nil
+	}
+	for _, query := range []index.HistoryQuery{{First: start}, {Last: &start}} {
+		err := follow(ctx, past, query, func() *lives { return &lives{now: now} }, take)
+		if errors.Is(err, errSampled) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+	}
+	return sample, nil
+}
+
+// largestChange tries the end of each life as the start of a mass change. Of equal ones it takes the earliest, as an
+// attack may first overwrite and then delete.
+func largestChange(sample []life, now time.Time) (largest MassChange) {
+	for _, first := range sample {
+		if first.until.IsZero() || now.Sub(first.until) > massLately {
+			continue
+		}
+		change, existing := changeFrom(sample, first)
+		ended, most := change.Deleted+change.Overwritten, largest.Deleted+largest.Overwritten
+		if ended < massLeast || ended*massShare < existing {
+			continue
+		}
+		if ended > most || ended == most && change.Began.Before(largest.Began) {
+			largest = change
+			largest.Percent = 100 * ended / existing
+		}
+	}
+	return largest
+}
+
+// changeFrom counts the objects that existed as one life ended, and those of them that its author ended soon after.
+func changeFrom(sample []life, first life) (change MassChange, existing int) {
+	change = MassChange{Author: first.endedBy, Began: first.until}
+	for _, l := range sample {
+		if !l.spans(change.Began) {
+			continue
+		}
+		existing++
+		switch {
+		case l.until.IsZero() || l.endedBy != change.Author || l.until.Sub(change.Began) > massWithin:
+		case l.deleted:
+			change.Deleted++
+		default:
+			change.Overwritten++
+		}
+	}
+	return change, existing
+}

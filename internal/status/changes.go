@@ -1,0 +1,110 @@
+package status
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/undo"
+)
+
+// maxChanges are described. A key that opens every bucket may have emptied hundreds.
+const maxChanges = 3
+
+// Changes says whether many of the member's objects were deleted or overwritten lately.
+type Changes struct {
+	Answer
+	Found []undo.MassChange `json:"found,omitempty"`
+}
+
+// checkChanges returns nil if there is nothing to say. If buckets cannot be read, the check of the data says so.
+func (s *Service) checkChanges(ctx context.Context) *Changes {
+	if s.cfg.MassChanges == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, sampleWait)
+	defer cancel()
+	found, _ := s.cfg.MassChanges(ctx)
+	if len(found) == 0 {
+		return nil
+	}
+	who := s.Authors()
+	for i := range found {
+		found[i].By = who(found[i].Author)
+	}
+	return &Changes{Answer: describeChanges(found), Found: found}
+}
+
+func describeChanges(found []undo.MassChange) Answer {
+	var text strings.Builder
+	for _, c := range found[:min(len(found), maxChanges)] {
+		did := "deleted or overwritten"
+		if c.Overwritten == 0 {
+			did = "deleted"
+		} else if c.Deleted == 0 {
+			did = "overwritten"
+		}
+		fmt.Fprintf(&text, "In %s, about %d%% of the objects were %s", c.Bucket, c.Percent, did)
+		if c.Author != (object.Author{}) {
+			fmt.Fprintf(&text, " by %s, from about %s", c.By, c.Began.Local().Format(time.DateTime))
+		}
+		if c.BucketDeleted {
+			text.WriteString(", and the bucket is deleted")
+		}
+		text.WriteString(". ")
+	}
+	if more := len(found) - maxChanges; more > 0 {
+		fmt.Fprintf(&text, "The same goes for %s. ", plural(more, "more bucket"))
+	}
+	fmt.Fprintf(&text, "All of it is kept for %d days. If you did not mean it, remove that key or revoke that device. "+
+		"Then `keyroute history %s` shows when it began, and `keyroute undo` puts it back.", index.Retention, found[0].Bucket)
+	return Answer{Notice, text.String()}
+}
+
+// noteChanges keeps "Yes" or "Nothing to lose" from being the last word on an emptied bucket.
+func (d *Data) noteChanges(changes *Changes) {
+	if changes != nil {
+		d.Text += " But many objects were deleted or overwritten lately: see below."
+	}
+}
+
+// Authors returns a function that says in words who made a write. A thief chooses the name of their key, so that is quoted.
+func (s *Service) Authors() func(object.Author) string {
+	state, self := s.cfg.Roster(), s.cfg.Endpoint.Self()
+	me, _ := state.Owner(self)
+	known := map[object.Author]string{}
+	return func(a object.Author) string {
+		if text, met := known[a]; met {
+			return text
+		}
+		text := "one of your devices"
+		if a.Member != me {
+			text = "the member " + state.Name(a.Member)
+		} else if a.Device == index.TagOf(self) {
+			text = "this device"
+		} else {
+			for _, device := range state.DevicesOf(me) {
+				if a.Device == index.TagOf(device.Key) {
+					text = "your device " + device.Name
+				}
+			}
+		}
+		if a.AccessKey != "" {
+			text = fmt.Sprintf("the S3 key %.40q of %s", s.keyName(a), text)
+		}
+		known[a] = text
+		return text
+	}
+}
+
+// keyName is what `keyroute key` calls a key of this device. Any other goes by its ID.
+func (s *Service) keyName(a object.Author) string {
+	if a.Device == index.TagOf(s.cfg.Endpoint.Self()) && s.cfg.KeyName != nil {
+		return cmp.Or(s.cfg.KeyName(a.AccessKey), a.AccessKey)
+	}
+	return a.AccessKey
+}
