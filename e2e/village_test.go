@@ -222,7 +222,7 @@ func (m *machine) start() {
 // kill cuts the machine's power, as far as its node can tell.
 func (m *machine) kill() {
 	m.crash()
-	coop.Must(m.t, lineage.Erase(lineage.Memory(), filepath.Join(m.dir, "index")))
+	coop.Must(m.t, lineage.Reboot(lineage.Memory(), filepath.Join(m.dir, "index")))
 }
 
 func (m *machine) crash() {

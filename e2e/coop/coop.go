@@ -234,7 +234,7 @@ func (n *Node) Alive() bool { return syscall.Kill(n.PID, 0) == nil }
 func (n *Node) Kill() {
 	n.coop.t.Helper()
 	n.end(syscall.SIGKILL)
-	Must(n.coop.t, lineage.Erase(lineage.Memory(), filepath.Join(n.Dir, "index")))
+	Must(n.coop.t, lineage.Reboot(lineage.Memory(), filepath.Join(n.Dir, "index")))
 }
 
 // Terminate stops the node cleanly, as for an upgrade.

@@ -157,7 +157,7 @@ func (n *Node) thaw() {
 func (n *Node) Kill() {
 	n.lab.Net.SetLid(n.lab.ids[n.Index], true)
 	n.end(syscall.SIGKILL)
-	_ = lineage.Erase(lineage.Memory(), filepath.Join(n.Dir, "index")) // then it is only a crash
+	_ = lineage.Reboot(lineage.Memory(), filepath.Join(n.Dir, "index")) // then it is only a crash
 }
 
 // Stop asks the process to end, and kills it if it has not in ten seconds.

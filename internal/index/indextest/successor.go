@@ -1,7 +1,6 @@
 package indextest
 
 import (
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -63,13 +62,4 @@ func Beside(b index.Bucket, n uint8) index.Bucket {
 		next.Salt[12], next.Salt[13], next.Salt[14] = byte(i), byte(i>>8), byte(i>>16)
 	}
 	return next
-}
-
-// dirs lists the directories of the host's indexes.
-func (h *Host) dirs() []string {
-	dirs := []string{h.Dir}
-	for _, s := range h.c.Roster.Current().Successors() {
-		dirs = append(dirs, filepath.Join(h.Dir, s.ID.String()))
-	}
-	return dirs
 }

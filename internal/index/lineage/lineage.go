@@ -112,6 +112,18 @@ func Erase(memory, dir string) error {
 	return nil
 }
 
+// Reboot is Erase for a host's directory of indexes, and for those of the successors inside it.
+func Reboot(memory, dir string) error {
+	err := Erase(memory, dir)
+	entries, _ := os.ReadDir(dir) // a host that has never run has none
+	for _, entry := range entries {
+		if entry.IsDir() {
+			err = errors.Join(err, Erase(memory, filepath.Join(dir, entry.Name())))
+		}
+	}
+	return err
+}
+
 func path(memory, dir string) string {
 	name := sha256.Sum256([]byte(dir))
 	return filepath.Join(memory, hex.EncodeToString(name[:16]))

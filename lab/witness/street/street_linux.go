@@ -194,7 +194,7 @@ func (s *Street) Signal(node string, signal syscall.Signal) {
 	case p == nil:
 	case signal == syscall.SIGKILL:
 		p.End(signal)
-		_ = lineage.Erase(lineage.Memory(), filepath.Join(s.Dir, node, "index")) // as a power cut does; otherwise it is only a crash
+		_ = lineage.Reboot(lineage.Memory(), filepath.Join(s.Dir, node, "index")) // as a power cut does; otherwise it is only a crash
 	default:
 		p.Signal(signal)
 	}
