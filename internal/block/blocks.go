@@ -3,16 +3,12 @@ package block
 
 import (
 	"context"
-	"crypto/rand"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/layout"
-	"keyroute.example/keyroute/mesh/identity"
 )
 
 // Sizes. A block is a run of chunks, each of which its reader can authenticate alone.
@@ -39,24 +35,6 @@ var (
 	ErrBusy = errors.New("the laptops that hold this object are overloaded")
 )
 
-// UploadID names the blocks of one PUT or one part. It is never used for other bytes. Its first half is
-// random, and its second hashes that with the writer's key, so that nobody else can store a block under it.
-type UploadID [16]byte
-
-// NewUploadID draws an ID for a device to write under.
-func NewUploadID(writer identity.Key) (id UploadID) {
-	rand.Read(id[:])
-	return id.For(writer)
-}
-
-// For is the writer's ID with the same random half.
-func (id UploadID) For(writer identity.Key) UploadID {
-	const half = len(id) / 2
-	sum := sha256.Sum256(slices.Concat([]byte("keyroute upload v1\x00"), writer[:], id[:half]))
-	copy(id[half:], sum[:])
-	return id
-}
-
 // ID names a block.
 type ID struct {
 	_         struct{} `cbor:",toarray"`
@@ -72,11 +50,11 @@ type Volume uint16
 type Blocks interface {
 	// NewUpload starts looking for awake holders in the background, until ctx ends. Uploads with the
 	// same affinity, such as the parts of one object, get the same volume while it stays usable.
-	// An upload that is a whole object is its own affinity. size is the expected total in bytes.
-	NewUpload(ctx context.Context, partition uint16, id, affinity UploadID, size int64) Upload
+	// An upload that is a whole object has its own ID as its affinity. size is the expected total in bytes.
+	NewUpload(ctx context.Context, partition uint16, key UploadKey, affinity UploadID, size int64) Upload
 	// NewPrivateUpload is NewUpload for a bucket that only its owner uses. Its large objects share few volumes, so that
 	// they can all be read together while laptops sleep.
-	NewPrivateUpload(ctx context.Context, partition uint16, id, affinity UploadID, size int64) Upload
+	NewPrivateUpload(ctx context.Context, partition uint16, key UploadKey, affinity UploadID, size int64) Upload
 	// Read fetches part of a block from any copy or cache. The caller does not change the result.
 	Read(ctx context.Context, read Read) ([]byte, error)
 	// Asleep reports whether some of a volume's required hosts seem to be away, and whether all do. It is only a hint.

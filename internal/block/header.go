@@ -15,12 +15,16 @@ import (
 )
 
 const (
-	headerVersion = 1
-	RefSize       = 2 + 16 + 4 + 2
-	signedSize    = 1 + RefSize + 8 + 4 + 32 + 32
-	HeaderSize    = signedSize + 64
+	// A header of the first version has no key of the upload. The second adds that, and its signature, as a tail.
+	firstVersion, finalVersion = 1, 2
+
+	RefSize    = 2 + 16 + 4 + 2
+	bodySize   = 1 + RefSize + 8 + 4 + 32 + 32
+	HeaderSize = bodySize + 64 // without the tail
+	TailSize   = 32 + 64
 
 	headerPurpose  = "keyroute block v1"
+	uploadPurpose  = "keyroute block of an upload v1"
 	receiptPurpose = "keyroute block receipt v1"
 )
 
@@ -66,7 +70,11 @@ type Header struct {
 	Size       int
 	Hash       [32]byte // BLAKE3 of the data
 	Writer     identity.Key
-	Signature  identity.Signature
+	Signature  identity.Signature // the writer's, of all the other fields
+
+	// These are zero unless the header is Final.
+	UploadKey       identity.Key
+	UploadSignature identity.Signature // of the fields before Signature
 }
 
 // Block is a header and its data.
@@ -75,10 +83,14 @@ type Block struct {
 	Data []byte
 }
 
-// Sign makes a block of data, which it keeps.
+func newHeader(writer identity.Key, ref Ref, generation uint64, data []byte) Header {
+	return Header{Ref: ref, Generation: generation, Size: len(data), Hash: blake3.Sum256(data), Writer: writer}
+}
+
+// Sign makes a block as releases up to 0.4 did. Hosts copy such blocks, but take no new ones from a writer.
 func Sign(writer identity.Secret, ref Ref, generation uint64, data []byte) Block {
-	h := Header{Ref: ref, Generation: generation, Size: len(data), Hash: blake3.Sum256(data), Writer: writer.Key()}
-	h.Signature = writer.Sign(headerPurpose, h.Append(nil)[:signedSize])
+	h := newHeader(writer.Key(), ref, generation, data)
+	h.Signature = writer.Sign(headerPurpose, h.statement())
 	return Block{Header: h, Data: data}
 }
 
@@ -91,7 +103,7 @@ func (b Block) Verify() error {
 }
 
 func (h Header) Signed() bool {
-	return h.Writer.Verify(headerPurpose, h.Append(nil)[:signedSize], h.Signature)
+	return h.Writer.Verify(headerPurpose, h.statement(), h.Signature)
 }
 
 // Covers reports whether holding h is as good as holding other: the same bytes, kept at least as long.
@@ -103,13 +115,38 @@ func (h Header) SameBytes(other Header) bool {
 	return h.Ref == other.Ref && h.Writer == other.Writer && h.Hash == other.Hash
 }
 
-func (h Header) Append(out []byte) []byte {
-	out = h.Ref.Append(append(out, headerVersion))
+// statement is what the writer signs.
+func (h Header) statement() []byte { return h.appendTail(h.appendBody(nil)) }
+
+func (h Header) appendBody(out []byte) []byte {
+	version := byte(firstVersion)
+	if h.Final() {
+		version = finalVersion
+	}
+	out = h.Ref.Append(append(out, version))
 	out = binary.BigEndian.AppendUint64(out, h.Generation)
 	out = binary.BigEndian.AppendUint32(out, uint32(h.Size))
 	out = append(out, h.Hash[:]...)
-	out = append(out, h.Writer[:]...)
-	return append(out, h.Signature[:]...)
+	return append(out, h.Writer[:]...)
+}
+
+func (h Header) appendTail(out []byte) []byte {
+	if !h.Final() {
+		return out
+	}
+	return append(append(out, h.UploadKey[:]...), h.UploadSignature[:]...)
+}
+
+func (h Header) Append(out []byte) []byte {
+	return h.appendTail(append(h.appendBody(out), h.Signature[:]...))
+}
+
+// Rest reads the first HeaderSize bytes of a header, and returns the sizes of the block's data and of the header's tail.
+func Rest(start [HeaderSize]byte) (data int64, tail int) {
+	if start[0] == finalVersion {
+		tail = TailSize
+	}
+	return int64(binary.BigEndian.Uint32(start[1+RefSize+8:])), tail
 }
 
 // MarshalBinary writes the header as it is stored and sent.
@@ -117,9 +154,12 @@ func (h Header) MarshalBinary() ([]byte, error) { return h.Append(nil), nil }
 
 // UnmarshalBinary reads a header without checking its signature.
 func (h *Header) UnmarshalBinary(in []byte) error {
-	if len(in) != HeaderSize || in[0] != headerVersion {
-		return fmt.Errorf("%w: not a version %d header", ErrDamaged, headerVersion)
+	first := len(in) == HeaderSize && in[0] == firstVersion
+	final := len(in) == HeaderSize+TailSize && in[0] == finalVersion && !identity.Key(in[HeaderSize:]).IsZero()
+	if !first && !final {
+		return fmt.Errorf("%w: not a header", ErrDamaged)
 	}
+	tail := in[HeaderSize:]
 	ref, in := DecodeRef([RefSize]byte(in[1:])), in[1+RefSize:]
 	size := binary.BigEndian.Uint32(in[8:])
 	if size > MaxSize || ref.Volume >= layout.Volumes {
@@ -128,6 +168,10 @@ func (h *Header) UnmarshalBinary(in []byte) error {
 	*h = Header{
 		Ref: ref, Generation: binary.BigEndian.Uint64(in), Size: int(size),
 		Hash: [32]byte(in[12:]), Writer: identity.Key(in[44:]), Signature: identity.Signature(in[76:]),
+	}
+	if final {
+		h.UploadKey = identity.Key(tail)
+		h.UploadSignature = identity.Signature(tail[len(h.UploadKey):])
 	}
 	return nil
 }

@@ -61,7 +61,7 @@ func (g *Gateway) CreateUpload(ctx context.Context, bucket, key string, attribut
 	if err != nil {
 		return "", err
 	}
-	raw := block.NewUploadID(g.Device)
+	raw := block.NewAffinity()
 	id := hex.EncodeToString(raw[:])
 	b.hasUploads.Store(true)
 	return id, b.store(ctx, uploadName(id, key), format.Content{Detail: format.Detail{Attributes: attributes}})

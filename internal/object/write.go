@@ -50,8 +50,9 @@ func (b *bucket) write(ctx context.Context, w write) (_ format.Content, err erro
 		}
 	}()
 	began := b.g.Now().Add(-b.g.caller.Place.Age())
-	s := format.Segment{Upload: block.NewUploadID(b.g.Device), Key: seal.NewKey(), Size: w.body.Size}
-	u := &writing{bucket: b, write: w, segment: s, abandon: cancel}
+	key := block.NewUploadKey(b.g.Device)
+	s := format.Segment{Upload: key.ID, Key: seal.NewKey(), Size: w.body.Size}
+	u := &writing{bucket: b, write: w, segment: s, uploadKey: key, abandon: cancel}
 	if err := u.begin(ctx); err != nil {
 		return format.Content{}, err
 	}
@@ -86,6 +87,7 @@ type writing struct {
 	abandon func()
 
 	segment    format.Segment
+	uploadKey  block.UploadKey
 	blocks     block.Upload // nil for an empty body
 	generation uint64       // that the blocks are stored under
 	only       []byte       // the sealed body, if it is one block
@@ -128,7 +130,7 @@ func (u *writing) open(ctx context.Context) {
 	if p := b.policy.Load(); b.ownKeys != nil && (p == nil || len(p.grants) == 0) {
 		start = b.g.Blocks.NewPrivateUpload
 	}
-	u.blocks = start(ctx, b.id.Partition(), s.Upload, cmp.Or(u.affinity, s.Upload), s.Size)
+	u.blocks = start(ctx, b.id.Partition(), u.uploadKey, cmp.Or(u.affinity, s.Upload), s.Size)
 	u.blocks.TakeTurns(b.g.caller.Place)
 }
 
@@ -253,7 +255,8 @@ func (u *writing) endBody(ctx context.Context, md5 [16]byte) (err error) {
 
 // storeAgain sends the only block as a new upload. The first went under an outdated generation, and may be collected.
 func (u *writing) storeAgain(ctx context.Context, generation uint64) error {
-	u.segment.Upload, u.generation = block.NewUploadID(u.bucket.g.Device), generation
+	u.uploadKey = block.NewUploadKey(u.bucket.g.Device)
+	u.segment.Upload, u.generation = u.uploadKey.ID, generation
 	u.open(ctx)
 	volume, err := u.blocks.Put(ctx, 0, generation, u.only)
 	u.segment.Volumes = []format.VolumeRun{{Volume: volume}}

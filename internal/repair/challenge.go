@@ -90,10 +90,16 @@ func (s *Service) prove(ctx context.Context, host identity.Key, b block.Block) t
 	switch {
 	case ctx.Err() != nil || errors.Is(err, rpc.ErrUnreachable) || errors.Is(err, rpc.ErrBusy):
 		return undecided
-	case err == nil && theirs.Ref == b.Ref && theirs.Writer == b.Writer && theirs.Hash != b.Hash && theirs.Signed():
+	case err == nil && rivals(b.Header, theirs):
 		return forked
 	}
 	return failed
+}
+
+// rivals reports whether those who made a block have truly signed other bytes under its name.
+func rivals(ours, theirs block.Header) bool {
+	sameName := theirs.Ref == ours.Ref && theirs.Writer == ours.Writer
+	return sameName && theirs.Hash != ours.Hash && theirs.Signed() && theirs.OwnsName()
 }
 
 func (s *Service) serveHeader(_ context.Context, _ identity.Key, ref block.Ref) (block.Header, error) {

@@ -69,7 +69,7 @@ func (c indexed) upload(lookup index.Lookup) block.Block {
 }
 
 func (c indexed) rewrite(b block.Block, lookup index.Lookup) block.Block {
-	b = block.Sign(c.writer, b.Ref, lookup.Generation, b.Data)
+	b = c.sign(b.Ref, lookup.Generation, b.Data)
 	for _, h := range c.ranking(0, 3) {
 		h.put(b)
 	}
@@ -247,7 +247,7 @@ func TestRewriteRacesWithCollection(t *testing.T) {
 	)
 	withCooperative(t, 1, func(c *cooperative) {
 		first := c.store(0, 1)[0]
-		second := block.Sign(c.writer, first.Ref, 2, first.Data)
+		second := c.sign(first.Ref, 2, first.Data)
 		rewrite.Store(new(func() { c.hosts[0].put(second) }))
 		time.Sleep(4 * grace)
 		if asks.Load() < 2 || !c.hosts[0].has(second) {
@@ -338,7 +338,7 @@ func TestAHostThatNeverSleepsCollectsEveryGroupDespiteTheNights(t *testing.T) {
 		for partition := range uint16(groups) {
 			b := c.newBlock(0)
 			b.ID.Partition = partition
-			garbage = append(garbage, block.Sign(c.writer, b.Ref, 1, b.Data))
+			garbage = append(garbage, c.sign(b.Ref, 1, b.Data))
 			c.hosts[0].put(garbage[partition])
 		}
 		if time.Sleep(4 * grace); count(garbage, c.hosts[0].has) > 0 {

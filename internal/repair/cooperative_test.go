@@ -286,7 +286,14 @@ func (c *cooperative) newBlock(v block.Volume) block.Block {
 	for i := range data {
 		data[i] = byte(c.random.Uint32())
 	}
-	return block.Sign(c.writer, block.Ref{Volume: v, ID: block.ID{Partition: uint16(data[0] % 4), Upload: block.UploadID(data[1:]).For(c.writer.Key())}}, 1, data)
+	return c.sign(block.Ref{Volume: v, ID: block.ID{Partition: uint16(data[0] % 4)}}, 1, data)
+}
+
+// sign makes a block, whose upload's key follows from its data.
+func (c *cooperative) sign(ref block.Ref, generation uint64, data []byte) block.Block {
+	key := block.UploadKeyOf(c.writer.Key(), identity.FromSeed(sha256.Sum256(data)))
+	ref.ID.Upload = key.ID
+	return key.Sign(c.writer, ref, generation, data)
 }
 
 // store puts n new blocks of a volume on some hosts, by default its holders.

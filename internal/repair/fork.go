@@ -10,8 +10,11 @@ import (
 )
 
 // keepForked reports whether three hosts have a block's name, but its writer gave some of them other bytes. No host can tell
-// which are the true ones, so this copy stays. It holds up no retirement while that writer is admitted, and so could delete
-// the object anyway. A revoked device must not have that power, so these very bytes must first be in three other homes.
+// which are the true ones, so this copy stays.
+//
+// A final block can have been forked only by the program that uploaded it, which could as well have uploaded nonsense. So it
+// holds up no retirement. An earlier one can be forked later, with its writer's key and a host's help. A revoked device must
+// not have that power, so these very bytes must then first be in three other homes.
 func (s *Service) keepForked(ctx context.Context, ref block.Ref, holders []identity.Key) bool {
 	b, err := s.read(ref)
 	if err != nil {
@@ -29,7 +32,7 @@ func (s *Service) keepForked(ctx context.Context, ref block.Ref, holders []ident
 	}
 	if forks > 0 && s.retiring() {
 		_, admitted := s.cfg.Roster.Current().Device(b.Writer)
-		dispensable := admitted || s.spreadVersion(ctx, b)
+		dispensable := b.Final() || admitted || s.spreadVersion(ctx, b)
 		s.handingOn.mu.Lock()
 		defer s.handingOn.mu.Unlock()
 		s.handingOn.forked[ref] = dispensable

@@ -147,7 +147,7 @@ func TestDropRefuses(t *testing.T) {
 			return r[:3]
 		},
 		"a later generation stored meanwhile": func(c *cooperative, r []*host, b block.Block) []*host {
-			r[3].onCall("repair.prove", func() { r[3].put(block.Sign(c.writer, b.Ref, 2, b.Data)) })
+			r[3].onCall("repair.prove", func() { r[3].put(c.sign(b.Ref, 2, b.Data)) })
 			return r[:3]
 		},
 	} {

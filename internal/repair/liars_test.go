@@ -3,28 +3,80 @@ package repair
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/fixture"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
 )
+
+// offer puts a block as its writer would, and has it passed on to nobody.
+func (c *cooperative) offer(writer rpc.Endpoint, to *host, b block.Block) error {
+	request := block.StoreRequest{Header: b.Header, Duty: block.CheckThird}
+	_, err := writer.Call(c.Context(), rpc.Call{To: to.Key, Method: block.PutMethod, Body: block.WithData(request, b.Data)})
+	return err
+}
 
 // fork has a member sign other bytes under one name for each holder. Every holder keeps just what it was given.
 func (c *cooperative) fork(volumes block.Volume) {
 	writer := c.net.Add(c.writer.Key(), nil)
 	for v := range volumes {
-		ref := c.newBlock(v).Ref
+		ref, key := c.newBlock(v).Ref, block.NewUploadKey(c.writer.Key())
+		ref.ID.Upload = key.ID
 		for i, h := range c.ranking(ref.Volume, 3) {
-			b := block.Sign(c.writer, ref, 1, []byte{byte(i)})
-			request := block.StoreRequest{Header: b.Header, Duty: block.CheckThird}
-			_, err := writer.Call(c.Context(), rpc.Call{To: h.Key, Method: block.PutMethod, Body: block.WithData(request, b.Data)})
-			fixture.Must(c, err)
+			fixture.Must(c, c.offer(writer, h, key.Sign(c.writer, ref, 1, []byte{byte(i)})))
 		}
 	}
+}
+
+// earlierRef names a block as releases did before uploads had keys.
+func (c *cooperative) earlierRef() block.Ref {
+	ref := c.newBlock(0).Ref
+	ref.ID.Upload = ref.ID.Upload.For(c.writer.Key())
+	return ref
+}
+
+// forkEarlier is fork for one such block.
+func (c *cooperative) forkEarlier() {
+	ref := c.earlierRef()
+	for i, h := range c.ranking(ref.Volume, 3) {
+		h.put(block.Sign(c.writer, ref, 1, []byte{byte(i)}))
+	}
+}
+
+func TestAThiefWithTheWritersDeviceCannotForkItsBlocks(t *testing.T) {
+	withCooperative(t, 5, func(c *cooperative) {
+		thief, r := c.net.Add(c.writer.Key(), nil), c.ranking(0, 5)
+		key := block.NewUploadKey(c.writer.Key())
+		ref := block.Ref{ID: block.ID{Upload: key.ID}}
+		genuine, other := key.Sign(c.writer, ref, 1, []byte("true")), []byte("false")
+
+		// The device's signature is good on each of these.
+		borrowed := block.NewUploadKey(c.writer.Key()).Sign(c.writer, ref, 1, other)
+		borrowed.UploadKey, borrowed.UploadSignature = genuine.UploadKey, genuine.UploadSignature
+		statement := borrowed.Append(nil)
+		statement = slices.Delete(statement, block.HeaderSize-len(borrowed.Signature), block.HeaderSize)
+		borrowed.Signature = c.writer.Sign("keyroute block v1", statement)
+		for name, b := range map[string]block.Block{
+			"no key of the upload":    block.Sign(c.writer, ref, 1, other),
+			"another upload's key":    block.NewUploadKey(c.writer.Key()).Sign(c.writer, ref, 1, other),
+			"the genuine block's key": borrowed,
+		} {
+			fixture.Must(c, b.Verify())
+			_, copied := r[4].cfg.Blocks.Push(c.Context(), r[3].Key, b, pace.Repair)
+			if c.offer(thief, r[3], b) == nil || copied == nil || rivals(genuine.Header, b.Header) {
+				c.Errorf("a block with %s passes", name)
+			}
+		}
+		if c.offer(thief, r[3], block.Sign(c.writer, c.earlierRef(), 1, other)) == nil {
+			c.Error("the device itself forks a block of an earlier release")
+		}
+		fixture.Must(c, c.offer(thief, r[3], genuine))
+	})
 }
 
 func TestAWriterCannotMakeHonestHostsLiars(t *testing.T) {
@@ -47,9 +99,6 @@ func TestAWriterCannotMakeHonestHostsLiars(t *testing.T) {
 }
 
 func TestARevokedWritersForkedBlocksHoldUpNoRetirement(t *testing.T) {
-	if knownbug.Open(t, "false-liars", `cannot hand on 1 blocks`) {
-		return
-	}
 	withCooperative(t, 4, func(c *cooperative) {
 		c.fork(1)
 		leaver := c.ranking(0, 1)[0]
@@ -63,11 +112,11 @@ func TestARevokedWritersForkedBlocksHoldUpNoRetirement(t *testing.T) {
 }
 
 // Each of three holders has its own version. Only with seven homes is there room for three more of the leaver's.
-func TestARevokedWritersForkedBlockIsLeftBehindOnlyInThreeOtherHomes(t *testing.T) {
+func TestARevokedWritersForkOfAnEarlierBlockIsLeftBehindOnlyInThreeOtherHomes(t *testing.T) {
 	for homes, waits := range map[int]int{4: 1, 7: 0} {
 		t.Run(fmt.Sprint(homes), func(t *testing.T) {
 			withCooperative(t, homes, func(c *cooperative) {
-				c.fork(1)
+				c.forkEarlier()
 				leaver := c.ranking(0, 1)[0]
 				held, err := leaver.store.List(0)
 				fixture.Must(c, err)

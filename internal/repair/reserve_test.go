@@ -275,8 +275,8 @@ func TestWritesDoNotOvertakeTheRepairOfALostHome(t *testing.T) {
 		honest, device := c.fillUp([]int{2, 3}), secretOf("device", 1)
 		writer := write.New(write.Config{Endpoint: c.net.Add(device.Key(), roster.Gate(c.real)), Roster: c.real, Secret: device})
 		put := func() error {
-			id := block.UploadID(c.newBlock(0).Data).For(device.Key())
-			_, err := writer.NewUpload(c.Context(), 1, id, id, 3000).Put(c.Context(), 0, 1, make([]byte, 3000))
+			id := block.UploadKeyOf(device.Key(), secretOf(c.newBlock(0).ID))
+			_, err := writer.NewUpload(c.Context(), 1, id, id.ID, 3000).Put(c.Context(), 0, 1, make([]byte, 3000))
 			return err
 		}
 		c.pushTime = 10 * time.Second
@@ -326,10 +326,10 @@ func TestOwnVolumesAndOthersShareOneQuota(t *testing.T) {
 						begin = writer.NewPrivateUpload
 					}
 					for refusals := 0; refusals < 10; time.Sleep(200 * time.Millisecond) {
-						id := block.UploadID(c.newBlock(0).Data).For(device.Key())
-						switch _, err := begin(c.Context(), 1, id, id, total).Put(c.Context(), 0, 1, make([]byte, size)); {
+						id := block.UploadKeyOf(device.Key(), secretOf(c.newBlock(0).ID))
+						switch _, err := begin(c.Context(), 1, id, id.ID, total).Put(c.Context(), 0, 1, make([]byte, size)); {
 						case err == nil:
-							uploads = append(uploads, id)
+							uploads = append(uploads, id.ID)
 						case errors.Is(err, block.ErrQuota):
 							refusals++
 							time.Sleep(15 * time.Second)

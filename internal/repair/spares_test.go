@@ -23,8 +23,9 @@ func withSpares(c *cooperative) {
 // upload puts an upload of so many blocks on a volume's holders.
 func (c *cooperative) upload(v block.Volume, n, size int) (blocks []block.Block) {
 	id, data := c.newBlock(v).ID, fixture.RandomBytes(int(v), size)
-	for ; int(id.Seq) < n; id.Seq++ {
-		b := block.Sign(c.writer, block.Ref{ID: id, Volume: v}, 1, data)
+	key := block.UploadKeyOf(c.writer.Key(), secretOf(id))
+	for id.Upload = key.ID; int(id.Seq) < n; id.Seq++ {
+		b := key.Sign(c.writer, block.Ref{ID: id, Volume: v}, 1, data)
 		for _, h := range c.ranking(v, placement.Copies) {
 			h.put(b)
 		}

@@ -14,7 +14,7 @@ var (
 	listMethod     = rpc.Typed[listRequest, listReply]{Method: rpc.Method{ID: 121, Name: "repair.list", MaxRequest: 4 << 10, Patience: answerPatience}}
 	sendMethod     = rpc.Typed[sendRequest, sendReply]{Method: rpc.Method{ID: 122, Name: "repair.send", MaxRequest: 4 << 10, MaxReply: 256, Patience: sendPatience}}
 	proveMethod    = rpc.Typed[proveRequest, proof]{Method: rpc.Method{ID: 123, Name: "repair.prove", MaxRequest: 256, MaxReply: 256, Patience: answerPatience}}
-	headerMethod   = rpc.Typed[block.Ref, block.Header]{Method: rpc.Method{ID: 127, Name: "repair.header", MaxRequest: 256, MaxReply: 256, Patience: answerPatience}}
+	headerMethod   = rpc.Typed[block.Ref, block.Header]{Method: rpc.Method{ID: 127, Name: "repair.header", MaxRequest: 256, MaxReply: 512, Patience: answerPatience}}
 	urgeMethod     = rpc.Typed[urgeRequest, urgeReply]{Method: rpc.Method{ID: 126, Name: "repair.urge", MaxRequest: 4 << 10, MaxReply: 256}}
 	fetchedMethod  = rpc.Typed[block.Volume, struct{}]{Method: rpc.Method{ID: 132, Name: "repair.fetched", MaxRequest: 16, MaxReply: 16}}
 	holdingsMethod = rpc.Typed[struct{}, holdings]{Method: rpc.Method{ID: 125, Name: "repair.holdings", MaxRequest: 64, MaxReply: 256 << 10}}

@@ -55,7 +55,7 @@ func (s *Service) headersOf(ctx context.Context, volume block.Volume, wants []*w
 	each(needed, garbageCalls, func(w *want) {
 		ref := block.Ref{ID: w.ID, Volume: volume}
 		h, err := ask(ctx, s, headerMethod, rpc.Call{To: w.sources[0], Class: pace.Copy}, ref)
-		if err == nil && h.Ref == ref && h.Signed() {
+		if err == nil && h.Ref == ref && h.Signed() && h.OwnsName() {
 			mu.Lock()
 			defer mu.Unlock()
 			headers[upload{w.ID.Partition, w.ID.Upload}] = h

@@ -27,12 +27,12 @@ func (o overloaded) Read(ctx context.Context, read block.Read) ([]byte, error) {
 	return o.Blocks.Read(ctx, read)
 }
 
-func (o overloaded) NewUpload(ctx context.Context, partition uint16, id, affinity block.UploadID, size int64) block.Upload {
-	return overloadedUpload{o.Blocks.NewUpload(ctx, partition, id, affinity, size)}
+func (o overloaded) NewUpload(ctx context.Context, partition uint16, key block.UploadKey, affinity block.UploadID, size int64) block.Upload {
+	return overloadedUpload{o.Blocks.NewUpload(ctx, partition, key, affinity, size)}
 }
 
-func (o overloaded) NewPrivateUpload(ctx context.Context, partition uint16, id, affinity block.UploadID, size int64) block.Upload {
-	return o.NewUpload(ctx, partition, id, affinity, size)
+func (o overloaded) NewPrivateUpload(ctx context.Context, partition uint16, key block.UploadKey, affinity block.UploadID, size int64) block.Upload {
+	return o.NewUpload(ctx, partition, key, affinity, size)
 }
 
 func (overloadedUpload) Admit(context.Context) error { return block.ErrBusy }

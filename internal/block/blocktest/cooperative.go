@@ -193,11 +193,16 @@ func (c *Cooperative) NewID() block.UploadID {
 	return block.UploadID(fixture.RandomBytes(-c.Uploads, len(block.UploadID{})))
 }
 
+// NewKey begins an upload, with the same ID in every run.
+func (c *Cooperative) NewKey(g *Gateway) block.UploadKey {
+	return block.UploadKeyOf(g.Key, fixture.SecretOf("upload", c.NewID()))
+}
+
 // TryPut writes an object of one block.
 func (c *Cooperative) TryPut(g *Gateway, size int) (Stored, error) {
-	id, data := c.NewID().For(g.Key), fixture.RandomBytes(c.Uploads, size)
-	v, err := g.NewUpload(c.Context(), 7, id, id, int64(size)).Put(c.Context(), 0, 1, data)
-	return Stored{block.Ref{ID: block.ID{Partition: 7, Upload: id}, Volume: v}, data}, err
+	key, data := c.NewKey(g), fixture.RandomBytes(c.Uploads, size)
+	v, err := g.NewUpload(c.Context(), 7, key, key.ID, int64(size)).Put(c.Context(), 0, 1, data)
+	return Stored{block.Ref{ID: block.ID{Partition: 7, Upload: key.ID}, Volume: v}, data}, err
 }
 
 // Put is tryPut, and waits for the third copy.

@@ -58,7 +58,7 @@ func storeHandler(handle func(context.Context, identity.Key, block.StoreRequest,
 }
 
 func verify(b block.Block) error {
-	if b.ID.Upload != b.ID.Upload.For(b.Writer) {
+	if !b.OwnsName() {
 		return errors.New("the block's name is not its writer's")
 	}
 	return b.Verify()
@@ -82,6 +82,9 @@ func (s *Server) put(ctx context.Context, from identity.Key, request block.Store
 	member, ok := view.Owner(from)
 	if writer, _ := view.Device(from); !ok || from != b.Writer || writer.IsHost() {
 		return block.StoreReply{}, errors.New("only a block's writer, a member's own device, may put it")
+	}
+	if !b.Final() { // or a thief could sign other bytes under the names of the device's oldest blocks
+		return block.StoreReply{}, errors.New("a new block must be signed with its upload's key")
 	}
 	request.Total = max(request.Total, int64(b.Size), 1)
 	err := s.seconded(ctx, view, member, b.Header, request.Total)

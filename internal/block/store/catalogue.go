@@ -83,7 +83,7 @@ type Info struct {
 
 // Footprint is the disk space that a block of this size takes, with its record and its name.
 func Footprint(size int) int64 {
-	return int64((prefixSize+size+pageSize-1)/pageSize*pageSize + 2*recordSize)
+	return int64((prefixSize+size+block.TailSize+pageSize-1)/pageSize*pageSize + 2*recordSize)
 }
 
 func shardOf(v block.Volume) int { return int(v) / volumesPerShard % shardCount }

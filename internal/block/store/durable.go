@@ -16,11 +16,13 @@ import (
 )
 
 func writeBlock(f *os.File, b block.Block, member identity.Key) error {
-	_, err := f.Write(b.Append(append([]byte(fileMagic), member[:]...)))
-	if err == nil {
-		_, err = f.Write(b.Data)
+	header := b.Append(nil)
+	for _, part := range [][]byte{slices.Concat([]byte(fileMagic), member[:], header[:block.HeaderSize]), b.Data, header[block.HeaderSize:]} {
+		if _, err := f.Write(part); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // agrees reports whether the shard is known to have no record of a deleted block.

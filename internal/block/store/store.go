@@ -25,7 +25,8 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// A block's file is fileMagic, the key of the member that it is charged to, its header and its data.
+// A block's file is fileMagic, the key of the member that it is charged to, its header and its data. The
+// header's tail, if it has one, comes last, so that the data begins in the same place in every file.
 const (
 	fileMagic  = "KRB1"
 	prefixSize = len(fileMagic) + len(identity.Key{}) + block.HeaderSize
@@ -295,7 +296,7 @@ func (s *Store) get(ref block.Ref) (b block.Block, member identity.Key, err erro
 		return b, member, err
 	}
 	defer f.Close()
-	if b.Header, member, err = readPrefix(f, ref); err != nil {
+	if b.Header, member, err = readHeader(f, ref); err != nil {
 		return b, member, err
 	}
 	b.Data = make([]byte, b.Size)
@@ -316,19 +317,27 @@ func (s *Store) header(ref block.Ref) (block.Header, error) {
 		return block.Header{}, err
 	}
 	defer f.Close()
-	h, _, err := readPrefix(f, ref)
+	h, _, err := readHeader(f, ref)
 	if err == nil && !h.Signed() {
 		err = fmt.Errorf("%w: %s", block.ErrDamaged, ref)
 	}
 	return h, err
 }
 
-func readPrefix(f io.Reader, ref block.Ref) (h block.Header, member identity.Key, err error) {
+// readHeader leaves the file at the start of the data.
+func readHeader(f *os.File, ref block.Ref) (h block.Header, member identity.Key, err error) {
 	var prefix [prefixSize]byte
 	if _, err := io.ReadFull(f, prefix[:]); err != nil {
 		return h, member, fmt.Errorf("%w: %s: %w", block.ErrDamaged, ref, err)
 	}
-	if string(prefix[:len(fileMagic)]) != fileMagic || h.UnmarshalBinary(prefix[prefixSize-block.HeaderSize:]) != nil || h.Ref != ref {
+	start := [block.HeaderSize]byte(prefix[prefixSize-block.HeaderSize:])
+	size, tailSize := block.Rest(start)
+	tail := make([]byte, tailSize)
+	if _, err := f.ReadAt(tail, int64(prefixSize)+size); err != nil {
+		return h, member, fmt.Errorf("%w: %s: %w", block.ErrDamaged, ref, err)
+	}
+	err = h.UnmarshalBinary(append(start[:], tail...))
+	if err != nil || string(prefix[:len(fileMagic)]) != fileMagic || h.Ref != ref {
 		return block.Header{}, member, fmt.Errorf("%w: %s has a bad header", block.ErrDamaged, ref)
 	}
 	return h, identity.Key(prefix[len(fileMagic):]), nil
@@ -395,7 +404,7 @@ func (s *Store) Has(ref block.Ref, end int) bool {
 	return held && size >= end
 }
 
-// Size is the length of a block's data, going by its file.
+// Size is the length of a block's data, going by its file. It includes the header's tail.
 func (s *Store) Size(ref block.Ref) (size int, held bool) {
 	info, err := attempt(s.health, reading, func() (fs.FileInfo, error) { return os.Stat(s.Path(ref)) })
 	if err != nil {

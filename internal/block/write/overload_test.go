@@ -14,8 +14,8 @@ import (
 func TestOverloadRefusesNewWrites(t *testing.T) {
 	blocktest.WithCooperative(t, 3, func(c *blocktest.Cooperative) {
 		admit := func(g *blocktest.Gateway, size int64) error {
-			id := block.NewUploadID(g.Key)
-			return g.NewUpload(c.Context(), 0, id, id, size).Admit(c.Context())
+			id := block.NewUploadKey(g.Key)
+			return g.NewUpload(c.Context(), 0, id, id.ID, size).Admit(c.Context())
 		}
 		setQueues := func(queue time.Duration) {
 			for _, h := range c.Hosts {

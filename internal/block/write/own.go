@@ -20,8 +20,8 @@ type backupTurn struct {
 }
 
 // NewPrivateUpload implements Blocks.
-func (c *Writer) NewPrivateUpload(ctx context.Context, partition uint16, id, affinity block.UploadID, size int64) block.Upload {
-	return c.newUpload(ctx, partition, id, affinity, size, true)
+func (c *Writer) NewPrivateUpload(ctx context.Context, partition uint16, key block.UploadKey, affinity block.UploadID, size int64) block.Upload {
+	return c.newUpload(ctx, partition, key, affinity, size, true)
 }
 
 // nextTurn counts one more object of a backup.

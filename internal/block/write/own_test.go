@@ -15,10 +15,10 @@ import (
 func backUp(c *blocktest.Cooperative, g *blocktest.Gateway, n int) (refs []block.Ref, volumes map[block.Volume]int) {
 	volumes = map[block.Volume]int{}
 	for range n {
-		id := c.NewID().For(g.Key)
-		v, err := g.NewPrivateUpload(c.Context(), 1, id, id, 16*block.MaxSize).Put(c.Context(), 0, 1, []byte("pack"))
+		id := c.NewKey(g)
+		v, err := g.NewPrivateUpload(c.Context(), 1, id, id.ID, 16*block.MaxSize).Put(c.Context(), 0, 1, []byte("pack"))
 		fixture.Must(c, err)
-		refs = append(refs, block.Ref{ID: block.ID{Partition: 1, Upload: id}, Volume: v})
+		refs = append(refs, block.Ref{ID: block.ID{Partition: 1, Upload: id.ID}, Volume: v})
 		volumes[v]++
 	}
 	return refs, volumes
@@ -67,8 +67,8 @@ func TestOwnVolumesTakeAWholeQuota(t *testing.T) {
 		c.Roster.SetQuota(packs * size * 11 / 10)
 		g, volumes := c.Gateway(), map[block.Volume]int{}
 		for range packs {
-			id := c.NewID().For(g.Key)
-			v, err := g.NewPrivateUpload(c.Context(), 1, id, id, -1).Put(c.Context(), 0, 1, make([]byte, size))
+			id := c.NewKey(g)
+			v, err := g.NewPrivateUpload(c.Context(), 1, id, id.ID, -1).Put(c.Context(), 0, 1, make([]byte, size))
 			fixture.Must(c, err)
 			volumes[v]++
 			time.Sleep(time.Second)

@@ -177,8 +177,8 @@ func TestAStalledDiskAddsUnderASecondToAWholeUpload(t *testing.T) {
 				others[0].Endpoint.SetPath(others[1].Key, relayed)
 				others[1].Endpoint.SetPath(others[0].Key, relayed)
 				go sick.Store.WatchDisk(c.Context())
-				id, start := c.NewID().For(g.Key), time.Now()
-				upload := g.NewUpload(c.Context(), 7, id, id, blocks*block.MaxSize)
+				id, start := c.NewKey(g), time.Now()
+				upload := g.NewUpload(c.Context(), 7, id, id.ID, blocks*block.MaxSize)
 				for seq := range uint32(blocks) {
 					sick.Stalled.Store(stalls == 1 && seq >= 2)
 					_, err := upload.Put(c.Context(), seq, 1, fixture.RandomBytes(int(seq), 1000))

@@ -60,31 +60,31 @@ type upload struct {
 	writer    *Writer
 	ctx       context.Context
 	partition uint16
-	id        block.UploadID
+	key       block.UploadKey
 	size      int64
 	placement *site
 	request   *admit.Request // nil if its blocks take no turns
 }
 
 // NewUpload implements Blocks.
-func (c *Writer) NewUpload(ctx context.Context, partition uint16, id, affinity block.UploadID, size int64) block.Upload {
-	return c.newUpload(ctx, partition, id, affinity, size, false)
+func (c *Writer) NewUpload(ctx context.Context, partition uint16, key block.UploadKey, affinity block.UploadID, size int64) block.Upload {
+	return c.newUpload(ctx, partition, key, affinity, size, false)
 }
 
-func (c *Writer) newUpload(ctx context.Context, partition uint16, id, affinity block.UploadID, size int64, private bool) block.Upload {
+func (c *Writer) newUpload(ctx context.Context, partition uint16, key block.UploadKey, affinity block.UploadID, size int64, private bool) block.Upload {
 	newSite := func() *site {
-		if private && (id != affinity || size < 0 || size > block.MaxSize) { // smaller ones are safe enough with spare copies
+		if private && (key.ID != affinity || size < 0 || size > block.MaxSize) { // smaller ones are safe enough with spare copies
 			return &site{affinity: affinity, backup: c.nextTurn(partition)}
 		}
 		return &site{affinity: affinity}
 	}
 	var p *site
-	if id == affinity {
+	if key.ID == affinity {
 		p = newSite()
 	} else {
 		p = getOrAdd(c.placements, affinity, newSite)
 	}
-	u := &upload{writer: c, ctx: ctx, partition: partition, id: id, size: size, placement: p}
+	u := &upload{writer: c, ctx: ctx, partition: partition, key: key, size: size, placement: p}
 	if u.small() {
 		p.current, p.likely = c.join(size)
 	}
@@ -107,7 +107,7 @@ func (u *upload) Reachable(ctx context.Context) error {
 
 // small reports whether the upload is a whole object of one block.
 func (u *upload) small() bool {
-	return u.id == u.placement.affinity && u.size >= 0 && u.size <= block.MaxSize
+	return u.key.ID == u.placement.affinity && u.size >= 0 && u.size <= block.MaxSize
 }
 
 // usable counts the holders of a choice that are thought to take blocks.
@@ -159,7 +159,7 @@ func (u *upload) Put(ctx context.Context, seq uint32, generation uint64, data []
 	if len(data) > block.MaxSize {
 		return 0, fmt.Errorf("a block holds at most %d bytes", block.MaxSize)
 	}
-	id := block.ID{Partition: u.partition, Upload: u.id, Seq: seq}
+	id := block.ID{Partition: u.partition, Upload: u.key.ID, Seq: seq}
 	if _, err := u.volume(ctx); err != nil { // an outage is told at once, and not turn by turn
 		return 0, err
 	}
@@ -180,7 +180,7 @@ func (u *upload) place(ctx context.Context, id block.ID, generation uint64, data
 		if err != nil {
 			return 0, err
 		}
-		b := block.Sign(u.writer.cfg.Secret, block.Ref{ID: id, Volume: ch.volume}, generation, data)
+		b := u.key.Sign(u.writer.cfg.Secret, block.Ref{ID: id, Volume: ch.volume}, generation, data)
 		if failure = u.storePatiently(ctx, ch, b, s); failure == nil || ctx.Err() != nil || errors.Is(failure, block.ErrBusy) {
 			return ch.volume, failure
 		}

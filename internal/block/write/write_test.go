@@ -39,13 +39,13 @@ func TestWriterUploadsOnceAndHoldersShareTheRest(t *testing.T) {
 	bothWays(t, 9, func(c *blocktest.Cooperative) {
 		const blocks, size = 12, 100_000
 		g := c.Gateway()
-		id := c.NewID().For(g.Key)
-		upload, volumes := g.NewUpload(c.Context(), 1, id, id, blocks*block.MaxSize), map[block.Volume]bool{}
+		id := c.NewKey(g)
+		upload, volumes := g.NewUpload(c.Context(), 1, id, id.ID, blocks*block.MaxSize), map[block.Volume]bool{}
 		var refs []block.Ref
 		for seq := range uint32(blocks) {
 			v, err := upload.Put(c.Context(), seq, 1, fixture.RandomBytes(int(seq), size))
 			fixture.Must(c, err)
-			refs, volumes[v] = append(refs, block.Ref{ID: block.ID{Partition: 1, Upload: id, Seq: seq}, Volume: v}), true
+			refs, volumes[v] = append(refs, block.Ref{ID: block.ID{Partition: 1, Upload: id.ID, Seq: seq}, Volume: v}), true
 			if n := c.Copies(refs[seq]); n < 2 {
 				c.Fatalf("acknowledged with %d copies", n)
 			}
@@ -74,7 +74,7 @@ func TestPartsShareAVolume(t *testing.T) {
 		for range 3 { // as if the gateway had restarted
 			g := c.Gateway()
 			for range 2 {
-				v, err := g.NewUpload(c.Context(), 1, c.NewID().For(g.Key), affinity, 10).Put(c.Context(), 0, 1, []byte("part"))
+				v, err := g.NewUpload(c.Context(), 1, c.NewKey(g), affinity, 10).Put(c.Context(), 0, 1, []byte("part"))
 				fixture.Must(c, err)
 				volumes[v] = true
 			}
@@ -114,8 +114,8 @@ func TestUploadCarriesOnWhenAHolderSleeps(t *testing.T) {
 		for victim := range 3 {
 			bothWays(t, homes, func(c *blocktest.Cooperative) {
 				g := c.Gateway()
-				id := c.NewID().For(g.Key)
-				upload := g.NewUpload(c.Context(), 1, id, id, 10*block.MaxSize)
+				id := c.NewKey(g)
+				upload := g.NewUpload(c.Context(), 1, id, id.ID, 10*block.MaxSize)
 				v, err := upload.Put(c.Context(), 0, 1, []byte("first"))
 				fixture.Must(c, err)
 				time.Sleep(time.Second)
@@ -125,7 +125,7 @@ func TestUploadCarriesOnWhenAHolderSleeps(t *testing.T) {
 				for seq := uint32(1); seq <= 6; seq++ {
 					v, err := upload.Put(c.Context(), seq, 1, []byte("more"))
 					fixture.Must(c, err)
-					refs = append(refs, block.Ref{ID: block.ID{Partition: 1, Upload: id, Seq: seq}, Volume: v})
+					refs = append(refs, block.Ref{ID: block.ID{Partition: 1, Upload: id.ID, Seq: seq}, Volume: v})
 				}
 				if stall := time.Since(start) - 6*4*blocktest.OneWay; stall > 300*time.Millisecond {
 					c.Errorf("stalled for %v", stall)
@@ -309,13 +309,13 @@ func TestConcurrentUploadsWhileLidsClose(t *testing.T) {
 		var wg sync.WaitGroup
 		for range 4 {
 			g := c.Gateway()
-			id := c.NewID().For(g.Key)
-			upload := g.NewUpload(c.Context(), 1, id, id, 30*block.MaxSize)
+			id := c.NewKey(g)
+			upload := g.NewUpload(c.Context(), 1, id, id.ID, 30*block.MaxSize)
 			for worker := range uint32(3) {
 				wg.Go(func() {
 					for seq := worker; seq < 45; seq += 3 {
 						v, err := upload.Put(c.Context(), seq, 1, []byte("data"))
-						if err != nil || c.Copies(block.Ref{ID: block.ID{Partition: 1, Upload: id, Seq: seq}, Volume: v}) < 2 {
+						if err != nil || c.Copies(block.Ref{ID: block.ID{Partition: 1, Upload: id.ID, Seq: seq}, Volume: v}) < 2 {
 							c.Errorf("put: %v", err)
 						}
 					}

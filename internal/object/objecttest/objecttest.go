@@ -213,12 +213,12 @@ type upload struct {
 	id block.ID
 }
 
-func (h holders) NewUpload(_ context.Context, partition uint16, id, _ block.UploadID, _ int64) block.Upload {
-	return upload{h.Hosts, block.ID{Partition: partition, Upload: id}}
+func (h holders) NewUpload(_ context.Context, partition uint16, key block.UploadKey, _ block.UploadID, _ int64) block.Upload {
+	return upload{h.Hosts, block.ID{Partition: partition, Upload: key.ID}}
 }
 
-func (h holders) NewPrivateUpload(ctx context.Context, partition uint16, id, affinity block.UploadID, size int64) block.Upload {
-	return h.NewUpload(ctx, partition, id, affinity, size)
+func (h holders) NewPrivateUpload(ctx context.Context, partition uint16, key block.UploadKey, affinity block.UploadID, size int64) block.Upload {
+	return h.NewUpload(ctx, partition, key, affinity, size)
 }
 
 func (upload) TakeTurns(*admit.Request) {}

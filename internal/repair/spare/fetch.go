@@ -327,7 +327,7 @@ func (f *fetcher) pull(ctx context.Context, holder identity.Key, request transfe
 	blocks, err := transfer.Pull(ctx, f.Endpoint, holder, request)
 	for _, b := range blocks {
 		member, known := f.Roster.Current().Owner(b.Writer)
-		if !known || b.ID.Upload != b.ID.Upload.For(b.Writer) {
+		if !known || !b.OwnsName() {
 			return stored, block.ErrDamaged
 		}
 		if err := f.Shelf.Spares.Put(b, member); err != nil {
