@@ -58,7 +58,8 @@ func (h hostStatus) Work() status.Work {
 	}
 	return status.Work{
 		Unseen: unseen, NeedsWord: halts.NeedsWord, Reseating: int64(h.Index.Reseating()), AskedInPart: status.Tags(p.Short.AskedInPart),
-		Used: h.Store.Usage().Bytes, Spare: h.Spares.Usage().Bytes, Full: h.Blocks.Full(), ThirdCopies: int64(h.Repair.Owed()),
+		ReserveTaker: h.Blocks.ReserveTaker(),
+		Used:         h.Store.Usage().Bytes, Spare: h.Spares.Usage().Bytes, Full: h.Blocks.Full(), ThirdCopies: int64(h.Repair.Owed()),
 		RepairBlocks: p.FetchBlocks, RepairBytes: p.FetchBytes, RepairRate: int64(p.ReceiveRate),
 		MovingBytes: p.HandOnBytes, Damaged: int64(p.Damaged), Gone: status.Tags(p.Gone), Liars: status.Tags(p.Liars), Resigned: status.Tags(p.Resigned),
 		DiskFault: status.FaultText(fault), NoRoom: store.DiskFull(fault), Tireless: h.Index.Original().Tireless(), RanADay: h.Index.Original().RanADay(),

@@ -382,19 +382,36 @@ func TestAReplacedBackupIsRepaired(t *testing.T) {
 	})
 }
 
-// One member's laptop passes on the other's new blocks, and keeps them so as to vouch for them.
+// collude has one member's laptop pass another's new blocks on to a third, and keep them so as to vouch for them.
+func (c town) collude() (junk []block.Block) {
+	for range diskBlocks / 3 {
+		junk = append(junk, c.write(0, c.volume(c.hosts[1:])))
+		_ = c.hosts[1].store.Put(junk[len(junk)-1], c.hosts[0].Member) // until its own disk is full
+		_, _ = c.hosts[1].cfg.Blocks.Push(c.Context(), c.hosts[2].Key, junk[len(junk)-1], pace.Repair)
+	}
+	return junk
+}
+
 func TestTwoMembersTogetherLeaveRoomForRepair(t *testing.T) {
 	if knownbug.Open(t, "repair-room", `a full host took`) {
 		return
 	}
 	withSmallTown(t, 4, func(c town) {
 		c.fillUp([]int{2, 3})
-		var junk []block.Block
-		for range diskBlocks / 3 {
-			junk = append(junk, c.write(0, c.volume(c.hosts[1:])))
-			_ = c.hosts[1].store.Put(junk[len(junk)-1], c.hosts[0].Member) // until its own disk is full
-			_, _ = c.hosts[1].cfg.Blocks.Push(c.Context(), c.hosts[2].Key, junk[len(junk)-1], pace.Repair)
+		c.wantFew(c.collude(), c.hosts[2])
+	})
+}
+
+func TestAMemberWhoTakesTheRoomForRepairIsNamed(t *testing.T) {
+	withSmallTown(t, 4, func(c town) {
+		c.fillUp([]int{2, 3})
+		victim := c.hosts[2].cfg.Blocks
+		if taker := victim.ReserveTaker(); !taker.IsZero() {
+			c.Errorf("%s is named for a disk that is only full", taker.Short())
 		}
-		c.wantFew(junk, c.hosts[2])
+		c.collude()
+		if taker := victim.ReserveTaker(); taker != c.hosts[0].Member {
+			c.Errorf("%s is named", taker.Short())
+		}
 	})
 }

@@ -67,6 +67,9 @@ type Work struct {
 	Unseen       string   `cbor:"23,keyasint,omitempty"` // why it may have blocks that it cannot show, although its disk works
 	Resigned     []uint32 `cbor:"21,keyasint,omitempty"` // tags of those in Gone that signed that their own disks do not work
 
+	// ReserveTaker is the member, if any, whose blocks have taken much of the room that it keeps for repair.
+	ReserveTaker identity.Key `cbor:"70,keyasint,omitzero"`
+
 	// These are as in repair.Shortfall.
 	Short       int64       `cbor:"10,keyasint,omitempty"`
 	Checking    bool        `cbor:"11,keyasint,omitempty"`
@@ -212,6 +215,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	r.Awake, r.Repair = countAwake(r.Self, r.Homes, refused), sumRepair(heard)
 	r.Night = countNight(state.Hosts(), heard)
 	r.Space = noteUncollected(judgeSpace(state, r.Homes, heard), r.Homes, heard)
+	r.Space = noteTakers(r.Space, r.Homes, heard, state.Name)
 	r.Repair.noteShort(state, r.Homes, heard, removed)
 	r.Repair.noteUnaskable(r.RemovedOnOtherProtocols)
 	r.Repair.noteSick(r.Homes)

@@ -58,3 +58,15 @@ func TestCollectionThatHasStoppedIsNamed(t *testing.T) {
 	}
 	says(t, *noteUncollected(nil, homes, map[identity.Key]reply{{1}: {vitals: vitals{Work: Work{Uncollected: true}}}}), Trouble, "erased from: attic.")
 }
+
+func TestAMemberWhoTakesTheRoomForRepairIsNamed(t *testing.T) {
+	homes := []Home{{Laptops: []Laptop{{Key: identity.Key{1}, Name: "attic"}, {Key: identity.Key{2}, Name: "shed"}}}}
+	nameOf := func(key identity.Key) string { return map[identity.Key]string{{7}: "mal"}[key] }
+	heard := map[identity.Key]reply{{1}: {}, {2}: {}}
+	if a := noteTakers(nil, homes, heard, nameOf); a != nil {
+		t.Errorf("got %v", a)
+	}
+	heard[identity.Key{2}] = reply{vitals: vitals{Work: Work{ReserveTaker: identity.Key{7}}}}
+	says(t, *noteTakers(nil, homes, heard, nameOf), Notice, "blocks of mal have taken room that they keep for repair: shed.")
+	says(t, *noteTakers(&Answer{Trouble, "Full."}, homes, heard, nameOf), Trouble, "Full. These laptops")
+}

@@ -115,7 +115,12 @@ func (s *Server) copy(ctx context.Context, from identity.Key, request block.Stor
 	if err != nil && !s.cfg.Store.Has(b.Ref, 0) {
 		return block.StoreReply{}, err
 	}
-	return s.keep(view, account, request, b)
+	taking := s.takesReserve(view, member, b.Header)
+	reply, err := s.keep(view, account, request, b)
+	if err == nil && taking {
+		s.takers.add(member, b.Size)
+	}
+	return reply, err
 }
 
 // Adopt stores a block that this host has fetched itself, with all the checks of a copy that source had sent.

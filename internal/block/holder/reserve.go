@@ -40,11 +40,7 @@ func (s *Server) seconded(ctx context.Context, view roster.View, member identity
 	holders := placement.Holders(view, uint16(h.Volume), l.Gone)
 	full := func(host roster.Device) bool { return s.disks.fill(host.Key) > quota.WriteLine(total) }
 	enough := func() bool {
-		if !slices.ContainsFunc(holders, full) {
-			return true
-		}
-		own := homeOf(view, member)
-		return len(slices.DeleteFunc(slices.Clone(holders), func(host roster.Device) bool { return full(host) || host.Home == own })) >= block.Quorum
+		return !slices.ContainsFunc(holders, full) || s.roomInTwo(view, member, holders, total, identity.Key{})
 	}
 	look := rand.Int64N(l.Self.Capacity/lookShare+1) < int64(h.Size)
 	for _, host := range holders {
@@ -58,6 +54,17 @@ func (s *Server) seconded(ctx context.Context, view roster.View, member identity
 		return block.ErrFull
 	}
 	return nil
+}
+
+// roomInTwo reports whether two holders outside a member's home have lately had room for an upload. One is left out.
+func (s *Server) roomInTwo(view roster.View, member identity.Key, holders []roster.Device, total int64, except identity.Key) bool {
+	own, roomy := homeOf(view, member), 0
+	for _, host := range holders {
+		if host.Key != except && host.Home != own && s.disks.fill(host.Key) <= quota.WriteLine(total) {
+			roomy++
+		}
+	}
+	return roomy >= block.Quorum
 }
 
 // homeOf is the home where a member keeps a laptop, or zero. A member with two counts as two members.
