@@ -23,7 +23,7 @@ var (
 	CopyMethod    = rpc.Method{ID: 89, Name: "block.copy", Access: rpc.Hosts, MaxRequest: SmallRequest + MaxSize, MaxReply: SmallReply}
 	ConfirmMethod = rpc.Typed[StoreRequest, StoreReply]{Method: rpc.Method{ID: 90, Name: "block.confirm", Access: rpc.Hosts, MaxRequest: SmallRequest, MaxReply: SmallReply}}
 	UsageMethod   = rpc.Typed[UsageRequest, Usage]{Method: rpc.Method{ID: 92, Name: "block.usage", Access: rpc.Hosts, MaxRequest: SmallRequest, MaxReply: SmallReply}}
-	TakenMethod   = rpc.Typed[bool, int64]{Method: rpc.Method{ID: 93, Name: "block.taken", Access: rpc.Members, ReadOnly: true, MaxRequest: SmallRequest, MaxReply: SmallReply}}
+	TakenMethod   = rpc.Typed[bool, Holding]{Method: rpc.Method{ID: 93, Name: "block.taken", Access: rpc.Members, ReadOnly: true, MaxRequest: SmallRequest, MaxReply: SmallReply}}
 	ReportMethod  = rpc.Typed[Report, struct{}]{Method: rpc.Method{ID: 94, Name: "block.report", Access: rpc.Hosts, MaxRequest: 56 * MaxReport, MaxReply: SmallReply}}
 	PingMethod    = rpc.Method{ID: 91, Name: "block.ping", Access: rpc.Members, ReadOnly: true, MaxRequest: SmallRequest, MaxReply: SmallReply}
 )

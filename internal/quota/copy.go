@@ -36,7 +36,7 @@ func (l Limits) Copy(member identity.Key, u Usage) Decision {
 	}
 	// Kept blocks are repaired like live ones, so they get as much again.
 	here := l.split(u, l.Part())
-	taken := u.Taken - min(here.Kept, (keptQuotas-1)*limit)
+	taken := u.Taken - min(here.Kept, (KeptQuotas-1)*limit)
 	if taken < l.repaired {
 		taken -= here.garbage
 	}

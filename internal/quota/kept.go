@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// keptQuotas is how many quotas a member's live and kept bytes may take together.
-	keptQuotas = 2
+	// KeptQuotas is how many quotas a member's live and kept bytes may take together.
+	KeptQuotas = 2
 	// A host refuses a member who keeps keptPerFree times as much there as is left for new blocks. So as a disk fills,
 	// whoever keeps most is refused first, and those who keep nothing get the last of it.
 	keptPerFree = 8
@@ -22,7 +22,7 @@ const (
 // pastKept reports whether kept bytes have used up their room beside an allowance for live ones. Fewer kept bytes
 // than that allowance always fit, since the live ones are bounded by it.
 func pastKept(b Bytes, allowance float64) bool {
-	return b.Kept > 0 && b.Kept >= allowance && b.Live+b.Kept >= keptQuotas*allowance
+	return b.Kept > 0 && b.Kept >= allowance && b.Live+b.Kept >= KeptQuotas*allowance
 }
 
 // decideKept holds a member's kept bytes to their bound.
@@ -49,7 +49,7 @@ func (l Limits) decideKept(w Write, u Usage, part, beyond float64) Decision {
 	}
 	// Only a lock is let through. Pruning would not help, as what it deletes is kept too.
 	refusal := Decision{Refusal: block.ErrKept}
-	if w.Total <= lockSize && here.Live+here.Kept < (keptQuotas+1)*l.most(part)+l.overdraft() {
+	if w.Total <= lockSize && here.Live+here.Kept < (KeptQuotas+1)*l.most(part)+l.overdraft() {
 		refusal.Ration = ration(w.Total, part, 0)
 	}
 	return refusal

@@ -65,7 +65,7 @@ func (l Limits) Sampled(last Estimate, kinds [Kinds]Allowances, answers map[iden
 			if ok {
 				// No answer counts for more than the host may hold, so a liar changes little.
 				said.Live += min(max(float64(answer.Taken), 0), allowance)
-				said.Kept += min(max(float64(answer.Kept), 0), keptQuotas*allowance)
+				said.Kept += min(max(float64(answer.Kept), 0), KeptQuotas*allowance)
 				answered += allowance
 			}
 		}

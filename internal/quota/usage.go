@@ -108,5 +108,5 @@ func (l Limits) Answer(member identity.Key, u Usage) block.Usage {
 // Believed limits a host's word to one copy of all that a member may have, so that a liar takes at most a third of it.
 func (l Limits) Believed(h block.Holding) Bytes {
 	live := min(max(float64(h.Live), 0), l.quota())
-	return Bytes{Live: live, Kept: min(max(float64(h.Kept), 0), keptQuotas*l.quota()-live)}
+	return Bytes{Live: live, Kept: min(max(float64(h.Kept), 0), KeptQuotas*l.quota()-live)}
 }

@@ -13,6 +13,15 @@ func TestQuotaWarnsFromFourFifths(t *testing.T) {
 	}
 }
 
+func TestKeptObjectsWarnFromFourFifthsOfTwoQuotas(t *testing.T) {
+	for kept, want := range map[int64]Level{1000: Good, 1499: Good, 1500: Notice, 1899: Notice, 1900: Trouble} {
+		got := (&Data{Used: 100, Kept: kept, Quota: 1000}).room()
+		if got.Level != want || strings.Contains(got.Text, "history forget") != (want != Good) {
+			t.Errorf("with %d kept: %+v", kept, got)
+		}
+	}
+}
+
 func TestASickDiskIsTroubleAtHomeAndNamedElsewhere(t *testing.T) {
 	disk := Disk{Fault: "input/output error"}
 	if f := DiagnoseDisk(t.TempDir(), &disk); f.Level != Trouble || !strings.Contains(f.Text, disk.Fault) {

@@ -8,6 +8,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/quota"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/pace"
@@ -33,25 +34,29 @@ func (c *census) addUnlisted(ctx context.Context) {
 	if c.shutOut {
 		beyond = c.Used
 	}
-	if c.held(ctx, false) <= beyond { // which costs the laptops nothing
+	if c.held(ctx, false).Live <= beyond { // which costs the laptops nothing
 		return
 	}
-	if live := c.held(ctx, true); live > beyond {
-		c.Used, c.Unlisted = live, live-c.Used
+	held := c.held(ctx, true)
+	c.Kept = held.Kept
+	if held.Live > beyond {
+		c.Used, c.Unlisted = held.Live, held.Live-c.Used
 	}
 }
 
-// held is the member's bytes on the laptops that are awake, for each of a block's three copies.
-func (c *census) held(ctx context.Context, live bool) int64 {
-	var sum atomic.Int64
+// held is the member's bytes on the laptops that are awake, for each of a block's three copies. Unless they are
+// sorted, all count as live.
+func (c *census) held(ctx context.Context, sorted bool) block.Holding {
+	var live, kept atomic.Int64
 	awake := slices.DeleteFunc(slices.Clone(c.view.Hosts()), func(host roster.Device) bool { return !c.laptops[host.Key].Awake })
 	askEach(awake, func(host roster.Device) {
 		ctx, cancel := context.WithTimeout(ctx, 2*vitalsWait)
 		defer cancel()
-		taken, _ := block.TakenMethod.Call(ctx, c.cfg.Endpoint, rpc.Call{To: host.Key, Class: pace.Index}, live) // none counts as zero
-		sum.Add(min(max(taken, 0), host.Capacity))
+		taken, _ := block.TakenMethod.Call(ctx, c.cfg.Endpoint, rpc.Call{To: host.Key, Class: pace.Index}, sorted) // none counts as zero
+		live.Add(min(max(taken.Live, 0), host.Capacity))
+		kept.Add(min(max(taken.Kept, 0), host.Capacity))
 	})
-	return sum.Load() / 3
+	return block.Holding{Live: live.Load() / roster.Copies, Kept: kept.Load() / roster.Copies}
 }
 
 // room compares the member's use with the quota.
@@ -63,11 +68,20 @@ func (d *Data) room() Answer {
 			"that is no longer shared with you, where only the owner can delete it.", size(d.Unlisted))
 	}
 	const remedy = " Deleting objects makes room within a minute."
+	if d.Kept > d.Quota/100 {
+		text += fmt.Sprintf(" Another %s of deleted and overwritten objects is kept, so that it can be brought back.", size(d.Kept))
+	}
+	const keptRemedy = " Deleting does not help. Wait until they are 30 days old, or run `keyroute history forget BUCKET`."
+	withKept := int64(100 * float64(d.Used+d.Kept) / float64(max(quota.KeptQuotas*d.Quota, 1)))
 	switch {
+	case withKept >= 100 && d.Kept >= d.Quota:
+		return Answer{Trouble, text + " Those have used up their room, so uploads are refused." + keptRemedy}
 	case percent >= 100:
 		return Answer{Trouble, text + " Your quota is full, so uploads are refused." + remedy}
 	case percent >= quotaNotice:
 		return Answer{Notice, text + " Your quota is nearly full." + remedy}
+	case withKept >= quotaNotice:
+		return Answer{Notice, text + " Those have nearly used up their room." + keptRemedy}
 	}
 	return Answer{Good, text}
 }

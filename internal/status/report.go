@@ -103,6 +103,7 @@ type Data struct {
 	Bytes    int64 `json:"bytes"`
 	Used     int64 `json:"used_bytes"`               // of the quota, by what the member has uploaded to any bucket
 	Unlisted int64 `json:"unlisted_bytes,omitempty"` // the part of Used that laptops hold, and no listing shows
+	Kept     int64 `json:"kept_bytes,omitempty"`     // of deleted and overwritten objects, beside Used; measured only if it is much
 	Quota    int64 `json:"quota_bytes"`
 	// Checked objects had their copies looked for. Each is counted in one of the five fields that follow,
 	// by its worst block.

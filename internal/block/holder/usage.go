@@ -79,10 +79,11 @@ func (s *Server) serveUsage(ctx context.Context, from identity.Key, request bloc
 }
 
 // serveTaken tells a device what its own member takes here.
-func (s *Server) serveTaken(ctx context.Context, from identity.Key, live bool) (int64, error) {
+func (s *Server) serveTaken(ctx context.Context, from identity.Key, live bool) (block.Holding, error) {
 	view := s.cfg.Roster.Current()
 	device, _ := view.Device(from)
-	return s.usage(ctx, view, device.Member, live).Taken, nil
+	usage := s.usage(ctx, view, device.Member, live)
+	return block.Holding{Live: usage.Taken, Kept: usage.Kept}, nil
 }
 
 // usage is a member's bytes here. With live it sorts them by kind, as a quota does.
