@@ -218,3 +218,23 @@ func TestAListingEndsWithOneErrorAtClose(t *testing.T) {
 		t.Fatal(errs)
 	}
 }
+
+func TestRotInAHeadersTailIsFoundAndMended(t *testing.T) {
+	s, err := Open(Config{Dir: t.TempDir(), Capacity: 1 << 20})
+	fixture.Must(t, err)
+	defer s.Close()
+	b := fixture.TestBlock(1, 100)
+	for fromEnd := 1; fromEnd <= block.TailSize; fromEnd += 19 {
+		fixture.Must(t, s.Put(b, b.Writer))
+		got, err := s.Get(b.Ref)
+		if err != nil || got.Header != b.Header || !got.Final() {
+			t.Fatalf("%+v, %v", got.Header, err)
+		}
+		raw, _ := os.ReadFile(s.Path(b.Ref))
+		raw[len(raw)-fromEnd] ^= 1
+		fixture.Must(t, os.WriteFile(s.Path(b.Ref), raw, 0o600))
+		if _, err := s.Get(b.Ref); !errors.Is(err, block.ErrDamaged) {
+			t.Errorf("with rot %d bytes from the end: %v", fromEnd, err)
+		}
+	}
+}
