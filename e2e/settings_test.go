@@ -117,7 +117,7 @@ func TestSettingsThatCannotBeGivenLeaveAScriptNoOtherAccount(t *testing.T) {
 	contains(t, coop.Run(t, withSettings(t, ann.dir, "", `echo "$? $AWS_ENDPOINT_URL"`, env...)), "0 http://127.0.0.1:7476")
 }
 
-// Without the settings the cli gives up after a minute, or after the second that TestTheAWSCLIReportsAnUploadToAPausedNode gives it.
+// TestTheAWSCLIReportsAnUploadToAPausedNode shows what a time-out does.
 func TestWithTheSettingsTheAWSCLINeverTimesOut(t *testing.T) {
 	t.Parallel()
 	coop.Need(t, "aws")

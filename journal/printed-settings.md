@@ -14,6 +14,8 @@ and with the node stopped the `eval` succeeded and set nothing. Each variable wa
 | The cli's time-outs have no variable | The same function turns them off. |
 | A failure prints nothing, and `eval ""` succeeds | It prints settings for port 0, and `false`. A stopped node is no failure. |
 
+With the node paused for 215 s, the cli 2.36 was given a file of 7 MB, once each way. With the function, or with the ten tries alone, it stored the file. With neither it exited with 0, and stored nothing.
+
 rclone's settings for one remote, such as `override.ca_cert`, have a dot, which no shell variable can. An `alias` remote could carry them, but only for recent versions.
 Scripts named `aws` and `rclone` on the `PATH` would also work under `exec` and `timeout`, where functions do not. They were left out as too great a surprise.
 PowerShell gets no functions, as none could be tried.

@@ -24,4 +24,6 @@ present one, does that. Where it cannot, the later folder counts.
 Three files are read or edited by others, and stay in place. `s3-keys.json` carries an edition that a person's edit keeps and a backup lacks. A certificate that the node
 made is put back at its start. `control.json` is written again. `config.json` has no such guard: people write it from nothing, so a restored one cannot be told from theirs.
 
+With TLS on, `rclone sync` and `restic restore --verify` each brought a whole home back, and left the node as it was. `restic restore --delete` stalled, as it deletes its own cache.
+
 Left open: a restore that deletes, while the node is stopped, removes the node. And a key that was removed by editing the file, not by `keyroute key remove`, can come back.

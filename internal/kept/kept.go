@@ -132,8 +132,15 @@ func (f Folder) numbered(name string, number int64) string {
 // Path is where a file's present contents are, if it has any.
 func (f Folder) Path(name string) string { return f.numbered(name, f.numbers()[name]) }
 
-// Next is where a file's next contents belong. Once they are there, call Tidy.
-func (f Folder) Next(name string) string { return f.numbered(name, f.numbers()[name]+1) }
+// After is where the contents belong that follow those at a Path. Once they are there, call Tidy. Its number is higher
+// even if a restore has deleted that file meanwhile, or an earlier backup would outrank the new contents.
+func (f Folder) After(path string) string {
+	if f.plain {
+		return path
+	}
+	name, number := split(filepath.Base(path))
+	return f.numbered(name, max(number, f.numbers()[name])+1)
+}
 
 // Tidy deletes a file's earlier contents. Those that stay do no harm.
 func (f Folder) Tidy(name string) {
@@ -160,7 +167,7 @@ func (f Folder) Read(name string) ([]byte, error) {
 
 // Write replaces a file's contents durably. Only its owner can read them. One process at a time may write each file.
 func (f Folder) Write(name string, data []byte) error {
-	if err := safefile.Write(f.Next(name), data, 0o600); err != nil {
+	if err := safefile.Write(f.After(f.Path(name)), data, 0o600); err != nil {
 		return err
 	}
 	f.Tidy(name)

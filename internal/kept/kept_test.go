@@ -77,3 +77,16 @@ func TestTheTenthChangeOutranksTheNinth(t *testing.T) {
 	}
 	holds(t, dir, "present")
 }
+
+func TestANumberIsNotUsedAgainAfterItsFileWasDeleted(t *testing.T) {
+	dir := newNode(t, "first")
+	own, first := In(dir), In(dir).Path("key")
+	must(t, own.Write("key", []byte("second")))
+	second := own.Path("key")
+	must(t, os.Remove(second))
+	must(t, os.WriteFile(own.After(second), []byte("third"), 0o600))
+	for _, path := range []string{first, second} {
+		must(t, os.WriteFile(path, []byte("restored"), 0o600))
+	}
+	holds(t, dir, "third")
+}

@@ -294,7 +294,7 @@ func (f *File) Extend(anchor roster.Hash, statements Statements) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.close()
-	if next := f.folder.Next(Name); safefile.Rename(f.path, next) == nil {
+	if next := f.folder.After(f.path); safefile.Rename(f.path, next) == nil {
 		f.path = next
 	}
 	var err error
@@ -352,7 +352,7 @@ func (f *File) Rewrite(h Head, statements Statements) error {
 	defer f.mu.Unlock()
 	// Windows renames nothing that is open.
 	wasOpen := f.close()
-	next := f.folder.Next(Name)
+	next := f.folder.After(f.path)
 	if err = safefile.Rename(to.Name(), next); err == nil {
 		f.path = next
 		f.frames = 1
