@@ -14,7 +14,7 @@ func init() {
 type drillCmd struct {
 	Cooperative cooperativeFlags `embed:""`
 
-	Drill string `arg:"" enum:"loss,household,return,second,naps,scrub,retire,grow,collect,full,crowd,tight,restore,album" help:"One of ${enum}."`
+	Drill string `arg:"" enum:"loss,household,return,second,naps,scrub,retire,grow,collect,full,crowd,tight,restore,album,habits" help:"One of ${enum}."`
 }
 
 func (c *drillCmd) Run(ctx context.Context) error {

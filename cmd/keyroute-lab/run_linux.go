@@ -92,19 +92,22 @@ func findBinary(name string) (string, error) {
 type runCmd struct {
 	Cooperative cooperativeFlags `embed:""`
 
-	Report    string        `placeholder:"R.json" type:"path" help:"Write the report here, and its plots beside it as HTML."`
-	Duration  time.Duration `help:"Measure for this long, with the faults moved in proportion."`
-	Rate      float64       `default:"1" help:"Multiply the rates of the read streams."`
-	NoFaults  bool          `help:"Leave the faults out."`
-	Disks     bool          `help:"Put each laptop on an emulated spinning disk, with only the real share of its blocks cached."`
-	Room      bool          `help:"Scale each laptop's room down as the data is."`
-	NoAudit   bool          `help:"Skip the read-back and the audit of hosts. Replies are still checked."`
-	OneMember bool          `help:"Let one member own every gateway, in place of a member for each."`
-	Profile   string        `placeholder:"DIR" type:"path" help:"Write pprof profiles of some nodes of each role here."`
-	History   string        `placeholder:"FILE" type:"path" help:"Write every request and reply here, as JSON lines."`
-	Shards    []string      `placeholder:"HOST:PORT" help:"Every machine of the run, in the same order on each."`
-	Shard     int           `help:"This machine's place in --shards, from 0. Shard 0 writes the report."`
-	Start     time.Time     `placeholder:"TIME" help:"Wait until this time, such as 2030-01-02T23:00:00Z, before starting."`
+	Report      string        `placeholder:"R.json" type:"path" help:"Write the report here, and its plots beside it as HTML."`
+	Duration    time.Duration `help:"Measure for this long, with the faults moved in proportion."`
+	Rate        float64       `default:"1" help:"Multiply the rates of the read streams."`
+	NoFaults    bool          `help:"Leave the faults out."`
+	Disks       bool          `help:"Put each laptop on an emulated spinning disk, with only the real share of its blocks cached."`
+	Room        bool          `help:"Scale each laptop's room down as the data is."`
+	Nights      uint16        `help:"Play this many nights of the workload's habits before the data is loaded."`
+	Day         time.Duration `help:"Shorten the days of those nights to this. Nodes' timers do not follow."`
+	NoAudit     bool          `help:"Skip the read-back and the audit of hosts. Replies are still checked."`
+	OneMember   bool          `help:"Let one member own every gateway, in place of a member for each."`
+	Profile     string        `placeholder:"DIR" type:"path" help:"Write pprof profiles of some nodes of each role here."`
+	History     string        `placeholder:"FILE" type:"path" help:"Write every request and reply here, as JSON lines."`
+	Shards      []string      `placeholder:"HOST:PORT" help:"Every machine of the run, in the same order on each."`
+	Shard       int           `help:"This machine's place in --shards, from 0. Shard 0 writes the report."`
+	AnyMachines bool          `help:"Go on even if a machine is much slower than the others, or too far from them."`
+	Start       time.Time     `placeholder:"TIME" help:"Wait until this time, such as 2030-01-02T23:00:00Z, before starting."`
 }
 
 func (c *runCmd) Run(ctx context.Context) error {
@@ -115,7 +118,8 @@ func (c *runCmd) Run(ctx context.Context) error {
 	opts.Adjust.Duration, opts.Adjust.ReadRate, opts.Adjust.NoFaults = c.Duration, c.Rate, c.NoFaults
 	opts.NoAudit, opts.Profile, opts.History = c.NoAudit, c.Profile, c.History
 	opts.Members, opts.Disks, opts.Room = !c.OneMember, c.Disks, c.Room
-	opts.Shards, opts.Shard, opts.Start = c.Shards, c.Shard, c.Start
+	opts.Nights, opts.Day = int(c.Nights), c.Day
+	opts.Shards, opts.Shard, opts.Start, opts.AnyMachines = c.Shards, c.Shard, c.Start, c.AnyMachines
 	// A mistyped path should not cost a whole run.
 	for _, path := range []string{c.Report, c.History} {
 		if _, err := os.Stat(filepath.Dir(path)); err != nil {
@@ -128,16 +132,20 @@ func (c *runCmd) Run(ctx context.Context) error {
 	}
 	if c.Report != "" {
 		err = errors.Join(err, writeFile(strings.TrimSuffix(c.Report, ".json")+".html", r.WriteHTML),
-			writeFile(c.Report, func(w io.Writer) error {
-				encoder := json.NewEncoder(w)
-				encoder.SetIndent("", " ")
-				return encoder.Encode(r)
-			}))
+			writeFile(c.Report, asJSON(r)))
 	}
 	if len(r.Violations) > 0 {
 		err = errors.Join(err, errors.New("a promise was broken"))
 	}
 	return errors.Join(r.WriteText(os.Stdout), err)
+}
+
+func asJSON(v any) func(io.Writer) error {
+	return func(w io.Writer) error {
+		encoder := json.NewEncoder(w)
+		encoder.SetIndent("", " ")
+		return encoder.Encode(v)
+	}
 }
 
 func writeFile(path string, write func(io.Writer) error) error {
@@ -164,7 +172,7 @@ func (c *upCmd) Run(ctx context.Context) error {
 }
 
 type doCmd struct {
-	Action string   `arg:"" enum:"list,sleep,wake,stop,kill,wipe,start,restart,await,shape,unshape,partition,heal,nat_reset,cross_traffic" help:"One of ${enum}."`
+	Action string   `arg:"" enum:"list,sleep,wake,stop,kill,wipe,start,restart,crash,await,shape,unshape,partition,heal,nat_reset,cross_traffic" help:"One of ${enum}."`
 	On     []string `arg:"" optional:"" help:"Names of nodes or homes, or all."`
 	Nodes  string   `default:"nodes.json" type:"existingfile" help:"The file that up wrote."`
 	Mbit   float64  `help:"The rate of cross_traffic. Zero ends it."`

@@ -23,6 +23,7 @@ import (
 const (
 	twinA, twinB = 6, 7
 	doomed       = 14
+	lender       = 15      // a member's device
 	size         = 300_000 // more than one read of the disk scan
 )
 
@@ -152,12 +153,18 @@ func TestJudge(t *testing.T) {
 			proper(w)
 			w.write(5, "x", append(make([]byte, scanBuffer-12), workload.KeyName(1)...))
 		}},
-		"file named after a key": {Plaintext, false, func(w *world) { proper(w); w.write(5, workload.KeyName(1), nil) }},
-		"cache too large":        {CacheLimit, false, func(w *world) { proper(w); w.in.PeakCache = map[int]int64{15: 4e6 + 1} }},
-		"copy for a sleeper":     {NeedlessRepair, false, func(w *world) { proper(w); w.store(0, 9, 5) }},
-		"a spare is no replica":  {SingleHome, false, func(w *world) { w.store(1, 1.5, 2); w.spare(1, 1.5, 3) }},
-		"a spare made late":      {"", false, func(w *world) { proper(w); w.spare(0, 9, 5) }},
-		"too many spares":        {SpareLimit, false, func(w *world) { proper(w); w.spare(1, 9, 0, 1) }},
+		"file named after a key":    {Plaintext, false, func(w *world) { proper(w); w.write(5, workload.KeyName(1), nil) }},
+		"cache too large":           {CacheLimit, false, func(w *world) { proper(w); w.in.PeakCache = map[int]int64{15: 4e6 + 1} }},
+		"copy for a sleeper":        {NeedlessRepair, false, func(w *world) { proper(w); w.store(0, 9, 5) }},
+		"a spare is no replica":     {SingleHome, false, func(w *world) { w.store(1, 1.5, 2); w.spare(1, 1.5, 3) }},
+		"a spare made late":         {"", false, func(w *world) { proper(w); w.spare(0, 9, 5) }},
+		"too many spares":           {SpareLimit, false, func(w *world) { proper(w); w.spare(1, 9, 0, 1) }},
+		"too many lent copies":      {SpareLimit, false, func(w *world) { proper(w); w.spare(1, 9, 0); w.store(1, 9, lender) }},
+		"a lent copy is no replica": {SingleHome, false, func(w *world) { w.store(1, 1.5, 2, lender) }},
+		"too much parity": {SpareLimit, false, func(w *world) {
+			proper(w)
+			w.copies[5] = append(w.copies[5], Copy{ID: "parity", Size: 2 * size, Parity: true})
+		}},
 		"seats differ": {Disagreement, false, func(w *world) {
 			proper(w)
 			w.seats = map[int][]Seat{0: {{1, 4, true, "a"}}, 1: {{1, 4, true, "b"}}}
@@ -227,5 +234,45 @@ func TestNightsFollowTheCopies(t *testing.T) {
 	w.spare(0, -30, 2, 3)
 	if n := halfAsleep(); n.Objects == 0 || n.Objects > 0.04 {
 		t.Errorf("with two spares: %+v", n)
+	}
+}
+
+func TestHoldersKnowWhatWasAway(t *testing.T) {
+	w := newWorld(t, false)
+	w.plan = workloadtest.Plan(t, "ci", workload.Options{}, func(w *workload.Workload) {
+		w.Homes = append(w.Homes, workload.HomeGroup{Name: "doomed", Count: 1, Laptops: 1, DiskGB: 1})
+		w.Faults = []workload.Fault{
+			{Do: workload.LidsClose, At: 5, ID: "all", Share: 1, Pick: workload.LidsRandom},
+			{Do: workload.LidsOpen, At: 9, Of: "all", Share: 1},
+		}
+	})
+	lids := w.plan.NewLids()
+	for _, e := range w.plan.Events {
+		lids.Apply(e, workload.Observed{})
+	}
+	away := func(from, to time.Duration) bool {
+		held := w.collect(load.Preloaded, func(int) bool { return true })
+		return NewHolders(w.plan, held, lids.Away).Away(0, 0, size, from*time.Second, to*time.Second)
+	}
+	if !away(6, 8) || away(4, 8) || away(6, 10) {
+		t.Error("the copies slept from 5 s to 9 s")
+	}
+	if w.store(0, -30, lender); away(6, 8) {
+		t.Error("a member's device had a copy")
+	}
+}
+
+func TestRoomOfThoseThatNeverSleep(t *testing.T) {
+	w := newWorld(t, false)
+	w.plan = workloadtest.Plan(t, "turnover", workload.Options{}, nil)
+	laptop := w.plan.Tireless()[0]
+	for _, c := range []struct {
+		held Copy
+		want int
+	}{{Copy{Size: 1e6}, 0}, {Copy{Size: 1e9}, 1}, {Copy{Size: 1e9, Spare: true}, 0}} {
+		after := Evidence{Hosts: map[int]Host{laptop: {Copies: []Copy{c.held}}}}
+		if got := Judge(Input{Plan: w.plan, After: after, Room: true}); len(got.Violations) != c.want {
+			t.Errorf("with %+v: %v", c.held, got.Violations)
+		}
 	}
 }

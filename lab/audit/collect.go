@@ -28,6 +28,9 @@ const (
 	callTimeout     = time.Minute
 )
 
+// ErrNoBlocks is what Control returns for a device that keeps no blocks for others.
+var ErrNoBlocks = errors.New("this node is not a host")
+
 // Control is a node's control API, as control.Client offers it.
 type Control interface {
 	Open(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error)
@@ -51,7 +54,7 @@ type Evidence struct {
 	Objects map[int]Object // by key
 }
 
-// Host is what one laptop holds.
+// Host is what one laptop holds, or what a member's device holds on a disk that it lends.
 type Host struct {
 	Taken    time.Time // before Copies was asked for
 	Copies   []Copy
@@ -65,6 +68,7 @@ type Copy struct {
 	ID       string    `json:"id"`
 	Size     int64     `json:"size"`
 	Spare    bool      `json:"spare,omitempty"`    // it counts towards no promise
+	Parity   bool      `json:"parity,omitempty"`   // it is worked out from several blocks, and a copy of none
 	StandIn  bool      `json:"stand_in,omitempty"` // it will be handed on to the host that should have it
 	HandedOn bool      `json:"handed_on,omitempty"`
 	Stored   time.Time `json:"stored,omitzero"` // by the machine's clock, without the device's skew
@@ -98,7 +102,7 @@ func Merge(parts ...Evidence) Evidence {
 	return all
 }
 
-// Collect asks the laptops among nodes what they hold. It locates the object of each preload or read-back
+// Collect asks the nodes what they hold. It locates the object of each preload or read-back
 // in records that went through a gateway among nodes. It fails if a laptop does not answer.
 func Collect(ctx context.Context, p *workload.Plan, nodes map[int]Node, records []load.Record, o Options) (Evidence, error) {
 	e := Merge()
@@ -129,11 +133,13 @@ func Collect(ctx context.Context, p *workload.Plan, nodes map[int]Node, records 
 	hosts.SetLimit(parallelHosts)
 	content := load.NewContent(p)
 	for device, node := range nodes {
-		if p.Devices[device].Role != workload.Laptop {
-			continue
-		}
-		hosts.Go(func() error {
-			host, err := inspect(ctx, node, content, o)
+		hosts.Go(func() (err error) {
+			var host Host
+			if p.Devices[device].Role == workload.Laptop {
+				host, err = inspect(ctx, node, content, o)
+			} else {
+				host, err = inspectLender(ctx, node, content, o)
+			}
 			if err != nil {
 				return fmt.Errorf("audit %s: %w", p.Devices[device].Name, err)
 			}
@@ -175,6 +181,19 @@ func inspect(ctx context.Context, node Node, content load.Content, o Options) (H
 	return host, err
 }
 
+// inspectLender lists what a member's device holds for others. None of that counts towards a promise, whatever it says.
+// The member's own names may be on its disk, so they are no leak.
+func inspectLender(ctx context.Context, node Node, content load.Content, o Options) (Host, error) {
+	host, err := inspect(ctx, node, content, Options{Disks: o.Disks})
+	if errors.Is(err, ErrNoBlocks) {
+		return Host{}, nil
+	}
+	for i := range host.Copies {
+		host.Copies[i].Spare = true
+	}
+	return Host{Taken: host.Taken, Copies: host.Copies}, err
+}
+
 func get(ctx context.Context, node Node, path string, decode func(*json.Decoder) error) error {
 	once := func() error {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -190,7 +209,7 @@ func get(ctx context.Context, node Node, path string, decode func(*json.Decoder)
 		if err == nil {
 			return nil
 		}
-		if attempt == attempts {
+		if attempt == attempts || errors.Is(err, ErrNoBlocks) {
 			return fmt.Errorf("GET %s: %w", path, err)
 		}
 		select {

@@ -20,6 +20,7 @@ const (
 	Plaintext      = "plaintext"
 	CacheLimit     = "cache_limit"
 	SpareLimit     = "spare_limit"
+	RoomLimit      = "room_limit"
 	RepairLate     = "repair_late"
 	NeedlessRepair = "needless_repair"
 )
@@ -40,7 +41,7 @@ type Input struct {
 	Start       time.Time     // of measurement
 	Records     []load.Record // of all phases
 	Before      Evidence      // after the preload had three copies
-	Dark        Evidence      // of each dark home, just before it went
+	Dark        Evidence      // of each lost laptop, just before it went
 	During      Evidence      // copies that were made under load, some of which have since been handed on
 	After       Evidence      // after the read-back
 	PeakCache   map[int]int64 // by device, in bytes
@@ -64,9 +65,10 @@ type Result struct {
 	RepairedAt    float64     `json:"last_repair_at_s"`
 	Partitions    int         `json:"partitions_compared"`
 	PeakCacheMB   float64     `json:"peak_cache_mb"`
-	Spare         float64     `json:"spare"`       // bytes beyond three copies for each live byte
-	LateSpares    int         `json:"late_spares"` // made of preloaded blocks during the run
-	Nights        Nights      `json:"nights"`      // of the preloaded data
+	Spare         float64     `json:"spare"`         // bytes beyond three copies for each live byte
+	TirelessRoom  float64     `json:"tireless_room"` // how much of their scaled room the laptops that never sleep have filled
+	LateSpares    int         `json:"late_spares"`   // made of preloaded blocks during the run
+	Nights        Nights      `json:"nights"`        // of the preloaded data
 }
 
 func (r *Result) String() string {
@@ -87,7 +89,8 @@ type judge struct {
 	Input
 	*Result
 	before, dark, during, after, handedOn placement
-	darkAt                                map[int]time.Time // by home
+	darkAt                                map[int]time.Time // by device
+	joined                                map[int]bool      // the homes that a laptop joins
 	thirdCopy                             []float64
 }
 
@@ -97,17 +100,19 @@ func Judge(in Input) Result {
 	j := judge{
 		Input: in, Result: &Result{BlocksByHomes: map[int]int{}},
 		before: place(p, in.Before), dark: place(p, in.Dark), during: place(p, in.During), after: place(p, in.After), darkAt: map[int]time.Time{},
-		handedOn: placeHandedOn(p, in.Dark, in.During, in.After),
+		handedOn: placeHandedOn(p, in.Dark, in.During, in.After), joined: map[int]bool{},
 	}
-	for _, e := range p.Events {
-		if e.Fault.Do == workload.HomeDark {
-			j.darkAt[e.Homes[0]] = in.Start.Add(e.At)
-		}
+	for device, at := range p.Losses() {
+		j.darkAt[device] = in.Start.Add(at)
+	}
+	for _, laptop := range p.Joiners() {
+		j.joined[p.Devices[laptop].Home] = true
 	}
 	j.checkObjects()
 	j.checkPreloaded()
 	j.checkHosts()
 	j.checkSpares()
+	j.checkRoom()
 	j.compareSeats(p, in.After)
 	if n := len(j.thirdCopy); n > 0 {
 		slices.Sort(j.thirdCopy)
@@ -205,7 +210,7 @@ func (j *judge) checkObject(key int, object Object, write *load.Record, doubtful
 
 // checkAcknowledgement times the second and third home of each block against the reply to its write.
 func (j *judge) checkAcknowledgement(object Object, write *load.Record, doubtful bool) (problem string) {
-	timed := write.Phase == load.Offered
+	timed := write.Phase != load.Preloaded
 	acknowledged := j.Start.Add(write.Done)
 	needed := 2 - j.unseenHomes(write)
 	if doubtful && slices.ContainsFunc(object.Blocks, func(b Copy) bool { homes := j.everIn(b); return len(homes) > 0 && homes[0].After(acknowledged) }) {
@@ -243,32 +248,38 @@ func (j *judge) everIn(b Copy) []time.Time {
 	return arrivals(slices.Concat(j.after[b.ID], j.dark[b.ID]))
 }
 
-// unseenHomes counts the dark homes that may have taken a copy of a write after their last block list.
-func (j *judge) unseenHomes(write *load.Record) (count int) {
+// unseenHomes counts the homes whose lost laptops may have taken a copy of a write after their last block list.
+func (j *judge) unseenHomes(write *load.Record) int {
 	preloaded := write.Phase == load.Preloaded
 	unseen := func(device int) bool {
 		host, listed := j.Dark.Hosts[device]
 		return j.Plan.Devices[device].Role == workload.Laptop &&
 			(!listed || !preloaded && j.Start.Add(write.Done+j.Uncertainty).After(host.Taken))
 	}
-	for home, at := range j.darkAt {
-		if (preloaded || j.Start.Add(write.Sent).Before(at.Add(darkSlack))) && slices.ContainsFunc(j.Plan.Homes[home].Devices, unseen) {
-			count++
+	homes := map[int]bool{}
+	for device, at := range j.darkAt {
+		if (preloaded || j.Start.Add(write.Sent).Before(at.Add(darkSlack))) && unseen(device) {
+			homes[j.Plan.Devices[device].Home] = true
 		}
 	}
-	return count
+	return len(homes)
 }
 
-// checkPreloaded looks for copies of preloaded blocks that no loss explains.
+// checkPreloaded looks for copies of preloaded blocks that no loss explains, and no laptop that joined.
 func (j *judge) checkPreloaded() {
-	lost := func(c placed) bool { _, dark := j.darkAt[c.home]; return dark }
+	lost := func(c placed) bool { _, dark := j.darkAt[c.device]; return dark }
 	for _, key := range slices.Sorted(maps.Keys(j.Before.Objects)) {
 		for _, b := range j.Before.Objects[key].Blocks {
 			had := j.before[b.ID]
 			if len(arrivals(slices.DeleteFunc(slices.Clone(had), lost))) < wantedHomes {
 				continue
 			}
+			if j.Room && slices.ContainsFunc(had, func(c placed) bool { return c.StandIn }) {
+				continue // its holder was full, and takes it as soon as it has room
+			}
 			added, dropped := without(j.after[b.ID], had), without(had, j.after[b.ID])
+			// A home that gains a laptop takes over a share of the blocks.
+			added = slices.DeleteFunc(added, func(c placed) bool { return j.joined[c.home] })
 			// A block may gain spares as the store grows. One that loses a spare and gains another has moved it.
 			moved := slices.ContainsFunc(dropped, func(c placed) bool { return c.Spare && !lost(c) })
 			j.LateSpares += len(added)
@@ -286,7 +297,7 @@ func (j *judge) checkHosts() {
 	var absent []string
 	for device, d := range j.Plan.Devices {
 		host, audited := j.After.Hosts[device]
-		if _, dark := j.darkAt[d.Home]; d.Role == workload.Laptop && !audited && !dark {
+		if _, dark := j.darkAt[device]; d.Role == workload.Laptop && !audited && !dark {
 			absent = append(absent, d.Name)
 		}
 		for _, leak := range slices.Concat(host.Leaks, j.Dark.Hosts[device].Leaks) {

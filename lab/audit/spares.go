@@ -103,7 +103,7 @@ func drawNights(p *workload.Plan, objects []storedObject, share float64) Night {
 	}
 }
 
-// SpareShare is the bytes that hosts hold of e's objects beyond three copies, for each byte of those objects.
+// SpareShare is the bytes that devices hold of e's objects beyond three copies, and all parity, for each byte of those objects.
 func SpareShare(p *workload.Plan, e Evidence) float64 {
 	copies := place(p, e)
 	var extra, live int64
@@ -111,6 +111,13 @@ func SpareShare(p *workload.Plan, e Evidence) float64 {
 		for _, b := range object.Blocks {
 			live += b.Size
 			extra += b.Size * int64(max(len(copies[b.ID])-wantedHomes, 0))
+		}
+	}
+	for _, host := range e.Hosts {
+		for _, c := range host.Copies {
+			if c.Parity {
+				extra += c.Size
+			}
 		}
 	}
 	return float64(extra) / float64(max(live, 1))
@@ -122,4 +129,22 @@ func (j *judge) checkSpares() {
 		j.violate(SpareLimit, "hosts held %.3f bytes beyond three copies for each live byte; the limit is %g", j.Spare, limit)
 	}
 	j.Nights = UnreadableShares(j.Plan, j.Before)
+}
+
+// checkRoom holds the laptops that never sleep to their scaled room. With real disks and a small data set, a design
+// could put every copy on them. They are judged together, as a few large objects can fill any one.
+func (j *judge) checkRoom() {
+	var held, room float64
+	for _, laptop := range j.Plan.Tireless() {
+		room += j.Plan.Room(laptop)
+		for _, c := range j.After.Hosts[laptop].Copies {
+			if !c.Spare && !c.Parity { // those give way
+				held += float64(c.Size)
+			}
+		}
+	}
+	j.TirelessRoom = held / max(room, 1)
+	if j.Room && j.TirelessRoom > 1 {
+		j.violate(RoomLimit, "the laptops that never sleep hold %.0f MB of required copies, and have room for %.0f", held/1e6, room/1e6)
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"io"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -49,14 +48,8 @@ func (d *drill) newMember(files, size int, store string) *member {
 func (m *member) shell(limit time.Duration, script string) (time.Duration, error) {
 	ctx, cancel := context.WithTimeout(m.ctx, limit)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, "sh", "-ec", `settings=$("$0" settings --dir "$1"); eval "$settings"; `+script, m.binary, m.gateway.Dir)
-	cmd.Dir, cmd.Stdout, cmd.Stderr = m.dir, m.out, m.out
-	cmd.Env = []string{"PATH=" + os.Getenv("PATH"), "HOME=" + m.dir, "TMPDIR=" + m.dir, "RESTIC_PASSWORD=drill", "AWS_EC2_METADATA_DISABLED=true"}
 	start := time.Now()
-	err := m.gateway.Namespace.Do(cmd.Start)
-	if err == nil {
-		err = cmd.Wait()
-	}
+	err := m.gateway.Shell(ctx, m.dir, script, m.out)
 	return time.Since(start).Round(time.Second), err
 }
 

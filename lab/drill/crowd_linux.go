@@ -32,7 +32,7 @@ func (d *drill) crowd() {
 			var writers sync.WaitGroup
 			for i, start := 0, time.Now(); i < crowdWriters; i++ {
 				writers.Go(func() {
-					for client := t.client(t.gateways[i%len(t.gateways)]); time.Since(start) < time.Minute/2 && d.ctx.Err() == nil; {
+					for client := t.gateways[i%len(t.gateways)].S3(); time.Since(start) < time.Minute/2 && d.ctx.Err() == nil; {
 						sent := time.Now()
 						_, err := client.PutObject(d.ctx, &s3.PutObjectInput{Bucket: &bucket, Key: new(rand.Text()), Body: bytes.NewReader(content)})
 						t.note(workload.Put, time.Since(sent), err == nil)

@@ -34,6 +34,7 @@ var drills = map[string]func(*drill){
 	"loss": (*drill).loss, "household": (*drill).household, "return": (*drill).comeBack, "second": (*drill).second,
 	"naps": (*drill).naps, "scrub": (*drill).scrub, "retire": (*drill).retire, "grow": (*drill).grow, "collect": (*drill).collect,
 	"full": (*drill).full, "crowd": (*drill).crowd, "tight": (*drill).tight, "restore": (*drill).restore, "album": (*drill).album,
+	"habits": (*drill).habits,
 }
 
 // drill remembers its failures. After an error of the lab's own, its steps do nothing.
@@ -42,7 +43,6 @@ type drill struct {
 	ctx     context.Context
 	abort   context.CancelCauseFunc
 	out     io.Writer
-	binary  string
 	timers  config.Timers
 	laptops []*run.Node
 	before  census
@@ -53,6 +53,9 @@ type drill struct {
 // faults. It fails if the cooperative falls short of what the drill expects.
 func Run(ctx context.Context, name string, w *workload.Workload, opts run.Options, out io.Writer) error {
 	opts.Adjust.NoFaults = true
+	if name == "habits" {
+		w, opts = keepHabits(*w, opts)
+	}
 	if opts.Members = false; !slices.Contains([]string{"loss", "household", "return", "second"}, name) {
 		return play(ctx, name, w, opts, out)
 	}
@@ -70,7 +73,7 @@ func play(ctx context.Context, name string, w *workload.Workload, opts run.Optio
 		return err
 	}
 	defer l.Close(nil)
-	d := &drill{Lab: l, out: out, binary: opts.Keyroute}
+	d := &drill{Lab: l, out: out}
 	d.ctx, d.abort = context.WithCancelCause(ctx)
 	defer d.abort(nil)
 	d.laptops = slices.DeleteFunc(slices.Clone(l.Nodes), func(n *run.Node) bool { return n.Role != workload.Laptop })

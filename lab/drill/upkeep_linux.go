@@ -7,14 +7,10 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"net"
-	"net/http"
 	"os"
-	"os/exec"
 	"slices"
 	"time"
 
-	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
@@ -23,19 +19,9 @@ import (
 	"keyroute.example/keyroute/lab/workload"
 )
 
-func (d *drill) client(gateway *run.Node) *s3.Client {
-	return s3.New(s3.Options{
-		BaseEndpoint: new("http://localhost"), Region: "us-east-1", UsePathStyle: true, RetryMaxAttempts: 1, DisableLogOutputChecksumValidationSkipped: true,
-		Credentials: credentials.NewStaticCredentialsProvider(d.AccessKey, d.SecretKey, ""),
-		HTTPClient: &http.Client{Transport: &http.Transport{
-			DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) { return gateway.DialS3(ctx) }, DisableKeepAlives: true,
-		}},
-	})
-}
-
 // eachObject visits the objects of a bucket through its creator.
 func (d *drill) eachObject(bucket workload.Bucket, visit func(client *s3.Client, bucket *string, o types.Object) error) {
-	client := d.client(d.Nodes[slices.IndexFunc(d.Nodes, func(n *run.Node) bool { return n.Index == bucket.Creator })])
+	client := d.Nodes[slices.IndexFunc(d.Nodes, func(n *run.Node) bool { return n.Index == bucket.Creator })].S3()
 	for pages := s3.NewListObjectsV2Paginator(client, &s3.ListObjectsV2Input{Bucket: &bucket.Name}); pages.HasMorePages(); {
 		page, err := pages.NextPage(d.ctx)
 		if !d.check(err) {
@@ -106,11 +92,7 @@ func (d *drill) scrub() {
 }
 
 func (d *drill) command(n *run.Node, args ...string) {
-	cmd := exec.CommandContext(d.ctx, d.binary, append(args, "--dir", n.Dir)...)
-	cmd.Stdout, cmd.Stderr = d.out, d.out
-	if d.check(n.Namespace.Do(cmd.Start)) {
-		d.check(cmd.Wait())
-	}
+	d.check(n.Command(d.ctx, d.out, args...))
 }
 
 // retire drains the first laptop and switches it off.

@@ -107,18 +107,21 @@ func (g *Generator) send(ctx context.Context, r *Record, stream workload.Stream,
 	call{r, g.plan, g.content, g.clients[r.Gateway], stream, start}.run(ctx)
 }
 
-// Run offers this shard's requests, each once and when it is due, whatever became of the earlier ones.
+// Run plays this shard's jobs, and offers its requests, each once and when it is due, whatever became of the earlier ones.
 // start is the start of measurement, so the warm-up comes before it. Run returns when every request has
 // ended or the drain is over. If ctx ends first, it leaves out the requests that were not yet due.
 func (g *Generator) Run(ctx context.Context, start time.Time) []Record {
-	return g.Watch(ctx, start, func(*Record) {})
+	jobs := make(chan []Record)
+	go func() { jobs <- g.runJobs(ctx, start) }()
+	records := g.Watch(ctx, start, func(*Record) {})
+	return append(records, <-jobs...)
 }
 
-// Watch is Run, and also shows each request to ended as it ends, from many goroutines.
+// Watch is Run without the jobs, and also shows each request to ended as it ends, from many goroutines.
 func (g *Generator) Watch(ctx context.Context, start time.Time, ended func(*Record)) []Record {
 	p := g.plan
 	start = monotonic(start)
-	ctx, cancel := context.WithDeadline(ctx, start.Add((p.Workload.Time.Duration + p.Workload.Time.Drain).Duration()))
+	ctx, cancel := g.untilDrained(ctx, start)
 	defer cancel()
 	var mine []int
 	for i, q := range p.Requests {
@@ -155,6 +158,11 @@ func (g *Generator) Watch(ctx context.Context, start time.Time, ended func(*Reco
 		})
 	}
 	return records
+}
+
+func (g *Generator) untilDrained(ctx context.Context, start time.Time) (context.Context, context.CancelFunc) {
+	times := g.plan.Workload.Time
+	return context.WithDeadline(ctx, start.Add((times.Duration + times.Drain).Duration()))
 }
 
 func (g *Generator) announce(r *Record) {

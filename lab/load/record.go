@@ -19,6 +19,7 @@ const (
 	Offered   Phase = iota // warm-up and measurement
 	Preloaded              // before everything else; its times are zero
 	ReadBack
+	InJob // all attempts at one step of a job
 )
 
 // Outcome is how a request ended.
@@ -41,7 +42,9 @@ func (o Outcome) String() string {
 // Record is a request and its reply. Times count from the start of measurement on the shard's clock.
 type Record struct {
 	Phase   Phase
-	Request int // index in the plan, if Offered
+	Request int // index in the plan, if Offered; of the job, if InJob
+	Step    int // of its job
+	Retries int // likewise
 	Op      workload.Op
 	Shard   int
 	Gateway int
@@ -117,6 +120,8 @@ func (r *Record) Readable(p *workload.Plan) Readable {
 	switch r.Phase {
 	case Offered:
 		out.Stream = p.Workload.Streams[p.Requests[r.Request].Stream].Name
+	case InJob:
+		out.Stream = p.Workload.Jobs[p.Jobs[r.Request].Group].Name
 	case Preloaded:
 		out.Stream = "(preload)"
 	case ReadBack:

@@ -33,7 +33,9 @@ func daily(w *workload.Workload, all []Series) (rows []Daily) {
 				row.Means, sum, count = append(row.Means, sum/count), 0, 0
 			}
 		}
-		rows = append(rows, row)
+		if len(row.Means) > 0 {
+			rows = append(rows, row)
+		}
 	}
 	return rows
 }

@@ -23,13 +23,16 @@ const (
 
 // Input is everything that the shards of a run gathered.
 type Input struct {
-	Plan       *workload.Plan
-	Options    workload.Options
-	System     string
-	Members    int
-	Records    []load.Record
+	Plan    *workload.Plan
+	Options workload.Options
+	System  string
+	Members int
+	Records []load.Record
+	// CutAt, if set, is when the measurement was cut short. Only the Records whose deadlines had passed are then scored.
+	CutAt      time.Duration
 	History    history.Result
 	Audit      *audit.Result       // nil if the system was not audited
+	Holders    audit.Holders       // of the preloaded data
 	Violations []history.Violation // found by other means
 	Invalid    []string            // ways in which the lab itself fell short
 	Usage      []Usage
@@ -71,6 +74,8 @@ type Report struct {
 	Members  int  `json:"members"` // who own the gateways
 
 	Score
+	// Ceiling is the share that would be on time if only reads with no copy awake had missed.
+	Ceiling      float64 `json:"ceiling,omitempty"`
 	OfferedRPS   float64 `json:"offered_rps"`
 	OnTimeRPS    float64 `json:"on_time_rps"`
 	Worst        Window  `json:"worst_10s"`
@@ -83,6 +88,7 @@ type Report struct {
 	ViolationCounts map[string]int      `json:"violation_counts"`
 
 	Streams  []Stream        `json:"streams"`
+	Jobs     []Jobs          `json:"jobs,omitempty"`
 	Messages []Message       `json:"error_messages"`
 	Slowest  []load.Readable `json:"slowest"`
 
@@ -113,11 +119,17 @@ func Build(in Input) *Report {
 		Lab: in.Lab, Counters: in.Counters, Conditions: in.Conditions, Settings: in.Settings,
 		Observations: in.History.Observations, Audit: in.Audit,
 	}
+	if in.CutAt > 0 {
+		r.Duration = in.CutAt.Seconds()
+	}
 	for _, g := range w.Homes {
 		r.Homes += g.Count
 	}
 	requests := judge(in)
 	r.score(p, requests)
+	if in.CutAt == 0 {
+		r.Ceiling, r.Jobs = ceiling(in, from(requests, 0)), scoreJobs(in)
+	}
 	r.addUsage(in, requests)
 	r.Lines = lines(in, from(requests, 0))
 	r.Series = append(timeline(p, requests), in.Series...)

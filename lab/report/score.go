@@ -108,6 +108,9 @@ func judge(in Input) []request {
 		}
 	}
 	return slices.DeleteFunc(requests, func(q request) bool {
+		if in.CutAt > 0 && (q.miss == NotSent || q.At+q.limit > in.CutAt) {
+			return true
+		}
 		return q.miss != Wrong && q.miss != NotSent && p.Napping(q.Gateway, q.At, q.At+q.limit)
 	})
 }

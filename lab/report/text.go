@@ -55,6 +55,12 @@ func (r *Report) facts() (lines [][2]string) {
 		add("settings", "%s", strings.Join(r.Settings, " "))
 	}
 	add("misses", "%s", counted(r.Misses))
+	if r.Ceiling > 0 {
+		add("ceiling", "%s, with the copies where they were", percent(r.Ceiling))
+	}
+	for _, j := range r.Jobs {
+		add("jobs", "%s", j)
+	}
 	add("worst placed", "home %v; gateway %v", r.WorstHome, r.WorstGateway)
 	add("late", "%s", r.Late.describe())
 	add("refused", "%s", r.Refused.describe())

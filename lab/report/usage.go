@@ -3,6 +3,7 @@ package report
 import (
 	"slices"
 
+	"keyroute.example/keyroute/lab/load"
 	"keyroute.example/keyroute/lab/workload"
 )
 
@@ -49,6 +50,15 @@ func (r *Report) addUsage(in Input, requests []request) {
 			r.Uplink.WrittenBytes += q.Bytes
 		} else if q.correct() {
 			r.Uplink.ReadBytes += q.Bytes
+		}
+	}
+	for i := range in.Records {
+		switch step := &in.Records[i]; {
+		case step.Phase != load.InJob || step.Outcome != load.Answered || step.At < 0:
+		case step.Op.Writes():
+			r.Uplink.WrittenBytes += step.Bytes
+		default:
+			r.Uplink.ReadBytes += step.Bytes
 		}
 	}
 	var calls float64

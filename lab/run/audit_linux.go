@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,8 @@ const (
 	preloadTimeout = 5 * time.Minute
 	sparesTimeout  = 3 * time.Minute
 	sparesQuiet    = 4
+	sparesStuck    = 20 * time.Second
+	standInsQuiet  = 15 * time.Second
 	// unauditedSettling is given to a system that cannot say when it has three copies.
 	unauditedSettling = 5 * time.Second
 )
@@ -71,8 +74,15 @@ func (l *Lab) settle(ctx context.Context, records []load.Record, o audit.Options
 
 func (l *Lab) awaitThreeCopies(ctx context.Context, preloaded []load.Record) (audit.Evidence, error) {
 	short, standIns, until, nextNote := 0, 0, time.Now().Add(cmp.Or(l.opts.Settle, preloadTimeout)), time.Now()
+	fewest, fell := math.MaxInt, time.Now()
 	own, gap, err := l.settle(ctx, preloaded, audit.Options{}, until, func(all audit.Evidence) bool {
 		short, standIns = audit.Short(l.Plan, all), audit.StandIns(all) // one handed on later would look like needless repair
+		if standIns < fewest {
+			fewest, fell = standIns, time.Now()
+		}
+		if l.declaresRoom() && time.Since(fell) > standInsQuiet { // what is left is held for laptops that are full
+			standIns = 0
+		}
 		if short+standIns == 0 || time.Now().After(nextNote) {
 			l.Logf("%d blocks lack three copies, and stand-ins hold %d", short, standIns)
 			nextNote = time.Now().Add(10 * time.Second)
@@ -91,13 +101,15 @@ func (l *Lab) awaitThreeCopies(ctx context.Context, preloaded []load.Record) (au
 	return own, nil
 }
 
-// awaitSpares returns once no host has had a spare copy to make for sparesQuiet seconds.
-func (l *Lab) awaitSpares(ctx context.Context) error {
+// awaitSpares returns once no host has had a spare copy to make for sparesQuiet seconds. If some may be
+// impossible, for a host that is full or gone, it also returns once none has been made for sparesStuck.
+func (l *Lab) awaitSpares(ctx context.Context, mayStick bool) error {
 	type poll struct {
 		Pending int64
 		GiveUp  bool
 	}
 	until := time.Now().Add(cmp.Or(l.opts.Settle, sparesTimeout))
+	last, changed := int64(0), time.Now()
 	for quiet := 0; quiet < sparesQuiet; {
 		var pending atomic.Int64
 		_ = Each(l.InState(Awake), 16, func(n *Node) error {
@@ -107,6 +119,12 @@ func (l *Lab) awaitSpares(ctx context.Context) error {
 			}
 			return nil
 		})
+		if pending.Load() != last {
+			last, changed = pending.Load(), time.Now()
+		}
+		if mayStick && time.Since(changed) > sparesStuck {
+			pending.Store(0)
+		}
 		polls, err := shard.Gather(ctx, l.group, poll{pending.Load(), time.Now().After(until)})
 		if err = cmp.Or(err, sleep(ctx, time.Second)); err != nil {
 			return err
@@ -124,7 +142,7 @@ func (l *Lab) awaitSpares(ctx context.Context) error {
 
 // withSpares adds the spare copies to what the hosts were found to hold, once they are made.
 func (l *Lab) withSpares(ctx context.Context, held audit.Evidence) (audit.Evidence, error) {
-	if err := l.awaitSpares(ctx); err != nil {
+	if err := l.awaitSpares(ctx, l.declaresRoom()); err != nil {
 		return held, err
 	}
 	hosts, err := l.collect(ctx, l.InState(Awake), nil, audit.Options{})
@@ -143,7 +161,7 @@ func (l *Lab) audit(ctx context.Context, start time.Time, own *part) error {
 	if err := l.group.Barrier(ctx); err != nil || !l.audited() {
 		return err
 	}
-	if err := l.awaitSpares(ctx); err != nil {
+	if err := l.awaitSpares(ctx, l.declaresRoom() || len(l.Plan.Losses()) > 0); err != nil {
 		return err
 	}
 	until := time.Now().Add(cmp.Or(l.opts.Settle, settleTimeout))

@@ -22,8 +22,9 @@ type faults struct {
 	lids  *workload.Lids
 	heal  map[int]func()          // by fault
 	cross map[int]map[int]float64 // by home and fault, in Mbit/s
+	turns turns
 
-	dark     []audit.Evidence // what dark homes held
+	dark     []audit.Evidence // what lost laptops held; under the lab's lock
 	outcomes []Outcome        // by fault
 }
 
@@ -35,10 +36,11 @@ func (l *Lab) newFaults(w *watch) *faults {
 }
 
 // play applies the events that fall before end, and returns when its attacks are over.
-func (f *faults) play(ctx context.Context, start time.Time, end time.Duration) error {
+func (f *faults) play(ctx context.Context, events []workload.Event, start time.Time, end time.Duration) error {
 	tasks, ctx := errgroup.WithContext(ctx)
+	f.turns = turns{tasks: tasks, last: map[*Node]chan struct{}{}}
 	tasks.Go(func() error {
-		for _, e := range f.Plan.Events {
+		for _, e := range events {
 			if e.At > end {
 				break
 			}
@@ -75,10 +77,14 @@ func (f *faults) apply(ctx context.Context, e workload.Event) error {
 		}
 	}
 	switch e.Fault.Do {
-	case workload.LidsClose, workload.LidsOpen, workload.Days, workload.GatewayLids:
-		return Each(nodes, 1, func(n *Node) error { return f.moveLid(n, e) })
-	case workload.HomeDark:
-		return f.darken(ctx, nodes)
+	case workload.LidsClose, workload.LidsOpen, workload.Days, workload.GatewayLids, workload.GatewayDays:
+		f.turns.take(nodes, func(n *Node) error { return f.moveLid(n, e) })
+	case workload.Restart:
+		f.turns.take(nodes, func(n *Node) error { return f.restart(n, e.Fault.How) })
+	case workload.LaptopsJoin:
+		f.turns.take(nodes, func(n *Node) error { return f.join(ctx, n) })
+	case workload.HomeDark, workload.LaptopsDie:
+		f.turns.take(nodes, func(n *Node) error { return f.destroy(ctx, n) })
 	case workload.NATReset:
 		f.Net.ResetNAT(e.Homes[0])
 	case workload.CrossTraffic:
@@ -102,11 +108,35 @@ func (f *faults) moveLid(n *Node, e workload.Event) error {
 	case !e.Restart:
 		n.Wake()
 	default:
-		n.Kill()
-		f.watch.restarted(n)
-		return n.Start()
+		return f.restart(n, workload.PowerCut)
 	}
 	return nil
+}
+
+func (f *faults) restart(n *Node, how string) error {
+	defer f.watch.restarted(n)
+	return n.Restart(how)
+}
+
+// turns does things to nodes in the background, and to each node in order. A laptop that takes seconds to stop
+// then delays nobody else's fault.
+type turns struct {
+	tasks *errgroup.Group
+	last  map[*Node]chan struct{} // closed when the last thing that was asked for is done
+}
+
+func (t turns) take(nodes []*Node, do func(*Node) error) {
+	for _, n := range nodes {
+		before, done := t.last[n], make(chan struct{})
+		t.last[n] = done
+		t.tasks.Go(func() error {
+			defer close(done)
+			if before != nil {
+				<-before
+			}
+			return do(n)
+		})
+	}
 }
 
 // CutOf parts some homes from the rest.
@@ -133,23 +163,21 @@ func (f *faults) setCross(home int, e workload.Event) {
 	f.Net.SetCrossTraffic(home, total)
 }
 
-// darken cuts a home off, notes what it held for the audit, and destroys it.
-func (f *faults) darken(ctx context.Context, nodes []*Node) error {
-	for _, n := range nodes {
-		n.thaw()
-	}
-	if f.audited() && len(nodes) > 0 {
-		held, err := f.collect(ctx, nodes, nil, audit.Options{})
+// destroy cuts a device off, notes what it held for the audit, and ends it for good.
+func (f *faults) destroy(ctx context.Context, n *Node) error {
+	n.thaw()
+	if f.audited() && n.Role == workload.Laptop && n.PID() != 0 {
+		held, err := f.collect(ctx, []*Node{n}, nil, audit.Options{})
 		if err != nil {
 			return err
 		}
+		f.mu.Lock()
 		f.dark = append(f.dark, held)
+		f.mu.Unlock()
 	}
-	return Each(nodes, len(nodes)+1, func(n *Node) error {
-		f.watch.sampleProcess(n)
-		n.Kill()
-		return os.RemoveAll(n.Dir)
-	})
+	f.watch.sampleProcess(n)
+	n.Kill()
+	return os.RemoveAll(n.Dir)
 }
 
 // observe finds out, across all machines, what a pick needs to know.
@@ -175,7 +203,7 @@ func (f *faults) observe(ctx context.Context, e workload.Event) (workload.Observ
 	return seen, err
 }
 
-// undo ends every fault but home_dark.
+// undo ends every fault but those that destroy.
 func (f *faults) undo() {
 	for _, heal := range f.heal {
 		heal()

@@ -106,7 +106,7 @@ func (k keyroute) founding() (object, error) {
 
 // declaresRoom reports whether laptops offer only their scaled room. A host's index counts against its offer, and a
 // full store's is ten times that room, where in life it is a thousandth. So then only the audit holds them to it.
-func (k keyroute) declaresRoom() bool { return k.opts.Room && !k.opts.Adjust.FullStore }
+func (l *Lab) declaresRoom() bool { return l.opts.Room && !l.opts.Adjust.FullStore }
 
 // settings are the fields of a device's config.json that differ from the defaults.
 func (k keyroute) settings(device int) (object, error) {

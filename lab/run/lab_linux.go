@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/netip"
@@ -70,7 +71,8 @@ type Lab struct {
 	// namespace says where a device runs, or is nil if that is on another machine.
 	namespace func(netem.ID) *netem.Namespace
 
-	gaps []string // ways in which the run fell short of the workload's steps
+	nights int      // that PlayNights has played
+	gaps   []string // ways in which the run fell short of the workload's steps
 
 	mu      sync.Mutex
 	crashes []string
@@ -99,6 +101,14 @@ func newLab(w *workload.Workload, opts Options) (*Lab, error) {
 	l := &Lab{opts: opts, byDevice: map[int]*Node{}}
 	if l.Plan, err = workload.NewPlan(w); err != nil {
 		return nil, err
+	}
+	if opts.Nights > 0 {
+		if _, _, err := l.Plan.Nights(0, opts.Nights, opts.Day); err != nil {
+			return nil, fmt.Errorf("earlier nights: %w", err)
+		}
+	}
+	if opts.Garage != "" && len(l.Plan.Joiners()) > 0 {
+		return nil, errors.New("the lab cannot add a laptop to Garage")
 	}
 	id, secret := l.Plan.Secret("s3 id"), l.Plan.Secret("s3 secret")
 	l.AccessKey, l.SecretKey = "GK"+hex.EncodeToString(id[:12]), hex.EncodeToString(secret[:])
@@ -143,6 +153,12 @@ func (l *Lab) conditions() (list []string) {
 	}
 	if o.Room {
 		list = append(list, "scaled room")
+	}
+	switch {
+	case o.Nights > 0 && o.Day > 0:
+		list = append(list, fmt.Sprintf("%d earlier nights, in days of %v", o.Nights, o.Day))
+	case o.Nights > 0:
+		list = append(list, fmt.Sprintf("%d earlier nights", o.Nights))
 	}
 	return list
 }
@@ -206,6 +222,9 @@ func (l *Lab) start(ctx context.Context) (err error) {
 		AccessKey: l.AccessKey, SecretKey: l.SecretKey, Region: Region, Publish: l.publish,
 	})
 	l.group.Start(l.Net.Epoch(), shard.Handlers{Packets: l.Net.Import, Notice: l.learn})
+	if err := l.tryMachines(ctx); err != nil {
+		return err
+	}
 	if l.opts.Disks {
 		if err := l.fitDisks(ctx); err != nil {
 			return err

@@ -18,6 +18,7 @@ import (
 	"syscall"
 
 	"keyroute.example/keyroute/internal/index/lineage"
+	"keyroute.example/keyroute/lab/audit"
 	"keyroute.example/keyroute/lab/disk"
 	"keyroute.example/keyroute/lab/netem"
 	"keyroute.example/keyroute/lab/process"
@@ -160,6 +161,28 @@ func (n *Node) Kill() {
 	_ = lineage.Reboot(lineage.Memory(), filepath.Join(n.Dir, "index")) // then it is only a crash
 }
 
+// Restart ends the process in one of the workload's ways, and starts another.
+func (n *Node) Restart(how string) error {
+	switch how {
+	case workload.Crash:
+		n.end(syscall.SIGKILL)
+		return n.Start()
+	case workload.Reboot:
+		n.Stop()
+	}
+	n.Kill()
+	if n.disk != nil {
+		switchOff := n.disk.CutPower
+		if how == workload.Reboot {
+			switchOff = n.disk.Cool
+		}
+		if err := switchOff(); err != nil {
+			return err
+		}
+	}
+	return n.Start()
+}
+
 // Stop asks the process to end, and kills it if it has not in ten seconds.
 func (n *Node) Stop() {
 	n.Wake()
@@ -235,7 +258,11 @@ func (c controlPort) Open(ctx context.Context, method, path string, body []byte)
 		return resp.Body, nil
 	}
 	message, _ := io.ReadAll(io.LimitReader(resp.Body, 300))
-	return nil, errors.Join(fmt.Errorf("%s: %s: %s", path, resp.Status, bytes.TrimSpace(message)), resp.Body.Close())
+	err = fmt.Errorf("%s: %s: %s", path, resp.Status, bytes.TrimSpace(message))
+	if c.node.Role == workload.Gateway && strings.HasPrefix(path, "/v1/blocks") && resp.StatusCode == http.StatusServiceUnavailable {
+		err = audit.ErrNoBlocks
+	}
+	return nil, errors.Join(err, resp.Body.Close())
 }
 
 // call returns a whole reply. A request other than nil is posted as JSON.

@@ -30,6 +30,9 @@ type Options struct {
 	Disks bool
 	// Room scales the laptops' room down as the data is.
 	Room bool
+	// Nights is how many to play before the data is loaded. Day, if set, is the length of each in place of the workload's.
+	Nights int
+	Day    time.Duration
 
 	// OwnDisk, if set, picks the laptops that get a file system of their own, which can be filled.
 	OwnDisk func(device int) bool
@@ -48,9 +51,10 @@ type Options struct {
 	History string // a file for every request and reply
 
 	// Shards lists every machine's "host:port" when a run has several, and Shard is this one's index.
-	Shards []string
-	Shard  int
-	Start  time.Time // when to begin; zero means now
+	Shards      []string
+	Shard       int
+	AnyMachines bool      // go on even if one is too slow or too far away
+	Start       time.Time // when to begin; zero means now
 
 	Progress io.Writer // nil is silent
 }

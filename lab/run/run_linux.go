@@ -32,6 +32,7 @@ type part struct {
 }
 
 // Run plays a workload from start to finish. With several machines, only the first gets a report.
+// If the run fails once measurement has begun, each gets one of its own part so far, beside the error.
 func Run(ctx context.Context, w *workload.Workload, opts Options) (r *report.Report, err error) {
 	if opts.Profile != "" {
 		if err := os.MkdirAll(opts.Profile, 0o750); err != nil {
@@ -42,13 +43,18 @@ func Run(ctx context.Context, w *workload.Workload, opts Options) (r *report.Rep
 	if err != nil {
 		return nil, err
 	}
-	played, err := l.play(ctx)
-	if err != nil {
+	var played played
+	if err := l.play(ctx, &played); err != nil {
 		err = cmp.Or(context.Cause(ctx), err)
-	}
-	if err != nil || opts.Shard != 0 {
+		if played.watch != nil {
+			r = l.salvage(played.watch, played.own.Records, err)
+		}
 		l.Close(err)
-		return nil, err
+		return r, err
+	}
+	if opts.Shard != 0 {
+		l.Close(nil)
+		return nil, nil
 	}
 	var closing sync.WaitGroup
 	defer closing.Wait()
@@ -56,53 +62,62 @@ func Run(ctx context.Context, w *workload.Workload, opts Options) (r *report.Rep
 	return l.judge(played)
 }
 
-// played is a finished run, not yet judged.
+// played is what a run has produced so far.
 type played struct {
-	start    time.Time
+	watch    *watch // nil before the warm-up
+	own      part
 	parts    []part
 	outcomes []Outcome
+	away     workload.Absences
 }
 
-func (l *Lab) play(ctx context.Context) (played, error) {
-	var own part
-	var err error
+func (l *Lab) play(ctx context.Context, run *played) error {
+	own := &run.own
+	err := l.withholdJoiners(ctx)
+	if err != nil {
+		return err
+	}
+	if err := l.playEarlierNights(ctx); err != nil {
+		return err
+	}
 	if own.Records, own.Before, err = l.Preload(ctx); err != nil {
-		return played{}, err
+		return err
 	}
 	times := l.Plan.Workload.Time
 	overflowsBefore, err := l.Net.Overflows()
 	if err != nil {
-		return played{}, err
+		return err
 	}
 	start, err := l.group.Agree(ctx, lead+times.Warmup.Duration())
 	if err != nil {
-		return played{}, err
+		return err
 	}
 	l.Net.Shape(true)
 	l.Logf("shaped: %g s of warm-up, then %g s measured", times.Warmup, times.Duration)
 	watch := l.newWatch(start)
 	faults := l.newFaults(watch)
+	run.watch = watch
 	err = l.Urgently(func() error {
 		offered, err := l.offer(ctx, start, watch, faults)
 		own.Records = append(own.Records, offered...)
 		return err
 	})
 	if err != nil {
-		return played{}, err
+		return err
 	}
 	overflows, err := l.Net.Overflows()
 	if err != nil {
-		return played{}, err
+		return err
 	}
 	faults.undo()
 	l.Net.Shape(false)
 	watch.finish(ctx)
 	if err := l.group.Barrier(ctx); err != nil {
-		return played{}, err
+		return err
 	}
 	if !l.opts.NoAudit {
-		if err := l.audit(ctx, start, &own); err != nil {
-			return played{}, err
+		if err := l.audit(ctx, start, own); err != nil {
+			return err
 		}
 	}
 	own.Gaps = l.gaps
@@ -112,10 +127,11 @@ func (l *Lab) play(ctx context.Context) (played, error) {
 	own.Measured.Crashes = l.crashes
 	l.mu.Unlock()
 	if err := l.alignStamps(ctx, start, own.Before, own.Dark, own.During, own.After); err != nil {
-		return played{}, err
+		return err
 	}
-	parts, err := shard.Gather(ctx, l.group, own)
-	return played{start, parts, faults.outcomes}, err
+	run.outcomes, run.away = faults.outcomes, faults.lids.Away
+	run.parts, err = shard.Gather(ctx, l.group, *own)
+	return err
 }
 
 // offer is the warm-up, the measurement and the drain, which ends early once nothing is waiting.
@@ -127,18 +143,21 @@ func (l *Lab) offer(ctx context.Context, start time.Time, watch *watch, faults *
 	defer stop()
 	disks.Go(func() { l.spin(spinning) })
 	tasks, running := errgroup.WithContext(ctx)
-	tasks.Go(func() error { return faults.play(running, start, (times.Duration + times.Drain).Duration()) })
+	tasks.Go(func() error {
+
+		return faults.play(running, l.Plan.Events, start, (times.Duration + times.Drain).Duration())
+	})
 	tasks.Go(func() error {
 		watch.run(running)
 		return nil
 	})
 	records = l.load.Run(running, start)
 	if err := tasks.Wait(); err != nil {
-		return nil, err
+		return records, err
 	}
 	// No fault may end while another machine's requests are still being timed.
 	if err := l.group.Barrier(ctx); err != nil {
-		return nil, err
+		return records, err
 	}
 	if by := l.Plan.Workload.Limits.RepairBy; by > 0 && l.audited() && !l.opts.NoAudit {
 		err = sleepUntil(ctx, start.Add(min(by, times.Duration+times.Drain).Duration()))
@@ -180,10 +199,7 @@ func (l *Lab) Preload(ctx context.Context) (records []load.Record, held audit.Ev
 	if held, err = l.withSpares(ctx, held); err != nil {
 		return nil, held, err
 	}
-	return records, held, Each(l.Nodes, 16, func(n *Node) error {
-		_, err := n.control(ctx, controlTimeout, "/v1/cache/drop", struct{}{})
-		return err
-	})
+	return records, held, Each(l.InState(Awake), 16, func(n *Node) error { return n.DropCache(ctx) })
 }
 
 // showing reports the generator's progress while f runs.
@@ -204,12 +220,20 @@ func (l *Lab) showing(step string, f func()) {
 	}
 }
 
-func (l *Lab) judge(run played) (*report.Report, error) {
-	in := report.Input{Plan: l.Plan, Options: l.opts.Adjust, System: l.system.name(), Members: 1}
+func (l *Lab) newInput() report.Input {
+	in := report.Input{
+		Plan: l.Plan, Options: l.opts.Adjust, System: l.system.name(), Members: 1,
+		Conditions: l.conditions(), Settings: slices.Concat(l.opts.Set, l.opts.Env),
+	}
 	if l.opts.Members {
 		in.Members = len(l.Plan.Gateways)
 	}
-	evidence := audit.Input{Plan: l.Plan, Start: run.start.Round(0), PeakCache: map[int]int64{}, Room: l.opts.Room}
+	return in
+}
+
+func (l *Lab) judge(run played) (*report.Report, error) {
+	in := l.newInput()
+	evidence := audit.Input{Plan: l.Plan, Start: run.watch.start.Round(0), PeakCache: map[int]int64{}, Room: l.opts.Room}
 	var machines []measured
 	for _, p := range run.parts {
 		in.Records, in.Invalid = append(in.Records, p.Records...), append(in.Invalid, p.Gaps...)
@@ -221,12 +245,11 @@ func (l *Lab) judge(run played) (*report.Report, error) {
 	slices.Sort(in.Invalid)
 	in.Invalid = slices.Compact(in.Invalid)
 	summarise(&in, machines)
-	in.Conditions = l.conditions()
-	in.Settings = slices.Concat(l.opts.Set, l.opts.Env)
 	for _, o := range run.outcomes {
 		in.Violations = append(in.Violations, o.Violations...)
 		add(in.Lab, o.Figures)
 	}
+	in.Holders = audit.NewHolders(l.Plan, evidence.Before, run.away)
 	sent := slices.DeleteFunc(slices.Clone(in.Records), func(r load.Record) bool { return r.Outcome == load.Skipped })
 	in.History = history.Check(l.Plan, sent, history.Options{Uncertainty: uncertainty(machines)})
 	if l.audited() && !l.opts.NoAudit {

@@ -64,7 +64,7 @@ func play(t *testing.T, shards []string, args ...string) report.Report {
 		running.Go(func() {
 			cmd := exec.CommandContext(t.Context(), lab, append([]string{"run", "--report", path}, args...)...)
 			if shards != nil {
-				cmd.Args = append(cmd.Args, "--shards", strings.Join(shards, ","), "--shard", fmt.Sprint(i))
+				cmd.Args = append(cmd.Args, "--shards", strings.Join(shards, ","), "--shard", fmt.Sprint(i), "--any-machines")
 			}
 			out, err := cmd.CombinedOutput()
 			if t.Logf("%s", out); err != nil {
@@ -95,9 +95,9 @@ func TestShortWorkloadWithFaults(t *testing.T) {
 	}
 }
 
-func TestOverTheTreesAloneOnTwoMachines(t *testing.T) {
-	var addrs []string
-	for i := range 2 {
+func loopbackShards(t *testing.T, count int) (addrs []string) {
+	t.Helper()
+	for i := range count {
 		// A loopback address of this process's own, so that no other test takes the port meanwhile.
 		l, err := net.Listen("tcp", fmt.Sprintf("127.%d.%d.%d:0", 1+os.Getpid()>>8&127, os.Getpid()&255, 1+i))
 		if err != nil {
@@ -106,7 +106,11 @@ func TestOverTheTreesAloneOnTwoMachines(t *testing.T) {
 		addrs = append(addrs, l.Addr().String())
 		l.Close()
 	}
-	r := play(t, addrs, small, "--set", "punch=false")
+	return addrs
+}
+
+func TestOverTheTreesAloneOnTwoMachines(t *testing.T) {
+	r := play(t, loopbackShards(t, 2), small, "--set", "punch=false")
 	if r.OnTime < 1 || r.RoutedShare == 0 || r.Calls["relayed"] > 0 {
 		t.Errorf("%.1f%% on time, with calls by path %v", 100*r.OnTime, r.Calls)
 	}

@@ -164,6 +164,7 @@ func (g *Group) Start(epoch time.Time, h Handlers) {
 			g.loops.Go(func() {
 				if err := l.readLoop(func(m message) error { return g.receive(p, m, h) }); err != nil {
 					g.fail(fmt.Errorf("shard %d: %w", i, err))
+					_ = l.conn.Close() // or its writer would wait for a machine that is gone
 				}
 			})
 		}
@@ -195,7 +196,7 @@ func (g *Group) receive(p *peer, m message, h Handlers) error {
 
 // SendPackets queues frames for a machine, where they are needed once due has passed. It never blocks.
 func (g *Group) SendPackets(to int, frames []byte, due time.Duration) {
-	if !g.peers[to].packets.send(kindPackets, frames, due-transit) {
+	if !g.peers[to].packets.send(kindPackets, frames, due-Transit) {
 		g.fail(fmt.Errorf("the link to shard %d cannot keep up with the packets", to))
 	}
 }
@@ -274,6 +275,18 @@ func (g *Group) Uncertainty() time.Duration {
 		return first.clock.worstError()
 	}
 	return 0
+}
+
+// Nearest is the time that a message takes to the nearest other machine. It needs a second's exchange first.
+func (g *Group) Nearest() time.Duration {
+	nearest := unknown
+	for _, p := range g.peers {
+		if p != nil {
+			_, oneWay := p.clock.shift()
+			nearest = min(nearest, oneWay)
+		}
+	}
+	return nearest
 }
 
 // Close leaves the group. A failure ends the other machines' run too, and tells them why.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,13 +27,15 @@ const (
 	magic = "keyroute-lab shard 1"
 	// maxQueued bounds a message and a link's backlog. A full run's records are about a tenth of it.
 	maxQueued = 1 << 30
-	// transit is how long a packet may take to another machine. Until then it waits for others, as a
+	// Transit is how long a packet may take to another machine. Until then it waits for others, as a
 	// write costs far more than its bytes, and each machine writes to every other.
-	transit = 10 * time.Millisecond
+	Transit = 10 * time.Millisecond
 	// beatEvery keeps the clock estimates fresh on an idle link.
 	beatEvery = 50 * time.Millisecond
-	// silence is how long a machine may send nothing. It is long, as a machine sends nothing while it makes its devices.
-	silence = time.Minute
+	// firstWord is how long a machine may take to send anything. It sends nothing while it makes its devices.
+	firstWord = time.Minute
+	// Silence is how long it may send nothing after that, before it counts as lost.
+	Silence = 5 * time.Second
 	// farewell is how long a leaving machine waits for the others to take its last messages.
 	farewell = 30 * time.Second
 )
@@ -57,7 +60,7 @@ func exchange(conn net.Conn, own hello) (hello, error) {
 		Packets     bool
 		Fingerprint [32]byte
 	}
-	_ = conn.SetDeadline(time.Now().Add(silence))
+	_ = conn.SetDeadline(time.Now().Add(firstWord))
 	ours, theirs := wire{[len(magic)]byte([]byte(magic)), uint16(own.Index), own.Packets, own.Fingerprint}, wire{}
 	if err := errors.Join(binary.Write(conn, be, ours), binary.Read(conn, be, &theirs), conn.SetDeadline(time.Time{})); err != nil {
 		return hello{}, err
@@ -130,15 +133,30 @@ func (l *link) writeLoop(header func() (now, least time.Duration)) {
 	}
 }
 
+// listener reads a link, and fails once that has been silent for too long.
+type listener struct {
+	*link
+	patience time.Duration
+}
+
+func (l *listener) Read(into []byte) (int, error) {
+	if !l.leaving.Load() {
+		_ = l.conn.SetReadDeadline(time.Now().Add(l.patience))
+	}
+	n, err := l.conn.Read(into)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return n, fmt.Errorf("it has been silent for %v", l.patience)
+	}
+	l.patience = Silence
+	return n, err
+}
+
 // readLoop returns nil if the other machine has left without a failure.
 func (l *link) readLoop(handle func(message) error) error {
-	r := bufio.NewReaderSize(l.conn, 1<<18)
+	r := bufio.NewReaderSize(&listener{link: l, patience: firstWord}, 1<<18)
 	var head [5]byte
 	var body []byte
 	for {
-		if r.Buffered() == 0 && !l.leaving.Load() {
-			_ = l.conn.SetReadDeadline(time.Now().Add(silence))
-		}
 		if _, err := io.ReadFull(r, head[:]); err != nil {
 			return err
 		}

@@ -196,10 +196,9 @@ func (h *held) act(ctx context.Context, a Action) error {
 	case "start":
 		return run.Each(nodes, 1, (*run.Node).Start)
 	case "restart":
-		return run.Each(nodes, 16, func(n *run.Node) error {
-			n.Kill()
-			return n.Start()
-		})
+		return run.Each(nodes, 16, func(n *run.Node) error { return n.Restart(workload.PowerCut) })
+	case "crash":
+		return run.Each(nodes, 16, func(n *run.Node) error { return n.Restart(workload.Crash) })
 	case "shape", "unshape":
 		h.Net.Shape(a.Do == "shape")
 	case "partition":

@@ -39,6 +39,7 @@ func (w *Workload) Adjust(o Options) (*Workload, error) {
 	c := *w
 	c.Homes, c.Gateways, c.Datasets = slices.Clone(w.Homes), slices.Clone(w.Gateways), slices.Clone(w.Datasets)
 	c.Streams, c.Faults = slices.Clone(w.Streams), slices.Clone(w.Faults)
+	c.Jobs = slices.Clone(w.Jobs)
 	if o.Seed != nil {
 		c.Seed = *o.Seed
 	}
@@ -92,6 +93,9 @@ func (w *Workload) scale(f float64) {
 		s.RPS *= f
 		s.Senders = min(scaled(s.Senders, f), w.gatewaysIn(s.From))
 	}
+	for i := range w.Jobs {
+		w.Jobs[i].Count = scaled(w.Jobs[i].Count, f)
+	}
 	for i := range w.Faults {
 		a := &w.Faults[i]
 		a.Keys, a.Attackers, a.PacketsPerS = scaled(a.Keys, f), scaled(a.Attackers, f), a.PacketsPerS*f
@@ -103,6 +107,11 @@ func (w *Workload) scale(f float64) {
 func (w *Workload) shorten(d *Dataset, f float64) {
 	for _, s := range w.Streams {
 		if s.Dataset == d.Name && (s.Op == Get || s.Op.Stores() || float64(s.RangeBytes) > float64(d.Size.Min)*f) {
+			return
+		}
+	}
+	for _, g := range w.Jobs {
+		if g.Dataset == d.Name && (g.Kind != Film || FilmPiece > float64(d.Size.Min)*f) {
 			return
 		}
 	}
@@ -216,10 +225,14 @@ func (w *Workload) stretch(duration Seconds) {
 			w.Streams[i].Window = []Seconds{instant(s.Window[0]), instant(s.Window[1])}
 		}
 	}
+	for i, g := range w.Jobs {
+		w.Jobs[i].Window = []Seconds{instant(g.Window[0]), instant(g.Window[1])}
+		w.Jobs[i].Requests = scaled(g.Requests, float64(f))
+	}
 	for i := range w.Faults {
 		a := &w.Faults[i]
 		a.At, a.Until, a.Over = instant(a.At), instant(a.Until), a.Over*f
-		if a.Do == Days {
+		if a.Do == Days || a.Do == GatewayDays {
 			a.Period *= f
 		}
 	}

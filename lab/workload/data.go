@@ -54,9 +54,12 @@ func (p *Plan) RequestID(request int) WriteID { return WriteID(len(p.Objects) + 
 // WriteSize returns the size of a version, and whether the plan has such a version.
 func (p *Plan) WriteSize(id WriteID) (int64, bool) {
 	i, objects := int64(id)-1, int64(len(p.Objects))
+	inJobs := i - objects - int64(len(p.Requests))
 	switch {
-	case i < 0 || i >= objects+int64(len(p.Requests)):
+	case i < 0 || inJobs >= int64(len(p.jobWrites)):
 		return 0, false
+	case inJobs >= 0:
+		return p.jobWrites[inJobs], true
 	case i < objects:
 		return p.Objects[i].Size, true
 	}
@@ -98,7 +101,7 @@ func (p *Plan) addKey(bucket int) int {
 func (p *Plan) planData() {
 	for i, d := range p.Workload.Datasets {
 		r := p.Rand("dataset", d.Name)
-		gateways := shuffled(r, p.Gateways)
+		gateways := p.among(shuffled(r, p.Gateways), d.From)
 		first, count := len(p.Buckets), int(d.Buckets)
 		if d.Buckets == Private {
 			count = len(gateways)
@@ -111,9 +114,15 @@ func (p *Plan) planData() {
 			}
 			p.Buckets = append(p.Buckets, b)
 		}
+		// The requests of a private data set follow its objects, so a busy member has more of those.
+		turns := p.turns(gateways)
 		for n := range d.Objects {
-			p.addKey(first + n%count)
-			p.Objects = append(p.Objects, Object{Size: d.Size.draw(r), Gateway: gateways[n%len(gateways)]})
+			uploader, bucket := turns[n%len(turns)], n%count
+			if d.Buckets == Private {
+				bucket = uploader
+			}
+			p.addKey(first + bucket)
+			p.Objects = append(p.Objects, Object{Size: d.Size.draw(r), Gateway: gateways[uploader]})
 		}
 	}
 	for i := range p.Buckets {

@@ -9,7 +9,8 @@ import (
 // Event is one step of a fault.
 //
 //   - lids_close and lids_open have a step for each laptop. Lids.Apply says which one it is.
-//   - days and gateway_lids have a step for each lid that closes, and one with End set for each that opens.
+//   - restart, laptops_die and laptops_join have a step for each laptop too.
+//   - days, gateway_days and gateway_lids have a step for each lid that closes, and one with End set for each that opens.
 //   - nat_reset has a step for each home.
 //   - home_dark has one step.
 //   - The others have a step at at_s and one with End set at until_s. Homes are those that send cross
@@ -40,11 +41,13 @@ func (p *Plan) planEvents() {
 			}
 		}
 		switch f.Do {
-		case LidsClose:
+		case LidsClose, Restart:
 			p.spread(e, lids(f))
 		case LidsOpen:
 			p.spread(e, scaled(lids(w.Faults[w.closing(f.Of)]), f.Share))
-		case Days:
+		case LaptopsDie, LaptopsJoin:
+			p.planTurnover(e, lids(f))
+		case Days, GatewayDays:
 			p.planDays(e)
 		case GatewayLids:
 			p.planNaps(e)
@@ -66,7 +69,7 @@ func (p *Plan) spread(whole Event, steps int) {
 		e := whole
 		e.At += (e.Fault.Over * Seconds(i) / Seconds(steps)).Duration()
 		e.step, e.steps = i+1, steps
-		e.End, e.Restart = e.Fault.Do == LidsOpen, p.Rand("restart", e.Index, i).Float64() < e.Fault.Restart
+		e.End, e.Restart = e.Fault.Do == LidsOpen || e.Fault.Do == LaptopsJoin, p.Rand("restart", e.Index, i).Float64() < e.Fault.Restart
 		if e.Homes != nil {
 			e.Homes = e.Homes[i : i+1]
 		}
@@ -74,33 +77,48 @@ func (p *Plan) spread(whole Event, steps int) {
 	}
 }
 
-// eveningHour is the time of day at which a days fault begins.
-const eveningHour = 21
-
-func (p *Plan) planDays(e Event) {
-	f := e.Fault
-	homes := make([]int, len(p.Laptops))
-	for i, d := range p.Laptops {
-		homes[i] = p.Devices[d].Home
-	}
-	habits := Habits{Tireless: f.Share, Restart: f.Restart, Unsteady: f.Unsteady}
-	for _, c := range habits.Draw(p.Rand("days", e.Index), homes, int((f.Until-f.At)/f.Period)+2) {
-		at := f.At + Seconds(max(c.Hour-eveningHour, 0)/24)*f.Period
-		if at < f.Until {
-			e.At, e.device, e.End, e.Restart = at.Duration(), p.Laptops[c.Laptop], c.Open, c.Restart
-			p.Events = append(p.Events, e)
-		}
+// planTurnover draws the laptops that join or die. None does both, or either twice.
+func (p *Plan) planTurnover(whole Event, count int) {
+	free := slices.DeleteFunc(shuffled(p.Rand("fault", whole.Index), p.Laptops), func(laptop int) bool {
+		return slices.ContainsFunc(p.Events, func(e Event) bool { return e.turnover() && e.device == laptop })
+	})
+	first := len(p.Events)
+	p.spread(whole, min(count, len(free)))
+	for i := range p.Events[first:] {
+		p.Events[first+i].device = free[i]
 	}
 }
 
-// nap is a time during which a gateway's lid is shut.
-type nap struct{ from, to time.Duration }
+func (e Event) turnover() bool { return e.Fault.Do == LaptopsDie || e.Fault.Do == LaptopsJoin }
+
+// Joiners lists the laptops that are not there until they join.
+func (p *Plan) Joiners() (laptops []int) {
+	for _, e := range p.Events {
+		if e.Fault.Do == LaptopsJoin {
+			laptops = append(laptops, e.device)
+		}
+	}
+	return laptops
+}
+
+// Losses says when each device that the faults destroy is due to go.
+func (p *Plan) Losses() map[int]time.Duration {
+	losses := map[int]time.Duration{}
+	for _, e := range slices.Backward(p.Events) {
+		switch e.Fault.Do {
+		case LaptopsDie:
+			losses[e.device] = e.At
+		case HomeDark:
+			for _, d := range p.Homes[e.Homes[0]].Devices {
+				losses[d] = e.At
+			}
+		}
+	}
+	return losses
+}
 
 func (p *Plan) planNaps(e Event) {
 	f := e.Fault
-	if p.naps == nil {
-		p.naps = map[int][]nap{}
-	}
 	sleepers := shuffled(p.Rand("fault", e.Index), p.Gateways)[:scaled(len(p.Gateways), f.Share)]
 	for i, gateway := range sleepers {
 		n := nap{min(f.At+f.Over*Seconds(i)/Seconds(len(sleepers)), f.Until).Duration(), f.Until.Duration()}
@@ -114,7 +132,7 @@ func (p *Plan) planNaps(e Event) {
 
 // Napping reports whether a gateway's lid is shut at some time in a span. Its member then waits for nothing.
 func (p *Plan) Napping(gateway int, from, to time.Duration) bool {
-	return slices.ContainsFunc(p.naps[gateway], func(n nap) bool { return n.from <= to && from <= n.to })
+	return p.naps.Ever(gateway, from, to)
 }
 
 // Observed is what the picks busiest and root need to know of the running cooperative. Other picks
@@ -126,21 +144,32 @@ type Observed struct {
 
 // Lids decides which laptops each event closes or opens, given the events before it.
 type Lids struct {
-	plan   *Plan
-	out    map[int]bool // asleep or dark
-	dark   map[int]bool
-	closed map[int][]int // by lids_close fault, all that it closed, in order
-	next   map[int]int   // by lids_close fault, how many of those have been woken
-	woken  map[int]int   // by lids_open fault
+	// Away is when each device has been asleep or gone, going by the events so far.
+	Away Absences
+
+	plan    *Plan
+	waiting map[int]bool // to join
+	out     map[int]bool // asleep or dark
+	dark    map[int]bool
+	closed  map[int][]int // by lids_close fault, all that it closed, in order
+	next    map[int]int   // by lids_close fault, how many of those have been woken
+	woken   map[int]int   // by lids_open fault
 }
 
-// NewLids starts with every laptop awake.
+// NewLids starts with every laptop awake, but for those that have yet to join.
 func (p *Plan) NewLids() *Lids {
-	return &Lids{plan: p, out: map[int]bool{}, dark: map[int]bool{}, closed: map[int][]int{}, next: map[int]int{}, woken: map[int]int{}}
+	l := &Lids{
+		Away: Absences{}, plan: p, waiting: map[int]bool{}, out: map[int]bool{}, dark: map[int]bool{},
+		closed: map[int][]int{}, next: map[int]int{}, woken: map[int]int{},
+	}
+	for _, d := range p.Joiners() {
+		l.waiting[d], l.out[d] = true, true
+	}
+	return l
 }
 
-// Apply takes the plan's events in order and returns the devices that e freezes, wakes
-// (if End is set) or destroys (home_dark). For other events it returns nothing.
+// Apply takes the plan's events in order and returns the devices that e freezes, restarts or destroys, or if End
+// is set, wakes or starts. For other events it returns nothing.
 func (l *Lids) Apply(e Event, seen Observed) (devices []int) {
 	switch e.Fault.Do {
 	case LidsClose:
@@ -159,9 +188,15 @@ func (l *Lids) Apply(e Event, seen Observed) (devices []int) {
 				l.woken[e.Index]++
 			}
 		}
-	case Days, GatewayLids:
-		if !l.dark[e.device] {
+	case Restart: // the laptop is back at once, so it is not out
+		return l.pick(e, seen)
+	case Days, GatewayDays, GatewayLids, LaptopsDie, LaptopsJoin:
+		if e.Fault.Do == LaptopsJoin {
+			delete(l.waiting, e.device)
+		}
+		if !l.dark[e.device] && !l.waiting[e.device] {
 			devices = []int{e.device}
+			l.dark[e.device] = e.Fault.Do == LaptopsDie
 		}
 	case HomeDark:
 		devices = l.plan.Homes[e.Homes[0]].Devices
@@ -171,6 +206,7 @@ func (l *Lids) Apply(e Event, seen Observed) (devices []int) {
 	}
 	for _, d := range devices {
 		l.out[d] = !e.End
+		l.Away.note(d, e.At, !e.End)
 	}
 	return devices
 }

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
@@ -25,9 +26,11 @@ type Plan struct {
 	Objects  []Object  // Objects[i] is preloaded under Keys[i]
 	Streams  []Source  // beside Workload.Streams
 	Requests []Request // by time
+	Jobs     []Job     // by time
 	Events   []Event   // by time
 
-	naps      map[int][]nap // by gateway
+	naps      Absences // of gateways
+	jobWrites []int64  // the size of each
 	roomPerGB float64
 }
 
@@ -67,17 +70,21 @@ type Device struct {
 	Group  string // the home group of a laptop, the gateway group of a gateway
 	Home   int
 	DiskGB float64
+	Busy   int           // how many times the usual share of requests a gateway sends
 	Skew   time.Duration // added to the true time
 	Peers  []int         // laptops whose addresses it starts with; the first is in a forwarded home
 }
 
 // NewPlan expands a valid workload.
 func NewPlan(w *Workload) (*Plan, error) {
-	p := &Plan{Workload: w}
+	p := &Plan{Workload: w, naps: Absences{}}
 	p.planDevices()
 	p.planPeers()
 	p.planData()
 	if err := p.planRequests(); err != nil {
+		return nil, err
+	}
+	if err := p.planJobs(); err != nil {
 		return nil, err
 	}
 	p.planEvents()
@@ -149,12 +156,42 @@ func (p *Plan) planDevices() {
 				home = places[g.In][dealt[g.In]%len(places[g.In])]
 				dealt[g.In]++
 			}
-			p.Gateways = append(p.Gateways, p.addDevice(r, Device{Role: Gateway, Group: g.Name, Home: home}))
+			p.Gateways = append(p.Gateways, p.addDevice(r, Device{Role: Gateway, Group: g.Name, Home: home, Busy: max(g.Busy, 1)}))
 		}
 	}
 	hosts := len(places[InHost])
 	p.dealNATs(p.Homes[:hosts], true)
 	p.dealNATs(p.Homes[hosts:], false)
+	for _, g := range p.Workload.Gateways {
+		p.giveOwnLines(g)
+	}
+}
+
+// giveOwnLines replaces what the homes of a group's gateways drew by what the group says.
+func (p *Plan) giveOwnLines(g GatewayGroup) {
+	r := p.Rand("own lines", g.Name)
+	for _, gateway := range p.Gateways {
+		if d := p.Devices[gateway]; d.Group == g.Name {
+			h := &p.Homes[d.Home]
+			h.UpMbit = cmp.Or(g.UpMbit.draw(r), h.UpMbit)
+			h.DownMbit = cmp.Or(g.DownMbit.draw(r), h.DownMbit)
+			h.AccessRTT = cmp.Or(Seconds(g.AccessRTT.draw(r)/1000).Duration(), h.AccessRTT)
+			h.NAT = cmp.Or(g.NAT, h.NAT)
+		}
+	}
+}
+
+// turns lists the places in gateways, each as often as its gateway is busy.
+func (p *Plan) turns(gateways []int) (places []int) {
+	for i, gateway := range gateways {
+		places = append(places, slices.Repeat([]int{i}, p.Devices[gateway].Busy)...)
+	}
+	return places
+}
+
+// among keeps the gateways of some groups.
+func (p *Plan) among(gateways []int, groups Names) []int {
+	return slices.DeleteFunc(gateways, func(g int) bool { return !groups.allows(p.Devices[g].Group) })
 }
 
 func (p *Plan) dealNATs(homes []Home, hosts bool) {

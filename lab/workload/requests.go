@@ -50,7 +50,7 @@ func (p *Plan) Offset(r Request, gateway int, size int64) int64 {
 func (p *Plan) source(s Stream) Source {
 	src := Source{Dataset: p.Workload.dataset(s.Dataset)}
 	src.Private = p.Workload.Datasets[src.Dataset].Buckets == Private
-	src.Senders = slices.DeleteFunc(shuffled(p.Rand("senders", s.Name), p.Gateways), func(g int) bool { return !s.From.allows(p.Devices[g].Group) })
+	src.Senders = p.among(shuffled(p.Rand("senders", s.Name), p.Gateways), s.From)
 	src.Senders = src.Senders[:cmp.Or(s.Senders, len(src.Senders))]
 	owned := map[int]int{}
 	for i, b := range p.Buckets {
@@ -99,8 +99,9 @@ func (p *Plan) planStream(stream int) error {
 	}
 	slices.Sort(times)
 	var ranks *zipf
+	turns := p.turns(src.Senders)
 	for n, at := range times {
-		sender := r.IntN(len(src.Senders))
+		sender := turns[r.IntN(len(turns))]
 		if s.InTurn {
 			sender = n % len(src.Senders)
 		}

@@ -23,6 +23,7 @@ type Workload struct {
 	Network  Network        `json:"network"`
 	Datasets []Dataset      `json:"datasets"`
 	Streams  []Stream       `json:"streams"`
+	Jobs     []JobGroup     `json:"jobs,omitempty"`
 	Faults   []Fault        `json:"faults,omitempty"`
 	Limits   Limits         `json:"limits"`
 }
@@ -69,6 +70,13 @@ type GatewayGroup struct {
 	Name  string `json:"name"`
 	Count int    `json:"count"`
 	In    string `json:"in"` // InOwn, InHost or a home group
+	// Busy is how many times the usual share of requests each one sends.
+	Busy int `json:"busy,omitempty"`
+	// These replace the network's values in homes of their own.
+	UpMbit    Span `json:"up_mbit,omitzero"`
+	DownMbit  Span `json:"down_mbit,omitzero"`
+	AccessRTT Span `json:"access_rtt_ms,omitzero"`
+	NAT       NAT  `json:"nat,omitempty"`
 }
 
 // Places for gateways.
@@ -117,6 +125,8 @@ type Dataset struct {
 	Size    Size    `json:"size"`
 	// Planted is how many more objects its buckets have in a full store. They are listed, and never read.
 	Planted int `json:"planted,omitempty"`
+	// From is the gateway groups that have its buckets. The default is all.
+	From Names `json:"from,omitempty"`
 }
 
 // Op is a kind of request.
@@ -187,6 +197,10 @@ const (
 	LidsOpen      = "lids_open"
 	Days          = "days"
 	GatewayLids   = "gateway_lids"
+	GatewayDays   = "gateway_days"
+	Restart       = "restart"
+	LaptopsDie    = "laptops_die"
+	LaptopsJoin   = "laptops_join"
 	HomeDark      = "home_dark"
 	NATReset      = "nat_reset"
 	CrossTraffic  = "cross_traffic"
@@ -205,6 +219,13 @@ const (
 	LidsRoot    = "root"
 )
 
+// Ways to restart.
+const (
+	Crash    = "crash"     // only the process ends
+	Reboot   = "reboot"    // it is asked to stop, and then the laptop's memory is lost
+	PowerCut = "power_cut" // so is whatever had not reached the disk, without notice
+)
+
 // Fault is one entry of the fault list. Which fields apply depends on Do.
 type Fault struct {
 	Do          string  `json:"do"`
@@ -214,6 +235,7 @@ type Fault struct {
 	ID          string  `json:"id,omitempty"`
 	Of          string  `json:"of,omitempty"`
 	Pick        string  `json:"pick,omitempty"`
+	How         string  `json:"how,omitempty"`
 	Share       float64 `json:"share,omitempty"`
 	Restart     float64 `json:"restart,omitempty"`
 	Unsteady    bool    `json:"unsteady,omitempty"`

@@ -28,6 +28,9 @@ func (p *Plan) planRoom() {
 	for _, q := range p.Requests {
 		data += float64(q.Size)
 	}
+	for _, size := range p.jobWrites {
+		data += float64(size)
+	}
 	for _, laptop := range p.Laptops {
 		disks += p.Devices[laptop].DiskGB
 	}

@@ -39,6 +39,10 @@ func (p *problems) between(path string, value, low, high float64) {
 	p.need(value >= low && value <= high, path, "is %.12g, but must be from %.12g to %.12g", value, low, high)
 }
 
+func (p *problems) span(path string, s Span, low, high float64) {
+	p.need(low <= s.Min && s.Min <= s.Max && s.Max <= high, path, "must be from %.12g to %.12g, the lower value first", low, high)
+}
+
 func (p *problems) oneOf(path, value string, choices ...string) {
 	p.need(slices.Contains(choices, value), path, "is %q, but must be one of: %s", value, strings.Join(choices, ", "))
 }
@@ -68,22 +72,20 @@ func (w *Workload) Validate() error {
 	p.between("limits.spare", w.Limits.SpareShare(), 0, 100)
 	homes, gateways := w.checkDevices(&p)
 	w.checkNetwork(&p)
-	datasets := w.checkDatasets(&p)
+	datasets := w.checkDatasets(&p, gateways)
 	var streams []string
 	var requests float64
 	for i, s := range w.Streams {
 		at := fmt.Sprintf("streams[%d].", i)
 		streams = p.name(at+"name", s.Name, streams)
-		p.oneOf(at+"dataset", s.Dataset, datasets...)
-		for _, group := range s.From {
-			p.oneOf(at+"from", group, gateways...)
-		}
+		w.checkSenders(&p, at, s.Dataset, s.From, datasets, gateways)
 		w.checkStream(&p, at, s)
 		from, to := w.window(s)
 		requests += s.RPS * float64(to-from)
 	}
 	p.need(len(streams) > 0, "streams", "must not be empty")
 	p.need(requests <= maxRequests, "streams", "make %.0f requests; the limit is %d", requests, maxRequests)
+	w.checkJobs(&p, datasets, gateways)
 	w.checkFaults(&p, homes)
 	return errors.Join(p...)
 }
@@ -106,11 +108,52 @@ func (w *Workload) checkDevices(p *problems) (homes, gateways []string) {
 		gateways = p.name(at+"name", g.Name, gateways)
 		p.between(at+"count", float64(g.Count), 1, maxDevices)
 		p.oneOf(at+"in", g.In, append([]string{InOwn, InHost}, homes...)...)
+		g.check(p, at)
 		devices += float64(g.Count)
 	}
 	p.need(len(gateways) > 0, "gateways", "must not be empty")
 	p.need(devices <= maxDevices, "homes", "with the gateways there are %.0f devices; the limit is %d", devices, maxDevices)
 	return homes, gateways
+}
+
+func (g GatewayGroup) check(p *problems, at string) {
+	p.between(at+"busy", float64(g.Busy), 0, 1000)
+	own := func(name string, given bool) bool {
+		p.need(!given || g.In == InOwn, at+name, "only goes with \"in\": %q", InOwn)
+		return given
+	}
+	if own("up_mbit", g.UpMbit != Span{}) {
+		p.span(at+"up_mbit", g.UpMbit, 0.01, 1e5)
+	}
+	if own("down_mbit", g.DownMbit != Span{}) {
+		p.span(at+"down_mbit", g.DownMbit, 0.01, 1e5)
+	}
+	if own("access_rtt_ms", g.AccessRTT != Span{}) {
+		p.span(at+"access_rtt_ms", g.AccessRTT, 0, 1e4)
+	}
+	if own("nat", g.NAT != "") {
+		p.need(slices.Contains(natKinds, g.NAT), at+"nat", "is %q, but must be one of %v", g.NAT, natKinds)
+	}
+}
+
+// checkSenders checks the data set and the gateway groups of a stream or a job.
+func (w *Workload) checkSenders(p *problems, at, dataset string, from Names, datasets, gateways []string) {
+	p.oneOf(at+"dataset", dataset, datasets...)
+	for _, group := range from {
+		p.oneOf(at+"from", group, gateways...)
+	}
+	i := w.dataset(dataset)
+	if i < 0 || w.Datasets[i].Buckets != Private {
+		return
+	}
+	for _, group := range gateways {
+		p.need(!from.allows(group) || w.Datasets[i].From.allows(group), at+"from", "must leave out %q, which has no bucket in %q", group, dataset)
+	}
+}
+
+func (w *Workload) checkWindow(p *problems, at string, window []Seconds) {
+	ok := len(window) == 2 && -w.Time.Warmup <= window[0] && window[0] < window[1] && window[1] <= w.Time.Duration
+	p.need(ok, at+"window", "must be [from, to], between %g and %g", 0-w.Time.Warmup, w.Time.Duration)
 }
 
 func (w *Workload) checkNetwork(p *problems) {
@@ -123,9 +166,7 @@ func (w *Workload) checkNetwork(p *problems) {
 	}
 	p.need(math.Abs(sum-1) < 0.011, "network.nat", "the shares add up to %.3g, not 1", sum)
 	p.need(n.NAT[Forwarded] > 0, "network.nat.forwarded", "must be above 0: every device starts with a forwarded peer")
-	span := func(name string, s Span, low, high float64) {
-		p.need(low <= s.Min && s.Min <= s.Max && s.Max <= high, "network."+name, "must be from %.12g to %.12g, the lower value first", low, high)
-	}
+	span := func(name string, s Span, low, high float64) { p.span("network."+name, s, low, high) }
 	p.between("network.ipv6", n.IPv6, 0, 1)
 	p.between("network.port_mapping", n.PortMapping, 0, 1)
 	p.need(n.IPv6 == 0 || n.MTU.Min >= 1280, "network.mtu", "must be at least 1280 for IPv6")
@@ -141,7 +182,7 @@ func (w *Workload) checkNetwork(p *problems) {
 	span("clock_skew_s", n.ClockSkew, 0, 1e9)
 }
 
-func (w *Workload) checkDatasets(p *problems) (names []string) {
+func (w *Workload) checkDatasets(p *problems, gateways []string) (names []string) {
 	var objects float64
 	for i, d := range w.Datasets {
 		at := fmt.Sprintf("datasets[%d].", i)
@@ -151,6 +192,9 @@ func (w *Workload) checkDatasets(p *problems) (names []string) {
 		}
 		p.between(at+"objects", float64(d.Objects), 0, maxObjects)
 		p.between(at+"planted", float64(d.Planted), 0, maxObjects)
+		for _, group := range d.From {
+			p.oneOf(at+"from", group, gateways...)
+		}
 		s := d.Size
 		p.need(0 <= s.Min && s.Min <= s.Median && s.Median <= s.Max && s.Max <= maxSize, at+"size", "needs 0 <= min <= median <= max <= 1 TiB")
 		p.between(at+"size.sigma", s.Sigma, 0, 10)
@@ -182,9 +226,7 @@ func (w *Workload) checkStream(p *problems, at string, s Stream) {
 		p.between(at+"play.spread_s", float64(s.Play.Spread), 0, maxSeconds)
 	}
 	if s.Window != nil {
-		from, to := w.window(s)
-		p.need(len(s.Window) == 2 && -w.Time.Warmup <= from && from < to && to <= w.Time.Duration,
-			at+"window", "must be [from, to], between %g and %g", 0-w.Time.Warmup, w.Time.Duration)
+		w.checkWindow(p, at, s.Window)
 	}
 	k := s.Keys
 	if s.Op == List {
@@ -213,6 +255,10 @@ var faultFields = map[string][]string{
 	LidsOpen:      {"of", "over_s?", "share", "restart?"},
 	Days:          {"until_s", "period_s", "share?", "restart?", "unsteady?"},
 	GatewayLids:   {"until_s", "over_s?", "share"},
+	GatewayDays:   {"until_s", "period_s", "share?", "unsteady?"},
+	Restart:       {"over_s?", "share", "how"},
+	LaptopsDie:    {"over_s?", "share"},
+	LaptopsJoin:   {"over_s?", "share"},
 	HomeDark:      {"group"},
 	NATReset:      {"over_s?", "share"},
 	CrossTraffic:  {"until_s", "share", "up_mbit"},
@@ -264,7 +310,9 @@ func (w *Workload) checkFaults(p *problems, homes []string) {
 		case LidsOpen:
 			closed := w.closing(f.Of)
 			p.need(closed >= 0 && w.Faults[closed].At <= f.At, at+"of", "%q is not the id of an earlier lids_close", f.Of)
-		case Days:
+		case Restart:
+			p.oneOf(at+"how", f.How, Crash, Reboot, PowerCut)
+		case Days, GatewayDays:
 			p.need(f.Until-f.At <= maxDays*f.Period, at+"period_s", "gives more than %d days", maxDays)
 		case HomeDark:
 			p.oneOf(at+"group", f.Group, homes...)

@@ -1,0 +1,43 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/lab/workload"
+)
+
+// Holders knows where objects were found, and when those devices were away. The zero value knows of no object.
+type Holders struct {
+	objects map[int]Object
+	copies  placement
+	away    workload.Absences
+}
+
+// NewHolders counts spare and lent copies, and no parity.
+func NewHolders(p *workload.Plan, e Evidence, away workload.Absences) Holders {
+	return Holders{e.Objects, place(p, e), away}
+}
+
+// Away reports whether some of an object's bytes had no copy awake at any time in a span.
+func (h Holders) Away(key int, offset, length int64, from, to time.Duration) bool {
+	object := h.objects[key]
+	var stored, passed int64
+	for _, b := range object.Blocks {
+		stored += b.Size
+	}
+	// Encryption makes each block a little longer than the bytes in it. A block is needed if it has a byte of the
+	// range for certain.
+	const doubt = 1024
+	plain := func(bytes int64) int64 { return int64(float64(bytes) / float64(stored) * float64(object.Size)) }
+	for _, b := range object.Blocks {
+		first := plain(passed)
+		passed += b.Size
+		needed := length == object.Size || first+doubt < offset+length && offset+doubt < plain(passed)
+		awake := slices.ContainsFunc(h.copies[b.ID], func(c placed) bool { return !h.away.Throughout(c.device, from, to) })
+		if needed && !awake {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,66 @@
+package run
+
+import (
+	"bufio"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/lab/report"
+)
+
+func TestSlowAndDistantMachinesAreNamed(t *testing.T) {
+	near := time.Millisecond
+	got := unfit([]string{"a", "b", "c", "d"}, []trial{{100, near}, {60, near}, {90, near}, {300, 12 * near}})
+	if len(got) != 2 || !strings.HasPrefix(got[0], "shard 1 (b) has 60%") || !strings.HasPrefix(got[1], "shard 3 (d) is 12ms") {
+		t.Errorf("%q", got)
+	}
+}
+
+// A machine that is lost closes no connection, so the first shard is frozen and not killed.
+func TestALostMachineEndsTheRunWithWhatWasMeasured(t *testing.T) {
+	lab, path := binary(t, "keyroute-lab"), filepath.Join(t.TempDir(), "report.json")
+	addrs := strings.Join(loopbackShards(t, 2), ",")
+	var shards [2]*exec.Cmd
+	for i := range shards {
+		shards[i] = exec.CommandContext(t.Context(), lab, "run", small, "--duration", "5m", "--set", "spare=0",
+			"--report", path, "--any-machines", "--shards", addrs, "--shard", fmt.Sprint(i))
+	}
+	progress, err := shards[1].StderrPipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, cmd := range shards {
+		if err := cmd.Start(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	defer shards[0].Wait()
+	defer shards[0].Process.Kill()
+	for lines := bufio.NewScanner(progress); lines.Scan(); {
+		t.Log(lines.Text())
+		if strings.Contains(lines.Text(), "t= 20") {
+			shards[0].Process.Signal(syscall.SIGSTOP)
+		}
+	}
+	if shards[1].Wait() == nil {
+		t.Error("the run did not fail")
+	}
+	var r report.Report
+	data, err := os.ReadFile(path)
+	if err == nil {
+		err = json.Unmarshal(data, &r)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r.Valid || !strings.Contains(r.Invalid[0], "shard 0: it has been silent") || r.Requests == 0 || r.OnTime != 1 || r.Duration > 40 {
+		t.Errorf("%d requests in %g s, %.1f%% on time; invalid: %q", r.Requests, r.Duration, 100*r.OnTime, r.Invalid)
+	}
+}
