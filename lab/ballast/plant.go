@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,6 +32,14 @@ const (
 type host struct {
 	dir   string
 	index *store.Store
+	alone *sync.Mutex
+}
+
+// update waits for the host's other updates. The store would refuse them if they waited long on a busy machine.
+func (h host) update(partition uint16, apply func(*store.Tx) error) error {
+	h.alone.Lock()
+	defer h.alone.Unlock()
+	return h.index.Update(partition, apply)
 }
 
 // Plant writes the records into the index files of each partition's seats and standbys.
@@ -83,7 +92,7 @@ func openHost(dir string) (host, error) {
 		return host{}, err
 	}
 	index, err := store.Open(store.Config{Dir: filepath.Join(dir, "index"), Boot: 1})
-	return host{dir, index}, err
+	return host{dir, index, new(sync.Mutex)}, err
 }
 
 // holders returns those of the hosts that have a seat in a partition's first epoch, and those that stand by.
@@ -129,7 +138,7 @@ func plantBucket(ctx context.Context, b Bucket, seats, others []host) error {
 
 func (h host) storeRecords(ctx context.Context, c *contents) error {
 	for items := range slices.Chunk(c.items, commitRecords) {
-		err := h.index.Update(c.bucket.Partition(), func(tx *store.Tx) error {
+		err := h.update(c.bucket.Partition(), func(tx *store.Tx) error {
 			for _, item := range items {
 				tx.Merge(item)
 			}
@@ -157,7 +166,7 @@ func (h host) storeSnapshot(c *contents) error {
 			return err
 		}
 	}
-	return h.index.Update(c.bucket.Partition(), func(tx *store.Tx) error {
+	return h.update(c.bucket.Partition(), func(tx *store.Tx) error {
 		if !tx.SetSnapshot(c.bucket, c.snapshot, nil) {
 			return errors.New("the snapshot does not fit the records")
 		}
