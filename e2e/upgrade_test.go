@@ -264,6 +264,13 @@ func TestUpgradeAllAtOnceAfterARescue(t *testing.T) {
 
 		restartAll((*machine).upgrade)
 		ann.holdsExactly("photos", want)
+		upgraded := time.Now().Format(time.RFC3339Nano)
 		coop.Must(t, ann.put("photos", "upgraded", nil))
+
+		// The release's records say nothing of when they were taken, and are kept like any others.
+		coop.Must(t, ann.put("photos", "before", []byte("encrypted")))
+		ann.prints("before release 0.5", "history", "photos/before")
+		ann.run("undo", "photos", "--to", upgraded)
+		ann.holdsExactly("photos", want)
 	})
 }

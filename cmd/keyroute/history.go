@@ -102,10 +102,10 @@ func historyRows(h undo.History) [][]string {
 		if w.Time.IsZero() {
 			when = "before release 0.5"
 		}
-		if w.Unreadable {
-			size = "unreadable"
-		} else if w.Deletes {
+		if w.Deletes {
 			size = "-"
+		} else if w.Unreadable {
+			size = "unreadable"
 		}
 		if w.Current {
 			kept = "current"

@@ -56,7 +56,7 @@ type found struct {
 	lookup index.Lookup
 	live   bool
 	// void marks a record that counts as a deletion: a leftover of a deleted bucket, the outcome of a bucket's deletion,
-	// or a guest's record that does not open. The guest could have deleted the name anyway. As an error, such a record
+	// a blank tombstone, or a guest's record that does not open. The guest could have deleted the name anyway. As an error, such a record
 	// would stop every listing, and nobody could overwrite it.
 	void bool
 	// loose marks a version that no quorum has named.
@@ -115,7 +115,7 @@ func (b *bucket) fetch(ctx context.Context, name index.Name, hint func(index.Rec
 	}
 	b.noteGeneration(lookup.Generation)
 	f := &found{bucket: b, lookup: lookup}
-	if f.void = lookup.Leftover || name.Guarded(); f.void || lookup.Record.Entry.Stamp.IsZero() {
+	if f.void = lookup.Leftover || name.Guarded() || isBlank(lookup.Record); f.void || lookup.Record.Entry.Stamp.IsZero() {
 		return f, nil
 	}
 	var c format.Content

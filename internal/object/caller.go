@@ -19,6 +19,8 @@ type Caller struct {
 	ClockLag time.Duration
 	// AccessKey is the ID of the S3 key that signed the request. Its writes name that in their history.
 	AccessKey string
+
+	undoes bool // its writes put earlier versions back; see index.Record
 }
 
 // Stores gives each request its own view of one Store.

@@ -17,7 +17,6 @@ type slot struct {
 	bucket *bucket
 	name   string
 	policy *policy
-	undoes bool // see index.Record
 	// When it was asked for, by the clock that stops while a lid is closed and by the one that can be set.
 	asked clock.Instant
 }
@@ -106,7 +105,7 @@ func (s *slot) put(ctx context.Context, stamp index.Stamp, c format.Content, gen
 	if err != nil {
 		return explain(err)
 	}
-	record.Undoes = s.undoes
+	record.Undoes = b.g.caller.undoes
 	if stamp == s.Stamp {
 		_, err = b.index().Put(ctx, b.id, record, generation, b.g.caller.Client)
 	} else {

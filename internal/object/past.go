@@ -48,6 +48,14 @@ func (v Version) Taken() time.Time { return time.UnixMilli(v.Record.Taken) }
 // Deleted reports whether the write was a deletion.
 func (v Version) Deleted() bool { return v.Record.Entry.Deleted }
 
+// Stands reports whether the version is current, and a read would not take it for a deletion.
+func (v Version) Stands() bool {
+	if !v.Current || v.Leftover || isBlank(v.Record) {
+		return false
+	}
+	return v.Unreadable || !v.Deleted()
+}
+
 // Repeats reports whether two readable versions have the same blocks and metadata. An equal MD5 would not do, as that is
 // only what their writers say.
 func (v Version) Repeats(other Version) bool {
@@ -68,7 +76,7 @@ func (g *Gateway) Past(ctx context.Context, name string) (*Past, error) {
 	if isSharedName(name) {
 		return nil, errGuestsPast
 	}
-	b, err := g.open(ctx, name)
+	b, err := g.As(Caller{undoes: true}).open(ctx, name)
 	if err != nil {
 		return nil, err
 	}
@@ -189,15 +197,29 @@ func (p *Past) Restore(ctx context.Context, v Version) (time.Time, error) {
 
 // Remove is Restore for a time at which the version's name had no object.
 func (p *Past) Remove(ctx context.Context, v Version) (time.Time, error) {
-	return p.putBack(ctx, v, format.Content{Deleted: true})
+	if !v.Unreadable {
+		return p.putBack(ctx, v, format.Content{Deleted: true})
+	}
+	// A stolen device's record that does not open stops every listing, and only its hash says which name it has.
+	b := p.bucket
+	reserved, err := b.index().Reserve(ctx, b.id, v.Record.Entry.Name)
+	if err != nil {
+		return time.Time{}, explain(err)
+	}
+	blank := index.Record{Entry: index.Entry{Name: v.Record.Entry.Name, Stamp: reserved.Stamp, Deleted: true}}
+	blank.Undoes = true
+	_, err = b.index().Put(ctx, b.id, blank, reserved.Generation)
+	return reserved.Promised, explain(err)
 }
+
+// isBlank reports whether a record is a tombstone with nothing sealed in it, as Remove makes for an unreadable version.
+func isBlank(r index.Record) bool { return r.Undoes && r.Entry.Deleted && len(r.Entry.Summary) == 0 }
 
 func (p *Past) putBack(ctx context.Context, v Version, c format.Content) (time.Time, error) {
 	s, err := p.bucket.reserve(ctx, v.stored.Summary.Name)
 	if err != nil {
 		return time.Time{}, err
 	}
-	s.undoes = true
 	generation := v.Generation // in which the seats still kept its blocks
 	if c.Deleted {
 		generation = s.Generation

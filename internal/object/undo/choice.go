@@ -1,6 +1,7 @@
 package undo
 
 import (
+	"cmp"
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
@@ -43,7 +44,7 @@ func (c *choice) meet(v object.Version, tookEffect bool) {
 	if c.known == nil && !v.Unreadable {
 		c.known = &v
 	}
-	if v.Current && !v.Deleted() && !v.Leftover {
+	if v.Stands() {
 		c.current = &v
 	}
 	if !tookEffect || c.ended {
@@ -70,6 +71,9 @@ func (c *choice) meet(v object.Version, tookEffect bool) {
 		c.ended = len(c.wanted) == fallbacks
 	}
 }
+
+// subject is the version by which the name is known. It is nil if there is none that matters.
+func (c *choice) subject() *object.Version { return cmp.Or(c.known, c.current) }
 
 // skip gives up the first of the wanted versions.
 func (c *choice) skip() {

@@ -21,12 +21,15 @@ type Scope struct {
 
 func (s Scope) isObject() bool { return s.Key != "" && !s.Prefix }
 
-// has takes a readable version. Settings go with the whole bucket.
+// has takes a version that query has selected. Settings, and names that are not known, go with the whole bucket.
 func (s Scope) has(v object.Version) bool {
-	if v.Setting {
+	if s.isObject() {
+		return true
+	}
+	if v.Setting || v.Unreadable {
 		return s.Key == ""
 	}
-	return v.Key == s.Key || !s.isObject() && strings.HasPrefix(v.Key, s.Key)
+	return strings.HasPrefix(v.Key, s.Key)
 }
 
 func (s Scope) query(past *object.Past) index.HistoryQuery {

@@ -1,6 +1,7 @@
 package undo
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -19,6 +20,8 @@ const (
 	examples = 5
 	// parallelWrites leaves the gateway room for its other work.
 	parallelWrites = 32
+	// unreadable stands for the key of a name of which no version opens.
+	unreadable = "(a record that cannot be read)"
 )
 
 // Times that are surely a slip.
@@ -122,6 +125,7 @@ func (r *run) walk(ctx context.Context) (_ Plan, err error) {
 	if r.To.Unix() <= 0 { // records from before release 0.5 would seem later, and be removed
 		return Plan{}, ErrNoTime
 	}
+	r.To = r.To.Truncate(time.Millisecond) // as the seats' times are
 	if r.past, err = r.Objects.Past(ctx, r.Bucket); err != nil {
 		return Plan{}, err
 	}
@@ -162,7 +166,7 @@ func (r *run) revive(ctx context.Context) error {
 
 // settle deals with some names.
 func (r *run) settle(ctx context.Context, choices []*choice) error {
-	choices = slices.DeleteFunc(choices, func(c *choice) bool { return c.known == nil || !r.has(*c.known) })
+	choices = slices.DeleteFunc(choices, func(c *choice) bool { return c.subject() == nil || !r.has(*c.subject()) })
 	if err := r.skipMissing(ctx, choices); err != nil {
 		return err
 	}
@@ -215,7 +219,7 @@ func (r *run) act(ctx context.Context, c *choice, action Action) (err error) {
 	switch {
 	case r.progress == nil || !action.writes():
 	case action == Remove:
-		began, err = r.past.Remove(ctx, *c.known)
+		began, err = r.past.Remove(ctx, *c.subject())
 	default:
 		began, err = r.past.Restore(ctx, c.wanted[0])
 	}
@@ -235,7 +239,8 @@ func (r *run) act(ctx context.Context, c *choice, action Action) (err error) {
 }
 
 func (p *Plan) count(c *choice, action Action) {
-	if c.known.Setting {
+	key := cmp.Or(c.subject().Key, unreadable)
+	if c.subject().Setting {
 		if action.writes() {
 			p.Settings++
 		}
@@ -245,7 +250,7 @@ func (p *Plan) count(c *choice, action Action) {
 	if len(c.wanted) > 0 {
 		size = c.wanted[0].Size
 		if c.skipped {
-			p.Earlier.add(c.known.Key, size)
+			p.Earlier.add(key, size)
 		}
 	} else if action == Remove {
 		size = c.current.Size
@@ -256,5 +261,5 @@ func (p *Plan) count(c *choice, action Action) {
 	if p.Objects[action] == nil {
 		p.Objects[action] = &Tally{}
 	}
-	p.Objects[action].add(c.known.Key, size)
+	p.Objects[action].add(key, size)
 }

@@ -257,9 +257,11 @@ func TestForgettingSparesTheLatestDays(t *testing.T) {
 
 func TestWhatAnAlteredGatewayWritesIsUndone(t *testing.T) {
 	for trick, edit := range map[string]func(*index.Record){
-		"not to be kept": func(r *index.Record) { r.Fleeting = true },
-		"with no blocks": func(r *index.Record) { r.Uploads = nil },
-		"unreadable":     func(r *index.Record) { r.Detail = nil },
+		"not to be kept":   func(r *index.Record) { r.Fleeting = true },
+		"with no blocks":   func(r *index.Record) { r.Uploads = nil },
+		"unreadable":       func(r *index.Record) { r.Detail = nil },
+		"nameless":         func(r *index.Record) { r.Entry.Summary = []byte("junk") },
+		"a false deletion": func(r *index.Record) { r.Entry.Deleted = true },
 	} {
 		t.Run(trick, func(t *testing.T) {
 			inStreet(t, func(s street) {
@@ -268,15 +270,34 @@ func TestWhatAnAlteredGatewayWritesIsUndone(t *testing.T) {
 				for _, key := range []string{"0", "1", "1", "junk"} {
 					s.put(thief, key, "encrypted")
 				}
-				s.put(s.owner, "junk", "readable")
 				if _, err := s.owner.Stat(s.t.Context(), bucket, "0"); err == nil {
 					s.t.Fatal("the swap goes unnoticed")
 				}
 				s.undo(undo.Scope{}, before)
 				s.holds(saved)
+				if again := s.undo(undo.Scope{}, before); again.Writes() != 0 {
+					s.t.Fatalf("%+v", again)
+				}
 			})
 		})
 	}
+}
+
+// Only such writes have room that a thief cannot use up. The bucket's entry in the member's list needs that too.
+func TestEachWriteOfAnUndoSaysThatItIsOne(t *testing.T) {
+	inStreet(t, func(s street) {
+		saved := s.fill(1)
+		before := s.moment()
+		s.put(s.owner, "0", "")
+		s.must(s.owner.DeleteBucket(s.t.Context(), bucket))
+		s.owner = s.thief(func(r *index.Record) {
+			if !r.Undoes && !r.Entry.Name.Guarded() {
+				s.t.Error("an ordinary write")
+			}
+		})
+		s.undo(undo.Scope{}, before)
+		s.holds(saved)
+	})
 }
 
 func TestABucketThatIsDeletedWithItsObjectsComesBack(t *testing.T) {

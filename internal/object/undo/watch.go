@@ -8,7 +8,10 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
@@ -22,6 +25,7 @@ const (
 	massLately = 14 * 24 * time.Hour
 	// sampleNames are looked at, and of each its latest sampleVersions.
 	sampleNames, sampleVersions = 500, 16
+	parallelBuckets             = 4
 )
 
 var errSampled = errors.New("the sample is complete")
@@ -76,30 +80,38 @@ func (l *lives) meet(v object.Version, tookEffect bool) {
 	l.undone = v.Record.Undoes
 }
 
-// Watch returns the largest recent mass change in each of the member's own buckets, deleted ones too.
-func Watch(ctx context.Context, objects *object.Gateway) (changes []MassChange, _ error) {
+// Watch returns the largest recent mass change in each of the member's own buckets, deleted ones too. A bucket that
+// cannot be read does not hide those in the others.
+func Watch(ctx context.Context, objects *object.Gateway) ([]MassChange, error) {
 	names, err := objects.BucketsWithPast(ctx)
 	if err != nil {
 		return nil, err
 	}
-	now := objects.Now().Add(index.Leeway) // the seats' clocks may be ahead
-	for _, name := range names {
-		past, err := objects.Past(ctx, name)
-		if errors.Is(err, object.ErrNoBucket) { // it was listed, and never made
-			continue
-		} else if err != nil {
-			return changes, err
-		}
-		sample, err := sampleOf(ctx, past, now)
-		if err != nil {
-			return changes, err
-		}
-		if change := largestChange(sample, now); change.Percent > 0 {
-			change.Bucket, change.BucketDeleted = name, !past.Exists
-			changes = append(changes, change)
-		}
+	changes := make([]MassChange, len(names))
+	var watching errgroup.Group
+	watching.SetLimit(parallelBuckets)
+	for i, name := range names {
+		watching.Go(func() (err error) {
+			changes[i], err = watchBucket(ctx, objects, name)
+			return err
+		})
 	}
-	return changes, nil
+	err = watching.Wait()
+	return slices.DeleteFunc(changes, func(c MassChange) bool { return c.Percent == 0 }), err
+}
+
+func watchBucket(ctx context.Context, objects *object.Gateway, name string) (MassChange, error) {
+	past, err := objects.Past(ctx, name)
+	if errors.Is(err, object.ErrNoBucket) { // it was listed, and never made
+		return MassChange{}, nil
+	} else if err != nil {
+		return MassChange{}, err
+	}
+	now := objects.Now().Add(index.Leeway) // the seats' clocks may be ahead
+	sample, err := sampleOf(ctx, past, now)
+	change := largestChange(sample, now)
+	change.Bucket, change.BucketDeleted = name, !past.Exists
+	return change, err
 }
 
 // sampleOf reads from a random name to the end, and then from the start, until it has enough.
@@ -122,7 +134,7 @@ func sampleOf(ctx context.Context, past *object.Past, now time.Time) (sample []l
 		if errors.Is(err, errSampled) {
 			break
 		} else if err != nil {
-			return nil, err
+			return sample, err // what there is of it is fair too
 		}
 	}
 	return sample, nil
