@@ -3,16 +3,20 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
+	indexhost "keyroute.example/keyroute/internal/index/host"
 )
 
 // restic runs that program against one of the device's buckets.
@@ -83,4 +87,126 @@ func TestABackupIsReadFromTheLastLaptop(t *testing.T) {
 	again.givesBack(again.shownAs("backup"), folder, "--no-lock")
 	again.holds(again.shownAs("photos"), "a", []byte("kept"))
 	again.refuses("no laptop that answers", "rescue", "read", "mistyped")
+}
+
+// startSuccessor has three members vote, each once the last one's vote has reached them.
+func (v *village) startSuccessor(voters ...*machine) {
+	v.t.Helper()
+	for i, want := range []string{"1 of 3", "2 of 3", "Carried"} {
+		voters[i].sees(fmt.Sprint("Votes so far: ", i), "rescue")
+		voters[i].prints(want, "rescue", "successor", "--yes")
+	}
+}
+
+// restores waits for the successor to serve, and restores the member's buckets.
+func (m *machine) restores(flags ...string) {
+	m.t.Helper()
+	m.sees("`keyroute rescue restore`", "rescue")
+	m.prints("The restore has finished", append([]string{"rescue", "restore", "--yes"}, flags...)...)
+}
+
+// secondDevice sets up another of the member's own.
+func (m *machine) secondDevice(name string) *machine {
+	m.t.Helper()
+	second := m.machine(name)
+	second.setUp("recover", "--phrase-file", m.phrase, "--s3", "127.0.0.1:0", m.run("ticket"))
+	second.start()
+	second.sees("admitted (this one)", "device", "list")
+	m.sees(name, "device", "list")
+	return second
+}
+
+// Two homes of four are lost. Later they return, and the other two are lost. Every block has a copy in either pair.
+func TestBucketsOutlastTwoLossesOfHalfTheHomes(t *testing.T) {
+	coop.Need(t, "restic")
+	v := town(t, 4, 4, time.Hour)
+	ann, bob := v.people[0], v.people[1]
+	want := map[string][]byte{"a": []byte("first"), "his": []byte("a guest's")}
+	ann.store("photos", "a", want["a"])
+	ann.restic("backup", "init")
+	folder := ann.backUp("backup", "first")
+	shared := lastWord(bob.run("bucket", "accept", ann.run("bucket", "share", "photos", bob.name, "--write")))
+	coop.Must(t, bob.put(shared, "his", want["his"]))
+	tablet := ann.secondDevice("tablet")
+	ann.awaitThirdCopies()
+	ann.stopsSeeing(time.Minute, "catching up", "status")
+	v.keepPorts()
+	lost, left := v.laptops[:2], v.laptops[2:]
+	together(append(slices.Clone(lost), tablet), (*machine).crash)
+
+	ann.sees("refuse all requests: backup, photos", "rescue")
+	ann.sees("keyroute rescue successor", "status")
+	ann.refuses("no successor serves yet", "rescue", "restore", "--yes")
+	ann.givesBack(ann.shownAs("backup"), folder, "--no-lock")
+	ann.refuses("add --yes", "rescue", "successor")
+	v.startSuccessor(v.people[1:]...)
+	ann.sees("`keyroute rescue restore`", "doctor")
+	ann.refuses("have not heard of the restore: tablet", "rescue", "restore", "--yes")
+	ann.isRefused("photos", "refused", nil)
+	tablet.start()
+	ann.restores()
+	tablet.holdsExactly("photos", want)
+	tablet.givesBack("backup", folder)
+	folder = ann.backUp("backup", "second")
+	want["a"] = []byte("second")
+	coop.Must(t, tablet.put("photos", "a", want["a"]))
+
+	bob.restores()
+	again := lastWord(bob.run("bucket", "accept", ann.run("bucket", "share", "photos", bob.name, "--write")))
+	bob.holdsExactly(again, want)
+	dan := v.machine("dan")
+	request := lastCode(dan.setUp("join", "--name", "Dan", "--s3", "127.0.0.1:0", ann.run("invite")))
+	dan.start()
+	v.vote(v.people, "vouch", request)
+	dan.store("diary", "monday", []byte("new here"))
+
+	// The old bucket serves again, to its guest alone.
+	for _, laptop := range lost {
+		laptop.start()
+	}
+	coop.Eventually(t, 2*time.Minute, func() error { return bob.put(shared, "late", []byte("to the old bucket")) })
+	bob.holds(shared, "a", []byte("first"))
+	ann.holdsExactly("photos", want)
+	ann.sees("objects that these buckets lack: photos", "status")
+	ann.refuses("rescue lacking", "rescue", "let-go", "--yes", "--phrase-file", ann.phrase)
+	ann.prints("Copied 1 object", "rescue", "lacking", "--copy", "--yes")
+	want["late"] = []byte("to the old bucket")
+	tablet.holdsExactly("photos", want)
+
+	ann.awaitThirdCopies()
+	coop.Eventually(t, 2*time.Minute, func() error { return seatedInSuccessor(lost, left[0]) })
+	together(left, (*machine).crash)
+	v.startSuccessor(v.people[:3]...)
+	tablet.restores()
+	ann.holdsExactly("photos", want)
+	ann.givesBack("backup", folder)
+	ann.prints("Copied 3 objects", "rescue", "restore", "photos", "--as", "photos-again", "--yes")
+	tablet.holdsExactly("photos-again", want)
+	ann.prints("You have let go", "rescue", "let-go", "--yes", "--phrase-file", ann.phrase)
+	ann.prints("nothing to let go", "rescue", "let-go", "--yes", "--phrase-file", ann.phrase)
+	ann.holdsExactly("photos", want)
+}
+
+// together leaves no time for the seats to move off one machine before the next.
+func together(machines []*machine, end func(*machine)) {
+	for _, m := range machines {
+		coop.Must(m.t, syscall.Kill(m.node.PID, syscall.SIGSTOP))
+	}
+	for _, m := range machines {
+		end(m)
+	}
+}
+
+// seatedInSuccessor fails until the laptops serve in the successor, wherever it has records.
+func seatedInSuccessor(laptops []*machine, founder *machine) error {
+	serving := func(m *machine) int {
+		seats := slices.DeleteFunc(m.stocked(), func(s indexhost.SeatStatus) bool { return s.Successor == 0 || !s.Serving })
+		return len(seats)
+	}
+	for _, laptop := range laptops {
+		if has, all := serving(laptop), serving(founder); has < all || all == 0 {
+			return fmt.Errorf("%s serves %d of %d partitions", laptop.name, has, all)
+		}
+	}
+	return nil
 }

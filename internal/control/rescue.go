@@ -2,33 +2,153 @@ package control
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"keyroute.example/keyroute/internal/index/stuck"
 	"keyroute.example/keyroute/internal/node"
+	"keyroute.example/keyroute/internal/object/rescue"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/s3"
+	"keyroute.example/keyroute/internal/status"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 func init() {
-	handleJSON("GET /v1/rescue", func(n *node.Node, r *http.Request) ([]stuck.Case, error) {
-		return surveyForRescue(r.Context(), n)
+	handleJSON("GET /v1/rescue", func(n *node.Node, r *http.Request) (status.Advice, error) {
+		overview, err := surveyForRescue(r.Context(), n)
+		if err != nil {
+			return status.Advice{}, err
+		}
+		return n.Status.Advise(r.Context(), overview)
+	})
+	handleJSON("GET /v1/rescue/successor", func(n *node.Node, r *http.Request) (SuccessorPlan, error) {
+		return planSuccessor(r.Context(), n)
+	})
+	handlePost("/v1/rescue/successor", backSuccessor)
+	handleRescue("/v1/rescue/read", (*rescue.Service).Read)
+	handleRescue("/v1/rescue/plan", (*rescue.Service).PlanRestore)
+	handleRescue("/v1/rescue/restore", (*rescue.Service).Restore)
+	handleRescue("/v1/rescue/lacking", (*rescue.Service).Lacking)
+	handleRescue("/v1/rescue/as", func(s *rescue.Service, ctx context.Context, q rescue.AsRequest) (rescue.AsResult, error) {
+		if !s3.IsBucketName(q.As) {
+			return rescue.AsResult{}, fmt.Errorf("%q cannot be a bucket's name: use 3 to 63 lower-case letters, digits and hyphens", q.As)
+		}
+		return s.RestoreAs(ctx, q)
+	})
+	handleRescue("/v1/rescue/forget", func(s *rescue.Service, _ context.Context, _ struct{}) (bool, error) {
+		return true, s.Forget()
 	})
 }
 
-// surveyForRescue refuses while a laptop only seems to be gone, because it speaks another protocol.
-func surveyForRescue(ctx context.Context, n *node.Node) ([]stuck.Case, error) {
-	overview, err := stuck.Look(ctx, n.RPC, n.Roster)
-	cases := overview.DeadEnds()
-	if err != nil || len(cases) == 0 {
-		return nil, err
+// handleRescue adds an action that takes a member's keys.
+func handleRescue[Request, Reply any](path string, act func(*rescue.Service, context.Context, Request) (Reply, error)) {
+	handlePost(path, func(ctx context.Context, n *node.Node, request Request) (reply Reply, err error) {
+		if n.Gateway == nil {
+			return reply, errNoGateway
+		}
+		return act(n.Gateway.Rescue, ctx, request)
+	})
+}
+
+// surveyForRescue refuses while laptops only seem to be gone: they speak another protocol, or this device is offline.
+func surveyForRescue(ctx context.Context, n *node.Node) (stuck.Overview, error) {
+	overview, err := n.Survey(ctx)
+	if err != nil || len(overview.DeadEnds()) == 0 {
+		return overview, err
 	}
-	hosts := n.Roster.Current().Hosts()
+	hosts := overview.View.Hosts()
 	protocols := n.Status.OtherProtocols(ctx, hosts)
 	for _, host := range hosts {
 		if protocols[host.Key] != 0 {
-			return nil, fmt.Errorf("laptop %s runs another version of Keyroute. Upgrade instead of rescuing: "+
+			return overview, fmt.Errorf("laptop %s runs another version of Keyroute. Upgrade instead of rescuing: "+
 				"`keyroute status` names the laptops", host.Key.Short())
 		}
 	}
-	return cases, nil
+	if len(overview.Answering) == 0 {
+		return overview, errors.New("no laptop answers. `keyroute doctor` checks this device's connection")
+	}
+	return overview, nil
+}
+
+// SuccessorPlan is what a member's vote for a successor would be.
+type SuccessorPlan struct {
+	Successor  roster.Successor `json:"successor"`  // the body of the POST that casts it
+	Partitions int              `json:"partitions"` // zero if no successor is needed
+	Missing    []identity.Key   `json:"missing"`    // the laptops that those wait for
+	Rebooted   []identity.Key   `json:"rebooted"`   // whose keepers' word would do instead, for some
+	Votes      Votes            `json:"votes"`
+}
+
+// Votes is how a successor stands.
+type Votes struct {
+	Voters  []identity.Key `json:"voters"`
+	Needed  int            `json:"needed"`
+	InForce bool           `json:"in_force"`
+}
+
+func planSuccessor(ctx context.Context, n *node.Node) (plan SuccessorPlan, _ error) {
+	overview, err := surveyForRescue(ctx, n)
+	if err != nil || len(overview.DeadEnds()) == 0 {
+		return plan, err
+	}
+	var partitions []uint16
+	for _, c := range overview.DeadEnds() {
+		partitions = append(partitions, c.Partition)
+	}
+	state := n.Roster.State()
+	plan.Successor = chooseSuccessor(state, roster.PartitionsOf(partitions...), overview.Answering)
+	for _, c := range overview.DeadEnds() {
+		if plan.Successor.Covers(c.Partition) {
+			plan.Partitions++
+			plan.Missing, plan.Rebooted = union(plan.Missing, c.Missing), union(plan.Rebooted, c.Rebooted)
+		}
+	}
+	plan.Votes = votesFor(state, plan.Successor.ID)
+	_, err = state.Back(n.Secret, plan.Successor)
+	return plan, err
+}
+
+func union(keys, more []identity.Key) []identity.Key {
+	return slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(keys, more)), identity.Key.Compare))
+}
+
+// chooseSuccessor prefers a proposal that has votes, as members never see quite the same laptops awake. But one that
+// has a partition which serves would move buckets for nothing, and one whose founders have gone could not start.
+func chooseSuccessor(state *ledger.State, stuck roster.PartitionSet, answering []identity.Key) roster.Successor {
+	chosen, votes := state.ProposeSuccessor(stuck, answering), 0
+	number := chosen.Number
+	serves := func(p uint16) bool { return !stuck.Has(p) }
+	for _, p := range state.Proposals() {
+		absent := slices.DeleteFunc(slices.Clone(p.Founders), func(founder roster.Founder) bool {
+			return slices.Contains(answering, founder.Key)
+		})
+		fits := p.Number == number && !slices.ContainsFunc(slices.Collect(p.Partitions.All()), serves)
+		if fits && !p.InForce && 2*len(absent) < len(p.Founders) && len(p.Voters) > votes {
+			chosen, votes = p.Successor, len(p.Voters)
+		}
+	}
+	return chosen
+}
+
+func votesFor(state *ledger.State, id roster.Hash) Votes {
+	votes := Votes{Needed: state.Threshold()}
+	for _, p := range state.Proposals() {
+		if p.ID == id {
+			votes.Voters, votes.InForce = p.Voters, p.InForce
+		}
+	}
+	return votes
+}
+
+func backSuccessor(ctx context.Context, n *node.Node, successor roster.Successor) (Votes, error) {
+	vote, err := n.Roster.State().Back(n.Secret, successor)
+	if err == nil {
+		err = n.Roster.Add(vote)
+	}
+	n.RosterHasSpread(ctx) // so that the next member finds this proposal; if not, it spreads later
+	return votesFor(n.Roster.State(), successor.ID), err
 }

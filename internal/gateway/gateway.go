@@ -28,24 +28,27 @@ import (
 	"keyroute.example/keyroute/internal/s3/conn"
 	"keyroute.example/keyroute/internal/s3/spool"
 	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/internal/status"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 // Config is what a Gateway is built from.
 type Config struct {
-	Dir      string
-	Settings config.Config
-	Secret   identity.Secret
-	Member   identity.Secret
-	Eras     seal.Eras
-	Endpoint rpc.Endpoint
-	Roster   roster.Source
-	Presence presence.View
-	Index    index.Index
-	ShutOut  func() error // why the cooperative refuses this device, if it does
-	Now      func() time.Time
-	Log      *slog.Logger
-	Metrics  prometheus.Registerer
+	Dir       string
+	Settings  config.Config
+	Secret    identity.Secret
+	Member    identity.Secret
+	Eras      seal.Eras
+	Endpoint  rpc.Endpoint
+	Roster    roster.Source
+	Presence  presence.View
+	Index     index.Index
+	Successor func(roster.Hash) index.Index
+	Signer    rescue.Signer
+	ShutOut   func() error // why the cooperative refuses this device, if it does
+	Now       func() time.Time
+	Log       *slog.Logger
+	Metrics   prometheus.Registerer
 }
 
 // Gateway is an S3 endpoint and the member's view of the cooperative behind it.
@@ -78,12 +81,17 @@ func Open(cfg Config) (*Gateway, error) {
 	g.Blocks = newBlocks(cfg)
 	g.Objects = object.New(object.Config{
 		Member: cfg.Member, Eras: cfg.Eras, Device: cfg.Secret.Key(), Index: cfg.Index, Blocks: g.Blocks,
+		Roster: cfg.Roster, Successor: cfg.Successor,
 		Generation:   time.Duration(cfg.Settings.Timers.Generation),
 		UploadExpiry: time.Duration(cfg.Settings.Timers.UploadExpiry), Now: cfg.Now, Log: cfg.Log,
 	})
 	g.Objects.HelpGuests(cfg.Endpoint, cfg.Roster)
 	g.Rescue = rescue.New(rescue.Config{
 		Dir: filepath.Join(cfg.Dir, "found"), Objects: g.Objects, Endpoint: cfg.Endpoint, Roster: cfg.Roster,
+		Signer: cfg.Signer,
+		Lacks: func(ctx context.Context, laptop identity.Key, refs []block.Ref) ([]block.Ref, error) {
+			return status.Lacking(ctx, cfg.Endpoint, laptop, refs)
+		},
 	})
 	keys := config.S3KeyLookup(cfg.Dir, func(err error) { cfg.Log.Error("cannot read the S3 keys", "error", err) })
 	handler := s3.New(s3.Config{

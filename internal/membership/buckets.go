@@ -113,10 +113,7 @@ func (d *Desk) Accept(ctx context.Context, text string) error {
 }
 
 func (d *Desk) grants(ctx context.Context, bucket string) (grants []index.Grant, err error) {
-	node, err := control.Dial(d.dir)
-	if err == nil {
-		err = node.Get(ctx, "/v1/bucket/grants?bucket="+url.QueryEscape(bucket), &grants)
-	}
+	err = d.get(ctx, "/v1/bucket/grants?bucket="+url.QueryEscape(bucket), &grants)
 	return grants, err
 }
 

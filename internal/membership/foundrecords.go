@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"keyroute.example/keyroute/internal/object/rescue"
+	"keyroute.example/keyroute/internal/status"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -42,29 +42,39 @@ func (d *Desk) ReadFound(ctx context.Context, request rescue.ReadRequest) error 
 }
 
 func (d *Desk) sayFound(found rescue.Found) {
-	say(d.out, "\n%s: %s, %s, from %s.", cmp.Or(found.Name, "A bucket whose name is lost"),
-		plural(int(found.Objects), "object"), humanize.Bytes(uint64(found.Bytes)), plural(len(found.Laptops), "laptop"))
-	if !found.Latest.IsZero() {
-		say(d.out, "  Its latest change is from %s.", found.Latest.Local().Format(time.DateTime))
+	name := cmp.Or(found.Name, "A bucket whose name is lost")
+	if found.Replaced {
+		name += ", as it was before your restore"
 	}
+	d.sayTally(name, found.Tally, found.Sources)
 	say(d.out, "  Read it as the bucket %s", found.Shown)
 	if found.Older > 0 {
 		say(d.out, "  Replaced or deleted: %s, under %s/older/", plural(int(found.Older), "version"), found.Others)
 	}
 	if found.Apart > 0 {
-		say(d.out, "  Set apart: %s that only one home has, and that a revoked device or a former guest may have forged.\n"+
-			"  Look under %s/doubted/, and add --with-doubted if they are true.",
-			plural(int(found.Apart), "version"), found.Others)
+		say(d.out, "  What is set apart is under %s/doubted/", found.Others)
 	}
-	if found.Unconfirmed > 0 {
+}
+
+func (d *Desk) sayTally(name string, t rescue.Tally, from rescue.Sources) {
+	say(d.out, "\n%s: %s, %s. Laptops that have shown a copy just now: %d.", status.Printable(name),
+		plural(int(t.Objects), "object"), humanize.Bytes(uint64(t.Bytes)), len(from.Laptops))
+	if !t.Latest.IsZero() {
+		say(d.out, "  Its latest change is from %s.", t.Latest.Local().Format(time.DateTime))
+	}
+	if t.Apart > 0 {
+		say(d.out, "  Set apart: %s that too few homes have, and that a revoked device or a former guest may have forged.\n"+
+			"  `keyroute rescue read` shows them. Add --with-doubted if they are true.", plural(int(t.Apart), "version"))
+	}
+	if t.Unconfirmed > 0 {
 		say(d.out, "  Included on one home's word: %s that a revoked device or a former guest could have forged with its help.",
-			plural(int(found.Unconfirmed), "version"))
+			plural(int(t.Unconfirmed), "version"))
 	}
-	if found.Sealed > 0 {
-		say(d.out, "  Left out: %s that this device's keys do not open.", plural(int(found.Sealed), "record"))
+	if t.Sealed > 0 {
+		say(d.out, "  Left out: %s that this device's keys do not open.", plural(int(t.Sealed), "record"))
 	}
-	for _, laptop := range slices.SortedFunc(maps.Keys(found.Failed), identity.Key.Compare) {
-		say(d.out, "  The copy on %s was not read to the end: %q", d.deviceNames([]identity.Key{laptop}), found.Failed[laptop])
+	for _, laptop := range slices.SortedFunc(maps.Keys(from.Failed), identity.Key.Compare) {
+		say(d.out, "  The copy on %s was not read to the end: %q", d.deviceNames([]identity.Key{laptop}), from.Failed[laptop])
 	}
 }
 
@@ -75,21 +85,4 @@ func (d *Desk) ForgetFound(ctx context.Context) error {
 	}
 	say(d.out, "This device no longer shows found records. The laptops keep theirs.")
 	return nil
-}
-
-// deviceNames names the first few, and counts the rest.
-func (d *Desk) deviceNames(keys []identity.Key) string {
-	const most = 8
-	known := map[identity.Key]string{}
-	for _, device := range d.state.Devices() {
-		known[device.Key] = device.Name + " "
-	}
-	var names []string
-	for _, key := range keys[:min(len(keys), most)] {
-		names = append(names, known[key]+"("+key.Short()+")")
-	}
-	if len(keys) > most {
-		names = append(names, fmt.Sprintf("and %d more", len(keys)-most))
-	}
-	return strings.Join(names, ", ")
 }

@@ -127,6 +127,11 @@ func (s Setup) writeOwn(l contents) error {
 	if err := config.SaveS3Keys(s.Dir, []config.S3Key{config.NewS3Key(defaultKey)}); err != nil || l.cooperative == (roster.Hash{}) {
 		return err
 	}
+	if l.isNew {
+		if err := safefile.Write(filepath.Join(s.Dir, node.NewcomerFile), nil, 0o600); err != nil {
+			return err
+		}
+	}
 	offer := statement.NewOffer(l.cooperative, l.device, l.phrase.Member().Key(), s.Device, 0)
 	statements := []statement.Statement{statement.NewClaim(l.cooperative, l.phrase.Recovery(), offer, roster.HomeID{})}
 	if l.admission != nil {

@@ -100,8 +100,9 @@ func (n *Node) Stop() { n.stop() }
 func (n *Node) Run(ctx context.Context, services ...func(context.Context, *Node) error) error {
 	defer context.AfterFunc(ctx, n.stop)()
 	parts := []func(context.Context) error{n.gossip.Run, n.runClerk, n.keepEras, n.renewShared, n.Presence.Run, n.runHost, n.mendFiles}
+	parts = append(parts, n.followRestores)
 	if n.Gateway != nil {
-		parts = append(parts, n.Gateway.Run, n.keepMarks)
+		parts = append(parts, n.settleIn, n.Gateway.Run, n.keepMarks)
 	}
 	for _, serve := range services {
 		parts = append(parts, func(ctx context.Context) error { return serve(ctx, n) })
@@ -196,6 +197,7 @@ func (n *Node) openGateway() (err error) {
 	}
 	n.Gateway, err = gateway.Open(gateway.Config{
 		Dir: n.Dir, Settings: n.Config, Secret: n.Secret, Member: *n.member, Eras: n.eras, Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence,
+		Successor: func(id roster.Hash) index.Index { return n.Index.For(id) }, Signer: signer{n},
 		Index: n.Index, ShutOut: n.gossip.ShutOut, Now: n.Now, Log: n.Log, Metrics: n.Metrics,
 	})
 	return err

@@ -28,6 +28,10 @@ func (n *Node) openStatus() error {
 		cfg.KeyName = n.s3KeyName
 		cfg.Lacks = n.Index.Lacks
 	}
+	cfg.Survey = n.Survey
+	if n.Gateway != nil {
+		cfg.Situation = n.Gateway.Rescue.Situation
+	}
 	n.Status = status.New(cfg)
 	n.Presence.Watch(n.Status.NoteSleep)
 	return nil

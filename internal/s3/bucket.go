@@ -57,8 +57,14 @@ func (r *request) listBuckets(ctx context.Context) error {
 	return r.ok(d)
 }
 
+// IsBucketName reports whether a new bucket may have the name.
+func IsBucketName(name string) bool {
+	_, notAddress := netip.ParseAddr(name)
+	return notAddress != nil && bucketName.MatchString(name) && !reservedName.MatchString(name)
+}
+
 func (r *request) createBucket(ctx context.Context) error {
-	if _, err := netip.ParseAddr(r.bucket); err == nil || !bucketName.MatchString(r.bucket) || reservedName.MatchString(r.bucket) {
+	if !IsBucketName(r.bucket) {
 		return refusal.BucketName
 	}
 	if err := r.checkConfiguration(); err != nil {

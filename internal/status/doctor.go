@@ -48,6 +48,9 @@ func Diagnose(dir string, r Report) []Finding {
 	} else if r.Repair.Level == Trouble {
 		findings = append(findings, Finding{"Repair", r.Repair.Answer})
 	}
+	if r.Rescue != nil {
+		findings = append(findings, Finding{"Rescue", *r.Rescue})
+	}
 	if r.S3 != nil {
 		findings = append(findings, Finding{"S3", *r.S3})
 	}

@@ -44,6 +44,7 @@ type Report struct {
 	Night   *Night    `json:"night,omitempty"`
 	Space   *Answer   `json:"space,omitempty"` // nil while the disks need no attention
 	Repair  Repair    `json:"repair"`
+	Rescue  *Answer   `json:"rescue,omitempty"` // what `keyroute rescue` says, if anything
 	Homes   []Home    `json:"homes"`
 	// Level is the cooperative's, which every laptop must support.
 	Level level.Level `json:"level"`

@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/index/stuck"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
@@ -125,6 +127,8 @@ type Config struct {
 	Host       func() Host  // returns nil while the device is not one
 	Objects    object.Store // nil unless the device serves S3
 	Now        func() time.Time
+	Survey     func(context.Context) (stuck.Overview, error)                   // nil leaves rescue out of the reports
+	Situation  func(context.Context, stuck.Overview) (rescue.Situation, error) // nil unless the device serves S3
 	// SharedWithAll lists the buckets that are shared with everyone. It may be nil.
 	SharedWithAll func(context.Context) []object.Bucket
 	// MassChanges is undo.Watch for Objects, and KeyName gives the name of one of the device's S3 keys. Both may be nil.
@@ -237,6 +241,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 			r.Repair.noteData(r.Data)
 		}
 	}
+	s.noteRescue(ctx, &r, state)
 	r.Answers = r.topics()
 	return r, ctx.Err()
 }

@@ -93,6 +93,9 @@ func (r Report) topics() []Topic {
 	if r.Data != nil && r.Data.counted {
 		topics = append(topics, Topic{"room", "Quota", r.Data.room()})
 	}
+	if r.Rescue != nil {
+		topics = append(topics, Topic{"rescue", "Rescue", *r.Rescue})
+	}
 	if r.Space != nil {
 		topics = append(topics, Topic{"space", "Space", *r.Space})
 	}

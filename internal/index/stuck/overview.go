@@ -54,6 +54,19 @@ func (o Overview) Case(in roster.Successor, partition uint16) (Case, bool) {
 	return c, stuck
 }
 
+// Of lists the partitions that are stuck in the index which a member uses.
+func (o Overview) Of(member identity.Key) (cases []Case) {
+	if len(o.cases) == 0 {
+		return nil
+	}
+	for p := range uint16(record.Partitions) {
+		if c, stuck := o.Case(roster.IndexOf(o.View, member, p), p); stuck {
+			cases = append(cases, c)
+		}
+	}
+	return cases
+}
+
 // WayOut is the latest successor that serves a partition which is stuck in an earlier index.
 func (o Overview) WayOut(in roster.Successor, partition uint16) (roster.Successor, bool) {
 	if _, stuck := o.Case(in, partition); !stuck {

@@ -2,7 +2,6 @@
 package stuck
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -28,8 +27,7 @@ type Case struct {
 	Partition uint16
 	Last      seat.Config    // its latest epoch that the hosts know
 	Missing   []identity.Key // the seats that do not answer, cannot write, or have lost their disks
-	Awake     []identity.Key // the ranked hosts that answer and can write, the best first
-	Records   uint64         // in the fullest copy that is left
+	Rebooted  []identity.Key // those that would be a quorum on their keepers' word
 	Current   bool           // a copy of Last is left. Silent laptops may have gone on to a later epoch.
 }
 
@@ -116,12 +114,13 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 		}
 	}
 	carried := slices.ContainsFunc(holders, func(held holder) bool { return last.Carries(held.Sum) })
-	if last.Prospect(reports, nil).Able && (carried || !last.Parked()) && !uncompared(last, holders) {
+	prospect := last.Prospect(reports, nil)
+	c.Rebooted = prospect.Rebooted
+	if prospect.Able && (carried || !last.Parked()) && !uncompared(last, holders) {
 		return c, false
 	}
 	c.Current = len(c.Missing) < len(last.Seats)
 	for _, held := range holders {
-		c.Records = max(c.Records, held.Sum.Count)
 		if held.Sum.Count > 0 && held.News.Epoch == last.Epoch && !held.Blank {
 			c.Current = true
 		}
@@ -129,8 +128,6 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 	if last.Parked() {
 		c.Current = carried
 	}
-	c.Awake = slices.DeleteFunc(slices.Clone(h.Hosts), func(key identity.Key) bool { return !answering[key] })
-	slices.SortStableFunc(c.Awake, func(a, b identity.Key) int { return cmp.Compare(h.Rank(a), h.Rank(b)) })
 	return c, true
 }
 

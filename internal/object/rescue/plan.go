@@ -32,6 +32,8 @@ type Plan struct {
 	Devices    []identity.Key `json:"devices"`  // the member's others, which must hear of it first
 	Silent     []identity.Key `json:"silent"`   // laptops that may have later records
 
+	DeadEnds bool `json:"dead_ends"` // some partitions will stay stuck, as no successor serves them
+
 	// These stop a restore, unless it is told to go on anyway. So does a bucket that is Stale.
 	Unnamed []string `json:"unnamed"` // buckets whose names are lost, as `rescue read` shows them
 	Unheard int      `json:"unheard"` // partitions that do not answer, and may have buckets that the new list would lack
@@ -116,6 +118,7 @@ func (s *Service) plan(ctx context.Context, r route, q RestoreRequest) (plan Pla
 	plan.NewList = !s.isWhole(inv.view, r.of(list))
 	for p := range uint16(index.Partitions) {
 		_, isStuck := r.Case(r.of(p), p)
+		plan.DeadEnds = plan.DeadEnds || isStuck
 		switch {
 		case !s.isWhole(inv.view, r.of(p)):
 			plan.Partitions++

@@ -30,11 +30,14 @@ type Situation struct {
 	Unchecked []string `json:"unchecked,omitempty"`
 	// Holding says that a restore has ended, and the laptops keep the old buckets until the member lets go.
 	Holding bool `json:"holding,omitempty"`
+	// Partial says that the buckets were not all looked at, so the lists of names may be short.
+	Partial bool `json:"partial,omitempty"`
 }
 
 // Situation takes the zero Overview if the caller has no sign that anything is stuck. It costs one call to each laptop
 // while nothing is amiss. During another action it says only what the roster and the overview do.
-func (s *Service) Situation(ctx context.Context, overview stuck.Overview) (now Situation, _ error) {
+func (s *Service) Situation(ctx context.Context, overview stuck.Overview) (now Situation, err error) {
+	defer func() { now.Partial = now.Partial || err != nil }()
 	view, member := s.Roster.Current(), s.member.Key()
 	someStuck := false
 	for p := range uint16(index.Partitions) {
@@ -52,6 +55,7 @@ func (s *Service) Situation(ctx context.Context, overview stuck.Overview) (now S
 	}
 	now.ListStuck = isStuck(s.partitionOf(catalogName))
 	if !s.acting.TryLock() {
+		now.Partial = true
 		return now, nil
 	}
 	defer s.acting.Unlock()

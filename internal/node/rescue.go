@@ -1,0 +1,78 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/stuck"
+	"keyroute.example/keyroute/internal/object/rescue"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// NewcomerFile is in the directory of a new member's first device, until that has been admitted and has settled in.
+const NewcomerFile = "newcomer"
+
+const (
+	newcomerPoll  = time.Second
+	newcomerRetry = 15 * time.Second
+)
+
+// Survey asks every laptop which partitions are stuck.
+func (n *Node) Survey(ctx context.Context) (stuck.Overview, error) {
+	return stuck.Look(ctx, n.RPC, n.Roster)
+}
+
+// signer is a rescue.Signer.
+type signer struct{ *Node }
+
+func (s signer) Leave(successor roster.Hash) error { return s.sign(statement.NewLeft, successor) }
+
+func (s signer) Restored(successor roster.Hash) error {
+	return s.sign(statement.NewRestored, successor)
+}
+
+func (s signer) sign(about func(roster.Hash, identity.Secret, identity.Key, roster.Hash) statement.Statement,
+	successor roster.Hash) error {
+	state := s.Roster.State()
+	member, _ := state.Owner(s.Secret.Key())
+	return s.Roster.Add(about(state.Cooperative(), s.Secret, member, successor))
+}
+
+// followRestores runs on a device that serves no S3 too, as a restore waits for each of the member's.
+func (n *Node) followRestores(ctx context.Context) error {
+	rescue.Follow(ctx, n.Roster, n.Secret.Key(), signer{n}, func(err error) {
+		n.Log.Warn("could not record that this device has heard of a restore, which waits for that", "error", err)
+	})
+	return nil
+}
+
+// settleIn moves a newcomer's names off the partitions that were lost before they came. That is an ordinary restore.
+// It runs unasked only while nothing of the member's is found, so it can hide nothing.
+func (n *Node) settleIn(ctx context.Context) error {
+	path := filepath.Join(n.Dir, NewcomerFile)
+	if _, err := os.Stat(path); err != nil {
+		return nil
+	}
+	for wait := time.Duration(0); wake.After(ctx, wait); {
+		if _, admitted := n.Roster.Current().Device(n.Secret.Key()); !admitted || !n.Roster.CaughtUp() {
+			wait = newcomerPoll
+			continue
+		}
+		err := n.Gateway.Rescue.SettleIn(ctx)
+		if err == nil {
+			err = os.Remove(path)
+		}
+		if err == nil || errors.Is(err, os.ErrNotExist) {
+			break
+		}
+		n.Log.Debug("could not move this new member to the index's successors", "error", err)
+		wait = newcomerRetry
+	}
+	return nil
+}
