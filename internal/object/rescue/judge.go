@@ -84,6 +84,11 @@ type history []opened
 // newest is the position of the highest version that counts, or -1.
 func (h history) newest() int { return slices.IndexFunc(h, opened.counts) }
 
+// isWithheld reports whether a version is set apart, and would otherwise be later than the newest.
+func (h history) isWithheld(i int) bool {
+	return h[i].apart && !slices.ContainsFunc(h[:i], opened.counts)
+}
+
 // histories passes visit a batch of names at a time, as file.walk does. It returns how many versions do not open.
 func (j *judge) histories(ctx context.Context, visit func([]history) error) (sealed int64, err error) {
 	err = j.walk(func(names [][]version) error {
@@ -139,9 +144,8 @@ func (j *judge) tally(ctx context.Context, visit func([]history) error) (t Tally
 			return !isObject
 		})
 		for _, h := range batch {
-			newest := h.newest()
-			for i, o := range h {
-				t.add(o, i == newest)
+			for i := range h {
+				t.add(h, i)
 			}
 		}
 		if visit == nil {
@@ -153,12 +157,13 @@ func (j *judge) tally(ctx context.Context, visit func([]history) error) (t Tally
 	return t, err
 }
 
-func (t *Tally) add(o opened, isNewest bool) {
-	if o.apart {
+func (t *Tally) add(h history, i int) {
+	o, isNewest := h[i], i == h.newest()
+	if h.isWithheld(i) {
 		t.Apart++
 		return
 	}
-	if o.Summary.Time().After(t.Latest) {
+	if !o.apart && o.Summary.Time().After(t.Latest) {
 		t.Latest = o.Summary.Time()
 	}
 	if isNewest && o.unconfirmed {

@@ -14,6 +14,7 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/roster"
@@ -158,6 +159,29 @@ func TestARestoreWaitsForEveryDevice(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A device is recovered from the phrase among the cut-off seats, so the restore has never heard of it.
+func TestADeviceThatNoRestoreHasHeardOfSeesNoOldBucket(t *testing.T) {
+	if knownbug.Open(t, "unheard-device", `it reads "1", <nil>`) {
+		return
+	}
+	inTown(t, 5, func(w *town) {
+		w.owner.put("photos", contents{"a": "1"})
+		before := w.Roster.Current()
+		lost := w.lose(original, 3)
+		w.succeed()
+		w.owner.restore()
+		w.owner.put("photos", contents{"a": "2"})
+		w.comeBack(lost)
+		stranger := w.Gateway("owner")
+		d := &device{t: w.t, client: stranger, roster: &hearing{Source: w.Roster, self: stranger.Key}}
+		d.roster.last.Store(&before)
+		w.start(d, w.t.TempDir())
+		if text, err := d.get("photos", "a"); text == "1" {
+			w.t.Fatalf("it reads %q, %v", text, err)
+		}
+	})
 }
 
 // The laptops return just as the device hears of the restore, and take the write that it had been trying.

@@ -85,7 +85,7 @@ func fillViews(tx *bbolt.Tx, number uint64, batch []history) error {
 			case i == shown:
 				err = newest.Put([]byte(key), o.key())
 			default:
-				err = others.Put([]byte(o.label(key)), o.key())
+				err = others.Put([]byte(o.label(key, h.isWithheld(i))), o.key())
 			}
 			if err != nil {
 				return err
@@ -96,9 +96,9 @@ func fillViews(tx *bbolt.Tx, number uint64, batch []history) error {
 }
 
 // label is the key under which a version that is not the newest is shown.
-func (o opened) label(key string) string {
+func (o opened) label(key string, withheld bool) string {
 	prefix := "older/"
-	if o.apart {
+	if withheld {
 		prefix = "doubted/"
 	}
 	unique := o.key()
