@@ -76,11 +76,15 @@ func (l *liar) decide(proposal seat.Proposal) (seat.Chain, bool) {
 	return append(slices.Clone(l.news.Chain), link), len(link.Votes) > 0
 }
 
-// announce tells everyone, and has the old seats leave for good.
-func (l *liar) announce(chain seat.Chain) {
+func (l *liar) tell(chain seat.Chain) {
 	for _, h := range l.Hosts {
 		wire.Exchange.Call(l.t.Context(), l.endpoint, rpc.Call{To: h.Key}, wire.News{Partition: l.news.Partition, Chain: chain})
 	}
+}
+
+// announce tells everyone, and has the old seats leave for good.
+func (l *liar) announce(chain seat.Chain) {
+	l.tell(chain)
 	for _, h := range l.honest {
 		h.Kill()
 	}
@@ -96,6 +100,7 @@ func TestLyingProposerNamesEmptyHosts(t *testing.T) {
 		}
 		chain, _ := l.decide(proposal)
 		l.announce(chain)
+		s.drop(nil) // its epoch names a false start, so those hosts serve only in the next
 		s.expect(s.gw, "a", "1")
 	})
 }

@@ -56,6 +56,46 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestAMistakenWordEndsOnceAnotherLaptopNamesAForgottenRun",
 	},
 	{
+		"an unsure seat serves nothing", "seat/state.go",
+		" && !s.Unsure && s.Accepted", " && s.Accepted",
+		"TestAWriteThatAnEpochBeganWithoutNeverTakesEffect/it_is_read",
+	},
+	{
+		"an unsure seat is not merged", "seat/start.go",
+		"!c.Void(reports) {\n\t\treturn sure", "!c.Void(reports) {\n\t\treturn quorum",
+		"TestAWriteThatAnEpochBeganWithoutNeverTakesEffect/the_sleeper",
+	},
+	{
+		"an unsure seat leaves the change to the sure", "moves/install.go",
+		"if !pr.Unsure {", "if true {",
+		"TestAWriteThatAnEpochBeganWithoutNeverTakesEffect/it_alone",
+	},
+	{
+		"an unsure seat is not absorbed", "chains/acquit.go",
+		" && !report.Unsure", "",
+		"TestAWriteThatAnEpochBeganWithoutNeverTakesEffect/the_others",
+	},
+	{
+		"an unsure seat is not copied ahead from", "moves/lag.go",
+		"!report.Unsure && report.Sum", "report.Sum",
+		"TestASleeperWithManyFailedWritesIsNotCopiedFrom",
+	},
+	{
+		"an unsure seat counts as a witness", "copies/corroborate.go",
+		"\t\t\tcount++", "\t\t\tcount += 0",
+		"TestAWriteThatAnEpochBeganWithoutNeverTakesEffect/another_is_lost",
+	},
+	{
+		"the seats of a void epoch vet its end", "moves/vet.go",
+		"return uneven && st", "return false && uneven && st",
+		"TestLyingProposerCannotEmptyAPartitionByAFalseStart/it_names",
+	},
+	{
+		"the seats of a void epoch keep their records", "copies/corroborate.go",
+		"speaks := void &&", "speaks := false && void &&",
+		"TestLyingProposerCannotEmptyAPartitionByAFalseStart/it_installs",
+	},
+	{
 		"an emptied host starts only from a link that it signed", "jury/trail.go",
 		"if h.Host.IsZero() {", "if true {",
 		"TestAForgedTrailIsNotBelieved",
@@ -92,7 +132,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a voter sees that the next seats hold its records", "moves/vet.go",
-		"if st.Blank || st.Unsure {", "if true {",
+		"if !s.speaksForRecords(ctx, st) {", "if true {",
 		"TestLyingProposerNamesEmptyHosts",
 	},
 	{
@@ -101,7 +141,7 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestLyingProposerNamesKeysOfItsOwn",
 	},
 	{
-		"a newcomer drops nothing on one seat's word", "copies/pull.go",
+		"a newcomer drops nothing on one seat's word", "copies/corroborate.go",
 		"err != nil || len(undoing) == 0", "true",
 		"TestLyingProposerEmptiesHostsThatHaveSigned",
 	},
@@ -251,8 +291,8 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestSeatVotesTwice",
 	},
 	{
-		"an unsure disk's records are left out", "seat/config.go",
-		"if disk.Unsure {", "if false {",
+		"an unsure disk's records are left out", "seat/start.go",
+		"{ return !r.Unsure })", "{ return true })",
 		"TestOldDiskRevivesNoForgottenWrite",
 	},
 	{
@@ -282,7 +322,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a seat that has lost records answers nothing", "seat/state.go",
-		"self) && !s.Blank && s.Accepted", "self) && s.Accepted",
+		"self) && !s.Blank && !s.Unsure", "self) && !s.Unsure",
 		"TestARottenNameIsNotTakenForAbsent",
 	},
 	{

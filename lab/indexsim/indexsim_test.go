@@ -36,7 +36,7 @@ func runSeeds(t *testing.T, twist Twist) {
 	var total Stats
 	t.Cleanup(func() {
 		fmt.Printf("%d seeds: %+v\n", count, total)
-		if !t.Failed() && (total.Answered == 0 || total.Epochs == 0) {
+		if !t.Failed() && (total.Answered == 0 || total.Compared == 0) {
 			t.Error("the simulation did nothing")
 		}
 	})

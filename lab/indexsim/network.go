@@ -17,14 +17,15 @@ import (
 type network struct {
 	stormy atomic.Bool
 	// steps gets the two ends of some steps of seat changes, for a fault to strike at the worst moment.
-	steps chan [2]identity.Key
+	steps  chan [2]identity.Key
+	starts *starts
 
 	mu     sync.Mutex
 	random *rand.Rand
 }
 
 func newNetwork(seed uint64) *network {
-	return &network{random: rand.New(rand.NewPCG(seed, 1<<32)), steps: make(chan [2]identity.Key)}
+	return &network{random: rand.New(rand.NewPCG(seed, 1<<32)), steps: make(chan [2]identity.Key), starts: newStarts()}
 }
 
 func (n *network) chance(oneIn int) bool {
@@ -60,6 +61,7 @@ func (u unreliable) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
 	if call.To == u.Self() {
 		return u.Endpoint.Call(ctx, call)
 	}
+	u.starts.sent(call)
 	switch call.Method {
 	case wire.Freeze.Method, wire.Install.Method, wire.Accept.Method, wire.Exchange.Method:
 		if u.chance(50) {
@@ -80,6 +82,7 @@ func (u unreliable) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
 		return nil, rpc.ErrUnreachable
 	}
 	reply, err := u.Endpoint.Call(ctx, call)
+	u.starts.answered(call, reply)
 	if u.chance(40) {
 		return nil, rpc.ErrUnreachable
 	}

@@ -51,7 +51,9 @@ func (s *Verifier) caughtUp(ctx context.Context, ours store.Status, silent map[i
 		if report.Epoch != ours.Config.Epoch {
 			s.Teach(ctx, key, ours.Config.Partition, ours.Chain)
 			return false
-		} else if report.Sum != ours.Sum && key != s.Self.Key && s.copier.Absorb(ctx, key, ours.Config) != nil {
+		}
+		// An unsure seat has acknowledged nothing in the epoch, and may hold a write that it began without.
+		if report.Sum != ours.Sum && key != s.Self.Key && !report.Unsure && s.copier.Absorb(ctx, key, ours.Config) != nil {
 			return false
 		}
 	}

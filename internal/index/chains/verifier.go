@@ -28,7 +28,7 @@ const (
 
 // Seats is what a Verifier needs of the code that changes seats.
 type Seats interface {
-	// Adopted says that the host has stored an epoch. If late, it names an earlier run of the host.
+	// Adopted says that the host has stored an epoch. If late, the host has a seat in it that does not serve.
 	Adopted(p uint16, late bool)
 	// LookAt says that the host may now be able to end the partition's epoch.
 	LookAt(p uint16)

@@ -9,6 +9,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -81,9 +82,10 @@ func (pl *puller) unconfirmed(ctx context.Context, config seat.Config, items []r
 	for _, i := range which {
 		seen[i].Key = items[i].Key
 	}
+	source := wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch, Unsure: true}
 	for _, key := range config.Keys() {
 		if len(which) > 0 && key != pl.how.To && key != pl.Self.Key && !pl.BeliefOf(key).Hinted {
-			_ = pl.raise(ctx, key, seen, which) // the next seat may answer
+			_ = pl.raise(ctx, key, source, seen, which) // the next seat may answer
 			which = slices.DeleteFunc(which, func(i int) bool { return seen[i].Stamp.Compare(items[i].Stamp) >= 0 })
 		}
 	}

@@ -89,7 +89,7 @@ func (s *Copier) servesWithout(ctx context.Context, p uint16) bool {
 		if err == nil && report.Epoch > st.Config.Epoch {
 			s.epochs.Teach(ctx, held.Key, p, st.Chain) // it answers with its own, for the next time
 		}
-		if err == nil && report.Epoch == st.Config.Epoch && report.Boot == held.Boot && !report.Blank {
+		if err == nil && report.Epoch == st.Config.Epoch && report.Boot == held.Boot && !report.Blank && !report.Unsure {
 			sound++
 		}
 	}

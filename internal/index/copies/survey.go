@@ -29,18 +29,11 @@ const (
 // handleCopies answers another host's pull.
 func (s *Copier) handleCopies() {
 	wire.Survey.Handle(s.Endpoint, func(ctx context.Context, _ identity.Key, q wire.SurveyRequest) (reply wire.SurveyReply, err error) {
-		if q.Source.Boot == 0 && s.Store.Status(q.Source.Partition%record.Partitions).Unsure {
-			return reply, local.ErrNotSeat // nobody catches up from this disk
-		}
 		if warm := s.Store.Warming(); warm != nil && len(q.Ranges) > 1 && q.Ranges[0].Sum.Count == 0 {
 			wake.AfterOr(ctx, warmPatience, warm)
 		}
 		err = s.asSource(q.Source, func(tx *store.Tx) { reply = survey(tx, q) })
 		return reply, err
-	})
-	wire.Standing.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, of wire.Source) (disk wire.Disk, err error) {
-		err = s.asSource(of, func(tx *store.Tx) { disk.Late, disk.Unsure = tx.State().Late, tx.State().Unsure })
-		return disk, err
 	})
 
 	wire.Fetch.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, q wire.FetchRequest) (items []record.Item, err error) {
@@ -64,6 +57,9 @@ func (s *Copier) asSource(source wire.Source, read func(*store.Tx)) error {
 	return s.Store.View(source.Partition, func(tx *store.Tx) error {
 		holds := tx.State().Source(s.Self, tx.Sum()) || source.Boot != 0 && s.Leads(tx.State(), tx.Sum())
 		if tx.State().Config.Epoch != source.Epoch || !holds {
+			return local.ErrNotSeat
+		}
+		if tx.State().Unsure && source.Boot == 0 && !source.Unsure { // it may hold a write that the epoch began without
 			return local.ErrNotSeat
 		}
 		read(tx)

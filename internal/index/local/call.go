@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -72,4 +73,26 @@ func (s *Host) ReportOf(ctx context.Context, of identity.Key, p uint16) (seat.Re
 	order := wire.Order{News: wire.News{Partition: p, Epoch: math.MaxUint64}}
 	answer, err := wire.Probe.Call(ctx, s.Endpoint, rpc.Call{To: of, Class: pace.Index}, order)
 	return answer.Report, err
+}
+
+// Reports asks an epoch's seats how they stand, this host too. It leaves out those that are away or in another epoch.
+func (s *Host) Reports(ctx context.Context, epoch seat.Config) seat.Reports {
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	reports := seat.Reports{}
+	for _, key := range epoch.Keys() {
+		if s.BeliefOf(key).Absent() {
+			continue
+		}
+		calls.Go(func() {
+			report, err := s.ReportOf(ctx, key, epoch.Partition)
+			mu.Lock()
+			defer mu.Unlock()
+			if err == nil && report.Epoch == epoch.Epoch {
+				reports[key] = report
+			}
+		})
+	}
+	calls.Wait()
+	return reports
 }

@@ -52,13 +52,13 @@ func (s *Mover) handleChecks() {
 				s.mu.Lock()
 				s.duty(p).checked = time.Now()
 				s.mu.Unlock()
-				if st.Sum == claim.Sum {
+				s.compare(from, st, claim)
+				if st.Sum == claim.Sum && !st.Unsure {
 					continue
 				}
-				s.catchUp(from, st, claim.Sum)
 			}
 			news := wire.News{Partition: p, Epoch: st.Config.Epoch, Chain: local.Newer(st.State, claim.News.Epoch)}
-			ours.Claims = append(ours.Claims, wire.Claim{News: news, Sum: st.Sum})
+			ours.Claims = append(ours.Claims, wire.Claim{News: news, Sum: st.Sum, Unsure: st.Unsure})
 		}
 		return ours, nil
 	})
@@ -79,7 +79,7 @@ func (s *Mover) claims(partitions []uint16) wire.Claims {
 	}
 	for _, p := range partitions {
 		st := s.Store.Status(p)
-		claims.Claims = append(claims.Claims, wire.Claim{News: wire.News{Partition: p, Epoch: st.Config.Epoch}, Sum: st.Sum})
+		claims.Claims = append(claims.Claims, wire.Claim{News: wire.News{Partition: p, Epoch: st.Config.Epoch}, Sum: st.Sum, Unsure: st.Unsure})
 	}
 	return claims
 }
@@ -257,8 +257,8 @@ func (s *Mover) check(ctx context.Context, to identity.Key, partitions []uint16)
 		switch st := s.Store.Status(p); {
 		case claim.News.Epoch != st.Config.Epoch:
 			disputed = append(disputed, claim)
-		case claim.Sum != st.Sum:
-			s.catchUp(to, st, claim.Sum)
+		default:
+			s.compare(to, st, claim)
 		}
 	}
 	if len(disputed) > 0 {
@@ -290,6 +290,25 @@ func (s *Mover) agreeOnEpochs(ctx context.Context, with identity.Key, claims []w
 		}
 	}
 	_ = group.Wait() // none fails
+}
+
+// compare acts on what another host in the same epoch has claimed.
+func (s *Mover) compare(with identity.Key, st store.Status, claim wire.Claim) {
+	switch {
+	case claim.Unsure && st.Config.Has(with):
+		s.noteUnsure(st.Config, with)
+	case claim.Sum != st.Sum:
+		s.catchUp(with, st, claim.Sum)
+	}
+}
+
+// noteUnsure remembers that a seat serves nothing, which calls for a change.
+func (s *Mover) noteUnsure(epoch seat.Config, key identity.Key) {
+	s.lookAt(epoch.Partition, func(d *duty) {
+		if d.epoch == epoch.Epoch && !slices.Contains(d.unsure, key) {
+			d.unsure = append(d.unsure, key)
+		}
+	})
 }
 
 // catchUp copies from a seat. The first seat passes on what it gains. One that has lost records leaves that to the

@@ -32,11 +32,18 @@ func (s *Mover) assess(p uint16) outlook {
 	s.mu.Lock()
 	o.awake = s.spell(p).Awake
 	steward := s.stewards(p)
+	unsure := s.duty(p).unsure
 	s.mu.Unlock()
 	config := o.Config
 	o.planner = seat.Planner{Scene: s.Scene(), Old: config, Stranded: s.Ranking.Stranded(config)}
 	s.findCandidates(&o)
 	maps.Copy(o.present, s.believed(config))
+	for _, key := range config.Keys() {
+		if report, present := o.present[key]; present {
+			report.Unsure = slices.Contains(unsure, key) || key == s.Self.Key && o.Unsure
+			o.present[key] = report
+		}
+	}
 	o.planned = o.planner.Plan(o.present)
 	o.able = (config.Has(s.Self.Key) || steward) && s.Leads(o.State, o.Sum) && !s.Removed() && !s.Ailing()
 	o.able = o.able && s.verifier.MayEnd(o.State)
@@ -114,7 +121,16 @@ func (o outlook) calledFor(planned []seat.Seat, reports seat.Reports) bool {
 	if len(planned) < min(o.planner.Keep(planned, reports), len(o.Config.Seats)) {
 		generation *= overdueGenerations
 	}
-	return o.planner.Enough(planned) && (o.Frozen() || o.planner.Improves(planned, reports) || o.Config.Due(o.awake, generation) || o.thirdIsLost(planned, reports))
+	ends := o.Frozen() || o.Config.Due(o.awake, generation) || o.thirdIsLost(planned, reports)
+	return o.planner.Enough(planned) && (ends || o.planner.Improves(planned, reports) || o.hasUnsure(planned, reports))
+}
+
+// hasUnsure reports whether a seat that is to stay is unsure. Only a new epoch lets it serve.
+func (o outlook) hasUnsure(planned []seat.Seat, reports seat.Reports) bool {
+	return slices.ContainsFunc(planned, func(s seat.Seat) bool {
+		report := reports[s.Key]
+		return o.Config.Has(s.Key) && report.Unsure && !report.Leaving
+	})
 }
 
 // length is that of the generation, given the seats that have reported.
@@ -134,7 +150,7 @@ func (s *Mover) ahead(o outlook, reports seat.Reports) []identity.Key {
 	voters := reports.Voters(config)
 	handicap := func(v seat.Voter) int {
 		switch {
-		case v.Blank || reports[v.Seat.Key].Leaving:
+		case v.Blank || reports[v.Seat.Key].Unsure || reports[v.Seat.Key].Leaving:
 			return 2
 		case !config.Live(v):
 			return 1
@@ -198,7 +214,7 @@ func (s *Mover) need(o outlook, u urgency) need {
 	for _, held := range o.Config.Seats {
 		report, present := o.present[held.Key]
 		slow := u == empty && s.Presence != nil && !s.Jury.Asleep(held.Key)
-		if present && report.Boot != held.Boot || !present && !slow || report.Leaving && n == relief || s.goesSoon(held.Key) {
+		if present && (report.Boot != held.Boot || report.Unsure) || !present && !slow || report.Leaving && n == relief || s.goesSoon(held.Key) {
 			return pressing
 		}
 		if report.Leaving {

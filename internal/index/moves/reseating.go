@@ -6,7 +6,7 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 )
 
-// Reseating counts this host's partitions in which an awake seat has restarted or lost its records, and serves again only
+// Reseating counts this host's partitions in which an awake seat has restarted, is unsure or has lost its records, and serves again only
 // after a change that is due. One that has to wait for sleepers is for Halts to report, if it stops anything. It sends nothing.
 func (s *Mover) Reseating() (partitions int) {
 	for _, p := range s.Store.Partitions((*seat.State).Known) {
@@ -20,6 +20,7 @@ func (s *Mover) Reseating() (partitions int) {
 			report, awake := reports[held.Key]
 			return awake && report.Boot != held.Boot
 		})
+		restarted = restarted || st.Unsure
 		if !restarted && !st.Blank {
 			continue
 		}

@@ -3,6 +3,7 @@
 // An epoch ends by single-decree Paxos among its seats. Phase 1 freezes the epoch against writes. The
 // proposer merges the frozen records and copies them to the next seats, and only then, in phase 2,
 // proposes those seats. So whoever a Config names already holds every acknowledged write, but for a sleeper.
+// Only those that hold exactly the merged records serve.
 // The spin programs in model/ check these rules.
 package seat
 
@@ -33,11 +34,11 @@ type Config struct {
 	Seats      []Seat
 	Generation uint64
 	Age        uint32   // seconds for which the generation had lasted when the epoch began
-	Given      []uint32 // for each seat, the Mark of its records when it was proposed; if parked, their digest; see also Keeping
+	Given      []uint32 // see Park and Keeping; up to release 0.4 also see marked
+	// Start is the digest of the records that the epoch begins with. It is nil in one that never serves: a founding
+	// or parked epoch, or one of release 0.4 or earlier.
+	Start *record.Sum
 }
-
-// Mark is a short digest, by which a disk can tell whether it still holds what it reported.
-func Mark(sum record.Sum) uint32 { return uint32(sum.Hi) }
 
 // Majority is how many seats a read or a write takes.
 func (c Config) Majority() int { return len(c.Seats)/2 + 1 }
@@ -60,6 +61,7 @@ func (c Config) RunOf(key identity.Key) Boot {
 // Same reports whether the two are one epoch. A number alone does not say, where a seat has voted twice.
 func (c Config) Same(other Config) bool {
 	return c.Epoch == other.Epoch && c.Generation == other.Generation && slices.Equal(c.Seats, other.Seats) &&
+		(c.Start == nil) == (other.Start == nil) && (c.Start == nil || *c.Start == *other.Start) &&
 		(!c.Parked() || slices.Equal(c.Given, other.Given)) &&
 		c.keeps() == other.keeps() && (!c.keeps() || slices.Equal(c.Given[Floor:], other.Given[Floor:]))
 }
@@ -138,31 +140,4 @@ func (c Config) Quorum(voters []Voter) []Voter {
 		return disks
 	}
 	return nil
-}
-
-// Disk is a seat in a quorum, with what its State says of its records.
-type Disk struct {
-	Seat         Seat
-	Late, Unsure bool
-	Sleeper      bool // see Config.Sleeper
-}
-
-// Sound picks from a quorum's disks those that are not unsure, and reports whether they hold every
-// acknowledged write, given that one disk at most has gone back in time.
-//
-// An unsure disk is either the one that went back, or one that never served in the epoch. Either way, each write of
-// this epoch is also on a sound disk. Writes of earlier epochs are there too, if a sound disk heard of this epoch in
-// time or if there are two sound disks. A sleeper's is neither, as it was not given them.
-func Sound(disks []Disk) (sound []Seat, enough bool) {
-	given := 0
-	for _, disk := range disks {
-		if disk.Unsure {
-			continue
-		}
-		if sound = append(sound, disk.Seat); !disk.Sleeper {
-			given++
-			enough = enough || !disk.Late || given >= 2
-		}
-	}
-	return sound, enough
 }

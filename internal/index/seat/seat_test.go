@@ -1,13 +1,11 @@
 package seat
 
 import (
-	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"keyroute.example/keyroute/internal/codec"
-	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -183,73 +181,6 @@ func FuzzChain(f *testing.F) {
 			t.Fatalf("accepted %+v", chain)
 		}
 	})
-}
-
-func TestWhichDisksAreDoubted(t *testing.T) {
-	named := Seat{Key: secrets[0].Key(), Boot: 1}
-	restarted, held := Seat{Key: named.Key, Boot: 2}, record.Sum{Hi: 7}
-	head := config(5, 0, 1, 2)
-	head.Given = []uint32{Mark(held)}
-	seated, standby := State{Config: config(4, 0, 1, 2)}, State{Config: config(4, 1, 2, 3)}
-	for name, c := range map[string]struct {
-		state   State
-		runs    []Seat
-		sum     record.Sum
-		doubted bool
-	}{
-		"the named run":                   {standby, []Seat{named}, record.Sum{}, false},
-		"a seat that restarted":           {seated, []Seat{named, restarted}, record.Sum{}, false},
-		"a newcomer that restarted":       {standby, []Seat{named, restarted}, held, false},
-		"a newcomer from before its copy": {standby, []Seat{named, restarted}, record.Sum{}, true},
-		"an old disk told of both epochs": {State{Config: seated.Config, Late: true}, []Seat{named, restarted}, record.Sum{}, true},
-		"an old disk":                     {State{Config: config(3, 0, 1, 2)}, []Seat{named, restarted}, held, true},
-		"a disk that never knew that run": {seated, []Seat{restarted}, held, true},
-	} {
-		if next, _ := c.state.Learn(c.runs, c.sum, trust.Founding, Chain{signed(head)}); (next.Blank || next.Unsure) != c.doubted {
-			t.Errorf("%s: blank %v, unsure %v", name, next.Blank, next.Unsure)
-		}
-	}
-}
-
-// Every way for the disks of a quorum to be, with one at most gone back in time, and for a write to lie on them.
-func TestSoundDisksHoldEveryWrite(t *testing.T) {
-	const punctual, late, unsure, absent, kinds = 0, 1, 2, 3, 4
-	cases := 0
-	for n := 2; n <= daySeats; n++ {
-		c := config(1, []int{0, 1, 2, 3, 4, 5, 6}[:n]...)
-		for shape := range 1 << (2 * n) {
-			kind := func(i int) int { return shape >> (2 * i) % kinds }
-			var disks []Disk
-			var voters []Voter
-			for i, s := range c.Seats {
-				if kind(i) != absent {
-					disks = append(disks, Disk{Seat: s, Late: kind(i) != punctual, Unsure: kind(i) == unsure})
-					voters = append(voters, Voter{Seat: Seat{Key: s.Key, Boot: 2}})
-				}
-			}
-			sound, enough := Sound(disks)
-			if !enough || c.Quorum(voters) == nil {
-				continue
-			}
-			for old := -1; old < n; old++ {
-				for write := range 1 << n { // the seats that took it; none stands for a write of an earlier epoch
-					served, kept := bits.OnesCount(uint(write)) >= c.Majority() || write == 0, false
-					for i, s := range c.Seats {
-						took := write>>i&1 == 1
-						served = served && (!took || i == old || kind(i) != late && kind(i) != unsure)
-						has := took && i != old || write == 0 && (i != old || kind(i) == punctual)
-						kept = kept || has && slices.Contains(sound, s)
-					}
-					if cases++; served && !kept {
-						t.Fatalf("%d seats, shape %#x, old disk %d: write %b is lost", n, shape, old, write)
-					}
-				}
-			}
-		}
-	}
-	if cases == 0 {
-		t.Fatal("no case was tried")
-	}
 }
 
 func TestAVoteThatWasGoodCountsForNothingElse(t *testing.T) {

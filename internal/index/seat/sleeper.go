@@ -1,10 +1,10 @@
 package seat
 
 // When two of three seats are awake and nobody can take the third, an epoch may keep its sleeper without giving it the
-// records. The other two have them, so the sleeper is like any seat that has missed some writes. Such an epoch begins no
-// generation, so nothing that the sleeper holds has been collected.
+// records. The other two have them, and the sleeper still votes. It serves only if it happens to hold the epoch's
+// start. Such an epoch begins no generation.
 //
-// The sleeper's is the last seat. After the Marks, Config.Given says for how many epochs it has been kept.
+// The sleeper's is the last seat. After a word for each seat, Config.Given says for how many epochs it has been kept.
 
 import (
 	"slices"
@@ -48,7 +48,7 @@ func (c Config) mayKeep(next Config) bool {
 	if !next.keeps() {
 		return true
 	}
-	two := Config{Epoch: next.Epoch, Generation: c.Generation, Seats: next.Seats[:Floor-1]}
+	two := Config{Epoch: next.Epoch, Generation: c.Generation, Seats: next.Seats[:Floor-1], Start: next.Start}
 	_, left := c.Third(two.Seats)
 	return left && two.Keeping(c).Same(next)
 }

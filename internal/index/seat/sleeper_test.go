@@ -57,7 +57,4 @@ func TestASleeperIsTrustedOnlyIfItsDiskHasBeenASeatsThroughout(t *testing.T) {
 			t.Errorf("%s: blank %v", name, next.Blank)
 		}
 	}
-	if _, enough := Sound([]Disk{{Unsure: true}, {Late: true}, {Sleeper: true}}); enough {
-		t.Error("a sleeper stands for earlier writes")
-	}
 }

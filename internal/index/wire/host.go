@@ -40,8 +40,6 @@ var (
 	FetchKept  = rpc.Typed[FetchRequest, []record.Item]{Method: rpc.Method{ID: 57, Name: "index.fetchkept", ReadOnly: true}}
 	// Needed returns those of the uploads that a record on the host names, whether or not it has a seat.
 	Needed = rpc.Typed[NeededRequest, [][16]byte]{Method: rpc.Method{ID: 59, Name: "index.needed", ReadOnly: true, MaxRequest: maxChain, MaxReply: uploadsReply}}
-	// Standing says how far a seat's disk is to be trusted in an epoch.
-	Standing = rpc.Typed[Source, Disk]{Method: rpc.Method{ID: 60, Name: "index.standing", ReadOnly: true, MaxReply: briefReply}}
 	// Tell brings up to MaxTold new epochs.
 	Tell = rpc.Typed[[]News, struct{}]{Method: rpc.Method{ID: 70, Name: "index.tell", ReadOnly: true, MaxRequest: 128 << 10, MaxReply: briefReply}}
 	// Stranded lists what a removed laptop has to hand over: its seats in stranded epochs, and the parked records that it carries.
@@ -71,8 +69,9 @@ type Answer struct {
 
 // Claim is a host's state of one partition.
 type Claim struct {
-	News News       `cbor:"1,keyasint,omitempty"`
-	Sum  record.Sum `cbor:"2,keyasint,omitempty"`
+	News   News       `cbor:"1,keyasint,omitempty"`
+	Sum    record.Sum `cbor:"2,keyasint,omitempty"`
+	Unsure bool       `cbor:"3,keyasint,omitempty"` // so it needs a new epoch
 }
 
 // Claims describes a host. A reply has only the partitions in which the two differ.
@@ -92,6 +91,7 @@ type Source struct {
 	Partition uint16    `cbor:"1,keyasint,omitempty"`
 	Epoch     uint64    `cbor:"2,keyasint,omitempty"`
 	Boot      seat.Boot `cbor:"3,keyasint,omitempty"` // zero for any run
+	Unsure    bool      `cbor:"4,keyasint,omitempty"` // an unsure seat may answer too, as it may if its run is named
 }
 
 // SurveyRequest asks about ranges or, if there are none, about the whole partition.
@@ -128,10 +128,4 @@ type FetchRequest struct {
 type NeededRequest struct {
 	News    News       `cbor:"1,keyasint,omitempty"`
 	Uploads [][16]byte `cbor:"2,keyasint,omitempty"`
-}
-
-// Disk is part of a seat.State.
-type Disk struct {
-	Late   bool `cbor:"1,keyasint,omitempty"`
-	Unsure bool `cbor:"2,keyasint,omitempty"`
 }

@@ -1,0 +1,159 @@
+/*
+ * Several epochs of three seats among four hosts, each of which begins from one exact state, as in start.go.
+ *
+ * A copy is a set of writes. A write is sent in one epoch, to any of the seats that serve. The end of an epoch is one
+ * step, whose Paxos seats.pml checks. Its start is the merge of any quorum. Each next seat is given that, or the merge
+ * of another quorum, as after a duel of ballots. It may then copy a straggling write, and may restart before it hears.
+ * The third may be a sleeper, which is given nothing. One disk may go back to before or after it was given the records.
+ *
+ * Properties:
+ *   durability  each epoch's start has every write that a majority has shown
+ *   exactness   once a majority has served without an earlier write, no seat that serves ever holds it
+ *   progress    every quorum has records to start from
+ * Each -DNO_... switch removes one rule, and must break a property.
+ * -DALL_LATE allows the one case that the rules do not cover: a disk goes back to before it was given the records, in
+ * an epoch whose start no seat has and of which none has heard in time. Exactness then fails, and durability holds.
+ */
+#define HOSTS 4
+#ifndef EPOCHS
+#define EPOCHS 3
+#endif
+#define WRITES 2
+#define NOBODY HOSTS
+
+byte has[HOSTS];
+byte before[HOSTS]; /* what it had before the epoch's records were given out */
+byte out = 3;       /* the host that has no seat */
+byte sleeper = NOBODY, old = NOBODY;
+byte unsure, late;  /* sets of hosts */
+bool restored, backToBefore;
+byte epochs, start;
+byte fresh = 1;     /* the write that may be sent now, as a bit */
+byte sent;          /* the writes of this epoch and earlier ones */
+byte earlier;       /* those of earlier ones */
+byte acknowledged, excluded;
+
+#define BIT(i) (1 << (i))
+#define SEATS (15 & ~BIT(out))
+#define IN(set, i) (((set) >> (i)) & 1)
+#define COUNT(set) (IN(set, 0) + IN(set, 1) + IN(set, 2) + IN(set, 3))
+#define MERGE(set) (IN(set, 0) * has[0] | IN(set, 1) * has[1] | IN(set, 2) * has[2] | IN(set, 3) * has[3])
+#define HOLDERS(w) (((has[0] & (w)) != 0) | ((has[1] & (w)) != 0) << 1 | ((has[2] & (w)) != 0) << 2 | ((has[3] & (w)) != 0) << 3)
+
+#define SURE (SEATS & ~unsure)
+#ifdef NO_UNSURE_IS_SILENT
+#define SERVING (SEATS & ~late & ~BIT(old))
+#else
+#define SERVING (SURE & ~late & ~BIT(old))
+#endif
+#ifdef NO_COPY_FROM_SURE
+#define SOURCES SEATS
+#else
+#define SOURCES SURE
+#endif
+#define UNEVEN (unsure & ~late & ~BIT(sleeper))
+#ifdef NO_LATE_IS_NO_PROOF
+#define VOID (COUNT(unsure) > 1)
+#define GIVEN (SURE | unsure & ~BIT(sleeper))
+#else
+#define VOID (COUNT(unsure & ~late) > 1)
+#define GIVEN (SURE | UNEVEN)
+#endif
+#ifdef NO_MERGE_OF_SURE
+#define SOUND(q) (q)
+#elif defined(NO_VOID)
+#define SOUND(q) ((q) & SURE)
+#else
+#define SOUND(q) (((q) & SURE) != 0 && !VOID -> (q) & SURE : (((q) & GIVEN) != 0 -> (q) & GIVEN : (q) & ~BIT(sleeper)))
+#endif
+
+/* Two seats whose disks have not gone back, or all three. */
+#define QUORUM(without) (SEATS & ~BIT(without))
+#define COUNTS(without) (without == out || old == NOBODY || old == without)
+#ifdef ALL_LATE
+#define COVERED(q) true
+#else
+#define COVERED(q) (!backToBefore || ((q) & GIVEN) != 0 || !IN(q, old))
+#endif
+
+/* A sure seat merges what it is given. Any other host mirrors it. */
+#ifdef NO_MIRROR
+#define KEPT(i) has[i]
+#else
+#define KEPT(i) (IN(wasSure, i) * has[i])
+#endif
+
+hidden byte j;
+
+inline observe() {
+	for (j : 0 .. WRITES - 1) {
+		acknowledged = acknowledged | (COUNT(HOLDERS(BIT(j)) & SERVING) >= 2 -> BIT(j) : 0)
+	};
+	excluded = excluded | (COUNT(SERVING) >= 2 -> earlier & ~start : 0);
+#ifndef ONLY_DURABILITY
+	assert((MERGE(SERVING) & excluded) == 0) /* exactness */
+#endif
+}
+
+inline pick(into) {
+	if :: into = 0 :: into = 1 :: into = 2 :: into = 3 fi
+}
+
+active proctype partition() {
+	byte i, k, chosen, rival, straggling, wasSure;
+end:	do
+	:: atomic { pick(i); pick(k);
+		if
+		:: IN(SERVING, i) && fresh < BIT(WRITES) -> has[i] = has[i] | fresh; sent = sent | fresh
+		:: (sent & fresh) != 0 -> fresh = fresh << 1
+		:: IN(SOURCES, k) -> has[i] = has[i] | has[k]
+		:: !restored && i != out -> restored = true; old = i; has[i] = (IN(unsure, i) -> has[i] : start)
+		:: !restored && i != out && epochs > 0 ->
+			restored = true; backToBefore = true; old = i; has[i] = before[i];
+			late = late | BIT(i); unsure = unsure & ~BIT(i) | (has[i] != start) << i
+		:: else
+		fi;
+		observe(); i = 0; k = 0 }
+	/* The steps of a change are apart only so that the search can merge equal states. */
+	:: atomic { epochs < EPOCHS ->
+		pick(i);
+		i = (COUNTS(i) -> i : out);
+		if :: COVERED(QUORUM(i)) :: else -> i = 0; goto end fi;
+		assert(SOUND(QUORUM(i)) != 0); /* progress */
+		chosen = MERGE(SOUND(QUORUM(i)));
+		assert((acknowledged & ~chosen) == 0); /* durability */
+		pick(i);
+		rival = (COUNTS(i) && COVERED(QUORUM(i)) -> MERGE(SOUND(QUORUM(i))) : chosen);
+		straggling = MERGE(SOURCES);
+		wasSure = SURE;
+		start = chosen; chosen = 0; i = 0; unsure = 0; late = 0; old = NOBODY; sleeper = NOBODY; backToBefore = false;
+		for (j : 0 .. HOSTS - 1) { before[j] = (restored -> 0 : has[j]) } };
+		atomic {
+			if
+			:: pick(out)
+			:: pick(sleeper); sleeper = (sleeper == out -> NOBODY : sleeper)
+			fi };
+		do
+		:: atomic { i < HOSTS ->
+			if
+			:: i == out
+			:: else ->
+				if
+				:: i == sleeper
+				:: else ->
+					k = KEPT(i);
+					if :: has[i] = k | start :: has[i] = k | rival :: has[i] = k | start | straggling fi
+				fi;
+				unsure = unsure | (has[i] != start) << i;
+				if :: late = late | BIT(i) :: true fi
+			fi;
+			wasSure = wasSure & ~BIT(i); k = 0; i++ }
+		:: else -> break
+		od;
+		atomic {
+			epochs++; earlier = sent;
+			fresh = ((sent & fresh) != 0 -> fresh << 1 : fresh);
+			i = 0; rival = 0; straggling = 0;
+			observe() }
+	od
+}

@@ -1,0 +1,44 @@
+# Each epoch begins from one exact state
+
+## The problem
+
+Up to 0.4 each seat of a new epoch held *at least* the merged records. A sleeper, or a seat that was late for the freeze, could hold a failed write besides.
+That write then took effect whenever a reader or a catch-up met it, perhaps days later. Plain writes allow that. Conditional ones do not: the late record may have been
+compared with a value that has since been replaced. A model of compare-and-swap found that history.
+
+## Why the first draft stalled
+
+The draft gave every seat the merged digest's mark, and had a voter refuse unless the next seats matched it after copying from the voter.
+
+| Test | Cause |
+|---|---|
+| `TestAcceptedValueWhoseHostHasGone` | The value that had to be proposed again named a start that nobody had any more. |
+| `TestLyingProposerNamesEmptyHosts` | The voters refused the false start, and the test then switched them off. It also drops every probe, so no later change could run. |
+| Plain seed 43 | It did not recur in one run of the draft, so it was not traced. Reading found two stalls that fit. A mirror needs a majority's word before it undoes a record, and an unsure sleeper beside one other seat never has that. And an unsure seat could freeze another unsure one, which then left the change to sure seats that had not been told. |
+
+The first cause cannot be avoided. Ballot 1 installs one merge and is accepted by one seat. Ballot 2 installs another on the same hosts, and fails. Ballot 3 must propose the first.
+So there will be epochs whose start no seat has, and the design has to say what follows them.
+
+## The options
+
+| Option | Result |
+|---|---|
+| Voters refuse an inexact start, and give in after 20 s | The draft. A liar waits 20 s, names an empty start, and so makes every honest seat unsure. Unsure seats vetted nothing, so the next change could drop everything. |
+| A certificate: a frozen quorum signs for the start before it is proposed | Voters need not have the start. But blank, unsure and removed seats cannot sign for records, and a leaving seat must be installed too. Not built. |
+| The epoch opens once a majority has one digest | A second agreement, and one more round while writes wait. Not built. |
+| **Keep the old check, and let an epoch be void** | A voter still sees to it that the next seats hold its records. If that spoils the start, the epoch never serves. Its seats can show so, and then count as sure. |
+
+## Details that mattered
+
+- **32 bits were too few.** Chance would hardly matter. But a liar who can choose among some 32 differing records can meet any mark. The epoch now has all 256 bits of count, weight and sum.
+  The sum is additive, so a member who may write can still search for two sets with one digest, as the manual has long said.
+- **The start is part of the value.** `Config.Same` ignored marks, so two starts would have passed for one epoch.
+- **Release notes are in the digest,** and a mirror made new ones as it replaced records. It now mirrors notes too, in a second pass.
+- **An unsure seat must not ask by freezing,** as a blank one does. With three seats that stops writes for as long as the sleeper copies. It says so in its checks.
+- **Four side doors** let an unsure seat's records in: the copy ahead from the fullest seat, a fetch for a rotten record, the acquittal of a moved file, and its own turn as proposer.
+- **A late seat's word does not show an epoch void.** It may have served before its disk went back (`start.pml`, `-DNO_LATE_IS_NO_PROOF`).
+
+## What is left
+
+If no seat of a quorum has the start or has heard of the epoch in time, all their records are merged, and one disk may be from before its install. `start.pml` shows this with `-DALL_LATE`, and shows that
+it loses no acknowledged write. To close it, each install would have to leave a mark on the disk, even where it has nothing to copy. That is one more commit while writes wait.

@@ -1,0 +1,131 @@
+package indexsim
+
+import (
+	"sync"
+	"testing"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// starts checks that each epoch begins from one exact state, in two ways.
+//
+// Every seat that answers a gateway in an epoch must have had the same digest when it heard of it. And once a seat has
+// shown that an epoch began with some record of a name, no seat may show another that was last sent before that epoch.
+type starts struct {
+	mu     sync.Mutex
+	began  map[hostInEpoch]record.Sum
+	served map[hostInEpoch]bool
+	sentIn map[record.Stamp]uint64 // the last epoch in which its writer sent it
+	shown  map[record.Key]map[showing]bool
+}
+
+type epoch struct {
+	partition uint16
+	number    uint64
+}
+
+type hostInEpoch struct {
+	host identity.Key
+	epoch
+}
+
+type showing struct {
+	epoch uint64
+	stamp record.Stamp
+}
+
+func newStarts() *starts {
+	return &starts{
+		began: map[hostInEpoch]record.Sum{}, served: map[hostInEpoch]bool{},
+		sentIn: map[record.Stamp]uint64{}, shown: map[record.Key]map[showing]bool{},
+	}
+}
+
+// heard notes a host's digest. Only the first run that hears of an epoch can serve in it.
+func (s *starts) heard(host identity.Key, partition uint16, number uint64, records record.Sum) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	key := hostInEpoch{host, epoch{partition, number}}
+	if _, again := s.began[key]; !again {
+		s.began[key] = records
+	}
+}
+
+// sent notes a call as it leaves.
+func (s *starts) sent(call rpc.Call) {
+	var q wire.Request[wire.PutRequest]
+	if call.Method != wire.Put.Method || codec.Unmarshal(call.Body, &q) != nil || q.Body.Holder != nil {
+		return
+	}
+	signed, _ := record.Decode(q.Body.Body) // the simulation sends only sound ones
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	stamp := signed.Record.Entry.Stamp
+	s.sentIn[stamp] = max(s.sentIn[stamp], q.Body.Ticket.Epoch)
+}
+
+// answered notes a reply.
+func (s *starts) answered(call rpc.Call, reply []byte) {
+	var q wire.Request[wire.GetRequest]
+	var a wire.Reply[wire.GetReply]
+	if call.Method != wire.Get.Method || codec.Unmarshal(call.Body, &q) != nil || codec.Unmarshal(reply, &a) != nil {
+		return
+	}
+	if a.Head.Status != wire.OK {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.served[hostInEpoch{call.To, epoch{q.Partition, a.Head.Epoch}}] = true
+	key := record.Key{Bucket: q.Body.Bucket.ID(), Name: q.Body.Name}
+	if s.shown[key] == nil {
+		s.shown[key] = map[showing]bool{}
+	}
+	s.shown[key][showing{a.Head.Epoch, a.Body.Stamp}] = true
+}
+
+// check returns how many epochs more than one seat has served in.
+func (s *starts) check(t *testing.T) (compared int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	digests := map[epoch][]record.Sum{}
+	for seat := range s.served {
+		if sum, honest := s.began[seat]; honest { // a liar runs no server
+			digests[seat.epoch] = append(digests[seat.epoch], sum)
+		}
+	}
+	for e, sums := range digests {
+		if len(sums) > 1 {
+			compared++
+		}
+		for _, sum := range sums {
+			if sum != sums[0] {
+				t.Errorf("the seats that serve epoch %d began it with different records: %v", e.number, sums)
+				break
+			}
+		}
+	}
+	for key, shown := range s.shown {
+		for start := range shown {
+			for later := range shown {
+				if s.surfaces(start, later) {
+					t.Errorf("epoch %d began with %v for %x, and epoch %d shows %v", start.epoch, start.stamp, key.Name, later.epoch, later.stamp)
+					return compared
+				}
+			}
+		}
+	}
+	return compared
+}
+
+// surfaces reports whether the later record is one that an epoch began without. An absence does not count,
+// as each seat drops old tombstones in its own time.
+func (s *starts) surfaces(start, later showing) bool {
+	before := func(stamp record.Stamp) bool { return s.sentIn[stamp] < start.epoch }
+	return later.epoch >= start.epoch && before(start.stamp) && before(later.stamp) &&
+		!start.stamp.IsZero() && !later.stamp.IsZero() && later.stamp != start.stamp
+}
