@@ -8,7 +8,6 @@ import (
 	"math"
 	"path/filepath"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -75,7 +74,7 @@ func Open(cfg Config) (*Host, error) {
 	h := &Host{Store: held, Spares: spares, gauge: gauge}
 	h.Index, err = indexhost.Open(indexhost.Config{
 		Dir: filepath.Join(cfg.Dir, "index"), Memory: lineage.Memory(), Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret,
-		Generation: time.Duration(cfg.Settings.Timers.Generation), NeverRestored: cfg.Settings.NeverRestored, Log: cfg.Log, Metrics: cfg.Metrics,
+		NeverRestored: cfg.Settings.NeverRestored, Log: cfg.Log, Metrics: cfg.Metrics,
 		Reserve: indexReserve(self),
 	})
 	if err != nil {

@@ -11,7 +11,6 @@ import (
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
-	"keyroute.example/keyroute/internal/wake"
 )
 
 const (
@@ -38,7 +37,7 @@ func (s *Copier) inUse(p uint16) bool {
 
 // keepExpiring counts each copy's idle time, and drops those whose time is up.
 func (s *Copier) keepExpiring(ctx context.Context) {
-	for wake.After(ctx, s.Generation/idleSteps) {
+	for s.AfterShare(ctx, idleSteps, 0) {
 		s.Paused(ctx)
 		s.endDisputes(ctx)
 		for _, p := range s.countIdle() {

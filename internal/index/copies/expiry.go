@@ -109,7 +109,7 @@ func (pl *puller) skips(j *judge, item record.Item) bool {
 }
 
 func (s *Copier) keepSweeping(ctx context.Context) {
-	for wake.After(ctx, min(sweepEvery, s.Generation/sweepShare)) {
+	for wake.After(ctx, min(sweepEvery, s.Generation()/sweepShare)) {
 		for _, p := range s.Store.Partitions((*seat.State).Known) {
 			st := s.Store.Status(p)
 			if st.Sum.Count == 0 || !s.maySweep(st.State, st.Sum) || s.swept[p].Swap(st.Config.Generation) == st.Config.Generation {

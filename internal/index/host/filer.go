@@ -116,7 +116,6 @@ func (f *filer) owes(from *Server) error {
 
 func (f *filer) run(ctx context.Context) {
 	original := f.Original()
-	round := max(original.Generation/filingRounds, firstFiling)
 	var wait time.Duration
 	var next <-chan time.Time // nil until there is a successor
 	for {
@@ -127,6 +126,7 @@ func (f *filer) run(ctx context.Context) {
 			wait = firstFiling
 		case <-next:
 			original.Paused(ctx)
+			round := max(original.Generation()/filingRounds, firstFiling)
 			wait = min(2*wait, round)
 			if f.lookAtAll(ctx) == nil {
 				wait = round

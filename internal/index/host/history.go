@@ -36,7 +36,7 @@ func (r *request) cut(ctx context.Context, q wire.CutRequest) (none struct{}, er
 	if err := r.read(ctx, q.Bucket, func(*store.Tx, record.BucketID) {}); err != nil || r.head.Epoch > q.Epoch {
 		return none, err
 	}
-	if r.Store.Status(r.partition).Writable(r.Self) && !r.quotas.cutting.Spend(r.from, 1, cutsPerGeneration, r.Generation) {
+	if r.Store.Status(r.partition).Writable(r.Self) && !r.quotas.cutting.Spend(r.from, 1, cutsPerGeneration, r.Generation()) {
 		return none, refusal(wire.Rejected)
 	}
 	return none, r.endEpoch(r.partition, q.Epoch)

@@ -28,7 +28,7 @@ func (r *request) fitsPast(tx *store.Tx, w write, kept int64) bool {
 	}
 	// A backup program must still be able to lock its repository, in order to restore or prune. Seats cannot tell
 	// a lock from any other object, so each device may write a few.
-	return kept <= pastForLocks*bound && r.quotas.locking.Spend(r.from, store.Cost(w.item), bound/quota.Steps, r.Generation)
+	return kept <= pastForLocks*bound && r.quotas.locking.Spend(r.from, store.Cost(w.item), bound/quota.Steps, r.Generation())
 }
 
 // deletesLive reports whether a tombstone replaces a live record, and is not padded. Live records are bounded, so this

@@ -137,5 +137,5 @@ func revives(old record.Item, signed record.Signed) bool {
 // mayName spends part of a writer's allowance of uploads. Each may become a release note, which has no owner
 // and lasts two generations. The allowance is a quota's worth of notes, and refills in that time.
 func (s *Server) mayName(writer identity.Key, uploads int) bool {
-	return uploads == 0 || s.quotas.naming.Spend(writer, int64(uploads), quota.Records(s.Roster.Current())/noteCost, 2*s.Generation)
+	return uploads == 0 || s.quotas.naming.Spend(writer, int64(uploads), quota.Records(s.Roster.Current())/noteCost, 2*s.Generation())
 }

@@ -119,7 +119,7 @@ func (s *Server) Run(ctx context.Context) error {
 
 // keepScrubbing reads the index file soon after the start, and then once in each generation.
 func (s *Server) keepScrubbing(ctx context.Context) {
-	for wait := firstScrub; wake.After(ctx, local.Jitter(wait)); wait = max(s.Generation, firstScrub) {
+	for due := wake.After(ctx, local.Jitter(firstScrub)); due; due = s.AfterShare(ctx, 1, firstScrub) {
 		if err := s.Store.Scrub(ctx); err != nil && ctx.Err() == nil {
 			s.Log.Debug("the scrub of the index file ended early", "error", err)
 		}

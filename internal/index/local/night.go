@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/roster"
@@ -15,15 +16,16 @@ const steadfastAfter = 68 * time.Hour
 
 // census counts the hosts that presence calls asleep.
 type census struct {
-	mu        sync.Mutex
-	homes     int
-	hosts     int
-	asleep    map[identity.Key]bool
-	phase     int
-	placement roster.Hash
+	mu         sync.Mutex
+	homes      int
+	hosts      int
+	asleep     map[identity.Key]bool
+	phase      int
+	placement  roster.Hash
+	generation time.Duration
 }
 
-// WatchScene keeps Scene up to date. It calls changed when the night enters another phase, and enrolled when the
+// WatchScene keeps Scene up to date. It calls changed when the night enters another phase or a generation gets another length, and enrolled when the
 // roster's hosts change.
 func (h *Host) WatchScene(changed, enrolled func()) {
 	c := &h.census
@@ -36,9 +38,12 @@ func (h *Host) WatchScene(changed, enrolled func()) {
 				c.asleep[host.Key] = true
 			}
 		}
-		was := c.placement
-		c.placement = view.Placement()
+		was, length := c.placement, c.generation
+		c.placement, c.generation = view.Placement(), view.Generation()
 		c.mu.Unlock()
+		if length != view.Generation() {
+			changed()
+		}
 		if was != view.Placement() {
 			enrolled()
 		}
@@ -79,8 +84,7 @@ func (h *Host) Scene() seat.Scene {
 
 // Woke notes that the laptop has just come out of a sleep.
 func (h *Host) Woke() {
-	now := time.Now()
-	h.awakeSince.Store(&now)
+	h.awakeSince.Store(new(clock.Now()))
 	h.leaveUntil.Store(nil)
 	h.Window.restart()
 	h.Peers.pardonAll()
@@ -89,10 +93,10 @@ func (h *Host) Woke() {
 // Stamina says whether this laptop can be expected to stay awake tonight: it was told to, or has been awake for
 // 20 hours of a day, which none is that sleeps at night.
 func (h *Host) Stamina() seat.Stamina {
-	switch awake := time.Since(*h.awakeSince.Load()); {
+	switch awake := h.awakeSince.Load().Awake(); {
 	case h.StaysAwake.Load() || awake >= steadfastAfter:
 		return seat.Steadfast
-	case awake >= h.Generation*5/6:
+	case awake >= h.Generation()*5/6:
 		return seat.Tireless
 	}
 	return seat.Sleepy
@@ -102,4 +106,4 @@ func (h *Host) Stamina() seat.Stamina {
 func (h *Host) Tireless() bool { return h.Stamina() > seat.Sleepy }
 
 // RanADay reports whether this run began at least a day ago, counting its sleeps.
-func (h *Host) RanADay() bool { return time.Now().Round(0).Sub(h.Started) >= h.Generation }
+func (h *Host) RanADay() bool { return h.began.Elapsed() >= h.Generation() }

@@ -44,21 +44,20 @@ type Belief struct {
 	Ailing  bool
 	Soon    bool // it is leaving within seconds
 	Stamina seat.Stamina
-	Length  time.Duration // of a generation, by its setting
-	Hinted  bool          // said to be asleep, and not heard since
-	Silent  bool          // it missed a ping
-	Steady  time.Time     // since when it has been awake and willing; zero if it is not
+	Hinted  bool      // said to be asleep, and not heard since
+	Silent  bool      // it missed a ping
+	Steady  time.Time // since when it has been awake and willing; zero if it is not
 }
 
 // Report is what the host would report.
 func (b Belief) Report() seat.Report {
-	return seat.Report{Boot: b.Boot, Earlier: b.Earlier, Leaving: b.Leaving, Ailing: b.Ailing, Stamina: b.Stamina, Length: b.Length}
+	return seat.Report{Boot: b.Boot, Earlier: b.Earlier, Leaving: b.Leaving, Ailing: b.Ailing, Stamina: b.Stamina}
 }
 
 func (b Belief) equal(other Belief) bool {
 	return b.Boot == other.Boot && slices.Equal(b.Earlier, other.Earlier) &&
 		b.Leaving == other.Leaving && b.Ailing == other.Ailing && b.Soon == other.Soon && b.Stamina == other.Stamina &&
-		b.Length == other.Length && b.Hinted == other.Hinted && b.Silent == other.Silent && b.Steady.Equal(other.Steady)
+		b.Hinted == other.Hinted && b.Silent == other.Silent && b.Steady.Equal(other.Steady)
 }
 
 // Absent reports whether the host seems to be away.
@@ -207,7 +206,7 @@ func (ps *Peers) Heard(key identity.Key, r seat.Report) {
 	was := p.Belief
 	p.heard = time.Now()
 	p.revive()
-	p.Belief = Belief{Boot: r.Boot, Earlier: r.Earlier, Leaving: r.Leaving, Ailing: r.Ailing, Soon: r.Leaving && was.Soon, Stamina: r.Stamina, Length: r.Length, Steady: was.Steady}
+	p.Belief = Belief{Boot: r.Boot, Earlier: r.Earlier, Leaving: r.Leaving, Ailing: r.Ailing, Soon: r.Leaving && was.Soon, Stamina: r.Stamina, Steady: was.Steady}
 	if r.Leaving {
 		p.Steady = time.Time{}
 	} else if p.Steady.IsZero() {
@@ -220,7 +219,7 @@ func (ps *Peers) Heard(key identity.Key, r seat.Report) {
 
 // Claimed notes a host's account of itself.
 func (ps *Peers) Claimed(key identity.Key, c wire.Claims) {
-	ps.Heard(key, seat.Report{Boot: c.Boot, Earlier: c.Earlier, Leaving: c.Leaving, Ailing: c.Ailing, Stamina: c.Stamina, Length: c.Length})
+	ps.Heard(key, seat.Report{Boot: c.Boot, Earlier: c.Earlier, Leaving: c.Leaving, Ailing: c.Ailing, Stamina: c.Stamina})
 	p := ps.lock(key)
 	defer ps.mu.Unlock()
 	if p.Soon != c.Soon {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/local"
-	"keyroute.example/keyroute/internal/wake"
 )
 
 const awakeNote = "awake"
@@ -34,7 +33,7 @@ func (s *Mover) spell(p uint16) spell {
 
 // keepStoringSpells bounds the time that a crash leaves uncounted.
 func (s *Mover) keepStoringSpells(ctx context.Context) {
-	for wake.After(ctx, max(s.Generation/settleShare, local.CheckEvery)) {
+	for s.AfterShare(ctx, settleShare, local.CheckEvery) {
 		s.Paused(ctx)
 		s.storeSpells()
 	}

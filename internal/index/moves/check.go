@@ -73,7 +73,7 @@ func (s *Mover) handleChecks() {
 }
 
 func (s *Mover) claims(partitions []uint16) wire.Claims {
-	claims := wire.Claims{Boot: s.Self.Boot, Earlier: s.Lineage(), Leaving: s.Leaving(), Ailing: s.Ailing(), Soon: s.LeavingSoon(), Stamina: s.Stamina(), Length: s.Generation}
+	claims := wire.Claims{Boot: s.Self.Boot, Earlier: s.Lineage(), Leaving: s.Leaving(), Ailing: s.Ailing(), Soon: s.LeavingSoon(), Stamina: s.Stamina()}
 	if claims.Ailing {
 		return claims // or it would be sent every later epoch at every check, and store none
 	}

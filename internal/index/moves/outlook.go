@@ -16,7 +16,7 @@ type outlook struct {
 	store.Status
 	planner    seat.Planner
 	awake      time.Duration // into the epoch
-	generation time.Duration // by this host's setting
+	generation time.Duration // its length
 	present    seat.Reports  // what the candidates and the seats would report
 	planned    []seat.Seat
 	lost       func(identity.Key) bool
@@ -28,7 +28,7 @@ type outlook struct {
 
 // assess sends nothing.
 func (s *Mover) assess(p uint16) outlook {
-	o := outlook{Status: s.Store.Status(p), generation: s.Generation, lost: s.Lost, present: seat.Reports{}}
+	o := outlook{Status: s.Store.Status(p), generation: s.Generation(), lost: s.Lost, present: seat.Reports{}}
 	s.mu.Lock()
 	o.awake = s.spell(p).Awake
 	steward := s.stewards(p)
@@ -60,7 +60,7 @@ func (s *Mover) findCandidates(o *outlook) {
 	homes := map[int]bool{}
 	add := func(c seat.Candidate, ideal bool) {
 		b := s.BeliefOf(c.Key)
-		c.Settled = ideal && !b.Steady.IsZero() && time.Since(b.Steady) >= s.Generation/settleShare
+		c.Settled = ideal && !b.Steady.IsZero() && time.Since(b.Steady) >= s.Generation()/settleShare
 		c.Dozed = b.Stamina == seat.Tireless && b.Absent()
 		planner.Candidates = append(planner.Candidates, c)
 		if !b.Absent() {
@@ -117,7 +117,7 @@ func (o outlook) calledFor(planned []seat.Seat, reports seat.Reports) bool {
 	case o.parks(planned, reports):
 		return true
 	}
-	generation := o.length(reports)
+	generation := o.generation
 	if len(planned) < min(o.planner.Keep(planned, reports), len(o.Config.Seats)) {
 		generation *= overdueGenerations
 	}
@@ -131,11 +131,6 @@ func (o outlook) hasUnsure(planned []seat.Seat, reports seat.Reports) bool {
 		report := reports[s.Key]
 		return o.Config.Has(s.Key) && report.Unsure && !report.Leaving
 	})
-}
-
-// length is that of the generation, given the seats that have reported.
-func (o outlook) length(reports seat.Reports) time.Duration {
-	return reports.Length(o.Config, o.generation)
 }
 
 // parks reports whether the next epoch should be a parked one.

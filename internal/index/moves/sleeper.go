@@ -3,8 +3,6 @@ package moves
 // What becomes of the third seat when only two homes are awake. seat/sleeper.go has the rules.
 
 import (
-	"time"
-
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -23,8 +21,8 @@ func (o outlook) thirdIsLost(planned []seat.Seat, reports seat.Reports) bool {
 }
 
 // keepThird adds the sleeper to an epoch of two seats, unless a new generation can be put off no longer.
-func (pr *proposer) keepThird(next seat.Config, length time.Duration) seat.Config {
-	old, longest := pr.outlook.Config, length*overdueGenerations
+func (pr *proposer) keepThird(next seat.Config) seat.Config {
+	old, longest := pr.outlook.Config, pr.generation*overdueGenerations
 	key, away := third(old, next.Seats, pr.reports)
 	if !away || pr.Lost(key) || !pr.Ranking.Admitted(key) || old.Due(pr.awake, longest) {
 		return next

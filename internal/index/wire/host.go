@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"time"
-
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/rpc"
@@ -76,14 +74,13 @@ type Claim struct {
 
 // Claims describes a host. A reply has only the partitions in which the two differ.
 type Claims struct {
-	Boot    seat.Boot     `cbor:"1,keyasint,omitempty"`
-	Leaving bool          `cbor:"2,keyasint,omitempty"`
-	Claims  []Claim       `cbor:"3,keyasint,omitempty"`
-	Stamina seat.Stamina  `cbor:"4,keyasint,omitempty"`
-	Soon    bool          `cbor:"5,keyasint,omitempty"` // it is leaving within seconds, as when its lid closes
-	Earlier seat.Lineage  `cbor:"6,keyasint,omitzero"`
-	Ailing  bool          `cbor:"7,keyasint,omitempty"`
-	Length  time.Duration `cbor:"8,keyasint,omitempty"` // of a generation, by its setting
+	Boot    seat.Boot    `cbor:"1,keyasint,omitempty"`
+	Leaving bool         `cbor:"2,keyasint,omitempty"`
+	Claims  []Claim      `cbor:"3,keyasint,omitempty"`
+	Stamina seat.Stamina `cbor:"4,keyasint,omitempty"`
+	Soon    bool         `cbor:"5,keyasint,omitempty"` // it is leaving within seconds, as when its lid closes
+	Earlier seat.Lineage `cbor:"6,keyasint,omitzero"`
+	Ailing  bool         `cbor:"7,keyasint,omitempty"`
 }
 
 // Source is the copy that a host wants to read. The call fails unless the receiver holds a seat in the epoch.
