@@ -44,6 +44,9 @@ func TestAWriteThatAnEpochBeganWithoutNeverTakesEffect(t *testing.T) {
 			s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Probe.Method })
 			sleeper.Wake()
 			time.Sleep(time.Minute)
+			if st, _ := sleeper.Seat(); st.Serving || st.Epoch != s.Latest().Epoch {
+				s.t.Errorf("the sleeper's seat is %+v", st)
+			}
 			s.refuses(s.seeing("owner", pair[0], sleeper), "a")
 			s.drop(nil)
 		},
@@ -154,7 +157,12 @@ func TestLyingProposerCannotEmptyAPartitionByAFalseStart(t *testing.T) {
 			chain, _ := l.decide(l.recruit(l.spares))
 			l.announce(chain)
 		},
-		"it installs an empty copy": func(l *liar) { l.order(wire.Install, l.honest, wire.Order{}) },
+		"it installs an empty copy": func(l *liar) {
+			for _, h := range l.honest {
+				wire.Check.Call(l.t.Context(), l.endpoint, rpc.Call{To: h.Key}, wire.Claims{Boot: 1}) // so that it is not silent
+				l.order(wire.Install, []*indextest.Host{h}, wire.Order{})
+			}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, indextest.Options{Homes: 10}, func(s scene) {

@@ -22,8 +22,9 @@
 #define NOBODY HOSTS
 
 byte has[HOSTS];
-byte before[HOSTS]; /* what it had before the epoch's records were given out */
-byte out = 3;       /* the host that has no seat */
+#define out 3       /* the host that has no seat; hosts change places, as they are alike */
+byte imaged;        /* the seat whose disk may go back */
+byte before;        /* what it had before the epoch's records were given out */
 byte sleeper = NOBODY, old = NOBODY;
 byte unsure, late;  /* sets of hosts */
 bool restored, backToBefore;
@@ -99,6 +100,11 @@ inline pick(into) {
 	if :: into = 0 :: into = 1 :: into = 2 :: into = 3 fi
 }
 
+inline exchange(a, b) {
+	k = has[a]; has[a] = has[b]; has[b] = k;
+	wasSure = (IN(wasSure, a) == IN(wasSure, b) -> wasSure : wasSure ^ (BIT(a) | BIT(b)))
+}
+
 active proctype partition() {
 	byte i, k, chosen, rival, straggling, wasSure;
 end:	do
@@ -107,9 +113,9 @@ end:	do
 		:: IN(SERVING, i) && fresh < BIT(WRITES) -> has[i] = has[i] | fresh; sent = sent | fresh
 		:: (sent & fresh) != 0 -> fresh = fresh << 1
 		:: IN(SOURCES, k) -> has[i] = has[i] | has[k]
-		:: !restored && i != out -> restored = true; old = i; has[i] = (IN(unsure, i) -> has[i] : start)
-		:: !restored && i != out && epochs > 0 ->
-			restored = true; backToBefore = true; old = i; has[i] = before[i];
+		:: !restored && i == imaged -> restored = true; before = 0; imaged = 0; old = i; has[i] = (IN(unsure, i) -> has[i] : start)
+		:: !restored && i == imaged && epochs > 0 ->
+			restored = true; backToBefore = true; old = i; has[i] = before; before = 0; imaged = 0;
 			late = late | BIT(i); unsure = unsure & ~BIT(i) | (has[i] != start) << i
 		:: else
 		fi;
@@ -127,12 +133,18 @@ end:	do
 		straggling = MERGE(SOURCES);
 		wasSure = SURE;
 		start = chosen; chosen = 0; i = 0; unsure = 0; late = 0; old = NOBODY; sleeper = NOBODY; backToBefore = false;
-		for (j : 0 .. HOSTS - 1) { before[j] = (restored -> 0 : has[j]) } };
+		before = 0; imaged = 0 };
 		atomic {
+			pick(i);
 			if
-			:: pick(out)
-			:: pick(sleeper); sleeper = (sleeper == out -> NOBODY : sleeper)
-			fi };
+			:: exchange(i, out)
+			:: i != out -> exchange(i, 2); sleeper = 2
+			fi;
+			if
+			:: !restored -> if :: imaged = 0 :: imaged = 1 :: imaged = 2 fi; before = has[imaged]
+			:: else
+			fi;
+			i = 0; k = 0 };
 		do
 		:: atomic { i < HOSTS ->
 			if
