@@ -37,6 +37,8 @@ So there will be epochs whose start no seat has, and the design has to say what 
 - **An unsure seat must not ask by freezing,** as a blank one does. With three seats that stops writes for as long as the sleeper copies. It says so in its checks.
 - **Four side doors** let an unsure seat's records in: the copy ahead from the fullest seat, a fetch for a rotten record, the acquittal of a moved file, and its own turn as proposer.
 - **A late seat's word does not show an epoch void.** It may have served before its disk went back (`start.pml`, `-DNO_LATE_IS_NO_PROOF`).
+- **A forgery on the proposer spread,** in the first build. The other seats refused the record, so they were all unsure. Unsure seats gave no word on doubted records, so in the next change too few disowned it, and it was taken.
+  They now give their word. And as the proposer was the only sure seat, it would have made every later epoch void too. So in a void epoch the unsure seats go first.
 
 ## What is left
 

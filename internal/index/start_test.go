@@ -154,7 +154,10 @@ func (l *liar) voidEpoch() {
 func TestLyingProposerCannotEmptyAPartitionByAFalseStart(t *testing.T) {
 	for name, attack := range map[string]func(l *liar){
 		"it names empty hosts": func(l *liar) {
-			chain, _ := l.decide(l.recruit(l.spares))
+			proposal := l.recruit(l.spares)
+			l.order(wire.Freeze, l.honest, wire.Order{Ballot: seat.Ballot{Round: 1, Boot: 1}})
+			time.Sleep(time.Minute) // until the seats relent
+			chain, _ := l.decide(proposal)
 			l.announce(chain)
 		},
 		"it installs an empty copy": func(l *liar) {
@@ -180,4 +183,15 @@ func TestLyingProposerCannotEmptyAPartitionByAFalseStart(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLyingProposerCannotMakeOneVoidEpochAfterAnotherAtOnce(t *testing.T) {
+	play(t, indextest.Options{Homes: 10}, func(s scene) {
+		s.put("a", "1")
+		l := s.corrupt()
+		l.voidEpoch()
+		if _, voted := l.decide(l.recruit(l.spares)); voted {
+			s.t.Fatal("a seat voted for another false start")
+		}
+	})
 }

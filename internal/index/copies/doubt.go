@@ -9,6 +9,7 @@ package copies
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -86,10 +87,13 @@ func (pl *puller) weed(ctx context.Context, items []record.Item) error {
 
 func (pl *puller) substitute(ctx context.Context, q *question) (record.Item, error) {
 	for range seat.Wardens { // another seat may hold such a record too
-		if q.highest.IsZero() {
+		// Most seats disown it. If none of those is sure, the epoch is void, and unsure seats' records count.
+		highest := cmp.Or(q.sure, q.unsure)
+		if highest.stamp.IsZero() {
 			return record.Item{Key: q.Key}, nil
 		}
-		item, err := pl.FetchOne(ctx, q.holder, wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch}, q.Key)
+		source := wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch, Unsure: q.sure == nil}
+		item, err := pl.FetchOne(ctx, highest.holder, source, q.Key)
 		if err == nil {
 			_, err = record.Verify(item)
 		}
@@ -108,8 +112,13 @@ func (pl *puller) substitute(ctx context.Context, q *question) (record.Item, err
 type question struct {
 	wire.Doubt
 	vouched, disowned int
-	highest           record.Stamp // that a disowner has
-	holder            identity.Key
+	// sure and unsure are the highest that a disowner of that kind has. Each is nil until one has answered.
+	sure, unsure *holding
+}
+
+type holding struct {
+	stamp  record.Stamp
+	holder identity.Key
 }
 
 // disowned returns, by their numbers, the items that would change this copy and that most seats disown.
@@ -186,7 +195,7 @@ func (pl *puller) canvass(ctx context.Context, state seat.State, open []*questio
 		case a := <-answers:
 			ended = ended || a.Epoch > pl.source.Epoch
 			for i, word := range a.Words {
-				a.asked[i].hear(a.from, word)
+				a.asked[i].hear(a.from, a.Unsure, word)
 			}
 			open = slices.DeleteFunc(open, func(q *question) bool { return q.vouched >= vouchers || q.disowned >= state.Config.Majority() })
 			if awaited--; len(open) == 0 {
@@ -202,11 +211,18 @@ func (pl *puller) canvass(ctx context.Context, state seat.State, open []*questio
 	return ctx.Err()
 }
 
-func (q *question) hear(from identity.Key, word wire.Word) {
+func (q *question) hear(from identity.Key, unsure bool, word wire.Word) {
 	if !word.Disowns {
 		q.vouched++
-	} else if q.disowned++; word.Held.Compare(q.highest) > 0 {
-		q.highest, q.holder = word.Held, from
+		return
+	}
+	q.disowned++
+	highest := &q.sure
+	if unsure {
+		highest = &q.unsure
+	}
+	if *highest == nil || word.Held.Compare((*highest).stamp) > 0 {
+		*highest = &holding{stamp: word.Held, holder: from}
 	}
 }
 

@@ -24,14 +24,17 @@ func (s *Server) vouch(_ context.Context, _ identity.Key, q wire.VouchRequest) (
 	}
 	err = s.Store.View(p, func(tx *store.Tx) error {
 		state := tx.State()
-		reply = wire.VouchReply{Epoch: state.Config.Epoch}
-		if reply.Epoch != q.Source.Epoch || !slices.Contains(state.Config.Seats, s.Self) || state.Blank || state.Unsure || s.Sick.Load() {
+		reply = wire.VouchReply{Epoch: state.Config.Epoch, Unsure: state.Unsure}
+		if reply.Epoch != q.Source.Epoch || !slices.Contains(state.Config.Seats, s.Self) || state.Blank || s.Sick.Load() {
 			return nil
 		}
 		for i, d := range q.Doubts {
 			var word wire.Word
 			if held := tx.Get(d.Key); disowns(d, held, promised[i], reply.Epoch) {
 				word = wire.Word{Disowns: true, Held: held.Stamp}
+			}
+			if state.Unsure && state.Config.Sleeper(s.Self.Key) { // what it holds must never be taken instead
+				word.Held = record.Stamp{}
 			}
 			reply.Words = append(reply.Words, word)
 		}

@@ -139,13 +139,15 @@ func (o outlook) parks(planned []seat.Seat, reports seat.Reports) bool {
 }
 
 // ahead lists the hosts that have a better claim than this one to propose: seats that stay before those that
-// leave, then the live before the restarted, then by their order. Stewards come last, by rank.
+// leave, then the live before the restarted, then by their order. An unsure seat counts as one that leaves,
+// but in a void epoch a sure one does: it may be the proposer that made the epoch void, and would again. Stewards come last, by rank.
 func (s *Mover) ahead(o outlook, reports seat.Reports) []identity.Key {
 	config := o.Config
 	voters := reports.Voters(config)
+	void := config.Void(reports)
 	handicap := func(v seat.Voter) int {
 		switch {
-		case v.Blank || reports[v.Seat.Key].Unsure || reports[v.Seat.Key].Leaving:
+		case v.Blank || reports[v.Seat.Key].Unsure != void || reports[v.Seat.Key].Leaving:
 			return 2
 		case !config.Live(v):
 			return 1

@@ -63,6 +63,14 @@ func (pr *proposer) preceded() bool {
 	return slices.ContainsFunc(pr.ahead(pr.outlook, reports), func(k identity.Key) bool { return reports[k].Busy })
 }
 
+// leavesVoid reports whether this seat is a sure one of a void epoch, whose change falls to the others. See ahead.
+func (pr *proposer) leavesVoid() bool {
+	old := pr.outlook.Config
+	return !pr.Unsure && old.Void(pr.reports) && slices.ContainsFunc(old.Keys(), func(key identity.Key) bool {
+		return old.Uneven(key, pr.reports[key]) && !pr.reports[key].Leaving
+	})
+}
+
 // confirm fails if any of the hosts is a seat, and answers after all. Taking a seat away needs a missed ping.
 func (pr *proposer) confirm(ctx context.Context, absent []identity.Key) error {
 	old := pr.outlook.Config
