@@ -6,6 +6,7 @@ import (
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -13,14 +14,15 @@ import (
 
 // starts checks that each epoch begins from one exact state, in two ways.
 //
-// Every seat that answers a gateway in an epoch must have had the same digest when it heard of it. And once a seat has
-// shown that an epoch began with some record of a name, no seat may show another that was last sent before that epoch.
+// Every seat that answers a gateway in an epoch must have had the same digest when it heard of it. And once a majority has
+// answered in an epoch that began with some record of a name, no seat may show another that was last sent before that epoch.
 type starts struct {
-	mu     sync.Mutex
-	began  map[hostInEpoch]record.Sum
-	served map[hostInEpoch]bool
-	sentIn map[record.Stamp]uint64 // the last epoch in which its writer sent it
-	shown  map[record.Key]map[showing]bool
+	mu       sync.Mutex
+	began    map[hostInEpoch]record.Sum
+	served   map[hostInEpoch]bool
+	majority map[epoch]int
+	sentIn   map[record.Stamp]uint64 // the last epoch in which its writer sent it
+	shown    map[record.Key]map[showing]bool
 }
 
 type epoch struct {
@@ -40,16 +42,17 @@ type showing struct {
 
 func newStarts() *starts {
 	return &starts{
-		began: map[hostInEpoch]record.Sum{}, served: map[hostInEpoch]bool{},
+		began: map[hostInEpoch]record.Sum{}, served: map[hostInEpoch]bool{}, majority: map[epoch]int{},
 		sentIn: map[record.Stamp]uint64{}, shown: map[record.Key]map[showing]bool{},
 	}
 }
 
 // heard notes a host's digest. Only the first run that hears of an epoch can serve in it.
-func (s *starts) heard(host identity.Key, partition uint16, number uint64, records record.Sum) {
+func (s *starts) heard(host identity.Key, config seat.Config, records record.Sum) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	key := hostInEpoch{host, epoch{partition, number}}
+	key := hostInEpoch{host, epoch{config.Partition, config.Epoch}}
+	s.majority[key.epoch] = config.Majority()
 	if _, again := s.began[key]; !again {
 		s.began[key] = records
 	}
@@ -93,9 +96,9 @@ func (s *starts) check(t *testing.T) (compared int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	digests := map[epoch][]record.Sum{}
-	for seat := range s.served {
-		if sum, honest := s.began[seat]; honest { // a liar runs no server
-			digests[seat.epoch] = append(digests[seat.epoch], sum)
+	for host := range s.served {
+		if sum, honest := s.began[host]; honest { // a liar runs no server
+			digests[host.epoch] = append(digests[host.epoch], sum)
 		}
 	}
 	for e, sums := range digests {
@@ -111,6 +114,9 @@ func (s *starts) check(t *testing.T) (compared int) {
 	}
 	for key, shown := range s.shown {
 		for start := range shown {
+			if e := (epoch{key.Bucket.Partition(), start.epoch}); len(digests[e]) < s.majority[e] {
+				continue // it may be void
+			}
 			for later := range shown {
 				if s.surfaces(start, later) {
 					t.Errorf("epoch %d began with %v for %x, and epoch %d shows %v", start.epoch, start.stamp, key.Name, later.epoch, later.stamp)
