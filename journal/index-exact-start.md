@@ -40,6 +40,11 @@ So there will be epochs whose start no seat has, and the design has to say what 
 - **A forgery on the proposer spread,** in the first build. The other seats refused the record, so they were all unsure. Unsure seats gave no word on doubted records, so in the next change too few disowned it, and it was taken.
   They now give their word. And as the proposer was the only sure seat, it would have made every later epoch void too. So in a void epoch the unsure seats go first.
 
+## What it costs
+
+In 40 seeds of the simulator's storms, 13 of 1,207 epochs were begun for an unsure seat. Over all five kinds of seed the simulator now checks the rule itself, from the hosts' digests and from what seats tell gateways.
+Its first version also counted a void epoch in which one sure seat had answered. That settles no request, so it now asks for a majority.
+
 ## What is left
 
 If no seat of a quorum has the start or has heard of the epoch in time, all their records are merged, and one disk may be from before its install. `start.pml` shows this with `-DALL_LATE`, and shows that
