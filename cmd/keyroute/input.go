@@ -9,9 +9,12 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/phrase"
 )
+
+func (f dirFlag) site() control.Site { return control.Site{Dir: f.Dir} }
 
 // codeArg is embedded by every command that takes a code.
 type codeArg struct {

@@ -40,7 +40,7 @@ func (c *serviceInstallCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if client, err := control.Dial(c.Dir); err == nil && client.Get(ctx, "/v1/self", nil) == nil {
+	if _, err := control.Self.At(ctx, c.site(), control.None{}); err == nil {
 		return fmt.Errorf("a node is already running in %s: stop it, or `keyroute service uninstall` if it is a service", c.Dir)
 	}
 	service := c.service()

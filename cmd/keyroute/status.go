@@ -47,11 +47,11 @@ func (f reportFlags) print(value any, rows [][]string) error {
 	return out.Encode(value)
 }
 
-func fetchReport(ctx context.Context, client *control.Client, depth status.Depth) (r status.Report, err error) {
-	if _, err = client.Self(ctx); err == nil {
-		err = client.Get(ctx, "/v1/status?data="+string(depth), &r)
+func fetchReport(ctx context.Context, client *control.Client, depth status.Depth) (status.Report, error) {
+	if _, err := client.Self(ctx); err != nil {
+		return status.Report{}, err
 	}
-	return r, err
+	return control.Report.Call(ctx, client, control.ReportQuery{Data: depth})
 }
 
 type statusCmd struct {
@@ -128,12 +128,12 @@ type probeFlags struct {
 	Target string `arg:"" help:"A device's name, an address or a key."`
 }
 
-func (f probeFlags) probe(ctx context.Context, path string) (steps []control.Step, err error) {
+func (f probeFlags) probe(ctx context.Context, route control.Route[string, []control.Step]) ([]control.Step, error) {
 	client, err := f.dial()
-	if err == nil {
-		err = client.Post(ctx, path, f.Target, &steps)
+	if err != nil {
+		return nil, err
 	}
-	return steps, err
+	return route.Call(ctx, client, f.Target)
 }
 
 func stepRow(step control.Step) []string {
@@ -153,7 +153,7 @@ func (c *pingCmd) Run(ctx context.Context) error {
 		if i > 0 {
 			time.Sleep(pingGap)
 		}
-		steps, err := c.probe(ctx, "/v1/ping")
+		steps, err := c.probe(ctx, control.Ping)
 		if err != nil {
 			return err
 		}
@@ -168,7 +168,7 @@ func (c *pingCmd) Run(ctx context.Context) error {
 type traceCmd struct{ probeFlags }
 
 func (c *traceCmd) Run(ctx context.Context) error {
-	steps, err := c.probe(ctx, "/v1/trace")
+	steps, err := c.probe(ctx, control.Trace)
 	if err != nil {
 		return err
 	}

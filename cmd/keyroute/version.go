@@ -9,7 +9,6 @@ import (
 
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/release"
-	"keyroute.example/keyroute/internal/status"
 )
 
 func init() { register("version", "Print the version.", &versionCmd{}) }
@@ -24,12 +23,8 @@ func (c *versionCmd) Run(ctx context.Context) error {
 	if !c.Laptops {
 		return nil
 	}
-	node, err := control.Dial(c.Dir)
+	releases, err := control.Releases.At(ctx, c.site(), control.None{})
 	if err != nil {
-		return err
-	}
-	var releases []status.Release
-	if err := node.Get(ctx, "/v1/releases", &releases); err != nil {
 		return err
 	}
 	for _, r := range releases {

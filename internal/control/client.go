@@ -58,13 +58,17 @@ func Dial(dir string) (*Client, error) {
 }
 
 // Ready returns nil once the node has found the mesh.
-func (c *Client) Ready(ctx context.Context) error { return c.Get(ctx, "/v1/ready", nil) }
+func (c *Client) Ready(ctx context.Context) error {
+	_, err := isReady.Call(ctx, c, None{})
+	return err
+}
 
 // Self asks what a node knows of itself, which takes it no time. So it also tells a frozen node from a slow one.
-func (c *Client) Self(ctx context.Context) (self status.Self, err error) {
+func (c *Client) Self(ctx context.Context) (status.Self, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, frozenAfter, errFrozen)
 	defer cancel()
-	if err = c.Get(ctx, "/v1/self", &self); errors.Is(context.Cause(ctx), errFrozen) && err != nil {
+	self, err := Self.Call(ctx, c, None{})
+	if errors.Is(context.Cause(ctx), errFrozen) && err != nil {
 		err = errFrozen
 	}
 	return self, err
@@ -86,9 +90,10 @@ func BlameVersion(ctx context.Context, dir string, failure error) error {
 }
 
 // Stop asks the node to end, as an interrupt would.
-func (c *Client) Stop(ctx context.Context) error { return c.Post(ctx, "/v1/stop", nil, nil) }
+func (c *Client) Stop(ctx context.Context) error { return c.Post(ctx, stopNode.Path, nil, nil) }
 
-// Get decodes the reply to a GET of path.
+// Get decodes the reply to a GET of path. Like Post and Open, it is for tests that stand for other programs.
+// The product calls a Route.
 func (c *Client) Get(ctx context.Context, path string, reply any) error {
 	return c.call(ctx, http.MethodGet, path, nil, reply)
 }

@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"net/http"
 
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/object"
@@ -14,25 +13,28 @@ type Unconfirmed struct {
 	Failure string           `json:"failure,omitempty"`
 }
 
-func init() {
-	handleJSON("GET /v1/bucket/unconfirmed", func(n *node.Node, r *http.Request) (u Unconfirmed, err error) {
-		g, err := objects(n)
-		if err != nil {
-			return u, err
-		}
-		if u.Shared, err = g.Unconfirmed(r.Context()); err != nil {
-			u.Failure = err.Error()
-		}
-		return u, nil
-	})
-	handleJSON("GET /v1/bucket/shared-with-all", func(n *node.Node, r *http.Request) ([]object.Bucket, error) {
-		g, err := objects(n)
-		if err != nil {
-			return nil, err
-		}
-		return g.SharedWithAll(r.Context()), nil
-	})
-	handlePost("/v1/bucket/confirm", withObjects(func(ctx context.Context, _ *node.Node, g *object.Gateway, s object.Sharing) (bool, error) {
-		return true, g.Confirm(ctx, s)
-	}))
+var (
+	// FindUnconfirmed lists the buckets whose guests need new keys.
+	FindUnconfirmed = get("/v1/bucket/unconfirmed", Everything, withObjects(findUnconfirmed))
+	// ConfirmSharing gives new keys to the guests that the owner has seen, and to no others.
+	ConfirmSharing = post("/v1/bucket/confirm", Everything, withObjects(confirmSharing))
+	// SharedWithAll lists the buckets that this member opens with a code for everyone.
+	SharedWithAll = get("/v1/bucket/shared-with-all", Files, withObjects(sharedWithAll))
+)
+
+func findUnconfirmed(ctx context.Context, _ *node.Node, g *object.Gateway, _ None) (Unconfirmed, error) {
+	shared, err := g.Unconfirmed(ctx)
+	u := Unconfirmed{Shared: shared}
+	if err != nil {
+		u.Failure = err.Error()
+	}
+	return u, nil
+}
+
+func confirmSharing(ctx context.Context, _ *node.Node, g *object.Gateway, seen object.Sharing) (None, error) {
+	return None{}, g.Confirm(ctx, seen)
+}
+
+func sharedWithAll(ctx context.Context, _ *node.Node, g *object.Gateway, _ None) ([]object.Bucket, error) {
+	return g.SharedWithAll(ctx), nil
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/repair"
 )
 
 var (
@@ -39,37 +41,51 @@ type Location struct {
 	Blocks  []Block `json:"blocks"`
 }
 
-func init() {
-	handleJSON("GET /v1/ready", ready)
-	handle("POST /v1/stop", func(n *node.Node, w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Length", "0")
-		_ = http.NewResponseController(w).Flush() // answer before the server closes
-		n.Stop()
-	})
-	handleJSON("GET /v1/locate", locate)
-	handle("GET /v1/blocks", blocks)
-	handleJSON("GET /v1/seats", func(n *node.Node, _ *http.Request) ([]indexhost.SeatStatus, error) {
-		if n.Host() == nil {
-			return nil, errNoHost
-		}
-		return n.Host().Index.Seats(), nil
-	})
-	handleJSON("POST /v1/cache/drop", func(n *node.Node, _ *http.Request) (bool, error) {
-		if n.Gateway != nil {
-			n.Gateway.Blocks.DropCache()
-		}
-		return true, nil
-	})
+// ObjectName names an object of the member's.
+type ObjectName struct {
+	Bucket string `json:"bucket"`
+	Key    string `json:"key"`
 }
 
-func statusOf(err error) int {
-	if errors.Is(err, object.ErrNoKey) || errors.Is(err, object.ErrNoBucket) {
-		return http.StatusNotFound
+// docs/settings.md promises these to other programs.
+var (
+	isReady  = get("/v1/ready", Everything, ready)
+	stopNode = stream(http.MethodPost, "/v1/stop", Everything, stop)
+	_        = get("/v1/locate", Everything, withObjects(locate))
+	_        = stream(http.MethodGet, "/v1/blocks", Everything, blocks)
+	_        = get("/v1/seats", Everything, seats)
+	_        = get("/v1/repair", Everything, repairProgress)
+	_        = post("/v1/cache/drop", Everything, dropCache)
+)
+
+func stop(n *node.Node, w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Content-Length", "0")
+	_ = http.NewResponseController(w).Flush() // answer before the server closes
+	n.Stop()
+}
+
+func seats(_ context.Context, n *node.Node, _ None) ([]indexhost.SeatStatus, error) {
+	if n.Host() == nil {
+		return nil, errNoHost
 	}
-	return http.StatusServiceUnavailable
+	return n.Host().Index.Seats(), nil
 }
 
-func ready(n *node.Node, _ *http.Request) (bool, error) {
+func repairProgress(_ context.Context, n *node.Node, _ None) (repair.Progress, error) {
+	if n.Host() == nil {
+		return repair.Progress{}, errNoHost
+	}
+	return n.Host().Repair.Progress(), nil
+}
+
+func dropCache(_ context.Context, n *node.Node, _ None) (bool, error) {
+	if n.Gateway != nil {
+		n.Gateway.Blocks.DropCache()
+	}
+	return true, nil
+}
+
+func ready(_ context.Context, n *node.Node, _ None) (bool, error) {
 	if !n.Mesh.Stats().Routed {
 		return false, errNotRouted
 	}
@@ -86,12 +102,8 @@ func objects(n *node.Node) (*object.Gateway, error) {
 // blockName has the volume in it: a writer that changed volume may have left the same ID in two.
 func blockName(id block.ID, v block.Volume) string { return block.Ref{ID: id, Volume: v}.String() }
 
-func locate(n *node.Node, r *http.Request) (Location, error) {
-	store, err := objects(n)
-	if err != nil {
-		return Location{}, err
-	}
-	o, err := store.Stat(r.Context(), r.FormValue("bucket"), r.FormValue("key"))
+func locate(ctx context.Context, _ *node.Node, g *object.Gateway, name ObjectName) (Location, error) {
+	o, err := g.Stat(ctx, name.Bucket, name.Key)
 	if err != nil {
 		return Location{}, err
 	}
@@ -105,7 +117,7 @@ func locate(n *node.Node, r *http.Request) (Location, error) {
 
 func blocks(n *node.Node, w http.ResponseWriter, r *http.Request) {
 	if n.Host() == nil {
-		http.Error(w, errNoHost.Error(), statusOf(errNoHost))
+		refuse(w, errNoHost)
 		return
 	}
 	out := json.NewEncoder(w)

@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"net/http"
 	"net/netip"
 
 	"keyroute.example/keyroute/internal/codec"
@@ -13,7 +12,7 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// Reach is the reply to GET /v1/reach: how to reach a node, and whom it has reached.
+// Reach is how to reach a node, and whom it has reached.
 type Reach struct {
 	Cooperative roster.Hash  `json:"cooperative"`
 	Member      identity.Key `json:"member"` // zero unless the node is admitted
@@ -22,25 +21,39 @@ type Reach struct {
 	Links       []mesh.Link  `json:"links"`
 }
 
-func init() {
-	handleJSON("GET /v1/reach", func(n *node.Node, _ *http.Request) (Reach, error) {
-		view := n.Roster.Current()
-		self, _ := view.Device(n.Mesh.Self())
-		return Reach{
-			Cooperative: view.Cooperative(), Member: self.Member,
-			Ticket: n.Mesh.Ticket(), Port: n.Mesh.Stats().Local.Port(), Links: n.Mesh.Links(),
-		}, nil
-	})
-	handleJSON("GET /v1/roster/spread", func(n *node.Node, r *http.Request) (bool, error) { return n.RosterHasSpread(r.Context()), nil })
-	handlePost("/v1/dial", func(_ context.Context, n *node.Node, endpoints []netip.AddrPort) (bool, error) {
-		n.Mesh.Dial(endpoints...)
-		return true, nil
-	})
-	handlePost("/v1/roster/add", func(_ context.Context, n *node.Node, encoded []byte) (bool, error) {
-		var statements []statement.Statement
-		if err := codec.Unmarshal(encoded, &statements); err != nil {
-			return false, err
-		}
-		return true, n.Publish(statements)
-	})
+var (
+	// FindReach is what a ticket is made from.
+	FindReach = get("/v1/reach", Everything, findReach)
+	// DialPeers makes the node try some addresses, and does not wait for them.
+	DialPeers = post("/v1/dial", Everything, dialPeers)
+	// Publish adds a list of statements, in CBOR, to the roster.
+	Publish = post("/v1/roster/add", Everything, publish)
+	// HasSpread reports whether a laptop has this node's news, or gets it within a few seconds.
+	HasSpread = get("/v1/roster/spread", Everything, hasSpread)
+)
+
+func findReach(_ context.Context, n *node.Node, _ None) (Reach, error) {
+	view := n.Roster.Current()
+	self, _ := view.Device(n.Mesh.Self())
+	return Reach{
+		Cooperative: view.Cooperative(), Member: self.Member,
+		Ticket: n.Mesh.Ticket(), Port: n.Mesh.Stats().Local.Port(), Links: n.Mesh.Links(),
+	}, nil
+}
+
+func dialPeers(_ context.Context, n *node.Node, peers []netip.AddrPort) (None, error) {
+	n.Mesh.Dial(peers...)
+	return None{}, nil
+}
+
+func publish(_ context.Context, n *node.Node, encoded []byte) (None, error) {
+	var statements []statement.Statement
+	if err := codec.Unmarshal(encoded, &statements); err != nil {
+		return None{}, err
+	}
+	return None{}, n.Publish(statements)
+}
+
+func hasSpread(ctx context.Context, n *node.Node, _ None) (bool, error) {
+	return n.RosterHasSpread(ctx), nil
 }

@@ -2,18 +2,16 @@ package control
 
 import (
 	"context"
-	"net/http"
 	"time"
 
 	"keyroute.example/keyroute/internal/node"
-	"keyroute.example/keyroute/internal/repair"
 	"keyroute.example/keyroute/internal/roster"
 )
 
 // seatPatience is how long one request waits for a drained host's index seats to move.
 const seatPatience = 10 * time.Second
 
-// Retirement is the reply to GET /v1/retirement: how far a host is from being safe to unplug.
+// Retirement is how far a host is from being safe to unplug.
 type Retirement struct {
 	Retiring    bool   `json:"retiring"`
 	TooFewHomes bool   `json:"too_few_homes"` // would take blocks without this host
@@ -26,17 +24,10 @@ type Retirement struct {
 	Safe        bool   `json:"safe"`
 }
 
-func init() {
-	handleJSON("GET /v1/repair", func(n *node.Node, _ *http.Request) (repair.Progress, error) {
-		if n.Host() == nil {
-			return repair.Progress{}, errNoHost
-		}
-		return n.Host().Repair.Progress(), nil
-	})
-	handleJSON("GET /v1/retirement", retirement)
-}
+// CheckRetirement also moves the index's seats off a retiring laptop, once its blocks have gone.
+var CheckRetirement = get("/v1/retirement", Everything, retirement)
 
-func retirement(n *node.Node, request *http.Request) (r Retirement, err error) {
+func retirement(ctx context.Context, n *node.Node, _ None) (r Retirement, err error) {
 	h, view := n.Host(), n.Roster.Current()
 	if h == nil {
 		return r, errNoHost
@@ -52,7 +43,7 @@ func retirement(n *node.Node, request *http.Request) (r Retirement, err error) {
 	if r.Damaged = progress.Damaged + progress.Forked + h.Store.Unlisted(); !r.Retiring || r.Blocks > 0 {
 		return r, nil
 	}
-	ctx, cancel := context.WithTimeout(request.Context(), seatPatience)
+	ctx, cancel := context.WithTimeout(ctx, seatPatience)
 	defer cancel()
 	if err := h.Index.Retire(ctx); err != nil {
 		r.Seats = err.Error()

@@ -1,4 +1,5 @@
-// Package control is a node's loopback API, for its own commands and status page.
+// Package control is a node's loopback API: how a route is declared, served and called, the tokens' scopes, and the
+// routes that only a running node can answer.
 package control
 
 import (
@@ -39,52 +40,32 @@ type Address struct {
 	S3Endpoint string `json:"s3_endpoint,omitempty"`
 }
 
-// routes is filled by the init function of each file that adds some.
-var routes []func(mux *http.ServeMux, n *node.Node, token string)
-
-// handle adds a route that needs the token.
-func handle(pattern string, handler func(*node.Node, http.ResponseWriter, *http.Request)) {
-	routes = append(routes, func(mux *http.ServeMux, n *node.Node, token string) {
-		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
-			if !bears(r, token) {
-				http.Error(w, "this needs the token in the node's "+AddressFile, http.StatusUnauthorized)
-				return
-			}
-			handler(n, w, r)
-		})
-	})
-}
-
-// handleJSON adds a route that needs the token and answers with JSON, or with 503 and an error's text.
-func handleJSON[Reply any](pattern string, answer func(*node.Node, *http.Request) (Reply, error)) {
-	handle(pattern, func(n *node.Node, w http.ResponseWriter, r *http.Request) {
-		reply, err := answer(n, r)
-		if err != nil {
-			http.Error(w, err.Error(), statusOf(err))
-			return
-		}
-		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(reply) // the caller has gone
-	})
-}
-
-// handlePost is handleJSON for a POST whose body is JSON.
-func handlePost[Request, Reply any](path string, answer func(context.Context, *node.Node, Request) (Reply, error)) {
-	handleJSON("POST "+path, func(n *node.Node, r *http.Request) (reply Reply, err error) {
-		var request Request
-		if err := json.NewDecoder(r.Body).Decode(&request); err != nil {
-			return reply, fmt.Errorf("malformed request: %w", err)
-		}
-		return answer(r.Context(), n, request)
-	})
-}
-
-func init() {
-	handle("GET /metrics", func(n *node.Node, w http.ResponseWriter, r *http.Request) {
+var (
+	_ = stream(http.MethodGet, "/metrics", Everything, func(n *node.Node, w http.ResponseWriter, r *http.Request) {
 		promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(w, r)
 	})
-	handle("GET /debug/pprof/", func(_ *node.Node, w http.ResponseWriter, r *http.Request) { pprof.Index(w, r) })
-	handle("GET /debug/pprof/profile", func(_ *node.Node, w http.ResponseWriter, r *http.Request) { pprof.Profile(w, r) })
+	_ = declare(http.MethodGet, "/debug/pprof/", Everything, plain(http.HandlerFunc(pprof.Index)))
+	_ = declare(http.MethodGet, "/debug/pprof/profile", Everything, plain(http.HandlerFunc(pprof.Profile)))
+)
+
+// plain adapts a handler that needs nothing of the site.
+func plain(h http.Handler) func(Site, http.ResponseWriter, *http.Request) {
+	return func(_ Site, w http.ResponseWriter, r *http.Request) { h.ServeHTTP(w, r) }
+}
+
+// Handler serves every declared route for a site, to those whose token has its scope. The site need have no node.
+func Handler(site Site, address Address) http.Handler {
+	mux := http.NewServeMux()
+	for _, e := range endpoints {
+		mux.HandleFunc(e.Method+" "+e.Path, func(w http.ResponseWriter, r *http.Request) {
+			if address.scopeOf(r) < e.Scope {
+				http.Error(w, e.Scope.refusal(), http.StatusUnauthorized)
+				return
+			}
+			e.serve(site, w, r)
+		})
+	}
+	return loopbackOnly(http.MaxBytesHandler(mux, maxRequest))
 }
 
 // Serve answers until ctx ends.
@@ -97,10 +78,6 @@ func Serve(ctx context.Context, n *node.Node) error {
 	if n.Gateway != nil {
 		address.S3Endpoint = n.Gateway.URL
 	}
-	mux := http.NewServeMux()
-	for _, add := range routes {
-		add(mux, n, address.Token)
-	}
 	announce(n, address)
 	defer announce(n, Address{})
 	announcing, stop := context.WithCancel(ctx)
@@ -108,7 +85,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 	watching.Go(func() { keepAnnounced(announcing, n, address) })
 	defer watching.Wait()
 	defer stop()
-	server := &http.Server{Handler: loopbackOnly(http.MaxBytesHandler(mux, maxRequest)), ReadHeaderTimeout: headerTimeout}
+	server := &http.Server{Handler: Handler(Site{Dir: n.Dir, Node: n}, address), ReadHeaderTimeout: headerTimeout}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 		return err

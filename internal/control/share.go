@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"errors"
-	"net/http"
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/node"
@@ -11,7 +10,7 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// Share is the body of POST /v1/bucket/share and /v1/bucket/unshare.
+// Share is access to a bucket, to be given or ended.
 type Share struct {
 	Bucket string       `json:"bucket"`
 	Member identity.Key `json:"member"`
@@ -26,37 +25,53 @@ func (s Share) grantee() (identity.Key, error) {
 	return s.Member, nil // the zero key is index.Everyone
 }
 
-func init() {
-	handlePost("/v1/bucket/share", withObjects(func(ctx context.Context, n *node.Node, g *object.Gateway, s Share) (object.Offer, error) {
-		with, err := s.grantee()
-		if err != nil {
-			return object.Offer{}, err
-		}
-		if !s.All && !n.Roster.Current().IsMember(with) {
-			return object.Offer{}, errors.New("that key is not a member's; `keyroute members` lists them")
-		}
-		return g.Share(ctx, s.Bucket, with, s.Write)
-	}))
-	handlePost("/v1/bucket/unshare", withObjects(func(ctx context.Context, _ *node.Node, g *object.Gateway, s Share) (bool, error) {
-		with, err := s.grantee()
-		if err != nil {
-			return false, err
-		}
-		return true, g.Unshare(ctx, s.Bucket, with)
-	}))
-	handlePost("/v1/bucket/accept", withObjects(func(ctx context.Context, _ *node.Node, g *object.Gateway, o object.Offer) (string, error) {
-		return g.Accept(ctx, o)
-	}))
-	handleJSON("GET /v1/bucket/grants", func(n *node.Node, r *http.Request) ([]index.Grant, error) {
-		g, err := objects(n)
-		if err != nil {
-			return nil, err
-		}
-		return g.Grants(r.Context(), r.FormValue("bucket"))
-	})
+// BucketName names a bucket of the member's.
+type BucketName struct {
+	Bucket string `json:"bucket"`
 }
 
-func withObjects[Request, Reply any](answer func(context.Context, *node.Node, *object.Gateway, Request) (Reply, error)) func(context.Context, *node.Node, Request) (Reply, error) {
+var (
+	// Grant gives access, and replies with what the guest needs.
+	Grant = post("/v1/bucket/share", Files, withObjects(grant))
+	// EndGrant ends access.
+	EndGrant = post("/v1/bucket/unshare", Files, withObjects(endGrant))
+	// AcceptOffer adds another member's bucket, and replies with its name here.
+	AcceptOffer = post("/v1/bucket/accept", Files, withObjects(acceptOffer))
+	// Grants lists who else may use a bucket.
+	Grants = get("/v1/bucket/grants", Files, withObjects(grants))
+)
+
+func grant(ctx context.Context, n *node.Node, g *object.Gateway, s Share) (object.Offer, error) {
+	with, err := s.grantee()
+	if err != nil {
+		return object.Offer{}, err
+	}
+	if !s.All && !n.Roster.Current().IsMember(with) {
+		return object.Offer{}, errors.New("that key is not a member's; `keyroute members` lists them")
+	}
+	return g.Share(ctx, s.Bucket, with, s.Write)
+}
+
+func endGrant(ctx context.Context, _ *node.Node, g *object.Gateway, s Share) (None, error) {
+	with, err := s.grantee()
+	if err != nil {
+		return None{}, err
+	}
+	return None{}, g.Unshare(ctx, s.Bucket, with)
+}
+
+func acceptOffer(ctx context.Context, _ *node.Node, g *object.Gateway, o object.Offer) (string, error) {
+	return g.Accept(ctx, o)
+}
+
+func grants(ctx context.Context, _ *node.Node, g *object.Gateway, name BucketName) ([]index.Grant, error) {
+	return g.Grants(ctx, name.Bucket)
+}
+
+// withObjects is for a route that only a member's own device can answer.
+func withObjects[Request, Reply any](
+	answer func(context.Context, *node.Node, *object.Gateway, Request) (Reply, error),
+) nodeAnswer[Request, Reply] {
 	return func(ctx context.Context, n *node.Node, request Request) (reply Reply, err error) {
 		g, err := objects(n)
 		if err != nil {

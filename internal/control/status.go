@@ -2,10 +2,6 @@ package control
 
 import (
 	"context"
-	"crypto/sha256"
-	"crypto/subtle"
-	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -29,54 +25,51 @@ type Step struct {
 	Hops int           `json:"hops,omitempty"`
 }
 
-// pageToken opens GET /v1/status and nothing else. It goes where the real token should not: into a
-// browser's history, and into output that people paste when they ask for help.
-func pageToken(token string) string {
-	sum := sha256.Sum256([]byte("keyroute status page\x00" + token))
-	return hex.EncodeToString(sum[:16])
-}
-
 // PageURL is the link to the node's status page.
-func (a Address) PageURL() string { return a.URL + status.PagePath + "#" + pageToken(a.Token) }
+func (a Address) PageURL() string { return a.URL + status.PagePath + "#" + a.TokenFor(Status) }
 
-func init() {
-	handleJSON("GET /v1/releases", func(n *node.Node, r *http.Request) ([]status.Release, error) {
-		return n.Status.Releases(r.Context())
-	})
-	routes = append(routes, func(mux *http.ServeMux, n *node.Node, token string) {
-		mux.Handle("GET "+status.PagePath, status.Page())
-		mux.Handle("GET /{$}", http.RedirectHandler(status.PagePath, http.StatusFound))
-		mux.HandleFunc("GET /v1/status", func(w http.ResponseWriter, r *http.Request) {
-			if !bears(r, token) && !bears(r, pageToken(token)) {
-				http.Error(w, "this needs the link that `keyroute status` prints", http.StatusUnauthorized)
-				return
-			}
-			if report, err := n.Status.Report(r.Context(), status.Depth(r.FormValue("data"))); err == nil { // or the caller has gone
-				w.Header().Set("Content-Type", "application/json")
-				_ = json.NewEncoder(w).Encode(report)
-			}
-		})
-	})
-	handleJSON("GET /v1/self", func(n *node.Node, _ *http.Request) (status.Self, error) { return n.Status.Self(), nil })
-	handlePost("/v1/ping", probe(func(ctx context.Context, m *mesh.Node, to identity.Key) ([]Step, error) {
-		pong, err := m.Ping(ctx, to)
-		return []Step{{Key: to, RTT: pong.RTT, Path: pong.Via.String(), Hops: pong.Hops}}, err
-	}))
-	handlePost("/v1/trace", probe(func(ctx context.Context, m *mesh.Node, to identity.Key) (steps []Step, _ error) {
-		hops, err := m.Trace(ctx, to)
-		for _, hop := range hops {
-			steps = append(steps, Step{Key: hop.Key, RTT: hop.RTT})
-		}
-		return steps, err
-	}))
+// ReportQuery says how much of the member's data a report looks for.
+type ReportQuery struct {
+	Data status.Depth `json:"data"`
 }
 
-func bears(r *http.Request, token string) bool {
-	return subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+token)) == 1
+var (
+	_ = declare(http.MethodGet, status.PagePath, Anyone, plain(status.Page()))
+	_ = declare(http.MethodGet, "/{$}", Anyone, plain(http.RedirectHandler(status.PagePath, http.StatusFound)))
+
+	// Report is what `keyroute status` and its page show.
+	Report = get("/v1/status", Status, func(ctx context.Context, n *node.Node, q ReportQuery) (status.Report, error) {
+		return n.Status.Report(ctx, q.Data)
+	})
+	// Releases asks every laptop which version it runs.
+	Releases = get("/v1/releases", Everything, func(ctx context.Context, n *node.Node, _ None) ([]status.Release, error) {
+		return n.Status.Releases(ctx)
+	})
+	// Self is what a node knows of itself. Client.Self bounds the wait for it.
+	Self = get("/v1/self", Everything, func(_ context.Context, n *node.Node, _ None) (status.Self, error) {
+		return n.Status.Self(), nil
+	})
+	// Ping takes a device's name, an address or a key, and replies with one step.
+	Ping = post("/v1/ping", Everything, probe(ping))
+	// Trace takes the same, and replies with the way there.
+	Trace = post("/v1/trace", Everything, probe(trace))
+)
+
+func ping(ctx context.Context, m *mesh.Node, to identity.Key) ([]Step, error) {
+	pong, err := m.Ping(ctx, to)
+	return []Step{{Key: to, RTT: pong.RTT, Path: pong.Via.String(), Hops: pong.Hops}}, err
+}
+
+func trace(ctx context.Context, m *mesh.Node, to identity.Key) (steps []Step, _ error) {
+	hops, err := m.Trace(ctx, to)
+	for _, hop := range hops {
+		steps = append(steps, Step{Key: hop.Key, RTT: hop.RTT})
+	}
+	return steps, err
 }
 
 // probe finds the node that a request names, and names the nodes in the answer.
-func probe(send func(context.Context, *mesh.Node, identity.Key) ([]Step, error)) func(context.Context, *node.Node, string) ([]Step, error) {
+func probe(send func(context.Context, *mesh.Node, identity.Key) ([]Step, error)) nodeAnswer[string, []Step] {
 	return func(ctx context.Context, n *node.Node, target string) ([]Step, error) {
 		ctx, cancel := context.WithTimeout(ctx, probeWait)
 		defer cancel()
