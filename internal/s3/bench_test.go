@@ -19,6 +19,12 @@ type instantStore struct {
 	page object.Page
 }
 
+func (s instantStore) For(object.Caller) object.Store { return s }
+
+func (instantStore) Open(context.Context, string, string, func(object.Object) (int64, int64)) (object.Object, error) {
+	return object.Object{}, nil
+}
+
 func (s instantStore) List(context.Context, string, object.Query) (object.Page, error) {
 	return s.page, nil
 }
