@@ -26,6 +26,11 @@ before, in [the entry on protocol numbers](protocol-number.md). Ending the proce
 
 Members' own devices do not announce. No decision waits for them, and 5,000 more statements for each release would be folded by every node.
 
+## Fields that a node does not know
+
+A record could name the level that it needs, and harmless fields could then be added freely. But a writer could forget to set that, and a lock would be ignored in silence.
+So any unknown field in a record stops its reader, and no writer has to remember anything. Copying a record does not check, as one stored record must never stop the copy of a partition.
+
 ## One length for a generation
 
 The same announcement carries the laptop's `generation` setting, and the roster takes the median by homes. Seats used to compare settings among themselves, which could freeze an epoch.

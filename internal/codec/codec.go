@@ -3,6 +3,7 @@ package codec
 
 import (
 	"bytes"
+	"errors"
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
@@ -16,16 +17,18 @@ const (
 
 var (
 	encoder               = must(cbor.CoreDetEncOptions().UserBufferEncMode())
-	decoder, shortDecoder = newDecoder(maxElements), newDecoder(fewElements)
+	decoder, shortDecoder = newDecoder(maxElements, cbor.ExtraDecErrorNone), newDecoder(fewElements, cbor.ExtraDecErrorNone)
+	strictDecoder         = newDecoder(fewElements, cbor.ExtraDecErrorUnknownField)
 )
 
-func newDecoder(elements int) cbor.DecMode {
+func newDecoder(elements int, extra cbor.ExtraDecErrorCond) cbor.DecMode {
 	return must(cbor.DecOptions{
-		MaxArrayElements: elements,
-		MaxMapPairs:      elements,
-		DupMapKey:        cbor.DupMapKeyEnforcedAPF,
-		IndefLength:      cbor.IndefLengthForbidden,
-		UTF8:             cbor.UTF8DecodeInvalid, // object names are opaque bytes
+		ExtraReturnErrors: extra,
+		MaxArrayElements:  elements,
+		MaxMapPairs:       elements,
+		DupMapKey:         cbor.DupMapKeyEnforcedAPF,
+		IndefLength:       cbor.IndefLengthForbidden,
+		UTF8:              cbor.UTF8DecodeInvalid, // object names are opaque bytes
 	}.DecMode())
 }
 
@@ -53,6 +56,15 @@ func Unmarshal(data []byte, v any) error { return decoder.Unmarshal(data, v) }
 // UnmarshalShort is Unmarshal for a value whose lists hold 16,384 elements at most. An element of one byte
 // can decode to a structure of any size, so a large input needs this to bound its memory.
 func UnmarshalShort(data []byte, v any) error { return shortDecoder.Unmarshal(data, v) }
+
+// UnmarshalKnown is UnmarshalShort, and also reports whether v has a place for every field in data.
+func UnmarshalKnown(data []byte, v any) (known bool, err error) {
+	err = strictDecoder.Unmarshal(data, v)
+	if _, unknown := errors.AsType[*cbor.UnknownFieldError](err); unknown {
+		return false, UnmarshalShort(data, v)
+	}
+	return true, err
+}
 
 // UnmarshalFirst decodes one value and returns what follows it without copying, as for a header
 // in front of bulk bytes.

@@ -149,7 +149,7 @@ func (p *page) isSound(reply wire.HistoryReply) bool {
 		entry := claimed.Record.Entry
 		key := record.Key{Bucket: p.request.Bucket.ID(), Name: entry.Name}
 		signed, err := record.Verify(record.Item{Key: key, Stamp: entry.Stamp, Body: v.Body})
-		if err != nil {
+		if err != nil || signed.Understood() != nil {
 			return false
 		}
 		p.checked[string(v.Body)] = signed

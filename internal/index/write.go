@@ -154,6 +154,9 @@ func (c *Client) held(ctx context.Context, bucket Bucket, name Name, result prom
 		read.Answers = append(read.Answers, quorum.Answer[wire.GetReply]{Seat: a.Seat, Body: a.Body.Held})
 	}
 	found, err := c.confirm(ctx, bucket, r, &read)
+	if errors.Is(err, record.ErrNewer) {
+		return found.Record, err
+	}
 	if holders := disownedAt(err); holders != nil {
 		result.Answers = slices.DeleteFunc(slices.Clone(result.Answers), func(a quorum.Answer[wire.ReserveReply]) bool { return slices.Contains(holders, a.Seat) })
 		if len(result.Answers) >= result.Config.Majority() {

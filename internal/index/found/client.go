@@ -209,6 +209,10 @@ func verified(q fetchRequest, bodies [][]byte) (items []record.Item, forged erro
 			forged = fmt.Errorf("the laptop has sent a false record: %w", err)
 			continue
 		}
+		if err := signed.Understood(); err != nil {
+			forged = err
+			continue
+		}
 		items = append(items, item)
 	}
 	return items, forged

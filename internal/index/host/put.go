@@ -29,7 +29,7 @@ func (w write) needsGrant() bool { return w.Holder == nil && !w.item.Key.Name.Is
 func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutReply, err error) {
 	claimed, err := record.Decode(q.Body)
 	entry := claimed.Record.Entry
-	if err != nil || entry.Stamp.IsZero() {
+	if err != nil || entry.Stamp.IsZero() || claimed.Understood() != nil {
 		return reply, refusal(wire.Rejected)
 	}
 	w := write{PutRequest: q, signed: claimed, item: record.Item{Key: record.Key{Bucket: q.Bucket.ID(), Name: entry.Name}, Stamp: entry.Stamp, Body: q.Body}}

@@ -42,8 +42,8 @@ type fields struct {
 	Readers    []Permit     `cbor:"21,keyasint,omitempty"`
 	Device     *countersign `cbor:"22,keyasint,omitempty"`
 	Amended    uint64       `cbor:"30,keyasint,omitempty"`
-	// Key 31 was used by 0.4.
-	Provenance // has the keys from 40 on
+	Retired    []byte       `cbor:"31,keyasint,omitempty"` // 0.4 wrote it, and it means nothing now
+	Provenance              // has the keys from 40 on
 }
 
 // ErrTooLarge is returned for a record over MaxSize, MaxSummary or MaxUploads.
@@ -74,6 +74,19 @@ type Signed struct {
 	// Readers, in a closing policy, has a permit for each member who may only read. It is good only for the
 	// closing's verdict.
 	Readers []Permit `cbor:"-"`
+	strange bool     // it has a field that this program does not know
+}
+
+// ErrNewer is for a record with a field that this program does not know.
+var ErrNewer = errors.New("it was written by a newer Keyroute: upgrade this device to read it")
+
+// Understood fails if the record has a field that this program does not know. Any field may change what the others
+// mean, so such a record must not be acted on, or passed off as read. It can still be stored and copied.
+func (s Signed) Understood() error {
+	if s.strange {
+		return ErrNewer
+	}
+	return nil
 }
 
 // Owner is the member whose bucket a verified record is in.
@@ -131,7 +144,8 @@ func Decode(body []byte) (s Signed, err error) {
 		err = codec.UnmarshalShort(body, &s)
 	case body[0] == format:
 		var f fields
-		err = codec.UnmarshalShort(body[1:end], &f)
+		var known bool
+		known, err = codec.UnmarshalKnown(body[1:end], &f)
 		entry := Entry{Name: f.Name, Stamp: f.Stamp, Deleted: f.Deleted, Summary: f.Summary}
 		s = Signed{
 			Record:     Record{Entry: entry, Detail: f.Detail, Uploads: f.Uploads, Grants: f.Grants, Floor: f.Floor, Closing: f.Closing, Amended: f.Amended},
@@ -139,6 +153,7 @@ func Decode(body []byte) (s Signed, err error) {
 			Signature: identity.Signature(body[end:]),
 		}
 		s.Record.Provenance = f.Provenance
+		s.strange = !known
 	default:
 		err = fmt.Errorf("format %d needs a newer keyroute", body[0])
 	}
