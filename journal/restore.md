@@ -42,6 +42,8 @@ The model's restore writes "only where there is no record", in one step. The ind
 - **That a survey can tell a current copy from an old one.** A laptop that was off while the others moved on believes that its epoch is the last. Two tests showed it.
   So the plan gives the date of the latest change, and calls a copy old only when that is certain. A deletion in the list of buckets is believed unless the copy has later writes.
 - **That "the bucket lacks it" can be decided by comparing whole records.** A change of metadata after the restore then hid the lost contents. It compares the blocks.
+- **That history is only more writes.** `status` took the restored versions for a mass overwrite. They are now marked as an undo's are.
+- **That a voter should join a proposal only if all its partitions are still stuck.** One that served again between two voters split the vote. Nine in ten are now enough.
 
 ## Not built
 

@@ -80,6 +80,7 @@ type SuccessorPlan struct {
 	Partitions int              `json:"partitions"` // zero if no successor is needed
 	Missing    []identity.Key   `json:"missing"`    // the laptops that those wait for
 	Rebooted   []identity.Key   `json:"rebooted"`   // whose keepers' word would do instead, for some
+	Outdated   bool             `json:"outdated"`   // members have voted for another, and must vote again
 	Votes      Votes            `json:"votes"`
 }
 
@@ -108,6 +109,9 @@ func planSuccessor(ctx context.Context, n *node.Node) (plan SuccessorPlan, _ err
 		}
 	}
 	plan.Votes = votesFor(state, plan.Successor.ID)
+	plan.Outdated = slices.ContainsFunc(state.Proposals(), func(p ledger.Proposal) bool {
+		return !p.InForce && p.Number == plan.Successor.Number && len(p.Voters) > len(plan.Votes.Voters)
+	})
 	_, err = state.Back(n.Secret, plan.Successor)
 	return plan, err
 }
@@ -116,8 +120,9 @@ func union(keys, more []identity.Key) []identity.Key {
 	return slices.Compact(slices.SortedFunc(slices.Values(slices.Concat(keys, more)), identity.Key.Compare))
 }
 
-// chooseSuccessor prefers a proposal that has votes, as members never see quite the same laptops awake. But one that
-// has a partition which serves would move buckets for nothing, and one whose founders have gone could not start.
+// chooseSuccessor prefers a proposal that has votes, as members vote hours apart and never see quite the same laptops.
+// A few of its partitions may serve again: their buckets are restored whole, and must only be shared again. But one
+// whose founders have gone could not start.
 func chooseSuccessor(state *ledger.State, stuck roster.PartitionSet, answering []identity.Key) roster.Successor {
 	chosen, votes := state.ProposeSuccessor(stuck, answering), 0
 	number := chosen.Number
@@ -126,7 +131,9 @@ func chooseSuccessor(state *ledger.State, stuck roster.PartitionSet, answering [
 		absent := slices.DeleteFunc(slices.Clone(p.Founders), func(founder roster.Founder) bool {
 			return slices.Contains(answering, founder.Key)
 		})
-		fits := p.Number == number && !slices.ContainsFunc(slices.Collect(p.Partitions.All()), serves)
+		all := slices.Collect(p.Partitions.All())
+		stillStuck := slices.DeleteFunc(slices.Clone(all), serves)
+		fits := p.Number == number && 10*len(stillStuck) >= 9*len(all)
 		if fits && !p.InForce && 2*len(absent) < len(p.Founders) && len(p.Voters) > votes {
 			chosen, votes = p.Successor, len(p.Voters)
 		}

@@ -66,6 +66,9 @@ func (d *Desk) BackSuccessor(ctx context.Context) error {
 	if len(plan.Rebooted) > 0 {
 		say(d.out, "First try `keyroute rescue resume` on %s, which loses nothing.", d.deviceNames(plan.Rebooted))
 	}
+	if plan.Outdated {
+		say(d.out, "An earlier proposal no longer fits what is stuck, so those who voted for it must run this again.")
+	}
 	say(d.out, "A successor is an empty index beside those parts. It stops nothing and erases nothing.\n"+
 		"Each member then restores their own buckets into it, from what the laptops still have.")
 	if err := d.confirmPlan(); err != nil {

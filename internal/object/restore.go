@@ -101,6 +101,9 @@ func (r *Restore) Write(ctx context.Context, c format.Content) error {
 	}
 	// The rest of the detail holds stamps of the other index.
 	c.Detail = format.Detail{Attributes: c.Detail.Attributes, Segments: c.Detail.Segments}
+	if len(reserved.Held) > 0 { // as an undo's write, or the key's history would look like an attack
+		b = b.g.As(Caller{undoes: true}).use(b.bucketState)
+	}
 	s := &slot{Reservation: reserved, bucket: b, name: c.Summary.Name, policy: p}
 	return s.put(ctx, reserved.Stamp, c, reserved.Generation)
 }

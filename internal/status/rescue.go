@@ -31,7 +31,7 @@ type Advice struct {
 	Situation rescue.Situation `json:"situation"`
 }
 
-// Advise takes the zero Overview if there is no sign that anything is stuck.
+// Advise takes an Overview with no View if there is no sign that anything is stuck.
 func (s *Service) Advise(ctx context.Context, overview stuck.Overview) (Advice, error) {
 	a, state := Advice{Level: Good}, s.cfg.Roster()
 	var cases []stuck.Case
@@ -159,7 +159,7 @@ func DeviceNames(state *ledger.State, keys []identity.Key) string {
 }
 
 // noteRescue adds what `keyroute rescue` would say. It surveys the index only on a sign of trouble.
-func (s *Service) noteRescue(ctx context.Context, r *Report, state *ledger.State) {
+func (s *Service) noteRescue(ctx context.Context, r *Report, state *ledger.State, removed map[identity.Key]reply) {
 	if s.cfg.Survey == nil || !r.Self.Admitted || r.Awake.LaptopsAwake == 0 {
 		return
 	}
@@ -167,6 +167,18 @@ func (s *Service) noteRescue(ctx context.Context, r *Report, state *ledger.State
 	untaken := func(next roster.Successor) bool { return !next.Dormant && !roster.HasRestored(state, member, next.ID) }
 	unlisted := r.Data != nil && !r.Data.counted || r.S3 != nil && r.S3.Level != Good
 	var overview stuck.Overview
+	for _, home := range r.Homes {
+		for _, laptop := range home.Laptops {
+			if !laptop.Awake {
+				overview.Silent = append(overview.Silent, laptop.Key)
+			}
+		}
+	}
+	for _, laptop := range state.Removed() {
+		if _, runs := removed[laptop.Key]; !runs {
+			overview.Silent = append(overview.Silent, laptop.Key)
+		}
+	}
 	if r.Repair.Halted != "" || unlisted || slices.ContainsFunc(state.Successors(), untaken) {
 		overview, _ = s.cfg.Survey(ctx) // it fails only with ctx, which the report then does too
 	}

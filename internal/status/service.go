@@ -241,7 +241,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 			r.Repair.noteData(r.Data)
 		}
 	}
-	s.noteRescue(ctx, &r, state)
+	s.noteRescue(ctx, &r, state, removed)
 	r.Answers = r.topics()
 	return r, ctx.Err()
 }

@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
 
@@ -44,14 +45,18 @@ type Search struct {
 	Silent    []roster.Device // admitted laptops that gave no answer; most removed ones never do
 }
 
-// Search asks every laptop, removed ones too.
-func (c Client) Search(ctx context.Context) (Search, error) {
+// Search asks every laptop, removed ones too. It does not wait again for those that have just been silent.
+func (c Client) Search(ctx context.Context, silent ...identity.Key) (Search, error) {
 	view := c.Roster.Current()
 	laptops := slices.Concat(view.Hosts(), view.Removed())
 	copies, failures := make([][]Copy, len(laptops)), make([]error, len(laptops))
 	var calls errgroup.Group
 	calls.SetLimit(parallelCalls)
 	for i, laptop := range laptops {
+		if slices.Contains(silent, laptop.Key) {
+			failures[i] = rpc.ErrUnreachable
+			continue
+		}
 		calls.Go(func() error {
 			copies[i], failures[i] = c.copiesOn(ctx, laptop, view.Successors())
 			return ctx.Err()

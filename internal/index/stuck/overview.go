@@ -15,6 +15,7 @@ import (
 type Overview struct {
 	View      roster.View
 	Answering []identity.Key // the laptops that answer, and can write
+	Silent    []identity.Key // those that do not answer at all
 	cases     map[place]Case
 }
 
@@ -27,16 +28,25 @@ type place struct {
 func Look(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) (Overview, error) {
 	o := Overview{View: source.Current(), cases: map[place]Case{}}
 	laptops := slices.Concat(o.View.Hosts(), o.View.Removed())
-	cases, answering, err := survey(ctx, endpoint, source, laptops)
+	cases, answers, err := survey(ctx, endpoint, source, laptops)
 	o.note(roster.Successor{}, cases)
-	for _, laptop := range answering {
-		o.Answering = append(o.Answering, laptop.Key)
+	var reached []roster.Device
+	for _, laptop := range laptops {
+		sound, answered := answers[laptop.Key]
+		if !answered {
+			o.Silent = append(o.Silent, laptop.Key)
+			continue
+		}
+		reached = append(reached, laptop)
+		if sound {
+			o.Answering = append(o.Answering, laptop.Key)
+		}
 	}
 	for _, s := range o.View.Successors() {
 		if err != nil {
 			break
 		}
-		cases, _, err = survey(ctx, successor.Endpoint(endpoint, s.ID), successor.Roster(source, s.ID), answering)
+		cases, _, err = survey(ctx, successor.Endpoint(endpoint, s.ID), successor.Roster(source, s.ID), reached)
 		o.note(s, cases)
 	}
 	return o, err

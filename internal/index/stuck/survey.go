@@ -39,17 +39,17 @@ type holder struct {
 }
 
 // survey asks the laptops what they hold of one index. It returns the partitions that cannot serve or change epoch,
-// and the laptops that answer and can write.
+// and for each laptop that answers whether it can write.
 func survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source,
-	hosts []roster.Device) (cases []Case, awake []roster.Device, _ error) {
+	hosts []roster.Device) (cases []Case, answering map[identity.Key]bool, _ error) {
 	view := source.Current()
 	inventories := make([][]wire.Holding, len(hosts))
-	sound := make([]bool, len(hosts))
+	sound, answered := make([]bool, len(hosts)), make([]bool, len(hosts))
 	var group errgroup.Group
 	group.SetLimit(parallelCalls)
 	for i, host := range hosts {
 		group.Go(func() error {
-			inventories[i], sound[i] = ask(ctx, endpoint, host.Key)
+			inventories[i], answered[i], sound[i] = ask(ctx, endpoint, host.Key)
 			return ctx.Err()
 		})
 	}
@@ -58,12 +58,11 @@ func survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source,
 		return nil, nil, err
 	}
 	holders := map[uint16][]holder{}
-	answering := map[identity.Key]bool{}
+	answering = map[identity.Key]bool{}
 	for i, host := range hosts {
 		_, admitted := view.Device(host.Key)
-		answering[host.Key] = sound[i]
-		if sound[i] {
-			awake = append(awake, host)
+		if answered[i] {
+			answering[host.Key] = sound[i]
 		}
 		for _, holding := range inventories[i] {
 			p := holding.News.Partition
@@ -80,19 +79,19 @@ func survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source,
 			cases = append(cases, c)
 		}
 	}
-	return cases, awake, nil
+	return cases, answering, nil
 }
 
 // ask returns what a host holds, and whether it answers and can write. One that can store nothing still has its copy,
 // but can neither vote nor take a seat.
-func ask(ctx context.Context, endpoint rpc.Endpoint, key identity.Key) (inventory []wire.Holding, sound bool) {
+func ask(ctx context.Context, endpoint rpc.Endpoint, key identity.Key) (inventory []wire.Holding, answered, sound bool) {
 	how := rpc.Call{To: key, Class: pace.Live}
 	inventory, err := wire.Inventory.Call(ctx, endpoint, how, struct{}{})
 	if err != nil {
-		return nil, false
+		return nil, false, false
 	}
 	ailing, err := wire.Ailing.Call(ctx, endpoint, how, struct{}{})
-	return inventory, err == nil && !ailing
+	return inventory, true, err == nil && !ailing
 }
 
 func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity.Key]bool) (Case, bool) {

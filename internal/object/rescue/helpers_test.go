@@ -196,7 +196,8 @@ func (w *town) start(d *device, dir string) {
 		Roster: d.roster, Successor: func(id roster.Hash) index.Index { return meddled{d.client.For(id), d} },
 	})
 	service := rescue.New(rescue.Config{
-		Dir: dir, Objects: objects, Endpoint: d.client.Endpoint, Roster: d.roster, Signer: d.roster, Lacks: w.lacks,
+		Dir: dir, Objects: objects, Endpoint: tapped{d.client.Endpoint, w},
+		Roster: d.roster, Signer: d.roster, Lacks: w.lacks,
 	})
 	d.Service, d.Store = service, service.For(object.Caller{})
 	w.t.Cleanup(func() { service.Close() })

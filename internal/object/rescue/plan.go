@@ -108,7 +108,11 @@ func (s *Service) PlanRestore(ctx context.Context, q RestoreRequest) (Plan, erro
 }
 
 func (s *Service) plan(ctx context.Context, r route, q RestoreRequest) (plan Plan, _ *inventory, _ error) {
-	inv, err := s.takeInventory(ctx, q.Names...)
+	search, err := s.laptops.Search(ctx, r.Silent...)
+	if err != nil {
+		return plan, nil, err
+	}
+	inv, err := s.inventoryOf(ctx, search, q.Names...)
 	if err != nil {
 		return plan, nil, err
 	}

@@ -281,7 +281,6 @@ func TestASlowRestoreUndoesNothing(t *testing.T) {
 func TestARestorePassesOverAWriteWhoseBlocksAreGone(t *testing.T) {
 	inTown(t, 5, func(w *town) {
 		w.owner.put("photos", contents{"a": "old"})
-		w.owner.read(rescue.ReadRequest{})
 		time.Sleep(time.Minute)
 		kept := w.Hosts[0]
 		w.tap(func(call rpc.Call) bool { return call.Method != wire.Put.Method || call.To == kept.Key })
@@ -312,7 +311,6 @@ func TestARestorePassesOverAWriteWhoseBlocksAreGone(t *testing.T) {
 func TestARestoreWaitsForBlocksOnLaptopsThatMayOnlySleep(t *testing.T) {
 	inTown(t, 3, func(w *town) {
 		w.owner.put("photos", contents{"a": "old"})
-		old := w.owner.read(rescue.ReadRequest{}) // which keeps that version at hand
 		w.owner.put("photos", contents{"a": "new"})
 		time.Sleep(time.Minute)
 		sleeper := w.Hosts[0]
@@ -323,7 +321,7 @@ func TestARestoreWaitsForBlocksOnLaptopsThatMayOnlySleep(t *testing.T) {
 
 		out, err := w.owner.Restore(w.t.Context(), rescue.RestoreRequest{})
 		if err != nil || out.Done || !slices.Equal(out.Buckets[0].Awaited, indextest.Keys(w.Hosts[:1])) {
-			w.t.Fatalf("with %+v at hand: %+v, %v", old, out, err)
+			w.t.Fatalf("%+v, %v", out, err)
 		}
 		w.owner.refuses("photos", "a")
 		sleeper.Start()

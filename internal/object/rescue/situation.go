@@ -34,7 +34,7 @@ type Situation struct {
 	Partial bool `json:"partial,omitempty"`
 }
 
-// Situation takes the zero Overview if the caller has no sign that anything is stuck. It costs one call to each laptop
+// Situation takes an Overview with no View if the caller has no sign that anything is stuck. It costs one call to each laptop
 // while nothing is amiss. During another action it says only what the roster and the overview do.
 func (s *Service) Situation(ctx context.Context, overview stuck.Overview) (now Situation, err error) {
 	defer func() { now.Partial = now.Partial || err != nil }()
@@ -59,7 +59,7 @@ func (s *Service) Situation(ctx context.Context, overview stuck.Overview) (now S
 		return now, nil
 	}
 	defer s.acting.Unlock()
-	search, err := s.laptops.Search(ctx)
+	search, err := s.laptops.Search(ctx, overview.Silent...)
 	quiet := !someStuck && len(view.Left(member)) == 0 && !slices.ContainsFunc(search.Copies, found.Copy.SetAside)
 	if err != nil || quiet {
 		return now, err

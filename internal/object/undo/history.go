@@ -26,7 +26,7 @@ const (
 	Added       Kind = "added"
 	Overwritten Kind = "overwritten"
 	Deleted     Kind = "deleted"
-	Undone      Kind = "undone" // put back or removed by an undo
+	Undone      Kind = "undone" // put back or removed by an undo, or by a restore
 	Failed      Kind = "failed" // it never took effect
 )
 
