@@ -6,14 +6,14 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/indextest"
-	"keyroute.example/keyroute/internal/index/moves"
+	"keyroute.example/keyroute/internal/index/halts"
 	"keyroute.example/keyroute/internal/index/stuck"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
 )
 
 // halts is what all running hosts say, as a report adds it up.
-func (s scene) halts() (all moves.Halts) {
+func (s scene) halts() (all halts.Report) {
 	for _, h := range s.Hosts {
 		if h.Server != nil {
 			one := h.Server.Halts()
@@ -28,24 +28,24 @@ func TestHostsSayWhatAPartitionWaitsForWheneverASurveyFindsItStuck(t *testing.T)
 	for name, c := range map[string]struct {
 		homes int
 		fault func(s scene, seats []*indextest.Host)
-		said  func(h moves.Halts, seats []*indextest.Host) bool // nil if it can go on
+		said  func(h halts.Report, seats []*indextest.Host) bool // nil if it can go on
 	}{
 		"two seats of five are off": {homes: 5, fault: func(_ scene, seats []*indextest.Host) { kill(seats[:2]...) }},
 		"three seats of five are off": {
 			5, func(_ scene, seats []*indextest.Host) { kill(seats[:3]...) },
-			func(h moves.Halts, seats []*indextest.Host) bool { return slices.Contains(h.Awaited, seats[0].Key) },
+			func(h halts.Report, seats []*indextest.Host) bool { return slices.Contains(h.Awaited, seats[0].Key) },
 		},
 		"every seat is off": {
 			12, func(_ scene, seats []*indextest.Host) { kill(seats...) },
-			func(h moves.Halts, seats []*indextest.Host) bool { return slices.Contains(h.Awaited, seats[0].Key) },
+			func(h halts.Report, seats []*indextest.Host) bool { return slices.Contains(h.Awaited, seats[0].Key) },
 		},
 		"every seat is off and revoked": {
 			12, func(s scene, seats []*indextest.Host) { kill(seats...); s.Dismiss(seats...) },
-			func(h moves.Halts, _ []*indextest.Host) bool { return h.Hopeless > 0 },
+			func(h halts.Report, _ []*indextest.Host) bool { return h.Hopeless > 0 },
 		},
 		"one disk of three is full, and the others reboot": {
 			3, func(_ scene, seats []*indextest.Host) { seats[0].SetFull(true); start(seats[1:]...) },
-			func(h moves.Halts, seats []*indextest.Host) bool { return slices.Contains(h.Ailing, seats[0].Key) },
+			func(h halts.Report, seats []*indextest.Host) bool { return slices.Contains(h.Ailing, seats[0].Key) },
 		},
 		"two disks of three are emptied": {
 			3, func(_ scene, seats []*indextest.Host) {
@@ -53,7 +53,7 @@ func TestHostsSayWhatAPartitionWaitsForWheneverASurveyFindsItStuck(t *testing.T)
 				seats[1].Restore(nil)
 				start(seats[:2]...)
 			},
-			func(h moves.Halts, _ []*indextest.Host) bool { return h.Hopeless > 0 },
+			func(h halts.Report, _ []*indextest.Host) bool { return h.Hopeless > 0 },
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

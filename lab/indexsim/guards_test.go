@@ -41,8 +41,8 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestPowerCutWithTwoEmptyDisks",
 	},
 	{
-		"a rebooted disk counts only on its keeper's word", "moves/mover.go",
-		"if s.NeverRestored {", "if true {",
+		"a rebooted disk counts only on its keeper's word", "host/seats.go",
+		"if s.host.NeverRestored {", "if true {",
 		"TestAWordIsInNoImageOfTheDisk",
 	},
 	{
@@ -51,8 +51,8 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestTheKeeperIsAskedAboutEveryRunSinceTheSeats",
 	},
 	{
-		"a word that is seen to be mistaken ends", "moves/mover.go",
-		"s.ReviewWord(p)", "",
+		"a word that is seen to be mistaken ends", "host/seats.go",
+		"s.host.ReviewWord(p)", "",
 		"TestAMistakenWordEndsOnceAnotherLaptopNamesAForgottenRun",
 	},
 	{
@@ -66,7 +66,7 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestAWriteThatAnEpochBeganWithoutNeverTakesEffect/the_sleeper",
 	},
 	{
-		"an unsure seat leaves the change to the sure", "moves/install.go",
+		"an unsure seat leaves the change to the sure", "reconfig/install.go",
 		"if !pr.Unsure {", "if true {",
 		"TestAWriteThatAnEpochBeganWithoutNeverTakesEffect/it_alone",
 	},
@@ -76,7 +76,7 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestAWriteThatAnEpochBeganWithoutNeverTakesEffect/the_others",
 	},
 	{
-		"an unsure seat is not copied ahead from", "moves/lag.go",
+		"an unsure seat is not copied ahead from", "reconfig/lag.go",
 		"!report.Unsure && report.Sum", "report.Sum",
 		"TestASleeperWithManyFailedWritesIsNotCopiedFrom",
 	},
@@ -86,7 +86,7 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestAWriteThatAnEpochBeganWithoutNeverTakesEffect/another_is_lost",
 	},
 	{
-		"the seats of a void epoch vet its end", "moves/vet.go",
+		"the seats of a void epoch vet its end", "reconfig/vet.go",
 		"return uneven && st", "return false && uneven && st",
 		"TestLyingProposerCannotEmptyAPartitionByAFalseStart/it_names",
 	},
@@ -106,7 +106,7 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestAnOldDiskIsNoHeir",
 	},
 	{
-		"founders ask further hosts", "moves/probe.go",
+		"founders ask further hosts", "reconfig/probe.go",
 		"extraAsked = 4", "extraAsked = 0",
 		"TestWipedFoundersDoNotFoundAgain",
 	},
@@ -121,22 +121,22 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestFrozenSeatsStoreNoWrite",
 	},
 	{
-		"the proposer merges a quorum", "moves/propose.go",
+		"the proposer merges a quorum", "reconfig/propose.go",
 		"pr.install(ctx, sources,", "pr.install(ctx, sources[:0],",
 		"TestProposerThatMissedAWriteMergesIt",
 	},
 	{
-		"records are installed before seats are named", "moves/install.go",
+		"records are installed before seats are named", "reconfig/install.go",
 		"report.Sum == merged.Sum", "true",
 		"TestProposerThatMissedAWriteMergesIt",
 	},
 	{
-		"a voter sees that the next seats hold its records", "moves/vet.go",
+		"a voter sees that the next seats hold its records", "reconfig/vet.go",
 		"if !s.speaksForRecords(ctx, st) {", "if true {",
 		"TestLyingProposerNamesEmptyHosts",
 	},
 	{
-		"a voter sees that the next seats are candidates", "moves/choice.go",
+		"a voter sees that the next seats are candidates", "reconfig/choice.go",
 		"case slices.ContainsFunc(next.Keys(), c.stranger), !c.eligible(next, relent) && !forced():", "case false:",
 		"TestLyingProposerNamesKeysOfItsOwn",
 	},
@@ -251,12 +251,12 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestNoSeatSpreadsAFormerGuestsRecord",
 	},
 	{
-		"a voter sees that no better host is passed over", "moves/choice.go",
+		"a voter sees that no better host is passed over", "reconfig/choice.go",
 		"return nil, errPassedOver", "return forced, nil",
 		"TestLyingProposerCannotPickItsFriends",
 	},
 	{
-		"a stalled change does without some seats", "moves/stall.go",
+		"a stalled change does without some seats", "reconfig/stall.go",
 		"if !stalled {", "if !stalled || true {",
 		"TestLyingSeatsCannotStallAChange",
 	},
@@ -266,7 +266,7 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestAWriteNeedsTwoAdmittedSeats",
 	},
 	{
-		"a steward drops what the partition forgot", "moves/install.go",
+		"a steward drops what the partition forgot", "reconfig/install.go",
 		"from, copies.Mirror, pace.Index)", "from, copies.Merge, pace.Index)",
 		"TestAStewardRevivesNoForgottenWrite",
 	},
@@ -276,18 +276,18 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestOnlyAStrandedEpochTakesOrdersFromAHostWithoutASeat",
 	},
 	{
-		"a generation is not hurried", "moves/vet.go",
+		"a generation is not hurried", "reconfig/vet.go",
 		"if s.hurried(st.Config, next) {", "if false {",
 		"TestLyingProposerCannotHurryGenerations",
 	},
 	{
-		"a refused choice is not proposed again", "moves/propose.go",
+		"a refused choice is not proposed again", "reconfig/propose.go",
 		"return change.Free() && (brisk || len(awaited) == 0)", "return change.Frozen() || brisk && false",
 		"TestAChangeEndsWhateverEarlierBallotsHaveLeft",
 	},
 	{
-		"two branches become one", "moves/mover.go",
-		"if young {", "if young || true {",
+		"two branches become one", "reconfig/steps.go",
+		"< outrunGap {", "< outrunGap || true {",
 		"TestSeatVotesTwice",
 	},
 	{
@@ -306,17 +306,17 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestALyingWardenNeitherEmptiesACarrierNorSeatsEmptyHosts",
 	},
 	{
-		"a warden sees that the next seats hold the parked records", "moves/vet.go",
+		"a warden sees that the next seats hold the parked records", "reconfig/vet.go",
 		"return false })) > next.Slack()", "return true })) > next.Slack()",
 		"TestALyingWardenNeitherEmptiesACarrierNorSeatsEmptyHosts",
 	},
 	{
-		"a seat parks only its own records", "moves/park.go",
+		"a seat parks only its own records", "reconfig/choice.go",
 		"st.Blank || st.Unsure || next.Carries(st.Sum)", "true",
 		"TestSeatsVoteOnlyToParkTheirOwnRecordsAtNight",
 	},
 	{
-		"a large cooperative's epoch has six seats", "moves/choice.go",
+		"a large cooperative's epoch has six seats", "reconfig/choice.go",
 		"!(seat.Scene{Homes: list.Homes}).Allows(len(seats))", "false",
 		"TestALargeCooperativeHasNoEpochOfFewerThanSix",
 	},
@@ -326,8 +326,8 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestARottenNameIsNotTakenForAbsent",
 	},
 	{
-		"a hint is confirmed by a ping", "moves/probe.go",
-		"old.Has(key) && !pr.Peers.Confirm(ctx, key)", "key.IsZero()",
+		"a hint is confirmed by a ping", "reconfig/probe.go",
+		"old.Has(key) && !pr.host.Peers.Confirm(ctx, key)", "key.IsZero()",
 		"TestHintAloneMovesNoSeat",
 	},
 	{
@@ -377,7 +377,7 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestWriteOnOneSeatKeepsItsBlocks",
 	},
 	{
-		"a newcomer drops what the partition forgot", "moves/steps.go",
+		"a newcomer drops what the partition forgot", "reconfig/steps.go",
 		"mode := copies.Mirror", "mode := copies.Merge",
 		"TestForgottenWriteDoesNotReturnWithItsSeat",
 	},

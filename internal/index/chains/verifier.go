@@ -28,8 +28,8 @@ const (
 
 // Seats is what a Verifier needs of the code that changes seats.
 type Seats interface {
-	// Adopted says that the host has stored an epoch. If late, the host has a seat in it that does not serve.
-	Adopted(p uint16, late bool)
+	// Adopted says that the host has stored an epoch. If idle, the host has a seat in it that does not serve.
+	Adopted(p uint16, idle bool)
 	// LookAt says that the host may now be able to end the partition's epoch.
 	LookAt(p uint16)
 	// Outrun starts to end an epoch, because a rival branch has as high a number.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"keyroute.example/keyroute/internal/index/moves"
+	"keyroute.example/keyroute/internal/index/halts"
 	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/wake"
@@ -211,7 +211,7 @@ func (x *Indexes) Stranded() int { return x.sum((*Server).Stranded) }
 func (x *Indexes) Reseating() int { return x.sum((*Server).Reseating) }
 
 // Halts says why partitions cannot go on.
-func (x *Indexes) Halts() (all moves.Halts) {
+func (x *Indexes) Halts() (all halts.Report) {
 	for _, s := range x.All() {
 		h := s.Halts()
 		all.Awaited, all.Ailing = union(all.Awaited, h.Awaited), union(all.Ailing, h.Ailing)

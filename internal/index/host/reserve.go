@@ -174,6 +174,6 @@ func (s *Server) endEpoch(p uint16, epoch uint64) error {
 			return err
 		}
 	}
-	s.mover.Await(p)
+	s.seats.scheduler.Await(p)
 	return errUnready
 }

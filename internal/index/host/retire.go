@@ -15,7 +15,7 @@ func (s *Server) Retire(ctx context.Context) error {
 		if carries() {
 			s.verifier.Refresh(ctx, p) // no seat would tell it
 		}
-		if carries() && !s.mover.Replaced(p) {
+		if carries() && !s.seats.observer.Replaced(p) {
 			return fmt.Errorf("this laptop carries partition %d of the index, which is parked until most laptops are awake", p)
 		}
 	}

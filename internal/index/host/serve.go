@@ -91,19 +91,19 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 			}
 			var refused refusal
 			if !errors.As(err, &refused) {
-				s.mover.LookAt(q.Partition) // a failing disk gives up its seats
+				s.seats.scheduler.LookAt(q.Partition) // a failing disk gives up its seats
 				return wire.Reply[A]{}, err
 			}
 			r.head.Status = wire.Status(refused)
 			var hold time.Duration
 			switch {
 			case r.head.Status == wire.Unready && r.head.Epoch > q.Epoch && st.Config.Has(s.Self.Key):
-				s.mover.Await(q.Partition)
+				s.seats.scheduler.Await(q.Partition)
 			case r.head.Status == wire.Behind:
 				hold = holdForNews
 			case r.head.Status == wire.Unready && r.head.Epoch == q.Epoch && st.Config.Has(s.Self.Key):
 				hold = holdForChange
-				s.mover.Await(q.Partition)
+				s.seats.scheduler.Await(q.Partition)
 			}
 			if hold -= time.Since(arrived); hold <= 0 || !wake.AfterOr(ctx, hold, st.Changed) {
 				return wire.Reply[A]{Head: r.head}, nil

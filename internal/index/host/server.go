@@ -1,5 +1,5 @@
 // Package host is a laptop's part of the index. It answers gateways as a seat, and runs the host's other jobs:
-// packages moves, copies and chains.
+// packages watch, reconfig, reconcile, halts, copies and chains.
 package host
 
 import (
@@ -14,9 +14,9 @@ import (
 	"keyroute.example/keyroute/internal/index/chains"
 	"keyroute.example/keyroute/internal/index/copies"
 	"keyroute.example/keyroute/internal/index/found"
+	"keyroute.example/keyroute/internal/index/halts"
 	"keyroute.example/keyroute/internal/index/listings"
 	"keyroute.example/keyroute/internal/index/local"
-	"keyroute.example/keyroute/internal/index/moves"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/wake"
@@ -47,7 +47,7 @@ type Server struct {
 	*local.Host
 	copier     *copies.Copier
 	verifier   *chains.Verifier
-	mover      *moves.Mover
+	seats      *seats
 	refusals   *rate.Limiter
 	rechecks   *lru.Cache[record.BucketID, *wake.Rounds]
 	quotas     *quotas
@@ -71,9 +71,7 @@ func New(config Config) (*Server, error) {
 	s.spareBytes = rate.NewLimiter(spareBytesPerSecond, spareBytesPerSecond)
 	s.calls = rate.NewLimiter(hotCalls, hotCalls)
 	s.verifier = chains.New(h, s.copier)
-	s.mover = moves.New(h, s.copier, s.verifier)
-	s.verifier.Found(s.mover)
-	s.mover.Serve()
+	s.seats = serveSeats(h, s.copier, s.verifier)
 	s.copier.Serve(s.verifier, &s.promises)
 	s.verifier.Serve()
 	s.handleGateways()
@@ -101,7 +99,7 @@ func (s *Server) records(onlyFormer bool) (count float64) {
 
 // Run keeps the seats filled until ctx ends, then closes the store.
 func (s *Server) Run(ctx context.Context) error {
-	s.Tasks.Go(s.mover.Run)
+	s.seats.start()
 	s.Tasks.Go(s.copier.Run)
 	s.Tasks.Go(s.listings.Run)
 	s.Tasks.Go(s.verifier.Run)
@@ -109,7 +107,7 @@ func (s *Server) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		select {
 		case <-s.Store.Ailing():
-			s.mover.Reconsider()
+			s.seats.reconsider()
 		case <-ctx.Done():
 		}
 	}
@@ -128,42 +126,38 @@ func (s *Server) keepScrubbing(ctx context.Context) {
 
 // Handover gives this host's seats to others, before its lid closes or it retires. It fails if some have
 // nowhere to go.
-func (s *Server) Handover(ctx context.Context) error { return s.mover.Handover(ctx) }
+func (s *Server) Handover(ctx context.Context) error { return s.seats.scheduler.Handover(ctx) }
 
 // Depart prepares for a clean stop, while Run goes on.
 func (s *Server) Depart() {
 	defer s.Store.Hurry()()
-	s.mover.Depart()
+	s.seats.observer.StoreSpells()
 }
 
 // Stranded counts the partitions that this host knows to rest on removed laptops.
-func (s *Server) Stranded() int { return s.mover.Stranded() }
+func (s *Server) Stranded() int { return s.seats.visitor.Stranded() }
 
 // Reseating counts the partitions in which an awake laptop has yet to serve again after a restart or a loss.
-func (s *Server) Reseating() int { return s.mover.Reseating() }
+func (s *Server) Reseating() int { return s.seats.reporter.Reseating() }
 
 // Halts says why partitions cannot go on.
-func (s *Server) Halts() moves.Halts {
-	halts := s.mover.Halts()
-	halts.Uncompared = s.verifier.Uncompared()
-	return halts
-}
+func (s *Server) Halts() halts.Report { return s.seats.reporter.Report() }
 
 // Woke tells the host that its laptop has just come out of a sleep.
-func (s *Server) Woke() { s.mover.Woke() }
+func (s *Server) Woke() { s.seats.woke() }
 
 // SetCrowded says whether the host has all but used up the space that it offers. It then gives up its seats
 // where others can take them, stops being a standby, and takes from gateways no record that needs more room.
 func (s *Server) SetCrowded(crowded bool) {
 	if s.Crowded.Swap(crowded) != crowded {
-		s.mover.Reconsider()
+		s.seats.reconsider()
 	}
 }
 
 // SetSick says whether the host's disk is failing. It then gives up its seats, and refuses requests at once.
 func (s *Server) SetSick(sick bool) {
 	if s.Sick.Swap(sick) != sick {
-		s.mover.Reconsider()
+		s.seats.reconsider()
 	}
 }
 

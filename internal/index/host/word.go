@@ -7,7 +7,7 @@ import (
 )
 
 // Resume has this run count as live, on its keeper's word that the disk is no old one. Word says what to ask them.
-func (s *Server) Resume() (local.Word, error) { return s.mover.Resume() }
+func (s *Server) Resume() (local.Word, error) { return s.seats.resume() }
 
 // Word is Server.Word for all.
 func (x *Indexes) Word() (local.Word, error) { return x.words((*Server).Word) }

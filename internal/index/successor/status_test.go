@@ -10,7 +10,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
-	"keyroute.example/keyroute/internal/index/moves"
+	"keyroute.example/keyroute/internal/index/halts"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
@@ -32,7 +32,7 @@ func TestAStuckPartitionIsReportedUntilItHasASuccessor(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		for _, h := range s.running() {
 			x := h.Indexes
-			if !reflect.DeepEqual(x.Halts(), moves.Halts{}) || x.Stranded()+x.Reseating() > 0 {
+			if !reflect.DeepEqual(x.Halts(), halts.Report{}) || x.Stranded()+x.Reseating() > 0 {
 				s.t.Fatalf("a laptop reports %+v, %d stranded and %d reseating", x.Halts(), x.Stranded(), x.Reseating())
 			}
 		}

@@ -1,0 +1,32 @@
+package halts
+
+import (
+	"slices"
+
+	"keyroute.example/keyroute/internal/index/seat"
+)
+
+// Reseating counts this host's partitions in which an awake seat has restarted, is unsure or has lost its records, and serves again only
+// after a change that is due. One that has to wait for sleepers is for Report, if it stops anything. It sends nothing.
+func (s *Reporter) Reseating() (partitions int) {
+	for _, p := range s.host.Store.Partitions((*seat.State).Known) {
+		st := s.host.Store.Status(p)
+		c := st.Config
+		if c.Epoch == 0 || c.Parked() || !c.Has(s.host.Self.Key) {
+			continue
+		}
+		reports := s.observer.Believed(c)
+		restarted := slices.ContainsFunc(c.Seats, func(held seat.Seat) bool {
+			report, awake := reports[held.Key]
+			return awake && report.Boot != held.Boot
+		})
+		restarted = restarted || st.Unsure
+		if !restarted && !st.Blank {
+			continue
+		}
+		if o := s.observer.Assess(p); restarted && o.Wanted && o.Possible || o.AsksForChange() {
+			partitions++
+		}
+	}
+	return partitions
+}

@@ -1,0 +1,106 @@
+package host
+
+import (
+	"context"
+
+	"keyroute.example/keyroute/internal/index/chains"
+	"keyroute.example/keyroute/internal/index/copies"
+	"keyroute.example/keyroute/internal/index/halts"
+	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/outlook"
+	"keyroute.example/keyroute/internal/index/reconcile"
+	"keyroute.example/keyroute/internal/index/reconfig"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/watch"
+)
+
+// seats is the jobs that keep a host's partitions seated. It passes on the news that concerns several of them.
+type seats struct {
+	host      *local.Host
+	observer  *outlook.Observer
+	scheduler *watch.Scheduler
+	voter     *reconfig.Voter
+	checker   *reconcile.Checker
+	visitor   *reconcile.Visitor
+	reporter  *halts.Reporter
+}
+
+// serveSeats makes the jobs, notes the partitions that this host founds, and registers the handlers.
+func serveSeats(host *local.Host, copier *copies.Copier, verifier *chains.Verifier) *seats {
+	s := &seats{host: host, observer: outlook.New(host, verifier)}
+	s.scheduler = watch.New(host, verifier, s.observer)
+	s.voter = reconfig.NewVoter(host, copier, verifier, s.observer, s.scheduler)
+	s.checker = reconcile.NewChecker(host, copier, verifier, s.observer, s.scheduler.LookAt)
+	s.visitor = reconcile.NewVisitor(s.checker)
+	s.reporter = halts.New(host, verifier, s.observer)
+	verifier.Found(s)
+	s.scheduler.Serve(reconfig.NewProposer(s.voter, s.checker), s.checker)
+	s.voter.Serve()
+	s.checker.Serve()
+	s.visitor.Serve()
+	return s
+}
+
+// start runs the jobs until the host stops.
+func (s *seats) start() {
+	s.visitor.Start()
+	if s.host.NeverRestored {
+		s.host.Tasks.Go(s.resumeOnceOpened)
+	}
+	s.host.Tasks.Go(s.observer.Run)
+	s.host.Tasks.Go(s.checker.Run)
+	s.host.Tasks.Go(s.reporter.Run)
+	s.host.Tasks.Go(s.scheduler.Run)
+}
+
+// Adopted implements chains.Seats.
+func (s *seats) Adopted(p uint16, idle bool) {
+	if idle {
+		s.host.ReviewWord(p)
+	}
+	s.scheduler.LookAt(p)
+	s.checker.Adopted(p, idle)
+}
+
+// LookAt implements chains.Seats.
+func (s *seats) LookAt(p uint16) { s.scheduler.LookAt(p) }
+
+// Outrun implements chains.Seats.
+func (s *seats) Outrun(own seat.Config) error { return s.voter.Outrun(own) }
+
+// reconsider follows a change in whether this host is willing to hold seats.
+func (s *seats) reconsider() {
+	s.checker.Recheck()
+	s.scheduler.LookAtAll()
+}
+
+// woke has a host that has slept find out what became of its seats.
+func (s *seats) woke() {
+	s.host.Woke()
+	s.visitor.Woke()
+	s.checker.Woke()
+	s.reconsider()
+}
+
+// resume takes the keeper's word, and tells the other seats.
+func (s *seats) resume() (local.Word, error) {
+	word, err := s.host.TakeWord()
+	if word.Seats > 0 {
+		s.host.Log.Info("the index counts as current, on its keeper's word", "seats", word.Seats)
+		s.host.Tasks.Go(func(ctx context.Context) { s.checker.CheckAll(ctx, s.host.Held()) })
+		s.scheduler.LookAtAll()
+	}
+	return word, err
+}
+
+// resumeOnceOpened takes a word that was given in advance.
+func (s *seats) resumeOnceOpened(ctx context.Context) {
+	select {
+	case <-s.host.Store.Opened():
+	case <-ctx.Done():
+		return
+	}
+	if _, err := s.resume(); err != nil {
+		s.host.Log.Warn(`the setting "never_restored" has no effect in this run`, "error", err)
+	}
+}

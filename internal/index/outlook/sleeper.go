@@ -1,0 +1,21 @@
+package outlook
+
+// What becomes of the third seat when only two homes are awake. seat/sleeper.go has the rules.
+
+import (
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// Third returns the host of the seat of three that the planned ones leave out, unless it has reported.
+func Third(old seat.Config, planned []seat.Seat, reports seat.Reports) (identity.Key, bool) {
+	left, ok := old.Third(planned)
+	_, present := reports[left.Key]
+	return left.Key, ok && !present
+}
+
+// thirdIsLost reports whether that host is not expected back. Without it, the other two outlast a power cut.
+func (o Outlook) thirdIsLost(planned []seat.Seat, reports seat.Reports) bool {
+	key, away := Third(o.Config, planned, reports)
+	return away && o.lost(key)
+}

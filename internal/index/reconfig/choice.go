@@ -1,0 +1,189 @@
+package reconfig
+
+// A proposer does not get to choose the next seats. Otherwise one lying seat could add two friends, or drop two
+// honest seats, and have a majority.
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"keyroute.example/keyroute/internal/index/jury"
+	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/ranking"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+// passOver is how many willing homes a choice of seats may leave out. No two hosts see quite the same ones
+// awake, and colluders may look willing to the voters while they fail the proposer.
+const passOver = 3
+
+// canvassPatience is how many times its usual patience a voter waits to find seats that are bound to no value. A proposer
+// waits as long, so that it finds those that the voters do.
+const canvassPatience = 2
+
+var errPassedOver = errors.New("the proposed seats pass over better-ranked hosts that are ready")
+
+// choice judges proposed seats by one view of the roster.
+type choice struct {
+	*Voter
+	st             store.Status
+	view           roster.View
+	panel          jury.Panel
+	willing, ready []identity.Key // the best laptop of each home that could take a seat, and those that would not lag
+}
+
+func (s *Voter) choice(st store.Status, view roster.View, list *ranking.List) *choice {
+	willing := slices.DeleteFunc(list.Firsts(), func(key identity.Key) bool {
+		b := s.host.BeliefOf(key)
+		return b.Absent() || b.Leaving
+	})
+	return &choice{Voter: s, st: st, view: view, panel: jury.NewPanel(list), willing: willing, ready: willing}
+}
+
+// vetChoice refuses seats that are no candidates, that pass over hosts which are awake and willing, or that are so
+// few that two make a majority though more are ready. It sends nothing if this host's beliefs agree with the choice,
+// as they mostly do. The roster may have changed since the proposer planned, so any recent one will do.
+//
+// An earlier ballot may have left a choice that was good then and must be proposed again. So a seat that relents
+// gives in if it is forced to.
+func (s *Voter) vetChoice(ctx context.Context, st store.Status, next seat.Config, relent bool) (forced func() bool, _ error) {
+	c := s.choice(st, s.host.Roster.Current(), s.host.Ranking.Of(next.Partition))
+	forced = sync.OnceValue(func() bool { return relent && c.forced(ctx) })
+	good := func(c *choice) bool { return c.eligible(next, relent) && c.fair(next) }
+	if good(c) || slices.ContainsFunc(s.rosters.Former(), func(view roster.View) bool {
+		return good(s.choice(st, view, ranking.ListOf(view, next.Partition)))
+	}) {
+		return forced, nil
+	}
+	if !c.fair(next) {
+		c.verify(ctx, next)
+	}
+	switch {
+	case slices.ContainsFunc(next.Keys(), c.stranger), !c.eligible(next, relent) && !forced():
+		return nil, errBadSeats
+	case !c.fair(next) && !forced():
+		return nil, errPassedOver
+	}
+	return forced, nil
+}
+
+// stranger reports whether the roster has never had the key.
+func (c *choice) stranger(key identity.Key) bool {
+	_, owned := c.view.Owner(key)
+	_, laptop := roster.Laptop(c.view, key)
+	return !owned && !laptop
+}
+
+// eligible reports whether each next seat is an admitted host in a home of its own, and either has a seat or
+// is a candidate. A seat that relents allows for a roster that has changed since the value was first proposed.
+func (c *choice) eligible(next seat.Config, relent bool) bool {
+	homes, departed := map[roster.HomeID]bool{}, 0
+	return !slices.ContainsFunc(next.Keys(), func(key identity.Key) bool {
+		host, _ := c.view.Device(key)
+		if !host.IsHost() {
+			departed++
+			return !relent || c.stranger(key) || departed > next.Slack()
+		}
+		shared := homes[host.Home]
+		homes[host.Home] = true
+		return shared || !relent && !c.st.Config.Has(key) && !c.panel.Has(key)
+	})
+}
+
+func (c *choice) fair(next seat.Config) bool {
+	if next.Parked() {
+		return c.fairParking(c.st, next)
+	}
+	list, seats := c.panel.List, next.Keys()
+	if !(seat.Scene{Homes: list.Homes}).Allows(len(seats)) {
+		return false
+	}
+	// A host that lags is no excuse for a worse newcomer, but writes cannot wait for it to fill a seat.
+	return c.panel.PassedOver(seats, slices.DeleteFunc(next.Keys(), c.st.Config.Has), c.willing) <= passOver &&
+		(len(seats) >= list.Ideal()-1 || c.panel.Voices(slices.Concat(seats, c.ready))-len(seats) <= passOver)
+}
+
+// verify asks the hosts that the seats leave out whether they are as willing and ready as they seem.
+func (c *choice) verify(ctx context.Context, next seat.Config) {
+	asked := slices.DeleteFunc(slices.Clone(c.willing), next.Has)
+	reports := c.canvass(ctx, wire.Probe, asked[:min(len(asked), seat.NearHomes)], c.st)
+	c.willing = slices.DeleteFunc(c.willing, func(key identity.Key) bool {
+		report, ok := reports[key]
+		return !next.Has(key) && (!ok || report.Leaving)
+	})
+	c.ready = slices.DeleteFunc(slices.Clone(c.willing), func(key identity.Key) bool { return farBehind(c.st.Config, reports[key].Sum, c.st.Sum) })
+}
+
+// forced reports whether every quorum has a seat that is bound to a value which would be refused today. Paxos must
+// then propose such a value for ever. The way out is to finish that change, and to change again.
+func (c *choice) forced(ctx context.Context) bool {
+	old := c.st.Config
+	reports := c.canvass(ctx, wire.Freeze, old.Keys(), c.st) // with no ballot, so it only reports
+	free := slices.DeleteFunc(reports.Voters(old), func(v seat.Voter) bool {
+		bound := reports[v.Seat.Key].Accepted
+		return bound != nil && !(c.eligible(bound.Link.Config, true) && c.fair(bound.Link.Config) && c.viable(bound.Link.Config))
+	})
+	return old.Quorum(free) == nil
+}
+
+// viable reports whether most of the seats could still take this host's records.
+func (s *Voter) viable(next seat.Config) bool {
+	return next.Parked() || len(slices.DeleteFunc(next.Keys(), s.unable)) >= next.Majority()
+}
+
+// unable reports whether a host cannot be expected to copy records.
+func (s *Voter) unable(key identity.Key) bool {
+	b := s.host.BeliefOf(key)
+	return b.Silent || b.Leaving || !s.host.Ranking.Admitted(key)
+}
+
+// inherit picks among values that earlier ballots have left. Voters refuse a stale one for as long as they see a quorum
+// that is not bound to it, so it prefers one that this host would vote for afresh. They may disagree, hence the shuffle.
+func (pr *attempt) inherit(ctx context.Context, values []seat.Proposal) seat.Proposal {
+	rand.Shuffle(len(values), func(i, j int) { values[i], values[j] = values[j], values[i] })
+	st := pr.host.Store.Status(pr.Config.Partition)
+	for _, value := range values[1:] {
+		if _, err := pr.voter.vetChoice(ctx, st, value.Link.Config, false); err == nil && pr.voter.viable(value.Link.Config) {
+			return value
+		}
+	}
+	return values[0]
+}
+
+// canvass returns the reports of those hosts that answer promptly.
+func (s *Voter) canvass(ctx context.Context, step wire.Step, hosts []identity.Key, st store.Status) seat.Reports {
+	ctx, cancel := context.WithTimeout(ctx, canvassPatience*s.host.Peers.Patience(true))
+	defer cancel()
+	order := wire.Order{News: wire.News{Partition: st.Config.Partition, Epoch: st.Config.Epoch}}
+	var mu sync.Mutex
+	var group sync.WaitGroup
+	reports := seat.Reports{}
+	for _, key := range hosts {
+		group.Go(func() {
+			if answer, err := local.Call(ctx, s.host, step, rpc.Call{To: key, Class: pace.Index}, order); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				reports[key] = answer.Report
+			}
+		})
+	}
+	group.Wait()
+	return reports
+}
+
+// fairParking reports whether this seat agrees that the partition should be parked, with those wardens and with
+// exactly its own records. A disk that is blank or unsure cannot speak for the records.
+func (s *Voter) fairParking(st store.Status, next seat.Config) bool {
+	wardens := s.host.Ranking.Of(next.Partition).Wardens()
+	known := len(slices.DeleteFunc(slices.Clone(wardens), func(key identity.Key) bool { return !next.Has(key) }))
+	return s.host.Scene().MayPark() && known+passOver >= max(len(wardens), len(next.Seats)) && (st.Blank || st.Unsure || next.Carries(st.Sum))
+}

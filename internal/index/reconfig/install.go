@@ -1,0 +1,175 @@
+package reconfig
+
+// A proposer merges the frozen records, and brings them to the next seats.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/copies"
+	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+// vetOwnCopy sees to it that the other hosts may copy from this one, if it is a steward or its disk is unsure.
+func (pr *attempt) vetOwnCopy(ctx context.Context) error {
+	old := pr.Config
+	if old.Parked() || old.Has(pr.host.Self.Key) && !pr.Unsure {
+		return nil
+	}
+	var disks []seat.Seat
+	for _, v := range pr.reports.Voters(old) {
+		if !v.Blank {
+			disks = append(disks, v.Seat)
+		}
+	}
+	disks, err := pr.sound(disks)
+	if err != nil {
+		return err
+	}
+	return pr.align(ctx, disks)
+}
+
+// sound returns the sources whose records count. If this host is unsure and its own do not, it must leave the change to those.
+func (pr *attempt) sound(sources []seat.Seat) ([]seat.Seat, error) {
+	old := pr.Config
+	if !pr.Unsure {
+		return old.Sound(sources, pr.reports), nil
+	}
+	if !slices.Contains(sources, pr.host.Self) {
+		sources = append(slices.Clone(sources), pr.host.Self)
+	}
+	if _, reported := pr.reports[pr.host.Self.Key]; !reported {
+		return nil, errDeferred
+	}
+	sound := old.Sound(sources, pr.reports)
+	if !slices.Contains(sound, pr.host.Self) {
+		return nil, errDeferred
+	}
+	return sound, nil
+}
+
+// align makes a steward's copy equal to a seat's, as it may hold writes that the partition has forgotten.
+func (pr *attempt) align(ctx context.Context, sources []seat.Seat) error {
+	old := pr.Config
+	own := pr.host.Store.Status(old.Partition).Sum
+	if old.Has(pr.host.Self.Key) || len(sources) == 0 || slices.ContainsFunc(sources, func(s seat.Seat) bool { return pr.reports[s.Key].Sum == own }) {
+		return nil
+	}
+	from := wire.Source{Partition: old.Partition, Epoch: old.Epoch, Boot: sources[0].Boot}
+	return pr.copier.Pull(ctx, sources[0].Key, from, copies.Mirror, pace.Index)
+}
+
+// install merges the frozen records into this host's, and returns those of the planned hosts that then
+// hold the result.
+func (pr *attempt) install(ctx context.Context, sources, planned []seat.Seat) ([]seat.Seat, error) {
+	old := pr.Config
+	sum := func() record.Sum { return pr.host.Store.Status(old.Partition).Sum }
+	read := []record.Sum{sum()} // a source with one of these digests has nothing new
+	// A source that is ahead sends its latest writes at once, but one that is behind must be searched. So the fullest go last.
+	sources = slices.SortedFunc(slices.Values(sources), func(a, b seat.Seat) int {
+		return cmp.Compare(pr.reports[a.Key].Sum.Weight, pr.reports[b.Key].Sum.Weight)
+	})
+	for _, source := range sources {
+		theirs := pr.reports[source.Key].Sum
+		if source.Key == pr.host.Self.Key || slices.Contains(read, theirs) {
+			continue
+		}
+		from := wire.Source{Partition: old.Partition, Epoch: old.Epoch, Boot: source.Boot}
+		if err := pr.copier.Pull(ctx, source.Key, from, copies.Gather, pace.Index); err != nil {
+			pr.blame(source.Key)
+			return nil, err
+		}
+		read = append(read, theirs, sum())
+	}
+	merged := pr.host.Store.Status(old.Partition)
+	if merged.Config.Epoch != old.Epoch {
+		return nil, local.ErrSuperseded
+	}
+	// A host whose digest is the merged one needs nothing more, which saves a round while writes wait.
+	ready, lacking := map[identity.Key]seat.Boot{}, []identity.Key{}
+	for _, next := range planned {
+		if report := pr.reports[next.Key]; next.Key == pr.host.Self.Key || report.Sum == merged.Sum {
+			ready[next.Key] = report.Boot
+		} else {
+			lacking = append(lacking, next.Key)
+		}
+	}
+	waiting, stop := context.WithCancel(ctx)
+	defer stop()
+	overdue := time.Now().Add(installPatience)
+	enough := func() {
+		if len(ready) >= min(max(seat.Floor, pr.Planner.Size()-passOver), pr.Planner.Keep(planned, pr.reports)) && pr.Planner.Allows(len(ready)) {
+			time.AfterFunc(time.Until(overdue), stop)
+		}
+	}
+	enough()
+	err := pr.step(waiting, wire.Install, lacking, nil, func(from identity.Key, a wire.Answer) bool {
+		ready[from] = a.Report.Boot
+		enough()
+		return false
+	})
+	if errors.Is(err, local.ErrSuperseded) || ctx.Err() != nil {
+		return nil, err
+	}
+	var seats []seat.Seat
+	for _, next := range planned {
+		if boot, ok := ready[next.Key]; ok {
+			seats = append(seats, seat.Seat{Key: next.Key, Boot: boot})
+		} else {
+			pr.blame(next.Key)
+		}
+	}
+	if !old.Enough(len(seats)) {
+		return nil, errNoSeats
+	}
+	return seats, nil
+}
+
+// even installs once more if the seats do not all have this host's digest, as those with another would not serve.
+// A sitting seat that was late for the freeze may have brought a write that the merge lacks, so that is merged first.
+func (pr *attempt) even(ctx context.Context, installed []seat.Seat) ([]seat.Seat, error) {
+	old := pr.Config
+	own := pr.host.Store.Status(old.Partition).Sum
+	differing := slices.DeleteFunc(slices.Clone(installed), func(s seat.Seat) bool {
+		return s.Key == pr.host.Self.Key || pr.reports[s.Key].Sum == own
+	})
+	if len(differing) == 0 {
+		return installed, nil
+	}
+	void := old.Void(pr.reports)
+	sources := slices.DeleteFunc(differing, func(s seat.Seat) bool {
+		report := pr.reports[s.Key]
+		counts := !report.Unsure || void && old.Uneven(s.Key, report)
+		return old.Parked() || !old.Has(s.Key) || report.Blank || !counts
+	})
+	return pr.install(ctx, sources, installed)
+}
+
+// refill replaces planned hosts that did not take the records, if so few did that the voters might refuse them.
+func (pr *attempt) refill(ctx context.Context, planned, ready []seat.Seat) ([]seat.Seat, error) {
+	if len(ready) >= min(len(planned), pr.Planner.Size()-1) {
+		return ready, nil
+	}
+	defer func(before []identity.Key) { pr.shunned = before }(pr.shunned) // the others may still vote
+	for _, next := range planned {
+		if !(seat.Config{Seats: ready}).Has(next.Key) {
+			delete(pr.reports, next.Key)
+			pr.shunned = append(pr.shunned, next.Key)
+		}
+	}
+	if err := pr.probeAgain(ctx); err != nil {
+		return nil, err
+	}
+	if planned = pr.Planner.Plan(pr.reports); len(planned) <= len(ready) {
+		return ready, nil
+	}
+	return pr.install(ctx, nil, planned)
+}

@@ -1,0 +1,118 @@
+package reconfig
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/copies"
+	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+const (
+	// maxLag is how many writes a host may lack when the epoch is frozen. Writes wait while it copies them.
+	maxLag = copies.FewWrites
+	// lagRounds is how often a host may copy what arrived during its last copy, before it is left out.
+	lagRounds = 5
+	// installPatience is how long writes wait for a host that the next epoch can do without.
+	installPatience = 2 * time.Second
+)
+
+var errLagging = errors.New("the copies do not keep up with the writes")
+
+// closeGaps moves the bulk of the records while the epoch still serves. It returns the hosts to seat and
+// the seats to freeze, leaving out where it can those that are still far behind.
+func (pr *attempt) closeGaps(ctx context.Context, planned []seat.Seat) ([]seat.Seat, []identity.Key, error) {
+	old := pr.Config
+	if old.Parked() { // no write is waiting
+		return planned, old.Keys(), nil
+	}
+	for round := range lagRounds {
+		if fullest, _ := pr.fullest(); pr.lags(pr.host.Self.Key) {
+			source := wire.Source{Partition: old.Partition, Epoch: old.Epoch, Boot: pr.reports[fullest].Boot}
+			err := pr.copier.Pull(ctx, fullest, source, copies.Complete, pace.Live)
+			if err != nil && !(errors.Is(err, context.DeadlineExceeded) && pr.doWithout(fullest)) { // its copy may be endless
+				return nil, nil, err
+			}
+		}
+		var behind []identity.Key
+		for _, next := range planned {
+			// A seat that has mended its file gets no writes either, and lacks old records that take many calls to find.
+			fed := slices.Contains(old.Seats, next) && !pr.reports[next.Key].Blank && !pr.reports[next.Key].Unsure
+			differs := round == 0 && !fed && pr.reports[next.Key].Sum != pr.reports[pr.host.Self.Key].Sum
+			if next.Key != pr.host.Self.Key && (differs || pr.lags(next.Key)) {
+				behind = append(behind, next.Key)
+			}
+		}
+		began := time.Now()
+		err := pr.step(ctx, wire.CopyAhead, behind, &wire.Order{Sum: new(pr.host.Store.Status(old.Partition).Sum)}, func(from identity.Key, _ wire.Answer) bool {
+			pr.quick[from] = time.Since(began) < installPatience
+			return false
+		})
+		if err != nil && !errors.Is(err, local.ErrNoQuorum) {
+			return nil, nil, err
+		}
+		if !pr.lags(pr.host.Self.Key) && !slices.ContainsFunc(behind, pr.lags) {
+			break
+		}
+	}
+
+	// A seat is not replaced for lagging alone: the change must be called for with it kept.
+	for key := range pr.reports {
+		if !old.Has(key) && pr.lags(key) {
+			delete(pr.reports, key)
+		}
+	}
+	if planned = pr.Planner.Plan(pr.reports); !pr.CalledFor(planned, pr.reports) {
+		return nil, nil, errLagging
+	}
+	if rest := slices.DeleteFunc(slices.Clone(planned), func(s seat.Seat) bool { return pr.lags(s.Key) }); len(rest) >= seat.Floor && pr.Planner.Enough(rest) {
+		planned = rest
+	}
+	lagging := func(key identity.Key) bool { return key != pr.host.Self.Key && pr.lags(key) }
+	if old.Quorum(slices.DeleteFunc(pr.reports.Voters(old), func(v seat.Voter) bool { return lagging(v.Seat.Key) })) == nil {
+		return planned, old.Keys(), nil
+	}
+	return planned, slices.DeleteFunc(old.Keys(), lagging), nil
+}
+
+// fullest finds the seat that is furthest ahead, of those whose records may be passed on.
+func (pr *attempt) fullest() (identity.Key, record.Sum) {
+	best, sum := pr.host.Self.Key, pr.host.Store.Status(pr.Config.Partition).Sum
+	for _, key := range pr.Config.Keys() {
+		if report := pr.reports[key]; !report.Blank && !report.Unsure && report.Sum.Ahead(sum) > 0 {
+			best, sum = key, report.Sum
+		}
+	}
+	return best, sum
+}
+
+// lags reports whether a host is far behind. A live seat gets new writes by itself, so its report is set
+// against the proposer's of the same time. Any other falls further behind with every write. Digests only give an
+// estimate, so a host whose last copy was quick does not lag, whatever they say.
+func (pr *attempt) lags(key identity.Key) bool {
+	old := pr.Config
+	own := pr.host.Store.Status(old.Partition).Sum
+	if key == pr.host.Self.Key {
+		_, fullest := pr.fullest()
+		return farBehind(old, own, fullest)
+	}
+	report, ok := pr.reports[key]
+	if slices.Contains(old.Seats, seat.Seat{Key: key, Boot: report.Boot}) && !report.Unsure {
+		own = pr.ownAt[key]
+	}
+	return ok && !pr.quick[key] && farBehind(old, report.Sum, own)
+}
+
+// farBehind reports whether a copy seems to lack over maxLag of another's writes. A write that replaces an object
+// leaves a release note, which weighs as much as its generation's number, and adds one to the count.
+func farBehind(c seat.Config, one, other record.Sum) bool {
+	note := max(record.Stamp{Counter: c.Generation}.Writes(), 1)
+	return other.Ahead(one)/note > maxLag || other.Count > one.Count+maxLag
+}

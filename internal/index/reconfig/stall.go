@@ -1,0 +1,135 @@
+package reconfig
+
+// A lying seat can spoil a change in many ways: claim to be busy with one, report a ballot or a value that the
+// others refuse, fail a copy, or outbid each ballot. Nobody can tell who lies, and nobody need: any quorum may
+// end an epoch, so a proposer that keeps failing tries without some of the seats, until it hits on an honest one.
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// stallAfter is how long attempts fail before a change counts as stalled. It allows for a whole copy. Once
+	// writes wait, relentAfter applies instead. A pause of stallBreak starts the count again.
+	stallAfter, stallBreak = local.CopyTimeout, 45 * time.Second
+	// After so many promises in one epoch, each stands for promiseLease, and one proposer gets one in promiseGap.
+	duelAfter                = 24
+	promiseLease, promiseGap = 3 * time.Second, 20 * time.Second
+)
+
+// stall is what a host remembers of the attempts to end an epoch.
+type stall struct {
+	since, last time.Time
+	tried       time.Time      // by this host
+	failed      []identity.Key // hosts that did not take or give the records
+	promises    int
+	promised    map[identity.Key]time.Time // last, by proposer
+}
+
+// stalled notes an attempt, this host's or another's, and reports whether they have gone on for too long.
+func (c *contest) stalled() bool {
+	now := time.Now()
+	if now.Sub(c.stall.last) >= stallBreak {
+		c.stall.since = now
+	}
+	c.stall.last = now
+	going := now.Sub(c.stall.since)
+	return going >= stallAfter || !c.frozen.IsZero() && min(going, now.Sub(c.frozen)) >= relentAfter
+}
+
+// stalls notes this attempt, and reports whether the change has stalled.
+func (pr *attempt) stalls() bool {
+	c := pr.contests.lock(pr.Config.Partition)
+	defer pr.contests.unlock()
+	return c.stalled()
+}
+
+// withholds reports whether a proposer must wait for a new promise.
+func (st *stall) withholds(from identity.Key) bool {
+	for key, at := range st.promised {
+		if time.Since(at) < promiseLease || key == from && time.Since(at) < promiseGap {
+			return true
+		}
+	}
+	return false
+}
+
+// engaged reports whether too few seats would promise just now. To ask anyway would begin the others' leases at different
+// times, after which many proposers could go on sharing the seats out between them.
+func (pr *attempt) engaged() bool {
+	old := pr.Config
+	return old.Quorum(slices.DeleteFunc(pr.reports.Voters(old), func(v seat.Voter) bool { return pr.reports[v.Seat.Key].Engaged })) == nil
+}
+
+// mayPromise reports whether a proposer gets a new promise now, and if so counts it.
+func (s *Voter) mayPromise(p uint16, to identity.Key) bool {
+	st := &s.contests.lock(p).stall
+	defer s.contests.unlock()
+	if st.withholds(to) {
+		return false
+	}
+	if st.promises >= duelAfter {
+		if st.promised == nil {
+			st.promised = map[identity.Key]time.Time{}
+		}
+		st.promised[to] = time.Now()
+	}
+	st.promises++
+	return true
+}
+
+// shun picks, in a stalled change, the hosts that this attempt does without. It leaves a quorum. It
+// fails if the seats would not all promise this host again yet: some would, and then refuse it next time.
+func (pr *attempt) shun(ctx context.Context) error {
+	old := pr.Config
+	c := pr.contests.lock(old.Partition)
+	stalled, failed := c.stalled(), c.stall.failed
+	early := c.stall.promises >= duelAfter && time.Since(c.stall.tried) < promiseGap+promiseLease
+	if !early {
+		c.stall.tried = time.Now()
+	}
+	pr.contests.unlock()
+	if early {
+		return errDeferred
+	}
+	if !stalled {
+		return nil
+	}
+	pr.stalled = true
+	suspects := old.Keys()
+	rand.Shuffle(len(suspects), func(i, j int) { suspects[i], suspects[j] = suspects[j], suspects[i] })
+	if rand.N(2) == 0 { // nobody may be lying, and voters refuse a choice that leaves out many good hosts
+		suspects = failed
+	}
+	for _, key := range suspects {
+		pr.doWithout(key)
+	}
+	return pr.probeAgain(ctx)
+}
+
+// doWithout leaves a host out of this attempt, and reports whether it could: the other seats must be a quorum.
+func (pr *attempt) doWithout(key identity.Key) bool {
+	rest := slices.DeleteFunc(pr.reports.Voters(pr.Config), func(v seat.Voter) bool { return v.Seat.Key == key })
+	if key == pr.host.Self.Key || pr.Config.Quorum(rest) == nil {
+		return false
+	}
+	delete(pr.reports, key)
+	pr.shunned = append(pr.shunned, key)
+	return true
+}
+
+// blame notes a host that failed a copy, which a stalled change may do without.
+func (pr *attempt) blame(key identity.Key) {
+	c := pr.contests.lock(pr.Config.Partition)
+	defer pr.contests.unlock()
+	if c.epoch == pr.Config.Epoch {
+		c.stall.failed = append(c.stall.failed[max(len(c.stall.failed)-passOver+1, 0):], key)
+	}
+}

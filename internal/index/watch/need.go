@@ -1,0 +1,39 @@
+package watch
+
+import (
+	"slices"
+
+	"keyroute.example/keyroute/internal/index/outlook"
+	"keyroute.example/keyroute/internal/index/seat"
+)
+
+// need is how much an epoch needs the change that is called for.
+type need int
+
+const (
+	optional need = iota // it would only follow the ranking or the cooperative's size, or begin a generation
+	relief               // one seat's disk is sick or full
+	pressing             // the epoch is short of seats or has begun to end, or a seat has gone or is about to
+)
+
+// need counts a silent seat of an empty partition as slow, unless presence has lost it too. Moving a slow host's
+// hundreds of seats at once would make it slower.
+func (s *Scheduler) need(o outlook.Outlook, u urgency) need {
+	seats := len(o.Config.Seats)
+	leaves := o.Planner.Removed || slices.ContainsFunc(o.Planner.Candidates, func(c seat.Candidate) bool { return c.Leaving && o.Config.Has(c.Key) })
+	if short := seats < len(o.Planned) && (seats < seat.Founders || o.Planner.Night()); short || leaves || o.Frozen() || o.Config.Parked() {
+		return pressing
+	}
+	n := optional
+	for _, held := range o.Config.Seats {
+		report, present := o.Present[held.Key]
+		slow := u == empty && s.host.Presence != nil && !s.host.Jury.Asleep(held.Key)
+		if present && (report.Boot != held.Boot || report.Unsure) || !present && !slow || report.Leaving && n == relief || s.goesSoon(held.Key) {
+			return pressing
+		}
+		if report.Leaving {
+			n = relief
+		}
+	}
+	return n
+}
