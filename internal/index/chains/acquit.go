@@ -19,19 +19,19 @@ const acquitEvery = 3 * time.Second
 func (s *Verifier) acquit(ctx context.Context) {
 	var suspected map[uint16]uint64
 	for read := false; (!read || len(suspected) > 0) && wake.After(ctx, acquitEvery); {
-		s.Paused(ctx)
+		s.host.Paused(ctx)
 		if !read {
-			read = s.Store.View(0, func(tx *store.Tx) error { suspected = tx.Suspected(); return nil }) == nil
+			read = s.host.Store.View(0, func(tx *store.Tx) error { suspected = tx.Suspected(); return nil }) == nil
 		}
 		silent := map[identity.Key]bool{}
 		maps.DeleteFunc(suspected, func(p uint16, epoch uint64) bool {
-			st := s.Store.Status(p)
-			if st.Config.Epoch != epoch || !st.Blank || !st.Config.Has(s.Self.Key) || st.Frozen() {
+			st := s.host.Store.Status(p)
+			if st.Config.Epoch != epoch || !st.Blank || !st.Config.Has(s.host.Self.Key) || st.Frozen() {
 				return true
 			}
 			if s.caughtUp(ctx, st, silent) {
-				st.Sum = s.Store.Status(p).Sum
-				s.Tasks.Go(func(context.Context) { s.unblank(p, st) })
+				st.Sum = s.host.Store.Status(p).Sum
+				s.host.Tasks.Go(func(context.Context) { s.unblank(p, st) })
 			}
 			return false
 		})
@@ -44,7 +44,7 @@ func (s *Verifier) caughtUp(ctx context.Context, ours store.Status, silent map[i
 		if silent[key] {
 			return false
 		}
-		report, err := s.ReportOf(ctx, key, ours.Config.Partition)
+		report, err := s.host.ReportOf(ctx, key, ours.Config.Partition)
 		if silent[key] = err != nil; err != nil || report.Promised != ours.Promised {
 			return false
 		}
@@ -53,7 +53,7 @@ func (s *Verifier) caughtUp(ctx context.Context, ours store.Status, silent map[i
 			return false
 		}
 		// An unsure seat has acknowledged nothing in the epoch, and may hold a write that it began without.
-		if report.Sum != ours.Sum && key != s.Self.Key && !report.Unsure && s.copier.Absorb(ctx, key, ours.Config) != nil {
+		if report.Sum != ours.Sum && key != s.host.Self.Key && !report.Unsure && s.copier.Absorb(ctx, key, ours.Config) != nil {
 			return false
 		}
 	}
@@ -61,7 +61,7 @@ func (s *Verifier) caughtUp(ctx context.Context, ours store.Status, silent map[i
 }
 
 func (s *Verifier) unblank(p uint16, was store.Status) {
-	err := s.Store.Update(p, func(tx *store.Tx) error {
+	err := s.host.Store.Update(p, func(tx *store.Tx) error {
 		if state := tx.State(); state.Config.Same(was.Config) && !state.Frozen() && tx.Sum() == was.Sum {
 			state.Blank = false
 			tx.SetState(state)

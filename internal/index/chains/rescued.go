@@ -71,24 +71,24 @@ func (s *Verifier) MayEnd(state seat.State) bool {
 // Uncompared reports whether this host has long been unable to compare the rescues of a partition in which it has a seat.
 func (s *Verifier) Uncompared() bool {
 	now, _ := s.comparison.progress()
-	return time.Since(s.Started) >= claimPatience && slices.ContainsFunc(now.Pending, func(p uint16) bool {
-		epoch := s.Store.Status(p).Config
-		return epoch.Has(s.Self.Key) && !s.upgraded(epoch)
+	return time.Since(s.host.Started) >= claimPatience && slices.ContainsFunc(now.Pending, func(p uint16) bool {
+		epoch := s.host.Store.Status(p).Config
+		return epoch.Has(s.host.Self.Key) && !s.upgraded(epoch)
 	})
 }
 
 // upgraded reports whether the epoch names this run. Whoever proposed it had then compared its rescues.
-func (s *Verifier) upgraded(epoch seat.Config) bool { return slices.Contains(epoch.Seats, s.Self) }
+func (s *Verifier) upgraded(epoch seat.Config) bool { return slices.Contains(epoch.Seats, s.host.Self) }
 
 // loadComparison reports whether the index file could be read.
 func (s *Verifier) loadComparison() bool {
-	if s.Store.Failure() != nil {
+	if s.host.Store.Failure() != nil {
 		return false
 	}
 	var stored progress
-	original := successor.Of(s.Roster.Current()).ID == roster.Hash{} // no successor was ever rescued
-	if original && !s.Store.Recall(comparisonNote, &stored) {
-		stored.Pending = s.Store.Partitions((*seat.State).Known)
+	original := successor.Of(s.host.Roster.Current()).ID == roster.Hash{} // no successor was ever rescued
+	if original && !s.host.Store.Recall(comparisonNote, &stored) {
+		stored.Pending = s.host.Store.Partitions((*seat.State).Known)
 		stored.NewFile = len(stored.Pending) == 0
 	}
 	pending := map[uint16]bool{}
@@ -113,7 +113,7 @@ func (s *Verifier) compareRescues(ctx context.Context) {
 	c := &s.comparison
 	c.answers, c.claimed = map[identity.Key]wire.PastRescuesReply{}, map[uint16]time.Time{}
 	for pause := time.Duration(0); wake.After(ctx, pause); pause = compareEvery {
-		s.Paused(ctx)
+		s.host.Paused(ctx)
 		_, loaded := c.progress()
 		if !loaded && !s.loadComparison() {
 			continue
@@ -121,9 +121,9 @@ func (s *Verifier) compareRescues(ctx context.Context) {
 		s.compareRound(ctx)
 		now, _ := c.progress()
 		var stored progress
-		noted := s.Store.Recall(comparisonNote, &stored) && slices.Equal(stored.Pending, now.Pending)
+		noted := s.host.Store.Recall(comparisonNote, &stored) && slices.Equal(stored.Pending, now.Pending)
 		if !noted {
-			noted = s.Store.Remember(comparisonNote, now) == nil
+			noted = s.host.Store.Remember(comparisonNote, now) == nil
 		}
 		if noted && len(now.Pending) == 0 {
 			return
@@ -135,7 +135,7 @@ func (s *Verifier) compareRound(ctx context.Context) {
 	c := &s.comparison
 	now, _ := c.progress()
 	pending := now.Pending
-	if len(pending) == 0 || !s.Roster.CaughtUp() { // the homes may have changed, and the notes be missing
+	if len(pending) == 0 || !s.host.Roster.CaughtUp() { // the homes may have changed, and the notes be missing
 		return
 	}
 	s.askForRescues(ctx, pending)
@@ -154,12 +154,12 @@ func (s *Verifier) compareRound(ctx context.Context) {
 // askForRescues asks the partitions' near hosts that seem awake, and have not answered before.
 func (s *Verifier) askForRescues(ctx context.Context, partitions []uint16) {
 	c := &s.comparison
-	c.answers[s.Self.Key] = wire.PastRescuesReply{}
+	c.answers[s.host.Self.Key] = wire.PastRescuesReply{}
 	unasked := map[identity.Key]bool{}
 	for _, p := range partitions {
-		for _, key := range s.Jury.Open(p).Hosts {
+		for _, key := range s.host.Jury.Open(p).Hosts {
 			_, answered := c.answers[key]
-			if !answered && !s.Jury.Asleep(key) {
+			if !answered && !s.host.Jury.Asleep(key) {
 				unasked[key] = true
 			}
 		}
@@ -171,7 +171,7 @@ func (s *Verifier) askForRescues(ctx context.Context, partitions []uint16) {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, local.StepTimeout)
 			defer cancel()
-			theirs, err := wire.PastRescues.Call(ctx, s.Endpoint, rpc.Call{To: key, Class: pace.Index}, struct{}{})
+			theirs, err := wire.PastRescues.Call(ctx, s.host.Endpoint, rpc.Call{To: key, Class: pace.Index}, struct{}{})
 			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()
@@ -185,8 +185,8 @@ func (s *Verifier) askForRescues(ctx context.Context, partitions []uint16) {
 
 // claimants lists the near hosts that have named a later rescue than this host holds.
 func (s *Verifier) claimants(p uint16) []identity.Key {
-	ours := s.Store.Status(p).Config.Rescues()
-	return slices.DeleteFunc(s.Jury.Open(p).Hosts, func(key identity.Key) bool {
+	ours := s.host.Store.Status(p).Config.Rescues()
+	return slices.DeleteFunc(s.host.Jury.Open(p).Hosts, func(key identity.Key) bool {
 		return s.comparison.answers[key].Rescues[p] <= ours
 	})
 }
@@ -198,7 +198,7 @@ func (s *Verifier) learnRescues(ctx context.Context, partitions []uint16) {
 	for _, p := range partitions {
 		group.Go(func() error {
 			for _, key := range s.claimants(p) {
-				st := s.Store.Status(p)
+				st := s.host.Store.Status(p)
 				if s.comparison.answers[key].Rescues[p] > st.Config.Rescues() {
 					s.Teach(ctx, key, p, st.Chain) // it answers with its own
 				}
@@ -211,15 +211,15 @@ func (s *Verifier) learnRescues(ctx context.Context, partitions []uint16) {
 
 // compared reports whether this host is sure that it has missed no rescue of the partition.
 func (s *Verifier) compared(p uint16) bool {
-	c, epoch := &s.comparison, s.Store.Status(p).Config
+	c, epoch := &s.comparison, s.host.Store.Status(p).Config
 	if s.upgraded(epoch) {
 		return true
 	}
 	// The homes that held a rescue may have left the roster since. Then only its note there still tells of it.
-	if epoch.Rescues() < min(s.Roster.Current().LastRescue(p), mostNoted) {
+	if epoch.Rescues() < min(s.host.Roster.Current().LastRescue(p), mostNoted) {
 		return false
 	}
-	if !half(s.Jury.Open(p).Panel, c.answers) {
+	if !half(s.host.Jury.Open(p).Panel, c.answers) {
 		return false
 	}
 	if len(s.claimants(p)) == 0 {
@@ -262,8 +262,8 @@ func (s *Verifier) tellRescues(context.Context, identity.Key, struct{}) (wire.Pa
 		return wire.PastRescuesReply{}, errUnread
 	}
 	held := wire.Rescues{}
-	for _, p := range s.Store.Partitions(func(state *seat.State) bool { return state.Config.Rescued() }) {
-		held[p] = s.Store.Status(p).Config.Rescues()
+	for _, p := range s.host.Store.Partitions(func(state *seat.State) bool { return state.Config.Rescued() }) {
+		held[p] = s.host.Store.Status(p).Config.Rescues()
 	}
 	return wire.PastRescuesReply{Rescues: held, NewFile: now.NewFile}, nil
 }

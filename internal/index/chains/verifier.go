@@ -38,7 +38,7 @@ type Seats interface {
 
 // Verifier is safe for concurrent use.
 type Verifier struct {
-	*local.Host
+	host        *local.Host
 	copier      *copies.Copier
 	seats       Seats
 	comparison  comparison
@@ -53,7 +53,7 @@ type Verifier struct {
 // New makes a Verifier, which does nothing before Found.
 func New(h *local.Host, copier *copies.Copier) *Verifier {
 	return &Verifier{
-		Host: h, copier: copier, considering: semaphore.NewWeighted(consideredAtOnce),
+		host: h, copier: copier, considering: semaphore.NewWeighted(consideredAtOnce),
 		telling: map[identity.Key]chan struct{}{},
 	}
 }
@@ -64,7 +64,7 @@ func (s *Verifier) Found(seats Seats) {
 	s.loadComparison() // before a new file holds any partition; if it fails, compareRescues tries again
 	var group sync.WaitGroup
 	for p := range uint16(record.Partitions) {
-		if (s.Founds == nil || s.Founds(p)) && !s.Store.Status(p).Known() && s.Ranking.Founding(p).Has(s.Self.Key) {
+		if (s.host.Founds == nil || s.host.Founds(p)) && !s.host.Store.Status(p).Known() && s.host.Ranking.Founding(p).Has(s.host.Self.Key) {
 			group.Go(func() { _ = s.Learn(p, nil) }) // if the disk fails, the other founders will tell it
 		}
 	}
@@ -73,27 +73,27 @@ func (s *Verifier) Found(seats Seats) {
 
 // Serve registers the handlers.
 func (s *Verifier) Serve() {
-	wire.Inventory.Handle(s.Endpoint, func(context.Context, identity.Key, struct{}) (holdings []wire.Holding, _ error) {
-		for _, p := range s.Store.Partitions((*seat.State).Known) {
-			st := s.Store.Status(p)
+	wire.Inventory.Handle(s.host.Endpoint, func(context.Context, identity.Key, struct{}) (holdings []wire.Holding, _ error) {
+		for _, p := range s.host.Store.Partitions((*seat.State).Known) {
+			st := s.host.Store.Status(p)
 			news := wire.News{Partition: p, Epoch: st.Config.Epoch, Chain: st.Chain}
 			holdings = append(holdings, wire.Holding{
-				News: news, Boot: s.Self.Boot, Earlier: s.Lineage(), Blank: st.Blank, Sum: st.Sum, Uncompared: !s.MayEnd(st.State),
+				News: news, Boot: s.host.Self.Boot, Earlier: s.host.Lineage(), Blank: st.Blank, Sum: st.Sum, Uncompared: !s.MayEnd(st.State),
 			})
 		}
 		return holdings, nil
 	})
 
-	wire.Ailing.Handle(s.Endpoint, func(context.Context, identity.Key, struct{}) (bool, error) { return s.Ailing(), nil })
-	wire.Trail.Handle(s.Endpoint, s.trail)
-	wire.PastRescues.Handle(s.Endpoint, s.tellRescues)
+	wire.Ailing.Handle(s.host.Endpoint, func(context.Context, identity.Key, struct{}) (bool, error) { return s.host.Ailing(), nil })
+	wire.Trail.Handle(s.host.Endpoint, s.trail)
+	wire.PastRescues.Handle(s.host.Endpoint, s.tellRescues)
 
-	wire.Exchange.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, news wire.News) (seat.Chain, error) {
+	wire.Exchange.Handle(s.host.Endpoint, func(_ context.Context, _ identity.Key, news wire.News) (seat.Chain, error) {
 		if news.Partition >= record.Partitions {
 			return nil, local.ErrNotSeat
 		}
 		s.Hear(news.Partition, news.Chain)
-		return local.Newer(s.Store.Status(news.Partition).State, news.Epoch), nil
+		return local.Newer(s.host.Store.Status(news.Partition).State, news.Epoch), nil
 	})
 
 	s.handleNews()
@@ -101,17 +101,17 @@ func (s *Verifier) Serve() {
 
 // Run keeps the ranked hosts informed until ctx ends.
 func (s *Verifier) Run(ctx context.Context) {
-	s.Tasks.Go(s.acquit)
-	s.Tasks.Go(s.compareRescues)
+	s.host.Tasks.Go(s.acquit)
+	s.host.Tasks.Go(s.compareRescues)
 	for wake.After(ctx, local.Jitter(local.CheckEvery)) {
-		s.Paused(ctx)
+		s.host.Paused(ctx)
 		s.brief(ctx, true)
-		s.Tasks.Go(func(ctx context.Context) { s.brief(ctx, false) })
+		s.host.Tasks.Go(func(ctx context.Context) { s.brief(ctx, false) })
 	}
 }
 
 func (s *Verifier) handleNews() {
-	wire.Tell.Handle(s.Endpoint, func(ctx context.Context, from identity.Key, batch []wire.News) (none struct{}, _ error) {
+	wire.Tell.Handle(s.host.Endpoint, func(ctx context.Context, from identity.Key, batch []wire.News) (none struct{}, _ error) {
 		if len(batch) > wire.MaxTold {
 			return none, rpc.ErrTooLarge
 		}
@@ -139,7 +139,7 @@ func (s *Verifier) handleNews() {
 // Teach tells a host of an epoch. If that fails, the next check or gateway will.
 func (s *Verifier) Teach(ctx context.Context, to identity.Key, p uint16, chain seat.Chain) {
 	news := wire.News{Partition: p, Epoch: chain.Epoch(), Chain: chain}
-	if later, err := local.Call(ctx, s.Host, wire.Exchange, rpc.Call{To: to, Class: pace.Index}, news); err == nil {
+	if later, err := local.Call(ctx, s.host, wire.Exchange, rpc.Call{To: to, Class: pace.Index}, news); err == nil {
 		s.Hear(p, later)
 	}
 }
@@ -150,6 +150,6 @@ func (s *Verifier) Hear(p uint16, chain seat.Chain) {
 		return
 	}
 	if err := s.Learn(p, chain); err != nil {
-		s.Log.Debug("epoch not learnt", "partition", p, "error", err)
+		s.host.Log.Debug("epoch not learnt", "partition", p, "error", err)
 	}
 }

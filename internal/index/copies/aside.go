@@ -31,13 +31,13 @@ func (s *Copier) handleKept() {
 		if !shelved(source.Partition, shelves) {
 			return local.ErrNotSeat
 		}
-		return s.Store.View(source.Partition, func(tx *store.Tx) error { read(tx); return nil })
+		return s.host.Store.View(source.Partition, func(tx *store.Tx) error { read(tx); return nil })
 	}
-	wire.SurveyKept.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, q wire.SurveyRequest) (reply wire.SurveyReply, err error) {
+	wire.SurveyKept.Handle(s.host.Endpoint, func(_ context.Context, _ identity.Key, q wire.SurveyRequest) (reply wire.SurveyReply, err error) {
 		err = view(q.Source, func(tx *store.Tx) { reply = survey(tx, q) })
 		return reply, err
 	})
-	wire.FetchKept.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, q wire.FetchRequest) (items []record.Item, err error) {
+	wire.FetchKept.Handle(s.host.Endpoint, func(_ context.Context, _ identity.Key, q wire.FetchRequest) (items []record.Item, err error) {
 		err = view(q.Source, func(tx *store.Tx) {
 			var b batch
 			for _, key := range q.Keys {
@@ -49,7 +49,7 @@ func (s *Copier) handleKept() {
 		})
 		return items, err
 	})
-	wire.Needed.Handle(s.Endpoint, s.needed)
+	wire.Needed.Handle(s.host.Endpoint, s.needed)
 }
 
 // Absorb merges the records of a seat that may be blank, but for those whose blocks may have been collected.
@@ -57,7 +57,7 @@ func (s *Copier) Absorb(ctx context.Context, from identity.Key, epoch seat.Confi
 	ctx, cancel := context.WithTimeout(ctx, local.CopyTimeout)
 	defer cancel()
 	p := epoch.Partition
-	pl := s.puller(from, wire.Source{Partition: p, Epoch: s.Store.Status(p).Config.Epoch}, Merge, pace.Copy)
+	pl := s.puller(from, wire.Source{Partition: p, Epoch: s.host.Store.Status(p).Config.Epoch}, Merge, pace.Copy)
 	pl.kept, pl.remote = true, wire.Source{Partition: p}
 	pl.take = func(_ *store.Tx, item record.Item) bool {
 		signed, _ := record.Decode(item.Body) // it has been verified
@@ -69,8 +69,8 @@ func (s *Copier) Absorb(ctx context.Context, from identity.Key, epoch seat.Confi
 // setAside keeps the records that the items are about to undo.
 func (s *Copier) setAside(p uint16, items []record.Item) error {
 	var undone batch
-	err := s.Store.View(p, func(tx *store.Tx) error {
-		expiry := &judge{tx: tx, view: s.Roster.Current()}
+	err := s.host.Store.View(p, func(tx *store.Tx) error {
+		expiry := &judge{tx: tx, view: s.host.Roster.Current()}
 		for _, item := range items {
 			held := tx.Get(item.Key)
 			if item.Key.IsKept() && (!item.Stamp.IsZero() || expiry.spent(held)) { // it only gets another stamp, or is due to go
@@ -85,7 +85,7 @@ func (s *Copier) setAside(p uint16, items []record.Item) error {
 	if err != nil || len(undone.items) == 0 {
 		return err
 	}
-	return s.Store.Update(s.filling(p).of(p), func(tx *store.Tx) error {
+	return s.host.Store.Update(s.filling(p).of(p), func(tx *store.Tx) error {
 		for _, item := range undone.items {
 			tx.Follow(item)
 		}
@@ -102,11 +102,11 @@ func (s *Copier) tidyAside(p uint16) (err error) {
 }
 
 func (s *Copier) tidy(p uint16, on shelf) error {
-	if s.Store.Status(on.of(p)).Sum.Count == 0 {
+	if s.host.Store.Status(on.of(p)).Sum.Count == 0 {
 		return nil
 	}
 	var items []record.Item
-	err := s.Store.View(on.of(p), func(tx *store.Tx) error {
+	err := s.host.Store.View(on.of(p), func(tx *store.Tx) error {
 		for bucket := range tx.Buckets(record.BucketID{}) {
 			for item := range tx.Items(bucket.Range) {
 				items = append(items, record.Item{Key: item.Key, Stamp: item.Stamp})
@@ -115,14 +115,14 @@ func (s *Copier) tidy(p uint16, on shelf) error {
 		return nil
 	})
 	// Only a higher stamp will do: an equal one may be on its way out at this moment.
-	err = errors.Join(err, s.Store.View(p, func(tx *store.Tx) error {
+	err = errors.Join(err, s.host.Store.View(p, func(tx *store.Tx) error {
 		items = slices.DeleteFunc(items, func(item record.Item) bool { return tx.Get(item.Key).Stamp.Compare(item.Stamp) <= 0 })
 		return nil
 	}))
 	if err != nil || len(items) == 0 {
 		return err
 	}
-	return s.Store.Update(on.of(p), func(tx *store.Tx) error {
+	return s.host.Store.Update(on.of(p), func(tx *store.Tx) error {
 		for _, item := range items {
 			if tx.Get(item.Key).Stamp == item.Stamp {
 				tx.Replace(record.Item{Key: item.Key})
@@ -142,16 +142,16 @@ func (s *Copier) needed(ctx context.Context, _ identity.Key, q wire.NeededReques
 	// Most likely this copy is only stale.
 	ctx, cancel := context.WithTimeout(ctx, vetoPatience)
 	defer cancel()
-	s.Tasks.Go(func(context.Context) {
+	s.host.Tasks.Go(func(context.Context) {
 		defer cancel()
 		s.epochs.Hear(p, q.News.Chain)
-		config := s.Store.Status(p).Config
+		config := s.host.Store.Status(p).Config
 		for _, key := range config.Keys() {
 			pl := s.puller(key, wire.Source{Partition: p, Epoch: config.Epoch}, Merge, pace.Index)
-			if s.Crowded.Load() {
+			if s.host.Crowded.Load() {
 				pl.take = func(tx *store.Tx, item record.Item) bool { return !tx.Get(item.Key).Stamp.IsZero() }
 			}
-			if !s.BeliefOf(key).Absent() && pl.run(ctx) == nil {
+			if !s.host.BeliefOf(key).Absent() && pl.run(ctx) == nil {
 				break
 			}
 		}
@@ -160,7 +160,7 @@ func (s *Copier) needed(ctx context.Context, _ identity.Key, q wire.NeededReques
 	if s.tidyAside(p) == nil {
 		named, err = s.named(p, named)
 	}
-	if len(named) > 0 && s.Ailing() {
+	if len(named) > 0 && s.host.Ailing() {
 		return nil, errCannotCatchUp
 	}
 	if len(named) > 0 {
@@ -171,7 +171,7 @@ func (s *Copier) needed(ctx context.Context, _ identity.Key, q wire.NeededReques
 
 func (s *Copier) named(p uint16, uploads [][16]byte) (named [][16]byte, err error) {
 	for _, on := range shelves {
-		err = errors.Join(err, s.Store.View(on.of(p), func(tx *store.Tx) error {
+		err = errors.Join(err, s.host.Store.View(on.of(p), func(tx *store.Tx) error {
 			for _, upload := range uploads {
 				if tx.Names(upload) || tx.Kept(upload) {
 					named = append(named, upload)

@@ -34,7 +34,7 @@ type Promises interface {
 
 // Copier is safe for concurrent use.
 type Copier struct {
-	*local.Host
+	host     *local.Host
 	epochs   Epochs
 	promises Promises
 	bulk     chan struct{}    // a slot for each background copy
@@ -61,7 +61,7 @@ type lane struct {
 // New makes a Copier, which does nothing before Serve.
 func New(h *local.Host) *Copier {
 	return &Copier{
-		Host: h, bulk: make(chan struct{}, maxBulkCopies), mending: make(chan struct{}, maxBulkCopies), storing: make(chan struct{}, 1),
+		host: h, bulk: make(chan struct{}, maxBulkCopies), mending: make(chan struct{}, maxBulkCopies), storing: make(chan struct{}, 1),
 		lanes: map[uint16]*lane{}, used: map[uint16]bool{},
 		copied: h.Counter("catchup_bytes_total", "Bytes that this host has read from other seats."),
 	}
@@ -76,7 +76,7 @@ func (s *Copier) Serve(epochs Epochs, promises Promises) {
 
 // Run drops what has been kept for long enough, until ctx ends.
 func (s *Copier) Run(ctx context.Context) {
-	s.Tasks.Go(s.keepSweeping)
+	s.host.Tasks.Go(s.keepSweeping)
 	s.keepExpiring(ctx)
 }
 
@@ -91,9 +91,9 @@ func (s *Copier) lane(p uint16) *lane {
 // CatchUp merges a seat's records into this host's, in the background. It calls gained if that brought any.
 // While the partition is parked, it takes a carrier's records instead.
 func (s *Copier) CatchUp(from identity.Key, st store.Status, theirs record.Sum, gained func()) {
-	mode, wanted := Merge, st.Config.Has(from) && (!s.Crowded.Load() || st.Config.Has(s.Self.Key))
+	mode, wanted := Merge, st.Config.Has(from) && (!s.host.Crowded.Load() || st.Config.Has(s.host.Self.Key))
 	if st.Config.Parked() {
-		mode, wanted = Mirror, st.Config.Carries(theirs) && (!s.Crowded.Load() || st.Config.Has(s.Self.Key))
+		mode, wanted = Mirror, st.Config.Carries(theirs) && (!s.host.Crowded.Load() || st.Config.Has(s.host.Self.Key))
 	}
 	if !wanted {
 		return
@@ -107,10 +107,10 @@ func (s *Copier) CatchUp(from identity.Key, st store.Status, theirs record.Sum, 
 	}
 	l.sources[from] = true
 	class, slots := pace.Copy, s.bulk
-	if mode == Mirror || st.Holds(s.Self) { // a seat's missed writes wait for no copy
+	if mode == Mirror || st.Holds(s.host.Self) { // a seat's missed writes wait for no copy
 		class, slots = pace.Live, s.mending
 	}
-	s.Tasks.Go(func(ctx context.Context) {
+	s.host.Tasks.Go(func(ctx context.Context) {
 		defer func() {
 			s.mu.Lock()
 			defer s.mu.Unlock()
@@ -124,11 +124,11 @@ func (s *Copier) CatchUp(from identity.Key, st store.Status, theirs record.Sum, 
 				return
 			}
 		}
-		before := s.Store.Status(p).Sum
+		before := s.host.Store.Status(p).Sum
 		if err := s.Pull(ctx, from, wire.Source{Partition: p, Epoch: st.Config.Epoch}, mode, class); err != nil {
-			s.Log.Debug("catch-up failed", "partition", p, "error", err)
+			s.host.Log.Debug("catch-up failed", "partition", p, "error", err)
 		}
-		if s.Store.Status(p).Sum != before {
+		if s.host.Store.Status(p).Sum != before {
 			gained()
 		}
 	})

@@ -16,7 +16,7 @@ import (
 // corroborate raises each item that would undo a stamp held here to the highest that a majority of seats holds.
 func (pl *puller) corroborate(ctx context.Context, items []record.Item) error {
 	var undoing []int
-	err := pl.Store.View(pl.source.Partition, func(tx *store.Tx) error {
+	err := pl.host.Store.View(pl.source.Partition, func(tx *store.Tx) error {
 		for i, item := range items {
 			if item.Key.Bucket != record.Releases && item.Stamp.Compare(tx.Get(item.Key).Stamp) < 0 {
 				undoing = append(undoing, i)
@@ -27,7 +27,7 @@ func (pl *puller) corroborate(ctx context.Context, items []record.Item) error {
 	if err != nil || len(undoing) == 0 {
 		return err
 	}
-	config := pl.Store.Status(pl.source.Partition).Config
+	config := pl.host.Store.Status(pl.source.Partition).Config
 	if config.Parked() {
 		return nil // its digest says what is right, and a copy that has it cannot be changed
 	}
@@ -37,7 +37,7 @@ func (pl *puller) corroborate(ctx context.Context, items []record.Item) error {
 	}
 	sure := wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch}
 	for _, key := range config.Keys() {
-		asked := wanted > 0 && key != pl.how.To && key != pl.Self.Key && !pl.BeliefOf(key).Hinted
+		asked := wanted > 0 && key != pl.how.To && key != pl.host.Self.Key && !pl.host.BeliefOf(key).Hinted
 		if asked && pl.raise(ctx, key, sure, items, undoing) == nil {
 			wanted--
 		}
@@ -51,14 +51,14 @@ func (pl *puller) corroborate(ctx context.Context, items []record.Item) error {
 // unsureWitnesses counts the unsure seats, this host too. They have acknowledged nothing in the epoch, so they have
 // nothing to add. But in a void epoch their records are all there is, and the items are raised to those.
 func (pl *puller) unsureWitnesses(ctx context.Context, config seat.Config, items []record.Item, undoing []int) (count int) {
-	reports := pl.Reports(ctx, config)
+	reports := pl.host.Reports(ctx, config)
 	void := config.Void(reports)
 	source := wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch, Unsure: true}
 	for key, report := range reports {
 		if !report.Unsure || report.Blank || key == pl.how.To {
 			continue
 		}
-		speaks := void && config.Uneven(key, report) && key != pl.Self.Key
+		speaks := void && config.Uneven(key, report) && key != pl.host.Self.Key
 		if !speaks || pl.raise(ctx, key, source, items, undoing) == nil {
 			count++
 		}

@@ -32,7 +32,7 @@ func (s *Copier) endDisputes(ctx context.Context) {
 			s.setOldAside(ctx, p)
 		}
 	}
-	s.dropAside(obsolete, s.Store.Status(obsolete).Sum)
+	s.dropAside(obsolete, s.host.Store.Status(obsolete).Sum)
 	for number, sum := range s.countAside() {
 		if s.servesWithout(ctx, number%record.Partitions) {
 			s.dropAside(number, sum)
@@ -43,8 +43,8 @@ func (s *Copier) endDisputes(ctx context.Context) {
 // setOldAside takes from a copy without a seat the records that the seats lack, and whose tombstones may have expired.
 // A seat did that when it was installed. If this fails, the next collector brings the dispute up again.
 func (s *Copier) setOldAside(ctx context.Context, p uint16) {
-	config := s.Store.Status(p).Config
-	if config.Has(s.Self.Key) || config.Parked() || !config.Forgets(0) {
+	config := s.host.Store.Status(p).Config
+	if config.Has(s.host.Self.Key) || config.Parked() || !config.Forgets(0) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, local.CopyTimeout)
@@ -55,7 +55,7 @@ func (s *Copier) setOldAside(ctx context.Context, p uint16) {
 			held, err := record.Decode(tx.Get(item.Key).Body)
 			return err == nil && item.Stamp.IsZero() && config.Forgets(held.Generation)
 		}
-		if !s.BeliefOf(key).Absent() && pl.run(ctx) == nil {
+		if !s.host.BeliefOf(key).Absent() && pl.run(ctx) == nil {
 			return
 		}
 	}
@@ -64,12 +64,12 @@ func (s *Copier) setOldAside(ctx context.Context, p uint16) {
 // countAside returns the numbers of the shelves whose records have lain aside for long enough, with the digests of those.
 func (s *Copier) countAside() map[uint16]record.Sum {
 	now, due := map[uint16]lying{}, map[uint16]record.Sum{}
-	for _, number := range s.Store.Stocked() {
+	for _, number := range s.host.Store.Stocked() {
 		if shelved(number, asides) {
-			now[number-record.Partitions] = lying{Sum: s.Store.Status(number).Sum}
+			now[number-record.Partitions] = lying{Sum: s.host.Store.Status(number).Sum}
 		}
 	}
-	_ = s.Store.Update(0, func(tx *store.Tx) error { // a step that is not stored only keeps them for longer
+	_ = s.host.Store.Update(0, func(tx *store.Tx) error { // a step that is not stored only keeps them for longer
 		before := map[uint16]lying{}
 		_ = codec.Unmarshal(tx.Note(asideNote), &before) // there is none at first
 		for key, l := range now {
@@ -91,7 +91,7 @@ func (s *Copier) countAside() map[uint16]record.Sum {
 // dropAside deletes the records with that digest, and stops if others join them.
 func (s *Copier) dropAside(number uint16, sum record.Sum) {
 	for err := error(nil); err == nil && sum.Count > 0; {
-		err = s.Store.Update(number, func(tx *store.Tx) error {
+		err = s.host.Store.Update(number, func(tx *store.Tx) error {
 			if tx.Sum() != sum {
 				return local.ErrSuperseded
 			}

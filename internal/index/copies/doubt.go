@@ -64,7 +64,7 @@ func (d *doubter) doubts(item record.Item) bool {
 
 // Doubts reports whether somebody who may no longer write can have signed the item.
 func (s *Copier) Doubts(tx *store.Tx, item record.Item) bool {
-	return (&doubter{tx: tx, view: s.Roster.Current()}).doubts(item)
+	return (&doubter{tx: tx, view: s.host.Roster.Current()}).doubts(item)
 }
 
 // Disowned reports whether most seats disown a verified item that one of them has shown.
@@ -128,9 +128,9 @@ func (pl *puller) disowned(ctx context.Context, items []record.Item) (map[int]*q
 		state seat.State
 	)
 	numbered := map[int]*question{}
-	err := pl.Store.View(pl.source.Partition, func(tx *store.Tx) error {
+	err := pl.host.Store.View(pl.source.Partition, func(tx *store.Tx) error {
 		all, state = nil, tx.State()
-		view := pl.Roster.Current()
+		view := pl.host.Roster.Current()
 		doubter, expiry := &doubter{tx: tx, view: view}, &judge{tx: tx, view: view}
 		for i, item := range items {
 			if state.Config.Parked() || !doubter.doubts(item) { // a parked epoch's seats hold nothing
@@ -186,7 +186,7 @@ func (pl *puller) canvass(ctx context.Context, state seat.State, open []*questio
 			}()
 		}
 	}
-	late := time.NewTimer(pl.Peers.Patience(true))
+	late := time.NewTimer(pl.host.Peers.Patience(true))
 	defer late.Stop()
 	for ask(vouchers); awaited > 0; {
 		select {
@@ -231,7 +231,7 @@ func (pl *puller) likeliestFirst(config seat.Config) []identity.Key {
 		switch {
 		case key == pl.how.To:
 			return 0
-		case key == pl.Self.Key || pl.BeliefOf(key).Absent():
+		case key == pl.host.Self.Key || pl.host.BeliefOf(key).Absent():
 			return 2
 		}
 		return 1
@@ -246,10 +246,10 @@ func (pl *puller) askSeat(ctx context.Context, state seat.State, to identity.Key
 		request.Doubts = append(request.Doubts, q.Doubt)
 	}
 	how := rpc.Call{To: to, Class: pl.how.Class}
-	reply, err := local.Call(ctx, pl.Host, wire.Vouch, how, request)
+	reply, err := local.Call(ctx, pl.host, wire.Vouch, how, request)
 	if err == nil && reply.Epoch < pl.source.Epoch {
 		pl.epochs.Teach(ctx, to, pl.source.Partition, state.Chain)
-		reply, err = local.Call(ctx, pl.Host, wire.Vouch, how, request)
+		reply, err = local.Call(ctx, pl.host, wire.Vouch, how, request)
 	}
 	if err != nil || len(reply.Words) != len(questions) {
 		reply.Words = nil

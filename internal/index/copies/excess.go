@@ -22,7 +22,7 @@ var errExcess = errors.New("the records are past their owner's quota, and no sec
 // second seat has. That leaves the keeper's latest writes, whose other seats may just have gone. Each keeper has a
 // small credit for those.
 func (pl *puller) limit(ctx context.Context, items []record.Item) error {
-	config := pl.Store.Status(pl.source.Partition).Config
+	config := pl.host.Store.Status(pl.source.Partition).Config
 	endless := func(item record.Item) bool { return item.Key.IsKept() && item.Since().Compare(config.Now()) > 0 }
 	if config.Epoch == pl.source.Epoch && slices.ContainsFunc(items, endless) {
 		return errBadReply // it is kept since an epoch that has not begun, and would outstay its time
@@ -30,7 +30,7 @@ func (pl *puller) limit(ctx context.Context, items []record.Item) error {
 	if len(config.Seats) < seat.Floor || config.Seats[0].Boot == 0 && !config.Parked() {
 		return nil // one survivor may be all there is
 	}
-	view := pl.Roster.Current()
+	view := pl.host.Roster.Current()
 	keeper, _ := view.Owner(pl.how.To)
 	var doubtful []int
 	records := map[int]record.Signed{}
@@ -47,7 +47,7 @@ func (pl *puller) limit(ctx context.Context, items []record.Item) error {
 		return nil
 	}
 	bound, growth := quota.Records(view), make([]int64, len(items))
-	err := pl.Store.View(pl.source.Partition, func(tx *store.Tx) error {
+	err := pl.host.Store.View(pl.source.Partition, func(tx *store.Tx) error {
 		added := map[identity.Key]int64{}
 		doubtful = slices.DeleteFunc(doubtful, func(i int) bool {
 			old := tx.Get(items[i].Key)
@@ -70,7 +70,7 @@ func (pl *puller) limit(ctx context.Context, items []record.Item) error {
 	for _, i := range pl.unconfirmed(ctx, config, items, doubtful) {
 		owed += growth[i]
 	}
-	if owed > 0 && !pl.credits.Spend(keeper, owed, max(bound/quota.Steps, quota.Least), quota.Steps*pl.Generation()) {
+	if owed > 0 && !pl.credits.Spend(keeper, owed, max(bound/quota.Steps, quota.Least), quota.Steps*pl.host.Generation()) {
 		return errExcess
 	}
 	return nil
@@ -84,7 +84,7 @@ func (pl *puller) unconfirmed(ctx context.Context, config seat.Config, items []r
 	}
 	source := wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch, Unsure: true}
 	for _, key := range config.Keys() {
-		if len(which) > 0 && key != pl.how.To && key != pl.Self.Key && !pl.BeliefOf(key).Hinted {
+		if len(which) > 0 && key != pl.how.To && key != pl.host.Self.Key && !pl.host.BeliefOf(key).Hinted {
 			_ = pl.raise(ctx, key, source, seen, which) // the next seat may answer
 			which = slices.DeleteFunc(which, func(i int) bool { return seen[i].Stamp.Compare(items[i].Stamp) >= 0 })
 		}

@@ -37,8 +37,8 @@ func (s *Copier) inUse(p uint16) bool {
 
 // keepExpiring counts each copy's idle time, and drops those whose time is up.
 func (s *Copier) keepExpiring(ctx context.Context) {
-	for s.AfterShare(ctx, idleSteps, 0) {
-		s.Paused(ctx)
+	for s.host.AfterShare(ctx, idleSteps, 0) {
+		s.host.Paused(ctx)
 		s.endDisputes(ctx)
 		for _, p := range s.countIdle() {
 			if s.servesWithout(ctx, p) {
@@ -55,12 +55,12 @@ func (s *Copier) countIdle() (due []uint16) {
 	clear(s.used)
 	s.mu.Unlock()
 	idle := map[uint16]int{}
-	for _, number := range s.Store.Stocked() {
-		if number < record.Partitions && !used[number] && !s.Store.Status(number).Config.Has(s.Self.Key) {
+	for _, number := range s.host.Store.Stocked() {
+		if number < record.Partitions && !used[number] && !s.host.Store.Status(number).Config.Has(s.host.Self.Key) {
 			idle[number] = 1
 		}
 	}
-	_ = s.Store.Update(0, func(tx *store.Tx) error {
+	_ = s.host.Store.Update(0, func(tx *store.Tx) error {
 		before := map[uint16]int{}
 		_ = codec.Unmarshal(tx.Note(idleNote), &before) // there is none at first
 		for p := range idle {
@@ -79,12 +79,12 @@ func (s *Copier) countIdle() (due []uint16) {
 // servesWithout reports whether a majority of the partition's seats is in order, so that nobody needs this copy.
 func (s *Copier) servesWithout(ctx context.Context, p uint16) bool {
 	s.epochs.Refresh(ctx, p)
-	st, sound := s.Store.Status(p), 0
+	st, sound := s.host.Store.Status(p), 0
 	if st.Config.Parked() || st.Config.Salvaging() {
 		return false
 	}
 	for _, held := range st.Config.Seats {
-		report, err := s.ReportOf(ctx, held.Key, p)
+		report, err := s.host.ReportOf(ctx, held.Key, p)
 		if err == nil && report.Epoch > st.Config.Epoch {
 			s.epochs.Teach(ctx, held.Key, p, st.Chain) // it answers with its own, for the next time
 		}
@@ -97,9 +97,9 @@ func (s *Copier) servesWithout(ctx context.Context, p uint16) bool {
 
 // drop deletes a copy. It stops if the copy comes into use.
 func (s *Copier) drop(p uint16) {
-	for err := error(nil); err == nil && s.Store.Status(p).Sum.Count > 0; {
-		err = s.Store.Update(p, func(tx *store.Tx) error {
-			if s.inUse(p) || tx.State().Config.Has(s.Self.Key) || tx.State().Pinned(tx.Sum()) {
+	for err := error(nil); err == nil && s.host.Store.Status(p).Sum.Count > 0; {
+		err = s.host.Store.Update(p, func(tx *store.Tx) error {
+			if s.inUse(p) || tx.State().Config.Has(s.host.Self.Key) || tx.State().Pinned(tx.Sum()) {
 				return local.ErrSuperseded
 			}
 			tx.DropSome()

@@ -94,7 +94,7 @@ func (s *Copier) Stored(key record.Key) {
 
 // keepsLosers reports whether this host's records are the present epoch's. Only then does it see for itself when
 // a record is replaced.
-func (s *Copier) keepsLosers(state seat.State) bool { return state.Holds(s.Self) && !state.Unsure }
+func (s *Copier) keepsLosers(state seat.State) bool { return state.Holds(s.host.Self) && !state.Unsure }
 
 // skips reports whether a copy leaves an item out. A seat change needs equal digests, so it takes everything.
 func (pl *puller) skips(j *judge, item record.Item) bool {
@@ -109,9 +109,9 @@ func (pl *puller) skips(j *judge, item record.Item) bool {
 }
 
 func (s *Copier) keepSweeping(ctx context.Context) {
-	for wake.After(ctx, min(sweepEvery, s.Generation()/sweepShare)) {
-		for _, p := range s.Store.Partitions((*seat.State).Known) {
-			st := s.Store.Status(p)
+	for wake.After(ctx, min(sweepEvery, s.host.Generation()/sweepShare)) {
+		for _, p := range s.host.Store.Partitions((*seat.State).Known) {
+			st := s.host.Store.Status(p)
 			if st.Sum.Count == 0 || !s.maySweep(st.State, st.Sum) || s.swept[p].Swap(st.Config.Generation) == st.Config.Generation {
 				continue
 			}
@@ -124,18 +124,18 @@ func (s *Copier) keepSweeping(ctx context.Context) {
 
 // maySweep leaves alone a copy that is part of a seat change, or of a parked epoch.
 func (s *Copier) maySweep(state seat.State, sum record.Sum) bool {
-	return state.Writable(s.Self) || !state.Config.Has(s.Self.Key) && !state.Config.Parked() && !state.Pinned(sum)
+	return state.Writable(s.host.Self) || !state.Config.Has(s.host.Self.Key) && !state.Config.Parked() && !state.Pinned(sum)
 }
 
 func (s *Copier) sweep(ctx context.Context, p uint16) error {
 	for from := new(record.Key); from != nil && ctx.Err() == nil; {
 		var spent []record.Item
-		err := s.Store.View(p, func(tx *store.Tx) error {
-			spent, from = findSpent(&judge{tx: tx, view: s.Roster.Current(), returned: s.Returned}, *from)
+		err := s.host.Store.View(p, func(tx *store.Tx) error {
+			spent, from = findSpent(&judge{tx: tx, view: s.host.Roster.Current(), returned: s.host.Returned}, *from)
 			return nil
 		})
 		for err == nil && len(spent) > 0 {
-			err = s.Store.Update(p, func(tx *store.Tx) error {
+			err = s.host.Store.Update(p, func(tx *store.Tx) error {
 				if !s.maySweep(tx.State(), tx.Sum()) {
 					return local.ErrSuperseded
 				}
@@ -162,7 +162,7 @@ func (s *Copier) dropSpent(tx *store.Tx, judged record.Item) {
 		return
 	}
 	signed, _ := record.Decode(item.Body) // the judge could
-	givenUp := (&judge{tx: tx, view: s.Roster.Current()}).givenUp(item, signed)
+	givenUp := (&judge{tx: tx, view: s.host.Roster.Current()}).givenUp(item, signed)
 	if s.keepsLosers(tx.State()) && !signed.Record.Entry.Deleted && !givenUp {
 		tx.Keep(item)
 	}

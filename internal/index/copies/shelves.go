@@ -38,9 +38,9 @@ func shelved(number uint16, among []shelf) bool {
 // KeptGenerations, so one of the two must be left alone: else a trickle of failed writes would keep them all for ever.
 func (s *Copier) filling(p uint16) shelf {
 	var lain map[uint16]lying
-	s.Store.Recall(asideNote, &lain) // there is none at first
+	s.host.Store.Recall(asideNote, &lain) // there is none at first
 	steps := func(on shelf) int {
-		sum, was := s.Store.Status(on.of(p)).Sum, lain[on.of(p)-record.Partitions]
+		sum, was := s.host.Store.Status(on.of(p)).Sum, lain[on.of(p)-record.Partitions]
 		if sum.Count == 0 || sum != was.Sum {
 			return 0
 		}

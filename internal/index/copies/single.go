@@ -13,10 +13,10 @@ import (
 
 // FetchOne reads one item from a seat.
 func (s *Copier) FetchOne(ctx context.Context, from identity.Key, source wire.Source, key record.Key) (record.Item, error) {
-	if !s.Store.Status(source.Partition).Config.Has(from) {
+	if !s.host.Store.Status(source.Partition).Config.Has(from) {
 		return record.Item{}, local.ErrNotSeat
 	}
-	items, err := local.Call(ctx, s.Host, wire.Fetch, rpc.Call{To: from, Class: pace.Index}, wire.FetchRequest{Source: source, Keys: []record.Key{key}})
+	items, err := local.Call(ctx, s.host, wire.Fetch, rpc.Call{To: from, Class: pace.Index}, wire.FetchRequest{Source: source, Keys: []record.Key{key}})
 	if err != nil {
 		return record.Item{}, err
 	}

@@ -28,15 +28,15 @@ const (
 
 // handleCopies answers another host's pull.
 func (s *Copier) handleCopies() {
-	wire.Survey.Handle(s.Endpoint, func(ctx context.Context, _ identity.Key, q wire.SurveyRequest) (reply wire.SurveyReply, err error) {
-		if warm := s.Store.Warming(); warm != nil && len(q.Ranges) > 1 && q.Ranges[0].Sum.Count == 0 {
+	wire.Survey.Handle(s.host.Endpoint, func(ctx context.Context, _ identity.Key, q wire.SurveyRequest) (reply wire.SurveyReply, err error) {
+		if warm := s.host.Store.Warming(); warm != nil && len(q.Ranges) > 1 && q.Ranges[0].Sum.Count == 0 {
 			wake.AfterOr(ctx, warmPatience, warm)
 		}
 		err = s.asSource(q.Source, func(tx *store.Tx) { reply = survey(tx, q) })
 		return reply, err
 	})
 
-	wire.Fetch.Handle(s.Endpoint, func(_ context.Context, _ identity.Key, q wire.FetchRequest) (items []record.Item, err error) {
+	wire.Fetch.Handle(s.host.Endpoint, func(_ context.Context, _ identity.Key, q wire.FetchRequest) (items []record.Item, err error) {
 		err = s.asSource(q.Source, func(tx *store.Tx) {
 			b, start := batch{}, time.Now()
 			for _, key := range q.Keys {
@@ -51,11 +51,11 @@ func (s *Copier) handleCopies() {
 }
 
 func (s *Copier) asSource(source wire.Source, read func(*store.Tx)) error {
-	if source.Partition >= record.Partitions || source.Boot != 0 && source.Boot != s.Self.Boot {
+	if source.Partition >= record.Partitions || source.Boot != 0 && source.Boot != s.host.Self.Boot {
 		return local.ErrNotSeat
 	}
-	return s.Store.View(source.Partition, func(tx *store.Tx) error {
-		holds := tx.State().Source(s.Self, tx.Sum()) || source.Boot != 0 && s.Leads(tx.State(), tx.Sum())
+	return s.host.Store.View(source.Partition, func(tx *store.Tx) error {
+		holds := tx.State().Source(s.host.Self, tx.Sum()) || source.Boot != 0 && s.host.Leads(tx.State(), tx.Sum())
 		if tx.State().Config.Epoch != source.Epoch || !holds {
 			return local.ErrNotSeat
 		}

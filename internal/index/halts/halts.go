@@ -144,7 +144,7 @@ func (s *Reporter) askWhoIsBlank(ctx context.Context) {
 			if key == s.host.Self.Key || s.host.BeliefOf(key).Absent() {
 				continue
 			}
-			if report, err := s.verifier.ReportOf(ctx, key, p); err == nil {
+			if report, err := s.host.ReportOf(ctx, key, p); err == nil {
 				s.observer.NoteBlank(p, key, report)
 			}
 		}

@@ -33,8 +33,8 @@ var retries = budget.Backoff{First: time.Second, Max: 5 * time.Minute}
 
 // Run copies the snapshots that this host lacks as a seat, and deletes what it does not need, until ctx ends.
 func (k *Server) Run(ctx context.Context) {
-	k.Tasks.Go(func(ctx context.Context) { k.heads.run(ctx, k.copyHeads) })
-	k.Tasks.Go(func(ctx context.Context) { k.missing.run(ctx, k.copyPacks) })
+	k.host.Tasks.Go(func(ctx context.Context) { k.heads.run(ctx, k.copyHeads) })
+	k.host.Tasks.Go(func(ctx context.Context) { k.missing.run(ctx, k.copyPacks) })
 	sweeps := time.NewTicker(sweepEvery)
 	defer sweeps.Stop()
 	for epochs := map[uint16]uint64{}; ; {
@@ -43,11 +43,11 @@ func (k *Server) Run(ctx context.Context) {
 			return
 		case <-sweeps.C:
 			k.sweep()
-		case <-k.Store.Reseated():
+		case <-k.host.Store.Reseated():
 			// The signal comes before its commit, and an update waits for that. A failed one has changed nothing.
-			_ = k.Store.Update(0, func(*store.Tx) error { return nil })
-			for _, p := range k.Held() {
-				if st := k.Store.Status(p); st.Sum.Count >= snapshot.MinRecords/2 && st.Config.Epoch != epochs[p] {
+			_ = k.host.Store.Update(0, func(*store.Tx) error { return nil })
+			for _, p := range k.host.Held() {
+				if st := k.host.Store.Status(p); st.Sum.Count >= snapshot.MinRecords/2 && st.Config.Epoch != epochs[p] {
 					epochs[p] = st.Config.Epoch
 					k.heads.add(p)
 				}
@@ -58,11 +58,11 @@ func (k *Server) Run(ctx context.Context) {
 
 // fellows are the partition's other seats, in a random order. A host that has no seat has none.
 func (k *Server) fellows(p uint16) []identity.Key {
-	config := k.Store.Status(p).Config
-	if !config.Has(k.Self.Key) {
+	config := k.host.Store.Status(p).Config
+	if !config.Has(k.host.Self.Key) {
 		return nil
 	}
-	keys := slices.DeleteFunc(config.Keys(), func(key identity.Key) bool { return key == k.Self.Key })
+	keys := slices.DeleteFunc(config.Keys(), func(key identity.Key) bool { return key == k.host.Self.Key })
 	rand.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
 	return keys
 }
@@ -72,7 +72,7 @@ func (k *Server) ranked(_ context.Context, _ identity.Key, p uint16) (all []wire
 	if p >= record.Partitions {
 		return nil, errInvalid
 	}
-	err = k.Store.View(p, func(tx *store.Tx) error {
+	err = k.host.Store.View(p, func(tx *store.Tx) error {
 		for bucket, s := range tx.Snapshots() {
 			if k.byWriter(tx, bucket, s) && s.Number < snapshot.LastNumber {
 				all = append(all, wire.Ranked{Bucket: bucket, Rank: s.Rank})
@@ -84,7 +84,7 @@ func (k *Server) ranked(_ context.Context, _ identity.Key, p uint16) (all []wire
 }
 
 func (k *Server) marked(_ context.Context, _ identity.Key, id record.BucketID) (m wire.Marked, err error) {
-	err = k.Store.View(id.Partition(), func(tx *store.Tx) error {
+	err = k.host.Store.View(id.Partition(), func(tx *store.Tx) error {
 		m.Signed = tx.Snapshot(id).Signed
 		changes, _ := tx.Changes(id, snapshot.MaxMarks)
 		for _, change := range changes {
@@ -110,7 +110,7 @@ func (k *Server) copyHeads(ctx context.Context, p uint16) bool {
 	defer enough()
 	for _, key := range fellows {
 		go func() {
-			offers, err := local.Call(asking, k.Host, wire.Snapshots, rpc.Call{To: key, Class: pace.Index}, p)
+			offers, err := local.Call(asking, k.host, wire.Snapshots, rpc.Call{To: key, Class: pace.Index}, p)
 			answers <- answer{key, offers, err}
 		}()
 	}
@@ -129,12 +129,12 @@ func (k *Server) copyHeads(ctx context.Context, p uint16) bool {
 			if offer.Rank.Compare(highest[offer.Bucket]) > 0 {
 				highest[offer.Bucket] = offer.Rank
 			}
-			marked, err := local.Call(ctx, k.Host, wire.Snapshot, rpc.Call{To: a.from, Class: pace.Index}, offer.Bucket.ID())
+			marked, err := local.Call(ctx, k.host, wire.Snapshot, rpc.Call{To: a.from, Class: pace.Index}, offer.Bucket.ID())
 			if err == nil {
 				_, err = k.take(offer.Bucket, marked)
 			}
 			if err != nil {
-				k.Log.Debug("could not copy a snapshot", "from", a.from.Short(), "error", err)
+				k.host.Log.Debug("could not copy a snapshot", "from", a.from.Short(), "error", err)
 			}
 		}
 	}
@@ -148,7 +148,7 @@ func (k *Server) copyHeads(ctx context.Context, p uint16) bool {
 
 func (k *Server) ranks(ctx context.Context, p uint16) map[record.Bucket]snapshot.Rank {
 	ranks := map[record.Bucket]snapshot.Rank{}
-	all, _ := k.ranked(ctx, k.Self.Key, p) // a store that cannot be read takes no snapshot either
+	all, _ := k.ranked(ctx, k.host.Self.Key, p) // a store that cannot be read takes no snapshot either
 	for _, r := range all {
 		ranks[r.Bucket] = r.Rank
 	}
@@ -163,7 +163,7 @@ func (k *Server) copyPacks(ctx context.Context, p uint16) bool {
 		room   int64
 	}
 	var needs []need
-	err := k.Store.View(p, func(tx *store.Tx) error {
+	err := k.host.Store.View(p, func(tx *store.Tx) error {
 		for bucket, s := range tx.Snapshots() {
 			needs = append(needs, need{bucket, s.Packs, k.room(tx, bucket)})
 		}
@@ -175,7 +175,7 @@ func (k *Server) copyPacks(ctx context.Context, p uint16) bool {
 		for _, pack := range slices.Backward(k.packs.lacking(n.bucket, n.packs)) {
 			fellows := k.fellows(p)
 			if len(fellows) > 0 && !slices.ContainsFunc(fellows, func(from identity.Key) bool {
-				data, err := local.Call(ctx, k.Host, wire.Pack, rpc.Call{To: from, Class: pace.Copy, Punch: true}, wire.PackRequest{Bucket: n.bucket, Pack: pack})
+				data, err := local.Call(ctx, k.host, wire.Pack, rpc.Call{To: from, Class: pace.Copy, Punch: true}, wire.PackRequest{Bucket: n.bucket, Pack: pack})
 				return err == nil && snapshot.HashOf(data) == pack && k.packs.write(n.bucket, n.room, data) == nil
 			}) {
 				done = false
@@ -193,10 +193,10 @@ func (k *Server) sweep() {
 		id := bucket.ID()
 		var s snapshot.Snapshot
 		var useless bool
-		err := k.Store.View(id.Partition(), func(tx *store.Tx) error {
+		err := k.host.Store.View(id.Partition(), func(tx *store.Tx) error {
 			s = tx.Snapshot(id)
 			_, behind := tx.Changes(id, snapshot.MaxChanges)
-			seated := tx.State().Config.Has(k.Self.Key)
+			seated := tx.State().Config.Has(k.host.Self.Key)
 			useless = tx.RangeSum(record.Range{Bucket: id}).Count < snapshot.MinRecords/2 || !seated && (behind || s.Signed == nil)
 			return nil
 		})

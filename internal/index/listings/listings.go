@@ -35,7 +35,7 @@ type Access func(tx *store.Tx, bucket record.Bucket, device identity.Key, write 
 
 // Server keeps one host's snapshots.
 type Server struct {
-	*local.Host
+	host   *local.Host
 	allows Access
 	packs  *packs
 	turns  turns
@@ -47,7 +47,7 @@ type Server struct {
 // New registers the handlers of the calls that one seat answers alone.
 func New(h *local.Host, allows Access) *Server {
 	k := &Server{
-		Host: h, allows: allows, packs: newPacks(filepath.Join(h.Dir, "listings")), heads: newQueue(), missing: newQueue(),
+		host: h, allows: allows, packs: newPacks(filepath.Join(h.Dir, "listings")), heads: newQueue(), missing: newQueue(),
 		published: h.Counter("snapshots_total", "Snapshots of buckets that this host has taken from gateways."),
 		served:    h.Counter("listing_bytes_total", "Bytes of pages and entries that this host has sent to gateways."),
 	}
@@ -101,7 +101,7 @@ func (k *Server) account(tx *store.Tx, id record.BucketID, q wire.SinceRequest) 
 		reply.Changes = nil
 	}
 	if !reply.More && s.After(id, reply.Changes) != reply.Sum { // the marks are damaged
-		k.Tasks.Go(func(context.Context) { _ = k.drop(id, s.Rank) }) // the next listing tries again
+		k.host.Tasks.Go(func(context.Context) { _ = k.drop(id, s.Rank) }) // the next listing tries again
 		return wire.SinceReply{Sum: reply.Sum, More: true}
 	}
 	return reply
@@ -120,7 +120,7 @@ func partOf(tx *store.Tx, id record.BucketID, q wire.SinceRequest) (part record.
 // drop forgets a snapshot, unless it has been replaced, and looks for another at the other seats.
 func (k *Server) drop(id record.BucketID, rank snapshot.Rank) error {
 	for done := false; !done; {
-		err := k.Store.Update(id.Partition(), func(tx *store.Tx) error {
+		err := k.host.Store.Update(id.Partition(), func(tx *store.Tx) error {
 			s := tx.Snapshot(id)
 			done = s.Signed != nil && s.Rank != rank || tx.DropSnapshot(id)
 			return nil
@@ -135,12 +135,12 @@ func (k *Server) drop(id record.BucketID, rank snapshot.Rank) error {
 
 // asSeat runs read if this host is one of the bucket's seats, and the device has the access.
 func (k *Server) asSeat(bucket record.Bucket, device identity.Key, write bool, read func(*store.Tx)) error {
-	if k.Sick.Load() {
+	if k.host.Sick.Load() {
 		return local.ErrNotSeat
 	}
-	return k.Store.View(bucket.Partition(), func(tx *store.Tx) error {
+	return k.host.Store.View(bucket.Partition(), func(tx *store.Tx) error {
 		switch {
-		case !tx.State().Config.Has(k.Self.Key):
+		case !tx.State().Config.Has(k.host.Self.Key):
 			return local.ErrNotSeat
 		case !k.allows(tx, bucket, device, write):
 			return errDenied
@@ -230,7 +230,7 @@ func (k *Server) dropStale(owner identity.Key) {
 		var s snapshot.Snapshot
 		var behind bool
 		id := bucket.ID()
-		err := k.Store.View(id.Partition(), func(tx *store.Tx) error {
+		err := k.host.Store.View(id.Partition(), func(tx *store.Tx) error {
 			s = tx.Snapshot(id)
 			_, behind = tx.Changes(id, snapshot.MaxChanges)
 			return nil
@@ -261,7 +261,7 @@ func (k *Server) take(bucket record.Bucket, offer wire.Marked) (taken bool, err 
 	}
 	var old snapshot.Snapshot
 	var dropping bool
-	err = k.Store.Update(id.Partition(), func(tx *store.Tx) error {
+	err = k.host.Store.Update(id.Partition(), func(tx *store.Tx) error {
 		old = tx.Snapshot(id)
 		outranks := s.Rank.Replaces(old.Rank) || !k.byWriter(tx, bucket, old)
 		taken = s.Rank == old.Rank || outranks && k.byWriter(tx, bucket, s) && k.room(tx, bucket) > 0 && tx.SetSnapshot(bucket, s, offer.Marks)
@@ -287,6 +287,6 @@ func (k *Server) take(bucket record.Bucket, offer wire.Marked) (taken bool, err 
 // byWriter reports whether whoever signed a snapshot may still write one. That of a revoked device, or a guest's
 // from an earlier release, counts for nothing, whatever its rank.
 func (k *Server) byWriter(tx *store.Tx, bucket record.Bucket, s snapshot.Snapshot) bool {
-	device, admitted := k.Roster.Current().Device(s.Device)
+	device, admitted := k.host.Roster.Current().Device(s.Device)
 	return admitted && device.Member == s.Writer && k.allows(tx, bucket, s.Device, true)
 }
