@@ -2,7 +2,7 @@ package index
 
 // A bucket may be deleted only while it is empty, and no write may slip in between the look and the deletion.
 // So the owner's device first writes a policy that is marked as closing, and then looks. A write that the look
-// misses is answered with that mark, and so is every read of it. Neither counts until the closing has a verdict.
+// misses is answered with that mark, and so is every read of it. Neither counts until the closing has an outcome.
 //
 // Only the device that has seen the bucket empty proposes to delete it. If that device stops, whoever else uses
 // the bucket proposes to keep the bucket. Paxos, on a record of its own, picks one of the two for good.
@@ -28,8 +28,8 @@ import (
 const (
 	// closingGrace is how long others leave a closing to the device that began it.
 	closingGrace = 2 * time.Second
-	// knownVerdicts covers the closings that stay in their policies until the owner returns.
-	knownVerdicts = 64
+	// knownOutcomes covers the closings that stay in their policies until the owner returns.
+	knownOutcomes = 64
 	// parallelLooks is how many records are read at once. A bucket that is deleted may hold thousands of parts.
 	parallelLooks = 64
 )
@@ -124,21 +124,21 @@ func (c *Client) Decide(ctx context.Context, bucket Bucket, closing Closing, del
 	return c.propose(ctx, bucket, closing, consent, generation)
 }
 
-// propose reports whether the verdict that is chosen deletes the bucket. An outcome that an earlier proposal has
+// propose reports whether the outcome that is chosen deletes the bucket. An outcome that an earlier proposal has
 // left is proposed again in place of this one.
 func (c *Client) propose(ctx context.Context, bucket Bucket, closing Closing, consent []byte, generation uint64) (bool, error) {
 	for wait, began := time.Duration(0), time.Now(); time.Since(began) < quorum.Patience; {
 		deleted := len(consent) > 0
-		reserved, err := c.reserve(ctx, wire.ReserveRequest{Bucket: bucket, Name: closing.VerdictName(), Deletes: deleted})
+		reserved, err := c.reserve(ctx, wire.ReserveRequest{Bucket: bucket, Name: closing.OutcomeName(), Deletes: deleted})
 		if earlier := reserved.Replaces; !earlier.Entry.Stamp.IsZero() && earlier.Deletes() != deleted {
 			consent = earlier.Entry.Summary // a promise is for one outcome, so the other needs new ones
 			continue
 		}
 		if err == nil {
-			_, err = c.Put(ctx, bucket, closing.Verdict(reserved.Stamp, consent), generation)
+			_, err = c.Put(ctx, bucket, closing.Outcome(reserved.Stamp, consent), generation)
 		}
 		if err == nil {
-			c.verdicts.Add(closingOf{bucket, closing}, deleted)
+			c.outcomes.Add(closingOf{bucket, closing}, deleted)
 		}
 		if !errors.Is(err, ErrOutranked) {
 			return deleted, err
@@ -149,17 +149,17 @@ func (c *Client) propose(ctx context.Context, bucket Bucket, closing Closing, co
 	return false, fmt.Errorf("%w: %s", ErrNoQuorum, ErrOutranked.Error())
 }
 
-// closingOf names a verdict.
+// closingOf names an outcome.
 type closingOf struct {
 	bucket  Bucket
 	closing Closing
 }
 
-// settle returns a policy no older than the given one, with the verdict on its closing, if any, worked in.
+// settle returns a policy no older than the given one, with the outcome on its closing, if any, worked in.
 func (c *Client) settle(ctx context.Context, bucket Bucket, policy Lookup) (Lookup, error) {
 	for wait, began := time.Duration(0), time.Now(); policy.Record.Closing != nil; {
 		closing := *policy.Record.Closing
-		if deleted, known := c.verdicts.Get(closingOf{bucket, closing}); known {
+		if deleted, known := c.outcomes.Get(closingOf{bucket, closing}); known {
 			if deleted {
 				policy.Record.Entry.Deleted, policy.Record.Floor = true, closing.Floor
 			}
@@ -168,7 +168,7 @@ func (c *Client) settle(ctx context.Context, bucket Bucket, policy Lookup) (Look
 		if time.Since(began) >= quorum.Patience {
 			return Lookup{}, fmt.Errorf("%w: the bucket's deletion was cut off, and its outcome is not yet decided", ErrNoQuorum)
 		}
-		decided, err := c.learnVerdict(ctx, bucket, closing, time.Since(began) >= closingGrace || c.abandoned.Contains(closingOf{bucket, closing}))
+		decided, err := c.learnOutcome(ctx, bucket, closing, time.Since(began) >= closingGrace || c.abandoned.Contains(closingOf{bucket, closing}))
 		if err == nil && !decided {
 			wait = closingWaits.Next(wait)
 			wake.After(ctx, wait)
@@ -183,14 +183,14 @@ func (c *Client) settle(ctx context.Context, bucket Bucket, policy Lookup) (Look
 	return policy, nil
 }
 
-// learnVerdict puts the verdict into c.verdicts if one has been chosen. If none has and it is overdue, it proposes one.
-func (c *Client) learnVerdict(ctx context.Context, bucket Bucket, closing Closing, overdue bool) (decided bool, err error) {
-	lookup, _, err := c.read(ctx, bucket, closing.VerdictName(), nil)
+// learnOutcome puts the outcome into c.outcomes if one has been chosen. If none has and it is overdue, it proposes one.
+func (c *Client) learnOutcome(ctx context.Context, bucket Bucket, closing Closing, overdue bool) (decided bool, err error) {
+	lookup, _, err := c.read(ctx, bucket, closing.OutcomeName(), nil)
 	if err != nil {
 		return false, err
 	}
 	if c.chosen(ctx, bucket, lookup.Record.Entry) {
-		c.verdicts.Add(closingOf{bucket, closing}, lookup.Record.Deletes())
+		c.outcomes.Add(closingOf{bucket, closing}, lookup.Record.Deletes())
 		return true, nil
 	}
 	if !overdue {
@@ -202,17 +202,17 @@ func (c *Client) learnVerdict(ctx context.Context, bucket Bucket, closing Closin
 	return err == nil, err
 }
 
-// chosen reports whether a majority holds the verdict with no higher stamp reserved. Seats that disagree may
+// chosen reports whether a majority holds the outcome with no higher stamp reserved. Seats that disagree may
 // never make a majority either way, so it does not wait long.
-func (c *Client) chosen(ctx context.Context, bucket Bucket, verdict Entry) bool {
-	if verdict.Stamp.IsZero() {
+func (c *Client) chosen(ctx context.Context, bucket Bucket, outcome Entry) bool {
+	if outcome.Stamp.IsZero() {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, closingGrace)
 	defer cancel()
 	_, err := quorum.Round[wire.ChosenRequest, struct{}]{
 		Method: wire.Chosen, Partition: bucket.Partition(), Everyone: true,
-		Body: wire.ChosenRequest{Bucket: bucket, Name: verdict.Name, Stamp: verdict.Stamp},
+		Body: wire.ChosenRequest{Bucket: bucket, Name: outcome.Name, Stamp: outcome.Stamp},
 	}.Run(ctx, c.directory)
 	return err == nil
 }

@@ -49,7 +49,7 @@ func (c *Client) Garbage(ctx context.Context, partition uint16, uploads []Upload
 	if err := polls[len(polls)-1].err; err != nil {
 		return nil, err
 	}
-	return verdict(view, partition, uploads, polls), nil
+	return agreed(view, partition, uploads, polls), nil
 }
 
 // mayName reports whether an index's word is needed on an upload. A successor that nobody uses has no records but those
@@ -65,7 +65,7 @@ func mayName(view roster.View, index roster.Successor, partition uint16, upload 
 	return index.Used || roster.Uses(view, upload.Member, index.ID)
 }
 
-// ask polls the indexes together. The earlier ones get less time, so that a silent one leaves some for a verdict.
+// ask polls the indexes together. The earlier ones get less time, so that a silent one leaves some for an answer.
 func (c *Client) ask(ctx context.Context, view roster.View, partition uint16, polls []*poll) {
 	sooner := ctx
 	if deadline, bounded := ctx.Deadline(); bounded {
@@ -85,8 +85,8 @@ func (c *Client) ask(ctx context.Context, view roster.View, partition uint16, po
 	group.Wait()
 }
 
-// verdict returns the uploads that all their indexes call garbage.
-func verdict(view roster.View, partition uint16, uploads []Upload, polls []*poll) (garbage [][16]byte) {
+// agreed returns the uploads that all their indexes call garbage.
+func agreed(view roster.View, partition uint16, uploads []Upload, polls []*poll) (garbage [][16]byte) {
 	kept := map[[16]byte]bool{}
 	last := idsOf(polls[len(polls)-1].uploads)
 	for _, p := range polls {

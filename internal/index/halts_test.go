@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/halts"
+	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/stuck"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"

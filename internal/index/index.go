@@ -101,7 +101,7 @@ type Index interface {
 	Listings
 	Past
 	// Get is a linearizable read. The writer's signature has been checked. A policy that is closing is returned
-	// once it has a verdict, and then as deleted and with its new floor if that is the verdict.
+	// once it has an outcome, and then as deleted and with its new floor if that is the outcome.
 	Get(ctx context.Context, bucket Bucket, name Name) (Lookup, error)
 	// GetHinted is Get for a caller that can start work on a guess. Before it returns, it passes hint each
 	// signed record that is newer than the last: first one that it remembers, then those that seats send. A
@@ -123,7 +123,7 @@ type Index interface {
 	// is a closing that has been Put, any record that it misses counts only once the bucket has been kept. Each page is
 	// progress for place, which may be nil.
 	Contents(ctx context.Context, bucket Bucket, policy Record, place *admit.Request, check func(Lookup) error) (generation uint64, err error)
-	// Decide proposes the verdict on a closing, and returns the one that holds. To propose that the bucket is
+	// Decide proposes the outcome on a closing, and returns the one that holds. To propose that the bucket is
 	// deleted, the caller must have Put the closing, and then have found no Contents in that generation.
 	Decide(ctx context.Context, bucket Bucket, closing Closing, deleted bool, generation uint64) (bool, error)
 	// Put signs the record and stores it on a majority. generation is that of the Lookup made before its

@@ -169,7 +169,7 @@ func (c *Client) held(ctx context.Context, bucket Bucket, name Name, result prom
 	return found.Record, err
 }
 
-// replaced is held, with the verdict on a closing worked in.
+// replaced is held, with the outcome on a closing worked in.
 func (c *Client) replaced(ctx context.Context, bucket Bucket, name Name, result promised) (Record, error) {
 	found, err := c.held(ctx, bucket, name, result)
 	if err != nil {
@@ -203,7 +203,7 @@ func (c *Client) PutBelow(ctx context.Context, bucket Bucket, r Record, generati
 		err = c.checkNotice(ctx, bucket, r.Entry.Name, reserved, result.Config.Epoch)
 	}
 	if err != nil {
-		if r.Closing != nil { // it may be stored all the same, and nobody would then propose its verdict
+		if r.Closing != nil { // it may be stored all the same, and nobody would then propose its outcome
 			c.abandoned.Add(closingOf{bucket, *r.Closing}, struct{}{})
 		}
 		return Stamp{}, err
@@ -362,6 +362,6 @@ func (c *Client) keepPermit(bucket BucketID, policy record.Signed) {
 		return i >= 0
 	}
 	if closing := policy.Record.Closing; !keep(policy.Issued, PolicyName) && closing != nil {
-		keep(policy.Readers, closing.VerdictName())
+		keep(policy.Readers, closing.OutcomeName())
 	}
 }

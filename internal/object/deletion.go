@@ -84,7 +84,7 @@ func (b *bucket) destroy(ctx context.Context) (ended uint64, err error) {
 		return 0, neverDenied(explain(err))
 	}
 	if !deleted {
-		_, _ = b.changePolicy(ctx, (*policy).usable) // without the mark, others need not look for the verdict
+		_, _ = b.changePolicy(ctx, (*policy).usable) // without the mark, others need not look for the outcome
 		return 0, cmp.Or(objection, errKept)
 	}
 	if len(unfinished) > 0 && b.sealsSafely(p) == nil {
@@ -95,7 +95,7 @@ func (b *bucket) destroy(ctx context.Context) (ended uint64, err error) {
 	return p.floor, neverDenied(b.bury(ctx, &gone))
 }
 
-// end works into a closing policy the verdict that its bucket is deleted. Every device must arrive at the
+// end works into a closing policy the outcome that its bucket is deleted. Every device must arrive at the
 // same new key, as either of two rival policies may be the one that is read for a while.
 func (p *policy) end() {
 	if len(p.grants) > 0 {

@@ -76,7 +76,7 @@ func TestAReaderLearnsOfADeletionThatWasCutOffAfterItsVerdict(t *testing.T) {
 					s.Hosts[0].Start()
 					time.Sleep(time.Minute)
 				case "with a rival that was cut off too":
-					_, err := s.Gateway("owner").Reserve(s.t.Context(), id, closing.VerdictName())
+					_, err := s.Gateway("owner").Reserve(s.t.Context(), id, closing.OutcomeName())
 					want(s.t, err, nil)
 				}
 				s.has(reader, shared, "k", object.ErrNoBucket)
@@ -90,7 +90,7 @@ func TestAReaderCannotOverturnADeletion(t *testing.T) {
 		_, m, _ := s.reader(owner)
 		id, closing := s.cutOffAfterVerdict()
 		for _, c := range []index.Closing{closing, {ID: closing.ID + 2}} {
-			_, err := m.Reserve(s.t.Context(), id, c.VerdictName())
+			_, err := m.Reserve(s.t.Context(), id, c.OutcomeName())
 			want(s.t, err, index.ErrDenied)
 		}
 	})

@@ -26,18 +26,18 @@ const vetoPatience = 1500 * time.Millisecond
 // errCannotCatchUp makes a host count as a sleeper does. Its stale copy would hold every collection up, that of its own disk too.
 var errCannotCatchUp = errors.New("this host cannot store the records that would tell")
 
-func (s *Copier) handleKept() {
+func (s *Copier) handleAny() {
 	view := func(source wire.Source, read func(*store.Tx)) error {
 		if !shelved(source.Partition, shelves) {
 			return local.ErrNotSeat
 		}
 		return s.host.Store.View(source.Partition, func(tx *store.Tx) error { read(tx); return nil })
 	}
-	wire.SurveyKept.Handle(s.host.Endpoint, func(_ context.Context, _ identity.Key, q wire.SurveyRequest) (reply wire.SurveyReply, err error) {
+	wire.SurveyAny.Handle(s.host.Endpoint, func(_ context.Context, _ identity.Key, q wire.SurveyRequest) (reply wire.SurveyReply, err error) {
 		err = view(q.Source, func(tx *store.Tx) { reply = survey(tx, q) })
 		return reply, err
 	})
-	wire.FetchKept.Handle(s.host.Endpoint, func(_ context.Context, _ identity.Key, q wire.FetchRequest) (items []record.Item, err error) {
+	wire.FetchAny.Handle(s.host.Endpoint, func(_ context.Context, _ identity.Key, q wire.FetchRequest) (items []record.Item, err error) {
 		err = view(q.Source, func(tx *store.Tx) {
 			var b batch
 			for _, key := range q.Keys {
@@ -58,7 +58,7 @@ func (s *Copier) Absorb(ctx context.Context, from identity.Key, epoch seat.Confi
 	defer cancel()
 	p := epoch.Partition
 	pl := s.puller(from, wire.Source{Partition: p, Epoch: s.host.Store.Status(p).Config.Epoch}, Merge, pace.Copy)
-	pl.kept, pl.remote = true, wire.Source{Partition: p}
+	pl.blank, pl.remote = true, wire.Source{Partition: p}
 	pl.take = func(_ *store.Tx, item record.Item) bool {
 		signed, _ := record.Decode(item.Body) // it has been verified
 		return item.Key.IsKept() || item.Stamp.Epoch() >= epoch.Epoch || !epoch.Expired(signed.Generation)

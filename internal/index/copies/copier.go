@@ -71,7 +71,7 @@ func New(h *local.Host) *Copier {
 func (s *Copier) Serve(epochs Epochs, promises Promises) {
 	s.epochs, s.promises = epochs, promises
 	s.handleCopies()
-	s.handleKept()
+	s.handleAny()
 }
 
 // Run drops what has been kept for long enough, until ctx ends.

@@ -47,7 +47,7 @@ func (d *doubter) doubts(item record.Item) bool {
 	if item.Key.IsKept() { // it can never become current
 		return false
 	}
-	if signed.Permit != nil && !item.Key.Name.IsVerdict() {
+	if signed.Permit != nil && !item.Key.Name.IsOutcome() {
 		if d.bucket != item.Key.Bucket {
 			d.bucket, d.grants = item.Key.Bucket, policyOf(d.tx, item).Grants
 		}
@@ -194,8 +194,8 @@ func (pl *puller) canvass(ctx context.Context, state seat.State, open []*questio
 			ask(len(unasked))
 		case a := <-answers:
 			ended = ended || a.Epoch > pl.source.Epoch
-			for i, word := range a.Words {
-				a.asked[i].hear(a.from, a.Unsure, word)
+			for i, testimony := range a.Testimonies {
+				a.asked[i].hear(a.from, a.Unsure, testimony)
 			}
 			open = slices.DeleteFunc(open, func(q *question) bool { return q.vouched >= vouchers || q.disowned >= state.Config.Majority() })
 			if awaited--; len(open) == 0 {
@@ -211,8 +211,8 @@ func (pl *puller) canvass(ctx context.Context, state seat.State, open []*questio
 	return ctx.Err()
 }
 
-func (q *question) hear(from identity.Key, unsure bool, word wire.Word) {
-	if !word.Disowns {
+func (q *question) hear(from identity.Key, unsure bool, testimony wire.Testimony) {
+	if !testimony.Disowns {
 		q.vouched++
 		return
 	}
@@ -221,8 +221,8 @@ func (q *question) hear(from identity.Key, unsure bool, word wire.Word) {
 	if unsure {
 		highest = &q.unsure
 	}
-	if *highest == nil || word.Held.Compare((*highest).stamp) > 0 {
-		*highest = &holding{stamp: word.Held, holder: from}
+	if *highest == nil || testimony.Held.Compare((*highest).stamp) > 0 {
+		*highest = &holding{stamp: testimony.Held, holder: from}
 	}
 }
 
@@ -239,7 +239,7 @@ func (pl *puller) likeliestFirst(config seat.Config) []identity.Key {
 	return slices.SortedStableFunc(slices.Values(config.Keys()), func(a, b identity.Key) int { return rank(a) - rank(b) })
 }
 
-// askSeat returns no words if the seat has none to give. A liar must gain nothing by telling only some seats of a new epoch.
+// askSeat returns no testimonies if the seat has none to give. A liar must gain nothing by telling only some seats of a new epoch.
 func (pl *puller) askSeat(ctx context.Context, state seat.State, to identity.Key, questions []*question) wire.VouchReply {
 	request := wire.VouchRequest{Source: wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch}}
 	for _, q := range questions {
@@ -251,8 +251,8 @@ func (pl *puller) askSeat(ctx context.Context, state seat.State, to identity.Key
 		pl.epochs.Teach(ctx, to, pl.source.Partition, state.Chain)
 		reply, err = local.Call(ctx, pl.host, wire.Vouch, how, request)
 	}
-	if err != nil || len(reply.Words) != len(questions) {
-		reply.Words = nil
+	if err != nil || len(reply.Testimonies) != len(questions) {
+		reply.Testimonies = nil
 	}
 	return reply
 }

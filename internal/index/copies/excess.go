@@ -27,7 +27,7 @@ func (pl *puller) limit(ctx context.Context, items []record.Item) error {
 	if config.Epoch == pl.source.Epoch && slices.ContainsFunc(items, endless) {
 		return errBadReply // it is kept since an epoch that has not begun, and would outstay its time
 	}
-	if len(config.Seats) < seat.Floor || config.Seats[0].Boot == 0 && !config.Parked() {
+	if len(config.Seats) < seat.Fewest || config.Seats[0].Boot == 0 && !config.Parked() {
 		return nil // one survivor may be all there is
 	}
 	view := pl.host.Roster.Current()

@@ -57,7 +57,7 @@ func (j *judge) spent(item record.Item) bool {
 		policy, _ := record.Decode(j.tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName}).Body)
 		j.bucket, j.floor, j.closing = item.Key.Bucket, policy.Record.Floor, policy.Record.Closing
 	}
-	if j.closing != nil && item.Key.Name == j.closing.VerdictName() {
+	if j.closing != nil && item.Key.Name == j.closing.OutcomeName() {
 		return false // without it, the closing would be decided a second time
 	}
 	if signed.Record.Entry.Deleted {

@@ -49,23 +49,23 @@ func (r *request) contents(ctx context.Context, q wire.ContentsRequest) (reply w
 	return reply, err
 }
 
-// vetReader decides whether a guest who may only read gets a promise for a verdict. Such a guest is not trusted to
+// vetReader decides whether a guest who may only read gets a promise for an outcome. Such a guest is not trusted to
 // follow Paxos, so a seat promises only for the outcome that it holds, and to keep the bucket if it holds none. Once
 // one outcome is chosen, no majority promises for the other.
 func (r *request) vetReader(tx *store.Tx, q wire.ReserveRequest) error {
 	id := q.Bucket.ID()
-	if !q.Name.IsVerdict() || r.admit(tx, q.Bucket, id, true) == nil {
+	if !q.Name.IsOutcome() || r.admit(tx, q.Bucket, id, true) == nil {
 		return nil
 	}
 	held, _ := record.Decode(tx.Get(record.Key{Bucket: id, Name: q.Name}).Body) // there may be none
-	if q.Name != r.policyOf(tx, id).closing.VerdictName() || q.Deletes != held.Record.Deletes() {
+	if q.Name != r.policyOf(tx, id).closing.OutcomeName() || q.Deletes != held.Record.Deletes() {
 		return refusal(wire.Denied)
 	}
 	return nil
 }
 
-// chosen does for a verdict that this seat holds what a put would do: it accepts it, unless it is outranked.
-// A verdict of an earlier epoch must be proposed again: a higher one may lie on a host that has lost its seat, and
+// chosen does for an outcome that this seat holds what a put would do: it accepts it, unless it is outranked.
+// An outcome of an earlier epoch must be proposed again: a higher one may lie on a host that has lost its seat, and
 // the reservations that would show it have ended.
 func (r *request) chosen(ctx context.Context, q wire.ChosenRequest) (none struct{}, err error) {
 	if err := r.read(ctx, q.Bucket, func(*store.Tx, record.BucketID) {}); err != nil {

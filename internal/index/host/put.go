@@ -18,13 +18,13 @@ type write struct {
 }
 
 // guarded reports whether the record must yield to a higher reservation. A policy that deletes its bucket need
-// not, as it only writes down a verdict.
+// not, as it only writes down an outcome.
 func (w write) guarded() bool {
 	return w.item.Key.Name.Guarded() && !(w.item.Key.Name == record.PolicyName && w.signed.Record.Entry.Deleted)
 }
 
-// needsGrant reports whether the sender must be allowed to write. A reader may write back, and may propose a verdict.
-func (w write) needsGrant() bool { return w.Holder == nil && !w.item.Key.Name.IsVerdict() }
+// needsGrant reports whether the sender must be allowed to write. A reader may write back, and may propose an outcome.
+func (w write) needsGrant() bool { return w.Holder == nil && !w.item.Key.Name.IsOutcome() }
 
 func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutReply, err error) {
 	claimed, err := record.Decode(q.Body)

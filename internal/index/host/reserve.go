@@ -14,7 +14,7 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// guestProposals bounds the attempts at one verdict that guests may make in an epoch. One who could outrank the owner for
+// guestProposals bounds the attempts at one outcome that guests may make in an epoch. One who could outrank the owner for
 // ever would put off their own revocation.
 const guestProposals = 32
 
@@ -39,7 +39,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	lifts := false
 	// A reservation that is redeemed while this request looks at the store must be seen in one of the two.
 	before := r.promises.reservation(r.partition, r.head.Epoch, key)
-	err = r.view(ctx, q.Bucket, !q.Name.IsVerdict(), func(tx *store.Tx, _ record.BucketID) error {
+	err = r.view(ctx, q.Bucket, !q.Name.IsOutcome(), func(tx *store.Tx, _ record.BucketID) error {
 		if err := r.vetReader(tx, q); err != nil {
 			return err
 		}
@@ -58,7 +58,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 		return r.promises.raise(r.partition, r.head.Epoch, key, func(last promise) (next promise, _ error) {
 			highest := higher(known, last.stamp)
 			reply.Prior = higher(held.Stamp, higher(before.written, last.written))
-			if q.Name.IsVerdict() && highest.Epoch() < r.head.Epoch {
+			if q.Name.IsOutcome() && highest.Epoch() < r.head.Epoch {
 				highest = record.Stamp{} // so that guestProposals counts anew
 			}
 			due, ok := record.NextCounter(highest.Counter, r.head.Epoch, floor)
@@ -72,7 +72,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 			case !record.Reaches(stamp.Counter, due):
 				return next, refusal(wire.Rejected)
 			}
-			if guest && (q.Name == record.PolicyName || q.Name.IsVerdict() && stamp.Writes() > guestProposals) {
+			if guest && (q.Name == record.PolicyName || q.Name.IsOutcome() && stamp.Writes() > guestProposals) {
 				return next, refusal(wire.Denied)
 			}
 			if stamp.Compare(highest) > 0 {

@@ -29,14 +29,14 @@ func (s *Server) vouch(_ context.Context, _ identity.Key, q wire.VouchRequest) (
 			return nil
 		}
 		for i, d := range q.Doubts {
-			var word wire.Word
+			var testimony wire.Testimony
 			if held := tx.Get(d.Key); disowns(d, held, promised[i], reply.Epoch) {
-				word = wire.Word{Disowns: true, Held: held.Stamp}
+				testimony = wire.Testimony{Disowns: true, Held: held.Stamp}
 			}
 			if state.Unsure && state.Config.Sleeper(s.Self.Key) { // what it holds must never be taken instead
-				word.Held = record.Stamp{}
+				testimony.Held = record.Stamp{}
 			}
-			reply.Words = append(reply.Words, word)
+			reply.Testimonies = append(reply.Testimonies, testimony)
 		}
 		return nil
 	})

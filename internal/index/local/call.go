@@ -40,14 +40,14 @@ func Call[Q, A any](ctx context.Context, s *Host, method rpc.Typed[Q, A], how rp
 	calls := p.calls
 	s.Peers.mu.Unlock()
 	if calls.Err() != nil {
-		s.Peers.Doubt(how.To) // it may be back
+		s.Peers.Ping(how.To) // it may be back
 		var none A
 		return none, errSilent
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(calls, cancel)()
-	defer time.AfterFunc(s.Peers.Patience(true)*2, func() { s.Peers.Doubt(how.To) }).Stop()
+	defer time.AfterFunc(s.Peers.Patience(true)*2, func() { s.Peers.Ping(how.To) }).Stop()
 	if method.ReadOnly {
 		// A copy holds its partition's lock, so one lost reply must not keep out the copy that a change needs.
 		stalled := time.AfterFunc(stallTimeout, cancel)
@@ -61,7 +61,7 @@ func Call[Q, A any](ctx context.Context, s *Host, method rpc.Typed[Q, A], how rp
 	}
 	reply, err := method.Call(ctx, s.Endpoint, how, request)
 	if errors.Is(err, rpc.ErrUnreachable) || errors.Is(err, rpc.ErrNoMethod) || errors.Is(err, rpc.ErrDenied) {
-		s.Peers.Doubt(how.To)
+		s.Peers.Ping(how.To)
 	}
 	return reply, err
 }

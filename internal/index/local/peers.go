@@ -167,7 +167,7 @@ func (ps *Peers) hint(key identity.Key, asleep bool) {
 	switch {
 	case asleep:
 	case ps.seated(key):
-		ps.Doubt(key) // it may have restarted, too
+		ps.Ping(key) // it may have restarted, too
 	default:
 		// Half of all hosts are candidates for some seat here, so the hint has to do for them. A ping
 		// from each to each would take a session for every pair.
@@ -228,8 +228,8 @@ func (ps *Peers) Claimed(key identity.Key, c wire.Claims) {
 	}
 }
 
-// Doubt pings the host, and declares it silent unless something is heard from it in time.
-func (ps *Peers) Doubt(key identity.Key) {
+// Ping pings the host, and declares it silent unless something is heard from it in time.
+func (ps *Peers) Ping(key identity.Key) {
 	p := ps.lock(key)
 	defer ps.mu.Unlock()
 	if p.pinging || time.Since(p.pinged) < pingGap && (p.Silent || !p.Hinted) {
@@ -245,7 +245,7 @@ func (ps *Peers) Doubt(key identity.Key) {
 	ps.tasks.Go(func(ctx context.Context) { ps.window.Errand(ctx, func() { ps.sound(ctx, p) }) })
 }
 
-// sound sends the ping that Doubt has decided on.
+// sound sends the ping that Ping has decided on.
 func (ps *Peers) sound(ctx context.Context, p *peer) {
 	ps.mu.Lock()
 	short, long := ps.Patience(true), ps.Patience(false)
@@ -291,7 +291,7 @@ func (ps *Peers) Confirm(ctx context.Context, key identity.Key) bool {
 		if b := ps.Belief(key); b.Silent || !b.Hinted {
 			return b.Silent
 		}
-		ps.Doubt(key)
+		ps.Ping(key)
 		if !wake.After(ctx, confirmPoll) {
 			return false
 		}

@@ -191,7 +191,7 @@ func (s *Checker) checkEach(ctx context.Context, shared map[identity.Key][]uint1
 	for key, partitions := range shared {
 		if b := s.host.Peers.Belief(key); b.Hinted {
 			if rand.N(askSleepers) == 0 { // there should be a hint when it wakes
-				s.host.Peers.Doubt(key)
+				s.host.Peers.Ping(key)
 			}
 			continue
 		}
@@ -201,7 +201,7 @@ func (s *Checker) checkEach(ctx context.Context, shared map[identity.Key][]uint1
 				if len(partitions) > 0 && !slices.ContainsFunc(partitions, s.host.Holds) {
 					return
 				}
-				defer time.AfterFunc(s.host.Peers.Patience(true)*2, func() { s.host.Peers.Doubt(key) }).Stop()
+				defer time.AfterFunc(s.host.Peers.Patience(true)*2, func() { s.host.Peers.Ping(key) }).Stop()
 				s.check(ctx, key, partitions)
 			})
 		})

@@ -75,7 +75,7 @@ func (s *Visitor) Serve() {
 
 	wire.Suspect.Handle(s.host.Endpoint, func(_ context.Context, _ identity.Key, suspect identity.Key) (struct{}, error) {
 		if _, ok := roster.Laptop(s.host.Roster.Current(), suspect); ok && suspect != s.host.Self.Key {
-			s.host.Peers.Doubt(suspect)
+			s.host.Peers.Ping(suspect)
 			s.visitSoon(suspect)
 		}
 		return struct{}{}, nil

@@ -106,7 +106,7 @@ func (pr *attempt) install(ctx context.Context, sources, planned []seat.Seat) ([
 	defer stop()
 	overdue := time.Now().Add(installPatience)
 	enough := func() {
-		if len(ready) >= min(max(seat.Floor, pr.Planner.Size()-passOver), pr.Planner.Keep(planned, pr.reports)) && pr.Planner.Allows(len(ready)) {
+		if len(ready) >= min(max(seat.Fewest, pr.Planner.Size()-passOver), pr.Planner.Keep(planned, pr.reports)) && pr.Planner.Allows(len(ready)) {
 			time.AfterFunc(time.Until(overdue), stop)
 		}
 	}

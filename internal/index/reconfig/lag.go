@@ -72,7 +72,7 @@ func (pr *attempt) closeGaps(ctx context.Context, planned []seat.Seat) ([]seat.S
 	if planned = pr.Planner.Plan(pr.reports); !pr.CalledFor(planned, pr.reports) {
 		return nil, nil, errLagging
 	}
-	if rest := slices.DeleteFunc(slices.Clone(planned), func(s seat.Seat) bool { return pr.lags(s.Key) }); len(rest) >= seat.Floor && pr.Planner.Enough(rest) {
+	if rest := slices.DeleteFunc(slices.Clone(planned), func(s seat.Seat) bool { return pr.lags(s.Key) }); len(rest) >= seat.Fewest && pr.Planner.Enough(rest) {
 		planned = rest
 	}
 	lagging := func(key identity.Key) bool { return key != pr.host.Self.Key && pr.lags(key) }

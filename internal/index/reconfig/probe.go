@@ -147,7 +147,7 @@ func (pr *attempt) ask(ctx context.Context, keys []identity.Key) error {
 	pr.hurried = true
 	for _, key := range keys {
 		if _, ok := pr.reports[key]; !ok {
-			pr.host.Peers.Doubt(key)
+			pr.host.Peers.Ping(key)
 		}
 	}
 	return nil
@@ -162,7 +162,7 @@ func (pr *attempt) excuse() {
 		return
 	}
 	staying := slices.DeleteFunc(pr.Present.Voters(old), func(v seat.Voter) bool { return !slices.Contains(pr.Planned, v.Seat) })
-	if len(staying) >= seat.Floor && old.Quorum(staying) != nil {
+	if len(staying) >= seat.Fewest && old.Quorum(staying) != nil {
 		pr.excused = slices.DeleteFunc(pr.host.Peers.Leavers(), func(key identity.Key) bool {
 			return !old.Has(key) || seat.Config{Seats: pr.Planned}.Has(key)
 		})

@@ -9,19 +9,19 @@ import (
 
 const consentPurpose = "keyroute index consent v1"
 
-// Closing marks a policy whose bucket may be about to be deleted. The record under its VerdictName decides.
+// Closing marks a policy whose bucket may be about to be deleted. The record under its OutcomeName decides.
 type Closing struct {
 	ID    uint64 `cbor:"1,keyasint"` // random, and never zero
 	Floor uint64 `cbor:"2,keyasint"` // the bucket's, if it is deleted
 }
 
-// VerdictName is where the outcome is decided.
-func (c Closing) VerdictName() (name Name) {
+// OutcomeName is where the outcome is decided.
+func (c Closing) OutcomeName() (name Name) {
 	binary.BigEndian.PutUint64(name[8:], c.ID)
 	return name
 }
 
-// endingMark follows seven zero bytes in the name of an ending, where a policy and a verdict have an eighth.
+// endingMark follows seven zero bytes in the name of an ending, where a policy and an outcome have an eighth.
 const endingMark = 1
 
 // Ending is the name under which devices agree on how the multipart upload with the name n ends.
@@ -34,31 +34,31 @@ func (n Name) Ending() (name Name) {
 // Notice is the name under which devices say that they may have lifted a stamp of n. One in 256 names shares it.
 func (n Name) Notice() Name { return Name{7: endingMark, 15: n[0]} }
 
-// Guarded reports whether the name is that of a policy, a verdict, an ending or a notice. Seats refuse such a record
+// Guarded reports whether the name is that of a policy, an outcome, an ending or a notice. Seats refuse such a record
 // once they have reserved a higher stamp, so that its writers can agree on one value.
 func (n Name) Guarded() bool { return binary.BigEndian.Uint64(n[:8]) <= endingMark }
 
-// IsVerdict reports whether the name is that of a verdict.
-func (n Name) IsVerdict() bool { return [8]byte(n[:8]) == [8]byte{} && n != PolicyName }
+// IsOutcome reports whether the name is that of an outcome.
+func (n Name) IsOutcome() bool { return [8]byte(n[:8]) == [8]byte{} && n != PolicyName }
 
 // Consent is the owner's signature that it has seen the closing bucket empty. Others who propose the deletion copy it.
 func (c Closing) Consent(owner identity.Secret, id BucketID) []byte {
-	name := c.VerdictName()
+	name := c.OutcomeName()
 	signature := owner.Sign(consentPurpose, slices.Concat(id[:], name[:]))
 	return signature[:]
 }
 
-// Verdict is the record that proposes an outcome: with the owner's consent to delete the bucket, and with none to
+// Outcome is the record that proposes an outcome: with the owner's consent to delete the bucket, and with none to
 // keep it. As a tombstone it is no part of the bucket's contents, and has room past a full quota.
-func (c Closing) Verdict(stamp Stamp, consent []byte) Record {
-	return Record{Entry: Entry{Name: c.VerdictName(), Stamp: stamp, Deleted: true, Summary: consent}}
+func (c Closing) Outcome(stamp Stamp, consent []byte) Record {
+	return Record{Entry: Entry{Name: c.OutcomeName(), Stamp: stamp, Deleted: true, Summary: consent}}
 }
 
-// Deletes reports whether the record is a verdict that its bucket is deleted.
-func (r Record) Deletes() bool { return r.Entry.Name.IsVerdict() && len(r.Entry.Summary) > 0 }
+// Deletes reports whether the record is an outcome that its bucket is deleted.
+func (r Record) Deletes() bool { return r.Entry.Name.IsOutcome() && len(r.Entry.Summary) > 0 }
 
-// isTrueVerdict reports whether the record is just what Verdict makes, with a consent that the owner has signed.
-func (s Signed) isTrueVerdict(id BucketID) bool {
+// isTrueOutcome reports whether the record is just what Outcome makes, with a consent that the owner has signed.
+func (s Signed) isTrueOutcome(id BucketID) bool {
 	entry := s.Record.Entry
 	if !entry.Deleted || len(s.Record.Detail)+len(s.Record.Uploads) > 0 {
 		return false

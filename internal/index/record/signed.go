@@ -72,7 +72,7 @@ type Signed struct {
 	Issued     []Permit     // in a policy, one for each member who may write
 	Signature  identity.Signature
 	// Readers, in a closing policy, has a permit for each member who may only read. It is good only for the
-	// closing's verdict.
+	// closing's outcome.
 	Readers []Permit `cbor:"-"`
 	strange bool     // it has a field that this program does not know
 }
@@ -111,7 +111,7 @@ func SignOn(device *identity.Secret, secret identity.Secret, bucket Bucket, r Re
 			signature := secret.Sign(permitPurpose, slices.Concat(id[:], grant.Member[:]))
 			s.Issued = append(s.Issued, Permit{Member: grant.Member, Issuer: s.Writer, Signature: signature})
 		} else if r.Closing != nil {
-			name := r.Closing.VerdictName()
+			name := r.Closing.OutcomeName()
 			signature := secret.Sign(readerPurpose, slices.Concat(id[:], grant.Member[:], name[:]))
 			s.Readers = append(s.Readers, Permit{Member: grant.Member, Issuer: s.Writer, Signature: signature})
 		}
@@ -182,15 +182,15 @@ func Verify(item Item) (Signed, error) {
 	permits := func(p *Permit) bool {
 		terms := slices.Concat(id[:], p.Member[:])
 		return p.Covers(s.Writer) && owns(p.Issuer) && (p.Issuer.Verify(permitPurpose, terms, p.Signature) ||
-			item.Key.Name.IsVerdict() && p.Issuer.Verify(readerPurpose, append(terms, item.Key.Name[:]...), p.Signature))
+			item.Key.Name.IsOutcome() && p.Issuer.Verify(readerPurpose, append(terms, item.Key.Name[:]...), p.Signature))
 	}
 	switch {
 	case s.Permit == nil && !owns(s.Writer):
 		return s, errors.New("the record's writer is not the bucket's owner")
 	case s.Permit != nil && !permits(s.Permit):
 		return s, errors.New("the record's writer has no permit from the bucket's owner")
-	case item.Key.Name.IsVerdict() && !s.isTrueVerdict(id):
-		return s, errors.New("the record is no verdict, or lacks the owner's consent")
+	case item.Key.Name.IsOutcome() && !s.isTrueOutcome(id):
+		return s, errors.New("the record is no outcome of a closing, or lacks the owner's consent")
 	case !s.Writer.Verify(recordPurpose, message(id, item.Body), s.Signature):
 		return s, errors.New("the record's signature is forged")
 	}

@@ -63,7 +63,7 @@ func (c Config) Same(other Config) bool {
 	return c.Epoch == other.Epoch && c.Generation == other.Generation && slices.Equal(c.Seats, other.Seats) &&
 		(c.Start == nil) == (other.Start == nil) && (c.Start == nil || *c.Start == *other.Start) &&
 		(!c.Parked() || slices.Equal(c.Given, other.Given)) &&
-		c.keeps() == other.keeps() && (!c.keeps() || slices.Equal(c.Given[Floor:], other.Given[Floor:]))
+		c.keeps() == other.keeps() && (!c.keeps() || slices.Equal(c.Given[Fewest:], other.Given[Fewest:]))
 }
 
 // Keys lists the seats' hosts.

@@ -11,8 +11,8 @@ import (
 const (
 	// Founders is the size of epoch 0, and of a small cooperative's epochs by day.
 	Founders = 5
-	// Floor is the fewest seats that a change aims for anywhere.
-	Floor = 3
+	// Fewest is the fewest seats that a change aims for anywhere.
+	Fewest = 3
 	// Wardens is the most seats that a parked epoch has, and so the most of any epoch.
 	Wardens = 21
 
@@ -73,7 +73,7 @@ func (s Scene) lastingMajority() int {
 	if s.Large() {
 		return daySeats/2 + 1
 	}
-	return Floor/2 + 1
+	return Fewest/2 + 1
 }
 
 // Scene is a cooperative as one host sees it.
@@ -193,7 +193,7 @@ func (p Planner) Keep(planned []Seat, reports Reports) int {
 	case p.Large():
 		return daySeats
 	case p.Homes < mediumFrom || p.lasts(planned, reports):
-		return Floor
+		return Fewest
 	}
 	return Founders
 }
@@ -223,7 +223,7 @@ func (p Planner) Enough(seats []Seat) bool { return p.Old.Enough(len(seats)) && 
 
 // Improves reports whether the planned seats are worth an epoch.
 func (p Planner) Improves(planned []Seat, reports Reports) bool {
-	return p.Stranded || p.adds(planned) || len(planned) < len(p.Old.Seats) && (len(planned) >= p.Keep(planned, reports) || p.Removed && len(planned) >= Floor)
+	return p.Stranded || p.adds(planned) || len(planned) < len(p.Old.Seats) && (len(planned) >= p.Keep(planned, reports) || p.Removed && len(planned) >= Fewest)
 }
 
 func (p Planner) adds(planned []Seat) bool {
@@ -240,7 +240,7 @@ func (p Planner) Parks(planned []Seat, reports Reports, frozen bool) bool {
 	// A host that wakes is a sign of the morning, so only a loss counts.
 	loses := len(planned) <= len(p.Old.Seats) && p.Old.Epoch > 0 &&
 		slices.ContainsFunc(p.Old.Seats, func(s Seat) bool { return !Config{Seats: planned}.Has(s.Key) })
-	late := p.Awake <= parkShare && len(planned) > Floor || p.Awake <= lastShare && len(planned) == Floor
+	late := p.Awake <= parkShare && len(planned) > Fewest || p.Awake <= lastShare && len(planned) == Fewest
 	return frozen && !p.Enough(planned) || loses && late && p.Dwindles(len(planned)) && !p.lasts(planned, reports)
 }
 

@@ -10,7 +10,7 @@ import (
 
 // Every kind of quorum, at every size, overlaps the others as the spin models assume.
 func TestQuorumsOverlap(t *testing.T) {
-	for n := Floor; n <= Wardens; n++ {
+	for n := Fewest; n <= Wardens; n++ {
 		var c Config
 		for i := range n {
 			c.Seats = append(c.Seats, Seat{Key: identity.Key{byte(i)}, Boot: 1})

@@ -25,7 +25,7 @@ func TestOnlyAThirdSeatIsKeptWithoutRecords(t *testing.T) {
 	for name, spoil := range map[string]func(*Config){
 		"a newcomer":       func(c *Config) { c.Seats[2].Key = secrets[9].Key() },
 		"a new generation": func(c *Config) { c.Generation++ },
-		"a longer past":    func(c *Config) { c.Given[Floor]++ },
+		"a longer past":    func(c *Config) { c.Given[Fewest]++ },
 		"another run":      func(c *Config) { c.Seats[2].Boot++ },
 	} {
 		next := keeping(old)

@@ -93,7 +93,7 @@ func TestSoundDisksHoldEveryWrite(t *testing.T) {
 func TestASleeperOfAnEarlierReleaseStandsForNoEarlierWrite(t *testing.T) {
 	c := keeping(config(4, 0, 1, 2))
 	reports := Reports{c.Seats[0].Key: {Late: true, Unsure: true}, c.Seats[1].Key: {Late: true}, c.Seats[2].Key: {}}
-	if sound := c.Sound(c.Seats, reports); len(sound) != Floor {
+	if sound := c.Sound(c.Seats, reports); len(sound) != Fewest {
 		t.Errorf("only %v are merged", sound)
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/halts"
+	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"

@@ -191,7 +191,7 @@ func (s *Scheduler) schedule(p uint16, u urgency) (look time.Time, start bool) {
 	for _, key := range o.Config.Keys() {
 		// Seats that come back announce themselves, unless it was the network that failed.
 		if b := s.host.BeliefOf(key); b.Absent() && !o.Possible && !o.Config.Parked() || b.Hinted && !b.Silent && o.Turn == 0 && u != empty && !o.Config.Parked() {
-			s.host.Peers.Doubt(key)
+			s.host.Peers.Ping(key)
 		}
 	}
 	s.mu.Lock()

@@ -32,13 +32,13 @@ type VouchRequest struct {
 
 // VouchReply has a word on each record, if the host is in that epoch and has been its seat throughout, with a sound disk.
 type VouchReply struct {
-	Epoch  uint64 `cbor:"1,keyasint,omitzero"`
-	Words  []Word `cbor:"2,keyasint,omitempty"`
-	Unsure bool   `cbor:"3,keyasint,omitempty"`
+	Epoch       uint64      `cbor:"1,keyasint,omitzero"`
+	Testimonies []Testimony `cbor:"2,keyasint,omitempty"`
+	Unsure      bool        `cbor:"3,keyasint,omitempty"`
 }
 
-// Word is what a seat knows of a record.
-type Word struct {
+// Testimony is what a seat knows of a record.
+type Testimony struct {
 	_       struct{}     `cbor:",toarray"`
 	Disowns bool         // it has neither stored that record or a later one, nor promised for it
 	Held    record.Stamp // what it has instead

@@ -32,10 +32,10 @@ var (
 	Survey = rpc.Typed[SurveyRequest, SurveyReply]{Method: rpc.Method{ID: 54, Name: "index.survey", ReadOnly: true}}
 	// Fetch returns the items under as many of the keys, from the first, as fit in a reply.
 	Fetch = rpc.Typed[FetchRequest, []record.Item]{Method: rpc.Method{ID: 55, Name: "index.fetch", ReadOnly: true}}
-	// SurveyKept and FetchKept read whatever a host has, in any epoch. Partitions from record.Partitions
+	// SurveyAny and FetchAny read whatever a host has, in any epoch. Partitions from record.Partitions
 	// on are the records that it has set aside.
-	SurveyKept = rpc.Typed[SurveyRequest, SurveyReply]{Method: rpc.Method{ID: 56, Name: "index.surveykept", ReadOnly: true}}
-	FetchKept  = rpc.Typed[FetchRequest, []record.Item]{Method: rpc.Method{ID: 57, Name: "index.fetchkept", ReadOnly: true}}
+	SurveyAny = rpc.Typed[SurveyRequest, SurveyReply]{Method: rpc.Method{ID: 56, Name: "index.surveykept", ReadOnly: true}}
+	FetchAny  = rpc.Typed[FetchRequest, []record.Item]{Method: rpc.Method{ID: 57, Name: "index.fetchkept", ReadOnly: true}}
 	// Needed returns those of the uploads that a record on the host names, whether or not it has a seat.
 	Needed = rpc.Typed[NeededRequest, [][16]byte]{Method: rpc.Method{ID: 59, Name: "index.needed", ReadOnly: true, MaxRequest: maxChain, MaxReply: uploadsReply}}
 	// Tell brings up to MaxTold new epochs.

@@ -19,11 +19,11 @@ var (
 // Contents names the first live records after a name.
 var Contents = quorum[ContentsRequest, ContentsReply](rpc.Method{ID: 46, Name: "index.contents", Access: rpc.Members, ReadOnly: true, MaxReply: MaxLive << 5})
 
-// Chosen is answered only by a seat that holds the verdict, of its own epoch, and has reserved no higher stamp.
+// Chosen is answered only by a seat that holds the outcome, of its own epoch, and has reserved no higher stamp.
 // Once a majority has answered, every later proposal has the same outcome.
 var Chosen = quorum[ChosenRequest, struct{}](rpc.Method{ID: 39, Name: "index.chosen", Access: rpc.Members, ReadOnly: true})
 
-// ChosenRequest names one stamp of a verdict.
+// ChosenRequest names one stamp of an outcome.
 type ChosenRequest struct {
 	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
 	Name   record.Name   `cbor:"2,keyasint,omitzero"`
@@ -35,7 +35,7 @@ type ReserveRequest struct {
 	Bucket  record.Bucket `cbor:"1,keyasint,omitzero"`
 	Name    record.Name   `cbor:"2,keyasint,omitzero"`
 	Stamp   record.Stamp  `cbor:"3,keyasint,omitzero"` // with a zero counter, the seat chooses one
-	Deletes bool          `cbor:"4,keyasint,omitzero"` // it is for a verdict that the bucket is deleted
+	Deletes bool          `cbor:"4,keyasint,omitzero"` // it is for an outcome that the bucket is deleted
 	// Fence has the seat refuse the records of earlier reservations for the rest of its epoch.
 	Fence bool `cbor:"5,keyasint,omitzero"`
 	// Below says that no record will have this stamp, but one will have a lower.

@@ -10,9 +10,9 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 )
 
-// Two rival verdicts are cut off: one to delete on one seat, and a later one to keep on two others. Those two
-// sleep, the partition goes on with the first verdict, and they then hand the second in.
-func TestAVerdictThatWasLearntIsNotReplacedByASleepers(t *testing.T) {
+// Two rival outcomes are cut off: one to delete on one seat, and a later one to keep on two others. Those two
+// sleep, the partition goes on with the first outcome, and they then hand the second in.
+func TestAnOutcomeThatWasLearntIsNotReplacedByASleepers(t *testing.T) {
 	play(t, indextest.Options{Homes: 5, Hints: true, Generation: 4 * time.Hour}, func(s scene) {
 		ctx, seats := s.t.Context(), s.Seats()
 		reserved, _ := s.gw.Reserve(ctx, s.Bucket, index.PolicyName)
