@@ -93,6 +93,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Deleting a bucket atomically](versions-bucket-deletion.md)
 - [A failed write must not replace a later one](versions-reservations.md)
 - [Sharing with everyone, and tombstones that expire](versions-sharing-and-tombstones.md)
+- [The jobs of a host's seats, split apart](index-split-of-moves.md)
 - [Each epoch begins from one exact state](index-exact-start.md)
 - [The keeper's word, in place of wills](index-keepers-word.md)
 - [A partition that never ended its epoch](index-bound-seats.md)

@@ -43,7 +43,10 @@ So there will be epochs whose start no seat has, and the design has to say what 
 ## What it costs
 
 In 40 seeds of the simulator's storms, 13 of 1,207 epochs were begun for an unsure seat. Over all five kinds of seed the simulator now checks the rule itself, from the hosts' digests and from what seats tell gateways.
-Its first version also counted a void epoch in which one sure seat had answered. That settles no request, so it now asks for a majority.
+Eight writers were run against 3 and 8 homes on a jittery network, while a seat restarted every 4 s. No write failed, and none of 81 epochs was for an unsure seat. The 99th percentile of a write was 2.3 s
+and 3.4 to 3.6 s, against 2.4 s and 3.3 to 3.8 s before. The slowest of all took 11.3 s, against 7.5 s. Those are three runs of each, too few to tell the tails apart.
+
+The check's first version also counted a void epoch in which one sure seat had answered. That settles no request, so it now asks for a majority.
 
 ## What is left
 

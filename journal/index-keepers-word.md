@@ -27,4 +27,16 @@ So the file notes when each run began, and the question names the start of the o
 
 **An image shows no sign until another laptop speaks.** If an epoch then names a run that the disk does not remember, the word is withdrawn.
 
+## How often
+
+`TestStopsOfThreeHomes` runs three real hosts through years of guessed habits. Each laptop reboots 52 times a year, four of those by a power cut, and goes on three trips of a week. A traveller loses its seat after 54 hours.
+The same 40 years were run on both sets of rules.
+
+| Rules | Stops a year with two laptops up | The model had said | Stops a year with two away |
+|---|---|---|---|
+| Wills | 0.3 (13 in all) | 1.4 | 0.8 |
+| The word | 4.8 (191 in all) | 7 | 0.9 |
+
+The word ended each of the 191, and no write was lost. The simulation leaves out lost laptops, and laptops that are off when a trip begins. The model has both, which is most of the difference.
+
 One row simply ended. `executor-away` came from a will that replaced the note in memory, and its test now passes as it was.
