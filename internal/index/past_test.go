@@ -349,3 +349,21 @@ func TestAThiefWhoFillsThePastStopsNoRemedy(t *testing.T) {
 		}
 	})
 }
+
+// A thief has sent an overwrite to the liar alone. The hosts that the liar proposes have that, and not what it replaced.
+func TestALyingProposerCannotLeaveTheLoserOut(t *testing.T) {
+	play(t, indextest.Options{Homes: 10}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		r, generation := s.next(s.gw, "a", "encrypted")
+		overwrite, _ := record.Sign(s.gw.Member, s.Bucket, r, generation, nil)
+		l := s.corrupt()
+		for _, h := range l.spares {
+			_ = h.Server.Store.Update(s.Bucket.Partition(), func(tx *store.Tx) error { tx.Follow(overwrite); return nil })
+		}
+		chain, _ := l.decide(l.recruit(l.spares))
+		l.announce(chain)
+		s.drop(nil)
+		s.remembers("a", "encrypted*", "1")
+	})
+}

@@ -402,6 +402,11 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestHistoryIsPagedWithinAName",
 	},
 	{
+		"the next seats keep what a voter's record has lost to", "copies/pull.go",
+		"pl.mode = Gather", "",
+		"TestALyingProposerCannotLeaveTheLoserOut",
+	},
+	{
 		"a raised floor drops no live record", "copies/expiry.go",
 		"tx.Keep(item)", "",
 		"TestRaisingTheFloorDestroysNothing",
