@@ -14,6 +14,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/repair"
 	"keyroute.example/keyroute/lab/run"
 	"keyroute.example/keyroute/lab/workload"
@@ -135,7 +136,7 @@ func (d *drill) grow() {
 		sent/fair, sent/d.census().bytes(d.home(d.lastHome()-1)), time.Since(start).Round(time.Second))
 }
 
-// collect deletes the objects of one bucket.
+// collect deletes the objects of one bucket. They must stay for the whole retention, and then go.
 func (d *drill) collect() {
 	var deleted float64
 	before, sent, start := d.before.bytes(d.laptops), d.sent(), time.Now()
@@ -146,14 +147,22 @@ func (d *drill) collect() {
 	})
 	var first time.Duration
 	freed := 0.0
-	d.await("the space is back", func() bool {
-		if freed = before - d.census().bytes(d.laptops); freed > 0 && first == 0 {
+	back := func() bool {
+		freed = before - d.census().bytes(d.laptops)
+		if freed > 0 && first == 0 {
 			first = time.Since(start).Round(time.Second)
 		}
 		return freed >= 3*deleted
-	})
-	d.expect(first >= time.Duration(d.timers.CollectGrace) && freed < 3.01*deleted, "%.0f MB deleted; %.3f times that freed, between %v and %v; the grace period is %v",
-		deleted/1e6, freed/deleted, first, time.Since(start).Round(time.Second), time.Duration(d.timers.CollectGrace))
+	}
+	kept := index.Retention * time.Duration(d.timers.Generation)
+	for d.ctx.Err() == nil && time.Since(start) < kept && !back() {
+		d.sleep(poll)
+	}
+	d.await("the space is back", back)
+	least := kept + time.Duration(d.timers.CollectGrace)
+	d.expect(first >= least && freed < 3.01*deleted,
+		"%.0f MB deleted; %.3f times that freed, between %v and %v; the retention and the grace period are %v",
+		deleted/1e6, freed/deleted, first, time.Since(start).Round(time.Second), least)
 	sent = d.sent() - sent
 	d.expect(sent == 0, "%.0f bytes were copied meanwhile", sent)
 }
