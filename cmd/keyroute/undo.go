@@ -93,6 +93,9 @@ func (c *undoCmd) undo(ctx context.Context, node *control.Client, q undo.Request
 	bar := newBar(plan.Writes())
 	done, err := node.Undo(ctx, q, func(writes int64) { _ = bar.Set64(min(writes, plan.Writes())) }) // only drawing can fail
 	_ = bar.Exit()
+	if err != nil && ctx.Err() != nil {
+		err = errors.New("interrupted")
+	}
 	if err != nil {
 		return fmt.Errorf("%w\nThe undo is not complete. To do the rest, run: %s", err, undoCommand(q.Scope, exactTime(q.To)))
 	}

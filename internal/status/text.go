@@ -63,19 +63,29 @@ func (r Report) Rows() [][]string {
 		rows = append(rows, []string{"", "It is retiring. `keyroute retire` says when it is safe to unplug."})
 	}
 	if r.Data != nil {
-		question := "Is my data safe?"
-		for sentence := range strings.SplitAfterSeq(r.Data.Text, ". ") {
-			rows, question = append(rows, []string{question, strings.TrimSpace(sentence)}), ""
-		}
+		rows = append(rows, sentenceRows("Is my data safe?", r.Data.Text)...)
 		for _, w := range r.Data.Waiting {
 			rows = append(rows, []string{"", w.Object + " waits for " + strings.Join(w.Laptops, ", ") + "."})
 		}
 	}
 	for _, topic := range r.Answers {
+		if topic.ID == "changes" {
+			rows = append(rows, sentenceRows(topic.Question, topic.Text)...)
+			continue
+		}
 		rows = append(rows, []string{topic.Question, topic.Text})
 		if asleep := r.sleepers(); topic.ID == "awake" && asleep != "" && r.Awake.LaptopsAwake > 0 {
 			rows = append(rows, []string{"", "Asleep or unreachable: " + asleep + "."})
 		}
+	}
+	return rows
+}
+
+// sentenceRows gives each sentence of a long answer its own row.
+func sentenceRows(question, answer string) (rows [][]string) {
+	for sentence := range strings.SplitAfterSeq(answer, ". ") {
+		rows = append(rows, []string{question, strings.TrimSpace(sentence)})
+		question = ""
 	}
 	return rows
 }

@@ -80,8 +80,8 @@ func (l *lives) meet(v object.Version, tookEffect bool) {
 	l.undone = v.Record.Undoes
 }
 
-// Watch returns the largest recent mass change in each of the member's own buckets, deleted ones too. A bucket that
-// cannot be read does not hide those in the others.
+// Watch returns the largest recent mass change in each of the member's own buckets, deleted ones too, the worst first.
+// A bucket that cannot be read does not hide those in the others.
 func Watch(ctx context.Context, objects *object.Gateway) ([]MassChange, error) {
 	names, err := objects.BucketsWithPast(ctx)
 	if err != nil {
@@ -97,6 +97,7 @@ func Watch(ctx context.Context, objects *object.Gateway) ([]MassChange, error) {
 		})
 	}
 	err = watching.Wait()
+	slices.SortStableFunc(changes, func(a, b MassChange) int { return b.Percent - a.Percent })
 	return slices.DeleteFunc(changes, func(c MassChange) bool { return c.Percent == 0 }), err
 }
 
