@@ -42,17 +42,18 @@ linters:
           deny:
             - { pkg: keyroute.example/keyroute/internal/s3, desc: a higher layer }
         objects:
-          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,seal,era}/**", "!**/*test/*.go", "!$test"]
+          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,bucket,seal,era}/**", "!**/*test/*.go", "!$test"]
           deny:
             - { pkg: keyroute.example/keyroute/internal/object, desc: a higher layer }
+            - { pkg: keyroute.example/keyroute/internal/bucket, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/seal, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/era, desc: a higher layer }
         repair:
-          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,seal,era,repair}/**", "!**/*test/*.go", "!$test"]
+          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,bucket,seal,era,repair}/**", "!**/*test/*.go", "!$test"]
           deny:
             - { pkg: keyroute.example/keyroute/internal/repair, desc: a higher layer }
         storage:
-          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,seal,era,repair,index,block,quota,placement,layout}/**", "!**/*test/*.go", "!$test"]
+          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,bucket,seal,era,repair,index,block,quota,placement,layout}/**", "!**/*test/*.go", "!$test"]
           deny:
             - { pkg: keyroute.example/keyroute/internal/index, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/block, desc: a higher layer }
@@ -60,12 +61,12 @@ linters:
             - { pkg: keyroute.example/keyroute/internal/placement, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/layout, desc: a higher layer }
         membership:
-          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,seal,era,repair,index,block,quota,placement,layout,presence,roster}/**", "!**/*test/*.go", "!$test"]
+          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,bucket,seal,era,repair,index,block,quota,placement,layout,presence,roster}/**", "!**/*test/*.go", "!$test"]
           deny:
             - { pkg: keyroute.example/keyroute/internal/presence, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/roster, desc: a higher layer }
         calls:
-          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,seal,era,repair,index,block,quota,placement,layout,presence,roster,rpc,health}/**", "!**/*test/*.go", "!$test"]
+          files: ["**/internal/**", "!**/internal/{demo,membership,provision,control,node,gateway,host,status,s3,object,bucket,seal,era,repair,index,block,quota,placement,layout,presence,roster,rpc,health}/**", "!**/*test/*.go", "!$test"]
           deny:
             - { pkg: keyroute.example/keyroute/internal/rpc, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/health, desc: a higher layer }
@@ -78,6 +79,7 @@ linters:
           deny:
             - { pkg: keyroute.example/keyroute/internal/seal, desc: hosts hold only ciphertext }
             - { pkg: keyroute.example/keyroute/internal/object, desc: hosts hold only ciphertext }
+            - { pkg: keyroute.example/keyroute/internal/bucket, desc: hosts hold only ciphertext }
             - { pkg: keyroute.example/keyroute/internal/era, desc: hosts hold only ciphertext }
             - { pkg: keyroute.example/keyroute/internal/phrase, desc: hosts hold only ciphertext }
             - { pkg: keyroute.example/keyroute/internal/s3, desc: hosts hold only ciphertext }
@@ -94,6 +96,7 @@ linters:
           deny:
             - { pkg: keyroute.example/keyroute/internal/index, desc: S3 goes through object.Store }
             - { pkg: keyroute.example/keyroute/internal/block, desc: S3 goes through object.Store }
+            - { pkg: keyroute.example/keyroute/internal/bucket, desc: S3 goes through object.Store }
             - { pkg: keyroute.example/keyroute/internal/seal, desc: S3 goes through object.Store }
             - { pkg: keyroute.example/keyroute/internal/rpc, desc: S3 goes through object.Store }
             - { pkg: keyroute.example/keyroute/mesh, desc: S3 goes through object.Store }

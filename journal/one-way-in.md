@@ -15,9 +15,12 @@ a real client's. So this change moves code, and keeps every rule and number.
 
 **How the request reaches `object`.** An options argument on each method was the plan. But a request's standing is needed wherever a stamp is reserved or calls fan out,
 which is most of the package, so nearly every function would have gained a parameter beside its context. Instead `Gateway.For(Caller)` gives a view of the gateway that works
-for one request, and a `bucket` is such a view of its shared state. The cost is one rule: what outlives a request must not keep its view. The cache of buckets holds only state,
+for one request, and a `Bucket` is such a view of its shared state. The cost is one rule: what outlives a request must not keep its view. The cache of buckets holds only state,
 and listings work for the gateway itself.
 
 `For` is not a method of `Store`. A wrapper that embeds a `Store` would then hand out the store within, and quietly lose its own rules.
+
+**Buckets left `object`** in the same way. Policies, keys, sharing, eras, the catalog and the reading and writing of single records are package `bucket`, and the policy's type is private to it.
+`object` asks it questions, such as `SeemsWritable`, where it used to read the policy's fields. Their tests stay in `object`, as each goes through objects to see what a policy allows.
 
 What still runs a caller's code from below is the data itself: the body's reader with its checks, the writer of an answer, and the range that a read wants of a version.

@@ -10,14 +10,15 @@ import (
 	"errors"
 	"fmt"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 )
 
 // amend stores c, which has source's content, in source's place.
-func (b *bucket) amend(ctx context.Context, source Object, c format.Content) (format.Summary, error) {
+func (b *objects) amend(ctx context.Context, source Object, c format.Content) (format.Summary, error) {
 	from := source.stored
-	base, origin := from.stamp(), cmp.Or(from.Detail.Origin, from.stamp())
+	base, origin := from.Stamp(), cmp.Or(from.Detail.Origin, from.Stamp())
 	s, lifts, err := b.reserveAmendment(ctx, from, origin)
 	if err != nil {
 		return format.Summary{}, err
@@ -33,49 +34,49 @@ func (b *bucket) amend(ctx context.Context, source Object, c format.Content) (fo
 	if !ok || stamp.Compare(base) <= 0 {
 		return format.Summary{}, fmt.Errorf("%w: the object has changed meanwhile, or has been copied onto itself too often today", ErrUnavailable)
 	}
-	c = s.dated(c)
+	c = s.Dated(c)
 	c.Detail.Origin, c.Detail.Fenced = origin, from.Detail.Fenced
 	if lifts || s.Prior.Compare(stamp) > 0 { // any lower is an earlier change of metadata
-		if c.Detail.Fenced, err = s.fence(ctx, source); err != nil {
+		if c.Detail.Fenced, err = b.fence(ctx, s, source); err != nil {
 			return format.Summary{}, err
 		}
 	}
-	if err = s.put(ctx, stamp, c, from.lookup.Generation); errors.Is(err, index.ErrOutranked) {
+	if err = s.Put(ctx, stamp, c, from.Lookup.Generation); errors.Is(err, index.ErrOutranked) {
 		return format.Summary{}, ErrChanged
 	}
 	return c.Summary, err
 }
 
 // reserveAmendment also reports whether the origin is to be lifted. If that is of an earlier epoch, it gives notice first.
-func (b *bucket) reserveAmendment(ctx context.Context, from *found, origin index.Stamp) (s *slot, lifts bool, err error) {
+func (b *objects) reserveAmendment(ctx context.Context, from *found, origin index.Stamp) (s *bucket.Slot, lifts bool, err error) {
 	for noticed := uint64(0); ; noticed = s.Stamp.Epoch() {
-		if s, err = b.reserveBy(ctx, b.index().ReserveBelow, from.Summary.Name); err != nil {
+		if s, err = b.ReserveBy(ctx, b.Index().ReserveBelow, from.Summary.Name); err != nil {
 			return nil, false, err
 		}
 		epoch := s.Stamp.Epoch()
 		if earlier := origin.Lifted(epoch) != origin; !earlier || epoch == noticed {
 			return s, earlier, nil
 		}
-		if err := b.index().Supersede(ctx, b.id, from.lookup.Record.Entry.Name, epoch); err != nil {
-			return nil, false, explain(err)
+		if err := b.Index().Supersede(ctx, b.ID, from.Lookup.Record.Entry.Name, epoch); err != nil {
+			return nil, false, bucket.Explain(err)
 		}
 	}
 }
 
 // fence has each write that the epoch has promised since source take effect now, or only if its client still waits. It
 // returns the counter of the latest fence.
-func (s *slot) fence(ctx context.Context, source Object) (uint64, error) {
+func (b *objects) fence(ctx context.Context, s *bucket.Slot, source Object) (uint64, error) {
 	from := source.stored
 	last := index.Stamp{Counter: from.Detail.Fenced}
 	// A change of metadata may have passed the last fence, and outranks a copy that keeps the metadata.
 	fenced := last.Epoch() == s.Stamp.Epoch() && s.Prior.Counter <= last.Counter && !source.Kept
-	needless := s.Prior.Compare(from.stamp()) <= 0 || source.Settled // then a first attempt has seen to earlier writes
+	needless := s.Prior.Compare(from.Stamp()) <= 0 || source.Settled // then a first attempt has seen to earlier writes
 	if needless || fenced {
 		return last.Counter, nil
 	}
-	newest, err := s.bucket.index().Fence(ctx, s.bucket.id, from.lookup.Record.Entry.Name, s.Stamp)
-	if errors.Is(err, index.ErrOutranked) || err == nil && newest != from.stamp() {
+	newest, err := b.Index().Fence(ctx, b.ID, from.Lookup.Record.Entry.Name, s.Stamp)
+	if errors.Is(err, index.ErrOutranked) || err == nil && newest != from.Stamp() {
 		return 0, ErrChanged
 	}
-	return s.Stamp.Counter, explain(err)
+	return s.Stamp.Counter, bucket.Explain(err)
 }

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/mesh/budget"
@@ -30,8 +31,8 @@ type earlyFetch struct {
 
 // Open finds the current version, and meanwhile starts to fetch the version that is likely to be it. The guess
 // comes from a listing, from the record that was read last time, or from the first seat to answer.
-func (g *Gateway) Open(ctx context.Context, bucket, key string, wanted func(Object) (offset, length int64)) (Object, error) {
-	b, err := g.open(ctx, bucket)
+func (g *Gateway) Open(ctx context.Context, bucketName, key string, wanted func(Object) (offset, length int64)) (Object, error) {
+	b, err := g.open(ctx, bucketName)
 	if err != nil {
 		return Object{}, err
 	}
@@ -43,9 +44,9 @@ func (g *Gateway) Open(ctx context.Context, bucket, key string, wanted func(Obje
 			early = b.fetchEarly(ctx, key, c, wanted)
 		}
 	}
-	guess(b.listing.Listed(format.KindObject + key))
+	guess(b.Listed(format.KindObject + key))
 	f, err := b.readHinted(ctx, format.KindObject+key, func(record index.Record) { guess(b.openHint(record)) })
-	if err == nil && !f.live {
+	if err == nil && !f.Live {
 		err = ErrNoKey
 	}
 	if err != nil {
@@ -55,7 +56,7 @@ func (g *Gateway) Open(ctx context.Context, bucket, key string, wanted func(Obje
 	if early.isOf(f.Content) {
 		g.guesses.Earn()
 		f.early = early
-		b.listing.Guessed(f.Summary, early.began.Sub(began) < atOnce)
+		b.Guessed(f.Summary, early.began.Sub(began) < atOnce)
 	} else {
 		early.abandon(g)
 	}
@@ -63,11 +64,8 @@ func (g *Gateway) Open(ctx context.Context, bucket, key string, wanted func(Obje
 }
 
 // openHint returns nothing for a deletion, or for a record that the keys at hand do not open.
-func (b *bucket) openHint(record index.Record) format.Content {
-	keys := b.ownKeys
-	if p := b.policy.Load(); keys == nil && p != nil {
-		keys = p.keys
-	}
+func (b *objects) openHint(record index.Record) format.Content {
+	keys := b.KeysAtHand()
 	if keys != nil && !record.Entry.Deleted {
 		if c, err := format.Open(keys, record); err == nil {
 			return c
@@ -77,11 +75,11 @@ func (b *bucket) openHint(record index.Record) format.Content {
 }
 
 // fetchEarly returns nil if the version calls for no bytes, or the gateway has no room for a guess.
-func (b *bucket) fetchEarly(ctx context.Context, key string, c format.Content, wanted func(Object) (offset, length int64)) *earlyFetch {
+func (b *objects) fetchEarly(ctx context.Context, key string, c format.Content, wanted func(Object) (offset, length int64)) *earlyFetch {
 	if len(c.Detail.Segments) == 0 || b.g.guesses.Left(time.Now()) < 1 {
 		return nil
 	}
-	guess := &found{Content: c, bucket: b}
+	guess := &found{Record: &bucket.Record{Content: c}, in: b}
 	for p := range guess.pieces(wanted(guess.object(key))) {
 		if !b.g.spare.TryAcquire(1) {
 			break
@@ -123,6 +121,6 @@ func (e *earlyFetch) fetch(ctx context.Context, p piece, g *Gateway) ([]byte, er
 		return e.plain, e.err
 	case <-ctx.Done():
 		e.cancel()
-		return nil, explain(ctx.Err())
+		return nil, bucket.Explain(ctx.Err())
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
@@ -28,7 +29,7 @@ var (
 )
 
 // complete ends a live upload, and returns its completion if it gets one.
-func (upload *found) complete(ctx context.Context, s *slot, asked [32]byte, made *joined, finish func(Upload, []Part) (Attributes, error)) (*format.Completion, error) {
+func (upload *found) complete(ctx context.Context, s *bucket.Slot, asked [32]byte, made *joined, finish func(Upload, []Part) (Attributes, error)) (*format.Completion, error) {
 	about := uploadOf(upload.Content)
 	var more Attributes
 	if finish != nil {
@@ -46,16 +47,16 @@ func (upload *found) complete(ctx context.Context, s *slot, asked [32]byte, made
 	}
 	made.Detail.Attributes = merged(about.Attributes, more)
 	done := &format.Completion{Parts: asked}
-	if done.Result, err = s.commitUpload(ctx, made.Content, made.generation, about.Started); err != nil {
+	if done.Result, err = s.CommitUpload(ctx, made.Content, made.generation, about.Started); err != nil {
 		return nil, err
 	}
 	return done, upload.close(ctx, done)
 }
 
 // abort fails with ErrNoUpload if the upload has ended, or ends in another way.
-func (b *bucket) abort(ctx context.Context, name string) error {
+func (b *objects) abort(ctx context.Context, name string) error {
 	upload, err := b.read(ctx, name)
-	if err != nil || !upload.live {
+	if err != nil || !upload.Live {
 		return cmp.Or(err, ErrNoUpload)
 	}
 	chosen, err := upload.agree(ctx, format.Ending{})
@@ -64,7 +65,7 @@ func (b *bucket) abort(ctx context.Context, name string) error {
 	}
 	switch _, err = upload.await(ctx, chosen); {
 	case errors.Is(err, errCompleting):
-		return cmp.Or(neverDenied(upload.giveUp(ctx)), errGivenUp)
+		return cmp.Or(bucket.NeverDenied(upload.giveUp(ctx)), errGivenUp)
 	case err == nil && chosen != format.Ending{}:
 		return ErrNoUpload
 	}
@@ -72,8 +73,8 @@ func (b *bucket) abort(ctx context.Context, name string) error {
 }
 
 // stillOpen returns the record of an upload that may take a part, which it may not once an ending has been proposed.
-func (b *bucket) stillOpen(ctx context.Context, name string) (*found, error) {
-	hash, err := b.hash(ctx, name)
+func (b *objects) stillOpen(ctx context.Context, name string) (*found, error) {
+	hash, err := b.Hash(ctx, name)
 	if err != nil {
 		return nil, err
 	}
@@ -85,12 +86,11 @@ func (b *bucket) stillOpen(ctx context.Context, name string) (*found, error) {
 		looked <- err
 	}()
 	upload, err := b.read(ctx, name)
-	if err = cmp.Or(err, <-looked); err != nil || !upload.live {
+	if err = cmp.Or(err, <-looked); err != nil || !upload.Live {
 		return nil, cmp.Or(err, ErrNoUpload)
 	}
 	if proposed == nil {
-		_, err = b.writable(ctx, upload.lookup.Policy)
-		return upload, err
+		return upload, b.WritableAt(ctx, upload.Record)
 	}
 	chosen, err := upload.agree(ctx, *proposed)
 	if err == nil {
@@ -101,8 +101,8 @@ func (b *bucket) stillOpen(ctx context.Context, name string) (*found, error) {
 
 // completion returns how an upload that is not live was completed, if it was in its bucket's present life.
 func (upload *found) completion(ctx context.Context) (*format.Completion, error) {
-	p, err := upload.bucket.existing(ctx, upload.lookup.Policy)
-	if err != nil || upload.stamp().Counter < p.floor {
+	floor, err := upload.in.FloorAt(ctx, upload.Record)
+	if err != nil || upload.Stamp().Counter < floor {
 		return nil, err
 	}
 	return upload.Detail.Completed, nil
@@ -110,13 +110,13 @@ func (upload *found) completion(ctx context.Context) (*format.Completion, error)
 
 // agree proposes an ending, and returns the one that is chosen. One that an earlier ballot has left takes its place.
 func (upload *found) agree(ctx context.Context, ending format.Ending) (format.Ending, error) {
-	b, name, sent := upload.bucket, upload.lookup.Record.Entry.Name.Ending(), false
+	b, name, sent := upload.in, upload.Lookup.Record.Entry.Name.Ending(), false
 	vote := func() error {
-		ballot, err := b.reserveHashed(ctx, b.index().Reserve, name)
+		ballot, err := b.ReserveHashed(ctx, b.Index().Reserve, name)
 		if err != nil {
 			return err
 		}
-		if upload.stamp().Counter < ballot.policy.floor { // the bucket has been deleted and made again
+		if upload.Stamp().Counter < ballot.Floor() { // the bucket has been deleted and made again
 			return ErrNoUpload
 		}
 		if !ballot.Replaces.Entry.Stamp.IsZero() {
@@ -127,21 +127,22 @@ func (upload *found) agree(ctx context.Context, ending format.Ending) (format.En
 			}
 			ending = *cmp.Or(earlier, &ending)
 		}
-		record, err := format.SealEnding(ballot.policy.keys, ballot.policy.keyID(), name, ballot.Stamp, ending)
+		keys, keyID := ballot.Keys()
+		record, err := format.SealEnding(keys, keyID, name, ballot.Stamp, ending)
 		if err == nil {
 			sent = true
-			_, err = b.index().Put(ctx, b.id, record, ballot.Generation)
+			_, err = b.Index().Put(ctx, b.ID, record, ballot.Generation)
 		}
-		return explain(err)
+		return bucket.Explain(err)
 	}
 	for wait := time.Duration(0); ; {
 		switch err := vote(); {
 		case errors.Is(err, index.ErrOutranked):
-			if wait = yielding.Next(wait); !wake.After(ctx, rand.N(wait)) {
-				return ending, explain(ctx.Err())
+			if wait = bucket.Yielding.Next(wait); !wake.After(ctx, rand.N(wait)) {
+				return ending, bucket.Explain(ctx.Err())
 			}
 		case sent:
-			return ending, neverDenied(err)
+			return ending, bucket.NeverDenied(err)
 		default:
 			return ending, err
 		}
@@ -149,13 +150,13 @@ func (upload *found) agree(ctx context.Context, ending format.Ending) (format.En
 }
 
 // readEnding returns nil if none has been proposed. A guest's that does not open aborts, as the guest could have anyway.
-func (b *bucket) readEnding(ctx context.Context, name index.Name) (*format.Ending, error) {
-	lookup, err := b.index().Get(ctx, b.id, name)
+func (b *objects) readEnding(ctx context.Context, name index.Name) (*format.Ending, error) {
+	lookup, err := b.Index().Get(ctx, b.ID, name)
 	if err != nil || lookup.Record.Entry.Stamp.IsZero() {
-		return nil, explain(err)
+		return nil, bucket.Explain(err)
 	}
 	ending := new(format.Ending)
-	void, err := b.unseal(ctx, lookup, func(keys *seal.Bucket) (err error) {
+	void, err := b.Unseal(ctx, lookup, func(keys *seal.Bucket) (err error) {
 		*ending, err = format.OpenEnding(keys, lookup.Record)
 		return err
 	})
@@ -171,13 +172,13 @@ func (upload *found) await(ctx context.Context, chosen format.Ending) (*format.C
 		return nil, upload.close(ctx, nil)
 	}
 	for wait, began := time.Duration(0), time.Now(); time.Since(began) < completeGrace; {
-		now, err := upload.bucket.read(ctx, upload.Summary.Name)
+		now, err := upload.in.read(ctx, upload.Summary.Name)
 		if err != nil {
-			return nil, neverDenied(err)
-		} else if !now.live {
+			return nil, bucket.NeverDenied(err)
+		} else if !now.Live {
 			return now.completion(ctx)
 		}
-		wait = min(yielding.Next(wait), time.Second)
+		wait = min(bucket.Yielding.Next(wait), time.Second)
 		wake.After(ctx, wait)
 	}
 	return nil, errCompleting
@@ -187,30 +188,30 @@ func (upload *found) await(ctx context.Context, chosen format.Ending) (*format.C
 func (upload *found) close(ctx context.Context, done *format.Completion) error {
 	closed := make(chan error, 1)
 	go func() {
-		ctx, b := context.WithoutCancel(ctx), upload.bucket.unawaited()
-		if err := b.store(ctx, upload.Summary.Name, format.Content{Deleted: true, Detail: format.Detail{Completed: done}}); err != nil {
-			closed <- unsettled(err)
+		ctx, b := context.WithoutCancel(ctx), upload.in.Unawaited()
+		if err := b.Store(ctx, upload.Summary.Name, format.Content{Deleted: true, Detail: format.Detail{Completed: done}}); err != nil {
+			closed <- bucket.Unsettled(err)
 			return
 		}
-		b.dropParts(ctx, uploadOf(upload.Content).ID)
+		upload.in.dropParts(ctx, uploadOf(upload.Content).ID)
 		closed <- nil
 	}()
 	select {
 	case err := <-closed:
 		return err
 	case <-ctx.Done():
-		return explain(ctx.Err())
+		return bucket.Explain(ctx.Err())
 	}
 }
 
 // giveUp deletes an upload whose Complete seems to have stopped. If it has not, its tombstone outranks this one.
 func (upload *found) giveUp(ctx context.Context) error {
-	s, err := upload.bucket.reserve(ctx, upload.Summary.Name)
+	s, err := upload.in.Reserve(ctx, upload.Summary.Name)
 	if err == nil {
-		err = s.put(ctx, upload.stamp().Beside(), s.dated(format.Content{Deleted: true}), s.Generation)
+		err = s.Put(ctx, upload.Stamp().Beside(), s.Dated(format.Content{Deleted: true}), s.Generation)
 	}
 	if err == nil {
-		upload.bucket.dropParts(ctx, uploadOf(upload.Content).ID)
+		upload.in.dropParts(ctx, uploadOf(upload.Content).ID)
 	}
 	return err
 }

@@ -8,7 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/wake"
 )
@@ -18,8 +20,6 @@ const (
 	sweepsPerExpiry = 7 * 24
 	// sweepGap spaces the sweeps that writes with no room call early.
 	sweepGap = 15 * time.Second
-	// dropWait is enough for about a thousand parts.
-	dropWait = 5 * time.Second
 )
 
 // Run aborts abandoned multipart uploads until ctx ends. It looks only in buckets where this gateway has
@@ -27,22 +27,35 @@ const (
 // A write that finds no room calls it early.
 func (g *Gateway) Run(ctx context.Context) error {
 	period := max(g.UploadExpiry/sweepsPerExpiry, time.Second)
+	var idle map[index.Bucket]idleUploads
 	// The waits are random, so that devices which started together, as after a power cut, do not sweep together.
 	for wake.AfterOr(ctx, period/2+rand.N(period), g.crowded) {
-		for _, state := range g.buckets.Values() {
-			b := g.use(state)
-			if !b.hasUploads.Swap(false) {
-				continue
-			}
-			if err := b.expireUploads(ctx); err != nil {
-				b.hasUploads.Store(true)
-				g.Log.Debug("could not expire uploads", "error", err)
-			}
-		}
+		idle = g.sweep(ctx, idle)
 		wake.After(ctx, min(sweepGap, period/2))
 	}
 	return nil
 }
+
+// sweep is given what the last one has seen of each bucket, and returns that for the next.
+func (g *Gateway) sweep(ctx context.Context, earlier map[index.Bucket]idleUploads) map[index.Bucket]idleUploads {
+	seen := map[index.Bucket]idleUploads{}
+	for _, open := range g.InMemory() {
+		b := &objects{Bucket: open, g: g}
+		seen[b.ID] = earlier[b.ID]
+		if !b.HasUploads.Swap(false) {
+			continue
+		}
+		var err error
+		if seen[b.ID], err = b.expireUploads(ctx, earlier[b.ID]); err != nil {
+			b.HasUploads.Store(true)
+			g.Log.Debug("could not expire uploads", "error", err)
+		}
+	}
+	return seen
+}
+
+// idleUploads are one bucket's, by id.
+type idleUploads = map[string]idleUpload
 
 // idleUpload is an upload as sweeps have seen it since some time.
 type idleUpload struct {
@@ -51,15 +64,15 @@ type idleUpload struct {
 }
 
 // expireUploads aborts the uploads that have expired, and removes parts left without an upload.
-func (b *bucket) expireUploads(ctx context.Context) error {
-	parts, err := b.under(ctx, format.KindPart)
+func (b *objects) expireUploads(ctx context.Context, earlier idleUploads) (idleUploads, error) {
+	parts, err := b.Under(ctx, format.KindPart)
 	if err != nil {
-		return err
+		return earlier, err
 	}
 	// Uploads are listed afresh after the parts: each part's upload was acknowledged before the part began.
-	uploads, err := b.under(ctx, format.KindUpload)
+	uploads, err := b.Under(ctx, format.KindUpload)
 	if err != nil {
-		return err
+		return earlier, err
 	}
 	records := map[string][]format.Summary{} // each upload's own first
 	for _, entry := range uploads {
@@ -74,15 +87,16 @@ func (b *bucket) expireUploads(ctx context.Context) error {
 			orphans = append(orphans, entry.Name)
 		}
 	}
-	earlier := b.idle
-	b.idle, err = map[string]idleUpload{}, b.removeAll(ctx, orphans...)
+	idle := idleUploads{}
+	err = b.RemoveAll(ctx, orphans...)
 	for id, entries := range records {
 		digest := sha256.Sum256(codec.Marshal(entries))
-		if b.idle[id] = earlier[id]; earlier[id].digest != digest {
-			b.idle[id] = idleUpload{digest, time.Now()}
+		idle[id] = earlier[id]
+		if earlier[id].digest != digest {
+			idle[id] = idleUpload{digest, time.Now()}
 			continue
 		}
-		expired, failure := b.expired(ctx, entries, b.idle[id].since)
+		expired, failure := b.expired(ctx, entries, idle[id].since)
 		if expired {
 			failure = b.abort(ctx, entries[0].Name)
 		}
@@ -90,12 +104,12 @@ func (b *bucket) expireUploads(ctx context.Context) error {
 			err = errors.Join(err, failure)
 		}
 	}
-	return err
+	return idle, err
 }
 
 // expired reports whether an upload has had no part for UploadExpiry. Either this gateway has watched it for that long,
 // or enough of the index's generations have passed. The writers' clocks may be wrong, so they can only put it off.
-func (b *bucket) expired(ctx context.Context, records []format.Summary, watched time.Time) (bool, error) {
+func (b *objects) expired(ctx context.Context, records []format.Summary, watched time.Time) (bool, error) {
 	g := b.g
 	if time.Since(watched) >= g.UploadExpiry {
 		return true, nil
@@ -105,9 +119,9 @@ func (b *bucket) expired(ctx context.Context, records []format.Summary, watched 
 	}
 	// A record may have been committed at the end of the generation after its own, and this one may have just begun.
 	needed := uint64((g.UploadExpiry+g.Generation-1)/g.Generation) + 2
-	for batch := range slices.Chunk(names(records), parallelCalls) {
+	for batch := range slices.Chunk(names(records), bucket.ParallelCalls) {
 		read, err := b.readAll(ctx, batch...)
-		if err != nil || slices.ContainsFunc(read, func(f *found) bool { return f.lookup.Age < needed }) {
+		if err != nil || slices.ContainsFunc(read, func(f *found) bool { return f.Lookup.Age < needed }) {
 			return false, err
 		}
 	}
@@ -115,26 +129,15 @@ func (b *bucket) expired(ctx context.Context, records []format.Summary, watched 
 }
 
 // dropParts removes the parts of an upload that has ended. What it misses, a sweep finds.
-func (b *bucket) dropParts(ctx context.Context, id string) {
-	b.hasUploads.Store(true)
-	b.linger(ctx, func(ctx context.Context, b *bucket) {
-		parts, err := b.under(ctx, format.KindPart+id)
+func (b *objects) dropParts(ctx context.Context, id string) {
+	b.HasUploads.Store(true)
+	b.Linger(ctx, func(ctx context.Context, unawaited *bucket.Bucket) {
+		parts, err := unawaited.Under(ctx, format.KindPart+id)
 		if err == nil {
-			err = b.removeAll(ctx, names(parts)...)
+			err = unawaited.RemoveAll(ctx, names(parts)...)
 		}
 		if err != nil {
 			b.g.Log.Debug("could not remove the parts of a finished upload", "error", err)
 		}
 	})
-}
-
-// linger runs tidying that outlives its request. It waits for that a while, as the node may be stopped as soon as its
-// client has an answer.
-func (b *bucket) linger(ctx context.Context, tidy func(context.Context, *bucket)) {
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		tidy(context.WithoutCancel(ctx), b.unawaited())
-	}()
-	wake.AfterOr(ctx, dropWait, done)
 }

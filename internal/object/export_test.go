@@ -12,5 +12,5 @@ func (g *Gateway) StoreSecondName(ctx context.Context, offer Offer) (string, err
 	id := offer.Bucket.ID()
 	name := fmt.Sprintf("%s-shared-%x", offer.Name, id[:4])
 	share := format.Share{Shared: &offer.Bucket, Link: offer.Link}
-	return name, g.catalog().store(ctx, format.KindBucket+name, format.Content{Detail: format.Detail{Share: share}})
+	return name, g.Catalog().Store(ctx, format.KindBucket+name, format.Content{Detail: format.Detail{Share: share}})
 }

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/object/format"
 )
 
@@ -46,33 +47,33 @@ func uploadOf(c format.Content) Upload {
 }
 
 // openUpload checks the form of an upload's id, which doubles as the affinity of its blocks.
-func (g *Gateway) openUpload(ctx context.Context, bucket, id string) (*bucket, block.UploadID, error) {
+func (g *Gateway) openUpload(ctx context.Context, bucketName, id string) (*objects, block.UploadID, error) {
 	raw, err := hex.DecodeString(id)
 	if err != nil || len(id) != uploadIDLength {
 		return nil, block.UploadID{}, ErrNoUpload
 	}
-	b, err := g.open(ctx, bucket)
+	b, err := g.open(ctx, bucketName)
 	return b, block.UploadID(raw), err
 }
 
 // CreateUpload starts a multipart upload.
-func (g *Gateway) CreateUpload(ctx context.Context, bucket, key string, attributes Attributes) (string, error) {
-	b, err := g.open(ctx, bucket)
+func (g *Gateway) CreateUpload(ctx context.Context, bucketName, key string, attributes Attributes) (string, error) {
+	b, err := g.open(ctx, bucketName)
 	if err != nil {
 		return "", err
 	}
 	raw := block.NewAffinity()
 	id := hex.EncodeToString(raw[:])
-	b.hasUploads.Store(true)
-	return id, b.store(ctx, uploadName(id, key), format.Content{Detail: format.Detail{Attributes: attributes}})
+	b.HasUploads.Store(true)
+	return id, b.Store(ctx, uploadName(id, key), format.Content{Detail: format.Detail{Attributes: attributes}})
 }
 
 // PutPart stores or replaces one part.
-func (g *Gateway) PutPart(ctx context.Context, bucket, key, id string, number int, body Body) (Part, error) {
+func (g *Gateway) PutPart(ctx context.Context, bucketName, key, id string, number int, body Body) (Part, error) {
 	if number < 1 || number > MaxParts {
 		return Part{}, ErrInvalidPart
 	}
-	b, affinity, err := g.openUpload(ctx, bucket, id)
+	b, affinity, err := g.openUpload(ctx, bucketName, id)
 	if err != nil {
 		return Part{}, err
 	}
@@ -84,19 +85,19 @@ func (g *Gateway) PutPart(ctx context.Context, bucket, key, id string, number in
 }
 
 // CopyPart stores a range of another object as a part. It moves the bytes, as the part's ETag is their MD5.
-func (g *Gateway) CopyPart(ctx context.Context, source Object, offset, length int64, bucket, key, id string, number int) (Part, error) {
+func (g *Gateway) CopyPart(ctx context.Context, source Object, offset, length int64, bucketName, key, id string, number int) (Part, error) {
 	body, stop := source.body(ctx, offset, length)
 	defer stop()
-	return g.PutPart(ctx, bucket, key, id, number, body)
+	return g.PutPart(ctx, bucketName, key, id, number, body)
 }
 
 // Uploads lists the unfinished uploads.
-func (g *Gateway) Uploads(ctx context.Context, bucket, prefix string) ([]Upload, error) {
-	b, err := g.open(ctx, bucket)
+func (g *Gateway) Uploads(ctx context.Context, bucketName, prefix string) ([]Upload, error) {
+	b, err := g.open(ctx, bucketName)
 	if err != nil {
 		return nil, err
 	}
-	entries, err := b.under(ctx, format.KindUpload)
+	entries, err := b.Under(ctx, format.KindUpload)
 	var uploads []Upload
 	for _, entry := range entries {
 		if u := uploadOf(format.Content{Summary: entry}); strings.HasPrefix(u.Key, prefix) {
@@ -110,8 +111,8 @@ func (g *Gateway) Uploads(ctx context.Context, bucket, prefix string) ([]Upload,
 }
 
 // CompleteUpload makes an object that takes over the parts' blocks, unless the upload ends in another way first.
-func (g *Gateway) CompleteUpload(ctx context.Context, bucket, key, id string, parts []Part, finish func(Upload, []Part) (Attributes, error)) (Summary, error) {
-	b, _, err := g.openUpload(ctx, bucket, id)
+func (g *Gateway) CompleteUpload(ctx context.Context, bucketName, key, id string, parts []Part, finish func(Upload, []Part) (Attributes, error)) (Summary, error) {
+	b, _, err := g.openUpload(ctx, bucketName, id)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -129,17 +130,17 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucket, key, id string, pa
 		return Summary{}, err
 	}
 	upload := records[0]
-	if _, err := b.writable(ctx, upload.lookup.Policy); err != nil {
+	if err := b.WritableAt(ctx, upload.Record); err != nil {
 		return Summary{}, err
 	}
 	made, err := join(parts, records[1:])
-	var s *slot
-	if upload.live && err == nil { // a version that no write uses would look like a failed write to amend
-		if s, err = b.reserve(ctx, format.KindObject+key); err != nil {
+	var s *bucket.Slot
+	if upload.Live && err == nil { // a version that no write uses would look like a failed write to amend
+		if s, err = b.Reserve(ctx, format.KindObject+key); err != nil {
 			return Summary{}, err
 		}
 	}
-	if upload.live {
+	if upload.Live {
 		// An earlier attempt at this call may have finished and removed the parts since. If it has not, the version
 		// outranks no write that followed another Complete.
 		again, err := b.read(ctx, uploadName(id, key))
@@ -149,7 +150,7 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucket, key, id string, pa
 		upload = again
 	}
 	var done *format.Completion
-	if !upload.live {
+	if !upload.Live {
 		done, err = upload.completion(ctx)
 	} else if err == nil {
 		done, err = upload.complete(ctx, s, asked, made, finish)
@@ -175,10 +176,10 @@ func join(wanted []Part, records []*found) (*joined, error) {
 	if len(records) == 0 || len(records) > MaxParts {
 		return nil, ErrInvalidPart
 	}
-	j, sums := &joined{generation: records[0].lookup.Generation}, md5.New()
+	j, sums := &joined{generation: records[0].Lookup.Generation}, md5.New()
 	for i, record := range records {
 		part := partOf(record.Content)
-		if !record.live || part.ETag != wanted[i].ETag || len(record.Detail.Segments) != 1 {
+		if !record.Live || part.ETag != wanted[i].ETag || len(record.Detail.Segments) != 1 {
 			return nil, fmt.Errorf("%w: part %d", ErrInvalidPart, wanted[i].Number)
 		}
 		if part.Size < MinPartSize && i < len(records)-1 {
@@ -188,7 +189,7 @@ func join(wanted []Part, records []*found) (*joined, error) {
 		sums.Write(record.Summary.MD5[:])
 		j.Summary.Size += part.Size
 		j.Detail.Segments = append(j.Detail.Segments, record.Detail.Segments[0])
-		j.generation = min(j.generation, record.lookup.Generation)
+		j.generation = min(j.generation, record.Lookup.Generation)
 	}
 	j.Summary.Guest = records[0].Summary.Guest
 	j.Summary.MD5, j.Summary.Parts = [16]byte(sums.Sum(nil)), uint16(len(j.parts))
@@ -196,8 +197,8 @@ func join(wanted []Part, records []*found) (*joined, error) {
 }
 
 // AbortUpload ends an upload and frees its parts.
-func (g *Gateway) AbortUpload(ctx context.Context, bucket, key, id string) error {
-	b, _, err := g.openUpload(ctx, bucket, id)
+func (g *Gateway) AbortUpload(ctx context.Context, bucketName, key, id string) error {
+	b, _, err := g.openUpload(ctx, bucketName, id)
 	if err != nil {
 		return err
 	}

@@ -12,8 +12,8 @@ import (
 )
 
 // Stat finds the current version of an object.
-func (g *Gateway) Stat(ctx context.Context, bucket, key string) (Object, error) {
-	b, err := g.open(ctx, bucket)
+func (g *Gateway) Stat(ctx context.Context, bucketName, key string) (Object, error) {
+	b, err := g.open(ctx, bucketName)
 	if err != nil {
 		return Object{}, err
 	}
@@ -21,7 +21,7 @@ func (g *Gateway) Stat(ctx context.Context, bucket, key string) (Object, error) 
 	if err != nil {
 		return Object{}, err
 	}
-	if !f.live {
+	if !f.Live {
 		return Object{}, ErrNoKey
 	}
 	return f.object(key), nil
@@ -42,8 +42,8 @@ func (f *found) object(key string) Object {
 }
 
 // Put stores an object.
-func (g *Gateway) Put(ctx context.Context, bucket, key string, attributes Attributes, body Body) (Summary, error) {
-	b, err := g.open(ctx, bucket)
+func (g *Gateway) Put(ctx context.Context, bucketName, key string, attributes Attributes, body Body) (Summary, error) {
+	b, err := g.open(ctx, bucketName)
 	if err != nil {
 		return Summary{}, err
 	}
@@ -53,13 +53,13 @@ func (g *Gateway) Put(ctx context.Context, bucket, key string, attributes Attrib
 
 // Copy shares the source's blocks inside a bucket. Between buckets it moves the bytes, as blocks belong
 // to one partition of the index.
-func (g *Gateway) Copy(ctx context.Context, source Object, bucket, key string, attributes Attributes) (Summary, error) {
-	b, err := g.open(ctx, bucket)
+func (g *Gateway) Copy(ctx context.Context, source Object, bucketName, key string, attributes Attributes) (Summary, error) {
+	b, err := g.open(ctx, bucketName)
 	if err != nil {
 		return Summary{}, err
 	}
 	from := source.stored
-	if from.bucket.id != b.id || from.loose {
+	if from.in.ID != b.ID || from.loose {
 		body, stop := source.body(ctx, 0, source.Size)
 		defer stop()
 		// Its read may be refused. If its write could be too, it might use up a client's attempts.
@@ -71,22 +71,22 @@ func (g *Gateway) Copy(ctx context.Context, source Object, bucket, key string, a
 		stored, err := b.amend(ctx, source, c)
 		return public(stored, key), err
 	}
-	s, err := b.reserve(ctx, format.KindObject+key)
+	s, err := b.Reserve(ctx, format.KindObject+key)
 	if err != nil {
 		return Summary{}, err
 	}
-	stored, err := s.commit(ctx, c, from.lookup.Generation)
+	stored, err := s.Commit(ctx, c, from.Lookup.Generation)
 	return public(stored, key), err
 }
 
 // Delete removes an object.
-func (g *Gateway) Delete(ctx context.Context, bucket, key string) error {
-	b, err := g.open(ctx, bucket)
+func (g *Gateway) Delete(ctx context.Context, bucketName, key string) error {
+	b, err := g.open(ctx, bucketName)
 	if err != nil {
 		return err
 	}
-	b.hasUploads.Store(true) // the object's parts may have been left behind, and would keep its blocks
-	return b.erase(ctx, format.KindObject+key)
+	b.HasUploads.Store(true) // the object's parts may have been left behind, and would keep its blocks
+	return b.Erase(ctx, format.KindObject+key)
 }
 
 // body streams a range of the object as the content of a write.
@@ -114,7 +114,7 @@ func (o Object) Locations() (locations []Location) {
 
 // Version is the counter and tie-break of an object that Stat returned.
 func (o Object) Version() (counter, tie uint64) {
-	v := o.stored.stamp()
+	v := o.stored.Stamp()
 	return v.Counter, v.Tie
 }
 

@@ -4,17 +4,18 @@ import (
 	"context"
 	"fmt"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/object/format"
 )
 
 // Parts lists some of the parts stored so far.
-func (g *Gateway) Parts(ctx context.Context, bucket, key, id string, after, most int) (Upload, []Part, error) {
-	b, _, err := g.openUpload(ctx, bucket, id)
+func (g *Gateway) Parts(ctx context.Context, bucketName, key, id string, after, most int) (Upload, []Part, error) {
+	b, _, err := g.openUpload(ctx, bucketName, id)
 	if err != nil {
 		return Upload{}, nil, err
 	}
-	entries, err := b.first(ctx, format.KindPart+id, partName(id, after)[len(format.KindPart+id):], most)
+	entries, err := b.First(ctx, format.KindPart+id, partName(id, after)[len(format.KindPart+id):], most)
 	if err != nil {
 		return Upload{}, nil, err
 	}
@@ -30,19 +31,19 @@ func (g *Gateway) Parts(ctx context.Context, bucket, key, id string, after, most
 		return Upload{}, nil, err
 	}
 	upload, records := records[0], records[1:]
-	if !upload.live {
+	if !upload.Live {
 		return Upload{}, nil, ErrNoUpload
 	}
 	parts := make([]Part, len(entries))
 	for i, entry := range entries {
 		c := format.Content{Summary: entry}
 		if entry.Notes == nil {
-			if records[0].live {
+			if records[0].Live {
 				c = records[0].Content
 			}
 			records = records[1:]
 		} else if err := codec.Unmarshal(entry.Notes, &c.Detail.Attributes); err != nil {
-			return Upload{}, nil, explain(fmt.Errorf("malformed part: %w", err))
+			return Upload{}, nil, bucket.Explain(fmt.Errorf("malformed part: %w", err))
 		}
 		parts[i] = partOf(c)
 	}

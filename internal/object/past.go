@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/roster"
@@ -50,7 +51,7 @@ func (v Version) Deleted() bool { return v.Record.Entry.Deleted }
 
 // Stands reports whether the version is current, and a read would not take it for a deletion.
 func (v Version) Stands() bool {
-	if !v.Current || v.Leftover || isBlank(v.Record) {
+	if !v.Current || v.Leftover || bucket.IsBlank(v.Record) {
 		return false
 	}
 	return v.Unreadable || !v.Deleted()
@@ -67,57 +68,40 @@ func (v Version) Repeats(other Version) bool {
 // Past is the history of one of the member's own buckets, which may have been deleted.
 type Past struct {
 	Exists bool
-	bucket *bucket
-	floor  uint64
+	in     *objects
+	life   bucket.Life
 }
 
 // Past fails with ErrNoBucket if the member never had the bucket.
 func (g *Gateway) Past(ctx context.Context, name string) (*Past, error) {
-	if isSharedName(name) {
+	if bucket.IsShared(name) {
 		return nil, errGuestsPast
 	}
-	b, err := g.As(Caller{undoes: true}).open(ctx, name)
+	b, err := g.As(Caller{Undoes: true}).open(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	p, _, err := b.fetchPolicy(ctx)
+	life, exists, err := b.LatestLife(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if p.stamp.IsZero() {
-		return nil, ErrNoBucket
-	}
-	return &Past{Exists: p.exists, bucket: b, floor: p.floor}, nil
+	return &Past{Exists: exists, in: b, life: life}, nil
 }
 
 // BucketsWithPast lists the member's own buckets, with those that were deleted lately.
 func (g *Gateway) BucketsWithPast(ctx context.Context) ([]string, error) {
 	names := map[string]bool{}
-	err := g.eachLife(ctx, func(l Life, _ time.Time) { names[l.Bucket] = true })
+	err := g.EachLife(ctx, func(l bucket.Life, _ time.Time) { names[l.Bucket] = true })
 	return slices.Sorted(maps.Keys(names)), err
-}
-
-// eachLife passes visit each write, current or kept, of the catalog's entries for the member's own buckets.
-func (g *Gateway) eachLife(ctx context.Context, visit func(l Life, taken time.Time)) error {
-	catalog := g.catalog()
-	return explain(catalog.index().History(ctx, catalog.id, index.HistoryQuery{}, func(versions []index.Version) error {
-		for _, v := range versions {
-			entry, err := format.OpenSummary(catalog.ownKeys, v.Record.Entry)
-			if err == nil && strings.HasPrefix(entry.Name, format.KindBucket) && !isSharedName(bucketOf(entry.Name)) {
-				visit(LifeOf(entry.Name), time.UnixMilli(v.Record.Taken))
-			}
-		}
-		return nil
-	}))
 }
 
 // FloorBefore is the floor of the latest life of the bucket that began before a time. It fails if the bucket has been
 // restored since, as every object would then seem to be new.
 func (p *Past) FloorBefore(ctx context.Context, t time.Time) (floor uint64, _ error) {
 	var before, since bool
-	err := p.bucket.g.eachLife(ctx, func(l Life, taken time.Time) {
+	err := p.in.g.EachLife(ctx, func(l bucket.Life, taken time.Time) {
 		switch {
-		case l != p.bucket.life(l.Floor):
+		case l != p.in.Life(l.Floor):
 		case taken.Before(t):
 			before = true
 			floor = max(floor, l.Floor)
@@ -125,19 +109,19 @@ func (p *Past) FloorBefore(ctx context.Context, t time.Time) (floor uint64, _ er
 			since = true
 		}
 	})
-	if err == nil && since && !before && p.bucket.successor != (roster.Hash{}) {
+	if err == nil && since && !before && p.life.Successor != (roster.Hash{}) {
 		return 0, ErrBeforeRestore
 	}
 	return floor, err
 }
 
 // NameOf is how the index knows an object.
-func (p *Past) NameOf(key string) index.Name { return p.bucket.ownKeys.Name(format.KindObject + key) }
+func (p *Past) NameOf(key string) index.Name { return p.in.OwnKeys().Name(format.KindObject + key) }
 
 // Walk is index.Past.History for objects and settings. It returns an error from visit as it is.
 func (p *Past) Walk(ctx context.Context, query index.HistoryQuery, visit func([]Version) error) error {
 	var refusal error
-	err := p.bucket.index().History(ctx, p.bucket.id, query, func(page []index.Version) error {
+	err := p.in.Index().History(ctx, p.in.ID, query, func(page []index.Version) error {
 		var versions []Version
 		for _, sealed := range page {
 			if v, wanted := p.open(sealed); wanted {
@@ -150,14 +134,14 @@ func (p *Past) Walk(ctx context.Context, query index.HistoryQuery, visit func([]
 	if refusal != nil {
 		return refusal
 	}
-	return explain(err)
+	return bucket.Explain(err)
 }
 
 // open leaves out the records of multipart uploads.
 func (p *Past) open(sealed index.Version) (v Version, wanted bool) {
 	v = Version{Version: sealed, Author: Author{Member: sealed.Writer, Device: sealed.Record.By}}
-	v.Leftover = sealed.Current && sealed.Record.Ended(p.floor)
-	c, err := format.Open(p.bucket.ownKeys, sealed.Record)
+	v.Leftover = sealed.Current && sealed.Record.Ended(p.life.Floor)
+	c, err := format.Open(p.in.OwnKeys(), sealed.Record)
 	if err != nil {
 		v.Unreadable = true
 		return v, true
@@ -166,7 +150,8 @@ func (p *Past) open(sealed index.Version) (v Version, wanted bool) {
 	if !isObject {
 		key, v.Setting = strings.CutPrefix(c.Summary.Name, format.KindSetting)
 	}
-	f := &found{Content: c, bucket: p.bucket, lookup: index.Lookup{Record: sealed.Record, Generation: sealed.Generation}}
+	lookup := index.Lookup{Record: sealed.Record, Generation: sealed.Generation}
+	f := &found{Record: &bucket.Record{Content: c, Lookup: lookup}, in: p.in}
 	v.Object = f.object(key)
 	v.Author.AccessKey = c.Detail.AccessKey
 	return v, isObject || v.Setting
@@ -174,13 +159,13 @@ func (p *Past) open(sealed index.Version) (v Version, wanted bool) {
 
 // Listed reports whether the member's list of buckets has the bucket's present life.
 func (p *Past) Listed(ctx context.Context) (bool, error) {
-	entry, err := p.bucket.g.catalog().read(ctx, p.bucket.life(p.floor).Entry())
-	return err == nil && entry.live, err
+	entry, err := p.in.g.Catalog().Read(ctx, p.life.Entry())
+	return err == nil && entry.Live, err
 }
 
 // Revive makes the bucket again if it has been deleted, and lists it if it is not listed. It is shared with nobody then.
 func (p *Past) Revive(ctx context.Context) error {
-	err := p.bucket.g.CreateBucket(ctx, p.bucket.name)
+	err := p.in.g.CreateBucket(ctx, p.life.Bucket)
 	if errors.Is(err, ErrBucketExists) {
 		return nil
 	}
@@ -201,22 +186,19 @@ func (p *Past) Remove(ctx context.Context, v Version) (time.Time, error) {
 		return p.putBack(ctx, v, format.Content{Deleted: true})
 	}
 	// A stolen device's record that does not open stops every listing, and only its hash says which name it has.
-	b := p.bucket
-	reserved, err := b.index().Reserve(ctx, b.id, v.Record.Entry.Name)
+	b := p.in
+	reserved, err := b.Index().Reserve(ctx, b.ID, v.Record.Entry.Name)
 	if err != nil {
-		return time.Time{}, explain(err)
+		return time.Time{}, bucket.Explain(err)
 	}
 	blank := index.Record{Entry: index.Entry{Name: v.Record.Entry.Name, Stamp: reserved.Stamp, Deleted: true}}
 	blank.Undoes = true
-	_, err = b.index().Put(ctx, b.id, blank, reserved.Generation)
-	return reserved.Promised, explain(err)
+	_, err = b.Index().Put(ctx, b.ID, blank, reserved.Generation)
+	return reserved.Promised, bucket.Explain(err)
 }
 
-// isBlank reports whether a record is a tombstone with nothing sealed in it, as Remove makes for an unreadable version.
-func isBlank(r index.Record) bool { return r.Undoes && r.Entry.Deleted && len(r.Entry.Summary) == 0 }
-
 func (p *Past) putBack(ctx context.Context, v Version, c format.Content) (time.Time, error) {
-	s, err := p.bucket.reserve(ctx, v.stored.Summary.Name)
+	s, err := p.in.Reserve(ctx, v.stored.Summary.Name)
 	if err != nil {
 		return time.Time{}, err
 	}
@@ -224,26 +206,26 @@ func (p *Past) putBack(ctx context.Context, v Version, c format.Content) (time.T
 	if c.Deleted {
 		generation = s.Generation
 	}
-	_, err = s.commit(ctx, c, generation)
+	_, err = s.Commit(ctx, c, generation)
 	return s.Promised, err
 }
 
 // ID is that of the bucket, which leave to drop its past must name.
-func (p *Past) ID() index.BucketID { return p.bucket.id.ID() }
+func (p *Past) ID() index.BucketID { return p.in.ID.ID() }
 
 // Cut is index.Past.Cut.
 func (p *Past) Cut(ctx context.Context) (index.Since, error) {
-	since, err := p.bucket.index().Cut(ctx, p.bucket.id)
-	return since, explain(err)
+	since, err := p.in.Index().Cut(ctx, p.in.ID)
+	return since, bucket.Explain(err)
 }
 
 // Drop is index.Past.DropPast.
 func (p *Past) Drop(ctx context.Context, leave index.Forget) error {
-	return explain(p.bucket.index().DropPast(ctx, p.bucket.id, leave))
+	return bucket.Explain(p.in.Index().DropPast(ctx, p.in.ID, leave))
 }
 
 // Dropped is index.Past.Dropped.
 func (p *Past) Dropped(ctx context.Context) (index.Since, error) {
-	through, err := p.bucket.index().Dropped(ctx, p.bucket.id)
-	return through, explain(err)
+	through, err := p.in.Index().Dropped(ctx, p.in.ID)
+	return through, bucket.Explain(err)
 }

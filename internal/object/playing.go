@@ -74,7 +74,7 @@ func (f *found) follow(offset, length int64) (sent func()) {
 	if length < leastPlayed || length > mostPlayed || length >= f.Summary.Size || len(f.Detail.Segments) == 0 {
 		return func() {}
 	}
-	g, id := f.bucket.g, f.Detail.Segments[0].Upload
+	g, id := f.in.g, f.Detail.Segments[0].Upload
 	g.players.note(id, offset, length)
 	return func() {
 		for p := range f.pieces(g.players.next(id)) {

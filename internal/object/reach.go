@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/object/format"
 )
 
@@ -24,7 +25,7 @@ const (
 // reachable fails if a range has blocks that nobody awake can serve. A client can do something useful with
 // a refusal, and nothing with half an object. It costs no call while every required host is awake.
 func (f *found) reachable(ctx context.Context, offset, length int64) error {
-	blocks := f.bucket.g.Blocks
+	blocks := f.in.g.Blocks
 	asleep, thin := f.doubtful(offset, length)
 	if length < thinFrom {
 		thin = nil
@@ -33,7 +34,7 @@ func (f *found) reachable(ctx context.Context, offset, length int64) error {
 	for _, read := range slices.Concat(spaced(asleep, maxProbes), spaced(thin, thinProbes)) {
 		probes.Go(func() error {
 			if _, err := blocks.Read(ctx, read); errors.Is(err, block.ErrAsleep) || errors.Is(err, block.ErrMissing) {
-				return explain(err)
+				return bucket.Explain(err)
 			}
 			return nil
 		})
@@ -60,7 +61,7 @@ func (f *found) doubtful(offset, length int64) (asleep, thin []func() block.Read
 			volume, last := s.Volume(uint32(seq)), (seq+1)*format.PlainBlock >= to
 			list, known := lists[volume]
 			if !known {
-				if some, all := f.bucket.g.Blocks.Asleep(volume); all {
+				if some, all := f.in.g.Blocks.Asleep(volume); all {
 					list = &asleep
 				} else if some {
 					list = &thin
@@ -69,7 +70,7 @@ func (f *found) doubtful(offset, length int64) (asleep, thin []func() block.Read
 			}
 			if list != nil && (last || seq%probeEvery == probeEvery-1 || s.Volume(uint32(seq+1)) != volume) {
 				*list = append(*list, func() block.Read {
-					return pieceOf(s, f.bucket.id.Partition(), max(from, seq*format.PlainBlock), 1).read
+					return pieceOf(s, f.in.ID.Partition(), max(from, seq*format.PlainBlock), 1).read
 				})
 			}
 		}

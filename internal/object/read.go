@@ -7,6 +7,7 @@ import (
 	"iter"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
 )
@@ -25,7 +26,7 @@ type piece struct {
 // pieces cuts a range of this version into block reads.
 func (f *found) pieces(offset, length int64) iter.Seq[piece] {
 	return func(yield func(piece) bool) {
-		partition := f.bucket.id.Partition()
+		partition := f.in.ID.Partition()
 		for _, s := range f.Detail.Segments {
 			for length > 0 && offset < s.Size {
 				p := pieceOf(s, partition, offset, length)
@@ -61,22 +62,22 @@ func (p piece) chunkAt(offset int) int64 { return p.firstChunk + int64(offset/se
 
 // fetch authenticates the bytes again as it decrypts them, so a client's safety rests on this package alone.
 func (p piece) fetch(ctx context.Context, g *Gateway) ([]byte, error) {
-	p.read.Retried = g.caller.Retry
-	p.read.Place = g.caller.Place
+	p.read.Retried = g.Caller.Retry
+	p.read.Place = g.Caller.Place
 	sealed, err := g.Blocks.Read(ctx, p.read)
 	if err != nil {
-		return nil, explain(err)
+		return nil, bucket.Explain(err)
 	}
 	plain, err := p.cipher.Open(make([]byte, 0, len(sealed)), p.chunkAt(p.read.Offset), sealed)
 	if err != nil || len(plain) < p.skip+p.keep {
-		return nil, explain(block.ErrMissing)
+		return nil, bucket.Explain(block.ErrMissing)
 	}
 	return plain[p.skip : p.skip+p.keep], nil
 }
 
 // writeRange reads blocks that this version names and no others, so it cannot mix versions.
 func (f *found) writeRange(ctx context.Context, w io.Writer, offset, length int64) error {
-	g, left, sent := f.bucket.g, length, f.follow(max(offset, 0), length)
+	g, left, sent := f.in.g, length, f.follow(max(offset, 0), length)
 	checked := false
 	ahead := newWindow(ctx, g.spare, readAhead, 1, func(plain []byte) error {
 		if !checked {

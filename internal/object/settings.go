@@ -8,26 +8,26 @@ import (
 )
 
 // Setting implements Store.
-func (g *Gateway) Setting(ctx context.Context, bucket, name string) (string, error) {
-	b, err := g.find(ctx, bucket) // any web page can cause this, and must not push the member's buckets out of memory
+func (g *Gateway) Setting(ctx context.Context, bucketName, name string) (string, error) {
+	b, err := g.FindBucket(ctx, bucketName) // any web page can cause this, and must not push the member's buckets out of memory
 	if err != nil {
 		return "", err
 	}
-	f, err := b.read(ctx, format.KindSetting+name)
-	if err != nil || !f.live {
+	f, err := b.Read(ctx, format.KindSetting+name)
+	if err != nil || !f.Live {
 		return "", err
 	}
 	return f.Detail.Attributes[name], nil
 }
 
 // Configure implements Store.
-func (g *Gateway) Configure(ctx context.Context, bucket, name, value string) error {
-	b, err := g.open(ctx, bucket)
+func (g *Gateway) Configure(ctx context.Context, bucketName, name, value string) error {
+	b, err := g.open(ctx, bucketName)
 	if err != nil {
 		return err
 	}
 	if value == "" {
-		return b.erase(ctx, format.KindSetting+name)
+		return b.Erase(ctx, format.KindSetting+name)
 	}
 	_, err = b.write(ctx, write{name: format.KindSetting + name, attributes: Attributes{name: value}, body: Body{Reader: strings.NewReader("")}})
 	return err

@@ -1,4 +1,4 @@
-// Package object turns buckets and objects into sealed records and blocks.
+// Package object turns objects into blocks, and into the records that package bucket seals.
 package object
 
 import (
@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/object/listing"
 )
@@ -21,26 +22,31 @@ const (
 
 // Errors with a meaning in S3. Store returns them wrapped, with the cause in the message.
 var (
-	ErrNoBucket     = errors.New("the bucket does not exist")
-	ErrBucketExists = errors.New("you already have a bucket of this name")
-	ErrNotEmpty     = errors.New("the bucket is not empty")
+	ErrNoBucket     = bucket.ErrNoBucket
+	ErrBucketExists = bucket.ErrBucketExists
+	ErrNotEmpty     = bucket.ErrNotEmpty
 	ErrNoKey        = errors.New("the key does not exist")
 	ErrChanged      = errors.New("the object has changed since it was read")
 	ErrNoUpload     = errors.New("the upload does not exist")
 	ErrInvalidPart  = errors.New("a part is missing or has another ETag")
 	ErrPartOrder    = errors.New("the parts are not in ascending order")
 	ErrPartTooSmall = errors.New("a part other than the last is smaller than 5 MiB")
-	ErrDenied       = errors.New("access denied")
-	ErrNoSpace      = errors.New("no space")
-	ErrUnavailable  = errors.New("unavailable")
-	ErrOverloaded   = errors.New("overloaded")
+	ErrDenied       = bucket.ErrDenied
+	ErrNoSpace      = bucket.ErrNoSpace
+	ErrUnavailable  = bucket.ErrUnavailable
+	ErrOverloaded   = bucket.ErrOverloaded
 )
 
-// Bucket describes a bucket.
-type Bucket struct {
-	Name    string
-	Created time.Time
-	Shared  bool // by another member, who owns it
+// What package s3 needs of package bucket, as it reaches storage only through this one.
+type (
+	Bucket          = bucket.Info
+	UncheckedBucket = bucket.Unchecked
+	Caller          = bucket.Caller
+)
+
+// Stores gives each request its own view of one Store.
+type Stores interface {
+	For(Caller) Store
 }
 
 // Summary is what a listing says of an object.

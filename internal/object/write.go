@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/internal/wake"
@@ -40,19 +40,19 @@ type write struct {
 }
 
 // write stores the blocks and then the record. Nothing is visible until the whole body has been checked.
-func (b *bucket) write(ctx context.Context, w write) (_ format.Content, err error) {
+func (b *objects) write(ctx context.Context, w write) (_ format.Content, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer func() {
 		if errors.Is(err, ErrNoSpace) { // parts that were left behind may be taking the room
-			b.hasUploads.Store(true)
+			b.HasUploads.Store(true)
 			wake.Signal(b.g.crowded)
 		}
 	}()
-	began := b.g.Now().Add(-b.g.caller.Place.Age())
+	began := b.g.Now().Add(-b.g.Caller.Place.Age())
 	key := block.NewUploadKey(b.g.Device)
 	s := format.Segment{Upload: key.ID, Key: seal.NewKey(), Size: w.body.Size}
-	u := &writing{bucket: b, write: w, segment: s, uploadKey: key, abandon: cancel}
+	u := &writing{in: b, write: w, segment: s, uploadKey: key, abandon: cancel}
 	if err := u.begin(ctx); err != nil {
 		return format.Content{}, err
 	}
@@ -65,16 +65,16 @@ func (b *bucket) write(ctx context.Context, w write) (_ format.Content, err erro
 			return format.Content{}, err
 		}
 	}
-	if u.slot.age() > freshVersion {
+	if u.slot.Age() > freshVersion {
 		if err := u.reserve(ctx); err != nil {
 			return format.Content{}, err
 		}
 	}
 	u.content.Detail.Segments = []format.Segment{u.segment}
 	if w.upload == "" {
-		u.content.Summary, err = u.slot.commitUpload(ctx, u.content, u.generation, began)
+		u.content.Summary, err = u.slot.CommitUpload(ctx, u.content, u.generation, began)
 	} else {
-		u.content.Summary, err = u.slot.commit(ctx, u.content, u.generation)
+		u.content.Summary, err = u.slot.Commit(ctx, u.content, u.generation)
 	}
 	return u.content, err
 }
@@ -83,7 +83,7 @@ func (b *bucket) write(ctx context.Context, w write) (_ format.Content, err erro
 // still on their way. So it outranks whatever was written while its client was sending.
 type writing struct {
 	write
-	bucket  *bucket
+	in      *objects
 	abandon func()
 
 	segment    format.Segment
@@ -94,44 +94,44 @@ type writing struct {
 
 	content   format.Content // set once the body has ended
 	reserving errgroup.Group
-	slot      *slot // set once reserving has ended well
+	slot      *bucket.Slot // set once reserving has ended well
 }
 
 // begin prepares to send the blocks. An object of one block may be sent at once, relying on the policy and
 // generation that earlier requests have seen. A larger one first reads the index, since a refusal or an outdated
 // generation would waste too much.
 func (u *writing) begin(ctx context.Context) error {
-	b := u.bucket
+	b := u.in
 	if u.segment.Size == 0 {
 		return u.join(ctx)
 	}
 	u.open(ctx)
-	if place := b.g.caller.Place; place != nil {
+	if place := b.g.Caller.Place; place != nil {
 		go u.watchForOutage(ctx, u.blocks, place.Doubts())
 	}
 	if err := u.join(ctx); err != nil {
 		return err
 	}
-	if p := b.policy.Load(); u.upload == "" && (u.segment.Size > format.PlainBlock || p == nil || !b.writes(p) || !b.knowsGeneration()) {
+	if u.upload == "" && (u.segment.Size > format.PlainBlock || !b.SeemsWritable()) {
 		if err := u.check(ctx); err != nil {
 			return err
 		}
 	}
-	u.generation = b.generation.Load()
-	if !u.refusable || b.g.caller.Retry {
+	u.generation = b.Generation()
+	if !u.refusable || b.g.Caller.Retry {
 		return nil
 	}
-	return explain(u.blocks.Admit(ctx))
+	return bucket.Explain(u.blocks.Admit(ctx))
 }
 
 func (u *writing) open(ctx context.Context) {
-	b, s := u.bucket, u.segment
+	b, s := u.in, u.segment
 	start := b.g.Blocks.NewUpload
-	if p := b.policy.Load(); b.ownKeys != nil && (p == nil || len(p.grants) == 0) {
+	if b.SeemsPrivate() {
 		start = b.g.Blocks.NewPrivateUpload
 	}
-	u.blocks = start(ctx, b.id.Partition(), u.uploadKey, cmp.Or(u.affinity, s.Upload), s.Size)
-	u.blocks.TakeTurns(b.g.caller.Place)
+	u.blocks = start(ctx, b.ID.Partition(), u.uploadKey, cmp.Or(u.affinity, s.Upload), s.Size)
+	u.blocks.TakeTurns(b.g.Caller.Place)
 }
 
 // watchForOutage refuses the write while it is queued, if others have failed and its own laptops are out of reach too.
@@ -143,7 +143,7 @@ func (u *writing) watchForOutage(ctx context.Context, blocks block.Upload, doubt
 		case <-doubts:
 		}
 		checks, checking := errgroup.WithContext(ctx)
-		checks.Go(func() error { return explain(blocks.Reachable(checking)) })
+		checks.Go(func() error { return bucket.Explain(blocks.Reachable(checking)) })
 		checks.Go(func() error {
 			if err := u.check(checking); errors.Is(err, ErrUnavailable) {
 				return err
@@ -151,23 +151,19 @@ func (u *writing) watchForOutage(ctx context.Context, blocks block.Upload, doubt
 			return nil // any other refusal is for the commit to make
 		})
 		if err := checks.Wait(); err != nil && ctx.Err() == nil {
-			u.bucket.g.caller.Place.Refuse(err)
+			u.in.g.Caller.Place.Refuse(err)
 		}
 	}
 }
 
 // check refuses early what the commit would refuse, and learns the generation.
 func (u *writing) check(ctx context.Context) error {
-	b := u.bucket
+	b := u.in
 	if u.upload != "" {
 		_, err := b.stillOpen(ctx, u.upload)
 		return err
 	}
-	p, _, err := b.fetchPolicy(ctx)
-	if err == nil && !b.writes(p) {
-		err = cmp.Or(p.usable(), explain(index.ErrDenied))
-	}
-	return err
+	return b.CheckWritable(ctx)
 }
 
 // join is a part's first check, which also tells its body of the upload.
@@ -175,7 +171,7 @@ func (u *writing) join(ctx context.Context) error {
 	if u.upload == "" {
 		return nil
 	}
-	f, err := u.bucket.stillOpen(ctx, u.upload)
+	f, err := u.in.stillOpen(ctx, u.upload)
 	if err == nil && u.body.Join != nil {
 		u.body.Join(f.Detail.Attributes)
 	}
@@ -188,14 +184,14 @@ func (u *writing) reserve(ctx context.Context) (err error) {
 	if u.upload != "" {
 		checking.Go(func() error { return u.check(ctx) })
 	}
-	u.slot, err = u.bucket.reserve(ctx, u.name)
+	u.slot, err = u.in.Reserve(ctx, u.name)
 	return cmp.Or(checking.Wait(), err)
 }
 
 // storeBlocks reads the body only as fast as its blocks are acknowledged.
 func (u *writing) storeBlocks(ctx context.Context) error {
 	s := &u.segment
-	ahead := newWindow(ctx, u.bucket.g.spare, writeAhead, writeCost, func(run format.VolumeRun) error {
+	ahead := newWindow(ctx, u.in.g.spare, writeAhead, writeCost, func(run format.VolumeRun) error {
 		if len(s.Volumes) == 0 || s.Volumes[len(s.Volumes)-1].Volume != run.Volume {
 			s.Volumes = append(s.Volumes, run)
 		}
@@ -217,7 +213,7 @@ func (u *writing) storeBlocks(ctx context.Context) error {
 		}
 		ahead.start(func(ctx context.Context) (format.VolumeRun, error) {
 			volume, err := u.blocks.Put(ctx, seq, u.generation, data)
-			return format.VolumeRun{First: seq, Volume: volume}, explain(err)
+			return format.VolumeRun{First: seq, Volume: volume}, bucket.Explain(err)
 		})
 	}
 	if n, err := io.ReadFull(body, make([]byte, 1)); n > 0 || !errors.Is(err, io.EOF) {
@@ -238,8 +234,8 @@ func (u *writing) endBody(ctx context.Context, md5 [16]byte) (err error) {
 		}
 	}
 	u.content = format.Content{Summary: format.Summary{Size: u.segment.Size, MD5: md5}, Detail: format.Detail{Attributes: merged(u.attributes, more)}}
-	if b := u.bucket; b.ownKeys == nil {
-		u.content.Summary.Guest = format.TagOf(b.g.member.Key())
+	if b := u.in; !b.IsOwn() {
+		u.content.Summary.Guest = format.TagOf(b.g.member)
 	}
 	u.reserving.Go(func() error {
 		err := u.reserve(ctx)
@@ -255,12 +251,12 @@ func (u *writing) endBody(ctx context.Context, md5 [16]byte) (err error) {
 
 // storeAgain sends the only block as a new upload. The first went under an outdated generation, and may be collected.
 func (u *writing) storeAgain(ctx context.Context, generation uint64) error {
-	u.uploadKey = block.NewUploadKey(u.bucket.g.Device)
+	u.uploadKey = block.NewUploadKey(u.in.g.Device)
 	u.segment.Upload, u.generation = u.uploadKey.ID, generation
 	u.open(ctx)
 	volume, err := u.blocks.Put(ctx, 0, generation, u.only)
 	u.segment.Volumes = []format.VolumeRun{{Volume: volume}}
-	return explain(err)
+	return bucket.Explain(err)
 }
 
 func sealBlock(cipher seal.Content, seq uint32, body io.Reader, size int) ([]byte, error) {

@@ -1,4 +1,4 @@
-package object
+package bucket
 
 // A member's catalog lists the member's buckets. It lies in another partition than they do, so it cannot change
 // in one step with them. Instead a bucket's entry is written before the bucket is made and removed after it is
@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
@@ -32,7 +33,8 @@ type Life struct {
 	Successor roster.Hash // whose floors start again from zero
 }
 
-func (b *bucket) life(floor uint64) Life { return Life{b.name, floor, b.successor} }
+// Life names one of the bucket's lives.
+func (b *Bucket) Life(floor uint64) Life { return Life{b.name, floor, b.successor} }
 
 // Entry is the name of the life's record in the catalog.
 func (l Life) Entry() string {
@@ -58,35 +60,42 @@ func LifeOf(entry string) (l Life) {
 
 func bucketOf(entry string) string { return LifeOf(entry).Bucket }
 
-// UncheckedBucket is why Buckets failed. Its text may be logged, and so leaves the name out.
-type UncheckedBucket struct {
+// Info describes a bucket.
+type Info struct {
+	Name    string
+	Created time.Time
+	Shared  bool // by another member, who owns it
+}
+
+// Unchecked is why Buckets failed. Its text may be logged, and so leaves the name out.
+type Unchecked struct {
 	Name  string
 	cause error
 }
 
-func (e *UncheckedBucket) Error() string { return "one of the buckets: " + e.cause.Error() }
-func (e *UncheckedBucket) Unwrap() error { return e.cause }
+func (e *Unchecked) Error() string { return "one of the buckets: " + e.cause.Error() }
+func (e *Unchecked) Unwrap() error { return e.cause }
 
 // Buckets lists the member's own buckets, and those accepted from others.
-func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
-	entries, err := g.catalog().under(ctx, format.KindBucket)
+func (set *Set) Buckets(ctx context.Context) ([]Info, error) {
+	entries, err := set.Catalog().Under(ctx, format.KindBucket)
 	if err != nil {
 		return nil, err
 	}
-	buckets := make([]Bucket, len(entries))
+	buckets := make([]Info, len(entries))
 	latest := map[string]int{} // a bucket's live entries come last, in the order of its lives
 	for i, entry := range entries {
 		latest[bucketOf(entry.Name)] = i
 	}
-	group, checking := g.newCalls(ctx)
+	group, checking := set.newCalls(ctx)
 	for name, i := range latest {
 		entry := entries[i]
 		group.Go(func() error {
-			present, err := g.isPresent(checking, name)
+			present, err := set.isPresent(checking, name)
 			if err != nil {
-				return &UncheckedBucket{Name: name, cause: err}
+				return &Unchecked{Name: name, cause: err}
 			} else if present {
-				buckets[i] = Bucket{Name: name, Created: entry.Time(), Shared: isSharedName(name)}
+				buckets[i] = Info{Name: name, Created: entry.Time(), Shared: IsShared(name)}
 			}
 			return nil
 		})
@@ -94,27 +103,27 @@ func (g *Gateway) Buckets(ctx context.Context) ([]Bucket, error) {
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	buckets = slices.DeleteFunc(buckets, func(b Bucket) bool { return b.Name == "" })
-	slices.SortFunc(buckets, func(a, b Bucket) int { return strings.Compare(a.Name, b.Name) })
+	buckets = slices.DeleteFunc(buckets, func(b Info) bool { return b.Name == "" })
+	slices.SortFunc(buckets, func(a, b Info) int { return strings.Compare(a.Name, b.Name) })
 	return buckets, nil
 }
 
 // isPresent checks a listed bucket, which may have been deleted or never made. A shared one counts even if
 // access has ended: a program that mirrors all buckets would delete its copy of one that is missing.
-func (g *Gateway) isPresent(ctx context.Context, name string) (bool, error) {
-	if !isSharedName(name) {
-		b := g.ownBucket(name)
-		lookup, err := b.index().Get(ctx, b.id, index.PolicyName)
+func (set *Set) isPresent(ctx context.Context, name string) (bool, error) {
+	if !IsShared(name) {
+		b := set.ownBucket(name)
+		lookup, err := b.Index().Get(ctx, b.ID, index.PolicyName)
 		policy := lookup.Record // its detail may be spoilt, which must not hide the other buckets
 		if err == nil && b.unrestored && policy.Entry.Stamp.IsZero() {
 			return false, errUnrestored
 		}
-		return !policy.Entry.Stamp.IsZero() && !policy.Entry.Deleted, explain(err)
+		return !policy.Entry.Stamp.IsZero() && !policy.Entry.Deleted, Explain(err)
 	}
-	if g.isLeftBehind(ctx, name) {
+	if set.isLeftBehind(ctx, name) {
 		return true, nil
 	}
-	b, p, err := g.openExisting(ctx, name)
+	b, p, err := set.openExisting(ctx, name)
 	ended, ungranted := errors.AsType[index.Ungranted](err)
 	switch {
 	case err == nil:
@@ -131,14 +140,14 @@ func (g *Gateway) isPresent(ctx context.Context, name string) (bool, error) {
 }
 
 // CreateBucket lists the bucket, and then writes the policy that makes it exist.
-func (g *Gateway) CreateBucket(ctx context.Context, name string) error {
-	if isSharedName(name) {
-		if err := g.StatBucket(ctx, name); !errors.Is(err, ErrNoBucket) && !errors.Is(err, ErrDenied) {
+func (set *Set) CreateBucket(ctx context.Context, name string) error {
+	if IsShared(name) {
+		if err := set.StatBucket(ctx, name); !errors.Is(err, ErrNoBucket) && !errors.Is(err, ErrDenied) {
 			return cmp.Or(err, ErrBucketExists) // which is what rclone expects before it writes
 		}
 		return fmt.Errorf("%w: names of this form are kept for buckets that others share with you", ErrDenied)
 	}
-	b, err := g.open(ctx, name)
+	b, err := set.OpenBucket(ctx, name)
 	if err != nil {
 		return err
 	}
@@ -148,20 +157,20 @@ func (g *Gateway) CreateBucket(ctx context.Context, name string) error {
 	return err
 }
 
-func (b *bucket) create(ctx context.Context) error {
+func (b *Bucket) create(ctx context.Context) error {
 	seen, _, err := b.fetchPolicy(ctx)
 	if err != nil {
 		return err
 	}
-	entry := b.life(seen.floor).Entry()
+	entry := b.Life(seen.floor).Entry()
 	if seen.exists { // the first releases listed a bucket last, and may have been cut off before that
-		listed, err := b.g.catalog().read(ctx, entry)
-		if err == nil && !listed.live {
-			err = b.g.catalog().store(ctx, entry, format.Content{})
+		listed, err := b.set.Catalog().Read(ctx, entry)
+		if err == nil && !listed.Live {
+			err = b.set.Catalog().Store(ctx, entry, format.Content{})
 		}
 		return cmp.Or(err, ErrBucketExists)
 	}
-	if err := b.g.catalog().store(ctx, entry, format.Content{}); err != nil {
+	if err := b.set.Catalog().Store(ctx, entry, format.Content{}); err != nil {
 		return err
 	}
 	_, err = b.changePolicy(ctx, func(p *policy) error {
@@ -178,13 +187,13 @@ func (b *bucket) create(ctx context.Context) error {
 }
 
 // StatBucket reports whether the bucket exists and may be read.
-func (g *Gateway) StatBucket(ctx context.Context, name string) error {
-	_, _, err := g.openExisting(ctx, name)
+func (set *Set) StatBucket(ctx context.Context, name string) error {
+	_, _, err := set.openExisting(ctx, name)
 	return err
 }
 
-func (g *Gateway) openExisting(ctx context.Context, name string) (*bucket, *policy, error) {
-	b, err := g.open(ctx, name)
+func (set *Set) openExisting(ctx context.Context, name string) (*Bucket, *policy, error) {
+	b, err := set.OpenBucket(ctx, name)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -193,4 +202,18 @@ func (g *Gateway) openExisting(ctx context.Context, name string) (*bucket, *poli
 		err = p.usable()
 	}
 	return b, p, err
+}
+
+// EachLife passes visit each write, current or kept, of the catalog's entries for the member's own buckets.
+func (set *Set) EachLife(ctx context.Context, visit func(l Life, taken time.Time)) error {
+	catalog := set.Catalog()
+	return Explain(catalog.Index().History(ctx, catalog.ID, index.HistoryQuery{}, func(versions []index.Version) error {
+		for _, v := range versions {
+			entry, err := format.OpenSummary(catalog.ownKeys, v.Record.Entry)
+			if err == nil && strings.HasPrefix(entry.Name, format.KindBucket) && !IsShared(bucketOf(entry.Name)) {
+				visit(LifeOf(entry.Name), time.UnixMilli(v.Record.Taken))
+			}
+		}
+		return nil
+	}))
 }

@@ -1,4 +1,4 @@
-package object
+package bucket
 
 // Only an owner's devices keep a bucket's snapshot. They would not notice what guests write, so guests tell them.
 
@@ -28,8 +28,8 @@ const (
 
 // HelpGuests has the gateway ask owners for snapshots, and make those that guests ask it for. It must come before any
 // request. Without it, listings only take longer.
-func (g *Gateway) HelpGuests(endpoint rpc.Endpoint, members roster.Source) {
-	g.lists.AskOwnersBy(func(id index.Bucket) {
+func (set *Set) HelpGuests(endpoint rpc.Endpoint, members roster.Source) {
+	set.lists.AskOwnersBy(func(id index.Bucket) {
 		for _, device := range members.Current().Gateways() {
 			if device.Member == id.Owner {
 				snapshotDue.Notify(endpoint, device.Key, id)
@@ -38,16 +38,16 @@ func (g *Gateway) HelpGuests(endpoint rpc.Endpoint, members roster.Source) {
 	})
 	searches := rate.NewLimiter(rate.Every(searchEvery), searchBurst)
 	snapshotDue.Handle(endpoint, func(_ context.Context, _ identity.Key, id index.Bucket) (none struct{}, _ error) {
-		if id.Owner == g.member.Key() && !g.tidyIfOpen(id) && searches.Allow() {
-			go g.tidyListed(id)
+		if id.Owner == set.member.Key() && !set.tidyIfOpen(id) && searches.Allow() {
+			go set.tidyListed(id)
 		}
 		return none, nil
 	})
 }
 
-func (g *Gateway) tidyIfOpen(id index.Bucket) bool {
-	for _, b := range g.buckets.Values() {
-		if b.id == id {
+func (set *Set) tidyIfOpen(id index.Bucket) bool {
+	for _, b := range set.buckets.Values() {
+		if b.ID == id {
 			b.listing.Tidy()
 			return true
 		}
@@ -56,22 +56,22 @@ func (g *Gateway) tidyIfOpen(id index.Bucket) bool {
 }
 
 // tidyListed looks in the catalog for a bucket that this device has not used since it started.
-func (g *Gateway) tidyListed(id index.Bucket) {
+func (set *Set) tidyListed(id index.Bucket) {
 	ctx, cancel := context.WithTimeout(context.Background(), searchLimit)
 	defer cancel()
-	entries, err := g.catalog().under(ctx, format.KindBucket)
+	entries, err := set.Catalog().Under(ctx, format.KindBucket)
 	if err != nil {
-		g.Log.Debug("could not find the bucket that a guest has written to", "error", err)
+		set.Log.Debug("could not find the bucket that a guest has written to", "error", err)
 	}
 	for _, entry := range entries {
 		name := bucketOf(entry.Name)
-		if isSharedName(name) {
+		if IsShared(name) {
 			continue
 		}
-		b, err := g.find(ctx, name)
-		if err == nil && b.id == id {
-			g.buckets.ContainsOrAdd(name, b.bucketState)
-			g.tidyIfOpen(id)
+		b, err := set.FindBucket(ctx, name)
+		if err == nil && b.ID == id {
+			set.buckets.ContainsOrAdd(name, b.state)
+			set.tidyIfOpen(id)
 			return
 		}
 	}

@@ -1,4 +1,4 @@
-package object
+package bucket
 
 import (
 	"context"
@@ -8,7 +8,7 @@ import (
 	"keyroute.example/keyroute/internal/admit"
 )
 
-// calls runs one request's many index calls, parallelCalls at a time if the gateway has room. Each that succeeds is
+// calls runs one request's many index calls, ParallelCalls at a time if the gateway has room. Each that succeeds is
 // progress, and the first to fail ends them all.
 type calls struct {
 	*errgroup.Group
@@ -16,17 +16,17 @@ type calls struct {
 	place *admit.Request
 }
 
-func (g *Gateway) newCalls(ctx context.Context) (calls, context.Context) {
+func (set *Set) newCalls(ctx context.Context) (calls, context.Context) {
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelCalls)
-	return calls{group, ctx, g.caller.Place}, ctx
+	group.SetLimit(ParallelCalls)
+	return calls{group, ctx, set.Caller.Place}, ctx
 }
 
 func (c calls) Go(call func() error) {
 	done, err := c.place.Fork(c.ctx)
 	c.Group.Go(func() error {
 		if err != nil {
-			return explain(err)
+			return Explain(err)
 		}
 		defer done()
 		if err = call(); err == nil {

@@ -1,4 +1,4 @@
-package object
+package bucket
 
 import (
 	"context"
@@ -17,7 +17,7 @@ const policyFormat = 1
 var errSharedAnew = fmt.Errorf("%w: the bucket has been shared anew; ask its owner for the present code", ErrDenied)
 
 // policy says whether a bucket exists, who else may use it and which key seals new records. Every
-// index reply names the newest policy, so a gateway never acts on an outdated one.
+// Index reply names the newest policy, so a gateway never acts on an outdated one.
 type policy struct {
 	stamp   index.Stamp
 	exists  bool
@@ -82,7 +82,7 @@ func (p *policy) promote() {
 }
 
 // keys returns keys that open every record written under policies up to version.
-func (b *bucket) keys(ctx context.Context, stamp index.Stamp) (*seal.Bucket, error) {
+func (b *Bucket) keys(ctx context.Context, stamp index.Stamp) (*seal.Bucket, error) {
 	if b.ownKeys != nil {
 		return b.ownKeys, nil
 	}
@@ -94,7 +94,7 @@ func (b *bucket) keys(ctx context.Context, stamp index.Stamp) (*seal.Bucket, err
 }
 
 // existing is current for a bucket that must exist and be readable.
-func (b *bucket) existing(ctx context.Context, stamp index.Stamp) (*policy, error) {
+func (b *Bucket) existing(ctx context.Context, stamp index.Stamp) (*policy, error) {
 	p, err := b.current(ctx, stamp)
 	if err == nil {
 		err = p.usable()
@@ -104,7 +104,7 @@ func (b *bucket) existing(ctx context.Context, stamp index.Stamp) (*policy, erro
 
 // named is existing for the version that a quorum has just named. If that is none, a policy in memory is of a bucket
 // whose records the seats have dropped.
-func (b *bucket) named(ctx context.Context, stamp index.Stamp) (*policy, error) {
+func (b *Bucket) named(ctx context.Context, stamp index.Stamp) (*policy, error) {
 	if !b.always && stamp.IsZero() {
 		return nil, ErrNoBucket
 	}
@@ -118,17 +118,17 @@ func (p *policy) usable() error {
 	case p.restorer != 0:
 		return errUnrestored
 	case p.lacking != nil:
-		return explain(p.lacking)
+		return Explain(p.lacking)
 	case p.keys == nil && p.link != nil:
 		return errSharedAnew
 	case p.keys == nil:
-		return explain(index.ErrDenied)
+		return Explain(index.ErrDenied)
 	}
 	return nil
 }
 
 // prefetchPolicy fetches the policy beside a bucket's first request, which would otherwise take a second round.
-func (b *bucket) prefetchPolicy(ctx context.Context) (wait func()) {
+func (b *Bucket) prefetchPolicy(ctx context.Context) (wait func()) {
 	if b.always || b.policy.Load() != nil {
 		return func() {}
 	}
@@ -138,7 +138,7 @@ func (b *bucket) prefetchPolicy(ctx context.Context) (wait func()) {
 }
 
 // current returns a policy no older than the version that a quorum has named.
-func (b *bucket) current(ctx context.Context, stamp index.Stamp) (*policy, error) {
+func (b *Bucket) current(ctx context.Context, stamp index.Stamp) (*policy, error) {
 	if b.always && b.unrestored {
 		return nil, errUnrestored
 	}
@@ -152,8 +152,8 @@ func (b *bucket) current(ctx context.Context, stamp index.Stamp) (*policy, error
 	return p, err
 }
 
-func (b *bucket) fetchPolicy(ctx context.Context) (*policy, index.Lookup, error) {
-	lookup, err := b.index().Get(ctx, b.id, index.PolicyName)
+func (b *Bucket) fetchPolicy(ctx context.Context) (*policy, index.Lookup, error) {
+	lookup, err := b.Index().Get(ctx, b.ID, index.PolicyName)
 	if err != nil {
 		return nil, lookup, b.explainRefusal(ctx, err)
 	}
@@ -167,20 +167,20 @@ func (b *bucket) fetchPolicy(ctx context.Context) (*policy, index.Lookup, error)
 		p, err = b.decodePolicy(lookup.Record)
 	}
 	if err != nil {
-		return nil, lookup, explain(err)
+		return nil, lookup, Explain(err)
 	}
 	b.remember(p)
 	return p, lookup, nil
 }
 
 // shareMayHaveChanged reports whether another device may have accepted a new code, or forgotten the bucket.
-func (b *bucket) shareMayHaveChanged(p *policy) bool {
+func (b *Bucket) shareMayHaveChanged(p *policy) bool {
 	known := b.policy.Load()
 	return b.sharedAs != "" && (p.keys == nil && p.link != nil || b.refused.Load() || known != nil && known.stamp != p.stamp)
 }
 
 // remember never takes a lower stamp.
-func (b *bucket) remember(p *policy) {
+func (b *Bucket) remember(p *policy) {
 	for {
 		old := b.policy.Load()
 		if old != nil && old.stamp.Compare(p.stamp) > 0 || b.policy.CompareAndSwap(old, p) {
@@ -189,14 +189,14 @@ func (b *bucket) remember(p *policy) {
 	}
 }
 
-func (b *bucket) decodePolicy(record index.Record) (*policy, error) {
+func (b *Bucket) decodePolicy(record index.Record) (*policy, error) {
 	p := &policy{stamp: record.Entry.Stamp, grants: record.Grants, floor: record.Floor, closing: record.Closing, keys: b.ownKeys}
 	if p.stamp == (index.Stamp{}) {
 		return p, nil
 	}
 	var d policyDetail
 	signature, err := codec.UnmarshalFirst(record.Detail, &d)
-	switch era, _ := b.g.Eras.Of(b.id.Owner); {
+	switch era, _ := b.set.Eras.Of(b.ID.Owner); {
 	case err == nil && d.Format == policyFormat:
 	case era > 0 && b.ownKeys != nil: // a revoked device's work, which the owner's next change replaces as it does any other
 		d, signature, err = policyDetail{}, nil, nil
@@ -213,19 +213,19 @@ func (b *bucket) decodePolicy(record index.Record) (*policy, error) {
 	}
 	if p.keys == nil {
 		p.keys, err = b.receiveKeys(d)
-	} else if _, p.lacking = b.g.member.InEra(p.era); p.lacking != nil {
+	} else if _, p.lacking = b.set.member.InEra(p.era); p.lacking != nil {
 		p.keys = nil
 	}
 	return p, err
 }
 
 // receiveKeys returns the keys that a policy gives this member, or nil.
-func (b *bucket) receiveKeys(d policyDetail) (*seal.Bucket, error) {
-	if wrapped, ok := d.Wrapped[b.g.member.Key()]; ok {
-		return b.g.member.Unwrap(b.id.ID(), wrapped)
+func (b *Bucket) receiveKeys(d policyDetail) (*seal.Bucket, error) {
+	if wrapped, ok := d.Wrapped[b.set.member.Key()]; ok {
+		return b.set.member.Unwrap(b.ID.ID(), wrapped)
 	}
 	if d.Ring != nil {
-		if keys, err := b.g.member.OpenRing(b.id.ID(), d.Ring, d.Eras[b.g.member.Key()]); keys != nil || err != nil {
+		if keys, err := b.set.member.OpenRing(b.ID.ID(), d.Ring, d.Eras[b.set.member.Key()]); keys != nil || err != nil {
 			return keys, err
 		}
 	}
@@ -233,14 +233,14 @@ func (b *bucket) receiveKeys(d policyDetail) (*seal.Bucket, error) {
 }
 
 // openPosted returns the keys that a policy gives to holders of this member's code, or nil.
-func (b *bucket) openPosted(d policyDetail) (keys *seal.Bucket) {
+func (b *Bucket) openPosted(d policyDetail) (keys *seal.Bucket) {
 	if s := b.share.Load(); s != nil && s.Link != nil && d.Link != nil {
-		keys, _ = seal.OpenPosted(*s.Link, b.id.ID(), d.Posted) // an earlier code opens nothing
+		keys, _ = seal.OpenPosted(*s.Link, b.ID.ID(), d.Posted) // an earlier code opens nothing
 	}
 	return keys
 }
 
-func (b *bucket) encodePolicy(p *policy) (index.Record, error) {
+func (b *Bucket) encodePolicy(p *policy) (index.Record, error) {
 	d := policyDetail{Format: policyFormat, KeyIDs: p.keyIDs, Due: p.due, Edits: p.edits, Serial: p.serial, Link: p.link, Era: p.era, Eras: p.grantees}
 	name, err := b.ownKeys.Seal(seal.FirstKeyID(p.era), namePlace, []byte(b.name))
 	if err != nil {
@@ -255,28 +255,28 @@ func (b *bucket) encodePolicy(p *policy) (index.Record, error) {
 }
 
 // shareKeys gives the grantees every key.
-func (b *bucket) shareKeys(d *policyDetail, members map[identity.Key]identity.Key) (err error) {
+func (b *Bucket) shareKeys(d *policyDetail, members map[identity.Key]identity.Key) (err error) {
 	// A policy that the owner has not confirmed may be a thief's, and must not bring out keys of later eras.
 	ids := slices.DeleteFunc(append([]seal.KeyID{{}}, d.KeyIDs...), func(id seal.KeyID) bool { return id.Era() > d.Era })
 	if len(members) > 0 {
-		d.Ring, err = b.ownKeys.NewRing(members, b.id.ID(), ids)
+		d.Ring, err = b.ownKeys.NewRing(members, b.ID.ID(), ids)
 	}
 	if err == nil && d.Link != nil {
-		d.Posted, err = b.ownKeys.Post(*d.Link, b.id.ID(), ids)
+		d.Posted, err = b.ownKeys.Post(*d.Link, b.ID.ID(), ids)
 	}
 	return err
 }
 
 // writable is named for a bucket that this member must be allowed to write.
-func (b *bucket) writable(ctx context.Context, stamp index.Stamp) (*policy, error) {
+func (b *Bucket) writable(ctx context.Context, stamp index.Stamp) (*policy, error) {
 	p, err := b.named(ctx, stamp)
 	if err == nil && !b.writes(p) {
-		return nil, explain(index.ErrDenied)
+		return nil, Explain(index.ErrDenied)
 	}
 	return p, err
 }
 
 // writes reports whether the policy lets this member write.
-func (b *bucket) writes(p *policy) bool {
-	return p.usable() == nil && (b.id.Owner == b.g.member.Key() || index.Allows(p.grants, b.g.member.Key(), true))
+func (b *Bucket) writes(p *policy) bool {
+	return p.usable() == nil && (b.ID.Owner == b.set.member.Key() || index.Allows(p.grants, b.set.member.Key(), true))
 }

@@ -1,4 +1,4 @@
-package object
+package bucket
 
 import (
 	"context"
@@ -12,15 +12,15 @@ import (
 	"keyroute.example/keyroute/internal/seal"
 )
 
-// bucket reads and writes the records of one bucket, for g's caller.
-type bucket struct {
-	*bucketState
-	g *Gateway
+// Bucket reads and writes the records of one bucket, for set's caller.
+type Bucket struct {
+	*state
+	set *Set
 }
 
-// bucketState is what a gateway knows of a bucket, whoever has asked.
-type bucketState struct {
-	id index.Bucket
+// state is what a gateway knows of a bucket, whoever has asked.
+type state struct {
+	ID index.Bucket
 	site
 	name    string       // of an own bucket
 	ownKeys *seal.Bucket // nil for another member's bucket
@@ -34,48 +34,43 @@ type bucketState struct {
 	share    atomic.Pointer[format.Share]
 	refused  atomic.Bool // the seats have refused this member since share was last read
 	listing  *listing.Bucket
-	// hasUploads is set once this gateway knows of a multipart upload here, which may need expiring.
-	hasUploads atomic.Bool
-	idle       map[string]idleUpload // by id, as of the last sweep, which alone uses it
+	// HasUploads is set once this gateway knows of a multipart upload here, which may need expiring.
+	HasUploads atomic.Bool
 }
 
-func (b *bucket) noteGeneration(generation uint64) {
+func (b *Bucket) noteGeneration(generation uint64) {
 	b.generation.Store(generation)
-	b.notedAt.Store(b.g.Now().UnixNano())
+	b.notedAt.Store(b.set.Now().UnixNano())
 }
 
 // knowsGeneration reports whether blocks that are stored under b.generation can probably still be committed.
-func (b *bucket) knowsGeneration() bool {
-	return b.g.Now().Sub(time.Unix(0, b.notedAt.Load())).Abs() < b.g.Generation/2
+func (b *Bucket) knowsGeneration() bool {
+	return b.set.Now().Sub(time.Unix(0, b.notedAt.Load())).Abs() < b.set.Generation/2
 }
 
-// found is the result of reading one name.
-type found struct {
+// Record is the result of reading one name.
+type Record struct {
 	format.Content
-	bucket *bucket
-	lookup index.Lookup
-	live   bool
+	Lookup index.Lookup
+	Live   bool
 	// void marks a record that counts as a deletion: a leftover of a deleted bucket, the outcome of a bucket's deletion,
 	// a blank tombstone, or a guest's record that does not open. The guest could have deleted the name anyway. As an error, such a record
 	// would stop every listing, and nobody could overwrite it.
 	void bool
-	// loose marks a version that no quorum has named.
-	loose bool
-	// early is the first block, if Open has begun to fetch it.
-	early *earlyFetch
 }
 
-func (f *found) stamp() index.Stamp { return f.lookup.Record.Entry.Stamp }
+// Stamp is zero if the name was never written.
+func (f *Record) Stamp() index.Stamp { return f.Lookup.Record.Entry.Stamp }
 
-// read is a linearizable read of one name. It fails with ErrNoBucket rather than report an absent
+// Read is a linearizable read of one name. It fails with ErrNoBucket rather than report an absent
 // name in an absent bucket.
-func (b *bucket) read(ctx context.Context, name string) (*found, error) {
-	return b.readHinted(ctx, name, nil)
+func (b *Bucket) Read(ctx context.Context, name string) (*Record, error) {
+	return b.ReadHinted(ctx, name, nil)
 }
 
-// readHinted is read, with the hints of index.Index.GetHinted.
-func (b *bucket) readHinted(ctx context.Context, name string, hint func(index.Record)) (*found, error) {
-	hash, err := b.hash(ctx, name)
+// ReadHinted is read, with the hints of index.Index.GetHinted.
+func (b *Bucket) ReadHinted(ctx context.Context, name string, hint func(index.Record)) (*Record, error) {
+	hash, err := b.Hash(ctx, name)
 	if err != nil {
 		return nil, err
 	}
@@ -84,15 +79,15 @@ func (b *bucket) readHinted(ctx context.Context, name string, hint func(index.Re
 		return nil, err
 	}
 	f.Summary.Name = name
-	if f.live {
+	if f.Live {
 		return f, nil // only empty buckets are deleted, so this one exists
 	}
-	_, err = b.named(ctx, f.lookup.Policy)
+	_, err = b.named(ctx, f.Lookup.Policy)
 	return f, err
 }
 
-// hash is how hosts know a name.
-func (b *bucket) hash(ctx context.Context, name string) (index.Name, error) {
+// Hash is how hosts know a name.
+func (b *Bucket) Hash(ctx context.Context, name string) (index.Name, error) {
 	if s := b.share.Load(); s != nil && s.Names != nil {
 		return s.Names.Name(name), nil
 	}
@@ -104,22 +99,22 @@ func (b *bucket) hash(ctx context.Context, name string) (index.Name, error) {
 }
 
 // fetch reads and opens the record with a hashed name.
-func (b *bucket) fetch(ctx context.Context, name index.Name, hint func(index.Record)) (*found, error) {
+func (b *Bucket) fetch(ctx context.Context, name index.Name, hint func(index.Record)) (*Record, error) {
 	fetched := func() {}
 	if b.ownKeys == nil { // a guest's keys come with the policy
 		fetched = b.prefetchPolicy(ctx)
 	}
-	lookup, err := b.index().GetHinted(ctx, b.id, name, hint)
+	lookup, err := b.Index().GetHinted(ctx, b.ID, name, hint)
 	if fetched(); err != nil {
 		return nil, b.explainRefusal(ctx, err)
 	}
 	b.noteGeneration(lookup.Generation)
-	f := &found{bucket: b, lookup: lookup}
-	if f.void = lookup.Leftover || name.Guarded() || isBlank(lookup.Record); f.void || lookup.Record.Entry.Stamp.IsZero() {
+	f := &Record{Lookup: lookup}
+	if f.void = lookup.Leftover || name.Guarded() || IsBlank(lookup.Record); f.void || lookup.Record.Entry.Stamp.IsZero() {
 		return f, nil
 	}
 	var c format.Content
-	f.void, err = b.unseal(ctx, lookup, func(keys *seal.Bucket) (err error) {
+	f.void, err = b.Unseal(ctx, lookup, func(keys *seal.Bucket) (err error) {
 		c, err = format.Open(keys, lookup.Record)
 		return err
 	})
@@ -127,13 +122,13 @@ func (b *bucket) fetch(ctx context.Context, name index.Name, hint func(index.Rec
 		return nil, err
 	}
 	if !f.void {
-		f.Content, f.live = c, !c.Deleted
+		f.Content, f.Live = c, !c.Deleted
 	}
 	return f, nil
 }
 
-// unseal runs open with the keys for a record. It reports whether the record is a guest's that does not open.
-func (b *bucket) unseal(ctx context.Context, lookup index.Lookup, open func(*seal.Bucket) error) (void bool, err error) {
+// Unseal runs open with the keys for a record. It reports whether the record is a guest's that does not open.
+func (b *Bucket) Unseal(ctx context.Context, lookup index.Lookup, open func(*seal.Bucket) error) (void bool, err error) {
 	keys, err := b.keys(ctx, lookup.Policy)
 	if err != nil {
 		return false, err
@@ -148,18 +143,21 @@ func (b *bucket) unseal(ctx context.Context, lookup index.Lookup, open func(*sea
 	if err != nil && lookup.Guest {
 		return true, nil
 	}
-	return false, explain(err)
+	return false, Explain(err)
 }
 
-// readAll reads several names at once.
-func (b *bucket) readAll(ctx context.Context, names ...string) ([]*found, error) {
-	results := make([]*found, len(names))
-	group, ctx := b.g.newCalls(ctx)
+// ReadAll reads several names at once.
+func (b *Bucket) ReadAll(ctx context.Context, names ...string) ([]*Record, error) {
+	results := make([]*Record, len(names))
+	group, ctx := b.set.newCalls(ctx)
 	for i, name := range names {
 		group.Go(func() (err error) {
-			results[i], err = b.read(ctx, name)
+			results[i], err = b.Read(ctx, name)
 			return err
 		})
 	}
 	return results, group.Wait()
 }
+
+// IsBlank reports whether a record is a tombstone with nothing sealed in it, as Remove makes for an unreadable version.
+func IsBlank(r index.Record) bool { return r.Undoes && r.Entry.Deleted && len(r.Entry.Summary) == 0 }

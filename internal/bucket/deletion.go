@@ -1,4 +1,4 @@
-package object
+package bucket
 
 import (
 	"cmp"
@@ -25,27 +25,27 @@ type objectSeen string
 func (objectSeen) Error() string { return "the bucket seems to hold an object" }
 
 // DeleteBucket deletes an empty bucket. For another member's bucket, see forget.
-func (g *Gateway) DeleteBucket(ctx context.Context, name string) error {
-	b, err := g.open(ctx, name)
+func (set *Set) DeleteBucket(ctx context.Context, name string) error {
+	b, err := set.OpenBucket(ctx, name)
 	if err != nil {
 		return err
 	}
 	if b.ownKeys == nil {
-		return g.forget(ctx, name)
+		return set.forget(ctx, name)
 	}
 	for {
 		ended, err := b.destroy(ctx)
 		switch seen, full := errors.AsType[objectSeen](err); {
 		case full:
-			if f, err := b.read(ctx, string(seen)); err != nil || f.live {
+			if f, err := b.Read(ctx, string(seen)); err != nil || f.Live {
 				return cmp.Or(err, ErrNotEmpty)
 			}
 		case errors.Is(err, errKept):
 		case err != nil:
 			return err
 		default:
-			if err := g.catalog().erase(ctx, b.life(ended).Entry()); err != nil {
-				g.Log.Debug("a deleted bucket keeps its entry in the catalog, which listings skip", "error", err)
+			if err := set.Catalog().Erase(ctx, b.Life(ended).Entry()); err != nil {
+				set.Log.Debug("a deleted bucket keeps its entry in the catalog, which listings skip", "error", err)
 			}
 			return nil
 		}
@@ -53,7 +53,7 @@ func (g *Gateway) DeleteBucket(ctx context.Context, name string) error {
 }
 
 // destroy makes one attempt, and returns the floor of the life that it has ended. Package index describes the steps.
-func (b *bucket) destroy(ctx context.Context) (ended uint64, err error) {
+func (b *Bucket) destroy(ctx context.Context) (ended uint64, err error) {
 	p, _, err := b.fetchPolicy(ctx)
 	if err != nil {
 		return 0, err
@@ -79,20 +79,20 @@ func (b *bucket) destroy(ctx context.Context) (ended uint64, err error) {
 		unfinished[name] = lookup.Next()
 		return nil
 	})
-	deleted, err := b.index().Decide(ctx, b.id, *p.closing, objection == nil, cmp.Or(generation, b.generation.Load()))
+	deleted, err := b.Index().Decide(ctx, b.ID, *p.closing, objection == nil, cmp.Or(generation, b.generation.Load()))
 	if err != nil {
-		return 0, neverDenied(explain(err))
+		return 0, NeverDenied(Explain(err))
 	}
 	if !deleted {
 		_, _ = b.changePolicy(ctx, (*policy).usable) // without the mark, others need not look for the outcome
 		return 0, cmp.Or(objection, errKept)
 	}
 	if len(unfinished) > 0 && b.sealsSafely(p) == nil {
-		defer b.linger(ctx, func(ctx context.Context, b *bucket) { b.release(ctx, p, unfinished) })
+		defer b.Linger(ctx, func(ctx context.Context, b *Bucket) { b.release(ctx, p, unfinished) })
 	}
 	gone := *p
 	gone.end()
-	return p.floor, neverDenied(b.bury(ctx, &gone))
+	return p.floor, NeverDenied(b.bury(ctx, &gone))
 }
 
 // end works into a closing policy the outcome that its bucket is deleted. Every device must arrive at the
@@ -116,7 +116,7 @@ func (p *policy) begin() {
 
 // bury writes down the deletion of a bucket whose policy is still closing, so that seats refuse its guests. The
 // version lies just above the closing's, and so below that of any policy which makes the bucket again.
-func (b *bucket) bury(ctx context.Context, p *policy) error {
+func (b *Bucket) bury(ctx context.Context, p *policy) error {
 	if p.closing == nil {
 		return nil
 	}
@@ -128,18 +128,18 @@ func (b *bucket) bury(ctx context.Context, p *policy) error {
 	buried.stamp.Tie++
 	record, err := b.encodePolicy(&buried)
 	if err == nil {
-		_, err = b.index().Put(ctx, b.id, record, b.generation.Load())
+		_, err = b.Index().Put(ctx, b.ID, record, b.generation.Load())
 	}
-	return explain(err)
+	return Explain(err)
 }
 
 // seemsEmpty is checkEmpty for a bucket that is not closing. It lists the objects rather than read thousands of parts.
-func (b *bucket) seemsEmpty(ctx context.Context, p *policy) error {
+func (b *Bucket) seemsEmpty(ctx context.Context, p *policy) error {
 	_, err := b.checkEmpty(ctx, p, func(string, index.Lookup) error { return errHasUploads })
 	if !errors.Is(err, errHasUploads) {
 		return err
 	}
-	if objects, err := b.first(ctx, format.KindObject, "", 1); err != nil || len(objects) > 0 {
+	if objects, err := b.First(ctx, format.KindObject, "", 1); err != nil || len(objects) > 0 {
 		return cmp.Or(err, ErrNotEmpty)
 	}
 	return nil
@@ -147,10 +147,10 @@ func (b *bucket) seemsEmpty(ctx context.Context, p *policy) error {
 
 // checkEmpty fails if the bucket holds objects, and passes unfinished the records of uploads and parts. Those end with
 // the bucket, as do settings and guests' records that do not open.
-func (b *bucket) checkEmpty(ctx context.Context, p *policy, unfinished func(name string, lookup index.Lookup) error) (generation uint64, err error) {
+func (b *Bucket) checkEmpty(ctx context.Context, p *policy, unfinished func(name string, lookup index.Lookup) error) (generation uint64, err error) {
 	var objection error
 	record := index.Record{Entry: index.Entry{Stamp: p.stamp}, Floor: p.floor}
-	generation, err = b.index().Contents(ctx, b.id, record, b.g.caller.Place, func(lookup index.Lookup) error {
+	generation, err = b.Index().Contents(ctx, b.ID, record, b.set.Caller.Place, func(lookup index.Lookup) error {
 		c, err := format.Open(b.ownKeys, lookup.Record)
 		switch name := c.Summary.Name; {
 		case err != nil && !lookup.Guest:
@@ -163,20 +163,20 @@ func (b *bucket) checkEmpty(ctx context.Context, p *policy, unfinished func(name
 		}
 		return objection
 	})
-	return generation, cmp.Or(objection, explain(err))
+	return generation, cmp.Or(objection, Explain(err))
 }
 
 // release frees the blocks of a deleted bucket's uploads, which seats would keep as long as they do its other leftovers.
 // The tombstones' versions lie below the new floor, so they touch nothing in the bucket's next life.
-func (b *bucket) release(ctx context.Context, closed *policy, stamps map[string]index.Stamp) {
-	group, ctx := b.g.newCalls(ctx)
+func (b *Bucket) release(ctx context.Context, closed *policy, stamps map[string]index.Stamp) {
+	group, ctx := b.set.newCalls(ctx)
 	for name, stamp := range stamps {
-		s := &slot{bucket: b, name: name, policy: closed}
+		s := &Slot{bucket: b, name: name, policy: closed}
 		group.Go(func() error {
-			return s.put(ctx, stamp, s.dated(format.Content{Deleted: true}), b.generation.Load())
+			return s.Put(ctx, stamp, s.Dated(format.Content{Deleted: true}), b.generation.Load())
 		})
 	}
 	if err := group.Wait(); err != nil {
-		b.g.Log.Debug("could not free the parts in a deleted bucket", "error", err)
+		b.set.Log.Debug("could not free the parts in a deleted bucket", "error", err)
 	}
 }

@@ -1,4 +1,4 @@
-package object
+package bucket
 
 import (
 	"cmp"
@@ -32,7 +32,8 @@ const (
 // and can never be a member's own, so a gateway may remember what it means.
 var sharedName = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]*-shared-[0-9a-f]{8}$`)
 
-func isSharedName(name string) bool { return sharedName.MatchString(name) }
+// IsShared reports whether a name has the form that is kept for other members' buckets.
+func IsShared(name string) bool { return sharedName.MatchString(name) }
 
 // Offer is what the owner of a bucket hands to those who have been granted access.
 type Offer struct {
@@ -59,8 +60,8 @@ func (o *Offer) UnmarshalCBOR(data []byte) error {
 
 // Share lets a member read a bucket, or also write to it. With index.Everyone, it lets in whoever is a member
 // at the time of a request and has the offer.
-func (g *Gateway) Share(ctx context.Context, name string, with identity.Key, write bool) (Offer, error) {
-	b, err := g.open(ctx, name)
+func (set *Set) Share(ctx context.Context, name string, with identity.Key, write bool) (Offer, error) {
+	b, err := set.OpenBucket(ctx, name)
 	if err != nil {
 		return Offer{}, err
 	}
@@ -68,12 +69,12 @@ func (g *Gateway) Share(ctx context.Context, name string, with identity.Key, wri
 	if err != nil {
 		return Offer{}, err
 	}
-	offer := Offer{Bucket: b.id, Name: name, Successor: b.successor}
+	offer := Offer{Bucket: b.ID, Name: name, Successor: b.successor}
 	if with == index.Everyone && p.link != nil {
 		offer.Link = new(seal.Key)
 		*offer.Link, err = b.ownKeys.Link(*p.link)
 	}
-	return offer, explain(err)
+	return offer, Explain(err)
 }
 
 func (p *policy) grant(grant index.Grant) error {
@@ -106,8 +107,8 @@ func (p *policy) keyLimit() int {
 }
 
 // Unshare ends a grant, and seals later records under a key that it never gave.
-func (g *Gateway) Unshare(ctx context.Context, name string, with identity.Key) error {
-	b, err := g.open(ctx, name)
+func (set *Set) Unshare(ctx context.Context, name string, with identity.Key) error {
+	b, err := set.OpenBucket(ctx, name)
 	if err != nil {
 		return err
 	}
@@ -129,8 +130,8 @@ func (g *Gateway) Unshare(ctx context.Context, name string, with identity.Key) e
 
 // Grants lists who else may use a bucket. For its owner, it first settles any change that was cut off, so
 // that a member who is not listed has been revoked in full.
-func (g *Gateway) Grants(ctx context.Context, name string) ([]index.Grant, error) {
-	b, p, err := g.openExisting(ctx, name)
+func (set *Set) Grants(ctx context.Context, name string) ([]index.Grant, error) {
+	b, p, err := set.openExisting(ctx, name)
 	if err == nil && b.ownKeys != nil {
 		p, err = b.changePolicy(ctx, (*policy).usable)
 	}
@@ -142,21 +143,21 @@ func (g *Gateway) Grants(ctx context.Context, name string) ([]index.Grant, error
 
 // Accept adds another member's bucket to this member's list, and returns the name it has there. An own bucket keeps its
 // name: to a client a second one would be another bucket, and a move between the two would delete every object.
-func (g *Gateway) Accept(ctx context.Context, offer Offer) (string, error) {
-	if offer.Bucket.Owner == g.member.Key() {
-		if g.ownBucket(offer.Name).id != offer.Bucket {
+func (set *Set) Accept(ctx context.Context, offer Offer) (string, error) {
+	if offer.Bucket.Owner == set.member.Key() {
+		if set.ownBucket(offer.Name).ID != offer.Bucket {
 			return "", ErrNoBucket
 		}
-		return offer.Name, g.StatBucket(ctx, offer.Name)
+		return offer.Name, set.StatBucket(ctx, offer.Name)
 	}
-	name, earlier, err := g.guestsName(ctx, offer)
+	name, earlier, err := set.guestsName(ctx, offer)
 	if err != nil {
 		return "", err
 	}
-	if earlier.live && (earlier.Detail.Shared == nil || *earlier.Detail.Shared != offer.Bucket) {
+	if earlier.Live && (earlier.Detail.Shared == nil || *earlier.Detail.Shared != offer.Bucket) {
 		return "", ErrBucketExists
 	}
-	b := g.use(new(bucketState))
+	b := set.use(new(state))
 	b.identify(offer.Bucket, offer.Successor)
 	p, link, err := b.bestLink(ctx, offer.Link, earlier.Detail.Link)
 	if err != nil {
@@ -165,35 +166,35 @@ func (g *Gateway) Accept(ctx context.Context, offer Offer) (string, error) {
 	s := format.Share{Shared: &offer.Bucket, Link: link, Names: new(p.keys.NameKey()), Floor: &p.floor}
 	s.Successor = offer.Successor
 	b.share.Store(&s)
-	if err := g.catalog().store(ctx, format.KindBucket+name, format.Content{Detail: format.Detail{Share: s}}); err != nil {
+	if err := set.Catalog().Store(ctx, format.KindBucket+name, format.Content{Detail: format.Detail{Share: s}}); err != nil {
 		return "", err
 	}
 	b.sharedAs = name
-	g.buckets.ContainsOrAdd(name, b.bucketState)
+	set.buckets.ContainsOrAdd(name, b.state)
 	return name, nil
 }
 
 // guestsName returns the name of another member's bucket, and what the catalog holds under it. Clients refuse a dot
 // before the suffix, but a name that an earlier release cut there stays: a bucket must not have two.
-func (g *Gateway) guestsName(ctx context.Context, offer Offer) (string, *found, error) {
+func (set *Set) guestsName(ctx context.Context, offer Offer) (string, *Record, error) {
 	id := offer.Bucket.ID()
 	suffix := fmt.Sprintf("-shared-%x", id[:4])
 	stem := offer.Name[:min(len(offer.Name), maxBucketName-len(suffix))]
 	name := stem + suffix
-	if !isSharedName(name) {
+	if !IsShared(name) {
 		return "", nil, fmt.Errorf("%q is not a bucket name", offer.Name)
 	}
-	entry, err := g.catalog().read(ctx, format.KindBucket+name)
-	if err == nil && !entry.live && strings.HasSuffix(stem, ".") {
+	entry, err := set.Catalog().Read(ctx, format.KindBucket+name)
+	if err == nil && !entry.Live && strings.HasSuffix(stem, ".") {
 		name = strings.TrimRight(stem, ".") + suffix
-		entry, err = g.catalog().read(ctx, format.KindBucket+name)
+		entry, err = set.Catalog().Read(ctx, format.KindBucket+name)
 	}
 	return name, entry, err
 }
 
 // bestLink returns a policy that lets this member in, and the link to keep. An offer's replaces the one that is kept only
 // if it opens the bucket, which a grant by name would hide.
-func (b *bucket) bestLink(ctx context.Context, offered, kept *seal.Key) (*policy, *seal.Key, error) {
+func (b *Bucket) bestLink(ctx context.Context, offered, kept *seal.Key) (*policy, *seal.Key, error) {
 	b.share.Store(&format.Share{Link: cmp.Or(offered, kept)})
 	p, lookup, err := b.fetchPolicy(ctx)
 	if err == nil {
@@ -211,19 +212,19 @@ func (b *bucket) bestLink(ctx context.Context, offered, kept *seal.Key) (*policy
 
 // noteLife has the catalog say that this member has seen a life of another member's bucket, if it names an earlier one or
 // none, or has it dismissed. The record loses to any other change of the entry.
-func (b *bucket) noteLife(ctx context.Context, floor uint64) {
+func (b *Bucket) noteLife(ctx context.Context, floor uint64) {
 	outdated := func(s *format.Share) bool { return s.Floor == nil || *s.Floor < floor || s.Dismissed }
 	if !outdated(b.share.Load()) {
 		return
 	}
-	f, err := b.g.catalog().read(ctx, format.KindBucket+b.sharedAs)
-	if err != nil || !f.live {
+	f, err := b.set.Catalog().Read(ctx, format.KindBucket+b.sharedAs)
+	if err != nil || !f.Live {
 		return
 	}
 	if outdated(&f.Detail.Share) {
 		f.Detail.Floor, f.Detail.Dismissed = new(max(floor, *cmp.Or(f.Detail.Floor, &floor))), false
-		s := &slot{bucket: b.g.catalog(), policy: b.g.catalog().catalogPolicy()}
-		if s.bucket.sealsSafely(s.policy) != nil || s.put(ctx, f.stamp().Beside(), f.Content, f.lookup.Generation) != nil {
+		s := &Slot{bucket: b.set.Catalog(), policy: b.set.Catalog().catalogPolicy()}
+		if s.bucket.sealsSafely(s.policy) != nil || s.Put(ctx, f.Stamp().Beside(), f.Content, f.Lookup.Generation) != nil {
 			return // the next listing tries again
 		}
 	}
@@ -233,38 +234,38 @@ func (b *bucket) noteLife(ctx context.Context, floor uint64) {
 // forget takes another member's bucket off this member's list, once its policy has ended the access. To get in again
 // takes a new policy, at which the member's other gateways look at the list again. They would miss the return of an owner
 // who is out of the cooperative, so that one's bucket is only dismissed.
-func (g *Gateway) forget(ctx context.Context, name string) error {
-	switch err := g.StatBucket(ctx, name); {
+func (set *Set) forget(ctx context.Context, name string) error {
+	switch err := set.StatBucket(ctx, name); {
 	case err == nil:
 		return errNotOwner
-	case errors.Is(err, index.ErrNoQuorum) && g.isSucceeded(ctx, name),
+	case errors.Is(err, index.ErrNoQuorum) && set.isSucceeded(ctx, name),
 		errors.As(err, new(index.Ungranted)), errors.Is(err, errSharedAnew):
-		defer g.buckets.Remove(name)
-		return g.catalog().erase(ctx, format.KindBucket+name)
+		defer set.buckets.Remove(name)
+		return set.Catalog().Erase(ctx, format.KindBucket+name)
 	case errors.Is(err, ErrDenied):
-		return g.dismiss(ctx, name)
+		return set.dismiss(ctx, name)
 	default:
 		return err
 	}
 }
 
-func (g *Gateway) dismiss(ctx context.Context, name string) error {
-	f, err := g.catalog().read(ctx, format.KindBucket+name)
-	if err != nil || !f.live {
+func (set *Set) dismiss(ctx context.Context, name string) error {
+	f, err := set.Catalog().Read(ctx, format.KindBucket+name)
+	if err != nil || !f.Live {
 		return err
 	}
 	f.Detail.Dismissed = true
-	if err := g.catalog().store(ctx, format.KindBucket+name, format.Content{Detail: f.Detail}); err != nil {
+	if err := set.Catalog().Store(ctx, format.KindBucket+name, format.Content{Detail: f.Detail}); err != nil {
 		return err
 	}
-	if err := g.StatBucket(ctx, name); !errors.Is(err, ErrNoBucket) { // the seats let this member in after all
+	if err := set.StatBucket(ctx, name); !errors.Is(err, ErrNoBucket) { // the seats let this member in after all
 		return cmp.Or(err, errNotOwner)
 	}
 	return nil
 }
 
-func (g *Gateway) sharedBucket(ctx context.Context, name string) (*bucket, error) {
-	b := g.use(&bucketState{sharedAs: name})
+func (set *Set) sharedBucket(ctx context.Context, name string) (*Bucket, error) {
+	b := set.use(&state{sharedAs: name})
 	if err := b.loadShare(ctx); err != nil {
 		return nil, err
 	}
@@ -272,12 +273,12 @@ func (g *Gateway) sharedBucket(ctx context.Context, name string) (*bucket, error
 	return b, nil
 }
 
-func (b *bucket) loadShare(ctx context.Context) error {
-	f, err := b.g.catalog().read(ctx, format.KindBucket+b.sharedAs)
+func (b *Bucket) loadShare(ctx context.Context) error {
+	f, err := b.set.Catalog().Read(ctx, format.KindBucket+b.sharedAs)
 	if err != nil {
 		return err
 	}
-	if !f.live || f.Detail.Shared == nil || f.Detail.Shared.Owner == b.g.member.Key() { // earlier releases accepted own buckets
+	if !f.Live || f.Detail.Shared == nil || f.Detail.Shared.Owner == b.set.member.Key() { // earlier releases accepted own buckets
 		return ErrNoBucket
 	}
 	b.share.Store(&f.Detail.Share)
@@ -285,5 +286,5 @@ func (b *bucket) loadShare(ctx context.Context) error {
 }
 
 func without(grants []index.Grant, member identity.Key) []index.Grant {
-	return slices.DeleteFunc(grants, func(g index.Grant) bool { return g.Member == member })
+	return slices.DeleteFunc(grants, func(grant index.Grant) bool { return grant.Member == member })
 }

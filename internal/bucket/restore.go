@@ -1,4 +1,4 @@
-package object
+package bucket
 
 import (
 	"context"
@@ -43,13 +43,13 @@ func OpenPolicy(keys *seal.Bucket, policy index.Record) (p FoundPolicy) {
 
 // Restore fills one of the member's buckets in a successor. The bucket answers 503 until Open.
 type Restore struct {
-	bucket *bucket
+	bucket *Bucket
 	token  uint64
 }
 
 // BeginRestore makes the bucket, or takes over from an earlier restore of it that has not opened it.
-func (g *Gateway) BeginRestore(ctx context.Context, name string, successor roster.Hash) (*Restore, error) {
-	b := g.ownBucket(name)
+func (set *Set) BeginRestore(ctx context.Context, name string, successor roster.Hash) (*Restore, error) {
+	b := set.ownBucket(name)
 	if b.successor != successor {
 		return nil, errOtherSite
 	}
@@ -75,7 +75,7 @@ func (r *Restore) Current(ctx context.Context, name string) (format.Content, err
 	if err != nil {
 		return format.Content{}, err
 	}
-	f.Content.Deleted = !f.live
+	f.Content.Deleted = !f.Live
 	return f.Content, nil
 }
 
@@ -85,9 +85,9 @@ func (r *Restore) Current(ctx context.Context, name string) (format.Content, err
 // uses the opened bucket reserves later, and so outranks this write. A slow restore therefore undoes nothing.
 func (r *Restore) Write(ctx context.Context, c format.Content) error {
 	b := r.bucket
-	reserved, err := b.index().Reserve(ctx, b.id, b.ownKeys.Name(c.Summary.Name))
+	reserved, err := b.Index().Reserve(ctx, b.ID, b.ownKeys.Name(c.Summary.Name))
 	if err != nil {
-		return explain(err)
+		return Explain(err)
 	}
 	p, _, err := b.fetchPolicy(ctx)
 	if err != nil {
@@ -102,10 +102,10 @@ func (r *Restore) Write(ctx context.Context, c format.Content) error {
 	// The rest of the detail holds stamps of the other index.
 	c.Detail = format.Detail{Attributes: c.Detail.Attributes, Segments: c.Detail.Segments}
 	if len(reserved.Held) > 0 { // as an undo's write, or the key's history would look like an attack
-		b = b.g.As(Caller{undoes: true}).use(b.bucketState)
+		b = b.set.As(Caller{Undoes: true}).use(b.state)
 	}
-	s := &slot{Reservation: reserved, bucket: b, name: c.Summary.Name, policy: p}
-	return s.put(ctx, reserved.Stamp, c, reserved.Generation)
+	s := &Slot{Reservation: reserved, bucket: b, name: c.Summary.Name, policy: p}
+	return s.Put(ctx, reserved.Stamp, c, reserved.Generation)
 }
 
 // Open gives the bucket to its owner.
@@ -121,34 +121,31 @@ func (r *Restore) Open(ctx context.Context) error {
 }
 
 // Record reads one record of one of the member's buckets. It is a deletion if the name is absent, and then has the zero
-// stamp if the name was never written.
-func (g *Gateway) Record(ctx context.Context, bucket, name string) (format.Content, index.Stamp, error) {
-	b, err := g.open(ctx, bucket)
+// Stamp if the name was never written.
+func (set *Set) Record(ctx context.Context, bucket, name string) (format.Content, index.Stamp, error) {
+	b, err := set.OpenBucket(ctx, bucket)
 	if err != nil {
 		return format.Content{}, index.Stamp{}, err
 	}
-	f, err := b.read(ctx, name)
+	f, err := b.Read(ctx, name)
 	if err != nil {
 		return format.Content{}, index.Stamp{}, err
 	}
-	f.Content.Deleted = !f.live
-	return f.Content, f.stamp(), nil
+	f.Content.Deleted = !f.Live
+	return f.Content, f.Stamp(), nil
 }
 
-// IsShared reports whether a name has the form that is kept for other members' buckets.
-func IsShared(name string) bool { return isSharedName(name) }
-
 // Relist adds an entry to the member's catalog, even one that is not yet restored, unless it has a record of that name.
-func (g *Gateway) Relist(ctx context.Context, entry format.Content) error {
-	catalog := g.ownBucket(catalogName)
+func (set *Set) Relist(ctx context.Context, entry format.Content) error {
+	catalog := set.ownBucket(catalogName)
 	catalog.unrestored = false // no client is given this copy
-	f, err := catalog.read(ctx, entry.Summary.Name)
-	if err != nil || !f.stamp().IsZero() {
+	f, err := catalog.Read(ctx, entry.Summary.Name)
+	if err != nil || !f.Stamp().IsZero() {
 		return err
 	}
-	s, err := catalog.reserve(ctx, entry.Summary.Name)
+	s, err := catalog.Reserve(ctx, entry.Summary.Name)
 	if err != nil {
 		return err
 	}
-	return s.put(ctx, s.Stamp, entry, s.Generation)
+	return s.Put(ctx, s.Stamp, entry, s.Generation)
 }

@@ -1,4 +1,4 @@
-package object
+package bucket
 
 import (
 	"context"
@@ -9,19 +9,19 @@ import (
 
 // SharedWithAll lists the buckets that are shared with everyone, of those that this member has and can reach now.
 // The code of such a bucket holds its key, so only its owner can take it from a stolen device or a former member.
-func (g *Gateway) SharedWithAll(ctx context.Context) []Bucket {
-	buckets, _ := g.Buckets(ctx) // it is for advice, which can wait until they are in reach
+func (set *Set) SharedWithAll(ctx context.Context) []Info {
+	buckets, _ := set.Buckets(ctx) // it is for advice, which can wait until they are in reach
 	open := make([]bool, len(buckets))
-	group, ctx := g.newCalls(ctx)
+	group, ctx := set.newCalls(ctx)
 	for i, listed := range buckets {
 		group.Go(func() error {
-			_, p, err := g.openExisting(ctx, listed.Name)
+			_, p, err := set.openExisting(ctx, listed.Name)
 			open[i] = err == nil && slices.ContainsFunc(p.grants, func(grant index.Grant) bool { return grant.Member == index.Everyone })
 			return nil
 		})
 	}
 	_ = group.Wait() // no call returns an error
-	var found []Bucket
+	var found []Info
 	for i, listed := range buckets {
 		if open[i] {
 			found = append(found, listed)

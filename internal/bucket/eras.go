@@ -1,4 +1,4 @@
-package object
+package bucket
 
 // A revocation begins a new era of a member's keys, and the revoked device keeps the member's old secret. With a
 // host's help it can read any record and plant any policy. So nothing new is sealed under a policy unless the
@@ -54,7 +54,7 @@ type proof struct {
 }
 
 // proofOf takes a record whose Detail ends with signature.
-func (b *bucket) proofOf(r index.Record, signature []byte) *proof {
+func (b *Bucket) proofOf(r index.Record, signature []byte) *proof {
 	if len(signature) != len(identity.Signature{}) {
 		return nil
 	}
@@ -62,8 +62,8 @@ func (b *bucket) proofOf(r index.Record, signature []byte) *proof {
 	return &proof{digest: b.digest(r), signature: identity.Signature(signature)}
 }
 
-func (b *bucket) digest(r index.Record) [32]byte {
-	signed := []any{b.id.ID(), r.Entry.Stamp, r.Detail}
+func (b *Bucket) digest(r index.Record) [32]byte {
+	signed := []any{b.ID.ID(), r.Entry.Stamp, r.Detail}
 	for _, grant := range r.Grants {
 		signed = append(signed, grant.Member, grant.Write)
 	}
@@ -85,11 +85,11 @@ func (p *proof) by(key identity.Key) bool {
 }
 
 // signPolicy adds the signature of p's era to its record.
-func (b *bucket) signPolicy(p *policy, r index.Record) (index.Record, error) {
+func (b *Bucket) signPolicy(p *policy, r index.Record) (index.Record, error) {
 	if p.proof = nil; p.era == 0 {
 		return r, nil
 	}
-	secret, err := b.g.Eras.Secret(p.era)
+	secret, err := b.set.Eras.Secret(p.era)
 	if err != nil {
 		return r, err
 	}
@@ -100,23 +100,23 @@ func (b *bucket) signPolicy(p *policy, r index.Record) (index.Record, error) {
 }
 
 // catalogPolicy stands in for the policy that the catalog does not have.
-func (b *bucket) catalogPolicy() *policy {
-	era, _ := b.g.Eras.Of(b.id.Owner)
+func (b *Bucket) catalogPolicy() *policy {
+	era, _ := b.set.Eras.Of(b.ID.Owner)
 	return &policy{exists: true, keys: b.ownKeys, keyIDs: []seal.KeyID{seal.FirstKeyID(era)}}
 }
 
 // trusts reports whether no revoked device can have made p. It also returns the owner's present era.
-func (b *bucket) trusts(p *policy) (era int, trusted bool) {
-	era, key := b.g.Eras.Of(b.id.Owner)
+func (b *Bucket) trusts(p *policy) (era int, trusted bool) {
+	era, key := b.set.Eras.Of(b.ID.Owner)
 	return era, b.always || p.era == era && (era == 0 || p.proof.by(key))
 }
 
 // sealsSafely says why nothing new may be sealed under p, if so.
-func (b *bucket) sealsSafely(p *policy) error {
+func (b *Bucket) sealsSafely(p *policy) error {
 	switch era, trusted := b.trusts(p); {
 	case p.era > era:
 		return errBehind
-	case b.g.Eras.Leaked(b.id.Owner), b.g.Eras.Leaked(b.g.member.Key()):
+	case b.set.Eras.Leaked(b.ID.Owner), b.set.Eras.Leaked(b.set.member.Key()):
 		return errLeaked
 	case !trusted || p.keyID().Era() < era:
 		return errUnconfirmed
@@ -127,7 +127,7 @@ func (b *bucket) sealsSafely(p *policy) error {
 }
 
 // wantsRenewal reports whether the owner's device can and should give p new keys, without asking.
-func (b *bucket) wantsRenewal(p *policy) bool {
+func (b *Bucket) wantsRenewal(p *policy) bool {
 	era, trusted := b.trusts(p)
 	if b.always {
 		return false
@@ -139,15 +139,15 @@ func (b *bucket) wantsRenewal(p *policy) bool {
 }
 
 // granteeMovedOn reports whether a device that a grantee has revoked could open p's keys, and p has room for another.
-func (b *bucket) granteeMovedOn(p *policy) bool {
-	return len(p.grants)+len(p.keyIDs) < p.keyLimit() && slices.ContainsFunc(p.grants, func(g index.Grant) bool {
-		era, _ := b.g.Eras.Of(g.Member)
-		return era > p.grantees[g.Member]
+func (b *Bucket) granteeMovedOn(p *policy) bool {
+	return len(p.grants)+len(p.keyIDs) < p.keyLimit() && slices.ContainsFunc(p.grants, func(grant index.Grant) bool {
+		era, _ := b.set.Eras.Of(grant.Member)
+		return era > p.grantees[grant.Member]
 	})
 }
 
 // rewritable copies p to be written again. Unless p is trusted, the copy is of an earlier era than the present one.
-func (b *bucket) rewritable(p *policy) (policy, error) {
+func (b *Bucket) rewritable(p *policy) (policy, error) {
 	era, trusted := b.trusts(p)
 	if p.era > era {
 		return policy{}, errBehind
@@ -155,9 +155,9 @@ func (b *bucket) rewritable(p *policy) (policy, error) {
 	again := *p
 	if again.confirmed = false; !trusted && p.era > 0 {
 		// The copy gives its grantees the keys of its era. So it keeps p's only if p's writer held that era too.
-		secret, err := b.g.Eras.Secret(p.era)
+		secret, err := b.set.Eras.Secret(p.era)
 		if err != nil {
-			return policy{}, explain(err)
+			return policy{}, Explain(err)
 		}
 		if p.era == era || !p.proof.by(secret.Key()) {
 			again.era = 0
@@ -168,15 +168,15 @@ func (b *bucket) rewritable(p *policy) (policy, error) {
 
 // renewing applies a change to p, and brings the result into everyone's present era. A policy of an earlier era
 // stays there while it has grants that the owner has not confirmed, and can only lose some.
-func (b *bucket) renewing(p *policy, apply func(*policy) (*policy, error)) (*policy, error) {
+func (b *Bucket) renewing(p *policy, apply func(*policy) (*policy, error)) (*policy, error) {
 	base, err := b.rewritable(p)
 	if err != nil {
 		return nil, err
 	}
 	era, trusted := b.trusts(p)
 	trusted = trusted && base.era == era // the roster may have changed in between
-	if _, err := b.g.member.InEra(era); err != nil {
-		return nil, explain(err)
+	if _, err := b.set.member.InEra(era); err != nil {
+		return nil, Explain(err)
 	}
 	if !trusted && !p.exists {
 		base.grants, base.link = nil, nil
@@ -186,16 +186,16 @@ func (b *bucket) renewing(p *policy, apply func(*policy) (*policy, error)) (*pol
 		return nil, err
 	}
 	next.grantees, next.wrapTo = map[identity.Key]int{}, map[identity.Key]identity.Key{}
-	for _, g := range next.grants {
-		known, key := b.g.Eras.Of(g.Member)
-		if trusted && known < p.grantees[g.Member] {
+	for _, grant := range next.grants {
+		known, key := b.set.Eras.Of(grant.Member)
+		if trusted && known < p.grantees[grant.Member] {
 			return nil, errBehind // the keys would be wrapped to one that a revoked device has
 		}
-		if g.Member != index.Everyone {
-			next.wrapTo[g.Member] = key
+		if grant.Member != index.Everyone {
+			next.wrapTo[grant.Member] = key
 		}
 		if known > 0 {
-			next.grantees[g.Member] = known
+			next.grantees[grant.Member] = known
 		}
 	}
 	switch {
@@ -208,7 +208,7 @@ func (b *bucket) renewing(p *policy, apply func(*policy) (*policy, error)) (*pol
 		if next.link != nil {
 			next.link = new(seal.NewKeyID(era))
 		}
-	case slices.ContainsFunc(next.grants, func(g index.Grant) bool { return !index.Allows(base.grants, g.Member, g.Write) }):
+	case slices.ContainsFunc(next.grants, func(grant index.Grant) bool { return !index.Allows(base.grants, grant.Member, grant.Write) }):
 		return nil, errUnconfirmed
 	}
 	return next, nil
@@ -216,16 +216,16 @@ func (b *bucket) renewing(p *policy, apply func(*policy) (*policy, error)) (*pol
 
 // mended returns what can be kept of a policy that a thief has made so that no change can follow it, or nil for any other.
 // A later era's policy looks the same to a device that is behind. So only a command that has just begun an era acts on this.
-func (b *bucket) mended(p *policy) *policy {
+func (b *Bucket) mended(p *policy) *policy {
 	era, trusted := b.trusts(p)
 	if trusted || era == 0 {
 		return nil
 	}
 	kept := *p
 	kept.policyEras, kept.keys = policyEras{}, b.ownKeys
-	kept.grants = slices.DeleteFunc(slices.Clone(p.grants), func(g index.Grant) bool {
-		_, err := seal.WrapTo(g.Member, policyPurpose, nil)
-		return g.Member != index.Everyone && err != nil
+	kept.grants = slices.DeleteFunc(slices.Clone(p.grants), func(grant index.Grant) bool {
+		_, err := seal.WrapTo(grant.Member, policyPurpose, nil)
+		return grant.Member != index.Everyone && err != nil
 	})
 	if len(kept.grants) > MaxGrants {
 		kept.grants = nil
@@ -251,24 +251,24 @@ type Sharing struct {
 // so the list counts with an error too.
 //
 // A write would renew its bucket too. But a device or a guest that has not heard of the revocation may write first.
-func (g *Gateway) Unconfirmed(ctx context.Context) ([]Sharing, error) {
-	entries, err := g.catalog().under(ctx, format.KindBucket)
+func (set *Set) Unconfirmed(ctx context.Context) ([]Sharing, error) {
+	entries, err := set.Catalog().Under(ctx, format.KindBucket)
 	if err != nil {
 		return nil, err
 	}
 	var names []string
 	for _, entry := range entries {
-		if name := bucketOf(entry.Name); !isSharedName(name) {
+		if name := bucketOf(entry.Name); !IsShared(name) {
 			names = append(names, name)
 		}
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)
 	list, failures := make([]Sharing, len(names)), make([]error, len(names))
-	group, renewing := g.newCalls(ctx)
+	group, renewing := set.newCalls(ctx)
 	for i, name := range names {
 		group.Go(func() error {
-			list[i], failures[i] = g.ownBucket(name).renew(renewing)
+			list[i], failures[i] = set.ownBucket(name).renew(renewing)
 			list[i].Bucket = name
 			return nil
 		})
@@ -278,7 +278,7 @@ func (g *Gateway) Unconfirmed(ctx context.Context) ([]Sharing, error) {
 }
 
 // renew gives the bucket new keys if it wants them, or returns the grants that its owner must see first.
-func (b *bucket) renew(ctx context.Context) (unconfirmed Sharing, err error) {
+func (b *Bucket) renew(ctx context.Context) (unconfirmed Sharing, err error) {
 	ctx, cancel := context.WithTimeout(ctx, renewWait)
 	defer cancel()
 	p, _, err := b.fetchPolicy(ctx)
@@ -297,12 +297,12 @@ func (b *bucket) renew(ctx context.Context) (unconfirmed Sharing, err error) {
 
 // Confirm gives a bucket keys of the owner's present era, and shares those as the owner has seen. A bucket that is
 // shared with everyone gets a new code.
-func (g *Gateway) Confirm(ctx context.Context, seen Sharing) error {
-	b, err := g.open(ctx, seen.Bucket)
+func (set *Set) Confirm(ctx context.Context, seen Sharing) error {
+	b, err := set.OpenBucket(ctx, seen.Bucket)
 	if err != nil {
 		return err
 	}
-	c := change{bucket: b, mends: seen.Spoilt, edit: func(p *policy) error {
+	c := change{Bucket: b, mends: seen.Spoilt, edit: func(p *policy) error {
 		if p.confirmed = true; !slices.Equal(p.grants, seen.Grants) {
 			return errOvertaken
 		}
@@ -313,7 +313,7 @@ func (g *Gateway) Confirm(ctx context.Context, seen Sharing) error {
 }
 
 // RenewShared is Unconfirmed for a device with nobody to ask.
-func (g *Gateway) RenewShared(ctx context.Context) error {
-	_, err := g.Unconfirmed(ctx)
+func (set *Set) RenewShared(ctx context.Context) error {
+	_, err := set.Unconfirmed(ctx)
 	return err
 }

@@ -1,4 +1,4 @@
-package object
+package bucket
 
 import (
 	"cmp"
@@ -18,9 +18,9 @@ import (
 // rememberedEdits is how many edits a policy names, so that a device can tell whether its own got in.
 const rememberedEdits = 16
 
-// yielding bounds the random wait of a device that another has outranked. It starts at about the two rounds
+// Yielding bounds the random wait of a device that another has outranked. It starts at about the two rounds
 // that the other needs.
-var yielding = budget.Backoff{First: 200 * time.Millisecond, Max: 4 * time.Second}
+var Yielding = budget.Backoff{First: 200 * time.Millisecond, Max: 4 * time.Second}
 
 var (
 	errOvertaken = fmt.Errorf("%w: other devices changed this bucket meanwhile; see `keyroute bucket access`", ErrUnavailable)
@@ -33,8 +33,8 @@ var (
 //
 // This is Paxos. The reservation is the ballot, and seats refuse a policy once they have promised a higher one.
 // Even an edit that changes nothing is written, as an earlier change that failed could otherwise still appear.
-func (b *bucket) changePolicy(ctx context.Context, edit func(*policy) error) (*policy, error) {
-	return (&change{bucket: b, edit: edit}).run(ctx)
+func (b *Bucket) changePolicy(ctx context.Context, edit func(*policy) error) (*policy, error) {
+	return (&change{Bucket: b, edit: edit}).run(ctx)
 }
 
 func (c *change) run(ctx context.Context) (*policy, error) {
@@ -46,11 +46,11 @@ func (c *change) run(ctx context.Context) (*policy, error) {
 		p, err := c.attempt(ctx)
 		switch {
 		case errors.Is(err, index.ErrOutranked):
-			if wait = yielding.Next(wait); !wake.After(ctx, rand.N(wait)) {
-				return nil, explain(ctx.Err())
+			if wait = Yielding.Next(wait); !wake.After(ctx, rand.N(wait)) {
+				return nil, Explain(ctx.Err())
 			}
 		case err != nil && c.since > 0:
-			return nil, neverDenied(err)
+			return nil, NeverDenied(err)
 		case err != nil:
 			return nil, err
 		case !p.exists || p.closing != nil:
@@ -65,7 +65,7 @@ func (c *change) run(ctx context.Context) (*policy, error) {
 
 // change is one call of changePolicy.
 type change struct {
-	*bucket
+	*Bucket
 	tag     uint64 // names the edit
 	edit    func(*policy) error
 	mends   bool        // it may start from a mended policy
@@ -76,16 +76,16 @@ type change struct {
 
 // attempt writes the policy at most once.
 func (c *change) attempt(ctx context.Context) (*policy, error) {
-	reserved, err := c.index().Reserve(ctx, c.id, index.PolicyName)
+	reserved, err := c.Index().Reserve(ctx, c.ID, index.PolicyName)
 	if err != nil {
-		return nil, explain(err)
+		return nil, Explain(err)
 	}
-	if err := c.bucket.g.stillAwaited(ctx); err != nil {
+	if err := c.set.stillAwaited(ctx); err != nil {
 		return nil, err
 	}
 	current, err := c.decodePolicy(reserved.Replaces)
 	if err != nil {
-		return nil, explain(err)
+		return nil, Explain(err)
 	}
 	c.noteGeneration(reserved.Generation)
 	c.remember(current)
@@ -108,13 +108,13 @@ func (c *change) attempt(ctx context.Context) (*policy, error) {
 	}
 	record, err := c.encodePolicy(next)
 	if err != nil {
-		return nil, explain(err)
+		return nil, Explain(err)
 	}
 	if c.since == 0 {
 		c.since = next.serial
 	}
-	if _, err := c.index().Put(ctx, c.id, record, reserved.Generation); err != nil {
-		return nil, explain(err)
+	if _, err := c.Index().Put(ctx, c.ID, record, reserved.Generation); err != nil {
+		return nil, Explain(err)
 	}
 	if next.closing == nil { // a closing counts only with its verdict
 		c.remember(next)

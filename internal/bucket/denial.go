@@ -1,4 +1,4 @@
-package object
+package bucket
 
 import (
 	"context"
@@ -12,13 +12,13 @@ import (
 // A gateway remembers another member's bucket once it has used it, but another of this member's devices may since have
 // taken it off their list. That can happen only while the seats deny this member. So after each denial the list decides
 // between "forbidden" and "no such bucket", and all the devices give the same answer.
-func (b *bucket) explainRefusal(ctx context.Context, err error) error {
+func (b *Bucket) explainRefusal(ctx context.Context, err error) error {
 	if b.sharedAs == "" || !errors.Is(err, index.ErrDenied) {
-		return explain(err)
+		return Explain(err)
 	}
 	b.refused.Store(true)
 	if errors.Is(b.loadShare(ctx), ErrNoBucket) || b.share.Load().Dismissed {
 		return ErrNoBucket
 	}
-	return explain(err)
+	return Explain(err)
 }

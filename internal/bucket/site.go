@@ -1,4 +1,4 @@
-package object
+package bucket
 
 // A member's bucket lies in the original index, until one of the member's devices leaves its partition for a
 // successor. The name then means another bucket, with its own salt and keys. Nothing is ever compared between the two.
@@ -29,19 +29,19 @@ type site struct {
 }
 
 // siteOf is where the member's buckets in a partition lie now.
-func (g *Gateway) siteOf(partition uint16) site {
-	id := g.indexOf(g.member.Key(), partition).ID
+func (set *Set) siteOf(partition uint16) site {
+	id := set.indexOf(set.member.Key(), partition).ID
 	if id == (roster.Hash{}) {
 		return site{}
 	}
-	return site{successor: id, unrestored: !roster.HasRestored(g.Roster.Current(), g.member.Key(), id)}
+	return site{successor: id, unrestored: !roster.HasRestored(set.Roster.Current(), set.member.Key(), id)}
 }
 
-func (g *Gateway) indexOf(member identity.Key, partition uint16) roster.Successor {
-	if g.Roster == nil {
+func (set *Set) indexOf(member identity.Key, partition uint16) roster.Successor {
+	if set.Roster == nil {
 		return roster.Successor{}
 	}
-	return roster.IndexOf(g.Roster.Current(), member, partition)
+	return roster.IndexOf(set.Roster.Current(), member, partition)
 }
 
 // BucketIn is what one of a member's names means in a successor, or in the original index if that is zero.
@@ -63,29 +63,29 @@ func BucketIn(member seal.Member, name string, successor roster.Hash) index.Buck
 }
 
 // ownBucket is what one of the member's own names means now.
-func (g *Gateway) ownBucket(name string) *bucket {
-	at := g.siteOf(BucketIn(g.member, name, roster.Hash{}).Partition())
-	id := BucketIn(g.member, name, at.successor)
-	b := g.use(&bucketState{name: name, site: at, ownKeys: g.member.Own(id.Salt), always: name == catalogName})
+func (set *Set) ownBucket(name string) *Bucket {
+	at := set.siteOf(BucketIn(set.member, name, roster.Hash{}).Partition())
+	id := BucketIn(set.member, name, at.successor)
+	b := set.use(&state{name: name, site: at, ownKeys: set.member.Own(id.Salt), always: name == catalogName})
 	b.identify(id, at.successor)
 	return b
 }
 
 // identify says which bucket b is, and in which index.
-func (b *bucket) identify(id index.Bucket, successor roster.Hash) {
-	b.id, b.successor = id, successor
-	lists := b.g.lists
+func (b *Bucket) identify(id index.Bucket, successor roster.Hash) {
+	b.ID, b.successor = id, successor
+	lists := b.set.lists
 	if successor != (roster.Hash{}) {
-		lists = lists.In(b.g.Successor(successor))
+		lists = lists.In(b.set.Successor(successor))
 	}
-	b.listing = lists.Bucket(id, source{b.g.itself.use(b.bucketState)}) // which outlives the request
+	b.listing = lists.Bucket(id, source{b.set.itself.use(b.state)}) // which outlives the request
 }
 
-// index is the one in which the bucket lies.
-func (b *bucket) index() index.Index {
-	in := b.g.Index
+// Index is the one in which the bucket lies.
+func (b *Bucket) Index() index.Index {
+	in := b.set.Index
 	if b.successor != (roster.Hash{}) {
-		in = b.g.Successor(b.successor)
+		in = b.set.Successor(b.successor)
 	}
 	if b.ownKeys == nil {
 		return in
@@ -95,31 +95,31 @@ func (b *bucket) index() index.Index {
 
 // outdated reports whether the member has left the bucket's site, or has finished restoring it, since b was made.
 // A shared bucket never moves: its name comes from its id.
-func (b *bucket) outdated() bool { return b.ownKeys != nil && b.site != b.g.siteOf(b.id.Partition()) }
+func (b *Bucket) outdated() bool { return b.ownKeys != nil && b.site != b.set.siteOf(b.ID.Partition()) }
 
 // leftBehind reports whether the owner's name for the bucket now means another.
-func (b *bucket) leftBehind() bool {
-	now := b.g.indexOf(b.id.Owner, b.id.Partition())
+func (b *Bucket) leftBehind() bool {
+	now := b.set.indexOf(b.ID.Owner, b.ID.Partition())
 	if now.ID == b.successor || now.Number == 0 {
 		return false
 	}
-	own, known := roster.FindSuccessor(b.g.Roster.Current(), b.successor) // a guest may not have heard of it yet
+	own, known := roster.FindSuccessor(b.set.Roster.Current(), b.successor) // a guest may not have heard of it yet
 	return b.successor == roster.Hash{} || known && now.Compare(own) > 0
 }
 
-// catalog is the bucket that lists the member's others.
-func (g *Gateway) catalog() *bucket {
-	b := g.use(g.lastCatalog.Load())
-	if b.bucketState == nil || b.outdated() {
-		b = g.ownBucket(catalogName)
-		g.lastCatalog.Store(b.bucketState)
+// Catalog is the bucket that lists the member's others.
+func (set *Set) Catalog() *Bucket {
+	b := set.use(set.lastCatalog.Load())
+	if b.state == nil || b.outdated() {
+		b = set.ownBucket(catalogName)
+		set.lastCatalog.Store(b.state)
 	}
 	return b
 }
 
 // checkOpen fails unless a restore has opened the bucket. Without that, a client would take what has been copied so
 // far for all that there is, and a sync would delete the rest from the member's own disk.
-func (b *bucket) checkOpen(ctx context.Context) error {
+func (b *Bucket) checkOpen(ctx context.Context) error {
 	opened := func(p *policy) bool { return p != nil && !p.stamp.IsZero() && p.restorer == 0 }
 	if !b.unrestored || opened(b.policy.Load()) {
 		return nil
@@ -137,7 +137,7 @@ func (b *bucket) checkOpen(ctx context.Context) error {
 // write that passes the check was stored before the restore began to look for records.
 type leavable struct {
 	index.Index
-	bucket *bucket
+	bucket *Bucket
 }
 
 func (l leavable) Put(ctx context.Context, in index.Bucket, r index.Record, generation uint64,
@@ -159,17 +159,17 @@ func (l leavable) check(policy index.Stamp, err error) (index.Stamp, error) {
 
 // isLeftBehind reports whether a shared bucket's owner has left it for a successor. Its seats may never answer again,
 // and that must not hide the guest's other buckets.
-func (g *Gateway) isLeftBehind(ctx context.Context, name string) bool {
-	b, err := g.open(ctx, name)
+func (set *Set) isLeftBehind(ctx context.Context, name string) bool {
+	b, err := set.OpenBucket(ctx, name)
 	return err == nil && b.leftBehind()
 }
 
 // isSucceeded reports whether members have given up waiting for the seats of a shared bucket.
-func (g *Gateway) isSucceeded(ctx context.Context, name string) bool {
-	b, err := g.open(ctx, name)
-	if err != nil || g.Roster == nil {
+func (set *Set) isSucceeded(ctx context.Context, name string) bool {
+	b, err := set.OpenBucket(ctx, name)
+	if err != nil || set.Roster == nil {
 		return false
 	}
-	chain := successor.Chain(g.Roster.Current(), b.id.Partition())
+	chain := successor.Chain(set.Roster.Current(), b.ID.Partition())
 	return chain[len(chain)-1].ID != b.successor
 }

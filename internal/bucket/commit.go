@@ -1,0 +1,190 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"strings"
+	"time"
+
+	"keyroute.example/keyroute/internal/clock"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/seal"
+)
+
+// Slot is a version that has been reserved for one name.
+type Slot struct {
+	index.Reservation
+	bucket *Bucket
+	name   string
+	policy *policy
+	// When it was asked for, by the clock that stops while a lid is closed and by the one that can be set.
+	asked clock.Instant
+}
+
+// Reserve is the first round of a write. It fails if the bucket is absent, or this member may not write there.
+func (b *Bucket) Reserve(ctx context.Context, name string) (*Slot, error) {
+	return b.ReserveBy(ctx, b.Index().Reserve, name)
+}
+
+// reserver is one of the index's ways to reserve.
+type reserver func(context.Context, index.Bucket, index.Name) (index.Reservation, error)
+
+// ReserveBy is Reserve by another of the index's ways.
+func (b *Bucket) ReserveBy(ctx context.Context, reserve reserver, name string) (*Slot, error) {
+	hash, err := b.Hash(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	s, err := b.ReserveHashed(ctx, reserve, hash)
+	if err == nil {
+		s.name = name
+	}
+	return s, err
+}
+
+// ReserveHashed is ReserveBy for a name that is known only as hosts know it.
+func (b *Bucket) ReserveHashed(ctx context.Context, reserve reserver, name index.Name) (*Slot, error) {
+	s, err := b.reserveOnce(ctx, reserve, name)
+	if err == nil && b.ownKeys != nil && b.wantsRenewal(s.policy) {
+		if _, err = b.changePolicy(ctx, (*policy).usable); err == nil {
+			s, err = b.reserveOnce(ctx, reserve, name)
+		}
+	}
+	if err == nil {
+		err = b.sealsSafely(s.policy)
+	}
+	return s, err
+}
+
+func (b *Bucket) reserveOnce(ctx context.Context, reserve reserver, name index.Name) (_ *Slot, err error) {
+	s := &Slot{bucket: b, asked: clock.Wall(b.set.Now).Now()}
+	fetched := b.prefetchPolicy(ctx)
+	s.Reservation, err = reserve(ctx, b.ID, name)
+	if fetched(); err != nil {
+		return nil, b.explainRefusal(ctx, err)
+	}
+	b.noteGeneration(s.Generation)
+	if s.policy, err = b.writable(ctx, s.Policy); err != nil {
+		return nil, err
+	}
+	return s, b.set.stillAwaited(ctx)
+}
+
+// Floor is that of the bucket's present life. See index.Record.
+func (s *Slot) Floor() uint64 { return s.policy.floor }
+
+// Keys are what a record is to be sealed with.
+func (s *Slot) Keys() (*seal.Bucket, seal.KeyID) { return s.policy.keys, s.policy.keyID() }
+
+// Age is at least how long ago the stamp was asked for.
+func (s *Slot) Age() time.Duration { return s.asked.Elapsed() }
+
+// Commit stores c under the reserved version. generation is the oldest in which c's segments were written or
+// seen in another record.
+func (s *Slot) Commit(ctx context.Context, c format.Content, generation uint64) (format.Summary, error) {
+	c = s.Dated(c)
+	return c.Summary, s.Put(ctx, s.Stamp, c, generation)
+}
+
+// CommitUpload is commit for an object that has been on its way since began, and dates it then. A file that changed
+// meanwhile is so newer than its backup, and a sync sends it again.
+func (s *Slot) CommitUpload(ctx context.Context, c format.Content, generation uint64, began time.Time) (format.Summary, error) {
+	c = s.Dated(c)
+	c.Summary.Modified = min(c.Summary.Modified, began.Add(-s.bucket.set.Caller.ClockLag).UnixMilli())
+	return c.Summary, s.Put(ctx, s.Stamp, c, generation)
+}
+
+// Dated dates an object by its client's clock, if that is slow. Uploads and parts expire by the gateway's.
+func (s *Slot) Dated(c format.Content) format.Content {
+	c.Summary.Name = s.name
+	c.Summary.Modified = s.bucket.set.Now().UnixMilli()
+	if strings.HasPrefix(s.name, format.KindObject) {
+		c.Summary.Modified -= s.bucket.set.Caller.ClockLag.Milliseconds()
+	}
+	return c
+}
+
+// Put stores c under any version that no other record has.
+func (s *Slot) Put(ctx context.Context, stamp index.Stamp, c format.Content, generation uint64) error {
+	b := s.bucket
+	s.noteEarlier(&c)
+	c.Detail.AccessKey = b.set.Caller.AccessKey
+	record, err := format.Seal(s.policy.keys, s.policy.keyID(), stamp, c)
+	if err != nil {
+		return Explain(err)
+	}
+	record.Undoes = b.set.Caller.Undoes
+	if stamp == s.Stamp {
+		_, err = b.Index().Put(ctx, b.ID, record, generation, b.set.Caller.Client)
+	} else {
+		_, err = b.Index().PutBelow(ctx, b.ID, record, generation, s.Stamp, b.set.Caller.Client)
+	}
+	if err != nil {
+		return NeverDenied(Explain(err))
+	}
+	b.listing.Wrote()
+	return nil
+}
+
+// noteEarlier records what a client can know of the versions that c replaces. A date has whole seconds, and is that of
+// an upload's start on its writer's clock. So a condition needs more than c's own date to tell it from them.
+func (s *Slot) noteEarlier(c *format.Content) {
+	if !strings.HasPrefix(s.name, format.KindObject) {
+		return
+	}
+	var fetched, dated int64
+	for _, entry := range s.Held {
+		if !entry.Deleted {
+			fetched = max(fetched, s.bucket.set.Now().UnixMilli())
+		}
+		held, err := format.OpenSummary(s.policy.keys, entry)
+		if err != nil {
+			continue
+		}
+		fetched = max(fetched, held.Earlier)
+		if entry.Deleted { // the tombstones of release 0.4 have the date in Earlier
+			dated = max(dated, cmp.Or(held.EarlierDate, held.Earlier))
+		} else {
+			dated = max(dated, held.EarlierDate, held.Modified)
+		}
+	}
+	matters := func(millis int64) int64 {
+		if c.Deleted || millis/1000 >= c.Summary.Modified/1000 {
+			return millis
+		}
+		return 0
+	}
+	c.Summary.Earlier = matters(max(fetched, dated))
+	c.Summary.EarlierDate = matters(dated)
+}
+
+// Store writes a record that names no blocks.
+func (b *Bucket) Store(ctx context.Context, name string, c format.Content) error {
+	s, err := b.Reserve(ctx, name)
+	if err == nil {
+		_, err = s.Commit(ctx, c, s.Generation)
+	}
+	return err
+}
+
+// Erase writes a tombstone even if the name seems absent. An earlier write that failed may lie on one seat, and
+// must not appear after this has been acknowledged.
+func (b *Bucket) Erase(ctx context.Context, name string) error {
+	return b.Store(ctx, name, format.Content{Deleted: true})
+}
+
+// RemoveAll erases those of the names that are live. It is for tidying, which can be repeated.
+func (b *Bucket) RemoveAll(ctx context.Context, names ...string) error {
+	group, ctx := b.set.newCalls(ctx)
+	for _, name := range names {
+		group.Go(func() error {
+			f, err := b.Read(ctx, name)
+			if err != nil || !f.Live && !f.void {
+				return err
+			}
+			return b.Erase(ctx, name)
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,57 @@
+package bucket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/seal"
+)
+
+// Errors with a meaning in S3. They are returned wrapped, with the cause in the message.
+var (
+	ErrNoBucket     = errors.New("the bucket does not exist")
+	ErrBucketExists = errors.New("you already have a bucket of this name")
+	ErrNotEmpty     = errors.New("the bucket is not empty")
+	ErrDenied       = errors.New("access denied")
+	ErrNoSpace      = errors.New("no space")
+	ErrUnavailable  = errors.New("unavailable")
+	ErrOverloaded   = errors.New("overloaded")
+)
+
+// Explain gives an error from a lower layer its meaning in S3.
+func Explain(err error) error {
+	for _, meaning := range []struct{ cause, kind error }{
+		{index.ErrDenied, ErrDenied},
+		{index.ErrDeleted, ErrNoBucket},
+		{seal.ErrUnknownKey, ErrDenied},
+		{index.ErrQuota, ErrNoSpace},
+		{block.ErrFull, ErrNoSpace},
+		{block.ErrQuota, ErrNoSpace},
+		{block.ErrBusy, ErrOverloaded},
+	} {
+		if errors.Is(err, meaning.cause) {
+			return fmt.Errorf("%w: %w", meaning.kind, err)
+		}
+	}
+	if err == nil || errors.Is(err, context.Canceled) || errors.Is(err, ErrUnavailable) {
+		return err
+	}
+	return fmt.Errorf("%w: %w", ErrUnavailable, err)
+}
+
+// Unsettled keeps the failure of a write that may have taken effect from reading as a refusal.
+func Unsettled(err error) error {
+	return fmt.Errorf("%w: the write may have taken effect: %s", ErrUnavailable, err.Error())
+}
+
+// NeverDenied is for the failure of a write that has been sent. If access ended just then, a seat that had not yet heard
+// may have the record.
+func NeverDenied(err error) error {
+	if errors.Is(err, ErrDenied) {
+		return Unsettled(err)
+	}
+	return err
+}
