@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -143,11 +144,31 @@ func (l *liar) voidEpoch() {
 	}
 	l.tell(chain)
 	l.news.Chain, l.news.Epoch = chain, next.Epoch
-	// The honest seats may ask each other how they stand, but cannot propose.
-	l.drop(func(_ identity.Key, call rpc.Call) bool {
+	l.stopProposals()
+}
+
+// stopProposals still lets the seats ask each other how they stand.
+func (s scene) stopProposals() {
+	s.drop(func(_ identity.Key, call rpc.Call) bool {
 		var order wire.Order
 		return call.Method == wire.Probe.Method && codec.Unmarshal(call.Body, &order) == nil && order.News.Epoch != math.MaxUint64
 	})
+}
+
+// spoil makes the seats unsure, and keeps them from beginning another epoch.
+func (s scene) spoil(seats []*indextest.Host) {
+	s.stopProposals()
+	for _, h := range seats {
+		err := h.Server.Store.Update(s.Bucket.Partition(), func(tx *store.Tx) error {
+			state := tx.State()
+			state.Unsure = true
+			tx.SetState(state)
+			return nil
+		})
+		if err != nil {
+			s.t.Fatal(err)
+		}
+	}
 }
 
 // An unsure seat's records are mostly dropped. So the liar first has every honest seat made unsure.

@@ -91,6 +91,11 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestLyingProposerCannotEmptyAPartitionByAFalseStart/it_names",
 	},
 	{
+		"the seats of a void epoch park only their records", "reconfig/vet.go",
+		"if next.Parked() && st.Unsure &&", "if false && st.Unsure &&",
+		"TestSeatsVoteOnlyToParkTheirOwnRecordsAtNight/with_no_records,",
+	},
+	{
 		"the seats of a void epoch keep their records", "copies/corroborate.go",
 		"speaks := void &&", "speaks := false && void &&",
 		"TestLyingProposerCannotEmptyAPartitionByAFalseStart/it_installs",
@@ -307,7 +312,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a warden sees that the next seats hold the parked records", "reconfig/vet.go",
-		"return false })) > next.Slack()", "return true })) > next.Slack()",
+		"nobody := func(seat.Seat) bool { return false }", "nobody := func(seat.Seat) bool { return true }",
 		"TestALyingWardenNeitherEmptiesACarrierNorSeatsEmptyHosts",
 	},
 	{

@@ -80,7 +80,8 @@ func (s *Reporter) Report() (h Report) {
 	for _, p := range s.host.Store.Partitions((*seat.State).Known) {
 		st := s.host.Store.Status(p)
 		d, asked := lulls[p]
-		if asked = asked && d.epoch == st.Config.Epoch && time.Since(d.since) >= haltAfter; !asked && !st.Config.Has(s.host.Self.Key) {
+		asked = asked && d.epoch == st.Config.Epoch && time.Since(d.since) >= haltAfter
+		if !asked && !st.Config.Has(s.host.Self.Key) {
 			continue
 		}
 		reports := s.observer.Standing(st)
@@ -158,7 +159,8 @@ func (s *Reporter) unaccounted(st store.Status) bool {
 	if c.Parked() {
 		return c.Has(s.host.Self.Key) && !c.Carries(st.Sum) && c.Prospect(s.observer.Standing(st), nil).Able
 	}
-	return st.Sum.Count > 0 && !slices.ContainsFunc(c.Keys(), func(key identity.Key) bool { return !s.host.Jury.Asleep(key) && !s.host.Lost(key) })
+	there := func(key identity.Key) bool { return !s.host.Jury.Asleep(key) && !s.host.Lost(key) }
+	return st.Sum.Count > 0 && !slices.ContainsFunc(c.Keys(), there)
 }
 
 // keepAsking asks the ranking after such partitions, as this host may only be behind.

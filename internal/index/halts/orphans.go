@@ -31,7 +31,11 @@ func (s *Reporter) orphaned(p uint16) bool {
 	if !st.Known() {
 		st.Config = s.host.Ranking.Founding(p)
 	}
-	return s.host.Ranking.Stranded(st.Config) && s.host.Ranking.Of(p).Rank(s.host.Self.Key) < min(seat.Founders, s.host.Ranking.Of(p).Depth)
+	if !s.host.Ranking.Stranded(st.Config) {
+		return false
+	}
+	list := s.host.Ranking.Of(p)
+	return list.Rank(s.host.Self.Key) < min(seat.Founders, list.Depth)
 }
 
 // keepSeekingOrphans follows a few, and asks the ranking after them at every look, as this host may only be behind.
@@ -53,7 +57,9 @@ func (s *Reporter) keepSeekingOrphans(ctx context.Context) {
 			consider(p, since)
 		}
 		if len(s.host.Roster.Current().Removed()) > 0 {
-			drawn := slices.DeleteFunc(rand.Perm(record.Partitions), func(p int) bool { return s.host.Founds != nil && !s.host.Founds(uint16(p)) })
+			drawn := slices.DeleteFunc(rand.Perm(record.Partitions), func(p int) bool {
+				return s.host.Founds != nil && !s.host.Founds(uint16(p))
+			})
 			for _, p := range drawn[:min(len(drawn), orphanDraws)] {
 				consider(uint16(p), time.Now())
 			}

@@ -30,7 +30,10 @@ type Outlook struct {
 
 // Assess sends nothing.
 func (s *Observer) Assess(p uint16) Outlook {
-	o := Outlook{Status: s.host.Store.Status(p), Length: s.host.Generation(), self: s.host.Self, lost: s.host.Lost, Present: seat.Reports{}}
+	o := Outlook{
+		Status: s.host.Store.Status(p), Length: s.host.Generation(), Present: seat.Reports{},
+		self: s.host.Self, lost: s.host.Lost,
+	}
 	facts := s.Facts(p)
 	o.Awake = s.spell(p).Awake
 	config := o.Config
@@ -44,8 +47,8 @@ func (s *Observer) Assess(p uint16) Outlook {
 		}
 	}
 	o.Planned = o.Planner.Plan(o.Present)
-	o.Able = (config.Has(s.host.Self.Key) || facts.Steward) && s.host.Leads(o.State, o.Sum) && !s.host.Removed() && !s.host.Ailing()
-	o.Able = o.Able && s.verifier.MayEnd(o.State)
+	o.Able = (config.Has(s.host.Self.Key) || facts.Steward) && s.host.Leads(o.State, o.Sum)
+	o.Able = o.Able && !s.host.Removed() && !s.host.Ailing() && s.verifier.MayEnd(o.State)
 	o.Wanted = o.CalledFor(o.Planned, o.Present)
 	o.Possible = config.Prospect(o.Present, nil).Attended()
 	o.Turn = len(s.Ahead(o, o.Present))
@@ -202,7 +205,9 @@ func (o Outlook) Spares(n int) []identity.Key {
 
 // Seated reports whether a home has a seat.
 func (o Outlook) Seated(home int) bool {
-	return !o.Config.Parked() && slices.ContainsFunc(o.Planner.Candidates, func(c seat.Candidate) bool { return c.Home == home && o.Config.Has(c.Key) })
+	return !o.Config.Parked() && slices.ContainsFunc(o.Planner.Candidates, func(c seat.Candidate) bool {
+		return c.Home == home && o.Config.Has(c.Key)
+	})
 }
 
 // StandbyHosts lists the hosts to keep up to date. It goes further down the ranking only if they all sleep.

@@ -63,13 +63,17 @@ func (s *Checker) Serve() {
 }
 
 func (s *Checker) claims(partitions []uint16) wire.Claims {
-	claims := wire.Claims{Boot: s.host.Self.Boot, Earlier: s.host.Lineage(), Leaving: s.host.Leaving(), Ailing: s.host.Ailing(), Soon: s.host.LeavingSoon(), Stamina: s.host.Stamina()}
+	claims := wire.Claims{
+		Boot: s.host.Self.Boot, Earlier: s.host.Lineage(), Leaving: s.host.Leaving(), Ailing: s.host.Ailing(),
+		Soon: s.host.LeavingSoon(), Stamina: s.host.Stamina(),
+	}
 	if claims.Ailing {
 		return claims // or it would be sent every later epoch at every check, and store none
 	}
 	for _, p := range partitions {
 		st := s.host.Store.Status(p)
-		claims.Claims = append(claims.Claims, wire.Claim{News: wire.News{Partition: p, Epoch: st.Config.Epoch}, Sum: st.Sum, Unsure: st.Unsure})
+		news := wire.News{Partition: p, Epoch: st.Config.Epoch}
+		claims.Claims = append(claims.Claims, wire.Claim{News: news, Sum: st.Sum, Unsure: st.Unsure})
 	}
 	return claims
 }
@@ -101,7 +105,8 @@ func (s *Checker) checkFirstSeats(ctx context.Context) {
 	shared := map[identity.Key][]uint16{}
 	for _, p := range s.host.Held() {
 		st := s.host.Store.Status(p)
-		if others := slices.DeleteFunc(st.Config.Keys(), func(key identity.Key) bool { return key == s.host.Self.Key }); st.Sum.Count > 0 && len(others) > 0 {
+		others := slices.DeleteFunc(st.Config.Keys(), func(key identity.Key) bool { return key == s.host.Self.Key })
+		if st.Sum.Count > 0 && len(others) > 0 {
 			shared[others[0]] = append(shared[others[0]], p)
 		}
 	}
@@ -175,7 +180,8 @@ func (s *Checker) CheckAll(ctx context.Context, partitions []uint16) {
 		}
 		ideal := s.host.Ranking.Of(p).Ideal()
 		for i, c := range o.Planner.Candidates {
-			if o.Turn == 0 && (i < ideal || len(o.Config.Seats) < ideal || o.Sum.Count > 0 && o.Seated(c.Home)) && shared[c.Key] == nil {
+			wanted := i < ideal || len(o.Config.Seats) < ideal || o.Sum.Count > 0 && o.Seated(c.Home)
+			if o.Turn == 0 && wanted && shared[c.Key] == nil {
 				shared[c.Key] = nil
 			}
 		}

@@ -37,7 +37,9 @@ type Checker struct {
 }
 
 // NewChecker makes a Checker, which does nothing before Serve. It calls lookAt for a partition that may need a change of seats.
-func NewChecker(host *local.Host, copier *copies.Copier, verifier *chains.Verifier, observer *outlook.Observer, lookAt func(p uint16)) *Checker {
+func NewChecker(
+	host *local.Host, copier *copies.Copier, verifier *chains.Verifier, observer *outlook.Observer, lookAt func(p uint16),
+) *Checker {
 	return &Checker{
 		host: host, copier: copier, verifier: verifier, observer: observer, lookAt: lookAt,
 		recheck: make(chan struct{}, 1), parked: make(chan struct{}, 1),

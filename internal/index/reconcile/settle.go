@@ -24,7 +24,8 @@ func (s *Checker) FollowUp(to identity.Key, partitions ...uint16) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, p := range partitions {
-		if st := s.host.Store.Status(p); to == s.host.Self.Key || st.Sum.Count == 0 || !st.Config.Has(to) || st.Config.Parked() {
+		st := s.host.Store.Status(p)
+		if to == s.host.Self.Key || st.Sum.Count == 0 || !st.Config.Has(to) || st.Config.Parked() {
 			continue
 		}
 		if s.unsettled[to] == nil {

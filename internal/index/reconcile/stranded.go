@@ -155,7 +155,8 @@ func (s *Visitor) visit(ctx context.Context, laptop identity.Key, v *visit) {
 	}
 	s.host.Peers.Claimed(laptop, theirs)
 	claims := slices.DeleteFunc(theirs.Claims, func(c wire.Claim) bool {
-		return c.News.Partition >= record.Partitions || s.outlived(c) || !s.host.Ranking.Of(c.News.Partition).Has(s.host.Self.Key)
+		p := c.News.Partition
+		return p >= record.Partitions || s.outlived(c) || !s.host.Ranking.Of(p).Has(s.host.Self.Key)
 	})
 	rand.Shuffle(len(claims), func(i, j int) { claims[i], claims[j] = claims[j], claims[i] })
 	s.mu.Lock()
@@ -197,7 +198,11 @@ func (s *Visitor) takeOn(ctx context.Context, laptop identity.Key, claim wire.Cl
 		s.observer.NoteStranded(st.Config, claim.Sum.Count > 0)
 		s.checker.lookAt(p)
 	}
-	if st.Sum != claim.Sum && (st.Config.Has(s.host.Self.Key) || slices.Contains(s.observer.Assess(p).Spares(outlook.Standbys), s.host.Self.Key)) {
+	if st.Sum == claim.Sum {
+		return
+	}
+	self := s.host.Self.Key
+	if st.Config.Has(self) || slices.Contains(s.observer.Assess(p).Spares(outlook.Standbys), self) {
 		s.copier.InUse(p)
 		s.copier.CatchUp(laptop, st, claim.Sum, func() {
 			s.checker.lookAt(p)
@@ -219,7 +224,8 @@ func (s *Visitor) Stranded() int {
 	}
 	for _, p := range s.host.Held() {
 		// A host that can store nothing does not keep up with the epochs.
-		if c := s.host.Store.Status(p).Config; !c.Parked() && slices.ContainsFunc(c.Keys(), runsRemoved) && !s.host.Ailing() {
+		c := s.host.Store.Status(p).Config
+		if !c.Parked() && slices.ContainsFunc(c.Keys(), runsRemoved) && !s.host.Ailing() {
 			partitions[p] = true
 		}
 	}

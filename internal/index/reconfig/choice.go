@@ -55,7 +55,9 @@ func (s *Voter) choice(st store.Status, view roster.View, list *ranking.List) *c
 //
 // An earlier ballot may have left a choice that was good then and must be proposed again. So a seat that relents
 // gives in if it is forced to.
-func (s *Voter) vetChoice(ctx context.Context, st store.Status, next seat.Config, relent bool) (forced func() bool, _ error) {
+func (s *Voter) vetChoice(
+	ctx context.Context, st store.Status, next seat.Config, relent bool,
+) (forced func() bool, _ error) {
 	c := s.choice(st, s.host.Roster.Current(), s.host.Ranking.Of(next.Partition))
 	forced = sync.OnceValue(func() bool { return relent && c.forced(ctx) })
 	good := func(c *choice) bool { return c.eligible(next, relent) && c.fair(next) }
@@ -120,7 +122,9 @@ func (c *choice) verify(ctx context.Context, next seat.Config) {
 		report, ok := reports[key]
 		return !next.Has(key) && (!ok || report.Leaving)
 	})
-	c.ready = slices.DeleteFunc(slices.Clone(c.willing), func(key identity.Key) bool { return farBehind(c.st.Config, reports[key].Sum, c.st.Sum) })
+	c.ready = slices.DeleteFunc(slices.Clone(c.willing), func(key identity.Key) bool {
+		return farBehind(c.st.Config, reports[key].Sum, c.st.Sum)
+	})
 }
 
 // forced reports whether every quorum has a seat that is bound to a value which would be refused today. Paxos must
@@ -130,7 +134,11 @@ func (c *choice) forced(ctx context.Context) bool {
 	reports := c.canvass(ctx, wire.Freeze, old.Keys(), c.st) // with no ballot, so it only reports
 	free := slices.DeleteFunc(reports.Voters(old), func(v seat.Voter) bool {
 		bound := reports[v.Seat.Key].Accepted
-		return bound != nil && !(c.eligible(bound.Link.Config, true) && c.fair(bound.Link.Config) && c.viable(bound.Link.Config))
+		if bound == nil {
+			return false
+		}
+		value := bound.Link.Config
+		return !c.eligible(value, true) || !c.fair(value) || !c.viable(value)
 	})
 	return old.Quorum(free) == nil
 }
@@ -152,7 +160,8 @@ func (pr *attempt) inherit(ctx context.Context, values []seat.Proposal) seat.Pro
 	rand.Shuffle(len(values), func(i, j int) { values[i], values[j] = values[j], values[i] })
 	st := pr.host.Store.Status(pr.Config.Partition)
 	for _, value := range values[1:] {
-		if _, err := pr.voter.vetChoice(ctx, st, value.Link.Config, false); err == nil && pr.voter.viable(value.Link.Config) {
+		_, err := pr.voter.vetChoice(ctx, st, value.Link.Config, false)
+		if err == nil && pr.voter.viable(value.Link.Config) {
 			return value
 		}
 	}
@@ -185,5 +194,6 @@ func (s *Voter) canvass(ctx context.Context, step wire.Step, hosts []identity.Ke
 func (s *Voter) fairParking(st store.Status, next seat.Config) bool {
 	wardens := s.host.Ranking.Of(next.Partition).Wardens()
 	known := len(slices.DeleteFunc(slices.Clone(wardens), func(key identity.Key) bool { return !next.Has(key) }))
-	return s.host.Scene().MayPark() && known+passOver >= max(len(wardens), len(next.Seats)) && (st.Blank || st.Unsure || next.Carries(st.Sum))
+	ranked := known+passOver >= max(len(wardens), len(next.Seats))
+	return s.host.Scene().MayPark() && ranked && (st.Blank || st.Unsure || next.Carries(st.Sum))
 }

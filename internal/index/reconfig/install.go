@@ -60,7 +60,8 @@ func (pr *attempt) sound(sources []seat.Seat) ([]seat.Seat, error) {
 func (pr *attempt) align(ctx context.Context, sources []seat.Seat) error {
 	old := pr.Config
 	own := pr.host.Store.Status(old.Partition).Sum
-	if old.Has(pr.host.Self.Key) || len(sources) == 0 || slices.ContainsFunc(sources, func(s seat.Seat) bool { return pr.reports[s.Key].Sum == own }) {
+	equal := slices.ContainsFunc(sources, func(s seat.Seat) bool { return pr.reports[s.Key].Sum == own })
+	if old.Has(pr.host.Self.Key) || len(sources) == 0 || equal {
 		return nil
 	}
 	from := wire.Source{Partition: old.Partition, Epoch: old.Epoch, Boot: sources[0].Boot}
@@ -106,7 +107,8 @@ func (pr *attempt) install(ctx context.Context, sources, planned []seat.Seat) ([
 	defer stop()
 	overdue := time.Now().Add(installPatience)
 	enough := func() {
-		if len(ready) >= min(max(seat.Fewest, pr.Planner.Size()-passOver), pr.Planner.Keep(planned, pr.reports)) && pr.Planner.Allows(len(ready)) {
+		needed := min(max(seat.Fewest, pr.Planner.Size()-passOver), pr.Planner.Keep(planned, pr.reports))
+		if len(ready) >= needed && pr.Planner.Allows(len(ready)) {
 			time.AfterFunc(time.Until(overdue), stop)
 		}
 	}

@@ -51,7 +51,8 @@ func (pr *attempt) closeGaps(ctx context.Context, planned []seat.Seat) ([]seat.S
 			}
 		}
 		began := time.Now()
-		err := pr.step(ctx, wire.CopyAhead, behind, &wire.Order{Sum: new(pr.host.Store.Status(old.Partition).Sum)}, func(from identity.Key, _ wire.Answer) bool {
+		terms := &wire.Order{Sum: new(pr.host.Store.Status(old.Partition).Sum)}
+		err := pr.step(ctx, wire.CopyAhead, behind, terms, func(from identity.Key, _ wire.Answer) bool {
 			pr.quick[from] = time.Since(began) < installPatience
 			return false
 		})
@@ -72,7 +73,8 @@ func (pr *attempt) closeGaps(ctx context.Context, planned []seat.Seat) ([]seat.S
 	if planned = pr.Planner.Plan(pr.reports); !pr.CalledFor(planned, pr.reports) {
 		return nil, nil, errLagging
 	}
-	if rest := slices.DeleteFunc(slices.Clone(planned), func(s seat.Seat) bool { return pr.lags(s.Key) }); len(rest) >= seat.Fewest && pr.Planner.Enough(rest) {
+	rest := slices.DeleteFunc(slices.Clone(planned), func(s seat.Seat) bool { return pr.lags(s.Key) })
+	if len(rest) >= seat.Fewest && pr.Planner.Enough(rest) {
 		planned = rest
 	}
 	lagging := func(key identity.Key) bool { return key != pr.host.Self.Key && pr.lags(key) }

@@ -107,7 +107,8 @@ func (s *Proposer) send(ctx context.Context, method wire.Step, to identity.Key, 
 func (s *Proposer) AskForChange(ctx context.Context, old seat.Config) {
 	ctx, cancel := context.WithTimeout(ctx, local.StepTimeout)
 	defer cancel()
-	order := wire.Order{News: wire.News{Partition: old.Partition, Epoch: old.Epoch}, Boot: s.host.Self.Boot, Ballot: seat.Ballot{Round: 1, Boot: 1}}
+	news := wire.News{Partition: old.Partition, Epoch: old.Epoch}
+	order := wire.Order{News: news, Boot: s.host.Self.Boot, Ballot: seat.Ballot{Round: 1, Boot: 1}}
 	for _, key := range old.Keys() {
 		if key == s.host.Self.Key || s.host.BeliefOf(key).Absent() {
 			continue

@@ -30,7 +30,8 @@ const (
 func (pr *attempt) muster(ctx context.Context) error {
 	old := pr.Config
 	if pr.unused { // one ping serves hundreds of them
-		if err := pr.confirm(ctx, slices.DeleteFunc(old.Keys(), func(key identity.Key) bool { return !pr.host.BeliefOf(key).Hinted })); err != nil {
+		hinted := slices.DeleteFunc(old.Keys(), func(key identity.Key) bool { return !pr.host.BeliefOf(key).Hinted })
+		if err := pr.confirm(ctx, hinted); err != nil {
 			return err
 		}
 	}
@@ -60,7 +61,9 @@ func (pr *attempt) preceded() bool {
 	if _, asked := reports[pr.host.Self.Key]; !asked {
 		reports[pr.host.Self.Key] = pr.Present[pr.host.Self.Key]
 	}
-	return slices.ContainsFunc(pr.observer.Ahead(pr.Outlook, reports), func(k identity.Key) bool { return reports[k].Busy })
+	return slices.ContainsFunc(pr.observer.Ahead(pr.Outlook, reports), func(k identity.Key) bool {
+		return reports[k].Busy
+	})
 }
 
 // leavesVoid reports whether this seat is a sure one of a void epoch, whose change falls to the others. See ahead.
@@ -161,7 +164,9 @@ func (pr *attempt) excuse() {
 	if pr.retrying() || pr.Sum.Count > 0 || old.Parked() {
 		return
 	}
-	staying := slices.DeleteFunc(pr.Present.Voters(old), func(v seat.Voter) bool { return !slices.Contains(pr.Planned, v.Seat) })
+	staying := slices.DeleteFunc(pr.Present.Voters(old), func(v seat.Voter) bool {
+		return !slices.Contains(pr.Planned, v.Seat)
+	})
 	if len(staying) >= seat.Fewest && old.Quorum(staying) != nil {
 		pr.excused = slices.DeleteFunc(pr.host.Peers.Leavers(), func(key identity.Key) bool {
 			return !old.Has(key) || seat.Config{Seats: pr.Planned}.Has(key)

@@ -47,8 +47,8 @@ type attempt struct {
 // hundreds here that are empty, and that no request waits for it. canWait is asked just before writes would be held up.
 func (s *Proposer) Change(ctx context.Context, p uint16, unused bool, canWait func(outlook.Outlook) bool) error {
 	pr := &attempt{
-		Proposer: s, Outlook: s.observer.Assess(p), unused: unused, reports: seat.Reports{}, ownAt: map[identity.Key]record.Sum{},
-		asked: map[identity.Key]bool{}, quick: map[identity.Key]bool{},
+		Proposer: s, Outlook: s.observer.Assess(p), unused: unused, reports: seat.Reports{},
+		ownAt: map[identity.Key]record.Sum{}, asked: map[identity.Key]bool{}, quick: map[identity.Key]bool{},
 	}
 	if !pr.Able || !pr.Wanted {
 		return nil
@@ -125,7 +125,8 @@ func (pr *attempt) freeze(ctx context.Context, change *seat.Change, seats []iden
 	defer stop()
 	awaited := slices.DeleteFunc(slices.Clone(seats), func(key identity.Key) bool { _, ok := pr.reports[key]; return !ok })
 	brisk := pr.unused || pr.stalled || pr.Config.Parked()
-	err := pr.step(waiting, wire.Freeze, seats, &wire.Order{Ballot: change.Ballot()}, func(from identity.Key, a wire.Answer) bool {
+	terms := &wire.Order{Ballot: change.Ballot()}
+	err := pr.step(waiting, wire.Freeze, seats, terms, func(from identity.Key, a wire.Answer) bool {
 		awaited = slices.DeleteFunc(awaited, func(key identity.Key) bool { return key == from })
 		if change.Promise(from, a.Report); change.Frozen() {
 			time.AfterFunc(canvassPatience*pr.host.Peers.Patience(true), stop)
@@ -142,7 +143,9 @@ func (pr *attempt) freeze(ctx context.Context, change *seat.Change, seats []iden
 }
 
 // choose brings the frozen records to the planned hosts, and returns the value to propose.
-func (pr *attempt) choose(ctx context.Context, sources, planned []seat.Seat, parking bool) (none seat.Proposal, err error) {
+func (pr *attempt) choose(
+	ctx context.Context, sources, planned []seat.Seat, parking bool,
+) (none seat.Proposal, err error) {
 	old := pr.Config
 	if old.Parked() {
 		sources = nil // this host has the records, and the other wardens' are of no epoch
@@ -159,7 +162,8 @@ func (pr *attempt) choose(ctx context.Context, sources, planned []seat.Seat, par
 	}
 	if parking {
 		sum := pr.host.Store.Status(old.Partition).Sum
-		return seat.Proposal{Link: seat.Link{Config: old.Park(pr.host.Ranking.Of(old.Partition).Wardens(), sum, pr.Awake)}, Sum: sum}, nil
+		parked := old.Park(pr.host.Ranking.Of(old.Partition).Wardens(), sum, pr.Awake)
+		return seat.Proposal{Link: seat.Link{Config: parked}, Sum: sum}, nil
 	}
 	if next.Seats, err = pr.refill(ctx, planned, next.Seats); err != nil {
 		return none, err
@@ -193,7 +197,9 @@ func (pr *attempt) decide(ctx context.Context, change *seat.Change, value seat.P
 	if next.Parked() {
 		linger = pr.host.Peers.Patience(true)
 	}
-	voters := slices.DeleteFunc(old.Keys(), func(key identity.Key) bool { return old.Parked() && pr.host.BeliefOf(key).Absent() })
+	voters := slices.DeleteFunc(old.Keys(), func(key identity.Key) bool {
+		return old.Parked() && pr.host.BeliefOf(key).Absent()
+	})
 	err := pr.step(voting, wire.Accept, voters, &wire.Order{Proposal: &value}, func(from identity.Key, a wire.Answer) bool {
 		if a.Vote != nil {
 			if vote := (seat.Vote{Key: from, Signature: *a.Vote}); link.Signed(trust.Cooperative, vote) {
@@ -204,7 +210,8 @@ func (pr *attempt) decide(ctx context.Context, change *seat.Change, value seat.P
 		if decided {
 			time.AfterFunc(linger, stop)
 		}
-		return decided && (len(link.Votes) >= len(pr.reports.Voters(old)) || !next.Parked() && len(pr.reports.Voters(old)) < jury.Signers)
+		answering := len(pr.reports.Voters(old))
+		return decided && (len(link.Votes) >= answering || !next.Parked() && answering < jury.Signers)
 	})
 	decided, ok := change.Decided()
 	if !ok || errors.Is(err, local.ErrSuperseded) {
@@ -233,7 +240,8 @@ func (pr *attempt) decide(ctx context.Context, change *seat.Change, value seat.P
 	}
 	reason := pr.reason(next)
 	pr.epochs.WithLabelValues(reason).Inc()
-	pr.host.Log.Debug("epoch begun", "partition", next.Partition, "epoch", next.Epoch, "reason", reason, "seats", len(next.Seats), "records", pr.Sum.Count)
+	pr.host.Log.Debug("epoch begun", "partition", next.Partition, "epoch", next.Epoch, "reason", reason,
+		"seats", len(next.Seats), "records", pr.Sum.Count)
 	err = pr.verifier.Adopt(next.Partition, chain)
 	for _, key := range next.Keys() {
 		pr.checker.FollowUp(key, next.Partition) // one that hears late misses the first writes

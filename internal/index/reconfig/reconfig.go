@@ -72,11 +72,14 @@ type Proposer struct {
 }
 
 // NewVoter makes a Voter, which answers nothing before Serve.
-func NewVoter(host *local.Host, copier *copies.Copier, verifier *chains.Verifier, observer *outlook.Observer, scheduler Scheduler) *Voter {
+func NewVoter(
+	host *local.Host, copier *copies.Copier, verifier *chains.Verifier, observer *outlook.Observer, scheduler Scheduler,
+) *Voter {
 	receipts, _ := lru.New[seat.Holding, identity.Signature](keptReceipts) // only a size of zero fails
 	return &Voter{
 		host: host, copier: copier, verifier: verifier, observer: observer, scheduler: scheduler,
-		contests: &contests{store: host.Store, of: map[uint16]*contest{}}, rosters: ranking.NewRecent(host.Roster), receipts: receipts,
+		contests: &contests{store: host.Store, of: map[uint16]*contest{}},
+		rosters:  ranking.NewRecent(host.Roster), receipts: receipts,
 	}
 }
 

@@ -65,7 +65,8 @@ func (st *stall) withholds(from identity.Key) bool {
 // times, after which many proposers could go on sharing the seats out between them.
 func (pr *attempt) engaged() bool {
 	old := pr.Config
-	return old.Quorum(slices.DeleteFunc(pr.reports.Voters(old), func(v seat.Voter) bool { return pr.reports[v.Seat.Key].Engaged })) == nil
+	engaged := func(v seat.Voter) bool { return pr.reports[v.Seat.Key].Engaged }
+	return old.Quorum(slices.DeleteFunc(pr.reports.Voters(old), engaged)) == nil
 }
 
 // mayPromise reports whether a proposer gets a new promise now, and if so counts it.

@@ -20,7 +20,8 @@ func (s *Voter) Serve() {
 	s.handleStep(wire.Probe, func(_ context.Context, from identity.Key, order wire.Order, _ *wire.Answer) error {
 		// A standby that lacks only the latest writes has them by the time that it is told to copy ahead.
 		st := s.host.Store.Status(order.News.Partition)
-		if theirs := order.Sum; theirs != nil && *theirs != st.Sum && st.Sum.Count > 0 && !st.Config.Has(s.host.Self.Key) && !farBehind(st.Config, st.Sum, *theirs) {
+		theirs, standby := order.Sum, st.Sum.Count > 0 && !st.Config.Has(s.host.Self.Key)
+		if standby && theirs != nil && *theirs != st.Sum && !farBehind(st.Config, st.Sum, *theirs) {
 			s.copier.CatchUp(from, st, *theirs, func() {})
 		}
 		return nil
@@ -43,7 +44,9 @@ func (s *Voter) Serve() {
 		if err := s.host.Store.Failure(); err != nil && order.Ballot.Round == 0 {
 			return err
 		}
-		_, err := s.vote(from, order, order.Ballot, func(state seat.State, _ record.Sum) (seat.State, bool) { return state.Freeze(order.Ballot) })
+		_, err := s.vote(from, order, order.Ballot, func(state seat.State, _ record.Sum) (seat.State, bool) {
+			return state.Freeze(order.Ballot)
+		})
 		return err
 	})
 
@@ -58,7 +61,8 @@ func (s *Voter) Serve() {
 		if err := s.vet(ctx, st, *order.Proposal); err != nil {
 			return err
 		}
-		accepted, err := s.vote(from, order, order.Proposal.Link.Ballot, func(state seat.State, sum record.Sum) (seat.State, bool) {
+		ballot := order.Proposal.Link.Ballot
+		accepted, err := s.vote(from, order, ballot, func(state seat.State, sum record.Sum) (seat.State, bool) {
 			if order.Proposal.Link.Config.Parked() && sum != st.Sum { // it must freeze the records that it has vetted
 				return state, false
 			}
@@ -197,7 +201,8 @@ func (s *Voter) Outrun(own seat.Config) error {
 	if s.observer.Facts(own.Partition).Began.Awake() < outrunGap {
 		return nil
 	}
-	s.host.Log.Warn("a seat of the index has voted for two epochs; they are being merged", "partition", own.Partition, "epoch", own.Epoch)
+	s.host.Log.Warn("a seat of the index has voted for two epochs; they are being merged",
+		"partition", own.Partition, "epoch", own.Epoch)
 	defer s.scheduler.LookAt(own.Partition)
 	ballot := seat.Ballot{Round: 1, Boot: s.host.Self.Boot}
 	_, err := s.vote(s.host.Self.Key, wire.Order{News: wire.News{Partition: own.Partition, Epoch: own.Epoch}}, ballot,

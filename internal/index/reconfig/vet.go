@@ -41,6 +41,9 @@ func (s *Voter) vet(ctx context.Context, st store.Status, proposal seat.Proposal
 		return nil
 	}
 	relent := s.contests.frozenFor(next.Partition) >= relentAfter
+	if next.Parked() && st.Unsure && s.speaksForRecords(ctx, st) {
+		st.Unsure = false // so it parks only its own records, as a sure seat does
+	}
 	forced, err := s.vetChoice(ctx, st, next, relent)
 	if err != nil {
 		return err
@@ -48,17 +51,15 @@ func (s *Voter) vet(ctx context.Context, st store.Status, proposal seat.Proposal
 	if s.hurried(st.Config, next) {
 		return errHurried
 	}
-	if !s.speaksForRecords(ctx, st) {
+	if st.Blank {
 		return nil
-	}
-	if next.Parked() && !next.Carries(st.Sum) {
-		return errUnproven
 	}
 	if next.Parked() || s.host.Removed() { // the digest has been compared, or this host can have nobody copy from it
 		return nil
 	}
 	if st.Config.Parked() {
-		if len(proposal.Unproven(s.host.Roster.Current().Cooperative(), st.Config.ParkedSum(), func(seat.Seat) bool { return false })) > next.Slack() {
+		nobody := func(seat.Seat) bool { return false }
+		if len(proposal.Unproven(s.host.Roster.Current().Cooperative(), st.Config.ParkedSum(), nobody)) > next.Slack() {
 			return errUnproven
 		}
 		return nil
@@ -72,12 +73,16 @@ func (s *Voter) vet(ctx context.Context, st store.Status, proposal seat.Proposal
 	if len(unproven) <= slack && (next.StartsWith(st.Sum) || len(unproven) == 0) {
 		return nil
 	}
+	if !s.speaksForRecords(ctx, st) {
+		return nil
+	}
 
 	// A host that gains a record by this copy no longer has the epoch's start. If that was a lie, the epoch is void,
 	// and the next begins from what these hosts hold.
 	ctx, cancel := context.WithTimeout(ctx, vetTimeout)
 	defer cancel()
-	order := wire.Order{News: wire.News{Partition: next.Partition, Epoch: st.Config.Epoch, Chain: st.Chain}, Boot: s.host.Self.Boot}
+	news := wire.News{Partition: next.Partition, Epoch: st.Config.Epoch, Chain: st.Chain}
+	order := wire.Order{News: news, Boot: s.host.Self.Boot}
 	type result struct {
 		copied, unable bool
 		starts         bool // it has the epoch's start, even with this seat's records
@@ -122,7 +127,7 @@ func (s *Voter) vet(ctx context.Context, st store.Status, proposal seat.Proposal
 // only if its epoch is void. A liar could otherwise have the honest seats made unsure, and then leave everything out.
 func (s *Voter) speaksForRecords(ctx context.Context, st store.Status) bool {
 	if !st.Unsure {
-		return !st.Blank
+		return true
 	}
 	uneven := st.Config.Uneven(s.host.Self.Key, seat.Report{Unsure: true, Late: st.Late, Blank: st.Blank})
 	return uneven && st.Config.Void(s.host.Reports(ctx, st.Config))

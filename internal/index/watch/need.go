@@ -20,15 +20,19 @@ const (
 // hundreds of seats at once would make it slower.
 func (s *Scheduler) need(o outlook.Outlook, u urgency) need {
 	seats := len(o.Config.Seats)
-	leaves := o.Planner.Removed || slices.ContainsFunc(o.Planner.Candidates, func(c seat.Candidate) bool { return c.Leaving && o.Config.Has(c.Key) })
-	if short := seats < len(o.Planned) && (seats < seat.Founders || o.Planner.Night()); short || leaves || o.Frozen() || o.Config.Parked() {
+	leaves := o.Planner.Removed || slices.ContainsFunc(o.Planner.Candidates, func(c seat.Candidate) bool {
+		return c.Leaving && o.Config.Has(c.Key)
+	})
+	short := seats < len(o.Planned) && (seats < seat.Founders || o.Planner.Night())
+	if short || leaves || o.Frozen() || o.Config.Parked() {
 		return pressing
 	}
 	n := optional
 	for _, held := range o.Config.Seats {
 		report, present := o.Present[held.Key]
 		slow := u == empty && s.host.Presence != nil && !s.host.Jury.Asleep(held.Key)
-		if present && (report.Boot != held.Boot || report.Unsure) || !present && !slow || report.Leaving && n == relief || s.goesSoon(held.Key) {
+		idle := present && (report.Boot != held.Boot || report.Unsure)
+		if idle || !present && !slow || report.Leaving && n == relief || s.goesSoon(held.Key) {
 			return pressing
 		}
 		if report.Leaving {

@@ -51,7 +51,9 @@ type urgency int
 const (
 	awaited urgency = iota
 	stocked
-	exposed // empty, with several seats asleep or removed, or one that leaves a bare majority: no bucket could be made in it if it stopped
+	// exposed is empty, with several seats asleep or removed, or one that leaves a bare majority. No bucket could be
+	// made in it if it stopped.
+	exposed
 	empty
 	urgencies
 )
@@ -82,7 +84,8 @@ func (s *Scheduler) Run(ctx context.Context) {
 			swept, sweeps = now, sweeps+1
 		}
 		if all || sweep {
-			touched = append(touched, slices.DeleteFunc(s.host.Held(), func(p uint16) bool { return !all && s.host.Store.Status(p).Sum.Count == 0 })...)
+			rests := func(p uint16) bool { return !all && s.host.Store.Status(p).Sum.Count == 0 }
+			touched = append(touched, slices.DeleteFunc(s.host.Held(), rests)...)
 		}
 		due, next := s.due(now, touched, swept.Add(local.CheckEvery))
 		for u, partitions := range due {
@@ -122,7 +125,8 @@ func (s *Scheduler) goesSoon(key identity.Key) bool { return s.host.BeliefOf(key
 
 // leavers lists the hosts that have only seconds to hand their seats over.
 func (s *Scheduler) leavers() []identity.Key {
-	return slices.DeleteFunc(append(s.host.Peers.Leavers(), s.host.Self.Key), func(key identity.Key) bool { return !s.host.BeliefOf(key).Soon })
+	hosts := append(s.host.Peers.Leavers(), s.host.Self.Key)
+	return slices.DeleteFunc(hosts, func(key identity.Key) bool { return !s.goesSoon(key) })
 }
 
 // due lists the held partitions that need a look now, which the touched ones do. It also returns when the
@@ -190,7 +194,10 @@ func (s *Scheduler) schedule(p uint16, u urgency) (look time.Time, start bool) {
 	s.concerns.settle(p, o)
 	for _, key := range o.Config.Keys() {
 		// Seats that come back announce themselves, unless it was the network that failed.
-		if b := s.host.BeliefOf(key); b.Absent() && !o.Possible && !o.Config.Parked() || b.Hinted && !b.Silent && o.Turn == 0 && u != empty && !o.Config.Parked() {
+		b := s.host.BeliefOf(key)
+		needed := b.Absent() && !o.Possible
+		unconfirmed := b.Hinted && !b.Silent && o.Turn == 0 && u != empty
+		if (needed || unconfirmed) && !o.Config.Parked() {
 			s.host.Peers.Ping(key)
 		}
 	}
@@ -228,8 +235,10 @@ func (s *Scheduler) schedule(p uint16, u urgency) (look time.Time, start bool) {
 		} else if u == empty && o.Stopped() { // the seats ahead may have lost their disks, and then never propose
 			wait = time.Duration(o.Turn) * startGrace
 		}
-		restarted := o.Config.Epoch > 0 && o.Config.Has(s.host.Self.Key) && !slices.Contains(o.Config.Seats, s.host.Self) && !s.host.Leaving()
-		if u >= exposed && (restarted || slices.ContainsFunc(o.Config.Keys(), s.mayBeStarting)) && !slices.ContainsFunc(o.Config.Keys(), s.goesSoon) {
+		self := s.host.Self
+		restarted := o.Config.Epoch > 0 && o.Config.Has(self.Key) && !slices.Contains(o.Config.Seats, self) && !s.host.Leaving()
+		starting := restarted || slices.ContainsFunc(o.Config.Keys(), s.mayBeStarting)
+		if u >= exposed && starting && !slices.ContainsFunc(o.Config.Keys(), s.goesSoon) {
 			wait = max(wait, s.host.Started.Add(startGrace).Sub(d.wanted))
 		}
 		retry := d.retry
