@@ -116,7 +116,8 @@ func (m *machine) secondDevice(name string) *machine {
 	return second
 }
 
-// Two homes of four are lost. Later they return, and the other two are lost. Every block has a copy in either pair.
+// Two homes of four are lost. Later they return, and the other two are lost, with one of Ann's devices.
+// Every block has a copy in either pair.
 func TestBucketsOutlastTwoLossesOfHalfTheHomes(t *testing.T) {
 	coop.Need(t, "restic")
 	v := town(t, 4, 4, time.Hour)
@@ -175,13 +176,16 @@ func TestBucketsOutlastTwoLossesOfHalfTheHomes(t *testing.T) {
 
 	ann.awaitThirdCopies()
 	coop.Eventually(t, 2*time.Minute, func() error { return seatedInSuccessor(lost, left[0]) })
-	together(left, (*machine).crash)
+	together(append(slices.Clone(left), tablet), (*machine).crash)
 	v.startSuccessor(v.people[:3]...)
-	tablet.restores()
+	ann.run("device", "revoke", "tablet", "--yes", "--phrase-file", ann.phrase)
+	ann.restores()
+	want["a"] = []byte("third")
+	coop.Must(t, ann.put("photos", "a", want["a"]))
 	ann.holdsExactly("photos", want)
 	ann.givesBack("backup", folder)
 	ann.prints("Copied 3 objects", "rescue", "restore", "photos", "--as", "photos-again", "--yes")
-	tablet.holdsExactly("photos-again", want)
+	ann.holdsExactly("photos-again", want)
 	ann.prints("You have let go", "rescue", "let-go", "--yes", "--phrase-file", ann.phrase)
 	ann.prints("nothing to let go", "rescue", "let-go", "--yes", "--phrase-file", ann.phrase)
 	ann.holdsExactly("photos", want)

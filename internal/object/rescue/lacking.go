@@ -59,7 +59,7 @@ func (s *Service) Lacking(ctx context.Context, q LackRequest) (lacks []Lack, _ e
 		return nil, fmt.Errorf("there is no treatment %q", q.Treatment)
 	}
 	s.acting.Lock()
-	defer s.acting.Unlock()
+	defer s.endAction()
 	inv, err := s.takeInventory(ctx, q.Bucket)
 	if err != nil {
 		return nil, err

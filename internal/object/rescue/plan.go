@@ -98,7 +98,7 @@ func (r route) of(partition uint16) roster.Successor {
 // PlanRestore gathers the found records, and changes nothing in the cooperative.
 func (s *Service) PlanRestore(ctx context.Context, q RestoreRequest) (Plan, error) {
 	s.acting.Lock()
-	defer s.acting.Unlock()
+	defer s.endAction()
 	overview, err := stuck.Look(ctx, s.Endpoint, s.Roster)
 	if err != nil {
 		return Plan{}, err

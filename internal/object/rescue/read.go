@@ -31,7 +31,7 @@ type Found struct {
 // Read gathers the member's records from every laptop that answers, and shows them through Store.
 func (s *Service) Read(ctx context.Context, q ReadRequest) (result ReadResult, _ error) {
 	s.acting.Lock()
-	defer s.acting.Unlock()
+	defer s.endAction()
 	inv, err := s.takeInventory(ctx, q.Bucket)
 	if err != nil {
 		return result, err

@@ -30,7 +30,7 @@ type AsResult struct {
 // RestoreAs writes only keys that the new bucket has never had, so it can be run again.
 func (s *Service) RestoreAs(ctx context.Context, q AsRequest) (result AsResult, _ error) {
 	s.acting.Lock()
-	defer s.acting.Unlock()
+	defer s.endAction()
 	j, sources, err := s.findOpen(ctx, q.Bucket, q.WithDoubted)
 	if err != nil {
 		return result, err

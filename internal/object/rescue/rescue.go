@@ -75,6 +75,20 @@ func (s *Service) closeFiles() (err error) {
 	return err
 }
 
+// endAction closes the files that no client reads. A member may have a thousand buckets, and may restore a backup over
+// the node's directory.
+func (s *Service) endAction() {
+	defer s.acting.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for tag, f := range s.files {
+		if a, _ := f.about(); a.Views == 0 {
+			_ = f.db.Close() // every change has been committed
+			delete(s.files, tag)
+		}
+	}
+}
+
 // Forget removes the found records from this device. The laptops keep theirs.
 func (s *Service) Forget() error {
 	s.acting.Lock()

@@ -32,7 +32,7 @@ type Outcome struct {
 // Restore moves the member's names off the partitions that are stuck, and fills their new buckets from found records.
 func (s *Service) Restore(ctx context.Context, q RestoreRequest) (out Outcome, _ error) {
 	s.acting.Lock()
-	defer s.acting.Unlock()
+	defer s.endAction()
 	overview, err := stuck.Look(ctx, s.Endpoint, s.Roster)
 	if err != nil {
 		return out, err

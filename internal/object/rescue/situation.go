@@ -58,7 +58,7 @@ func (s *Service) Situation(ctx context.Context, overview stuck.Overview) (now S
 		now.Partial = true
 		return now, nil
 	}
-	defer s.acting.Unlock()
+	defer s.endAction()
 	search, err := s.laptops.Search(ctx, overview.Silent...)
 	quiet := !someStuck && len(view.Left(member)) == 0 && !slices.ContainsFunc(search.Copies, found.Copy.SetAside)
 	if err != nil || quiet {
