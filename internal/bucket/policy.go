@@ -8,6 +8,7 @@ import (
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -206,7 +207,10 @@ func (b *Bucket) decodePolicy(record index.Record) (*policy, error) {
 		return nil, fmt.Errorf("the bucket's policy has format %d, which needs a newer keyroute", d.Format)
 	}
 	p.exists, p.keyIDs, p.due, p.edits = !record.Entry.Deleted, d.KeyIDs, d.Due, d.Edits
-	p.serial, p.link, p.restorer = d.Serial, d.Link, d.Restorer
+	p.serial, p.link = d.Serial, d.Link
+	if b.successor != (roster.Hash{}) { // elsewhere only a thief can have set it, and no restore would clear it
+		p.restorer = d.Restorer
+	}
 	p.policyEras = policyEras{era: d.Era, grantees: d.Eras, proof: b.proofOf(record, signature)}
 	if p.closing != nil && !p.exists {
 		p.end()

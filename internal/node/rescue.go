@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"time"
@@ -21,6 +20,8 @@ const NewcomerFile = "newcomer"
 const (
 	newcomerPoll  = time.Second
 	newcomerRetry = 15 * time.Second
+	// After newcomerTries the node leaves it to the member, whom `keyroute status` tells.
+	newcomerTries = 40
 )
 
 // Survey asks every laptop which partitions are stuck.
@@ -59,16 +60,17 @@ func (n *Node) settleIn(ctx context.Context) error {
 	if _, err := os.Stat(path); err != nil {
 		return nil
 	}
-	for wait := time.Duration(0); wake.After(ctx, wait); {
+	for wait, tries := time.Duration(0), 0; wake.After(ctx, wait); {
 		if _, admitted := n.Roster.Current().Device(n.Secret.Key()); !admitted || !n.Roster.CaughtUp() {
 			wait = newcomerPoll
 			continue
 		}
 		err := n.Gateway.Rescue.SettleIn(ctx)
-		if err == nil {
+		tries++
+		if err == nil || tries >= newcomerTries {
 			err = os.Remove(path)
 		}
-		if err == nil || errors.Is(err, os.ErrNotExist) {
+		if err == nil || tries >= newcomerTries {
 			break
 		}
 		n.Log.Debug("could not move this new member to the index's successors", "error", err)

@@ -103,6 +103,9 @@ func (c *copier) write(ctx context.Context, h history) error {
 	if err != nil || isSame(current, chosen) {
 		return err
 	}
+	if current.Summary.Name != "" && !c.into.Hidden() { // the owner may have written it
+		return nil
+	}
 	live := !current.Deleted
 	for i, o := range slices.Backward(h) {
 		if o.Deleted && !live {

@@ -12,6 +12,8 @@ import (
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/rescue"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/seal"
 )
 
 // erase takes all that the laptops have of some buckets' partitions off their disks, and restarts them.
@@ -247,5 +249,35 @@ func TestAMemberWithNothingRestoresToGetAList(t *testing.T) {
 		}
 		newcomer.restore()
 		newcomer.lists()
+	})
+}
+
+// A stolen device writes a policy which says that the bucket awaits a restore.
+func TestAThiefCannotShutABucketForGood(t *testing.T) {
+	shut := func(w *town, name string, in roster.Successor) {
+		ctx, client := w.t.Context(), w.owner.client.For(in.ID)
+		bucket := object.BucketIn(seal.NewMember(w.owner.client.Member), name, in.ID)
+		reserved, err := client.Reserve(ctx, bucket, index.PolicyName)
+		want(w.t, err, nil)
+		policy := index.Record{Entry: index.Entry{Stamp: reserved.Stamp}, Detail: codec.Marshal(map[int]int{1: 1, 13: 1})}
+		_, err = client.Put(ctx, bucket, policy, reserved.Generation)
+		want(w.t, err, nil)
+	}
+	inTown(t, 5, func(w *town) {
+		w.owner.put("photos", contents{"a": "old"})
+		shut(w, "photos", original)
+		w.device("owner").holds("photos", contents{"a": "old"})
+
+		w.lose(original, 3)
+		s := w.succeed()
+		w.owner.restore()
+		want(w.t, w.owner.CreateBucket(w.t.Context(), "papers"), nil)
+		for _, name := range []string{"photos", "papers"} {
+			w.owner.put(name, contents{"a": "new"})
+			shut(w, name, s)
+			want(w.t, w.owner.StatBucket(w.t.Context(), name), object.ErrUnavailable)
+			w.owner.restore()
+			w.owner.holds(name, contents{"a": "new"})
+		}
 	})
 }

@@ -203,7 +203,7 @@ func (s *Service) stateOf(inv *inventory, bucket index.Bucket, withDoubted bool)
 	}
 	st.deleted = policy.Entry.Deleted && !st.listed
 	st.made = ofThisLife && !policy.Entry.Deleted
-	st.restoring = st.restoring && st.made
+	st.restoring = st.restoring && st.made && m.in.Number > 0
 	return st, nil
 }
 
@@ -218,50 +218,55 @@ func (s *Service) planBucket(ctx context.Context, inv *inventory, r route, name 
 	if err != nil || !unbegun && !now.restoring {
 		return planned, false, err
 	}
-	planned = Planned{Name: name, Lost: true, into: into.ID}
+	sources := slices.DeleteFunc(s.chainOf(inv.view, name), func(in roster.Successor) bool { return in.Compare(into) >= 0 })
+	if s.isWhole(inv.view, into) {
+		sources = append(sources, into) // a stolen device can mark any bucket as unrestored
+	}
 	listed := now.restoring
-	for _, in := range s.chainOf(inv.view, name) {
-		if in.Compare(into) >= 0 {
-			continue
-		}
-		bucket := object.BucketIn(s.member, name, in.ID)
-		var sources Sources
-		if copies, exists := inv.copies[bucket]; exists {
-			if _, sources, err = s.gather(ctx, bucket, copies); err != nil {
-				return planned, false, err
-			}
-		}
-		was, err := s.stateOf(inv, bucket, withDoubted)
+	for _, in := range sources {
+		was, err := s.examine(ctx, inv, object.BucketIn(s.member, name, in.ID), withDoubted)
 		if err != nil {
 			return planned, false, err
 		}
-		var tally Tally
-		if was.judge != nil {
-			if tally, err = was.tally(ctx, nil); err != nil {
-				return planned, false, err
-			}
-		}
-		// The copy is from before the deletion. But a rescue of release 0.4 could undo one, and the bucket went on.
-		if !was.erased.IsZero() && !tally.Latest.After(was.erased) {
-			break
-		}
-		listed = listed || was.listed || was.restoring
-		if was.judge == nil || was.restoring || !was.made && !s.isWhole(inv.view, in) {
-			continue
-		}
-		if was.made || tally.Objects+tally.Apart > 0 {
-			planned.Lost, planned.from, planned.Sources, planned.Tally = false, was.judge, sources, tally
+		// The copy may be from before the deletion. But a rescue of release 0.4 could undo one, and the bucket went on.
+		erased := !was.erased.IsZero() && !was.Latest.After(was.erased)
+		opened := was.made && !was.restoring
+		used := s.isWhole(inv.view, in) && was.Objects+was.Apart > 0
+		if !erased && (opened || used) {
 			c, isStuck := r.Case(in, partition)
+			planned = Planned{Name: name, Sources: was.Sources, Tally: was.Tally, from: was.judge, into: into.ID}
 			planned.Old = isStuck && !c.Current
-			planned.Stale = planned.Old && len(inv.Silent) > 0 || len(sources.Failed) > 0
+			planned.Stale = planned.Old && len(inv.Silent) > 0 || len(was.Failed) > 0
 			planned.Shared = len(was.policy.Grants) > 0
 			return planned, true, nil
 		}
-		if was.deleted {
+		if (erased || was.deleted) && !now.restoring {
 			break
 		}
+		listed = listed || was.listed || was.restoring
 	}
-	return planned, listed, nil
+	return Planned{Name: name, Lost: true, into: into.ID}, listed, nil
+}
+
+// examined is a bucket whose records have all been gathered.
+type examined struct {
+	state
+	Sources
+	Tally
+}
+
+func (s *Service) examine(ctx context.Context, inv *inventory, bucket index.Bucket, withDoubted bool) (e examined, err error) {
+	copies, exists := inv.copies[bucket]
+	if exists {
+		if _, e.Sources, err = s.gather(ctx, bucket, copies); err != nil {
+			return e, err
+		}
+	}
+	e.state, err = s.stateOf(inv, bucket, withDoubted)
+	if err == nil && exists {
+		e.Tally, err = e.tally(ctx, nil)
+	}
+	return e, err
 }
 
 // isReplaced reports whether the member has left a bucket's index, so that its name means another.

@@ -196,7 +196,7 @@ func (s *Service) restoreBucket(ctx context.Context, inv *inventory, planned Pla
 		return restored, err
 	}
 	restored.Open = true
-	if restored.Older+restored.Missing > 0 {
+	if restored.Older+restored.Missing > 0 || !s.isReplaced(inv, planned.from.bucket) {
 		return restored, nil
 	}
 	return restored, planned.from.markCompared(inv.copies[planned.from.bucket], 0)

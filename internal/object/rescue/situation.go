@@ -106,7 +106,8 @@ func (s *Service) noteLacking(ctx context.Context, inv *inventory, now *Situatio
 			return err
 		}
 		copies = slices.DeleteFunc(slices.Clone(copies), func(c found.Copy) bool { return slices.Contains(a.Compared, c.Sum) })
-		large := a.Records > quickCompare || slices.ContainsFunc(copies, func(c found.Copy) bool { return c.Sum.Count > quickCompare })
+		isLarge := func(c found.Copy) bool { return c.Sum.Count > quickCompare }
+		large := a.Records > quickCompare || slices.ContainsFunc(copies, isLarge)
 		unchecked := len(copies) > 0
 		if !large && (unchecked || a.Lacking > 0) {
 			c, err := s.compare(ctx, inv, bucket, copies, Show)
