@@ -11,6 +11,9 @@ Rescue forced a stuck partition on, and ten known losses came from that ([how it
 | Merge the laptops' streams in memory | A million keys do not fit, and laptops must be on together. |
 | **A B+tree file for each bucket on the device** | Chosen. Each run adds to it, so laptops can take turns. Reading, restoring and comparing all walk it, 1 MiB at a time. |
 
+In one trial, a million empty objects with names of 72 bytes were gathered from one store over an in-memory network, and shown.
+That took 167 s on three busy cores, 57 MB of heap at most, and a file of 1,035 MB. A page of 256 common prefixes then took 4 ms.
+
 A laptop first lists names, stamps and prints, and then sends only the bodies that the file lacks. The views' names end in part of the bucket's id, as shared buckets' do.
 A name that the member chose could hide a real bucket, and with no quorum nobody could check.
 
@@ -44,9 +47,25 @@ The model's restore writes "only where there is no record", in one step. The ind
 - **That "the bucket lacks it" can be decided by comparing whole records.** A change of metadata after the restore then hid the lost contents. It compares the blocks.
 - **That history is only more writes.** `status` took the restored versions for a mass overwrite. They are now marked as an undo's are.
 - **That a voter should join a proposal only if all its partitions are still stuck.** One that served again between two voters split the vote. Nine in ten are now enough.
+- **That only a restore sets its mark in a policy.** A stolen device can too, which would have shut the bucket for good. Outside a successor the mark is now ignored, and in one a restore opens the bucket again without overwriting anything.
+
+## The ten losses
+
+Their scenarios are in `internal/object/rescue`. Eight rules were each removed in turn, and a test failed each time.
+
+| Was | Now |
+|---|---|
+| `unknown-rescue`, `fork-outlasts-note` | `TestASecondLossRestoresTheLatestBucket` |
+| `cut-off-seats` | `TestARestoreWaitsForEveryDevice`. The limit `unheard-device` remains. |
+| `rescue-refuses-returning-writes`, `failed-write-after-copy` | `TestWhatLostLaptopsBringBackChangesNothingUntilTheOwnerSaysSo` |
+| `rescue-seat-keeps-failed-write` | `TestARestorePassesOverAWriteWhoseBlocksAreGone` |
+| `deleted-before-return` | `TestObjectsReturnToABucketThatWasDeletedBecauseItSeemedEmpty` |
+| `lost-key-404` | `TestAGuestReadsAWriteWhoseKeyWasLost` |
+| `rescue-unlists-bucket` | `TestAListOfWhichNothingIsLeftIsMadeFromThePolicies` |
+| `guest-write-unlisted` | `TestEveryBucketThatARestoreMakesIsListed` |
 
 ## Not built
 
 - `--as` moves the contents, as blocks belong to the old name's partition. It needs the list of buckets to answer.
 - Shares that a member had accepted are known only to their list. If that is wholly lost, they need the codes again.
-- Keys are copied 64 at a time, each with a look at its blocks and four rounds. No speed was measured.
+- Keys are copied 64 at a time, each with a look at its blocks and four rounds. Their speed was not measured.
