@@ -18,7 +18,8 @@ const (
 // The reasons for which a client may have given up.
 var (
 	ErrGone  = errors.New("the client went away")
-	ErrSlept = errors.New("the gateway slept during the request, and cannot tell whether its client has given up: send it again")
+	ErrSlept = errors.New("the gateway slept during the request, " +
+		"and cannot tell whether its client has given up: send it again")
 )
 
 // Client is the program that waits for a request's answer. A nil Client waits for ever.
@@ -30,7 +31,8 @@ var (
 type Client struct {
 	Asked  clock.Instant
 	Socket *net.TCPConn // nil if it is not TCP
-	// Pulse notices this machine's sleeps and pauses. It is nil if the client is on this machine, and so sleeps with it.
+	// Pulse notices this machine's sleeps and pauses. It is nil if the client is on this machine, and so sleeps with
+	// it.
 	Pulse *clock.Watch
 }
 

@@ -17,7 +17,8 @@ const (
 	turnTime                          = 3 * time.Second
 	// A line that has been idle for limitMemory may be another by now.
 	limitMemory = time.Minute
-	// Blocks of up to brief bytes have one whole block of room of their own, so that a backup does not delay a small save.
+	// Blocks of up to brief bytes have one whole block of room of their own, so that a backup does not delay a small
+	// save.
 	brief = 256 << 10
 	// One request is invited for each perInvited of the limit.
 	leastInvited, perInvited = 2, 3 * largest
@@ -27,7 +28,8 @@ const (
 
 // line bounds what a gateway sends at once. Without it all requests would share the uplink, and be late together.
 //
-// Every other turn goes to the oldest request, so that some always finish. The rest go round, so that none stands still.
+// Every other turn goes to the oldest request, so that some always finish. The rest go round, so that none stands
+// still.
 type line struct {
 	mu               sync.Mutex
 	limit, bytes     int // on their way
@@ -121,7 +123,8 @@ func (t *Turn) Resend() {
 	l.sending = append(without(l.sending, t), t)
 }
 
-// Moved records that the block is making progress. So then is all that is behind it, but no earlier block, which may be stuck.
+// Moved records that the block is making progress. So then is all that is behind it, but no earlier block, which may
+// be stuck.
 func (t *Turn) Moved() {
 	if t == nil {
 		return

@@ -7,7 +7,8 @@ import (
 	"keyroute.example/keyroute/internal/wake"
 )
 
-// askEvery spaces the questions that failures raise, so that a client which keeps failing does not fill the line with them.
+// askEvery spaces the questions that failures raise, so that a client which keeps failing does not fill the line with
+// them.
 const askEvery = 5 * time.Second
 
 // Doubts tells a write whenever another has failed while this one is queued. It should then check that what it depends

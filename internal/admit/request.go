@@ -7,7 +7,8 @@ import (
 )
 
 const (
-	// inviteLease is how long an invited request keeps its place while it has no block to send. Its client may have stalled.
+	// inviteLease is how long an invited request keeps its place while it has no block to send. Its client may have
+	// stalled.
 	inviteLease = time.Second
 	// longBody is more than a part or a pack of the usual clients.
 	longBody = 32 << 20
@@ -89,8 +90,8 @@ func (r *Request) leaveLine() {
 }
 
 // AwaitInvitation waits, in order of asking, until the line can carry the request's body at a steady pace. It is for a
-// client that will wait for leave to send, but gives up if it is kept waiting afterwards. Requests that Hurry have a queue
-// of their own, and the two take turns.
+// client that will wait for leave to send, but gives up if it is kept waiting afterwards. Requests that Hurry have a
+// queue of their own, and the two take turns.
 func (r *Request) AwaitInvitation(ctx context.Context) error {
 	l := r.line
 	l.mu.Lock()

@@ -41,9 +41,9 @@ type Name struct{ Op, Bucket, Key, Range, Part string }
 // gate makes overload cost a client that slows down one retry, and never its transfer. The aws cli
 // tries only three times, so with half of all reads refused it would lose one file in eight.
 //
-// A retry is held until the gateway has stopped refusing the program's new requests, and is then not refused again. A backup client
-// runs a fixed number of requests, so holding them soon brings that lull about. A program that keeps adding
-// requests never does, and serving its retries would make every answer late.
+// A retry is held until the gateway has stopped refusing the program's new requests, and is then not refused again. A
+// backup client runs a fixed number of requests, so holding them soon brings that lull about. A program that keeps
+// adding requests never does, and serving its retries would make every answer late.
 type gate struct {
 	turns     *semaphore.Weighted
 	entered   atomic.Int32

@@ -17,7 +17,8 @@ type Caller struct {
 	Place *admit.Request
 	// Client waits for the answer. A write fails once that may have given up.
 	Client *admit.Client
-	// Retry is set if the request was refused for overload, and has since waited its turn. It is not refused for that again.
+	// Retry is set if the request was refused for overload, and has since waited its turn. It is not refused for that
+	// again.
 	Retry bool
 	// ClockLag is how far the client's clock is behind the gateway's, and is never negative. An object is dated by the
 	// client's, as a sync would skip a file that seems older than its backup.

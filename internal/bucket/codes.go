@@ -16,7 +16,8 @@ func (set *Set) SharedWithAll(ctx context.Context) []Info {
 	for i, listed := range buckets {
 		group.Go(func() error {
 			_, p, err := set.openExisting(ctx, listed.Name)
-			open[i] = err == nil && slices.ContainsFunc(p.grants, func(grant index.Grant) bool { return grant.Member == index.Everyone })
+			toAll := func(grant index.Grant) bool { return grant.Member == index.Everyone }
+			open[i] = err == nil && slices.ContainsFunc(p.grants, toAll)
 			return nil
 		})
 	}

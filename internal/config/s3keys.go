@@ -95,7 +95,8 @@ func SaveS3Keys(dir string, keys []S3Key) error {
 	return writeJSON(dir, S3KeysFile, list)
 }
 
-// KeepS3Keys makes the list that people see agree with the node's own copy: it takes an edit over, and undoes a restore.
+// KeepS3Keys makes the list that people see agree with the node's own copy: it takes an edit over, and undoes a
+// restore.
 func KeepS3Keys(dir string) error {
 	files, err := readS3KeyFiles(dir)
 	own := kept.In(dir)

@@ -40,7 +40,8 @@ type Folder struct {
 // In finds the folder of the node that lives in dir.
 //
 // If there are several, it is the one that was not made by a restore. The file system may be unable to tell, or the
-// whole directory may have been moved to another disk. Then it is the latest, as backups go from old laptops to new ones.
+// whole directory may have been moved to another disk. Then it is the latest, as backups go from old laptops to new
+// ones.
 func In(dir string) Folder {
 	entries, _ := os.ReadDir(filepath.Join(dir, Name)) // before Begin there are none
 	var folders []Folder

@@ -178,7 +178,9 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 func (r *request) claim() admit.Claim {
 	c := admit.Claim{Program: client.Program(r.signer.Key.ID, r.Request), Reads: r.op != "PutObject"}
 	if refusable[r.op] {
-		c.Name = &admit.Name{Op: r.op, Bucket: r.bucket, Key: r.key, Range: r.Header.Get("Range"), Part: r.query["partNumber"]}
+		c.Name = &admit.Name{
+			Op: r.op, Bucket: r.bucket, Key: r.key, Range: r.Header.Get("Range"), Part: r.query["partNumber"],
+		}
 	}
 	return c
 }

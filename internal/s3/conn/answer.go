@@ -15,9 +15,11 @@ const (
 	// signGap is the longest that a waiting client hears nothing. The aws cli gives up after 60 s of silence,
 	// and can then exit 0 with nothing stored.
 	signGap = 22 * time.Second
-	// holdWithin is how soon a client that expects leave to send its body is told to wait, or to go ahead. Most allow a second.
+	// holdWithin is how soon a client that expects leave to send its body is told to wait, or to go ahead. Most allow
+	// a second.
 	holdWithin = 400 * time.Millisecond
-	// signsKept is how many bytes of an unfinished answer are kept back, to be sent one at a time while the rest is awaited.
+	// signsKept is how many bytes of an unfinished answer are kept back, to be sent one at a time while the rest is
+	// awaited.
 	signsKept = 256
 	// writePiece is how much a client must take in each ClientIdle.
 	writePiece = 128 << 10
@@ -212,7 +214,8 @@ func (a *Answer) Given() bool {
 	return a.begun
 }
 
-// beforeCut finishes an interim answer, since a tunnel passes no reset on. It does not wait for a write to a slow client.
+// beforeCut finishes an interim answer, since a tunnel passes no reset on. It does not wait for a write to a slow
+// client.
 func (a *Answer) beforeCut() {
 	if a.mu.TryLock() {
 		defer a.mu.Unlock()

@@ -19,9 +19,11 @@ import (
 )
 
 const (
-	// unseenTail is more than a client's kernel holds of a body. The client waits for its answer from when it has handed that over.
+	// unseenTail is more than a client's kernel holds of a body. The client waits for its answer from when it has
+	// handed that over.
 	unseenTail = 8 << 20
-	// freeBody is the largest body that is invited at once. The gateway takes it whole, so its client is never left sending.
+	// freeBody is the largest body that is invited at once. The gateway takes it whole, so its client is never left
+	// sending.
 	freeBody = 1 << 20
 	// An invited client reads no sign while it sends, and its kernel takes more only once sip bytes have gone. If the
 	// store takes less in sipGap, the gateway keeps up to mostAhead for it: a whole part, by clients' defaults.
@@ -125,7 +127,8 @@ func (b *body) grant() {
 	}
 }
 
-// watchHeld takes the body of a client that should wait and sends it all the same, as it does if the first sign is slow to reach it.
+// watchHeld takes the body of a client that should wait and sends it all the same, as it does if the first sign is
+// slow to reach it.
 func (b *body) watchHeld(held context.Context) {
 	for wake.After(held, heldLookGap) {
 		if b.x.Client.HasSent() {
@@ -136,7 +139,8 @@ func (b *body) watchHeld(held context.Context) {
 	}
 }
 
-// spool takes the body of a client that is still held, which then waits for its answer instead. Without room, it stays held.
+// spool takes the body of a client that is still held, which then waits for its answer instead. Without room, it stays
+// held.
 func (b *body) spool() {
 	b.mu.Lock()
 	defer b.mu.Unlock()

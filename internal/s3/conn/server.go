@@ -25,7 +25,8 @@ const (
 	keepIdle = 5 * time.Minute
 	// stopWait is how long requests in progress get to finish when the node stops.
 	stopWait = 2 * time.Second
-	// refuseWait is how long those that are left then get to tell their clients so. A body that is still coming is drained first.
+	// refuseWait is how long those that are left then get to tell their clients so. A body that is still coming is
+	// drained first.
 	refuseWait = drainWait + time.Second
 )
 
