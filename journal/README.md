@@ -78,6 +78,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [The simulator is checked by breaking the index](index-simulator.md)
 - [Standbys are chosen by rank, awake or not](index-standbys.md)
 - [bbolt, with readers held back until the fsync](index-store.md)
+- [A commit costs what it changes, and the file shrinks](index-free-pages.md)
 - [Parking at night, against late risers declining seats](index-nights.md)
 - [Seat changes that fed an overload](index-overload.md)
 - [Mornings that never ended, and a window for a host's own work](index-mornings.md)
@@ -110,6 +111,9 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Upload once, or three times](volumes-upload-once.md)
 - [Room for repair, and a way out of a full quota](quota-room-and-way-out.md)
 - [New blocks passed off as repair, and one quota over two kinds of host](quota-reserve-and-total.md)
+- [Quota as a pure function, and a bound on kept objects](quota-kept.md)
+- [Room for the index on the real disk](volumes-real-disk.md)
+- [Each upload has a key of its own](volumes-upload-keys.md)
 - [Readers keep what they read, and hosts refer others to them](reader-keepers.md)
 - [What each mechanism of the reader is worth](reader-mechanisms.md)
 - [Pull first, and let the source decline](reader-pull-first.md)

@@ -1,6 +1,6 @@
 # One host's word, or one member's blocks, stop repair
 
-**Fixed but for one case, which was tried and is narrower.** **Found by** a model reviewer of blocks and repair. Both ways take an altered program.
+**Fixed. The last case ended later, with [a key for each upload](volumes-upload-keys.md).** **Found by** a model reviewer of blocks and repair. Both ways take an altered program.
 
 **One host's word.** A host with no part in a volume told its next holder that the true holders were liars, and that holder no longer fetched from them.
 An accusation now only stops a host from counting as a copy. It stays a source, as every block is verified. That costs a call to each accused host.

@@ -23,3 +23,5 @@ It failed in two ways, and was dropped:
 A host that refuses it denies honest blocks their third copy, and one that takes it takes the others too. What remains is the bound on each member's copies, and expulsion.
 
 **Tests.** `TestNewBlocksPassedOffAsRepairLeaveRoomForIt` for the guard. `TestTwoMembersTogetherLeaveRoomForRepair` is the expected failure.
+
+**Now a limit.** The bound stays, and `status` names a member whose copies have taken over 2% of a disk from that room, and more than all others'. Third copies for which two holders had room are not counted.
