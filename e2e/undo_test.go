@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -69,4 +70,37 @@ func TestARansomedBackupIsUndoneWithOneCommand(t *testing.T) {
 	ann.refuses("not your recovery phrase", "history", "forget", "backup", "--phrase-file", v.people[1].phrase)
 	ann.run("history", "forget", "backup", "--phrase-file", ann.phrase)
 	ann.sees("Kept: 0 earlier versions", "history", "backup")
+}
+
+// The thief deletes a backup, and then overwrites one object with junk for as long as that is allowed.
+func TestJunkDoesNotFlushThePast(t *testing.T) {
+	coop.Need(t, "restic")
+	v := found(t)
+	ann := v.people[0]
+	for _, laptop := range v.laptops {
+		laptop.run("host", "--disk", "400MB")
+	}
+	ann.sees("of 200 MB", "status")
+	ann.restic("backup", "init")
+	folder := ann.backUp("backup", "first")
+	before := time.Now().Format(time.RFC3339Nano)
+	_, err := ann.s3().DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: new("backup"), Key: new("config")})
+	coop.Must(t, err)
+
+	junk := coop.Random("junk", 25e6)
+	coop.Eventually(t, 3*time.Minute, func() error {
+		for err = nil; err == nil; {
+			err = ann.put("backup", "junk", junk)
+		}
+		if !strings.Contains(err.Error(), "keyroute history forget") { // until the laptops have looked, the junk counts as live
+			return err
+		}
+		return nil
+	})
+	ann.run("undo", "backup", "--to", before)
+	ann.givesBack("backup", folder) // which takes a lock
+
+	ann.sees("of deleted and overwritten objects is kept", "status")
+	ann.run("history", "forget", "backup", "--phrase-file", ann.phrase)
+	ann.stopsSeeing(2*time.Minute, "is kept", "status")
 }

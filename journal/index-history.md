@@ -67,6 +67,9 @@ One is open: with a lying seat, a thief can forge a record's time and parent (`f
 
 [The figures](../docs/figures/undo.md) were a surprise in one row: a daily `restic prune --max-unused 0` keeps 17 times what is live.
 
+`history forget` first said that uploads have the room at once. Among three homes two quotas are all of the disks, and on real processes they were still refused two minutes later.
+The blocks must outlast any undo that has already read them, so it now says that this can take four days.
+
 ## What can be built on it
 
 - A key's versions are read newest first, a page at a time, and a read of the current one never meets them.

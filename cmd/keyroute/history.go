@@ -164,6 +164,7 @@ func (c *historyForgetCmd) forget(ctx context.Context, node *control.Client, buc
 	if err := node.Post(ctx, "/v1/history/forget", control.Forget{Bucket: bucket, Leave: leave}, nil); err != nil {
 		return err
 	}
-	fmt.Println("Forgotten. Uploads have that room within a minute or two, and the laptops' disks within days.")
+	fmt.Println("Forgotten. It stops counting against you within a minute or two. The laptops erase it within four days,")
+	fmt.Println("and uploads must wait for that if it fills much of their disks.")
 	return nil
 }
