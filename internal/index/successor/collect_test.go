@@ -273,3 +273,47 @@ func TestAGuestWhoLetsGoFreesNothingThatOnlyLostLaptopsName(t *testing.T) {
 		s.wantGarbage("the lost laptops have its record", []index.Upload{written})
 	})
 }
+
+func TestAPartitionThatReturnsCollectsAgainButNotWhatWasRestored(t *testing.T) {
+	long(t)
+	play(t, collecting(7), func(s scene) {
+		old := s.in(original)
+		copied, deleted, stays := old.upload("copied"), old.upload("deleted"), old.upload("stays")
+		lost := s.loseMajority(original)
+		next := s.Succeed(s.running()...)
+		s.awaitFiled(next, 3)
+		s.restore(s.gw, next)
+		s.in(next).put("copied", "copied", copied.ID)
+		for _, h := range lost {
+			h.Start()
+		}
+		s.awaitServing(original)
+		old.put("copied", "") // as a guest might
+		old.put("deleted", "")
+		time.Sleep(outlast)
+		all := []index.Upload{copied, deleted, stays}
+		s.wantGarbage("both serve", all, deleted)
+		s.awaitFiled(next, 0)
+
+		s.Roster.LetGo(s.gw.Member.Key(), next.ID)
+		time.Sleep(6 * generation)
+		s.wantGarbage("the owner has let go", all, deleted, stays)
+	})
+}
+
+func TestRecordsAreFiledAnewWhenAPartitionStopsAgain(t *testing.T) {
+	long(t)
+	play(t, collecting(7), func(s scene) {
+		s.in(original).put("a", "1")
+		lost := s.loseMajority(original)
+		next := s.Succeed(s.running()...)
+		s.awaitFiled(next, 1)
+		for _, h := range lost {
+			h.Start()
+		}
+		time.Sleep(outlast)
+		s.awaitFiled(next, 0)
+		s.wreck(original)
+		s.awaitFiled(next, 1)
+	})
+}
