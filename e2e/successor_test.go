@@ -42,10 +42,15 @@ func (v *village) voteForSuccessor() {
 	})
 }
 
+// restoreAll does as the command advises. A change of seats that the power cut interrupted may finish after the vote,
+// and name the lost laptop. That partition then needs a second successor.
 func (m *machine) restoreAll() {
 	m.t.Helper()
 	coop.Eventually(m.t, 3*time.Minute, func() error {
 		out, err := m.command("rescue", "restore", "--yes").CombinedOutput()
+		if strings.Contains(string(out), "have no successor") {
+			m.voteForSuccessor()
+		}
 		if err != nil {
 			return fmt.Errorf("%w: %s", err, out)
 		}
@@ -95,7 +100,7 @@ func TestASuccessorCollectsOnlyWhatNobodyCanStillRestore(t *testing.T) {
 	}
 	holdMegabytes(t, left, 1+2+4+8, time.Minute)
 	for _, laptop := range left {
-		laptop.set(map[string]any{"timers": map[string]string{"generation": "2s", "collect_grace": "1s", "reconcile": "2s"}})
+		laptop.set(map[string]any{"timers": map[string]string{"generation": "5s", "collect_grace": "1s", "reconcile": "2s"}})
 		laptop.restart()
 	}
 	coop.Eventually(t, time.Minute, func() error {

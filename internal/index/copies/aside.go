@@ -70,7 +70,7 @@ func (s *Copier) Absorb(ctx context.Context, from identity.Key, epoch seat.Confi
 func (s *Copier) setAside(p uint16, items []record.Item) error {
 	var undone batch
 	err := s.host.Store.View(p, func(tx *store.Tx) error {
-		expiry := &judge{tx: tx, view: s.host.Roster.Current()}
+		expiry := &judge{tx: tx, view: s.host.Roster.Current(), returned: s.host.Returned}
 		for _, item := range items {
 			held := tx.Get(item.Key)
 			if item.Key.IsKept() && (!item.Stamp.IsZero() || expiry.spent(held)) { // it only gets another stamp, or is due to go
