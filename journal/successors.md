@@ -68,3 +68,5 @@ It is right in all 1,814,134 states with two writes. A search with three was sto
 - Founders were at first only keys, ranked among themselves, since seats soon move anyway. With 23 of 45 homes left, that successor had not served after half an hour. Only two of the five first seats were ranked for the partition,
   so the other hosts needed a hearing of most near homes, and those were the lost ones. A founder now comes with its home and weight, so the first seats are the best-ranked that answer, and four of those are believed at once.
 - We planned to excuse an index after a time-out. Repair gives the index 3 s when it decides whether to copy a block, so a slow index would have passed for a lost one. Hosts file only while they find it stuck themselves, so their word replaces the clock.
+- We took "stuck" for a fixed set of partitions. On real processes, after a power cut and an upgrade, three more were stuck after the vote than before it, and the restore rightly asked for a second successor.
+  Our guess, which we did not trace, is an interrupted change of seats that finished late and named the lost laptop.
