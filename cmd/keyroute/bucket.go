@@ -5,6 +5,7 @@ import (
 	"errors"
 	"strings"
 
+	"keyroute.example/keyroute/internal/api"
 	"keyroute.example/keyroute/internal/membership"
 )
 
@@ -47,12 +48,8 @@ func (c *bucketUnshareCmd) Validate() error {
 }
 
 func (c *bucketUnshareCmd) Run(ctx context.Context) error {
-	return c.atDesk(func(d *membership.Desk) error {
-		if c.All {
-			return d.UnshareWithAll(ctx, c.bucket())
-		}
-		return d.Unshare(ctx, c.bucket(), c.Member)
-	})
+	request := api.ShareRequest{Bucket: c.bucket(), Member: c.Member, All: c.All}
+	return c.atDesk(func(d *membership.Desk) error { return d.Unshare(ctx, request) })
 }
 
 type bucketShareCmd struct {
@@ -61,12 +58,8 @@ type bucketShareCmd struct {
 }
 
 func (c *bucketShareCmd) Run(ctx context.Context) error {
-	return c.atDesk(func(d *membership.Desk) error {
-		if c.All {
-			return d.ShareWithAll(ctx, c.bucket(), c.Write)
-		}
-		return d.Share(ctx, c.bucket(), c.Member, c.Write)
-	})
+	request := api.ShareRequest{Bucket: c.bucket(), Member: c.Member, All: c.All, Write: c.Write}
+	return c.atDesk(func(d *membership.Desk) error { return d.Share(ctx, request) })
 }
 
 type bucketAcceptCmd struct {

@@ -44,8 +44,8 @@ func (c *historyShowCmd) Run(ctx context.Context) error {
 }
 
 func (c *historyShowCmd) listBuckets(ctx context.Context, node *control.Client) error {
-	buckets := []string{}
-	if err := node.Post(ctx, "/v1/history/buckets", struct{}{}, &buckets); err != nil {
+	buckets, err := control.BucketsWithPast.Call(ctx, node, control.None{})
+	if err != nil {
 		return err
 	}
 	if c.JSON {
@@ -61,8 +61,8 @@ func (c *historyShowCmd) listBuckets(ctx context.Context, node *control.Client) 
 }
 
 func (c *historyShowCmd) show(ctx context.Context, node *control.Client, scope undo.Scope) error {
-	var h undo.History
-	if err := node.Post(ctx, "/v1/history", scope, &h); err != nil {
+	h, err := control.History.Call(ctx, node, scope)
+	if err != nil {
 		return err
 	}
 	if c.JSON {
@@ -139,9 +139,9 @@ func (c *historyForgetCmd) Run(ctx context.Context) error {
 }
 
 func (c *historyForgetCmd) forget(ctx context.Context, node *control.Client, bucket string) error {
-	var plan control.ForgetPlan
 	query := control.ForgetQuery{Bucket: bucket, KeepDays: uint64(c.Keep)}
-	if err := node.Post(ctx, "/v1/history/forget/plan", query, &plan); err != nil {
+	plan, err := control.PlanForgetting.Call(ctx, node, query)
+	if err != nil {
 		return err
 	}
 	if plan.Records == 0 {
@@ -161,7 +161,7 @@ func (c *historyForgetCmd) forget(ctx context.Context, node *control.Client, buc
 		return errors.New("that is not your recovery phrase")
 	}
 	leave := index.SignForget(p.Recovery(), plan.ID, plan.Through)
-	if err := node.Post(ctx, "/v1/history/forget", control.Forget{Bucket: bucket, Leave: leave}, nil); err != nil {
+	if _, err := control.ForgetPast.Call(ctx, node, control.Forget{Bucket: bucket, Leave: leave}); err != nil {
 		return err
 	}
 	fmt.Println("Forgotten. It stops counting against you within a minute or two. The laptops erase it within four days,")

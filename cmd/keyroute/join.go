@@ -1,14 +1,11 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"os"
 
-	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/api"
 	"keyroute.example/keyroute/internal/membership"
-	"keyroute.example/keyroute/internal/node"
 )
 
 func init() {
@@ -38,16 +35,12 @@ type ownFlags struct {
 func (f ownFlags) setup() membership.Setup {
 	s := f.setupFlags.setup()
 	s.S3 = f.S3
-	s.TLS = config.IsSharedMachine()
-	if f.TLS != nil {
-		s.TLS = *f.TLS
-	}
+	s.TLS = f.TLS
 	return s
 }
 
 func (f setupFlags) setup() membership.Setup {
-	hostname, _ := os.Hostname()
-	return membership.Setup{Dir: f.Dir, Device: cmp.Or(f.Device, hostname, "device"), Listen: f.Listen, Out: os.Stdout, Private: os.Stderr}
+	return membership.Setup{Dir: f.Dir, Device: f.Device, Listen: f.Listen, Out: os.Stdout, Private: os.Stderr}
 }
 
 type foundCmd struct {
@@ -103,7 +96,7 @@ func (c *donateCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.setup().Donate(text, membership.Gift{Capacity: int64(c.Disk), UplinkMbit: c.Uplink, Address: c.Address})
+	return c.setup().Donate(text, api.Gift{Capacity: int64(c.Disk), UplinkMbit: c.Uplink, Address: c.Address})
 }
 
 type recoverCmd struct {
@@ -117,23 +110,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ticket, err := membership.ParseInvitation(text)
-	if err != nil {
-		return err
-	}
-	p, err := c.asker(ctx)()
-	if err != nil {
-		return err
-	}
-	setup := c.setup()
-	if err := setup.Recover(ticket, p); err != nil {
-		return err
-	}
-	if err := node.Introduce(ctx, setup.Dir, p); err != nil {
-		fmt.Fprintf(setup.Out, "\nIt has not reached the cooperative yet: %v.\nIf you have ever revoked a device of your own or changed your keys, "+
-			"it lacks the newest key. Once its node is online, `keyroute device rekey` on this device mends that.\n", err)
-	}
-	return nil
+	return c.setup().Recover(ctx, text, c.asker(ctx))
 }
 
 type inviteCmd struct {
@@ -145,7 +122,7 @@ func (c *inviteCmd) Run(ctx context.Context) error {
 	if c.Approved != nil {
 		return c.atDesk(func(d *membership.Desk) error { return d.Invite(ctx, *c.Approved, c.Address) })
 	}
-	return membership.PrintTicket(ctx, c.Dir, os.Stdout,
+	return c.desk().PrintTicket(ctx,
 		"Install Keyroute, then run `keyroute join --name YOURNAME` with this code. It holds no secret.\n"+
 			"On a laptop that is donated to the sender's home, run `keyroute donate --disk SIZE` with it instead.", c.Address)
 }
@@ -156,7 +133,7 @@ type ticketCmd struct {
 }
 
 func (c *ticketCmd) Run(ctx context.Context) error {
-	return membership.PrintTicket(ctx, c.Dir, os.Stdout,
+	return c.desk().PrintTicket(ctx,
 		"Give this ticket to `keyroute connect` or `keyroute recover` on the other device. It holds no secret.", c.Address)
 }
 
@@ -175,5 +152,5 @@ func (c *connectCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return membership.Connect(ctx, c.Dir, os.Stdout, text)
+	return c.desk().Connect(ctx, text)
 }

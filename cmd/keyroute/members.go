@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/term"
 
+	"keyroute.example/keyroute/internal/api"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/membership"
 )
@@ -23,13 +24,11 @@ func init() {
 	register("host", "Show or change what this donated laptop gives.", &hostCmd{})
 }
 
-// atDesk runs act on the directory's roster.
+func (f dirFlag) desk() *membership.Desk { return membership.NewDesk(f.Dir, os.Stdout) }
+
+// atDesk runs act, and explains a failure that comes of an upgrade without a restart.
 func (f dirFlag) atDesk(act func(*membership.Desk) error) error {
-	desk, err := membership.Open(f.Dir, os.Stdout)
-	if err != nil {
-		return err
-	}
-	return control.BlameVersion(context.Background(), f.Dir, act(desk))
+	return control.BlameVersion(context.Background(), f.Dir, act(f.desk()))
 }
 
 // gravely is embedded by commands that ask first when they run on a terminal.
@@ -198,6 +197,8 @@ type hostCmd struct {
 
 func (c *hostCmd) Run(ctx context.Context) error {
 	return c.atDesk(func(d *membership.Desk) error {
-		return d.Host(ctx, membership.Change{Capacity: c.Disk, UplinkMbit: c.Uplink, Retiring: c.Retire, StayAwake: c.StayAwake})
+		return d.Host(ctx, api.HostChange{
+			Capacity: (*int64)(c.Disk), UplinkMbit: c.Uplink, Retiring: c.Retire, StayAwake: c.StayAwake,
+		})
 	})
 }

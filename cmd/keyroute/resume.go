@@ -19,12 +19,8 @@ func (*resumeCmd) Help() string {
 }
 
 func (c *resumeCmd) Run(ctx context.Context) error {
-	node, err := control.Dial(c.Dir)
+	plan, err := control.PlanResumption.At(ctx, c.site(), control.None{})
 	if err != nil {
-		return err
-	}
-	var plan control.Resumption
-	if err := node.Get(ctx, control.ResumeRoute, &plan); err != nil {
 		return err
 	}
 	if plan.Seats == 0 {
@@ -44,7 +40,7 @@ func (c *resumeCmd) Run(ctx context.Context) error {
 	if !strings.EqualFold(strings.TrimSpace(answer), "no") {
 		return errors.New(`nothing was done, as the answer was not "no". Run ` + "`keyroute rescue` to see what else helps")
 	}
-	if err := node.Post(ctx, control.ResumeRoute, control.KeepersWord{NotRestored: true}, nil); err != nil {
+	if _, err := control.Resume.At(ctx, c.site(), control.KeepersWord{NotRestored: true}); err != nil {
 		return err
 	}
 	fmt.Println("This laptop counts again. Buckets go on within a minute, unless `keyroute status` names another laptop.")

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 
 	"keyroute.example/keyroute/internal/index/stuck"
@@ -17,41 +16,57 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-func init() {
-	handleJSON("GET /v1/rescue", func(n *node.Node, r *http.Request) (status.Advice, error) {
-		overview, err := surveyForRescue(r.Context(), n)
-		if err != nil {
-			return status.Advice{}, err
-		}
-		return n.Status.Advise(r.Context(), overview)
-	})
-	handleJSON("GET /v1/rescue/successor", func(n *node.Node, r *http.Request) (SuccessorPlan, error) {
-		return planSuccessor(r.Context(), n)
-	})
-	handlePost("/v1/rescue/successor", backSuccessor)
-	handleRescue("/v1/rescue/read", (*rescue.Service).Read)
-	handleRescue("/v1/rescue/plan", (*rescue.Service).PlanRestore)
-	handleRescue("/v1/rescue/restore", (*rescue.Service).Restore)
-	handleRescue("/v1/rescue/lacking", (*rescue.Service).Lacking)
-	handleRescue("/v1/rescue/as", func(s *rescue.Service, ctx context.Context, q rescue.AsRequest) (rescue.AsResult, error) {
-		if !s3.IsBucketName(q.As) {
-			return rescue.AsResult{}, fmt.Errorf("%q cannot be a bucket's name: use 3 to 63 lower-case letters, digits and hyphens", q.As)
-		}
-		return s.RestoreAs(ctx, q)
-	})
-	handleRescue("/v1/rescue/forget", func(s *rescue.Service, _ context.Context, _ struct{}) (bool, error) {
-		return true, s.Forget()
-	})
-}
+// A rescue votes, or changes what all of a member's devices read, so only the owner may take its steps.
+var (
+	// AdviseRescue says what is stuck, and which steps help.
+	AdviseRescue = get("/v1/rescue", Everything, adviseRescue)
+	// PlanSuccessor finds the successor that this member would vote for.
+	PlanSuccessor = get("/v1/rescue/successor", Everything, planSuccessor)
+	// BackSuccessor votes for just the successor that it is given.
+	BackSuccessor = post("/v1/rescue/successor", Everything, backSuccessor)
+	// ReadFound shows what single laptops have as read-only buckets.
+	ReadFound = post("/v1/rescue/read", Everything, withRescue((*rescue.Service).Read))
+	// ForgetFound removes those from this device.
+	ForgetFound = post("/v1/rescue/forget", Everything, withRescue(forgetFound))
+	// PlanRestore says what Restore would bring back now.
+	PlanRestore = post("/v1/rescue/plan", Everything, withRescue((*rescue.Service).PlanRestore))
+	// Restore brings the member's buckets back in a successor.
+	Restore = post("/v1/rescue/restore", Everything, withRescue((*rescue.Service).Restore))
+	// RestoreAs stores a bucket's found objects under a new name.
+	RestoreAs = post("/v1/rescue/as", Everything, withRescue(restoreAs))
+	// FindLacking lists, and may treat, the found objects that the member's buckets lack.
+	FindLacking = post("/v1/rescue/lacking", Everything, withRescue((*rescue.Service).Lacking))
+)
 
-// handleRescue adds an action that takes a member's keys.
-func handleRescue[Request, Reply any](path string, act func(*rescue.Service, context.Context, Request) (Reply, error)) {
-	handlePost(path, func(ctx context.Context, n *node.Node, request Request) (reply Reply, err error) {
+// withRescue is for a route that takes a member's keys.
+func withRescue[Request, Reply any](
+	act func(*rescue.Service, context.Context, Request) (Reply, error),
+) nodeAnswer[Request, Reply] {
+	return func(ctx context.Context, n *node.Node, request Request) (reply Reply, err error) {
 		if n.Gateway == nil {
 			return reply, errNoGateway
 		}
 		return act(n.Gateway.Rescue, ctx, request)
-	})
+	}
+}
+
+func adviseRescue(ctx context.Context, n *node.Node, _ None) (status.Advice, error) {
+	overview, err := surveyForRescue(ctx, n)
+	if err != nil {
+		return status.Advice{}, err
+	}
+	return n.Status.Advise(ctx, overview)
+}
+
+func forgetFound(s *rescue.Service, _ context.Context, _ None) (None, error) {
+	return None{}, s.Forget()
+}
+
+func restoreAs(s *rescue.Service, ctx context.Context, q rescue.AsRequest) (rescue.AsResult, error) {
+	if !s3.IsBucketName(q.As) {
+		return rescue.AsResult{}, fmt.Errorf("%q cannot be a bucket's name: use 3 to 63 lower-case letters, digits and hyphens", q.As)
+	}
+	return s.RestoreAs(ctx, q)
 }
 
 // surveyForRescue refuses while laptops only seem to be gone: they speak another protocol, or this device is offline.
@@ -91,7 +106,7 @@ type Votes struct {
 	InForce bool           `json:"in_force"`
 }
 
-func planSuccessor(ctx context.Context, n *node.Node) (plan SuccessorPlan, _ error) {
+func planSuccessor(ctx context.Context, n *node.Node, _ None) (plan SuccessorPlan, _ error) {
 	overview, err := surveyForRescue(ctx, n)
 	if err != nil || len(overview.DeadEnds()) == 0 {
 		return plan, err

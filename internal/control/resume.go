@@ -3,14 +3,10 @@ package control
 import (
 	"context"
 	"errors"
-	"net/http"
 	"time"
 
 	"keyroute.example/keyroute/internal/node"
 )
-
-// ResumeRoute shows a Resumption on a GET, and carries it out on a POST of a KeepersWord.
-const ResumeRoute = "/v1/rescue/resume"
 
 // Resumption says what a keeper's word does on their laptop.
 type Resumption struct {
@@ -25,22 +21,28 @@ type KeepersWord struct {
 	NotRestored bool `json:"not_restored"`
 }
 
-func init() {
-	handleJSON("GET "+ResumeRoute, func(n *node.Node, _ *http.Request) (Resumption, error) {
-		if n.Host() == nil {
-			return Resumption{}, errNoHost
-		}
-		word, err := n.Host().Index.Word()
-		return Resumption{Seats: word.Seats, Since: word.Since}, err
-	})
-	handlePost(ResumeRoute, func(_ context.Context, n *node.Node, given KeepersWord) (Resumption, error) {
-		if n.Host() == nil {
-			return Resumption{}, errNoHost
-		}
-		if !given.NotRestored {
-			return Resumption{}, errors.New("the laptop's keeper must say that its disk has not been restored")
-		}
-		word, err := n.Host().Index.Resume()
-		return Resumption{Seats: word.Seats, Since: word.Since}, err
-	})
+var (
+	// PlanResumption says what Resume would do.
+	PlanResumption = get("/v1/rescue/resume", Everything, planResumption)
+	// Resume makes a laptop that has restarted count again, on its keeper's word.
+	Resume = post("/v1/rescue/resume", Everything, resume)
+)
+
+func planResumption(_ context.Context, n *node.Node, _ None) (Resumption, error) {
+	if n.Host() == nil {
+		return Resumption{}, errNoHost
+	}
+	word, err := n.Host().Index.Word()
+	return Resumption{Seats: word.Seats, Since: word.Since}, err
+}
+
+func resume(_ context.Context, n *node.Node, given KeepersWord) (Resumption, error) {
+	if n.Host() == nil {
+		return Resumption{}, errNoHost
+	}
+	if !given.NotRestored {
+		return Resumption{}, errors.New("the laptop's keeper must say that its disk has not been restored")
+	}
+	word, err := n.Host().Index.Resume()
+	return Resumption{Seats: word.Seats, Since: word.Since}, err
 }

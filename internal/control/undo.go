@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 
 	"golang.org/x/time/rate"
@@ -27,7 +26,7 @@ type UndoStep struct {
 	Failure string     `json:"failure,omitempty"`
 }
 
-// ForgetQuery is the body of POST /v1/history/forget/plan.
+// ForgetQuery is the request of PlanForgetting.
 type ForgetQuery struct {
 	Bucket   string `json:"bucket"`
 	KeepDays uint64 `json:"keep_days"`
@@ -39,23 +38,34 @@ type ForgetPlan struct {
 	Recovery identity.Key `json:"recovery"`
 }
 
-// Forget is the body of POST /v1/history/forget.
+// Forget is the request of ForgetPast.
 type Forget struct {
 	Bucket string       `json:"bucket"`
 	Leave  index.Forget `json:"leave"`
 }
 
-func init() {
-	handlePost("/v1/history/buckets", withObjects(func(ctx context.Context, _ *node.Node, g *object.Gateway, _ struct{}) ([]string, error) {
-		return g.BucketsWithPast(ctx)
-	}))
-	handlePost("/v1/history", withObjects(history))
-	handlePost("/v1/history/forget/plan", withObjects(planForgetting))
-	handlePost("/v1/history/forget", withObjects(forget))
-	handlePost("/v1/undo/plan", withObjects(func(ctx context.Context, n *node.Node, g *object.Gateway, q undo.Request) (undo.Plan, error) {
-		return undo.Undoer{Objects: g, Seek: n.Status.Seeker(ctx)}.Plan(ctx, q)
-	}))
-	handle("POST /v1/undo", applyUndo)
+var (
+	// BucketsWithPast lists the member's buckets, deleted ones too.
+	BucketsWithPast = post("/v1/history/buckets", Files, withObjects(bucketsWithPast))
+	// History lists the changes to a bucket, a folder or an object.
+	History = post("/v1/history", Files, withObjects(history))
+	// PlanUndo says what Client.Undo would do now.
+	PlanUndo = post("/v1/undo/plan", Files, withObjects(planUndo))
+	// An undo is only more writes, and can itself be undone.
+	undoRoute = stream(http.MethodPost, "/v1/undo", Files, applyUndo)
+
+	// PlanForgetting says what ForgetPast would drop.
+	PlanForgetting = post("/v1/history/forget/plan", Everything, withObjects(planForgetting))
+	// ForgetPast ends the undo period early, for just what the member has signed.
+	ForgetPast = post("/v1/history/forget", Everything, withObjects(forget))
+)
+
+func bucketsWithPast(ctx context.Context, _ *node.Node, g *object.Gateway, _ None) ([]string, error) {
+	return g.BucketsWithPast(ctx)
+}
+
+func planUndo(ctx context.Context, n *node.Node, g *object.Gateway, q undo.Request) (undo.Plan, error) {
+	return undo.Undoer{Objects: g, Seek: n.Status.Seeker(ctx)}.Plan(ctx, q)
 }
 
 func history(ctx context.Context, n *node.Node, g *object.Gateway, scope undo.Scope) (undo.History, error) {
@@ -85,18 +95,14 @@ func forget(ctx context.Context, _ *node.Node, g *object.Gateway, q Forget) (boo
 
 // applyUndo stops if its caller goes.
 func applyUndo(n *node.Node, w http.ResponseWriter, r *http.Request) {
-	var q undo.Request
-	body, err := io.ReadAll(r.Body) // to its end, or net/http would not notice that the caller has gone
-	if err == nil {
-		err = json.Unmarshal(body, &q)
-	}
+	q, err := readRequest[undo.Request](r)
 	if err != nil {
-		http.Error(w, "malformed request: "+err.Error(), http.StatusBadRequest)
+		refuse(w, err)
 		return
 	}
 	g, err := objects(n)
 	if err != nil {
-		http.Error(w, err.Error(), statusOf(err))
+		refuse(w, err)
 		return
 	}
 	out, seldom := json.NewEncoder(w), rate.NewLimiter(progressPerSecond, 1)
@@ -119,7 +125,7 @@ func (c *Client) Undo(ctx context.Context, q undo.Request, progress func(writes 
 	if err != nil {
 		return undo.Plan{}, err
 	}
-	stream, err := c.Open(ctx, http.MethodPost, "/v1/undo", body)
+	stream, err := c.Open(ctx, undoRoute.Method, undoRoute.Path, body)
 	if err != nil {
 		return undo.Plan{}, err
 	}

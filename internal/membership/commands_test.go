@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -47,11 +48,34 @@ func (o *office) hear(statements ...statement.Statement) {
 	must(o.t, store.Add(statements...))
 }
 
-func (o *office) desk() *Desk {
+// openDesk is a desk, and the roster as it was when the test asked for that.
+type openDesk struct {
+	*Desk
+	state *ledger.State
+}
+
+func open(dir string, out io.Writer) (openDesk, error) {
+	store, err := ledger.Open(dir)
+	if err != nil {
+		return openDesk{}, err
+	}
+	defer store.Close()
+	return openDesk{NewDesk(dir, out), store.State()}, nil
+}
+
+func (o *office) desk() openDesk {
 	o.t.Helper()
-	d, err := Open(o.dir, &o.out)
+	d, err := open(o.dir, &o.out)
 	must(o.t, err)
 	return d
+}
+
+func findKey(keys []config.S3Key, label string) (int, error) {
+	i := slices.IndexFunc(keys, func(key config.S3Key) bool { return key.Label == label })
+	if i < 0 {
+		return 0, errors.New("there is no key " + label)
+	}
+	return i, nil
 }
 
 func (o *office) revoked(device string) bool {
@@ -92,8 +116,7 @@ func TestCommandsAtOnceAllTakeEffect(t *testing.T) {
 	}
 	var all sync.WaitGroup
 	for i := range n {
-		desk := o.desk()
-		desk.out = io.Discard
+		desk := NewDesk(o.dir, io.Discard)
 		for _, command := range []func() error{
 			func() error { return keys.Remove(fmt.Sprint("old", i)) },
 			func() error { return keys.Add(fmt.Sprint("new", i), "", false) },

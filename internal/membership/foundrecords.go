@@ -11,6 +11,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"keyroute.example/keyroute/internal/api"
+	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/status"
 	"keyroute.example/keyroute/mesh/identity"
@@ -19,8 +21,8 @@ import (
 // ReadFound gathers what single laptops have of the member's buckets, and says under which names it can be read.
 func (d *Desk) ReadFound(ctx context.Context, request rescue.ReadRequest) error {
 	say(d.out, "Asking every laptop. A large bucket takes a while; if you interrupt this, it goes on from there next time.")
-	var result rescue.ReadResult
-	if err := d.post(ctx, "/v1/rescue/read", request, &result); err != nil {
+	result, err := askNode(ctx, d, control.ReadFound, request)
+	if err != nil {
 		return err
 	}
 	for _, found := range result.Buckets {
@@ -80,7 +82,7 @@ func (d *Desk) sayTally(name string, t rescue.Tally, from rescue.Sources) {
 
 // ForgetFound removes the found records from this device.
 func (d *Desk) ForgetFound(ctx context.Context) error {
-	if err := d.post(ctx, "/v1/rescue/forget", struct{}{}, nil); err != nil {
+	if _, err := askNode(ctx, d, control.ForgetFound, api.None{}); err != nil {
 		return err
 	}
 	say(d.out, "This device no longer shows found records. The laptops keep theirs.")

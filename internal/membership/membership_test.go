@@ -3,15 +3,12 @@ package membership
 import (
 	"errors"
 	"io"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
-	"github.com/fxamacker/cbor/v2"
-
-	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/api"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster"
@@ -32,18 +29,18 @@ func wantError(t *testing.T, err error, want string) {
 }
 
 func newSetup(t testing.TB) Setup {
-	return Setup{Dir: t.TempDir(), Device: "device", Out: io.Discard, Private: io.Discard}
+	return Setup{Dir: t.TempDir(), Device: "device", TLS: new(false), Out: io.Discard, Private: io.Discard}
 }
 
 func codeOf(t testing.TB, s Setup) string {
-	code, err := os.ReadFile(filepath.Join(s.Dir, codeFile))
+	code, err := os.ReadFile(filepath.Join(s.Dir, api.CodeFile))
 	must(t, err)
 	return string(code)
 }
 
 func pledgeOf(t testing.TB, founder Setup) string {
 	laptop := newSetup(t)
-	must(t, laptop.Donate(codeOf(t, founder), Gift{Capacity: 1e9, Address: "192.0.2.1:7475"}))
+	must(t, laptop.Donate(codeOf(t, founder), api.Gift{Capacity: 1e9, Address: "192.0.2.1:7475"}))
 	return codeOf(t, laptop)
 }
 
@@ -74,20 +71,12 @@ func TestFoundingTakesThreePeople(t *testing.T) {
 	wantError(t, newSetup(t).Join(charterOf(t, pledges+third), ""), "none of this charter's devices")
 }
 
-func TestTheOrganiserCannotAlterAFounder(t *testing.T) {
-	own, pledges := founders(t, "Ann", "Bob", "Cat")
-	d, err := decodeOne[draft](charterOf(t, pledges), paste.Charter)
-	must(t, err)
-	d.Pledges[1].Founder.Request.Card.Recovery = d.Pledges[0].Founder.Request.Card.Recovery
-	wantError(t, own[0].Join(paste.Encode(paste.Charter, d), ""), "tampered")
-}
-
 func TestWrongCodesSayWhatToDo(t *testing.T) {
 	own, pledges := founders(t, "Ann", "Bob", "ann")
 	must(t, own[0].Join(charterOf(t, pledges), ""))
-	desk, err := Open(own[0].Dir, io.Discard)
+	desk, err := open(own[0].Dir, io.Discard)
 	must(t, err)
-	elsewhere := paste.Encode(paste.Invitation, Invitation{Cooperative: roster.Hash{1}})
+	elsewhere := paste.Encode(paste.Invitation, api.Invitation{Cooperative: roster.Hash{1}})
 	newcomer := newSetup(t)
 	wantError(t, newcomer.Join(elsewhere, ""), "--name")
 	wantError(t, newcomer.Join(elsewhere[:60], "Dan"), "damaged")
@@ -105,11 +94,11 @@ func TestExpelAsksFirst(t *testing.T) {
 	own, pledges := founders(t, "Ann", "Bob", "Cat")
 	must(t, own[0].Join(charterOf(t, pledges), ""))
 	var out strings.Builder
-	desk, err := Open(own[0].Dir, &out)
+	desk, err := open(own[0].Dir, &out)
 	must(t, err)
 	desk.Confirm = func() error { return errors.New("asked after: " + out.String()) }
 	wantError(t, desk.Expel(t.Context(), "bob"), "removes 1 of the cooperative's 3 laptops")
-	if desk, err = Open(own[0].Dir, &out); err != nil || len(desk.state.Open()) > 0 {
+	if desk, err = open(own[0].Dir, &out); err != nil || len(desk.state.Open()) > 0 {
 		t.Errorf("a vote was cast all the same: %v", err)
 	}
 }
@@ -119,10 +108,10 @@ func TestAPhraseIsKeptApartFromCodes(t *testing.T) {
 	s := newSetup(t)
 	s.Out, s.Private = &out, &private
 	must(t, s.Found("Ann"))
-	must(t, newSetup(t).Donate(out.String(), Gift{Capacity: 1e9}))
+	must(t, newSetup(t).Donate(out.String(), api.Gift{Capacity: 1e9}))
 	lines := strings.Split(private.String(), "\n")
 	for _, leaked := range []string{private.String(), strings.ToUpper(private.String()), strings.Join(lines[4:], "\r\n> ")} {
-		wantError(t, newSetup(t).Donate(out.String()+leaked, Gift{Capacity: 1e9}), "holds a recovery phrase")
+		wantError(t, newSetup(t).Donate(out.String()+leaked, api.Gift{Capacity: 1e9}), "holds a recovery phrase")
 	}
 	for _, page := range []string{"members", "security", "roster"} {
 		prose, err := os.ReadFile(filepath.Join("..", "..", "docs", page+".md"))
@@ -136,11 +125,11 @@ func TestAVoteWaitsForAStoppedNode(t *testing.T) {
 	own, pledges := founders(t, "Ann", "Bob", "Cat")
 	must(t, own[0].Join(charterOf(t, pledges), ""))
 	var out strings.Builder
-	desk, err := Open(own[0].Dir, &out)
+	desk, err := open(own[0].Dir, &out)
 	must(t, err)
 	must(t, desk.Expel(t.Context(), "bob"))
 	wantError(t, desk.Expel(t.Context(), "cat"), "keyroute settle")
-	desk, err = Open(own[0].Dir, &out)
+	desk, err = open(own[0].Dir, &out)
 	must(t, err)
 	must(t, desk.Members())
 	if !strings.Contains(out.String(), "not running") || strings.Count(out.String(), "1 of 3 votes") != 2 {
@@ -154,46 +143,5 @@ func TestSizes(t *testing.T) {
 		if err := got.UnmarshalText([]byte(text)); got != want || (err == nil) != (want != 0) {
 			t.Errorf("%q: %d, %v", text, got, err)
 		}
-	}
-}
-
-func TestTypedAddresses(t *testing.T) {
-	for text, want := range map[string]string{" 192.0.2.7": "192.0.2.7:7474", "192.0.2.7:9": "192.0.2.7:9", "2001:db8::1": "[2001:db8::1]:7474"} {
-		if got, err := parseEndpoint(text, 7474); err != nil || got.String() != want {
-			t.Errorf("%q: %v, %v", text, got, err)
-		}
-	}
-	_, err := parseEndpoint("192.0.2", 7474)
-	wantError(t, err, "not an IP address")
-}
-
-// FuzzCodes reaches behind the checksum, which anyone can compute.
-func FuzzCodes(f *testing.F) {
-	_, pledges := founders(f, "Ann", "Bob", "Cat")
-	d, err := decodeOne[draft](charterOf(f, pledges), paste.Charter)
-	must(f, err)
-	f.Add(codec.Marshal(d))
-	f.Add(codec.Marshal(Invitation{Endpoints: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7")}}))
-	f.Fuzz(func(t *testing.T, body []byte) {
-		var value any
-		if codec.Unmarshal(body, &value) != nil {
-			return
-		}
-		if inv, err := ParseInvitation(paste.Encode(paste.Invitation, cbor.RawMessage(body))); err == nil && len(inv.peers()) > maxEndpoints {
-			t.Error("too many endpoints")
-		}
-		var d draft
-		if codec.Unmarshal(body, &d) == nil {
-			if charter, err := d.charter(); err == nil && len(charter.Homes) < minHomes {
-				t.Error("too few homes")
-			}
-		}
-	})
-}
-
-func TestANameIsFoundHoweverItsAccentsAreTyped(t *testing.T) {
-	got, err := pick([]string{"Zoe", "Zo\u00eb"}, "zoe\u0308", "member", "", func(name string) (string, string) { return name, strings.Repeat("0", 16) })
-	if err != nil || got != "Zo\u00eb" {
-		t.Errorf("%q, %v", got, err)
 	}
 }

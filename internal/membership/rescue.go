@@ -3,25 +3,16 @@ package membership
 import (
 	"context"
 	"errors"
-	"slices"
+	"fmt"
 
+	"keyroute.example/keyroute/internal/api"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/roster"
-	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/status"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 var errNobodyToAsk = errors.New("nothing was changed. There is nobody to ask, so add --yes to go ahead")
-
-func (d *Desk) get(ctx context.Context, path string, reply any) error {
-	node, err := control.Dial(d.dir)
-	if err != nil {
-		return err
-	}
-	return node.Get(ctx, path, reply)
-}
 
 // confirmPlan is confirm for a plan that the command itself did not name.
 func (d *Desk) confirmPlan() error {
@@ -31,12 +22,28 @@ func (d *Desk) confirmPlan() error {
 	return d.confirm()
 }
 
-func (d *Desk) deviceNames(keys []identity.Key) string { return status.DeviceNames(d.state, keys) }
+func (d *Desk) deviceNames(keys []identity.Key) string {
+	names, err := api.NameDevices.At(context.Background(), d.site, keys)
+	if err != nil {
+		return fmt.Sprintf("%s, whose names cannot be read (%v)", plural(len(keys), "device"), err)
+	}
+	return names
+}
+
+// askNode calls the running node of an admitted device.
+func askNode[Request, Reply any](
+	ctx context.Context, d *Desk, route control.Route[Request, Reply], request Request,
+) (reply Reply, err error) {
+	if _, err := api.NameDevices.At(ctx, d.site, nil); err != nil { // which says what a device that is not admitted can do
+		return reply, err
+	}
+	return route.At(ctx, d.site, request)
+}
 
 // Rescue says what is stuck, and which steps help.
 func (d *Desk) Rescue(ctx context.Context) error {
-	var advice status.Advice
-	if err := d.get(ctx, "/v1/rescue", &advice); err != nil {
+	advice, err := askNode(ctx, d, control.AdviseRescue, api.None{})
+	if err != nil {
 		return err
 	}
 	if advice.Level != status.Trouble {
@@ -50,8 +57,8 @@ func (d *Desk) Rescue(ctx context.Context) error {
 
 // BackSuccessor votes for an empty index beside the partitions that are stuck.
 func (d *Desk) BackSuccessor(ctx context.Context) error {
-	var plan control.SuccessorPlan
-	if err := d.get(ctx, "/v1/rescue/successor", &plan); err != nil {
+	plan, err := askNode(ctx, d, control.PlanSuccessor, api.None{})
+	if err != nil {
 		return err
 	}
 	if plan.Partitions == 0 {
@@ -74,8 +81,8 @@ func (d *Desk) BackSuccessor(ctx context.Context) error {
 	if err := d.confirmPlan(); err != nil {
 		return err
 	}
-	var votes control.Votes
-	if err := d.post(ctx, "/v1/rescue/successor", plan.Successor, &votes); err != nil {
+	votes, err := askNode(ctx, d, control.BackSuccessor, plan.Successor)
+	if err != nil {
 		return err
 	}
 	switch {
@@ -89,48 +96,21 @@ func (d *Desk) BackSuccessor(ctx context.Context) error {
 	return nil
 }
 
-// LetGo gives up what the member had before their restores. It takes the phrase, so that a thief cannot do it.
+// LetGo gives up what the member had before their restores.
 func (d *Desk) LetGo(ctx context.Context, ask AskPhrase) error {
-	me, err := d.me()
-	if err != nil {
-		return err
-	}
-	var advice status.Advice
-	if err := d.get(ctx, "/v1/rescue", &advice); err != nil {
-		return err
-	}
-	now := advice.Situation
-	switch {
-	case now.Unfinished:
-		return errors.New("first finish `keyroute rescue restore`")
-	case now.Partial:
-		return errors.New("your buckets could not all be looked at just now. Run `keyroute rescue lacking`, and then this again")
-	case len(now.Lost) > 0:
-		return errors.New("nothing has been found of some buckets, which `keyroute rescue` names. Delete them first, to give them up")
-	case len(now.Lacking)+len(now.Unchecked) > 0:
-		return errors.New("the old buckets may have objects that the new ones lack. First run `keyroute rescue lacking`")
-	case !now.Holding:
-		say(d.out, "You have nothing to let go of.")
-		return nil
-	}
-	say(d.out, "This gives up, for ever, your buckets as they were before the restore: whatever only the lost laptops have,\n"+
-		"what was set apart, and what guests have written there since. Check the restored buckets first, as with `restic check`.")
-	if err := d.confirmPlan(); err != nil {
-		return err
-	}
-	p, err := d.phraseOf(me, ask)
-	if err != nil {
-		return err
-	}
-	var statements []statement.Statement
-	for _, s := range d.state.Successors() {
-		if roster.HasRestored(d.state, me, s.ID) && !slices.Contains(d.state.LetGo(me), s.ID) {
-			statements = append(statements, statement.NewLetGo(d.state.Cooperative(), p.Recovery(), me, s.ID))
-		}
-	}
-	if err := d.publish(ctx, statements...); err != nil {
-		return err
-	}
-	say(d.out, "You have let go. The laptops free that space over the next days.")
-	return nil
+	return carryOut(ctx, d.terminal, api.LetGo, api.None{}, talk[api.LetGoPlan, api.None]{
+		plan: func(plan api.LetGoPlan) {
+			if len(plan.Successors) == 0 {
+				say(d.out, "You have nothing to let go of.")
+				return
+			}
+			say(d.out, "This gives up, for ever, your buckets as they were before the restore: whatever only the lost laptops have,\n"+
+				"what was set apart, and what guests have written there since. Check the restored buckets first, as with `restic check`.")
+		},
+		confirm: d.confirmPlan,
+		phrase:  ask,
+		result: func(api.LetGoPlan, api.Done[api.None]) {
+			say(d.out, "You have let go. The laptops free that space over the next days.")
+		},
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 
+	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/object/rescue"
 )
 
@@ -14,8 +15,8 @@ var errRestoreWaits = errors.New("the restore has not finished. Run it again whe
 // Restore prints the plan of a restore, and carries it out.
 func (d *Desk) Restore(ctx context.Context, request rescue.RestoreRequest) error {
 	say(d.out, "Asking every laptop for your records.")
-	var plan rescue.Plan
-	if err := d.post(ctx, "/v1/rescue/plan", request, &plan); err != nil {
+	plan, err := askNode(ctx, d, control.PlanRestore, request)
+	if err != nil {
 		return err
 	}
 	if plan.Idle() && plan.DeadEnds {
@@ -33,8 +34,8 @@ func (d *Desk) Restore(ctx context.Context, request rescue.RestoreRequest) error
 		return err
 	}
 	say(d.out, "Restoring. If you interrupt this, run it again, and it goes on from there.")
-	var out rescue.Outcome
-	if err := d.post(ctx, "/v1/rescue/restore", request, &out); err != nil {
+	out, err := askNode(ctx, d, control.Restore, request)
+	if err != nil {
 		return fmt.Errorf("%w. Run this again, and the restore goes on from there", err)
 	}
 	return d.sayOutcome(out)
@@ -121,8 +122,8 @@ func (d *Desk) sayKeys(keys []string) {
 
 // RestoreAs stores a bucket's found objects under a new name.
 func (d *Desk) RestoreAs(ctx context.Context, request rescue.AsRequest) error {
-	var result rescue.AsResult
-	if err := d.post(ctx, "/v1/rescue/as", request, &result); err != nil {
+	result, err := askNode(ctx, d, control.RestoreAs, request)
+	if err != nil {
 		return err
 	}
 	d.sayTally(request.Bucket, result.Tally, result.Sources)
@@ -131,7 +132,8 @@ func (d *Desk) RestoreAs(ctx context.Context, request rescue.AsRequest) error {
 		return err
 	}
 	request.Apply = true
-	if err := d.post(ctx, "/v1/rescue/as", request, &result); err != nil {
+	result, err = askNode(ctx, d, control.RestoreAs, request)
+	if err != nil {
 		return fmt.Errorf("%w. Run this again, and it goes on from there", err)
 	}
 	return d.sayTransfer(request.As, result.Transfer)
@@ -148,8 +150,8 @@ func (d *Desk) sayTransfer(into string, t rescue.Transfer) error {
 
 // Lacking lists the found objects that the member's buckets lack, and then treats them.
 func (d *Desk) Lacking(ctx context.Context, request rescue.LackRequest) error {
-	var lacks []rescue.Lack
-	if err := d.post(ctx, "/v1/rescue/lacking", rescue.LackRequest{Bucket: request.Bucket}, &lacks); err != nil {
+	lacks, err := askNode(ctx, d, control.FindLacking, rescue.LackRequest{Bucket: request.Bucket})
+	if err != nil {
 		return err
 	}
 	if len(lacks) == 0 {
@@ -169,7 +171,8 @@ func (d *Desk) Lacking(ctx context.Context, request rescue.LackRequest) error {
 	if err := d.confirmPlan(); err != nil {
 		return err
 	}
-	if err := d.post(ctx, "/v1/rescue/lacking", request, &lacks); err != nil {
+	lacks, err = askNode(ctx, d, control.FindLacking, request)
+	if err != nil {
 		return err
 	}
 	if request.Treatment == rescue.Ignore {

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"testing"
 
+	"keyroute.example/keyroute/internal/api"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/roster/rostertest"
@@ -21,7 +22,7 @@ func (o *office) retiring(laptop string) bool {
 }
 
 func TestNoCommandRetiresTheLastLaptopOfAThirdHome(t *testing.T) {
-	o, retire := newOffice(t, 3, 3, "m0-host"), Change{Retiring: new(true)}
+	o, retire := newOffice(t, 3, 3, "m0-host"), api.HostChange{Retiring: new(true)}
 	if wantError(t, o.desk().Host(t.Context(), retire), "three homes"); o.retiring("m0-host") {
 		t.Fatal("it retires")
 	}
@@ -44,7 +45,7 @@ func TestARetirementThatCannotEndIsCalledOff(t *testing.T) {
 		other.Do(func() {
 			statements = append(statements, statement.NewTerms(o.Cooperative, rostertest.Secret("m1-host"), 1, 1e9, true))
 		})
-		addToFile(o.dir, statements)
+		o.hear(statements...)
 	})
 	polls := 0
 	node.HandleFunc("GET /v1/retirement", func(w http.ResponseWriter, _ *http.Request) {

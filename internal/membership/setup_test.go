@@ -1,10 +1,12 @@
 package membership
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"keyroute.example/keyroute/internal/api"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/internal/paste"
@@ -13,13 +15,15 @@ import (
 )
 
 func setUpCommands() map[string]func(Setup) error {
-	inv := Invitation{Cooperative: roster.Hash{1}, Member: rostertest.Key("keeper")}
+	inv := api.Invitation{Cooperative: roster.Hash{1}, Member: rostertest.Key("keeper")}
 	code := paste.Encode(paste.Invitation, inv)
+	impatient, cancel := context.WithCancel(context.Background()) // the ticket names no peer to wait for
+	cancel()
 	return map[string]func(Setup) error{
 		"found":   func(s Setup) error { return s.Found("Ann") },
 		"join":    func(s Setup) error { return s.Join(code, "Ann") },
-		"recover": func(s Setup) error { return s.Recover(inv, rostertest.Phrase("Ann")) },
-		"donate":  func(s Setup) error { return s.Donate(code, Gift{Capacity: 1e9}) },
+		"recover": func(s Setup) error { return s.Recover(impatient, code, phraseOf("Ann")) },
+		"donate":  func(s Setup) error { return s.Donate(code, api.Gift{Capacity: 1e9}) },
 	}
 }
 

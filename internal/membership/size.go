@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"keyroute.example/keyroute/internal/api"
 	"keyroute.example/keyroute/internal/roster/statement"
 )
 
@@ -21,7 +22,7 @@ var (
 func (s *Size) UnmarshalText(text []byte) error {
 	if parts := sizeForm.FindStringSubmatch(strings.ToLower(strings.TrimSpace(string(text)))); parts != nil {
 		number, _ := strconv.ParseFloat(parts[1], 64)
-		if bytes := number * sizeUnits[parts[2]]; bytes >= 1e6 && bytes <= statement.MaxCapacity {
+		if bytes := number * sizeUnits[parts[2]]; bytes >= api.MinCapacity && bytes <= statement.MaxCapacity {
 			*s = Size(bytes)
 			return nil
 		}

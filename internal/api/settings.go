@@ -1,60 +1,53 @@
-package membership
+package api
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"os"
-	"path/filepath"
 	"strings"
 	"time"
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/gateway"
-	"keyroute.example/keyroute/internal/membership/clientenv"
 	"keyroute.example/keyroute/internal/s3"
 )
 
 // answerWait is how long a node that accepts a connection gets to say that it is not this one.
 const answerWait = 2 * time.Second
 
-// Settings prints the commands with which the aws cli, rclone and restic reach this device's gateway, whether or not
-// its node is running. An empty name means the first key. If it fails, it prints commands that fail.
-func (k Keys) Settings(ctx context.Context, name string, shell clientenv.Shell) error {
-	var script string
-	found, err := k.gateway(ctx, name)
-	if err == nil {
-		script, err = shell.Script(found, os.Getenv)
-	}
-	if err != nil {
-		script = shell.Failure(os.Getenv)
-	}
-	_, writing := io.WriteString(k.Out, script)
-	return cmp.Or(err, writing)
+// FindGateway says how S3 clients reach this device's gateway, whether or not its node is running. It takes the name
+// of an S3 key, and an empty one means the first.
+var FindGateway = question("/v1/gateway", control.Everything, (*desk).findGateway)
+
+// Gateway is what an S3 client must be told.
+type Gateway struct {
+	Endpoint    string       `json:"endpoint"`
+	Key         config.S3Key `json:"key"`
+	Certificate [][]byte     `json:"certificate,omitempty"` // the chain to trust, in DER, if it uses TLS
 }
 
-func (k Keys) gateway(ctx context.Context, name string) (g clientenv.Gateway, err error) {
-	keys, err := k.load()
+func (d *desk) findGateway(ctx context.Context, key Named) (g Gateway, err error) {
+	keys, err := d.loadKeys()
 	if err != nil {
 		return g, err
 	}
 	i := 0
-	if name != "" || len(keys) == 0 {
-		if i, err = findKey(keys, cmp.Or(name, defaultKey)); err != nil {
+	if key.Name != "" || len(keys) == 0 {
+		i, err = findKey(keys, cmp.Or(key.Name, defaultKey))
+		if err != nil {
 			return g, err
 		}
 	}
 	g.Key = keys[i]
-	g.Endpoint, err = s3Endpoint(ctx, k.Dir)
+	g.Endpoint, err = s3Endpoint(ctx, d.site.Dir)
 	if err != nil || !strings.HasPrefix(g.Endpoint, "https:") {
 		return g, err
 	}
-	certificate, err := s3.LoadCertificate(k.Dir)
-	g.Trust = clientenv.Trusting(filepath.Join(k.Dir, "trust"), certificate.Certificate)
+	certificate, err := s3.LoadCertificate(d.site.Dir)
+	g.Certificate = certificate.Certificate
 	return g, err
 }
 

@@ -1,6 +1,4 @@
-// Package membership is what people do to found, join and look after a cooperative. Its errors are
-// addressed to them.
-package membership
+package api
 
 import (
 	"errors"
@@ -71,7 +69,7 @@ var uses = map[paste.Kind]string{
 
 var errHoldsPhrase = errors.New("WARNING: that text holds a recovery phrase, so nothing was done. Whoever sees a phrase can read and " +
 	"delete its member's data for ever. Delete this text and every copy that was sent, and use only the code, which set-up keeps in " +
-	codeFile + ". If the phrase has reached anyone else, its owner should start again with a new one, in a new directory")
+	CodeFile + ". If the phrase has reached anyone else, its owner should start again with a new one, in a new directory")
 
 // findAll returns the distinct codes of the wanted kinds in text, which may quote others too.
 func findAll(text string, wanted ...paste.Kind) ([]paste.Code, error) {
@@ -108,8 +106,8 @@ func decodeOne[T any](text string, kind paste.Kind) (v T, err error) {
 	return v, code.Decode(&v)
 }
 
-// ParseInvitation finds an invitation or ticket in text.
-func ParseInvitation(text string) (Invitation, error) {
+// parseInvitation finds an invitation or ticket in text.
+func parseInvitation(text string) (Invitation, error) {
 	inv, err := decodeOne[Invitation](text, paste.Invitation)
 	return inv.tidied(), err
 }

@@ -1,4 +1,4 @@
-package membership
+package api
 
 import (
 	"fmt"
@@ -13,23 +13,23 @@ import (
 )
 
 // leftovers lists the files that set-up writes between the settings and the device's key, of those that are there.
-func (s Setup) leftovers() []string {
-	names := []string{config.MemberFile, era.FileName, config.S3KeysFile, logfile.Name, logfile.CooperativeFile, codeFile}
+func (s directory) leftovers() []string {
+	names := []string{config.MemberFile, era.FileName, config.S3KeysFile, logfile.Name, logfile.CooperativeFile, CodeFile}
 	return slices.DeleteFunc(names, func(name string) bool { return !s.has(name) })
 }
 
-func (s Setup) has(name string) bool {
+func (s directory) has(name string) bool {
 	_, err := os.Lstat(filepath.Join(s.Dir, name))
 	return err == nil
 }
 
 // checkFree refuses a directory that holds a node, or another program's file under a name that set-up needs.
 // Set-up writes the settings first, so beside those all such files are its own.
-func (s Setup) checkFree() error {
+func (s directory) checkFree() error {
 	if s.isSetUp() {
 		advice := ""
-		if s.has(codeFile) {
-			advice = fmt.Sprintf(" (the code that it printed is in %s)", codeFile)
+		if s.has(CodeFile) {
+			advice = fmt.Sprintf(" (the code that it printed is in %s)", CodeFile)
 		}
 		return fmt.Errorf("%s already holds a node, and is left alone%s: for a second node on this machine, "+
 			"choose another directory with --dir", s.Dir, advice)
@@ -46,20 +46,19 @@ func (s Setup) checkFree() error {
 
 // setAside moves what an earlier set-up left into a folder. It deletes nothing: a node that has lost only its
 // device's key looks the same, and its member's key may be the last copy.
-func (s Setup) setAside() error {
+func (s directory) setAside() (folder string, _ error) {
 	names := s.leftovers()
 	if len(names) == 0 {
-		return nil
+		return "", nil
 	}
 	aside, err := os.MkdirTemp(s.Dir, "unfinished-")
 	if err != nil {
-		return err
+		return "", err
 	}
 	for _, name := range names {
 		if err := safefile.Rename(filepath.Join(s.Dir, name), filepath.Join(aside, name)); err != nil {
-			return err
+			return "", err
 		}
 	}
-	say(s.Private, "This directory held files of an earlier set-up, but no device's key. They are now in %s.\n", aside)
-	return safefile.SyncDir(aside)
+	return aside, safefile.SyncDir(aside)
 }

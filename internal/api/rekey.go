@@ -1,0 +1,167 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"keyroute.example/keyroute/internal/control"
+	"keyroute.example/keyroute/internal/era"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/statement"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+var (
+	// Revoke shuts one of this member's devices out for ever. For an own device it also changes the member's keys.
+	Revoke = action("/v1/device/revoke", control.Everything, admitted((*desk).planRevocation), (*desk).revoke)
+	// Rekey begins a new era of this member's keys, for all their devices that are not revoked.
+	Rekey = action("/v1/device/rekey", control.Everything, admitted((*desk).planRekeying), (*desk).rekey)
+)
+
+// RevokePlan is the device to shut out.
+type RevokePlan struct {
+	Device Device `json:"device"`
+
+	me identity.Key
+}
+
+func (RevokePlan) needs() Needs { return OwnPhrase }
+
+// NewKeys is what a change of keys did to this member's unsettled votes. The guests of their buckets have not been
+// given the new keys: see FindGuests.
+type NewKeys struct {
+	Ended []EndedVote `json:"ended,omitempty"`
+	// Unchecked are decisions for which a vote from before votes named their device still counts. A revoked device may
+	// have cast it.
+	Unchecked []Motion `json:"unchecked,omitempty"`
+}
+
+// EndedVote no longer counts.
+type EndedVote struct {
+	Motion
+	Lapsed bool `json:"lapsed"` // the motion was in force, and now is not
+}
+
+func (d *desk) planRevocation(_ context.Context, which Named) (plan RevokePlan, err error) {
+	me, err := d.me()
+	if err != nil {
+		return plan, err
+	}
+	live := slices.DeleteFunc(d.state.DevicesOf(me), func(e ledger.Enrolled) bool { return e.Revoked })
+	device, err := pick(live, which.Name, "unrevoked device of yours", "keyroute device list",
+		func(e ledger.Enrolled) (string, string) { return e.Name, e.Key.String() })
+	if err != nil {
+		return plan, err
+	}
+	if device.Key == d.self.Key() {
+		// Its neighbours could not hear of it reliably from a device that they then refuse.
+		return plan, errors.New("that is this device: revoke it from another of yours, which `keyroute recover` can set up")
+	}
+	return RevokePlan{Device: deviceOf(device), me: me}, nil
+}
+
+func (d *desk) revoke(ctx context.Context, plan RevokePlan) (keys NewKeys, err error) {
+	device := plan.Device
+	statements := []statement.Statement{statement.NewRevoke(d.state.Cooperative(), d.phrase.Recovery(), plan.me, device.Key)}
+	var voted []ledger.Standing
+	if !device.Laptop {
+		next, err := era.Begin(d.state, d.phrase, device.Key)
+		if err != nil {
+			return keys, err
+		}
+		statements = append(statements, next)
+		voted = d.state.CastFrom(plan.me, device.Key)
+	}
+	if err := d.publishUpholding(ctx, statements...); err != nil {
+		return keys, err
+	}
+	d.awaitSpread(ctx)
+	if err := d.refresh(); err != nil {
+		return keys, err
+	}
+	if now, _ := d.state.Enrolled(device.Key); !now.Revoked {
+		return keys, fmt.Errorf("the revocation has no effect after all, as %s belongs to %s now: ask them to revoke it",
+			device.Name, d.memberName(now.Member))
+	}
+	if device.Laptop {
+		return keys, nil
+	}
+	if err := d.outrunLeaks(ctx); err != nil {
+		return keys, err
+	}
+	return NewKeys{Ended: d.endedVotes(plan.me, voted)}, nil
+}
+
+// RekeyPlan is whose keys change.
+type RekeyPlan struct {
+	Member Person `json:"member"`
+}
+
+func (RekeyPlan) needs() Needs { return OwnPhrase }
+
+func (d *desk) planRekeying(context.Context, None) (plan RekeyPlan, err error) {
+	me, err := d.me()
+	if err != nil {
+		return plan, err
+	}
+	if self, _ := d.state.Enrolled(d.self.Key()); !self.Admitted {
+		return plan, errors.New("this device is not admitted: do this on another of yours, which `keyroute recover` can set up")
+	}
+	return RekeyPlan{Member: d.person(me)}, nil
+}
+
+func (d *desk) rekey(ctx context.Context, plan RekeyPlan) (keys NewKeys, err error) {
+	me := plan.Member.Key
+	next, err := era.Begin(d.state, d.phrase, identity.Key{})
+	if err != nil {
+		return keys, err
+	}
+	voted := d.state.CastFrom(me, identity.Key{})
+	if err := d.publishUpholding(ctx, append(d.state.Recast(d.self), next)...); err != nil {
+		return keys, err
+	}
+	d.awaitSpread(ctx)
+	if err := d.outrunLeaks(ctx); err != nil {
+		return keys, err
+	}
+	keys.Ended = d.endedVotes(me, voted)
+	for _, o := range voted {
+		if o.Carried && d.state.RevokedOwn(me) > 0 {
+			keys.Unchecked = append(keys.Unchecked, d.motion(o.Motion))
+		}
+	}
+	return keys, nil
+}
+
+// endedVotes lists the motions among voted on which this member's vote no longer counts.
+func (d *desk) endedVotes(me identity.Key, voted []ledger.Standing) (ended []EndedVote) {
+	open := d.openByID()
+	for _, o := range voted {
+		if !slices.Contains(open[o.ID].Voters, me) {
+			ended = append(ended, EndedVote{Motion: d.motion(o.Motion), Lapsed: o.Carried && !d.state.InForce(o.ID)})
+		}
+	}
+	return ended
+}
+
+// outrunLeaks begins eras until no revoked device holds the present one. The roster from which the last was begun may
+// have lacked a revocation that another command made.
+func (d *desk) outrunLeaks(ctx context.Context) error {
+	p := d.phrase
+	for {
+		if err := d.refresh(); err != nil || !d.state.EraLeaked(p.Member().Key()) {
+			return err
+		}
+		was, _ := d.state.Era(p.Member().Key())
+		next, err := era.Begin(d.state, p, identity.Key{})
+		if err == nil {
+			err = d.publish(ctx, next)
+		}
+		if now, _ := d.state.Era(p.Member().Key()); err != nil || now == was {
+			return errors.Join(err, errors.New("a revoked device still has your present keys: run `keyroute device rekey`"))
+		}
+		d.awaitSpread(ctx)
+	}
+}
