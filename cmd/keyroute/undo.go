@@ -73,8 +73,8 @@ func (c *undoCmd) Run(ctx context.Context) error {
 }
 
 func (c *undoCmd) undo(ctx context.Context, node *control.Client, q undo.Request) error {
-	var plan undo.Plan
-	if err := node.Post(ctx, "/v1/undo/plan", q, &plan); err != nil {
+	plan, err := control.PlanUndo.Call(ctx, node, q)
+	if err != nil {
 		return err
 	}
 	if plan.Writes() == 0 && !plan.MakesBucket && !plan.ListsBucket && plan.Lost() == 0 {

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -131,11 +131,11 @@ type AcceptPlan struct {
 	Owner  Person `json:"owner"`
 	Bucket string `json:"bucket"` // as the code says that its owner calls it
 
-	offer object.Offer
+	offer bucket.Offer
 }
 
 func (d *desk) planAccepting(_ context.Context, q Pasted) (AcceptPlan, error) {
-	offer, err := decodeOne[object.Offer](q.Text, paste.Share)
+	offer, err := decodeOne[bucket.Offer](q.Text, paste.Share)
 	return AcceptPlan{Owner: d.person(offer.Bucket.Owner), Bucket: offer.Name, offer: offer}, err
 }
 

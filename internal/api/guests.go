@@ -5,9 +5,9 @@ import (
 	"errors"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/object"
 )
 
 // After a change of keys, a shared bucket takes no writes until its guests have new ones. A thief may have added a
@@ -49,14 +49,14 @@ func (d *desk) findGuests(ctx context.Context, _ None) (Guests, error) {
 
 func (d *desk) renewGuests(ctx context.Context, seen []SharedBucket) (None, error) {
 	var failures []error
-	for _, bucket := range seen {
-		failures = append(failures, d.renewGuestsOf(ctx, bucket))
+	for _, one := range seen {
+		failures = append(failures, d.renewGuestsOf(ctx, one))
 	}
 	return None{}, errors.Join(failures...)
 }
 
 func (d *desk) renewGuestsOf(ctx context.Context, seen SharedBucket) error {
-	sharing := object.Sharing{Bucket: seen.Bucket, Spoilt: seen.Spoilt}
+	sharing := bucket.Sharing{Bucket: seen.Bucket, Spoilt: seen.Spoilt}
 	for _, access := range seen.Access {
 		sharing.Grants = append(sharing.Grants, index.Grant{Member: access.grantee(), Write: access.Write})
 	}

@@ -3,13 +3,14 @@ package control
 import (
 	"context"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/object"
 )
 
 // Unconfirmed is the shared buckets that wait for their owner's word, and why there may be more.
 type Unconfirmed struct {
-	Shared  []object.Sharing `json:"shared"`
+	Shared  []bucket.Sharing `json:"shared"`
 	Failure string           `json:"failure,omitempty"`
 }
 
@@ -31,7 +32,7 @@ func findUnconfirmed(ctx context.Context, _ *node.Node, g *object.Gateway, _ Non
 	return u, nil
 }
 
-func confirmSharing(ctx context.Context, _ *node.Node, g *object.Gateway, seen object.Sharing) (None, error) {
+func confirmSharing(ctx context.Context, _ *node.Node, g *object.Gateway, seen bucket.Sharing) (None, error) {
 	return None{}, g.Confirm(ctx, seen)
 }
 

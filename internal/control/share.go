@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/object"
@@ -41,13 +42,13 @@ var (
 	Grants = get("/v1/bucket/grants", Files, withObjects(grants))
 )
 
-func grant(ctx context.Context, n *node.Node, g *object.Gateway, s Share) (object.Offer, error) {
+func grant(ctx context.Context, n *node.Node, g *object.Gateway, s Share) (bucket.Offer, error) {
 	with, err := s.grantee()
 	if err != nil {
-		return object.Offer{}, err
+		return bucket.Offer{}, err
 	}
 	if !s.All && !n.Roster.Current().IsMember(with) {
-		return object.Offer{}, errors.New("that key is not a member's; `keyroute members` lists them")
+		return bucket.Offer{}, errors.New("that key is not a member's; `keyroute members` lists them")
 	}
 	return g.Share(ctx, s.Bucket, with, s.Write)
 }
@@ -60,7 +61,7 @@ func endGrant(ctx context.Context, _ *node.Node, g *object.Gateway, s Share) (No
 	return None{}, g.Unshare(ctx, s.Bucket, with)
 }
 
-func acceptOffer(ctx context.Context, _ *node.Node, g *object.Gateway, o object.Offer) (string, error) {
+func acceptOffer(ctx context.Context, _ *node.Node, g *object.Gateway, o bucket.Offer) (string, error) {
 	return g.Accept(ctx, o)
 }
 
