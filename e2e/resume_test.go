@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -81,4 +82,30 @@ func TestALaptopWhoseIndexWasPutBackRefusesTheWord(t *testing.T) {
 		coop.Must(t, errors.Join(os.Rename(dir, dir+".backup"), os.CopyFS(dir, os.DirFS(dir+".backup"))))
 	})
 	left[0].answers("no\n", "no word can make it count")
+}
+
+// One laptop of three is lost. The others stop cleanly under 0.4, each with a will that names the other, and reboot.
+func TestTwoHomesOfThreeGoOnAfterTheUpgradeOnTheirKeepersWord(t *testing.T) {
+	coop.Program(t)
+	coop.Need(t, "git", "tar")
+	t.Parallel()
+	v := foundedBy(t, "8f9785b", map[string]string{})
+	ann, left := v.people[0], v.laptops[:2]
+	ann.store("photos", "a", []byte("kept"))
+	ann.sees("1 confirmed in three homes", "status")
+	v.laptops[2].kill()
+	for _, laptop := range left {
+		laptop.node.End(syscall.SIGTERM)
+	}
+	for _, m := range []*machine{left[0], left[1], ann} {
+		m.upgrade()
+	}
+	left[0].swapTickets(left[1])
+	ann.swapTickets(left[0])
+	ann.sees("run `keyroute rescue resume` on: ", "status")
+	for _, laptop := range left {
+		laptop.answers("yes\n", "folder, ever been put back")
+		laptop.answers("no\n", "This laptop counts again")
+	}
+	ann.goesOn()
 }
