@@ -52,14 +52,14 @@ func (m *machine) goesOn() {
 
 func TestTwoHomesOfThreeGoOnAfterAPowerCutOnTheirKeepersWord(t *testing.T) {
 	ann, left := loseOneHomeInAPowerCut(t, func([]*machine) {})
-	ann.sees("run `keyroute rescue resume` on: ", "status")
+	ann.sees("have `keyroute rescue resume` run on: ann-laptop", "status")
 	ann.answers("no\n", "not a host")
 	for _, typed := range []string{"", "yes\n", "not sure\n"} {
 		left[0].answers(typed, "nothing was done")
 	}
 	left[0].answers("no\n", "This laptop counts again")
 	left[0].answers("", "This laptop counts already")
-	ann.sees("run `keyroute rescue resume` on: bob-laptop.", "status")
+	ann.sees("have `keyroute rescue resume` run on: bob-laptop", "status")
 	left[1].answers("No\r\n", "This laptop counts again")
 	ann.goesOn()
 }
@@ -89,7 +89,7 @@ func TestTwoHomesOfThreeGoOnAfterTheUpgradeOnTheirKeepersWord(t *testing.T) {
 	coop.Program(t)
 	coop.Need(t, "git", "tar")
 	t.Parallel()
-	v := foundedBy(t, "8f9785b", map[string]string{})
+	v := foundedBy(t, releases["0.4"], map[string]string{})
 	ann, left := v.people[0], v.laptops[:2]
 	ann.store("photos", "a", []byte("kept"))
 	ann.sees("1 confirmed in three homes", "status")
@@ -102,7 +102,7 @@ func TestTwoHomesOfThreeGoOnAfterTheUpgradeOnTheirKeepersWord(t *testing.T) {
 	}
 	left[0].swapTickets(left[1])
 	ann.swapTickets(left[0])
-	ann.sees("run `keyroute rescue resume` on: ", "status")
+	ann.sees("have `keyroute rescue resume` run on: ann-laptop", "status")
 	for _, laptop := range left {
 		laptop.answers("yes\n", "folder, ever been put back")
 		laptop.answers("no\n", "This laptop counts again")
