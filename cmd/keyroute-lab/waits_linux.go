@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -65,9 +66,10 @@ func showWaits(out io.Writer, own, garage []waits.Wait) error {
 		return fmt.Sprintf("%.2f", w.Seconds)
 	}
 	text := "track\ttask\tfiles\tMB\tseconds\tlimit\tGarage\n"
-	for i, w := range own {
+	for _, w := range own {
 		other := ""
-		if i < len(garage) && garage[i].Track == w.Track {
+		i := slices.IndexFunc(garage, func(g waits.Wait) bool { return g.Track == w.Track && g.Task == w.Task })
+		if i >= 0 {
 			other = took(garage[i])
 		}
 		text += fmt.Sprintf("%s\t%s\t%d\t%.0f\t%s\t%.2f\t%s\n", w.Track, w.Task, w.Files, w.MB, took(w), w.Limit, other)

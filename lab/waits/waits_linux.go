@@ -49,7 +49,7 @@ func Tracks() (names []string) {
 }
 
 // Measure starts the workload's cooperative, without its data, requests or faults, and times the tasks. A task that
-// fails is a result. One that brings back wrong bytes is an error.
+// fails is a result, and ends its track. One that brings back wrong bytes is an error.
 func Measure(ctx context.Context, w *workload.Workload, lab run.Options, o Options) ([]Wait, error) {
 	for _, name := range o.Tracks {
 		if !slices.Contains(Tracks(), name) {
@@ -122,7 +122,10 @@ func (m *member) work(ctx context.Context) error {
 		wait := m.time(ctx, t)
 		m.waits = append(m.waits, wait)
 		m.lab.Logf("%s: %s took %.1f s %s", m.name, t.name, wait.Seconds, wait.Failure)
-		if t.move == down && wait.Failure == "" {
+		if wait.Failure != "" { // the later tasks need what this one was to do
+			return context.Cause(ctx)
+		}
+		if t.move == down {
 			if err := m.shell(ctx, "diff -rq files back"); err != nil {
 				return fmt.Errorf("%s: %s brought back something else: %w", m.name, t.name, err)
 			}
