@@ -14,7 +14,7 @@ That keeps less for repair than the cooperative's plan wants, but the offer is t
 | **Written zeros at the end of the index file** | It holds nothing on a file system that copies on write. |
 
 **What was seen.** Five hosts on memory disks of 90 to 150 MB had 3,000 objects. A loop on each then took every free byte, again and again.
-Reads, listings and deletes went on, also after all five were killed, and after they lost their notes as in a power cut. In three runs 3,000, 2,800 and 2,100 deletes passed. In the last two, which kept deleted records, the rest got 507.
+Reads, listings and deletes went on, also after all five were killed, and after they lost their notes as in a power cut. In three runs 2,900, 2,800 and 2,100 deletes passed. In the last two, which kept deleted records, the rest got 507.
 Reads then outlasted three more power cuts. Once the loops' files were removed, writes worked within 5 s.
 
 **What is left.** A disk that 0.4 has already filled has no reserve. After the upgrade it still needs its keeper to free some space, as `status` says. In one run the objects that were read back after that were all there.
