@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/admit"
+	buckets "keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -230,7 +231,7 @@ func TestABucketSharedWithEveryone(t *testing.T) {
 		offer, err := owner.Share(ctx, bucket, index.Everyone, false)
 		want(s.t, err, nil)
 		newcomer, _ := s.gateway("newcomer")
-		_, err = newcomer.Accept(ctx, object.Offer{Bucket: offer.Bucket, Name: offer.Name})
+		_, err = newcomer.Accept(ctx, buckets.Offer{Bucket: offer.Bucket, Name: offer.Name})
 		want(s.t, err, object.ErrDenied)
 		shared, err := newcomer.Accept(ctx, offer)
 		want(s.t, err, nil)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	buckets "keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/record"
@@ -132,7 +133,7 @@ func TestADeletedShareStaysOffTheListWhenItsOwnerUsesTheNameAgain(t *testing.T) 
 func TestAnOldCodeDoesNotReplaceThePresentOne(t *testing.T) {
 	hosts, owner, _ := pair(t)
 	ctx, friend := t.Context(), identity.Generate()
-	share := func(with identity.Key) object.Offer {
+	share := func(with identity.Key) buckets.Offer {
 		offer, err := owner.Share(ctx, bucket, with, false)
 		want(t, err, nil)
 		return offer
@@ -140,7 +141,7 @@ func TestAnOldCodeDoesNotReplaceThePresentOne(t *testing.T) {
 	old := share(index.Everyone)
 	want(t, owner.Unshare(ctx, bucket, index.Everyone), nil)
 	var name string
-	for _, offer := range []object.Offer{share(friend.Key()), old, share(index.Everyone), old} {
+	for _, offer := range []buckets.Offer{share(friend.Key()), old, share(index.Everyone), old} {
 		var err error
 		name, err = hosts.Gateway(friend).Accept(ctx, offer)
 		want(t, err, nil)
@@ -224,7 +225,7 @@ func TestAPolicyThatNoChangeCanFollowIsReplacedAfterTheRevocation(t *testing.T) 
 		"a future era":       func(r *index.Record) { r.Detail = codec.Marshal(map[int]int{1: 1, 10: 999}) },
 		"and nobody's grant": func(r *index.Record) { r.Detail, r.Grants = codec.Marshal(map[int]int{1: 1, 10: 999}), nil },
 		"too many keys":      func(r *index.Record) { r.Detail = codec.Marshal(map[int]any{1: 1, 2: many}) },
-		"too many grants":    func(r *index.Record) { r.Grants = slices.Repeat(r.Grants, 20*object.MaxGrants) },
+		"too many grants":    func(r *index.Record) { r.Grants = slices.Repeat(r.Grants, 20*buckets.MaxGrants) },
 		"grants to no key": func(r *index.Record) {
 			r.Grants = append(r.Grants, index.Grant{Member: identity.Key{1}}, index.Grant{Member: identity.Key{2}})
 		},
@@ -263,6 +264,6 @@ func TestADeviceThatIsBehindReplacesNoLaterPolicyUnasked(t *testing.T) {
 	sleeper := a.revoke("ann")
 	want(t, ann.RenewShared(t.Context()), nil)
 	want(t, sleeper.RenewShared(t.Context()), nil)
-	want(t, sleeper.Confirm(t.Context(), object.Sharing{Bucket: bucket}), object.ErrUnavailable)
+	want(t, sleeper.Confirm(t.Context(), buckets.Sharing{Bucket: bucket}), object.ErrUnavailable)
 	want(t, put(t, sleeper, bucket, "later", []byte{1}), object.ErrUnavailable)
 }

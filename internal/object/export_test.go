@@ -4,11 +4,12 @@ import (
 	"context"
 	"fmt"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/object/format"
 )
 
 // StoreSecondName writes the catalog entry that release 0.3 wrote when a member accepted their own offer.
-func (g *Gateway) StoreSecondName(ctx context.Context, offer Offer) (string, error) {
+func (g *Gateway) StoreSecondName(ctx context.Context, offer bucket.Offer) (string, error) {
 	id := offer.Bucket.ID()
 	name := fmt.Sprintf("%s-shared-%x", offer.Name, id[:4])
 	share := format.Share{Shared: &offer.Bucket, Link: offer.Link}

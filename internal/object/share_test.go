@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	buckets "keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/mesh/identity"
@@ -98,7 +99,7 @@ func TestALongNameIsNotCutAfterADot(t *testing.T) {
 	for _, acceptedEarlier := range []bool{false, true} {
 		key, expected := identity.Generate(), fmt.Sprintf("%s-shared-%x", cut[:len(cut)-1], id[:4])
 		if acceptedEarlier {
-			expected, err = hosts.Gateway(key).StoreSecondName(ctx, object.Offer{Bucket: offer.Bucket, Name: cut, Link: offer.Link})
+			expected, err = hosts.Gateway(key).StoreSecondName(ctx, buckets.Offer{Bucket: offer.Bucket, Name: cut, Link: offer.Link})
 			want(t, err, nil)
 		}
 		guest := hosts.Gateway(key)

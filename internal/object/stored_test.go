@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	buckets "keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/record"
@@ -55,7 +56,7 @@ func TestRecordsOfEarlierReleasesOpen(t *testing.T) {
 				}
 				want(t, put(t, g, buckets[0].Name, "new", nil), nil)
 			}
-			var offer object.Offer
+			var offer buckets.Offer
 			want(t, codec.Unmarshal(stored.Offer, &offer), nil)
 			_, err = friend.Accept(ctx, offer)
 			want(t, err, nil)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/block"
+	buckets "keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/roster/rostertest"
@@ -28,7 +29,7 @@ func TestAPolicyThatClaimsAPastEraBringsOutNoneOfItsKeys(t *testing.T) {
 	})
 	_, err := ann.Grants(ctx, bucket)
 	want(t, err, nil)
-	shared, err := mallory.Accept(ctx, object.Offer{Bucket: id, Name: bucket})
+	shared, err := mallory.Accept(ctx, buckets.Offer{Bucket: id, Name: bucket})
 	want(t, err, nil)
 	cannotRead(t, mallory, shared, "secret")
 }

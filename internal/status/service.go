@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index/stuck"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/rescue"
@@ -135,7 +136,7 @@ type Config struct {
 	MassChanges func(context.Context) ([]undo.MassChange, error)
 	KeyName     func(id string) string
 	// Unconfirmed lists the member's shared buckets that wait for `keyroute device rekey`. It may be nil.
-	Unconfirmed func(context.Context) ([]object.Sharing, error)
+	Unconfirmed func(context.Context) ([]bucket.Sharing, error)
 	// Lacks reports whether the index lacks a version that this device has written or read. It may be nil.
 	Lacks   func(context.Context) bool
 	Trouble func() (text string, shutOut bool) // what is wrong with this device's membership, if anything; may be nil

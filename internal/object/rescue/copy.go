@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/mesh/identity"
@@ -40,7 +41,7 @@ type Restored struct {
 type copier struct {
 	service *Service
 	from    *judge
-	into    *object.Restore
+	into    *bucket.Restore
 	holders *holders
 
 	mu     sync.Mutex

@@ -6,10 +6,10 @@ import (
 	"maps"
 	"slices"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/found"
 	"keyroute.example/keyroute/internal/index/successor"
-	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
@@ -30,7 +30,7 @@ type inventory struct {
 	view     roster.View
 	copies   map[index.Bucket][]found.Copy  // of all but the catalogs; none if only this device has records
 	meanings map[index.Bucket]meaning       // of every name that is known, in every index
-	entries  map[object.Life]format.Content // the catalog, with its deletions
+	entries  map[bucket.Life]format.Content // the catalog, with its deletions
 }
 
 // buckets lists those that have records, by name and then from the original index on.
@@ -72,7 +72,7 @@ func (s *Service) takeInventory(ctx context.Context, guesses ...string) (*invent
 func (s *Service) inventoryOf(ctx context.Context, search found.Search, guesses ...string) (*inventory, error) {
 	inv := &inventory{
 		Search: search, view: s.Roster.Current(), copies: map[index.Bucket][]found.Copy{},
-		meanings: map[index.Bucket]meaning{}, entries: map[object.Life]format.Content{},
+		meanings: map[index.Bucket]meaning{}, entries: map[bucket.Life]format.Content{},
 	}
 	stored, err := s.stored()
 	if err != nil {
@@ -90,8 +90,8 @@ func (s *Service) inventoryOf(ctx context.Context, search found.Search, guesses 
 	if err != nil {
 		return nil, err
 	}
-	for bucket, copies := range inv.copies {
-		f, err := s.gatherPolicy(ctx, bucket, copies)
+	for id, copies := range inv.copies {
+		f, err := s.gatherPolicy(ctx, id, copies)
 		if err != nil {
 			return nil, err
 		}
@@ -100,14 +100,14 @@ func (s *Service) inventoryOf(ctx context.Context, search found.Search, guesses 
 			return nil, err
 		}
 		for _, policy := range policies {
-			names = append(names, object.OpenPolicy(f.keys, policy.Record).Name)
+			names = append(names, bucket.OpenPolicy(f.keys, policy.Record).Name)
 		}
 	}
 	names = append(names, guesses...)
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
 		for _, in := range s.chainOf(inv.view, name) {
-			inv.meanings[object.BucketIn(s.member, name, in.ID)] = meaning{name, in}
+			inv.meanings[bucket.BucketIn(s.member, name, in.ID)] = meaning{name, in}
 		}
 	}
 	return inv, nil
@@ -115,7 +115,7 @@ func (s *Service) inventoryOf(ctx context.Context, search found.Search, guesses 
 
 // partitionOf is the same in every index.
 func (s *Service) partitionOf(name string) uint16 {
-	return object.BucketIn(s.member, name, roster.Hash{}).Partition()
+	return bucket.BucketIn(s.member, name, roster.Hash{}).Partition()
 }
 
 // chainOf lists the indexes in which a name can have meant a bucket, the latest first.
@@ -134,7 +134,7 @@ func (s *Service) isWhole(view roster.View, in roster.Successor) bool {
 func (s *Service) readCatalogs(ctx context.Context, inv *inventory) (names []string, _ error) {
 	replaced := false // by a later catalog, whose deletions may have expired
 	for _, in := range s.chainOf(inv.view, catalogName) {
-		catalog := object.BucketIn(s.member, catalogName, in.ID)
+		catalog := bucket.BucketIn(s.member, catalogName, in.ID)
 		copies, exists := inv.copies[catalog]
 		if !exists {
 			continue
@@ -150,8 +150,8 @@ func (s *Service) readCatalogs(ctx context.Context, inv *inventory) (names []str
 		}
 		_, err = j.histories(ctx, func(batch []history) error {
 			for _, h := range batch {
-				life := object.LifeOf(h[0].Summary.Name)
-				if !object.IsShared(life.Bucket) {
+				life := bucket.LifeOf(h[0].Summary.Name)
+				if !bucket.IsShared(life.Bucket) {
 					names = append(names, life.Bucket)
 				}
 				// A list that has too much costs nothing, as ListBuckets checks each entry. So one that only a revoked

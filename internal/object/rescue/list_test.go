@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
@@ -256,11 +257,11 @@ func TestAMemberWithNothingRestoresToGetAList(t *testing.T) {
 func TestAThiefCannotShutABucketForGood(t *testing.T) {
 	shut := func(w *town, name string, in roster.Successor) {
 		ctx, client := w.t.Context(), w.owner.client.For(in.ID)
-		bucket := object.BucketIn(seal.NewMember(w.owner.client.Member), name, in.ID)
-		reserved, err := client.Reserve(ctx, bucket, index.PolicyName)
+		id := bucket.BucketIn(seal.NewMember(w.owner.client.Member), name, in.ID)
+		reserved, err := client.Reserve(ctx, id, index.PolicyName)
 		want(w.t, err, nil)
 		policy := index.Record{Entry: index.Entry{Stamp: reserved.Stamp}, Detail: codec.Marshal(map[int]int{1: 1, 13: 1})}
-		_, err = client.Put(ctx, bucket, policy, reserved.Generation)
+		_, err = client.Put(ctx, id, policy, reserved.Generation)
 		want(w.t, err, nil)
 	}
 	inTown(t, 5, func(w *town) {

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/stuck"
-	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -167,15 +167,15 @@ type state struct {
 	restoring bool      // but that no restore has opened it
 	deleted   bool      // by its policy
 	erased    time.Time // when the catalog says that it was deleted, if it does
-	life      object.Life
+	life      bucket.Life
 }
 
-func (s *Service) stateOf(inv *inventory, bucket index.Bucket, withDoubted bool) (st state, _ error) {
-	m := inv.meanings[bucket]
-	st.life = object.Life{Bucket: m.name, Successor: m.in.ID}
+func (s *Service) stateOf(inv *inventory, id index.Bucket, withDoubted bool) (st state, _ error) {
+	m := inv.meanings[id]
+	st.life = bucket.Life{Bucket: m.name, Successor: m.in.ID}
 	var policy index.Record
-	if _, exists := inv.copies[bucket]; exists {
-		f, err := s.fileOf(bucket)
+	if _, exists := inv.copies[id]; exists {
+		f, err := s.fileOf(id)
 		if err != nil {
 			return st, err
 		}
@@ -183,7 +183,7 @@ func (s *Service) stateOf(inv *inventory, bucket index.Bucket, withDoubted bool)
 			return st, err
 		}
 		policy, st.life.Floor = st.policy, st.floor
-		st.restoring = object.OpenPolicy(f.keys, policy).Restoring
+		st.restoring = bucket.OpenPolicy(f.keys, policy).Restoring
 	}
 	// The catalog may know of a later life than any policy that is left.
 	for life := range inv.entries {
@@ -213,7 +213,7 @@ func (s *Service) planBucket(ctx context.Context, inv *inventory, r route, name 
 	withDoubted bool) (planned Planned, wanted bool, _ error) {
 	partition := s.partitionOf(name)
 	into := r.of(partition)
-	now, err := s.stateOf(inv, object.BucketIn(s.member, name, into.ID), true)
+	now, err := s.stateOf(inv, bucket.BucketIn(s.member, name, into.ID), true)
 	unbegun := !now.made && !now.deleted && !s.isWhole(inv.view, into)
 	if err != nil || !unbegun && !now.restoring {
 		return planned, false, err
@@ -224,7 +224,7 @@ func (s *Service) planBucket(ctx context.Context, inv *inventory, r route, name 
 	}
 	listed := now.restoring
 	for _, in := range sources {
-		was, err := s.examine(ctx, inv, object.BucketIn(s.member, name, in.ID), withDoubted)
+		was, err := s.examine(ctx, inv, bucket.BucketIn(s.member, name, in.ID), withDoubted)
 		if err != nil {
 			return planned, false, err
 		}

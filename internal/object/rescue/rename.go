@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -98,7 +99,7 @@ func (s *Service) checkUnused(ctx context.Context, from *file, name string) erro
 	if err != nil {
 		return err
 	}
-	if viewForm.MatchString(name) || object.IsShared(name) {
+	if viewForm.MatchString(name) || bucket.IsShared(name) {
 		return fmt.Errorf("%q has a form that is kept for other buckets: choose another name", name)
 	}
 	page, err := s.Objects.List(ctx, name, object.Query{Max: 1})

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index/stuck"
-	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/wake"
@@ -141,7 +141,7 @@ func Follow(ctx context.Context, members roster.Source, self identity.Key, signe
 // of the old one that are found, and one for each policy that is. So a bucket is left out only if both are lost.
 func (s *Service) relist(ctx context.Context, inv *inventory, r route) error {
 	for life, entry := range inv.entries {
-		if object.IsShared(life.Bucket) && !entry.Deleted {
+		if bucket.IsShared(life.Bucket) && !entry.Deleted {
 			entry.Detail = format.Detail{Share: entry.Detail.Share}
 			if err := s.Objects.Relist(ctx, entry); err != nil {
 				return err
@@ -149,7 +149,7 @@ func (s *Service) relist(ctx context.Context, inv *inventory, r route) error {
 		}
 	}
 	for _, name := range inv.names() {
-		st, err := s.stateOf(inv, object.BucketIn(s.member, name, r.of(s.partitionOf(name)).ID), true)
+		st, err := s.stateOf(inv, bucket.BucketIn(s.member, name, r.of(s.partitionOf(name)).ID), true)
 		if err == nil && (st.made || st.listed) {
 			err = s.list(ctx, inv, st.life)
 		}
@@ -161,7 +161,7 @@ func (s *Service) relist(ctx context.Context, inv *inventory, r route) error {
 }
 
 // list enters a life in the catalog, with the date of the name's latest entry that is found.
-func (s *Service) list(ctx context.Context, inv *inventory, life object.Life) error {
+func (s *Service) list(ctx context.Context, inv *inventory, life bucket.Life) error {
 	entry := format.Summary{Name: life.Entry()}
 	for other, was := range inv.entries {
 		if other.Bucket == life.Bucket && !was.Deleted {
@@ -177,11 +177,11 @@ func (s *Service) list(ctx context.Context, inv *inventory, life object.Life) er
 func (s *Service) restoreBucket(ctx context.Context, inv *inventory, planned Planned, h *holders) (Restored, error) {
 	restored := Restored{Name: planned.Name}
 	// As for any bucket, the entry comes first.
-	if err := s.list(ctx, inv, object.Life{Bucket: planned.Name, Successor: planned.into}); err != nil {
+	if err := s.list(ctx, inv, bucket.Life{Bucket: planned.Name, Successor: planned.into}); err != nil {
 		return restored, err
 	}
 	into, err := s.Objects.BeginRestore(ctx, planned.Name, planned.into)
-	if errors.Is(err, object.ErrOpen) {
+	if errors.Is(err, bucket.ErrOpen) {
 		restored.Open = true
 		return restored, nil
 	}

@@ -4,10 +4,10 @@ import (
 	"context"
 	"slices"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/found"
 	"keyroute.example/keyroute/internal/index/stuck"
-	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/roster"
 )
 
@@ -70,7 +70,7 @@ func (s *Service) Situation(ctx context.Context, overview stuck.Overview) (now S
 	}
 	for _, name := range inv.names() {
 		partition := s.partitionOf(name)
-		st, err := s.stateOf(inv, object.BucketIn(s.member, name, roster.IndexOf(view, member, partition).ID), true)
+		st, err := s.stateOf(inv, bucket.BucketIn(s.member, name, roster.IndexOf(view, member, partition).ID), true)
 		switch {
 		case err != nil:
 			return now, err
