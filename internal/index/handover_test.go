@@ -10,6 +10,7 @@ import (
 	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -86,6 +87,25 @@ func TestAVoterWithoutRecordsRefusesSleepers(t *testing.T) {
 				t.Error("a seat voted for a sleeper, which has signed nothing")
 			}
 		}
+	})
+}
+
+// A laptop that 0.4's rescue gave up comes back with a write that the seats lack, and is told to retire.
+func TestALaptopThatRetiresLeavesItsWritesToBeFound(t *testing.T) {
+	if knownbug.Open(t, "retire-takes-found", `no host has "1" for late`) {
+		return
+	}
+	play(t, indextest.Options{Homes: 9, Hints: true}, func(s scene) {
+		gone := s.Seats()[:3]
+		s.asEarlierRelease(s.giveUp(gone...)...)
+		start(s.besides(gone[1:])...)
+		time.Sleep(time.Minute)
+		if !s.anyHostHas("late", "1") {
+			s.t.Fatal("the laptop did not bring the write back")
+		}
+		s.Await(5*time.Minute, "retirement", func() bool { return s.retires(gone[0]) })
+		gone[0].Kill()
+		s.found("late", "1")
 	})
 }
 
