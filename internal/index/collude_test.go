@@ -79,7 +79,7 @@ func TestFalseRescue(t *testing.T) {
 	}
 }
 
-// Hosts cannot tell sleepers from the lost, so this rescue goes through, but not onto seats of the signers' choice.
+// Hosts cannot tell sleepers from the lost, so they take no rescue, whichever seats it names.
 func TestNoRescueIsTakenWhileMostSeatsSleep(t *testing.T) {
 	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
 		s.put("a", "1", upload.ID)

@@ -13,8 +13,7 @@ import (
 
 func TestTombstonesExpireAndWhatTheyDeletedStaysDeleted(t *testing.T) {
 	long(t)
-	play(t, indextest.Options{Homes: 7, Hints: true, Generation: generation}, func(s scene) {
-		s.fleeting = true
+	playKeptAndFleeting(t, indextest.Options{Homes: 7, Hints: true, Generation: generation}, func(s scene) {
 		s.put("kept", "1")
 		s.put("deleted", "1")
 		var l listing
@@ -25,10 +24,14 @@ func TestTombstonesExpireAndWhatTheyDeletedStaysDeleted(t *testing.T) {
 		s.replaced(time.Minute, sleeper)
 		s.put("deleted", "")
 		s.age(seat.TombstoneGenerations - 1)
-		if n := s.Latest().Records; n != 2 {
+		records, left := uint64(2), uint64(1)
+		if !s.fleeting { // the deleted record is kept for a generation more, and the tombstone goes in the next
+			records, left = 3, 3
+		}
+		if n := s.Latest().Records; n != records {
 			s.t.Fatal(n, "records before the tombstone's time is up")
 		}
-		s.age(1)
+		s.age(left)
 		s.Await(time.Minute, "expiry", func() bool { return s.Converged() && s.Latest().Records == 1 })
 		if s.follow(s.gw, &l); !l.entries[name("deleted")].Stamp.IsZero() {
 			s.t.Error("a follower that missed the tombstone still has the name")

@@ -14,14 +14,16 @@ import (
 // The follower has missed a deletion and its expiry. A failed write on one seat makes it read the name, and the
 // majority that answers has no record.
 func TestAFollowerDropsANameThatAReadFindsAbsent(t *testing.T) {
-	play(t, indextest.Options{Homes: 3, Generation: generation}, func(s scene) {
-		s.fleeting = true
+	playKeptAndFleeting(t, indextest.Options{Homes: 3, Generation: generation}, func(s scene) {
 		s.put("k", "1")
 		seats := s.Seats()
 		follower, l := s.Gateway("owner"), &listing{}
 		s.follow(follower, l)
 		s.put("k", "")
 		s.age(seat.TombstoneGenerations)
+		if !s.fleeting {
+			s.age(2) // the deleted record is kept for a generation more, and the tombstone goes in the next
+		}
 		s.Await(time.Minute, "expiry", func() bool { return s.Converged() && s.Latest().Records == 0 })
 		s.abandon(seats[0], "k", "failed")
 		s.drop(func(_ identity.Key, call rpc.Call) bool {

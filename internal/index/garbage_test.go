@@ -117,21 +117,21 @@ func TestForgottenWriteDoesNotReturnWithItsSeat(t *testing.T) {
 		s.garbage(true)
 		sleeper.Wake()
 		s.Await(time.Minute, "its return", func() bool { return slices.Contains(s.Seats(), sleeper) && s.Converged() })
-		time.Sleep(time.Minute) // it offers what it has set aside
+		time.Sleep(time.Minute) // for what it has set aside to spread, if it could
 		s.expect(s.gw, "a", "kept")
 		s.expect(s.gw, "b", "")
 	})
 }
 
 func TestAHostThatCannotWriteHoldsNoCollectionUp(t *testing.T) {
-	play(t, indextest.Options{Homes: 6, Hints: true, Generation: generation}, func(s scene) {
-		s.fleeting = true
+	playKeptAndFleeting(t, indextest.Options{Homes: 6, Hints: true, Generation: generation}, func(s scene) {
 		s.put("a", "1", upload.ID)
 		time.Sleep(time.Minute)
 		full := s.Seats()[4]
 		full.SetFull(true)
 		s.put("a", "")
 		s.replaced(time.Minute, full)
+		s.outlastThePast()
 		s.age(3)
 		s.garbage(true)
 	})
@@ -143,8 +143,7 @@ func TestAHostThatOutsleptATombstoneHoldsCollectionUpOnlyForAWhile(t *testing.T)
 	for role, rank := range map[string]int{"seat": 0, "standby": 5} {
 		t.Run(role, func(t *testing.T) {
 			const generation = 2 * time.Minute
-			play(t, indextest.Options{Homes: 6, Hints: true, Generation: generation}, func(s scene) {
-				s.fleeting = true
+			playKeptAndFleeting(t, indextest.Options{Homes: 6, Hints: true, Generation: generation}, func(s scene) {
 				s.put("a", "1", upload.ID)
 				s.put("b", "1")
 				time.Sleep(time.Minute)
@@ -152,6 +151,9 @@ func TestAHostThatOutsleptATombstoneHoldsCollectionUpOnlyForAWhile(t *testing.T)
 				away.Kill()
 				s.put("a", "")
 				s.age(seat.TombstoneGenerations + 2)
+				if !s.fleeting {
+					s.age(1) // the deleted record is kept for a generation more
+				}
 				s.garbage(true)
 				away.Start()
 				s.age(2)

@@ -244,6 +244,25 @@ func long(t *testing.T) {
 	}
 }
 
+// playKeptAndFleeting plays a scene once with records that are kept, as objects are, and once with fleeting ones.
+func playKeptAndFleeting(t *testing.T, options indextest.Options, test func(s scene)) {
+	for kind, fleeting := range map[string]bool{"kept": false, "fleeting": true} {
+		t.Run(kind, func(t *testing.T) {
+			play(t, options, func(s scene) {
+				s.fleeting = fleeting
+				test(s)
+			})
+		})
+	}
+}
+
+// outlastThePast waits for as long as what has just been replaced is kept.
+func (s scene) outlastThePast() {
+	if !s.fleeting {
+		s.age(index.Retention + 1)
+	}
+}
+
 func (s scene) besides(hosts []*indextest.Host) []*indextest.Host {
 	return slices.DeleteFunc(slices.Clone(s.Hosts), func(h *indextest.Host) bool { return slices.Contains(hosts, h) })
 }

@@ -42,6 +42,7 @@ func TestAConditionSeesWritesThroughASlowClock(t *testing.T) {
 		a.expect(412, "GET", "/box/k", "", "If-Unmodified-Since", seen)
 		a.expect(412, "PUT", "/box/copy", "", "X-Amz-Copy-Source", "box/k", "X-Amz-Copy-Source-If-Unmodified-Since", seen)
 		a.expect(200, "GET", "/box/k", "", "If-Modified-Since", own) // an earlier version may have had that date
+		a.expect(412, "GET", "/box/k", "", "If-Unmodified-Since", own)
 		later := time.Now().Add(time.Hour).UTC().Format(http.TimeFormat)
 		a.expect(304, "GET", "/box/k", "", "If-Modified-Since", later)
 		a.expect(200, "GET", "/box/k", "", "If-Unmodified-Since", later)
