@@ -15,6 +15,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Levels: neighbouring releases work together](levels.md)
 - [One clock](one-clock.md)
 - [One way in for a request](one-way-in.md)
+- [One API for a member's actions](one-api.md)
 - [A restored home folder must not replace the node](restored-home-folder.md)
 - [Settings that run in somebody else's shell](printed-settings.md)
 - [A date that two versions share, and a Complete that is repeated](dates-and-repeats.md)

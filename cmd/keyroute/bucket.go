@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/api"
-	"keyroute.example/keyroute/internal/membership"
+	"keyroute.example/keyroute/internal/console"
 )
 
 func init() { register("bucket", "Share buckets with other members.", &bucketCmd{}) }
@@ -31,7 +31,7 @@ func bucketName(typed string) string {
 }
 
 func (c *bucketAccessCmd) Run(ctx context.Context) error {
-	return c.atDesk(func(d *membership.Desk) error { return d.Access(ctx, c.bucket()) })
+	return c.atDesk(func(d *console.Desk) error { return d.Access(ctx, c.bucket()) })
 }
 
 type bucketUnshareCmd struct {
@@ -49,7 +49,7 @@ func (c *bucketUnshareCmd) Validate() error {
 
 func (c *bucketUnshareCmd) Run(ctx context.Context) error {
 	request := api.ShareRequest{Bucket: c.bucket(), Member: c.Member, All: c.All}
-	return c.atDesk(func(d *membership.Desk) error { return d.Unshare(ctx, request) })
+	return c.atDesk(func(d *console.Desk) error { return d.Unshare(ctx, request) })
 }
 
 type bucketShareCmd struct {
@@ -59,7 +59,7 @@ type bucketShareCmd struct {
 
 func (c *bucketShareCmd) Run(ctx context.Context) error {
 	request := api.ShareRequest{Bucket: c.bucket(), Member: c.Member, All: c.All, Write: c.Write}
-	return c.atDesk(func(d *membership.Desk) error { return d.Share(ctx, request) })
+	return c.atDesk(func(d *console.Desk) error { return d.Share(ctx, request) })
 }
 
 type bucketAcceptCmd struct {
@@ -72,5 +72,5 @@ func (c *bucketAcceptCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.atDesk(func(d *membership.Desk) error { return d.Accept(ctx, text) })
+	return c.atDesk(func(d *console.Desk) error { return d.Accept(ctx, text) })
 }

@@ -5,7 +5,7 @@ import (
 	"os"
 
 	"keyroute.example/keyroute/internal/api"
-	"keyroute.example/keyroute/internal/membership"
+	"keyroute.example/keyroute/internal/console"
 )
 
 func init() {
@@ -32,15 +32,15 @@ type ownFlags struct {
 	TLS *bool  `name:"s3-tls" negatable:"" help:"Serve S3 over TLS. That is the default if several people have accounts on this machine."`
 }
 
-func (f ownFlags) setup() membership.Setup {
+func (f ownFlags) setup() console.Setup {
 	s := f.setupFlags.setup()
 	s.S3 = f.S3
 	s.TLS = f.TLS
 	return s
 }
 
-func (f setupFlags) setup() membership.Setup {
-	return membership.Setup{Dir: f.Dir, Device: f.Device, Listen: f.Listen, Out: os.Stdout, Private: os.Stderr}
+func (f setupFlags) setup() console.Setup {
+	return console.Setup{Dir: f.Dir, Device: f.Device, Listen: f.Listen, Out: os.Stdout, Private: os.Stderr}
 }
 
 type foundCmd struct {
@@ -57,8 +57,8 @@ func (c *foundStartCmd) Run() error { return c.setup().Found(c.Name) }
 
 type foundFinishCmd struct {
 	codeArg
-	Threshold int             `default:"3" help:"How many members it takes to admit or expel."`
-	Quota     membership.Size `help:"What each member may store, such as 200GB. The default follows the cooperative's size." placeholder:"SIZE"`
+	Threshold int          `default:"3" help:"How many members it takes to admit or expel."`
+	Quota     console.Size `help:"What each member may store, such as 200GB. The default follows the cooperative's size." placeholder:"SIZE"`
 }
 
 func (c *foundFinishCmd) Run(ctx context.Context) error {
@@ -66,7 +66,7 @@ func (c *foundFinishCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return membership.Finish(os.Stdout, text, c.Threshold, int64(c.Quota))
+	return console.Finish(os.Stdout, text, c.Threshold, int64(c.Quota))
 }
 
 type joinCmd struct {
@@ -86,9 +86,9 @@ func (c *joinCmd) Run(ctx context.Context) error {
 type donateCmd struct {
 	setupFlags
 	codeArg
-	Disk    membership.Size `required:"" help:"The disk space to give, such as 300GB." placeholder:"SIZE"`
-	Uplink  float64         `help:"The most of the uplink to use, in Mbit/s. The default is whatever the household leaves free." placeholder:"MBIT"`
-	Address string          `help:"When founding: the host and port at which other homes can reach this laptop, if there is one." placeholder:"HOST:PORT"`
+	Disk    console.Size `required:"" help:"The disk space to give, such as 300GB." placeholder:"SIZE"`
+	Uplink  float64      `help:"The most of the uplink to use, in Mbit/s. The default is whatever the household leaves free." placeholder:"MBIT"`
+	Address string       `help:"When founding: the host and port at which other homes can reach this laptop, if there is one." placeholder:"HOST:PORT"`
 }
 
 func (c *donateCmd) Run(ctx context.Context) error {
@@ -120,7 +120,7 @@ type inviteCmd struct {
 
 func (c *inviteCmd) Run(ctx context.Context) error {
 	if c.Approved != nil {
-		return c.atDesk(func(d *membership.Desk) error { return d.Invite(ctx, *c.Approved, c.Address) })
+		return c.atDesk(func(d *console.Desk) error { return d.Invite(ctx, *c.Approved, c.Address) })
 	}
 	return c.desk().PrintTicket(ctx,
 		"Install Keyroute, then run `keyroute join --name YOURNAME` with this code. It holds no secret.\n"+

@@ -6,8 +6,8 @@ import (
 	"os"
 	"runtime"
 
-	"keyroute.example/keyroute/internal/membership"
-	"keyroute.example/keyroute/internal/membership/clientenv"
+	"keyroute.example/keyroute/internal/console"
+	"keyroute.example/keyroute/internal/console/clientenv"
 )
 
 func init() {
@@ -15,7 +15,7 @@ func init() {
 	register("key", "List, add and remove this device's S3 keys.", &keyCmd{})
 }
 
-func (f dirFlag) keys() membership.Keys { return membership.Keys{Dir: f.Dir, Out: os.Stdout} }
+func (f dirFlag) keys() console.Keys { return console.Keys{Dir: f.Dir, Out: os.Stdout} }
 
 type settingsCmd struct {
 	dirFlag

@@ -7,8 +7,8 @@ import (
 	"golang.org/x/term"
 
 	"keyroute.example/keyroute/internal/api"
+	"keyroute.example/keyroute/internal/console"
 	"keyroute.example/keyroute/internal/control"
-	"keyroute.example/keyroute/internal/membership"
 )
 
 func init() {
@@ -24,10 +24,10 @@ func init() {
 	register("host", "Show or change what this donated laptop gives.", &hostCmd{})
 }
 
-func (f dirFlag) desk() *membership.Desk { return membership.NewDesk(f.Dir, os.Stdout) }
+func (f dirFlag) desk() *console.Desk { return console.NewDesk(f.Dir, os.Stdout) }
 
 // atDesk runs act, and explains a failure that comes of an upgrade without a restart.
-func (f dirFlag) atDesk(act func(*membership.Desk) error) error {
+func (f dirFlag) atDesk(act func(*console.Desk) error) error {
 	return control.BlameVersion(context.Background(), f.Dir, act(f.desk()))
 }
 
@@ -37,8 +37,8 @@ type gravely struct {
 	Yes bool `help:"Do not ask first." short:"y"`
 }
 
-func (g gravely) atDesk(ctx context.Context, act func(*membership.Desk) error) error {
-	return g.dirFlag.atDesk(func(d *membership.Desk) error {
+func (g gravely) atDesk(ctx context.Context, act func(*console.Desk) error) error {
+	return g.dirFlag.atDesk(func(d *console.Desk) error {
 		switch {
 		case g.Yes:
 		case term.IsTerminal(int(os.Stdin.Fd())):
@@ -52,7 +52,7 @@ func (g gravely) atDesk(ctx context.Context, act func(*membership.Desk) error) e
 
 type membersCmd struct{ dirFlag }
 
-func (c *membersCmd) Run() error { return c.atDesk((*membership.Desk).Members) }
+func (c *membersCmd) Run() error { return c.atDesk((*console.Desk).Members) }
 
 type vouchCmd struct {
 	dirFlag
@@ -69,7 +69,7 @@ func (c *vouchCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.atDesk(func(d *membership.Desk) error { return d.Vouch(ctx, text) })
+	return c.atDesk(func(d *console.Desk) error { return d.Vouch(ctx, text) })
 }
 
 type homeCmd struct {
@@ -84,7 +84,7 @@ type homeAddCmd struct {
 }
 
 func (c *homeAddCmd) Run(ctx context.Context) error {
-	return c.atDesk(func(d *membership.Desk) error { return d.AddHome(ctx, c.Keeper) })
+	return c.atDesk(func(d *console.Desk) error { return d.AddHome(ctx, c.Keeper) })
 }
 
 type homeHandoverCmd struct {
@@ -93,7 +93,7 @@ type homeHandoverCmd struct {
 }
 
 func (c *homeHandoverCmd) Run(ctx context.Context) error {
-	return c.atDesk(func(d *membership.Desk) error { return d.HandOver(ctx, c.Heir) })
+	return c.atDesk(func(d *console.Desk) error { return d.HandOver(ctx, c.Heir) })
 }
 
 type homeCloseCmd struct {
@@ -102,13 +102,13 @@ type homeCloseCmd struct {
 }
 
 func (c *homeCloseCmd) Run(ctx context.Context) error {
-	return c.atDesk(ctx, func(d *membership.Desk) error { return d.CloseHome(ctx, c.asker(ctx)) })
+	return c.atDesk(ctx, func(d *console.Desk) error { return d.CloseHome(ctx, c.asker(ctx)) })
 }
 
 type leaveCmd homeCloseCmd
 
 func (c *leaveCmd) Run(ctx context.Context) error {
-	return c.atDesk(ctx, func(d *membership.Desk) error { return d.Leave(ctx, c.asker(ctx)) })
+	return c.atDesk(ctx, func(d *console.Desk) error { return d.Leave(ctx, c.asker(ctx)) })
 }
 
 type withdrawCmd struct {
@@ -117,13 +117,13 @@ type withdrawCmd struct {
 }
 
 func (c *withdrawCmd) Run(ctx context.Context) error {
-	return c.atDesk(func(d *membership.Desk) error { return d.Withdraw(ctx, c.Motions) })
+	return c.atDesk(func(d *console.Desk) error { return d.Withdraw(ctx, c.Motions) })
 }
 
 type objectCmd withdrawCmd
 
 func (c *objectCmd) Run(ctx context.Context) error {
-	return c.atDesk(func(d *membership.Desk) error { return d.Object(ctx, c.Motions) })
+	return c.atDesk(func(d *console.Desk) error { return d.Object(ctx, c.Motions) })
 }
 
 type expelCmd struct {
@@ -132,7 +132,7 @@ type expelCmd struct {
 }
 
 func (c *expelCmd) Run(ctx context.Context) error {
-	return c.atDesk(ctx, func(d *membership.Desk) error { return d.Expel(ctx, c.Member) })
+	return c.atDesk(ctx, func(d *console.Desk) error { return d.Expel(ctx, c.Member) })
 }
 
 type settleCmd struct {
@@ -142,7 +142,7 @@ type settleCmd struct {
 }
 
 func (c *settleCmd) Run(ctx context.Context) error {
-	return c.atDesk(ctx, func(d *membership.Desk) error { return d.Settle(ctx, c.Also, c.Drop) })
+	return c.atDesk(ctx, func(d *console.Desk) error { return d.Settle(ctx, c.Also, c.Drop) })
 }
 
 type deviceCmd struct {
@@ -154,7 +154,7 @@ type deviceCmd struct {
 
 type deviceListCmd struct{ dirFlag }
 
-func (c *deviceListCmd) Run() error { return c.atDesk((*membership.Desk).Devices) }
+func (c *deviceListCmd) Run() error { return c.atDesk((*console.Desk).Devices) }
 
 type deviceAddCmd struct {
 	dirFlag
@@ -167,13 +167,13 @@ func (c *deviceAddCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.atDesk(func(d *membership.Desk) error { return d.AddLaptop(ctx, text, c.asker(ctx)) })
+	return c.atDesk(func(d *console.Desk) error { return d.AddLaptop(ctx, text, c.asker(ctx)) })
 }
 
 type deviceRekeyCmd homeCloseCmd
 
 func (c *deviceRekeyCmd) Run(ctx context.Context) error {
-	return c.atDesk(ctx, func(d *membership.Desk) error { return d.Rekey(ctx, c.asker(ctx)) })
+	return c.atDesk(ctx, func(d *console.Desk) error { return d.Rekey(ctx, c.asker(ctx)) })
 }
 
 type deviceRevokeCmd struct {
@@ -183,20 +183,20 @@ type deviceRevokeCmd struct {
 }
 
 func (c *deviceRevokeCmd) Run(ctx context.Context) error {
-	return c.atDesk(ctx, func(d *membership.Desk) error { return d.Revoke(ctx, c.Device, c.asker(ctx)) })
+	return c.atDesk(ctx, func(d *console.Desk) error { return d.Revoke(ctx, c.Device, c.asker(ctx)) })
 }
 
 type hostCmd struct {
 	dirFlag
-	Disk   *membership.Size `help:"The disk space to give, such as 300GB." placeholder:"SIZE"`
-	Uplink *float64         `help:"The most of the uplink to use, in Mbit/s. 0 is whatever the household leaves free." placeholder:"MBIT"`
-	Retire *bool            `negatable:"" help:"Take nothing new, and hand on what it holds."`
+	Disk   *console.Size `help:"The disk space to give, such as 300GB." placeholder:"SIZE"`
+	Uplink *float64      `help:"The most of the uplink to use, in Mbit/s. 0 is whatever the household leaves free." placeholder:"MBIT"`
+	Retire *bool         `negatable:"" help:"Take nothing new, and hand on what it holds."`
 	// StayAwake sets config.SleepNever, which says what it gains, why it is off and when to turn it on.
 	StayAwake *bool `negatable:"" help:"On mains, keep running with the lid shut, where the system allows."`
 }
 
 func (c *hostCmd) Run(ctx context.Context) error {
-	return c.atDesk(func(d *membership.Desk) error {
+	return c.atDesk(func(d *console.Desk) error {
 		return d.Host(ctx, api.HostChange{
 			Capacity: (*int64)(c.Disk), UplinkMbit: c.Uplink, Retiring: c.Retire, StayAwake: c.StayAwake,
 		})

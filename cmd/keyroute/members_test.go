@@ -11,8 +11,8 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/console"
 	"keyroute.example/keyroute/internal/control"
-	"keyroute.example/keyroute/internal/membership"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/internal/rpc"
@@ -32,7 +32,7 @@ func TestACommandThatFailsBesideAnOlderNodeSaysToRestartIt(t *testing.T) {
 			t.Fatal(err)
 		}
 		failure := errors.New("a statement is malformed")
-		err := dirFlag{Dir: dir}.atDesk(func(*membership.Desk) error { return failure })
+		err := dirFlag{Dir: dir}.atDesk(func(*console.Desk) error { return failure })
 		if !errors.Is(err, failure) || strings.Contains(err.Error(), "Restart the node") != older {
 			t.Errorf("beside protocol %d: %v", protocol, err)
 		}

@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 
-	"keyroute.example/keyroute/internal/membership"
+	"keyroute.example/keyroute/internal/console"
 )
 
 func init() {
@@ -30,5 +30,5 @@ func (*rescueCheckCmd) Help() string {
 }
 
 func (c *rescueCheckCmd) Run(ctx context.Context) error {
-	return c.atDesk(func(d *membership.Desk) error { return d.Rescue(ctx) })
+	return c.atDesk(func(d *console.Desk) error { return d.Rescue(ctx) })
 }

@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 
-	"keyroute.example/keyroute/internal/membership"
+	"keyroute.example/keyroute/internal/console"
 	"keyroute.example/keyroute/internal/object/rescue"
 )
 
@@ -20,11 +20,11 @@ func (*rescueReadCmd) Help() string {
 
 func (c *rescueReadCmd) Run(ctx context.Context) error {
 	request := rescue.ReadRequest{Bucket: bucketName(c.Bucket), WithDoubted: c.WithDoubted}
-	return c.atDesk(func(d *membership.Desk) error { return d.ReadFound(ctx, request) })
+	return c.atDesk(func(d *console.Desk) error { return d.ReadFound(ctx, request) })
 }
 
 type rescueForgetCmd struct{ dirFlag }
 
 func (c *rescueForgetCmd) Run(ctx context.Context) error {
-	return c.atDesk(func(d *membership.Desk) error { return d.ForgetFound(ctx) })
+	return c.atDesk(func(d *console.Desk) error { return d.ForgetFound(ctx) })
 }

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 
-	"keyroute.example/keyroute/internal/membership"
+	"keyroute.example/keyroute/internal/console"
 	"keyroute.example/keyroute/internal/object/rescue"
 )
 
@@ -16,7 +16,7 @@ func (*rescueSuccessorCmd) Help() string {
 }
 
 func (c *rescueSuccessorCmd) Run(ctx context.Context) error {
-	return c.atDesk(ctx, func(d *membership.Desk) error { return d.BackSuccessor(ctx) })
+	return c.atDesk(ctx, func(d *console.Desk) error { return d.BackSuccessor(ctx) })
 }
 
 type rescueRestoreCmd struct {
@@ -41,7 +41,7 @@ func (c *rescueRestoreCmd) Validate() error {
 }
 
 func (c *rescueRestoreCmd) Run(ctx context.Context) error {
-	return c.atDesk(ctx, func(d *membership.Desk) error {
+	return c.atDesk(ctx, func(d *console.Desk) error {
 		if c.As != "" {
 			return d.RestoreAs(ctx, rescue.AsRequest{Bucket: bucketName(c.Bucket), As: bucketName(c.As), WithDoubted: c.WithDoubted})
 		}
@@ -68,7 +68,7 @@ func (c *rescueLackingCmd) Run(ctx context.Context) error {
 	case c.Ignore:
 		request.Treatment = rescue.Ignore
 	}
-	return c.atDesk(ctx, func(d *membership.Desk) error { return d.Lacking(ctx, request) })
+	return c.atDesk(ctx, func(d *console.Desk) error { return d.Lacking(ctx, request) })
 }
 
 type rescueLetGoCmd struct {
@@ -77,5 +77,5 @@ type rescueLetGoCmd struct {
 }
 
 func (c *rescueLetGoCmd) Run(ctx context.Context) error {
-	return c.atDesk(ctx, func(d *membership.Desk) error { return d.LetGo(ctx, c.asker(ctx)) })
+	return c.atDesk(ctx, func(d *console.Desk) error { return d.LetGo(ctx, c.asker(ctx)) })
 }

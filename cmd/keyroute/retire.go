@@ -3,7 +3,7 @@ package main
 import (
 	"context"
 
-	"keyroute.example/keyroute/internal/membership"
+	"keyroute.example/keyroute/internal/console"
 )
 
 func init() {
@@ -17,5 +17,5 @@ func (*retireCmd) Help() string {
 }
 
 func (c *retireCmd) Run(ctx context.Context) error {
-	return c.atDesk(func(d *membership.Desk) error { return d.Retire(ctx) })
+	return c.atDesk(func(d *console.Desk) error { return d.Retire(ctx) })
 }

@@ -1,5 +1,6 @@
 // Package api is what people do to found, join and look after a cooperative. It prints nothing and asks nothing.
-// A question returns data. An action returns a plan, and once that is confirmed a result. Errors are addressed to people.
+// A question returns data. An action returns a plan, and once that is confirmed a result. Errors are addressed to
+// people.
 //
 // The node serves all of it to its page. A command runs the same routes in its own process, so they work while the
 // node is stopped, and before there is one.
@@ -110,7 +111,8 @@ func question[Request, Reply any](
 // would want to know, and hold nothing that changes by itself, such as a time or a count of votes. Its unexported
 // fields must follow from the request and from what it shows.
 func action[Request, Plan, Result any](
-	path string, scope control.Scope, plan planner[Request, Plan], carryOut func(*desk, context.Context, Plan) (Result, error),
+	path string, scope control.Scope,
+	plan planner[Request, Plan], carryOut func(*desk, context.Context, Plan) (Result, error),
 ) Action[Request, Plan, Result] {
 	show := func(d *desk, ctx context.Context, request Request) (shown Planned[Plan], err error) {
 		shown.Plan, err = plan(d, ctx, request)

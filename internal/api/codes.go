@@ -67,9 +67,12 @@ var uses = map[paste.Kind]string{
 	paste.Share:      "give it to `keyroute bucket accept`",
 }
 
-var errHoldsPhrase = errors.New("WARNING: that text holds a recovery phrase, so nothing was done. Whoever sees a phrase can read and " +
-	"delete its member's data for ever. Delete this text and every copy that was sent, and use only the code, which set-up keeps in " +
-	CodeFile + ". If the phrase has reached anyone else, its owner should start again with a new one, in a new directory")
+var errHoldsPhrase = errors.New("WARNING: that text holds a recovery phrase, so nothing was done. " +
+	"Whoever sees a phrase can read and " +
+	"delete its member's data for ever. Delete this text and every copy that was sent, and use only the code, " +
+	"which set-up keeps in " +
+	CodeFile + ". If the phrase has reached anyone else, its owner should start again with a new one, " +
+	"in a new directory")
 
 // findAll returns the distinct codes of the wanted kinds in text, which may quote others too.
 func findAll(text string, wanted ...paste.Kind) ([]paste.Code, error) {
@@ -81,7 +84,8 @@ func findAll(text string, wanted ...paste.Kind) ([]paste.Code, error) {
 		return nil, err
 	}
 	other := codes[0].Kind
-	if codes = slices.DeleteFunc(codes, func(c paste.Code) bool { return !slices.Contains(wanted, c.Kind) }); len(codes) == 0 {
+	codes = slices.DeleteFunc(codes, func(c paste.Code) bool { return !slices.Contains(wanted, c.Kind) })
+	if len(codes) == 0 {
 		return nil, fmt.Errorf("this command needs the %s code, but got the %s code: %s", wanted[0], other, uses[other])
 	}
 	return codes, nil
@@ -93,7 +97,8 @@ func findOne(text string, wanted ...paste.Kind) (paste.Code, error) {
 		return paste.Code{}, err
 	}
 	if len(codes) > 1 {
-		return paste.Code{}, fmt.Errorf("that text holds %d different codes: give only the one that you mean", len(codes))
+		return paste.Code{}, fmt.Errorf("that text holds %d different codes: give only the one that you mean",
+			len(codes))
 	}
 	return codes[0], nil
 }
@@ -113,7 +118,8 @@ func parseInvitation(text string) (Invitation, error) {
 }
 
 func (inv Invitation) tidied() Invitation {
-	inv.Endpoints = slices.DeleteFunc(inv.Endpoints, func(e netip.AddrPort) bool { return !e.IsValid() || e.Port() == 0 })
+	unusable := func(e netip.AddrPort) bool { return !e.IsValid() || e.Port() == 0 }
+	inv.Endpoints = slices.DeleteFunc(inv.Endpoints, unusable)
 	inv.Endpoints = inv.Endpoints[:min(len(inv.Endpoints), maxEndpoints)]
 	return inv
 }

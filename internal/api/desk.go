@@ -52,7 +52,8 @@ func (d *desk) open() (err error) {
 	}
 	if !d.state.Known() {
 		return errors.New("this device is not admitted yet, or has reached nobody. Leave `keyroute run` running, and " +
-			"check that the members have run `keyroute vouch` (for a donated laptop, `keyroute device add`) with the code in " +
+			"check that the members have run `keyroute vouch` (for a donated laptop, " +
+			"`keyroute device add`) with the code in " +
 			CodeFile + ". If they have, swap tickets with one: see `keyroute connect --help`")
 	}
 	return nil
@@ -96,7 +97,9 @@ func pick[T any](items []T, typed, what, lister string, label func(T) (name, id 
 	typed = strings.TrimSpace(typed)
 	for _, item := range items {
 		name, id := label(item)
-		if name != "" && sameName(name, typed) || len(typed) >= minPrefix && strings.HasPrefix(id, strings.ToLower(typed)) {
+		byName := name != "" && sameName(name, typed)
+		byID := len(typed) >= minPrefix && strings.HasPrefix(id, strings.ToLower(typed))
+		if byName || byID {
 			found, ids = item, append(ids, id[:16])
 		}
 	}

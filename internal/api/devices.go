@@ -96,7 +96,8 @@ func (d *desk) planLaptop(_ context.Context, q Pasted) (plan LaptopPlan, err err
 	homes := d.state.HomesOf(me)
 	switch {
 	case !offer.Valid(d.state.Cooperative()) || offer.Capacity == 0:
-		return plan, errors.New("that offer is for another cooperative: run `keyroute donate` again, in a new directory, " +
+		return plan, errors.New("that offer is for another cooperative: run `keyroute donate` again, " +
+			"in a new directory, " +
 			"with your `keyroute invite`")
 	case offer.Member != me:
 		return plan, fmt.Errorf("that laptop was offered to %s, who alone can add it", d.memberName(offer.Member))
@@ -104,7 +105,8 @@ func (d *desk) planLaptop(_ context.Context, q Pasted) (plan LaptopPlan, err err
 		plan.Already = true
 		return plan, nil
 	case known:
-		return plan, fmt.Errorf("%s was revoked, which is for ever: run `keyroute donate` on it again, in a new directory",
+		return plan, fmt.Errorf("%s was revoked, which is for ever: run `keyroute donate` on it again, "+
+			"in a new directory",
 			offer.Name)
 	case len(homes) == 0:
 		return plan, fmt.Errorf("you keep no home yet: ask %d members to run `keyroute home add %s`",

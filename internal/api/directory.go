@@ -98,8 +98,11 @@ func (s directory) writeOwn(l contents) error {
 	if err := config.SaveMemberSecret(s.Dir, l.phrase.Member()); err != nil {
 		return err
 	}
-	if err := config.SaveS3Keys(s.Dir, []config.S3Key{config.NewS3Key(defaultKey)}); err != nil || l.cooperative == (roster.Hash{}) {
+	if err := config.SaveS3Keys(s.Dir, []config.S3Key{config.NewS3Key(defaultKey)}); err != nil {
 		return err
+	}
+	if l.cooperative == (roster.Hash{}) {
+		return nil // a founder, whose roster begins with the charter
 	}
 	if l.isNew {
 		if err := safefile.Write(filepath.Join(s.Dir, node.NewcomerFile), nil, 0o600); err != nil {
@@ -135,7 +138,9 @@ func (s directory) attach(cooperative roster.Hash, charter *statement.Charter, p
 	return err
 }
 
-func (s directory) startRoster(cooperative roster.Hash, charter *statement.Charter, statements ...statement.Statement) error {
+func (s directory) startRoster(
+	cooperative roster.Hash, charter *statement.Charter, statements ...statement.Statement,
+) error {
 	store, err := ledger.Create(s.Dir, cooperative, charter)
 	if err != nil {
 		return err

@@ -137,8 +137,10 @@ func (d draft) charter() (*statement.Charter, error) {
 		return nil, errors.New("the threshold must be at least 2, or one person could admit and expel anyone")
 	}
 	if need := max(minHomes, d.Threshold); len(cards) < need {
-		return nil, fmt.Errorf("founding takes pledges from %d different people, each in their own home, and these are from %d: "+
-			"each founder runs `keyroute found start`, then `keyroute donate` on their laptop, which prints the pledge", need, len(cards))
+		return nil, fmt.Errorf("founding takes pledges from %d different people, each in their own home, "+
+			"and these are from %d: "+
+			"each founder runs `keyroute found start`, then `keyroute donate` on their laptop, which prints the pledge",
+			need, len(cards))
 	}
 	return statement.NewCharter(d.Threshold, d.Quota, cards, homes, devices)
 }
@@ -149,7 +151,8 @@ func (d draft) describe(c *statement.Charter) Charter {
 		for _, f := range c.Devices {
 			if f.Member == m.Key && f.Capacity > 0 {
 				laptop := Device{Key: f.Key, Name: f.Name, Laptop: true, Capacity: f.Capacity}
-				described.Laptops = append(described.Laptops, FoundingLaptop{Device: laptop, Founder: m.Key, FounderName: m.Name})
+				gift := FoundingLaptop{Device: laptop, Founder: m.Key, FounderName: m.Name}
+				described.Laptops = append(described.Laptops, gift)
 			}
 		}
 	}
@@ -168,11 +171,13 @@ func (d *desk) planCharter(code paste.Code) (plan SetupPlan, err error) {
 	device, err := config.DeviceSecret(d.site.Dir)
 	isThis := func(f statement.FoundingDevice) bool { return f.Key == device.Key() }
 	if err != nil || !slices.ContainsFunc(charter.Devices, isThis) {
-		return plan, fmt.Errorf("%s holds none of this charter's devices: name a founding device's directory with --dir, "+
+		return plan, fmt.Errorf("%s holds none of this charter's devices: "+
+			"name a founding device's directory with --dir, "+
 			"or ask a founder to run `keyroute invite`", d.site.Dir)
 	}
 	plan = SetupPlan{
-		Becomes: GivenCharter, Cooperative: charter.Hash().Short(), Charter: new(given.describe(charter)), charter: charter,
+		Becomes: GivenCharter, Cooperative: charter.Hash().Short(),
+		Charter: new(given.describe(charter)), charter: charter,
 	}
 	for _, p := range given.Pledges {
 		if p.Address != "" && p.Laptop.Device != device.Key() {

@@ -42,7 +42,8 @@ func (d *desk) findGuests(ctx context.Context, _ None) (Guests, error) {
 	found, err := control.FindUnconfirmed.At(ctx, d.site, None{})
 	guests := Guests{Failure: found.Failure}
 	for _, s := range found.Shared {
-		guests.Buckets = append(guests.Buckets, SharedBucket{Bucket: s.Bucket, Access: d.accessOf(s.Grants), Spoilt: s.Spoilt})
+		shared := SharedBucket{Bucket: s.Bucket, Access: d.accessOf(s.Grants), Spoilt: s.Spoilt}
+		guests.Buckets = append(guests.Buckets, shared)
 	}
 	return guests, err
 }

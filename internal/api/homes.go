@@ -24,7 +24,9 @@ var (
 
 // laptopsOf lists a keeper's laptops that are not revoked.
 func (d *desk) laptopsOf(keeper identity.Key) []ledger.Enrolled {
-	return slices.DeleteFunc(d.state.DevicesOf(keeper), func(e ledger.Enrolled) bool { return !e.IsHost() || e.Revoked })
+	return slices.DeleteFunc(d.state.DevicesOf(keeper), func(e ledger.Enrolled) bool {
+		return !e.IsHost() || e.Revoked
+	})
 }
 
 func (d *desk) planHome(_ context.Context, keeper Named) (Ballots, error) {
@@ -38,7 +40,8 @@ func (d *desk) planHome(_ context.Context, keeper Named) (Ballots, error) {
 	}
 	motion := d.state.Propose(statement.Motion{Kind: statement.AdmitHome, Subject: m.Key})
 	if len(d.state.HomesOf(m.Key)) > 0 && !d.state.InForce(motion.ID()) {
-		return Ballots{}, fmt.Errorf("%s keeps a home already, and nobody keeps two: add laptops to it with `keyroute donate`",
+		return Ballots{}, fmt.Errorf("%s keeps a home already, and nobody keeps two: "+
+			"add laptops to it with `keyroute donate`",
 			d.memberName(m.Key))
 	}
 	return d.ballots(statement.For, motion)
@@ -96,7 +99,9 @@ func (d *desk) handOversInForce(keeper identity.Key) []*statement.Motion {
 
 func (d *desk) handOvers(keeper identity.Key, carried bool) (motions []*statement.Motion) {
 	for _, o := range d.state.Open() {
-		if m := o.Motion; m.Kind == statement.HandOver && m.Subject == keeper && o.Carried == carried && slices.Contains(o.Voters, keeper) {
+		m := o.Motion
+		ofKeeper := m.Kind == statement.HandOver && m.Subject == keeper
+		if ofKeeper && o.Carried == carried && slices.Contains(o.Voters, keeper) {
 			motions = append(motions, m)
 		}
 	}
@@ -110,7 +115,8 @@ func (d *desk) checkHandOver(m *statement.Motion) error {
 	}
 	for _, laptop := range d.laptopsOf(m.Subject) {
 		if laptop.Home == m.Transfer.Home && !slices.Contains(m.Transfer.Laptops, laptop.Key) {
-			return fmt.Errorf("that hand-over leaves out %s, which the home has now: vote for a later one from `keyroute members`, "+
+			return fmt.Errorf("that hand-over leaves out %s, which the home has now: "+
+				"vote for a later one from `keyroute members`, "+
 				"or ask %s to run `keyroute home handover` again", laptop.Name, d.memberName(m.Subject))
 		}
 	}
@@ -138,8 +144,10 @@ func (d *desk) planClosing(context.Context, None) (plan ClosePlan, err error) {
 	}
 	for _, laptop := range d.laptopsOf(plan.me) {
 		if !laptop.Drained && !laptop.Abandoned {
-			return plan, fmt.Errorf("%s may still hold other members' data: run `keyroute retire` on it first, until that says "+
-				"that it is safe to unplug, or `keyroute device revoke %s` if it no longer works", laptop.Name, laptop.Key.Short())
+			return plan, fmt.Errorf("%s may still hold other members' data: run `keyroute retire` on it first, "+
+				"until that says "+
+				"that it is safe to unplug, or `keyroute device revoke %s` if it no longer works",
+				laptop.Name, laptop.Key.Short())
 		}
 		plan.Laptops = append(plan.Laptops, deviceOf(laptop))
 	}
@@ -149,7 +157,7 @@ func (d *desk) planClosing(context.Context, None) (plan ClosePlan, err error) {
 func (d *desk) closeHome(ctx context.Context, plan ClosePlan) (None, error) {
 	var statements []statement.Statement
 	for _, laptop := range plan.Laptops {
-		statements = append(statements, statement.NewRevoke(d.state.Cooperative(), d.phrase.Recovery(), plan.me, laptop.Key))
+		statements = append(statements, d.revocation(plan.me, laptop.Key))
 	}
 	return None{}, d.publishUpholding(ctx, statements...)
 }

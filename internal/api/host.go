@@ -49,7 +49,8 @@ func (d *desk) planHosting(_ context.Context, change HostChange) (HostPlan, erro
 	was, _ := d.state.Enrolled(d.self.Key())
 	plan := HostPlan{Change: change, Laptop: deviceOf(was), Retiring: was.Retiring, sequence: was.Sequence}
 	if !was.Admitted || !was.IsHost() {
-		return plan, fmt.Errorf("%s is not an admitted host: run this on the donated laptop, or name its directory with --dir",
+		return plan, fmt.Errorf("%s is not an admitted host: run this on the donated laptop, "+
+			"or name its directory with --dir",
 			d.site.Dir)
 	}
 	if change.Capacity != nil {
@@ -67,7 +68,8 @@ func (d *desk) planHosting(_ context.Context, change HostChange) (HostPlan, erro
 	}
 	plan.NewTerms = plan.Laptop.Capacity != was.Capacity || plan.Retiring != was.Retiring
 	if plan.NewTerms && was.Sequence >= statement.MaxTerms && !beginsToRetire {
-		return plan, fmt.Errorf("a laptop can change what it gives %d times, as each change moves blocks, and this one has: "+
+		return plan, fmt.Errorf("a laptop can change what it gives %d times, as each change moves blocks, "+
+			"and this one has: "+
 			"run `keyroute retire`, then `keyroute donate` with a new --dir", statement.MaxTerms)
 	}
 	return plan, nil

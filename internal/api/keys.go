@@ -70,7 +70,8 @@ func (d *desk) editKeys(change func([]config.S3Key) ([]config.S3Key, error)) err
 func findKey(keys []config.S3Key, name string) (int, error) {
 	i := slices.IndexFunc(keys, func(key config.S3Key) bool { return key.Label == name || key.ID == name })
 	if i < 0 {
-		return 0, fmt.Errorf("there is no S3 key %q: `keyroute key list` lists them, and `keyroute key add` makes one", name)
+		return 0, fmt.Errorf("there is no S3 key %q: `keyroute key list` lists them, and `keyroute key add` makes one",
+			name)
 	}
 	return i, nil
 }
@@ -100,7 +101,8 @@ func (d *desk) planKey(_ context.Context, terms KeyTerms) (KeyTerms, error) {
 
 func checkLabelFree(keys []config.S3Key, label string) error {
 	if _, err := findKey(keys, label); err == nil {
-		return fmt.Errorf("there is an S3 key %q already: choose another name, or remove it with `keyroute key remove`", label)
+		return fmt.Errorf("there is an S3 key %q already: choose another name, or remove it with `keyroute key remove`",
+			label)
 	}
 	return nil
 }

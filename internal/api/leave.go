@@ -69,13 +69,17 @@ func (d *desk) planLeaving(context.Context, None) (plan LeavePlan, err error) {
 	case !d.state.IsMember(me):
 		return plan, errors.New("you are no longer a member")
 	case len(d.laptopsOf(me)) > 0:
-		return plan, errors.New("your laptops hold other members' data: first run `keyroute home handover MEMBER` or `keyroute home close`")
+		return plan, errors.New("your laptops hold other members' data: " +
+			"first run `keyroute home handover MEMBER` or `keyroute home close`")
 	case d.state.KeepsSettledHome(me) && len(d.state.HomesOf(me)) == 0:
-		return plan, errors.New("the hand-over of your home is not settled yet, and would lapse without your vote: see `keyroute members`")
+		return plan, errors.New("the hand-over of your home is not settled yet, and would lapse without your vote: " +
+			"see `keyroute members`")
 	case d.othersWhoVote(me) < d.state.Threshold():
-		return plan, fmt.Errorf("every decision takes %d senior members, and without you there would be fewer: admit another home first", d.state.Threshold())
+		return plan, fmt.Errorf("every decision takes %d senior members, and without you there would be fewer: "+
+			"admit another home first", d.state.Threshold())
 	case d.state.SettlesWithout(identity.Key{}) && !d.state.SettlesWithout(me):
-		return plan, errors.New("without you, too few would be left to settle anything, as the homes of others who have gone still count: " +
+		return plan, errors.New("without you, too few would be left to settle anything, " +
+			"as the homes of others who have gone still count: " +
 			"first run `keyroute settle`, and have the other keepers run it")
 	}
 	return LeavePlan{d.departure(me)}, nil
@@ -93,5 +97,7 @@ func (d *desk) leave(ctx context.Context, plan LeavePlan) (None, error) {
 }
 
 func (d *desk) othersWhoVote(me identity.Key) int {
-	return len(slices.DeleteFunc(d.state.Members(), func(m ledger.Member) bool { return !m.Senior || m.Expelled || m.Key == me }))
+	return len(slices.DeleteFunc(d.state.Members(), func(m ledger.Member) bool {
+		return !m.Senior || m.Expelled || m.Key == me
+	}))
 }

@@ -14,7 +14,9 @@ import (
 
 // leftovers lists the files that set-up writes between the settings and the device's key, of those that are there.
 func (s directory) leftovers() []string {
-	names := []string{config.MemberFile, era.FileName, config.S3KeysFile, logfile.Name, logfile.CooperativeFile, CodeFile}
+	names := []string{
+		config.MemberFile, era.FileName, config.S3KeysFile, logfile.Name, logfile.CooperativeFile, CodeFile,
+	}
 	return slices.DeleteFunc(names, func(name string) bool { return !s.has(name) })
 }
 
@@ -41,7 +43,8 @@ func (s directory) checkFree() error {
 	if len(taken) == 0 || config.IsOurs(s.Dir) {
 		return nil
 	}
-	return fmt.Errorf("%s holds a %s that may be another program's, and is left alone: choose another directory with --dir", s.Dir, taken[0])
+	return fmt.Errorf("%s holds a %s that may be another program's, and is left alone: "+
+		"choose another directory with --dir", s.Dir, taken[0])
 }
 
 // setAside moves what an earlier set-up left into a folder. It deletes nothing: a node that has lost only its

@@ -37,7 +37,8 @@ type Member struct {
 func (d *desk) listMembers(context.Context, None) (Cooperative, error) {
 	s := d.state
 	c := Cooperative{
-		Name: s.Cooperative().Short(), Threshold: s.Threshold(), Quota: s.Quota(), QuotaOfAll: s.QuotaOfAll(), Final: s.Final(),
+		Name: s.Cooperative().Short(), Threshold: s.Threshold(),
+		Quota: s.Quota(), QuotaOfAll: s.QuotaOfAll(), Final: s.Final(),
 	}
 	laptops := map[identity.Key]int{}
 	given := map[identity.Key]int64{}

@@ -30,7 +30,8 @@ func (d *desk) publish(ctx context.Context, statements ...statement.Statement) e
 			d.site.Waiting()
 		}
 		if !wake.After(waiting, startPoll) {
-			return errors.New("nothing was done, as this device's node runs but does not answer: restart it, or stop it, and try again")
+			return errors.New("nothing was done, as this device's node runs but does not answer: restart it, " +
+				"or stop it, and try again")
 		}
 	}
 }

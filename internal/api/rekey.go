@@ -57,14 +57,19 @@ func (d *desk) planRevocation(_ context.Context, which Named) (plan RevokePlan, 
 	}
 	if device.Key == d.self.Key() {
 		// Its neighbours could not hear of it reliably from a device that they then refuse.
-		return plan, errors.New("that is this device: revoke it from another of yours, which `keyroute recover` can set up")
+		return plan, errors.New("that is this device: revoke it from another of yours, " +
+			"which `keyroute recover` can set up")
 	}
 	return RevokePlan{Device: deviceOf(device), me: me}, nil
 }
 
+func (d *desk) revocation(me, device identity.Key) statement.Statement {
+	return statement.NewRevoke(d.state.Cooperative(), d.phrase.Recovery(), me, device)
+}
+
 func (d *desk) revoke(ctx context.Context, plan RevokePlan) (keys NewKeys, err error) {
 	device := plan.Device
-	statements := []statement.Statement{statement.NewRevoke(d.state.Cooperative(), d.phrase.Recovery(), plan.me, device.Key)}
+	statements := []statement.Statement{d.revocation(plan.me, device.Key)}
 	var voted []ledger.Standing
 	if !device.Laptop {
 		next, err := era.Begin(d.state, d.phrase, device.Key)
@@ -82,7 +87,8 @@ func (d *desk) revoke(ctx context.Context, plan RevokePlan) (keys NewKeys, err e
 		return keys, err
 	}
 	if now, _ := d.state.Enrolled(device.Key); !now.Revoked {
-		return keys, fmt.Errorf("the revocation has no effect after all, as %s belongs to %s now: ask them to revoke it",
+		return keys, fmt.Errorf("the revocation has no effect after all, as %s belongs to %s now: "+
+			"ask them to revoke it",
 			device.Name, d.memberName(now.Member))
 	}
 	if device.Laptop {
@@ -107,7 +113,8 @@ func (d *desk) planRekeying(context.Context, None) (plan RekeyPlan, err error) {
 		return plan, err
 	}
 	if self, _ := d.state.Enrolled(d.self.Key()); !self.Admitted {
-		return plan, errors.New("this device is not admitted: do this on another of yours, which `keyroute recover` can set up")
+		return plan, errors.New("this device is not admitted: do this on another of yours, " +
+			"which `keyroute recover` can set up")
 	}
 	return RekeyPlan{Member: d.person(me)}, nil
 }
@@ -160,7 +167,8 @@ func (d *desk) outrunLeaks(ctx context.Context) error {
 			err = d.publish(ctx, next)
 		}
 		if now, _ := d.state.Era(p.Member().Key()); err != nil || now == was {
-			return errors.Join(err, errors.New("a revoked device still has your present keys: run `keyroute device rekey`"))
+			return errors.Join(err, errors.New("a revoked device still has your present keys: "+
+				"run `keyroute device rekey`"))
 		}
 		d.awaitSpread(ctx)
 	}

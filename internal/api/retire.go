@@ -24,8 +24,10 @@ var (
 const retirePoll = 3 * time.Second
 
 var (
-	errTooFewHomes = errors.New("every block needs three homes, and without this laptop there would be fewer: add a laptop or a home first")
-	errCalledOff   = errors.New("the retirement has been called off, by `keyroute host --no-retire` or because fewer than three homes would be left")
+	errTooFewHomes = errors.New("every block needs three homes, and without this laptop there would be fewer: " +
+		"add a laptop or a home first")
+	errCalledOff = errors.New("the retirement has been called off, " +
+		"by `keyroute host --no-retire` or because fewer than three homes would be left")
 )
 
 // Retirement is how far this laptop is from being safe to unplug.

@@ -78,7 +78,8 @@ func s3Endpoint(ctx context.Context, dir string) (string, error) {
 	return gateway.Endpoint(address, settings.S3TLS), nil
 }
 
-// runningNode is nil if the node's address was left by a crash, or came from a backup. A paused node still has its ports.
+// runningNode is nil if the node's address was left by a crash, or came from a backup. A paused node still has its
+// ports.
 func runningNode(ctx context.Context, dir string) *control.Client {
 	node, err := control.Dial(dir)
 	if err != nil {

@@ -156,7 +156,9 @@ func (d *desk) planJoining(_ context.Context, q SetupRequest) (plan SetupPlan, e
 	}
 	inv := welcome.Invitation.tidied()
 	if d.directory().isSetUp() {
-		return SetupPlan{Becomes: GivenMorePeers, Cooperative: inv.Cooperative.Short(), Peers: inv.peers(), invitation: inv}, nil
+		return SetupPlan{
+			Becomes: GivenMorePeers, Cooperative: inv.Cooperative.Short(), Peers: inv.peers(), invitation: inv,
+		}, nil
 	}
 	if q.Name == "" {
 		return plan, errors.New("say what the other members know you as, with --name")

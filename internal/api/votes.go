@@ -102,7 +102,8 @@ func (d *desk) planExpulsion(_ context.Context, who Named) (plan ExpelPlan, err 
 		return plan, err
 	}
 	plan.Departure = d.departure(m.Key)
-	plan.Ballots, err = d.ballots(statement.For, d.state.Propose(statement.Motion{Kind: statement.Expel, Subject: m.Key}))
+	motion := d.state.Propose(statement.Motion{Kind: statement.Expel, Subject: m.Key})
+	plan.Ballots, err = d.ballots(statement.For, motion)
 	return plan, err
 }
 
@@ -126,7 +127,9 @@ func (d *desk) planObjection(_ context.Context, q MotionNames) (Ballots, error) 
 	return d.planDissent(statement.Against, q, "open motion", d.state.Open())
 }
 
-func (d *desk) planDissent(stance statement.Stance, q MotionNames, what string, among []ledger.Standing) (Ballots, error) {
+func (d *desk) planDissent(
+	stance statement.Stance, q MotionNames, what string, among []ledger.Standing,
+) (Ballots, error) {
 	label := func(o ledger.Standing) (string, string) { return d.subjectName(o.Motion), o.ID.String() }
 	var motions []*statement.Motion
 	for _, typed := range q.Motions {
@@ -181,7 +184,9 @@ func (d *desk) planSettlement(_ context.Context, q SettleRequest) (plan SettlePl
 		return plan, err
 	}
 	for _, open := range d.state.Open() {
-		kept := slices.ContainsFunc(proposals, func(m *statement.Motion) bool { return slices.Contains(m.Keep, open.ID) })
+		kept := slices.ContainsFunc(proposals, func(m *statement.Motion) bool {
+			return slices.Contains(m.Keep, open.ID)
+		})
 		if kept || slices.Contains(drop, open.ID) {
 			plan.Closes = append(plan.Closes, Closing{Motion: d.motion(open.Motion), Void: !kept})
 		}
@@ -204,7 +209,8 @@ func (d *desk) findMotionIDs(typed []string) (ids []roster.Hash, _ error) {
 func (d *desk) findMotions(typed []string) (motions []*statement.Motion, err error) {
 	open := d.state.Open()
 	for _, one := range typed {
-		o, err := pick(open, one, "open motion", "keyroute members", func(s ledger.Standing) (string, string) { return "", s.ID.String() })
+		o, err := pick(open, one, "open motion", "keyroute members",
+			func(s ledger.Standing) (string, string) { return "", s.ID.String() })
 		if err != nil {
 			return nil, err
 		}

@@ -1,4 +1,4 @@
-package membership
+package console
 
 import (
 	"context"
@@ -14,11 +14,14 @@ func (d *Desk) Share(ctx context.Context, request api.ShareRequest) error {
 
 func (d *Desk) sayShared(plan api.SharePlan, code api.Done[string]) {
 	if plan.All {
-		say(d.out, "Every member may now %s %s, later newcomers too. Pass this code round, for `keyroute bucket accept`. "+
-			"It holds the bucket's key, so keep it within the cooperative.\n\n%s", rights(plan.Access), plan.Bucket, code.Result)
+		say(d.out, "Every member may now %s %s, later newcomers too. Pass this code round, "+
+			"for `keyroute bucket accept`. "+
+			"It holds the bucket's key, so keep it within the cooperative.\n\n%s",
+			rights(plan.Access), plan.Bucket, code.Result)
 		return
 	}
-	say(d.out, "%s may now %s %s. Send them this code, for `keyroute bucket accept`. It is of no use to anyone else.\n\n%s",
+	say(d.out, "%s may now %s %s. Send them this code, for `keyroute bucket accept`. "+
+		"It is of no use to anyone else.\n\n%s",
 		plan.Member, rights(plan.Access), plan.Bucket, code.Result)
 }
 
@@ -34,7 +37,8 @@ func (d *Desk) Unshare(ctx context.Context, request api.ShareRequest) error {
 func (d *Desk) sayUnshared(plan api.SharePlan, _ api.Done[api.None]) {
 	switch {
 	case plan.All:
-		say(d.out, "%s is no longer shared with everyone, and its code is void. Members may have kept what they had read.",
+		say(d.out, "%s is no longer shared with everyone, and its code is void. "+
+			"Members may have kept what they had read.",
 			plan.Bucket)
 	case plan.StillAll:
 		say(d.out, "%s has no grant of their own now, but %s is still shared with everyone.", plan.Member, plan.Bucket)

@@ -1,6 +1,6 @@
-// Package membership shows a member's actions at a terminal. Package api decides and does everything: this one puts
+// Package console shows a member's actions at a terminal. Package api decides and does everything: this one puts
 // its plans and results into words, and asks the questions.
-package membership
+package console
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package membership
+package console
 
 import (
 	"cmp"
@@ -81,7 +81,8 @@ func command(m api.Motion) string {
 // Invite prints invitations that admit their holders once others have approved them.
 func (d *Desk) Invite(ctx context.Context, count int, public string) error {
 	request := api.InviteRequest{Count: count, TicketRequest: api.TicketRequest{Address: public}}
-	return carryOut(ctx, d.terminal, api.Invite, request, talk[api.InvitePlan, api.Invitations]{result: d.sayInvitations})
+	how := talk[api.InvitePlan, api.Invitations]{result: d.sayInvitations}
+	return carryOut(ctx, d.terminal, api.Invite, request, how)
 }
 
 func (d *Desk) sayInvitations(plan api.InvitePlan, done api.Done[api.Invitations]) {
@@ -89,7 +90,8 @@ func (d *Desk) sayInvitations(plan api.InvitePlan, done api.Done[api.Invitations
 		return
 	}
 	d.sayVotes(done.Result.Votes)
-	say(d.out, "\nOnce that is carried, each code below admits the first person who runs `keyroute join --name THEIRNAME` "+
+	say(d.out, "\nOnce that is carried, each code below admits the first person who runs "+
+		"`keyroute join --name THEIRNAME` "+
 		"with it, for about three months.\n"+
 		"Send each to one person, privately. They are stored nowhere and never shown again.%s\n\n%s",
 		caveat(plan.HomeOnly), strings.Join(done.Result.Codes, "\n\n"))
@@ -97,7 +99,9 @@ func (d *Desk) sayInvitations(plan api.InvitePlan, done api.Done[api.Invitations
 
 // Expel votes to expel a member. It first says what that affects.
 func (d *Desk) Expel(ctx context.Context, who string) error {
-	how := voting(d, func(plan api.ExpelPlan) { d.sayWhatGoes("Expelling "+plan.Member.Label, "their", plan.Departure) })
+	how := voting(d, func(plan api.ExpelPlan) {
+		d.sayWhatGoes("Expelling "+plan.Member.Label, "their", plan.Departure)
+	})
 	how.confirm = d.Confirm
 	return carryOut(ctx, d.terminal, api.Expel, api.Named{Name: who}, how)
 }
@@ -114,8 +118,10 @@ func (d *Desk) sayWhatGoes(what, whose string, goes api.Departure) {
 	say(d.out, "Nobody can use %s buckets then, guests included. The data is kept for %d weeks after this is final, "+
 		"and returns with a readmission. After that it is deleted.", whose, goes.KeptWeeks)
 	if len(laptops) > 0 {
-		say(d.out, "It also removes %d of the cooperative's %d laptops: %s. They hold other members' data, which is copied "+
-			"from them while they keep running. That can take days.", len(laptops), goes.LaptopsInAll, strings.Join(laptops, ", "))
+		say(d.out, "It also removes %d of the cooperative's %d laptops: %s. They hold other members' data, "+
+			"which is copied "+
+			"from them while they keep running. That can take days.",
+			len(laptops), goes.LaptopsInAll, strings.Join(laptops, ", "))
 	}
 	if goes.Decisions > 0 {
 		say(d.out, "It takes %s vote from %s, which may lapse unless another member adds one.",
@@ -166,7 +172,8 @@ func (d *Desk) sayWhatSettles(plan api.SettlePlan) {
 		}
 	}
 	if plan.NewSeniors > 0 {
-		say(d.out, "\nSettling by hand makes %s senior. Seniors decide about homes and expulsions, so do this only for "+
+		say(d.out, "\nSettling by hand makes %s senior. Seniors decide about homes and expulsions, "+
+			"so do this only for "+
 			"people whom you know of. Otherwise leave admissions to the laptops.", plural(plan.NewSeniors, "newcomer"))
 	}
 }

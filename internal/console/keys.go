@@ -1,4 +1,4 @@
-package membership
+package console
 
 import (
 	"cmp"
@@ -10,7 +10,7 @@ import (
 
 	"keyroute.example/keyroute/internal/api"
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/membership/clientenv"
+	"keyroute.example/keyroute/internal/console/clientenv"
 	"keyroute.example/keyroute/internal/shell"
 )
 

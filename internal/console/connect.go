@@ -1,4 +1,4 @@
-package membership
+package console
 
 import (
 	"context"
@@ -19,7 +19,8 @@ func caveat(homeOnly bool) string {
 	if !homeOnly {
 		return ""
 	}
-	return "\nIt works only inside this home. For another home, make it again with --address and the public IP address " +
+	return "\nIt works only inside this home. For another home, " +
+		"make it again with --address and the public IP address " +
 		"that this home's router shows."
 }
 
@@ -29,7 +30,8 @@ func (d *Desk) Connect(ctx context.Context, text string) error {
 	if _, err := api.Dial.At(ctx, d.site, ticket); err != nil {
 		return err
 	}
-	say(d.out, "Dialling. If the other node has no open port, its owner must now run `keyroute connect` with your ticket.")
+	say(d.out, "Dialling. If the other node has no open port, "+
+		"its owner must now run `keyroute connect` with your ticket.")
 	met, err := api.AwaitLink.At(ctx, d.site, ticket)
 	if err == nil {
 		say(d.out, "Connected to %s.", met.Short())

@@ -1,4 +1,4 @@
-package membership
+package console
 
 import (
 	"context"
@@ -38,10 +38,12 @@ func (d *Desk) sayHosting(h api.Hosting) {
 			"it gets down to that size only as other laptops take its blocks over.", Size(h.Held))
 	}
 	if h.StayAwake {
-		say(d.out, "On mains it stays awake with its lid shut, if the system allows that: the node's log says. Keep its vents free.")
+		say(d.out, "On mains it stays awake with its lid shut, if the system allows that: the node's log says. "+
+			"Keep its vents free.")
 	}
 	if h.Retiring {
-		say(d.out, "It is retiring: it takes nothing new. Leave it running until `keyroute retire` says that it is safe to unplug.")
+		say(d.out, "It is retiring: it takes nothing new. Leave it running until `keyroute retire` says that it is "+
+			"safe to unplug.")
 	}
 }
 
@@ -69,11 +71,13 @@ func (d *Desk) sayWhatIsLeft(r api.Retirement) {
 	case r.Blocks == 0:
 		say(d.out, "Every block has been handed on, but %s.", r.Seats)
 	case r.Blocks <= int64(r.Contested):
-		say(d.out, "Blocks still to hand on: %d. A revoked device gave other laptops different bytes under their names, "+
+		say(d.out, "Blocks still to hand on: %d. A revoked device gave other laptops different bytes under "+
+			"their names, "+
 			"and this waits until three other homes can take this laptop's. "+
 			"Wake or add a home, or revoke this laptop and leave it running.", r.Blocks)
 	default:
-		say(d.out, "Blocks still to hand on: %d (%s). This waits for any new holder that is asleep.", r.Blocks, Size(r.Bytes))
+		say(d.out, "Blocks still to hand on: %d (%s). This waits for any new holder that is asleep.",
+			r.Blocks, Size(r.Bytes))
 	}
 }
 
@@ -86,7 +90,8 @@ func (d *Desk) sayRetirementEnded(done api.Done[api.Retirement]) {
 		return
 	}
 	if r.Damaged > 0 {
-		say(d.out, "Damaged blocks that it could not hand on: %d. Their other holders replace them, if they have good copies.",
+		say(d.out, "Damaged blocks that it could not hand on: %d. Their other holders replace them, "+
+			"if they have good copies.",
 			r.Damaged)
 	}
 	if r.Untold != "" {

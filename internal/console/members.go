@@ -1,4 +1,4 @@
-package membership
+package console
 
 import (
 	"context"
@@ -17,9 +17,11 @@ func (d *Desk) Members() error {
 	if err != nil {
 		return err
 	}
-	say(d.out, "Cooperative %s. It takes %d members to admit or expel. Each may store %s.\n", c.Name, c.Threshold, Size(c.Quota))
+	say(d.out, "Cooperative %s. It takes %d members to admit or expel. Each may store %s.\n",
+		c.Name, c.Threshold, Size(c.Quota))
 	if c.QuotaOfAll < c.Quota {
-		say(d.out, "That falls to %s when the keepers of most homes next all vouch for one motion, and so accept the newcomers.\n",
+		say(d.out, "That falls to %s when the keepers of most homes next all vouch for one motion, "+
+			"and so accept the newcomers.\n",
 			Size(c.QuotaOfAll))
 	}
 	table := tabwriter.NewWriter(d.out, 0, 0, 2, ' ', 0)
@@ -80,7 +82,8 @@ func progress(s api.Standing) string {
 	case s.Carried:
 		return "taken effect"
 	case s.Kind == statement.Settle && s.Homes < s.HomesNeeded:
-		return fmt.Sprintf("%d of %d homes, or else %d of %d senior members", s.Homes, s.HomesNeeded, s.Votes, s.SeniorsInstead)
+		return fmt.Sprintf("%d of %d homes, or else %d of %d senior members",
+			s.Homes, s.HomesNeeded, s.Votes, s.SeniorsInstead)
 	case s.Votes >= s.Threshold && s.Kind == statement.HandOver:
 		return fmt.Sprintf("%d votes, and needs the keeper's and the heir's", s.Votes)
 	case s.Votes >= s.Threshold:

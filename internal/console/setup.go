@@ -1,4 +1,4 @@
-package membership
+package console
 
 import (
 	"context"
@@ -43,7 +43,8 @@ func (s Setup) Donate(text string, gift api.Gift) error {
 }
 
 func (s Setup) run(
-	ctx context.Context, action api.Action[api.SetupRequest, api.SetupPlan, api.NewNode], q api.SetupRequest, ask AskPhrase,
+	ctx context.Context, action api.Action[api.SetupRequest, api.SetupPlan, api.NewNode],
+	q api.SetupRequest, ask AskPhrase,
 ) error {
 	q.Device = s.Device
 	q.Listen = s.Listen
@@ -65,7 +66,8 @@ func (s Setup) showPhrase(words api.Words) {
 func (s Setup) sayWhatNext(plan api.SetupPlan, done api.Done[api.NewNode]) {
 	made := done.Result
 	if made.Aside != "" {
-		say(s.Private, "This directory held files of an earlier set-up, but no device's key. They are now in %s.\n", made.Aside)
+		say(s.Private, "This directory held files of an earlier set-up, but no device's key. They are now in %s.\n",
+			made.Aside)
 	}
 	switch plan.Becomes {
 	case api.Founder:
@@ -79,10 +81,12 @@ func (s Setup) sayWhatNext(plan api.SetupPlan, done api.Done[api.NewNode]) {
 	case api.Recovered:
 		s.sayRecovered(made)
 	case api.OfferedLaptop:
-		say(s.Out, "Send this offer to the member who made the invitation. They run `keyroute device add` with it.\n\n%s\n\n"+
+		say(s.Out, "Send this offer to the member who made the invitation. "+
+			"They run `keyroute device add` with it.\n\n%s\n\n"+
 			"Then start `keyroute run` here.", made.Code)
 	case api.PledgedLaptop:
-		say(s.Out, "This is laptop %s. Send its pledge to one founder, who runs `keyroute found finish` with everyone's.\n\n%s",
+		say(s.Out, "This is laptop %s. Send its pledge to one founder, "+
+			"who runs `keyroute found finish` with everyone's.\n\n%s",
 			made.Device.Short(), made.Code)
 		if plan.Gift.Address != "" {
 			say(s.Out, "\nThis laptop listens on %s. Have the router forward UDP from %s to that port.",
@@ -92,21 +96,27 @@ func (s Setup) sayWhatNext(plan api.SetupPlan, done api.Done[api.NewNode]) {
 		describeCharter(s.Out, *plan.Charter)
 		say(s.Out, "\nCheck that every founder sees this same list. Then start `keyroute run`.")
 		if len(plan.Peers) == 0 {
-			say(s.Out, "No other laptop gave an address, so swap tickets with another founder: see `keyroute connect --help`.")
+			say(s.Out, "No other laptop gave an address, so swap tickets with another founder: "+
+				"see `keyroute connect --help`.")
 		}
 	case api.GivenMorePeers:
-		say(s.Out, "%s already holds a node, which keeps its keys and will try this invitation's peers when it next starts.\n"+
+		say(s.Out, "%s already holds a node, which keeps its keys and will try this invitation's peers when it "+
+			"next starts.\n"+
 			"If it still waits to be admitted, its code is in %s.", s.Dir, api.CodeFile)
 	}
 }
 
 func (s Setup) sayRecovered(made api.NewNode) {
-	say(s.Out, "This is now a device of member %s. Start `keyroute run`, then `keyroute settings` shows how to reach your buckets.\n"+
-		"If a device of yours was lost, find it with `keyroute device list` and shut it out with `keyroute device revoke`.",
+	say(s.Out, "This is now a device of member %s. Start `keyroute run`, "+
+		"then `keyroute settings` shows how to reach your buckets.\n"+
+		"If a device of yours was lost, find it with `keyroute device list` and shut it out with "+
+		"`keyroute device revoke`.",
 		made.Member.Short())
 	if made.Unreached != "" {
-		say(s.Out, "\nIt has not reached the cooperative yet: %s.\nIf you have ever revoked a device of your own or changed your keys, "+
-			"it lacks the newest key. Once its node is online, `keyroute device rekey` on this device mends that.", made.Unreached)
+		say(s.Out, "\nIt has not reached the cooperative yet: "+
+			"%s.\nIf you have ever revoked a device of your own or changed your keys, "+
+			"it lacks the newest key. Once its node is online, `keyroute device rekey` on this device mends that.",
+			made.Unreached)
 	}
 }
 
@@ -118,7 +128,8 @@ func Finish(out io.Writer, text string, threshold int, quota int64) error {
 		return err
 	}
 	describeCharter(out, charter)
-	say(out, "\nSend this charter to every founder. Each runs `keyroute join` with it, on their own device and on their laptop.\n\n%s",
+	say(out, "\nSend this charter to every founder. Each runs `keyroute join` with it, "+
+		"on their own device and on their laptop.\n\n%s",
 		charter.Code)
 	return nil
 }
@@ -126,6 +137,7 @@ func Finish(out io.Writer, text string, threshold int, quota int64) error {
 func describeCharter(out io.Writer, c api.Charter) {
 	say(out, "Cooperative %s, where it takes %d members to admit or expel. Founders:", c.Cooperative, c.Threshold)
 	for _, l := range c.Laptops {
-		say(out, "  %s (%s) gives %s on %s (%s)", l.FounderName, l.Founder.Short(), Size(l.Capacity), l.Name, l.Key.Short())
+		say(out, "  %s (%s) gives %s on %s (%s)",
+			l.FounderName, l.Founder.Short(), Size(l.Capacity), l.Name, l.Key.Short())
 	}
 }

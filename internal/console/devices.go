@@ -1,4 +1,4 @@
-package membership
+package console
 
 import (
 	"context"
@@ -63,10 +63,12 @@ func (d *Desk) Revoke(ctx context.Context, which string, ask AskPhrase) error {
 			return
 		}
 		if plan.Device.Laptop {
-			say(d.out, "If it still works, leave it running for a few days, so that the other laptops can copy from it.")
+			say(d.out, "If it still works, leave it running for a few days, "+
+				"so that the other laptops can copy from it.")
 			return
 		}
-		say(d.out, "Your keys have changed, so it cannot read what is written from now on. With a donated laptop's help "+
+		say(d.out, "Your keys have changed, so it cannot read what is written from now on. "+
+			"With a donated laptop's help "+
 			"it could still read what was there before.")
 		d.sayVotesAfter(done.Result)
 		d.confirmSharing(ctx)
@@ -79,7 +81,8 @@ func (d *Desk) Revoke(ctx context.Context, which string, ask AskPhrase) error {
 func (d *Desk) sayWhichCodesItHas(ctx context.Context) {
 	buckets, _ := api.ExposedCodes.At(ctx, d.site, api.None{}) // confirmSharing has reported a node that fails
 	for _, name := range buckets {
-		say(d.out, "\nThe revoked device has the code of %s, which is shared with everyone. Ask its owner for a new code: "+
+		say(d.out, "\nThe revoked device has the code of %s, which is shared with everyone. "+
+			"Ask its owner for a new code: "+
 			"they run `keyroute bucket unshare` and then `share`, each with --all.", name)
 	}
 }
@@ -91,11 +94,13 @@ func (d *Desk) Rekey(ctx context.Context, ask AskPhrase) error {
 		if done.Failure != "" {
 			return
 		}
-		say(d.out, "Your keys have changed. All your devices that are not revoked get the new ones, and the phrase stays the same.")
+		say(d.out, "Your keys have changed. All your devices that are not revoked get the new ones, "+
+			"and the phrase stays the same.")
 		d.sayVotesAfter(done.Result)
 		d.confirmSharing(ctx)
 	}
-	return carryOut(ctx, d.terminal, api.Rekey, api.None{}, talk[api.RekeyPlan, api.NewKeys]{phrase: ask, result: result})
+	how := talk[api.RekeyPlan, api.NewKeys]{phrase: ask, result: result}
+	return carryOut(ctx, d.terminal, api.Rekey, api.None{}, how)
 }
 
 func (d *Desk) sayVotesAfter(keys api.NewKeys) {
@@ -110,7 +115,8 @@ func (d *Desk) sayVotesAfter(keys api.NewKeys) {
 		say(d.out, "  %s    # to %s%s", command(vote.Motion), vote.Text, lapsed)
 	}
 	if len(keys.Unchecked) > 0 {
-		say(d.out, "\nYour votes from before the upgrade for these decisions still count. Take back any that a revoked device cast:")
+		say(d.out, "\nYour votes from before the upgrade for these decisions still count. "+
+			"Take back any that a revoked device cast:")
 	}
 	for _, m := range keys.Unchecked {
 		say(d.out, "  keyroute withdraw %s    # to %s", m.ShortID(), m.Text)
@@ -121,8 +127,10 @@ func (d *Desk) sayVotesAfter(keys api.NewKeys) {
 // may have added one. The keys have changed whatever happens here, so a failure is advice and no error.
 func (d *Desk) confirmSharing(ctx context.Context) {
 	if err := control.BlameVersion(ctx, d.site.Dir, d.tryConfirmSharing(ctx)); err != nil {
-		say(d.out, "\nAny bucket that you share with others takes no writes until it has new keys, and that was not finished: %v.\n"+
-			"End any access that you did not give, with `keyroute bucket unshare`. Then run `keyroute device rekey` while this node is online.", err)
+		say(d.out, "\nAny bucket that you share with others takes no writes until it has new keys, "+
+			"and that was not finished: %v.\n"+
+			"End any access that you did not give, with `keyroute bucket unshare`. "+
+			"Then run `keyroute device rekey` while this node is online.", err)
 	}
 }
 
