@@ -15,6 +15,7 @@ import (
 	"golang.org/x/term"
 
 	"keyroute.example/keyroute/internal/control"
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/shell"
 	"keyroute.example/keyroute/internal/status"
@@ -44,7 +45,7 @@ func undoCommand(s undo.Scope, to string) string {
 	if s.Prefix && !strings.HasSuffix(s.Key, "/") {
 		flag = " --prefix"
 	}
-	return fmt.Sprintf("keyroute undo %s%s --to %s", status.Printable(shell.Quote(path)), flag, to)
+	return fmt.Sprintf("keyroute undo %s%s --to %s", shell.QuoteVisibly(path), flag, to)
 }
 
 type undoCmd struct {
@@ -77,8 +78,12 @@ func (c *undoCmd) undo(ctx context.Context, node *control.Client, q undo.Request
 	if err != nil {
 		return err
 	}
-	if plan.Writes() == 0 && !plan.MakesBucket && !plan.ListsBucket && plan.Lost() == 0 {
-		fmt.Printf("Nothing to undo: all is as it was at %s.\n", exactTime(q.To))
+	if plan.LongAgo {
+		fmt.Printf("That is over %d days ago. Objects that were deleted so long ago do not come back.\n",
+			index.Retention)
+	}
+	if plan.IsEmpty() {
+		fmt.Printf("Nothing to undo: all that is known is as it was at %s.\n", exactTime(q.To))
 		hintAtFolder(q.Scope)
 		return nil
 	}
@@ -102,6 +107,10 @@ func (c *undoCmd) undo(ctx context.Context, node *control.Client, q undo.Request
 	fmt.Printf("Done: %s.\n", count(done.Writes(), "change"))
 	if !done.Began.IsZero() {
 		fmt.Println("To take this back, run:", undoCommand(q.Scope, exactTime(done.Began)))
+	}
+	if !done.EarlierRun.IsZero() {
+		both := undoCommand(q.Scope, exactTime(done.EarlierRun))
+		fmt.Println("An earlier undo had done a part. To take both back, run:", both)
 	}
 	if done.Lost() > 0 {
 		return errors.New(count(done.Lost(), "object") + " could not be put back as of that time")
@@ -137,6 +146,9 @@ func printPlan(out io.Writer, plan undo.Plan) {
 		fmt.Fprintln(out, "  make the deleted bucket again, shared with nobody")
 	} else if plan.ListsBucket {
 		fmt.Fprintln(out, "  list the bucket among yours again")
+	}
+	if plan.MendsList {
+		fmt.Fprintln(out, "  mend the list of your buckets, which has records that cannot be read")
 	}
 	for _, line := range []struct {
 		tally *undo.Tally

@@ -31,7 +31,8 @@ var (
 	// ErrUncollected and ErrKept are also an ErrQuota.
 	ErrUncollected = fmt.Errorf("%w by failed uploads and deleted objects, whose space comes back within four days", ErrQuota)
 	ErrKept        = fmt.Errorf("%w by deleted and overwritten objects, which are kept for 30 days so that they can be brought back. "+
-		"Wait for that, or free their room with `keyroute history forget BUCKET`, which takes the recovery phrase", ErrQuota)
+		"Wait for that, or free their room with `keyroute history forget BUCKET`, which takes the recovery phrase. "+
+		"In a cooperative of few homes, most of that room comes back only after four days", ErrQuota)
 	ErrBusy = errors.New("the laptops that hold this object are overloaded")
 )
 

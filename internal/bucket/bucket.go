@@ -159,5 +159,5 @@ func (b *Bucket) ReadAll(ctx context.Context, names ...string) ([]*Record, error
 	return results, group.Wait()
 }
 
-// IsBlank reports whether a record is a tombstone with nothing sealed in it, as Remove makes for an unreadable version.
+// IsBlank reports whether a record is a tombstone with nothing sealed in it, as Blank makes.
 func IsBlank(r index.Record) bool { return r.Undoes && r.Entry.Deleted && len(r.Entry.Summary) == 0 }

@@ -77,6 +77,9 @@ func (g *Gateway) Past(ctx context.Context, name string) (*Past, error) {
 	if bucket.IsShared(name) {
 		return nil, errGuestsPast
 	}
+	if err := g.HasNewestKey(); err != nil { // or sound records would seem to be a thief's
+		return nil, err
+	}
 	b, err := g.As(Caller{Undoes: true}).open(ctx, name)
 	if err != nil {
 		return nil, err
@@ -157,10 +160,9 @@ func (p *Past) open(sealed index.Version) (v Version, wanted bool) {
 	return v, isObject || v.Setting
 }
 
-// Listed reports whether the member's list of buckets has the bucket's present life.
-func (p *Past) Listed(ctx context.Context) (bool, error) {
-	entry, err := p.in.g.Catalog().Read(ctx, p.life.Entry())
-	return err == nil && entry.Live, err
+// Catalog checks the member's list of buckets, for the bucket's present life.
+func (p *Past) Catalog(ctx context.Context) (*bucket.CatalogCheck, error) {
+	return p.in.g.CheckCatalog(ctx, p.life)
 }
 
 // Revive makes the bucket again if it has been deleted, and lists it if it is not listed. It is shared with nobody then.
@@ -185,16 +187,7 @@ func (p *Past) Remove(ctx context.Context, v Version) (time.Time, error) {
 	if !v.Unreadable {
 		return p.putBack(ctx, v, format.Content{Deleted: true})
 	}
-	// A stolen device's record that does not open stops every listing, and only its hash says which name it has.
-	b := p.in
-	reserved, err := b.Index().Reserve(ctx, b.ID, v.Record.Entry.Name)
-	if err != nil {
-		return time.Time{}, bucket.Explain(err)
-	}
-	blank := index.Record{Entry: index.Entry{Name: v.Record.Entry.Name, Stamp: reserved.Stamp, Deleted: true}}
-	blank.Undoes = true
-	_, err = b.Index().Put(ctx, b.ID, blank, reserved.Generation)
-	return reserved.Promised, bucket.Explain(err)
+	return p.in.Blank(ctx, v.Record)
 }
 
 func (p *Past) putBack(ctx context.Context, v Version, c format.Content) (time.Time, error) {

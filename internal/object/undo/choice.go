@@ -37,7 +37,8 @@ type choice struct {
 	ended   bool             // no earlier version matters
 	met     bool             // a version from before that time
 
-	skipped bool // the version of that time, as it cannot be read
+	undone  time.Time // when the latest write was taken, if it is an undo's and later than that time
+	skipped bool      // the version of that time, as it cannot be read
 }
 
 func (c *choice) meet(v object.Version, tookEffect bool) {
@@ -51,6 +52,9 @@ func (c *choice) meet(v object.Version, tookEffect bool) {
 		return
 	}
 	if !v.Taken().Before(c.before) {
+		if c.oldest == nil && !c.met && v.Record.Undoes {
+			c.undone = v.Taken()
+		}
 		if !c.met {
 			c.oldest = &v
 		}

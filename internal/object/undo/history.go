@@ -26,8 +26,8 @@ const (
 	Added       Kind = "added"
 	Overwritten Kind = "overwritten"
 	Deleted     Kind = "deleted"
-	Undone      Kind = "undone" // put back or removed by an undo, or by a restore
-	Failed      Kind = "failed" // it never took effect
+	Undone      Kind = "undone"      // put back or removed by an undo, or by a restore
+	PassedOver  Kind = "passed over" // it failed, or lost to a write that was under way at the same time
 )
 
 // Write is one step in an object's history.
@@ -134,8 +134,11 @@ func (s *story) name(before *object.Version) {
 }
 
 func writeOf(v object.Version) Write {
-	w := Write{Kind: Failed, Author: v.Author, Deletes: v.Deleted(), Unreadable: v.Unreadable, DaysLeft: v.Left}
-	w.Current = v.Current && !v.Leftover
+	w := Write{Kind: PassedOver, Author: v.Author, Deletes: v.Deleted(), Unreadable: v.Unreadable, DaysLeft: v.Left}
+	w.Current = v.Current && (v.Deleted() || !v.Leftover)
+	if v.Leftover && !v.Deleted() {
+		w.DaysLeft = index.Retention // they begin once the seats sweep it away
+	}
 	if v.Record.Taken != 0 {
 		w.Time = v.Taken()
 	}

@@ -55,12 +55,22 @@ func (t *Tally) add(key string, size int64) {
 type Plan struct {
 	MakesBucket bool              `json:"makes_bucket,omitempty"` // which has been deleted
 	ListsBucket bool              `json:"lists_bucket,omitempty"` // which a stolen device may have only hidden
+	MendsList   bool              `json:"mends_list,omitempty"`   // of buckets, which a stolen device has spoilt
 	Objects     map[Action]*Tally `json:"objects"`
 	Settings    int64             `json:"settings,omitempty"` // of the bucket, that are changed
 	// Earlier counts the objects among those that get an earlier version, as the one of that time cannot be read.
 	Earlier Tally `json:"earlier"`
 	// Began is set once it has written something. To undo it, go back to that time.
 	Began time.Time `json:"began,omitzero"`
+	// EarlierRun is set if another undo, perhaps an interrupted one, had done some of the work. It is that one's Began.
+	EarlierRun time.Time `json:"earlier_run,omitzero"`
+	// LongAgo says that objects which existed at that time may have left the past since, so that nothing names them.
+	LongAgo bool `json:"long_ago,omitempty"`
+}
+
+// IsEmpty reports whether there is nothing to do, and nothing known that cannot be done.
+func (p Plan) IsEmpty() bool {
+	return p.Writes() == 0 && p.Lost() == 0 && !p.MakesBucket && !p.ListsBucket && !p.MendsList
 }
 
 // Writes is how many objects and settings are changed.
@@ -113,15 +123,13 @@ type run struct {
 	past    *object.Past
 	dropped index.Since
 	revived bool
+	later   bool // the seats have taken a write since that time
 
 	mu   sync.Mutex
 	plan Plan
 }
 
 func (r *run) walk(ctx context.Context) (_ Plan, err error) {
-	if r.To.After(r.Objects.Now().Add(index.Leeway)) {
-		return Plan{}, ErrFuture
-	}
 	if r.To.Unix() <= 0 { // records from before release 0.5 would seem later, and be removed
 		return Plan{}, ErrNoTime
 	}
@@ -137,15 +145,21 @@ func (r *run) walk(ctx context.Context) (_ Plan, err error) {
 		return Plan{}, err
 	}
 	r.plan.Objects = map[Action]*Tally{}
-	if r.Key == "" {
-		if err := r.revive(ctx); err != nil {
-			return r.plan, err
-		}
-	}
+	r.plan.LongAgo = r.Objects.Now().Sub(r.To) > index.Retention*r.Objects.Generation
 	query := r.query(r.past)
 	query.ChangedAfter = r.To.Add(-time.Millisecond)
 	begin := func() *choice { return &choice{before: r.To, floor: floor} }
 	err = follow(ctx, r.past, query, begin, func(choices []*choice) error { return r.settle(ctx, choices) })
+	if err != nil {
+		return r.plan, err
+	}
+	// This device's clock may be slow, and must not refuse a time that the history shows.
+	if !r.later && r.plan.IsEmpty() && r.To.After(r.Objects.Now().Add(index.Leeway)) {
+		return Plan{}, ErrFuture
+	}
+	if r.Key == "" {
+		err = r.revive(ctx)
+	}
 	return r.plan, err
 }
 
@@ -156,9 +170,16 @@ func (r *run) revive(ctx context.Context) error {
 	}
 	r.revived = true
 	r.plan.MakesBucket = !r.past.Exists
-	listed, err := r.past.Listed(ctx)
-	r.plan.ListsBucket = !listed
-	if err != nil || r.progress == nil {
+	catalog, err := r.past.Catalog(ctx)
+	if err != nil {
+		return err
+	}
+	r.plan.ListsBucket = !catalog.Lists
+	r.plan.MendsList = catalog.Spoilt()
+	if r.progress == nil {
+		return nil
+	}
+	if err := catalog.Mend(ctx); err != nil {
 		return err
 	}
 	return r.past.Revive(ctx)
@@ -166,6 +187,7 @@ func (r *run) revive(ctx context.Context) error {
 
 // settle deals with some names.
 func (r *run) settle(ctx context.Context, choices []*choice) error {
+	r.later = r.later || slices.ContainsFunc(choices, func(c *choice) bool { return c.oldest != nil })
 	choices = slices.DeleteFunc(choices, func(c *choice) bool { return c.subject() == nil || !r.has(*c.subject()) })
 	if err := r.skipMissing(ctx, choices); err != nil {
 		return err
@@ -225,8 +247,9 @@ func (r *run) act(ctx context.Context, c *choice, action Action) (err error) {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !began.IsZero() && (r.plan.Began.IsZero() || began.Before(r.plan.Began)) { // a write that failed may take effect too
-		r.plan.Began = began
+	r.plan.Began = earliest(r.plan.Began, began) // a write that failed may take effect too
+	if action == Nothing {
+		r.plan.EarlierRun = earliest(r.plan.EarlierRun, c.undone)
 	}
 	if err != nil {
 		return err
@@ -236,6 +259,14 @@ func (r *run) act(ctx context.Context, c *choice, action Action) (err error) {
 		r.progress(r.plan.Writes())
 	}
 	return nil
+}
+
+// earliest passes over a time that is not set.
+func earliest(a, b time.Time) time.Time {
+	if a.IsZero() || !b.IsZero() && b.Before(a) {
+		return b
+	}
+	return a
 }
 
 func (p *Plan) count(c *choice, action Action) {

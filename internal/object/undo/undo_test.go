@@ -120,7 +120,7 @@ func TestHistoryTellsWhatEachWriteDid(t *testing.T) {
 		for _, w := range h.Writes {
 			got = append(got, fmt.Sprint(w.Kind, " ", w.Size, " ", w.DaysLeft, " ", w.Author.AccessKey))
 		}
-		want := []string{"undone 1 0 ", "deleted 0 30 ", "overwritten 2 30 ", "failed 6 30 ", "added 1 30 KEY"}
+		want := []string{"undone 1 0 ", "deleted 0 30 ", "overwritten 2 30 ", "passed over 6 30 ", "added 1 30 KEY"}
 		if !slices.Equal(got, want) || !h.Writes[0].Current || h.KeptVersions != 3 {
 			s.t.Fatalf("%q, with %d kept", got, h.KeptVersions)
 		}

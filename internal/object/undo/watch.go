@@ -58,13 +58,24 @@ func (l life) spans(t time.Time) bool {
 // lives gathers those of one name.
 type lives struct {
 	now    time.Time
+	self   index.Tag // this device
 	all    []life
 	newer  *object.Version
 	undone bool
+
+	// Another device may be a thief's, who can empty a bucket with an undo, or call any write one. So its undo
+	// deals with an object only by bringing an earlier version back. Otherwise it is a write like any other.
+	claim      *object.Version // the latest that says so
+	sinceClaim int             // how many of all are from it on
 }
 
 func (l *lives) meet(v object.Version, tookEffect bool) {
 	if !tookEffect || v.Setting || l.undone || len(l.all) == sampleVersions {
+		return
+	}
+	if l.claim != nil && !v.Deleted() && !v.Unreadable && l.claim.Repeats(v) {
+		l.all = l.all[:l.sinceClaim]
+		l.undone = true
 		return
 	}
 	if !v.Deleted() {
@@ -77,7 +88,11 @@ func (l *lives) meet(v object.Version, tookEffect bool) {
 		l.all = append(l.all, one)
 	}
 	l.newer = &v
-	l.undone = v.Record.Undoes
+	l.undone = v.Record.Undoes && v.Author.Device == l.self
+	if l.claim == nil && v.Record.Undoes && !v.Deleted() && !v.Unreadable {
+		l.claim = &v
+		l.sinceClaim = len(l.all)
+	}
 }
 
 // Watch returns the largest recent mass change in each of the member's own buckets, deleted ones too, the worst first.
@@ -109,14 +124,14 @@ func watchBucket(ctx context.Context, objects *object.Gateway, name string) (Mas
 		return MassChange{}, err
 	}
 	now := objects.Now().Add(index.Leeway) // the seats' clocks may be ahead
-	sample, err := sampleOf(ctx, past, now)
+	sample, err := sampleOf(ctx, past, now, index.TagOf(objects.Device))
 	change := largestChange(sample, now)
 	change.Bucket, change.BucketDeleted = name, !past.Exists
 	return change, err
 }
 
 // sampleOf reads from a random name to the end, and then from the start, until it has enough.
-func sampleOf(ctx context.Context, past *object.Past, now time.Time) (sample []life, _ error) {
+func sampleOf(ctx context.Context, past *object.Past, now time.Time, self index.Tag) (sample []life, _ error) {
 	var start index.Name
 	rand.Read(start[:])
 	taken := 0
@@ -131,7 +146,7 @@ func sampleOf(ctx context.Context, past *object.Past, now time.Time) (sample []l
 		return nil
 	}
 	for _, query := range []index.HistoryQuery{{First: start}, {Last: &start}} {
-		err := follow(ctx, past, query, func() *lives { return &lives{now: now} }, take)
+		err := follow(ctx, past, query, func() *lives { return &lives{now: now, self: self} }, take)
 		if errors.Is(err, errSampled) {
 			break
 		} else if err != nil {

@@ -1,0 +1,123 @@
+package bucket
+
+// A stolen device can write records that do not open. One of them stops every listing of its bucket, and in the catalog
+// it stops the listing of buckets. An undo replaces them.
+
+import (
+	"context"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
+)
+
+// HasNewestKey fails on a device that cannot open what the member's other devices write.
+func (set *Set) HasNewestKey() error {
+	era, _ := set.Eras.Of(set.member.Key())
+	_, err := set.member.InEra(era)
+	return Explain(err)
+}
+
+// Blank replaces a record that does not open with a blank tombstone, as only its hash says which name it has. It returns
+// a time that is no later than that write's.
+func (b *Bucket) Blank(ctx context.Context, spoilt index.Record) (time.Time, error) {
+	reserved, err := b.Index().Reserve(ctx, b.ID, spoilt.Entry.Name)
+	if err != nil {
+		return time.Time{}, Explain(err)
+	}
+	if err := b.staysShut(spoilt); err != nil {
+		return time.Time{}, err
+	}
+	blank := index.Record{Entry: index.Entry{Name: spoilt.Entry.Name, Stamp: reserved.Stamp, Deleted: true}}
+	blank.Undoes = true
+	_, err = b.Index().Put(ctx, b.ID, blank, reserved.Generation)
+	return reserved.Promised, Explain(err)
+}
+
+// staysShut checks again that a record does not open. It must follow a reservation, which succeeds only once this device
+// knows of every era that the seats do.
+func (b *Bucket) staysShut(spoilt index.Record) error {
+	if err := b.set.HasNewestKey(); err != nil {
+		return err
+	}
+	if _, err := format.Open(b.ownKeys, spoilt); err == nil {
+		return errBehind
+	}
+	return nil
+}
+
+// CatalogCheck is what the member's list of buckets holds.
+type CatalogCheck struct {
+	Lists bool // the life that was asked about
+
+	catalog *Bucket
+	spoilt  []spoiltEntry
+}
+
+// spoiltEntry is a current record of the catalog that does not open.
+type spoiltEntry struct {
+	record index.Record
+	was    *format.Content // the latest version under its name that does, or nil
+}
+
+// CheckCatalog reads the catalog with its past.
+func (set *Set) CheckCatalog(ctx context.Context, l Life) (*CatalogCheck, error) {
+	catalog := set.Catalog()
+	check := &CatalogCheck{catalog: catalog}
+	err := catalog.Index().History(ctx, catalog.ID, index.HistoryQuery{}, func(versions []index.Version) error {
+		for _, v := range versions {
+			check.meet(v, l)
+		}
+		return nil
+	})
+	return check, Explain(err)
+}
+
+// meet must be passed the versions in the order of the index's history.
+func (c *CatalogCheck) meet(v index.Version, l Life) {
+	content, err := format.Open(c.catalog.ownKeys, v.Record)
+	if err != nil {
+		if v.Current && !IsBlank(v.Record) {
+			c.spoilt = append(c.spoilt, spoiltEntry{record: v.Record})
+		}
+		return
+	}
+	if v.Current && !content.Deleted && content.Summary.Name == l.Entry() {
+		c.Lists = true
+	}
+	if !c.Spoilt() {
+		return
+	}
+	last := &c.spoilt[len(c.spoilt)-1]
+	if last.was == nil && last.record.Entry.Name == v.Record.Entry.Name {
+		last.was = &content
+	}
+}
+
+// Spoilt reports whether some of the catalog's records do not open.
+func (c *CatalogCheck) Spoilt() bool { return len(c.spoilt) > 0 }
+
+// Mend replaces those records. An entry that one of them had replaced comes back: a program that mirrors all buckets
+// would delete its copy of one that is missing.
+func (c *CatalogCheck) Mend(ctx context.Context) error {
+	group, ctx := c.catalog.set.newCalls(ctx)
+	for _, entry := range c.spoilt {
+		group.Go(func() error { return c.mend(ctx, entry) })
+	}
+	return group.Wait()
+}
+
+func (c *CatalogCheck) mend(ctx context.Context, entry spoiltEntry) error {
+	if entry.was == nil {
+		_, err := c.catalog.Blank(ctx, entry.record)
+		return err
+	}
+	s, err := c.catalog.Reserve(ctx, entry.was.Summary.Name)
+	if err != nil {
+		return err
+	}
+	if err := c.catalog.staysShut(entry.record); err != nil {
+		return err
+	}
+	return s.Put(ctx, s.Stamp, *entry.was, s.Generation) // with its date, which is the bucket's
+}

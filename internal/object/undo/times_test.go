@@ -1,0 +1,72 @@
+package undo_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/undo"
+)
+
+func TestAnUndoThatTookTwoRunsCanBeTakenBackWhole(t *testing.T) {
+	inStreet(t, func(s street) {
+		saved, before := s.fill(80), s.moment()
+		for key := range saved {
+			s.put(s.owner, key, "")
+		}
+		s.moment()
+		ctx, cancel := context.WithCancel(s.t.Context())
+		defer cancel()
+		_, err := s.undoer().Apply(ctx, undo.Request{Scope: undo.Scope{Bucket: bucket}, To: before}, func(int64) { cancel() })
+		if err == nil {
+			s.t.Fatal("the first run was not interrupted")
+		}
+		time.Sleep(time.Minute)
+		rest := s.undo(undo.Scope{}, before)
+		s.holds(saved)
+		s.undo(undo.Scope{}, rest.EarlierRun)
+		s.holds(objects{})
+	})
+}
+
+func TestADeviceWithASlowClockUndoesToATimeThatHistoryShows(t *testing.T) {
+	inStreet(t, func(s street) {
+		saved, before := s.fill(1), s.moment()
+		s.put(s.owner, "0", "")
+		slow := s.device("owner", func(c *object.Config) {
+			c.Now = func() time.Time { return time.Now().Add(-time.Hour) }
+		})
+		if done := s.undoOn(slow, before); done.LongAgo || !done.EarlierRun.IsZero() {
+			s.t.Fatalf("%+v", done)
+		}
+		s.holds(saved)
+	})
+}
+
+func TestAPlanSaysThatDeletionsOfLongAgoAreNotKnown(t *testing.T) {
+	inStreet(t, func(s street) {
+		for days, want := range map[time.Duration]bool{index.Retention - 1: false, index.Retention + 1: true} {
+			if done := s.undo(undo.Scope{}, time.Now().Add(-days*generation)); done.LongAgo != want {
+				s.t.Errorf("%d days back: %+v", days, done)
+			}
+		}
+	})
+}
+
+func TestTheHistoryOfADeletedBucketShowsNothingAsAboutToGo(t *testing.T) {
+	inStreet(t, func(s street) {
+		s.fill(2)
+		s.put(s.owner, "0", "")
+		blind := s.device("owner", func(c *object.Config) { c.Index = blindfolded{c.Index} })
+		s.must(blind.DeleteBucket(s.t.Context(), bucket))
+		for _, key := range []string{"0", "1"} {
+			h, err := undo.Read(s.t.Context(), s.owner, undo.Scope{Bucket: bucket, Key: key})
+			s.must(err)
+			if latest := h.Writes[0]; !latest.Current && latest.DaysLeft < index.Retention {
+				s.t.Errorf("%s: %+v", key, latest)
+			}
+		}
+	})
+}
