@@ -171,6 +171,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [A second look at the changes after 0.1](second-look.md)
 - [A second review: eras, the index, the roster and the tests](second-review.md)
 - [Tests that changed with the fixes, and a second reader's verdict](changed-tests.md)
+- [Tests that changed with 0.5, and a second reader's verdict](changed-tests-0.5.md)
 - [A lab that does not flatter the store](lab-honest-store.md)
 - [A soak that can tell live data from garbage](soak-level-live-set.md)
 - [Packets between machines wait until they are due](lab-batches.md)

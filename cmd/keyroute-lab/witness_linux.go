@@ -22,7 +22,7 @@ type witnessCmd struct {
 	Faults witnessFaultsCmd `cmd:"" default:"withargs" help:"Play scenes of seeded faults in emulated homes."`
 	Growth witnessGrowthCmd `cmd:"" help:"Grow a cooperative from three homes under load. No request may fail."`
 	Access witnessAccessCmd `cmd:"" help:"Share, revoke, expel and recover under load, while hosts fail."`
-	Story  witnessStoryCmd  `cmd:"" help:"Fill a quota or the disks, expel or retire under load, while hosts fail."`
+	Story  witnessStoryCmd  `cmd:"" help:"Fill a quota or the disks, expel, retire or resume under load, while hosts fail."`
 	Watch  witnessWatchCmd  `cmd:"" help:"Offer load through running gateways while you bring about faults, then read everything back."`
 	Judge  witnessJudgeCmd  `cmd:"" help:"Judge a saved record again."`
 }
@@ -106,7 +106,7 @@ func (c *witnessAccessCmd) Run(ctx context.Context) error {
 type witnessStoryCmd struct {
 	Witness witnessFlags `embed:""`
 
-	Name     string        `arg:"" help:"One of quota, brim, expel and retire."`
+	Name     string        `arg:"" help:"One of quota, brim, expel, retire and resume."`
 	Keyroute string        `required:"" type:"existingfile" placeholder:"BINARY" help:"The binary under test."`
 	Rate     float64       `default:"15" help:"Requests a second of the peak-like load."`
 	Length   time.Duration `default:"30s" help:"How long each scene's faults last."`

@@ -121,7 +121,6 @@ func TestOneSeatsPromiseIsNoTicket(t *testing.T) {
 	play(t, indextest.Options{Homes: 3}, func(s scene) {
 		stale, thief := s.Seats()[0], s.seeing("owner", s.Seats()[0])
 		r, generation := s.next(s.gw, "k", "the thief's")
-		item, _ := record.Sign(thief.Member, s.Bucket, r, generation, nil)
 		s.drop(nil)
 		ctx, cancel := context.WithTimeout(s.t.Context(), time.Minute)
 		defer cancel()
@@ -129,11 +128,13 @@ func TestOneSeatsPromiseIsNoTicket(t *testing.T) {
 			Partition: s.Bucket.Partition(), Body: wire.ReserveRequest{Bucket: s.Bucket, Name: r.Entry.Name, Stamp: r.Entry.Stamp},
 		})
 		own := wire.Pledge{Seen: promise.Body.Seen, Signature: promise.Body.Signature}
+		ticket := wire.Ticket{Epoch: promise.Head.Epoch, Pledges: map[uint8]wire.Pledge{0: own, 1: own, 2: own}}
+		r = ticket.Attest(r, time.Now()) // so that nothing else is wrong with the write
+		r.By = index.TagOf(thief.Key)
+		item, _ := record.Sign(thief.Member, s.Bucket, r, generation, nil)
 		reply, _ := wire.Put.Call(ctx, thief.Endpoint, rpc.Call{To: stale.Key}, wire.Request[wire.PutRequest]{
 			Partition: s.Bucket.Partition(),
-			Body: wire.PutRequest{Bucket: s.Bucket, Body: item.Body, Ticket: wire.Ticket{
-				Epoch: promise.Head.Epoch, Pledges: map[uint8]wire.Pledge{0: own, 1: own, 2: own},
-			}},
+			Body:      wire.PutRequest{Bucket: s.Bucket, Body: item.Body, Ticket: ticket},
 		})
 		if err != nil || promise.Head.Status != wire.OK || reply.Head.Status != wire.Denied {
 			s.t.Fatalf("the promise has status %d, the write %d; %v", promise.Head.Status, reply.Head.Status, err)

@@ -87,15 +87,16 @@ func (d *drill) restore() {
 // album has rclone fetch photos with half of the laptops asleep. Those that cannot be read must not hold up the rest.
 func (d *drill) album() {
 	const files, size, limit = 400, 1_000_000, 75 * time.Second
-	const fetch = "exec rclone copy keyroute:album files --log-file log"
-	const printed = " --low-level-retries 2 --transfers 8" // what the settings' function adds, which exec passes by
+	const fetch = "rclone copy keyroute:album files --log-file log"
+	// The settings define a function called rclone, which exec passes by. The function's child would outlive its shell.
+	const defaults, printed = "exec " + fetch, fetch + " --retries 1 --max-duration 75s"
 	m := d.newMember(files, size, "exec rclone copy files keyroute:album --quiet")
 	m.closeLids(0.5)
-	_, _ = m.shell(limit, fetch) // it fails if any photo sleeps
+	_, _ = m.shell(limit, defaults) // it fails if any photo sleeps
 	d.say("with its defaults, rclone fetched %d of %d photos in %v", m.whole(), files, limit)
 	d.check(os.RemoveAll(filepath.Join(m.dir, "files")))
-	took, _ := m.shell(limit, fetch+printed+" --retries 1")
+	took, _ := m.shell(limit, printed)
 	first := m.whole()
-	_, _ = m.shell(limit, fetch+printed+" --retries 1")
+	_, _ = m.shell(limit, printed)
 	d.expect(took < limit && first == m.whole(), "with the printed settings, one pass fetched %d in %v, and a second %d more", first, took, m.whole()-first)
 }

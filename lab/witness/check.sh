@@ -1,13 +1,14 @@
 #!/bin/bash
-# Plays one part of the whole check. Each takes five to ten minutes on four cores; give parts 4 and 12 eight.
+# Plays one part of the whole check. Most take five to ten minutes on four cores; give parts 4 and 12 eight.
 #
 #   check.sh BIN OUT PART SEED
 #
-# BIN holds keyroute and keyroute-lab, and the earlier releases as keyroute-0.1 and keyroute-0.2. PART is 0 to 19.
+# BIN holds keyroute and keyroute-lab, and the earlier releases as keyroute-0.1 and keyroute-0.2. PART is 0 to 20.
 # An odd seed shortens the timers, so that garbage is collected and copies are repaired during the run.
+# Deleted objects are kept for 30 generations, so only part 20 lasts until they are collected. It takes half an hour.
 set -eu
 bin=$(realpath "$1") out=$2/part$3-seed$4 part=$3 seed=$4 here=$(dirname "$0") timers=()
-if ((seed % 2)); then
+if ((seed % 2 || part == 20)); then
 	timers=(--set timers.generation=30s --set timers.collect_grace=30s --set timers.repair_wait=60s --set timers.reconcile=30s)
 fi
 
@@ -35,5 +36,7 @@ case $part in
 16) witness story brim ;;
 17) witness story expel ;;
 18) witness story retire ;;
+19) witness story resume ;;
+20) small --length 3m --scenes bedtime,buckets,album,empty-disk,spares,copies-asleep,storm,old-disk,tangle,power-cut ;;
 *) echo "there is no part $part" >&2 && exit 2 ;;
 esac

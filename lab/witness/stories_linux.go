@@ -225,5 +225,51 @@ func (v *village) retire(ctx context.Context) {
 	v.checkUnstuck(ctx)
 }
 
+// resume destroys one home of three in a power cut, which leaves every partition stuck. The other two keepers give
+// their word while the load goes on. Every acknowledged write was in two homes, so nothing may be lost.
+func (v *village) resume(ctx context.Context) {
+	v.act(ctx, "storm", func(s *storm) { s.rage(3, pauses, kills) })
+	v.recover(ctx)
+	v.awaitFounding(ctx)
+	s := v.act(ctx, "resume", func(s *storm) {
+		s.victim = s.take(s.hosts, 1, s.from, s.to)
+		survivors := slices.DeleteFunc(slices.Clone(s.hosts), func(d int) bool { return d == s.victim[0] })
+		s.until(ctx, s.part(0.3))
+		v.apply(Kill, s.hosts)
+		v.destroy(s.victim)
+		v.apply(Start, survivors)
+		v.note("power-cut", survivors, s.part(0.3))
+		pause(ctx, rosterWithin)
+		for _, laptop := range v.names(survivors) {
+			v.command(ctx, laptop, "no\n", "rescue", "resume")
+		}
+		pause(ctx, v.Length/2)
+	})
+	v.bury(s.victim)
+	v.recover(ctx)
+	v.checkUnstuck(ctx)
+}
+
+// awaitFounding waits until every partition has had an epoch. Until then it needs all three founders, and no word helps.
+func (v *village) awaitFounding(ctx context.Context) {
+	const partitions = 1024
+	err := street.Retry(ctx, func() error {
+		founded := 0
+		for _, views := range v.seats(ctx) {
+			if slices.ContainsFunc(views, func(view seat) bool { return view.Epoch > 0 }) {
+				founded++
+			}
+		}
+		if founded < partitions {
+			return fmt.Errorf("only %d partitions have been founded", founded)
+		}
+		return nil
+	})
+	if err != nil {
+		v.find(noService, err.Error())
+	}
+	v.logf("the founding is over")
+}
+
 // live returns the blocks of every current version.
 func (s *storm) live() []string { return s.owed(slices.Collect(maps.Keys(s.inventory()))) }

@@ -30,6 +30,7 @@ var stories = map[string]story{
 	"brim":   {members: 6, homes: 6, diskGB: 0.3, tell: (*village).brim},
 	"expel":  {members: 12, homes: 7, diskGB: 300, tell: (*village).expel},
 	"retire": {members: 6, homes: 6, diskGB: 300, tell: (*village).retire},
+	"resume": {members: 3, homes: 3, diskGB: 300, tell: (*village).resume},
 }
 
 // loadGateways is how many devices the member has who offers the usual load. That member is none of the story's.

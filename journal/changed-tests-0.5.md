@@ -1,0 +1,62 @@
+# Tests that changed with 0.5, and a second reader's verdict
+
+A fault test may be replaced only by one as strict. I am a model reader who wrote none of these changes. I read every change to an existing test, guard, model, drill and witness check since `08ac6fd3`.
+Of the tests that were deleted whole I read the names, and a few bodies. "Follows" means that the test follows an intended change of behaviour. Renames and added cases are left out.
+A verdict comes from reading unless it says what was run.
+
+## What was weaker
+
+| Test | Change | What was done |
+|---|---|---|
+| `TestALaptopRetiresOnlyOnceItHasHandedItsWritesIn` | Deleted with hand-ins. But it also guarded that `retire` takes no write away. | Written again for found records, **and it fails**: see [below](#retire-takes-found). |
+| The witness's story `rescue` | Deleted, so no story lost a home of three under load. | The story `resume` has the same faults and checks, with the keepers' word in place of the rescue. It [failed at first](#the-story-resume). |
+| The witness with short timers | Unchanged, but deleted objects now stay for 17 minutes, and a part lasts ten at most. So none was collected during a run. | Part 20 of `check.sh` lasts half an hour. Shorter generations would have changed the faults instead. It has not been run. |
+| Four tests of tombstones and collection | They came to write only fleeting records, so nothing showed an object's tombstone expire. | They run with both kinds, and pass. My first guess of the time was wrong: a tombstone goes after 32 generations, not 31, as a seat sweeps once in each. |
+| `TestARequestFromAnotherMachineIsRefusedJustAfterAPause` | It builds its own client, so nothing showed that a connection passes its pulse on. | `TestARequestLearnsOfAPauseFromItsConnection` |
+| `TestAConditionSeesWritesThroughASlowClock` | It stopped asking `If-Unmodified-Since` with the object's own date. | It asks again. The answer is now 412, as the manual says. |
+| `TestOneSeatsPromiseIsNoTicket` | Its record lacked the new fields. Without the guard the write was still refused, and only the status differed. | Its record is sound. Run without the guard, the write is now stored. |
+| The drill `album` | It repeated the flags that `keyroute settings` adds, and so no longer tested the settings. | It calls the settings' function. |
+
+## What stands
+
+| Test | Change | Verdict |
+|---|---|---|
+| Tests and guards of the fence, leases, plans, offers and wills | Deleted with their code | Follows. `rescued_test.go` and `word_test.go` have what must still hold, with guards. |
+| Tests of a rescue's effects on buckets, in `internal/object` | Deleted | Follows. Each needed a lost write to become current. [Their successors](restore.md#the-ten-losses) are in `internal/object/rescue`. |
+| `TestSeatForgetsAWrite`, `TestSeatVotesTwice`, `TestPresentMajorityDestroysNothing`, two tests of disk images | The write must be found, and no longer current. | Follows. This is the design's price, and [a limit](../docs/limits.md#one-seat-forgets). |
+| Two tests of `one-home-stops-all` | They pass on the keepers' word, where they were marked as failing. | Follows. A marked test of the limit remains. |
+| `TestAmendmentsRiseWithTheirReservations…` | It no longer leaps a rescue's epochs. | I took this for a loss, as rescued partitions live on. But an origin is always lifted into the present epoch first, and the test of that has the leap. |
+| `TestLyingProposerNamesEmptyHosts` | Probes pass again before its last read. | As strict: run without its guard, it reads a wrong answer. |
+| `TestAFoundingOpensFewSessions` | The bound is the number of hosts, 66. | Stricter: run, it counts 56 pairs, for which the old bound was 112. |
+| The tests of generations | Their length comes from the roster. | Follows. No test has hosts whose rosters disagree on it. |
+| `TestWhichDisksAreDoubted`, `TestSoundDisksHoldEveryWrite` | Moved, with the exact start. | Stricter |
+| `word.pml`, for `wills.pml` | The same properties, and a switch for each rule | As strict |
+| The index's simulator | Half its writes are fleeting. It also checks starts and the past, and has one more fault at dusk. | Stricter. Old seeds of `Dusk` draw other faults. |
+| `TestCopyOfASourceThatIsThenDeleted` | Fleeting records | As strict. A kept source would pass it whatever the rule. |
+| The tests of guests' snapshots | Guests make none. | Follows |
+| `TestAnEarlierFileServesUntilThereIsRoomToRewriteIt` | Deleted. A file from before 0.4 now waits for room. | Follows, and the changelog says so. A new test shows that it stays whole. |
+| The page file's model test | It starts from its own list of free pages, not from a file that bbolt wrote. | Follows. The store's tests open files of every format. |
+| The tests of dates, SigV2 links and pastes | No date is bumped, a link lasts its term, and a paste ends with `yes`. | Follows |
+| `TestWhoeverTakesTheS3PortReadsNoUpload` | It has two accounts and real clients. Other tests pass `--no-s3-tls`. | Follows. It shows nothing for a machine with one account. |
+| Two faults of clients, `sparse-night` | They must fail, where they only might. | Stricter |
+| `TestRevocationsThatCrossLeaveNoRevokedDeviceWithTheKeys` | A plan is made again when it is confirmed, so this no longer revokes from a stale roster. | As strict with `TestARevocationFromAStaleRosterChangesTheKeysAgain`: run without the rule, that fails. |
+| `TestKeptObjectsTakeOneQuotaMoreAndNoOtherRoom` (new) | After it failed, one fill was allowed a third more than the quota. | That is the looseness which the manual already gave a quota. In all it allows 2.5 quotas, where the manual says two. |
+| The simulator's check of starts (new) | After two seeds failed, it skips epochs in which no majority answered. | Right: such an epoch may be void, and then no client had an answer from it. Its check of digests still covers every seat. |
+| The page file's tests of a sweep and of a commit's cost (new) | They allow for the reserve, and warm up. | Follows. The reserve is meant. |
+| The drill `collect` | Disk must stay for 30 generations, and then come back. | Stricter. The witness's `quota` and `brim` never waited for disk. |
+
+## The story `resume`
+
+Its first run, with seed 100 on two very busy cores, lost nothing, but left 217 partitions stuck. Both keepers' words had covered 807 seats, so the rest had never had an epoch.
+The cooperative was a minute old and had spent half of that in a storm, and a partition's first epoch needs all three founders. A rescue used to force those on too. Now they need a successor, though they hold nothing.
+The manual tells founders to keep their laptops on together for a few minutes, so the story now waits for the founding, and fails if that does not end. With the same seed it then broke no promise.
+
+## `retire-takes-found`
+
+A laptop that alone has a record which its serving partition lacks is told that it is safe to unplug. Until then the owner could have found the record, for 30 to 60 generations. It is open, as each quick fix has a cost:
+
+| Option | Cost |
+|---|---|
+| `retire` waits until the record expires | Most such records are failed writes, so a month's wait would be common. |
+| It passes the record to another host | One home could then make its forgery look like the word of two. |
+| It files the record among the seats' kept items, as for a successor | The most promising. But any host could then add to a bucket's history, so undo must first be shown to pass those over. |
