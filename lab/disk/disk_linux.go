@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,7 +14,6 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fs"
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
 
@@ -26,11 +26,12 @@ const (
 
 // Disk serves one request at a time, in the order of arrival.
 type Disk struct {
-	dir     string
-	device  *os.File // a loop device, which goes away with its last user
-	root    *os.File // likewise, the mount
-	platter *platter
-	mounted sync.Mutex // held while the mount must stay, or is being replaced
+	dir        string
+	device     *os.File // a loop device, which goes away with its last user
+	root       *os.File // likewise, the mount
+	platter    *platter
+	connection io.Closer  // of FUSE
+	mounted    sync.Mutex // held while the mount must stay, or is being replaced
 }
 
 // Mount replaces the empty directory dir by a link to a new, empty file system, which is fast until SetSlow.
@@ -61,15 +62,14 @@ func Mount(ctx context.Context, dir string, model Model) (_ *Disk, err error) {
 // attach serves the platter as a file, and makes a block device of that.
 func (d *Disk) attach(ctx context.Context) error {
 	root := &fs.Inode{}
-	_, err := fs.Mount(d.dir, root, &fs.Options{
-		MountOptions: fuse.MountOptions{DirectMountStrict: true, MaxWrite: 1 << 20, DisableSplice: true},
-		OnAdd: func(ctx context.Context) {
-			root.AddChild("image", root.NewPersistentInode(ctx, d.platter, fs.StableAttr{}), false)
-		},
-	})
+	connection, err := serve(d.dir, root, fs.Options{OnAdd: func(ctx context.Context) {
+		root.AddChild("image", root.NewPersistentInode(ctx, d.platter, fs.StableAttr{}), false)
+	}})
 	if err != nil {
+		_ = unix.Unmount(d.dir, unix.MNT_DETACH) // if it got so far
 		return err
 	}
+	d.connection = connection
 	name, err := command(ctx, "losetup", "--find", "--show", filepath.Join(d.dir, "image"))
 	if err = errors.Join(err, unix.Unmount(d.dir, unix.MNT_DETACH)); err != nil {
 		return err
@@ -90,20 +90,29 @@ func command(ctx context.Context, name string, args ...string) (string, error) {
 // mount links dir to a mount that is in no namespace. Any other could be copied into a new namespace by
 // some other program on this machine, which would keep its cache warm.
 func (d *Disk) mount() error {
-	config, err := unix.Fsopen("ext4", unix.FSOPEN_CLOEXEC)
+	root, err := mountUnseen("ext4", d.device.Name())
 	if err != nil {
 		return err
 	}
+	d.root = root
+	return cmp.Or(os.Remove(d.dir), os.Symlink(fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), root.Fd()), d.dir))
+}
+
+// mountUnseen returns the root of a mount that is in no namespace, and goes with its last user.
+func mountUnseen(kind, source string) (*os.File, error) {
+	config, err := unix.Fsopen(kind, unix.FSOPEN_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
 	defer unix.Close(config)
-	if err := cmp.Or(unix.FsconfigSetString(config, "source", d.device.Name()), unix.FsconfigCreate(config)); err != nil {
-		return err
+	if err := cmp.Or(unix.FsconfigSetString(config, "source", source), unix.FsconfigCreate(config)); err != nil {
+		return nil, err
 	}
 	root, err := unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, 0)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	d.root = os.NewFile(uintptr(root), d.dir)
-	return cmp.Or(os.Remove(d.dir), os.Symlink(fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), root), d.dir))
+	return os.NewFile(uintptr(root), source), nil
 }
 
 // Cool empties the page cache of this disk alone, as switching the laptop off does. No process may use the disk.
@@ -157,5 +166,5 @@ func (d *Disk) Work() Work {
 // Close discards the disk. No file on it may be open.
 func (d *Disk) Close() error {
 	d.platter.setSlow(false)
-	return errors.Join(d.root.Close(), d.device.Close(), d.platter.image.Close())
+	return errors.Join(d.root.Close(), d.device.Close(), d.connection.Close(), d.platter.image.Close())
 }

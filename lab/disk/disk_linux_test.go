@@ -2,7 +2,9 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -60,5 +62,38 @@ func TestCacheAndPower(t *testing.T) {
 	}
 	if w := read("/index/file"); w.Read < length {
 		t.Errorf("the cache outlasted a power cut: %+v", w)
+	}
+}
+
+// The test runs itself, as a lab whose own thread waits for its disk when it is killed.
+func TestAKilledProcessEnds(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("mounting needs root")
+	}
+	if dir := os.Getenv("DISK_TO_HANG_ON"); dir != "" {
+		d, err := Mount(t.Context(), dir, Model{Seek: time.Hour, Flush: time.Hour, Rate: 1})
+		must(t, err)
+		d.SetSlow(true)
+		time.AfterFunc(200*time.Millisecond, func() { fmt.Println("waiting") })
+		t.Fatal(safefile.Write(dir+"/file", []byte("data"), 0o600))
+	}
+	dir := filepath.Join(t.TempDir(), "disk")
+	must(t, os.Mkdir(dir, 0o700))
+	cmd := exec.Command(os.Args[0], "-test.run", t.Name())
+	cmd.Env = append(os.Environ(), "DISK_TO_HANG_ON="+dir)
+	out, err := cmd.StdoutPipe()
+	must(t, err)
+	must(t, cmd.Start())
+	var said string
+	if fmt.Fscan(out, &said); said != "waiting" {
+		t.Errorf("it said %q", said)
+	}
+	must(t, cmd.Process.Kill())
+	ended := make(chan error, 1)
+	go func() { ended <- cmd.Wait() }()
+	select {
+	case <-ended:
+	case <-time.After(time.Minute):
+		t.Fatal("it hangs")
 	}
 }

@@ -112,7 +112,8 @@ func (m *member) work(ctx context.Context) error {
 	if err := m.makeFiles(); err != nil {
 		return err
 	}
-	if _, err := m.gateway.S3().CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new(m.bucket())}); err != nil {
+	insist := func(o *s3.Options) { o.RetryMaxAttempts = 8 } // the cooperative has only just started
+	if _, err := m.gateway.S3().CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new(m.bucket())}, insist); err != nil {
 		return err
 	}
 	for _, t := range m.tasks {
