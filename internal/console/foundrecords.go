@@ -75,6 +75,10 @@ func (d *Desk) sayTally(name string, t rescue.Tally, from rescue.Sources) {
 	if t.Sealed > 0 {
 		say(d.out, "  Left out: %s that this device's keys do not open.", plural(int(t.Sealed), "record"))
 	}
+	d.sayFailed(from)
+}
+
+func (d *Desk) sayFailed(from rescue.Sources) {
 	for _, laptop := range slices.SortedFunc(maps.Keys(from.Failed), identity.Key.Compare) {
 		say(d.out, "  The copy on %s was not read to the end: %q", d.deviceNames([]identity.Key{laptop}), from.Failed[laptop])
 	}

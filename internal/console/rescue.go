@@ -106,11 +106,14 @@ func (d *Desk) LetGo(ctx context.Context, ask AskPhrase) error {
 			}
 			say(d.out, "This gives up, for ever, your buckets as they were before the restore: whatever only the lost laptops have,\n"+
 				"what was set apart, and what guests have written there since. Check the restored buckets first, as with `restic check`.")
+			if len(plan.Visits) > 0 {
+				say(d.out, "Some of your space stays taken until those who shared stuck buckets with you have let go too.")
+			}
 		},
 		confirm: d.confirmPlan,
 		phrase:  ask,
 		result: func(api.LetGoPlan, api.Done[api.None]) {
-			say(d.out, "You have let go. The laptops free that space over the next days.")
+			say(d.out, "You have let go. The laptops free that space over the next days, once the lost ones are revoked or back.")
 		},
 	})
 }

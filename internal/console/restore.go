@@ -159,6 +159,7 @@ func (d *Desk) Lacking(ctx context.Context, request rescue.LackRequest) error {
 		return nil
 	}
 	for _, lack := range lacks {
+		d.sayFailed(lack.Sources)
 		say(d.out, "%s lacks %s, or has earlier versions. You can read them in the bucket %s. Among them:",
 			lack.Name, plural(int(lack.Objects), "object"), lack.Shown)
 		d.sayKeys(lack.Examples)

@@ -95,9 +95,9 @@ func agreed(view roster.View, partition uint16, uploads []Upload, polls []*poll)
 			unused[id] = true
 		}
 		for _, u := range p.uploads {
-			// A member who has let go has given up their own records there. But they may also have written to another's
-			// bucket. So the last index must speak for the silent one, and have all that the laptops still hold of it.
-			excused := p.err != nil && p.filed && last[u.ID] && roster.GivenUp(view, u.Member, p.index, partition)
+			// A member who has let go may also have written to another's bucket, and their list of such buckets may have
+			// been lost. So the last index must speak for the silent one, and have all that the laptops still hold of it.
+			excused := p.err != nil && p.filed && last[u.ID] && roster.UploadsGivenUp(view, u.Member, p.index, partition)
 			kept[u.ID] = kept[u.ID] || !unused[u.ID] && !excused
 		}
 	}

@@ -113,6 +113,13 @@ type Departure struct {
 	Restored  bool // it has also signed that the member's buckets there are whole, and may be served
 }
 
+// Visit says that a member was a guest of an owner's bucket in a partition, and so may have written blocks for it.
+type Visit struct {
+	_         struct{} `cbor:",toarray"`
+	Owner     identity.Key
+	Partition uint16
+}
+
 // FindSuccessor finds a successor by its ID.
 func FindSuccessor(view View, id Hash) (Successor, bool) {
 	for _, s := range view.Successors() {
@@ -157,4 +164,11 @@ func GivenUp(view View, member identity.Key, index Successor, partition uint16) 
 		}
 	}
 	return view.Forfeited(member)
+}
+
+// UploadsGivenUp reports whether nobody holds on to what a member has uploaded in one partition of an index. A block
+// names its writer and not its bucket, so that takes the word of every owner whose guest the member was there.
+func UploadsGivenUp(view View, member identity.Key, index Successor, partition uint16) bool {
+	holdsOn := func(v Visit) bool { return v.Partition == partition && !GivenUp(view, v.Owner, index, partition) }
+	return GivenUp(view, member, index, partition) && !slices.ContainsFunc(view.Visits(member), holdsOn)
 }

@@ -95,6 +95,8 @@ type View interface {
 	Left(member identity.Key) []Departure
 	// LetGo lists the successors in whose partitions a member has given up every earlier index.
 	LetGo(member identity.Key) []Hash
+	// Visits lists the buckets of others that a member had been a guest of when they let go.
+	Visits(member identity.Key) []Visit
 }
 
 // Laptop finds a host, whether it is admitted or among the removed.

@@ -92,11 +92,12 @@ func (s *Reporter) Report() (h Report) {
 			if asked && s.unaccounted(st) && !s.observer.Succeeded(p) {
 				h.Uncarried++
 			}
+		case s.observer.Succeeded(p): // members have stopped waiting, and each is told whether they have yet to restore
 		case st.Sum.Count == 0 && len(reports.Voters(st.Config)) < st.Config.Majority(): // this host may just not have heard
 		case len(prospect.Silent)+len(prospect.Ailing) == 0:
 			if awaited, hope := s.mayAcquit(st, reports); hope {
 				h.Awaited = append(h.Awaited, awaited...)
-			} else if !s.observer.Succeeded(p) {
+			} else {
 				h.Hopeless++
 			}
 		case !st.Config.Parked():

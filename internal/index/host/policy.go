@@ -8,6 +8,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
@@ -52,6 +53,12 @@ func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, 
 	p, view := r.policyOf(tx, id), r.Roster.Current()
 	r.head.Policy, r.head.Floor, r.head.Ungranted = p.stamp, max(p.floor, p.closing.Floor), nil
 	device, admitted := view.Device(r.from)
+	// Each seat drops the records of an owner who has let go, in its own time. A write would be acknowledged and then
+	// dropped, and a read would depend on which seats answer.
+	if roster.GivenUp(view, bucket.Owner, r.Index(), r.partition) {
+		r.head.Ungranted = &wire.Ungranted{Floor: p.floor}
+		return refusal(wire.Denied)
+	}
 	// A donated laptop has none of its keeper's rights, or the thief of a revoked device could use the member's key there.
 	if admitted && !device.IsHost() && (device.Member == bucket.Owner || view.IsMember(bucket.Owner) && record.Allows(p.grants, device.Member, write)) {
 		return nil

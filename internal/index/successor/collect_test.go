@@ -246,29 +246,50 @@ func TestUploadsCountAsNamedInAnyIndexInUse(t *testing.T) {
 	})
 }
 
-// The owner is away, and the guest's write reached only the seats that were then lost.
+// loseGuestsWrite has a guest restore, after their write has reached only seats that are then lost. The owner is away.
+func (s scene) loseGuestsWrite() (written index.Upload, next roster.Successor) {
+	guest, seats := s.Gateway("guest"), s.seats(original)
+	for _, h := range s.Hosts {
+		if !slices.Contains(seats[:3], h) {
+			for _, inside := range append(indextest.Keys(seats[:3]), s.gw.Key) {
+				s.Net.Cut(inside, h.Key)
+				s.Net.Cut(h.Key, inside)
+			}
+		}
+	}
+	written = s.in(original).upload("a")
+	written.Member = guest.Member.Key()
+	for _, h := range seats[:3] {
+		h.Kill()
+	}
+	next = s.Succeed(s.running()...)
+	s.restore(guest, next)
+	return written, next
+}
+
+func TestAGuestsUploadsWaitForTheOwnersThatTheGuestNames(t *testing.T) {
+	play(t, collecting(7), func(s scene) {
+		written, next := s.loseGuestsWrite()
+		all, owner := []index.Upload{written}, s.gw.Member.Key()
+		elsewhere := roster.Visit{Owner: identity.Key{1}, Partition: s.Bucket.Partition() ^ 1}
+		s.Roster.LetGo(written.Member, next.ID, elsewhere, roster.Visit{Owner: owner, Partition: s.Bucket.Partition()})
+		time.Sleep(4 * generation)
+		s.wantGarbage("the owner holds on", all)
+		s.restore(s.gw, next)
+		s.Roster.LetGo(owner, next.ID)
+		time.Sleep(4 * generation)
+		s.wantGarbage("both have let go", all, written)
+	})
+}
+
+// No record of the guest's list names the bucket.
 func TestAGuestWhoLetsGoFreesNothingThatOnlyLostLaptopsName(t *testing.T) {
 	if knownbug.Open(t, "guest-lets-go", "the lost laptops have its record: upload 0 is garbage: true") {
 		return
 	}
 	play(t, collecting(7), func(s scene) {
-		guest, seats := s.Gateway("guest"), s.seats(original)
-		for _, h := range s.Hosts {
-			if !slices.Contains(seats[:3], h) {
-				for _, inside := range append(indextest.Keys(seats[:3]), s.gw.Key) {
-					s.Net.Cut(inside, h.Key)
-					s.Net.Cut(h.Key, inside)
-				}
-			}
-		}
-		written := s.in(original).upload("a")
-		written.Member = guest.Member.Key()
-		for _, h := range seats[:3] {
-			h.Kill()
-		}
-		next := s.Succeed(s.running()...)
-		s.restore(guest, next)
-		s.Roster.LetGo(guest.Member.Key(), next.ID)
+		written, next := s.loseGuestsWrite()
+		s.Roster.LetGo(written.Member, next.ID)
 		time.Sleep(4 * generation)
 		s.wantGarbage("the lost laptops have its record", []index.Upload{written})
 	})

@@ -41,6 +41,17 @@ func TestAStuckPartitionIsReportedUntilItHasASuccessor(t *testing.T) {
 	})
 }
 
+func TestLaptopsThatAreNotRevokedAreAwaitedOnlyUntilThereIsASuccessor(t *testing.T) {
+	play(t, indextest.Options{Homes: 9, Hints: true}, func(s scene) {
+		awaits := func(h *indextest.Host) bool { return len(h.Indexes.Halts().Awaited) > 0 }
+		s.in(original).put("a", "1")
+		s.loseMajority(original)
+		s.Await(10*time.Minute, "they are awaited", func() bool { return slices.ContainsFunc(s.running(), awaits) })
+		s.Succeed(s.running()...)
+		s.Await(time.Minute, "they are not", func() bool { return !slices.ContainsFunc(s.running(), awaits) })
+	})
+}
+
 // meddled counts the calls about successors, and can lose those that file records.
 type meddled struct {
 	rpc.Endpoint

@@ -18,6 +18,11 @@ type Sources struct {
 	Failed  map[identity.Key]string `json:"failed,omitempty"` // why a laptop's copy was not read to the end
 }
 
+// readOf leaves out the copies that were not read to the end.
+func (s Sources) readOf(copies []found.Copy) []found.Copy {
+	return slices.DeleteFunc(slices.Clone(copies), func(c found.Copy) bool { return s.Failed[c.Laptop.Key] != "" })
+}
+
 // errFile marks a failure of this device's own disk, after which no other laptop need be tried.
 var errFile = errors.New("this device cannot store the found records")
 

@@ -31,6 +31,7 @@ type inventory struct {
 	copies   map[index.Bucket][]found.Copy  // of all but the catalogs; none if only this device has records
 	meanings map[index.Bucket]meaning       // of every name that is known, in every index
 	entries  map[bucket.Life]format.Content // the catalog, with its deletions
+	shares   []format.Share                 // every bucket of another's that any catalog has had
 }
 
 // buckets lists those that have records, by name and then from the original index on.
@@ -50,6 +51,32 @@ func (inv *inventory) names() (names []string) {
 	}
 	slices.Sort(names)
 	return names
+}
+
+// nameOf is the bucket with which found records are compared. One is made up if their own name is lost.
+func (inv *inventory) nameOf(bucket index.Bucket) string {
+	return cmp.Or(inv.meanings[bucket].name, "unnamed-"+tagOf(bucket))
+}
+
+// noteShares goes through all versions of an entry. What a guest has written stays when they drop the bucket.
+func (inv *inventory) noteShares(entry history) {
+	for _, version := range entry {
+		if version.Detail.Share.Shared != nil {
+			inv.shares = append(inv.shares, version.Detail.Share)
+		}
+	}
+}
+
+// visits lists the buckets of others that the member may have written to, in indexes that have a successor.
+func (inv *inventory) visits() (visits []roster.Visit) {
+	for _, share := range inv.shares {
+		visit := roster.Visit{Owner: share.Shared.Owner, Partition: share.Shared.Partition()}
+		chain := successor.Chain(inv.view, visit.Partition)
+		if chain[len(chain)-1].ID != share.Successor && !slices.Contains(visits, visit) {
+			visits = append(visits, visit)
+		}
+	}
+	return visits
 }
 
 func keysOf(devices []roster.Device) (keys []identity.Key) {
@@ -154,6 +181,7 @@ func (s *Service) readCatalogs(ctx context.Context, inv *inventory) (names []str
 				if !bucket.IsShared(life.Bucket) {
 					names = append(names, life.Bucket)
 				}
+				inv.noteShares(h)
 				// A list that has too much costs nothing, as ListBuckets checks each entry. So one that only a revoked
 				// device can have made is taken too, unless another version counts.
 				newest := h[max(h.newest(), 0)]

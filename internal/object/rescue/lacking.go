@@ -44,6 +44,7 @@ type Lack struct {
 	Shown    string   `json:"shown"` // the read-only bucket that has them
 	Objects  int64    `json:"objects"`
 	Examples []string `json:"examples,omitempty"`
+	Sources           // a copy that has failed may have more
 	Transfer
 }
 
@@ -66,11 +67,11 @@ func (s *Service) Lacking(ctx context.Context, q LackRequest) (lacks []Lack, _ e
 	}
 	known := q.Bucket == ""
 	for _, bucket := range inv.buckets() {
-		name, copies := inv.meanings[bucket].name, s.suspects(inv, bucket)
+		name, copies := inv.nameOf(bucket), s.suspects(inv, bucket)
 		if q.Bucket != "" {
 			copies = inv.copies[bucket]
 		}
-		if name == "" || name != q.Bucket && (q.Bucket != "" || len(copies) == 0) {
+		if name != q.Bucket && (q.Bucket != "" || len(copies) == 0) {
 			continue
 		}
 		known = true
@@ -78,10 +79,10 @@ func (s *Service) Lacking(ctx context.Context, q LackRequest) (lacks []Lack, _ e
 		if err != nil {
 			return lacks, fmt.Errorf("%s: %w", name, err)
 		}
-		if c.Objects == 0 {
+		if c.Objects == 0 && len(c.Failed) == 0 {
 			continue
 		}
-		shown := Found{Name: name}
+		shown := Found{Name: inv.meanings[bucket].name}
 		if err := s.show(ctx, c.file, false, &shown); err != nil {
 			return lacks, err
 		}
@@ -100,13 +101,16 @@ func errNothingFound(bucket string) error {
 
 // suspects lists the copies of a bucket that are likely to have what the member's bucket of that name lacks.
 func (s *Service) suspects(inv *inventory, bucket index.Bucket) []found.Copy {
-	m, copies := inv.meanings[bucket], inv.copies[bucket]
+	m, named := inv.meanings[bucket] // one with no name counts as the original index's
+	copies := inv.copies[bucket]
 	now := roster.IndexOf(inv.view, s.member.Key(), bucket.Partition())
 	switch {
-	case m.name == "", !s.isWhole(inv.view, now), roster.GivenUp(inv.view, s.member.Key(), m.in, bucket.Partition()):
+	case !s.isWhole(inv.view, now), roster.GivenUp(inv.view, s.member.Key(), m.in, bucket.Partition()):
 		return nil
 	case now.ID != m.in.ID:
 		return copies
+	case !named:
+		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(copies), func(c found.Copy) bool { return !c.SetAside() })
 }
@@ -115,6 +119,7 @@ func (s *Service) suspects(inv *inventory, bucket index.Bucket) []found.Copy {
 type comparison struct {
 	*file
 	objects  *object.Gateway
+	unnamed  bool // so there is no such bucket
 	replaced bool // that bucket is another, whose stamps mean nothing here
 	transfer *transfer
 
@@ -125,7 +130,7 @@ type comparison struct {
 
 func (s *Service) compare(ctx context.Context, inv *inventory, bucket index.Bucket, copies []found.Copy,
 	treatment Treatment) (*comparison, error) {
-	f, _, err := s.gather(ctx, bucket, copies)
+	f, sources, err := s.gather(ctx, bucket, copies)
 	if err != nil {
 		return nil, err
 	}
@@ -133,8 +138,9 @@ func (s *Service) compare(ctx context.Context, inv *inventory, bucket index.Buck
 	if err != nil {
 		return nil, err
 	}
-	c := &comparison{file: f, objects: s.Objects, replaced: s.isReplaced(inv, bucket)}
-	c.Name = inv.meanings[bucket].name
+	_, named := inv.meanings[bucket]
+	c := &comparison{file: f, objects: s.Objects, unnamed: !named, replaced: s.isReplaced(inv, bucket)}
+	c.Name, c.Sources = inv.nameOf(bucket), sources
 	c.transfer = s.newTransfer(f, c.Name)
 	_, err = j.tally(ctx, func(batch []history) error {
 		keys, ctx := errgroup.WithContext(ctx)
@@ -151,11 +157,10 @@ func (s *Service) compare(ctx context.Context, inv *inventory, bucket index.Buck
 		return nil, err
 	}
 	c.Transfer = c.transfer.Transfer
-	left := c.Objects - c.Copied
 	if treatment == Ignore {
-		left = 0
+		return c, f.markCompared(copies, 0)
 	}
-	return c, f.markCompared(copies, left)
+	return c, f.markCompared(sources.readOf(copies), c.Objects-c.Copied)
 }
 
 func (c *comparison) treat(ctx context.Context, h history, treatment Treatment) error {
@@ -191,6 +196,9 @@ func (c *comparison) treat(ctx context.Context, h history, treatment Treatment) 
 // lacks reports whether the first of a key's versions is later than what the bucket has. The answer is only shown to
 // the owner, so across a restore it may rest on dates.
 func (c *comparison) lacks(ctx context.Context, h history) (bool, error) {
+	if c.unnamed {
+		return true, nil
+	}
 	newest := h[0]
 	current, stamp, err := c.objects.Record(ctx, c.Name, newest.Summary.Name)
 	isCurrent := func(o opened) bool { // whatever the owner has done to its metadata since

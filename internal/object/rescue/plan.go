@@ -34,7 +34,7 @@ type Plan struct {
 
 	DeadEnds bool `json:"dead_ends"` // some partitions will stay stuck, as no successor serves them
 
-	// These stop a restore, unless it is told to go on anyway. So does a bucket that is Stale.
+	// These stop a restore, unless it is told to go on anyway. So does a bucket that is Stale, or has versions Apart.
 	Unnamed []string `json:"unnamed"` // buckets whose names are lost, as `rescue read` shows them
 	Unheard int      `json:"unheard"` // partitions that do not answer, and may have buckets that the new list would lack
 }
@@ -56,9 +56,11 @@ type Planned struct {
 // Idle reports whether there is nothing to do.
 func (p Plan) Idle() bool { return p.Partitions == 0 && len(p.Buckets) == 0 }
 
-// Blocked reports whether a restore might miss what waiting would bring.
+// Blocked reports whether a restore might miss what waiting would bring, or would leave out what is found. It is done
+// only once, so the member must decide first.
 func (p Plan) Blocked() bool {
-	return len(p.Unnamed)+p.Unheard > 0 || slices.ContainsFunc(p.Buckets, func(b Planned) bool { return b.Stale })
+	incomplete := func(b Planned) bool { return b.Stale || b.Apart > 0 }
+	return len(p.Unnamed)+p.Unheard > 0 || slices.ContainsFunc(p.Buckets, incomplete)
 }
 
 // route says which index each of the member's partitions will have.

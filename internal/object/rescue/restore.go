@@ -199,5 +199,5 @@ func (s *Service) restoreBucket(ctx context.Context, inv *inventory, planned Pla
 	if restored.Older+restored.Missing > 0 || !s.isReplaced(inv, planned.from.bucket) {
 		return restored, nil
 	}
-	return restored, planned.from.markCompared(inv.copies[planned.from.bucket], 0)
+	return restored, planned.from.markCompared(planned.readOf(inv.copies[planned.from.bucket]), 0)
 }

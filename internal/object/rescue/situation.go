@@ -30,6 +30,8 @@ type Situation struct {
 	Unchecked []string `json:"unchecked,omitempty"`
 	// Holding says that a restore has ended, and the laptops keep the old buckets until the member lets go.
 	Holding bool `json:"holding,omitempty"`
+	// Visits are what the member must name when they let go.
+	Visits []roster.Visit `json:"visits,omitempty"`
 	// Partial says that the buckets were not all looked at, so the lists of names may be short.
 	Partial bool `json:"partial,omitempty"`
 }
@@ -88,12 +90,15 @@ func (s *Service) Situation(ctx context.Context, overview stuck.Overview) (now S
 			}
 		}
 	}
+	if now.Holding {
+		now.Visits = inv.visits()
+	}
 	return now, s.noteLacking(ctx, inv, &now)
 }
 
 func (s *Service) noteLacking(ctx context.Context, inv *inventory, now *Situation) error {
 	for _, bucket := range inv.buckets() {
-		name, copies := inv.meanings[bucket].name, s.suspects(inv, bucket)
+		name, copies := inv.nameOf(bucket), s.suspects(inv, bucket)
 		if len(copies) == 0 || slices.Contains(now.Stuck, name) || slices.Contains(now.Lost, name) {
 			continue
 		}
@@ -105,13 +110,16 @@ func (s *Service) noteLacking(ctx context.Context, inv *inventory, now *Situatio
 		if err != nil {
 			return err
 		}
-		copies = slices.DeleteFunc(slices.Clone(copies), func(c found.Copy) bool { return slices.Contains(a.Compared, c.Sum) })
 		isLarge := func(c found.Copy) bool { return c.Sum.Count > quickCompare }
 		large := a.Records > quickCompare || slices.ContainsFunc(copies, isLarge)
+		// A shelf of the past has no sum to show that a laptop has filed more, so it is read again where that is quick.
+		compared := func(c found.Copy) bool { return slices.Contains(a.Compared, c.Sum) && (large || !c.Past) }
+		copies = slices.DeleteFunc(slices.Clone(copies), compared)
 		unchecked := len(copies) > 0
 		if !large && (unchecked || a.Lacking > 0) {
 			c, err := s.compare(ctx, inv, bucket, copies, Show)
-			if unchecked = err != nil; !unchecked {
+			unchecked = err != nil || len(c.Failed) > 0
+			if err == nil {
 				a.Lacking = c.Objects
 			}
 		}

@@ -43,6 +43,7 @@ type successionRecord struct {
 	by        *agent
 	proposal  *statement.Successor // in a vote
 	successor roster.Hash          // in the others
+	visits    []roster.Visit       // of one who lets go
 }
 
 // newSuccessionRecord returns nil for any other act.
@@ -55,7 +56,7 @@ func newSuccessionRecord(by *agent, a statement.Act) record {
 	case a.Restored != roster.Hash{}:
 		return &successionRecord{kind: restores, by: by, successor: a.Restored}
 	case a.LetGo != roster.Hash{}:
-		return &successionRecord{kind: letsGo, by: by, successor: a.LetGo}
+		return &successionRecord{kind: letsGo, by: by, successor: a.LetGo, visits: a.Visits}
 	}
 	return nil
 }
@@ -73,6 +74,7 @@ type succession struct {
 	successors []roster.Successor
 	left       map[identity.Key][]roster.Departure
 	letGo      map[identity.Key][]roster.Hash
+	visits     map[identity.Key][]roster.Visit
 	kept       map[*successionRecord]bool
 }
 
@@ -94,7 +96,7 @@ type idleTab struct {
 func (s *State) foldSuccession() succession {
 	f := succession{
 		left: map[identity.Key][]roster.Departure{}, letGo: map[identity.Key][]roster.Hash{},
-		kept: map[*successionRecord]bool{},
+		visits: map[identity.Key][]roster.Visit{}, kept: map[*successionRecord]bool{},
 	}
 	// Bounds fill in the order of the successors, so a later successor never pushes an earlier one out.
 	idleVotes, departures := map[idleTab]int{}, map[identity.Key]int{}
@@ -228,6 +230,7 @@ func (f *succession) addReleases(c *candidate) {
 		})
 		if restored && !slices.Contains(f.letGo[member], c.ID) {
 			f.letGo[member] = append(f.letGo[member], c.ID)
+			f.visits[member] = append(f.visits[member], r.visits...)
 			f.kept[r] = true
 		}
 	}
@@ -241,6 +244,9 @@ func (s *State) Left(member identity.Key) []roster.Departure { return s.successi
 
 // LetGo implements View.
 func (s *State) LetGo(member identity.Key) []roster.Hash { return s.succession.letGo[member] }
+
+// Visits implements View.
+func (s *State) Visits(member identity.Key) []roster.Visit { return s.succession.visits[member] }
 
 // Proposals lists, in order, the successors that are in force or have votes.
 func (s *State) Proposals() []Proposal { return s.succession.proposals }

@@ -226,3 +226,16 @@ func TestALargeCooperativeCanVoteForASuccessorOfEveryPartition(t *testing.T) {
 		t.Fatalf("it has %d founders", len(s.Founders))
 	}
 }
+
+func TestALetGoCarriesAsManyVisitsAsItMay(t *testing.T) {
+	w := newWorld(t, 4, 4)
+	s := w.propose(1)
+	w.back(s, "m0-pc m1-pc m2-pc")
+	w.leaveFor(s, "m0-pc")
+	w.restored(s, "m0-pc")
+	visits := slices.Repeat([]roster.Visit{{Owner: key("m1"), Partition: 1023}}, statement.MaxVisits)
+	w.add(statement.NewLetGo(w.cooperative, recovery("m0"), key("m0"), s.ID, visits...))
+	if !slices.Equal(w.Visits(key("m0")), visits) || !roster.UploadsGivenUp(w, key("m0"), roster.Successor{}, 1) {
+		t.Fatalf("%d visits count", len(w.Visits(key("m0"))))
+	}
+}

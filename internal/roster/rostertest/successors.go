@@ -13,11 +13,13 @@ type succession struct {
 	successors []roster.Successor
 	left       map[identity.Key][]roster.Departure
 	letGo      map[identity.Key][]roster.Hash
+	visits     map[identity.Key][]roster.Visit
 }
 
 func (s *succession) Successors() []roster.Successor              { return s.successors }
 func (s *succession) Left(member identity.Key) []roster.Departure { return s.left[member] }
 func (s *succession) LetGo(member identity.Key) []roster.Hash     { return s.letGo[member] }
+func (s *succession) Visits(member identity.Key) []roster.Visit   { return s.visits[member] }
 
 // AddSuccessor starts the next successor.
 func (s *Source) AddSuccessor(partitions roster.PartitionSet, founders ...identity.Key) roster.Successor {
@@ -66,8 +68,13 @@ func (s *Source) Restored(device identity.Key, id roster.Hash) {
 }
 
 // LetGo says that a member has given up the indexes before a successor.
-func (s *Source) LetGo(member identity.Key, id roster.Hash) {
-	s.update(func(v *view) { v.letGo = appended(v.letGo, member, id) })
+func (s *Source) LetGo(member identity.Key, id roster.Hash, visits ...roster.Visit) {
+	s.update(func(v *view) {
+		v.letGo = appended(v.letGo, member, id)
+		for _, visit := range visits {
+			v.visits = appended(v.visits, member, visit)
+		}
+	})
 }
 
 // appended leaves lists as it is, since earlier views share it.

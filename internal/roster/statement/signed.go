@@ -36,6 +36,8 @@ type Act struct {
 	Left     roster.Hash `cbor:"8,keyasint,omitzero"`  // see roster.Departure
 	LetGo    roster.Hash `cbor:"9,keyasint,omitzero"`  // see roster.View; the signer is the recovery key
 	Restored roster.Hash `cbor:"10,keyasint,omitzero"` // see roster.Departure
+	// Visits goes with LetGo.
+	Visits []roster.Visit `cbor:"11,keyasint,omitempty"`
 
 	Announcement *Announcement `cbor:"20,keyasint,omitempty"` // the signer is a laptop
 }

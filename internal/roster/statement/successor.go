@@ -11,6 +11,8 @@ const (
 	MaxFounders = 64
 	// MinFounders is the homes that a write takes.
 	MinFounders = 2
+	// MaxVisits is the most that a member can name when they let go. They fit in maxBackingBody.
+	MaxVisits = 120
 	// maxBackingBody leaves room for fields that later versions add.
 	maxBackingBody = 5 << 10
 )
@@ -62,16 +64,19 @@ func NewRestored(cooperative roster.Hash, device identity.Secret, member identit
 
 // NewLetGo signs that a member gives up what they have in the earlier indexes of a successor's partitions.
 // It frees blocks, so it takes the recovery key, which a stolen device lacks.
-func NewLetGo(cooperative roster.Hash, recovery identity.Secret, member identity.Key, successor roster.Hash) Statement {
-	return newSigned(cooperative, recovery, Act{Member: member, LetGo: successor})
+func NewLetGo(cooperative roster.Hash, recovery identity.Secret, member identity.Key, successor roster.Hash,
+	visits ...roster.Visit) Statement {
+	return newSigned(cooperative, recovery, Act{Member: member, LetGo: successor, Visits: visits})
 }
 
 func (a Act) validAboutSuccessors(size int) bool {
 	switch {
 	case a.Backs != nil:
 		return a.Backs.Valid() && size <= maxBackingBody
-	case a.Left != roster.Hash{}, a.Restored != roster.Hash{}, a.LetGo != roster.Hash{}:
+	case a.Left != roster.Hash{}, a.Restored != roster.Hash{}:
 		return size <= maxBallotBody
+	case a.LetGo != roster.Hash{}:
+		return len(a.Visits) <= MaxVisits && size <= maxBackingBody
 	}
 	return true
 }
