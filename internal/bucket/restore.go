@@ -22,6 +22,9 @@ var (
 	errOtherSite    = fmt.Errorf("%w: another of your devices has begun a later restore", ErrUnavailable)
 )
 
+// ByRestore stands for the S3 key in the history of what a restore writes. No request can name a key with a slash.
+const ByRestore = "/restore"
+
 // namePlace is where a policy's sealed name lies. A bucket has only one name, so the nonce seals nothing else.
 var namePlace = []byte("the bucket's name")
 
@@ -101,9 +104,8 @@ func (r *Restore) Write(ctx context.Context, c format.Content) error {
 	}
 	// The rest of the detail holds stamps of the other index.
 	c.Detail = format.Detail{Attributes: c.Detail.Attributes, Segments: c.Detail.Segments}
-	if len(reserved.Held) > 0 { // as an undo's write, or the key's history would look like an attack
-		b = b.set.As(Caller{Undoes: true}).use(b.state)
-	}
+	// An overwrite counts as an undo's, or the key's history would look like an attack.
+	b = b.set.As(Caller{AccessKey: ByRestore, Undoes: len(reserved.Held) > 0}).use(b.state)
 	s := &Slot{Reservation: reserved, bucket: b, name: c.Summary.Name, policy: p}
 	return s.Put(ctx, reserved.Stamp, c, reserved.Generation)
 }

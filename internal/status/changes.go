@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/undo"
@@ -93,7 +94,9 @@ func (s *Service) Authors() func(object.Author) string {
 				}
 			}
 		}
-		if a.AccessKey != "" {
+		if a.AccessKey == bucket.ByRestore {
+			text = "`keyroute rescue restore` on " + text
+		} else if a.AccessKey != "" {
 			text = fmt.Sprintf("the S3 key %.40q of %s", s.keyName(a), text)
 		}
 		known[a] = text

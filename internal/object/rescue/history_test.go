@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/object/rescue"
@@ -15,11 +16,14 @@ import (
 )
 
 // sizes lists the sizes of a key's versions in its history, the oldest first. A deletion has -1.
-func (d *device) sizes(bucket, key string) (sizes []int64) {
+func (d *device) sizes(name, key string) (sizes []int64) {
 	d.t.Helper()
-	history, err := undo.Read(d.t.Context(), d.Objects, undo.Scope{Bucket: bucket, Key: key})
+	history, err := undo.Read(d.t.Context(), d.Objects, undo.Scope{Bucket: name, Key: key})
 	want(d.t, err, nil)
 	for _, write := range slices.Backward(history.Writes) {
+		if write.Kind == undo.Undone || write.Author.AccessKey != bucket.ByRestore {
+			d.t.Errorf("a restore's write to %s is shown as %+v", key, write)
+		}
 		if write.Deletes {
 			write.Size = -1
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 )
@@ -26,7 +27,7 @@ const (
 	Added       Kind = "added"
 	Overwritten Kind = "overwritten"
 	Deleted     Kind = "deleted"
-	Undone      Kind = "undone"      // put back or removed by an undo, or by a restore
+	Undone      Kind = "undone"      // put back or removed by an undo
 	PassedOver  Kind = "passed over" // it failed, or lost to a write that was under way at the same time
 )
 
@@ -70,7 +71,7 @@ type History struct {
 func kindOf(v object.Version, before *object.Version) Kind {
 	replaces := before != nil && !before.Deleted()
 	switch {
-	case v.Record.Undoes:
+	case v.Record.Undoes && v.Author.AccessKey != bucket.ByRestore:
 		return Undone
 	case v.Deleted() && replaces:
 		return Deleted
