@@ -55,13 +55,14 @@ func (c *rescueRestoreCmd) Run(ctx context.Context) error {
 
 type rescueLackingCmd struct {
 	gravely
-	Bucket string `arg:"" optional:"" help:"Compare every laptop's copy of this bucket. Left out, only the likely ones of all."`
-	Copy   bool   `help:"Store those objects in their buckets, over what is there." xor:"treatment"`
-	Ignore bool   `help:"Have this device say no more of them." xor:"treatment"`
+	Bucket      string `arg:"" optional:"" help:"Compare every laptop's copy of this bucket. Left out, only the likely ones of all."`
+	Copy        bool   `help:"Store those objects in their buckets, over what is there." xor:"treatment"`
+	Ignore      bool   `help:"Have this device say no more of them." xor:"treatment"`
+	WithDoubted bool   `help:"Also count what a revoked device or a former guest may have forged."`
 }
 
 func (c *rescueLackingCmd) Run(ctx context.Context) error {
-	request := rescue.LackRequest{Bucket: bucketName(c.Bucket)}
+	request := rescue.LackRequest{Bucket: bucketName(c.Bucket), WithDoubted: c.WithDoubted}
 	switch {
 	case c.Copy:
 		request.Treatment = rescue.CopyBack

@@ -95,6 +95,8 @@ func (d *Desk) sayOutcome(out rescue.Outcome) error {
 		case len(b.Awaited) > 0:
 			say(d.out, "%s waits for the contents of %s. Switch these laptops on, or add --anyway if they are gone: %s.",
 				b.Name, plural(int(b.Asleep), "object"), d.deviceNames(b.Awaited))
+		case b.Already:
+			say(d.out, "%s has been restored by another of your devices.", b.Name)
 		case b.Open:
 			say(d.out, "%s is restored, with %s.", b.Name, plural(int(b.Objects), "object"))
 		}
@@ -150,7 +152,9 @@ func (d *Desk) sayTransfer(into string, t rescue.Transfer) error {
 
 // Lacking lists the found objects that the member's buckets lack, and then treats them.
 func (d *Desk) Lacking(ctx context.Context, request rescue.LackRequest) error {
-	lacks, err := askNode(ctx, d, control.FindLacking, rescue.LackRequest{Bucket: request.Bucket})
+	look := request
+	look.Treatment = rescue.Show
+	lacks, err := askNode(ctx, d, control.FindLacking, look)
 	if err != nil {
 		return err
 	}
@@ -163,6 +167,10 @@ func (d *Desk) Lacking(ctx context.Context, request rescue.LackRequest) error {
 		say(d.out, "%s lacks %s, or has earlier versions. You can read them in the bucket %s. Among them:",
 			lack.Name, plural(int(lack.Objects), "object"), lack.Shown)
 		d.sayKeys(lack.Examples)
+		if lack.Apart > 0 {
+			say(d.out, "  A revoked device or a former guest may have forged %d of them, which are under %s/doubted/.\n"+
+				"  Add --with-doubted if they are true, or they are not copied.", lack.Apart, lack.Others)
+		}
 	}
 	say(d.out, "They may be of writes that failed, or of objects that you deleted long ago.")
 	if request.Treatment == rescue.Show {

@@ -26,6 +26,7 @@ const (
 type Restored struct {
 	Name    string `json:"name"`
 	Open    bool   `json:"open"`
+	Already bool   `json:"already"` // another of the member's devices had opened it, so nothing is counted
 	Objects int64  `json:"objects"`
 	// The contents of these keys' newest versions are on no laptop. Older counts those that have an earlier version
 	// instead, and Missing those that are left out.

@@ -34,15 +34,18 @@ const (
 // LackRequest asks which found objects the member's buckets lack.
 type LackRequest struct {
 	// Bucket is empty for those of which a laptop has set records aside, and those that a restore has replaced.
-	Bucket    string    `json:"bucket"`
-	Treatment Treatment `json:"treatment"`
+	Bucket      string    `json:"bucket"`
+	Treatment   Treatment `json:"treatment"`
+	WithDoubted bool      `json:"with_doubted"` // as in a ReadRequest
 }
 
 // Lack is the found objects that one bucket lacks. They may be of writes that failed.
 type Lack struct {
 	Name     string   `json:"name"`
-	Shown    string   `json:"shown"` // the read-only bucket that has them
+	Shown    string   `json:"shown"`  // the read-only bucket that has them
+	Others   string   `json:"others"` // the one that has those which are set apart
 	Objects  int64    `json:"objects"`
+	Apart    int64    `json:"apart"` // of those. They are not copied, but the owner must hear of them before letting go.
 	Examples []string `json:"examples,omitempty"`
 	Sources           // a copy that has failed may have more
 	Transfer
@@ -75,7 +78,7 @@ func (s *Service) Lacking(ctx context.Context, q LackRequest) (lacks []Lack, _ e
 			continue
 		}
 		known = true
-		c, err := s.compare(ctx, inv, bucket, copies, q.Treatment)
+		c, err := s.compare(ctx, inv, bucket, copies, q)
 		if err != nil {
 			return lacks, fmt.Errorf("%s: %w", name, err)
 		}
@@ -83,10 +86,10 @@ func (s *Service) Lacking(ctx context.Context, q LackRequest) (lacks []Lack, _ e
 			continue
 		}
 		shown := Found{Name: inv.meanings[bucket].name}
-		if err := s.show(ctx, c.file, false, &shown); err != nil {
+		if err := s.show(ctx, c.file, q.WithDoubted, &shown); err != nil {
 			return lacks, err
 		}
-		c.Shown = shown.Shown
+		c.Shown, c.Others = shown.Shown, shown.Others
 		lacks = append(lacks, c.Lack)
 	}
 	if !known {
@@ -129,12 +132,12 @@ type comparison struct {
 }
 
 func (s *Service) compare(ctx context.Context, inv *inventory, bucket index.Bucket, copies []found.Copy,
-	treatment Treatment) (*comparison, error) {
+	q LackRequest) (*comparison, error) {
 	f, sources, err := s.gather(ctx, bucket, copies)
 	if err != nil {
 		return nil, err
 	}
-	j, err := s.judgeOf(f, false)
+	j, err := s.judgeOf(f, q.WithDoubted)
 	if err != nil {
 		return nil, err
 	}
@@ -146,7 +149,7 @@ func (s *Service) compare(ctx context.Context, inv *inventory, bucket index.Buck
 		keys, ctx := errgroup.WithContext(ctx)
 		keys.SetLimit(parallelKeys)
 		for _, h := range batch {
-			keys.Go(func() error { return c.treat(ctx, h, treatment) })
+			keys.Go(func() error { return c.treatKey(ctx, h, q.Treatment) })
 		}
 		err := keys.Wait()
 		seen := c.seen
@@ -157,24 +160,37 @@ func (s *Service) compare(ctx context.Context, inv *inventory, bucket index.Buck
 		return nil, err
 	}
 	c.Transfer = c.transfer.Transfer
-	if treatment == Ignore {
+	if q.Treatment == Ignore {
 		return c, f.markCompared(copies, 0)
 	}
 	return c, f.markCompared(sources.readOf(copies), c.Objects-c.Copied)
 }
 
-func (c *comparison) treat(ctx context.Context, h history, treatment Treatment) error {
-	newest := h.newest()
-	if newest < 0 || h[newest].Deleted || c.wasSeen(h[newest]) {
+// treatKey treats the newest version that counts, and the highest one if that is set apart.
+func (c *comparison) treatKey(ctx context.Context, h history, treatment Treatment) error {
+	if newest := h.newest(); newest >= 0 {
+		if err := c.treat(ctx, h[newest:], treatment); err != nil {
+			return err
+		}
+	}
+	if !h[0].apart || h[0].ended {
 		return nil
 	}
-	o := h[newest]
-	lacks, err := c.lacks(ctx, h[newest:])
+	return c.treat(ctx, h, treatment)
+}
+
+// treat is about the first of some versions of a key.
+func (c *comparison) treat(ctx context.Context, h history, treatment Treatment) error {
+	o := h[0]
+	if o.Deleted || c.wasSeen(o) {
+		return nil
+	}
+	lacks, err := c.lacks(ctx, h)
 	if err != nil {
 		return err
 	}
 	settled := !lacks || treatment == Ignore
-	if lacks && treatment == CopyBack {
+	if lacks && treatment == CopyBack && !o.apart {
 		if settled, err = c.transfer.copy(ctx, o); err != nil {
 			return err
 		}
@@ -186,6 +202,9 @@ func (c *comparison) treat(ctx context.Context, h history, treatment Treatment) 
 	}
 	if lacks {
 		c.Objects++
+	}
+	if lacks && o.apart {
+		c.Apart++
 	}
 	if key, _ := o.objectKey(); lacks && len(c.Examples) < maxExamples {
 		c.Examples = append(c.Examples, key)

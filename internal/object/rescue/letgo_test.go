@@ -137,6 +137,35 @@ func TestARestoreThatWouldSetVersionsApartWaitsForTheOwner(t *testing.T) {
 	})
 }
 
+// The device that wrote it has been revoked, and only one of the lost laptops returns.
+func TestWhatIsSetApartIsLackingButIsCopiedOnlyOnRequest(t *testing.T) {
+	inTown(t, 5, func(w *town) {
+		burnt := w.device("owner")
+		burnt.put("photos", contents{"a": "1"})
+		lost := w.loseAfter(func() { burnt.put("photos", contents{"late": "2"}) })
+		w.revoke(burnt)
+		w.Dismiss(lost...)
+		w.succeed()
+		w.owner.restore()
+		w.tap(func(call rpc.Call) bool { // no other laptop copies from it
+			return call.To != lost[0].Key || strings.HasPrefix(call.Method.Name, "found.")
+		})
+		w.comeBack(lost[:1])
+		for _, withDoubted := range []bool{false, true} {
+			if now := w.owner.situation(); !slices.Equal(now.Lacking, []string{"photos"}) {
+				w.t.Fatalf("the owner is told %+v", now)
+			}
+			w.owner.holds("photos", contents{"a": "1"})
+			_, err := w.owner.Lacking(w.t.Context(), rescue.LackRequest{Treatment: rescue.CopyBack, WithDoubted: withDoubted})
+			want(w.t, err, nil)
+		}
+		w.owner.holds("photos", contents{"a": "1", "late": "2"})
+		if now := w.owner.situation(); len(now.Lacking) > 0 {
+			w.t.Fatalf("afterwards the owner is told %+v", now)
+		}
+	})
+}
+
 // The device still has what an earlier `rescue read` found.
 func TestARestoreBringsBackNothingThatWasDeletedLongAgo(t *testing.T) {
 	if knownbug.Open(t, "forgotten-deletions", `photos holds map."deleted":"" "kept":"1"`) {

@@ -182,7 +182,7 @@ func (s *Service) restoreBucket(ctx context.Context, inv *inventory, planned Pla
 	}
 	into, err := s.Objects.BeginRestore(ctx, planned.Name, planned.into)
 	if errors.Is(err, bucket.ErrOpen) {
-		restored.Open = true
+		restored.Open, restored.Already = true, true
 		return restored, nil
 	}
 	if err != nil || planned.Lost {
@@ -196,7 +196,7 @@ func (s *Service) restoreBucket(ctx context.Context, inv *inventory, planned Pla
 		return restored, err
 	}
 	restored.Open = true
-	if restored.Older+restored.Missing > 0 || !s.isReplaced(inv, planned.from.bucket) {
+	if restored.Older+restored.Missing+planned.Apart > 0 || !s.isReplaced(inv, planned.from.bucket) {
 		return restored, nil
 	}
 	return restored, planned.from.markCompared(planned.readOf(inv.copies[planned.from.bucket]), 0)

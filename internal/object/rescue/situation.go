@@ -117,7 +117,7 @@ func (s *Service) noteLacking(ctx context.Context, inv *inventory, now *Situatio
 		copies = slices.DeleteFunc(slices.Clone(copies), compared)
 		unchecked := len(copies) > 0
 		if !large && (unchecked || a.Lacking > 0) {
-			c, err := s.compare(ctx, inv, bucket, copies, Show)
+			c, err := s.compare(ctx, inv, bucket, copies, LackRequest{})
 			unchecked = err != nil || len(c.Failed) > 0
 			if err == nil {
 				a.Lacking = c.Objects
