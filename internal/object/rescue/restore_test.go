@@ -481,3 +481,28 @@ func TestRestoringUnderANewNameWaitsForNoDevice(t *testing.T) {
 		}
 	})
 }
+
+// It has counted no objects, and must not seem to say that the bucket is empty.
+func TestARestoreSaysThatAnotherDeviceHasOpenedABucket(t *testing.T) {
+	inTown(t, 5, func(w *town) {
+		slow := w.device("owner")
+		w.owner.put("photos", contents{"a": "1"})
+		w.lose(original, 3)
+		w.succeed()
+		resume, ended := make(chan struct{}), make(chan rescue.Outcome)
+		slow.beforePut.Store(new(func(index.Record) error {
+			<-resume
+			return nil
+		}))
+		go func() {
+			out, _ := slow.Restore(w.t.Context(), rescue.RestoreRequest{})
+			ended <- out
+		}()
+		time.Sleep(time.Minute)
+		w.owner.restore()
+		close(resume)
+		if out := <-ended; len(out.Buckets) != 1 || !out.Buckets[0].Already {
+			w.t.Fatalf("%+v", out)
+		}
+	})
+}
