@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -108,4 +109,25 @@ func TestARestoredBackupChangesNoIdentityKeyOrRoster(t *testing.T) {
 	shown, err := os.ReadFile(filepath.Join(laptop.dir, config.S3KeysFile))
 	coop.Must(t, err)
 	contains(t, string(shown), "editor")
+}
+
+func TestARestartStraightAfterARestoreThatDeletesKeepsTheNode(t *testing.T) {
+	v := town(t, 3, 3, time.Hour)
+	device := v.people[0]
+	want := device.run("device", "list") + device.run("key", "list")
+	anothers := v.people[1].copyFiles()
+	// The node's own check may fall between the restore and the stop, but hardly three times.
+	for range 3 {
+		own, err := filepath.Glob(filepath.Join(device.dir, "kept", "*"))
+		coop.Must(t, err)
+		for _, folder := range own {
+			coop.Must(t, os.Rename(folder, filepath.Join(t.TempDir(), "deleted")))
+		}
+		device.restoreFiles(anothers, restorers["as new files"])
+		device.node.End(syscall.SIGTERM)
+		if got := device.run("device", "list") + device.run("key", "list"); got != want {
+			t.Fatalf("got:\n%s\nwant:\n%s", got, want)
+		}
+		device.start()
+	}
 }

@@ -32,10 +32,10 @@ func (n *Node) keepFiles() {
 // mendFiles undoes what a restore does to the node's directory, until ctx ends.
 func (n *Node) mendFiles(ctx context.Context) error {
 	failing := false
-	for going := true; going; going = wake.After(ctx, FileCheckEvery) {
+	mend := func() {
 		// Without settings nothing has been restored: somebody is deleting the node, and its keys must not come back.
 		if !config.IsThere(n.Dir) {
-			continue
+			return
 		}
 		err := errors.Join(n.files.Mend(), n.Roster.SaveIfDeleted(), config.KeepS3Keys(n.Dir))
 		if err != nil && !failing {
@@ -43,5 +43,10 @@ func (n *Node) mendFiles(ctx context.Context) error {
 		}
 		failing = err != nil
 	}
+	for going := true; going; going = wake.After(ctx, FileCheckEvery) {
+		mend()
+	}
+	// A restart often follows a restore at once, and the node's memory may then hold the only copy of its keys.
+	mend()
 	return nil
 }
