@@ -7,7 +7,7 @@ import (
 )
 
 // ErrNotYet ends a call whose method is of a level that the cooperative has not reached. Nothing was sent.
-var ErrNotYet = errors.New("the cooperative's other laptops must be upgraded first")
+var ErrNotYet = errors.New("the cooperative's laptops must be upgraded first, and this works a week or two after that")
 
 // SetLevel tells the node the cooperative's level. Until then it uses every method.
 func (n *Node) SetLevel(l level.Level) { n.level.Store(uint32(l)) }
