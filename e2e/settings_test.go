@@ -61,6 +61,62 @@ func TestNoOtherSettingSendsDataPastTheGateway(t *testing.T) {
 	}
 }
 
+func TestRclonesSettingsForAllRemotesSendNoDataPastTheGateway(t *testing.T) {
+	t.Parallel()
+	coop.Need(t, "rclone")
+	gateway := coop.Start(t, "--homes", "3", "--laptops-per-home", "1").Gateway(0)
+	bucket := gateway.CreateBucket("club")
+	other, requests := elsewhere(t)
+	for _, name := range []string{"RCLONE_S3_ENDPOINT", "RCLONE_S3_DOWNLOAD_URL", "RCLONE_HTTP_PROXY"} {
+		// The remote "mine" wraps ours, as one of rclone's encrypting remotes does.
+		script := fmt.Sprintf("rclone copyto diary mine:%[1]s && env rclone cat keyroute:club/%[1]s", name)
+		out := coop.Run(t, withSettings(t, gateway.Dir, "", script, name+"="+other, "RCLONE_RETRIES=1",
+			"RCLONE_CONFIG_MINE_TYPE=alias", "RCLONE_CONFIG_MINE_REMOTE=keyroute:club"))
+		if requests.Load() != 0 {
+			t.Fatalf("with %s, %d requests went elsewhere", name, requests.Load())
+		}
+		contains(t, out, "dear diary")
+		bucket.Holds(name, []byte("dear diary"))
+	}
+}
+
+func TestOtherAccountsKeepTheirOwnVariables(t *testing.T) {
+	t.Parallel()
+	coop.Need(t, "aws", "rclone")
+	gateway := coop.Start(t, "--homes", "3", "--laptops-per-home", "1").Gateway(0)
+	reconfigure(t, gateway, func(settings *config.Config) { settings.S3TLS = true })
+	var signed atomic.Int64
+	answer := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.Header.Get("Authorization"), "Credential=work/") {
+			signed.Add(1)
+		}
+		io.WriteString(w, "<ListAllMyBucketsResult><Buckets/></ListAllMyBucketsResult>")
+	})
+	plain, private := httptest.NewServer(answer), httptest.NewTLSServer(answer)
+	defer plain.Close()
+	defer private.Close()
+	files := t.TempDir()
+	roots, profiles := filepath.Join(files, "roots.pem"), filepath.Join(files, "config")
+	root := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: private.Certificate().Raw})
+	coop.Must(t, os.WriteFile(roots, root, 0o600))
+	profile := "[profile work]\naws_access_key_id=work\naws_secret_access_key=work\nca_bundle=" + roots
+	coop.Must(t, os.WriteFile(profiles, []byte(profile), 0o600))
+
+	for _, script := range []string{
+		"aws --profile work --endpoint-url " + private.URL + " s3 ls",
+		"rclone --retries 1 --low-level-retries 1 lsd work:",
+	} {
+		signed.Store(0)
+		out, err := withSettings(t, gateway.Dir, "", `eval "$("$0" settings --dir "$1")"; `+script,
+			"AWS_CONFIG_FILE="+profiles, "AWS_ENDPOINT_URL="+plain.URL, "AWS_MAX_ATTEMPTS=1",
+			"AWS_ACCESS_KEY_ID=work", "AWS_SECRET_ACCESS_KEY=it's $ecret", "RCLONE_CONFIG_WORK_TYPE=s3",
+			"RCLONE_CONFIG_WORK_PROVIDER=Other", "RCLONE_CONFIG_WORK_ENV_AUTH=true").CombinedOutput()
+		if err != nil || signed.Load() == 0 {
+			t.Errorf("%s: %v, after %d requests with the other account's key:\n%s", script, err, signed.Load(), out)
+		}
+	}
+}
+
 func TestOtherAccountsWorkBesideTheSettings(t *testing.T) {
 	t.Parallel()
 	coop.Need(t, "aws", "rclone", "restic")

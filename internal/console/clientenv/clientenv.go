@@ -37,26 +37,41 @@ type Gateway struct {
 // connection. After a crash the further tries are refused, which it does report.
 const awsAttempts = "10"
 
+// remember keeps the member's own values of the variables that every Amazon client reads, before they are replaced.
+// It leaves them in the shell, so that no other account's secret is printed. A second eval does not take Keyroute's
+// values for the member's, in this shell or a child of it. keyroute_own puts one back, for another account.
+const remember = `keyroute_each() {
+  for keyroute_name in ENDPOINT_URL ENDPOINT_URL_S3 IGNORE_CONFIGURED_ENDPOINT_URLS ACCESS_KEY_ID SECRET_ACCESS_KEY \
+    SESSION_TOKEN SECURITY_TOKEN REGION DEFAULT_REGION MAX_ATTEMPTS CA_BUNDLE; do "$1" "AWS_$keyroute_name"; done
+}
+keyroute_save() { eval "export KEYROUTE_OWN_$1=\"\${KEYROUTE_OWN_$1-\${$1-}}\""; }
+keyroute_own() { unset "$1"; eval "[ -z \"\${KEYROUTE_OWN_$1-}\" ] || export $1=\"\$KEYROUTE_OWN_$1\""; }
+keyroute_each keyroute_save`
+
 // functions add what no variable can say for one account alone. They are left out where the member has an alias or
 // a function of that name, and the eval keeps an alias from spoiling their syntax.
 //
 // The aws cli waits for ever, as it would not report a time-out, and is given the endpoint, which versions before 2.13
-// do not take from the environment. A command that names a profile is for another account.
+// do not take from the environment. A command that names a profile is for another account. It gets the trusted
+// certificates in the variable that its profile's own ca_bundle outranks.
 //
-// With its usual ten tries, rclone spends minutes on each file whose laptops sleep while readable ones wait. It still
-// goes over the files that failed twice more at the end. Its own proxy setting takes no notice of no_proxy.
+// rclone's remote has variables of its own. Another remote with env_auth would take those of the aws cli, and copy
+// to the gateway what the member believes to be elsewhere. With its usual ten tries, rclone spends minutes on each
+// file whose laptops sleep while readable ones wait. It still goes over the files that failed twice more at the end.
 const functions = `case $(command -v aws) in /*) eval 'aws() (
   for word; do case $word in --profile | --profile=*)
-    unset AWS_ENDPOINT_URL AWS_ENDPOINT_URL_S3 AWS_REGION AWS_DEFAULT_REGION AWS_MAX_ATTEMPTS ;;
+    [ -z "${AWS_CA_BUNDLE-}" ] || export REQUESTS_CA_BUNDLE="$AWS_CA_BUNDLE"
+    keyroute_each keyroute_own
+    exec env aws "$@" ;;
   esac; done
   [ -z "${AWS_ENDPOINT_URL-}" ] ||
     set -- --endpoint-url "$AWS_ENDPOINT_URL" --cli-read-timeout 0 --cli-connect-timeout 0 "$@"
   exec env aws "$@"
 )' ;; esac
 case $(command -v rclone) in /*) eval 'rclone() (
+  [ "${AWS_ACCESS_KEY_ID-}" != "${RCLONE_CONFIG_KEYROUTE_ACCESS_KEY_ID-}" ] || keyroute_each keyroute_own
   for word; do case $word in keyroute:*)
-    export RCLONE_LOW_LEVEL_RETRIES="${RCLONE_LOW_LEVEL_RETRIES:-2}" RCLONE_TRANSFERS="${RCLONE_TRANSFERS:-8}"
-    unset RCLONE_HTTP_PROXY ;;
+    export RCLONE_LOW_LEVEL_RETRIES="${RCLONE_LOW_LEVEL_RETRIES:-2}" RCLONE_TRANSFERS="${RCLONE_TRANSFERS:-8}" ;;
   esac; done
   exec env rclone "$@"
 )' ;; esac`
@@ -64,6 +79,9 @@ case $(command -v rclone) in /*) eval 'rclone() (
 // Script returns the commands. getenv reads the environment that they will change.
 func (s Shell) Script(g Gateway, getenv func(string) string) (string, error) {
 	w := &script{shell: s, gateway: g, getenv: getenv}
+	if s == POSIX {
+		w.line(remember)
+	}
 	w.variables()
 	if s == POSIX {
 		w.line(functions)
@@ -109,20 +127,52 @@ func (w *script) variables() {
 
 	w.line("# rclone lsd keyroute:")
 	w.line("# To mirror one bucket to another, use `rclone sync --checksum`: two devices' dates may disagree.")
-	w.set("RCLONE_CONFIG_KEYROUTE_TYPE", "s3")
-	w.set("RCLONE_CONFIG_KEYROUTE_PROVIDER", "Other")
-	w.set("RCLONE_CONFIG_KEYROUTE_ENDPOINT", endpoint)
-	w.set("RCLONE_CONFIG_KEYROUTE_ACCESS_KEY_ID", key.ID)
-	w.set("RCLONE_CONFIG_KEYROUTE_SECRET_ACCESS_KEY", key.Secret)
+	w.rcloneRemote()
 	w.trust("RCLONE_CA_CERT", strings.FieldsFunc(w.getenv("RCLONE_CA_CERT"), isComma))
 
 	w.line("# restic init")
 	w.set("RESTIC_REPOSITORY", "s3:"+endpoint+"/"+cmp.Or(key.Bucket, "restic"))
+	w.unset("RESTIC_REPOSITORY_FILE") // restic refuses to have both
 	w.trust("RESTIC_CACERT", strings.FieldsFunc(w.getenv("RESTIC_CACERT"), isComma))
 
 	w.line("# A proxy would see your files before they are encrypted.")
 	w.bypassProxy("no_proxy", "NO_PROXY")
 	w.bypassProxy("NO_PROXY", "no_proxy")
+}
+
+// rcloneRemote makes the remote "keyroute:".
+//
+// A variable for all of rclone's remotes outranks a remote's own setting, and the member's other remotes need it. Only
+// a connection string outranks that in turn, so the remote is then an alias of one. It is not always so, as rclone
+// before 1.55 knows no such strings.
+func (w *script) rcloneRemote() {
+	options := []struct{ name, value string }{
+		{"provider", "Other"},
+		{"endpoint", w.gateway.Endpoint},
+		{"access_key_id", w.gateway.Key.ID},
+		{"secret_access_key", w.gateway.Key.Secret},
+		{"session_token", ""},
+		{"download_url", ""},
+	}
+	connection, outranked := ":s3", false
+	for _, option := range options {
+		variable := strings.ToUpper(option.name)
+		if option.value != "" {
+			w.set("RCLONE_CONFIG_KEYROUTE_"+variable, option.value)
+		}
+		connection += "," + option.name + `="` + strings.ReplaceAll(option.value, `"`, `""`) + `"`
+		outranked = outranked || w.getenv("RCLONE_S3_"+variable) != ""
+	}
+	if w.getenv("RCLONE_HTTP_PROXY") != "" { // which takes no notice of no_proxy
+		connection += `,override.http_proxy=""`
+		outranked = true
+	}
+	if !outranked {
+		w.set("RCLONE_CONFIG_KEYROUTE_TYPE", "s3")
+		return
+	}
+	w.set("RCLONE_CONFIG_KEYROUTE_TYPE", "alias")
+	w.set("RCLONE_CONFIG_KEYROUTE_REMOTE", connection+":")
 }
 
 func isComma(r rune) bool { return r == ',' }
