@@ -181,6 +181,7 @@ func TestBrowser(t *testing.T) {
 	reconfigure(t, gateway, func(settings *config.Config) { settings.Name = awkward })
 	b := gateway.CreateBucket("mine")
 	fill(t, b, "photos", 12)
+	says(t, gateway, "Is my data safe? Yes.", "status") // or the sleeper might take an unpaid third copy with it
 	c.Hosts()[5].Pause()
 	address := gateway.Control().Address
 	eval := func(script string) string {

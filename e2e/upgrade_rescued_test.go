@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -74,6 +75,32 @@ func (v *village) fullestSeats() (seats []*machine) {
 	return seats
 }
 
+// awaitAgreement waits until all the seats of each partition have the same records.
+func (v *village) awaitAgreement() {
+	coop.Eventually(v.t, 2*time.Minute, func() error {
+		type copied struct {
+			partition uint16
+			digest    string
+		}
+		missing := map[copied]int{}
+		for _, laptop := range v.laptops {
+			for _, held := range laptop.stocked() {
+				key := copied{held.Partition, held.Digest}
+				if _, seen := missing[key]; !seen {
+					missing[key] = len(held.Seats)
+				}
+				missing[key]--
+			}
+		}
+		for key, seats := range missing {
+			if seats > 0 {
+				return fmt.Errorf("%d seats of partition %d have other records", seats, key.partition)
+			}
+		}
+		return nil
+	})
+}
+
 // Each home has two laptops. Two seats take a write by themselves, go off, and are given up by a rescue. They are
 // upgraded first, beside a device that has not heard of that rescue either.
 func TestUpgradeOfLaptopsThatARescueGaveUp(t *testing.T) {
@@ -96,6 +123,7 @@ func TestUpgradeOfLaptopsThatARescueGaveUp(t *testing.T) {
 	bobs := lastWord(bob.run("bucket", "accept", ann.run("bucket", "share", "photos", "bob", "--write")))
 	abroad.holds("photos", "note", want["note"])
 	ann.awaitThirdCopies()
+	v.awaitAgreement() // or the rescue would lose a write that only the two had, such as Bob's acceptance of the share
 	v.keepPorts()
 
 	gone := v.fullestSeats()[:2]

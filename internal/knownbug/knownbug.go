@@ -35,13 +35,7 @@ func Open(t *testing.T, name, symptom string) bool {
 	return expect(t, name, symptom, t.Errorf)
 }
 
-// Sometimes is Open for a bug that shows only in some runs. It logs what happened, and never fails t.
-func Sometimes(t *testing.T, name, symptom string) bool {
-	t.Helper()
-	return expect(t, name, symptom, t.Logf)
-}
-
-// Slow keeps a marked test that takes minutes or gigabytes for scripts/known-bugs. It goes before Open or Sometimes.
+// Slow keeps a marked test that takes minutes or gigabytes for scripts/known-bugs. It goes before Open.
 func Slow(t *testing.T) {
 	t.Helper()
 	if os.Getenv(slow) == "" && os.Getenv(bare) == "" {

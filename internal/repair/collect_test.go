@@ -16,6 +16,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/roster"
 )
 
@@ -31,6 +32,8 @@ type indexed struct {
 	*cooperative
 	index   *indextest.Cooperative
 	gateway *indextest.Gateway
+	// keeps has the seats keep what is replaced, as they do objects. Otherwise its blocks are garbage at once, like a part's.
+	keeps bool
 }
 
 func withIndex(t *testing.T, test func(indexed)) {
@@ -79,6 +82,7 @@ func (c indexed) rewrite(b block.Block, lookup index.Lookup) block.Block {
 // commit writes a record that names some blocks, or with none a tombstone.
 func (c indexed) commit(name byte, lookup index.Lookup, blocks ...block.Block) error {
 	record := index.Record{Entry: index.Entry{Name: index.Name{name}, Stamp: lookup.Next(), Deleted: len(blocks) == 0}}
+	record.Fleeting = !c.keeps
 	for _, b := range blocks {
 		record.Uploads = append(record.Uploads, b.ID.Upload)
 	}
@@ -123,10 +127,15 @@ func TestBlocksThatNoRecordCouldNameAreCollected(t *testing.T) {
 
 func TestSpaceComesBackAndStaysBack(t *testing.T) {
 	withIndex(t, func(c indexed) {
+		c.keeps = true
 		overwritten, deleted, abandoned := c.write(1), c.write(2), c.upload(c.lookup(3))
 		current := c.write(1)
 		c.must(c.commit(2, c.lookup(2)))
 		time.Sleep(collectTime)
+		c.want(0, "an upload that nothing has named", abandoned)
+		time.Sleep(seat.Retention*generation - collectTime)
+		c.want(3, "what is kept, on its last day", overwritten, deleted)
+		time.Sleep(generation + collectTime)
 		c.want(0, "garbage", overwritten, deleted, abandoned)
 		c.want(3, "the current version", current)
 		if used := c.ranking(0, 1)[0].store.Usage(); used.Blocks != 1 {
