@@ -153,6 +153,15 @@ func Halt(dir string) error {
 	return errors.Join(unix.IoctlSetPointerInt(int(root.Fd()), ext4Shutdown, noLogFlush), root.Close())
 }
 
+// Sync makes all that has been written so far outlast a power cut.
+func (d *Disk) Sync() error {
+	root, err := os.Open(d.dir)
+	if err != nil {
+		return err
+	}
+	return errors.Join(unix.Syncfs(int(root.Fd())), root.Close())
+}
+
 // SetSlow makes the disk as slow as its model, or as fast as its image.
 func (d *Disk) SetSlow(slow bool) { d.platter.setSlow(slow) }
 

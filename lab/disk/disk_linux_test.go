@@ -55,10 +55,15 @@ func TestCacheAndPower(t *testing.T) {
 		t.Errorf("a forgotten file came in %v, with %+v", took, w)
 	}
 
+	must(t, os.WriteFile(dir+"/synced", make([]byte, length), 0o600))
+	must(t, d.Sync())
 	must(t, os.WriteFile(dir+"/unsynced", []byte("lost"), 0o600))
 	must(t, d.CutPower())
 	if data, err := os.ReadFile(dir + "/unsynced"); len(data) > 0 || err != nil && !errors.Is(err, os.ErrNotExist) {
 		t.Errorf("what was never synced outlasted a power cut: %q, %v", data, err)
+	}
+	if w := read("/synced"); w.Read < length {
+		t.Errorf("what was synced did not outlast a power cut: %+v", w)
 	}
 	if w := read("/index/file"); w.Read < length {
 		t.Errorf("the cache outlasted a power cut: %+v", w)

@@ -233,6 +233,11 @@ func (l *Lab) start(ctx context.Context) (err error) {
 	if err := l.system.provision(ctx); err != nil {
 		return err
 	}
+	if l.opts.Disks { // or an early power cut would take the files that the lab has put there
+		if err := Each(l.laptops(), 8, func(n *Node) error { return n.disk.Sync() }); err != nil {
+			return err
+		}
+	}
 	// The laptops that anyone can reach start first, as the rest know no other way in.
 	for _, reachable := range []bool{true, false} {
 		if err := l.group.Barrier(ctx); err != nil {
