@@ -177,6 +177,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [A soak that can tell live data from garbage](soak-level-live-set.md)
 - [Packets between machines wait until they are due](lab-batches.md)
 - [How the lab plays the whole night](lab-whole-night.md)
+- [The whole night on release 0.4](lab-night-baselines.md)
 
 ## Bugs
 

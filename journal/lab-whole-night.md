@@ -1,7 +1,7 @@
 # How the lab plays the whole night
 
 Every figure up to 0.4 came from 21,000 objects in memory. The second target has 50 million, on spinning disks, with two thirds of the laptops asleep.
-These are the choices that were made to play that.
+These are the choices that were made to play that. [The baselines](lab-night-baselines.md) have the figures.
 
 Every workload that played before expands to the same plan. That was checked by hashing the homes, devices, keys, requests and lids of all 51 files at `--scale 0.1`, before and after.
 
