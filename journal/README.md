@@ -89,6 +89,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Deleting rescue, and what it left on disks](rescue-deleted.md)
 - [Successors: a second index beside a stuck one](successors.md)
 - [Found records, and restoring under the same names](restore.md)
+- [Trying to make a restore lose data](restore-tried.md)
 - [A lead about rescues that led to no change](leads-of-rescues.md)
 - [Seven seats, bursts of lids, and empty partitions](index-seven-seats.md)
 - [Earlier figures of the index and of hosting](index-earlier-figures.md)
