@@ -15,7 +15,7 @@ A verdict comes from reading unless it says what was run.
 | `TestARequestFromAnotherMachineIsRefusedJustAfterAPause` | It builds its own client, so nothing showed that a connection passes its pulse on. | `TestARequestLearnsOfAPauseFromItsConnection` |
 | `TestAConditionSeesWritesThroughASlowClock` | It stopped asking `If-Unmodified-Since` with the object's own date. | It asks again. The answer is now 412, as the manual says. |
 | `TestOneSeatsPromiseIsNoTicket` | Its record lacked the new fields. Without the guard the write was still refused, and only the status differed. | Its record is sound. Run without the guard, the write is now stored. |
-| The drill `album` | It repeated the flags that `keyroute settings` adds, and so no longer tested the settings. | It calls the settings' function. |
+| The drill `album` | It repeated the flags that `keyroute settings` adds, and so no longer tested the settings. | It calls the settings' function. It [missed](#the-drill-album) in its one whole run. |
 
 ## What stands
 
@@ -43,6 +43,10 @@ A verdict comes from reading unless it says what was run.
 | `TestKeptObjectsTakeOneQuotaMoreAndNoOtherRoom` (new) | After it failed, one fill was allowed a third more than the quota. | That is the looseness which the manual already gave a quota. In all it allows 2.5 quotas, where the manual says two. |
 | The simulator's check of starts (new) | After two seeds failed, it skips epochs in which no majority answered. | Right: such an epoch may be void, and then no client had an answer from it. Its check of digests still covers every seat. |
 | The page file's tests of a sweep and of a commit's cost (new) | They allow for the reserve, and warm up. | Follows. The reserve is meant. |
+| `TestSpaceComesBackAndStaysBack`, and repair's other tests of collection | The first checks both ends of the retention. The others write fleeting records, with their old times. | Stricter, and as strict |
+| `TestBrowser`, `TestUpgradeOfLaptopsThatARescueGaveUp` | After each failed once, it waits for its set-up to spread before the fault. | As strict. In the second it was 0.4's rescue that lost the entry. |
+| The tests of a successor on real processes (new) | After one failed, they vote again if that is advised. | **Looser, and the cause is not traced:** three more partitions were stuck after the first vote. It did not recur in eight runs. It costs a vote, and no data. |
+| `TestHistoryTellsWhatEachWriteDid`, the tests of a guest who lets go | A label's new name; a shared set-up | As strict |
 | The drill `collect` | Disk must stay for 30 generations, and then come back. | Stricter. The witness's `quota` and `brim` never waited for disk. |
 
 ## The story `resume`
@@ -50,6 +54,12 @@ A verdict comes from reading unless it says what was run.
 Its first run, with seed 100 on two very busy cores, lost nothing, but left 217 partitions stuck. Both keepers' words had covered 807 seats, so the rest had never had an epoch.
 The cooperative was a minute old and had spent half of that in a storm, and a partition's first epoch needs all three founders. A rescue used to force those on too. Now they need a successor, though they hold nothing.
 The manual tells founders to keep their laptops on together for a few minutes, so the story now waits for the founding, and fails if that does not end. With the same seed it then broke no promise.
+
+## The drill `album`
+
+It ran on two cores of a busy machine. The first run was stopped for lack of time. In the second, one pass with the printed settings fetched 256 photos of 400 and a second pass no more, but the first did not end within 75 s, which is a miss.
+The drill as it was then passed, with 395 in 57 s. The runs are not alike: their pass with rclone's defaults, which I did not change, fetched 42 and 262.
+So far more photos seem to have slept in the run that missed, and rclone needs over 75 s to give up on 144. That is a guess, and I did not run it again.
 
 ## `retire-takes-found`
 
