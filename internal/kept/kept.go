@@ -56,6 +56,9 @@ func In(dir string) Folder {
 	return folders[max(0, slices.IndexFunc(folders, Folder.isOriginal))]
 }
 
+// At is any other folder whose files are numbered in the same way.
+func At(path string) Folder { return Folder{path: path} }
+
 func (f Folder) isOriginal() bool {
 	noted, err := os.ReadFile(f.Path(birthFile))
 	return err == nil && string(noted) == safefile.Birth(f.path)
@@ -114,6 +117,17 @@ func (f Folder) numbers() map[string]int64 {
 		}
 	}
 	return highest
+}
+
+// Names lists the files, without their numbers.
+func (f Folder) Names() ([]string, error) {
+	entries, err := os.ReadDir(f.path)
+	var names []string
+	for _, entry := range entries {
+		name, _ := split(entry.Name())
+		names = append(names, name)
+	}
+	return slices.Compact(names), err
 }
 
 // split gives the number zero for a file that has none.

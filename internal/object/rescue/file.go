@@ -39,6 +39,8 @@ var (
 // gathering adds to it. All of it can be gathered again while those laptops last.
 type file struct {
 	db     *bbolt.DB
+	path   string // changes, under the Service's lock
+	opened os.FileInfo
 	bucket index.Bucket
 	keys   *seal.Bucket
 }
@@ -96,7 +98,8 @@ func openFile(path string, member seal.Member, bucket *index.Bucket) (*file, err
 	if err != nil {
 		return nil, errors.Join(err, db.Close())
 	}
-	return &file{db: db, bucket: a.Bucket, keys: member.Own(a.Bucket.Salt)}, nil
+	opened, _ := os.Stat(path) // without it, the file is only opened once more
+	return &file{db: db, opened: opened, bucket: a.Bucket, keys: member.Own(a.Bucket.Salt)}, nil
 }
 
 func start(tx *bbolt.Tx, bucket index.Bucket) error {
@@ -115,8 +118,13 @@ func aboutIn(tx *bbolt.Tx) (a about, err error) {
 
 func (a about) put(tx *bbolt.Tx) error { return tx.Bucket(aboutTable).Put(aboutKey, codec.Marshal(a)) }
 
+// view is for reads that clients cause, which may come at any moment.
+func (f *file) view(read func(*bbolt.Tx) error) error {
+	return surviveDamage("a file of found records", func() error { return f.db.View(read) })
+}
+
 func (f *file) about() (a about, err error) {
-	err = f.db.View(func(tx *bbolt.Tx) (err error) {
+	err = f.view(func(tx *bbolt.Tx) (err error) {
 		a, err = aboutIn(tx)
 		return err
 	})

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 
@@ -19,8 +18,6 @@ import (
 	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/identity"
 )
-
-const extension = ".db"
 
 // Config is what a Service is built from.
 type Config struct {
@@ -75,8 +72,7 @@ func (s *Service) closeFiles() (err error) {
 	return err
 }
 
-// endAction closes the files that no client reads. A member may have a thousand buckets, and may restore a backup over
-// the node's directory.
+// endAction closes the files that no client reads, as a member may have a thousand buckets.
 func (s *Service) endAction() {
 	defer s.acting.Unlock()
 	s.mu.Lock()
@@ -86,6 +82,7 @@ func (s *Service) endAction() {
 			_ = f.db.Close() // every change has been committed
 			delete(s.files, tag)
 		}
+		f.path = s.renumber(f.path)
 	}
 }
 
@@ -115,29 +112,43 @@ func (s *Service) fileOf(bucket index.Bucket) (*file, error) {
 func (s *Service) open(tag string, bucket *index.Bucket) (*file, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if f := s.files[tag]; f != nil {
+	f := s.files[tag]
+	if f != nil && bucket != nil && f.replaced() { // what is written to it now would be gone at the next start
+		_ = f.db.Close() // every change has been committed
+		delete(s.files, tag)
+		f = nil
+	}
+	if f != nil {
+		if bucket != nil { // the caller is about to write
+			f.path = s.renumber(f.path)
+		}
 		return f, nil
 	}
-	path := filepath.Join(s.Dir, tag+extension)
-	if _, err := os.Stat(path); err != nil && bucket == nil {
+	path, err := s.pathToOpen(tag, bucket != nil)
+	if err != nil {
 		return nil, err
 	}
-	f, err := openFile(path, s.member, bucket)
-	if err == nil {
-		s.files[tag] = f
+	err = surviveDamage(path, func() (err error) {
+		f, err = openFile(path, s.member, bucket)
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
-	return f, err
+	f.path = s.renumber(path)
+	s.files[tag] = f
+	return f, nil
 }
 
 // stored lists the buckets that have files.
 func (s *Service) stored() (buckets []index.Bucket, _ error) {
-	entries, err := os.ReadDir(s.Dir)
+	names, err := s.folder().Names()
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	for _, entry := range entries {
-		tag, isFile := strings.CutSuffix(entry.Name(), extension)
-		if !isFile {
+	for _, name := range names {
+		tag, isOurs := strings.CutSuffix(name, s.suffix())
+		if !isOurs {
 			continue
 		}
 		f, err := s.open(tag, nil)

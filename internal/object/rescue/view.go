@@ -51,7 +51,7 @@ func unavailable(err error) error { return fmt.Errorf("%w: %w", object.ErrUnavai
 
 // read gives do a way to find the first object whose key is from or later. Past the end, its key is empty.
 func (v *view) read(do func(seek func(from string) (string, format.Content, error)) error) error {
-	err := v.db.View(func(tx *bbolt.Tx) error {
+	err := v.view(func(tx *bbolt.Tx) error {
 		a, err := aboutIn(tx)
 		if err != nil {
 			return err
