@@ -557,3 +557,4 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [Repeats of the tests that failed by chance](ci-repeats.md)
 - [What the fixes cost on the data path](fixes-cost.md)
 - [Every promise and upgrade, checked from outside](promises-checked.md)
+- [Upgrades, home restores, settings and full disks, tried as a member](home-checked.md)
