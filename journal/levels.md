@@ -36,6 +36,11 @@ So any unknown field in a record stops its reader, and no writer has to remember
 The same announcement carries the laptop's `generation` setting, and the roster takes the median by homes. Seats used to compare settings among themselves, which could freeze an epoch.
 A laptop that has announced nothing counts as the default. If it counted as abstaining, one keeper could shorten everybody's generation, and with it the time for which deleted data is kept.
 
+## Checked
+
+Six laptops and two devices went one by one from bfbdb2f6 to 19b01902, which differ by the call `status.release`, while a client wrote and read. None of 1,977 requests needed a second try, and all 997 objects read back.
+`TestACooperativeUpgradesOneLaptopAtATime` goes on until the level rises, with one laptop and one device left behind.
+
 ## Not solved
 
 A device that is too old drops statements of kinds that it does not know, so its roster's digest never equals its neighbours', and it goes on comparing. That costs traffic, and was not measured.
