@@ -70,3 +70,9 @@ A laptop that alone has a record which its serving partition lacks is told that 
 | `retire` waits until the record expires | Most such records are failed writes, so a month's wait would be common. |
 | It passes the record to another host | One home could then make its forgery look like the word of two. |
 | It files the record among the seats' kept items, as for a successor | The most promising. But any host could then add to a bucket's history, so undo must first be shown to pass those over. |
+
+## A set-up that let a standby copy its record
+
+`TestWhatIsSetAsideStaysForItsTimeThoughMoreKeepsComing` failed in a whole run, and then in 14 of 28 processes that each ran it up to three times. In the two failures that were read, the host under test had dropped its record on time.
+But a host with no seat had a copy of the planted record, and held the collection up. That is as designed: such a host sets the record aside only once a collector disputes it, and then keeps it for 30 generations more.
+No seat had it. The set-up now takes the record from hosts without a seat, and the assertions and times are unchanged. By which call it reached that host was not traced.

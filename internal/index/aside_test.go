@@ -22,6 +22,10 @@ func (s scene) setAside(h *indextest.Host, key string, uploads ...[16]byte) {
 	s.Net.Heal()
 	s.Await(time.Hour, "its return", func() bool { return among(s.Seats(), h.Key) && s.Converged() })
 	s.expect(s.gw, key, "")
+	// A standby may have copied the record from h, and would keep it on a count of its own. Only h's is under test.
+	for _, other := range s.besides(s.Seats()) {
+		s.edit(other, func(tx *store.Tx) { tx.Replace(record.Item{Key: item.Key}) })
+	}
 }
 
 func TestWhatIsSetAsideStaysForItsTimeThoughMoreKeepsComing(t *testing.T) {
