@@ -76,3 +76,7 @@ A laptop that alone has a record which its serving partition lacks is told that 
 `TestWhatIsSetAsideStaysForItsTimeThoughMoreKeepsComing` failed in a whole run, and then in 14 of 28 processes that each ran it up to three times. In the two failures that were read, the host under test had dropped its record on time.
 But a host with no seat had a copy of the planted record, and held the collection up. That is as designed: such a host sets the record aside only once a collector disputes it, and then keeps it for 30 generations more.
 No seat had it. The set-up now takes the record from hosts without a seat, and the assertions and times are unchanged. By which call it reached that host was not traced.
+
+## Seeds
+
+On 80e20b7a, seeds 9001 to 9080 of each of the simulator's five kinds passed: 400 in all, each run once.

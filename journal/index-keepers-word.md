@@ -40,3 +40,8 @@ The same 40 years were run on both sets of rules.
 The word ended each of the 191, and no write was lost. The simulation leaves out lost laptops, and laptops that are off when a trip begins. The model has both, which is most of the difference.
 
 One row simply ended. `executor-away` came from a will that replaced the note in memory, and its test now passes as it was.
+
+## A search that could not fail
+
+In a whole run of the slow searches, `-DNO_MEMORY_ONLY` found no lost write. The model has one epoch, and only the run that it names takes a write. So an image that carried a word had the write too.
+The loss needs a word from before the epoch, and the model now begins with one on the disk. Spin then finds the loss, and the search of the real rule is unchanged.

@@ -148,6 +148,7 @@ end:	do
 
 init {
 	atomic {
+		disk[IMAGED].word = STORED; /* given before this epoch, as only the run that it names takes a write */
 		run host(0);
 		run host(1);
 		run host(2);
