@@ -65,6 +65,8 @@ type View interface {
 	Era(member identity.Key) (number int, key identity.Key)
 	// Recovery is the key that a member's recovery phrase signs with, or zero for a stranger.
 	Recovery(member identity.Key) identity.Key
+	// LockYears is the longest that a member lets anybody lock an object of theirs in compliance mode.
+	LockYears(member identity.Key) int
 	// Hosts lists the admitted hosts in key order.
 	Hosts() []Device
 	// Removed lists, in key order, the laptops that were revoked, expelled or abandoned and may still hold

@@ -114,6 +114,7 @@ func (s *Source) update(change func(*view)) {
 
 type view struct {
 	threshold       int
+	lockYears       int
 	generation      time.Duration
 	quota, peak     int64
 	placement       roster.Hash

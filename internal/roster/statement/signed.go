@@ -38,6 +38,8 @@ type Act struct {
 	Restored roster.Hash `cbor:"10,keyasint,omitzero"` // see roster.Departure
 	// Visits goes with LetGo.
 	Visits []roster.Visit `cbor:"11,keyasint,omitempty"`
+	// LockYears raises the limit of that name in roster.View. The signer is the recovery key.
+	LockYears uint8 `cbor:"15,keyasint,omitempty"`
 
 	Announcement *Announcement `cbor:"20,keyasint,omitempty"` // the signer is a laptop
 }
@@ -112,6 +114,8 @@ func (s *Signed) valid(cooperative roster.Hash) bool {
 	case a.Ballot != nil && (a.Era != nil || a.Ballot.Stance > Against || len(s.Body) > maxBallotBody):
 		return false
 	case a.Drained != 0 && len(s.Body) > maxBallotBody, len(a.Rescues) > 0 && len(s.Body) > maxRescuesBody:
+		return false
+	case a.LockYears > roster.MaxLockYears, a.LockYears != 0 && len(s.Body) > maxBallotBody:
 		return false
 	case !a.validAboutSuccessors(len(s.Body)):
 		return false
