@@ -92,6 +92,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Successors: a second index beside a stuck one](successors.md)
 - [Found records, and restoring under the same names](restore.md)
 - [Trying to make a restore lose data](restore-tried.md)
+- [A laptop that retires leaves its records with the seats](retiring-with-found-records.md)
 - [A lead about rescues that led to no change](leads-of-rescues.md)
 - [Seven seats, bursts of lids, and empty partitions](index-seven-seats.md)
 - [Earlier figures of the index and of hosting](index-earlier-figures.md)

@@ -10,7 +10,6 @@ import (
 	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -92,9 +91,6 @@ func TestAVoterWithoutRecordsRefusesSleepers(t *testing.T) {
 
 // A laptop that 0.4's rescue gave up comes back with a write that the seats lack, and is told to retire.
 func TestALaptopThatRetiresLeavesItsWritesToBeFound(t *testing.T) {
-	if knownbug.Open(t, "retire-takes-found", `no host has "1" for late`) {
-		return
-	}
 	play(t, indextest.Options{Homes: 9, Hints: true}, func(s scene) {
 		gone := s.Seats()[:3]
 		s.asEarlierRelease(s.giveUp(gone...)...)

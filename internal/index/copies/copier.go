@@ -47,7 +47,8 @@ type Copier struct {
 
 	mu    sync.Mutex
 	lanes map[uint16]*lane
-	used  map[uint16]bool // since idle time was last counted
+	used  map[uint16]bool     // since idle time was last counted
+	left  map[uint16]passedOn // by shelf
 }
 
 // lane orders the copies of one partition. Copier.mu guards it.
@@ -62,7 +63,7 @@ type lane struct {
 func New(h *local.Host) *Copier {
 	return &Copier{
 		host: h, bulk: make(chan struct{}, maxBulkCopies), mending: make(chan struct{}, maxBulkCopies), storing: make(chan struct{}, 1),
-		lanes: map[uint16]*lane{}, used: map[uint16]bool{},
+		lanes: map[uint16]*lane{}, used: map[uint16]bool{}, left: map[uint16]passedOn{},
 		copied: h.Counter("catchup_bytes_total", "Bytes that this host has read from other seats."),
 	}
 }
@@ -72,6 +73,7 @@ func (s *Copier) Serve(epochs Epochs, promises Promises) {
 	s.epochs, s.promises = epochs, promises
 	s.handleCopies()
 	s.handleAny()
+	wire.Leave.Handle(s.host.Endpoint, s.inherit)
 }
 
 // Run drops what has been kept for long enough, until ctx ends.

@@ -70,7 +70,7 @@ func (pl *puller) limit(ctx context.Context, items []record.Item) error {
 	for _, i := range pl.unconfirmed(ctx, config, items, doubtful) {
 		owed += growth[i]
 	}
-	if owed > 0 && !pl.credits.Spend(keeper, owed, max(bound/quota.Steps, quota.Least), quota.Steps*pl.host.Generation()) {
+	if owed > 0 && !pl.takeOnTrust(keeper, owed) {
 		return errExcess
 	}
 	return nil

@@ -4,7 +4,6 @@ package host
 // file all that they have of it in each later index. There it is replicated, and keeps its blocks from collection.
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -33,8 +32,6 @@ const (
 	firstFiling = 5 * time.Second
 	// filingsAtOnce is how many partitions are looked at together. One that is stuck takes ten seconds to show it.
 	filingsAtOnce = 16
-	// filedBytes is the size at which a call takes no further record.
-	filedBytes = 256 << 10
 )
 
 // part is one partition of one index.
@@ -227,7 +224,7 @@ func (f *filer) file(ctx context.Context, from *Server, p uint16, into *quorum.D
 		for next := new(record.Key); next != nil; {
 			var page []record.Item
 			err := from.Store.View(number, func(tx *store.Tx) error {
-				page, next = pageToFile(tx, *next)
+				page, next = copies.Page(tx, *next)
 				return nil
 			})
 			if err == nil {
@@ -241,36 +238,15 @@ func (f *filer) file(ctx context.Context, from *Server, p uint16, into *quorum.D
 	return nil
 }
 
-// pageToFile reads records from a key on, each as a kept item, and says where to go on.
-func pageToFile(tx *store.Tx, from record.Key) (page []record.Item, next *record.Key) {
-	size := 0
-	for bucket := range tx.Buckets(from.Bucket) {
-		if bucket.Range.Bucket == record.Releases {
-			continue
-		}
-		if bucket.Range.Bucket == from.Bucket {
-			bucket.Range.First = from.Name
-		}
-		for item := range tx.Items(bucket.Range) {
-			if len(page) == wire.MaxFiled || size >= filedBytes {
-				return page, &item.Key
-			}
-			item.Body = bytes.Clone(item.Body)
-			page = append(page, record.Keep(item, record.Since{}))
-			size += len(item.Body)
-		}
-	}
-	return page, nil
-}
-
 // filePage sends the names first, since several hosts have mostly the same records.
 func filePage(ctx context.Context, page []record.Item, p uint16, into *quorum.Directory) error {
 	if len(page) == 0 {
 		return nil
 	}
 	round := quorum.Round[wire.FileRequest, []record.Name]{Method: wire.File, Partition: p}
-	for _, item := range page {
-		round.Body.Names = append(round.Body.Names, item.Key.Name)
+	for i, item := range page {
+		page[i] = record.Keep(item, record.Since{})
+		round.Body.Names = append(round.Body.Names, page[i].Key.Name)
 	}
 	result, err := round.Run(ctx, into)
 	if err != nil {
