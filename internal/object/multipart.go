@@ -84,13 +84,6 @@ func (g *Gateway) PutPart(ctx context.Context, bucketName, key, id string, numbe
 	return partOf(c), nil
 }
 
-// CopyPart stores a range of another object as a part. It moves the bytes, as the part's ETag is their MD5.
-func (g *Gateway) CopyPart(ctx context.Context, source Object, offset, length int64, bucketName, key, id string, number int) (Part, error) {
-	body, stop := source.body(ctx, offset, length)
-	defer stop()
-	return g.PutPart(ctx, bucketName, key, id, number, body)
-}
-
 // Uploads lists the unfinished uploads.
 func (g *Gateway) Uploads(ctx context.Context, bucketName, prefix string) ([]Upload, error) {
 	b, err := g.open(ctx, bucketName)

@@ -60,7 +60,7 @@ func (g *Gateway) Copy(ctx context.Context, source Object, bucketName, key strin
 	}
 	from := source.stored
 	if from.in.ID != b.ID || from.loose {
-		body, stop := source.body(ctx, 0, source.Size)
+		body, stop := source.Body(ctx, 0, source.Size)
 		defer stop()
 		// Its read may be refused. If its write could be too, it might use up a client's attempts.
 		c, err := b.write(ctx, write{name: format.KindObject + key, attributes: attributes, body: body})
@@ -89,8 +89,8 @@ func (g *Gateway) Delete(ctx context.Context, bucketName, key string) error {
 	return b.Erase(ctx, format.KindObject+key)
 }
 
-// body streams a range of the object as the content of a write.
-func (o Object) body(ctx context.Context, offset, length int64) (body Body, stop func()) {
+// Body streams a range of the object as the content of a write.
+func (o Object) Body(ctx context.Context, offset, length int64) (body Body, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	r, w := io.Pipe()
 	go func() { w.CloseWithError(o.WriteRange(ctx, w, offset, length)) }()

@@ -88,6 +88,8 @@ type Body struct {
 	// returned wrapped, so a reader that checks a checksum reports a mismatch in place of io.EOF.
 	Reader io.Reader
 	Size   int64
+	// AtMost says that Size is only a bound, and the content ends where Reader does.
+	AtMost bool
 	// Join, if set, is given the attributes of a part's upload before the first read.
 	Join func(upload Attributes)
 	// Finish, if set, runs after io.EOF with the MD5 of the content. An error abandons the write. The
@@ -149,7 +151,6 @@ type Store interface {
 
 	CreateUpload(ctx context.Context, bucket, key string, attributes Attributes) (id string, err error)
 	PutPart(ctx context.Context, bucket, key, id string, number int, body Body) (Part, error)
-	CopyPart(ctx context.Context, source Object, offset, length int64, bucket, key, id string, number int) (Part, error)
 	// Parts returns an upload and the first of its parts whose numbers are above after, in order.
 	Parts(ctx context.Context, bucket, key, id string, after, most int) (Upload, []Part, error)
 	// Uploads returns all unfinished uploads under a prefix, by key and then by start.

@@ -204,9 +204,15 @@ func (u *writing) storeBlocks(ctx context.Context) error {
 		if err := ahead.reserve(); err != nil {
 			return err
 		}
-		data, err := sealBlock(cipher, seq, body, int(min(left, format.PlainBlock)))
-		if err != nil {
+		data, size, err := sealBlock(cipher, seq, body, int(min(left, format.PlainBlock)))
+		if u.body.AtMost && errors.Is(err, io.ErrUnexpectedEOF) { // the read below tells an end from a failure
+			s.Size -= left - size
+			left = size
+		} else if err != nil {
 			return fmt.Errorf("reading the body: %w", err)
+		}
+		if size == 0 {
+			break
 		}
 		if s.Size <= format.PlainBlock {
 			u.only = data
@@ -259,19 +265,22 @@ func (u *writing) storeAgain(ctx context.Context, generation uint64) error {
 	return bucket.Explain(err)
 }
 
-func sealBlock(cipher seal.Content, seq uint32, body io.Reader, size int) ([]byte, error) {
-	data := make([]byte, seal.SealedSize(size))
-	for i, rest := int64(seq)*format.ChunksPerBlock, data; len(rest) > 0; i++ {
-		chunk := rest[:min(len(rest), seal.SealedChunk)]
-		if _, err := io.ReadFull(body, chunk[:len(chunk)-seal.Overhead]); errors.Is(err, io.EOF) {
-			return nil, io.ErrUnexpectedEOF
-		} else if err != nil {
-			return nil, err
+// sealBlock reads and seals up to most bytes. If the body ends sooner, it returns them with io.ErrUnexpectedEOF.
+func sealBlock(cipher seal.Content, seq uint32, body io.Reader, most int) (data []byte, size int64, err error) {
+	data = make([]byte, seal.SealedSize(most))
+	for i, rest := int64(seq)*format.ChunksPerBlock, data; len(rest) > 0 && err == nil; i++ {
+		var n int
+		n, err = io.ReadFull(body, rest[:min(len(rest), seal.SealedChunk)-seal.Overhead])
+		if n > 0 {
+			cipher.Seal(i, rest[:n+seal.Overhead])
+			rest = rest[n+seal.Overhead:]
+			size += int64(n)
 		}
-		cipher.Seal(i, chunk)
-		rest = rest[len(chunk):]
 	}
-	return data, nil
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return data[:seal.SealedSize(int(size))], size, err
 }
 
 func merged(base, more Attributes) Attributes {

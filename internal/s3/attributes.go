@@ -3,11 +3,13 @@ package s3
 import (
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
 
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/tags"
 	"keyroute.example/keyroute/internal/s3/auth"
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
@@ -22,6 +24,7 @@ const (
 // contentHeaders are the standard headers that are kept with an object.
 var contentHeaders = []string{
 	"cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires",
+	"x-amz-website-redirect-location",
 }
 
 // readAttributes picks from a write's headers those to keep.
@@ -52,7 +55,9 @@ func readAttributes(header http.Header) (object.Attributes, error) {
 	if metadata > maxMetadata || total > maxAttributes {
 		return nil, refusal.MetadataSize
 	}
-	return attributes, nil
+	text, err := tagsInHeader(header)
+	setTags(attributes, text)
+	return attributes, err
 }
 
 func withoutAWSChunked(encodings string) string {
@@ -71,6 +76,10 @@ func (r *request) writeAttributes(attributes object.Attributes) {
 		} else if slices.Contains(contentHeaders, name) {
 			header.Set(name, value)
 		}
+	}
+	if text := attributes[tagsAttribute]; text != "" {
+		set, _ := tags.Decode(text)
+		header.Set("X-Amz-Tagging-Count", strconv.Itoa(len(set)))
 	}
 	for name, value := range r.query {
 		if override, ok := strings.CutPrefix(name, "response-"); ok {

@@ -67,11 +67,15 @@ func (r *request) createBucket(ctx context.Context) error {
 	if !IsBucketName(r.bucket) {
 		return refusal.BucketName
 	}
-	if err := r.checkConfiguration(); err != nil {
+	tagged, err := r.readConfiguration()
+	if err != nil {
 		return err
 	}
-	err := r.store.CreateBucket(ctx, r.bucket)
-	if errors.Is(err, object.ErrBucketExists) && r.signer.Region == defaultRegion {
+	err = r.store.CreateBucket(ctx, r.bucket)
+	switch {
+	case err == nil && tagged != "":
+		err = r.store.Configure(ctx, r.bucket, tagsSetting, tagged)
+	case errors.Is(err, object.ErrBucketExists) && r.signer.Region == defaultRegion && tagged == "":
 		err = nil // as on S3, in that region alone
 	}
 	if err == nil {
@@ -80,28 +84,29 @@ func (r *request) createBucket(ctx context.Context) error {
 	return r.bare(http.StatusOK, err)
 }
 
-// checkConfiguration reads the body of a CreateBucket. It may name a region, and any will do.
-func (r *request) checkConfiguration() error {
+// readConfiguration returns the tags in the body of a CreateBucket. It may name a region, and any will do.
+func (r *request) readConfiguration() (string, error) {
 	body, err := r.readDocument(true)
 	if err != nil || len(body) == 0 {
-		return err
+		return "", err
 	}
 	var configuration struct {
 		XMLName            xml.Name `xml:"CreateBucketConfiguration"`
 		LocationConstraint string
+		Tags               tagList
 		Others             []struct {
 			Content string `xml:",innerxml"`
 		} `xml:",any"`
 	}
 	if xml.Unmarshal(body, &configuration) != nil {
-		return refusal.MalformedXML.Because("the body is not a CreateBucketConfiguration. " + pathStyleHint)
+		return "", refusal.MalformedXML.Because("the body is not a CreateBucketConfiguration. " + pathStyleHint)
 	}
 	for _, other := range configuration.Others {
 		if strings.TrimSpace(other.Content) != "" {
-			return refusal.NotImplemented.Because("a bucket's configuration can name only its region")
+			return "", refusal.NotImplemented.Because("a bucket's configuration can name only its region and tags")
 		}
 	}
-	return nil
+	return configuration.Tags.encode(maxBucketTags)
 }
 
 func (r *request) headBucket(ctx context.Context) error {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/s3/checksum"
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
@@ -39,7 +40,7 @@ func (r *request) getObjectAttributes(ctx context.Context) error {
 			d.text("ChecksumType", checksum.TypeOf(sum))
 			d.close(name)
 		case name == "ObjectParts" && o.PartSizes != nil:
-			d.partSizes(o.PartSizes, r.Header)
+			d.parts(o, r.Header)
 		case name == "StorageClass":
 			d.text(name, "STANDARD")
 		case name == "ObjectSize":
@@ -49,14 +50,14 @@ func (r *request) getObjectAttributes(ctx context.Context) error {
 	return r.ok(d)
 }
 
-// partSizes writes the page of an object's parts that the request's headers ask for.
-func (d *document) partSizes(sizes []int64, header http.Header) {
+// parts writes the page of an object's parts that the request's headers ask for.
+func (d *document) parts(o object.Object, header http.Header) {
 	marker, _ := parseOffset(header.Get("X-Amz-Part-Number-Marker"))
 	limit, limited := parseOffset(header.Get("X-Amz-Max-Parts"))
 	if !limited || limit > maxPage {
 		limit = maxPage
 	}
-	count := int64(len(sizes))
+	count := int64(len(o.PartSizes))
 	first := min(marker, count)
 	end := min(first+limit, count)
 	d.open("ObjectParts")
@@ -68,7 +69,10 @@ func (d *document) partSizes(sizes []int64, header http.Header) {
 	for i := first; i < end; i++ {
 		d.open("Part")
 		d.number("PartNumber", i+1)
-		d.number("Size", sizes[i])
+		d.number("Size", o.PartSizes[i])
+		if a, sum := checksum.OfPart(o, int(i+1)); a != nil {
+			d.text(a.Element(), sum)
+		}
 		d.close("Part")
 	}
 	d.close("ObjectParts")

@@ -23,6 +23,7 @@ import (
 	"keyroute.example/keyroute/internal/s3/auth"
 	"keyroute.example/keyroute/internal/s3/client"
 	"keyroute.example/keyroute/internal/s3/conn"
+	"keyroute.example/keyroute/internal/s3/form"
 	"keyroute.example/keyroute/internal/s3/refusal"
 	"keyroute.example/keyroute/internal/s3/spool"
 )
@@ -101,6 +102,7 @@ type request struct {
 	bucket, key string
 	query       map[string]string
 	signer      auth.Signer
+	form        *form.Form // nil unless a browser has posted one
 
 	// answering is set once the status line is beyond recall.
 	answering bool
@@ -150,14 +152,7 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 		allow := func(ctx context.Context) error { return r.allowOrigin(ctx, r.Method, nil) }
 		_ = h.unsigned(ctx, r, allow) // the browser enforces a refusal
 	}
-	signed := auth.Request{Request: r.Request, Query: r.query}
-	if _, virtual := r.virtualHost(); virtual {
-		signed.HostBucket = r.bucket
-	}
-	if r.signer, err = h.auth.Verify(&signed); err != nil {
-		return err
-	}
-	op, err := route(r)
+	op, err := h.accept(r)
 	if err != nil {
 		return err
 	}
@@ -173,6 +168,22 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 		again, err = h.try(ctx, r, op)
 	}
 	return err
+}
+
+// accept checks who has signed a request, and finds its operation.
+func (h *handler) accept(r *request) (_ *operation, err error) {
+	if r.isForm() {
+		return h.acceptForm(r)
+	}
+	signed := auth.Request{Request: r.Request, Query: r.query}
+	if _, virtual := r.virtualHost(); virtual {
+		signed.HostBucket = r.bucket
+	}
+	r.signer, err = h.auth.Verify(&signed)
+	if err != nil {
+		return nil, err
+	}
+	return route(r)
 }
 
 func (r *request) claim() admit.Claim {

@@ -4,11 +4,14 @@ import (
 	"cmp"
 	"context"
 	"encoding/xml"
+	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
 
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/auth"
 	"keyroute.example/keyroute/internal/s3/checksum"
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
@@ -52,6 +55,7 @@ func (r *request) createUpload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.sayEncrypted()
 	d := r.aboutObject("InitiateMultipartUploadResult", false)
 	d.text("UploadId", id)
 	return r.ok(d)
@@ -66,11 +70,28 @@ func defaultType(a *checksum.Algorithm) string {
 
 func (r *request) aboutObject(root string, encoded bool) *document {
 	d := newDocument(root)
+	r.nameObject(d, encoded)
+	return d
+}
+
+func (r *request) nameObject(d *document, encoded bool) {
 	d.text("Bucket", r.bucket)
 	if encoded || fitsXML(r.key) {
 		d.key("Key", r.key, encoded)
 	}
-	return d
+}
+
+// location is the object's URL.
+func (r *request) location() string {
+	at := url.URL{Scheme: "http", Host: r.Host, Path: "/" + r.bucket + "/" + r.key}
+	if r.TLS != nil {
+		at.Scheme = "https"
+	}
+	if _, virtual := r.virtualHost(); virtual {
+		at.Path = "/" + r.key
+	}
+	at.RawPath = string(auth.AppendEscaped(nil, at.Path, true))
+	return at.String()
 }
 
 func (r *request) uploadPart(ctx context.Context) error {
@@ -88,7 +109,10 @@ func (r *request) uploadPart(ctx context.Context) error {
 		return err
 	}
 	r.acknowledge(p, part.ETag)
-	return nil
+	if a := p.uploadAlgorithm; a != nil {
+		r.w.Header().Set(a.Header, part.Attributes[a.Header])
+	}
+	return r.bare(http.StatusOK, nil)
 }
 
 // completion is the client's list of parts.
@@ -161,11 +185,7 @@ func (r *request) joinParts(ctx context.Context, listed []object.Part) (*documen
 		}
 	}
 	d := r.aboutObject("CompleteMultipartUploadResult", false)
-	scheme := "http://"
-	if r.TLS != nil {
-		scheme = "https://"
-	}
-	d.text("Location", scheme+r.Host+r.URL.EscapedPath())
+	d.text("Location", r.location())
 	d.etag(stored.ETag)
 	if a, value := checksum.Stored(kept); a != nil {
 		d.text(a.Element(), value)
@@ -223,7 +243,11 @@ func (r *request) objectChecksum(upload object.Upload, parts []object.Part) (obj
 	case claimed != "" && claimed != value && claimed != withoutCount:
 		return nil, refusal.BadDigest.Because("the parts do not match the object's %s checksum", a.Name)
 	}
-	return object.Attributes{a.Header: value}, nil
+	kept := object.Attributes{a.Header: value}
+	if kind == checksum.Composite {
+		a.KeepParts(kept, parts)
+	}
+	return kept, nil
 }
 
 func (r *request) abortUpload(ctx context.Context) error {

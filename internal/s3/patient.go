@@ -17,6 +17,7 @@ const keepAliveGap = 20 * time.Second
 // 10,000 parts. As on S3, a slow one is answered with 200 and spaces, and then its result or an Error element.
 // A client that may not look for an Error is left without the end of the document and of the answer.
 func (r *request) answerPatiently(ctx context.Context, work func() (*document, error)) error {
+	r.sayEncrypted()
 	var d *document
 	done := make(chan error, 1)
 	go func() {

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"hash"
 	"io"
-	"net/http"
 	"strconv"
 	"strings"
 
@@ -50,11 +49,8 @@ func (r *request) openPayload(limit int64, withChecksum bool) (*payload, error) 
 	if p.size > limit {
 		return nil, refusal.TooLarge.Because("the body is over this operation's limit of %d bytes", limit)
 	}
-	if values, ok := r.Header["Content-Md5"]; ok {
-		var err error
-		if p.wantMD5, err = base64.StdEncoding.DecodeString(values[0]); err != nil || len(p.wantMD5) != md5.Size {
-			return nil, refusal.InvalidDigest
-		}
+	if err := p.chooseMD5(r); err != nil {
+		return nil, err
 	}
 	if p.size < 0 {
 		p.source = io.LimitReader(p.source, limit)
@@ -63,6 +59,18 @@ func (r *request) openPayload(limit int64, withChecksum bool) (*payload, error) 
 		return p, nil
 	}
 	return p, p.chooseChecksum(r)
+}
+
+func (p *payload) chooseMD5(r *request) (err error) {
+	values, asked := r.Header["Content-Md5"]
+	if !asked {
+		return nil
+	}
+	p.wantMD5, err = base64.StdEncoding.DecodeString(values[0])
+	if err != nil || len(p.wantMD5) != md5.Size {
+		return refusal.InvalidDigest
+	}
+	return nil
 }
 
 func (p *payload) chooseMode(r *request) (err error) {
@@ -201,11 +209,11 @@ func (r *request) openContent() (*payload, object.Body, error) {
 	return p, object.Body{Reader: p, Size: p.size, Finish: p.finish}, nil
 }
 
-// acknowledge answers a write of content.
+// acknowledge sets the headers that answer a write of content.
 func (r *request) acknowledge(p *payload, etag string) {
 	setETag(r.w.Header(), etag)
+	r.sayEncrypted()
 	if p.algorithm != nil {
 		r.w.Header().Set(p.algorithm.Header, p.wantChecksum)
 	}
-	r.w.WriteHeader(http.StatusOK)
 }

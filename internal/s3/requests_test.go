@@ -25,7 +25,7 @@ func TestABodyIsNeverDroppedWithA200(t *testing.T) {
 	a.expect(400, "PUT", "/empty.txt?x-id=PutObject", "")
 	a.expect(400, "GET", "/box?x-id=GetObject", "")
 	a.expect(400, "DELETE", "/box?x-id=DeleteObject", "")
-	a.expect(501, "PUT", "/tagged", "<CreateBucketConfiguration><Tags><Tag><Key>a</Key></Tag></Tags></CreateBucketConfiguration>")
+	a.expect(501, "PUT", "/zonal", "<CreateBucketConfiguration><Bucket><Type>Directory</Type></Bucket></CreateBucketConfiguration>")
 	a.expect(400, "POST", "/box/k?uploads", "a picture")
 	equal(t, "buckets", strings.Count(a.expect(200, "GET", "/?x-id=ListBuckets", "").Body.String(), "<Bucket>"), 1)
 	a.expect(200, "PUT", "/placed", "<CreateBucketConfiguration><LocationConstraint>eu</LocationConstraint></CreateBucketConfiguration>")

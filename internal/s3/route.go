@@ -9,7 +9,6 @@ import (
 	"unicode/utf8"
 
 	"keyroute.example/keyroute/internal/object"
-	"keyroute.example/keyroute/internal/s3/checksum"
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
@@ -41,7 +40,11 @@ func (op *operation) writes() bool {
 // makesKey reports whether the operation can bring a key into a listing. Others take any bytes, so that whatever is
 // stored can be read and deleted.
 func (op *operation) makesKey() bool {
-	return op.name == "PutObject" || op.name == "CopyObject" || op.name == "CreateMultipartUpload"
+	switch op.name {
+	case "PutObject", "PostObject", "CopyObject", "CreateMultipartUpload":
+		return true
+	}
+	return false
 }
 
 var (
@@ -56,7 +59,7 @@ var (
 	uploadsParams  = []string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}
 	partsParams    = []string{"max-parts", "part-number-marker", "encoding-type"}
 	versionsParams = []string{"prefix", "delimiter", "max-keys", "encoding-type", "key-marker", "version-id-marker"}
-	bucketsParams  = []string{"prefix", "max-buckets", "continuation-token"}
+	bucketsParams  = []string{"prefix", "max-buckets", "continuation-token", "bucket-region"}
 )
 
 var operations = []operation{
@@ -87,16 +90,35 @@ var operations = []operation{
 	{"PutBucketCors", "PUT", onBucket, "cors", nil, false, (*request).putCORS},
 	{"DeleteBucketCors", "DELETE", onBucket, "cors", nil, false, (*request).deleteCORS},
 
+	{"GetBucketTagging", "GET", onBucket, "tagging", nil, false, (*request).getBucketTags},
+	{"PutBucketTagging", "PUT", onBucket, "tagging", nil, false, (*request).putBucketTags},
+	{"DeleteBucketTagging", "DELETE", onBucket, "tagging", nil, false, (*request).deleteBucketTags},
+	{"GetObjectTagging", "GET", onObject, "tagging", versionParams, false, (*request).getObjectTags},
+
 	// Settings that cannot be changed here, which clients read in passing.
 	{"GetBucketLocation", "GET", onBucket, "location", nil, false, (*request).getLocation},
 	{"GetBucketVersioning", "GET", onBucket, "versioning", nil, false, fixed("VersioningConfiguration", "")},
 	{"GetBucketAcl", "GET", onBucket, "acl", nil, false, fixed("AccessControlPolicy", privateACL)},
 	{"GetObjectAcl", "GET", onObject, "acl", versionParams, false, fixed("AccessControlPolicy", privateACL)},
-	{"GetObjectTagging", "GET", onObject, "tagging", versionParams, false, fixed("Tagging", "<TagSet></TagSet>")},
 	{"PutBucketAcl", "PUT", onBucket, "acl", nil, false, (*request).putACL},
 	{"PutObjectAcl", "PUT", onObject, "acl", versionParams, false, (*request).putACL},
 	{"GetBucketPolicy", "GET", onBucket, "policy", nil, false, unset("NoSuchBucketPolicy")},
-	{"GetBucketTagging", "GET", onBucket, "tagging", nil, false, unset("NoSuchTagSet")},
+	{"DeleteBucketPolicy", "DELETE", onBucket, "policy", nil, false, (*request).reset},
+	{"GetBucketPolicyStatus", "GET", onBucket, "policyStatus", nil, false, fixed("PolicyStatus", notPublic)},
+	{"GetBucketEncryption", "GET", onBucket, "encryption", nil, false, (*request).getEncryption},
+	{"PutBucketEncryption", "PUT", onBucket, "encryption", nil, false, (*request).putEncryption},
+	{"DeleteBucketEncryption", "DELETE", onBucket, "encryption", nil, false, (*request).reset},
+	{"GetPublicAccessBlock", "GET", onBucket, "publicAccessBlock", nil, false, publicAccess.get},
+	{"PutPublicAccessBlock", "PUT", onBucket, "publicAccessBlock", nil, false, publicAccess.put},
+	{"GetBucketOwnershipControls", "GET", onBucket, "ownershipControls", nil, false, ownership.get},
+	{"PutBucketOwnershipControls", "PUT", onBucket, "ownershipControls", nil, false, ownership.put},
+	{"GetBucketRequestPayment", "GET", onBucket, "requestPayment", nil, false, payment.get},
+	{"PutBucketRequestPayment", "PUT", onBucket, "requestPayment", nil, false, payment.put},
+	{"GetBucketAccelerate", "GET", onBucket, "accelerate", nil, false, fixed("AccelerateConfiguration", "")},
+	{"GetBucketLogging", "GET", onBucket, "logging", nil, false, fixed("BucketLoggingStatus", "")},
+	{"GetBucketNotification", "GET", onBucket, "notification", nil, false, fixed("NotificationConfiguration", "")},
+	{"GetBucketWebsite", "GET", onBucket, "website", nil, false, unset("NoSuchWebsiteConfiguration")},
+	{"GetBucketReplication", "GET", onBucket, "replication", nil, false, unset("ReplicationConfigurationNotFoundError")},
 	{"GetBucketLifecycleConfiguration", "GET", onBucket, "lifecycle", nil, false, unset("NoSuchLifecycleConfiguration")},
 	{"GetObjectLockConfiguration", "GET", onBucket, "object-lock", nil, false, unset("ObjectLockConfigurationNotFoundError")},
 }
@@ -133,20 +155,28 @@ func route(r *request) (*operation, error) {
 	_, copies := r.Header["X-Amz-Copy-Source"]
 	for i := range operations {
 		if op := &operations[i]; op.matches(r, at, copies) {
-			id, named := r.query["versionId"]
-			if err := checkVersion(id, named); err != nil {
-				return nil, err
-			}
-			if op.makesKey() && !utf8.ValidString(r.key) {
-				return nil, refusal.InvalidURI.Because("a key must be UTF-8")
-			}
-			return op, checkHeaders(r.Header, op)
+			return op, r.check(op)
 		}
 	}
 	if !slices.ContainsFunc(operations, func(op operation) bool { return op.method == r.Method }) {
 		return nil, refusal.Method
 	}
 	return nil, refusal.NotImplemented.Because("Keyroute does not support this operation or one of its parameters")
+}
+
+// check refuses what no operation of this kind can honour.
+func (r *request) check(op *operation) error {
+	id, named := r.query["versionId"]
+	if err := checkVersion(id, named); err != nil {
+		return err
+	}
+	if len(r.key) > object.MaxKey {
+		return refusal.KeyTooLong
+	}
+	if op.makesKey() && !utf8.ValidString(r.key) {
+		return refusal.InvalidURI.Because("a key must be UTF-8")
+	}
+	return checkHeaders(r.Header, op)
 }
 
 // checkVersion refuses an id that is named but empty. A script that has lost the id would otherwise act on the
@@ -157,71 +187,6 @@ func checkVersion(id string, named bool) error {
 	}
 	if named && id != "null" {
 		return refusal.NotImplemented.Because("Keyroute keeps only the current version of an object")
-	}
-	return nil
-}
-
-// amzHeaders are the x-amz- headers that are honoured, each with the values that are (nil for any). Any
-// other may ask for something, such as encryption with the client's key or a lock, that would not be done.
-var amzHeaders = map[string][]string{
-	"X-Amz-Date":                   nil,
-	"X-Amz-Content-Sha256":         nil,
-	"X-Amz-Decoded-Content-Length": nil,
-	"X-Amz-Trailer":                nil,
-	"X-Amz-Sdk-Checksum-Algorithm": nil,
-	"X-Amz-Checksum-Algorithm":     nil,
-	"X-Amz-Checksum-Mode":          nil,
-	"X-Amz-Checksum-Type":          {checksum.FullObject, checksum.Composite},
-	"X-Amz-Mp-Object-Size":         nil,
-	"X-Amz-Metadata-Directive":     nil,
-	"X-Amz-Object-Attributes":      nil,
-
-	"X-Amz-Copy-Source":                     nil,
-	"X-Amz-Copy-Source-Range":               nil,
-	"X-Amz-Copy-Source-If-Match":            nil,
-	"X-Amz-Copy-Source-If-None-Match":       nil,
-	"X-Amz-Copy-Source-If-Modified-Since":   nil,
-	"X-Amz-Copy-Source-If-Unmodified-Since": nil,
-
-	// These ask for what is so anyway.
-	"X-Amz-Acl":                        {"", "private", "bucket-owner-full-control"},
-	"X-Amz-Storage-Class":              {"", "STANDARD"},
-	"X-Amz-Tagging":                    {""},
-	"X-Amz-Tagging-Directive":          {"ACCESS"}, // MinIO's client asks a read for the tags
-	"X-Amz-Bucket-Object-Lock-Enabled": {"false", "False"},
-	"X-Amz-Object-Ownership":           {"BucketOwnerEnforced"},
-
-	// These change nothing about the result.
-	"X-Amz-User-Agent":                  nil,
-	"X-Amz-Api-Version":                 nil,
-	"X-Amz-Bypass-Governance-Retention": nil,
-	"X-Amz-Max-Parts":                   nil,
-	"X-Amz-Part-Number-Marker":          nil,
-	"X-Amz-Te":                          nil,
-	"X-Amz-Request-Payer":               nil,
-	"X-Amz-Security-Token":              nil,
-	"X-Amz-Optional-Object-Attributes":  nil,
-}
-
-func checkHeaders(header http.Header, op *operation) error {
-	for name, values := range header {
-		supported := true
-		switch {
-		case strings.HasPrefix(name, "X-Amz-Meta-"):
-		case op.copies && strings.HasSuffix(name, "-Directive"):
-			// Whether to copy tags, annotations and the like, which no object here has.
-		case strings.HasPrefix(name, "X-Amz-Copy-Source") && !op.copies:
-			supported = false
-		case strings.HasPrefix(name, "X-Amz-"):
-			allowed, known := amzHeaders[name]
-			supported = known && (allowed == nil || len(values) == 1 && slices.Contains(allowed, values[0])) ||
-				checksum.OfHeader(name) != nil
-		case strings.HasPrefix(name, "If-"), name == "Content-Range":
-			supported = !op.writes()
-		}
-		if !supported {
-			return refusal.NotImplemented.Because("Keyroute does not support this use of the header %s", name)
-		}
 	}
 	return nil
 }
@@ -245,9 +210,6 @@ func (r *request) parseTarget() error {
 	}
 	if r.bucket == "" && path != "" {
 		return refusal.BucketName
-	}
-	if len(r.key) > object.MaxKey {
-		return refusal.KeyTooLong
 	}
 	if r.URL.RawQuery == "" {
 		return nil

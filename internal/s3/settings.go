@@ -5,13 +5,79 @@ import (
 	"context"
 	"encoding/xml"
 	"net/http"
+	"slices"
+	"strings"
 
 	"keyroute.example/keyroute/internal/s3/auth"
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
-// Every bucket is private and unversioned, with no policy, tags or rules. Clients ask in passing, and get
-// what S3 answers for such a bucket.
+// Every bucket is private, with no policy, website or log. Clients ask in passing, and get what S3 answers for such
+// a bucket.
+
+const notPublic = "<IsPublic>false</IsPublic>"
+
+// constant is a setting with one value, to which a client may also set it.
+type constant struct {
+	root   string
+	within string   // the element around the leaves, if any
+	leaves []string // elements
+	text   string   // of each
+}
+
+var (
+	publicAccess = constant{
+		root:   "PublicAccessBlockConfiguration",
+		leaves: []string{"BlockPublicAcls", "IgnorePublicAcls", "BlockPublicPolicy", "RestrictPublicBuckets"},
+		text:   "true",
+	}
+	ownership = constant{
+		root: "OwnershipControls", within: "Rule", leaves: []string{"ObjectOwnership"}, text: "BucketOwnerEnforced",
+	}
+	payment = constant{root: "RequestPaymentConfiguration", leaves: []string{"Payer"}, text: "BucketOwner"}
+)
+
+func (c constant) get(r *request, ctx context.Context) error {
+	var markup string
+	for _, leaf := range c.leaves {
+		markup += "<" + leaf + ">" + c.text + "</" + leaf + ">"
+	}
+	if c.within != "" {
+		markup = "<" + c.within + ">" + markup + "</" + c.within + ">"
+	}
+	return fixed(c.root, markup)(r, ctx)
+}
+
+// element is any XML.
+type element struct {
+	XMLName  xml.Name
+	Text     string    `xml:",chardata"`
+	Children []element `xml:",any"`
+}
+
+func (c constant) put(r *request, ctx context.Context) error {
+	var asked element
+	if err := r.decodeDocument(&asked, true); err != nil {
+		return err
+	}
+	if asked.XMLName.Local != c.root {
+		return refusal.MalformedXML.Because("the body is not a %s", c.root)
+	}
+	if c.differsFrom(asked) {
+		return refusal.NotImplemented.Because("every bucket has %s for %s", c.text, strings.Join(c.leaves, ", "))
+	}
+	return r.bare(http.StatusOK, r.statTarget(ctx))
+}
+
+func (c constant) differsFrom(e element) bool {
+	if len(e.Children) > 0 {
+		return slices.ContainsFunc(e.Children, c.differsFrom)
+	}
+	return !slices.Contains(c.leaves, e.XMLName.Local) || !strings.EqualFold(strings.TrimSpace(e.Text), c.text)
+}
+
+// reset answers a request to give a setting its default, which it has anyway.
+func (r *request) reset(ctx context.Context) error { return r.noContent(r.statTarget(ctx)) }
 
 // getLocation says that the bucket is wherever the client thinks it is.
 func (r *request) getLocation(ctx context.Context) error {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/checksum"
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
@@ -21,20 +22,29 @@ const (
 )
 
 func (r *request) putObject(ctx context.Context) error {
-	attributes, err := readAttributes(r.Header)
-	if err != nil {
-		return err
-	}
 	p, body, err := r.openContent()
 	if err != nil {
 		return err
 	}
+	_, err = r.storeObject(ctx, p, body)
+	return r.bare(http.StatusOK, err)
+}
+
+// storeObject stores the object that the request's headers describe, and sets those of the answer.
+func (r *request) storeObject(ctx context.Context, p *payload, body object.Body) (object.Summary, error) {
+	attributes, err := readAttributes(r.Header)
+	if err != nil {
+		return object.Summary{}, err
+	}
 	stored, err := r.store.Put(ctx, r.bucket, r.key, attributes, body)
 	if err != nil {
-		return err
+		return object.Summary{}, err
 	}
 	r.acknowledge(p, stored.ETag)
-	return nil
+	if p.algorithm != nil {
+		r.w.Header().Set(typeAttribute, checksum.FullObject)
+	}
+	return stored, nil
 }
 
 func (r *request) deleteObject(ctx context.Context) error {

@@ -32,6 +32,8 @@ const (
 	maxPresigned = 7 * 24 * time.Hour
 )
 
+var errUndated = refusal.AccessDenied.Because("the request has no valid x-amz-date or Date")
+
 // claim is what a request says of its own signature.
 type claim struct {
 	credential, headers, signature string
@@ -120,21 +122,14 @@ func (a *Verifier) Verify(r *Request) (Signer, error) {
 	if _, v2 := r.Query["AWSAccessKeyId"]; v2 && r.Header.Get("Authorization") == "" {
 		return a.verifyV2Link(r)
 	}
+	if credential, v2 := strings.CutPrefix(r.Header.Get("Authorization"), "AWS "); v2 {
+		return a.verifyV2Header(r, credential)
+	}
 	c, err := readClaim(r)
 	if err != nil {
 		return Signer{}, err
 	}
-	id, scope, _ := strings.Cut(c.credential, "/")
-	day, rest, _ := strings.Cut(scope, "/")
-	region, forS3 := strings.CutSuffix(rest, "/s3/aws4_request")
-	signed, err := time.Parse(stampLayout, c.stamp)
-	if err != nil {
-		return Signer{}, refusal.AccessDenied.Because("the request has no valid x-amz-date or Date")
-	}
-	if !forS3 || day != c.stamp[:8] {
-		return Signer{}, refusal.Authorization.Because("the credential must be KEY/DATE/REGION/s3/aws4_request, with the request's date")
-	}
-	key, err := a.key(id)
+	s, signed, err := a.signerOf(c)
 	if err != nil {
 		return Signer{}, err
 	}
@@ -142,22 +137,47 @@ func (a *Verifier) Verify(r *Request) (Signer, error) {
 	if err := checkCovered(r.Header, names); err != nil {
 		return Signer{}, err
 	}
+	if !slices.ContainsFunc(spellings, func(as spelling) bool { return s.check(sigV4, c.signature, canonicalHash(r, as, names, c)) }) {
+		return Signer{}, refusal.Signature
+	}
+	a.liftParameters(r)
+	return s, a.checkAge(r, signed, c.lifetime)
+}
+
+// signerOf returns who claims to have signed, and when.
+func (a *Verifier) signerOf(c claim) (Signer, time.Time, error) {
+	id, scope, _ := strings.Cut(c.credential, "/")
+	day, rest, _ := strings.Cut(scope, "/")
+	region, forS3 := strings.CutSuffix(rest, "/s3/aws4_request")
+	signed, err := time.Parse(stampLayout, c.stamp)
+	if err != nil {
+		return Signer{}, signed, errUndated
+	}
+	if !forS3 || day != c.stamp[:8] {
+		return Signer{}, signed, refusal.Authorization.Because(
+			"the credential must be KEY/DATE/REGION/s3/aws4_request, with the request's date")
+	}
+	key, err := a.key(id)
+	if err != nil {
+		return Signer{}, signed, err
+	}
 	s := Signer{
 		Key: key, Region: region, Payload: c.payload, stamp: c.stamp, scope: scope,
 		signingKey: a.signingKey(c.credential, key.Secret, scope),
 	}
-	if !slices.ContainsFunc(spellings, func(as spelling) bool { return s.check(sigV4, c.signature, canonicalHash(r, as, names, c)) }) {
-		return Signer{}, refusal.Signature
-	}
+	return s, signed, nil
+}
+
+// checkAge takes a lifetime of zero for a signature in a header.
+func (a *Verifier) checkAge(r *Request, signed time.Time, lifetime time.Duration) error {
 	switch age := a.Now().Sub(signed); {
-	case c.lifetime == 0 && IsLocal(r.RemoteAddr) && time.Since(signed).Abs() <= maxSkew: // by the clock that Now corrects
-	case age < -maxSkew, c.lifetime == 0 && age > maxSkew:
-		return Signer{}, refusal.Skewed
-	case c.lifetime != 0 && age > c.lifetime:
-		return Signer{}, refusal.Expired
+	case lifetime == 0 && IsLocal(r.RemoteAddr) && time.Since(signed).Abs() <= maxSkew: // by the clock that Now corrects
+	case age < -maxSkew, lifetime == 0 && age > maxSkew:
+		return refusal.Skewed
+	case lifetime != 0 && age > lifetime:
+		return refusal.Expired
 	}
-	a.liftParameters(r)
-	return s, nil
+	return nil
 }
 
 // IsLocal reports whether a request's remote address is on this machine.

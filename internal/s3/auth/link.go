@@ -1,11 +1,7 @@
 package auth
 
 import (
-	"crypto/hmac"
-	"crypto/sha1"
 	"crypto/sha256"
-	"encoding/base64"
-	"maps"
 	"net/http"
 	"slices"
 	"strconv"
@@ -44,17 +40,13 @@ func (a *Verifier) liftParameters(r *Request) {
 // verifyV2Link checks a link with a version 2 signature, which is what version 2 of the JavaScript SDK makes
 // by default, and boto3 for old regions.
 func (a *Verifier) verifyV2Link(r *Request) (Signer, error) {
-	key, err := a.key(r.Query["AWSAccessKeyId"])
-	if err != nil {
-		return Signer{}, err
-	}
+	id := r.Query["AWSAccessKeyId"]
 	expires, signature := r.Query["Expires"], r.Query["Signature"]
 	delete(r.Query, "Expires")
 	a.liftParameters(r)
-	mac := hmac.New(sha1.New, []byte(key.Secret))
-	mac.Write([]byte(a.v2Text(r, expires)))
-	if !hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(signature)) {
-		return Signer{}, refusal.Signature
+	s, err := a.checkV2(id, a.v2Text(r, expires), signature)
+	if err != nil {
+		return Signer{}, err
 	}
 	seconds, err := strconv.ParseInt(expires, 10, 64)
 	if err != nil {
@@ -64,7 +56,7 @@ func (a *Verifier) verifyV2Link(r *Request) (Signer, error) {
 	if time.Unix(seconds, 0).Before(a.Now()) {
 		return Signer{}, refusal.Expired
 	}
-	return Signer{Key: key, Region: a.Region, Payload: UnsignedPayload}, a.checkRefused(signature, seconds)
+	return s, a.checkRefused(signature, seconds)
 }
 
 // checkRefused keeps the word of release 0.4, which told the holders of some links that they would never work.
@@ -81,32 +73,4 @@ func (a *Verifier) checkRefused(signature string, expires int64) error {
 		return refusal.Presigned.Because("this link was refused before, and will never work: make one with another expiry")
 	}
 	return nil
-}
-
-// v2Text is what a version 2 signature covers.
-func (a *Verifier) v2Text(r *Request, expires string) string {
-	lines := []string{r.Method, r.Header.Get("Content-Md5"), r.Header.Get("Content-Type"), expires}
-	var amz []string
-	for name := range r.Header {
-		if strings.HasPrefix(name, "X-Amz-") {
-			amz = append(amz, strings.ToLower(name))
-		}
-	}
-	slices.Sort(amz)
-	for _, name := range amz {
-		lines = append(lines, name+":"+strings.Join(r.Header.Values(name), ","))
-	}
-	resource, separator := r.URL.EscapedPath(), "?"
-	if r.HostBucket != "" {
-		resource = "/" + r.HostBucket + resource
-	}
-	for _, name := range slices.Sorted(maps.Keys(r.Query)) {
-		if !slices.Contains(a.Unsigned, name) {
-			resource, separator = resource+separator+name, "&"
-			if value := r.Query[name]; value != "" {
-				resource += "=" + value
-			}
-		}
-	}
-	return strings.Join(append(lines, resource), "\n")
 }

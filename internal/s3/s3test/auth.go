@@ -20,7 +20,7 @@ func signatureCoversTheRequest(t *testing.T, f *Client) {
 		code   string
 	}{
 		"unsigned":       {func(r *http.Request) { r.Header.Del("Authorization") }, 403, "AccessDenied"},
-		"version 2":      {func(r *http.Request) { r.Header.Set("Authorization", "AWS full:abc") }, 400, "InvalidRequest"},
+		"version 2":      {func(r *http.Request) { r.Header.Set("Authorization", "AWS full:abc") }, 403, "AccessDenied"},
 		"other method":   {func(r *http.Request) { r.Method = "DELETE" }, 403, "SignatureDoesNotMatch"},
 		"other key":      {func(r *http.Request) { r.URL.Path = "/box/b" }, 403, "SignatureDoesNotMatch"},
 		"other host":     {func(r *http.Request) { r.Host = "other.localhost" }, 403, "SignatureDoesNotMatch"},

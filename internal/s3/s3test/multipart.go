@@ -19,7 +19,7 @@ func completing(parts ...any) string {
 	return list + "</CompleteMultipartUpload>"
 }
 
-func multipart(t *testing.T, f *Client) {
+func multipartUpload(t *testing.T, f *Client) {
 	big, small := Random(minPartSize), "tail"
 	f.Do("PUT", "/box/source", "the tail end").Is(200)
 	upload := "/box/a?uploadId=" + f.Do("POST", "/box/a?uploads", "", "X-Amz-Meta-Who", "me").Is(200).Field("UploadId")

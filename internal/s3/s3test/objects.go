@@ -202,7 +202,7 @@ func unsupportedRequestsChangeNothing(t *testing.T, f *Client) {
 	}
 	for name, value := range map[string]string{
 		"If-None-Match": "*", "If-Match": etag, "If-Unmodified-Since": "Mon, 02 Jan 2006 15:04:05 GMT", "Content-Range": "bytes 0-2/9",
-		"X-Amz-Write-Offset-Bytes": "3", "X-Amz-Acl": "public-read", "X-Amz-Tagging": "a=b", "X-Amz-Storage-Class": "GLACIER",
+		"X-Amz-Write-Offset-Bytes": "3", "X-Amz-Acl": "public-read", "X-Amz-Grant-Read": "id=a", "X-Amz-Storage-Class": "GLACIER",
 		"X-Amz-Object-Lock-Mode": "COMPLIANCE", "X-Amz-Server-Side-Encryption-Customer-Algorithm": "AES256",
 		"X-Amz-Checksum-Future": "x", "X-Amz-Copy-Source-Range": "bytes=0-1", "X-Amz-If-Match-Size": "3",
 	} {

@@ -28,7 +28,7 @@ func Run(t *testing.T, open func(*testing.T) *Client) {
 		"BodyOfUnknownLength":                 bodyOfUnknownLength,
 		"EveryChecksum":                       everyChecksum,
 		"SignedChunksAndTrailers":             signedChunksAndTrailers,
-		"Multipart":                           multipart,
+		"Multipart":                           multipartUpload,
 		"MultipartChecksums":                  multipartChecksums,
 		"ListingAndAbortingUploads":           listingAndAbortingUploads,
 		"SignatureCoversTheRequest":           signatureCoversTheRequest,
@@ -37,6 +37,11 @@ func Run(t *testing.T, open func(*testing.T) *Client) {
 		"UploadLinks":                         uploadLinks,
 		"AnUnversionedPrivateBucket":          anUnversionedPrivateBucket,
 		"DetailsOfTheReference":               detailsOfTheReference,
+		"Forms":                               forms,
+		"BucketTags":                          bucketTags,
+		"ObjectTags":                          objectTags,
+		"HarmlessOptions":                     harmlessOptions,
+		"ChecksumsOfParts":                    checksumsOfParts,
 		"PresignedURLs":                       presignedURLs,
 	} {
 		t.Run(name, func(t *testing.T) { run(t, open(t)) })

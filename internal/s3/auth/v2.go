@@ -1,0 +1,80 @@
+package auth
+
+import (
+	"cmp"
+	"crypto/hmac"
+	"crypto/sha1"
+	"encoding/base64"
+	"maps"
+	"net/mail"
+	"slices"
+	"strings"
+
+	"keyroute.example/keyroute/internal/s3/refusal"
+)
+
+// checkV2 checks a version 2 signature of a text.
+func (a *Verifier) checkV2(id, text, signature string) (Signer, error) {
+	key, err := a.key(id)
+	if err != nil {
+		return Signer{}, err
+	}
+	mac := hmac.New(sha1.New, []byte(key.Secret))
+	mac.Write([]byte(text))
+	if !hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(signature)) {
+		return Signer{}, refusal.Signature
+	}
+	return Signer{Key: key, Region: a.Region, Payload: UnsignedPayload}, nil
+}
+
+// verifyV2Header checks a request as older clients sign it.
+func (a *Verifier) verifyV2Header(r *Request, credential string) (Signer, error) {
+	id, signature, whole := strings.Cut(credential, ":")
+	if !whole {
+		return Signer{}, refusal.InvalidArgument.Because("a version 2 Authorization is AWS KEY:SIGNATURE")
+	}
+	date := r.Header.Get("Date")
+	dateLine := date
+	if preferred, has := r.Header["X-Amz-Date"]; has { // which is signed as any x-amz- header is
+		date = preferred[0]
+		dateLine = ""
+	}
+	signed, err := mail.ParseDate(date)
+	if err != nil || signed.Unix() < 0 {
+		return Signer{}, errUndated
+	}
+	s, err := a.checkV2(id, a.v2Text(r, dateLine), signature)
+	if err != nil {
+		return Signer{}, err
+	}
+	s.Payload = cmp.Or(r.Header.Get("X-Amz-Content-Sha256"), s.Payload)
+	return s, a.checkAge(r, signed, 0)
+}
+
+// v2Text is what a version 2 signature covers. A link has its expiry for the date.
+func (a *Verifier) v2Text(r *Request, date string) string {
+	lines := []string{r.Method, r.Header.Get("Content-Md5"), r.Header.Get("Content-Type"), date}
+	var amz []string
+	for name := range r.Header {
+		if strings.HasPrefix(name, "X-Amz-") {
+			amz = append(amz, strings.ToLower(name))
+		}
+	}
+	slices.Sort(amz)
+	for _, name := range amz {
+		lines = append(lines, name+":"+strings.Join(r.Header.Values(name), ","))
+	}
+	resource, separator := r.URL.EscapedPath(), "?"
+	if r.HostBucket != "" {
+		resource = "/" + r.HostBucket + resource
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.Query)) {
+		if !slices.Contains(a.Unsigned, name) {
+			resource, separator = resource+separator+name, "&"
+			if value := r.Query[name]; value != "" {
+				resource += "=" + value
+			}
+		}
+	}
+	return strings.Join(append(lines, resource), "\n")
+}
