@@ -29,7 +29,7 @@ var openTo = map[control.Scope][]string{
 		"/v1/members", "/v1/devices/names", "/v1/access",
 		"/v1/share/plan", "/v1/share/confirm", "/v1/unshare/plan", "/v1/unshare/confirm", "/v1/accept/plan", "/v1/accept/confirm",
 		"/v1/bucket/share", "/v1/bucket/unshare", "/v1/bucket/accept", "/v1/bucket/grants", "/v1/bucket/shared-with-all",
-		"/v1/history", "/v1/history/buckets", "/v1/undo/plan", "/v1/undo",
+		"/v1/history", "/v1/history/buckets", "/v1/undo/plan", "/v1/undo/confirm",
 	},
 }
 

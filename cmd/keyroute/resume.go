@@ -19,10 +19,15 @@ func (*resumeCmd) Help() string {
 }
 
 func (c *resumeCmd) Run(ctx context.Context) error {
-	plan, err := control.PlanResumption.At(ctx, c.site(), control.None{})
+	node, err := control.Dial(c.Dir)
 	if err != nil {
 		return err
 	}
+	shown, err := control.Resume.Plan.Call(ctx, node, control.None{})
+	if err != nil {
+		return err
+	}
+	plan := shown.Plan
 	if plan.Seats == 0 {
 		fmt.Println("This laptop counts already, so there is nothing to do here.")
 		return nil
@@ -40,7 +45,7 @@ func (c *resumeCmd) Run(ctx context.Context) error {
 	if !strings.EqualFold(strings.TrimSpace(answer), "no") {
 		return errors.New(`nothing was done, as the answer was not "no". Run ` + "`keyroute rescue` to see what else helps")
 	}
-	if _, err := control.Resume.At(ctx, c.site(), control.KeepersWord{NotRestored: true}); err != nil {
+	if _, err := control.Resume.Confirm(ctx, node, control.None{}, shown.Digest, nil); err != nil {
 		return err
 	}
 	fmt.Println("This laptop counts again. Buckets go on within a minute, unless `keyroute status` names another laptop.")

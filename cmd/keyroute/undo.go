@@ -14,6 +14,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
 
+	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/undo"
@@ -74,10 +75,11 @@ func (c *undoCmd) Run(ctx context.Context) error {
 }
 
 func (c *undoCmd) undo(ctx context.Context, node *control.Client, q undo.Request) error {
-	plan, err := control.PlanUndo.Call(ctx, node, q)
+	shown, err := control.Undo.Plan.Call(ctx, node, q)
 	if err != nil {
 		return err
 	}
+	plan := shown.Plan
 	if plan.LongAgo {
 		fmt.Printf("That is over %d days ago. Objects that were deleted so long ago do not come back.\n",
 			index.Retention)
@@ -96,8 +98,12 @@ func (c *undoCmd) undo(ctx context.Context, node *control.Client, q undo.Request
 		return err
 	}
 	bar := newBar(plan.Writes())
-	done, err := node.Undo(ctx, q, func(writes int64) { _ = bar.Set64(min(writes, plan.Writes())) }) // only drawing can fail
+	draw := func(writes int64) { _ = bar.Set64(writes) } // only drawing can fail
+	done, err := control.Undo.Confirm(ctx, node, q, shown.Digest, draw)
 	_ = bar.Exit()
+	if errors.Is(err, consent.ErrChanged) {
+		return fmt.Errorf("%w. To see what would happen now, run: %s", err, undoCommand(q.Scope, exactTime(q.To)))
+	}
 	if err != nil && ctx.Err() != nil {
 		err = errors.New("interrupted")
 	}
@@ -111,6 +117,13 @@ func (c *undoCmd) undo(ctx context.Context, node *control.Client, q undo.Request
 	if !done.EarlierRun.IsZero() {
 		both := undoCommand(q.Scope, exactTime(done.EarlierRun))
 		fmt.Println("An earlier undo had done a part. To take both back, run:", both)
+	}
+	if done.Unshown.Objects > 0 {
+		printTally(os.Stdout, "This has left alone %s that changed after the plan was shown:", done.Unshown)
+		fmt.Println("To take that back too, stop what writes there, and run:", undoCommand(q.Scope, exactTime(q.To)))
+	}
+	if done.Unshown.Objects > 0 && done.Writes() < plan.Writes() {
+		return errors.New("the plan was carried out only in part")
 	}
 	if done.Lost() > 0 {
 		return errors.New(count(done.Lost(), "object") + " could not be put back as of that time")
@@ -161,23 +174,27 @@ func printPlan(out io.Writer, plan undo.Plan) {
 		{plan.Objects[undo.Missing], "leave %s alone, as no version of the time can be read"},
 		{plan.Objects[undo.Expired], "leave %s alone, as the version of the time is no longer kept"},
 	} {
-		if line.tally == nil || line.tally.Objects == 0 {
-			continue
-		}
-		objects := count(line.tally.Objects, "object")
-		if line.tally.Bytes > 0 {
-			objects += " (" + humanize.Bytes(uint64(line.tally.Bytes)) + ")"
-		}
-		fmt.Fprintf(out, "  "+line.text+"\n", objects)
-		for _, key := range line.tally.First {
-			fmt.Fprintln(out, "     ", status.Printable(key))
-		}
-		if line.tally.Objects > int64(len(line.tally.First)) {
-			fmt.Fprintln(out, "      ...")
+		if line.tally != nil && line.tally.Objects > 0 {
+			printTally(out, "  "+line.text, *line.tally)
 		}
 	}
 	if plan.Settings > 0 {
 		fmt.Fprintf(out, "  put back %s of the bucket\n", count(plan.Settings, "setting"))
+	}
+}
+
+// printTally takes a line with a place for the number of objects.
+func printTally(out io.Writer, line string, tally undo.Tally) {
+	objects := count(tally.Objects, "object")
+	if tally.Bytes > 0 {
+		objects += " (" + humanize.Bytes(uint64(tally.Bytes)) + ")"
+	}
+	fmt.Fprintf(out, line+"\n", objects)
+	for _, key := range tally.First {
+		fmt.Fprintln(out, "     ", status.Printable(key))
+	}
+	if tally.Objects > int64(len(tally.First)) {
+		fmt.Fprintln(out, "      ...")
 	}
 }
 

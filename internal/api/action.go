@@ -17,6 +17,7 @@ import (
 	"net/http"
 	"strings"
 
+	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/phrase"
 )
@@ -85,10 +86,7 @@ type Done[Result any] struct {
 }
 
 // ErrChanged refuses a confirmation whose plan is no longer what the action would do.
-var ErrChanged error = &control.Error{
-	Status:  http.StatusConflict,
-	Message: "nothing was done, as things have changed since you were shown what would happen",
-}
+var ErrChanged error = &control.Error{Status: http.StatusConflict, Message: consent.ErrChanged.Error()}
 
 var errOtherPhrase = errors.New("that is not the recovery phrase that was just shown, so nothing was done")
 

@@ -38,7 +38,7 @@ func (d *desk) planLettingGo(ctx context.Context, _ None) (plan LetGoPlan, err e
 		return plan, err
 	}
 	// The advice alone goes by earlier comparisons of large buckets, and laptops may have filed more since.
-	_, compareErr := control.FindLacking.At(ctx, d.site, rescue.LackRequest{})
+	_, compareErr := control.TreatLacking.Plan.At(ctx, d.site, rescue.LackRequest{})
 	advice, err := control.AdviseRescue.At(ctx, d.site, None{})
 	if err != nil {
 		return plan, err

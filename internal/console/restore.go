@@ -4,41 +4,43 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/object/rescue"
 )
 
+var errFoundMore error = &control.Error{
+	Status:  http.StatusConflict,
+	Message: "what is found has changed since the plan was shown. Your buckets wait until you run this again",
+}
+
 var errRestoreWaits = errors.New("the restore has not finished. Run it again when you have done that")
 
 // Restore prints the plan of a restore, and carries it out.
 func (d *Desk) Restore(ctx context.Context, request rescue.RestoreRequest) error {
 	say(d.out, "Asking every laptop for your records.")
-	plan, err := askNode(ctx, d, control.PlanRestore, request)
-	if err != nil {
-		return err
-	}
+	return runJob(ctx, d, control.Restore, request, jobTalk[rescue.Plan, rescue.Outcome]{
+		plan:   func(plan rescue.Plan) (bool, error) { return d.offerRestore(plan, request.Anyway) },
+		begun:  "Restoring. If you interrupt this, run it again, and it goes on from there.",
+		result: d.sayOutcome,
+	})
+}
+
+func (d *Desk) offerRestore(plan rescue.Plan, anyway bool) (goOn bool, _ error) {
 	if plan.Idle() && plan.DeadEnds {
-		return errors.New("no successor serves yet. `keyroute rescue` says which step helps")
+		return false, errors.New("no successor serves yet. `keyroute rescue` says which step helps")
 	}
 	if plan.Idle() {
 		say(d.out, "You have nothing to restore.")
-		return nil
+		return false, nil
 	}
 	d.sayPlan(plan)
-	if plan.Blocked() && !request.Anyway {
-		return errors.New("nothing was changed. See to that, or add --anyway to restore what there is")
+	if plan.Blocked() && !anyway {
+		return false, errors.New("nothing was changed. See to that, or add --anyway to restore what there is")
 	}
-	if err := d.confirmPlan(); err != nil {
-		return err
-	}
-	say(d.out, "Restoring. If you interrupt this, run it again, and it goes on from there.")
-	out, err := askNode(ctx, d, control.Restore, request)
-	if err != nil {
-		return fmt.Errorf("%w. Run this again, and the restore goes on from there", err)
-	}
-	return d.sayOutcome(out)
+	return true, nil
 }
 
 func (d *Desk) sayPlan(plan rescue.Plan) {
@@ -85,6 +87,9 @@ func (d *Desk) sayOutcome(out rescue.Outcome) error {
 		d.sayPlan(out.Plan)
 		return errors.New("fewer laptops answer than a moment ago. Run this again, or add --anyway to restore what there is")
 	}
+	if out.Changed {
+		return errFoundMore
+	}
 	if len(out.Awaited) > 0 {
 		say(d.out, "These devices of yours have not heard of the restore: %s.\n"+
 			"Switch them on. If one is lost, run `keyroute device revoke` with its name.", d.deviceNames(out.Awaited))
@@ -124,21 +129,14 @@ func (d *Desk) sayKeys(keys []string) {
 
 // RestoreAs stores a bucket's found objects under a new name.
 func (d *Desk) RestoreAs(ctx context.Context, request rescue.AsRequest) error {
-	result, err := askNode(ctx, d, control.RestoreAs, request)
-	if err != nil {
-		return err
-	}
-	d.sayTally(request.Bucket, result.Tally, result.Sources)
-	say(d.out, "This fetches them and stores them again in %s, which takes as much of your quota.", request.As)
-	if err := d.confirmPlan(); err != nil {
-		return err
-	}
-	request.Apply = true
-	result, err = askNode(ctx, d, control.RestoreAs, request)
-	if err != nil {
-		return fmt.Errorf("%w. Run this again, and it goes on from there", err)
-	}
-	return d.sayTransfer(request.As, result.Transfer)
+	return runJob(ctx, d, control.RestoreAs, request, jobTalk[rescue.AsResult, rescue.AsResult]{
+		plan: func(found rescue.AsResult) (bool, error) {
+			d.sayTally(request.Bucket, found.Tally, found.Sources)
+			say(d.out, "This fetches them and stores them again in %s, which takes as much of your quota.", request.As)
+			return true, nil
+		},
+		result: func(done rescue.AsResult) error { return d.sayTransfer(request.As, done.Transfer) },
+	})
 }
 
 func (d *Desk) sayTransfer(into string, t rescue.Transfer) error {
@@ -147,20 +145,29 @@ func (d *Desk) sayTransfer(into string, t rescue.Transfer) error {
 		return fmt.Errorf("no laptop that answers has the contents of %s. Run this again when more are on",
 			plural(int(t.Unreadable), "object"))
 	}
-	return nil
+	return unshownIn(t)
+}
+
+func unshownIn(t rescue.Transfer) error {
+	if t.Unshown == 0 {
+		return nil
+	}
+	return fmt.Errorf("this has left alone %s that changed after the plan was shown. Run it again to see what is left",
+		plural(int(t.Unshown), "object"))
 }
 
 // Lacking lists the found objects that the member's buckets lack, and then treats them.
 func (d *Desk) Lacking(ctx context.Context, request rescue.LackRequest) error {
-	look := request
-	look.Treatment = rescue.Show
-	lacks, err := askNode(ctx, d, control.FindLacking, look)
-	if err != nil {
-		return err
-	}
+	return runJob(ctx, d, control.TreatLacking, request, jobTalk[[]rescue.Lack, []rescue.Lack]{
+		plan:   func(lacks []rescue.Lack) (bool, error) { return d.offerLacks(lacks, request.Treatment), nil },
+		result: func(lacks []rescue.Lack) error { return d.sayTreated(lacks, request.Treatment) },
+	})
+}
+
+func (d *Desk) offerLacks(lacks []rescue.Lack, treatment rescue.Treatment) (goOn bool) {
 	if len(lacks) == 0 {
 		say(d.out, "The laptops that answer have nothing that your buckets lack.")
-		return nil
+		return false
 	}
 	for _, lack := range lacks {
 		d.sayFailed(lack.Sources)
@@ -173,24 +180,22 @@ func (d *Desk) Lacking(ctx context.Context, request rescue.LackRequest) error {
 		}
 	}
 	say(d.out, "They may be of writes that failed, or of objects that you deleted long ago.")
-	if request.Treatment == rescue.Show {
+	if treatment == rescue.Show {
 		say(d.out, "Copy those that you want with any S3 client, or all with --copy. With --ignore, this device forgets them.")
-		return nil
 	}
-	if err := d.confirmPlan(); err != nil {
-		return err
-	}
-	lacks, err = askNode(ctx, d, control.FindLacking, request)
-	if err != nil {
-		return err
-	}
-	if request.Treatment == rescue.Ignore {
+	return treatment != rescue.Show
+}
+
+func (d *Desk) sayTreated(lacks []rescue.Lack, treatment rescue.Treatment) (failures error) {
+	if treatment == rescue.Ignore {
 		say(d.out, "This device will not mention them again.")
-		return nil
 	}
-	var failures error
 	for _, lack := range lacks {
-		failures = errors.Join(failures, d.sayTransfer(lack.Name, lack.Transfer))
+		if treatment == rescue.Ignore {
+			failures = errors.Join(failures, unshownIn(lack.Transfer))
+		} else {
+			failures = errors.Join(failures, d.sayTransfer(lack.Name, lack.Transfer))
+		}
 	}
 	return failures
 }

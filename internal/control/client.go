@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/status"
 )
@@ -35,6 +36,11 @@ type Error struct {
 }
 
 func (e *Error) Error() string { return e.Message }
+
+// Is lets a caller know consent.ErrChanged, which alone has its status.
+func (e *Error) Is(target error) bool {
+	return target == consent.ErrChanged && e.Status == http.StatusConflict
+}
 
 // Client calls a running node.
 type Client struct {

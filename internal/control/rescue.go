@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/index/stuck"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/object/rescue"
@@ -28,14 +29,12 @@ var (
 	ReadFound = post("/v1/rescue/read", Everything, withRescue((*rescue.Service).Read))
 	// ForgetFound removes those from this device.
 	ForgetFound = post("/v1/rescue/forget", Everything, withRescue(forgetFound))
-	// PlanRestore says what Restore would bring back now.
-	PlanRestore = post("/v1/rescue/plan", Everything, withRescue((*rescue.Service).PlanRestore))
 	// Restore brings the member's buckets back in a successor.
-	Restore = post("/v1/rescue/restore", Everything, withRescue((*rescue.Service).Restore))
+	Restore = job("/v1/rescue/restore", Everything, rescuing(planRestore), rescuing(restore))
 	// RestoreAs stores a bucket's found objects under a new name.
-	RestoreAs = post("/v1/rescue/as", Everything, withRescue(restoreAs))
-	// FindLacking lists, and may treat, the found objects that the member's buckets lack.
-	FindLacking = post("/v1/rescue/lacking", Everything, withRescue((*rescue.Service).Lacking))
+	RestoreAs = job("/v1/rescue/as", Everything, rescuing(planRestoreAs), rescuing(restoreAs))
+	// TreatLacking copies or ignores the found objects that the member's buckets lack. Its plan lists them.
+	TreatLacking = job("/v1/rescue/lacking", Everything, rescuing(findLacking), rescuing(treatLacking))
 )
 
 // withRescue is for a route that takes a member's keys.
@@ -62,11 +61,63 @@ func forgetFound(s *rescue.Service, _ context.Context, _ None) (None, error) {
 	return None{}, s.Forget()
 }
 
-func restoreAs(s *rescue.Service, ctx context.Context, q rescue.AsRequest) (rescue.AsResult, error) {
+// rescuing is withRescue for a job.
+func rescuing[Request, Reply any](
+	act func(*rescue.Service, context.Context, Request, *consent.Steps) (Reply, error),
+) func(work, context.Context, Request) (Reply, error) {
+	return func(w work, ctx context.Context, request Request) (reply Reply, err error) {
+		if w.Gateway == nil {
+			return reply, errNoGateway
+		}
+		return act(w.Gateway.Rescue, ctx, request, w.steps)
+	}
+}
+
+func planRestore(
+	s *rescue.Service, ctx context.Context, q rescue.RestoreRequest, steps *consent.Steps,
+) (rescue.Plan, error) {
+	q.Steps = steps
+	return s.PlanRestore(ctx, q)
+}
+
+func restore(
+	s *rescue.Service, ctx context.Context, q rescue.RestoreRequest, steps *consent.Steps,
+) (rescue.Outcome, error) {
+	q.Steps = steps
+	return s.Restore(ctx, q)
+}
+
+func planRestoreAs(
+	s *rescue.Service, ctx context.Context, q rescue.AsRequest, steps *consent.Steps,
+) (rescue.AsResult, error) {
 	if !s3.IsBucketName(q.As) {
 		return rescue.AsResult{}, fmt.Errorf("%q cannot be a bucket's name: use 3 to 63 lower-case letters, digits and hyphens", q.As)
 	}
+	q.Steps = steps
+	q.Apply = false
 	return s.RestoreAs(ctx, q)
+}
+
+func restoreAs(
+	s *rescue.Service, ctx context.Context, q rescue.AsRequest, steps *consent.Steps,
+) (rescue.AsResult, error) {
+	q.Steps = steps
+	q.Apply = true
+	return s.RestoreAs(ctx, q)
+}
+
+func findLacking(
+	s *rescue.Service, ctx context.Context, q rescue.LackRequest, steps *consent.Steps,
+) ([]rescue.Lack, error) {
+	q.Treatment = rescue.Show
+	return treatLacking(s, ctx, q, steps)
+}
+
+func treatLacking(
+	s *rescue.Service, ctx context.Context, q rescue.LackRequest, steps *consent.Steps,
+) ([]rescue.Lack, error) {
+	q.Steps = steps
+	return s.Lacking(ctx, q)
 }
 
 // surveyForRescue refuses while laptops only seem to be gone: they speak another protocol, or this device is offline.

@@ -2,10 +2,7 @@ package control
 
 import (
 	"context"
-	"errors"
 	"time"
-
-	"keyroute.example/keyroute/internal/node"
 )
 
 // Resumption says what a keeper's word does on their laptop.
@@ -16,33 +13,19 @@ type Resumption struct {
 	Since time.Time `json:"since,omitzero"`
 }
 
-// KeepersWord confirms a Resumption.
-type KeepersWord struct {
-	NotRestored bool `json:"not_restored"`
-}
+// Resume makes a laptop that has restarted count again. To confirm it is the keeper's word that the disk has not been
+// restored. A plan ends with the node's run, and so cannot vouch for a disk that is put back after it was shown.
+var Resume = job("/v1/rescue/resume", Everything, work.planResumption, work.resume)
 
-var (
-	// PlanResumption says what Resume would do.
-	PlanResumption = get("/v1/rescue/resume", Everything, planResumption)
-	// Resume makes a laptop that has restarted count again, on its keeper's word.
-	Resume = post("/v1/rescue/resume", Everything, resume)
-)
-
-func planResumption(_ context.Context, n *node.Node, _ None) (Resumption, error) {
-	if n.Host() == nil {
+func (w work) planResumption(context.Context, None) (Resumption, error) {
+	if w.Host() == nil {
 		return Resumption{}, errNoHost
 	}
-	word, err := n.Host().Index.Word()
+	word, err := w.Host().Index.Word()
 	return Resumption{Seats: word.Seats, Since: word.Since}, err
 }
 
-func resume(_ context.Context, n *node.Node, given KeepersWord) (Resumption, error) {
-	if n.Host() == nil {
-		return Resumption{}, errNoHost
-	}
-	if !given.NotRestored {
-		return Resumption{}, errors.New("the laptop's keeper must say that its disk has not been restored")
-	}
-	word, err := n.Host().Index.Resume()
+func (w work) resume(context.Context, None) (Resumption, error) {
+	word, err := w.Host().Index.Resume()
 	return Resumption{Seats: word.Seats, Since: word.Since}, err
 }

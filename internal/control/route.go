@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"slices"
 
+	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/object"
 )
@@ -204,6 +205,9 @@ func refuse(w http.ResponseWriter, err error) { http.Error(w, err.Error(), statu
 func statusOf(err error) int {
 	if refusal, ok := errors.AsType[*Error](err); ok {
 		return refusal.Status
+	}
+	if errors.Is(err, consent.ErrChanged) {
+		return http.StatusConflict
 	}
 	if errors.Is(err, object.ErrNoKey) || errors.Is(err, object.ErrNoBucket) {
 		return http.StatusNotFound

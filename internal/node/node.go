@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/era"
 	"keyroute.example/keyroute/internal/gateway"
 	"keyroute.example/keyroute/internal/host"
@@ -44,6 +45,7 @@ type Node struct {
 	Index    *index.Client
 	Status   *status.Service
 	Gateway  *gateway.Gateway // nil unless the device serves S3
+	Plans    consent.Shelf    // that have been shown, and not yet confirmed
 
 	member  *identity.Secret // nil unless the device serves S3
 	eras    *era.Keyring     // likewise

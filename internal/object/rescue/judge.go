@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/roster"
@@ -34,6 +35,11 @@ type opened struct {
 }
 
 func (o opened) counts() bool { return !o.apart && !o.ended }
+
+// step is to do something with this version of a bucket's object.
+func (o opened) step(bucket index.Bucket, more ...any) consent.Step {
+	return consent.StepOf(bucket, o.Record.Entry.Name, o.Record.Entry.Stamp, o.apart, more)
+}
 
 // objectKey returns the key, if the version is an object's.
 func (o opened) objectKey() (key string, isObject bool) {

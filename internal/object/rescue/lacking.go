@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/found"
 	"keyroute.example/keyroute/internal/object"
@@ -37,6 +38,8 @@ type LackRequest struct {
 	Bucket      string    `json:"bucket"`
 	Treatment   Treatment `json:"treatment"`
 	WithDoubted bool      `json:"with_doubted"` // as in a ReadRequest
+	// Steps is as in a RestoreRequest.
+	Steps *consent.Steps `json:"-"`
 }
 
 // Lack is the found objects that one bucket lacks. They may be of writes that failed.
@@ -55,6 +58,7 @@ type Lack struct {
 type Transfer struct {
 	Copied     int64 `json:"copied"`
 	Unreadable int64 `json:"unreadable"` // no laptop that answers has their contents
+	Unshown    int64 `json:"unshown"`    // were left alone, as they or the bucket had changed since the plan was shown
 }
 
 // Lacking compares found records with the member's buckets.
@@ -125,6 +129,7 @@ type comparison struct {
 	unnamed  bool // so there is no such bucket
 	replaced bool // that bucket is another, whose stamps mean nothing here
 	transfer *transfer
+	steps    *consent.Steps
 
 	mu sync.Mutex
 	Lack
@@ -144,6 +149,7 @@ func (s *Service) compare(ctx context.Context, inv *inventory, bucket index.Buck
 	_, named := inv.meanings[bucket]
 	c := &comparison{file: f, objects: s.Objects, unnamed: !named, replaced: s.isReplaced(inv, bucket)}
 	c.Name, c.Sources = inv.nameOf(bucket), sources
+	c.steps = q.Steps
 	c.transfer = s.newTransfer(f, c.Name)
 	_, err = j.tally(ctx, func(batch []history) error {
 		keys, ctx := errgroup.WithContext(ctx)
@@ -161,7 +167,7 @@ func (s *Service) compare(ctx context.Context, inv *inventory, bucket index.Buck
 	}
 	c.Transfer = c.transfer.Transfer
 	if q.Treatment == Ignore {
-		return c, f.markCompared(copies, 0)
+		return c, f.markCompared(copies, c.Unshown)
 	}
 	return c, f.markCompared(sources.readOf(copies), c.Objects-c.Copied)
 }
@@ -185,9 +191,17 @@ func (c *comparison) treat(ctx context.Context, h history, treatment Treatment) 
 	if o.Deleted || c.wasSeen(o) {
 		return nil
 	}
-	lacks, err := c.lacks(ctx, h)
+	lacks, over, err := c.lacks(ctx, h)
 	if err != nil {
 		return err
+	}
+	step := o.step(c.bucket, over)
+	switch {
+	case !lacks:
+	case treatment == Show:
+		c.steps.Show(step)
+	case !c.transfer.may(c.steps, step):
+		treatment = Show
 	}
 	settled := !lacks || treatment == Ignore
 	if lacks && treatment == CopyBack && !o.apart {
@@ -213,27 +227,31 @@ func (c *comparison) treat(ctx context.Context, h history, treatment Treatment) 
 }
 
 // lacks reports whether the first of a key's versions is later than what the bucket has. The answer is only shown to
-// the owner, so across a restore it may rest on dates.
-func (c *comparison) lacks(ctx context.Context, h history) (bool, error) {
+// the owner, so across a restore it may rest on dates. It also returns the stamp that a copy would replace.
+func (c *comparison) lacks(ctx context.Context, h history) (bool, index.Stamp, error) {
 	if c.unnamed {
-		return true, nil
+		return true, index.Stamp{}, nil
 	}
 	newest := h[0]
 	current, stamp, err := c.objects.Record(ctx, c.Name, newest.Summary.Name)
+	over := stamp
+	if current.Deleted { // as the bucket may be, until the first copy makes it again
+		over = index.Stamp{}
+	}
 	isCurrent := func(o opened) bool { // whatever the owner has done to its metadata since
 		return !o.Deleted && !current.Deleted && reflect.DeepEqual(o.Detail.Segments, current.Detail.Segments)
 	}
 	switch {
 	case errors.Is(err, object.ErrNoBucket):
-		return c.replaced, nil // the owner may have deleted it because it seemed empty
+		return c.replaced, index.Stamp{}, nil // the owner may have deleted it because it seemed empty
 	case err != nil:
-		return false, err
+		return false, stamp, err
 	case !c.replaced:
-		return newest.Record.Entry.Stamp.Compare(stamp) > 0, nil
+		return newest.Record.Entry.Stamp.Compare(stamp) > 0, over, nil
 	case isCurrent(newest):
-		return false, nil
+		return false, over, nil
 	}
-	return slices.ContainsFunc(h, isCurrent) || newest.Summary.Modified > current.Summary.Modified, nil
+	return slices.ContainsFunc(h, isCurrent) || newest.Summary.Modified > current.Summary.Modified, over, nil
 }
 
 // transfer stores found objects anew, as a client's copy would.
@@ -250,6 +268,17 @@ type transfer struct {
 
 func (s *Service) newTransfer(from *file, into string) *transfer {
 	return &transfer{objects: s.Objects, from: from.bucket, into: into, turns: make(chan struct{}, parallelTransfers)}
+}
+
+// may reports whether a step was shown, and counts it if not.
+func (t *transfer) may(shown *consent.Steps, step consent.Step) bool {
+	if shown.Allows(step) {
+		return true
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.Unshown++
+	return false
 }
 
 // makeBucket makes the bucket unless it exists.

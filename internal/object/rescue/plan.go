@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/stuck"
 	"keyroute.example/keyroute/internal/roster"
@@ -21,6 +22,8 @@ type RestoreRequest struct {
 	WithDoubted bool     `json:"with_doubted"` // as in a ReadRequest
 	// Anyway takes silent laptops for lost, and goes on without buckets whose names are not known.
 	Anyway bool `json:"anyway"`
+	// Steps is the plan that is being shown, or has been.
+	Steps *consent.Steps `json:"-"`
 }
 
 // Plan is what a restore would do.
@@ -49,8 +52,9 @@ type Planned struct {
 	Sources
 	Tally
 
-	from *judge // nil if it is lost
-	into roster.Hash
+	from  *judge // nil if it is lost
+	into  roster.Hash
+	stuck bool // so nobody can be writing to it
 }
 
 // Idle reports whether there is nothing to do.
@@ -61,6 +65,19 @@ func (p Plan) Idle() bool { return p.Partitions == 0 && len(p.Buckets) == 0 }
 func (p Plan) Blocked() bool {
 	incomplete := func(b Planned) bool { return b.Stale || b.Apart > 0 }
 	return len(p.Unnamed)+p.Unheard > 0 || slices.ContainsFunc(p.Buckets, incomplete)
+}
+
+// step is the whole restore, as it is done only once. It leaves out which laptops and devices are on, and the contents
+// of a bucket that still takes writes. Those change by themselves, and such a bucket is restored as it is by then.
+func (p Plan) step() consent.Step {
+	facts := []any{p.Partitions, p.NewList, p.Unnamed, p.Unheard > 0}
+	for _, b := range p.Buckets {
+		facts = append(facts, b.Name, b.into, b.Lost, b.Old, b.Stale, b.Shared, b.Apart)
+		if b.stuck {
+			facts = append(facts, b.Objects, b.Bytes, b.Latest.UnixMilli(), b.Unconfirmed)
+		}
+	}
+	return consent.StepOf(facts...)
 }
 
 // route says which index each of the member's partitions will have.
@@ -106,6 +123,7 @@ func (s *Service) PlanRestore(ctx context.Context, q RestoreRequest) (Plan, erro
 		return Plan{}, err
 	}
 	plan, _, err := s.plan(ctx, s.routeOf(overview), q)
+	q.Steps.Show(plan.step())
 	return plan, err
 }
 
@@ -237,6 +255,7 @@ func (s *Service) planBucket(ctx context.Context, inv *inventory, r route, name 
 		if !erased && (opened || used) {
 			c, isStuck := r.Case(in, partition)
 			planned = Planned{Name: name, Sources: was.Sources, Tally: was.Tally, from: was.judge, into: into.ID}
+			planned.stuck = isStuck
 			planned.Old = isStuck && !c.Current
 			planned.Stale = planned.Old && len(inv.Silent) > 0 || len(was.Failed) > 0
 			planned.Shared = len(was.policy.Grants) > 0

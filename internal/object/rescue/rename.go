@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -18,7 +19,9 @@ type AsRequest struct {
 	Bucket      string `json:"bucket"` // its name, or the one under which it is shown
 	As          string `json:"as"`
 	WithDoubted bool   `json:"with_doubted"`
-	Apply       bool   `json:"apply"` // without it, only say what is found
+	Apply       bool   `json:"-"` // without it, only say what is found
+	// Steps is as in a RestoreRequest.
+	Steps *consent.Steps `json:"-"`
 }
 
 // AsResult is what was found, and what was done with it.
@@ -41,7 +44,12 @@ func (s *Service) RestoreAs(ctx context.Context, q AsRequest) (result AsResult, 
 		return result, err
 	}
 	if !q.Apply {
-		result.Tally, err = j.tally(ctx, nil)
+		result.Tally, err = j.tally(ctx, func(batch []history) error {
+			for _, o := range standing(batch) {
+				q.Steps.Show(o.step(j.bucket))
+			}
+			return nil
+		})
 		return result, err
 	}
 	t := s.newTransfer(j.file, q.As)
@@ -51,15 +59,11 @@ func (s *Service) RestoreAs(ctx context.Context, q AsRequest) (result AsResult, 
 	result.Tally, err = j.tally(ctx, func(batch []history) error {
 		keys, ctx := errgroup.WithContext(ctx)
 		keys.SetLimit(parallelKeys)
-		for _, h := range batch {
-			newest := h.newest()
-			if newest < 0 || h[newest].Deleted {
-				continue
-			}
+		for _, o := range standing(batch) {
 			keys.Go(func() error {
-				_, stamp, err := s.Objects.Record(ctx, q.As, h[newest].Summary.Name)
-				if err == nil && stamp.IsZero() {
-					_, err = t.copy(ctx, h[newest])
+				_, stamp, err := s.Objects.Record(ctx, q.As, o.Summary.Name)
+				if err == nil && stamp.IsZero() && t.may(q.Steps, o.step(j.bucket)) {
+					_, err = t.copy(ctx, o)
 				}
 				return err
 			})
@@ -68,6 +72,17 @@ func (s *Service) RestoreAs(ctx context.Context, q AsRequest) (result AsResult, 
 	})
 	result.Transfer = t.Transfer
 	return result, err
+}
+
+// standing lists the newest versions that count, but for deletions.
+func standing(batch []history) (objects []opened) {
+	for _, h := range batch {
+		newest := h.newest()
+		if newest >= 0 && !h[newest].Deleted {
+			objects = append(objects, h[newest])
+		}
+	}
+	return objects
 }
 
 // findOpen gathers the latest bucket of a name that clients could use.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/index/stuck"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/roster"
@@ -24,6 +25,7 @@ const (
 type Outcome struct {
 	Plan    Plan           `json:"plan"`
 	Blocked bool           `json:"blocked"` // by what the plan says
+	Changed bool           `json:"changed"` // the devices have left, and the plan is then no longer the one that was shown
 	Awaited []identity.Key `json:"awaited"` // the member's devices that have not heard of it
 	Buckets []Restored     `json:"buckets"`
 	Done    bool           `json:"done"`
@@ -46,6 +48,9 @@ func (s *Service) Restore(ctx context.Context, q RestoreRequest) (out Outcome, _
 	if _, err := plan(); err != nil || out.Blocked {
 		return out, err
 	}
+	if !q.Steps.Allows(out.Plan.step()) {
+		return out, consent.ErrChanged
+	}
 	if out.Awaited, err = s.leave(ctx, r.targets); err != nil || len(out.Awaited) > 0 {
 		return out, err
 	}
@@ -53,6 +58,10 @@ func (s *Service) Restore(ctx context.Context, q RestoreRequest) (out Outcome, _
 	inv, err := plan()
 	if err != nil || out.Blocked {
 		return out, err
+	}
+	out.Changed = !q.Steps.Allows(out.Plan.step())
+	if out.Changed {
+		return out, nil
 	}
 	if out.Plan.NewList {
 		if err := s.relist(ctx, inv, r); err != nil {

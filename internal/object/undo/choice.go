@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 )
@@ -78,6 +79,19 @@ func (c *choice) meet(v object.Version, tookEffect bool) {
 
 // subject is the version by which the name is known. It is nil if there is none that matters.
 func (c *choice) subject() *object.Version { return cmp.Or(c.known, c.current) }
+
+// step names the version that goes and the one that comes back. So a write that is made after the plan was shown is
+// never taken back unseen.
+func (c *choice) step() consent.Step {
+	var goes, comes index.Stamp
+	if c.current != nil {
+		goes = c.current.Record.Entry.Stamp
+	}
+	if len(c.wanted) > 0 {
+		comes = c.wanted[0].Record.Entry.Stamp
+	}
+	return consent.StepOf(c.subject().Record.Entry.Name, goes, comes)
+}
 
 // skip gives up the first of the wanted versions.
 func (c *choice) skip() {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/admit"
+	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/object"
@@ -110,14 +111,24 @@ func (s street) age(generations int) {
 
 func (s street) undoer() undo.Undoer { return undo.Undoer{Objects: s.owner, Seek: s.blocks.Seek} }
 
+// shown returns an undoer that is held to the plan.
+func (s street) shown(q undo.Request) (undo.Undoer, undo.Plan) {
+	s.t.Helper()
+	u := s.undoer()
+	u.Steps = new(consent.Steps)
+	plan, err := u.Plan(s.t.Context(), q)
+	s.must(err)
+	u.Steps.Close()
+	return u, plan
+}
+
 // undo checks that the undo does what its plan said.
 func (s street) undo(scope undo.Scope, to time.Time) undo.Plan {
 	s.t.Helper()
 	scope.Bucket = bucket
-	plan, err := s.undoer().Plan(s.t.Context(), undo.Request{Scope: scope, To: to})
-	s.must(err)
+	u, plan := s.shown(undo.Request{Scope: scope, To: to})
 	var reported int64
-	done, err := s.undoer().Apply(s.t.Context(), undo.Request{Scope: scope, To: to}, func(writes int64) { reported = writes })
+	done, err := u.Apply(s.t.Context(), undo.Request{Scope: scope, To: to}, func(writes int64) { reported = writes })
 	s.must(err)
 	if done.Writes() != plan.Writes() || reported != plan.Writes() || done.Lost() != plan.Lost() {
 		s.t.Fatalf("%d writes were planned, %d reported and %d made", plan.Writes(), reported, done.Writes())

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 )
@@ -60,6 +61,8 @@ type Plan struct {
 	Settings    int64             `json:"settings,omitempty"` // of the bucket, that are changed
 	// Earlier counts the objects among those that get an earlier version, as the one of that time cannot be read.
 	Earlier Tally `json:"earlier"`
+	// Unshown counts the objects that were left alone, as they had changed since the plan was shown.
+	Unshown Tally `json:"unshown"`
 	// Began is set once it has written something. To undo it, go back to that time.
 	Began time.Time `json:"began,omitzero"`
 	// EarlierRun is set if another undo, perhaps an interrupted one, had done some of the work. It is that one's Began.
@@ -101,6 +104,7 @@ func (a Action) writes() bool { return a == Undelete || a == Revert || a == Remo
 type Undoer struct {
 	Objects *object.Gateway
 	Seek    object.Seeker
+	Steps   *consent.Steps // Plan shows them, and Apply takes no others
 }
 
 // Plan changes nothing.
@@ -108,8 +112,8 @@ func (u Undoer) Plan(ctx context.Context, q Request) (Plan, error) {
 	return (&run{Undoer: u, Request: q}).walk(ctx)
 }
 
-// Apply works the plan out again, and carries it out. It calls progress with the number of writes so far, one call at
-// a time. It leaves alone whatever is already as it was, so after a failure the same request does the rest.
+// Apply works the plan out again, and carries out what was shown of it. It calls progress with the number of writes so
+// far, one call at a time. It leaves alone whatever is already as it was, so after a failure a new plan has the rest.
 func (u Undoer) Apply(ctx context.Context, q Request, progress func(writes int64)) (Plan, error) {
 	return (&run{Undoer: u, Request: q, progress: progress}).walk(ctx)
 }
@@ -176,8 +180,13 @@ func (r *run) revive(ctx context.Context) error {
 	}
 	r.plan.ListsBucket = !catalog.Lists
 	r.plan.MendsList = catalog.Spoilt()
+	step := consent.StepOf(r.plan.MakesBucket, r.plan.ListsBucket, r.plan.MendsList)
 	if r.progress == nil {
+		r.Steps.Show(step)
 		return nil
+	}
+	if !r.Steps.Allows(step) {
+		return consent.ErrChanged
 	}
 	if err := catalog.Mend(ctx); err != nil {
 		return err
@@ -239,7 +248,12 @@ func (r *run) skipMissing(ctx context.Context, choices []*choice) error {
 func (r *run) act(ctx context.Context, c *choice, action Action) (err error) {
 	var began time.Time
 	switch {
-	case r.progress == nil || !action.writes():
+	case !action.writes():
+	case r.progress == nil:
+		r.Steps.Show(c.step())
+	case !r.Steps.Allows(c.step()):
+		r.leaveAlone(c)
+		return nil
 	case action == Remove:
 		began, err = r.past.Remove(ctx, *c.subject())
 	default:
@@ -259,6 +273,12 @@ func (r *run) act(ctx context.Context, c *choice, action Action) (err error) {
 		r.progress(r.plan.Writes())
 	}
 	return nil
+}
+
+func (r *run) leaveAlone(c *choice) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.plan.Unshown.add(cmp.Or(c.subject().Key, unreadable), 0)
 }
 
 // earliest passes over a time that is not set.
