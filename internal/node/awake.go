@@ -34,6 +34,7 @@ func KeepAwake(ctx context.Context, n *Node) error {
 		return lid.Idle
 	}
 	lid.KeepAwake(ctx, wanted, func(got lid.Hold, err error) {
+		n.habits.Tell(got == lid.Always)
 		if host := n.Host(); host != nil {
 			host.Index.SetStaysAwake(got == lid.Always)
 		}

@@ -24,6 +24,7 @@ import (
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/gossip"
+	"keyroute.example/keyroute/internal/roster/habit"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/status"
@@ -54,6 +55,7 @@ type Node struct {
 	stopped context.Context
 	stop    context.CancelFunc
 	host    atomic.Pointer[host.Host]
+	habits  *habit.Tracker
 	gossip  *gossip.Service
 	closers []func() error
 }

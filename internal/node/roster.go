@@ -5,13 +5,16 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	"keyroute.example/keyroute/internal/era"
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/clerk"
+	"keyroute.example/keyroute/internal/roster/habit"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/wake"
@@ -37,10 +40,17 @@ func (n *Node) openRoster() (err error) {
 		n.Log.Warn(errMending.Error())
 	}
 	n.closers = append(n.closers, func() error { n.Roster.Close(); return nil })
+	n.habits = habit.Open(filepath.Join(n.Dir, "habit.json"), n.day)
 	if n.member != nil {
 		n.eras, err = era.Open(n.Dir, n.Secret, *n.member, n.Roster)
 	}
 	return err
+}
+
+// day is the length of a day, for learning habits. One keeper's settings cannot shorten it.
+func (n *Node) day() time.Duration {
+	week := cmp.Or(time.Duration(n.Config.Timers.Settle), clerk.DefaultWeek)
+	return max(week/7, n.Roster.Current().Generation())
 }
 
 // RosterHasSpread reports whether a laptop has this node's news, or gets it within a few seconds.
@@ -81,8 +91,12 @@ func (n *Node) runClerk(ctx context.Context) error {
 	if n.member != nil {
 		return nil
 	}
+	var tracking sync.WaitGroup
+	defer tracking.Wait()
+	tracking.Go(func() { n.habits.Run(ctx) })
 	return clerk.Run(ctx, clerk.Config{
-		Dir: n.Dir, Week: time.Duration(n.Config.Timers.Settle), Secret: n.Secret, Store: n.Roster, Network: n.Mesh, Log: n.Log,
+		Habits: n.habits,
+		Dir:    n.Dir, Week: time.Duration(n.Config.Timers.Settle), Secret: n.Secret, Store: n.Roster, Network: n.Mesh, Log: n.Log,
 		Program: statement.Program{Supports: level.Supported, Generation: time.Duration(n.Config.Timers.Generation)},
 	})
 }

@@ -38,6 +38,9 @@ type Device struct {
 	Retiring bool   // it still serves what it holds, but takes nothing new
 	// Seniority is the round in which a host's home was admitted; zero for founding homes.
 	Seniority int
+	// Steady is a host's word that it has stayed awake for a week of nights, and has not slept through a week of them
+	// since. Stored data follows it.
+	Steady bool
 }
 
 // IsHost reports whether the device holds replicas.
@@ -91,6 +94,10 @@ type View interface {
 	Level() level.Level
 	// Generation is the time awake by which garbage ages. Every node goes by this, whatever its own setting.
 	Generation() time.Duration
+	// Habit is a host's latest word on its nights. A laptop that has gone to sleep changes it only when it wakes.
+	Habit(host identity.Key) Habit
+	// Habits is a hash of Placement and of every host's Habit.
+	Habits() Hash
 	// Successors lists the index's successors in their order. One for which a device has left stays for good.
 	Successors() []Successor
 	// Left lists what a member's devices have left for, revoked devices included.

@@ -1,30 +1,59 @@
 package clerk
 
 import (
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/statement"
 )
 
-// announcementsPerRun keeps two copies of one directory from using up the laptop's announcements against each other.
+// maxRepeats keeps two copies of one directory from using up the laptop's announcements against each other.
 // More than one is needed if the roster is from a backup, and an announcement that it had forgotten turns up.
-const announcementsPerRun = 3
+const maxRepeats = 3
 
-// announcer keeps the roster told of this laptop's program.
-type announcer struct{ signed int }
+// announcer keeps the roster told of this laptop's program and habit.
+type announcer struct {
+	habit  roster.Habit
+	week   int
+	signed int // with that habit, in that week
+}
 
 func (a *announcer) check(c Config) error {
 	s := c.Store.State()
 	self, _ := s.Enrolled(c.Secret.Key())
+	if !self.IsHost() || c.Program == (statement.Program{}) {
+		return nil
+	}
 	last := s.Announcement(self.Key)
-	if !self.IsHost() || c.Program == last.Program || c.Program == (statement.Program{}) {
+	next := c.wanted(last, s.Week())
+	if next.Habit != a.habit || s.Week() != a.week {
+		*a = announcer{habit: next.Habit, week: s.Week()}
+	}
+	if next == last {
 		return nil
 	}
-	if a.signed == announcementsPerRun || last.Sequence == statement.MaxAnnouncements {
+	next.Sequence++
+	if a.signed == maxRepeats || !next.Allowed(s.Week()) {
 		return nil
 	}
-	next := statement.Announcement{Sequence: last.Sequence + 1, Program: c.Program}
 	if err := c.Store.Add(statement.NewAnnouncement(s.Cooperative(), c.Secret, next)); err != nil {
 		return err
 	}
 	a.signed++
 	return nil
+}
+
+// wanted is the last announcement, with all that has changed since.
+func (c Config) wanted(last statement.Announcement, week int) statement.Announcement {
+	next := last
+	next.Program = c.Program
+	if c.Habits == nil {
+		return next
+	}
+	habit, steady := c.Habits.Claim(last.Steady())
+	next.Habit = habit
+	turned := next
+	turned.Turns++
+	if steady != last.Steady() && turned.Allowed(week) {
+		return turned
+	}
+	return next
 }

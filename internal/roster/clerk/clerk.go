@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/habit"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/safefile"
@@ -34,6 +35,7 @@ type Config struct {
 	Dir     string
 	Week    time.Duration     // zero for DefaultWeek
 	Program statement.Program // what it announces; zero to announce nothing
+	Habits  *habit.Tracker    // nil to announce none
 	Secret  identity.Secret
 	Store   *ledger.Store
 	Network interface{ Links() []mesh.Link }
@@ -72,6 +74,12 @@ func Run(ctx context.Context, c Config) error {
 	defer ticker.Stop()
 	var terms insister
 	var program announcer
+	var again <-chan time.Time
+	unannounced := false
+	var newHabit <-chan struct{}
+	if c.Habits != nil {
+		newHabit = c.Habits.Changed()
+	}
 	wake.Signal(changed)
 	for ticks := 0; ; {
 		ran := time.Duration(0)
@@ -80,6 +88,9 @@ func Run(ctx context.Context, c Config) error {
 			return nil
 		case <-changed:
 			wake.After(ctx, pause)
+		case <-newHabit:
+			unannounced = true
+		case <-again:
 		case <-ticker.C:
 			if c.inTouch() {
 				p.Ran, ran = p.Ran+tick, tick
@@ -91,8 +102,13 @@ func Run(ctx context.Context, c Config) error {
 		}
 		s := c.Store.State()
 		if !s.Known() || !c.Store.CaughtUp() {
+			// A habit often ends with a sleep, after which the roster takes a moment to catch up.
+			if unannounced {
+				again = time.After(time.Second)
+			}
 			continue
 		}
+		unannounced = false
 		if err := program.check(c); err != nil {
 			c.Log.Warn("could not announce what this laptop's program supports", "error", err)
 		}

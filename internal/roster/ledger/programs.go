@@ -1,11 +1,12 @@
 package ledger
 
 // Laptops announce what their programs support, and how long their settings make a generation. From that the roster
-// works out one level and one length for everybody.
+// works out one level and one length for everybody. They also announce whether they stay awake at night.
 
 import (
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"keyroute.example/keyroute/internal/level"
@@ -24,6 +25,7 @@ type announcementRecord struct {
 type programs struct {
 	announced  map[identity.Key]*announcementRecord // each laptop's latest
 	generation time.Duration
+	habits     func() roster.Hash
 }
 
 // levels is the part of an assembly that follows from Week.Level.
@@ -77,13 +79,28 @@ func (o *origin) foundingLevel() level.Level {
 func (s *State) readAnnouncements() {
 	s.announced = map[identity.Key]*announcementRecord{}
 	for _, r := range s.announcements {
+		if s.laptops[r.laptop] == nil || !r.Allowed(s.Week()) {
+			continue
+		}
 		latest := s.announced[r.laptop]
-		if s.laptops[r.laptop] != nil && (latest == nil || r.Sequence > latest.Sequence) {
+		if latest == nil || r.Replaces(latest.Announcement) {
 			s.announced[r.laptop] = r
 		}
 	}
 	s.generation = s.agreedGeneration()
+	for i, host := range s.hosts {
+		steady := s.Announcement(host.Key).Steady()
+		s.hosts[i].Steady = steady
+		s.laptops[host.Key].Steady = steady
+	}
+	s.habits = sync.OnceValue(func() roster.Hash { return roster.HashHabits(s) })
 }
+
+// Habit implements View.
+func (s *State) Habit(host identity.Key) roster.Habit { return s.Announcement(host).Habit }
+
+// Habits implements View.
+func (s *State) Habits() roster.Hash { return s.habits() }
 
 // agreedGeneration is the shortest length that is long enough for most homes. Deleted data is kept for a number of
 // generations, so a few keepers must not be able to shorten one.

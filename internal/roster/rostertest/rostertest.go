@@ -127,7 +127,9 @@ type view struct {
 	forfeited       []identity.Key
 	eras            map[identity.Key]int
 	succession
-	rescues map[uint16]uint64
+	rescues    map[uint16]uint64
+	habits     map[identity.Key]roster.Habit
+	habitsHash roster.Hash
 }
 
 func (v *view) setDevices(devices []roster.Device) {
@@ -148,6 +150,7 @@ func (v *view) setDevices(devices []roster.Device) {
 	slices.SortFunc(v.hosts, byKey)
 	slices.SortFunc(v.gateways, byKey)
 	v.placement = sha256.Sum256(codec.Marshal(v.hosts))
+	v.habitsHash = roster.HashHabits(v)
 }
 
 func (v *view) Cooperative() roster.Hash          { return sha256.Sum256([]byte("rostertest")) }

@@ -9,8 +9,11 @@ import (
 )
 
 const (
-	// MaxAnnouncements is how often a laptop may change what it announces, as every node must fold each change.
-	MaxAnnouncements = 1024
+	// Every node must fold each change of what a laptop announces. So a laptop has only so many, and some more with
+	// each weekly settlement. That is more than any habit needs.
+	firstAnnouncements, weeklyAnnouncements = 1024, 16
+	// A turn has every host compare its volumes, so there are far fewer of those.
+	firstTurns, weeklyTurns = 8, 1
 	// LongestGeneration keeps multiples of a generation far from overflow.
 	LongestGeneration = 365 * 24 * time.Hour
 )
@@ -21,10 +24,28 @@ type Program struct {
 	Generation time.Duration `cbor:"2,keyasint"` // by its settings
 }
 
-// Announcement is a laptop's latest word on its program. The highest sequence number counts.
+// Announcement is a laptop's latest word on its program and its nights.
 type Announcement struct {
-	Sequence uint16  `cbor:"1,keyasint"`
-	Program  Program `cbor:"2,keyasint"`
+	Sequence uint16       `cbor:"1,keyasint"`
+	Program  Program      `cbor:"2,keyasint"`
+	Habit    roster.Habit `cbor:"3,keyasint,omitempty"`
+	Turns    uint16       `cbor:"4,keyasint,omitempty"` // how often it has become steady, or stopped being so
+}
+
+// Steady is the value of roster.Device.Steady.
+func (a Announcement) Steady() bool { return a.Turns%2 == 1 }
+
+// Replaces reports whether a counts rather than old. Turns come first, so that no laptop can use one twice.
+func (a Announcement) Replaces(old Announcement) bool {
+	if a.Turns != old.Turns {
+		return a.Turns > old.Turns
+	}
+	return a.Sequence > old.Sequence
+}
+
+// Allowed reports whether a laptop may have come so far after so many weekly settlements.
+func (a Announcement) Allowed(weeks int) bool {
+	return int(a.Sequence) <= firstAnnouncements+weeks*weeklyAnnouncements && int(a.Turns) <= firstTurns+weeks*weeklyTurns
 }
 
 // NewAnnouncement signs what a laptop runs.
@@ -32,8 +53,7 @@ func NewAnnouncement(cooperative roster.Hash, laptop identity.Secret, a Announce
 	return newSigned(cooperative, laptop, Act{Announcement: &a})
 }
 
-func (a *Announcement) valid() bool {
-	numbered := a.Sequence >= 1 && a.Sequence <= MaxAnnouncements
+func (a Announcement) valid() bool {
 	timed := a.Program.Generation > 0 && a.Program.Generation <= LongestGeneration
-	return numbered && timed && a.Program.Supports >= level.First
+	return a.Sequence >= 1 && timed && a.Program.Supports >= level.First && a.Habit <= roster.UpEveryNight
 }
