@@ -99,7 +99,7 @@ type runCmd struct {
 	Disks       bool          `help:"Put each laptop on an emulated spinning disk, with only the real share of its blocks cached."`
 	Room        bool          `help:"Scale each laptop's room down as the data is."`
 	Nights      uint16        `help:"Play this many nights of the workload's habits before the data is loaded."`
-	Day         time.Duration `help:"Shorten the days of those nights to this. Nodes' timers do not follow."`
+	Day         time.Duration `help:"Shorten the days of those nights to this. So are the laptops' own, until a restart."`
 	NoAudit     bool          `help:"Skip the read-back and the audit of hosts. Replies are still checked."`
 	OneMember   bool          `help:"Let one member own every gateway, in place of a member for each."`
 	Profile     string        `placeholder:"DIR" type:"path" help:"Write pprof profiles of some nodes of each role here."`

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/roster/clerk"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/lab/metrics"
 	"keyroute.example/keyroute/lab/workload"
@@ -123,7 +124,7 @@ func (k keyroute) settings(device int) (object, error) {
 		"listen": fmt.Sprintf(":%d", k.PublicAddr(device).Port()), "peers": peers, "control": ControlAddr,
 		"port_mapping": k.Plan.Homes[d.Home].PortMapping, // no other home has a router to ask
 		"cache_mb":     int(w.Limits.CacheMB), "clock_offset": config.Duration(d.Skew),
-		"timers": compressed(config.Default().Timers, w.Time.Compression),
+		"timers": k.timers(device),
 	}
 	if d.Role == workload.Gateway {
 		s["s3"] = S3Addr
@@ -131,6 +132,19 @@ func (k keyroute) settings(device int) (object, error) {
 		s["spare"] = *w.Limits.Spare
 	}
 	return s, override(s, k.opts.Set)
+}
+
+// timers are a device's slow timers.
+func (k keyroute) timers(device int) object {
+	timers := config.Default().Timers
+	if k.Plan.HasDays() { // laptops count days by the week too, which is otherwise left at its true length
+		timers.Settle = config.Duration(clerk.DefaultWeek)
+	}
+	out := compressed(timers, k.Plan.Workload.Time.Compression)
+	if k.shortensDays() && k.Plan.Devices[device].Role == workload.Laptop {
+		out["generation"], out["settle"] = config.Duration(k.opts.Day), config.Duration(7*k.opts.Day)
+	}
+	return out
 }
 
 // compressed returns the slow timers, divided, by their names in config.json.

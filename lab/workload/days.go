@@ -90,3 +90,9 @@ func (p *Plan) Nights(played, count int, day time.Duration) ([]Event, time.Durat
 	e.Fault.At, e.Fault.Until = 0, Seconds(count)*e.Fault.Period
 	return dayEvents(e, p.Laptops, town.again(p.Rand("further nights", played), count)), e.Fault.Until.Duration(), nil
 }
+
+// HasDays reports whether the laptops have habits.
+func (p *Plan) HasDays() bool {
+	_, found := p.habit()
+	return found
+}
