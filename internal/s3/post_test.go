@@ -107,13 +107,14 @@ func TestAFormSendsTheBrowserOnOnlyToAWebAddress(t *testing.T) {
 func TestAVersion2SignatureInAHeader(t *testing.T) {
 	t.Parallel()
 	f := setup(t)
+	signed := "/box/k"
 	send := func(at time.Time, target, by string) s3test.Answer {
 		r, err := http.NewRequest("PUT", f.URL+target, strings.NewReader("by "+by))
 		must(t, err)
 		date := at.UTC().Format(http.TimeFormat)
 		r.Header.Set("Date", date)
 		r.Header.Set("X-Amz-Meta-By", by)
-		r.Header.Set("Authorization", "AWS full:"+signV2("PUT\n\n\n"+date+"\nx-amz-meta-by:ann\n/box/k"))
+		r.Header.Set("Authorization", "AWS full:"+signV2("PUT\n\n\n"+date+"\nx-amz-meta-by:ann\n"+signed))
 		return f.Send(r)
 	}
 	send(time.Now(), "/box/k", "ann").Is(200)
@@ -121,4 +122,8 @@ func TestAVersion2SignatureInAHeader(t *testing.T) {
 	send(time.Now(), "/box/k?acl", "ann").Is(403, "SignatureDoesNotMatch")
 	send(time.Now().Add(-time.Hour), "/box/k", "ann").Is(403, "RequestTimeTooSkewed")
 	f.Holds("/box/k", "by ann")
+	signed = "/box/k/"
+	send(time.Now(), "/box/k", "ann").Is(403, "SignatureDoesNotMatch")
+	signed = "/box/?acl"
+	send(time.Now(), "/box?acl", "ann").Is(400, "MalformedACLError")
 }

@@ -41,7 +41,7 @@ func (a *Verifier) verifyV2Form(f *form.Form) (Signer, error) {
 	if err := requireFields(f, "policy", "awsaccesskeyid", "signature"); err != nil {
 		return Signer{}, err
 	}
-	return a.checkV2(f.Fields["awsaccesskeyid"], f.Fields["policy"], f.Fields["signature"])
+	return a.checkV2(f.Fields["awsaccesskeyid"], f.Fields["signature"], f.Fields["policy"])
 }
 
 func requireFields(f *form.Form, names ...string) error {

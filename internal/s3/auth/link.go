@@ -44,7 +44,7 @@ func (a *Verifier) verifyV2Link(r *Request) (Signer, error) {
 	expires, signature := r.Query["Expires"], r.Query["Signature"]
 	delete(r.Query, "Expires")
 	a.liftParameters(r)
-	s, err := a.checkV2(id, a.v2Text(r, expires), signature)
+	s, err := a.checkV2(id, signature, a.v2Texts(r, expires)...)
 	if err != nil {
 		return Signer{}, err
 	}

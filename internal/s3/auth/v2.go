@@ -13,18 +13,20 @@ import (
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
-// checkV2 checks a version 2 signature of a text.
-func (a *Verifier) checkV2(id, text, signature string) (Signer, error) {
+// checkV2 checks a version 2 signature of one of the texts.
+func (a *Verifier) checkV2(id, signature string, texts ...string) (Signer, error) {
 	key, err := a.key(id)
 	if err != nil {
 		return Signer{}, err
 	}
-	mac := hmac.New(sha1.New, []byte(key.Secret))
-	mac.Write([]byte(text))
-	if !hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(signature)) {
-		return Signer{}, refusal.Signature
+	for _, text := range texts {
+		mac := hmac.New(sha1.New, []byte(key.Secret))
+		mac.Write([]byte(text))
+		if hmac.Equal(base64.StdEncoding.AppendEncode(nil, mac.Sum(nil)), []byte(signature)) {
+			return Signer{Key: key, Region: a.Region, Payload: UnsignedPayload}, nil
+		}
 	}
-	return Signer{Key: key, Region: a.Region, Payload: UnsignedPayload}, nil
+	return Signer{}, refusal.Signature
 }
 
 // verifyV2Header checks a request as older clients sign it.
@@ -43,16 +45,19 @@ func (a *Verifier) verifyV2Header(r *Request, credential string) (Signer, error)
 	if err != nil || signed.Unix() < 0 {
 		return Signer{}, errUndated
 	}
-	s, err := a.checkV2(id, a.v2Text(r, dateLine), signature)
+	if err := a.checkAge(r, signed, 0); err != nil {
+		return Signer{}, err
+	}
+	s, err := a.checkV2(id, signature, a.v2Texts(r, dateLine)...)
 	if err != nil {
 		return Signer{}, err
 	}
 	s.Payload = cmp.Or(r.Header.Get("X-Amz-Content-Sha256"), s.Payload)
-	return s, a.checkAge(r, signed, 0)
+	return s, nil
 }
 
-// v2Text is what a version 2 signature covers. A link has its expiry for the date.
-func (a *Verifier) v2Text(r *Request, date string) string {
+// v2Texts are the spellings of what a version 2 signature covers. A link has its expiry for the date.
+func (a *Verifier) v2Texts(r *Request, date string) []string {
 	lines := []string{r.Method, r.Header.Get("Content-Md5"), r.Header.Get("Content-Type"), date}
 	var amz []string
 	for name := range r.Header {
@@ -64,17 +69,23 @@ func (a *Verifier) v2Text(r *Request, date string) string {
 	for _, name := range amz {
 		lines = append(lines, name+":"+strings.Join(r.Header.Values(name), ","))
 	}
-	resource, separator := r.URL.EscapedPath(), "?"
-	if r.HostBucket != "" {
-		resource = "/" + r.HostBucket + resource
-	}
+	query, separator := "", "?"
 	for _, name := range slices.Sorted(maps.Keys(r.Query)) {
 		if !slices.Contains(a.Unsigned, name) {
-			resource, separator = resource+separator+name, "&"
+			query += separator + name
+			separator = "&"
 			if value := r.Query[name]; value != "" {
-				resource += "=" + value
+				query += "=" + value
 			}
 		}
 	}
-	return strings.Join(append(lines, resource), "\n")
+	path := r.URL.EscapedPath()
+	if r.HostBucket != "" {
+		path = "/" + r.HostBucket + path
+	}
+	text := strings.Join(append(lines, path), "\n")
+	if strings.Count(path, "/") == 1 { // boto3 signs a bucket's path with a slash that it does not send
+		return []string{text + query, text + "/" + query}
+	}
+	return []string{text + query}
 }
