@@ -152,7 +152,8 @@ func compressed(timers config.Timers, compression float64) object {
 	out := object{}
 	for field, value := range reflect.ValueOf(timers).Fields() {
 		if d := time.Duration(value.Int()); d >= slowTimer {
-			out[field.Tag.Get("json")] = config.Duration(float64(d) / compression)
+			name, _, _ := strings.Cut(field.Tag.Get("json"), ",")
+			out[name] = config.Duration(float64(d) / compression)
 		}
 	}
 	return out
